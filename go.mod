@@ -1,0 +1,3 @@
+module github.com/kestrel-commons/kestrel
+
+go 1.26
