@@ -1,0 +1,32 @@
+# Tools are pinned, built from source by the Go toolchain, and kept in bin/.
+GOLANGCI_LINT_VERSION := v2.16.0
+GOLANGCI_LINT := bin/golangci-lint-$(GOLANGCI_LINT_VERSION)
+
+PLATFORMS := linux/amd64 linux/arm64 darwin/arm64 windows/amd64
+
+.PHONY: build test test-deps lint cross clean
+
+build: ## Build kestrel and kestrel-lab into bin/.
+	CGO_ENABLED=0 go build -o bin/ ./cmd/...
+
+test: test-deps ## Install what the tests need, and run them with the race detector.
+	go test -race -timeout 20m ./...
+
+test-deps:
+	scripts/install-test-deps.sh
+
+lint: $(GOLANGCI_LINT) ## Check style, and that packages import only downwards.
+	$(GOLANGCI_LINT) run
+
+cross: ## Check that the product builds without cgo on every platform.
+	@for platform in $(PLATFORMS); do \
+		echo "building for $$platform"; \
+		CGO_ENABLED=0 GOOS=$${platform%/*} GOARCH=$${platform#*/} go build -o /dev/null ./cmd/kestrel || exit 1; \
+	done
+
+clean:
+	rm -rf bin dist
+
+$(GOLANGCI_LINT):
+	GOBIN=$(CURDIR)/bin go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(GOLANGCI_LINT_VERSION)
+	mv bin/golangci-lint $@
