@@ -1,0 +1,145 @@
+// Package gguf reads and writes GGUF, the file format of llama.cpp.
+//
+// A file is a header (metadata, then a table of tensors) followed by the
+// tensors' bytes. Only the header is ever held in memory. It may be hostile:
+// the reader allocates in proportion to the bytes that it has really read,
+// never to the lengths that they claim.
+package gguf
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+)
+
+const (
+	magic   = "GGUF"
+	version = 3
+
+	// KeyArchitecture names the model's architecture, which in turn prefixes
+	// the keys of its hyperparameters.
+	KeyArchitecture = "general.architecture"
+	// KeyAlignment sets the power of two of which tensors' offsets are multiples.
+	KeyAlignment = "general.alignment"
+
+	defaultAlignment = 32
+	maxAlignment     = 1 << 20
+
+	// The limits are several times what the largest real models need.
+	maxHeaderBytes = 64 << 20
+	maxEntries     = 1 << 16 // keys, and tensors
+	maxDims        = 4
+	maxTensorBytes = 1 << 46 // so that maxEntries of them cannot overflow
+)
+
+// ErrMalformed is wrapped by every error that blames a file's contents.
+var ErrMalformed = errors.New("not a valid GGUF file")
+
+func malformed(format string, args ...any) error {
+	return fmt.Errorf("%w: %s", ErrMalformed, fmt.Sprintf(format, args...))
+}
+
+// Header describes a GGUF file.
+type Header struct {
+	Metadata Metadata
+	Tensors  []Tensor
+	// DataOffset is the length of the header with its padding.
+	DataOffset int64
+}
+
+// Tensor is an entry in a header's table.
+type Tensor struct {
+	Name string
+	Type Type
+	// Dims counts elements, the fastest-varying dimension first.
+	Dims []int64
+	// Offset is from the start of the file. Read and NewHeader set it.
+	Offset int64
+}
+
+// Bytes returns the size of a tensor that belongs to a Header.
+func (t Tensor) Bytes() int64 {
+	block := t.Type.block()
+	n := t.Dims[0] / block.elements * block.bytes
+	for _, d := range t.Dims[1:] {
+		n *= d
+	}
+	return n
+}
+
+// check establishes what Bytes assumes.
+func (t Tensor) check() error {
+	block := t.Type.block()
+	switch {
+	case block.elements == 0:
+		return malformed("tensor %.80q has unknown %v", t.Name, t.Type)
+	case len(t.Dims) == 0 || len(t.Dims) > maxDims:
+		return malformed("tensor %.80q has %d dimensions", t.Name, len(t.Dims))
+	case t.Dims[0]%block.elements != 0:
+		return malformed("tensor %.80q has rows that are not whole %v blocks", t.Name, t.Type)
+	}
+	n := block.bytes
+	for i, d := range t.Dims {
+		if i == 0 {
+			d /= block.elements
+		}
+		if d < 0 || d > maxTensorBytes/max(n, 1) {
+			return malformed("tensor %.80q has the impossible shape %v", t.Name, t.Dims)
+		}
+		n *= d
+	}
+	return nil
+}
+
+// Tensor finds a tensor by name.
+func (h *Header) Tensor(name string) (Tensor, bool) {
+	for _, t := range h.Tensors {
+		if t.Name == name {
+			return t, true
+		}
+	}
+	return Tensor{}, false
+}
+
+// End returns the offset at which the last tensor ends: the least size that
+// the file can have. It is zero if there are no tensors.
+func (h *Header) End() int64 {
+	var end int64
+	for _, t := range h.Tensors {
+		end = max(end, t.Offset+t.Bytes())
+	}
+	return end
+}
+
+// checkDistinct refuses repeated names, on which two readers could disagree,
+// and tensors that share bytes.
+func (h *Header) checkDistinct() error {
+	seen := make(map[string]bool)
+	for _, kv := range h.Metadata {
+		if seen[kv.Key] {
+			return malformed("key %.80q appears twice", kv.Key)
+		}
+		seen[kv.Key] = true
+	}
+	clear(seen)
+	var end int64
+	for _, t := range slices.SortedFunc(slices.Values(h.Tensors), byPosition) {
+		if seen[t.Name] {
+			return malformed("tensor %.80q appears twice", t.Name)
+		}
+		if t.Offset < end {
+			return malformed("tensor %.80q overlaps another", t.Name)
+		}
+		seen[t.Name], end = true, t.Offset+t.Bytes()
+	}
+	return nil
+}
+
+func byPosition(a, b Tensor) int {
+	return cmp.Or(cmp.Compare(a.Offset, b.Offset), cmp.Compare(a.Bytes(), b.Bytes()))
+}
+
+func roundUp(n, alignment int64) int64 {
+	return (n + alignment - 1) / alignment * alignment
+}
