@@ -1,0 +1,63 @@
+// Package engine is the seam between the swarm and whatever computes a reply.
+// An engine is given verified slices through Weights, and knows nothing of
+// peers. The swarm learns a model's routing only by being asked.
+package engine
+
+import "context"
+
+// Weights gives an engine the verified slices of one model, by their indexes
+// in its manifest. It is safe for concurrent use.
+type Weights interface {
+	// Ready reports whether Acquire would return without waiting.
+	Ready(slices []int) bool
+
+	// Acquire waits until all the slices are on local disk, and keeps them
+	// there until release is called. It takes at most MaxAsk slices.
+	Acquire(ctx context.Context, slices []int) (release func(), err error)
+
+	// MaxAsk returns how many slices fit on the disk at once, beside the
+	// dense ones. An engine that needs more takes them in groups.
+	MaxAsk() int
+
+	// Read returns an acquired slice, in buf if it fits. The bytes are
+	// verified as they are read; a slice that has rotted is fetched again.
+	Read(ctx context.Context, slice int, buf []byte) ([]byte, error)
+
+	// Path is like Read, but returns a file that starts with the slice, for
+	// an engine that maps its weights.
+	Path(ctx context.Context, slice int) (string, error)
+}
+
+// Engine computes replies with one model.
+type Engine interface {
+	// Chat computes one reply, and passes it to emit piece by piece. An error
+	// from emit ends the chat, and is returned.
+	Chat(ctx context.Context, req Request, emit func(piece string) error) (Result, error)
+
+	// Close releases what the engine holds.
+	Close() error
+}
+
+// Message is one turn of a conversation.
+type Message struct {
+	Role    string `json:"role"` // "system", "user" or "assistant"
+	Content string `json:"content"`
+}
+
+// Request asks for the next message of a conversation. Its zero settings mean
+// greedy sampling and the engine's own limit on tokens.
+type Request struct {
+	Messages    []Message
+	MaxTokens   int
+	Temperature float64
+	TopP        float64
+	Seed        int64
+	Stop        []string
+}
+
+// Result describes a finished reply.
+type Result struct {
+	PromptTokens int
+	ReplyTokens  int
+	Truncated    bool // the reply was ended by the limit on tokens
+}

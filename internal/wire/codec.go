@@ -1,0 +1,135 @@
+package wire
+
+import (
+	"encoding/binary"
+	"math"
+
+	"github.com/kestrel-commons/kestrel/internal/manifest"
+)
+
+// codec moves fields between a message and its bytes, in either direction.
+// Encoding never writes to the message. After a failure, decoding yields zeros.
+type codec struct {
+	buf      []byte // written so far, or left to read
+	decoding bool
+	failed   bool
+}
+
+func (c *codec) fail() { c.buf, c.failed = nil, true }
+
+type integer interface {
+	~int | ~int64 | ~uint8 | ~uint16 | ~uint32 | ~uint64
+}
+
+// number codes an integer that is not negative.
+func number[T integer](c *codec, v *T) {
+	if !c.decoding {
+		c.buf = binary.AppendUvarint(c.buf, uint64(max(*v, 0)))
+		return
+	}
+	u, n := binary.Uvarint(c.buf)
+	if n <= 0 || T(u) < 0 || uint64(T(u)) != u {
+		c.fail()
+		return
+	}
+	*v, c.buf = T(u), c.buf[n:]
+}
+
+// bounded codes an integer from zero to most.
+func bounded[T integer](c *codec, v *T, most T) {
+	if number(c, v); c.decoding && *v > most {
+		*v = 0
+		c.fail()
+	}
+}
+
+// list codes at most most items, each of which takes at least one byte.
+func list[T any](c *codec, items *[]T, most int, item func(*codec, *T)) {
+	n := len(*items)
+	bounded(c, &n, min(most, len(c.buf)))
+	for i := 0; i < n && !c.failed; i++ {
+		if c.decoding {
+			*items = append(*items, *new(T))
+		}
+		item(c, &(*items)[i])
+	}
+}
+
+func (c *codec) bool(v *bool) {
+	var u uint8
+	if *v {
+		u = 1
+	}
+	if bounded(c, &u, 1); c.decoding {
+		*v = u == 1
+	}
+}
+
+// share codes a number from 0 to 1, in thousandths.
+func (c *codec) share(v *float64) {
+	u := int(math.Round(1000 * min(*v, 1)))
+	if bounded(c, &u, 1000); c.decoding {
+		*v = float64(u) / 1000
+	}
+}
+
+// fixed codes bytes whose length both ends know.
+func (c *codec) fixed(v []byte) {
+	switch {
+	case !c.decoding:
+		c.buf = append(c.buf, v...)
+	case len(c.buf) < len(v):
+		c.fail()
+	default:
+		c.buf = c.buf[copy(v, c.buf):]
+	}
+}
+
+func (c *codec) bytes(v *[]byte, most int) {
+	n := len(*v)
+	bounded(c, &n, most)
+	switch {
+	case !c.decoding:
+		c.buf = append(c.buf, *v...)
+	case len(c.buf) < n:
+		c.fail()
+	case n > 0:
+		*v, c.buf = c.buf[:n:n], c.buf[n:]
+	}
+}
+
+func (c *codec) string(v *string, most int) {
+	b := []byte(*v)
+	if c.bytes(&b, most); c.decoding {
+		*v = string(b)
+	}
+}
+
+func (c *codec) model(v *manifest.ModelID) { number(c, v) }
+
+func (c *codec) ref(v *manifest.Ref) {
+	number(c, &v.Model)
+	number(c, &v.Index)
+}
+
+func (c *codec) chunkSet(v *manifest.ChunkSet) {
+	for i := range v {
+		number(c, &v[i])
+	}
+}
+
+// MaxIndexes is the most slices that one message may list.
+const MaxIndexes = 1 << 20
+
+// indexes codes slice indexes as differences, which is about a byte each when
+// they rise.
+func (c *codec) indexes(v *[]uint32) {
+	var last uint32
+	list(c, v, MaxIndexes, func(c *codec, index *uint32) {
+		step := *index - last
+		number(c, &step)
+		if last += step; c.decoding {
+			*index = last
+		}
+	})
+}

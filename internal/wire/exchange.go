@@ -1,0 +1,174 @@
+package wire
+
+import "github.com/kestrel-commons/kestrel/internal/manifest"
+
+// The exchange protocol runs on one long-lived stream between two neighbours,
+// and is the same in both directions. Each side opens with a Greeting, and need
+// not wait for the other's.
+//
+//	wants slices                        has slices
+//	Follow, Watch       ------------->
+//	                    <-------------  Have, now and as it gains more
+//	Request (asks)      ------------->
+//	                    <-------------  Hashes if asked, then Chunks; or Refuse
+//	Request (receipt)   ------------->
+//
+// An ask stands until it is answered or cancelled. The uploader decides the
+// order, and paces itself by the receipts.
+
+// Limits on the exchange protocol.
+const (
+	MaxAsks   = 256 // in one Request, and slices in one Watch or parts in one Have
+	MaxOthers = 8   // peers named in one Refuse
+)
+
+// Greeting introduces a node to a new neighbour.
+type Greeting struct {
+	Self        Peer
+	UpBytesPerS int64 // as in Source
+}
+
+// Kind implements Message.
+func (*Greeting) Kind() Kind { return KindGreeting }
+
+func (m *Greeting) fields(c *codec) {
+	c.peer(&m.Self)
+	number(c, &m.UpBytesPerS)
+}
+
+// Follow asks to be told which slices of a model the neighbour has, and kept up
+// to date when it has uplink to spare; or, with Stop, no longer to be.
+type Follow struct {
+	Model manifest.ModelID
+	Stop  bool
+}
+
+// Kind implements Message.
+func (*Follow) Kind() Kind { return KindFollow }
+
+func (m *Follow) fields(c *codec) {
+	c.model(&m.Model)
+	c.bool(&m.Stop)
+}
+
+// Watch asks to be told promptly of each chunk that the neighbour has or gains
+// of some slices, until it has them whole.
+type Watch struct {
+	Refs []manifest.Ref
+}
+
+// Kind implements Message.
+func (*Watch) Kind() Kind { return KindWatch }
+
+func (m *Watch) fields(c *codec) { list(c, &m.Refs, MaxAsks, (*codec).ref) }
+
+// Have adds to what a neighbour knows of the sender's slices of one model.
+// Losses are not announced: an ask for a lost slice is refused.
+type Have struct {
+	Model manifest.ModelID
+	Whole []uint32
+	Parts []Part
+}
+
+// Part is the chunks held of an unfinished slice.
+type Part struct {
+	Index  uint32
+	Chunks manifest.ChunkSet
+}
+
+// Kind implements Message.
+func (*Have) Kind() Kind { return KindHave }
+
+func (m *Have) fields(c *codec) {
+	c.model(&m.Model)
+	c.indexes(&m.Whole)
+	list(c, &m.Parts, MaxAsks, func(c *codec, p *Part) {
+		number(c, &p.Index)
+		c.chunkSet(&p.Chunks)
+	})
+}
+
+// Request asks for chunks, takes earlier asks back, and acknowledges what has
+// arrived. Any of the three may be all that it does.
+type Request struct {
+	Received  uint64 // chunks read from this stream so far, good or not
+	UrgencyMs int    // how long the swarm has kept the sender's chat waiting
+	Cancels   []Ask  // applied before Asks
+	Asks      []Ask
+}
+
+// Ask names some chunks of a slice.
+type Ask struct {
+	Ref    manifest.Ref
+	Chunks manifest.ChunkSet
+	Class  Class
+	Hashes bool // the sender lacks the slice's chunk hashes
+}
+
+// Kind implements Message.
+func (*Request) Kind() Kind { return KindRequest }
+
+func (m *Request) fields(c *codec) {
+	number(c, &m.Received)
+	number(c, &m.UrgencyMs)
+	list(c, &m.Cancels, MaxAsks, (*codec).ask)
+	list(c, &m.Asks, MaxAsks, (*codec).ask)
+}
+
+func (c *codec) ask(a *Ask) {
+	c.ref(&a.Ref)
+	c.chunkSet(&a.Chunks)
+	bounded(c, &a.Class, ClassExtra)
+	c.bool(&a.Hashes)
+}
+
+// Hashes carries the hashes of a slice's chunks, end to end.
+type Hashes struct {
+	Ref  manifest.Ref
+	Data []byte
+}
+
+// Kind implements Message.
+func (*Hashes) Kind() Kind { return KindHashes }
+
+func (m *Hashes) fields(c *codec) {
+	c.ref(&m.Ref)
+	c.bytes(&m.Data, manifest.MaxChunks*manifest.HashBytes)
+}
+
+// Chunks carries Count consecutive chunks of a slice, starting at First.
+type Chunks struct {
+	Ref          manifest.Ref
+	First, Count int
+	Data         []byte // the frame's weights
+}
+
+// Kind implements Message.
+func (*Chunks) Kind() Kind { return KindChunks }
+
+func (m *Chunks) fields(c *codec) {
+	c.ref(&m.Ref)
+	bounded(c, &m.First, manifest.MaxChunks-1)
+	bounded(c, &m.Count, manifest.MaxChunks-m.First)
+}
+
+// Set returns which chunks the message claims to carry.
+func (m *Chunks) Set() manifest.ChunkSet { return manifest.ChunkRange(m.First, m.Count) }
+
+// Refuse says that some chunks that were asked for will not come.
+type Refuse struct {
+	Ref    manifest.Ref
+	Chunks manifest.ChunkSet
+	Busy   bool   // the sender has them, and may be asked again later
+	Others []Peer // peers that it lately gave chunks of the slice to
+}
+
+// Kind implements Message.
+func (*Refuse) Kind() Kind { return KindRefuse }
+
+func (m *Refuse) fields(c *codec) {
+	c.ref(&m.Ref)
+	c.chunkSet(&m.Chunks)
+	c.bool(&m.Busy)
+	list(c, &m.Others, MaxOthers, (*codec).peer)
+}

@@ -1,0 +1,181 @@
+// Package wire defines what nodes say to each other.
+//
+// Every stream carries a sequence of frames, each holding one message:
+//
+//	kind     1 byte
+//	uvarint  length of the fields, at most MaxFieldBytes
+//	uvarint  length of the weights, at most MaxWeightBytes
+//	fields   the message's fields, in order, without tags
+//	weights  model weights; only a Chunks message has any
+//
+// Weights are set apart so that they need not be copied, and so that a link can
+// be metered without understanding the messages. A later version may add fields
+// at the end of a message, and new kinds: readers skip both.
+//
+// Decoding checks form and size only. Nothing read here is yet known to be true.
+package wire
+
+import (
+	"bufio"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+)
+
+// Limits on one frame.
+const (
+	MaxFieldBytes  = 16 << 20 // a manifest of some 400,000 slices
+	MaxWeightBytes = 16 << 20
+)
+
+// ErrMalformed reports a frame that no correct peer would send.
+var ErrMalformed = errors.New("malformed frame")
+
+// Message is the content of one frame.
+type Message interface {
+	Kind() Kind
+	// fields visits each field in order; one method serves both directions,
+	// so that they cannot disagree.
+	fields(c *codec)
+}
+
+// Header is the start of a frame.
+type Header struct {
+	Kind        Kind
+	FieldBytes  int
+	WeightBytes int
+}
+
+// ReadHeader reads the start of a frame. It returns io.EOF if the stream ends
+// before the frame begins.
+func ReadHeader(r io.ByteReader) (Header, error) {
+	kind, err := r.ReadByte()
+	if err != nil {
+		return Header{}, err
+	}
+	var lengths [2]uint64
+	for i := range lengths {
+		if lengths[i], err = binary.ReadUvarint(r); err != nil {
+			return Header{}, cutShort(err)
+		}
+	}
+	if lengths[0] > MaxFieldBytes || lengths[1] > MaxWeightBytes || (lengths[1] > 0 && Kind(kind) != KindChunks) {
+		return Header{}, fmt.Errorf("%w: kind %d with %d bytes of fields and %d of weights",
+			ErrMalformed, kind, lengths[0], lengths[1])
+	}
+	return Header{Kind(kind), int(lengths[0]), int(lengths[1])}, nil
+}
+
+func cutShort(err error) error {
+	if errors.Is(err, io.EOF) {
+		return io.ErrUnexpectedEOF
+	}
+	return err
+}
+
+// Append appends m's frame to buf.
+func Append(buf []byte, m Message) []byte {
+	var weights []byte
+	if chunks, ok := m.(*Chunks); ok {
+		weights = chunks.Data
+	}
+	start := len(buf)
+	c := codec{buf: buf}
+	m.fields(&c)
+
+	header := append(make([]byte, 0, 1+2*binary.MaxVarintLen32), byte(m.Kind()))
+	header = binary.AppendUvarint(header, uint64(len(c.buf)-start))
+	header = binary.AppendUvarint(header, uint64(len(weights)))
+	return append(slices.Insert(c.buf, start, header...), weights...)
+}
+
+// Write sends the messages in one call of w.Write.
+func Write(w io.Writer, messages ...Message) error {
+	var buf []byte
+	for _, m := range messages {
+		buf = Append(buf, m)
+	}
+	_, err := w.Write(buf)
+	return err
+}
+
+// Reader reads messages from a stream.
+type Reader struct {
+	// FieldLimit is the most bytes of fields that a frame may have.
+	FieldLimit int
+	// Weights, if set, supplies the n bytes of memory that a Chunks message's
+	// data is read into. By returning an error it refuses the frame.
+	Weights func(m *Chunks, n int) ([]byte, error)
+
+	r *bufio.Reader
+}
+
+// NewReader returns a Reader with the widest limits.
+func NewReader(r io.Reader) *Reader {
+	// A node has a Reader for each of its many connections, and large reads
+	// pass the buffer by, so it is small.
+	return &Reader{FieldLimit: MaxFieldBytes, r: bufio.NewReaderSize(r, 1024)}
+}
+
+// Buffered reports whether a further frame has begun to arrive.
+func (r *Reader) Buffered() bool { return r.r.Buffered() > 0 }
+
+// Read returns the next message of a kind that this version knows. The message
+// owns its memory, apart from what Weights supplied.
+func (r *Reader) Read() (Message, error) {
+	for {
+		h, err := ReadHeader(r.r)
+		if err != nil {
+			return nil, err
+		}
+		if h.FieldBytes > r.FieldLimit {
+			return nil, fmt.Errorf("%w: kind %d with %d bytes of fields", ErrMalformed, h.Kind, h.FieldBytes)
+		}
+		fields, err := r.take(h.FieldBytes)
+		if err != nil {
+			return nil, err
+		}
+		m := h.Kind.message()
+		if m == nil {
+			continue
+		}
+		c := codec{buf: fields, decoding: true}
+		if m.fields(&c); c.failed {
+			return nil, fmt.Errorf("%w: fields of kind %d", ErrMalformed, h.Kind)
+		}
+		if chunks, ok := m.(*Chunks); ok {
+			if chunks.Data, err = r.weights(chunks, h.WeightBytes); err != nil {
+				return nil, err
+			}
+		}
+		return m, nil
+	}
+}
+
+func (r *Reader) weights(m *Chunks, n int) ([]byte, error) {
+	if r.Weights == nil {
+		return r.take(n)
+	}
+	buf, err := r.Weights(m, n)
+	if err != nil {
+		return nil, err
+	}
+	_, err = io.ReadFull(r.r, buf)
+	return buf, cutShort(err)
+}
+
+// take reads n bytes. It allocates as they arrive, so that a peer cannot cost
+// us memory by merely announcing a large frame.
+func (r *Reader) take(n int) ([]byte, error) {
+	var buf []byte
+	for len(buf) < n {
+		step := min(n-len(buf), max(len(buf), 64<<10))
+		buf = slices.Grow(buf, step)[:len(buf)+step]
+		if _, err := io.ReadFull(r.r, buf[len(buf)-step:]); err != nil {
+			return nil, cutShort(err)
+		}
+	}
+	return buf, nil
+}
