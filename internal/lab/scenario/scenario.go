@@ -1,0 +1,179 @@
+// Package scenario reads the files that say who is in a swarm, on what links,
+// what they ask for and what goes wrong. docs/scenarios.md gives their meaning.
+//
+// Sizes are the real model's, in decimal units; times are seconds.
+package scenario
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"go.yaml.in/yaml/v3"
+)
+
+// Scenario is one checked scenario file.
+type Scenario struct {
+	Name   string  `yaml:"name"`
+	Seed   int64   `yaml:"seed"`
+	Scale  float64 `yaml:"scale"` // weights are this many times smaller than real ones
+	LimitS float64 `yaml:"limit_s"`
+	Models []Model `yaml:"models"`
+	Groups []Group `yaml:"groups"`
+	Events []Event `yaml:"events"`
+}
+
+// Model is a synthetic mixture-of-experts model.
+type Model struct {
+	Name      string    `yaml:"name"`
+	Layers    int       `yaml:"layers"`
+	Experts   int       `yaml:"experts"` // in each layer
+	TopK      int       `yaml:"top_k"`
+	SliceMB   float64   `yaml:"slice_mb"`
+	DenseMB   float64   `yaml:"dense_mb"`
+	TokenMs   float64   `yaml:"token_ms"`
+	Routing   Routing   `yaml:"routing"`
+	Published Published `yaml:"published"`
+}
+
+// MB is the real size of the whole model.
+func (m *Model) MB() float64 { return m.DenseMB + float64(m.Layers*m.Experts)*m.SliceMB }
+
+// Routing says which experts tokens pick: by a law, or by replaying Traces.
+type Routing struct {
+	Hot      int      `yaml:"hot"`
+	HotShare float64  `yaml:"hot_share"`
+	Zipf     float64  `yaml:"zipf"`
+	Topics   int      `yaml:"topics"`
+	Reuse    float64  `yaml:"reuse"`
+	Traces   []string `yaml:"traces"`
+
+	// Conversations pools what Traces hold.
+	Conversations []Conversation `yaml:"-"`
+}
+
+// Group is a number of nodes drawn from the same distributions.
+type Group struct {
+	Name      string    `yaml:"name"`
+	Role      Role      `yaml:"role"`
+	Count     int       `yaml:"count"`
+	DiskGB    *Range    `yaml:"disk_gb"` // nil: no cap
+	Links     []Link    `yaml:"links"`
+	NAT       NATShares `yaml:"nat"`
+	Churn     *Churn    `yaml:"churn"`
+	Arrive    *Arrive   `yaml:"arrive"` // nil: there before the clock starts
+	Chat      *Chat     `yaml:"chat"`
+	StayS     *float64  `yaml:"stay_s"` // nil: to the end
+	Misbehave Misbehave `yaml:"misbehave"`
+}
+
+// Link is a class of access link.
+type Link struct {
+	Share    *float64 `yaml:"share"` // a lone link needs none
+	DownMbit float64  `yaml:"down"`
+	UpMbit   float64  `yaml:"up"`
+	DelayMs  float64  `yaml:"delay_ms"` // one way
+}
+
+// NATShares are the shares of a group behind each kind of NAT.
+type NATShares struct {
+	Cone      float64 `yaml:"cone"`
+	Symmetric float64 `yaml:"symmetric"`
+}
+
+// Churn takes a share of a group each hour, as a Poisson process.
+type Churn struct {
+	PerHour  float64 `yaml:"per_hour"`
+	How      Action  `yaml:"how"` // Kill or Leave
+	Replaced bool    `yaml:"replaced"`
+}
+
+// Arrive spreads a group's starts over time.
+type Arrive struct {
+	FromS float64 `yaml:"from_s"`
+	OverS float64 `yaml:"over_s"`
+	Shape Shape   `yaml:"shape"`
+}
+
+// Chat is what each chatter of a group asks for.
+type Chat struct {
+	Model        string `yaml:"model"`
+	Turns        int    `yaml:"turns"`
+	PromptTokens Range  `yaml:"prompt_tokens"`
+	ReplyTokens  Range  `yaml:"reply_tokens"`
+	ThinkS       Range  `yaml:"think_s"`
+}
+
+// Misbehave holds the disjoint shares of a group that have each Vice.
+type Misbehave struct {
+	Corrupt float64 `yaml:"corrupt"`
+	Boast   float64 `yaml:"boast"`
+	Stall   float64 `yaml:"stall"`
+	Leech   float64 `yaml:"leech"`
+}
+
+// Event is a fault that hits Count nodes, or a Share, of the group Who.
+type Event struct {
+	AtS    float64  `yaml:"at_s"`
+	Do     Action   `yaml:"do"`
+	Who    string   `yaml:"who"`
+	Count  *int     `yaml:"count"`
+	Share  *float64 `yaml:"share"`
+	Pick   Pick     `yaml:"pick"`
+	ForS   *float64 `yaml:"for_s"` // nil: the effect lasts
+	Factor *float64 `yaml:"factor"`
+}
+
+// Load reads and checks the scenario at path, and the traces that it names.
+func Load(path string) (*Scenario, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	s, err := Parse(text, filepath.Dir(path))
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return s, nil
+}
+
+// Parse checks the scenario in text, whose traces are relative to dir.
+// An unknown key is an error.
+func Parse(text []byte, dir string) (*Scenario, error) {
+	s := &Scenario{Scale: 1}
+	decoder := yaml.NewDecoder(bytes.NewReader(text))
+	decoder.KnownFields(true)
+	if err := decoder.Decode(s); err != nil {
+		return nil, err
+	}
+	for i := range s.Models {
+		if err := s.Models[i].loadTraces(dir); err != nil {
+			return nil, fmt.Errorf("model %q: %w", s.Models[i].Name, err)
+		}
+	}
+	if err := s.check(); err != nil {
+		return nil, err
+	}
+	return s, nil
+}
+
+// Model returns the model of that name, or nil.
+func (s *Scenario) Model(name string) *Model {
+	for i := range s.Models {
+		if s.Models[i].Name == name {
+			return &s.Models[i]
+		}
+	}
+	return nil
+}
+
+// Group returns the group of that name, or nil.
+func (s *Scenario) Group(name string) *Group {
+	for i := range s.Groups {
+		if s.Groups[i].Name == name {
+			return &s.Groups[i]
+		}
+	}
+	return nil
+}
