@@ -1,0 +1,60 @@
+// Package durable writes small files so that a crash or a power cut leaves
+// either the old contents or the new, and never a mixture.
+package durable
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"runtime"
+)
+
+// WriteFile replaces the file at path. When it returns nil, the new contents
+// are on disk under that name.
+func WriteFile(path string, data []byte, perm fs.FileMode) error {
+	f, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".*.tmp")
+	if err != nil {
+		return err
+	}
+	if _, err = f.Write(data); err == nil {
+		err = f.Chmod(perm)
+	}
+	if err != nil {
+		Discard(f)
+		return err
+	}
+	return Commit(f, path)
+}
+
+// Commit closes a temporary file and makes it the file at path, which must be
+// in the same folder. If that fails it removes the temporary file.
+func Commit(temp *os.File, path string) error {
+	err := errors.Join(temp.Sync(), temp.Close())
+	if err == nil {
+		err = os.Rename(temp.Name(), path)
+	}
+	if err != nil {
+		Discard(temp)
+		return err
+	}
+	return SyncDir(filepath.Dir(path))
+}
+
+// Discard closes and removes a temporary file. Failing to costs only space.
+func Discard(temp *os.File) {
+	_ = temp.Close()
+	_ = os.Remove(temp.Name())
+}
+
+// SyncDir makes the names in a folder durable.
+func SyncDir(dir string) error {
+	if runtime.GOOS == "windows" {
+		return nil // it cannot sync a folder, and NTFS journals renames
+	}
+	d, err := os.Open(dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(d.Sync(), d.Close())
+}

@@ -1,0 +1,239 @@
+package manifest
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"sort"
+)
+
+// Limits on a layout. They are far above any real model's needs, and keep all
+// arithmetic on offsets from overflowing.
+const (
+	MaxSlices     = 1 << 18
+	MaxChunkBytes = 4 << 20
+
+	maxFiles     = 1 << 10
+	maxFileBytes = 1 << 46
+	maxLayers    = 1 << 10
+)
+
+// Extent is a range of bytes in one of a model's files.
+type Extent struct {
+	File   int   `json:"file"`
+	Offset int64 `json:"offset"`
+	Length int64 `json:"length"`
+}
+
+// rules say how a model's files are cut, in a few numbers a layer.
+type rules struct {
+	ChunkBytes      int     `json:"chunk_bytes"`
+	DenseSliceBytes int64   `json:"dense_slice_bytes"`
+	FileBytes       []int64 `json:"file_bytes"`
+	Experts         int     `json:"experts"`
+	// Layers holds the extents of each layer's first expert, one in each of
+	// its tensors; the other experts' follow them. A dense layer has none.
+	Layers [][]Extent `json:"layers"`
+}
+
+// Layout maps slices to the bytes of a model's files. Every byte of every file
+// is in exactly one slice, so the slices rebuild the files bit for bit.
+//
+// Slices 0 to Dense()-1 are cut from the dense stream: all that is not an
+// expert's, in the files' order, which begins with the header. One slice for
+// each expert follows, layer by layer. A Layout is immutable.
+type Layout struct {
+	rules rules
+
+	stream     []Extent // the dense stream
+	streamEnds []int64  // where each of its extents ends within it
+	dense      int
+	routed     []routedLayer
+	firsts     []int // by layer: the slice of its first expert, or -1
+}
+
+// A routedLayer is a layer that has experts.
+type routedLayer struct {
+	layer       int
+	expertBytes int64
+}
+
+func newLayout(r rules) (*Layout, error) {
+	if err := r.checkRanges(); err != nil {
+		return nil, err
+	}
+	l := &Layout{rules: r}
+	var tensors []Extent
+	for layer, extents := range r.Layers {
+		var expertBytes int64
+		for _, e := range extents {
+			if !r.holds(e) {
+				return nil, fmt.Errorf("the experts of layer %d lie outside their file", layer)
+			}
+			if expertBytes += e.Length; expertBytes > r.maxSliceBytes() {
+				return nil, fmt.Errorf("an expert of layer %d is over %d chunks of %d bytes", layer, MaxChunks, r.ChunkBytes)
+			}
+			tensors = append(tensors, Extent{e.File, e.Offset, e.Length * int64(r.Experts)})
+		}
+		if expertBytes > 0 {
+			l.routed = append(l.routed, routedLayer{layer, expertBytes})
+		}
+	}
+	if err := l.findStream(tensors); err != nil {
+		return nil, err
+	}
+	dense := (l.DenseBytes() + r.DenseSliceBytes - 1) / r.DenseSliceBytes
+	if n := dense + int64(len(l.routed)*r.Experts); n > MaxSlices {
+		return nil, fmt.Errorf("the model would have %d slices, and the limit is %d", n, MaxSlices)
+	}
+	l.dense = int(dense)
+	l.firsts = slices.Repeat([]int{-1}, len(r.Layers))
+	for i, routed := range l.routed {
+		l.firsts[routed.layer] = l.dense + i*r.Experts
+	}
+	return l, nil
+}
+
+func (r rules) maxSliceBytes() int64 { return MaxChunks * int64(r.ChunkBytes) }
+
+func (r rules) checkRanges() error {
+	switch {
+	case r.ChunkBytes < 1 || r.ChunkBytes > MaxChunkBytes:
+		return fmt.Errorf("a chunk must have 1 to %d bytes, not %d", MaxChunkBytes, r.ChunkBytes)
+	case r.DenseSliceBytes < 1 || r.DenseSliceBytes > r.maxSliceBytes():
+		return fmt.Errorf("a slice of %d bytes is not 1 to %d chunks of %d bytes", r.DenseSliceBytes, MaxChunks, r.ChunkBytes)
+	case r.Experts < 1 || r.Experts > MaxSlices:
+		return fmt.Errorf("a layer must have 1 to %d experts, not %d", MaxSlices, r.Experts)
+	case len(r.Layers) < 1 || len(r.Layers) > maxLayers:
+		return fmt.Errorf("a model must have 1 to %d layers, not %d", maxLayers, len(r.Layers))
+	case len(r.FileBytes) < 1 || len(r.FileBytes) > maxFiles:
+		return fmt.Errorf("a model must have 1 to %d files, not %d", maxFiles, len(r.FileBytes))
+	case slices.Min(r.FileBytes) < 1 || slices.Max(r.FileBytes) > maxFileBytes:
+		return errors.New("a file has an impossible size")
+	}
+	return nil
+}
+
+// holds reports whether a file has room for all the experts of which e is the first.
+func (r rules) holds(e Extent) bool {
+	return e.File >= 0 && e.File < len(r.FileBytes) && e.Offset >= 0 && e.Length > 0 &&
+		e.Length <= (r.FileBytes[e.File]-e.Offset)/int64(r.Experts)
+}
+
+// findStream makes the dense stream from the gaps between the experts' tensors.
+func (l *Layout) findStream(tensors []Extent) error {
+	// An empty tensor at the end of each file closes the file's last gap.
+	for file, size := range l.rules.FileBytes {
+		tensors = append(tensors, Extent{File: file, Offset: size})
+	}
+	slices.SortFunc(tensors, func(a, b Extent) int {
+		return cmp.Or(cmp.Compare(a.File, b.File), cmp.Compare(a.Offset, b.Offset))
+	})
+	var gap Extent
+	var total int64
+	for _, t := range tensors {
+		if t.File != gap.File {
+			gap = Extent{File: t.File}
+		}
+		if gap.Length = t.Offset - gap.Offset; gap.Length < 0 {
+			return errors.New("the experts' tensors overlap")
+		}
+		if gap.Length > 0 {
+			total += gap.Length
+			l.stream, l.streamEnds = append(l.stream, gap), append(l.streamEnds, total)
+		}
+		gap.Offset = t.Offset + t.Length
+	}
+	if total == 0 {
+		return errors.New("the model has no header")
+	}
+	return nil
+}
+
+// Len returns the number of slices.
+func (l *Layout) Len() int { return l.dense + len(l.routed)*l.rules.Experts }
+
+// Dense returns the number of slices that every token needs. They come first.
+func (l *Layout) Dense() int { return l.dense }
+
+// Layers returns the number of layers up to the last that has experts.
+func (l *Layout) Layers() int { return len(l.firsts) }
+
+// Experts returns the number of experts in each layer that has any.
+func (l *Layout) Experts() int { return l.rules.Experts }
+
+// ChunkBytes returns the size of every chunk but a slice's last.
+func (l *Layout) ChunkBytes() int { return l.rules.ChunkBytes }
+
+// FileBytes returns the size of each of the model's files.
+func (l *Layout) FileBytes() []int64 { return slices.Clone(l.rules.FileBytes) }
+
+// Bytes returns the size of the whole model.
+func (l *Layout) Bytes() (n int64) {
+	for _, size := range l.rules.FileBytes {
+		n += size
+	}
+	return n
+}
+
+// DenseBytes returns the size of the dense slices together.
+func (l *Layout) DenseBytes() int64 { return l.streamEnds[len(l.streamEnds)-1] }
+
+// Expert returns the index of an expert's slice, if there is such an expert.
+func (l *Layout) Expert(layer, expert int) (i int, ok bool) {
+	if layer < 0 || layer >= len(l.firsts) || l.firsts[layer] < 0 || expert < 0 || expert >= l.rules.Experts {
+		return 0, false
+	}
+	return l.firsts[layer] + expert, true
+}
+
+// Layer returns the layer of the expert in slice i, or -1 for a dense slice.
+func (l *Layout) Layer(i int) int {
+	if i < l.dense {
+		return -1
+	}
+	return l.routed[(i-l.dense)/l.rules.Experts].layer
+}
+
+// Describe names slice i for a person.
+func (l *Layout) Describe(i int) string {
+	if i < l.dense {
+		return fmt.Sprintf("slice %d (dense weights)", i)
+	}
+	return fmt.Sprintf("slice %d (layer %d, expert %d)", i, l.Layer(i), (i-l.dense)%l.rules.Experts)
+}
+
+// SliceBytes returns the size of slice i.
+func (l *Layout) SliceBytes(i int) int {
+	if i < l.dense {
+		return int(min(l.rules.DenseSliceBytes, l.DenseBytes()-int64(i)*l.rules.DenseSliceBytes))
+	}
+	return int(l.routed[(i-l.dense)/l.rules.Experts].expertBytes)
+}
+
+// Extents returns the ranges that, end to end, make up slice i.
+func (l *Layout) Extents(i int) []Extent {
+	if i < l.dense {
+		return l.denseExtents(int64(i)*l.rules.DenseSliceBytes, int64(l.SliceBytes(i)))
+	}
+	expert := int64((i - l.dense) % l.rules.Experts)
+	extents := slices.Clone(l.rules.Layers[l.Layer(i)])
+	for j := range extents {
+		extents[j].Offset += expert * extents[j].Length
+	}
+	return extents
+}
+
+// denseExtents maps a range of the dense stream to the files.
+func (l *Layout) denseExtents(offset, length int64) (extents []Extent) {
+	j := sort.Search(len(l.stream), func(j int) bool { return l.streamEnds[j] > offset })
+	for ; length > 0; j++ {
+		e := l.stream[j]
+		left := l.streamEnds[j] - offset
+		e.Offset, e.Length = e.Offset+e.Length-left, min(left, length)
+		extents = append(extents, e)
+		offset, length = offset+e.Length, length-e.Length
+	}
+	return extents
+}
