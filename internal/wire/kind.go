@@ -15,6 +15,25 @@ const (
 	KindRefuse
 )
 
+// Between a peer and a tracker, and in proofs.
+const (
+	KindHello Kind = 32 + iota
+	KindState
+	KindCatalog
+	KindReport
+	KindOrders
+	KindChallenge
+	KindLookup
+	KindFindNeighbours
+	KindSources
+	KindGetDemand
+	KindDemands
+	KindGetManifest
+	KindManifest
+	KindGetStatus
+	KindStatus
+)
+
 // message returns an empty message of kind k, or nil if k is unknown.
 func (k Kind) message() Message {
 	switch k {
@@ -34,6 +53,36 @@ func (k Kind) message() Message {
 		return new(Chunks)
 	case KindRefuse:
 		return new(Refuse)
+	case KindHello:
+		return new(Hello)
+	case KindState:
+		return new(State)
+	case KindCatalog:
+		return new(Catalog)
+	case KindReport:
+		return new(Report)
+	case KindOrders:
+		return new(Orders)
+	case KindChallenge:
+		return new(Challenge)
+	case KindLookup:
+		return new(Lookup)
+	case KindFindNeighbours:
+		return new(FindNeighbours)
+	case KindSources:
+		return new(Sources)
+	case KindGetDemand:
+		return new(GetDemand)
+	case KindDemands:
+		return new(Demands)
+	case KindGetManifest:
+		return new(GetManifest)
+	case KindManifest:
+		return new(Manifest)
+	case KindGetStatus:
+		return new(GetStatus)
+	case KindStatus:
+		return new(Status)
 	}
 	return nil
 }

@@ -1,0 +1,125 @@
+package wire
+
+import "github.com/kestrel-commons/kestrel/internal/manifest"
+
+// A tracker answers every query with exactly one message, in the order asked,
+// so queries carry no numbers.
+//
+//	Lookup, FindNeighbours  ->  Sources
+//	GetDemand               ->  Demands
+//	GetManifest             ->  Manifest (a tracker may ask this of a peer, too)
+//	GetStatus               ->  Status   (needs no Hello)
+
+// Limits on queries.
+const (
+	MaxLookupRefs = 256
+	MaxSources    = 16 // for one slice
+	MaxNeighbours = 128
+	MaxNameBytes  = 256
+)
+
+// Lookup asks where some slices are, and says that the sender is about to
+// fetch them.
+type Lookup struct {
+	Class Class
+	Refs  []manifest.Ref
+}
+
+// Kind implements Message.
+func (*Lookup) Kind() Kind { return KindLookup }
+
+func (m *Lookup) fields(c *codec) {
+	bounded(c, &m.Class, ClassExtra)
+	list(c, &m.Refs, MaxLookupRefs, (*codec).ref)
+}
+
+// FindNeighbours asks for peers that have or are fetching the slices of a model
+// that are most in demand.
+type FindNeighbours struct {
+	Model manifest.ModelID
+	Count int
+}
+
+// Kind implements Message.
+func (*FindNeighbours) Kind() Kind { return KindFindNeighbours }
+
+func (m *FindNeighbours) fields(c *codec) {
+	c.model(&m.Model)
+	bounded(c, &m.Count, MaxNeighbours)
+}
+
+// Sources answers a Lookup with a list for each slice, and FindNeighbours with
+// one list. A peer that is in many lists is spelt out only once.
+type Sources struct {
+	Lists [][]Source
+}
+
+// Kind implements Message.
+func (*Sources) Kind() Kind { return KindSources }
+
+func (m *Sources) fields(c *codec) {
+	var spelt []*Source
+	places := make(map[PeerID]int) // in spelt, counting from 1; only for encoding
+	list(c, &m.Lists, MaxLookupRefs, func(c *codec, sources *[]Source) {
+		list(c, sources, MaxNeighbours, func(c *codec, s *Source) {
+			place := places[s.ID]
+			if bounded(c, &place, len(spelt)); place == 0 {
+				c.source(s)
+				if spelt = append(spelt, s); !c.decoding {
+					places[s.ID] = len(spelt)
+				}
+				return
+			}
+			if c.decoding {
+				*s = *spelt[place-1]
+			}
+			c.bool(&s.Whole)
+		})
+	})
+}
+
+// GetDemand asks which slices of a model chats are likely to use.
+type GetDemand struct {
+	Model manifest.ModelID
+}
+
+// Kind implements Message.
+func (*GetDemand) Kind() Kind { return KindGetDemand }
+
+func (m *GetDemand) fields(c *codec) { c.model(&m.Model) }
+
+// Demands answers GetDemand.
+type Demands struct {
+	Slices []Demand
+}
+
+// Kind implements Message.
+func (*Demands) Kind() Kind { return KindDemands }
+
+func (m *Demands) fields(c *codec) {
+	list(c, &m.Slices, MaxIndexes, func(c *codec, d *Demand) {
+		number(c, &d.Index)
+		number(c, &d.Asked)
+		number(c, &d.Of)
+	})
+}
+
+// GetManifest asks for the manifest that the catalogue lists under a name.
+type GetManifest struct {
+	Name string
+}
+
+// Kind implements Message.
+func (*GetManifest) Kind() Kind { return KindGetManifest }
+
+func (m *GetManifest) fields(c *codec) { c.string(&m.Name, MaxNameBytes) }
+
+// Manifest answers GetManifest.
+type Manifest struct {
+	Raw []byte // empty if the sender does not have it
+}
+
+// Kind implements Message.
+func (*Manifest) Kind() Kind { return KindManifest }
+
+func (m *Manifest) fields(c *codec) { c.bytes(&m.Raw, MaxFieldBytes) }

@@ -1,0 +1,133 @@
+package wire
+
+// Limits on a Status.
+const (
+	MaxRisks      = 100 // listed for one model
+	MaxCopiesKept = 64  // more copies than this are not told apart
+	maxCensus     = 16  // roles times reaches
+)
+
+// GetStatus asks a tracker how the swarm is doing.
+type GetStatus struct{}
+
+// Kind implements Message.
+func (*GetStatus) Kind() Kind { return KindGetStatus }
+
+func (*GetStatus) fields(*codec) {}
+
+// Status is one tracker's view of the swarm.
+type Status struct {
+	Models []ModelStatus `json:"models"`
+	Peers  []Census      `json:"peers"`
+
+	// Until the tracker has caught up, its counts are too low and it names no
+	// slice as at risk.
+	Ready          bool   `json:"ready"`
+	CatalogVersion uint64 `json:"catalog_version"`
+
+	Donors    int   `json:"donors"`    // whose copies count
+	Followers int   `json:"followers"` // of those, the ones that take this tracker's orders
+	Suspects  int   `json:"suspects"`  // peers that failed an audit and have not made up for it
+	Networks  int   `json:"networks"`  // that the donors are in
+	DiskBytes int64 `json:"disk_bytes"`
+	FreeBytes int64 `json:"free_bytes"`
+
+	Orders int `json:"orders"` // being carried out
+	// AtRest says that the tracker has followers, and nothing more for them to do.
+	AtRest bool `json:"at_rest"`
+}
+
+// Census counts the live peers of one role and reach.
+type Census struct {
+	Role  string `json:"role"`
+	Reach string `json:"reach"`
+	Count int    `json:"count"`
+}
+
+// ModelStatus says how well a model is kept. Only donors' copies are counted.
+type ModelStatus struct {
+	Name        string `json:"name"`
+	Slices      int    `json:"slices"`
+	LeastCopies int    `json:"least_copies"`
+	Bytes       int64  `json:"bytes"`
+	ByCopies    []int  `json:"by_copies"` // how many slices have 0, 1, 2... copies
+
+	AtRisk  int    `json:"at_risk"`  // slices with fewer copies than promised
+	ByCause []int  `json:"by_cause"` // how many of those for each Cause
+	Risks   []Risk `json:"risks"`    // the worst of them
+}
+
+// Risk names a slice that has fewer copies than promised.
+type Risk struct {
+	Index  uint32 `json:"index"`
+	Copies int    `json:"copies"`
+	Cause  Cause  `json:"cause"`
+}
+
+// Cause says why a slice has too few copies.
+type Cause uint8
+
+// The causes.
+const (
+	CauseCopying   Cause = iota // copies are under way
+	CauseQueued                 // it is waiting its turn
+	CauseNoRoom                 // no donor that lacks it has room
+	CauseFewDonors              // there are not enough donors
+	CauseNoSource               // no live peer has it
+	Causes                      // the number of causes
+)
+
+func (c Cause) String() string {
+	return [...]string{"copying", "queued", "no room", "too few donors", "no source"}[c]
+}
+
+// MarshalText writes the cause in words.
+func (c Cause) MarshalText() ([]byte, error) { return []byte(c.String()), nil }
+
+// UnmarshalText reads what MarshalText wrote.
+func (c *Cause) UnmarshalText(text []byte) error {
+	for cause := range Causes {
+		if cause.String() == string(text) {
+			*c = cause
+			return nil
+		}
+	}
+	return ErrMalformed
+}
+
+// Kind implements Message.
+func (*Status) Kind() Kind { return KindStatus }
+
+func (m *Status) fields(c *codec) {
+	list(c, &m.Models, MaxModels, (*codec).modelStatus)
+	list(c, &m.Peers, maxCensus, func(c *codec, census *Census) {
+		c.string(&census.Role, MaxNameBytes)
+		c.string(&census.Reach, MaxNameBytes)
+		number(c, &census.Count)
+	})
+	c.bool(&m.Ready)
+	number(c, &m.CatalogVersion)
+	number(c, &m.Donors)
+	number(c, &m.Followers)
+	number(c, &m.Suspects)
+	number(c, &m.Networks)
+	number(c, &m.DiskBytes)
+	number(c, &m.FreeBytes)
+	number(c, &m.Orders)
+	c.bool(&m.AtRest)
+}
+
+func (c *codec) modelStatus(m *ModelStatus) {
+	c.string(&m.Name, MaxNameBytes)
+	number(c, &m.Slices)
+	number(c, &m.LeastCopies)
+	number(c, &m.Bytes)
+	list(c, &m.ByCopies, MaxCopiesKept+1, number[int])
+	number(c, &m.AtRisk)
+	list(c, &m.ByCause, int(Causes), number[int])
+	list(c, &m.Risks, MaxRisks, func(c *codec, r *Risk) {
+		number(c, &r.Index)
+		number(c, &r.Copies)
+		bounded(c, &r.Cause, Causes-1)
+	})
+}
