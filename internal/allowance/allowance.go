@@ -1,0 +1,92 @@
+// Package allowance keeps a node within a monthly data cap.
+//
+// A donor that has used up its month leaves the swarm altogether. If it stayed and refused to send, the trackers
+// would go on counting copies that nobody can fetch.
+package allowance
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"time"
+)
+
+const (
+	// checkEvery bounds how far a fast link can run over the cap.
+	checkEvery = time.Second
+	// saveEvery bounds how much traffic a crash can forget.
+	saveEvery = time.Minute
+	// recheckMonthEvery stands in for one long timer, which would stop while the machine sleeps.
+	recheckMonthEvery = time.Hour
+)
+
+// Config says what to run, and on what allowance.
+type Config struct {
+	LedgerPath string // where the month's total is kept between runs
+	CapBytes   int64  // sent and received together, in a calendar month of local time; 0 is no cap
+	// Moved returns a running total of bytes sent and received, which never falls.
+	Moved func() int64
+	// Work moves data until its context ends. It is called again in each new month that follows a used-up one.
+	Work func(context.Context) error
+	Log  *slog.Logger
+}
+
+var errUsedUp = errors.New("the monthly allowance is used up")
+
+// Run keeps cfg.Work running whenever the month has allowance left. It returns when ctx ends or the work does.
+func Run(ctx context.Context, cfg Config) error {
+	if cfg.CapBytes == 0 {
+		return cfg.Work(ctx)
+	}
+	book, err := openLedger(cfg.LedgerPath, cfg.Moved)
+	if err != nil {
+		return err
+	}
+	for {
+		if book.update(time.Now()) < cfg.CapBytes {
+			if err := work(ctx, cfg, book); !errors.Is(err, errUsedUp) {
+				return err
+			}
+		}
+		cfg.Log.Warn("this month's data cap is reached; resting until next month", "cap_bytes", cfg.CapBytes)
+		for book.update(time.Now()) >= cfg.CapBytes {
+			select {
+			case <-ctx.Done():
+				return nil
+			case <-time.After(recheckMonthEvery):
+			}
+		}
+	}
+}
+
+// work runs cfg.Work until it ends, or stops it and returns errUsedUp.
+func work(ctx context.Context, cfg Config, book *ledger) error {
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	done := make(chan error, 1)
+	go func() { done <- cfg.Work(ctx) }()
+
+	save := func() {
+		book.update(time.Now())
+		if err := book.save(); err != nil {
+			cfg.Log.Warn("cannot record this month's traffic", "err", err)
+		}
+	}
+	defer save()
+	checks, saves := time.Tick(checkEvery), time.Tick(saveEvery)
+	for {
+		select {
+		case <-saves:
+			save()
+		case now := <-checks:
+			if book.update(now) >= cfg.CapBytes {
+				stop(errUsedUp)
+			}
+		case err := <-done:
+			if errors.Is(context.Cause(ctx), errUsedUp) {
+				return errUsedUp
+			}
+			return err
+		}
+	}
+}

@@ -1,0 +1,58 @@
+package allowance
+
+import (
+	"context"
+	"log/slog"
+	"path/filepath"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+const day = 24 * time.Hour
+
+// runFor runs a node that moves one byte a second, and returns how many it moved.
+func runFor(t *testing.T, d time.Duration, ledgerPath string, capBytes int64) int64 {
+	ctx, cancel := context.WithTimeout(t.Context(), d)
+	defer cancel()
+	var moved atomic.Int64
+	err := Run(ctx, Config{
+		LedgerPath: ledgerPath, CapBytes: capBytes, Moved: moved.Load, Log: slog.New(slog.DiscardHandler),
+		Work: func(ctx context.Context) error {
+			for wait := time.Second / 2; ; wait = time.Second {
+				select {
+				case <-ctx.Done():
+					return nil
+				case <-time.After(wait):
+					moved.Add(1)
+				}
+			}
+		},
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return moved.Load()
+}
+
+func TestCapHoldsAcrossRestartsAndRenewsMonthly(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		time.Sleep(2 * day) // clear of the month's edge in every time zone
+		path := filepath.Join(t.TempDir(), "traffic.json")
+		for _, step := range []struct {
+			name string
+			d    time.Duration
+			want int64
+		}{
+			{"within the cap", 30 * time.Second, 30},
+			{"the rest of it, after a restart", day, 70},
+			{"nothing more this month", day, 0},
+			{"all of the next month's", 31 * day, 100},
+		} {
+			if got := runFor(t, step.d, path, 100); got != step.want {
+				t.Errorf("%s: moved %d bytes, want %d", step.name, got, step.want)
+			}
+		}
+	})
+}

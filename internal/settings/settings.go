@@ -1,0 +1,105 @@
+// Package settings fills in a command's flags from the environment and from a configuration file.
+//
+// A setting has one name. The flag --max-upload is the variable KESTREL_MAX_UPLOAD and the key max-upload,
+// and they take precedence in that order.
+package settings
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strings"
+
+	"github.com/BurntSushi/toml"
+	"github.com/spf13/pflag"
+)
+
+// FileName is the configuration file's name in the data folder.
+const FileName = "config.toml"
+
+// annotation marks the flags that are settings. Others, such as a model's name, belong to one invocation.
+const annotation = "setting"
+
+// Declare makes the named flags settings.
+func Declare(flags *pflag.FlagSet, names ...string) {
+	for _, name := range names {
+		flags.Lookup(name).Annotations = map[string][]string{annotation: nil}
+	}
+}
+
+// IsSetting reports whether a flag, which may be nil, was declared a setting.
+func IsSetting(flag *pflag.Flag) bool {
+	if flag == nil {
+		return false
+	}
+	_, ok := flag.Annotations[annotation]
+	return ok
+}
+
+// FromEnvironment gives each setting that is still unset the value of its variable.
+func FromEnvironment(flags *pflag.FlagSet) error {
+	var errs []error
+	flags.VisitAll(func(flag *pflag.Flag) {
+		variable := "KESTREL_" + strings.ToUpper(strings.ReplaceAll(flag.Name, "-", "_"))
+		if value := os.Getenv(variable); value != "" && IsSetting(flag) && !flag.Changed {
+			if err := flags.Set(flag.Name, value); err != nil {
+				errs = append(errs, fmt.Errorf("%s: %w", variable, err))
+			}
+		}
+	})
+	if len(errs) > 0 {
+		return errs[0]
+	}
+	return nil
+}
+
+// FromFile gives each setting that is still unset its value in the file at path, if there is one.
+// The file serves all commands, so known says which keys any of them takes; others are mistakes.
+func FromFile(flags *pflag.FlagSet, path string, known func(key string) bool) error {
+	var values map[string]any
+	if _, err := toml.DecodeFile(path, &values); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	for _, key := range slices.Sorted(maps.Keys(values)) {
+		if !known(key) {
+			return fmt.Errorf("%s: there is no setting %q", path, key)
+		}
+		if flag := flags.Lookup(key); !IsSetting(flag) || flag.Changed {
+			continue
+		}
+		list, ok := values[key].([]any)
+		if !ok {
+			list = []any{values[key]}
+		}
+		for _, value := range list {
+			if err := flags.Set(key, fmt.Sprint(value)); err != nil {
+				return fmt.Errorf("%s: %w", path, err)
+			}
+		}
+	}
+	return nil
+}
+
+// DefaultDataDir returns where this platform keeps a program's large files, or "" if the user has no home.
+func DefaultDataDir() string {
+	home, err := os.UserHomeDir()
+	switch {
+	case runtime.GOOS == "windows" && os.Getenv("LocalAppData") != "":
+		return filepath.Join(os.Getenv("LocalAppData"), "Kestrel")
+	case os.Getenv("XDG_DATA_HOME") != "":
+		return filepath.Join(os.Getenv("XDG_DATA_HOME"), "kestrel")
+	case err != nil:
+		return ""
+	case runtime.GOOS == "darwin":
+		return filepath.Join(home, "Library", "Application Support", "Kestrel")
+	default:
+		return filepath.Join(home, ".local", "share", "kestrel")
+	}
+}

@@ -1,0 +1,31 @@
+package units
+
+import "testing"
+
+func TestBytes(t *testing.T) {
+	for text, want := range map[string]Bytes{"0": 0, "512": 512, "20GB": 20 * GB, "1.5 mb": 1500 * KB, "1KiB": 1024} {
+		var got Bytes
+		if err := got.Set(text); err != nil || got != want {
+			t.Errorf("Set(%q) = %d, %v; want %d", text, got, err, want)
+		}
+	}
+	for _, text := range []string{"", "lots", "-1GB", "20 parsecs", "10EB"} {
+		if err := new(Bytes).Set(text); err == nil {
+			t.Errorf("Set(%q) succeeded", text)
+		}
+	}
+}
+
+func TestBytesPerS(t *testing.T) {
+	for text, want := range map[string]BytesPerS{
+		"0": 0, "2MB": 2e6, "2MB/s": 2e6, "20Mbit": 2.5e6, "20Mbit/s": 2.5e6, "1Gbps": 125e6, "1bit": 1,
+	} {
+		var got BytesPerS
+		if err := got.Set(text); err != nil || got != want {
+			t.Errorf("Set(%q) = %d, %v; want %d", text, got, err, want)
+		}
+	}
+	if err := new(BytesPerS).Set("fast"); err == nil {
+		t.Error(`Set("fast") succeeded`)
+	}
+}
