@@ -10,10 +10,13 @@ import (
 	"runtime"
 )
 
+// TempSuffix ends the name of a file that is still being written.
+const TempSuffix = ".tmp"
+
 // WriteFile replaces the file at path. When it returns nil, the new contents
 // are on disk under that name.
 func WriteFile(path string, data []byte, perm fs.FileMode) error {
-	f, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".*.tmp")
+	f, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".*"+TempSuffix)
 	if err != nil {
 		return err
 	}
