@@ -1,0 +1,141 @@
+package index
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// draw is a weighted random choice of peers for one asker. Each candidate runs
+// a race whose time is exponential with its weight as the rate; the order of
+// finishing is then a weighted draw without replacement.
+type draw struct {
+	x             *Index
+	asker         *Peer
+	weight        func(*Peer) float64
+	reachableOnly bool
+}
+
+type candidate struct {
+	peer   *Peer
+	whole  bool
+	walled bool // it has no direct path to the asker
+	time   float64
+}
+
+func (x *Index) newDraw(asker *Peer, weight func(*Peer) float64) draw {
+	x.draws++
+	x.candidates = x.candidates[:0]
+	asker.drawn = x.draws
+	return draw{x: x, asker: asker, weight: weight}
+}
+
+func (d *draw) enter(p *Peer, whole bool) {
+	if p.drawn == d.x.draws || !p.serves() {
+		return
+	}
+	p.drawn = d.x.draws
+	walled := !d.asker.Reach.Meets(p.Reach)
+	if walled && d.reachableOnly {
+		return
+	}
+	d.x.candidates = append(d.x.candidates, candidate{p, whole, walled, d.x.rng.ExpFloat64() / d.weight(p)})
+}
+
+// enterHolders enters about most of the donors that have s, and as many chatters.
+func (d *draw) enterHolders(s *Slice, most int) {
+	for _, holders := range [...][]*Peer{s.donors, s.chatters} {
+		for i := range min(most, len(holders)) {
+			if len(holders) > most {
+				i = d.x.rng.IntN(len(holders))
+			}
+			d.enter(holders[i], true)
+		}
+	}
+}
+
+func (d *draw) enterFetchers(s *Slice, now time.Time) {
+	for _, f := range s.fetchers {
+		if f.current(now) {
+			d.enter(f.peer, f.peer.Holds(s))
+		}
+	}
+}
+
+// winners returns the first n, with room for spare more. Those that the asker
+// can reach come first. Fetchers may have nothing yet, so they cannot crowd
+// holders out: they get at most half of the places that holders could fill.
+func (d *draw) winners(n, spare int) []wire.Source {
+	all := d.x.candidates
+	slices.SortFunc(all, func(a, b candidate) int {
+		switch {
+		case a.walled == b.walled:
+			return cmp.Compare(a.time, b.time)
+		case b.walled:
+			return -1
+		}
+		return 1
+	})
+	holders := 0
+	for _, c := range all {
+		if c.whole {
+			holders++
+		}
+	}
+	fetchers := n - min(holders, (n+1)/2)
+	sources := make([]wire.Source, 0, min(n, len(all))+spare)
+	for _, c := range all {
+		if len(sources) == n {
+			break
+		}
+		if !c.whole {
+			if fetchers--; fetchers < 0 {
+				continue
+			}
+		}
+		sources = append(sources, c.peer.source(c.whole))
+	}
+	return sources
+}
+
+func (p *Peer) source(whole bool) wire.Source {
+	return wire.Source{Peer: p.Peer, Whole: whole, UpBytesPerS: p.UpBytesPerS, Load: p.Load}
+}
+
+// uplinks keeps the geometric mean of the uplinks that peers have measured,
+// which a few wild claims hardly move.
+type uplinks struct {
+	logSum  float64
+	count   int
+	typical float64 // zero while there are none
+}
+
+func (u *uplinks) change(from, to int64) {
+	if from == to {
+		return
+	}
+	if from > 0 {
+		u.logSum, u.count = u.logSum-math.Log(float64(from)), u.count-1
+	}
+	if to > 0 {
+		u.logSum, u.count = u.logSum+math.Log(float64(to)), u.count+1
+	}
+	if u.count == 0 {
+		*u = uplinks{}
+		return
+	}
+	u.typical = math.Exp(u.logSum / float64(u.count))
+}
+
+// Uplink returns p's uplink as a multiple of the typical one. It is p's own
+// word, so it is believed only within limits.
+func (x *Index) Uplink(p *Peer) float64 {
+	const limit = 32
+	if p.UpBytesPerS == 0 {
+		return 1
+	}
+	return min(max(float64(p.UpBytesPerS)/x.uplinks.typical, 1.0/limit), limit)
+}

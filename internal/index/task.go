@@ -1,0 +1,149 @@
+package index
+
+import (
+	"math"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// A task that is overdue stays with its donor, which may yet finish it, but is
+// no longer planned on. So a slow or lazy donor delays a slice only this long.
+const (
+	RepairPatience = 30 * time.Second
+	patience       = 60 * time.Second // for other tasks
+	taskLifetime   = 10 * time.Minute
+)
+
+// Task is an order that a donor is carrying out. Tasks count for planning,
+// never for the promise.
+type Task struct {
+	Donor    *Peer
+	Slice    *Slice
+	Class    wire.Class
+	Evict    bool // rather than fetch
+	FromSeed bool // no volunteer had the slice
+
+	Overdue bool
+	began   time.Time
+}
+
+// Tasks returns what p has been told to do. The caller must not change the list.
+func (p *Peer) Tasks() []*Task { return p.tasks }
+
+// Task returns p's task for s, or nil.
+func (p *Peer) Task(s *Slice) *Task {
+	for _, t := range p.tasks {
+		if t.Slice == s {
+			return t
+		}
+	}
+	return nil
+}
+
+// FailedAt returns when p last failed at a task.
+func (p *Peer) FailedAt() time.Time { return p.failedAt }
+
+// Pace returns about how many tasks p finished in the last second.
+func (p *Peer) Pace(now time.Time) int { return int(p.pace.read(now)) }
+
+// Work sums up the tasks in hand.
+type Work struct {
+	Tasks     int // overdue ones too
+	Evictions int
+	FromSeed  int
+	SeedPace  int // tasks from the seed finished in about the last second
+}
+
+// Work returns the sums of all donors' tasks.
+func (x *Index) Work(now time.Time) Work {
+	return Work{Tasks: x.tasks, Evictions: x.evictions, FromSeed: x.fromSeed, SeedPace: int(x.seedPace.read(now))}
+}
+
+// Begin records a task. It ends when the donor reports on the slice, or stops
+// being counted.
+func (x *Index) Begin(task Task, now time.Time) {
+	t := &task
+	t.began = now
+	t.Donor.tasks = append(t.Donor.tasks, t)
+	t.Slice.tasks = append(t.Slice.tasks, t)
+	x.tasks++
+	x.tally(t, 1)
+}
+
+func (x *Index) tally(t *Task, change int) {
+	if t.Evict {
+		x.evictions += change
+	} else {
+		t.Slice.incoming += int32(change)
+	}
+	if t.FromSeed {
+		x.fromSeed += change
+	}
+}
+
+// giveUpOn stops planning on t.
+func (x *Index) giveUpOn(t *Task) {
+	if !t.Overdue {
+		t.Overdue = true
+		t.Slice.tasks = unordered(t.Slice.tasks, t)
+		x.tally(t, -1)
+	}
+}
+
+func (x *Index) end(t *Task) {
+	x.giveUpOn(t)
+	t.Donor.tasks = unordered(t.Donor.tasks, t)
+	x.tasks--
+}
+
+func (x *Index) endTasks(p *Peer, which func(*Task) bool) {
+	for i := len(p.tasks) - 1; i >= 0; i-- {
+		if which(p.tasks[i]) {
+			x.end(p.tasks[i])
+		}
+	}
+}
+
+// finish ends p's task for s, if it has one, as done.
+func (x *Index) finish(p *Peer, s *Slice, now time.Time) {
+	t := p.Task(s)
+	if t == nil {
+		return
+	}
+	x.end(t)
+	p.pace.mark(now)
+	if t.FromSeed {
+		x.seedPace.mark(now)
+	}
+}
+
+func (x *Index) ageTasks(now time.Time) {
+	for _, p := range x.donors {
+		x.endTasks(p, func(t *Task) bool {
+			age := now.Sub(t.began)
+			if age >= patience || (t.Class == wire.ClassRepair && age >= RepairPatience) {
+				x.giveUpOn(t)
+			}
+			return age >= taskLifetime
+		})
+	}
+}
+
+// meter counts events, and forgets them at such a rate that it reads about the
+// number in the last second.
+type meter struct {
+	count float64
+	at    time.Time
+}
+
+func (m *meter) read(now time.Time) float64 {
+	const forgotten = 10 * time.Second
+	age := now.Sub(m.at)
+	if age >= forgotten {
+		return 0
+	}
+	return m.count * math.Exp(-age.Seconds())
+}
+
+func (m *meter) mark(now time.Time) { m.count, m.at = m.read(now)+1, now }

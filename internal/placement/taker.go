@@ -1,0 +1,184 @@
+package placement
+
+import (
+	"math"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/index"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+const (
+	restAfterFailure = 3 * time.Second
+	sampledTakers    = 8 // weighed for each copy
+)
+
+// Repairs have slots of their own, so that they never queue behind extra copies.
+const lanes = 2
+
+func lane(class wire.Class) int {
+	if class == wire.ClassRepair {
+		return 0
+	}
+	return 1
+}
+
+// taker is a donor that takes this tracker's orders.
+type taker struct {
+	*index.Peer
+	roomBytes int64 // free, and not spoken for
+	slots     [lanes]int
+}
+
+type takers struct {
+	all         []taker
+	idle        [lanes][]*taker // likely to have a slot and room
+	counted     int             // donors, whomever they follow
+	anyDialable bool
+}
+
+// enlist finds the donors that can be given orders. One that has just failed or
+// is late sits the round out, so that no slice waits for it.
+func (r *round) enlist() {
+	r.takers.all = make([]taker, 0, len(r.x.Donors()))
+	for _, p := range r.x.Donors() {
+		if !p.Counted() {
+			continue
+		}
+		if r.takers.counted++; !p.Following {
+			continue
+		}
+		t, late := taker{Peer: p, roomBytes: p.FreeBytes, slots: r.Policy.slots(p.Pace(r.now))}, false
+		for _, task := range p.Tasks() {
+			t.slots[lane(task.Class)]--
+			late = late || (task.Overdue && task.Class == wire.ClassRepair)
+			if !task.Evict {
+				t.roomBytes -= task.Slice.Bytes()
+			}
+		}
+		if late || r.now.Sub(p.FailedAt()) < restAfterFailure {
+			r.waiting = true
+			continue
+		}
+		r.takers.all = append(r.takers.all, t)
+		r.takers.anyDialable = r.takers.anyDialable || dialable(p)
+		for lane, slots := range t.slots {
+			if slots > 0 {
+				r.takers.idle[lane] = append(r.takers.idle[lane], &r.takers.all[len(r.takers.all)-1])
+			}
+		}
+	}
+}
+
+// reserveBytes is the room that only copies below the Floor may take, so that
+// most repairs need not wait for an eviction.
+func reserveBytes(p *index.Peer) int64 { return p.DiskBytes / 20 }
+
+func (t *taker) fits(s *index.Slice, level int) bool {
+	if level < Floor {
+		return t.roomBytes >= s.Bytes()
+	}
+	return t.roomBytes-reserveBytes(t.Peer) >= s.Bytes()
+}
+
+// choose returns a donor for another copy of s. If there is none, full says
+// that it is for want of room, rather than of a free slot.
+func (r *round) choose(s *index.Slice, class wire.Class, level int) (chosen *taker, full bool) {
+	// Anyone can fetch from a donor that can be dialled, so that copy comes first.
+	if needDialable := r.takers.anyDialable && !hasDialable(s); needDialable {
+		chosen, full = r.chooseAmong(s, class, level, true)
+		if !full || r.x.Copies(s)+s.Incoming() >= r.Policy.Ample {
+			return chosen, full
+		}
+	}
+	return r.chooseAmong(s, class, level, false)
+}
+
+func (r *round) chooseAmong(s *index.Slice, class wire.Class, level int, onlyDialable bool) (chosen *taker, full bool) {
+	best := math.Inf(1)
+	weigh := func(t *taker) {
+		if time := r.rng.ExpFloat64() / r.worth(t, s); time < best {
+			chosen, best = t, time
+		}
+	}
+	suits := func(t *taker) bool { return (!onlyDialable || dialable(t.Peer)) && mayHold(r.x, t.Peer, s) }
+
+	idle := &r.takers.idle[lane(class)]
+	for tries := 0; tries < sampledTakers && len(*idle) > 0; {
+		i := r.rng.IntN(len(*idle))
+		t := (*idle)[i]
+		if t.slots[lane(class)] <= 0 || !t.fits(s, level) {
+			(*idle)[i] = (*idle)[len(*idle)-1]
+			*idle = (*idle)[:len(*idle)-1]
+			continue
+		}
+		if tries++; suits(t) {
+			weigh(t)
+		}
+	}
+	if chosen != nil {
+		return chosen, false
+	}
+
+	full = true
+	for i := range r.takers.all {
+		t := &r.takers.all[i]
+		free := t.slots[lane(class)] > 0
+		if (free || full) && t.fits(s, level) && suits(t) {
+			if full = false; free {
+				weigh(t)
+			}
+		}
+	}
+	return chosen, full
+}
+
+// worth is the weight of a donor in the draw for a copy of s. Favouring room
+// fills all disks at about the same time, so that the last copies still have a
+// choice of donors.
+func (r *round) worth(t *taker, s *index.Slice) float64 {
+	worth := float64(t.roomBytes) / float64(max(t.DiskBytes, t.roomBytes, 1)) * r.x.Uplink(t.Peer)
+	if dialable(t.Peer) {
+		worth *= 2
+	}
+	if inNetwork(s, t.Peer) > 0 {
+		worth /= 8
+	}
+	return max(worth, math.SmallestNonzeroFloat32)
+}
+
+// mayHold reports whether a copy of s on p would add to its count.
+func mayHold(x *index.Index, p *index.Peer, s *index.Slice) bool {
+	return !p.Holds(s) && p.Task(s) == nil &&
+		(x.Networks() < index.SpreadNetworks || inNetwork(s, p) < index.PerNetwork)
+}
+
+// inNetwork counts the copies of s, made and on their way, in p's network.
+func inNetwork(s *index.Slice, p *index.Peer) (n int) {
+	for _, holder := range s.Donors() {
+		if holder.Network == p.Network && holder.Counted() {
+			n++
+		}
+	}
+	for _, t := range s.Tasks() {
+		if t.Donor.Network == p.Network && !t.Evict {
+			n++
+		}
+	}
+	return n
+}
+
+func dialable(p *index.Peer) bool { return p.Reach == wire.ReachDialable }
+
+// hasDialable reports whether a donor that can be dialled has s, or soon will.
+func hasDialable(s *index.Slice) bool {
+	if s.Dialable() > 0 {
+		return true
+	}
+	for _, t := range s.Tasks() {
+		if !t.Evict && dialable(t.Donor) {
+			return true
+		}
+	}
+	return false
+}
