@@ -1,0 +1,90 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"os"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/manifest"
+)
+
+// Check reads every durable slice, and drops the damaged ones. A donor does this
+// before it reports what an old disk holds. An error means that ctx ended, or
+// that some slice could be neither cleared nor condemned.
+func (s *Store) Check(ctx context.Context) error {
+	var first error
+	for _, hash := range s.List() {
+		if ctx.Err() != nil {
+			return context.Cause(ctx)
+		}
+		if _, err := s.check(hash); first == nil && undecided(err) {
+			first = err
+		}
+	}
+	return first
+}
+
+// Scrub checks every slice about once a period, at an even pace, until ctx ends.
+// Without it, rot in a slice that nobody asks for would count as a copy for ever.
+func (s *Store) Scrub(ctx context.Context, period time.Duration) {
+	// A store that is nearly empty now may be full soon, so its round is short.
+	const leastSteps = 100
+	for {
+		hashes := s.List()
+		pause := period / time.Duration(max(len(hashes), leastSteps))
+		// A machine that is never up for a whole period still gets everywhere.
+		rand.Shuffle(len(hashes), func(i, j int) { hashes[i], hashes[j] = hashes[j], hashes[i] })
+		for _, hash := range hashes {
+			if _, err := s.check(hash); undecided(err) {
+				s.opts.Log.Warn("cannot check a slice", "err", err)
+			}
+			if !sleep(ctx, pause) {
+				return
+			}
+		}
+		if !sleep(ctx, pause) {
+			return
+		}
+	}
+}
+
+// check verifies a durable slice, and returns its path. It opens the file
+// afresh, since a cached handle would hide that the file has been replaced or
+// deleted, or that its hashes have rotted.
+func (s *Store) check(hash manifest.Hash) (path string, err error) {
+	s.mu.Lock()
+	e, err := s.findLocked(hash)
+	if err == nil && !e.durable {
+		err = ErrMissing
+	}
+	s.mu.Unlock()
+	if err != nil {
+		return "", sliceError(hash, err)
+	}
+	name := fileName(e.slice, true)
+	f, err := s.disk.Open(name, os.O_RDONLY)
+	if err == nil {
+		err = verifyFile(f, e.slice)
+		f.Close()
+	}
+	if err != nil {
+		return "", s.judge(e, err)
+	}
+	return s.disk.Path(name), nil
+}
+
+func undecided(err error) bool {
+	return err != nil && !errors.Is(err, ErrRotten) && !errors.Is(err, ErrMissing)
+}
+
+// sleep reports whether d passed before ctx ended.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

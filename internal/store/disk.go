@@ -1,0 +1,114 @@
+package store
+
+import (
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"syscall"
+)
+
+// disk is all that a Store asks of its folder. Tests put one in its place that
+// fills up, fails, and forgets whatever was not synced.
+type disk interface {
+	// Open takes the flags of os.OpenFile.
+	Open(name string, flag int) (file, error)
+	Rename(from, to string) error
+	Remove(name string) error
+	List() ([]fs.DirEntry, error)
+	// Sync makes the folder's names durable.
+	Sync() error
+	FreeBytes() (int64, error)
+	Path(name string) string
+	Close() error
+}
+
+type file interface {
+	io.ReaderAt
+	io.WriterAt
+	io.Closer
+	Sync() error
+}
+
+// folder is the real disk. It goes through os.Root because, on Windows, files
+// opened that way can be renamed and deleted while they are being read.
+type folder struct {
+	*os.Root
+	gate         gate
+	parentSynced bool
+}
+
+func openFolder(dir string) (*folder, error) {
+	dir, err := filepath.Abs(dir)
+	if err != nil {
+		return nil, err
+	}
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, err
+	}
+	root, err := os.OpenRoot(dir)
+	if err != nil {
+		return nil, err
+	}
+	return &folder{Root: root, gate: newGate()}, nil
+}
+
+func (d *folder) Open(name string, flag int) (file, error) {
+	defer d.gate.enter().leave()
+	f, err := d.OpenFile(name, flag, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	return gatedFile{f, d.gate}, nil
+}
+
+func (d *folder) List() ([]fs.DirEntry, error) { return os.ReadDir(d.Name()) }
+
+// Sync is not safe for concurrent use. The folder's own name is synced here,
+// once, so that starting with an empty disk waits for no sync.
+func (d *folder) Sync() error {
+	if !d.parentSynced {
+		if err := syncFolder(filepath.Dir(d.Name())); err != nil {
+			return err
+		}
+		d.parentSynced = true
+	}
+	return syncFolder(d.Name())
+}
+
+func (d *folder) FreeBytes() (int64, error) { return FreeBytes(d.Name()) }
+
+func (d *folder) Path(name string) string { return filepath.Join(d.Name(), name) }
+
+// A gate bounds the reads and writes in progress. Each one that blocks takes a
+// thread, and a slow disk is no faster for being asked by a hundred peers at once.
+type gate chan struct{}
+
+func newGate() gate { return make(gate, 2) }
+
+func (g gate) enter() gate { g <- struct{}{}; return g }
+
+func (g gate) leave() { <-g }
+
+// gatedFile leaves Sync outside the gate, so that no read waits for one.
+type gatedFile struct {
+	*os.File
+	gate gate
+}
+
+func (f gatedFile) ReadAt(p []byte, offset int64) (int, error) {
+	defer f.gate.enter().leave()
+	return f.File.ReadAt(p, offset)
+}
+
+func (f gatedFile) WriteAt(p []byte, offset int64) (int, error) {
+	defer f.gate.enter().leave()
+	return f.File.WriteAt(p, offset)
+}
+
+// lost reports whether err shows that a file's bytes are gone. Other errors,
+// such as having too many files open, are no reason to give up a good copy.
+func lost(err error) bool {
+	return errors.Is(err, io.EOF) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EIO)
+}

@@ -1,0 +1,98 @@
+package store
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/kestrel-commons/kestrel/internal/manifest"
+)
+
+// Hashes implements Reader.
+func (s *Store) Hashes(slice manifest.Slice) (hashes manifest.ChunkHashes, err error) {
+	err = s.use(slice.Hash, manifest.ChunkSet{}, func(h *handle) error {
+		hashes = h.hashes
+		return nil
+	})
+	return hashes, err
+}
+
+// ReadChunks implements Reader. Serving a peer does not count as use: it is the
+// owner's chats that decide what a full store keeps.
+func (s *Store) ReadChunks(slice manifest.Slice, first, count int, buf []byte) (data []byte, err error) {
+	if !inRange(slice, first, count) {
+		return nil, sliceError(slice.Hash, ErrMissing)
+	}
+	err = s.use(slice.Hash, manifest.ChunkRange(first, count), func(h *handle) (err error) {
+		data, err = readChunks(h.file, h.hashes, first, count, buf)
+		return err
+	})
+	return data, err
+}
+
+// Read returns a whole, verified slice, in buf if it fits.
+func (s *Store) Read(slice manifest.Slice, buf []byte) ([]byte, error) {
+	return s.ReadChunks(slice, 0, slice.Chunks(), buf)
+}
+
+// Path verifies a whole slice, and returns a file that starts with it. The file
+// keeps its name and contents for as long as the slice is pinned.
+func (s *Store) Path(ctx context.Context, slice manifest.Slice) (string, error) {
+	if !s.Durable(slice.Hash) {
+		if err := s.Sync(ctx); err != nil {
+			return "", err
+		}
+	}
+	return s.check(slice.Hash)
+}
+
+// use calls f with the loaded handle of a slice, if it has the chunks needed.
+func (s *Store) use(hash manifest.Hash, need manifest.ChunkSet, f func(*handle) error) error {
+	s.mu.Lock()
+	e, err := s.findLocked(hash)
+	if err == nil && !need.Minus(e.have).Empty() {
+		err = ErrMissing
+	}
+	if err != nil {
+		s.mu.Unlock()
+		return sliceError(hash, err)
+	}
+	h := s.borrowLocked(e)
+	s.mu.Unlock()
+
+	if err = s.load(h); err == nil {
+		err = f(h)
+	}
+	s.giveBack(h)
+	return s.judge(e, err)
+}
+
+func (s *Store) findLocked(hash manifest.Hash) (*entry, error) {
+	if s.closed {
+		return nil, ErrClosed
+	}
+	if e := s.entries[hash]; e != nil {
+		return e, nil
+	}
+	return nil, ErrMissing
+}
+
+// judge turns the outcome of using e's file into one of the package's errors,
+// and drops the slice if the file is at fault.
+func (s *Store) judge(e *entry, err error) error {
+	if err == nil {
+		return nil
+	}
+	s.mu.Lock()
+	dropped := e.dropped()
+	s.mu.Unlock()
+	switch {
+	case dropped:
+		err = ErrMissing
+	case damaged(err):
+		s.discard(e, err)
+		err = fmt.Errorf("%w (%s)", ErrRotten, err.Error())
+	case diskFull(err):
+		err = fmt.Errorf("%w: %w", ErrFull, err)
+	}
+	return sliceError(e.slice.Hash, err)
+}

@@ -1,0 +1,109 @@
+package store
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/kestrel-commons/kestrel/internal/manifest"
+)
+
+// maxAbandoned bounds the unfinished slices that are kept in case they are
+// wanted again. Open has to read them all.
+const maxAbandoned = 64
+
+// Pin spares slices from eviction until release is called, and counts as a use
+// of them. They need not be here yet.
+func (s *Store) Pin(hashes ...manifest.Hash) (release func()) {
+	hashes = slices.Clone(hashes)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, h := range hashes {
+		s.pins[h]++
+		if e := s.entries[h]; e != nil {
+			s.byState[e.state].order.MoveToBack(e.place)
+		}
+	}
+	return sync.OnceFunc(func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		for _, h := range hashes {
+			if s.pins[h]--; s.pins[h] == 0 {
+				delete(s.pins, h)
+			}
+		}
+	})
+}
+
+// Abandon gives up the room reserved for an unfinished slice. Its chunks stay,
+// for a later Begin to resume from, until something else needs the room.
+func (s *Store) Abandon(h manifest.Hash) {
+	s.naming.Lock()
+	defer s.naming.Unlock()
+	s.drop(func() []*entry {
+		e := s.entries[h]
+		if e == nil || e.state != filling {
+			return nil
+		}
+		if e.have.Empty() {
+			return []*entry{e}
+		}
+		s.shelveLocked(e, abandoned)
+		if kept := &s.byState[abandoned].order; kept.Len() > maxAbandoned {
+			return []*entry{kept.Front().Value.(*entry)}
+		}
+		return nil
+	})
+}
+
+// makeRoom frees enough for a new slice, or else frees nothing. The caller
+// holds naming.
+func (s *Store) makeRoom(needBytes int64, evict bool) error {
+	freeBytes, err := s.disk.FreeBytes()
+	if err != nil {
+		return err
+	}
+	s.drop(func() (victims []*entry) {
+		var heldBytes, owedBytes int64
+		for i := range s.byState {
+			heldBytes += s.byState[i].bytes
+		}
+		for e := range s.byState[filling].all() {
+			owedBytes += int64(e.slice.Bytes) - e.writtenBytes()
+		}
+		overCap := heldBytes + needBytes - s.opts.CapBytes
+		overDisk := owedBytes + needBytes + s.opts.HeadroomBytes - freeBytes
+
+		take := func(from state) {
+			for e := range s.byState[from].all() {
+				if overCap <= 0 && overDisk <= 0 {
+					return
+				}
+				if from == abandoned || s.pins[e.slice.Hash] == 0 {
+					victims = append(victims, e)
+					overCap -= int64(e.slice.Bytes)
+					overDisk -= e.writtenBytes()
+				}
+			}
+		}
+		take(abandoned)
+		if evict {
+			take(whole)
+		}
+		switch {
+		case overCap > 0:
+			err = fmt.Errorf("%w: the cap of %d bytes is taken", ErrFull, s.opts.CapBytes)
+		case overDisk > 0:
+			err = fmt.Errorf("%w: %d bytes are free, and %d must stay so", ErrFull, freeBytes, s.opts.HeadroomBytes)
+		default:
+			return victims
+		}
+		return nil
+	})
+	return err
+}
+
+// writtenBytes is about how much of the disk a slice's sparse file takes.
+func (e *entry) writtenBytes() int64 {
+	return min(int64(e.have.Len())*int64(e.slice.ChunkBytes), int64(e.slice.Bytes))
+}

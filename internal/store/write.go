@@ -1,0 +1,112 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"os"
+
+	"github.com/kestrel-commons/kestrel/internal/manifest"
+)
+
+// Begin reserves room for a slice, and returns the chunks that are here already.
+// It may be repeated. If the room can be had only by evicting whole slices,
+// both evict and Options.Evict must allow that, or it returns ErrFull.
+//
+// The room stays reserved until the slice is whole, abandoned or dropped.
+func (s *Store) Begin(hashes manifest.ChunkHashes, evict bool) (have manifest.ChunkSet, err error) {
+	slice := hashes.Slice()
+	if !plausible(slice) {
+		return have, sliceError(slice.Hash, errors.New("its size is impossible"))
+	}
+	s.naming.Lock()
+	defer s.naming.Unlock()
+	have, err = s.resume(slice.Hash)
+	if errors.Is(err, ErrMissing) {
+		if err = s.makeRoom(int64(slice.Bytes), evict && s.opts.Evict); err == nil {
+			err = s.create(hashes)
+		}
+	}
+	if diskFull(err) {
+		err = fmt.Errorf("%w: %w", ErrFull, err)
+	}
+	if err != nil {
+		return have, sliceError(slice.Hash, err)
+	}
+	return have, nil
+}
+
+func (s *Store) resume(hash manifest.Hash) (manifest.ChunkSet, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	e, err := s.findLocked(hash)
+	if err != nil {
+		return manifest.ChunkSet{}, err
+	}
+	if e.state == abandoned {
+		s.shelveLocked(e, filling)
+	}
+	return e.have, nil
+}
+
+// create makes a slice's file. The hashes go in first, so that after a crash
+// the file itself can tell which of its chunks arrived.
+func (s *Store) create(hashes manifest.ChunkHashes) error {
+	e := &entry{slice: hashes.Slice()}
+	name := e.name()
+	f, err := s.disk.Open(name, os.O_RDWR|os.O_CREATE|os.O_TRUNC)
+	if err != nil {
+		return err
+	}
+	if _, err := f.WriteAt(hashes.Bytes(), int64(e.slice.Bytes)); err != nil {
+		f.Close()
+		s.unlink(name)
+		return err
+	}
+	s.mu.Lock()
+	s.shelveLocked(e, filling)
+	h := s.borrowLocked(e)
+	h.once.Do(func() { h.file, h.hashes = f, hashes })
+	s.mu.Unlock()
+	s.giveBack(h)
+	return nil
+}
+
+// Put writes chunks of a slice that was begun, and reports whether the slice is
+// now whole. They can be read as soon as it returns. It waits for no sync: a
+// whole slice becomes durable shortly after, and Stored then says so.
+//
+// After ErrMissing or ErrRotten the slice must be begun again. After ErrFull
+// the chunks put before are still there.
+func (s *Store) Put(run manifest.Run) (isWhole bool, err error) {
+	slice := run.Slice()
+	if have := s.Have(slice.Hash); !have.Empty() && run.Chunks().Minus(have).Empty() {
+		return have == allChunks(slice), nil
+	}
+	err = s.use(slice.Hash, manifest.ChunkSet{}, func(h *handle) error {
+		offset, _ := slice.Span(run.First(), 1)
+		_, err := h.file.WriteAt(run.Bytes(), int64(offset))
+		isWhole, err = s.record(h.entry, run.Chunks(), err)
+		return err
+	})
+	return isWhole, err
+}
+
+// record notes the outcome of writing chunks.
+func (s *Store) record(e *entry, chunks manifest.ChunkSet, writeErr error) (isWhole bool, err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	switch {
+	case e.dropped():
+		return false, ErrMissing
+	case e.state == whole: // another Put finished it, and ours is of no account
+		return true, nil
+	case writeErr != nil:
+		return false, writeErr
+	}
+	e.have = e.have.Union(chunks)
+	if e.have != allChunks(e.slice) {
+		return false, nil
+	}
+	s.finishLocked(e)
+	return true, nil
+}
