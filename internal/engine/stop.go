@@ -1,0 +1,48 @@
+package engine
+
+import "strings"
+
+// Stopper ends a reply at the first of a request's stop strings, even one that
+// spans several pieces. No part of a stop string is ever let through.
+type Stopper struct {
+	stops []string
+	held  string // might be the start of a stop string
+}
+
+// NewStopper returns a Stopper for one reply. Empty strings are ignored.
+func NewStopper(stops []string) *Stopper {
+	s := new(Stopper)
+	for _, stop := range stops {
+		if stop != "" {
+			s.stops = append(s.stops, stop)
+		}
+	}
+	return s
+}
+
+// Feed takes the reply's next piece. It returns the text that is now safe to
+// emit, which may be none, and whether the reply has ended.
+func (s *Stopper) Feed(piece string) (text string, stopped bool) {
+	text, s.held = s.held+piece, ""
+	end := len(text)
+	for _, stop := range s.stops {
+		if i := strings.Index(text, stop); i >= 0 {
+			end, stopped = min(end, i), true
+		}
+	}
+	if stopped {
+		return text[:end], true
+	}
+	for i := range len(text) {
+		for _, stop := range s.stops {
+			if strings.HasPrefix(stop, text[i:]) {
+				s.held = text[i:]
+				return text[:i], false
+			}
+		}
+	}
+	return text, false
+}
+
+// Rest returns what is still held back when a reply ends for another reason.
+func (s *Stopper) Rest() string { return s.held }

@@ -1,0 +1,88 @@
+package synth
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"slices"
+
+	"lukechampine.com/blake3"
+
+	"github.com/kestrel-commons/kestrel/internal/gguf"
+)
+
+// A model is what the dense slices say.
+type model struct {
+	layers int
+	law    *law
+	dense  state // depends on every dense byte, but not on how they are sliced
+}
+
+// load acquires the dense slices for the length of the turn.
+func (t *turn) load(ctx context.Context) (release func(), err error) {
+	var releases []func()
+	releaseAll := func() {
+		for _, release := range releases {
+			release()
+		}
+	}
+	dense := make([]int, t.layout.Dense())
+	for i := range dense {
+		dense[i] = i
+	}
+	for group := range slices.Chunk(dense, max(1, t.weights.MaxAsk())) {
+		release, err := t.acquire(ctx, group)
+		if err != nil {
+			releaseAll()
+			return nil, err
+		}
+		releases = append(releases, release)
+	}
+	if t.model.Load() == nil {
+		m, err := readModel(&denseReader{read: func(i int) ([]byte, error) { return t.read(ctx, i) }, left: dense})
+		if err != nil {
+			releaseAll()
+			return nil, err
+		}
+		t.model.Store(m)
+	}
+	return releaseAll, nil
+}
+
+func readModel(dense io.Reader) (*model, error) {
+	hasher := blake3.New(32, nil)
+	header, err := gguf.Read(io.TeeReader(dense, hasher))
+	if err != nil {
+		return nil, fmt.Errorf("reading the model's header: %w", err)
+	}
+	spec, err := specOf(header)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := io.Copy(hasher, dense); err != nil {
+		return nil, err
+	}
+	return &model{layers: spec.Layers, law: newLaw(spec), dense: digest(hasher.Sum(nil))}, nil
+}
+
+// denseReader reads slices end to end, with one in memory at a time.
+type denseReader struct {
+	read   func(slice int) ([]byte, error)
+	left   []int
+	unread []byte
+}
+
+func (r *denseReader) Read(p []byte) (n int, err error) {
+	if len(r.unread) == 0 {
+		if len(r.left) == 0 {
+			return 0, io.EOF
+		}
+		if r.unread, err = r.read(r.left[0]); err != nil {
+			return 0, err
+		}
+		r.left = r.left[1:]
+	}
+	n = copy(p, r.unread)
+	r.unread = r.unread[n:]
+	return n, nil
+}

@@ -1,0 +1,111 @@
+package synth
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/kestrel-commons/kestrel/internal/gguf"
+)
+
+// File is the Layout and the Weights of a full local copy of a model. It finds
+// experts by the file's own header, with none of the swarm's code, so that a
+// reply from it is an independent reference.
+//
+// It numbers slices as publishing does by default: the dense bytes in pieces the
+// size of an expert, and then the experts, layer by layer.
+type File struct {
+	file    *gguf.File
+	spec    Spec
+	tensors [][]gguf.Tensor // the experts' matrices, by layer
+}
+
+// OpenFile opens a synthetic model. For any other it returns ErrNotSynthetic.
+func OpenFile(path string) (*File, error) {
+	file, err := gguf.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	f := &File{file: file}
+	if err := f.index(); err != nil {
+		file.Close()
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return f, nil
+}
+
+func (f *File) index() (err error) {
+	if f.spec, err = specOf(f.file.Header); err != nil {
+		return err
+	}
+	f.tensors = make([][]gguf.Tensor, f.spec.Layers)
+	for _, t := range f.file.Tensors {
+		layer, ok := gguf.ExpertLayer(t.Name)
+		if !ok {
+			continue
+		}
+		if layer >= f.spec.Layers || len(t.Dims) != 3 || t.Dims[2] != int64(f.spec.Experts) || t.Offset < int64(f.spec.DenseBytes) {
+			return fmt.Errorf("tensor %.80q does not fit the model's metadata", t.Name)
+		}
+		f.tensors[layer] = append(f.tensors[layer], t)
+	}
+	return nil
+}
+
+// Spec returns the description of the model.
+func (f *File) Spec() Spec { return f.spec }
+
+// Close closes the file.
+func (f *File) Close() error { return f.file.Close() }
+
+// Len implements Layout.
+func (f *File) Len() int { return f.Dense() + f.spec.Layers*f.spec.Experts }
+
+// Dense implements Layout.
+func (f *File) Dense() int { return (f.spec.DenseBytes + f.spec.SliceBytes - 1) / f.spec.SliceBytes }
+
+// Expert implements Layout.
+func (f *File) Expert(layer, expert int) (slice int, ok bool) {
+	ok = layer >= 0 && layer < f.spec.Layers && expert >= 0 && expert < f.spec.Experts
+	return f.Dense() + layer*f.spec.Experts + expert, ok
+}
+
+// Ready implements engine.Weights: everything is.
+func (f *File) Ready([]int) bool { return true }
+
+// Acquire implements engine.Weights, and has nothing to do.
+func (f *File) Acquire(context.Context, []int) (release func(), err error) { return func() {}, nil }
+
+// MaxAsk implements engine.Weights: there is no limit.
+func (f *File) MaxAsk() int { return math.MaxInt }
+
+// Read implements engine.Weights. There is nothing to verify the bytes against:
+// they are the truth.
+func (f *File) Read(_ context.Context, slice int, buf []byte) (data []byte, err error) {
+	if slice < f.Dense() {
+		offset := slice * f.spec.SliceBytes
+		return f.appendAt(buf[:0], int64(offset), min(f.spec.SliceBytes, f.spec.DenseBytes-offset))
+	}
+	slice -= f.Dense()
+	layer, expert := slice/f.spec.Experts, slice%f.spec.Experts
+	data = buf[:0]
+	for _, t := range f.tensors[layer] {
+		each := t.Bytes() / int64(f.spec.Experts)
+		if data, err = f.appendAt(data, t.Offset+int64(expert)*each, int(each)); err != nil {
+			return nil, err
+		}
+	}
+	return data, nil
+}
+
+func (f *File) appendAt(data []byte, offset int64, length int) ([]byte, error) {
+	end := len(data)
+	data = slices.Grow(data, length)[:end+length]
+	_, err := f.file.ReadAt(data[end:], offset)
+	return data, err
+}
+
+// Path implements engine.Weights, by refusing: no file starts with one slice.
+func (f *File) Path(context.Context, int) (string, error) { return "", errors.ErrUnsupported }

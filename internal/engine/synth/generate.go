@@ -1,0 +1,82 @@
+package synth
+
+import (
+	"bufio"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+
+	"lukechampine.com/blake3"
+
+	"github.com/kestrel-commons/kestrel/internal/gguf"
+)
+
+// Generate writes a model to path, which never holds a part of one.
+func Generate(path string, spec Spec) error {
+	if err := spec.check(); err != nil {
+		return err
+	}
+	header, err := spec.header()
+	if err != nil {
+		return err
+	}
+	f, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".*.part")
+	if err != nil {
+		return err
+	}
+	defer os.Remove(f.Name())
+	if err := errors.Join(spec.write(f, header), f.Close()); err != nil {
+		return err
+	}
+	return os.Rename(f.Name(), path)
+}
+
+func (s Spec) write(w io.Writer, header *gguf.Header) error {
+	// The name is in the key so that two models of one seed share no slice.
+	noise := rand.NewChaCha8(blake3.Sum256(binary.LittleEndian.AppendUint64([]byte(s.Name), s.Seed)))
+	out := bufio.NewWriterSize(w, 1<<20)
+	err := gguf.Write(out, header, func(t gguf.Tensor, w io.Writer) error {
+		_, err := io.CopyN(w, noise, t.Bytes())
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return out.Flush()
+}
+
+// header lays out the file: the dense weights, and then the experts. An expert
+// has the usual three matrices, unless the model is too tiny for that.
+func (s Spec) header() (*gguf.Header, error) {
+	if roles := []string{"gate", "up", "down"}; s.SliceBytes >= len(roles) {
+		h, err := s.headerWith(roles...)
+		if err != nil || h.DataOffset < int64(s.DenseBytes) {
+			return h, err
+		}
+	}
+	return s.headerWith("up")
+}
+
+func (s Spec) headerWith(roles ...string) (*gguf.Header, error) {
+	tensors := []gguf.Tensor{{Name: "token_embd.weight", Type: gguf.I8, Dims: []int64{1}}}
+	for layer := range s.Layers {
+		for i, role := range roles {
+			share := (s.SliceBytes + i) / len(roles) // these add up exactly
+			tensors = append(tensors, gguf.Tensor{
+				Name: fmt.Sprintf("blk.%d.ffn_%s_exps.weight", layer, role),
+				Type: gguf.I8,
+				Dims: []int64{int64(share), 1, int64(s.Experts)},
+			})
+		}
+	}
+	draft, err := gguf.NewHeader(s.metadata(), tensors)
+	if err != nil {
+		return nil, err
+	}
+	tensors[0].Dims = []int64{max(1, int64(s.DenseBytes)-draft.DataOffset)}
+	return gguf.NewHeader(s.metadata(), tensors)
+}

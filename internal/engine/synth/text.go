@@ -1,0 +1,69 @@
+package synth
+
+import (
+	"strings"
+
+	"github.com/kestrel-commons/kestrel/internal/engine"
+)
+
+// A token is one word on its way through the layers.
+type token struct {
+	hidden    state
+	opensTurn bool // so it reuses none of the previous token's picks
+}
+
+const replyRole = "assistant"
+
+// A transcript turns a conversation into tokens. Each token depends on all the
+// text up to it and on nothing after, as in a real model, so the earlier turns
+// of a longer conversation route through the experts that they did before.
+type transcript struct{ seen state }
+
+func (t *transcript) absorb(text string) { t.seen = t.seen.mix(digest([]byte(text))) }
+
+// next returns the token that stands at the end of the text so far.
+func (t *transcript) next() token { return token{hidden: t.seen} }
+
+// read returns the tokens of a prompt, and leaves t ready for the reply.
+func (t *transcript) read(messages []engine.Message) (tokens []token) {
+	for _, m := range messages {
+		t.absorb(m.Role)
+		for i, word := range strings.Fields(m.Content) {
+			if m.Role == replyRole { // it was routed before it was known
+				tokens = append(tokens, t.next())
+				t.absorb(word)
+			} else {
+				t.absorb(word)
+				tokens = append(tokens, token{hidden: t.seen, opensTurn: i == 0})
+			}
+		}
+	}
+	t.absorb(replyRole)
+	return tokens
+}
+
+// topicOf takes the topic from the first thing that the user said, so that a
+// conversation keeps to it.
+func topicOf(messages []engine.Message) state {
+	for _, m := range messages {
+		if m.Role == "user" {
+			return digest([]byte(m.Content))
+		}
+	}
+	return 0
+}
+
+// word spells a state as two or three syllables.
+func word(s state) string {
+	const consonants, vowels, endings = "bdfghklmnprstvwz", "aeiou", "lnrs"
+	d := dice{seed: s}
+	from := func(letters string) byte { return letters[d.below(uint64(len(letters)))] }
+	var w []byte
+	for range 2 + d.below(2) {
+		w = append(w, from(consonants), from(vowels))
+		if d.chance(one / 3) {
+			w = append(w, from(endings))
+		}
+	}
+	return string(w)
+}

@@ -1,0 +1,156 @@
+package synth
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/engine"
+)
+
+// naturalTokens is the length of a reply that was given no limit.
+const naturalTokens = 48
+
+// A turn is the state of one chat request.
+type turn struct {
+	*Engine
+	script  Script
+	pacer   pacer
+	routers []router // by layer
+	passed  int      // tokens that have been through all the layers
+	outcome state    // of their final hidden states
+	buf     []byte
+}
+
+func (t *turn) reply(ctx context.Context, req engine.Request, emit func(string) error) (engine.Result, error) {
+	m := t.model.Load()
+	for layer := range m.layers {
+		t.routers = append(t.routers, m.law.router(t.script.Topic%m.law.topics, layer))
+	}
+	if req.Temperature > 0 {
+		t.outcome = state(req.Seed).mix(golden)
+	}
+	text := transcript{seen: m.dense}
+	prompt := text.read(req.Messages)
+	result := engine.Result{PromptTokens: len(prompt)}
+	if err := t.pass(ctx, prompt); err != nil {
+		return result, err
+	}
+
+	limit := req.MaxTokens
+	if limit <= 0 {
+		limit = naturalTokens
+	}
+	stopper := engine.NewStopper(req.Stop)
+	for space := ""; ; space = " " {
+		if err := t.pass(ctx, []token{text.next()}); err != nil {
+			return result, err
+		}
+		if err := t.pacer.pay(ctx); err != nil {
+			return result, err
+		}
+		w := word(t.outcome)
+		text.absorb(w)
+		result.ReplyTokens++
+
+		piece, ended := stopper.Feed(space + w)
+		if !ended && result.ReplyTokens == limit {
+			piece, ended, result.Truncated = piece+stopper.Rest(), true, req.MaxTokens > 0
+		}
+		if piece != "" {
+			if err := emit(piece); err != nil {
+				return result, err
+			}
+		}
+		if ended {
+			return result, nil
+		}
+	}
+}
+
+// pass takes tokens through the model together, one layer at a time.
+func (t *turn) pass(ctx context.Context, tokens []token) error {
+	picks := make([][]int, len(tokens)) // as slice indexes
+	var ask []int
+	for layer := range t.routers {
+		ask = ask[:0]
+		for i := range tokens {
+			picks[i] = picks[i][:0]
+			for _, expert := range t.route(layer, t.passed+i, tokens[i]) {
+				slice, ok := t.layout.Expert(layer, expert)
+				if !ok {
+					return fmt.Errorf("the model has no expert %d in layer %d", expert, layer)
+				}
+				picks[i] = append(picks[i], slice)
+			}
+			ask = append(ask, picks[i]...)
+		}
+		slices.Sort(ask)
+		for group := range slices.Chunk(slices.Compact(ask), max(1, t.weights.MaxAsk())) {
+			if err := t.study(ctx, group); err != nil {
+				return err
+			}
+		}
+		for i := range tokens {
+			for _, slice := range picks[i] {
+				tokens[i].hidden = tokens[i].hidden.mix(state(t.digests[slice].Load()))
+			}
+		}
+		layers, done := time.Duration(len(t.routers)), time.Duration(layer)
+		t.pacer.owe(t.opts.TokenTime*(done+1)/layers - t.opts.TokenTime*done/layers) // nothing is lost to rounding
+	}
+	for _, tok := range tokens {
+		t.outcome = t.outcome.mix(tok.hidden)
+	}
+	t.passed += len(tokens)
+	return nil
+}
+
+func (t *turn) route(layer, position int, tok token) (experts []int) {
+	if t.script.Trace != nil {
+		return t.script.Trace(position, layer)
+	}
+	return t.routers[layer].route(tok)
+}
+
+// study holds slices for as long as it takes to know their digests.
+func (t *turn) study(ctx context.Context, group []int) error {
+	release, err := t.acquire(ctx, group)
+	if err != nil {
+		return err
+	}
+	defer release()
+	for _, slice := range group {
+		if t.digests[slice].Load() != 0 {
+			continue
+		}
+		data, err := t.read(ctx, slice)
+		if err != nil {
+			return err
+		}
+		t.digests[slice].Store(uint64(digest(data)))
+	}
+	return nil
+}
+
+// acquire asks the swarm no sooner than a model that really computed would.
+func (t *turn) acquire(ctx context.Context, group []int) (release func(), err error) {
+	if err := context.Cause(ctx); err != nil {
+		return nil, err
+	}
+	if !t.weights.Ready(group) {
+		if err := t.pacer.pay(ctx); err != nil {
+			return nil, err
+		}
+	}
+	defer t.pacer.stalled(time.Now())
+	return t.weights.Acquire(ctx, group)
+}
+
+// read returns a slice that is valid until the next call.
+func (t *turn) read(ctx context.Context, slice int) (data []byte, err error) {
+	defer t.pacer.stalled(time.Now())
+	t.buf, err = t.weights.Read(ctx, slice, t.buf)
+	return t.buf, err
+}
