@@ -7,6 +7,8 @@ import (
 	"os"
 	"path/filepath"
 	"syscall"
+
+	"github.com/kestrel-commons/kestrel/internal/durable"
 )
 
 // disk is all that a Store asks of its folder. Tests put one in its place that
@@ -69,12 +71,12 @@ func (d *folder) List() ([]fs.DirEntry, error) { return os.ReadDir(d.Name()) }
 // once, so that starting with an empty disk waits for no sync.
 func (d *folder) Sync() error {
 	if !d.parentSynced {
-		if err := syncFolder(filepath.Dir(d.Name())); err != nil {
+		if err := durable.SyncDir(filepath.Dir(d.Name())); err != nil {
 			return err
 		}
 		d.parentSynced = true
 	}
-	return syncFolder(d.Name())
+	return durable.SyncDir(d.Name())
 }
 
 func (d *folder) FreeBytes() (int64, error) { return FreeBytes(d.Name()) }
@@ -110,5 +112,6 @@ func (f gatedFile) WriteAt(p []byte, offset int64) (int, error) {
 // lost reports whether err shows that a file's bytes are gone. Other errors,
 // such as having too many files open, are no reason to give up a good copy.
 func lost(err error) bool {
-	return errors.Is(err, io.EOF) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EIO)
+	return errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) ||
+		errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EIO)
 }

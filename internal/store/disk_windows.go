@@ -6,9 +6,6 @@ import (
 	"golang.org/x/sys/windows"
 )
 
-// syncFolder does nothing: Windows has no such call, and NTFS journals renames.
-func syncFolder(string) error { return nil }
-
 func freeBytes(dir string) (int64, error) {
 	path, err := windows.UTF16PtrFromString(dir)
 	if err != nil {

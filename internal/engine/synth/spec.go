@@ -6,10 +6,11 @@ import (
 	"math"
 
 	"github.com/kestrel-commons/kestrel/internal/gguf"
+	"github.com/kestrel-commons/kestrel/internal/manifest"
 )
 
 // Architecture is the general.architecture of a synthetic model.
-const Architecture = "synth"
+const Architecture = manifest.SynthArchitecture
 
 // ErrNotSynthetic reports a model that is for another engine.
 var ErrNotSynthetic = errors.New("not a synthetic model")
@@ -24,7 +25,7 @@ type Spec struct {
 
 	SliceBytes int // of one expert
 	// DenseBytes is the size of all the rest of the file, header included. It
-	// is exceeded only if the header alone needs more: 450 + 75 a layer.
+	// is exceeded only if the header alone needs more: about 550 + 75 a layer.
 	DenseBytes int
 
 	Routing Routing
