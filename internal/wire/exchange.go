@@ -36,6 +36,17 @@ func (m *Greeting) fields(c *codec) {
 	number(c, &m.UpBytesPerS)
 }
 
+// Ping asks for a Ping in reply, to time the round trip or to see that a quiet
+// neighbour is alive.
+type Ping struct {
+	Reply bool
+}
+
+// Kind implements Message.
+func (*Ping) Kind() Kind { return KindPing }
+
+func (m *Ping) fields(c *codec) { c.bool(&m.Reply) }
+
 // Follow asks to be told which slices of a model the neighbour has, and kept up
 // to date when it has uplink to spare; or, with Stop, no longer to be.
 type Follow struct {
@@ -93,6 +104,7 @@ func (m *Have) fields(c *codec) {
 type Request struct {
 	Received  uint64 // chunks read from this stream so far, good or not
 	UrgencyMs int    // how long the swarm has kept the sender's chat waiting
+	Full      bool   // the sender's downlink is, so delays may be its own
 	Cancels   []Ask  // applied before Asks
 	Asks      []Ask
 }
@@ -111,6 +123,7 @@ func (*Request) Kind() Kind { return KindRequest }
 func (m *Request) fields(c *codec) {
 	number(c, &m.Received)
 	number(c, &m.UrgencyMs)
+	c.bool(&m.Full)
 	list(c, &m.Cancels, MaxAsks, (*codec).ask)
 	list(c, &m.Asks, MaxAsks, (*codec).ask)
 }

@@ -13,6 +13,7 @@ const (
 	KindHashes
 	KindChunks
 	KindRefuse
+	KindPing
 )
 
 // Between a peer and a tracker, and in proofs.
@@ -51,6 +52,8 @@ func (k Kind) message() Message {
 		return new(Hashes)
 	case KindChunks:
 		return new(Chunks)
+	case KindPing:
+		return new(Ping)
 	case KindRefuse:
 		return new(Refuse)
 	case KindHello:

@@ -1,0 +1,211 @@
+package schedule
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+const (
+	// trafficSpanS is how long a neighbour is valued for what it sent or took.
+	trafficSpanS = 30.0
+	// graceS is how long a new neighbour has to prove useful.
+	graceS = 3.0
+	// A neighbour that is silent for this long is pinged, and dropped if it
+	// stays so. Peers die without a word, and routers forget quiet flows.
+	quietOwingS = 3.0
+	quietIdleS  = 60.0
+	pongS       = 12.0
+	// unusedS without a chunk either way ends a connection.
+	unusedS = 600.0
+	// How long a peer is left alone after a failed dial, a hang-up and a lie.
+	unreachableS = 5.0
+	partedS      = 1.0
+	liarS        = 3600.0
+	// unknownRTTS is assumed until a ping comes back.
+	unknownRTTS = 0.06
+)
+
+// neighbour is a peer that this node has an exchange stream with.
+type neighbour struct {
+	peer    wire.Peer
+	seed    bool
+	joined  time.Time
+	heard   time.Time
+	pinged  time.Time // zero unless a reply is due
+	rttS    float64
+	timed   bool // rttS is measured
+	traffic meter
+	views   []*view
+	touched bool
+	gone    bool
+
+	upBytesPerS int64   // by its own word
+	promised    float64 // the rate that this suggests
+	nextS       float64 // by the last plan: how soon one more chunk would come
+	supply      float64 // by the last plan: its rate, allowing for silence
+
+	source
+	requester
+}
+
+// dial starts to connect to a peer if it may, and reports whether it did.
+func (s *Scheduler) dial(p wire.Peer, allowRelay bool) bool {
+	if s.byID[p.ID] != nil || s.dialling[p.ID] || len(s.dialling) >= maxDials ||
+		s.now.Before(s.shunned[p.ID]) || p.ID == s.Facts.Self().ID || !(allowRelay || s.Facts.Reaches(p)) {
+		return false
+	}
+	s.dialling[p.ID] = true
+	s.Effects.Dial(p, allowRelay)
+	return true
+}
+
+// DialFailed reports that a Dial came to nothing.
+func (s *Scheduler) DialFailed(id wire.PeerID) {
+	delete(s.dialling, id)
+	s.shun(id, unreachableS)
+	s.replan = true
+}
+
+// Connected reports a new connection, dialled by either end, to a peer that is
+// not a neighbour. It returns false if the connection is to be closed.
+func (s *Scheduler) Connected(id wire.PeerID) bool {
+	wanted := s.dialling[id]
+	delete(s.dialling, id)
+	if s.shunned[id].Sub(s.now).Seconds() > unreachableS || !s.makeRoom(wanted) {
+		return false
+	}
+	n := &neighbour{
+		peer: wire.Peer{ID: id}, seed: s.Facts.IsSeed(id),
+		joined: s.now, heard: s.now, rttS: unknownRTTS, promised: unknownRate,
+	}
+	if n.seed {
+		n.promised = s.down.capacity()
+	}
+	s.neighbours = append(s.neighbours, n)
+	s.byID[id] = n
+	upBytesPerS, _ := s.Load()
+	s.Effects.Send(id, &wire.Greeting{Self: s.Facts.Self(), UpBytesPerS: upBytesPerS})
+	s.ping(n)
+	s.adopt(n)
+	s.replan = s.replan || len(s.wants.order) > 0
+	return true
+}
+
+// makeRoom drops the least useful neighbour if there are too many. A stranger
+// is not worth one that is in the middle of a transfer.
+func (s *Scheduler) makeRoom(wanted bool) bool {
+	if len(s.neighbours) < s.MaxNeighbours {
+		return true
+	}
+	var least *neighbour
+	var leastWorth float64
+	for _, n := range s.neighbours {
+		worth := n.traffic.rate(s.now, trafficSpanS)
+		if n.seed || n.pipeline > 0 || len(n.flights) > 0 || s.since(n.joined) < graceS {
+			if !wanted {
+				continue
+			}
+			worth += maxPipeline
+		}
+		if least == nil || worth < leastWorth {
+			least, leastWorth = n, worth
+		}
+	}
+	if least != nil {
+		s.hangUp(least)
+	}
+	return least != nil
+}
+
+// Disconnected reports that a connection has ended.
+func (s *Scheduler) Disconnected(id wire.PeerID) {
+	n := s.byID[id]
+	if n == nil {
+		return
+	}
+	for len(n.asks) > 0 {
+		w := n.asks[0].want
+		s.settle(n, w, w.all)
+		w.retried, s.replan = true, true
+	}
+	s.up.forget(n)
+	n.gone = true
+	delete(s.byID, id)
+	s.neighbours = without(s.neighbours, n)
+	s.requesters = without(s.requesters, n)
+	s.shun(id, partedS)
+}
+
+// Cheated reports that a neighbour sent what no honest peer would. Only this
+// node's own experience ever leads here, never another's word.
+func (s *Scheduler) Cheated(id wire.PeerID) {
+	if n := s.byID[id]; n != nil {
+		s.hangUp(n)
+	}
+	// A seed may be the only holder there is, and a relay may be to blame.
+	if !s.Facts.IsSeed(id) {
+		s.shun(id, liarS)
+	}
+}
+
+func (s *Scheduler) hangUp(n *neighbour) {
+	s.Disconnected(n.peer.ID)
+	s.Effects.HangUp(n.peer.ID)
+}
+
+func (s *Scheduler) shun(id wire.PeerID, seconds float64) {
+	if until := s.after(seconds); until.After(s.shunned[id]) {
+		s.shunned[id] = until
+	}
+}
+
+func (s *Scheduler) greeted(n *neighbour, m *wire.Greeting) {
+	if m.Self.ID == n.peer.ID {
+		n.peer = m.Self
+	}
+	if n.upBytesPerS = m.UpBytesPerS; m.UpBytesPerS > 0 && n.promised == unknownRate {
+		n.promised = s.promise(m.UpBytesPerS, 0.5)
+	}
+}
+
+func (s *Scheduler) ping(n *neighbour) {
+	n.pinged = s.now
+	s.Effects.Send(n.peer.ID, &wire.Ping{})
+}
+
+func (s *Scheduler) pinged(n *neighbour, m *wire.Ping) {
+	switch {
+	case !m.Reply:
+		s.Effects.Send(n.peer.ID, &wire.Ping{Reply: true})
+	case !n.pinged.IsZero():
+		if rttS := s.since(n.pinged); !n.timed || rttS < n.rttS {
+			n.rttS, n.timed = rttS, true
+		}
+		n.pinged = time.Time{}
+	}
+}
+
+// tendNeighbours drops the dead and the unused.
+func (s *Scheduler) tendNeighbours() {
+	for _, n := range slices.Backward(s.neighbours) {
+		quietS, limitS := s.since(n.heard), quietIdleS
+		if n.pipeline > 0 {
+			limitS = quietOwingS
+		}
+		switch {
+		case quietS < quietOwingS:
+		case !n.pinged.IsZero():
+			if min(quietS, s.since(n.pinged)) > pongS {
+				s.hangUp(n)
+			}
+		case n.pipeline == 0 && min(s.since(n.joined), s.since(n.traffic.at)) > unusedS:
+			s.hangUp(n)
+		case quietS > limitS:
+			s.ping(n)
+		}
+	}
+	maps.DeleteFunc(s.shunned, func(_ wire.PeerID, until time.Time) bool { return s.now.After(until) })
+}

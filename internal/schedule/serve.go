@@ -1,0 +1,191 @@
+package schedule
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/manifest"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// Requesters are ranked by a score in seconds: how long the swarm has kept
+// their chat waiting, adjusted by these.
+const (
+	// maxUrgencyS bounds what a requester gains by lying.
+	maxUrgencyS = 60.0
+	// demandBonusS puts a slice that an engine waits for before a likely one.
+	demandBonusS = 2.0
+	// aging is the score gained for each second without a batch, so that
+	// nobody starves.
+	aging = 3.0
+	// repairShare of the uplink is reserved for slices with too few copies.
+	repairShare = 0.25
+)
+
+const (
+	// maxQueue bounds the asks that one neighbour may have standing here.
+	maxQueue = 256
+	// A neighbour gets nothing more while it has this many chunks
+	// unacknowledged, or one for this long.
+	maxUnacked = 512
+	unackedS   = 2.0
+	// maxBatchBytes bounds the memory that one upload takes.
+	maxBatchBytes = 2 << 20
+)
+
+// requester is a neighbour as one to upload to.
+type requester struct {
+	queue    []queued  // by class, then oldest first
+	waiting  time.Time // since its last batch, or since it began to ask
+	urgencyS float64
+	hashed   []manifest.Ref // the last slices whose hashes it was sent
+
+	flights  []*flight // oldest first
+	sent     uint64    // chunks
+	acked    uint64    // chunks in flights that have landed
+	reported uint64    // by its last receipt
+	unsent   uint64    // counted as sent, but could not be read
+}
+
+type queued struct {
+	wire.Ask
+	at time.Time
+}
+
+func (s *Scheduler) requested(n *neighbour, r *wire.Request) {
+	n.reported = r.Received
+	s.up.land(s.now, n, r.Full)
+	n.urgencyS = min(float64(r.UrgencyMs)/1000, maxUrgencyS)
+	for _, cancel := range r.Cancels {
+		n.withdraw(cancel.Ref, cancel.Chunks)
+	}
+	for _, a := range r.Asks {
+		s.enqueue(n, a)
+	}
+}
+
+func (n *neighbour) withdraw(ref manifest.Ref, chunks manifest.ChunkSet) {
+	for i := range n.queue {
+		if q := &n.queue[i]; q.Ref == ref {
+			q.Chunks = q.Chunks.Minus(chunks)
+		}
+	}
+	n.queue = slices.DeleteFunc(n.queue, func(q queued) bool { return q.Chunks.Empty() })
+}
+
+func (s *Scheduler) enqueue(n *neighbour, a wire.Ask) {
+	if lacking := a.Chunks.Minus(s.holding(a.Ref)); !lacking.Empty() {
+		s.Effects.Send(n.peer.ID, &wire.Refuse{Ref: a.Ref, Chunks: lacking})
+		a.Chunks = a.Chunks.Minus(lacking)
+	}
+	if a.Chunks.Empty() {
+		return
+	}
+	if len(n.queue) >= maxQueue {
+		s.Effects.Send(n.peer.ID, &wire.Refuse{Ref: a.Ref, Chunks: a.Chunks, Busy: true})
+		return
+	}
+	if len(n.queue) == 0 {
+		n.waiting = s.now
+		if !slices.Contains(s.requesters, n) {
+			s.requesters = append(s.requesters, n)
+		}
+	}
+	for _, v := range n.views {
+		v.quietS = 0
+	}
+	at := len(n.queue)
+	for at > 0 && n.queue[at-1].Class > a.Class {
+		at--
+	}
+	n.queue = slices.Insert(n.queue, at, queued{a, s.now})
+}
+
+// holding returns the chunks of a slice that this node can serve.
+func (s *Scheduler) holding(ref manifest.Ref) manifest.ChunkSet {
+	if w := s.wants.byRef[ref]; w != nil {
+		return w.have
+	}
+	if s.modelOf(ref) != nil && s.Facts.Has(ref) {
+		return s.allChunks(ref)
+	}
+	return manifest.ChunkSet{}
+}
+
+// serve sends batches, each to the requester that ranks first, while the
+// uplink's window has room.
+func (s *Scheduler) serve() {
+	for {
+		s.requesters = slices.DeleteFunc(s.requesters, func(n *neighbour) bool { return len(n.queue) == 0 })
+		if len(s.requesters) == 0 || !s.up.open(s.now) {
+			return
+		}
+		var best *neighbour
+		bestScore := math.Inf(-1)
+		for _, n := range s.requesters {
+			if score := s.score(n); score > bestScore {
+				best, bestScore = n, score
+			}
+		}
+		if best == nil {
+			return
+		}
+		s.upload(best)
+	}
+}
+
+// score ranks a requester by its first ask.
+func (s *Scheduler) score(n *neighbour) float64 {
+	if n.sent-n.acked >= maxUnacked || (len(n.flights) > 0 && s.since(n.flights[0].at) > unackedS) {
+		return math.Inf(-1)
+	}
+	first := n.queue[0]
+	score := aging*s.since(n.waiting) - s.repeatPenaltyS(first.Ask)
+	switch first.Class {
+	case wire.ClassDemand:
+		return score + n.urgencyS + demandBonusS
+	case wire.ClassPrefetch:
+		return score + n.urgencyS
+	case wire.ClassRepair:
+		if s.repairs.rate(s.now, gaugeSpanS) < repairShare*s.up.rate(s.now) {
+			return score + maxUrgencyS
+		}
+		return score
+	default:
+		return score/100 - 2*maxUrgencyS
+	}
+}
+
+// upload sends one batch of a requester's first ask.
+func (s *Scheduler) upload(n *neighbour) {
+	a := n.queue[0].Ask
+	s.up.chunkBytes = s.Facts.Slice(a.Ref).ChunkBytes
+	most := min(s.up.batch(), max(1, maxBatchBytes/s.up.chunkBytes))
+	a.Chunks = take(s.ration.prefer(a), 0, most)
+	n.withdraw(a.Ref, a.Chunks)
+
+	// Asks made before the hashes arrived all wish for them.
+	if a.Hashes = a.Hashes && !slices.Contains(n.hashed, a.Ref); a.Hashes {
+		n.hashed = append(n.hashed[:0], a.Ref)
+	}
+	count := a.Chunks.Len()
+	n.sent += uint64(count)
+	n.waiting = s.now
+	s.up.launch(s.now, n, count)
+	if a.Class == wire.ClassRepair {
+		s.repairs.add(s.now, gaugeSpanS, float64(count))
+	}
+	s.recordSent(n, a)
+	s.tellInPassing(n)
+	s.Effects.Upload(n.peer.ID, a)
+}
+
+// Unsent reports that chunks ordered by Upload could not be read.
+func (s *Scheduler) Unsent(to wire.PeerID, ref manifest.Ref, chunks manifest.ChunkSet) {
+	if n := s.byID[to]; n != nil {
+		n.unsent += uint64(chunks.Len())
+		s.up.land(s.now, n, true)
+		s.Effects.Send(to, &wire.Refuse{Ref: ref, Chunks: chunks})
+	}
+}

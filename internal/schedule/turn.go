@@ -1,0 +1,134 @@
+package schedule
+
+import (
+	"math"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/manifest"
+)
+
+// Cause is what a waiting chat is waiting for.
+type Cause uint8
+
+// The causes.
+const (
+	CauseLookup Cause = iota // a tracker's answer
+	CauseDial                // a connection to a holder
+	CauseSeed                // the seed, the only holder
+	CauseQueue               // its turn at the sources, or its own downlink
+	CauseTail                // the last chunks, all of which are asked for
+	CauseRetry               // another source, after one failed or none was found
+	Causes                   // the number of causes
+)
+
+func (c Cause) String() string {
+	return [...]string{"lookup", "dial", "seed", "queue", "tail", "retry"}[c]
+}
+
+// Wait totals the time that chats spent waiting for one cause, and the wanted
+// bytes that arrived meanwhile. Time beyond what those bytes cost is the swarm's.
+type Wait struct {
+	Time  time.Duration
+	Bytes int64
+}
+
+const (
+	// probeS is how long a turn claims extra urgency, at its start and then
+	// every probeEveryS. A node cannot tell how late it is without knowing
+	// its downlink, and learns that only by being served at full speed.
+	probeS      = 2.0
+	probeEveryS = 15.0
+	probeBonusS = 10.0
+	// shortBonusS is the extra urgency of a chat that lacks little: serving
+	// it first delays the others by little.
+	shortBonusS = 5.0
+)
+
+// turn keeps account of how long the swarm has kept the current chat waiting.
+type turn struct {
+	waitedS float64
+	chunks  int
+
+	cause Cause
+	waits [Causes]Wait // since the node started
+}
+
+// BeginTurn reports that a chat has started on a reply.
+func (s *Scheduler) BeginTurn() { s.turn.waitedS, s.turn.chunks = 0, 0 }
+
+func (t *turn) pass(d time.Duration, waiting bool) {
+	if waiting {
+		t.waitedS += d.Seconds()
+		t.waits[t.cause].Time += d
+	}
+}
+
+func (t *turn) got(chunks int, of manifest.Slice, waiting bool) {
+	if t.chunks += chunks; waiting {
+		t.waits[t.cause].Bytes += int64(chunks * of.Bytes / of.Chunks())
+	}
+}
+
+// urgencyS returns the wait so far beyond what the downlink itself has cost.
+func (s *Scheduler) urgencyS() float64 {
+	if s.wants.awaited == 0 {
+		return 0
+	}
+	urgencyS := max(0, s.turn.waitedS-float64(s.turn.chunks)/s.down.capacity())
+	if math.Mod(s.turn.waitedS, probeEveryS) < probeS {
+		urgencyS += probeBonusS
+	} else if len(s.wants.order) < bulkWants {
+		urgencyS += shortBonusS
+	}
+	return urgencyS
+}
+
+// cause judges by the most urgent want.
+func (s *Scheduler) cause() Cause {
+	w := s.wants.order[0]
+	switch h := &w.search; {
+	case h.supply == 0 && h.useSeed:
+		return CauseSeed
+	case h.supply == 0 && h.lookups == 0:
+		return CauseLookup
+	case h.supply == 0 && len(s.dialling) > 0:
+		return CauseDial
+	case h.supply == 0 || (w.retried && s.wants.awaited == 1):
+		return CauseRetry
+	case s.wants.awaited == 1 && w.unasked().Empty():
+		return CauseTail
+	default:
+		return CauseQueue
+	}
+}
+
+// Stats describes a Scheduler's work.
+type Stats struct {
+	Neighbours    int
+	Sources       int // neighbours with standing asks
+	AwaitedSlices int // by chats
+	AwaitedBytes  int64
+	DownBytesPerS int64
+	UpBytesPerS   int64
+	Waits         [Causes]Wait
+}
+
+// Stats returns the current figures.
+func (s *Scheduler) Stats() Stats {
+	stats := Stats{
+		Neighbours:    len(s.neighbours),
+		AwaitedSlices: s.wants.awaited,
+		DownBytesPerS: int64(s.down.rate(s.now) * float64(s.down.chunkBytes)),
+		UpBytesPerS:   int64(s.up.rate(s.now) * float64(s.up.chunkBytes)),
+		Waits:         s.turn.waits,
+	}
+	for _, n := range s.neighbours {
+		stats.Sources += min(n.pipeline, 1)
+	}
+	for _, w := range s.wants.order {
+		if slice := s.Facts.Slice(w.ref); w.claims[0] > 0 {
+			stats.AwaitedBytes += int64(min(w.missing().Len()*slice.ChunkBytes, slice.Bytes))
+		}
+	}
+	return stats
+}

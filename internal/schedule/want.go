@@ -1,0 +1,226 @@
+package schedule
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/manifest"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// want is a slice that this node is fetching.
+type want struct {
+	ref   manifest.Ref
+	model *model
+	all   manifest.ChunkSet
+	have  manifest.ChunkSet
+	asked manifest.ChunkSet // each of exactly one source, and none in have
+
+	claims [wire.ClassExtra + 1]int // callers of Want, by class
+	likely bool                     // on the model's prefetch list
+	class  wire.Class               // the most urgent of those
+	rank   int                      // order within the class
+
+	opened  bool      // its chunk hashes are here
+	gained  time.Time // when have last grew
+	retried bool      // chunks were lost to a bad or vanished source
+	dueS    float64   // by the last plan: a chunk that takes longer holds it up
+
+	search search
+}
+
+func (w *want) missing() manifest.ChunkSet { return w.all.Minus(w.have) }
+func (w *want) unasked() manifest.ChunkSet { return w.missing().Minus(w.asked) }
+
+// claimed reports whether someone is waiting for the slice. Only then is it
+// worth a lookup, a dial or the seed's time.
+func (w *want) claimed() bool { return w.claims != [len(w.claims)]int{} }
+
+// wantList holds the wants, most urgent first once sorted.
+type wantList struct {
+	order    []*want
+	byRef    map[manifest.Ref]*want
+	unsorted bool
+	awaited  int // wants that a chat is waiting for
+	ranks    int // ranks given out
+}
+
+func (l *wantList) sort() {
+	if l.unsorted {
+		l.unsorted = false
+		slices.SortFunc(l.order, func(a, b *want) int {
+			return cmp.Or(cmp.Compare(a.class, b.class), cmp.Compare(a.rank, b.rank))
+		})
+	}
+}
+
+// Want starts to fetch a slice, unless it is here. The claim lasts until the
+// slice is Gained, or until a matching call of Unwant.
+func (s *Scheduler) Want(ref manifest.Ref, class wire.Class) {
+	if w := s.wantFor(ref); w != nil {
+		w.claims[class]++
+		s.classify(w)
+	}
+}
+
+// Unwant takes back one call of Want.
+func (s *Scheduler) Unwant(ref manifest.Ref, class wire.Class) {
+	if w := s.wants.byRef[ref]; w != nil && w.claims[class] > 0 {
+		w.claims[class]--
+		s.classify(w)
+	}
+}
+
+// Prefetch replaces the list of a model's slices that are worth fetching, in
+// the order given, when the downlink has nothing better to do.
+func (s *Scheduler) Prefetch(id manifest.ModelID, indexes []uint32) {
+	var listed bitset
+	for _, index := range indexes {
+		listed.add(index)
+		if w := s.wantFor(manifest.Ref{Model: id, Index: index}); w != nil {
+			w.likely = true
+			if s.classify(w); !w.claimed() {
+				s.rankLast(w)
+			}
+		}
+	}
+	for _, w := range slices.Clone(s.wants.order) {
+		if w.ref.Model == id && w.likely && !listed.has(w.ref.Index) {
+			w.likely = false
+			s.classify(w)
+		}
+	}
+}
+
+// Wanted reports whether a slice is being fetched, and if so in which class.
+func (s *Scheduler) Wanted(ref manifest.Ref) (wire.Class, bool) {
+	if w := s.wants.byRef[ref]; w != nil {
+		return w.class, true
+	}
+	return 0, false
+}
+
+// Opened reports that a slice's chunk hashes are here, with the chunks that an
+// earlier attempt left.
+func (s *Scheduler) Opened(ref manifest.Ref, have manifest.ChunkSet) {
+	if w := s.wants.byRef[ref]; w != nil {
+		w.opened = true
+		s.gain(w, have)
+	}
+}
+
+// Gained reports that a slice is here, whole.
+func (s *Scheduler) Gained(ref manifest.Ref) {
+	if m := s.models[ref.Model]; m != nil {
+		m.held.add(ref.Index)
+		m.changed = s.now
+	}
+	if w := s.wants.byRef[ref]; w != nil {
+		s.drop(w)
+	}
+}
+
+// Lost reports that whatever was here of a slice is gone.
+func (s *Scheduler) Lost(ref manifest.Ref) {
+	if m := s.models[ref.Model]; m != nil {
+		m.held.remove(ref.Index)
+	}
+	if w := s.wants.byRef[ref]; w != nil {
+		// Standing asks came without a wish for the hashes, which are gone too.
+		s.cancel(w, w.asked)
+		w.have, w.opened, w.retried, s.replan = manifest.ChunkSet{}, false, true, true
+	}
+}
+
+// wantFor returns the want for ref, making it if need be, or nil if the slice
+// is here or unknown.
+func (s *Scheduler) wantFor(ref manifest.Ref) *want {
+	if w := s.wants.byRef[ref]; w != nil {
+		return w
+	}
+	m := s.modelOf(ref)
+	if m == nil || s.Facts.Has(ref) {
+		return nil
+	}
+	w := &want{ref: ref, model: m, all: s.allChunks(ref), class: unclassed}
+	s.wants.byRef[ref] = w
+	s.wants.order = append(s.wants.order, w)
+	return w
+}
+
+const unclassed = wire.ClassExtra + 1
+
+// classify puts a want in the most urgent class that it has a reason for, and
+// drops it if it has none.
+func (s *Scheduler) classify(w *want) {
+	class := unclassed
+	if i := slices.IndexFunc(w.claims[:], func(n int) bool { return n > 0 }); i >= 0 {
+		class = wire.Class(i)
+	}
+	if w.likely {
+		class = min(class, wire.ClassPrefetch)
+	}
+	switch class {
+	case unclassed:
+		s.drop(w)
+	case w.class:
+	default:
+		s.setClass(w, class)
+		s.rankLast(w)
+	}
+}
+
+func (s *Scheduler) setClass(w *want, class wire.Class) {
+	if w.class == wire.ClassDemand {
+		s.wants.awaited--
+	}
+	if w.class = class; class == wire.ClassDemand {
+		s.wants.awaited++
+	}
+}
+
+func (s *Scheduler) rankLast(w *want) {
+	s.wants.ranks++
+	w.rank, s.wants.unsorted, s.replan = s.wants.ranks, true, true
+}
+
+func (s *Scheduler) drop(w *want) {
+	s.cancel(w, w.asked)
+	s.setClass(w, unclassed)
+	delete(s.wants.byRef, w.ref)
+	s.wants.order = without(s.wants.order, w)
+}
+
+// gain records verified chunks, and takes back any asks for them.
+func (s *Scheduler) gain(w *want, chunks manifest.ChunkSet) {
+	if chunks = chunks.Intersect(w.missing()); !chunks.Empty() {
+		s.cancel(w, chunks)
+		w.have = w.have.Union(chunks)
+		w.gained, w.model.changed = s.now, s.now
+	}
+}
+
+// Progress returns when a want last moved on: a chunk of it was verified, or
+// the operator's seed said that it has the slice but is busy.
+func (s *Scheduler) Progress(ref manifest.Ref) time.Time {
+	w := s.wants.byRef[ref]
+	if w == nil {
+		return s.now
+	}
+	if w.search.seedBusy.After(w.gained) {
+		return w.search.seedBusy
+	}
+	return w.gained
+}
+
+func (s *Scheduler) allChunks(ref manifest.Ref) manifest.ChunkSet {
+	return manifest.ChunkRange(0, s.Facts.Slice(ref).Chunks())
+}
+
+func without[T comparable](list []T, item T) []T {
+	if i := slices.Index(list, item); i >= 0 {
+		return slices.Delete(list, i, i+1)
+	}
+	return list
+}
