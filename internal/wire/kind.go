@@ -35,6 +35,16 @@ const (
 	KindStatus
 )
 
+// Between a peer and a tracker, to arrange connections.
+const (
+	KindRegister Kind = 64 + iota
+	KindObserved
+	KindVerdict
+	KindCall
+	KindReply
+	KindKeepAlive
+)
+
 // message returns an empty message of kind k, or nil if k is unknown.
 func (k Kind) message() Message {
 	switch k {
@@ -86,6 +96,18 @@ func (k Kind) message() Message {
 		return new(GetStatus)
 	case KindStatus:
 		return new(Status)
+	case KindRegister:
+		return new(Register)
+	case KindObserved:
+		return new(Observed)
+	case KindVerdict:
+		return new(Verdict)
+	case KindCall:
+		return new(Call)
+	case KindReply:
+		return new(Reply)
+	case KindKeepAlive:
+		return new(KeepAlive)
 	}
 	return nil
 }

@@ -65,7 +65,7 @@ type Peer struct {
 	ID    PeerID   `json:"id"`
 	Role  Role     `json:"role"`
 	Reach Reach    `json:"reach"`
-	Addrs []string `json:"addrs"` // multiaddresses, which only package network reads
+	Addrs []string `json:"addrs"` // host:port, for both TCP and QUIC
 }
 
 func (c *codec) peer(p *Peer) {

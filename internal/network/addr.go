@@ -1,0 +1,91 @@
+package network
+
+import (
+	"context"
+	"net"
+	"net/netip"
+	"slices"
+	"strconv"
+
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// maxLocalAddrs is how many of its interfaces' addresses a node tells others of.
+const maxLocalAddrs = 4
+
+// homeOf returns the addresses that one subscriber has: one for IPv4, a /64 for IPv6.
+func homeOf(ip netip.Addr) netip.Prefix { return prefixOf(ip, 32, 64) }
+
+func subnetOf(ip netip.Addr) netip.Prefix { return prefixOf(ip, 24, 48) }
+
+func prefixOf(ip netip.Addr, bits4, bits6 int) netip.Prefix {
+	if ip.Is4() {
+		return netip.PrefixFrom(ip, bits4).Masked()
+	}
+	return netip.PrefixFrom(ip, bits6).Masked()
+}
+
+func localhost() netip.Addr { return netip.AddrFrom4([4]byte{127, 0, 0, 1}) }
+
+func isLocalhost(ip netip.Addr) bool { return ip == localhost() || ip == netip.IPv6Loopback() }
+
+func isPublic6(ip netip.Addr) bool { return ip.Is6() && ip.IsGlobalUnicast() && !ip.IsPrivate() }
+
+// addrPortOf converts a TCP or UDP address.
+func addrPortOf(addr net.Addr) netip.AddrPort {
+	ap := addr.(interface{ AddrPort() netip.AddrPort }).AddrPort()
+	return netip.AddrPortFrom(ap.Addr().Unmap(), ap.Port())
+}
+
+// resolve looks up host:port. IPv4 comes first, because a peer is known by the
+// address that it reaches the trackers from, and nearly everybody can dial IPv4.
+func resolve(ctx context.Context, addr string) ([]netip.AddrPort, error) {
+	if ap, err := netip.ParseAddrPort(addr); err == nil {
+		return []netip.AddrPort{ap}, nil
+	}
+	host, service, err := net.SplitHostPort(addr)
+	if err != nil {
+		return nil, err
+	}
+	port, err := strconv.ParseUint(service, 10, 16)
+	if err != nil {
+		return nil, err
+	}
+	ips, err := net.DefaultResolver.LookupNetIP(ctx, "ip", host)
+	if err != nil {
+		return nil, err
+	}
+	var addrs []netip.AddrPort
+	for _, ip := range ips {
+		addrs = append(addrs, netip.AddrPortFrom(ip.Unmap(), uint16(port)))
+	}
+	slices.SortStableFunc(addrs, func(a, b netip.AddrPort) int { return a.Addr().BitLen() - b.Addr().BitLen() })
+	return addrs[:min(len(addrs), wire.MaxAddrs)], nil
+}
+
+// localIPs returns the addresses, other than loopback and link-local ones, that the
+// sockets can be reached at from the same network.
+func (s *sockets) localIPs() []netip.Addr {
+	ips := []netip.Addr{s.addr.Addr()}
+	if ips[0].IsUnspecified() {
+		addrs, _ := net.InterfaceAddrs() // if the system will not say, we know of none
+		for _, addr := range addrs {
+			if prefix, err := netip.ParsePrefix(addr.String()); err == nil {
+				ips = append(ips, prefix.Addr())
+			}
+		}
+	}
+	return slices.DeleteFunc(ips, func(ip netip.Addr) bool { return !ip.IsGlobalUnicast() })
+}
+
+// localAddrs returns a few of localIPs, of both families, as host:port.
+func (s *sockets) localAddrs() []string {
+	var addrs []string
+	taken := make(map[bool]int)
+	for _, ip := range s.localIPs() {
+		if taken[ip.Is4()]++; taken[ip.Is4()] <= maxLocalAddrs/2 {
+			addrs = append(addrs, netip.AddrPortFrom(ip, s.addr.Port()).String())
+		}
+	}
+	return addrs
+}

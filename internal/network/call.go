@@ -1,0 +1,124 @@
+package network
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// punchTimeout allows QUIC four tries at its first packet.
+const punchTimeout = 2 * time.Second
+
+var (
+	errNoTracker = errors.New("no tracker is there to put a call through")
+	errDeclined  = errors.New("the peer is full, or the trackers do not know it")
+)
+
+// call asks a peer for a connection, and returns either the pipe that it dials back
+// or its acceptance. The call goes through every tracker at once: it is small, and
+// so a dead tracker costs no time.
+func (h *Host) call(ctx context.Context, to wire.PeerID, way wire.Way) (*pipe, reply, error) {
+	var lines []*line
+	var err error
+	if h.broker != nil {
+		lines, err = h.broker.lineTo(to)
+	} else {
+		lines, err = h.lines(ctx)
+	}
+	if err != nil {
+		return nil, reply{}, err
+	}
+	c := h.calls.place(to, len(lines))
+	defer h.calls.hangUp(c)
+	m := &wire.Call{Token: c.token, Peer: to, Way: way}
+	if h.broker != nil {
+		m.Peer = h.id // as if it had passed the call on
+	}
+	for _, l := range lines {
+		l.send(m)
+	}
+	for range lines {
+		select {
+		case p := <-c.pipes:
+			if way == wire.WayReverse {
+				return p, reply{}, nil
+			}
+			p.abort()
+		case r := <-c.replies:
+			if r.Accepted && way != wire.WayReverse {
+				return nil, r, nil
+			}
+		case <-ctx.Done():
+			return nil, reply{}, fmt.Errorf("no answer to a call: %w", ctx.Err())
+		}
+	}
+	return nil, reply{}, errDeclined
+}
+
+// dialReverse has a peer dial us.
+func (h *Host) dialReverse(ctx context.Context, to wire.PeerID) (*pipe, error) {
+	p, _, err := h.call(ctx, to, wire.WayReverse)
+	return p, err
+}
+
+// punch dials a peer that has begun sending to us, so that each NAT takes the other
+// side's packets for replies.
+func (h *Host) punch(ctx context.Context, to wire.PeerID) (*pipe, error) {
+	_, r, err := h.call(ctx, to, wire.WayPunch)
+	if err != nil {
+		return nil, err
+	}
+	limited, cancel := context.WithTimeout(ctx, punchTimeout)
+	defer cancel()
+	var p *pipe
+	if err = h.edge.Connect(limited, Attempt{Remote: to, Path: Punched, Via: r.via.ID, RoundTrips: 1}); err == nil {
+		p, err = h.sockets.dialQUIC(limited, to, r.Addr)
+	}
+	if err != nil && ctx.Err() == nil {
+		// The peer has just answered, so it is the NATs that are at fault.
+		h.calls.rememberFailure(to)
+		err = fmt.Errorf("%w: the punch failed: %w", ErrNoPath, err)
+	}
+	return p, err
+}
+
+// answer takes up a call that came through a tracker. It does not block.
+func (h *Host) answer(tracker wire.Peer, l *line, m *wire.Call) {
+	isNew, room := true, false
+	if !h.isFull(m.Peer) && m.Way != wire.WayRelay {
+		isNew, room = h.calls.takeUp(m.Token)
+	}
+	switch {
+	case !isNew:
+	case !room:
+		l.send(&wire.Reply{Token: m.Token, Peer: m.Peer})
+	case m.Way == wire.WayPunch:
+		go h.answerPunch(m)
+		l.send(&wire.Reply{Token: m.Token, Peer: m.Peer, Accepted: true})
+	case m.Peer == tracker.ID:
+		go h.answerReverse(m, tracker.Addrs)
+	default:
+		go h.answerReverse(m, []string{m.Addr.String()})
+	}
+}
+
+func (h *Host) answerReverse(m *wire.Call, addrs []string) {
+	ctx, cancel := context.WithTimeout(h.ctx, dialTimeout)
+	p, err := h.dialAddrs(ctx, m.Peer, addrs, h.tcpFirst)
+	cancel()
+	if err == nil && p.open(opening{Protocol: callBack, Token: m.Token}) == nil {
+		h.serve(p)
+	}
+}
+
+func (h *Host) answerPunch(m *wire.Call) {
+	ctx, cancel := context.WithTimeout(h.ctx, punchTimeout)
+	p, err := h.sockets.awaitPunch(ctx, m.Peer, m.Addr)
+	cancel()
+	if err == nil {
+		h.serve(p)
+	}
+}

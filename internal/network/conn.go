@@ -1,0 +1,88 @@
+package network
+
+import (
+	"io"
+	"net/netip"
+	"sync"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// Protocol says what a Conn is for.
+type Protocol uint8
+
+// The protocols. A number is never reused.
+const (
+	Exchange   Protocol = 1 + iota // slices, between neighbours
+	Tracker                        // a peer's reports and questions
+	Proof                          // audits, and proofs before an eviction
+	Rendezvous                     // this package's own signalling
+	mirror                         // asks where the caller's packets come from
+
+	// These are pipes that never become a Conn.
+	callBack    // the answer to a reverse call; the caller then says what it is for
+	circuitHop  // from a circuit's caller to the relay
+	circuitStop // from the relay to the circuit's other end
+)
+
+// Path says how a Conn came about.
+type Path uint8
+
+// The paths, best first.
+const (
+	Direct Path = iota
+	Reverse
+	Punched
+	Relayed
+)
+
+func (p Path) String() string { return [...]string{"direct", "reverse", "punched", "relayed"}[p] }
+
+// A Conn is an encrypted connection to a peer whose identity is proven. One
+// goroutine may read while another writes. A write that times out breaks it.
+//
+// Close does not block. It ends calls in progress, and what has been written is
+// still delivered if that takes no more than a few seconds.
+type Conn interface {
+	io.ReadWriteCloser
+	SetDeadline(time.Time) error
+	SetReadDeadline(time.Time) error
+	SetWriteDeadline(time.Time) error
+
+	Remote() wire.PeerID
+	Path() Path
+	// Addr is the address that the peer's packets come from: on a circuit, the
+	// relay's. Subnet is the network around it that one owner is likely to hold.
+	Addr() netip.Addr
+	Subnet() netip.Prefix
+}
+
+// conn is a pipe that has been put to use, and counts against the Host's limit.
+type conn struct {
+	*pipe
+	path    Path
+	release func()
+}
+
+func (h *Host) newConn(p *pipe, o opening, caller bool) Conn {
+	h.countConn(+1)
+	c := &conn{pipe: p, path: o.Path, release: sync.OnceFunc(func() { h.countConn(-1) })}
+	return h.edge.Wrap(c, Info{Protocol: o.Protocol, Caller: caller, ID: o.Token, Relay: p.relay})
+}
+
+func (h *Host) countConn(change int) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.conns += change
+}
+
+func (c *conn) Remote() wire.PeerID  { return c.remote }
+func (c *conn) Path() Path           { return c.path }
+func (c *conn) Addr() netip.Addr     { return c.from().Addr() }
+func (c *conn) Subnet() netip.Prefix { return subnetOf(c.Addr()) }
+
+func (c *conn) Close() error {
+	c.release()
+	return c.pipe.Close()
+}

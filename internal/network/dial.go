@@ -1,0 +1,241 @@
+package network
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+const (
+	// dialTimeout bounds the search for a path without a relay. Dead peers are
+	// silent, so this is what one costs. It allows for one lost SYN.
+	dialTimeout = 4 * time.Second
+
+	// fallbackWait is the head start of a way that should work over one that might.
+	// It is longer than all but the slowest handshakes.
+	fallbackWait = time.Second
+
+	// addrWait is the head start of a peer's address over its next one.
+	addrWait = 250 * time.Millisecond
+
+	// nearbyTimeout bounds a dial to a peer behind NAT that may be on our LAN or IPv6.
+	nearbyTimeout = time.Second
+)
+
+// ErrNoPath reports that NATs leave no way to a peer, or none without a relay.
+var ErrNoPath = errors.New("no path")
+
+// DialOptions adjust one Dial.
+type DialOptions struct {
+	AllowRelay bool // use a relay if there is no other path
+}
+
+// Dial makes a new connection to a peer. That it succeeds proves that the peer is
+// alive, but one that is full or does not speak the protocol then closes the Conn.
+func (h *Host) Dial(ctx context.Context, to wire.Peer, protocol Protocol, opts DialOptions) (Conn, error) {
+	if to.ID == h.id {
+		return nil, errors.New("dial: that is this node")
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(h.ctx, cancel)()
+
+	p, path, err := h.connect(ctx, to)
+	if err != nil && opts.AllowRelay && ctx.Err() == nil {
+		path = Relayed
+		p, err = h.dialCircuit(ctx, to.ID)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("dial %s %s: %w", to.Role, to.ID, err)
+	}
+	h.sawAlive(to.ID)
+	return h.open(p, protocol, path)
+}
+
+// open makes a Conn of a pipe that we asked for.
+func (h *Host) open(p *pipe, protocol Protocol, path Path) (Conn, error) {
+	o := opening{Protocol: protocol, Path: path, Token: rand.Uint64()}
+	if err := p.open(o); err != nil {
+		return nil, err
+	}
+	return h.newConn(p, o, true), nil
+}
+
+// Reaches reports whether Dial has any hope of getting to a peer without a relay.
+func (h *Host) Reaches(to wire.Peer) bool { return !h.routeTo(to).hopeless() }
+
+// A route is the ways worth trying to one peer.
+type route struct {
+	direct  []string // addresses that should work
+	nearby  []string // addresses that might, although the peer is behind NAT
+	reverse bool
+	punch   bool
+}
+
+func (r route) hopeless() bool { return len(r.direct)+len(r.nearby) == 0 && !r.reverse && !r.punch }
+
+func (h *Host) routeTo(to wire.Peer) route {
+	h.mu.Lock()
+	self, public := h.self, h.public
+	s, brokered := h.sessions[to.ID], len(h.sessions) > 0 || h.broker != nil
+	h.mu.Unlock()
+	if s != nil {
+		return route{direct: s.tracker.Addrs}
+	}
+	r := planRoute(self, public, to)
+	if !brokered {
+		r.reverse, r.punch = false, false
+	}
+	if (r.punch || len(r.nearby) > 0) && h.calls.failedBefore(to.ID) {
+		r.punch, r.nearby = false, nil
+	}
+	return r
+}
+
+// planRoute says how self, seen from outside at public, might get to a peer. A node
+// without a verdict yet tries everything rather than wait for one.
+func planRoute(self wire.Peer, public netip.Addr, to wire.Peer) route {
+	if to.Role == wire.Tracker {
+		return route{direct: to.Addrs}
+	}
+	mayPunch := func(r wire.Reach) bool { return r == wire.ReachCone || r == wire.ReachUnknown }
+	r := route{
+		reverse: self.Reach == wire.ReachDialable || self.Reach == wire.ReachUnknown,
+		punch:   mayPunch(self.Reach) && mayPunch(to.Reach),
+	}
+	if len(to.Addrs) == 0 {
+		return r
+	}
+	// The first address is the one that the world sees. The others are the peer's own.
+	sameRouter := ipOf(to.Addrs[0]) == public
+	haveIPv6 := slices.ContainsFunc(self.Addrs, func(addr string) bool { return isPublic6(ipOf(addr)) })
+	for _, addr := range to.Addrs[1:] {
+		if ip := ipOf(addr); (sameRouter && ip.Is4()) || (haveIPv6 && isPublic6(ip)) {
+			r.nearby = append(r.nearby, addr)
+		}
+	}
+	if to.Reach == wire.ReachDialable || to.Reach == wire.ReachUnknown {
+		r.direct, r.nearby = append(to.Addrs[:1:1], r.nearby...), nil
+	}
+	return r
+}
+
+// ipOf returns the IP address in host:port, or the zero address if there is none.
+func ipOf(addr string) netip.Addr {
+	ap, _ := netip.ParseAddrPort(addr)
+	return ap.Addr()
+}
+
+// connect gets a pipe to a peer by the best path without a relay.
+func (h *Host) connect(ctx context.Context, to wire.Peer) (*pipe, Path, error) {
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+
+	r := h.routeTo(to)
+	var tries []try
+	var paths []Path
+	add := func(path Path, wait time.Duration, run func(context.Context) (*pipe, error)) {
+		tries, paths = append(tries, try{wait, run}), append(paths, path)
+	}
+	wait := addrWait
+	if len(r.direct) > 0 {
+		add(Direct, 0, func(ctx context.Context) (*pipe, error) { return h.dialAddrs(ctx, to.ID, r.direct, h.tcpFirst) })
+		if to.Reach == wire.ReachDialable {
+			wait = fallbackWait
+		}
+	}
+	if len(r.nearby) > 0 {
+		add(Direct, 0, func(ctx context.Context) (*pipe, error) { return h.dialNearby(ctx, to.ID, r) })
+	}
+	if r.reverse {
+		add(Reverse, wait, func(ctx context.Context) (*pipe, error) { return h.dialReverse(ctx, to.ID) })
+	}
+	if r.punch {
+		add(Punched, addrWait, func(ctx context.Context) (*pipe, error) { return h.punch(ctx, to.ID) })
+	}
+	p, winner, err := race(ctx, tries...)
+	if err != nil {
+		return nil, 0, err
+	}
+	return p, paths[winner], nil
+}
+
+func (h *Host) dialNearby(ctx context.Context, id wire.PeerID, r route) (*pipe, error) {
+	limited, cancel := context.WithTimeout(ctx, nearbyTimeout)
+	defer cancel()
+	p, err := h.dialAddrs(limited, id, r.nearby, h.dialTCP)
+	if err != nil && ctx.Err() == nil && !r.punch && !r.reverse {
+		h.calls.rememberFailure(id)
+	}
+	return p, err
+}
+
+// A dialer gets a pipe to a peer at one address.
+type dialer func(context.Context, wire.PeerID, netip.AddrPort) (*pipe, error)
+
+func (d dialer) try(wait time.Duration, id wire.PeerID, addr netip.AddrPort) try {
+	return try{wait, func(ctx context.Context) (*pipe, error) { return d(ctx, id, addr) }}
+}
+
+// dialAddrs races a peer's addresses.
+func (h *Host) dialAddrs(ctx context.Context, id wire.PeerID, addrs []string, dial dialer) (*pipe, error) {
+	tries := make([]try, len(addrs))
+	for i, addr := range addrs {
+		tries[i] = try{addrWait, func(ctx context.Context) (*pipe, error) {
+			found, err := resolve(ctx, addr)
+			if err != nil {
+				return nil, err
+			}
+			var tries []try
+			for _, addr := range found {
+				tries = append(tries, dial.try(addrWait, id, addr))
+			}
+			return first(ctx, tries...)
+		}}
+	}
+	return first(ctx, tries...)
+}
+
+// tcpFirst is the usual dialer, because a message costs far less CPU over TCP.
+func (h *Host) tcpFirst(ctx context.Context, id wire.PeerID, addr netip.AddrPort) (*pipe, error) {
+	return h.either(ctx, id, addr, h.dialTCP, h.dialQUIC)
+}
+
+// quicFirst is for a rendezvous, which shows a tracker our UDP address.
+func (h *Host) quicFirst(ctx context.Context, id wire.PeerID, addr netip.AddrPort) (*pipe, error) {
+	return h.either(ctx, id, addr, h.dialQUIC, h.dialTCP)
+}
+
+func (h *Host) either(ctx context.Context, id wire.PeerID, addr netip.AddrPort, a, b dialer) (*pipe, error) {
+	refusalIsFinal := func(dial dialer) dialer {
+		return func(ctx context.Context, id wire.PeerID, addr netip.AddrPort) (*pipe, error) {
+			p, err := dial(ctx, id, addr)
+			if errors.Is(err, syscall.ECONNREFUSED) {
+				err = final{err} // nothing listens there, which UDP would take seconds to find
+			}
+			return p, err
+		}
+	}
+	return first(ctx, refusalIsFinal(a).try(0, id, addr), refusalIsFinal(b).try(fallbackWait, id, addr))
+}
+
+func (h *Host) dialTCP(ctx context.Context, id wire.PeerID, addr netip.AddrPort) (*pipe, error) {
+	if err := h.edge.Connect(ctx, Attempt{Remote: id, RoundTrips: 2}); err != nil {
+		return nil, err
+	}
+	return h.sockets.dialTCP(ctx, id, addr)
+}
+
+func (h *Host) dialQUIC(ctx context.Context, id wire.PeerID, addr netip.AddrPort) (*pipe, error) {
+	if err := h.edge.Connect(ctx, Attempt{Remote: id, RoundTrips: 1}); err != nil {
+		return nil, err
+	}
+	return h.sockets.dialQUIC(ctx, id, addr)
+}

@@ -1,0 +1,194 @@
+package network
+
+import (
+	"errors"
+	"io"
+	"net"
+	"net/netip"
+	"reflect"
+	"testing"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+const (
+	unknown   = wire.ReachUnknown
+	dialable  = wire.ReachDialable
+	cone      = wire.ReachCone
+	symmetric = wire.ReachSymmetric
+)
+
+func TestEachPairGetsItsBestPath(t *testing.T) {
+	w := newWorld(t)
+	trackers := []*Host{w.tracker(Config{}), w.tracker(Config{})}
+	nats := []wire.Reach{dialable, cone, symmetric}
+	hosts := w.peers(append(nats, nats...)...)
+	want := [][]Path{
+		{Direct, Reverse, Reverse},
+		{Direct, Punched, Relayed},
+		{Direct, Relayed, Relayed},
+	}
+	for i, from := range hosts[:3] {
+		for j, to := range hosts[3:] {
+			t.Run(nats[i].String()+" to "+nats[j].String(), func(t *testing.T) {
+				if got := from.Reaches(to.Self()); got != (want[i][j] != Relayed) {
+					t.Errorf("Reaches = %v", got)
+				}
+				dial(t, from, to.Self(), want[i][j])
+			})
+		}
+	}
+	for _, tracker := range trackers {
+		if n := tracker.RelayedBytes(); n != 0 {
+			t.Errorf("a tracker relayed %d bytes although volunteers could", n)
+		}
+		dial(t, tracker, hosts[2].Self(), Reverse) // as for an audit
+	}
+}
+
+func TestAFailedPunchIsRemembered(t *testing.T) {
+	w := newWorld(t)
+	w.noPunch = true
+	w.tracker(Config{})
+	hosts := w.peers(cone, cone)
+	for range 2 {
+		if _, err := hosts[0].Dial(t.Context(), hosts[1].Self(), Exchange, DialOptions{}); !errors.Is(err, ErrNoPath) {
+			t.Fatalf("got %v, want ErrNoPath", err)
+		}
+	}
+	if hosts[0].Reaches(hosts[1].Self()) {
+		t.Error("Reaches still has hope")
+	}
+	dial(t, hosts[0], hosts[1].Self(), Relayed)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if n := w.attempts[Punched]; n != 1 {
+		t.Errorf("%d punches, want 1", n)
+	}
+}
+
+func TestARestartedPeerIsReachableAtOnce(t *testing.T) {
+	w := newWorld(t)
+	w.tracker(Config{})
+	caller := w.peers(cone)[0]
+	key := newKey()
+	before := w.start(cone, Config{Key: key})
+	awaitReach(t, before, cone)
+	dial(t, caller, before.Self(), Punched)
+	before.Close()
+	if _, err := caller.Dial(t.Context(), before.Self(), Exchange, DialOptions{}); err == nil {
+		t.Fatal("dialled a dead peer")
+	}
+	awaitReach(t, w.start(cone, Config{Key: key}), cone)
+	dial(t, caller, before.Self(), Punched)
+}
+
+func TestCallsOutliveATracker(t *testing.T) {
+	w := newWorld(t)
+	key := newKey()
+	first, second := w.tracker(Config{Key: key}), w.tracker(Config{})
+	hosts := w.peers(dialable, symmetric)
+	first.Close()
+	dial(t, hosts[0], hosts[1].Self(), Reverse)
+
+	second.Close()
+	back := w.start(dialable, Config{Key: key, Role: wire.Tracker, Listen: first.Self().Addrs[0]})
+	eventually(t, "both peers to register again", func() bool {
+		back.broker.mu.Lock()
+		defer back.broker.mu.Unlock()
+		return len(back.broker.members) == 2 && len(back.broker.dialable) == 1
+	})
+	dial(t, hosts[0], hosts[1].Self(), Reverse)
+}
+
+func TestAnImpostorIsRefused(t *testing.T) {
+	w := newWorld(t)
+	caller, wanted, impostor := w.start(dialable, Config{}), w.start(dialable, Config{}), w.start(dialable, Config{})
+	to := wanted.Self()
+	to.Addrs = impostor.Self().Addrs
+	if _, err := caller.Dial(t.Context(), to, Exchange, DialOptions{}); err == nil {
+		t.Fatal("connected to the wrong key")
+	}
+}
+
+func TestATrackerIsDialledByNameOnEitherFamily(t *testing.T) {
+	w := newWorld(t)
+	tracker := w.start(dialable, Config{Role: wire.Tracker, Listen: ":0"})
+	_, port, _ := net.SplitHostPort(tracker.Self().Addrs[0])
+	for host, listen := range map[string]string{"localhost": "127.0.0.1:0", "::1": "[::1]:0"} {
+		t.Run(host, func(t *testing.T) {
+			l, err := net.Listen("tcp", listen)
+			if err != nil {
+				t.Skipf("this machine has no such address: %v", err)
+			}
+			l.Close()
+			to := tracker.Self()
+			to.Addrs = []string{net.JoinHostPort(host, port)}
+			w.trackers = []wire.Peer{to}
+			h := w.start(dialable, Config{Listen: listen})
+			awaitReach(t, h, dialable)
+			dial(t, h, to, Direct)
+		})
+	}
+}
+
+func TestCloseDeliversLastWordsAndEndsReads(t *testing.T) {
+	w := newWorld(t)
+	w.tracker(Config{})
+	hosts := w.peers(cone, dialable, cone, symmetric)
+	const lastWords = 200_000
+	for i, path := range []Path{Direct, Punched, Relayed} {
+		t.Run(path.String(), func(t *testing.T) {
+			heard := make(chan int64, 1)
+			hosts[i+1].Handle(Proof, func(c Conn) {
+				defer c.Close()
+				n, _ := io.Copy(io.Discard, c)
+				heard <- n
+			})
+			c, err := hosts[0].Dial(t.Context(), hosts[i+1].Self(), Proof, DialOptions{AllowRelay: true})
+			if err != nil {
+				t.Fatal(err)
+			}
+			read := make(chan error)
+			go func() {
+				_, err := c.Read(make([]byte, 1))
+				read <- err
+			}()
+			if _, err := c.Write(make([]byte, lastWords)); err != nil {
+				t.Fatal(err)
+			}
+			c.Close()
+			_ = c.SetDeadline(time.Time{})
+			if err := <-read; !errors.Is(err, net.ErrClosed) {
+				t.Errorf("the read ended with %v", err)
+			}
+			if n := <-heard; n != lastWords {
+				t.Errorf("%d of %d bytes arrived", n, lastWords)
+			}
+		})
+	}
+}
+
+func TestPlanRoute(t *testing.T) {
+	const outer, elsewhere, lan, v6 = "203.0.113.1:1", "203.0.113.2:1", "192.168.1.2:1", "[2001:db8::2]:1"
+	peer := func(reach wire.Reach, addrs ...string) wire.Peer { return wire.Peer{Reach: reach, Addrs: addrs} }
+	tests := map[string]struct {
+		self, to wire.Peer
+		want     route
+	}{
+		"no verdicts yet":     {peer(unknown), peer(unknown, elsewhere), route{direct: []string{elsewhere}, reverse: true, punch: true}},
+		"another's LAN":       {peer(cone), peer(symmetric, elsewhere, lan), route{}},
+		"our own LAN":         {peer(symmetric), peer(symmetric, outer, lan), route{nearby: []string{lan}}},
+		"mapped, on our LAN":  {peer(cone), peer(dialable, outer, lan), route{direct: []string{outer, lan}}},
+		"IPv6 at both ends":   {peer(cone, outer, "[2001:db8::1]:1"), peer(cone, elsewhere, lan, v6), route{nearby: []string{v6}, punch: true}},
+		"IPv6 only at theirs": {peer(symmetric), peer(cone, elsewhere, v6), route{}},
+	}
+	for name, tt := range tests {
+		t.Run(name, func(t *testing.T) {
+			if got := planRoute(tt.self, netip.MustParseAddrPort(outer).Addr(), tt.to); !reflect.DeepEqual(got, tt.want) {
+				t.Errorf("got %+v, want %+v", got, tt.want)
+			}
+		})
+	}
+}

@@ -1,0 +1,225 @@
+// Package network connects nodes to each other, wherever they are.
+//
+// It is built from libp2p's parts: its identities and TLS handshake, its QUIC
+// transport with hole punching, and its port mapping. It does without libp2p's
+// host and stream muxer. A Conn is a whole connection, made for one purpose and
+// closed with it, so none is ever stale, and none waits behind another's bytes.
+//
+// Dial takes the first of these paths that works:
+//
+//	Direct    dial the peer                                       dial.go
+//	Reverse   ask it, through a tracker, to dial us               call.go
+//	Punched   ask it to send to us while we send to it            call.go
+//	Relayed   a circuit through a volunteer, or else a tracker    circuit.go
+//
+// Each peer keeps a rendezvous with each tracker (session.go), whose broker
+// (broker.go) tells it whether it can be dialled and puts its calls through.
+package network
+
+import (
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"log/slog"
+	"net/netip"
+	"slices"
+	"sync"
+
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// Defaults for Config.
+const (
+	volunteerConns = 100 // home routers choke on many more
+	seedConns      = 4000
+	trackerConns   = 200_000 // two for each peer, with room to spare
+
+	trackerRelayBytesPerS = 50e6 / 8
+)
+
+// Config describes a Host. Only Key is required.
+type Config struct {
+	Key      ed25519.PrivateKey
+	Role     wire.Role
+	Listen   string // host:port, for TCP and QUIC; either part may be empty
+	Trackers []wire.Peer
+
+	// MaxConns is the number of Conns at which the Host turns callers away. The
+	// default suits the role.
+	MaxConns int
+
+	NoRelay bool // decline to relay for others
+	// RelayBytesPerS caps what is relayed. By default only a tracker has a cap.
+	RelayBytesPerS int64
+
+	Edge Edge
+	Log  *slog.Logger
+}
+
+// A Host is one node's presence on the network. It is safe for concurrent use.
+type Host struct {
+	id       wire.PeerID
+	role     wire.Role
+	maxConns int
+	edge     Edge
+	log      *slog.Logger
+
+	sockets *sockets
+	calls   *switchboard
+	relay   *relay  // nil if it does not relay
+	broker  *broker // nil unless it is a tracker
+
+	ctx     context.Context // ends at Close
+	cancel  context.CancelFunc
+	tasks   sync.WaitGroup
+	mapOnce sync.Once
+
+	mu       sync.Mutex
+	handlers map[Protocol]func(Conn)
+	sessions map[wire.PeerID]*session
+	conns    int
+	port     uint16     // where it hopes to be dialled: its own, or one that its router maps to that
+	public   netip.Addr // as the trackers see it
+	self     wire.Peer
+	changed  signal // self has
+	joined   signal // a session has come up
+}
+
+// New starts a Host. It does not wait for the trackers.
+func New(cfg Config) (*Host, error) {
+	if len(cfg.Key) != ed25519.PrivateKeySize {
+		return nil, errors.New("network: an Ed25519 key is required")
+	}
+	h := &Host{
+		id:       wire.PeerID(cfg.Key[ed25519.SeedSize:]),
+		role:     cfg.Role,
+		maxConns: cmp.Or(cfg.MaxConns, defaultMaxConns(cfg.Role)),
+		edge:     cmp.Or[Edge](cfg.Edge, noEdge{}),
+		log:      cmp.Or(cfg.Log, slog.New(slog.DiscardHandler)),
+		calls:    newSwitchboard(),
+		handlers: make(map[Protocol]func(Conn)),
+		sessions: make(map[wire.PeerID]*session),
+	}
+	var err error
+	if h.sockets, err = listen(cfg.Key, cfg.Listen, newAdmission(h.maxConns)); err != nil {
+		return nil, err
+	}
+	h.ctx, h.cancel = context.WithCancel(context.Background())
+	h.port = h.sockets.addr.Port()
+	h.self = h.firstSelf(len(cfg.Trackers) > 0)
+
+	switch {
+	case cfg.NoRelay || cfg.Role == wire.Seed: // the seed's uplink is the scarcest of all
+	case cfg.Role == wire.Tracker:
+		h.relay = newRelay(trackerCircuits, cmp.Or(cfg.RelayBytesPerS, trackerRelayBytesPerS))
+	default:
+		h.relay = newRelay(volunteerCircuits, cfg.RelayBytesPerS)
+	}
+	if cfg.Role == wire.Tracker {
+		h.broker = newBroker(h)
+	} else if h.sockets.addr.Addr().IsUnspecified() {
+		h.spawn(h.watchInterfaces)
+	}
+	h.sockets.accept(h.serve)
+	h.SetTrackers(cfg.Trackers)
+	return h, nil
+}
+
+func defaultMaxConns(role wire.Role) int {
+	switch role {
+	case wire.Tracker:
+		return trackerConns
+	case wire.Seed:
+		return seedConns
+	default:
+		return volunteerConns
+	}
+}
+
+// Self returns what others need to know to contact this node. Its Reach is
+// unknown until a tracker has given a verdict.
+func (h *Host) Self() wire.Peer {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.self
+}
+
+// Changed returns a channel that is closed when Self next changes. Take the
+// channel first and read Self second, so as to miss nothing.
+func (h *Host) Changed() <-chan struct{} {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.changed.next()
+}
+
+// Port returns the port that the Host listens on.
+func (h *Host) Port() uint16 { return h.sockets.addr.Port() }
+
+// Handle has handler called for each Conn that a peer opens for p, in a goroutine
+// of its own. The handler owns the Conn, and may keep it after returning.
+func (h *Host) Handle(p Protocol, handler func(Conn)) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.handlers[p] = handler
+}
+
+// SetTrackers replaces the trackers that the Host keeps a rendezvous with.
+func (h *Host) SetTrackers(trackers []wire.Peer) {
+	if h.broker != nil {
+		return // every peer has a rendezvous with it, so it needs none of its own
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.ctx.Err() != nil {
+		return
+	}
+	for id, s := range h.sessions {
+		same := func(t wire.Peer) bool { return t.ID == id && slices.Equal(t.Addrs, s.tracker.Addrs) }
+		if !slices.ContainsFunc(trackers, same) {
+			s.stop()
+			delete(h.sessions, id)
+		}
+	}
+	for _, t := range trackers {
+		if h.sessions[t.ID] == nil {
+			h.sessions[t.ID] = h.startSession(t)
+		}
+	}
+}
+
+// Close breaks every Conn and stops listening. It does not wait for handlers.
+func (h *Host) Close() error {
+	h.mu.Lock()
+	h.cancel()
+	h.mu.Unlock()
+	err := h.sockets.close()
+	h.tasks.Wait()
+	return err
+}
+
+// spawn runs a task that Close waits for, unless Close has been called.
+func (h *Host) spawn(task func()) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.ctx.Err() == nil {
+		h.tasks.Go(task)
+	}
+}
+
+// A signal wakes everybody who is waiting for an event. Its owner's lock guards it.
+type signal struct{ c chan struct{} }
+
+func (s *signal) next() <-chan struct{} {
+	if s.c == nil {
+		s.c = make(chan struct{})
+	}
+	return s.c
+}
+
+func (s *signal) fire() {
+	if s.c != nil {
+		close(s.c)
+		s.c = nil
+	}
+}

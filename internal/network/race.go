@@ -1,0 +1,91 @@
+package network
+
+import (
+	"context"
+	"errors"
+	"time"
+)
+
+// A try is one way of getting a pipe.
+type try struct {
+	wait time.Duration // after the try before it has started, unless all before it fail sooner
+	run  func(context.Context) (*pipe, error)
+}
+
+// final marks an error after which the other tries of the same race are pointless.
+type final struct{ error }
+
+// race starts the tries one after another, and returns the first pipe that any of
+// them gets, and that try's index. The losers' pipes are closed unopened, so the
+// peer never takes them for a Conn.
+func race(ctx context.Context, tries ...try) (*pipe, int, error) {
+	if len(tries) == 0 {
+		return nil, 0, ErrNoPath
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+
+	type result struct {
+		pipe  *pipe
+		index int
+		err   error
+	}
+	results := make(chan result)
+	over := make(chan struct{})
+	defer close(over)
+	start := func(i int) {
+		p, err := tries[i].run(ctx)
+		select {
+		case results <- result{p, i, err}:
+		case <-over:
+			if err == nil {
+				p.abort()
+			}
+		}
+	}
+
+	var errs []error
+	var due <-chan time.Time
+	for started, hurry := 0, true; len(errs) < len(tries); {
+		if hurry && started < len(tries) {
+			go start(started)
+			if started++; started < len(tries) {
+				due = time.After(tries[started].wait)
+			}
+		}
+		select {
+		case <-due:
+			hurry = true
+		case r := <-results:
+			if r.err == nil {
+				return r.pipe, r.index, nil
+			}
+			if f, ok := errors.AsType[final](r.err); ok {
+				return nil, 0, f.error
+			}
+			errs = append(errs, r.err)
+			if ctx.Err() != nil {
+				return nil, 0, errs[0]
+			}
+			hurry = len(errs) == started
+		}
+	}
+	return nil, 0, errs[0] // the first failure is usually the telling one
+}
+
+// sleep waits for d, or until ctx ends.
+func sleep(ctx context.Context, d time.Duration) {
+	select {
+	case <-ctx.Done():
+	case <-time.After(d):
+	}
+}
+
+// first is race, for a caller who does not care which try won.
+func first(ctx context.Context, tries ...try) (*pipe, error) {
+	if len(tries) == 1 { // the usual case needs no goroutine
+		return tries[0].run(ctx)
+	}
+	p, _, err := race(ctx, tries...)
+	return p, err
+}

@@ -1,0 +1,191 @@
+package network
+
+import (
+	"context"
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+const (
+	// mirrorTimeout bounds the wait for a witness, so that a verdict takes under 3 s.
+	mirrorTimeout = time.Second
+
+	// watchEvery is how often the machine's addresses are looked at.
+	watchEvery = time.Second
+)
+
+// firstSelf describes the node as well as it can be without a verdict.
+func (h *Host) firstSelf(hasTrackers bool) wire.Peer {
+	self := wire.Peer{ID: h.id, Role: h.role}
+	addr := h.sockets.addr
+	if h.role == wire.Tracker {
+		self.Reach, self.Addrs = wire.ReachDialable, h.sockets.localAddrs()
+	}
+	switch {
+	case !addr.Addr().IsUnspecified():
+		self.Addrs = []string{addr.String()}
+	case len(self.Addrs) == 0 && (h.role == wire.Tracker || !hasTrackers):
+		self.Addrs = []string{netip.AddrPortFrom(localhost(), addr.Port()).String()}
+	}
+	return self
+}
+
+// noteVerdict takes in what one tracker found.
+func (h *Host) noteVerdict(s *session, v *wire.Verdict) {
+	h.mu.Lock()
+	// A tracker that repeats itself must not set us dialling witnesses without end.
+	repeated := s.verdict != nil && s.verdict.Dialable == v.Dialable && s.verdict.Addr == v.Addr
+	s.verdict = v
+	sightings := h.sightings()
+	h.mu.Unlock()
+
+	switch {
+	case repeated:
+	case v.Dialable || len(sightings) != 1:
+		h.judge(netip.AddrPort{})
+	default: // it takes two sightings to tell one kind of NAT from the other
+		h.spawn(func() { h.judge(h.askWitness(v.Witnesses)) })
+	}
+	if ip := v.Addr.Addr(); !v.Dialable && ip.Is4() && !ip.IsLoopback() && !slices.Contains(h.sockets.localIPs(), ip) {
+		h.mapOnce.Do(func() { h.spawn(h.mapPort) })
+	}
+}
+
+// sightings returns our UDP address as each tracker sees it. The lock must be held.
+func (h *Host) sightings() []netip.AddrPort {
+	var addrs []netip.AddrPort
+	for _, s := range h.sessions {
+		if s.seenAt.IsValid() {
+			addrs = append(addrs, s.seenAt)
+		}
+	}
+	return addrs
+}
+
+// judge brings Self up to date with the trackers' verdicts, and with a witness's
+// sighting if there is one. While no tracker answers, the last judgement stands.
+func (h *Host) judge(witnessed netip.AddrPort) {
+	locals := h.sockets.localAddrs()
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	var best *wire.Verdict
+	for _, s := range h.sessions {
+		if s.verdict != nil && (best == nil || outranks(s.verdict, best)) {
+			best = s.verdict
+		}
+	}
+	if best == nil {
+		return
+	}
+	self := wire.Peer{ID: h.id, Role: h.role, Reach: wire.ReachDialable, Addrs: []string{best.Addr.String()}}
+	if !best.Addr.Addr().IsLoopback() { // or else the swarm is confined to this machine
+		self.Addrs = append(self.Addrs, slices.DeleteFunc(locals, func(a string) bool { return a == self.Addrs[0] })...)
+	}
+	if !best.Dialable {
+		self.Reach = kindOfNAT(h.sightings(), witnessed)
+		if len(self.Addrs) == 1 {
+			self.Addrs = nil // by itself the outer address is of no use to anybody
+		}
+	}
+	if self.Reach != h.self.Reach || !slices.Equal(self.Addrs, h.self.Addrs) || h.public != best.Addr.Addr() {
+		h.self, h.public = self, best.Addr.Addr()
+		h.changed.fire()
+		h.log.Debug("reachability", "reach", self.Reach, "addrs", self.Addrs)
+	}
+}
+
+// outranks orders verdicts. One dial that got through proves more than one that did
+// not, and a tracker on our own network sees less than one outside it.
+func outranks(a, b *wire.Verdict) bool {
+	ipA, ipB := a.Addr.Addr(), b.Addr.Addr()
+	switch {
+	case isInside(ipA) != isInside(ipB):
+		return isInside(ipB)
+	case a.Dialable != b.Dialable:
+		return a.Dialable
+	default:
+		return a.Addr.Compare(b.Addr) < 0 // IPv4 first, and the same choice every time
+	}
+}
+
+func isInside(ip netip.Addr) bool { return ip.IsPrivate() || ip.IsLoopback() }
+
+// kindOfNAT tells from the trackers' sightings of one UDP socket, and perhaps a
+// witness's, whether a punch can work: only if everybody sees the same port.
+func kindOfNAT(sightings []netip.AddrPort, witnessed netip.AddrPort) wire.Reach {
+	if len(sightings) == 0 {
+		return wire.ReachSymmetric // UDP is blocked, which comes to the same
+	}
+	for _, a := range append(sightings, witnessed) {
+		if slices.ContainsFunc(sightings, func(b netip.AddrPort) bool { return a.Addr() == b.Addr() && a != b }) {
+			return wire.ReachSymmetric
+		}
+	}
+	return wire.ReachCone
+}
+
+// askWitness returns our UDP address as one of the witnesses sees it, or none.
+func (h *Host) askWitness(witnesses []wire.Peer) netip.AddrPort {
+	ctx, cancel := context.WithTimeout(h.ctx, mirrorTimeout)
+	defer cancel()
+	var tries []try
+	for _, w := range witnesses {
+		tries = append(tries, try{addrWait, func(ctx context.Context) (*pipe, error) {
+			return h.dialAddrs(ctx, w.ID, w.Addrs, h.dialQUIC)
+		}})
+	}
+	p, err := first(ctx, tries...)
+	if err != nil {
+		return netip.AddrPort{}
+	}
+	c, err := h.open(p, mirror, Direct)
+	if err != nil {
+		return netip.AddrPort{}
+	}
+	l := newLine(c)
+	defer l.close()
+	defer context.AfterFunc(ctx, l.cut)()
+	m, _ := l.read(mirrorTimeout)
+	if observed, ok := m.(*wire.Observed); ok {
+		return observed.Addr
+	}
+	return netip.AddrPort{}
+}
+
+// serveMirror is the witness's side of askWitness.
+func (h *Host) serveMirror(c Conn, p *pipe) {
+	defer c.Close()
+	_ = wire.Write(c, &wire.Observed{Addr: h.observe(p)}) // too short to block; and the asker can do without
+}
+
+// observe returns the address that a pipe's packets come from.
+func (h *Host) observe(p *pipe) netip.AddrPort {
+	if !p.udp {
+		return p.from()
+	}
+	return h.edge.Observe(p.remote, p.from())
+}
+
+// watchInterfaces starts afresh when the machine moves to another network.
+func (h *Host) watchInterfaces() {
+	known := h.sockets.localIPs()
+	for sleep(h.ctx, watchEvery); h.ctx.Err() == nil; sleep(h.ctx, watchEvery) {
+		now := h.sockets.localIPs()
+		if slices.Equal(now, known) {
+			continue
+		}
+		known = now
+		h.calls.forgetFailures()
+		h.mu.Lock()
+		for id, s := range h.sessions {
+			s.stop()
+			if h.ctx.Err() == nil {
+				h.sessions[id] = h.startSession(s.tracker)
+			}
+		}
+		h.mu.Unlock()
+	}
+}

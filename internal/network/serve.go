@@ -1,0 +1,51 @@
+package network
+
+import "github.com/kestrel-commons/kestrel/internal/wire"
+
+// serve finds out what a peer wants a pipe for, and hands it to whoever does that.
+func (h *Host) serve(p *pipe) {
+	o, err := p.opened(h.ctx)
+	if err != nil {
+		p.abort()
+		return
+	}
+	inCircuit := p.relay != wire.PeerID{}
+	if inCircuit != (o.Path == Relayed) || (inCircuit && o.Protocol >= Rendezvous) {
+		p.abort() // circuits do not nest, and say nothing about anybody's address
+		return
+	}
+	switch {
+	case o.Protocol == callBack:
+		h.calls.connected(o.Token, p)
+	case o.Protocol == mirror && p.udp:
+		h.serveMirror(h.newConn(p, o, false), p)
+	case h.isFull(p.remote):
+		p.abort()
+	case o.Protocol == Rendezvous && h.broker != nil:
+		h.broker.serve(h.newConn(p, o, false), p)
+	case o.Protocol == circuitHop && h.relay != nil:
+		h.serveHop(p, o.Target)
+	case o.Protocol == circuitStop:
+		h.serveStop(p)
+	default:
+		h.handle(p, o)
+	}
+}
+
+func (h *Host) handle(p *pipe, o opening) {
+	h.mu.Lock()
+	handler := h.handlers[o.Protocol]
+	h.mu.Unlock()
+	if handler == nil {
+		p.abort()
+		return
+	}
+	handler(h.newConn(p, o, false))
+}
+
+// isFull reports whether the Host has no room for a caller. It always has for a tracker.
+func (h *Host) isFull(caller wire.PeerID) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.conns >= h.maxConns && h.sessions[caller] == nil
+}

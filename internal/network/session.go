@@ -1,0 +1,194 @@
+package network
+
+import (
+	"context"
+	"math/rand/v2"
+	"net/netip"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+const (
+	// The wait before redialling a tracker doubles from the least to the most.
+	leastRedialWait = 200 * time.Millisecond
+	mostRedialWait  = 3 * time.Second
+
+	// recheckEvery is how often a new verdict is asked for although nothing seems to
+	// have changed: somebody may have opened or shut a port on the router.
+	recheckEvery = 10 * time.Minute
+)
+
+// A session keeps up a peer's rendezvous with one tracker.
+type session struct {
+	host    *Host
+	tracker wire.Peer
+	stop    context.CancelFunc
+	nudge   chan struct{} // there is reason to check on the tracker now
+
+	// The Host's lock guards the rest, which is zero while there is no rendezvous.
+	line    *line
+	seenAt  netip.AddrPort // our UDP address, as the tracker sees it
+	verdict *wire.Verdict
+}
+
+// startSession is called with the Host's lock held.
+func (h *Host) startSession(tracker wire.Peer) *session {
+	ctx, stop := context.WithCancel(h.ctx)
+	s := &session{host: h, tracker: tracker, stop: stop, nudge: make(chan struct{}, 1)}
+	h.tasks.Go(func() { s.run(ctx) })
+	return s
+}
+
+func (s *session) run(ctx context.Context) {
+	for wait := leastRedialWait; ctx.Err() == nil; wait = min(2*wait, mostRedialWait) {
+		began := time.Now()
+		err := s.meet(ctx)
+		s.host.log.Debug("no rendezvous", "tracker", s.tracker.ID, "err", err)
+		if time.Since(began) > dialTimeout+mostRedialWait {
+			wait = leastRedialWait
+		}
+		select {
+		case <-ctx.Done():
+		case <-s.nudge:
+		case <-time.After(wait/2 + rand.N(wait/2)):
+		}
+	}
+}
+
+// meet holds one rendezvous, until it breaks.
+func (s *session) meet(ctx context.Context) error {
+	h := s.host
+	dialCtx, cancel := context.WithTimeout(ctx, dialTimeout)
+	p, err := h.dialAddrs(dialCtx, s.tracker.ID, s.tracker.Addrs, h.quicFirst)
+	cancel()
+	if err != nil {
+		return err
+	}
+	c, err := h.open(p, Rendezvous, Direct)
+	if err != nil {
+		return err
+	}
+	l := newLine(c)
+	defer l.close()
+	s.setLine(l)
+	defer s.setLine(nil)
+
+	heard := make(chan struct{}, 1)
+	h.spawn(func() { s.keepAlive(ctx, l, heard) })
+	for {
+		m, err := l.read(pingEvery + 2*pingTimeout)
+		if err != nil {
+			return err
+		}
+		switch m := m.(type) {
+		case *wire.KeepAlive:
+			poke(heard)
+		case *wire.Observed:
+			if p.udp {
+				h.mu.Lock()
+				s.seenAt = m.Addr
+				h.mu.Unlock()
+			}
+		case *wire.Verdict:
+			h.noteVerdict(s, m)
+		case *wire.Call:
+			h.answer(s.tracker, l, m)
+		case *wire.Reply:
+			h.calls.replied(s.tracker, m)
+		}
+	}
+}
+
+func (s *session) setLine(l *line) {
+	h := s.host
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	s.line, s.seenAt, s.verdict = l, netip.AddrPort{}, nil
+	if l != nil {
+		l.send(h.registration())
+		h.joined.fire()
+	}
+}
+
+// keepAlive pings the tracker, and cuts the line when it does not answer.
+func (s *session) keepAlive(ctx context.Context, l *line, heard <-chan struct{}) {
+	defer l.cut()
+	ping, recheck := time.Tick(pingEvery), time.Tick(recheckEvery)
+	var overdue <-chan time.Time
+	ask := func() {
+		if overdue == nil {
+			l.send(&wire.KeepAlive{})
+			overdue = time.After(pingTimeout)
+		}
+	}
+	for {
+		select {
+		case <-ping:
+			ask()
+		case <-s.nudge:
+			ask()
+		case <-heard:
+			overdue = nil
+		case <-recheck:
+			s.host.mu.Lock()
+			l.send(s.host.registration())
+			s.host.mu.Unlock()
+		case <-overdue:
+			return
+		case <-l.done:
+			return
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// registration is called with the Host's lock held.
+func (h *Host) registration() *wire.Register {
+	return &wire.Register{Role: h.role, Port: h.port, Relays: h.relay != nil}
+}
+
+// sawAlive notes that a dial to id worked. If that is a tracker it may have just
+// restarted, and then we should not wait for the next ping to find out.
+func (h *Host) sawAlive(id wire.PeerID) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if s := h.sessions[id]; s != nil {
+		poke(s.nudge)
+	}
+}
+
+// lines returns the rendezvous that are up, once there is at least one.
+func (h *Host) lines(ctx context.Context) ([]*line, error) {
+	for {
+		var lines []*line
+		h.mu.Lock()
+		for _, s := range h.sessions {
+			if s.line != nil {
+				lines = append(lines, s.line)
+			}
+		}
+		joined, hopeless := h.joined.next(), len(h.sessions) == 0
+		h.mu.Unlock()
+		switch {
+		case len(lines) > 0:
+			return lines, nil
+		case hopeless:
+			return nil, errNoTracker
+		}
+		select {
+		case <-joined:
+		case <-ctx.Done():
+			return nil, errNoTracker
+		}
+	}
+}
+
+// poke leaves a signal in c, unless one is there already.
+func poke(c chan<- struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}

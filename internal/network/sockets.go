@@ -1,0 +1,164 @@
+package network
+
+import (
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"maps"
+	"net"
+	"net/netip"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/libp2p/go-libp2p/core/crypto"
+	"github.com/libp2p/go-libp2p/core/peer"
+	"github.com/libp2p/go-libp2p/core/sec"
+	"github.com/libp2p/go-libp2p/core/transport"
+	libp2ptls "github.com/libp2p/go-libp2p/p2p/security/tls"
+	"github.com/libp2p/go-libp2p/p2p/transport/quicreuse"
+
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// handshakeTimeout is how long a stranger may take to prove who it is, and then
+// again to say what it wants.
+const handshakeTimeout = 10 * time.Second
+
+// sockets makes pipes: it is a TCP and a UDP socket on one port, and a key.
+type sockets struct {
+	addr      netip.AddrPort // if the address is specific, dials come from it too
+	admission *admission
+	tls       *libp2ptls.Transport
+	tcp       *net.TCPListener
+	udp       *quicreuse.ConnManager
+	quic      transport.Transport
+	listeners []transport.Listener
+
+	ctx    context.Context // ends at close
+	cancel context.CancelFunc
+	loops  sync.WaitGroup
+
+	mu    sync.Mutex
+	pipes map[*pipe]struct{}
+}
+
+func listen(key ed25519.PrivateKey, addr string, admission *admission) (*sockets, error) {
+	identity, err := crypto.UnmarshalEd25519PrivateKey(key)
+	if err != nil {
+		return nil, err
+	}
+	want, err := net.ResolveTCPAddr("tcp", cmp.Or(addr, ":0"))
+	if err != nil {
+		return nil, fmt.Errorf("cannot listen on %q: %w", addr, err)
+	}
+	s := &sockets{admission: admission, pipes: make(map[*pipe]struct{})}
+	if s.tls, err = libp2ptls.New(libp2ptls.ID, identity, nil); err != nil {
+		return nil, err
+	}
+	// The TCP port that the system picks may be taken for UDP.
+	for range 8 {
+		if err = s.bind(identity, want); err == nil || want.Port != 0 {
+			break
+		}
+	}
+	if err != nil {
+		return nil, fmt.Errorf("cannot listen on %q: %w", addr, err)
+	}
+	s.ctx, s.cancel = context.WithCancel(context.Background())
+	return s, nil
+}
+
+func (s *sockets) bind(identity crypto.PrivKey, addr *net.TCPAddr) error {
+	if err := s.listenTCP(addr); err != nil {
+		return err
+	}
+	if err := s.listenQUIC(identity); err != nil {
+		return errors.Join(err, s.tcp.Close())
+	}
+	return nil
+}
+
+// accept hands each pipe that a peer makes to serve, in a goroutine of its own.
+func (s *sockets) accept(serve func(*pipe)) {
+	s.loops.Go(func() { s.acceptTCP(serve) })
+	for _, l := range s.listeners {
+		s.loops.Go(func() { s.acceptQUIC(l, serve) })
+	}
+}
+
+// adopt sees to it that p does not outlive s.
+func (s *sockets) adopt(p *pipe) (*pipe, error) {
+	free := p.abort
+	p.abort = sync.OnceFunc(func() {
+		free()
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		delete(s.pipes, p)
+	})
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.ctx.Err() != nil {
+		free()
+		return nil, net.ErrClosed
+	}
+	s.pipes[p] = struct{}{}
+	return p, nil
+}
+
+func (s *sockets) close() error {
+	s.mu.Lock()
+	if s.ctx.Err() != nil {
+		s.mu.Unlock()
+		return nil
+	}
+	s.cancel()
+	pipes := slices.Collect(maps.Keys(s.pipes))
+	s.mu.Unlock()
+
+	err := s.tcp.Close()
+	for _, p := range pipes {
+		p.abort()
+	}
+	err = errors.Join(err, s.closeQUIC())
+	s.loops.Wait()
+	return err
+}
+
+// secure runs the TLS handshake on p, in place. The side that dialled names the
+// peer it expects; the other side passes nil.
+func (s *sockets) secure(ctx context.Context, p *pipe, want *wire.PeerID) (*pipe, error) {
+	var c sec.SecureConn
+	var err error
+	if want == nil {
+		c, err = s.tls.SecureInbound(ctx, p.Conn, "")
+	} else {
+		c, err = s.tls.SecureOutbound(ctx, p.Conn, libp2pID(*want))
+	}
+	if err == nil {
+		p.Conn = c
+		p.remote, err = peerID(c.RemotePublicKey())
+	}
+	if err != nil {
+		p.abort()
+		return nil, err
+	}
+	return s.adopt(p)
+}
+
+// libp2pID returns libp2p's name for a key, which is the key behind a prefix: an
+// identity multihash of 36 bytes, holding a protobuf of type Ed25519 and 32 bytes.
+func libp2pID(id wire.PeerID) peer.ID { return peer.ID("\x00\x24\x08\x01\x12\x20" + string(id[:])) }
+
+func peerID(key crypto.PubKey) (wire.PeerID, error) {
+	if key.Type() != crypto.Ed25519 {
+		return wire.PeerID{}, fmt.Errorf("the peer's key is %s, not Ed25519", key.Type())
+	}
+	raw, err := key.Raw()
+	if err != nil {
+		return wire.PeerID{}, err
+	}
+	return wire.PeerID(raw), nil
+}

@@ -1,0 +1,152 @@
+package network
+
+import (
+	"crypto/rand"
+	"encoding/binary"
+	"maps"
+	"sync"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+const (
+	// A pair of NATs that defeated one punch will defeat the next.
+	failureMemory = 30 * time.Minute
+	maxFailures   = 4096
+
+	// maxAnswered is the most calls that a peer takes up within dialTimeout.
+	maxAnswered = 256
+)
+
+// A switchboard keeps track of a peer's calls, in both directions.
+type switchboard struct {
+	mu       sync.Mutex
+	placed   map[uint64]*call
+	answered recent[uint64] // tokens: a call comes once through each tracker
+	failures recent[wire.PeerID]
+}
+
+// A call is one that this node has placed and still waits for.
+type call struct {
+	token   uint64
+	to      wire.PeerID
+	replies chan reply
+	pipes   chan *pipe
+}
+
+// A reply is a Reply and the tracker that it came through.
+type reply struct {
+	*wire.Reply
+	via wire.Peer
+}
+
+func newSwitchboard() *switchboard {
+	return &switchboard{
+		placed:   make(map[uint64]*call),
+		answered: newRecent[uint64](dialTimeout, maxAnswered),
+		failures: newRecent[wire.PeerID](failureMemory, maxFailures),
+	}
+}
+
+// place starts a call that expects some replies. The caller must hang it up.
+func (b *switchboard) place(to wire.PeerID, replies int) *call {
+	var token [8]byte
+	rand.Read(token[:])
+	c := &call{binary.BigEndian.Uint64(token[:]), to, make(chan reply, replies), make(chan *pipe, 1)}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.placed[c.token] = c
+	return c
+}
+
+func (b *switchboard) hangUp(c *call) {
+	b.mu.Lock()
+	delete(b.placed, c.token)
+	b.mu.Unlock()
+	select {
+	case p := <-c.pipes:
+		p.abort()
+	default:
+	}
+}
+
+// replied passes a reply to the call that waits for it, if one does.
+func (b *switchboard) replied(via wire.Peer, m *wire.Reply) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if c := b.placed[m.Token]; c != nil && c.to == m.Peer {
+		select {
+		case c.replies <- reply{m, via}:
+		default:
+		}
+	}
+}
+
+// connected passes a pipe to the call that waits for it, or else closes it.
+func (b *switchboard) connected(token uint64, p *pipe) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if c := b.placed[token]; c != nil && c.to == p.remote {
+		select {
+		case c.pipes <- p:
+			return
+		default:
+		}
+	}
+	_ = p.Close()
+}
+
+// takeUp reports whether an incoming call is new, and if so whether there is room for it.
+func (b *switchboard) takeUp(token uint64) (isNew, room bool) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.answered.has(token) {
+		return false, false
+	}
+	return true, b.answered.add(token)
+}
+
+func (b *switchboard) rememberFailure(id wire.PeerID) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.failures.add(id)
+}
+
+func (b *switchboard) failedBefore(id wire.PeerID) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.failures.has(id)
+}
+
+func (b *switchboard) forgetFailures() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	clear(b.failures.expiry)
+}
+
+// recent is a bounded set whose members lapse.
+type recent[K comparable] struct {
+	life   time.Duration
+	most   int
+	expiry map[K]time.Time
+}
+
+func newRecent[K comparable](life time.Duration, most int) recent[K] {
+	return recent[K]{life, most, make(map[K]time.Time)}
+}
+
+func (r recent[K]) has(key K) bool { return time.Now().Before(r.expiry[key]) }
+
+// add reports whether there was room.
+func (r recent[K]) add(key K) bool {
+	now := time.Now()
+	if len(r.expiry) >= r.most {
+		maps.DeleteFunc(r.expiry, func(_ K, expiry time.Time) bool { return !now.Before(expiry) })
+	}
+	if len(r.expiry) >= r.most {
+		return false
+	}
+	r.expiry[key] = now.Add(r.life)
+	return true
+}

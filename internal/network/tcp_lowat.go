@@ -1,0 +1,23 @@
+//go:build linux || darwin
+
+package network
+
+import (
+	"net"
+
+	"golang.org/x/sys/unix"
+)
+
+// maxUnsentBytes is 50 ms of a home uplink, and still enough to keep a fast link
+// full between two writes.
+const maxUnsentBytes = 128 << 10
+
+// limitUnsent stops the kernel from queueing seconds of weights ahead of a small,
+// urgent message. It is only an improvement, so errors are ignored.
+func limitUnsent(c *net.TCPConn) {
+	if raw, err := c.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) {
+			_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentBytes)
+		})
+	}
+}

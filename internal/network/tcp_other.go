@@ -1,0 +1,8 @@
+//go:build !linux && !darwin
+
+package network
+
+import "net"
+
+// limitUnsent does nothing: this system has no such socket option.
+func limitUnsent(*net.TCPConn) {}

@@ -1,0 +1,142 @@
+package wire
+
+import "net/netip"
+
+// The rendezvous protocol runs on one long-lived stream from every peer to every
+// tracker. On it a peer learns how it can be reached, and is put through to peers
+// that it cannot dial.
+//
+//	peer               tracker                 other peer
+//	Register  ------>
+//	          <------  Observed
+//	                   (dials the peer back)
+//	          <------  Verdict
+//	Call      ------>  Call  --------------->
+//	          <------  Reply <---------------  Reply
+//	KeepAlive ------>
+//	          <------  KeepAlive
+//
+// A tracker passes on only addresses that it has observed, so that nobody can aim
+// the swarm's dials at a stranger.
+
+// Limits on the rendezvous protocol.
+const (
+	MaxRendezvousBytes = 16 << 10 // of one message's fields
+	MaxRelays          = 4        // in one Reply
+)
+
+// Register opens a rendezvous. Sent again, it asks for a new Verdict.
+type Register struct {
+	Role   Role
+	Port   uint16 // where the peer hopes that it can be dialled
+	Relays bool   // it is willing to relay
+}
+
+// Kind implements Message.
+func (*Register) Kind() Kind { return KindRegister }
+
+func (m *Register) fields(c *codec) {
+	bounded(c, &m.Role, Tracker)
+	number(c, &m.Port)
+	c.bool(&m.Relays)
+}
+
+// Observed tells a peer where its packets come from.
+type Observed struct {
+	Addr netip.AddrPort
+}
+
+// Kind implements Message.
+func (*Observed) Kind() Kind { return KindObserved }
+
+func (m *Observed) fields(c *codec) { c.addrPort(&m.Addr) }
+
+// Verdict says whether a tracker could dial a peer. A slow dial may overturn an
+// earlier no.
+type Verdict struct {
+	Dialable  bool
+	Addr      netip.AddrPort // that was tried
+	Witnesses []Peer         // dialable peers that can say where they see its packets come from
+}
+
+// Kind implements Message.
+func (*Verdict) Kind() Kind { return KindVerdict }
+
+func (m *Verdict) fields(c *codec) {
+	c.bool(&m.Dialable)
+	c.addrPort(&m.Addr)
+	list(c, &m.Witnesses, MaxRelays, (*codec).peer)
+}
+
+// Way is how a caller proposes to get through.
+type Way uint8
+
+// The ways.
+const (
+	WayReverse Way = iota // the other peer dials the caller
+	WayPunch              // both send at once
+	WayRelay              // the tracker itself replies, naming relays
+)
+
+// Call asks for a connection. The tracker that passes it on replaces Peer, the one
+// called, by the caller, and fills in the caller's address.
+type Call struct {
+	Token uint64 // random; pairs the Reply and the connection with the call
+	Peer  PeerID
+	Way   Way
+	Addr  netip.AddrPort
+}
+
+// Kind implements Message.
+func (*Call) Kind() Kind { return KindCall }
+
+func (m *Call) fields(c *codec) {
+	number(c, &m.Token)
+	c.fixed(m.Peer[:])
+	bounded(c, &m.Way, WayRelay)
+	c.addrPort(&m.Addr)
+}
+
+// Reply answers a Call, and is passed on in the same way. A reverse call that is
+// accepted has no Reply: the connection is the answer.
+type Reply struct {
+	Token    uint64
+	Peer     PeerID
+	Accepted bool
+	Addr     netip.AddrPort // to punch
+	Relays   []Peer         // volunteers; the tracker itself is the last resort
+}
+
+// Kind implements Message.
+func (*Reply) Kind() Kind { return KindReply }
+
+func (m *Reply) fields(c *codec) {
+	number(c, &m.Token)
+	c.fixed(m.Peer[:])
+	c.bool(&m.Accepted)
+	c.addrPort(&m.Addr)
+	list(c, &m.Relays, MaxRelays, (*codec).peer)
+}
+
+// KeepAlive shows that a rendezvous is alive, and keeps a NAT's mapping open.
+type KeepAlive struct{}
+
+// Kind implements Message.
+func (*KeepAlive) Kind() Kind { return KindKeepAlive }
+
+func (*KeepAlive) fields(*codec) {}
+
+// addrPort codes an IP address, which may be absent, and a port.
+func (c *codec) addrPort(v *netip.AddrPort) {
+	ip, port := v.Addr().AsSlice(), v.Port()
+	c.bytes(&ip, 16)
+	number(c, &port)
+	if !c.decoding {
+		return
+	}
+	addr, ok := netip.AddrFromSlice(ip)
+	if !ok && len(ip) > 0 {
+		c.fail()
+	}
+	*v = netip.AddrPortFrom(addr, port)
+}
