@@ -1,0 +1,71 @@
+package synth
+
+import (
+	"bytes"
+	"compress/flate"
+	"math"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/kestrel-commons/kestrel/internal/gguf"
+	"github.com/kestrel-commons/kestrel/internal/manifest"
+)
+
+// The reference and the slicer are written apart, and must agree on every slice.
+func TestGeneratedFilesHaveTheirSpecAndSliceExactly(t *testing.T) {
+	for name, change := range map[string]func(*Spec){
+		"usual":                  func(*Spec) {},
+		"an awkward slice size":  func(s *Spec) { s.SliceBytes = 1001 },
+		"slices of two bytes":    func(s *Spec) { s.SliceBytes = 2 },
+		"no room for the header": func(s *Spec) { s.Layers, s.DenseBytes = 60, 6000 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			spec := smallSpec()
+			change(&spec)
+			f := generate(t, spec)
+			if f.Spec() != spec {
+				t.Fatalf("got %+v, want %+v", f.Spec(), spec)
+			}
+			layout, err := manifest.LayOut(gguf.Model{f.file}, manifest.Options{ChunkBytes: 262})
+			if err != nil || layout.Len() != f.Len() || layout.Dense() != f.Dense() {
+				t.Fatalf("the slicer disagrees: %v", err)
+			}
+			for i := range f.Len() {
+				want := make([]byte, layout.SliceBytes(i))
+				manifest.ReadExtents([]*gguf.File{f.file}, layout.Extents(i), 0, want)
+				if got, err := f.Read(t.Context(), i, nil); err != nil || !bytes.Equal(got, want) {
+					t.Fatalf("slice %d differs: %v", i, err)
+				}
+			}
+		})
+	}
+}
+
+func TestWeightsAreIncompressible(t *testing.T) {
+	f := generate(t, smallSpec())
+	raw, _ := os.ReadFile(f.file.Name())
+	weights := raw[f.file.DataOffset:]
+	var packed bytes.Buffer
+	w, _ := flate.NewWriter(&packed, flate.BestCompression)
+	w.Write(weights)
+	if w.Close(); packed.Len() < len(weights) {
+		t.Errorf("%d bytes compress to %d", len(weights), packed.Len())
+	}
+}
+
+func TestGenerateRefusesABadSpecAndLeavesNothing(t *testing.T) {
+	for name, change := range map[string]func(*Spec){
+		"no layers":      func(s *Spec) { s.Layers = 0 },
+		"too many picks": func(s *Spec) { s.TopK = s.Experts + 1 },
+		"too many hot":   func(s *Spec) { s.Routing.Hot = s.Experts + 1 },
+		"not a chance":   func(s *Spec) { s.Routing.Reuse = math.NaN() },
+	} {
+		spec, dir := smallSpec(), t.TempDir()
+		change(&spec)
+		err := Generate(filepath.Join(dir, "model.gguf"), spec)
+		if left, _ := os.ReadDir(dir); err == nil || len(left) > 0 {
+			t.Errorf("%s: error %v, files %v", name, err, left)
+		}
+	}
+}

@@ -1,0 +1,255 @@
+package synth
+
+import (
+	"context"
+	"errors"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/engine"
+)
+
+func smallSpec() Spec {
+	return Spec{
+		Name: "small", Seed: 7, Layers: 4, Experts: 32, TopK: 2, SliceBytes: 900, DenseBytes: 2000,
+		Routing: Routing{Reuse: 0.35, Hot: 2, HotShare: 0.8, Zipf: 0.8, Topics: 4},
+	}
+}
+
+func generate(t *testing.T, spec Spec) *File {
+	t.Helper()
+	path := filepath.Join(t.TempDir(), "model.gguf")
+	if err := Generate(path, spec); err != nil {
+		t.Fatal(err)
+	}
+	f, err := OpenFile(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { f.Close() })
+	return f
+}
+
+// spy is a File that behaves as a pager, and records what it is asked.
+type spy struct {
+	*File
+	maxAsk  int
+	wait    time.Duration // for an ask with a new slice in it
+	damage  func(slice int, data []byte)
+	failAsk int // counting from one
+
+	asks   [][]int
+	missed []time.Time
+	here   map[int]bool
+	held   map[int]int
+}
+
+var errNoHolder = errors.New("no reachable holder")
+
+func newSpy(f *File) *spy {
+	return &spy{File: f, maxAsk: 100, here: map[int]bool{}, held: map[int]int{}}
+}
+
+func (s *spy) MaxAsk() int { return s.maxAsk }
+
+func (s *spy) Ready(ask []int) bool {
+	return !slices.ContainsFunc(ask, func(i int) bool { return !s.here[i] })
+}
+
+func (s *spy) Acquire(_ context.Context, ask []int) (func(), error) {
+	ask = slices.Clone(ask)
+	if s.asks = append(s.asks, ask); len(s.asks) == s.failAsk || len(ask) > s.maxAsk {
+		return nil, errNoHolder
+	}
+	if !s.Ready(ask) {
+		s.missed = append(s.missed, time.Now())
+		time.Sleep(s.wait)
+	}
+	for _, i := range ask {
+		s.here[i] = true
+		s.held[i]++
+	}
+	return func() {
+		for _, i := range ask {
+			if s.held[i]--; s.held[i] == 0 {
+				delete(s.held, i)
+			}
+		}
+	}, nil
+}
+
+func (s *spy) Read(ctx context.Context, slice int, buf []byte) ([]byte, error) {
+	if s.held[slice] == 0 {
+		return nil, errors.New("read a slice without holding it")
+	}
+	data, err := s.File.Read(ctx, slice, buf)
+	if s.damage != nil {
+		s.damage(slice, data)
+	}
+	return data, err
+}
+
+func request(prompt string, tokens int) engine.Request {
+	return engine.Request{Messages: []engine.Message{{Role: "user", Content: prompt}}, MaxTokens: tokens}
+}
+
+func chat(t *testing.T, e *Engine, req engine.Request) string {
+	t.Helper()
+	var reply strings.Builder
+	if _, err := e.Chat(t.Context(), req, func(piece string) error { reply.WriteString(piece); return nil }); err != nil {
+		t.Error(err)
+	}
+	return reply.String()
+}
+
+func discard(string) error { return nil }
+
+// Replies are compared across machines and versions, so this must never change.
+func TestTheReplyIsTheSameEverywhere(t *testing.T) {
+	const want = "rapo hetu punolsis fetasa rirle veku"
+	f := generate(t, smallSpec())
+	shared := New(f, f, Options{})
+	var wg sync.WaitGroup
+	for range 4 {
+		wg.Go(func() {
+			if got := chat(t, shared, request("how do kestrels hover", 6)); got != want {
+				t.Errorf("got %q", got)
+			}
+		})
+	}
+	wg.Wait()
+
+	cramped := newSpy(f)
+	cramped.maxAsk = 1
+	if got := chat(t, New(f, cramped, Options{}), request("how do kestrels hover", 6)); got != want {
+		t.Errorf("one slice at a time gives %q", got)
+	}
+}
+
+func TestEverySliceAskedForAffectsTheReply(t *testing.T) {
+	f, req := generate(t, smallSpec()), request("one two three", 2)
+	honest := newSpy(f)
+	want := chat(t, New(f, honest, Options{}), req)
+	if len(honest.here) > f.Len()/3 {
+		t.Errorf("five tokens asked for %d of %d slices", len(honest.here), f.Len())
+	}
+	for victim := range honest.here {
+		for _, fromEnd := range []int{1, 20} {
+			s := newSpy(f)
+			s.damage = func(slice int, data []byte) {
+				if slice == victim {
+					data[len(data)-fromEnd] ^= 1
+				}
+			}
+			var got string
+			_, err := New(f, s, Options{}).Chat(t.Context(), req, func(piece string) error { got += piece; return nil })
+			if err == nil && got == want {
+				t.Errorf("a wrong bit in slice %d went unnoticed", victim)
+			}
+		}
+	}
+}
+
+func TestAsksFollowATrace(t *testing.T) {
+	f := generate(t, smallSpec())
+	s := newSpy(f)
+	e := New(f, s, Options{})
+	script := Script{Trace: func(token, layer int) []int { return []int{token, 10 + layer} }}
+	want := [][]int{{0, 1, 2}}
+	for _, pass := range [][]int{{0, 1, 2}, {3}, {4}} {
+		for layer := range 4 {
+			var ask []int
+			for _, expert := range append(pass, 10+layer) {
+				slice, _ := f.Expert(layer, expert)
+				ask = append(ask, slice)
+			}
+			want = append(want, ask)
+		}
+	}
+	for range 2 { // knowing a slice is no excuse for not asking
+		s.asks = nil
+		result, err := e.Play(t.Context(), request("a b c", 2), script, discard)
+		if err != nil || result != (engine.Result{PromptTokens: 3, ReplyTokens: 2, Truncated: true}) {
+			t.Fatalf("got %+v, %v", result, err)
+		}
+		if !slices.EqualFunc(s.asks, want, slices.Equal) {
+			t.Errorf("asked for %v, want %v", s.asks, want)
+		}
+	}
+}
+
+func TestEarlierTurnsNeedNoNewSlices(t *testing.T) {
+	f := generate(t, smallSpec())
+	s, req := newSpy(f), request("tell me of falcons", 5)
+	e := New(f, s, Options{})
+	req.Messages = append(req.Messages, engine.Message{Role: "assistant", Content: chat(t, e, req)})
+	s.asks, s.missed, s.failAsk = nil, nil, 1+4+1 // stop after the dense slices and the prompt's pass
+	if _, err := e.Chat(t.Context(), req, discard); !errors.Is(err, errNoHolder) || len(s.missed) > 0 {
+		t.Errorf("%d misses, error %v", len(s.missed), err)
+	}
+}
+
+func TestSettings(t *testing.T) {
+	f := generate(t, smallSpec())
+	e := New(f, f, Options{})
+	greedy := chat(t, e, request("hello", 0))
+	words := strings.Fields(greedy)
+	if len(words) != naturalTokens {
+		t.Fatalf("got %q", greedy)
+	}
+	req := request("hello", 0)
+	req.Stop = []string{words[2] + " " + words[3]}
+	if got := chat(t, e, req); got != words[0]+" "+words[1]+" " {
+		t.Errorf("stopped with %q", got)
+	}
+	req.Stop, req.Seed = nil, 1
+	seeded := chat(t, e, req)
+	req.Temperature = 1
+	if sampled := chat(t, e, req); seeded != greedy || sampled == greedy {
+		t.Errorf("a seed alone gives %q, and with a temperature %q", seeded, sampled)
+	}
+}
+
+func TestAFailedTurnHoldsNothing(t *testing.T) {
+	f := generate(t, smallSpec())
+	for failAsk := 1; failAsk < 12; failAsk++ {
+		s := newSpy(f)
+		s.maxAsk, s.failAsk = 2, failAsk
+		if _, err := New(f, s, Options{}).Chat(t.Context(), request("a b", 3), discard); !errors.Is(err, errNoHolder) || len(s.held) > 0 {
+			t.Errorf("ask %d: error %v, holding %v", failAsk, err, s.held)
+		}
+	}
+}
+
+func TestWaitingAndComputingAddUp(t *testing.T) {
+	f := generate(t, smallSpec())
+	synctest.Test(t, func(t *testing.T) {
+		const pass, wait = 100 * time.Millisecond, time.Second
+		s := newSpy(f)
+		s.wait = wait
+		// After the prompt, only the second reply token misses, in layer 3.
+		script := Script{Trace: func(token, layer int) []int {
+			if token == 2 && layer == 3 {
+				return []int{1}
+			}
+			return []int{0}
+		}}
+		began := time.Now()
+		var emitted []time.Duration
+		_, err := New(f, s, Options{TokenTime: pass}).Play(t.Context(), request("hello", 3), script, func(string) error {
+			emitted = append(emitted, time.Since(began))
+			return nil
+		})
+		if want := []time.Duration{5*wait + 2*pass, 6*wait + 3*pass, 6*wait + 4*pass}; err != nil || !slices.Equal(emitted, want) {
+			t.Errorf("emitted at %v, want %v; error %v", emitted, want, err)
+		}
+		if got, want := s.missed[5].Sub(began), 5*wait+2*pass+pass*3/4; got != want {
+			t.Errorf("the last miss was asked for at %v, want %v", got, want)
+		}
+	})
+}

@@ -1,0 +1,93 @@
+package store
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/kestrel-commons/kestrel/internal/manifest"
+)
+
+const benchChunks = 82 // as in a slice of 21.3 MB
+
+// eachSize runs f for real chunks and for the lab's, singly and in runs.
+func eachSize(b *testing.B, f func(b *testing.B, chunkBytes, run int)) {
+	for _, chunkBytes := range []int{262, 256 << 10} {
+		for _, run := range []int{1, 8} {
+			b.Run(fmt.Sprintf("chunk=%d/run=%d", chunkBytes, run), func(b *testing.B) {
+				b.ReportAllocs()
+				f(b, chunkBytes, run)
+			})
+		}
+	}
+}
+
+func perChunk(b *testing.B, chunksPerOp int) {
+	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/1e3/float64(b.N*chunksPerOp), "µs/chunk")
+}
+
+func benchmarkReads(b *testing.B, slices, chunkBytes, run int) {
+	s := openDir(b, b.TempDir(), Options{})
+	samples := make([]sample, slices)
+	for i := range samples {
+		samples[i] = sizedSample(i, benchChunks*chunkBytes, chunkBytes)
+	}
+	mustAdd(b, s, samples...)
+	buf := make([]byte, run*chunkBytes)
+	for b.Loop() {
+		if _, err := s.ReadChunks(samples[rand.N(slices)].Slice, rand.N(benchChunks-run), run, buf); err != nil {
+			b.Fatal(err)
+		}
+	}
+	perChunk(b, run)
+}
+
+func BenchmarkReadChunks(b *testing.B) {
+	eachSize(b, func(b *testing.B, chunkBytes, run int) { benchmarkReads(b, 4, chunkBytes, run) })
+}
+
+// Nearly every read here has to open its file and check its chunk hashes.
+func BenchmarkReadChunksOfUnopenedFiles(b *testing.B) { benchmarkReads(b, 16*maxHandles, 262, 1) }
+
+// One operation is all that a fetch waits for: making room, Begin, and the Puts
+// of a slice. Commits go on meanwhile.
+func BenchmarkFillSlice(b *testing.B) {
+	eachSize(b, func(b *testing.B, chunkBytes, run int) {
+		samples := make([]sample, 8)
+		runs := make([][]manifest.Run, len(samples))
+		for i := range samples {
+			samples[i] = sizedSample(i, benchChunks*chunkBytes, chunkBytes)
+			for first := 0; first < benchChunks; first += run {
+				runs[i] = append(runs[i], samples[i].run(first, run))
+			}
+		}
+		s := openDir(b, b.TempDir(), Options{CapBytes: int64(4 * samples[0].Bytes), Evict: true})
+		for i := 0; b.Loop(); i = (i + 1) % len(samples) {
+			_, err := s.Begin(samples[i].hashes, true)
+			want(b, err, nil)
+			for _, r := range runs[i] {
+				if _, err := s.Put(r); err != nil {
+					b.Fatal(err)
+				}
+			}
+		}
+		perChunk(b, benchChunks)
+	})
+}
+
+// One operation takes a batch of small slices all the way to Stored.
+func BenchmarkCommit(b *testing.B) {
+	for _, batch := range []int{1, 16} {
+		b.Run(fmt.Sprintf("batch=%d", batch), func(b *testing.B) {
+			s := openDir(b, b.TempDir(), Options{})
+			for id := 0; b.Loop(); {
+				for range batch {
+					id++
+					want(b, add(s, newSample(id), 4), nil)
+				}
+				want(b, s.Sync(b.Context()), nil)
+			}
+			b.ReportMetric(float64(b.Elapsed().Microseconds())/float64(b.N*batch), "µs/slice")
+		})
+	}
+}

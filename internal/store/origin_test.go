@@ -1,0 +1,115 @@
+package store
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/engine/synth"
+	"github.com/kestrel-commons/kestrel/internal/gguf"
+	"github.com/kestrel-commons/kestrel/internal/manifest"
+)
+
+// newSource generates a small model, and returns its slices as the reference reads them.
+func newSource(t *testing.T, seed uint64) (source Source, samples []sample) {
+	path := filepath.Join(t.TempDir(), "model.gguf")
+	spec := synth.Spec{Seed: seed, Layers: 2, Experts: 3, TopK: 1, SliceBytes: sampleBytes, DenseBytes: 2500}
+	want(t, synth.Generate(path, spec), nil)
+	model, err := gguf.OpenModel(path)
+	want(t, err, nil)
+	defer model.Close()
+	layout, err := manifest.LayOut(model, manifest.Options{ChunkBytes: 262})
+	want(t, err, nil)
+	f, err := synth.OpenFile(path)
+	want(t, err, nil)
+	defer f.Close()
+
+	var names []manifest.Hash
+	for i := range f.Len() {
+		data, err := f.Read(t.Context(), i, nil)
+		want(t, err, nil)
+		hashes := manifest.Cut(data, 262)
+		samples, names = append(samples, sample{hashes.Slice(), hashes, data}), append(names, hashes.Slice().Hash)
+	}
+	m, err := manifest.New("model", manifest.EngineSynth, layout, names)
+	want(t, err, nil)
+	return Source{m, []string{path}, func(i int) (manifest.ChunkHashes, error) { return samples[i].hashes, nil }}, samples
+}
+
+func eventsFor(kind Kind, samples []sample) map[Event]bool {
+	events := make(map[Event]bool)
+	for _, x := range samples {
+		events[Event{x.Hash, kind}] = true
+	}
+	return events
+}
+
+func TestOriginFollowsWhatIsPublished(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		first, withdrawn := newSource(t, 1)
+		second, kept := newSource(t, 2)
+		lost, _ := newSource(t, 3)
+		os.Remove(lost.Paths[0])
+		o := NewOrigin()
+		defer o.Close()
+		want(t, o.Set(first, lost, second), os.ErrNotExist)
+		for _, x := range append(withdrawn, kept...) {
+			wantReadable(t, o, x)
+		}
+
+		due := eventsFor(Dropped, withdrawn)
+		stop := o.Watch(func(e Event) {
+			if !due[e] {
+				t.Errorf("unexpected event %v", e)
+			}
+			delete(due, e)
+		})
+		defer stop()
+		want(t, o.Set(second), nil)
+		synctest.Wait()
+		if len(due) > 0 || len(o.List()) != len(kept) {
+			t.Errorf("%d drops were not announced, and %d slices are listed", len(due), len(o.List()))
+		}
+		_, err := o.Hashes(withdrawn[0].Slice)
+		want(t, err, ErrMissing)
+	})
+}
+
+func TestOriginWithdrawsRotUntilTheFileIsRestored(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source, samples := newSource(t, 1)
+		backup, _ := newSource(t, 1)
+		o := NewOrigin()
+		defer o.Close()
+		want(t, o.Set(source), nil)
+		events := expectEvents(t, o)
+
+		x := samples[4]
+		flipByte(t, source.Paths[0], source.Manifest.Extents(4)[2].Offset)
+		_, err := o.ReadChunks(x.Slice, 0, x.Chunks(), nil)
+		want(t, err, ErrRotten)
+		time.Sleep(3 * healInterval)
+		events(Event{x.Hash, Dropped})
+		if o.Has(x.Hash) {
+			t.Error("the slice is still offered")
+		}
+		wantReadable(t, o, samples[5])
+
+		want(t, os.Rename(backup.Paths[0], source.Paths[0]), nil)
+		time.Sleep(healInterval)
+		events(Event{x.Hash, Stored})
+		wantReadable(t, o, x)
+	})
+}
+
+func TestOriginFallsBackOnAnEqualSlice(t *testing.T) {
+	source, samples := newSource(t, 1)
+	twin, _ := newSource(t, 1)
+	o := NewOrigin()
+	defer o.Close()
+	want(t, o.Set(source, twin), nil)
+	want(t, os.Truncate(source.Paths[0], 10), nil)
+	wantReadable(t, o, samples[4])
+}

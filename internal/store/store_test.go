@@ -1,0 +1,320 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/manifest"
+)
+
+const sampleBytes = 1000 // in four chunks, the last of them short
+
+// A sample is a slice and its bytes.
+type sample struct {
+	manifest.Slice
+	hashes manifest.ChunkHashes
+	data   []byte
+}
+
+func newSample(id int) sample { return sizedSample(id, sampleBytes, 262) }
+
+func sizedSample(id, size, chunkBytes int) sample {
+	data := make([]byte, size)
+	rand.NewChaCha8([32]byte{byte(id), byte(id >> 8), byte(id >> 16)}).Read(data)
+	hashes := manifest.Cut(data, chunkBytes)
+	return sample{hashes.Slice(), hashes, data}
+}
+
+func (x sample) run(first, count int) manifest.Run {
+	offset, length := x.Span(first, count)
+	run, err := x.hashes.Verify(first, x.data[offset:offset+length])
+	if err != nil {
+		panic(err)
+	}
+	return run
+}
+
+// add puts the first chunks of x.
+func add(s *Store, x sample, chunks int) error {
+	if _, err := s.Begin(x.hashes, true); err != nil {
+		return err
+	}
+	for i := range chunks {
+		if _, err := s.Put(x.run(i, 1)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func mustAdd(t testing.TB, s *Store, samples ...sample) {
+	t.Helper()
+	for _, x := range samples {
+		want(t, add(s, x, x.Chunks()), nil)
+	}
+	want(t, s.Sync(t.Context()), nil)
+}
+
+func want(t testing.TB, got, expected error) {
+	t.Helper()
+	if !errors.Is(got, expected) {
+		t.Fatalf("got error %v, want %v", got, expected)
+	}
+}
+
+func wantReadable(t testing.TB, r Reader, x sample) {
+	t.Helper()
+	if got, err := r.ReadChunks(x.Slice, 0, x.Chunks(), nil); err != nil || !bytes.Equal(got, x.data) {
+		t.Fatalf("slice %.12s does not read back: %v", x.Hash, err)
+	}
+}
+
+func openDir(t testing.TB, dir string, opts Options) *Store {
+	t.Helper()
+	s, err := Open(dir, opts)
+	want(t, err, nil)
+	t.Cleanup(func() { s.Close() })
+	return s
+}
+
+func openMem(t testing.TB, d *memDisk, opts Options) *Store {
+	t.Helper()
+	s, err := open(d, opts)
+	want(t, err, nil)
+	t.Cleanup(func() { s.Close() })
+	return s
+}
+
+// expectEvents returns a check of the events since its last call. It must be
+// used in a synctest bubble.
+func expectEvents(t *testing.T, r Reader) func(...Event) {
+	var mu sync.Mutex
+	var got []Event
+	r.Watch(func(e Event) { mu.Lock(); got = append(got, e); mu.Unlock() })
+	return func(expected ...Event) {
+		t.Helper()
+		synctest.Wait()
+		mu.Lock()
+		defer mu.Unlock()
+		if !slices.Equal(got, expected) {
+			t.Fatalf("got events %v, want %v", got, expected)
+		}
+		got = nil
+	}
+}
+
+func flipByte(t testing.TB, path string, offset int64) {
+	t.Helper()
+	f, err := os.OpenFile(path, os.O_RDWR, 0)
+	want(t, err, nil)
+	defer f.Close()
+	b := []byte{0}
+	f.ReadAt(b, offset)
+	_, err = f.WriteAt([]byte{^b[0]}, offset)
+	want(t, err, nil)
+}
+
+func TestChunksServeAtOnceButStoredWaitsForTheSync(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d, x, slow := newMemDisk(), newSample(1), make(chan struct{})
+		d.intercept(func(op string) error {
+			if op == "sync" || op == "sync folder" {
+				<-slow
+			}
+			return nil
+		})
+		s := openMem(t, d, Options{})
+		events := expectEvents(t, s)
+
+		_, err := s.Put(x.run(0, 1))
+		want(t, err, ErrMissing)
+		want(t, add(s, x, 2), nil)
+		got, err := s.ReadChunks(x.Slice, 1, 1, nil)
+		if err != nil || !bytes.Equal(got, x.run(1, 1).Bytes()) || s.Has(x.Hash) {
+			t.Fatalf("an unfinished slice: whole %v, error %v", s.Has(x.Hash), err)
+		}
+		for _, r := range [][2]int{{1, 2}, {-1, 1}, {0, 0}, {3, 2}, {1 << 30, 1 << 30}} {
+			_, err = s.ReadChunks(x.Slice, r[0], r[1], nil)
+			want(t, err, ErrMissing)
+		}
+
+		for range 2 { // a duplicate changes nothing
+			if whole, err := s.Put(x.run(1, 3)); !whole || err != nil {
+				t.Fatalf("the last Put gave %v, %v", whole, err)
+			}
+		}
+		for range 2 { // the file's sync, and then the folder's
+			events()
+			wantReadable(t, s, x)
+			want(t, add(s, newSample(2), 1), nil)
+			if s.Durable(x.Hash) || len(s.List()) > 0 {
+				t.Fatal("the slice is durable before it is synced")
+			}
+			slow <- struct{}{}
+		}
+		events(Event{x.Hash, Stored})
+	})
+}
+
+func TestRestartKeepsSlicesAndChunks(t *testing.T) {
+	dir, done, half := t.TempDir(), newSample(1), newSample(2)
+	stranger := filepath.Join(dir, "notes.txt")
+	want(t, os.WriteFile(stranger, nil, 0o600), nil)
+	s := openDir(t, dir, Options{})
+	want(t, add(s, done, 4), nil)
+	want(t, add(s, half, 3), nil)
+	want(t, s.Close(), nil)
+	_, err := s.Read(done.Slice, nil)
+	want(t, err, ErrClosed)
+	flipByte(t, filepath.Join(dir, fileName(half.Slice, false)), 300)
+
+	s = openDir(t, dir, Options{})
+	path, err := s.Path(t.Context(), done.Slice)
+	want(t, err, nil)
+	if raw, _ := os.ReadFile(path); !bytes.HasPrefix(raw, done.data) {
+		t.Error("the file does not start with the weights")
+	}
+	have, err := s.Begin(half.hashes, false)
+	if intact := manifest.ChunkRange(0, 1).Union(manifest.ChunkRange(2, 1)); err != nil || have != intact {
+		t.Fatalf("resumed with chunks %v, %v", have, err)
+	}
+	mustAdd(t, s, half)
+	files, err := Survey(dir)
+	if err != nil || len(files) != 2 {
+		t.Fatalf("surveyed %v, %v", files, err)
+	}
+	for _, f := range files {
+		want(t, f.Verify(), nil)
+	}
+	_, err = os.Stat(stranger)
+	want(t, err, nil)
+}
+
+func TestRotIsNeverServed(t *testing.T) {
+	x := newSample(1)
+	damages := map[string]func(t *testing.T, path string){
+		"weights":   func(t *testing.T, path string) { flipByte(t, path, sampleBytes-1) },
+		"hashes":    func(t *testing.T, path string) { flipByte(t, path, sampleBytes+1) },
+		"truncated": func(_ *testing.T, path string) { os.Truncate(path, 500) },
+		"deleted":   func(_ *testing.T, path string) { os.Remove(path) },
+		"swapped": func(_ *testing.T, path string) {
+			other := newSample(2)
+			os.WriteFile(path, slices.Concat(other.data, other.hashes.Bytes()), 0o600)
+		},
+	}
+	finders := map[string]func(t *testing.T, s *Store){
+		"Read":  func(t *testing.T, s *Store) { _, err := s.Read(x.Slice, nil); want(t, err, ErrRotten) },
+		"Path":  func(t *testing.T, s *Store) { _, err := s.Path(t.Context(), x.Slice); want(t, err, ErrRotten) },
+		"Check": func(t *testing.T, s *Store) { want(t, s.Check(t.Context()), nil) },
+		"Scrub": func(t *testing.T, s *Store) { go s.Scrub(t.Context(), time.Hour); time.Sleep(time.Hour) },
+	}
+	for damageName, damage := range damages {
+		for finderName, find := range finders {
+			t.Run(damageName+"/"+finderName, func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) {
+					dir, sound := t.TempDir(), newSample(3)
+					s := openDir(t, dir, Options{})
+					mustAdd(t, s, x, sound)
+					s.Close()
+					s = openDir(t, dir, Options{})
+					events := expectEvents(t, s)
+
+					damage(t, FileOf(dir, x.Slice).Path)
+					find(t, s)
+					events(Event{x.Hash, Dropped})
+					if files, _ := Survey(dir); len(files) != 1 || s.Has(x.Hash) {
+						t.Fatalf("the slice is still there: %v", files)
+					}
+					mustAdd(t, s, x)
+					events(Event{x.Hash, Stored})
+					wantReadable(t, s, x)
+				})
+			})
+		}
+	}
+}
+
+func TestOpenFilesAreBoundedAndAllClosed(t *testing.T) {
+	d := newMemDisk()
+	s := openMem(t, d, Options{})
+	for i := range 3 * maxHandles {
+		mustAdd(t, s, newSample(i))
+	}
+	for i := range 3 * maxHandles {
+		wantReadable(t, s, newSample(i))
+	}
+	if d.open > maxHandles {
+		t.Errorf("%d files are open", d.open)
+	}
+	s.Remove(newSample(3*maxHandles - 1).Hash)
+	if s.Close(); d.open != 0 {
+		t.Errorf("%d files were left open", d.open)
+	}
+}
+
+// Everything at once on a few slices, so that the race detector sees drops
+// overtake writes, commits and reads.
+func TestConcurrentUse(t *testing.T) {
+	const capBytes = 5 * sampleBytes
+	dir := t.TempDir()
+	s := openDir(t, dir, Options{CapBytes: capBytes, Evict: true})
+	var wg sync.WaitGroup
+	for worker := range 8 {
+		wg.Go(func() {
+			random := rand.New(rand.NewPCG(uint64(worker), 0))
+			for range 400 {
+				var err error
+				switch x := newSample(random.IntN(8)); random.IntN(10) {
+				case 0:
+					s.Remove(x.Hash)
+				case 1:
+					s.Abandon(x.Hash)
+				case 2:
+					_, err = s.Path(t.Context(), x.Slice)
+				case 3, 4, 5:
+					var got []byte
+					if got, err = s.Read(x.Slice, nil); err == nil && !bytes.Equal(got, x.data) {
+						t.Error("read wrong bytes")
+					}
+				default:
+					release := s.Pin(x.Hash)
+					err = add(s, x, 2+random.IntN(3))
+					release()
+				}
+				if err != nil && !errors.Is(err, ErrMissing) && !errors.Is(err, ErrFull) {
+					t.Error(err)
+				}
+			}
+		})
+	}
+	wg.Wait()
+	s.Close()
+	files, _ := Survey(dir)
+	if len(files) != len(s.entries) || len(files)*sampleBytes > capBytes {
+		t.Errorf("%d files for %d entries", len(files), len(s.entries))
+	}
+	for _, f := range files {
+		if f.Final {
+			want(t, f.Verify(), nil)
+		}
+	}
+}
+
+func FuzzParseName(f *testing.F) {
+	f.Add(fileName(newSample(1).Slice, true))
+	f.Add(fileName(newSample(1).Slice, false))
+	f.Add(manifest.Hash{}.String() + "-1-0")
+	f.Fuzz(func(t *testing.T, name string) {
+		if s, _, ok := parseName(name); ok && (allChunks(s).Len() != s.Chunks() || !filepath.IsLocal(name)) {
+			t.Errorf("accepted %q", name)
+		}
+	})
+}
