@@ -262,6 +262,13 @@ func (s *Scheduler) relief(from *neighbour, a ask, byS float64) (to *neighbour, 
 	return to, chunks.Minus(take(chunks, 0, chunks.Len()-count))
 }
 
+// Owes reports whether a neighbour has been asked for that many chunks more than
+// it has sent. Cancelled asks count, since the chunks may have been on their way.
+func (s *Scheduler) Owes(id wire.PeerID, chunks int) bool {
+	n := s.byID[id]
+	return n != nil && n.received+uint64(chunks) <= n.ordered
+}
+
 // Arrived reports chunks from a neighbour. They are kept if they were verified
 // and stored, which they are not if nobody wants them any more.
 func (s *Scheduler) Arrived(from wire.PeerID, ref manifest.Ref, chunks manifest.ChunkSet, kept bool) {
@@ -278,9 +285,7 @@ func (s *Scheduler) Arrived(from wire.PeerID, ref manifest.Ref, chunks manifest.
 			s.settle(n, w, chunks)
 		}
 		s.touch(n)
-		if n.received += uint64(count); n.received > n.ordered {
-			s.Cheated(from)
-		}
+		n.received += uint64(count)
 	}
 	if w != nil && kept {
 		news := chunks.Intersect(w.missing()).Len()

@@ -11,10 +11,10 @@ import (
 // share of those expected to be used.
 const wasteShare = 0.05
 
-// Likely returns at most most slices that are worth prefetching, given how
+// Likely returns the slices that are worth prefetching, given how
 // often other chats used them: the likeliest, for as long as the expected waste
 // stays small. Slices about as likely keep the order in which engines ask.
-func Likely(demand []wire.Demand, most int) []uint32 {
+func Likely(demand []wire.Demand) []uint32 {
 	chance := func(d wire.Demand) float64 { return min(1, float64(d.Asked)/(float64(d.Of)+0.04)) }
 	band := func(d wire.Demand) int { return int(8 * (1 - chance(d))) }
 	demand = slices.Clone(demand)
@@ -26,7 +26,7 @@ func Likely(demand []wire.Demand, most int) []uint32 {
 	var used, wasted float64
 	for _, d := range demand {
 		used, wasted = used+chance(d), wasted+1-chance(d)
-		if len(likely) == most || chance(d) < 0.5 || (band(d) > 0 && wasted > wasteShare*used) {
+		if chance(d) < 0.5 || (band(d) > 0 && wasted > wasteShare*used) {
 			break
 		}
 		likely = append(likely, d.Index)

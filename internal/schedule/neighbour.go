@@ -17,7 +17,7 @@ const (
 	// stays so. Peers die without a word, and routers forget quiet flows.
 	quietOwingS = 3.0
 	quietIdleS  = 60.0
-	pongS       = 12.0
+	pongS       = 25.0
 	// unusedS without a chunk either way ends a connection.
 	unusedS = 600.0
 	// How long a peer is left alone after a failed dial, a hang-up and a lie.

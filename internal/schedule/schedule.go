@@ -39,6 +39,8 @@ type Effects interface {
 	HangUp(id wire.PeerID)
 	// Lookup asks a tracker for sources, and ends in a call of Found.
 	Lookup(refs []manifest.Ref, class wire.Class)
+	// Forget says that a slice is no longer wanted, whole or not.
+	Forget(manifest.Ref)
 	// Discover asks a tracker for up to n peers that have a model's popular
 	// slices, and passes any answer to Discovered.
 	Discover(model manifest.ModelID, n int)

@@ -39,7 +39,8 @@ type requester struct {
 	queue    []queued  // by class, then oldest first
 	waiting  time.Time // since its last batch, or since it began to ask
 	urgencyS float64
-	hashed   []manifest.Ref // the last slices whose hashes it was sent
+	hashed manifest.Ref // the last slice whose hashes it was sent
+	hashedAt time.Time
 
 	flights  []*flight // oldest first
 	sent     uint64    // chunks
@@ -166,8 +167,8 @@ func (s *Scheduler) upload(n *neighbour) {
 	n.withdraw(a.Ref, a.Chunks)
 
 	// Asks made before the hashes arrived all wish for them.
-	if a.Hashes = a.Hashes && !slices.Contains(n.hashed, a.Ref); a.Hashes {
-		n.hashed = append(n.hashed[:0], a.Ref)
+	if a.Hashes = a.Hashes && (n.hashed != a.Ref || s.since(n.hashedAt) > 1); a.Hashes {
+		n.hashed, n.hashedAt = a.Ref, s.now
 	}
 	count := a.Chunks.Len()
 	n.sent += uint64(count)

@@ -55,13 +55,15 @@ func (l *wantList) sort() {
 	}
 }
 
-// Want starts to fetch a slice, unless it is here. The claim lasts until the
-// slice is Gained, or until a matching call of Unwant.
-func (s *Scheduler) Want(ref manifest.Ref, class wire.Class) {
-	if w := s.wantFor(ref); w != nil {
+// Want starts to fetch a slice, and reports whether it is missing. If so, the
+// claim lasts until the slice is Gained, or until a matching call of Unwant.
+func (s *Scheduler) Want(ref manifest.Ref, class wire.Class) bool {
+	w := s.wantFor(ref)
+	if w != nil {
 		w.claims[class]++
 		s.classify(w)
 	}
+	return w != nil
 }
 
 // Unwant takes back one call of Want.
@@ -93,12 +95,11 @@ func (s *Scheduler) Prefetch(id manifest.ModelID, indexes []uint32) {
 	}
 }
 
-// Wanted reports whether a slice is being fetched, and if so in which class.
-func (s *Scheduler) Wanted(ref manifest.Ref) (wire.Class, bool) {
-	if w := s.wants.byRef[ref]; w != nil {
-		return w.class, true
-	}
-	return 0, false
+// Wanted reports whether a slice is being fetched, and whether that is for a
+// caller of Want rather than on a guess.
+func (s *Scheduler) Wanted(ref manifest.Ref) (wanted, claimed bool) {
+	w := s.wants.byRef[ref]
+	return w != nil, w != nil && w.claimed()
 }
 
 // Opened reports that a slice's chunk hashes are here, with the chunks that an
@@ -121,15 +122,13 @@ func (s *Scheduler) Gained(ref manifest.Ref) {
 	}
 }
 
-// Lost reports that whatever was here of a slice is gone.
-func (s *Scheduler) Lost(ref manifest.Ref) {
+// Lost reports that a slice is not whole, and that at most these chunks are left.
+func (s *Scheduler) Lost(ref manifest.Ref, left manifest.ChunkSet) {
 	if m := s.models[ref.Model]; m != nil {
 		m.held.remove(ref.Index)
 	}
-	if w := s.wants.byRef[ref]; w != nil {
-		// Standing asks came without a wish for the hashes, which are gone too.
-		s.cancel(w, w.asked)
-		w.have, w.opened, w.retried, s.replan = manifest.ChunkSet{}, false, true, true
+	if w := s.wants.byRef[ref]; w != nil && !w.have.Minus(left).Empty() {
+		w.have, w.retried, s.replan = w.have.Intersect(left), true, true
 	}
 }
 
@@ -190,6 +189,7 @@ func (s *Scheduler) drop(w *want) {
 	s.setClass(w, unclassed)
 	delete(s.wants.byRef, w.ref)
 	s.wants.order = without(s.wants.order, w)
+	s.Effects.Forget(w.ref)
 }
 
 // gain records verified chunks, and takes back any asks for them.
