@@ -81,8 +81,8 @@ func (x effects) background(timeout time.Duration, f func(context.Context)) {
 // facts implements schedule.Facts. Its methods run under the lock.
 type facts struct{ *Exchange }
 
-func (x facts) Self() wire.Peer          { return x.cfg.Host.Self() }
-func (x facts) Reaches(p wire.Peer) bool { return x.cfg.Host.Reaches(p) }
+func (x facts) Self() wire.Peer           { return x.cfg.Host.Self() }
+func (x facts) Reaches(p wire.Peer) bool  { return x.cfg.Host.Reaches(p) }
 func (x facts) Has(ref manifest.Ref) bool { return x.cfg.Reader.Has(x.Slice(ref).Hash) }
 
 func (x facts) Slice(ref manifest.Ref) manifest.Slice {

@@ -51,7 +51,7 @@ type Config struct {
 // Pager implements engine.Weights.
 type Pager struct {
 	cfg         Config
-	expertBytes int64      // of the largest expert
+	expertBytes int64 // of the largest expert
 	maxAsk      int
 	crowded     chan struct{} // held by the one ask that may retry for room
 

@@ -39,7 +39,7 @@ type requester struct {
 	queue    []queued  // by class, then oldest first
 	waiting  time.Time // since its last batch, or since it began to ask
 	urgencyS float64
-	hashed manifest.Ref // the last slice whose hashes it was sent
+	hashed   manifest.Ref // the last slice whose hashes it was sent
 	hashedAt time.Time
 
 	flights  []*flight // oldest first
