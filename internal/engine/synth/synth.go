@@ -65,7 +65,7 @@ func New(layout Layout, weights engine.Weights, opts Options) *Engine {
 // Chat implements engine.Engine. One word is one token. A reply has exactly
 // req.MaxTokens of them, if that is set and no stop string ends it sooner.
 func (e *Engine) Chat(ctx context.Context, req engine.Request, emit func(string) error) (engine.Result, error) {
-	return e.Play(ctx, req, Script{Topic: int(topicOf(req.Messages) >> 33)}, emit)
+	return e.Play(ctx, req, Script{Topic: TopicOf(req.Messages)}, emit)
 }
 
 // Play is like Chat, but follows a script.

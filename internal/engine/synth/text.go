@@ -42,12 +42,12 @@ func (t *transcript) read(messages []engine.Message) (tokens []token) {
 	return tokens
 }
 
-// topicOf takes the topic from the first thing that the user said, so that a
-// conversation keeps to it.
-func topicOf(messages []engine.Message) state {
+// TopicOf returns the Script.Topic that Chat uses. It comes from the first thing
+// that the user said, so that a conversation keeps to it.
+func TopicOf(messages []engine.Message) int {
 	for _, m := range messages {
 		if m.Role == "user" {
-			return digest([]byte(m.Content))
+			return int(digest([]byte(m.Content)) >> 33)
 		}
 	}
 	return 0

@@ -1,0 +1,144 @@
+// Package member is the process of one node in a run of the lab. It reads a Spec
+// from its input, runs the system under test, plays a chatter's turns on it, and
+// writes Notes to its output. It judges nothing: the runner does that.
+package member
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"os/signal"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/lab/workload"
+)
+
+// Signals by which the runner begins and ends the start phase for a tracker.
+const (
+	HurrySignal = syscall.SIGUSR1
+	PaceSignal  = syscall.SIGUSR2
+)
+
+// A System starts the node that a Spec describes, without waiting on the network.
+type System func(ctx context.Context, spec Spec, log *slog.Logger) (Peer, error)
+
+// Peer is a running node of the system under test.
+type Peer interface {
+	// Join waits until the node has its place in the swarm.
+	Join(ctx context.Context) error
+
+	// Chat plays one turn.
+	Chat(ctx context.Context, turn workload.Turn) (Outcome, error)
+
+	// Hurry says whether a tracker may make copies as fast as it can.
+	Hurry(on bool)
+
+	// Done is closed if the node stops by itself. Close then says why.
+	Done() <-chan struct{}
+
+	// Close leaves the swarm gracefully.
+	Close() error
+}
+
+// Main runs a node until it is sent SIGTERM. pick chooses what it runs.
+func Main(input io.Reader, output, logs io.Writer, pick func(Spec) (System, error)) error {
+	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGTERM)
+	defer stop()
+	var spec Spec
+	if err := json.NewDecoder(input).Decode(&spec); err != nil {
+		return fmt.Errorf("reading the node's spec: %w", err)
+	}
+	system, err := pick(spec)
+	if err != nil {
+		return err
+	}
+	stopProfile, err := profile(spec.ProfilePrefix)
+	if err != nil {
+		return err
+	}
+	log := newLog(logs, spec.Debug)
+	peer, err := system(ctx, spec, log)
+	if err != nil {
+		if ctx.Err() != nil { // it was told to leave while it started
+			err = nil
+		}
+		return errors.Join(err, stopProfile())
+	}
+	m := &member{spec: spec, peer: peer, log: log, notes: json.NewEncoder(output)}
+	m.run(ctx)
+	return errors.Join(stopProfile(), peer.Close())
+}
+
+type member struct {
+	spec Spec
+	peer Peer
+	log  *slog.Logger
+
+	mu    sync.Mutex
+	notes *json.Encoder
+}
+
+func (m *member) run(ctx context.Context) {
+	pacing := make(chan os.Signal, 2)
+	signal.Notify(pacing, HurrySignal, PaceSignal)
+	defer signal.Stop(pacing)
+
+	var wg sync.WaitGroup
+	defer wg.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	wg.Go(func() { m.chat(ctx) })
+	wg.Go(func() {
+		if m.peer.Join(ctx) == nil {
+			m.note(Note{Kind: Ready})
+		}
+	})
+	for {
+		select {
+		case sig := <-pacing:
+			m.peer.Hurry(sig == HurrySignal)
+		case <-m.peer.Done():
+			return
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// chat plays the turns. The first has already begun, with the process.
+func (m *member) chat(ctx context.Context) {
+	for i, turn := range m.spec.Turns {
+		number := m.spec.FirstTurn + i
+		if i > 0 {
+			select {
+			case <-ctx.Done():
+				return
+			case <-time.After(time.Duration(m.spec.Turns[i-1].ThinkS * float64(time.Second))):
+			}
+			m.note(Note{Kind: Began, Turn: number})
+		}
+		outcome, err := m.peer.Chat(ctx, turn)
+		if ctx.Err() != nil {
+			return
+		}
+		ended := Note{Kind: Ended, Turn: number, Outcome: outcome}
+		if err != nil {
+			ended.Error = err.Error()
+		}
+		m.note(ended)
+		m.log.Info("turn over", "turn", number, "misses", len(outcome.Misses), "lost_s", outcome.LostS, "error", err)
+	}
+}
+
+func (m *member) note(n Note) {
+	n.At = Now()
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	_ = m.notes.Encode(n) // fails only if the runner has gone, and takes this process with it
+}

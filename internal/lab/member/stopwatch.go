@@ -1,0 +1,62 @@
+package member
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/engine"
+)
+
+// Stopwatch is an engine's Weights that times its waits, one ask at a time.
+type Stopwatch struct {
+	engine.Weights
+
+	mu      sync.Mutex
+	asked   time.Time
+	waiting map[int]bool
+	lone    bool
+	misses  []Miss
+}
+
+// Acquire implements engine.Weights.
+func (s *Stopwatch) Acquire(ctx context.Context, ask []int) (release func(), err error) {
+	if s.Ready(ask) {
+		return s.Weights.Acquire(ctx, ask)
+	}
+	asked, waiting := time.Now(), map[int]bool{}
+	for i, slice := range ask {
+		if !s.Ready(ask[i : i+1]) {
+			waiting[slice] = true
+		}
+	}
+	s.mu.Lock()
+	s.asked, s.waiting, s.lone = asked, waiting, len(waiting) == 1
+	s.mu.Unlock()
+
+	release, err = s.Weights.Acquire(ctx, ask)
+	s.Arrived(ask...)
+	return release, err
+}
+
+// Arrived says that slices are verified on disk. Without it, a slice's wait
+// lasts as long as that of its whole ask.
+func (s *Stopwatch) Arrived(indexes ...int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, slice := range indexes {
+		if s.waiting[slice] {
+			delete(s.waiting, slice)
+			s.misses = append(s.misses, Miss{Slice: slice, WaitS: float32(time.Since(s.asked).Seconds()), Lone: s.lone})
+		}
+	}
+}
+
+// Lap returns the misses since the last call.
+func (s *Stopwatch) Lap() []Miss {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	misses := s.misses
+	s.misses = nil
+	return misses
+}
