@@ -77,8 +77,13 @@ type Turn struct {
 
 // Punchable reports whether a punch between the nodes a and b would succeed.
 func (p *Plan) Punchable(a, b int) bool {
-	return p.Nodes[a].NAT == scenario.Cone && p.Nodes[b].NAT == scenario.Cone &&
-		p.Rand("punch", min(a, b), max(a, b)).Float64() >= punchFailureShare
+	return p.Nodes[a].NAT == scenario.Cone && p.Nodes[b].NAT == scenario.Cone && PunchWorks(p.Seed, a, b)
+}
+
+// PunchWorks reports whether a punch between the nodes a and b would succeed if
+// both were behind cone NATs. It is for those who have only a plan's seed.
+func PunchWorks(seed int64, a, b int) bool {
+	return (&Plan{Seed: seed}).Rand("punch", min(a, b), max(a, b)).Float64() >= punchFailureShare
 }
 
 // Victims draws those whom the scenario's i'th event hits, from the IDs of the

@@ -1,0 +1,103 @@
+package liar
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"sync"
+
+	"github.com/kestrel-commons/kestrel/internal/network"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// vice is one way to misbehave, on one connection. Its methods are called one
+// at a time, and may change the message.
+type vice interface {
+	// hear sees each message before the node does, and may answer it behind the node's back.
+	hear(wire.Message) (answers []wire.Message)
+	// say returns what is sent in place of a message of the node's, or nil for nothing.
+	say(wire.Message) wire.Message
+}
+
+// conn passes a connection's messages through a vice.
+type conn struct {
+	network.Conn
+	vice   vice
+	frames *wire.Reader
+	unread bytes.Buffer
+
+	mu       sync.Mutex
+	mute     bool   // the node has yet to send the greeting, which must be first
+	backlog  []byte // frames, or the rest of one, that go before any other
+	flushing bool   // a goroutine is on its way to send the backlog
+
+	writing sync.Mutex // held from taking bytes of the backlog until they are sent
+}
+
+func newConn(inner network.Conn, p network.Protocol) *conn {
+	return &conn{Conn: inner, frames: wire.NewReader(inner), mute: p == network.Exchange}
+}
+
+func (c *conn) Read(p []byte) (int, error) {
+	if c.unread.Len() == 0 {
+		m, err := c.frames.Read()
+		if err != nil {
+			return 0, err
+		}
+		c.hear(m)
+		c.unread.Write(wire.Append(c.unread.AvailableBuffer(), m))
+	}
+	return c.unread.Read(p)
+}
+
+// hear sends the vice's answers from another goroutine, so that a slow uplink
+// does not hold up the node's reading.
+func (c *conn) hear(m wire.Message) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	answers := c.vice.hear(m)
+	for _, answer := range answers {
+		c.backlog = wire.Append(c.backlog, answer)
+	}
+	if len(answers) > 0 && !c.mute && !c.flushing {
+		c.flushing = true
+		go c.Write(nil) //nolint:errcheck // the node's own next call fails too
+	}
+}
+
+func (c *conn) Write(p []byte) (int, error) {
+	c.writing.Lock()
+	defer c.writing.Unlock()
+	out, err := c.rewrite(p)
+	if err == nil && len(out) > 0 {
+		_, err = c.Conn.Write(out)
+	}
+	if err != nil {
+		return 0, err
+	}
+	return len(p), nil
+}
+
+// rewrite returns what the vice makes of the node's frames, with the backlog.
+func (c *conn) rewrite(frames []byte) ([]byte, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	var said []byte
+	for r := wire.NewReader(bytes.NewReader(frames)); ; {
+		m, err := r.Read()
+		if errors.Is(err, io.EOF) {
+			break
+		} else if err != nil {
+			return nil, err
+		}
+		if m = c.vice.say(m); m != nil {
+			said = wire.Append(said, m)
+		}
+	}
+	first, second := c.backlog, said
+	if c.mute {
+		first, second = second, first
+	}
+	c.backlog, c.mute, c.flushing = nil, false, false
+	return append(first, second...), nil
+}

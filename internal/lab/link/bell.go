@@ -1,0 +1,59 @@
+//go:build linux
+
+package link
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"runtime"
+	"strconv"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// A node's bell is a named pipe. The arbiter writes a byte to it when the node
+// has notices, which spares the node any timer of its own.
+
+func bellPath(dir string, id int) string { return filepath.Join(dir, "bell-"+strconv.Itoa(id)) }
+
+// createBell makes a node's bell and returns the descriptor that rings it. It
+// is open for reading too, so that ringing works whether or not the node runs.
+func createBell(dir string, id int) (fd int, err error) {
+	path := bellPath(dir, id)
+	if err = unix.Mkfifo(path, 0o600); err == nil {
+		fd, err = unix.Open(path, unix.O_RDWR|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
+	}
+	if err != nil {
+		return 0, fmt.Errorf("making %s: %w", path, err)
+	}
+	return fd, nil
+}
+
+// ringBell never blocks, and fails only for a bell that is full of rings already.
+func ringBell(fd int) { _, _ = unix.Write(fd, []byte{0}) }
+
+// listen calls rung at once, and after each ring of the bell until it is closed.
+func listen(bell *os.File, rung func()) error {
+	raw, err := bell.SyscallConn()
+	if err != nil {
+		return err
+	}
+	var rings [16]byte
+	return raw.Read(func(fd uintptr) (done bool) {
+		// An ordinary system call would wake the runtime's monitor thread,
+		// which costs more than all the rest of a wake-up.
+		_, _, _ = unix.RawSyscall(unix.SYS_READ, fd, uintptr(unsafe.Pointer(&rings)), uintptr(len(rings)))
+		rung()
+		return false
+	})
+}
+
+// hurry gives the calling goroutine a thread of its own, for good, that runs
+// ahead of the nodes. Without the privilege for that the links work all the
+// same, and their lag shows what it cost.
+func hurry() {
+	runtime.LockOSThread()
+	_ = unix.Setpriority(unix.PRIO_PROCESS, unix.Gettid(), -20)
+}

@@ -1,0 +1,226 @@
+//go:build linux
+
+package link
+
+import (
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/network"
+)
+
+// handshakeBytes is about what each end sends in a TLS handshake.
+const handshakeBytes = 2000
+
+// conn is a connection whose bytes arrive when the arbiter says so.
+type conn struct {
+	network.Conn // the real one
+	edge         *Edge
+	id           uint64
+	route        route
+	tapped bool // it carries a donor's reports
+	opens        time.Duration // nothing is sent before this
+
+	writing sync.Mutex // held for the whole of a Write
+
+	mu             sync.Mutex
+	reader, writer waiter
+	err            error         // why the connection is no use any more
+	closed         bool          // by this end
+	answered       time.Duration // when the other end was last known to be there
+
+	read, arrived int64 // bytes
+	ended         bool  // by the other end, after arrived bytes
+	ahead         *readAhead
+	socketErr     error // what ended the real connection
+
+	meter meter
+	written  int64
+	drained  time.Duration // when the queue is sure to be empty
+	admitted bool
+}
+
+func newConn(e *Edge, socket network.Conn, id uint64, r route) *conn {
+	c := &conn{Conn: socket, edge: e, id: id, route: r, answered: e.clock.now()}
+	c.reader.wake, c.writer.wake = make(chan struct{}, 1), make(chan struct{}, 1)
+	if needsReadAhead(socket.Path(), e.scale) {
+		c.ahead = new(readAhead)
+		go c.readAhead()
+	}
+	return c
+}
+
+// Read returns bytes that have arrived. Until then they lie in the socket.
+func (c *conn) Read(p []byte) (int, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for len(p) > 0 {
+		due := p[:min(int64(len(p)), c.arrived-c.read)]
+		switch {
+		case c.err != nil:
+			return 0, c.err
+		case len(due) > 0 && c.ahead != nil && c.ahead.bytes > 0:
+			n := c.ahead.take(due)
+			c.read += int64(n)
+			return n, nil
+		case len(due) > 0 && c.ahead == nil && c.socketErr == nil:
+			if n, err := c.readSocket(due); n > 0 || err != nil {
+				return n, err
+			}
+			continue
+		case c.ended && len(due) == 0:
+			return 0, io.EOF
+		case c.socketErr != nil && c.brokeOpenly():
+			return 0, c.socketErr
+		}
+		if err := c.wait(&c.reader); err != nil {
+			return 0, err
+		}
+	}
+	return 0, nil
+}
+
+// readSocket reads bytes that are due. Of errors it returns only a timeout: any
+// other may be the reset of a killed process, which must not be heard.
+func (c *conn) readSocket(due []byte) (int, error) {
+	c.mu.Unlock()
+	n, err := c.Conn.Read(due)
+	c.mu.Lock()
+	c.read += int64(n)
+	if err == nil || os.IsTimeout(err) {
+		return n, err
+	}
+	c.socketErr = err
+	return n, nil
+}
+
+// brokeOpenly reports whether the end of the real connection is one that the
+// reader would learn of now: nothing more can come, and no fault hides that.
+func (c *conn) brokeOpenly() bool {
+	if c.ahead != nil && c.ahead.bytes > 0 {
+		return false
+	}
+	return c.ended || (c.edge.answers(c.route) && c.socketErr != io.EOF) //nolint:errorlint // Read returns it bare
+}
+
+// Write sends whole frames, and returns when at most queueLimit of them is queued.
+func (c *conn) Write(p []byte) (int, error) {
+	c.writing.Lock()
+	defer c.writing.Unlock()
+	blocked, err := c.announce(p)
+	if err != nil {
+		return 0, err
+	}
+	if c.tapped {
+		c.edge.reports.tap(p)
+	}
+	// Any other failure comes of a close, which is announced, or of a death, which is silent.
+	if n, err := c.Conn.Write(p); os.IsTimeout(err) {
+		return n, err
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for blocked && !c.admitted {
+		if err := c.writeErr(); err != nil {
+			return len(p), err
+		}
+		if err := c.wait(&c.writer); err != nil {
+			return len(p), err
+		}
+	}
+	return len(p), nil
+}
+
+func (c *conn) writeErr() error {
+	if c.err == nil && c.ended {
+		return syscall.EPIPE
+	}
+	return c.err
+}
+
+// announce posts p's parcels, and reports whether the writer must wait to be
+// admitted. It need not, and saves a wake-up, if the queue is short even at the
+// least share that the connection can get.
+func (c *conn) announce(p []byte) (blocked bool, err error) {
+	e := c.edge
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if err := c.writeErr(); err != nil {
+		return false, err
+	}
+	now := e.clock.now()
+	since := now // the queue has been draining until this time
+	if !e.moves(c.route) {
+		since = c.answered
+	}
+	for len(p) > 0 {
+		s, n := c.meter.weigh(p)
+		if c.written == 0 {
+			s.control += handshakeBytes
+		}
+		p, c.written = p[n:], c.written+int64(n)
+		if e.limited.Load() {
+			c.drained = max(c.drained, since) + transferTime(s.cost(e.scale), e.leastShare(c.route))
+		}
+		blocked = len(p) == 0 && c.drained-since > queueLimit
+		e.post(parcel{conn: c.id, route: c.route, at: max(now, c.opens), end: c.written, size: s, blocked: blocked})
+	}
+	c.admitted = false
+	return blocked, nil
+}
+
+// hear takes in a notice from the arbiter.
+func (c *conn) hear(n notice) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.answered = n.due
+	if n.kind == admitted {
+		c.admitted, c.drained = true, n.due+time.Duration(n.value)
+		c.writer.signal()
+		return
+	}
+	c.arrived, c.ended = n.value, n.kind == ended
+	c.reader.signal()
+	if c.ended {
+		c.writer.signal()
+	}
+}
+
+// probe fails the connection if its other end has been silent for too long.
+func (c *conn) probe(now time.Duration) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	switch {
+	case c.edge.answers(c.route):
+		c.answered = now
+	case now-c.answered >= silenceLimit:
+		c.fail(fmt.Errorf("no answer for %v: %w", silenceLimit, syscall.ETIMEDOUT))
+	}
+	if c.socketErr != nil {
+		c.reader.signal() // a cut that hid it may have healed
+	}
+}
+
+func (c *conn) fail(err error) {
+	c.err = err
+	c.reader.signal()
+	c.writer.signal()
+}
+
+// Close closes the connection. The other end learns of it after all that was written.
+func (c *conn) Close() error {
+	c.mu.Lock()
+	if !c.closed {
+		c.closed = true
+		c.fail(net.ErrClosed)
+		c.edge.post(parcel{conn: c.id, route: c.route, at: max(c.edge.clock.now(), c.opens), end: c.written, last: true})
+	}
+	c.mu.Unlock()
+	c.edge.forget(c)
+	return c.Conn.Close()
+}

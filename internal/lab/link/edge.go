@@ -1,0 +1,168 @@
+//go:build linux
+
+package link
+
+import (
+	"fmt"
+	"maps"
+	"os"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/network"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// A connection fails when its other end has not answered for silenceLimit, as
+// the transport's keep-alives would have it. The Edge looks every probeEvery.
+const (
+	silenceLimit = 30 * time.Second
+	probeEvery   = 5 * time.Second
+)
+
+// Edge is one node's end of the links. It implements [network.Edge].
+type Edge struct {
+	*shared
+	self    stop
+	mailbox *mailbox
+	clock   clock
+	bell    *os.File
+	reports reportWriter
+	closed  atomic.Bool
+
+	posting sync.Mutex // makes this process a single writer of parcels
+
+	mu    sync.Mutex
+	conns map[uint64]*conn
+	stray map[uint64]notice // the latest for each connection that is not yet, or no longer, in conns
+}
+
+// Open connects this process to the links in dir, as node id with the key peer.
+func Open(dir string, id int, peer wire.PeerID) (*Edge, error) {
+	clock, err := newClock()
+	if err != nil {
+		return nil, err
+	}
+	s, err := openShared(dir)
+	if err != nil {
+		return nil, err
+	}
+	e := &Edge{shared: s, clock: clock, conns: make(map[uint64]*conn), stray: make(map[uint64]notice)}
+	// Connections may be used after Close, so the memory stays until they are gone.
+	runtime.AddCleanup(e, func(s *shared) { _ = s.unmap() }, s)
+	if id < 0 || id >= len(s.nodes) {
+		return nil, fmt.Errorf("the links in %s have no node %d", dir, id)
+	}
+	if e.bell, err = os.OpenFile(bellPath(dir, id), os.O_RDWR, 0); err != nil {
+		return nil, err
+	}
+	e.self, e.mailbox = s.current(int32(id)), &s.mailboxes[id]
+	e.reports.path = reportsPath(dir, id)
+	s.nodes[id].peer.Store(peerTag(peer))
+	go listen(e.bell, e.readNotices) //nolint:errcheck // it ends when the bell is closed
+	time.AfterFunc(probeEvery, e.probe)
+	return e, nil
+}
+
+// Close closes the node's connections, as the kernel does for a process that exits.
+func (e *Edge) Close() error {
+	for _, c := range e.open() {
+		_ = c.Close() // the network may have closed it already
+	}
+	e.closed.Store(true)
+	return e.bell.Close()
+}
+
+// Wrap implements [network.Edge].
+func (e *Edge) Wrap(socket network.Conn, info network.Info) network.Conn {
+	r := e.routeTo(socket.Remote(), info.Relay)
+	c := newConn(e, socket, info.ID, r)
+	c.tapped = info.Protocol == network.Tracker && e.nodes[e.self.id].isDonor
+	if dialled := info.Caller != (socket.Path() == network.Reverse); !dialled {
+		// The handshake's last flight has yet to reach the end that accepts.
+		c.opens = e.clock.now() + e.delay(r)
+	}
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.conns[c.id] = c
+	if n, ok := e.stray[c.id]; ok {
+		c.hear(n)
+	}
+	return c
+}
+
+// routeTo returns the route to remote, through relay unless that is zero. A key
+// that no node has gives a route that never answers.
+func (e *Edge) routeTo(remote, relay wire.PeerID) route {
+	r := route{from: e.self}
+	to, found := e.find(remote)
+	if found && relay != (wire.PeerID{}) {
+		var via int32
+		via, found = e.find(relay)
+		r.via = e.current(via)
+	}
+	if found {
+		r.to = e.current(to)
+	}
+	return r
+}
+
+// post hands a parcel to the arbiter.
+func (e *Edge) post(p parcel) {
+	e.posting.Lock()
+	defer e.posting.Unlock()
+	for e.alive(e.self) && !e.closed.Load() && !e.mailbox.parcels.push(p) {
+		time.Sleep(tick / 2)
+	}
+}
+
+func (e *Edge) readNotices() {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if !e.alive(e.self) {
+		return // the mailbox may be the next life's
+	}
+	e.mailbox.rung.Store(false)
+	for {
+		n, ok := e.mailbox.notices.pop()
+		if !ok {
+			return
+		}
+		e.mailbox.lag.add(e.clock.now() - n.due)
+		if c := e.conns[n.conn]; c != nil {
+			c.hear(n)
+		} else {
+			e.stray[n.conn] = n
+		}
+	}
+}
+
+// probe stands in for the transport's keep-alives.
+func (e *Edge) probe() {
+	if e.closed.Load() {
+		return
+	}
+	now := e.clock.now()
+	for _, c := range e.open() {
+		c.probe(now)
+	}
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	maps.DeleteFunc(e.stray, func(_ uint64, n notice) bool { return now-n.due > silenceLimit })
+	time.AfterFunc(probeEvery, e.probe)
+}
+
+func (e *Edge) open() []*conn {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return slices.Collect(maps.Values(e.conns))
+}
+
+func (e *Edge) forget(c *conn) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	delete(e.conns, c.id)
+}

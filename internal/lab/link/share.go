@@ -1,0 +1,109 @@
+//go:build linux
+
+package link
+
+import "math"
+
+// claim is what one connection asks of the pipes along its route, for one step.
+type claim struct {
+	pipes [4]pipe
+	hops  int // how many of pipes are used
+	want  float64 // bytes
+
+	got   float64 // the result
+	level float64 // at least this much was to be had, whether wanted or not
+}
+
+// basin is one pipe's state while a step's bytes are shared out.
+type basin struct {
+	room    float64 // bytes that no settled claim has taken
+	claims  int32   // those not yet settled
+	level   float64 // room for each of them
+	spilled bool    // one of them is held lower by something else
+}
+
+// sharer shares pipes max-min fairly: each pipe equally, with what one claim
+// cannot use going to the others. It keeps its memory from step to step.
+type sharer struct {
+	basins []basin // by pipe
+	open   []*claim
+	wet    []pipe // those that the open claims pass through
+}
+
+// share settles the claims, given how many bytes each pipe carries in this step.
+//
+// It is water-filling at every bottleneck at once. A pipe's level can only rise
+// as claims that take less are settled. So a claim is final as soon as it wants
+// no more than its pipes' levels, or passes through a pipe that is the lowest
+// for all its claims; and the lowest pipe of all always is.
+func (s *sharer) share(claims []claim, capacity func(pipe) float64) {
+	s.open, s.wet = s.open[:0], s.wet[:0]
+	for i := range claims {
+		c := &claims[i]
+		s.open = append(s.open, c)
+		for _, p := range c.pipes[:c.hops] {
+			b := &s.basins[p]
+			if b.claims++; b.claims == 1 {
+				b.room = capacity(p)
+				s.wet = append(s.wet, p)
+			}
+		}
+	}
+	for len(s.open) > 0 {
+		s.measure()
+		s.offer()
+		s.settle()
+	}
+}
+
+// measure finds each pipe's level.
+func (s *sharer) measure() {
+	wet := s.wet[:0]
+	for _, p := range s.wet {
+		if b := &s.basins[p]; b.claims > 0 {
+			b.level, b.spilled = max(b.room, 0)/float64(b.claims), false
+			wet = append(wet, p)
+		}
+	}
+	s.wet = wet
+}
+
+// offer finds what each open claim would get, and the pipes that it would not fill.
+func (s *sharer) offer() {
+	for _, c := range s.open {
+		c.level = math.Inf(1)
+		for _, p := range c.pipes[:c.hops] {
+			c.level = min(c.level, s.basins[p].level)
+		}
+		c.got = min(c.want, c.level)
+		for _, p := range c.pipes[:c.hops] {
+			if b := &s.basins[p]; c.got < b.level*(1-sameLevel) {
+				b.spilled = true
+			}
+		}
+	}
+}
+
+// sameLevel is how little two levels may differ and count as one. It saves the
+// many rounds that rounding errors would add among links of one class.
+const sameLevel = 1e-6
+
+// settle closes the claims whose offers cannot improve.
+func (s *sharer) settle() {
+	open := s.open[:0]
+	for _, c := range s.open {
+		final := c.got == c.want
+		for _, p := range c.pipes[:c.hops] {
+			final = final || !s.basins[p].spilled
+		}
+		if !final {
+			open = append(open, c)
+			continue
+		}
+		for _, p := range c.pipes[:c.hops] {
+			s.basins[p].room -= c.got
+			s.basins[p].claims--
+		}
+	}
+	s.open = open
+}
