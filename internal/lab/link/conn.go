@@ -23,8 +23,9 @@ type conn struct {
 	edge         *Edge
 	id           uint64
 	route        route
-	tapped bool // it carries a donor's reports
+	tapped       bool          // it carries a donor's reports
 	opens        time.Duration // nothing is sent before this
+	patience time.Duration // with silence
 
 	writing sync.Mutex // held for the whole of a Write
 
@@ -39,14 +40,14 @@ type conn struct {
 	ahead         *readAhead
 	socketErr     error // what ended the real connection
 
-	meter meter
+	meter    meter
 	written  int64
 	drained  time.Duration // when the queue is sure to be empty
 	admitted bool
 }
 
 func newConn(e *Edge, socket network.Conn, id uint64, r route) *conn {
-	c := &conn{Conn: socket, edge: e, id: id, route: r, answered: e.clock.now()}
+	c := &conn{Conn: socket, edge: e, id: id, route: r, patience: tcpSilence, answered: e.clock.now()}
 	c.reader.wake, c.writer.wake = make(chan struct{}, 1), make(chan struct{}, 1)
 	if needsReadAhead(socket.Path(), e.scale) {
 		c.ahead = new(readAhead)
@@ -64,7 +65,7 @@ func (c *conn) Read(p []byte) (int, error) {
 		switch {
 		case c.err != nil:
 			return 0, c.err
-		case len(due) > 0 && c.ahead != nil && c.ahead.bytes > 0:
+		case len(due) > 0 && !c.ahead.empty():
 			n := c.ahead.take(due)
 			c.read += int64(n)
 			return n, nil
@@ -101,8 +102,9 @@ func (c *conn) readSocket(due []byte) (int, error) {
 
 // brokeOpenly reports whether the end of the real connection is one that the
 // reader would learn of now: nothing more can come, and no fault hides that.
+// A plain EOF is left to the ended notice, which is on its way.
 func (c *conn) brokeOpenly() bool {
-	if c.ahead != nil && c.ahead.bytes > 0 {
+	if !c.ahead.empty() {
 		return false
 	}
 	return c.ended || (c.edge.answers(c.route) && c.socketErr != io.EOF) //nolint:errorlint // Read returns it bare
@@ -198,11 +200,11 @@ func (c *conn) probe(now time.Duration) {
 	switch {
 	case c.edge.answers(c.route):
 		c.answered = now
-	case now-c.answered >= silenceLimit:
-		c.fail(fmt.Errorf("no answer for %v: %w", silenceLimit, syscall.ETIMEDOUT))
-	}
-	if c.socketErr != nil {
-		c.reader.signal() // a cut that hid it may have healed
+		if c.socketErr != nil && !c.ended && c.ahead.empty() {
+			c.fail(c.socketErr) // a cut hid it, or a relay hung up
+		}
+	case now-c.answered >= c.patience:
+		c.fail(fmt.Errorf("no answer for %v: %w", c.patience, syscall.ETIMEDOUT))
 	}
 }
 

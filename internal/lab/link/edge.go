@@ -16,11 +16,12 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// A connection fails when its other end has not answered for silenceLimit, as
-// the transport's keep-alives would have it. The Edge looks every probeEvery.
+// A connection fails when its other end has not answered for as long as the real
+// transport would wait. The Edge looks every probeEvery.
 const (
-	silenceLimit = 30 * time.Second
-	probeEvery   = 5 * time.Second
+	tcpSilence  = time.Minute + 9*15*time.Second // idle, then nine keep-alives
+	quicSilence = 30 * time.Second
+	probeEvery  = 10 * time.Second
 )
 
 // Edge is one node's end of the links. It implements [network.Edge].
@@ -81,9 +82,18 @@ func (e *Edge) Wrap(socket network.Conn, info network.Info) network.Conn {
 	r := e.routeTo(socket.Remote(), info.Relay)
 	c := newConn(e, socket, info.ID, r)
 	c.tapped = info.Protocol == network.Tracker && e.nodes[e.self.id].isDonor
-	if dialled := info.Caller != (socket.Path() == network.Reverse); !dialled {
-		// The handshake's last flight has yet to reach the end that accepts.
-		c.opens = e.clock.now() + e.delay(r)
+	if socket.Path() == network.Punched || info.Protocol == network.Rendezvous {
+		c.patience = quicSilence
+	}
+	// The real handshake has taken no time, and Connect has charged only the end
+	// that dialled. Its last flight has yet to cross the link; so has the opening
+	// that a caller sends in answer to a reverse dial.
+	c.opens = e.clock.now()
+	if socket.Path() == network.Reverse {
+		c.opens += e.delay(r)
+	}
+	if !info.Caller {
+		c.opens += e.delay(r)
 	}
 	e.mu.Lock()
 	defer e.mu.Unlock()
@@ -151,7 +161,7 @@ func (e *Edge) probe() {
 	}
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	maps.DeleteFunc(e.stray, func(_ uint64, n notice) bool { return now-n.due > silenceLimit })
+	maps.DeleteFunc(e.stray, func(_ uint64, n notice) bool { return now-n.due > tcpSilence })
 	time.AfterFunc(probeEvery, e.probe)
 }
 

@@ -32,11 +32,11 @@ type Traffic struct {
 // ledger counts what arrives.
 type ledger struct {
 	roles   []scenario.Role
-	roleOf  []int                              // by node, an index into roles
-	counts  []Counts                           // by node
-	traffic []Traffic                          // by the sender's role, then the receiver's
-	sent []tallies // by node
-	seeded tallies // of all seeds together
+	roleOf  []int     // by node, an index into roles
+	counts  []Counts  // by node
+	traffic []Traffic // by the sender's role, then the receiver's
+	sent    []tallies // by node
+	seeded  tallies   // of all seeds together
 }
 
 // tallies holds the distinct chunks that were sent of each slice.

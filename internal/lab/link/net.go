@@ -32,10 +32,10 @@ const (
 // Net is the runner's end of the links. Its methods take the plan's node IDs,
 // and may be called concurrently.
 type Net struct {
-	dir   string
-	plan  *plan.Plan
-	clock clock
-	bells []int // descriptors, by node
+	dir     string
+	plan    *plan.Plan
+	clock   clock
+	bells   []int          // descriptors, by node
 	reports []reportReader // by node
 
 	mu      sync.Mutex

@@ -9,8 +9,8 @@ import (
 )
 
 // roomyScale is the scale from which a socket's buffers hold all that a link
-// can have under way: 150 ms of 1 Gbit/s is then under 200 kB.
-const roomyScale = 100
+// can have under way: 150 ms of 1 Gbit/s is then 75 kB.
+const roomyScale = 250
 
 // needsReadAhead reports whether bytes cannot be left in the socket until they
 // are due, which is cheaper. At small scales they would fill it, and hold the
@@ -22,10 +22,9 @@ func needsReadAhead(path network.Path, scale int64) bool {
 
 // readAhead holds what has come out of the socket early. The sender's queue
 // limit bounds it.
-type readAhead struct {
-	pieces [][]byte
-	bytes  int
-}
+type readAhead struct{ pieces [][]byte }
+
+func (r *readAhead) empty() bool { return r == nil || len(r.pieces) == 0 }
 
 func (r *readAhead) take(p []byte) (n int) {
 	for n < len(p) && len(r.pieces) > 0 {
@@ -36,7 +35,6 @@ func (r *readAhead) take(p []byte) (n int) {
 		}
 		n += k
 	}
-	r.bytes -= n
 	return n
 }
 
@@ -49,7 +47,6 @@ func (c *conn) readAhead() {
 		c.mu.Lock()
 		if n > 0 {
 			c.ahead.pieces = append(c.ahead.pieces, bytes.Clone(buf[:n]))
-			c.ahead.bytes += n
 		}
 		if c.socketErr = err; err != nil || c.arrived > c.read {
 			c.reader.signal()

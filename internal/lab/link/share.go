@@ -7,7 +7,7 @@ import "math"
 // claim is what one connection asks of the pipes along its route, for one step.
 type claim struct {
 	pipes [4]pipe
-	hops  int // how many of pipes are used
+	hops  int     // how many of pipes are used
 	want  float64 // bytes
 
 	got   float64 // the result

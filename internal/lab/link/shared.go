@@ -45,7 +45,7 @@ type node struct {
 	peer            atomic.Uint64 // see peerTag
 	delay           time.Duration // one way
 	cone, symmetric bool
-	isDonor          bool
+	isDonor         bool
 
 	life      atomic.Uint32 // goes up at each start and each death: odd while it runs
 	paused    atomic.Bool
