@@ -23,7 +23,7 @@ func home(upMB, downMB float64) plan.Node {
 }
 
 func testPlan(scale int, nodes ...plan.Node) *plan.Plan {
-	return &plan.Plan{Scenario: &scenario.Scenario{Scale: scale}, Seed: 1, Nodes: nodes}
+	return &plan.Plan{Scenario: &scenario.Scenario{Scale: float64(scale)}, Seed: 1, Nodes: nodes}
 }
 
 // bench plays the nodes' parts.
@@ -166,7 +166,7 @@ func TestOrderAndQueueLimit(t *testing.T) {
 	b.write(1, b.along(0, 1), megabytes(1))
 	b.write(1, b.along(0, 1), size{control: 10})
 	b.run(time.Second, nil)
-	near(t, "admitted", b.admitted[1], 0.900, tick)
+	near(t, "admitted", b.admitted[1], 0.902, tick) // the first step after 0.90001 s
 	if b.arrived[1] != 0 {
 		t.Errorf("%d bytes passed the frame before them", b.arrived[1])
 	}

@@ -25,7 +25,7 @@ type conn struct {
 	route        route
 	tapped       bool          // it carries a donor's reports
 	opens        time.Duration // nothing is sent before this
-	patience time.Duration // with silence
+	patience     time.Duration // with silence
 
 	writing sync.Mutex // held for the whole of a Write
 

@@ -64,9 +64,11 @@ func newSwarm(t *testing.T, scale int, nodes ...plan.Node) *swarm {
 		t.Cleanup(func() { host.Close(); edge.Close() })
 		s.edges, s.hosts, s.calls = append(s.edges, edge), append(s.hosts, host), append(s.calls, calls)
 	}
-	reaches := map[scenario.NAT]wire.Reach{scenario.Open: wire.ReachDialable, scenario.Cone: wire.ReachCone, scenario.Symmetric: wire.ReachSymmetric}
 	for id, host := range s.hosts {
-		for end := time.Now().Add(patience); host.Self().Reach != reaches[nodes[id].NAT]; time.Sleep(10 * time.Millisecond) {
+		judged := func(r wire.Reach) bool {
+			return r != wire.ReachUnknown && (r == wire.ReachDialable) == (nodes[id].NAT == scenario.Open)
+		}
+		for end := time.Now().Add(patience); !judged(host.Self().Reach); time.Sleep(10 * time.Millisecond) {
 			if time.Now().After(end) {
 				t.Fatalf("node %d, behind %s NAT, thinks it is %s", id, nodes[id].NAT, host.Self().Reach)
 			}
@@ -151,14 +153,14 @@ func TestForbiddenDialsHang(t *testing.T) {
 		name     string
 		from, to int
 		path     network.Path
-		wantMs   time.Duration // zero if it must hang
+		wantMs   int // zero if it must hang
 	}{
 		{"out of a NAT", symmetric, open, network.Direct, 40},
 		{"into a cone", open, cone, network.Direct, 0},
 		{"into a symmetric NAT", open, symmetric, network.Direct, 0},
 		{"to the dead", open, dead, network.Direct, 0},
 		{"across a cut", open, cut, network.Direct, 0},
-		{"a punch", cone, punchable[true], network.Punched, 3*80 - 40 + 40},
+		{"a punch", cone, punchable[true], network.Punched, 2*80 + 40},
 		{"a punch that always fails", cone, punchable[false], network.Punched, 0},
 		{"a punch to symmetric", cone, symmetric, network.Punched, 0},
 		{"a punch from symmetric", symmetric, cone, network.Punched, 0},
@@ -170,7 +172,7 @@ func TestForbiddenDialsHang(t *testing.T) {
 			a.Via = s.hosts[0].Self().ID
 		}
 		if tt.wantMs > 0 {
-			if _, cost, ok := s.edges[tt.from].handshake(a); !ok || cost != tt.wantMs*time.Millisecond {
+			if _, cost, ok := s.edges[tt.from].handshake(a); !ok || cost != time.Duration(tt.wantMs)*time.Millisecond {
 				t.Errorf("%s: allowed %v, after %v", tt.name, ok, cost)
 			}
 			continue
@@ -180,6 +182,17 @@ func TestForbiddenDialsHang(t *testing.T) {
 			t.Errorf("%s: got %v, want no answer", tt.name, err)
 		}
 		cancel()
+	}
+}
+
+func TestOnlySymmetricNATVariesItsPort(t *testing.T) {
+	s := newSwarm(t, 1000, behind(scenario.Open), behind(scenario.Cone), behind(scenario.Symmetric))
+	addr := netip.MustParseAddrPort("127.1.2.1:4100")
+	for id, want := range map[int]bool{2: false, 3: true} {
+		peer := s.hosts[id].Self().ID
+		if varies := s.edges[0].Observe(peer, addr) != s.edges[1].Observe(peer, addr); varies != want {
+			t.Errorf("behind %s NAT, the port varies: %v", s.plan.Nodes[id].NAT, varies)
+		}
 	}
 }
 

@@ -36,7 +36,7 @@ type transit struct {
 	at   time.Duration // when it was written; once sent, when it arrives
 }
 
-func (f *flow) add(p parcel, scale int64) {
+func (f *flow) add(p parcel, scale float64) {
 	cost := p.size.cost(scale)
 	if f.sent == len(f.parcels) {
 		f.free = max(f.free, p.at)

@@ -18,7 +18,7 @@ type size struct {
 }
 
 // cost returns the bytes of a link that the frames take up.
-func (s size) cost(scale int64) float64 { return float64(int64(s.weights)*scale + int64(s.control)) }
+func (s size) cost(scale float64) float64 { return float64(s.weights)*scale + float64(s.control) }
 
 // meter weighs frames. It keeps its readers, to allocate little for each.
 type meter struct {

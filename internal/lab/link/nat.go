@@ -49,8 +49,7 @@ func (e *Edge) handshake(a network.Attempt) (r route, cost time.Duration, ok boo
 		ok = r.relayed()
 	case network.Punched:
 		ok = ok || (r.relayed() && self.cone && remote.cone && plan.PunchWorks(e.seed, int(r.from.id), int(r.to.id)))
-		// The introduction has paid for a round trip to the arranger already.
-		cost = punchRoundTrips*2*e.delay(r) - 2*e.delay(route{from: r.from, to: r.via})
+		cost = (punchRoundTrips - 1) * 2 * e.delay(r) // the introduction has paid for one
 		r.via = stop{}
 	}
 	return r, cost + time.Duration(a.RoundTrips)*2*e.delay(r), ok

@@ -78,7 +78,7 @@ func Create(dir string, p *plan.Plan) (*Net, error) {
 }
 
 func (s *shared) describe(p *plan.Plan) {
-	s.seed, s.scale = p.Seed, int64(p.Scenario.Scale)
+	s.seed, s.scale = p.Seed, p.Scenario.Scale
 	for id, spec := range p.Nodes {
 		n := &s.nodes[id]
 		n.delay = time.Duration(spec.Link.DelayMs * float64(time.Millisecond))

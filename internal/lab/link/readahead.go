@@ -16,7 +16,7 @@ const roomyScale = 250
 // are due, which is cheaper. At small scales they would fill it, and hold the
 // sender below the link's rate; and a punched or relayed connection can end
 // without its other end's doing, and lose them.
-func needsReadAhead(path network.Path, scale int64) bool {
+func needsReadAhead(path network.Path, scale float64) bool {
 	return scale < roomyScale || path == network.Punched || path == network.Relayed
 }
 
@@ -41,7 +41,7 @@ func (r *readAhead) take(p []byte) (n int) {
 // readAhead empties the socket into c.ahead until it ends.
 func (c *conn) readAhead() {
 	const least, most = 1 << 10, 16 << 10 // a TLS record
-	buf := make([]byte, max(least, most/c.edge.scale))
+	buf := make([]byte, int(max(least, most/c.edge.scale)))
 	for {
 		n, err := c.Conn.Read(buf)
 		c.mu.Lock()

@@ -28,9 +28,10 @@ type shared struct {
 
 // settings hold for the whole run.
 type settings struct {
-	seed, scale int64
-	limited     atomic.Bool // the clock has started
-	_           [44]byte
+	seed    int64
+	scale   float64
+	limited atomic.Bool // the clock has started
+	_       [44]byte
 }
 
 // The directions of a link.
