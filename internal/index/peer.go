@@ -166,7 +166,7 @@ func (x *Index) hear(p *Peer, m *Model, news *wire.News, now time.Time) {
 	}
 	for s := range m.each(news.Taken) {
 		if p.counted && !p.Holds(s) && p.Task(s) == nil && len(p.tasks) < wire.MaxOrders {
-			x.Begin(Task{Donor: p, Slice: s, Class: wire.ClassRepair}, now)
+			x.Begin(Task{Donor: p, Slice: s, Class: wire.ClassExtra}, now)
 		}
 	}
 	for s := range m.each(news.Held) {

@@ -1,6 +1,10 @@
 package wire
 
-import "github.com/kestrel-commons/kestrel/internal/manifest"
+import (
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/manifest"
+)
 
 // The tracker protocol runs on one long-lived stream from a peer to each
 // tracker. A peer is alive for as long as its stream is, and all that it has
@@ -11,10 +15,17 @@ import "github.com/kestrel-commons/kestrel/internal/manifest"
 //	                        <-------------  Catalog if newer, State
 //	Catalog if newer        ------------->
 //	Report, all it holds    ------------->  for the models named in State
-//	Report, what changed    ------------->  at least every 5 s
+//	Report, what changed    ------------->  at least every Heartbeat
 //	                        <-------------  State if pinged; Orders, to donors
 //
 // Queries (tracker_query.go) may follow the Hello at once.
+
+// A peer reports at least once a Heartbeat. Either end takes the other for dead
+// after Silence.
+const (
+	Heartbeat = 5 * time.Second
+	Silence   = 3 * Heartbeat
+)
 
 // Limits on the tracker protocol.
 const (

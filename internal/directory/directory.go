@@ -1,0 +1,170 @@
+// Package directory is a peer's client of all the trackers.
+//
+// It keeps a stream open to each, tells them all what the node holds, passes
+// the catalogue both ways, and puts each question to one tracker, turning to
+// another when that one is late. Trackers are only advisers: what they send is
+// checked against the operator's signature, or is merely a place to try.
+package directory
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/library"
+	"github.com/kestrel-commons/kestrel/internal/manifest"
+	"github.com/kestrel-commons/kestrel/internal/network"
+	"github.com/kestrel-commons/kestrel/internal/proof"
+	"github.com/kestrel-commons/kestrel/internal/store"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// Config is what a Directory works with.
+type Config struct {
+	Host     *network.Host
+	Library  *library.Library
+	Holdings store.Reader
+	Log      *slog.Logger // may be nil
+}
+
+// Directory is safe for concurrent use, and may be used before Run is called.
+type Directory struct {
+	host     *network.Host
+	library  *library.Library
+	holdings store.Reader
+	log      *slog.Logger
+	role     wire.Role
+	started  time.Time
+	orders   chan *wire.Orders
+
+	mu      sync.Mutex // also guards links and sessions
+	links   []*link    // in the catalogue's order
+	changed chan struct{}
+	leader  *session // whose orders a donor takes
+	load    func() (upBytesPerS int64, load float64)
+
+	used     []manifest.Ref // by this node's engine, in order
+	isUsed   map[manifest.ModelID][]bool
+	standing wire.Standing
+	space    func() (usedBytes, capBytes int64)
+	taken    map[manifest.Ref]struct{}
+}
+
+// New returns a Directory, which does nothing until it is Run.
+func New(cfg Config) *Directory {
+	if cfg.Log == nil {
+		cfg.Log = slog.New(slog.DiscardHandler)
+	}
+	return &Directory{
+		host: cfg.Host, library: cfg.Library, holdings: cfg.Holdings, log: cfg.Log,
+		role:    cfg.Host.Self().Role,
+		started: time.Now(),
+		orders:  make(chan *wire.Orders, maxWaitingOrders),
+		changed: make(chan struct{}),
+		isUsed:  make(map[manifest.ModelID][]bool),
+		taken:   make(map[manifest.Ref]struct{}),
+	}
+}
+
+// Run keeps in touch with the trackers until ctx ends.
+func (d *Directory) Run(ctx context.Context) error {
+	var running sync.WaitGroup
+	defer running.Wait()
+	defer d.holdings.Watch(d.noteEvent)()
+	proof.Serve(d.host, d.library, d.holdings, func() bool { return d.Standing() == wire.Keeping })
+	if d.role == wire.Donor {
+		running.Go(func() { d.collectManifests(ctx) })
+	}
+	for {
+		libraryChanged, hostChanged := d.library.Changed(), d.host.Changed()
+		d.followTrackers(ctx, &running)
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-libraryChanged:
+		case <-hostChanged:
+		}
+	}
+}
+
+// followTrackers gives each of the library's trackers a link, ends the other
+// links, and has the sessions pass on whatever has changed.
+func (d *Directory) followTrackers(ctx context.Context, running *sync.WaitGroup) {
+	trackers := d.library.Trackers()
+	d.host.SetTrackers(trackers)
+
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	links := make([]*link, len(trackers))
+	for i, tracker := range trackers {
+		if known := slices.IndexFunc(d.links, func(l *link) bool { return l.tracker.ID == tracker.ID }); known >= 0 {
+			links[i] = d.links[known]
+			links[i].tracker = tracker // a new address matters only at the next dial
+			continue
+		}
+		ctx, stop := context.WithCancel(ctx)
+		links[i] = &link{tracker: tracker, stop: stop}
+		running.Go(func() { d.keep(ctx, links[i]) })
+	}
+	for _, l := range d.links {
+		if !slices.Contains(links, l) {
+			l.stop()
+		}
+	}
+	d.links = links
+	for s := range d.sessions {
+		s.sendWithin(0)
+	}
+	d.linksChanged()
+}
+
+// sessions yields the open sessions, in the catalogue's order.
+func (d *Directory) sessions(yield func(*session) bool) {
+	for _, l := range d.links {
+		if l.session != nil && !yield(l.session) {
+			return
+		}
+	}
+}
+
+// linksChanged wakes the waiting queries, and chooses the leader: the first
+// tracker that is ready. Nearly all donors then follow the same one, and a
+// missing copy is ordered once.
+func (d *Directory) linksChanged() {
+	close(d.changed)
+	d.changed = make(chan struct{})
+
+	was := d.leader
+	d.leader = nil
+	for s := range d.sessions {
+		if s.state.Ready {
+			d.leader = s
+			break
+		}
+	}
+	if d.leader != was {
+		for s := range d.sessions {
+			s.sendWithin(0)
+		}
+	}
+}
+
+// Trackers returns how many trackers the node is in touch with.
+func (d *Directory) Trackers() (n int) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for range d.sessions {
+		n++
+	}
+	return n
+}
+
+// SetLoad names the source of the node's measured uplink, and of the share of
+// that in use. Both go into every heartbeat.
+func (d *Directory) SetLoad(load func() (upBytesPerS int64, load float64)) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.load = load
+}

@@ -1,0 +1,99 @@
+package directory
+
+import (
+	"github.com/kestrel-commons/kestrel/internal/manifest"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// This file is the part of a Directory that only a donor uses.
+
+const maxWaitingOrders = 16
+
+// Orders delivers the orders of the tracker that the node follows.
+func (d *Directory) Orders() <-chan *wire.Orders { return d.orders }
+
+// Led reports whether there is a tracker for the node to follow.
+func (d *Directory) Led() bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.leader != nil
+}
+
+func (s *session) takeOrders(orders *wire.Orders) {
+	// Every tracker audits, so any may ask for a check of the disk.
+	if s != s.d.leader || s.d.role != wire.Donor {
+		s.decline(orders)
+		if orders = (&wire.Orders{Recheck: orders.Recheck}); !orders.Recheck {
+			return
+		}
+	}
+	select {
+	case s.d.orders <- orders:
+	default:
+		s.decline(orders)
+	}
+}
+
+func (s *session) decline(orders *wire.Orders) {
+	for _, a := range orders.Fetch {
+		s.news.failed.add(a.Ref)
+	}
+	for _, e := range orders.Evict {
+		s.news.failed.add(e.Ref)
+	}
+	s.sendSoon()
+}
+
+// SetSpace names the source of the donor's disk usage, which goes into every report.
+func (d *Directory) SetSpace(usage func() (usedBytes, capBytes int64)) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.space = usage
+}
+
+// Standing returns what was last set, or wire.Checking.
+func (d *Directory) Standing() wire.Standing {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.standing
+}
+
+// SetStanding tells the trackers whether to count the node's copies.
+func (d *Directory) SetStanding(standing wire.Standing) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.standing = standing
+	for s := range d.sessions {
+		s.sendWithin(0)
+	}
+}
+
+// Taking tells all trackers that the node has begun to fetch slices to keep, so
+// that none of them orders the same copies elsewhere.
+func (d *Directory) Taking(refs ...manifest.Ref) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, ref := range refs {
+		d.taken[ref] = struct{}{}
+	}
+	for s := range d.sessions {
+		s.news.taken.add(refs...)
+		s.sendWithin(otherNewsDelay)
+	}
+}
+
+// Done tells the trackers that the node is no longer working on an order for a
+// slice, and whether it carried it out.
+func (d *Directory) Done(ref manifest.Ref, ok bool) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	delete(d.taken, ref)
+	for s := range d.sessions {
+		if ok {
+			s.news.touched.add(ref) // it may have been here all along
+		} else {
+			s.news.failed.add(ref)
+		}
+		s.sendSoon()
+	}
+}

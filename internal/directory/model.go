@@ -1,0 +1,103 @@
+package directory
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/library"
+	"github.com/kestrel-commons/kestrel/internal/manifest"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// ErrUnknownModel reports a name that the swarm's catalogue does not list.
+var ErrUnknownModel = errors.New("unknown model")
+
+const (
+	// A model that was published a moment ago may not have reached the trackers.
+	catalogGrace = 3 * time.Second
+	// The same patience as a chat has for a slice.
+	manifestPatience = 60 * time.Second
+	manifestRetry    = 250 * time.Millisecond
+)
+
+// Model returns the manifest of a model. If the library has it, the network
+// plays no part.
+func (d *Directory) Model(ctx context.Context, name string) (*manifest.Manifest, error) {
+	if len(name) > wire.MaxNameBytes {
+		return nil, fmt.Errorf("%w %.40q...", ErrUnknownModel, name)
+	}
+	var firstAnswer time.Time
+	for began, turn := time.Now(), rand.Uint64(); ; turn++ {
+		changed := d.library.Changed()
+		if m, ok := d.library.Named(name); ok {
+			return m, nil
+		}
+		err := d.fetchManifest(ctx, name, turn)
+		if m, ok := d.library.Named(name); ok {
+			return m, nil
+		}
+
+		// A tracker that has no catalogue yet is in no position to say no.
+		catalog := d.library.Catalog()
+		if err == nil && firstAnswer.IsZero() && catalog.Version > 0 {
+			firstAnswer = time.Now()
+		}
+		if _, listed := catalog.Named(name); !listed && !firstAnswer.IsZero() && time.Since(firstAnswer) > catalogGrace {
+			return nil, fmt.Errorf("%w %q", ErrUnknownModel, name)
+		}
+		if time.Since(began) > manifestPatience {
+			if err == nil {
+				err = errors.New("the trackers have not heard from the seed")
+			}
+			return nil, fmt.Errorf("no reachable holder of the manifest of model %q: %w", name, err)
+		}
+		select {
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case <-changed:
+		case <-time.After(manifestRetry):
+		}
+	}
+}
+
+// fetchManifest asks one tracker, and adds what it sends to the library. That
+// the tracker does not have it is no error.
+func (d *Directory) fetchManifest(ctx context.Context, name string, turn uint64) error {
+	answer, err := ask[*wire.Manifest](ctx, d, subject{turn: turn, bulky: true}, &wire.GetManifest{Name: name})
+	if err != nil || len(answer.Raw) == 0 {
+		return err
+	}
+	if _, err = d.library.Add(answer.Raw); errors.Is(err, library.ErrNotSaved) {
+		d.log.Warn("a manifest will have to be fetched again after a restart", "model", name, "error", err)
+		return nil
+	}
+	return err
+}
+
+// collectManifests keeps the library complete, as a donor's must be.
+func (d *Directory) collectManifests(ctx context.Context) {
+	// All donors hear of a new model at once, just when chatters want it too.
+	const spread = 2 * time.Second
+	for ctx.Err() == nil {
+		changed := d.library.Changed()
+		for _, entry := range d.library.Missing() {
+			if err := d.fetchManifest(ctx, entry.Name, rand.Uint64()); err != nil {
+				d.log.Debug("fetching a manifest", "model", entry.Name, "error", err)
+			}
+		}
+		complete := len(d.library.Missing()) == 0
+		hadModels := len(d.library.Models()) > 0
+		if complete {
+			select {
+			case <-ctx.Done():
+			case <-changed:
+			}
+		}
+		if !complete || hadModels {
+			sleep(ctx, rand.N(spread))
+		}
+	}
+}

@@ -1,0 +1,63 @@
+package directory
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/kestrel-commons/kestrel/internal/manifest"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// Lookup returns the sources of each slice, best first and the seed last, and
+// lets others know that this node is about to fetch them. An empty list does
+// not prove that nobody has the slice: ask again later.
+func (d *Directory) Lookup(ctx context.Context, refs []manifest.Ref, class wire.Class) ([][]wire.Source, error) {
+	lists := make([][]wire.Source, 0, len(refs))
+	for batch := range slices.Chunk(refs, wire.MaxLookupRefs) {
+		found, err := d.sources(ctx, batch[0].Model, &wire.Lookup{Class: class, Refs: slices.Clone(batch)}, len(batch))
+		if err != nil {
+			return nil, err
+		}
+		lists = append(lists, found...)
+	}
+	return lists, nil
+}
+
+// Neighbours returns up to n peers that this node can reach, and that have or
+// are fetching the slices of a model that chats use.
+func (d *Directory) Neighbours(ctx context.Context, model manifest.ModelID, n int) ([]wire.Source, error) {
+	found, err := d.sources(ctx, model, &wire.FindNeighbours{Model: model, Count: min(n, wire.MaxNeighbours)}, 1)
+	if err != nil {
+		return nil, err
+	}
+	return found[0], nil
+}
+
+func (d *Directory) sources(ctx context.Context, model manifest.ModelID, query wire.Message, lists int) ([][]wire.Source, error) {
+	answer, err := ask[*wire.Sources](ctx, d, about(model), query)
+	if err != nil {
+		return nil, err
+	}
+	if len(answer.Lists) != lists {
+		return nil, fmt.Errorf("%w: a tracker sent %d lists of sources, not %d", wire.ErrMalformed, len(answer.Lists), lists)
+	}
+	self := d.host.Self().ID
+	for i, list := range answer.Lists {
+		answer.Lists[i] = slices.DeleteFunc(list, func(s wire.Source) bool { return s.ID == self })
+	}
+	return answer.Lists, nil
+}
+
+// Demand returns the slices of a model that at least a quarter of chats use.
+// Every index is one that the model has, and no count is zero.
+func (d *Directory) Demand(ctx context.Context, model manifest.ModelID) ([]wire.Demand, error) {
+	answer, err := ask[*wire.Demands](ctx, d, about(model), &wire.GetDemand{Model: model})
+	if err != nil {
+		return nil, err
+	}
+	m, ok := d.library.Model(model)
+	return slices.DeleteFunc(answer.Slices, func(s wire.Demand) bool {
+		return !ok || int64(s.Index) >= int64(m.Len()) || s.Asked == 0 || s.Asked > s.Of
+	}), nil
+}

@@ -1,0 +1,101 @@
+package tracker
+
+import (
+	"context"
+	"io"
+	"net/netip"
+
+	"golang.org/x/time/rate"
+
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// Identities are free and addresses are not, so limits are kept by network. A
+// network that asks for too much is slowed down, and nobody else is.
+
+// DefaultPeersPerNetwork leaves room for a campus behind one address.
+const DefaultPeersPerNetwork = 256
+
+// Work is counted in units of about what it costs to look up one slice: a few
+// microseconds, and a kilobyte.
+const (
+	unitsPerSecond = 20_000 // for each DefaultPeersPerNetwork that a network may have
+	burstUnits     = 2 * unitsPerSecond
+	bytesPerUnit   = 2048 // sent
+	bytesInPerUnit = 64   // received; each may name a slice
+)
+
+// allowance is what one network is using of the tracker.
+type allowance struct {
+	sessions int // guarded by the tracker's lock
+	work     *rate.Limiter
+}
+
+// admit counts a new session, or returns nil if its network has too many.
+func (t *Tracker) admit(network netip.Prefix) *allowance {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	a := t.networks[network]
+	if a == nil {
+		scale := max(t.cfg.PeersPerNetwork/DefaultPeersPerNetwork, 1)
+		a = &allowance{work: rate.NewLimiter(rate.Limit(scale*unitsPerSecond), scale*burstUnits)}
+		t.networks[network] = a
+	}
+	if a.sessions >= t.cfg.PeersPerNetwork {
+		return nil
+	}
+	a.sessions++
+	return a
+}
+
+// release undoes admit. The caller holds the lock.
+func (t *Tracker) release(network netip.Prefix) { t.networks[network].sessions-- }
+
+// forgetNetworks drops the allowances that are as good as new. Dropping one
+// sooner would let a network clear its debts by hanging up.
+func (t *Tracker) forgetNetworks() {
+	for network, a := range t.networks {
+		if a.sessions == 0 && a.work.Tokens() >= float64(a.work.Burst()) {
+			delete(t.networks, network)
+		}
+	}
+}
+
+// spend waits until the network may have units more work done.
+func (a *allowance) spend(ctx context.Context, units int) error {
+	if units == 0 {
+		return nil
+	}
+	return a.work.WaitN(ctx, min(units, a.work.Burst()))
+}
+
+// cost returns the units that handling m takes, apart from its bytes.
+func cost(m wire.Message) int {
+	const signature, survey = 100, 2000
+	switch m := m.(type) {
+	case *wire.Lookup:
+		return 2 + len(m.Refs)
+	case *wire.FindNeighbours:
+		return 2 + m.Count
+	case *wire.Hello, *wire.Catalog: // a Hello may make the index recount all of a donor's slices
+		return signature
+	case *wire.GetStatus:
+		return survey
+	}
+	return 2
+}
+
+// meteredReader charges a network for what it sends, as it arrives.
+type meteredReader struct {
+	ctx       context.Context
+	r         io.Reader
+	allowance *allowance
+}
+
+func (m meteredReader) Read(p []byte) (int, error) {
+	n, err := m.r.Read(p)
+	if err == nil {
+		err = m.allowance.spend(m.ctx, n/bytesInPerUnit)
+	}
+	return n, err
+}

@@ -1,0 +1,131 @@
+package tracker
+
+import (
+	"iter"
+	"math/rand/v2"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/index"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// A donor is asked for one random chunk in each auditPeriod, and any peer as
+// soon as it claims a great deal at once. One wrong answer makes it a suspect:
+// its copies stop counting, and nobody is sent to it. An honest disk can rot,
+// so a suspect may clear itself, by a run of right answers that a peer lacking
+// a tenth of its claims would give one time in a hundred (0.9^44).
+const (
+	auditPeriod = 2 * time.Minute
+	suddenClaim = 256 // slices in one report
+
+	clearingRun = 44
+	clearingGap = time.Second
+	firstWait   = 10 * time.Second // before a suspect may try; doubles with each failure
+	maxWait     = time.Hour
+
+	maxUnanswered = 3 // in a row; as many right answers make up for it
+	retryGap      = 5 * time.Second
+
+	maxRecords = 1 << 17 // beyond which absent suspects are forgotten
+)
+
+type verdict int
+
+const (
+	passed verdict = iota
+	unanswered
+	void // the peer went away meanwhile
+	failed
+)
+
+// auditor decides whom to audit and whom to suspect, on this tracker's own
+// evidence alone. It does no I/O.
+type auditor struct {
+	records map[wire.PeerID]*record
+	running int
+}
+
+type record struct {
+	due        time.Time
+	running    bool
+	owed       int // right answers, before it is no longer a suspect
+	failures   int
+	unanswered int
+}
+
+func (a *auditor) suspects(id wire.PeerID) bool {
+	r := a.records[id]
+	return r != nil && r.owed > 0
+}
+
+// noteClaims says that p has just added to its claims, or taken from them.
+func (a *auditor) noteClaims(p *index.Peer, added int, now time.Time) {
+	sudden := added >= suddenClaim && p.Role != wire.Seed
+	if added <= 0 || (!sudden && p.Role != wire.Donor) {
+		return
+	}
+	r := a.records[p.ID]
+	if r == nil {
+		r = &record{due: now.Add(rand.N(auditPeriod))}
+		a.records[p.ID] = r
+	}
+	if sudden && r.owed == 0 {
+		r.due = now
+	}
+}
+
+// noteLeaving forgets a peer, unless it could gain by being forgotten.
+func (a *auditor) noteLeaving(id wire.PeerID) {
+	if r := a.records[id]; r != nil && !r.running && (r.owed == 0 || len(a.records) > maxRecords) {
+		delete(a.records, id)
+	}
+}
+
+// due yields the peers whose turn has come.
+func (a *auditor) due(now time.Time) iter.Seq[wire.PeerID] {
+	return func(yield func(wire.PeerID) bool) {
+		for id, r := range a.records {
+			if !r.running && !now.Before(r.due) && !yield(id) {
+				return
+			}
+		}
+	}
+}
+
+// excuse forgets a peer that claims nothing.
+func (a *auditor) excuse(id wire.PeerID) { delete(a.records, id) }
+
+func (a *auditor) begin(id wire.PeerID) {
+	a.records[id].running = true
+	a.running++
+}
+
+// conclude ends the audit that was begun for a peer.
+func (a *auditor) conclude(id wire.PeerID, donor bool, v verdict, now time.Time) {
+	r := a.records[id]
+	r.running = false
+	a.running--
+
+	wait := retryGap
+	switch v {
+	case passed:
+		r.owed, r.unanswered, wait = max(r.owed-1, 0), 0, clearingGap
+		if r.owed == 0 {
+			wait = auditPeriod
+		}
+		if r.owed == 0 && !donor {
+			delete(a.records, id)
+		}
+	case unanswered:
+		if r.unanswered++; r.unanswered >= maxUnanswered {
+			r.owed, wait = max(r.owed, maxUnanswered), backOff(r.unanswered-maxUnanswered)
+		}
+	case failed:
+		r.owed, wait = clearingRun, backOff(r.failures)
+		r.failures++
+	case void:
+	}
+	r.due = now.Add(wait)
+}
+
+func backOff(failures int) time.Duration { return min(firstWait<<min(failures, 16), maxWait) }

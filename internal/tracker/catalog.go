@@ -1,0 +1,101 @@
+package tracker
+
+import (
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/index"
+	"github.com/kestrel-commons/kestrel/internal/library"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// A tracker gets its catalogue and manifests from peers, like everything else.
+// It needs no key, and one with an empty disk needs no help from the operator.
+
+// followLibrary brings the index, and then the peers, up to date with the library.
+func (t *Tracker) followLibrary() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	catalog := t.cfg.Library.Catalog()
+	state := &wire.State{Ready: t.state.Ready, CatalogVersion: catalog.Version}
+	var layouts []index.Layout
+	for _, m := range t.cfg.Library.Models() {
+		state.Models = append(state.Models, m.ID())
+		layouts = append(layouts, m)
+	}
+	if state.CatalogVersion == t.state.CatalogVersion && slices.Equal(state.Models, t.state.Models) {
+		return
+	}
+	t.index.SetSeeds(catalog.Seeds)
+	t.index.SetModels(layouts...)
+	t.catchUp.noteModels(time.Now())
+	t.atRest, t.sought = false, time.Time{}
+	t.announce(state)
+	t.seekManifests(time.Now())
+}
+
+// brief queues the tracker's state for a peer, after the catalogue if it lacks that.
+func (t *Tracker) brief(s *session) {
+	t.sendCatalog(s)
+	s.out.add(t.state)
+}
+
+func (t *Tracker) sendCatalog(s *session) {
+	if version := t.cfg.Library.Catalog().Version; s.version < version {
+		s.version = version
+		s.out.add(&wire.Catalog{Envelope: t.cfg.Library.Envelope()})
+	}
+}
+
+func (t *Tracker) sendManifest(s *session, name string) {
+	answer := new(wire.Manifest)
+	if m, ok := t.cfg.Library.Named(name); ok {
+		answer.Raw = m.Raw()
+	}
+	t.sendCatalog(s) // without which the peer could not accept it
+	s.out.add(answer)
+}
+
+func (t *Tracker) takeCatalog(m *wire.Catalog) error {
+	changed, err := t.cfg.Library.Offer(m.Envelope)
+	if changed {
+		t.cfg.Log.Info("a new catalogue", "version", t.cfg.Library.Catalog().Version)
+		t.followLibrary()
+	}
+	if errors.Is(err, library.ErrNotSaved) {
+		t.cfg.Log.Warn("the catalogue is kept in memory only", "error", err)
+		return nil
+	}
+	return err
+}
+
+// takeManifest ignores one that is not listed, which may just be out of date.
+func (t *Tracker) takeManifest(m *wire.Manifest) {
+	if len(m.Raw) == 0 || len(t.cfg.Library.Missing()) == 0 {
+		return
+	}
+	if _, err := t.cfg.Library.Add(m.Raw); errors.Is(err, library.ErrNotSaved) {
+		t.cfg.Log.Warn("a manifest is kept in memory only", "error", err)
+	}
+	t.followLibrary()
+}
+
+// seekManifests asks one peer of each role, at random, for a manifest that the
+// library lacks. A seed always has it; the others matter when the seed is away.
+func (t *Tracker) seekManifests(now time.Time) {
+	const retry = 500 * time.Millisecond
+	missing := t.cfg.Library.Missing()
+	if len(missing) == 0 || now.Sub(t.sought) < retry {
+		return
+	}
+	t.sought = now
+	asked := make(map[wire.Role]bool)
+	for _, s := range t.sessions {
+		if !asked[s.peer.Role] {
+			asked[s.peer.Role] = true
+			s.out.push(&wire.GetManifest{Name: missing[rand.IntN(len(missing))].Name})
+		}
+	}
+}

@@ -1,0 +1,76 @@
+package tracker
+
+import (
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+const (
+	// catchUpTime is long enough for every donor to give up on a stream that has
+	// gone silent, wait its turn, dial again and report.
+	catchUpTime = wire.Silence + 10*time.Second
+	// In a very large swarm they may still be queueing then.
+	maxCatchUpTime = 2 * time.Minute
+	settleTime     = time.Second
+)
+
+// catchUp decides whether the index is complete enough to act on. It is not
+// after a start, nor when the tracker finds that it has itself been away:
+// acting then would order the whole swarm copied again.
+type catchUp struct {
+	since   time.Time // when catching up began
+	done    bool
+	looked  time.Time
+	settled time.Time
+	counts  []count // of donors, over the last while
+}
+
+type count struct {
+	at     time.Time
+	donors int
+}
+
+func newCatchUp(newSwarm bool, now time.Time) catchUp {
+	return catchUp{since: now, done: newSwarm, looked: now}
+}
+
+// noteModels says that the index has just taken in a model. Its holders, who
+// may have had it for long, need a moment to say so.
+func (c *catchUp) noteModels(now time.Time) { c.settled = now.Add(settleTime) }
+
+// mayPlan reports whether copies may be ordered on the strength of the index.
+func (c *catchUp) mayPlan(now time.Time) bool { return c.done && !now.Before(c.settled) }
+
+// ready is given the number of live donors at every tick.
+func (c *catchUp) ready(now time.Time, donors int) bool {
+	const window, fewest = wire.Silence, 8
+	for len(c.counts) > 0 && now.Sub(c.counts[0].at) > window {
+		c.counts = c.counts[1:]
+	}
+	most, lately := donors, donors
+	for _, past := range c.counts {
+		most = max(most, past.donors)
+		if now.Sub(past.at) <= 2*time.Second {
+			lately = min(lately, past.donors)
+		}
+	}
+
+	// That half the donors have died together is less likely than that the
+	// tracker has been cut off from them.
+	stalled := now.Sub(c.looked) > wire.Silence-wire.Heartbeat
+	if stalled || (most >= fewest && 2*donors < most) {
+		c.since, c.done, c.counts = now, false, nil
+	}
+	// Those that arrive when there were none may be the first of a crowd that
+	// was cut off for longer than catching up takes.
+	if donors == 0 && !c.done {
+		c.since = now
+	}
+	c.looked, c.counts = now, append(c.counts, count{now, donors})
+
+	arriving := 50*(donors-lately) > max(donors, 100)
+	waited := now.Sub(c.since)
+	c.done = c.done || waited >= maxCatchUpTime || (waited >= catchUpTime && !arriving)
+	return c.done
+}

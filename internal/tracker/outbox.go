@@ -1,0 +1,84 @@
+package tracker
+
+import (
+	"sync"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/network"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// maxQueued is how far a peer may fall behind before it is dropped.
+const maxQueued = 256
+
+// outbox is the messages for one peer, in order. Whoever finds it idle does the
+// writing, so an idle session costs only the goroutine that reads.
+type outbox struct {
+	conn network.Conn
+
+	mu       sync.Mutex
+	queue    []wire.Message
+	flushing bool
+	broken   bool
+}
+
+// add queues m, which must not change afterwards. It never blocks.
+func (o *outbox) add(m wire.Message) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if len(o.queue) == maxQueued {
+		o.queue, o.broken = nil, true
+		go o.conn.Close()
+	}
+	if !o.broken {
+		o.queue = append(o.queue, m)
+	}
+}
+
+func (o *outbox) flushInBackground() { go o.flush() }
+
+// push is add for those who cannot wait for the write.
+func (o *outbox) push(m wire.Message) {
+	o.add(m)
+	o.flushInBackground()
+}
+
+// flush writes what is queued, unless someone else already is, and returns how
+// many bytes it wrote. A failed write ends the session.
+func (o *outbox) flush() (written int) {
+	const batchBytes = 32 << 10
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.flushing {
+		return 0
+	}
+	o.flushing = true
+	for len(o.queue) > 0 {
+		queue := o.queue
+		o.queue = nil
+		o.mu.Unlock()
+		var buf []byte
+		var err error
+		for i := 0; i < len(queue) && err == nil; i++ {
+			if buf = wire.Append(buf, queue[i]); len(buf) >= batchBytes || i == len(queue)-1 {
+				err = o.write(buf)
+				written, buf = written+len(buf), buf[:0]
+			}
+		}
+		o.mu.Lock()
+		if err != nil {
+			o.queue, o.broken = nil, true
+			go o.conn.Close()
+		}
+	}
+	o.flushing = false
+	return written
+}
+
+func (o *outbox) write(buf []byte) error {
+	if err := o.conn.SetWriteDeadline(time.Now().Add(wire.Silence)); err != nil {
+		return err
+	}
+	_, err := o.conn.Write(buf)
+	return err
+}

@@ -1,0 +1,145 @@
+package tracker
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/index"
+	"github.com/kestrel-commons/kestrel/internal/network"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// session is one peer's stream. The peer is alive for as long as it lasts.
+type session struct {
+	conn network.Conn
+	out  outbox
+
+	// Guarded by the tracker's lock.
+	peer     *index.Peer // nil until Hello
+	version  uint64      // of the newest catalogue that it has, or has been sent
+	released bool
+}
+
+// serve runs a session to its end.
+func (t *Tracker) serve(ctx context.Context, conn network.Conn) {
+	defer conn.Close()
+	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
+	allowance := t.admit(conn.Subnet())
+	if allowance == nil {
+		return
+	}
+	s := &session{conn: conn, out: outbox{conn: conn}}
+	defer t.dismiss(s)
+
+	r := wire.NewReader(meteredReader{ctx, conn, allowance})
+	r.Weights = func(*wire.Chunks, int) ([]byte, error) { return nil, wire.ErrMalformed }
+	for {
+		if err := t.converse(ctx, s, r, allowance); err != nil {
+			if !errors.Is(err, io.EOF) && ctx.Err() == nil {
+				t.cfg.Log.Debug("a peer is gone", "peer", conn.Remote(), "error", err)
+			}
+			return
+		}
+	}
+}
+
+// converse reads one message, and answers it.
+func (t *Tracker) converse(ctx context.Context, s *session, r *wire.Reader, allowance *allowance) error {
+	if err := s.conn.SetReadDeadline(time.Now().Add(wire.Silence)); err != nil {
+		return err
+	}
+	m, err := r.Read()
+	if err != nil {
+		return err
+	}
+	if err := allowance.spend(ctx, cost(m)); err != nil {
+		return err
+	}
+	switch m := m.(type) {
+	case *wire.Catalog:
+		err = t.takeCatalog(m)
+	case *wire.Manifest:
+		t.takeManifest(m)
+	case *wire.GetStatus:
+		status := t.Status()
+		s.out.add(&status)
+	default:
+		err = t.handle(s, m)
+	}
+	if err != nil {
+		return err
+	}
+	return allowance.spend(ctx, s.out.flush()/bytesPerUnit)
+}
+
+func (t *Tracker) handle(s *session, m wire.Message) error {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	now := time.Now()
+	if hello, ok := m.(*wire.Hello); ok {
+		return t.greet(s, hello)
+	}
+	if t.sessions[s.conn.Remote()] != s {
+		return errors.New("it has not said Hello, or has a newer stream")
+	}
+
+	switch m := m.(type) {
+	case *wire.Report:
+		claims := s.peer.Claims()
+		t.index.Report(s.peer, m, now)
+		t.auditor.noteClaims(s.peer, s.peer.Claims()-claims, now)
+		if m.Ping {
+			s.out.add(t.state)
+		}
+	case *wire.Lookup:
+		answer := &wire.Sources{Lists: make([][]wire.Source, len(m.Refs))}
+		for i, ref := range m.Refs {
+			answer.Lists[i] = t.index.Lookup(s.peer, ref, now)
+		}
+		s.out.add(answer)
+	case *wire.FindNeighbours:
+		s.out.add(&wire.Sources{Lists: [][]wire.Source{t.index.Neighbours(s.peer, m.Model, m.Count, now)}})
+	case *wire.GetDemand:
+		s.out.add(&wire.Demands{Slices: t.index.Demand(m.Model, now)})
+	case *wire.GetManifest:
+		t.sendManifest(s, m.Name)
+	default:
+		return fmt.Errorf("%w: kind %d is not for a tracker", wire.ErrMalformed, m.Kind())
+	}
+	return nil
+}
+
+func (t *Tracker) greet(s *session, hello *wire.Hello) error {
+	self := hello.Self
+	if self.ID != s.conn.Remote() || (s.peer != nil && self.Role != s.peer.Role) {
+		return fmt.Errorf("%w: a Hello in another's name", wire.ErrMalformed)
+	}
+	s.version = max(s.version, hello.CatalogVersion)
+	if s.peer != nil {
+		t.index.Move(s.peer, self.Reach, self.Addrs)
+		return nil
+	}
+	if old := t.sessions[self.ID]; old != nil {
+		go old.conn.Close() // the peer has restarted, or given up on it
+	}
+	s.peer = t.index.Join(self, s.conn.Subnet())
+	t.sessions[self.ID] = s
+	t.index.SetSuspect(s.peer, t.auditor.suspects(self.ID))
+	t.brief(s)
+	return nil
+}
+
+// dismiss forgets a session that has ended.
+func (t *Tracker) dismiss(s *session) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.release(s.conn.Subnet())
+	if t.sessions[s.conn.Remote()] == s {
+		delete(t.sessions, s.peer.ID)
+		t.index.Leave(s.peer)
+		t.auditor.noteLeaving(s.peer.ID)
+	}
+}

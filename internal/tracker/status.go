@@ -1,0 +1,70 @@
+package tracker
+
+import (
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/placement"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// Status returns this tracker's view of the swarm. It takes a millisecond or so.
+func (t *Tracker) Status() wire.Status {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	status := wire.Status{
+		Models:         t.modelStatus(),
+		Peers:          []wire.Census{},
+		Ready:          t.state.Ready,
+		CatalogVersion: t.state.CatalogVersion,
+		Networks:       t.index.Networks(),
+		Orders:         t.index.Work(time.Now()).Tasks,
+	}
+	var census [wire.Tracker + 1][wire.ReachSymmetric + 1]int
+	for p := range t.index.Peers() {
+		census[p.Role][p.Reach]++
+		if p.Suspect() {
+			status.Suspects++
+		}
+		if !p.Counted() {
+			continue
+		}
+		status.Donors++
+		status.DiskBytes += min(p.DiskBytes, maxBelievedBytes)
+		status.FreeBytes += min(p.FreeBytes, maxBelievedBytes)
+		if p.Following {
+			status.Followers++
+		}
+	}
+	for role, counts := range census {
+		for reach, count := range counts {
+			if count > 0 {
+				status.Peers = append(status.Peers, wire.Census{Role: wire.Role(role).String(), Reach: wire.Reach(reach).String(), Count: count})
+			}
+		}
+	}
+	// Donors that are still fetching a manifest follow nobody.
+	status.AtRest = t.atRest && status.Followers == status.Donors && len(t.cfg.Library.Missing()) == 0
+	return status
+}
+
+// maxBelievedBytes keeps sums from overflowing when a donor has set no cap.
+const maxBelievedBytes = 1 << 44
+
+func (t *Tracker) modelStatus() []wire.ModelStatus {
+	count := placement.Count
+	if t.state.Ready {
+		count = placement.Diagnose
+	}
+	models := []wire.ModelStatus{}
+	for _, entry := range t.cfg.Library.Catalog().Models {
+		status := wire.ModelStatus{Slices: entry.Slices, Bytes: entry.Bytes}
+		for _, m := range t.index.Models() {
+			if m.Layout.ID() == entry.ID() {
+				status = count(t.index, m)
+			}
+		}
+		status.Name = entry.Name
+		models = append(models, status)
+	}
+	return models
+}

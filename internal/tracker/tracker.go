@@ -1,0 +1,173 @@
+// Package tracker runs the index and placement on real sockets and time.
+//
+// Trackers are equals that never talk to each other. Each hears from every
+// peer, keeps what it hears in memory only, answers lookups, audits claims, and
+// gives orders to the donors that have chosen to follow it.
+package tracker
+
+import (
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"net/netip"
+	"sync"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/index"
+	"github.com/kestrel-commons/kestrel/internal/library"
+	"github.com/kestrel-commons/kestrel/internal/network"
+	"github.com/kestrel-commons/kestrel/internal/placement"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// tick is how often the tracker plans, and looks after everything else.
+const tick = 250 * time.Millisecond
+
+// Config is what a Tracker works with.
+type Config struct {
+	Host    *network.Host
+	Library *library.Library
+	Log     *slog.Logger // may be nil
+
+	// NewSwarm says that no donor can be holding anything yet, so that there is
+	// nothing to catch up with. It is wrong for any start but a swarm's first.
+	NewSwarm bool
+	// Policy is placement.DefaultPolicy if left zero.
+	Policy placement.Policy
+	// PeersPerNetwork bounds what one /24 (or the like in IPv6) can cost the
+	// tracker. Zero means DefaultPeersPerNetwork.
+	PeersPerNetwork int
+}
+
+// Tracker is safe for concurrent use.
+type Tracker struct {
+	cfg Config
+
+	// One lock guards everything. Nothing waits on a disk or a socket under it.
+	mu       sync.Mutex
+	index    *index.Index
+	planner  *placement.Planner
+	sessions map[wire.PeerID]*session // those that have said Hello
+	networks map[netip.Prefix]*allowance
+	state    *wire.State // replaced, never changed
+	catchUp  catchUp
+	auditor  auditor
+	atRest   bool
+	sought   time.Time // when peers were last asked for missing manifests
+}
+
+// New returns a Tracker, which does nothing until it is Run.
+func New(cfg Config) *Tracker {
+	if cfg.Log == nil {
+		cfg.Log = slog.New(slog.DiscardHandler)
+	}
+	if cfg.Policy == (placement.Policy{}) {
+		cfg.Policy = placement.DefaultPolicy()
+	}
+	if cfg.PeersPerNetwork == 0 {
+		cfg.PeersPerNetwork = DefaultPeersPerNetwork
+	}
+	rng := rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
+	return &Tracker{
+		cfg:      cfg,
+		index:    index.New(rng),
+		planner:  placement.New(cfg.Policy, rng),
+		sessions: make(map[wire.PeerID]*session),
+		networks: make(map[netip.Prefix]*allowance),
+		state:    new(wire.State),
+		catchUp:  newCatchUp(cfg.NewSwarm, time.Now()),
+		auditor:  auditor{records: make(map[wire.PeerID]*record)},
+	}
+}
+
+// Run serves peers until ctx ends.
+func (t *Tracker) Run(ctx context.Context) error {
+	var audits sync.WaitGroup
+	defer audits.Wait()
+	t.followLibrary()
+	t.cfg.Host.Handle(network.Tracker, func(conn network.Conn) { t.serve(ctx, conn) })
+
+	ticker := time.NewTicker(tick)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-ticker.C:
+		}
+		t.followLibrary()
+		for _, a := range t.step() {
+			audits.Go(func() { t.audit(ctx, a) })
+		}
+	}
+}
+
+// SetUnpaced lifts the pacing of extra copies, or restores it.
+func (t *Tracker) SetUnpaced(unpaced bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.planner.Policy.Unpaced, t.atRest = unpaced, false
+}
+
+// step does one tick's work, and returns the audits to begin.
+func (t *Tracker) step() []audit {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	now := time.Now()
+	t.index.Tick(now)
+	t.seekManifests(now)
+	t.forgetNetworks()
+
+	if ready := t.catchUp.ready(now, len(t.index.Donors())); ready != t.state.Ready {
+		t.cfg.Log.Info("catching up with the swarm", "done", ready, "peers", len(t.sessions))
+		state := *t.state
+		state.Ready = ready
+		t.announce(&state)
+	}
+	if t.atRest = false; t.catchUp.mayPlan(now) {
+		t.plan(now)
+	}
+	return t.dueAudits(now)
+}
+
+func (t *Tracker) announce(state *wire.State) {
+	t.state = state
+	for _, s := range t.sessions {
+		t.brief(s)
+		s.out.flushInBackground()
+	}
+}
+
+// plan sends the donors their next orders.
+func (t *Tracker) plan(now time.Time) {
+	var orders []placement.Order
+	orders, t.atRest = t.planner.Plan(t.index, now)
+
+	mail := make(map[*index.Peer]*wire.Orders)
+	to := func(p *index.Peer) *wire.Orders {
+		if mail[p] == nil {
+			mail[p] = new(wire.Orders)
+		}
+		return mail[p]
+	}
+	for _, o := range orders {
+		m := to(o.Donor)
+		if !o.Evict {
+			m.Fetch = append(m.Fetch, wire.Assignment{Ref: o.Slice.Ref(), Class: o.Class})
+			continue
+		}
+		e := wire.Eviction{Ref: o.Slice.Ref()}
+		for _, w := range o.Witnesses {
+			e.Witnesses = append(e.Witnesses, w.Peer)
+		}
+		m.Evict = append(m.Evict, e)
+	}
+	for _, p := range t.index.Donors() {
+		if s := t.sessions[p.ID]; p.Standing == wire.Leaving && p.Following && !s.released && !placement.Needed(t.index, p) {
+			s.released, to(p).Release = true, true
+		}
+	}
+	for p, m := range mail {
+		t.sessions[p.ID].out.push(m)
+	}
+}
