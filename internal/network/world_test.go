@@ -66,7 +66,7 @@ func (w *world) start(nat wire.Reach, cfg Config) *Host {
 
 func echo(c Conn) {
 	defer c.Close()
-	_, _ = io.Copy(c, c)
+	_, _ = io.CopyBuffer(c, c, make([]byte, 1024))
 }
 
 func (w *world) tracker(cfg Config) *Host {
