@@ -1,0 +1,66 @@
+package api
+
+import (
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+)
+
+func TestGuard(t *testing.T) {
+	const local = "127.0.0.1:8080"
+	for _, tc := range []struct {
+		name, key, host, headers string
+		want                     int
+	}{
+		{"a program", "", local, "", 200},
+		{"by name", "", "LocalHost:8080", "", 200},
+		{"over IPv6", "", "[::1]:8080", "", 200},
+		{"our own page", "", local, "Origin=http://127.0.0.1:8080", 200},
+		{"a link from elsewhere", "", local, "Sec-Fetch-Site=cross-site,Sec-Fetch-Dest=document", 200},
+		{"another site's script", "", local, "Origin=https://evil.example", 403},
+		{"another local server's page", "", local, "Origin=http://127.0.0.1:3000", 403},
+		{"a sandboxed page", "", local, "Origin=null", 403},
+		{"another site's frame", "", local, "Sec-Fetch-Site=cross-site,Sec-Fetch-Dest=iframe", 403},
+		{"a name pointed at loopback", "", "evil.example:8080", "Origin=http://evil.example:8080", 403},
+		{"a name that looks local", "", "localhost.evil.example", "", 403},
+		{"the key", "k", "nas.example", "Authorization=Bearer k", 200},
+		{"the key as a password", "k", "nas.example", "Authorization=Basic dXU6aw==", 200},
+		{"no key", "k", local, "", 401},
+		{"a wrong key", "k", local, "Authorization=Bearer kk", 401},
+		{"a remembered password on another site", "k", "nas.example", "Authorization=Basic dXU6aw==,Origin=https://evil.example", 403},
+	} {
+		t.Run(tc.name, func(t *testing.T) {
+			r, w := httptest.NewRequest(http.MethodGet, "/", nil), httptest.NewRecorder()
+			r.Host = tc.host
+			for header := range strings.SplitSeq(tc.headers, ",") {
+				name, value, _ := strings.Cut(header, "=")
+				r.Header.Set(name, value)
+			}
+			var reached bool
+			guard{tc.key, http.HandlerFunc(func(http.ResponseWriter, *http.Request) { reached = true })}.ServeHTTP(w, r)
+			if w.Code != tc.want || reached != (tc.want == http.StatusOK) {
+				t.Errorf("got %d %s", w.Code, w.Body)
+			}
+		})
+	}
+}
+
+func TestListeningBeyondLoopbackNeedsAKey(t *testing.T) {
+	if _, err := Listen(":0", "", http.NotFoundHandler()); !errors.Is(err, ErrNeedsKey) {
+		t.Errorf("got %v", err)
+	}
+	s, err := Listen(":0", "secret", http.NotFoundHandler())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer s.Close()
+	response, err := http.Get(s.URL())
+	if err != nil {
+		t.Fatal(err)
+	}
+	if response.Body.Close(); response.StatusCode != http.StatusUnauthorized {
+		t.Errorf("got %s", response.Status)
+	}
+}
