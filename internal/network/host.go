@@ -92,7 +92,7 @@ func New(cfg Config) (*Host, error) {
 		return nil, errors.New("network: an Ed25519 key is required")
 	}
 	h := &Host{
-		id:       wire.PeerID(cfg.Key[ed25519.SeedSize:]),
+		id:       idOf(cfg.Key),
 		role:     cfg.Role,
 		maxConns: cmp.Or(cfg.MaxConns, defaultMaxConns(cfg.Role)),
 		edge:     cmp.Or[Edge](cfg.Edge, noEdge{}),
@@ -125,6 +125,8 @@ func New(cfg Config) (*Host, error) {
 	h.SetTrackers(cfg.Trackers)
 	return h, nil
 }
+
+func idOf(key ed25519.PrivateKey) wire.PeerID { return wire.PeerID(key[ed25519.SeedSize:]) }
 
 func defaultMaxConns(role wire.Role) int {
 	switch role {

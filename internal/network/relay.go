@@ -39,7 +39,7 @@ type relay struct {
 // A relayUser is all the circuits that were opened from one address.
 type relayUser struct {
 	circuits int
-	turn     sync.Mutex // held while one of them waits at the cap
+	turn     chan struct{} // full while one of them waits at the cap
 }
 
 func newRelay(most int, bytesPerS int64) *relay {
@@ -88,7 +88,7 @@ func (r *relay) enter(home netip.Prefix) (*relayUser, bool) {
 	defer r.mu.Unlock()
 	user := r.users[home]
 	if user == nil {
-		user = new(relayUser)
+		user = &relayUser{turn: make(chan struct{}, 1)}
 	}
 	if r.circuits >= r.most || user.circuits >= r.most/2 {
 		return nil, false
@@ -114,9 +114,9 @@ func (r *relay) copy(ctx context.Context, user *relayUser, dst, src *pipe, idle 
 	buf := make([]byte, relayBytes)
 	for {
 		n, readErr := src.Read(buf)
-		user.turn.Lock()
+		user.turn <- struct{}{}
 		err := r.limiter.WaitN(ctx, n)
-		user.turn.Unlock()
+		<-user.turn
 		if err != nil || dst.SetWriteDeadline(time.Now().Add(circuitIdle)) != nil {
 			return
 		}

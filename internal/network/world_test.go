@@ -46,7 +46,7 @@ func (w *world) start(nat wire.Reach, cfg Config) *Host {
 	if cfg.Listen == "" {
 		cfg.Listen = "127.0.0.1:0"
 	}
-	id := wire.PeerID(cfg.Key[ed25519.SeedSize:])
+	id := idOf(cfg.Key)
 	w.mu.Lock()
 	w.nats[id] = nat
 	w.mu.Unlock()

@@ -1,0 +1,233 @@
+package network
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/netip"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+func TestOneMachineCannotExhaustATracker(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux has all of 127.0.0.0/8 on its loopback")
+	}
+	w := newWorld(t)
+	tracker := w.tracker(Config{MaxConns: 600})
+
+	// The attacker is the bare sockets: it has no use for a rendezvous.
+	var admitted, closed atomic.Int64
+	tracker.Handle(Tracker, func(c Conn) {
+		admitted.Add(1)
+		echo(c)
+		closed.Add(1)
+	})
+	for i := range 1000 {
+		s, err := listen(newKey(), "127.66.0.1:0", newAdmission(1))
+		if err != nil {
+			t.Fatal(err)
+		}
+		dial := s.dialTCP
+		if i%2 == 1 {
+			dial = s.dialQUIC
+		}
+		p, err := dial(t.Context(), tracker.id, tracker.sockets.addr)
+		if err != nil || p.open(opening{Protocol: Tracker}) != nil {
+			s.close()
+			continue
+		}
+		defer s.close()
+	}
+	eventually(t, "the attacker's share to fill", func() bool { return admitted.Load() >= maxPerAddress })
+
+	var neighbours []*Host
+	for range 50 {
+		neighbours = append(neighbours, w.start(dialable, Config{Listen: "127.67.0.1:0"}))
+	}
+	for _, h := range neighbours {
+		awaitReach(t, h, dialable)
+		dial(t, h, tracker.Self(), Direct)
+	}
+	if n := admitted.Load() - closed.Load(); n > maxPerAddress {
+		t.Errorf("one address holds %d connections", n)
+	}
+}
+
+func TestAdmission(t *testing.T) {
+	spread := func(i int) string { return fmt.Sprintf("10.%d.%d.1", i/256, i%256) }
+	tests := map[string]struct {
+		addr       func(i int) string
+		descriptor bool
+		want       int
+	}{
+		"one address":       {func(int) string { return "203.0.113.1" }, false, maxPerAddress},
+		"one /24":           {func(i int) string { return fmt.Sprintf("203.0.113.%d", i%256) }, false, maxPerSubnet},
+		"one /64":           {func(i int) string { return fmt.Sprintf("2001:db8::%x", i) }, false, maxPerAddress},
+		"one /48":           {func(i int) string { return fmt.Sprintf("2001:db8:0:%x::1", i) }, false, maxPerSubnet},
+		"a crowd over TCP":  {spread, true, maxDescriptors},
+		"a crowd over QUIC": {spread, false, 50_000},
+	}
+	for name, tt := range tests {
+		t.Run(name, func(t *testing.T) {
+			a := newAdmission(trackerConns)
+			var leaves []func()
+			for i := range 50_000 {
+				if leave, ok := a.admit(netip.MustParseAddr(tt.addr(i)), tt.descriptor); ok {
+					leaves = append(leaves, leave)
+				}
+			}
+			if len(leaves) != tt.want {
+				t.Errorf("admitted %d, want %d", len(leaves), tt.want)
+			}
+			for _, leave := range leaves {
+				leave()
+				leave()
+			}
+			if a.total != 0 || a.descriptors != 0 || len(a.byPrefix) != 0 {
+				t.Errorf("left over: %d places, %d descriptors, %d prefixes", a.total, a.descriptors, len(a.byPrefix))
+			}
+		})
+	}
+}
+
+func TestHandshakesAreRationed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a := newAdmission(trackerConns)
+		churn := func() (admitted int) {
+			for range 10_000 {
+				if leave, ok := a.admit(netip.MustParseAddr("203.0.113.1"), true); ok {
+					leave()
+					admitted++
+				}
+			}
+			return admitted
+		}
+		churn()
+		time.Sleep(time.Second)
+		if n := churn(); n != handshakesPerS {
+			t.Errorf("%d handshakes in a second, want %d", n, handshakesPerS)
+		}
+	})
+}
+
+func TestAFullHostTurnsAwayAllButTrackers(t *testing.T) {
+	w := newWorld(t)
+	tracker := w.tracker(Config{})
+	full := w.start(dialable, Config{MaxConns: 2}) // its rendezvous, and one more
+	caller := w.peers(dialable)[0]
+	awaitReach(t, full, dialable)
+	works := func() bool {
+		c, err := caller.Dial(t.Context(), full.Self(), Exchange, DialOptions{})
+		return err == nil && errors.Join(roundTrip(c, 1), c.Close()) == nil
+	}
+
+	held := dial(t, caller, full.Self(), Direct)
+	if works() {
+		t.Error("a full Host took a caller")
+	}
+	dial(t, tracker, full.Self(), Direct).Close()
+	held.Close()
+	eventually(t, "room", works)
+}
+
+// The tracker fills in addresses itself, so a member cannot aim anybody at a victim.
+func TestACallCarriesOnlyTheObservedAddress(t *testing.T) {
+	w := newWorld(t)
+	tracker := w.tracker(Config{})
+	w.trackers = nil
+	member := func() (*Host, *line) {
+		h := w.start(symmetric, Config{})
+		c, err := h.Dial(t.Context(), tracker.Self(), Rendezvous, DialOptions{})
+		if err != nil {
+			t.Fatal(err)
+		}
+		l := newLine(c)
+		t.Cleanup(l.close)
+		l.send(&wire.Register{Port: 7})
+		if _, err := l.read(patience); err != nil {
+			t.Fatal(err)
+		}
+		return h, l
+	}
+	liar, fromLiar := member()
+	target, toTarget := member()
+	fromLiar.send(&wire.Call{Token: 1, Peer: target.id, Addr: netip.MustParseAddrPort("127.9.9.9:9")})
+	for {
+		m, err := toTarget.read(patience)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if call, ok := m.(*wire.Call); ok {
+			if want := (wire.Call{Token: 1, Peer: liar.id, Addr: netip.AddrPortFrom(localhost(), 7)}); *call != want {
+				t.Errorf("got %+v, want %+v", *call, want)
+			}
+			return
+		}
+	}
+}
+
+func FuzzOpening(f *testing.F) {
+	f.Add(make([]byte, binary.Size(opening{})))
+	f.Add([]byte{1, 9})
+	f.Fuzz(func(t *testing.T, data []byte) {
+		o, err := readOpening(bytes.NewReader(data))
+		if err != nil {
+			return
+		}
+		again, _ := binary.Append(nil, binary.BigEndian, o)
+		if !bytes.HasPrefix(data, again) || o.Path.String() == "" {
+			t.Errorf("read %+v from %x", o, data)
+		}
+	})
+}
+
+// Whatever a member sends, the tracker survives it, and forgets the member after it.
+func FuzzBroker(f *testing.F) {
+	tracker, err := New(Config{Key: newKey(), Role: wire.Tracker, Listen: "127.0.0.1:0"})
+	if err != nil {
+		f.Fatal(err)
+	}
+	defer tracker.Close()
+	id := wire.PeerID{1}
+	for _, m := range []wire.Message{
+		&wire.Register{Relays: true}, &wire.KeepAlive{}, &wire.Chunks{Count: 1, Data: []byte{1}},
+		&wire.Call{Peer: id, Way: wire.WayRelay}, &wire.Reply{Peer: tracker.id}, &wire.Reply{Peer: id},
+	} {
+		f.Add(wire.Append(nil, m))
+	}
+	tracker.edge = nowhere{}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		ours, theirs := net.Pipe()
+		p := &pipe{
+			Conn: theirs, remote: id, finish: theirs.Close, abort: func() {},
+			from: func() netip.AddrPort { return netip.AddrPortFrom(localhost(), 1) },
+		}
+		var peer sync.WaitGroup
+		peer.Go(func() { _, _ = io.Copy(io.Discard, ours) })
+		peer.Go(func() {
+			_, _ = ours.Write(data)
+			ours.Close()
+		})
+		tracker.broker.serve(tracker.newConn(p, opening{}, false), p)
+		peer.Wait()
+		if _, err := tracker.broker.lineTo(id); err == nil {
+			t.Error("the member is still there")
+		}
+	})
+}
+
+// nowhere is an Edge that lets no dial out.
+type nowhere struct{ noEdge }
+
+func (nowhere) Connect(context.Context, Attempt) error { return ErrNoPath }

@@ -1,0 +1,132 @@
+package network
+
+import (
+	"context"
+	"io"
+	"net"
+	"net/netip"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+func TestATrackerRelaysWhenNoVolunteerWill(t *testing.T) {
+	w := newWorld(t)
+	tracker := w.tracker(Config{})
+	unwilling, seed := w.start(dialable, Config{NoRelay: true}), w.start(dialable, Config{Role: wire.Seed})
+	hosts := w.peers(symmetric, symmetric)
+	dial(t, hosts[0], hosts[1].Self(), Relayed)
+	if tracker.RelayedBytes() == 0 || unwilling.RelayedBytes()+seed.RelayedBytes() > 0 {
+		t.Error("somebody other than the tracker relayed")
+	}
+	if _, err := hosts[0].dialThrough(t.Context(), unwilling.Self(), hosts[1].id); err == nil {
+		t.Error("a volunteer that opted out relayed when asked directly")
+	}
+}
+
+func TestADyingRelayCostsARetry(t *testing.T) {
+	w := newWorld(t)
+	tracker := w.tracker(Config{})
+	hosts := w.peers(symmetric, symmetric, dialable)
+	c := dial(t, hosts[0], hosts[1].Self(), Relayed)
+	if hosts[2].RelayedBytes() == 0 {
+		t.Fatal("the volunteer did not relay")
+	}
+	hosts[2].Close()
+	if roundTrip(c, 1) == nil {
+		t.Fatal("the circuit outlived its relay")
+	}
+	dial(t, hosts[0], hosts[1].Self(), Relayed)
+	if tracker.RelayedBytes() == 0 {
+		t.Error("the tracker did not take over")
+	}
+}
+
+// A relay that joins the caller to somebody else, here itself, cannot pass for the target.
+func TestALyingRelayIsFoundOut(t *testing.T) {
+	w := newWorld(t)
+	caller := w.start(symmetric, Config{})
+	key := newKey()
+	liar, err := listen(key, "127.0.0.1:0", newAdmission(1))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer liar.close()
+	asked := make(chan struct{})
+	liar.accept(func(leg *pipe) {
+		if _, err := leg.opened(t.Context()); err == nil {
+			close(asked)
+			_, _ = liar.secure(t.Context(), circuitPipe(leg), nil)
+		}
+	})
+	relay := wire.Peer{ID: idOf(key), Addrs: []string{liar.addr.String()}}
+	w.nats[relay.ID] = dialable
+	if _, err := caller.dialThrough(t.Context(), relay, wire.PeerID{1}); err == nil {
+		t.Error("the relay passed for the target")
+	}
+	select {
+	case <-asked:
+	default:
+		t.Error("the relay was never asked")
+	}
+}
+
+func TestARelayIsNoOpenProxy(t *testing.T) {
+	w := newWorld(t)
+	outsider := w.start(dialable, Config{})
+	w.tracker(Config{})
+	hosts := w.peers(dialable, dialable)
+	if _, err := hosts[0].dialThrough(t.Context(), hosts[1].Self(), outsider.id); err == nil {
+		t.Error("reached a node outside the swarm")
+	}
+}
+
+func TestARelaysCapIsSharedByAddress(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const bytesPerS, seconds = 1_000_000, 10
+		ctx, cancel := context.WithCancel(t.Context())
+		r := newRelay(trackerCircuits, bytesPerS)
+		var circuits sync.WaitGroup
+		defer circuits.Wait()
+		defer cancel()
+
+		flood := func(home string, got *atomic.Int64) {
+			user, _ := r.enter(netip.MustParsePrefix(home))
+			end := func() *pipe {
+				return &pipe{Conn: endless{got: got}, finish: func() error { return io.EOF }, abort: func() {}}
+			}
+			circuits.Go(func() { r.copy(ctx, user, end(), end(), time.NewTimer(time.Hour)) })
+		}
+		var greedy, modest atomic.Int64
+		for range 9 {
+			flood("203.0.113.1/32", &greedy)
+		}
+		flood("203.0.113.2/32", &modest)
+		time.Sleep(seconds * time.Second)
+
+		for name, got := range map[string]int64{"greedy": greedy.Load(), "modest": modest.Load()} {
+			if share := float64(got) / (bytesPerS * seconds); share < 0.48 || share > 0.52 {
+				t.Errorf("the %s address got %.0f%% of the cap", name, 100*share)
+			}
+		}
+	})
+}
+
+// endless always has more to read, and counts what is written.
+type endless struct {
+	net.Conn
+	got *atomic.Int64
+}
+
+func (endless) Read(b []byte) (int, error)       { return len(b), nil }
+func (endless) SetDeadline(time.Time) error      { return nil }
+func (endless) SetWriteDeadline(time.Time) error { return nil }
+
+func (e endless) Write(b []byte) (int, error) {
+	e.got.Add(int64(len(b)))
+	return len(b), nil
+}
