@@ -72,7 +72,7 @@ func (r *router) route(t token) []int {
 func (r *router) pick(d *dice, taken []int) int {
 	const patience = 256
 	for range patience {
-		if expert := r.draw(d, len(taken)); !slices.Contains(taken, expert) {
+		if expert := r.draw(d, taken); !slices.Contains(taken, expert) {
 			return expert
 		}
 	}
@@ -85,12 +85,19 @@ func (r *router) pick(d *dice, taken []int) int {
 	}
 }
 
-func (r *router) draw(d *dice, slot int) int {
+func (r *router) draw(d *dice, taken []int) int {
 	switch {
 	case r.previous != nil && d.chance(r.reuse):
-		return r.previous[slot]
+		return r.previous[len(taken)]
 	case d.chance(r.hotShare):
-		return int(r.ranking[d.below(uint64(r.hot))])
+		// A duplicate is drawn again among the hot experts, while one is free.
+		// Starting afresh would make cold picks likelier than the law says.
+		for {
+			expert := int(r.ranking[d.below(uint64(r.hot))])
+			if len(taken) >= r.hot || !slices.Contains(taken, expert) {
+				return expert
+			}
+		}
 	}
 	return int(r.ranking[r.coldRank(d)])
 }
