@@ -5,13 +5,17 @@ import "fmt"
 // Type is how a tensor's elements are encoded, in ggml's numbering.
 type Type uint32
 
-// The plain types that generators write. Quantised types are only ever copied,
-// so all that this package knows of them is their size.
+// The types that generators write. The others are only ever copied, so all that
+// matters of them is their size.
 const (
-	F32 Type = 0
-	F16 Type = 1
-	I8  Type = 24
-	I32 Type = 26
+	F32   Type = 0
+	F16   Type = 1
+	Q80   Type = 8
+	Q4K   Type = 12
+	Q6K   Type = 14
+	I8    Type = 24
+	I32   Type = 26
+	MXFP4 Type = 39
 )
 
 // A block is the unit in which a type encodes the elements of a row.
@@ -57,6 +61,8 @@ var blocks = [...]block{
 	39: {"MXFP4", 32, 17},
 	40: {"NVFP4", 64, 36},
 	41: {"Q1_0", 128, 18},
+	42: {"Q2_0", 64, 18},
+	43: {"F8_E4M3", 1, 1},
 }
 
 // block returns the zero block for an unknown type.

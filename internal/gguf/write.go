@@ -44,7 +44,7 @@ func Write(w io.Writer, h *Header, fill func(Tensor, io.Writer) error) error {
 	if err != nil {
 		return err
 	}
-	raw, err := h.encode()
+	raw, err := h.MarshalBinary()
 	if err != nil {
 		return err
 	}
@@ -81,6 +81,15 @@ func (c *counter) Write(p []byte) (int, error) {
 func (c *counter) pad(alignment int64) error {
 	_, err := c.Write(make([]byte, roundUp(c.n, alignment)-c.n))
 	return err
+}
+
+// MarshalBinary returns the file's first DataOffset bytes.
+func (h *Header) MarshalBinary() ([]byte, error) {
+	raw, err := h.encode()
+	if err != nil {
+		return nil, err
+	}
+	return append(raw, make([]byte, h.DataOffset-int64(len(raw)))...), nil
 }
 
 // encode returns the header without its padding.

@@ -237,3 +237,14 @@ func (l *Layout) denseExtents(offset, length int64) (extents []Extent) {
 	}
 	return extents
 }
+
+// DenseOffset returns where a range of a file begins in the dense stream, if all
+// of it is there.
+func (l *Layout) DenseOffset(e Extent) (offset int64, ok bool) {
+	for j, gap := range l.stream {
+		if end := gap.Offset + gap.Length; gap.File == e.File && gap.Offset <= e.Offset && e.Offset+e.Length <= end {
+			return l.streamEnds[j] - (end - e.Offset), true
+		}
+	}
+	return 0, false
+}

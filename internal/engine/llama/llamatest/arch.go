@@ -1,0 +1,183 @@
+package llamatest
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/kestrel-commons/kestrel/internal/gguf"
+)
+
+const (
+	headWidth = 64
+
+	// The vocabulary is three special tokens, every byte, and three more.
+	firstByteToken = 3
+	vocabulary     = firstByteToken + 256 + 3
+
+	chatTemplate = "{% for m in messages %}<|im_start|>{{ m.role }}\n{{ m.content }}<|im_end|>\n{% endfor %}" +
+		"{% if add_generation_prompt %}<|im_start|>assistant\n{% endif %}"
+)
+
+// A builder collects a model's metadata and its table of tensors.
+type builder struct {
+	Model
+	metadata gguf.Metadata
+	tensors  []gguf.Tensor
+	prefix   string // of the tensors being added
+}
+
+func (m Model) describe() (gguf.Metadata, []gguf.Tensor) {
+	b := &builder{Model: m}
+	b.put(gguf.KeyArchitecture, m.Arch)
+	b.hyperparameters()
+	b.tokenizer()
+	b.matrix("token_embd", m.Width, vocabulary)
+	b.plain("output_norm.weight", m.Width)
+	b.plain("output.weight", m.Width, vocabulary)
+	for layer := range m.Layers {
+		b.prefix = fmt.Sprintf("blk.%d.", layer)
+		b.attention()
+		b.feedForward(layer)
+	}
+	return b.metadata, b.tensors
+}
+
+func (b *builder) heads() int64 { return b.Width / headWidth }
+
+func (b *builder) hyperparameters() {
+	b.count("block_count", b.Layers)
+	b.count("context_length", 2048)
+	b.count("embedding_length", b.Width)
+	b.count("feed_forward_length", b.ExpertWidth)
+	b.count("expert_feed_forward_length", b.ExpertWidth)
+	b.count("expert_count", b.Experts)
+	b.count("expert_used_count", b.TopK)
+	b.count("attention.head_count", b.heads())
+	b.put(b.Arch+".attention.layer_norm_rms_epsilon", float32(1e-6))
+	if b.Arch != DeepSeek2 {
+		b.count("attention.head_count_kv", b.heads()/4)
+		b.count("attention.key_length", headWidth)
+		b.count("attention.value_length", headWidth)
+	}
+	switch b.Arch {
+	case GPTOSS:
+		b.count("attention.sliding_window", 16)
+	case DeepSeek2:
+		b.count("leading_dense_block_count", 1)
+		b.count("expert_shared_count", 1)
+		b.count("expert_gating_func", 2) // sigmoid, as in DeepSeek-V3
+		b.count("rope.dimension_count", ropeWidth)
+		b.count("attention.head_count_kv", 1)
+		b.count("attention.q_lora_rank", queryRank)
+		b.count("attention.kv_lora_rank", latentRank)
+		b.count("attention.key_length", latentRank+ropeWidth)
+		b.count("attention.value_length", latentRank)
+		b.count("attention.key_length_mla", headWidth+ropeWidth)
+		b.count("attention.value_length_mla", headWidth)
+	}
+}
+
+// DeepSeek2's latent attention.
+const (
+	queryRank  = 256
+	latentRank = 512
+	ropeWidth  = 64
+)
+
+func (b *builder) tokenizer() {
+	const normal, unknown, control, byteToken = 1, 2, 3, 6
+	tokens, types := []string{"<unk>", "<s>", "</s>"}, []int32{unknown, control, control}
+	for i := range 256 {
+		tokens, types = append(tokens, fmt.Sprintf("<0x%02X>", i)), append(types, byteToken)
+	}
+	b.put("tokenizer.ggml.model", "llama")
+	b.put("tokenizer.ggml.tokens", append(tokens, "▁", "<|im_start|>", "<|im_end|>"))
+	b.put("tokenizer.ggml.token_type", append(types, normal, control, control))
+	b.put("tokenizer.chat_template", chatTemplate)
+}
+
+func (b *builder) attention() {
+	b.plain("attn_norm.weight", b.Width)
+	b.matrix("attn_output", b.Width, b.Width)
+	if b.Arch == DeepSeek2 {
+		b.plain("attn_q_a_norm.weight", queryRank)
+		b.plain("attn_kv_a_norm.weight", latentRank)
+		b.matrix("attn_q_a", b.Width, queryRank)
+		b.matrix("attn_q_b", queryRank, b.heads()*(headWidth+ropeWidth))
+		b.matrix("attn_kv_a_mqa", b.Width, latentRank+ropeWidth)
+		b.matrix("attn_k_b", headWidth, latentRank, b.heads())
+		b.matrix("attn_v_b", latentRank, headWidth, b.heads())
+		return
+	}
+	b.matrix("attn_q", b.Width, b.Width)
+	b.matrix("attn_k", b.Width, b.Width/4)
+	b.matrix("attn_v", b.Width, b.Width/4)
+	switch b.Arch {
+	case Qwen3MoE:
+		b.plain("attn_q_norm.weight", headWidth)
+		b.plain("attn_k_norm.weight", headWidth)
+	case GPTOSS:
+		b.plain("attn_output.bias", b.Width)
+		b.plain("attn_sinks.weight", b.heads())
+	}
+}
+
+func (b *builder) feedForward(layer int64) {
+	if b.Arch == GPTOSS {
+		b.plain("post_attention_norm.weight", b.Width)
+		b.plain("ffn_gate_inp.bias", b.Experts)
+		b.plain("ffn_gate_exps.bias", b.ExpertWidth, b.Experts)
+		b.plain("ffn_up_exps.bias", b.ExpertWidth, b.Experts)
+		b.plain("ffn_down_exps.bias", b.Width, b.Experts)
+	} else {
+		b.plain("ffn_norm.weight", b.Width)
+	}
+	if b.Arch == DeepSeek2 {
+		if layer == 0 {
+			b.gated("")
+			return
+		}
+		b.plain("exp_probs_b.bias", b.Experts)
+		b.gated("_shexp")
+	}
+	b.plain("ffn_gate_inp.weight", b.Width, b.Experts)
+	if b.FusedGateUp {
+		b.matrix("ffn_gate_up_exps", b.Width, 2*b.ExpertWidth, b.Experts)
+		b.matrix("ffn_down_exps", b.ExpertWidth, b.Width, b.Experts)
+	} else {
+		b.gated("_exps", b.Experts)
+	}
+}
+
+// gated adds the three matrices of a feed-forward network, or stacks of them.
+func (b *builder) gated(suffix string, stack ...int64) {
+	b.matrix("ffn_gate"+suffix, append([]int64{b.Width, b.ExpertWidth}, stack...)...)
+	b.matrix("ffn_up"+suffix, append([]int64{b.Width, b.ExpertWidth}, stack...)...)
+	b.matrix("ffn_down"+suffix, append([]int64{b.ExpertWidth, b.Width}, stack...)...)
+}
+
+func (b *builder) put(key string, value any) {
+	b.metadata = append(b.metadata, gguf.KV{Key: key, Value: value})
+}
+
+func (b *builder) count(key string, n int64) { b.put(b.Arch+"."+key, uint32(n)) }
+
+// plain adds a tensor that is never quantised.
+func (b *builder) plain(name string, dims ...int64) {
+	b.tensors = append(b.tensors, gguf.Tensor{Name: b.prefix + name, Type: gguf.F32, Dims: dims})
+}
+
+func (b *builder) matrix(name string, dims ...int64) {
+	t := gguf.Tensor{Name: b.prefix + name + ".weight", Type: gguf.Q4K, Dims: dims}
+	switch {
+	case !b.Quantised:
+		t.Type = gguf.F16
+	case b.Arch == GPTOSS && strings.HasSuffix(name, "_exps"):
+		t.Type = gguf.MXFP4
+	case b.Arch == GPTOSS || dims[0]%256 != 0:
+		t.Type = gguf.Q80
+	case strings.HasPrefix(name, "ffn_down"):
+		t.Type = gguf.Q6K
+	}
+	b.tensors = append(b.tensors, t)
+}

@@ -1,0 +1,154 @@
+package manifest
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"testing"
+)
+
+// twoFiles has a dense layer between two routed ones, the second of which has a
+// tensor in each file.
+func twoFiles() rules {
+	return rules{
+		ChunkBytes: 3, DenseSliceBytes: 16, FileBytes: []int64{100, 50}, Experts: 4,
+		Layers: [][]Extent{{{0, 10, 5}, {0, 30, 2}}, nil, {{0, 60, 10}, {1, 7, 1}}},
+	}
+}
+
+func sampleManifest(tb testing.TB) *Manifest {
+	tb.Helper()
+	layout, err := newLayout(twoFiles())
+	if err != nil {
+		tb.Fatal(err)
+	}
+	hashes := make([]Hash, layout.Len())
+	for i := range hashes {
+		hashes[i] = Sum([]byte{byte(i % 10)})
+	}
+	m, err := New("sample", EngineLlama, layout, hashes)
+	if err != nil {
+		tb.Fatal(err)
+	}
+	return m
+}
+
+// checkTiling fails unless the slices cover every byte of every file once.
+func checkTiling(t *testing.T, l *Layout) {
+	t.Helper()
+	starts := make(map[[2]int64]int64) // file and offset, to length
+	var dense int64
+	for i := range l.Len() {
+		if got := totalLength(l.Extents(i)); got != int64(l.SliceBytes(i)) || got == 0 {
+			t.Fatalf("slice %d has %d bytes in extents, and a size of %d", i, got, l.SliceBytes(i))
+		}
+		for _, e := range l.Extents(i) {
+			at := [2]int64{int64(e.File), e.Offset}
+			if starts[at] != 0 {
+				t.Fatalf("%+v is in two slices", e)
+			}
+			starts[at] = e.Length
+			offset, ok := l.DenseOffset(e)
+			if ok != (i < l.Dense()) || (ok && offset != dense) {
+				t.Fatalf("DenseOffset(%+v) = %d, %t in slice %d, after %d dense bytes", e, offset, ok, i, dense)
+			}
+			dense += e.Length
+		}
+	}
+	for file, size := range l.FileBytes() {
+		at := [2]int64{int64(file), 0}
+		for length := starts[at]; length != 0; length = starts[at] {
+			delete(starts, at)
+			at[1] += length
+		}
+		if at[1] != size {
+			t.Fatalf("file %d is covered up to %d of %d bytes", file, at[1], size)
+		}
+	}
+	if len(starts) > 0 {
+		t.Fatalf("stray extents: %v", starts)
+	}
+}
+
+func TestLayout(t *testing.T) {
+	m := sampleManifest(t)
+	checkTiling(t, m.Layout)
+	if m.DenseBytes() != 78 || m.Dense() != 5 || m.Len() != 13 || m.Layers() != 3 {
+		t.Errorf("%d dense bytes in %d of %d slices, and %d layers", m.DenseBytes(), m.Dense(), m.Len(), m.Layers())
+	}
+	i, _ := m.Expert(2, 3)
+	if got, want := m.Extents(i), []Extent{{0, 90, 10}, {1, 10, 1}}; !slices.Equal(got, want) {
+		t.Errorf("the last expert is at %v, want %v", got, want)
+	}
+	if got, want := m.Describe(i), "slice 12 (layer 2, expert 3)"; got != want {
+		t.Errorf("got %q, want %q", got, want)
+	}
+	for _, absent := range [][2]int{{1, 0}, {3, 0}, {-1, 0}, {0, 4}, {0, -1}} {
+		if _, ok := m.Expert(absent[0], absent[1]); ok {
+			t.Errorf("found expert %v", absent)
+		}
+	}
+}
+
+func TestImpossibleLayoutsAreRefused(t *testing.T) {
+	for name, spoil := range map[string]func(*rules){
+		"overlap":         func(r *rules) { r.Layers[0][1].Offset = 29 },
+		"same tensor":     func(r *rules) { r.Layers[1] = r.Layers[0] },
+		"past the end":    func(r *rules) { r.Layers[2][0].Offset = 61 },
+		"no such file":    func(r *rules) { r.Layers[2][1].File = 2 },
+		"overflow":        func(r *rules) { r.Layers[0][0].Length = 1 << 62 },
+		"no chunks":       func(r *rules) { r.ChunkBytes = 0 },
+		"too many chunks": func(r *rules) { r.DenseSliceBytes = 3*MaxChunks + 1 },
+		"too many slices": func(r *rules) { r.FileBytes[1] = 1 << 40 },
+	} {
+		r := twoFiles()
+		spoil(&r)
+		if _, err := newLayout(r); err == nil {
+			t.Errorf("%s: accepted", name)
+		}
+	}
+}
+
+func TestRefsFindsEqualSlices(t *testing.T) {
+	m := sampleManifest(t)
+	if got, want := m.Refs(m.Slice(1).Hash), []Ref{m.Ref(1), m.Ref(11)}; !slices.Equal(got, want) {
+		t.Errorf("got %v, want %v", got, want)
+	}
+	if got := m.Refs(Hash{}); got != nil {
+		t.Errorf("found a foreign slice at %v", got)
+	}
+}
+
+func TestParseRefusesAnyChange(t *testing.T) {
+	m := sampleManifest(t)
+	for i := range m.Raw() {
+		raw := bytes.Clone(m.Raw())
+		raw[i] ^= 1
+		if _, err := Parse(raw, m.Hash()); !errors.Is(err, ErrMismatch) {
+			t.Fatalf("with byte %d changed: %v", i, err)
+		}
+	}
+}
+
+func TestCheckName(t *testing.T) {
+	for name, ok := range map[string]bool{
+		"qwen3:30b-q4_K_M": true, "org/Model.v2": true,
+		"": false, "-flag": false, "../up": false, "two words": false, "\x1b[2J": false,
+	} {
+		if err := CheckName(name); (err == nil) != ok {
+			t.Errorf("CheckName(%q) = %v", name, err)
+		}
+	}
+}
+
+func FuzzParse(f *testing.F) {
+	f.Add(sampleManifest(f).Raw())
+	f.Fuzz(func(t *testing.T, raw []byte) {
+		if m, err := Parse(raw, Sum(raw)); err == nil {
+			checkTiling(t, m.Layout)
+			if chunks := m.Slice(m.Len() - 1).Chunks(); chunks < 1 || chunks > MaxChunks {
+				t.Fatalf("a slice has %d chunks", chunks)
+			}
+		}
+	})
+}
