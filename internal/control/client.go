@@ -1,0 +1,114 @@
+package control
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/engine"
+	"github.com/kestrel-commons/kestrel/internal/node"
+)
+
+// pingTimeout keeps a paused holder from hanging a command.
+const pingTimeout = 3 * time.Second
+
+// Client is the Chatter of another process.
+type Client struct{ at endpoint }
+
+// Find returns the chatter that is on offer in dataDir, if there is one and it answers.
+func Find(ctx context.Context, dataDir string) (*Client, bool) {
+	c := new(Client)
+	raw, err := os.ReadFile(filepath.Join(dataDir, fileName))
+	if err != nil || json.Unmarshal(raw, &c.at) != nil {
+		return nil, false
+	}
+	ctx, cancel := context.WithTimeout(ctx, pingTimeout)
+	defer cancel()
+	alive, err := call[bool](ctx, c, "/ping", arguments{}, nil)
+	return c, alive && err == nil
+}
+
+// Swarm returns the key of the operator whose swarm the chatter is in.
+func (c *Client) Swarm() []byte { return c.at.Swarm }
+
+func (c *Client) Chat(ctx context.Context, model string, req engine.Request, emit func(string) error) (engine.Result, error) {
+	return call[engine.Result](ctx, c, "/chat", arguments{Model: model, Request: req}, emit)
+}
+
+func (c *Client) List(ctx context.Context) ([]node.Model, error) {
+	return call[[]node.Model](ctx, c, "/list", arguments{}, nil)
+}
+
+func (c *Client) Show(ctx context.Context, model string) (node.Model, error) {
+	return call[node.Model](ctx, c, "/show", arguments{Model: model}, nil)
+}
+
+func (c *Client) Forecast(ctx context.Context, model string) (node.Forecast, error) {
+	return call[node.Forecast](ctx, c, "/forecast", arguments{Model: model}, nil)
+}
+
+func (c *Client) Pull(ctx context.Context, model string, all bool) (node.Model, error) {
+	return call[node.Model](ctx, c, "/pull", arguments{Model: model, All: all}, nil)
+}
+
+func (c *Client) Import(ctx context.Context, model, path string) (node.Model, error) {
+	path, err := filepath.Abs(path) // the holder has its own working folder
+	if err != nil {
+		return node.Model{}, err
+	}
+	return call[node.Model](ctx, c, "/import", arguments{Model: model, Path: path}, nil)
+}
+
+func (c *Client) Remove(ctx context.Context, model string) (int64, error) {
+	return call[int64](ctx, c, "/remove", arguments{Model: model}, nil)
+}
+
+func (c *Client) Progress(ctx context.Context) (node.Progress, error) {
+	return call[node.Progress](ctx, c, "/progress", arguments{}, nil)
+}
+
+func call[T any](ctx context.Context, c *Client, method string, args arguments, emit func(string) error) (result T, err error) {
+	body, err := json.Marshal(args)
+	if err != nil {
+		return result, err
+	}
+	req, err := http.NewRequestWithContext(ctx, http.MethodPost, c.at.URL+method, bytes.NewReader(body))
+	if err != nil {
+		return result, err
+	}
+	req.Header.Set("Authorization", c.at.Secret)
+	resp, err := http.DefaultClient.Do(req)
+	if err != nil {
+		return result, lost(err)
+	}
+	defer resp.Body.Close()
+	if resp.StatusCode != http.StatusOK {
+		return result, lost(errors.New(resp.Status))
+	}
+	for lines := json.NewDecoder(resp.Body); ; {
+		var l line
+		switch err := lines.Decode(&l); {
+		case err != nil:
+			return result, lost(err)
+		case l.Error != "":
+			return result, errors.New(l.Error)
+		case l.Result != nil:
+			err := json.Unmarshal(l.Result, &result)
+			return result, err
+		case emit != nil:
+			if err := emit(string(l.Piece)); err != nil {
+				return result, err
+			}
+		}
+	}
+}
+
+func lost(err error) error {
+	return fmt.Errorf("lost the kestrel that is running on this data folder: %w", err)
+}

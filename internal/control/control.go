@@ -1,0 +1,50 @@
+// Package control lets a command use the chatter of another process that holds the same data folder.
+//
+// The holder listens on loopback, and leaves the address and a secret in a file that only its user can read.
+// A call is one HTTP request. The answer is a JSON line for each piece of a reply, and then one with the outcome.
+package control
+
+import (
+	"context"
+	"encoding/json"
+
+	"github.com/kestrel-commons/kestrel/internal/engine"
+	"github.com/kestrel-commons/kestrel/internal/node"
+)
+
+// Chatter is what the commands ask of a chatter, in this process or another. See node.Node for each method.
+type Chatter interface {
+	Chat(ctx context.Context, model string, req engine.Request, emit func(piece string) error) (engine.Result, error)
+	List(ctx context.Context) ([]node.Model, error)
+	Show(ctx context.Context, model string) (node.Model, error)
+	Forecast(ctx context.Context, model string) (node.Forecast, error)
+	Pull(ctx context.Context, model string, all bool) (node.Model, error)
+	Import(ctx context.Context, model, path string) (node.Model, error)
+	Remove(ctx context.Context, model string) (freedBytes int64, err error)
+	Progress(ctx context.Context) (node.Progress, error)
+}
+
+// fileName is where, in the data folder, the holder leaves its endpoint.
+const fileName = "control.json"
+
+type endpoint struct {
+	URL    string `json:"url"`
+	Secret string `json:"secret"`
+	// Swarm is the operator's key, so that a command given another swarm's invite is not answered from this one.
+	Swarm []byte `json:"swarm"`
+}
+
+// arguments are those of every method together.
+type arguments struct {
+	Model   string         `json:"model,omitzero"`
+	Request engine.Request `json:"request,omitzero"`
+	All     bool           `json:"all,omitzero"`
+	Path    string         `json:"path,omitzero"`
+}
+
+// line is one line of an answer. The last has a result or an error.
+type line struct {
+	Piece  []byte          `json:"piece,omitzero"` // not a string: a token may end within a character
+	Result json.RawMessage `json:"result,omitzero"`
+	Error  string          `json:"error,omitzero"`
+}

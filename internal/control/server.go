@@ -1,0 +1,111 @@
+package control
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/subtle"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/durable"
+)
+
+const maxRequestBytes = 16 << 20
+
+// Server answers other processes' calls.
+type Server struct {
+	http *http.Server
+	path string
+}
+
+// Offer makes chatter available to other processes until Close. The caller must hold dataDir.
+// The swarm is named by its operator's key.
+func Offer(dataDir string, swarm []byte, chatter Chatter) (*Server, error) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		return nil, err
+	}
+	at := endpoint{URL: "http://" + listener.Addr().String(), Secret: rand.Text(), Swarm: swarm}
+	s := &Server{
+		http: &http.Server{Handler: handler{at.Secret, chatter}, ReadHeaderTimeout: 10 * time.Second},
+		path: filepath.Join(dataDir, fileName),
+	}
+	raw, err := json.Marshal(at)
+	if err == nil {
+		err = durable.WriteFile(s.path, raw, 0o600)
+	}
+	if err != nil {
+		listener.Close()
+		return nil, err
+	}
+	go s.http.Serve(listener) //nolint:errcheck // It ends only on Close, or callers see that it has.
+	return s, nil
+}
+
+// Close withdraws the offer, and cancels the calls in progress.
+func (s *Server) Close() error { return errors.Join(os.Remove(s.path), s.http.Close()) }
+
+type handler struct {
+	secret  string
+	chatter Chatter
+}
+
+func (h handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if subtle.ConstantTimeCompare([]byte(r.Header.Get("Authorization")), []byte(h.secret)) != 1 {
+		http.Error(w, "wrong secret", http.StatusForbidden)
+		return
+	}
+	// The server notices that a caller has gone only once the body has been read to its end.
+	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxRequestBytes))
+	var args arguments
+	if err != nil || json.Unmarshal(body, &args) != nil {
+		http.Error(w, "unreadable arguments", http.StatusBadRequest)
+		return
+	}
+	send := func(l line) error {
+		if err := json.NewEncoder(w).Encode(l); err != nil {
+			return err
+		}
+		return http.NewResponseController(w).Flush()
+	}
+	result, err := h.call(r.Context(), r.URL.Path, args, func(piece string) error { return send(line{Piece: []byte(piece)}) })
+	var last line
+	if err == nil {
+		last.Result, err = json.Marshal(result)
+	}
+	if err != nil {
+		last.Error = err.Error()
+	}
+	_ = send(last) // A caller that has gone needs no answer.
+}
+
+func (h handler) call(ctx context.Context, method string, args arguments, emit func(string) error) (any, error) {
+	switch method {
+	case "/ping":
+		return true, nil
+	case "/chat":
+		return h.chatter.Chat(ctx, args.Model, args.Request, emit)
+	case "/list":
+		return h.chatter.List(ctx)
+	case "/show":
+		return h.chatter.Show(ctx, args.Model)
+	case "/forecast":
+		return h.chatter.Forecast(ctx, args.Model)
+	case "/pull":
+		return h.chatter.Pull(ctx, args.Model, args.All)
+	case "/import":
+		return h.chatter.Import(ctx, args.Model, args.Path)
+	case "/remove":
+		return h.chatter.Remove(ctx, args.Model)
+	case "/progress":
+		return h.chatter.Progress(ctx)
+	}
+	return nil, fmt.Errorf("the running kestrel does not know %s; restart it with this version", method)
+}

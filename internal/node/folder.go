@@ -1,0 +1,112 @@
+package node
+
+import (
+	"crypto/ed25519"
+	"crypto/x509"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/gofrs/flock"
+
+	"github.com/kestrel-commons/kestrel/internal/durable"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// What a node keeps in its folder. All but the key can be fetched again.
+const (
+	KeyFile    = "identity.key"
+	SlicesDir  = "slices"
+	libraryDir = "library"
+	lockFile   = "lock"
+)
+
+// ErrInUse reports a folder that another process holds.
+var ErrInUse = errors.New("in use by another kestrel")
+
+// Lock creates dir if need be, and keeps other processes out of it until the result is closed.
+// The system drops the lock when a process dies, so a crash leaves nothing to clean up.
+func Lock(dir string) (io.Closer, error) {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, fmt.Errorf("making the data folder: %w", err)
+	}
+	lock := flock.New(filepath.Join(dir, lockFile))
+	switch locked, err := lock.TryLock(); {
+	case err != nil:
+		return nil, fmt.Errorf("locking the data folder: %w", err)
+	case !locked:
+		return nil, fmt.Errorf("the data folder %s is %w; stop that one, or choose another folder", dir, ErrInUse)
+	}
+	return lock, nil
+}
+
+// Identity returns the id that a node in dir has or will have, so that it can be named before it starts.
+func Identity(dir string) (wire.PeerID, error) {
+	key, err := readKey(dir)
+	if errors.Is(err, fs.ErrNotExist) {
+		var lock io.Closer
+		if lock, err = Lock(dir); err != nil {
+			return wire.PeerID{}, err
+		}
+		defer lock.Close()
+		key, err = readOrMakeKey(dir)
+	}
+	if err != nil {
+		return wire.PeerID{}, err
+	}
+	return wire.PeerID(key.Public().(ed25519.PublicKey)), nil
+}
+
+// readOrMakeKey must be called with dir locked.
+func readOrMakeKey(dir string) (ed25519.PrivateKey, error) {
+	if key, err := readKey(dir); !errors.Is(err, fs.ErrNotExist) {
+		return key, err
+	}
+	_, key, err := ed25519.GenerateKey(nil)
+	if err != nil {
+		return nil, err
+	}
+	der, err := x509.MarshalPKCS8PrivateKey(key)
+	if err != nil {
+		return nil, err
+	}
+	text := pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: der})
+	if err := durable.WriteFile(filepath.Join(dir, KeyFile), text, 0o600); err != nil {
+		return nil, fmt.Errorf("saving this node's key: %w", err)
+	}
+	return key, nil
+}
+
+var errDamagedKey = errors.New("damaged")
+
+func readKey(dir string) (ed25519.PrivateKey, error) {
+	path := filepath.Join(dir, KeyFile)
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	if block, _ := pem.Decode(text); block != nil {
+		parsed, _ := x509.ParsePKCS8PrivateKey(block.Bytes)
+		if key, ok := parsed.(ed25519.PrivateKey); ok {
+			return key, nil
+		}
+	}
+	return nil, fmt.Errorf("the key %s is %w; restore it, or delete it to get a new identity", path, errDamagedKey)
+}
+
+// keyFor returns the key of a node in dir, which must be locked. The catalogue names seeds and trackers by their
+// keys, but nobody knows a volunteer by its own, so one whose key has rotted carries on with another.
+func keyFor(role wire.Role, dir string) (ed25519.PrivateKey, error) {
+	key, err := readOrMakeKey(dir)
+	if errors.Is(err, errDamagedKey) && (role == wire.Chatter || role == wire.Donor) {
+		if err := os.Remove(filepath.Join(dir, KeyFile)); err != nil {
+			return nil, err
+		}
+		return readOrMakeKey(dir)
+	}
+	return key, err
+}

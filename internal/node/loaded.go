@@ -1,0 +1,96 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+
+	"github.com/kestrel-commons/kestrel/internal/engine"
+	"github.com/kestrel-commons/kestrel/internal/manifest"
+	"github.com/kestrel-commons/kestrel/internal/pager"
+)
+
+// loadedModel is a model that is ready to chat.
+type loadedModel struct {
+	pager  *pager.Pager
+	engine engine.Engine
+	chats  int // in progress; guarded by loadedModels.mu
+}
+
+// loadedModels lets concurrent chats share an engine, and keeps it warm between them. An engine holds memory and
+// pins slices, so the idle ones are closed whenever another model is wanted.
+type loadedModels struct {
+	mu     sync.Mutex
+	byID   map[manifest.ModelID]*loadedModel
+	closed bool
+	chats  sync.WaitGroup
+}
+
+// acquire returns a model, which stays loaded until release is called.
+func (l *loadedModels) acquire(m *manifest.Manifest, load func(*manifest.Manifest) (*loadedModel, error)) (model *loadedModel, release func(), err error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.closed {
+		return nil, nil, errClosed
+	}
+	if model = l.byID[m.ID()]; model == nil {
+		if err := l.closeIdle(); err != nil {
+			return nil, nil, err
+		}
+		if model, err = load(m); err != nil {
+			return nil, nil, err
+		}
+		if l.byID == nil {
+			l.byID = make(map[manifest.ModelID]*loadedModel)
+		}
+		l.byID[m.ID()] = model
+	}
+	model.chats++
+	l.chats.Add(1)
+	return model, func() {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		model.chats--
+		l.chats.Done()
+	}, nil
+}
+
+// whileUnloaded calls f with no engine open and no chat able to start, or fails if one is in progress.
+// That covers every model, since they may share slices.
+func (l *loadedModels) whileUnloaded(f func()) error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if err := l.closeIdle(); err != nil {
+		return err
+	}
+	if len(l.byID) > 0 {
+		return errors.New("a chat is in progress; try again when it has ended")
+	}
+	f()
+	return nil
+}
+
+// close waits for the chats, which must have been cancelled, and closes their engines.
+func (l *loadedModels) close() error {
+	l.mu.Lock()
+	l.closed = true
+	l.mu.Unlock()
+	l.chats.Wait()
+
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.closeIdle()
+}
+
+func (l *loadedModels) closeIdle() (err error) {
+	for id, model := range l.byID {
+		if model.chats == 0 {
+			delete(l.byID, id)
+			err = errors.Join(err, model.engine.Close())
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("closing an engine: %w", err)
+	}
+	return nil
+}

@@ -1,0 +1,164 @@
+// Package node wires the parts into a running tracker, seed, donor or chatter.
+//
+// It has no HTTP, no flags and no terminal, so that the lab runs exactly what users do, at the least cost.
+package node
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"log/slog"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/kestrel-commons/kestrel/internal/catalog"
+	"github.com/kestrel-commons/kestrel/internal/directory"
+	"github.com/kestrel-commons/kestrel/internal/donor"
+	"github.com/kestrel-commons/kestrel/internal/exchange"
+	"github.com/kestrel-commons/kestrel/internal/library"
+	"github.com/kestrel-commons/kestrel/internal/network"
+	"github.com/kestrel-commons/kestrel/internal/store"
+	"github.com/kestrel-commons/kestrel/internal/tracker"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// Config describes a node. Role, DataDir and Invite are required.
+type Config struct {
+	Role    wire.Role
+	DataDir string
+	Invite  catalog.Invite
+	Listen  string // host:port; either part may be empty
+
+	DiskBytes     int64 // caps the weights on disk; a donor needs one, and a chatter's 0 is none
+	HeadroomBytes int64 // of the disk, left free whatever the cap
+
+	UpBytesPerS, DownBytesPerS int64 // caps; 0 is none
+	MaxConns                   int   // 0 suits the role
+	NoRelay                    bool
+
+	// Patience is how long a chat waits without any progress before it fails; 0 is exchange.DefaultPatience.
+	Patience time.Duration
+
+	// OperatorDir is the folder, in package publish's form, whose models a seed serves.
+	OperatorDir string
+	// NewSwarm tells a tracker that nobody holds anything yet, so that it has nothing to catch up on.
+	NewSwarm bool
+	// Sibling is a donor in the same process. A chatter takes from its disk before it asks the swarm,
+	// and shares its caps on rates.
+	Sibling *Node
+
+	// SeedOnly and Edge are for the lab: a baseline in which peers do not share, and emulated links.
+	SeedOnly bool
+	Edge     network.Edge
+
+	Log *slog.Logger
+}
+
+// Node is one member of a swarm. It is safe for concurrent use.
+type Node struct {
+	cfg Config
+	log *slog.Logger
+
+	// A part is nil in the roles that do without it.
+	library   *library.Library
+	host      *network.Host
+	store     *store.Store
+	directory *directory.Directory
+	exchange  *exchange.Exchange
+	tracker   *tracker.Tracker
+	donor     *donor.Donor
+	up, down  *rate.Limiter
+
+	models  loadedModels
+	pulling backlog
+
+	ctx       context.Context // the life of the tasks; its cause says why that ended
+	cancel    context.CancelCauseFunc
+	tasks     sync.WaitGroup
+	resources []io.Closer // in the order of opening
+	closeOnce sync.Once
+	closeErr  error
+}
+
+// Start starts a node, without waiting for the network. It runs until Close, and not only for as long as ctx,
+// because leaving gracefully takes a working node.
+func Start(ctx context.Context, cfg Config) (*Node, error) {
+	n := &Node{cfg: cfg, log: cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))}
+	n.ctx, n.cancel = context.WithCancelCause(context.WithoutCancel(ctx))
+	if err := n.start(); err != nil {
+		_ = n.stop() // the first error is the one to tell
+		return nil, err
+	}
+	return n, nil
+}
+
+func (n *Node) start() error {
+	lock, err := Lock(n.cfg.DataDir)
+	if err != nil {
+		return err
+	}
+	n.own(lock)
+	key, err := keyFor(n.cfg.Role, n.cfg.DataDir)
+	if err != nil {
+		return err
+	}
+	if n.library, err = library.Open(filepath.Join(n.cfg.DataDir, libraryDir), n.cfg.Invite); err != nil {
+		return err
+	}
+	n.host, err = network.New(network.Config{
+		Key: key, Role: n.cfg.Role, Listen: n.cfg.Listen, Trackers: n.library.Trackers(),
+		MaxConns: n.cfg.MaxConns, NoRelay: n.cfg.NoRelay, RelayBytesPerS: n.cfg.UpBytesPerS,
+		Edge: n.cfg.Edge, Log: n.log,
+	})
+	if err != nil {
+		return fmt.Errorf("listening for peers: %w", err)
+	}
+	n.own(n.host)
+
+	switch n.cfg.Role {
+	case wire.Tracker:
+		return n.startTracker()
+	case wire.Seed:
+		return n.startSeed()
+	case wire.Donor:
+		return n.startDonor()
+	default:
+		return n.startChatter()
+	}
+}
+
+// Self returns what others need to know to contact the node.
+func (n *Node) Self() wire.Peer { return n.host.Self() }
+
+// Library returns the node's catalogue and manifests.
+func (n *Node) Library() *library.Library { return n.library }
+
+// Host returns the node's presence on the network.
+func (n *Node) Host() *network.Host { return n.host }
+
+// Store returns a chatter's or a donor's slices.
+func (n *Node) Store() *store.Store { return n.store }
+
+// Directory returns the node's client of the trackers, unless it is one.
+func (n *Node) Directory() *directory.Directory { return n.directory }
+
+// Exchange returns what moves the node's weights, unless it is a tracker.
+func (n *Node) Exchange() *exchange.Exchange { return n.exchange }
+
+// Tracker returns a tracker's own part.
+func (n *Node) Tracker() *tracker.Tracker { return n.tracker }
+
+// Donor returns a donor's own part.
+func (n *Node) Donor() *donor.Donor { return n.donor }
+
+// Stats returns what the node has moved since it started.
+func (n *Node) Stats() exchange.Stats {
+	if n.exchange == nil {
+		return exchange.Stats{}
+	}
+	return n.exchange.Stats()
+}

@@ -1,0 +1,136 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kestrel-commons/kestrel/internal/manifest"
+	"github.com/kestrel-commons/kestrel/internal/units"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// A pull keeps several batches under way, so that the downlink stays full while each one's last slice arrives.
+const (
+	pullBatchSlices = 32
+	pullBatches     = 4
+)
+
+// Pull fetches a model ahead of any chat: all of it, or the dense weights and the experts that most chats use.
+func (n *Node) Pull(ctx context.Context, model string, all bool) (Model, error) {
+	ctx, cancel := n.within(ctx)
+	defer cancel()
+	m, err := n.manifest(ctx, model)
+	if err != nil {
+		return Model{}, err
+	}
+	wanted := firstSlices(m.Len())
+	if !all {
+		if wanted, err = n.hotSet(ctx, m); err != nil {
+			return Model{}, fmt.Errorf("asking which experts are popular: %w", err)
+		}
+	}
+	release, err := n.makeRoom(m, wanted)
+	if err != nil {
+		return Model{}, err
+	}
+	defer release()
+
+	missing := n.missing(m, wanted)
+	n.pulling.add(len(missing), bytesOf(m, missing))
+	group, groupCtx := errgroup.WithContext(ctx)
+	group.SetLimit(pullBatches)
+	for batch := range slices.Chunk(missing, pullBatchSlices) {
+		group.Go(func() error {
+			defer n.pulling.add(-len(batch), -bytesOf(m, batch))
+			if groupCtx.Err() != nil {
+				return context.Cause(groupCtx)
+			}
+			refs := make([]manifest.Ref, len(batch))
+			for j, i := range batch {
+				refs[j] = m.Ref(i)
+			}
+			// Others' chats go first: nobody is waiting on a pull for the next word.
+			return n.exchange.Fetch(groupCtx, wire.ClassPrefetch, refs...)
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return Model{}, err
+	}
+	return n.describe(m), n.store.Sync(ctx)
+}
+
+// Remove deletes a model's slices from this machine, except those that another model shares.
+func (n *Node) Remove(ctx context.Context, model string) (freedBytes int64, err error) {
+	m, err := n.manifest(ctx, model)
+	if err != nil {
+		return 0, err
+	}
+	elsewhere := func(ref manifest.Ref) bool {
+		other, ok := n.library.Model(ref.Model)
+		// A model is in use here if its header is, which is the first thing that a chat fetches.
+		return ok && other != m && n.store.Has(other.Slice(0).Hash)
+	}
+	err = n.models.whileUnloaded(func() {
+		for i := range m.Len() {
+			slice := m.Slice(i)
+			if n.store.Have(slice.Hash).Empty() || slices.ContainsFunc(n.library.Refs(slice.Hash), elsewhere) {
+				continue
+			}
+			n.store.Remove(slice.Hash)
+			freedBytes += int64(slice.Bytes)
+		}
+	})
+	return freedBytes, err
+}
+
+// hotSet returns the dense slices, and the experts that the swarm's chatters commonly use.
+func (n *Node) hotSet(ctx context.Context, m *manifest.Manifest) ([]int, error) {
+	hot := firstSlices(m.Dense())
+	demand, err := n.directory.Demand(ctx, m.ID())
+	for _, d := range demand {
+		if i := int(d.Index); m.Dense() <= i && i < m.Len() {
+			hot = append(hot, i)
+		}
+	}
+	slices.Sort(hot)
+	return slices.Compact(hot), err
+}
+
+// makeRoom checks that the slices fit on this machine together, and keeps them from evicting each other until release.
+func (n *Node) makeRoom(m *manifest.Manifest, indexes []int) (release func(), err error) {
+	if need, room := bytesOf(m, indexes), n.roomBytes(); need > room {
+		return nil, fmt.Errorf("that much of %s takes %s, but the disk and its cap leave room for %s",
+			m.Name(), units.Bytes(need), units.Bytes(room))
+	}
+	return n.store.Pin(hashesOf(m, indexes)...), nil
+}
+
+func (n *Node) missing(m *manifest.Manifest, indexes []int) []int {
+	return slices.DeleteFunc(slices.Clone(indexes), func(i int) bool { return n.store.Has(m.Slice(i).Hash) })
+}
+
+func firstSlices(count int) []int {
+	indexes := make([]int, count)
+	for i := range indexes {
+		indexes[i] = i
+	}
+	return indexes
+}
+
+func bytesOf(m *manifest.Manifest, indexes []int) (total int64) {
+	for _, i := range indexes {
+		total += int64(m.SliceBytes(i))
+	}
+	return total
+}
+
+func hashesOf(m *manifest.Manifest, indexes []int) []manifest.Hash {
+	hashes := make([]manifest.Hash, len(indexes))
+	for j, i := range indexes {
+		hashes[j] = m.Slice(i).Hash
+	}
+	return hashes
+}

@@ -1,0 +1,111 @@
+package node
+
+import (
+	"errors"
+	"path/filepath"
+
+	"golang.org/x/time/rate"
+
+	"github.com/kestrel-commons/kestrel/internal/directory"
+	"github.com/kestrel-commons/kestrel/internal/donor"
+	"github.com/kestrel-commons/kestrel/internal/exchange"
+	"github.com/kestrel-commons/kestrel/internal/publish"
+	"github.com/kestrel-commons/kestrel/internal/store"
+	"github.com/kestrel-commons/kestrel/internal/tracker"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+func (n *Node) startTracker() error {
+	n.tracker = tracker.New(tracker.Config{Host: n.host, Library: n.library, NewSwarm: n.cfg.NewSwarm, Log: n.log})
+	n.run("tracker", n.tracker.Run)
+	return nil
+}
+
+func (n *Node) startSeed() error {
+	folder, err := publish.Open(n.cfg.OperatorDir)
+	if err != nil {
+		return err
+	}
+	origin := store.NewOrigin()
+	n.own(origin)
+	n.startPeer(origin)
+	n.tasks.Go(func() {
+		folder.Follow(n.ctx, n.log, func(s publish.Snapshot) error { return n.serve(origin, s) })
+	})
+	return nil
+}
+
+// serve makes a seed offer what the operator has published. The files come first, so that the swarm never
+// hears of a model whose seed cannot yet send it.
+func (n *Node) serve(origin *store.Origin, s publish.Snapshot) error {
+	sources := make([]store.Source, len(s.Sources))
+	for i, source := range s.Sources {
+		sources[i] = store.Source{Manifest: source.Manifest, Paths: source.Paths, ChunkHashes: source.ChunkHashes}
+	}
+	errs := []error{origin.Set(sources...)}
+	_, err := n.library.Offer(s.Envelope)
+	errs = append(errs, err)
+	for _, source := range sources {
+		_, err := n.library.Add(source.Manifest.Raw())
+		errs = append(errs, err)
+	}
+	n.log.Info("serving the catalogue", "version", s.Catalog.Version, "models", len(sources))
+	return errors.Join(errs...)
+}
+
+func (n *Node) startDonor() error {
+	if n.cfg.DiskBytes <= 0 {
+		return errors.New("a donor must be told how much disk to give")
+	}
+	if err := n.openStore(); err != nil {
+		return err
+	}
+	n.startPeer(n.store)
+	n.donor = donor.New(donor.Config{
+		Host: n.host, Directory: n.directory, Library: n.library, Store: n.store, Fetcher: n.exchange, Log: n.log,
+	})
+	n.run("donor", n.donor.Run)
+	return nil
+}
+
+func (n *Node) startChatter() error {
+	if err := n.openStore(); err != nil {
+		return err
+	}
+	n.startPeer(n.store)
+	return nil
+}
+
+func (n *Node) openStore() (err error) {
+	n.store, err = store.Open(filepath.Join(n.cfg.DataDir, SlicesDir), store.Options{
+		CapBytes: n.cfg.DiskBytes, HeadroomBytes: n.cfg.HeadroomBytes, Evict: n.cfg.Role == wire.Chatter, Log: n.log,
+	})
+	if err == nil {
+		n.own(n.store)
+	}
+	return err
+}
+
+// startPeer starts what every role but the tracker has: a way to find peers, and to trade slices with them.
+func (n *Node) startPeer(holdings store.Reader) {
+	n.up, n.down = newLimiter(n.cfg.UpBytesPerS), newLimiter(n.cfg.DownBytesPerS)
+	if sibling := n.cfg.Sibling; sibling != nil {
+		n.up, n.down = sibling.up, sibling.down
+	}
+	n.directory = directory.New(directory.Config{Host: n.host, Library: n.library, Holdings: holdings, Log: n.log})
+	n.exchange = exchange.New(exchange.Config{
+		Host: n.host, Directory: n.directory, Library: n.library, Reader: holdings, Store: n.store,
+		Up: n.up, Down: n.down, Patience: n.cfg.Patience, SeedOnly: n.cfg.SeedOnly, Log: n.log,
+	})
+	n.directory.SetLoad(n.exchange.Load)
+	n.run("directory", n.directory.Run)
+	n.run("exchange", n.exchange.Run)
+}
+
+// newLimiter returns nil for no cap. Its burst is small, so that the cap holds over a second as well as over an hour.
+func newLimiter(bytesPerS int64) *rate.Limiter {
+	if bytesPerS <= 0 {
+		return nil
+	}
+	return rate.NewLimiter(rate.Limit(bytesPerS), int(max(bytesPerS/20, 1)))
+}
