@@ -1,0 +1,202 @@
+package trackertest
+
+import (
+	"context"
+	"crypto/ed25519"
+	"io"
+	"log/slog"
+	"net"
+	"net/netip"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/directory"
+	"github.com/kestrel-commons/kestrel/internal/donor"
+	"github.com/kestrel-commons/kestrel/internal/exchange"
+	"github.com/kestrel-commons/kestrel/internal/library"
+	"github.com/kestrel-commons/kestrel/internal/manifest"
+	"github.com/kestrel-commons/kestrel/internal/network"
+	"github.com/kestrel-commons/kestrel/internal/publish"
+	"github.com/kestrel-commons/kestrel/internal/store"
+	"github.com/kestrel-commons/kestrel/internal/tracker"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// Node is one member of a Swarm. It keeps its key, port and disk across restarts.
+type Node struct {
+	ID  wire.PeerID
+	Dir string
+
+	// These take effect at the next Start.
+	Listen   string
+	NewSwarm bool
+	Disguise func(store.Reader) store.Reader // stands between the store and all who ask it
+	Gate     <-chan struct{}                 // if set, a donor fetches nothing until it is closed
+
+	// The parts that the role has, made anew by each Start.
+	Host      *network.Host
+	Library   *library.Library
+	Store     *store.Store
+	Directory *directory.Directory
+	Exchange  *exchange.Exchange
+	Donor     *donor.Donor
+	Tracker   *tracker.Tracker
+
+	swarm    *Swarm
+	role     wire.Role
+	key      ed25519.PrivateKey
+	capBytes int64
+	edge     *mutableEdge
+	cancel   context.CancelFunc
+	running  sync.WaitGroup
+	closers  []io.Closer
+}
+
+// SlicesDir returns the folder of the node's store.
+func (n *Node) SlicesDir() string { return filepath.Join(n.Dir, "slices") }
+
+func (n *Node) listen() {
+	var err error
+	n.edge = new(mutableEdge)
+	n.Host, err = network.New(network.Config{Key: n.key, Role: n.role, Listen: n.Listen, Trackers: n.swarm.Invite.Trackers, Edge: n.edge})
+	n.swarm.must(err)
+	host, _, _ := net.SplitHostPort(n.Listen)
+	n.Listen = net.JoinHostPort(host, strconv.Itoa(int(n.Host.Port())))
+	n.closers = append(n.closers, n.Host)
+}
+
+// Start starts the node, and returns it.
+func (n *Node) Start() *Node {
+	s := n.swarm
+	s.t.Helper()
+	if len(n.closers) == 0 {
+		n.listen()
+	}
+	var ctx context.Context
+	ctx, n.cancel = context.WithCancel(context.Background())
+	run := func(part func(context.Context) error) {
+		n.running.Go(func() {
+			if err := part(ctx); err != nil && ctx.Err() == nil {
+				s.t.Errorf("%v %v: %v", n.role, n.ID, err)
+			}
+		})
+	}
+	var err error
+	n.Library, err = library.Open(filepath.Join(n.Dir, "library"), s.Invite)
+	s.must(err)
+	if n.role == wire.Tracker {
+		n.Tracker = tracker.New(tracker.Config{Host: n.Host, Library: n.Library, NewSwarm: n.NewSwarm})
+		n.Tracker.SetUnpaced(true)
+		run(n.Tracker.Run)
+		return n
+	}
+
+	holdings := n.openHoldings(ctx)
+	if n.Disguise != nil {
+		holdings = n.Disguise(holdings)
+	}
+	n.Directory = directory.New(directory.Config{Host: n.Host, Library: n.Library, Holdings: holdings})
+	n.Exchange = exchange.New(exchange.Config{Host: n.Host, Directory: n.Directory, Library: n.Library, Reader: holdings, Store: n.Store})
+	if n.role == wire.Donor {
+		n.Donor = donor.New(donor.Config{Host: n.Host, Directory: n.Directory, Library: n.Library, Store: n.Store, Fetcher: gated{n.Exchange, n.Gate}})
+		run(n.Donor.Run)
+	}
+	run(n.Directory.Run)
+	run(n.Exchange.Run)
+	return n
+}
+
+func (n *Node) openHoldings(ctx context.Context) store.Reader {
+	if n.role != wire.Seed {
+		var err error
+		n.Store, err = store.Open(n.SlicesDir(), store.Options{CapBytes: n.capBytes, Evict: n.role == wire.Chatter})
+		n.swarm.must(err)
+		n.closers = append(n.closers, n.Store)
+		return n.Store
+	}
+	origin, lib := store.NewOrigin(), n.Library
+	n.closers = append(n.closers, origin)
+	n.running.Go(func() {
+		n.swarm.Folder.Follow(ctx, slog.New(slog.DiscardHandler), func(snapshot publish.Snapshot) error {
+			if _, err := lib.Offer(snapshot.Envelope); err != nil {
+				return err
+			}
+			var sources []store.Source
+			for _, source := range snapshot.Sources {
+				if _, err := lib.Add(source.Manifest.Raw()); err != nil {
+					return err
+				}
+				sources = append(sources, store.Source{Manifest: source.Manifest, Paths: source.Paths, ChunkHashes: source.ChunkHashes})
+			}
+			return origin.Set(sources...)
+		})
+	})
+	return origin
+}
+
+type gated struct {
+	donor.Fetcher
+	gate <-chan struct{}
+}
+
+func (g gated) Fetch(ctx context.Context, class wire.Class, refs ...manifest.Ref) error {
+	if g.gate != nil {
+		select {
+		case <-g.gate:
+		case <-ctx.Done():
+		}
+	}
+	return g.Fetcher.Fetch(ctx, class, refs...)
+}
+
+// Stop stops the node without any hand-over. Its connections are closed.
+func (n *Node) Stop() {
+	if n.cancel != nil {
+		n.cancel()
+	}
+	n.running.Wait()
+	for _, c := range slices.Backward(n.closers) {
+		_ = c.Close() // the test has seen all that it needs
+	}
+	n.closers = nil
+}
+
+// Silence makes all that the node sends vanish until its next Start, as if its
+// cable had been pulled. Its connections stay open.
+func (n *Node) Silence() { n.edge.silent.Store(true) }
+
+type mutableEdge struct{ silent atomic.Bool }
+
+func (e *mutableEdge) Connect(ctx context.Context, _ network.Attempt) error {
+	if e.silent.Load() {
+		<-ctx.Done()
+	}
+	return ctx.Err()
+}
+
+func (*mutableEdge) Observe(_ wire.PeerID, addr netip.AddrPort) netip.AddrPort { return addr }
+
+func (e *mutableEdge) Wrap(c network.Conn, _ network.Info) network.Conn { return mutableConn{c, e} }
+
+type mutableConn struct {
+	network.Conn
+	edge *mutableEdge
+}
+
+func (c mutableConn) Write(p []byte) (int, error) {
+	if c.edge.silent.Load() {
+		return len(p), nil
+	}
+	return c.Conn.Write(p)
+}
+
+func (c mutableConn) Close() error {
+	if c.edge.silent.Load() {
+		return c.SetDeadline(time.Now()) // the other end must not hear of it
+	}
+	return c.Conn.Close()
+}

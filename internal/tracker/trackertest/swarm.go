@@ -1,0 +1,125 @@
+// Package trackertest runs small swarms inside a test, on real sockets and
+// disks, for the tests of trackers and of their clients.
+package trackertest
+
+import (
+	"crypto/ed25519"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/catalog"
+	"github.com/kestrel-commons/kestrel/internal/engine/synth"
+	"github.com/kestrel-commons/kestrel/internal/manifest"
+	"github.com/kestrel-commons/kestrel/internal/publish"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// SliceBytes is the size of every slice that Publish makes.
+const SliceBytes = 2048
+
+// Swarm is an operator's folder, and the nodes that it names.
+type Swarm struct {
+	Folder   *publish.Folder
+	Invite   catalog.Invite
+	Trackers []*Node
+	Seed     *Node
+
+	t testing.TB
+}
+
+// New starts a swarm of a seed and some trackers, which have nothing to catch
+// up with and do not pace copies. Everything stops when the test ends.
+func New(t testing.TB, trackers int) *Swarm {
+	t.Helper()
+	s := &Swarm{t: t}
+	s.Seed = s.Add(wire.Seed, 0)
+	var peers []wire.Peer
+	for range trackers {
+		n := s.Add(wire.Tracker, 0)
+		n.listen()
+		s.Trackers, peers = append(s.Trackers, n), append(peers, n.Host.Self())
+	}
+	var err error
+	s.Folder, err = publish.Init(filepath.Join(t.TempDir(), "operator"), peers, []wire.PeerID{s.Seed.ID})
+	s.must(err)
+	s.Invite, err = s.Folder.Invite()
+	s.must(err)
+	for _, n := range s.Trackers {
+		n.NewSwarm = true
+		n.Start()
+		n.NewSwarm = false
+	}
+	s.Seed.Start()
+	return s
+}
+
+// Add returns a node that has yet to be started, with room for some slices.
+func (s *Swarm) Add(role wire.Role, slices int) *Node {
+	public, key, err := ed25519.GenerateKey(nil)
+	s.must(err)
+	n := &Node{
+		ID: wire.PeerID(public), Dir: s.t.TempDir(), Listen: "127.0.0.1:0",
+		swarm: s, role: role, key: key, capBytes: int64(slices) * SliceBytes,
+	}
+	s.t.Cleanup(n.Stop)
+	return n
+}
+
+// Donors starts n donors, each with room for some slices.
+func (s *Swarm) Donors(n, slices int) (donors []*Node) {
+	for range n {
+		donors = append(donors, s.Add(wire.Donor, slices).Start())
+	}
+	return donors
+}
+
+// Publish adds a model of two layers, with one dense slice.
+func (s *Swarm) Publish(name string, expertsPerLayer int) *manifest.Manifest {
+	s.t.Helper()
+	spec := synth.DefaultSpec()
+	spec.Name, spec.Seed = name, uint64(manifest.Sum([]byte(name)).ModelID())
+	spec.Layers, spec.Experts, spec.Routing.Hot = 2, expertsPerLayer, 0
+	spec.SliceBytes, spec.DenseBytes = SliceBytes, SliceBytes
+	path := filepath.Join(s.t.TempDir(), name+".gguf")
+	s.must(synth.Generate(path, spec))
+	m, err := s.Folder.Publish(s.t.Context(), path, publish.Options{Name: name, ChunkBytes: SliceBytes / 4})
+	s.must(err)
+	return m
+}
+
+// Await returns once done does. The limit is only there to end a failed test.
+func (s *Swarm) Await(what string, done func() bool) {
+	s.t.Helper()
+	const limit = 2 * time.Minute
+	for began := time.Now(); !done(); time.Sleep(20 * time.Millisecond) {
+		if time.Since(began) > limit {
+			for _, n := range s.Trackers {
+				s.t.Logf("tracker %v: %+v", n.ID, n.Tracker.Status())
+			}
+			s.t.Fatalf("gave up waiting until %s", what)
+		}
+	}
+}
+
+// AwaitRest returns a tracker's status once it counts so many donors, has so
+// many models, and has no more orders to give.
+func (s *Swarm) AwaitRest(tracker *Node, donors, models int) (status wire.Status) {
+	s.t.Helper()
+	s.Await("placement is at rest", func() bool {
+		status = tracker.Tracker.Status()
+		placed := 0
+		for _, m := range status.Models {
+			placed += min(m.LeastCopies, 1)
+		}
+		return status.AtRest && status.Donors == donors && placed == models
+	})
+	return status
+}
+
+func (s *Swarm) must(err error) {
+	s.t.Helper()
+	if err != nil {
+		s.t.Fatal(err)
+	}
+}
