@@ -80,7 +80,7 @@ func (d *Directory) fetchManifest(ctx context.Context, name string, turn uint64)
 // collectManifests keeps the library complete, as a donor's must be.
 func (d *Directory) collectManifests(ctx context.Context) {
 	// All donors hear of a new model at once, just when chatters want it too.
-	const spread = 2 * time.Second
+	const spread = 1500 * time.Millisecond
 	for ctx.Err() == nil {
 		changed := d.library.Changed()
 		for _, entry := range d.library.Missing() {

@@ -30,7 +30,7 @@ type Index struct {
 	uplinks       uplinks
 
 	tasks      int
-	evictions  int // fresh ones
+	clearing   int // fresh evictions and shifts
 	fromSeed   int // fresh tasks for slices that only a seed had
 	seedPace   meter
 	demandAged time.Time

@@ -23,6 +23,7 @@ type Task struct {
 	Class    wire.Class
 	Evict    bool // rather than fetch
 	FromSeed bool // no volunteer had the slice
+	Shift    bool // the copy is made only so that another donor can give up its own
 
 	Overdue bool
 	began   time.Time
@@ -49,15 +50,15 @@ func (p *Peer) Pace(now time.Time) int { return int(p.pace.read(now)) }
 
 // Work sums up the tasks in hand.
 type Work struct {
-	Tasks     int // overdue ones too
-	Evictions int
-	FromSeed  int
-	SeedPace  int // tasks from the seed finished in about the last second
+	Tasks    int // overdue ones too
+	Clearing int // evictions and shifts
+	FromSeed int
+	SeedPace int // tasks from the seed finished in about the last second
 }
 
 // Work returns the sums of all donors' tasks.
 func (x *Index) Work(now time.Time) Work {
-	return Work{Tasks: x.tasks, Evictions: x.evictions, FromSeed: x.fromSeed, SeedPace: int(x.seedPace.read(now))}
+	return Work{Tasks: x.tasks, Clearing: x.clearing, FromSeed: x.fromSeed, SeedPace: int(x.seedPace.read(now))}
 }
 
 // Begin records a task. It ends when the donor reports on the slice, or stops
@@ -72,9 +73,10 @@ func (x *Index) Begin(task Task, now time.Time) {
 }
 
 func (x *Index) tally(t *Task, change int) {
-	if t.Evict {
-		x.evictions += change
-	} else {
+	if t.Evict || t.Shift {
+		x.clearing += change
+	}
+	if !t.Evict {
 		t.Slice.incoming += int32(change)
 	}
 	if t.FromSeed {

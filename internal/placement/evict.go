@@ -30,6 +30,7 @@ func rank(slice manifest.Hash, id wire.PeerID) manifest.Hash {
 type surplus struct {
 	mostCopies int
 	listed     bool
+	shiftless  bool    // no donor has room to shift a slice to
 	spares     []spare // highest level first
 	takers     map[*index.Peer]*taker
 }
@@ -46,6 +47,10 @@ func (r *round) makeRoom(s *index.Slice, class wire.Class, level int) bool {
 		r.promised--
 		return true
 	}
+	return r.evictFor(s, class, level) || (level < Floor && r.shiftFor(s, class))
+}
+
+func (r *round) evictFor(s *index.Slice, class wire.Class, level int) bool {
 	// The slice that gives way must end up no worse off than s will be, or the
 	// two would take turns for ever.
 	least := max(level+2, Floor+1)
@@ -101,7 +106,7 @@ func (r *round) evict(victim, s *index.Slice, class wire.Class) bool {
 		case dialable(p) && victim.Dialable() == 1:
 		case onlyDialable && !dialable(p):
 		default:
-			if witnesses := witnesses(r.x, victim, p); len(witnesses) >= Floor {
+			if witnesses := witnesses(r.x, victim.Hash(), victim.Donors(), p); len(witnesses) >= Floor {
 				r.order(t, Order{index.Task{Donor: p, Slice: victim, Class: class, Evict: true}, witnesses})
 				return true
 			}
@@ -110,11 +115,48 @@ func (r *round) evict(victim, s *index.Slice, class wire.Class) bool {
 	return false
 }
 
-// witnesses returns holders of s that p can reach and that outrank it. Any
-// Floor of them count as that many copies.
-func witnesses(x *index.Index, s *index.Slice, p *index.Peer) (found []*index.Peer) {
-	hash := s.Hash()
-	for _, w := range s.Donors() {
+// shiftFor is for when the only donors with room are those that cannot take s.
+// It has one of them copy a slice that a full donor can then give up.
+func (r *round) shiftFor(s *index.Slice, class wire.Class) bool {
+	const maxTries = 256
+	if r.surplus.shiftless {
+		return false
+	}
+	var roomy, full *taker
+	start := r.rng.IntN(len(r.takers.all))
+	for i := range r.takers.all {
+		switch t := &r.takers.all[(start+i)%len(r.takers.all)]; {
+		case t.slots[lane(class)] <= 0:
+		case t.roomBytes >= s.Bytes():
+			roomy = t
+		case mayHold(r.x, t.Peer, s):
+			full = t
+		}
+	}
+	if r.surplus.shiftless = roomy == nil; roomy == nil || full == nil {
+		return false
+	}
+	tries := 0
+	for other := range full.Holdings() {
+		if r.x.Copies(other) != Floor || len(other.Tasks()) > 0 || other.Bytes() > roomy.roomBytes || !mayHold(r.x, roomy.Peer, other) {
+			continue
+		}
+		holders := append(slices.Clip(other.Donors()), roomy.Peer)
+		if len(witnesses(r.x, other.Hash(), holders, full.Peer)) >= Floor {
+			r.order(roomy, Order{Task: index.Task{Donor: roomy.Peer, Slice: other, Class: class, Shift: true}})
+			return true
+		}
+		if tries++; tries == maxTries {
+			break
+		}
+	}
+	return false
+}
+
+// witnesses returns those of a slice's holders that p can reach and that
+// outrank it. Any Floor of them count as that many copies.
+func witnesses(x *index.Index, hash manifest.Hash, holders []*index.Peer, p *index.Peer) (found []*index.Peer) {
+	for _, w := range holders {
 		if !w.Counted() || !p.Reach.Meets(w.Reach) || !Outranks(hash, w.ID, p.ID) {
 			continue
 		}

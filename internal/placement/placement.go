@@ -67,7 +67,7 @@ type round struct {
 	surplus    surplus
 	affordable int // copies of everything that the disks have room for
 	seedSlots  int // further slices that may be ordered from the seed
-	promised   int // evictions under way whose room no slice has yet laid claim to
+	promised   int // places being cleared that no slice has yet laid claim to
 
 	orders  []Order
 	unmet   int  // the lowest level at which a slice is still waiting
@@ -83,7 +83,7 @@ func (p *Planner) Plan(x *index.Index, now time.Time) (orders []Order, atRest bo
 	r := &round{
 		Planner: p, x: x, now: now,
 		seedSlots: p.Policy.seedWindow(work.SeedPace) - work.FromSeed,
-		promised:  work.Evictions,
+		promised:  work.Clearing,
 		unmet:     p.Policy.Ample,
 	}
 	p.budget.refill(x, now)
@@ -180,14 +180,16 @@ func (r *round) place(s *index.Slice, level int) outcome {
 		return deferred
 	}
 	task.Donor = taker.Peer
-	taker.roomBytes -= s.Bytes()
-	r.budget.bytes -= float64(s.Bytes())
 	r.order(taker, Order{Task: task})
 	return placed
 }
 
 func (r *round) order(t *taker, o Order) {
 	t.slots[lane(o.Class)]--
+	if !o.Evict {
+		t.roomBytes -= o.Slice.Bytes()
+		r.budget.bytes -= float64(o.Slice.Bytes())
+	}
 	r.x.Begin(o.Task, r.now)
 	r.orders = append(r.orders, o)
 }

@@ -85,6 +85,7 @@ func (t *Tracker) audit(ctx context.Context, a audit) {
 	if suspect := t.auditor.suspects(id); suspect != s.peer.Suspect() {
 		t.cfg.Log.Info("an audit has changed a peer's standing", "peer", id, "suspect", suspect, "error", err)
 		t.index.SetSuspect(s.peer, suspect)
+		t.atRest = false
 	}
 	if verdict == failed && s.peer.Role == wire.Donor {
 		s.out.push(&wire.Orders{Recheck: true})

@@ -12,7 +12,7 @@ const (
 	catchUpTime = wire.Silence + 10*time.Second
 	// In a very large swarm they may still be queueing then.
 	maxCatchUpTime = 2 * time.Minute
-	settleTime     = time.Second
+	settleTime     = 2 * time.Second
 )
 
 // catchUp decides whether the index is complete enough to act on. It is not

@@ -88,6 +88,9 @@ func (t *Tracker) handle(s *session, m wire.Message) error {
 
 	switch m := m.(type) {
 	case *wire.Report:
+		if s.peer.Role != wire.Chatter && (len(m.News) > 0 || m.Standing != s.peer.Standing || m.Following != s.peer.Following) {
+			t.atRest = false // until the planner has seen it
+		}
 		claims := s.peer.Claims()
 		t.index.Report(s.peer, m, now)
 		t.auditor.noteClaims(s.peer, s.peer.Claims()-claims, now)
@@ -139,6 +142,7 @@ func (t *Tracker) dismiss(s *session) {
 	t.release(s.conn.Subnet())
 	if t.sessions[s.conn.Remote()] == s {
 		delete(t.sessions, s.peer.ID)
+		t.atRest = t.atRest && !s.peer.Counted()
 		t.index.Leave(s.peer)
 		t.auditor.noteLeaving(s.peer.ID)
 	}
