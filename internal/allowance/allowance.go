@@ -24,10 +24,9 @@ const (
 type Config struct {
 	LedgerPath string // where the month's total is kept between runs
 	CapBytes   int64  // sent and received together, in a calendar month of local time; 0 is no cap
-	// Moved returns a running total of bytes sent and received, which never falls.
-	Moved func() int64
-	// Work moves data until its context ends. It is called again in each new month that follows a used-up one.
-	Work func(context.Context) error
+	// Work moves data until its context ends, and tells the meter where to read how much.
+	// It is called again in each new month that follows a used-up one.
+	Work func(context.Context, *Meter) error
 	Log  *slog.Logger
 }
 
@@ -36,9 +35,9 @@ var errUsedUp = errors.New("the monthly allowance is used up")
 // Run keeps cfg.Work running whenever the month has allowance left. It returns when ctx ends or the work does.
 func Run(ctx context.Context, cfg Config) error {
 	if cfg.CapBytes == 0 {
-		return cfg.Work(ctx)
+		return cfg.Work(ctx, new(Meter))
 	}
-	book, err := openLedger(cfg.LedgerPath, cfg.Moved)
+	book, err := openLedger(cfg.LedgerPath)
 	if err != nil {
 		return err
 	}
@@ -64,7 +63,7 @@ func work(ctx context.Context, cfg Config, book *ledger) error {
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	done := make(chan error, 1)
-	go func() { done <- cfg.Work(ctx) }()
+	go func() { done <- cfg.Work(ctx, &book.meter) }()
 
 	save := func() {
 		book.update(time.Now())

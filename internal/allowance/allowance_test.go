@@ -18,8 +18,10 @@ func runFor(t *testing.T, d time.Duration, ledgerPath string, capBytes int64) in
 	defer cancel()
 	var moved atomic.Int64
 	err := Run(ctx, Config{
-		LedgerPath: ledgerPath, CapBytes: capBytes, Moved: moved.Load, Log: slog.New(slog.DiscardHandler),
-		Work: func(ctx context.Context) error {
+		LedgerPath: ledgerPath, CapBytes: capBytes, Log: slog.New(slog.DiscardHandler),
+		Work: func(ctx context.Context, meter *Meter) error {
+			before := moved.Load()
+			meter.Watch(func() int64 { return moved.Load() - before })
 			for wait := time.Second / 2; ; wait = time.Second {
 				select {
 				case <-ctx.Done():

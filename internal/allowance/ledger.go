@@ -16,13 +16,12 @@ type ledger struct {
 	Month string `json:"month"`
 	Bytes int64  `json:"bytes"`
 
-	path    string
-	moved   func() int64
-	counted int64 // the part of moved() that is in Bytes or in an earlier month
+	path  string
+	meter Meter
 }
 
-func openLedger(path string, moved func() int64) (*ledger, error) {
-	l := &ledger{path: path, moved: moved, counted: moved()}
+func openLedger(path string) (*ledger, error) {
+	l := &ledger{path: path}
 	raw, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return l, nil
@@ -42,9 +41,7 @@ func (l *ledger) update(now time.Time) int64 {
 	if month := now.Format("2006-01"); month != l.Month {
 		l.Month, l.Bytes = month, 0
 	}
-	moved := l.moved()
-	l.Bytes += moved - l.counted
-	l.counted = moved
+	l.Bytes += l.meter.take()
 	return l.Bytes
 }
 

@@ -25,16 +25,16 @@ type Server struct {
 	path string
 }
 
-// Offer makes chatter available to other processes until Close. The caller must hold dataDir.
-// The swarm is named by its operator's key.
-func Offer(dataDir string, swarm []byte, chatter Chatter) (*Server, error) {
+// Offer makes a chatter available to other processes until Close. The caller must hold dataDir.
+// The swarm is named by its operator's key. Each call gets its chatter from open, which may start it only then.
+func Offer(dataDir string, swarm []byte, open func() (Chatter, error)) (*Server, error) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		return nil, err
 	}
 	at := endpoint{URL: "http://" + listener.Addr().String(), Secret: rand.Text(), Swarm: swarm}
 	s := &Server{
-		http: &http.Server{Handler: handler{at.Secret, chatter}, ReadHeaderTimeout: 10 * time.Second},
+		http: &http.Server{Handler: handler{at.Secret, open}, ReadHeaderTimeout: 10 * time.Second},
 		path: filepath.Join(dataDir, fileName),
 	}
 	raw, err := json.Marshal(at)
@@ -53,8 +53,8 @@ func Offer(dataDir string, swarm []byte, chatter Chatter) (*Server, error) {
 func (s *Server) Close() error { return errors.Join(os.Remove(s.path), s.http.Close()) }
 
 type handler struct {
-	secret  string
-	chatter Chatter
+	secret string
+	open   func() (Chatter, error)
 }
 
 func (h handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -87,25 +87,30 @@ func (h handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 }
 
 func (h handler) call(ctx context.Context, method string, args arguments, emit func(string) error) (any, error) {
-	switch method {
-	case "/ping":
+	if method == "/ping" {
 		return true, nil
+	}
+	chatter, err := h.open()
+	if err != nil {
+		return nil, err
+	}
+	switch method {
 	case "/chat":
-		return h.chatter.Chat(ctx, args.Model, args.Request, emit)
+		return chatter.Chat(ctx, args.Model, args.Request, emit)
 	case "/list":
-		return h.chatter.List(ctx)
+		return chatter.List(ctx)
 	case "/show":
-		return h.chatter.Show(ctx, args.Model)
+		return chatter.Show(ctx, args.Model)
 	case "/forecast":
-		return h.chatter.Forecast(ctx, args.Model)
+		return chatter.Forecast(ctx, args.Model)
 	case "/pull":
-		return h.chatter.Pull(ctx, args.Model, args.All)
+		return chatter.Pull(ctx, args.Model, args.All)
 	case "/import":
-		return h.chatter.Import(ctx, args.Model, args.Path)
+		return chatter.Import(ctx, args.Model, args.Path)
 	case "/remove":
-		return h.chatter.Remove(ctx, args.Model)
+		return chatter.Remove(ctx, args.Model)
 	case "/progress":
-		return h.chatter.Progress(ctx)
+		return chatter.Progress(ctx)
 	}
 	return nil, fmt.Errorf("the running kestrel does not know %s; restart it with this version", method)
 }

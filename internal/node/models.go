@@ -44,7 +44,7 @@ func (n *Node) List(ctx context.Context) ([]Model, error) {
 	models := []Model{}
 	for _, entry := range n.library.Catalog().Models {
 		model := Model{Model: entry}
-		if m, ok := n.library.Model(entry.ID()); ok {
+		if m, ok := n.library.Model(entry.ID()); ok && n.store != nil {
 			model = n.describe(m)
 		}
 		models = append(models, model)

@@ -162,3 +162,9 @@ func (n *Node) Stats() exchange.Stats {
 	}
 	return n.exchange.Stats()
 }
+
+// MovedBytes returns the traffic that the owner pays for: weights both ways, and what was relayed in and out.
+func (n *Node) MovedBytes() int64 {
+	stats := n.Stats()
+	return stats.SentBytes + stats.ReceivedBytes + 2*n.host.RelayedBytes()
+}

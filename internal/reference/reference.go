@@ -3,7 +3,9 @@
 package reference
 
 import (
+	"context"
 	"errors"
+	"strings"
 
 	"github.com/kestrel-commons/kestrel/internal/engine"
 	"github.com/kestrel-commons/kestrel/internal/engine/synth"
@@ -16,6 +18,20 @@ func Open(path string) (engine.Engine, error) {
 		return nil, err
 	}
 	return synthFile{synth.New(file, file, synth.Options{}), file}, nil
+}
+
+// Reply returns the reply of the GGUF file at path to one request.
+func Reply(ctx context.Context, path string, req engine.Request) (string, error) {
+	e, err := Open(path)
+	if err != nil {
+		return "", err
+	}
+	var reply strings.Builder
+	_, err = e.Chat(ctx, req, func(piece string) error {
+		reply.WriteString(piece)
+		return nil
+	})
+	return reply.String(), errors.Join(err, e.Close())
 }
 
 // synthFile is an engine that owns its weights.

@@ -41,11 +41,22 @@ func IsSetting(flag *pflag.Flag) bool {
 	return ok
 }
 
+const variablePrefix = "KESTREL_"
+
+// NameOf returns the setting that an environment variable would stand for, or "" if it is not Kestrel's.
+func NameOf(variable string) string {
+	name, ours := strings.CutPrefix(variable, variablePrefix)
+	if !ours {
+		return ""
+	}
+	return strings.ToLower(strings.ReplaceAll(name, "_", "-"))
+}
+
 // FromEnvironment gives each setting that is still unset the value of its variable.
 func FromEnvironment(flags *pflag.FlagSet) error {
 	var errs []error
 	flags.VisitAll(func(flag *pflag.Flag) {
-		variable := "KESTREL_" + strings.ToUpper(strings.ReplaceAll(flag.Name, "-", "_"))
+		variable := variablePrefix + strings.ToUpper(strings.ReplaceAll(flag.Name, "-", "_"))
 		if value := os.Getenv(variable); value != "" && IsSetting(flag) && !flag.Changed {
 			if err := flags.Set(flag.Name, value); err != nil {
 				errs = append(errs, fmt.Errorf("%s: %w", variable, err))

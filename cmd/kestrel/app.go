@@ -1,0 +1,156 @@
+package main
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"text/tabwriter"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kestrel-commons/kestrel/internal/catalog"
+	"github.com/kestrel-commons/kestrel/internal/exchange"
+	"github.com/kestrel-commons/kestrel/internal/node"
+	"github.com/kestrel-commons/kestrel/internal/publish"
+	"github.com/kestrel-commons/kestrel/internal/settings"
+	"github.com/kestrel-commons/kestrel/internal/units"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// What the data folder holds, beside a folder for each role that has run in it.
+const (
+	inviteFile  = "invite"
+	operatorDir = "operator"
+	trafficFile = "traffic.json"
+)
+
+const defaultHeadroom = 1 * units.GB
+
+// app holds the flags that several commands share, and what follows from them.
+type app struct {
+	dataDir, configPath, join string
+	verbose, tethered, json   bool
+
+	listen                 string
+	maxUpload, maxDownload units.BytesPerS
+	maxConnections         int
+	noRelay                bool
+
+	cache, headroom units.Bytes
+	patience        time.Duration
+
+	httpAddr, apiKey string
+
+	stdout, stderr io.Writer
+}
+
+func (a *app) jsonFlag(cmd *cobra.Command) {
+	cmd.Flags().BoolVar(&a.json, "json", false, "print JSON")
+}
+
+// networkFlags are those of every command that starts a node.
+func (a *app) networkFlags(cmd *cobra.Command) {
+	flags := cmd.Flags()
+	flags.StringVar(&a.listen, "listen", "", "the `host:port` for peers, on TCP and UDP; either part may be left out")
+	flags.Var(&a.maxUpload, "max-upload", "cap uploads, such as 5Mbit or 1MB/s")
+	flags.Var(&a.maxDownload, "max-download", "cap downloads")
+	flags.IntVar(&a.maxConnections, "max-connections", 0, "cap connections (default 100 for volunteers)")
+	flags.BoolVar(&a.noRelay, "no-relay", false, "do not pass on traffic for peers that cannot reach each other")
+	settings.Declare(flags, "listen", "max-upload", "max-download", "max-connections", "no-relay")
+	hideZeroDefaults(cmd, "max-upload", "max-download")
+}
+
+// chatterFlags are those of every command that may start a chatter.
+func (a *app) chatterFlags(cmd *cobra.Command) {
+	a.networkFlags(cmd)
+	a.headroom = defaultHeadroom
+	flags := cmd.Flags()
+	flags.Var(&a.cache, "cache", "cap the weights kept for your own chats, such as 100GB")
+	flags.Var(&a.headroom, "headroom", "always leave this much of the disk free")
+	flags.DurationVar(&a.patience, "patience", exchange.DefaultPatience, "fail after waiting this long without any progress")
+	settings.Declare(flags, "cache", "headroom", "patience")
+	hideZeroDefaults(cmd, "cache")
+}
+
+// hideZeroDefaults keeps the help from showing "no cap" as a cap of 0 B.
+func hideZeroDefaults(cmd *cobra.Command, names ...string) {
+	for _, name := range names {
+		cmd.Flags().Lookup(name).DefValue = ""
+	}
+}
+
+func (a *app) nodeDir(role wire.Role) string { return filepath.Join(a.dataDir, role.String()) }
+
+func (a *app) nodeConfig(role wire.Role, invite catalog.Invite, log *slog.Logger) node.Config {
+	return node.Config{
+		Role: role, DataDir: a.nodeDir(role), Invite: invite, Listen: a.listen,
+		DiskBytes: int64(a.cache), HeadroomBytes: int64(a.headroom),
+		UpBytesPerS: int64(a.maxUpload), DownBytesPerS: int64(a.maxDownload),
+		MaxConns: a.maxConnections, NoRelay: a.noRelay, Patience: a.patience,
+		OperatorDir: filepath.Join(a.dataDir, operatorDir), Log: log.With("role", role),
+	}
+}
+
+// invite returns the swarm that was named, or joined, or is run from here.
+func (a *app) invite() (catalog.Invite, error) {
+	if a.join != "" {
+		return catalog.ParseInvite(a.join)
+	}
+	saved, err := os.ReadFile(filepath.Join(a.dataDir, inviteFile))
+	if err == nil {
+		return catalog.ParseInvite(string(saved))
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return catalog.Invite{}, err
+	}
+	folder, err := a.operatorFolder()
+	if errors.Is(err, publish.ErrNoSwarm) {
+		return catalog.Invite{}, errors.New("no swarm to ask: get an invite from an operator, and run `kestrel join INVITE`")
+	} else if err != nil {
+		return catalog.Invite{}, err
+	}
+	return folder.Invite()
+}
+
+func (a *app) operatorFolder() (*publish.Folder, error) {
+	folder, err := publish.Open(filepath.Join(a.dataDir, operatorDir))
+	if errors.Is(err, publish.ErrNoSwarm) {
+		err = fmt.Errorf("%w; start one with `kestrel init`", err)
+	}
+	return folder, err
+}
+
+// daemonLog is for commands that stay up.
+func (a *app) daemonLog() *slog.Logger {
+	level := slog.LevelInfo
+	if a.verbose {
+		level = slog.LevelDebug
+	}
+	return slog.New(slog.NewTextHandler(a.stderr, &slog.HandlerOptions{Level: level}))
+}
+
+// quietLog is for commands that do one thing, and say so themselves if it fails.
+func (a *app) quietLog() *slog.Logger {
+	if a.verbose {
+		return a.daemonLog()
+	}
+	return slog.New(slog.DiscardHandler)
+}
+
+// report prints a command's result: as JSON if that was asked for, and otherwise by text, with tabs aligned.
+func (a *app) report(result any, text func(w io.Writer)) error {
+	if a.json {
+		return json.NewEncoder(a.stdout).Encode(result)
+	}
+	table := tabwriter.NewWriter(a.stdout, 0, 0, 3, ' ', 0)
+	text(table)
+	return table.Flush()
+}
+
+// note tells the user something that is not the command's result.
+func (a *app) note(format string, args ...any) { fmt.Fprintf(a.stderr, format+"\n", args...) }

@@ -1,0 +1,118 @@
+package main
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"strings"
+
+	"golang.org/x/term"
+
+	"github.com/kestrel-commons/kestrel/internal/engine"
+	"github.com/kestrel-commons/kestrel/internal/progress"
+)
+
+// conversation is the terminal's side of a chat, whoever computes the replies.
+type conversation struct {
+	chat    func(context.Context, engine.Request, func(string) error) (engine.Result, error)
+	request engine.Request // the settings, and the messages so far
+
+	in         io.Reader
+	out, notes io.Writer
+	status     *progress.Line
+}
+
+// hold answers the prompt or, if that is empty, what comes from the input.
+func (c *conversation) hold(ctx context.Context, prompt string) error {
+	if prompt == "" && isTerminal(c.in) {
+		return c.interact(ctx)
+	}
+	if prompt == "" {
+		text, err := interruptibly(ctx, func() ([]byte, error) { return io.ReadAll(c.in) })
+		if err != nil {
+			return err
+		}
+		if prompt = strings.TrimSpace(string(text)); prompt == "" {
+			return errors.New("no prompt: give one as an argument, or on standard input")
+		}
+	}
+	return c.turn(ctx, prompt)
+}
+
+func (c *conversation) interact(ctx context.Context) error {
+	opening := slices.Clone(c.request.Messages)
+	lines := bufio.NewReader(c.in)
+	fmt.Fprintln(c.notes, "Send a message. /clear starts afresh; /bye or Ctrl-D leaves.")
+	for {
+		fmt.Fprint(c.notes, "\n>>> ")
+		line, err := interruptibly(ctx, func() (string, error) { return lines.ReadString('\n') })
+		if err != nil {
+			fmt.Fprintln(c.notes)
+			return nil
+		}
+		switch line = strings.TrimSpace(line); line {
+		case "":
+		case "/bye":
+			return nil
+		case "/clear":
+			c.request.Messages = slices.Clone(opening)
+		default:
+			if err := c.turn(ctx, line); ctx.Err() != nil {
+				return err
+			} else if err != nil {
+				fmt.Fprintln(c.notes, "kestrel:", err)
+			}
+		}
+	}
+}
+
+// turn writes one reply. A turn that fails leaves the conversation as it was.
+func (c *conversation) turn(ctx context.Context, prompt string) error {
+	req := c.request
+	req.Messages = append(slices.Clone(req.Messages), engine.Message{Role: "user", Content: prompt})
+	var reply strings.Builder
+	_, err := c.chat(ctx, req, func(piece string) error {
+		reply.WriteString(piece)
+		return c.status.Print(c.out, piece)
+	})
+	if err != nil {
+		if reply.Len() > 0 && isTerminal(c.out) {
+			fmt.Fprintln(c.out)
+		}
+		return err
+	}
+	c.request.Messages = append(req.Messages, engine.Message{Role: "assistant", Content: reply.String()})
+	if isTerminal(c.out) {
+		// A pipe gets exactly the reply, as the API would give it.
+		fmt.Fprintln(c.out)
+	}
+	return nil
+}
+
+// interruptibly returns what read does, or gives up on it when ctx ends. Nothing can cancel a read of standard input.
+func interruptibly[T any](ctx context.Context, read func() (T, error)) (T, error) {
+	var (
+		value, none T
+		done        = make(chan error, 1)
+	)
+	go func() {
+		var err error
+		value, err = read()
+		done <- err
+	}()
+	select {
+	case err := <-done:
+		return value, err
+	case <-ctx.Done():
+		return none, context.Cause(ctx)
+	}
+}
+
+func isTerminal(stream any) bool {
+	f, ok := stream.(*os.File)
+	return ok && term.IsTerminal(int(f.Fd()))
+}

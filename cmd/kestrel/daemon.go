@@ -1,0 +1,75 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kestrel-commons/kestrel/internal/api"
+	"github.com/kestrel-commons/kestrel/internal/node"
+	"github.com/kestrel-commons/kestrel/internal/settings"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// Where each kind of process answers its owner, unless --http says otherwise.
+const (
+	volunteerHTTP = "127.0.0.1:4180"
+	trackerHTTP   = "127.0.0.1:4181"
+	seedHTTP      = "127.0.0.1:4182"
+	anyPortHTTP   = "127.0.0.1:0"
+)
+
+// daemonFlags are those of every command that stays up.
+func (a *app) daemonFlags(cmd *cobra.Command, usualHTTP string) {
+	flags := cmd.Flags()
+	flags.StringVar(&a.httpAddr, "http", "", "the `host:port` for your own use (default "+usualHTTP+", or any free port)")
+	flags.StringVar(&a.apiKey, "api-key", "", "require this `key` there, as is needed beyond loopback")
+	settings.Declare(flags, "http", "api-key")
+	a.jsonFlag(cmd)
+}
+
+// listenHTTP opens a process's endpoint for its owner.
+func (a *app) listenHTTP(usual string, handler http.Handler) (*api.Server, error) {
+	if a.httpAddr != "" {
+		server, err := api.Listen(a.httpAddr, a.apiKey, handler)
+		if errors.Is(err, api.ErrNeedsKey) {
+			err = fmt.Errorf("%w; give one with --api-key", err)
+		}
+		return server, err
+	}
+	if server, err := api.Listen(usual, a.apiKey, handler); err == nil {
+		return server, nil
+	}
+	return api.Listen(anyPortHTTP, a.apiKey, handler)
+}
+
+// started is what a process that stays up prints once it is working.
+type started struct {
+	Role string      `json:"role"`
+	ID   wire.PeerID `json:"id"`
+	Port uint16      `json:"port"`
+	URL  string      `json:"url"`
+}
+
+// stayUp says that n has started, followed by advice, and returns when it is time to close it.
+func (a *app) stayUp(ctx context.Context, n *node.Node, server *api.Server, advice string) error {
+	s := started{Role: n.Self().Role.String(), ID: n.Self().ID, Port: n.Host().Port(), URL: server.URL()}
+	err := a.report(s, func(w io.Writer) {
+		fmt.Fprintf(w, "This %s takes peers on port %d. Its page is at %s.\n%s\n", s.Role, s.Port, s.URL, advice)
+	})
+	if err != nil {
+		return err
+	}
+	select {
+	case <-ctx.Done():
+	case <-n.Done():
+	}
+	return nil
+}
+
+// closeInto closes c, and adds any failure to *err. A node that has broken says why only when it is closed.
+func closeInto(err *error, c io.Closer) { *err = errors.Join(*err, c.Close()) }

@@ -1,0 +1,136 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kestrel-commons/kestrel/internal/demo"
+	"github.com/kestrel-commons/kestrel/internal/engine"
+	"github.com/kestrel-commons/kestrel/internal/manifest"
+	"github.com/kestrel-commons/kestrel/internal/progress"
+	"github.com/kestrel-commons/kestrel/internal/reference"
+	"github.com/kestrel-commons/kestrel/internal/settings"
+	"github.com/kestrel-commons/kestrel/internal/units"
+)
+
+const (
+	demoPrompt = "Why do kestrels hover?"
+	demoTokens = 32
+)
+
+func (a *app) demoCommand() *cobra.Command {
+	var (
+		cfg  demo.Config
+		stay bool
+	)
+	cmd := &cobra.Command{
+		Use:   "demo",
+		Short: "Start a whole swarm on this machine, and chat with it",
+		Long: `Demo publishes a model to a tracker, a seed and six donors, each a process of its own. A chatter with an
+empty disk then answers a prompt, and the reply is compared with that of the full file. It takes about 2 GB of disk.
+
+With --json it does not chat. It prints one line that describes the swarm, and stays up until interrupted.`,
+		Example: "  kestrel demo\n  kestrel demo --stay --file model.gguf",
+		Args:    takes(0, 0),
+		RunE: func(cmd *cobra.Command, _ []string) (err error) {
+			if cfg.Program, err = os.Executable(); err != nil {
+				return err
+			}
+			if cfg.Dir == "" {
+				if cfg.Dir, err = os.MkdirTemp("", "kestrel-demo-"); err != nil {
+					return err
+				}
+				defer os.RemoveAll(cfg.Dir)
+			}
+			cfg.IsSetting = func(entry string) bool {
+				variable, _, _ := strings.Cut(entry, "=")
+				return isSetting(cmd.Root(), settings.NameOf(variable))
+			}
+			return a.demo(cmd.Context(), cfg, stay)
+		},
+	}
+	cmd.Flags().StringVar(&cfg.Dir, "dir", "", "keep the nodes' data and logs in this `folder` (default a temporary one)")
+	cmd.Flags().StringVar(&cfg.File, "file", "", "publish this `GGUF` file instead of a synthetic model")
+	cmd.Flags().BoolVar(&stay, "stay", false, "after the chat, stay up until interrupted")
+	a.jsonFlag(cmd)
+	return cmd
+}
+
+func (a *app) demo(ctx context.Context, cfg demo.Config, stay bool) error {
+	cfg.Step = func(step string) {
+		if !a.json {
+			fmt.Fprintln(a.stdout, step+"…")
+		}
+	}
+	swarm, err := demo.Start(ctx, cfg)
+	if err != nil {
+		return err
+	}
+	defer swarm.Close()
+
+	if a.json {
+		err = a.report(swarm, nil)
+	} else {
+		err = a.demoChat(ctx, swarm)
+	}
+	switch {
+	case err != nil:
+		return err
+	case a.json:
+	case stay:
+		fmt.Fprintf(a.stdout, "\nChat at %s, and watch the swarm at %s. Or, in another terminal:\n\n  kestrel run --data %s %s\n\nCtrl-C stops it all.\n",
+			swarm.Chatter().URL, swarm.Tracker().URL, swarm.Chatter().Data, swarm.Model)
+	default:
+		fmt.Fprintln(a.stdout, "\nTo chat with it yourself and watch the swarm, run the demo with --stay.")
+		return nil
+	}
+	<-ctx.Done()
+	return nil
+}
+
+// demoChat has the swarm's chatter answer a prompt, and checks its reply against the full file's.
+func (a *app) demoChat(ctx context.Context, swarm *demo.Swarm) error {
+	chatter, err := swarm.Client(ctx)
+	if err != nil {
+		return err
+	}
+	req := engine.Request{Messages: []engine.Message{{Role: "user", Content: demoPrompt}}, MaxTokens: demoTokens}
+	fmt.Fprintf(a.stdout, "\n>>> %s\n", demoPrompt)
+	var got strings.Builder
+	status, began := progress.NewLine(a.stderr), time.Now()
+	stop := status.Follow(ctx, chatter.Progress, 0)
+	_, err = chatter.Chat(ctx, swarm.Model, req, func(piece string) error {
+		got.WriteString(piece)
+		return status.Print(a.stdout, piece)
+	})
+	stop()
+	took := time.Since(began)
+	fmt.Fprint(a.stdout, "\n\n")
+	if err != nil {
+		return err
+	}
+
+	want, err := reference.Reply(ctx, swarm.File, req)
+	if err != nil {
+		return err
+	}
+	if got.String() != want {
+		return errors.New("the reply differs from the full file's; please report this as a bug")
+	}
+	m, err := chatter.Show(ctx, swarm.Model)
+	if err != nil {
+		return err
+	}
+	fmt.Fprintf(a.stdout, "The reply equals the full file's, byte for byte.\nIn %.1f s the chatter fetched %d of %d slices: %s of %s.\n",
+		took.Seconds(), m.LocalSlices, m.Slices, localShare(m), units.Bytes(m.Bytes))
+	if m.Engine == manifest.EngineSynth {
+		fmt.Fprintln(a.stdout, "The model is synthetic: its replies are words, but not language.")
+	}
+	return nil
+}

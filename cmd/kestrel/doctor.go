@@ -1,0 +1,41 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kestrel-commons/kestrel/internal/doctor"
+)
+
+func (a *app) doctorCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "doctor",
+		Short:   "Check the trackers, your router, the disk and the engines",
+		Example: "  kestrel doctor\n  kestrel doctor --listen :4200",
+		Args:    takes(0, 0),
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			findings := doctor.Examine(cmd.Context(), doctor.Config{
+				Invite: a.invite, Listen: a.listen, DataDir: a.dataDir, HeadroomBytes: int64(a.headroom),
+			})
+			err := a.report(map[string]any{"findings": findings}, func(w io.Writer) {
+				for _, f := range findings {
+					fmt.Fprintf(w, "%s\t%s\t%s\n", f.Verdict, f.Subject, f.Found)
+					if f.Advice != "" {
+						fmt.Fprintf(w, "\t\t%s\n", f.Advice)
+					}
+				}
+			})
+			if slices.ContainsFunc(findings, func(f doctor.Finding) bool { return f.Verdict == doctor.Failed }) {
+				return errors.Join(err, errors.New("chats will not work until the failures above are mended"))
+			}
+			return err
+		},
+	}
+	a.chatterFlags(cmd)
+	a.jsonFlag(cmd)
+	return cmd
+}

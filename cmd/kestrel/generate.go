@@ -1,0 +1,35 @@
+package main
+
+import (
+	"github.com/spf13/cobra"
+
+	"github.com/kestrel-commons/kestrel/internal/engine/synth"
+	"github.com/kestrel-commons/kestrel/internal/units"
+)
+
+func (a *app) generateCommand() *cobra.Command {
+	spec := synth.DefaultSpec()
+	sliceBytes, denseBytes := units.Bytes(spec.SliceBytes), units.Bytes(spec.DenseBytes)
+	cmd := &cobra.Command{
+		Use:   "generate FILE",
+		Short: "Write a synthetic model, for trying a swarm out",
+		Long: `Generate writes a GGUF file that is laid out and routed like a real mixture-of-experts model.
+Its replies depend on every byte that they use, and are the same on any machine. They are not language.`,
+		Example: "  kestrel generate synth.gguf\n  kestrel generate --layers 4 --experts 16 --slice 21MB small.gguf",
+		Args:    takes(1, 1),
+		RunE: func(_ *cobra.Command, args []string) error {
+			spec.SliceBytes, spec.DenseBytes = int(sliceBytes), int(denseBytes)
+			spec.Routing.Hot = min(spec.Routing.Hot, spec.Experts)
+			return synth.Generate(args[0], spec)
+		},
+	}
+	flags := cmd.Flags()
+	flags.IntVar(&spec.Layers, "layers", spec.Layers, "the number of layers")
+	flags.IntVar(&spec.Experts, "experts", spec.Experts, "the number of experts in a layer")
+	flags.IntVar(&spec.TopK, "top-k", spec.TopK, "how many of them a token picks")
+	flags.Var(&sliceBytes, "slice", "the size of an expert")
+	flags.Var(&denseBytes, "dense", "the size of the weights that every token needs")
+	flags.Float64Var(&spec.Routing.HotShare, "hot-share", spec.Routing.HotShare, "the share of picks that go to a layer's few hot experts")
+	flags.Uint64Var(&spec.Seed, "seed", spec.Seed, "fixes the weights")
+	return cmd
+}

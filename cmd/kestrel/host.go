@@ -1,0 +1,59 @@
+package main
+
+import (
+	"context"
+	"net"
+	"net/http"
+	"strconv"
+
+	"github.com/spf13/cobra"
+)
+
+func (a *app) hostCommand() *cobra.Command {
+	var opts trackerOptions
+	cmd := &cobra.Command{
+		Use:   "host",
+		Short: "Run your swarm's tracker and seed together",
+		Long: `Host is all that a swarm needs of its operator. The tracker listens on the port that the invite names,
+and the seed on the next one.`,
+		Example: "  kestrel host",
+		Args:    takes(0, 0),
+		RunE:    func(cmd *cobra.Command, _ []string) error { return a.host(cmd.Context(), opts) },
+	}
+	opts.flags(cmd)
+	a.networkFlags(cmd)
+	a.daemonFlags(cmd, trackerHTTP)
+	return cmd
+}
+
+func (a *app) host(ctx context.Context, opts trackerOptions) (err error) {
+	folder, err := a.operatorFolder()
+	if err != nil {
+		return err
+	}
+	invite, err := folder.Invite()
+	if err != nil {
+		return err
+	}
+	tracker, err := a.startTracker(ctx, invite, opts)
+	if err != nil {
+		return err
+	}
+	defer closeInto(&err, tracker)
+	ip, _, _ := net.SplitHostPort(a.listen) // none is any
+	seed, err := a.startSeed(ctx, folder, net.JoinHostPort(ip, strconv.Itoa(int(tracker.Host().Port())+1)))
+	if err != nil {
+		return err
+	}
+	defer closeInto(&err, seed)
+
+	server, err := a.listenHTTP(trackerHTTP, http.NewServeMux())
+	if err != nil {
+		return err
+	}
+	defer server.Close()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() { <-seed.Done(); cancel() }()
+	return a.stayUp(ctx, tracker, server, "The seed takes them on the next port. Volunteers join with:\n\n  kestrel join "+invite.String()+"\n")
+}

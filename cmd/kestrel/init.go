@@ -1,0 +1,70 @@
+package main
+
+import (
+	"fmt"
+	"net"
+	"path/filepath"
+	"strconv"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kestrel-commons/kestrel/internal/node"
+	"github.com/kestrel-commons/kestrel/internal/publish"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// defaultTrackerPort is where a tracker listens unless told otherwise. A seed takes the next one.
+const defaultTrackerPort = 4100
+
+func (a *app) initCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "init HOST[:PORT]",
+		Short: "Start a swarm: make its keys, and print its invite",
+		Long: `Init makes the key that signs the swarm's models, and names this machine as its first tracker and seed.
+HOST is how volunteers will reach it. Open PORT (4100) and the next one, for TCP and UDP.
+
+The signing key is operator/signing-*.pem in the data folder. Keep a copy. Only the commands that change the
+catalogue need it, so between those it can be kept off the server.`,
+		Example: "  kestrel init swarm.example.org",
+		Args:    takes(1, 1),
+		RunE: func(_ *cobra.Command, args []string) error {
+			addr, err := withPort(args[0])
+			if err != nil {
+				return err
+			}
+			trackerID, err := node.Identity(a.nodeDir(wire.Tracker))
+			if err != nil {
+				return err
+			}
+			seedID, err := node.Identity(a.nodeDir(wire.Seed))
+			if err != nil {
+				return err
+			}
+			folder, err := publish.Init(filepath.Join(a.dataDir, operatorDir), []wire.Peer{trackerAt(trackerID, addr)}, []wire.PeerID{seedID})
+			if err != nil {
+				return err
+			}
+			a.note("Next, `kestrel publish FILE` and `kestrel host`. Volunteers join with this invite:")
+			return a.reportInvite(folder)
+		},
+	}
+	a.jsonFlag(cmd)
+	return cmd
+}
+
+func trackerAt(id wire.PeerID, addrs ...string) wire.Peer {
+	return wire.Peer{ID: id, Role: wire.Tracker, Reach: wire.ReachDialable, Addrs: addrs}
+}
+
+// withPort checks a tracker's address, and gives it the default port if it has none.
+func withPort(addr string) (string, error) {
+	host, port, err := net.SplitHostPort(addr)
+	if err != nil {
+		host, port = strings.Trim(addr, "[]"), strconv.Itoa(defaultTrackerPort)
+	}
+	if n, err := strconv.ParseUint(port, 10, 16); err != nil || n == 0 || host == "" || strings.ContainsAny(host, "/@ ") {
+		return "", fmt.Errorf("%q is not an address such as swarm.example.org or 192.0.2.1:4100", addr)
+	}
+	return net.JoinHostPort(host, port), nil
+}

@@ -1,0 +1,38 @@
+package main
+
+import (
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kestrel-commons/kestrel/internal/control"
+	"github.com/kestrel-commons/kestrel/internal/durable"
+)
+
+func (a *app) joinCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "join INVITE",
+		Short:   "Remember a swarm, and list its models",
+		Example: "  kestrel join kestrel1…",
+		Args:    takes(1, 1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			a.join = args[0]
+			return a.withChatter(cmd.Context(), func(c control.Chatter) error {
+				// An invite is saved only once it has worked, so that a stale one cannot displace a good one.
+				models, err := c.List(cmd.Context())
+				if err != nil {
+					return err
+				}
+				if err := durable.WriteFile(filepath.Join(a.dataDir, inviteFile), []byte(a.join+"\n"), 0o600); err != nil {
+					return err
+				}
+				a.tellOfUploads()
+				a.note("Joined. Chat with `kestrel run MODEL`.\n")
+				return a.reportModels(models)
+			})
+		},
+	}
+	a.chatterFlags(cmd)
+	a.jsonFlag(cmd)
+	return cmd
+}

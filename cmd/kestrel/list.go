@@ -1,0 +1,43 @@
+package main
+
+import (
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kestrel-commons/kestrel/internal/control"
+	"github.com/kestrel-commons/kestrel/internal/node"
+	"github.com/kestrel-commons/kestrel/internal/units"
+)
+
+func (a *app) listCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "list",
+		Aliases: []string{"ls"},
+		Short:   "List the swarm's models, and how much of each is here",
+		Example: "  kestrel list --json",
+		Args:    takes(0, 0),
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			return a.withChatter(cmd.Context(), func(c control.Chatter) error {
+				models, err := c.List(cmd.Context())
+				if err != nil {
+					return err
+				}
+				return a.reportModels(models)
+			})
+		},
+	}
+	a.chatterFlags(cmd)
+	a.jsonFlag(cmd)
+	return cmd
+}
+
+func (a *app) reportModels(models []node.Model) error {
+	return a.report(map[string]any{"models": models}, func(w io.Writer) {
+		fmt.Fprintln(w, "NAME\tENGINE\tSIZE\tON THIS MACHINE")
+		for _, m := range models {
+			fmt.Fprintf(w, "%s\t%s\t%s\t%s\n", m.Name, m.Engine, units.Bytes(m.Bytes), localShare(m))
+		}
+	})
+}

@@ -1,0 +1,35 @@
+// Kestrel chats with mixture-of-experts models that nobody has downloaded, by fetching each expert from a swarm
+// when it is first needed. The same program donates disk to a swarm, and runs one.
+//
+// This package holds flags and printing only, one file to a verb.
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/signal"
+	"strings"
+	"syscall"
+)
+
+// exitInterrupted is what shells report for a process that Ctrl-C killed.
+const exitInterrupted = 130
+
+func main() {
+	// Only root can raise the buffer that this is about, and home links do not need it.
+	_ = os.Setenv("QUIC_GO_DISABLE_RECEIVE_BUFFER_WARNING", "true")
+
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	context.AfterFunc(ctx, stop) // a second signal kills at once
+
+	switch err := newRoot().ExecuteContext(ctx); {
+	case err == nil:
+	case ctx.Err() != nil:
+		fmt.Fprintln(os.Stderr, "kestrel: interrupted")
+		os.Exit(exitInterrupted)
+	default:
+		fmt.Fprintln(os.Stderr, "kestrel:", strings.Join(strings.Fields(err.Error()), " "))
+		os.Exit(1)
+	}
+}

@@ -1,0 +1,55 @@
+package main
+
+import (
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kestrel-commons/kestrel/internal/catalog"
+	"github.com/kestrel-commons/kestrel/internal/progress"
+	"github.com/kestrel-commons/kestrel/internal/publish"
+	"github.com/kestrel-commons/kestrel/internal/units"
+)
+
+func (a *app) publishCommand() *cobra.Command {
+	var (
+		name  string
+		chunk units.Bytes
+	)
+	cmd := &cobra.Command{
+		Use:   "publish FILE",
+		Short: "Sign a GGUF model into the catalogue",
+		Long: `Publish cuts a model into slices and signs their hashes, replacing any model of the same name.
+A running swarm picks it up at once. The seed serves from FILE itself, so leave it where it is.
+For a model in several parts, name any one of them.`,
+		Example: "  kestrel publish Qwen3-30B-A3B-Q4_K_M.gguf --name qwen3",
+		Args:    takes(1, 1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			folder, err := a.operatorFolder()
+			if err != nil {
+				return err
+			}
+			status := progress.NewLine(a.stderr)
+			m, err := folder.Publish(cmd.Context(), args[0], publish.Options{
+				Name: name, ChunkBytes: int(chunk),
+				Progress: func(done, total int64) {
+					status.Show(fmt.Sprintf("hashing · %s of %s", units.Bytes(done), units.Bytes(total)))
+				},
+			})
+			status.Clear()
+			if err != nil {
+				return err
+			}
+			return a.report(catalog.Entry(m), func(w io.Writer) {
+				fmt.Fprintf(w, "Published %s: %s in %d slices. `kestrel status` tells when it is ready to announce.\n",
+					m.Name(), units.Bytes(m.Bytes()), m.Len())
+			})
+		},
+	}
+	cmd.Flags().StringVar(&name, "name", "", "what users will call the model (default from the file's name)")
+	cmd.Flags().Var(&chunk, "chunk", "the size of the pieces that are verified alone (default 256KiB)")
+	hideZeroDefaults(cmd, "chunk")
+	a.jsonFlag(cmd)
+	return cmd
+}

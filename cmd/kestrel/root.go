@@ -1,0 +1,114 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"runtime/debug"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kestrel-commons/kestrel/internal/settings"
+)
+
+// version is set by the release build.
+var version string
+
+func newRoot() *cobra.Command {
+	cobra.EnableCommandSorting = false
+	a := new(app)
+	root := &cobra.Command{
+		Use:   "kestrel",
+		Short: "Chat with models that nobody has downloaded",
+		Long: `Kestrel runs mixture-of-experts models on your machine without downloading them first.
+It fetches each expert from other volunteers when a chat first needs it, checks it
+against the operator's signature, and keeps it. Your prompts never leave the machine.
+
+Flags that describe this machine can also be set in the environment (--max-upload is
+KESTREL_MAX_UPLOAD) or in config.toml in the data folder (max-upload = "5Mbit").`,
+		Example: `  kestrel demo
+  kestrel join INVITE
+  kestrel run MODEL "Why do kestrels hover?"
+  kestrel donate --disk 20GB`,
+		Version:           buildVersion(),
+		SilenceErrors:     true,
+		SilenceUsage:      true,
+		PersistentPreRunE: func(cmd *cobra.Command, _ []string) error { return a.configure(cmd) },
+	}
+	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {
+		return fmt.Errorf("%w; see `%s --help`", err, cmd.CommandPath())
+	})
+
+	flags := root.PersistentFlags()
+	flags.StringVar(&a.dataDir, "data", settings.DefaultDataDir(), "the `folder` for weights, keys and settings")
+	flags.StringVar(&a.configPath, "config", "", "the settings `file` (default config.toml in the data folder)")
+	flags.StringVar(&a.join, "join", "", "the swarm's `invite`, in place of the one saved by kestrel join")
+	flags.BoolVarP(&a.verbose, "verbose", "v", false, "log what happens, in detail")
+	flags.BoolVar(&a.tethered, "tethered", false, "exit when standard input ends")
+	flags.Lookup("tethered").Hidden = true
+	settings.Declare(flags, "data", "config", "join", "verbose")
+
+	group := func(title string, commands ...*cobra.Command) {
+		root.AddGroup(&cobra.Group{ID: title, Title: title})
+		for _, cmd := range commands {
+			cmd.GroupID = title
+			root.AddCommand(cmd)
+		}
+	}
+	group("Chat:", a.joinCommand(), a.runCommand(), a.serveCommand(), a.listCommand(), a.showCommand(),
+		a.pullCommand(), a.importCommand(), a.rmCommand())
+	group("Give:", a.donateCommand())
+	group("Run a swarm:", a.initCommand(), a.publishCommand(), a.hostCommand(), a.withdrawCommand(), a.inviteCommand(),
+		a.seedCommand(), a.trackerCommand(), a.trackersCommand(), a.rotateKeyCommand())
+	group("Look around:", a.demoCommand(), a.statusCommand(), a.doctorCommand(), a.generateCommand())
+	return root
+}
+
+// configure fills in the flags that the command line left out.
+func (a *app) configure(cmd *cobra.Command) error {
+	a.stdout, a.stderr = cmd.OutOrStdout(), cmd.ErrOrStderr()
+	if err := settings.FromEnvironment(cmd.Flags()); err != nil {
+		return err
+	}
+	if a.dataDir == "" {
+		return errors.New("this user has no home, so say where to keep data with --data")
+	}
+	if a.configPath == "" {
+		a.configPath = filepath.Join(a.dataDir, settings.FileName)
+	} else if _, err := os.Stat(a.configPath); err != nil {
+		return err
+	}
+	if a.tethered {
+		// The demo holds the other end, so its nodes go with it even if it is killed.
+		go func() {
+			_, _ = io.Copy(io.Discard, cmd.InOrStdin())
+			os.Exit(1)
+		}()
+	}
+	return settings.FromFile(cmd.Flags(), a.configPath, func(key string) bool { return isSetting(cmd.Root(), key) })
+}
+
+// isSetting reports whether any command takes a setting of this name.
+func isSetting(root *cobra.Command, name string) bool {
+	return slices.ContainsFunc(root.Commands(), func(c *cobra.Command) bool { return settings.IsSetting(c.Flag(name)) })
+}
+
+func buildVersion() string {
+	if info, ok := debug.ReadBuildInfo(); ok && version == "" {
+		return info.Main.Version
+	}
+	return version
+}
+
+// takes checks the number of a command's arguments, and shows what they are if it is wrong.
+func takes(least, most int) cobra.PositionalArgs {
+	return func(cmd *cobra.Command, args []string) error {
+		if len(args) < least || len(args) > most {
+			return fmt.Errorf("usage: %s", cmd.UseLine())
+		}
+		return nil
+	}
+}

@@ -1,0 +1,110 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"math"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kestrel-commons/kestrel/internal/control"
+	"github.com/kestrel-commons/kestrel/internal/engine"
+	"github.com/kestrel-commons/kestrel/internal/manifest"
+	"github.com/kestrel-commons/kestrel/internal/node"
+	"github.com/kestrel-commons/kestrel/internal/progress"
+	"github.com/kestrel-commons/kestrel/internal/reference"
+	"github.com/kestrel-commons/kestrel/internal/units"
+)
+
+func (a *app) runCommand() *cobra.Command {
+	var (
+		file, system string
+		talk         conversation
+	)
+	cmd := &cobra.Command{
+		Use:   "run MODEL [PROMPT]",
+		Short: "Chat with a model",
+		Long: `Run writes the model's reply, and nothing else, to standard output. Without a prompt it reads one
+from standard input or, in a terminal, holds a conversation.
+
+With --file it runs a full local copy instead, and takes no MODEL. The reply is the same, byte for byte.`,
+		Example: `  kestrel run synth "Why do kestrels hover?"
+  kestrel run synth
+  kestrel run --file synth.gguf "Why do kestrels hover?"`,
+		ValidArgsFunction: a.completeModel,
+		RunE: func(cmd *cobra.Command, args []string) error {
+			if talk.request.MaxTokens < 0 || talk.request.Temperature < 0 || talk.request.TopP < 0 || talk.request.TopP > 1 {
+				return errors.New("--max-tokens and --temperature cannot be negative, and --top-p is from 0 to 1")
+			}
+			talk.in, talk.out, talk.notes, talk.status = cmd.InOrStdin(), a.stdout, a.stderr, progress.NewLine(a.stderr)
+			if system != "" {
+				talk.request.Messages = []engine.Message{{Role: "system", Content: system}}
+			}
+			if file != "" {
+				return runFile(cmd.Context(), &talk, file, strings.Join(args, " "))
+			}
+			if err := takes(1, math.MaxInt)(cmd, args); err != nil {
+				return err
+			}
+			return a.withChatter(cmd.Context(), func(c control.Chatter) error {
+				return a.runModel(cmd.Context(), &talk, c, args[0], strings.Join(args[1:], " "))
+			})
+		},
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&file, "file", "", "run this full local `GGUF` file, without any swarm")
+	flags.StringVar(&system, "system", "", "the system `message`")
+	flags.IntVar(&talk.request.MaxTokens, "max-tokens", 0, "end each reply after this many tokens")
+	flags.Float64Var(&talk.request.Temperature, "temperature", 0, "sample at this temperature, instead of taking the likeliest token")
+	flags.Float64Var(&talk.request.TopP, "top-p", 0, "sample only from this share of the probability")
+	flags.Int64Var(&talk.request.Seed, "seed", 0, "the seed for sampling")
+	a.chatterFlags(cmd)
+	return cmd
+}
+
+func runFile(ctx context.Context, talk *conversation, path, prompt string) error {
+	e, err := reference.Open(path)
+	if err != nil {
+		return err
+	}
+	talk.chat = e.Chat
+	err = talk.hold(ctx, prompt)
+	return errors.Join(err, e.Close())
+}
+
+func (a *app) runModel(ctx context.Context, talk *conversation, c control.Chatter, model, prompt string) error {
+	forecast, err := c.Forecast(ctx, model)
+	if err != nil {
+		return err
+	}
+	a.tellOfUploads()
+	if forecast.First {
+		a.tellForecast(forecast)
+	}
+	likelyBytes := forecast.LikelyBytes
+	talk.chat = func(ctx context.Context, req engine.Request, emit func(string) error) (engine.Result, error) {
+		defer talk.status.Follow(ctx, c.Progress, likelyBytes)()
+		likelyBytes = 0 // it was the first turn's
+		return c.Chat(ctx, model, req, emit)
+	}
+	return talk.hold(ctx, prompt)
+}
+
+func (a *app) tellForecast(f node.Forecast) {
+	if f.LikelyBytes > f.LeastBytes {
+		a.note("A first chat with %s is likely to download %s or more of its %s. Later chats reuse that.",
+			f.Model.Name, units.Bytes(f.LikelyBytes), units.Bytes(f.Model.Bytes))
+	} else {
+		a.note("A first chat with %s downloads %s of its %s, and then each expert that it uses. Later chats reuse that.",
+			f.Model.Name, units.Bytes(f.LeastBytes), units.Bytes(f.Model.Bytes))
+	}
+	if f.RoomBytes < f.LikelyBytes {
+		a.note("The disk has room for only %s, so some weights will be fetched again and again.", units.Bytes(f.RoomBytes))
+	} else {
+		a.note("The disk has room for %s.", units.Bytes(f.RoomBytes))
+	}
+	if f.Model.Engine == manifest.EngineSynth {
+		a.note("This model is synthetic: its replies are words, but not language.")
+	}
+}

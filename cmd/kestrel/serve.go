@@ -1,0 +1,98 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kestrel-commons/kestrel/internal/api"
+	"github.com/kestrel-commons/kestrel/internal/catalog"
+	"github.com/kestrel-commons/kestrel/internal/control"
+	"github.com/kestrel-commons/kestrel/internal/directory"
+	"github.com/kestrel-commons/kestrel/internal/engine"
+	"github.com/kestrel-commons/kestrel/internal/node"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+func (a *app) serveCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "serve",
+		Short: "Offer the swarm's models through OpenAI's API, and a chat page",
+		Long: `Serve answers /v1/models and /v1/chat/completions for any chat program, and keeps a chatter running
+between chats. Other commands on the same data folder use that chatter, and its settings.`,
+		Example: "  kestrel serve\n  kestrel serve --http 0.0.0.0:8080 --api-key SECRET",
+		Args:    takes(0, 0),
+		RunE:    func(cmd *cobra.Command, _ []string) error { return a.serve(cmd.Context()) },
+	}
+	a.chatterFlags(cmd)
+	a.daemonFlags(cmd, volunteerHTTP)
+	return cmd
+}
+
+func (a *app) serve(ctx context.Context) (err error) {
+	invite, err := a.invite()
+	if err != nil {
+		return err
+	}
+	lock, err := node.Lock(a.dataDir)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	n, err := node.Start(ctx, a.nodeConfig(wire.Chatter, invite, a.daemonLog()))
+	if err != nil {
+		return err
+	}
+	defer closeInto(&err, n)
+	return a.volunteer(ctx, n, invite, func() (*node.Node, error) { return n, nil })
+}
+
+// volunteer keeps n up, and meanwhile offers a chatter through the API and to other commands.
+func (a *app) volunteer(ctx context.Context, n *node.Node, invite catalog.Invite, chatter func() (*node.Node, error)) (err error) {
+	mux := http.NewServeMux()
+	mux.Handle("/v1/", api.New(backend{n, chatter}))
+	server, err := a.listenHTTP(volunteerHTTP, mux)
+	if err != nil {
+		return err
+	}
+	defer server.Close()
+	offer, err := control.Offer(a.dataDir, invite.Key[:], func() (control.Chatter, error) { return chatter() })
+	if err != nil {
+		return err
+	}
+	defer offer.Close()
+	if n.Self().Role == wire.Chatter {
+		a.tellOfUploads()
+	}
+	return a.stayUp(ctx, n, server, fmt.Sprintf("Point chat programs at %s/v1. Ctrl-C stops it.", server.URL()))
+}
+
+// backend is a volunteer as the API sees it.
+type backend struct {
+	node    *node.Node
+	chatter func() (*node.Node, error)
+}
+
+func (b backend) Models(ctx context.Context) ([]string, error) {
+	models, err := b.node.List(ctx)
+	names := make([]string, len(models))
+	for i, model := range models {
+		names[i] = model.Name
+	}
+	return names, err
+}
+
+func (b backend) Chat(ctx context.Context, model string, req engine.Request, emit func(string) error) (engine.Result, error) {
+	chatter, err := b.chatter()
+	if err != nil {
+		return engine.Result{}, err
+	}
+	result, err := chatter.Chat(ctx, model, req, emit)
+	if errors.Is(err, directory.ErrUnknownModel) {
+		err = fmt.Errorf("%w %q", api.ErrUnknownModel, model)
+	}
+	return result, err
+}

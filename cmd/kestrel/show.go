@@ -1,0 +1,40 @@
+package main
+
+import (
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kestrel-commons/kestrel/internal/control"
+	"github.com/kestrel-commons/kestrel/internal/units"
+)
+
+func (a *app) showCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:               "show MODEL",
+		Short:             "Describe a model",
+		Example:           "  kestrel show synth",
+		Args:              takes(1, 1),
+		ValidArgsFunction: a.completeModel,
+		RunE: func(cmd *cobra.Command, args []string) error {
+			return a.withChatter(cmd.Context(), func(c control.Chatter) error {
+				m, err := c.Show(cmd.Context(), args[0])
+				if err != nil {
+					return err
+				}
+				return a.report(m, func(w io.Writer) {
+					fmt.Fprintf(w, "name\t%s\nengine\t%s\n", m.Name, m.Engine)
+					fmt.Fprintf(w, "experts\t%d in each of %d layers\n", m.Experts, m.Layers)
+					fmt.Fprintf(w, "size\t%s in %d slices\n", units.Bytes(m.Bytes), m.Slices)
+					fmt.Fprintf(w, "every chat needs\t%s\n", units.Bytes(m.DenseBytes))
+					fmt.Fprintf(w, "on this machine\t%s in %d slices\n", localShare(m), m.LocalSlices)
+					fmt.Fprintf(w, "manifest\t%s\n", m.Manifest)
+				})
+			})
+		},
+	}
+	a.chatterFlags(cmd)
+	a.jsonFlag(cmd)
+	return cmd
+}

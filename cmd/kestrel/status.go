@@ -1,0 +1,75 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kestrel-commons/kestrel/internal/node"
+	"github.com/kestrel-commons/kestrel/internal/placement"
+	"github.com/kestrel-commons/kestrel/internal/units"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+const statusTimeout = 10 * time.Second
+
+func (a *app) statusCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "status",
+		Short: "Show how well the swarm keeps each model",
+		Long: `Status asks a tracker how many copies donors hold of each model's rarest slice.
+With three, a model survives the loss of the seed and any two donors, and is ready to announce.`,
+		Example: "  kestrel status\n  kestrel status --join INVITE --json",
+		Args:    takes(0, 0),
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			invite, err := a.invite()
+			if err != nil {
+				return err
+			}
+			ctx, cancel := context.WithTimeout(cmd.Context(), statusTimeout)
+			defer cancel()
+			status, err := node.Status(ctx, invite.Trackers...)
+			if err != nil {
+				return err
+			}
+			if status.Models == nil {
+				status.Models = []wire.ModelStatus{}
+			}
+			return a.report(status, func(w io.Writer) { writeStatus(w, status) })
+		},
+	}
+	a.jsonFlag(cmd)
+	return cmd
+}
+
+func writeStatus(w io.Writer, s *wire.Status) {
+	fmt.Fprintln(w, "MODEL\tSIZE\tSLICES\tLEAST COPIES\tSTATE")
+	for _, m := range s.Models {
+		fmt.Fprintf(w, "%s\t%s\t%d\t%d\t%s\n", m.Name, units.Bytes(m.Bytes), m.Slices, m.LeastCopies, modelState(s, m))
+	}
+	fmt.Fprintln(w, "\nPEERS\tREACH\tCOUNT")
+	for _, c := range s.Peers {
+		fmt.Fprintf(w, "%ss\t%s\t%d\n", c.Role, c.Reach, c.Count)
+	}
+	fmt.Fprintf(w, "\nDonors give %s, of which %s is free.\n", units.Bytes(s.DiskBytes), units.Bytes(s.FreeBytes))
+}
+
+func modelState(s *wire.Status, m wire.ModelStatus) string {
+	switch {
+	case m.LeastCopies >= placement.Floor:
+		return "ready to announce"
+	case !s.Ready:
+		return "unknown: the tracker has only just started"
+	}
+	var causes []string
+	for cause, count := range m.ByCause {
+		if count > 0 {
+			causes = append(causes, fmt.Sprintf("%s: %d", wire.Cause(cause), count))
+		}
+	}
+	return fmt.Sprintf("%d slices short of %d copies (%s)", m.AtRisk, placement.Floor, strings.Join(causes, ", "))
+}

@@ -1,0 +1,85 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net"
+	"net/http"
+	"slices"
+	"strconv"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kestrel-commons/kestrel/internal/catalog"
+	"github.com/kestrel-commons/kestrel/internal/node"
+	"github.com/kestrel-commons/kestrel/internal/settings"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// trackerOptions are the flags that only a tracker has.
+type trackerOptions struct{ newSwarm, unpaced bool }
+
+func (o *trackerOptions) flags(cmd *cobra.Command) {
+	flags := cmd.Flags()
+	flags.BoolVar(&o.newSwarm, "new-swarm", false, "skip the wait for donors to report, at a swarm's very first start")
+	flags.BoolVar(&o.unpaced, "unpaced", false, "have extra copies made as fast as links allow, as suits a LAN")
+	settings.Declare(flags, "unpaced")
+}
+
+func (a *app) trackerCommand() *cobra.Command {
+	var opts trackerOptions
+	cmd := &cobra.Command{
+		Use:   "tracker",
+		Short: "Run a tracker alone",
+		Long: `A tracker knows who holds what, tells donors what to keep, and introduces peers that are behind routers.
+It must be reachable from outside. It keeps nothing of value on disk but its identity.`,
+		Example: "  kestrel tracker --join INVITE",
+		Args:    takes(0, 0),
+		RunE: func(cmd *cobra.Command, _ []string) (err error) {
+			invite, err := a.invite()
+			if err != nil {
+				return err
+			}
+			n, err := a.startTracker(cmd.Context(), invite, opts)
+			if err != nil {
+				return err
+			}
+			defer closeInto(&err, n)
+			server, err := a.listenHTTP(trackerHTTP, http.NewServeMux())
+			if err != nil {
+				return err
+			}
+			defer server.Close()
+			advice := "Ctrl-C stops it."
+			if id := n.Self().ID; !slices.ContainsFunc(n.Library().Trackers(), func(t wire.Peer) bool { return t.ID == id }) {
+				advice = fmt.Sprintf("If it is new, the operator must run: kestrel trackers --add %x@HOST:%d", id[:], n.Host().Port())
+			}
+			return a.stayUp(cmd.Context(), n, server, advice)
+		},
+	}
+	opts.flags(cmd)
+	a.networkFlags(cmd)
+	a.daemonFlags(cmd, trackerHTTP)
+	return cmd
+}
+
+func (a *app) startTracker(ctx context.Context, invite catalog.Invite, opts trackerOptions) (*node.Node, error) {
+	cfg := a.nodeConfig(wire.Tracker, invite, a.daemonLog())
+	id, err := node.Identity(cfg.DataDir)
+	if err != nil {
+		return nil, err
+	}
+	port := strconv.Itoa(defaultTrackerPort)
+	for _, t := range invite.Trackers {
+		if t.ID == id && len(t.Addrs) > 0 {
+			_, port, _ = net.SplitHostPort(t.Addrs[0])
+		}
+	}
+	cfg.Listen, cfg.NewSwarm = cmp.Or(cfg.Listen, ":"+port), opts.newSwarm
+	n, err := node.Start(ctx, cfg)
+	if err == nil {
+		n.Tracker().SetUnpaced(opts.unpaced)
+	}
+	return n, err
+}

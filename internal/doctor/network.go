@@ -1,0 +1,66 @@
+package doctor
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/node"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+const (
+	trackerTimeout = 10 * time.Second
+	reachTimeout   = 15 * time.Second
+
+	forwardAdvice = "To serve more peers, turn on UPnP, or forward a port (TCP and UDP) and name it with --listen :PORT."
+)
+
+func checkSwarm(ctx context.Context, cfg Config) []Finding {
+	invite, err := cfg.Invite()
+	if err != nil {
+		return []Finding{found("invite", Failed, "%v", err)}
+	}
+	findings := make([]Finding, len(invite.Trackers))
+	var checks sync.WaitGroup
+	for i, tracker := range invite.Trackers {
+		checks.Go(func() { findings[i] = checkTracker(ctx, tracker) })
+	}
+	checks.Wait()
+	if !slices.ContainsFunc(findings, func(f Finding) bool { return f.Verdict == OK }) {
+		return append(findings, found("swarm", Failed, "no tracker answers, so only weights that are already here can be used").
+			advise("Check this machine's connection and firewall, and ask the operator for a current invite."))
+	}
+	return append(findings, checkReach(ctx, cfg.Listen, invite.Trackers))
+}
+
+func checkTracker(ctx context.Context, tracker wire.Peer) Finding {
+	ctx, cancel := context.WithTimeout(ctx, trackerTimeout)
+	defer cancel()
+	where := strings.Join(tracker.Addrs, ", ")
+	status, err := node.Status(ctx, tracker)
+	if err != nil {
+		return found("tracker", Warning, "%s does not answer", where)
+	}
+	return found("tracker", OK, "%s answers; models: %d, donors: %d", where, len(status.Models), status.Donors)
+}
+
+func checkReach(ctx context.Context, listen string, trackers []wire.Peer) Finding {
+	ctx, cancel := context.WithTimeout(ctx, reachTimeout)
+	defer cancel()
+	reach, err := node.Reach(ctx, listen, trackers)
+	switch {
+	case err != nil:
+		return found("router", Warning, "not tested: %v", err).advise("If kestrel is running on that port, stop it and try again.")
+	case reach == wire.ReachDialable:
+		return found("router", OK, "peers can dial this machine")
+	case reach == wire.ReachCone:
+		return found("router", OK, "behind NAT, which most peers can punch through").advise(forwardAdvice)
+	case reach == wire.ReachSymmetric:
+		return found("router", Warning, "behind a strict NAT: other peers behind NAT need a relay to get here").advise(forwardAdvice)
+	default:
+		return found("router", Warning, "no tracker gave a verdict in %v", reachTimeout).advise("Try again in a minute.")
+	}
+}

@@ -1,0 +1,52 @@
+package node
+
+import (
+	"context"
+	"sync"
+)
+
+// Lazy is a node that starts when it is first wanted. A donor's owner may never chat.
+type Lazy struct {
+	cfg Config
+
+	mu     sync.Mutex
+	node   *Node
+	closed bool
+}
+
+// NewLazy returns a node that has not started.
+func NewLazy(cfg Config) *Lazy { return &Lazy{cfg: cfg} }
+
+// Get returns the node, starting it if need be.
+func (l *Lazy) Get() (_ *Node, err error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.closed {
+		return nil, errClosed
+	}
+	if l.node == nil {
+		l.node, err = Start(context.Background(), l.cfg)
+	}
+	return l.node, err
+}
+
+// MovedBytes is Node.MovedBytes, or zero if it has not started.
+func (l *Lazy) MovedBytes() int64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.node == nil {
+		return 0
+	}
+	return l.node.MovedBytes()
+}
+
+// Close closes the node if it has started, and otherwise sees that it never does.
+func (l *Lazy) Close() error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.closed = true
+	if l.node == nil {
+		return nil
+	}
+	return l.node.Close()
+}

@@ -1,0 +1,45 @@
+package node
+
+import (
+	"context"
+	"crypto/ed25519"
+
+	"github.com/kestrel-commons/kestrel/internal/directory"
+	"github.com/kestrel-commons/kestrel/internal/network"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// Status asks the trackers how their swarm is doing. It needs no data folder, and does not join.
+func Status(ctx context.Context, trackers ...wire.Peer) (*wire.Status, error) {
+	host, err := visitor("", nil)
+	if err != nil {
+		return nil, err
+	}
+	defer host.Close()
+	return directory.Status(ctx, host, trackers)
+}
+
+// Reach has the trackers test how a node that listens at listen can be reached. It is unknown if ctx ends first.
+func Reach(ctx context.Context, listen string, trackers []wire.Peer) (wire.Reach, error) {
+	host, err := visitor(listen, trackers)
+	if err != nil {
+		return wire.ReachUnknown, err
+	}
+	defer host.Close()
+	for changed := host.Changed(); host.Self().Reach == wire.ReachUnknown && ctx.Err() == nil; changed = host.Changed() {
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+	}
+	return host.Self().Reach, nil
+}
+
+// visitor returns a host with an identity that is used once.
+func visitor(listen string, trackers []wire.Peer) (*network.Host, error) {
+	_, key, err := ed25519.GenerateKey(nil)
+	if err != nil {
+		return nil, err
+	}
+	return network.New(network.Config{Key: key, Listen: listen, Trackers: trackers, NoRelay: true})
+}
