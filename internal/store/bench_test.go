@@ -3,7 +3,10 @@ package store
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/manifest"
 )
@@ -26,16 +29,16 @@ func perChunk(b *testing.B, chunksPerOp int) {
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/1e3/float64(b.N*chunksPerOp), "µs/chunk")
 }
 
-func benchmarkReads(b *testing.B, slices, chunkBytes, run int) {
+func benchmarkReads(b *testing.B, files, chunkBytes, run int) {
 	s := openDir(b, b.TempDir(), Options{})
-	samples := make([]sample, slices)
+	samples := make([]sample, files)
 	for i := range samples {
 		samples[i] = sizedSample(i, benchChunks*chunkBytes, chunkBytes)
 	}
 	mustAdd(b, s, samples...)
 	buf := make([]byte, run*chunkBytes)
 	for b.Loop() {
-		if _, err := s.ReadChunks(samples[rand.N(slices)].Slice, rand.N(benchChunks-run), run, buf); err != nil {
+		if _, err := s.ReadChunks(samples[rand.N(files)].Slice, rand.N(benchChunks-run), run, buf); err != nil {
 			b.Fatal(err)
 		}
 	}
@@ -89,5 +92,52 @@ func BenchmarkCommit(b *testing.B) {
 			}
 			b.ReportMetric(float64(b.Elapsed().Microseconds())/float64(b.N*batch), "µs/slice")
 		})
+	}
+}
+
+// In the lab thousands of stores share one file system, and so one journal. This
+// has 500 take 1,500 slices a second, the peak of the largest scenario, and
+// measures how long a fetch is held up by the others' syncs.
+func BenchmarkCrowdedDisk(b *testing.B) {
+	const stores, slicesEach, gap = 500, 15, time.Second / 3
+	var mu sync.Mutex
+	var filling, committing []time.Duration
+	note := func(list *[]time.Duration, since time.Time) {
+		mu.Lock()
+		defer mu.Unlock()
+		*list = append(*list, time.Since(since))
+	}
+	for b.Loop() {
+		var wg sync.WaitGroup
+		for range stores {
+			s, wholeAt := openDir(b, b.TempDir(), Options{}), new(sync.Map)
+			s.Watch(func(e Event) {
+				if at, ok := wholeAt.Load(e.Hash); ok {
+					note(&committing, at.(time.Time))
+				}
+			})
+			wg.Go(func() {
+				for i := range slicesEach {
+					x := sizedSample(i, benchChunks*262, 8*262)
+					time.Sleep(rand.N(2 * gap))
+					began := time.Now()
+					if err := add(s, x, x.Chunks()); err != nil {
+						b.Error(err)
+					}
+					note(&filling, began)
+					wholeAt.Store(x.Hash, time.Now())
+				}
+				s.Close()
+			})
+		}
+		wg.Wait()
+	}
+	mu.Lock()
+	defer mu.Unlock()
+	for name, times := range map[string][]time.Duration{"fill": filling, "stored": committing} {
+		slices.Sort(times)
+		for _, p := range []int{50, 99} {
+			b.ReportMetric(times[len(times)*p/100].Seconds()*1000, fmt.Sprintf("%s-p%d-ms", name, p))
+		}
 	}
 }

@@ -119,6 +119,13 @@ func (o *Origin) List() []manifest.Hash {
 	return slices.Collect(maps.Keys(o.heldLocked()))
 }
 
+// Damaged returns how many slices are withheld because they failed their check.
+func (o *Origin) Damaged() int {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return len(o.rotten)
+}
+
 func (o *Origin) heldLocked() map[manifest.Hash]bool {
 	held := make(map[manifest.Hash]bool)
 	for _, s := range o.sources {

@@ -92,7 +92,7 @@ func TestOriginWithdrawsRotUntilTheFileIsRestored(t *testing.T) {
 		want(t, err, ErrRotten)
 		time.Sleep(3 * healInterval)
 		events(Event{x.Hash, Dropped})
-		if o.Has(x.Hash) {
+		if o.Has(x.Hash) || o.Damaged() != 1 {
 			t.Error("the slice is still offered")
 		}
 		wantReadable(t, o, samples[5])

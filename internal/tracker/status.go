@@ -1,8 +1,11 @@
 package tracker
 
 import (
+	"math"
+	"slices"
 	"time"
 
+	"github.com/kestrel-commons/kestrel/internal/manifest"
 	"github.com/kestrel-commons/kestrel/internal/placement"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
@@ -67,4 +70,33 @@ func (t *Tracker) modelStatus() []wire.ModelStatus {
 		models = append(models, status)
 	}
 	return models
+}
+
+// Copies returns how many copies each slice of a model has, up to 255, or nil
+// if the model is not indexed.
+func (t *Tracker) Copies(model manifest.ModelID) (copies []uint8) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, m := range t.index.Models() {
+		if m.Layout.ID() != model {
+			continue
+		}
+		for i := range m.Slices {
+			copies = append(copies, uint8(min(t.index.Copies(&m.Slices[i]), math.MaxUint8)))
+		}
+	}
+	return copies
+}
+
+// SeedBytesPerS returns how fast the operator's seeds say that they are sending.
+func (t *Tracker) SeedBytesPerS() (total int64) {
+	named := t.cfg.Library.Catalog().Seeds
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for p := range t.index.Peers() {
+		if p.Role == wire.Seed && slices.Contains(named, p.ID) {
+			total += int64(float64(min(p.UpBytesPerS, maxBelievedBytes)) * p.Load)
+		}
+	}
+	return total
 }
