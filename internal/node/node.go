@@ -67,6 +67,7 @@ type Node struct {
 	library   *library.Library
 	host      *network.Host
 	store     *store.Store
+	origin    *store.Origin
 	directory *directory.Directory
 	exchange  *exchange.Exchange
 	tracker   *tracker.Tracker
@@ -142,6 +143,9 @@ func (n *Node) Host() *network.Host { return n.host }
 
 // Store returns a chatter's or a donor's slices.
 func (n *Node) Store() *store.Store { return n.store }
+
+// Origin returns a seed's slices.
+func (n *Node) Origin() *store.Origin { return n.origin }
 
 // Directory returns the node's client of the trackers, unless it is one.
 func (n *Node) Directory() *directory.Directory { return n.directory }

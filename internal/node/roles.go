@@ -26,23 +26,23 @@ func (n *Node) startSeed() error {
 	if err != nil {
 		return err
 	}
-	origin := store.NewOrigin()
-	n.own(origin)
-	n.startPeer(origin)
+	n.origin = store.NewOrigin()
+	n.own(n.origin)
+	n.startPeer(n.origin)
 	n.tasks.Go(func() {
-		folder.Follow(n.ctx, n.log, func(s publish.Snapshot) error { return n.serve(origin, s) })
+		folder.Follow(n.ctx, n.log, n.serve)
 	})
 	return nil
 }
 
 // serve makes a seed offer what the operator has published. The files come first, so that the swarm never
 // hears of a model whose seed cannot yet send it.
-func (n *Node) serve(origin *store.Origin, s publish.Snapshot) error {
+func (n *Node) serve(s publish.Snapshot) error {
 	sources := make([]store.Source, len(s.Sources))
 	for i, source := range s.Sources {
 		sources[i] = store.Source{Manifest: source.Manifest, Paths: source.Paths, ChunkHashes: source.ChunkHashes}
 	}
-	errs := []error{origin.Set(sources...)}
+	errs := []error{n.origin.Set(sources...)}
 	_, err := n.library.Offer(s.Envelope)
 	errs = append(errs, err)
 	for _, source := range sources {

@@ -1,0 +1,65 @@
+// Package monitor tells machines how a node is doing: Prometheus metrics, and a
+// health check. It only reads figures that nodes keep anyway, when it is asked,
+// so a node that nobody monitors pays nothing.
+package monitor
+
+import (
+	"encoding/json"
+	"net/http"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/kestrel-commons/kestrel/internal/node"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// Mount adds /metrics and /healthz to mux, for the nodes of this process. No two
+// of them may have the same role.
+func Mount(mux *http.ServeMux, nodes ...*node.Node) {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	for _, n := range nodes {
+		registry.MustRegister(collector{n})
+	}
+	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
+	mux.Handle("GET /healthz", health(nodes))
+}
+
+// health answers 200 if every node can do its whole job, and otherwise 503 and
+// why. Nodes get over all of these problems by themselves, so they are no reason
+// for a restart.
+type health []*node.Node
+
+func (h health) ServeHTTP(w http.ResponseWriter, _ *http.Request) {
+	problems := []string{}
+	for _, n := range h {
+		if problem := problemOf(n); problem != "" {
+			problems = append(problems, n.Self().Role.String()+": "+problem)
+		}
+	}
+	w.Header().Set("Content-Type", "application/json")
+	if len(problems) > 0 {
+		w.WriteHeader(http.StatusServiceUnavailable)
+	}
+	_ = json.NewEncoder(w).Encode(map[string]any{"ok": len(problems) == 0, "problems": problems})
+}
+
+func problemOf(n *node.Node) string {
+	if t := n.Tracker(); t != nil {
+		if !t.Status().Ready {
+			return "catching up with the swarm"
+		}
+		return ""
+	}
+	switch {
+	case n.Directory().Trackers() == 0:
+		return "no tracker answers"
+	case n.Donor() != nil && n.Donor().Stats().Standing != wire.Keeping:
+		return n.Donor().Stats().Standing.String() + ", so its copies do not count"
+	case n.Origin() != nil && n.Origin().Damaged() > 0:
+		return "some slices are damaged; restore the model's files"
+	}
+	return ""
+}

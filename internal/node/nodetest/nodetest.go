@@ -1,0 +1,95 @@
+// Package nodetest runs a small swarm inside a test: real nodes, on loopback
+// sockets and temporary folders.
+package nodetest
+
+import (
+	"net"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/catalog"
+	"github.com/kestrel-commons/kestrel/internal/engine/synth"
+	"github.com/kestrel-commons/kestrel/internal/manifest"
+	"github.com/kestrel-commons/kestrel/internal/node"
+	"github.com/kestrel-commons/kestrel/internal/publish"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// Swarm is a tracker and a seed with one synthetic model.
+type Swarm struct {
+	Tracker, Seed *node.Node
+	Model         *manifest.Manifest
+	File          string // the model's full copy
+
+	t      *testing.T
+	invite catalog.Invite
+}
+
+// New starts a swarm that lasts as long as the test.
+func New(t *testing.T) *Swarm {
+	t.Helper()
+	s := &Swarm{t: t, File: filepath.Join(t.TempDir(), "model.gguf")}
+	spec := synth.DefaultSpec()
+	spec.Layers, spec.Experts, spec.SliceBytes, spec.DenseBytes = 4, 16, 2000, 4000
+	s.must(synth.Generate(s.File, spec))
+
+	trackerDir, seedDir, operatorDir := t.TempDir(), t.TempDir(), t.TempDir()
+	tracker := wire.Peer{ID: s.identity(trackerDir), Role: wire.Tracker, Reach: wire.ReachDialable, Addrs: []string{s.freeAddr()}}
+	folder, err := publish.Init(operatorDir, []wire.Peer{tracker}, []wire.PeerID{s.identity(seedDir)})
+	s.must(err)
+	s.invite, err = folder.Invite()
+	s.must(err)
+	s.Model, err = folder.Publish(t.Context(), s.File, publish.Options{Name: spec.Name, ChunkBytes: 500})
+	s.must(err)
+
+	s.Tracker = s.Start(node.Config{Role: wire.Tracker, DataDir: trackerDir, Listen: tracker.Addrs[0], NewSwarm: true})
+	s.Seed = s.Start(node.Config{Role: wire.Seed, DataDir: seedDir, OperatorDir: operatorDir})
+	return s
+}
+
+// Start adds a node. Its invite, and unless given its folder and address, are filled in.
+func (s *Swarm) Start(cfg node.Config) *node.Node {
+	s.t.Helper()
+	cfg.Invite = s.invite
+	if cfg.DataDir == "" {
+		cfg.DataDir = s.t.TempDir()
+	}
+	if cfg.Listen == "" {
+		cfg.Listen = "127.0.0.1:0"
+	}
+	n, err := node.Start(s.t.Context(), cfg)
+	s.must(err)
+	s.t.Cleanup(func() { n.Close() })
+	return n
+}
+
+// Await fails the test unless something comes true within a generous time.
+func (s *Swarm) Await(what string, done func() bool) {
+	s.t.Helper()
+	for deadline := time.Now().Add(time.Minute); !done(); time.Sleep(20 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			s.t.Fatalf("gave up waiting for %s", what)
+		}
+	}
+}
+
+func (s *Swarm) identity(dir string) wire.PeerID {
+	id, err := node.Identity(dir)
+	s.must(err)
+	return id
+}
+
+func (s *Swarm) freeAddr() string {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	s.must(err)
+	defer listener.Close()
+	return listener.Addr().String()
+}
+
+func (s *Swarm) must(err error) {
+	s.t.Helper()
+	if err != nil {
+		s.t.Fatal(err)
+	}
+}

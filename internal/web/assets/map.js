@@ -1,0 +1,109 @@
+// A model drawn as a grid: the dense slices on top, then a row for each layer
+// and a column for each expert.
+
+import { element } from "./page.js";
+
+const flashMs = 1200;
+const denseRowPx = 10;
+
+export class SliceMap {
+  #canvas = element("canvas");
+  #pointed = element("li", "", "pointed");
+  #shades;
+  #grid = null;
+  #cells = [];
+  #flashes = new Map(); // when each slice that is still glowing rose
+  #frame = 0;
+
+  // Each shade is { from, colour, label, glows }, in rising order of from. A cell
+  // takes the last one whose from it has reached.
+  constructor(figure, legend, shades) {
+    const style = getComputedStyle(figure);
+    this.#shades = shades.map((shade) => ({ ...shade, colour: style.getPropertyValue(shade.colour) }));
+    for (const shade of this.#shades) {
+      const item = element("li", shade.label);
+      item.prepend(element("i"));
+      item.firstChild.style.background = shade.colour;
+      legend.append(item);
+    }
+    legend.append(this.#pointed);
+    figure.append(this.#canvas);
+    this.#canvas.role = "img";
+    this.#canvas.onpointermove = (event) => this.#point(event.offsetX, event.offsetY);
+    this.#canvas.onpointerleave = () => this.#point(-1, -1);
+    this.#point(-1, -1);
+    new ResizeObserver(() => this.#draw()).observe(figure);
+  }
+
+  // show takes a grid as the node sends it.
+  show(grid) {
+    const cells = Uint8Array.from(atob(grid.cells), (c) => c.charCodeAt(0));
+    if (grid.id !== this.#grid?.id) {
+      this.#flashes.clear();
+    } else if (!matchMedia("(prefers-reduced-motion)").matches) {
+      cells.forEach((cell, i) => {
+        if (cell > this.#cells[i] && this.#shade(cell).glows) this.#flashes.set(i, performance.now());
+      });
+    }
+    [this.#grid, this.#cells] = [grid, cells];
+    const tally = (shade) => cells.filter((cell) => this.#shade(cell) === shade).length;
+    this.#canvas.ariaLabel = this.#shades.map((shade) => `${shade.label}: ${tally(shade)}`).join(", ");
+    this.#draw();
+  }
+
+  // name says in words which slice i is.
+  name(i) {
+    const { dense, experts, layers } = this.#grid;
+    if (i < dense) return `dense slice ${i}`;
+    return `layer ${layers[Math.floor((i - dense) / experts)]}, expert ${(i - dense) % experts}`;
+  }
+
+  #shade(cell) {
+    return this.#shades.findLast((shade) => cell >= shade.from);
+  }
+
+  // box returns the left, top, right and bottom of slice i.
+  #box(i, width, height, denseHeight) {
+    const { dense, experts, layers } = this.#grid;
+    if (i < dense) return [(width * i) / dense, 0, (width * (i + 1)) / dense, denseHeight * 0.6];
+    const [row, column] = [Math.floor((i - dense) / experts), (i - dense) % experts];
+    const [w, h] = [width / experts, (height - denseHeight) / layers.length];
+    return [column * w, denseHeight + row * h, (column + 1) * w, denseHeight + (row + 1) * h];
+  }
+
+  #point(x, y) {
+    const { clientWidth, clientHeight } = this.#canvas;
+    const slice = this.#cells.findIndex((_, i) => {
+      const [left, top, right, bottom] = this.#box(i, clientWidth, clientHeight, denseRowPx);
+      return left <= x && x < right && top <= y && y < bottom;
+    });
+    this.#pointed.textContent =
+      slice < 0 ? "layers ↓  experts →" : `${this.name(slice)}: ${this.#shade(this.#cells[slice]).label}`;
+  }
+
+  #draw() {
+    cancelAnimationFrame(this.#frame);
+    const canvas = this.#canvas;
+    canvas.width = canvas.clientWidth * devicePixelRatio;
+    canvas.height = canvas.clientHeight * devicePixelRatio;
+    const pen = canvas.getContext("2d");
+    const fill = (i) => {
+      const box = this.#box(i, canvas.width, canvas.height, denseRowPx * devicePixelRatio);
+      const [left, top, right, bottom] = box.map(Math.round);
+      // Cells too small to spare a pixel for a gap run together.
+      const side = (from, to, exact) => Math.max(1, to - from - (exact >= 5 ? 1 : 0));
+      pen.fillRect(left, top, side(left, right, box[2] - box[0]), side(top, bottom, box[3] - box[1]));
+    };
+    for (const shade of this.#shades) {
+      pen.fillStyle = shade.colour;
+      this.#cells.forEach((cell, i) => this.#shade(cell) === shade && fill(i));
+    }
+    pen.fillStyle = "white";
+    for (const [i, since] of this.#flashes) {
+      pen.globalAlpha = Math.max(0, 1 - (performance.now() - since) / flashMs);
+      if (pen.globalAlpha > 0) fill(i);
+      else this.#flashes.delete(i);
+    }
+    if (this.#flashes.size > 0) this.#frame = requestAnimationFrame(() => this.#draw());
+  }
+}

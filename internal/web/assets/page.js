@@ -1,0 +1,65 @@
+// What both pages need: asking the node, and writing numbers for people.
+
+export const $ = (selector, root = document) => root.querySelector(selector);
+
+export function element(tag, text = "", className = "") {
+  return Object.assign(document.createElement(tag), { textContent: text, className });
+}
+
+// ask is fetch, but rejects with the node's own words when it refuses.
+export async function ask(path, options) {
+  // The origin leaves out a password in the page's address, which fetch forbids.
+  const response = await fetch(new URL(path, location.origin + location.pathname), options);
+  if (response.ok) return response;
+  const body = await response.text();
+  const isJSON = response.headers.get("Content-Type") === "application/json";
+  throw new Error(isJSON ? JSON.parse(body).error.message : body);
+}
+
+export const get = async (path) => (await ask(path)).json();
+
+// poll calls refresh for ever, resting for restMs() between calls and while the
+// page is hidden. It returns a function that cuts a rest short.
+export function poll(refresh, restMs) {
+  let wake = () => {};
+  document.addEventListener("visibilitychange", () => wake());
+  (async () => {
+    for (;;) {
+      try {
+        if (!document.hidden) await refresh();
+      } catch (error) {
+        showLink(error instanceof TypeError ? "Kestrel is not running" : error.message, false);
+      }
+      await new Promise((resolve) => setTimeout((wake = resolve), restMs()));
+    }
+  })();
+  return () => wake();
+}
+
+export function showLink(text, healthy) {
+  $("#link").textContent = text;
+  $("#link").classList.toggle("trouble", !healthy);
+}
+
+export function showFigure(id, value, detail) {
+  $(`#${id}`).replaceChildren(value, element("small", detail));
+}
+
+export const number = (n) => n.toLocaleString("en");
+
+export const count = (n, one, many = `${one}s`) => `${number(n)} ${n === 1 ? one : many}`;
+
+export function bytes(n) {
+  const units = ["B", "kB", "MB", "GB", "TB", "PB"];
+  while (n >= 999.5 && units.length > 1) {
+    n /= 1000;
+    units.shift();
+  }
+  return `${n.toFixed(n < 99.95 && units[0] !== "B" ? 1 : 0)} ${units[0]}`;
+}
+
+export function duration(seconds) {
+  if (seconds < 90) return `${Math.ceil(seconds)} s`;
+  if (seconds < 90 * 60) return `${Math.round(seconds / 60)} min`;
+  return `${(seconds / 3600).toFixed(1)} h`;
+}

@@ -1,0 +1,100 @@
+// The operator's page: how well each model is kept, and what that costs.
+
+import { SliceMap } from "./map.js";
+import { $, bytes, count, duration, element, get, number, poll, showFigure, showLink } from "./page.js";
+
+const shades = [
+  { from: 0, colour: "--copies-0", label: "no copy" },
+  { from: 1, colour: "--copies-1", label: "1 copy" },
+  { from: 2, colour: "--copies-2", label: "2 copies" },
+  { from: 3, colour: "--copies-3", label: "3 copies" },
+  { from: 4, colour: "--copies-4", label: "4 or 5" },
+  { from: 6, colour: "--copies-6", label: "6 or more" },
+];
+
+const paths = {
+  dialable: "directly",
+  cone: "in reverse, or by a punch",
+  symmetric: "in reverse, or by a relay",
+  unknown: "not known yet",
+};
+
+const risksShown = 10;
+const cards = new Map(); // by model's name
+
+for (const figure of document.querySelectorAll(".chart")) figure.append($("#chart").content.cloneNode(true));
+poll(refresh, () => 2000);
+
+async function refresh() {
+  const { status, load, load_interval_s: intervalS } = await get("ui/state");
+  if (status.ready) showLink(`Catalogue version ${status.catalog_version}`, true);
+  else showLink("Catching up with the swarm: these counts are still too low", false);
+  showTotals(status);
+  showPaths(status.peers);
+  showChart($("#seed"), load.map((l) => l.seed_bytes_per_s), intervalS);
+  showChart($("#relay"), load.map((l) => l.relay_bytes_per_s), intervalS);
+
+  $("#no-models").hidden = status.models.length > 0;
+  for (const [name, card] of cards) {
+    if (status.models.some((m) => m.name === name)) continue;
+    card.root.remove();
+    cards.delete(name);
+  }
+  await Promise.all(status.models.map((model) => showModel(model, status.ready)));
+}
+
+const sum = (items, key) => items.reduce((total, item) => total + item[key], 0);
+
+function row(...cells) {
+  const tr = element("tr");
+  tr.append(...cells.map((text) => element("td", text)));
+  return tr;
+}
+
+function showTotals(status) {
+  const chatters = sum(status.peers.filter((p) => p.role === "chatter"), "count");
+  showFigure("peers", number(sum(status.peers, "count")), count(chatters, "chatter"));
+  const suspects = status.suspects > 0 ? `; ${status.suspects} failed an audit` : "";
+  showFigure("donors", number(status.donors), `in ${count(status.networks, "network")}${suspects}`);
+  showFigure("disk", bytes(status.disk_bytes), `${bytes(status.free_bytes)} still free`);
+  showFigure("risk", status.ready ? number(sum(status.models, "at_risk")) : "–", "with fewer than 3 copies");
+  showFigure("orders", number(status.orders), status.at_rest ? "placement is at rest" : "to donors' disks");
+}
+
+function showPaths(census) {
+  const tally = (reach, role) => number(sum(census.filter((p) => p.reach === reach && p.role === role), "count"));
+  const rows = Object.entries(paths).map(([reach, words]) =>
+    row(words, ...["chatter", "donor", "seed"].map((role) => tally(reach, role))),
+  );
+  $("#paths").replaceChildren(...rows);
+}
+
+function showChart(root, rates, intervalS) {
+  const peak = Math.max(0, ...rates);
+  const points = rates.map((rate, i) => `${(100 * i) / Math.max(1, rates.length - 1)},${98 - (90 * rate) / (peak || 1)}`);
+  $("polyline", root).setAttribute("points", points.join(" "));
+  $("path", root).setAttribute("d", `M0,100 ${points.join(" ")} 100,100z`);
+  $(".now", root).textContent = `${bytes(rates.at(-1) ?? 0)}/s`;
+  $(".span", root).textContent = `the last ${duration(rates.length * intervalS)}`;
+  $("svg", root).ariaLabel = $(".peak", root).textContent = `peak ${bytes(peak)}/s`;
+}
+
+async function showModel(model, ready) {
+  if (!cards.has(model.name)) {
+    const root = $("#models").appendChild($("#model").content.firstElementChild.cloneNode(true));
+    cards.set(model.name, { root, map: new SliceMap($(".map", root), $(".legend", root), shades) });
+  }
+  const { root, map } = cards.get(model.name);
+  const safe = model.least_copies >= 3;
+  $(".name", root).textContent = model.name;
+  $(".verdict", root).textContent = safe ? "ready to announce" : ready ? "too few copies" : "counting";
+  $(".verdict", root).classList.toggle("trouble", !safe);
+  $(".size", root).textContent =
+    `${count(model.slices, "slice")} · ${bytes(model.bytes)} · at least ${count(model.least_copies, "copy", "copies")} of each`;
+
+  map.show(await get(`ui/map?model=${encodeURIComponent(model.name)}`));
+  const worst = (model.risks ?? []).slice(0, risksShown);
+  $("details", root).hidden = worst.length === 0;
+  $("summary", root).textContent = `${count(model.at_risk, "slice")} at risk`;
+  $("tbody", root).replaceChildren(...worst.map((risk) => row(map.name(risk.index), risk.copies, risk.cause)));
+}
