@@ -132,7 +132,7 @@ func (m *member) chat(ctx context.Context) {
 			ended.Error = err.Error()
 		}
 		m.note(ended)
-		m.log.Info("turn over", "turn", number, "misses", len(outcome.Misses), "lost_s", outcome.LostS, "error", err)
+		m.log.Info("turn over", "turn", number, "misses", len(outcome.Misses), "waits", outcome.Waits, "error", err)
 	}
 }
 

@@ -59,7 +59,14 @@ type Note struct {
 type Outcome struct {
 	ReplySHA256 string
 	Misses      []Miss
-	LostS       map[string]float64 // seconds in which the downlink was not full, by cause
+	Waits       map[string]Wait // by cause, as the node itself sees it
+}
+
+// Wait is the time that a turn spent waiting for one cause, and the weights
+// that it wanted and got meanwhile.
+type Wait struct {
+	Time  time.Duration
+	Bytes int64
 }
 
 // Miss is a slice that was not on disk when the engine asked for it.

@@ -1,0 +1,78 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kestrel-commons/kestrel/internal/lab/plan"
+	"github.com/kestrel-commons/kestrel/internal/lab/report"
+	"github.com/kestrel-commons/kestrel/internal/lab/run"
+	"github.com/kestrel-commons/kestrel/internal/lab/scenario"
+)
+
+func newRun() *cobra.Command {
+	var (
+		opts run.Options
+		seed int64
+	)
+	cmd := &cobra.Command{
+		Use:   "run FILE --out DIR",
+		Short: "Run a scenario, and write turns.jsonl, report.json and report.html",
+		Args:  cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			s, err := scenario.Load(args[0])
+			if err != nil {
+				return err
+			}
+			if !cmd.Flags().Changed("seed") {
+				seed = s.Seed
+			}
+			return runPlan(cmd, plan.New(s, seed), opts)
+		},
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&opts.Out, "out", "", "the `folder` for the results, the logs and the nodes' disks")
+	flags.Int64Var(&seed, "seed", 0, "replaces the scenario's seed")
+	flags.StringVar(&opts.System, "system", "kestrel", "what to run: kestrel, seed-only or libtorrent")
+	flags.StringVar(&opts.Links, "links", "emulated", "how nodes are connected: emulated or kernel")
+	flags.IntVar(&opts.ChunkKiB, "chunk-kib", 256, "the size of a chunk, at real size")
+	flags.BoolVar(&opts.Keep, "keep", false, "leave the nodes' disks in DIR/nodes")
+	flags.BoolVar(&opts.Debug, "debug", false, "have the nodes log in detail")
+	flags.IntVar(&opts.Profile, "profile", 0, "write CPU and heap profiles of `N` nodes of each group to DIR/profiles")
+	cobra.CheckErr(cmd.MarkFlagRequired("out"))
+	return cmd
+}
+
+func runPlan(cmd *cobra.Command, p *plan.Plan, opts run.Options) error {
+	if opts.ChunkKiB < 1 {
+		return errors.New("--chunk-kib must be positive")
+	}
+	bench, err := benchFor(opts.System, opts.Links)
+	self, selfErr := os.Executable()
+	if err := cmp.Or(err, selfErr); err != nil {
+		return err
+	}
+	opts.Connect, opts.NodeCommand, opts.Progress = bench.connect, []string{self, "node"}, cmd.ErrOrStderr()
+
+	ctx, stop := signal.NotifyContext(cmd.Context(), os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
+	defer stop()
+	record, err := run.Run(ctx, p, opts)
+	if err != nil {
+		return err
+	}
+	r := report.New(record)
+	if err := r.Write(opts.Out); err != nil {
+		return err
+	}
+	fmt.Fprint(cmd.OutOrStdout(), r.Summary())
+	if r.Err() != nil {
+		return errReported
+	}
+	return nil
+}

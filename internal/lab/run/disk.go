@@ -1,0 +1,132 @@
+package run
+
+import (
+	"errors"
+	"io"
+	"io/fs"
+	"math"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kestrel-commons/kestrel/internal/node"
+	"github.com/kestrel-commons/kestrel/internal/store"
+)
+
+// diskWorkers is how many nodes' folders are copied or removed at once.
+const diskWorkers = 16
+
+// wipe erases all of a node's data but its key. Its settings are not on disk.
+func wipe(dir string) error {
+	entries, err := os.ReadDir(dir)
+	for _, e := range entries {
+		if e.Name() != node.KeyFile {
+			err = errors.Join(err, os.RemoveAll(filepath.Join(dir, e.Name())))
+		}
+	}
+	return unlessGone(err)
+}
+
+// restore puts a snapshot in the place of a node's data.
+func restore(dir, snapshot string) error {
+	if err := os.RemoveAll(dir); err != nil {
+		return err
+	}
+	return copyTree(dir, snapshot)
+}
+
+// copyTree copies a folder that may be in use, so that files vanish as it goes.
+func copyTree(to, from string) error {
+	return fs.WalkDir(os.DirFS(from), ".", func(path string, e fs.DirEntry, err error) error {
+		switch {
+		case err != nil:
+		case e.IsDir():
+			err = os.MkdirAll(filepath.Join(to, path), 0o700)
+		case e.Type().IsRegular():
+			err = copyFile(filepath.Join(to, path), filepath.Join(from, path))
+		}
+		return unlessGone(err)
+	})
+}
+
+func copyFile(to, from string) error {
+	source, err := os.Open(from)
+	if err != nil {
+		return err
+	}
+	defer source.Close()
+	target, err := os.OpenFile(to, os.O_CREATE|os.O_WRONLY|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = io.Copy(target, source)
+	return errors.Join(err, target.Close())
+}
+
+// place is where some of one slice's weights lie.
+type place struct {
+	path           string
+	offset, length int64
+}
+
+// flip changes one byte in a share of the places, as a failing disk would.
+func flip(places []place, share float64, rng *rand.Rand) error {
+	hit := int(math.Round(share * float64(len(places))))
+	for _, i := range rng.Perm(len(places))[:hit] {
+		p := places[i]
+		if err := unlessGone(flipByte(p.path, p.offset+rng.Int64N(p.length))); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func flipByte(path string, offset int64) error {
+	if err := os.Chmod(path, 0o600); err != nil { // slices are kept read-only
+		return err
+	}
+	file, err := os.OpenFile(path, os.O_RDWR, 0)
+	if err != nil {
+		return err
+	}
+	var b [1]byte
+	if _, err = file.ReadAt(b[:], offset); err == nil {
+		_, err = file.WriteAt([]byte{^b[0]}, offset)
+	}
+	return errors.Join(err, file.Close())
+}
+
+func unlessGone(err error) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
+}
+
+// rotStore flips a byte in a share of the finished slices of the store in dir.
+func rotStore(dir string, share float64, rng *rand.Rand) error {
+	files, err := store.Survey(dir)
+	if err != nil {
+		return err
+	}
+	var places []place
+	for _, f := range files {
+		if f.Final {
+			places = append(places, place{f.Path, 0, int64(f.Slice.Bytes)})
+		}
+	}
+	return flip(places, share, rng)
+}
+
+// removeAll removes a folder of many folders, several at a time.
+func removeAll(dir string) error {
+	entries, err := os.ReadDir(dir)
+	var g errgroup.Group
+	g.SetLimit(diskWorkers)
+	for _, e := range entries {
+		g.Go(func() error { return os.RemoveAll(filepath.Join(dir, e.Name())) })
+	}
+	return errors.Join(unlessGone(err), g.Wait(), os.RemoveAll(dir))
+}

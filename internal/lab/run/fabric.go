@@ -1,0 +1,73 @@
+package run
+
+import (
+	"math/rand/v2"
+	"net/netip"
+	"os/exec"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/lab/link"
+	"github.com/kestrel-commons/kestrel/internal/lab/plan"
+	"github.com/kestrel-commons/kestrel/internal/manifest"
+)
+
+// Fabric connects the nodes of a run, and counts what passes between them. Its
+// methods take the plan's node IDs. Reported is called beside the others.
+type Fabric interface {
+	// Listen is the address at which a node listens, and is dialled if it can be.
+	Listen(id int) netip.AddrPort
+	// Command returns a command that runs argv where the node is.
+	Command(id int, argv []string) *exec.Cmd
+
+	// StartClock ends the start phase: limits come into force, and counts restart.
+	StartClock()
+	// Start comes before each start of a node's process.
+	Start(id int)
+	// Silence makes a node's connections go quiet, with no reset. It comes
+	// before a kill, and after any exit.
+	Silence(id int)
+	// SetPaused says whether a node's process is stopped.
+	SetPaused(id int, paused bool)
+	// Slow sets a node's rates to factor times the plan's.
+	Slow(id int, factor float64)
+	// Cut lets the nodes reach only each other until heal is called.
+	Cut(ids []int) (heal func())
+
+	// Counts returns what a node's link has carried.
+	Counts(id int) link.Counts
+	// DistinctSent returns how much of each slice a node has sent at least once.
+	DistinctSent(id int) map[manifest.Ref]int64
+	// Reported returns a test of whether a donor has reported a slice.
+	Reported(id int) func(manifest.Ref) bool
+	// Lag is the p99 lateness of the links' timers.
+	Lag() time.Duration
+
+	Close() error
+}
+
+// emulated is the Fabric of package link.
+type emulated struct {
+	*link.Net
+	port uint16
+}
+
+// Emulate makes emulated links for a plan, with their shared state in the new folder dir.
+func Emulate(dir string, p *plan.Plan) (Fabric, error) {
+	net, err := link.Create(dir, p)
+	if err != nil {
+		return nil, err
+	}
+	// All runs use the same addresses, so those that overlap need different
+	// ports. These lie below the range that the kernel hands out.
+	const firstPort, ports = 10000, 20000
+	return emulated{net, uint16(firstPort + rand.IntN(ports))}, nil
+}
+
+func (e emulated) Listen(id int) netip.AddrPort { return netip.AddrPortFrom(link.Addr(id), e.port) }
+
+func (emulated) Command(_ int, argv []string) *exec.Cmd { return exec.Command(argv[0], argv[1:]...) }
+
+func (e emulated) Reported(id int) func(manifest.Ref) bool {
+	reported, _ := e.Net.Reported(id) // what cannot be read counts as unreported
+	return func(ref manifest.Ref) bool { return reported[ref] }
+}

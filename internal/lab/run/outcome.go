@@ -1,0 +1,131 @@
+package run
+
+import (
+	"math"
+	"slices"
+
+	"github.com/kestrel-commons/kestrel/internal/lab/fluid"
+	"github.com/kestrel-commons/kestrel/internal/lab/member"
+	"github.com/kestrel-commons/kestrel/internal/lab/plan"
+	"github.com/kestrel-commons/kestrel/internal/lab/report"
+	"github.com/kestrel-commons/kestrel/internal/lab/scenario"
+	"github.com/kestrel-commons/kestrel/internal/lab/workload"
+	"github.com/kestrel-commons/kestrel/internal/manifest"
+)
+
+// conclude fills in the record as the run ends, before the nodes are told so.
+func (s *swarm) conclude(ref *workload.Reference) {
+	s.sample()
+	rec := &s.record
+	rec.RunS, rec.Lag = s.clock.nowS(), s.fabric.Lag()
+
+	needs := slices.Clone(ref.Needs)
+	for _, h := range s.nodes {
+		if h.Replacement && !h.arrived {
+			needs[h.ID] = nil
+		}
+	}
+	ideal := fluid.Stalls(s.plan, needs)
+	for _, h := range s.nodes {
+		for i, need := range needs[h.ID] {
+			t := s.turnOf(h, i, need)
+			t.ReferenceSHA256, t.IdealStallS = ref.Replies[h.ID][i], report.Seconds(ideal[h.ID][i])
+			rec.Turns = append(rec.Turns, t)
+		}
+		if h.arrived {
+			rec.SeedDistinctBytes += s.fabric.Counts(h.ID).DistinctSent
+			n := report.Node{Node: h.Node, Bytes: s.bytes(h.ID)}
+			if h.Role == scenario.Chatter {
+				n.Relayed += s.passedOn(h, needs[h.ID])
+			}
+			rec.Nodes = append(rec.Nodes, n)
+		}
+	}
+
+	repairs, least := s.census.Repairs()
+	rec.LeastCopies = least
+	for _, l := range s.losses {
+		r := repairs[l.repair]
+		rec.Deaths = append(rec.Deaths, report.Death{
+			Node: l.node, How: l.how, AtS: r.AtS, Slices: r.Slices, RepairS: report.Seconds(r.TookS),
+		})
+	}
+}
+
+// turnOf is the record of a chatter's i'th turn, but for what it is compared with.
+func (s *swarm) turnOf(h *host, i int, need plan.Need) report.Turn {
+	model, seen := s.plan.Scenario.Model(h.Chat.Model), h.turns[i]
+	t := report.Turn{
+		Node: h.Name(), Group: h.Group, Turn: i, DownMbit: h.Link.DownMbit, Link: h.Link.String(), NAT: h.NAT,
+		BeganS: seen.beganS, FloorS: report.Seconds(need.FloorS(model, h.Link)), StallS: report.Forever(),
+	}
+	endedS := plan.Never
+	if seen.end != nil {
+		endedS = s.clock.seconds(seen.end.At)
+	}
+	switch {
+	case !seen.begun:
+		t.BeganS, t.Error = s.record.RunS, "never started"
+		t.Struck = h.arrived && !h.crashed && (!h.live() || h.process.pauses > 0)
+		return t
+	case endedS > s.plan.Scenario.LimitS:
+		t.Error = "unfinished"
+	case seen.end.Error != "":
+		t.Error = seen.end.Error
+	default:
+		t.StallS = report.Seconds(endedS - seen.beganS - h.Chat.Turns[i].ComputeS(model))
+		t.ReplySHA256, t.LostS = seen.end.ReplySHA256, s.lostS(h, seen.end.Waits)
+		t.Waits = waitsOf(workload.Slices(s.operator.manifest(model.Name), need), seen.end.Misses)
+	}
+	t.Struck = slices.ContainsFunc(h.outages, func(o outage) bool { return o.fromS <= endedS && seen.beganS <= o.toS })
+	return t
+}
+
+// lostS takes from each wait what its bytes would cost on the host's downlink.
+func (s *swarm) lostS(h *host, waits map[string]member.Wait) map[string]float64 {
+	lost := map[string]float64{}
+	for cause, w := range waits {
+		usefulS := float64(w.Bytes) * s.plan.Scenario.Scale * 8 / 1e6 / h.Link.DownMbit
+		lost[cause] = math.Round(max(0, w.Time.Seconds()-usefulS)*1e3) / 1e3
+	}
+	return lost
+}
+
+// waitsOf gives each slice of a floor the wait of its first miss, or none.
+func waitsOf(floor []int, misses []member.Miss) (w report.Waits) {
+	first := map[int]member.Miss{}
+	for _, miss := range slices.Backward(misses) {
+		first[miss.Slice] = miss
+	}
+	for _, slice := range floor {
+		miss := first[slice]
+		w.SliceS = append(w.SliceS, miss.WaitS)
+		if miss.Lone {
+			w.LoneS = append(w.LoneS, miss.WaitS)
+		}
+	}
+	return w
+}
+
+func (s *swarm) bytes(id int) report.Bytes {
+	c := s.fabric.Counts(id)
+	return report.Bytes{
+		Sent: c.WeightsSent + c.Relayed, SentToChatters: c.WeightsSentToChatters,
+		Received: c.WeightsReceived, Relayed: c.Relayed, Control: c.ControlSent,
+	}
+}
+
+// passedOn counts the distinct weights that a chatter sent of slices that none
+// of its turns needs: it fetched those only for others, as a relay would.
+func (s *swarm) passedOn(h *host, needs []plan.Need) (bytes int64) {
+	m, needed := s.operator.manifest(h.Chat.Model), map[manifest.Ref]bool{}
+	for _, slice := range workload.Slices(m, slices.Concat(needs...)) {
+		needed[m.Ref(slice)] = true
+	}
+	for ref, sent := range s.fabric.DistinctSent(h.ID) {
+		if !needed[ref] {
+			bytes += sent
+		}
+	}
+	return bytes
+}

@@ -1,0 +1,103 @@
+package run
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"strconv"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/lab/member"
+	"github.com/kestrel-commons/kestrel/internal/lab/report"
+)
+
+// process is one life of a node.
+type process struct {
+	cmd      *exec.Cmd
+	ready    bool
+	idle     bool // it has no turn left
+	pauses   int  // how many events hold it stopped
+	stopping bool // the lab has told it to go
+}
+
+// spawn starts cmd with the spec on its input and its log appended to logPath.
+// Another goroutine passes its notes to note, in order, and then calls exited.
+//
+// The kernel kills the process when the thread that called spawn ends, so that
+// none outlives the lab, however that dies.
+func spawn(cmd *exec.Cmd, spec member.Spec, logPath string, note func(member.Note), exited func()) error {
+	input, err := json.Marshal(spec)
+	if err != nil {
+		return err
+	}
+	log, err := os.OpenFile(logPath, os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o644)
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	cmd.Stdin, cmd.Stderr = bytes.NewReader(input), log
+	cmd.Env = append(cmd.Environ(), "GOMAXPROCS=1")
+	if cmd.SysProcAttr == nil {
+		cmd.SysProcAttr = &syscall.SysProcAttr{}
+	}
+	cmd.SysProcAttr.Pdeathsig, cmd.SysProcAttr.Setpgid = syscall.SIGKILL, true
+	output, err := cmd.StdoutPipe()
+	if err != nil {
+		return err
+	}
+	if err := cmd.Start(); err != nil {
+		return err
+	}
+	go func() {
+		// Waiting on the pipe takes no thread, whereas Wait would take one a node.
+		for notes := json.NewDecoder(output); ; {
+			var n member.Note
+			if notes.Decode(&n) != nil {
+				break
+			}
+			note(n)
+		}
+		_, _ = io.Copy(io.Discard, output)
+		_ = cmd.Wait() // cmd.ProcessState says how it ended
+		exited()
+	}()
+	return nil
+}
+
+// signal reaches the process and any children of its own.
+func (p *process) signal(sig syscall.Signal) {
+	// The probe goes through a handle, so a number that has been reused is spared.
+	if p.cmd.Process.Signal(syscall.Signal(0)) == nil {
+		_ = syscall.Kill(-p.cmd.Process.Pid, sig) // it may just have exited
+	}
+}
+
+// weigh raises the peaks in cost to what the process holds now.
+func (p *process) weigh(cost *report.Cost) {
+	status := readTable(fmt.Sprintf("/proc/%d/status", p.cmd.Process.Pid))
+	cost.PeakHeldBytes = max(cost.PeakHeldBytes, status["RssAnon"]*1024)
+	cost.PeakThreads = max(cost.PeakThreads, int(status["Threads"]))
+}
+
+// cpu is known once the process has exited.
+func (p *process) cpu() time.Duration {
+	return p.cmd.ProcessState.UserTime() + p.cmd.ProcessState.SystemTime()
+}
+
+// readTable reads a file of /proc whose lines are "Name: number". It returns
+// nothing for a file that has gone.
+func readTable(path string) map[string]int64 {
+	text, _ := os.ReadFile(path)
+	table := map[string]int64{}
+	for line := range strings.Lines(string(text)) {
+		if words := strings.Fields(line); len(words) >= 2 {
+			table[strings.TrimSuffix(words[0], ":")], _ = strconv.ParseInt(words[1], 10, 64)
+		}
+	}
+	return table
+}
