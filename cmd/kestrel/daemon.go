@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kestrel-commons/kestrel/internal/api"
+	"github.com/kestrel-commons/kestrel/internal/monitor"
 	"github.com/kestrel-commons/kestrel/internal/node"
 	"github.com/kestrel-commons/kestrel/internal/settings"
 	"github.com/kestrel-commons/kestrel/internal/wire"
@@ -30,6 +31,14 @@ func (a *app) daemonFlags(cmd *cobra.Command, usualHTTP string) {
 	flags.StringVar(&a.apiKey, "api-key", "", "require this `key` there, as is needed beyond loopback")
 	settings.Declare(flags, "http", "api-key")
 	a.jsonFlag(cmd)
+}
+
+// site is what every process that stays up shows its owner: a page, metrics and health.
+func site(page http.Handler, nodes monitor.Nodes) *http.ServeMux {
+	mux := http.NewServeMux()
+	mux.Handle("/", page)
+	monitor.Mount(mux, nodes)
+	return mux
 }
 
 // listenHTTP opens a process's endpoint for its owner.

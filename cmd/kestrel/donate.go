@@ -69,5 +69,10 @@ func (a *app) donate(ctx context.Context, invite catalog.Invite, disk units.Byte
 	chatter := node.NewLazy(cfg)
 	defer closeInto(&err, chatter)
 	meter.Watch(func() int64 { return donor.MovedBytes() + chatter.MovedBytes() })
-	return a.volunteer(ctx, donor, invite, chatter.Get)
+	return a.volunteer(ctx, donor, invite, chatter.Get, func() []*node.Node {
+		if started := chatter.Started(); started != nil {
+			return []*node.Node{donor, started}
+		}
+		return []*node.Node{donor}
+	})
 }

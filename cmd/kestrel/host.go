@@ -3,10 +3,12 @@ package main
 import (
 	"context"
 	"net"
-	"net/http"
 	"strconv"
 
 	"github.com/spf13/cobra"
+
+	"github.com/kestrel-commons/kestrel/internal/monitor"
+	"github.com/kestrel-commons/kestrel/internal/web"
 )
 
 func (a *app) hostCommand() *cobra.Command {
@@ -47,7 +49,7 @@ func (a *app) host(ctx context.Context, opts trackerOptions) (err error) {
 	}
 	defer closeInto(&err, seed)
 
-	server, err := a.listenHTTP(trackerHTTP, http.NewServeMux())
+	server, err := a.listenHTTP(trackerHTTP, site(web.Tracker(ctx, tracker), monitor.Always(tracker, seed)))
 	if err != nil {
 		return err
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/kestrel-commons/kestrel/internal/monitor"
 	"github.com/kestrel-commons/kestrel/internal/node"
 	"github.com/kestrel-commons/kestrel/internal/publish"
 	"github.com/kestrel-commons/kestrel/internal/wire"
@@ -32,7 +33,8 @@ Once donors hold every slice, the swarm works without it.`,
 				return err
 			}
 			defer closeInto(&err, n)
-			server, err := a.listenHTTP(seedHTTP, http.NewServeMux())
+			page := http.RedirectHandler("/healthz", http.StatusFound) // the tracker's page shows the rest
+			server, err := a.listenHTTP(seedHTTP, site(page, monitor.Always(n)))
 			if err != nil {
 				return err
 			}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
 
 	"github.com/spf13/cobra"
 
@@ -13,7 +12,9 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/control"
 	"github.com/kestrel-commons/kestrel/internal/directory"
 	"github.com/kestrel-commons/kestrel/internal/engine"
+	"github.com/kestrel-commons/kestrel/internal/monitor"
 	"github.com/kestrel-commons/kestrel/internal/node"
+	"github.com/kestrel-commons/kestrel/internal/web"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
@@ -47,12 +48,14 @@ func (a *app) serve(ctx context.Context) (err error) {
 		return err
 	}
 	defer closeInto(&err, n)
-	return a.volunteer(ctx, n, invite, func() (*node.Node, error) { return n, nil })
+	return a.volunteer(ctx, n, invite, func() (*node.Node, error) { return n, nil }, monitor.Always(n))
 }
 
 // volunteer keeps n up, and meanwhile offers a chatter through the API and to other commands.
-func (a *app) volunteer(ctx context.Context, n *node.Node, invite catalog.Invite, chatter func() (*node.Node, error)) (err error) {
-	mux := http.NewServeMux()
+func (a *app) volunteer(
+	ctx context.Context, n *node.Node, invite catalog.Invite, chatter func() (*node.Node, error), running monitor.Nodes,
+) (err error) {
+	mux := site(web.Volunteer(running), running)
 	mux.Handle("/v1/", api.New(backend{n, chatter}))
 	server, err := a.listenHTTP(volunteerHTTP, mux)
 	if err != nil {

@@ -5,15 +5,16 @@ import (
 	"context"
 	"fmt"
 	"net"
-	"net/http"
 	"slices"
 	"strconv"
 
 	"github.com/spf13/cobra"
 
 	"github.com/kestrel-commons/kestrel/internal/catalog"
+	"github.com/kestrel-commons/kestrel/internal/monitor"
 	"github.com/kestrel-commons/kestrel/internal/node"
 	"github.com/kestrel-commons/kestrel/internal/settings"
+	"github.com/kestrel-commons/kestrel/internal/web"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
@@ -46,7 +47,7 @@ It must be reachable from outside. It keeps nothing of value on disk but its ide
 				return err
 			}
 			defer closeInto(&err, n)
-			server, err := a.listenHTTP(trackerHTTP, http.NewServeMux())
+			server, err := a.listenHTTP(trackerHTTP, site(web.Tracker(cmd.Context(), n), monitor.Always(n)))
 			if err != nil {
 				return err
 			}

@@ -14,14 +14,18 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-type collector struct{ node *node.Node }
+type collector Nodes
 
 // Describe sends nothing, since which metrics there are depends on the role.
 func (collector) Describe(chan<- *prometheus.Desc) {}
 
 func (c collector) Collect(out chan<- prometheus.Metric) {
-	n := c.node
-	s := scrape{out, prometheus.Labels{"role": n.Self().Role.String()}}
+	for _, n := range c() {
+		scrape{out, prometheus.Labels{"role": n.Self().Role.String()}}.node(n)
+	}
+}
+
+func (s scrape) node(n *node.Node) {
 	s.add("healthy", "Whether /healthz finds no problem.", oneIf(problemOf(n) == ""))
 	s.add("catalog_version", "The version of the catalogue in use.", float64(n.Library().Catalog().Version))
 	s.add("relayed_bytes_total", "Bytes passed on between peers that have no direct path.", float64(n.Host().RelayedBytes()))

@@ -15,14 +15,20 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// Mount adds /metrics and /healthz to mux, for the nodes of this process. No two
-// of them may have the same role.
-func Mount(mux *http.ServeMux, nodes ...*node.Node) {
+// Nodes returns the nodes that a process is running now, each in another role.
+type Nodes func() []*node.Node
+
+// Always is the Nodes of a process that starts no others later.
+func Always(nodes ...*node.Node) Nodes { return func() []*node.Node { return nodes } }
+
+// Mount adds /metrics and /healthz to mux.
+func Mount(mux *http.ServeMux, nodes Nodes) {
 	registry := prometheus.NewRegistry()
-	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
-	for _, n := range nodes {
-		registry.MustRegister(collector{n})
-	}
+	registry.MustRegister(
+		collector(nodes),
+		collectors.NewGoCollector(),
+		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
+	)
 	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
 	mux.Handle("GET /healthz", health(nodes))
 }
@@ -30,11 +36,11 @@ func Mount(mux *http.ServeMux, nodes ...*node.Node) {
 // health answers 200 if every node can do its whole job, and otherwise 503 and
 // why. Nodes get over all of these problems by themselves, so they are no reason
 // for a restart.
-type health []*node.Node
+type health Nodes
 
 func (h health) ServeHTTP(w http.ResponseWriter, _ *http.Request) {
 	problems := []string{}
-	for _, n := range h {
+	for _, n := range h() {
 		if problem := problemOf(n); problem != "" {
 			problems = append(problems, n.Self().Role.String()+": "+problem)
 		}

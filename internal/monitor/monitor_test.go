@@ -16,7 +16,7 @@ import (
 
 func get(path string, nodes ...*node.Node) (status int, body string) {
 	mux, w := http.NewServeMux(), httptest.NewRecorder()
-	Mount(mux, nodes...)
+	Mount(mux, Always(nodes...))
 	mux.ServeHTTP(w, httptest.NewRequest(http.MethodGet, path, nil))
 	return w.Code, w.Body.String()
 }

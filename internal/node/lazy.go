@@ -30,14 +30,19 @@ func (l *Lazy) Get() (_ *Node, err error) {
 	return l.node, err
 }
 
-// MovedBytes is Node.MovedBytes, or zero if it has not started.
-func (l *Lazy) MovedBytes() int64 {
+// Started returns the node, or nil if it has not started.
+func (l *Lazy) Started() *Node {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.node == nil {
-		return 0
+	return l.node
+}
+
+// MovedBytes is Node.MovedBytes, or zero if it has not started.
+func (l *Lazy) MovedBytes() int64 {
+	if n := l.Started(); n != nil {
+		return n.MovedBytes()
 	}
-	return l.node.MovedBytes()
+	return 0
 }
 
 // Close closes the node if it has started, and otherwise sees that it never does.

@@ -10,14 +10,15 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/node"
 )
 
-// Volunteer returns the page of a chatter, and of the donor beside it, which may
-// be nil. The page chats through the OpenAI API, which it expects under v1/.
-func Volunteer(chatter, donor *node.Node) http.Handler {
-	v := volunteer{chatter, donor}
+// Volunteer returns the page of a process that runs a chatter, a donor or both:
+// nodes returns those that have started, and at least one. The page chats through
+// the OpenAI API, which it expects under v1/.
+func Volunteer(nodes func() []*node.Node) http.Handler {
+	v := volunteer{nodes}
 	return newSite("volunteer.html", v.state, v.grid)
 }
 
-type volunteer struct{ chatter, donor *node.Node }
+type volunteer struct{ nodes func() []*node.Node }
 
 type volunteerState struct {
 	Models        []catalog.Model `json:"models"`
@@ -43,18 +44,14 @@ type donation struct {
 }
 
 func (v volunteer) state(*http.Request) (any, error) {
-	chats := v.chatter.Stats()
+	nodes := v.nodes()
 	s := volunteerState{
-		Models:   append([]catalog.Model{}, v.chatter.Library().Catalog().Models...),
-		Trackers: v.chatter.Directory().Trackers(),
+		Models:   append([]catalog.Model{}, nodes[0].Library().Catalog().Models...),
+		Trackers: nodes[0].Directory().Trackers(),
 		Paths:    make(map[string]int),
-		Waiting:  waiting{chats.AwaitedSlices, chats.AwaitedBytes, chats.Sources, chats.DownBytesPerS},
 	}
-	s.add(v.chatter)
-	if v.donor != nil {
-		s.add(v.donor)
-		used, capBytes := v.donor.Store().Usage()
-		s.Donor = &donation{len(v.donor.Store().List()), used, capBytes}
+	for _, n := range nodes {
+		s.add(n)
 	}
 	return s, nil
 }
@@ -66,13 +63,19 @@ func (s *volunteerState) add(n *node.Node) {
 	for path, neighbours := range stats.Paths {
 		s.Paths[network.Path(path).String()] += neighbours
 	}
+	if n.Donor() != nil {
+		used, capBytes := n.Store().Usage()
+		s.Donor = &donation{len(n.Store().List()), used, capBytes}
+	} else {
+		s.Waiting = waiting{stats.AwaitedSlices, stats.AwaitedBytes, stats.Sources, stats.DownBytesPerS}
+	}
 }
 
 // Where a slice is, in the order of the shades in volunteer.js.
 const (
 	elsewhere byte = iota
-	donated
 	arriving
+	donated
 	fetched
 )
 
@@ -83,14 +86,18 @@ type volunteerGrid struct {
 }
 
 func (v volunteer) grid(r *http.Request) (any, error) {
-	m, err := v.chatter.Directory().Model(r.Context(), r.FormValue("model"))
+	nodes := v.nodes()
+	m, err := nodes[0].Directory().Model(r.Context(), r.FormValue("model"))
 	if err != nil {
 		return nil, fmt.Errorf("drawing the map: %w", err)
 	}
 	g := volunteerGrid{grid: newGrid(m, make([]byte, m.Len()))}
 	for i := range g.Cells {
 		slice := m.Slice(i)
-		if g.Cells[i] = v.whereIs(slice); g.Cells[i] == donated || g.Cells[i] == fetched {
+		for _, n := range nodes {
+			g.Cells[i] = max(g.Cells[i], whereIs(n, slice))
+		}
+		if g.Cells[i] == donated || g.Cells[i] == fetched {
 			g.LocalSlices++
 			g.LocalBytes += int64(slice.Bytes)
 		}
@@ -98,14 +105,14 @@ func (v volunteer) grid(r *http.Request) (any, error) {
 	return g, nil
 }
 
-func (v volunteer) whereIs(slice manifest.Slice) byte {
-	switch chunks := v.chatter.Store().Have(slice.Hash).Len(); {
-	case chunks == slice.Chunks():
-		return fetched
-	case v.donor != nil && v.donor.Store().Has(slice.Hash):
-		return donated
-	case chunks > 0:
+func whereIs(n *node.Node, slice manifest.Slice) byte {
+	switch chunks := n.Store().Have(slice.Hash).Len(); {
+	case chunks == 0:
+		return elsewhere
+	case chunks < slice.Chunks():
 		return arriving
+	case n.Donor() != nil:
+		return donated
 	}
-	return elsewhere
+	return fetched
 }

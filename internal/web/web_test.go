@@ -26,10 +26,10 @@ type backend struct{ *node.Node }
 
 func (backend) Models(context.Context) ([]string, error) { return nil, nil }
 
-func volunteerSite(chatter, donor *node.Node) http.Handler {
+func volunteerSite(n *node.Node) http.Handler {
 	mux := http.NewServeMux()
-	mux.Handle("/", Volunteer(chatter, donor))
-	mux.Handle("/v1/", api.New(backend{chatter}))
+	mux.Handle("/", Volunteer(func() []*node.Node { return []*node.Node{n} }))
+	mux.Handle("/v1/", api.New(backend{n}))
 	return mux
 }
 
@@ -56,7 +56,7 @@ func TestAChatLightsUpTheMap(t *testing.T) {
 	t.Parallel()
 	swarm := nodetest.New(t)
 	chatter := swarm.Start(node.Config{Role: wire.Chatter})
-	url := serve(t, "secret", volunteerSite(chatter, nil))
+	url := serve(t, "secret", volunteerSite(chatter))
 	page := browse(t, strings.Replace(url, "://", "://me:secret@", 1))
 	page.await("#local", "textContent", "0 of 66 slices")
 	page.await("#caution", "textContent", "not language")
@@ -80,7 +80,7 @@ func TestAChatSaysWhyItWaitsAndWhyItFails(t *testing.T) {
 	t.Parallel()
 	swarm := nodetest.New(t)
 	chatter := swarm.Start(node.Config{Role: wire.Chatter, Patience: 10 * time.Second})
-	page := browse(t, serve(t, "", volunteerSite(chatter, nil)))
+	page := browse(t, serve(t, "", volunteerSite(chatter)))
 	page.await("#local", "textContent", "0 of 66 slices")
 	swarm.Seed.Close()
 	page.say("anyone there?")
@@ -92,7 +92,7 @@ func TestADonorSeesWhatItKeeps(t *testing.T) {
 	t.Parallel()
 	swarm := nodetest.New(t)
 	donor := swarm.Start(node.Config{Role: wire.Donor, DiskBytes: 1e6})
-	page := browse(t, serve(t, "", volunteerSite(swarm.Start(node.Config{Role: wire.Chatter, Sibling: donor}), donor)))
+	page := browse(t, serve(t, "", volunteerSite(donor)))
 	page.await("#kept", "textContent", "66 slices in 1.0 MB")
 	page.await("canvas", "ariaLabel", "kept for others: 66")
 }

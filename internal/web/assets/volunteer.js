@@ -5,8 +5,8 @@ import { $, ask, bytes, count, duration, element, get, number, poll, showFigure,
 
 const map = new SliceMap($(".map"), $(".legend"), [
   { from: 0, colour: "--empty", label: "in the swarm" },
-  { from: 1, colour: "--donated", label: "kept for others", glows: true },
-  { from: 2, colour: "--arriving", label: "arriving" },
+  { from: 1, colour: "--arriving", label: "arriving" },
+  { from: 2, colour: "--donated", label: "kept for others", glows: true },
   { from: 3, colour: "--accent", label: "fetched for your chats", glows: true },
 ]);
 
