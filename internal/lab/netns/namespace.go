@@ -1,0 +1,97 @@
+//go:build linux
+
+package netns
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os/exec"
+	"runtime"
+	"strings"
+	"syscall"
+)
+
+// ErrUnavailable reports a machine, or a user, that cannot make these networks.
+var ErrUnavailable = errors.New("network namespaces are unavailable")
+
+// A Namespace is a network stack of its own, held by one thread that lives in it.
+type Namespace struct {
+	thread int
+	work   chan func()
+}
+
+func newNamespace() (*Namespace, error) {
+	ns := &Namespace{work: make(chan func())}
+	made := make(chan error)
+	go ns.inhabit(made)
+	if err := <-made; err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrUnavailable, err)
+	}
+	if err := ns.IP("link set lo up"); err != nil {
+		ns.close()
+		return nil, err
+	}
+	return ns, nil
+}
+
+// inhabit never unlocks its thread, so that the thread ends when it does.
+func (ns *Namespace) inhabit(made chan<- error) {
+	runtime.LockOSThread()
+	if ns.thread = syscall.Gettid(); ns.thread == syscall.Getpid() {
+		// The main thread cannot end. Occupy it until another has been found.
+		found := make(chan error)
+		go ns.inhabit(found)
+		made <- <-found
+		runtime.UnlockOSThread()
+		return
+	}
+	err := syscall.Unshare(syscall.CLONE_NEWNET)
+	if made <- err; err != nil {
+		return
+	}
+	for f := range ns.work {
+		f()
+	}
+}
+
+func (ns *Namespace) close() { close(ns.work) }
+
+// Do calls f inside the namespace. Sockets that f itself opens stay there; the
+// goroutines that it starts do not. Calls take turns, so f should not block.
+func (ns *Namespace) Do(f func() error) error {
+	done := make(chan error)
+	ns.work <- func() { done <- f() }
+	return <-done
+}
+
+// Start starts cmd inside the namespace. It is killed when the namespace closes.
+func (ns *Namespace) Start(cmd *exec.Cmd) error {
+	if cmd.SysProcAttr == nil {
+		cmd.SysProcAttr = new(syscall.SysProcAttr)
+	}
+	cmd.SysProcAttr.Pdeathsig = syscall.SIGKILL
+	return ns.Do(cmd.Start)
+}
+
+// Run runs a program to its end inside the namespace.
+func (ns *Namespace) Run(stdin, name string, args ...string) error {
+	var output bytes.Buffer
+	cmd := exec.Command(name, args...)
+	cmd.Stdin, cmd.Stdout, cmd.Stderr = strings.NewReader(stdin), &output, &output
+	if err := ns.Start(cmd); err != nil {
+		return fmt.Errorf("%w: %w", ErrUnavailable, err)
+	}
+	if err := cmd.Wait(); err != nil {
+		return fmt.Errorf("%s: %w: %s", cmd, err, bytes.TrimSpace(output.Bytes()))
+	}
+	return nil
+}
+
+// IP runs commands of the ip program.
+func (ns *Namespace) IP(commands ...string) error {
+	return ns.Run(strings.Join(commands, "\n")+"\n", "ip", "-batch", "-")
+}
+
+// Nft runs an nftables script.
+func (ns *Namespace) Nft(script string) error { return ns.Run(script+"\n", "nft", "-f", "-") }
