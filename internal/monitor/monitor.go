@@ -34,8 +34,7 @@ func Mount(mux *http.ServeMux, nodes Nodes) {
 }
 
 // health answers 200 if every node can do its whole job, and otherwise 503 and
-// why. Nodes get over all of these problems by themselves, so they are no reason
-// for a restart.
+// why. A restart cures none of these problems.
 type health Nodes
 
 func (h health) ServeHTTP(w http.ResponseWriter, _ *http.Request) {
