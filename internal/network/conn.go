@@ -68,7 +68,7 @@ type conn struct {
 func (h *Host) newConn(p *pipe, o opening, caller bool) Conn {
 	h.countConn(+1)
 	c := &conn{pipe: p, path: o.Path, release: sync.OnceFunc(func() { h.countConn(-1) })}
-	return h.edge.Wrap(c, Info{Protocol: o.Protocol, Caller: caller, ID: o.Token, Relay: p.relay})
+	return h.edge.Wrap(c, Info{Protocol: o.Protocol, Caller: caller, ID: o.Token, Relay: p.relay, TCP: p.tcp})
 }
 
 func (h *Host) countConn(change int) {

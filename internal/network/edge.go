@@ -2,6 +2,7 @@ package network
 
 import (
 	"context"
+	"net"
 	"net/netip"
 
 	"github.com/kestrel-commons/kestrel/internal/wire"
@@ -37,9 +38,10 @@ type Attempt struct {
 // Info describes one end of a Conn to an Edge.
 type Info struct {
 	Protocol Protocol
-	Caller   bool        // this end called Dial
-	ID       uint64      // random, and the same at both ends
-	Relay    wire.PeerID // set if the path is Relayed
+	Caller   bool         // this end called Dial
+	ID       uint64       // random, and the same at both ends
+	Relay    wire.PeerID  // set if the path is Relayed
+	TCP      *net.TCPConn // the socket beneath, for its options only; nil over QUIC or a circuit
 }
 
 // noEdge is the Edge of the product: it changes nothing.

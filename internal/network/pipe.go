@@ -26,6 +26,7 @@ type pipe struct {
 	net.Conn
 	remote wire.PeerID
 	udp    bool
+	tcp    *net.TCPConn          // the socket, if it has one of its own
 	relay  wire.PeerID           // of a circuit
 	from   func() netip.AddrPort // the other end's address now; QUIC lets it change
 	finish func() error          // tells the other end that no more will come

@@ -69,6 +69,7 @@ func tcpPipe(c *net.TCPConn, closed func()) *pipe {
 	from := addrPortOf(c.RemoteAddr())
 	return &pipe{
 		Conn:   c,
+		tcp:    c,
 		from:   func() netip.AddrPort { return from },
 		finish: c.CloseWrite,
 		abort: func() {

@@ -8,7 +8,6 @@ import (
 	"path/filepath"
 	"runtime"
 	"strconv"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -40,11 +39,15 @@ func listen(bell *os.File, rung func()) error {
 	if err != nil {
 		return err
 	}
-	var rings [16]byte
+	var rings [4 << 10]byte
+	heard := len(rings) // an earlier process may have left some
 	return raw.Read(func(fd uintptr) (done bool) {
-		// An ordinary system call would wake the runtime's monitor thread,
-		// which costs more than all the rest of a wake-up.
-		_, _, _ = unix.RawSyscall(unix.SYS_READ, fd, uintptr(unsafe.Pointer(&rings)), uintptr(len(rings)))
+		// Each ring wakes the poller whether or not the last was read, so the
+		// pipe is emptied only often enough that it never fills.
+		if heard++; heard > len(rings)/2 {
+			heard = 0
+			_, _ = unix.Read(int(fd), rings[:])
+		}
 		rung()
 		return false
 	})

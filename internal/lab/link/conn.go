@@ -35,10 +35,11 @@ type conn struct {
 	closed         bool          // by this end
 	answered       time.Duration // when the other end was last known to be there
 
-	read, arrived int64 // bytes
-	ended         bool  // by the other end, after arrived bytes
-	ahead         *readAhead
-	socketErr     error // what ended the real connection
+	read, arrived int64      // bytes
+	ended         bool       // by the other end, after arrived bytes
+	muffler       *muffler   // if bytes lie in the socket until they are due
+	ahead         *readAhead // if not
+	socketErr     error      // what ended the real connection
 
 	meter    meter
 	written  int64
@@ -46,17 +47,19 @@ type conn struct {
 	admitted bool
 }
 
-func newConn(e *Edge, socket network.Conn, id uint64, r route) *conn {
-	c := &conn{Conn: socket, edge: e, id: id, route: r, patience: tcpSilence, answered: e.clock.now()}
+func newConn(e *Edge, socket network.Conn, info network.Info, r route) *conn {
+	c := &conn{Conn: socket, edge: e, id: info.ID, route: r, patience: tcpSilence, answered: e.clock.now()}
 	c.reader.wake, c.writer.wake = make(chan struct{}, 1), make(chan struct{}, 1)
-	if needsReadAhead(socket.Path(), e.scale) {
+	if info.TCP != nil && e.scale >= roomyScale {
+		c.muffler = newMuffler(info.TCP)
+	} else {
 		c.ahead = new(readAhead)
 		go c.readAhead()
 	}
 	return c
 }
 
-// Read returns bytes that have arrived. Until then they lie in the socket.
+// Read returns bytes that have arrived.
 func (c *conn) Read(p []byte) (int, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -90,7 +93,7 @@ func (c *conn) Read(p []byte) (int, error) {
 // other may be the reset of a killed process, which must not be heard.
 func (c *conn) readSocket(due []byte) (int, error) {
 	c.mu.Unlock()
-	n, err := c.Conn.Read(due)
+	n, err := c.muffler.read(c.Conn, due)
 	c.mu.Lock()
 	c.read += int64(n)
 	if err == nil || os.IsTimeout(err) {

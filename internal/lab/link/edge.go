@@ -80,9 +80,9 @@ func (e *Edge) Close() error {
 // Wrap implements [network.Edge].
 func (e *Edge) Wrap(socket network.Conn, info network.Info) network.Conn {
 	r := e.routeTo(socket.Remote(), info.Relay)
-	c := newConn(e, socket, info.ID, r)
+	c := newConn(e, socket, info, r)
 	c.tapped = info.Protocol == network.Tracker && e.nodes[e.self.id].isDonor
-	if socket.Path() == network.Punched || info.Protocol == network.Rendezvous {
+	if info.TCP == nil && !r.relayed() {
 		c.patience = quicSilence
 	}
 	// The real handshake has taken no time, and Connect has charged only the end

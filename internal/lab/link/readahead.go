@@ -2,26 +2,16 @@
 
 package link
 
-import (
-	"bytes"
-
-	"github.com/kestrel-commons/kestrel/internal/network"
-)
+import "bytes"
 
 // roomyScale is the scale from which a socket's buffers hold all that a link
 // can have under way: 150 ms of 1 Gbit/s is then 75 kB.
 const roomyScale = 250
 
-// needsReadAhead reports whether bytes cannot be left in the socket until they
-// are due, which is cheaper. At small scales they would fill it, and hold the
-// sender below the link's rate; and a punched or relayed connection can end
-// without its other end's doing, and lose them.
-func needsReadAhead(path network.Path, scale float64) bool {
-	return scale < roomyScale || path == network.Punched || path == network.Relayed
-}
-
-// readAhead holds what has come out of the socket early. The sender's queue
-// limit bounds it.
+// readAhead holds what has come out of the socket early; the sender's queue limit
+// bounds it. Leaving bytes in the socket is cheaper, but below roomyScale they
+// would fill it and hold the sender under the link's rate, and QUIC and circuits
+// lose unread bytes when they end.
 type readAhead struct{ pieces [][]byte }
 
 func (r *readAhead) empty() bool { return r == nil || len(r.pieces) == 0 }
