@@ -1,6 +1,7 @@
 package report
 
 import (
+	"math"
 	"runtime"
 	"slices"
 
@@ -44,7 +45,7 @@ func trafficOf(rec *Record) Traffic {
 	floorBytes := 0.0
 	for _, t := range rec.Turns {
 		if !t.Struck || !t.failed() {
-			floorBytes += float64(t.FloorS) * t.DownMbit * 1e6 / 8
+			floorBytes += math.Round(float64(t.FloorS) * t.DownMbit * 1e6 / 8)
 		}
 	}
 	received := by[scenario.Chatter].Received

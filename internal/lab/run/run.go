@@ -9,7 +9,6 @@ package run
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"io"
 	"os"
@@ -65,6 +64,12 @@ func Run(ctx context.Context, p *plan.Plan, opts Options) (rec *report.Record, e
 	if err != nil {
 		return nil, err
 	}
+	scratch, err := newScratch()
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, os.RemoveAll(scratch.Name()), scratch.Close()) }()
+	s.linksDir = filepath.Join(scratch.Name(), "links")
 	if s.fabric, err = s.Connect(s.linksDir, p); err != nil {
 		return nil, err
 	}
@@ -88,7 +93,7 @@ func newSwarm(p *plan.Plan, opts Options) (s *swarm, err error) {
 		return nil, err
 	}
 	s = &swarm{
-		Options: opts, plan: p, linksDir: filepath.Join(memoryDir(), "kestrel-lab-"+rand.Text()),
+		Options: opts, plan: p,
 		inbox: make(chan func(), len(p.Nodes)), over: make(chan struct{}),
 		record: report.Record{Plan: p, System: opts.System, Links: opts.Links},
 	}
@@ -148,13 +153,4 @@ func (s *swarm) observe(ctx context.Context, ref *workload.Reference) error {
 
 func (o Options) path(names ...string) string {
 	return filepath.Join(append([]string{o.Out}, names...)...)
-}
-
-// memoryDir is a folder whose files are best never written to a disk.
-func memoryDir() string {
-	const shared, enoughBytes = "/dev/shm", 1 << 30 // a container's is often tiny
-	if free, err := freeBytes(shared); err == nil && free > enoughBytes {
-		return shared
-	}
-	return os.TempDir()
 }

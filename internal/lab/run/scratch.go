@@ -1,0 +1,46 @@
+package run
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"syscall"
+)
+
+const scratchPattern = "kestrel-lab.*"
+
+// newScratch makes a folder in memory, and returns it open and locked. A lab
+// that is killed cannot remove its own, so this removes any that nobody holds.
+func newScratch() (*os.File, error) {
+	parent := "/dev/shm"
+	if free, err := freeBytes(parent); err != nil || free < 1<<30 { // a container's is often tiny
+		parent = os.TempDir()
+	}
+	old, _ := filepath.Glob(filepath.Join(parent, scratchPattern))
+	for _, dir := range old {
+		// An empty one may be another lab's, in the moment before it is locked.
+		if entries, _ := os.ReadDir(dir); len(entries) == 0 {
+			continue
+		}
+		if held, err := lockDir(dir); err == nil {
+			_ = os.RemoveAll(dir) // at worst it stays
+			held.Close()
+		}
+	}
+	dir, err := os.MkdirTemp(parent, scratchPattern)
+	if err != nil {
+		return nil, err
+	}
+	return lockDir(dir)
+}
+
+func lockDir(dir string) (*os.File, error) {
+	f, err := os.Open(dir)
+	if err != nil {
+		return nil, err
+	}
+	if err := syscall.Flock(int(f.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+		return nil, errors.Join(err, f.Close())
+	}
+	return f, nil
+}
