@@ -52,7 +52,7 @@ func (h *Host) call(ctx context.Context, to wire.PeerID, way wire.Way) (*pipe, r
 				return nil, r, nil
 			}
 		case <-ctx.Done():
-			return nil, reply{}, fmt.Errorf("no answer to a call: %w", ctx.Err())
+			return nil, reply{}, fmt.Errorf("no answer to a call: %w", context.Cause(ctx))
 		}
 	}
 	return nil, reply{}, errDeclined
@@ -60,6 +60,19 @@ func (h *Host) call(ctx context.Context, to wire.PeerID, way wire.Way) (*pipe, r
 
 // dialReverse has a peer dial us.
 func (h *Host) dialReverse(ctx context.Context, to wire.PeerID) (*pipe, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	if changed := h.Changed(); h.Self().Reach == wire.ReachUnknown {
+		go func() { // the verdict may yet show that nobody can dial us
+			select {
+			case <-changed:
+				if h.Self().Reach != wire.ReachDialable {
+					cancel(ErrNoPath)
+				}
+			case <-ctx.Done():
+			}
+		}()
+	}
 	p, _, err := h.call(ctx, to, wire.WayReverse)
 	return p, err
 }

@@ -193,8 +193,12 @@ func (h *Host) SetTrackers(trackers []wire.Peer) {
 // Close breaks every Conn and stops listening. It does not wait for handlers.
 func (h *Host) Close() error {
 	h.mu.Lock()
+	again := h.ctx.Err() != nil
 	h.cancel()
 	h.mu.Unlock()
+	if again {
+		return nil
+	}
 	err := h.sockets.close()
 	h.tasks.Wait()
 	return err

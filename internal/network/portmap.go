@@ -2,56 +2,103 @@ package network
 
 import (
 	"context"
+	"errors"
+	"net/netip"
 	"time"
 
+	natpmp "github.com/jackpal/go-nat-pmp"
 	"github.com/libp2p/go-libp2p/p2p/net/nat"
+	"github.com/libp2p/go-netroute"
 )
 
-// How often to look for a router that maps ports, and at a mapping once it is made.
 const (
-	discoverEvery     = 10 * time.Minute
-	checkMappingEvery = 10 * time.Second
+	discoverEvery = 10 * time.Minute // while no router maps ports
+	renewEvery    = 30 * time.Second
+
+	natpmpTimeout  = time.Second
+	natpmpLifetime = 4 * renewEvery // so that a mapping lapses soon after we have gone
 )
 
-// mapPort asks the router, by UPnP or NAT-PMP, to forward a port to us, and keeps
-// asking. It is started only once a tracker has found a NAT in the way.
-func (h *Host) mapPort() {
-	for h.ctx.Err() == nil {
-		ctx, cancel := context.WithTimeout(h.ctx, nat.DiscoveryTimeout)
-		router, err := nat.DiscoverNAT(ctx)
-		cancel()
-		if err != nil {
-			h.log.Debug("no router maps ports", "err", err)
-			sleep(h.ctx, discoverEvery)
-			continue
-		}
-		h.keepMapping(router)
-		_ = router.Close() // removes the mapping, which would lapse anyway
+// A mapping has the router forward a TCP port to us, or go on doing so, and returns
+// that port. UDP is not mapped: the router might choose another port for it, and a
+// peer has only one.
+type mapping func() (outer uint16, err error)
+
+// mapPort keeps a port open on the router, by NAT-PMP or else UPnP. It is started
+// only once a tracker has found a NAT in the way, which has that outer address.
+func (h *Host) mapPort(outer netip.Addr) {
+	for ; h.ctx.Err() == nil; sleep(h.ctx, discoverEvery) {
+		err := h.keep(func() (uint16, error) { return mapByNATPMP(outer, h.Port()) })
+		h.log.Debug("no port is mapped by NAT-PMP", "err", err)
+		h.log.Debug("no port is mapped by UPnP", "err", h.keepByUPnP())
 	}
 }
 
-// keepMapping tells the trackers which port to try, until the mapping is lost. Only
-// TCP is mapped: a router may choose another port for UDP, and a peer has but one.
-func (h *Host) keepMapping(router *nat.NAT) {
-	own := int(h.Port())
-	if router.AddMapping(h.ctx, "tcp", own) != nil {
-		return
-	}
+// keep renews a mapping until that fails, and has the trackers try it.
+func (h *Host) keep(renew mapping) error {
 	var mapped uint16
-	for ; h.ctx.Err() == nil; sleep(h.ctx, checkMappingEvery) {
-		outer, ok := router.GetMapping("tcp", own)
-		switch {
-		case !ok && mapped != 0:
-			h.setPort(h.Port())
-			return // perhaps there is another router now
-		case ok && outer.Port() != mapped:
-			mapped = outer.Port()
+	for ; h.ctx.Err() == nil; sleep(h.ctx, renewEvery) {
+		outer, err := renew()
+		if err != nil {
+			if mapped != 0 {
+				h.setPort(h.Port())
+			}
+			return err
+		}
+		if outer != mapped {
+			mapped = outer
 			h.setPort(mapped)
 		}
 	}
+	return h.ctx.Err()
 }
 
-// setPort asks the trackers for a new verdict, on a port that was not open before.
+// mapByNATPMP does without libp2p, whose client (v0.55.0) finds no gateway on Linux,
+// and takes it for granted that the router gives the port that it was asked for.
+func mapByNATPMP(outer netip.Addr, port uint16) (uint16, error) {
+	routes, err := netroute.New()
+	if err != nil {
+		return 0, err
+	}
+	_, gateway, _, err := routes.Route(outer.AsSlice())
+	if err != nil {
+		return 0, err
+	}
+	if gateway == nil {
+		return 0, errors.New("there is no gateway")
+	}
+	granted, err := natpmp.NewClientWithTimeout(gateway, natpmpTimeout).
+		AddPortMapping("tcp", int(port), int(port), int(natpmpLifetime.Seconds()))
+	if err != nil {
+		return 0, err
+	}
+	return granted.MappedExternalPort, nil
+}
+
+func (h *Host) keepByUPnP() error {
+	if err := h.ctx.Err(); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(h.ctx, nat.DiscoveryTimeout)
+	router, err := nat.DiscoverNAT(ctx)
+	cancel()
+	if err != nil {
+		return err
+	}
+	defer router.Close() // which removes the mapping; until then it renews it
+	if err := router.AddMapping(h.ctx, "tcp", int(h.Port())); err != nil {
+		return err
+	}
+	return h.keep(func() (uint16, error) {
+		outer, ok := router.GetMapping("tcp", int(h.Port()))
+		if !ok {
+			return 0, nat.ErrNoMapping
+		}
+		return outer.Port(), nil
+	})
+}
+
+// setPort asks the trackers for a new verdict, now that the router has changed.
 func (h *Host) setPort(port uint16) {
 	h.mu.Lock()
 	defer h.mu.Unlock()

@@ -50,7 +50,7 @@ func (h *Host) noteVerdict(s *session, v *wire.Verdict) {
 		h.spawn(func() { h.judge(h.askWitness(v.Witnesses)) })
 	}
 	if ip := v.Addr.Addr(); !v.Dialable && ip.Is4() && !ip.IsLoopback() && !slices.Contains(h.sockets.localIPs(), ip) {
-		h.mapOnce.Do(func() { h.spawn(h.mapPort) })
+		h.mapOnce.Do(func() { h.spawn(func() { h.mapPort(ip) }) })
 	}
 }
 
@@ -177,6 +177,7 @@ func (h *Host) watchInterfaces() {
 		if slices.Equal(now, known) {
 			continue
 		}
+		h.sockets.abandon(slices.DeleteFunc(known, func(ip netip.Addr) bool { return slices.Contains(now, ip) }))
 		known = now
 		h.calls.forgetFailures()
 		h.mu.Lock()

@@ -108,18 +108,26 @@ func (s *sockets) adopt(p *pipe) (*pipe, error) {
 	return p, nil
 }
 
-func (s *sockets) close() error {
+func (s *sockets) adopted() []*pipe {
 	s.mu.Lock()
-	if s.ctx.Err() != nil {
-		s.mu.Unlock()
-		return nil
-	}
-	s.cancel()
-	pipes := slices.Collect(maps.Keys(s.pipes))
-	s.mu.Unlock()
+	defer s.mu.Unlock()
+	return slices.Collect(maps.Keys(s.pipes))
+}
 
+// abandon breaks the pipes whose local addresses the machine has lost. Their users
+// would otherwise wait for a timeout before they dialled again.
+func (s *sockets) abandon(lost []netip.Addr) {
+	for _, p := range s.adopted() {
+		if slices.Contains(lost, addrPortOf(p.LocalAddr()).Addr()) {
+			p.abort()
+		}
+	}
+}
+
+func (s *sockets) close() error {
+	s.cancel()
 	err := s.tcp.Close()
-	for _, p := range pipes {
+	for _, p := range s.adopted() {
 		p.abort()
 	}
 	err = errors.Join(err, s.closeQUIC())

@@ -1,0 +1,54 @@
+//go:build linux
+
+package nat
+
+import (
+	"encoding/binary"
+	"fmt"
+	"net"
+	"net/netip"
+	"testing"
+
+	"github.com/kestrel-commons/kestrel/internal/lab/netns"
+)
+
+// offerNATPMP has a router map TCP ports on request (RFC 6886). It never grants the
+// port that was asked for, as a router may not.
+func offerNATPMP(t *testing.T, router *netns.Router) {
+	const (
+		serverPort, grantedPort = 5351, 20_000
+		askAddress, mapTCP      = 0, 2
+	)
+	var socket *net.UDPConn
+	check(t, router.Do(func() (err error) {
+		socket, err = net.ListenUDP("udp4", net.UDPAddrFromAddrPort(netip.AddrPortFrom(router.Inner(), serverPort)))
+		return err
+	}))
+	done := make(chan struct{})
+	t.Cleanup(func() {
+		socket.Close()
+		<-done
+	})
+	go func() {
+		defer close(done)
+		var request [12]byte
+		for {
+			_, from, err := socket.ReadFromUDPAddrPort(request[:])
+			if err != nil {
+				return
+			}
+			reply := []byte{0, 128 + request[1], 0, 0, 0, 0, 0, 1} // version, answer, success, uptime
+			switch innerPort, lifetime := request[4:6], request[8:]; request[1] {
+			case askAddress:
+				reply = append(reply, router.Addr.AsSlice()...)
+			case mapTCP:
+				rule := "add rule ip router prerouting iifname eth0 tcp dport %d dnat to %s:%d"
+				if err := router.Nft(fmt.Sprintf(rule, grantedPort, from.Addr(), binary.BigEndian.Uint16(innerPort))); err != nil {
+					t.Error(err)
+				}
+				reply = append(binary.BigEndian.AppendUint16(append(reply, innerPort...), grantedPort), lifetime...)
+			}
+			socket.WriteToUDPAddrPort(reply, from)
+		}
+	}()
+}
