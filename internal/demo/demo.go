@@ -106,7 +106,7 @@ func (s *Swarm) start(ctx context.Context) (err error) {
 		}
 	}
 	s.cfg.Step("Cutting it into slices, and signing them")
-	addr, err := freeAddr()
+	addr, err := FreeAddr()
 	if err != nil {
 		return err
 	}
@@ -188,9 +188,9 @@ func (s *Swarm) Close() {
 	s.lock.Close()
 }
 
-// freeAddr finds a port for the tracker, which the invite must name before it starts.
+// FreeAddr finds a port for the tracker, which the invite must name before it starts.
 // The port is below those that the system hands out, so that no other socket takes it meanwhile.
-func freeAddr() (string, error) {
+func FreeAddr() (string, error) {
 	for range 100 {
 		addr := fmt.Sprint("127.0.0.1:", 10000+rand.IntN(20000))
 		tcp, err := net.Listen("tcp", addr)

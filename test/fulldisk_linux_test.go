@@ -1,0 +1,73 @@
+package test
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// smallDisk gives the machine a real file system of its own, and returns a way to fill that to the brim.
+func (m *machine) smallDisk() (fill func() (free func())) {
+	if err := syscall.Mount("tmpfs", m.data, "tmpfs", 0, "size=16m"); err != nil {
+		m.t.Skipf("mounting a small disk takes root: %v", err)
+	}
+	m.t.Cleanup(func() { syscall.Unmount(m.data, syscall.MNT_DETACH) })
+	return func() func() {
+		filler := filepath.Join(m.data, "filler")
+		if err := os.WriteFile(filler, make([]byte, 16<<20), 0o600); !errors.Is(err, syscall.ENOSPC) {
+			m.t.Fatalf("filling the disk: %v", err)
+		}
+		return func() { check(m.t, os.Remove(filler)) }
+	}
+}
+
+// Promise 5: a full disk loses nothing that was reported, and nothing is reported that it did not take.
+func TestDonorOnAFullDisk(t *testing.T) {
+	t.Parallel()
+	s := newSwarm(t)
+	m := s.volunteer()
+	fill := m.smallDisk()
+	m.donate(2, "--max-download", "100kB")
+	eventually(t, "the donor has begun", func() bool { return s.reported() > 0 })
+
+	before := s.reported()
+	free := fill()
+	for range 20 {
+		time.Sleep(200 * time.Millisecond)
+		reported := s.reported()
+		if kept := len(m.soundSlices(wire.Donor)); kept < reported || reported < before {
+			t.Fatalf("it reported %d slices before and %d now, and has %d", before, reported, kept)
+		}
+	}
+	free()
+	s.awaitCopies(1, 1)
+	s.seed.kill()
+	s.volunteer().beginChat().wantReply(s.want)
+}
+
+// Promises 3 and 5: on a full disk, what is there still works and what is not fails in words.
+func TestChatterOnAFullDisk(t *testing.T) {
+	t.Parallel()
+	s := newSwarm(t)
+	m := s.volunteer()
+	fill := m.smallDisk()
+	m.beginChat().wantReply(s.want)
+
+	free := fill()
+	m.beginChat().wantReply(s.want)
+	const other = "what do they eat in winter"
+	want := reference(t, s.file, other, tokens)
+	if chat := m.begin("run", "--max-tokens", "12", model, other); chat.wait() == 0 {
+		chat.wantReply(want) // it made room by evicting
+	} else {
+		chat.fail("no room")
+	}
+	m.soundSlices(wire.Chatter)
+	free()
+	m.begin("run", "--max-tokens", "12", model, other).wantReply(want)
+}

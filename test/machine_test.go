@@ -1,0 +1,202 @@
+//go:build unix
+
+package test
+
+import (
+	"bytes"
+	"encoding/json"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/node"
+	"github.com/kestrel-commons/kestrel/internal/store"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// A machine is one user's data folder and environment.
+type machine struct {
+	t    *testing.T
+	data string
+	env  []string
+}
+
+func newMachine(t *testing.T) *machine {
+	return &machine{t: t, data: t.TempDir(), env: []string{"KESTREL_HTTP=127.0.0.1:0", "KESTREL_HEADROOM=0"}}
+}
+
+// spawn starts a program in the machine's environment. It is killed, with its children, when the test ends.
+func (m *machine) spawn(cmd *exec.Cmd) *process {
+	m.t.Helper()
+	p := &process{t: m.t, cmd: cmd, exited: make(chan struct{})}
+	cmd.Env = slices.Concat(os.Environ(), []string{"KESTREL_DATA=" + m.data, "GORACE=atexit_sleep_ms=0"}, m.env)
+	cmd.Stdout, cmd.Stderr, cmd.WaitDelay = &p.stdout, &p.stderr, time.Second
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	check(m.t, cmd.Start())
+	go func() {
+		cmd.Wait()
+		close(p.exited)
+	}()
+	m.t.Cleanup(func() {
+		p.kill()
+		if strings.Contains(p.stderr.String(), "DATA RACE") {
+			m.t.Error("a data race")
+		}
+		if m.t.Failed() && p.stderr.String() != "" {
+			m.t.Logf("%s said:\n%s", p, p.stderr.String())
+		}
+	})
+	return p
+}
+
+// begin starts a kestrel command.
+func (m *machine) begin(args ...string) *process {
+	m.t.Helper()
+	return m.spawn(exec.Command(kestrel, args...))
+}
+
+// run returns the output of a command that must succeed.
+func (m *machine) run(args ...string) string {
+	m.t.Helper()
+	return m.begin(args...).succeed()
+}
+
+// query reads a command's JSON into result.
+func (m *machine) query(result any, args ...string) {
+	m.t.Helper()
+	check(m.t, json.Unmarshal([]byte(m.run(append(args, "--json")...)), result))
+}
+
+// daemon is a node that has said that it is working.
+type daemon struct {
+	*process
+	on   *machine
+	ID   wire.PeerID
+	Port int
+	URL  string
+}
+
+func (m *machine) daemon(args ...string) *daemon {
+	m.t.Helper()
+	d := &daemon{process: m.begin(append(args, "--json")...), on: m}
+	check(m.t, json.Unmarshal([]byte(d.firstLine()), d))
+	return d
+}
+
+// slices returns the finished slices on the machine's disk for a role.
+func (m *machine) slices(role wire.Role) []store.File {
+	m.t.Helper()
+	files, err := store.Survey(filepath.Join(m.data, role.String(), node.SlicesDir))
+	check(m.t, err)
+	return slices.DeleteFunc(files, func(f store.File) bool { return !f.Final })
+}
+
+// soundSlices is like slices, and checks every byte of them.
+func (m *machine) soundSlices(role wire.Role) []store.File {
+	m.t.Helper()
+	return slices.DeleteFunc(m.slices(role), func(f store.File) bool {
+		err := f.Verify()
+		if _, statErr := os.Stat(f.Path); err != nil && statErr == nil { // not merely evicted meanwhile
+			m.t.Fatalf("%s is named as a finished slice, but: %v", f.Path, err)
+		}
+		return err != nil
+	})
+}
+
+type process struct {
+	t              *testing.T
+	cmd            *exec.Cmd
+	stdout, stderr output
+	exited         chan struct{}
+}
+
+func (p *process) String() string { return "`" + strings.Join(p.cmd.Args[1:], " ") + "`" }
+
+func (p *process) hasExited() bool {
+	select {
+	case <-p.exited:
+		return true
+	default:
+		return false
+	}
+}
+
+func (p *process) wait() (exitCode int) {
+	p.t.Helper()
+	select {
+	case <-p.exited:
+	case <-time.After(hang):
+		p.t.Fatalf("%s hangs", p)
+	}
+	return p.cmd.ProcessState.ExitCode()
+}
+
+func (p *process) succeed() (stdout string) {
+	p.t.Helper()
+	if code := p.wait(); code != 0 {
+		p.t.Fatalf("%s exited with %d", p, code)
+	}
+	return p.stdout.String()
+}
+
+// fail waits for the process to fail with a message that has all the words.
+func (p *process) fail(words ...string) {
+	p.t.Helper()
+	if code := p.wait(); code != 1 {
+		p.t.Fatalf("%s exited with %d, want 1; it printed %q", p, code, p.stdout.String())
+	}
+	_, message, _ := strings.Cut(p.stderr.String(), "kestrel: ")
+	wantWords(p.t, message, words...)
+}
+
+func (p *process) firstLine() string {
+	p.t.Helper()
+	eventually(p.t, p.String()+" prints a line", func() bool { return p.hasExited() || strings.Contains(p.stdout.String(), "\n") })
+	line, _, ok := strings.Cut(p.stdout.String(), "\n")
+	if !ok {
+		p.t.Fatalf("%s exited without a word", p)
+	}
+	return line
+}
+
+func (p *process) signal(sig syscall.Signal) { check(p.t, p.cmd.Process.Signal(sig)) }
+
+func (p *process) kill() {
+	if !p.hasExited() {
+		syscall.Kill(-p.cmd.Process.Pid, syscall.SIGKILL)
+	}
+	<-p.exited
+}
+
+// output is a buffer that can be read while a process writes it.
+type output struct {
+	mu  sync.Mutex
+	buf bytes.Buffer
+}
+
+func (o *output) Write(p []byte) (int, error) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.buf.Write(p)
+}
+
+func (o *output) String() string {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.buf.String()
+}
+
+func wantWords(t *testing.T, text string, words ...string) {
+	t.Helper()
+	for _, word := range words {
+		if !strings.Contains(text, word) {
+			t.Errorf("%q is not in:\n%s", word, text)
+		}
+	}
+}

@@ -1,0 +1,178 @@
+//go:build unix
+
+package test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"testing"
+
+	"github.com/kestrel-commons/kestrel/internal/catalog"
+	"github.com/kestrel-commons/kestrel/internal/demo"
+	"github.com/kestrel-commons/kestrel/internal/node"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// The tests' model is small, and so flatly routed that nearly every token needs an expert that is new.
+const (
+	model      = "tiny"
+	sliceBytes = 8000
+	chunkBytes = 1000
+	denseBytes = 2 * sliceBytes
+	experts    = 4 * 48
+	modelBytes = denseBytes + experts*sliceBytes
+
+	prompt = "why do kestrels hover"
+	tokens = 12
+)
+
+// generate writes a model whose weights follow from seed.
+func generate(t *testing.T, seed int) (path string) {
+	t.Helper()
+	path = filepath.Join(t.TempDir(), model+".gguf")
+	newMachine(t).run("generate", path, "--seed", strconv.Itoa(seed), "--layers", "4", "--experts", "48", "--hot-share", "0",
+		"--slice", strconv.Itoa(sliceBytes), "--dense", strconv.Itoa(denseBytes))
+	return path
+}
+
+// reference returns the reply of a full local copy.
+func reference(t *testing.T, file, prompt string, tokens int) string {
+	t.Helper()
+	return newMachine(t).run("run", "--file", file, "--max-tokens", strconv.Itoa(tokens), prompt)
+}
+
+// A swarm starts as an operator who runs a tracker and a seed, and has published the model.
+type swarm struct {
+	t             *testing.T
+	operator      *machine
+	invite        catalog.Invite
+	file          string
+	want          string // the reply to the usual prompt
+	tracker, seed *daemon
+}
+
+func newSwarm(t *testing.T) *swarm {
+	t.Helper()
+	return newSwarmOf(t, generate(t, 1))
+}
+
+func newSwarmOf(t *testing.T, file string) *swarm {
+	t.Helper()
+	s := &swarm{t: t, operator: newMachine(t)}
+	addr, err := demo.FreeAddr()
+	check(t, err)
+	s.invite, err = catalog.ParseInvite(s.operator.run("init", addr))
+	check(t, err)
+	s.publish(file)
+	s.startTracker("--new-swarm")
+	s.startSeed()
+	s.awaitCatalog()
+	return s
+}
+
+// publish makes file the model.
+func (s *swarm) publish(file string) {
+	s.t.Helper()
+	s.operator.run("publish", file, "--name", model, "--chunk", strconv.Itoa(chunkBytes))
+	s.file, s.want = file, reference(s.t, file, prompt, tokens)
+}
+
+func (s *swarm) startTracker(flags ...string) {
+	s.t.Helper()
+	s.tracker = s.operator.daemon(append([]string{"tracker", "--listen", s.trackerAddr(), "--unpaced"}, flags...)...)
+}
+
+func (s *swarm) trackerAddr() string { return s.invite.Trackers[0].Addrs[0] }
+
+func (s *swarm) startSeed() {
+	s.t.Helper()
+	s.seed = s.operator.daemon("seed", "--listen", "127.0.0.1:0")
+}
+
+// envelope returns the operator's signed catalogue.
+func (s *swarm) envelope() []byte {
+	s.t.Helper()
+	envelope, err := os.ReadFile(filepath.Join(s.operator.data, "operator", "catalog.json"))
+	check(s.t, err)
+	return envelope
+}
+
+func (s *swarm) catalog() catalog.Catalog {
+	s.t.Helper()
+	c, err := catalog.Inspect(s.envelope())
+	check(s.t, err)
+	return c
+}
+
+// awaitCatalog waits until the tracker has all that the operator has published.
+func (s *swarm) awaitCatalog() {
+	s.t.Helper()
+	c := s.catalog()
+	s.await("the tracker has the catalogue", func(status wire.Status) bool {
+		return status.CatalogVersion == c.Version && len(status.Models) == len(c.Models)
+	})
+}
+
+func (s *swarm) status() (status wire.Status) {
+	s.t.Helper()
+	s.operator.query(&status, "status")
+	return status
+}
+
+func (s *swarm) await(what string, holds func(wire.Status) bool) {
+	s.t.Helper()
+	eventually(s.t, what, func() bool { return holds(s.status()) })
+}
+
+// awaitCopies waits until the tracker counts just so many donors, and at least so many copies of every slice.
+func (s *swarm) awaitCopies(donors, copies int) {
+	s.t.Helper()
+	s.await(fmt.Sprintf("%d donors hold %d copies", donors, copies), func(status wire.Status) bool {
+		return status.Donors == donors && len(status.Models) > 0 && status.Models[0].LeastCopies >= copies
+	})
+}
+
+// volunteer returns a new machine that has the invite.
+func (s *swarm) volunteer() *machine {
+	m := newMachine(s.t)
+	m.env = append(m.env, "KESTREL_JOIN="+s.invite.String(), "KESTREL_LISTEN=127.0.0.1:0")
+	return m
+}
+
+// donor starts a donor with room for so many copies of the model.
+func (s *swarm) donor(copies float64, flags ...string) *daemon {
+	s.t.Helper()
+	return s.volunteer().donate(copies, flags...)
+}
+
+func (m *machine) donate(copies float64, flags ...string) *daemon {
+	m.t.Helper()
+	return m.daemon(append([]string{"donate", "--disk", strconv.Itoa(int(copies * modelBytes))}, flags...)...)
+}
+
+// beginChat sends the usual prompt.
+func (m *machine) beginChat(flags ...string) *process {
+	m.t.Helper()
+	return m.begin(slices.Concat([]string{"run", "--max-tokens", strconv.Itoa(tokens)}, flags, []string{model, prompt})...)
+}
+
+// wantReply waits for a chat to succeed with exactly this reply.
+func (p *process) wantReply(want string) {
+	p.t.Helper()
+	if got := p.succeed(); got != want || want == "" {
+		p.t.Fatalf("a wrong reply:\n got %q\nwant %q", got, want)
+	}
+}
+
+// insider starts a chatter within the test, to lie or to spy.
+func (s *swarm) insider(cfg node.Config) *node.Node {
+	s.t.Helper()
+	cfg.Role, cfg.DataDir, cfg.Invite, cfg.Listen = wire.Chatter, s.t.TempDir(), s.invite, "127.0.0.1:0"
+	n, err := node.Start(s.t.Context(), cfg)
+	check(s.t, err)
+	s.t.Cleanup(func() { n.Close() })
+	return n
+}
