@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -161,4 +162,8 @@ func TestOperatorChangesModelsInARunningSwarm(t *testing.T) {
 	serving.beginChat().wantReply(s.want)
 	serving.begin("run", "second", prompt).fail("unknown model")
 	away.beginChat().wantReply(s.want) // it starts on the old model, whose slices nobody has any more
+
+	s.operator.run("withdraw", "third")
+	s.awaitCatalog()
+	eventually(t, "a chatter that is not running lists the change", func() bool { return !strings.Contains(away.run("list"), "third") })
 }

@@ -160,7 +160,11 @@ func TestNoReachableHolder(t *testing.T) {
 		wantWords(t, fmt.Sprint(err), words...)
 		wantStart(got)
 		_, err = api.reply(t, model, tokens, false)
-		wantWords(t, fmt.Sprint(err), words...)
+		refusal, ok := errors.AsType[*openai.Error](err)
+		if !ok {
+			t.Fatalf("not streaming: %v", err)
+		}
+		wantWords(t, refusal.Message, words...)
 	})
 }
 

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"runtime/debug"
 	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -76,7 +77,7 @@ func (a *app) configure(cmd *cobra.Command) error {
 	if a.dataDir == "" {
 		return errors.New("this user has no home, so say where to keep data with --data")
 	}
-	if a.configPath == "" {
+	if !cmd.Flags().Changed("config") {
 		a.configPath = filepath.Join(a.dataDir, settings.FileName)
 	} else if _, err := os.Stat(a.configPath); err != nil {
 		return err
@@ -88,7 +89,13 @@ func (a *app) configure(cmd *cobra.Command) error {
 			os.Exit(1)
 		}()
 	}
-	return settings.FromFile(cmd.Flags(), a.configPath, func(key string) bool { return isSetting(cmd.Root(), key) })
+	if err := settings.FromFile(cmd.Flags(), a.configPath, func(key string) bool { return isSetting(cmd.Root(), key) }); err != nil {
+		return err
+	}
+	if a.patience < time.Second || a.maxConnections < 0 {
+		return errors.New("--patience must be at least 1s, and --max-connections cannot be negative")
+	}
+	return nil
 }
 
 // isSetting reports whether any command takes a setting of this name.

@@ -92,10 +92,13 @@ func (a *app) runModel(ctx context.Context, talk *conversation, c control.Chatte
 }
 
 func (a *app) tellForecast(f node.Forecast) {
-	if f.LikelyBytes > f.LeastBytes {
+	switch {
+	case f.LikelyBytes > f.LeastBytes:
 		a.note("A first chat with %s is likely to download %s or more of its %s. Later chats reuse that.",
 			f.Model.Name, units.Bytes(f.LikelyBytes), units.Bytes(f.Model.Bytes))
-	} else {
+	case f.LeastBytes == 0:
+		a.note("A first chat with %s downloads each expert that it uses. Later chats reuse them.", f.Model.Name)
+	default:
 		a.note("A first chat with %s downloads %s of its %s, and then each expert that it uses. Later chats reuse that.",
 			f.Model.Name, units.Bytes(f.LeastBytes), units.Bytes(f.Model.Bytes))
 	}

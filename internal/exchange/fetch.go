@@ -61,7 +61,9 @@ func (x *Exchange) Fetch(ctx context.Context, class wire.Class, refs ...manifest
 			return ErrStopped
 		case <-ticker.C:
 			x.do(func() {
-				if progress := x.progress(f); progress.After(last) {
+				if i := slices.IndexFunc(f.missing, x.unlisted); i >= 0 {
+					f.end(withdrawn(f.missing[i]))
+				} else if progress := x.progress(f); progress.After(last) {
 					last, idle = progress, 0
 				} else if idle++; idle >= ticks && len(f.missing) > 0 {
 					ref := f.missing[0]
@@ -75,7 +77,7 @@ func (x *Exchange) Fetch(ctx context.Context, class wire.Class, refs ...manifest
 func (x *Exchange) start(f *fetch, refs []manifest.Ref) {
 	for _, ref := range refs {
 		if int(ref.Index) >= (facts{x}).Slices(ref.Model) {
-			f.end(fmt.Errorf("slice %v is of no model in the catalogue; it may have been withdrawn", ref))
+			f.end(withdrawn(ref))
 			return
 		}
 		if x.sched.Want(ref, f.class) {
@@ -86,6 +88,17 @@ func (x *Exchange) start(f *fetch, refs []manifest.Ref) {
 	if len(f.missing) == 0 {
 		f.end(nil)
 	}
+}
+
+// unlisted reports whether a slice's model has left the catalogue, after which
+// nobody will serve it.
+func (x *Exchange) unlisted(ref manifest.Ref) bool {
+	_, listed := x.cfg.Library.Model(ref.Model)
+	return !listed
+}
+
+func withdrawn(ref manifest.Ref) error {
+	return fmt.Errorf("no reachable holder of slice %v: the operator has replaced or withdrawn its model", ref)
 }
 
 func (x *Exchange) progress(f *fetch) time.Time {

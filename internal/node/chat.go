@@ -73,6 +73,12 @@ func (n *Node) load(m *manifest.Manifest) (*loadedModel, error) {
 	}
 }
 
+// currentManifest is like manifest, for callers that would rather wait a moment than work on a replaced model.
+func (n *Node) currentManifest(ctx context.Context, model string) (*manifest.Manifest, error) {
+	n.directory.Freshen(ctx)
+	return n.manifest(ctx, model)
+}
+
 // manifest returns a model's manifest: at once if it is on this machine, and otherwise from the swarm.
 func (n *Node) manifest(ctx context.Context, model string) (*manifest.Manifest, error) {
 	if n.cfg.Role != wire.Chatter {

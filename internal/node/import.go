@@ -22,7 +22,7 @@ func (n *Node) Import(ctx context.Context, model, path string) (Model, error) {
 		return Model{}, err
 	}
 	defer files.Close()
-	m, err := n.manifest(ctx, model)
+	m, err := n.currentManifest(ctx, model)
 	if err != nil {
 		return Model{}, err
 	}

@@ -29,9 +29,10 @@ type Model struct {
 	LocalBytes  int64 `json:"local_bytes"`
 }
 
-// List returns the catalogue's models. It waits for the network only if it has never had a catalogue.
+// List returns the catalogue's models. Offline, those are the ones that it last heard of.
 func (n *Node) List(ctx context.Context) ([]Model, error) {
 	timeout := time.After(catalogTimeout)
+	n.directory.Freshen(ctx)
 	for changed := n.library.Changed(); n.library.Catalog().Version == 0; changed = n.library.Changed() {
 		select {
 		case <-changed:
@@ -54,7 +55,7 @@ func (n *Node) List(ctx context.Context) ([]Model, error) {
 
 // Show describes one model, fetching its manifest if need be.
 func (n *Node) Show(ctx context.Context, model string) (Model, error) {
-	m, err := n.manifest(ctx, model)
+	m, err := n.currentManifest(ctx, model)
 	if err != nil {
 		return Model{}, err
 	}

@@ -22,7 +22,7 @@ const (
 func (n *Node) Pull(ctx context.Context, model string, all bool) (Model, error) {
 	ctx, cancel := n.within(ctx)
 	defer cancel()
-	m, err := n.manifest(ctx, model)
+	m, err := n.currentManifest(ctx, model)
 	if err != nil {
 		return Model{}, err
 	}

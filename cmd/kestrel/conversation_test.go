@@ -1,0 +1,41 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"io"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/kestrel-commons/kestrel/internal/engine"
+	"github.com/kestrel-commons/kestrel/internal/progress"
+)
+
+func TestConversationKeepsOnlyFinishedTurns(t *testing.T) {
+	var asked []string
+	talk := conversation{
+		request: engine.Request{Messages: []engine.Message{{Role: "system", Content: "sys"}}},
+		in:      strings.NewReader("a\n\nfail\nb\n/clear\nc\n/bye\nunread\n"),
+		out:     io.Discard, notes: io.Discard, status: progress.NewLine(io.Discard),
+		chat: func(_ context.Context, req engine.Request, emit func(string) error) (engine.Result, error) {
+			var contents []string
+			for _, m := range req.Messages {
+				contents = append(contents, m.Content)
+			}
+			asked = append(asked, strings.Join(contents, " "))
+			prompt := contents[len(contents)-1]
+			err := emit(strings.ToUpper(prompt))
+			if prompt == "fail" {
+				err = errors.New("no reachable holder")
+			}
+			return engine.Result{}, err
+		},
+	}
+	if err := talk.interact(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	if want := []string{"sys a", "sys a A fail", "sys a A b", "sys c"}; !slices.Equal(asked, want) {
+		t.Errorf("asked %q, want %q", asked, want)
+	}
+}

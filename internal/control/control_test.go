@@ -1,0 +1,74 @@
+package control
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"testing"
+
+	"github.com/kestrel-commons/kestrel/internal/engine"
+)
+
+// talker is a Chatter that can only chat.
+type talker struct {
+	Chatter
+	chat func(ctx context.Context, emit func(string) error) error
+}
+
+func (c talker) Chat(ctx context.Context, _ string, _ engine.Request, emit func(string) error) (engine.Result, error) {
+	return engine.Result{}, c.chat(ctx, emit)
+}
+
+func connect(t *testing.T, chat func(context.Context, func(string) error) error) (*Server, *Client) {
+	t.Helper()
+	dir := t.TempDir()
+	server, err := Offer(dir, nil, func() (Chatter, error) { return talker{chat: chat}, nil })
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { server.Close() })
+	client, ok := Find(t.Context(), dir)
+	if !ok {
+		t.Fatal("the offer was not found")
+	}
+	return server, client
+}
+
+func TestPiecesKeepTheirBytesAndErrorsTheirWords(t *testing.T) {
+	const text = "鷹"
+	_, client := connect(t, func(_ context.Context, emit func(string) error) error {
+		return errors.Join(emit(text[:1]), emit(text[1:]), errors.New("no reachable holder"))
+	})
+	var got strings.Builder
+	_, err := client.Chat(t.Context(), "m", engine.Request{}, func(piece string) error { got.WriteString(piece); return nil })
+	if got.String() != text || err == nil || err.Error() != "no reachable holder" {
+		t.Errorf("got %q, %v", got.String(), err)
+	}
+}
+
+func TestEitherEndLeavingEndsTheChat(t *testing.T) {
+	for name, leave := range map[string]func(*Server) error{
+		"the caller": func(*Server) error { return errors.New("enough") },
+		"the holder": (*Server).Close,
+	} {
+		ended := make(chan struct{})
+		server, client := connect(t, func(ctx context.Context, emit func(string) error) error {
+			defer close(ended)
+			emit("half a")
+			<-ctx.Done()
+			return ctx.Err()
+		})
+		if _, err := client.Chat(t.Context(), "m", engine.Request{}, func(string) error { return leave(server) }); err == nil {
+			t.Errorf("%s left, and half a reply passed for a whole one", name)
+		}
+		<-ended
+	}
+}
+
+func TestCallsNeedTheSecret(t *testing.T) {
+	_, client := connect(t, func(context.Context, func(string) error) error { return nil })
+	client.at.Secret = "a guess"
+	if _, err := client.Chat(t.Context(), "m", engine.Request{}, nil); err == nil {
+		t.Error("a stranger was served")
+	}
+}
