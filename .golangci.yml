@@ -13,6 +13,8 @@ linters:
     - unconvert
     - usestdlibvars
   settings:
+    staticcheck:
+      checks: [all, -ST1000, -ST1003, -ST1016, -ST1020, -ST1021, -ST1022, -QF1001] # revive has the first six; the last is taste
     misspell:
       mode: restricted
     revive:
@@ -65,6 +67,7 @@ linters:
             - github.com/kestrel-commons/kestrel/internal/manifest
             - github.com/kestrel-commons/kestrel/internal/wire
             - github.com/kestrel-commons/kestrel/internal/catalog
+            - github.com/kestrel-commons/kestrel/internal/durable
             - github.com/kestrel-commons/kestrel/internal/network
             - github.com/kestrel-commons/kestrel/internal/store
             - github.com/kestrel-commons/kestrel/internal/library

@@ -4,13 +4,16 @@ GOLANGCI_LINT := bin/golangci-lint-$(GOLANGCI_LINT_VERSION)
 
 PLATFORMS := linux/amd64 linux/arm64 darwin/arm64 windows/amd64
 
-.PHONY: build test test-deps lint cross clean
+.PHONY: build test test-deps bench lint cross clean
 
 build: ## Build kestrel and kestrel-lab into bin/.
 	CGO_ENABLED=0 go build -o bin/ ./cmd/...
 
 test: test-deps ## Install what the tests need, and run them with the race detector.
-	go test -race -timeout 20m ./...
+	go test -race -count=1 -timeout 20m ./...
+
+bench: ## Measure what a volunteer pays. Run it as root, on a quiet machine with 10 GB of free disk.
+	go test -run=^$$ -bench=. -benchtime=1x -timeout 30m ./test
 
 test-deps:
 	scripts/install-test-deps.sh

@@ -22,13 +22,18 @@ import (
 
 // A machine is one user's data folder and environment.
 type machine struct {
-	t    *testing.T
-	data string
-	env  []string
+	t     testing.TB
+	data  string
+	env   []string
+	ip    string
+	start func(*exec.Cmd) error
 }
 
-func newMachine(t *testing.T) *machine {
-	return &machine{t: t, data: t.TempDir(), env: []string{"KESTREL_HTTP=127.0.0.1:0", "KESTREL_HEADROOM=0"}}
+func newMachine(t testing.TB) *machine {
+	return &machine{
+		t: t, data: t.TempDir(), ip: "127.0.0.1", start: (*exec.Cmd).Start,
+		env: []string{"KESTREL_HTTP=127.0.0.1:0", "KESTREL_HEADROOM=0"},
+	}
 }
 
 // spawn starts a program in the machine's environment. It is killed, with its children, when the test ends.
@@ -38,7 +43,7 @@ func (m *machine) spawn(cmd *exec.Cmd) *process {
 	cmd.Env = slices.Concat(os.Environ(), []string{"KESTREL_DATA=" + m.data, "GORACE=atexit_sleep_ms=0"}, m.env)
 	cmd.Stdout, cmd.Stderr, cmd.WaitDelay = &p.stdout, &p.stderr, time.Second
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
-	check(m.t, cmd.Start())
+	check(m.t, m.start(cmd))
 	go func() {
 		cmd.Wait()
 		close(p.exited)
@@ -110,7 +115,7 @@ func (m *machine) soundSlices(role wire.Role) []store.File {
 }
 
 type process struct {
-	t              *testing.T
+	t              testing.TB
 	cmd            *exec.Cmd
 	stdout, stderr output
 	exited         chan struct{}
@@ -192,7 +197,7 @@ func (o *output) String() string {
 	return o.buf.String()
 }
 
-func wantWords(t *testing.T, text string, words ...string) {
+func wantWords(t testing.TB, text string, words ...string) {
 	t.Helper()
 	for _, word := range words {
 		if !strings.Contains(text, word) {

@@ -14,7 +14,7 @@ import (
 )
 
 // rot flips a bit in every chunk of a file from one offset up to another.
-func rot(t *testing.T, path string, from, to int64) {
+func rot(t testing.TB, path string, from, to int64) {
 	t.Helper()
 	check(t, os.Chmod(path, 0o600))
 	f, err := os.OpenFile(path, os.O_RDWR, 0)

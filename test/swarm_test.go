@@ -30,7 +30,7 @@ const (
 )
 
 // generate writes a model whose weights follow from seed.
-func generate(t *testing.T, seed int) (path string) {
+func generate(t testing.TB, seed int) (path string) {
 	t.Helper()
 	path = filepath.Join(t.TempDir(), model+".gguf")
 	newMachine(t).run("generate", path, "--seed", strconv.Itoa(seed), "--layers", "4", "--experts", "48", "--hot-share", "0",
@@ -39,14 +39,14 @@ func generate(t *testing.T, seed int) (path string) {
 }
 
 // reference returns the reply of a full local copy.
-func reference(t *testing.T, file, prompt string, tokens int) string {
+func reference(t testing.TB, file, prompt string, tokens int) string {
 	t.Helper()
 	return newMachine(t).run("run", "--file", file, "--max-tokens", strconv.Itoa(tokens), prompt)
 }
 
 // A swarm starts as an operator who runs a tracker and a seed, and has published the model.
 type swarm struct {
-	t             *testing.T
+	t             testing.TB
 	operator      *machine
 	invite        catalog.Invite
 	file          string
@@ -54,22 +54,29 @@ type swarm struct {
 	tracker, seed *daemon
 }
 
-func newSwarm(t *testing.T) *swarm {
+func newSwarm(t testing.TB) *swarm {
 	t.Helper()
 	return newSwarmOf(t, generate(t, 1))
 }
 
-func newSwarmOf(t *testing.T, file string) *swarm {
+func newSwarmOf(t testing.TB, file string) *swarm {
 	t.Helper()
-	s := &swarm{t: t, operator: newMachine(t)}
 	addr, err := demo.FreeAddr()
 	check(t, err)
-	s.invite, err = catalog.ParseInvite(s.operator.run("init", addr))
-	check(t, err)
+	s := emptySwarm(newMachine(t), addr)
 	s.publish(file)
+	s.awaitCatalog()
+	return s
+}
+
+// emptySwarm has yet to publish anything.
+func emptySwarm(operator *machine, trackerAddr string) *swarm {
+	operator.t.Helper()
+	invite, err := catalog.ParseInvite(operator.run("init", trackerAddr))
+	check(operator.t, err)
+	s := &swarm{t: operator.t, operator: operator, invite: invite}
 	s.startTracker("--new-swarm")
 	s.startSeed()
-	s.awaitCatalog()
 	return s
 }
 
@@ -89,7 +96,7 @@ func (s *swarm) trackerAddr() string { return s.invite.Trackers[0].Addrs[0] }
 
 func (s *swarm) startSeed() {
 	s.t.Helper()
-	s.seed = s.operator.daemon("seed", "--listen", "127.0.0.1:0")
+	s.seed = s.operator.daemon("seed", "--listen", s.operator.ip+":0")
 }
 
 // envelope returns the operator's signed catalogue.
@@ -136,9 +143,10 @@ func (s *swarm) awaitCopies(donors, copies int) {
 }
 
 // volunteer returns a new machine that has the invite.
-func (s *swarm) volunteer() *machine {
-	m := newMachine(s.t)
-	m.env = append(m.env, "KESTREL_JOIN="+s.invite.String(), "KESTREL_LISTEN=127.0.0.1:0")
+func (s *swarm) volunteer() *machine { return s.join(newMachine(s.t)) }
+
+func (s *swarm) join(m *machine) *machine {
+	m.env = append(m.env, "KESTREL_JOIN="+s.invite.String(), "KESTREL_LISTEN="+m.ip+":0")
 	return m
 }
 

@@ -52,7 +52,7 @@ func (d *Directory) Freshen(ctx context.Context) {
 // plays no part.
 func (d *Directory) Model(ctx context.Context, name string) (*manifest.Manifest, error) {
 	if len(name) > wire.MaxNameBytes {
-		return nil, fmt.Errorf("%w %.40q...", ErrUnknownModel, name)
+		return nil, fmt.Errorf("%w %.40q", ErrUnknownModel, name)
 	}
 	var firstAnswer time.Time
 	for began, turn := time.Now(), rand.Uint64(); ; turn++ {

@@ -134,7 +134,7 @@ func roundTrip(c Conn, n int) error {
 	sent, got := make([]byte, n), make([]byte, n)
 	rand.Read(sent)
 	_ = c.SetDeadline(time.Now().Add(patience))
-	go c.Write(sent) //nolint:errcheck // a failure shows in the read
+	go c.Write(sent) // a failure shows in the read
 	if _, err := io.ReadFull(c, got); err != nil {
 		return err
 	}

@@ -1,0 +1,211 @@
+package test
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/lab/netns"
+	"github.com/kestrel-commons/kestrel/internal/node"
+)
+
+// These benchmarks measure what a volunteer pays, with the built program and default settings. See `make bench`.
+
+// realSize is a model of 2 GB whose experts are as large as those of the largest real models.
+var realSize = []string{"--layers", "4", "--experts", "24", "--slice", "21.3MB", "--dense", "21.3MB", "--hot-share", "0"}
+
+// publishGenerated publishes a new model, with chunks of the default size.
+func (s *swarm) publishGenerated(flags ...string) {
+	s.file = filepath.Join(s.t.TempDir(), model+".gguf")
+	s.operator.run(append([]string{"generate", s.file}, flags...)...)
+	s.operator.run("publish", s.file)
+	s.awaitCatalog()
+}
+
+// holder has the machine serve the whole model as a chatter.
+func (s *swarm) holder(m *machine, flags ...string) *daemon {
+	s.join(m).run("import", model, s.file)
+	return m.daemon(append([]string{"serve"}, flags...)...)
+}
+
+// The bar: at least 300 MB/s verified and stored on two cores, in under 200 MB of memory.
+func BenchmarkFetchAtRealSize(b *testing.B) {
+	s := newSwarm(b)
+	s.publishGenerated(realSize...)
+	s.holder(newMachine(b))
+	s.holder(newMachine(b))
+	syscall.Sync() // so that the set-up's writes are not charged to the chatter
+	chatter := s.volunteer()
+
+	for name, args := range map[string][]string{
+		"pull": {"pull", "--all", model},
+		"chat": {"run", "--max-tokens", "1", model, longPrompt(100)}, // its time includes the engine's
+	} {
+		b.Run(name, func(b *testing.B) {
+			var fetched node.Model
+			for b.Loop() {
+				p := chatter.spawn(exec.Command("taskset", slices.Concat([]string{"-c", "0,1", kestrel}, args)...))
+				p.succeed()
+				b.StopTimer()
+				usage := p.cmd.ProcessState
+				b.ReportMetric(float64(usage.SysUsage().(*syscall.Rusage).Maxrss)*1024/1e6, "peak-MB")
+				b.ReportMetric((usage.UserTime() + usage.SystemTime()).Seconds(), "CPU-s")
+				chatter.query(&fetched, "show", model)
+				chatter.run("rm", model)
+				b.StartTimer()
+			}
+			b.SetBytes(fetched.LocalBytes)
+		})
+	}
+}
+
+func longPrompt(words int) string {
+	var prompt strings.Builder
+	for i := range words {
+		fmt.Fprint(&prompt, "word", i, " ")
+	}
+	return prompt.String()
+}
+
+// The bar: within 5% of the full file. The synthetic engine computes next to nothing, so this is the worst case.
+func BenchmarkWarmChat(b *testing.B) {
+	for name, flags := range map[string][]string{"real-size": realSize, "default-model": nil} {
+		b.Run(name, func(b *testing.B) {
+			s := newSwarm(b)
+			s.publishGenerated(flags...)
+			chatter := s.volunteer()
+			timed := func(args ...string) float64 {
+				began := time.Now()
+				chatter.run(slices.Concat([]string{"run", "--max-tokens", "200"}, args, []string{longPrompt(50)})...)
+				return time.Since(began).Seconds()
+			}
+			timed(model)
+			syscall.Sync()
+			var warm, full []float64
+			for b.Loop() {
+				for range 5 {
+					warm, full = append(warm, timed(model)), append(full, timed("--file", s.file))
+				}
+			}
+			b.ReportMetric(median(warm), "warm-s")
+			b.ReportMetric(median(full), "file-s")
+			b.ReportMetric(100*(median(warm)/median(full)-1), "%slower")
+		})
+	}
+}
+
+func median(samples []float64) float64 { return slices.Sorted(slices.Values(samples))[len(samples)/2] }
+
+// wiredSwarm puts each machine in a network namespace, whose device counts every byte, headers and all.
+func wiredSwarm(b *testing.B) (s *swarm, plugIn func() *machine) {
+	internet, err := netns.NewInternet()
+	if errors.Is(err, netns.ErrUnavailable) {
+		b.Skip(err)
+	}
+	check(b, err)
+	b.Cleanup(internet.Close)
+	plugIn = func() *machine {
+		host, err := internet.Host()
+		check(b, err)
+		m := newMachine(b)
+		m.ip, m.start = host.Addr.String(), host.Start
+		return m
+	}
+	operator := plugIn()
+	return emptySwarm(operator, operator.ip), plugIn
+}
+
+// spending is what a process has used, in all or in each second.
+type spending struct{ cpuS, downBytes, upBytes float64 }
+
+func (p *process) spent() (s spending) {
+	fields := func(file, after string) func(int) float64 {
+		text, err := os.ReadFile(fmt.Sprintf("/proc/%d/%s", p.cmd.Process.Pid, file))
+		check(p.t, err)
+		_, rest, _ := strings.Cut(string(text), after)
+		return func(i int) float64 {
+			n, err := strconv.ParseFloat(strings.Fields(rest)[i], 64)
+			check(p.t, err)
+			return n
+		}
+	}
+	const ticksPerS = 100
+	stat, device := fields("stat", ")"), fields("net/dev", "eth0:")
+	return spending{cpuS: (stat(11) + stat(12)) / ticksPerS, downBytes: device(0), upBytes: device(8)}
+}
+
+// watch returns what each process spends a second, over a window.
+func watch(window time.Duration, processes ...*process) []spending {
+	rates, began := make([]spending, len(processes)), time.Now()
+	for i, p := range processes {
+		rates[i] = p.spent()
+	}
+	time.Sleep(window)
+	seconds := time.Since(began).Seconds()
+	for i, p := range processes {
+		from, to := rates[i], p.spent()
+		rates[i] = spending{(to.cpuS - from.cpuS) / seconds, (to.downBytes - from.downBytes) / seconds, (to.upBytes - from.upBytes) / seconds}
+	}
+	return rates
+}
+
+// The bar: under 1% of a core and 2 KB/s. The donor holds 15,000 slices, and the chatter has just chatted.
+func BenchmarkIdleVolunteer(b *testing.B) {
+	s, plugIn := wiredSwarm(b)
+	s.publishGenerated()
+	var donor *daemon
+	for range 3 {
+		donor = s.join(plugIn()).daemon("donate", "--disk", "400MB")
+	}
+	s.awaitCopies(3, 3)
+	chatter := s.join(plugIn()).daemon("serve")
+	chatter.on.beginChat().succeed()
+	time.Sleep(2 * time.Second)
+	for b.Loop() {
+		for i, rate := range watch(time.Minute, donor.process, chatter.process) {
+			role := []string{"donor", "chatter"}[i]
+			b.ReportMetric(100*rate.cpuS, role+"-%core")
+			b.ReportMetric(rate.downBytes+rate.upBytes, role+"-B/s")
+		}
+	}
+}
+
+// The bar: within 5% of the cap. Two chatters pull from the one that is capped, or the capped one from two holders.
+func BenchmarkCaps(b *testing.B) {
+	for _, bytesPerS := range []float64{250e3, 2.5e6, 25e6} {
+		b.Run(fmt.Sprint(bytesPerS*8/1e6, "Mbit"), func(b *testing.B) {
+			limit := strconv.Itoa(int(bytesPerS))
+			pulling := func(s *swarm, m *machine, flags ...string) *process {
+				return s.join(m).begin(append([]string{"pull", "--all", model}, flags...)...)
+			}
+			start := func() (*swarm, func() *machine) {
+				s, plugIn := wiredSwarm(b)
+				s.publishGenerated("--layers", "2", "--experts", "24", "--slice", "21.3MB", "--dense", "21.3MB")
+				return s, plugIn
+			}
+			upSwarm, plugInUp := start()
+			uploader := upSwarm.holder(plugInUp(), "--max-upload", limit)
+			upSwarm.seed.kill()
+			downSwarm, plugInDown := start()
+			downSwarm.holder(plugInDown())
+
+			pulling(upSwarm, plugInUp())
+			pulling(upSwarm, plugInUp())
+			downloader := pulling(downSwarm, plugInDown(), "--max-download", limit)
+			time.Sleep(5 * time.Second)
+			for b.Loop() {
+				rates := watch(30*time.Second, uploader.process, downloader)
+				b.ReportMetric(100*rates[0].upBytes/bytesPerS, "up-%cap")
+				b.ReportMetric(100*rates[1].downBytes/bytesPerS, "down-%cap")
+			}
+		})
+	}
+}
