@@ -7,6 +7,7 @@ declare -A probes=(
   [chromium]='command -v chromium'
   [iproute2]='command -v ip'
   [nftables]='command -v nft'
+  [python3-libtorrent]='/usr/bin/python3 -c "import libtorrent"'
 )
 
 missing=()

@@ -3,9 +3,11 @@ package main
 import (
 	"fmt"
 
+	"github.com/kestrel-commons/kestrel/internal/lab/kernel"
 	"github.com/kestrel-commons/kestrel/internal/lab/member"
 	"github.com/kestrel-commons/kestrel/internal/lab/plan"
 	"github.com/kestrel-commons/kestrel/internal/lab/run"
+	"github.com/kestrel-commons/kestrel/internal/lab/torrent"
 )
 
 // bench is a system under test on one kind of links.
@@ -20,6 +22,22 @@ func benchFor(system, links string) (bench, error) {
 		return bench{run.Emulate, member.Kestrel(false)}, nil
 	case [2]string{"seed-only", "emulated"}:
 		return bench{run.Emulate, member.Kestrel(true)}, nil
+	case [2]string{"kestrel", "kernel"}:
+		_, err := member.FindBinary()
+		return bench{connectByKernel, member.Binary}, err
+	case [2]string{"seed-only", "kernel"}:
+		return bench{connectByKernel, member.Kestrel(true)}, nil
+	case [2]string{"libtorrent", "kernel"}:
+		return bench{connectTorrents, torrent.System}, nil
 	}
 	return bench{}, fmt.Errorf("the lab cannot run the system %q on %q links; see --help", system, links)
+}
+
+func connectByKernel(dir string, p *plan.Plan) (run.Fabric, error) { return kernel.Create(dir, p) }
+
+func connectTorrents(dir string, p *plan.Plan) (run.Fabric, error) {
+	if err := torrent.Check(); err != nil {
+		return nil, err
+	}
+	return connectByKernel(dir, p)
 }

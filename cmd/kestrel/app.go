@@ -44,6 +44,7 @@ type app struct {
 
 	cache, headroom units.Bytes
 	patience        time.Duration
+	tokenTime       time.Duration
 
 	httpAddr, apiKey string
 
@@ -74,6 +75,8 @@ func (a *app) chatterFlags(cmd *cobra.Command) {
 	flags.Var(&a.cache, "cache", "cap the weights kept for your own chats, such as 100GB")
 	flags.Var(&a.headroom, "headroom", "always leave this much of the disk free")
 	flags.DurationVar(&a.patience, "patience", exchange.DefaultPatience, "fail after waiting this long without any progress")
+	flags.DurationVar(&a.tokenTime, "token-time", 0, "have synthetic models take this long over each token")
+	flags.Lookup("token-time").Hidden = true
 	settings.Declare(flags, "cache", "headroom", "patience")
 	hideZeroDefaults(cmd, "cache")
 }
@@ -92,7 +95,7 @@ func (a *app) nodeConfig(role wire.Role, invite catalog.Invite, log *slog.Logger
 		Role: role, DataDir: a.nodeDir(role), Invite: invite, Listen: a.listen,
 		DiskBytes: int64(a.cache), HeadroomBytes: int64(a.headroom),
 		UpBytesPerS: int64(a.maxUpload), DownBytesPerS: int64(a.maxDownload),
-		MaxConns: a.maxConnections, NoRelay: a.noRelay, Patience: a.patience,
+		MaxConns: a.maxConnections, NoRelay: a.noRelay, Patience: a.patience, TokenTime: a.tokenTime,
 		OperatorDir: filepath.Join(a.dataDir, operatorDir), Log: log.With("role", role),
 	}
 }

@@ -67,7 +67,7 @@ func (n *Node) load(m *manifest.Manifest) (*loadedModel, error) {
 	}
 	switch m.Engine() {
 	case manifest.EngineSynth:
-		return &loadedModel{pager: p, engine: synth.New(m, weights, synth.Options{})}, nil
+		return &loadedModel{pager: p, engine: synth.New(m, weights, synth.Options{TokenTime: n.cfg.TokenTime})}, nil
 	default:
 		return nil, fmt.Errorf("model %s needs the %s engine, which this version of kestrel lacks", m.Name(), m.Engine())
 	}

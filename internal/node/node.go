@@ -42,6 +42,8 @@ type Config struct {
 
 	// Patience is how long a chat waits without any progress before it fails; 0 is exchange.DefaultPatience.
 	Patience time.Duration
+	// TokenTime is how long the synthetic engine takes over a token, so that it can stand in for a real one.
+	TokenTime time.Duration
 
 	// OperatorDir is the folder, in package publish's form, whose models a seed serves.
 	OperatorDir string

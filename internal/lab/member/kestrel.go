@@ -12,6 +12,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/lab/link"
 	"github.com/kestrel-commons/kestrel/internal/lab/scenario"
 	"github.com/kestrel-commons/kestrel/internal/lab/workload"
+	"github.com/kestrel-commons/kestrel/internal/network"
 	"github.com/kestrel-commons/kestrel/internal/node"
 	"github.com/kestrel-commons/kestrel/internal/pager"
 	"github.com/kestrel-commons/kestrel/internal/schedule"
@@ -23,21 +24,14 @@ import (
 const startUp = "start-up"
 
 // Kestrel returns the System that runs the product's own node, with its default
-// settings, on emulated links. With seedOnly it is a rival: nobody shares.
+// settings. With seedOnly it is a rival: nobody shares.
 func Kestrel(seedOnly bool) System {
 	return func(ctx context.Context, spec Spec, log *slog.Logger) (Peer, error) {
 		invite, err := catalog.ParseInvite(spec.Invite)
 		if err != nil {
 			return nil, err
 		}
-		id, err := node.Identity(spec.DataDir)
-		if err != nil {
-			return nil, err
-		}
 		k := &kestrel{spec: spec, log: log}
-		if k.edge, err = link.Open(spec.LinksDir, spec.ID, id); err != nil {
-			return nil, err
-		}
 		started := make(chan struct{})
 		defer close(started)
 		models := func() []catalog.Model {
@@ -46,13 +40,17 @@ func Kestrel(seedOnly bool) System {
 			}
 			return k.Library().Catalog().Models
 		}
+		edge, err := k.openEdge(models)
+		if err != nil {
+			return nil, err
+		}
 		k.Node, err = node.Start(ctx, node.Config{
 			Role: spec.WireRole(), DataDir: spec.DataDir, Invite: invite, Listen: spec.Listen, DiskBytes: spec.DiskBytes,
 			OperatorDir: spec.OperatorDir, NewSwarm: spec.NewSwarm, SeedOnly: seedOnly,
-			Edge: liar.Wrap(k.edge, spec.Vice, models), Log: log,
+			Edge: edge, Log: log,
 		})
 		if err != nil {
-			return nil, errors.Join(err, k.edge.Close())
+			return nil, errors.Join(err, k.closeEdge())
 		}
 		return k, nil
 	}
@@ -69,12 +67,31 @@ type kestrel struct {
 	*node.Node
 	spec Spec
 	log  *slog.Logger
-	edge *link.Edge
+
+	closeEdge func() error
 
 	// A chatter's model, from its first turn on.
 	pager     *pager.Pager
 	stopwatch *Stopwatch
 	engine    *synth.Engine
+}
+
+// openEdge returns the node's emulated link, with its vice. On kernel links it has none.
+func (k *kestrel) openEdge(models func() []catalog.Model) (network.Edge, error) {
+	if k.spec.Links == "kernel" {
+		k.closeEdge = func() error { return nil }
+		return nil, nil
+	}
+	id, err := node.Identity(k.spec.DataDir)
+	if err != nil {
+		return nil, err
+	}
+	edge, err := link.Open(k.spec.LinksDir, k.spec.ID, id)
+	if err != nil {
+		return nil, err
+	}
+	k.closeEdge = edge.Close
+	return liar.Wrap(edge, k.spec.Vice, models), nil
 }
 
 // Join waits for a tracker, and its verdict on how the node can be reached.
@@ -139,5 +156,5 @@ func (k *kestrel) load(ctx context.Context) (err error) {
 
 func (k *kestrel) Close() error {
 	k.log.Info("final figures", "self", k.Self().ID, "reach", k.Self().Reach, "stats", k.Stats())
-	return errors.Join(k.Node.Close(), k.edge.Close())
+	return errors.Join(k.Node.Close(), k.closeEdge())
 }

@@ -29,11 +29,21 @@ type Spec struct {
 	Debug         bool
 	ProfilePrefix string // if set, where CPU and heap profiles go
 
+	Models []Model // for a system that has no catalogue of its own
+
 	// For a chatter's engine.
 	Model     string
 	TokenTime time.Duration
 	FirstTurn int // the number of Turns[0], which a restart makes more than 0
 	Turns     []workload.Turn
+}
+
+// Model is one of the scenario's models.
+type Model struct {
+	Name   string
+	Bytes  int64
+	Before bool   // it is published before the clock starts
+	File   string // only a seed is told
 }
 
 // Kind is what a Note tells.

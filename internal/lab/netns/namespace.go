@@ -57,6 +57,11 @@ func (ns *Namespace) inhabit(made chan<- error) {
 
 func (ns *Namespace) close() { close(ns.work) }
 
+// Path returns a name by which another program can enter the namespace.
+func (ns *Namespace) Path() string {
+	return fmt.Sprintf("/proc/%d/task/%d/ns/net", syscall.Getpid(), ns.thread)
+}
+
 // Do calls f inside the namespace. Sockets that f itself opens stay there; the
 // goroutines that it starts do not. Calls take turns, so f should not block.
 func (ns *Namespace) Do(f func() error) error {

@@ -145,6 +145,13 @@ func (s *swarm) specOf(h *host) member.Spec {
 	if h.Role == scenario.Seed {
 		spec.OperatorDir = s.operator.siteOf(h.ID).folderDir()
 	}
+	for i, m := range s.plan.Scenario.Models {
+		model := member.Model{Name: m.Name, Bytes: s.operator.manifests[i].Bytes(), Before: !m.Published.Timed}
+		if h.Role == scenario.Seed {
+			model.File = s.operator.siteOf(h.ID).files[i]
+		}
+		spec.Models = append(spec.Models, model)
+	}
 	if h.Chat != nil {
 		spec.Model, spec.FirstTurn = h.Chat.Model, h.nextTurn()
 		spec.Turns = workload.Turns(s.plan.Scenario, h.Chat)[spec.FirstTurn:]

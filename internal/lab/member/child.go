@@ -1,0 +1,58 @@
+package member
+
+import (
+	"encoding/json"
+	"io"
+	"os"
+	"os/exec"
+	"syscall"
+	"time"
+)
+
+// Child is a program that does a node's work. It logs to the node's log, writes
+// JSON values to its output, and must exit when its input ends. It is in the
+// node's process group, and so is paused and killed with it.
+type Child struct {
+	Input  io.Writer
+	Output *json.Decoder
+
+	cmd  *exec.Cmd
+	done chan struct{}
+	err  error
+}
+
+// StartChild starts a Child.
+func StartChild(name string, args ...string) (*Child, error) {
+	c := &Child{cmd: exec.Command(name, args...), done: make(chan struct{})}
+	output, writer := io.Pipe()
+	c.cmd.Stdout, c.cmd.Stderr, c.Output = writer, os.Stderr, json.NewDecoder(output)
+	var err error
+	if c.Input, err = c.cmd.StdinPipe(); err != nil {
+		return nil, err
+	}
+	if err := c.cmd.Start(); err != nil {
+		return nil, err
+	}
+	go func() {
+		defer close(c.done)
+		c.err = c.cmd.Wait()
+		writer.CloseWithError(c.err)
+	}()
+	return c, nil
+}
+
+// Done is closed when the program has exited.
+func (c *Child) Done() <-chan struct{} { return c.done }
+
+// Close waits for the program to exit. The signal that tells a node to leave
+// has reached it too, unless it came before the program had started.
+func (c *Child) Close() error {
+	const leaving = 8 * time.Second // of the 10 that a node is given
+	again := time.AfterFunc(leaving, func() { _ = c.cmd.Process.Signal(syscall.SIGTERM) })
+	defer again.Stop()
+	<-c.done
+	if !c.cmd.ProcessState.Exited() { // it was ended by a signal, as was meant
+		return nil
+	}
+	return c.err
+}
