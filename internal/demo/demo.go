@@ -188,11 +188,12 @@ func (s *Swarm) Close() {
 	s.lock.Close()
 }
 
-// FreeAddr finds a port for the tracker, which the invite must name before it starts.
-// The port is below those that the system hands out, so that no other socket takes it meanwhile.
+// FreeAddr finds a port for a tracker, which an invite must name before it starts.
+// The port is below those that the system hands out, so that no other socket takes it meanwhile,
+// and even, so that the next one is nobody's choice either.
 func FreeAddr() (string, error) {
 	for range 100 {
-		addr := fmt.Sprint("127.0.0.1:", 10000+rand.IntN(20000))
+		addr := fmt.Sprint("127.0.0.1:", 10000+2*rand.IntN(10000))
 		tcp, err := net.Listen("tcp", addr)
 		if err != nil {
 			continue

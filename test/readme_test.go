@@ -1,0 +1,83 @@
+//go:build unix
+
+package test
+
+import (
+	"maps"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/kestrel-commons/kestrel/internal/demo"
+)
+
+// readmeCommands returns the lines of the README's code blocks, by the heading that they are under.
+func readmeCommands(t *testing.T) map[string][]string {
+	text, err := os.ReadFile("../README.md")
+	check(t, err)
+	commands := map[string][]string{}
+	heading, inBlock := "", false
+	for line := range strings.SplitSeq(string(text), "\n") {
+		switch {
+		case strings.HasPrefix(line, "```"):
+			inBlock = !inBlock
+		case inBlock:
+			commands[heading] = append(commands[heading], line)
+		case strings.HasPrefix(line, "#"):
+			heading = strings.TrimLeft(line, "# ")
+		}
+	}
+	return commands
+}
+
+// TestReadme types in every command of the README, each section as another user on another machine.
+func TestReadme(t *testing.T) {
+	t.Parallel()
+	commands := readmeCommands(t)
+	repository, err := filepath.Abs("..")
+	check(t, err)
+	addr, err := demo.FreeAddr()
+	check(t, err)
+	bin, invite := t.TempDir(), ""
+	staysUp := regexp.MustCompile(`^kestrel (host|serve|donate)\b`)
+
+	section := func(heading, dir string) (printed string) {
+		m := newMachine(t)
+		m.env = append(m.env, "GOBIN="+bin, "PATH="+bin+":"+os.Getenv("PATH"))
+		if len(commands[heading]) == 0 {
+			t.Fatalf("the README has no commands under %q", heading)
+		}
+		for _, line := range commands[heading] {
+			if line == "make test" {
+				continue // that is how this test came to be running
+			}
+			cmd := exec.Command("sh", "-c", strings.NewReplacer("INVITE", invite, "swarm.example.org", addr).Replace(line))
+			cmd.Dir = dir
+			switch p := m.spawn(cmd); {
+			case staysUp.MatchString(line):
+				printed += p.firstLine()
+			case strings.HasPrefix(line, "kestrel init"):
+				invite = strings.TrimSpace(p.succeed())
+			default:
+				printed += p.succeed()
+			}
+		}
+		delete(commands, heading)
+		return printed
+	}
+
+	wantWords(t, section("Kestrel Commons", repository), "The reply equals the full file's", "of 15010 slices", "not language")
+	wantWords(t, section("Install", repository), "kestrel version")
+	operator := t.TempDir()
+	wantWords(t, section("Run a swarm", operator), "Published synth", "This tracker takes peers", "LEAST COPIES")
+	want := newMachine(t).run("run", "--file", filepath.Join(operator, "synth.gguf"), "Why do kestrels hover?")
+	wantWords(t, section("Chat", t.TempDir()), want, "Freed", "This chatter takes peers")
+	wantWords(t, section("Donate", t.TempDir()), "This donor takes peers")
+	if len(commands) > 0 {
+		t.Errorf("no test runs the commands under %q", slices.Sorted(maps.Keys(commands)))
+	}
+}
