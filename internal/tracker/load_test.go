@@ -1,0 +1,217 @@
+//go:build linux
+
+package tracker_test
+
+import (
+	"bufio"
+	"context"
+	"crypto/ed25519"
+	"encoding/json"
+	"flag"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/engine/synth"
+	"github.com/kestrel-commons/kestrel/internal/library"
+	"github.com/kestrel-commons/kestrel/internal/network"
+	"github.com/kestrel-commons/kestrel/internal/publish"
+	"github.com/kestrel-commons/kestrel/internal/tracker"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+var (
+	loadPeers   = flag.Int("peers", 200, "peers in TestLoad")
+	loadSlices  = flag.Int("slices", 1000, "slices in TestLoad")
+	loadLookups = flag.Float64("lookups", 200, "lookups a second in TestLoad, each followed by a report")
+	loadFor     = flag.Duration("for", 2*time.Second, "how long TestLoad measures")
+)
+
+const (
+	partVariable    = "KESTREL_LOAD_PART"
+	peersPerProcess = 2500
+	trackerCores    = 4
+)
+
+// part tells a child process what to be.
+type part struct {
+	Operator string // the operator's folder
+	Dir      string
+	Key      ed25519.PrivateKey // makes it the tracker
+
+	Tracker      wire.Peer
+	First, Peers int // its share of the peers
+	AllPeers     int
+	LookupGap    time.Duration // for each peer
+	For          time.Duration
+}
+
+func TestMain(m *testing.M) {
+	spec := os.Getenv(partVariable)
+	if spec == "" {
+		os.Exit(m.Run())
+	}
+	var p part
+	check(json.Unmarshal([]byte(spec), &p))
+	if p.Key != nil {
+		p.beTracker()
+	} else {
+		p.beCrowd()
+	}
+}
+
+// check ends a child process, which its parent notices.
+func check(err error) {
+	if err != nil {
+		panic(err)
+	}
+}
+
+// TestLoad drives one real tracker, in a process of its own, with a crowd of
+// peers that each have their own key, address and connections. All lookups go to
+// it, as they would if it were the last of several. It checks the answers, and
+// only reports the times. At the size that Kestrel is planned for:
+//
+//	go test ./internal/tracker -run TestLoad -v -peers 50000 -slices 100000 -lookups 16000 -for 30s
+func TestLoad(t *testing.T) {
+	t.Parallel()
+	operator := publishForLoad(t, *loadSlices)
+	_, key, _ := ed25519.GenerateKey(nil)
+	server := startPart(t, part{Operator: operator, Dir: t.TempDir(), Key: key}, trackerCores)
+	var self wire.Peer
+	server.read(&self)
+
+	began := time.Now()
+	var crowds []*child
+	for first := 0; first < *loadPeers; first += peersPerProcess {
+		crowds = append(crowds, startPart(t, part{
+			Operator: operator, Dir: t.TempDir(), Tracker: self,
+			First: first, Peers: min(peersPerProcess, *loadPeers-first), AllPeers: *loadPeers,
+			LookupGap: time.Duration(float64(*loadPeers) / *loadLookups * float64(time.Second)), For: *loadFor,
+		}, 2))
+	}
+	for _, c := range crowds {
+		c.read(new(bool))
+	}
+	t.Logf("%d peers had joined and reported after %.1f s", *loadPeers, time.Since(began).Seconds())
+
+	var before, after usage
+	server.ask(&before)
+	for _, c := range crowds {
+		fmt.Fprintln(c.in)
+	}
+	var all tally
+	for _, c := range crowds {
+		var one tally
+		c.read(&one)
+		all = tally{append(all.Waits, one.Waits...), all.Empty + one.Empty, all.Dropped + one.Dropped}
+	}
+	server.ask(&after)
+
+	if len(all.Waits) == 0 || all.Empty > 0 || all.Dropped > 0 || after.Status.Suspects > 0 {
+		t.Fatalf("%d lookups were answered, %d with no source; %d peers were dropped, and %d suspected",
+			len(all.Waits), all.Empty, all.Dropped, after.Status.Suspects)
+	}
+	slices.Sort(all.Waits)
+	n := len(all.Waits)
+	t.Logf("%.0f lookups a second: p50 %v, p99 %v, max %v", float64(n)/loadFor.Seconds(), all.Waits[n/2], all.Waits[n*99/100], all.Waits[n-1])
+	t.Logf("the tracker used %.1f cores and at most %d MB, for %v and %d slices", float64(after.CPU-before.CPU)/float64(after.At.Sub(before.At)),
+		after.PeakBytes/1e6, after.Status.Peers, after.Status.Models[0].Slices)
+}
+
+func publishForLoad(t *testing.T, slices int) (operator string) {
+	spec := synth.DefaultSpec()
+	spec.Layers, spec.Experts, spec.SliceBytes, spec.DenseBytes = 50, slices/50, 256, 8192
+	path, operator := filepath.Join(t.TempDir(), "load.gguf"), t.TempDir()
+	err := synth.Generate(path, spec)
+	if err != nil {
+		t.Fatal(err)
+	}
+	folder, err := publish.Init(operator, nil, nil)
+	if err == nil {
+		_, err = folder.Publish(t.Context(), path, publish.Options{})
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	return operator
+}
+
+// child is a process that answers each line on its input with a JSON value, and
+// exits when its input ends.
+type child struct {
+	t   *testing.T
+	in  io.Writer
+	out *json.Decoder
+}
+
+func startPart(t *testing.T, p part, cores int) *child {
+	spec, _ := json.Marshal(p)
+	cmd := exec.CommandContext(t.Context(), os.Args[0])
+	cmd.Env = append(os.Environ(), partVariable+"="+string(spec), fmt.Sprint("GOMAXPROCS=", cores))
+	cmd.Stderr = os.Stderr
+	in, _ := cmd.StdinPipe()
+	out, _ := cmd.StdoutPipe()
+	if err := cmd.Start(); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { cmd.Wait() })
+	return &child{t, in, json.NewDecoder(out)}
+}
+
+func (c *child) read(v any) {
+	if err := c.out.Decode(v); err != nil {
+		c.t.Fatal("a child process has failed: ", err)
+	}
+}
+
+func (c *child) ask(v any) {
+	fmt.Fprintln(c.in)
+	c.read(v)
+}
+
+func tellParent(v any) { check(json.NewEncoder(os.Stdout).Encode(v)) }
+
+// open returns the operator's model, and a library that has it.
+func (p part) open() (*publish.Source, *library.Library) {
+	folder, err := publish.Open(p.Operator)
+	check(err)
+	snapshot, err := folder.Snapshot()
+	check(err)
+	invite := snapshot.Catalog.Invite()
+	invite.Trackers = []wire.Peer{p.Tracker}
+	lib, err := library.Open(p.Dir, invite)
+	check(err)
+	_, err = lib.Offer(snapshot.Envelope)
+	check(err)
+	_, err = lib.Add(snapshot.Sources[0].Manifest.Raw())
+	check(err)
+	return snapshot.Sources[0], lib
+}
+
+type usage struct {
+	At        time.Time
+	CPU       time.Duration
+	PeakBytes int64
+	Status    wire.Status
+}
+
+func (p part) beTracker() {
+	_, lib := p.open()
+	host, err := network.New(network.Config{Key: p.Key, Role: wire.Tracker, Listen: "127.0.0.1:0"})
+	check(err)
+	tr := tracker.New(tracker.Config{Host: host, Library: lib, NewSwarm: true})
+	go tr.Run(context.Background())
+	tellParent(host.Self())
+	for in := bufio.NewScanner(os.Stdin); in.Scan(); {
+		var u syscall.Rusage
+		check(syscall.Getrusage(syscall.RUSAGE_SELF, &u))
+		tellParent(usage{time.Now(), time.Duration(u.Utime.Nano() + u.Stime.Nano()), int64(u.Maxrss) * 1024, tr.Status()})
+	}
+}
