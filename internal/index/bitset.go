@@ -3,37 +3,67 @@ package index
 import (
 	"iter"
 	"math/bits"
+	"slices"
 )
 
-// bitset is a set of small numbers. The zero value is empty.
-type bitset []uint64
+// bitset is a set of small numbers. Most peers hold a sliver of a model, so it
+// is a sorted list until bits would be smaller. The zero value is empty.
+type bitset struct {
+	few   []uint32
+	words []uint64
+}
 
-func (b bitset) has(i uint32) bool { return int(i/64) < len(b) && b[i/64]&(1<<(i%64)) != 0 }
+func (b *bitset) has(i uint32) bool {
+	if b.words == nil {
+		_, found := slices.BinarySearch(b.few, i)
+		return found
+	}
+	return b.words[i/64]&(1<<(i%64)) != 0
+}
 
-// add puts i, which is less than size, in the set, and reports whether it is new.
+// add puts i in a set of numbers below size, and reports whether it is new.
 func (b *bitset) add(i uint32, size int) bool {
-	if *b == nil {
-		*b = make(bitset, (size+63)/64)
+	if b.words == nil && len(b.few) < size/64 {
+		at, found := slices.BinarySearch(b.few, i)
+		if !found {
+			b.few = slices.Insert(b.few, at, i)
+		}
+		return !found
 	}
-	if b.has(i) {
-		return false
+	if b.words == nil {
+		b.words = make([]uint64, (size+63)/64)
+		for _, old := range b.few {
+			b.words[old/64] |= 1 << (old % 64)
+		}
+		b.few = nil
 	}
-	(*b)[i/64] |= 1 << (i % 64)
-	return true
+	found := b.has(i)
+	b.words[i/64] |= 1 << (i % 64)
+	return !found
 }
 
 // remove takes i out of the set, and reports whether it was there.
-func (b bitset) remove(i uint32) bool {
-	if !b.has(i) {
-		return false
+func (b *bitset) remove(i uint32) bool {
+	if b.words == nil {
+		at, found := slices.BinarySearch(b.few, i)
+		if found {
+			b.few = slices.Delete(b.few, at, at+1)
+		}
+		return found
 	}
-	b[i/64] &^= 1 << (i % 64)
-	return true
+	found := b.has(i)
+	b.words[i/64] &^= 1 << (i % 64)
+	return found
 }
 
-func (b bitset) all() iter.Seq[uint32] {
+func (b *bitset) all() iter.Seq[uint32] {
 	return func(yield func(uint32) bool) {
-		for w, word := range b {
+		for _, i := range b.few {
+			if !yield(i) {
+				return
+			}
+		}
+		for w, word := range b.words {
 			for ; word != 0; word &= word - 1 {
 				if !yield(uint32(64*w + bits.TrailingZeros64(word))) {
 					return

@@ -73,6 +73,7 @@ type round struct {
 	unmet   int  // the lowest level at which a slice is still waiting
 	waiting bool // something was put off that time alone will allow
 	cramped bool // room is being made
+	backlog bool // repairs are queueing for donors
 }
 
 // Plan records in x, and returns, what donors should do next. Call it a few
@@ -100,8 +101,12 @@ func (p *Planner) Plan(x *index.Index, now time.Time) (orders []Order, atRest bo
 }
 
 // mayGrow reports whether slices at a level may have another copy now. Room is
-// not given to a slice if a needier one would have to take it back.
+// not given to a slice if a needier one would have to take it back, nor links
+// while repairs are queueing for them.
 func (r *round) mayGrow(level int) bool {
+	if level >= Floor && r.backlog {
+		return false
+	}
 	return level <= r.unmet || (level < r.affordable && !r.cramped)
 }
 
@@ -169,7 +174,11 @@ func (r *round) place(s *index.Slice, level int) outcome {
 	}
 
 	taker, full := r.choose(s, task.Class, level)
-	if taker == nil && !(full && r.makeRoom(s, task.Class, level)) {
+	if taker == nil && !full {
+		r.backlog = r.backlog || task.Class == wire.ClassRepair
+		return missed
+	}
+	if taker == nil && !r.makeRoom(s, task.Class, level) {
 		return missed
 	}
 	if task.FromSeed {

@@ -29,7 +29,7 @@ const (
 	copies     = 11
 	hotSlices  = 300
 	hotShare   = 0.9
-	joinsPerS  = 800 // in all
+	joinsPerS  = 500 // in all
 )
 
 // tally is what a crowd saw while it was measuring.

@@ -114,9 +114,11 @@ func TestLoad(t *testing.T) {
 	}
 	server.ask(&after)
 
-	if len(all.Waits) == 0 || all.Empty > 0 || all.Dropped > 0 || after.Status.Suspects > 0 {
-		t.Fatalf("%d lookups were answered, %d with no source; %d peers were dropped, and %d suspected",
-			len(all.Waits), all.Empty, all.Dropped, after.Status.Suspects)
+	if all.Empty > 0 || all.Dropped > 0 || after.Status.Suspects > 0 {
+		t.Errorf("%d lookups found no source; %d peers were dropped, and %d suspected", all.Empty, all.Dropped, after.Status.Suspects)
+	}
+	if len(all.Waits) == 0 {
+		t.Fatal("no lookup was answered")
 	}
 	slices.Sort(all.Waits)
 	n := len(all.Waits)
