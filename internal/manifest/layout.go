@@ -157,6 +157,15 @@ func (l *Layout) Len() int { return l.dense + len(l.routed)*l.rules.Experts }
 // Dense returns the number of slices that every token needs. They come first.
 func (l *Layout) Dense() int { return l.dense }
 
+// DenseSlices returns the indexes of the dense slices.
+func (l *Layout) DenseSlices() []int {
+	indexes := make([]int, l.dense)
+	for i := range indexes {
+		indexes[i] = i
+	}
+	return indexes
+}
+
 // Layers returns the number of layers up to the last that has experts.
 func (l *Layout) Layers() int { return len(l.firsts) }
 

@@ -1,0 +1,160 @@
+//go:build (linux || darwin) && (amd64 || arm64)
+
+package child
+
+import (
+	"bytes"
+	"structs"
+	"unsafe"
+)
+
+// This file mirrors structures of llama.cpp v0.9.0 and its ggml, some of them
+// private. That is why package libs pins the libraries by hash. Fields that are
+// only passed along are lumped together, but named: Go need not copy blank ones.
+
+// Handles to things that only llama.cpp looks into.
+type (
+	modelHandle   uintptr
+	contextHandle uintptr
+	vocabHandle   uintptr
+	memoryHandle  uintptr
+	samplerHandle uintptr
+	token         int32
+)
+
+// tensor is struct ggml_tensor.
+type tensor struct {
+	_        structs.HostLayout
+	kind     uint32
+	buffer   uintptr
+	dims     [4]int64
+	strides  [4]int64 // in bytes
+	op       int32
+	opParams [16]int32
+	flags    int32
+	sources  [10]*tensor
+	view     [2]uintptr
+	data     unsafe.Pointer
+	name     [64]byte
+	extra    [2]uintptr
+}
+
+// flagCompute is clear on the nodes of a branch that was not taken.
+const flagCompute = 16
+
+func (t *tensor) String() string {
+	name, _, _ := bytes.Cut(t.name[:], []byte{0})
+	return string(name)
+}
+
+// graph is struct ggml_cgraph.
+type graph struct {
+	_                              structs.HostLayout
+	capacity, nodeCount, leafCount int32
+
+	nodes **tensor
+	rest  [8]uintptr
+	uid   uint64
+}
+
+// part returns a graph of some of g's nodes, as ggml_graph_view does.
+func (g *graph) part(nodes []*tensor) *graph {
+	view := *g
+	view.capacity, view.nodeCount, view.leafCount = 0, int32(len(nodes)), 0
+	view.nodes, view.uid = unsafe.SliceData(nodes), 0
+	return &view
+}
+
+// The values of enum ggml_status.
+const (
+	statusFailed  = -1
+	statusSuccess = 0
+)
+
+// backend is the start of struct ggml_backend.
+type backend struct {
+	_            structs.HostLayout
+	earlier      [13]uintptr
+	graphCompute uintptr
+}
+
+// device is the start of struct ggml_backend_device.
+type device struct {
+	_           structs.HostLayout
+	earlier     [5]uintptr
+	initBackend uintptr
+}
+
+// The values of enum ggml_backend_dev_type.
+const (
+	deviceCPU = iota
+	deviceGPU
+	deviceIntegratedGPU
+)
+
+// bufferType is struct ggml_backend_buffer_type.
+type bufferType struct {
+	_           structs.HostLayout
+	getName     uintptr
+	allocBuffer uintptr
+	rest        [8]uintptr
+}
+
+// override is struct llama_model_tensor_buft_override. A list ends with a zero one.
+type override struct {
+	_       structs.HostLayout
+	pattern *byte
+	to      *bufferType
+}
+
+// modelParams is struct llama_model_params.
+type modelParams struct {
+	_         structs.HostLayout
+	devices   **device
+	overrides *override
+	gpuLayers int32
+	modes     [4]int32
+	hooks     [4]uintptr
+	checks    [2]bool
+	repack    bool // use_extra_bufts
+	noHost    bool
+	rest      [2]bool
+}
+
+// contextParams is struct llama_context_params.
+type contextParams struct {
+	_                structs.HostLayout
+	contextTokens    uint32
+	batchTokens      uint32
+	microBatchTokens uint32
+	sequences        [4]uint32
+	threads          int32
+	batchThreads     int32
+	attention        [13]int32
+	hooks            [6]uintptr
+	switches         [3]bool
+	opOffload        bool
+	caches           [2]bool
+	samplers         [3]uintptr
+}
+
+// batch is struct llama_batch. Given only tokens, llama.cpp appends them to the
+// conversation and computes logits for the last.
+type batch struct {
+	_      structs.HostLayout
+	count  int32
+	tokens *token
+	rest   [5]uintptr
+}
+
+// ggufParams is struct gguf_init_params.
+type ggufParams struct {
+	_       structs.HostLayout
+	noAlloc bool
+	context uintptr
+}
+
+// threadPoolParams is struct ggml_threadpool_params.
+type threadPoolParams [66]uint64
+
+const logLevelError = 4

@@ -1,0 +1,108 @@
+//go:build (linux || darwin) && (amd64 || arm64)
+
+package child
+
+import (
+	"container/list"
+	"fmt"
+	"io"
+	"os"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/kestrel-commons/kestrel/internal/manifest"
+)
+
+// An arena has a place for every expert, in address space that is neither backed
+// nor readable. It fills the places that are asked for, and empties the least
+// recently used to stay within its budget.
+//
+// It holds copies, and does not map the store's files: a mapping shows whatever
+// the disk holds when a page is read, not what was verified.
+type arena struct {
+	layout      *manifest.Layout
+	fetch       fetcher
+	budgetBytes int64
+
+	space  []byte
+	starts []int // by slice, and one more for the end; multiples of the page size
+
+	recency     list.List       // of the resident slices, the latest first
+	resident    []*list.Element // by slice
+	filledBytes int64
+}
+
+func newArena(layout *manifest.Layout, fetch fetcher, budgetBytes int64) (*arena, error) {
+	a := &arena{
+		layout: layout, fetch: fetch, budgetBytes: budgetBytes,
+		starts: make([]int, layout.Len()+1), resident: make([]*list.Element, layout.Len()),
+	}
+	page := os.Getpagesize()
+	for i := layout.Dense(); i < layout.Len(); i++ {
+		a.starts[i+1] = a.starts[i] + (layout.SliceBytes(i)+page-1)/page*page
+	}
+	var err error
+	// ggml wants slack to align each tensor, although none stays where it puts it.
+	const slackBytes = 1 << 20
+	if a.space, err = unix.Mmap(-1, 0, a.starts[layout.Len()]+slackBytes, unix.PROT_NONE, reserveFlags); err != nil {
+		return nil, fmt.Errorf("reserving address space for the experts: %w", err)
+	}
+	return a, nil
+}
+
+const reserveFlags = unix.MAP_PRIVATE | unix.MAP_ANON | unix.MAP_NORESERVE
+
+// place returns a slice's pages.
+func (a *arena) place(slice int) []byte { return a.space[a.starts[slice]:a.starts[slice+1]] }
+
+// ensure makes distinct slices readable until the next call. They may exceed the
+// budget, since a layer cannot be computed with less.
+func (a *arena) ensure(slices []int) error {
+	var missing []int
+	var missingBytes int64
+	for _, slice := range slices {
+		if at := a.resident[slice]; at != nil {
+			a.recency.MoveToFront(at)
+		} else {
+			missing, missingBytes = append(missing, slice), missingBytes+int64(len(a.place(slice)))
+		}
+	}
+	if len(missing) == 0 {
+		return nil
+	}
+	for a.filledBytes+missingBytes > a.budgetBytes && a.recency.Len() > len(slices)-len(missing) {
+		if err := a.empty(a.recency.Back().Value.(int)); err != nil {
+			return err
+		}
+	}
+	return a.fetch(missing, a.fill)
+}
+
+func (a *arena) fill(slice int, r io.Reader) error {
+	place := a.place(slice)
+	if err := unix.Mprotect(place, unix.PROT_READ|unix.PROT_WRITE); err != nil {
+		return err
+	}
+	prefault(place)
+	if _, err := io.ReadFull(r, place[:a.layout.SliceBytes(slice)]); err != nil {
+		return err
+	}
+	a.resident[slice] = a.recency.PushFront(slice)
+	a.filledBytes += int64(len(place))
+	return unix.Mprotect(place, unix.PROT_READ)
+}
+
+// empty frees a slice's memory, and makes its place unreadable, in one step.
+func (a *arena) empty(slice int) error {
+	place := a.place(slice)
+	a.recency.Remove(a.resident[slice])
+	a.resident[slice] = nil
+	a.filledBytes -= int64(len(place))
+	_, err := unix.MmapPtr(-1, 0, unsafe.Pointer(&place[0]), uintptr(len(place)), unix.PROT_NONE, reserveFlags|unix.MAP_FIXED)
+	return err
+}
+
+func (a *arena) contains(p unsafe.Pointer) bool {
+	return uintptr(p)-uintptr(unsafe.Pointer(&a.space[0])) < uintptr(len(a.space))
+}

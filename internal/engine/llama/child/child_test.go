@@ -1,0 +1,181 @@
+//go:build (linux || darwin) && (amd64 || arm64)
+
+package child
+
+import (
+	"bytes"
+	"io"
+	"reflect"
+	"runtime/debug"
+	"slices"
+	"testing"
+	"unsafe"
+
+	"github.com/ebitengine/purego"
+
+	"github.com/kestrel-commons/kestrel/internal/engine/llama/libs"
+	"github.com/kestrel-commons/kestrel/internal/gguf"
+	"github.com/kestrel-commons/kestrel/internal/manifest"
+)
+
+// testArena has slice 0 dense and experts 1 to 4, each filled with its number.
+// It has room for two, and records what it asks for.
+func testArena(t *testing.T, asks *[][]int) *arena {
+	h := &gguf.Header{Tensors: []gguf.Tensor{{Name: "blk.0.ffn_up_exps.weight", Type: gguf.I8, Dims: []int64{100, 1, 4}, Offset: 8}}}
+	layout, err := manifest.LayOut(gguf.Model{{Header: h, Size: 408}}, manifest.Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	a, err := newArena(layout, func(ask []int, take func(int, io.Reader) error) error {
+		*asks = append(*asks, ask)
+		for _, slice := range ask {
+			if err := take(slice, bytes.NewReader(bytes.Repeat([]byte{byte(slice)}, 100))); err != nil {
+				return err
+			}
+		}
+		return nil
+	}, 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	a.budgetBytes = 2 * int64(len(a.place(1)))
+	return a
+}
+
+// readable returns the first byte of each expert that can be read at all.
+func readable(a *arena) (firsts []byte) {
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+	for slice := 1; slice < a.layout.Len(); slice++ {
+		func() {
+			defer func() { recover() }()
+			first := a.place(slice)[0]
+			firsts = append(firsts, first)
+		}()
+	}
+	return firsts
+}
+
+func TestAbsentExpertsAreUnreadableNotZero(t *testing.T) {
+	a := testArena(t, new([][]int))
+	for _, step := range []struct {
+		ensure []int
+		want   []byte
+	}{
+		{nil, nil},
+		{[]int{1, 2}, []byte{1, 2}},
+		{[]int{1}, []byte{1, 2}},
+		{[]int{3}, []byte{1, 3}},          // the least recently used goes
+		{[]int{1, 2, 4}, []byte{1, 2, 4}}, // an ask may exceed the budget
+		{[]int{3}, []byte{3, 4}},
+	} {
+		if err := a.ensure(step.ensure); err != nil {
+			t.Fatal(err)
+		}
+		if got := readable(a); !bytes.Equal(got, step.want) {
+			t.Fatalf("after %v, experts %v are readable; want %v", step.ensure, got, step.want)
+		}
+	}
+}
+
+func TestGate(t *testing.T) {
+	const other, mulMatID = 1, 2
+	var asks [][]int
+	a := testArena(t, &asks)
+	experts := &tensor{data: unsafe.Pointer(&a.place(1)[0])}
+	stranger := &tensor{data: experts.data}
+	// Each token's two picks are the start of a longer row.
+	picked := func(rows ...int32) *tensor {
+		return &tensor{dims: [4]int64{2, int64(len(rows) / 3)}, strides: [4]int64{4, 12}, data: unsafe.Pointer(&rows[0])}
+	}
+	node := func(op int32, sources ...*tensor) *tensor {
+		n := &tensor{op: op, flags: flagCompute}
+		copy(n.sources[:], sources)
+		return n
+	}
+	picks, plain := picked(2, 0, 3, 0, -1, 3), node(other)
+	multiply := node(mulMatID, experts, plain, picks)
+
+	for _, test := range []struct {
+		name  string
+		nodes []*tensor
+		parts []int32 // nil if the graph must be refused
+		asks  [][]int
+	}{
+		{"one ask for all tokens and matrices", []*tensor{plain, plain, multiply, multiply, plain}, []int32{2, 3}, [][]int{{1, 3}}},
+		{"a second router", []*tensor{plain, multiply, node(mulMatID, experts, plain, picked(1, 2, 3))}, []int32{1, 1, 1}, [][]int{{2}}},
+		{"a view of the experts", []*tensor{node(other, experts)}, nil, nil},
+		{"through another tensor", []*tensor{node(mulMatID, stranger, plain, picks)}, nil, nil},
+		{"experts as activations", []*tensor{node(mulMatID, plain, experts, picks)}, nil, nil},
+		{"no such expert", []*tensor{node(mulMatID, experts, plain, picked(0, 4, 0))}, nil, nil},
+	} {
+		var parts []int32
+		g := &gate{arena: a, layers: map[*tensor]int{experts: 0}, mulMatID: mulMatID, compute: func(_ *backend, part *graph) int32 {
+			if part.nodeCount > 0 {
+				parts = append(parts, part.nodeCount)
+			}
+			return statusSuccess
+		}}
+		asks = nil
+		status := g.pass(nil, new(graph).part(test.nodes))
+		if refused := status != statusSuccess && g.err != nil; refused != (test.parts == nil) || !slices.Equal(parts, test.parts) || !reflect.DeepEqual(asks, test.asks) {
+			t.Errorf("%s: computed parts of %v nodes, asked for %v, and failed with %v", test.name, parts, asks, g.err)
+		}
+	}
+}
+
+func TestCut(t *testing.T) {
+	prompt := make([]token, 700)
+	prompt[5], prompt[39], prompt[50], prompt[650] = 1, 1, 1, 1
+	var sizes []int
+	for _, b := range cut(prompt, func(t token) bool { return t == 1 }) {
+		sizes = append(sizes, len(b))
+	}
+	if want := []int{40, 512, 99, 49}; !slices.Equal(sizes, want) {
+		t.Errorf("got batches of %v, want %v", sizes, want)
+	}
+}
+
+func TestWholeRunes(t *testing.T) {
+	for text, want := range map[string]string{"": "", "aé": "aé", "a\xc3": "a", "a\xf0\x9f\xa6": "a", "a🦅": "a🦅", "a\xff": "a\xff"} {
+		if whole, rest := wholeRunes([]byte(text)); string(whole) != want || string(whole)+string(rest) != text {
+			t.Errorf("wholeRunes(%q) = %q, %q", text, whole, rest)
+		}
+	}
+}
+
+func TestLayersThatFit(t *testing.T) {
+	for gpuGiB, want := range map[int64]int{1: 0, 8: 31, 24: 62} {
+		if got := layersThatFit(62, 10<<30, gpuGiB<<30); got != want {
+			t.Errorf("%d GiB takes %d layers, want %d", gpuGiB, got, want)
+		}
+	}
+}
+
+// These fail first when the pinned version is changed.
+func TestOurMirrorsMatchTheLibrary(t *testing.T) {
+	dir, _ := libs.Dir()
+	l, err := openLibrary(dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if p := l.modelDefaults(); p.gpuLayers != -1 || !p.repack || p.noHost {
+		t.Errorf("a model's defaults read as %+v", p)
+	}
+	if p := l.contextDefaults(); p.contextTokens != 512 || p.batchTokens != 2048 || p.threads != 4 || p.batchThreads != 4 || !p.opOffload {
+		t.Errorf("a context's defaults read as %+v", p)
+	}
+	var tensorBytes func() uintptr
+	var blockElements, blockBytes func(gguf.Type) int64
+	purego.RegisterLibFunc(&tensorBytes, purego.RTLD_DEFAULT, "ggml_tensor_overhead")
+	purego.RegisterLibFunc(&blockElements, purego.RTLD_DEFAULT, "ggml_blck_size")
+	purego.RegisterLibFunc(&blockBytes, purego.RTLD_DEFAULT, "ggml_type_size")
+	const objectBytes, typeCount = 32, 44
+	if got := unsafe.Sizeof(tensor{}); got != tensorBytes()-objectBytes {
+		t.Errorf("our tensor has %d bytes, and ggml's %d", got, tensorBytes()-objectBytes)
+	}
+	for kind := range gguf.Type(typeCount) {
+		if elements, size := kind.Block(); elements != blockElements(kind) || size != blockBytes(kind) {
+			t.Errorf("%v has %d elements in %d bytes, but in ggml %d in %d", kind, elements, size, blockElements(kind), blockBytes(kind))
+		}
+	}
+}

@@ -1,0 +1,212 @@
+//go:build (linux || darwin) && (amd64 || arm64)
+
+package child
+
+import (
+	"cmp"
+	"fmt"
+	"os"
+	"runtime"
+	"strings"
+	"sync"
+	"unsafe"
+
+	"github.com/ebitengine/purego"
+	"golang.org/x/sys/unix"
+
+	"github.com/kestrel-commons/kestrel/internal/engine/llama/libs"
+)
+
+// library is the part of llama.cpp's and ggml's interface that we use.
+type library struct {
+	backendInit     func()
+	loadBackends    func(dir string)
+	setLogger       func(callback, _ uintptr)
+	opName          func(op int32) string
+	deviceCount     func() uint64
+	deviceAt        func(i uint64) *device
+	deviceOfType    func(kind int32) *device
+	deviceType      func(*device) int32
+	deviceName      func(*device) string
+	deviceMemory    func(_ *device, free, total *uint64)
+	deviceRegistry  func(*device) uintptr
+	procAddress     func(registry uintptr, name string) uintptr
+	cpuBufferType   func() *bufferType
+	bufferFromPtr   func(unsafe.Pointer, uint64) uintptr
+	tensorBytes     func(*tensor) int64
+	tensorSet       func(t *tensor, data *byte, offset, size int64)
+	initPoolParams  func(_ *threadPoolParams, threads int32)
+	parseGGUF       func(data *byte, size int64, _ ggufParams) uintptr
+	modelDefaults   func() modelParams
+	loadFile        func(path string, _ modelParams) modelHandle
+	loadFromUser    func(metadata, setTensor, _ uintptr, _ modelParams) modelHandle
+	trainedTokens   func(modelHandle) int32
+	chatTemplate    func(_ modelHandle, name *byte) string
+	vocab           func(modelHandle) vocabHandle
+	vocabSize       func(vocabHandle) int32
+	bos, eos        func(vocabHandle) token
+	wantsBOS        func(vocabHandle) bool
+	endsReply       func(vocabHandle, token) bool
+	isControl       func(vocabHandle, token) bool
+	tokenize        func(_ vocabHandle, text string, length int32, out *token, room int32, addSpecial, parseSpecial bool) int32
+	tokenToPiece    func(_ vocabHandle, _ token, out *byte, room, strip int32, special bool) int32
+	contextDefaults func() contextParams
+	newContext      func(modelHandle, contextParams) contextHandle
+	attachPool      func(_ contextHandle, pool, batchPool uintptr)
+	memory          func(contextHandle) memoryHandle
+	clearMemory     func(_ memoryHandle, data bool)
+	removeTokens    func(_ memoryHandle, sequence, from, to int32) bool
+	decode          func(contextHandle, batch) int32
+	logits          func(_ contextHandle, i int32) *float32
+	newChain        func(noPerf bool) samplerHandle
+	addToChain      func(chain, next samplerHandle)
+	newGreedy       func() samplerHandle
+	newTopP         func(p float32, minKeep uint64) samplerHandle
+	newTemperature  func(float32) samplerHandle
+	newDraw         func(seed uint32) samplerHandle
+	sample          func(_ samplerHandle, _ contextHandle, i int32) token
+	freeSampler     func(samplerHandle)
+
+	// kept holds what C keeps pointers to. Nothing is ever freed: the process
+	// runs one model, and exits.
+	kept runtime.Pinner
+
+	mu         sync.Mutex
+	firstError string
+}
+
+func (l *library) symbols() map[string]any {
+	return map[string]any{
+		"llama_backend_init":                &l.backendInit,
+		"ggml_backend_load_all_from_path":   &l.loadBackends,
+		"llama_log_set":                     &l.setLogger,
+		"ggml_op_name":                      &l.opName,
+		"ggml_backend_dev_count":            &l.deviceCount,
+		"ggml_backend_dev_get":              &l.deviceAt,
+		"ggml_backend_dev_by_type":          &l.deviceOfType,
+		"ggml_backend_dev_type":             &l.deviceType,
+		"ggml_backend_dev_description":      &l.deviceName,
+		"ggml_backend_dev_memory":           &l.deviceMemory,
+		"ggml_backend_dev_backend_reg":      &l.deviceRegistry,
+		"ggml_backend_reg_get_proc_address": &l.procAddress,
+		"ggml_backend_cpu_buffer_type":      &l.cpuBufferType,
+		"ggml_backend_cpu_buffer_from_ptr":  &l.bufferFromPtr,
+		"ggml_nbytes":                       &l.tensorBytes,
+		"ggml_backend_tensor_set":           &l.tensorSet,
+		"ggml_threadpool_params_init":       &l.initPoolParams,
+		"gguf_init_from_buffer":             &l.parseGGUF,
+		"llama_model_default_params":        &l.modelDefaults,
+		"llama_model_load_from_file":        &l.loadFile,
+		"llama_model_init_from_user":        &l.loadFromUser,
+		"llama_model_n_ctx_train":           &l.trainedTokens,
+		"llama_model_chat_template":         &l.chatTemplate,
+		"llama_model_get_vocab":             &l.vocab,
+		"llama_vocab_n_tokens":              &l.vocabSize,
+		"llama_vocab_bos":                   &l.bos,
+		"llama_vocab_eos":                   &l.eos,
+		"llama_vocab_get_add_bos":           &l.wantsBOS,
+		"llama_vocab_is_eog":                &l.endsReply,
+		"llama_vocab_is_control":            &l.isControl,
+		"llama_tokenize":                    &l.tokenize,
+		"llama_token_to_piece":              &l.tokenToPiece,
+		"llama_context_default_params":      &l.contextDefaults,
+		"llama_init_from_model":             &l.newContext,
+		"llama_attach_threadpool":           &l.attachPool,
+		"llama_get_memory":                  &l.memory,
+		"llama_memory_clear":                &l.clearMemory,
+		"llama_memory_seq_rm":               &l.removeTokens,
+		"llama_decode":                      &l.decode,
+		"llama_get_logits_ith":              &l.logits,
+		"llama_sampler_chain_init":          &l.newChain,
+		"llama_sampler_chain_add":           &l.addToChain,
+		"llama_sampler_init_greedy":         &l.newGreedy,
+		"llama_sampler_init_top_p":          &l.newTopP,
+		"llama_sampler_init_temp":           &l.newTemperature,
+		"llama_sampler_init_dist":           &l.newDraw,
+		"llama_sampler_sample":              &l.sample,
+		"llama_sampler_free":                &l.freeSampler,
+	}
+}
+
+func openLibrary(dir string) (*library, error) {
+	path, err := libs.Main(dir)
+	if err != nil {
+		return nil, err
+	}
+	// Otherwise a failed assertion starts a debugger.
+	if err := os.Setenv("GGML_NO_BACKTRACE", "1"); err != nil {
+		return nil, err
+	}
+	handle, err := purego.Dlopen(path, purego.RTLD_NOW|purego.RTLD_GLOBAL)
+	if err != nil {
+		return nil, fmt.Errorf("this system cannot load llama.cpp: %w", err)
+	}
+	l := new(library)
+	for name, function := range l.symbols() {
+		address, err := purego.Dlsym(handle, name)
+		if err != nil {
+			return nil, fmt.Errorf("%s is not the llama.cpp that this program was built for: %w", path, err)
+		}
+		purego.RegisterFunc(function, address)
+	}
+	l.setLogger(purego.NewCallback(l.log), 0)
+	l.loadBackends(dir)
+	l.backendInit()
+	if l.deviceOfType(deviceCPU) == nil {
+		return nil, l.failure("find a backend for this CPU")
+	}
+	return l, nil
+}
+
+// log keeps the first of a run of errors: the rest only say that it was fatal.
+func (l *library) log(level int32, text *byte, _ uintptr) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if level == logLevelError && l.firstError == "" {
+		l.firstError = strings.Join(strings.Fields(unix.BytePtrToString(text)), " ")
+	}
+}
+
+// takeError returns the first error logged since the last call.
+func (l *library) takeError() (text string) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	text, l.firstError = l.firstError, ""
+	return text
+}
+
+func (l *library) failure(what string) error {
+	return fmt.Errorf("llama.cpp could not %s: %s", what, cmp.Or(l.takeError(), "it gave no reason"))
+}
+
+// keep lets C hold on to a list, and returns its address.
+func keep[T any](l *library, list ...T) *T {
+	l.kept.Pin(&list[0])
+	return &list[0]
+}
+
+func (l *library) cString(s string) *byte { return keep(l, append([]byte(s), 0)...) }
+
+// op returns the number of one of ggml's operations.
+func (l *library) op(name string) (op int32) {
+	for l.opName(op) != name {
+		op++
+	}
+	return op
+}
+
+// newThreadPool returns threads that stay up between graphs. Without them ggml
+// starts and joins its threads at each of the gate's stops.
+func (l *library) newThreadPool(threads int) uintptr {
+	var create func(*threadPoolParams) uintptr
+	purego.RegisterFunc(&create, l.procAddress(l.deviceRegistry(l.deviceOfType(deviceCPU)), "ggml_threadpool_new"))
+	params := new(threadPoolParams)
+	l.initPoolParams(params, int32(threads))
+	return create(params)
+}
+
+func (l *library) totalMemory(d *device) int64 {
+	var free, total uint64
+	l.deviceMemory(d, &free, &total)
+	return int64(total)
+}

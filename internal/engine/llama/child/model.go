@@ -1,0 +1,171 @@
+//go:build (linux || darwin) && (amd64 || arm64)
+
+package child
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"runtime"
+
+	"github.com/kestrel-commons/kestrel/internal/engine/llama/ipc"
+	"github.com/kestrel-commons/kestrel/internal/gguf"
+	"github.com/kestrel-commons/kestrel/internal/manifest"
+)
+
+const (
+	defaultContextTokens = 8192
+	maxDefaultThreads    = 16 // generating is bound by memory, and more only wait
+
+	// The names that gguf.ExpertLayer accepts, and their small companions, which
+	// on a GPU would cost a round trip between each two of an expert's matrices.
+	expertsPattern    = `^blk\.\d+\.(?!ffn_norm_exps).*_exps\.weight$`
+	companionsPattern = `_exps\.(bias|scale)$`
+)
+
+// A model is a loaded model and its one conversation.
+type model struct {
+	*library
+	settings ipc.Settings
+	device   string
+	gate     *gate // nil for a whole file
+
+	handle        modelHandle
+	context       contextHandle
+	contextTokens int
+	words         vocabulary
+
+	// evaluated holds the batches of the last prompt that are still in the context.
+	evaluated [][]token
+}
+
+func load(cmd ipc.Load, fetch fetcher) (m *model, err error) {
+	m = &model{settings: cmd.Settings}
+	if m.library, err = openLibrary(cmd.Settings.Libraries); err != nil {
+		return nil, err
+	}
+	m.takeError() // of GPU backends that have no driver here
+	if cmd.File != "" {
+		err = m.loadWhole(cmd.File)
+	} else {
+		err = m.loadPaged(cmd.Manifest, fetch)
+	}
+	if err == nil {
+		err = m.openContext()
+	}
+	if err == nil && m.gate != nil {
+		err = m.rehearse()
+	}
+	return m, err
+}
+
+func (m *model) loadWhole(path string) error {
+	files, err := gguf.OpenModel(path)
+	if err != nil {
+		return err
+	}
+	defer files.Close()
+	layout, err := manifest.LayOut(files, manifest.Options{})
+	if err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	params, err := m.params(files[0].Metadata, layout.DenseBytes(), m.cpuBufferType())
+	if err != nil {
+		return err
+	}
+	if m.handle = m.loadFile(files[0].Name(), params); m.handle == 0 {
+		return m.failure("load the model")
+	}
+	return nil
+}
+
+// params are the same for a whole file and a paged model, but for where the
+// experts go.
+func (m *model) params(metadata gguf.Metadata, denseBytes int64, experts *bufferType) (modelParams, error) {
+	arch, _ := metadata.String(gguf.KeyArchitecture)
+	blocks, _ := metadata.Int(arch + ".block_count")
+	layers := int(blocks) + 1 // llama.cpp counts the output as a layer
+	gpu, gpuLayers, err := m.chooseGPU(layers, denseBytes)
+	if m.device = "CPU"; gpu != nil {
+		m.device = fmt.Sprintf("%s (%d of %d layers), experts on the CPU", m.deviceName(gpu), gpuLayers, layers)
+	}
+
+	p := m.modelDefaults()
+	p.devices, p.gpuLayers = keep(m.library, gpu, nil), int32(gpuLayers)
+	p.overrides = keep(m.library,
+		override{pattern: m.cString(expertsPattern), to: experts},
+		override{pattern: m.cString(companionsPattern), to: m.cpuBufferType()},
+		override{})
+	// Both would move weights to other buffers as they load, reading every expert.
+	p.repack, p.noHost = false, true
+	return p, err
+}
+
+// chooseGPU picks the GPU with the most memory, and how many layers to give it.
+// It goes by total and not free memory, so as to choose alike on every run.
+func (m *model) chooseGPU(layers int, denseBytes int64) (gpu *device, gpuLayers int, err error) {
+	asked := m.settings.GPULayers
+	for i := range m.deviceCount() {
+		d := m.deviceAt(i)
+		// An integrated GPU shares the CPU's memory, and is seldom the faster.
+		usable := m.deviceType(d) == deviceGPU || (m.deviceType(d) == deviceIntegratedGPU && asked != nil)
+		if usable && (gpu == nil || m.totalMemory(d) > m.totalMemory(gpu)) {
+			gpu = d
+		}
+	}
+	switch {
+	case asked != nil && *asked > 0 && gpu == nil:
+		return nil, 0, errors.New("layers were to go on a GPU, but llama.cpp finds none; is its Vulkan driver installed?")
+	case asked != nil:
+		gpuLayers = min(*asked, layers)
+	case gpu != nil:
+		gpuLayers = layersThatFit(layers, denseBytes, m.totalMemory(gpu))
+	}
+	if gpuLayers <= 0 {
+		return nil, 0, nil
+	}
+	return gpu, gpuLayers, nil
+}
+
+// layersThatFit leaves room for the context, scratch space and the desktop.
+func layersThatFit(layers int, denseBytes, gpuBytes int64) int {
+	room := max(gpuBytes*3/4-1<<30, 0)
+	return int(int64(layers) * min(room, denseBytes) / denseBytes)
+}
+
+func (m *model) openContext() (err error) {
+	threads := cmp.Or(m.settings.Threads, min(max(runtime.GOMAXPROCS(0)/2, 1), maxDefaultThreads))
+	m.contextTokens = cmp.Or(m.settings.ContextTokens, min(defaultContextTokens, int(m.trainedTokens(m.handle))))
+
+	p := m.contextDefaults()
+	p.contextTokens, p.batchTokens, p.microBatchTokens = uint32(m.contextTokens), maxBatchTokens, maxBatchTokens
+	p.threads, p.batchThreads = int32(threads), int32(threads)
+	p.opOffload = false // it would copy experts to the GPU behind the gate's back
+	if m.context = m.newContext(m.handle, p); m.context == 0 {
+		return m.failure(fmt.Sprintf("make a context of %d tokens on %s", m.contextTokens, m.device))
+	}
+	pool := m.newThreadPool(threads)
+	m.attachPool(m.context, pool, pool)
+	m.words, err = newVocabulary(m.library, m.handle)
+	return err
+}
+
+// evaluate appends tokens to the conversation, and computes the logits of the last.
+func (m *model) evaluate(tokens []token) error {
+	if m.decode(m.context, batch{count: int32(len(tokens)), tokens: &tokens[0]}) == 0 {
+		return nil
+	}
+	// Some layers have seen the tokens, and some have not.
+	m.forget()
+	err := m.failure("compute a token")
+	if m.gate != nil && m.gate.err != nil {
+		err, m.gate.err = m.gate.err, nil
+	}
+	return err
+}
+
+// forget empties the conversation.
+func (m *model) forget() {
+	m.clearMemory(m.memory(m.context), true)
+	m.evaluated = nil
+}

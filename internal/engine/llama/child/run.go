@@ -1,0 +1,107 @@
+//go:build (linux || darwin) && (amd64 || arm64)
+
+package child
+
+import (
+	"encoding/gob"
+	"errors"
+	"io"
+	"os"
+	"os/signal"
+	"runtime"
+	"sync/atomic"
+	"syscall"
+
+	"github.com/kestrel-commons/kestrel/internal/engine/llama/ipc"
+)
+
+var (
+	errCancelled = errors.New("the chat was cancelled")
+	errNoSlices  = errors.New("the slices could not be had") // the parent knows why
+)
+
+// Run serves the parent, and returns when that has gone. llama.cpp may still be
+// computing then, so the caller must exit.
+func Run() error {
+	// Ctrl-C reaches the whole process group, and is the parent's to interpret.
+	signal.Ignore(os.Interrupt, syscall.SIGTERM)
+	p := &parent{
+		events:  gob.NewEncoder(os.NewFile(ipc.EventsFD, "events")),
+		weights: os.NewFile(ipc.WeightsFD, "weights"),
+	}
+	widen(p.weights)
+	commands := make(chan ipc.Command, 1)
+	go p.serve(commands)
+	for decoder := gob.NewDecoder(os.Stdin); ; {
+		var cmd ipc.Command
+		switch err := decoder.Decode(&cmd); {
+		case errors.Is(err, io.EOF):
+			return nil
+		case err != nil:
+			return err
+		case cmd.Cancel:
+			p.cancelledID.Store(max(cmd.ID, p.cancelledID.Load()))
+		default:
+			commands <- cmd
+		}
+	}
+}
+
+// parent is the child's view of its parent.
+type parent struct {
+	events      *gob.Encoder
+	weights     *os.File
+	currentID   int64
+	cancelledID atomic.Int64
+}
+
+func (p *parent) serve(commands <-chan ipc.Command) {
+	runtime.LockOSThread() // ggml's thread pool and GPU drivers keep state by thread
+	var m *model
+	for cmd := range commands {
+		var done ipc.Done
+		var err error
+		p.currentID = cmd.ID
+		if cmd.Load != nil {
+			if m, err = load(*cmd.Load, p.fetch); err == nil {
+				done.Device = m.device
+			}
+		} else {
+			done, err = m.chat(*cmd.Chat, p)
+		}
+		if err != nil {
+			done.Err = err.Error()
+		}
+		p.send(ipc.Event{Done: &done})
+	}
+}
+
+// send ignores errors. They mean that the parent is gone, which ends Run.
+func (p *parent) send(event ipc.Event) { _ = p.events.Encode(event) }
+
+func (p *parent) emit(piece string) {
+	if piece != "" {
+		p.send(ipc.Event{Piece: piece})
+	}
+}
+
+func (p *parent) cancelled() bool { return p.cancelledID.Load() >= p.currentID }
+
+// A fetcher gets verified slices, and calls take for each in order. take must
+// read all of the slice and no more.
+type fetcher func(slices []int, take func(slice int, r io.Reader) error) error
+
+func (p *parent) fetch(slices []int, take func(slice int, r io.Reader) error) error {
+	p.send(ipc.Event{Need: slices})
+	for _, slice := range slices {
+		var mark [1]byte
+		if _, err := io.ReadFull(p.weights, mark[:]); err != nil || mark[0] != ipc.SliceFollows {
+			return errNoSlices
+		}
+		if err := take(slice, p.weights); err != nil {
+			// What is left in the pipe would pass for the next slice.
+			panic("cannot take a slice: " + err.Error())
+		}
+	}
+	return nil
+}

@@ -1,0 +1,82 @@
+// Package ipc is what passes between the llama engine and its child process.
+//
+// The parent writes Commands to the child's standard input, and the child writes
+// Events to a pipe of its own, since C libraries print where they please. Both
+// are in gob: the two ends are the same program. A Load or a Chat is answered by
+// any number of Needs and Pieces, and then one Done.
+//
+// The parent answers a Need on a third pipe. For each slice in order it writes
+// SliceFollows and the slice's verified bytes, or else SlicesFailed, which ends
+// the answer.
+//
+// The child exits as soon as its standard input closes, so it cannot outlive its
+// parent, however that dies.
+package ipc
+
+import (
+	"github.com/kestrel-commons/kestrel/internal/engine"
+	"github.com/kestrel-commons/kestrel/internal/manifest"
+)
+
+// The child's file descriptors.
+const (
+	EventsFD  = 3
+	WeightsFD = 4
+)
+
+// The marks on the pipe of weights.
+const (
+	SlicesFailed byte = iota
+	SliceFollows
+)
+
+// Command has one of Load, Chat and Cancel set.
+type Command struct {
+	// ID rises with each Load and Chat. A Cancel carries that of its target,
+	// which may have finished by the time that it arrives.
+	ID     int64
+	Load   *Load
+	Chat   *engine.Request
+	Cancel bool
+}
+
+// Load is the first command. It has one of Manifest and File set.
+type Load struct {
+	Settings Settings
+	// Manifest is that of a model whose slices the parent supplies.
+	Manifest []byte
+	// File is a whole model, for llama.cpp to load in its ordinary way.
+	File string
+}
+
+// Settings tune llama.cpp. The zero value of each chooses by itself. Two runs
+// give identical logits if they agree on all but MemoryBytes, on one machine.
+type Settings struct {
+	// Libraries is the folder that holds llama.cpp.
+	Libraries string
+	// GPULayers is how many layers' attention and dense weights go on a GPU.
+	GPULayers *int
+	Threads   int
+	// ContextTokens limits the length of a conversation.
+	ContextTokens int
+	// MemoryBytes limits the experts that are kept in memory.
+	MemoryBytes int64
+}
+
+// Event has one field set.
+type Event struct {
+	Need  []int
+	Piece string
+	Done  *Done
+}
+
+// Done ends a command.
+type Done struct {
+	// Err says why the command failed, if it did.
+	Err string
+	// Device says where a Load has put the dense weights.
+	Device string
+	Result engine.Result
+	// Logits is a hash over the logits of every token of a Chat's reply.
+	Logits manifest.Hash
+}

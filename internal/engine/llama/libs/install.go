@@ -1,0 +1,89 @@
+package libs
+
+import (
+	"archive/tar"
+	"bytes"
+	"compress/gzip"
+	"context"
+	"crypto/sha512"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"path"
+	"path/filepath"
+	"strings"
+
+	"github.com/kestrel-commons/kestrel/internal/durable"
+)
+
+const maxArchiveBytes = 64 << 20 // the largest has 25 MB
+
+// Install downloads the package and unpacks it into dir. It leaves the download
+// to npm, which alone knows all of the user's settings for registries, proxies
+// and credentials. Nothing in the package is run.
+func (p Package) Install(ctx context.Context, dir string) error {
+	npm, err := exec.LookPath("npm")
+	if err != nil {
+		return fmt.Errorf("downloading llama.cpp needs npm: install it, or bring what 'npm pack %v' makes elsewhere to: kestrel engine install --from FILE", p)
+	}
+	scratch, err := os.MkdirTemp("", "kestrel-llama-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(scratch)
+	pack := exec.CommandContext(ctx, npm, "pack", "--ignore-scripts", "--loglevel=error", p.String())
+	pack.Dir = scratch
+	if output, err := pack.CombinedOutput(); err != nil {
+		return fmt.Errorf("npm could not download %v (%w): %.300s", p, err, strings.Join(strings.Fields(string(output)), " "))
+	}
+	return p.Unpack(filepath.Join(scratch, fmt.Sprintf("%s-%s-%s.tgz", scope, p.Name, Version)), dir)
+}
+
+// Unpack installs the package from its archive, as made by npm pack. It writes
+// nothing unless the archive has the pinned hash.
+func (p Package) Unpack(file, dir string) error {
+	f, err := os.Open(file)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	archive, err := io.ReadAll(io.LimitReader(f, maxArchiveBytes))
+	if err != nil {
+		return err
+	}
+	if sum := sha512.Sum512(archive); base64.StdEncoding.EncodeToString(sum[:]) != p.sha512 {
+		return fmt.Errorf("%s is not %v: its hash is not the pinned one", filepath.Base(file), p)
+	}
+	unzipped, err := gzip.NewReader(bytes.NewReader(archive))
+	if err != nil {
+		return err
+	}
+	if err := os.MkdirAll(dir, 0o755); err != nil {
+		return err
+	}
+	var main []byte
+	for files := tar.NewReader(unzipped); ; {
+		header, err := files.Next()
+		if errors.Is(err, io.EOF) {
+			// Main looks for this one, so an interrupted install counts as none.
+			return durable.WriteFile(filepath.Join(dir, p.main), main, 0o644)
+		}
+		if err != nil {
+			return err
+		}
+		data, err := io.ReadAll(files)
+		switch name := path.Base(header.Name); {
+		case err != nil:
+		case name == p.main:
+			main = data
+		case name == "LICENSE" || strings.HasPrefix(name, "libggml"):
+			err = durable.WriteFile(filepath.Join(dir, name), data, 0o644)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}

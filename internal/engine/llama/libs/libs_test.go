@@ -1,0 +1,76 @@
+//go:build linux || darwin
+
+package libs
+
+import (
+	"archive/tar"
+	"bytes"
+	"compress/gzip"
+	"crypto/sha512"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+)
+
+// standIn returns a small archive, and this platform's package pinned to it.
+func standIn(t *testing.T) (Package, []byte) {
+	p, err := Current()
+	if err != nil {
+		t.Skip(err)
+	}
+	var archive bytes.Buffer
+	zipped := gzip.NewWriter(&archive)
+	files := tar.NewWriter(zipped)
+	manifest := fmt.Sprintf(`{"name": "@%s/%s", "version": %q}`, scope, p.Name, Version)
+	for _, name := range []string{"package.json", "bins/x/" + p.main, "bins/x/libggml-base.so", "bins/x/addon.node"} {
+		files.WriteHeader(&tar.Header{Name: "package/" + name, Mode: 0o644, Size: int64(len(manifest))})
+		files.Write([]byte(manifest))
+	}
+	files.Close()
+	zipped.Close()
+	sum := sha512.Sum512(archive.Bytes())
+	p.sha512 = base64.StdEncoding.EncodeToString(sum[:])
+	return p, archive.Bytes()
+}
+
+func TestInstallUsesTheUsersRegistryAndTrustsOnlyThePin(t *testing.T) {
+	p, archive := standIn(t)
+	registry := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if strings.HasSuffix(r.URL.Path, ".tgz") {
+			w.Write(archive)
+			return
+		}
+		fmt.Fprintf(w, `{"name": "@%[1]s/%[2]s", "versions": {%[3]q: {"name": "@%[1]s/%[2]s", "version": %[3]q, "dist": {"tarball": "http://%[4]s/a.tgz"}}}}`,
+			scope, p.Name, Version, r.Host)
+	}))
+	defer registry.Close()
+	t.Setenv("npm_config_registry", registry.URL)
+	t.Setenv("npm_config_cache", t.TempDir())
+	dir := filepath.Join(t.TempDir(), "llama")
+
+	genuine, _ := Current()
+	if err := genuine.Install(t.Context(), dir); err == nil || !strings.Contains(err.Error(), "pinned") {
+		t.Errorf("from a registry that serves something else: %v", err)
+	}
+	if _, err := os.Stat(dir); err == nil {
+		t.Error("a refused archive left files")
+	}
+	if _, err := Main(dir); !errors.Is(err, ErrNotInstalled) {
+		t.Errorf("before installing: %v", err)
+	}
+
+	if err := p.Install(t.Context(), dir); err != nil {
+		t.Fatal(err)
+	}
+	main, err := Main(dir)
+	if files, _ := filepath.Glob(filepath.Join(dir, "*")); err != nil || !slices.Equal(files, []string{filepath.Join(dir, "libggml-base.so"), main}) {
+		t.Errorf("installed %v: %v", files, err)
+	}
+}

@@ -1,0 +1,156 @@
+// Package llama runs real models with llama.cpp.
+//
+// llama.cpp lives in a child process (package child), where a crash, a driver's
+// bug or a touch of an expert that has not arrived ends one chat and not the
+// node. This package is the parent's half: it starts the child when a chat needs
+// one, and hands it verified slices as it asks for them.
+package llama
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync/atomic"
+
+	"github.com/kestrel-commons/kestrel/internal/engine"
+	"github.com/kestrel-commons/kestrel/internal/engine/llama/ipc"
+	"github.com/kestrel-commons/kestrel/internal/manifest"
+)
+
+// ErrCrashed reports that the child died in the middle of a chat. The next chat
+// starts another.
+var ErrCrashed = errors.New("llama.cpp stopped unexpectedly")
+
+// Settings tune llama.cpp.
+type Settings = ipc.Settings
+
+// Config is what all of a program's engines have in common.
+type Config struct {
+	Settings
+	// Command starts a process that calls child.Run.
+	Command []string
+	// Log may be nil.
+	Log *slog.Logger
+}
+
+// Engine implements engine.Engine. It computes one chat at a time; others wait.
+type Engine struct {
+	cfg    Config
+	load   ipc.Load
+	feeder feeder
+	logits atomic.Pointer[manifest.Hash]
+
+	closed context.Context
+	close  context.CancelFunc
+
+	busy  chan struct{} // a lock on child that can be waited for with a context
+	child *process      // nil until a chat needs it
+}
+
+// New returns an engine that asks weights for each expert of m when the model's
+// router first picks it.
+func New(cfg Config, m *manifest.Manifest, weights engine.Weights) *Engine {
+	return newEngine(cfg, ipc.Load{Manifest: m.Raw()}, feeder{weights: weights, dense: m.DenseSlices()})
+}
+
+// NewFile returns the reference: llama.cpp with the same settings on a whole
+// file, loaded in its ordinary way and with nothing of ours in its path.
+func NewFile(cfg Config, path string) *Engine {
+	return newEngine(cfg, ipc.Load{File: path}, feeder{})
+}
+
+func newEngine(cfg Config, load ipc.Load, f feeder) *Engine {
+	if cfg.Log == nil {
+		cfg.Log = slog.New(slog.DiscardHandler)
+	}
+	load.Settings = cfg.Settings
+	e := &Engine{cfg: cfg, load: load, feeder: f, busy: make(chan struct{}, 1)}
+	e.closed, e.close = context.WithCancel(context.Background())
+	return e
+}
+
+// Load loads the model, which the first chat otherwise does.
+func (e *Engine) Load(ctx context.Context) error {
+	return e.withChild(ctx, func(context.Context) error { return nil })
+}
+
+// Chat implements engine.Engine.
+func (e *Engine) Chat(ctx context.Context, req engine.Request, emit func(piece string) error) (engine.Result, error) {
+	var done ipc.Done
+	err := e.withChild(ctx, func(ctx context.Context) (err error) {
+		if done, err = e.child.do(ctx, ipc.Command{Chat: &req}, &e.feeder, emit); err == nil {
+			e.logits.Store(&done.Logits)
+			e.cfg.Log.Debug("llama.cpp finished a reply", "logits", done.Logits)
+		}
+		return err
+	})
+	return done.Result, err
+}
+
+// Logits returns a hash over the logits of every token of the last finished
+// reply. It compares two runs far more strictly than their text does.
+func (e *Engine) Logits() (sum manifest.Hash) {
+	if last := e.logits.Load(); last != nil {
+		sum = *last
+	}
+	return sum
+}
+
+// withChild calls use alone, with a child that has loaded the model.
+func (e *Engine) withChild(ctx context.Context, use func(context.Context) error) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(e.closed, cancel)()
+	select {
+	case e.busy <- struct{}{}:
+		defer func() { <-e.busy }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	if err := e.closed.Err(); err != nil {
+		return err
+	}
+	release, err := e.feeder.holdDense(ctx)
+	if err != nil {
+		return err
+	}
+	defer release()
+	if e.child != nil && !e.child.alive() {
+		e.stopChild()
+	}
+	if e.child == nil {
+		if err := e.startChild(ctx); err != nil {
+			return err
+		}
+	}
+	return use(ctx)
+}
+
+func (e *Engine) startChild(ctx context.Context) (err error) {
+	if e.child, err = start(e.cfg.Command); err != nil {
+		return err
+	}
+	done, err := e.child.do(ctx, ipc.Command{Load: &e.load}, &e.feeder, nil)
+	if err != nil {
+		e.stopChild()
+		return err
+	}
+	e.cfg.Log.Info("llama.cpp has loaded the model", "device", done.Device, "pid", e.child.cmd.Process.Pid)
+	return nil
+}
+
+func (e *Engine) stopChild() {
+	if e.child != nil {
+		e.child.stop()
+		e.child = nil
+	}
+}
+
+// Close ends any chat, and the child.
+func (e *Engine) Close() error {
+	e.close()
+	e.busy <- struct{}{}
+	defer func() { <-e.busy }()
+	e.stopChild()
+	return nil
+}

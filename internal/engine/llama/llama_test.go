@@ -1,0 +1,270 @@
+//go:build linux || darwin
+
+package llama_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"log/slog"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+
+	"github.com/kestrel-commons/kestrel/internal/engine/llama"
+	"github.com/kestrel-commons/kestrel/internal/engine/llama/llamatest"
+)
+
+const question = "Which way does the wind blow on a kestrel's hill?"
+
+func smallModel(tb testing.TB) string {
+	return llamatest.Model{Arch: llamatest.Qwen3MoE, Quantised: true, Experts: 32}.Write(tb)
+}
+
+func TestExpertsAreAskedForWhenPickedAndALayerAtATime(t *testing.T) {
+	t.Parallel()
+	w := openWeights(t, smallModel(t))
+	e := w.engine(t, onCPU(t))
+	if err := e.Load(t.Context()); err != nil || len(w.asks) > 0 {
+		t.Fatalf("loading asked for %v: %v", w.asks, err)
+	}
+	req := ask("Hi")
+	req.MaxTokens = 1
+	chat(t, e, req)
+	if len(w.asks) != w.Layers() {
+		t.Fatalf("one pass through %d layers asked for %v", w.Layers(), w.asks)
+	}
+	for layer, ask := range w.asks {
+		if len(ask) == w.Experts() || slices.ContainsFunc(ask, func(i int) bool { return w.Layer(i) != layer }) {
+			t.Errorf("layer %d asked for %v", layer, ask)
+		}
+	}
+	if chat(t, e, req); len(w.asks) != w.Layers() {
+		t.Errorf("the same chat again asked for %v", w.asks[w.Layers():])
+	}
+}
+
+// Without this, equal logits would prove nothing.
+func TestOneWrongByteOfAnExpertChangesTheLogits(t *testing.T) {
+	t.Parallel()
+	for _, variant := range llamatest.Variants() {
+		t.Run(variant.String(), func(t *testing.T) {
+			t.Parallel()
+			variant.Layers, variant.Experts = 2, 4
+			w := openWeights(t, variant.Write(t))
+			want := chat(t, w.engine(t, onCPU(t)), ask("Hi"))
+			if len(want.text) != 16 || strings.Trim(want.text, "abcdefghijklmnopqrstuvwxyz") != "" {
+				t.Errorf("the reply %q is not of finite logits", want.text)
+			}
+			extent := w.Extents(w.asks[0][0])[0]
+			file := must(os.OpenFile(w.files[extent.File].Name(), os.O_RDWR, 0))
+			defer file.Close()
+			var b [1]byte
+			file.ReadAt(b[:], extent.Offset+1) // a scale's sign, or a weight's
+			file.WriteAt([]byte{b[0] ^ 0x80}, extent.Offset+1)
+			if got := chat(t, w.engine(t, onCPU(t)), ask("Hi")); got.logits == want.logits {
+				t.Error("the logits are the same")
+			}
+		})
+	}
+}
+
+func TestTheLeastDiskAndMemoryChangeNothing(t *testing.T) {
+	t.Parallel()
+	path, cfg := smallModel(t), onCPU(t)
+	want := chat(t, closing(t, llama.NewFile(cfg, path)), ask(question))
+	w := openWeights(t, path)
+	w.maxAsk, cfg.MemoryBytes = 1, 1
+	expect(t, w.engine(t, cfg), ask(question), want)
+	if asked := slices.Concat(w.asks...); len(slices.Compact(slices.Sorted(slices.Values(asked)))) == len(asked) {
+		t.Error("no expert was ever dropped from memory")
+	}
+}
+
+func TestAReplyDependsOnlyOnItsConversation(t *testing.T) {
+	t.Parallel()
+	long := strings.Repeat(question, 10)
+	for _, arch := range []string{llamatest.Qwen3MoE, llamatest.DeepSeek2, llamatest.GPTOSS} {
+		t.Run(arch, func(t *testing.T) {
+			t.Parallel()
+			path, cfg := llamatest.Model{Arch: arch, Quantised: true}.Write(t), onCPU(t)
+			cfg.MemoryBytes = 1 // so that every pass shows in the asks
+			w := openWeights(t, path)
+			e := w.engine(t, cfg)
+			first := chat(t, e, ask(long))
+			second := ask(long, first.text, "Why?")
+			want := chat(t, closing(t, llama.NewFile(cfg, path)), second)
+
+			w.asks = nil
+			expect(t, e, second, want)
+			resumed := len(w.asks)
+			chat(t, e, ask("Something else"))
+			w.asks = nil
+			expect(t, e, second, want)
+			if resumed >= len(w.asks) {
+				t.Errorf("the next turn made %d asks, and from nothing %d", resumed, len(w.asks))
+			}
+			expect(t, e, ask(long), first)
+		})
+	}
+}
+
+func TestSamplingAndStopping(t *testing.T) {
+	t.Parallel()
+	cfg := onCPU(t)
+	cfg.ContextTokens = 256
+	e := openWeights(t, smallModel(t)).engine(t, cfg)
+	sampled := func(temperature, topP float64, seed int64) string {
+		req := ask(question)
+		req.Temperature, req.TopP, req.Seed = temperature, topP, seed
+		return chat(t, e, req).text
+	}
+	greedy := chat(t, e, ask(question))
+	if !greedy.result.Truncated || greedy.result.ReplyTokens != 16 {
+		t.Errorf("a reply at its limit: %+v", greedy.result)
+	}
+	if drawn := sampled(1, 0, -1); drawn == greedy.text || drawn != sampled(1, 0, -1) || drawn == sampled(1, 0, 2) {
+		t.Error("draws do not follow their seed")
+	}
+	if sampled(1, 1e-6, 1) != greedy.text || sampled(1e-6, 0, 1) != greedy.text {
+		t.Error("the least top-p or temperature is not greedy")
+	}
+
+	req := ask(question)
+	req.Stop = []string{greedy.text[8:11]}
+	want, _, _ := strings.Cut(greedy.text, req.Stop[0])
+	if got := chat(t, e, req); got.text != want || got.result.Truncated {
+		t.Errorf("stopping %q at %q gave %v", greedy.text, req.Stop, got)
+	}
+
+	req = ask(question)
+	req.MaxTokens = 0
+	if got := chat(t, e, req).result; got.PromptTokens+got.ReplyTokens != 256 || !got.Truncated {
+		t.Errorf("a reply without a limit: %+v", got)
+	}
+	// Hot enough, every token is as likely, and so is the end of the reply.
+	req.Temperature = 100
+	if got := chat(t, e, req).result; got.Truncated {
+		t.Errorf("the reply did not end by itself: %+v", got)
+	}
+	if _, err := try(t.Context(), e, ask(strings.Repeat(question, 6))); err == nil || !strings.Contains(err.Error(), "the context holds") {
+		t.Errorf("a prompt longer than the context: %v", err)
+	}
+}
+
+// A pidLog learns from the engine's log which process is its child.
+type pidLog struct {
+	slog.Handler
+	pids []int
+}
+
+func (l *pidLog) Enabled(context.Context, slog.Level) bool { return true }
+
+func (l *pidLog) Handle(_ context.Context, r slog.Record) error {
+	for attr := range r.Attrs {
+		if attr.Key == "pid" {
+			l.pids = append(l.pids, int(attr.Value.Int64()))
+		}
+	}
+	return nil
+}
+
+func TestTheNextChatWorksAfterAFailure(t *testing.T) {
+	t.Parallel()
+	path := smallModel(t)
+	want := chat(t, closing(t, llama.NewFile(onCPU(t), path)), ask(question))
+	errNoHolder := errors.New("no reachable holder")
+	for name, test := range map[string]struct {
+		fault    func(pid int, cancel func()) error // nil blocks until the ask is withdrawn
+		want     error
+		children int
+	}{
+		"missing slice": {func(int, func()) error { return errNoHolder }, errNoHolder, 1},
+		"cancelled":     {func(_ int, cancel func()) error { cancel(); return nil }, context.Canceled, 1},
+		"killed":        {func(pid int, _ func()) error { return syscall.Kill(pid, syscall.SIGKILL) }, llama.ErrCrashed, 2},
+		"aborted":       {func(pid int, _ func()) error { return syscall.Kill(pid, syscall.SIGABRT) }, llama.ErrCrashed, 2},
+		"hung": {func(pid int, cancel func()) error {
+			defer cancel()
+			return syscall.Kill(pid, syscall.SIGSTOP)
+		}, context.Canceled, 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cfg, log, w := onCPU(t), new(pidLog), openWeights(t, path)
+			cfg.Log, cfg.MemoryBytes = slog.New(log), 1
+			e := w.engine(t, cfg)
+			ctx, cancel := context.WithCancel(t.Context())
+			defer cancel()
+			w.onAcquire = func(ctx context.Context) error {
+				if len(w.asks) < 13 { // some tokens into the reply, and between layers
+					return nil
+				}
+				if err := test.fault(log.pids[0], cancel); err != nil {
+					return err
+				}
+				<-ctx.Done()
+				return ctx.Err()
+			}
+			got, err := try(ctx, e, ask(question))
+			if !errors.Is(err, test.want) || strings.Contains(err.Error(), "\n") || got.text == "" || !strings.HasPrefix(want.text, got.text) {
+				t.Errorf("got %q and %v; want a start of %q and %v", got.text, err, want.text, test.want)
+			}
+			w.onAcquire = nil
+			expect(t, e, ask(question), want)
+			e.Close()
+			if len(log.pids) != test.children || syscall.Kill(log.pids[len(log.pids)-1], 0) == nil {
+				t.Errorf("the children were %v; want %d, all gone", log.pids, test.children)
+			}
+		})
+	}
+}
+
+func TestChatsAtOnceAndAListenerThatLeaves(t *testing.T) {
+	t.Parallel()
+	e := openWeights(t, smallModel(t)).engine(t, onCPU(t))
+	want := chat(t, e, ask(question))
+	errGone := errors.New("the listener has gone")
+	var chats sync.WaitGroup
+	for range 3 {
+		chats.Go(func() {
+			if got, err := try(t.Context(), e, ask(question)); err != nil || got.text != want.text {
+				t.Errorf("got %q, %v; want %q", got.text, err, want.text)
+			}
+		})
+		chats.Go(func() {
+			if _, err := e.Chat(t.Context(), ask("Hi"), func(string) error { return errGone }); !errors.Is(err, errGone) {
+				t.Errorf("got %v, want %v", err, errGone)
+			}
+		})
+	}
+	chats.Wait()
+}
+
+func TestModelsThatCannotRunAreRefusedAtLoad(t *testing.T) {
+	t.Parallel()
+	for want, edit := range map[string][2]string{
+		"unknown model architecture": {"qwen3moe", "qwen9moe"},
+		"lacks tensor":               {"blk.1.attn_q_norm", "blk.1.attn_z_norm"},
+		"its architecture needs":     {"expert_feed_forward_length\x04\x00\x00\x00\x00\x01", "expert_feed_forward_length\x04\x00\x00\x00\x00\x02"},
+		"chat template":              {"{% endfor %}", "{% endrof %}"},
+	} {
+		path := smallModel(t)
+		os.WriteFile(path, bytes.ReplaceAll(must(os.ReadFile(path)), []byte(edit[0]), []byte(edit[1])), 0o644)
+		err := openWeights(t, path).engine(t, onCPU(t)).Load(t.Context())
+		if err == nil || !strings.Contains(err.Error(), want) || strings.Contains(err.Error(), "\n") {
+			t.Errorf("got %v, want one line with %q", err, want)
+		}
+	}
+}
+
+func TestTmpIdentity(t *testing.T) {
+	for _, v := range llamatest.Variants() {
+		path := v.Write(t)
+		want := chat(t, closing(t, llama.NewFile(onCPU(t), path)), ask(question))
+		t.Log(v, want)
+		expect(t, openWeights(t, path).engine(t, onCPU(t)), ask(question), want)
+	}
+}

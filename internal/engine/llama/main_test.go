@@ -1,0 +1,149 @@
+//go:build linux || darwin
+
+package llama_test
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/kestrel-commons/kestrel/internal/engine"
+	"github.com/kestrel-commons/kestrel/internal/engine/llama"
+	"github.com/kestrel-commons/kestrel/internal/engine/llama/child"
+	"github.com/kestrel-commons/kestrel/internal/engine/llama/libs"
+	"github.com/kestrel-commons/kestrel/internal/gguf"
+	"github.com/kestrel-commons/kestrel/internal/manifest"
+)
+
+const childArg = "be-the-child"
+
+func TestMain(m *testing.M) {
+	if !slices.Contains(os.Args, childArg) {
+		m.Run()
+	} else if err := child.Run(); err != nil {
+		fmt.Fprintln(os.Stderr, err)
+		os.Exit(1)
+	}
+}
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+// onCPU has one thread, since llama.cpp's spin while they wait for each other.
+func onCPU(tb testing.TB) llama.Config {
+	tb.Helper()
+	dir := must(libs.Dir())
+	if _, err := libs.Main(dir); err != nil {
+		tb.Fatalf("%v (or: make test-deps)", err)
+	}
+	return llama.Config{
+		Command:  []string{must(os.Executable()), childArg},
+		Settings: llama.Settings{Libraries: dir, Threads: 1, GPULayers: new(0)},
+	}
+}
+
+// localWeights stands in for the swarm, with a model's own files.
+type localWeights struct {
+	*manifest.Manifest
+	files  gguf.Model
+	maxAsk int
+
+	mu        sync.Mutex
+	asks      [][]int // of experts
+	held      int
+	onAcquire func(ctx context.Context) error // before each ask of experts
+}
+
+func openWeights(tb testing.TB, path string) *localWeights {
+	files := must(gguf.OpenModel(path))
+	tb.Cleanup(files.Close)
+	layout := must(manifest.LayOut(files, manifest.Options{}))
+	m := must(manifest.New("test", manifest.EngineLlama, layout, make([]manifest.Hash, layout.Len())))
+	return &localWeights{Manifest: m, files: files, maxAsk: m.Len()}
+}
+
+func (w *localWeights) Ready([]int) bool { return true }
+func (w *localWeights) MaxAsk() int      { return w.maxAsk }
+
+func (w *localWeights) Acquire(ctx context.Context, ask []int) (func(), error) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if ask[0] < w.Dense() {
+		return func() {}, nil
+	}
+	if w.held+len(ask) > w.maxAsk {
+		return nil, fmt.Errorf("asked for %d slices while holding %d, with room for %d", len(ask), w.held, w.maxAsk)
+	}
+	if w.onAcquire != nil {
+		if err := w.onAcquire(ctx); err != nil {
+			return nil, err
+		}
+	}
+	w.asks, w.held = append(w.asks, ask), w.held+len(ask)
+	return func() { w.held -= len(ask) }, nil
+}
+
+func (w *localWeights) Read(_ context.Context, i int, buf []byte) ([]byte, error) {
+	buf = slices.Grow(buf[:0], w.SliceBytes(i))[:w.SliceBytes(i)]
+	return buf, manifest.ReadExtents(w.files, w.Extents(i), 0, buf)
+}
+
+func (w *localWeights) Path(context.Context, int) (string, error) { return "", os.ErrInvalid }
+
+func (w *localWeights) engine(tb testing.TB, cfg llama.Config) *llama.Engine {
+	return closing(tb, llama.New(cfg, w.Manifest, w))
+}
+
+func closing(tb testing.TB, e *llama.Engine) *llama.Engine {
+	tb.Cleanup(func() { e.Close() })
+	return e
+}
+
+// An outcome is all that two runs must agree on.
+type outcome struct {
+	text   string
+	result engine.Result
+	logits manifest.Hash
+}
+
+func try(ctx context.Context, e *llama.Engine, req engine.Request) (outcome, error) {
+	var text strings.Builder
+	result, err := e.Chat(ctx, req, func(piece string) error {
+		text.WriteString(piece)
+		return nil
+	})
+	return outcome{text.String(), result, e.Logits()}, err
+}
+
+func chat(tb testing.TB, e *llama.Engine, req engine.Request) outcome {
+	tb.Helper()
+	got, err := try(tb.Context(), e, req)
+	if err != nil {
+		tb.Fatal(err)
+	}
+	return got
+}
+
+func expect(tb testing.TB, e *llama.Engine, req engine.Request, want outcome) {
+	tb.Helper()
+	if got := chat(tb, e, req); got != want {
+		tb.Errorf("got  %v\nwant %v", got, want)
+	}
+}
+
+// ask makes a request whose messages are in turn the user's and the assistant's.
+func ask(messages ...string) engine.Request {
+	req := engine.Request{MaxTokens: 16}
+	for i, content := range messages {
+		req.Messages = append(req.Messages, engine.Message{Role: []string{"user", "assistant"}[i%2], Content: content})
+	}
+	return req
+}

@@ -1,0 +1,197 @@
+package llama
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/gob"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"sync"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/engine/llama/ipc"
+)
+
+// cancelGrace is how long a cancelled child has to finish its forward pass. If it
+// does, it keeps its weights and context for the next chat.
+const cancelGrace = 5 * time.Second
+
+// A process is one life of the child.
+type process struct {
+	cmd     *exec.Cmd
+	exited  chan struct{}
+	stderr  firstLine
+	events  *os.File
+	decoder *gob.Decoder
+	weights *os.File
+	lastID  int64
+
+	sending sync.Mutex
+	encoder *gob.Encoder
+}
+
+func start(command []string) (*process, error) {
+	p := &process{cmd: exec.Command(command[0], command[1:]...), exited: make(chan struct{})}
+	if err := p.launch(); err != nil {
+		p.closePipes()
+		return nil, fmt.Errorf("starting llama.cpp's process: %w", err)
+	}
+	go func() {
+		_ = p.cmd.Wait() // crashed reports the exit status
+		close(p.exited)
+	}()
+	return p, nil
+}
+
+func (p *process) launch() (err error) {
+	var theirEvents, theirWeights *os.File
+	if p.events, theirEvents, err = os.Pipe(); err != nil {
+		return err
+	}
+	defer theirEvents.Close()
+	if theirWeights, p.weights, err = os.Pipe(); err != nil {
+		return err
+	}
+	defer theirWeights.Close()
+	commands, err := p.cmd.StdinPipe()
+	if err != nil {
+		return err
+	}
+	p.encoder, p.decoder = gob.NewEncoder(commands), gob.NewDecoder(p.events)
+	p.cmd.ExtraFiles = []*os.File{theirEvents, theirWeights} // ipc.EventsFD, ipc.WeightsFD
+	p.cmd.Stderr = &p.stderr
+	return p.cmd.Start()
+}
+
+// do sends a command and serves the child until it is done. Whatever goes wrong,
+// it leaves the child either ready for another command or dead.
+func (p *process) do(ctx context.Context, cmd ipc.Command, f *feeder, emit func(string) error) (ipc.Done, error) {
+	p.lastID++
+	cmd.ID = p.lastID
+	p.stderr.reset()
+	p.send(cmd)
+
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	finished := make(chan struct{})
+	defer close(finished)
+	defer context.AfterFunc(ctx, func() { p.cancel(cmd.ID, finished) })()
+	go func() {
+		// A fetch may take hours, and is pointless once the child has died.
+		select {
+		case <-p.exited:
+			cancel(p.crashed())
+		case <-finished:
+		}
+	}()
+
+	for {
+		var event ipc.Event
+		if err := p.decoder.Decode(&event); err != nil {
+			return ipc.Done{}, cmp.Or(context.Cause(ctx), p.lost())
+		}
+		var err error
+		switch {
+		case event.Done != nil:
+			if event.Done.Err != "" {
+				err = errors.New(event.Done.Err)
+			}
+			// The first cause is the one that can be acted on: a missing slice, say.
+			return *event.Done, cmp.Or(context.Cause(ctx), err)
+		case event.Need != nil:
+			if err = f.feed(ctx, event.Need, p.writeWeights); err != nil {
+				p.writeWeights([]byte{ipc.SlicesFailed})
+			}
+		case ctx.Err() == nil:
+			err = emit(event.Piece)
+		}
+		if err != nil {
+			cancel(err)
+		}
+	}
+}
+
+// send ignores errors. They mean that the child is dead, which its events show.
+func (p *process) send(cmd ipc.Command) {
+	p.sending.Lock()
+	defer p.sending.Unlock()
+	_ = p.encoder.Encode(cmd)
+}
+
+// writeWeights ignores errors, as send does.
+func (p *process) writeWeights(data []byte) { _, _ = p.weights.Write(data) }
+
+func (p *process) cancel(id int64, finished <-chan struct{}) {
+	p.send(ipc.Command{ID: id, Cancel: true})
+	select {
+	case <-finished:
+	case <-time.After(cancelGrace):
+		_ = p.cmd.Process.Kill()
+	}
+}
+
+// lost makes sure of the death of a child whose events have ended.
+func (p *process) lost() error {
+	p.stop()
+	return p.crashed()
+}
+
+// crashed describes a child that has exited.
+func (p *process) crashed() error {
+	if line := p.stderr.String(); line != "" {
+		return fmt.Errorf("%w (%v): %s", ErrCrashed, p.cmd.ProcessState, line)
+	}
+	return fmt.Errorf("%w (%v)", ErrCrashed, p.cmd.ProcessState)
+}
+
+func (p *process) alive() bool {
+	select {
+	case <-p.exited:
+		return false
+	default:
+		return true
+	}
+}
+
+// stop kills the child, which has nothing to save.
+func (p *process) stop() {
+	_ = p.cmd.Process.Kill()
+	<-p.exited
+	p.closePipes()
+}
+
+func (p *process) closePipes() {
+	p.events.Close()
+	p.weights.Close()
+}
+
+// A firstLine keeps the start of what is written to it. A dying child says why
+// in its first line, and the rest is a backtrace.
+type firstLine struct {
+	mu   sync.Mutex
+	text []byte
+}
+
+func (l *firstLine) Write(p []byte) (int, error) {
+	const maxBytes = 300
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.text = append(l.text, p[:min(len(p), maxBytes-len(l.text))]...)
+	return len(p), nil
+}
+
+func (l *firstLine) String() string {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	line, _, _ := bytes.Cut(bytes.TrimSpace(l.text), []byte("\n"))
+	return string(line)
+}
+
+func (l *firstLine) reset() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.text = nil
+}
