@@ -17,6 +17,7 @@ bench: ## Measure what a volunteer pays. Run it as root, on a quiet machine with
 
 test-deps:
 	scripts/install-test-deps.sh
+	CGO_ENABLED=0 go run ./cmd/kestrel engine install --if-missing
 
 lint: $(GOLANGCI_LINT) ## Check style, and that packages import only downwards.
 	$(GOLANGCI_LINT) run

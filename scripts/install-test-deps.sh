@@ -8,6 +8,8 @@ declare -A probes=(
   [iproute2]='command -v ip'
   [nftables]='command -v nft'
   [python3-libtorrent]='/usr/bin/python3 -c "import libtorrent"'
+  [npm]='command -v npm'
+  [mesa-vulkan-drivers]='ls /usr/share/vulkan/icd.d/lvp_icd*'
 )
 
 missing=()

@@ -46,6 +46,8 @@ type app struct {
 	patience        time.Duration
 	tokenTime       time.Duration
 
+	engine engineFlags
+
 	httpAddr, apiKey string
 
 	stdout, stderr io.Writer
@@ -70,6 +72,7 @@ func (a *app) networkFlags(cmd *cobra.Command) {
 // chatterFlags are those of every command that may start a chatter.
 func (a *app) chatterFlags(cmd *cobra.Command) {
 	a.networkFlags(cmd)
+	a.engine.declare(cmd)
 	a.headroom = defaultHeadroom
 	flags := cmd.Flags()
 	flags.Var(&a.cache, "cache", "cap the weights kept for your own chats, such as 100GB")
@@ -96,6 +99,7 @@ func (a *app) nodeConfig(role wire.Role, invite catalog.Invite, log *slog.Logger
 		DiskBytes: int64(a.cache), HeadroomBytes: int64(a.headroom),
 		UpBytesPerS: int64(a.maxUpload), DownBytesPerS: int64(a.maxDownload),
 		MaxConns: a.maxConnections, NoRelay: a.noRelay, Patience: a.patience, TokenTime: a.tokenTime,
+		Llama:       a.llamaConfig(log),
 		OperatorDir: filepath.Join(a.dataDir, operatorDir), Log: log.With("role", role),
 	}
 }

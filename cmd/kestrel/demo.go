@@ -68,6 +68,11 @@ func (a *app) demo(ctx context.Context, cfg demo.Config, stay bool) error {
 			fmt.Fprintln(a.stdout, step+"…")
 		}
 	}
+	if cfg.File != "" {
+		if err := a.offerEngineFor(ctx, cfg.File); err != nil {
+			return err
+		}
+	}
 	swarm, err := demo.Start(ctx, cfg)
 	if err != nil {
 		return err
@@ -116,7 +121,7 @@ func (a *app) demoChat(ctx context.Context, swarm *demo.Swarm) error {
 		return err
 	}
 
-	want, err := reference.Reply(ctx, swarm.File, req)
+	want, err := reference.Reply(ctx, swarm.File, a.llamaConfig(a.quietLog()), req)
 	if err != nil {
 		return err
 	}

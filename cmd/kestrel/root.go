@@ -60,7 +60,7 @@ KESTREL_MAX_UPLOAD) or in config.toml in the data folder (max-upload = "5Mbit").
 		}
 	}
 	group("Chat:", a.joinCommand(), a.runCommand(), a.serveCommand(), a.listCommand(), a.showCommand(),
-		a.pullCommand(), a.importCommand(), a.rmCommand())
+		a.pullCommand(), a.importCommand(), a.rmCommand(), a.engineCommand())
 	group("Give:", a.donateCommand())
 	group("Run a swarm:", a.initCommand(), a.publishCommand(), a.hostCommand(), a.withdrawCommand(), a.inviteCommand(),
 		a.seedCommand(), a.trackerCommand(), a.trackersCommand(), a.rotateKeyCommand())

@@ -42,7 +42,7 @@ With --file it runs a full local copy instead, and takes no MODEL. The reply is 
 				talk.request.Messages = []engine.Message{{Role: "system", Content: system}}
 			}
 			if file != "" {
-				return runFile(cmd.Context(), &talk, file, strings.Join(args, " "))
+				return a.runFile(cmd.Context(), &talk, file, strings.Join(args, " "))
 			}
 			if err := takes(1, math.MaxInt)(cmd, args); err != nil {
 				return err
@@ -63,8 +63,11 @@ With --file it runs a full local copy instead, and takes no MODEL. The reply is 
 	return cmd
 }
 
-func runFile(ctx context.Context, talk *conversation, path, prompt string) error {
-	e, err := reference.Open(path)
+func (a *app) runFile(ctx context.Context, talk *conversation, path, prompt string) error {
+	if err := a.offerEngineFor(ctx, path); err != nil {
+		return err
+	}
+	e, err := reference.Open(path, a.llamaConfig(a.quietLog()))
 	if err != nil {
 		return err
 	}
@@ -76,6 +79,9 @@ func runFile(ctx context.Context, talk *conversation, path, prompt string) error
 func (a *app) runModel(ctx context.Context, talk *conversation, c control.Chatter, model, prompt string) error {
 	forecast, err := c.Forecast(ctx, model)
 	if err != nil {
+		return err
+	}
+	if err := a.offerEngine(ctx, forecast.Model.Engine); err != nil {
 		return err
 	}
 	a.tellOfUploads()

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/kestrel-commons/kestrel/internal/catalog"
+	"github.com/kestrel-commons/kestrel/internal/engine/llama"
 )
 
 // Verdict is how much a finding matters.
@@ -33,11 +34,12 @@ type Config struct {
 	Listen        string
 	DataDir       string
 	HeadroomBytes int64
+	Llama         llama.Config
 }
 
 // Examine runs every check. It changes nothing, and works beside a running node.
 func Examine(ctx context.Context, cfg Config) []Finding {
-	return slices.Concat(checkSwarm(ctx, cfg), []Finding{checkDisk(cfg), checkSynth(ctx)})
+	return slices.Concat(checkSwarm(ctx, cfg), []Finding{checkDisk(cfg), checkSynth(ctx), checkLlama(ctx, cfg.Llama)})
 }
 
 func found(subject string, verdict Verdict, format string, args ...any) Finding {

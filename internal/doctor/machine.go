@@ -8,6 +8,8 @@ import (
 	"path/filepath"
 
 	"github.com/kestrel-commons/kestrel/internal/engine"
+	"github.com/kestrel-commons/kestrel/internal/engine/llama"
+	"github.com/kestrel-commons/kestrel/internal/engine/llama/libs"
 	"github.com/kestrel-commons/kestrel/internal/engine/synth"
 	"github.com/kestrel-commons/kestrel/internal/reference"
 	"github.com/kestrel-commons/kestrel/internal/store"
@@ -56,6 +58,25 @@ func checkSynth(ctx context.Context) Finding {
 	return found("engine", OK, "synthetic models run")
 }
 
+// checkLlama only warns, because a volunteer can do everything else without it.
+func checkLlama(ctx context.Context, cfg llama.Config) Finding {
+	build, err := libs.Current()
+	if err != nil {
+		return found("engine", Warning, "%v", err)
+	}
+	device, err := llama.Probe(ctx, cfg)
+	switch {
+	case errors.Is(err, libs.ErrNotInstalled):
+		return found("engine", Warning, "real models need llama.cpp, which is not installed").advise("Run `kestrel engine install`.")
+	case err != nil:
+		return found("engine", Warning, "real models do not run: %v", err).advise("Run `kestrel engine install` again, or try --gpu-layers 0.")
+	case !build.Tested:
+		return found("engine", Warning, "llama.cpp %s loads, on %s, but is untested on this platform", libs.Release, device)
+	default:
+		return found("engine", OK, "real models run with llama.cpp %s, on %s", libs.Release, device)
+	}
+}
+
 func trySynth(ctx context.Context) error {
 	dir, err := os.MkdirTemp("", "kestrel-doctor-")
 	if err != nil {
@@ -68,6 +89,6 @@ func trySynth(ctx context.Context) error {
 		return err
 	}
 	req := engine.Request{Messages: []engine.Message{{Role: "user", Content: "hello"}}, MaxTokens: 1}
-	_, err = reference.Reply(ctx, path, req)
+	_, err = reference.Reply(ctx, path, llama.Config{}, req)
 	return err
 }

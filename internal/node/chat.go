@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/kestrel-commons/kestrel/internal/engine"
+	"github.com/kestrel-commons/kestrel/internal/engine/llama"
 	"github.com/kestrel-commons/kestrel/internal/engine/synth"
 	"github.com/kestrel-commons/kestrel/internal/manifest"
 	"github.com/kestrel-commons/kestrel/internal/pager"
@@ -68,6 +69,8 @@ func (n *Node) load(m *manifest.Manifest) (*loadedModel, error) {
 	switch m.Engine() {
 	case manifest.EngineSynth:
 		return &loadedModel{pager: p, engine: synth.New(m, weights, synth.Options{TokenTime: n.cfg.TokenTime})}, nil
+	case manifest.EngineLlama:
+		return &loadedModel{pager: p, engine: llama.New(n.cfg.Llama, m, weights)}, nil
 	default:
 		return nil, fmt.Errorf("model %s needs the %s engine, which this version of kestrel lacks", m.Name(), m.Engine())
 	}

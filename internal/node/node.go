@@ -18,6 +18,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/catalog"
 	"github.com/kestrel-commons/kestrel/internal/directory"
 	"github.com/kestrel-commons/kestrel/internal/donor"
+	"github.com/kestrel-commons/kestrel/internal/engine/llama"
 	"github.com/kestrel-commons/kestrel/internal/exchange"
 	"github.com/kestrel-commons/kestrel/internal/library"
 	"github.com/kestrel-commons/kestrel/internal/network"
@@ -44,6 +45,9 @@ type Config struct {
 	Patience time.Duration
 	// TokenTime is how long the synthetic engine takes over a token, so that it can stand in for a real one.
 	TokenTime time.Duration
+
+	// Llama says how a chatter runs real models.
+	Llama llama.Config
 
 	// OperatorDir is the folder, in package publish's form, whose models a seed serves.
 	OperatorDir string

@@ -8,12 +8,16 @@ import (
 	"strings"
 
 	"github.com/kestrel-commons/kestrel/internal/engine"
+	"github.com/kestrel-commons/kestrel/internal/engine/llama"
 	"github.com/kestrel-commons/kestrel/internal/engine/synth"
 )
 
-// Open returns an engine for the GGUF file at path.
-func Open(path string) (engine.Engine, error) {
+// Open returns an engine for the GGUF file at path. Only a real model needs cfg.
+func Open(path string, cfg llama.Config) (engine.Engine, error) {
 	file, err := synth.OpenFile(path)
+	if errors.Is(err, synth.ErrNotSynthetic) {
+		return llama.NewFile(cfg, path), nil
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -21,8 +25,8 @@ func Open(path string) (engine.Engine, error) {
 }
 
 // Reply returns the reply of the GGUF file at path to one request.
-func Reply(ctx context.Context, path string, req engine.Request) (string, error) {
-	e, err := Open(path)
+func Reply(ctx context.Context, path string, cfg llama.Config, req engine.Request) (string, error) {
+	e, err := Open(path, cfg)
 	if err != nil {
 		return "", err
 	}

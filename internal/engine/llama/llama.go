@@ -14,6 +14,7 @@ import (
 
 	"github.com/kestrel-commons/kestrel/internal/engine"
 	"github.com/kestrel-commons/kestrel/internal/engine/llama/ipc"
+	"github.com/kestrel-commons/kestrel/internal/engine/llama/libs"
 	"github.com/kestrel-commons/kestrel/internal/manifest"
 )
 
@@ -27,8 +28,9 @@ type Settings = ipc.Settings
 // Config is what all of a program's engines have in common.
 type Config struct {
 	Settings
-	// Command starts a process that calls child.Run.
-	Command []string
+	// ChildArgs make this same program call child.Run. A program that links
+	// that package needs the system's C library, so it is not done here.
+	ChildArgs []string
 	// Log may be nil.
 	Log *slog.Logger
 }
@@ -43,8 +45,9 @@ type Engine struct {
 	closed context.Context
 	close  context.CancelFunc
 
-	busy  chan struct{} // a lock on child that can be waited for with a context
-	child *process      // nil until a chat needs it
+	busy   chan struct{} // a lock on child that can be waited for with a context
+	child  *process      // nil until a chat needs it
+	device string
 }
 
 // New returns an engine that asks weights for each expert of m when the model's
@@ -57,6 +60,13 @@ func New(cfg Config, m *manifest.Manifest, weights engine.Weights) *Engine {
 // file, loaded in its ordinary way and with nothing of ours in its path.
 func NewFile(cfg Config, path string) *Engine {
 	return newEngine(cfg, ipc.Load{File: path}, feeder{})
+}
+
+// Probe starts llama.cpp without a model, and returns the device that it would use.
+func Probe(ctx context.Context, cfg Config) (device string, err error) {
+	e := newEngine(cfg, ipc.Load{}, feeder{})
+	err = errors.Join(e.Load(ctx), e.Close())
+	return e.device, err
 }
 
 func newEngine(cfg Config, load ipc.Load, f feeder) *Engine {
@@ -97,7 +107,7 @@ func (e *Engine) Logits() (sum manifest.Hash) {
 }
 
 // withChild calls use alone, with a child that has loaded the model.
-func (e *Engine) withChild(ctx context.Context, use func(context.Context) error) error {
+func (e *Engine) withChild(ctx context.Context, use func(context.Context) error) (err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(e.closed, cancel)()
@@ -109,6 +119,12 @@ func (e *Engine) withChild(ctx context.Context, use func(context.Context) error)
 	}
 	if err := e.closed.Err(); err != nil {
 		return err
+	}
+	if e.child == nil {
+		// Find this out before fetching gigabytes of dense weights.
+		if e.load.Settings.Libraries, err = libs.Find(e.cfg.Libraries); err != nil {
+			return err
+		}
 	}
 	release, err := e.feeder.holdDense(ctx)
 	if err != nil {
@@ -127,7 +143,7 @@ func (e *Engine) withChild(ctx context.Context, use func(context.Context) error)
 }
 
 func (e *Engine) startChild(ctx context.Context) (err error) {
-	if e.child, err = start(e.cfg.Command); err != nil {
+	if e.child, err = start(e.cfg.ChildArgs); err != nil {
 		return err
 	}
 	done, err := e.child.do(ctx, ipc.Command{Load: &e.load}, &e.feeder, nil)
@@ -135,7 +151,8 @@ func (e *Engine) startChild(ctx context.Context) (err error) {
 		e.stopChild()
 		return err
 	}
-	e.cfg.Log.Info("llama.cpp has loaded the model", "device", done.Device, "pid", e.child.cmd.Process.Pid)
+	e.device = done.Device
+	e.cfg.Log.Info("llama.cpp is ready", "device", e.device, "pid", e.child.cmd.Process.Pid)
 	return nil
 }
 

@@ -259,12 +259,3 @@ func TestModelsThatCannotRunAreRefusedAtLoad(t *testing.T) {
 		}
 	}
 }
-
-func TestTmpIdentity(t *testing.T) {
-	for _, v := range llamatest.Variants() {
-		path := v.Write(t)
-		want := chat(t, closing(t, llama.NewFile(onCPU(t), path)), ask(question))
-		t.Log(v, want)
-		expect(t, openWeights(t, path).engine(t, onCPU(t)), ask(question), want)
-	}
-}

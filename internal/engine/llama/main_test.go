@@ -40,13 +40,12 @@ func must[T any](v T, err error) T {
 // onCPU has one thread, since llama.cpp's spin while they wait for each other.
 func onCPU(tb testing.TB) llama.Config {
 	tb.Helper()
-	dir := must(libs.Dir())
-	if _, err := libs.Main(dir); err != nil {
+	if _, err := libs.Find(""); err != nil {
 		tb.Fatalf("%v (or: make test-deps)", err)
 	}
 	return llama.Config{
-		Command:  []string{must(os.Executable()), childArg},
-		Settings: llama.Settings{Libraries: dir, Threads: 1, GPULayers: new(0)},
+		ChildArgs: []string{childArg},
+		Settings:  llama.Settings{Threads: 1, GPULayers: new(0)},
 	}
 }
 

@@ -33,8 +33,15 @@ type process struct {
 	encoder *gob.Encoder
 }
 
-func start(command []string) (*process, error) {
-	p := &process{cmd: exec.Command(command[0], command[1:]...), exited: make(chan struct{})}
+func start(args []string) (*process, error) {
+	if len(args) == 0 {
+		return nil, errors.New("this program cannot run real models")
+	}
+	program, err := os.Executable()
+	if err != nil {
+		return nil, err
+	}
+	p := &process{cmd: exec.Command(program, args...), exited: make(chan struct{})}
 	if err := p.launch(); err != nil {
 		p.closePipes()
 		return nil, fmt.Errorf("starting llama.cpp's process: %w", err)

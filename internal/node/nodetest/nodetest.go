@@ -16,31 +16,39 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// Swarm is a tracker and a seed with one synthetic model.
+// Swarm is a tracker and a seed with one model.
 type Swarm struct {
 	Tracker, Seed *node.Node
 	Model         *manifest.Manifest
 	File          string // the model's full copy
 
-	t      *testing.T
+	t      testing.TB
 	invite catalog.Invite
 }
 
-// New starts a swarm that lasts as long as the test.
+// New starts a swarm with a small synthetic model. It lasts as long as the test.
 func New(t *testing.T) *Swarm {
 	t.Helper()
-	s := &Swarm{t: t, File: filepath.Join(t.TempDir(), "model.gguf")}
+	file := filepath.Join(t.TempDir(), "model.gguf")
 	spec := synth.DefaultSpec()
 	spec.Layers, spec.Experts, spec.SliceBytes, spec.DenseBytes = 4, 16, 2000, 4000
-	s.must(synth.Generate(s.File, spec))
+	if err := synth.Generate(file, spec); err != nil {
+		t.Fatal(err)
+	}
+	return Publish(t, file, publish.Options{Name: spec.Name, ChunkBytes: 500})
+}
 
+// Publish is like New, for a model of the caller's.
+func Publish(t testing.TB, file string, opts publish.Options) *Swarm {
+	t.Helper()
+	s := &Swarm{t: t, File: file}
 	trackerDir, seedDir, operatorDir := t.TempDir(), t.TempDir(), t.TempDir()
 	tracker := wire.Peer{ID: s.identity(trackerDir), Role: wire.Tracker, Reach: wire.ReachDialable, Addrs: []string{s.freeAddr()}}
 	folder, err := publish.Init(operatorDir, []wire.Peer{tracker}, []wire.PeerID{s.identity(seedDir)})
 	s.must(err)
 	s.invite, err = folder.Invite()
 	s.must(err)
-	s.Model, err = folder.Publish(t.Context(), s.File, publish.Options{Name: spec.Name, ChunkBytes: 500})
+	s.Model, err = folder.Publish(t.Context(), s.File, opts)
 	s.must(err)
 
 	s.Tracker = s.Start(node.Config{Role: wire.Tracker, DataDir: trackerDir, Listen: tracker.Addrs[0], NewSwarm: true})

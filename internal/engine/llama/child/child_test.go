@@ -153,7 +153,10 @@ func TestLayersThatFit(t *testing.T) {
 
 // These fail first when the pinned version is changed.
 func TestOurMirrorsMatchTheLibrary(t *testing.T) {
-	dir, _ := libs.Dir()
+	dir, err := libs.Find("")
+	if err != nil {
+		t.Fatal(err)
+	}
 	l, err := openLibrary(dir)
 	if err != nil {
 		t.Fatal(err)

@@ -129,10 +129,11 @@ func (l *library) symbols() map[string]any {
 }
 
 func openLibrary(dir string) (*library, error) {
-	path, err := libs.Main(dir)
+	build, err := libs.Current()
 	if err != nil {
 		return nil, err
 	}
+	path := build.Main(dir)
 	// Otherwise a failed assertion starts a debugger.
 	if err := os.Setenv("GGML_NO_BACKTRACE", "1"); err != nil {
 		return nil, err

@@ -40,15 +40,19 @@ type model struct {
 }
 
 func load(cmd ipc.Load, fetch fetcher) (m *model, err error) {
-	m = &model{settings: cmd.Settings}
+	m = &model{settings: cmd.Settings, device: "the CPU"}
 	if m.library, err = openLibrary(cmd.Settings.Libraries); err != nil {
 		return nil, err
 	}
 	m.takeError() // of GPU backends that have no driver here
-	if cmd.File != "" {
+	switch {
+	case cmd.File != "":
 		err = m.loadWhole(cmd.File)
-	} else {
+	case cmd.Manifest != nil:
 		err = m.loadPaged(cmd.Manifest, fetch)
+	default:
+		_, _, err = m.chooseGPU(1, 1)
+		return m, err
 	}
 	if err == nil {
 		err = m.openContext()
@@ -86,8 +90,8 @@ func (m *model) params(metadata gguf.Metadata, denseBytes int64, experts *buffer
 	blocks, _ := metadata.Int(arch + ".block_count")
 	layers := int(blocks) + 1 // llama.cpp counts the output as a layer
 	gpu, gpuLayers, err := m.chooseGPU(layers, denseBytes)
-	if m.device = "CPU"; gpu != nil {
-		m.device = fmt.Sprintf("%s (%d of %d layers), experts on the CPU", m.deviceName(gpu), gpuLayers, layers)
+	if gpu != nil {
+		m.device += fmt.Sprintf(" (%d of %d layers, without their experts)", gpuLayers, layers)
 	}
 
 	p := m.modelDefaults()
@@ -124,6 +128,7 @@ func (m *model) chooseGPU(layers int, denseBytes int64) (gpu *device, gpuLayers 
 	if gpuLayers <= 0 {
 		return nil, 0, nil
 	}
+	m.device = m.deviceName(gpu)
 	return gpu, gpuLayers, nil
 }
 

@@ -40,7 +40,8 @@ type Command struct {
 	Cancel bool
 }
 
-// Load is the first command. It has one of Manifest and File set.
+// Load is the first command. With neither Manifest nor File, it loads only the
+// libraries.
 type Load struct {
 	Settings Settings
 	// Manifest is that of a model whose slices the parent supplies.
@@ -52,7 +53,7 @@ type Load struct {
 // Settings tune llama.cpp. The zero value of each chooses by itself. Two runs
 // give identical logits if they agree on all but MemoryBytes, on one machine.
 type Settings struct {
-	// Libraries is the folder that holds llama.cpp.
+	// Libraries is the folder that holds llama.cpp, if not the usual one.
 	Libraries string
 	// GPULayers is how many layers' attention and dense weights go on a GPU.
 	GPULayers *int

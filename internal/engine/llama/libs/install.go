@@ -27,7 +27,7 @@ const maxArchiveBytes = 64 << 20 // the largest has 25 MB
 func (p Package) Install(ctx context.Context, dir string) error {
 	npm, err := exec.LookPath("npm")
 	if err != nil {
-		return fmt.Errorf("downloading llama.cpp needs npm: install it, or bring what 'npm pack %v' makes elsewhere to: kestrel engine install --from FILE", p)
+		return fmt.Errorf("downloading llama.cpp needs npm: install it, or bring what `npm pack %v` makes elsewhere to `kestrel engine install --from`", p)
 	}
 	scratch, err := os.MkdirTemp("", "kestrel-llama-")
 	if err != nil {
@@ -68,8 +68,8 @@ func (p Package) Unpack(file, dir string) error {
 	for files := tar.NewReader(unzipped); ; {
 		header, err := files.Next()
 		if errors.Is(err, io.EOF) {
-			// Main looks for this one, so an interrupted install counts as none.
-			return durable.WriteFile(filepath.Join(dir, p.main), main, 0o644)
+			// Find looks for this one, so an interrupted install counts as none.
+			return durable.WriteFile(p.Main(dir), main, 0o644)
 		}
 		if err != nil {
 			return err

@@ -6,6 +6,7 @@
 package libs
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -36,7 +37,7 @@ type Package struct {
 	Tested bool
 
 	sha512 string // of the archive, in base64
-	main   string // the library that brings in the others
+	main   string
 }
 
 // Current returns the build for this platform.
@@ -69,9 +70,13 @@ func Current() (Package, error) {
 
 func (p Package) String() string { return "@" + scope + "/" + p.Name + "@" + Version }
 
-// Dir returns where the libraries belong. All of a user's nodes share them.
-func Dir() (string, error) {
-	if dir := os.Getenv(EnvDir); dir != "" {
+// Main returns the library to load from dir, which brings in the others.
+func (p Package) Main(dir string) string { return filepath.Join(dir, p.main) }
+
+// Dir returns where the libraries belong: in the chosen folder, or else in the one
+// that EnvDir names, or else in one that all of a user's nodes share.
+func Dir(chosen string) (string, error) {
+	if dir := cmp.Or(chosen, os.Getenv(EnvDir)); dir != "" {
 		return filepath.Abs(dir)
 	}
 	cache, err := os.UserCacheDir()
@@ -81,15 +86,17 @@ func Dir() (string, error) {
 	return filepath.Join(cache, "kestrel", "llama-"+Version), nil
 }
 
-// Main returns the library to load from dir, if it has been installed there.
-func Main(dir string) (string, error) {
+// Find is like Dir, but fails unless the libraries are there.
+func Find(chosen string) (dir string, err error) {
 	p, err := Current()
 	if err != nil {
 		return "", err
 	}
-	path := filepath.Join(dir, p.main)
-	if _, err := os.Stat(path); err != nil {
-		return "", fmt.Errorf("%w in %s; run: kestrel engine install", ErrNotInstalled, dir)
+	if dir, err = Dir(chosen); err != nil {
+		return "", err
 	}
-	return path, nil
+	if _, err := os.Stat(p.Main(dir)); err != nil {
+		return "", fmt.Errorf("%w in %s; run `kestrel engine install`", ErrNotInstalled, dir)
+	}
+	return dir, nil
 }

@@ -62,15 +62,15 @@ func TestInstallUsesTheUsersRegistryAndTrustsOnlyThePin(t *testing.T) {
 	if _, err := os.Stat(dir); err == nil {
 		t.Error("a refused archive left files")
 	}
-	if _, err := Main(dir); !errors.Is(err, ErrNotInstalled) {
+	if _, err := Find(dir); !errors.Is(err, ErrNotInstalled) {
 		t.Errorf("before installing: %v", err)
 	}
 
 	if err := p.Install(t.Context(), dir); err != nil {
 		t.Fatal(err)
 	}
-	main, err := Main(dir)
-	if files, _ := filepath.Glob(filepath.Join(dir, "*")); err != nil || !slices.Equal(files, []string{filepath.Join(dir, "libggml-base.so"), main}) {
+	_, err := Find(dir)
+	if files, _ := filepath.Glob(filepath.Join(dir, "*")); err != nil || !slices.Equal(files, []string{filepath.Join(dir, "libggml-base.so"), p.Main(dir)}) {
 		t.Errorf("installed %v: %v", files, err)
 	}
 }

@@ -1,0 +1,157 @@
+package main
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kestrel-commons/kestrel/internal/engine/llama"
+	"github.com/kestrel-commons/kestrel/internal/engine/llama/child"
+	"github.com/kestrel-commons/kestrel/internal/engine/llama/libs"
+	"github.com/kestrel-commons/kestrel/internal/gguf"
+	"github.com/kestrel-commons/kestrel/internal/manifest"
+	"github.com/kestrel-commons/kestrel/internal/settings"
+	"github.com/kestrel-commons/kestrel/internal/units"
+)
+
+// engineFlags say how real models run.
+type engineFlags struct {
+	dir           string
+	gpuLayers     int // negative for as many as fit
+	threads       uint16
+	contextTokens uint32
+	memory        units.Bytes
+}
+
+func (e *engineFlags) declare(cmd *cobra.Command) {
+	flags := cmd.Flags()
+	flags.IntVar(&e.gpuLayers, "gpu-layers", -1, "put this many layers' dense weights on the GPU; -1 is as many as fit")
+	flags.Uint16Var(&e.threads, "threads", 0, "compute on this many threads (default half the CPUs, up to 16)")
+	flags.Uint32Var(&e.contextTokens, "context", 0, "the longest conversation, in `tokens` (default 8192)")
+	flags.Var(&e.memory, "memory", "cap the experts kept in memory (default half of it)")
+	settings.Declare(flags, "gpu-layers", "threads", "context", "memory")
+	hideZeroDefaults(cmd, "memory")
+	e.declareDir(cmd)
+}
+
+func (e *engineFlags) declareDir(cmd *cobra.Command) {
+	cmd.Flags().StringVar(&e.dir, "llama-dir", "", "the `folder` of llama.cpp's libraries (default $"+libs.EnvDir+", or one in your cache)")
+}
+
+func (a *app) llamaConfig(log *slog.Logger) llama.Config {
+	e := a.engine
+	var gpuLayers *int
+	if e.gpuLayers >= 0 {
+		gpuLayers = &e.gpuLayers
+	}
+	return llama.Config{
+		ChildArgs: []string{"engine", "child"}, Log: log,
+		Settings: llama.Settings{
+			Libraries: e.dir, GPULayers: gpuLayers,
+			Threads: int(e.threads), ContextTokens: int(e.contextTokens), MemoryBytes: int64(e.memory),
+		},
+	}
+}
+
+func (a *app) engineCommand() *cobra.Command {
+	var (
+		archive   string
+		ifMissing bool
+	)
+	install := &cobra.Command{
+		Use:   "install",
+		Short: "Install llama.cpp",
+		Long: `Install fetches one pinned build of llama.cpp with npm, from whichever registry npm is set to use,
+and checks it against a hash that is part of this program.`,
+		Example: "  kestrel engine install\n  kestrel engine install --from archive.tgz",
+		Args:    takes(0, 0),
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if _, err := libs.Find(a.engine.dir); err == nil && ifMissing {
+				return nil
+			}
+			return a.installEngine(cmd.Context(), archive)
+		},
+	}
+	install.Flags().StringVar(&archive, "from", "", "install from this `archive`, made by npm pack, instead of downloading it")
+	install.Flags().BoolVar(&ifMissing, "if-missing", false, "do nothing if it is installed already")
+	a.engine.declareDir(install)
+
+	cmd := &cobra.Command{
+		Use:     "engine",
+		Short:   "Install llama.cpp, which runs real models",
+		Example: "  kestrel engine install",
+		Args:    takes(0, 0),
+		RunE:    func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
+	}
+	cmd.AddCommand(install, &cobra.Command{
+		Use:              "child",
+		Hidden:           true,
+		PersistentPreRun: func(*cobra.Command, []string) {}, // its parent has read the settings
+		RunE:             func(*cobra.Command, []string) error { return child.Run() },
+	})
+	return cmd
+}
+
+func (a *app) installEngine(ctx context.Context, archive string) error {
+	build, err := libs.Current()
+	if err != nil {
+		return err
+	}
+	dir, err := libs.Dir(a.engine.dir)
+	if err != nil {
+		return err
+	}
+	if archive != "" {
+		err = build.Unpack(archive, dir)
+	} else {
+		err = build.Install(ctx, dir)
+	}
+	if err != nil {
+		return err
+	}
+	a.note("Installed llama.cpp %s in %s.", libs.Release, dir)
+	if !build.Tested {
+		a.note("Kestrel has not been tested with it on this platform. Please tell us how it goes.")
+	}
+	return nil
+}
+
+// offerEngine offers to install the named engine if it is missing, and there is someone to ask.
+// Otherwise the first chat says what to run.
+func (a *app) offerEngine(ctx context.Context, name string) error {
+	_, missing := libs.Find(a.engine.dir)
+	if name != manifest.EngineLlama || !errors.Is(missing, libs.ErrNotInstalled) || !isTerminal(os.Stdin) || !isTerminal(a.stderr) {
+		return nil
+	}
+	fmt.Fprintf(a.stderr, "This model runs on llama.cpp %s. Download it now (up to 25 MB)? [Y/n] ", libs.Release)
+	yes := make(chan bool, 1)
+	go func() {
+		answer, err := bufio.NewReader(os.Stdin).ReadString('\n')
+		yes <- err == nil && strings.HasPrefix("yes", strings.ToLower(strings.TrimSpace(answer)))
+	}()
+	select {
+	case <-ctx.Done():
+		return ctx.Err()
+	case agreed := <-yes:
+		if !agreed {
+			return missing
+		}
+		return a.installEngine(ctx, "")
+	}
+}
+
+// offerEngineFor is like offerEngine, for whichever engine runs a file.
+func (a *app) offerEngineFor(ctx context.Context, path string) error {
+	model, err := gguf.OpenModel(path)
+	if err != nil {
+		return err
+	}
+	defer model.Close()
+	return a.offerEngine(ctx, manifest.EngineFor(model))
+}

@@ -1,0 +1,124 @@
+//go:build linux || darwin
+
+package llama_test
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/engine/llama"
+	"github.com/kestrel-commons/kestrel/internal/engine/llama/llamatest"
+	"github.com/kestrel-commons/kestrel/internal/node"
+	"github.com/kestrel-commons/kestrel/internal/node/nodetest"
+	"github.com/kestrel-commons/kestrel/internal/publish"
+	"github.com/kestrel-commons/kestrel/internal/store"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// chatter joins a swarm, and returns an engine on the new node's pager.
+func chatter(tb testing.TB, s *nodetest.Swarm, member node.Config, cfg llama.Config) (*node.Node, *llama.Engine) {
+	member.Role = wire.Chatter
+	n := s.Start(member)
+	p := must(n.Pager(tb.Context(), s.Model.Name()))
+	tb.Cleanup(p.Turn())
+	return n, closing(tb, llama.New(cfg, s.Model, p))
+}
+
+// checkIdentity holds a conversation with each model, through a swarm and with
+// the whole file.
+func checkIdentity(t *testing.T, cfg llama.Config, variants []llamatest.Model) {
+	for _, variant := range variants {
+		t.Run(variant.String(), func(t *testing.T) {
+			t.Parallel()
+			s := nodetest.Publish(t, variant.Write(t), publish.Options{ChunkBytes: 16 << 10})
+			_, paged := chatter(t, s, node.Config{}, cfg)
+			whole := closing(t, llama.NewFile(cfg, s.File))
+
+			first := chat(t, whole, ask(question))
+			expect(t, paged, ask(question), first)
+			next := ask(question, first.text, "Why?")
+			next.Temperature, next.TopP, next.Seed = 0.8, 0.9, 7
+			expect(t, paged, next, chat(t, whole, next))
+			t.Logf("%q, logits %.12s", first.text, first.logits)
+		})
+	}
+}
+
+func TestLogitsEqualTheWholeFilesOnTheCPU(t *testing.T) {
+	t.Parallel()
+	checkIdentity(t, onCPU(t), llamatest.Variants())
+}
+
+// This uses a real GPU if there is one, and otherwise Vulkan's software device.
+func TestLogitsEqualTheWholeFilesOnAGPU(t *testing.T) {
+	cfg, variants := onCPU(t), llamatest.Variants()
+	cfg.GPULayers = new(99)
+	device, err := llama.Probe(t.Context(), cfg)
+	if err != nil {
+		t.Setenv("GGML_VK_VISIBLE_DEVICES", "0")
+		// It takes many seconds to compile each model's shaders, and deepseek2's minutes.
+		variants = []llamatest.Model{{Arch: llamatest.Qwen3MoE, Quantised: true}, {Arch: llamatest.GPTOSS}}
+		device, err = llama.Probe(t.Context(), cfg)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Log("on", device)
+	checkIdentity(t, cfg, variants)
+}
+
+func TestADiskCapBelowOneLayerHolds(t *testing.T) {
+	t.Parallel()
+	cfg := onCPU(t)
+	s := nodetest.Publish(t, smallModel(t), publish.Options{})
+	want := chat(t, closing(t, llama.NewFile(cfg, s.File)), ask(question))
+	capBytes := s.Model.DenseBytes() + 3*int64(s.Model.SliceBytes(s.Model.Dense()))
+	cfg.MemoryBytes = 1
+	n, e := chatter(t, s, node.Config{DiskBytes: capBytes}, cfg)
+	expect(t, e, ask(question), want)
+	if used, _ := n.Store().Usage(); used > capBytes {
+		t.Errorf("%d bytes are on a disk capped at %d", used, capBytes)
+	}
+}
+
+func TestSlicesThatRotUnderALoadedModelAreNeverUsed(t *testing.T) {
+	t.Parallel()
+	s := nodetest.Publish(t, smallModel(t), publish.Options{})
+	for name, memoryBytes := range map[string]int64{"held in memory": 0, "read again": 1} {
+		t.Run(name, func(t *testing.T) {
+			cfg, dir := onCPU(t), t.TempDir()
+			cfg.MemoryBytes = memoryBytes
+			n, e := chatter(t, s, node.Config{DataDir: dir}, cfg)
+			want := chat(t, e, ask(question))
+			n.Store().Sync(t.Context())
+			for _, slice := range must(store.Survey(filepath.Join(dir, node.SlicesDir))) {
+				os.Chmod(slice.Path, 0o644)
+				f := must(os.OpenFile(slice.Path, os.O_WRONLY, 0))
+				f.WriteAt(make([]byte, 4096), 0)
+				f.Close()
+			}
+			expect(t, e, ask(question), want)
+		})
+	}
+}
+
+func TestWithTheSwarmGoneOldChatsWorkAndNewOnesSayWhatIsMissing(t *testing.T) {
+	t.Parallel()
+	cfg, member := onCPU(t), node.Config{DataDir: t.TempDir(), Patience: 3 * time.Second}
+	s := nodetest.Publish(t, llamatest.Model{Arch: llamatest.Qwen3MoE, Quantised: true, Experts: 64}.Write(t), publish.Options{})
+	n, e := chatter(t, s, node.Config{DataDir: member.DataDir}, cfg)
+	want := chat(t, e, ask("Hi"))
+	e.Close()
+	n.Close()
+	s.Seed.Close()
+	s.Tracker.Close()
+
+	_, e = chatter(t, s, member, cfg)
+	if _, err := try(t.Context(), e, ask(question)); err == nil || !strings.Contains(err.Error(), "no reachable holder") {
+		t.Errorf("a chat that needs other experts: %v", err)
+	}
+	expect(t, e, ask("Hi"), want)
+}
