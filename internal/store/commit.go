@@ -1,20 +1,16 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"fmt"
-	"time"
 )
-
-// commitRest is the least time between two batches that nobody is waiting for.
-// It delays only the reporting of a slice, never its use.
-const commitRest = 250 * time.Millisecond
 
 // committer is the state of the one goroutine that syncs.
 type committer struct {
 	queue   []*entry // whole and not durable; guarded by Store.mu
 	wake    chan struct{}
-	hurry   chan chan error
+	flush   chan chan error
 	stop    chan struct{}
 	stopped chan struct{}
 }
@@ -22,18 +18,18 @@ type committer struct {
 func newCommitter() committer {
 	return committer{
 		wake:    make(chan struct{}, 1),
-		hurry:   make(chan chan error),
+		flush:   make(chan chan error),
 		stop:    make(chan struct{}),
 		stopped: make(chan struct{}),
 	}
 }
 
-// Sync waits until every slice that is now whole is durable, or has been
-// dropped because it could not be made so.
+// Sync waits until every slice that is now whole is durable. It returns an error
+// if any slice since the last Sync was dropped because it could not be made so.
 func (s *Store) Sync(ctx context.Context) error {
 	done := make(chan error, 1)
 	select {
-	case s.commits.hurry <- done:
+	case s.commits.flush <- done:
 	case <-s.commits.stop:
 		return ErrClosed
 	case <-ctx.Done():
@@ -57,21 +53,21 @@ func (s *Store) finishLocked(e *entry) {
 	}
 }
 
+// commitLoop needs no timer to make batches: the slower the disk, the more
+// slices become whole during one commit.
 func (s *Store) commitLoop() {
 	c := &s.commits
 	defer close(c.stopped)
-	wake, rested := c.wake, (<-chan time.Time)(nil)
+	var failure error // since the last Sync
 	for {
 		select {
-		case <-wake:
-			_ = s.commit() // each failure is logged, and announced as a drop
-			wake, rested = nil, time.After(commitRest)
-		case <-rested:
-			wake, rested = c.wake, nil
-		case done := <-c.hurry:
-			done <- s.commit()
+		case <-c.wake:
+			failure = cmp.Or(s.commit(), failure)
+		case done := <-c.flush:
+			done <- cmp.Or(s.commit(), failure)
+			failure = nil
 		case <-c.stop:
-			_ = s.commit()
+			_ = s.commit() // each failure is logged
 			return
 		}
 	}

@@ -95,7 +95,7 @@ func TestFullDisk(t *testing.T) {
 					want(t, err, ErrFull)
 					events()
 				} else {
-					want(t, s.Sync(t.Context()), syscall.ENOSPC) // the committer was resting
+					want(t, s.Sync(t.Context()), syscall.ENOSPC)
 					events(Event{x.Hash, Dropped})
 				}
 				if used, _ := s.Usage(); used != sampleBytes || len(d.names) != 1 {

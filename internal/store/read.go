@@ -38,7 +38,8 @@ func (s *Store) Read(slice manifest.Slice, buf []byte) ([]byte, error) {
 // keeps its name and contents for as long as the slice is pinned.
 func (s *Store) Path(ctx context.Context, slice manifest.Slice) (string, error) {
 	if !s.Durable(slice.Hash) {
-		if err := s.Sync(ctx); err != nil {
+		// If it is another slice that could not be saved, this one is still good.
+		if err := s.Sync(ctx); err != nil && ctx.Err() != nil {
 			return "", err
 		}
 	}
