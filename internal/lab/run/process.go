@@ -7,13 +7,17 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"runtime"
 	"strconv"
 	"strings"
 	"syscall"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/kestrel-commons/kestrel/internal/lab/member"
 	"github.com/kestrel-commons/kestrel/internal/lab/report"
+	"github.com/kestrel-commons/kestrel/internal/lab/scenario"
 )
 
 // process is one life of a node.
@@ -41,7 +45,7 @@ func spawn(cmd *exec.Cmd, spec member.Spec, logPath string, note func(member.Not
 	}
 	defer log.Close()
 	cmd.Stdin, cmd.Stderr = bytes.NewReader(input), log
-	cmd.Env = append(cmd.Environ(), "GOMAXPROCS=1")
+	cmd.Env = append(cmd.Environ(), fmt.Sprint("GOMAXPROCS=", coresOf(spec.Role)))
 	if cmd.SysProcAttr == nil {
 		cmd.SysProcAttr = &syscall.SysProcAttr{}
 	}
@@ -67,6 +71,31 @@ func spawn(cmd *exec.Cmd, spec member.Spec, logPath string, note func(member.Not
 		exited()
 	}()
 	return nil
+}
+
+// coresOf is the size of the machine that a role is taken to have.
+func coresOf(role scenario.Role) int {
+	if role == scenario.Seed || role == scenario.Tracker {
+		return 4
+	}
+	return 1
+}
+
+// timerSlack is how late the kernel may be with a node's timers. While a Go
+// process is busy its monitor thread wakes every 20 µs, which among thousands of
+// processes took a ninth of the machine. Late timers cannot flatter a run.
+const timerSlack = time.Millisecond
+
+// becomeParent binds the calling goroutine to the thread that will start the
+// nodes, until release is called. They inherit its timer slack, and die with it.
+func becomeParent() (release func()) {
+	runtime.LockOSThread()
+	setSlack := func(d time.Duration) { _ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(d), 0, 0, 0) } // it only saves CPU
+	setSlack(timerSlack)
+	return func() {
+		setSlack(0) // the default
+		runtime.UnlockOSThread()
+	}
 }
 
 // signal reaches the process and any children of its own.

@@ -13,7 +13,6 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"runtime"
 	"sync"
 	"time"
 
@@ -49,8 +48,7 @@ type Options struct {
 
 // Run plays the plan, and returns what was observed. No process outlives it.
 func Run(ctx context.Context, p *plan.Plan, opts Options) (rec *report.Record, err error) {
-	runtime.LockOSThread() // the nodes die with the thread that starts them
-	defer runtime.UnlockOSThread()
+	defer becomeParent()()
 
 	began := time.Now()
 	s, err := newSwarm(p, opts)
