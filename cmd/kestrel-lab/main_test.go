@@ -91,8 +91,8 @@ func (l *lab) finish() (r report.Report, turns []report.Turn) {
 		}
 		turns = append(turns, turn)
 	}
-	if left := l.processes(); left > 0 || len(turns) != r.Turns {
-		l.t.Errorf("%d processes are left; %d lines for %d turns", left, len(turns), r.Turns)
+	if left := l.processes(); left > 0 || r.OverCap > 0 || len(turns) != r.Turns {
+		l.t.Errorf("%d processes are left; %d nodes over their caps; %d lines for %d turns", left, r.OverCap, len(turns), r.Turns)
 	}
 	return r, turns
 }

@@ -118,10 +118,11 @@ func chat(g *scenario.Group, m *scenario.Model, rng *rand.Rand) *Chat {
 	if g.StayS != nil {
 		c.StayS = *g.StayS
 	}
+	tokens := func(r scenario.Range) int { return max(1, int(math.Round(r.At(rng.Float64())))) }
 	for range g.Chat.Turns {
 		c.Turns = append(c.Turns, Turn{
-			PromptTokens: int(math.Round(g.Chat.PromptTokens.At(rng.Float64()))),
-			ReplyTokens:  int(math.Round(g.Chat.ReplyTokens.At(rng.Float64()))),
+			PromptTokens: tokens(g.Chat.PromptTokens),
+			ReplyTokens:  tokens(g.Chat.ReplyTokens),
 			PromptSeed:   rng.Uint64(),
 			ThinkS:       g.Chat.ThinkS.At(rng.Float64()),
 		})

@@ -12,6 +12,7 @@ import (
 type Record struct {
 	Plan          *plan.Plan
 	System, Links string
+	ChunkKiB      int // at real size
 	SetupS, RunS  float64
 
 	Turns       []Turn
@@ -64,6 +65,7 @@ type Node struct {
 	*plan.Node
 	Bytes
 	Cost
+	StoredBytes int64 // in finished slices, at the end
 }
 
 // Bytes are counted by the links from time 0.

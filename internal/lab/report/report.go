@@ -20,12 +20,14 @@ type Report struct {
 	Seed     int64  `json:"seed"`
 	System   string `json:"system"`
 	Links    string `json:"links"`
+	ChunkKiB int    `json:"chunk_kib"`
 
 	Nodes   int      `json:"nodes"` // the scenario's own, without churn's replacements
 	Wrong   int      `json:"wrong"`
 	Failed  int      `json:"failed"`
 	LeftOut int      `json:"left_out"` // turns whose chatter a fault hit
 	Crashes []string `json:"crashes"`
+	OverCap int      `json:"over_cap"` // nodes that ended with more on disk than they may hold
 	Void    bool     `json:"void"`
 	LagMs   float64  `json:"lag_ms"`
 
@@ -69,11 +71,12 @@ type Times struct {
 func New(rec *Record) *Report {
 	turns := where(rec.Turns, func(t Turn) bool { return !t.Struck || t.wrong() })
 	r := &Report{
-		Scenario: rec.Plan.Scenario.Name, Seed: rec.Plan.Seed, System: rec.System, Links: rec.Links,
+		Scenario: rec.Plan.Scenario.Name, Seed: rec.Plan.Seed, System: rec.System, Links: rec.Links, ChunkKiB: rec.ChunkKiB,
 		Wrong:   len(where(turns, Turn.wrong)),
 		Failed:  len(where(turns, Turn.failed)),
 		LeftOut: len(rec.Turns) - len(turns),
 		Crashes: append([]string{}, rec.Crashes...),
+		OverCap: len(where(rec.Nodes, func(n Node) bool { return n.DiskBytes > 0 && n.StoredBytes > n.DiskBytes })),
 		Void:    rec.Lag > maxLag,
 		LagMs:   rec.Lag.Seconds() * 1000,
 

@@ -63,13 +63,14 @@ func trafficOf(rec *Record) Traffic {
 
 // Host says what the run cost the machine.
 type Host struct {
-	Cores  int                        `json:"cores"`
-	SetupS Seconds                    `json:"setup_seconds"`
-	RunS   Seconds                    `json:"run_seconds"`
-	ByRole map[scenario.Role]RoleCost `json:"by_role"`
+	Cores   int                        `json:"cores"`
+	SetupS  Seconds                    `json:"setup_seconds"`
+	RunS    Seconds                    `json:"run_seconds"`
+	ChunkUs float64                    `json:"cpu_us_per_chunk"`
+	ByRole  map[scenario.Role]RoleCost `json:"by_role"`
 }
 
-// RoleCost is the mean cost of a node of one role, the start phase included.
+// RoleCost is the mean cost of a node of one role from time 0.
 type RoleCost struct {
 	Nodes   int     `json:"nodes"`
 	CPUS    Seconds `json:"cpu_seconds"`
@@ -82,7 +83,10 @@ func hostOf(rec *Record) Host {
 		Cores: runtime.NumCPU(), SetupS: Seconds(rec.SetupS), RunS: Seconds(rec.RunS),
 		ByRole: map[scenario.Role]RoleCost{},
 	}
+	var cpuUs, chunks float64
 	for _, n := range rec.Nodes {
+		cpuUs += float64(n.CPU.Microseconds())
+		chunks += ratio(float64(n.Received)*rec.Plan.Scenario.Scale, float64(rec.ChunkKiB)*1024)
 		c := h.ByRole[n.Role]
 		c.Nodes++
 		weight := 1 / float64(c.Nodes)
@@ -91,5 +95,6 @@ func hostOf(rec *Record) Host {
 		c.Threads += weight * (float64(n.PeakThreads) - c.Threads)
 		h.ByRole[n.Role] = c
 	}
+	h.ChunkUs = ratio(cpuUs, chunks)
 	return h
 }

@@ -95,12 +95,16 @@ func (r *Report) remarks() []string {
 		fmt.Sprintf("whole downloads for all chatters would take the seeds %.1f h", float64(r.SeedsServeAll)/3600),
 		fmt.Sprintf("slowest 1%% of turns, mean excess %v s: %s", r.Slowest.MeanExcessS, strings.Join(causes, ", ")),
 	}
+	lines = append(lines, fmt.Sprintf("all nodes together took %.0f µs of CPU for each chunk that they received", r.Host.ChunkUs))
 	for _, role := range slices.Sorted(maps.Keys(r.Host.ByRole)) {
 		c := r.Host.ByRole[role]
 		lines = append(lines, fmt.Sprintf("a %s cost %v s of CPU, %.1f MB and %.1f threads", role, c.CPUS, c.PeakMB, c.Threads))
 	}
 	if len(r.Crashes) > 0 {
 		lines = append(lines, fmt.Sprintf("%d NODES CRASHED, first %s", len(r.Crashes), r.Crashes[0]))
+	}
+	if r.OverCap > 0 {
+		lines = append(lines, fmt.Sprintf("%d NODES HOLD MORE THAN THEIR CAPS", r.OverCap))
 	}
 	if err := r.Err(); err != nil {
 		lines = append(lines, "NOT VALID: "+err.Error())

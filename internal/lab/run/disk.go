@@ -105,19 +105,15 @@ func unlessGone(err error) error {
 	return err
 }
 
-// rotStore flips a byte in a share of the finished slices of the store in dir.
-func rotStore(dir string, share float64, rng *rand.Rand) error {
+// stored says where the store in dir keeps each finished slice.
+func stored(dir string) (places []place, err error) {
 	files, err := store.Survey(dir)
-	if err != nil {
-		return err
-	}
-	var places []place
 	for _, f := range files {
 		if f.Final {
 			places = append(places, place{f.Path, 0, int64(f.Slice.Bytes)})
 		}
 	}
-	return flip(places, share, rng)
+	return places, err
 }
 
 // removeAll removes a folder of many folders, several at a time.

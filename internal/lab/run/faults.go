@@ -1,6 +1,7 @@
 package run
 
 import (
+	"errors"
 	"fmt"
 	"syscall"
 
@@ -163,7 +164,8 @@ func (s *swarm) rot(victims []*host, i int) {
 			if h.Role == scenario.Seed {
 				return flip(s.operator.places(h.ID), share, rng)
 			}
-			return rotStore(h.storeDir(), share, rng)
+			places, err := stored(h.storeDir())
+			return errors.Join(err, flip(places, share, rng))
 		}, func() { s.census.Doubt(h.ID) })
 	}
 }

@@ -4,6 +4,8 @@ import (
 	"math"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/kestrel-commons/kestrel/internal/lab/fluid"
 	"github.com/kestrel-commons/kestrel/internal/lab/member"
 	"github.com/kestrel-commons/kestrel/internal/lab/plan"
@@ -52,6 +54,24 @@ func (s *swarm) conclude(ref *workload.Reference) {
 	}
 }
 
+// inspect adds to the record what can be known only once the nodes have stopped.
+func (s *swarm) inspect() error {
+	var g errgroup.Group
+	g.SetLimit(diskWorkers)
+	for i := range s.record.Nodes {
+		n := &s.record.Nodes[i]
+		n.Cost = s.nodes[n.ID].cost
+		g.Go(func() error {
+			places, err := stored(s.nodes[n.ID].storeDir())
+			for _, p := range places {
+				n.StoredBytes += p.length
+			}
+			return err
+		})
+	}
+	return g.Wait()
+}
+
 // turnOf is the record of a chatter's i'th turn, but for what it is compared with.
 func (s *swarm) turnOf(h *host, i int, need plan.Need) report.Turn {
 	model, seen := s.plan.Scenario.Model(h.Chat.Model), h.turns[i]
@@ -59,15 +79,11 @@ func (s *swarm) turnOf(h *host, i int, need plan.Need) report.Turn {
 		Node: h.Name(), Group: h.Group, Turn: i, DownMbit: h.Link.DownMbit, Link: h.Link.String(), NAT: h.NAT,
 		BeganS: seen.beganS, FloorS: report.Seconds(need.FloorS(model, h.Link)), StallS: report.Forever(),
 	}
-	endedS := plan.Never
-	if seen.end != nil {
-		endedS = s.clock.seconds(seen.end.At)
-	}
+	endedS := s.endOf(seen)
+	t.Struck = h.struck(seen, endedS)
 	switch {
 	case !seen.begun:
 		t.BeganS, t.Error = s.record.RunS, "never started"
-		t.Struck = h.arrived && !h.crashed && (!h.live() || h.process.pauses > 0)
-		return t
 	case endedS > s.plan.Scenario.LimitS:
 		t.Error = "unfinished"
 	case seen.end.Error != "":
@@ -77,8 +93,22 @@ func (s *swarm) turnOf(h *host, i int, need plan.Need) report.Turn {
 		t.ReplySHA256, t.LostS = seen.end.ReplySHA256, s.lostS(h, seen.end.Waits)
 		t.Waits = waitsOf(workload.Slices(s.operator.manifest(model.Name), need), seen.end.Misses)
 	}
-	t.Struck = slices.ContainsFunc(h.outages, func(o outage) bool { return o.fromS <= endedS && seen.beganS <= o.toS })
 	return t
+}
+
+func (s *swarm) endOf(t turn) float64 {
+	if t.end == nil {
+		return plan.Never
+	}
+	return s.clock.seconds(t.end.At)
+}
+
+// struck reports whether a fault hit the host during a turn, or kept it from beginning one.
+func (h *host) struck(t turn, endedS float64) bool {
+	if !t.begun {
+		return h.arrived && !h.crashed && (!h.live() || h.process.pauses > 0)
+	}
+	return slices.ContainsFunc(h.outages, func(o outage) bool { return o.fromS <= endedS && t.beganS <= o.toS })
 }
 
 // lostS takes from each wait what its bytes would cost on the host's downlink.

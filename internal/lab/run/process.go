@@ -113,6 +113,15 @@ func (p *process) weigh(cost *report.Cost) {
 	cost.PeakThreads = max(cost.PeakThreads, int(status["Threads"]))
 }
 
+// cpuSoFar is the CPU time of a process that is running.
+func (p *process) cpuSoFar() time.Duration {
+	// The kernel's name for another process's clock, as clock_getcpuclockid makes it.
+	clock := ^int32(p.cmd.Process.Pid)<<3 | 2
+	var t unix.Timespec
+	_ = unix.ClockGettime(clock, &t) // zero if it has just exited
+	return time.Duration(t.Nano())
+}
+
 // cpu is known once the process has exited.
 func (p *process) cpu() time.Duration {
 	return p.cmd.ProcessState.UserTime() + p.cmd.ProcessState.SystemTime()

@@ -79,8 +79,8 @@ func Run(ctx context.Context, p *plan.Plan, opts Options) (rec *report.Record, e
 	if err := s.observe(ctx, ref); err != nil {
 		return nil, err
 	}
-	for i, n := range s.record.Nodes {
-		s.record.Nodes[i].Cost = s.nodes[n.ID].cost
+	if err := s.inspect(); err != nil {
+		return nil, err
 	}
 	s.record.SetupS = s.zeroTime.Sub(began).Seconds()
 	return &s.record, nil
@@ -93,7 +93,7 @@ func newSwarm(p *plan.Plan, opts Options) (s *swarm, err error) {
 	s = &swarm{
 		Options: opts, plan: p,
 		inbox: make(chan func(), len(p.Nodes)), over: make(chan struct{}),
-		record: report.Record{Plan: p, System: opts.System, Links: opts.Links},
+		record: report.Record{Plan: p, System: opts.System, Links: opts.Links, ChunkKiB: opts.ChunkKiB},
 	}
 	for i := range p.Nodes {
 		s.nodes = append(s.nodes, newHost(&p.Nodes[i], s.path(dataDir, p.Nodes[i].Name())))

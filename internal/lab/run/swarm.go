@@ -134,6 +134,9 @@ func (s *swarm) play(ctx context.Context) error {
 		}
 	}
 	for _, h := range s.nodes {
+		if h.live() {
+			h.cost.CPU = -h.process.cpuSoFar() // the start phase does not count
+		}
 		if !h.Early && !h.Replacement {
 			s.at(h.StartS, func() { s.arrive(h) })
 		}

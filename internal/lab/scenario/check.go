@@ -94,7 +94,6 @@ func (g *Group) checkChat(c *complaints, s *Scenario) {
 		return
 	}
 	c.need(g.Chat.Turns > 0, "turns must be positive")
-	c.need(g.Chat.PromptTokens.Lo >= 1, "a prompt needs a token")
 	c.need(g.Arrive != nil, "chatters need arrive")
 	m := s.Model(g.Chat.Model)
 	c.need(m != nil, fmt.Sprintf("there is no model %q", g.Chat.Model))

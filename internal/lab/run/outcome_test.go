@@ -1,0 +1,37 @@
+package run
+
+import (
+	"testing"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/lab/member"
+)
+
+// Leaving a turn out hides it from every figure, so only a fault may excuse one.
+func TestWhichTurnsAreLeftOut(t *testing.T) {
+	unfinished := turn{begun: true, beganS: 10}
+	finished := turn{begun: true, beganS: 10, end: &member.Note{At: member.Instant(20 * time.Second)}}
+	up := &process{}
+	for _, tc := range []struct {
+		name string
+		turn turn
+		host host
+		want bool
+	}{
+		{"open at the limit", unfinished, host{process: up}, false},
+		{"open at a crash", unfinished, host{crashed: true}, false},
+		{"open at a kill", unfinished, host{outages: []outage{{15, 15.1}}}, true},
+		{"paused on the way", finished, host{process: up, outages: []outage{{12, 14}}}, true},
+		{"over before a kill", finished, host{outages: []outage{{21, 21.1}}}, false},
+		{"begun after a restart", finished, host{process: up, outages: []outage{{5, 5.1}}}, false},
+		{"its chatter was still thinking", turn{}, host{arrived: true, process: up}, false},
+		{"its chatter had yet to arrive", turn{}, host{}, false},
+		{"its chatter crashed", turn{}, host{arrived: true, crashed: true}, false},
+		{"its chatter was killed for good", turn{}, host{arrived: true}, true},
+		{"its chatter was paused for good", turn{}, host{arrived: true, process: &process{pauses: 1}}, true},
+	} {
+		if got := tc.host.struck(tc.turn, new(swarm).endOf(tc.turn)); got != tc.want {
+			t.Errorf("%s: left out = %v", tc.name, got)
+		}
+	}
+}
