@@ -46,10 +46,10 @@ type Directory struct {
 	load    func() (upBytesPerS int64, load float64)
 
 	used     []manifest.Ref // by this node's engine, in order
-	isUsed   map[manifest.ModelID][]bool
+	isUsed   refSet
 	standing wire.Standing
 	space    func() (usedBytes, capBytes int64)
-	taken    map[manifest.Ref]struct{}
+	taken    refSet
 }
 
 // New returns a Directory, which does nothing until it is Run.
@@ -63,8 +63,6 @@ func New(cfg Config) *Directory {
 		started: time.Now(),
 		orders:  make(chan *wire.Orders, maxWaitingOrders),
 		changed: make(chan struct{}),
-		isUsed:  make(map[manifest.ModelID][]bool),
-		taken:   make(map[manifest.Ref]struct{}),
 	}
 }
 

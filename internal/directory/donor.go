@@ -73,9 +73,7 @@ func (d *Directory) SetStanding(standing wire.Standing) {
 func (d *Directory) Taking(refs ...manifest.Ref) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	for _, ref := range refs {
-		d.taken[ref] = struct{}{}
-	}
+	d.taken.add(refs...)
 	for s := range d.sessions {
 		s.news.taken.add(refs...)
 		s.sendWithin(otherNewsDelay)

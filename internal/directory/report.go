@@ -63,11 +63,8 @@ func (d *Directory) Used(refs ...manifest.Ref) {
 	defer d.mu.Unlock()
 	before := len(d.used)
 	for _, ref := range refs {
-		if m, ok := d.library.Model(ref.Model); ok && d.isUsed[ref.Model] == nil {
-			d.isUsed[ref.Model] = make([]bool, m.Len())
-		}
-		if isUsed := d.isUsed[ref.Model]; int(ref.Index) < len(isUsed) && !isUsed[ref.Index] {
-			isUsed[ref.Index] = true
+		if _, known := d.isUsed[ref]; !known {
+			d.isUsed.add(ref)
 			d.used = append(d.used, ref)
 		}
 	}

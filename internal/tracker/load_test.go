@@ -74,33 +74,56 @@ func check(err error) {
 }
 
 // TestLoad drives one real tracker, in a process of its own, with a crowd of
-// peers that each have their own key, address and connections. All lookups go to
-// it, as they would if it were the last of several. It checks the answers, and
+// peers that each have their own key, address and connections. Then it kills the
+// tracker, and starts it again with an empty disk. It checks the answers, and
 // only reports the times. At the size that Kestrel is planned for:
 //
-//	go test ./internal/tracker -run TestLoad -v -peers 50000 -slices 100000 -lookups 16000 -for 30s
+//	go test ./internal/tracker -run TestLoad -v -peers 50000 -slices 100000 -lookups 5400 -for 20s
 func TestLoad(t *testing.T) {
 	t.Parallel()
-	operator := publishForLoad(t, *loadSlices)
 	_, key, _ := ed25519.GenerateKey(nil)
-	server := startPart(t, part{Operator: operator, Dir: t.TempDir(), Key: key}, trackerCores)
-	var self wire.Peer
-	server.read(&self)
+	spec := part{Operator: publishForLoad(t, *loadSlices), Dir: t.TempDir(), Key: key}
+	server := startPart(t, spec, trackerCores)
+	server.read(&spec.Tracker)
 
-	began := time.Now()
 	var crowds []*child
 	for first := 0; first < *loadPeers; first += peersPerProcess {
 		crowds = append(crowds, startPart(t, part{
-			Operator: operator, Dir: t.TempDir(), Tracker: self,
+			Operator: spec.Operator, Dir: t.TempDir(), Tracker: spec.Tracker,
 			First: first, Peers: min(peersPerProcess, *loadPeers-first), AllPeers: *loadPeers,
 			LookupGap: time.Duration(float64(*loadPeers) / *loadLookups * float64(time.Second)), For: *loadFor,
 		}, 2))
 	}
-	for _, c := range crowds {
-		c.read(new(bool))
-	}
-	t.Logf("%d peers had joined and reported after %.1f s", *loadPeers, time.Since(began).Seconds())
+	t.Logf("%d peers had joined and reported after %.1f s", *loadPeers, server.awaitEveryone().Seconds())
+	measureLookups(t, server, crowds)
 
+	server.kill()
+	spec.Dir = t.TempDir()
+	server = startPart(t, spec, trackerCores)
+	server.read(new(wire.Peer))
+	t.Logf("killed and wiped, it had its index back after %.1f s", server.awaitEveryone().Seconds())
+}
+
+// awaitEveryone returns how long the tracker takes to hear from all the peers.
+func (c *child) awaitEveryone() time.Duration {
+	limit := time.Minute + 2*time.Duration(*loadPeers)*time.Second/joinsPerS
+	for began := time.Now(); ; time.Sleep(250 * time.Millisecond) {
+		var u usage
+		c.ask(&u)
+		peers, status := 0, u.Status
+		for _, census := range status.Peers {
+			peers += census.Count
+		}
+		if peers == *loadPeers && status.Donors == (peers+donorEvery-1)/donorEvery && len(status.Models) > 0 && status.Models[0].LeastCopies >= 2 {
+			return time.Since(began)
+		}
+		if time.Since(began) > limit {
+			c.t.Fatalf("after %v the tracker has %d peers, %d suspects and %d MB", limit, peers, status.Suspects, u.PeakBytes/1e6)
+		}
+	}
+}
+
+func measureLookups(t *testing.T, server *child, crowds []*child) {
 	var before, after usage
 	server.ask(&before)
 	for _, c := range crowds {
@@ -110,15 +133,11 @@ func TestLoad(t *testing.T) {
 	for _, c := range crowds {
 		var one tally
 		c.read(&one)
-		all = tally{append(all.Waits, one.Waits...), all.Empty + one.Empty, all.Dropped + one.Dropped}
+		all = tally{append(all.Waits, one.Waits...), all.Failed + one.Failed}
 	}
 	server.ask(&after)
-
-	if all.Empty > 0 || all.Dropped > 0 || after.Status.Suspects > 0 {
-		t.Errorf("%d lookups found no source; %d peers were dropped, and %d suspected", all.Empty, all.Dropped, after.Status.Suspects)
-	}
-	if len(all.Waits) == 0 {
-		t.Fatal("no lookup was answered")
+	if all.Failed > 0 || after.Status.Suspects > 0 {
+		t.Errorf("%d lookups found no source, and %d honest peers were suspected", all.Failed, after.Status.Suspects)
 	}
 	slices.Sort(all.Waits)
 	n := len(all.Waits)
@@ -148,14 +167,15 @@ func publishForLoad(t *testing.T, slices int) (operator string) {
 // child is a process that answers each line on its input with a JSON value, and
 // exits when its input ends.
 type child struct {
-	t   *testing.T
-	in  io.Writer
-	out *json.Decoder
+	t    *testing.T
+	in   io.Writer
+	out  *json.Decoder
+	kill func()
 }
 
 func startPart(t *testing.T, p part, cores int) *child {
 	spec, _ := json.Marshal(p)
-	cmd := exec.CommandContext(t.Context(), os.Args[0])
+	cmd := exec.Command(os.Args[0])
 	cmd.Env = append(os.Environ(), partVariable+"="+string(spec), fmt.Sprint("GOMAXPROCS=", cores))
 	cmd.Stderr = os.Stderr
 	in, _ := cmd.StdinPipe()
@@ -163,8 +183,12 @@ func startPart(t *testing.T, p part, cores int) *child {
 	if err := cmd.Start(); err != nil {
 		t.Fatal(err)
 	}
-	t.Cleanup(func() { cmd.Wait() })
-	return &child{t, in, json.NewDecoder(out)}
+	kill := func() {
+		cmd.Process.Kill()
+		cmd.Wait()
+	}
+	t.Cleanup(kill)
+	return &child{t, in, json.NewDecoder(out), kill}
 }
 
 func (c *child) read(v any) {
@@ -180,7 +204,8 @@ func (c *child) ask(v any) {
 
 func tellParent(v any) { check(json.NewEncoder(os.Stdout).Encode(v)) }
 
-// open returns the operator's model, and a library that has it.
+// open returns the operator's model, and a library. A crowd's has the model in
+// it; the tracker must get that from them.
 func (p part) open() (*publish.Source, *library.Library) {
 	folder, err := publish.Open(p.Operator)
 	check(err)
@@ -190,6 +215,9 @@ func (p part) open() (*publish.Source, *library.Library) {
 	invite.Trackers = []wire.Peer{p.Tracker}
 	lib, err := library.Open(p.Dir, invite)
 	check(err)
+	if p.Key != nil {
+		return nil, lib
+	}
 	_, err = lib.Offer(snapshot.Envelope)
 	check(err)
 	_, err = lib.Add(snapshot.Sources[0].Manifest.Raw())
@@ -206,9 +234,10 @@ type usage struct {
 
 func (p part) beTracker() {
 	_, lib := p.open()
-	host, err := network.New(network.Config{Key: p.Key, Role: wire.Tracker, Listen: "127.0.0.1:0"})
+	listen := append(p.Tracker.Addrs, "127.0.0.1:0")[0]
+	host, err := network.New(network.Config{Key: p.Key, Role: wire.Tracker, Listen: listen})
 	check(err)
-	tr := tracker.New(tracker.Config{Host: host, Library: lib, NewSwarm: true})
+	tr := tracker.New(tracker.Config{Host: host, Library: lib, NewSwarm: p.Tracker.Addrs == nil})
 	go tr.Run(context.Background())
 	tellParent(host.Self())
 	for in := bufio.NewScanner(os.Stdin); in.Scan(); {
