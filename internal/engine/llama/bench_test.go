@@ -81,16 +81,25 @@ func BenchmarkWarm(b *testing.B) {
 	}
 }
 
+// BenchmarkShortOfMemory is the other extreme: every expert is on disk, and is
+// read and verified anew for every token that picks it.
+func BenchmarkShortOfMemory(b *testing.B) {
+	cfg, req := automatic(b), varied(32)
+	cfg.MemoryBytes = 1
+	_, e := chatter(b, nodetest.Publish(b, fourGB().Write(b), publish.Options{}), node.Config{}, cfg)
+	chat(b, e, req)
+	for b.Loop() {
+		_, rate := timeReply(b, e, req, func() {})
+		b.ReportMetric(rate, "tokens/s")
+	}
+}
+
 func median(values []float64) float64 { return slices.Sorted(slices.Values(values))[len(values)/2] }
 
 // BenchmarkLoad starts the child on a model of 15,000 experts and over 320 GB
 // whose dense slices are in the store.
 func BenchmarkLoad(b *testing.B) {
-	model := llamatest.Model{
-		Arch: llamatest.Qwen3MoE, Quantised: true, Hollow: true,
-		Layers: 60, Experts: 250, TopK: 8, Width: 5376, ExpertWidth: 2048,
-	}
-	cfg, s := automatic(b), nodetest.Publish(b, model.Write(b), publish.Options{})
+	cfg, s := automatic(b), nodetest.Publish(b, llamatest.Target().Write(b), publish.Options{})
 	n, first := chatter(b, s, node.Config{}, cfg)
 	if err := first.Load(b.Context()); err != nil {
 		b.Fatal(err)

@@ -136,3 +136,8 @@ func Variants() (models []Model) {
 		Model{Arch: DeepSeek2, Quantised: true, FusedGateUp: true},
 		Model{Arch: Qwen3MoE, Quantised: true, Parts: 5})
 }
+
+// Target returns a hollow model of 15,000 experts and over 320 GB.
+func Target() Model {
+	return Model{Arch: Qwen3MoE, Quantised: true, Hollow: true, Layers: 60, Experts: 250, TopK: 8, Width: 5376, ExpertWidth: 2048}
+}

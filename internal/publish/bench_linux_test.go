@@ -1,0 +1,20 @@
+package publish
+
+import (
+	"syscall"
+	"testing"
+
+	"github.com/kestrel-commons/kestrel/internal/engine/llama/llamatest"
+)
+
+// BenchmarkSlice hashes a model of the target's size. Its experts are holes, so
+// this measures us and not a disk. Run it alone, with -run '^$' -benchtime 1x.
+func BenchmarkSlice(b *testing.B) {
+	path, f := llamatest.Target().Write(b), newFolder(b)
+	for b.Loop() {
+		b.SetBytes(must(f.Slice(b.Context(), path, Options{})).Bytes())
+	}
+	var usage syscall.Rusage
+	syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
+	b.ReportMetric(float64(usage.Maxrss)*1024/1e6, "peak-MB")
+}
