@@ -22,10 +22,6 @@ type Weights interface {
 	// Read returns an acquired slice, in buf if it fits. The bytes are
 	// verified as they are read; a slice that has rotted is fetched again.
 	Read(ctx context.Context, slice int, buf []byte) ([]byte, error)
-
-	// Path is like Read, but returns a file that starts with the slice, for
-	// an engine that maps its weights.
-	Path(ctx context.Context, slice int) (string, error)
 }
 
 // Engine computes replies with one model.

@@ -155,36 +155,18 @@ func (p *Pager) noteUse(indexes []int) {
 }
 
 // Read implements engine.Weights.
-func (p *Pager) Read(ctx context.Context, index int, buf []byte) (data []byte, err error) {
-	err = p.verified(ctx, index, func(s manifest.Slice) (err error) {
-		data, err = p.cfg.Store.Read(s, buf)
-		return err
-	})
-	return data, err
-}
-
-// Path implements engine.Weights.
-func (p *Pager) Path(ctx context.Context, index int) (path string, err error) {
-	err = p.verified(ctx, index, func(s manifest.Slice) (err error) {
-		path, err = p.cfg.Store.Path(ctx, s)
-		return err
-	})
-	return path, err
-}
-
-// verified calls read, and again with a fresh copy if the slice has gone bad.
-func (p *Pager) verified(ctx context.Context, index int, read func(manifest.Slice) error) error {
+func (p *Pager) Read(ctx context.Context, index int, buf []byte) ([]byte, error) {
 	m := p.cfg.Manifest
 	for try := 0; ; try++ {
-		err := read(m.Slice(index))
+		data, err := p.cfg.Store.Read(m.Slice(index), buf)
 		if err == nil {
-			return nil
+			return data, nil
 		}
 		if try == rereads || !(errors.Is(err, store.ErrRotten) || errors.Is(err, store.ErrMissing)) {
-			return fmt.Errorf("reading %s of model %q: %w", m.Describe(index), m.Name(), err)
+			return nil, fmt.Errorf("reading %s of model %q: %w", m.Describe(index), m.Name(), err)
 		}
 		if err := p.cfg.Exchange.Fetch(ctx, wire.ClassDemand, m.Ref(index)); err != nil {
-			return err
+			return nil, err
 		}
 	}
 }

@@ -2,7 +2,6 @@ package llama
 
 import (
 	"context"
-	"encoding/binary"
 	"iter"
 	"slices"
 	"sync"
@@ -85,14 +84,7 @@ func (f *feeder) send(ctx context.Context, group []int, write func([]byte)) erro
 		lanes[i%readAhead] = done
 		readers.Go(func() {
 			var err error
-			if group[i] < len(f.dense) {
-				*buf, err = f.weights.Read(ctx, group[i], *buf)
-			} else {
-				// An expert goes as the name of its verified file, for the child to map.
-				var path string
-				path, err = f.weights.Path(ctx, group[i])
-				*buf = append(binary.BigEndian.AppendUint16((*buf)[:0], uint16(len(path))), path...)
-			}
+			*buf, err = f.weights.Read(ctx, group[i], *buf)
 			done <- err
 		})
 	}

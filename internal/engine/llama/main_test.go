@@ -95,8 +95,6 @@ func (w *localWeights) Read(_ context.Context, i int, buf []byte) ([]byte, error
 	return buf, manifest.ReadExtents(w.files, w.Extents(i), 0, buf)
 }
 
-func (w *localWeights) Path(context.Context, int) (string, error) { return "", os.ErrInvalid }
-
 func (w *localWeights) engine(tb testing.TB, cfg llama.Config) *llama.Engine {
 	return closing(tb, llama.New(cfg, w.Manifest, w))
 }

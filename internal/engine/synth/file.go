@@ -2,7 +2,6 @@ package synth
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -106,6 +105,3 @@ func (f *File) appendAt(data []byte, offset int64, length int) ([]byte, error) {
 	_, err := f.file.ReadAt(data[end:], offset)
 	return data, err
 }
-
-// Path implements engine.Weights, by refusing: no file starts with one slice.
-func (f *File) Path(context.Context, int) (string, error) { return "", errors.ErrUnsupported }

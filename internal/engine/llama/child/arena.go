@@ -4,7 +4,6 @@ package child
 
 import (
 	"container/list"
-	"encoding/binary"
 	"fmt"
 	"io"
 	"os"
@@ -82,25 +81,16 @@ func (a *arena) ensure(slices []int) error {
 
 func (a *arena) fill(slice int, r io.Reader) error {
 	place := a.place(slice)
-	var length uint16
-	if err := binary.Read(r, binary.BigEndian, &length); err != nil {
+	if err := unix.Mprotect(place, unix.PROT_READ|unix.PROT_WRITE); err != nil {
 		return err
 	}
-	path := make([]byte, length)
-	if _, err := io.ReadFull(r, path); err != nil {
-		return err
-	}
-	f, err := os.Open(string(path))
-	if err != nil {
-		return err
-	}
-	defer f.Close()
-	if _, err := unix.MmapPtr(int(f.Fd()), 0, unsafe.Pointer(&place[0]), uintptr(len(place)), unix.PROT_READ, unix.MAP_SHARED|unix.MAP_FIXED); err != nil {
+	prefault(place)
+	if _, err := io.ReadFull(r, place[:a.layout.SliceBytes(slice)]); err != nil {
 		return err
 	}
 	a.resident[slice] = a.recency.PushFront(slice)
 	a.filledBytes += int64(len(place))
-	return nil
+	return unix.Mprotect(place, unix.PROT_READ)
 }
 
 // empty frees a slice's memory, and makes its place unreadable, in one step.
