@@ -1,0 +1,67 @@
+//go:build unix
+
+package test
+
+import (
+	"os"
+	"path/filepath"
+	"regexp"
+	"strconv"
+	"syscall"
+	"testing"
+
+	"github.com/kestrel-commons/kestrel/internal/demo"
+	"github.com/kestrel-commons/kestrel/internal/engine/llama/llamatest"
+)
+
+func TestARealModel(t *testing.T) {
+	t.Parallel()
+	// llama.cpp's threads spin while they wait, which a crowded machine cannot afford.
+	oneThread := func(m *machine) *machine {
+		m.env = append(m.env, "KESTREL_THREADS=1")
+		return m
+	}
+	file := llamatest.Model{Arch: llamatest.Qwen3MoE, Quantised: true, Parts: 3}.Write(t)
+	want := oneThread(newMachine(t)).run("run", "--file", file, "--max-tokens", strconv.Itoa(tokens), prompt)
+	addr, err := demo.FreeAddr()
+	check(t, err)
+	s := emptySwarm(newMachine(t), addr)
+	s.operator.run("publish", file, "--name", model)
+	s.awaitCatalog()
+
+	t.Run("under a cap smaller than the model", func(t *testing.T) {
+		oneThread(s.volunteer()).beginChat("--cache", "2MB", "--memory", "1MB").wantReply(want)
+	})
+	t.Run("the API outlives its engine", func(t *testing.T) {
+		serve := oneThread(s.volunteer()).daemon("serve")
+		api := newClient(serve.URL + "/v1")
+		for life := range 2 {
+			if got, err := api.reply(t, model, tokens, true); got != want || err != nil {
+				t.Fatalf("got %q, %v; want %q", got, err, want)
+			}
+			pid := enginePID(t, serve, life)
+			check(t, syscall.Kill(pid, syscall.SIGKILL))
+			eventually(t, "the engine to be gone", func() bool { return syscall.Kill(pid, 0) != nil })
+		}
+	})
+	t.Run("without llama.cpp", func(t *testing.T) {
+		dir := filepath.Join(t.TempDir(), "absent")
+		s.volunteer().beginChat("--llama-dir", dir).fail("kestrel engine install")
+		newMachine(t).begin("engine", "install", "--llama-dir", dir, "--from", file).fail("hash is not the pinned one")
+		if _, err := os.Stat(dir); err == nil {
+			t.Error("a refused archive left files")
+		}
+	})
+}
+
+// enginePID returns the process of a daemon's nth engine, counted from zero.
+func enginePID(t *testing.T, d *daemon, n int) int {
+	var started [][]string
+	eventually(t, "the engine to be logged", func() bool {
+		started = regexp.MustCompile(`llama.cpp is ready.* pid=(\d+)\n`).FindAllStringSubmatch(d.stderr.String(), -1)
+		return len(started) > n
+	})
+	pid, err := strconv.Atoi(started[n][1])
+	check(t, err)
+	return pid
+}
