@@ -80,6 +80,7 @@ linters:
             - github.com/kestrel-commons/kestrel/internal/gguf
             - github.com/kestrel-commons/kestrel/internal/manifest
             - github.com/kestrel-commons/kestrel/internal/engine
+            - github.com/kestrel-commons/kestrel/internal/durable
         moving-parts:
           files: ["!$test", "**/internal/{directory,donor,exchange,pager,tracker}/**"]
           deny:

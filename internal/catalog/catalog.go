@@ -47,6 +47,8 @@ type Catalog struct {
 	Models   []Model       `json:"models"`
 	Trackers []wire.Peer   `json:"trackers"`
 	Seeds    []wire.PeerID `json:"seeds"`
+	// TrackersSince is the version in which Trackers last changed, if it has.
+	TrackersSince uint64 `json:"trackers_since,omitempty"`
 
 	// Key signs this version, and Handovers lead to it from the swarm's first.
 	Key       Key        `json:"key"`
@@ -90,7 +92,9 @@ func (c Catalog) find(match func(Model) bool) (Model, bool) {
 }
 
 // Invite returns an invite to the swarm as it is in this version.
-func (c Catalog) Invite() Invite { return Invite{Key: c.Key, Trackers: c.Trackers} }
+func (c Catalog) Invite() Invite {
+	return Invite{Key: c.Key, Trackers: c.Trackers, TrackersSince: c.TrackersSince}
+}
 
 // Sign returns the catalogue in a DSSE envelope. The signer must hold c.Key.
 func (c Catalog) Sign(s Signer) ([]byte, error) {

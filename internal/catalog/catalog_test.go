@@ -13,7 +13,7 @@ import (
 
 func sample(s Signer) Catalog {
 	return Catalog{
-		Version: 7, Key: s.Key(), Seeds: []wire.PeerID{{9}},
+		Version: 7, TrackersSince: 3, Key: s.Key(), Seeds: []wire.PeerID{{9}},
 		Models: []Model{{Name: "big", Manifest: manifest.Hash{1}, Slices: 15000}},
 		Trackers: []wire.Peer{
 			{ID: wire.PeerID{1}, Role: wire.Tracker, Reach: wire.ReachDialable, Addrs: []string{"one.example:4100", "[2001:db8::1]:4100"}},

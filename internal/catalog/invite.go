@@ -24,10 +24,12 @@ const (
 var ErrBadInvite = errors.New("bad invite")
 
 // Invite is all that a newcomer needs: whose signature to trust, and where to
-// ask first. It is no secret. Once a node has a catalogue, that supersedes both.
+// ask first. It is no secret. Later catalogues supersede both.
 type Invite struct {
 	Key      Key
 	Trackers []wire.Peer
+	// TrackersSince tells a node whether its catalogue or the invite is the newer.
+	TrackersSince uint64
 }
 
 // String returns the invite as one word, for a chat message or a command line.
@@ -35,6 +37,7 @@ type Invite struct {
 func (in Invite) String() string {
 	var b cryptobyte.Builder
 	b.AddBytes(in.Key[:])
+	b.AddUint64(in.TrackersSince)
 	for _, t := range in.Trackers {
 		b.AddBytes(t.ID[:])
 		b.AddUint16LengthPrefixed(func(b *cryptobyte.Builder) {
@@ -74,7 +77,7 @@ func ParseInvite(text string) (Invite, error) {
 }
 
 func decodeInvite(s cryptobyte.String) (in Invite, ok bool) {
-	if !s.CopyBytes(in.Key[:]) {
+	if !s.CopyBytes(in.Key[:]) || !s.ReadUint64(&in.TrackersSince) {
 		return Invite{}, false
 	}
 	for !s.Empty() {

@@ -120,24 +120,14 @@ func (l *Library) Catalog() catalog.Catalog { return l.current.Load().catalog }
 // Envelope returns the catalogue as it was signed, or nil, for passing on.
 func (l *Library) Envelope() []byte { return l.current.Load().envelope }
 
-// Trackers returns the catalogue's trackers, or failing those the invite's.
-//
-// Where both name a tracker its addresses are pooled, because either may be the
-// newer: an operator who has lost an address can only tell of the next by invite.
+// Trackers returns the catalogue's trackers, unless the invite's are newer. A node
+// that slept until every tracker that it knew was gone needs a new invite.
 func (l *Library) Trackers() []wire.Peer {
-	trackers := slices.Clone(l.Catalog().Trackers)
-	if len(trackers) == 0 {
+	c := l.Catalog()
+	if len(c.Trackers) == 0 || l.invite.TrackersSince > c.TrackersSince {
 		return l.invite.Trackers
 	}
-	for _, invited := range l.invite.Trackers {
-		i := slices.IndexFunc(trackers, func(t wire.Peer) bool { return t.ID == invited.ID })
-		for _, addr := range invited.Addrs {
-			if i >= 0 && len(trackers[i].Addrs) < wire.MaxAddrs && !slices.Contains(trackers[i].Addrs, addr) {
-				trackers[i].Addrs = append(slices.Clip(trackers[i].Addrs), addr)
-			}
-		}
-	}
-	return trackers
+	return c.Trackers
 }
 
 // Models returns the manifests at hand. The caller must not change the list.

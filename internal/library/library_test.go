@@ -160,6 +160,18 @@ func TestANodeThatMissedVersionsFollowsKeysAndTrackers(t *testing.T) {
 	f.expect(3)
 }
 
+func TestANewerInviteRescuesANodeWhoseTrackersAreAllGone(t *testing.T) {
+	f := newFixture(t)
+	f.offer(f.sign(), true, nil)
+	f.next.Trackers, f.next.TrackersSince = []wire.Peer{{ID: wire.PeerID{2}}}, 5
+	f.invite = f.next.Invite()
+	f.restart()
+	f.expect(1)
+	if got := f.Trackers(); len(got) != 1 || got[0].ID != (wire.PeerID{2}) {
+		t.Errorf("trackers are %v", got)
+	}
+}
+
 func TestRottenFilesCountAsAbsent(t *testing.T) {
 	f, a := newFixture(t), model(t, "a")
 	envelope := f.sign(a)

@@ -136,7 +136,7 @@ func (f *Folder) SetTrackers(trackers []wire.Peer) error {
 		if len(trackers) == 0 {
 			return errors.New("a swarm needs at least one tracker")
 		}
-		c.Trackers = asTrackers(trackers)
+		c.Trackers, c.TrackersSince = asTrackers(trackers), c.Version
 		return nil
 	})
 }
