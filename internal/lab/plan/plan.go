@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"net/url"
 	"slices"
 
 	"github.com/kestrel-commons/kestrel/internal/lab/scenario"
@@ -48,8 +49,8 @@ type Node struct {
 	Chat *Chat // nil unless it is a chatter
 }
 
-// Name identifies the node to a reader, as in "donors-17".
-func (n *Node) Name() string { return fmt.Sprintf("%s-%d", n.Group, n.ID) }
+// Name identifies the node to a reader, as in "donors-17", and can name a file.
+func (n *Node) Name() string { return fmt.Sprintf("%s-%d", url.PathEscape(n.Group), n.ID) }
 
 // Link is a node's access link, at real size.
 type Link struct {

@@ -153,7 +153,7 @@ func (s *swarm) specOf(h *host) member.Spec {
 		spec.Models = append(spec.Models, model)
 	}
 	if h.Chat != nil {
-		spec.Model, spec.FirstTurn = h.Chat.Model, h.nextTurn()
+		spec.Model, spec.FirstTurn = s.manifestOf(h).Name(), h.nextTurn()
 		spec.Turns = workload.Turns(s.plan.Scenario, h.Chat)[spec.FirstTurn:]
 		spec.TokenTime = time.Duration(s.plan.Scenario.Model(h.Chat.Model).TokenMs * float64(time.Millisecond))
 	}

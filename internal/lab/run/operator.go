@@ -80,7 +80,7 @@ func (s *swarm) found(ctx context.Context, shared *site) (*operator, error) {
 	o.manifests = make([]*manifest.Manifest, len(shared.files))
 	for i, m := range s.plan.Scenario.Models {
 		for _, site := range o.sites() {
-			o.manifests[i], err = site.folder.Slice(ctx, site.files[i], publish.Options{Name: m.Name, ChunkBytes: chunkBytes})
+			o.manifests[i], err = site.folder.Slice(ctx, site.files[i], publish.Options{ChunkBytes: chunkBytes})
 			if err != nil {
 				return nil, fmt.Errorf("model %q: %w", m.Name, err)
 			}
@@ -144,8 +144,10 @@ func (o *operator) publish(i int) (err error) {
 	return err
 }
 
-func (o *operator) manifest(model string) *manifest.Manifest {
-	return o.manifests[slices.IndexFunc(o.manifests, func(m *manifest.Manifest) bool { return m.Name() == model })]
+// manifestOf returns the manifest of a chatter's model. It is named after its
+// file, since a scenario may use names that a catalogue would refuse.
+func (s *swarm) manifestOf(h *host) *manifest.Manifest {
+	return s.operator.manifests[slices.IndexFunc(s.plan.Scenario.Models, func(m scenario.Model) bool { return m.Name == h.Chat.Model })]
 }
 
 // places says where a seed keeps each slice.

@@ -91,7 +91,7 @@ func (s *swarm) turnOf(h *host, i int, need plan.Need) report.Turn {
 	default:
 		t.StallS = report.Seconds(endedS - seen.beganS - h.Chat.Turns[i].ComputeS(model))
 		t.ReplySHA256, t.LostS = seen.end.ReplySHA256, s.lostS(h, seen.end.Waits)
-		t.Waits = waitsOf(workload.Slices(s.operator.manifest(model.Name), need), seen.end.Misses)
+		t.Waits = waitsOf(workload.Slices(s.manifestOf(h), need), seen.end.Misses)
 	}
 	return t
 }
@@ -148,7 +148,7 @@ func (s *swarm) bytes(id int) report.Bytes {
 // passedOn counts the distinct weights that a chatter sent of slices that none
 // of its turns needs: it fetched those only for others, as a relay would.
 func (s *swarm) passedOn(h *host, needs []plan.Need) (bytes int64) {
-	m, needed := s.operator.manifest(h.Chat.Model), map[manifest.Ref]bool{}
+	m, needed := s.manifestOf(h), map[manifest.Ref]bool{}
 	for _, slice := range workload.Slices(m, slices.Concat(needs...)) {
 		needed[m.Ref(slice)] = true
 	}
