@@ -98,12 +98,13 @@ func TestConcurrentChatsKeepWithinASmallCap(t *testing.T) {
 	}
 	for prompt, chat := range chats {
 		eventually(t, "the chat ends", func() bool {
+			ended := chat.hasExited()
 			serve.signal(syscall.SIGSTOP) // a folder that changes while it is listed can seem fuller than it ever was
 			defer serve.signal(syscall.SIGCONT)
-			if held := len(chatter.slices(wire.Chatter)); held > capSlices {
+			if held := len(chatter.files(wire.Chatter)); held > capSlices {
 				t.Fatalf("%d slices on a disk capped at %d", held, capSlices)
 			}
-			return chat.hasExited()
+			return ended
 		})
 		chat.wantReply(reference(t, s.file, prompt, tokens))
 	}

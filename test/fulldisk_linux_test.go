@@ -29,11 +29,12 @@ func (m *machine) smallDisk() (fill func() (free func())) {
 // Promise 5: a full disk loses nothing that was reported, and nothing is reported that it did not take.
 func TestDonorOnAFullDisk(t *testing.T) {
 	t.Parallel()
-	s := newSwarm(t)
+	// The slices are many pages long, so that the disk fills in the middle of one.
+	s := newSwarmOf(t, generate(t, 1, "--layers", "2", "--experts", "12", "--slice", "250kB"))
 	m := s.volunteer()
 	fill := m.smallDisk()
-	m.donate(2, "--max-download", "100kB")
-	eventually(t, "the donor has begun", func() bool { return s.reported() > 0 })
+	m.daemon("donate", "--disk", "1GB", "--max-download", "500kB")
+	eventually(t, "the donor has begun", func() bool { return s.reported() > 1 })
 
 	before := s.reported()
 	free := fill()

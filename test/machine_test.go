@@ -94,12 +94,18 @@ func (m *machine) daemon(args ...string) *daemon {
 	return d
 }
 
-// slices returns the finished slices on the machine's disk for a role.
-func (m *machine) slices(role wire.Role) []store.File {
+// files returns the slices on the machine's disk for a role, finished or not.
+func (m *machine) files(role wire.Role) []store.File {
 	m.t.Helper()
 	files, err := store.Survey(filepath.Join(m.data, role.String(), node.SlicesDir))
 	check(m.t, err)
-	return slices.DeleteFunc(files, func(f store.File) bool { return !f.Final })
+	return files
+}
+
+// slices returns the finished ones.
+func (m *machine) slices(role wire.Role) []store.File {
+	m.t.Helper()
+	return slices.DeleteFunc(m.files(role), func(f store.File) bool { return !f.Final })
 }
 
 // soundSlices is like slices, and checks every byte of them.

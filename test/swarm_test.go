@@ -29,12 +29,13 @@ const (
 	tokens = 12
 )
 
-// generate writes a model whose weights follow from seed.
-func generate(t testing.TB, seed int) (path string) {
+// generate writes a model whose weights follow from seed. Flags change its usual shape.
+func generate(t testing.TB, seed int, flags ...string) (path string) {
 	t.Helper()
 	path = filepath.Join(t.TempDir(), model+".gguf")
-	newMachine(t).run("generate", path, "--seed", strconv.Itoa(seed), "--layers", "4", "--experts", "48", "--hot-share", "0",
-		"--slice", strconv.Itoa(sliceBytes), "--dense", strconv.Itoa(denseBytes))
+	usual := []string{"generate", path, "--seed", strconv.Itoa(seed), "--layers", "4", "--experts", "48", "--hot-share", "0",
+		"--slice", strconv.Itoa(sliceBytes), "--dense", strconv.Itoa(denseBytes)}
+	newMachine(t).run(append(usual, flags...)...)
 	return path
 }
 
