@@ -13,6 +13,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kestrel-commons/kestrel/internal/engine"
+	"github.com/kestrel-commons/kestrel/internal/engine/synth"
 	"github.com/kestrel-commons/kestrel/internal/lab/netns"
 	"github.com/kestrel-commons/kestrel/internal/node"
 )
@@ -76,30 +78,47 @@ func longPrompt(words int) string {
 }
 
 // The bar: within 5% of the full file. The synthetic engine computes next to nothing, so this is the worst case.
+// A new process must verify each slice that it reads, and a running one has done so already.
 func BenchmarkWarmChat(b *testing.B) {
-	for name, flags := range map[string][]string{"real-size": realSize, "default-model": nil} {
-		b.Run(name, func(b *testing.B) {
-			s := newSwarm(b)
-			s.publishGenerated(flags...)
-			chatter := s.volunteer()
-			timed := func(args ...string) float64 {
-				began := time.Now()
-				chatter.run(slices.Concat([]string{"run", "--max-tokens", "200"}, args, []string{longPrompt(50)})...)
-				return time.Since(began).Seconds()
+	const tokens = 2000
+	s := newSwarm(b)
+	s.publishGenerated(realSize...)
+	compare := func(b *testing.B, warm, full func()) {
+		seconds := func(chat func()) float64 {
+			began := time.Now()
+			chat()
+			return time.Since(began).Seconds()
+		}
+		warm()
+		full()
+		syscall.Sync()
+		var warmS, fullS []float64
+		for b.Loop() {
+			for range 9 {
+				warmS, fullS = append(warmS, seconds(warm)), append(fullS, seconds(full))
 			}
-			timed(model)
-			syscall.Sync()
-			var warm, full []float64
-			for b.Loop() {
-				for range 5 {
-					warm, full = append(warm, timed(model)), append(full, timed("--file", s.file))
-				}
-			}
-			b.ReportMetric(median(warm), "warm-s")
-			b.ReportMetric(median(full), "file-s")
-			b.ReportMetric(100*(median(warm)/median(full)-1), "%slower")
-		})
+		}
+		b.ReportMetric(1000*median(warmS), "warm-ms")
+		b.ReportMetric(1000*median(fullS), "file-ms")
+		b.ReportMetric(100*(median(warmS)/median(fullS)-1), "%slower")
 	}
+
+	b.Run("new-process", func(b *testing.B) {
+		chatter := s.join(newMachine(b))
+		run := []string{"run", "--max-tokens", strconv.Itoa(tokens)}
+		compare(b, func() { chatter.run(append(run, model, prompt)...) }, func() { chatter.run(append(run, "--file", s.file, prompt)...) })
+	})
+	b.Run("running", func(b *testing.B) {
+		chatter := s.insider(node.Config{})
+		file, err := synth.OpenFile(s.file)
+		check(b, err)
+		defer file.Close()
+		full := synth.New(file, file, synth.Options{})
+		req := engine.Request{Messages: []engine.Message{{Role: "user", Content: prompt}}, MaxTokens: tokens}
+		discard := func(string) error { return nil }
+		finish := func(_ engine.Result, err error) { check(b, err) }
+		compare(b, func() { finish(chatter.Chat(b.Context(), model, req, discard)) }, func() { finish(full.Chat(b.Context(), req, discard)) })
+	})
 }
 
 func median(samples []float64) float64 { return slices.Sorted(slices.Values(samples))[len(samples)/2] }

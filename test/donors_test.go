@@ -62,6 +62,7 @@ func TestOnlyLiveDonorsCopiesCount(t *testing.T) {
 	chatter.daemon("serve")
 	chatter.run("pull", "--all", model)
 	donors := []*daemon{s.donor(2), s.donor(2), s.donor(2)}
+	eventually(t, "each donor has it all", func() bool { return leastOnDisk(s, donors) == 3 })
 	s.awaitCopies(3, 3)
 	wantWords(t, s.operator.run("status"), "ready to announce")
 

@@ -120,7 +120,8 @@ func (s *swarm) awaitCatalog() {
 	s.t.Helper()
 	c := s.catalog()
 	s.await("the tracker has the catalogue", func(status wire.Status) bool {
-		return status.CatalogVersion == c.Version && len(status.Models) == len(c.Models)
+		lacksManifest := func(m wire.ModelStatus) bool { return len(m.ByCopies) == 0 }
+		return status.CatalogVersion == c.Version && len(status.Models) == len(c.Models) && !slices.ContainsFunc(status.Models, lacksManifest)
 	})
 }
 
