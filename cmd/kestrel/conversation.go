@@ -6,11 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"slices"
 	"strings"
-
-	"golang.org/x/term"
 
 	"github.com/kestrel-commons/kestrel/internal/engine"
 	"github.com/kestrel-commons/kestrel/internal/progress"
@@ -28,7 +25,7 @@ type conversation struct {
 
 // hold answers the prompt or, if that is empty, what comes from the input.
 func (c *conversation) hold(ctx context.Context, prompt string) error {
-	if prompt == "" && isTerminal(c.in) {
+	if prompt == "" && progress.IsTerminal(c.in) {
 		return c.interact(ctx)
 	}
 	if prompt == "" {
@@ -80,15 +77,15 @@ func (c *conversation) turn(ctx context.Context, prompt string) error {
 		return c.status.Print(c.out, piece)
 	})
 	if err != nil {
-		if reply.Len() > 0 && isTerminal(c.out) {
-			fmt.Fprintln(c.out)
+		if reply.Len() > 0 && progress.IsTerminal(c.out) {
+			_ = c.status.Print(c.out, "\n") // the chat's error matters more
 		}
 		return err
 	}
 	c.request.Messages = append(req.Messages, engine.Message{Role: "assistant", Content: reply.String()})
-	if isTerminal(c.out) {
+	if progress.IsTerminal(c.out) {
 		// A pipe gets exactly the reply, as the API would give it.
-		fmt.Fprintln(c.out)
+		return c.status.Print(c.out, "\n")
 	}
 	return nil
 }
@@ -110,9 +107,4 @@ func interruptibly[T any](ctx context.Context, read func() (T, error)) (T, error
 	case <-ctx.Done():
 		return none, context.Cause(ctx)
 	}
-}
-
-func isTerminal(stream any) bool {
-	f, ok := stream.(*os.File)
-	return ok && term.IsTerminal(int(f.Fd()))
 }

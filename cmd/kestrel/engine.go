@@ -16,6 +16,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/engine/llama/libs"
 	"github.com/kestrel-commons/kestrel/internal/gguf"
 	"github.com/kestrel-commons/kestrel/internal/manifest"
+	"github.com/kestrel-commons/kestrel/internal/progress"
 	"github.com/kestrel-commons/kestrel/internal/settings"
 	"github.com/kestrel-commons/kestrel/internal/units"
 )
@@ -126,7 +127,7 @@ func (a *app) installEngine(ctx context.Context, archive string) error {
 // Otherwise the first chat says what to run.
 func (a *app) offerEngine(ctx context.Context, name string) error {
 	_, missing := libs.Find(a.engine.dir)
-	if name != manifest.EngineLlama || !errors.Is(missing, libs.ErrNotInstalled) || !isTerminal(os.Stdin) || !isTerminal(a.stderr) {
+	if name != manifest.EngineLlama || !errors.Is(missing, libs.ErrNotInstalled) || !progress.IsTerminal(os.Stdin) || !progress.IsTerminal(a.stderr) {
 		return nil
 	}
 	fmt.Fprintf(a.stderr, "This model runs on llama.cpp %s. Download it now (up to 25 MB)? [Y/n] ", libs.Release)

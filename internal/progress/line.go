@@ -5,8 +5,10 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"strings"
 	"sync"
 	"time"
+	"unicode/utf8"
 
 	"golang.org/x/term"
 )
@@ -18,7 +20,8 @@ const quietEvery = 15 * time.Second
 const (
 	down, up      = "\x1bD", "\x1b[A" // down scrolls at the bottom, and neither changes the column
 	save, restore = "\x1b7", "\x1b8"
-	eraseLine     = "\r\x1b[2K"
+	eraseOnward   = "\x1b[J" // from the cursor, which typing ahead may have moved into the status
+	wrap          = " \b"    // leaves a full row, where the cursor cannot be saved or erased from
 	dim, plain    = "\x1b[2m", "\x1b[0m"
 )
 
@@ -29,15 +32,16 @@ type Line struct {
 
 	mu       sync.Mutex
 	drawn    bool
+	column   int // characters printed on the terminal since it last began a row
 	loggedAt time.Time
 }
 
 // NewLine returns a Line on w, which need not be a terminal.
 func NewLine(w io.Writer) *Line {
 	l := &Line{w: w, loggedAt: time.Now()}
-	if f, ok := w.(*os.File); ok && term.IsTerminal(int(f.Fd())) && os.Getenv("TERM") != "dumb" {
+	if IsTerminal(w) && os.Getenv("TERM") != "dumb" {
 		l.width = func() int {
-			if width, _, err := term.GetSize(int(f.Fd())); err == nil && width > 1 {
+			if width, _, err := term.GetSize(int(w.(*os.File).Fd())); err == nil && width > 1 {
 				return width
 			}
 			return 80
@@ -57,8 +61,12 @@ func (l *Line) Show(status string) {
 		}
 		return
 	}
-	// A status that wrapped could not be erased.
-	fmt.Fprintf(l.w, down+up+save+down+eraseLine+dim+"%.*s"+plain+restore, l.width()-1, status)
+	width := l.width()
+	if l.column > 0 && l.column%width == 0 {
+		fmt.Fprint(l.w, wrap)
+		l.column = 0
+	}
+	fmt.Fprintf(l.w, eraseOnward+down+up+save+down+"\r"+dim+"%.*s"+plain+restore, width-1, status)
 	l.drawn = true
 }
 
@@ -71,7 +79,7 @@ func (l *Line) Clear() {
 
 func (l *Line) clear() {
 	if l.drawn {
-		fmt.Fprint(l.w, save+down+eraseLine+restore)
+		fmt.Fprint(l.w, eraseOnward)
 		l.drawn = false
 	}
 }
@@ -81,6 +89,19 @@ func (l *Line) Print(out io.Writer, text string) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.clear()
+	if l.width != nil && IsTerminal(out) {
+		lastRow := strings.LastIndexByte(text, '\n') + 1
+		if lastRow > 0 {
+			l.column = 0
+		}
+		l.column += utf8.RuneCountInString(text[lastRow:])
+	}
 	_, err := io.WriteString(out, text)
 	return err
+}
+
+// IsTerminal reports whether a reader or a writer is a terminal.
+func IsTerminal(stream any) bool {
+	f, ok := stream.(*os.File)
+	return ok && term.IsTerminal(int(f.Fd()))
 }
