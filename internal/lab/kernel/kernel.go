@@ -13,6 +13,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/kestrel-commons/kestrel/internal/lab/link"
 	"github.com/kestrel-commons/kestrel/internal/lab/netns"
 	"github.com/kestrel-commons/kestrel/internal/lab/plan"
@@ -85,10 +87,10 @@ func (n *Net) build(p *plan.Plan) error {
 
 // Close removes the network, and reports any change to it that had failed.
 func (n *Net) Close() error {
+	n.backbone.stop()
 	for _, s := range n.sites {
-		n.note(s.tun.Close())
+		n.note(unix.Close(s.tun))
 	}
-	n.backbone.wait()
 	n.internet.Close()
 	return errors.Join(n.err, os.RemoveAll(n.dir))
 }
@@ -114,7 +116,7 @@ func (n *Net) StartClock() {
 		script += s.caps(1)
 	}
 	n.tc(script)
-	n.backbone.startClock(n.sites)
+	n.backbone.startClock()
 }
 
 // Slow sets the rates of node id to factor times the plan's.

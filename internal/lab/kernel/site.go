@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/kestrel-commons/kestrel/internal/lab/netns"
 	"github.com/kestrel-commons/kestrel/internal/lab/plan"
 	"github.com/kestrel-commons/kestrel/internal/lab/scenario"
@@ -37,7 +39,7 @@ type site struct {
 	host   *netns.Host
 	public netip.Addr
 	plug   string // its cable's end on the Internet, which carries its downlink
-	tun    *os.File
+	tun    int    // the descriptor of the device that carries its uplink
 	walled []bool // by node: no punch between the two gets through
 
 	live  atomic.Bool
@@ -74,7 +76,7 @@ func newSite(in *netns.Internet, node *plan.Node) (*site, error) {
 		),
 	)
 	if err != nil {
-		return nil, errors.Join(err, s.tun.Close())
+		return nil, errors.Join(err, unix.Close(s.tun))
 	}
 	return s, nil
 }

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
-	"os"
 
 	"golang.org/x/sys/unix"
 )
@@ -18,24 +17,24 @@ const (
 	maxPacketBytes = virtioBytes + 1<<16
 )
 
-// openTun makes a tun device in the calling thread's namespace.
-func openTun(name string) (*os.File, error) {
+// openTun makes a tun device in the calling thread's namespace, and returns its descriptor.
+func openTun(name string) (int, error) {
 	request, err := unix.NewIfreq(name)
 	if err != nil {
-		return nil, err
+		return 0, err
 	}
 	fd, err := unix.Open("/dev/net/tun", unix.O_RDWR|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
 	if err != nil {
-		return nil, fmt.Errorf("/dev/net/tun: %w", err)
+		return 0, fmt.Errorf("/dev/net/tun: %w", err)
 	}
 	request.SetUint16(unix.IFF_TUN | unix.IFF_NO_PI | unix.IFF_VNET_HDR)
 	if err = unix.IoctlIfreq(fd, unix.TUNSETIFF, request); err == nil {
 		err = unix.IoctlSetInt(fd, unix.TUNSETOFFLOAD, unix.TUN_F_CSUM|unix.TUN_F_TSO4)
 	}
 	if err != nil {
-		return nil, errors.Join(fmt.Errorf("making %s: %w", name, err), unix.Close(fd))
+		return 0, errors.Join(fmt.Errorf("making %s: %w", name, err), unix.Close(fd))
 	}
-	return os.NewFile(uintptr(fd), name), nil
+	return fd, nil
 }
 
 // inspect returns where a packet is going, and how much it carries above TCP or

@@ -37,6 +37,8 @@ SETTINGS = {
     "connections_limit": 100,
     # Serve everyone, at once: tit-for-tat would only make newcomers wait.
     "unchoke_slots_limit": -1,
+    # uTP is made to yield, and took a third longer or more than TCP.
+    "enable_outgoing_utp": False,
     # Let no buffer be the limit.
     "max_out_request_queue": 1500,
     "max_allowed_in_request_queue": 2000,
