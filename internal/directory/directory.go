@@ -106,15 +106,17 @@ func (d *Directory) followTrackers(ctx context.Context, running *sync.WaitGroup)
 		links[i] = &link{tracker: tracker, stop: stop}
 		running.Go(func() { d.keep(ctx, links[i]) })
 	}
-	for _, l := range d.links {
-		if !slices.Contains(links, l) {
-			l.stop()
-		}
-	}
-	d.links = links
 	for s := range d.sessions {
 		s.sendWithin(0)
 	}
+	for _, l := range d.links {
+		if !slices.Contains(links, l) {
+			// A retired tracker is first sent the catalogue that retires it: most
+			// peers can learn of its successor only from there.
+			time.AfterFunc(wire.Heartbeat, l.stop)
+		}
+	}
+	d.links = links
 	d.linksChanged()
 }
 

@@ -1,0 +1,99 @@
+package tracker_test
+
+import (
+	"crypto/ed25519"
+	"runtime"
+	"testing"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/manifest"
+	"github.com/kestrel-commons/kestrel/internal/network"
+	"github.com/kestrel-commons/kestrel/internal/tracker"
+	"github.com/kestrel-commons/kestrel/internal/tracker/trackertest"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// stranger dials a swarm's first tracker under a new identity.
+func stranger(t testing.TB, s *trackertest.Swarm) (network.Conn, wire.Peer) {
+	_, key, _ := ed25519.GenerateKey(nil)
+	host, err := network.New(network.Config{Key: key, Listen: "127.0.0.1:0"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { host.Close() })
+	conn, err := host.Dial(t.Context(), s.Invite.Trackers[0], network.Tracker, network.DialOptions{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return conn, host.Self()
+}
+
+func TestOneMachineWithManyNamesCannotCrowdOthersOut(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("needs a second loopback network")
+	}
+	t.Parallel()
+	s := trackertest.New(t, 1)
+	m := s.Publish("m", 10)
+	s.Await("the seed has joined", func() bool { return len(s.Trackers[0].Library.Models()) == 1 })
+
+	var admitted []network.Conn
+	beat := time.Now()
+	for range 1000 {
+		conn, self := stranger(t, s)
+		wire.Write(conn, &wire.Hello{Self: self})
+		if _, err := wire.NewReader(conn).Read(); err == nil {
+			admitted = append(admitted, conn)
+		}
+		if time.Since(beat) > time.Second { // or some would time out, and make room
+			for _, conn := range admitted {
+				wire.Write(conn, &wire.Report{})
+			}
+			beat = time.Now()
+		}
+	}
+	if len(admitted) == 0 || len(admitted) > tracker.DefaultPeersPerNetwork {
+		t.Errorf("the tracker admitted %d peers from one network", len(admitted))
+	}
+	for _, conn := range admitted {
+		go func() { // it asks as fast as it can, and reads nothing
+			for lookup := (&wire.Lookup{Refs: make([]manifest.Ref, wire.MaxLookupRefs)}); wire.Write(conn, lookup) == nil; {
+			}
+		}()
+	}
+
+	honest := s.Add(wire.Chatter, 1)
+	honest.Listen = "127.0.1.1:0"
+	if _, err := honest.Start().Directory.Model(t.Context(), m.Name()); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestTrackerHangsUpOnNonsense(t *testing.T) {
+	t.Parallel()
+	s := trackertest.New(t, 1)
+	for name, script := range map[string]func(self wire.Peer) []wire.Message{
+		"a report before Hello": func(wire.Peer) []wire.Message { return []wire.Message{&wire.Report{}} },
+		"another's name":        func(wire.Peer) []wire.Message { return []wire.Message{&wire.Hello{Self: s.Seed.Host.Self()}} },
+		"a forged catalogue":    func(wire.Peer) []wire.Message { return []wire.Message{&wire.Catalog{Envelope: []byte("{}")}} },
+		"weights": func(self wire.Peer) []wire.Message {
+			return []wire.Message{&wire.Hello{Self: self}, &wire.Chunks{Data: []byte{1}}}
+		},
+		"a change of role": func(self wire.Peer) []wire.Message {
+			return []wire.Message{&wire.Hello{Self: self}, &wire.Hello{Self: wire.Peer{ID: self.ID, Role: wire.Donor}}}
+		},
+	} {
+		conn, self := stranger(t, s)
+		wire.Write(conn, append(script(self), &wire.GetStatus{})...)
+		for r := wire.NewReader(conn); ; {
+			m, err := r.Read()
+			if err != nil {
+				break
+			}
+			if m.Kind() == wire.KindStatus {
+				t.Errorf("after %s, the tracker was still answering", name)
+				break
+			}
+		}
+	}
+}

@@ -1,0 +1,67 @@
+package tracker
+
+import (
+	"testing"
+	"time"
+)
+
+func TestCatchUp(t *testing.T) {
+	type phase struct {
+		what   string
+		sleep  time.Duration // without a tick, first
+		length time.Duration
+		donors int
+		gain   int // each tick
+		ready  bool
+	}
+	const s = time.Second
+	for name, c := range map[string]struct {
+		newSwarm bool
+		phases   []phase
+	}{
+		"a restart": {phases: []phase{
+			{what: "some are back", length: 24 * s, donors: 500},
+			{what: "all have had time", length: 2 * s, donors: 500, ready: true},
+		}},
+		"a new swarm": {newSwarm: true, phases: []phase{{what: "at once", length: tick, ready: true}}},
+		"a queue at the door": {phases: []phase{
+			{what: "they keep coming", length: 40 * s, donors: 1, gain: 30},
+			{what: "they have all come", length: 3 * s, donors: 4800, ready: true},
+		}},
+		"a fifth die": {newSwarm: true, phases: []phase{
+			{what: "before", length: 20 * s, donors: 600, ready: true},
+			{what: "after", length: tick, donors: 480, ready: true},
+		}},
+		"the tracker is cut off": {newSwarm: true, phases: []phase{
+			{what: "before", length: 20 * s, donors: 600, ready: true},
+			{what: "cut off", length: 300 * s},
+			{what: "the first are back", length: 10 * s, donors: 50},
+			{what: "all are back", length: 20 * s, donors: 600, ready: true},
+		}},
+		"the tracker is cut off with a few donors": {newSwarm: true, phases: []phase{
+			{what: "before", length: 20 * s, donors: 600, ready: true},
+			{what: "cut off", length: 20 * s, donors: 20},
+			{what: "they may be all that is left", length: 10 * s, donors: 20, ready: true},
+		}},
+		"the tracker is paused": {newSwarm: true, phases: []phase{
+			{what: "before", length: 20 * s, donors: 5, ready: true},
+			{what: "just after", sleep: time.Minute, length: 20 * s, donors: 5},
+			{what: "later", length: 10 * s, donors: 5, ready: true},
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			now := time.Unix(0, 0)
+			catchUp := newCatchUp(c.newSwarm, now)
+			for _, p := range c.phases {
+				var ready bool
+				now = now.Add(p.sleep)
+				for end := now.Add(p.length); now.Before(end); now, p.donors = now.Add(tick), p.donors+p.gain {
+					ready = catchUp.ready(now, p.donors)
+				}
+				if ready != p.ready {
+					t.Fatalf("%s: ready is %v", p.what, ready)
+				}
+			}
+		})
+	}
+}
