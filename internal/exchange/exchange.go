@@ -25,15 +25,8 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-const (
-	// volunteerNeighbours leaves room, within a volunteer's 100 connections,
-	// for trackers, audits and dials.
-	volunteerNeighbours = 84
-	seedNeighbours      = 8000
-
-	// DefaultPatience is how long a Fetch goes on without progress.
-	DefaultPatience = 60 * time.Second
-)
+// DefaultPatience is how long a Fetch goes on without progress.
+const DefaultPatience = 60 * time.Second
 
 // Directory finds peers. Nothing that it says is trusted.
 type Directory interface {
@@ -97,14 +90,10 @@ func New(cfg Config) *Exchange {
 		fetches: map[manifest.Ref][]*fetch{},
 	}
 	x.ctx, x.stop = context.WithCancel(context.Background())
-	policy := schedule.Config{
-		Effects: effects{x}, Facts: facts{x}, SeedOnly: cfg.SeedOnly, MaxNeighbours: volunteerNeighbours,
+	x.sched = schedule.New(schedule.Config{
+		Effects: effects{x}, Facts: facts{x}, SeedOnly: cfg.SeedOnly,
 		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
-	}
-	if cfg.Host.Self().Role == wire.Seed {
-		policy.MaxNeighbours = seedNeighbours
-	}
-	x.sched = schedule.New(policy, time.Now())
+	}, time.Now())
 	x.alarm = time.AfterFunc(time.Hour, func() { x.do(func() { x.alarmAt = time.Time{} }) })
 	cfg.Host.Handle(network.Exchange, func(conn network.Conn) { x.join(conn, false) })
 	return x
@@ -165,10 +154,31 @@ func (x *Exchange) recheck(h manifest.Hash) {
 // then keeps it waiting, the sooner other peers serve it.
 func (x *Exchange) BeginTurn() { x.do(x.sched.BeginTurn) }
 
-// Prefetch replaces the list of a model's slices to fetch, in order, when the
-// downlink has nothing better to do. They never displace a stored slice.
+// Prefetch replaces the list of a model's slices to fetch when the downlink has
+// nothing better to do. They never displace a stored slice.
 func (x *Exchange) Prefetch(model manifest.ModelID, indexes []uint32) {
+	if m, ok := x.cfg.Library.Model(model); ok {
+		indexes = x.fitting(m, indexes)
+	}
 	x.do(func() { x.sched.Prefetch(model, indexes) })
+}
+
+// fitting cuts a list of slices short where the missing ones would take more
+// than half the free room. The rest is kept for slices that are surely needed.
+func (x *Exchange) fitting(m *manifest.Manifest, indexes []uint32) []uint32 {
+	usedBytes, capBytes := x.cfg.Store.Usage()
+	roomBytes := (capBytes - usedBytes) / 2
+	for k, i := range indexes {
+		if int64(i) >= int64(m.Len()) {
+			return indexes[:k]
+		}
+		if s := m.Slice(int(i)); !x.cfg.Store.Has(s.Hash) {
+			if roomBytes -= int64(s.Bytes); roomBytes < 0 {
+				return indexes[:k]
+			}
+		}
+	}
+	return indexes
 }
 
 // Load returns the uplink's capacity as measured so far, and the share in use.

@@ -63,10 +63,12 @@ type Model struct {
 	Slices []Slice
 	Bytes  int64
 
-	id      manifest.ModelID
-	reached []int // chatters that have used a slice of each layer; the dense ones come first
-	hot     []wire.Demand
-	hotAt   time.Time // when hot was worked out
+	id       manifest.ModelID
+	reached  []int // chatters that have used a slice of each layer; the dense ones come first
+	hot      []wire.Demand
+	hotAt    time.Time // when hot was worked out
+	usedAt   time.Time // when a chat last used a slice for the first time
+	rushedAt time.Time
 }
 
 // Models returns the indexed models. The caller must not change the list.

@@ -191,6 +191,7 @@ func (x *Index) hear(p *Peer, m *Model, news *wire.News, now time.Time) {
 	}
 	for s := range m.each(news.Used) {
 		sh.use(s)
+		m.usedAt = now
 	}
 }
 

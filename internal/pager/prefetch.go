@@ -57,7 +57,7 @@ func (p *Pager) prefetch(ctx context.Context) {
 	var listed []uint32
 	for pause := quickPoll; ; pause = min(2*pause, slowPoll) {
 		if demand, err := p.cfg.Directory.Demand(ctx, model); err == nil {
-			if likely := p.fitting(schedule.Likely(demand)); !slices.Equal(likely, listed) {
+			if likely := schedule.Likely(demand); !slices.Equal(likely, listed) {
 				p.cfg.Exchange.Prefetch(model, likely)
 				listed, pause = likely, quickPoll
 			}
@@ -68,23 +68,4 @@ func (p *Pager) prefetch(ctx context.Context) {
 			return
 		}
 	}
-}
-
-// fitting cuts a list of slices short where the missing ones would take more
-// than half the free room, which is kept for slices that are certainly needed.
-func (p *Pager) fitting(indexes []uint32) []uint32 {
-	m := p.cfg.Manifest
-	usedBytes, capBytes := p.cfg.Store.Usage()
-	roomBytes := (capBytes - usedBytes) / 2
-	for k, i := range indexes {
-		if int(i) >= m.Len() {
-			return indexes[:k]
-		}
-		if s := m.Slice(int(i)); !p.cfg.Store.Has(s.Hash) {
-			if roomBytes -= int64(s.Bytes); roomBytes < 0 {
-				return indexes[:k]
-			}
-		}
-	}
-	return indexes
 }

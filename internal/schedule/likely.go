@@ -11,9 +11,8 @@ import (
 // share of those expected to be used.
 const wasteShare = 0.05
 
-// Likely returns the slices that are worth prefetching, given how
-// often other chats used them: the likeliest, for as long as the expected waste
-// stays small. Slices about as likely keep the order in which engines ask.
+// Likely returns the slices that are worth prefetching, given how often other
+// chats used them: the likeliest, for as long as the expected waste stays small.
 func Likely(demand []wire.Demand) []uint32 {
 	chance := func(d wire.Demand) float64 { return min(1, float64(d.Asked)/(float64(d.Of)+0.04)) }
 	band := func(d wire.Demand) int { return int(8 * (1 - chance(d))) }

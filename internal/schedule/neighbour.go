@@ -3,26 +3,31 @@ package schedule
 import (
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
 const (
+	// volunteerNeighbours leaves room, within a volunteer's 100 connections,
+	// for trackers, audits and dials.
+	volunteerNeighbours = 84
+	seedNeighbours      = 8000
 	// trafficSpanS is how long a neighbour is valued for what it sent or took.
 	trafficSpanS = 30.0
 	// graceS is how long a new neighbour has to prove useful.
 	graceS = 3.0
 	// A neighbour that is silent for this long is pinged, and dropped if it
 	// stays so. Peers die without a word, and routers forget quiet flows.
-	quietOwingS = 3.0
-	quietIdleS  = 60.0
+	quietOwingS = 10.0
+	quietIdleS  = 120.0
 	pongS       = 25.0
 	// unusedS without a chunk either way ends a connection.
-	unusedS = 600.0
-	// How long a peer is left alone after a failed dial, a hang-up and a lie.
-	unreachableS = 5.0
+	unusedS = 300.0
+	// How long a peer is left alone after a hang-up, a failed dial, a run of
+	// refusals and a lie.
 	partedS      = 1.0
+	unreachableS = 5.0
+	uselessS     = 120.0
 	liarS        = 3600.0
 	// unknownRTTS is assumed until a ping comes back.
 	unknownRTTS = 0.06
@@ -32,9 +37,9 @@ const (
 type neighbour struct {
 	peer    wire.Peer
 	seed    bool
-	joined  time.Time
-	heard   time.Time
-	pinged  time.Time // zero unless a reply is due
+	joined  instant
+	heard   instant
+	pinged  instant // zero unless a reply is due
 	rttS    float64
 	timed   bool // rttS is measured
 	traffic meter
@@ -42,31 +47,42 @@ type neighbour struct {
 	touched bool
 	gone    bool
 
-	upBytesPerS int64   // by its own word
-	promised    float64 // the rate that this suggests
-	nextS       float64 // by the last plan: how soon one more chunk would come
-	supply      float64 // by the last plan: its rate, allowing for silence
+	upBytesPerS int64 // by its own word
 
 	source
 	requester
 }
 
-// dial starts to connect to a peer if it may, and reports whether it did.
-func (s *Scheduler) dial(p wire.Peer, allowRelay bool) bool {
-	if s.byID[p.ID] != nil || s.dialling[p.ID] || len(s.dialling) >= maxDials ||
-		s.now.Before(s.shunned[p.ID]) || p.ID == s.Facts.Self().ID || !(allowRelay || s.Facts.Reaches(p)) {
+// dial starts to connect to a peer if it may, and reports whether it did. In
+// need, even a relayed path or a shunned peer is better than nothing.
+func (s *Scheduler) dial(p wire.Peer, inNeed bool) bool {
+	if s.byID[p.ID] != nil || s.dialling[p.ID] || len(s.dialling) >= maxDials || p.ID == s.Facts.Self().ID {
+		return false
+	}
+	if !inNeed && !s.promising(p) {
 		return false
 	}
 	s.dialling[p.ID] = true
-	s.Effects.Dial(p, allowRelay)
+	s.Effects.Dial(p, inNeed)
 	return true
+}
+
+// promising reports whether nothing is known against a peer.
+func (s *Scheduler) promising(p wire.Peer) bool {
+	if n := s.byID[p.ID]; n != nil {
+		return n.letDowns == 0
+	}
+	return s.now >= s.shunned[p.ID] && s.Facts.Reaches(p)
 }
 
 // DialFailed reports that a Dial came to nothing.
 func (s *Scheduler) DialFailed(id wire.PeerID) {
 	delete(s.dialling, id)
 	s.shun(id, unreachableS)
-	s.replan = true
+	for _, w := range s.wants.order {
+		w.search.takeLead(id)
+	}
+	s.stir()
 }
 
 // Connected reports a new connection, dialled by either end, to a peer that is
@@ -74,12 +90,12 @@ func (s *Scheduler) DialFailed(id wire.PeerID) {
 func (s *Scheduler) Connected(id wire.PeerID) bool {
 	wanted := s.dialling[id]
 	delete(s.dialling, id)
-	if s.shunned[id].Sub(s.now).Seconds() > unreachableS || !s.makeRoom(wanted) {
+	if (!wanted && s.shunned[id] > s.after(uselessS)) || !s.makeRoom(wanted) {
 		return false
 	}
 	n := &neighbour{
 		peer: wire.Peer{ID: id}, seed: s.Facts.IsSeed(id),
-		joined: s.now, heard: s.now, rttS: unknownRTTS, promised: unknownRate,
+		joined: s.now, heard: s.now, rttS: unknownRTTS, source: source{promised: unknownRate},
 	}
 	if n.seed {
 		n.promised = s.down.capacity()
@@ -90,14 +106,21 @@ func (s *Scheduler) Connected(id wire.PeerID) bool {
 	s.Effects.Send(id, &wire.Greeting{Self: s.Facts.Self(), UpBytesPerS: upBytesPerS})
 	s.ping(n)
 	s.adopt(n)
-	s.replan = s.replan || len(s.wants.order) > 0
+	s.stir()
+	for _, m := range s.models {
+		s.follow(n, m)
+	}
 	return true
 }
 
 // makeRoom drops the least useful neighbour if there are too many. A stranger
 // is not worth one that is in the middle of a transfer.
 func (s *Scheduler) makeRoom(wanted bool) bool {
-	if len(s.neighbours) < s.MaxNeighbours {
+	most := volunteerNeighbours
+	if s.role == wire.Seed {
+		most = seedNeighbours
+	}
+	if len(s.neighbours) < most {
 		return true
 	}
 	var least *neighbour
@@ -129,7 +152,12 @@ func (s *Scheduler) Disconnected(id wire.PeerID) {
 	for len(n.asks) > 0 {
 		w := n.asks[0].want
 		s.settle(n, w, w.all)
-		w.retried, s.replan = true, true
+		w.retried, s.plan.stale = true, true
+	}
+	for _, v := range n.views {
+		for _, index := range v.holds.minus(nil) {
+			v.lose(index)
+		}
 	}
 	s.up.forget(n)
 	n.gone = true
@@ -145,10 +173,7 @@ func (s *Scheduler) Cheated(id wire.PeerID) {
 	if n := s.byID[id]; n != nil {
 		s.hangUp(n)
 	}
-	// A seed may be the only holder there is, and a relay may be to blame.
-	if !s.Facts.IsSeed(id) {
-		s.shun(id, liarS)
-	}
+	s.shun(id, liarS)
 }
 
 func (s *Scheduler) hangUp(n *neighbour) {
@@ -157,7 +182,7 @@ func (s *Scheduler) hangUp(n *neighbour) {
 }
 
 func (s *Scheduler) shun(id wire.PeerID, seconds float64) {
-	if until := s.after(seconds); until.After(s.shunned[id]) {
+	if until := s.after(seconds); until > s.shunned[id] {
 		s.shunned[id] = until
 	}
 }
@@ -180,11 +205,11 @@ func (s *Scheduler) pinged(n *neighbour, m *wire.Ping) {
 	switch {
 	case !m.Reply:
 		s.Effects.Send(n.peer.ID, &wire.Ping{Reply: true})
-	case !n.pinged.IsZero():
+	case n.pinged != 0:
 		if rttS := s.since(n.pinged); !n.timed || rttS < n.rttS {
 			n.rttS, n.timed = rttS, true
 		}
-		n.pinged = time.Time{}
+		n.pinged = 0
 	}
 }
 
@@ -197,7 +222,7 @@ func (s *Scheduler) tendNeighbours() {
 		}
 		switch {
 		case quietS < quietOwingS:
-		case !n.pinged.IsZero():
+		case n.pinged != 0:
 			if min(quietS, s.since(n.pinged)) > pongS {
 				s.hangUp(n)
 			}
@@ -207,5 +232,5 @@ func (s *Scheduler) tendNeighbours() {
 			s.ping(n)
 		}
 	}
-	maps.DeleteFunc(s.shunned, func(_ wire.PeerID, until time.Time) bool { return s.now.After(until) })
+	maps.DeleteFunc(s.shunned, func(_ wire.PeerID, until instant) bool { return s.now > until })
 }

@@ -1,21 +1,32 @@
 package schedule
 
 import (
+	"maps"
+	"math"
 	"slices"
-	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/manifest"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// A seed is the only way in for a new model, so a chunk that has never left it
-// goes before any that has, and those who ask for the latter are soon sent to
-// the peers that got it.
+// A seed is the only way in for a new model, and ranks requesters its own way.
+// A chunk that has never left it goes before any that has. Among equals it
+// favours those who can pass chunks on fastest, and the chat that it is already
+// serving: nobody knows which experts the next layer needs until one chat has
+// the whole of this one, so sharing fairly would hold everybody up.
 const (
 	// repeatS is taken off a requester's score for each copy already sent.
 	repeatS = 20.0
-	// repeatWaitS is how long an ask for chunks already sent may queue.
-	repeatWaitS = 0.4
+	// spreaderS is added for each doubling of its uplink, and pioneerS for each
+	// doubling of the rate at which its chat is being served.
+	spreaderS = 4.0
+	pioneerS  = 4.0
+	// backgroundS is taken off for copying, once that has seedRepairShare.
+	backgroundS     = 50.0
+	seedRepairShare = 0.05
+	// repeatWaitS is how long an ask for chunks already sent may queue before
+	// it is sent to the peers that got them.
+	repeatWaitS = 0.5
 	// firstWaitS is how long any other may, before its asker needs to hear
 	// that the seed is alive.
 	firstWaitS = 15.0
@@ -29,53 +40,58 @@ type ration map[manifest.Ref]*issue
 
 // issue is what a seed has sent of one slice.
 type issue struct {
-	chunks manifest.ChunkSet
-	copies float64
-	to     []wire.Peer // the latest
-	at     time.Time
+	sent [rareHolders]manifest.ChunkSet // at least once, at least twice, ...
+	to   []wire.Peer                    // the latest
+	at   instant
 }
 
-func (s *Scheduler) rations() bool { return !s.SeedOnly && s.Facts.Self().Role == wire.Seed }
+func (s *Scheduler) rations() bool { return s.role == wire.Seed && !s.SeedOnly }
 
-// prefer returns the chunks of an ask that have not been sent yet, or all of
-// them if there are none.
-func (r ration) prefer(a wire.Ask) manifest.ChunkSet {
-	if is := r[a.Ref]; is != nil && !a.Chunks.Minus(is.chunks).Empty() {
-		return a.Chunks.Minus(is.chunks)
+// least returns the chunks of an ask that have been sent least, and how often.
+func (r ration) least(a wire.Ask) (chunks manifest.ChunkSet, times int) {
+	if is := r[a.Ref]; is != nil {
+		for ; times < len(is.sent); times++ {
+			if chunks = a.Chunks.Minus(is.sent[times]); !chunks.Empty() {
+				return chunks, times
+			}
+		}
 	}
-	return a.Chunks
+	return a.Chunks, times
 }
 
-// repeats returns the record of a slice if an ask is wholly for chunks that
-// have been sent.
-func (r ration) repeats(a wire.Ask) *issue {
-	if is := r[a.Ref]; is != nil && a.Chunks.Minus(is.chunks).Empty() {
-		return is
+// rationScore is score, at a seed.
+func (s *Scheduler) rationScore(n *neighbour, a wire.Ask) float64 {
+	_, times := s.ration.least(a)
+	score := s.since(n.waiting) - repeatS*float64(times)
+	switch a.Class {
+	case wire.ClassDemand:
+		score += demandBonusS + pioneerS*math.Log2(1+n.served.rate(s.now, gaugeSpanS)/unknownRate)
+	case wire.ClassPrefetch:
+	case wire.ClassRepair:
+		if !s.repairsBelow(seedRepairShare) {
+			score -= backgroundS
+		}
+	default:
+		score -= 2 * maxUrgencyS
 	}
-	return nil
-}
-
-func (s *Scheduler) repeatPenaltyS(a wire.Ask) float64 {
-	if is := s.ration.repeats(a); is != nil {
-		return repeatS * max(1, is.copies)
-	}
-	return 0
+	// Claims are capped by what the seed itself can send.
+	return score + spreaderS*math.Log2(1+min(s.uplinkOf(n), s.up.peak)/unknownRate)
 }
 
 func (s *Scheduler) recordSent(n *neighbour, a wire.Ask) {
-	if !s.rations() {
-		return
-	}
 	is := s.ration[a.Ref]
 	if is == nil {
 		is = &issue{}
 		s.ration[a.Ref] = is
 	}
-	is.chunks, is.at = is.chunks.Union(a.Chunks), s.now
-	is.copies += float64(a.Chunks.Len()) / float64(s.Facts.Slice(a.Ref).Chunks())
+	for times, again := 0, a.Chunks; times < len(is.sent); times++ {
+		is.sent[times], again = is.sent[times].Union(again), is.sent[times].Intersect(again)
+	}
+	is.at = s.now
 	if !slices.ContainsFunc(is.to, func(p wire.Peer) bool { return p.ID == n.peer.ID }) {
 		is.to = append(is.to[max(0, len(is.to)+1-wire.MaxOthers):], n.peer)
 	}
+	n.served.add(s.now, gaugeSpanS, float64(a.Chunks.Len()))
 }
 
 // expireAsks turns away the asks that have queued at a seed for too long.
@@ -85,20 +101,19 @@ func (s *Scheduler) expireAsks() {
 	}
 	for _, n := range s.requesters {
 		n.queue = slices.DeleteFunc(n.queue, func(q queued) bool {
-			refusal, limitS := &wire.Refuse{Ref: q.Ref, Chunks: q.Chunks, Busy: true}, firstWaitS
-			if is := s.ration.repeats(q.Ask); is != nil {
-				refusal.Others, limitS = slices.Clone(is.to), repeatWaitS
+			waitedS := min(s.since(q.at), s.since(n.waiting))
+			if waitedS < repeatWaitS {
+				return false
 			}
-			expired := min(s.since(q.at), s.since(n.waiting)) > limitS
-			if expired {
-				s.Effects.Send(n.peer.ID, refusal)
+			refusal := &wire.Refuse{Ref: q.Ref, Chunks: q.Chunks, Busy: true}
+			if _, times := s.ration.least(q.Ask); times > 0 {
+				refusal.Others = slices.Clone(s.ration[q.Ref].to)
+			} else if waitedS < firstWaitS {
+				return false
 			}
-			return expired
+			s.Effects.Send(n.peer.ID, refusal)
+			return true
 		})
 	}
-	for ref, is := range s.ration {
-		if s.since(is.at) > rationMemoryS {
-			delete(s.ration, ref)
-		}
-	}
+	maps.DeleteFunc(s.ration, func(_ manifest.Ref, is *issue) bool { return s.since(is.at) > rationMemoryS })
 }

@@ -64,42 +64,45 @@ type Facts interface {
 
 // Config sets a Scheduler up.
 type Config struct {
-	Effects       Effects
-	Facts         Facts
-	Rand          *rand.Rand
-	MaxNeighbours int
+	Effects Effects
+	Facts   Facts
+	Rand    *rand.Rand
 	// SeedOnly makes the node act as the client or server of a plain
 	// download: peers are ignored, and the seed turns nobody away.
 	SeedOnly bool
 }
 
-// How often chores are done. Timers cost a wake-up each, so an idle node keeps
-// a slower beat.
+// How often chores are done. Each costs a wake-up, so the beat is quick only
+// while a chat hangs on a few sources.
 const (
-	busyBeat = 100 * time.Millisecond
-	idleBeat = 5 * time.Second
+	quickBeatS = 0.1
+	beatS      = 0.2
+	idleBeatS  = 5.0
 )
 
 // Scheduler is one node's policy. It is not safe for concurrent use.
 type Scheduler struct {
 	Config
-	now  time.Time // of the event at hand
-	beat time.Time // when chores were last done
+	role  wire.Role
+	epoch time.Time
+	now   instant // of the event at hand
+	beat  instant // when chores were last done
+
+	models     map[manifest.ModelID]*model
+	chunkBytes int // typical of the model last wanted or sent
 
 	neighbours []*neighbour
 	byID       map[wire.PeerID]*neighbour
-	touched    []*neighbour // have room for asks, or a Request to be sent
 	dialling   map[wire.PeerID]bool
-	shunned    map[wire.PeerID]time.Time // not to be dialled or asked until then
+	shunned    map[wire.PeerID]instant // not to be dialled until then, save in need
+	seeds      []wire.Peer             // as last heard of
 
-	models map[manifest.ModelID]*model
-	wants  wantList
-	replan bool // wants or sources have changed since the last plan
-	// offset is how far into a slice this node starts. It is drawn at random, so
-	// that peers who want the same slice get different chunks to trade.
-	offset float64
-	down   downlink
-	turn   turn
+	wants   wantList
+	plan    plan
+	touched []*neighbour // may have room for asks, or a Request to be sent
+	down    downlink
+	turn    turn
+	stake   stake
 
 	requesters []*neighbour // have asks queued here
 	up         uplink
@@ -109,25 +112,27 @@ type Scheduler struct {
 
 // New returns a Scheduler with no neighbours and no wants.
 func New(cfg Config, now time.Time) *Scheduler {
+	role := cfg.Facts.Self().Role
 	return &Scheduler{
 		Config:   cfg,
-		now:      now,
-		beat:     now,
+		role:     role,
+		epoch:    now.Add(-longAgo),
+		now:      instant(longAgo.Seconds()),
+		models:   map[manifest.ModelID]*model{},
 		byID:     map[wire.PeerID]*neighbour{},
 		dialling: map[wire.PeerID]bool{},
-		shunned:  map[wire.PeerID]time.Time{},
-		models:   map[manifest.ModelID]*model{},
+		shunned:  map[wire.PeerID]instant{},
 		wants:    wantList{byRef: map[manifest.Ref]*want{}},
-		offset:   cfg.Rand.Float64(),
-		up:       uplink{window: firstWindow},
+		plan:     plan{offset: cfg.Rand.Float64()},
+		up:       newUplink(role),
 		ration:   ration{},
 	}
 }
 
 // At sets the time of the events that follow.
-func (s *Scheduler) At(now time.Time) {
-	if now.After(s.now) {
-		s.turn.pass(now.Sub(s.now), s.wants.awaited > 0)
+func (s *Scheduler) At(t time.Time) {
+	if now := instant(t.Sub(s.epoch).Seconds()); now > s.now {
+		s.turn.pass(now.since(s.now), s.wants.awaited > 0)
 		s.now = now
 	}
 }
@@ -161,34 +166,34 @@ func (s *Scheduler) Receive(from wire.PeerID, m wire.Message) {
 // Act orders the work that the events so far call for. It returns when it must
 // be called again if nothing else happens.
 func (s *Scheduler) Act() time.Time {
-	if s.now.Sub(s.beat) >= busyBeat {
-		s.beat = s.now
+	// A beat that is nearly due is not worth a wake-up of its own.
+	if s.since(s.beat) > 0.9*min(s.nextBeatS(), beatS) {
+		s.beat, s.plan.stale = s.now, true
 		s.tendNeighbours()
 		s.expireAsks()
 		s.gossip()
-		s.replan = true
 	}
-	if s.replan {
-		s.replan = false
-		s.plan()
+	for i := 0; i < len(s.touched) && !s.plan.stale; i++ {
+		s.fill(s.touched[i])
 	}
-	for _, n := range s.touched {
-		s.fill(n)
+	if s.plan.stale {
+		s.replan()
 	}
 	s.serve()
 	for _, n := range s.touched {
 		s.sendRequest(n)
 	}
 	s.touched = s.touched[:0]
-
-	if len(s.wants.order) > 0 || len(s.requesters) > 0 || s.hasNews() {
-		return s.beat.Add(busyBeat)
-	}
-	return s.beat.Add(idleBeat)
+	return s.time(s.beat + instant(s.nextBeatS()))
 }
 
-func (s *Scheduler) since(t time.Time) float64 { return s.now.Sub(t).Seconds() }
-
-func (s *Scheduler) after(seconds float64) time.Time {
-	return s.now.Add(time.Duration(seconds * float64(time.Second)))
+func (s *Scheduler) nextBeatS() float64 {
+	switch {
+	case s.wants.awaited > 0 && s.wants.order[0].search.holders < enoughHolders, s.wants.awaited > 0 && !s.plan.bulk:
+		return quickBeatS
+	case len(s.wants.order) > 0 || len(s.requesters) > 0 || s.hasNews():
+		return beatS
+	default:
+		return idleBeatS
+	}
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"math"
 	"slices"
-	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/manifest"
 	"github.com/kestrel-commons/kestrel/internal/wire"
@@ -13,11 +12,9 @@ import (
 const (
 	// enoughHolders is how many neighbours must have a slice for it to need
 	// no further sources.
-	enoughHolders = 6
-	// rareHolders is the number of copies in the swarm below which the seed
-	// may be asked for a slice that others have.
-	rareHolders = 4
-	// stalledS without a chunk sends a want to the tracker, the seed and relays.
+	enoughHolders = 10
+	// stalledS without a chunk sends a want to the tracker and the seed, however
+	// many say that they have it.
 	stalledS = 3.0
 	// Lookups for one want come this far apart at first, and twice as far
 	// each time, up to a limit.
@@ -27,22 +24,35 @@ const (
 	maxDials = 32
 )
 
+// The seed's uplink is the only way in for a new model, so it is spared whenever
+// others will do.
+const (
+	// A chat may ask it for a slice with fewer than rareHolders copies in the
+	// swarm, or for an unlikely one whose holders would leave the downlink under
+	// seedBelow full.
+	rareHolders = 4
+	seedBelow   = 0.8
+	// A likely slice may be prefetched from it while fewer than scarceCopies
+	// neighbours have it, and not for seedRestS after a refusal.
+	scarceCopies = 2
+	seedRestS    = 1.0
+)
+
 // search is the hunt for a claimed want's sources.
 type search struct {
 	supply  float64 // by the last survey, the seed apart
 	holders int     // neighbours with all that is missing, the seed apart
 
-	began   time.Time
-	looking bool
-	lookups int // answered
-	retry   time.Time
-	leads   []wire.Source // not yet dialled, best first
-	copies  int           // whole, in the last answer, the seed's apart
+	began   instant
+	looking instant // since when a lookup has been out, or zero
+	lookups int     // that have ended
+	retry   instant
+	leads   []wire.Source // not yet connected, best first
+	copies  int           // promising and whole, in the last answer, the seed's apart
 
-	seeds     []wire.Peer
 	useSeed   bool
-	seedBusy  time.Time // when a seed last said so
-	seedAgain time.Time // not to be asked until then
+	seedBusy  instant // when a seed last said so
+	seedAgain instant // not to be asked until then
 }
 
 // seek finds more sources for the claimed wants that are short of them.
@@ -53,19 +63,23 @@ func (s *Scheduler) seek() {
 			continue
 		}
 		h := &w.search
-		if h.began.IsZero() {
-			h.began = s.now
-		}
-		stalled := min(s.since(h.began), s.since(w.gained)) > stalledS
+		h.began = cmp.Or(h.began, s.now)
+		stalled := s.since(max(h.began, w.gained)) > stalledS
 		short := h.holders < enoughHolders && h.supply < s.supplyWanted(w)
-		if (short || stalled) && !h.looking && !s.now.Before(h.retry) {
-			h.looking = true
+		inNeed := stalled && h.supply < 1
+		if h.useSeed = s.SeedOnly || (s.now >= h.seedAgain && (stalled || (short && s.seedJustified(w)))); h.useSeed {
+			for _, seed := range s.seeds {
+				s.dial(seed, inNeed && h.looking == 0 && s.now >= h.retry)
+			}
+		}
+		if !short && !stalled {
+			continue
+		}
+		s.dialLeads(w, inNeed)
+		if h.looking == 0 && s.now >= h.retry {
+			h.looking = s.now
 			lookups[w.class] = append(lookups[w.class], w.ref)
 		}
-		if short || stalled {
-			s.dialLeads(w, stalled)
-		}
-		s.considerSeed(w, short, stalled)
 	}
 	for class, refs := range lookups {
 		if len(refs) > 0 {
@@ -83,20 +97,14 @@ func (s *Scheduler) supplyWanted(w *want) float64 {
 	return unknownRate / float64(w.class)
 }
 
-// considerSeed decides whether a want may draw on the seed. The seed's uplink
-// is the only way in for a new model, so it is spared whenever others will do.
-func (s *Scheduler) considerSeed(w *want, short, stalled bool) {
-	h := &w.search
-	rare := h.lookups > 0 && h.copies < rareHolders
-	if w.class != wire.ClassDemand {
-		rare = rare && h.copies == 0
-	}
-	h.useSeed = s.SeedOnly || ((rare && short || stalled) && !s.now.Before(h.seedAgain))
-	if !h.useSeed {
-		return
-	}
-	for _, seed := range h.seeds {
-		s.dial(seed, stalled)
+func (s *Scheduler) seedJustified(w *want) bool {
+	switch h := &w.search; {
+	case h.lookups == 0: // a tracker that is this late may be dead
+		return h.looking != 0 && s.since(h.looking) > firstRetryS && w.class == wire.ClassDemand
+	case w.class != wire.ClassDemand:
+		return h.copies == 0
+	default:
+		return h.copies < rareHolders || (!w.likely && !s.plan.bulk && h.supply < seedBelow*s.down.capacity())
 	}
 }
 
@@ -104,6 +112,9 @@ func (s *Scheduler) considerSeed(w *want, short, stalled bool) {
 func (s *Scheduler) seedRefused(w *want, m *wire.Refuse) {
 	h := &w.search
 	h.useSeed, h.seedAgain = false, s.after(firstRetryS)
+	if !w.claimed() {
+		s.plan.seedRests = s.after(seedRestS)
+	}
 	if m.Busy {
 		h.seedBusy = s.now
 	}
@@ -113,7 +124,7 @@ func (s *Scheduler) seedRefused(w *want, m *wire.Refuse) {
 }
 
 // Found takes the answer to a Lookup: the sources of each slice, or nil if no
-// tracker answered.
+// tracker answered. Then the neighbours are asked instead.
 func (s *Scheduler) Found(refs []manifest.Ref, sources [][]wire.Source) {
 	for i, ref := range refs {
 		w := s.wants.byRef[ref]
@@ -122,23 +133,32 @@ func (s *Scheduler) Found(refs []manifest.Ref, sources [][]wire.Source) {
 		}
 		h := &w.search
 		h.retry = s.after(min(math.Ldexp(firstRetryS, min(h.lookups, 8)), lastRetryS))
-		h.looking, h.copies, s.replan = false, 0, true
-		if h.lookups++; i >= len(sources) {
+		h.looking, h.copies, s.plan.stale = 0, 0, true
+		if h.lookups++; i < len(sources) {
+			s.takeSources(w, sources[i])
+		}
+	}
+	for _, n := range s.neighbours {
+		if sources == nil && !n.seed && !s.SeedOnly {
+			s.Effects.Send(n.peer.ID, &wire.Watch{Refs: refs})
+		}
+	}
+}
+
+func (s *Scheduler) takeSources(w *want, sources []wire.Source) {
+	h := &w.search
+	h.leads = nil
+	for _, source := range sources {
+		if s.Facts.IsSeed(source.ID) {
+			s.seeds = append(slices.DeleteFunc(s.seeds, func(p wire.Peer) bool { return p.ID == source.ID }), source.Peer)
 			continue
 		}
-		h.leads, h.seeds = nil, nil
-		for _, source := range sources[i] {
-			if s.Facts.IsSeed(source.ID) {
-				h.seeds = append(h.seeds, source.Peer)
-				continue
-			}
-			if source.Whole && (s.byID[source.ID] != nil || s.Facts.Reaches(source.Peer)) {
-				h.copies++
-			}
-			s.lead(w, source)
+		if source.Whole && s.promising(source.Peer) {
+			h.copies++
 		}
-		slices.SortStableFunc(h.leads, func(a, b wire.Source) int { return cmp.Compare(s.worth(b), s.worth(a)) })
+		s.lead(w, source)
 	}
+	slices.SortStableFunc(h.leads, func(a, b wire.Source) int { return cmp.Compare(s.worth(b), s.worth(a)) })
 }
 
 // lead notes that a peer is said to have some of a want.
@@ -153,21 +173,33 @@ func (s *Scheduler) lead(w *want, source wire.Source) {
 	}
 }
 
+// takeLead removes a peer from the leads.
+func (h *search) takeLead(id wire.PeerID) (lead wire.Source, ok bool) {
+	i := slices.IndexFunc(h.leads, func(l wire.Source) bool { return l.ID == id })
+	if i >= 0 {
+		lead = h.leads[i]
+		h.leads = slices.Delete(h.leads, i, i+1)
+	}
+	return lead, i >= 0
+}
+
 // use makes a neighbour a source of a want.
 func (s *Scheduler) use(n *neighbour, w *want, source wire.Source) {
 	if source.UpBytesPerS > 0 {
-		n.promised = s.promise(source.UpBytesPerS, source.Load)
+		n.upBytesPerS, n.promised = source.UpBytesPerS, s.promise(source.UpBytesPerS, source.Load)
 	}
+	n.barren = 0
+	s.touch(n)
 	switch v := n.viewOrNew(w.model); {
 	case source.Whole:
-		v.holds.add(w.ref.Index)
+		v.gain(w.ref.Index)
 	case !v.holds.has(w.ref.Index):
 		s.Effects.Send(n.peer.ID, &wire.Watch{Refs: []manifest.Ref{w.ref}})
 	}
 }
 
 // worth returns the rate to hope for from a lead. One that is still fetching
-// the slice itself, or needs a punch, may well come to nothing.
+// the slice itself, or is behind a NAT, may well come to nothing.
 func (s *Scheduler) worth(source wire.Source) float64 {
 	worth := s.promise(source.UpBytesPerS, source.Load)
 	if !source.Whole {
@@ -180,28 +212,20 @@ func (s *Scheduler) worth(source wire.Source) float64 {
 }
 
 // dialLeads dials a want's best leads, until they should supply it.
-func (s *Scheduler) dialLeads(w *want, stalled bool) {
-	h := &w.search
-	hope := h.supply
-	h.leads = slices.DeleteFunc(h.leads, func(source wire.Source) bool {
-		if n := s.byID[source.ID]; n != nil {
-			s.use(n, w, source)
-			s.replan = true
-			return true
+func (s *Scheduler) dialLeads(w *want, inNeed bool) {
+	hope, wanted := w.search.supply, s.supplyWanted(w)
+	for _, lead := range w.search.leads {
+		if s.dialling[lead.ID] || (hope < wanted && s.dial(lead.Peer, inNeed)) {
+			hope += s.worth(lead)
 		}
-		if s.dialling[source.ID] || (hope < s.supplyWanted(w) && s.dial(source.Peer, stalled)) {
-			hope += s.worth(source)
-		}
-		return false
-	})
+	}
 }
 
 // adopt hands a new neighbour the wants that it was a lead for.
 func (s *Scheduler) adopt(n *neighbour) {
 	for _, w := range s.wants.order {
-		if i := slices.IndexFunc(w.search.leads, func(l wire.Source) bool { return l.ID == n.peer.ID }); i >= 0 {
-			s.use(n, w, w.search.leads[i])
-			w.search.leads = slices.Delete(w.search.leads, i, i+1)
+		if lead, ok := w.search.takeLead(n.peer.ID); ok {
+			s.use(n, w, lead)
 		}
 	}
 }

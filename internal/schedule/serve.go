@@ -1,9 +1,9 @@
 package schedule
 
 import (
+	"cmp"
 	"math"
 	"slices"
-	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/manifest"
 	"github.com/kestrel-commons/kestrel/internal/wire"
@@ -36,26 +36,31 @@ const (
 
 // requester is a neighbour as one to upload to.
 type requester struct {
-	queue    []queued  // by class, then oldest first
-	waiting  time.Time // since its last batch, or since it began to ask
+	queue    []queued // by class, then oldest first
+	waiting  instant  // since its last batch, or since it began to ask
 	urgencyS float64
+	batch    int   // the most that it takes at once
+	served   meter // chunks, kept by a seed
+
 	hashed   manifest.Ref // the last slice whose hashes it was sent
-	hashedAt time.Time
+	hashedAt instant
 
 	flights  []*flight // oldest first
-	sent     uint64    // chunks
-	acked    uint64    // chunks in flights that have landed
+	landed   instant   // when the last of them did
+	sent     uint64    // chunks in all flights
+	acked    uint64    // chunks in those that have landed
 	reported uint64    // by its last receipt
 	unsent   uint64    // counted as sent, but could not be read
 }
 
 type queued struct {
 	wire.Ask
-	at time.Time
+	at instant
 }
 
 func (s *Scheduler) requested(n *neighbour, r *wire.Request) {
-	n.reported = r.Received
+	n.batch = cmp.Or(r.Batch, mostBatch)
+	n.reported, n.upBytesPerS = r.Received, r.UpBytesPerS
 	s.up.land(s.now, n, r.Full)
 	n.urgencyS = min(float64(r.UrgencyMs)/1000, maxUrgencyS)
 	for _, cancel := range r.Cancels {
@@ -142,14 +147,17 @@ func (s *Scheduler) score(n *neighbour) float64 {
 		return math.Inf(-1)
 	}
 	first := n.queue[0]
-	score := aging*s.since(n.waiting) - s.repeatPenaltyS(first.Ask)
+	if s.rations() {
+		return s.rationScore(n, first.Ask)
+	}
+	score := aging * s.since(n.waiting)
 	switch first.Class {
 	case wire.ClassDemand:
 		return score + n.urgencyS + demandBonusS
 	case wire.ClassPrefetch:
 		return score + n.urgencyS
 	case wire.ClassRepair:
-		if s.repairs.rate(s.now, gaugeSpanS) < repairShare*s.up.rate(s.now) {
+		if s.repairsBelow(repairShare) {
 			return score + maxUrgencyS
 		}
 		return score
@@ -158,12 +166,17 @@ func (s *Scheduler) score(n *neighbour) float64 {
 	}
 }
 
+func (s *Scheduler) repairsBelow(share float64) bool {
+	return s.repairs.rate(s.now, gaugeSpanS) < share*s.up.rate(s.now)
+}
+
 // upload sends one batch of a requester's first ask.
 func (s *Scheduler) upload(n *neighbour) {
 	a := n.queue[0].Ask
-	s.up.chunkBytes = s.Facts.Slice(a.Ref).ChunkBytes
-	most := min(s.up.batch(), max(1, maxBatchBytes/s.up.chunkBytes))
-	a.Chunks = take(s.ration.prefer(a), 0, most)
+	s.chunkBytes = s.models[a.Ref.Model].chunkBytes
+	most := min(s.up.batch(), n.batch, max(1, maxBatchBytes/s.chunkBytes))
+	a.Chunks, _ = s.ration.least(a)
+	a.Chunks = take(a.Chunks, 0, most)
 	n.withdraw(a.Ref, a.Chunks)
 
 	// Asks made before the hashes arrived all wish for them.
@@ -174,10 +187,16 @@ func (s *Scheduler) upload(n *neighbour) {
 	n.sent += uint64(count)
 	n.waiting = s.now
 	s.up.launch(s.now, n, count)
-	if a.Class == wire.ClassRepair {
+	switch a.Class {
+	case wire.ClassDemand, wire.ClassPrefetch:
+		s.stake.earned += count
+	case wire.ClassRepair:
 		s.repairs.add(s.now, gaugeSpanS, float64(count))
+	case wire.ClassExtra:
 	}
-	s.recordSent(n, a)
+	if s.rations() {
+		s.recordSent(n, a)
+	}
 	s.tellInPassing(n)
 	s.Effects.Upload(n.peer.ID, a)
 }

@@ -4,7 +4,7 @@ import (
 	"math"
 	"time"
 
-	"github.com/kestrel-commons/kestrel/internal/manifest"
+	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
 // Cause is what a waiting chat is waiting for.
@@ -42,6 +42,10 @@ const (
 	// shortBonusS is the extra urgency of a chat that lacks little: serving
 	// it first delays the others by little.
 	shortBonusS = 5.0
+	// spareBonusS is the extra urgency of a node with uplink to spare, which
+	// will pass on what it is given. A donor has no other, and claims donorBonusS.
+	spareBonusS = 6.0
+	donorBonusS = 18.0
 )
 
 // turn keeps account of how long the swarm has kept the current chat waiting.
@@ -56,31 +60,37 @@ type turn struct {
 // BeginTurn reports that a chat has started on a reply.
 func (s *Scheduler) BeginTurn() { s.turn.waitedS, s.turn.chunks = 0, 0 }
 
-func (t *turn) pass(d time.Duration, waiting bool) {
+func (t *turn) pass(seconds float64, waiting bool) {
 	if waiting {
-		t.waitedS += d.Seconds()
-		t.waits[t.cause].Time += d
+		t.waitedS += seconds
+		t.waits[t.cause].Time += time.Duration(seconds * float64(time.Second))
 	}
 }
 
-func (t *turn) got(chunks int, of manifest.Slice, waiting bool) {
+func (t *turn) got(chunks, chunkBytes int, waiting bool) {
 	if t.chunks += chunks; waiting {
-		t.waits[t.cause].Bytes += int64(chunks * of.Bytes / of.Chunks())
+		t.waits[t.cause].Bytes += int64(chunks * chunkBytes)
 	}
 }
 
-// urgencyS returns the wait so far beyond what the downlink itself has cost.
-func (s *Scheduler) urgencyS() float64 {
-	if s.wants.awaited == 0 {
-		return 0
+// urgencyS returns the wait so far beyond what the downlink itself has cost,
+// with the bonuses that this node may claim.
+func (s *Scheduler) urgencyS() (urgencyS float64) {
+	if s.hasSpareUplink() {
+		urgencyS = spareBonusS
+		if s.role == wire.Donor {
+			urgencyS = donorBonusS
+		}
 	}
-	urgencyS := max(0, s.turn.waitedS-float64(s.turn.chunks)/s.down.capacity())
+	if s.wants.awaited == 0 {
+		return urgencyS
+	}
 	if math.Mod(s.turn.waitedS, probeEveryS) < probeS {
 		urgencyS += probeBonusS
-	} else if len(s.wants.order) < bulkWants {
+	} else if !s.plan.bulk {
 		urgencyS += shortBonusS
 	}
-	return urgencyS
+	return urgencyS + max(0, s.turn.waitedS-s.down.takesS(s.turn.chunks))
 }
 
 // cause judges by the most urgent want.
@@ -118,15 +128,15 @@ func (s *Scheduler) Stats() Stats {
 	stats := Stats{
 		Neighbours:    len(s.neighbours),
 		AwaitedSlices: s.wants.awaited,
-		DownBytesPerS: int64(s.down.rate(s.now) * float64(s.down.chunkBytes)),
-		UpBytesPerS:   int64(s.up.rate(s.now) * float64(s.up.chunkBytes)),
+		DownBytesPerS: int64(s.down.rate(s.now) * float64(s.chunkBytes)),
+		UpBytesPerS:   int64(s.up.rate(s.now) * float64(s.chunkBytes)),
 		Waits:         s.turn.waits,
 	}
 	for _, n := range s.neighbours {
 		stats.Sources += min(n.pipeline, 1)
 	}
 	for _, w := range s.wants.order {
-		if slice := s.Facts.Slice(w.ref); w.claims[0] > 0 {
+		if slice := s.Facts.Slice(w.ref); w.class == wire.ClassDemand {
 			stats.AwaitedBytes += int64(min(w.missing().Len()*slice.ChunkBytes, slice.Bytes))
 		}
 	}

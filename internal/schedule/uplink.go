@@ -2,58 +2,88 @@ package schedule
 
 import (
 	"slices"
-	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
 const (
-	// queueS is the delay that the uplink is allowed to add to a round trip.
-	// Some is needed to know that the link is full.
-	queueS = 0.15
-	// The window's bounds, in chunks.
-	leastWindow = 2.0
-	firstWindow = 16.0
-	mostWindow  = 4096.0
-	// leastPatienceS is the least time after which a flight that is still out
-	// is put down to its receiver, and stops counting against the window.
-	leastPatienceS = 0.4
+	// A batch takes at most batchS of an uplink, and has at most mostBatch chunks.
+	batchS    = 0.15
+	mostBatch = 8
+
+	// The window holds windowTrips round trips and windowS of the uplink.
+	// What exceeds one round trip lets a faster uplink show itself.
+	windowTrips = 2.0
+	windowS     = 0.1
+	// It holds at least leastBatches, so that one can follow another without a
+	// gap, and firstWindow chunks until the uplink has carried a few times that.
+	leastBatches = 1.5
+	firstWindow  = 16
+
+	// A flight that is still out after this many windows' time is held up at its
+	// receiver, and stops counting so as not to idle this link. At 1 a queue in
+	// the network would never drain. A seed gives up a little throughput for a
+	// shorter queue, since the order in which it serves matters more.
+	peerPatience = 1.05
+	seedPatience = 1.2
+
+	// A flight that takes sluggish times as long as the capacity would explain,
+	// and jitterS more, shows that the capacity has fallen.
+	sluggish = 3.0
+	jitterS  = 0.04
 )
 
-// uplink is one congestion window over all connections. It grows while receipts
-// come back promptly, and shrinks when they are late from a receiver that says
-// its own downlink has room: that delay can only be ours.
+// uplink is one window over all connections, sized by the measured capacity.
+// Judging by delay instead would blame this link for its receivers' queues.
 type uplink struct {
 	gauge
-	chunkBytes int // of the slices last sent
-	window     float64
-	flights    []*flight // that count against the window, oldest first
-	inFlight   int       // chunks in them
-	latencyS   float64   // of receipts that say something about this link
-	blocked    time.Time // when the window last held an ask back
-	shrunk     time.Time
+	patience float64
+	rttS     float64   // typical of the receivers
+	flights  []*flight // oldest first; all that count are here
+	inFlight int       // chunks in those that count
+	blocked  instant   // when the window last held an ask back
+}
+
+func newUplink(role wire.Role) uplink {
+	if role == wire.Seed {
+		return uplink{patience: seedPatience, rttS: unknownRTTS}
+	}
+	return uplink{patience: peerPatience, rttS: unknownRTTS}
 }
 
 // flight is one batch of chunks that has been sent and not acknowledged.
 type flight struct {
-	at      time.Time
+	at      instant
 	chunks  int
-	counted bool
+	counted bool  // against the window
+	after   int64 // chunks that had landed when it set out
+	among   int   // chunks in flight then, its own included
 }
 
-// limited reports whether more is asked of the uplink than it can carry.
-func (u *uplink) limited(now time.Time) bool { return now.Sub(u.blocked) < 3*busyBeat }
+// batchFor returns how many chunks an uplink sends at once. A message costs far
+// more than a chunk in it, but a batch must not hold the link for long.
+func batchFor(uplink float64) int { return int(min(1+uplink*batchS, mostBatch)) }
 
-// batch returns how many chunks to send at once: few enough that several
-// batches are in flight, so that receipts keep coming.
-func (u *uplink) batch() int { return min(max(int(u.window/6), 1), 8) }
+func (u *uplink) batch() int { return batchFor(u.peak) }
+
+// window returns the chunks that may be in flight, and how long they would take.
+func (u *uplink) window() (chunks, seconds float64) {
+	seconds = windowTrips*u.rttS + windowS
+	chunks = max(u.peak*seconds, float64(u.batch())*leastBatches, firstWindow-float64(u.chunks)/4)
+	if u.peak > 0 {
+		seconds = max(seconds, (chunks+float64(u.batch())/2)/u.peak)
+	}
+	return chunks, min(seconds, 4*unackedS)
+}
 
 // open reports whether the window has room for a batch.
-func (u *uplink) open(now time.Time) bool {
-	patienceS := max(leastPatienceS, 2*u.latencyS)
-	for len(u.flights) > 0 && (!u.flights[0].counted || now.Sub(u.flights[0].at).Seconds() > patienceS) {
+func (u *uplink) open(now instant) bool {
+	chunks, seconds := u.window()
+	for len(u.flights) > 0 && (!u.flights[0].counted || now.since(u.flights[0].at) > u.patience*seconds) {
 		u.discount(u.flights[0])
 		u.flights = u.flights[1:]
 	}
-	if float64(u.inFlight+u.batch()) > u.window {
+	if float64(u.inFlight) >= chunks {
 		u.blocked = now
 		return false
 	}
@@ -67,43 +97,37 @@ func (u *uplink) discount(f *flight) {
 	}
 }
 
-func (u *uplink) launch(now time.Time, n *neighbour, chunks int) {
-	f := &flight{at: now, chunks: chunks, counted: true}
+func (u *uplink) launch(now instant, n *neighbour, chunks int) {
+	f := &flight{at: now, chunks: chunks, counted: true, after: u.chunks, among: u.inFlight + chunks}
 	u.flights, n.flights = append(u.flights, f), append(n.flights, f)
 	u.inFlight += chunks
+	u.rttS += (min(n.rttS, 1) - u.rttS) / 8
 }
 
-// land takes a receipt for all that a neighbour has read so far.
-func (u *uplink) land(now time.Time, n *neighbour, full bool) {
+// land takes a neighbour's latest receipt.
+func (u *uplink) land(now instant, n *neighbour, full bool) {
 	for len(n.flights) > 0 && n.acked+uint64(n.flights[0].chunks) <= n.reported+n.unsent {
 		f := n.flights[0]
 		n.flights = slices.Delete(n.flights, 0, 1)
 		n.acked += uint64(f.chunks)
-		u.discount(f)
-		u.add(now, float64(f.chunks))
 		n.traffic.add(now, trafficSpanS, float64(f.chunks))
-		u.adjust(now, f, now.Sub(f.at).Seconds(), n.rttS, full)
+		u.discount(f)
+		u.add(now, max(n.landed, f.at+instant(n.rttS)), f.chunks)
+		n.landed = now
+		if !full { // or the delay may be the receiver's own
+			u.doubt(f, now.since(f.at)-n.rttS)
+		}
 	}
 }
 
-func (u *uplink) adjust(now time.Time, f *flight, latencyS, rttS float64, full bool) {
-	if !full {
-		u.latencyS += (latencyS - u.latencyS) / 8
+// doubt measures the capacity afresh if a flight took far longer than it would
+// explain. A false alarm costs little: the window regrows within a second.
+func (u *uplink) doubt(f *flight, tookS float64) {
+	carried := float64(u.chunks - f.after)
+	if tookS > sluggish*max(carried, float64(f.among))/u.peak+jitterS {
+		u.peak = carried / tookS
+		clear(u.laps[:])
 	}
-	// Over one window of receipts, the window changes by the share that the
-	// delay is off its target.
-	off := (queueS - (latencyS - rttS)) / queueS
-	switch {
-	case off < 0 && !full:
-		u.window = min(u.window, 2*float64(u.inFlight+f.chunks)) + float64(f.chunks)*max(off, -1)/3
-		u.shrunk = now
-	case !u.limited(now):
-	case off > 0:
-		u.window += float64(f.chunks) * off
-	case now.Sub(u.shrunk) > time.Second:
-		u.window += float64(f.chunks) / 4
-	}
-	u.window = min(max(u.window, leastWindow), mostWindow)
 }
 
 // forget takes a departed neighbour's flights out of the window.
@@ -116,5 +140,5 @@ func (u *uplink) forget(n *neighbour) {
 // Load returns the capacity of the uplink as measured so far, and the share of
 // it that is in use.
 func (s *Scheduler) Load() (upBytesPerS int64, load float64) {
-	return int64(s.up.peak * float64(s.up.chunkBytes)), s.up.load(s.now)
+	return int64(s.up.peak * float64(s.chunkBytes)), s.up.load(s.now)
 }

@@ -21,11 +21,12 @@ type want struct {
 	likely bool                     // on the model's prefetch list
 	class  wire.Class               // the most urgent of those
 	rank   int                      // order within the class
+	luck   int                      // breaks ties in a way of this node's own
 
-	opened  bool      // its chunk hashes are here
-	gained  time.Time // when have last grew
-	retried bool      // chunks were lost to a bad or vanished source
-	dueS    float64   // by the last plan: a chunk that takes longer holds it up
+	opened  bool    // its chunk hashes are here
+	gained  instant // when have last grew
+	retried bool    // chunks were lost to a bad or vanished source
+	dueS    float64 // by the last plan: a chunk that takes longer holds it up
 
 	search search
 }
@@ -40,20 +41,50 @@ func (w *want) claimed() bool { return w.claims != [len(w.claims)]int{} }
 // wantList holds the wants, most urgent first once sorted.
 type wantList struct {
 	order    []*want
+	begun    []*want // those with some chunks
 	byRef    map[manifest.Ref]*want
+	awaited  int     // wants that a chat is waiting for
+	ranks    int     // ranks given out
+	grown    instant // when a want last joined a class
+	sorted   instant
 	unsorted bool
-	awaited  int // wants that a chat is waiting for
-	ranks    int // ranks given out
 }
 
-func (l *wantList) sort() {
-	if l.unsorted {
-		l.unsorted = false
-		slices.SortFunc(l.order, func(a, b *want) int {
-			return cmp.Or(cmp.Compare(a.class, b.class), cmp.Compare(a.rank, b.rank))
-		})
+const (
+	// resortS is how often likely wants are ranked again by rarity.
+	resortS = 0.5
+	// A slice that commonCopies neighbours have is as common as any.
+	commonCopies = 8
+	luckRange    = 1 << 16
+)
+
+// sortWants orders claimed wants by age, and likely ones so as to finish what
+// is begun and then to fetch what the fewest neighbours have.
+func (s *Scheduler) sortWants() {
+	l := &s.wants
+	if !l.unsorted && s.since(l.sorted) < resortS {
+		return
 	}
+	l.unsorted, l.sorted = false, s.now
+	for _, w := range l.order {
+		switch {
+		case w.claimed():
+		case w.have.Empty():
+			w.rank = min(w.copies(), commonCopies)*luckRange + w.luck
+		default:
+			w.rank = -w.have.Len()
+		}
+	}
+	slices.SortFunc(l.order, func(a, b *want) int {
+		if a.class != b.class {
+			return cmp.Compare(a.class, b.class)
+		}
+		return cmp.Compare(a.rank, b.rank)
+	})
 }
+
+// copies returns how many neighbours are known to have the whole slice.
+func (w *want) copies() int { return int(w.model.copies[w.ref.Index]) }
 
 // Want starts to fetch a slice, and reports whether it is missing. If so, the
 // claim lasts until the slice is Gained, or until a matching call of Unwant.
@@ -74,17 +105,18 @@ func (s *Scheduler) Unwant(ref manifest.Ref, class wire.Class) {
 	}
 }
 
-// Prefetch replaces the list of a model's slices that are worth fetching, in
-// the order given, when the downlink has nothing better to do.
+// Prefetch replaces the list of a model's slices that are worth fetching when
+// the downlink has nothing better to do.
 func (s *Scheduler) Prefetch(id manifest.ModelID, indexes []uint32) {
+	if m := s.models[id]; m != nil && len(indexes) == 0 && m.listed {
+		s.stake, m.listed = stake{}, false
+	}
 	var listed bitset
 	for _, index := range indexes {
 		listed.add(index)
 		if w := s.wantFor(manifest.Ref{Model: id, Index: index}); w != nil {
-			w.likely = true
-			if s.classify(w); !w.claimed() {
-				s.rankLast(w)
-			}
+			w.likely, w.model.listed = true, true
+			s.classify(w)
 		}
 	}
 	for _, w := range slices.Clone(s.wants.order) {
@@ -128,7 +160,7 @@ func (s *Scheduler) Lost(ref manifest.Ref, left manifest.ChunkSet) {
 		m.held.remove(ref.Index)
 	}
 	if w := s.wants.byRef[ref]; w != nil && !w.have.Minus(left).Empty() {
-		w.have, w.retried, s.replan = w.have.Intersect(left), true, true
+		w.have, w.retried, s.plan.stale = w.have.Intersect(left), true, true
 	}
 }
 
@@ -142,7 +174,7 @@ func (s *Scheduler) wantFor(ref manifest.Ref) *want {
 	if m == nil || s.Facts.Has(ref) {
 		return nil
 	}
-	w := &want{ref: ref, model: m, all: s.allChunks(ref), class: unclassed}
+	w := &want{ref: ref, model: m, all: s.allChunks(ref), class: unclassed, luck: s.Rand.IntN(luckRange)}
 	s.wants.byRef[ref] = w
 	s.wants.order = append(s.wants.order, w)
 	return w
@@ -181,7 +213,8 @@ func (s *Scheduler) setClass(w *want, class wire.Class) {
 
 func (s *Scheduler) rankLast(w *want) {
 	s.wants.ranks++
-	w.rank, s.wants.unsorted, s.replan = s.wants.ranks, true, true
+	s.wants.grown = s.now
+	w.rank, s.wants.unsorted, s.plan.stale = s.wants.ranks, true, true
 }
 
 func (s *Scheduler) drop(w *want) {
@@ -189,6 +222,7 @@ func (s *Scheduler) drop(w *want) {
 	s.setClass(w, unclassed)
 	delete(s.wants.byRef, w.ref)
 	s.wants.order = without(s.wants.order, w)
+	s.wants.begun = without(s.wants.begun, w)
 	s.Effects.Forget(w.ref)
 }
 
@@ -196,6 +230,9 @@ func (s *Scheduler) drop(w *want) {
 func (s *Scheduler) gain(w *want, chunks manifest.ChunkSet) {
 	if chunks = chunks.Intersect(w.missing()); !chunks.Empty() {
 		s.cancel(w, chunks)
+		if !slices.Contains(s.wants.begun, w) {
+			s.wants.begun = append(s.wants.begun, w)
+		}
 		w.have = w.have.Union(chunks)
 		w.gained, w.model.changed = s.now, s.now
 	}
@@ -204,14 +241,10 @@ func (s *Scheduler) gain(w *want, chunks manifest.ChunkSet) {
 // Progress returns when a want last moved on: a chunk of it was verified, or
 // the operator's seed said that it has the slice but is busy.
 func (s *Scheduler) Progress(ref manifest.Ref) time.Time {
-	w := s.wants.byRef[ref]
-	if w == nil {
-		return s.now
+	if w := s.wants.byRef[ref]; w != nil {
+		return s.time(max(w.gained, w.search.seedBusy))
 	}
-	if w.search.seedBusy.After(w.gained) {
-		return w.search.seedBusy
-	}
-	return w.gained
+	return s.time(s.now)
 }
 
 func (s *Scheduler) allChunks(ref manifest.Ref) manifest.ChunkSet {

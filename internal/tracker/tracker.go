@@ -51,6 +51,7 @@ type Tracker struct {
 	networks map[netip.Prefix]*allowance
 	state    *wire.State // replaced, never changed
 	catchUp  catchUp
+	rushes   rushes
 	auditor  auditor
 	atRest   bool
 	sought   time.Time // when peers were last asked for missing manifests
@@ -76,6 +77,7 @@ func New(cfg Config) *Tracker {
 		networks: make(map[netip.Prefix]*allowance),
 		state:    new(wire.State),
 		catchUp:  newCatchUp(cfg.NewSwarm, time.Now()),
+		rushes:   rushes{},
 		auditor:  auditor{records: make(map[wire.PeerID]*record)},
 	}
 }
@@ -162,7 +164,11 @@ func (t *Tracker) plan(now time.Time) {
 		}
 		m.Evict = append(m.Evict, e)
 	}
+	rush := t.newsOfRushes(now)
 	for _, p := range t.index.Donors() {
+		if len(rush) > 0 && p.Standing == wire.Keeping && p.Following {
+			to(p).Rush = rush
+		}
 		if s := t.sessions[p.ID]; p.Standing == wire.Leaving && p.Following && !s.released && !placement.Needed(t.index, p) {
 			s.released, to(p).Release = true, true
 		}

@@ -102,11 +102,13 @@ func (m *Have) fields(c *codec) {
 // Request asks for chunks, takes earlier asks back, and acknowledges what has
 // arrived. Any of the three may be all that it does.
 type Request struct {
-	Received  uint64 // chunks read from this stream so far, good or not
-	UrgencyMs int    // how long the swarm has kept the sender's chat waiting
-	Full      bool   // the sender's downlink is, so delays may be its own
-	Cancels   []Ask  // applied before Asks
-	Asks      []Ask
+	Received    uint64 // chunks read from this stream so far, good or not
+	UrgencyMs   int    // how long the swarm has kept the sender's chat waiting
+	UpBytesPerS int64  // as in Source
+	Batch       int    // the most chunks to send at once; zero for no limit
+	Full        bool   // the sender's downlink is, so delays may be its own
+	Cancels     []Ask  // applied before Asks
+	Asks        []Ask
 }
 
 // Ask names some chunks of a slice.
@@ -123,6 +125,8 @@ func (*Request) Kind() Kind { return KindRequest }
 func (m *Request) fields(c *codec) {
 	number(c, &m.Received)
 	number(c, &m.UrgencyMs)
+	number(c, &m.UpBytesPerS)
+	bounded(c, &m.Batch, manifest.MaxChunks)
 	c.bool(&m.Full)
 	list(c, &m.Cancels, MaxAsks, (*codec).ask)
 	list(c, &m.Asks, MaxAsks, (*codec).ask)

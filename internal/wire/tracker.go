@@ -142,6 +142,7 @@ func (m *Report) fields(c *codec) {
 type Orders struct {
 	Fetch   []Assignment
 	Evict   []Eviction
+	Rush    []Rush
 	Recheck bool // it failed an audit, and should check its disk
 	Release bool // it is leaving, and no slice needs it to stay
 }
@@ -151,6 +152,17 @@ type Assignment struct {
 	Ref   manifest.Ref
 	Class Class
 }
+
+// Rush assigns a donor as many of some slices as its idle uplink can put to use:
+// a crowd wants them faster than their holders can send them. It replaces the
+// last Rush for the model, and lapses after RushLife.
+type Rush struct {
+	Model   manifest.ModelID
+	Indexes []uint32
+}
+
+// RushLife is how long a Rush stands unless it is repeated.
+const RushLife = 30 * time.Second
 
 // Eviction suggests that a donor delete a slice, if enough of the witnesses
 // prove their copies to it.
@@ -173,6 +185,10 @@ func (m *Orders) fields(c *codec) {
 	})
 	c.bool(&m.Recheck)
 	c.bool(&m.Release)
+	list(c, &m.Rush, MaxModels, func(c *codec, r *Rush) {
+		c.model(&r.Model)
+		c.indexes(&r.Indexes)
+	})
 }
 
 // Challenge opens a stream of the proof protocol, on which a tracker audits a

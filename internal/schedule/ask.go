@@ -1,0 +1,179 @@
+package schedule
+
+import (
+	"math"
+
+	"github.com/kestrel-commons/kestrel/internal/manifest"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+const (
+	// A source that refuses is rested for firstRestS, four times as long for
+	// each further let-down, and is dropped at mostLetDowns.
+	firstRestS   = 0.2
+	mostLetDowns = 4
+)
+
+// ask is a standing ask for some chunks.
+type ask struct {
+	want   *want
+	chunks manifest.ChunkSet
+	at     instant
+}
+
+// ask asks a source for chunks that nobody has been asked for.
+func (s *Scheduler) ask(n *neighbour, w *want, chunks manifest.ChunkSet) {
+	if n.pipeline == 0 {
+		s.wake(n)
+	}
+	count := chunks.Len()
+	n.asks = append(n.asks, ask{w, chunks, s.now})
+	n.pipeline += count
+	n.ordered += uint64(count)
+	s.down.pipeline += count
+	s.down.fresh += count
+	w.asked = w.asked.Union(chunks)
+	n.request.Asks = append(n.request.Asks, wire.Ask{Ref: w.ref, Chunks: chunks, Class: w.class, Hashes: !w.opened})
+	s.touch(n)
+}
+
+// settle forgets that a source was asked for these chunks, and returns the ones
+// that it was.
+func (s *Scheduler) settle(n *neighbour, w *want, chunks manifest.ChunkSet) (settled manifest.ChunkSet) {
+	kept := n.asks[:0]
+	for _, a := range n.asks {
+		if a.want == w {
+			done := a.chunks.Intersect(chunks)
+			if s.down.isFresh(a) {
+				s.down.fresh -= done.Len()
+			}
+			settled, a.chunks = settled.Union(done), a.chunks.Minus(done)
+		}
+		if !a.chunks.Empty() {
+			kept = append(kept, a)
+		}
+	}
+	clear(n.asks[len(kept):])
+	n.asks = kept
+	n.pipeline -= settled.Len()
+	s.down.pipeline -= settled.Len()
+	w.asked = w.asked.Minus(settled)
+	return settled
+}
+
+// takeBack cancels one source's asks for these chunks.
+func (s *Scheduler) takeBack(n *neighbour, w *want, chunks manifest.ChunkSet) {
+	taken := s.settle(n, w, chunks)
+	if taken.Empty() {
+		return
+	}
+	// Cancels are applied before asks, so an ask not yet sent must shrink.
+	for i := range n.request.Asks {
+		if a := &n.request.Asks[i]; a.Ref == w.ref {
+			a.Chunks = a.Chunks.Minus(taken)
+		}
+	}
+	n.request.Cancels = append(n.request.Cancels, wire.Ask{Ref: w.ref, Chunks: taken})
+	n.cancelled = s.now
+	s.touch(n)
+}
+
+// cancel cancels all asks for these chunks.
+func (s *Scheduler) cancel(w *want, chunks manifest.ChunkSet) {
+	for _, n := range s.neighbours {
+		if w.asked.Intersect(chunks).Empty() {
+			return
+		}
+		if n.pipeline > 0 {
+			s.takeBack(n, w, chunks)
+		}
+	}
+}
+
+func (s *Scheduler) touch(n *neighbour) {
+	if !n.touched {
+		n.touched = true
+		s.touched = append(s.touched, n)
+	}
+}
+
+// sendRequest sends what has been gathered for a source, if anything.
+func (s *Scheduler) sendRequest(n *neighbour) {
+	asks, cancels := n.request.Asks, n.request.Cancels
+	n.request, n.touched = wire.Request{}, false
+	for !n.gone && (n.unacked || len(asks)+len(cancels) > 0) {
+		r := &wire.Request{Received: n.received, UrgencyMs: int(1000 * s.urgencyS()), Full: s.down.full(s.now)}
+		if r.UpBytesPerS, _ = s.Load(); !s.plan.bulk {
+			r.Batch = s.batch(n)
+		}
+		if r.Cancels, cancels = split(cancels, wire.MaxAsks); len(cancels) == 0 {
+			r.Asks, asks = split(asks, wire.MaxAsks)
+		}
+		n.unacked = false
+		s.tellInPassing(n)
+		s.Effects.Send(n.peer.ID, r)
+	}
+}
+
+func split[T any](list []T, most int) (head, rest []T) {
+	most = min(most, len(list))
+	return list[:most], list[most:]
+}
+
+// Owes reports whether a neighbour has been asked for that many chunks more than
+// it has sent. Cancelled asks count, since the chunks may have been on their way.
+func (s *Scheduler) Owes(id wire.PeerID, chunks int) bool {
+	n := s.byID[id]
+	return n != nil && n.received+uint64(chunks) <= n.ordered
+}
+
+// Arrived reports chunks from a neighbour. They are kept if they were verified
+// and stored, which they are not if nobody wants them any more.
+func (s *Scheduler) Arrived(from wire.PeerID, ref manifest.Ref, chunks manifest.ChunkSet, kept bool) {
+	count, w := chunks.Len(), s.wants.byRef[ref]
+	if n := s.byID[from]; n != nil {
+		s.down.add(s.now, n.sending, count)
+		if n.pipeline > 0 {
+			s.pace(n, float64(count))
+		}
+		if w != nil {
+			s.settle(n, w, chunks)
+		}
+		n.received += uint64(count)
+		n.traffic.add(s.now, trafficSpanS, float64(count))
+		n.heard, n.sending, n.unacked, n.letDowns = s.now, s.now, true, 0
+		s.touch(n)
+	}
+	if w != nil && kept {
+		news := chunks.Intersect(w.missing()).Len()
+		s.turn.got(news, w.model.chunkBytes, s.wants.awaited > 0)
+		if !w.claimed() {
+			s.stake.spent += news
+		}
+		s.gain(w, chunks)
+	}
+}
+
+// refused takes a source's word that some chunks will not come.
+func (s *Scheduler) refused(n *neighbour, m *wire.Refuse) {
+	w := s.wants.byRef[m.Ref]
+	if w == nil || s.settle(n, w, m.Chunks).Empty() {
+		return
+	}
+	s.stir()
+	if n.seed {
+		s.seedRefused(w, m)
+		return
+	}
+	if v := n.view(w.model); v != nil && !m.Busy {
+		v.lose(m.Ref.Index)
+	}
+	// One refusal may be stale news; a peer that only ever refuses is useless.
+	if s.now >= n.resting {
+		n.resting = s.after(math.Ldexp(firstRestS, 2*n.letDowns))
+		if n.letDowns++; n.letDowns >= mostLetDowns {
+			s.hangUp(n)
+			s.shun(n.peer.ID, uselessS)
+		}
+	}
+}
