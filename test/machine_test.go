@@ -89,7 +89,10 @@ type daemon struct {
 
 func (m *machine) daemon(args ...string) *daemon {
 	m.t.Helper()
-	d := &daemon{process: m.begin(append(args, "--json")...), on: m}
+	cmd := exec.Command(kestrel, append(args, "--json", "--tethered")...)
+	_, err := cmd.StdinPipe() // which ends it even if the test binary crashes
+	check(m.t, err)
+	d := &daemon{process: m.spawn(cmd), on: m}
 	check(m.t, json.Unmarshal([]byte(d.firstLine()), d))
 	return d
 }
