@@ -40,6 +40,7 @@ func (x effects) Forget(ref manifest.Ref) {
 
 func (x effects) Dial(p wire.Peer, allowRelay bool) {
 	x.background(dialTimeout, func(ctx context.Context) {
+		allowRelay := allowRelay && (x.cfg.AllowsCircuit == nil || x.cfg.AllowsCircuit(p.ID))
 		conn, err := x.cfg.Host.Dial(ctx, p, network.Exchange, network.DialOptions{AllowRelay: allowRelay})
 		if err != nil {
 			x.cfg.Log.Debug("dial failed", "peer", p.ID, "err", err)

@@ -44,6 +44,9 @@ type Config struct {
 	Reader    store.Reader // what is served
 	Store     *store.Store // where fetched slices go; nil for a seed
 
+	// AllowsCircuit, if set, may forbid reaching a peer through a tracker.
+	AllowsCircuit func(wire.PeerID) bool
+
 	// Up and Down cap the bytes of weights a second. Nil is no cap.
 	Up, Down *rate.Limiter
 	// Patience replaces DefaultPatience.

@@ -16,8 +16,6 @@ const (
 	// What one peer may send. A chat that opens all its neighbours at once stays within it.
 	messagesPerS  = 50
 	messagesBurst = 400
-
-	helpersNamed = 2 // relays in a Reply, and witnesses in a Verdict
 )
 
 // A broker is a tracker's side of every rendezvous. It remembers nothing about
@@ -122,9 +120,6 @@ func (b *broker) passCall(from *member, call *wire.Call) {
 	switch {
 	case to == nil || to == from, call.Way == wire.WayPunch && !(from.udp && to.udp):
 		from.send(&wire.Reply{Token: call.Token, Peer: call.Peer})
-	case call.Way == wire.WayRelay:
-		relays := b.sample(func(m *member) bool { return m.registered.Relays && m != from && m != to })
-		from.send(&wire.Reply{Token: call.Token, Peer: call.Peer, Accepted: true, Relays: relays})
 	case call.Way == wire.WayPunch:
 		to.send(&wire.Call{Token: call.Token, Peer: from.id, Way: call.Way, Addr: from.from})
 	default:
@@ -135,7 +130,7 @@ func (b *broker) passCall(from *member, call *wire.Call) {
 func (b *broker) passReply(from *member, r *wire.Reply) {
 	passed := &wire.Reply{Token: r.Token, Peer: from.id, Accepted: r.Accepted, Addr: from.from}
 	if r.Peer == b.host.id {
-		b.host.calls.replied(wire.Peer{}, passed)
+		b.host.calls.replied(b.host.id, passed)
 	} else if lines, err := b.lineTo(r.Peer); err == nil {
 		lines[0].send(passed)
 	}
@@ -151,14 +146,14 @@ func (b *broker) lineTo(id wire.PeerID) ([]*line, error) {
 	return nil, errDeclined
 }
 
-// sample draws a few dialable members that fit. The lock must be held.
-func (b *broker) sample(fits func(*member) bool) []wire.Peer {
+// witnesses draws a few members that can be dialled over UDP. The lock must be held.
+func (b *broker) witnesses() []wire.Peer {
 	const mostLooks = 32
 	var peers []wire.Peer
 	n := len(b.dialable)
 	start := rand.IntN(max(n, 1))
-	for i := 0; i < min(n, mostLooks) && len(peers) < helpersNamed; i++ {
-		if m := b.dialable[(start+i)%n]; fits(m) {
+	for i := 0; i < min(n, mostLooks) && len(peers) < wire.MaxMirrors; i++ {
+		if m := b.dialable[(start+i)%n]; m.udp {
 			addrs := []string{m.dialAddr().String()}
 			peers = append(peers, wire.Peer{ID: m.id, Role: m.registered.Role, Reach: wire.ReachDialable, Addrs: addrs})
 		}

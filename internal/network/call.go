@@ -48,7 +48,7 @@ func (h *Host) call(ctx context.Context, to wire.PeerID, way wire.Way) (*pipe, r
 			}
 			p.abort()
 		case r := <-c.replies:
-			if r.Accepted && way != wire.WayReverse {
+			if r.Accepted && way == wire.WayPunch {
 				return nil, r, nil
 			}
 		case <-ctx.Done():
@@ -87,7 +87,7 @@ func (h *Host) punch(ctx context.Context, to wire.PeerID) (*pipe, error) {
 	limited, cancel := context.WithTimeout(ctx, punchTimeout)
 	defer cancel()
 	var p *pipe
-	if err = h.edge.Connect(limited, Attempt{Remote: to, Path: Punched, Via: r.via.ID, RoundTrips: 1}); err == nil {
+	if err = h.edge.Connect(limited, Attempt{Remote: to, Path: Punched, Via: r.via, RoundTrips: 1}); err == nil {
 		p, err = h.sockets.dialQUIC(limited, to, r.Addr)
 	}
 	if err != nil && ctx.Err() == nil {
@@ -101,7 +101,7 @@ func (h *Host) punch(ctx context.Context, to wire.PeerID) (*pipe, error) {
 // answer takes up a call that came through a tracker. It does not block.
 func (h *Host) answer(tracker wire.Peer, l *line, m *wire.Call) {
 	isNew, room := true, false
-	if !h.isFull(m.Peer) && m.Way != wire.WayRelay {
+	if !h.isFull(m.Peer) {
 		isNew, room = h.calls.takeUp(m.Token)
 	}
 	switch {

@@ -8,40 +8,36 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// A circuit joins two peers through a relay that both can connect to:
+// A circuit is the last resort. It joins two peers through a tracker:
 //
-//	caller --- circuitHop ---> relay --- circuitStop ---> target
-//	   '------------------- TLS, end to end -----------------'
+//	caller --- circuitHop ---> tracker --- circuitStop ---> target
+//	   '-------------------- TLS, end to end ------------------'
 //
-// The relay gets to the target by a reverse call, so nobody holds a reservation or
-// an idle connection. It is told only the target's id, and the trackers put it
-// through only to their own members, so it is no use as a proxy to anything else.
+// The tracker gets to the target by a reverse call, so nobody holds a reservation or
+// an idle connection. It is told only the target's id, and calls only its own members,
+// so it is no use as a proxy to anything else.
 
 const (
-	// relayWait is each relay's head start over the next. It is generous, because
-	// the last of them is a tracker.
+	// relayWait is each tracker's head start over the next.
 	relayWait = 2 * time.Second
 
-	circuitTimeout = 2*relayWait + 2*dialTimeout
+	circuitTimeout = relayWait + 2*dialTimeout
 )
 
-// dialCircuit gets a pipe to a peer through a volunteer, or failing that a tracker.
+// dialCircuit gets a pipe to a peer through any tracker that we have a rendezvous with.
 func (h *Host) dialCircuit(ctx context.Context, to wire.PeerID) (*pipe, error) {
-	if h.broker != nil {
-		return nil, ErrNoPath // whom a tracker cannot call, no relay can
-	}
 	ctx, cancel := context.WithTimeout(ctx, circuitTimeout)
 	defer cancel()
-	_, r, err := h.call(ctx, to, wire.WayRelay)
-	if err != nil {
-		return nil, err
-	}
 	var tries []try
-	for _, relay := range append(r.Relays, r.via) {
-		tries = append(tries, try{relayWait, func(ctx context.Context) (*pipe, error) {
-			return h.dialThrough(ctx, relay, to)
-		}})
+	h.mu.Lock()
+	for _, s := range h.sessions { // in no fixed order, which spreads the load
+		if s.line != nil {
+			tries = append(tries, try{relayWait, func(ctx context.Context) (*pipe, error) {
+				return h.dialThrough(ctx, s.tracker, to)
+			}})
+		}
 	}
+	h.mu.Unlock()
 	return first(ctx, tries...)
 }
 

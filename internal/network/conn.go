@@ -17,6 +17,7 @@ const (
 	Exchange   Protocol = 1 + iota // slices, between neighbours
 	Tracker                        // a peer's reports and questions
 	Proof                          // audits, and proofs before an eviction
+	Errand                         // asks a volunteer to fetch a slice
 	Rendezvous                     // this package's own signalling
 	mirror                         // asks where the caller's packets come from
 
@@ -34,7 +35,7 @@ const (
 	Direct Path = iota
 	Reverse
 	Punched
-	Relayed
+	Relayed // a circuit through a tracker
 )
 
 func (p Path) String() string { return [...]string{"direct", "reverse", "punched", "relayed"}[p] }
@@ -53,7 +54,7 @@ type Conn interface {
 	Remote() wire.PeerID
 	Path() Path
 	// Addr is the address that the peer's packets come from: on a circuit, the
-	// relay's. Subnet is the network around it that one owner is likely to hold.
+	// tracker's. Subnet is the network around it that one owner is likely to hold.
 	Addr() netip.Addr
 	Subnet() netip.Prefix
 }

@@ -34,7 +34,7 @@ var ErrNoPath = errors.New("no path")
 
 // DialOptions adjust one Dial.
 type DialOptions struct {
-	AllowRelay bool // use a relay if there is no other path
+	AllowRelay bool // use a circuit through a tracker if there is no other path
 }
 
 // Dial makes a new connection to a peer. That it succeeds proves that the peer is

@@ -40,9 +40,6 @@ func TestEachPairGetsItsBestPath(t *testing.T) {
 		}
 	}
 	for _, tracker := range trackers {
-		if n := tracker.RelayedBytes(); n != 0 {
-			t.Errorf("a tracker relayed %d bytes although volunteers could", n)
-		}
 		dial(t, tracker, hosts[2].Self(), Reverse) // as for an audit
 	}
 }

@@ -70,7 +70,7 @@ func (b *broker) pronounce(ctx context.Context, m *member, addr netip.AddrPort, 
 	b.setDialable(m, dialable)
 	v := &wire.Verdict{Dialable: dialable, Addr: addr}
 	if !dialable {
-		v.Witnesses = b.sample(func(w *member) bool { return w.udp })
+		v.Witnesses = b.witnesses()
 	}
 	m.send(v)
 }

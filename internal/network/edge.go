@@ -31,7 +31,7 @@ type Edge interface {
 type Attempt struct {
 	Remote     wire.PeerID
 	Path       Path        // Direct, Punched, or Relayed for the handshake between a circuit's ends
-	Via        wire.PeerID // the tracker that arranged a punch, or the relay
+	Via        wire.PeerID // the tracker that arranged a punch, or carries a circuit
 	RoundTrips int         // until the dialler may send: 2 for TCP and TLS, 1 for QUIC or inside a circuit
 }
 

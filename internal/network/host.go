@@ -10,7 +10,7 @@
 //	Direct    dial the peer                                       dial.go
 //	Reverse   ask it, through a tracker, to dial us               call.go
 //	Punched   ask it to send to us while we send to it            call.go
-//	Relayed   a circuit through a volunteer, or else a tracker    circuit.go
+//	Relayed   a circuit through a tracker, if the caller allows   circuit.go
 //
 // Each peer keeps a rendezvous with each tracker (session.go), whose broker
 // (broker.go) tells it whether it can be dialled and puts its calls through.
@@ -49,9 +49,9 @@ type Config struct {
 	// default suits the role.
 	MaxConns int
 
-	NoRelay bool // decline to relay for others
-	// RelayBytesPerS caps what is relayed. By default only a tracker has a cap.
+	// A tracker carries circuits at up to RelayBytesPerS, which has a default, unless NoRelay is set.
 	RelayBytesPerS int64
+	NoRelay        bool
 
 	Edge Edge
 	Log  *slog.Logger
@@ -109,15 +109,11 @@ func New(cfg Config) (*Host, error) {
 	h.port = h.sockets.addr.Port()
 	h.self = h.firstSelf(len(cfg.Trackers) > 0)
 
-	switch {
-	case cfg.NoRelay || cfg.Role == wire.Seed: // the seed's uplink is the scarcest of all
-	case cfg.Role == wire.Tracker:
-		h.relay = newRelay(trackerCircuits, cmp.Or(cfg.RelayBytesPerS, trackerRelayBytesPerS))
-	default:
-		h.relay = newRelay(volunteerCircuits, cfg.RelayBytesPerS)
-	}
 	if cfg.Role == wire.Tracker {
 		h.broker = newBroker(h)
+		if !cfg.NoRelay {
+			h.relay = newRelay(cmp.Or(cfg.RelayBytesPerS, trackerRelayBytesPerS))
+		}
 	} else if h.sockets.addr.Addr().IsUnspecified() {
 		h.spawn(h.watchInterfaces)
 	}

@@ -201,8 +201,8 @@ func FuzzBroker(f *testing.F) {
 	defer tracker.Close()
 	id := wire.PeerID{1}
 	for _, m := range []wire.Message{
-		&wire.Register{Relays: true}, &wire.KeepAlive{}, &wire.Chunks{Count: 1, Data: []byte{1}},
-		&wire.Call{Peer: id, Way: wire.WayRelay}, &wire.Reply{Peer: tracker.id}, &wire.Reply{Peer: id},
+		&wire.Register{Port: 1}, &wire.KeepAlive{}, &wire.Chunks{Count: 1, Data: []byte{1}},
+		&wire.Call{Peer: id, Way: wire.WayPunch}, &wire.Reply{Peer: tracker.id}, &wire.Reply{Peer: id},
 	} {
 		f.Add(wire.Append(nil, m))
 	}

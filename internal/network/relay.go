@@ -13,21 +13,18 @@ import (
 )
 
 const (
-	// The most circuits that a relay carries at once.
-	volunteerCircuits = 16
-	trackerCircuits   = 1000
+	maxCircuits = 1000
 
-	// circuitIdle is how long a circuit may carry nothing before it is closed.
-	circuitIdle = 2 * time.Minute
+	// circuitLife ends a circuit that may no longer be needed. If it is, it is dialled again.
+	circuitLife = 2 * time.Minute
 
 	// relayBytes is how much one circuit passes on before the next has its turn.
 	relayBytes = 16 << 10
 )
 
-// A relay carries other peers' circuits, within a cap. Its callers' addresses take
+// A relay carries a tracker's circuits, within a cap. Its callers' addresses take
 // turns at the cap, so that opening more circuits wins no more of it.
 type relay struct {
-	most    int
 	limiter *rate.Limiter
 	relayed atomic.Int64
 
@@ -42,15 +39,11 @@ type relayUser struct {
 	turn     chan struct{} // full while one of them waits at the cap
 }
 
-func newRelay(most int, bytesPerS int64) *relay {
-	limit := rate.Inf
-	if bytesPerS > 0 {
-		limit = rate.Limit(bytesPerS)
-	}
-	return &relay{most: most, limiter: rate.NewLimiter(limit, 4*relayBytes), users: make(map[netip.Prefix]*relayUser)}
+func newRelay(bytesPerS int64) *relay {
+	return &relay{limiter: rate.NewLimiter(rate.Limit(bytesPerS), 4*relayBytes), users: make(map[netip.Prefix]*relayUser)}
 }
 
-// RelayedBytes returns how much the Host has passed on for others.
+// RelayedBytes returns how much a tracker has passed on in circuits.
 func (h *Host) RelayedBytes() int64 {
 	if h.relay == nil {
 		return 0
@@ -74,15 +67,15 @@ func (h *Host) serveHop(caller *pipe, target wire.PeerID) {
 	if err != nil || callee.open(opening{Protocol: circuitStop}) != nil {
 		return
 	}
-	idle := time.AfterFunc(circuitIdle, caller.abort)
-	defer idle.Stop()
+	deadline := time.Now().Add(circuitLife)
+	_, _ = caller.SetDeadline(deadline), callee.SetDeadline(deadline) // if either is broken, copy finds out
 	var both sync.WaitGroup
-	both.Go(func() { h.relay.copy(h.ctx, user, caller, callee, idle) })
-	h.relay.copy(h.ctx, user, callee, caller, idle)
+	both.Go(func() { h.relay.copy(h.ctx, user, caller, callee) })
+	h.relay.copy(h.ctx, user, callee, caller)
 	both.Wait()
 }
 
-// enter takes a place for a circuit. One address may have half of them.
+// enter takes a place for a circuit. One address may have a quarter of them.
 func (r *relay) enter(home netip.Prefix) (*relayUser, bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -90,7 +83,7 @@ func (r *relay) enter(home netip.Prefix) (*relayUser, bool) {
 	if user == nil {
 		user = &relayUser{turn: make(chan struct{}, 1)}
 	}
-	if r.circuits >= r.most || user.circuits >= r.most/2 {
+	if r.circuits >= maxCircuits || user.circuits >= maxCircuits/4 {
 		return nil, false
 	}
 	r.users[home] = user
@@ -109,7 +102,7 @@ func (r *relay) leave(home netip.Prefix) {
 }
 
 // copy passes on one direction of a circuit. When that ends, so does the other.
-func (r *relay) copy(ctx context.Context, user *relayUser, dst, src *pipe, idle *time.Timer) {
+func (r *relay) copy(ctx context.Context, user *relayUser, dst, src *pipe) {
 	defer dst.Close()
 	buf := make([]byte, relayBytes)
 	for {
@@ -117,7 +110,7 @@ func (r *relay) copy(ctx context.Context, user *relayUser, dst, src *pipe, idle 
 		user.turn <- struct{}{}
 		err := r.limiter.WaitN(ctx, n)
 		<-user.turn
-		if err != nil || dst.SetWriteDeadline(time.Now().Add(circuitIdle)) != nil {
+		if err != nil {
 			return
 		}
 		n, err = dst.Write(buf[:n])
@@ -125,6 +118,5 @@ func (r *relay) copy(ctx context.Context, user *relayUser, dst, src *pipe, idle 
 		if err != nil || readErr != nil {
 			return
 		}
-		idle.Reset(circuitIdle)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"io"
 	"net"
 	"net/netip"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -14,36 +15,34 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-func TestATrackerRelaysWhenNoVolunteerWill(t *testing.T) {
+func TestOnlyWillingTrackersCarryCircuits(t *testing.T) {
 	w := newWorld(t)
-	tracker := w.tracker(Config{})
-	unwilling, seed := w.start(dialable, Config{NoRelay: true}), w.start(dialable, Config{Role: wire.Seed})
-	hosts := w.peers(symmetric, symmetric)
-	dial(t, hosts[0], hosts[1].Self(), Relayed)
-	if tracker.RelayedBytes() == 0 || unwilling.RelayedBytes()+seed.RelayedBytes() > 0 {
-		t.Error("somebody other than the tracker relayed")
+	unwilling, willing := w.tracker(Config{NoRelay: true}), w.tracker(Config{})
+	hosts := w.peers(symmetric, symmetric, dialable)
+	for name, relay := range map[string]*Host{"a tracker that opted out": unwilling, "a volunteer": hosts[2]} {
+		if _, err := hosts[0].dialThrough(t.Context(), relay.Self(), hosts[1].id); err == nil {
+			t.Errorf("%s carried a circuit", name)
+		}
 	}
-	if _, err := hosts[0].dialThrough(t.Context(), unwilling.Self(), hosts[1].id); err == nil {
-		t.Error("a volunteer that opted out relayed when asked directly")
+	dial(t, hosts[0], hosts[1].Self(), Relayed)
+	if willing.RelayedBytes() == 0 {
+		t.Error("the willing tracker carried nothing")
 	}
 }
 
 func TestADyingRelayCostsARetry(t *testing.T) {
 	w := newWorld(t)
-	tracker := w.tracker(Config{})
-	hosts := w.peers(symmetric, symmetric, dialable)
+	trackers := []*Host{w.tracker(Config{}), w.tracker(Config{})}
+	hosts := w.peers(symmetric, symmetric)
 	c := dial(t, hosts[0], hosts[1].Self(), Relayed)
-	if hosts[2].RelayedBytes() == 0 {
-		t.Fatal("the volunteer did not relay")
+	if trackers[0].RelayedBytes() < trackers[1].RelayedBytes() {
+		slices.Reverse(trackers)
 	}
-	hosts[2].Close()
+	trackers[0].Close()
 	if roundTrip(c, 1) == nil {
 		t.Fatal("the circuit outlived its relay")
 	}
 	dial(t, hosts[0], hosts[1].Self(), Relayed)
-	if tracker.RelayedBytes() == 0 {
-		t.Error("the tracker did not take over")
-	}
 }
 
 // A relay that joins the caller to somebody else, here itself, cannot pass for the target.
@@ -78,9 +77,8 @@ func TestALyingRelayIsFoundOut(t *testing.T) {
 func TestARelayIsNoOpenProxy(t *testing.T) {
 	w := newWorld(t)
 	outsider := w.start(dialable, Config{})
-	w.tracker(Config{})
-	hosts := w.peers(dialable, dialable)
-	if _, err := hosts[0].dialThrough(t.Context(), hosts[1].Self(), outsider.id); err == nil {
+	tracker := w.tracker(Config{})
+	if _, err := w.peers(dialable)[0].dialThrough(t.Context(), tracker.Self(), outsider.id); err == nil {
 		t.Error("reached a node outside the swarm")
 	}
 }
@@ -89,7 +87,7 @@ func TestARelaysCapIsSharedByAddress(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const bytesPerS, seconds = 1_000_000, 10
 		ctx, cancel := context.WithCancel(t.Context())
-		r := newRelay(trackerCircuits, bytesPerS)
+		r := newRelay(bytesPerS)
 		var circuits sync.WaitGroup
 		defer circuits.Wait()
 		defer cancel()
@@ -99,7 +97,7 @@ func TestARelaysCapIsSharedByAddress(t *testing.T) {
 			end := func() *pipe {
 				return &pipe{Conn: endless{got: got}, finish: func() error { return io.EOF }, abort: func() {}}
 			}
-			circuits.Go(func() { r.copy(ctx, user, end(), end(), time.NewTimer(time.Hour)) })
+			circuits.Go(func() { r.copy(ctx, user, end(), end()) })
 		}
 		var greedy, modest atomic.Int64
 		for range 9 {
@@ -122,9 +120,8 @@ type endless struct {
 	got *atomic.Int64
 }
 
-func (endless) Read(b []byte) (int, error)       { return len(b), nil }
-func (endless) SetDeadline(time.Time) error      { return nil }
-func (endless) SetWriteDeadline(time.Time) error { return nil }
+func (endless) Read(b []byte) (int, error)  { return len(b), nil }
+func (endless) SetDeadline(time.Time) error { return nil }
 
 func (e endless) Write(b []byte) (int, error) {
 	e.got.Add(int64(len(b)))

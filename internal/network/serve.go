@@ -25,7 +25,7 @@ func (h *Host) serve(p *pipe) {
 		h.broker.serve(h.newConn(p, o, false), p)
 	case o.Protocol == circuitHop && h.relay != nil:
 		h.serveHop(p, o.Target)
-	case o.Protocol == circuitStop:
+	case o.Protocol == circuitStop && h.isTracker(p.remote):
 		h.serveStop(p)
 	default:
 		h.handle(p, o)
@@ -41,6 +41,12 @@ func (h *Host) handle(p *pipe, o opening) {
 		return
 	}
 	handler(h.newConn(p, o, false))
+}
+
+func (h *Host) isTracker(id wire.PeerID) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.sessions[id] != nil
 }
 
 // isFull reports whether the Host has no room for a caller. It always has for a tracker.

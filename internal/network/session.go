@@ -95,7 +95,7 @@ func (s *session) meet(ctx context.Context) error {
 		case *wire.Call:
 			h.answer(s.tracker, l, m)
 		case *wire.Reply:
-			h.calls.replied(s.tracker, m)
+			h.calls.replied(s.tracker.ID, m)
 		}
 	}
 }
@@ -146,7 +146,7 @@ func (s *session) keepAlive(ctx context.Context, l *line, heard <-chan struct{})
 
 // registration is called with the Host's lock held.
 func (h *Host) registration() *wire.Register {
-	return &wire.Register{Role: h.role, Port: h.port, Relays: h.relay != nil}
+	return &wire.Register{Role: h.role, Port: h.port}
 }
 
 // sawAlive notes that a dial to id worked. If that is a tracker it may have just

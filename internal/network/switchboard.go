@@ -38,7 +38,7 @@ type call struct {
 // A reply is a Reply and the tracker that it came through.
 type reply struct {
 	*wire.Reply
-	via wire.Peer
+	via wire.PeerID
 }
 
 func newSwitchboard() *switchboard {
@@ -72,7 +72,7 @@ func (b *switchboard) hangUp(c *call) {
 }
 
 // replied passes a reply to the call that waits for it, if one does.
-func (b *switchboard) replied(via wire.Peer, m *wire.Reply) {
+func (b *switchboard) replied(via wire.PeerID, m *wire.Reply) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if c := b.placed[m.Token]; c != nil && c.to == m.Peer {

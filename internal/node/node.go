@@ -22,6 +22,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/exchange"
 	"github.com/kestrel-commons/kestrel/internal/library"
 	"github.com/kestrel-commons/kestrel/internal/network"
+	"github.com/kestrel-commons/kestrel/internal/relay"
 	"github.com/kestrel-commons/kestrel/internal/store"
 	"github.com/kestrel-commons/kestrel/internal/tracker"
 	"github.com/kestrel-commons/kestrel/internal/wire"
@@ -78,6 +79,7 @@ type Node struct {
 	exchange  *exchange.Exchange
 	tracker   *tracker.Tracker
 	donor     *donor.Donor
+	volunteer *relay.Volunteer
 	up, down  *rate.Limiter
 
 	models  loadedModels
@@ -171,6 +173,14 @@ func (n *Node) Stats() exchange.Stats {
 		return exchange.Stats{}
 	}
 	return n.exchange.Stats()
+}
+
+// RelayedBytes returns what the node has handled on others' behalf: in a tracker's circuits, or on a volunteer's errands.
+func (n *Node) RelayedBytes() int64 {
+	if n.volunteer != nil {
+		return n.volunteer.FetchedBytes()
+	}
+	return n.host.RelayedBytes()
 }
 
 // MovedBytes returns the traffic that the owner pays for: weights both ways, and what was relayed in and out.

@@ -9,7 +9,9 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/directory"
 	"github.com/kestrel-commons/kestrel/internal/donor"
 	"github.com/kestrel-commons/kestrel/internal/exchange"
+	"github.com/kestrel-commons/kestrel/internal/network"
 	"github.com/kestrel-commons/kestrel/internal/publish"
+	"github.com/kestrel-commons/kestrel/internal/relay"
 	"github.com/kestrel-commons/kestrel/internal/store"
 	"github.com/kestrel-commons/kestrel/internal/tracker"
 	"github.com/kestrel-commons/kestrel/internal/wire"
@@ -93,10 +95,20 @@ func (n *Node) startPeer(holdings store.Reader) {
 		n.up, n.down = sibling.up, sibling.down
 	}
 	n.directory = directory.New(directory.Config{Host: n.host, Library: n.library, Holdings: holdings, Log: n.log})
-	n.exchange = exchange.New(exchange.Config{
+	cfg := exchange.Config{
 		Host: n.host, Directory: n.directory, Library: n.library, Reader: holdings, Store: n.store,
 		Up: n.up, Down: n.down, Patience: n.cfg.Patience, SeedOnly: n.cfg.SeedOnly, Log: n.log,
-	})
+	}
+	fetches := n.store != nil && !n.cfg.SeedOnly
+	if fetches {
+		seeker := relay.NewSeeker(n.directory, n.host, n.library, n.store)
+		cfg.Directory, cfg.AllowsCircuit = seeker, seeker.AllowsCircuit
+	}
+	n.exchange = exchange.New(cfg)
+	if fetches && !n.cfg.NoRelay {
+		n.volunteer = relay.NewVolunteer(n.library, n.store, n.exchange.Fetch)
+		n.host.Handle(network.Errand, n.volunteer.Serve)
+	}
 	n.directory.SetLoad(n.exchange.Load)
 	n.run("directory", n.directory.Run)
 	n.run("exchange", n.exchange.Run)

@@ -56,6 +56,13 @@ func (s *Store) Abandon(h manifest.Hash) {
 	})
 }
 
+// Fits reports whether that many more bytes could be stored without an eviction.
+func (s *Store) Fits(bytes int64) bool {
+	usedBytes, capBytes := s.Usage()
+	freeBytes, err := s.disk.FreeBytes()
+	return err == nil && bytes <= min(capBytes-usedBytes, freeBytes-s.opts.HeadroomBytes)
+}
+
 // makeRoom frees enough for a new slice, or else frees nothing. The caller
 // holds naming.
 func (s *Store) makeRoom(needBytes int64, evict bool) error {

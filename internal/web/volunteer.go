@@ -58,7 +58,7 @@ func (v volunteer) state(*http.Request) (any, error) {
 
 func (s *volunteerState) add(n *node.Node) {
 	stats := n.Stats()
-	s.SentBytes += stats.SentBytes + n.Host().RelayedBytes()
+	s.SentBytes += stats.SentBytes
 	s.ReceivedBytes += stats.ReceivedBytes
 	for path, neighbours := range stats.Paths {
 		s.Paths[network.Path(path).String()] += neighbours

@@ -45,6 +45,9 @@ const (
 	KindKeepAlive
 )
 
+// KindErrand is between a peer and a volunteer relay.
+const KindErrand Kind = 79
+
 // message returns an empty message of kind k, or nil if k is unknown.
 func (k Kind) message() Message {
 	switch k {
@@ -106,6 +109,8 @@ func (k Kind) message() Message {
 		return new(Call)
 	case KindReply:
 		return new(Reply)
+	case KindErrand:
+		return new(Errand)
 	case KindKeepAlive:
 		return new(KeepAlive)
 	}

@@ -22,14 +22,13 @@ import "net/netip"
 // Limits on the rendezvous protocol.
 const (
 	MaxRendezvousBytes = 16 << 10 // of one message's fields
-	MaxRelays          = 4        // in one Reply
+	MaxMirrors         = 2        // witnesses in one Verdict
 )
 
 // Register opens a rendezvous. Sent again, it asks for a new Verdict.
 type Register struct {
-	Role   Role
-	Port   uint16 // where the peer hopes that it can be dialled
-	Relays bool   // it is willing to relay
+	Role Role
+	Port uint16 // where the peer hopes that it can be dialled
 }
 
 // Kind implements Message.
@@ -38,7 +37,6 @@ func (*Register) Kind() Kind { return KindRegister }
 func (m *Register) fields(c *codec) {
 	bounded(c, &m.Role, Tracker)
 	number(c, &m.Port)
-	c.bool(&m.Relays)
 }
 
 // Observed tells a peer where its packets come from.
@@ -65,7 +63,7 @@ func (*Verdict) Kind() Kind { return KindVerdict }
 func (m *Verdict) fields(c *codec) {
 	c.bool(&m.Dialable)
 	c.addrPort(&m.Addr)
-	list(c, &m.Witnesses, MaxRelays, (*codec).peer)
+	list(c, &m.Witnesses, MaxMirrors, (*codec).peer)
 }
 
 // Way is how a caller proposes to get through.
@@ -75,7 +73,6 @@ type Way uint8
 const (
 	WayReverse Way = iota // the other peer dials the caller
 	WayPunch              // both send at once
-	WayRelay              // the tracker itself replies, naming relays
 )
 
 // Call asks for a connection. The tracker that passes it on replaces Peer, the one
@@ -93,7 +90,7 @@ func (*Call) Kind() Kind { return KindCall }
 func (m *Call) fields(c *codec) {
 	number(c, &m.Token)
 	c.fixed(m.Peer[:])
-	bounded(c, &m.Way, WayRelay)
+	bounded(c, &m.Way, WayPunch)
 	c.addrPort(&m.Addr)
 }
 
@@ -104,7 +101,6 @@ type Reply struct {
 	Peer     PeerID
 	Accepted bool
 	Addr     netip.AddrPort // to punch
-	Relays   []Peer         // volunteers; the tracker itself is the last resort
 }
 
 // Kind implements Message.
@@ -115,7 +111,6 @@ func (m *Reply) fields(c *codec) {
 	c.fixed(m.Peer[:])
 	c.bool(&m.Accepted)
 	c.addrPort(&m.Addr)
-	list(c, &m.Relays, MaxRelays, (*codec).peer)
 }
 
 // KeepAlive shows that a rendezvous is alive, and keeps a NAT's mapping open.

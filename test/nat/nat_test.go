@@ -60,12 +60,14 @@ func punch(s *swarm) {
 	s.tracker.relayed(false)
 }
 
+// The volunteer has only the model's dense weights, and fetches the experts on an errand.
 func volunteerRelay(s *swarm) {
 	volunteer := s.usual().chatter(s.open())
 	s.awaitPeers("chatter", "dialable", 1)
 	s.seed(s.symmetric())
 	s.awaitPeers("seed", "symmetric", 1)
-	s.chatter(s.symmetric()).chatsOver("relayed")
+	check(s.t, volunteer.at.Run("", s.program, "pull", "--data", volunteer.data, "model"))
+	s.chatter(s.symmetric()).chatsOver("direct")
 	volunteer.relayed(true)
 	s.tracker.relayed(false)
 }

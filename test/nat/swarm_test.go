@@ -105,7 +105,7 @@ func (s *swarm) startTracker(at *netns.Host, addr string) *swarm {
 	check(s.t, json.Unmarshal([]byte(out), &made))
 	s.invite = made.Invite
 	output(s.t, s.program, "publish", "--data", s.operator, "--name=model", s.model)
-	s.tracker = s.start(at, "tracker", "--data", s.operator, "--new-swarm")
+	s.tracker = s.start(at, "tracker", s.operator, "--new-swarm")
 	return s
 }
 
@@ -136,10 +136,10 @@ func (s *swarm) behind(r *netns.Router) *netns.Host {
 func (s *swarm) cone() *netns.Host      { return s.behind(s.router(netns.Cone)) }
 func (s *swarm) symmetric() *netns.Host { return s.behind(s.router(netns.Symmetric)) }
 
-func (s *swarm) seed(at *netns.Host) *node { return s.start(at, "seed", "--data", s.operator) }
+func (s *swarm) seed(at *netns.Host) *node { return s.start(at, "seed", s.operator) }
 
 func (s *swarm) chatter(at *netns.Host) *node {
-	return s.start(at, "serve", "--data", s.t.TempDir(), "--join", s.invite, "--headroom=0B")
+	return s.start(at, "serve", s.t.TempDir(), "--join", s.invite, "--headroom=0B")
 }
 
 // awaitPeers waits until the tracker knows of that many peers with a role and a reach.
@@ -159,14 +159,15 @@ func (s *swarm) awaitPeers(role, reach string, want int) {
 // A node is one running process.
 type node struct {
 	*swarm
-	url    string
-	client *http.Client // from inside its namespace
+	at        *netns.Host
+	data, url string
+	client    *http.Client // from inside its namespace
 }
 
-func (s *swarm) start(at *netns.Host, verb string, args ...string) *node {
+func (s *swarm) start(at *netns.Host, verb, data string, args ...string) *node {
 	s.t.Helper()
 	var log bytes.Buffer
-	cmd := exec.Command(s.program, append([]string{verb, "--json", "--verbose", "--listen=:" + peerPort}, args...)...)
+	cmd := exec.Command(s.program, append([]string{verb, "--json", "--verbose", "--listen=:" + peerPort, "--data", data}, args...)...)
 	cmd.Stderr = &log
 	stdout, err := cmd.StdoutPipe()
 	check(s.t, err)
@@ -189,7 +190,7 @@ func (s *swarm) start(at *netns.Host, verb string, args ...string) *node {
 		return c, err
 	}
 	client := &http.Client{Transport: &http.Transport{DialContext: dial}, Timeout: patience}
-	return &node{s, strings.TrimSuffix(started.URL, "/"), client}
+	return &node{s, at, data, strings.TrimSuffix(started.URL, "/"), client}
 }
 
 // metric returns the sum of a metric's samples that have all the given labels.
