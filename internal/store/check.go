@@ -19,7 +19,7 @@ func (s *Store) Check(ctx context.Context) error {
 		if ctx.Err() != nil {
 			return context.Cause(ctx)
 		}
-		if _, err := s.check(hash); first == nil && undecided(err) {
+		if err := s.check(hash); first == nil && undecided(err) {
 			first = err
 		}
 	}
@@ -37,7 +37,7 @@ func (s *Store) Scrub(ctx context.Context, period time.Duration) {
 		// A machine that is never up for a whole period still gets everywhere.
 		rand.Shuffle(len(hashes), func(i, j int) { hashes[i], hashes[j] = hashes[j], hashes[i] })
 		for _, hash := range hashes {
-			if _, err := s.check(hash); undecided(err) {
+			if err := s.check(hash); undecided(err) {
 				s.opts.Log.Warn("cannot check a slice", "err", err)
 			}
 			if !sleep(ctx, pause) {
@@ -50,10 +50,10 @@ func (s *Store) Scrub(ctx context.Context, period time.Duration) {
 	}
 }
 
-// check verifies a durable slice, and returns its path. It opens the file
-// afresh, since a cached handle would hide that the file has been replaced or
+// check verifies a durable slice. It opens the file afresh,
+// since a cached handle would hide that the file has been replaced or
 // deleted, or that its hashes have rotted.
-func (s *Store) check(hash manifest.Hash) (path string, err error) {
+func (s *Store) check(hash manifest.Hash) error {
 	s.mu.Lock()
 	e, err := s.findLocked(hash)
 	if err == nil && !e.durable {
@@ -61,7 +61,7 @@ func (s *Store) check(hash manifest.Hash) (path string, err error) {
 	}
 	s.mu.Unlock()
 	if err != nil {
-		return "", sliceError(hash, err)
+		return sliceError(hash, err)
 	}
 	name := fileName(e.slice, true)
 	f, err := s.disk.Open(name, os.O_RDONLY)
@@ -70,9 +70,9 @@ func (s *Store) check(hash manifest.Hash) (path string, err error) {
 		f.Close()
 	}
 	if err != nil {
-		return "", s.judge(e, err)
+		return s.judge(e, err)
 	}
-	return s.disk.Path(name), nil
+	return nil
 }
 
 func undecided(err error) bool {

@@ -56,7 +56,7 @@ func TestPowerCutAtEveryStep(t *testing.T) {
 		reported := s.List()
 		again := openMem(t, c.disk.crash(false, false), Options{})
 		for _, h := range reported {
-			if _, err := again.check(h); err != nil {
+			if err := again.check(h); err != nil {
 				t.Fatalf("%s: after a second cut: %v", c.step, err)
 			}
 		}
@@ -177,7 +177,7 @@ func TestKill9(t *testing.T) {
 		t.Fatal("the writer reported nothing")
 	}
 	for _, h := range append(reported, s.List()...) {
-		_, err := s.check(h)
+		err := s.check(h)
 		want(t, err, nil)
 	}
 }

@@ -22,7 +22,6 @@ type disk interface {
 	// Sync makes the folder's names durable.
 	Sync() error
 	FreeBytes() (int64, error)
-	Path(name string) string
 	Close() error
 }
 
@@ -80,8 +79,6 @@ func (d *folder) Sync() error {
 }
 
 func (d *folder) FreeBytes() (int64, error) { return FreeBytes(d.Name()) }
-
-func (d *folder) Path(name string) string { return filepath.Join(d.Name(), name) }
 
 // A gate bounds the reads and writes in progress. Each one that blocks takes a
 // thread, and a slow disk is no faster for being asked by a hundred peers at once.

@@ -118,7 +118,6 @@ func (d *memDisk) Sync() error {
 }
 
 func (d *memDisk) FreeBytes() (int64, error) { return d.free, nil }
-func (d *memDisk) Path(name string) string   { return name }
 func (d *memDisk) Close() error              { return nil }
 
 func (f *memFile) ReadAt(p []byte, offset int64) (n int, err error) {

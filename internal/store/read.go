@@ -1,7 +1,6 @@
 package store
 
 import (
-	"context"
 	"fmt"
 
 	"github.com/kestrel-commons/kestrel/internal/manifest"
@@ -32,18 +31,6 @@ func (s *Store) ReadChunks(slice manifest.Slice, first, count int, buf []byte) (
 // Read returns a whole, verified slice, in buf if it fits.
 func (s *Store) Read(slice manifest.Slice, buf []byte) ([]byte, error) {
 	return s.ReadChunks(slice, 0, slice.Chunks(), buf)
-}
-
-// Path verifies a whole slice, and returns a file that starts with it. The file
-// keeps its name and contents for as long as the slice is pinned.
-func (s *Store) Path(ctx context.Context, slice manifest.Slice) (string, error) {
-	if !s.Durable(slice.Hash) {
-		// If it is another slice that could not be saved, this one is still good.
-		if err := s.Sync(ctx); err != nil && ctx.Err() != nil {
-			return "", err
-		}
-	}
-	return s.check(slice.Hash)
 }
 
 // use calls f with the loaded handle of a slice, if it has the chunks needed.

@@ -177,10 +177,10 @@ func TestRestartKeepsSlicesAndChunks(t *testing.T) {
 	flipByte(t, filepath.Join(dir, fileName(half.Slice, false)), 300)
 
 	s = openDir(t, dir, Options{})
-	path, err := s.Path(t.Context(), done.Slice)
+	got, err := s.Read(done.Slice, nil)
 	want(t, err, nil)
-	if raw, _ := os.ReadFile(path); !bytes.HasPrefix(raw, done.data) {
-		t.Error("the file does not start with the weights")
+	if !bytes.Equal(got, done.data) {
+		t.Error("the finished slice changed")
 	}
 	have, err := s.Begin(half.hashes, false)
 	if intact := manifest.ChunkRange(0, 1).Union(manifest.ChunkRange(2, 1)); err != nil || have != intact {
@@ -212,7 +212,6 @@ func TestRotIsNeverServed(t *testing.T) {
 	}
 	finders := map[string]func(t *testing.T, s *Store){
 		"Read":  func(t *testing.T, s *Store) { _, err := s.Read(x.Slice, nil); want(t, err, ErrRotten) },
-		"Path":  func(t *testing.T, s *Store) { _, err := s.Path(t.Context(), x.Slice); want(t, err, ErrRotten) },
 		"Check": func(t *testing.T, s *Store) { want(t, s.Check(t.Context()), nil) },
 		"Scrub": func(t *testing.T, s *Store) { go s.Scrub(t.Context(), time.Hour); time.Sleep(time.Hour) },
 	}
@@ -278,7 +277,9 @@ func TestConcurrentUse(t *testing.T) {
 				case 1:
 					s.Abandon(x.Hash)
 				case 2:
-					_, err = s.Path(t.Context(), x.Slice)
+					if err = s.Sync(t.Context()); err == nil {
+						err = s.check(x.Hash)
+					}
 				case 3, 4, 5:
 					var got []byte
 					if got, err = s.Read(x.Slice, nil); err == nil && !bytes.Equal(got, x.data) {
