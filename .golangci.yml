@@ -82,7 +82,7 @@ linters:
             - github.com/kestrel-commons/kestrel/internal/engine
             - github.com/kestrel-commons/kestrel/internal/durable
         moving-parts:
-          files: ["!$test", "**/internal/{directory,donor,exchange,pager,tracker}/**"]
+          files: ["!$test", "**/internal/{directory,donor,exchange,pager,relay,tracker}/**"]
           deny:
             - {pkg: github.com/kestrel-commons/kestrel/internal/api, desc: the API is built on this layer}
             - {pkg: github.com/kestrel-commons/kestrel/internal/web, desc: the pages are built on this layer}

@@ -42,7 +42,7 @@ transport pings every 15 s, which would be 24,000 timers a second across that sc
 - any connection that a tracker has no file descriptor for. It refuses TCP beyond 12,000, and the dialler turns to QUIC at once.
 
 The price: a peer holds two connections to each tracker instead of one, and signalling, dial-back and circuits are our own
-code (about 900 lines) instead of AutoNAT, DCUtR and circuit v2, which all need the host. In return an introduction is two
+code instead of AutoNAT, DCUtR and circuit v2, which all need the host. In return an introduction is two
 small messages, where DCUtR first builds a relayed connection, and no peer holds a relay reservation.
 
 ## Wrong guesses
@@ -54,3 +54,7 @@ small messages, where DCUtR first builds a relayed connection, and no peer holds
   mapping that the rendezvous holds open. Dial-backs use TCP.
 - That the tracker's word was enough to start a punch. A peer that had just died would then be remembered as one that cannot
   be punched to, for half an hour after its restart. Now the other peer answers the call itself, which costs one more hop.
+- That libp2p's port mapping would just work. The test behind a real router showed that in v0.55.0 its NAT-PMP client finds no
+  gateway on Linux: it asks for the route to 0.0.0.0, which its routing library refuses. It also ignores the port that a router
+  grants. We call the NAT-PMP library ourselves, and keep libp2p's UPnP. Against miniupnpd, a new node was dialable after 1.6 s
+  by NAT-PMP and 5.6 s by UPnP.

@@ -28,7 +28,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 func (s scrape) node(n *node.Node) {
 	s.add("healthy", "Whether /healthz finds no problem.", oneIf(problemOf(n) == ""))
 	s.add("catalog_version", "The version of the catalogue in use.", float64(n.Library().Catalog().Version))
-	s.add("relayed_bytes_total", "Bytes passed on between peers that have no direct path.", float64(n.RelayedBytes()))
+	s.add("relayed_bytes_total", "Bytes fetched, or carried in circuits, for peers that have no direct path.", float64(n.RelayedBytes()))
 	if t := n.Tracker(); t != nil {
 		s.swarm(t)
 		return
