@@ -207,7 +207,8 @@ func BenchmarkCaps(b *testing.B) {
 			}
 			start := func() (*swarm, func() *machine) {
 				s, plugIn := wiredSwarm(b)
-				s.publishGenerated("--layers", "2", "--experts", "24", "--slice", "21.3MB", "--dense", "21.3MB")
+				aMinutesWorth := strconv.Itoa(2 + int(60*bytesPerS/21.3e6))
+				s.publishGenerated("--layers", "1", "--experts", aMinutesWorth, "--slice", "21.3MB", "--dense", "21.3MB")
 				return s, plugIn
 			}
 			upSwarm, plugInUp := start()

@@ -93,8 +93,12 @@ func New(cfg Config) *Exchange {
 		fetches: map[manifest.Ref][]*fetch{},
 	}
 	x.ctx, x.stop = context.WithCancel(context.Background())
+	var downCap float64
+	if cfg.Down != nil {
+		downCap = float64(cfg.Down.Limit())
+	}
 	x.sched = schedule.New(schedule.Config{
-		Effects: effects{x}, Facts: facts{x}, SeedOnly: cfg.SeedOnly,
+		Effects: effects{x}, Facts: facts{x}, SeedOnly: cfg.SeedOnly, DownCapBytesPerS: downCap,
 		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 	}, time.Now())
 	x.alarm = time.AfterFunc(time.Hour, func() { x.do(func() { x.alarmAt = time.Time{} }) })

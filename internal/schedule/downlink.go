@@ -31,8 +31,9 @@ const (
 type downlink struct {
 	gauge
 	moment   meter
-	pipeline int // chunks asked for
-	fresh    int // of those, the ones asked for after staleAt
+	limit    float64 // the owner's cap, or zero
+	pipeline int     // chunks asked for
+	fresh    int     // of those, the ones asked for after staleAt
 	staleAt  instant
 }
 
@@ -44,7 +45,11 @@ func (d *downlink) add(now, began instant, count int) {
 }
 
 func (d *downlink) capacity() float64 {
-	return max(d.peak, firstCapacity*(1-float64(d.chunks)/firstChunks), 1)
+	capacity := max(d.peak, firstCapacity*(1-float64(d.chunks)/firstChunks), 1)
+	if d.limit > 0 {
+		return min(capacity, d.limit)
+	}
+	return capacity
 }
 
 // takesS returns how long the downlink needs for that many chunks.

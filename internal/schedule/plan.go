@@ -62,6 +62,7 @@ func (s *Scheduler) replan() {
 // whichever is later. A slice that is only likely has half the download's time.
 func (s *Scheduler) setDeadlines() {
 	s.chunkBytes = s.wants.order[0].model.chunkBytes
+	s.down.limit = s.DownCapBytesPerS / float64(s.chunkBytes)
 	for _, n := range s.neighbours {
 		n.nextS = s.etaS(n, n.pipeline+1)
 		n.supply = 1 / (1/s.rate(n) + s.silenceS(n))

@@ -70,6 +70,10 @@ type Config struct {
 	// SeedOnly makes the node act as the client or server of a plain
 	// download: peers are ignored, and the seed turns nobody away.
 	SeedOnly bool
+	// DownCapBytesPerS is the owner's cap on downloads, or zero. The caller
+	// enforces it by reading slowly, but whatever has been asked for crosses
+	// the link regardless, into the system's buffers.
+	DownCapBytesPerS float64
 }
 
 // How often chores are done. Each costs a wake-up, so the beat is quick only
