@@ -120,7 +120,7 @@ func (p part) measure(members []*member) (seen tally) {
 	}
 	for due, end := time.Now().Add(gap()), time.Now().Add(p.For); due.Before(end); due = due.Add(gap()) {
 		time.Sleep(time.Until(due))
-		m, due := members[rand.IntN(len(members))], due
+		m := members[rand.IntN(len(members))]
 		asking.Go(func() {
 			ref := m.pick()
 			lists, err := m.directory.Lookup(context.Background(), []manifest.Ref{ref}, wire.ClassDemand)

@@ -243,6 +243,6 @@ func (p part) beTracker() {
 	for in := bufio.NewScanner(os.Stdin); in.Scan(); {
 		var u syscall.Rusage
 		check(syscall.Getrusage(syscall.RUSAGE_SELF, &u))
-		tellParent(usage{time.Now(), time.Duration(u.Utime.Nano() + u.Stime.Nano()), int64(u.Maxrss) * 1024, tr.Status()})
+		tellParent(usage{time.Now(), time.Duration(u.Utime.Nano() + u.Stime.Nano()), u.Maxrss * 1024, tr.Status()})
 	}
 }
