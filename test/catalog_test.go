@@ -161,6 +161,15 @@ func TestOperatorChangesModelsInARunningSwarm(t *testing.T) {
 	})
 	serving.beginChat().wantReply(s.want)
 	serving.begin("run", "second", prompt).fail("unknown model")
+	serving.run("rm", "--withdrawn")
+	var list struct{ Models []node.Model }
+	serving.query(&list, "list")
+	eventually(t, "only the listed models' slices are left", func() bool {
+		return len(serving.slices(wire.Chatter)) == list.Models[0].LocalSlices+list.Models[1].LocalSlices
+	})
+	if list.Models[0].LocalSlices == 0 || list.Models[1].LocalSlices == 0 {
+		t.Errorf("rm --withdrawn took a listed model: %+v", list.Models)
+	}
 	away.beginChat().wantReply(s.want) // it starts on the old model, whose slices nobody has any more
 
 	s.operator.run("withdraw", "third")

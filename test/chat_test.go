@@ -15,6 +15,7 @@ import (
 	"github.com/openai/openai-go/v3"
 	"github.com/openai/openai-go/v3/option"
 
+	"github.com/kestrel-commons/kestrel/internal/control"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
@@ -107,6 +108,25 @@ func TestConcurrentChatsKeepWithinASmallCap(t *testing.T) {
 			return ended
 		})
 		chat.wantReply(reference(t, s.file, prompt, tokens))
+	}
+}
+
+func TestConcurrentChatsShareAFetch(t *testing.T) {
+	t.Parallel()
+	s := newSwarm(t)
+	chatter := s.volunteer()
+	serve := chatter.daemon("serve", "--max-download", "200kB") // slow enough for the chats to overlap
+	for _, chat := range []*process{chatter.beginChat(), chatter.beginChat(), chatter.beginChat()} {
+		chat.wantReply(s.want)
+	}
+	running, ok := control.Find(t.Context(), serve.on.data)
+	if !ok {
+		t.Fatal("serve does not answer")
+	}
+	progress, err := running.Progress(t.Context())
+	check(t, err)
+	if held := int64(len(chatter.files(wire.Chatter)) * sliceBytes); progress.ReceivedBytes > held*3/2 {
+		t.Errorf("three equal chats received %d bytes, to hold %d", progress.ReceivedBytes, held)
 	}
 }
 

@@ -50,6 +50,8 @@ type app struct {
 
 	httpAddr, apiKey string
 
+	typedSettings []string // the flags for a node that are on the command line
+
 	stdout, stderr io.Writer
 }
 

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -29,6 +30,8 @@ func (a *app) withChatter(ctx context.Context, use func(control.Chatter) error) 
 			return inviteErr
 		case a.join != "" && !bytes.Equal(running.Swarm(), invite.Key[:]):
 			return fmt.Errorf("the data folder %s is %w, which has another invite", a.dataDir, node.ErrInUse)
+		case len(a.typedSettings) > 0:
+			a.note("Ignoring %s: the kestrel that is running on this data folder has its own settings.", strings.Join(a.typedSettings, ", "))
 		}
 		return use(running)
 	}

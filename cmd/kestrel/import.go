@@ -1,9 +1,12 @@
 package main
 
 import (
+	"context"
+
 	"github.com/spf13/cobra"
 
 	"github.com/kestrel-commons/kestrel/internal/control"
+	"github.com/kestrel-commons/kestrel/internal/progress"
 )
 
 func (a *app) importCommand() *cobra.Command {
@@ -17,7 +20,15 @@ The file is left as it is, and is not needed afterwards.`,
 		ValidArgsFunction: a.completeModel,
 		RunE: func(cmd *cobra.Command, args []string) error {
 			return a.withChatter(cmd.Context(), func(c control.Chatter) error {
+				stop := progress.NewLine(a.stderr).Keep(cmd.Context(), func(ctx context.Context) string {
+					m, err := c.Show(ctx, args[0])
+					if err != nil {
+						return "" // the import will report the same
+					}
+					return "importing · " + localShare(m)
+				})
 				m, err := c.Import(cmd.Context(), args[0], args[1])
+				stop()
 				if err != nil {
 					return err
 				}

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"io"
 
@@ -11,16 +12,26 @@ import (
 )
 
 func (a *app) rmCommand() *cobra.Command {
+	var withdrawn bool
 	cmd := &cobra.Command{
-		Use:               "rm MODEL",
-		Short:             "Delete the weights that your chats with a model have fetched",
-		Long:              "Rm deletes a model's weights from your cache. Copies that you keep as a donor stay.",
-		Example:           "  kestrel rm synth",
-		Args:              takes(1, 1),
+		Use:     "rm MODEL | --withdrawn",
+		Short:   "Delete the weights that your chats with a model have fetched",
+		Long:    "Rm deletes a model's weights from your cache. Copies that you keep as a donor stay.",
+		Example: "  kestrel rm synth\n  kestrel rm --withdrawn",
+		Args: func(cmd *cobra.Command, args []string) error {
+			if withdrawn {
+				return takes(0, 0)(cmd, args)
+			}
+			return takes(1, 1)(cmd, args)
+		},
 		ValidArgsFunction: a.completeModel,
 		RunE: func(cmd *cobra.Command, args []string) error {
 			return a.withChatter(cmd.Context(), func(c control.Chatter) error {
-				freed, err := c.Remove(cmd.Context(), args[0])
+				remove := c.Prune
+				if !withdrawn {
+					remove = func(ctx context.Context) (int64, error) { return c.Remove(ctx, args[0]) }
+				}
+				freed, err := remove(cmd.Context())
 				if err != nil {
 					return err
 				}
@@ -30,6 +41,7 @@ func (a *app) rmCommand() *cobra.Command {
 			})
 		},
 	}
+	cmd.Flags().BoolVar(&withdrawn, "withdrawn", false, "delete what is left of models that the operator has replaced or withdrawn")
 	a.chatterFlags(cmd)
 	a.jsonFlag(cmd)
 	return cmd

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/kestrel-commons/kestrel/internal/settings"
 )
@@ -71,6 +72,11 @@ KESTREL_MAX_UPLOAD) or in config.toml in the data folder (max-upload = "5Mbit").
 // configure fills in the flags that the command line left out.
 func (a *app) configure(cmd *cobra.Command) error {
 	a.stdout, a.stderr = cmd.OutOrStdout(), cmd.ErrOrStderr()
+	cmd.LocalNonPersistentFlags().VisitAll(func(flag *pflag.Flag) {
+		if flag.Changed && settings.IsSetting(flag) {
+			a.typedSettings = append(a.typedSettings, "--"+flag.Name)
+		}
+	})
 	if err := settings.FromEnvironment(cmd.Flags()); err != nil {
 		return err
 	}

@@ -69,6 +69,10 @@ func (c *Client) Remove(ctx context.Context, model string) (int64, error) {
 	return call[int64](ctx, c, "/remove", arguments{Model: model}, nil)
 }
 
+func (c *Client) Prune(ctx context.Context) (int64, error) {
+	return call[int64](ctx, c, "/prune", arguments{}, nil)
+}
+
 func (c *Client) Progress(ctx context.Context) (node.Progress, error) {
 	return call[node.Progress](ctx, c, "/progress", arguments{}, nil)
 }

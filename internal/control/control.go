@@ -21,6 +21,7 @@ type Chatter interface {
 	Pull(ctx context.Context, model string, all bool) (node.Model, error)
 	Import(ctx context.Context, model, path string) (node.Model, error)
 	Remove(ctx context.Context, model string) (freedBytes int64, err error)
+	Prune(ctx context.Context) (freedBytes int64, err error)
 	Progress(ctx context.Context) (node.Progress, error)
 }
 

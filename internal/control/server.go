@@ -109,6 +109,8 @@ func (h handler) call(ctx context.Context, method string, args arguments, emit f
 		return chatter.Import(ctx, args.Model, args.Path)
 	case "/remove":
 		return chatter.Remove(ctx, args.Model)
+	case "/prune":
+		return chatter.Prune(ctx)
 	case "/progress":
 		return chatter.Progress(ctx)
 	}

@@ -86,6 +86,30 @@ func (n *Node) Remove(ctx context.Context, model string) (freedBytes int64, err 
 	return freedBytes, err
 }
 
+// Prune deletes the slices of models that the operator has since replaced or withdrawn.
+func (n *Node) Prune(ctx context.Context) (freedBytes int64, err error) {
+	models, err := n.List(ctx)
+	if err != nil {
+		return 0, err
+	}
+	for _, model := range models { // without its manifest, a listed model's slices would look like strays
+		if _, err := n.manifest(ctx, model.Name); err != nil {
+			return 0, err
+		}
+	}
+	err = n.models.whileUnloaded(func() {
+		before, _ := n.store.Usage()
+		for _, hash := range n.store.List() {
+			if len(n.library.Refs(hash)) == 0 {
+				n.store.Remove(hash)
+			}
+		}
+		after, _ := n.store.Usage()
+		freedBytes = before - after
+	})
+	return freedBytes, err
+}
+
 // hotSet returns the dense slices, and the experts that the swarm's chatters commonly use.
 func (n *Node) hotSet(ctx context.Context, m *manifest.Manifest) ([]int, error) {
 	hot := firstSlices(m.Dense())

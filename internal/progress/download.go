@@ -12,42 +12,25 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/units"
 )
 
-const (
-	redrawEvery = 200 * time.Millisecond
-	// rateWindow is long enough to smooth over the pauses between an engine's asks.
-	rateWindow = 4 * time.Second
-)
+// rateWindow is long enough to smooth over the pauses between an engine's asks.
+const rateWindow = 4 * time.Second
 
 // Follow keeps the line up to date with what poll says, until stop is called. The whole download is expected to be
 // at least likelyBytes, which may be zero: a chat's needs are known only one layer at a time.
 func (l *Line) Follow(ctx context.Context, poll func(context.Context) (node.Progress, error), likelyBytes int64) (stop func()) {
-	ctx, cancel := context.WithCancel(ctx)
-	done := make(chan struct{})
 	d := download{likelyBytes: likelyBytes}
-	if p, err := poll(ctx); err == nil {
-		d.observe(time.Now(), p)
-	}
-	go func() {
-		defer close(done)
-		defer l.Clear()
-		for ticks := time.Tick(redrawEvery); ; {
-			select {
-			case <-ctx.Done():
-				return
-			case <-ticks:
-			}
-			p, err := poll(ctx)
-			if err != nil {
-				continue // the work itself will report the same
-			}
-			if d.observe(time.Now(), p); p.Slices > 0 {
-				l.Show(d.String())
-			} else {
-				l.Clear()
-			}
+	status := func(ctx context.Context) string {
+		p, err := poll(ctx)
+		if err != nil {
+			return "" // the work itself will report the same
 		}
-	}()
-	return func() { cancel(); <-done }
+		if d.observe(time.Now(), p); p.Slices == 0 {
+			return ""
+		}
+		return d.String()
+	}
+	status(ctx) // to count from here
+	return l.Keep(ctx, status)
 }
 
 // download turns a series of readings into a sentence.

@@ -2,6 +2,7 @@
 package progress
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"os"
@@ -13,8 +14,11 @@ import (
 	"golang.org/x/term"
 )
 
-// quietEvery is how often a status is logged when there is no terminal to redraw.
-const quietEvery = 15 * time.Second
+const (
+	redrawEvery = 200 * time.Millisecond
+	// quietEvery is how often a status is logged when there is no terminal to redraw.
+	quietEvery = 15 * time.Second
+)
 
 // Terminal controls. The status is drawn under the cursor, which stays at the end of the reply so far.
 const (
@@ -68,6 +72,28 @@ func (l *Line) Show(status string) {
 	}
 	fmt.Fprintf(l.w, eraseOnward+down+up+save+down+"\r"+dim+"%.*s"+plain+restore, width-1, status)
 	l.drawn = true
+}
+
+// Keep shows whatever status returns, or nothing while that is empty, until stop is called.
+func (l *Line) Keep(ctx context.Context, status func(context.Context) string) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var keeping sync.WaitGroup
+	keeping.Go(func() {
+		defer l.Clear()
+		for ticks := time.Tick(redrawEvery); ; {
+			select {
+			case <-ctx.Done():
+				return
+			case <-ticks:
+			}
+			if text := status(ctx); text != "" {
+				l.Show(text)
+			} else {
+				l.Clear()
+			}
+		}
+	})
+	return func() { cancel(); keeping.Wait() }
 }
 
 // Clear erases the status.
