@@ -249,6 +249,17 @@ func TestCutHoldsBytesUntilItHeals(t *testing.T) {
 	}
 }
 
+func TestBytesThatAreDueBeforeTheyAreSent(t *testing.T) {
+	s := newSwarm(t, 1000, home(1, 1), home(1, 1))
+	caller, callee := s.connect(1, 2)
+	frame := wire.Append(nil, &wire.Follow{})
+	caller.(*conn).announce(frame)
+	time.AfterFunc(quiet, func() { caller.(*conn).Conn.Write(frame) }) // its process was preempted
+	if err := readWithin(callee, patience); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestReportsAreOverheard(t *testing.T) {
 	donor := home(1, 1)
 	donor.Role = scenario.Donor

@@ -21,6 +21,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kestrel-commons/kestrel/internal/lab/plan"
 	"github.com/kestrel-commons/kestrel/internal/network"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
@@ -32,19 +33,70 @@ var (
 
 const (
 	loadEnv     = "LINK_LOAD_NODE"
-	loadPort    = 4099
 	loadSources = 30 // of each chatter
 	chunkBytes  = 262
 )
 
 func TestMain(m *testing.M) {
 	var dir string
-	var id, nodes, chunks int
-	if _, err := fmt.Sscan(os.Getenv(loadEnv), &dir, &id, &nodes, &chunks); err == nil {
-		loadNode(dir, id, nodes, chunks)
+	var port, id, nodes, chunks int
+	if _, err := fmt.Sscan(os.Getenv(loadEnv), &dir, &port, &id, &nodes, &chunks); err == nil {
+		loadNode(dir, uint16(port), id, nodes, chunks)
 		return
 	}
 	m.Run()
+}
+
+// startLoad starts a process for each node, and sets them going.
+func startLoad(tb testing.TB, nodes []plan.Node, chunksPerFrame int) (n *Net, pids []int) {
+	memory := must(os.MkdirTemp("/dev/shm", "links"))
+	dir, port := filepath.Join(memory, "links"), 10000+rand.N(20000)
+	n = must(Create(dir, testPlan(testScale, nodes...)))
+	tb.Cleanup(func() { n.Close(); os.Remove(memory) })
+	var inputs []io.Writer
+	var outputs []io.Reader
+	for id := range nodes {
+		n.Start(id)
+		cmd := exec.CommandContext(tb.Context(), os.Args[0])
+		cmd.Env = []string{"GOMAXPROCS=1", fmt.Sprintf("%s=%s %d %d %d %d", loadEnv, dir, port, id, len(nodes), chunksPerFrame)}
+		inputs, outputs = append(inputs, must(cmd.StdinPipe())), append(outputs, must(cmd.StdoutPipe()))
+		if err := cmd.Start(); err != nil {
+			tb.Fatal(err)
+		}
+		tb.Cleanup(func() { cmd.Wait() })
+		pids = append(pids, cmd.Process.Pid)
+	}
+	for _, output := range outputs {
+		must(output.Read(make([]byte, 1)))
+	}
+	n.StartClock()
+	for _, input := range inputs {
+		fmt.Fprintln(input)
+	}
+	return n, pids
+}
+
+// The links are not even told of these faults, so nothing can be tidied up for them.
+func TestStoppedProcessesHoldNobodyUp(t *testing.T) {
+	t.Parallel()
+	n, pids := startLoad(t, homes(10), 1)
+	progresses := func(id int) {
+		t.Helper()
+		goal := n.Counts(id).WeightsReceived + 20*chunkBytes
+		for end := time.Now().Add(patience); n.Counts(id).WeightsReceived < goal; time.Sleep(10 * time.Millisecond) {
+			if time.Now().After(end) {
+				t.Fatalf("node %d has stopped receiving", id)
+			}
+		}
+	}
+	for _, victim := range pids[2:6] {
+		progresses(0)
+		syscall.Kill(pids[0], syscall.SIGSTOP)
+		syscall.Kill(victim, syscall.SIGKILL)
+		progresses(1)
+		syscall.Kill(pids[0], syscall.SIGCONT)
+	}
+	progresses(0)
 }
 
 // BenchmarkLoad measures what a frame costs in a swarm of real processes that do
@@ -53,31 +105,8 @@ func TestMain(m *testing.M) {
 //	go test ./internal/lab/link -run - -bench Load -benchtime 20x
 func BenchmarkLoad(b *testing.B) {
 	nodes := homes(*loadNodes)
-	dir := filepath.Join(must(os.MkdirTemp("/dev/shm", "links")), "links")
-	defer os.RemoveAll(filepath.Dir(dir))
-	n := must(Create(dir, testPlan(testScale, nodes...)))
-	defer n.Close()
-	pids, signals, started := []int{os.Getpid()}, []io.Writer(nil), []io.Reader(nil)
-	for id := range nodes {
-		n.Start(id)
-		cmd := exec.Command(os.Args[0])
-		cmd.Env = []string{"GOMAXPROCS=1", fmt.Sprintf("%s=%s %d %d %d", loadEnv, dir, id, len(nodes), *loadChunks)}
-		signals = append(signals, must(cmd.StdinPipe()))
-		started = append(started, must(cmd.StdoutPipe()))
-		if err := cmd.Start(); err != nil {
-			b.Fatal(err)
-		}
-		b.Cleanup(func() { cmd.Wait() })
-		defer cmd.Process.Kill()
-		pids = append(pids, cmd.Process.Pid)
-	}
-	for _, output := range started {
-		must(output.Read(make([]byte, 1)))
-	}
-	n.StartClock()
-	for _, s := range signals {
-		fmt.Fprintln(s)
-	}
+	n, pids := startLoad(b, nodes, *loadChunks)
+	pids = append([]int{os.Getpid()}, pids...)
 	time.Sleep(10 * time.Second)
 
 	own, all := cpuTime(pids[:1]), cpuTime(pids)
@@ -111,16 +140,16 @@ func cpuTime(pids []int) (total time.Duration) {
 	return total
 }
 
-func loadPeer(id int) (ed25519.PrivateKey, wire.Peer) {
+func loadPeer(id int, port uint16) (ed25519.PrivateKey, wire.Peer) {
 	seed := sha256.Sum256(fmt.Append(nil, id))
 	key := ed25519.NewKeyFromSeed(seed[:])
-	addr := netip.AddrPortFrom(Addr(id), loadPort).String()
+	addr := netip.AddrPortFrom(Addr(id), port).String()
 	return key, wire.Peer{ID: wire.PeerID(key[ed25519.SeedSize:]), Reach: wire.ReachDialable, Addrs: []string{addr}}
 }
 
-// loadNode is one process of BenchmarkLoad. It ends with its input.
-func loadNode(dir string, id, nodes, chunksPerFrame int) {
-	key, self := loadPeer(id)
+// loadNode is one process of startLoad. It ends with its input.
+func loadNode(dir string, port uint16, id, nodes, chunksPerFrame int) {
+	key, self := loadPeer(id, port)
 	host := must(network.New(network.Config{Key: key, Listen: self.Addrs[0], Edge: must(Open(dir, id, self.ID))}))
 	host.Handle(network.Exchange, func(c network.Conn) {
 		answerEach(c, &wire.Chunks{Count: chunksPerFrame, Data: make([]byte, chunksPerFrame*chunkBytes)})
@@ -129,10 +158,10 @@ func loadNode(dir string, id, nodes, chunksPerFrame int) {
 	syscall.SetNonblock(0, true)
 	input := bufio.NewScanner(os.NewFile(0, "input"))
 	if input.Scan() && id < nodes/5 {
-		for _, step := range rand.Perm(nodes - 1)[:loadSources] {
+		for _, step := range rand.Perm(nodes - 1)[:min(loadSources, nodes-1)] {
 			go func() {
-				time.Sleep(rand.N(5 * time.Second))
-				_, source := loadPeer((id + 1 + step) % nodes)
+				time.Sleep(rand.N(time.Duration(nodes) * 2 * time.Millisecond))
+				_, source := loadPeer((id+1+step)%nodes, port)
 				if c, err := host.Dial(context.Background(), source, network.Exchange, network.DialOptions{}); err == nil {
 					wire.Write(c, &wire.Request{}, &wire.Request{}, &wire.Request{})
 					answerEach(c, &wire.Request{})
