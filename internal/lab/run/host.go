@@ -146,7 +146,7 @@ func (s *swarm) specOf(h *host) member.Spec {
 		spec.OperatorDir = s.operator.siteOf(h.ID).folderDir()
 	}
 	for i, m := range s.plan.Scenario.Models {
-		model := member.Model{Name: m.Name, Bytes: s.operator.manifests[i].Bytes(), Before: !m.Published.Timed}
+		model := member.Model{Name: s.operator.manifests[i].Name(), Bytes: s.operator.manifests[i].Bytes(), Before: !m.Published.Timed}
 		if h.Role == scenario.Seed {
 			model.File = s.operator.siteOf(h.ID).files[i]
 		}
