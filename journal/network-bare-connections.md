@@ -27,7 +27,8 @@ switched off; its benchmark is `internal/network/stock_test.go` in commit e91bb7
 
 ## What won, and why
 
-Bare TCP with libp2p's TLS handshake, and libp2p's QUIC transport where UDP is needed.
+Bare TCP with TLS, and libp2p's QUIC transport where UDP is needed. The handshake was libp2p's at first, and is now
+[a plainer one](lab-cost.md#handshakes).
 
 Two volunteers have one long-lived stream between them, so a muxer multiplexes nothing. Without it there is no second layer of
 flow control to size for 500 Mbit/s at 100 ms (the kernel tunes TCP's window), no hand-over between goroutines for each
@@ -48,7 +49,8 @@ small messages, where DCUtR first builds a relayed connection, and no peer holds
 ## Wrong guesses
 
 - That the handshake could be made much cheaper. Three quarters of the 2 ms is TLS, spread thinly over key exchange and
-  certificate checks. The post-quantum half of the key exchange is about a seventh, and we left it in.
+  certificate checks. The post-quantum half of the key exchange is about a seventh, and we left it in until the lab
+  showed how many connections a crowd makes.
 - That the muxer's cost would show mostly per message. It is a fifth there; the large savings are in memory and in new connections.
 - That a QUIC dial-back could test reachability. It would come from the tracker's own socket, and so get in through the very
   mapping that the rendezvous holds open. Dial-backs use TCP.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/ed25519"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"maps"
@@ -15,9 +16,7 @@ import (
 
 	"github.com/libp2p/go-libp2p/core/crypto"
 	"github.com/libp2p/go-libp2p/core/peer"
-	"github.com/libp2p/go-libp2p/core/sec"
 	"github.com/libp2p/go-libp2p/core/transport"
-	libp2ptls "github.com/libp2p/go-libp2p/p2p/security/tls"
 	"github.com/libp2p/go-libp2p/p2p/transport/quicreuse"
 
 	"github.com/kestrel-commons/kestrel/internal/wire"
@@ -31,7 +30,7 @@ const handshakeTimeout = 10 * time.Second
 type sockets struct {
 	addr      netip.AddrPort // if the address is specific, dials come from it too
 	admission *admission
-	tls       *libp2ptls.Transport
+	tls       *tls.Config
 	tcp       *net.TCPListener
 	udp       *quicreuse.ConnManager
 	quic      transport.Transport
@@ -55,7 +54,7 @@ func listen(key ed25519.PrivateKey, addr string, admission *admission) (*sockets
 		return nil, fmt.Errorf("cannot listen on %q: %w", addr, err)
 	}
 	s := &sockets{admission: admission, pipes: make(map[*pipe]struct{})}
-	if s.tls, err = libp2ptls.New(libp2ptls.ID, identity, nil); err != nil {
+	if s.tls, err = newTLSConfig(key); err != nil {
 		return nil, err
 	}
 	// The TCP port that the system picks may be taken for UDP.
@@ -133,27 +132,6 @@ func (s *sockets) close() error {
 	err = errors.Join(err, s.closeQUIC())
 	s.loops.Wait()
 	return err
-}
-
-// secure runs the TLS handshake on p, in place. The side that dialled names the
-// peer it expects; the other side passes nil.
-func (s *sockets) secure(ctx context.Context, p *pipe, want *wire.PeerID) (*pipe, error) {
-	var c sec.SecureConn
-	var err error
-	if want == nil {
-		c, err = s.tls.SecureInbound(ctx, p.Conn, "")
-	} else {
-		c, err = s.tls.SecureOutbound(ctx, p.Conn, libp2pID(*want))
-	}
-	if err == nil {
-		p.Conn = c
-		p.remote, err = peerID(c.RemotePublicKey())
-	}
-	if err != nil {
-		p.abort()
-		return nil, err
-	}
-	return s.adopt(p)
 }
 
 // libp2pID returns libp2p's name for a key, which is the key behind a prefix: an

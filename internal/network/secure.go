@@ -1,0 +1,69 @@
+package network
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// newTLSConfig returns the settings for both ends of a TCP connection or a circuit.
+//
+// A node's certificate holds its own key, and TLS 1.3 makes each end sign the
+// handshake with the key in its certificate. That is the whole proof of identity:
+// no name, date or issuer is looked at.
+func newTLSConfig(key ed25519.PrivateKey) (*tls.Config, error) {
+	var blank x509.Certificate
+	cert, err := x509.CreateCertificate(rand.Reader, &blank, &blank, key.Public(), key)
+	if err != nil {
+		return nil, err
+	}
+	return &tls.Config{
+		MinVersion:             tls.VersionTLS13,
+		Certificates:           []tls.Certificate{{Certificate: [][]byte{cert}, PrivateKey: key}},
+		ClientAuth:             tls.RequireAnyClientCert,
+		InsecureSkipVerify:     true, // of chains and names; secure checks the key
+		SessionTicketsDisabled: true,
+		// Weights are public, so a post-quantum exchange would guard little, and it is not cheap.
+		CurvePreferences: []tls.CurveID{tls.X25519},
+		// A frame is no use until it is whole, so small records would only add system calls.
+		DynamicRecordSizingDisabled: true,
+	}, nil
+}
+
+// secure runs the TLS handshake on p, in place. The side that dialled names the
+// peer it expects; the other side passes nil.
+func (s *sockets) secure(ctx context.Context, p *pipe, want *wire.PeerID) (*pipe, error) {
+	config := s.tls.Clone()
+	config.VerifyConnection = func(state tls.ConnectionState) (err error) {
+		if p.remote, err = certified(state.PeerCertificates); err == nil && want != nil && p.remote != *want {
+			err = fmt.Errorf("%s answered in place of %s", p.remote, *want)
+		}
+		return err
+	}
+	end := tls.Client
+	if want == nil {
+		end = tls.Server
+	}
+	c := end(p.Conn, config)
+	if err := c.HandshakeContext(ctx); err != nil {
+		p.abort()
+		return nil, err
+	}
+	p.Conn = c
+	return s.adopt(p)
+}
+
+func certified(chain []*x509.Certificate) (wire.PeerID, error) {
+	if len(chain) == 1 {
+		if key, ok := chain[0].PublicKey.(ed25519.PublicKey); ok {
+			return wire.PeerID(key), nil
+		}
+	}
+	return wire.PeerID{}, errors.New("the peer did not show one Ed25519 key")
+}
