@@ -25,8 +25,8 @@ const (
 
 // admission decides, before any handshake, whether to let a connection in.
 type admission struct {
-	most, mostPerAddress int
-	handshakes           rate.SubnetLimiter
+	most, mostPerAddress, mostPerSubnet int
+	handshakes                          rate.SubnetLimiter
 
 	mu          sync.Mutex
 	total       int
@@ -36,11 +36,12 @@ type admission struct {
 
 // newAdmission leaves room beyond maxConns for connections that are opening or
 // closing, and for those that a full Host still accepts.
-func newAdmission(maxConns int) *admission {
-	limit := rate.Limit{RPS: handshakesPerS, Burst: 2 * maxPerAddress}
+func newAdmission(maxConns, crowding int) *admission {
+	limit := rate.Limit{RPS: float64(crowding * handshakesPerS), Burst: crowding * 2 * maxPerAddress}
 	return &admission{
 		most:           2*maxConns + 16,
-		mostPerAddress: min(maxPerAddress, maxConns*2/3+2),
+		mostPerAddress: min(crowding*maxPerAddress, maxConns*2/3+2),
+		mostPerSubnet:  crowding * maxPerSubnet,
 		byPrefix:       make(map[netip.Prefix]int),
 		handshakes: rate.SubnetLimiter{
 			IPv4SubnetLimits: []rate.SubnetLimit{{PrefixLength: 32, Limit: limit}},
@@ -58,7 +59,7 @@ func (a *admission) admit(ip netip.Addr, needsDescriptor bool) (leave func(), ok
 	case a.total >= a.most, needsDescriptor && a.descriptors >= maxDescriptors:
 		return nil, false
 	case isLocalhost(ip): // whoever runs a swarm on one machine is not attacking it
-	case a.byPrefix[homeOf(ip)] >= a.mostPerAddress, a.byPrefix[subnetOf(ip)] >= maxPerSubnet:
+	case a.byPrefix[homeOf(ip)] >= a.mostPerAddress, a.byPrefix[subnetOf(ip)] >= a.mostPerSubnet:
 		return nil, false
 	case !a.handshakes.Allow(ip, time.Now()):
 		return nil, false

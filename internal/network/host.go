@@ -48,6 +48,9 @@ type Config struct {
 	// MaxConns is the number of Conns at which the Host turns callers away. The
 	// default suits the role.
 	MaxConns int
+	// Crowding multiplies the limits on one address and one subnet, for a swarm
+	// whose peers share only a few.
+	Crowding int
 
 	// A tracker carries circuits at up to RelayBytesPerS, which has a default, unless NoRelay is set.
 	RelayBytesPerS int64
@@ -102,7 +105,7 @@ func New(cfg Config) (*Host, error) {
 		sessions: make(map[wire.PeerID]*session),
 	}
 	var err error
-	if h.sockets, err = listen(cfg.Key, cfg.Listen, newAdmission(h.maxConns)); err != nil {
+	if h.sockets, err = listen(cfg.Key, cfg.Listen, newAdmission(h.maxConns, max(cfg.Crowding, 1))); err != nil {
 		return nil, err
 	}
 	h.ctx, h.cancel = context.WithCancel(context.Background())

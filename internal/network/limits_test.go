@@ -34,7 +34,7 @@ func TestOneMachineCannotExhaustATracker(t *testing.T) {
 		closed.Add(1)
 	})
 	for i := range 1000 {
-		s, err := listen(newKey(), "127.66.0.1:0", newAdmission(1))
+		s, err := listen(newKey(), "127.66.0.1:0", newAdmission(1, 1))
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -80,7 +80,7 @@ func TestAdmission(t *testing.T) {
 	}
 	for name, tt := range tests {
 		t.Run(name, func(t *testing.T) {
-			a := newAdmission(trackerConns)
+			a := newAdmission(trackerConns, 1)
 			var leaves []func()
 			for i := range 50_000 {
 				if leave, ok := a.admit(netip.MustParseAddr(tt.addr(i)), tt.descriptor); ok {
@@ -103,7 +103,7 @@ func TestAdmission(t *testing.T) {
 
 func TestHandshakesAreRationed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		a := newAdmission(trackerConns)
+		a := newAdmission(trackerConns, 1)
 		churn := func() (admitted int) {
 			for range 10_000 {
 				if leave, ok := a.admit(netip.MustParseAddr("203.0.113.1"), true); ok {

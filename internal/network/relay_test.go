@@ -50,7 +50,7 @@ func TestALyingRelayIsFoundOut(t *testing.T) {
 	w := newWorld(t)
 	caller := w.start(symmetric, Config{})
 	key := newKey()
-	liar, err := listen(key, "127.0.0.1:0", newAdmission(1))
+	liar, err := listen(key, "127.0.0.1:0", newAdmission(1, 1))
 	if err != nil {
 		t.Fatal(err)
 	}

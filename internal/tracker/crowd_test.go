@@ -4,6 +4,7 @@ package tracker_test
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"fmt"
@@ -79,7 +80,7 @@ func (m *member) join(p part, lib *library.Library, n int) {
 	_, key, _ := ed25519.GenerateKey(nil)
 	net := n / perNetwork
 	addr := netip.AddrFrom4([4]byte{127, byte(200 + net/256), byte(net), byte(1 + n%perNetwork)})
-	host, err := network.New(network.Config{Key: key, Role: role, Listen: fmt.Sprint(addr, ":0")})
+	host, err := network.New(network.Config{Key: key, Role: role, Listen: cmp.Or(p.Listen, fmt.Sprint(addr, ":0"))})
 	check(err)
 	m.directory = directory.New(directory.Config{Host: host, Library: lib, Holdings: m})
 	upBytesPerS := 1 + rand.Int64N(1000)

@@ -4,6 +4,7 @@ package tracker_test
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"encoding/json"
@@ -39,11 +40,14 @@ const (
 	trackerCores    = 4
 )
 
-// part tells a child process what to be.
+// part tells a child process what to be. Parts can also be started by hand, on
+// several machines.
 type part struct {
 	Operator string // the operator's folder
 	Dir      string
 	Key      ed25519.PrivateKey // makes it the tracker
+	Listen   string             // in place of loopback, where each peer has an address of its own
+	Crowding int                // as in network.Config
 
 	Tracker      wire.Peer
 	First, Peers int // its share of the peers
@@ -234,10 +238,10 @@ type usage struct {
 
 func (p part) beTracker() {
 	_, lib := p.open()
-	listen := append(p.Tracker.Addrs, "127.0.0.1:0")[0]
-	host, err := network.New(network.Config{Key: p.Key, Role: wire.Tracker, Listen: listen})
+	listen := append(p.Tracker.Addrs, cmp.Or(p.Listen, "127.0.0.1:0"))[0]
+	host, err := network.New(network.Config{Key: p.Key, Role: wire.Tracker, Listen: listen, Crowding: p.Crowding})
 	check(err)
-	tr := tracker.New(tracker.Config{Host: host, Library: lib, NewSwarm: p.Tracker.Addrs == nil})
+	tr := tracker.New(tracker.Config{Host: host, Library: lib, NewSwarm: p.Tracker.Addrs == nil, PeersPerNetwork: p.Crowding * tracker.DefaultPeersPerNetwork})
 	go tr.Run(context.Background())
 	tellParent(host.Self())
 	for in := bufio.NewScanner(os.Stdin); in.Scan(); {
