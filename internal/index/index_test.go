@@ -66,6 +66,8 @@ func TestOnlyAKeepingDonorsReportedCopyCounts(t *testing.T) {
 		{"has checked", func() { w.tell(donor, keeping, wire.News{}) }, 1},
 		{"fails an audit", func() { w.SetSuspect(donor, true) }, 0},
 		{"is cleared", func() { w.SetSuspect(donor, false) }, 1},
+		{"misses a heartbeat", func() { w.SetQuiet(donor) }, 0},
+		{"is heard again", func() { w.tell(donor, keeping, wire.News{}) }, 1},
 		{"joins afresh", func() { w.Join(donor.Peer, donor.Network) }, 0},
 		{"reports on its old stream", func() { w.tell(donor, keeping, wire.News{Held: []uint32{1}}) }, 0},
 	} {

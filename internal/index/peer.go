@@ -18,6 +18,7 @@ type Peer struct {
 
 	counted bool // a donor whose copies count
 	suspect bool
+	quiet   bool
 	gone    bool
 	drawn   uint64 // the last draw that it was a candidate in
 
@@ -143,13 +144,20 @@ func (x *Index) SetSuspect(p *Peer, suspect bool) {
 	x.recount(p)
 }
 
+// SetQuiet says that p is late with its heartbeat. Until its next report its
+// copies do not count, and it is not named as a source.
+func (x *Index) SetQuiet(p *Peer) {
+	p.quiet = true
+	x.recount(p)
+}
+
 // Report applies what p has said. News of unknown slices is ignored.
 func (x *Index) Report(p *Peer, r *wire.Report, now time.Time) {
 	if p.gone {
 		return
 	}
 	x.uplinks.change(p.UpBytesPerS, r.UpBytesPerS)
-	p.Vitals = r.Vitals
+	p.Vitals, p.quiet = r.Vitals, false
 	x.recount(p)
 	for i := range r.News {
 		if m := x.model(r.News[i].Model); m != nil {
@@ -207,7 +215,7 @@ func (m *Model) each(indexes []uint32) iter.Seq[*Slice] {
 }
 
 func (x *Index) recount(p *Peer) {
-	x.setCounted(p, p.Role == wire.Donor && p.Standing == wire.Keeping && !p.suspect && !p.gone)
+	x.setCounted(p, p.Role == wire.Donor && p.Standing == wire.Keeping && p.serves())
 }
 
 func (x *Index) setCounted(p *Peer, counted bool) {

@@ -96,7 +96,7 @@ func (x *Index) Seeded(s *Slice) bool {
 	return false
 }
 
-func (p *Peer) serves() bool { return !p.gone && !p.suspect }
+func (p *Peer) serves() bool { return !p.gone && !p.suspect && !p.quiet }
 
 func (s *Slice) addHolder(p *Peer) {
 	if p.Role == wire.Chatter {

@@ -10,7 +10,7 @@ import (
 // A task that is overdue stays with its donor, which may yet finish it, but is
 // no longer planned on. So a slow or lazy donor delays a slice only this long.
 const (
-	RepairPatience = 30 * time.Second
+	RepairPatience = 40 * time.Second
 	patience       = 60 * time.Second // for other tasks
 	taskLifetime   = 10 * time.Minute
 )

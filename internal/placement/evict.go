@@ -59,13 +59,13 @@ func (r *round) evictFor(s *index.Slice, class wire.Class, level int) bool {
 	}
 	r.listSurplus()
 	const maxTries = 64
-	for range maxTries {
+	for try := range maxTries {
 		if len(r.surplus.spares) == 0 || r.surplus.spares[0].level < least {
 			break
 		}
 		victim := r.surplus.spares[0].slice
 		r.surplus.spares = r.surplus.spares[1:]
-		if victim != s && r.evict(victim, s, class) {
+		if victim != s && r.evict(victim, s, class, try < maxTries/2) {
 			return true
 		}
 	}
@@ -95,8 +95,9 @@ func (r *round) listSurplus() {
 	}
 }
 
-// evict orders one of victim's holders to give it up, for the sake of s.
-func (r *round) evict(victim, s *index.Slice, class wire.Class) bool {
+// evict orders one of victim's holders to give it up, for the sake of s. If
+// choosy, it passes over holders that would have to punch through to a witness.
+func (r *round) evict(victim, s *index.Slice, class wire.Class, choosy bool) bool {
 	// A slice that has copies enough wants only one that can be dialled.
 	onlyDialable := r.x.Copies(s)+s.Incoming() >= r.Policy.Headroom && r.takers.anyDialable && !hasDialable(s)
 	for _, p := range victim.Donors() {
@@ -106,7 +107,11 @@ func (r *round) evict(victim, s *index.Slice, class wire.Class) bool {
 		case dialable(p) && victim.Dialable() == 1:
 		case onlyDialable && !dialable(p):
 		default:
-			if witnesses := witnesses(r.x, victim.Hash(), victim.Donors(), p); len(witnesses) >= Floor {
+			witnesses := witnesses(r.x, victim.Hash(), victim.Donors(), p)
+			if choosy && !dialable(p) {
+				witnesses = slices.DeleteFunc(witnesses, func(w *index.Peer) bool { return !dialable(w) })
+			}
+			if len(witnesses) >= Floor {
 				r.order(t, Order{index.Task{Donor: p, Slice: victim, Class: class, Evict: true}, witnesses})
 				return true
 			}

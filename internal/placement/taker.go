@@ -137,14 +137,37 @@ func (r *round) chooseAmong(s *index.Slice, class wire.Class, level int, onlyDia
 // fills all disks at about the same time, so that the last copies still have a
 // choice of donors.
 func (r *round) worth(t *taker, s *index.Slice) float64 {
-	worth := float64(t.roomBytes) / float64(max(t.DiskBytes, t.roomBytes, 1)) * r.x.Uplink(t.Peer)
-	if dialable(t.Peer) {
+	worth := float64(t.roomBytes) / float64(max(t.DiskBytes, t.roomBytes, 1))
+	if copies := r.x.Copies(s); copies > 0 && copies < Floor {
+		// A repair is as slow as its slowest copy: what counts is to reach all
+		// the holders, and to have little else to do.
+		worth *= math.Pow(r.reach(t, s), 6) / float64(1+len(t.Tasks())*len(t.Tasks()))
+	} else if worth *= r.x.Uplink(t.Peer); dialable(t.Peer) {
 		worth *= 2
 	}
 	if inNetwork(s, t.Peer) > 0 {
 		worth /= 8
 	}
 	return max(worth, math.SmallestNonzeroFloat32)
+}
+
+// reach returns the share of the uplink of s's donors that t can count on.
+func (r *round) reach(t *taker, s *index.Slice) float64 {
+	const punchWorth = 0.5 // it takes time, and may fail
+	var all, reached float64
+	for _, holder := range s.Donors() {
+		if !holder.Counted() {
+			continue
+		}
+		up := r.x.Uplink(holder)
+		switch all += up; {
+		case dialable(t.Peer) || dialable(holder):
+			reached += up
+		case t.Reach.Meets(holder.Reach):
+			reached += punchWorth * up
+		}
+	}
+	return reached / all
 }
 
 // mayHold reports whether a copy of s on p would add to its count.

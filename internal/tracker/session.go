@@ -21,6 +21,7 @@ type session struct {
 	peer     *index.Peer // nil until Hello
 	version  uint64      // of the newest catalogue that it has, or has been sent
 	released bool
+	reported time.Time
 }
 
 // serve runs a session to its end.
@@ -91,6 +92,7 @@ func (t *Tracker) handle(s *session, m wire.Message) error {
 		if s.peer.Role != wire.Chatter && (len(m.News) > 0 || m.Standing != s.peer.Standing || m.Following != s.peer.Following) {
 			t.atRest = false // until the planner has seen it
 		}
+		s.reported = now
 		claims := s.peer.Claims()
 		t.index.Report(s.peer, m, now)
 		t.auditor.noteClaims(s.peer, s.peer.Claims()-claims, now)

@@ -54,6 +54,7 @@ type Tracker struct {
 	rushes   rushes
 	auditor  auditor
 	atRest   bool
+	doubted  time.Time // when it last looked for quiet donors
 	sought   time.Time // when peers were last asked for missing manifests
 }
 
@@ -117,6 +118,7 @@ func (t *Tracker) step() []audit {
 	defer t.mu.Unlock()
 	now := time.Now()
 	t.index.Tick(now)
+	t.doubtQuietDonors(now)
 	t.seekManifests(now)
 	t.forgetNetworks()
 

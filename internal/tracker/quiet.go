@@ -1,0 +1,33 @@
+package tracker
+
+import (
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/index"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// quietAfter is when a donor's copies stop counting, well before its stream is
+// given up. Waiting is most of a repair, and a false alarm costs only some
+// spare copies.
+const quietAfter = wire.Heartbeat + 3*time.Second
+
+// doubtQuietDonors stops counting on donors that are late with a heartbeat,
+// unless the fault looks to be the tracker's own.
+func (t *Tracker) doubtQuietDonors(now time.Time) {
+	stalled := now.Sub(t.doubted) > 4*tick // their reports may be waiting to be read
+	t.doubted = now
+
+	var quiet []*index.Peer
+	for _, p := range t.index.Donors() {
+		if now.Sub(t.sessions[p.ID].reported) > quietAfter {
+			quiet = append(quiet, p)
+		}
+	}
+	if stalled || 3*len(quiet) > len(t.index.Donors()) {
+		return
+	}
+	for _, p := range quiet {
+		t.index.SetQuiet(p)
+	}
+}
