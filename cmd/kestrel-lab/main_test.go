@@ -32,7 +32,7 @@ func TestMain(m *testing.M) {
 	case how == "":
 		os.Exit(m.Run())
 	case how == withAPlant && os.Args[1] == "node":
-		if member.Main(os.Stdin, os.Stdout, os.Stderr, func(member.Spec) (member.System, error) { return plant, nil }) != nil {
+		if member.Main(os.Stderr, func(member.Spec) (member.System, error) { return plant, nil }) != nil {
 			os.Exit(1)
 		}
 	default:

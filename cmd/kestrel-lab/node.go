@@ -13,7 +13,7 @@ func newNode() *cobra.Command {
 		Hidden: true,
 		Args:   cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			return member.Main(cmd.InOrStdin(), cmd.OutOrStdout(), cmd.ErrOrStderr(), func(spec member.Spec) (member.System, error) {
+			return member.Main(cmd.ErrOrStderr(), func(spec member.Spec) (member.System, error) {
 				b, err := benchFor(spec.System, spec.Links)
 				return b.system, err
 			})

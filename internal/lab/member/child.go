@@ -6,7 +6,6 @@ import (
 	"os"
 	"os/exec"
 	"syscall"
-	"time"
 )
 
 // Child is a program that does a node's work. It logs to the node's log, writes
@@ -44,12 +43,9 @@ func StartChild(name string, args ...string) (*Child, error) {
 // Done is closed when the program has exited.
 func (c *Child) Done() <-chan struct{} { return c.done }
 
-// Close waits for the program to exit. The signal that tells a node to leave
-// has reached it too, unless it came before the program had started.
+// Close tells the program to leave, and waits until it has.
 func (c *Child) Close() error {
-	const leaving = 8 * time.Second // of the 10 that a node is given
-	again := time.AfterFunc(leaving, func() { _ = c.cmd.Process.Signal(syscall.SIGTERM) })
-	defer again.Stop()
+	_ = c.cmd.Process.Signal(syscall.SIGTERM) // it may have exited already
 	<-c.done
 	if !c.cmd.ProcessState.Exited() { // it was ended by a signal, as was meant
 		return nil

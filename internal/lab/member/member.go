@@ -1,6 +1,9 @@
-// Package member is the process of one node in a run of the lab. It reads a Spec
-// from its input, runs the system under test, plays a chatter's turns on it, and
-// writes Notes to its output. It judges nothing: the runner does that.
+// Package member is the process of one node in a run of the lab. It runs the
+// system under test, and plays a chatter's turns on it. It judges nothing.
+//
+// It talks to the runner in JSON, over a socket that it inherits: a Spec and then
+// Orders come in, and Notes go out. Signals would do for the orders, but to catch
+// any a Go process needs three more threads, and a large run has none to spare.
 package member
 
 import (
@@ -11,7 +14,6 @@ import (
 	"io"
 	"log/slog"
 	"os"
-	"os/signal"
 	"sync"
 	"syscall"
 	"time"
@@ -19,11 +21,8 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/lab/workload"
 )
 
-// Signals by which the runner begins and ends the start phase for a tracker.
-const (
-	HurrySignal = syscall.SIGUSR1
-	PaceSignal  = syscall.SIGUSR2
-)
+// lineFD is the descriptor of the socket, the first after the standard ones.
+const lineFD = 3
 
 // A System starts the node that a Spec describes, without waiting on the network.
 type System func(ctx context.Context, spec Spec, log *slog.Logger) (Peer, error)
@@ -46,14 +45,21 @@ type Peer interface {
 	Close() error
 }
 
-// Main runs a node until it is sent SIGTERM. pick chooses what it runs.
-func Main(input io.Reader, output, logs io.Writer, pick func(Spec) (System, error)) error {
-	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGTERM)
-	defer stop()
+// Main runs a node until it is told to leave. pick chooses what it runs.
+func Main(logs io.Writer, pick func(Spec) (System, error)) error {
+	syscall.CloseOnExec(lineFD)
+	if err := syscall.SetNonblock(lineFD, true); err != nil {
+		return fmt.Errorf("a node can be started only by a run: %w", err)
+	}
+	line := os.NewFile(lineFD, "line to the runner")
+	defer line.Close()
+	input := json.NewDecoder(line)
 	var spec Spec
-	if err := json.NewDecoder(input).Decode(&spec); err != nil {
+	if err := input.Decode(&spec); err != nil {
 		return fmt.Errorf("reading the node's spec: %w", err)
 	}
+	ctx, orders := obey(input)
+
 	system, err := pick(spec)
 	if err != nil {
 		return err
@@ -70,9 +76,22 @@ func Main(input io.Reader, output, logs io.Writer, pick func(Spec) (System, erro
 		}
 		return errors.Join(err, stopProfile())
 	}
-	m := &member{spec: spec, peer: peer, log: log, notes: json.NewEncoder(output)}
-	m.run(ctx)
+	m := &member{spec: spec, peer: peer, log: log, notes: json.NewEncoder(line)}
+	m.run(ctx, orders)
 	return errors.Join(stopProfile(), peer.Close())
+}
+
+// obey returns a context that ends at the order to leave, and the orders before it.
+func obey(input *json.Decoder) (context.Context, <-chan Order) {
+	ctx, leave := context.WithCancel(context.Background())
+	orders := make(chan Order, 2) // there is one start phase, to begin and to end
+	go func() {
+		defer leave()
+		for order := Order(""); input.Decode(&order) == nil && order != Leave; {
+			orders <- order
+		}
+	}()
+	return ctx, orders
 }
 
 type member struct {
@@ -84,11 +103,7 @@ type member struct {
 	notes *json.Encoder
 }
 
-func (m *member) run(ctx context.Context) {
-	pacing := make(chan os.Signal, 2)
-	signal.Notify(pacing, HurrySignal, PaceSignal)
-	defer signal.Stop(pacing)
-
+func (m *member) run(ctx context.Context, orders <-chan Order) {
 	var wg sync.WaitGroup
 	defer wg.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -101,8 +116,8 @@ func (m *member) run(ctx context.Context) {
 	})
 	for {
 		select {
-		case sig := <-pacing:
-			m.peer.Hurry(sig == HurrySignal)
+		case order := <-orders:
+			m.peer.Hurry(order == Hurry)
 		case <-m.peer.Done():
 			return
 		case <-ctx.Done():

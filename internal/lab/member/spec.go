@@ -46,6 +46,16 @@ type Model struct {
 	File   string // only a seed is told
 }
 
+// Order is what the runner may tell a node after its Spec.
+type Order string
+
+// The orders.
+const (
+	Hurry Order = "hurry" // a tracker may make copies as fast as it can
+	Pace  Order = "pace"  // and no longer
+	Leave Order = "leave" // do as the product does on SIGTERM
+)
+
 // Kind is what a Note tells.
 type Kind string
 

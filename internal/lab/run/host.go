@@ -118,7 +118,7 @@ func (s *swarm) start(h *host) error {
 	s.fabric.Start(h.ID)
 	s.fabric.SetPaused(h.ID, false) // it may have died paused
 	spec.Started = member.Now()
-	err := spawn(p.cmd, spec, s.logPath(h),
+	err := p.spawn(spec, s.logPath(h),
 		func(n member.Note) { s.post(func() { s.noted(h, n) }) },
 		func() { s.post(func() { s.exited(h) }) })
 	if err != nil {
@@ -206,7 +206,7 @@ func (s *swarm) stop(h *host, how scenario.Action) {
 		p.signal(syscall.SIGKILL)
 		return
 	}
-	p.signal(syscall.SIGTERM)
+	p.tell(member.Leave)
 	s.at(s.clock.nowS()+leaveS, func() {
 		if h.process == p {
 			s.stop(h, scenario.Kill)

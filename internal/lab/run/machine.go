@@ -16,7 +16,7 @@ import (
 // What a node is taken to need of the machine.
 const (
 	nodeMemoryBytes = 22e6
-	nodeThreads     = 7
+	nodeThreads     = 6
 	nodeFiles       = 3 // held open by the lab
 	nodesPerCore    = 150
 )

@@ -1,10 +1,9 @@
 package run
 
 import (
-	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
-	"io"
 	"os"
 	"os/exec"
 	"runtime"
@@ -22,55 +21,69 @@ import (
 
 // process is one life of a node.
 type process struct {
-	cmd      *exec.Cmd
+	cmd  *exec.Cmd
+	line *os.File      // the socket that package member describes
+	told chan struct{} // closed when the last thing told has been sent
+
 	ready    bool
 	idle     bool // it has no turn left
 	pauses   int  // how many events hold it stopped
 	stopping bool // the lab has told it to go
 }
 
-// spawn starts cmd with the spec on its input and its log appended to logPath.
-// Another goroutine passes its notes to note, in order, and then calls exited.
+// spawn starts the process, with its log appended to logPath, and tells it its
+// spec. Another goroutine passes its notes to note, in order, and then calls exited.
 //
 // The kernel kills the process when the thread that called spawn ends, so that
 // none outlives the lab, however that dies.
-func spawn(cmd *exec.Cmd, spec member.Spec, logPath string, note func(member.Note), exited func()) error {
-	input, err := json.Marshal(spec)
-	if err != nil {
-		return err
-	}
+func (p *process) spawn(spec member.Spec, logPath string, note func(member.Note), exited func()) error {
 	log, err := os.OpenFile(logPath, os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o644)
 	if err != nil {
 		return err
 	}
 	defer log.Close()
-	cmd.Stdin, cmd.Stderr = bytes.NewReader(input), log
-	cmd.Env = append(cmd.Environ(), fmt.Sprint("GOMAXPROCS=", coresOf(spec.Role)))
-	if cmd.SysProcAttr == nil {
-		cmd.SysProcAttr = &syscall.SysProcAttr{}
-	}
-	cmd.SysProcAttr.Pdeathsig, cmd.SysProcAttr.Setpgid = syscall.SIGKILL, true
-	output, err := cmd.StdoutPipe()
+	ends, err := syscall.Socketpair(syscall.AF_UNIX, syscall.SOCK_STREAM|syscall.SOCK_CLOEXEC|syscall.SOCK_NONBLOCK, 0)
 	if err != nil {
 		return err
 	}
-	if err := cmd.Start(); err != nil {
-		return err
+	theirs := os.NewFile(uintptr(ends[1]), "line to the runner")
+	defer theirs.Close()
+	p.line = os.NewFile(uintptr(ends[0]), "line to a node")
+
+	p.cmd.Stdout, p.cmd.Stderr, p.cmd.ExtraFiles = log, log, []*os.File{theirs}
+	p.cmd.Env = append(p.cmd.Environ(), fmt.Sprint("GOMAXPROCS=", coresOf(spec.Role)))
+	p.cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
+	if err := p.cmd.Start(); err != nil {
+		return errors.Join(err, p.line.Close())
 	}
+	p.tell(spec)
 	go func() {
-		// Waiting on the pipe takes no thread, whereas Wait would take one a node.
-		for notes := json.NewDecoder(output); ; {
+		// Waiting on the line takes no thread, whereas Wait would take one a node.
+		for notes := json.NewDecoder(p.line); ; {
 			var n member.Note
 			if notes.Decode(&n) != nil {
 				break
 			}
 			note(n)
 		}
-		_, _ = io.Copy(io.Discard, output)
-		_ = cmd.Wait() // cmd.ProcessState says how it ended
+		_ = p.cmd.Wait() // cmd.ProcessState says how it ended
+		p.line.Close()
 		exited()
 	}()
 	return nil
+}
+
+// tell sends the process a message, after those before it, without waiting.
+func (p *process) tell(message any) {
+	before, sent := p.told, make(chan struct{})
+	p.told = sent
+	go func() {
+		defer close(sent)
+		if before != nil {
+			<-before
+		}
+		_ = json.NewEncoder(p.line).Encode(message) // if it has gone, the loop will hear of that
+	}()
 }
 
 // coresOf is the size of the machine that a role is taken to have.

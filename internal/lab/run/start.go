@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -34,19 +33,19 @@ func (s *swarm) settle(ctx context.Context) error {
 			return err
 		}
 	}
-	s.tellTrackers(member.HurrySignal)
+	s.tellTrackers(member.Hurry)
 	if err := s.loop(ctx, s.atRest()); err != nil {
 		return err
 	}
-	s.tellTrackers(member.PaceSignal)
+	s.tellTrackers(member.Pace)
 	s.fabric.StartClock()
 	return s.snapshot()
 }
 
-func (s *swarm) tellTrackers(sig syscall.Signal) {
+func (s *swarm) tellTrackers(order member.Order) {
 	for _, h := range s.nodes {
 		if h.Role == scenario.Tracker && h.live() {
-			_ = h.process.cmd.Process.Signal(sig) // if it has crashed, the loop will hear of it
+			h.process.tell(order)
 		}
 	}
 }

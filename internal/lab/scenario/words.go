@@ -49,7 +49,7 @@ type Action string
 // The actions.
 const (
 	Kill   Action = "kill"   // SIGKILL; connections go silent
-	Leave  Action = "leave"  // SIGTERM, and Kill 10 s later
+	Leave  Action = "leave"  // shut down as on SIGTERM, and Kill 10 s later
 	Wipe   Action = "wipe"   // Kill, and erase all but key and settings
 	Rewind Action = "rewind" // Kill, and put the disk back as it first was
 	Pause  Action = "pause"  // SIGSTOP
