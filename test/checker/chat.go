@@ -1,0 +1,62 @@
+//go:build linux
+
+package main
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"net/http"
+	"os"
+	"time"
+)
+
+// chatVerb reads lines like `2.5 20 "a prompt"`: seconds to think first, tokens to ask for, and what to say.
+func chatVerb(ctx context.Context, args []string) error {
+	flags := flag.NewFlagSet("chat <SCRIPT >>RECORD", flag.ExitOnError)
+	node := flags.String("node", "", "the chatter's `name` in the record")
+	url := flags.String("url", "http://127.0.0.1:4180", "where it serves")
+	model := flags.String("model", "", "the model's `name`")
+	limit := flags.Duration("limit", 10*time.Minute, "when a turn counts as hung")
+	flags.Parse(args) //nolint:errcheck // it exits
+
+	c, record := client{http.DefaultClient, *url}, &recorder{out: os.Stdout}
+	script := bufio.NewScanner(os.Stdin)
+	for script.Scan() && ctx.Err() == nil {
+		t := &turn{Model: *model, Stream: true}
+		var thinkS float64
+		if _, err := fmt.Sscanf(script.Text(), "%g %d %q", &thinkS, &t.Tokens, &t.Prompt); err != nil {
+			return fmt.Errorf("the script's line %q: %w", script.Text(), err)
+		}
+		sleep(ctx, time.Duration(thinkS*float64(time.Second)))
+		began := time.Now()
+		ctx, cancel := context.WithTimeout(ctx, *limit)
+		until(ctx, func() bool { return c.answers(ctx) }) // a first turn starts with its chatter
+		c.askMetered(ctx, t)
+		cancel()
+		record.add(event{Node: *node, Began: began, Turn: t})
+	}
+	return errors.Join(script.Err(), record.err)
+}
+
+// sleep reports whether it slept for all that time.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(d):
+		return ctx.Err() == nil
+	}
+}
+
+// until reports whether the condition came true before ctx ended.
+func until(ctx context.Context, holds func() bool) bool {
+	for !holds() {
+		if !sleep(ctx, 100*time.Millisecond) {
+			return false
+		}
+	}
+	return true
+}

@@ -1,0 +1,124 @@
+//go:build linux
+
+package main
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+	"strings"
+)
+
+// hungUp begins the error of a turn that was not answered in words.
+const hungUp = "hung up: "
+
+// A client calls one node's HTTP endpoint.
+type client struct {
+	http *http.Client
+	url  string
+}
+
+// completion is a whole reply, one event of a stream, or an error.
+type completion struct {
+	Choices []struct{ Message, Delta struct{ Content string } }
+	Error   struct{ Message string }
+}
+
+// ask sends a turn's request, and fills in what comes back.
+func (c client) ask(ctx context.Context, t *turn) {
+	if err := c.complete(ctx, t); err != nil {
+		t.Error = hungUp + err.Error()
+	}
+}
+
+// askMetered is ask, and notes how much the chatter fetched meanwhile.
+func (c client) askMetered(ctx context.Context, t *turn) {
+	const received = "kestrel_received_bytes_total"
+	before, ok := c.metric(ctx, received)
+	c.ask(ctx, t)
+	if after, _ := c.metric(ctx, received); ok && after > before {
+		t.FetchedBytes = after - before
+	}
+}
+
+func (c client) complete(ctx context.Context, t *turn) error {
+	request, err := json.Marshal(map[string]any{
+		"model": t.Model, "max_tokens": t.Tokens, "stream": t.Stream,
+		"messages": []map[string]string{{"role": "user", "content": t.Prompt}},
+	})
+	if err != nil {
+		return err
+	}
+	body, err := c.call(ctx, http.MethodPost, "/v1/chat/completions", request)
+	if !bytes.HasPrefix(body, []byte("{")) {
+		return errors.Join(t.takeStream(body), err)
+	}
+	return errors.Join(t.take(body), err)
+}
+
+func (t *turn) takeStream(events []byte) error {
+	for line := range bytes.Lines(events) {
+		data, ok := bytes.CutPrefix(line, []byte("data: "))
+		if !ok {
+			continue
+		}
+		if bytes.HasPrefix(data, []byte("[DONE]")) {
+			return nil
+		}
+		if err := t.take(data); err != nil || t.Error != "" {
+			return err
+		}
+	}
+	return io.ErrUnexpectedEOF
+}
+
+func (t *turn) take(object []byte) error {
+	var c completion
+	if err := json.Unmarshal(object, &c); err != nil {
+		return err
+	}
+	for _, choice := range c.Choices {
+		t.Reply += choice.Message.Content + choice.Delta.Content
+	}
+	t.Error = c.Error.Message
+	return nil
+}
+
+// metric returns the first sample of that name.
+func (c client) metric(ctx context.Context, name string) (value int64, ok bool) {
+	body, _ := c.call(ctx, http.MethodGet, "/metrics", nil)
+	for lines := bufio.NewScanner(bytes.NewReader(body)); lines.Scan(); {
+		if line := lines.Text(); strings.HasPrefix(line, name+"{") {
+			f, err := strconv.ParseFloat(line[strings.LastIndexByte(line, ' ')+1:], 64)
+			return int64(f), err == nil
+		}
+	}
+	return 0, false
+}
+
+func (c client) answers(ctx context.Context) bool {
+	_, err := c.call(ctx, http.MethodGet, "/healthz", nil)
+	return err == nil
+}
+
+// call returns as much of the answer as came, whatever its status.
+func (c client) call(ctx context.Context, method, path string, body []byte) ([]byte, error) {
+	req, err := http.NewRequestWithContext(ctx, method, c.url+path, bytes.NewReader(body))
+	if err != nil {
+		return nil, fmt.Errorf("the node's address: %w", err)
+	}
+	req.Close = true // a kept connection would blame this turn for an earlier death
+	req.Header.Set("Content-Type", "application/json")
+	resp, err := c.http.Do(req)
+	if err != nil {
+		return nil, err
+	}
+	defer resp.Body.Close()
+	return io.ReadAll(resp.Body)
+}

@@ -1,0 +1,211 @@
+//go:build linux
+
+package main
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"syscall"
+	"time"
+)
+
+// The kinds of fault.
+const (
+	kill        = "kill"
+	leave       = "leave"
+	pause       = "pause"
+	cut         = "cut off"
+	deaf        = "cut off, inwards"
+	mute        = "cut off, outwards"
+	partition   = "partition"
+	oldDisk     = "restart on an old disk"
+	emptyDisk   = "restart on an empty disk"
+	rottenDisk  = "restart on a rotten disk"
+	fullRestart = "restart on a full disk"
+	fullDisk    = "full disk"
+	rot         = "rot while running"
+	clock       = "restart with the clock hours off"
+	maroon      = "restart alone"
+)
+
+// cutRules drops packets on the wire, where neither end is told.
+const cutRules = `table bridge cuts {
+	set deaf { type ifname; }
+	set mute { type ifname; }
+	set apart { type ifname; }
+	chain forward {
+		type filter hook forward priority 0;
+		oifname @deaf drop
+		iifname @mute drop
+		iifname @apart oifname != @apart drop
+		iifname != @apart oifname @apart drop
+	}
+}`
+
+// torment inflicts one fault after another on a machine until ctx ends, and leaves it healthy.
+func (m *machine) torment(ctx context.Context) {
+	s := m.swarm
+	kinds := []string{kill, leave, pause, cut, deaf, mute, oldDisk, emptyDisk, rottenDisk, fullRestart, fullDisk}
+	rest := s.rest
+	switch m.role {
+	case chatter:
+		kinds = append(kinds, rot, maroon)
+	case seed:
+		kinds = append(kinds, rot)
+	case tracker:
+		rest *= 2 // or it would hardly ever have caught up
+	}
+	if s.skewed != "" {
+		kinds = append(kinds, clock)
+	}
+	rng, old := s.rng("faults", m.name), m.snapshot()
+	for {
+		// Dealing rather than drawing gets to every kind in fewer faults.
+		rng.Shuffle(len(kinds), func(i, j int) { kinds[i], kinds[j] = kinds[j], kinds[i] })
+		for _, kind := range kinds {
+			if !sleep(ctx, between(rng, rest/4, 7*rest/4)) {
+				return
+			}
+			length := drawLength(rng)
+			details := rand.New(rand.NewPCG(rng.Uint64(), 0)) // what is on the disk must not sway later draws
+			m.suffer(kind, func() { m.inflict(kind, details, &old, func() { sleep(ctx, length) }) })
+		}
+	}
+}
+
+// drawLength makes most faults brief, and some long enough for the victim to be given up for dead.
+func drawLength(rng *rand.Rand) time.Duration {
+	if rng.IntN(10) == 0 {
+		return between(rng, noticeDeath, noticeDeath+10*time.Second)
+	}
+	return between(rng, 0, 4*time.Second)
+}
+
+func between(rng *rand.Rand, least, most time.Duration) time.Duration {
+	return least + time.Duration(rng.Int64N(int64(most-least)))
+}
+
+// suffer records that a fault is in force for as long as f runs.
+func (m *machine) suffer(kind string, f func()) {
+	began := time.Now()
+	m.note("%s", kind)
+	m.troubles.Add(1)
+	f()
+	m.healedAt.Store(time.Now().UnixNano())
+	m.troubles.Add(-1)
+	m.note("healed: %s", kind)
+	m.swarm.record.add(event{Node: m.name, Began: began, Fault: &fault{Kind: kind, Role: m.role}})
+	m.swarm.faults.Add(1)
+}
+
+// inflict does the harm, lets it last, and undoes it.
+func (m *machine) inflict(kind string, rng *rand.Rand, old *image, last func()) {
+	s := m.swarm
+	restart := func(sig syscall.Signal, meanwhile func() error) {
+		m.stop(sig)
+		last()
+		s.must(meanwhile())
+		m.start()
+	}
+	nothing := func() error { return nil }
+	switch kind {
+	case kill:
+		restart(syscall.SIGKILL, nothing)
+	case leave:
+		restart(syscall.SIGTERM, nothing)
+	case clock:
+		m.setClock(rng)
+		restart(syscall.SIGKILL, nothing)
+	case oldDisk:
+		restart(syscall.SIGKILL, func() error {
+			older := *old
+			*old = m.snapshot()
+			return m.restore(older)
+		})
+	case emptyDisk:
+		// Invites name the trackers, so only the others can come back as strangers.
+		restart(syscall.SIGKILL, func() error { return m.wipe(m.role == tracker || rng.IntN(2) == 0) })
+	case rottenDisk:
+		restart(syscall.SIGKILL, func() error { return m.rot(rng, false) })
+	case fullRestart, fullDisk:
+		s.must(m.fill())
+		if kind == fullRestart {
+			m.stop(syscall.SIGKILL)
+			m.start()
+		}
+		last()
+		s.must(m.free())
+	case rot:
+		if m.role == seed {
+			s.rotSeedFile(rng, last)
+		} else {
+			s.must(m.rot(rng, true))
+		}
+	case pause:
+		m.signal(syscall.SIGSTOP)
+		last()
+		m.signal(syscall.SIGCONT)
+	case cut:
+		m.unplug(last, "deaf", "mute")
+	case deaf:
+		m.unplug(last, "deaf")
+	case mute:
+		m.unplug(last, "mute")
+	case maroon:
+		m.repeatAlone(rng)
+	}
+}
+
+// unplug puts the machine in some sets of cutRules for as long as f runs.
+func (m *machine) unplug(f func(), sets ...string) {
+	change := func(verb string) {
+		for _, set := range sets {
+			m.swarm.must(m.swarm.internet.Nft(fmt.Sprintf("%s element bridge cuts %s { %q }", verb, set, m.plug)))
+		}
+	}
+	change("add")
+	f()
+	change("delete")
+}
+
+// setClock takes effect at the next start.
+func (m *machine) setClock(rng *rand.Rand) {
+	if m.swarm.skewed != "" {
+		m.skew = between(rng, time.Hour, 30*time.Hour) * time.Duration(1-2*rng.IntN(2))
+	}
+}
+
+func (s *swarm) rotSeedFile(rng *rand.Rand, last func()) {
+	sound, err := os.ReadFile(s.seedFile)
+	if err != nil {
+		s.abort(err)
+		return
+	}
+	rotten := slices.Clone(sound)
+	for range len(s.genuine) / 3 {
+		rotten[rng.IntN(len(rotten))] ^= 1
+	}
+	s.must(overwrite(s.seedFile, rotten))
+	last()
+	s.must(overwrite(s.seedFile, sound))
+}
+
+// split now and then parts a third of the nodes from the rest, whatever else they suffer.
+func (s *swarm) split(ctx context.Context) {
+	for rng := s.rng("partitions", ""); sleep(ctx, between(rng, s.rest, 5*s.rest)); {
+		length := drawLength(rng)
+		f := func() { sleep(ctx, length) }
+		for _, m := range s.nodes() {
+			if inner := f; rng.IntN(3) == 0 {
+				f = func() { m.unplug(inner, "apart") }
+			}
+		}
+		began := time.Now()
+		f()
+		s.record.add(event{Node: "the network", Began: began, Fault: &fault{Kind: partition, Role: "network"}})
+		s.faults.Add(1)
+	}
+}

@@ -1,0 +1,207 @@
+//go:build linux
+
+package main
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+	"strings"
+	"time"
+)
+
+// A promise is numbered as in the README.
+type promise int
+
+const (
+	verified promise = iota + 1
+	exact
+	offline
+	copies
+	survives
+)
+
+const (
+	copyFloor       = 3
+	noticeDeath     = 15 * time.Second
+	defaultPatience = 60 * time.Second
+	noHolder        = "no reachable holder"
+)
+
+// A verdict is what a record shows.
+type verdict struct {
+	broken map[promise][]string
+	counts map[string]int
+	notes  []string
+	stalls []time.Duration
+}
+
+func judgeVerb(ctx context.Context, args []string) error {
+	flags := flag.NewFlagSet("judge RECORD...", flag.ExitOnError)
+	program := flags.String("kestrel", "kestrel", "the `program` that computes references")
+	file := flags.String("file", "", "the model's `GGUF`, for turns that were recorded without a reference")
+	slack := flags.Duration("slack", 15*time.Second, "how late a chat may give up")
+	flags.Parse(args) //nolint:errcheck // it exits
+
+	full := &fullCopy{program: *program, file: *file}
+	var record []event
+	for _, path := range flags.Args() {
+		events, err := readRecord(path)
+		if err != nil {
+			return err
+		}
+		record = append(record, events...)
+	}
+	for _, e := range record {
+		if e.Turn != nil && e.Turn.Reference == "" {
+			if err := full.answer(ctx, e.Turn); err != nil {
+				return err
+			}
+		}
+	}
+	return judge(record, *slack).report(os.Stdout)
+}
+
+// judge holds a record against the promises. Each node's events must be in the order of their recording.
+func judge(record []event, slack time.Duration) *verdict {
+	v := &verdict{broken: map[promise][]string{}, counts: map[string]int{}}
+	faults := map[string][]event{}
+	genuine := map[string]string{}
+	for _, e := range record {
+		switch {
+		case e.Fault != nil:
+			faults[e.Node] = append(faults[e.Node], e)
+			v.counts["faults"]++
+			v.counts["faults: "+e.Fault.Kind]++
+			v.counts["faults on a "+e.Fault.Role]++
+		case e.Disk != nil && e.Disk.Genuine:
+			maps.Copy(genuine, e.Disk.Slices)
+		}
+	}
+	listed := map[string]*disk{}
+	for _, e := range record {
+		switch {
+		case e.Turn != nil:
+			v.turn(e, faults[e.Node], slack)
+		case e.Claim != nil:
+			v.claim(e)
+		case e.Exit != nil:
+			v.breaks(survives, e, "it ended by itself: %s", e.Exit.Status)
+		case e.Forgery != nil:
+			v.breaks(verified, e, "it stored wrong bytes as %s", e.Forgery.Slice)
+		case e.Deletion != nil:
+			v.counts["deletions by donors"]++
+			if e.Deletion.Others < copyFloor {
+				v.breaks(copies, e, "it gave up %s, which only %d others had", e.Deletion.Slice, e.Deletion.Others)
+			}
+		case e.Wait != nil && !e.Wait.Met:
+			v.breaks(e.Wait.Promise, e, "%v was not enough until %s", e.Wait.Bound, e.Wait.Until)
+		case e.Wait != nil:
+			v.notes = append(v.notes, fmt.Sprintf("%5.1f s of %3.0f until %s", e.took().Seconds(), e.Wait.Bound.Seconds(), e.Wait.Until))
+		case e.Disk != nil && e.Disk.Listed:
+			listed[e.Node] = e.Disk
+		case e.Disk != nil && !e.Disk.Genuine:
+			v.disk(e, listed[e.Node], genuine)
+		}
+	}
+	return v
+}
+
+func (v *verdict) breaks(p promise, e event, format string, args ...any) {
+	v.broken[p] = append(v.broken[p], fmt.Sprintf("%s %s: ", e.Began.Format("15:04:05.000"), e.Node)+fmt.Sprintf(format, args...))
+}
+
+func (v *verdict) turn(e event, faults []event, slack time.Duration) {
+	t := e.Turn
+	during := func(kinds ...string) bool {
+		return slices.ContainsFunc(faults, func(f event) bool {
+			return f.Began.Before(e.Ended) && e.Began.Before(f.Ended) && slices.Contains(kinds, f.Fault.Kind)
+		})
+	}
+	switch {
+	case t.Error == "" && t.Reply != t.Reference, !strings.HasPrefix(t.Reference, t.Reply):
+		// From outside, a bad byte cannot be told from any other cause of a wrong reply.
+		for _, p := range []promise{verified, exact} {
+			v.breaks(p, e, "%q got %q, and the full file says %q", t.Prompt, t.Reply, t.Reference)
+		}
+	case t.Error == "":
+		v.counts["turns right"]++
+		v.stalls = append(v.stalls, e.took())
+		if t.FetchedBytes > 0 {
+			v.counts["turns right, that had to fetch"]++
+		}
+		if t.Alone {
+			v.counts["turns right, with nobody in reach"]++
+		}
+	case t.Alone && t.Repeat:
+		v.breaks(offline, e, "alone, it could not repeat %q: %s", t.Prompt, t.Error)
+	case t.Alone:
+		v.counts["turns refused, with nobody in reach"]++
+		if !strings.Contains(t.Error, noHolder) || e.took() < t.Patience || e.took() > t.Patience+slack {
+			v.breaks(exact, e, "with a patience of %v, it said after %v: %s", t.Patience, e.took(), t.Error)
+		}
+	case strings.HasPrefix(t.Error, hungUp) && during(kill, leave, oldDisk, emptyDisk, rottenDisk, fullRestart, clock),
+		during(leave) && !strings.Contains(t.Error, noHolder):
+		v.counts["turns cut short by their chatter's death"]++
+	case (strings.Contains(t.Error, "no room") || strings.Contains(t.Error, "no space")) && during(fullDisk, fullRestart):
+		v.counts["turns refused, on a full disk"]++
+	default:
+		// No fault lasts half as long as a chat's patience, and every slice keeps a holder.
+		v.breaks(survives, e, "%q failed after %v: %s", t.Prompt, e.took().Round(time.Millisecond), t.Error)
+	}
+}
+
+func (v *verdict) claim(e event) {
+	c := e.Claim
+	v.counts["counts of copies"]++
+	if c.AtMost != nil && exceeds(c.Counted, c.AtMost) {
+		v.breaks(copies, e, "it counted %v slices by copies, and the disks allow %v", c.Counted, c.AtMost)
+	}
+	if c.Ready && least(c.Counted) < c.AtLeast {
+		v.breaks(survives, e, "it said that it had caught up, but counted %v slices by copies", c.Counted)
+	}
+}
+
+// disk checks a folder that was read in full, as after a power cut, against what it was last seen to hold.
+func (v *verdict) disk(e event, before *disk, genuine map[string]string) {
+	for name, digest := range e.Disk.Slices {
+		v.counts["slices read from disks"]++
+		if digest != genuine[name] {
+			v.breaks(verified, e, "%s has the wrong bytes", name)
+		}
+	}
+	if before == nil {
+		return
+	}
+	for name := range before.Slices {
+		v.counts["slices sought again on disks"]++
+		if _, ok := e.Disk.Slices[name]; !ok {
+			v.breaks(copies, e, "it had finished %s, which is gone", name)
+		}
+	}
+}
+
+// least returns the copies of the rarest slice.
+func least(byCopies []int) int {
+	return max(0, slices.IndexFunc(byCopies, func(n int) bool { return n > 0 }))
+}
+
+// exceeds reports whether, for some n, a has more slices with n copies or more than b has.
+func exceeds(a, b []int) bool {
+	surplus := 0
+	for n := max(len(a), len(b)) - 1; n > 0; n-- {
+		if n < len(a) {
+			surplus += a[n]
+		}
+		if n < len(b) {
+			surplus -= b[n]
+		}
+		if surplus > 0 {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,58 @@
+//go:build linux
+
+// Liar is a donor with one of the lab's vices, for the checker to mix in among real ones.
+// Like kestrel, it finds its folder and its invite in KESTREL_DATA and KESTREL_JOIN.
+package main
+
+import (
+	"context"
+	"flag"
+	"log"
+	"log/slog"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+
+	"github.com/kestrel-commons/kestrel/internal/catalog"
+	"github.com/kestrel-commons/kestrel/internal/lab/liar"
+	"github.com/kestrel-commons/kestrel/internal/lab/scenario"
+	"github.com/kestrel-commons/kestrel/internal/network"
+	"github.com/kestrel-commons/kestrel/internal/node"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+func main() {
+	vice := flag.String("vice", "", "corrupt, boast, stall or leech")
+	diskBytes := flag.Int64("disk", 0, "the `bytes` that it gives")
+	flag.Parse()
+	invite, err := catalog.ParseInvite(os.Getenv("KESTREL_JOIN"))
+	if err != nil {
+		log.Fatal(err)
+	}
+
+	var started atomic.Pointer[node.Node]
+	models := func() []catalog.Model {
+		if n := started.Load(); n != nil {
+			return n.Library().Catalog().Models
+		}
+		return nil
+	}
+	n, err := node.Start(context.Background(), node.Config{
+		Role: wire.Donor, DataDir: filepath.Join(os.Getenv("KESTREL_DATA"), "donor"), Invite: invite, DiskBytes: *diskBytes,
+		Edge: liar.Wrap(bare{}, scenario.Vice(*vice), models), Log: slog.Default(),
+	})
+	if err != nil {
+		log.Fatal(err)
+	}
+	started.Store(n)
+	<-n.Done()
+	log.Fatal(n.Close())
+}
+
+// bare is a network.Edge that leaves the real network as it is.
+type bare struct{}
+
+func (bare) Connect(context.Context, network.Attempt) error            { return nil }
+func (bare) Observe(_ wire.PeerID, addr netip.AddrPort) netip.AddrPort { return addr }
+func (bare) Wrap(c network.Conn, _ network.Info) network.Conn          { return c }

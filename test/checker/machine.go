@@ -1,0 +1,196 @@
+//go:build linux
+
+package main
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"net"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/lab/netns"
+)
+
+// The roles, as they name their folders.
+const (
+	tracker = "tracker"
+	seed    = "seed"
+	donor   = "donor"
+	chatter = "chatter"
+)
+
+const httpAddr = "127.0.0.1:4180"
+
+// A machine has a network stack, a disk and a clock of its own, and runs one node.
+type machine struct {
+	swarm      *swarm
+	name, role string
+	vice       string // empty if it is honest
+	host       *netns.Host
+	plug       string // on the internet's bridge
+	api        client
+	log        *os.File
+	args       []string
+	*drive
+
+	// These belong to whoever is in charge of its faults.
+	skew    time.Duration
+	process *process
+
+	chatting sync.Mutex   // held for each turn
+	troubles atomic.Int32 // faults in force
+	healedAt atomic.Int64 // when the last one ended, in Unix nanoseconds
+}
+
+type process struct {
+	*exec.Cmd
+	doomed atomic.Bool
+	exited chan struct{}
+}
+
+// newMachine plugs a machine in, behind a router unless nat is empty.
+func (s *swarm) newMachine(name, role string, nat netns.NAT) (_ *machine, err error) {
+	m := &machine{swarm: s, name: name, role: role}
+	if nat == "" {
+		if m.host, err = s.internet.Host(); err != nil {
+			return nil, err
+		}
+		m.plug = m.host.Plug
+	} else {
+		router, err := s.internet.Router(nat)
+		if err != nil {
+			return nil, err
+		}
+		if m.host, err = router.Host(); err != nil {
+			return nil, err
+		}
+		m.plug = router.Plug
+	}
+	m.api = client{&http.Client{Transport: &http.Transport{DialContext: m.dial}}, "http://" + httpAddr}
+	if m.log, err = os.Create(filepath.Join(s.dir, "logs", name+".log")); err != nil {
+		return nil, err
+	}
+	m.drive, err = mountDrive(filepath.Join(s.dir, "disks", name), role)
+	return m, err
+}
+
+func (m *machine) dial(_ context.Context, network, addr string) (conn net.Conn, err error) {
+	err = m.host.Do(func() error {
+		conn, err = net.DialTimeout(network, addr, time.Second)
+		return err
+	})
+	return conn, err
+}
+
+func (m *machine) command(ctx context.Context, program string, args ...string) *exec.Cmd {
+	cmd := exec.CommandContext(ctx, program, args...)
+	cmd.Env = []string{
+		"HOME=" + m.dir, "KESTREL_DATA=" + m.dir, "KESTREL_JOIN=" + m.swarm.invite, "KESTREL_HEADROOM=0",
+		"GOMAXPROCS=2", "GORACE=halt_on_error=1 atexit_sleep_ms=0",
+	}
+	return cmd
+}
+
+// run runs a verb to its end, and returns its standard output. Its error has what it wrote to standard error.
+func (m *machine) run(ctx context.Context, args ...string) (string, error) {
+	var stdout, stderr bytes.Buffer
+	cmd := m.command(ctx, m.swarm.kestrel, args...)
+	cmd.Stdout, cmd.Stderr = &stdout, &stderr
+	err := m.host.Start(cmd)
+	if err == nil {
+		err = cmd.Wait()
+	}
+	if err != nil {
+		err = fmt.Errorf("kestrel %s: %w: %s", args[0], err, strings.TrimSpace(stderr.String()))
+	}
+	return stdout.String(), err
+}
+
+// start starts the node, and waits until it answers or has exited.
+func (m *machine) start(flags ...string) {
+	s := m.swarm
+	program := s.kestrel
+	switch {
+	case m.vice != "":
+		program = s.liar
+	case m.skew != 0:
+		program = s.skewed
+	}
+	p := &process{Cmd: m.command(s.life, program, append(m.args, flags...)...), exited: make(chan struct{})}
+	p.Env = append(p.Env, fmt.Sprint("CLOCK_SKEW_S=", int(m.skew.Seconds())))
+	p.Stdout, p.Stderr = m.log, m.log
+	m.note("starting, with its clock off by %v", m.skew)
+	if err := m.host.Start(p.Cmd); err != nil {
+		s.abort(err)
+		return
+	}
+	m.process = p
+	go func() {
+		defer close(p.exited)
+		if err := p.Wait(); !p.doomed.Load() && s.life.Err() == nil {
+			s.record.add(event{Node: m.name, Exit: &exit{fmt.Sprint(err)}})
+		}
+	}()
+	ctx, cancel := context.WithTimeout(s.life, hang)
+	defer cancel()
+	if !until(ctx, func() bool { return m.vice != "" || p.hasExited() || m.api.answers(ctx) }) {
+		s.abort(fmt.Errorf("%s does not answer", m.name))
+	}
+}
+
+// stop ends the node with a signal. One that is asked to leave must not hang.
+func (m *machine) stop(sig syscall.Signal) {
+	p := m.process
+	if p == nil {
+		return
+	}
+	p.doomed.Store(true)
+	m.signal(sig)
+	select {
+	case <-p.exited:
+	case <-time.After(hang):
+		m.swarm.abort(fmt.Errorf("%s ignores the signal %q", m.name, sig))
+	}
+	m.process = nil
+}
+
+func (m *machine) signal(sig syscall.Signal) {
+	if m.process != nil {
+		m.process.Process.Signal(sig) //nolint:errcheck // an exit is recorded by itself
+	}
+}
+
+func (p *process) hasExited() bool {
+	select {
+	case <-p.exited:
+		return true
+	default:
+		return false
+	}
+}
+
+// note writes among the node's own words, to explain them.
+func (m *machine) note(format string, args ...any) {
+	fmt.Fprintf(m.log, "--- %s %s\n", time.Now().Format("15:04:05.000"), fmt.Sprintf(format, args...))
+}
+
+// calmFor reports whether no fault has been in force for so long.
+func (m *machine) calmFor(d time.Duration) bool {
+	return m.troubles.Load() == 0 && time.Since(time.Unix(0, m.healedAt.Load())) >= d
+}
+
+// said returns the node's log.
+func (m *machine) said() string {
+	log, err := os.ReadFile(m.log.Name())
+	m.swarm.must(err)
+	return string(log)
+}

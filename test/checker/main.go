@@ -1,0 +1,42 @@
+//go:build linux
+
+// Checker holds a built kestrel to its promises, from outside. It knows the program only by its documents:
+// it runs commands, calls the API, reads and damages data folders, and writes all that it sees to a record.
+// Judging is a separate step, which needs nothing but that record.
+//
+//	checker storm   run a swarm on this machine under load and seeded faults, and judge it (needs root)
+//	checker chat    hold a scripted conversation with one chatter, on any machine
+//	checker disk    record what a folder of slices holds, on any machine
+//	checker judge   judge records
+//
+// docs/reliability.md says what is checked, and what was found.
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+)
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	err := run(ctx, os.Args[1:])
+	stop()
+	if err != nil {
+		fmt.Fprintln(os.Stderr, "checker:", err)
+		os.Exit(1)
+	}
+}
+
+func run(ctx context.Context, args []string) error {
+	verbs := map[string]func(context.Context, []string) error{
+		"storm": stormVerb, "chat": chatVerb, "disk": diskVerb, "judge": judgeVerb,
+	}
+	if len(args) == 0 || verbs[args[0]] == nil {
+		return errors.New("say storm, chat, disk or judge; each takes --help")
+	}
+	return verbs[args[0]](ctx, args[1:])
+}

@@ -1,0 +1,132 @@
+//go:build linux
+
+package main
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"sync"
+	"time"
+)
+
+// An event is one line of a record. Just one of its pointers is set.
+type event struct {
+	Node  string    `json:"node"`
+	Began time.Time `json:"began"`
+	Ended time.Time `json:"ended"`
+
+	Turn     *turn     `json:"turn,omitempty"`
+	Fault    *fault    `json:"fault,omitempty"`
+	Exit     *exit     `json:"exit,omitempty"`
+	Claim    *claim    `json:"claim,omitempty"`
+	Deletion *deletion `json:"deletion,omitempty"`
+	Forgery  *forgery  `json:"forgery,omitempty"`
+	Wait     *wait     `json:"wait,omitempty"`
+	Disk     *disk     `json:"disk,omitempty"`
+}
+
+func (e event) took() time.Duration { return e.Ended.Sub(e.Began) }
+
+// A turn is a request, and all that came back.
+type turn struct {
+	Model  string `json:"model"`
+	Prompt string `json:"prompt"`
+	Tokens int    `json:"tokens"`
+	Stream bool   `json:"stream,omitempty"`
+
+	Reply        string `json:"reply"` // as far as it got
+	Error        string `json:"error,omitempty"`
+	Reference    string `json:"reference,omitempty"` // the reply of the full file
+	FetchedBytes int64  `json:"fetched_bytes"`
+
+	// Alone says that the chatter could reach nobody, and Repeat that it had just answered the same request.
+	Alone    bool          `json:"alone,omitempty"`
+	Repeat   bool          `json:"repeat,omitempty"`
+	Patience time.Duration `json:"patience_ns,omitempty"`
+}
+
+// A fault is something done to a node, and undone when the event ends.
+type fault struct {
+	Kind string `json:"kind"`
+	Role string `json:"role"`
+}
+
+// An exit is a process that ended by itself.
+type exit struct {
+	Status string `json:"status"`
+}
+
+// A claim sets a tracker's count of copies beside the disks. Element n of each list is the number of slices with n copies.
+type claim struct {
+	Ready   bool  `json:"ready"`
+	Counted []int `json:"counted"`
+	AtMost  []int `json:"at_most,omitempty"`  // by every copy that the tracker could still believe in
+	AtLeast int   `json:"at_least,omitempty"` // copies of each slice that it is sure to have been told of, once ready
+}
+
+// A deletion is a sound slice that a donor gave up.
+type deletion struct {
+	Slice  string `json:"slice"`
+	Others int    `json:"others"` // donors that had it
+}
+
+// A forgery is a slice's file with the wrong bytes, which the checker did not put there.
+type forgery struct {
+	Slice string `json:"slice"`
+}
+
+// A wait is for something that must come true within a bound.
+type wait struct {
+	Promise promise       `json:"promise"`
+	Until   string        `json:"until"`
+	Bound   time.Duration `json:"bound_ns"`
+	Met     bool          `json:"met"`
+}
+
+// A disk is the finished slices in a folder, by name: with their digests, or with none if they were only listed.
+type disk struct {
+	Slices  map[string]string `json:"slices"`
+	Listed  bool              `json:"listed,omitempty"`
+	Genuine bool              `json:"genuine,omitempty"` // imported from the model's own file
+}
+
+// A recorder writes each event at once, so that a record outlives its writer. It is safe for concurrent use.
+type recorder struct {
+	mu  sync.Mutex
+	out io.Writer
+	err error
+}
+
+// add ends an event now.
+func (r *recorder) add(e event) {
+	e.Ended = time.Now()
+	if e.Began.IsZero() {
+		e.Began = e.Ended
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.err == nil {
+		r.err = json.NewEncoder(r.out).Encode(e)
+	}
+}
+
+func readRecord(path string) ([]event, error) {
+	f, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	var events []event
+	for d := json.NewDecoder(f); ; {
+		var e event
+		if err := d.Decode(&e); errors.Is(err, io.EOF) {
+			return events, nil
+		} else if err != nil {
+			return nil, fmt.Errorf("%s: %w", path, err)
+		}
+		events = append(events, e)
+	}
+}

@@ -1,0 +1,168 @@
+//go:build linux
+
+package main
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"hash/fnv"
+	"log"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/lab/netns"
+)
+
+// hang is how long anything may take before it counts as never.
+const hang = 3 * time.Minute
+
+type options struct {
+	kestrel, skewed, liar, dir string
+
+	randomSeed               uint64
+	donorCount, chatterCount int
+	turnCount, faultCount    int64
+	rest, think              time.Duration
+	limit, slack, patience   time.Duration
+}
+
+func stormVerb(ctx context.Context, args []string) error {
+	var o options
+	flags := flag.NewFlagSet("storm", flag.ExitOnError)
+	flags.StringVar(&o.kestrel, "kestrel", "", "the `program` under test")
+	flags.StringVar(&o.skewed, "skewed", "", "the same `program`, with a clock that is off by $CLOCK_SKEW_S; without it, clocks agree")
+	flags.StringVar(&o.liar, "liar", "", "the `program` in test/checker/liar")
+	flags.StringVar(&o.dir, "out", "", "the `folder` for the record and the logs")
+	flags.Uint64Var(&o.randomSeed, "seed", 1, "fixes each node's faults and requests")
+	flags.IntVar(&o.donorCount, "donors", 15, "honest donors")
+	flags.IntVar(&o.chatterCount, "chatters", 20, "running chatters")
+	flags.Int64Var(&o.turnCount, "turns", 10_000, "the storm lasts until this many turns have been answered")
+	flags.Int64Var(&o.faultCount, "faults", 500, "and until this many faults have been healed")
+	flags.DurationVar(&o.rest, "rest", 16*time.Second, "the mean time between a node's faults")
+	flags.DurationVar(&o.think, "think", 200*time.Millisecond, "the mean time between a chatter's turns")
+	flags.DurationVar(&o.limit, "limit", 15*time.Minute, "give up on a storm that lasts longer")
+	flags.DurationVar(&o.slack, "slack", 15*time.Second, "allowed on top of each stated bound, for copying and for a busy machine")
+	flags.DurationVar(&o.patience, "patience", defaultPatience, "of the last chats, which are meant to fail")
+	flags.Parse(args) //nolint:errcheck // it exits
+	if o.kestrel == "" || o.liar == "" || o.dir == "" {
+		return errors.New("a storm needs --kestrel, --liar and --out")
+	}
+
+	// The disks are mounted where only this process and its children see them, and so vanish with it.
+	const inside = "CHECKER_HAS_OWN_MOUNTS"
+	if os.Getenv(inside) == "" {
+		cmd := exec.CommandContext(ctx, "/proc/self/exe", os.Args[1:]...)
+		cmd.Env, cmd.Stdout, cmd.Stderr = append(os.Environ(), inside+"=1"), os.Stdout, os.Stderr
+		cmd.SysProcAttr = &syscall.SysProcAttr{Unshareflags: syscall.CLONE_NEWNS}
+		cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGTERM) } // it still reports
+		return cmd.Run()
+	}
+
+	path := filepath.Join(o.dir, "record.jsonl")
+	stormErr := storm(ctx, &o, path)
+	record, err := readRecord(path)
+	if err != nil {
+		return errors.Join(stormErr, err)
+	}
+	return errors.Join(stormErr, judge(record, o.slack).report(os.Stdout))
+}
+
+func storm(ctx context.Context, o *options, recordPath string) (err error) {
+	if o.dir, err = filepath.Abs(o.dir); err != nil {
+		return err
+	}
+	disks := filepath.Join(o.dir, "disks")
+	if err := errors.Join(os.MkdirAll(filepath.Join(o.dir, "logs"), 0o755), os.MkdirAll(disks, 0o755)); err != nil {
+		return err
+	}
+	if err := syscall.Mount("tmpfs", disks, "tmpfs", 0, ""); err != nil {
+		return fmt.Errorf("mounting the disks: %w", err)
+	}
+	file, err := os.Create(recordPath)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+
+	s := &swarm{options: o, record: &recorder{out: file}}
+	s.life, s.abort = context.WithCancelCause(ctx)
+	defer s.abort(nil)
+	if s.internet, err = netns.NewInternet(); err != nil {
+		return err
+	}
+	defer s.internet.Close()
+	if err := s.build(); err != nil {
+		return err
+	}
+	s.run()
+	return errors.Join(context.Cause(s.life), s.record.err)
+}
+
+// run takes the swarm through its life. The chatters are at work from the first stage to the last but one.
+func (s *swarm) run() {
+	s.census.holdings = map[*machine]*holding{}
+	for _, m := range slices.Concat(s.donors, s.chatters) {
+		s.census.holdings[m] = &holding{lastSeen: map[string]time.Time{}, forged: map[string]bool{}}
+	}
+	s.launch()
+
+	var users sync.WaitGroup
+	load, endLoad := context.WithCancel(s.life)
+	for _, m := range s.chatters {
+		users.Go(func() { m.converse(load) })
+	}
+	users.Go(func() { s.visitor.visit(load) })
+	s.await(copies, "every slice is on three disks at first", hang, s.atFloor)
+	for _, stage := range []func(){s.rage, s.tryRecovery, s.tryEmptyTracker, s.tryRepair, endLoad, users.Wait, s.trySolitude} {
+		if s.life.Err() == nil {
+			stage()
+		}
+	}
+	endLoad()
+	users.Wait()
+}
+
+// rage lets the faults loose, until there have been enough of them and of turns.
+func (s *swarm) rage() {
+	ctx, calm := context.WithCancel(s.life)
+	var troubles sync.WaitGroup
+	defer troubles.Wait()
+	defer calm()
+	for _, m := range s.nodes() {
+		if m.vice == "" {
+			troubles.Go(func() { m.torment(ctx) })
+		}
+	}
+	troubles.Go(func() { s.split(ctx) })
+	troubles.Go(func() { s.watch(ctx) })
+	troubles.Go(func() {
+		for weights := 2; sleep(ctx, s.rest); weights++ {
+			s.seed.roomy.Lock()
+			s.replaceSideModel(weights)
+			s.seed.roomy.Unlock()
+			log.Printf("%d turns, %d faults", s.turns.Load(), s.faults.Load())
+		}
+	})
+
+	s.turns.Store(0)
+	limit, cancel := context.WithTimeout(ctx, s.limit)
+	defer cancel()
+	if !until(limit, func() bool { return s.turns.Load() >= s.turnCount && s.faults.Load() >= s.faultCount }) {
+		s.abort(fmt.Errorf("only %d turns and %d faults in %v", s.turns.Load(), s.faults.Load(), s.limit))
+	}
+}
+
+// rng returns a stream of its own for each purpose and node, so that what one draws does not depend on timing.
+func (s *swarm) rng(purpose, node string) *rand.Rand {
+	h := fnv.New64a()
+	h.Write([]byte(purpose + node))
+	return rand.New(rand.NewPCG(s.randomSeed, h.Sum64()))
+}

@@ -1,0 +1,173 @@
+//go:build linux
+
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"sync/atomic"
+
+	"github.com/kestrel-commons/kestrel/internal/lab/netns"
+)
+
+// The model is small and flatly routed, and a chatter has room for a fifth of it, so that nearly every turn must fetch.
+// The side model is replaced again and again, to make old disks out of date and have donors make room.
+const (
+	mainModel  = "main"
+	sideModel  = "side"
+	sliceBytes = 8000
+	modelBytes = (2 + 4*128) * sliceBytes
+	cacheBytes = modelBytes / 5
+	roomCopies = 6 // on the honest donors' disks together
+)
+
+// A swarm is the machines under test. Its methods report trouble of the checker's own through abort.
+type swarm struct {
+	*options
+	life     context.Context
+	abort    context.CancelCauseFunc
+	record   *recorder
+	internet *netns.Internet
+	invite   string
+
+	seed               *machine   // also the operator's
+	trackers, watchers []*machine // each watcher can reach one tracker, and nothing else
+	donors, chatters   []*machine
+	visitor            *machine // runs a process for each turn
+
+	full     *fullCopy
+	seedFile string            // the seed's own copy, which may rot
+	genuine  map[string]string // the main model's digests, by slice
+	census   census
+
+	turns, faults atomic.Int64
+}
+
+// must aborts the run on an error.
+func (s *swarm) must(err error) {
+	if err != nil {
+		s.abort(err)
+	}
+}
+
+func (s *swarm) nodes() []*machine {
+	return slices.Concat(s.trackers, []*machine{s.seed}, s.donors, s.chatters)
+}
+
+// build makes the machines. Two volunteers in five are behind a router.
+func (s *swarm) build() (err error) {
+	nats := []netns.NAT{"", netns.Cone, "", "", netns.Symmetric, "", netns.Cone, "", netns.Cone, ""}
+	group := func(name, role string, count int, nats []netns.NAT, args ...string) (machines []*machine) {
+		for i := 0; i < count && err == nil; i++ {
+			var m *machine
+			if m, err = s.newMachine(name+strconv.Itoa(i), role, nats[i%len(nats)]); err == nil {
+				m.args = slices.Clip(append(slices.Clone(args), "--http", httpAddr))
+				machines = append(machines, m)
+			}
+		}
+		return machines
+	}
+	open := nats[:1]
+	room := strconv.Itoa(roomCopies * modelBytes / s.donorCount)
+	vices := []string{"corrupt", "boast", "stall", "leech"}
+
+	s.trackers = group(tracker, tracker, 2, open, "tracker", "--unpaced")
+	s.watchers = group("watcher", chatter, len(s.trackers), open)
+	s.donors = group(donor, donor, s.donorCount, nats, "donate", "--disk", room)
+	s.chatters = group(chatter, chatter, s.chatterCount, nats, "serve", "--cache", strconv.Itoa(cacheBytes))
+	seeds, visitors := group(seed, seed, 1, open, "seed"), group("visitor", chatter, 1, nats[1:])
+	liars := group("liar", donor, len(vices), open)
+	if err != nil {
+		return err
+	}
+	s.seed, s.visitor = seeds[0], visitors[0]
+	for i, m := range liars {
+		m.vice, m.args = vices[i], []string{"--vice", vices[i], "--disk", strconv.Itoa(modelBytes / 4)}
+	}
+	s.donors = append(s.donors, liars...)
+	for i, w := range s.watchers {
+		const only = "table ip watch { chain out { type filter hook output priority 0; ip daddr != %s reject; }; }"
+		s.must(w.host.Nft(fmt.Sprintf(only, s.trackers[i].host.Addr)))
+	}
+	return s.internet.Nft(cutRules)
+}
+
+// launch founds the swarm as an operator would, and starts every node.
+func (s *swarm) launch() {
+	// The first tracker's identity is made by init, and moved to a machine of its own.
+	first := s.trackers[0]
+	s.invite = strings.TrimSpace(s.operate("init", first.host.Addr.String()))
+	founded := &drive{nodeDir: filepath.Join(s.seed.dir, tracker)}
+	s.must(first.restore(image{filepath.Join(first.nodeDir, identityFile): founded.snapshot()[filepath.Join(founded.nodeDir, identityFile)]}))
+	for _, m := range s.trackers {
+		m.start("--new-swarm", "--json")
+	}
+	for _, m := range s.trackers[1:] {
+		s.operate("trackers", "--add", m.id()+"@"+m.host.Addr.String())
+	}
+	s.invite = strings.TrimSpace(s.operate("invite"))
+
+	s.full = &fullCopy{program: s.kestrel, file: s.generate("main.gguf", 1, 128)}
+	s.seedFile = s.generate("seed.gguf", 1, 128)
+	s.publish(mainModel, s.seedFile)
+	for i, m := range s.nodes()[len(s.trackers):] {
+		if m.vice == "" && i%3 == 2 {
+			m.setClock(s.rng("clock", m.name))
+		}
+		m.start()
+	}
+
+	importer := s.watchers[0]
+	s.await(exact, "the model is published", hang, func() bool {
+		_, err := importer.run(s.life, "import", mainModel, s.full.file)
+		return err == nil
+	})
+	s.genuine, _ = importer.survey()
+	if len(s.genuine) != modelBytes/sliceBytes {
+		s.abort(fmt.Errorf("importing the model gave %d slices", len(s.genuine)))
+	}
+}
+
+// id returns what the node printed when it first started.
+func (m *machine) id() string {
+	var up struct{ ID string }
+	until(m.swarm.life, func() bool {
+		for line := range strings.Lines(m.said()) {
+			if json.Unmarshal([]byte(line), &up) == nil {
+				return true
+			}
+		}
+		return m.process == nil || m.process.hasExited()
+	})
+	return up.ID
+}
+
+// operate runs one of the operator's commands.
+func (s *swarm) operate(args ...string) string {
+	out, err := s.seed.run(s.life, args...)
+	s.must(err)
+	return out
+}
+
+func (s *swarm) generate(name string, weights, experts int) (path string) {
+	path = filepath.Join(s.dir, "disks", name)
+	s.operate("generate", path, "--seed", strconv.Itoa(weights), "--layers", "4", "--experts", strconv.Itoa(experts),
+		"--hot-share", "0", "--slice", strconv.Itoa(sliceBytes), "--dense", strconv.Itoa(2*sliceBytes))
+	return path
+}
+
+func (s *swarm) publish(model, file string) {
+	s.operate("publish", file, "--name", model, "--chunk", strconv.Itoa(sliceBytes/4))
+}
+
+// replaceSideModel publishes new weights under the same name, and returns their full copy.
+func (s *swarm) replaceSideModel(weights int) *fullCopy {
+	file := s.generate(fmt.Sprintf("side%d.gguf", weights), weights, 16)
+	s.publish(sideModel, file)
+	return &fullCopy{program: s.kestrel, file: file}
+}

@@ -1,0 +1,139 @@
+//go:build linux
+
+package main
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+)
+
+// catchUp is how long docs/operating.md says that a tracker takes to start giving orders.
+const catchUp = 25 * time.Second
+
+// await records how long a condition took to come true.
+func (s *swarm) await(p promise, what string, bound time.Duration, holds func() bool) bool {
+	ctx, cancel := context.WithTimeout(s.life, bound)
+	defer cancel()
+	began, met := time.Now(), until(ctx, holds)
+	if s.life.Err() == nil {
+		s.record.add(event{Node: "the swarm", Began: began, Wait: &wait{Promise: p, Until: what, Bound: bound, Met: met}})
+	}
+	return met
+}
+
+func (s *swarm) atFloor() bool {
+	s.look()
+	return least(s.byCopies(onDisk)) >= copyFloor
+}
+
+// countsTruly reports whether a tracker counts three copies of everything, and none that is not on a live donor's disk.
+func (s *swarm) countsTruly(tracker int) bool {
+	st := s.ask(tracker)
+	s.look()
+	return st.Ready && least(st.counted()) >= copyFloor && !exceeds(st.counted(), s.byCopies(onDisk))
+}
+
+// tryRecovery follows the storm: the floor returns, and every node learns of a model that was replaced meanwhile.
+func (s *swarm) tryRecovery() {
+	side := s.replaceSideModel(0)
+	s.await(copies, "every slice is on three disks after the storm", catchUp+noticeDeath+2*s.slack, s.atFloor)
+	var newest int64
+	s.await(survives, "every node has the newest catalogue", catchUp+2*s.slack, func() bool {
+		return !slices.ContainsFunc(append([]*machine{s.seed}, s.nodes()...), func(m *machine) bool {
+			version, ok := m.api.metric(s.life, "kestrel_catalog_version")
+			newest = max(newest, version)
+			return m.vice == "" && (!ok || version < newest)
+		})
+	})
+	for _, m := range s.chatters {
+		m.take(&turn{Model: sideModel, Prompt: "which model is this", Tokens: 2}, side, m.api.ask)
+	}
+}
+
+// tryEmptyTracker restarts a tracker that knows nothing. It must not say that it has caught up before it has.
+func (s *swarm) tryEmptyTracker() {
+	m := s.trackers[0]
+	m.suffer(emptyDisk, func() {
+		m.stop(syscall.SIGKILL)
+		sleep(s.life, 3*time.Second) // so that the donors are not all knocking just as it starts
+		s.must(m.wipe(true))
+		m.start()
+	})
+	s.await(survives, "a tracker with an empty disk has caught up", catchUp+s.slack, func() bool {
+		st := s.ask(0)
+		if st.counted() != nil {
+			s.record.add(event{Node: m.name, Claim: &claim{Ready: st.Ready, Counted: st.counted(), AtLeast: copyFloor}})
+		}
+		return st.Ready && st.counted() != nil
+	})
+	for i, m := range s.trackers {
+		s.await(copies, m.name+" counts only true copies", defaultPatience+s.slack, func() bool { return s.countsTruly(i) })
+	}
+}
+
+// tryRepair takes away the seed and a third of the donors for good, without a word. It spares any donor that is
+// the last honest holder of a slice. The bytes to copy take no time to speak of, so the bound is the time to notice.
+func (s *swarm) tryRepair() {
+	s.seed.vanish()
+	dead := 0
+	for _, victim := range s.donors {
+		spared := func(m *machine, h *holding, slice string) bool {
+			return m != victim && m.vice == "" && onDisk(m, h, slice)
+		}
+		if dead < s.donorCount/3 && victim.vice == "" && least(s.byCopies(spared)) > 0 {
+			victim.vanish()
+			dead++
+		}
+	}
+	short := 0
+	for _, n := range s.byCopies(onDisk)[:copyFloor] {
+		short += n
+	}
+	what := fmt.Sprintf("%d slices are on three disks again, after %d donors and the seed died", short, dead)
+	s.await(copies, what, noticeDeath+s.slack, s.atFloor)
+	for i, m := range s.trackers {
+		s.await(copies, m.name+" counts only the living", noticeDeath+s.slack, func() bool { return s.countsTruly(i) })
+	}
+}
+
+// vanish ends a node as a power cut does: its peers get no reset.
+func (m *machine) vanish() {
+	s := m.swarm
+	m.suffer(kill, func() {
+		s.must(s.internet.Nft(fmt.Sprintf("add element bridge cuts mute { %q }", m.plug)))
+		m.stop(syscall.SIGKILL)
+	})
+	s.census.mu.Lock()
+	defer s.census.mu.Unlock()
+	if h := s.census.holdings[m]; h != nil {
+		h.dead = true
+	}
+}
+
+// trySolitude ends the swarm. Each chatter can still repeat its last turn, and says in time why it cannot take a long new one.
+func (s *swarm) trySolitude() {
+	var again []*turn
+	for _, m := range s.chatters {
+		t := drawTurn(s.rng("last turn", m.name))
+		m.take(t, s.full, m.api.askMetered)
+		again = append(again, t.repeated())
+	}
+	for _, m := range s.nodes() {
+		m.stop(syscall.SIGKILL)
+	}
+	var users sync.WaitGroup
+	for i, m := range s.chatters {
+		users.Go(func() {
+			m.unplug(func() {
+				again[i].Patience = s.patience
+				m.take(again[i], s.full, m.askByCommand)
+				m.take(&turn{Model: mainModel, Prompt: "is anybody there", Tokens: 100, Alone: true, Patience: s.patience}, s.full, m.askByCommand)
+			}, "deaf", "mute")
+		})
+	}
+	users.Wait()
+}
