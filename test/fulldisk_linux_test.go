@@ -72,3 +72,17 @@ func TestChatterOnAFullDisk(t *testing.T) {
 	free()
 	m.begin("run", "--max-tokens", "12", model, other).wantReply(want)
 }
+
+// Promise 3: a full disk does not keep a node from starting, and serving what it has.
+func TestRestartOnAFullDisk(t *testing.T) {
+	t.Parallel()
+	s := newSwarm(t)
+	m := s.volunteer()
+	fill := m.smallDisk()
+	m.beginChat().wantReply(s.want)
+	s.seed.kill()
+
+	fill()
+	m.daemon("serve")
+	s.volunteer().beginChat().wantReply(s.want)
+}

@@ -63,10 +63,11 @@ func (a *app) volunteer(
 	}
 	defer server.Close()
 	offer, err := control.Offer(a.dataDir, invite.Key[:], func() (control.Chatter, error) { return chatter() })
-	if err != nil {
-		return err
+	if err != nil { // as on a full disk, which is no reason to withhold what is on it
+		a.note("Other commands cannot use this data folder until Kestrel is restarted: %v", err)
+	} else {
+		defer offer.Close()
 	}
-	defer offer.Close()
 	if n.Self().Role == wire.Chatter {
 		a.tellOfUploads()
 	}

@@ -4,13 +4,17 @@ import (
 	"context"
 	"crypto/hkdf"
 	"crypto/sha256"
+	"crypto/x509"
+	"crypto/x509/pkix"
 	"errors"
 	"net"
 	"net/netip"
+	"time"
 
 	"github.com/libp2p/go-libp2p/core/crypto"
 	libp2pnet "github.com/libp2p/go-libp2p/core/network"
 	"github.com/libp2p/go-libp2p/core/transport"
+	libp2ptls "github.com/libp2p/go-libp2p/p2p/security/tls"
 	libp2pquic "github.com/libp2p/go-libp2p/p2p/transport/quic"
 	"github.com/libp2p/go-libp2p/p2p/transport/quicreuse"
 	"github.com/multiformats/go-multiaddr"
@@ -38,7 +42,7 @@ func (s *sockets) listenQUIC(identity crypto.PrivKey) error {
 	if err != nil {
 		return err
 	}
-	if s.quic, err = libp2pquic.NewTransport(identity, s.udp, nil, nil, nil); err != nil {
+	if s.quic, err = libp2pquic.NewTransport(identity, s.udp, nil, nil, nil, timeless()); err != nil {
 		return errors.Join(err, s.closeQUIC())
 	}
 	ip := s.addr.Addr()
@@ -50,6 +54,16 @@ func (s *sockets) listenQUIC(identity crypto.PrivKey) error {
 		return errors.Join(err, s.closeQUIC())
 	}
 	return nil
+}
+
+// timeless makes a certificate that is valid by any clock. libp2p's own starts an hour ago,
+// and so is refused by every peer whose clock is further behind than that.
+func timeless() libp2pquic.Option {
+	return libp2pquic.WithTLSIdentityOption(libp2ptls.WithCertTemplate(&x509.Certificate{
+		Subject:   pkix.Name{CommonName: "kestrel"},
+		NotBefore: time.Date(1950, time.January, 1, 0, 0, 0, 0, time.UTC),
+		NotAfter:  time.Date(9999, time.December, 31, 23, 59, 59, 0, time.UTC),
+	}))
 }
 
 func (s *sockets) listenQUICOn(ip netip.Addr) error {
