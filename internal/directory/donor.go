@@ -19,6 +19,14 @@ func (d *Directory) Led() bool {
 	return d.leader != nil
 }
 
+// Current reports whether the node's catalogue is that of a tracker which has
+// caught up with the swarm, and so is the newest that any donor has.
+func (d *Directory) Current() bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.leader != nil && d.leader.state.CatalogVersion == d.library.Catalog().Version
+}
+
 func (s *session) takeOrders(orders *wire.Orders) {
 	// Every tracker audits, so any may ask for a check of the disk.
 	if s != s.d.leader || s.d.role != wire.Donor {

@@ -159,8 +159,8 @@ func (x *Index) Report(p *Peer, r *wire.Report, now time.Time) {
 	x.uplinks.change(p.UpBytesPerS, r.UpBytesPerS)
 	p.Vitals, p.quiet = r.Vitals, false
 	x.recount(p)
-	for i := range r.News {
-		if m := x.model(r.News[i].Model); m != nil {
+	for _, m := range x.models {
+		if i := slices.IndexFunc(r.News, func(n wire.News) bool { return n.Model == m.id }); i >= 0 {
 			x.hear(p, m, &r.News[i], now)
 		}
 	}
@@ -203,10 +203,11 @@ func (x *Index) hear(p *Peer, m *Model, news *wire.News, now time.Time) {
 	}
 }
 
-// each yields the slices of m that indexes name.
+// each yields the slices of m that indexes name. No honest list names one more
+// than twice, so a longer one is cut short.
 func (m *Model) each(indexes []uint32) iter.Seq[*Slice] {
 	return func(yield func(*Slice) bool) {
-		for _, i := range indexes {
+		for _, i := range indexes[:min(len(indexes), 2*len(m.Slices))] {
 			if s := m.slice(i); s != nil && !yield(s) {
 				return
 			}

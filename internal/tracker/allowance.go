@@ -22,7 +22,8 @@ const (
 	unitsPerSecond = 20_000 // for each DefaultPeersPerNetwork that a network may have
 	burstUnits     = 2 * unitsPerSecond
 	bytesPerUnit   = 2048 // sent
-	bytesInPerUnit = 64   // received; each may name a slice
+	bytesInPerUnit = 64   // received
+	slicesPerUnit  = 8    // reported, or counted afresh
 )
 
 // allowance is what one network is using of the tracker.
@@ -62,11 +63,11 @@ func (t *Tracker) forgetNetworks() {
 }
 
 // spend waits until the network may have units more work done.
-func (a *allowance) spend(ctx context.Context, units int) error {
-	if units == 0 {
-		return nil
+func (a *allowance) spend(ctx context.Context, units int) (err error) {
+	for ; units > 0 && err == nil; units -= burstUnits {
+		err = a.work.WaitN(ctx, min(units, burstUnits))
 	}
-	return a.work.WaitN(ctx, min(units, a.work.Burst()))
+	return err
 }
 
 // cost returns the units that handling m takes, apart from its bytes.
@@ -77,7 +78,15 @@ func cost(m wire.Message) int {
 		return 2 + len(m.Refs)
 	case *wire.FindNeighbours:
 		return 2 + m.Count
-	case *wire.Hello, *wire.Catalog: // a Hello may make the index recount all of a donor's slices
+	case *wire.Report:
+		units := 2
+		for _, n := range m.News {
+			units += len(n.Dropped) + (len(n.Taken)+len(n.Held)+len(n.Failed)+len(n.Used))/slicesPerUnit
+		}
+		return units
+	case *wire.GetDemand:
+		return 20
+	case *wire.Catalog:
 		return signature
 	case *wire.GetStatus:
 		return survey

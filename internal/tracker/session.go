@@ -59,6 +59,7 @@ func (t *Tracker) converse(ctx context.Context, s *session, r *wire.Reader, allo
 	if err := allowance.spend(ctx, cost(m)); err != nil {
 		return err
 	}
+	var recounted int
 	switch m := m.(type) {
 	case *wire.Catalog:
 		err = t.takeCatalog(m)
@@ -68,18 +69,30 @@ func (t *Tracker) converse(ctx context.Context, s *session, r *wire.Reader, allo
 		status := t.Status()
 		s.out.add(&status)
 	default:
-		err = t.handle(s, m)
+		recounted, err = t.handle(s, m)
 	}
 	if err != nil {
 		return err
 	}
-	return allowance.spend(ctx, s.out.flush()/bytesPerUnit)
+	return allowance.spend(ctx, recounted/slicesPerUnit+s.out.flush()/bytesPerUnit)
 }
 
-func (t *Tracker) handle(s *session, m wire.Message) error {
+// handle applies m to the index. A few bytes can make that go over all of a
+// peer's slices, so it returns how many it did.
+func (t *Tracker) handle(s *session, m wire.Message) (recounted int, err error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	now := time.Now()
+	if s.peer == nil {
+		return 0, t.apply(s, m, time.Now())
+	}
+	counted, reach := s.peer.Counted(), s.peer.Reach
+	if err = t.apply(s, m, time.Now()); s.peer.Counted() != counted || s.peer.Reach != reach {
+		recounted, t.atRest = s.peer.Claims(), t.atRest && s.peer.Role != wire.Donor
+	}
+	return recounted, err
+}
+
+func (t *Tracker) apply(s *session, m wire.Message, now time.Time) error {
 	if hello, ok := m.(*wire.Hello); ok {
 		return t.greet(s, hello)
 	}
@@ -89,7 +102,7 @@ func (t *Tracker) handle(s *session, m wire.Message) error {
 
 	switch m := m.(type) {
 	case *wire.Report:
-		if s.peer.Role != wire.Chatter && (len(m.News) > 0 || m.Standing != s.peer.Standing || m.Following != s.peer.Following) {
+		if s.peer.Role != wire.Chatter && (len(m.News) > 0 || m.Following != s.peer.Following) {
 			t.atRest = false // until the planner has seen it
 		}
 		s.reported = now
