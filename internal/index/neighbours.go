@@ -18,7 +18,7 @@ func (x *Index) Neighbours(asker *Peer, id manifest.ModelID, n int, now time.Tim
 		return nil
 	}
 	hot := x.Demand(id, now)
-	d := x.newDraw(asker, x.Uplink)
+	d := x.newDraw(asker, x.spareUplink)
 	d.reachableOnly = true
 	for range n {
 		s := &m.Slices[0] // every chat begins with it

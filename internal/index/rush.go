@@ -41,3 +41,6 @@ func (x *Index) holdersBusy(m *Model, now time.Time) bool {
 	}
 	return used >= rushLoad*capacity
 }
+
+// InRush returns what Rushed last found for the model of s.
+func (s *Slice) InRush(now time.Time) bool { return now.Sub(s.model.rushedAt) < rushLinger }

@@ -24,7 +24,7 @@ type Slice struct {
 	asked    int32 // chatters that have used it
 	layer    int32 // its place in Model.reached
 	index    uint32
-	kept     bool // it has had a counted copy
+	most     int32 // copies that it has ever had at once
 	bytes    int64
 	model    *Model
 
@@ -62,8 +62,8 @@ func (s *Slice) Incoming() int { return int(s.incoming) }
 // Dialable returns the number of copies on counted donors that can be dialled.
 func (s *Slice) Dialable() int { return int(s.dialable) }
 
-// WasKept reports whether the index has ever counted a copy of s.
-func (s *Slice) WasKept() bool { return s.kept }
+// MostCopies returns the most copies of s that the index has counted at once.
+func (s *Slice) MostCopies() int { return int(s.most) }
 
 // Copies returns the number of copies of s that count toward the promise.
 func (x *Index) Copies(s *Slice) int {
@@ -129,8 +129,8 @@ func (s *Slice) removeHolder(p *Peer) {
 
 // count adds p's copy to the counts of s, or takes it off.
 func (s *Slice) count(p *Peer, change int32) {
-	s.kept = true
 	s.copies += change
+	s.most = max(s.most, s.copies)
 	if p.Reach == wire.ReachDialable {
 		s.dialable += change
 	}

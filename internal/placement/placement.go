@@ -167,9 +167,10 @@ func (r *round) place(s *index.Slice, level int) outcome {
 	case !task.FromSeed && s.Incoming() >= fanOut*volunteers:
 		return deferred
 	}
-	// The first copy of a new model is no repair: the seed's uplink is the
-	// scarcest thing at a launch, and chats need all of it.
-	if level < Floor && (!task.FromSeed || s.WasKept()) {
+	// The first spread of a new model is no repair while the seed has it and
+	// chats need the uplink: the seed's for the first copy, and in a rush, all.
+	spreading := s.MostCopies() < Floor && r.x.Seeded(s) && s.InRush(r.now)
+	if level < Floor && !spreading && (!task.FromSeed || s.MostCopies() > 0) {
 		task.Class = wire.ClassRepair
 	}
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/kestrel-commons/kestrel/internal/manifest"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
@@ -32,3 +33,78 @@ func Likely(demand []wire.Demand) []uint32 {
 	}
 	return likely
 }
+
+// mostLikely bounds the wants made from one prefetch list, since every plan
+// looks at every want.
+const mostLikely = 128
+
+// Prefetch replaces the list of a model's slices that are worth fetching when
+// the downlink has nothing better to do.
+func (s *Scheduler) Prefetch(id manifest.ModelID, indexes []uint32) {
+	m := s.modelOf(manifest.Ref{Model: id})
+	if m == nil || len(indexes)+len(m.likely) == 0 {
+		return
+	}
+	if len(indexes) == 0 {
+		s.stake = stake{}
+	}
+	clear(m.listed)
+	for _, index := range indexes {
+		if int64(index) < int64(m.slices) {
+			m.listed.add(index)
+		}
+	}
+	m.likely = m.listed.minus(nil)
+	s.admit(m)
+}
+
+// admit makes wants of the likely slices that are best fetched next.
+func (s *Scheduler) admit(m *model) {
+	var admitted bitset
+	for _, index := range s.shortlist(m) {
+		admitted.add(index)
+		if w := s.wantFor(m.ref(index)); w != nil && !w.likely {
+			w.likely = true
+			s.classify(w)
+		}
+	}
+	for _, w := range slices.Backward(s.wants.order) {
+		index := w.ref.Index
+		underWay := w.claimed() || !w.have.Union(w.asked).Empty()
+		if w.model == m && w.likely && !admitted.has(index) && !(underWay && m.listed.has(index)) {
+			w.likely = false
+			s.classify(w)
+		}
+	}
+}
+
+// shortlist returns up to mostLikely missing slices of a prefetch list: those
+// that the engine will come to next, and those that few neighbours have.
+func (s *Scheduler) shortlist(m *model) []uint32 {
+	next, _ := slices.BinarySearch(m.likely, m.reached)
+	missing := slices.DeleteFunc(slices.Concat(m.likely[next:], m.likely[:next]), m.held.has)
+	if len(missing) <= mostLikely {
+		return missing
+	}
+	soon := soonLikely
+	if s.role == wire.Donor {
+		soon = 0
+	}
+	rest := missing[soon:]
+	slices.SortFunc(rest, func(a, b uint32) int { return cmp.Compare(s.rarity(m, a), s.rarity(m, b)) })
+	return missing[:mostLikely]
+}
+
+const soonLikely = 32
+
+// rarity ranks a slice by how many neighbours have it, and then in an order of
+// this node's own. One that none has comes late: only the seed could send it.
+func (s *Scheduler) rarity(m *model, index uint32) int {
+	copies := min(int(m.copies[index]), commonCopies)
+	if copies == 0 {
+		copies = absentCopies
+	}
+	return copies*luckRange + int((index+1)*s.plan.luck>>16)
+}
+
+const absentCopies = 2

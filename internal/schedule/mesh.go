@@ -15,7 +15,7 @@ const (
 	meshSize      = 32
 	donorMeshSize = 16
 	meshGrowth    = 8
-	meshMost      = 48
+	meshMost      = 40
 	discoverS     = 2.0
 	rewireS       = 8.0
 )

@@ -30,6 +30,7 @@ type plan struct {
 	// offset is how far into a slice this node starts. It is drawn at random, so
 	// that peers who want the same slice get different chunks to trade.
 	offset    float64
+	luck      uint32  // shuffles slices, likewise
 	seedRests instant // it is not to be asked for likely slices until then
 }
 

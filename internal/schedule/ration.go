@@ -16,13 +16,16 @@ import (
 // the whole of this one, so sharing fairly would hold everybody up.
 const (
 	// repeatS is taken off a requester's score for each copy already sent.
-	repeatS = 20.0
+	repeatS = 40.0
 	// spreaderS is added for each doubling of its uplink, and pioneerS for each
 	// doubling of the rate at which its chat is being served.
 	spreaderS = 4.0
 	pioneerS  = 4.0
+	// seedUrgency is the share of a chat's urgency that counts here.
+	seedUrgency = 0.5
 	// backgroundS is taken off for copying, once that has seedRepairShare.
-	backgroundS     = 50.0
+	backgroundS     = 100.0
+	extraS          = 240.0
 	seedRepairShare = 0.05
 	// repeatWaitS is how long an ask for chunks already sent may queue before
 	// it is sent to the peers that got them.
@@ -65,14 +68,14 @@ func (s *Scheduler) rationScore(n *neighbour, a wire.Ask) float64 {
 	score := s.since(n.waiting) - repeatS*float64(times)
 	switch a.Class {
 	case wire.ClassDemand:
-		score += demandBonusS + pioneerS*math.Log2(1+n.served.rate(s.now, gaugeSpanS)/unknownRate)
+		score += demandBonusS + seedUrgency*n.urgencyS + pioneerS*math.Log2(1+n.served.rate(s.now, gaugeSpanS)/unknownRate)
 	case wire.ClassPrefetch:
 	case wire.ClassRepair:
 		if !s.repairsBelow(seedRepairShare) {
 			score -= backgroundS
 		}
 	default:
-		score -= 2 * maxUrgencyS
+		score -= extraS
 	}
 	// Claims are capped by what the seed itself can send.
 	return score + spreaderS*math.Log2(1+min(s.uplinkOf(n), s.up.peak)/unknownRate)

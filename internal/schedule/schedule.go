@@ -127,7 +127,7 @@ func New(cfg Config, now time.Time) *Scheduler {
 		dialling: map[wire.PeerID]bool{},
 		shunned:  map[wire.PeerID]instant{},
 		wants:    wantList{byRef: map[manifest.Ref]*want{}},
-		plan:     plan{offset: cfg.Rand.Float64()},
+		plan:     plan{offset: cfg.Rand.Float64(), luck: cfg.Rand.Uint32() | 1},
 		up:       newUplink(role),
 		ration:   ration{},
 	}

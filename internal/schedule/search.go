@@ -16,6 +16,8 @@ const (
 	// stalledS without a chunk sends a want to the tracker and the seed, however
 	// many say that they have it.
 	stalledS = 3.0
+	// In bulk a want may well be passed over for longer, while others move.
+	bulkStalledS = 12.0
 	// Lookups for one want come this far apart at first, and twice as far
 	// each time, up to a limit.
 	firstRetryS = 0.5
@@ -64,7 +66,7 @@ func (s *Scheduler) seek() {
 		}
 		h := &w.search
 		h.began = cmp.Or(h.began, s.now)
-		stalled := s.since(max(h.began, w.gained)) > stalledS
+		stalled := s.since(max(h.began, w.gained)) > s.patienceS()
 		short := h.holders < enoughHolders && h.supply < s.supplyWanted(w)
 		inNeed := stalled && h.supply < 1
 		if h.useSeed = s.SeedOnly || (s.now >= h.seedAgain && (stalled || (short && s.seedJustified(w)))); h.useSeed {
@@ -86,6 +88,13 @@ func (s *Scheduler) seek() {
 			s.Effects.Lookup(refs, wire.Class(class))
 		}
 	}
+}
+
+func (s *Scheduler) patienceS() float64 {
+	if s.plan.bulk && s.since(s.down.recent.at) < stalledS {
+		return bulkStalledS
+	}
+	return stalledS
 }
 
 // supplyWanted returns the rate beyond which a want needs no more sources.

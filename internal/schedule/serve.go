@@ -13,7 +13,7 @@ import (
 // their chat waiting, adjusted by these.
 const (
 	// maxUrgencyS bounds what a requester gains by lying.
-	maxUrgencyS = 60.0
+	maxUrgencyS = 120.0
 	// demandBonusS puts a slice that an engine waits for before a likely one.
 	demandBonusS = 2.0
 	// aging is the score gained for each second without a batch, so that

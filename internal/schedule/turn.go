@@ -44,21 +44,22 @@ const (
 	shortBonusS = 5.0
 	// spareBonusS is the extra urgency of a node with uplink to spare, which
 	// will pass on what it is given. A donor has no other, and claims donorBonusS.
-	spareBonusS = 6.0
-	donorBonusS = 18.0
+	spareBonusS = 25.0
+	donorBonusS = 40.0
 )
 
 // turn keeps account of how long the swarm has kept the current chat waiting.
 type turn struct {
-	waitedS float64
-	chunks  int
+	waitedS  float64
+	chunks   int
+	capacity float64 // the most that the downlink has shown
 
 	cause Cause
 	waits [Causes]Wait // since the node started
 }
 
 // BeginTurn reports that a chat has started on a reply.
-func (s *Scheduler) BeginTurn() { s.turn.waitedS, s.turn.chunks = 0, 0 }
+func (s *Scheduler) BeginTurn() { s.turn.waitedS, s.turn.chunks, s.turn.capacity = 0, 0, 0 }
 
 func (t *turn) pass(seconds float64, waiting bool) {
 	if waiting {
@@ -82,6 +83,7 @@ func (s *Scheduler) urgencyS() (urgencyS float64) {
 			urgencyS = donorBonusS
 		}
 	}
+	s.turn.capacity = max(s.turn.capacity, s.down.peak, 1)
 	if s.wants.awaited == 0 {
 		return urgencyS
 	}
@@ -90,7 +92,7 @@ func (s *Scheduler) urgencyS() (urgencyS float64) {
 	} else if !s.plan.bulk {
 		urgencyS += shortBonusS
 	}
-	return urgencyS + max(0, s.turn.waitedS-s.down.takesS(s.turn.chunks))
+	return urgencyS + max(0, s.turn.waitedS-float64(s.turn.chunks)/s.turn.capacity)
 }
 
 // cause judges by the most urgent want.

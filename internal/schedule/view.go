@@ -16,8 +16,11 @@ type model struct {
 	copies     []uint8 // by slice: the neighbours known to have it
 	changed    instant // when a chunk was last gained
 
+	likely  []uint32 // its prefetch list, in order
+	listed  bitset   // the same, as a set
+	reached uint32   // the slice that a chat last asked for
+
 	wanted     instant // when there last were meshWants wants
-	listed     bool    // it has a prefetch list
 	following  bool
 	discovered instant
 }

@@ -21,7 +21,6 @@ type want struct {
 	likely bool                     // on the model's prefetch list
 	class  wire.Class               // the most urgent of those
 	rank   int                      // order within the class
-	luck   int                      // breaks ties in a way of this node's own
 
 	opened  bool    // its chunk hashes are here
 	gained  instant // when have last grew
@@ -47,6 +46,7 @@ type wantList struct {
 	ranks    int     // ranks given out
 	grown    instant // when a want last joined a class
 	sorted   instant
+	admitted instant
 	unsorted bool
 }
 
@@ -65,12 +65,18 @@ func (s *Scheduler) sortWants() {
 	if !l.unsorted && s.since(l.sorted) < resortS {
 		return
 	}
+	if s.since(l.admitted) >= resortS {
+		l.admitted = s.now
+		for _, m := range s.models {
+			s.admit(m)
+		}
+	}
 	l.unsorted, l.sorted = false, s.now
 	for _, w := range l.order {
 		switch {
 		case w.claimed():
 		case w.have.Empty():
-			w.rank = min(w.copies(), commonCopies)*luckRange + w.luck
+			w.rank = s.rarity(w.model, w.ref.Index)
 		default:
 			w.rank = -w.have.Len()
 		}
@@ -92,6 +98,9 @@ func (s *Scheduler) Want(ref manifest.Ref, class wire.Class) bool {
 	w := s.wantFor(ref)
 	if w != nil {
 		w.claims[class]++
+		if class == wire.ClassDemand {
+			w.likely, w.model.reached = w.model.listed.has(ref.Index), ref.Index
+		}
 		s.classify(w)
 	}
 	return w != nil
@@ -102,28 +111,6 @@ func (s *Scheduler) Unwant(ref manifest.Ref, class wire.Class) {
 	if w := s.wants.byRef[ref]; w != nil && w.claims[class] > 0 {
 		w.claims[class]--
 		s.classify(w)
-	}
-}
-
-// Prefetch replaces the list of a model's slices that are worth fetching when
-// the downlink has nothing better to do.
-func (s *Scheduler) Prefetch(id manifest.ModelID, indexes []uint32) {
-	if m := s.models[id]; m != nil && len(indexes) == 0 && m.listed {
-		s.stake, m.listed = stake{}, false
-	}
-	var listed bitset
-	for _, index := range indexes {
-		listed.add(index)
-		if w := s.wantFor(manifest.Ref{Model: id, Index: index}); w != nil {
-			w.likely, w.model.listed = true, true
-			s.classify(w)
-		}
-	}
-	for _, w := range slices.Clone(s.wants.order) {
-		if w.ref.Model == id && w.likely && !listed.has(w.ref.Index) {
-			w.likely = false
-			s.classify(w)
-		}
 	}
 }
 
@@ -174,7 +161,7 @@ func (s *Scheduler) wantFor(ref manifest.Ref) *want {
 	if m == nil || s.Facts.Has(ref) {
 		return nil
 	}
-	w := &want{ref: ref, model: m, all: s.allChunks(ref), class: unclassed, luck: s.Rand.IntN(luckRange)}
+	w := &want{ref: ref, model: m, all: s.allChunks(ref), class: unclassed}
 	s.wants.byRef[ref] = w
 	s.wants.order = append(s.wants.order, w)
 	return w

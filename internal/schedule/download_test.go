@@ -1,0 +1,209 @@
+package schedule
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/manifest"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+const trip = 60 * time.Millisecond
+
+func TestOneSliceComesFromSeveralPeersOnce(t *testing.T) {
+	b := newBench(t, wire.Chatter)
+	b.want(0, holder(1), holder(2), holder(3))
+	if len(b.dials) != 3 {
+		t.Fatalf("dialled %v, want all three holders", b.dials)
+	}
+	b.connect(1, 2, 3)
+
+	var got manifest.ChunkSet
+	senders := map[int]bool{}
+	for range benchChunks {
+		b.wait(trip)
+		for peer := 1; peer <= 3; peer++ {
+			chunks := b.deliver(peer, 0)
+			if !chunks.Intersect(got).Empty() {
+				t.Fatal("a chunk was asked for twice")
+			}
+			got, senders[peer] = got.Union(chunks), senders[peer] || !chunks.Empty()
+		}
+	}
+	if got != whole || !senders[1] || !senders[2] || !senders[3] {
+		t.Errorf("got %d chunks from %v", got.Len(), senders)
+	}
+}
+
+func TestChunksAreTakenBackFromASilentPeer(t *testing.T) {
+	b := newBench(t, wire.Chatter)
+	b.connect(1, 2)
+	b.want(0, holder(1), holder(2))
+	if b.asked(2, 0).Empty() {
+		t.Fatal("peer 2 was asked for nothing")
+	}
+	var got manifest.ChunkSet
+	for range time.Second / trip {
+		b.wait(trip)
+		got = got.Union(b.deliver(1, 0))
+	}
+	if got != whole || !b.asked(2, 0).Empty() {
+		t.Errorf("after a second, got %d chunks, and peer 2 still owes %d", got.Len(), b.asked(2, 0).Len())
+	}
+}
+
+func TestChunksOfADepartedPeerAreAskedAgain(t *testing.T) {
+	b := newBench(t, wire.Chatter)
+	b.connect(1, 2)
+	b.want(0, holder(1), holder(2))
+	delete(b.connected, id(2))
+	b.Disconnected(id(2))
+	var got manifest.ChunkSet
+	for range benchChunks {
+		b.wait(trip)
+		got = got.Union(b.deliver(1, 0))
+	}
+	if got != whole {
+		t.Errorf("got %d chunks", got.Len())
+	}
+}
+
+func TestALiarIsTheLastResort(t *testing.T) {
+	b := newBench(t, wire.Chatter)
+	b.connect(1)
+	b.Cheated(id(1))
+	if b.connect(1); b.connected[id(1)] {
+		t.Error("the liar was let back in")
+	}
+	if b.want(0, holder(1)); len(b.dials) > 0 {
+		t.Error("the liar was dialled at once")
+	}
+	if b.wait(2 * stalledS * time.Second); !slices.Contains(b.dials, id(1)) {
+		t.Error("the only holder was never tried")
+	}
+}
+
+func TestAPeerThatOnlyRefusesIsDropped(t *testing.T) {
+	b := newBench(t, wire.Chatter)
+	b.connect(1)
+	b.want(0, holder(1))
+	for i := 0; i < 200 && b.connected[id(1)]; i++ {
+		b.say(1, &wire.Refuse{Ref: ref(0), Chunks: whole, Busy: true})
+		b.wait(trip)
+	}
+	if b.connected[id(1)] {
+		t.Error("it is still a neighbour")
+	}
+}
+
+func TestTheSeedIsSparedWhileOthersWillDo(t *testing.T) {
+	b := newBench(t, wire.Chatter)
+	b.connect(seedID)
+	sources := []wire.Source{holder(seedID)}
+	for peer := 1; peer <= enoughHolders; peer++ {
+		b.connect(peer)
+		sources = append(sources, holder(peer))
+	}
+	if b.want(0, sources...); !b.asked(seedID, 0).Empty() {
+		t.Error("the seed was asked for a common slice")
+	}
+	// They all turn out to have lied.
+	if b.wait(2 * stalledS * time.Second); b.asked(seedID, 0).Empty() {
+		t.Error("the seed was not asked when nobody else delivered")
+	}
+}
+
+func TestOnlyTheSeedCanBuyTimeByBeingBusy(t *testing.T) {
+	for peer, buys := range map[int]bool{1: false, seedID: true} {
+		b := newBench(t, wire.Chatter)
+		b.connect(peer)
+		b.want(0, holder(peer))
+		before := b.Progress(ref(0))
+		b.wait(time.Second)
+		b.say(peer, &wire.Refuse{Ref: ref(0), Chunks: whole, Busy: true})
+		if got := b.Progress(ref(0)).After(before); got != buys {
+			t.Errorf("peer %d's refusal counted as progress: %v", peer, got)
+		}
+	}
+}
+
+func TestWithoutTrackersTheNeighboursAreAsked(t *testing.T) {
+	b := newBench(t, wire.Chatter)
+	b.connect(1)
+	b.Want(ref(3), wire.ClassDemand)
+	b.Act()
+	b.Found(b.lookups, nil)
+	if !slices.Contains(b.watches, id(1)) {
+		t.Fatal("the neighbour was not asked what it has")
+	}
+	if b.say(1, &wire.Have{Model: benchModel, Whole: []uint32{3}}); b.asked(1, 3).Empty() {
+		t.Error("its answer was not used")
+	}
+}
+
+func TestUnwantedChunksAreCancelled(t *testing.T) {
+	b := newBench(t, wire.Chatter)
+	b.connect(1)
+	b.want(0, holder(1))
+	b.Want(ref(0), wire.ClassDemand) // a second chat
+	b.Unwant(ref(0), wire.ClassDemand)
+	if b.Act(); b.asked(1, 0).Empty() {
+		t.Error("one chat's leaving ended the other's fetch")
+	}
+	b.Unwant(ref(0), wire.ClassDemand)
+	if b.Act(); !b.asked(1, 0).Empty() {
+		t.Error("asks outlived both chats")
+	}
+}
+
+func TestNeighboursAreBoundedAndTheDeadDropped(t *testing.T) {
+	b := newBench(t, wire.Chatter)
+	for peer := range 2 * volunteerNeighbours {
+		b.connect(peer)
+		b.wait(trip)
+	}
+	if len(b.connected) != volunteerNeighbours {
+		t.Errorf("%d neighbours, want %d", len(b.connected), volunteerNeighbours)
+	}
+	if b.wait(time.Minute); len(b.connected) > 0 {
+		t.Errorf("%d neighbours that never answered are still here", len(b.connected))
+	}
+}
+
+func TestLikely(t *testing.T) {
+	sure := func(from, to uint32) (demand []wire.Demand) {
+		for i := from; i < to; i++ {
+			demand = append(demand, wire.Demand{Index: i, Asked: 100, Of: 100})
+		}
+		return demand
+	}
+	for _, c := range []struct {
+		name   string
+		demand []wire.Demand
+		want   int
+	}{
+		{"nothing known", nil, 0},
+		{"one pioneer is believed", []wire.Demand{{Asked: 1, Of: 1}}, 1},
+		{"a toss-up alone is not worth it", []wire.Demand{{Asked: 55, Of: 100}}, 0},
+		{"but fits the waste allowed by sure ones", append(sure(1, 40), wire.Demand{Asked: 55, Of: 100}), 40},
+		{"a long shot never does", append(sure(1, 400), wire.Demand{Asked: 30, Of: 100}), 399},
+	} {
+		if got := Likely(c.demand); len(got) != c.want {
+			t.Errorf("%s: got %d slices, want %d", c.name, len(got), c.want)
+		}
+	}
+}
+
+func TestGaugeIsNotFooledByChunksThatFinishTogether(t *testing.T) {
+	// Fifty chunks share a link of fifty a second, and all arrive at its end.
+	var g gauge
+	for second := instant(1); second < 20; second++ {
+		for range 50 {
+			g.add(second+1, second, 1)
+		}
+	}
+	if g.peak < 49 || g.peak > 50 {
+		t.Errorf("capacity %.1f, want 50", g.peak)
+	}
+}
