@@ -38,20 +38,23 @@ func varied(tokens int) engine.Request {
 	return req
 }
 
-// timeReply returns the time to the first token, and the rate of the rest.
-func timeReply(b *testing.B, e *llama.Engine, req engine.Request, atFirst func()) (first time.Duration, tokensPerS float64) {
-	began := time.Now()
+// tokenGaps returns the seconds between a reply's tokens. Their median is steady
+// on a machine that has other work, where one lost time slice stalls all threads.
+func tokenGaps(b *testing.B, e *llama.Engine, req engine.Request, atFirst func()) (gaps []float64) {
+	var last time.Time
 	result, err := e.Chat(b.Context(), req, func(string) error {
-		if first == 0 {
-			first = time.Since(began)
+		if last.IsZero() {
 			atFirst()
+		} else {
+			gaps = append(gaps, time.Since(last).Seconds())
 		}
+		last = time.Now()
 		return nil
 	})
-	if err != nil || result.ReplyTokens != req.MaxTokens {
-		b.Fatalf("%+v, %v", result, err)
+	if err != nil || result.ReplyTokens != req.MaxTokens || len(gaps) != req.MaxTokens-1 {
+		b.Fatalf("%+v in %d pieces, %v", result, len(gaps)+1, err)
 	}
-	return first, float64(result.ReplyTokens-1) / (time.Since(began) - first).Seconds()
+	return gaps
 }
 
 // BenchmarkWarm compares paged and plain llama.cpp in alternation, once every
@@ -60,23 +63,21 @@ func BenchmarkWarm(b *testing.B) {
 	small := llamatest.Model{Arch: llamatest.Qwen3MoE, Quantised: true, Layers: 6, Experts: 64, TopK: 4}
 	for name, model := range map[string]llamatest.Model{"4GB": fourGB(), "50MB": small} {
 		b.Run(name, func(b *testing.B) {
-			cfg, req := automatic(b), varied(128)
+			cfg, req := automatic(b), varied(32)
 			s := nodetest.Publish(b, model.Write(b), publish.Options{})
 			_, paged := chatter(b, s, node.Config{}, cfg)
 			plain := closing(b, llama.NewFile(cfg, s.File))
 			expect(b, paged, req, chat(b, plain, req))
-			var pagedRates, plainRates []float64
+			var pagedGaps, plainGaps []float64
 			for b.Loop() {
-				for range 9 {
-					_, rate := timeReply(b, paged, req, func() {})
-					pagedRates = append(pagedRates, rate)
-					_, rate = timeReply(b, plain, req, func() {})
-					plainRates = append(plainRates, rate)
+				for range 25 {
+					pagedGaps = append(pagedGaps, tokenGaps(b, paged, req, func() {})...)
+					plainGaps = append(plainGaps, tokenGaps(b, plain, req, func() {})...)
 				}
 			}
-			b.ReportMetric(median(pagedRates), "paged-tokens/s")
-			b.ReportMetric(median(plainRates), "plain-tokens/s")
-			b.ReportMetric(100*median(pagedRates)/median(plainRates), "%-of-plain")
+			b.ReportMetric(1/median(pagedGaps), "paged-tokens/s")
+			b.ReportMetric(1/median(plainGaps), "plain-tokens/s")
+			b.ReportMetric(100*median(plainGaps)/median(pagedGaps), "%-of-plain")
 		})
 	}
 }
@@ -89,8 +90,7 @@ func BenchmarkShortOfMemory(b *testing.B) {
 	_, e := chatter(b, nodetest.Publish(b, fourGB().Write(b), publish.Options{}), node.Config{}, cfg)
 	chat(b, e, req)
 	for b.Loop() {
-		_, rate := timeReply(b, e, req, func() {})
-		b.ReportMetric(rate, "tokens/s")
+		b.ReportMetric(1/median(tokenGaps(b, e, req, func() {})), "tokens/s")
 	}
 }
 
@@ -137,7 +137,7 @@ func BenchmarkFirstChat(b *testing.B) {
 					must(p.Acquire(b.Context(), all))()
 				}
 				e := llama.New(cfg, s.Model, p)
-				timeReply(b, e, req, func() {
+				tokenGaps(b, e, req, func() {
 					b.ReportMetric(time.Since(began).Seconds(), "s-to-first-token")
 					b.ReportMetric(float64(n.Stats().ReceivedBytes)/1e9, "GB-to-first-token")
 				})

@@ -3,22 +3,21 @@ package llama
 import (
 	"context"
 	"iter"
+	"os"
 	"slices"
-	"sync"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/kestrel-commons/kestrel/internal/engine"
 	"github.com/kestrel-commons/kestrel/internal/engine/llama/ipc"
 )
-
-// readAhead is how many slices are read and verified while one is being sent.
-const readAhead = 4
 
 // A feeder answers the child's needs. The zero value is for a child that has the
 // whole file, and so has none.
 type feeder struct {
 	weights engine.Weights
 	dense   []int
-	buffers [readAhead][]byte
+	buffers [ipc.Lanes][]byte
 }
 
 // holdDense keeps the dense slices on disk during a chat. The child reads them
@@ -52,52 +51,48 @@ func (f *feeder) groups(all []int) iter.Seq[[]int] {
 
 // feed asks for all the slices together, or for as many as the disk can hold.
 // The child copies each into memory, so the disk is then free to evict it.
-func (f *feeder) feed(ctx context.Context, need []int, write func([]byte)) error {
+//
+// It ignores errors in writing. They mean that the child is dead, which its
+// events show.
+func (f *feeder) feed(ctx context.Context, need []int, lanes [ipc.Lanes]*os.File) error {
+	var next [ipc.Lanes]int // for each lane, the place in need of its next slice
+	for lane := range next {
+		next[lane] = lane
+	}
+	defer func() {
+		for lane, pipe := range lanes {
+			if next[lane] < len(need) {
+				_, _ = pipe.Write([]byte{ipc.SlicesFailed})
+			}
+		}
+	}()
+
+	acquired := 0
 	for group := range f.groups(need) {
 		release, err := f.weights.Acquire(ctx, group)
 		if err != nil {
 			return err
 		}
-		err = f.send(ctx, group, write)
-		release()
-		if err != nil {
+		acquired += len(group)
+		senders, ctx := errgroup.WithContext(ctx)
+		for lane, pipe := range lanes {
+			senders.Go(func() error {
+				for ; next[lane] < acquired && ctx.Err() == nil; next[lane] += ipc.Lanes {
+					data, err := f.weights.Read(ctx, need[next[lane]], f.buffers[lane])
+					if err != nil {
+						return err
+					}
+					f.buffers[lane] = data
+					_, _ = pipe.Write([]byte{ipc.SliceFollows})
+					_, _ = pipe.Write(data)
+				}
+				return ctx.Err()
+			})
+		}
+		err = senders.Wait()
+		if release(); err != nil {
 			return err
 		}
-	}
-	return nil
-}
-
-// send writes acquired slices in order.
-func (f *feeder) send(ctx context.Context, group []int, write func([]byte)) error {
-	var readers sync.WaitGroup
-	defer readers.Wait()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-
-	// Slice i of the group takes its turn in lane i % readAhead.
-	var lanes [readAhead]chan error
-	read := func(i int) {
-		if i >= len(group) {
-			return
-		}
-		done, buf := make(chan error, 1), &f.buffers[i%readAhead]
-		lanes[i%readAhead] = done
-		readers.Go(func() {
-			var err error
-			*buf, err = f.weights.Read(ctx, group[i], *buf)
-			done <- err
-		})
-	}
-	for i := range readAhead {
-		read(i)
-	}
-	for i := range group {
-		if err := <-lanes[i%readAhead]; err != nil {
-			return err
-		}
-		write([]byte{ipc.SliceFollows})
-		write(f.buffers[i%readAhead])
-		read(i + readAhead)
 	}
 	return nil
 }

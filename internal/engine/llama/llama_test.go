@@ -222,6 +222,22 @@ func TestTheNextChatWorksAfterAFailure(t *testing.T) {
 	}
 }
 
+func TestAFailedReadLeavesNothingInTheLanes(t *testing.T) {
+	t.Parallel()
+	cfg, w := onCPU(t), openWeights(t, smallModel(t))
+	cfg.MemoryBytes, w.maxAsk = 1, 7
+	e, req := w.engine(t, cfg), ask("Hi") // one batch, so each chat repeats all of it
+	want := chat(t, e, req)
+	for _, slice := range slices.Concat(w.asks[:2]...) {
+		w.unreadable = slice
+		if _, err := try(t.Context(), e, req); !errors.Is(err, os.ErrPermission) {
+			t.Fatalf("without slice %d: %v", slice, err)
+		}
+		w.unreadable = 0
+		expect(t, e, req, want)
+	}
+}
+
 func TestChatsAtOnceAndAListenerThatLeaves(t *testing.T) {
 	t.Parallel()
 	e := openWeights(t, smallModel(t)).engine(t, onCPU(t))

@@ -55,10 +55,11 @@ type localWeights struct {
 	files  gguf.Model
 	maxAsk int
 
-	mu        sync.Mutex
-	asks      [][]int // of experts
-	held      int
-	onAcquire func(ctx context.Context) error // before each ask of experts
+	mu         sync.Mutex
+	asks       [][]int // of experts
+	held       int
+	onAcquire  func(ctx context.Context) error // before each ask of experts
+	unreadable int                             // a slice, unless zero
 }
 
 func openWeights(tb testing.TB, path string) *localWeights {
@@ -91,6 +92,9 @@ func (w *localWeights) Acquire(ctx context.Context, ask []int) (func(), error) {
 }
 
 func (w *localWeights) Read(_ context.Context, i int, buf []byte) ([]byte, error) {
+	if i != 0 && i == w.unreadable {
+		return nil, os.ErrPermission
+	}
 	buf = slices.Grow(buf[:0], w.SliceBytes(i))[:w.SliceBytes(i)]
 	return buf, manifest.ReadExtents(w.files, w.Extents(i), 0, buf)
 }

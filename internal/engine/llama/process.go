@@ -26,7 +26,7 @@ type process struct {
 	stderr  firstLine
 	events  *os.File
 	decoder *gob.Decoder
-	weights *os.File
+	lanes   [ipc.Lanes]*os.File
 	lastID  int64
 
 	sending sync.Mutex
@@ -54,21 +54,26 @@ func start(args []string) (*process, error) {
 }
 
 func (p *process) launch() (err error) {
-	var theirEvents, theirWeights *os.File
-	if p.events, theirEvents, err = os.Pipe(); err != nil {
+	var theirs [1 + ipc.Lanes]*os.File // from ipc.EventsFD on
+	defer func() {
+		for _, end := range theirs {
+			end.Close()
+		}
+	}()
+	if p.events, theirs[0], err = os.Pipe(); err != nil {
 		return err
 	}
-	defer theirEvents.Close()
-	if theirWeights, p.weights, err = os.Pipe(); err != nil {
-		return err
+	for lane := range p.lanes {
+		if theirs[1+lane], p.lanes[lane], err = os.Pipe(); err != nil {
+			return err
+		}
 	}
-	defer theirWeights.Close()
 	commands, err := p.cmd.StdinPipe()
 	if err != nil {
 		return err
 	}
 	p.encoder, p.decoder = gob.NewEncoder(commands), gob.NewDecoder(p.events)
-	p.cmd.ExtraFiles = []*os.File{theirEvents, theirWeights} // ipc.EventsFD, ipc.WeightsFD
+	p.cmd.ExtraFiles = theirs[:]
 	p.cmd.Stderr = &p.stderr
 	return p.cmd.Start()
 }
@@ -109,9 +114,7 @@ func (p *process) do(ctx context.Context, cmd ipc.Command, f *feeder, emit func(
 			// The first cause is the one that can be acted on: a missing slice, say.
 			return *event.Done, cmp.Or(context.Cause(ctx), err)
 		case event.Need != nil:
-			if err = f.feed(ctx, event.Need, p.writeWeights); err != nil {
-				p.writeWeights([]byte{ipc.SlicesFailed})
-			}
+			err = f.feed(ctx, event.Need, p.lanes)
 		case ctx.Err() == nil:
 			err = emit(event.Piece)
 		}
@@ -127,9 +130,6 @@ func (p *process) send(cmd ipc.Command) {
 	defer p.sending.Unlock()
 	_ = p.encoder.Encode(cmd)
 }
-
-// writeWeights ignores errors, as send does.
-func (p *process) writeWeights(data []byte) { _, _ = p.weights.Write(data) }
 
 func (p *process) cancel(id int64, finished <-chan struct{}) {
 	p.send(ipc.Command{ID: id, Cancel: true})
@@ -172,7 +172,9 @@ func (p *process) stop() {
 
 func (p *process) closePipes() {
 	p.events.Close()
-	p.weights.Close()
+	for _, lane := range p.lanes {
+		lane.Close()
+	}
 }
 
 // A firstLine keeps the start of what is written to it. A dying child says why

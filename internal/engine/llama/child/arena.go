@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"sync"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -28,6 +29,7 @@ type arena struct {
 	space  []byte
 	starts []int // by slice, and one more for the end; multiples of the page size
 
+	filling     sync.Mutex      // orders concurrent fills; all else is on one goroutine
 	recency     list.List       // of the resident slices, the latest first
 	resident    []*list.Element // by slice
 	filledBytes int64
@@ -88,9 +90,14 @@ func (a *arena) fill(slice int, r io.Reader) error {
 	if _, err := io.ReadFull(r, place[:a.layout.SliceBytes(slice)]); err != nil {
 		return err
 	}
+	if err := unix.Mprotect(place, unix.PROT_READ); err != nil {
+		return err
+	}
+	a.filling.Lock()
+	defer a.filling.Unlock()
 	a.resident[slice] = a.recency.PushFront(slice)
 	a.filledBytes += int64(len(place))
-	return unix.Mprotect(place, unix.PROT_READ)
+	return nil
 }
 
 // empty frees a slice's memory, and makes its place unreadable, in one step.

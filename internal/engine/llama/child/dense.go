@@ -6,7 +6,7 @@ import (
 	"bytes"
 	"errors"
 	"io"
-	"slices"
+	"sync"
 
 	"github.com/kestrel-commons/kestrel/internal/gguf"
 	"github.com/kestrel-commons/kestrel/internal/manifest"
@@ -15,11 +15,10 @@ import (
 var errNotPublished = errors.New("the manifest and the model's header disagree about it")
 
 // A denseStream takes the headers and the dense tensors out of the dense slices,
-// holding one slice at a time.
+// holding only a few at a time.
 type denseStream struct {
 	layout   *manifest.Layout
 	fetch    fetcher
-	buf      []byte
 	expected []expectation
 }
 
@@ -66,27 +65,27 @@ func (d *denseStream) expect(e manifest.Extent, set func(piece []byte, offset in
 	return nil
 }
 
-// deliver reads the whole stream once, in order.
+// deliver reads the whole stream once.
 func (d *denseStream) deliver() error {
+	buffers := sync.Pool{New: func() any { return new(make([]byte, d.sliceBytes())) }}
+	var setting sync.Mutex // a GPU's backend takes one call at a time
 	return d.fetch(d.layout.DenseSlices(), func(slice int, r io.Reader) error {
-		if err := d.take(slice, r); err != nil {
+		buf := buffers.Get().(*[]byte)
+		defer buffers.Put(buf)
+		data := (*buf)[:d.layout.SliceBytes(slice)]
+		if _, err := io.ReadFull(r, data); err != nil {
 			return err
 		}
+		setting.Lock()
+		defer setting.Unlock()
 		start := int64(slice) * d.sliceBytes()
 		for _, e := range d.expected {
-			if from, to := max(start, e.start), min(start+int64(len(d.buf)), e.end); from < to {
-				e.set(d.buf[from-start:to-start], from-e.start)
+			if from, to := max(start, e.start), min(start+int64(len(data)), e.end); from < to {
+				e.set(data[from-start:to-start], from-e.start)
 			}
 		}
 		return nil
 	})
-}
-
-func (d *denseStream) take(slice int, r io.Reader) error {
-	size := d.layout.SliceBytes(slice)
-	d.buf = slices.Grow(d.buf[:0], size)[:size]
-	_, err := io.ReadFull(r, d.buf)
-	return err
 }
 
 // sliceBytes returns the size of every dense slice but the last.
@@ -101,10 +100,16 @@ type streamReader struct {
 
 func (r *streamReader) Read(p []byte) (int, error) {
 	if d := r.stream; r.rest.Len() == 0 && r.offset < d.layout.DenseBytes() {
-		if err := d.fetch([]int{int(r.offset / d.sliceBytes())}, d.take); err != nil {
+		slice := int(r.offset / d.sliceBytes())
+		buf := make([]byte, d.layout.SliceBytes(slice))
+		err := d.fetch([]int{slice}, func(_ int, from io.Reader) error {
+			_, err := io.ReadFull(from, buf)
+			return err
+		})
+		if err != nil {
 			return 0, err
 		}
-		r.rest.Reset(d.buf[r.offset%d.sliceBytes():])
+		r.rest.Reset(buf[r.offset%d.sliceBytes():])
 		r.offset += r.rest.Size()
 	}
 	return r.rest.Read(p)

@@ -12,6 +12,8 @@ import (
 	"sync/atomic"
 	"syscall"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/kestrel-commons/kestrel/internal/engine/llama/ipc"
 )
 
@@ -25,11 +27,11 @@ var (
 func Run() error {
 	// Ctrl-C reaches the whole process group, and is the parent's to interpret.
 	signal.Ignore(os.Interrupt, syscall.SIGTERM)
-	p := &parent{
-		events:  gob.NewEncoder(os.NewFile(ipc.EventsFD, "events")),
-		weights: os.NewFile(ipc.WeightsFD, "weights"),
+	p := &parent{events: gob.NewEncoder(os.NewFile(ipc.EventsFD, "events"))}
+	for lane := range p.lanes {
+		p.lanes[lane] = os.NewFile(uintptr(ipc.FirstLaneFD+lane), "lane")
+		widen(p.lanes[lane])
 	}
-	widen(p.weights)
 	commands := make(chan ipc.Command, 1)
 	go p.serve(commands)
 	for decoder := gob.NewDecoder(os.Stdin); ; {
@@ -50,7 +52,7 @@ func Run() error {
 // parent is the child's view of its parent.
 type parent struct {
 	events      *gob.Encoder
-	weights     *os.File
+	lanes       [ipc.Lanes]*os.File
 	currentID   int64
 	cancelledID atomic.Int64
 }
@@ -87,21 +89,27 @@ func (p *parent) emit(piece string) {
 
 func (p *parent) cancelled() bool { return p.cancelledID.Load() >= p.currentID }
 
-// A fetcher gets verified slices, and calls take for each in order. take must
-// read all of the slice and no more.
+// A fetcher gets verified slices, and calls take for each, several at a time.
+// take must read all of its slice and no more.
 type fetcher func(slices []int, take func(slice int, r io.Reader) error) error
 
 func (p *parent) fetch(slices []int, take func(slice int, r io.Reader) error) error {
 	p.send(ipc.Event{Need: slices})
-	for _, slice := range slices {
-		var mark [1]byte
-		if _, err := io.ReadFull(p.weights, mark[:]); err != nil || mark[0] != ipc.SliceFollows {
-			return errNoSlices
-		}
-		if err := take(slice, p.weights); err != nil {
-			// What is left in the pipe would pass for the next slice.
-			panic("cannot take a slice: " + err.Error())
-		}
+	var receivers errgroup.Group
+	for lane, pipe := range p.lanes {
+		receivers.Go(func() error {
+			for n := lane; n < len(slices); n += ipc.Lanes {
+				var mark [1]byte
+				if _, err := io.ReadFull(pipe, mark[:]); err != nil || mark[0] != ipc.SliceFollows {
+					return errNoSlices
+				}
+				if err := take(slices[n], pipe); err != nil {
+					// What is left in the pipe would pass for the next slice.
+					panic("cannot take a slice: " + err.Error())
+				}
+			}
+			return nil
+		})
 	}
-	return nil
+	return receivers.Wait()
 }

@@ -5,9 +5,9 @@
 // are in gob: the two ends are the same program. A Load or a Chat is answered by
 // any number of Needs and Pieces, and then one Done.
 //
-// The parent answers a Need on a third pipe. For each slice in order it writes
-// SliceFollows and the slice's verified bytes, or else SlicesFailed, which ends
-// the answer.
+// The parent answers a Need on several more pipes, the lanes: its nth slice goes
+// on lane n % Lanes, as SliceFollows and then the verified bytes. SlicesFailed
+// stands for all that a lane has yet to carry of that Need.
 //
 // The child exits as soon as its standard input closes, so it cannot outlive its
 // parent, however that dies.
@@ -20,11 +20,15 @@ import (
 
 // The child's file descriptors.
 const (
-	EventsFD  = 3
-	WeightsFD = 4
+	EventsFD    = 3
+	FirstLaneFD = 4
 )
 
-// The marks on the pipe of weights.
+// Lanes is how many slices are verified and copied at once. One core does that
+// more slowly than a disk reads.
+const Lanes = 4
+
+// The marks on a lane.
 const (
 	SlicesFailed byte = iota
 	SliceFollows
