@@ -18,8 +18,9 @@ import (
 
 func newRun() *cobra.Command {
 	var (
-		opts run.Options
-		seed int64
+		opts     run.Options
+		seed     int64
+		fraction float64
 	)
 	cmd := &cobra.Command{
 		Use:   "run FILE --out DIR",
@@ -28,6 +29,9 @@ func newRun() *cobra.Command {
 		RunE: func(cmd *cobra.Command, args []string) error {
 			s, err := scenario.Load(args[0])
 			if err != nil {
+				return err
+			}
+			if err := s.Reduce(fraction); err != nil {
 				return err
 			}
 			if !cmd.Flags().Changed("seed") {
@@ -41,6 +45,7 @@ func newRun() *cobra.Command {
 	flags.Int64Var(&seed, "seed", 0, "replaces the scenario's seed")
 	flags.StringVar(&opts.System, "system", "kestrel", "what to run: kestrel, seed-only or libtorrent")
 	flags.StringVar(&opts.Links, "links", "emulated", "how nodes are connected: emulated or kernel")
+	flags.Float64Var(&fraction, "fraction", 1, "keep this share of each group of donors and chatters")
 	flags.IntVar(&opts.ChunkKiB, "chunk-kib", 256, "the size of a chunk, at real size")
 	flags.BoolVar(&opts.Keep, "keep", false, "leave the nodes' disks in DIR/nodes")
 	flags.BoolVar(&opts.Debug, "debug", false, "have the nodes log in detail")

@@ -188,14 +188,14 @@ func (s *swarm) showProgress() {
 		if h.Chat != nil {
 			received += s.fabric.Counts(h.ID).WeightsReceived
 		}
-		for _, t := range h.turns {
+		for i, t := range h.turns {
 			all++
 			switch {
 			case t.end != nil && t.end.Error != "":
 				ended, failed = ended+1, failed+1
 			case t.end != nil:
 				ended++
-			case t.begun && h.process != nil:
+			case i == h.nextTurn()-1 && h.chatting():
 				open++
 			}
 		}

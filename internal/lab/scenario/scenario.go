@@ -7,6 +7,7 @@ package scenario
 import (
 	"bytes"
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
 
@@ -156,6 +157,23 @@ func Parse(text []byte, dir string) (*Scenario, error) {
 		return nil, err
 	}
 	return s, nil
+}
+
+// Reduce keeps a fraction of each group of volunteers, for a machine that cannot
+// hold them all. The name says so, lest the figures pass for the whole one's.
+func (s *Scenario) Reduce(fraction float64) error {
+	if !positive(fraction) || fraction > 1 {
+		return fmt.Errorf("a fraction must be above 0 and at most 1, not %v", fraction)
+	}
+	if fraction < 1 {
+		s.Name = fmt.Sprintf("%s at %g", s.Name, fraction)
+	}
+	for i := range s.Groups {
+		if g := &s.Groups[i]; g.Role == Donor || g.Role == Chatter {
+			g.Count = int(math.Round(float64(g.Count) * fraction))
+		}
+	}
+	return nil
 }
 
 // Model returns the model of that name, or nil.

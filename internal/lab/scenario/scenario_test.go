@@ -60,6 +60,13 @@ func TestValues(t *testing.T) {
 	}
 }
 
+func TestReduceSparesSeedsAndTrackers(t *testing.T) {
+	s, _ := Parse([]byte(sound), "")
+	if err := s.Reduce(0.3); err != nil || s.Name != "example at 0.3" || s.Group("seed").Count != 1 || s.Group("crowd").Count != 1 {
+		t.Errorf("got %+v, %v", s, err)
+	}
+}
+
 func TestMistakesAreNamed(t *testing.T) {
 	for _, tc := range []struct{ old, new, want string }{
 		{"seed: 1", "sede: 1", "sede"},

@@ -1,0 +1,49 @@
+# An instrument that does not flatter
+
+## The problem
+
+Every later decision rests on p99 excess, which is a difference: stall less floor. A floor that is too high, a turn that quietly drops out, or a copy
+that is only claimed would each make the swarm look better than it is, and nothing else would show it.
+
+## Floors come from a reference run, and were too high
+
+A floor could be counted by the node, from what it fetched, or beforehand, by running the engine on a full local file. We do the second: the node's count would
+rise with its own waste, and a failed turn would have none. The sizes are the scenario's, not the manifest's, so a fat header cannot raise a floor.
+
+To check that, we compared it with a separate program, the yardstick, which draws picks straight from the routing law with no engine. These are medians
+over seeds 1 to 20 (`go test -v -run Yardstick ./internal/lab/fluid`):
+
+| | | GB needed | floor p50 | floor p99 | ideal excess p50 | ideal excess p99 |
+|---|---|---|---|---|---|---|
+| launch-small | yardstick | 483 | 6.7 | 121.0 | 1.4 | 32.9 |
+| | lab | 482 | 6.7 | 120.5 | 1.2 | 30.2 |
+| true-size | yardstick | 14 | 10.6 | 57.6 | 16.1 | 35.1 |
+| | lab | 14 | 10.9 | 59.2 | 15.3 | 35.7 |
+| cold-tail | yardstick | 233 | 15.3 | 115.1 | 1.4 | 2.8 |
+| | lab, at first | 264 | **18.9** | 126.4 | 1.5 | 3.1 |
+| | lab | 238 | 16.5 | 118.8 | 1.3 | 2.9 |
+
+The first try was 23% high on cold-tail. The router drew a duplicate pick again from the top. With three hot experts a third of second picks are duplicates, and
+each redraw was another chance of a cold one, so far more than `1 - hot_share` of picks were cold. Now a hot duplicate is redrawn among the hot (04bbf14).
+
+## Shares are dealt, not tossed
+
+Tossing a coin for each node gives no corrupt donor at all in one run of 22, when 5% of 60 should be. So quantiles are evenly spaced, with a random offset and order: each node's
+draw is still uniform, and the counts are exact. Each purpose has a generator of its own, so a new draw shifts no old one, and rivals meet the same prompts and nearly the same victims.
+
+## Which turns may be left out
+
+Only one that a fault hit, judged by overlapping times after the run and not by the order in which messages came. A node that crashes by itself is no fault
+of the scenario's: its turns fail, and it is named. A wrong reply counts even in a turn that is left out.
+
+## Copies
+
+Asking the tracker is cheap and proves nothing. File names are hashes, but a name is only a claim. So the census hashes each file once, again after rot, a wipe or a rewind, and counts it only if
+the link also saw the donor report it. It skips folders whose time has not changed. That soon paid: in `mishaps` the tracker was content while a repair
+stayed open for 86 s, because one of its three copies was a boaster's that it had not yet audited.
+
+A repair is over when all the slices owed have three copies at the same moment. Letting each count once it had touched three would hide a second death.
+
+## The split by cause
+
+Only a node knows why it waited, so this is the one figure that comes from the code under test. It is only a split: the total is the lab's own, and what a node does not account for is shown as unexplained.
