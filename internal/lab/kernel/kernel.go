@@ -156,6 +156,9 @@ func (n *Net) Counts(id int) link.Counts { return n.sites[id].meter.counts() }
 // DistinctSent returns nothing, since packets do not show what they carry.
 func (*Net) DistinctSent(int) map[manifest.Ref]int64 { return nil }
 
+// Assigned returns nothing, likewise.
+func (*Net) Assigned(int) map[manifest.Ref]bool { return nil }
+
 // Reported takes every copy on a disk as reported, for the same reason.
 func (*Net) Reported(int) func(manifest.Ref) bool { return func(manifest.Ref) bool { return true } }
 

@@ -23,7 +23,7 @@ type conn struct {
 	edge         *Edge
 	id           uint64
 	route        route
-	tapped       bool          // it carries a donor's reports
+	tap          tap           // set between a donor and a tracker
 	opens        time.Duration // nothing is sent before this
 	patience     time.Duration // with silence
 
@@ -121,8 +121,8 @@ func (c *conn) Write(p []byte) (int, error) {
 	if err != nil {
 		return 0, err
 	}
-	if c.tapped {
-		c.edge.reports.tap(p)
+	if c.tap != "" {
+		c.tap.copy(p)
 	}
 	// Any other failure comes of a close, which is announced, or of a death, which is silent.
 	if n, err := c.Conn.Write(p); os.IsTimeout(err) {

@@ -31,7 +31,7 @@ type Edge struct {
 	mailbox *mailbox
 	clock   clock
 	bell    *os.File
-	reports reportWriter
+	dir     string
 	closed  atomic.Bool
 
 	posting sync.Mutex // makes this process a single writer of parcels
@@ -61,7 +61,7 @@ func Open(dir string, id int, peer wire.PeerID) (*Edge, error) {
 		return nil, err
 	}
 	e.self, e.mailbox = s.current(int32(id)), &s.mailboxes[id]
-	e.reports.path = reportsPath(dir, id)
+	e.dir = dir
 	s.nodes[id].peer.Store(peerTag(peer))
 	go listen(e.bell, e.readNotices) //nolint:errcheck // it ends when the bell is closed
 	time.AfterFunc(probeEvery, e.probe)
@@ -81,7 +81,9 @@ func (e *Edge) Close() error {
 func (e *Edge) Wrap(socket network.Conn, info network.Info) network.Conn {
 	r := e.routeTo(socket.Remote(), info.Relay)
 	c := newConn(e, socket, info, r)
-	c.tapped = info.Protocol == network.Tracker && e.nodes[e.self.id].isDonor
+	if info.Protocol == network.Tracker {
+		c.tap = e.tapFor(r)
+	}
 	if info.TCP == nil && !r.relayed() {
 		c.patience = quicSilence
 	}

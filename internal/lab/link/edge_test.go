@@ -277,3 +277,23 @@ func TestReportsAreOverheard(t *testing.T) {
 		t.Error("reports outlived the donor")
 	}
 }
+
+func TestOrdersAreOverheard(t *testing.T) {
+	donor := home(1, 1)
+	donor.Role = scenario.Donor
+	s := newSwarm(t, 1000, donor)
+	s.hosts[0].Handle(network.Tracker, func(c network.Conn) {
+		defer c.Close()
+		wire.Write(c, &wire.Orders{
+			Fetch: []wire.Assignment{{Ref: manifest.Ref{Index: 1}}},
+			Evict: []wire.Eviction{{Ref: manifest.Ref{Index: 2}}},
+			Rush:  []wire.Rush{{Indexes: []uint32{3}}},
+		})
+	})
+	c := must(s.hosts[1].Dial(t.Context(), s.hosts[0].Self(), network.Tracker, network.DialOptions{}))
+	defer c.Close()
+	io.Copy(io.Discard, c)
+	if got := s.Assigned(1); len(got) != 2 || !got[manifest.Ref{Index: 1}] || !got[manifest.Ref{Index: 3}] {
+		t.Errorf("assigned: %v", got)
+	}
+}

@@ -19,35 +19,9 @@ import (
 )
 
 // A copy counts only once its donor has reported it, and the lab does not take
-// the product's word for that. A donor's Edge copies the news in its reports to
-// a file, which the runner reads.
+// the product's word for that. It reads the donor's reports from a tap.
 
 func reportsPath(dir string, id int) string { return filepath.Join(dir, "reports-"+strconv.Itoa(id)) }
-
-// reportWriter is the donor's end.
-type reportWriter struct{ path string }
-
-// tap keeps the reports among frames that change what the donor holds.
-func (w reportWriter) tap(frames []byte) {
-	var kept []byte
-	for r := wire.NewReader(bytes.NewReader(frames)); ; {
-		m, err := r.Read()
-		if err != nil {
-			break
-		}
-		if report, ok := m.(*wire.Report); ok && len(report.News) > 0 {
-			kept = wire.Append(kept, report)
-		}
-	}
-	if len(kept) == 0 {
-		return
-	}
-	// If this fails, the copies count as unreported, which can only make a run look worse.
-	if f, err := os.OpenFile(w.path, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600); err == nil {
-		_, _ = f.Write(kept)
-		_ = f.Close()
-	}
-}
 
 // reportReader is the runner's end.
 type reportReader struct {

@@ -37,6 +37,8 @@ type Fabric interface {
 	Counts(id int) link.Counts
 	// DistinctSent returns how much of each slice a node has sent at least once.
 	DistinctSent(id int) map[manifest.Ref]int64
+	// Assigned returns the slices that any tracker has asked a donor to fetch.
+	Assigned(id int) map[manifest.Ref]bool
 	// Reported returns a test of whether a donor has reported a slice.
 	Reported(id int) func(manifest.Ref) bool
 	// Lag is the p99 lateness of the links' timers.

@@ -37,9 +37,7 @@ func (s *swarm) conclude(ref *workload.Reference) {
 		if h.arrived {
 			rec.SeedDistinctBytes += s.fabric.Counts(h.ID).DistinctSent
 			n := report.Node{Node: h.Node, Bytes: s.bytes(h.ID)}
-			if h.Role == scenario.Chatter {
-				n.Relayed += s.passedOn(h, needs[h.ID])
-			}
+			n.Relayed += s.passedOn(h, needs[h.ID])
 			rec.Nodes = append(rec.Nodes, n)
 		}
 	}
@@ -145,15 +143,23 @@ func (s *swarm) bytes(id int) report.Bytes {
 	}
 }
 
-// passedOn counts the distinct weights that a chatter sent of slices that none
-// of its turns needs: it fetched those only for others, as a relay would.
+// passedOn counts the distinct weights that a volunteer sent of slices that it
+// neither needs nor was assigned: it fetched those only for others, as a relay does.
 func (s *swarm) passedOn(h *host, needs []plan.Need) (bytes int64) {
-	m, needed := s.manifestOf(h), map[manifest.Ref]bool{}
-	for _, slice := range workload.Slices(m, slices.Concat(needs...)) {
-		needed[m.Ref(slice)] = true
+	own := map[manifest.Ref]bool{}
+	switch h.Role {
+	case scenario.Donor:
+		own = s.fabric.Assigned(h.ID)
+	case scenario.Chatter:
+		m := s.manifestOf(h)
+		for _, slice := range workload.Slices(m, slices.Concat(needs...)) {
+			own[m.Ref(slice)] = true
+		}
+	default:
+		return 0
 	}
 	for ref, sent := range s.fabric.DistinctSent(h.ID) {
-		if !needed[ref] {
+		if !own[ref] {
 			bytes += sent
 		}
 	}
