@@ -3,11 +3,8 @@ package demo
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
-	"math/rand/v2"
-	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -17,6 +14,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/catalog"
 	"github.com/kestrel-commons/kestrel/internal/engine/synth"
 	"github.com/kestrel-commons/kestrel/internal/gguf"
+	"github.com/kestrel-commons/kestrel/internal/network"
 	"github.com/kestrel-commons/kestrel/internal/node"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
@@ -106,7 +104,7 @@ func (s *Swarm) start(ctx context.Context) (err error) {
 		}
 	}
 	s.cfg.Step("Cutting it into slices, and signing them")
-	addr, err := FreeAddr()
+	addr, err := network.FreeAddr()
 	if err != nil {
 		return err
 	}
@@ -186,23 +184,4 @@ func (s *Swarm) Close() {
 	s.tether.Close()
 	s.tetherEnd.Close()
 	s.lock.Close()
-}
-
-// FreeAddr finds a port for a tracker, which an invite must name before it starts.
-// The port is below those that the system hands out, so that no other socket takes it meanwhile,
-// and even, so that the next one is nobody's choice either.
-func FreeAddr() (string, error) {
-	for range 100 {
-		addr := fmt.Sprint("127.0.0.1:", 10000+2*rand.IntN(10000))
-		tcp, err := net.Listen("tcp", addr)
-		if err != nil {
-			continue
-		}
-		udp, err := net.ListenPacket("udp", addr)
-		tcp.Close()
-		if err == nil {
-			return addr, udp.Close()
-		}
-	}
-	return "", errors.New("found no free port on 127.0.0.1")
 }

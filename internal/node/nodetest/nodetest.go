@@ -3,7 +3,6 @@
 package nodetest
 
 import (
-	"net"
 	"path/filepath"
 	"testing"
 	"time"
@@ -11,6 +10,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/catalog"
 	"github.com/kestrel-commons/kestrel/internal/engine/synth"
 	"github.com/kestrel-commons/kestrel/internal/manifest"
+	"github.com/kestrel-commons/kestrel/internal/network"
 	"github.com/kestrel-commons/kestrel/internal/node"
 	"github.com/kestrel-commons/kestrel/internal/publish"
 	"github.com/kestrel-commons/kestrel/internal/wire"
@@ -43,7 +43,9 @@ func Publish(t testing.TB, file string, opts publish.Options) *Swarm {
 	t.Helper()
 	s := &Swarm{t: t, File: file}
 	trackerDir, seedDir, operatorDir := t.TempDir(), t.TempDir(), t.TempDir()
-	tracker := wire.Peer{ID: s.identity(trackerDir), Role: wire.Tracker, Reach: wire.ReachDialable, Addrs: []string{s.freeAddr()}}
+	addr, err := network.FreeAddr()
+	s.must(err)
+	tracker := wire.Peer{ID: s.identity(trackerDir), Role: wire.Tracker, Reach: wire.ReachDialable, Addrs: []string{addr}}
 	folder, err := publish.Init(operatorDir, []wire.Peer{tracker}, []wire.PeerID{s.identity(seedDir)})
 	s.must(err)
 	s.invite, err = folder.Invite()
@@ -86,13 +88,6 @@ func (s *Swarm) identity(dir string) wire.PeerID {
 	id, err := node.Identity(dir)
 	s.must(err)
 	return id
-}
-
-func (s *Swarm) freeAddr() string {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	s.must(err)
-	defer listener.Close()
-	return listener.Addr().String()
 }
 
 func (s *Swarm) must(err error) {
