@@ -10,7 +10,8 @@ import (
 )
 
 // A donor is asked for one random chunk in each auditPeriod, and any peer as
-// soon as it claims a great deal at once. One wrong answer makes it a suspect:
+// soon as it claims a great deal at once; for a donor, a quarter of all that it
+// has, unasked, is a great deal. One wrong answer makes it a suspect:
 // its copies stop counting, and nobody is sent to it. An honest disk can rot,
 // so a suspect may clear itself, by a run of right answers that a peer lacking
 // a tenth of its claims would give one time in a hundred (0.9^44).
@@ -58,9 +59,11 @@ func (a *auditor) suspects(id wire.PeerID) bool {
 	return r != nil && r.owed > 0
 }
 
-// noteClaims says that p has just added to its claims, or taken from them.
-func (a *auditor) noteClaims(p *index.Peer, added int, now time.Time) {
-	sudden := added >= suddenClaim && p.Role != wire.Seed
+// noteClaims says that p has just added to its claims, or taken from them, with
+// orders for so many slices in hand.
+func (a *auditor) noteClaims(p *index.Peer, added, ordered int, now time.Time) {
+	unasked := p.Role == wire.Donor && added > ordered && 4*(added-ordered) >= p.Claims()
+	sudden := unasked || (added >= suddenClaim && p.Role != wire.Seed)
 	if added <= 0 || (!sudden && p.Role != wire.Donor) {
 		return
 	}

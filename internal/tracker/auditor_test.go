@@ -19,7 +19,7 @@ type audited struct {
 
 func newAudited() *audited {
 	a := &audited{auditor{records: make(map[wire.PeerID]*record)}, &index.Peer{Peer: wire.Peer{Role: wire.Donor}}, time.Unix(0, 0)}
-	a.noteClaims(a.peer, 1, a.now)
+	a.noteClaims(a.peer, 1, 1, a.now)
 	return a
 }
 
@@ -58,13 +58,16 @@ func TestSilenceIsForgivenTwice(t *testing.T) {
 func TestSuddenClaimIsAuditedAtOnce(t *testing.T) {
 	a := newAudited()
 	chatter := &index.Peer{Peer: wire.Peer{ID: wire.PeerID{1}}}
-	a.noteClaims(chatter, 10, a.now)
+	a.noteClaims(chatter, 10, 0, a.now)
 	if a.records[chatter.ID] != nil {
 		t.Error("an ordinary chatter is to be audited")
 	}
-	a.noteClaims(chatter, suddenClaim, a.now)
+	a.noteClaims(chatter, suddenClaim, 0, a.now)
 	if !slices.Contains(slices.Collect(a.due(a.now)), chatter.ID) {
 		t.Error("a boastful chatter is not")
+	}
+	if a.noteClaims(a.peer, 3, 1, a.now); !slices.Contains(slices.Collect(a.due(a.now)), a.peer.ID) {
+		t.Error("nor is a donor that claims more than it was told to take")
 	}
 }
 

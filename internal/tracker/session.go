@@ -106,9 +106,12 @@ func (t *Tracker) apply(s *session, m wire.Message, now time.Time) error {
 			t.atRest = false // until the planner has seen it
 		}
 		s.reported = now
-		claims := s.peer.Claims()
+		claims, ordered := s.peer.Claims(), len(s.peer.Tasks())
+		for _, news := range m.News {
+			ordered += len(news.Taken)
+		}
 		t.index.Report(s.peer, m, now)
-		t.auditor.noteClaims(s.peer, s.peer.Claims()-claims, now)
+		t.auditor.noteClaims(s.peer, s.peer.Claims()-claims, ordered, now)
 		if m.Ping {
 			s.out.add(t.state)
 		}
