@@ -2,15 +2,20 @@
 GOLANGCI_LINT_VERSION := v2.16.0
 GOLANGCI_LINT := bin/golangci-lint-$(GOLANGCI_LINT_VERSION)
 
+SEED := 1
 PLATFORMS := linux/amd64 linux/arm64 darwin/arm64 windows/amd64
 
-.PHONY: build test test-deps bench lint cross clean
+.PHONY: build test test-deps check bench lint cross clean
 
 build: ## Build kestrel and kestrel-lab into bin/.
 	CGO_ENABLED=0 go build -o bin/ ./cmd/...
 
 test: test-deps ## Install what the tests need, and run them with the race detector.
 	go test -race -count=1 -timeout 20m ./...
+
+check: ## Hold the program to its promises through 10,000 turns and 500 faults. Run it as root; it takes 8 minutes.
+	scripts/build-checker.sh bin/check
+	bin/check/checker storm --kestrel bin/check/kestrel --skewed bin/check/kestrel-skewed --liar bin/check/liar --out out/check --seed $(SEED)
 
 bench: ## Measure what a volunteer pays. Run it as root, on a quiet machine with 10 GB of free disk.
 	go test -run=^$$ -bench=. -benchtime=1x -timeout 30m ./test

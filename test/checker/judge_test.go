@@ -1,0 +1,58 @@
+//go:build linux
+
+package main
+
+import (
+	"maps"
+	"slices"
+	"testing"
+	"time"
+)
+
+func TestJudge(t *testing.T) {
+	span := func(fromS, toS int64, e event) event {
+		e.Node, e.Began, e.Ended = "a", time.Unix(fromS, 0), time.Unix(toS, 0)
+		return e
+	}
+	turnOf := func(seconds int64, t turn) event {
+		t.Reference = "the reply"
+		return span(10, 10+seconds, event{Turn: &t})
+	}
+	faultOf := func(fromS, toS int64, kind string) event { return span(fromS, toS, event{Fault: &fault{Kind: kind}}) }
+	refused := turn{Error: noHolder, Alone: true, Patience: time.Minute}
+	genuine := event{Disk: &disk{Genuine: true, Slices: map[string]string{"x": "1", "y": "2"}}}
+	listed := event{Disk: &disk{Listed: true, Slices: map[string]string{"x": ""}}}
+
+	for name, c := range map[string]struct {
+		record []event
+		broken []promise
+	}{
+		"a right reply":                {record: []event{turnOf(1, turn{Reply: "the reply"})}},
+		"a short reply":                {[]event{turnOf(1, turn{Reply: "the"})}, []promise{verified, exact}},
+		"a wrong start, then a death":  {[]event{turnOf(1, turn{Reply: "a", Error: hungUp}), faultOf(9, 12, kill)}, []promise{verified, exact}},
+		"a right start, then a death":  {record: []event{turnOf(1, turn{Reply: "the", Error: hungUp}), faultOf(9, 12, kill)}},
+		"a hang-up after a death":      {[]event{turnOf(1, turn{Error: hungUp}), faultOf(1, 9, kill)}, []promise{survives}},
+		"a hang-up in a pause":         {[]event{turnOf(1, turn{Error: hungUp}), faultOf(9, 12, pause)}, []promise{survives}},
+		"no holder, in a short cut":    {[]event{turnOf(60, turn{Error: noHolder}), faultOf(9, 12, cut)}, []promise{survives}},
+		"no room, on a full disk":      {record: []event{turnOf(1, turn{Error: "no room"}), faultOf(9, 12, fullDisk)}},
+		"no room, otherwise":           {[]event{turnOf(1, turn{Error: "no room"})}, []promise{survives}},
+		"a refusal on time":            {record: []event{turnOf(61, refused)}},
+		"an early refusal":             {[]event{turnOf(59, refused)}, []promise{exact}},
+		"a late refusal":               {[]event{turnOf(76, refused)}, []promise{exact}},
+		"a refusal to repeat":          {[]event{turnOf(61, turn{Error: noHolder, Alone: true, Repeat: true})}, []promise{offline}},
+		"a modest count":               {record: []event{{Claim: &claim{Counted: []int{0, 2}, AtMost: []int{0, 1, 1}}}}},
+		"a count with a copy too many": {[]event{{Claim: &claim{Counted: []int{1, 0, 1}, AtMost: []int{0, 2}}}}, []promise{copies}},
+		"ready too soon":               {[]event{{Claim: &claim{Ready: true, Counted: []int{1, 0, 0, 5}, AtLeast: 3}}}, []promise{survives}},
+		"a rash deletion":              {[]event{{Deletion: &deletion{Others: 2}}}, []promise{copies}},
+		"an intact disk":               {record: []event{genuine, listed, {Disk: &disk{Slices: map[string]string{"x": "1"}}}}},
+		"a torn slice":                 {[]event{genuine, listed, {Disk: &disk{Slices: map[string]string{"x": "0"}}}}, []promise{verified}},
+		"a lost slice":                 {[]event{genuine, listed, {Disk: &disk{Slices: map[string]string{"y": "2"}}}}, []promise{copies}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			v := judge(c.record, 15*time.Second)
+			if got := slices.Sorted(maps.Keys(v.broken)); !slices.Equal(got, c.broken) {
+				t.Errorf("broken: %v, want promises %v", v.broken, c.broken)
+			}
+		})
+	}
+}

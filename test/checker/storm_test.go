@@ -1,0 +1,43 @@
+//go:build linux
+
+package main
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime/debug"
+	"slices"
+	"testing"
+
+	"github.com/kestrel-commons/kestrel/internal/lab/netns"
+)
+
+// A short storm. Its slack is wide, since the machine may be busy: `make check` holds the bounds tightly.
+func TestShortStorm(t *testing.T) {
+	internet, err := netns.NewInternet()
+	if errors.Is(err, netns.ErrUnavailable) && os.Getenv("CI") == "" {
+		t.Skip(err)
+	} else if err != nil {
+		t.Fatal(err)
+	}
+	internet.Close()
+
+	bin := t.TempDir()
+	info, _ := debug.ReadBuildInfo()
+	race := slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
+	build := exec.Command("go", "build", fmt.Sprint("-race=", race), "-o", bin, ".", "./liar", "../../cmd/kestrel")
+	if out, err := build.CombinedOutput(); err != nil {
+		t.Fatalf("building: %v\n%s", err, out)
+	}
+	out, err := exec.Command(filepath.Join(bin, "checker"), "storm",
+		"--kestrel", filepath.Join(bin, "kestrel"), "--liar", filepath.Join(bin, "liar"), "--out", t.ArtifactDir(),
+		"--donors", "9", "--chatters", "4", "--turns", "50", "--faults", "25", "--rest", "4s", "--think", "400ms",
+		"--patience", "3s", "--slack", "90s").CombinedOutput()
+	t.Logf("%s", out)
+	if err != nil {
+		t.Fatalf("%v; go test -artifacts keeps the record and the logs", err)
+	}
+}
