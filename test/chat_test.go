@@ -166,6 +166,12 @@ func TestNoReachableHolder(t *testing.T) {
 		wantStart(chat.stdout.String())
 		wantWords(t, chat.stderr.String(), "looking for a holder") // it said why it was waiting
 	})
+	t.Run("there is not even a manifest", func(t *testing.T) {
+		t.Parallel()
+		s := newSwarm(t)
+		s.tracker.kill()
+		s.volunteer().beginChat("--patience", "1s").fail("no reachable holder", "manifest", "after 1s")
+	})
 	t.Run("the holder is frozen", func(t *testing.T) {
 		chatter, wantStart := stranded(t, syscall.SIGSTOP)
 		chat := chatter.beginChat("--patience", "3s")

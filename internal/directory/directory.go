@@ -7,6 +7,7 @@
 package directory
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"slices"
@@ -26,7 +27,8 @@ type Config struct {
 	Host     *network.Host
 	Library  *library.Library
 	Holdings store.Reader
-	Log      *slog.Logger // may be nil
+	Patience time.Duration // for a manifest; 0 is a minute
+	Log      *slog.Logger  // may be nil
 }
 
 // Directory is safe for concurrent use, and may be used before Run is called.
@@ -36,6 +38,7 @@ type Directory struct {
 	holdings store.Reader
 	log      *slog.Logger
 	role     wire.Role
+	patience time.Duration
 	started  time.Time
 	orders   chan *wire.Orders
 
@@ -59,10 +62,11 @@ func New(cfg Config) *Directory {
 	}
 	return &Directory{
 		host: cfg.Host, library: cfg.Library, holdings: cfg.Holdings, log: cfg.Log,
-		role:    cfg.Host.Self().Role,
-		started: time.Now(),
-		orders:  make(chan *wire.Orders, maxWaitingOrders),
-		changed: make(chan struct{}),
+		role:     cfg.Host.Self().Role,
+		patience: cmp.Or(cfg.Patience, defaultPatience),
+		started:  time.Now(),
+		orders:   make(chan *wire.Orders, maxWaitingOrders),
+		changed:  make(chan struct{}),
 	}
 }
 

@@ -19,8 +19,8 @@ const (
 	// A model that was published a moment ago may not have reached the trackers.
 	catalogGrace = 3 * time.Second
 	// The same patience as a chat has for a slice.
-	manifestPatience = 60 * time.Second
-	manifestRetry    = 250 * time.Millisecond
+	defaultPatience = 60 * time.Second
+	manifestRetry   = 250 * time.Millisecond
 	// Enough to reach a tracker across the world, and little to lose offline.
 	freshenPatience = 2 * time.Second
 )
@@ -73,11 +73,11 @@ func (d *Directory) Model(ctx context.Context, name string) (*manifest.Manifest,
 		if _, listed := catalog.Named(name); !listed && !firstAnswer.IsZero() && time.Since(firstAnswer) > catalogGrace {
 			return nil, fmt.Errorf("%w %q", ErrUnknownModel, name)
 		}
-		if time.Since(began) > manifestPatience {
+		if time.Since(began) > d.patience {
 			if err == nil {
 				err = errors.New("the trackers have not heard from the seed")
 			}
-			return nil, fmt.Errorf("no reachable holder of the manifest of model %q: %w", name, err)
+			return nil, fmt.Errorf("no reachable holder of the manifest of model %q after %v: %w", name, d.patience, err)
 		}
 		select {
 		case <-ctx.Done():

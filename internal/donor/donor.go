@@ -45,6 +45,7 @@ type Donor struct {
 	recheck  chan struct{}
 	released chan struct{}
 	examine  sync.Mutex // held while witnesses are examined
+	silent   silences
 
 	stored, evicted, failed atomic.Int64
 

@@ -1,12 +1,15 @@
 package donor_test
 
 import (
+	"io"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/kestrel-commons/kestrel/internal/donor"
 	"github.com/kestrel-commons/kestrel/internal/manifest"
+	"github.com/kestrel-commons/kestrel/internal/network"
 	"github.com/kestrel-commons/kestrel/internal/placement"
 	"github.com/kestrel-commons/kestrel/internal/tracker/trackertest"
 	"github.com/kestrel-commons/kestrel/internal/wire"
@@ -77,6 +80,29 @@ func TestDonorDeletesOnlyOnThreeProofsFromAbove(t *testing.T) {
 		if deleted := !r[c.evictor].Store.Has(slice.Hash); deleted != c.deleted {
 			t.Errorf("%s: deleted is %v", c.name, deleted)
 		}
+	}
+}
+
+// A witness that stalls must not hold up the room that a repair is waiting for.
+func TestSilentWitnessIsPassedOver(t *testing.T) {
+	t.Parallel()
+	_, m, donors := full(t, 5)
+	r := ranked(m.Slice(0), donors)
+	var asked atomic.Int32
+	r[0].Host.Handle(network.Proof, func(conn network.Conn) {
+		defer conn.Close()
+		asked.Add(1)
+		io.Copy(io.Discard, conn)
+	})
+
+	if evict(t, r[4], m.Ref(0), r[:4]...); r[4].Store.Has(m.Slice(0).Hash) {
+		t.Error("a fourth witness did not stand in")
+	}
+	for i := 1; i < m.Len(); i++ {
+		evict(t, r[4], m.Ref(i), r[:4]...)
+	}
+	if asked.Load() != 1 {
+		t.Errorf("the silent witness was asked %d times", asked.Load())
 	}
 }
 

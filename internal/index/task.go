@@ -11,6 +11,7 @@ import (
 // no longer planned on. So a slow or lazy donor delays a slice only this long.
 const (
 	RepairPatience = 40 * time.Second
+	EvictPatience  = 4 * time.Second  // an eviction that takes longer is waiting for a silent witness
 	patience       = 60 * time.Second // for other tasks
 	taskLifetime   = 10 * time.Minute
 )
@@ -124,7 +125,7 @@ func (x *Index) ageTasks(now time.Time) {
 	for _, p := range x.donors {
 		x.endTasks(p, func(t *Task) bool {
 			age := now.Sub(t.began)
-			if age >= patience || (t.Class == wire.ClassRepair && age >= RepairPatience) {
+			if age >= patience || (t.Class == wire.ClassRepair && age >= RepairPatience) || (t.Evict && age >= EvictPatience) {
 				x.giveUpOn(t)
 			}
 			return age >= taskLifetime

@@ -1,6 +1,7 @@
 package library
 
 import (
+	"bytes"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -48,6 +49,16 @@ func (f *folder) load(trusted catalog.Key) (*state, error) {
 func (f *folder) read(name string) []byte {
 	data, _ := os.ReadFile(filepath.Join(f.dir, name))
 	return data
+}
+
+// inspect forgets having saved s's catalogue, or m, if its file says otherwise.
+func (f *folder) inspect(s *state, m *manifest.Manifest) {
+	if !bytes.Equal(f.read(catalogFile), s.envelope) {
+		f.version = 0
+	}
+	if name := manifestFile(m.Hash()); !bytes.Equal(f.read(name), m.Raw()) {
+		delete(f.manifests, name)
+	}
 }
 
 // save writes whatever of s is not on disk yet.

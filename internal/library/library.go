@@ -97,6 +97,16 @@ func (l *Library) Add(raw []byte) (*manifest.Manifest, error) {
 	return m, l.replace(old.catalog, old.envelope, append(slices.Clip(old.models), m))
 }
 
+// Mend writes the catalogue and m again if the disk has spoiled them, or has never taken them.
+// Slices are of no use without those two, and a restart may find nobody to ask for them.
+func (l *Library) Mend(m *manifest.Manifest) error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	s := l.current.Load()
+	l.folder.inspect(s, m)
+	return l.folder.save(s)
+}
+
 // replace makes a new state current, with those of the manifests that c lists.
 func (l *Library) replace(c catalog.Catalog, envelope []byte, manifests []*manifest.Manifest) error {
 	s := &state{catalog: c, envelope: envelope, replaced: make(chan struct{})}

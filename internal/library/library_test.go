@@ -186,6 +186,20 @@ func TestRottenFilesCountAsAbsent(t *testing.T) {
 	}
 }
 
+func TestMendRestoresWhatARestartNeeds(t *testing.T) {
+	f, a := newFixture(t), model(t, "a")
+	f.Offer(f.sign(a))
+	f.add(a, nil)
+	for _, name := range []string{manifestFile(a.Hash()), catalogFile} {
+		os.WriteFile(filepath.Join(f.dir, name), []byte("rot"), 0o644)
+		if err := f.Mend(a); err != nil {
+			t.Fatal(err)
+		}
+		f.restart()
+		f.expect(1, "a")
+	}
+}
+
 func TestAFailingDiskOnlyDelaysSaving(t *testing.T) {
 	f, a := newFixture(t), model(t, "a")
 	envelope := f.sign(a)

@@ -40,7 +40,11 @@ func (n *Node) chat(ctx context.Context, m *manifest.Manifest, req engine.Reques
 	}
 	defer release()
 	defer model.pager.Turn()()
-	return model.engine.Chat(ctx, req, emit)
+	result, err := model.engine.Chat(ctx, req, emit)
+	if err := n.library.Mend(m); err != nil {
+		n.log.Warn("after a restart, this model will need a tracker", "model", m.Name(), "error", err)
+	}
+	return result, err
 }
 
 // Pager returns a new pager of the named model, for a caller that brings its own engine.

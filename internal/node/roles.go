@@ -94,7 +94,7 @@ func (n *Node) startPeer(holdings store.Reader) {
 	if sibling := n.cfg.Sibling; sibling != nil {
 		n.up, n.down = sibling.up, sibling.down
 	}
-	n.directory = directory.New(directory.Config{Host: n.host, Library: n.library, Holdings: holdings, Log: n.log})
+	n.directory = directory.New(directory.Config{Host: n.host, Library: n.library, Holdings: holdings, Patience: n.cfg.Patience, Log: n.log})
 	cfg := exchange.Config{
 		Host: n.host, Directory: n.directory, Library: n.library, Reader: holdings, Store: n.store,
 		Up: n.up, Down: n.down, Patience: n.cfg.Patience, SeedOnly: n.cfg.SeedOnly, Log: n.log,

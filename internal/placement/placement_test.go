@@ -112,6 +112,28 @@ func TestLazyDonorDelaysARepairOnlySoLong(t *testing.T) {
 	}
 }
 
+func TestStuckEvictionDelaysARepairOnlySoLong(t *testing.T) {
+	w := newWorld(t, 1)
+	w.donors(12, 10, dialable)
+	w.publish(20)
+	w.settle()
+	w.publish(10)
+	evicts := func(o placement.Order) bool { return o.Evict }
+	stuck := 0
+	for range 20 {
+		orders := w.plan()
+		others := slices.DeleteFunc(slices.Clone(orders), evicts)
+		stuck += len(orders) - len(others)
+		w.obey(others)
+	}
+	if stuck == 0 || slices.ContainsFunc(w.plan(), evicts) {
+		t.Fatalf("after %d evictions, want the planner to wait for them", stuck)
+	}
+	if w.pass(index.EvictPatience); !slices.ContainsFunc(w.plan(), evicts) {
+		t.Error("no room is made elsewhere")
+	}
+}
+
 func TestChattersAreSourcesButNotCopies(t *testing.T) {
 	w := newWorld(t, 1)
 	m := w.publish(2)

@@ -51,7 +51,7 @@ func (r *round) enlist() {
 		t, late := taker{Peer: p, roomBytes: p.FreeBytes, slots: r.Policy.slots(p.Pace(r.now))}, false
 		for _, task := range p.Tasks() {
 			t.slots[lane(task.Class)]--
-			late = late || (task.Overdue && task.Class == wire.ClassRepair)
+			late = late || (task.Overdue && !task.Evict && task.Class == wire.ClassRepair)
 			if !task.Evict {
 				t.roomBytes -= task.Slice.Bytes()
 			}
