@@ -88,6 +88,10 @@ func (s *swarm) byCopies(has func(m *machine, h *holding, slice string) bool) []
 
 func onDisk(_ *machine, h *holding, slice string) bool { return !h.dead && h.sound[slice] != "" }
 
+func onHonestDisk(m *machine, h *holding, slice string) bool {
+	return m.vice == "" && onDisk(m, h, slice)
+}
+
 // status is the part of `kestrel status --json` that is checked.
 type status struct {
 	Ready          bool

@@ -79,15 +79,14 @@ func (d *drive) wipe(keepIdentity bool) error {
 }
 
 // rot spoils a third of the slices, catalogues and manifests in place: mostly by one bit, and sometimes by a lost tail.
-// Under a running node it spares unfinished slices, whose digests it could not know.
-func (d *drive) rot(rng *rand.Rand, running bool) error {
+func (d *drive) rot(rng *rand.Rand, spare func(path string, data []byte) bool) error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.tamperings++
 	files := d.snapshot()
 	for _, path := range slices.Sorted(maps.Keys(files)) {
 		data := files[path]
-		if len(data) == 0 || filepath.Base(path) == identityFile || running && filepath.Ext(path) == ".part" || rng.IntN(3) > 0 {
+		if len(data) == 0 || filepath.Base(path) == identityFile || spare(path, data) || rng.IntN(3) > 0 {
 			continue
 		}
 		if at := rng.IntN(len(data)); rng.IntN(5) == 0 {

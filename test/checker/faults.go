@@ -3,10 +3,12 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"path/filepath"
 	"slices"
 	"syscall"
 	"time"
@@ -129,7 +131,7 @@ func (m *machine) inflict(kind string, rng *rand.Rand, old *image, last func()) 
 		// Invites name the trackers, so only the others can come back as strangers.
 		restart(syscall.SIGKILL, func() error { return m.wipe(m.role == tracker || rng.IntN(2) == 0) })
 	case rottenDisk:
-		restart(syscall.SIGKILL, func() error { return m.rot(rng, false) })
+		restart(syscall.SIGKILL, func() error { return m.rot(rng, func(string, []byte) bool { return false }) })
 	case fullRestart, fullDisk:
 		s.must(m.fill())
 		if kind == fullRestart {
@@ -142,7 +144,7 @@ func (m *machine) inflict(kind string, rng *rand.Rand, old *image, last func()) 
 		if m.role == seed {
 			s.rotSeedFile(rng, last)
 		} else {
-			s.must(m.rot(rng, true))
+			s.must(m.rot(rng, s.sparedWhileRunning))
 		}
 	case pause:
 		m.signal(syscall.SIGSTOP)
@@ -176,6 +178,12 @@ func (m *machine) setClock(rng *rand.Rand) {
 	if m.swarm.skewed != "" {
 		m.skew = between(rng, time.Hour, 30*time.Hour) * time.Duration(1-2*rng.IntN(2))
 	}
+}
+
+// sparedWhileRunning names unfinished slices, whose digests could not be known, and the dense ones. A running
+// engine has those in memory, so a reply would no longer show that the disk has all that is needed to repeat it.
+func (s *swarm) sparedWhileRunning(path string, data []byte) bool {
+	return filepath.Ext(path) == ".part" || len(data) >= sliceBytes && bytes.Contains(s.dense, data[:sliceBytes])
 }
 
 func (s *swarm) rotSeedFile(rng *rand.Rand, last func()) {

@@ -6,6 +6,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -21,7 +22,8 @@ const (
 	mainModel  = "main"
 	sideModel  = "side"
 	sliceBytes = 8000
-	modelBytes = (2 + 4*128) * sliceBytes
+	denseBytes = 2 * sliceBytes
+	modelBytes = denseBytes + 4*128*sliceBytes
 	cacheBytes = modelBytes / 5
 	roomCopies = 6 // on the honest donors' disks together
 )
@@ -43,6 +45,7 @@ type swarm struct {
 	full     *fullCopy
 	seedFile string            // the seed's own copy, which may rot
 	genuine  map[string]string // the main model's digests, by slice
+	dense    []byte            // the start of the model's file
 	census   census
 
 	turns, faults atomic.Int64
@@ -114,6 +117,9 @@ func (s *swarm) launch() {
 
 	s.full = &fullCopy{program: s.kestrel, file: s.generate("main.gguf", 1, 128)}
 	s.seedFile = s.generate("seed.gguf", 1, 128)
+	weights, err := os.ReadFile(s.full.file)
+	s.must(err)
+	s.dense = weights[:min(denseBytes, len(weights))]
 	s.publish(mainModel, s.seedFile)
 	for i, m := range s.nodes()[len(s.trackers):] {
 		if m.vice == "" && i%3 == 2 {
@@ -157,7 +163,7 @@ func (s *swarm) operate(args ...string) string {
 func (s *swarm) generate(name string, weights, experts int) (path string) {
 	path = filepath.Join(s.dir, "disks", name)
 	s.operate("generate", path, "--seed", strconv.Itoa(weights), "--layers", "4", "--experts", strconv.Itoa(experts),
-		"--hot-share", "0", "--slice", strconv.Itoa(sliceBytes), "--dense", strconv.Itoa(2*sliceBytes))
+		"--hot-share", "0", "--slice", strconv.Itoa(sliceBytes), "--dense", strconv.Itoa(denseBytes))
 	return path
 }
 

@@ -30,11 +30,13 @@ func (s *swarm) atFloor() bool {
 	return least(s.byCopies(onDisk)) >= copyFloor
 }
 
-// countsTruly reports whether a tracker counts three copies of everything, and none that is not on a live donor's disk.
+// countsTruly reports whether a tracker counts every copy of an honest donor, and none that is not on a live donor's disk.
+// The first, whose orders the donors follow, must count three of everything. Another may have unmasked more liars.
 func (s *swarm) countsTruly(tracker int) bool {
 	st := s.ask(tracker)
 	s.look()
-	return st.Ready && least(st.counted()) >= copyFloor && !exceeds(st.counted(), s.byCopies(onDisk))
+	return st.Ready && (tracker > 0 || least(st.counted()) >= copyFloor) &&
+		!exceeds(s.byCopies(onHonestDisk), st.counted()) && !exceeds(st.counted(), s.byCopies(onDisk))
 }
 
 // tryRecovery follows the storm: the floor returns, and every node learns of a model that was replaced meanwhile.
@@ -82,7 +84,7 @@ func (s *swarm) tryRepair() {
 	dead := 0
 	for _, victim := range s.donors {
 		spared := func(m *machine, h *holding, slice string) bool {
-			return m != victim && m.vice == "" && onDisk(m, h, slice)
+			return m != victim && onHonestDisk(m, h, slice)
 		}
 		if dead < s.donorCount/3 && victim.vice == "" && least(s.byCopies(spared)) > 0 {
 			victim.vanish()
