@@ -2,20 +2,19 @@
 # Installs the programs that the tests drive. It does nothing when they are all there.
 set -euo pipefail
 
-# Each entry is a Debian package, and a command that succeeds once it is installed.
-declare -A probes=(
-  [chromium]='command -v chromium'
-  [iproute2]='command -v ip'
-  [nftables]='command -v nft'
-  [python3-libtorrent]='/usr/bin/python3 -c "import libtorrent"'
-  [npm]='command -v npm'
-  [mesa-vulkan-drivers]='ls /usr/share/vulkan/icd.d/lvp_icd*'
-)
-
+PATH=$PATH:/usr/sbin:/sbin
 missing=()
-for package in "${!probes[@]}"; do
-  PATH=$PATH:/usr/sbin:/sbin bash -c "${probes[$package]}" >/dev/null 2>&1 || missing+=("$package")
-done
+
+# need takes a Debian package, and a command that succeeds once it is installed.
+need() { "${@:2}" >/dev/null 2>&1 || missing+=("$1"); }
+
+need chromium command -v chromium
+need iproute2 command -v ip
+need nftables command -v nft
+need python3-libtorrent /usr/bin/python3 -c "import libtorrent"
+need npm command -v npm
+need mesa-vulkan-drivers ls /usr/share/vulkan/icd.d/lvp_icd*
+
 [ ${#missing[@]} -gt 0 ] || exit 0
 
 if ! command -v apt-get >/dev/null; then
