@@ -70,6 +70,7 @@ func (d *draw) enterFetchers(s *Slice, now time.Time) {
 // holders out: they get at most half of the places that holders could fill.
 func (d *draw) winners(n, spare int) []wire.Source {
 	all := d.x.candidates
+	d.spareDialable()
 	slices.SortFunc(all, func(a, b candidate) int {
 		switch {
 		case a.walled == b.walled:
@@ -99,6 +100,26 @@ func (d *draw) winners(n, spare int) []wire.Source {
 		sources = append(sources, c.peer.source(c.whole))
 	}
 	return sources
+}
+
+// spareDialable handicaps dialable candidates where they are scarce, if the asker
+// has others to turn to. Peers behind symmetric NAT do not.
+func (d *draw) spareDialable() {
+	const scarceShare, handicap = 0.4, 5
+	all, dialable := d.x.candidates, 0
+	for _, c := range all {
+		if c.peer.Reach == wire.ReachDialable {
+			dialable++
+		}
+	}
+	if d.asker.Reach == wire.ReachSymmetric || float64(dialable) >= scarceShare*float64(len(all)) {
+		return
+	}
+	for i := range all {
+		if all[i].peer.Reach == wire.ReachDialable {
+			all[i].time *= handicap
+		}
+	}
 }
 
 func (p *Peer) source(whole bool) wire.Source {

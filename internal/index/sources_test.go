@@ -102,3 +102,20 @@ func BenchmarkLookupOfAHotSlice(b *testing.B) {
 		w.lookup(asker, 1)
 	}
 }
+
+func TestScarceDialablePeersAreLeftToThoseWhoNeedThem(t *testing.T) {
+	w := newWorld(4)
+	dialable := w.add(wire.Chatter, wire.ReachDialable, 1)
+	for range 3 {
+		w.add(wire.Chatter, wire.ReachCone, 1)
+	}
+	asker, firsts := w.add(wire.Chatter, wire.ReachCone), 0
+	for range 1000 {
+		if w.lookup(asker, 1)[0].ID == dialable.ID {
+			firsts++
+		}
+	}
+	if firsts == 0 || firsts > 125 {
+		t.Errorf("the one dialable holder in four came first %d times in 1000", firsts)
+	}
+}

@@ -128,9 +128,13 @@ func (s *Scheduler) serve() {
 			return
 		}
 		var best *neighbour
-		bestScore := math.Inf(-1)
+		bestScore, bonusS := math.Inf(-1), s.walledBonus()
 		for _, n := range s.requesters {
-			if score := s.score(n); score > bestScore {
+			score := s.score(n)
+			if n.walled() {
+				score += bonusS
+			}
+			if score > bestScore {
 				best, bestScore = n, score
 			}
 		}
