@@ -18,7 +18,7 @@ the holders that its donor can reach. Punches never fail in it. A run of a tenth
 Random placement and ours make the same number of copies; only where they go differs. Headroom of 5 meets the bar, but a slice did come down to its last copy. The
 paced copies cost 2.6% more, keep every slice at the floor, and give a chat more uplinks to fetch from. On these uplinks the pace never gets to 12.
 
-All rows are from the code as of cf38a54.
+The rows are from the code as of cf38a54. The last was run again at 4fcafd3, with the same result.
 
 ## Decisions on the way
 
