@@ -22,8 +22,8 @@ type effects struct{ *Exchange }
 
 func (x effects) Send(to wire.PeerID, m wire.Message) { x.links[to].send(parcel{message: m}) }
 
-func (x effects) Upload(to wire.PeerID, a wire.Ask) {
-	x.links[to].send(parcel{ask: a, slice: facts(x).Slice(a.Ref)})
+func (x effects) Upload(to wire.PeerID, a wire.Ask, heldMs int) {
+	x.links[to].send(parcel{ask: a, heldMs: heldMs, slice: facts(x).Slice(a.Ref)})
 }
 
 func (x effects) HangUp(id wire.PeerID) {

@@ -40,6 +40,7 @@ type parcel struct {
 	message wire.Message
 	ask     wire.Ask
 	slice   manifest.Slice
+	heldMs  int
 }
 
 // join offers the scheduler a new connection.
@@ -121,7 +122,7 @@ func (l *link) write() {
 			if p.message != nil {
 				*buf = wire.Append(*buf, p.message)
 			} else {
-				*buf = l.appendChunks(*buf, p.ask, p.slice)
+				*buf = l.appendChunks(*buf, p)
 			}
 			if len(*buf) == 0 || (p.message != nil && i < len(parcels)-1) {
 				continue
@@ -138,7 +139,8 @@ func (l *link) write() {
 
 // appendChunks appends the frames that answer an ask. The store verifies what
 // it reads, so rot here is never passed on.
-func (l *link) appendChunks(frames []byte, a wire.Ask, slice manifest.Slice) []byte {
+func (l *link) appendChunks(frames []byte, p parcel) []byte {
+	a, slice := p.ask, p.slice
 	buf := l.x.buffers.Get().(*[]byte)
 	defer l.x.buffers.Put(buf)
 
@@ -150,7 +152,7 @@ func (l *link) appendChunks(frames []byte, a wire.Ask, slice manifest.Slice) []b
 		}
 	}
 	for err == nil && !a.Chunks.Empty() {
-		m := wire.Chunks{Ref: a.Ref}
+		m := wire.Chunks{Ref: a.Ref, HeldMs: p.heldMs}
 		m.First, m.Count = a.Chunks.NextRun(0, manifest.MaxChunks)
 		if m.Data, err = l.x.cfg.Reader.ReadChunks(slice, m.First, m.Count, *buf); err == nil {
 			throttle(l.x.ctx, l.x.cfg.Up, len(m.Data))

@@ -123,7 +123,7 @@ func (l *link) receiveChunks(m *wire.Chunks) error {
 	hashes, wanted := x.hashes[m.Ref]
 	x.mu.Unlock()
 	if !wanted {
-		l.report(func() { x.sched.Arrived(l.id, m.Ref, m.Set(), false) })
+		l.report(func() { x.sched.Arrived(l.id, m.Ref, m.Set(), m.HeldMs, false) })
 		return nil
 	}
 
@@ -137,7 +137,7 @@ func (l *link) receiveChunks(m *wire.Chunks) error {
 	}
 	x.do(func() {
 		if x.links[l.id] == l {
-			x.sched.Arrived(l.id, m.Ref, m.Set(), err == nil)
+			x.sched.Arrived(l.id, m.Ref, m.Set(), m.HeldMs, err == nil)
 		}
 		if err != nil && !lost(err) {
 			x.cannotStore(m.Ref, err)

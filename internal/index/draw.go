@@ -97,6 +97,7 @@ func (d *draw) winners(n, spare int) []wire.Source {
 				continue
 			}
 		}
+		c.peer.named++
 		sources = append(sources, c.peer.source(c.whole))
 	}
 	return sources

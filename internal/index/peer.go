@@ -21,6 +21,7 @@ type Peer struct {
 	quiet   bool
 	gone    bool
 	drawn   uint64 // the last draw that it was a candidate in
+	named   int    // answers that it has been in
 
 	shelves []*shelf
 

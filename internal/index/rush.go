@@ -35,8 +35,10 @@ func (x *Index) holdersBusy(m *Model, now time.Time) bool {
 		d := x.newDraw(&Peer{}, x.Uplink)
 		d.enterHolders(&m.Slices[hot[x.rng.IntN(len(hot))].Index], sampledHolders)
 		for _, c := range x.candidates {
-			capacity += x.Uplink(c.peer)
-			used += x.Uplink(c.peer) * c.peer.Load
+			if c.peer.UpBytesPerS > 0 { // one that has never sent anything may be unable to
+				capacity += x.Uplink(c.peer)
+				used += x.Uplink(c.peer) * c.peer.Load
+			}
 		}
 	}
 	return used >= rushLoad*capacity

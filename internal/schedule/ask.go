@@ -74,7 +74,6 @@ func (s *Scheduler) takeBack(n *neighbour, w *want, chunks manifest.ChunkSet) {
 		}
 	}
 	n.request.Cancels = append(n.request.Cancels, wire.Ask{Ref: w.ref, Chunks: taken})
-	n.cancelled = s.now
 	s.touch(n)
 }
 
@@ -129,10 +128,10 @@ func (s *Scheduler) Owes(id wire.PeerID, chunks int) bool {
 
 // Arrived reports chunks from a neighbour. They are kept if they were verified
 // and stored, which they are not if nobody wants them any more.
-func (s *Scheduler) Arrived(from wire.PeerID, ref manifest.Ref, chunks manifest.ChunkSet, kept bool) {
+func (s *Scheduler) Arrived(from wire.PeerID, ref manifest.Ref, chunks manifest.ChunkSet, heldMs int, kept bool) {
 	count, w := chunks.Len(), s.wants.byRef[ref]
 	if n := s.byID[from]; n != nil {
-		s.down.add(s.now, n.sending, count)
+		s.down.add(s.now, min(n.began(w, chunks, heldMs), s.now), count)
 		if n.pipeline > 0 {
 			s.pace(n, float64(count))
 		}
@@ -141,17 +140,32 @@ func (s *Scheduler) Arrived(from wire.PeerID, ref manifest.Ref, chunks manifest.
 		}
 		n.received += uint64(count)
 		n.traffic.add(s.now, trafficSpanS, float64(count))
-		n.heard, n.sending, n.unacked, n.letDowns = s.now, s.now, true, 0
+		n.heard, n.delivered, n.unacked, n.letDowns, n.doubted = s.now, s.now, true, 0, false
 		s.touch(n)
 	}
 	if w != nil && kept {
 		news := chunks.Intersect(w.missing()).Len()
+		if s.down.load(s.now) > 0.93 {
+			s.turn.fullS += s.down.takesS(news)
+		}
 		s.turn.got(news, w.model.chunkBytes, s.wants.awaited > 0)
 		if !w.claimed() {
 			s.stake.spent += news
 		}
 		s.gain(w, chunks)
 	}
+}
+
+// began returns the earliest that chunks could have begun to arrive: not before
+// the last ones, nor before their ask got there and had its turn.
+func (n *neighbour) began(w *want, chunks manifest.ChunkSet, heldMs int) instant {
+	const surely = 0.75 // of the round trip, which may have been timed under load
+	for _, a := range n.asks {
+		if a.want == w && !a.chunks.Intersect(chunks).Empty() {
+			return max(n.delivered, a.at+instant(surely*n.rttS+float64(heldMs)/1000))
+		}
+	}
+	return n.delivered
 }
 
 // refused takes a source's word that some chunks will not come.
@@ -165,15 +179,21 @@ func (s *Scheduler) refused(n *neighbour, m *wire.Refuse) {
 		s.seedRefused(w, m)
 		return
 	}
+	// One refusal by a peer that has delivered may be stale news. Of any other,
+	// no claim is believed; and one that only ever refuses is dropped.
 	if v := n.view(w.model); v != nil && !m.Busy {
 		v.lose(m.Ref.Index)
 	}
-	// One refusal may be stale news; a peer that only ever refuses is useless.
-	if s.now >= n.resting {
-		n.resting = s.after(math.Ldexp(firstRestS, 2*n.letDowns))
-		if n.letDowns++; n.letDowns >= mostLetDowns {
+	if n.received == 0 {
+		n.disbelieve()
+	} else if s.now >= n.resting {
+		n.resting = s.after(math.Ldexp(firstRestS, 2*min(n.letDowns, mostLetDowns-1)))
+		n.letDowns++
+	}
+	if n.doubted || n.letDowns >= mostLetDowns {
+		s.shun(n.peer.ID, uselessS)
+		if len(n.queue) == 0 {
 			s.hangUp(n)
-			s.shun(n.peer.ID, uselessS)
 		}
 	}
 }

@@ -4,7 +4,7 @@ const (
 	// downAheadS is how much work all sources together are given. Less than a
 	// round trip and the uploaders' queues would idle the downlink; more would
 	// make an urgent chunk wait behind others.
-	downAheadS = 0.5
+	downAheadS = 0.4
 	// staleAskS is the age at which an ask is taken to be stuck at its source,
 	// and no longer to be a claim on the downlink.
 	staleAskS = 1.0

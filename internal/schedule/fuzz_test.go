@@ -107,7 +107,7 @@ func (m mischief) step() {
 	case 10, 11, 12, 13:
 		m.deliver(peer, int(r.Index))
 	case 14:
-		m.Arrived(id(peer), r, manifest.ChunkRange(m.rng.IntN(benchChunks), 1), m.rng.IntN(2) == 0)
+		m.Arrived(id(peer), r, manifest.ChunkRange(m.rng.IntN(benchChunks), 1), int(m.amount()), m.rng.IntN(2) == 0)
 	default:
 		m.Receive(id(peer), m.message())
 	}

@@ -23,7 +23,7 @@ const (
 // told takes a neighbour's news.
 func (s *Scheduler) told(n *neighbour, news *wire.Have) {
 	m := s.models[news.Model]
-	if m == nil || n.seed || s.role == wire.Seed {
+	if m == nil || n.seed || n.doubted || s.role == wire.Seed {
 		return
 	}
 	v := n.viewOrNew(m)

@@ -113,7 +113,7 @@ func (b *bench) deliver(from, i int) (chunks manifest.ChunkSet) {
 	chunks = b.standing[id(from)][ref(i)]
 	delete(b.standing[id(from)], ref(i))
 	if !chunks.Empty() {
-		b.Arrived(id(from), ref(i), chunks, true)
+		b.Arrived(id(from), ref(i), chunks, 0, true)
 		b.Act()
 	}
 	return chunks
@@ -148,7 +148,7 @@ func (r recorder) Send(to wire.PeerID, m wire.Message) {
 	}
 }
 
-func (r recorder) Upload(to wire.PeerID, a wire.Ask) {
+func (r recorder) Upload(to wire.PeerID, a wire.Ask, _ int) {
 	r.check(to)
 	r.uploads = append(r.uploads, upload{to, a})
 }

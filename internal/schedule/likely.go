@@ -34,9 +34,12 @@ func Likely(demand []wire.Demand) []uint32 {
 	return likely
 }
 
-// mostLikely bounds the wants made from one prefetch list, since every plan
-// looks at every want.
-const mostLikely = 128
+// Wants are made of mostLikely slices of a prefetch list at a time, since every
+// plan looks at every want. For a chat, soonLikely of them are the next in order.
+const (
+	mostLikely = 32
+	soonLikely = 12
+)
 
 // Prefetch replaces the list of a model's slices that are worth fetching when
 // the downlink has nothing better to do.
@@ -86,25 +89,16 @@ func (s *Scheduler) shortlist(m *model) []uint32 {
 	if len(missing) <= mostLikely {
 		return missing
 	}
-	soon := soonLikely
+	rest := missing[soonLikely:]
 	if s.role == wire.Donor {
-		soon = 0
+		rest = missing
 	}
-	rest := missing[soon:]
 	slices.SortFunc(rest, func(a, b uint32) int { return cmp.Compare(s.rarity(m, a), s.rarity(m, b)) })
 	return missing[:mostLikely]
 }
 
-const soonLikely = 32
-
 // rarity ranks a slice by how many neighbours have it, and then in an order of
-// this node's own. One that none has comes late: only the seed could send it.
+// this node's own.
 func (s *Scheduler) rarity(m *model, index uint32) int {
-	copies := min(int(m.copies[index]), commonCopies)
-	if copies == 0 {
-		copies = absentCopies
-	}
-	return copies*luckRange + int((index+1)*s.plan.luck>>16)
+	return min(int(m.copies[index]), commonCopies)<<16 + int((index+1)*s.plan.luck>>16)
 }
-
-const absentCopies = 2

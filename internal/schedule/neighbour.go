@@ -44,6 +44,7 @@ type neighbour struct {
 	timed   bool // rttS is measured
 	traffic meter
 	views   []*view
+	doubted bool // its claims to have slices are ignored, save in need
 	touched bool
 	gone    bool
 
@@ -70,7 +71,7 @@ func (s *Scheduler) dial(p wire.Peer, inNeed bool) bool {
 // promising reports whether nothing is known against a peer.
 func (s *Scheduler) promising(p wire.Peer) bool {
 	if n := s.byID[p.ID]; n != nil {
-		return n.letDowns == 0
+		return n.letDowns == 0 && !n.doubted
 	}
 	return s.now >= s.shunned[p.ID] && s.Facts.Reaches(p)
 }
@@ -97,6 +98,7 @@ func (s *Scheduler) Connected(id wire.PeerID) bool {
 		peer: wire.Peer{ID: id}, seed: s.Facts.IsSeed(id),
 		joined: s.now, heard: s.now, rttS: unknownRTTS, source: source{promised: unknownRate},
 	}
+	n.doubted = s.shunned[id] > s.after(unreachableS)
 	if n.seed {
 		n.promised = s.down.capacity()
 	}
@@ -154,11 +156,7 @@ func (s *Scheduler) Disconnected(id wire.PeerID) {
 		s.settle(n, w, w.all)
 		w.retried, s.plan.stale = true, true
 	}
-	for _, v := range n.views {
-		for _, index := range v.holds.minus(nil) {
-			v.lose(index)
-		}
-	}
+	n.disbelieve()
 	s.up.forget(n)
 	n.gone = true
 	delete(s.byID, id)

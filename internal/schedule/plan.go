@@ -89,7 +89,7 @@ func (s *Scheduler) setDeadlines() {
 // survey counts a want's sources, and returns how soon they could deliver it.
 func (s *Scheduler) survey(w *want) float64 {
 	missing, unasked, h := w.missing(), w.unasked(), &w.search
-	h.supply, h.holders = 0, 0
+	h.supply, h.holders, h.proven = 0, 0, 0
 	supply, soonestS := 0.0, math.Inf(1)
 	for _, n := range s.neighbours {
 		offer := n.offer(w).Intersect(missing)
@@ -101,6 +101,7 @@ func (s *Scheduler) survey(w *want) float64 {
 			h.supply += share
 			if offer == missing {
 				h.holders++
+				h.proven += int(min(n.received, 1))
 			}
 		}
 		if !offer.Intersect(unasked).Empty() {

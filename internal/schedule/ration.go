@@ -19,8 +19,8 @@ const (
 	repeatS = 40.0
 	// spreaderS is added for each doubling of its uplink, and pioneerS for each
 	// doubling of the rate at which its chat is being served.
-	spreaderS = 4.0
-	pioneerS  = 4.0
+	spreaderS = 8.0
+	pioneerS  = 8.0
 	// seedUrgency is the share of a chat's urgency that counts here.
 	seedUrgency = 0.5
 	// backgroundS is taken off for copying, once that has seedRepairShare.
@@ -29,7 +29,7 @@ const (
 	seedRepairShare = 0.05
 	// repeatWaitS is how long an ask for chunks already sent may queue before
 	// it is sent to the peers that got them.
-	repeatWaitS = 0.5
+	repeatWaitS = 1.5
 	// firstWaitS is how long any other may, before its asker needs to hear
 	// that the seed is alive.
 	firstWaitS = 15.0

@@ -27,7 +27,7 @@ type late struct {
 	etaS float64
 }
 
-// rescue moves chunks that would hold a claimed want up to quicker sources.
+// rescue moves chunks that would hold a want up to quicker sources.
 func (s *Scheduler) rescue() {
 	gainS := leastGainS + min(s.down.takesS(s.down.pipeline), staleAskS) + min(s.plan.workS, mostWorkS)
 	if s.down.busy(s.now) > busyShare {
@@ -54,10 +54,10 @@ func (s *Scheduler) lates(leastS float64) (lates []late) {
 		position := 0
 		for _, a := range n.asks {
 			position += a.chunks.Len()
-			if !a.want.claimed() || s.since(a.at) < n.rttS+settleS {
+			if s.since(a.at) < n.rttS+settleS {
 				continue
 			}
-			if eta := s.etaS(n, position); eta > leastS && (eta > a.want.dueS || a.want.unasked().Empty()) {
+			if eta := s.etaS(n, position); eta > leastS && (a.want.unasked().Empty() || (a.want.claimed() && eta > a.want.dueS)) {
 				lates = append(lates, late{a, n, eta})
 			}
 		}

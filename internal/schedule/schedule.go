@@ -32,7 +32,7 @@ type Effects interface {
 	Send(to wire.PeerID, m wire.Message)
 	// Upload sends chunks, after the slice's chunk hashes if a.Hashes is set.
 	// Chunks that cannot be read are reported to Unsent.
-	Upload(to wire.PeerID, a wire.Ask)
+	Upload(to wire.PeerID, a wire.Ask, heldMs int)
 	// Dial ends in a call of Connected or DialFailed.
 	Dial(p wire.Peer, allowRelay bool)
 	// HangUp closes a connection, of which nothing more may be reported.

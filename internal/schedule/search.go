@@ -34,9 +34,11 @@ const (
 	// seedBelow full.
 	rareHolders = 4
 	seedBelow   = 0.8
+	// It may also when, after unprovenS, only strangers say that they have it.
+	unprovenS = 0.5
 	// A likely slice may be prefetched from it while fewer than scarceCopies
 	// neighbours have it, and not for seedRestS after a refusal.
-	scarceCopies = 2
+	scarceCopies = 3
 	seedRestS    = 1.0
 )
 
@@ -44,6 +46,7 @@ const (
 type search struct {
 	supply  float64 // by the last survey, the seed apart
 	holders int     // neighbours with all that is missing, the seed apart
+	proven  int     // of those, the ones that have ever delivered
 
 	began   instant
 	looking instant // since when a lookup has been out, or zero
@@ -66,9 +69,8 @@ func (s *Scheduler) seek() {
 		}
 		h := &w.search
 		h.began = cmp.Or(h.began, s.now)
-		stalled := s.since(max(h.began, w.gained)) > s.patienceS()
-		short := h.holders < enoughHolders && h.supply < s.supplyWanted(w)
-		inNeed := stalled && h.supply < 1
+		stalled, inNeed := s.stalled(w), s.inNeed(w)
+		short := h.holders < enoughHolders && h.supply < s.supplyWanted(w) || h.proven == 0 && s.idleS(w) > unprovenS
 		if h.useSeed = s.SeedOnly || (s.now >= h.seedAgain && (stalled || (short && s.seedJustified(w)))); h.useSeed {
 			for _, seed := range s.seeds {
 				s.dial(seed, inNeed && h.looking == 0 && s.now >= h.retry)
@@ -90,12 +92,20 @@ func (s *Scheduler) seek() {
 	}
 }
 
-func (s *Scheduler) patienceS() float64 {
-	if s.plan.bulk && s.since(s.down.recent.at) < stalledS {
-		return bulkStalledS
-	}
-	return stalledS
+// idleS returns how long a claimed want has gone without a chunk.
+func (s *Scheduler) idleS(w *want) float64 {
+	return s.since(max(cmp.Or(w.search.began, s.now), w.gained))
 }
+
+func (s *Scheduler) stalled(w *want) bool {
+	if s.plan.bulk && w.search.proven > 0 && s.since(s.down.recent.at) < stalledS {
+		return s.idleS(w) > bulkStalledS
+	}
+	return s.idleS(w) > stalledS
+}
+
+// inNeed reports whether a want is stalled with no source worth the name.
+func (s *Scheduler) inNeed(w *want) bool { return s.stalled(w) && w.search.supply < 1 }
 
 // supplyWanted returns the rate beyond which a want needs no more sources.
 // Copying is not worth many connections: it has many slices in hand at once.
@@ -110,6 +120,8 @@ func (s *Scheduler) seedJustified(w *want) bool {
 	switch h := &w.search; {
 	case h.lookups == 0: // a tracker that is this late may be dead
 		return h.looking != 0 && s.since(h.looking) > firstRetryS && w.class == wire.ClassDemand
+	case w.class == wire.ClassDemand && h.proven == 0 && s.idleS(w) > unprovenS:
+		return true
 	case w.class != wire.ClassDemand:
 		return h.copies == 0
 	default:
@@ -194,6 +206,9 @@ func (h *search) takeLead(id wire.PeerID) (lead wire.Source, ok bool) {
 
 // use makes a neighbour a source of a want.
 func (s *Scheduler) use(n *neighbour, w *want, source wire.Source) {
+	if n.doubted && !s.inNeed(w) {
+		return
+	}
 	if source.UpBytesPerS > 0 {
 		n.upBytesPerS, n.promised = source.UpBytesPerS, s.promise(source.UpBytesPerS, source.Load)
 	}

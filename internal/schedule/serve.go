@@ -176,7 +176,7 @@ func (s *Scheduler) repairsBelow(share float64) bool {
 
 // upload sends one batch of a requester's first ask.
 func (s *Scheduler) upload(n *neighbour) {
-	a := n.queue[0].Ask
+	a, heldS := n.queue[0].Ask, s.since(n.queue[0].at)
 	s.chunkBytes = s.models[a.Ref.Model].chunkBytes
 	most := min(s.up.batch(), n.batch, max(1, maxBatchBytes/s.chunkBytes))
 	a.Chunks, _ = s.ration.least(a)
@@ -202,7 +202,7 @@ func (s *Scheduler) upload(n *neighbour) {
 		s.recordSent(n, a)
 	}
 	s.tellInPassing(n)
-	s.Effects.Upload(n.peer.ID, a)
+	s.Effects.Upload(n.peer.ID, a, int(1000*heldS))
 }
 
 // Unsent reports that chunks ordered by Upload could not be read.

@@ -38,8 +38,7 @@ type source struct {
 	paceChunks, paceS float64
 	promised          float64 // the rate that its own word suggests
 	owing             instant // when its next chunk could first have come
-	sending           instant // when its next chunk could first have set out
-	cancelled         instant // when an ask was last taken back
+	delivered         instant // when its last chunk came
 
 	letDowns int     // since its last chunk
 	resting  instant // not to be asked until then
@@ -122,10 +121,6 @@ func (s *Scheduler) batch(n *neighbour) int {
 func (s *Scheduler) wake(n *neighbour) {
 	n.paceChunks, n.paceS = s.rate(n)*priorS, priorS
 	n.owing = s.after(n.rttS)
-	// Chunks that were lately cancelled may have set out already.
-	if s.since(n.cancelled) > stuckAheadS {
-		n.sending = s.after(n.rttS / 2)
-	}
 }
 
 // pace folds the time since the last delivery, and what it brought, into a

@@ -7,7 +7,7 @@ import "github.com/kestrel-commons/kestrel/internal/wire"
 // crowd's share, so it fetches only what its uplink will soon pay back.
 const (
 	// firstStake chunks may be fetched before any have been asked for.
-	firstStake = 200.0
+	firstStake = 100.0
 	// After that it may fetch reinvest chunks for each one sent, up to
 	// paybackS of its uplink.
 	reinvest = 2.0

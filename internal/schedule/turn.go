@@ -1,7 +1,6 @@
 package schedule
 
 import (
-	"math"
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/wire"
@@ -33,24 +32,23 @@ type Wait struct {
 }
 
 const (
-	// probeS is how long a turn claims extra urgency, at its start and then
-	// every probeEveryS. A node cannot tell how late it is without knowing
-	// its downlink, and learns that only by being served at full speed.
-	probeS      = 2.0
-	probeEveryS = 15.0
-	probeBonusS = 10.0
+	// A downlink is seldom seen at full speed in a crowd. Until it has been full
+	// for provenS, it is taken to be up to optimism faster than measured.
+	optimism = 0.25
+	provenS  = 8.0
 	// shortBonusS is the extra urgency of a chat that lacks little: serving
 	// it first delays the others by little.
 	shortBonusS = 5.0
 	// spareBonusS is the extra urgency of a node with uplink to spare, which
 	// will pass on what it is given. A donor has no other, and claims donorBonusS.
-	spareBonusS = 25.0
-	donorBonusS = 40.0
+	spareBonusS = 10.0
+	donorBonusS = 60.0
 )
 
 // turn keeps account of how long the swarm has kept the current chat waiting.
 type turn struct {
 	waitedS  float64
+	fullS    float64 // for which the downlink has run at its capacity
 	chunks   int
 	capacity float64 // the most that the downlink has shown
 
@@ -59,7 +57,7 @@ type turn struct {
 }
 
 // BeginTurn reports that a chat has started on a reply.
-func (s *Scheduler) BeginTurn() { s.turn.waitedS, s.turn.chunks, s.turn.capacity = 0, 0, 0 }
+func (s *Scheduler) BeginTurn() { s.turn = turn{waits: s.turn.waits} }
 
 func (t *turn) pass(seconds float64, waiting bool) {
 	if waiting {
@@ -87,12 +85,11 @@ func (s *Scheduler) urgencyS() (urgencyS float64) {
 	if s.wants.awaited == 0 {
 		return urgencyS
 	}
-	if math.Mod(s.turn.waitedS, probeEveryS) < probeS {
-		urgencyS += probeBonusS
-	} else if !s.plan.bulk {
+	if !s.plan.bulk {
 		urgencyS += shortBonusS
 	}
-	return urgencyS + max(0, s.turn.waitedS-float64(s.turn.chunks)/s.turn.capacity)
+	capacity := s.turn.capacity * (1 + optimism*max(0, 1-s.turn.fullS/provenS))
+	return urgencyS + max(0, s.turn.waitedS-float64(s.turn.chunks)/capacity)
 }
 
 // cause judges by the most urgent want.

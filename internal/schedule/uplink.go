@@ -25,7 +25,7 @@ const (
 	// the network would never drain. A seed gives up a little throughput for a
 	// shorter queue, since the order in which it serves matters more.
 	peerPatience = 1.05
-	seedPatience = 1.2
+	seedPatience = 1.6
 
 	// A flight that takes sluggish times as long as the capacity would explain,
 	// and jitterS more, shows that the capacity has fallen.

@@ -60,7 +60,7 @@ func TestABusySeedNamesOthers(t *testing.T) {
 	for i := 1; i < benchSlices; i++ {
 		b.say(9, request(i, wire.ClassDemand, 0))
 	}
-	b.wait(time.Second)
+	b.wait(2 * repeatWaitS * time.Second)
 	if got := b.refusals[id(1)]; len(got) != 1 || !got[0].Busy || len(got[0].Others) != 1 || got[0].Others[0].ID != id(9) {
 		t.Errorf("got refusals %+v, want one that names peer 9", got)
 	}

@@ -118,3 +118,14 @@ func (n *neighbour) viewOrNew(m *model) *view {
 	}
 	return v
 }
+
+// disbelieve forgets what a neighbour has claimed, and ignores further claims.
+func (n *neighbour) disbelieve() {
+	n.doubted = true
+	for _, v := range n.views {
+		v.parts = nil
+		for _, index := range v.holds.minus(nil) {
+			v.lose(index)
+		}
+	}
+}

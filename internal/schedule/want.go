@@ -55,7 +55,6 @@ const (
 	resortS = 0.5
 	// A slice that commonCopies neighbours have is as common as any.
 	commonCopies = 8
-	luckRange    = 1 << 16
 )
 
 // sortWants orders claimed wants by age, and likely ones so as to finish what

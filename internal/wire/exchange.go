@@ -157,7 +157,10 @@ func (m *Hashes) fields(c *codec) {
 type Chunks struct {
 	Ref          manifest.Ref
 	First, Count int
-	Data         []byte // the frame's weights
+	// HeldMs is how long the ask waited at the sender. From it the receiver
+	// knows how long the chunks were on their way, and so how fast its link is.
+	HeldMs int
+	Data   []byte // the frame's weights
 }
 
 // Kind implements Message.
@@ -167,6 +170,7 @@ func (m *Chunks) fields(c *codec) {
 	c.ref(&m.Ref)
 	bounded(c, &m.First, manifest.MaxChunks-1)
 	bounded(c, &m.Count, manifest.MaxChunks-m.First)
+	number(c, &m.HeldMs)
 }
 
 // Set returns which chunks the message claims to carry.
