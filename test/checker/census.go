@@ -133,7 +133,7 @@ func (s *swarm) watch(ctx context.Context) {
 			}
 			began, st := time.Now(), s.ask(i)
 			if s.look(); st.counted() != nil && m.calmFor(grace) {
-				s.record.add(event{Node: m.name, Began: began, Claim: &claim{Ready: st.Ready, Counted: st.counted(), AtMost: s.byCopies(credible)}})
+				s.record.add(event{Node: m.name, Began: began, Claim: &claim{Counted: st.counted(), AtMost: s.byCopies(credible)}})
 			}
 		}
 		s.look()

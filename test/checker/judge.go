@@ -160,7 +160,7 @@ func (v *verdict) claim(e event) {
 	if c.AtMost != nil && exceeds(c.Counted, c.AtMost) {
 		v.breaks(copies, e, "it counted %v slices by copies, and the disks allow %v", c.Counted, c.AtMost)
 	}
-	if c.Ready && least(c.Counted) < c.AtLeast {
+	if least(c.Counted) < c.AtLeast {
 		v.breaks(survives, e, "it said that it had caught up, but counted %v slices by copies", c.Counted)
 	}
 }

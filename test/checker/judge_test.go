@@ -42,7 +42,7 @@ func TestJudge(t *testing.T) {
 		"a refusal to repeat":          {[]event{turnOf(61, turn{Error: noHolder, Alone: true, Repeat: true})}, []promise{offline}},
 		"a modest count":               {record: []event{{Claim: &claim{Counted: []int{0, 2}, AtMost: []int{0, 1, 1}}}}},
 		"a count with a copy too many": {[]event{{Claim: &claim{Counted: []int{1, 0, 1}, AtMost: []int{0, 2}}}}, []promise{copies}},
-		"ready too soon":               {[]event{{Claim: &claim{Ready: true, Counted: []int{1, 0, 0, 5}, AtLeast: 3}}}, []promise{survives}},
+		"ready too soon":               {[]event{{Claim: &claim{Counted: []int{1, 0, 0, 5}, AtLeast: 3}}}, []promise{survives}},
 		"a rash deletion":              {[]event{{Deletion: &deletion{Others: 2}}}, []promise{copies}},
 		"an intact disk":               {record: []event{genuine, listed, {Disk: &disk{Slices: map[string]string{"x": "1"}}}}},
 		"a torn slice":                 {[]event{genuine, listed, {Disk: &disk{Slices: map[string]string{"x": "0"}}}}, []promise{verified}},

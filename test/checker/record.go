@@ -61,10 +61,9 @@ type exit struct {
 
 // A claim sets a tracker's count of copies beside the disks. Element n of each list is the number of slices with n copies.
 type claim struct {
-	Ready   bool  `json:"ready"`
 	Counted []int `json:"counted"`
 	AtMost  []int `json:"at_most,omitempty"`  // by every copy that the tracker could still believe in
-	AtLeast int   `json:"at_least,omitempty"` // copies of each slice that it is sure to have been told of, once ready
+	AtLeast int   `json:"at_least,omitempty"` // copies of each slice that it must know of, if it says that it has caught up
 }
 
 // A deletion is a sound slice that a donor gave up.

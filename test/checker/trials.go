@@ -59,19 +59,24 @@ func (s *swarm) tryRecovery() {
 // tryEmptyTracker restarts a tracker that knows nothing. It must not say that it has caught up before it has.
 func (s *swarm) tryEmptyTracker() {
 	m := s.trackers[0]
+	var stragglers sync.WaitGroup
 	m.suffer(emptyDisk, func() {
 		m.stop(syscall.SIGKILL)
-		sleep(s.life, 3*time.Second) // so that the donors are not all knocking just as it starts
 		s.must(m.wipe(true))
+		for _, d := range s.donors[:s.donorCount/2] { // or all might report before it can be asked
+			stragglers.Go(func() { d.unplug(func() { sleep(s.life, 5*time.Second) }, "mute") })
+		}
+		sleep(s.life, time.Second)
 		m.start()
 	})
 	s.await(survives, "a tracker with an empty disk has caught up", catchUp+s.slack, func() bool {
 		st := s.ask(0)
-		if st.counted() != nil {
-			s.record.add(event{Node: m.name, Claim: &claim{Ready: st.Ready, Counted: st.counted(), AtLeast: copyFloor}})
+		if st.Ready {
+			s.record.add(event{Node: m.name, Claim: &claim{Counted: st.counted(), AtLeast: copyFloor}})
 		}
-		return st.Ready && st.counted() != nil
+		return st.Ready
 	})
+	stragglers.Wait()
 	for i, m := range s.trackers {
 		s.await(copies, m.name+" counts only true copies", defaultPatience+s.slack, func() bool { return s.countsTruly(i) })
 	}
