@@ -15,9 +15,33 @@ const (
 	rushSamples = 16
 )
 
-// Rushed reports whether chats are fetching a model's popular slices faster than
-// their holders can send them, so that more copies would pay at once.
-func (x *Index) Rushed(id manifest.ModelID, now time.Time) bool {
+// Rush returns, in order, the slices that idle donors should fetch because chats
+// want them faster than their holders can send them. Mostly there are none.
+func (x *Index) Rush(id manifest.ModelID, now time.Time) (indexes []uint32) {
+	if !x.rushed(id, now) {
+		return nil
+	}
+	// Where chats use most experts of the layers that they have reached, they
+	// will use most of the rest. Then the seed need not wait to be asked.
+	m, seen, common := x.model(id), 0, 0
+	for i := range m.Slices {
+		if d := m.Slices[i].Demand(); d.Of > 0 && m.Layout.Layer(i) >= 0 {
+			seen++
+			if 2*d.Asked >= d.Of {
+				common++
+			}
+		}
+	}
+	flat := 2*common > seen
+	for i := range m.Slices {
+		if d := m.Slices[i].Demand(); (d.Of == 0 && flat) || (d.Of > 0 && 2*d.Asked >= d.Of) {
+			indexes = append(indexes, d.Index)
+		}
+	}
+	return indexes
+}
+
+func (x *Index) rushed(id manifest.ModelID, now time.Time) bool {
 	m := x.model(id)
 	if m == nil {
 		return false
@@ -44,5 +68,5 @@ func (x *Index) holdersBusy(m *Model, now time.Time) bool {
 	return used >= rushLoad*capacity
 }
 
-// InRush returns what Rushed last found for the model of s.
+// InRush returns whether Rush last found one for the model of s.
 func (s *Slice) InRush(now time.Time) bool { return now.Sub(s.model.rushedAt) < rushLinger }

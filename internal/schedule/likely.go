@@ -10,7 +10,7 @@ import (
 
 // wasteShare bounds the prefetched slices that are expected to go unused, as a
 // share of those expected to be used.
-const wasteShare = 0.05
+const wasteShare = 0.08
 
 // Likely returns the slices that are worth prefetching, given how often other
 // chats used them: the likeliest, for as long as the expected waste stays small.
@@ -37,8 +37,8 @@ func Likely(demand []wire.Demand) []uint32 {
 // Wants are made of mostLikely slices of a prefetch list at a time, since every
 // plan looks at every want. For a chat, soonLikely of them are the next in order.
 const (
-	mostLikely = 32
-	soonLikely = 12
+	mostLikely = 64
+	soonLikely = 24
 )
 
 // Prefetch replaces the list of a model's slices that are worth fetching when

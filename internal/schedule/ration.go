@@ -19,8 +19,8 @@ const (
 	repeatS = 40.0
 	// spreaderS is added for each doubling of its uplink, and pioneerS for each
 	// doubling of the rate at which its chat is being served.
-	spreaderS = 8.0
-	pioneerS  = 8.0
+	spreaderS = 12.0
+	pioneerS  = 6.0
 	// seedUrgency is the share of a chat's urgency that counts here.
 	seedUrgency = 0.5
 	// backgroundS is taken off for copying, once that has seedRepairShare.

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/manifest"
-	"github.com/kestrel-commons/kestrel/internal/schedule"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
@@ -29,11 +28,7 @@ func (t *Tracker) newsOfRushes(now time.Time) (news []wire.Rush) {
 		if now.Sub(told.at) < rushPeriod {
 			continue
 		}
-		var indexes []uint32
-		if t.index.Rushed(id, now) {
-			indexes = schedule.Likely(t.index.Demand(id, now))
-			slices.Sort(indexes)
-		}
+		indexes := t.index.Rush(id, now)
 		if !slices.Equal(indexes, told.indexes) || (len(indexes) > 0 && now.Sub(told.at) > wire.RushLife/3) {
 			t.rushes[id] = toldRush{indexes, now}
 			news = append(news, wire.Rush{Model: id, Indexes: indexes})
