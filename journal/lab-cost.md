@@ -1,0 +1,69 @@
+# What a chunk costs the lab's machine
+
+## The problem
+
+`launch-night` peaks near 100,000 chunks a second, so on 32 cores a chunk may cost about 250 µs in all. At the baseline, `launch-small` took about 1,000 µs a chunk,
+with 15 to 20 MB and 8 threads a node. Eight threads for each of 4,604 nodes is more than Linux's default `pid_max` allows.
+
+All figures here are from a 32-core AMD EPYC virtual machine that was also doing other work. Where two variants are compared, they ran at the same time or in turn.
+
+## Where it went
+
+We ran an eighth of `launch-night`'s volunteers, arriving within a minute (579 nodes, 90 s), counted every frame, and sampled the whole machine with `perf record -a -g`.
+Go's own profiler had missed a third of a node's time, and cannot see the runtime's monitor thread at all.
+
+| | baseline's scheduler | second scheduler (9841bf7), with timer slack |
+|---|---|---|
+| connections made | 165,000 | 110,000 |
+| writes, the start phase included | 6.4 million | 4.6 million |
+| weights to chatters by 80 s | 352 GB (machine overloaded) | 464 GB |
+| TLS handshakes, share of CPU | 22% | 13% |
+| Go's monitor thread | 11% | 8% |
+| socket writes | 9% | 9% |
+| the exchange's policy | 10% | 8% |
+| hashing | too small to list | 0.5% |
+
+We had expected hashing and disks to matter. They do not: a chunk's cost is that of the messages and wake-ups around it, each in a process whose caches have gone cold.
+
+## Timer slack
+
+While a Go process is busy, its monitor thread sleeps 20 µs at a time. A thread's timer slack is inherited, so the lab can stretch those sleeps without touching the product.
+Four variants at once, 96 nodes each, in seconds of CPU:
+
+| | a chatter | a donor | lag |
+|---|---|---|---|
+| the default, 50 µs | 1.75 | 4.19 | 20 ms |
+| **1 ms** (e2a8097) | 1.50 | 2.36 | 14 ms |
+| 4 ms | 1.38 | 2.78 | 26 ms |
+| 1 ms, and `SCHED_BATCH` | 1.42 | 2.81 | 30 ms |
+
+That is one run, and the last three cost about the same. 1 ms won as the least distortion. It can only make a node later.
+
+## Handshakes
+
+libp2p's TLS handshake makes a post-quantum key exchange, and signs with a throw-away P-256 key that the node's Ed25519 key has certified. On TCP we now put the Ed25519 key
+itself in the certificate and use X25519 alone (1527829; its parent has the old way). A connection, both ends together, fell from 1.54 ms to 0.83 ms (best of seven, in turn;
+`go test -run - -bench Cost/tcp/connection -cpu 1 ./internal/network`). The price is that recorded traffic is not safe from a future quantum computer. It shows which public slices a peer fetched.
+
+## Threads
+
+To catch any signal, a Go process starts up to three more threads. Nodes now take their orders over the socket that carries their notes (2b31023), and `leave` calls what
+the product calls on SIGTERM. In `mishaps` that took a volunteer from 7.1 threads to 5.2.
+
+## What did not help
+
+In the scheduler's simulator, on `launch-small` with seeds 1 and 2, and with dials rationed as in the second row for the last two:
+
+| | writes for each 256 KiB | dials | p99 excess, s |
+|---|---|---|---|
+| as it was | 1.20, 1.11 | 60,000, 51,000 | 40.9, 37.4 |
+| one dial a second, once a node in bulk has 40 neighbours | 1.16, 1.10 | 48,000, 46,000 | 41.0, 37.0 |
+| chunks of 512 KiB | 1.05, 1.00 | 52,000, 49,000 | 42.1, 36.8 |
+| chunks of 1 MiB | 0.93, 0.93 | 57,000, 55,000 | 51.0, 46.6 |
+
+We guessed that four times the chunk would mean a quarter of the messages. But the scheduler sizes its batches by time, and a slow uplink sends little in that time whatever a chunk is.
+Gossiping half as often changed nothing either, since most news rides on other messages.
+
+## Where that leaves it
+
+With the second scheduler and timer slack, `launch-small` cost 545 µs a chunk. That is twice the budget, and the profile is flat: no one part is over a seventh of it.
