@@ -1,0 +1,89 @@
+# Relays: circuits, or fetch, verify and keep
+
+## The problem
+
+Two peers behind NAT, one of them symmetric, have no direct path. If all of a slice's holders are out of a chatter's reach, a
+third node must carry it, and that should not be the tracker. `walled-in` hardly shows this, because placement puts a copy of
+each slice on a dialable donor. So we wrote `scenarios/walled-holders.yaml`: the seed and all 30 donors are behind symmetric NAT,
+and only 20 of the 60 chatters can be dialled.
+
+## What was built
+
+- **Circuits** (in commit d923d74 with the first scheduler, and 9841bf7 with the second; removed by cabca57). A tracker
+  names two dialable volunteers. The chatter dials one, which calls the holder, and the two ends run TLS through it. A volunteer
+  carries 16 circuits, and the tracker takes the rest. They work as libp2p's circuits do but are our own code, since circuit v2
+  needs libp2p's host.
+- **Fetch and keep** (`internal/relay`). The chatter asks three dialable volunteers, the best uplinks first, to fetch the slice.
+  They become ordinary sources, and keep it.
+
+## Measurements
+
+`kestrel-lab run scenarios/walled-holders.yaml --seed N --out DIR`, with the first scheduler, on 32 cores. The six runs went side
+by side; none was void, and no turn was wrong or failed. Each cell gives seeds 101, 102 and 103.
+
+| | p99 excess, s | p50 excess, s | tracker share | relay share | overfetch |
+|---|---|---|---|---|---|
+| circuits | 86, 88, 79 | 28, 29, 25 | 6.6%, 5.4%, 5.3% | 15%, 16%, 15% | 1.07, 1.07, 1.09 |
+| **fetch and keep** | **46, 60, 42** | **15, 17, 12** | **0, 0, 0** | **9%, 9%, 9%** | 1.36, 1.37, 1.39 |
+
+The ideal's p99 is 1 to 3 s, so both are far from it. Opening circuits at once, instead of after 3 s without a chunk, changed
+little: 69 s against 72 s in an earlier pair of runs.
+
+**With the second scheduler the gap in p99 is gone**, and we have not found out why. These are single runs of seed 101; those
+marked void shared the machine with too much else.
+
+| | p99 excess, s | tracker share | relay share | overfetch |
+|---|---|---|---|---|
+| `walled-holders`, circuits (void: lag 51 ms) | 91 | 8.0% | 19% | 1.04 |
+| `walled-holders`, fetch and keep (void: lag 61 ms) | 119 | 2.0% | 11% | 1.32 |
+| the same with two volunteers an errand (void: lag 72 ms) | 91 | 1.7% | 10% | 1.22 |
+| `walled-holders`, fetch and keep, at 2e03a59 | 98 | 1.6% | 10% | 1.30 |
+| `walled-in`, circuits (void: lag 205 ms) | 126 | 0 | 0.3% | 1.02 |
+| `walled-in`, fetch and keep (void: lag 205 ms) | 97 | 0 | 0 | 1.02 |
+
+## Why fetch and keep won
+
+It was quicker with one scheduler and about level with the other, and with both it took most of the load off the trackers. The
+reasons are our reading of the code, and were not separated by experiment.
+
+- A circuit outlives its need. Once open it is one more neighbour, used for popular slices that a direct peer also has, and it
+  holds one of the volunteer's 16 places, so that later ones spill over to the tracker.
+- Bytes in a circuit pass the volunteer's upload queue by, so an urgent chunk cannot go before an idle one.
+- A circuit runs at the pace of one holder and one relay drawn at random. An errand draws on all holders, and on chosen volunteers.
+- A volunteer that has kept a slice is a holder within everybody's reach.
+
+It also meets two requirements that circuits could not. A relay passes on only slices of the signed catalogue, where two peers
+could tunnel anything through a circuit; and relayed bytes come out of the one upload cap, where circuits had a second.
+
+It costs a third more downloading by chatters in this scenario, because three volunteers each fetch the whole slice. It needs free
+disk: a volunteer evicts nothing for an errand, so a full one declines. For the same reason **the tracker still uses circuits**,
+as the last resort: it has no store. They are cut after two minutes, and are dialled only for a slice that no volunteer delivers.
+
+## Sharing the dialable uplinks
+
+In `walled-in` only the first turns of chatters behind symmetric NAT are slow: a median excess of 66 s, against 8 s behind cone NAT
+and 5 s without (seed 101; the run was void, with a lag of 205 ms). Relays cannot help, since they use dialable uplinks too. At the
+peak those come to 6.8 Gbit/s, and these chatters alone need 6.3. The figures below are p99 excess in a throwaway simulation of the
+scheduler in virtual time, one run each. Like runs differ by about 10 s, and the two tables are of different schedulers.
+
+| | `walled-in` 101 | `launch-small` 1 |
+|---|---|---|
+| nothing | 178 | 75 |
+| symmetric chatters always gain 30 s of urgency, and may use the seed more | 93 to 125 | 88 to 89 |
+
+| | `walled-in` 101 | `walled-in` 102 | `launch-small` 1 |
+|---|---|---|---|
+| nothing | 107 | 35 | 56 |
+| they gain it only where they are 35% of a node's requesters | 102 | 34 | 46 |
+| **and trackers steer others away from dialable peers where those are scarce** | **84** | **36** | **48** |
+
+Always favouring them makes everybody else late where dialable uplinks are plentiful, so both rules apply only under scarcity.
+The gain is small, and **the bar of 25 s over the ideal is missed** in both simulated seeds (the ideals are 17 s and 3 s).
+
+In the lab at 2e03a59, `walled-in` with seed 102 and the five busiest donors killed at 120 s (the event cannot pick only dialable
+ones) had no wrong or failed turn, a tracker share of 0 and a relay share of 0.02%. Its p99 excess was 73 s, against an ideal of 3 s.
+The same seed was not run without the kill.
+
+Wrong guesses: that a bonus of 8 s would do (it changed nothing, being smaller than the scheduler's other bonuses), and that
+dialable donors were idle for want of popular slices (their uplinks were about 95% busy). What is left to gain: the seed sent
+these chatters only 0.4 of its 1 Gbit/s, and donors fetching popular slices took 0.5 Gbit/s of the dialable uplinks.
