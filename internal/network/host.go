@@ -1,9 +1,9 @@
 // Package network connects nodes to each other, wherever they are.
 //
-// It is built from libp2p's parts: its identities and TLS handshake, its QUIC
-// transport with hole punching, and its port mapping. It does without libp2p's
-// host and stream muxer. A Conn is a whole connection, made for one purpose and
-// closed with it, so none is ever stale, and none waits behind another's bytes.
+// It uses libp2p's QUIC transport, with its identities and hole punching, and its
+// port mapping; over TCP it speaks plain TLS. It does without libp2p's host and
+// stream muxer. A Conn is a whole connection, made for one purpose and closed with
+// it, so none is ever stale, and none waits behind another's bytes.
 //
 // Dial takes the first of these paths that works:
 //

@@ -47,7 +47,7 @@ func (h *Host) noteVerdict(s *session, v *wire.Verdict) {
 	case v.Dialable || len(sightings) != 1:
 		h.judge(netip.AddrPort{})
 	default: // it takes two sightings to tell one kind of NAT from the other
-		h.spawn(func() { h.judge(h.askWitness(v.Witnesses)) })
+		h.spawn(func() { h.judgeWithWitness(v.Witnesses) })
 	}
 	if ip := v.Addr.Addr(); !v.Dialable && ip.Is4() && !ip.IsLoopback() && !slices.Contains(h.sockets.localIPs(), ip) {
 		h.mapOnce.Do(func() { h.spawn(func() { h.mapPort(ip) }) })
@@ -127,9 +127,19 @@ func kindOfNAT(sightings []netip.AddrPort, witnessed netip.AddrPort) wire.Reach 
 	return wire.ReachCone
 }
 
+// judgeWithWitness judges in good time, and again if a witness turns out only to be slow.
+func (h *Host) judgeWithWitness(witnesses []wire.Peer) {
+	for _, timeout := range []time.Duration{mirrorTimeout, handshakeTimeout} {
+		witnessed := h.askWitness(witnesses, timeout)
+		if h.judge(witnessed); witnessed.IsValid() {
+			return
+		}
+	}
+}
+
 // askWitness returns our UDP address as one of the witnesses sees it, or none.
-func (h *Host) askWitness(witnesses []wire.Peer) netip.AddrPort {
-	ctx, cancel := context.WithTimeout(h.ctx, mirrorTimeout)
+func (h *Host) askWitness(witnesses []wire.Peer, timeout time.Duration) netip.AddrPort {
+	ctx, cancel := context.WithTimeout(h.ctx, timeout)
 	defer cancel()
 	var tries []try
 	for _, w := range witnesses {
@@ -148,7 +158,7 @@ func (h *Host) askWitness(witnesses []wire.Peer) netip.AddrPort {
 	l := newLine(c)
 	defer l.close()
 	defer context.AfterFunc(ctx, l.cut)()
-	m, _ := l.read(mirrorTimeout)
+	m, _ := l.read(timeout)
 	if observed, ok := m.(*wire.Observed); ok {
 		return observed.Addr
 	}

@@ -132,6 +132,7 @@ func (s *session) keepAlive(ctx context.Context, l *line, heard <-chan struct{})
 			overdue = nil
 		case <-recheck:
 			s.host.mu.Lock()
+			s.verdict = nil // so that the same one again is judged afresh
 			l.send(s.host.registration())
 			s.host.mu.Unlock()
 		case <-overdue:
