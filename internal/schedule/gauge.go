@@ -31,6 +31,8 @@ type gauge struct {
 	recent meter
 	laps   [10]lap
 	peak   float64
+	// doubtS is added to every lap, for error in the times given.
+	doubtS float64
 	chunks int64 // ever
 }
 
@@ -61,12 +63,12 @@ func (g *gauge) add(now, began instant, count int) {
 		if began >= l.start {
 			l.chunks += chunks
 		}
-		g.peak = max(g.peak, l.chunks/max(now.since(l.start), shortLapS))
+		g.peak = max(g.peak, l.chunks/(max(now.since(l.start), shortLapS)+g.doubtS))
 		if now.since(l.start) > lengthS {
 			*l = lap{start: now}
 		}
 	}
-	g.peak = max(g.peak, chunks/max(now.since(began), shortLapS))
+	g.peak = max(g.peak, chunks/(max(now.since(began), shortLapS)+g.doubtS))
 }
 
 func (g *gauge) rate(now instant) float64 { return g.recent.rate(now, gaugeSpanS) }

@@ -38,10 +38,19 @@ const (
 	rationMemoryS = 120.0
 )
 
-// ration records what a seed has sent lately. It is empty at other nodes.
+// A volunteer does much the same with what it has gained in the last scarceS and
+// few others have. It believes no uplink to be over mostSpreader.
+const (
+	peerRepeatS   = 30.0
+	peerSpreaderS = 15.0
+	scarceS       = 20.0
+	mostSpreader  = 10 * unknownRate
+)
+
+// ration records what a node has lately sent of the slices that it rations.
 type ration map[manifest.Ref]*issue
 
-// issue is what a seed has sent of one slice.
+// issue is what has been sent of one slice.
 type issue struct {
 	sent [rareHolders]manifest.ChunkSet // at least once, at least twice, ...
 	to   []wire.Peer                    // the latest
@@ -68,7 +77,7 @@ func (s *Scheduler) rationScore(n *neighbour, a wire.Ask) float64 {
 	score := s.since(n.waiting) - repeatS*float64(times)
 	switch a.Class {
 	case wire.ClassDemand:
-		score += demandBonusS + seedUrgency*n.urgencyS + pioneerS*math.Log2(1+n.served.rate(s.now, gaugeSpanS)/unknownRate)
+		score += demandBonusS + seedUrgency*n.urgencyS + pioneerS*doublings(n.served.rate(s.now, gaugeSpanS))
 	case wire.ClassPrefetch:
 	case wire.ClassRepair:
 		if !s.repairsBelow(seedRepairShare) {
@@ -78,7 +87,7 @@ func (s *Scheduler) rationScore(n *neighbour, a wire.Ask) float64 {
 		score -= extraS
 	}
 	// Claims are capped by what the seed itself can send.
-	return score + spreaderS*math.Log2(1+min(s.uplinkOf(n), s.up.peak)/unknownRate)
+	return score + spreaderS*doublings(min(s.uplinkOf(n), s.up.peak))
 }
 
 func (s *Scheduler) recordSent(n *neighbour, a wire.Ask) {
@@ -99,6 +108,7 @@ func (s *Scheduler) recordSent(n *neighbour, a wire.Ask) {
 
 // expireAsks turns away the asks that have queued at a seed for too long.
 func (s *Scheduler) expireAsks() {
+	maps.DeleteFunc(s.ration, func(_ manifest.Ref, is *issue) bool { return s.since(is.at) > rationMemoryS })
 	if !s.rations() {
 		return
 	}
@@ -118,5 +128,23 @@ func (s *Scheduler) expireAsks() {
 			return true
 		})
 	}
-	maps.DeleteFunc(s.ration, func(_ manifest.Ref, is *issue) bool { return s.since(is.at) > rationMemoryS })
 }
+
+// scarce reports whether this node has lately gained a slice that few of its
+// neighbours have, and so stands to it somewhat as a seed does.
+func (s *Scheduler) scarce(ref manifest.Ref) bool {
+	m := s.models[ref.Model]
+	return s.since(m.changed) < scarceS && m.copies[ref.Index] < scarceCopies
+}
+
+// scarceBonusS is what a volunteer adds to a score to ration a scarce slice.
+func (s *Scheduler) scarceBonusS(n *neighbour, a wire.Ask) float64 {
+	if !s.scarce(a.Ref) {
+		return 0
+	}
+	_, times := s.ration.least(a)
+	return peerSpreaderS*doublings(min(s.uplinkOf(n), mostSpreader)) - peerRepeatS*float64(times)
+}
+
+// doublings returns about how often a modest rate must double to reach this one.
+func doublings(rate float64) float64 { return math.Log2(1 + rate/unknownRate) }

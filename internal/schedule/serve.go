@@ -154,7 +154,7 @@ func (s *Scheduler) score(n *neighbour) float64 {
 	if s.rations() {
 		return s.rationScore(n, first.Ask)
 	}
-	score := aging * s.since(n.waiting)
+	score := aging*s.since(n.waiting) + s.scarceBonusS(n, first.Ask)
 	switch first.Class {
 	case wire.ClassDemand:
 		return score + n.urgencyS + demandBonusS
@@ -190,15 +190,18 @@ func (s *Scheduler) upload(n *neighbour) {
 	count := a.Chunks.Len()
 	n.sent += uint64(count)
 	n.waiting = s.now
-	s.up.launch(s.now, n, count)
+	s.up.launch(s.now, n, count, a.Class == wire.ClassRepair || a.Class == wire.ClassExtra)
 	switch a.Class {
 	case wire.ClassDemand, wire.ClassPrefetch:
 		s.stake.earned += count
+		if n.peer.Role == wire.Chatter {
+			s.stake.urgencyS += (n.urgencyS - s.stake.urgencyS) / 16
+		}
 	case wire.ClassRepair:
 		s.repairs.add(s.now, gaugeSpanS, float64(count))
 	case wire.ClassExtra:
 	}
-	if s.rations() {
+	if s.rations() || s.scarce(a.Ref) {
 		s.recordSent(n, a)
 	}
 	s.tellInPassing(n)

@@ -19,6 +19,7 @@ const (
 // stake is a donor's account of one rush, in chunks.
 type stake struct {
 	spent, earned int
+	urgencyS      float64 // typical of the chats served
 }
 
 func (s *Scheduler) hasSpareUplink() bool { return s.since(s.up.blocked) > spareS }

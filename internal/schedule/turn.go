@@ -40,9 +40,8 @@ const (
 	// it first delays the others by little.
 	shortBonusS = 5.0
 	// spareBonusS is the extra urgency of a node with uplink to spare, which
-	// will pass on what it is given. A donor has no other, and claims donorBonusS.
+	// will pass on what it is given. A donor adds that of the chats it serves.
 	spareBonusS = 10.0
-	donorBonusS = 60.0
 )
 
 // turn keeps account of how long the swarm has kept the current chat waiting.
@@ -78,7 +77,7 @@ func (s *Scheduler) urgencyS() (urgencyS float64) {
 	if s.hasSpareUplink() {
 		urgencyS = spareBonusS
 		if s.role == wire.Donor {
-			urgencyS = donorBonusS
+			urgencyS += s.stake.urgencyS
 		}
 	}
 	s.turn.capacity = max(s.turn.capacity, s.down.peak, 1)
@@ -119,17 +118,22 @@ type Stats struct {
 	AwaitedBytes  int64
 	DownBytesPerS int64
 	UpBytesPerS   int64
-	Waits         [Causes]Wait
+	// The capacities are as measured so far.
+	DownCapacityBytesPerS int64
+	UpCapacityBytesPerS   int64
+	Waits                 [Causes]Wait
 }
 
 // Stats returns the current figures.
 func (s *Scheduler) Stats() Stats {
 	stats := Stats{
-		Neighbours:    len(s.neighbours),
-		AwaitedSlices: s.wants.awaited,
-		DownBytesPerS: int64(s.down.rate(s.now) * float64(s.chunkBytes)),
-		UpBytesPerS:   int64(s.up.rate(s.now) * float64(s.chunkBytes)),
-		Waits:         s.turn.waits,
+		Neighbours:            len(s.neighbours),
+		AwaitedSlices:         s.wants.awaited,
+		DownBytesPerS:         int64(s.down.rate(s.now) * float64(s.chunkBytes)),
+		UpBytesPerS:           int64(s.up.rate(s.now) * float64(s.chunkBytes)),
+		DownCapacityBytesPerS: int64(s.down.peak * float64(s.chunkBytes)),
+		UpCapacityBytesPerS:   int64(s.up.peak * float64(s.chunkBytes)),
+		Waits:                 s.turn.waits,
 	}
 	for _, n := range s.neighbours {
 		stats.Sources += min(n.pipeline, 1)

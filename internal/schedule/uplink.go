@@ -31,6 +31,15 @@ const (
 	// and jitterS more, shows that the capacity has fallen.
 	sluggish = 3.0
 	jitterS  = 0.04
+	// While flights outlast the window, a queue stands in the network, and the
+	// capacity sinks towards the rate at hand within about settlingS.
+	settlingS = 1.0
+	// copyingPeak is the most capacity that copying alone can show. Copies may
+	// have gone over a local network, or another one, long ago; believing too
+	// much costs chats their first seconds, and too little is soon put right.
+	copyingPeak = 2 * unknownRate
+	// receiptJitterS is how much receipts may bunch on their way back.
+	receiptJitterS = 0.08
 )
 
 // uplink is one window over all connections, sized by the measured capacity.
@@ -45,16 +54,18 @@ type uplink struct {
 }
 
 func newUplink(role wire.Role) uplink {
+	u := uplink{gauge: gauge{doubtS: receiptJitterS}, patience: peerPatience, rttS: unknownRTTS}
 	if role == wire.Seed {
-		return uplink{patience: seedPatience, rttS: unknownRTTS}
+		u.patience = seedPatience
 	}
-	return uplink{patience: peerPatience, rttS: unknownRTTS}
+	return u
 }
 
 // flight is one batch of chunks that has been sent and not acknowledged.
 type flight struct {
 	at      instant
 	chunks  int
+	copying bool  // rather than for a chat
 	counted bool  // against the window
 	after   int64 // chunks that had landed when it set out
 	among   int   // chunks in flight then, its own included
@@ -97,8 +108,8 @@ func (u *uplink) discount(f *flight) {
 	}
 }
 
-func (u *uplink) launch(now instant, n *neighbour, chunks int) {
-	f := &flight{at: now, chunks: chunks, counted: true, after: u.chunks, among: u.inFlight + chunks}
+func (u *uplink) launch(now instant, n *neighbour, chunks int, copying bool) {
+	f := &flight{at: now, chunks: chunks, copying: copying, counted: true, after: u.chunks, among: u.inFlight + chunks}
 	u.flights, n.flights = append(u.flights, f), append(n.flights, f)
 	u.inFlight += chunks
 	u.rttS += (min(n.rttS, 1) - u.rttS) / 8
@@ -112,21 +123,30 @@ func (u *uplink) land(now instant, n *neighbour, full bool) {
 		n.acked += uint64(f.chunks)
 		n.traffic.add(now, trafficSpanS, float64(f.chunks))
 		u.discount(f)
-		u.add(now, max(n.landed, f.at+instant(n.rttS)), f.chunks)
+		before := u.peak
+		if u.add(now, max(n.landed, f.at+instant(n.rttS)), f.chunks); f.copying && u.peak > max(before, copyingPeak) {
+			u.peak = max(before, copyingPeak)
+			clear(u.laps[:])
+		}
 		n.landed = now
 		if !full { // or the delay may be the receiver's own
-			u.doubt(f, now.since(f.at)-n.rttS)
+			u.doubt(now, f, now.since(f.at)-n.rttS)
 		}
 	}
 }
 
-// doubt measures the capacity afresh if a flight took far longer than it would
-// explain. A false alarm costs little: the window regrows within a second.
-func (u *uplink) doubt(f *flight, tookS float64) {
-	carried := float64(u.chunks - f.after)
-	if tookS > sluggish*max(carried, float64(f.among))/u.peak+jitterS {
+// doubt lowers the capacity if a flight took longer than it would explain: an
+// uplink that is thought faster than it is loses the power to choose whom it
+// serves. A false alarm costs little, as the window regrows within a second.
+func (u *uplink) doubt(now instant, f *flight, tookS float64) {
+	carried, rate := float64(u.chunks-f.after), u.rate(now)
+	_, drainS := u.window()
+	switch {
+	case tookS > sluggish*max(carried, float64(f.among))/u.peak+jitterS:
 		u.peak = carried / tookS
 		clear(u.laps[:])
+	case tookS > drainS && rate < u.peak && now.since(u.blocked) < drainS:
+		u.peak -= (u.peak - rate) * min(1, float64(f.chunks)/rate/settlingS)
 	}
 }
 
