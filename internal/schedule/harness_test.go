@@ -13,10 +13,10 @@ import (
 
 // The bench has one model, of benchSlices slices of benchChunks chunks.
 const (
-	benchModel  manifest.ModelID = 7
-	benchSlices                  = 40
-	benchChunks                  = 20
-	seedID                       = 200
+	benchModel  = manifest.ModelID(7)
+	benchSlices = 40
+	benchChunks = 20
+	seedID      = 200
 )
 
 var whole = manifest.ChunkRange(0, benchChunks)
