@@ -47,6 +47,14 @@ func TestExpertsAreAskedForWhenPickedAndALayerAtATime(t *testing.T) {
 	}
 }
 
+func TestAModelFarLargerThanMemoryLoads(t *testing.T) {
+	t.Parallel()
+	terabyte := llamatest.Model{Arch: llamatest.Qwen3MoE, Hollow: true, Layers: 40, Experts: 256, ExpertWidth: 1 << 16}
+	if err := openWeights(t, terabyte.Write(t)).engine(t, onCPU(t)).Load(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+}
+
 // Without this, equal logits would prove nothing.
 func TestOneWrongByteOfAnExpertChangesTheLogits(t *testing.T) {
 	t.Parallel()

@@ -15,6 +15,14 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/manifest"
 )
 
+const (
+	reserveFlags  = unix.MAP_PRIVATE | unix.MAP_ANON | unix.MAP_NORESERVE
+	hugePageBytes = 2 << 20
+
+	// Each resident slice may split a mapping in three, and Linux allows 65,530.
+	maxResident = 30_000
+)
+
 // An arena has a place for every expert, in address space that is neither backed
 // nor readable. It fills the places that are asked for, and empties the least
 // recently used to stay within its budget.
@@ -27,7 +35,7 @@ type arena struct {
 	budgetBytes int64
 
 	space  []byte
-	starts []int // by slice, and one more for the end; multiples of the page size
+	starts []int // by slice, and one more for the end
 
 	filling     sync.Mutex      // orders concurrent fills; all else is on one goroutine
 	recency     list.List       // of the resident slices, the latest first
@@ -40,23 +48,33 @@ func newArena(layout *manifest.Layout, fetch fetcher, budgetBytes int64) (*arena
 		layout: layout, fetch: fetch, budgetBytes: budgetBytes,
 		starts: make([]int, layout.Len()+1), resident: make([]*list.Element, layout.Len()),
 	}
-	page := os.Getpagesize()
 	for i := layout.Dense(); i < layout.Len(); i++ {
-		a.starts[i+1] = a.starts[i] + (layout.SliceBytes(i)+page-1)/page*page
+		a.starts[i+1] = a.starts[i] + a.stride(i)
 	}
-	var err error
-	// ggml wants slack to align each tensor, although none stays where it puts it.
-	const slackBytes = 1 << 20
-	if a.space, err = unix.Mmap(-1, 0, a.starts[layout.Len()]+slackBytes, unix.PROT_NONE, reserveFlags); err != nil {
+	space, err := unix.Mmap(-1, 0, a.starts[layout.Len()]+hugePageBytes, unix.PROT_NONE, reserveFlags)
+	if err != nil {
 		return nil, fmt.Errorf("reserving address space for the experts: %w", err)
 	}
+	a.space = space[-uintptr(unsafe.Pointer(&space[0]))%hugePageBytes:]
 	return a, nil
 }
 
-const reserveFlags = unix.MAP_PRIVATE | unix.MAP_ANON | unix.MAP_NORESERVE
+// stride returns the distance from a slice's place to the next. Experts that can
+// fill a huge page start on one, which makes computing with them a sixth faster.
+func (a *arena) stride(slice int) int {
+	size := a.layout.SliceBytes(slice)
+	if size < hugePageBytes {
+		return roundUp(size, os.Getpagesize())
+	}
+	return roundUp(size, hugePageBytes)
+}
 
 // place returns a slice's pages.
-func (a *arena) place(slice int) []byte { return a.space[a.starts[slice]:a.starts[slice+1]] }
+func (a *arena) place(slice int) []byte {
+	return a.space[a.starts[slice]:][:roundUp(a.layout.SliceBytes(slice), os.Getpagesize())]
+}
+
+func roundUp(n, unit int) int { return (n + unit - 1) / unit * unit }
 
 // ensure makes distinct slices readable until the next call. They may exceed the
 // budget, since a layer cannot be computed with less.
@@ -73,7 +91,10 @@ func (a *arena) ensure(slices []int) error {
 	if len(missing) == 0 {
 		return nil
 	}
-	for a.filledBytes+missingBytes > a.budgetBytes && a.recency.Len() > len(slices)-len(missing) {
+	crowded := func() bool {
+		return a.filledBytes+missingBytes > a.budgetBytes || a.recency.Len()+len(missing) > maxResident
+	}
+	for crowded() && a.recency.Len() > len(slices)-len(missing) {
 		if err := a.empty(a.recency.Back().Value.(int)); err != nil {
 			return err
 		}
@@ -86,6 +107,7 @@ func (a *arena) fill(slice int, r io.Reader) error {
 	if err := unix.Mprotect(place, unix.PROT_READ|unix.PROT_WRITE); err != nil {
 		return err
 	}
+	preferHugePages(place)
 	prefault(place)
 	if _, err := io.ReadFull(r, place[:a.layout.SliceBytes(slice)]); err != nil {
 		return err

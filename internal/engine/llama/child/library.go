@@ -33,6 +33,7 @@ type library struct {
 	procAddress     func(registry uintptr, name string) uintptr
 	cpuBufferType   func() *bufferType
 	bufferFromPtr   func(unsafe.Pointer, uint64) uintptr
+	isHost          func(buffer uintptr) bool
 	tensorBytes     func(*tensor) int64
 	tensorSet       func(t *tensor, data *byte, offset, size int64)
 	initPoolParams  func(_ *threadPoolParams, threads int32)
@@ -91,6 +92,7 @@ func (l *library) symbols() map[string]any {
 		"ggml_backend_reg_get_proc_address": &l.procAddress,
 		"ggml_backend_cpu_buffer_type":      &l.cpuBufferType,
 		"ggml_backend_cpu_buffer_from_ptr":  &l.bufferFromPtr,
+		"ggml_backend_buffer_is_host":       &l.isHost,
 		"ggml_nbytes":                       &l.tensorBytes,
 		"ggml_backend_tensor_set":           &l.tensorSet,
 		"ggml_threadpool_params_init":       &l.initPoolParams,

@@ -5,6 +5,7 @@ package child
 import (
 	"cmp"
 	"fmt"
+	"os"
 	"slices"
 	"unsafe"
 
@@ -42,13 +43,22 @@ func (m *model) loadPaged(raw []byte, fetch fetcher) error {
 		if layer, ok := gguf.ExpertLayer(t.String()); ok {
 			err = m.gate.adopt(t, layer, extent)
 		} else {
-			err = dense.expect(extent, func(p []byte, offset int64) { m.tensorSet(t, &p[0], offset, int64(len(p))) })
+			err = m.expect(t, dense, extent)
 		}
 		if err != nil {
 			return fmt.Errorf("tensor %v: %w", t, err)
 		}
 	}
 	return dense.deliver()
+}
+
+// expect arranges for a dense tensor to be filled, wherever it lives.
+func (m *model) expect(t *tensor, dense *denseStream, extent manifest.Extent) error {
+	if m.isHost(t.buffer) {
+		before := int(uintptr(t.data)) % os.Getpagesize()
+		preferHugePages(unsafe.Slice((*byte)(unsafe.Add(t.data, -before)), int64(before)+extent.Length))
+	}
+	return dense.expect(extent, func(p []byte, offset int64) { m.tensorSet(t, &p[0], offset, int64(len(p))) })
 }
 
 // declare has llama.cpp build the model from its header, and returns the tensors,
@@ -64,10 +74,14 @@ func (m *model) declare(header *gguf.Header, denseBytes int64) (tensors []*tenso
 	}
 
 	// The experts' buffer is like the CPU's, except that allocating it is free.
+	// It needs a name of its own, which is how llama.cpp tells buffer types apart.
 	space := m.gate.arena.space
 	experts := keep(m.library, *m.cpuBufferType())
-	experts.allocBuffer = purego.NewCallback(func(_, _ uintptr) uintptr {
-		return m.bufferFromPtr(unsafe.Pointer(&space[0]), uint64(len(space)))
+	name := m.cString("Kestrel")
+	experts.getName = purego.NewCallback(func(uintptr) *byte { return name })
+	experts.allocBuffer = purego.NewCallback(func(_ uintptr, size uint64) uintptr {
+		// Any size will do, since no tensor stays where ggml puts it.
+		return m.bufferFromPtr(unsafe.Pointer(&space[0]), max(size, uint64(len(space))))
 	})
 	params, err := m.params(header.Metadata, denseBytes, experts)
 	if err != nil {
@@ -107,9 +121,8 @@ func (g *gate) adopt(t *tensor, layer int, whole manifest.Extent) error {
 	for _, part := range parts[:at] {
 		offset += part.Length
 	}
-	place := g.arena.place(first)
-	t.data = unsafe.Pointer(&place[offset])
-	t.strides[2] = int64(len(place))
+	t.data = unsafe.Pointer(&g.arena.place(first)[offset])
+	t.strides[2] = int64(g.arena.stride(first))
 	t.strides[3] = t.strides[2] * t.dims[2]
 	g.layers[t] = layer
 	return nil

@@ -9,6 +9,8 @@ import (
 
 func widen(*os.File) {}
 
+func preferHugePages([]byte) {}
+
 func prefault([]byte) {}
 
 func memoryLimitBytes() int64 { return math.MaxInt64 }

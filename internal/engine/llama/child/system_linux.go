@@ -14,12 +14,13 @@ import (
 // widen lets a pipe carry weights in fewer steps. Failing to costs only time.
 func widen(pipe *os.File) { _, _ = unix.FcntlInt(pipe.Fd(), unix.F_SETPIPE_SZ, 1<<20) }
 
-// prefault backs memory in one call, with huge pages where it can, instead of
-// one fault for each small page. Failing to costs only time.
-func prefault(pages []byte) {
-	_ = unix.Madvise(pages, unix.MADV_HUGEPAGE)
-	_ = unix.Madvise(pages, unix.MADV_POPULATE_WRITE)
-}
+// preferHugePages applies to memory that has not been touched yet. Failing to
+// costs only time.
+func preferHugePages(pages []byte) { _ = unix.Madvise(pages, unix.MADV_HUGEPAGE) }
+
+// prefault backs memory in one call, instead of a fault for each page. Failing to
+// costs only time.
+func prefault(pages []byte) { _ = unix.Madvise(pages, unix.MADV_POPULATE_WRITE) }
 
 // memoryLimitBytes returns the limit of the container that the process is in.
 func memoryLimitBytes() int64 {

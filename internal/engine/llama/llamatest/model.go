@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/kestrel-commons/kestrel/internal/gguf"
@@ -84,15 +85,22 @@ func (m Model) writeFile(path string, metadata gguf.Metadata, tensors []gguf.Ten
 	out := &sparseWriter{file: f}
 	var buf []byte
 	err = gguf.Write(out, h, func(t gguf.Tensor, w io.Writer) error {
-		if int64(len(buf)) < t.Bytes() {
-			buf = make([]byte, t.Bytes())
-		}
 		_, expert := gguf.ExpertLayer(t.Name)
-		if out.skip = expert && m.Hollow; !out.skip {
-			fill(buf[:t.Bytes()], t, random)
+		out.skip = expert && m.Hollow
+		planes := int64(1)
+		if expert {
+			planes = t.Dims[2]
 		}
-		_, err := w.Write(buf[:t.Bytes()])
-		return err
+		buf = slices.Grow(buf[:0], int(t.Bytes()/planes))[:t.Bytes()/planes]
+		for range planes {
+			if !out.skip {
+				fill(buf, t, random)
+			}
+			if _, err := w.Write(buf); err != nil {
+				return err
+			}
+		}
+		return nil
 	})
 	return cmp.Or(err, f.Truncate(out.offset))
 }
@@ -133,6 +141,7 @@ func Variants() (models []Model) {
 		models = append(models, Model{Arch: arch}, Model{Arch: arch, Quantised: true})
 	}
 	return append(models,
+		Model{Arch: Mixtral, Quantised: true, Parts: 2, Layers: 2, Experts: 4, ExpertWidth: 4352}, // over a huge page each
 		Model{Arch: DeepSeek2, Quantised: true, FusedGateUp: true},
 		Model{Arch: Qwen3MoE, Quantised: true, Parts: 5})
 }
