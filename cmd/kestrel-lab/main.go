@@ -30,6 +30,6 @@ func newRoot() *cobra.Command {
 		SilenceUsage:      true,
 		CompletionOptions: cobra.CompletionOptions{DisableDefaultCmd: true},
 	}
-	root.AddCommand(newRun(), newNode())
+	root.AddCommand(newRun(), newSim(), newNode())
 	return root
 }

@@ -13,7 +13,6 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/lab/plan"
 	"github.com/kestrel-commons/kestrel/internal/lab/report"
 	"github.com/kestrel-commons/kestrel/internal/lab/run"
-	"github.com/kestrel-commons/kestrel/internal/lab/scenario"
 )
 
 func newRun() *cobra.Command {
@@ -27,17 +26,11 @@ func newRun() *cobra.Command {
 		Short: "Run a scenario, and write turns.jsonl, report.json and report.html",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			s, err := scenario.Load(args[0])
+			p, err := planFor(cmd, args[0], seed, fraction)
 			if err != nil {
 				return err
 			}
-			if err := s.Reduce(fraction); err != nil {
-				return err
-			}
-			if !cmd.Flags().Changed("seed") {
-				seed = s.Seed
-			}
-			return runPlan(cmd, plan.New(s, seed), opts)
+			return runPlan(cmd, p, opts)
 		},
 	}
 	flags := cmd.Flags()

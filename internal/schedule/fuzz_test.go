@@ -48,7 +48,7 @@ func (m mischief) amount() int64 { return []int64{0, 1, 1e4, math.MaxInt64}[m.rn
 
 func (m mischief) ref() manifest.Ref {
 	if m.rng.IntN(20) == 0 {
-		return manifest.Ref{Model: benchModel + manifest.ModelID(m.rng.IntN(2)), Index: m.rng.Uint32()}
+		return manifest.Ref{Model: manifest.ModelID(benchModel + m.rng.IntN(2)), Index: m.rng.Uint32()}
 	}
 	return ref(m.rng.IntN(benchSlices))
 }

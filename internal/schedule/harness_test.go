@@ -13,11 +13,12 @@ import (
 
 // The bench has one model, of benchSlices slices of benchChunks chunks.
 const (
-	benchModel  = manifest.ModelID(7)
+	benchModel  = 7
 	benchSlices = 40
 	benchChunks = 20
-	seedID      = 200
 )
+
+const seedID = 200
 
 var whole = manifest.ChunkRange(0, benchChunks)
 

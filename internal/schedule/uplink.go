@@ -34,8 +34,8 @@ const (
 	// While flights outlast the window, a queue stands in the network, and the
 	// capacity sinks towards the rate at hand within about settlingS.
 	settlingS = 1.0
-	// copyingPeak is the most capacity that copying alone can show. Copies may
-	// have gone over a local network, or another one, long ago; believing too
+	// copyingPeak is the most capacity that chats count on for copying alone.
+	// Copies may have gone over a local network, or another one; believing too
 	// much costs chats their first seconds, and too little is soon put right.
 	copyingPeak = 2 * unknownRate
 	// receiptJitterS is how much receipts may bunch on their way back.
@@ -46,6 +46,7 @@ const (
 // Judging by delay instead would blame this link for its receivers' queues.
 type uplink struct {
 	gauge
+	proven   float64 // the capacity when a chat was last served
 	patience float64
 	rttS     float64   // typical of the receivers
 	flights  []*flight // oldest first; all that count are here
@@ -76,6 +77,9 @@ type flight struct {
 func batchFor(uplink float64) int { return int(min(1+uplink*batchS, mostBatch)) }
 
 func (u *uplink) batch() int { return batchFor(u.peak) }
+
+// forChats returns the capacity that chats can count on.
+func (u *uplink) forChats() float64 { return min(u.peak, max(u.proven, copyingPeak)) }
 
 // window returns the chunks that may be in flight, and how long they would take.
 func (u *uplink) window() (chunks, seconds float64) {
@@ -109,6 +113,10 @@ func (u *uplink) discount(f *flight) {
 }
 
 func (u *uplink) launch(now instant, n *neighbour, chunks int, copying bool) {
+	if !copying && u.peak > u.forChats() {
+		u.peak = u.forChats()
+		clear(u.laps[:])
+	}
 	f := &flight{at: now, chunks: chunks, copying: copying, counted: true, after: u.chunks, among: u.inFlight + chunks}
 	u.flights, n.flights = append(u.flights, f), append(n.flights, f)
 	u.inFlight += chunks
@@ -123,14 +131,13 @@ func (u *uplink) land(now instant, n *neighbour, full bool) {
 		n.acked += uint64(f.chunks)
 		n.traffic.add(now, trafficSpanS, float64(f.chunks))
 		u.discount(f)
-		before := u.peak
-		if u.add(now, max(n.landed, f.at+instant(n.rttS)), f.chunks); f.copying && u.peak > max(before, copyingPeak) {
-			u.peak = max(before, copyingPeak)
-			clear(u.laps[:])
-		}
+		u.add(now, max(n.landed, f.at+instant(n.rttS)), f.chunks)
 		n.landed = now
 		if !full { // or the delay may be the receiver's own
 			u.doubt(now, f, now.since(f.at)-n.rttS)
+		}
+		if !f.copying {
+			u.proven = u.peak
 		}
 	}
 }
@@ -160,5 +167,5 @@ func (u *uplink) forget(n *neighbour) {
 // Load returns the capacity of the uplink as measured so far, and the share of
 // it that is in use.
 func (s *Scheduler) Load() (upBytesPerS int64, load float64) {
-	return int64(s.up.peak * float64(s.chunkBytes)), s.up.load(s.now)
+	return int64(s.up.forChats() * float64(s.chunkBytes)), s.up.load(s.now)
 }

@@ -12,7 +12,6 @@ import (
 	"slices"
 
 	"github.com/kestrel-commons/kestrel/internal/catalog"
-	"github.com/kestrel-commons/kestrel/internal/engine/synth"
 	"github.com/kestrel-commons/kestrel/internal/lab/scenario"
 	"github.com/kestrel-commons/kestrel/internal/lab/workload"
 	"github.com/kestrel-commons/kestrel/internal/manifest"
@@ -41,17 +40,11 @@ func (s *site) folderDir() string { return filepath.Join(s.dir, "operator") }
 
 // generate writes the plan's models, which is all that the reference needs.
 func (s *swarm) generate(dir string) (*site, error) {
-	site := &site{dir: dir}
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return nil, err
 	}
-	for i, m := range s.plan.Scenario.Models {
-		site.files = append(site.files, filepath.Join(dir, fmt.Sprintf("model-%d.gguf", i)))
-		if err := synth.Generate(site.files[i], workload.Spec(s.plan, i)); err != nil {
-			return nil, fmt.Errorf("model %q: %w", m.Name, err)
-		}
-	}
-	return site, nil
+	files, err := workload.Generate(s.plan, dir)
+	return &site{dir: dir, files: files}, err
 }
 
 // found sets up the swarm's catalogue at shared, slices all the models, and

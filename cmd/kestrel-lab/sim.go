@@ -1,0 +1,93 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kestrel-commons/kestrel/internal/lab/fluid"
+	"github.com/kestrel-commons/kestrel/internal/lab/plan"
+	"github.com/kestrel-commons/kestrel/internal/lab/report"
+	"github.com/kestrel-commons/kestrel/internal/lab/scenario"
+	"github.com/kestrel-commons/kestrel/internal/lab/sim"
+	"github.com/kestrel-commons/kestrel/internal/lab/workload"
+)
+
+func newSim() *cobra.Command {
+	var (
+		seed     int64
+		fraction float64
+		chunkKiB uint16
+	)
+	cmd := &cobra.Command{
+		Use:   "sim FILE",
+		Short: "Sketch a scenario in virtual time, on one core: the real policy, but no sockets, disks or faults",
+		Args:  cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			p, err := planFor(cmd, args[0], seed, fraction)
+			if err != nil {
+				return err
+			}
+			dir, err := os.MkdirTemp("", "kestrel-sim")
+			if err != nil {
+				return err
+			}
+			defer os.RemoveAll(dir)
+			needs, err := workload.Needs(cmd.Context(), p, dir)
+			if err != nil {
+				return err
+			}
+			chunkBytes := int(max(chunkKiB, 128)) << 10
+			printSketch(cmd.OutOrStdout(), p, needs, sim.Run(p, needs, chunkBytes))
+			return nil
+		},
+	}
+	flags := cmd.Flags()
+	flags.Int64Var(&seed, "seed", 0, "replaces the scenario's seed")
+	flags.Float64Var(&fraction, "fraction", 1, "keep this share of each group of donors and chatters")
+	flags.Uint16Var(&chunkKiB, "chunk-kib", 256, "the size of a chunk, at least 128")
+	return cmd
+}
+
+// planFor draws a plan for a scenario file, as the --seed and --fraction flags say.
+func planFor(cmd *cobra.Command, path string, seed int64, fraction float64) (*plan.Plan, error) {
+	s, err := scenario.Load(path)
+	if err != nil {
+		return nil, err
+	}
+	if err := s.Reduce(fraction); err != nil {
+		return nil, err
+	}
+	if !cmd.Flags().Changed("seed") {
+		seed = s.Seed
+	}
+	return plan.New(s, seed), nil
+}
+
+func printSketch(w io.Writer, p *plan.Plan, needs [][]plan.Need, r sim.Result) {
+	var excess, ideal, lone []report.Seconds
+	var neededMB float64
+	for id, idealStalls := range fluid.Stalls(p, needs) {
+		for turn, need := range needs[id] {
+			m := p.Scenario.Model(p.Nodes[id].Chat.Model)
+			floorS := need.FloorS(m, p.Nodes[id].Link)
+			excess = append(excess, report.Seconds(r.StallsS[id][turn]-floorS))
+			ideal = append(ideal, report.Seconds(idealStalls[turn]-floorS))
+			neededMB += need.MB(m)
+		}
+	}
+	for _, s := range r.LoneMissesS {
+		lone = append(lone, report.Seconds(s))
+	}
+	row := func(name string, sample []report.Seconds) {
+		s := report.SpreadOf(sample)
+		fmt.Fprintf(w, "%-12s p50 %7.2f   p99 %7.2f   max %7.2f\n", name, float64(s.P50), float64(s.P99), float64(s.Max))
+	}
+	row("excess", excess)
+	row("ideal excess", ideal)
+	row("lone miss", lone)
+	fmt.Fprintf(w, "overfetch %.3f, seed share %.4f, %.2f writes a megabyte, %d dials\n", float64(r.ReceivedBytes)/1e6/neededMB,
+		float64(r.SeedBytes)/float64(r.ReceivedBytes), float64(r.Writes)/neededMB, r.Dials)
+}

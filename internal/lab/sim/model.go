@@ -1,0 +1,56 @@
+package sim
+
+import (
+	"encoding/binary"
+
+	"github.com/kestrel-commons/kestrel/internal/lab/plan"
+	"github.com/kestrel-commons/kestrel/internal/lab/scenario"
+	"github.com/kestrel-commons/kestrel/internal/manifest"
+)
+
+// model is a manifest without weights, at real size. It is an index.Layout.
+type model struct {
+	id         manifest.ModelID
+	spec       *scenario.Model
+	dense      int
+	chunkBytes int
+}
+
+func newModel(id manifest.ModelID, spec *scenario.Model, chunkBytes int) *model {
+	return &model{id, spec, len(plan.DenseMiss(spec).Slices), chunkBytes}
+}
+
+func (m *model) ID() manifest.ModelID { return m.id }
+func (m *model) Len() int             { return m.dense + m.spec.Layers*m.spec.Experts }
+func (m *model) Layers() int          { return m.spec.Layers }
+
+func (m *model) Layer(i int) int {
+	if i < m.dense {
+		return plan.DenseLayer
+	}
+	return (i - m.dense) / m.spec.Experts
+}
+
+func (m *model) Slice(i int) manifest.Slice {
+	s := manifest.Slice{Bytes: int(1e6 * plan.SliceMB(m.spec, m.Layer(i), i)), ChunkBytes: m.chunkBytes}
+	binary.BigEndian.PutUint64(s.Hash[:], uint64(m.id)<<32|uint64(i))
+	return s
+}
+
+// indexes returns the slices of a miss.
+func (m *model) indexes(miss plan.Miss) (indexes []uint32) {
+	for _, i := range miss.Slices {
+		if miss.Layer != plan.DenseLayer {
+			i += m.dense + miss.Layer*m.spec.Experts
+		}
+		indexes = append(indexes, uint32(i))
+	}
+	return indexes
+}
+
+func (m *model) all() (indexes []uint32) {
+	for i := range m.Len() {
+		indexes = append(indexes, uint32(i))
+	}
+	return indexes
+}
