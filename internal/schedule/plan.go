@@ -75,6 +75,10 @@ func (s *Scheduler) setDeadlines() {
 	s.plan.workS = s.down.takesS(all - s.down.pipeline)
 	s.plan.bulk = len(s.wants.order) >= bulkWants && s.down.takesS(all) > bulkS
 
+	late := s.plan.bulk && s.latenessS() > lateS && !s.down.full(s.now)
+	if late {
+		s.dialSeeds(false)
+	}
 	for _, w := range s.wants.order {
 		ahead += w.missing().Len()
 		if w.claimed() {
@@ -82,7 +86,7 @@ func (s *Scheduler) setDeadlines() {
 			continue
 		}
 		w.dueS = s.down.takesS(max(ahead, all/2)) + slackS
-		w.search.useSeed = w.copies() < scarceCopies && s.now >= s.plan.seedRests
+		w.search.useSeed = (late || w.copies() < scarceCopies) && s.now >= s.plan.seedRests
 	}
 }
 

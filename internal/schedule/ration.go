@@ -79,6 +79,9 @@ func (s *Scheduler) rationScore(n *neighbour, a wire.Ask) float64 {
 	case wire.ClassDemand:
 		score += demandBonusS + seedUrgency*n.urgencyS + pioneerS*doublings(n.served.rate(s.now, gaugeSpanS))
 	case wire.ClassPrefetch:
+		if times == rareHolders { // it is common by now
+			score = seedUrgency*n.urgencyS + score - 2*extraS
+		}
 	case wire.ClassRepair:
 		if !s.repairsBelow(seedRepairShare) {
 			score -= backgroundS

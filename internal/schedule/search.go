@@ -36,6 +36,9 @@ const (
 	seedBelow   = 0.8
 	// It may also when, after unprovenS, only strangers say that they have it.
 	unprovenS = 0.5
+	// A chat that is lateS behind may prefetch anything from it. The seed serves
+	// that only with uplink that it has no other use for.
+	lateS = 8.0
 	// A likely slice may be prefetched from it while fewer than scarceCopies
 	// neighbours have it, and not for seedRestS after a refusal.
 	scarceCopies = 3
@@ -72,9 +75,7 @@ func (s *Scheduler) seek() {
 		stalled, inNeed := s.stalled(w), s.inNeed(w)
 		short := h.holders < enoughHolders && h.supply < s.supplyWanted(w) || h.proven == 0 && s.idleS(w) > unprovenS
 		if h.useSeed = s.SeedOnly || (s.now >= h.seedAgain && (stalled || (short && s.seedJustified(w)))); h.useSeed {
-			for _, seed := range s.seeds {
-				s.dial(seed, inNeed && h.looking == 0 && s.now >= h.retry)
-			}
+			s.dialSeeds(inNeed && h.looking == 0 && s.now >= h.retry)
 		}
 		if !short && !stalled {
 			continue
@@ -126,6 +127,12 @@ func (s *Scheduler) seedJustified(w *want) bool {
 		return h.copies == 0
 	default:
 		return h.copies < rareHolders || (!w.likely && !s.plan.bulk && h.supply < seedBelow*s.down.capacity())
+	}
+}
+
+func (s *Scheduler) dialSeeds(inNeed bool) {
+	for _, seed := range s.seeds {
+		s.dial(seed, inNeed)
 	}
 }
 

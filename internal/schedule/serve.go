@@ -21,6 +21,8 @@ const (
 	aging = 3.0
 	// repairShare of the uplink is reserved for slices with too few copies.
 	repairShare = 0.25
+	// aboveAll is more than any chat can score.
+	aboveAll = 1e6
 )
 
 const (
@@ -162,7 +164,7 @@ func (s *Scheduler) score(n *neighbour) float64 {
 		return score + n.urgencyS
 	case wire.ClassRepair:
 		if s.repairsBelow(repairShare) {
-			return score + maxUrgencyS
+			return score + aboveAll
 		}
 		return score
 	default:

@@ -71,8 +71,7 @@ func (t *turn) got(chunks, chunkBytes int, waiting bool) {
 	}
 }
 
-// urgencyS returns the wait so far beyond what the downlink itself has cost,
-// with the bonuses that this node may claim.
+// urgencyS returns what this node claims of its sources.
 func (s *Scheduler) urgencyS() (urgencyS float64) {
 	if s.hasSpareUplink() {
 		urgencyS = spareBonusS
@@ -80,15 +79,20 @@ func (s *Scheduler) urgencyS() (urgencyS float64) {
 			urgencyS += s.stake.urgencyS
 		}
 	}
-	s.turn.capacity = max(s.turn.capacity, s.down.peak, 1)
-	if s.wants.awaited == 0 {
-		return urgencyS
-	}
-	if !s.plan.bulk {
+	if s.wants.awaited > 0 && !s.plan.bulk {
 		urgencyS += shortBonusS
 	}
+	return urgencyS + s.latenessS()
+}
+
+// latenessS returns a chat's wait so far beyond what the downlink has cost.
+func (s *Scheduler) latenessS() float64 {
+	s.turn.capacity = max(s.turn.capacity, s.down.peak, 1)
+	if s.wants.awaited == 0 {
+		return 0
+	}
 	capacity := s.turn.capacity * (1 + optimism*max(0, 1-s.turn.fullS/provenS))
-	return urgencyS + max(0, s.turn.waitedS-float64(s.turn.chunks)/capacity)
+	return max(0, s.turn.waitedS-float64(s.turn.chunks)/capacity)
 }
 
 // cause judges by the most urgent want.

@@ -119,9 +119,6 @@ func NewReader(r io.Reader) *Reader {
 	return &Reader{FieldLimit: MaxFieldBytes, r: bufio.NewReaderSize(r, 1024)}
 }
 
-// Buffered reports whether a further frame has begun to arrive.
-func (r *Reader) Buffered() bool { return r.r.Buffered() > 0 }
-
 // Read returns the next message of a kind that this version knows. The message
 // owns its memory, apart from what Weights supplied.
 func (r *Reader) Read() (Message, error) {
