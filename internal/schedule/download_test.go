@@ -73,14 +73,30 @@ func TestALiarIsTheLastResort(t *testing.T) {
 	b := newBench(t, wire.Chatter)
 	b.connect(1)
 	b.Cheated(id(1))
-	if b.connect(1); b.connected[id(1)] {
-		t.Error("the liar was let back in")
+	if b.connected[id(1)] {
+		t.Error("the liar is still connected")
 	}
 	if b.want(0, holder(1)); len(b.dials) > 0 {
 		t.Error("the liar was dialled at once")
 	}
 	if b.wait(2 * stalledS * time.Second); !slices.Contains(b.dials, id(1)) {
 		t.Error("the only holder was never tried")
+	}
+}
+
+func TestALiarThatComesBackIsServedButNotAsked(t *testing.T) {
+	b := newBench(t, wire.Chatter)
+	b.has[ref(9)] = true
+	b.connect(1)
+	b.Cheated(id(1))
+	b.connect(1)
+	b.want(0, holder(1))
+	b.say(1, &wire.Have{Model: benchModel, Whole: []uint32{0}})
+	if b.wait(time.Second); !b.asked(1, 0).Empty() {
+		t.Error("the liar was asked for chunks")
+	}
+	if b.say(1, request(9, wire.ClassDemand, 0)); len(b.uploads) == 0 {
+		t.Error("the liar's own chat was not served")
 	}
 }
 

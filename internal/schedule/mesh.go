@@ -17,7 +17,7 @@ const (
 	meshGrowth    = 8
 	meshMost      = 32
 	discoverS     = 2.0
-	rewireS       = 8.0
+	rewireS       = 24.0
 )
 
 // tendMesh follows the neighbours, and looks for more, for each model that much

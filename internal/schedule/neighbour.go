@@ -64,6 +64,7 @@ func (s *Scheduler) dial(p wire.Peer, inNeed bool) bool {
 		return false
 	}
 	s.dialling[p.ID] = true
+	s.dials.add(s.now, dialSpanS, 1)
 	s.Effects.Dial(p, inNeed)
 	return true
 }
@@ -91,7 +92,7 @@ func (s *Scheduler) DialFailed(id wire.PeerID) {
 func (s *Scheduler) Connected(id wire.PeerID) bool {
 	wanted := s.dialling[id]
 	delete(s.dialling, id)
-	if (!wanted && s.shunned[id] > s.after(uselessS)) || !s.makeRoom(wanted) {
+	if !s.makeRoom(wanted) {
 		return false
 	}
 	n := &neighbour{
@@ -166,7 +167,8 @@ func (s *Scheduler) Disconnected(id wire.PeerID) {
 }
 
 // Cheated reports that a neighbour sent what no honest peer would. Only this
-// node's own experience ever leads here, never another's word.
+// node's own experience ever leads here, never another's word. It is asked for
+// nothing more, but may come back and be served: bad memory is no crime.
 func (s *Scheduler) Cheated(id wire.PeerID) {
 	if n := s.byID[id]; n != nil {
 		s.hangUp(n)

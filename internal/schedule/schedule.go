@@ -80,7 +80,7 @@ type Config struct {
 // while a chat hangs on a few sources.
 const (
 	quickBeatS = 0.1
-	beatS      = 0.2
+	beatS      = 0.3
 	idleBeatS  = 5.0
 )
 
@@ -98,6 +98,7 @@ type Scheduler struct {
 	neighbours []*neighbour
 	byID       map[wire.PeerID]*neighbour
 	dialling   map[wire.PeerID]bool
+	dials      meter                   // begun
 	shunned    map[wire.PeerID]instant // not to be dialled until then, save in need
 	seeds      []wire.Peer             // as last heard of
 

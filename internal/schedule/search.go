@@ -24,6 +24,12 @@ const (
 	lastRetryS  = 8.0
 	// maxDials bounds the dials in progress, for the sake of home routers.
 	maxDials = 32
+	// A connection costs as much processor time as ten batches. In bulk, a want
+	// with fewHolders gets more only while dials over the last dialSpanS have
+	// stayed under bulkDialsPerS.
+	fewHolders    = 2
+	bulkDialsPerS = 0.3
+	dialSpanS     = 20.0
 )
 
 // The seed's uplink is the only way in for a new model, so it is spared whenever
@@ -80,7 +86,9 @@ func (s *Scheduler) seek() {
 		if !short && !stalled {
 			continue
 		}
-		s.dialLeads(w, inNeed)
+		if inNeed || !s.plan.bulk || h.holders < fewHolders || s.dials.rate(s.now, dialSpanS) < bulkDialsPerS {
+			s.dialLeads(w, inNeed)
+		}
 		if h.looking == 0 && s.now >= h.retry {
 			h.looking = s.now
 			lookups[w.class] = append(lookups[w.class], w.ref)

@@ -24,7 +24,7 @@ const (
 	// receiver, and stops counting so as not to idle this link. At 1 a queue in
 	// the network would never drain. A seed gives up a little throughput for a
 	// shorter queue, since the order in which it serves matters more.
-	peerPatience = 1.25
+	peerPatience = 1.5
 	seedPatience = 1.6
 
 	// A flight that takes sluggish times as long as the capacity would explain,
