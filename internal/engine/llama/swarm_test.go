@@ -59,7 +59,7 @@ func TestLogitsEqualTheWholeFilesOnAGPU(t *testing.T) {
 	device, err := llama.Probe(t.Context(), cfg)
 	if err != nil {
 		t.Setenv("GGML_VK_VISIBLE_DEVICES", "0")
-		// It takes many seconds to compile each model's shaders, and deepseek2's minutes.
+		// Each model takes many seconds there, and plain llama.cpp stalls on deepseek2.
 		variants = []llamatest.Model{{Arch: llamatest.Qwen3MoE, Quantised: true}, {Arch: llamatest.GPTOSS}}
 		device, err = llama.Probe(t.Context(), cfg)
 	}

@@ -60,7 +60,7 @@ func newArena(layout *manifest.Layout, fetch fetcher, budgetBytes int64) (*arena
 }
 
 // stride returns the distance from a slice's place to the next. Experts that can
-// fill a huge page start on one, which makes computing with them a sixth faster.
+// fill a huge page start on one, which makes computing with them a seventh faster.
 func (a *arena) stride(slice int) int {
 	size := a.layout.SliceBytes(slice)
 	if size < hugePageBytes {
