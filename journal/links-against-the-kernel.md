@@ -27,6 +27,13 @@ Stall in seconds, seed 8, one run each, side by side on a 32-core virtual machin
 | | emulated, scale 1000 | 46.2 | 142.1 | 92.9 | 66 ms: void |
 | | libtorrent, kernel | 47.4 | 250.3 | 214.8 | 7 ms |
 | | seed-only, kernel | no turn had ended at 480 s | | | 23 ms |
+| b4ec583, beside a run of `cold-tail` | kernel | 75.5 | 180.4 | 136.1 | 31 ms |
+| | emulated | 60.9 | 138.0 | 91.7 | 102 ms: void |
+| | emulated, scale 1000 | 38.9 | 130.4 | 78.1 | 28 ms |
+
+**The bar is missed.** In the last set the kernel's p50 and p99 are 24% and 31% above the emulation's, and 94% and 38% above those at
+scale 1000. Its first turns take about half as long again, as they did in the first set. The two scales agree on p99 within 6% in both
+sets. No set had the machine to itself, and the cause of the gap is only partly known.
 
 The second set ran while the machine was short of memory, with the rivals' disks in it. Downloading the whole model first would take
 70 s on the median link and 210 s on the slowest, if the source could fill them; the one seed would need half an hour for all 16 chatters.
@@ -49,7 +56,8 @@ These used `true-size` cut to 3 layers, 20 MB of dense weights, donors of 0.2 to
 A lone chatter that fetches 200 MB from a 200 Mbit/s seed, which must take 8.0 s, stalled 8.8 s on emulated links and 9.6 s on the
 kernel's. Half of that difference is packet headers.
 
-The emulation's physics was left as scenarios define it. [docs/links.md](../docs/links.md) lists what it leaves out.
+The emulation was not mended: we found no one effect that explains the gap, and its physics is what scenarios define. The next thing to
+try is kernel links with a queue for each connection, which would show how much is due to requests waiting behind uploads. [docs/links.md](../docs/links.md) lists what it leaves out.
 
 ## Setting libtorrent up well
 
