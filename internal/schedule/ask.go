@@ -139,7 +139,7 @@ func (s *Scheduler) Arrived(from wire.PeerID, ref manifest.Ref, chunks manifest.
 			s.settle(n, w, chunks)
 		}
 		n.received += uint64(count)
-		n.traffic.add(s.now, trafficSpanS, float64(count))
+		n.carried(s.now, count, w == nil || copying(w.class))
 		n.heard, n.delivered, n.unacked, n.letDowns, n.doubted = s.now, s.now, true, 0, false
 		s.touch(n)
 	}

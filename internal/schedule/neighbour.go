@@ -14,6 +14,7 @@ const (
 	seedNeighbours      = 8000
 	// trafficSpanS is how long a neighbour is valued for what it sent or took.
 	trafficSpanS = 30.0
+	copyingWorth = 0.001
 	// graceS is how long a new neighbour has to prove useful.
 	graceS = 3.0
 	// A neighbour that is silent for this long is pinged, and dropped if it
@@ -52,6 +53,16 @@ type neighbour struct {
 
 	source
 	requester
+}
+
+// carried values a neighbour for chunks that went either way. Copying is in no
+// hurry and can dial again, so it hardly counts against a chat's warm connection.
+func (n *neighbour) carried(now instant, chunks int, copying bool) {
+	worth := float64(chunks)
+	if copying {
+		worth *= copyingWorth
+	}
+	n.traffic.add(now, trafficSpanS, worth)
 }
 
 // dial starts to connect to a peer if it may, and reports whether it did. In

@@ -192,7 +192,7 @@ func (s *Scheduler) upload(n *neighbour) {
 	count := a.Chunks.Len()
 	n.sent += uint64(count)
 	n.waiting = s.now
-	s.up.launch(s.now, n, count, a.Class == wire.ClassRepair || a.Class == wire.ClassExtra)
+	s.up.launch(s.now, n, count, copying(a.Class))
 	switch a.Class {
 	case wire.ClassDemand, wire.ClassPrefetch:
 		s.stake.earned += count

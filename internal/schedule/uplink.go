@@ -30,13 +30,14 @@ const (
 	// A flight that takes sluggish times as long as the capacity would explain,
 	// and jitterS more, shows that the capacity has fallen.
 	sluggish = 3.0
-	jitterS  = 0.04
+	jitterS  = 0.5
 	// While flights outlast the window, a queue stands in the network, and the
 	// capacity sinks towards the rate at hand within about settlingS.
 	settlingS = 1.0
-	// copyingPeak is the most capacity that chats count on for copying alone.
-	// Copies may have gone over a local network, or another one; believing too
-	// much costs chats their first seconds, and too little is soon put right.
+	// When no chat has been served for afreshS, the capacity is that of copying,
+	// perhaps over another network. Believing too much costs chats their first
+	// seconds, so they are promised at most copyingPeak, and measure it afresh.
+	afreshS     = 600.0
 	copyingPeak = 2 * unknownRate
 	// receiptJitterS is how much receipts may bunch on their way back.
 	receiptJitterS = 0.08
@@ -46,7 +47,8 @@ const (
 // Judging by delay instead would blame this link for its receivers' queues.
 type uplink struct {
 	gauge
-	proven   float64 // the capacity when a chat was last served
+	chatted  instant // when a chat was last served
+	trial    float64 // what is left of firstWindow
 	patience float64
 	rttS     float64   // typical of the receivers
 	flights  []*flight // oldest first; all that count are here
@@ -55,7 +57,7 @@ type uplink struct {
 }
 
 func newUplink(role wire.Role) uplink {
-	u := uplink{gauge: gauge{doubtS: receiptJitterS}, patience: peerPatience, rttS: unknownRTTS}
+	u := uplink{gauge: gauge{doubtS: receiptJitterS}, trial: firstWindow, patience: peerPatience, rttS: unknownRTTS}
 	if role == wire.Seed {
 		u.patience = seedPatience
 	}
@@ -79,12 +81,17 @@ func batchFor(uplink float64) int { return int(min(1+uplink*batchS, mostBatch)) 
 func (u *uplink) batch() int { return batchFor(u.peak) }
 
 // forChats returns the capacity that chats can count on.
-func (u *uplink) forChats() float64 { return min(u.peak, max(u.proven, copyingPeak)) }
+func (u *uplink) forChats(now instant) float64 {
+	if now.since(u.chatted) > afreshS {
+		return min(u.peak, copyingPeak)
+	}
+	return u.peak
+}
 
 // window returns the chunks that may be in flight, and how long they would take.
 func (u *uplink) window() (chunks, seconds float64) {
 	seconds = windowTrips*u.rttS + windowS
-	chunks = max(u.peak*seconds, float64(u.batch())*leastBatches, firstWindow-float64(u.chunks)/4)
+	chunks = max(u.peak*seconds, float64(u.batch())*leastBatches, u.trial)
 	if u.peak > 0 {
 		seconds = max(seconds, (chunks+float64(u.batch())/2)/u.peak)
 	}
@@ -113,9 +120,12 @@ func (u *uplink) discount(f *flight) {
 }
 
 func (u *uplink) launch(now instant, n *neighbour, chunks int, copying bool) {
-	if !copying && u.peak > u.forChats() {
-		u.peak = u.forChats()
-		clear(u.laps[:])
+	if !copying {
+		if now.since(u.chatted) > afreshS {
+			u.peak, u.trial = 0, firstWindow
+			clear(u.laps[:])
+		}
+		u.chatted = now
 	}
 	f := &flight{at: now, chunks: chunks, copying: copying, counted: true, after: u.chunks, among: u.inFlight + chunks}
 	u.flights, n.flights = append(u.flights, f), append(n.flights, f)
@@ -129,16 +139,14 @@ func (u *uplink) land(now instant, n *neighbour, full bool) {
 		f := n.flights[0]
 		n.flights = slices.Delete(n.flights, 0, 1)
 		n.acked += uint64(f.chunks)
-		n.traffic.add(now, trafficSpanS, float64(f.chunks))
+		n.carried(now, f.chunks, f.copying)
 		u.discount(f)
 		u.add(now, max(n.landed, f.at+instant(n.rttS)), f.chunks)
 		n.landed = now
 		if !full { // or the delay may be the receiver's own
 			u.doubt(now, f, now.since(f.at)-n.rttS)
 		}
-		if !f.copying {
-			u.proven = u.peak
-		}
+		u.trial = max(0, u.trial-float64(f.chunks)/4)
 	}
 }
 
@@ -167,5 +175,5 @@ func (u *uplink) forget(n *neighbour) {
 // Load returns the capacity of the uplink as measured so far, and the share of
 // it that is in use.
 func (s *Scheduler) Load() (upBytesPerS int64, load float64) {
-	return int64(s.up.forChats() * float64(s.chunkBytes)), s.up.load(s.now)
+	return int64(s.up.forChats(s.now) * float64(s.chunkBytes)), s.up.load(s.now)
 }

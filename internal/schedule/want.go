@@ -243,3 +243,5 @@ func without[T comparable](list []T, item T) []T {
 	}
 	return list
 }
+
+func copying(class wire.Class) bool { return class == wire.ClassRepair || class == wire.ClassExtra }
