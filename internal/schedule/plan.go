@@ -43,9 +43,7 @@ func (s *Scheduler) replan() {
 	s.plan.at = s.now
 	s.sortWants()
 	s.down.age(s.now, s.neighbours)
-	if !trackerTrees {
-		s.tendMesh()
-	}
+	s.tendMesh()
 	if len(s.wants.order) > 0 {
 		s.setDeadlines()
 		s.seek()
@@ -81,13 +79,9 @@ func (s *Scheduler) setDeadlines() {
 	if late {
 		s.dialSeeds(false)
 	}
-	guided := 0
 	for _, w := range s.wants.order {
 		ahead += w.missing().Len()
-		if w.guided = trackerTrees && !w.claimed() && guided < mostGuided && s.affords(w); w.guided {
-			guided++
-		}
-		if w.claimed() || w.guided {
+		if w.claimed() {
 			w.dueS = max(s.down.takesS(ahead), s.survey(w)) + slackS
 			continue
 		}
@@ -142,11 +136,3 @@ func (n *neighbour) offer(w *want) (chunks manifest.ChunkSet) {
 		return v.part(w.ref.Index)
 	}
 }
-
-// With trackerTrees nobody follows anybody. A tracker names the sources of every
-// slice, the next mostGuided likely ones included: those that have it, and those
-// that asked just before, which makes a short-lived tree.
-const (
-	trackerTrees = true
-	mostGuided   = 6
-)

@@ -73,7 +73,7 @@ type search struct {
 func (s *Scheduler) seek() {
 	var lookups [unclassed][]manifest.Ref
 	for _, w := range s.wants.order {
-		if !w.claimed() && !w.guided {
+		if !w.claimed() {
 			continue
 		}
 		h := &w.search
@@ -121,9 +121,6 @@ func (s *Scheduler) inNeed(w *want) bool { return s.stalled(w) && w.search.suppl
 func (s *Scheduler) supplyWanted(w *want) float64 {
 	if w.class == wire.ClassDemand {
 		return 1.5 * max(s.down.capacity(), firstCapacity)
-	}
-	if w.guided {
-		return s.down.capacity() / 2
 	}
 	return unknownRate / float64(w.class)
 }

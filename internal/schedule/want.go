@@ -22,7 +22,6 @@ type want struct {
 	class  wire.Class               // the most urgent of those
 	rank   int                      // order within the class
 
-	guided  bool    // likely, and looked up all the same
 	opened  bool    // its chunk hashes are here
 	gained  instant // when have last grew
 	retried bool    // chunks were lost to a bad or vanished source
