@@ -37,7 +37,8 @@ func (p *Pager) Turn() (end func()) {
 func (p *Pager) startPrefetch() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.turns == 0 || p.stopPoll != nil {
+	const demandOnly = true
+	if demandOnly || p.turns == 0 || p.stopPoll != nil {
 		return
 	}
 	ctx, cancel := context.WithCancel(context.Background())
