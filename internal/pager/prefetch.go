@@ -37,8 +37,7 @@ func (p *Pager) Turn() (end func()) {
 func (p *Pager) startPrefetch() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	const demandOnly = true
-	if demandOnly || p.turns == 0 || p.stopPoll != nil {
+	if p.turns == 0 || p.stopPoll != nil {
 		return
 	}
 	ctx, cancel := context.WithCancel(context.Background())
