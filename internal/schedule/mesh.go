@@ -12,10 +12,10 @@ const (
 	// A chatter's mesh starts at meshSize neighbours, and a donor's at
 	// donorMeshSize. Until the downlink is full, a chatter adds meshGrowth more
 	// every discoverS, and every rewireS once it has meshMost.
-	meshSize      = 12
-	donorMeshSize = 8
-	meshGrowth    = 4
-	meshMost      = 16
+	meshSize      = 24
+	donorMeshSize = 16
+	meshGrowth    = 8
+	meshMost      = 32
 	discoverS     = 2.0
 	rewireS       = 24.0
 )

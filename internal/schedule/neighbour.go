@@ -10,7 +10,7 @@ import (
 const (
 	// volunteerNeighbours leaves room, within a volunteer's 100 connections,
 	// for trackers, audits and dials.
-	volunteerNeighbours = 30
+	volunteerNeighbours = 84
 	seedNeighbours      = 8000
 	// trafficSpanS is how long a neighbour is valued for what it sent or took.
 	trafficSpanS = 30.0
