@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -26,6 +27,7 @@ const (
 type link struct {
 	x      *Exchange
 	conn   network.Conn
+	lossy  atomic.Bool
 	id     wire.PeerID
 	caller bool // this end dialled
 	made   time.Time
@@ -133,7 +135,17 @@ func (l *link) write() {
 				l.close() // the reader reports it
 				return
 			}
+			if p.message == nil {
+				l.noteLoss()
+			}
 		}
+	}
+}
+
+// noteLoss tells the scheduler when the connection begins or ceases to be held back by lost packets.
+func (l *link) noteLoss() {
+	if lossy := network.Lossy(l.conn); l.lossy.Swap(lossy) != lossy {
+		l.report(func() { l.x.sched.SetLossy(l.id, lossy) })
 	}
 }
 

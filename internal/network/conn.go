@@ -87,3 +87,10 @@ func (c *conn) Close() error {
 	c.release()
 	return c.pipe.Close()
 }
+
+// Lossy reports whether it is lost packets, and no full link, that limit what c
+// can send: other connections would then add to it. It knows only TCP on Linux.
+func Lossy(c Conn) bool {
+	plain, ok := c.(*conn)
+	return ok && plain.tcp != nil && lossy(plain.tcp)
+}

@@ -66,6 +66,7 @@ func (s *sockets) dialTCP(ctx context.Context, id wire.PeerID, addr netip.AddrPo
 func tcpPipe(c *net.TCPConn, closed func()) *pipe {
 	_ = c.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: tcpKeepAlive}) // we can do without
 	limitUnsent(c)
+	tolerateLoss(c)
 	from := addrPortOf(c.RemoteAddr())
 	return &pipe{
 		Conn:   c,

@@ -32,6 +32,8 @@ const (
 	// unacknowledged, or one for this long.
 	maxUnacked = 512
 	unackedS   = 2.0
+	// lossyFlights keep a lossy connection busy; more would only wait in its socket.
+	lossyFlights = 2
 	// maxBatchBytes bounds the memory that one upload takes.
 	maxBatchBytes = 2 << 20
 )
@@ -41,7 +43,8 @@ type requester struct {
 	queue    []queued // by class, then oldest first
 	waiting  instant  // since its last batch, or since it began to ask
 	urgencyS float64
-	batch    int   // the most that it takes at once
+	batch    int // the most that it takes at once
+	lossy    bool
 	served   meter // chunks, kept by a seed
 
 	hashed   manifest.Ref // the last slice whose hashes it was sent
@@ -152,6 +155,9 @@ func (s *Scheduler) score(n *neighbour) float64 {
 	if n.sent-n.acked >= maxUnacked || (len(n.flights) > 0 && s.since(n.flights[0].at) > unackedS) {
 		return math.Inf(-1)
 	}
+	if n.lossy && len(n.flights) >= lossyFlights {
+		return math.Inf(-1)
+	}
 	first := n.queue[0]
 	if s.rations() {
 		return s.rationScore(n, first.Ask)
@@ -181,6 +187,9 @@ func (s *Scheduler) upload(n *neighbour) {
 	a, heldS := n.queue[0].Ask, s.since(n.queue[0].at)
 	s.chunkBytes = s.models[a.Ref.Model].chunkBytes
 	most := min(s.up.batch(), n.batch, max(1, maxBatchBytes/s.chunkBytes))
+	if n.lossy {
+		most = 1
+	}
 	a.Chunks, _ = s.ration.least(a)
 	a.Chunks = take(a.Chunks, 0, most)
 	n.withdraw(a.Ref, a.Chunks)
@@ -208,6 +217,16 @@ func (s *Scheduler) upload(n *neighbour) {
 	}
 	s.tellInPassing(n)
 	s.Effects.Upload(n.peer.ID, a, int(1000*heldS))
+}
+
+// SetLossy says whether lost packets, and no full link, limit the connection to a neighbour. Its slowness then says
+// nothing about the uplink, which it takes many such connections to fill: its flights do not count against the window.
+func (s *Scheduler) SetLossy(to wire.PeerID, lossy bool) {
+	if n := s.byID[to]; n != nil {
+		if n.lossy = lossy; lossy {
+			s.up.forget(n)
+		}
+	}
 }
 
 // Unsent reports that chunks ordered by Upload could not be read.

@@ -129,7 +129,9 @@ func (u *uplink) launch(now instant, n *neighbour, chunks int, copying bool) {
 	}
 	f := &flight{at: now, chunks: chunks, copying: copying, counted: true, after: u.chunks, among: u.inFlight + chunks}
 	u.flights, n.flights = append(u.flights, f), append(n.flights, f)
-	u.inFlight += chunks
+	if u.inFlight += chunks; n.lossy {
+		u.discount(f)
+	}
 	u.rttS += (min(n.rttS, 1) - u.rttS) / 8
 }
 
@@ -143,7 +145,7 @@ func (u *uplink) land(now instant, n *neighbour, full bool) {
 		u.discount(f)
 		u.add(now, max(n.landed, f.at+instant(n.rttS)), f.chunks)
 		n.landed = now
-		if !full { // or the delay may be the receiver's own
+		if !full && !n.lossy { // or the delay may be the receiver's own
 			u.doubt(now, f, now.since(f.at)-n.rttS)
 		}
 		u.trial = max(0, u.trial-float64(f.chunks)/4)
@@ -165,7 +167,7 @@ func (u *uplink) doubt(now instant, f *flight, tookS float64) {
 	}
 }
 
-// forget takes a departed neighbour's flights out of the window.
+// forget takes a neighbour's flights out of the window.
 func (u *uplink) forget(n *neighbour) {
 	for _, f := range n.flights {
 		u.discount(f)

@@ -94,3 +94,23 @@ func TestAPeerThatNeverAcknowledgesHoldsNobodyUp(t *testing.T) {
 		t.Error("the honest peer was never served")
 	}
 }
+
+// It takes dozens of lossy connections to fill an uplink, so no few of them may hold the whole window.
+func TestLossyConnectionsAreAllKeptBusy(t *testing.T) {
+	const peers = 30
+	b := newBench(t, wire.Seed).holdAll()
+	for i := 1; i <= peers; i++ {
+		b.connect(i)
+		b.SetLossy(id(i), true)
+		b.say(i, request(i, wire.ClassDemand, 0))
+	}
+	sent := map[wire.PeerID]int{}
+	for _, u := range b.uploads {
+		sent[u.to] += u.Chunks.Len()
+	}
+	for i := 1; i <= peers; i++ {
+		if sent[id(i)] != lossyFlights {
+			t.Errorf("peer %d has %d chunks in flight, want %d", i, sent[id(i)], lossyFlights)
+		}
+	}
+}

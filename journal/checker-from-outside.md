@@ -1,0 +1,26 @@
+# Checking the promises from outside
+
+**The problem.** The tests beside the code share its author's assumptions, and each tries one fault at a time. We wanted a check that was written from the
+documents alone, and that mixes faults. [docs/reliability.md](../docs/reliability.md) has what it checks and found; this page has why it is built as it is.
+
+**Every failure needs an excuse.** The easy rule, "a turn may fail if some fault was in force", excuses everything when six nodes in forty are always down. So no
+fault lasts over 25 s, chats keep their default patience of 60 s, and a turn may fail only if its own chatter was killed or its disk was full. That rule is what
+exposed the clock bug: every reply was right, and a third of the chatters never got one.
+
+**Clocks.** libfaketime cannot reach Go, which reads the clock without the C library, and a time namespace leaves the wall clock alone. A setting in the product
+would have missed the very bug that there was, inside a library's certificate check. We build a second binary with one line added to `time.Now`.
+
+**Cuts** are made on the bridge, since a rule in the sender's own stack makes `sendto` fail, which tells it more than a real cut does.
+
+**Counting copies.** `kestrel status` gives only a histogram, so the check is that, for every n, no more slices are counted n times than the disks allow. A liar
+that is rightly not counted can hide as many copies that wrongly are. The planted bug for promise 4 passed this check for that reason, and was caught one step later,
+when the repair did not happen.
+
+## Where the checker itself was wrong
+
+- It wanted *both* trackers to count three copies of everything. Trackers audit on their own, and the one that nobody followed had unmasked a leech that the leader
+  had not: it rightly counted 19 slices at two. Now the leader must count three, and each must count at least every honest copy and at most every true one.
+- It let the dense slices rot under a running chatter, and then expected a repeat offline after a restart. The engine keeps those in memory, so the first reply had
+  shown nothing about the disk, and the only copy was gone. They now rot only across restarts. This was reasoned from a like failure with the manifest, which we did fix.
+- It missed the planted bug for promise 5 at first: on a quiet LAN every donor had reported within 0.3 s, so a tracker that skipped catching up was right by luck.
+  Half the donors are now kept from it for some seconds.
