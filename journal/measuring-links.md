@@ -10,7 +10,7 @@ Priority needs a queue in the node, so only about one round trip's worth may be 
 |---|---|
 | Delay-based, aiming at 150 ms of queue (the baseline, 56d452d) | Full links, but the queue was as long as a requester's whole pipeline, so nobody could be favoured. A new model advanced at 200 Mbit/s. |
 | Delay-based, aiming at 40 ms | The seed ran at 30 to 65%. Delay at a receiver's own downlink looks just like delay at the sender's uplink. |
-| **Measured capacity × (2 round trips + 0.1 s); a flight that outlasts that stops counting** | The seed at 92 to 100%, and the order holds. It cannot spiral down, because a slow receiver costs the window only a moment. |
+| **Measured capacity × (2 round trips + 0.1 s); a flight that outlasts that stops counting** | The seed at 92 to 100%, and the order holds. A slow receiver costs the window only a moment. |
 
 ## The capacity
 
@@ -37,5 +37,22 @@ How long a flight may count, in windows, then mattered too (lab, the same seeds)
 
 The last column also has the changes below. We use 1.5: an uplink whose receivers are all slow gives up a third of its speed, but then nobody is waiting for it.
 
-*Wrong guess 3: an old measurement is still good.* Copying may have gone over another network, as it does in the lab's start phase. Chats therefore count on at most 100 Mbit/s until they have seen more. Our first version
-held copying itself to that, and the start phase took minutes instead of seconds.
+*Wrong guess 3: an old measurement is still good.* Copying may have gone over another network, as it does in the lab's start phase. Our first remedy held every uplink to 100 Mbit/s, and the start phase took minutes instead of seconds.
+Our second lowered the estimate after any flight that was three times too slow. Jitter set it off, and left 500 Mbit/s donors believing in 200 to 270, and the seed in 171. Now the first chat after a long
+pause measures the uplink afresh, and a flight must be half a second later still.
+
+## When every receiver is slow
+
+*Wrong guess 4: the window cannot spiral down.* We tried a crowd unlike any standard scenario: 50 chatters and 30 donors, all on 20/5 Mbit/s links with 60 ms of delay. Every receipt was late, the seed took
+that for a queue of its own, and settled at a twentieth of its uplink. Simulated p99 excess, on two seeds where two are given:
+
+| | slow crowd (ideal 1.2 s) | half of `launch-small` |
+|---|---|---|
+| No remedy | 331 | 25.8, 34.5 |
+| One prompt flight shows that the link has no queue | 107 | 92, 108: links share by connection, so small flights are always prompt |
+| The seed probes, sending more for 3 s, whenever a flight is late | 85 | 32.9, 39.6: each probe upsets its order |
+| All nodes probe (for 1.5 s; the seed alone gave 128) | 157 | |
+| The seed probes when 45% of flights are late | 219 to 233 | 26.2, 33.7 |
+| **The seed probes when 30% are** | 93, 86 | 28.5, 34.2 |
+
+That is still far from the ideal, and the lab has not confirmed it. A window for each receiver, under the shared one, is what we would try next.

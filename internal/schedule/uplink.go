@@ -53,13 +53,14 @@ type uplink struct {
 	rttS     float64   // typical of the receivers
 	flights  []*flight // oldest first; all that count are here
 	inFlight int       // chunks in those that count
+	probe    *probe    // a seed's: volunteers that probed lost more in order than they found in speed
 	blocked  instant   // when the window last held an ask back
 }
 
 func newUplink(role wire.Role) uplink {
 	u := uplink{gauge: gauge{doubtS: receiptJitterS}, trial: firstWindow, patience: peerPatience, rttS: unknownRTTS}
 	if role == wire.Seed {
-		u.patience = seedPatience
+		u.patience, u.probe = seedPatience, new(probe)
 	}
 	return u
 }
@@ -101,7 +102,14 @@ func (u *uplink) window() (chunks, seconds float64) {
 // open reports whether the window has room for a batch.
 func (u *uplink) open(now instant) bool {
 	chunks, seconds := u.window()
-	for len(u.flights) > 0 && (!u.flights[0].counted || now.since(u.flights[0].at) > u.patience*seconds) {
+	patience := u.patience
+	if u.probe.judge(now, u.rate(now)); u.probe.active() {
+		patience = probePatience
+	}
+	for len(u.flights) > 0 && (!u.flights[0].counted || now.since(u.flights[0].at) > patience*seconds) {
+		if u.flights[0].counted {
+			u.probe.outlasted(now, u.peak, now.since(u.blocked) < seconds)
+		}
 		u.discount(u.flights[0])
 		u.flights = u.flights[1:]
 	}
@@ -133,6 +141,7 @@ func (u *uplink) launch(now instant, n *neighbour, chunks int, copying bool) {
 		u.discount(f)
 	}
 	u.rttS += (min(n.rttS, 1) - u.rttS) / 8
+	u.probe.launched(now)
 }
 
 // land takes a neighbour's latest receipt.
@@ -159,6 +168,7 @@ func (u *uplink) doubt(now instant, f *flight, tookS float64) {
 	carried, rate := float64(u.chunks-f.after), u.rate(now)
 	_, drainS := u.window()
 	switch {
+	case u.probe.active():
 	case tookS > sluggish*max(carried, float64(f.among))/u.peak+jitterS:
 		u.peak = carried / tookS
 		clear(u.laps[:])
