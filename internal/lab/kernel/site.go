@@ -85,8 +85,8 @@ func newSite(in *netns.Internet, node *plan.Node) (*site, error) {
 // whichever of them faces the Internet.
 func (s *site) house(in *netns.Internet) (outer *netns.Namespace, err error) {
 	// Most systems use cubic. BBR, which some kernels default to, keeps queues
-	// short and would hide what they cost.
-	const cubic = "route replace 198.18.0.0/15 %s congctl cubic"
+	// short and would hide what they cost. The lock keeps kestrel from asking for it.
+	const cubic = "route replace 198.18.0.0/15 %s congctl lock cubic"
 	if s.NAT == scenario.Open {
 		if s.host, err = in.Host(); err != nil {
 			return nil, err
