@@ -3,7 +3,7 @@
 **The problem.** The design plans for 50,000 peers and 100,000 slices on 4-core trackers, with p99 lookups under 50 ms in under 8 GB. It argues from the size of the
 index. We measured, and the index turned out to be the small part.
 
-    go test ./internal/tracker -run TestLoad -v -peers 4600 -slices 100000 -lookups 1500 -for 15s
+    go test ./internal/tracker -run TestLoad -v -peers 4600 -joins 200 -slices 100000 -lookups 1500 -for 15s
 
 Each peer in that test is a real `Host` and `Directory`, with its own key and sockets; only its weights are make-believe. One in eight is a donor. The tracker
 plans, orders and audits throughout. A wait is counted from when the lookup was due.

@@ -8,10 +8,12 @@ import (
 	"context"
 	"crypto/ed25519"
 	"fmt"
+	"log/slog"
 	"math/rand/v2"
 	"net/netip"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/directory"
@@ -30,7 +32,6 @@ const (
 	copies     = 11
 	hotSlices  = 300
 	hotShare   = 0.9
-	joinsPerS  = 400 // in all
 	perNetwork = 50
 )
 
@@ -39,6 +40,25 @@ type tally struct {
 	Waits  []time.Duration // from when each lookup was due, not from when it was sent
 	Failed int             // lookups that found no source
 }
+
+// dropCounter is the log of a crowd's directories. They redial by themselves, so
+// only their logs tell of a session that ended, or could not be opened.
+type dropCounter struct {
+	slog.Handler
+	count atomic.Int64
+}
+
+func (*dropCounter) Enabled(context.Context, slog.Level) bool { return true }
+
+func (d *dropCounter) Handle(_ context.Context, r slog.Record) error {
+	if r.Message == "out of touch with a tracker" {
+		d.count.Add(1)
+	}
+	return nil
+}
+
+// askDrops is the line that has a crowd say its count. Any other has it measure.
+const askDrops = "drops"
 
 // member is a real Host and Directory. Only the weights are make-believe: it
 // gains a slice without fetching it, and answers audits from the model's file.
@@ -58,21 +78,26 @@ func (p part) beCrowd() {
 	check(origin.Set(store.Source{Manifest: source.Manifest, Paths: source.Paths, ChunkHashes: source.ChunkHashes}))
 
 	members := make([]*member, p.Peers)
+	drops := &dropCounter{Handler: slog.DiscardHandler}
 	var joining sync.WaitGroup
 	for i := range members {
 		members[i] = &member{Origin: origin, model: source.Manifest, held: make(map[manifest.ModelID]bool)}
 		joining.Go(func() {
-			time.Sleep(rand.N(time.Duration(p.AllPeers) * time.Second / joinsPerS))
-			members[i].join(p, lib, p.First+i)
+			time.Sleep(rand.N(p.JoinWithin))
+			members[i].join(p, lib, slog.New(drops), p.First+i)
 		})
 	}
 	joining.Wait()
 	for in := bufio.NewScanner(os.Stdin); in.Scan(); {
-		tellParent(p.measure(members))
+		if in.Text() == askDrops {
+			tellParent(drops.count.Load())
+		} else {
+			tellParent(p.measure(members))
+		}
 	}
 }
 
-func (m *member) join(p part, lib *library.Library, n int) {
+func (m *member) join(p part, lib *library.Library, log *slog.Logger, n int) {
 	role := wire.Chatter
 	if n%donorEvery == 0 {
 		role = wire.Donor
@@ -82,7 +107,7 @@ func (m *member) join(p part, lib *library.Library, n int) {
 	addr := netip.AddrFrom4([4]byte{127, byte(200 + net/256), byte(net), byte(1 + n%perNetwork)})
 	host, err := network.New(network.Config{Key: key, Role: role, Listen: cmp.Or(p.Listen, fmt.Sprint(addr, ":0"))})
 	check(err)
-	m.directory = directory.New(directory.Config{Host: host, Library: lib, Holdings: m})
+	m.directory = directory.New(directory.Config{Host: host, Library: lib, Holdings: m, Log: log})
 	upBytesPerS := 1 + rand.Int64N(1000)
 	m.directory.SetLoad(func() (int64, float64) { return upBytesPerS, 0 })
 

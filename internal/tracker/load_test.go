@@ -30,6 +30,7 @@ import (
 var (
 	loadPeers   = flag.Int("peers", 200, "peers in TestLoad")
 	loadSlices  = flag.Int("slices", 1000, "slices in TestLoad")
+	loadJoins   = flag.Int("joins", 800, "peers that join each second in TestLoad")
 	loadLookups = flag.Float64("lookups", 200, "lookups a second in TestLoad, each followed by a report")
 	loadFor     = flag.Duration("for", 2*time.Second, "how long TestLoad measures")
 )
@@ -52,6 +53,7 @@ type part struct {
 	Tracker      wire.Peer
 	First, Peers int // its share of the peers
 	AllPeers     int
+	JoinWithin   time.Duration // above zero
 	LookupGap    time.Duration // for each peer
 	For          time.Duration
 }
@@ -82,7 +84,7 @@ func check(err error) {
 // tracker, and starts it again with an empty disk. It checks the answers, and
 // only reports the times. At the size that Kestrel is planned for:
 //
-//	go test ./internal/tracker -run TestLoad -v -peers 50000 -slices 100000 -lookups 5400 -for 20s
+//	go test ./internal/tracker -run TestLoad -v -peers 50000 -joins 400 -slices 100000 -lookups 5400 -for 20s
 func TestLoad(t *testing.T) {
 	t.Parallel()
 	_, key, _ := ed25519.GenerateKey(nil)
@@ -94,23 +96,43 @@ func TestLoad(t *testing.T) {
 	for first := 0; first < *loadPeers; first += peersPerProcess {
 		crowds = append(crowds, startPart(t, part{
 			Operator: spec.Operator, Dir: t.TempDir(), Tracker: spec.Tracker,
-			First: first, Peers: min(peersPerProcess, *loadPeers-first), AllPeers: *loadPeers,
+			First: first, Peers: min(peersPerProcess, *loadPeers-first), AllPeers: *loadPeers, JoinWithin: joinWithin(),
 			LookupGap: time.Duration(float64(*loadPeers) / *loadLookups * float64(time.Second)), For: *loadFor,
 		}, 2))
 	}
 	t.Logf("%d peers had joined and reported after %.1f s", *loadPeers, server.awaitEveryone().Seconds())
 	measureLookups(t, server, crowds)
+	if n := countDrops(crowds); n > 0 {
+		t.Errorf("peers were dropped or turned away %d times", n)
+	}
 
 	server.kill()
 	spec.Dir = t.TempDir()
 	server = startPart(t, spec, trackerCores)
 	server.read(new(wire.Peer))
 	t.Logf("killed and wiped, it had its index back after %.1f s", server.awaitEveryone().Seconds())
+	if n := countDrops(crowds); n < *loadPeers {
+		t.Errorf("the kill dropped all %d peers, but only %d drops were counted", *loadPeers, n)
+	}
+}
+
+func joinWithin() time.Duration {
+	return time.Duration(*loadPeers) * time.Second / time.Duration(*loadJoins)
+}
+
+func countDrops(crowds []*child) (all int) {
+	for _, c := range crowds {
+		var one int
+		fmt.Fprintln(c.in, askDrops)
+		c.read(&one)
+		all += one
+	}
+	return all
 }
 
 // awaitEveryone returns how long the tracker takes to hear from all the peers.
 func (c *child) awaitEveryone() time.Duration {
-	limit := time.Minute + 2*time.Duration(*loadPeers)*time.Second/joinsPerS
+	limit := time.Minute + 2*joinWithin()
 	for began := time.Now(); ; time.Sleep(250 * time.Millisecond) {
 		var u usage
 		c.ask(&u)
