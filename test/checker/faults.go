@@ -3,7 +3,6 @@
 package main
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -131,7 +130,7 @@ func (m *machine) inflict(kind string, rng *rand.Rand, old *image, last func()) 
 		// Invites name the trackers, so only the others can come back as strangers.
 		restart(syscall.SIGKILL, func() error { return m.wipe(m.role == tracker || rng.IntN(2) == 0) })
 	case rottenDisk:
-		restart(syscall.SIGKILL, func() error { return m.rot(rng, func(string, []byte) bool { return false }) })
+		restart(syscall.SIGKILL, func() error { return m.rot(rng, func(string) bool { return false }) })
 	case fullRestart, fullDisk:
 		s.must(m.fill())
 		if kind == fullRestart {
@@ -144,7 +143,7 @@ func (m *machine) inflict(kind string, rng *rand.Rand, old *image, last func()) 
 		if m.role == seed {
 			s.rotSeedFile(rng, last)
 		} else {
-			s.must(m.rot(rng, s.sparedWhileRunning))
+			s.must(m.rot(rng, sparedWhileRunning))
 		}
 	case pause:
 		m.signal(syscall.SIGSTOP)
@@ -180,11 +179,8 @@ func (m *machine) setClock(rng *rand.Rand) {
 	}
 }
 
-// sparedWhileRunning names unfinished slices, whose digests could not be known, and the dense ones. A running
-// engine has those in memory, so a reply would no longer show that the disk has all that is needed to repeat it.
-func (s *swarm) sparedWhileRunning(path string, data []byte) bool {
-	return filepath.Ext(path) == ".part" || len(data) >= sliceBytes && bytes.Contains(s.dense, data[:sliceBytes])
-}
+// sparedWhileRunning names unfinished slices, whose digests could not be known.
+func sparedWhileRunning(path string) bool { return filepath.Ext(path) == ".part" }
 
 func (s *swarm) rotSeedFile(rng *rand.Rand, last func()) {
 	sound, err := os.ReadFile(s.seedFile)

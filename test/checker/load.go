@@ -84,6 +84,7 @@ func (m *machine) repeatAlone(rng *rand.Rand) {
 	m.unplug(func() {
 		m.take(running, m.swarm.full, m.api.ask)
 		m.stop(syscall.SIGKILL)
+		restarted.DenseRotted = m.lostToRot(m.swarm.dense)
 		m.start()
 		m.take(restarted, m.swarm.full, m.api.ask)
 	}, "deaf", "mute")

@@ -3,6 +3,7 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -45,7 +46,7 @@ type swarm struct {
 	full     *fullCopy
 	seedFile string            // the seed's own copy, which may rot
 	genuine  map[string]string // the main model's digests, by slice
-	dense    []byte            // the start of the model's file
+	dense    []string          // the digests of its dense slices
 	census   census
 
 	turns, faults atomic.Int64
@@ -117,9 +118,6 @@ func (s *swarm) launch() {
 
 	s.full = &fullCopy{program: s.kestrel, file: s.generate("main.gguf", 1, 128)}
 	s.seedFile = s.generate("seed.gguf", 1, 128)
-	weights, err := os.ReadFile(s.full.file)
-	s.must(err)
-	s.dense = weights[:min(denseBytes, len(weights))]
 	s.publish(mainModel, s.seedFile)
 	for i, m := range s.nodes()[len(s.trackers):] {
 		if m.vice == "" && i%3 == 2 {
@@ -136,6 +134,21 @@ func (s *swarm) launch() {
 	s.genuine, _ = importer.survey()
 	if len(s.genuine) != modelBytes/sliceBytes {
 		s.abort(fmt.Errorf("importing the model gave %d slices", len(s.genuine)))
+	}
+	s.findDense(importer.snapshot())
+}
+
+// findDense picks out the slices that come from the start of the model's file.
+func (s *swarm) findDense(imported image) {
+	weights, err := os.ReadFile(s.full.file)
+	s.must(err)
+	for _, data := range imported {
+		if len(data) >= sliceBytes && bytes.Contains(weights[:min(denseBytes, len(weights))], data[:sliceBytes]) {
+			s.dense = append(s.dense, digest(data))
+		}
+	}
+	if len(s.dense) != denseBytes/sliceBytes {
+		s.abort(fmt.Errorf("importing the model gave %d dense slices", len(s.dense)))
 	}
 }
 

@@ -136,7 +136,7 @@ func (s *swarm) trySolitude() {
 	for i, m := range s.chatters {
 		users.Go(func() {
 			m.unplug(func() {
-				again[i].Patience = s.patience
+				again[i].Patience, again[i].DenseRotted = s.patience, m.lostToRot(s.dense)
 				m.take(again[i], s.full, m.askByCommand)
 				m.take(&turn{Model: mainModel, Prompt: "is anybody there", Tokens: 100, Alone: true, Patience: s.patience}, s.full, m.askByCommand)
 			}, "deaf", "mute")
