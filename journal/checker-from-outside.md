@@ -23,6 +23,6 @@ when the repair did not happen.
 - It let the dense slices rot under a running chatter, and then expected a repeat offline after a restart. The engine keeps those in memory, so the first reply had
   shown nothing about the disk, and the only copy was gone. This was reasoned from a like failure with the manifest, which we did fix. Sparing the dense slices, as we
   did at first, dropped a real fault. They rot again, and just one turn is excused: the repeat after a restart, if a dense slice that the checker spoiled under the process
-  before is still bad or gone. It must give the right reply, or say `no reachable holder`.
+  before is still bad or gone. It must give the right reply, or say `no reachable holder`. In the one long storm since, no repeat was refused.
 - It missed the planted bug for promise 5 at first: on a quiet LAN every donor had reported within 0.3 s, so a tracker that skipped catching up was right by luck.
   Half the donors are now kept from it for some seconds.
