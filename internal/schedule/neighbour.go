@@ -179,7 +179,7 @@ func (s *Scheduler) Disconnected(id wire.PeerID) {
 
 // Cheated reports that a neighbour sent what no honest peer would. Only this
 // node's own experience ever leads here, never another's word. It is asked for
-// nothing more, but may come back and be served: bad memory is no crime.
+// nothing more save in need, but may come back and be served: bad memory is no crime.
 func (s *Scheduler) Cheated(id wire.PeerID) {
 	if n := s.byID[id]; n != nil {
 		s.hangUp(n)
