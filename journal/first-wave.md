@@ -31,8 +31,8 @@ We kept it because it lets the seed's first copies run ahead of the front.
 
 **The front of a large crowd.** In `launch-night` at six tenths (1aa8957, in the lab) no first turn of the crowd ended before 360 s, and a hundred ended in the next six seconds. So the front moved at 150 Mbit/s, and
 everybody who arrived in the first four minutes caught up with it and waited there. Excess falls in a straight line with arrival, from a median of 169 s in the first 75 s to 20 s in the last. Of the slowest turns' 216 s, 174 were spent in volunteers' queues
-and 4 waiting for the seed. That speed is about the crowd's mean uplink. We think that nobody breaks away: a herd shares its uplinks evenly, the leaders never see their downlinks full and so
-understate their lateness, and past 120 s they all count the same. `launch-small` hid this, probably as its front is through before a herd forms. It is the largest thing left to win, and we would begin with a
+and 4 waiting for the seed. That speed is about the crowd's mean uplink. We think that nobody breaks away: a herd shares its uplinks evenly, and the leaders never see their downlinks full and so
+understate their lateness. (Raising the cap on lateness from 120 s to 600 s did nothing at a fifth of the size: 86 s against 87 s, simulated.) `launch-small` hid this, probably as its front is through before a herd forms. It is the largest thing left to win, and we would begin with a
 pioneer that is named by the seed and served first by everybody.
 
 **Fast links.** With gigabit links all round, simulated, p99 excess was 17 s against an ideal of 0.4 s. The front moved at 250 Mbit/s, as ten pioneers with short pipelines shared the seed.
