@@ -5,23 +5,46 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"sync"
 )
 
-// FreeAddr finds a loopback address for a node that must be named before it starts, as a tracker is in an invite.
-// The port is below those that the system hands out, so that no other socket takes it meanwhile,
-// and even, so that the next one is nobody's choice either.
+// FreeAddr draws from portPairs pairs of ports, below those that the system hands out by itself.
+const (
+	portPairs  = 7000
+	firstPair  = 10000
+	firstClaim = firstPair + 2*portPairs
+)
+
+// claims keeps the sockets that mark pairs as taken from being collected, and so closed.
+var claims sync.Map
+
+// FreeAddr returns a loopback address for a tracker, which must be named before it listens. No other
+// caller on this machine gets it while this process lives, though nobody may be listening there yet.
 func FreeAddr() (string, error) {
 	for range 100 {
-		addr := fmt.Sprint("127.0.0.1:", 10000+2*rand.IntN(10000))
-		tcp, err := net.Listen("tcp", addr)
+		pair := rand.IntN(portPairs)
+		claim, err := net.ListenPacket("udp", loopbackAt(firstClaim+pair))
 		if err != nil {
 			continue
 		}
-		udp, err := net.ListenPacket("udp", addr)
-		tcp.Close()
-		if err == nil {
-			return addr, udp.Close()
+		if addr := loopbackAt(firstPair + 2*pair); unused(addr) {
+			claims.Store(pair, claim)
+			return addr, nil
 		}
+		claim.Close()
 	}
 	return "", errors.New("found no free port on 127.0.0.1")
+}
+
+func loopbackAt(port int) string { return fmt.Sprint("127.0.0.1:", port) }
+
+// unused reports whether addr can be bound, for both TCP and UDP.
+func unused(addr string) bool {
+	tcp, err := net.Listen("tcp", addr)
+	if err != nil {
+		return false
+	}
+	defer tcp.Close()
+	udp, err := net.ListenPacket("udp", addr)
+	return err == nil && udp.Close() == nil
 }
