@@ -37,7 +37,9 @@ func (d *Directory) keep(ctx context.Context, l *link) {
 		began, wait := time.Now(), redial/2+rand.N(redial/2)
 		redial = min(2*redial, maxRedial)
 		conn, err := dial(ctx, d.host, tracker)
+		trouble := "cannot reach a tracker"
 		if err == nil {
+			trouble = "lost a tracker"
 			s := newSession(d, conn)
 			d.setSession(l, s)
 			err = s.run(ctx)
@@ -47,7 +49,7 @@ func (d *Directory) keep(ctx context.Context, l *link) {
 		}
 		d.setSession(l, nil)
 		if ctx.Err() == nil {
-			d.log.Debug("out of touch with a tracker", "tracker", tracker.ID, "error", err)
+			d.log.Debug(trouble, "tracker", tracker.ID, "error", err)
 		}
 		sleep(ctx, wait)
 	}

@@ -42,7 +42,7 @@ type tally struct {
 }
 
 // dropCounter is the log of a crowd's directories. They redial by themselves, so
-// only their logs tell of a session that ended, or could not be opened.
+// only their logs tell of a session that ended. A dial that must be repeated costs only time.
 type dropCounter struct {
 	slog.Handler
 	count atomic.Int64
@@ -51,7 +51,7 @@ type dropCounter struct {
 func (*dropCounter) Enabled(context.Context, slog.Level) bool { return true }
 
 func (d *dropCounter) Handle(_ context.Context, r slog.Record) error {
-	if r.Message == "out of touch with a tracker" {
+	if r.Message == "lost a tracker" {
 		d.count.Add(1)
 	}
 	return nil

@@ -103,7 +103,7 @@ func TestLoad(t *testing.T) {
 	t.Logf("%d peers had joined and reported after %.1f s", *loadPeers, server.awaitEveryone().Seconds())
 	measureLookups(t, server, crowds)
 	if n := countDrops(crowds); n > 0 {
-		t.Errorf("peers were dropped or turned away %d times", n)
+		t.Errorf("peers were dropped %d times", n)
 	}
 
 	server.kill()
