@@ -42,3 +42,6 @@ run listened on one address, which made every dial-back's `bind` slow.) The tabl
   until bits would be smaller.
 - Next: one connection a peer instead of two; TCP throughout, where the host allows the descriptors; and a bound on handshakes in progress, so that overload turns
   newcomers away instead of dropping those who are in. None of these is built.
+
+**What the small run asserts.** No session may end before the tracker is killed. For a while it also failed on a repeated dial, which nothing promises, and it did fail once so, with the whole suite running
+under the race detector. Joining had taken 5.8 s, so that was probably a dial that timed out, but the log did not say. The two now have different messages.
