@@ -57,3 +57,5 @@ the chat before it, and now and then differ from `run --file`. Instead each cut 
   A test now loads a hollow terabyte.
 - On Vulkan's software device, plain llama.cpp did not finish a deepseek2 chat in six minutes. We blamed fusion, since one run without it passed, but that run also had a smaller latent rank: at the real rank it
   timed out all the same. The cause is not known, and deepseek2 is left out there.
+- A child that was frozen while idle held the next chat for ever. A test found it by accident: it sent SIGSTOP and cancelled a chat, and the child sometimes answered the cancel before the
+  signal took hold. We had given a deadline only to cancelling, since a forward pass may take any time. The child now has a pulse, and both orders of events have a test of their own.

@@ -131,13 +131,15 @@ func (e *Engine) withChild(ctx context.Context, use func(context.Context) error)
 		return err
 	}
 	defer release()
-	if e.child != nil && !e.child.alive() {
-		e.stopChild()
-	}
-	if e.child == nil {
-		if err := e.startChild(ctx); err != nil {
+	if e.child != nil && e.child.alive() {
+		// A child that died or froze between chats shows it only now, and costs only time.
+		if err := use(ctx); !errors.Is(err, ErrCrashed) || e.child.spoke {
 			return err
 		}
+	}
+	e.stopChild()
+	if err := e.startChild(ctx); err != nil {
+		return err
 	}
 	return use(ctx)
 }

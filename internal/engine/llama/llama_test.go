@@ -196,7 +196,7 @@ func TestTheNextChatWorksAfterAFailure(t *testing.T) {
 		"aborted":       {func(pid int, _ func()) error { return syscall.Kill(pid, syscall.SIGABRT) }, llama.ErrCrashed, 2},
 		"hung": {func(pid int, cancel func()) error {
 			defer cancel()
-			return syscall.Kill(pid, syscall.SIGSTOP)
+			return freeze(pid)
 		}, context.Canceled, 2},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -228,6 +228,38 @@ func TestTheNextChatWorksAfterAFailure(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAChildLostBetweenChatsIsReplaced(t *testing.T) {
+	t.Parallel()
+	path := smallModel(t)
+	for name, fault := range map[string]func(pid int) error{
+		"killed": func(pid int) error { return syscall.Kill(pid, syscall.SIGKILL) },
+		"frozen": freeze,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cfg, log := onCPU(t), new(pidLog)
+			cfg.Log = slog.New(log)
+			e := openWeights(t, path).engine(t, cfg)
+			want := chat(t, e, ask(question))
+			if err := fault(log.pids[0]); err != nil {
+				t.Fatal(err)
+			}
+			if expect(t, e, ask(question), want); len(log.pids) != 2 {
+				t.Errorf("the children were %v; want 2", log.pids)
+			}
+		})
+	}
+}
+
+// freeze stops a child, and waits until all its threads have noticed.
+func freeze(pid int) error {
+	err := syscall.Kill(pid, syscall.SIGSTOP)
+	if err == nil {
+		_, err = syscall.Wait4(pid, nil, syscall.WUNTRACED, nil)
+	}
+	return err
 }
 
 func TestAFailedReadLeavesNothingInTheLanes(t *testing.T) {

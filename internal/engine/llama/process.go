@@ -19,6 +19,10 @@ import (
 // does, it keeps its weights and context for the next chat.
 const cancelGrace = 5 * time.Second
 
+// A child that misses this many pulses in a row is frozen, and is killed. They
+// are counted and not timed, since the parent may have been suspended with it.
+const mostMissedPulses = 15
+
 // A process is one life of the child.
 type process struct {
 	cmd     *exec.Cmd
@@ -26,8 +30,10 @@ type process struct {
 	stderr  firstLine
 	events  *os.File
 	decoder *gob.Decoder
+	pulse   *os.File
 	lanes   [ipc.Lanes]*os.File
 	lastID  int64
+	spoke   bool // the last command has given some of a reply
 
 	sending sync.Mutex
 	encoder *gob.Encoder
@@ -50,11 +56,12 @@ func start(args []string) (*process, error) {
 		_ = p.cmd.Wait() // crashed reports the exit status
 		close(p.exited)
 	}()
+	go p.watch()
 	return p, nil
 }
 
 func (p *process) launch() (err error) {
-	var theirs [1 + ipc.Lanes]*os.File // from ipc.EventsFD on
+	var theirs [2 + ipc.Lanes]*os.File // from ipc.EventsFD on
 	defer func() {
 		for _, end := range theirs {
 			end.Close()
@@ -63,8 +70,11 @@ func (p *process) launch() (err error) {
 	if p.events, theirs[0], err = os.Pipe(); err != nil {
 		return err
 	}
+	if p.pulse, theirs[1], err = os.Pipe(); err != nil {
+		return err
+	}
 	for lane := range p.lanes {
-		if theirs[1+lane], p.lanes[lane], err = os.Pipe(); err != nil {
+		if theirs[2+lane], p.lanes[lane], err = os.Pipe(); err != nil {
 			return err
 		}
 	}
@@ -78,11 +88,29 @@ func (p *process) launch() (err error) {
 	return p.cmd.Start()
 }
 
+// watch kills the child if its pulse stops, and returns when it is dead.
+func (p *process) watch() {
+	var pulses [64]byte
+	for missed := 0; missed < mostMissedPulses; {
+		_ = p.pulse.SetReadDeadline(time.Now().Add(ipc.PulseEvery))
+		switch _, err := p.pulse.Read(pulses[:]); {
+		case err == nil:
+			missed = 0
+		case errors.Is(err, os.ErrDeadlineExceeded):
+			missed++
+		default:
+			return
+		}
+	}
+	_, _ = p.stderr.Write([]byte("it was frozen\n"))
+	_ = p.cmd.Process.Kill()
+}
+
 // do sends a command and serves the child until it is done. Whatever goes wrong,
 // it leaves the child either ready for another command or dead.
 func (p *process) do(ctx context.Context, cmd ipc.Command, f *feeder, emit func(string) error) (ipc.Done, error) {
 	p.lastID++
-	cmd.ID = p.lastID
+	cmd.ID, p.spoke = p.lastID, false
 	p.stderr.reset()
 	p.send(cmd)
 
@@ -116,7 +144,7 @@ func (p *process) do(ctx context.Context, cmd ipc.Command, f *feeder, emit func(
 		case event.Need != nil:
 			err = f.feed(ctx, event.Need, p.lanes)
 		case ctx.Err() == nil:
-			err = emit(event.Piece)
+			p.spoke, err = true, emit(event.Piece)
 		}
 		if err != nil {
 			cancel(err)
@@ -172,6 +200,7 @@ func (p *process) stop() {
 
 func (p *process) closePipes() {
 	p.events.Close()
+	p.pulse.Close()
 	for _, lane := range p.lanes {
 		lane.Close()
 	}

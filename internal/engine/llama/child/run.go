@@ -11,6 +11,7 @@ import (
 	"runtime"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -34,6 +35,7 @@ func Run() error {
 	}
 	commands := make(chan ipc.Command, 1)
 	go p.serve(commands)
+	go pulse(os.NewFile(ipc.PulseFD, "pulse"))
 	for decoder := gob.NewDecoder(os.Stdin); ; {
 		var cmd ipc.Command
 		switch err := decoder.Decode(&cmd); {
@@ -45,6 +47,14 @@ func Run() error {
 			p.cancelledID.Store(max(cmd.ID, p.cancelledID.Load()))
 		default:
 			commands <- cmd
+		}
+	}
+}
+
+func pulse(pipe io.Writer) {
+	for range time.Tick(ipc.PulseEvery) {
+		if _, err := pipe.Write([]byte{0}); err != nil {
+			return
 		}
 	}
 }

@@ -9,11 +9,16 @@
 // on lane n % Lanes, as SliceFollows and then the verified bytes. SlicesFailed
 // stands for all that a lane has yet to carry of that Need.
 //
+// On one more pipe the child writes a byte every PulseEvery, whatever else it is
+// doing. That tells a long computation from a process that is frozen.
+//
 // The child exits as soon as its standard input closes, so it cannot outlive its
 // parent, however that dies.
 package ipc
 
 import (
+	"time"
+
 	"github.com/kestrel-commons/kestrel/internal/engine"
 	"github.com/kestrel-commons/kestrel/internal/manifest"
 )
@@ -21,8 +26,12 @@ import (
 // The child's file descriptors.
 const (
 	EventsFD    = 3
-	FirstLaneFD = 4
+	PulseFD     = 4
+	FirstLaneFD = 5
 )
+
+// PulseEvery is how often the child shows that it runs.
+const PulseEvery = time.Second
 
 // Lanes is how many slices are verified and copied at once. One core does that
 // more slowly than a disk reads.
