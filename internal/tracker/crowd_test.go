@@ -45,19 +45,24 @@ type tally struct {
 // only their logs tell of a session that ended. A dial that must be repeated costs only time.
 type dropCounter struct {
 	slog.Handler
+	quiet atomic.Bool // once drops are expected
 	count atomic.Int64
 }
 
 func (*dropCounter) Enabled(context.Context, slog.Level) bool { return true }
 
-func (d *dropCounter) Handle(_ context.Context, r slog.Record) error {
-	if r.Message == "lost a tracker" {
-		d.count.Add(1)
+func (d *dropCounter) Handle(ctx context.Context, r slog.Record) error {
+	if r.Message != "lost a tracker" {
+		return nil
 	}
-	return nil
+	if d.count.Add(1); d.quiet.Load() {
+		return nil
+	}
+	return d.Handler.Handle(ctx, r)
 }
 
-// askDrops is the line that has a crowd say its count. Any other has it measure.
+// askDrops is the line that has a crowd say its count, and stop printing each
+// drop, since the tracker is killed next. Any other has it measure.
 const askDrops = "drops"
 
 // member is a real Host and Directory. Only the weights are make-believe: it
@@ -78,7 +83,7 @@ func (p part) beCrowd() {
 	check(origin.Set(store.Source{Manifest: source.Manifest, Paths: source.Paths, ChunkHashes: source.ChunkHashes}))
 
 	members := make([]*member, p.Peers)
-	drops := &dropCounter{Handler: slog.DiscardHandler}
+	drops := &dropCounter{Handler: slog.NewTextHandler(os.Stderr, nil)}
 	var joining sync.WaitGroup
 	for i := range members {
 		members[i] = &member{Origin: origin, model: source.Manifest, held: make(map[manifest.ModelID]bool)}
@@ -90,6 +95,7 @@ func (p part) beCrowd() {
 	joining.Wait()
 	for in := bufio.NewScanner(os.Stdin); in.Scan(); {
 		if in.Text() == askDrops {
+			drops.quiet.Store(true)
 			tellParent(drops.count.Load())
 		} else {
 			tellParent(p.measure(members))

@@ -4,7 +4,6 @@ package tracker_test
 
 import (
 	"bufio"
-	"cmp"
 	"context"
 	"crypto/ed25519"
 	"encoding/json"
@@ -47,7 +46,7 @@ type part struct {
 	Operator string // the operator's folder
 	Dir      string
 	Key      ed25519.PrivateKey // makes it the tracker
-	Listen   string             // in place of loopback, where each peer has an address of its own
+	Listen   string             // unless it is set, each peer of a crowd has a loopback address of its own
 	Crowding int                // as in network.Config
 
 	Tracker      wire.Peer
@@ -88,7 +87,11 @@ func check(err error) {
 func TestLoad(t *testing.T) {
 	t.Parallel()
 	_, key, _ := ed25519.GenerateKey(nil)
-	spec := part{Operator: publishForLoad(t, *loadSlices), Dir: t.TempDir(), Key: key}
+	addr, err := network.FreeAddr() // which is still free at the restart
+	if err != nil {
+		t.Fatal(err)
+	}
+	spec := part{Operator: publishForLoad(t, *loadSlices), Dir: t.TempDir(), Key: key, Listen: addr}
 	server := startPart(t, spec, trackerCores)
 	server.read(&spec.Tracker)
 
@@ -260,8 +263,7 @@ type usage struct {
 
 func (p part) beTracker() {
 	_, lib := p.open()
-	listen := append(p.Tracker.Addrs, cmp.Or(p.Listen, "127.0.0.1:0"))[0]
-	host, err := network.New(network.Config{Key: p.Key, Role: wire.Tracker, Listen: listen, Crowding: p.Crowding})
+	host, err := network.New(network.Config{Key: p.Key, Role: wire.Tracker, Listen: p.Listen, Crowding: p.Crowding})
 	check(err)
 	tr := tracker.New(tracker.Config{Host: host, Library: lib, NewSwarm: p.Tracker.Addrs == nil, PeersPerNetwork: p.Crowding * tracker.DefaultPeersPerNetwork})
 	go tr.Run(context.Background())
