@@ -84,13 +84,17 @@ func TestARestartedPeerIsReachableAtOnce(t *testing.T) {
 func TestCallsOutliveATracker(t *testing.T) {
 	w := newWorld(t)
 	key := newKey()
-	first, second := w.tracker(Config{Key: key}), w.tracker(Config{})
+	addr, err := FreeAddr() // which is still free when the first comes back
+	if err != nil {
+		t.Fatal(err)
+	}
+	first, second := w.tracker(Config{Key: key, Listen: addr}), w.tracker(Config{})
 	hosts := w.peers(dialable, symmetric)
 	first.Close()
 	dial(t, hosts[0], hosts[1].Self(), Reverse)
 
 	second.Close()
-	back := w.start(dialable, Config{Key: key, Role: wire.Tracker, Listen: first.Self().Addrs[0]})
+	back := w.start(dialable, Config{Key: key, Role: wire.Tracker, Listen: addr})
 	eventually(t, "both peers to register again", func() bool {
 		back.broker.mu.Lock()
 		defer back.broker.mu.Unlock()
