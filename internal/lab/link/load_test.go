@@ -50,7 +50,7 @@ func TestMain(m *testing.M) {
 // startLoad starts a process for each node, and sets them going.
 func startLoad(tb testing.TB, nodes []plan.Node, chunksPerFrame int) (n *Net, pids []int) {
 	memory := must(os.MkdirTemp("/dev/shm", "links"))
-	dir, port := filepath.Join(memory, "links"), 10000+rand.N(20000)
+	dir, port := filepath.Join(memory, "links"), netip.MustParseAddrPort(must(network.FreeAddr())).Port()
 	n = must(Create(dir, testPlan(testScale, nodes...)))
 	tb.Cleanup(func() { n.Close(); os.Remove(memory) })
 	var inputs []io.Writer

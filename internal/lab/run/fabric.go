@@ -1,7 +1,6 @@
 package run
 
 import (
-	"math/rand/v2"
 	"net/netip"
 	"os/exec"
 	"time"
@@ -9,6 +8,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/lab/link"
 	"github.com/kestrel-commons/kestrel/internal/lab/plan"
 	"github.com/kestrel-commons/kestrel/internal/manifest"
+	"github.com/kestrel-commons/kestrel/internal/network"
 )
 
 // Fabric connects the nodes of a run, and counts what passes between them. Its
@@ -55,14 +55,16 @@ type emulated struct {
 
 // Emulate makes emulated links for a plan, with their shared state in the new folder dir.
 func Emulate(dir string, p *plan.Plan) (Fabric, error) {
+	// All runs use the same addresses, so those that overlap need different ports.
+	free, err := network.FreeAddr()
+	if err != nil {
+		return nil, err
+	}
 	net, err := link.Create(dir, p)
 	if err != nil {
 		return nil, err
 	}
-	// All runs use the same addresses, so those that overlap need different
-	// ports. These lie below the range that the kernel hands out.
-	const firstPort, ports = 10000, 20000
-	return emulated{net, uint16(firstPort + rand.IntN(ports))}, nil
+	return emulated{net, netip.MustParseAddrPort(free).Port()}, nil
 }
 
 func (e emulated) Listen(id int) netip.AddrPort { return netip.AddrPortFrom(link.Addr(id), e.port) }
