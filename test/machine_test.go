@@ -179,7 +179,18 @@ func (p *process) firstLine() string {
 	return line
 }
 
-func (p *process) signal(sig syscall.Signal) { check(p.t, p.cmd.Process.Signal(sig)) }
+// signal returns once a SIGKILL or a SIGSTOP has taken hold. Threads run on for a while after either is sent.
+func (p *process) signal(sig syscall.Signal) {
+	p.t.Helper()
+	check(p.t, p.cmd.Process.Signal(sig))
+	switch sig {
+	case syscall.SIGKILL:
+		p.wait()
+	case syscall.SIGSTOP:
+		_, err := syscall.Wait4(p.cmd.Process.Pid, nil, syscall.WUNTRACED, nil)
+		check(p.t, err)
+	}
+}
 
 func (p *process) kill() {
 	if !p.hasExited() {
