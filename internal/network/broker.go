@@ -47,8 +47,8 @@ func newBroker(h *Host) *broker {
 }
 
 func (b *broker) serve(c Conn, p *pipe) {
-	m := &member{line: newLine(c), id: p.remote, from: b.host.observe(p), udp: p.udp, stopTest: func() {}, slot: -1}
-	defer m.close()
+	m := &member{line: newLine(c), id: p.remote, from: b.host.observe(p), udp: p.udp(), stopTest: func() {}, slot: -1}
+	defer m.cut()
 	b.join(m)
 	defer b.leave(m)
 

@@ -9,8 +9,12 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// punchTimeout allows QUIC four tries at its first packet.
-const punchTimeout = 2 * time.Second
+const (
+	// punchTimeout allows QUIC four tries at its first packet.
+	punchTimeout = 2 * time.Second
+	// knockAgain comes before the third of those.
+	knockAgain = 400 * time.Millisecond
+)
 
 var (
 	errNoTracker = errors.New("no tracker is there to put a call through")
@@ -109,7 +113,7 @@ func (h *Host) answer(tracker wire.Peer, l *line, m *wire.Call) {
 	case !room:
 		l.send(&wire.Reply{Token: m.Token, Peer: m.Peer})
 	case m.Way == wire.WayPunch:
-		go h.answerPunch(m)
+		h.answerPunch(m)
 		l.send(&wire.Reply{Token: m.Token, Peer: m.Peer, Accepted: true})
 	case m.Peer == tracker.ID:
 		go h.answerReverse(m, tracker.Addrs)
@@ -127,11 +131,10 @@ func (h *Host) answerReverse(m *wire.Call, addrs []string) {
 	}
 }
 
+// answerPunch opens our NAT to the caller, whose dial then comes in like any other.
+// A NAT remembers one knock for longer than that takes; the second is in case it is lost.
 func (h *Host) answerPunch(m *wire.Call) {
-	ctx, cancel := context.WithTimeout(h.ctx, punchTimeout)
-	p, err := h.sockets.awaitPunch(ctx, m.Peer, m.Addr)
-	cancel()
-	if err == nil {
-		h.serve(p)
+	if h.sockets.knock(m.Addr) == nil {
+		time.AfterFunc(knockAgain, func() { _ = h.sockets.knock(m.Addr) }) // the caller will time out
 	}
 }

@@ -7,8 +7,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	libp2ptls "github.com/libp2p/go-libp2p/p2p/security/tls"
-
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
@@ -37,7 +35,7 @@ func TestCertificatesSuitAnyClock(t *testing.T) {
 
 	synctest.Test(t, func(t *testing.T) {
 		for range 2 {
-			if _, err := libp2ptls.PubKeyFromCertChain(overQUIC); err != nil {
+			if _, err := certified(overQUIC); err != nil {
 				t.Errorf("over QUIC in %d: %v", time.Now().Year(), err)
 			}
 			if _, err := certified(overTCP); err != nil {

@@ -47,7 +47,7 @@ func (h *Host) Dial(ctx context.Context, to wire.Peer, protocol Protocol, opts D
 	defer cancel()
 	defer context.AfterFunc(h.ctx, cancel)()
 
-	p, path, err := h.connect(ctx, to)
+	p, path, err := h.connect(ctx, to, protocol)
 	if err != nil && opts.AllowRelay && ctx.Err() == nil {
 		path = Relayed
 		p, err = h.dialCircuit(ctx, to.ID)
@@ -134,7 +134,7 @@ func ipOf(addr string) netip.Addr {
 }
 
 // connect gets a pipe to a peer by the best path without a relay.
-func (h *Host) connect(ctx context.Context, to wire.Peer) (*pipe, Path, error) {
+func (h *Host) connect(ctx context.Context, to wire.Peer, protocol Protocol) (*pipe, Path, error) {
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
 
@@ -146,7 +146,11 @@ func (h *Host) connect(ctx context.Context, to wire.Peer) (*pipe, Path, error) {
 	}
 	wait := addrWait
 	if len(r.direct) > 0 {
-		add(Direct, 0, func(ctx context.Context) (*pipe, error) { return h.dialAddrs(ctx, to.ID, r.direct, h.tcpFirst) })
+		dial := h.tcpFirst
+		if protocol == Tracker {
+			dial = h.tcpOrRide
+		}
+		add(Direct, 0, func(ctx context.Context) (*pipe, error) { return h.dialAddrs(ctx, to.ID, r.direct, dial) })
 		if to.Reach == wire.ReachDialable {
 			wait = fallbackWait
 		}
@@ -217,8 +221,10 @@ func (h *Host) either(ctx context.Context, id wire.PeerID, addr netip.AddrPort, 
 	refusalIsFinal := func(dial dialer) dialer {
 		return func(ctx context.Context, id wire.PeerID, addr netip.AddrPort) (*pipe, error) {
 			p, err := dial(ctx, id, addr)
-			if errors.Is(err, syscall.ECONNREFUSED) {
-				err = final{err} // nothing listens there, which UDP would take seconds to find
+			// Either nothing listens there, which UDP would take seconds to find, or it
+			// has no room for anybody, and a rendezvous over TCP would pass for blocked UDP.
+			if errors.Is(err, syscall.ECONNREFUSED) || isTurnedAway(err) {
+				err = final{err}
 			}
 			return p, err
 		}

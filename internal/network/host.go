@@ -1,9 +1,8 @@
 // Package network connects nodes to each other, wherever they are.
 //
-// It uses libp2p's QUIC transport, with its identities and hole punching, and its
-// port mapping; over TCP it speaks plain TLS. It does without libp2p's host and
-// stream muxer. A Conn is a whole connection, made for one purpose and closed with
-// it, so none is ever stale, and none waits behind another's bytes.
+// It speaks TLS 1.3, over TCP or in QUIC. A Conn is a whole connection, made for one
+// purpose and closed with it, so none is ever stale, and none waits behind another's
+// bytes. Only at a crowded tracker do two share one (rider.go).
 //
 // Dial takes the first of these paths that works:
 //

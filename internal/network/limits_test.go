@@ -153,7 +153,7 @@ func TestACallCarriesOnlyTheObservedAddress(t *testing.T) {
 			t.Fatal(err)
 		}
 		l := newLine(c)
-		t.Cleanup(l.close)
+		t.Cleanup(l.cut)
 		l.send(&wire.Register{Port: 7})
 		if _, err := l.read(patience); err != nil {
 			t.Fatal(err)

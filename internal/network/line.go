@@ -1,6 +1,7 @@
 package network
 
 import (
+	"sync"
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/wire"
@@ -18,43 +19,52 @@ const (
 	lineBacklog = 64
 )
 
-// A line is either end of a rendezvous. Sending on it never blocks.
+// A line is either end of a rendezvous. Sending on it never blocks, and an idle
+// one costs only the goroutine that reads it.
 type line struct {
 	conn   Conn
 	reader *wire.Reader
-	outbox chan wire.Message
-	done   chan struct{}
+
+	mu      sync.Mutex
+	queue   []wire.Message
+	writing bool
 }
 
 func newLine(c Conn) *line {
-	l := &line{c, wire.NewReader(c), make(chan wire.Message, lineBacklog), make(chan struct{})}
+	l := &line{conn: c, reader: wire.NewReader(c)}
 	l.reader.FieldLimit = wire.MaxRendezvousBytes
 	l.reader.Weights = refuseWeights
-	go l.write()
 	return l
 }
 
 func refuseWeights(*wire.Chunks, int) ([]byte, error) { return nil, wire.ErrMalformed }
 
 func (l *line) send(m wire.Message) {
-	select {
-	case l.outbox <- m:
-	default:
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if len(l.queue) < lineBacklog {
+		l.queue = append(l.queue, m)
+	}
+	if !l.writing {
+		l.writing = true
+		go l.write()
 	}
 }
 
 func (l *line) write() {
-	for {
-		select {
-		case <-l.done:
-			return
-		case m := <-l.outbox:
-			if l.conn.SetWriteDeadline(time.Now().Add(pingEvery)) != nil || wire.Write(l.conn, m) != nil {
-				l.cut()
-				return
-			}
+	for queue := l.take(); len(queue) > 0; queue = l.take() {
+		if l.conn.SetWriteDeadline(time.Now().Add(pingEvery)) != nil || wire.Write(l.conn, queue...) != nil {
+			l.cut()
 		}
 	}
+}
+
+// take empties the queue. If it was empty, the writer must stop.
+func (l *line) take() (queue []wire.Message) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	queue, l.queue, l.writing = l.queue, nil, len(l.queue) > 0
+	return queue
 }
 
 func (l *line) read(timeout time.Duration) (wire.Message, error) {
@@ -64,11 +74,5 @@ func (l *line) read(timeout time.Duration) (wire.Message, error) {
 	return l.reader.Read()
 }
 
-// cut makes read fail. Anybody may call it.
+// cut ends the line, and makes read fail. Anybody may call it.
 func (l *line) cut() { _ = l.conn.Close() }
-
-// close is called once, by the reader.
-func (l *line) close() {
-	l.cut()
-	close(l.done)
-}

@@ -25,7 +25,7 @@ const (
 type pipe struct {
 	net.Conn
 	remote wire.PeerID
-	udp    bool
+	quic   *quicConn             // the connection, if it is a stream of one
 	tcp    *net.TCPConn          // the socket, if it has one of its own
 	relay  wire.PeerID           // of a circuit
 	from   func() netip.AddrPort // the other end's address now; QUIC lets it change
@@ -36,6 +36,8 @@ type pipe struct {
 	deadline sync.Mutex // so that no deadline undoes the one that Close sets
 	closed   atomic.Bool
 }
+
+func (p *pipe) udp() bool { return p.quic != nil }
 
 func (p *pipe) Read(b []byte) (int, error) {
 	p.reading.Lock()

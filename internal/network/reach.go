@@ -156,7 +156,7 @@ func (h *Host) askWitness(witnesses []wire.Peer, timeout time.Duration) netip.Ad
 		return netip.AddrPort{}
 	}
 	l := newLine(c)
-	defer l.close()
+	defer l.cut()
 	defer context.AfterFunc(ctx, l.cut)()
 	m, _ := l.read(timeout)
 	if observed, ok := m.(*wire.Observed); ok {
@@ -173,7 +173,7 @@ func (h *Host) serveMirror(c Conn, p *pipe) {
 
 // observe returns the address that a pipe's packets come from.
 func (h *Host) observe(p *pipe) netip.AddrPort {
-	if !p.udp {
+	if !p.udp() {
 		return p.from()
 	}
 	return h.edge.Observe(p.remote, p.from())

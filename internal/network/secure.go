@@ -12,7 +12,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// newTLSConfig returns the settings for both ends of a TCP connection or a circuit.
+// newTLSConfig returns the settings for both ends of any connection.
 //
 // A node's certificate holds its own key, and TLS 1.3 makes each end sign the
 // handshake with the key in its certificate. That is the whole proof of identity:
@@ -26,8 +26,9 @@ func newTLSConfig(key ed25519.PrivateKey) (*tls.Config, error) {
 	return &tls.Config{
 		MinVersion:             tls.VersionTLS13,
 		Certificates:           []tls.Certificate{{Certificate: [][]byte{cert}, PrivateKey: key}},
+		NextProtos:             []string{"kestrel"}, // QUIC insists on a name
 		ClientAuth:             tls.RequireAnyClientCert,
-		InsecureSkipVerify:     true, // of chains and names; secure checks the key
+		InsecureSkipVerify:     true, // of chains and names; the key is checked
 		SessionTicketsDisabled: true,
 		// Weights are public, so a post-quantum exchange would guard little, and it is not cheap.
 		CurvePreferences: []tls.CurveID{tls.X25519},
@@ -36,22 +37,33 @@ func newTLSConfig(key ed25519.PrivateKey) (*tls.Config, error) {
 	}, nil
 }
 
-// secure runs the TLS handshake on p, in place. The side that dialled names the
-// peer it expects; the other side passes nil.
-func (s *sockets) secure(ctx context.Context, p *pipe, want *wire.PeerID) (*pipe, error) {
+// expecting returns the settings for a dial to id.
+func (s *sockets) expecting(id wire.PeerID) *tls.Config {
 	config := s.tls.Clone()
-	config.VerifyConnection = func(state tls.ConnectionState) (err error) {
-		if p.remote, err = certified(state.PeerCertificates); err == nil && want != nil && p.remote != *want {
-			err = fmt.Errorf("%s answered in place of %s", p.remote, *want)
+	config.VerifyConnection = func(state tls.ConnectionState) error {
+		remote, err := certified(state.PeerCertificates)
+		if err == nil && remote != id {
+			err = fmt.Errorf("%s answered in place of %s", remote, id)
 		}
 		return err
 	}
-	end := tls.Client
+	return config
+}
+
+// secure runs the TLS handshake on p, in place. The side that dialled names the
+// peer it expects; the other side passes nil.
+func (s *sockets) secure(ctx context.Context, p *pipe, want *wire.PeerID) (*pipe, error) {
+	var c *tls.Conn
 	if want == nil {
-		end = tls.Server
+		c = tls.Server(p.Conn, s.tls)
+	} else {
+		c = tls.Client(p.Conn, s.expecting(*want))
 	}
-	c := end(p.Conn, config)
-	if err := c.HandshakeContext(ctx); err != nil {
+	err := c.HandshakeContext(ctx)
+	if err == nil {
+		p.remote, err = certified(c.ConnectionState().PeerCertificates)
+	}
+	if err != nil {
 		p.abort()
 		return nil, err
 	}

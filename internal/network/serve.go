@@ -17,11 +17,14 @@ func (h *Host) serve(p *pipe) {
 	switch {
 	case o.Protocol == callBack:
 		h.calls.connected(o.Token, p)
-	case o.Protocol == mirror && p.udp:
+	case o.Protocol == mirror && p.udp():
 		h.serveMirror(h.newConn(p, o, false), p)
 	case h.isFull(p.remote):
 		p.abort()
 	case o.Protocol == Rendezvous && h.broker != nil:
+		if p.udp() {
+			go h.serveRiders(p.quic)
+		}
 		h.broker.serve(h.newConn(p, o, false), p)
 	case o.Protocol == circuitHop && h.relay != nil:
 		h.serveHop(p, o.Target)

@@ -26,8 +26,12 @@ type session struct {
 	stop    context.CancelFunc
 	nudge   chan struct{} // there is reason to check on the tracker now
 
-	// The Host's lock guards the rest, which is zero while there is no rendezvous.
+	// The Host's lock guards the rest.
+	answered signal // the tracker has spoken
+
+	// These are zero while there is no rendezvous.
 	line    *line
+	quic    *quicConn      // beneath the line, unless that is TCP
 	seenAt  netip.AddrPort // our UDP address, as the tracker sees it
 	verdict *wire.Verdict
 }
@@ -70,10 +74,12 @@ func (s *session) meet(ctx context.Context) error {
 		return err
 	}
 	l := newLine(c)
-	defer l.close()
-	s.setLine(l)
-	defer s.setLine(nil)
+	defer l.cut()
+	s.setLine(l, p.quic)
+	defer s.setLine(nil, nil)
 
+	ctx, cancel = context.WithCancel(ctx)
+	defer cancel()
 	heard := make(chan struct{}, 1)
 	h.spawn(func() { s.keepAlive(ctx, l, heard) })
 	for {
@@ -85,7 +91,7 @@ func (s *session) meet(ctx context.Context) error {
 		case *wire.KeepAlive:
 			poke(heard)
 		case *wire.Observed:
-			if p.udp {
+			if p.udp() {
 				h.mu.Lock()
 				s.seenAt = m.Addr
 				h.mu.Unlock()
@@ -97,14 +103,35 @@ func (s *session) meet(ctx context.Context) error {
 		case *wire.Reply:
 			h.calls.replied(s.tracker.ID, m)
 		}
+		h.mu.Lock()
+		s.answered.fire()
+		h.mu.Unlock()
 	}
 }
 
-func (s *session) setLine(l *line) {
+// awaitAnswer pings or redials the tracker now. Once that has spoken, it returns
+// the connection beneath the rendezvous, if that is QUIC.
+func (s *session) awaitAnswer(ctx context.Context) (*quicConn, error) {
+	h := s.host
+	h.mu.Lock()
+	answered := s.answered.next()
+	h.mu.Unlock()
+	poke(s.nudge)
+	select {
+	case <-answered:
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return s.quic, nil
+}
+
+func (s *session) setLine(l *line, beneath *quicConn) {
 	h := s.host
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	s.line, s.seenAt, s.verdict = l, netip.AddrPort{}, nil
+	s.line, s.quic, s.seenAt, s.verdict = l, beneath, netip.AddrPort{}, nil
 	if l != nil {
 		l.send(h.registration())
 		h.joined.fire()
@@ -136,8 +163,6 @@ func (s *session) keepAlive(ctx context.Context, l *line, heard <-chan struct{})
 			l.send(s.host.registration())
 			s.host.mu.Unlock()
 		case <-overdue:
-			return
-		case <-l.done:
 			return
 		case <-ctx.Done():
 			return

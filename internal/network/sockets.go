@@ -14,12 +14,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/libp2p/go-libp2p/core/crypto"
-	"github.com/libp2p/go-libp2p/core/peer"
-	"github.com/libp2p/go-libp2p/core/transport"
-	"github.com/libp2p/go-libp2p/p2p/transport/quicreuse"
-
-	"github.com/kestrel-commons/kestrel/internal/wire"
+	"github.com/quic-go/quic-go"
 )
 
 // handshakeTimeout is how long a stranger may take to prove who it is, and then
@@ -32,9 +27,8 @@ type sockets struct {
 	admission *admission
 	tls       *tls.Config
 	tcp       *net.TCPListener
-	udp       *quicreuse.ConnManager
-	quic      transport.Transport
-	listeners []transport.Listener
+	udp       *quic.Transport
+	quic      *quic.Listener
 
 	ctx    context.Context // ends at close
 	cancel context.CancelFunc
@@ -45,10 +39,6 @@ type sockets struct {
 }
 
 func listen(key ed25519.PrivateKey, addr string, admission *admission) (*sockets, error) {
-	identity, err := crypto.UnmarshalEd25519PrivateKey(key)
-	if err != nil {
-		return nil, err
-	}
 	want, err := net.ResolveTCPAddr("tcp", cmp.Or(addr, ":0"))
 	if err != nil {
 		return nil, fmt.Errorf("cannot listen on %q: %w", addr, err)
@@ -59,7 +49,7 @@ func listen(key ed25519.PrivateKey, addr string, admission *admission) (*sockets
 	}
 	// The TCP port that the system picks may be taken for UDP.
 	for range 8 {
-		if err = s.bind(identity, want); err == nil || want.Port != 0 {
+		if err = s.bind(key, want); err == nil || want.Port != 0 {
 			break
 		}
 	}
@@ -70,11 +60,11 @@ func listen(key ed25519.PrivateKey, addr string, admission *admission) (*sockets
 	return s, nil
 }
 
-func (s *sockets) bind(identity crypto.PrivKey, addr *net.TCPAddr) error {
+func (s *sockets) bind(key ed25519.PrivateKey, addr *net.TCPAddr) error {
 	if err := s.listenTCP(addr); err != nil {
 		return err
 	}
-	if err := s.listenQUIC(identity); err != nil {
+	if err := s.listenQUIC(key); err != nil {
 		return errors.Join(err, s.tcp.Close())
 	}
 	return nil
@@ -83,9 +73,7 @@ func (s *sockets) bind(identity crypto.PrivKey, addr *net.TCPAddr) error {
 // accept hands each pipe that a peer makes to serve, in a goroutine of its own.
 func (s *sockets) accept(serve func(*pipe)) {
 	s.loops.Go(func() { s.acceptTCP(serve) })
-	for _, l := range s.listeners {
-		s.loops.Go(func() { s.acceptQUIC(l, serve) })
-	}
+	s.loops.Go(func() { s.acceptQUIC(serve) })
 }
 
 // adopt sees to it that p does not outlive s.
@@ -132,19 +120,4 @@ func (s *sockets) close() error {
 	err = errors.Join(err, s.closeQUIC())
 	s.loops.Wait()
 	return err
-}
-
-// libp2pID returns libp2p's name for a key, which is the key behind a prefix: an
-// identity multihash of 36 bytes, holding a protobuf of type Ed25519 and 32 bytes.
-func libp2pID(id wire.PeerID) peer.ID { return peer.ID("\x00\x24\x08\x01\x12\x20" + string(id[:])) }
-
-func peerID(key crypto.PubKey) (wire.PeerID, error) {
-	if key.Type() != crypto.Ed25519 {
-		return wire.PeerID{}, fmt.Errorf("the peer's key is %s, not Ed25519", key.Type())
-	}
-	raw, err := key.Raw()
-	if err != nil {
-		return wire.PeerID{}, err
-	}
-	return wire.PeerID(raw), nil
 }
