@@ -29,6 +29,7 @@ func rank(slice manifest.Hash, id wire.PeerID) manifest.Hash {
 // surplus is the slices that could spare a copy.
 type surplus struct {
 	mostCopies int
+	sliceBytes int64 // the mean
 	listed     bool
 	shiftless  bool    // no donor has room to shift a slice to
 	spares     []spare // highest level first

@@ -15,9 +15,9 @@ func (r *round) survey() {
 	for i := range r.needs {
 		r.needs[i] = r.needs[i][:0]
 	}
-	var modelBytes, diskBytes int64
+	var modelBytes, diskBytes, slices int64
 	for _, m := range r.x.Models() {
-		modelBytes += m.Bytes
+		modelBytes, slices = modelBytes+m.Bytes, slices+int64(len(m.Slices))
 		for i := range m.Slices {
 			s := &m.Slices[i]
 			r.surplus.mostCopies = max(r.surplus.mostCopies, r.x.Copies(s))
@@ -31,6 +31,7 @@ func (r *round) survey() {
 			diskBytes += min(p.DiskBytes-reserveBytes(p), modelBytes)
 		}
 	}
+	r.surplus.sliceBytes = modelBytes / max(slices, 1)
 	r.affordable = int(diskBytes / max(modelBytes, 1))
 }
 

@@ -97,6 +97,9 @@ func (p *Planner) Plan(x *index.Index, now time.Time) (orders []Order, atRest bo
 			r.serve(priority)
 		}
 	}
+	if r.unmet >= Floor {
+		r.restoreReserves()
+	}
 	return r.orders, len(r.orders) == 0 && work.Tasks == 0 && !r.waiting
 }
 

@@ -70,12 +70,14 @@ func (r *round) enlist() {
 	}
 }
 
-// reserveBytes is the room that only copies below the Floor may take, so that
-// most repairs need not wait for an eviction.
-func reserveBytes(p *index.Peer) int64 { return p.DiskBytes / 20 }
+// A vacancy says which donors may take a copy.
+type vacancy struct {
+	onlyDialable bool
+	inReserve    bool // it may use the room that is kept for repairs
+}
 
-func (t *taker) fits(s *index.Slice, level int) bool {
-	if level < Floor {
+func (t *taker) fits(s *index.Slice, v vacancy) bool {
+	if v.inReserve {
 		return t.roomBytes >= s.Bytes()
 	}
 	return t.roomBytes-reserveBytes(t.Peer) >= s.Bytes()
@@ -85,29 +87,47 @@ func (t *taker) fits(s *index.Slice, level int) bool {
 // that it is for want of room, rather than of a free slot.
 func (r *round) choose(s *index.Slice, class wire.Class, level int) (chosen *taker, full bool) {
 	// Anyone can fetch from a donor that can be dialled, so that copy comes first.
-	if needDialable := r.takers.anyDialable && !hasDialable(s); needDialable {
-		chosen, full = r.chooseAmong(s, class, level, true)
-		if !full || r.x.Copies(s)+s.Incoming() >= r.Policy.Ample {
+	needDialable := r.takers.anyDialable && !hasDialable(s)
+	// And such a donor can fetch from anyone, where another might be left with one slow holder.
+	if wantDialable := r.takers.anyDialable && r.lostCopy(s) && s.Dialable() < r.x.Copies(s); needDialable || wantDialable {
+		chosen, full = r.chooseRoom(s, class, level, true)
+		if chosen != nil || (needDialable && (!full || r.x.Copies(s)+s.Incoming() >= r.Policy.Ample)) {
 			return chosen, full
 		}
 	}
-	return r.chooseAmong(s, class, level, false)
+	return r.chooseRoom(s, class, level, false)
 }
 
-func (r *round) chooseAmong(s *index.Slice, class wire.Class, level int, onlyDialable bool) (chosen *taker, full bool) {
+// lostCopy reports whether s has fallen below the Floor, rather than not yet reached it.
+func (r *round) lostCopy(s *index.Slice) bool {
+	return r.x.Copies(s) < Floor && s.MostCopies() >= Floor
+}
+
+// chooseRoom leaves the reserves to a model's first spread only as a last resort.
+// It would fill the best donors first, and those are the ones that repairs need.
+func (r *round) chooseRoom(s *index.Slice, class wire.Class, level int, onlyDialable bool) (chosen *taker, full bool) {
+	v := vacancy{onlyDialable: onlyDialable, inReserve: level < Floor && s.MostCopies() >= Floor}
+	if chosen, full = r.chooseAmong(s, class, v); full && level < Floor && !v.inReserve {
+		v.inReserve = true
+		return r.chooseAmong(s, class, v)
+	}
+	return chosen, full
+}
+
+func (r *round) chooseAmong(s *index.Slice, class wire.Class, v vacancy) (chosen *taker, full bool) {
 	best := math.Inf(1)
 	weigh := func(t *taker) {
 		if time := r.rng.ExpFloat64() / r.worth(t, s); time < best {
 			chosen, best = t, time
 		}
 	}
-	suits := func(t *taker) bool { return (!onlyDialable || dialable(t.Peer)) && mayHold(r.x, t.Peer, s) }
+	suits := func(t *taker) bool { return (!v.onlyDialable || dialable(t.Peer)) && mayHold(r.x, t.Peer, s) }
 
 	idle := &r.takers.idle[lane(class)]
 	for tries := 0; tries < sampledTakers && len(*idle) > 0; {
 		i := r.rng.IntN(len(*idle))
 		t := (*idle)[i]
-		if t.slots[lane(class)] <= 0 || !t.fits(s, level) {
+		if t.slots[lane(class)] <= 0 || !t.fits(s, v) {
 			(*idle)[i] = (*idle)[len(*idle)-1]
 			*idle = (*idle)[:len(*idle)-1]
 			continue
@@ -124,7 +144,7 @@ func (r *round) chooseAmong(s *index.Slice, class wire.Class, level int, onlyDia
 	for i := range r.takers.all {
 		t := &r.takers.all[i]
 		free := t.slots[lane(class)] > 0
-		if (free || full) && t.fits(s, level) && suits(t) {
+		if (free || full) && t.fits(s, v) && suits(t) {
 			if full = false; free {
 				weigh(t)
 			}
@@ -138,6 +158,9 @@ func (r *round) chooseAmong(s *index.Slice, class wire.Class, level int, onlyDia
 // choice of donors.
 func (r *round) worth(t *taker, s *index.Slice) float64 {
 	worth := float64(t.roomBytes) / float64(max(t.DiskBytes, t.roomBytes, 1))
+	if r.lostCopy(s) {
+		worth = 1 // or all would go to the few newcomers
+	}
 	if copies := r.x.Copies(s); copies > 0 && copies < Floor {
 		// A repair is as slow as its slowest copy: what counts is to reach all
 		// the holders, and to have little else to do.
