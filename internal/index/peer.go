@@ -175,7 +175,7 @@ func (x *Index) hear(p *Peer, m *Model, news *wire.News, now time.Time) {
 	}
 	for s := range m.each(news.Taken) {
 		if p.counted && !p.Holds(s) && p.Task(s) == nil && len(p.tasks) < wire.MaxOrders {
-			x.Begin(Task{Donor: p, Slice: s, Class: wire.ClassExtra}, now)
+			x.Begin(Task{Donor: p, Slice: s, Class: wire.ClassExtra, Foreign: true}, now)
 		}
 	}
 	for s := range m.each(news.Held) {

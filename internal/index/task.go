@@ -25,6 +25,7 @@ type Task struct {
 	Evict    bool // rather than fetch
 	FromSeed bool // no volunteer had the slice
 	Shift    bool // the copy is made only so that another donor can give up its own
+	Foreign  bool // another tracker ordered it, so Class is a guess
 
 	Overdue bool
 	began   time.Time
@@ -91,6 +92,16 @@ func (x *Index) giveUpOn(t *Task) {
 		t.Overdue = true
 		t.Slice.tasks = unordered(t.Slice.tasks, t)
 		x.tally(t, -1)
+	}
+}
+
+// Hurry stops planning on the copies of s that were ordered as extras. They wait
+// behind every chat, and s can no longer afford that.
+func (x *Index) Hurry(s *Slice) {
+	for i := len(s.tasks) - 1; i >= 0; i-- {
+		if t := s.tasks[i]; t.Class == wire.ClassExtra && !t.Evict && !t.Foreign {
+			x.giveUpOn(t)
+		}
 	}
 }
 

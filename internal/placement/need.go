@@ -20,6 +20,9 @@ func (r *round) survey() {
 		modelBytes, slices = modelBytes+m.Bytes, slices+int64(len(m.Slices))
 		for i := range m.Slices {
 			s := &m.Slices[i]
+			if r.lostCopy(s) {
+				r.x.Hurry(s)
+			}
 			r.surplus.mostCopies = max(r.surplus.mostCopies, r.x.Copies(s))
 			if priority, wanted := r.priority(s); wanted {
 				r.needs[priority] = append(r.needs[priority], s)
@@ -39,10 +42,13 @@ func (r *round) survey() {
 func (r *round) priority(s *index.Slice) (priority int, wanted bool) {
 	copies := r.x.Copies(s) + s.Incoming()
 	level := r.Policy.level(s, copies)
-	if level >= r.Policy.Headroom && r.takers.anyDialable && !hasDialable(s) {
+	switch {
+	case r.lostCopy(s):
+		wanted = level < Floor // extra copies would share the holders with the repair
+	case level >= r.Policy.Headroom && r.takers.anyDialable && !hasDialable(s):
 		level = r.Policy.Headroom - 1
 		wanted = copies <= r.Policy.Hot
-	} else {
+	default:
 		wanted = level < r.Policy.Ample
 	}
 	return heats*level + heats - 1 - heat(s), wanted && copies < r.takers.counted

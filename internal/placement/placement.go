@@ -45,7 +45,10 @@ type Planner struct {
 
 	rng    *rand.Rand
 	budget budget
-	needs  [][]*index.Slice // by priority; kept between rounds only to spare the allocator
+
+	// These are kept between rounds only to spare the allocator.
+	needs  [][]*index.Slice // by priority
+	roster []taker
 }
 
 // New returns a Planner that makes its random choices with rng.
@@ -97,9 +100,7 @@ func (p *Planner) Plan(x *index.Index, now time.Time) (orders []Order, atRest bo
 			r.serve(priority)
 		}
 	}
-	if r.unmet >= Floor {
-		r.restoreReserves()
-	}
+	r.restoreReserves()
 	return r.orders, len(r.orders) == 0 && work.Tasks == 0 && !r.waiting
 }
 
@@ -180,6 +181,10 @@ func (r *round) place(s *index.Slice, level int) outcome {
 	taker, full := r.choose(s, task.Class, level)
 	if taker == nil && !full {
 		r.backlog = r.backlog || task.Class == wire.ClassRepair
+		// The only room may be on a few newcomers, and the rest need not stand idle.
+		if r.lostCopy(s) && r.makeRoom(s, task.Class, level) {
+			return deferred
+		}
 		return missed
 	}
 	if taker == nil && !r.makeRoom(s, task.Class, level) {

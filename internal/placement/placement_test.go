@@ -254,3 +254,67 @@ func TestNoEvictionsCanBreakTheFloor(t *testing.T) {
 		}
 	}
 }
+
+// With little room, and donors dying for long enough to use up any reserve.
+func TestRepairsGoToDonorsThatReachEveryHolder(t *testing.T) {
+	w := newWorld(t, 1)
+	w.planner.Policy.Unpaced = true
+	donors := append(w.donors(60, 80, dialable), w.donors(40, 80, wire.ReachCone)...)
+	w.publish(2300)
+	w.settle()
+	w.Leave(w.seed)
+
+	repairs, walled := 0, 0
+	for _, dead := range rand.New(rand.NewPCG(1, 3)).Perm(len(donors))[:40] {
+		w.Leave(donors[dead])
+		for range 5 {
+			orders := w.plan()
+			for _, o := range orders {
+				if o.Class != wire.ClassRepair || o.Evict {
+					continue
+				}
+				if repairs++; o.Donor.Reach != dialable && o.Slice.Dialable() < w.Copies(o.Slice) {
+					walled++
+				}
+			}
+			w.obey(orders)
+			w.pass(time.Second)
+		}
+		if least := w.status(0).LeastCopies; least < placement.Floor {
+			t.Fatalf("a slice still has %d copies", least)
+		}
+		w.donors(1, 80, donors[dead].Reach)
+		w.settle()
+	}
+	if repairs == 0 || walled > repairs/20 {
+		t.Errorf("%d of %d repairs went from a holder behind NAT to a donor behind NAT", walled, repairs)
+	}
+}
+
+func TestARepairDoesNotWaitForAnExtraCopy(t *testing.T) {
+	w := newWorld(t, 1)
+	donors := w.donors(3, 100, dialable)
+	w.publish(1)
+	w.settle()
+	w.donors(5, 100, dialable)
+	if extras := w.plan(); len(extras) == 0 || extras[0].Class != wire.ClassExtra {
+		t.Fatalf("orders are %+v; want extra copies", extras)
+	}
+	w.Leave(donors[0])
+	if orders := append(w.plan(), w.plan()...); len(orders) != 1 || orders[0].Class != wire.ClassRepair {
+		t.Errorf("orders are %+v; want one repair", orders)
+	}
+}
+
+func TestRoomIsMadeWhenRepairsQueueForANewcomer(t *testing.T) {
+	w := newWorld(t, 1)
+	donors := w.donors(40, 19, dialable) // too small for a reserve
+	w.publish(200)
+	w.settle()
+	w.Leave(donors[0])
+	w.Leave(donors[1])
+	w.donors(1, 19, dialable)
+	if orders := w.plan(); !slices.ContainsFunc(orders, func(o placement.Order) bool { return o.Evict }) {
+		t.Errorf("none of %d orders makes room", len(orders))
+	}
+}

@@ -10,9 +10,10 @@ import (
 func reserveBytes(p *index.Peer) int64 { return p.DiskBytes / 20 }
 
 // restoreReserves has surplus copies make way for the repairs to come. Those use
-// up the reserves of the donors that can be dialled, which do them fastest.
+// up the reserves of the donors that can be dialled, which do them fastest, so half of
+// those are kept ready with room for a slice.
 func (r *round) restoreReserves() {
-	const mostEvictions = 4 // in one round
+	const mostEvictions = 16 // in one round
 	if r.surplus.mostCopies <= Floor {
 		return
 	}
@@ -27,7 +28,7 @@ func (r *round) restoreReserves() {
 			spent = append(spent, t)
 		}
 	}
-	wanted := min((len(spent)+ready)/3-ready, mostEvictions)
+	wanted := min((len(spent)+ready)/2-ready, mostEvictions)
 	for _, i := range r.rng.Perm(len(spent)) {
 		if wanted <= 0 {
 			return

@@ -2,6 +2,7 @@ package placement
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/index"
@@ -40,7 +41,8 @@ type takers struct {
 // enlist finds the donors that can be given orders. One that has just failed or
 // is late sits the round out, so that no slice waits for it.
 func (r *round) enlist() {
-	r.takers.all = make([]taker, 0, len(r.x.Donors()))
+	r.roster = slices.Grow(r.roster[:0], len(r.x.Donors()))
+	r.takers.all = r.roster
 	for _, p := range r.x.Donors() {
 		if !p.Counted() {
 			continue
