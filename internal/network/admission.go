@@ -2,6 +2,7 @@ package network
 
 import (
 	"net/netip"
+	"runtime/metrics"
 	"sync"
 	"time"
 
@@ -21,12 +22,20 @@ const (
 	// maxDescriptors leaves room under a limit of 20,000 for files and for our own
 	// dials. Further peers come in over QUIC, which needs no descriptor.
 	maxDescriptors = 12_000
+
+	// A Host with over manyConns turns newcomers away while more than mostRunnable
+	// goroutines wait for a core. Otherwise their handshakes would delay the heartbeats
+	// of those who are in, who would redial too. Counting handshakes in progress
+	// instead would let a few addresses that stall theirs shut everybody out.
+	manyConns    = 2000
+	mostRunnable = 200
 )
 
 // admission decides, before any handshake, whether to let a connection in.
 type admission struct {
 	most, mostPerAddress, mostPerSubnet int
 	handshakes                          rate.SubnetLimiter
+	runnable                            func() uint64
 
 	mu          sync.Mutex
 	total       int
@@ -42,6 +51,7 @@ func newAdmission(maxConns, crowding int) *admission {
 		most:           2*maxConns + 16,
 		mostPerAddress: min(crowding*maxPerAddress, maxConns*2/3+2),
 		mostPerSubnet:  crowding * maxPerSubnet,
+		runnable:       runnableGoroutines,
 		byPrefix:       make(map[netip.Prefix]int),
 		handshakes: rate.SubnetLimiter{
 			IPv4SubnetLimits: []rate.SubnetLimit{{PrefixLength: 32, Limit: limit}},
@@ -58,6 +68,8 @@ func (a *admission) admit(ip netip.Addr, needsDescriptor bool) (leave func(), ok
 	switch {
 	case a.total >= a.most, needsDescriptor && a.descriptors >= maxDescriptors:
 		return nil, false
+	case a.total > manyConns && a.runnable() > mostRunnable:
+		return nil, false
 	case isLocalhost(ip): // whoever runs a swarm on one machine is not attacking it
 	case a.byPrefix[homeOf(ip)] >= a.mostPerAddress, a.byPrefix[subnetOf(ip)] >= a.mostPerSubnet:
 		return nil, false
@@ -70,6 +82,12 @@ func (a *admission) admit(ip netip.Addr, needsDescriptor bool) (leave func(), ok
 		defer a.mu.Unlock()
 		a.count(ip, needsDescriptor, -1)
 	}), true
+}
+
+func runnableGoroutines() uint64 {
+	sample := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
+	metrics.Read(sample)
+	return sample[0].Value.Uint64()
 }
 
 func (a *admission) count(ip netip.Addr, descriptor bool, change int) {

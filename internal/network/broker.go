@@ -54,7 +54,7 @@ func (b *broker) serve(c Conn, p *pipe) {
 
 	allowance := rate.NewLimiter(messagesPerS, messagesBurst)
 	for {
-		message, err := m.read(2*pingEvery + pingTimeout)
+		message, err := m.read(p.silence())
 		if err != nil || b.host.observe(p) != m.from {
 			return // if its NAT has moved it, it must register afresh
 		}

@@ -10,6 +10,9 @@ import (
 )
 
 const (
+	// callWait is longer than most calls take, with the dial that answers them.
+	callWait = 400 * time.Millisecond
+
 	// punchTimeout allows QUIC four tries at its first packet.
 	punchTimeout = 2 * time.Second
 	// knockAgain comes before the third of those.
@@ -22,8 +25,8 @@ var (
 )
 
 // call asks a peer for a connection, and returns either the pipe that it dials back
-// or its acceptance. The call goes through every tracker at once: it is small, and
-// so a dead tracker costs no time.
+// or its acceptance. The call goes through one tracker, and through the others too
+// if that one declines or is late.
 func (h *Host) call(ctx context.Context, to wire.PeerID, way wire.Way) (*pipe, reply, error) {
 	var lines []*line
 	var err error
@@ -41,20 +44,29 @@ func (h *Host) call(ctx context.Context, to wire.PeerID, way wire.Way) (*pipe, r
 	if h.broker != nil {
 		m.Peer = h.id // as if it had passed the call on
 	}
-	for _, l := range lines {
-		l.send(m)
+	lines[0].send(m)
+	spare, late := lines[1:], time.After(callWait)
+	widen := func() {
+		for ; len(spare) > 0; spare = spare[1:] {
+			spare[0].send(m)
+		}
 	}
-	for range lines {
+	for answers := 0; answers < len(lines); {
 		select {
 		case p := <-c.pipes:
 			if way == wire.WayReverse {
 				return p, reply{}, nil
 			}
 			p.abort()
+			answers++
 		case r := <-c.replies:
 			if r.Accepted && way == wire.WayPunch {
 				return nil, r, nil
 			}
+			answers++
+			widen()
+		case <-late:
+			widen()
 		case <-ctx.Done():
 			return nil, reply{}, fmt.Errorf("no answer to a call: %w", context.Cause(ctx))
 		}

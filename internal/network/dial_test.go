@@ -103,6 +103,23 @@ func TestCallsOutliveATracker(t *testing.T) {
 	dial(t, hosts[0], hosts[1].Self(), Reverse)
 }
 
+func TestACallPassesOverATrackerThatSaysNothing(t *testing.T) {
+	w := newWorld(t)
+	mute := w.tracker(Config{})
+	w.tracker(Config{})
+	hosts := w.peers(dialable, symmetric)
+	eventually(t, "both peers to meet both trackers", func() bool {
+		from, _ := hosts[0].lines(t.Context())
+		to, _ := hosts[1].lines(t.Context())
+		return len(from) == 2 && len(to) == 2
+	})
+	mute.broker.mu.Lock()
+	defer mute.broker.mu.Unlock()
+	for range 8 {
+		dial(t, hosts[0], hosts[1].Self(), Reverse)
+	}
+}
+
 func TestAnImpostorIsRefused(t *testing.T) {
 	w := newWorld(t)
 	caller, wanted, impostor := w.start(dialable, Config{}), w.start(dialable, Config{}), w.start(dialable, Config{})

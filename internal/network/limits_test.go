@@ -81,6 +81,7 @@ func TestAdmission(t *testing.T) {
 	for name, tt := range tests {
 		t.Run(name, func(t *testing.T) {
 			a := newAdmission(trackerConns, 1)
+			a.runnable = func() uint64 { return 0 }
 			var leaves []func()
 			for i := range 50_000 {
 				if leave, ok := a.admit(netip.MustParseAddr(tt.addr(i)), tt.descriptor); ok {
@@ -99,6 +100,25 @@ func TestAdmission(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestALargeHostThatIsBehindTurnsNewcomersAway(t *testing.T) {
+	for _, tt := range []struct {
+		conns    int
+		runnable uint64
+		want     bool
+	}{
+		{manyConns, 10 * mostRunnable, true},
+		{manyConns + 1, mostRunnable, true},
+		{manyConns + 1, mostRunnable + 1, false},
+	} {
+		a := newAdmission(trackerConns, 1)
+		a.total, a.runnable = tt.conns, func() uint64 { return tt.runnable }
+		if _, ok := a.admit(localhost(), false); ok != tt.want {
+			t.Errorf("with %d connections and %d runnable: admitted = %v", tt.conns, tt.runnable, ok)
+		}
+	}
+	runnableGoroutines() // it would panic if the runtime had no such metric
 }
 
 func TestHandshakesAreRationed(t *testing.T) {

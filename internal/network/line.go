@@ -11,6 +11,10 @@ const (
 	// pingEvery is shorter than any NAT's memory of a UDP mapping.
 	pingEvery = 10 * time.Second
 
+	// While a rider's heartbeats keep the mapping open, a ping is needed only so that
+	// the tracker will notice if it has moved.
+	riddenPingEvery = time.Minute
+
 	// pingTimeout is how long a tracker may take to answer a ping.
 	pingTimeout = 5 * time.Second
 

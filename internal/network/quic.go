@@ -16,6 +16,10 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
+// connIDBytes makes a heartbeat's packet longer than the 42 bytes that a restarted
+// tracker would not answer with a reset.
+const connIDBytes = 12
+
 func quicConfig() *quic.Config {
 	return &quic.Config{
 		Versions:              []quic.Version{quic.Version1},
@@ -42,6 +46,7 @@ func (s *sockets) listenQUIC(key ed25519.PrivateKey) error {
 	// Dials leave by the listening socket too, which a punch relies on.
 	s.udp = &quic.Transport{
 		Conn:                socket,
+		ConnectionIDLength:  connIDBytes,
 		StatelessResetKey:   (*quic.StatelessResetKey)(keys[:32]),
 		TokenGeneratorKey:   (*quic.TokenGeneratorKey)(keys[32:]),
 		ConnContext:         s.admitQUIC,

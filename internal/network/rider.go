@@ -3,6 +3,7 @@ package network
 import (
 	"context"
 	"net/netip"
+	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
@@ -32,6 +33,18 @@ func (h *Host) ride(ctx context.Context, id wire.PeerID, addr netip.AddrPort) (*
 		}
 	}
 	return h.dialQUIC(ctx, id, addr)
+}
+
+// ridden reports whether the rendezvous on p has a rider.
+func (p *pipe) ridden() bool { return p.udp() && p.quic.streams.Load() > 1 }
+
+// silence returns how long the rendezvous on p may go without a message. QUIC
+// may get a rider meanwhile, and finds out for itself when the other end is dead.
+func (p *pipe) silence() time.Duration {
+	if p.udp() {
+		return 2 * riddenPingEvery
+	}
+	return 2*pingEvery + pingTimeout
 }
 
 // serveRiders is the tracker's side. It takes one at a time, until the connection ends.

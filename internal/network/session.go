@@ -81,9 +81,9 @@ func (s *session) meet(ctx context.Context) error {
 	ctx, cancel = context.WithCancel(ctx)
 	defer cancel()
 	heard := make(chan struct{}, 1)
-	h.spawn(func() { s.keepAlive(ctx, l, heard) })
+	h.spawn(func() { s.keepAlive(ctx, l, p, heard) })
 	for {
-		m, err := l.read(pingEvery + 2*pingTimeout)
+		m, err := l.read(p.silence())
 		if err != nil {
 			return err
 		}
@@ -139,20 +139,23 @@ func (s *session) setLine(l *line, beneath *quicConn) {
 }
 
 // keepAlive pings the tracker, and cuts the line when it does not answer.
-func (s *session) keepAlive(ctx context.Context, l *line, heard <-chan struct{}) {
+func (s *session) keepAlive(ctx context.Context, l *line, p *pipe, heard <-chan struct{}) {
 	defer l.cut()
 	ping, recheck := time.Tick(pingEvery), time.Tick(recheckEvery)
 	var overdue <-chan time.Time
+	asked := time.Now()
 	ask := func() {
 		if overdue == nil {
 			l.send(&wire.KeepAlive{})
-			overdue = time.After(pingTimeout)
+			asked, overdue = time.Now(), time.After(pingTimeout)
 		}
 	}
 	for {
 		select {
 		case <-ping:
-			ask()
+			if !p.ridden() || time.Since(asked) >= riddenPingEvery {
+				ask()
+			}
 		case <-s.nudge:
 			ask()
 		case <-heard:
@@ -185,7 +188,7 @@ func (h *Host) sawAlive(id wire.PeerID) {
 	}
 }
 
-// lines returns the rendezvous that are up, once there is at least one.
+// lines returns the rendezvous that are up, in no fixed order, once there is at least one.
 func (h *Host) lines(ctx context.Context) ([]*line, error) {
 	for {
 		var lines []*line

@@ -23,7 +23,7 @@ const (
 type switchboard struct {
 	mu       sync.Mutex
 	placed   map[uint64]*call
-	answered recent[uint64] // tokens: a call comes once through each tracker
+	answered recent[uint64] // tokens: a call may come through each tracker
 	failures recent[wire.PeerID]
 }
 

@@ -14,7 +14,8 @@ const maxQueued = 256
 // outbox is the messages for one peer, in order. Whoever finds it idle does the
 // writing, so an idle session costs only the goroutine that reads.
 type outbox struct {
-	conn network.Conn
+	conn    network.Conn
+	buffers *sync.Pool // of *[]byte, shared by all outboxes
 
 	mu       sync.Mutex
 	queue    []wire.Message
@@ -46,7 +47,6 @@ func (o *outbox) push(m wire.Message) {
 // flush writes what is queued, unless someone else already is, and returns how
 // many bytes it wrote. A failed write ends the session.
 func (o *outbox) flush() (written int) {
-	const batchBytes = 32 << 10
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if o.flushing {
@@ -57,14 +57,8 @@ func (o *outbox) flush() (written int) {
 		queue := o.queue
 		o.queue = nil
 		o.mu.Unlock()
-		var buf []byte
-		var err error
-		for i := 0; i < len(queue) && err == nil; i++ {
-			if buf = wire.Append(buf, queue[i]); len(buf) >= batchBytes || i == len(queue)-1 {
-				err = o.write(buf)
-				written, buf = written+len(buf), buf[:0]
-			}
-		}
+		n, err := o.send(queue)
+		written += n
 		o.mu.Lock()
 		if err != nil {
 			o.queue, o.broken = nil, true
@@ -73,6 +67,23 @@ func (o *outbox) flush() (written int) {
 	}
 	o.flushing = false
 	return written
+}
+
+// send writes the messages in batches. It borrows its buffer, because a large
+// tracker is held up by every garbage collection.
+func (o *outbox) send(queue []wire.Message) (written int, err error) {
+	const batchBytes = 32 << 10
+	buf := o.buffers.Get().(*[]byte)
+	for i := 0; i < len(queue) && err == nil; i++ {
+		if *buf = wire.Append(*buf, queue[i]); len(*buf) >= batchBytes || i == len(queue)-1 {
+			err = o.write(*buf)
+			written, *buf = written+len(*buf), (*buf)[:0]
+		}
+	}
+	if err == nil && cap(*buf) <= batchBytes {
+		o.buffers.Put(buf)
+	}
+	return written, err
 }
 
 func (o *outbox) write(buf []byte) error {

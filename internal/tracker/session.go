@@ -32,7 +32,7 @@ func (t *Tracker) serve(ctx context.Context, conn network.Conn) {
 	if allowance == nil {
 		return
 	}
-	s := &session{conn: conn, out: outbox{conn: conn}}
+	s := &session{conn: conn, out: outbox{conn: conn, buffers: &t.buffers}}
 	defer t.dismiss(s)
 
 	r := wire.NewReader(meteredReader{ctx, conn, allowance})

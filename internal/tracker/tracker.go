@@ -41,7 +41,8 @@ type Config struct {
 
 // Tracker is safe for concurrent use.
 type Tracker struct {
-	cfg Config
+	cfg     Config
+	buffers sync.Pool // for the outboxes
 
 	// One lock guards everything. Nothing waits on a disk or a socket under it.
 	mu       sync.Mutex
@@ -72,6 +73,7 @@ func New(cfg Config) *Tracker {
 	rng := rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
 	return &Tracker{
 		cfg:      cfg,
+		buffers:  sync.Pool{New: func() any { return new([]byte) }},
 		index:    index.New(rng),
 		planner:  placement.New(cfg.Policy, rng),
 		sessions: make(map[wire.PeerID]*session),

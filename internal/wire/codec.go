@@ -99,10 +99,13 @@ func (c *codec) bytes(v *[]byte, most int) {
 }
 
 func (c *codec) string(v *string, most int) {
-	b := []byte(*v)
-	if c.bytes(&b, most); c.decoding {
+	if c.decoding {
+		var b []byte
+		c.bytes(&b, most)
 		*v = string(b)
+		return
 	}
+	c.buf = append(binary.AppendUvarint(c.buf, uint64(len(*v))), *v...)
 }
 
 func (c *codec) model(v *manifest.ModelID) { number(c, v) }

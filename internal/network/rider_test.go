@@ -1,0 +1,59 @@
+package network
+
+import (
+	"testing"
+
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// useUpDescriptors has a tracker turn all TCP away, and echo on the Tracker protocol.
+func useUpDescriptors(tracker *Host) *Host {
+	tracker.Handle(Tracker, echo)
+	a := tracker.sockets.admission
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.descriptors += maxDescriptors
+	return tracker
+}
+
+// dialRider dials until the tracker echoes, as a directory would, and checks that it was by riding.
+func dialRider(t *testing.T, from *Host, tracker wire.Peer) (c Conn) {
+	t.Helper()
+	eventually(t, "a rider", func() bool {
+		var err error
+		if c, err = from.Dial(t.Context(), tracker, Tracker, DialOptions{}); err != nil {
+			return false
+		}
+		stream, isQUIC := c.(*conn).Conn.(quicStream)
+		if isQUIC && stream.StreamID() > 0 && roundTrip(c, 100_000) == nil {
+			return true
+		}
+		c.Close()
+		return false
+	})
+	return c
+}
+
+func TestReportsRideWhenATrackerHasNoDescriptors(t *testing.T) {
+	w := newWorld(t)
+	key := newKey()
+	tracker := useUpDescriptors(w.tracker(Config{Key: key}))
+	peer := w.start(cone, Config{})
+	for range 3 { // more than a connection may have at once
+		dialRider(t, peer, tracker.Self()).Close()
+	}
+
+	tracker.Close()
+	back := useUpDescriptors(w.start(dialable, Config{Key: key, Role: wire.Tracker, Listen: tracker.Self().Addrs[0]}))
+	c := dialRider(t, peer, back.Self())
+
+	// A retired tracker must still be sent the catalogue that retires it.
+	peer.SetTrackers(nil)
+	eventually(t, "the rendezvous to end", func() bool { return c.(*conn).quic.streams.Load() == 1 })
+	if err := roundTrip(c, 1000); err != nil {
+		t.Errorf("the rider ended with its rendezvous: %v", err)
+	}
+
+	c.Close()
+	eventually(t, "the connection to end", func() bool { return c.(*conn).quic.raw.Context().Err() != nil })
+}
