@@ -308,13 +308,14 @@ func TestARepairDoesNotWaitForAnExtraCopy(t *testing.T) {
 
 func TestRoomIsMadeWhenRepairsQueueForANewcomer(t *testing.T) {
 	w := newWorld(t, 1)
-	donors := w.donors(40, 19, dialable) // too small for a reserve
+	donors := w.donors(40, 19, dialable) // too small for their reserves to be restored
 	w.publish(200)
 	w.settle()
-	w.Leave(donors[0])
-	w.Leave(donors[1])
+	for _, p := range donors[:8] {
+		w.Leave(p)
+	}
 	w.donors(1, 19, dialable)
-	if orders := w.plan(); !slices.ContainsFunc(orders, func(o placement.Order) bool { return o.Evict }) {
-		t.Errorf("none of %d orders makes room", len(orders))
+	if evictions := slices.DeleteFunc(w.plan(), func(o placement.Order) bool { return !o.Evict }); len(evictions) < 10 {
+		t.Errorf("only %d orders make room", len(evictions))
 	}
 }
