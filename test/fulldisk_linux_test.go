@@ -13,9 +13,11 @@ import (
 
 // smallDisk gives the machine a real file system of its own, and returns a way to fill that to the brim.
 func (m *machine) smallDisk() (fill func() (free func())) {
-	if err := syscall.Mount("tmpfs", m.data, "tmpfs", 0, "size=16m"); err != nil {
+	err := syscall.Mount("tmpfs", m.data, "tmpfs", 0, "size=16m")
+	if err != nil && os.Getenv("CI") == "" {
 		m.t.Skipf("mounting a small disk takes root: %v", err)
 	}
+	check(m.t, err)
 	m.t.Cleanup(func() { syscall.Unmount(m.data, syscall.MNT_DETACH) })
 	return func() func() {
 		filler := filepath.Join(m.data, "filler")

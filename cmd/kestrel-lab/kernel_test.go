@@ -5,15 +5,13 @@ import (
 	"os/exec"
 	"testing"
 
-	"github.com/kestrel-commons/kestrel/internal/lab/netns"
+	"github.com/kestrel-commons/kestrel/internal/lab/netns/netnstest"
 	"github.com/kestrel-commons/kestrel/internal/lab/torrent"
 )
 
 func TestKernelLinks(t *testing.T) {
 	t.Parallel()
-	internet, err := netns.NewInternet()
-	skipUnlessCI(t, err)
-	internet.Close()
+	netnstest.Require(t)
 	bin := t.TempDir()
 	if out, err := exec.Command("go", "build", "-o", bin, "../kestrel").CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, out)

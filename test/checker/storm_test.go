@@ -3,28 +3,19 @@
 package main
 
 import (
-	"errors"
 	"fmt"
-	"os"
 	"os/exec"
 	"path/filepath"
 	"runtime/debug"
 	"slices"
 	"testing"
 
-	"github.com/kestrel-commons/kestrel/internal/lab/netns"
+	"github.com/kestrel-commons/kestrel/internal/lab/netns/netnstest"
 )
 
 // A short storm. Its slack is wide, since the machine may be busy: `make check` holds the bounds tightly.
 func TestShortStorm(t *testing.T) {
-	internet, err := netns.NewInternet()
-	if errors.Is(err, netns.ErrUnavailable) && os.Getenv("CI") == "" {
-		t.Skip(err)
-	} else if err != nil {
-		t.Fatal(err)
-	}
-	internet.Close()
-
+	netnstest.Require(t)
 	bin := t.TempDir()
 	info, _ := debug.ReadBuildInfo()
 	race := slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})

@@ -7,22 +7,20 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
-	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
-
 	"testing"
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/lab/netns"
+	"github.com/kestrel-commons/kestrel/internal/lab/netns/netnstest"
 )
 
 const (
@@ -40,13 +38,7 @@ type rig struct {
 }
 
 func newRig(t *testing.T) *rig {
-	in, err := netns.NewInternet()
-	if errors.Is(err, netns.ErrUnavailable) && os.Getenv("CI") == "" {
-		t.Skipf("these tests need root, ip and nft: %v", err)
-	}
-	check(t, err)
-	in.Close()
-
+	netnstest.Require(t)
 	dir := t.TempDir()
 	r := &rig{program: filepath.Join(dir, "kestrel"), model: filepath.Join(dir, "big.gguf")}
 	output(t, "go", "build", "-o", r.program, "../../cmd/kestrel")

@@ -3,7 +3,6 @@
 package kernel
 
 import (
-	"errors"
 	"io"
 	"net"
 	"net/netip"
@@ -12,7 +11,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kestrel-commons/kestrel/internal/lab/netns"
+	"github.com/kestrel-commons/kestrel/internal/lab/netns/netnstest"
 	"github.com/kestrel-commons/kestrel/internal/lab/plan"
 	"github.com/kestrel-commons/kestrel/internal/lab/scenario"
 )
@@ -33,6 +32,7 @@ const (
 // testNet starts a network in which each node sends 1 MB to whoever dials it.
 func testNet(t *testing.T) *Net {
 	t.Parallel()
+	netnstest.Require(t)
 	node := func(id int, nat scenario.NAT, mbit float64) plan.Node {
 		return plan.Node{ID: id, NAT: nat, Vice: scenario.Honest, Link: plan.Link{DownMbit: mbit, UpMbit: mbit, DelayMs: 10}}
 	}
@@ -40,9 +40,7 @@ func testNet(t *testing.T) *Net {
 		Scenario: &scenario.Scenario{Scale: 1},
 		Nodes:    []plan.Node{node(fast, scenario.Open, 1000), node(slow, scenario.Open, 8), node(cone, scenario.Cone, 1000)},
 	})
-	if errors.Is(err, netns.ErrUnavailable) && os.Getenv("CI") == "" {
-		t.Skip(err)
-	} else if err != nil {
+	if err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() {
