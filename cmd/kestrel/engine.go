@@ -131,20 +131,14 @@ func (a *app) offerEngine(ctx context.Context, name string) error {
 		return nil
 	}
 	fmt.Fprintf(a.stderr, "This model runs on llama.cpp %s. Download it now (up to 25 MB)? [Y/n] ", libs.Release)
-	yes := make(chan bool, 1)
-	go func() {
-		answer, err := bufio.NewReader(os.Stdin).ReadString('\n')
-		yes <- err == nil && strings.HasPrefix("yes", strings.ToLower(strings.TrimSpace(answer)))
-	}()
-	select {
-	case <-ctx.Done():
+	answer, err := interruptibly(ctx, func() (string, error) { return bufio.NewReader(os.Stdin).ReadString('\n') })
+	switch {
+	case ctx.Err() != nil:
 		return ctx.Err()
-	case agreed := <-yes:
-		if !agreed {
-			return missing
-		}
-		return a.installEngine(ctx, "")
+	case err != nil || !strings.HasPrefix("yes", strings.ToLower(strings.TrimSpace(answer))):
+		return missing
 	}
+	return a.installEngine(ctx, "")
 }
 
 // offerEngineFor is like offerEngine, for whichever engine runs a file.
