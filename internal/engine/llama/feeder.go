@@ -2,9 +2,7 @@ package llama
 
 import (
 	"context"
-	"iter"
 	"os"
-	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -27,26 +25,7 @@ func (f *feeder) holdDense(ctx context.Context) (release func(), err error) {
 	if f.weights == nil {
 		return func() {}, nil
 	}
-	var releases []func()
-	release = func() {
-		for _, release := range releases {
-			release()
-		}
-	}
-	for group := range f.groups(f.dense) {
-		held, err := f.weights.Acquire(ctx, group)
-		if err != nil {
-			release()
-			return nil, err
-		}
-		releases = append(releases, held)
-	}
-	return release, nil
-}
-
-// groups divides slices into as few asks as the disk can hold.
-func (f *feeder) groups(all []int) iter.Seq[[]int] {
-	return slices.Chunk(all, max(f.weights.MaxAsk(), 1))
+	return engine.Hold(engine.Groups(f.weights, f.dense), func(group []int) (func(), error) { return f.weights.Acquire(ctx, group) })
 }
 
 // feed asks for all the slices together, or for as many as the disk can hold.
@@ -68,7 +47,7 @@ func (f *feeder) feed(ctx context.Context, need []int, lanes [ipc.Lanes]*os.File
 	}()
 
 	acquired := 0
-	for group := range f.groups(need) {
+	for group := range engine.Groups(f.weights, need) {
 		release, err := f.weights.Acquire(ctx, group)
 		if err != nil {
 			return err

@@ -4,10 +4,10 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"slices"
 
 	"lukechampine.com/blake3"
 
+	"github.com/kestrel-commons/kestrel/internal/engine"
 	"github.com/kestrel-commons/kestrel/internal/gguf"
 )
 
@@ -20,33 +20,23 @@ type model struct {
 
 // load acquires the dense slices for the length of the turn.
 func (t *turn) load(ctx context.Context) (release func(), err error) {
-	var releases []func()
-	releaseAll := func() {
-		for _, release := range releases {
-			release()
-		}
-	}
 	dense := make([]int, t.layout.Dense())
 	for i := range dense {
 		dense[i] = i
 	}
-	for group := range slices.Chunk(dense, max(1, t.weights.MaxAsk())) {
-		release, err := t.acquire(ctx, group)
-		if err != nil {
-			releaseAll()
-			return nil, err
-		}
-		releases = append(releases, release)
+	release, err = engine.Hold(engine.Groups(t.weights, dense), func(group []int) (func(), error) { return t.acquire(ctx, group) })
+	if err != nil {
+		return nil, err
 	}
 	if t.model.Load() == nil {
 		m, err := readModel(&denseReader{read: func(i int) ([]byte, error) { return t.read(ctx, i) }, left: dense})
 		if err != nil {
-			releaseAll()
+			release()
 			return nil, err
 		}
 		t.model.Store(m)
 	}
-	return releaseAll, nil
+	return release, nil
 }
 
 func readModel(dense io.Reader) (*model, error) {

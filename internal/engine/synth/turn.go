@@ -87,7 +87,7 @@ func (t *turn) pass(ctx context.Context, tokens []token) error {
 			ask = append(ask, picks[i]...)
 		}
 		slices.Sort(ask)
-		for group := range slices.Chunk(slices.Compact(ask), max(1, t.weights.MaxAsk())) {
+		for group := range engine.Groups(t.weights, slices.Compact(ask)) {
 			if err := t.study(ctx, group); err != nil {
 				return err
 			}
