@@ -64,18 +64,18 @@ func (d *download) String() string {
 	fetched := last.ReceivedBytes - d.startBytes
 	parts := []string{fmt.Sprintf("need %s (%s)", english.Plural(last.Slices, "slice", ""), units.Bytes(last.Bytes))}
 	if last.ReceivedBytes == first.ReceivedBytes {
-		parts = append(parts, "looking for a holder for "+Duration(last.at.Sub(d.stirredAt)))
+		parts = append(parts, "looking for a holder for "+roughly(last.at.Sub(d.stirredAt)))
 	} else {
 		rate := float64(last.ReceivedBytes-first.ReceivedBytes) / last.at.Sub(first.at).Seconds()
 		left := time.Duration(float64(max(last.Bytes, d.likelyBytes-fetched)) / rate * float64(time.Second))
 		parts = append(parts,
-			fmt.Sprintf("%s from %s", units.BytesPerS(rate), english.Plural(last.Peers, "peer", "")), "about "+Duration(left))
+			fmt.Sprintf("%s from %s", units.BytesPerS(rate), english.Plural(last.Peers, "peer", "")), "about "+roughly(left))
 	}
 	return strings.Join(append(parts, units.Bytes(fetched).String()+" so far"), " · ")
 }
 
-// Duration writes d no more exactly than an estimate deserves.
-func Duration(d time.Duration) string {
+// roughly writes d no more exactly than an estimate deserves.
+func roughly(d time.Duration) string {
 	switch {
 	case d < 100*time.Second:
 		return fmt.Sprintf("%.0f s", max(d.Seconds(), 1))

@@ -217,9 +217,9 @@ func (f *Folder) locked(do func() error) error {
 	return errors.Join(do(), lock.Unlock())
 }
 
-// CheckKey reports whether the signing key is at hand, so that its absence can
+// checkKey reports whether the signing key is at hand, so that its absence can
 // be found before an hour of slicing instead of after.
-func (f *Folder) CheckKey() error {
+func (f *Folder) checkKey() error {
 	c, err := f.Catalog()
 	if err == nil {
 		_, err = f.loadSigner(c.Key)

@@ -36,7 +36,7 @@ type Options struct {
 
 // Publish slices a model and lists it, in place of any with its name.
 func (f *Folder) Publish(ctx context.Context, path string, opts Options) (*manifest.Manifest, error) {
-	if err := f.CheckKey(); err != nil {
+	if err := f.checkKey(); err != nil {
 		return nil, err
 	}
 	m, err := f.Slice(ctx, path, opts)
