@@ -37,14 +37,18 @@ func dialRider(t *testing.T, from *Host, tracker wire.Peer) (c Conn) {
 func TestReportsRideWhenATrackerHasNoDescriptors(t *testing.T) {
 	w := newWorld(t)
 	key := newKey()
-	tracker := useUpDescriptors(w.tracker(Config{Key: key}))
+	addr, err := FreeAddr() // which is still free at the restart
+	if err != nil {
+		t.Fatal(err)
+	}
+	tracker := useUpDescriptors(w.tracker(Config{Key: key, Listen: addr}))
 	peer := w.start(cone, Config{})
 	for range 3 { // more than a connection may have at once
 		dialRider(t, peer, tracker.Self()).Close()
 	}
 
 	tracker.Close()
-	back := useUpDescriptors(w.start(dialable, Config{Key: key, Role: wire.Tracker, Listen: tracker.Self().Addrs[0]}))
+	back := useUpDescriptors(w.start(dialable, Config{Key: key, Role: wire.Tracker, Listen: addr}))
 	c := dialRider(t, peer, back.Self())
 
 	// A retired tracker must still be sent the catalogue that retires it.

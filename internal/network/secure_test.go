@@ -1,16 +1,19 @@
 package network
 
 import (
+	"errors"
 	"net"
 	"strings"
 	"testing"
+
+	"github.com/quic-go/quic-go"
 
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
 // Certificates are public, so showing one must prove nothing without its key.
 func TestABorrowedCertificateIsRefused(t *testing.T) {
-	var hosts [3]*Host
+	var hosts [2]*Host
 	for i := range hosts {
 		h, err := New(Config{Key: newKey(), Listen: "127.0.0.1:0"})
 		if err != nil {
@@ -20,8 +23,16 @@ func TestABorrowedCertificateIsRefused(t *testing.T) {
 		hosts[i] = h
 	}
 	judge, victim := hosts[0], hosts[1]
-	thief := hosts[2].sockets
+	thief, err := listen(newKey(), "127.0.0.1:0", newAdmission(10, 1))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer thief.close()
 	thief.tls.Certificates[0].Certificate = victim.sockets.tls.Certificates[0].Certificate
+	thief.quic.Close() // to listen again with what it has borrowed
+	if thief.quic, err = thief.udp.Listen(thief.tls, quicConfig()); err != nil {
+		t.Fatal(err)
+	}
 
 	for name, wants := range map[string]struct{ judge, thief *wire.PeerID }{
 		"by the dialler":  {judge: &victim.id},
@@ -33,6 +44,18 @@ func TestABorrowedCertificateIsRefused(t *testing.T) {
 		if _, err := judge.sockets.secure(t.Context(), end(a), wants.judge); err == nil || !strings.Contains(err.Error(), "invalid signature") {
 			t.Errorf("%s: got %v, want an invalid signature", name, err)
 		}
+	}
+
+	if _, err := judge.sockets.dialQUIC(t.Context(), victim.id, thief.addr); err == nil || !strings.Contains(err.Error(), "invalid signature") {
+		t.Errorf("by the dialler, over QUIC: got %v, want an invalid signature", err)
+	}
+	// A dialler's handshake ends before it has been judged.
+	p, err := thief.dialQUIC(t.Context(), judge.id, judge.sockets.addr)
+	if err == nil {
+		_, err = p.Read(make([]byte, 1))
+	}
+	if refusal, ok := errors.AsType[*quic.TransportError](err); !ok || !refusal.Remote || !refusal.ErrorCode.IsCryptoError() {
+		t.Errorf("by the listener, over QUIC: got %v, want its refusal of the handshake", err)
 	}
 }
 
