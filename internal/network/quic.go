@@ -20,6 +20,10 @@ import (
 // tracker would not answer with a reset.
 const connIDBytes = 12
 
+// quic-go hangs up on a finished handshake if 32 others wait to be accepted. So
+// those who accept do nothing else, and are several, in case one is kept from running.
+const quicAcceptors = 8
+
 func quicConfig() *quic.Config {
 	return &quic.Config{
 		Versions:              []quic.Version{quic.Version1},

@@ -73,7 +73,9 @@ func (s *sockets) bind(key ed25519.PrivateKey, addr *net.TCPAddr) error {
 // accept hands each pipe that a peer makes to serve, in a goroutine of its own.
 func (s *sockets) accept(serve func(*pipe)) {
 	s.loops.Go(func() { s.acceptTCP(serve) })
-	s.loops.Go(func() { s.acceptQUIC(serve) })
+	for range quicAcceptors {
+		s.loops.Go(func() { s.acceptQUIC(serve) })
+	}
 }
 
 // adopt sees to it that p does not outlive s.
