@@ -65,6 +65,19 @@ func TestAFailedPunchIsRemembered(t *testing.T) {
 	}
 }
 
+func TestAMomentWithoutUDPDoesNotEndPunching(t *testing.T) {
+	w := newWorld(t)
+	w.noUDP = true
+	w.tracker(Config{})
+	h := w.start(cone, Config{})
+	awaitReach(t, h, symmetric)
+	w.mu.Lock()
+	w.noUDP = false
+	w.mu.Unlock()
+	awaitReach(t, h, cone)
+	dial(t, w.peers(cone)[0], h.Self(), Punched)
+}
+
 func TestARestartedPeerIsReachableAtOnce(t *testing.T) {
 	w := newWorld(t)
 	w.tracker(Config{})
@@ -128,6 +141,9 @@ func TestAnImpostorIsRefused(t *testing.T) {
 	if _, err := caller.Dial(t.Context(), to, Exchange, DialOptions{}); err == nil {
 		t.Fatal("connected to the wrong key")
 	}
+	if _, err := caller.dialQUIC(t.Context(), to.ID, impostor.sockets.addr); err == nil {
+		t.Fatal("connected to the wrong key over QUIC")
+	}
 }
 
 func TestATrackerIsDialledByNameOnEitherFamily(t *testing.T) {
@@ -154,6 +170,7 @@ func TestATrackerIsDialledByNameOnEitherFamily(t *testing.T) {
 func TestCloseDeliversLastWordsAndEndsReads(t *testing.T) {
 	w := newWorld(t)
 	w.tracker(Config{})
+	w.tracker(Config{}) // or the symmetric peer would need a witness to have joined before it
 	hosts := w.peers(cone, dialable, cone, symmetric)
 	const lastWords = 200_000
 	for i, path := range []Path{Direct, Punched, Relayed} {

@@ -17,6 +17,9 @@ const (
 	// recheckEvery is how often a new verdict is asked for although nothing seems to
 	// have changed: somebody may have opened or shut a port on the router.
 	recheckEvery = 10 * time.Minute
+
+	// leastUDPWait doubles, up to recheckEvery, between tries to get from TCP back to QUIC.
+	leastUDPWait = 2 * time.Second
 )
 
 // A session keeps up a peer's rendezvous with one tracker.
@@ -60,15 +63,53 @@ func (s *session) run(ctx context.Context) {
 	}
 }
 
-// meet holds one rendezvous, until it breaks.
+// meet keeps a rendezvous, until it breaks.
 func (s *session) meet(ctx context.Context) error {
-	h := s.host
-	dialCtx, cancel := context.WithTimeout(ctx, dialTimeout)
-	p, err := h.dialAddrs(dialCtx, s.tracker.ID, s.tracker.Addrs, h.quicFirst)
-	cancel()
+	p, err := s.dial(ctx, s.host.quicFirst)
 	if err != nil {
 		return err
 	}
+	if p.udp() {
+		return s.hold(ctx, p)
+	}
+
+	// Over TCP nobody can punch to us, and it may have won only because a few packets were late.
+	overTCP, moveOn := context.WithCancel(ctx)
+	found := make(chan *pipe)
+	go func() {
+		better := s.seekUDP(overTCP)
+		moveOn()
+		found <- better
+	}()
+	err = s.hold(overTCP, p)
+	moveOn()
+	if p = <-found; p == nil {
+		return err
+	}
+	return s.hold(ctx, p)
+}
+
+func (s *session) dial(ctx context.Context, by dialer) (*pipe, error) {
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	return s.host.dialAddrs(ctx, s.tracker.ID, s.tracker.Addrs, by)
+}
+
+// seekUDP returns a pipe over QUIC, or nil if ctx ends first.
+func (s *session) seekUDP(ctx context.Context) *pipe {
+	for wait := leastUDPWait; ; wait = min(2*wait, recheckEvery) {
+		if sleep(ctx, wait/2+rand.N(wait/2)); ctx.Err() != nil {
+			return nil
+		}
+		if p, err := s.dial(ctx, s.host.dialQUIC); err == nil {
+			return p
+		}
+	}
+}
+
+// hold has a rendezvous on p, until it breaks or ctx ends.
+func (s *session) hold(ctx context.Context, p *pipe) error {
+	h := s.host
 	c, err := h.open(p, Rendezvous, Direct)
 	if err != nil {
 		return err
@@ -78,7 +119,7 @@ func (s *session) meet(ctx context.Context) error {
 	s.setLine(l, p.quic)
 	defer s.setLine(nil, nil)
 
-	ctx, cancel = context.WithCancel(ctx)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	heard := make(chan struct{}, 1)
 	h.spawn(func() { s.keepAlive(ctx, l, p, heard) })

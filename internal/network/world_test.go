@@ -24,6 +24,7 @@ type world struct {
 	mu       sync.Mutex
 	nats     map[wire.PeerID]wire.Reach
 	noPunch  bool
+	noUDP    bool
 	attempts map[Path]int
 }
 
@@ -156,6 +157,9 @@ func (n pretendNAT) Connect(ctx context.Context, a Attempt) error {
 	mine, theirs := n.nats[n.self], n.nats[a.Remote]
 	allowed := theirs == wire.ReachDialable || a.Path == Relayed ||
 		(a.Path == Punched && mine == wire.ReachCone && theirs == wire.ReachCone && !n.noPunch)
+	if overUDP := a.RoundTrips == 1 && a.Path != Relayed; overUDP && n.noUDP {
+		allowed = false
+	}
 	n.mu.Unlock()
 	if !allowed {
 		<-ctx.Done()
