@@ -128,7 +128,7 @@ func sameHello(a, b wire.Hello) bool {
 
 func (s *session) read() error {
 	r := wire.NewReader(s.conn)
-	r.Weights = refuseWeights
+	r.Weights = wire.RefuseWeights
 	for {
 		if err := s.conn.SetReadDeadline(time.Now().Add(wire.Silence)); err != nil {
 			return err
@@ -147,8 +147,6 @@ func (s *session) read() error {
 		}
 	}
 }
-
-func refuseWeights(*wire.Chunks, int) ([]byte, error) { return nil, wire.ErrMalformed }
 
 func (s *session) takeCatalog(c *wire.Catalog) error {
 	_, err := s.d.library.Offer(c.Envelope)

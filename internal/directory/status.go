@@ -62,7 +62,7 @@ func askStatus(ctx context.Context, host *network.Host, tracker wire.Peer) (*wir
 		return nil, err
 	}
 	r := wire.NewReader(conn)
-	r.Weights = refuseWeights
+	r.Weights = wire.RefuseWeights
 	m, err := r.Read()
 	if err != nil {
 		return nil, err

@@ -37,11 +37,9 @@ type line struct {
 func newLine(c Conn) *line {
 	l := &line{conn: c, reader: wire.NewReader(c)}
 	l.reader.FieldLimit = wire.MaxRendezvousBytes
-	l.reader.Weights = refuseWeights
+	l.reader.Weights = wire.RefuseWeights
 	return l
 }
-
-func refuseWeights(*wire.Chunks, int) ([]byte, error) { return nil, wire.ErrMalformed }
 
 func (l *line) send(m wire.Message) {
 	l.mu.Lock()

@@ -131,7 +131,7 @@ func Serve(host *network.Host, lib *library.Library, holdings store.Reader, keep
 		_ = conn.SetDeadline(time.Now().Add(Timeout)) // if this fails, so does the read
 		r := wire.NewReader(conn)
 		r.FieldLimit = 256
-		r.Weights = func(*wire.Chunks, int) ([]byte, error) { return nil, wire.ErrMalformed }
+		r.Weights = wire.RefuseWeights
 		m, _ := r.Read()
 		if c, ok := m.(*wire.Challenge); ok && wire.Write(conn, answer(conn.Remote(), c)...) == nil {
 			_, _ = r.Read() // closing before the examiner does could cut the answer short

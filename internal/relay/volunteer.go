@@ -133,7 +133,7 @@ func readErrand(c network.Conn) (*wire.Errand, error) {
 	}
 	r := wire.NewReader(c)
 	r.FieldLimit = maxErrandBytes
-	r.Weights = func(*wire.Chunks, int) ([]byte, error) { return nil, wire.ErrMalformed }
+	r.Weights = wire.RefuseWeights
 	m, err := r.Read()
 	if err != nil {
 		return nil, err

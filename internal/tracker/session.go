@@ -36,7 +36,7 @@ func (t *Tracker) serve(ctx context.Context, conn network.Conn) {
 	defer t.dismiss(s)
 
 	r := wire.NewReader(meteredReader{ctx, conn, allowance})
-	r.Weights = func(*wire.Chunks, int) ([]byte, error) { return nil, wire.ErrMalformed }
+	r.Weights = wire.RefuseWeights
 	for {
 		if err := t.converse(ctx, s, r, allowance); err != nil {
 			if !errors.Is(err, io.EOF) && ctx.Err() == nil {

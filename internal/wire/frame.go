@@ -119,6 +119,9 @@ func NewReader(r io.Reader) *Reader {
 	return &Reader{FieldLimit: MaxFieldBytes, r: bufio.NewReaderSize(r, 1024)}
 }
 
+// RefuseWeights is the Weights of a Reader whose protocol carries none.
+func RefuseWeights(*Chunks, int) ([]byte, error) { return nil, ErrMalformed }
+
 // Read returns the next message of a kind that this version knows. The message
 // owns its memory, apart from what Weights supplied.
 func (r *Reader) Read() (Message, error) {
