@@ -8,7 +8,6 @@ import (
 	"net/http"
 	"strings"
 	"time"
-	"unicode/utf8"
 
 	"github.com/kestrel-commons/kestrel/internal/engine"
 )
@@ -116,9 +115,9 @@ func (x exchange) stream(ctx context.Context, w http.ResponseWriter) {
 		role = ""
 		return events.send(x.completion(object, choice{Delta: d, FinishReason: finish}))
 	}
-	var held string
+	var held string // the start of a character, which JSON cannot carry
 	result, err := x.backend.Chat(ctx, x.Model, x.req, func(piece string) error {
-		if piece, held = cutAtRune(held + piece); piece == "" {
+		if piece, held = engine.WholeRunes(held + piece); piece == "" {
 			return nil
 		}
 		return send(piece, nil)
@@ -135,15 +134,4 @@ func (x exchange) stream(ctx context.Context, w http.ResponseWriter) {
 		_ = events.send(c)
 	}
 	_ = events.write("data: [DONE]")
-}
-
-// cutAtRune splits off an unfinished character at the end of text. A token can
-// end inside one, which JSON cannot carry.
-func cutAtRune(text string) (whole, rest string) {
-	for i := len(text) - 1; i >= max(0, len(text)-utf8.UTFMax); i-- {
-		if utf8.RuneStart(text[i]) && !utf8.FullRuneInString(text[i:]) {
-			return text[:i], text[i:]
-		}
-	}
-	return text, ""
 }

@@ -88,7 +88,7 @@ func (m *model) reply(req engine.Request, limit int, p *parent, done *ipc.Done) 
 		stopper     = engine.NewStopper(req.Stop)
 		digest      = blake3.New(manifest.HashBytes, nil)
 		logitsBytes = int(m.vocabSize(m.words.handle)) * 4
-		unfinished  []byte // the first bytes of a character
+		unfinished  string // the first bytes of a character
 	)
 	defer func() { digest.Sum(done.Logits[:0]) }()
 	for {
@@ -98,9 +98,9 @@ func (m *model) reply(req engine.Request, limit int, p *parent, done *ipc.Done) 
 			break
 		}
 		done.Result.ReplyTokens++
-		var whole []byte
-		whole, unfinished = wholeRunes(append(unfinished, m.words.text(next, false)...))
-		text, stopped := stopper.Feed(string(whole))
+		var whole string
+		whole, unfinished = engine.WholeRunes(unfinished + string(m.words.text(next, false)))
+		text, stopped := stopper.Feed(whole)
 		if p.emit(text); stopped {
 			return nil
 		}

@@ -135,14 +135,6 @@ func TestCut(t *testing.T) {
 	}
 }
 
-func TestWholeRunes(t *testing.T) {
-	for text, want := range map[string]string{"": "", "aé": "aé", "a\xc3": "a", "a\xf0\x9f\xa6": "a", "a🦅": "a🦅", "a\xff": "a\xff"} {
-		if whole, rest := wholeRunes([]byte(text)); string(whole) != want || string(whole)+string(rest) != text {
-			t.Errorf("wholeRunes(%q) = %q, %q", text, whole, rest)
-		}
-	}
-}
-
 func TestLayersThatFit(t *testing.T) {
 	for gpuGiB, want := range map[int64]int{1: 0, 8: 31, 24: 62} {
 		if got := layersThatFit(62, 10<<30, gpuGiB<<30); got != want {

@@ -6,7 +6,6 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"unicode/utf8"
 
 	"github.com/ardanlabs/jinja"
 
@@ -79,14 +78,4 @@ func sized[T any](guess int, fill func(out []T) int32) []T {
 		n = fill(out)
 	}
 	return out[:n]
-}
-
-// wholeRunes splits off a character whose last bytes are still to come.
-func wholeRunes(text []byte) (whole, rest []byte) {
-	for i := max(len(text)-utf8.UTFMax+1, 0); i < len(text); i++ {
-		if !utf8.FullRune(text[i:]) {
-			return text[:i], text[i:]
-		}
-	}
-	return text, nil
 }
