@@ -12,7 +12,7 @@ import (
 const (
 	// The wait before redialling a tracker doubles from the least to the most.
 	leastRedialWait = 200 * time.Millisecond
-	mostRedialWait  = 3 * time.Second
+	mostRedialWait  = 8 * time.Second
 
 	// recheckEvery is how often a new verdict is asked for although nothing seems to
 	// have changed: somebody may have opened or shut a port on the router.
@@ -54,6 +54,9 @@ func (s *session) run(ctx context.Context) {
 		s.host.log.Debug("no rendezvous", "tracker", s.tracker.ID, "err", err)
 		if time.Since(began) > dialTimeout+mostRedialWait {
 			wait = leastRedialWait
+		}
+		if isTurnedAway(err) {
+			wait = mostRedialWait
 		}
 		select {
 		case <-ctx.Done():

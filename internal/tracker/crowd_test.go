@@ -4,10 +4,8 @@ package tracker_test
 
 import (
 	"bufio"
-	"cmp"
 	"context"
 	"crypto/ed25519"
-	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"net/netip"
@@ -111,7 +109,11 @@ func (m *member) join(p part, lib *library.Library, log *slog.Logger, n int) {
 	_, key, _ := ed25519.GenerateKey(nil)
 	net := n / perNetwork
 	addr := netip.AddrFrom4([4]byte{127, byte(200 + net/256), byte(net), byte(1 + n%perNetwork)})
-	host, err := network.New(network.Config{Key: key, Role: role, Listen: cmp.Or(p.Listen, fmt.Sprint(addr, ":0"))})
+	listen := netip.AddrPortFrom(addr, 0)
+	if first, err := netip.ParseAddrPort(p.Listen); err == nil {
+		listen = netip.AddrPortFrom(first.Addr(), first.Port()+uint16(n-p.First))
+	}
+	host, err := network.New(network.Config{Key: key, Role: role, Listen: listen.String()})
 	check(err)
 	m.directory = directory.New(directory.Config{Host: host, Library: lib, Holdings: m, Log: log})
 	upBytesPerS := 1 + rand.Int64N(1000)

@@ -46,7 +46,7 @@ type part struct {
 	Operator string // the operator's folder
 	Dir      string
 	Key      ed25519.PrivateKey // makes it the tracker
-	Listen   string             // unless it is set, each peer of a crowd has a loopback address of its own
+	Listen   string             // a crowd takes ports from there up, and should keep below those that dials take
 	Crowding int                // as in network.Config
 
 	Tracker      wire.Peer
