@@ -24,12 +24,16 @@ func TestKernelLinks(t *testing.T) {
 			}
 			l := newLab(t, asItIs, "testdata/kernel-small.yaml", "--links", "kernel", "--system", system)
 			l.Env = append(l.Env, "PATH="+bin+string(os.PathListSeparator)+os.Getenv("PATH"))
-			r, _ := l.finish()
+			r, turns := l.finish()
 			if r.Turns != 6 || r.Wrong != 0 || r.Failed != 0 {
 				t.Errorf("%d turns: %d wrong, %d failed", r.Turns, r.Wrong, r.Failed)
 			}
 			if r.Overfetch < 0.9 {
 				t.Errorf("the links carried only %.2f of what the chatters needed", r.Overfetch)
+			}
+			// A first turn has its start-up, and has waited for weights for some cause.
+			if system == "kestrel" && len(turns) > 0 && len(turns[0].LostS) < 2 {
+				t.Errorf("the program's waits were not read: %v", turns[0].LostS)
 			}
 		})
 	}

@@ -85,8 +85,9 @@ func (s scrape) traffic(stats exchange.Stats) {
 		s.add("neighbours", "Peers connected to.", float64(count), label{"path", network.Path(path).String()})
 	}
 	for cause, wait := range stats.Waits {
-		s.add("wait_seconds_total", "Time that chats have waited for weights.", wait.Time.Seconds(),
-			label{"cause", schedule.Cause(cause).String()})
+		why := label{"cause", schedule.Cause(cause).String()}
+		s.add("wait_seconds_total", "Time that chats have waited for weights.", wait.Time.Seconds(), why)
+		s.add("wait_bytes_total", "Weights that arrived during those waits.", float64(wait.Bytes), why)
 	}
 }
 

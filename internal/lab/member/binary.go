@@ -2,6 +2,7 @@ package member
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -13,6 +14,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/engine"
@@ -49,7 +51,7 @@ func Binary(ctx context.Context, spec Spec, log *slog.Logger) (Peer, error) {
 	if err != nil {
 		return nil, err
 	}
-	b := &binary{model: spec.Model}
+	b := &binary{model: spec.Model, started: spec.Started}
 	args := append(verb(spec), "--data", data, "--join", spec.Invite, "--listen", spec.Listen,
 		"--http", "127.0.0.1:0", "--json", "--tethered", fmt.Sprint("--verbose=", spec.Debug))
 	if b.Child, err = StartChild(path, args...); err != nil {
@@ -91,58 +93,98 @@ func dataFolder(spec Spec) (string, error) {
 type binary struct {
 	*Child
 	model, url string
+	started    Instant
+	waits      map[string]Wait // the program's totals after the last turn; nil before the first
 }
 
 // Join waits until the program says that it is healthy.
 func (b *binary) Join(ctx context.Context) error {
-	for b.call(ctx, http.MethodGet, "/healthz", nil, new(any)) != nil {
+	for {
+		if _, err := b.call(ctx, http.MethodGet, "/healthz", nil); err == nil {
+			return nil
+		}
 		select {
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		case <-time.After(200 * time.Millisecond):
 		}
 	}
-	return nil
 }
 
 func (*binary) Hurry(bool) {}
 
 func (b *binary) Chat(ctx context.Context, turn workload.Turn) (Outcome, error) {
+	outcome := Outcome{Waits: map[string]Wait{}}
+	if b.waits == nil {
+		outcome.Waits[startUp] = Wait{Time: time.Duration(Now() - b.started)}
+	}
+	reply, err := b.complete(ctx, turn)
+	metrics, metricsErr := b.call(ctx, http.MethodGet, "/metrics", nil)
+	before := b.waits
+	b.waits = parseWaits(string(metrics))
+	for cause, w := range b.waits {
+		outcome.addWait(cause, before[cause], w)
+	}
+	outcome.ReplySHA256 = workload.Digest(reply)
+	return outcome, cmp.Or(err, metricsErr)
+}
+
+// parseWaits reads a chatter's totals from its metrics.
+func parseWaits(metrics string) map[string]Wait {
+	waits := map[string]Wait{}
+	for line := range strings.Lines(metrics) {
+		var cause string
+		var value float64
+		is := func(name string) bool {
+			_, err := fmt.Sscanf(line, name+`{cause=%q,role="chatter"} %g`, &cause, &value)
+			return err == nil
+		}
+		switch {
+		case is("kestrel_wait_seconds_total"):
+			waits[cause] = Wait{Time: time.Duration(value * float64(time.Second)), Bytes: waits[cause].Bytes}
+		case is("kestrel_wait_bytes_total"):
+			waits[cause] = Wait{Time: waits[cause].Time, Bytes: int64(value)}
+		}
+	}
+	return waits
+}
+
+// complete returns the text of the reply to a turn.
+func (b *binary) complete(ctx context.Context, turn workload.Turn) (string, error) {
 	if turn.Trace != nil {
-		return Outcome{}, errors.New("recorded routing cannot be sent through the API; use emulated links")
+		return "", errors.New("recorded routing cannot be sent through the API; use emulated links")
 	}
 	request, err := json.Marshal(map[string]any{
 		"model": b.model, "messages": turn.Request.Messages, "max_tokens": turn.Request.MaxTokens,
 	})
 	if err != nil {
-		return Outcome{}, err
+		return "", err
+	}
+	text, err := b.call(ctx, http.MethodPost, "/v1/chat/completions", request)
+	if err != nil {
+		return "", err
 	}
 	var reply struct {
 		Choices [1]struct{ Message engine.Message }
 	}
-	if err := b.call(ctx, http.MethodPost, "/v1/chat/completions", request, &reply); err != nil {
-		return Outcome{}, err
-	}
-	return Outcome{ReplySHA256: workload.Digest(reply.Choices[0].Message.Content)}, nil
+	err = json.Unmarshal(text, &reply)
+	return reply.Choices[0].Message.Content, err
 }
 
-func (b *binary) call(ctx context.Context, method, path string, body []byte, answer any) error {
+func (b *binary) call(ctx context.Context, method, path string, body []byte) ([]byte, error) {
 	request, err := http.NewRequestWithContext(ctx, method, b.url+path, bytes.NewReader(body))
 	if err != nil {
-		return err
+		return nil, err
 	}
 	request.Header.Set("Content-Type", "application/json")
 	response, err := http.DefaultClient.Do(request)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer response.Body.Close()
 	text, err := io.ReadAll(response.Body)
-	if err != nil {
-		return err
+	if err == nil && response.StatusCode != http.StatusOK {
+		err = fmt.Errorf("%s: %s", response.Status, bytes.TrimSpace(text))
 	}
-	if response.StatusCode != http.StatusOK {
-		return fmt.Errorf("%s: %s", response.Status, bytes.TrimSpace(text))
-	}
-	return json.Unmarshal(text, answer)
+	return text, err
 }

@@ -125,9 +125,7 @@ func (k *kestrel) Chat(ctx context.Context, turn workload.Turn) (outcome Outcome
 	outcome.ReplySHA256, err = turn.Play(ctx, k.engine)
 	end()
 	for cause, w := range k.Stats().Waits {
-		if w.Time -= before[cause].Time; w.Time > 0 {
-			outcome.Waits[schedule.Cause(cause).String()] = Wait{Time: w.Time, Bytes: w.Bytes - before[cause].Bytes}
-		}
+		outcome.addWait(schedule.Cause(cause).String(), Wait(before[cause]), Wait(w))
 	}
 	outcome.Misses = k.stopwatch.Lap()
 	return outcome, err

@@ -82,6 +82,13 @@ type Outcome struct {
 	Waits       map[string]Wait // by cause, as the node itself sees it
 }
 
+// addWait records what the turn added to a node's total for one cause.
+func (o Outcome) addWait(cause string, before, after Wait) {
+	if after.Time > before.Time {
+		o.Waits[cause] = Wait{Time: after.Time - before.Time, Bytes: after.Bytes - before.Bytes}
+	}
+}
+
 // Wait is the time that a turn spent waiting for one cause, and the weights
 // that it wanted and got meanwhile.
 type Wait struct {

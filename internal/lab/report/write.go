@@ -100,6 +100,9 @@ func (r *Report) remarks() []string {
 		c := r.Host.ByRole[role]
 		lines = append(lines, fmt.Sprintf("a %s cost %v s of CPU, %.1f MB and %.1f threads", role, c.CPUS, c.PeakMB, c.Threads))
 	}
+	if r.Links == "kernel" {
+		lines = append(lines, "kernel links hide some figures, which show as 0: see docs/links.md")
+	}
 	if len(r.Crashes) > 0 {
 		lines = append(lines, fmt.Sprintf("%d NODES CRASHED, first %s", len(r.Crashes), r.Crashes[0]))
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/lab/scenario"
 	"github.com/kestrel-commons/kestrel/internal/lab/workload"
 	"github.com/kestrel-commons/kestrel/internal/manifest"
+	"github.com/kestrel-commons/kestrel/internal/store"
 )
 
 // conclude fills in the record as the run ends, before the nodes are told so.
@@ -67,7 +68,39 @@ func (s *swarm) inspect() error {
 			return err
 		})
 	}
-	return g.Wait()
+	if err := g.Wait(); err != nil || !s.sealed() {
+		return err
+	}
+	held, err := s.held()
+	for slice := range held {
+		if !s.heldAtStart[slice] {
+			s.record.SeedDistinctBytes += int64(slice.Bytes)
+		}
+	}
+	return err
+}
+
+// sealed reports whether the links cannot see which slices they carry. The
+// distinct weights that seeds sent are then read off the volunteers' disks:
+// a slice that none held at time 0 can only have come from a seed. That misses
+// those that were dropped since, and so can only overstate the repeats.
+func (s *swarm) sealed() bool { return s.Links == "kernel" }
+
+// held returns the slices that any node has stored.
+func (s *swarm) held() (map[manifest.Slice]bool, error) {
+	held := map[manifest.Slice]bool{}
+	for _, h := range s.nodes {
+		files, err := store.Survey(h.storeDir())
+		if err != nil {
+			return nil, err
+		}
+		for _, f := range files {
+			if f.Final {
+				held[f.Slice] = true
+			}
+		}
+	}
+	return held, nil
 }
 
 // turnOf is the record of a chatter's i'th turn, but for what it is compared with.
@@ -88,7 +121,8 @@ func (s *swarm) turnOf(h *host, i int, need plan.Need) report.Turn {
 		t.Error = seen.end.Error
 	default:
 		t.StallS = report.Seconds(endedS - seen.beganS - h.Chat.Turns[i].ComputeS(model))
-		t.ReplySHA256, t.LostS = seen.end.ReplySHA256, s.lostS(h, seen.end.Waits)
+		t.ReplySHA256 = seen.end.ReplySHA256
+		t.LostS = lostS(seen.end.Waits, h.Link.DownMbit*1e6/8/s.plan.Scenario.Scale, float64(t.FloorS))
 		t.Waits = waitsOf(workload.Slices(s.manifestOf(h), need), seen.end.Misses)
 	}
 	return t
@@ -109,12 +143,22 @@ func (h *host) struck(t turn, endedS float64) bool {
 	return slices.ContainsFunc(h.outages, func(o outage) bool { return o.fromS <= endedS && t.beganS <= o.toS })
 }
 
-// lostS takes from each wait what its bytes would cost on the host's downlink.
-func (s *swarm) lostS(h *host, waits map[string]member.Wait) map[string]float64 {
-	lost := map[string]float64{}
+// surplus is the cause of the time that a downlink spent, while its chat waited,
+// on more weights than the floor has: guesses that went unused, and slices that
+// were fetched again. The node takes them all for progress.
+const surplus = "surplus"
+
+// lostS takes from each wait what its bytes would cost on the downlink.
+func lostS(waits map[string]member.Wait, downBytesPerS, floorS float64) map[string]float64 {
+	lost, carryingS := map[string]float64{}, 0.0
+	rounded := func(seconds float64) float64 { return math.Round(seconds*1e3) / 1e3 }
 	for cause, w := range waits {
-		usefulS := float64(w.Bytes) * s.plan.Scenario.Scale * 8 / 1e6 / h.Link.DownMbit
-		lost[cause] = math.Round(max(0, w.Time.Seconds()-usefulS)*1e3) / 1e3
+		bytesS := min(w.Time.Seconds(), float64(w.Bytes)/downBytesPerS)
+		lost[cause] = rounded(w.Time.Seconds() - bytesS)
+		carryingS += bytesS
+	}
+	if carryingS > floorS {
+		lost[surplus] = rounded(carryingS - floorS)
 	}
 	return lost
 }

@@ -1,6 +1,7 @@
 package run
 
 import (
+	"maps"
 	"testing"
 	"time"
 
@@ -32,6 +33,23 @@ func TestWhichTurnsAreLeftOut(t *testing.T) {
 	} {
 		if got := tc.host.struck(tc.turn, new(swarm).endOf(tc.turn)); got != tc.want {
 			t.Errorf("%s: left out = %v", tc.name, got)
+		}
+	}
+}
+
+func TestLostTimeAddsUpToTheExcess(t *testing.T) {
+	const downBytesPerS = 100
+	waits := map[string]member.Wait{
+		"queue": {Time: 10 * time.Second, Bytes: 700},
+		"dial":  {Time: time.Second},
+		"tail":  {Time: time.Second, Bytes: 300}, // a burst cannot excuse more than its wait
+	}
+	for floorS, want := range map[float64]map[string]float64{
+		8: {"queue": 3, "dial": 1, "tail": 0},
+		5: {"queue": 3, "dial": 1, "tail": 0, surplus: 3},
+	} {
+		if got := lostS(waits, downBytesPerS, floorS); !maps.Equal(got, want) {
+			t.Errorf("with a floor of %v s: got %v, want %v", floorS, got, want)
 		}
 	}
 }

@@ -39,6 +39,12 @@ func (s *swarm) settle(ctx context.Context) error {
 	}
 	s.tellTrackers(member.Pace)
 	s.fabric.StartClock()
+	if s.sealed() {
+		var err error
+		if s.heldAtStart, err = s.held(); err != nil {
+			return err
+		}
+	}
 	return s.snapshot()
 }
 

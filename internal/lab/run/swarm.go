@@ -13,6 +13,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/lab/plan"
 	"github.com/kestrel-commons/kestrel/internal/lab/report"
 	"github.com/kestrel-commons/kestrel/internal/lab/scenario"
+	"github.com/kestrel-commons/kestrel/internal/manifest"
 )
 
 // tick is how often the loop asks whether it is done, when nothing else wakes it.
@@ -37,8 +38,9 @@ type swarm struct {
 	pending int           // events, undoings and disk work still to come
 	err     error         // the first failure of the lab itself
 
-	record report.Record
-	losses []loss
+	record      report.Record
+	losses      []loss
+	heldAtStart map[manifest.Slice]bool // only if the links are sealed
 }
 
 type task struct {
