@@ -42,14 +42,19 @@ func needOf(p *plan.Plan, needs [][]plan.Need) machine {
 			continue
 		}
 		nodes++
+		wantMB := 0.0
 		switch {
 		case n.Role == scenario.Donor:
-			diskMB += min(modelsMB, float64(n.DiskBytes)/1e6)
+			wantMB = modelsMB
 		case n.Chat != nil && needs != nil:
 			for _, need := range needs[n.ID] {
-				diskMB += overfetch * need.MB(s.Model(n.Chat.Model)) / s.Scale
+				wantMB += overfetch * need.MB(s.Model(n.Chat.Model)) / s.Scale
 			}
 		}
+		if n.DiskBytes > 0 {
+			wantMB = min(wantMB, float64(n.DiskBytes)/1e6)
+		}
+		diskMB += wantMB
 	}
 	const slicesInMemory = 2
 	return machine{

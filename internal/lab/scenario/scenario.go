@@ -159,8 +159,9 @@ func Parse(text []byte, dir string) (*Scenario, error) {
 	return s, nil
 }
 
-// Reduce keeps a fraction of each group of volunteers, for a machine that cannot
-// hold them all. The name says so, lest the figures pass for the whole one's.
+// Reduce keeps a fraction of each group of volunteers, and of the victims that
+// events count among them, for a machine that cannot hold them all. The name
+// says so, lest the figures pass for the whole one's.
 func (s *Scenario) Reduce(fraction float64) error {
 	if !positive(fraction) || fraction > 1 {
 		return fmt.Errorf("a fraction must be above 0 and at most 1, not %v", fraction)
@@ -168,10 +169,16 @@ func (s *Scenario) Reduce(fraction float64) error {
 	if fraction < 1 {
 		s.Name = fmt.Sprintf("%s at %g", s.Name, fraction)
 	}
-	for i := range s.Groups {
-		if g := &s.Groups[i]; g.Role == Donor || g.Role == Chatter {
-			g.Count = int(math.Round(float64(g.Count) * fraction))
+	reduce := func(count *int, g *Group) {
+		if count != nil && *count > 0 && (g.Role == Donor || g.Role == Chatter) {
+			*count = max(1, int(math.Round(float64(*count)*fraction)))
 		}
+	}
+	for i := range s.Groups {
+		reduce(&s.Groups[i].Count, &s.Groups[i])
+	}
+	for _, e := range s.Events {
+		reduce(e.Count, s.Group(e.Who))
 	}
 	return nil
 }

@@ -67,6 +67,21 @@ func TestReduceSparesSeedsAndTrackers(t *testing.T) {
 	}
 }
 
+func TestReduceScalesVictimsAndKeepsOne(t *testing.T) {
+	const more = `  - {at_s: 30, do: kill, who: crowd, count: 3}
+  - {at_s: 30, do: kill, who: trackers, count: 3}
+`
+	for fraction, want := range map[float64]int{1: 3, 0.7: 2, 0.1: 1} {
+		s, _ := Parse([]byte(sound+more), "")
+		if err := s.Reduce(fraction); err != nil {
+			t.Fatal(err)
+		}
+		if s.Group("crowd").Count != want || *s.Events[1].Count != want || *s.Events[2].Count != 3 {
+			t.Errorf("at %v: %d chatters, of which %d die, and %d trackers", fraction, s.Group("crowd").Count, *s.Events[1].Count, *s.Events[2].Count)
+		}
+	}
+}
+
 func TestMistakesAreNamed(t *testing.T) {
 	for _, tc := range []struct{ old, new, want string }{
 		{"seed: 1", "sede: 1", "sede"},
