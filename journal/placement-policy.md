@@ -31,6 +31,8 @@ is a small constant plus what finished in the last second.
 **A wrong guess: fewest first fills disks evenly.** The first test on sockets, six donors with room for 3.2 copies, came to rest with three slices at two copies. Donors
 that had the manifest a second earlier had filled up, and the only room left was on donors that already held those slices. No eviction helps, as nothing has four copies.
 The planner now shifts: the roomy donor copies another slice, chosen so that a full donor is outranked for it and can evict it. `TestFloorIsMetOnNearlyFullDisks` covers it.
+At first it did so only below the floor. Then the demo once stayed at three copies with room for four: its last two donors had joined late, and already held the few slices that were short.
+Six donors joining at random times did that for 3 draws of 800. It now shifts at any level that the disks can afford, and none of 8,000 did (`TestRoomOnASlicesOwnHoldersIsNotWasted`).
 
 **Another: separate slots keep the order.** Repairs have slots of their own so as not to queue behind extra copies. But then extra copies did not queue behind repairs either: in
 the middle of a fill, 8,352 slices had two copies while most others had four. Extra copies now wait while any repair does.

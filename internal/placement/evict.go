@@ -48,7 +48,7 @@ func (r *round) makeRoom(s *index.Slice, class wire.Class, level int) bool {
 		r.promised--
 		return true
 	}
-	return r.evictFor(s, class, level) || (level < Floor && r.shiftFor(s, class))
+	return r.evictFor(s, class, level) || (level < max(Floor, r.affordable) && r.shiftFor(s, class, level))
 }
 
 func (r *round) evictFor(s *index.Slice, class wire.Class, level int) bool {
@@ -123,8 +123,9 @@ func (r *round) evict(victim, s *index.Slice, class wire.Class, choosy bool) boo
 
 // shiftFor is for when the only donors with room are those that cannot take s.
 // It has one of them copy a slice that a full donor can then give up.
-func (r *round) shiftFor(s *index.Slice, class wire.Class) bool {
+func (r *round) shiftFor(s *index.Slice, class wire.Class, level int) bool {
 	const maxTries = 256
+	v, copies := vacancy{inReserve: level < Floor}, max(level+1, Floor)
 	if r.surplus.shiftless {
 		return false
 	}
@@ -133,7 +134,7 @@ func (r *round) shiftFor(s *index.Slice, class wire.Class) bool {
 	for i := range r.takers.all {
 		switch t := &r.takers.all[(start+i)%len(r.takers.all)]; {
 		case t.slots[lane(class)] <= 0:
-		case t.roomBytes >= s.Bytes():
+		case t.fits(s, v):
 			roomy = t
 		case mayHold(r.x, t.Peer, s):
 			full = t
@@ -144,7 +145,7 @@ func (r *round) shiftFor(s *index.Slice, class wire.Class) bool {
 	}
 	tries := 0
 	for other := range full.Holdings() {
-		if r.x.Copies(other) != Floor || len(other.Tasks()) > 0 || other.Bytes() > roomy.roomBytes || !mayHold(r.x, roomy.Peer, other) {
+		if r.x.Copies(other) != copies || len(other.Tasks()) > 0 || !roomy.fits(other, v) || !mayHold(r.x, roomy.Peer, other) {
 			continue
 		}
 		holders := append(slices.Clip(other.Donors()), roomy.Peer)

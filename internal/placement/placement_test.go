@@ -319,3 +319,18 @@ func TestRoomIsMadeWhenRepairsQueueForANewcomer(t *testing.T) {
 		t.Errorf("only %d orders make room", len(evictions))
 	}
 }
+
+func TestRoomOnASlicesOwnHoldersIsNotWasted(t *testing.T) {
+	w := newWorld(t, 1)
+	m := w.publish(7)
+	for i, p := range w.donors(6, 6, dialable) { // room for four copies, but not for five
+		held := []uint32{1, 2, 3, 4, 5, 6}
+		if i < 3 {
+			held = []uint32{0, uint32(1 + 2*i), uint32(2 + 2*i)}
+		}
+		w.tell(p, wire.News{Model: m.Name, Held: held})
+	}
+	if w.settle(); w.status(0).LeastCopies != 4 {
+		t.Errorf("slices by copies: %v", w.status(0).ByCopies)
+	}
+}
