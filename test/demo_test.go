@@ -25,10 +25,26 @@ type demoLine struct {
 
 func startDemo(t *testing.T) (*process, demoLine) {
 	t.Helper()
-	p := newMachine(t).begin("demo", "--dir", t.TempDir(), "--json", "--file", generate(t, 1))
+	dir := t.TempDir()
+	t.Cleanup(func() { showLogs(t, dir) })
+	p := newMachine(t).begin("demo", "--dir", dir, "--json", "--file", generate(t, 1))
 	var line demoLine
 	check(t, json.Unmarshal([]byte(p.firstLine()), &line))
 	return p, line
+}
+
+// showLogs fails the test if one of a demo's nodes saw a data race, and explains any failure with their logs.
+func showLogs(t *testing.T, dir string) {
+	paths, _ := filepath.Glob(filepath.Join(dir, "*.log"))
+	for _, path := range paths {
+		log, _ := os.ReadFile(path)
+		if strings.Contains(string(log), "DATA RACE") {
+			t.Error("a data race")
+		}
+		if t.Failed() {
+			t.Logf("%s:\n%s", filepath.Base(path), log)
+		}
+	}
 }
 
 func TestDemoAsOtherProgramsSeeIt(t *testing.T) {
@@ -50,6 +66,11 @@ func TestDemoAsOtherProgramsSeeIt(t *testing.T) {
 	}
 	m := newMachine(t)
 	m.beginChat("--join", demo.Invite).wantReply(want)
+	defer func() {
+		if t.Failed() {
+			t.Log(m.begin("status", "--join", demo.Invite, "--json").firstLine())
+		}
+	}()
 	eventually(t, "there are four copies", func() bool {
 		var status struct {
 			Models []struct {
