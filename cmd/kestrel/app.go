@@ -66,7 +66,7 @@ func (a *app) networkFlags(cmd *cobra.Command) {
 	flags.Var(&a.maxUpload, "max-upload", "cap uploads, such as 5Mbit or 1MB/s")
 	flags.Var(&a.maxDownload, "max-download", "cap downloads")
 	flags.IntVar(&a.maxConnections, "max-connections", 0, "cap connections (default 100 for volunteers)")
-	flags.BoolVar(&a.noRelay, "no-relay", false, "do not fetch or pass on weights for peers that cannot reach each other")
+	flags.BoolVar(&a.noRelay, "no-relay", false, "do not fetch weights for peers that cannot reach each other, nor (as a chatter) for a crowd on another model")
 	settings.Declare(flags, "listen", "max-upload", "max-download", "max-connections", "no-relay")
 	hideZeroDefaults(cmd, "max-upload", "max-download")
 }

@@ -27,6 +27,7 @@ type Config struct {
 	Host     *network.Host
 	Library  *library.Library
 	Holdings store.Reader
+	Lends    bool          // a chatter is to be told of rushes
 	Patience time.Duration // for a manifest; 0 is a minute
 	Log      *slog.Logger  // may be nil
 }
@@ -38,6 +39,7 @@ type Directory struct {
 	holdings store.Reader
 	log      *slog.Logger
 	role     wire.Role
+	lends    bool
 	patience time.Duration
 	started  time.Time
 	orders   chan *wire.Orders
@@ -63,6 +65,7 @@ func New(cfg Config) *Directory {
 	return &Directory{
 		host: cfg.Host, library: cfg.Library, holdings: cfg.Holdings, log: cfg.Log,
 		role:     cfg.Host.Self().Role,
+		lends:    cfg.Lends,
 		patience: cmp.Or(cfg.Patience, defaultPatience),
 		started:  time.Now(),
 		orders:   make(chan *wire.Orders, maxWaitingOrders),

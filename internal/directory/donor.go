@@ -5,7 +5,8 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// This file is the part of a Directory that only a donor uses.
+// This file is the part of a Directory that only a donor uses, but for the
+// rushes that Orders also brings a chatter that lends.
 
 const maxWaitingOrders = 16
 
@@ -29,7 +30,7 @@ func (d *Directory) Current() bool {
 
 func (s *session) takeOrders(orders *wire.Orders) {
 	// Every tracker audits, so any may ask for a check of the disk.
-	if s != s.d.leader || s.d.role != wire.Donor {
+	if s != s.d.leader || (s.d.role != wire.Donor && !s.d.lends) {
 		s.decline(orders)
 		if orders = (&wire.Orders{Recheck: orders.Recheck}); !orders.Recheck {
 			return

@@ -25,8 +25,8 @@ import (
 type Fetcher interface {
 	// Fetch returns once the slices are all whole, or some cannot be had.
 	Fetch(ctx context.Context, class wire.Class, refs ...manifest.Ref) error
-	// Prefetch replaces the list of a model's slices to fetch as far as it pays.
-	Prefetch(model manifest.ModelID, indexes []uint32)
+	// Rush replaces the list of a model's slices to fetch as far as it pays.
+	Rush(model manifest.ModelID, indexes []uint32)
 }
 
 // Config is what a Donor works with.
@@ -82,13 +82,11 @@ func (d *Donor) Run(ctx context.Context) error {
 
 	running.Go(func() { d.tend(work) })
 	running.Go(func() { d.cfg.Store.Scrub(work, scrubPeriod) })
-	rushes := make(map[manifest.ModelID]*time.Timer)
 	for {
 		select {
 		case <-ctx.Done():
 			return nil
 		case orders := <-d.cfg.Directory.Orders():
-			d.rush(orders.Rush, rushes)
 			d.obey(work, orders, &running)
 		}
 	}
@@ -112,25 +110,14 @@ func (d *Donor) obey(ctx context.Context, orders *wire.Orders, running *sync.Wai
 			running.Go(func() { d.finish(e.Ref, d.evict(ctx, e), &d.evicted) })
 		}
 	}
+	for _, r := range orders.Rush {
+		d.cfg.Fetcher.Rush(r.Model, r.Indexes)
+	}
 	if orders.Recheck {
 		signal(d.recheck)
 	}
 	if orders.Release {
 		signal(d.released)
-	}
-}
-
-// rush passes rushes on, each with a timer in lapses that ends it.
-func (d *Donor) rush(rushes []wire.Rush, lapses map[manifest.ModelID]*time.Timer) {
-	for _, r := range rushes {
-		if _, known := d.cfg.Library.Model(r.Model); !known {
-			continue
-		}
-		d.cfg.Fetcher.Prefetch(r.Model, r.Indexes)
-		if lapses[r.Model] == nil {
-			lapses[r.Model] = time.AfterFunc(wire.RushLife, func() { d.cfg.Fetcher.Prefetch(r.Model, nil) })
-		}
-		lapses[r.Model].Reset(wire.RushLife)
 	}
 }
 

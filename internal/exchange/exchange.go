@@ -164,15 +164,24 @@ func (x *Exchange) BeginTurn() { x.do(x.sched.BeginTurn) }
 // Prefetch replaces the list of a model's slices to fetch when the downlink has
 // nothing better to do. They never displace a stored slice.
 func (x *Exchange) Prefetch(model manifest.ModelID, indexes []uint32) {
-	if m, ok := x.cfg.Library.Model(model); ok {
-		indexes = x.fitting(m, indexes)
-	}
+	indexes = x.fitting(model, indexes)
 	x.do(func() { x.sched.Prefetch(model, indexes) })
+}
+
+// Rush takes a wire.Rush: slices to fetch as far as the uplink can put them to
+// use. They never displace a stored slice either.
+func (x *Exchange) Rush(model manifest.ModelID, indexes []uint32) {
+	indexes = x.fitting(model, indexes)
+	x.do(func() { x.sched.Rush(model, indexes) })
 }
 
 // fitting cuts a list of slices short where the missing ones would take more
 // than half the free room. The rest is kept for slices that are surely needed.
-func (x *Exchange) fitting(m *manifest.Manifest, indexes []uint32) []uint32 {
+func (x *Exchange) fitting(model manifest.ModelID, indexes []uint32) []uint32 {
+	m, ok := x.cfg.Library.Model(model)
+	if !ok {
+		return nil
+	}
 	usedBytes, capBytes := x.cfg.Store.Usage()
 	roomBytes := (capBytes - usedBytes) / 2
 	for k, i := range indexes {

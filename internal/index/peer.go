@@ -20,8 +20,9 @@ type Peer struct {
 	suspect bool
 	quiet   bool
 	gone    bool
-	drawn   uint64 // the last draw that it was a candidate in
-	named   int    // answers that it has been in
+	drawn   uint64  // the last draw that it was a candidate in
+	lot     float64 // its place in the queue to join a rush, from 0 to 1
+	named   int     // answers that it has been in
 
 	shelves []*shelf
 
@@ -96,7 +97,7 @@ func (x *Index) Join(self wire.Peer, network netip.Prefix) *Peer {
 	if old := x.peers[self.ID]; old != nil {
 		x.Leave(old)
 	}
-	p := &Peer{Peer: self, Network: network}
+	p := &Peer{Peer: self, Network: network, lot: x.rng.Float64()}
 	x.peers[p.ID] = p
 	if p.Role == wire.Donor {
 		x.donors = append(x.donors, p)

@@ -1,9 +1,11 @@
 package index
 
 import (
+	"iter"
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/manifest"
+	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
 const (
@@ -13,9 +15,13 @@ const (
 	rushLinger = 10 * time.Second
 	// rushSamples of the slices in demand are looked at.
 	rushSamples = 16
+	// helpersPerChat of typical uplink are brought into a rush.
+	helpersPerChat = 2.0
+	// A chatter is worth bringing in if it has lenderUplink times that uplink.
+	lenderUplink = 2.0
 )
 
-// Rush returns, in order, the slices that idle donors should fetch because chats
+// Rush returns, in order, the slices that idle helpers should fetch because chats
 // want them faster than their holders can send them. Mostly there are none.
 func (x *Index) Rush(id manifest.ModelID, now time.Time) (indexes []uint32) {
 	if !x.rushed(id, now) {
@@ -70,3 +76,30 @@ func (x *Index) holdersBusy(m *Model, now time.Time) bool {
 
 // InRush returns whether Rush last found one for the model of s.
 func (s *Slice) InRush(now time.Time) bool { return now.Sub(s.model.rushedAt) < rushLinger }
+
+// Helpers yields the peers that are to be told of a rush for a model: donors, and
+// chatters with other models whose uplinks are fast. They come in by lot as the
+// crowd grows, the fast ones sooner. All at once, they would take the first
+// copies from the first chats.
+func (x *Index) Helpers(id manifest.ModelID) iter.Seq[*Peer] {
+	return func(yield func(*Peer) bool) {
+		m := x.model(id)
+		if m == nil || len(m.Slices) == 0 {
+			return
+		}
+		places := helpersPerChat * float64(m.Slices[0].asked) // every chat begins with it
+		for _, p := range x.peers {
+			if x.mayHelp(p, m) && p.lot*float64(len(x.donors)) <= places*x.Uplink(p) && !yield(p) {
+				return
+			}
+		}
+	}
+}
+
+func (x *Index) mayHelp(p *Peer, m *Model) bool {
+	if p.Role == wire.Donor {
+		return p.Following && p.Standing == wire.Keeping
+	}
+	sh := p.shelf(m)
+	return p.Role == wire.Chatter && p.Following && x.Uplink(p) >= lenderUplink && (sh == nil || !sh.used.has(0))
+}

@@ -75,8 +75,13 @@ func (n *Node) startChatter() error {
 		return err
 	}
 	n.startPeer(n.store)
+	if n.lends() {
+		n.run("lending", n.lend)
+	}
 	return nil
 }
+
+func (n *Node) lends() bool { return n.cfg.Role == wire.Chatter && !n.cfg.NoRelay && !n.cfg.SeedOnly }
 
 func (n *Node) openStore() (err error) {
 	n.store, err = store.Open(filepath.Join(n.cfg.DataDir, SlicesDir), store.Options{
@@ -94,7 +99,9 @@ func (n *Node) startPeer(holdings store.Reader) {
 	if sibling := n.cfg.Sibling; sibling != nil {
 		n.up, n.down = sibling.up, sibling.down
 	}
-	n.directory = directory.New(directory.Config{Host: n.host, Library: n.library, Holdings: holdings, Patience: n.cfg.Patience, Log: n.log})
+	n.directory = directory.New(directory.Config{
+		Host: n.host, Library: n.library, Holdings: holdings, Lends: n.lends(), Patience: n.cfg.Patience, Log: n.log,
+	})
 	cfg := exchange.Config{
 		Host: n.host, Directory: n.directory, Library: n.library, Reader: holdings, Store: n.store,
 		Up: n.up, Down: n.down, Patience: n.cfg.Patience, SeedOnly: n.cfg.SeedOnly, Log: n.log,

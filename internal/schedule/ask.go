@@ -33,7 +33,8 @@ func (s *Scheduler) ask(n *neighbour, w *want, chunks manifest.ChunkSet) {
 	s.down.pipeline += count
 	s.down.fresh += count
 	w.asked = w.asked.Union(chunks)
-	n.request.Asks = append(n.request.Asks, wire.Ask{Ref: w.ref, Chunks: chunks, Class: w.class, Hashes: !w.opened})
+	a := wire.Ask{Ref: w.ref, Chunks: chunks, Class: w.class, Hashes: !w.opened, Common: n.seed && s.common(w)}
+	n.request.Asks = append(n.request.Asks, a)
 	s.touch(n)
 }
 
@@ -102,6 +103,7 @@ func (s *Scheduler) sendRequest(n *neighbour) {
 	n.request, n.touched = wire.Request{}, false
 	for !n.gone && (n.unacked || len(asks)+len(cancels) > 0) {
 		r := &wire.Request{Received: n.received, UrgencyMs: int(1000 * s.urgencyS()), Full: s.down.full(s.now)}
+		r.DownBytesPerS = int64(s.down.peak * float64(s.chunkBytes))
 		if r.UpBytesPerS, _ = s.Load(); !s.plan.bulk {
 			r.Batch = s.batch(n)
 		}
@@ -131,7 +133,15 @@ func (s *Scheduler) Owes(id wire.PeerID, chunks int) bool {
 func (s *Scheduler) Arrived(from wire.PeerID, ref manifest.Ref, chunks manifest.ChunkSet, heldMs int, kept bool) {
 	count, w := chunks.Len(), s.wants.byRef[ref]
 	if n := s.byID[from]; n != nil {
-		s.down.add(s.now, min(n.began(w, chunks, heldMs), s.now), count)
+		began := n.delivered
+		if a, ok := n.askFor(w, chunks); ok {
+			const surely = 0.75 // of the round trip, which may have been timed under load
+			// They did not begin to arrive before their ask had got there and had its turn.
+			served := a.at + instant(float64(heldMs)/1000)
+			began = max(began, served+instant(surely*n.rttS))
+			n.tripS += (max(0, s.since(served)) - n.tripS) / 4
+		}
+		s.down.add(s.now, min(began, s.now), count)
 		if n.pipeline > 0 {
 			s.pace(n, float64(count))
 		}
@@ -149,23 +159,19 @@ func (s *Scheduler) Arrived(from wire.PeerID, ref manifest.Ref, chunks manifest.
 			s.turn.fullS += s.down.takesS(news)
 		}
 		s.turn.got(news, w.model.chunkBytes, s.wants.awaited > 0)
-		if !w.claimed() {
-			s.stake.spent += news
-		}
+		s.account(w, news)
 		s.gain(w, chunks)
 	}
 }
 
-// began returns the earliest that chunks could have begun to arrive: not before
-// the last ones, nor before their ask got there and had its turn.
-func (n *neighbour) began(w *want, chunks manifest.ChunkSet, heldMs int) instant {
-	const surely = 0.75 // of the round trip, which may have been timed under load
+// askFor returns the standing ask that these chunks answer.
+func (n *neighbour) askFor(w *want, chunks manifest.ChunkSet) (ask, bool) {
 	for _, a := range n.asks {
 		if a.want == w && !a.chunks.Intersect(chunks).Empty() {
-			return max(n.delivered, a.at+instant(surely*n.rttS+float64(heldMs)/1000))
+			return a, true
 		}
 	}
-	return n.delivered
+	return ask{}, false
 }
 
 // refused takes a source's word that some chunks will not come.

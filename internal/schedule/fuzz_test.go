@@ -58,7 +58,7 @@ func (m mischief) chunks() manifest.ChunkSet {
 }
 
 func (m mischief) ask() wire.Ask {
-	return wire.Ask{Ref: m.ref(), Chunks: m.chunks(), Class: wire.Class(m.rng.IntN(4)), Hashes: true}
+	return wire.Ask{Ref: m.ref(), Chunks: m.chunks(), Class: wire.Class(m.rng.IntN(4)), Hashes: true, Common: m.rng.IntN(4) == 0}
 }
 
 func (m mischief) message() wire.Message {
@@ -72,9 +72,10 @@ func (m mischief) message() wire.Message {
 		&wire.Refuse{Ref: r, Chunks: m.chunks(), Busy: m.rng.IntN(2) == 0, Others: []wire.Peer{holder(m.peer()).Peer}},
 		&wire.Request{
 			Received: uint64(m.amount()), UrgencyMs: int(m.amount()), UpBytesPerS: m.amount(), Batch: m.rng.IntN(4),
-			Cancels: []wire.Ask{m.ask()}, Asks: []wire.Ask{m.ask(), m.ask()},
+			DownBytesPerS: m.amount(), Cancels: []wire.Ask{m.ask()}, Asks: []wire.Ask{m.ask(), m.ask()},
 		},
-	}[m.rng.IntN(7)]
+		&wire.Lead{Model: r.Model},
+	}[m.rng.IntN(8)]
 }
 
 func (m mischief) step() {
@@ -108,6 +109,8 @@ func (m mischief) step() {
 		m.deliver(peer, int(r.Index))
 	case 14:
 		m.Arrived(id(peer), r, manifest.ChunkRange(m.rng.IntN(benchChunks), 1), int(m.amount()), m.rng.IntN(2) == 0)
+	case 15:
+		m.Rush(benchModel, []uint32{m.ref().Index, m.ref().Index}[:m.rng.IntN(3)])
 	default:
 		m.Receive(id(peer), m.message())
 	}

@@ -213,7 +213,7 @@ func (b *bench) audit() error {
 		return fmt.Errorf("copies are booked as %v, but are %v", m.copies, copies)
 	}
 	if pipeline != b.down.pipeline || len(b.neighbours) != len(b.connected) || b.up.inFlight < 0 {
-		return fmt.Errorf("%d chunks asked but %d booked; %d neighbours of %d; %d in flight",
+		return fmt.Errorf("%d chunks asked but %d booked; %d neighbours of %d; %g in flight",
 			pipeline, b.down.pipeline, len(b.neighbours), len(b.connected), b.up.inFlight)
 	}
 	return nil

@@ -44,12 +44,15 @@ const (
 // Prefetch replaces the list of a model's slices that are worth fetching when
 // the downlink has nothing better to do.
 func (s *Scheduler) Prefetch(id manifest.ModelID, indexes []uint32) {
-	m := s.modelOf(manifest.Ref{Model: id})
-	if m == nil || len(indexes)+len(m.likely) == 0 {
-		return
+	if m := s.modelOf(manifest.Ref{Model: id}); m != nil {
+		m.stake = nil
+		s.list(m, indexes)
 	}
-	if len(indexes) == 0 {
-		s.stake = stake{}
+}
+
+func (s *Scheduler) list(m *model, indexes []uint32) {
+	if len(indexes)+len(m.likely) == 0 {
+		return
 	}
 	clear(m.listed)
 	for _, index := range indexes {
@@ -84,13 +87,16 @@ func (s *Scheduler) admit(m *model) {
 // shortlist returns up to mostLikely missing slices of a prefetch list: those
 // that the engine will come to next, and those that few neighbours have.
 func (s *Scheduler) shortlist(m *model) []uint32 {
+	if m.stake != nil && s.rests() {
+		return nil
+	}
 	next, _ := slices.BinarySearch(m.likely, m.reached)
 	missing := slices.DeleteFunc(slices.Concat(m.likely[next:], m.likely[:next]), m.held.has)
 	if len(missing) <= mostLikely {
 		return missing
 	}
 	rest := missing[soonLikely:]
-	if s.role == wire.Donor {
+	if m.stake != nil {
 		rest = missing
 	}
 	slices.SortFunc(rest, func(a, b uint32) int { return cmp.Compare(s.rarity(m, a), s.rarity(m, b)) })

@@ -49,7 +49,7 @@ func (s *Scheduler) tendMesh() {
 }
 
 func (s *Scheduler) wantsMuchOf(m *model) bool {
-	wants, likelyCount := 0, s.role != wire.Donor || s.mayStake()
+	wants, likelyCount := 0, m.stake == nil || s.mayStake(m.stake)
 	for _, w := range s.wants.order {
 		if w.model == m && (w.class == wire.ClassDemand || (w.likely && likelyCount)) {
 			if wants++; wants == meshWants {
@@ -63,11 +63,11 @@ func (s *Scheduler) wantsMuchOf(m *model) bool {
 // meshLacks returns how many more neighbours to look for now.
 func (s *Scheduler) meshLacks(m *model, mesh int) int {
 	size, pauseS := meshSize, discoverS
-	if s.role == wire.Donor {
+	if m.stake != nil {
 		size = donorMeshSize
 	}
 	if mesh >= size/2 {
-		if s.role == wire.Donor || s.down.full(s.now) {
+		if m.stake != nil || s.down.full(s.now) {
 			return 0
 		}
 		if len(s.neighbours) >= meshMost {

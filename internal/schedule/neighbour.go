@@ -49,7 +49,7 @@ type neighbour struct {
 	touched bool
 	gone    bool
 
-	upBytesPerS int64 // by its own word
+	upBytesPerS, downBytesPerS int64 // by its own word
 
 	source
 	requester

@@ -73,8 +73,9 @@ func (s *Scheduler) setDeadlines() {
 		all += w.missing().Len()
 	}
 	s.plan.workS = s.down.takesS(all - s.down.pipeline)
-	s.plan.bulk = len(s.wants.order) >= bulkWants && s.down.takesS(all) > bulkS
+	s.plan.bulk = (len(s.wants.order) >= bulkWants && s.down.takesS(all) > bulkS) || s.wants.order[0].search.seedAlone
 
+	spreads := s.up.forChats(s.now) >= leastSpreader
 	late := s.plan.bulk && s.latenessS() > lateS && !s.down.full(s.now)
 	if late {
 		s.dialSeeds(false)
@@ -86,7 +87,7 @@ func (s *Scheduler) setDeadlines() {
 			continue
 		}
 		w.dueS = s.down.takesS(max(ahead, all/2)) + slackS
-		w.search.useSeed = (late || w.copies() < scarceCopies) && s.now >= s.plan.seedRests
+		w.search.useSeed = (late || w.copies() < scarceCopies) && (spreads || !w.staked()) && s.now >= s.plan.seedRests
 	}
 }
 
@@ -128,7 +129,7 @@ func (n *neighbour) offer(w *want) (chunks manifest.ChunkSet) {
 		return chunks
 	}
 	switch v := n.view(w.model); {
-	case v == nil:
+	case v == nil || w.search.seedAlone:
 		return chunks
 	case v.holds.has(w.ref.Index):
 		return w.all

@@ -12,21 +12,25 @@ import (
 // A seed is the only way in for a new model, and ranks requesters its own way.
 // A chunk that has never left it goes before any that has. Among equals it
 // favours those who can pass chunks on fastest, and the chat that it is already
-// serving: nobody knows which experts the next layer needs until one chat has
-// the whole of this one, so sharing fairly would hold everybody up.
+// serving.
 const (
 	// repeatS is taken off a requester's score for each copy already sent.
 	repeatS = 40.0
-	// spreaderS is added for each doubling of its uplink, and pioneerS for each
+	// spreaderS is added for each doubling of its uplink, and steadyS for each
 	// doubling of the rate at which its chat is being served.
 	spreaderS = 12.0
-	pioneerS  = 6.0
-	// seedUrgency is the share of a chat's urgency that counts here.
-	seedUrgency = 0.5
+	steadyS   = 6.0
 	// backgroundS is taken off for copying, once that has seedRepairShare.
 	backgroundS     = 100.0
 	extraS          = 240.0
 	seedRepairShare = 0.05
+	// unaskedS is taken off for a likely slice that no chat has had to ask the seed
+	// for, and commonS for one that its asker can get elsewhere. The seed may never
+	// have sent either, but others have.
+	unaskedS = 230.0
+	commonS  = 400.0
+	// receiverShare of a downlink is the most that its flights weigh in the window.
+	receiverShare = 0.5
 	// repeatWaitS is how long an ask for chunks already sent may queue before
 	// it is sent to the peers that got them.
 	repeatWaitS = 1.5
@@ -52,9 +56,10 @@ type ration map[manifest.Ref]*issue
 
 // issue is what has been sent of one slice.
 type issue struct {
-	sent [rareHolders]manifest.ChunkSet // at least once, at least twice, ...
-	to   []wire.Peer                    // the latest
-	at   instant
+	sent     [rareHolders]manifest.ChunkSet // at least once, at least twice, ...
+	to       []wire.Peer                    // the latest
+	at       instant
+	demanded bool // by a chat that had no other good source
 }
 
 func (s *Scheduler) rations() bool { return s.role == wire.Seed && !s.SeedOnly }
@@ -74,13 +79,19 @@ func (r ration) least(a wire.Ask) (chunks manifest.ChunkSet, times int) {
 // rationScore is score, at a seed.
 func (s *Scheduler) rationScore(n *neighbour, a wire.Ask) float64 {
 	_, times := s.ration.least(a)
-	score := s.since(n.waiting) - repeatS*float64(times)
+	score := s.since(n.waiting) - repeatS*float64(times) + s.pioneerBonusS(n, a)
+	if a.Common {
+		score -= commonS
+	}
 	switch a.Class {
 	case wire.ClassDemand:
-		score += demandBonusS + seedUrgency*n.urgencyS + pioneerS*doublings(n.served.rate(s.now, gaugeSpanS))
+		score += demandBonusS + n.urgencyS + steadyS*doublings(n.served.rate(s.now, gaugeSpanS))
 	case wire.ClassPrefetch:
+		if is := s.ration[a.Ref]; is == nil || !is.demanded {
+			score -= unaskedS
+		}
 		if times == rareHolders { // it is common by now
-			score = seedUrgency*n.urgencyS + score - 2*extraS
+			score += n.urgencyS - 2*extraS
 		}
 	case wire.ClassRepair:
 		if !s.repairsBelow(seedRepairShare) {
@@ -93,6 +104,16 @@ func (s *Scheduler) rationScore(n *neighbour, a wire.Ask) float64 {
 	return score + spreaderS*doublings(min(s.uplinkOf(n), s.up.peak))
 }
 
+// weigh returns how much of the window a flight takes. Flights to slow receivers
+// are long on their way though the uplink is idle, and at full weight would
+// persuade a seed that it is as slow as they are. But a pioneer needs the slack.
+func (s *Scheduler) weigh(n *neighbour, chunks int) float64 {
+	if !s.rations() || n.downBytesPerS == 0 || s.hasPioneer() {
+		return float64(chunks)
+	}
+	return float64(chunks) * min(1, receiverShare*s.downlinkOf(n)*s.up.spanS()/float64(n.sent-n.acked))
+}
+
 func (s *Scheduler) recordSent(n *neighbour, a wire.Ask) {
 	is := s.ration[a.Ref]
 	if is == nil {
@@ -102,7 +123,7 @@ func (s *Scheduler) recordSent(n *neighbour, a wire.Ask) {
 	for times, again := 0, a.Chunks; times < len(is.sent); times++ {
 		is.sent[times], again = is.sent[times].Union(again), is.sent[times].Intersect(again)
 	}
-	is.at = s.now
+	is.at, is.demanded = s.now, is.demanded || (a.Class == wire.ClassDemand && !a.Common)
 	if !slices.ContainsFunc(is.to, func(p wire.Peer) bool { return p.ID == n.peer.ID }) {
 		is.to = append(is.to[max(0, len(is.to)+1-wire.MaxOthers):], n.peer)
 	}
@@ -124,7 +145,7 @@ func (s *Scheduler) expireAsks() {
 			refusal := &wire.Refuse{Ref: q.Ref, Chunks: q.Chunks, Busy: true}
 			if _, times := s.ration.least(q.Ask); times > 0 {
 				refusal.Others = slices.Clone(s.ration[q.Ref].to)
-			} else if waitedS < firstWaitS {
+			} else if waitedS < firstWaitS && !q.Common {
 				return false
 			}
 			s.Effects.Send(n.peer.ID, refusal)

@@ -102,16 +102,17 @@ type Scheduler struct {
 	shunned    map[wire.PeerID]instant // not to be dialled until then, save in need
 	seeds      []wire.Peer             // as last heard of
 
-	wants   wantList
-	plan    plan
-	touched []*neighbour // may have room for asks, or a Request to be sent
-	down    downlink
-	turn    turn
-	stake   stake
+	wants     wantList
+	plan      plan
+	touched   []*neighbour // may have room for asks, or a Request to be sent
+	down      downlink
+	turn      turn
+	own, lent int // chunks ever fetched for this node, and for rushes
 
 	requesters []*neighbour // have asks queued here
 	up         uplink
-	repairs    meter // chunks sent for repair
+	servedS    float64 // the typical urgency of the chats served
+	repairs    meter   // chunks sent for repair
 	ration     ration
 }
 
@@ -138,7 +139,9 @@ func New(cfg Config, now time.Time) *Scheduler {
 func (s *Scheduler) At(t time.Time) {
 	if now := instant(t.Sub(s.epoch).Seconds()); now > s.now {
 		s.turn.pass(now.since(s.now), s.wants.awaited > 0)
-		s.now = now
+		if s.now = now; s.wants.awaited > 0 {
+			s.turn.waited = now
+		}
 	}
 }
 
@@ -163,6 +166,8 @@ func (s *Scheduler) Receive(from wire.PeerID, m wire.Message) {
 		s.told(n, m)
 	case *wire.Request:
 		s.requested(n, m)
+	case *wire.Lead:
+		s.led(n, m)
 	case *wire.Refuse:
 		s.refused(n, m)
 	}
@@ -176,6 +181,7 @@ func (s *Scheduler) Act() time.Time {
 		s.beat, s.plan.stale = s.now, true
 		s.tendNeighbours()
 		s.expireAsks()
+		s.expireRushes()
 		s.gossip()
 	}
 	for i := 0; i < len(s.touched) && !s.plan.stale; i++ {

@@ -65,6 +65,7 @@ type search struct {
 	copies  int           // promising and whole, in the last answer, the seed's apart
 
 	useSeed   bool
+	seedAlone bool    // no other source is to be used
 	seedBusy  instant // when a seed last said so
 	seedAgain instant // not to be asked until then
 }
@@ -80,13 +81,14 @@ func (s *Scheduler) seek() {
 		h.began = cmp.Or(h.began, s.now)
 		stalled, inNeed := s.stalled(w), s.inNeed(w)
 		short := h.holders < enoughHolders && h.supply < s.supplyWanted(w) || h.proven == 0 && s.idleS(w) > unprovenS
-		if h.useSeed = s.SeedOnly || (s.now >= h.seedAgain && (stalled || (short && s.seedJustified(w)))); h.useSeed {
+		alone := s.leaveToSeed(w)
+		if h.useSeed = s.SeedOnly || alone || (s.now >= h.seedAgain && (stalled || (short && s.seedJustified(w)))); h.useSeed {
 			s.dialSeeds(inNeed && h.looking == 0 && s.now >= h.retry)
 		}
 		if !short && !stalled {
 			continue
 		}
-		if inNeed || !s.plan.bulk || h.holders < fewHolders || s.dials.rate(s.now, dialSpanS) < bulkDialsPerS {
+		if !alone && (inNeed || !s.plan.bulk || h.holders < fewHolders || s.dials.rate(s.now, dialSpanS) < bulkDialsPerS) {
 			s.dialLeads(w, inNeed)
 		}
 		if h.looking == 0 && s.now >= h.retry {
@@ -136,6 +138,14 @@ func (s *Scheduler) seedJustified(w *want) bool {
 	default:
 		return h.copies < rareHolders || (!w.likely && !s.plan.bulk && h.supply < seedBelow*s.down.capacity())
 	}
+}
+
+// common reports whether a want would do without the seed.
+func (s *Scheduler) common(w *want) bool {
+	if !w.claimed() {
+		return w.copies() >= scarceCopies
+	}
+	return w.search.copies >= rareHolders && w.search.proven > 0 && !s.stalled(w)
 }
 
 func (s *Scheduler) dialSeeds(inNeed bool) {

@@ -34,6 +34,8 @@ const (
 	unackedS   = 2.0
 	// lossyFlights keep a lossy connection busy; more would only wait in its socket.
 	lossyFlights = 2
+	// A seed has at most a round trip and receiverS of a downlink in flight to it.
+	receiverS = 0.2
 	// maxBatchBytes bounds the memory that one upload takes.
 	maxBatchBytes = 2 << 20
 )
@@ -45,6 +47,7 @@ type requester struct {
 	urgencyS float64
 	batch    int // the most that it takes at once
 	lossy    bool
+	bulk     bool  // it is fetching much at once
 	served   meter // chunks, kept by a seed
 
 	hashed   manifest.Ref // the last slice whose hashes it was sent
@@ -65,6 +68,7 @@ type queued struct {
 
 func (s *Scheduler) requested(n *neighbour, r *wire.Request) {
 	n.batch = cmp.Or(r.Batch, mostBatch)
+	n.bulk, n.downBytesPerS = r.Batch == 0, r.DownBytesPerS
 	n.reported, n.upBytesPerS = r.Received, r.UpBytesPerS
 	s.up.land(s.now, n, r.Full)
 	n.urgencyS = min(float64(r.UrgencyMs)/1000, maxUrgencyS)
@@ -105,6 +109,9 @@ func (s *Scheduler) enqueue(n *neighbour, a wire.Ask) {
 	}
 	for _, v := range n.views {
 		v.quietS = 0
+	}
+	if s.rations() {
+		s.audition(n, a)
 	}
 	at := len(n.queue)
 	for at > 0 && n.queue[at-1].Class > a.Class {
@@ -160,6 +167,9 @@ func (s *Scheduler) score(n *neighbour) float64 {
 	}
 	first := n.queue[0]
 	if s.rations() {
+		if down := s.downlinkOf(n); down > 0 && len(n.flights) > 1 && float64(n.sent-n.acked) > down*(n.rttS+receiverS) {
+			return math.Inf(-1)
+		}
 		return s.rationScore(n, first.Ask)
 	}
 	score := aging*s.since(n.waiting) + s.scarceBonusS(n, first.Ask)
@@ -187,6 +197,9 @@ func (s *Scheduler) upload(n *neighbour) {
 	a, heldS := n.queue[0].Ask, s.since(n.queue[0].at)
 	s.chunkBytes = s.models[a.Ref.Model].chunkBytes
 	most := min(s.up.batch(), n.batch, max(1, maxBatchBytes/s.chunkBytes))
+	if n.downBytesPerS > 0 {
+		most = min(most, batchFor(s.downlinkOf(n)))
+	}
 	if n.lossy {
 		most = 1
 	}
@@ -201,12 +214,14 @@ func (s *Scheduler) upload(n *neighbour) {
 	count := a.Chunks.Len()
 	n.sent += uint64(count)
 	n.waiting = s.now
-	s.up.launch(s.now, n, count, copying(a.Class))
+	s.up.launch(s.now, n, count, s.weigh(n, count), copying(a.Class))
 	switch a.Class {
 	case wire.ClassDemand, wire.ClassPrefetch:
-		s.stake.earned += count
-		if n.peer.Role == wire.Chatter {
-			s.stake.urgencyS += (n.urgencyS - s.stake.urgencyS) / 16
+		if n.peer.Role == wire.Chatter { // what donors take from each other earns nothing
+			s.servedS += (n.urgencyS - s.servedS) / 16
+			if st := s.models[a.Ref.Model].stake; st != nil {
+				st.earned += count
+			}
 		}
 	case wire.ClassRepair:
 		s.repairs.add(s.now, gaugeSpanS, float64(count))

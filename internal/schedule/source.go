@@ -11,6 +11,11 @@ const (
 	// otherwise. More rides out its jitter; less leaves less to take back.
 	bulkAheadS = 0.25
 	loneAheadS = 0.12
+	// The round trip is as its chunks have found it, queues in the network included,
+	// up to these. Otherwise no ask would wait at a source whose link is full, and
+	// it would have no choice of whom to serve.
+	bulkTripS = 1.0
+	loneTripS = 0.25
 	// loneBatchS is how long a batch may take when the last chunk's time counts.
 	loneBatchS = 0.025
 	// maxPipeline bounds the chunks asked of one source.
@@ -40,6 +45,7 @@ type source struct {
 	owing             instant // when its next chunk could first have come
 	delivered         instant // when its last chunk came
 
+	tripS    float64 // from an ask to its chunks, less the time that the source held it
 	letDowns int     // since its last chunk
 	resting  instant // not to be asked until then
 	barren   instant // when it last had nothing to offer
@@ -77,6 +83,11 @@ func (s *Scheduler) uplinkOf(n *neighbour) float64 {
 	return float64(n.upBytesPerS) / float64(max(1, s.chunkBytes))
 }
 
+// downlinkOf returns a neighbour's downlink by its own word, or zero.
+func (s *Scheduler) downlinkOf(n *neighbour) float64 {
+	return float64(n.downBytesPerS) / float64(max(1, s.chunkBytes))
+}
+
 // silenceS returns for how long a source has owed us a chunk.
 func (s *Scheduler) silenceS(n *neighbour) float64 {
 	if n.pipeline == 0 {
@@ -98,11 +109,11 @@ func (s *Scheduler) etaS(n *neighbour, chunks int) float64 {
 
 // room returns how many more chunks a source may be asked for, in whole batches.
 func (s *Scheduler) room(n *neighbour) int {
-	batch, aheadS := s.batch(n), loneAheadS
+	batch, aheadS := s.batch(n), max(n.rttS, min(n.tripS, loneTripS))+loneAheadS
 	if s.plan.bulk {
-		aheadS = bulkAheadS
+		aheadS = max(n.rttS, min(n.tripS, bulkTripS)) + bulkAheadS
 	}
-	room := int(min(s.rate(n)*(n.rttS+aheadS), maxPipeline)) + batch - n.pipeline
+	room := int(min(s.rate(n)*aheadS, maxPipeline)) + batch - n.pipeline
 	if room < batch || s.now < n.resting {
 		return 0
 	}

@@ -1,10 +1,13 @@
 package schedule
 
-import "github.com/kestrel-commons/kestrel/internal/wire"
+import (
+	"github.com/kestrel-commons/kestrel/internal/manifest"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
 
-// A donor prefetches only to upload: in a rush its idle uplink is of no use
-// until it has what the crowd wants. But whatever it fetches comes out of the
-// crowd's share, so it fetches only what its uplink will soon pay back.
+// In a rush an idle uplink is of no use until it has what the crowd wants, so
+// its node fetches slices only to upload them. But whatever it fetches comes out
+// of the crowd's share, so it fetches only what its uplink will soon pay back.
 const (
 	// firstStake chunks may be fetched before any have been asked for.
 	firstStake = 100.0
@@ -14,26 +17,77 @@ const (
 	paybackS = 15.0
 	// spareS without a wait for the uplink shows that it has room.
 	spareS = 0.5
+	// A chatter joins in only when its own chat has not waited for ownFirstS.
+	ownFirstS = 2.0
+	// It fetches at most lendShare as much for others as it has for its own chats.
+	lendShare = 0.25
+	// An uplink under leastSpreader leaves the seed's to those who can multiply it.
+	leastSpreader = 1.5 * unknownRate
 )
 
-// stake is a donor's account of one rush, in chunks.
+// stake is a node's account of one rush, in chunks.
 type stake struct {
 	spent, earned int
-	urgencyS      float64 // typical of the chats served
+	told          instant
+}
+
+// Rush replaces the list of a model's slices that a crowd is short of. The node
+// fetches those that its uplink can put to use, unless its own chat has a list.
+func (s *Scheduler) Rush(id manifest.ModelID, indexes []uint32) {
+	m := s.modelOf(manifest.Ref{Model: id})
+	switch {
+	case m == nil || (m.stake == nil && len(m.likely) > 0):
+		return
+	case len(indexes) == 0:
+		m.stake = nil
+	case m.stake == nil:
+		m.stake = &stake{told: s.now}
+	default:
+		m.stake.told = s.now
+	}
+	s.list(m, indexes)
+}
+
+// expireRushes ends those that have not been repeated.
+func (s *Scheduler) expireRushes() {
+	for id, m := range s.models {
+		if m.stake != nil && s.since(m.stake.told) > wire.RushLife.Seconds() {
+			s.Rush(id, nil)
+		}
+	}
+}
+
+// account books chunks that were gained.
+func (s *Scheduler) account(w *want, chunks int) {
+	if w.staked() {
+		w.model.stake.spent += chunks
+		s.lent += chunks
+	} else {
+		s.own += chunks
+	}
+}
+
+// rests reports whether a chatter is to stay out of rushes for now.
+func (s *Scheduler) rests() bool {
+	return s.role == wire.Chatter && (s.since(s.turn.waited) < ownFirstS || float64(s.lent) >= lendShare*float64(s.own))
 }
 
 func (s *Scheduler) hasSpareUplink() bool { return s.since(s.up.blocked) > spareS }
 
-// affords reports whether a want may be asked for, which is in doubt only when
-// a donor would begin a slice that it has not been assigned.
-func (s *Scheduler) affords(w *want) bool {
-	if s.role != wire.Donor || w.claimed() || !w.have.Empty() || !w.asked.Empty() {
-		return true
-	}
-	return s.mayStake()
+// fetchesForOthers reports whether what the node asks for now is to be passed on.
+func (s *Scheduler) fetchesForOthers() bool {
+	return s.role == wire.Donor || (len(s.wants.order) > 0 && s.wants.order[0].staked())
 }
 
-func (s *Scheduler) mayStake() bool {
-	budget := firstStake + min(paybackS*s.up.peak, reinvest*float64(s.stake.earned))
-	return s.hasSpareUplink() && float64(s.stake.spent+s.down.pipeline) < budget
+func (w *want) staked() bool { return w.model.stake != nil && !w.claimed() }
+
+// affords reports whether a want may be asked for, which is in doubt only when
+// a slice would be begun for a rush.
+func (s *Scheduler) affords(w *want) bool {
+	return !w.staked() || !w.have.Empty() || !w.asked.Empty() || s.mayStake(w.model.stake)
+}
+
+func (s *Scheduler) mayStake(st *stake) bool {
+	budget := firstStake + min(paybackS*s.up.peak, reinvest*float64(st.earned))
+	return s.hasSpareUplink() && !s.rests() && float64(st.spent+s.down.pipeline) < budget
 }

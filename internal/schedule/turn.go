@@ -40,13 +40,15 @@ const (
 	// it first delays the others by little.
 	shortBonusS = 5.0
 	// spareBonusS is the extra urgency of a node with uplink to spare, which
-	// will pass on what it is given. A donor adds that of the chats it serves.
+	// will pass on what it is given. One that fetches for others adds
+	// that of the chats it serves.
 	spareBonusS = 10.0
 )
 
 // turn keeps account of how long the swarm has kept the current chat waiting.
 type turn struct {
 	waitedS  float64
+	waited   instant // when it last did
 	fullS    float64 // for which the downlink has run at its capacity
 	chunks   int
 	capacity float64 // the most that the downlink has shown
@@ -75,8 +77,8 @@ func (t *turn) got(chunks, chunkBytes int, waiting bool) {
 func (s *Scheduler) urgencyS() (urgencyS float64) {
 	if s.hasSpareUplink() {
 		urgencyS = spareBonusS
-		if s.role == wire.Donor {
-			urgencyS += s.stake.urgencyS
+		if s.fetchesForOthers() {
+			urgencyS += s.servedS
 		}
 	}
 	if s.wants.awaited > 0 && !s.plan.bulk {

@@ -12,9 +12,12 @@ const (
 	mostBatch = 8
 
 	// The window holds windowTrips round trips and windowS of the uplink.
-	// What exceeds one round trip lets a faster uplink show itself.
+	// What exceeds one round trip lets a faster uplink show itself, and keeps it
+	// full while some flights wait at their receivers. A seed's is shorter: links are
+	// shared by connection, so only an idle moment lets its pioneer have half.
 	windowTrips = 2.0
-	windowS     = 0.1
+	windowS     = 0.2
+	seedWindowS = 0.1
 	// It holds at least leastBatches, so that one can follow another without a
 	// gap, and firstWindow chunks until the uplink has carried a few times that.
 	leastBatches = 1.5
@@ -50,17 +53,17 @@ type uplink struct {
 	chatted  instant // when a chat was last served
 	trial    float64 // what is left of firstWindow
 	patience float64
+	windowS  float64
 	rttS     float64   // typical of the receivers
 	flights  []*flight // oldest first; all that count are here
-	inFlight int       // chunks in those that count
-	probe    *probe    // a seed's: volunteers that probed lost more in order than they found in speed
+	inFlight float64   // the weight of those that count
 	blocked  instant   // when the window last held an ask back
 }
 
 func newUplink(role wire.Role) uplink {
-	u := uplink{gauge: gauge{doubtS: receiptJitterS}, trial: firstWindow, patience: peerPatience, rttS: unknownRTTS}
+	u := uplink{gauge: gauge{doubtS: receiptJitterS}, trial: firstWindow, patience: peerPatience, windowS: windowS, rttS: unknownRTTS}
 	if role == wire.Seed {
-		u.patience, u.probe = seedPatience, new(probe)
+		u.windowS, u.patience = seedWindowS, seedPatience
 	}
 	return u
 }
@@ -69,10 +72,11 @@ func newUplink(role wire.Role) uplink {
 type flight struct {
 	at      instant
 	chunks  int
-	copying bool  // rather than for a chat
-	counted bool  // against the window
-	after   int64 // chunks that had landed when it set out
-	among   int   // chunks in flight then, its own included
+	weight  float64 // in the window
+	copying bool    // rather than for a chat
+	counted bool    // against the window
+	after   int64   // chunks that had landed when it set out
+	among   int     // chunks in flight then, its own included
 }
 
 // batchFor returns how many chunks an uplink sends at once. A message costs far
@@ -89,9 +93,11 @@ func (u *uplink) forChats(now instant) float64 {
 	return u.peak
 }
 
+func (u *uplink) spanS() float64 { return windowTrips*u.rttS + u.windowS }
+
 // window returns the chunks that may be in flight, and how long they would take.
 func (u *uplink) window() (chunks, seconds float64) {
-	seconds = windowTrips*u.rttS + windowS
+	seconds = u.spanS()
 	chunks = max(u.peak*seconds, float64(u.batch())*leastBatches, u.trial)
 	if u.peak > 0 {
 		seconds = max(seconds, (chunks+float64(u.batch())/2)/u.peak)
@@ -102,18 +108,11 @@ func (u *uplink) window() (chunks, seconds float64) {
 // open reports whether the window has room for a batch.
 func (u *uplink) open(now instant) bool {
 	chunks, seconds := u.window()
-	patience := u.patience
-	if u.probe.judge(now, u.rate(now)); u.probe.active() {
-		patience = probePatience
-	}
-	for len(u.flights) > 0 && (!u.flights[0].counted || now.since(u.flights[0].at) > patience*seconds) {
-		if u.flights[0].counted {
-			u.probe.outlasted(now, u.peak, now.since(u.blocked) < seconds)
-		}
+	for len(u.flights) > 0 && (!u.flights[0].counted || now.since(u.flights[0].at) > u.patience*seconds) {
 		u.discount(u.flights[0])
 		u.flights = u.flights[1:]
 	}
-	if float64(u.inFlight) >= chunks {
+	if u.inFlight >= chunks {
 		u.blocked = now
 		return false
 	}
@@ -123,11 +122,11 @@ func (u *uplink) open(now instant) bool {
 func (u *uplink) discount(f *flight) {
 	if f.counted {
 		f.counted = false
-		u.inFlight -= f.chunks
+		u.inFlight = max(0, u.inFlight-f.weight)
 	}
 }
 
-func (u *uplink) launch(now instant, n *neighbour, chunks int, copying bool) {
+func (u *uplink) launch(now instant, n *neighbour, chunks int, weight float64, copying bool) {
 	if !copying {
 		if now.since(u.chatted) > afreshS {
 			u.peak, u.trial = 0, firstWindow
@@ -135,13 +134,12 @@ func (u *uplink) launch(now instant, n *neighbour, chunks int, copying bool) {
 		}
 		u.chatted = now
 	}
-	f := &flight{at: now, chunks: chunks, copying: copying, counted: true, after: u.chunks, among: u.inFlight + chunks}
+	f := &flight{at: now, chunks: chunks, copying: copying, counted: true, after: u.chunks, among: int(u.inFlight) + chunks, weight: weight}
 	u.flights, n.flights = append(u.flights, f), append(n.flights, f)
-	if u.inFlight += chunks; n.lossy {
+	if u.inFlight += f.weight; n.lossy {
 		u.discount(f)
 	}
 	u.rttS += (min(n.rttS, 1) - u.rttS) / 8
-	u.probe.launched(now)
 }
 
 // land takes a neighbour's latest receipt.
@@ -168,7 +166,6 @@ func (u *uplink) doubt(now instant, f *flight, tookS float64) {
 	carried, rate := float64(u.chunks-f.after), u.rate(now)
 	_, drainS := u.window()
 	switch {
-	case u.probe.active():
 	case tookS > sluggish*max(carried, float64(f.among))/u.peak+jitterS:
 		u.peak = carried / tookS
 		clear(u.laps[:])

@@ -32,6 +32,8 @@ func TestWhoIsServedFirst(t *testing.T) {
 	sentAlready := &wire.Request{UrgencyMs: 30_000, Asks: []wire.Ask{{Ref: ref(0), Chunks: manifest.ChunkRange(0, 2)}}}
 	fast := request(2, wire.ClassDemand, 0)
 	fast.UpBytesPerS = 1e6
+	common := request(1, wire.ClassDemand, 30)
+	common.Asks[0].Common = true
 	for _, c := range []struct {
 		name          string
 		role          wire.Role
@@ -42,6 +44,7 @@ func TestWhoIsServedFirst(t *testing.T) {
 		{"prefetch before extra copies", wire.Donor, request(1, wire.ClassExtra, 60), request(2, wire.ClassPrefetch, 0)},
 		{"repair that is below its share", wire.Donor, request(1, wire.ClassDemand, 30), request(2, wire.ClassRepair, 0)},
 		{"a seed: what it has not sent", wire.Seed, sentAlready, request(2, wire.ClassDemand, 0)},
+		{"a seed: even an extra copy, before what others can send", wire.Seed, common, request(2, wire.ClassExtra, 0)},
 		{"a seed: who can pass it on", wire.Seed, request(1, wire.ClassDemand, 0), fast},
 	} {
 		t.Run(c.name, func(t *testing.T) {
@@ -55,11 +58,12 @@ func TestWhoIsServedFirst(t *testing.T) {
 func TestABusySeedNamesOthers(t *testing.T) {
 	b := newBench(t, wire.Seed).holdAll()
 	b.connect(1, 9)
-	b.say(9, request(0, wire.ClassDemand, 0))
-	b.say(1, &wire.Request{Asks: []wire.Ask{{Ref: ref(0), Chunks: manifest.ChunkRange(0, 2)}}})
-	for i := 1; i < benchSlices; i++ {
-		b.say(9, request(i, wire.ClassDemand, 0))
+	for i := range benchSlices {
+		r := request(i, wire.ClassDemand, 0)
+		r.Batch = mostBatch // as for lone misses, which make no pioneer
+		b.say(9, r)
 	}
+	b.say(1, &wire.Request{Asks: []wire.Ask{{Ref: ref(0), Chunks: manifest.ChunkRange(0, 2)}}})
 	b.wait(2 * repeatWaitS * time.Second)
 	if got := b.refusals[id(1)]; len(got) != 1 || !got[0].Busy || len(got[0].Others) != 1 || got[0].Others[0].ID != id(9) {
 		t.Errorf("got refusals %+v, want one that names peer 9", got)

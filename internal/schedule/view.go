@@ -18,11 +18,15 @@ type model struct {
 
 	likely  []uint32 // its prefetch list, in order
 	listed  bitset   // the same, as a set
+	stake   *stake   // if the list is that of a rush
 	reached uint32   // the slice that a chat last asked for
 
 	wanted     instant // when there last were meshWants wants
 	following  bool
 	discovered instant
+
+	pioneer pioneer // at a seed
+	leads   instant // until when this node is a seed's pioneer
 }
 
 // modelOf returns the model of a slice, or nil if there is no such slice.

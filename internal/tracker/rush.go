@@ -8,10 +8,10 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// rushPeriod is how often donors may be told that a rush has moved on.
+// rushPeriod is how often volunteers may be told that a rush has moved on.
 const rushPeriod = time.Second
 
-// rushes is what donors were last told of each rushed model.
+// rushes is what volunteers were last told of each rushed model.
 type rushes map[manifest.ModelID]toldRush
 
 type toldRush struct {

@@ -168,11 +168,12 @@ func (t *Tracker) plan(now time.Time) {
 		}
 		m.Evict = append(m.Evict, e)
 	}
-	rush := t.newsOfRushes(now)
-	for _, p := range t.index.Donors() {
-		if len(rush) > 0 && p.Standing == wire.Keeping && p.Following {
-			to(p).Rush = rush
+	for _, rush := range t.newsOfRushes(now) {
+		for p := range t.index.Helpers(rush.Model) {
+			to(p).Rush = append(to(p).Rush, rush)
 		}
+	}
+	for _, p := range t.index.Donors() {
 		if s := t.sessions[p.ID]; p.Standing == wire.Leaving && p.Following && !s.released && !placement.Needed(t.index, p) {
 			s.released, to(p).Release = true, true
 		}

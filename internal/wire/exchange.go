@@ -102,13 +102,14 @@ func (m *Have) fields(c *codec) {
 // Request asks for chunks, takes earlier asks back, and acknowledges what has
 // arrived. Any of the three may be all that it does.
 type Request struct {
-	Received    uint64 // chunks read from this stream so far, good or not
-	UrgencyMs   int    // how long the swarm has kept the sender's chat waiting
-	UpBytesPerS int64  // as in Source
-	Batch       int    // the most chunks to send at once; zero for no limit
-	Full        bool   // the sender's downlink is, so delays may be its own
-	Cancels     []Ask  // applied before Asks
-	Asks        []Ask
+	Received      uint64 // chunks read from this stream so far, good or not
+	UrgencyMs     int    // how long the swarm has kept the sender's chat waiting
+	UpBytesPerS   int64  // as in Source
+	DownBytesPerS int64  // as measured so far
+	Batch         int    // the most chunks to send at once; zero for no limit
+	Full          bool   // the sender's downlink is, so delays may be its own
+	Cancels       []Ask  // applied before Asks
+	Asks          []Ask
 }
 
 // Ask names some chunks of a slice.
@@ -117,6 +118,7 @@ type Ask struct {
 	Chunks manifest.ChunkSet
 	Class  Class
 	Hashes bool // the sender lacks the slice's chunk hashes
+	Common bool // it has other sources, and asks a seed only to save time
 }
 
 // Kind implements Message.
@@ -126,6 +128,7 @@ func (m *Request) fields(c *codec) {
 	number(c, &m.Received)
 	number(c, &m.UrgencyMs)
 	number(c, &m.UpBytesPerS)
+	number(c, &m.DownBytesPerS)
 	bounded(c, &m.Batch, manifest.MaxChunks)
 	c.bool(&m.Full)
 	list(c, &m.Cancels, MaxAsks, (*codec).ask)
@@ -137,6 +140,7 @@ func (c *codec) ask(a *Ask) {
 	c.chunkSet(&a.Chunks)
 	bounded(c, &a.Class, ClassExtra)
 	c.bool(&a.Hashes)
+	c.bool(&a.Common)
 }
 
 // Hashes carries the hashes of a slice's chunks, end to end.
@@ -193,3 +197,14 @@ func (m *Refuse) fields(c *codec) {
 	c.bool(&m.Busy)
 	list(c, &m.Others, MaxOthers, (*codec).peer)
 }
+
+// Lead tells a chatter that a seed serves its chat with a model before all
+// others, so that it need not look further. It lapses unless it is repeated.
+type Lead struct {
+	Model manifest.ModelID
+}
+
+// Kind implements Message.
+func (*Lead) Kind() Kind { return KindLead }
+
+func (m *Lead) fields(c *codec) { c.model(&m.Model) }

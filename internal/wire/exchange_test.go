@@ -15,14 +15,15 @@ import (
 func exchangeMessages() []wire.Message {
 	peer := wire.Peer{ID: wire.PeerID{1}, Role: wire.Seed, Reach: wire.ReachDialable, Addrs: []string{"192.0.2.1:4100"}}
 	ref, chunks := manifest.Ref{Model: 1 << 63, Index: 7}, manifest.ChunkRange(60, 196)
-	ask := wire.Ask{Ref: ref, Chunks: chunks, Class: wire.ClassPrefetch, Hashes: true}
+	ask := wire.Ask{Ref: ref, Chunks: chunks, Class: wire.ClassPrefetch, Hashes: true, Common: true}
 	return []wire.Message{
 		&wire.Greeting{Self: peer, UpBytesPerS: 9},
 		&wire.Ping{Reply: true},
+		&wire.Lead{Model: 3},
 		&wire.Follow{Model: 3, Stop: true},
 		&wire.Watch{Refs: []manifest.Ref{ref}},
 		&wire.Have{Model: 3, Whole: []uint32{5, 900, 2}, Parts: []wire.Part{{Index: 1, Chunks: chunks}}},
-		&wire.Request{Received: 1, UrgencyMs: 2, UpBytesPerS: 3, Batch: 4, Full: true, Cancels: []wire.Ask{ask}, Asks: []wire.Ask{ask, {}}},
+		&wire.Request{Received: 1, UrgencyMs: 2, UpBytesPerS: 3, DownBytesPerS: 5, Batch: 4, Full: true, Cancels: []wire.Ask{ask}, Asks: []wire.Ask{ask, {}}},
 		&wire.Hashes{Ref: ref, Data: []byte("hashes")},
 		&wire.Chunks{Ref: ref, First: 250, Count: 6, HeldMs: 7, Data: []byte("weights")},
 		&wire.Refuse{Ref: ref, Chunks: chunks, Busy: true, Others: []wire.Peer{peer}},
@@ -73,7 +74,7 @@ func FuzzExchangeMessages(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, frame []byte) {
 		m, err := readOne(frame)
-		if err != nil || m.Kind() > wire.KindPing {
+		if err != nil || m.Kind() > wire.KindLead {
 			return
 		}
 		if again, err := readOne(wire.Append(nil, m)); err != nil || !reflect.DeepEqual(again, m) {

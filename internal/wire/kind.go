@@ -14,6 +14,7 @@ const (
 	KindChunks
 	KindRefuse
 	KindPing
+	KindLead
 )
 
 // Between a peer and a tracker, and in proofs.
@@ -67,6 +68,8 @@ func (k Kind) message() Message {
 		return new(Chunks)
 	case KindPing:
 		return new(Ping)
+	case KindLead:
+		return new(Lead)
 	case KindRefuse:
 		return new(Refuse)
 	case KindHello:

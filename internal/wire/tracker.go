@@ -138,7 +138,7 @@ func (m *Report) fields(c *codec) {
 	})
 }
 
-// Orders is what a tracker would like a donor to do.
+// Orders is what a tracker would like a donor to do. A chatter gets only rushes.
 type Orders struct {
 	Fetch   []Assignment
 	Evict   []Eviction
@@ -153,7 +153,7 @@ type Assignment struct {
 	Class Class
 }
 
-// Rush assigns a donor as many of some slices as its idle uplink can put to use:
+// Rush assigns a volunteer as many of some slices as its idle uplink can put to use:
 // a crowd wants them faster than their holders can send them. It replaces the
 // last Rush for the model, and lapses after RushLife.
 type Rush struct {

@@ -133,11 +133,11 @@ func (n *node) tell(news wire.News) {
 }
 
 func (n *node) report() {
-	r := &wire.Report{}
+	r := &wire.Report{Vitals: wire.Vitals{Following: true}}
 	n.sched.At(n.w.clock())
 	r.UpBytesPerS, r.Load = n.sched.Load()
 	if n.Role == scenario.Donor {
-		r.Standing, r.Following = wire.Keeping, true
+		r.Standing = wire.Keeping
 		r.DiskBytes = int64(float64(n.DiskBytes) * n.w.plan.Scenario.Scale)
 		r.FreeBytes = max(0, r.DiskBytes-n.usedBytes)
 	}

@@ -1,8 +1,11 @@
 package sim
 
 import (
+	"bytes"
+	"slices"
 	"time"
 
+	"github.com/kestrel-commons/kestrel/internal/index"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
@@ -22,13 +25,14 @@ func (w *world) place() {
 	w.after(tick, w.place)
 }
 
-// rush tells the donors of the models that a crowd is rushing.
+// rush tells the helpers of the models that a crowd is rushing.
 func (w *world) rush() {
 	for _, m := range w.models {
 		likely := w.index.Rush(m.id, w.clock())
-		for _, donor := range w.index.Donors() {
-			n := w.node(donor.ID)
-			n.do(func() { n.sched.Prefetch(m.id, likely) })
+		byID := func(a, b *index.Peer) int { return bytes.Compare(a.ID[:], b.ID[:]) }
+		for _, p := range slices.SortedFunc(w.index.Helpers(m.id), byID) {
+			n := w.node(p.ID)
+			n.do(func() { n.sched.Rush(m.id, likely) })
 		}
 	}
 	w.after(time.Second, w.rush)

@@ -1,0 +1,91 @@
+package schedule
+
+import (
+	"testing"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/manifest"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// seedOf returns a seed that has measured an uplink of this many chunks a second.
+func seedOf(t *testing.T, uplink float64) *bench {
+	b := newBench(t, wire.Seed).holdAll()
+	b.connect(1, 2)
+	b.up.peak, b.up.chatted, b.chunkBytes = uplink, b.now, 100
+	return b
+}
+
+// chatAsks has a peer with a downlink of this many chunks a second ask for a slice.
+func (b *bench) chatAsks(peer, i int, downlink int64) {
+	r := request(i, wire.ClassDemand, 0)
+	r.DownBytesPerS = 100 * downlink
+	b.say(peer, r)
+}
+
+func TestWhoIsThePioneer(t *testing.T) {
+	const first, other = 1, 2
+	for _, c := range []struct {
+		name                 string
+		otherSlice           int
+		uplink, own, theirs  float64
+		wantFirst, wantOther bool
+	}{
+		{"a faster chat that has caught up", 20, 1000, 100, 300, false, true},
+		{"not one that is behind", 1, 1000, 100, 300, true, false},
+		{"nor one that is no faster", 20, 1000, 100, 105, true, false},
+		{"nobody, if all are slow", 20, 1000, 10, 10, false, false},
+		{"nobody, if the seed is the bottleneck", 20, 100, 400, 400, false, false},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			b := seedOf(t, c.uplink)
+			b.byID[id(first)].sent = firstWindow
+			for i := range 6 {
+				b.chatAsks(first, 10+i, int64(c.own))
+				b.wait(600 * time.Millisecond)
+			}
+			b.byID[id(other)].sent = firstWindow
+			b.chatAsks(other, c.otherSlice, int64(c.theirs))
+			p := b.models[benchModel].pioneer.neighbour
+			if gotFirst, gotOther := p == b.byID[id(first)], p == b.byID[id(other)]; gotFirst != c.wantFirst || gotOther != c.wantOther {
+				t.Errorf("the first leads: %v, the other: %v", gotFirst, gotOther)
+			}
+		})
+	}
+}
+
+func TestAPioneerAsksOnlyTheSeedUntilItsLeadLapses(t *testing.T) {
+	b := newBench(t, wire.Chatter)
+	b.connect(1)
+	b.want(0, holder(1))
+	b.connect(seedID)
+	b.say(1, &wire.Lead{Model: benchModel})
+	if b.asked(1, 0).Empty() {
+		t.Fatal("a peer that is no seed was believed")
+	}
+	b.say(seedID, &wire.Lead{Model: benchModel})
+	if !b.asked(1, 0).Empty() || b.asked(seedID, 0).Empty() {
+		t.Fatalf("the peer is asked for %v, and the seed for %v", b.asked(1, 0), b.asked(seedID, 0))
+	}
+	if b.wait(2 * time.Second); b.asked(1, 0).Empty() {
+		t.Error("with the seed silent, the peer is still not asked")
+	}
+}
+
+func TestSlowReceiversDoNotFillASeedsWindow(t *testing.T) {
+	const peers, uplink, downlink = 40, 100, 2
+	b := seedOf(t, uplink)
+	for i := 3; i < 3+peers; i++ {
+		b.connect(i)
+		r := request(i%benchSlices, wire.ClassPrefetch, 0)
+		r.DownBytesPerS = 100 * downlink
+		b.say(i, r)
+	}
+	served := map[wire.PeerID]manifest.ChunkSet{}
+	for _, u := range b.uploads {
+		served[u.to] = served[u.to].Union(u.Chunks)
+	}
+	if len(served) != peers {
+		t.Errorf("%d of %d peers are served, though together they cannot fill the uplink", len(served), peers)
+	}
+}
