@@ -26,6 +26,18 @@ over seeds 1 to 20 (`go test -v -run Yardstick ./internal/lab/fluid`):
 The first try was 23% high on cold-tail. The router drew a duplicate pick again from the top. With three hot experts a third of second picks are duplicates, and
 each redraw was another chance of a cold one, so far more than `1 - hot_share` of picks were cold. Now a hot duplicate is redrawn among the hot (04bbf14).
 
+The other scenarios were compared once, in the same way (`launch-night` over four seeds). Each cell is the yardstick's figure, then the lab's:
+
+| | GB needed | floor p50 | floor p99 | ideal excess p50 | ideal excess p99 |
+|---|---|---|---|---|---|
+| real-routing | 766, 765 | **25.7, 30.2** | 413.1, 413.3 | 2.7, 3.3 | 80.7, 91.6 |
+| walled-in | 402, 403 | **13.6, 15.3** | 126.1, 127.3 | 0.6, 0.5 | **14.2, 6.8** |
+| bad-night | 483, 482 | 6.7, 6.7 | 121.0, 120.5 | 1.4, 1.4 | 61.7, 52.8 |
+| tight-repair, donor-exodus | 412, 411 | 20.4, 18.7 | 541.9, 542.5 | 1.0, 0.9 | 5.2, 5.2 |
+| launch-night | 17,079, 17,086 | 15.7, 15.8 | 529.9, 528.9 | 1.3, 1.3 | 7.0, 5.6 |
+
+Bytes and the p99 floor agree within 1%. The figures in bold do not agree, but neither does the yardstick with itself: from seed to seed it gives 17 to 65, 10 to 19, and 1.5 to 208 for them.
+
 ## Shares are dealt, not tossed
 
 Tossing a coin for each node gives no corrupt donor at all in one run of 22, when 5% of 60 should be. So quantiles are evenly spaced, with a random offset and order: each node's
@@ -47,3 +59,16 @@ A repair is over when all the slices owed have three copies at the same moment. 
 ## The split by cause
 
 Only a node knows why it waited, so this is the one figure that comes from the code under test. It is only a split: the total is the lab's own, and what a node does not account for is shown as unexplained.
+
+On `real-routing` a quarter of the slowest turns' excess was unexplained. The lab credited a node with every wanted byte that came while it waited, but a prefetched slice that the turn
+never uses is no part of its floor. That time now has a name, surplus. In the first 270 s of `real-routing` at `--fraction 0.6`, surplus was up to 11.7 s of a turn, and no turn had more than 0.2 s left unexplained.
+
+## Scenarios that nobody designed for
+
+We wrote seven awkward files (2 MB slices at scale 2000, no dense weights, a disk with room for one expert, a seed behind NAT, only liars for donors, recorded routing on small disks), and drew 44 more at random:
+scales from 1 to 2000, up to three models, every event and vice, and in about a third a seed that dies for good. Two ran on kernel links. No reply was wrong, no node crashed, and none overfilled its disk.
+
+- Turns failed in two. In one, the seed and all trackers were away for longer than a chat's patience, as was meant. In the other the seed was down at the moment of publication, and chats were told within
+  seconds that the model was unknown.
+- A repair never ended in eleven. In ten, the honest donors had room for only about three copies. In the other they had room for five, but a fifth of the donors were liars, and the seed was dead; we did not find the cause.
+- The lab's estimate of the disk that a run needs ignored chatters' caps, which reading it for these files showed.

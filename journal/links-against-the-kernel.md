@@ -8,14 +8,67 @@ another story, the tuning would be worthless. So `true-size` runs three ways, an
 ```sh
 go build -o bin/ ./cmd/...
 sed 's/^scale: 1$/scale: 1000/' scenarios/true-size.yaml > /tmp/scaled.yaml
-sudo bin/kestrel-lab run scenarios/true-size.yaml --out /tmp/kernel --links kernel
-bin/kestrel-lab run scenarios/true-size.yaml --out /tmp/emulated
-bin/kestrel-lab run /tmp/scaled.yaml --out /tmp/scaled
+sudo bin/kestrel-lab run scenarios/true-size.yaml --seed 101 --out /tmp/kernel --links kernel
+bin/kestrel-lab run scenarios/true-size.yaml --seed 101 --out /tmp/emulated
+bin/kestrel-lab run /tmp/scaled.yaml --seed 101 --out /tmp/scaled
 ```
 
 ## Results
 
-Stall in seconds, seed 8, one run each, side by side on a 32-core virtual machine that had other work. No reply was wrong.
+Stall in seconds, one run each, with the product as of caf3a02. The runs had six cores of a virtual machine whose other cores were busy. None was void, and no turn was wrong or failed.
+
+| seed | p50: kernel | emulated | scale 1000 | p99: kernel | emulated | scale 1000 | first turns, p50: kernel | emulated | scale 1000 |
+|---|---|---|---|---|---|---|---|---|---|
+| 101 | 44.6 | 36.0 | 36.2 | 144.5 | 115.5 | 125.4 | 108.4 | 95.3 | 88.1 |
+| 102 | 54.5 | 43.1 | 41.7 | 137.6 | 121.0 | 117.1 | 108.8 | 86.4 | 85.9 |
+| 103 | 66.6 | 39.6 | 42.8 | 170.5 | 124.4 | 111.6 | 132.0 | 89.5 | 87.7 |
+
+**Scale is not the trouble:** the two emulations agree within 12% on every seed. **Against the kernel the bar is missed.** Its median is 24%, 27% and 68% above that of
+the emulation at scale 1, and its p99 25%, 14% and 37%.
+
+Two things make the comparison noisy. Half of the 32 turns are first turns, so the median of all is the slowest second turn, one sample
+from a tail. And routing depends on the weights, so another scale draws other slices. The median of the first turns is steadier, and we used it to look for the cause.
+
+## Looking for the gap
+
+We changed one thing at a time on the kernel's side, with seed 102. These were throw-away patches.
+
+| | p50 | p99 | first turns, p50 | the seed's uplink from 10 s to 95 s, Mbit/s |
+|---|---|---|---|---|
+| emulated | 43.1 | 121.0 | 86.4 | |
+| kernel | 54.5 | 137.6 | 108.8 | 166 |
+| with no slow start after a pause | 58.6 | 135.7 | 107.2 | 168 |
+| with BBR for cubic | 50.8 | 143.9 | 106.2 | 178 |
+| with caps 4.6% higher, to pay for packet headers | 64.8 | 132.9 | 106.7 | 185 |
+| the same, and a seed that never lowers its estimate of its uplink | 55.1 | 143.6 | 108.9 | 181 |
+| with a queue for each peer, served in turn (`htb`) | 74.2 | 124.5 | 110.4 | 171 |
+| running the lab's nodes instead of the program | 67.0 | 146.6 | 115.5 | |
+
+Each was a wrong guess: none moved the first turns. A queue for each peer did bring the p99 to the emulation's, but that is one run, and the others scatter nearly as much.
+Nor is it the lab's CPU, which was 80% busy: with all rates and sizes halved it was half idle, and first turns took 114 s against 77 s at scale 1000. Nodes had as many
+neighbours, and as many punched paths, on both kinds of link.
+
+**What we did see** is where some of the time goes. The seed is this scenario's bottleneck. On emulated links it sends its 200 Mbit/s throughout. On the kernel's it falls to between
+80 and 140 for part of the time in which all the chatters are fetching, and recovers when their first turns end. A trace on seed 103 showed it never short of asks, but always waiting for
+room in its window: receipts took 0.2 to 2.1 s on average, against a steady 0.2 s emulated. So a real connection to a busy receiver is at times much slower than its fair share, and the
+seed's one window stays with it. A second trace had far fewer slow receipts. We did not find which of TCP's habits is to blame; it may take several.
+
+**The emulation was not changed.** Equal shares and no loss are what scenarios define, and none of the effects that we could have added to it accounts for the gap.
+
+Earlier, on a `true-size` cut down to 3 layers:
+
+- **Our own delay line was late.** With a goroutine and Go's timers for each line, the p99 lag was 28 to 39 ms on a busy machine, as much
+  as the delay itself. With one thread a site, sleeping in the kernel at high priority (8052351), it is 1 to 8 ms.
+- **The first scheduler's window followed delay, and real links have more.** Its p99 was 56.6 s on kernel links and 42.7 s emulated. The
+  counters of `tc` showed 500 Mbit/s uplinks 11 to 32% used, and at most 0.7% of packets dropped. The second scheduler, which sizes
+  its window by measured rate, gave 50.0 and 41.0 s.
+
+A lone chatter that fetches 200 MB from a 200 Mbit/s seed, which must take 8.0 s, stalled 8.8 s on emulated links and 9.6 s on the
+kernel's. Half of that difference is packet headers.
+
+## Earlier comparisons, and the rivals
+
+Seed 8, side by side on a 32-core virtual machine that had other work. No reply was wrong.
 
 | commit | links | p50 | p99 | first turns, p50 | lag |
 |---|---|---|---|---|---|
@@ -31,33 +84,8 @@ Stall in seconds, seed 8, one run each, side by side on a 32-core virtual machin
 | | emulated | 60.9 | 138.0 | 91.7 | 102 ms: void |
 | | emulated, scale 1000 | 38.9 | 130.4 | 78.1 | 28 ms |
 
-**The bar is missed.** In the last set the kernel's p50 and p99 are 24% and 31% above the emulation's, and 94% and 38% above those at
-scale 1000. Its first turns take about half as long again, as they did in the first set. The two scales agree on p99 within 6% in both
-sets. No set had the machine to itself, and the cause of the gap is only partly known.
-
 The second set ran while the machine was short of memory, with the rivals' disks in it. Downloading the whole model first would take
 70 s on the median link and 210 s on the slowest, if the source could fill them; the one seed would need half an hour for all 16 chatters.
-
-Two things make the comparison noisy. Half of the 32 turns are first turns, so the median of all is the slowest second turn, one sample
-from a tail. And routing depends on the weights, so another scale draws other slices: the p99 floor is 67 s at scale 1 and 58 s at 1000.
-
-## Looking for the gap
-
-These used `true-size` cut to 3 layers, 20 MB of dense weights, donors of 0.2 to 0.4 GB and arrivals over 24 s.
-
-- **Our own delay line was late.** With a goroutine and Go's timers for each line, the p99 lag was 28 to 39 ms on a busy machine, as much
-  as the delay itself. With one thread a site, sleeping in the kernel at high priority (8052351), it is 1 to 8 ms.
-- **The first scheduler's window followed delay, and real links have more.** Its p99 was 56.6 s on kernel links and 42.7 s emulated. The
-  counters of `tc` showed 500 Mbit/s uplinks 11 to 32% used, and at most 0.7% of packets dropped. The second scheduler, which sizes
-  its window by measured rate, gave 50.0 and 41.0 s.
-- **A wrong guess: slow start.** `ss` showed most connections of fast uploaders back at a window of 10 packets, because batches come
-  with pauses. But with `tcp_slow_start_after_idle=0` the p99 was 50.6 s against 50.0 s. So we did not add slow start to the emulation.
-
-A lone chatter that fetches 200 MB from a 200 Mbit/s seed, which must take 8.0 s, stalled 8.8 s on emulated links and 9.6 s on the
-kernel's. Half of that difference is packet headers.
-
-The emulation was not mended: we found no one effect that explains the gap, and its physics is what scenarios define. The next thing to
-try is kernel links with a queue for each connection, which would show how much is due to requests waiting behind uploads. [docs/links.md](../docs/links.md) lists what it leaves out.
 
 ## Setting libtorrent up well
 
