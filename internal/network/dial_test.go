@@ -118,13 +118,12 @@ func TestCallsOutliveATracker(t *testing.T) {
 
 func TestACallPassesOverATrackerThatSaysNothing(t *testing.T) {
 	w := newWorld(t)
-	mute := w.tracker(Config{})
-	w.tracker(Config{})
+	mute, other := w.tracker(Config{}), w.tracker(Config{})
 	hosts := w.peers(dialable, symmetric)
-	eventually(t, "both peers to meet both trackers", func() bool {
+	eventually(t, "the caller to meet both trackers, and the callee the other", func() bool {
 		from, _ := hosts[0].lines(t.Context())
-		to, _ := hosts[1].lines(t.Context())
-		return len(from) == 2 && len(to) == 2
+		_, err := other.broker.lineTo(hosts[1].id)
+		return len(from) == 2 && err == nil
 	})
 	mute.broker.mu.Lock()
 	defer mute.broker.mu.Unlock()
