@@ -2,6 +2,7 @@ package network
 
 import (
 	"net/netip"
+	"runtime/metrics"
 	"sync"
 	"time"
 
@@ -22,32 +23,24 @@ const (
 	// dials. Further peers come in over QUIC, which needs no descriptor.
 	maxDescriptors = 12_000
 
-	// Beyond maxHandshakes in progress newcomers are turned away. Otherwise they would
-	// delay the heartbeats of those who are in, who would redial too. So that stalled
-	// ones shut nobody out, each counts for only so long, and each subnet for only so many.
-	maxHandshakes    = 512
-	handshakeCounts  = time.Second
-	subnetHandshakes = 4
+	// A Host with over manyConns turns newcomers away while more than mostRunnable
+	// goroutines wait for a core. Otherwise their handshakes would delay the heartbeats
+	// of those who are in, who would redial too. Counting handshakes in progress
+	// instead would let a few addresses that stall theirs shut everybody out.
+	manyConns    = 2000
+	mostRunnable = 200
 )
 
 // admission decides, before any handshake, whether to let a connection in.
 type admission struct {
 	most, mostPerAddress, mostPerSubnet int
-	subnetHandshakes                    int
-	ration                              rate.SubnetLimiter // of handshakes
+	handshakes                          rate.SubnetLimiter
+	runnable                            func() uint64
 
 	mu          sync.Mutex
 	total       int
 	descriptors int
 	byPrefix    map[netip.Prefix]int // addresses and subnets
-	handshakes  int                  // in progress, and counted
-	shaking     map[netip.Prefix]int // all those in progress, by subnet
-}
-
-// A place is held by one connection. Its functions may be called more than once.
-type place struct {
-	secured func() // the handshake is over
-	leave   func()
 }
 
 // newAdmission leaves room beyond maxConns for connections that are opening or
@@ -55,13 +48,12 @@ type place struct {
 func newAdmission(maxConns, crowding int) *admission {
 	limit := rate.Limit{RPS: float64(crowding * handshakesPerS), Burst: crowding * 2 * maxPerAddress}
 	return &admission{
-		most:             2*maxConns + 16,
-		mostPerAddress:   min(crowding*maxPerAddress, maxConns*2/3+2),
-		mostPerSubnet:    crowding * maxPerSubnet,
-		subnetHandshakes: crowding * subnetHandshakes,
-		shaking:          make(map[netip.Prefix]int),
-		byPrefix:         make(map[netip.Prefix]int),
-		ration: rate.SubnetLimiter{
+		most:           2*maxConns + 16,
+		mostPerAddress: min(crowding*maxPerAddress, maxConns*2/3+2),
+		mostPerSubnet:  crowding * maxPerSubnet,
+		runnable:       runnableGoroutines,
+		byPrefix:       make(map[netip.Prefix]int),
+		handshakes: rate.SubnetLimiter{
 			IPv4SubnetLimits: []rate.SubnetLimit{{PrefixLength: 32, Limit: limit}},
 			IPv6SubnetLimits: []rate.SubnetLimit{{PrefixLength: 64, Limit: limit}},
 			GracePeriod:      time.Minute,
@@ -69,41 +61,33 @@ func newAdmission(maxConns, crowding int) *admission {
 	}
 }
 
-// admit takes a place for a connection from ip.
-func (a *admission) admit(ip netip.Addr, needsDescriptor bool) (_ place, ok bool) {
+// admit takes a place for a connection from ip. Calling leave gives it back.
+func (a *admission) admit(ip netip.Addr, needsDescriptor bool) (leave func(), ok bool) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	switch {
-	case a.total >= a.most, a.handshakes >= maxHandshakes, needsDescriptor && a.descriptors >= maxDescriptors:
-		return place{}, false
+	case a.total >= a.most, needsDescriptor && a.descriptors >= maxDescriptors:
+		return nil, false
+	case a.total > manyConns && a.runnable() > mostRunnable:
+		return nil, false
 	case isLocalhost(ip): // whoever runs a swarm on one machine is not attacking it
 	case a.byPrefix[homeOf(ip)] >= a.mostPerAddress, a.byPrefix[subnetOf(ip)] >= a.mostPerSubnet:
-		return place{}, false
-	case !a.ration.Allow(ip, time.Now()):
-		return place{}, false
+		return nil, false
+	case !a.handshakes.Allow(ip, time.Now()):
+		return nil, false
 	}
 	a.count(ip, needsDescriptor, +1)
-	a.countHandshake(subnetOf(ip), +1)
-	secured := sync.OnceFunc(func() {
-		a.mu.Lock()
-		defer a.mu.Unlock()
-		a.countHandshake(subnetOf(ip), -1)
-	})
-	time.AfterFunc(handshakeCounts, secured)
-	return place{secured, sync.OnceFunc(func() {
-		secured()
+	return sync.OnceFunc(func() {
 		a.mu.Lock()
 		defer a.mu.Unlock()
 		a.count(ip, needsDescriptor, -1)
-	})}, true
+	}), true
 }
 
-func (a *admission) countHandshake(subnet netip.Prefix, change int) {
-	was := a.shaking[subnet]
-	a.handshakes += min(was+change, a.subnetHandshakes) - min(was, a.subnetHandshakes)
-	if a.shaking[subnet] += change; a.shaking[subnet] == 0 {
-		delete(a.shaking, subnet)
-	}
+func runnableGoroutines() uint64 {
+	sample := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
+	metrics.Read(sample)
+	return sample[0].Value.Uint64()
 }
 
 func (a *admission) count(ip netip.Addr, descriptor bool, change int) {
@@ -123,5 +107,5 @@ func (a *admission) count(ip netip.Addr, descriptor bool, change int) {
 func (a *admission) crowded(ip netip.Addr) bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	return a.total >= a.most/2 || a.handshakes >= maxHandshakes/2 || a.byPrefix[homeOf(ip)] >= a.mostPerAddress/2
+	return a.total >= a.most/2 || a.byPrefix[homeOf(ip)] >= a.mostPerAddress/2
 }

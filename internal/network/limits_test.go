@@ -81,11 +81,11 @@ func TestAdmission(t *testing.T) {
 	for name, tt := range tests {
 		t.Run(name, func(t *testing.T) {
 			a := newAdmission(trackerConns, 1)
+			a.runnable = func() uint64 { return 0 }
 			var leaves []func()
 			for i := range 50_000 {
-				if place, ok := a.admit(netip.MustParseAddr(tt.addr(i)), tt.descriptor); ok {
-					place.secured()
-					leaves = append(leaves, place.leave)
+				if leave, ok := a.admit(netip.MustParseAddr(tt.addr(i)), tt.descriptor); ok {
+					leaves = append(leaves, leave)
 				}
 			}
 			if len(leaves) != tt.want {
@@ -95,8 +95,6 @@ func TestAdmission(t *testing.T) {
 				leave()
 				leave()
 			}
-			a.mu.Lock()
-			defer a.mu.Unlock()
 			if a.total != 0 || a.descriptors != 0 || len(a.byPrefix) != 0 {
 				t.Errorf("left over: %d places, %d descriptors, %d prefixes", a.total, a.descriptors, len(a.byPrefix))
 			}
@@ -104,38 +102,23 @@ func TestAdmission(t *testing.T) {
 	}
 }
 
-func TestHandshakesInProgressAreBounded(t *testing.T) { synctest.Test(t, boundHandshakes) }
-
-func boundHandshakes(t *testing.T) {
-	a := newAdmission(trackerConns, 1)
-	var places []place
-	begin := func(subnet int) bool {
-		p, ok := a.admit(netip.AddrFrom4([4]byte{10, byte(subnet / 256), byte(subnet), 1}), false)
-		if ok {
-			places = append(places, p)
+func TestALargeHostThatIsBehindTurnsNewcomersAway(t *testing.T) {
+	for _, tt := range []struct {
+		conns    int
+		runnable uint64
+		want     bool
+	}{
+		{manyConns, 10 * mostRunnable, true},
+		{manyConns + 1, mostRunnable, true},
+		{manyConns + 1, mostRunnable + 1, false},
+	} {
+		a := newAdmission(trackerConns, 1)
+		a.total, a.runnable = tt.conns, func() uint64 { return tt.runnable }
+		if _, ok := a.admit(localhost(), false); ok != tt.want {
+			t.Errorf("with %d connections and %d runnable: admitted = %v", tt.conns, tt.runnable, ok)
 		}
-		return ok
 	}
-	for i := range 2 * maxPerAddress {
-		if !begin(i % 2) {
-			t.Fatalf("two subnets that stall %d handshakes shut the door", i)
-		}
-	}
-	others := 0
-	for others <= maxHandshakes && begin(2+others) {
-		others++
-	}
-	if want := maxHandshakes - 2*subnetHandshakes; others != want || !a.crowded(localhost()) {
-		t.Errorf("%d others were admitted, want %d, and addresses to be proved", others, want)
-	}
-	if places[len(places)-1].secured(); !begin(1000) {
-		t.Error("a finished handshake made no room")
-	}
-	time.Sleep(handshakeCounts)
-	synctest.Wait()
-	if a.handshakes != 0 || len(a.shaking) != 0 {
-		t.Errorf("still counted: %d handshakes, %d subnets", a.handshakes, len(a.shaking))
-	}
+	runnableGoroutines() // it would panic if the runtime had no such metric
 }
 
 func TestHandshakesAreRationed(t *testing.T) {
@@ -143,8 +126,8 @@ func TestHandshakesAreRationed(t *testing.T) {
 		a := newAdmission(trackerConns, 1)
 		churn := func() (admitted int) {
 			for range 10_000 {
-				if place, ok := a.admit(netip.MustParseAddr("203.0.113.1"), true); ok {
-					place.leave()
+				if leave, ok := a.admit(netip.MustParseAddr("203.0.113.1"), true); ok {
+					leave()
 					admitted++
 				}
 			}

@@ -66,16 +66,13 @@ func (s *sockets) closeQUIC() error { return errors.Join(s.udp.Close(), s.udp.Co
 
 // admitQUIC runs before the handshake, with a context that ends with the connection.
 func (s *sockets) admitQUIC(ctx context.Context, client *quic.ClientInfo) (context.Context, error) {
-	place, ok := s.admission.admit(addrPortOf(client.RemoteAddr).Addr(), false)
+	leave, ok := s.admission.admit(addrPortOf(client.RemoteAddr).Addr(), false)
 	if !ok {
 		return nil, errors.New("too many connections")
 	}
-	context.AfterFunc(ctx, place.leave)
-	return context.WithValue(ctx, placeKey{}, place), nil
+	context.AfterFunc(ctx, leave)
+	return ctx, nil
 }
-
-// placeKey finds its place in the context of a connection that was admitted.
-type placeKey struct{}
 
 // isTurnedAway reports whether a QUIC dial failed because it was not admitted.
 func isTurnedAway(err error) bool {
@@ -89,7 +86,6 @@ func (s *sockets) acceptQUIC(serve func(*pipe)) {
 		if err != nil {
 			return // only closing makes it fail
 		}
-		raw.Context().Value(placeKey{}).(place).secured()
 		go func() {
 			ctx, cancel := context.WithTimeout(s.ctx, handshakeTimeout)
 			p, err := s.firstStream(ctx, raw, raw.AcceptStream)

@@ -34,16 +34,15 @@ func (s *sockets) acceptTCP(serve func(*pipe)) {
 			sleep(s.ctx, acceptPause)
 			continue
 		}
-		place, ok := s.admission.admit(addrPortOf(c.RemoteAddr()).Addr(), true)
+		leave, ok := s.admission.admit(addrPortOf(c.RemoteAddr()).Addr(), true)
 		if !ok {
 			_ = c.Close() // the dialler turns to QUIC, in case only descriptors were short
 			continue
 		}
 		go func() {
 			ctx, cancel := context.WithTimeout(s.ctx, handshakeTimeout)
-			p, err := s.secure(ctx, tcpPipe(c, place.leave), nil)
+			p, err := s.secure(ctx, tcpPipe(c, leave), nil)
 			cancel()
-			place.secured()
 			if err == nil {
 				serve(p)
 			}
