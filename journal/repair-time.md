@@ -27,6 +27,33 @@ We changed all four together, so we cannot say how much each gave.
 In the small `donor-exodus`, a fifth of the donors dying at once took 51 s before and 61 s after, and a fifth cut off for 45 s took 45 and 40 s. The deaths while the
 seed was away took no slice below three. In the first of the two runs some slice was without a live donor for a time, while the seed was up.
 
+## At full size: the room was in the wrong places
+
+`tight-repair` with seed 101 then took 109 s once. We logged every order and fetch on seeds 1 to 3, whose longest repairs were 59, 81 and 65 s, and on seed 4. Half of all slices
+had their copy 4 s after the tracker missed it. The slow ones were of three kinds.
+
+- **A donor behind NAT could not get to the faster holder**, and drew the whole slice from a 10 Mbit/s uplink: 18 to 33 s. A model's first spread had eaten into the reserves, and
+  the draw favoured room. Now the first spread spares the reserves, and if any holder is behind NAT a repair goes to a donor that can be dialled.
+- **Orders waited 20 to 28 s.** Repairs used the reserves up and nothing restored them, until the only room was on a few newcomers. Those were busy and not full, so nothing
+  was evicted. Now surplus copies make way until half of the dialable donors have room for a slice, and also whenever repairs queue.
+- **An extra copy was on its way**, behind every chat, and the tracker counted on it: 25 s, and it could have been 60. It no longer does.
+
+We compared on seed 4 with `per_hour: 0.5`, where 90 donors die in 15 minutes and most repairs overlap. Each ran once. A slice is timed from when the tracker missed the copy.
+
+| | a slice: p90, p99, worst | a death: median, worst |
+|---|---|---|
+| before (caf3a02) | 14, 26, 40 s | 94, 309 s |
+| the first change, and reserves restored on a third of the dialable donors (40d590a) | 7, 12, 26 s | 31, 140 s |
+| **all of them** (d98deb7) | 6, 12, 35 s | 27, 135 s |
+
+The second step is within the noise; we kept it for the cases that its tests show. The 35 s was a slice that lost two holders in 6 s, and had only a busy 10 Mbit/s uplink left.
+The price is in headroom: 3,400 surplus copies were evicted, where before none were, and 6,200 made instead of 3,800. We had suspected the chunk scheduler, which needed no change.
+
+    bin/kestrel-lab run scenarios/tight-repair.yaml --seed 101 --out out/tight
+
+At f4f7f67, each on an 8-core virtual machine, the longest repairs for seeds 101, 102 and 103 were **36, 45 and 33 s**. In `donor-exodus` with seed 101 it was **51 s**, from 144.
+No turn failed or was wrong. The [30 days of churn](placement-policy.md) gave the same figures as before, in all 20 seeds.
+
 ## A liar that was too small to notice
 
 A sudden claim was 256 slices. In a scenario with small models, a donor that claimed everything counted until its first regular audit, and held up a repair for 86 s. A donor is

@@ -83,7 +83,7 @@ func check(err error) {
 // tracker, and starts it again with an empty disk. It checks the answers, and
 // only reports the times. At the size that Kestrel is planned for:
 //
-//	go test ./internal/tracker -run TestLoad -v -peers 50000 -joins 400 -slices 100000 -lookups 5400 -for 20s
+//	go test ./internal/tracker -run TestLoad -v -peers 50000 -joins 400 -slices 100000 -lookups 5400 -for 150s
 func TestLoad(t *testing.T) {
 	t.Parallel()
 	_, key, _ := ed25519.GenerateKey(nil)
