@@ -140,7 +140,9 @@ func (in *Internet) Router(nat NAT) (*Router, error) {
 	}
 	r := &Router{Namespace: h.Namespace, Addr: h.Addr, Plug: h.Plug, internet: in}
 	return r, errors.Join(
-		r.IP("link add lan up type bridge", fmt.Sprintf("addr add %s/24 dev lan", r.Inner())),
+		// Left to itself a bridge takes its lowest port's MAC address, and so may change it as hosts join.
+		// A packet sent to the old one is tracked without NAT, and its flow never gets an answer.
+		r.IP("link add lan address 02:00:00:00:00:01 up type bridge", fmt.Sprintf("addr add %s/24 dev lan", r.Inner())),
 		r.Do(func() error { return os.WriteFile("/proc/sys/net/ipv4/ip_forward", []byte("1"), 0) }),
 		r.Nft(fmt.Sprintf(routerRules, nat)),
 	)
