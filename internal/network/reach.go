@@ -149,6 +149,7 @@ func (h *Host) askWitness(witnesses []wire.Peer, timeout time.Duration) netip.Ad
 	}
 	p, err := first(ctx, tries...)
 	if err != nil {
+		h.log.Debug("no witness could be dialled", "witnesses", len(witnesses), "err", err)
 		return netip.AddrPort{}
 	}
 	c, err := h.open(p, mirror, Direct)
@@ -158,10 +159,11 @@ func (h *Host) askWitness(witnesses []wire.Peer, timeout time.Duration) netip.Ad
 	l := newLine(c)
 	defer l.cut()
 	defer context.AfterFunc(ctx, l.cut)()
-	m, _ := l.read(timeout)
+	m, err := l.read(timeout)
 	if observed, ok := m.(*wire.Observed); ok {
 		return observed.Addr
 	}
+	h.log.Debug("a witness did not answer", "err", err)
 	return netip.AddrPort{}
 }
 

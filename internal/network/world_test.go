@@ -77,7 +77,7 @@ func (w *world) tracker(cfg Config) *Host {
 	return h
 }
 
-// peers starts a Host behind each NAT, and waits until each has found out which.
+// peers starts a Host behind each NAT, and waits until each has met the trackers and found out which.
 func (w *world) peers(nats ...wire.Reach) []*Host {
 	w.t.Helper()
 	var hosts []*Host
@@ -85,6 +85,11 @@ func (w *world) peers(nats ...wire.Reach) []*Host {
 		hosts = append(hosts, w.start(nat, Config{}))
 	}
 	for i, h := range hosts {
+		eventually(w.t, "a peer to meet every tracker over UDP", func() bool {
+			h.mu.Lock()
+			defer h.mu.Unlock()
+			return len(h.sightings()) == len(w.trackers)
+		})
 		awaitReach(w.t, h, nats[i])
 	}
 	return hosts
