@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -11,8 +12,9 @@ import (
 )
 
 // Check reads every durable slice, and drops the damaged ones. A donor does this
-// before it reports what an old disk holds. An error means that ctx ended, or
-// that some slice could be neither cleared nor condemned.
+// before it reports what an old disk holds, so the watchers have heard of each drop
+// by the time it returns. An error means that ctx ended, or that some slice could
+// be neither cleared nor condemned.
 func (s *Store) Check(ctx context.Context) error {
 	var first error
 	for _, hash := range s.List() {
@@ -23,7 +25,7 @@ func (s *Store) Check(ctx context.Context) error {
 			first = err
 		}
 	}
-	return first
+	return cmp.Or(s.awaitDelivery(ctx), first)
 }
 
 // Scrub checks every slice about once a period, at an even pace, until ctx ends.

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"context"
 	"slices"
 	"sync"
 
@@ -26,10 +27,10 @@ type Event struct {
 // watchers delivers events in order, on a goroutine that lives only while
 // there are some.
 type watchers struct {
-	mu         sync.Mutex
-	funcs      []*func(Event) // replaced, never changed in place
-	queue      []Event
-	delivering bool
+	mu        sync.Mutex
+	funcs     []*func(Event) // replaced, never changed in place
+	queue     []Event
+	delivered chan struct{} // closed when the queue runs dry; nil while it is
 }
 
 // Watch calls f for each later event, in order and with no lock held, so f may
@@ -55,9 +56,25 @@ func (w *watchers) announce(e Event) {
 		return
 	}
 	w.queue = append(w.queue, e)
-	if !w.delivering {
-		w.delivering = true
+	if w.delivered == nil {
+		w.delivered = make(chan struct{})
 		go w.deliver()
+	}
+}
+
+// awaitDelivery returns once the watchers have heard every event so far, or ctx ends.
+func (w *watchers) awaitDelivery(ctx context.Context) error {
+	w.mu.Lock()
+	delivered := w.delivered
+	w.mu.Unlock()
+	if delivered == nil {
+		return nil
+	}
+	select {
+	case <-delivered:
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
 	}
 }
 
@@ -65,7 +82,10 @@ func (w *watchers) deliver() {
 	for {
 		w.mu.Lock()
 		events, funcs := w.queue, w.funcs
-		w.queue, w.delivering = nil, len(events) > 0
+		if w.queue = nil; len(events) == 0 {
+			close(w.delivered)
+			w.delivered = nil
+		}
 		w.mu.Unlock()
 		if len(events) == 0 {
 			return

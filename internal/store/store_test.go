@@ -319,3 +319,18 @@ func FuzzParseName(f *testing.F) {
 		}
 	})
 }
+
+// A donor says that its copies count as soon as Check returns, so its news must be complete by then.
+func TestCheckWaitsUntilItsDropsAreHeard(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		dir, x := t.TempDir(), newSample(1)
+		s := openDir(t, dir, Options{})
+		mustAdd(t, s, x)
+		heard := false
+		s.Watch(func(Event) { time.Sleep(time.Second); heard = true })
+		want(t, os.Remove(FileOf(dir, x.Slice).Path), nil)
+		if want(t, s.Check(t.Context()), nil); !heard {
+			t.Error("Check returned before its watcher had heard")
+		}
+	})
+}
