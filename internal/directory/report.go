@@ -99,12 +99,12 @@ func (s *session) report(indexed []manifest.ModelID, beat bool, now time.Time) *
 	s.news = news{used: len(d.used)}
 	report := &wire.Report{Ping: beat && now.Sub(s.heard) > wire.Heartbeat/2}
 	report.Standing, report.Following = d.standing, (d.role == wire.Donor || d.lends) && d.leader == s
-	load, space := d.load, d.space
+	load, space, current := d.load, d.space, slices.Equal(known, s.state.Models)
 	d.mu.Unlock()
 
 	// A donor that has yet to get a manifest cannot say what it has of that
 	// model, and must not be handed slices that it may have already.
-	report.Following = report.Following && (d.lends || len(known) == len(indexed))
+	report.Following = report.Following && (d.lends || current)
 	report.News = d.tell(known, fresh, pending, used)
 	if space != nil {
 		usedBytes, capBytes := space()

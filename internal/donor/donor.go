@@ -95,7 +95,9 @@ func (d *Donor) Run(ctx context.Context) error {
 func (d *Donor) obey(ctx context.Context, orders *wire.Orders, running *sync.WaitGroup) {
 	var batches [wire.ClassExtra + 1][]manifest.Ref
 	for _, a := range orders.Fetch {
-		if d.claim(a.Ref) {
+		if d.keeps(a.Ref) { // the order has crossed our report
+			d.cfg.Directory.Done(a.Ref, true)
+		} else if d.claim(a.Ref) {
 			class := max(a.Class, wire.ClassRepair) // no tracker can put copies ahead of chats
 			batches[class] = append(batches[class], a.Ref)
 		}
@@ -169,9 +171,13 @@ func (d *Donor) fetch(ctx context.Context, class wire.Class, refs []manifest.Ref
 	}
 	_ = d.cfg.Store.Sync(ctx) // whatever is not durable after it has failed
 	for _, ref := range refs {
-		slice, ok := d.cfg.Library.Slice(ref)
-		d.finish(ref, ok && d.cfg.Store.Durable(slice.Hash), &d.stored)
+		d.finish(ref, d.keeps(ref), &d.stored)
 	}
+}
+
+func (d *Donor) keeps(ref manifest.Ref) bool {
+	slice, ok := d.cfg.Library.Slice(ref)
+	return ok && d.cfg.Store.Durable(slice.Hash)
 }
 
 // HandOver prepares for a clean exit. The trackers stop counting the node's
