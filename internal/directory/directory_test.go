@@ -3,7 +3,9 @@ package directory_test
 import (
 	"errors"
 	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/directory"
 	"github.com/kestrel-commons/kestrel/internal/manifest"
@@ -45,8 +47,31 @@ func TestUnknownModel(t *testing.T) {
 	t.Parallel()
 	s := trackertest.New(t, 1)
 	n := chatter(t, s, s.Publish("m", 5))
-	if _, err := n.Directory.Model(t.Context(), "other"); !errors.Is(err, directory.ErrUnknownModel) {
+	if _, err := n.Directory.Model(t.Context(), "other"); !errors.Is(err, directory.ErrUnknownModel) || strings.Contains(err.Error(), "seed") {
 		t.Errorf("got %v", err)
+	}
+}
+
+func TestAModelPublishedWhileTheSeedIsAwayIsWaitedFor(t *testing.T) {
+	t.Parallel()
+	s := trackertest.New(t, 1)
+	n := chatter(t, s, s.Publish("m", 5))
+	s.Seed.Silence()
+	s.Publish("later", 5)
+	found := make(chan error, 1)
+	go func() {
+		_, err := n.Directory.Model(t.Context(), "later")
+		found <- err
+	}()
+	select {
+	case err := <-found:
+		t.Fatalf("while the seed was away, got %v", err)
+	case <-time.After(5 * time.Second): // longer than a mistyped name takes
+	}
+	s.Seed.Stop()
+	s.Seed.Start()
+	if err := <-found; err != nil {
+		t.Error(err)
 	}
 }
 

@@ -54,26 +54,34 @@ func (d *Directory) Model(ctx context.Context, name string) (*manifest.Manifest,
 	if len(name) > wire.MaxNameBytes {
 		return nil, fmt.Errorf("%w %.40q", ErrUnknownModel, name)
 	}
-	var firstAnswer time.Time
+	var firstNo time.Time
 	for began, turn := time.Now(), rand.Uint64(); ; turn++ {
 		changed := d.library.Changed()
 		if m, ok := d.library.Named(name); ok {
 			return m, nil
 		}
-		err := d.fetchManifest(ctx, name, turn)
+		asked := time.Now()
+		unsure, err := d.fetchManifest(ctx, name, turn/2) // twice each: the first has it check with the seed
 		if m, ok := d.library.Named(name); ok {
 			return m, nil
 		}
 
-		// A tracker that has no catalogue yet is in no position to say no.
+		// A tracker without a catalogue, or a seed, is in no position to say no.
 		catalog := d.library.Catalog()
-		if err == nil && firstAnswer.IsZero() && catalog.Version > 0 {
-			firstAnswer = time.Now()
-		}
-		if _, listed := catalog.Named(name); !listed && !firstAnswer.IsZero() && time.Since(firstAnswer) > catalogGrace {
-			return nil, fmt.Errorf("%w %q", ErrUnknownModel, name)
+		_, listed := catalog.Named(name)
+		unlisted := err == nil && catalog.Version > 0 && !listed
+		if unlisted && !unsure {
+			if firstNo.IsZero() {
+				firstNo = time.Now()
+			}
+			if asked.Sub(firstNo) > catalogGrace {
+				return nil, fmt.Errorf("%w %q", ErrUnknownModel, name)
+			}
 		}
 		if time.Since(began) > d.patience {
+			if unlisted {
+				return nil, fmt.Errorf("%w %q, unless it is new: the seed has not been heard from in %v", ErrUnknownModel, name, d.patience)
+			}
 			if err == nil {
 				err = errors.New("the trackers have not heard from the seed")
 			}
@@ -89,17 +97,17 @@ func (d *Directory) Model(ctx context.Context, name string) (*manifest.Manifest,
 }
 
 // fetchManifest asks one tracker, and adds what it sends to the library. That
-// the tracker does not have it is no error.
-func (d *Directory) fetchManifest(ctx context.Context, name string, turn uint64) error {
+// the tracker does not have it is no error; unsure says that a seed which is away might.
+func (d *Directory) fetchManifest(ctx context.Context, name string, turn uint64) (unsure bool, _ error) {
 	answer, err := ask[*wire.Manifest](ctx, d, subject{turn: turn, bulky: true}, &wire.GetManifest{Name: name})
 	if err != nil || len(answer.Raw) == 0 {
-		return err
+		return err == nil && answer.Unsure, err
 	}
 	if _, err = d.library.Add(answer.Raw); errors.Is(err, library.ErrNotSaved) {
 		d.log.Warn("a manifest will have to be fetched again after a restart", "model", name, "error", err)
-		return nil
+		return false, nil
 	}
-	return err
+	return false, err
 }
 
 // collectManifests keeps the library complete, as a donor's must be.
@@ -109,7 +117,7 @@ func (d *Directory) collectManifests(ctx context.Context) {
 	for ctx.Err() == nil {
 		changed := d.library.Changed()
 		for _, entry := range d.library.Missing() {
-			if err := d.fetchManifest(ctx, entry.Name, rand.Uint64()); err != nil {
+			if _, err := d.fetchManifest(ctx, entry.Name, rand.Uint64()); err != nil {
 				d.log.Debug("fetching a manifest", "model", entry.Name, "error", err)
 			}
 		}

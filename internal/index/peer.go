@@ -239,12 +239,23 @@ func (x *Index) setCounted(p *Peer, counted bool) {
 	}
 }
 
-// seedsOf yields the operator's live seeds that have s.
-func (x *Index) seedsOf(s *Slice) iter.Seq[*Peer] {
+// Seeds yields the operator's live seeds.
+func (x *Index) Seeds() iter.Seq[*Peer] {
 	return func(yield func(*Peer) bool) {
 		for _, p := range x.seeds {
 			named := len(x.operatorSeeds) == 0 || slices.Contains(x.operatorSeeds, p.ID)
-			if named && p.Holds(s) && !yield(p) {
+			if named && !yield(p) {
+				return
+			}
+		}
+	}
+}
+
+// seedsOf yields those of them that have s.
+func (x *Index) seedsOf(s *Slice) iter.Seq[*Peer] {
+	return func(yield func(*Peer) bool) {
+		for p := range x.Seeds() {
+			if p.Holds(s) && !yield(p) {
 				return
 			}
 		}

@@ -49,13 +49,30 @@ func (t *Tracker) sendCatalog(s *session) {
 	}
 }
 
-func (t *Tracker) sendManifest(s *session, name string) {
+func (t *Tracker) sendManifest(s *session, name string, now time.Time) {
 	answer := new(wire.Manifest)
 	if m, ok := t.cfg.Library.Named(name); ok {
 		answer.Raw = m.Raw()
+	} else {
+		answer.Unsure = !t.checkWithSeeds(now)
 	}
 	t.sendCatalog(s) // without which the peer could not accept it
 	s.out.add(answer)
+}
+
+// checkWithSeeds reports whether a seed has just answered, and so has passed on any
+// newer catalogue. It asks them again, for next time: a seed's stream outlasts it by many seconds.
+func (t *Tracker) checkWithSeeds(now time.Time) (answered bool) {
+	const askEvery, answerLasts = 500 * time.Millisecond, 2 * time.Second
+	for p := range t.index.Seeds() {
+		s := t.sessions[p.ID]
+		if now.Sub(s.asked) >= askEvery {
+			s.asked = now
+			s.out.push(new(wire.GetManifest)) // no model has that name, so the answer is short
+		}
+		answered = answered || now.Sub(s.answered) < answerLasts
+	}
+	return answered
 }
 
 func (t *Tracker) takeCatalog(m *wire.Catalog) error {
@@ -72,7 +89,10 @@ func (t *Tracker) takeCatalog(m *wire.Catalog) error {
 }
 
 // takeManifest ignores one that is not listed, which may just be out of date.
-func (t *Tracker) takeManifest(m *wire.Manifest) {
+func (t *Tracker) takeManifest(s *session, m *wire.Manifest) {
+	t.mu.Lock()
+	s.answered = time.Now()
+	t.mu.Unlock()
 	if len(m.Raw) == 0 || len(t.cfg.Library.Missing()) == 0 {
 		return
 	}

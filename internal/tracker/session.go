@@ -22,6 +22,8 @@ type session struct {
 	version  uint64      // of the newest catalogue that it has, or has been sent
 	released bool
 	reported time.Time
+	asked    time.Time // a seed, for a sign of life
+	answered time.Time // a request for a manifest
 }
 
 // serve runs a session to its end.
@@ -64,7 +66,7 @@ func (t *Tracker) converse(ctx context.Context, s *session, r *wire.Reader, allo
 	case *wire.Catalog:
 		err = t.takeCatalog(m)
 	case *wire.Manifest:
-		t.takeManifest(m)
+		t.takeManifest(s, m)
 	case *wire.GetStatus:
 		status := t.Status()
 		s.out.add(&status)
@@ -126,7 +128,7 @@ func (t *Tracker) apply(s *session, m wire.Message, now time.Time) error {
 	case *wire.GetDemand:
 		s.out.add(&wire.Demands{Slices: t.index.Demand(m.Model, now)})
 	case *wire.GetManifest:
-		t.sendManifest(s, m.Name)
+		t.sendManifest(s, m.Name, now)
 	default:
 		return fmt.Errorf("%w: kind %d is not for a tracker", wire.ErrMalformed, m.Kind())
 	}

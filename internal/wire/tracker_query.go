@@ -116,10 +116,14 @@ func (m *GetManifest) fields(c *codec) { c.string(&m.Name, MaxNameBytes) }
 
 // Manifest answers GetManifest.
 type Manifest struct {
-	Raw []byte // empty if the sender does not have it
+	Raw    []byte // empty if the sender does not have it
+	Unsure bool   // a tracker has none, but has not just heard from a seed, which may have
 }
 
 // Kind implements Message.
 func (*Manifest) Kind() Kind { return KindManifest }
 
-func (m *Manifest) fields(c *codec) { c.bytes(&m.Raw, MaxFieldBytes) }
+func (m *Manifest) fields(c *codec) {
+	c.bytes(&m.Raw, MaxFieldBytes)
+	c.bool(&m.Unsure)
+}
