@@ -15,16 +15,17 @@ bin/kestrel-lab run /tmp/scaled.yaml --seed 101 --out /tmp/scaled
 
 ## Results
 
-Stall in seconds, one run each, with the product as of caf3a02. The runs had six cores of a virtual machine whose other cores were busy. None was void, and no turn was wrong or failed.
+Stall in seconds, one run each, with the product as of caf3a02 but in the last row. The runs had six cores of a virtual machine whose other cores were busy. None was void, and no turn was wrong or failed.
 
 | seed | p50: kernel | emulated | scale 1000 | p99: kernel | emulated | scale 1000 | first turns, p50: kernel | emulated | scale 1000 |
 |---|---|---|---|---|---|---|---|---|---|
 | 101 | 44.6 | 36.0 | 36.2 | 144.5 | 115.5 | 125.4 | 108.4 | 95.3 | 88.1 |
 | 102 | 54.5 | 43.1 | 41.7 | 137.6 | 121.0 | 117.1 | 108.8 | 86.4 | 85.9 |
 | 103 | 66.6 | 39.6 | 42.8 | 170.5 | 124.4 | 111.6 | 132.0 | 89.5 | 87.7 |
+| 101, at 2148a6d | 71.3 | 52.5 | 32.8 | 154.7 | 116.0 | 107.5 | 107.9 | 81.7 | 74.8 |
 
-**Scale is not the trouble:** the two emulations agree within 12% on every seed. **Against the kernel the bar is missed.** Its median is 24%, 27% and 68% above that of
-the emulation at scale 1, and its p99 25%, 14% and 37%.
+**The bar is missed.** The kernel's median is 24%, 27%, 68% and 36% above that of the emulation at scale 1, and its p99 25%, 14%, 37% and 33%.
+The two scales agree within 12% in every figure but the last row's median, where they are 60% apart.
 
 Two things make the comparison noisy. Half of the 32 turns are first turns, so the median of all is the slowest second turn, one sample
 from a tail. And routing depends on the weights, so another scale draws other slices. The median of the first turns is steadier, and we used it to look for the cause.
