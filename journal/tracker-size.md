@@ -79,4 +79,4 @@ A restarted QUIC server resets only packets of over 42 bytes, and riders' heartb
 A peer's holdings were a bitmap for each model, and its uses another: 21 kB a peer in the heap profile. They are now sorted lists until bits would be smaller.
 
 **What the small run asserts.** No session may end before the tracker is killed. For a while it also failed on a repeated dial, which nothing promises, and it did fail once so, with the whole suite running
-under the race detector. Joining had taken 5.8 s, so that was probably a dial that timed out, but the log did not say. The two now have different messages.
+under the race detector. Joining had taken 5.8 s, so that was probably a dial that timed out, but the log did not say. The two now have different messages, and the likelier cause [turned out to be another](rare-failures.md).

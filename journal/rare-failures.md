@@ -1,0 +1,19 @@
+# Tests that fail once in a while
+
+**The problem.** A suite that fails one run in ten teaches people to run it again. To make rare failures common, we ran the packages over and over for 80 minutes, three to five at a time
+on four cores, with the race detector and `GOMAXPROCS=32`. Then we looked for the cause of each.
+
+| what failed | cause | what changed |
+|---|---|---|
+| `TestLoad` lost peers, in 4 runs of 5 | libp2p's QUIC listener checks certificates in one goroutine, and hangs up when 16 are waiting | quic-go is used directly |
+| A cone NAT was taken for a symmetric one | a rendezvous that fell back to TCP stayed there | it keeps trying QUIC |
+| The demo never reached four copies | the only room was on the short slices' own holders | [copies shift](placement-policy.md) at any level |
+| One of fifty chatters at a home heard no witness, in 4 runs of 72 | the test's router: a bridge changes its MAC address as hosts join, and one flow was tracked without NAT | the address is fixed; none in 64 runs since |
+| A call was relayed after a tracker died | the test had not waited for its peers to meet the other | it waits |
+| A returning donor counted two slices for one | probably an order that crossed its report; seen once | such an order is answered, and not counted |
+
+Reading found more that had yet to fail: trackers that restarted on a port which the system could hand to somebody else, labs that could draw the same port, and tests that took a signal for instantaneous.
+
+**Left as it is.** `TestLoad` still lost up to five peers to the 15 s limit on silence, in three runs so starved that joining took 28 to 51 s instead of 3.
+
+**A wrong guess.** We took the unheard witness for a slow one, and had peers ask four more times. All went unanswered. The router's `/proc/net/nf_conntrack` then showed a flow that expected its replies at a private address.
