@@ -4,7 +4,10 @@ const (
 	// downAheadS is how much work all sources together are given. Less than a
 	// round trip and the uploaders' queues would idle the downlink; more would
 	// make an urgent chunk wait behind others.
-	downAheadS = 0.4
+	// In bulk it is bulkDownAheadS, to match the sources' windows: with too little
+	// asked of them, no queue forms there and they cannot serve the latest first.
+	downAheadS     = 0.4
+	bulkDownAheadS = 0.52
 	// staleAskS is the age at which an ask is taken to be stuck at its source,
 	// and no longer to be a claim on the downlink.
 	staleAskS = 1.0
@@ -64,8 +67,12 @@ func (d *downlink) full(now instant) bool {
 }
 
 // room returns how many more chunks may be asked for.
-func (d *downlink) room() int {
-	return leastAsked + min(int(d.capacity()*downAheadS)-d.fresh, int(d.capacity()*stuckAheadS)-d.pipeline)
+func (d *downlink) room(bulk bool) int {
+	aheadS := downAheadS
+	if bulk {
+		aheadS = bulkDownAheadS
+	}
+	return leastAsked + min(int(d.capacity()*aheadS)-d.fresh, int(d.capacity()*stuckAheadS)-d.pipeline)
 }
 
 func (d *downlink) isFresh(a ask) bool { return a.at > d.staleAt }

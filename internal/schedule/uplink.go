@@ -16,7 +16,7 @@ const (
 	// full while some flights wait at their receivers. A seed's is shorter: links are
 	// shared by connection, so only an idle moment lets its pioneer have half.
 	windowTrips = 2.0
-	windowS     = 0.2
+	windowS     = 0.27
 	seedWindowS = 0.1
 	// It holds at least leastBatches, so that one can follow another without a
 	// gap, and firstWindow chunks until the uplink has carried a few times that.
