@@ -12,12 +12,15 @@ const (
 	mostBatch = 8
 
 	// The window holds windowTrips round trips and windowS of the uplink.
-	// What exceeds one round trip lets a faster uplink show itself, and keeps it
-	// full while some flights wait at their receivers. A seed's is shorter: links are
-	// shared by connection, so only an idle moment lets its pioneer have half.
+	// What exceeds one round trip lets a faster uplink show itself.
 	windowTrips = 2.0
-	windowS     = 0.27
-	seedWindowS = 0.1
+	windowS     = 0.1
+	// The flights of a fast uplink also wait at their receivers, for which it has up
+	// to waitingS more, from fastUplink on. On a slow one they would wait in the modem,
+	// ahead of the node's own receipts. A seed does without: links are shared by
+	// connection, so its pioneer gets half only if the queue is short.
+	waitingS   = 0.17
+	fastUplink = 5 * unknownRate
 	// It holds at least leastBatches, so that one can follow another without a
 	// gap, and firstWindow chunks until the uplink has carried a few times that.
 	leastBatches = 1.5
@@ -53,7 +56,7 @@ type uplink struct {
 	chatted  instant // when a chat was last served
 	trial    float64 // what is left of firstWindow
 	patience float64
-	windowS  float64
+	waitingS float64
 	rttS     float64   // typical of the receivers
 	flights  []*flight // oldest first; all that count are here
 	inFlight float64   // the weight of those that count
@@ -61,9 +64,9 @@ type uplink struct {
 }
 
 func newUplink(role wire.Role) uplink {
-	u := uplink{gauge: gauge{doubtS: receiptJitterS}, trial: firstWindow, patience: peerPatience, windowS: windowS, rttS: unknownRTTS}
+	u := uplink{gauge: gauge{doubtS: receiptJitterS}, trial: firstWindow, patience: peerPatience, waitingS: waitingS, rttS: unknownRTTS}
 	if role == wire.Seed {
-		u.windowS, u.patience = seedWindowS, seedPatience
+		u.waitingS, u.patience = 0, seedPatience
 	}
 	return u
 }
@@ -93,7 +96,9 @@ func (u *uplink) forChats(now instant) float64 {
 	return u.peak
 }
 
-func (u *uplink) spanS() float64 { return windowTrips*u.rttS + u.windowS }
+func (u *uplink) spanS() float64 {
+	return windowTrips*u.rttS + windowS + u.waitingS*min(1, u.peak/fastUplink)
+}
 
 // window returns the chunks that may be in flight, and how long they would take.
 func (u *uplink) window() (chunks, seconds float64) {
