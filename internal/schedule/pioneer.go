@@ -10,10 +10,14 @@ import "github.com/kestrel-commons/kestrel/internal/wire"
 const (
 	// pioneerShare of the seed's uplink is the most that being first can take.
 	pioneerShare = 0.6
+	// While it gets under contentShare of that, or of its downlink, the others are held to the rest.
+	contentShare = 0.92
 	// A pioneer that asks for nothing rare for pioneerIdleS loses its place. After
 	// as long in it, so does one that a chat with pioneerGain its fitness catches up with.
 	pioneerIdleS = 1.0
 	pioneerGain  = 1.15
+	// A chat has caught up when it is within nearShare of the model.
+	nearShare = 0.07
 	// pioneerUplink is what a chunk a second of uplink adds to fitness.
 	pioneerUplink = 0.3
 	// A downlink under leastPioneer is filled soon enough without any favour.
@@ -45,7 +49,8 @@ func (s *Scheduler) audition(n *neighbour, a wire.Ask) {
 	}
 	if p.neighbour != n {
 		overtakes := p.active(s.now) && s.since(p.named) > pioneerIdleS &&
-			a.Ref.Index >= p.reached && s.fitness(n) > pioneerGain*s.fitness(p.neighbour)
+			float64(p.reached)-float64(a.Ref.Index) <= nearShare*float64(s.models[a.Ref.Model].slices) &&
+			s.fitness(n) > pioneerGain*s.fitness(p.neighbour)
 		if !n.bulk || (p.active(s.now) && !overtakes) || !s.worthLeading(n) {
 			return
 		}
@@ -105,6 +110,21 @@ func (s *Scheduler) pioneerBonusS(n *neighbour, a wire.Ask) float64 {
 	default:
 		return -2 * repeatS
 	}
+}
+
+// crowdedOut returns the pioneer, if it is getting less than its due while the
+// others have had the rest of the uplink. Being served first is not enough: a link
+// is shared by connection, and a few small flights to each of many leave it little.
+func (s *Scheduler) crowdedOut() *neighbour {
+	for _, m := range s.models {
+		if p := &m.pioneer; p.active(s.now) && len(p.flights) > 0 {
+			due := min(s.downlinkOf(p.neighbour), pioneerShare*s.up.peak)
+			if p.served.rate(s.now, gaugeSpanS) < contentShare*due && s.others.rate(s.now, momentS) > s.up.peak-due {
+				return p.neighbour
+			}
+		}
+	}
+	return nil
 }
 
 // led takes a seed's word that this node is its pioneer.

@@ -113,6 +113,7 @@ type Scheduler struct {
 	up         uplink
 	servedS    float64 // the typical urgency of the chats served
 	repairs    meter   // chunks sent for repair
+	others     meter   // chunks that a seed sent to any but a pioneer
 	ration     ration
 }
 

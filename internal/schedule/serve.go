@@ -141,7 +141,11 @@ func (s *Scheduler) serve() {
 		}
 		var best *neighbour
 		bestScore, bonusS := math.Inf(-1), s.walledBonus()
+		only := s.crowdedOut()
 		for _, n := range s.requesters {
+			if only != nil && n != only {
+				continue
+			}
 			score := s.score(n)
 			if n.walled() {
 				score += bonusS

@@ -14,7 +14,12 @@ const (
 	// After that it may fetch reinvest chunks for each one sent, up to
 	// paybackS of its uplink.
 	reinvest = 2.0
-	paybackS = 15.0
+	paybackS = 10.0
+	// While a new model's front moves, that is released in step with it, headStart of
+	// the model ahead. Spent at once, it would all go on the first layers, and the
+	// latest chats would find nothing of the last. The front has stopped after frontS.
+	headStart = 0.05
+	frontS    = 10.0
 	// spareS without a wait for the uplink shows that it has room.
 	spareS = 0.5
 	// A chatter joins in only when its own chat has not waited for ownFirstS.
@@ -28,7 +33,8 @@ const (
 // stake is a node's account of one rush, in chunks.
 type stake struct {
 	spent, earned int
-	told          instant
+	told, grew    instant
+	known         float64 // the share of the model that the list has got to
 }
 
 // Rush replaces the list of a model's slices that a crowd is short of. The node
@@ -46,6 +52,11 @@ func (s *Scheduler) Rush(id manifest.ModelID, indexes []uint32) {
 		m.stake.told = s.now
 	}
 	s.list(m, indexes)
+	if st := m.stake; st != nil && len(m.likely) > 0 {
+		if known := float64(m.likely[len(m.likely)-1]+1) / float64(m.slices); known > st.known {
+			st.known, st.grew = known, s.now
+		}
+	}
 }
 
 // expireRushes ends those that have not been repeated.
@@ -74,11 +85,6 @@ func (s *Scheduler) rests() bool {
 
 func (s *Scheduler) hasSpareUplink() bool { return s.since(s.up.blocked) > spareS }
 
-// fetchesForOthers reports whether what the node asks for now is to be passed on.
-func (s *Scheduler) fetchesForOthers() bool {
-	return s.role == wire.Donor || (len(s.wants.order) > 0 && s.wants.order[0].staked())
-}
-
 func (w *want) staked() bool { return w.model.stake != nil && !w.claimed() }
 
 // affords reports whether a want may be asked for, which is in doubt only when
@@ -87,7 +93,9 @@ func (s *Scheduler) affords(w *want) bool {
 	return !w.staked() || !w.have.Empty() || !w.asked.Empty() || s.mayStake(w.model.stake)
 }
 
+// mayStake reports whether another slice may be begun. A busy uplink rules that out
+// only once the front has stopped: until then it is busy with what is common by now.
 func (s *Scheduler) mayStake(st *stake) bool {
-	budget := firstStake + min(paybackS*s.up.peak, reinvest*float64(st.earned))
-	return s.hasSpareUplink() && !s.rests() && float64(st.spent+s.down.pipeline) < budget
+	budget := firstStake + min(paybackS*s.up.peak*min(1, st.known+headStart), reinvest*float64(st.earned))
+	return (s.hasSpareUplink() || s.since(st.grew) < frontS) && !s.rests() && float64(st.spent+s.down.pipeline) < budget
 }

@@ -75,9 +75,10 @@ func (t *turn) got(chunks, chunkBytes int, waiting bool) {
 
 // urgencyS returns what this node claims of its sources.
 func (s *Scheduler) urgencyS() (urgencyS float64) {
-	if s.hasSpareUplink() {
+	staking := len(s.wants.order) > 0 && s.wants.order[0].staked()
+	if staking || s.hasSpareUplink() {
 		urgencyS = spareBonusS
-		if s.fetchesForOthers() {
+		if staking || s.role == wire.Donor {
 			urgencyS += s.servedS
 		}
 	}
