@@ -20,7 +20,7 @@ Simulated p99 on half of `launch-small`, one change at a time (noise is about 3 
 
 - Letting a donor fetch whenever its uplink was idle, with half of what it sent as further credit: slow donors took far more than they ever gave back.
 - A further 15% of what it had sent: 79 s against 68 s at a tenth of `launch-night`.
-- **What its uplink pays back in 15 s, and at most twice what it has sent.** 8 s and 25 s were no better.
+- **What its uplink pays back in 15 s, and at most twice what it has sent.** 8 s and 25 s were no better. (It is 10 s since stakes [follow the front](pioneer.md#at-full-size).)
 
 **Copying was in the way.** The second and third copies of a new model ran as repair, with a reserved quarter of every uplink, while the seed still held them all. In a rush they now wait for idle uplinks.
 
@@ -29,16 +29,10 @@ We kept it because it lets the seed's first copies run ahead of the front.
 
 ## What is still slow
 
-**The front of a large crowd.** In `launch-night` at six tenths (1aa8957, in the lab) no first turn of the crowd ended before 360 s, and a hundred ended in the next six seconds. So the front moved at 150 Mbit/s, and
-everybody who arrived in the first four minutes caught up with it and waited there. Excess falls in a straight line with arrival, from a median of 169 s in the first 75 s to 20 s in the last. Of the slowest turns' 216 s, 174 were spent in volunteers' queues
-and 4 waiting for the seed. That speed is about the crowd's mean uplink. We think that nobody breaks away: a herd shares its uplinks evenly, and the leaders never see their downlinks full and so
-understate their lateness. (Raising the cap on lateness from 120 s to 600 s did nothing at a fifth of the size: 86 s against 87 s, simulated.) `launch-small` hid this, probably as its front is through before a herd forms. It is the largest thing left to win, and we would begin with a
-pioneer that is named by the seed and served first by everybody.
-
-**Fast links.** With gigabit links all round, simulated, p99 excess was 17 s against an ideal of 0.4 s. The front moved at 250 Mbit/s, as ten pioneers with short pipelines shared the seed.
+**The front of a large crowd**, and a crowd on fast links, needed [a pioneer](pioneer.md).
 
 **A small swarm.** When the seed itself is the bottleneck, as in `true-size`, we are far from the ideal. Its whole model is needed, which is 102 s of the seed. A cold slice's first copy goes to whoever asked, usually on a 25 Mbit/s uplink,
 which needs 6 s to pass it on; so others go back to the seed, and a third of what it sends is repeats. None of these moved the simulated p99 (98 s over eight seeds; the ideal's is 36 s) by more than 10 s: a higher price on repeats,
 no pioneer, first copies for donors ahead of repeats, more weight on fast uplinks.
 
-Next we would have the seed hand such a first copy to a fast donor, and send the asker there.
+Sending common slices last, and weighing lateness fully, later brought it to 68 s. Next we would have the seed hand such a first copy to a fast donor, and send the asker there.

@@ -26,5 +26,5 @@ The price is the median: turns that would have been quick now share the wait.
 | A fixed 60 s for donors in a rush | Simulated, it cost 2 s. In the lab `cold-tail` went from 23 s to 39 s with it, as 200 donors pushed in ahead of the first chats. A donor now inherits the lateness of the chats that it serves. |
 | Ageing at 0.3, 1 or 8 s a second, instead of 3 | Within noise, or worse. |
 
-**Limits.** Lateness is a peer's own word. A liar is served first, up to a cap of 120 s, which honest waiting outgrows. A chatter of another model contributes nothing to a crowd, though the ideal counts
-its uplink: 8% of all upload in `launch-small`. We will not fill a volunteer's disk with a model that they did not ask for.
+**Limits.** Lateness is a peer's own word. A liar is served first, up to a cap of 120 s, which honest waiting outgrows. A chatter of another model contributed nothing to a crowd, though the ideal counts
+its uplink: 8% of all upload in `launch-small`. We [changed that later](lending.md).

@@ -52,6 +52,8 @@ We took 0.27 s and 0.52, to keep away from the cliff. In the lab, against the fi
 | 0.2 s and 0.4 | 42.0, 35.7 | 13.5, 16.0 | 26.2, 37.0 | 117.8, cut short |
 | 0.27 s and 0.52 | 42.0, 34.3 | 15.6, 17.7 | 20.4, 37.2 | 108.0, 75.3 |
 
-Lone misses lost by it, so they keep 0.4.
+Lone misses lost by it, so they keep 0.4. Slow uplinks had never been idle for want of window, and on real links their queue delays the node's own receipts, so they keep 0.1 s. That changed nothing beyond noise on emulated links
+(41.0, 33.7; 15.3, 15.0; 21.5, 43.1; 96.1, 72.7 for the table above).
 
-**No gain, within noise or worse:** slower or quadratic ageing; a larger mesh; more or less trading for rare slices; a larger bonus for a spare uplink; asking idle slow sources beyond the downlink's room; and more room only while the downlink is hungry.
+**No gain, within noise or worse:** slower or quadratic ageing; a larger mesh; more or less trading for rare slices; a larger bonus for a spare uplink; and asking idle slow sources beyond the downlink's room.
+More room while the downlink is hungry gained nothing either, but it is kept as a guard: it moves the cliff when round trips are long.

@@ -55,4 +55,4 @@ that for a queue of its own, and settled at a twentieth of its uplink. Simulated
 | The seed probes when 45% of flights are late | 219 to 233 | 26.2, 33.7 |
 | **The seed probes when 30% are** | 93, 86 | 28.5, 34.2 |
 
-That is still far from the ideal, and the lab has not confirmed it. A window for each receiver, under the shared one, is what we would try next.
+The probe turned out to ruin the front of a large crowd, and [was replaced](pioneer.md#where-a-pioneer-does-harm).

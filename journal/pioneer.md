@@ -41,6 +41,21 @@ With all of that the simulation gave 25 s for a crowd on half the model, and the
 A seed that is slower than its askers' downlinks has no pioneer, and one asker was enough to decide that. Donors had measured their downlinks in the lab's unthrottled start phase, which the simulation does not have.
 One chatter on the seed's own network would have done the same to real users. It now takes a quarter of the chats, and the same run gave 38 s.
 
+## At full size
+
+The whole of `launch-night` then gave 98 s (60304df), with the front through at 175 s. We traced its first 110 s in the lab three times, adding one remedy after another. These are single runs.
+
+| | layer reached | the pioneer's rate, Mbit/s | the latest chat at 90 s, by its own count | downlink in use: newcomers, first arrivals |
+|---|---|---|---|---|
+| Asks follow the delay that chunks meet, and nothing else | 30 | 270 | 55 s | 86%, 61% |
+| A faster chat may take over from four layers behind; stakes follow the front | 37 | 320 | 48 s | 73%, 82% |
+| **Others are held back while the pioneer is crowded out** | 51 | 440 | 41 s | 77%, 78% |
+
+- A pioneer with 300 Mbit/s kept its place to the end, since those behind it could not get its chunks fast enough to catch up.
+- Priority was upside down: the latest chats got least. Donors had spent their whole stakes on the first layers, which only newcomers wanted. A stake is now released as the layers become known, even to a busy uplink.
+  Simulated, that cost more than it gave with 15 s of payback, and about broke even with 10 s. We kept it for what the lab showed.
+- First place in the queue was not enough. Twenty flights of one or two chunks, each on its own connection, left the pioneer a third of the link.
+
 ## Where a pioneer does harm
 
 | simulated p99 excess, s | before | always a pioneer | as now |

@@ -89,3 +89,17 @@ func TestSlowReceiversDoNotFillASeedsWindow(t *testing.T) {
 		t.Errorf("%d of %d peers are served, though together they cannot fill the uplink", len(served), peers)
 	}
 }
+
+func TestOthersWaitWhileThePioneerIsCrowdedOut(t *testing.T) {
+	const uplink, downlink = 400, 200
+	b := seedOf(t, uplink)
+	b.chatAsks(1, 0, downlink)
+	b.others.add(b.now, momentS, uplink*momentS)
+	sent := len(b.uploads)
+	if b.say(2, request(1, wire.ClassPrefetch, 0)); len(b.uploads) != sent {
+		t.Fatal("another peer was served, though the others have had more than their share")
+	}
+	if b.wait(500 * time.Millisecond); len(b.uploads) == sent {
+		t.Error("it is still not served half a second later")
+	}
+}

@@ -69,3 +69,18 @@ func TestARushLapsesAndNeverReplacesAChatsOwnList(t *testing.T) {
 		t.Error("the end of a rush ended a chat's prefetching")
 	}
 }
+
+func TestAStakeIsReleasedAsTheFrontMoves(t *testing.T) {
+	const uplink = 100
+	b := newBench(t, wire.Donor)
+	b.Rush(benchModel, []uint32{benchSlices / 4})
+	st := b.models[benchModel].stake
+	b.up.peak, b.up.blocked = uplink, b.now
+	st.earned, st.spent = 1e6, firstStake+paybackS*uplink/2
+	if b.mayStake(st) {
+		t.Error("half of the stake may go on a quarter of the model")
+	}
+	if b.Rush(benchModel, []uint32{benchSlices - 1}); !b.mayStake(st) {
+		t.Error("nothing may go on the last layer")
+	}
+}
