@@ -8,10 +8,12 @@ import "github.com/kestrel-commons/kestrel/internal/wire"
 // one of them its pioneer, and fills its downlink before it serves anybody else.
 // The rest of its uplink sends a second copy to those who will spread it.
 const (
-	// pioneerShare of the seed's uplink is the most that being first can take.
+	// pioneerShare of the seed's uplink is the most that all pioneers together can take by being first.
 	pioneerShare = 0.6
 	// While it gets under contentShare of that, or of its downlink, the others are held to the rest.
+	// That is only if it has asked for enough, and acknowledges within heldUpS.
 	contentShare = 0.92
+	heldUpS      = 1.0
 	// A pioneer that asks for nothing rare for pioneerIdleS loses its place. After
 	// as long in it, so does one that a chat with pioneerGain its fitness catches up with.
 	pioneerIdleS = 1.0
@@ -105,7 +107,7 @@ func (s *Scheduler) pioneerBonusS(n *neighbour, a wire.Ask) float64 {
 	switch {
 	case a.Class != wire.ClassDemand || s.models[a.Ref.Model].pioneer.neighbour != n:
 		return 0
-	case n.served.rate(s.now, gaugeSpanS) < pioneerShare*s.up.peak:
+	case s.pioneers.rate(s.now, gaugeSpanS) < pioneerShare*s.up.peak:
 		return aboveAll
 	default:
 		return -2 * repeatS
@@ -117,9 +119,10 @@ func (s *Scheduler) pioneerBonusS(n *neighbour, a wire.Ask) float64 {
 // is shared by connection, and a few small flights to each of many leave it little.
 func (s *Scheduler) crowdedOut() *neighbour {
 	for _, m := range s.models {
-		if p := &m.pioneer; p.active(s.now) && len(p.flights) > 0 {
+		if p := &m.pioneer; p.active(s.now) && len(p.flights) > 0 && s.since(p.flights[0].at) < heldUpS {
 			due := min(s.downlinkOf(p.neighbour), pioneerShare*s.up.peak)
-			if p.served.rate(s.now, gaugeSpanS) < contentShare*due && s.others.rate(s.now, momentS) > s.up.peak-due {
+			short := float64(p.sent-p.acked) > due*windowS && s.pioneers.rate(s.now, gaugeSpanS) < contentShare*due
+			if short && s.others.rate(s.now, momentS) > s.up.peak-due {
 				return p.neighbour
 			}
 		}

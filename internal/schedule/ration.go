@@ -128,7 +128,9 @@ func (s *Scheduler) recordSent(n *neighbour, a wire.Ask) {
 		is.to = append(is.to[max(0, len(is.to)+1-wire.MaxOthers):], n.peer)
 	}
 	n.served.add(s.now, gaugeSpanS, float64(a.Chunks.Len()))
-	if s.models[a.Ref.Model].pioneer.neighbour != n {
+	if s.models[a.Ref.Model].pioneer.neighbour == n {
+		s.pioneers.add(s.now, gaugeSpanS, float64(a.Chunks.Len()))
+	} else {
 		s.others.add(s.now, momentS, float64(a.Chunks.Len()))
 	}
 }

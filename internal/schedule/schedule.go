@@ -113,7 +113,8 @@ type Scheduler struct {
 	up         uplink
 	servedS    float64 // the typical urgency of the chats served
 	repairs    meter   // chunks sent for repair
-	others     meter   // chunks that a seed sent to any but a pioneer
+	pioneers   meter   // chunks that a seed sent to them
+	others     meter   // and to the rest
 	ration     ration
 }
 

@@ -54,7 +54,10 @@ func (s *Scheduler) Rush(id manifest.ModelID, indexes []uint32) {
 	s.list(m, indexes)
 	if st := m.stake; st != nil && len(m.likely) > 0 {
 		if known := float64(m.likely[len(m.likely)-1]+1) / float64(m.slices); known > st.known {
-			st.known, st.grew = known, s.now
+			if known < 1-headStart {
+				st.grew = s.now
+			}
+			st.known = known
 		}
 	}
 }
@@ -97,5 +100,7 @@ func (s *Scheduler) affords(w *want) bool {
 // only once the front has stopped: until then it is busy with what is common by now.
 func (s *Scheduler) mayStake(st *stake) bool {
 	budget := firstStake + min(paybackS*s.up.peak*min(1, st.known+headStart), reinvest*float64(st.earned))
-	return (s.hasSpareUplink() || s.since(st.grew) < frontS) && !s.rests() && float64(st.spent+s.down.pipeline) < budget
+	return (s.hasSpareUplink() || s.frontMoves(st)) && !s.rests() && float64(st.spent+s.down.pipeline) < budget
 }
+
+func (s *Scheduler) frontMoves(st *stake) bool { return s.since(st.grew) < frontS }

@@ -76,7 +76,7 @@ func (t *turn) got(chunks, chunkBytes int, waiting bool) {
 // urgencyS returns what this node claims of its sources.
 func (s *Scheduler) urgencyS() (urgencyS float64) {
 	staking := len(s.wants.order) > 0 && s.wants.order[0].staked()
-	if staking || s.hasSpareUplink() {
+	if s.hasSpareUplink() || (staking && s.frontMoves(s.wants.order[0].model.stake)) {
 		urgencyS = spareBonusS
 		if staking || s.role == wire.Donor {
 			urgencyS += s.servedS
