@@ -223,3 +223,36 @@ func TestGaugeIsNotFooledByChunksThatFinishTogether(t *testing.T) {
 		t.Errorf("capacity %.1f, want 50", g.peak)
 	}
 }
+
+// Sources that are delivering renew their asks first, and so can keep the downlink's room for ever.
+func TestAnAwaitedSliceWithManyIdleHoldersIsNotStarvedByPrefetching(t *testing.T) {
+	busy := []int{50, 51, 52, 53, 54, 55}
+	b := newBench(t, wire.Chatter)
+	b.DownCapBytesPerS = 1000
+	var likely []uint32
+	for i := 1; i < benchSlices; i++ {
+		likely = append(likely, uint32(i))
+	}
+	b.connect(busy...)
+	b.Prefetch(benchModel, likely)
+	for _, peer := range busy {
+		b.say(peer, &wire.Have{Model: benchModel, Whole: likely})
+	}
+	for i := 1; i <= enoughHolders; i++ {
+		b.connect(i)
+		b.say(i, &wire.Have{Model: benchModel, Whole: []uint32{0}})
+	}
+	b.want(0)
+	for range 20 {
+		for _, i := range likely {
+			for _, peer := range busy {
+				b.deliver(peer, int(i))
+			}
+		}
+		if !b.wants.byRef[ref(0)].asked.Empty() {
+			return
+		}
+		b.wait(100 * time.Millisecond)
+	}
+	t.Error("in two seconds nobody was asked for it")
+}

@@ -69,9 +69,10 @@ func (s *Scheduler) askUpTo(n *neighbour, room int, trading bool) int {
 
 // jumpsQueue reports whether an idle source may be asked for a want although the
 // downlink has no room. A want with few sources cannot wait for room, because
-// the asks that use it up are renewed first.
+// the asks that use it up are renewed first. Nor can one whose many are all idle.
 func (s *Scheduler) jumpsQueue(n *neighbour, w *want) bool {
-	return n.pipeline == 0 && w.search.holders < enoughHolders && s.down.takesS(w.asked.Len()) < downAheadS
+	passedOver := w == s.wants.order[0] && (!w.likely || s.idleS(w) > stalledS)
+	return n.pipeline == 0 && (w.search.holders < enoughHolders || passedOver) && s.down.takesS(w.asked.Len()) < downAheadS
 }
 
 // take returns up to most chunks of a set, starting at from and wrapping round.

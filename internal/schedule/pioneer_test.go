@@ -94,12 +94,13 @@ func TestOthersWaitWhileThePioneerIsCrowdedOut(t *testing.T) {
 	const uplink, downlink = 400, 200
 	b := seedOf(t, uplink)
 	b.chatAsks(1, 0, downlink)
+	b.chatAsks(1, 2, downlink)
 	b.others.add(b.now, momentS, uplink*momentS)
 	sent := len(b.uploads)
 	if b.say(2, request(1, wire.ClassPrefetch, 0)); len(b.uploads) != sent {
 		t.Fatal("another peer was served, though the others have had more than their share")
 	}
-	if b.wait(500 * time.Millisecond); len(b.uploads) == sent {
+	if b.wait(500 * time.Millisecond); b.uploads[len(b.uploads)-1].to != id(2) {
 		t.Error("it is still not served half a second later")
 	}
 }
