@@ -104,3 +104,53 @@ func TestOthersWaitWhileThePioneerIsCrowdedOut(t *testing.T) {
 		t.Error("it is still not served half a second later")
 	}
 }
+
+func TestAPioneerThatNeverAcknowledgesHoldsNobodyBack(t *testing.T) {
+	const uplink = 400
+	b := seedOf(t, uplink)
+	for i := range 8 {
+		b.chatAsks(1, i, 2*uplink/3)
+		b.wait(300 * time.Millisecond)
+	}
+	b.others.add(b.now, momentS, uplink*momentS)
+	if !b.hasPioneer() || b.crowdedOut() != nil {
+		t.Errorf("it is the pioneer: %v; others are held back for it: %v", b.hasPioneer(), b.crowdedOut() != nil)
+	}
+}
+
+func TestPioneersShareOneBudget(t *testing.T) {
+	const uplink = 400
+	b := seedOf(t, uplink)
+	b.chatAsks(1, 0, uplink/2)
+	a := wire.Ask{Ref: ref(1), Chunks: whole, Class: wire.ClassDemand}
+	if bonusS := b.pioneerBonusS(b.byID[id(1)], a); bonusS <= 0 {
+		t.Fatalf("the only pioneer has a bonus of %g s", bonusS)
+	}
+	b.pioneers.add(b.now, gaugeSpanS, pioneerShare*uplink) // as if to another model's
+	if bonusS := b.pioneerBonusS(b.byID[id(1)], a); bonusS > 0 {
+		t.Errorf("with the budget spent, it has a bonus of %g s", bonusS)
+	}
+}
+
+// Receipts from slow downlinks are late whatever the load, and must not pass for a full link.
+func TestASeedFindsItsUplinkBehindSlowReceivers(t *testing.T) {
+	const peers, downlink = 50, 10
+	b := newBench(t, wire.Seed).holdAll()
+	for i := 1; i <= peers; i++ {
+		b.connect(i)
+	}
+	for step := 0; step < 60*downlink && b.up.rate(b.now) < 0.8*peers*downlink; step++ {
+		for i := 1; i <= peers; i++ {
+			n, r := b.byID[id(i)], request(step%benchSlices, wire.ClassPrefetch, 0)
+			r.Received, r.DownBytesPerS = min(n.reported+1, n.sent), 100*downlink
+			if len(n.queue) > 0 {
+				r.Asks = nil
+			}
+			b.say(i, r)
+		}
+		b.wait(time.Second / downlink)
+	}
+	if rate := b.up.rate(b.now); rate < 0.8*peers*downlink {
+		t.Errorf("after a minute the seed sends %.0f chunks a second, on a link without limit", rate)
+	}
+}
