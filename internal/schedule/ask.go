@@ -139,9 +139,7 @@ func (s *Scheduler) Arrived(from wire.PeerID, ref manifest.Ref, chunks manifest.
 			// They did not begin to arrive before their ask had got there and had its turn.
 			served := a.at + instant(float64(heldMs)/1000)
 			began = max(began, served+instant(surely*n.rttS))
-			tripS := max(0, s.since(served))
-			n.tripS += (tripS - n.tripS) / 4
-			s.down.tripS += (tripS - s.down.tripS) / 32
+			n.tripS += (max(0, s.since(served)) - n.tripS) / 4
 		}
 		s.down.add(s.now, min(began, s.now), count)
 		if n.pipeline > 0 {

@@ -8,10 +8,6 @@ const (
 	// asked of them, no queue forms there and they cannot serve the latest first.
 	downAheadS     = 0.4
 	bulkDownAheadS = 0.52
-	// While under hungryShare of the downlink is in use, it is at least hungryAheadS
-	// more than chunks take on their way, however long the sources' windows are.
-	hungryShare  = 0.9
-	hungryAheadS = 0.2
 	// staleAskS is the age at which an ask is taken to be stuck at its source,
 	// and no longer to be a claim on the downlink.
 	staleAskS = 1.0
@@ -42,7 +38,6 @@ type downlink struct {
 	pipeline int     // chunks asked for
 	fresh    int     // of those, the ones asked for after staleAt
 	staleAt  instant
-	tripS    float64 // typical of all sources
 }
 
 func (d *downlink) add(now, began instant, count int) {
@@ -72,13 +67,10 @@ func (d *downlink) full(now instant) bool {
 }
 
 // room returns how many more chunks may be asked for.
-func (d *downlink) room(now instant, bulk bool) int {
+func (d *downlink) room(bulk bool) int {
 	aheadS := downAheadS
 	if bulk {
 		aheadS = bulkDownAheadS
-		if d.load(now) < hungryShare {
-			aheadS = max(aheadS, min(d.tripS, bulkTripS)+hungryAheadS)
-		}
 	}
 	return leastAsked + min(int(d.capacity()*aheadS)-d.fresh, int(d.capacity()*stuckAheadS)-d.pipeline)
 }
