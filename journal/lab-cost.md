@@ -70,5 +70,6 @@ With the second scheduler and timer slack, `launch-small` cost 545 µs a chunk. 
 
 The first run of the whole of `launch-night` did better, since a busier node takes more messages in one wake-up. Its lag stayed under 50 ms up to about 75,000 chunks a second,
 with 1,800 nodes up. The machine was full at about 90,000, or 350 µs a chunk, with 6.3 threads a node. Demand was still rising, so the run was void, and was stopped at 360 s.
-[docs/benchmarks.md](../docs/benchmarks.md) has the later runs. What is left to try: fewer connections (handshakes were still 12%). Calls now go through one tracker, and QUIC has the cheap handshake too
-([both](tracker-size.md#what-we-changed)).
+
+Then calls went through one tracker, QUIC got the cheap handshake too ([both](tracker-size.md#what-we-changed)), and [longer windows](lending.md) made for fewer messages. Together they brought a chunk to 206 to 226 µs,
+and the whole of `launch-night` now peaks at about 120,000 chunks a second with under 35 ms of lag. We did not measure the three apart.

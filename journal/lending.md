@@ -56,4 +56,17 @@ Lone misses lost by it, so they keep 0.4. Slow uplinks had never been idle for w
 (41.0, 33.7; 15.3, 15.0; 21.5, 43.1; 96.1, 72.7 for the table above).
 
 **No gain, within noise or worse:** slower or quadratic ageing; a larger mesh; more or less trading for rare slices; a larger bonus for a spare uplink; and asking idle slow sources beyond the downlink's room.
-More room while the downlink is hungry gained nothing either, but it is kept as a guard: it moves the cliff when round trips are long.
+
+## What it cost elsewhere
+
+Two changes that were made for `launch-night` (ad484e8) nearly doubled `cold-tail`. p99 excess in the lab, seeds 101 to 103:
+
+| | |
+|---|---|
+| Any new rush lets a busy donor stake, and a hungry downlink may ask for more as the delay grows | 24.4, 28.1, 32.1 |
+| Only a moving front lets it stake (921eead; then 35e9310) | 20.6, 22.4, 24.8; then 26.7, 28.8, 23.7 |
+| **And no more for a hungry downlink** | 18.0, 16.2, 17.2 |
+| Neither at all (two seeds) | 14.2, 13.3 |
+
+We had meant the extra room as a guard against the cliff. But the delay that it followed includes the downlink's own queue, so it seems to have fed on itself: overfetch rose from 1.027 to 1.04.
+The last row was also the best for `launch-small`'s median (5.2 against 7.5, seed 1), but has not been run on `launch-night`. That is the next thing to try.
