@@ -17,28 +17,26 @@ import (
 
 func newRun() *cobra.Command {
 	var (
-		opts     run.Options
-		seed     int64
-		fraction float64
+		opts run.Options
+		draw planFlags
 	)
 	cmd := &cobra.Command{
 		Use:   "run FILE --out DIR",
 		Short: "Run a scenario, and write turns.jsonl, report.json and report.html",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			p, err := planFor(cmd, args[0], seed, fraction)
+			p, err := draw.plan(cmd, args[0])
 			if err != nil {
 				return err
 			}
 			return runPlan(cmd, p, opts)
 		},
 	}
+	draw.addTo(cmd)
 	flags := cmd.Flags()
 	flags.StringVar(&opts.Out, "out", "", "the `folder` for the results, the logs and the nodes' disks")
-	flags.Int64Var(&seed, "seed", 0, "replaces the scenario's seed")
 	flags.StringVar(&opts.System, "system", "kestrel", "what to run: kestrel, seed-only or libtorrent")
 	flags.StringVar(&opts.Links, "links", "emulated", "how nodes are connected: emulated or kernel")
-	flags.Float64Var(&fraction, "fraction", 1, "keep this share of each group of donors and chatters")
 	flags.IntVar(&opts.ChunkKiB, "chunk-kib", 256, "the size of a chunk, at real size")
 	flags.BoolVar(&opts.Keep, "keep", false, "leave the nodes' disks in DIR/nodes")
 	flags.BoolVar(&opts.Debug, "debug", false, "have the nodes log in detail")

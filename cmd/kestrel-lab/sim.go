@@ -10,15 +10,13 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/lab/fluid"
 	"github.com/kestrel-commons/kestrel/internal/lab/plan"
 	"github.com/kestrel-commons/kestrel/internal/lab/report"
-	"github.com/kestrel-commons/kestrel/internal/lab/scenario"
 	"github.com/kestrel-commons/kestrel/internal/lab/sim"
 	"github.com/kestrel-commons/kestrel/internal/lab/workload"
 )
 
 func newSim() *cobra.Command {
 	var (
-		seed     int64
-		fraction float64
+		draw     planFlags
 		chunkKiB uint16
 	)
 	cmd := &cobra.Command{
@@ -26,7 +24,7 @@ func newSim() *cobra.Command {
 		Short: "Sketch a scenario in virtual time, on one core: the real policy, but no sockets, disks or faults",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			p, err := planFor(cmd, args[0], seed, fraction)
+			p, err := draw.plan(cmd, args[0])
 			if err != nil {
 				return err
 			}
@@ -44,26 +42,9 @@ func newSim() *cobra.Command {
 			return nil
 		},
 	}
-	flags := cmd.Flags()
-	flags.Int64Var(&seed, "seed", 0, "replaces the scenario's seed")
-	flags.Float64Var(&fraction, "fraction", 1, "keep this share of each group of donors and chatters")
-	flags.Uint16Var(&chunkKiB, "chunk-kib", 256, "the size of a chunk, at least 128")
+	draw.addTo(cmd)
+	cmd.Flags().Uint16Var(&chunkKiB, "chunk-kib", 256, "the size of a chunk, at least 128")
 	return cmd
-}
-
-// planFor draws a plan for a scenario file, as the --seed and --fraction flags say.
-func planFor(cmd *cobra.Command, path string, seed int64, fraction float64) (*plan.Plan, error) {
-	s, err := scenario.Load(path)
-	if err != nil {
-		return nil, err
-	}
-	if err := s.Reduce(fraction); err != nil {
-		return nil, err
-	}
-	if !cmd.Flags().Changed("seed") {
-		seed = s.Seed
-	}
-	return plan.New(s, seed), nil
 }
 
 func printSketch(w io.Writer, p *plan.Plan, needs [][]plan.Need, r sim.Result) {

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/kestrel-commons/kestrel/internal/engine/synth"
 	"github.com/kestrel-commons/kestrel/internal/lab/plan"
 	"github.com/kestrel-commons/kestrel/internal/lab/report"
 	"github.com/kestrel-commons/kestrel/internal/lab/scenario"
@@ -109,22 +108,15 @@ func ideal(t *testing.T, name string, seed int64) (gb float64, floor, excess rep
 		t.Fatal(err)
 	}
 	s.Scale = 100_000 // routing does not depend on how large the weights are
-	p, dir := plan.New(s, seed), t.TempDir()
-	var paths []string
-	for i, m := range s.Models {
-		paths = append(paths, filepath.Join(dir, m.Name))
-		if err := synth.Generate(paths[i], workload.Spec(p, i)); err != nil {
-			t.Fatal(err)
-		}
-	}
-	ref, err := workload.Refer(t.Context(), p, paths)
+	p := plan.New(s, seed)
+	needs, err := workload.Needs(t.Context(), p, t.TempDir())
 	if err != nil {
 		t.Fatal(err)
 	}
 	var floors, excesses []report.Seconds
-	for id, stalls := range Stalls(p, ref.Needs) {
+	for id, stalls := range Stalls(p, needs) {
 		for i, stallS := range stalls {
-			n, need := p.Nodes[id], ref.Needs[id][i]
+			n, need := p.Nodes[id], needs[id][i]
 			floorS := need.FloorS(s.Model(n.Chat.Model), n.Link)
 			floors, excesses = append(floors, report.Seconds(floorS)), append(excesses, report.Seconds(stallS-floorS))
 			gb += need.MB(s.Model(n.Chat.Model)) / 1000

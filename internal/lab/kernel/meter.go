@@ -16,14 +16,13 @@ const bulkBytes = 1000
 // meter counts a site's payload.
 type meter struct {
 	bulkSent, bulkToChatters, bulkReceived atomic.Int64
-	smallSent, smallReceived               atomic.Int64
+	smallSent                              atomic.Int64
 }
 
 func count(from, to *site, payloadBytes int) {
 	n := int64(payloadBytes)
 	if n < bulkBytes {
 		from.meter.smallSent.Add(n)
-		to.meter.smallReceived.Add(n)
 		return
 	}
 	from.meter.bulkSent.Add(n)
@@ -36,12 +35,12 @@ func count(from, to *site, payloadBytes int) {
 func (m *meter) counts() link.Counts {
 	return link.Counts{
 		WeightsSent: m.bulkSent.Load(), WeightsSentToChatters: m.bulkToChatters.Load(), WeightsReceived: m.bulkReceived.Load(),
-		ControlSent: m.smallSent.Load(), ControlReceived: m.smallReceived.Load(),
+		ControlSent: m.smallSent.Load(),
 	}
 }
 
 func (m *meter) reset() {
-	for _, n := range []*atomic.Int64{&m.bulkSent, &m.bulkToChatters, &m.bulkReceived, &m.smallSent, &m.smallReceived} {
+	for _, n := range []*atomic.Int64{&m.bulkSent, &m.bulkToChatters, &m.bulkReceived, &m.smallSent} {
 		n.Store(0)
 	}
 }

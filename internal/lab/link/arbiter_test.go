@@ -262,16 +262,13 @@ func TestLedger(t *testing.T) {
 
 	want := []Counts{
 		{WeightsSent: 800, WeightsSentToChatters: 400, DistinctSent: 700, ControlSent: 30},
-		{WeightsReceived: 400, Relayed: 400, ControlSent: 20, ControlReceived: 30},
-		{WeightsReceived: 400, ControlReceived: 20},
+		{WeightsReceived: 400, Relayed: 400, ControlSent: 20},
+		{WeightsReceived: 400},
 	}
 	for id, got := range b.ledger.counts {
 		if got != want[id] {
 			t.Errorf("node %d: %+v, want %+v", id, got, want[id])
 		}
-	}
-	if got := b.ledger.traffic[3]; got != (Traffic{scenario.Seed, scenario.Chatter, 400, 20}) {
-		t.Errorf("traffic %+v", got)
 	}
 }
 

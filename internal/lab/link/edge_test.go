@@ -240,11 +240,11 @@ func TestCutHoldsBytesUntilItHeals(t *testing.T) {
 	caller, callee := s.connect(1, 2)
 	heal := s.Cut([]int{1})
 	go wire.Write(caller, &wire.Follow{})
-	if err := readWithin(callee, quiet); !os.IsTimeout(err) || s.Reachable(1, 2) {
+	if err := readWithin(callee, quiet); !os.IsTimeout(err) {
 		t.Errorf("Read across a cut: %v", err)
 	}
 	heal()
-	if err := readWithin(callee, patience); err != nil || !s.Reachable(1, 2) {
+	if err := readWithin(callee, patience); err != nil {
 		t.Errorf("Read after it healed: %v", err)
 	}
 }

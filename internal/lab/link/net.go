@@ -186,11 +186,6 @@ func (n *Net) Cut(ids []int) (heal func()) {
 	return sync.OnceFunc(flip)
 }
 
-// Reachable reports whether no cut lies between nodes a and b.
-func (n *Net) Reachable(a, b int) bool {
-	return n.arbiter.nodes[a].side.Load() == n.arbiter.nodes[b].side.Load()
-}
-
 // Counts returns what the link of node id has carried.
 func (n *Net) Counts(id int) Counts {
 	n.mu.Lock()
@@ -213,14 +208,6 @@ func (n *Net) DistinctSent(id int) map[manifest.Ref]int64 {
 // Reported returns the slices that donor id has, since its last start, told a
 // tracker that it holds and not that it dropped. The map must not be changed.
 func (n *Net) Reported(id int) (map[manifest.Ref]bool, error) { return n.reports[id].read() }
-
-// Traffic returns the totals so far for each pair of roles, always in the same
-// order. The differences between two calls are the traffic in between.
-func (n *Net) Traffic() []Traffic {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	return slices.Clone(n.arbiter.ledger.traffic)
-}
 
 // Lag returns the 99th percentile of how late the nodes acted on the links'
 // timers: from when a frame was due until its node was awake and knew of it.

@@ -124,7 +124,7 @@ func TestTheSlowestAddUpWhateverNodesClaim(t *testing.T) {
 	rec.Turns[199].LostS = map[string]float64{"seed": 300, "dial": 100} // of an excess of 200
 	rec.Turns[198].LostS = map[string]float64{"seed": 99}               // of 199
 	s := New(rec).Slowest
-	if s.MeanExcessS != 199.5 || s.ByCause["seed"] != 124.5 || s.ByCause["dial"] != 25 || s.ByCause[Unexplained] != 50 {
+	if s.MeanExcessS != 199.5 || s.ByCause["seed"] != 124.5 || s.ByCause["dial"] != 25 || s.ByCause[unexplained] != 50 {
 		t.Errorf("got %+v", s)
 	}
 }

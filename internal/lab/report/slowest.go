@@ -6,8 +6,8 @@ import (
 	"slices"
 )
 
-// Unexplained is the cause of whatever excess a node did not account for.
-const Unexplained = "unexplained"
+// unexplained is the cause of whatever excess a node did not account for.
+const unexplained = "unexplained"
 
 // Slowest splits the excess of the slowest 1% of the turns that finished.
 type Slowest struct {
@@ -34,7 +34,7 @@ func slowestOf(turns []Turn) Slowest {
 		for cause, seconds := range t.LostS {
 			s.ByCause[cause] += Seconds(weight * explainedS * ratio(seconds, lostS))
 		}
-		s.ByCause[Unexplained] += Seconds(weight * (excessS - explainedS))
+		s.ByCause[unexplained] += Seconds(weight * (excessS - explainedS))
 		s.MeanExcessS += Seconds(weight * excessS)
 	}
 	return s

@@ -141,17 +141,21 @@ func (p *peer) published(ctx context.Context, model string) (*manifest.Manifest,
 func (p *peer) keep(ctx context.Context, model string) {
 	m, err := p.published(ctx, model)
 	if err == nil {
-		var allBytes int64
-		for _, m := range p.spec.Models {
-			allBytes += m.Bytes
-		}
-		share := min(1, float64(p.spec.DiskBytes)/float64(allBytes))
-		slices := rand.New(rand.NewPCG(uint64(p.spec.ID), 0)).Perm(m.Len()) // the same after a restart
-		err = p.send(order{Do: "add", Model: model, Torrent: p.sharedPath(model, ".torrent"), Keep: slices[:int(share*float64(len(slices)))]})
+		err = p.send(order{Do: "add", Model: model, Torrent: p.sharedPath(model, ".torrent"), Keep: p.shareOf(m)})
 	}
 	if err != nil && ctx.Err() == nil {
 		p.log.Error("cannot keep a model", "model", model, "error", err)
 	}
+}
+
+// shareOf draws the slices of m that a donor keeps. They are the same after a restart.
+func (p *peer) shareOf(m *manifest.Manifest) []int {
+	var allBytes int64
+	for _, model := range p.spec.Models {
+		allBytes += model.Bytes
+	}
+	share := min(1, float64(p.spec.DiskBytes)/float64(allBytes))
+	return rand.New(rand.NewPCG(uint64(p.spec.ID), 0)).Perm(m.Len())[:int(share*float64(m.Len()))]
 }
 
 // Join has a seed make its torrents, so that publishing later takes no time.

@@ -1,7 +1,6 @@
 package workload
 
 import (
-	"path/filepath"
 	"reflect"
 	"strings"
 	"testing"
@@ -27,11 +26,7 @@ func TestATraceIsReadOnFromTurnToTurnAndWraps(t *testing.T) {
 	p := onePlan(scenario.Routing{Conversations: []scenario.Conversation{other, mine}}, &plan.Chat{
 		Topic: 1, Turns: []plan.Turn{{PromptTokens: 2, ReplyTokens: 1}, {PromptTokens: 1, ReplyTokens: 4}},
 	})
-	path := filepath.Join(t.TempDir(), "m.gguf")
-	if err := synth.Generate(path, Spec(p, 0)); err != nil {
-		t.Fatal(err)
-	}
-	ref, err := Refer(t.Context(), p, []string{path})
+	needs, err := Needs(t.Context(), p, t.TempDir())
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -42,8 +37,8 @@ func TestATraceIsReadOnFromTurnToTurnAndWraps(t *testing.T) {
 		{miss(0, plan.DenseLayer, 0, 1), miss(0, 0, 0, 2), miss(0, 1, 1), miss(1, 1, 3)},
 		{miss(0, 0, 4), miss(1, 1, 5)},
 	}
-	if !reflect.DeepEqual(ref.Needs[0], want) {
-		t.Errorf("got %v\nwant %v", ref.Needs[0], want)
+	if !reflect.DeepEqual(needs[0], want) {
+		t.Errorf("got %v\nwant %v", needs[0], want)
 	}
 }
 

@@ -1,0 +1,33 @@
+package main
+
+import (
+	"github.com/spf13/cobra"
+
+	"github.com/kestrel-commons/kestrel/internal/lab/plan"
+	"github.com/kestrel-commons/kestrel/internal/lab/scenario"
+)
+
+// planFlags say how a verb draws a plan from a scenario.
+type planFlags struct {
+	seed     int64
+	fraction float64
+}
+
+func (f *planFlags) addTo(cmd *cobra.Command) {
+	cmd.Flags().Int64Var(&f.seed, "seed", 0, "replaces the scenario's seed")
+	cmd.Flags().Float64Var(&f.fraction, "fraction", 1, "keep this share of each group of donors and chatters")
+}
+
+func (f *planFlags) plan(cmd *cobra.Command, path string) (*plan.Plan, error) {
+	s, err := scenario.Load(path)
+	if err != nil {
+		return nil, err
+	}
+	if err := s.Reduce(f.fraction); err != nil {
+		return nil, err
+	}
+	if cmd.Flags().Changed("seed") {
+		return plan.New(s, f.seed), nil
+	}
+	return plan.New(s, s.Seed), nil
+}
