@@ -36,7 +36,50 @@ The other scenarios were compared once, in the same way (`launch-night` over fou
 | tight-repair, donor-exodus | 412, 411 | 20.4, 18.7 | 541.9, 542.5 | 1.0, 0.9 | 5.2, 5.2 |
 | launch-night | 17,079, 17,086 | 15.7, 15.8 | 529.9, 528.9 | 1.3, 1.3 | 7.0, 5.6 |
 
-Bytes and the p99 floor agree within 1%. The figures in bold do not agree, but neither does the yardstick with itself: from seed to seed it gives 17 to 65, 10 to 19, and 1.5 to 208 for them.
+Bytes and the p99 floor agree within 1%. The figures in bold do not. The yardstick's own p99 ideal excess for `walled-in` goes from 1.5 to 208 with the seed, so that one says little.
+
+## Two median floors that disagreed
+
+We first put both down to noise, and were half right. A chatter has two turns, and the second needs little. So the median of all floors falls in the gap between first and second
+turns: in a typical draw it is the largest floor of any second turn, which is an extreme and not a middle. These are medians over seeds 1 to 1000, the yardstick's and then the lab's:
+
+    go test -run - -bench Floors -benchtime 1000x ./internal/lab/fluid -scenario "$PWD/scenarios/walled-in.yaml"
+
+| floor p50, s | all turns | first turns | second turns | all turns: the range of 50 medians of 20 seeds |
+|---|---|---|---|---|
+| real-routing | 25.9, 26.4 | 131.7, 131.7 | 0, 0 | 20.6 to 30.2, 21.1 to 32.5 |
+| walled-in | **13.6, 15.3** | 40.3, 40.2 | 1.70, 1.70 | 11.9 to 15.3, 13.6 to 16.2 |
+
+The mean floors agree within 0.3%. **`real-routing`'s 18% was noise**: on 20 seeds the yardstick differs from itself by over 10% two times in five.
+
+**`walled-in`'s 13% is real**, and is one slice: eight against nine, on a 100 Mbit/s link. To see whose it is, we put other routers into a copy of the yardstick:
+
+| router | seeds | slices in a second turn: mean, variance | floor p50: mean, median over seeds |
+|---|---|---|---|
+| the yardstick's, which rounds a layer's expected number of cold picks up or down | 1000 | 3.30, 3.89 | 13.8, 13.6 |
+| the same, with a Poisson number | 1000 | 3.29, 4.29 | 14.5, 13.6 |
+| the law, token by token, so that duplicates are drawn again | 100 | 3.42, 4.56 | 15.0, 15.3 |
+| **the lab** | 1000 | 3.40, 4.48 | 15.0, 15.3 |
+| the law, but with a hot duplicate drawn again from the top | 100 | 3.81, 5.18 | 16.1, 15.3 |
+
+The yardstick's two short cuts thin the tail, and this figure is the tail. The lab follows the law, so we changed nothing, and this one figure stays outside the 10% that we aimed at.
+
+## What kernel links hide
+
+They run the real program and carry encrypted packets, and at first showed no lone miss and no relay share.
+
+A lone miss could have been guessed from the gaps between tokens, but a gap adds up all the layers of a pass. The program could have timed itself, but then a figure with a bar would rest on its word.
+Instead `--system packages` runs the product's packages on kernel links, under the same stopwatch as on emulated ones.
+
+The relay share is [estimated](../docs/links.md#kernel-links) from links and disks. We ran ten nodes at scale 1, with the seed and four of seven chatters behind symmetric NAT, once each way:
+
+| | lone miss p50, p99 | relay share | overfetch |
+|---|---|---|---|
+| emulated | 0.57, 1.34 | 0.18 | 1.83 |
+| kernel, the program | | 0.49 | 1.94 |
+| kernel, `packages` | 0.47, 1.35 | 0.43 | 1.80 |
+
+So it is only a ceiling: a disk shows what was fetched without need, and not how much of that was then sent on.
 
 ## Shares are dealt, not tossed
 
@@ -58,7 +101,7 @@ A repair is over when all the slices owed have three copies at the same moment. 
 
 ## The split by cause
 
-Only a node knows why it waited, so this is the one figure that comes from the code under test. It is only a split: the total is the lab's own, and what a node does not account for is shown as unexplained.
+Only a node knows why it waited, so on emulated links this is the one figure that comes from the code under test. It is only a split: the total is the lab's own, and what a node does not account for is shown as unexplained.
 
 On `real-routing` a quarter of the slowest turns' excess was unexplained. The lab credited a node with every wanted byte that came while it waited, but a prefetched slice that the turn
 never uses is no part of its floor. That time now has a name, surplus. In the first 270 s of `real-routing` at `--fraction 0.6`, surplus was up to 11.7 s of a turn, and no turn had more than 0.2 s left unexplained.

@@ -25,6 +25,8 @@ func benchFor(system, links string) (bench, error) {
 	case [2]string{"kestrel", "kernel"}:
 		_, err := member.FindBinary()
 		return bench{connectByKernel, member.Binary}, err
+	case [2]string{"packages", "kernel"}:
+		return bench{connectByKernel, member.Kestrel(false)}, nil
 	case [2]string{"seed-only", "kernel"}:
 		return bench{connectByKernel, member.Kestrel(true)}, nil
 	case [2]string{"libtorrent", "kernel"}:

@@ -39,6 +39,17 @@ func TestKernelLinks(t *testing.T) {
 	}
 }
 
+func TestKernelLinksShowLoneMissesAndCircuits(t *testing.T) {
+	netnstest.Require(t)
+	r, _ := newLab(t, asItIs, "testdata/kernel-walled.yaml", "--links", "kernel", "--system", "packages").finish()
+	if r.Turns != 1 || r.Wrong != 0 || r.Failed != 0 {
+		t.Errorf("%d turns: %d wrong, %d failed", r.Turns, r.Wrong, r.Failed)
+	}
+	if r.LoneMissS.Max == 0 || r.RelayShare < 0.9 {
+		t.Errorf("lone misses %+v, relay share %v", r.LoneMissS, r.RelayShare)
+	}
+}
+
 // skipUnlessCI skips a test that this machine cannot run. CI must be able to.
 func skipUnlessCI(t *testing.T, err error) {
 	t.Helper()

@@ -35,7 +35,7 @@ func newRun() *cobra.Command {
 	draw.addTo(cmd)
 	flags := cmd.Flags()
 	flags.StringVar(&opts.Out, "out", "", "the `folder` for the results, the logs and the nodes' disks")
-	flags.StringVar(&opts.System, "system", "kestrel", "what to run: kestrel, seed-only or libtorrent")
+	flags.StringVar(&opts.System, "system", "kestrel", "what to run: kestrel, seed-only, or on kernel links packages or libtorrent")
 	flags.StringVar(&opts.Links, "links", "emulated", "how nodes are connected: emulated or kernel")
 	flags.IntVar(&opts.ChunkKiB, "chunk-kib", 256, "the size of a chunk, at real size")
 	flags.BoolVar(&opts.Keep, "keep", false, "leave the nodes' disks in DIR/nodes")

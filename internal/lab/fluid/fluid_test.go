@@ -3,6 +3,7 @@ package fluid
 import (
 	"fmt"
 	"math"
+	"os"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -101,25 +102,32 @@ func TestAgreesWithTheYardstick(t *testing.T) {
 	}
 }
 
-// ideal plays a standard scenario's turns on the real engine, and then in the fluid.
-func ideal(t *testing.T, name string, seed int64) (gb float64, floor, excess report.Spread) {
-	s, err := scenario.Load(filepath.Join("../../../scenarios", name+".yaml"))
+// play draws a scenario, and plays its turns on the real engine.
+func play(t testing.TB, path string, seed int64) (*plan.Plan, [][]plan.Need) {
+	s, err := scenario.Load(path)
 	if err != nil {
 		t.Fatal(err)
 	}
 	s.Scale = 100_000 // routing does not depend on how large the weights are
-	p := plan.New(s, seed)
-	needs, err := workload.Needs(t.Context(), p, t.TempDir())
+	p, dir := plan.New(s, seed), t.TempDir()
+	defer os.RemoveAll(dir) // a benchmark makes thousands
+	needs, err := workload.Needs(t.Context(), p, dir)
 	if err != nil {
 		t.Fatal(err)
 	}
+	return p, needs
+}
+
+// ideal sums up a standard scenario's turns in the fluid.
+func ideal(t *testing.T, name string, seed int64) (gb float64, floor, excess report.Spread) {
+	p, needs := play(t, filepath.Join("../../../scenarios", name+".yaml"), seed)
 	var floors, excesses []report.Seconds
 	for id, stalls := range Stalls(p, needs) {
 		for i, stallS := range stalls {
 			n, need := p.Nodes[id], needs[id][i]
-			floorS := need.FloorS(s.Model(n.Chat.Model), n.Link)
+			floorS := need.FloorS(p.Scenario.Model(n.Chat.Model), n.Link)
 			floors, excesses = append(floors, report.Seconds(floorS)), append(excesses, report.Seconds(stallS-floorS))
-			gb += need.MB(s.Model(n.Chat.Model)) / 1000
+			gb += need.MB(p.Scenario.Model(n.Chat.Model)) / 1000
 		}
 	}
 	return gb, report.SpreadOf(floors), report.SpreadOf(excesses)

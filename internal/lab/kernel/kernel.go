@@ -5,12 +5,12 @@ package kernel
 import (
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"net/netip"
 	"os"
 	"os/exec"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -135,23 +135,19 @@ func (*Net) SetPaused(int, bool) {}
 
 // Cut lets the nodes reach only each other until heal is called. Cuts may overlap.
 func (n *Net) Cut(ids []int) (heal func()) {
-	ids, label := slices.Clone(ids), rand.Uint64()
-	flip := func() {
-		n.mu.Lock()
-		defer n.mu.Unlock()
-		for _, id := range ids {
-			side := &n.sites[id].side
-			side.Store(side.Load() ^ label)
-		}
-	}
-	flip()
-	return sync.OnceFunc(flip)
+	return link.Cut(&n.mu, ids, func(id int) *atomic.Uint64 { return &n.sites[id].side })
 }
 
 // Counts estimates what the link of node id has carried. The packets are
 // encrypted, so the payload of large ones stands for weights, also when it is
-// sent again or relayed. Distinct and relayed bytes are unknown, and zero.
-func (n *Net) Counts(id int) link.Counts { return n.sites[id].meter.counts() }
+// sent again. Distinct bytes are unknown, and zero.
+func (n *Net) Counts(id int) link.Counts {
+	c := n.sites[id].meter.counts()
+	if n.sites[id].Role == scenario.Tracker { // it has no weights of its own
+		c.WeightsSent, c.Relayed = 0, c.WeightsSent
+	}
+	return c
+}
 
 // DistinctSent returns nothing, since packets do not show what they carry.
 func (*Net) DistinctSent(int) map[manifest.Ref]int64 { return nil }

@@ -173,12 +173,19 @@ func (n *Net) Slow(id int, factor float64) {
 
 // Cut lets the nodes reach only each other until heal is called. Cuts may overlap.
 func (n *Net) Cut(ids []int) (heal func()) {
+	return Cut(&n.mu, ids, func(id int) *atomic.Uint64 { return &n.arbiter.nodes[id].side })
+}
+
+// Cut moves nodes to a side of their own until heal is called, holding mu for each
+// move. Nodes reach each other if their sides are equal. A side is the XOR of a
+// random label for each cut that the node is in, so cuts heal in any order.
+func Cut(mu sync.Locker, ids []int, sideOf func(id int) *atomic.Uint64) (heal func()) {
 	ids, label := slices.Clone(ids), rand.Uint64()
 	flip := func() {
-		n.mu.Lock()
-		defer n.mu.Unlock()
+		mu.Lock()
+		defer mu.Unlock()
 		for _, id := range ids {
-			side := &n.arbiter.nodes[id].side
+			side := sideOf(id)
 			side.Store(side.Load() ^ label)
 		}
 	}

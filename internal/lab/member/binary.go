@@ -149,6 +149,23 @@ func parseWaits(metrics string) map[string]Wait {
 	return waits
 }
 
+func (b *binary) errandBytes() (int64, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), 5*errandsEvery)
+	defer cancel()
+	metrics, err := b.call(ctx, http.MethodGet, "/metrics", nil)
+	if err != nil {
+		return 0, err
+	}
+	const name = `kestrel_relayed_bytes_total{role="donor"}`
+	for line := range strings.Lines(string(metrics)) {
+		var total float64
+		if _, err := fmt.Sscanf(line, name+" %g", &total); err == nil {
+			return int64(total), nil
+		}
+	}
+	return 0, errors.New("the program's metrics lack " + name)
+}
+
 // complete returns the text of the reply to a turn.
 func (b *binary) complete(ctx context.Context, turn workload.Turn) (string, error) {
 	if turn.Trace != nil {

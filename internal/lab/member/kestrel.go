@@ -112,6 +112,8 @@ func (k *kestrel) Join(ctx context.Context) error {
 
 func (k *kestrel) Hurry(on bool) { k.Tracker().SetUnpaced(on) }
 
+func (k *kestrel) errandBytes() (int64, error) { return k.RelayedBytes(), nil }
+
 func (k *kestrel) Chat(ctx context.Context, turn workload.Turn) (outcome Outcome, err error) {
 	outcome.Waits = map[string]Wait{}
 	if k.engine == nil {

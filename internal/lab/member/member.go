@@ -18,6 +18,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/kestrel-commons/kestrel/internal/lab/scenario"
 	"github.com/kestrel-commons/kestrel/internal/lab/workload"
 )
 
@@ -109,6 +110,9 @@ func (m *member) run(ctx context.Context, orders <-chan Order) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	wg.Go(func() { m.chat(ctx) })
+	if v, ok := m.peer.(volunteer); ok && m.spec.Links == "kernel" && m.spec.Role == scenario.Donor {
+		wg.Go(func() { m.tellErrands(ctx, v) })
+	}
 	wg.Go(func() {
 		if m.peer.Join(ctx) == nil {
 			m.note(Note{Kind: Ready})

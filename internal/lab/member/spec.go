@@ -61,9 +61,10 @@ type Kind string
 
 // The kinds of Note.
 const (
-	Ready Kind = "ready" // the node has joined the swarm
-	Began Kind = "began" // a turn has, other than the process's first
-	Ended Kind = "ended" // a turn has, with an Outcome or an Error
+	Ready  Kind = "ready"  // the node has joined the swarm
+	Began  Kind = "began"  // a turn has, other than the process's first
+	Ended  Kind = "ended"  // a turn has, with an Outcome or an Error
+	Errand Kind = "errand" // a donor has fetched so many more Bytes for others
 )
 
 // Note is one line of a node's output.
@@ -72,6 +73,7 @@ type Note struct {
 	At    Instant
 	Turn  int
 	Error string
+	Bytes int64 `json:",omitempty"`
 	Outcome
 }
 

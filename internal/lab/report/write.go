@@ -101,7 +101,10 @@ func (r *Report) remarks() []string {
 		lines = append(lines, fmt.Sprintf("a %s cost %v s of CPU, %.1f MB and %.1f threads", role, c.CPUS, c.PeakMB, c.Threads))
 	}
 	if r.Links == "kernel" {
-		lines = append(lines, "kernel links hide some figures, which show as 0: see docs/links.md")
+		lines = append(lines, "on kernel links the figures of bytes are estimates, and the relay share a high one: see docs/links.md")
+		if r.System == "kestrel" {
+			lines = append(lines, "slice waits and lone misses are hidden inside the program, and show as 0; --system packages measures them")
+		}
 	}
 	if len(r.Crashes) > 0 {
 		lines = append(lines, fmt.Sprintf("%d NODES CRASHED, first %s", len(r.Crashes), r.Crashes[0]))

@@ -36,6 +36,8 @@ type host struct {
 	turns   []turn
 	outages []outage
 	cost    report.Cost
+
+	errandBytes int64 // by its own word, if the links are sealed
 }
 
 // turn is what is known of one of a chatter's turns.
@@ -173,6 +175,10 @@ func (s *swarm) noted(h *host, n member.Note) {
 	switch n.Kind {
 	case member.Ready:
 		h.process.ready = true
+	case member.Errand:
+		if !s.zeroTime.IsZero() {
+			h.errandBytes += n.Bytes
+		}
 	case member.Began:
 		h.turns[n.Turn] = turn{begun: true, beganS: s.clock.seconds(n.At)}
 	case member.Ended:

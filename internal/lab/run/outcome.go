@@ -13,7 +13,6 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/lab/scenario"
 	"github.com/kestrel-commons/kestrel/internal/lab/workload"
 	"github.com/kestrel-commons/kestrel/internal/manifest"
-	"github.com/kestrel-commons/kestrel/internal/store"
 )
 
 // conclude fills in the record as the run ends, before the nodes are told so.
@@ -54,7 +53,7 @@ func (s *swarm) conclude(ref *workload.Reference) {
 }
 
 // inspect adds to the record what can be known only once the nodes have stopped.
-func (s *swarm) inspect() error {
+func (s *swarm) inspect(ref *workload.Reference) error {
 	var g errgroup.Group
 	g.SetLimit(diskWorkers)
 	for i := range s.record.Nodes {
@@ -71,36 +70,7 @@ func (s *swarm) inspect() error {
 	if err := g.Wait(); err != nil || !s.sealed() {
 		return err
 	}
-	held, err := s.held()
-	for slice := range held {
-		if !s.heldAtStart[slice] {
-			s.record.SeedDistinctBytes += int64(slice.Bytes)
-		}
-	}
-	return err
-}
-
-// sealed reports whether the links cannot see which slices they carry. The
-// distinct weights that seeds sent are then read off the volunteers' disks:
-// a slice that none held at time 0 can only have come from a seed. That misses
-// those that were dropped since, and so can only overstate the repeats.
-func (s *swarm) sealed() bool { return s.Links == "kernel" }
-
-// held returns the slices that any node has stored.
-func (s *swarm) held() (map[manifest.Slice]bool, error) {
-	held := map[manifest.Slice]bool{}
-	for _, h := range s.nodes {
-		files, err := store.Survey(h.storeDir())
-		if err != nil {
-			return nil, err
-		}
-		for _, f := range files {
-			if f.Final {
-				held[f.Slice] = true
-			}
-		}
-	}
-	return held, nil
+	return s.readOffDisks(ref)
 }
 
 // turnOf is the record of a chatter's i'th turn, but for what it is compared with.

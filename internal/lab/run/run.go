@@ -79,7 +79,7 @@ func Run(ctx context.Context, p *plan.Plan, opts Options) (rec *report.Record, e
 	if err := s.observe(ctx, ref); err != nil {
 		return nil, err
 	}
-	if err := s.inspect(); err != nil {
+	if err := s.inspect(ref); err != nil {
 		return nil, err
 	}
 	s.record.SetupS = s.zeroTime.Sub(began).Seconds()

@@ -41,7 +41,7 @@ func (s *swarm) settle(ctx context.Context) error {
 	s.fabric.StartClock()
 	if s.sealed() {
 		var err error
-		if s.heldAtStart, err = s.held(); err != nil {
+		if s.heldAtStart, err = held(s.nodes...); err != nil {
 			return err
 		}
 	}

@@ -1,0 +1,33 @@
+package member
+
+import (
+	"context"
+	"time"
+)
+
+// errandsEvery is how often a donor is asked. One that is killed takes at most
+// that much of its count with it.
+const errandsEvery = time.Second
+
+// A volunteer is a Peer that counts the weights it has fetched on others' errands.
+// Kernel links cannot overhear a donor's orders, and on its disk an errand looks
+// like any other slice, so there the lab has to take its word.
+type volunteer interface {
+	errandBytes() (int64, error)
+}
+
+// tellErrands passes on what the count gains, and for the last time when ctx ends.
+func (m *member) tellErrands(ctx context.Context, v volunteer) {
+	for told := int64(0); ctx.Err() == nil; {
+		select {
+		case <-ctx.Done():
+		case <-time.After(errandsEvery):
+		}
+		if total, err := v.errandBytes(); err != nil {
+			m.log.Warn("cannot count errands", "error", err)
+		} else if total > told {
+			m.note(Note{Kind: Errand, Bytes: total - told})
+			told = total
+		}
+	}
+}
