@@ -85,6 +85,7 @@ linters:
           files: ["!$test", "**/internal/{directory,donor,exchange,pager,relay,tracker}/**"]
           deny:
             - {pkg: github.com/kestrel-commons/kestrel/internal/api, desc: the API is built on this layer}
+            - {pkg: github.com/kestrel-commons/kestrel/internal/endpoint, desc: the owner's endpoint is built on this layer}
             - {pkg: github.com/kestrel-commons/kestrel/internal/web, desc: the pages are built on this layer}
             - {pkg: github.com/kestrel-commons/kestrel/internal/node, desc: node wires this layer together}
         product:

@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/kestrel-commons/kestrel/internal/api"
+	"github.com/kestrel-commons/kestrel/internal/endpoint"
 	"github.com/kestrel-commons/kestrel/internal/monitor"
 	"github.com/kestrel-commons/kestrel/internal/node"
 	"github.com/kestrel-commons/kestrel/internal/settings"
@@ -42,18 +42,18 @@ func site(page http.Handler, nodes monitor.Nodes) *http.ServeMux {
 }
 
 // listenHTTP opens a process's endpoint for its owner.
-func (a *app) listenHTTP(usual string, handler http.Handler) (*api.Server, error) {
+func (a *app) listenHTTP(usual string, handler http.Handler) (*endpoint.Server, error) {
 	if a.httpAddr != "" {
-		server, err := api.Listen(a.httpAddr, a.apiKey, handler)
-		if errors.Is(err, api.ErrNeedsKey) {
+		server, err := endpoint.Listen(a.httpAddr, a.apiKey, handler)
+		if errors.Is(err, endpoint.ErrNeedsKey) {
 			err = fmt.Errorf("%w; give one with --api-key", err)
 		}
 		return server, err
 	}
-	if server, err := api.Listen(usual, a.apiKey, handler); err == nil {
+	if server, err := endpoint.Listen(usual, a.apiKey, handler); err == nil {
 		return server, nil
 	}
-	return api.Listen(anyPortHTTP, a.apiKey, handler)
+	return endpoint.Listen(anyPortHTTP, a.apiKey, handler)
 }
 
 // started is what a process that stays up prints once it is working.
@@ -65,7 +65,7 @@ type started struct {
 }
 
 // stayUp says that n has started, followed by advice, and returns when it is time to close it.
-func (a *app) stayUp(ctx context.Context, n *node.Node, server *api.Server, advice string) error {
+func (a *app) stayUp(ctx context.Context, n *node.Node, server *endpoint.Server, advice string) error {
 	s := started{Role: n.Self().Role.String(), ID: n.Self().ID, Port: n.Host().Port(), URL: server.URL()}
 	err := a.report(s, func(w io.Writer) {
 		fmt.Fprintf(w, "This %s takes peers on port %d. Its page is at %s.\n%s\n", s.Role, s.Port, s.URL, advice)

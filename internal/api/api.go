@@ -1,8 +1,5 @@
-// Package api serves the part of OpenAI's HTTP API that chat programs use, and
-// guards every endpoint that a node opens for its owner.
-//
-// New makes the handler of /v1/. Listen puts any handler behind the checks that
-// keep other sites and other machines out.
+// Package api serves the part of OpenAI's HTTP API that chat programs use.
+// It answers whoever asks: package endpoint decides who may.
 package api
 
 import (
@@ -35,8 +32,8 @@ func New(backend Backend) http.Handler {
 	mux.HandleFunc("GET /v1/models/{name...}", h.model)
 	mux.HandleFunc("POST /v1/chat/completions", h.chat)
 	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
-		refuse(http.StatusNotFound, "unknown_url",
-			"there is no %s %.100s; try GET /v1/models or POST /v1/chat/completions", r.Method, r.URL.Path).write(w)
+		Refuse(w, http.StatusNotFound, "unknown_url",
+			"there is no %s %.100s; try GET /v1/models or POST /v1/chat/completions", r.Method, r.URL.Path)
 	})
 	return mux
 }
@@ -84,6 +81,11 @@ type failure struct {
 	Message string `json:"message"`
 	Type    string `json:"type"`
 	Code    string `json:"code"`
+}
+
+// Refuse turns a request away, in the form that chat programs show to their users.
+func Refuse(w http.ResponseWriter, status int, code, format string, args ...any) {
+	refuse(status, code, format, args...).write(w)
 }
 
 // refuse blames the request.

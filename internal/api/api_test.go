@@ -45,12 +45,9 @@ func says(err error, pieces ...string) chatFunc {
 }
 
 func officialClient(t *testing.T, backend Backend) *openai.Client {
-	server, err := Listen("127.0.0.1:0", "secret", New(backend))
-	if err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(func() { server.Close() })
-	return new(openai.NewClient(option.WithBaseURL(server.URL()+"/v1"), option.WithAPIKey("secret")))
+	server := httptest.NewServer(New(backend))
+	t.Cleanup(server.Close)
+	return new(openai.NewClient(option.WithBaseURL(server.URL+"/v1"), option.WithAPIKey("secret")))
 }
 
 func hello(model string) openai.ChatCompletionNewParams {

@@ -12,7 +12,7 @@ import (
 
 	"github.com/chromedp/chromedp"
 
-	"github.com/kestrel-commons/kestrel/internal/api"
+	"github.com/kestrel-commons/kestrel/internal/endpoint"
 )
 
 // A tab is a page in headless Chromium.
@@ -22,7 +22,7 @@ type tab struct {
 }
 
 func serve(t *testing.T, key string, handler http.Handler) (url string) {
-	server, err := api.Listen("127.0.0.1:0", key, handler)
+	server, err := endpoint.Listen("127.0.0.1:0", key, handler)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -26,8 +26,8 @@ func newSite(page string, state, grid func(*http.Request) (any, error)) http.Han
 		http.ServeFileFS(w, r, assets, "assets/"+page)
 	})
 	mux.Handle("GET /assets/", http.FileServerFS(assets))
-	mux.Handle("GET /ui/state", endpoint(state))
-	mux.Handle("GET /ui/map", endpoint(grid))
+	mux.Handle("GET /ui/state", jsonHandler(state))
+	mux.Handle("GET /ui/map", jsonHandler(grid))
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Content-Security-Policy", "default-src 'self'; base-uri 'none'; frame-ancestors 'none'")
 		w.Header().Set("Cache-Control", "no-store")
@@ -35,10 +35,10 @@ func newSite(page string, state, grid func(*http.Request) (any, error)) http.Han
 	})
 }
 
-type endpoint func(*http.Request) (any, error)
+type jsonHandler func(*http.Request) (any, error)
 
-func (e endpoint) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	answer, err := e(r)
+func (h jsonHandler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	answer, err := h(r)
 	if err != nil {
 		http.Error(w, err.Error(), http.StatusServiceUnavailable)
 		return

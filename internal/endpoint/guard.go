@@ -1,4 +1,4 @@
-package api
+package endpoint
 
 import (
 	"crypto/subtle"
@@ -6,6 +6,8 @@ import (
 	"net/netip"
 	"net/url"
 	"strings"
+
+	"github.com/kestrel-commons/kestrel/internal/api"
 )
 
 // A guard keeps out what loopback does not: the owner's own browser, driven by
@@ -22,14 +24,14 @@ func (g guard) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case g.key == "" && !namesLoopback(r.Host):
 		// A site that points its own name at loopback is its own origin. Only
 		// this header gives it away, or else its not having the key.
-		refuse(http.StatusForbidden, "foreign_host",
-			"without a key this server answers only as localhost, not as %.100q", r.Host).write(w)
+		api.Refuse(w, http.StatusForbidden, "foreign_host",
+			"without a key this server answers only as localhost, not as %.100q", r.Host)
 	case fromAnotherSite(r):
-		refuse(http.StatusForbidden, "foreign_origin", "this server does not answer other sites' pages").write(w)
+		api.Refuse(w, http.StatusForbidden, "foreign_origin", "this server does not answer other sites' pages")
 	case g.key != "" && subtle.ConstantTimeCompare([]byte(keyOf(r)), []byte(g.key)) != 1:
 		w.Header().Set("WWW-Authenticate", `Basic realm="kestrel"`)
-		refuse(http.StatusUnauthorized, "invalid_api_key",
-			"give the key as a bearer token, or as the password of any user").write(w)
+		api.Refuse(w, http.StatusUnauthorized, "invalid_api_key",
+			"give the key as a bearer token, or as the password of any user")
 	default:
 		g.next.ServeHTTP(w, r)
 	}

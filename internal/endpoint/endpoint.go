@@ -1,4 +1,6 @@
-package api
+// Package endpoint opens the HTTP port on which a node answers its owner, behind
+// the checks that keep other sites and other machines out.
+package endpoint
 
 import (
 	"errors"
