@@ -2,7 +2,6 @@ package index
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"time"
 
@@ -125,39 +124,4 @@ func (d *draw) spareDialable() {
 
 func (p *Peer) source(whole bool) wire.Source {
 	return wire.Source{Peer: p.Peer, Whole: whole, UpBytesPerS: p.UpBytesPerS, Load: p.Load}
-}
-
-// uplinks keeps the geometric mean of the uplinks that peers have measured,
-// which a few wild claims hardly move.
-type uplinks struct {
-	logSum  float64
-	count   int
-	typical float64 // zero while there are none
-}
-
-func (u *uplinks) change(from, to int64) {
-	if from == to {
-		return
-	}
-	if from > 0 {
-		u.logSum, u.count = u.logSum-math.Log(float64(from)), u.count-1
-	}
-	if to > 0 {
-		u.logSum, u.count = u.logSum+math.Log(float64(to)), u.count+1
-	}
-	if u.count == 0 {
-		*u = uplinks{}
-		return
-	}
-	u.typical = math.Exp(u.logSum / float64(u.count))
-}
-
-// Uplink returns p's uplink as a multiple of the typical one. It is p's own
-// word, so it is believed only within limits.
-func (x *Index) Uplink(p *Peer) float64 {
-	const limit = 32
-	if p.UpBytesPerS == 0 {
-		return 1
-	}
-	return min(max(float64(p.UpBytesPerS)/x.uplinks.typical, 1.0/limit), limit)
 }

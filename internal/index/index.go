@@ -131,10 +131,6 @@ func (m *Model) slice(i uint32) *Slice {
 	return &m.Slices[i]
 }
 
-// SetSeeds names the operator's seeds. Once any are named, other peers that
-// call themselves seeds are ignored.
-func (x *Index) SetSeeds(ids []wire.PeerID) { x.operatorSeeds = ids }
-
 // Tick lets time pass. Call it every second or so.
 func (x *Index) Tick(now time.Time) {
 	x.ageTasks(now)

@@ -4,7 +4,6 @@ import (
 	"iter"
 	"maps"
 	"net/netip"
-	"slices"
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/wire"
@@ -54,6 +53,9 @@ func (p *Peer) Counted() bool { return p.counted }
 
 // Suspect reports whether p has failed an audit and not yet made up for it.
 func (p *Peer) Suspect() bool { return p.suspect }
+
+// serves reports whether p may be named as a source.
+func (p *Peer) serves() bool { return !p.gone && !p.suspect && !p.quiet }
 
 // Holds reports whether p has reported s.
 func (p *Peer) Holds(s *Slice) bool {
@@ -153,70 +155,6 @@ func (x *Index) SetQuiet(p *Peer) {
 	x.recount(p)
 }
 
-// Report applies what p has said. News of unknown slices is ignored.
-func (x *Index) Report(p *Peer, r *wire.Report, now time.Time) {
-	if p.gone {
-		return
-	}
-	x.uplinks.change(p.UpBytesPerS, r.UpBytesPerS)
-	p.Vitals, p.quiet = r.Vitals, false
-	x.recount(p)
-	for _, m := range x.models {
-		if i := slices.IndexFunc(r.News, func(n wire.News) bool { return n.Model == m.id }); i >= 0 {
-			x.hear(p, m, &r.News[i], now)
-		}
-	}
-}
-
-func (x *Index) hear(p *Peer, m *Model, news *wire.News, now time.Time) {
-	sh := p.shelf(m)
-	if sh == nil {
-		sh = &shelf{model: m}
-		p.shelves = append(p.shelves, sh)
-	}
-	for s := range m.each(news.Taken) {
-		if p.counted && !p.Holds(s) && p.Task(s) == nil && len(p.tasks) < wire.MaxOrders {
-			x.Begin(Task{Donor: p, Slice: s, Class: wire.ClassExtra, Foreign: true}, now)
-		}
-	}
-	for s := range m.each(news.Held) {
-		if sh.held.add(s.index, len(m.Slices)) {
-			sh.count++
-			s.addHolder(p)
-			x.finish(p, s, now)
-		}
-	}
-	for s := range m.each(news.Dropped) {
-		if sh.held.remove(s.index) {
-			sh.count--
-			s.removeHolder(p)
-			x.finish(p, s, now)
-		}
-	}
-	for s := range m.each(news.Failed) {
-		if t := p.Task(s); t != nil {
-			x.end(t)
-			p.failedAt = now
-		}
-	}
-	for s := range m.each(news.Used) {
-		sh.use(s)
-		m.usedAt = now
-	}
-}
-
-// each yields the slices of m that indexes name. No honest list names one more
-// than twice, so a longer one is cut short.
-func (m *Model) each(indexes []uint32) iter.Seq[*Slice] {
-	return func(yield func(*Slice) bool) {
-		for _, i := range indexes[:min(len(indexes), 2*len(m.Slices))] {
-			if s := m.slice(i); s != nil && !yield(s) {
-				return
-			}
-		}
-	}
-}
-
 func (x *Index) recount(p *Peer) {
 	x.setCounted(p, p.Role == wire.Donor && p.Standing == wire.Keeping && p.serves())
 }
@@ -236,28 +174,5 @@ func (x *Index) setCounted(p *Peer, counted bool) {
 	}
 	if x.networks[p.Network] += int(change); x.networks[p.Network] == 0 {
 		delete(x.networks, p.Network)
-	}
-}
-
-// Seeds yields the operator's live seeds.
-func (x *Index) Seeds() iter.Seq[*Peer] {
-	return func(yield func(*Peer) bool) {
-		for _, p := range x.seeds {
-			named := len(x.operatorSeeds) == 0 || slices.Contains(x.operatorSeeds, p.ID)
-			if named && !yield(p) {
-				return
-			}
-		}
-	}
-}
-
-// seedsOf yields those of them that have s.
-func (x *Index) seedsOf(s *Slice) iter.Seq[*Peer] {
-	return func(yield func(*Peer) bool) {
-		for p := range x.Seeds() {
-			if p.Holds(s) && !yield(p) {
-				return
-			}
-		}
 	}
 }

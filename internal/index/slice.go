@@ -88,16 +88,6 @@ func (s *Slice) Volunteers(most int) (n int) {
 	return n
 }
 
-// Seeded reports whether a live seed has s.
-func (x *Index) Seeded(s *Slice) bool {
-	for range x.seedsOf(s) {
-		return true
-	}
-	return false
-}
-
-func (p *Peer) serves() bool { return !p.gone && !p.suspect && !p.quiet }
-
 func (s *Slice) addHolder(p *Peer) {
 	if p.Role == wire.Chatter {
 		s.chatters = append(s.chatters, p)

@@ -1,7 +1,6 @@
 package index
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -52,17 +51,4 @@ func (s *Slice) addFetcher(p *Peer, now time.Time) {
 
 func (f fetcher) current(now time.Time) bool {
 	return f.peer.serves() && now.Sub(f.at) < fetcherLifetime
-}
-
-// spareUplink is the weight of a source. Load is seconds old and a chat's
-// requests go ahead of others, so even a full uplink keeps some weight.
-func (x *Index) spareUplink(p *Peer) float64 {
-	const leastSpare = 0.1
-	if p.UpBytesPerS == 0 {
-		// It deserves a try. But if it is named again and again, and has still
-		// sent nothing, then it cannot or will not.
-		const tries = 16
-		return 0.5 / (1 + math.Pow(float64(p.named)/tries, 2))
-	}
-	return x.Uplink(p) * max(1-p.Load, leastSpare)
 }

@@ -1,0 +1,73 @@
+package index
+
+import (
+	"iter"
+	"slices"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// Report applies what p has said. News of unknown slices is ignored.
+func (x *Index) Report(p *Peer, r *wire.Report, now time.Time) {
+	if p.gone {
+		return
+	}
+	x.uplinks.change(p.UpBytesPerS, r.UpBytesPerS)
+	p.Vitals, p.quiet = r.Vitals, false
+	x.recount(p)
+	for _, m := range x.models {
+		if i := slices.IndexFunc(r.News, func(n wire.News) bool { return n.Model == m.id }); i >= 0 {
+			x.hear(p, m, &r.News[i], now)
+		}
+	}
+}
+
+func (x *Index) hear(p *Peer, m *Model, news *wire.News, now time.Time) {
+	sh := p.shelf(m)
+	if sh == nil {
+		sh = &shelf{model: m}
+		p.shelves = append(p.shelves, sh)
+	}
+	for s := range m.each(news.Taken) {
+		if p.counted && !p.Holds(s) && p.Task(s) == nil && len(p.tasks) < wire.MaxOrders {
+			x.Begin(Task{Donor: p, Slice: s, Class: wire.ClassExtra, Foreign: true}, now)
+		}
+	}
+	for s := range m.each(news.Held) {
+		if sh.held.add(s.index, len(m.Slices)) {
+			sh.count++
+			s.addHolder(p)
+			x.finish(p, s, now)
+		}
+	}
+	for s := range m.each(news.Dropped) {
+		if sh.held.remove(s.index) {
+			sh.count--
+			s.removeHolder(p)
+			x.finish(p, s, now)
+		}
+	}
+	for s := range m.each(news.Failed) {
+		if t := p.Task(s); t != nil {
+			x.end(t)
+			p.failedAt = now
+		}
+	}
+	for s := range m.each(news.Used) {
+		sh.use(s)
+		m.usedAt = now
+	}
+}
+
+// each yields the slices of m that indexes name. No honest list names one more
+// than twice, so a longer one is cut short.
+func (m *Model) each(indexes []uint32) iter.Seq[*Slice] {
+	return func(yield func(*Slice) bool) {
+		for _, i := range indexes[:min(len(indexes), 2*len(m.Slices))] {
+			if s := m.slice(i); s != nil && !yield(s) {
+				return
+			}
+		}
+	}
+}

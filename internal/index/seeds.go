@@ -1,0 +1,43 @@
+package index
+
+import (
+	"iter"
+	"slices"
+
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// SetSeeds names the operator's seeds. Once any are named, other peers that
+// call themselves seeds are ignored.
+func (x *Index) SetSeeds(ids []wire.PeerID) { x.operatorSeeds = ids }
+
+// Seeds yields the operator's live seeds.
+func (x *Index) Seeds() iter.Seq[*Peer] {
+	return func(yield func(*Peer) bool) {
+		for _, p := range x.seeds {
+			named := len(x.operatorSeeds) == 0 || slices.Contains(x.operatorSeeds, p.ID)
+			if named && !yield(p) {
+				return
+			}
+		}
+	}
+}
+
+// seedsOf yields those of them that have s.
+func (x *Index) seedsOf(s *Slice) iter.Seq[*Peer] {
+	return func(yield func(*Peer) bool) {
+		for p := range x.Seeds() {
+			if p.Holds(s) && !yield(p) {
+				return
+			}
+		}
+	}
+}
+
+// Seeded reports whether a live seed has s.
+func (x *Index) Seeded(s *Slice) bool {
+	for range x.seedsOf(s) {
+		return true
+	}
+	return false
+}
