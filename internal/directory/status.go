@@ -2,7 +2,6 @@ package directory
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"time"
 
@@ -61,15 +60,5 @@ func askStatus(ctx context.Context, host *network.Host, tracker wire.Peer) (*wir
 	if err := wire.Write(conn, &wire.GetStatus{}); err != nil {
 		return nil, err
 	}
-	r := wire.NewReader(conn)
-	r.Weights = wire.RefuseWeights
-	m, err := r.Read()
-	if err != nil {
-		return nil, err
-	}
-	status, ok := m.(*wire.Status)
-	if !ok {
-		return nil, errors.New("the tracker did not answer with its status")
-	}
-	return status, nil
+	return wire.ReadOne[*wire.Status](conn, wire.MaxFieldBytes)
 }

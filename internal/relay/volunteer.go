@@ -131,16 +131,5 @@ func readErrand(c network.Conn) (*wire.Errand, error) {
 	if err := c.SetDeadline(time.Now().Add(askTimeout)); err != nil {
 		return nil, err
 	}
-	r := wire.NewReader(c)
-	r.FieldLimit = maxErrandBytes
-	r.Weights = wire.RefuseWeights
-	m, err := r.Read()
-	if err != nil {
-		return nil, err
-	}
-	errand, ok := m.(*wire.Errand)
-	if !ok {
-		return nil, wire.ErrMalformed
-	}
-	return errand, nil
+	return wire.ReadOne[*wire.Errand](c, maxErrandBytes)
 }

@@ -111,7 +111,7 @@ func (c *codec) string(v *string, most int) {
 func (c *codec) model(v *manifest.ModelID) { number(c, v) }
 
 func (c *codec) ref(v *manifest.Ref) {
-	number(c, &v.Model)
+	c.model(&v.Model)
 	number(c, &v.Index)
 }
 

@@ -15,5 +15,5 @@ func (*Errand) Kind() Kind { return KindErrand }
 
 func (m *Errand) fields(c *codec) {
 	c.ref(&m.Ref)
-	bounded(c, &m.Class, ClassExtra)
+	c.class(&m.Class)
 }

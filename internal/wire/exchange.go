@@ -138,7 +138,7 @@ func (m *Request) fields(c *codec) {
 func (c *codec) ask(a *Ask) {
 	c.ref(&a.Ref)
 	c.chunkSet(&a.Chunks)
-	bounded(c, &a.Class, ClassExtra)
+	c.class(&a.Class)
 	c.bool(&a.Hashes)
 	c.bool(&a.Common)
 }

@@ -154,6 +154,19 @@ func (r *Reader) Read() (Message, error) {
 	}
 }
 
+// ReadOne reads the only message of a stream, which must be an M with at most
+// fieldLimit bytes of fields and no weights.
+func ReadOne[M Message](stream io.Reader, fieldLimit int) (M, error) {
+	r := NewReader(stream)
+	r.FieldLimit, r.Weights = fieldLimit, RefuseWeights
+	m, err := r.Read()
+	one, ok := m.(M)
+	if err == nil && !ok {
+		err = fmt.Errorf("%w: kind %d where a %T was due", ErrMalformed, m.Kind(), one)
+	}
+	return one, err
+}
+
 func (r *Reader) weights(m *Chunks, n int) ([]byte, error) {
 	if r.Weights == nil {
 		return r.take(n)

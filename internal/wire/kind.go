@@ -66,12 +66,12 @@ func (k Kind) message() Message {
 		return new(Hashes)
 	case KindChunks:
 		return new(Chunks)
+	case KindRefuse:
+		return new(Refuse)
 	case KindPing:
 		return new(Ping)
 	case KindLead:
 		return new(Lead)
-	case KindRefuse:
-		return new(Refuse)
 	case KindHello:
 		return new(Hello)
 	case KindState:
@@ -112,10 +112,10 @@ func (k Kind) message() Message {
 		return new(Call)
 	case KindReply:
 		return new(Reply)
-	case KindErrand:
-		return new(Errand)
 	case KindKeepAlive:
 		return new(KeepAlive)
+	case KindErrand:
+		return new(Errand)
 	}
 	return nil
 }

@@ -89,23 +89,3 @@ func (c *codec) source(s *Source) {
 	number(c, &s.UpBytesPerS)
 	c.share(&s.Load)
 }
-
-// Class says why a slice is wanted. A lower class is served first.
-type Class uint8
-
-// The classes.
-const (
-	ClassDemand   Class = iota // a chat is waiting for it
-	ClassRepair                // it has fewer copies than promised
-	ClassPrefetch              // a chat is likely to want it
-	ClassExtra                 // more copies would be welcome
-)
-
-func (c Class) String() string { return [...]string{"demand", "repair", "prefetch", "extra"}[c] }
-
-// Demand says how often chats use a slice: of the Of chatters that reached its
-// layer, Asked used it.
-type Demand struct {
-	Index     uint32
-	Asked, Of int
-}

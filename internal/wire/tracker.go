@@ -177,7 +177,7 @@ func (*Orders) Kind() Kind { return KindOrders }
 func (m *Orders) fields(c *codec) {
 	list(c, &m.Fetch, MaxOrders, func(c *codec, a *Assignment) {
 		c.ref(&a.Ref)
-		bounded(c, &a.Class, ClassExtra)
+		c.class(&a.Class)
 	})
 	list(c, &m.Evict, MaxOrders, func(c *codec, e *Eviction) {
 		c.ref(&e.Ref)
@@ -189,22 +189,4 @@ func (m *Orders) fields(c *codec) {
 		c.model(&r.Model)
 		c.indexes(&r.Indexes)
 	})
-}
-
-// Challenge opens a stream of the proof protocol, on which a tracker audits a
-// peer or a donor examines a witness. The answer is Hashes and then Chunks, or
-// Refuse.
-type Challenge struct {
-	Ref    manifest.Ref
-	Chunk  int
-	Keeper bool // only a donor that means to keep the slice may answer
-}
-
-// Kind implements Message.
-func (*Challenge) Kind() Kind { return KindChallenge }
-
-func (m *Challenge) fields(c *codec) {
-	c.ref(&m.Ref)
-	bounded(c, &m.Chunk, manifest.MaxChunks-1)
-	c.bool(&m.Keeper)
 }

@@ -29,7 +29,7 @@ type Lookup struct {
 func (*Lookup) Kind() Kind { return KindLookup }
 
 func (m *Lookup) fields(c *codec) {
-	bounded(c, &m.Class, ClassExtra)
+	c.class(&m.Class)
 	list(c, &m.Refs, MaxLookupRefs, (*codec).ref)
 }
 
@@ -87,6 +87,13 @@ type GetDemand struct {
 func (*GetDemand) Kind() Kind { return KindGetDemand }
 
 func (m *GetDemand) fields(c *codec) { c.model(&m.Model) }
+
+// Demand says how often chats use a slice: of the Of chatters that reached its
+// layer, Asked used it.
+type Demand struct {
+	Index     uint32
+	Asked, Of int
+}
 
 // Demands answers GetDemand.
 type Demands struct {

@@ -1,14 +1,39 @@
 package wire_test
 
 import (
-	"bytes"
-	"reflect"
+	"net/netip"
 	"slices"
-	"testing"
 
 	"github.com/kestrel-commons/kestrel/internal/manifest"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
+
+// samples returns a message of every kind.
+func samples() []wire.Message {
+	ref := manifest.Ref{Model: 1 << 63, Index: 7}
+	return slices.Concat(exchangeMessages(), trackerMessages(), rendezvousMessages(), []wire.Message{
+		&wire.Challenge{Ref: ref, Chunk: 81, Keeper: true},
+		&wire.Errand{Ref: ref, Class: wire.ClassRepair},
+	})
+}
+
+func exchangeMessages() []wire.Message {
+	peer := wire.Peer{ID: wire.PeerID{1}, Role: wire.Seed, Reach: wire.ReachDialable, Addrs: []string{"192.0.2.1:4100"}}
+	ref, chunks := manifest.Ref{Model: 1 << 63, Index: 7}, manifest.ChunkRange(60, 196)
+	ask := wire.Ask{Ref: ref, Chunks: chunks, Class: wire.ClassPrefetch, Hashes: true, Common: true}
+	return []wire.Message{
+		&wire.Greeting{Self: peer, UpBytesPerS: 9},
+		&wire.Ping{Reply: true},
+		&wire.Lead{Model: 3},
+		&wire.Follow{Model: 3, Stop: true},
+		&wire.Watch{Refs: []manifest.Ref{ref}},
+		&wire.Have{Model: 3, Whole: []uint32{5, 900, 2}, Parts: []wire.Part{{Index: 1, Chunks: chunks}}},
+		&wire.Request{Received: 1, UrgencyMs: 2, UpBytesPerS: 3, DownBytesPerS: 5, Batch: 4, Full: true, Cancels: []wire.Ask{ask}, Asks: []wire.Ask{ask, {}}},
+		&wire.Hashes{Ref: ref, Data: []byte("hashes")},
+		&wire.Chunks{Ref: ref, First: 250, Count: 6, HeldMs: 7, Data: []byte("weights")},
+		&wire.Refuse{Ref: ref, Chunks: chunks, Busy: true, Others: []wire.Peer{peer}},
+	}
+}
 
 func trackerMessages() []wire.Message {
 	peer := wire.Peer{ID: wire.PeerID{1}, Role: wire.Donor, Reach: wire.ReachCone, Addrs: []string{"192.0.2.1:4100"}}
@@ -28,16 +53,16 @@ func trackerMessages() []wire.Message {
 		&wire.Orders{
 			Fetch:   []wire.Assignment{{Ref: ref, Class: wire.ClassRepair}},
 			Evict:   []wire.Eviction{{Ref: ref, Witnesses: []wire.Peer{peer}}},
+			Rush:    []wire.Rush{{Model: 2, Indexes: []uint32{0, 8}}},
 			Recheck: true, Release: true,
 		},
-		&wire.Challenge{Ref: ref, Chunk: 81, Keeper: true},
 		&wire.Lookup{Class: wire.ClassExtra, Refs: []manifest.Ref{ref}},
 		&wire.FindNeighbours{Model: 1, Count: 40},
 		&wire.Sources{Lists: [][]wire.Source{{whole, other}, nil, {other, partial, whole}}},
 		&wire.GetDemand{Model: 1},
 		&wire.Demands{Slices: []wire.Demand{{Index: 1, Asked: 2, Of: 3}}},
 		&wire.GetManifest{Name: "big"},
-		&wire.Manifest{Raw: []byte("raw")},
+		&wire.Manifest{Raw: []byte("raw"), Unsure: true},
 		&wire.GetStatus{},
 		&wire.Status{
 			Models: []wire.ModelStatus{{
@@ -50,37 +75,14 @@ func trackerMessages() []wire.Message {
 	}
 }
 
-func readOne(frame []byte) (wire.Message, error) {
-	return wire.NewReader(bytes.NewReader(frame)).Read()
-}
-
-func TestTrackerMessagesSurviveTheWire(t *testing.T) {
-	for _, sent := range trackerMessages() {
-		if got, err := readOne(wire.Append(nil, sent)); err != nil || !reflect.DeepEqual(got, sent) {
-			t.Errorf("sent %+v, got %+v, %v", sent, got, err)
-		}
+func rendezvousMessages() []wire.Message {
+	v4, v6 := netip.MustParseAddrPort("192.0.2.1:4100"), netip.MustParseAddrPort("[2001:db8::1]:4100")
+	return []wire.Message{
+		&wire.Register{Role: wire.Donor, Port: 4100},
+		&wire.Observed{Addr: v4},
+		&wire.Verdict{Dialable: true, Addr: v6, Witnesses: []wire.Peer{{ID: wire.PeerID{1}}}},
+		&wire.Call{Token: 1 << 63, Peer: wire.PeerID{1}, Way: wire.WayPunch},
+		&wire.Reply{Token: 1, Peer: wire.PeerID{2}, Accepted: true, Addr: v4},
+		&wire.KeepAlive{},
 	}
-}
-
-func TestSourcesSpellEachPeerOnce(t *testing.T) {
-	list := []wire.Source{{Peer: wire.Peer{ID: wire.PeerID{1}, Addrs: []string{"192.0.2.1:4100"}}}}
-	frame := wire.Append(nil, &wire.Sources{Lists: slices.Repeat([][]wire.Source{list}, 100)})
-	if len(frame) > 400 {
-		t.Errorf("one peer in 100 lists takes %d bytes", len(frame))
-	}
-}
-
-func FuzzTrackerMessages(f *testing.F) {
-	for _, m := range trackerMessages() {
-		f.Add(wire.Append(nil, m))
-	}
-	f.Fuzz(func(t *testing.T, frame []byte) {
-		m, err := readOne(frame)
-		if err != nil {
-			return
-		}
-		if _, err := readOne(wire.Append(nil, m)); err != nil {
-			t.Errorf("%+v was accepted, but cannot be passed on: %v", m, err)
-		}
-	})
 }

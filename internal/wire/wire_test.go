@@ -8,42 +8,44 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/kestrel-commons/kestrel/internal/manifest"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-func exchangeMessages() []wire.Message {
-	peer := wire.Peer{ID: wire.PeerID{1}, Role: wire.Seed, Reach: wire.ReachDialable, Addrs: []string{"192.0.2.1:4100"}}
-	ref, chunks := manifest.Ref{Model: 1 << 63, Index: 7}, manifest.ChunkRange(60, 196)
-	ask := wire.Ask{Ref: ref, Chunks: chunks, Class: wire.ClassPrefetch, Hashes: true, Common: true}
-	return []wire.Message{
-		&wire.Greeting{Self: peer, UpBytesPerS: 9},
-		&wire.Ping{Reply: true},
-		&wire.Lead{Model: 3},
-		&wire.Follow{Model: 3, Stop: true},
-		&wire.Watch{Refs: []manifest.Ref{ref}},
-		&wire.Have{Model: 3, Whole: []uint32{5, 900, 2}, Parts: []wire.Part{{Index: 1, Chunks: chunks}}},
-		&wire.Request{Received: 1, UrgencyMs: 2, UpBytesPerS: 3, DownBytesPerS: 5, Batch: 4, Full: true, Cancels: []wire.Ask{ask}, Asks: []wire.Ask{ask, {}}},
-		&wire.Hashes{Ref: ref, Data: []byte("hashes")},
-		&wire.Chunks{Ref: ref, First: 250, Count: 6, HeldMs: 7, Data: []byte("weights")},
-		&wire.Refuse{Ref: ref, Chunks: chunks, Busy: true, Others: []wire.Peer{peer}},
+func readOne(frame []byte) (wire.Message, error) {
+	return wire.NewReader(bytes.NewReader(frame)).Read()
+}
+
+func TestEveryKindHasASample(t *testing.T) {
+	for k := range 256 {
+		kind := wire.Kind(k)
+		if sampled := slices.ContainsFunc(samples(), func(m wire.Message) bool { return m.Kind() == kind }); sampled != kind.Known() {
+			t.Errorf("kind %d: known %v, sampled %v", kind, kind.Known(), sampled)
+		}
 	}
 }
 
-func TestExchangeMessagesSurviveTheWire(t *testing.T) {
+func TestMessagesSurviveTheWire(t *testing.T) {
 	var stream bytes.Buffer
 	stream.Write([]byte{255, 2, 0, 'h', 'i'}) // a kind of some later version
-	if err := wire.Write(&stream, exchangeMessages()...); err != nil {
+	if err := wire.Write(&stream, samples()...); err != nil {
 		t.Fatal(err)
 	}
 	r := wire.NewReader(&stream)
-	for _, sent := range exchangeMessages() {
+	for _, sent := range samples() {
 		if got, err := r.Read(); err != nil || !reflect.DeepEqual(got, sent) {
 			t.Errorf("sent %+v, got %+v, %v", sent, got, err)
 		}
 	}
 	if _, err := r.Read(); !errors.Is(err, io.EOF) {
 		t.Errorf("at the end, got %v", err)
+	}
+}
+
+func TestSourcesSpellEachPeerOnce(t *testing.T) {
+	list := []wire.Source{{Peer: wire.Peer{ID: wire.PeerID{1}, Addrs: []string{"192.0.2.1:4100"}}}}
+	frame := wire.Append(nil, &wire.Sources{Lists: slices.Repeat([][]wire.Source{list}, 100)})
+	if len(frame) > 400 {
+		t.Errorf("one peer in 100 lists takes %d bytes", len(frame))
 	}
 }
 
@@ -68,16 +70,18 @@ func TestBadFramesAreRefused(t *testing.T) {
 	}
 }
 
-func FuzzExchangeMessages(f *testing.F) {
-	for _, m := range exchangeMessages() {
+func FuzzMessages(f *testing.F) {
+	for _, m := range samples() {
 		f.Add(wire.Append(nil, m))
 	}
 	f.Fuzz(func(t *testing.T, frame []byte) {
 		m, err := readOne(frame)
-		if err != nil || m.Kind() > wire.KindLead {
+		if err != nil {
 			return
 		}
-		if again, err := readOne(wire.Append(nil, m)); err != nil || !reflect.DeepEqual(again, m) {
+		again, err := readOne(wire.Append(nil, m))
+		// Sources spells a peer once, so one that was spelt in two ways comes back in the first.
+		if err != nil || (m.Kind() != wire.KindSources && !reflect.DeepEqual(again, m)) {
 			t.Errorf("%+v came back as %+v, %v", m, again, err)
 		}
 	})
