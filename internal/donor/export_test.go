@@ -1,4 +1,7 @@
 package donor
 
-// Evict lets tests give a donor orders that no honest tracker would.
-var Evict = (*Donor).evict
+// These let tests give a donor orders that no honest tracker would, or only by a rare chance.
+var (
+	Evict = (*Donor).evict
+	Obey  = (*Donor).obey
+)

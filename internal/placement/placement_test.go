@@ -40,6 +40,42 @@ func TestCopiesAreEvenAndNoneIsWasted(t *testing.T) {
 	}
 }
 
+func TestReturningDonorIsOrderedOnlyWhatItLacks(t *testing.T) {
+	w := newWorld(t, 1)
+	donors := w.donors(3, 100, dialable)
+	m := w.publish(20)
+	w.settle()
+	w.Leave(donors[0])
+	back := w.Join(donors[0].Peer, donors[0].Network)
+
+	for _, step := range []struct {
+		name      string
+		standing  wire.Standing
+		following bool
+		news      wire.News
+		want      []uint32
+	}{
+		{name: "it has yet to list its disk", standing: wire.Keeping},
+		{name: "it is checking its disk", standing: wire.Checking, following: true},
+		{name: "it lists its disk", standing: wire.Checking, following: true, news: wire.News{Held: m.All()}},
+		{name: "it has dropped a slice", standing: wire.Keeping, following: true, news: wire.News{Dropped: []uint32{3}}, want: []uint32{3}},
+	} {
+		step.news.Model = m.Name
+		vitals := wire.Vitals{Standing: step.standing, Following: step.following, DiskBytes: 100 * sliceBytes, FreeBytes: 80 * sliceBytes}
+		w.Report(back, &wire.Report{Vitals: vitals, News: []wire.News{step.news}}, w.now)
+		var ordered []uint32
+		for range 10 {
+			for _, o := range w.plan() {
+				ordered = append(ordered, o.Slice.Ref().Index)
+			}
+			w.pass(time.Second)
+		}
+		if !slices.Equal(ordered, step.want) {
+			t.Fatalf("when %s, slices %v are ordered; want %v", step.name, ordered, step.want)
+		}
+	}
+}
+
 func TestSeedSendsEachSliceOnceAndWantedOnesFirst(t *testing.T) {
 	w := newWorld(t, 1)
 	w.donors(50, 100, dialable)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/kestrel-commons/kestrel/internal/directory"
@@ -142,6 +143,10 @@ func TestReturningDonorCountsOnlyWhatItHasChecked(t *testing.T) {
 	s.Await("the donor has finished", func() bool { return donors[0].Donor.Stats().Orders == 0 })
 	if least, fetched := leastOnDisk(m, donors), stored(donors[:1]); least != 3 || fetched != 1 {
 		t.Errorf("it fetched %d slices, and the rarest has %d copies; want just the rotten one, and 3", fetched, least)
+	}
+	// A donor does not count an order for a slice that it has, so only the wire shows one.
+	if ordered := slices.Compact(donors[0].Ordered()); !slices.Equal(ordered, []manifest.Ref{m.Ref(3)}) {
+		t.Errorf("it was told to fetch %v; want just the rotten slice", ordered)
 	}
 }
 

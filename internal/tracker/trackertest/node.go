@@ -6,13 +6,10 @@ import (
 	"io"
 	"log/slog"
 	"net"
-	"net/netip"
 	"path/filepath"
 	"slices"
 	"strconv"
 	"sync"
-	"sync/atomic"
-	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/directory"
 	"github.com/kestrel-commons/kestrel/internal/donor"
@@ -50,7 +47,7 @@ type Node struct {
 	role     wire.Role
 	key      ed25519.PrivateKey
 	capBytes int64
-	edge     *mutableEdge
+	edge     *edge
 	cancel   context.CancelFunc
 	running  sync.WaitGroup
 	closers  []io.Closer
@@ -61,7 +58,7 @@ func (n *Node) SlicesDir() string { return filepath.Join(n.Dir, "slices") }
 
 func (n *Node) listen() {
 	var err error
-	n.edge = new(mutableEdge)
+	n.edge = new(edge)
 	n.Host, err = network.New(network.Config{Key: n.key, Role: n.role, Listen: n.Listen, Trackers: n.swarm.Invite.Trackers, Edge: n.edge})
 	n.swarm.must(err)
 	host, _, _ := net.SplitHostPort(n.Listen)
@@ -163,40 +160,4 @@ func (n *Node) Stop() {
 		_ = c.Close() // the test has seen all that it needs
 	}
 	n.closers = nil
-}
-
-// Silence makes all that the node sends vanish until its next Start, as if its
-// cable had been pulled. Its connections stay open.
-func (n *Node) Silence() { n.edge.silent.Store(true) }
-
-type mutableEdge struct{ silent atomic.Bool }
-
-func (e *mutableEdge) Connect(ctx context.Context, _ network.Attempt) error {
-	if e.silent.Load() {
-		<-ctx.Done()
-	}
-	return ctx.Err()
-}
-
-func (*mutableEdge) Observe(_ wire.PeerID, addr netip.AddrPort) netip.AddrPort { return addr }
-
-func (e *mutableEdge) Wrap(c network.Conn, _ network.Info) network.Conn { return mutableConn{c, e} }
-
-type mutableConn struct {
-	network.Conn
-	edge *mutableEdge
-}
-
-func (c mutableConn) Write(p []byte) (int, error) {
-	if c.edge.silent.Load() {
-		return len(p), nil
-	}
-	return c.Conn.Write(p)
-}
-
-func (c mutableConn) Close() error {
-	if c.edge.silent.Load() {
-		return c.SetDeadline(time.Now()) // the other end must not hear of it
-	}
-	return c.Conn.Close()
 }

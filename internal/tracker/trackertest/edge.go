@@ -1,0 +1,98 @@
+package trackertest
+
+import (
+	"bytes"
+	"context"
+	"net/netip"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/manifest"
+	"github.com/kestrel-commons/kestrel/internal/network"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// Silence makes all that the node sends vanish until its next Start, as if its
+// cable had been pulled. Its connections stay open.
+func (n *Node) Silence() { n.edge.silent.Store(true) }
+
+// Ordered returns the slices that trackers have told the node to fetch since its
+// last Start, whatever it did about them. It reads them off the wire.
+func (n *Node) Ordered() (refs []manifest.Ref) {
+	n.edge.mu.Lock()
+	defer n.edge.mu.Unlock()
+	for _, heard := range n.edge.heard {
+		r := wire.NewReader(bytes.NewReader(heard.Bytes()))
+		for m, err := r.Read(); err == nil; m, err = r.Read() {
+			if orders, ok := m.(*wire.Orders); ok {
+				for _, a := range orders.Fetch {
+					refs = append(refs, a.Ref)
+				}
+			}
+		}
+	}
+	return refs
+}
+
+// edge is the network.Edge of every node.
+type edge struct {
+	silent atomic.Bool
+
+	mu    sync.Mutex
+	heard []*bytes.Buffer // all that has been read from each stream to a tracker
+}
+
+func (e *edge) Connect(ctx context.Context, _ network.Attempt) error {
+	if e.silent.Load() {
+		<-ctx.Done()
+	}
+	return ctx.Err()
+}
+
+func (*edge) Observe(_ wire.PeerID, addr netip.AddrPort) netip.AddrPort { return addr }
+
+func (e *edge) Wrap(c network.Conn, info network.Info) network.Conn {
+	c = mutableConn{c, e}
+	if info.Protocol != network.Tracker || !info.Caller {
+		return c
+	}
+	tapped := tappedConn{c, e, new(bytes.Buffer)}
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.heard = append(e.heard, tapped.heard)
+	return tapped
+}
+
+type tappedConn struct {
+	network.Conn
+	edge  *edge
+	heard *bytes.Buffer
+}
+
+func (c tappedConn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	c.edge.mu.Lock()
+	defer c.edge.mu.Unlock()
+	c.heard.Write(p[:n])
+	return n, err
+}
+
+type mutableConn struct {
+	network.Conn
+	edge *edge
+}
+
+func (c mutableConn) Write(p []byte) (int, error) {
+	if c.edge.silent.Load() {
+		return len(p), nil
+	}
+	return c.Conn.Write(p)
+}
+
+func (c mutableConn) Close() error {
+	if c.edge.silent.Load() {
+		return c.SetDeadline(time.Now()) // the other end must not hear of it
+	}
+	return c.Conn.Close()
+}
