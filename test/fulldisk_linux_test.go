@@ -88,3 +88,14 @@ func TestRestartOnAFullDisk(t *testing.T) {
 	m.daemon("serve")
 	s.volunteer().beginChat().wantReply(s.want)
 }
+
+// With no cap on the cache, it is only on storing a slice that a lender finds that there is no room.
+func TestLendingEvictsNothingFromAFullDisk(t *testing.T) {
+	t.Parallel()
+	r := newRush(t)
+	m := r.volunteer()
+	fill := m.smallDisk()
+	l := r.lender(m)
+	fill()
+	r.press(func() bool { return r.holder.Stats().SentBytes > 0 }, l.wantOwnSlices)
+}
