@@ -10,7 +10,7 @@ on four cores, with the race detector and `GOMAXPROCS=32`. Then we looked for th
 | The demo never reached four copies | the only room was on the short slices' own holders | [copies shift](placement-policy.md) at any level |
 | One of fifty chatters at a home heard no witness, in 4 runs of 72 | the test's router: a bridge changes its MAC address as hosts join, and one flow was tracked without NAT | the address is fixed; none in 64 runs since |
 | A call was relayed after a tracker died | the test had not waited for its peers to meet the other | it waits |
-| A returning donor counted two slices for one | probably an order that crossed its report; seen once | such an order is answered, and not counted |
+| A returning donor counted two slices for one | probably an order that crossed its report; seen once | it follows a tracker only once it has listed its disk. Such an order is no longer counted, which blinded the test, so that now reads the orders off the wire |
 
 Reading found more that had yet to fail: trackers that restarted on a port which the system could hand to somebody else, labs that could draw the same port, and tests that took a signal for instantaneous.
 

@@ -34,6 +34,19 @@ took out each protection in turn, with `go test -overlay`, and ran its tests. To
 - *The full disk.* An 8 kB slice has two pages, and writing its hashes allocates one of them, so the disk nearly always filled between slices. The test now uses 250 kB slices.
 - *Chatters' copies.* The test took the tracker's word that there were three copies, which the broken tracker gave early. It now reads the donors' disks first.
 
+**Lending and returning donors** came later. The first four are in `test/`, which builds the program itself, so an overlay goes in `GOFLAGS`. The rest are in their packages.
+
+| taken out | where | test | what it said |
+|---|---|---|---|
+| `--no-relay`, for errands | `Node.startPeer` | NoRelayRunsNoErrands | a chatter and a donor each accept one |
+| `--no-relay`, for rushes | `Node.lends` | NoRelayLendsNothing | it fetched 29 slices for the crowd |
+| evicting only for what is awaited | `Exchange.begin` | LendingEvictsNothingFromAFullDisk | 150 of its own 194 slices are left |
+| that, and cutting the list to the free room | and `Exchange.fitting` | LendingEvictsNothingFromTheCache | 176 are left |
+| listing one of the slices on a donor's disk | `Directory.tell` | ReturningDonorCountsOnlyWhatItHasChecked | it was told to fetch that one too |
+| following only on the tracker's latest models | `session.report` | DonorFollowsOnlyOnceItHasListedItsDisk | it follows with no slice listed |
+| ordering only followers | `round.enlist` | ReturningDonorIsOrderedOnlyWhatItLacks | four slices are ordered before it has listed any |
+| answering an order for a slice that is there | `Donor.obey` | OrderThatCrossesAReportMovesNoBytes | it counts the slice as fetched |
+
 **What these tests cannot see.** Truncated and oversized chunks are refused by length before any hash is computed, so only the third row affects them. `kill -9` leaves the
 page cache intact, so a missing `fsync` goes unnoticed here; the store's own crash tests cover that, on a disk that forgets what was not synced. And that a restarted
 chatter does not wait for the network is tested only as "finishes while the others are frozen", since tests assert no times.
