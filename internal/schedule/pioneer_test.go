@@ -134,23 +134,43 @@ func TestPioneersShareOneBudget(t *testing.T) {
 
 // Receipts from slow downlinks are late whatever the load, and must not pass for a full link.
 func TestASeedFindsItsUplinkBehindSlowReceivers(t *testing.T) {
-	const peers, downlink = 50, 10
-	b := newBench(t, wire.Seed).holdAll()
-	for i := 1; i <= peers; i++ {
-		b.connect(i)
+	for _, c := range []struct {
+		name            string
+		peers, downlink int
+	}{
+		{"a chunk takes a tenth of a second", 50, 10},
+		{"half a second", 190, 2},
+		{"a second", 190, 1},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			b := newBench(t, wire.Seed).holdAll()
+			for i := 1; i <= c.peers; i++ {
+				b.connect(i)
+			}
+			b.feedSlowReceivers(c.peers, c.downlink, time.Minute)
+			const heldS = 20
+			taken := b.feedSlowReceivers(c.peers, c.downlink, heldS*time.Second)
+			if rate, most := float64(taken)/heldS, float64(c.peers*c.downlink); rate < 0.8*most {
+				t.Errorf("after a minute the seed sends %.0f chunks a second of %.0f, on a link without limit", rate, most)
+			}
+		})
 	}
-	for step := 0; step < 60*downlink && b.up.rate(b.now) < 0.8*peers*downlink; step++ {
+}
+
+// feedSlowReceivers has the first peers keep asking, and each take in at most
+// downlink chunks a second. It returns how many they took.
+func (b *bench) feedSlowReceivers(peers, downlink int, d time.Duration) (taken uint64) {
+	for step := range int(d.Seconds()) * downlink {
 		for i := 1; i <= peers; i++ {
 			n, r := b.byID[id(i)], request(step%benchSlices, wire.ClassPrefetch, 0)
-			r.Received, r.DownBytesPerS = min(n.reported+1, n.sent), 100*downlink
+			r.Received, r.DownBytesPerS = min(n.reported+1, n.sent), int64(100*downlink)
+			taken += r.Received - n.reported
 			if len(n.queue) > 0 {
 				r.Asks = nil
 			}
 			b.say(i, r)
 		}
-		b.wait(time.Second / downlink)
+		b.wait(time.Second / time.Duration(downlink))
 	}
-	if rate := b.up.rate(b.now); rate < 0.8*peers*downlink {
-		t.Errorf("after a minute the seed sends %.0f chunks a second, on a link without limit", rate)
-	}
+	return taken
 }
