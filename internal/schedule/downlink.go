@@ -8,6 +8,10 @@ const (
 	// asked of them, no queue forms there and they cannot serve the latest first.
 	downAheadS     = 0.4
 	bulkDownAheadS = 0.52
+	// A late chat may ask for up to lateAheadS more, reached when it is fullyLateS
+	// behind. Going first at its sources is no use unless its asks are there.
+	lateAheadS = 0.25
+	fullyLateS = 15.0
 	// staleAskS is the age at which an ask is taken to be stuck at its source,
 	// and no longer to be a claim on the downlink.
 	staleAskS = 1.0
@@ -35,6 +39,7 @@ type downlink struct {
 	gauge
 	moment   meter
 	limit    float64 // the owner's cap, or zero
+	aheadS   float64 // by the last plan
 	pipeline int     // chunks asked for
 	fresh    int     // of those, the ones asked for after staleAt
 	staleAt  instant
@@ -66,13 +71,16 @@ func (d *downlink) full(now instant) bool {
 	return max(d.rate(now)/d.capacity(), d.busy(now)) > fullShare
 }
 
-// room returns how many more chunks may be asked for.
-func (d *downlink) room(bulk bool) int {
-	aheadS := downAheadS
-	if bulk {
-		aheadS = bulkDownAheadS
+// setAhead sets how much work all sources together may be given.
+func (d *downlink) setAhead(bulk bool, latenessS float64) {
+	if d.aheadS = downAheadS; bulk {
+		d.aheadS = bulkDownAheadS + lateAheadS*min(1, latenessS/fullyLateS)
 	}
-	return leastAsked + min(int(d.capacity()*aheadS)-d.fresh, int(d.capacity()*stuckAheadS)-d.pipeline)
+}
+
+// room returns how many more chunks may be asked for.
+func (d *downlink) room() int {
+	return leastAsked + min(int(d.capacity()*d.aheadS)-d.fresh, int(d.capacity()*stuckAheadS)-d.pipeline)
 }
 
 func (d *downlink) isFresh(a ask) bool { return a.at > d.staleAt }

@@ -256,3 +256,30 @@ func TestAnAwaitedSliceWithManyIdleHoldersIsNotStarvedByPrefetching(t *testing.T
 	}
 	t.Error("in two seconds nobody was asked for it")
 }
+
+// A seed serves common slices last, which must not keep a chat behind boasters for long.
+func TestStrangersWhoSayThatTheyHaveASliceAreBelievedForAMoment(t *testing.T) {
+	b := newBench(t, wire.Chatter)
+	b.want(0, holder(1), holder(2), holder(3), holder(4))
+	w := b.wants.byRef[ref(0)]
+	if !b.common(w) {
+		t.Error("the seed would be told that a slice with four holders is rare")
+	}
+	if b.wait(2 * unbelievedS * time.Second); b.common(w) {
+		t.Error("they have sent nothing, and are still believed")
+	}
+}
+
+func TestOnlyALateChatInBulkAsksFurtherAhead(t *testing.T) {
+	room := func(bulk bool, latenessS float64) int {
+		var d downlink
+		d.setAhead(bulk, latenessS)
+		return d.room()
+	}
+	if onTime, late, later := room(true, 0), room(true, fullyLateS), room(true, 10*fullyLateS); late <= onTime || later != late {
+		t.Errorf("room for %d chunks on time, %d when late and %d when later still", onTime, late, later)
+	}
+	if onTime, late := room(false, 0), room(false, fullyLateS); late != onTime {
+		t.Errorf("for a lone miss, room for %d chunks on time and %d when late", onTime, late)
+	}
+}

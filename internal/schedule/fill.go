@@ -36,14 +36,14 @@ func (s *Scheduler) fill(n *neighbour) {
 	case !s.plan.bulk:
 		// It is free to take over from a slower source.
 		s.plan.stale = s.plan.stale || (len(s.wants.order) > 0 && s.since(s.plan.at) > replanGapS)
-	case n.pipeline == 0 && !n.seed && s.down.room(s.plan.bulk) > 0:
+	case n.pipeline == 0 && !n.seed && s.down.room() > 0:
 		n.barren = s.now
 	}
 }
 
 // askUpTo asks a source for up to room chunks, and returns the room that is left.
 func (s *Scheduler) askUpTo(n *neighbour, room int, trading bool) int {
-	nextS, downRoom := s.etaS(n, n.pipeline+1), s.down.room(s.plan.bulk)
+	nextS, downRoom := s.etaS(n, n.pipeline+1), s.down.room()
 	for _, w := range s.wants.order {
 		if room <= 0 || len(n.asks) >= maxQueue || (downRoom <= 0 && !w.claimed()) {
 			break
@@ -62,7 +62,7 @@ func (s *Scheduler) askUpTo(n *neighbour, room int, trading bool) int {
 		chunks := take(free, int(s.plan.offset*float64(w.all.Len())), min(room, inTime, max(downRoom, s.batch(n))))
 		s.ask(n, w, chunks)
 		room -= chunks.Len()
-		nextS, downRoom = s.etaS(n, n.pipeline+1), s.down.room(s.plan.bulk)
+		nextS, downRoom = s.etaS(n, n.pipeline+1), s.down.room()
 	}
 	return room
 }

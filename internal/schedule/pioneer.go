@@ -21,7 +21,7 @@ const (
 	// A chat has caught up when it is within nearShare of the model.
 	nearShare = 0.07
 	// pioneerUplink is what a chunk a second of uplink adds to fitness.
-	pioneerUplink = 0.3
+	pioneerUplink = 1.0
 	// A downlink under leastPioneer is filled soon enough without any favour.
 	leastPioneer = 3 * unknownRate
 	// A seed has no pioneer if over outpacedShare of the chats have downlinks of outpaced

@@ -174,3 +174,28 @@ func (b *bench) feedSlowReceivers(peers, downlink int, d time.Duration) (taken u
 	}
 	return taken
 }
+
+// Receipts that take a second whatever the load, as from behind full modems, must not pass for a full link either.
+func TestASeedFindsItsUplinkThoughEveryReceiptIsLate(t *testing.T) {
+	u := newUplink(wire.Seed)
+	receivers := make([]*neighbour, 50)
+	for i := range receivers {
+		receivers[i] = &neighbour{rttS: 0.1}
+	}
+	next := 0
+	for now := instant(1e4); now < 1e4+60; now += 0.01 {
+		for _, n := range receivers {
+			for len(n.flights) > 0 && now.since(n.flights[0].at) > 1 {
+				n.reported++
+				u.land(now, n, false)
+			}
+		}
+		for ; u.open(now); next++ {
+			u.launch(now, receivers[next%len(receivers)], 1, 1, false)
+		}
+		if u.rate(now) >= 400 {
+			return
+		}
+	}
+	t.Errorf("after a minute the seed believes that it can send %.0f chunks a second, on a link without limit", u.peak)
+}

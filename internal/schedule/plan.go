@@ -30,7 +30,8 @@ type plan struct {
 	// offset is how far into a slice this node starts. It is drawn at random, so
 	// that peers who want the same slice get different chunks to trade.
 	offset    float64
-	luck      uint32  // shuffles slices, likewise
+	luck      uint32 // shuffles slices, likewise
+	scouted   instant
 	seedRests instant // it is not to be asked for likely slices until then
 }
 
@@ -75,7 +76,7 @@ func (s *Scheduler) setDeadlines() {
 	s.plan.workS = s.down.takesS(all - s.down.pipeline)
 	s.plan.bulk = (len(s.wants.order) >= bulkWants && s.down.takesS(all) > bulkS) || s.wants.order[0].search.seedAlone
 
-	spreads := s.up.forChats(s.now) >= leastSpreader
+	s.down.setAhead(s.plan.bulk, s.latenessS())
 	late := s.plan.bulk && s.latenessS() > lateS && !s.down.full(s.now)
 	if late {
 		s.dialSeeds(false)
@@ -87,7 +88,7 @@ func (s *Scheduler) setDeadlines() {
 			continue
 		}
 		w.dueS = s.down.takesS(max(ahead, all/2)) + slackS
-		w.search.useSeed = (late || w.copies() < scarceCopies) && (spreads || !w.staked()) && s.now >= s.plan.seedRests
+		w.search.useSeed = (late || w.copies() < scarceCopies) && (s.spreads() || !w.staked()) && s.now >= s.plan.seedRests
 	}
 }
 

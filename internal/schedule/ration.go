@@ -42,10 +42,10 @@ const (
 	rationMemoryS = 120.0
 )
 
-// A volunteer does much the same with what it has gained in the last scarceS and
-// few others have. It believes no uplink to be over mostSpreader.
+// A volunteer also favours fast uplinks with what it has gained in the last scarceS
+// and few of its neighbours have. It believes none to be over mostSpreader. It puts
+// no price on repeats: it sees too little of the swarm to know that a slice is rare.
 const (
-	peerRepeatS   = 30.0
 	peerSpreaderS = 15.0
 	scarceS       = 20.0
 	mostSpreader  = 10 * unknownRate
@@ -166,13 +166,12 @@ func (s *Scheduler) scarce(ref manifest.Ref) bool {
 	return s.since(m.changed) < scarceS && m.copies[ref.Index] < scarceCopies
 }
 
-// scarceBonusS is what a volunteer adds to a score to ration a scarce slice.
+// scarceBonusS is what a volunteer adds to a score to spread a scarce slice.
 func (s *Scheduler) scarceBonusS(n *neighbour, a wire.Ask) float64 {
 	if !s.scarce(a.Ref) {
 		return 0
 	}
-	_, times := s.ration.least(a)
-	return peerSpreaderS*doublings(min(s.uplinkOf(n), mostSpreader)) - peerRepeatS*float64(times)
+	return peerSpreaderS * doublings(min(s.uplinkOf(n), mostSpreader))
 }
 
 // doublings returns about how often a modest rate must double to reach this one.

@@ -132,6 +132,7 @@ func New(cfg Config, now time.Time) *Scheduler {
 		shunned:  map[wire.PeerID]instant{},
 		wants:    wantList{byRef: map[manifest.Ref]*want{}},
 		plan:     plan{offset: cfg.Rand.Float64(), luck: cfg.Rand.Uint32() | 1},
+		down:     downlink{aheadS: downAheadS},
 		up:       newUplink(role),
 		ration:   ration{},
 	}

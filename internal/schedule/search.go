@@ -41,7 +41,9 @@ const (
 	rareHolders = 4
 	seedBelow   = 0.8
 	// It may also when, after unprovenS, only strangers say that they have it.
-	unprovenS = 0.5
+	// Until unbelievedS the seed is told that they do, and serves others first.
+	unprovenS   = 0.5
+	unbelievedS = 1.0
 	// A chat that is lateS behind may prefetch anything from it. The seed serves
 	// that only with uplink that it has no other use for.
 	lateS = 8.0
@@ -51,7 +53,7 @@ const (
 	seedRestS    = 1.0
 )
 
-// search is the hunt for a claimed want's sources.
+// search is the hunt for a want's sources.
 type search struct {
 	supply  float64 // by the last survey, the seed apart
 	holders int     // neighbours with all that is missing, the seed apart
@@ -70,9 +72,21 @@ type search struct {
 	seedAgain instant // not to be asked until then
 }
 
-// seek finds more sources for the claimed wants that are short of them.
+func (h *search) lookupDue(now instant) bool { return h.looking == 0 && now >= h.retry }
+
+// startLookup reports whether a lookup is due, and if so takes it to be out.
+func (h *search) startLookup(now instant) bool {
+	due := h.lookupDue(now)
+	if due {
+		h.looking = now
+	}
+	return due
+}
+
+// seek finds more sources for the wants that are short of them.
 func (s *Scheduler) seek() {
 	var lookups [unclassed][]manifest.Ref
+	lookups[wire.ClassPrefetch] = s.scout()
 	for _, w := range s.wants.order {
 		if !w.claimed() {
 			continue
@@ -83,7 +97,7 @@ func (s *Scheduler) seek() {
 		short := h.holders < enoughHolders && h.supply < s.supplyWanted(w) || h.proven == 0 && s.idleS(w) > unprovenS
 		alone := s.leaveToSeed(w)
 		if h.useSeed = s.SeedOnly || alone || (s.now >= h.seedAgain && (stalled || (short && s.seedJustified(w)))); h.useSeed {
-			s.dialSeeds(inNeed && h.looking == 0 && s.now >= h.retry)
+			s.dialSeeds(inNeed && h.lookupDue(s.now))
 		}
 		if !short && !stalled {
 			continue
@@ -91,8 +105,7 @@ func (s *Scheduler) seek() {
 		if !alone && (inNeed || !s.plan.bulk || h.holders < fewHolders || s.dials.rate(s.now, dialSpanS) < bulkDialsPerS) {
 			s.dialLeads(w, inNeed)
 		}
-		if h.looking == 0 && s.now >= h.retry {
-			h.looking = s.now
+		if h.startLookup(s.now) {
 			lookups[w.class] = append(lookups[w.class], w.ref)
 		}
 	}
@@ -145,7 +158,8 @@ func (s *Scheduler) common(w *want) bool {
 	if !w.claimed() {
 		return w.copies() >= scarceCopies
 	}
-	return w.search.copies >= rareHolders && w.search.proven > 0 && !s.stalled(w)
+	h := &w.search
+	return h.copies >= rareHolders && (h.proven > 0 || s.idleS(w) < unbelievedS) && !s.stalled(w)
 }
 
 func (s *Scheduler) dialSeeds(inNeed bool) {

@@ -139,41 +139,49 @@ func (s *Scheduler) serve() {
 		if len(s.requesters) == 0 || !s.up.open(s.now) {
 			return
 		}
-		var best *neighbour
-		bestScore, bonusS := math.Inf(-1), s.walledBonus()
-		only := s.crowdedOut()
-		for _, n := range s.requesters {
-			if only != nil && n != only {
-				continue
-			}
-			score := s.score(n)
-			if n.walled() {
-				score += bonusS
-			}
-			if score > bestScore {
-				best, bestScore = n, score
-			}
-		}
-		if best == nil {
+		n := s.nextServed()
+		if n == nil {
 			return
 		}
-		s.upload(best)
+		s.upload(n)
+	}
+}
+
+// nextServed returns the requester that ranks first of those that may be sent more, if any.
+func (s *Scheduler) nextServed() (best *neighbour) {
+	bestScore, walledS, only := math.Inf(-1), s.walledBonus(), s.crowdedOut()
+	for _, n := range s.requesters {
+		if (only != nil && n != only) || s.backedUp(n) {
+			continue
+		}
+		score := s.score(n)
+		if n.walled() {
+			score += walledS
+		}
+		if score > bestScore {
+			best, bestScore = n, score
+		}
+	}
+	return best
+}
+
+// backedUp reports whether a requester has all in flight that it can use.
+func (s *Scheduler) backedUp(n *neighbour) bool {
+	unacked, down := float64(n.sent-n.acked), s.downlinkOf(n)
+	switch {
+	case unacked >= maxUnacked, len(n.flights) > 0 && s.since(n.flights[0].at) > unackedS:
+		return true
+	case n.lossy && len(n.flights) >= lossyFlights:
+		return true
+	default:
+		return s.rations() && down > 0 && len(n.flights) > 1 && unacked > down*(s.up.tripS(n)+receiverS)
 	}
 }
 
 // score ranks a requester by its first ask.
 func (s *Scheduler) score(n *neighbour) float64 {
-	if n.sent-n.acked >= maxUnacked || (len(n.flights) > 0 && s.since(n.flights[0].at) > unackedS) {
-		return math.Inf(-1)
-	}
-	if n.lossy && len(n.flights) >= lossyFlights {
-		return math.Inf(-1)
-	}
 	first := n.queue[0]
 	if s.rations() {
-		if down := s.downlinkOf(n); down > 0 && len(n.flights) > 1 && float64(n.sent-n.acked) > down*(n.rttS+receiverS) {
-			return math.Inf(-1)
-		}
 		return s.rationScore(n, first.Ask)
 	}
 	score := aging*s.since(n.waiting) + s.scarceBonusS(n, first.Ask)

@@ -14,7 +14,7 @@ const (
 	// After that it may fetch reinvest chunks for each one sent, up to
 	// paybackS of its uplink.
 	reinvest = 2.0
-	paybackS = 10.0
+	paybackS = 7.0
 	// While a new model's front moves, that is released in step with it, headStart of
 	// the model ahead. Spent at once, it would all go on the first layers, and the
 	// latest chats would find nothing of the last. The front has stopped after frontS.
@@ -85,6 +85,8 @@ func (s *Scheduler) account(w *want, chunks int) {
 func (s *Scheduler) rests() bool {
 	return s.role == wire.Chatter && (s.since(s.turn.waited) < ownFirstS || float64(s.lent) >= lendShare*float64(s.own))
 }
+
+func (s *Scheduler) spreads() bool { return s.up.forChats(s.now) >= leastSpreader }
 
 func (s *Scheduler) hasSpareUplink() bool { return s.since(s.up.blocked) > spareS }
 

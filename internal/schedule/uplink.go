@@ -57,7 +57,9 @@ type uplink struct {
 	trial    float64 // what is left of firstWindow
 	patience float64
 	waitingS float64
-	rttS     float64   // typical of the receivers
+	rttS     float64 // typical of the receivers
+	lagS     float64 // that every receipt has lately taken, however idle the link; a seed's only
+	seed     bool
 	flights  []*flight // oldest first; all that count are here
 	inFlight float64   // the weight of those that count
 	blocked  instant   // when the window last held an ask back
@@ -66,7 +68,7 @@ type uplink struct {
 func newUplink(role wire.Role) uplink {
 	u := uplink{gauge: gauge{doubtS: receiptJitterS}, trial: firstWindow, patience: peerPatience, waitingS: waitingS, rttS: unknownRTTS}
 	if role == wire.Seed {
-		u.waitingS, u.patience = 0, seedPatience
+		u.seed, u.waitingS, u.patience = true, 0, seedPatience
 	}
 	return u
 }
@@ -144,7 +146,7 @@ func (u *uplink) launch(now instant, n *neighbour, chunks int, weight float64, c
 	if u.inFlight += f.weight; n.lossy {
 		u.discount(f)
 	}
-	u.rttS += (min(n.rttS, 1) - u.rttS) / 8
+	u.rttS += (min(u.tripS(n), 1) - u.rttS) / 8
 }
 
 // land takes a neighbour's latest receipt.
@@ -155,14 +157,30 @@ func (u *uplink) land(now instant, n *neighbour, full bool) {
 		n.acked += uint64(f.chunks)
 		n.carried(now, f.chunks, f.copying)
 		u.discount(f)
+		u.timeLag(f, now.since(f.at), n.rttS)
 		u.add(now, max(n.landed, f.at+instant(n.rttS)), f.chunks)
 		n.landed = now
 		if !full && !n.lossy { // or the delay may be the receiver's own
-			u.doubt(now, f, now.since(f.at)-n.rttS)
+			u.doubt(now, f, now.since(f.at)-u.tripS(n))
 		}
 		u.trial = max(0, u.trial-float64(f.chunks)/4)
 	}
 }
+
+// timeLag notes receipts that are late although their flight had the link nearly to itself.
+// No seed is that slow, so they were held up on their way back, as behind full modems.
+// Taken for a queue here, they would shrink the window to nothing. One quick receipt ends it.
+func (u *uplink) timeLag(f *flight, tookS, rttS float64) {
+	switch {
+	case tookS < rttS+jitterS:
+		u.lagS = 0
+	case u.seed && f.among <= 2*f.chunks:
+		u.lagS = min(tookS, 1)
+	}
+}
+
+// tripS returns how long a neighbour's receipt takes when nothing queues here.
+func (u *uplink) tripS(n *neighbour) float64 { return max(n.rttS, u.lagS) }
 
 // doubt lowers the capacity if a flight took longer than it would explain: an
 // uplink that is thought faster than it is loses the power to choose whom it

@@ -33,8 +33,8 @@ type want struct {
 func (w *want) missing() manifest.ChunkSet { return w.all.Minus(w.have) }
 func (w *want) unasked() manifest.ChunkSet { return w.missing().Minus(w.asked) }
 
-// claimed reports whether someone is waiting for the slice. Only then is it
-// worth a lookup, a dial or the seed's time.
+// claimed reports whether someone is waiting for the slice. Only then are
+// its sources sought until it is here.
 func (w *want) claimed() bool { return w.claims != [len(w.claims)]int{} }
 
 // wantList holds the wants, most urgent first once sorted.
@@ -96,6 +96,9 @@ func (w *want) copies() int { return int(w.model.copies[w.ref.Index]) }
 func (s *Scheduler) Want(ref manifest.Ref, class wire.Class) bool {
 	w := s.wantFor(ref)
 	if w != nil {
+		if h := &w.search; !w.claimed() { // what scouting found is old by now
+			h.lookups, h.retry, h.copies = 0, 0, 0
+		}
 		w.claims[class]++
 		if class == wire.ClassDemand {
 			w.likely, w.model.reached = w.model.listed.has(ref.Index), ref.Index
