@@ -73,7 +73,12 @@ func (d *downlink) full(now instant) bool {
 
 // setAhead sets how much work all sources together may be given.
 func (d *downlink) setAhead(bulk bool, latenessS float64) {
-	if d.aheadS = downAheadS; bulk {
+	switch {
+	case !bulk:
+		d.aheadS = downAheadS
+	case d.capacity() < unknownRate: // one ordinary source fills it, so more would only queue in it
+		d.aheadS = bulkDownAheadS
+	default:
 		d.aheadS = bulkDownAheadS + lateAheadS*min(1, latenessS/fullyLateS)
 	}
 }
