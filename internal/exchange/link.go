@@ -45,6 +45,13 @@ type parcel struct {
 	heldMs  int
 }
 
+// canShare reports whether a parcel may go in one write with the next. The answer
+// to a ping may not: arriving with a batch, it would time the batch.
+func (p parcel) canShare() bool {
+	ping, ok := p.message.(*wire.Ping)
+	return p.message != nil && !(ok && ping.Reply)
+}
+
 // join offers the scheduler a new connection.
 func (x *Exchange) join(conn network.Conn, caller bool) {
 	l := &link{x: x, conn: conn, id: conn.Remote(), caller: caller, made: time.Now()}
@@ -126,7 +133,7 @@ func (l *link) write() {
 			} else {
 				*buf = l.appendChunks(*buf, p)
 			}
-			if len(*buf) == 0 || (p.message != nil && i < len(parcels)-1) {
+			if len(*buf) == 0 || (p.canShare() && i < len(parcels)-1) {
 				continue
 			}
 			_ = l.conn.SetWriteDeadline(time.Now().Add(writeTimeout))

@@ -135,10 +135,9 @@ func (s *Scheduler) Arrived(from wire.PeerID, ref manifest.Ref, chunks manifest.
 	if n := s.byID[from]; n != nil {
 		began := n.delivered
 		if a, ok := n.askFor(w, chunks); ok {
-			const surely = 0.75 // of the round trip, which may have been timed under load
 			// They did not begin to arrive before their ask had got there and had its turn.
 			served := a.at + instant(float64(heldMs)/1000)
-			began = max(began, served+instant(surely*n.rttS))
+			began = max(began, served+instant(s.surelyS(n)))
 			n.tripS += (max(0, s.since(served)) - n.tripS) / 4
 		}
 		s.down.add(s.now, min(began, s.now), count)

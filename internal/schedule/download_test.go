@@ -283,3 +283,28 @@ func TestOnlyALateChatInBulkAsksFurtherAhead(t *testing.T) {
 		t.Errorf("for a lone miss, room for %d chunks on time and %d when late", onTime, late)
 	}
 }
+
+// Chunks that share a downlink finish together. With their round trips timed under load, they seemed to have begun together too, just before.
+func TestARoundTripTimedUnderLoadDoesNotInflateTheDownlink(t *testing.T) {
+	const sources, takesS = 8, 2
+	b := newBench(t, wire.Chatter)
+	b.connect(99)
+	b.wait(40 * time.Millisecond)
+	b.say(99, &wire.Ping{Reply: true})
+	for peer := 1; peer <= sources; peer++ {
+		b.connect(peer)
+	}
+	b.wait(takesS * time.Second)
+	for peer := 1; peer <= sources; peer++ {
+		b.say(peer, &wire.Ping{Reply: true})
+		b.want(peer, holder(peer))
+	}
+	b.wait(takesS * time.Second)
+	chunks := 0
+	for peer := 1; peer <= sources; peer++ {
+		chunks += b.deliver(peer, peer).Len()
+	}
+	if rate := float64(chunks) / takesS; chunks == 0 || b.down.peak > 1.1*rate {
+		t.Errorf("it believes in %.0f chunks a second, having had %.0f", b.down.peak, rate)
+	}
+}

@@ -220,9 +220,13 @@ func (s *Scheduler) pinged(n *neighbour, m *wire.Ping) {
 		if rttS := s.since(n.pinged); !n.timed || rttS < n.rttS {
 			n.rttS, n.timed = rttS, true
 		}
-		n.pinged = 0
+		n.pinged, s.leastRTTS = 0, min(s.leastRTTS, n.rttS)
 	}
 }
+
+// surelyS returns a time that a round trip to a neighbour cannot beat. Its own may have been timed
+// under load, and believing that would make the downlink seem faster than it is.
+func (s *Scheduler) surelyS(n *neighbour) float64 { return 0.75 * min(n.rttS, 2*s.leastRTTS) }
 
 // tendNeighbours drops the dead and the unused.
 func (s *Scheduler) tendNeighbours() {

@@ -18,6 +18,7 @@
 package schedule
 
 import (
+	"math"
 	"math/rand/v2"
 	"time"
 
@@ -100,6 +101,7 @@ type Scheduler struct {
 	dialling   map[wire.PeerID]bool
 	dials      meter                   // begun
 	shunned    map[wire.PeerID]instant // not to be dialled until then, save in need
+	leastRTTS  float64                 // to any neighbour, ever
 	seeds      []wire.Peer             // as last heard of
 
 	wants     wantList
@@ -122,19 +124,20 @@ type Scheduler struct {
 func New(cfg Config, now time.Time) *Scheduler {
 	role := cfg.Facts.Self().Role
 	return &Scheduler{
-		Config:   cfg,
-		role:     role,
-		epoch:    now.Add(-longAgo),
-		now:      instant(longAgo.Seconds()),
-		models:   map[manifest.ModelID]*model{},
-		byID:     map[wire.PeerID]*neighbour{},
-		dialling: map[wire.PeerID]bool{},
-		shunned:  map[wire.PeerID]instant{},
-		wants:    wantList{byRef: map[manifest.Ref]*want{}},
-		plan:     plan{offset: cfg.Rand.Float64(), luck: cfg.Rand.Uint32() | 1},
-		down:     downlink{aheadS: downAheadS},
-		up:       newUplink(role),
-		ration:   ration{},
+		Config:    cfg,
+		role:      role,
+		epoch:     now.Add(-longAgo),
+		now:       instant(longAgo.Seconds()),
+		models:    map[manifest.ModelID]*model{},
+		byID:      map[wire.PeerID]*neighbour{},
+		dialling:  map[wire.PeerID]bool{},
+		shunned:   map[wire.PeerID]instant{},
+		leastRTTS: math.Inf(1),
+		wants:     wantList{byRef: map[manifest.Ref]*want{}},
+		plan:      plan{offset: cfg.Rand.Float64(), luck: cfg.Rand.Uint32() | 1},
+		down:      downlink{aheadS: downAheadS},
+		up:        newUplink(role),
+		ration:    ration{},
 	}
 }
 
