@@ -308,3 +308,18 @@ func TestARoundTripTimedUnderLoadDoesNotInflateTheDownlink(t *testing.T) {
 		t.Errorf("it believes in %.0f chunks a second, having had %.0f", b.down.peak, rate)
 	}
 }
+
+func TestAnExtraCopyWaitsLongForItsHolderBeforeItAsksTheSeed(t *testing.T) {
+	b := newBench(t, wire.Donor)
+	b.connect(seedID, 1)
+	b.Want(ref(0), wire.ClassExtra)
+	b.Act()
+	b.Found([]manifest.Ref{ref(0)}, [][]wire.Source{{holder(1), holder(seedID)}})
+	if b.wait(4 * stalledS * time.Second); !b.asked(seedID, 0).Empty() {
+		t.Error("the seed was asked, though the holder may only be busy with chats")
+	}
+	b.say(seedID, &wire.Ping{Reply: true})
+	if b.wait(extraStalledS*time.Second - 3*stalledS*time.Second); b.asked(seedID, 0).Empty() {
+		t.Error("the seed was never asked")
+	}
+}

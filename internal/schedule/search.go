@@ -44,6 +44,8 @@ const (
 	// Until unbelievedS the seed is told that they do, and serves others first.
 	unprovenS   = 0.5
 	unbelievedS = 1.0
+	// An extra copy that others hold may be asked of it after extraStalledS without a chunk.
+	extraStalledS = 30.0
 	// A chat that is lateS behind may prefetch anything from it. The seed serves
 	// that only with uplink that it has no other use for.
 	lateS = 8.0
@@ -96,7 +98,7 @@ func (s *Scheduler) seek() {
 		stalled, inNeed := s.stalled(w), s.inNeed(w)
 		short := h.holders < enoughHolders && h.supply < s.supplyWanted(w) || h.proven == 0 && s.idleS(w) > unprovenS
 		alone := s.leaveToSeed(w)
-		if h.useSeed = s.SeedOnly || alone || (s.now >= h.seedAgain && (stalled || (short && s.seedJustified(w)))); h.useSeed {
+		if h.useSeed = s.SeedOnly || alone || (s.now >= h.seedAgain && (s.stalledForSeed(w) || (short && s.seedJustified(w)))); h.useSeed {
 			s.dialSeeds(inNeed && h.lookupDue(s.now))
 		}
 		if !short && !stalled {
@@ -126,6 +128,12 @@ func (s *Scheduler) stalled(w *want) bool {
 		return s.idleS(w) > bulkStalledS
 	}
 	return s.idleS(w) > stalledS
+}
+
+// stalledForSeed reports whether a want has waited long enough for others. An extra
+// copy comes last at every holder, and is in no hurry.
+func (s *Scheduler) stalledForSeed(w *want) bool {
+	return s.stalled(w) && (w.class != wire.ClassExtra || s.idleS(w) > extraStalledS)
 }
 
 // inNeed reports whether a want is stalled with no source worth the name.

@@ -174,7 +174,7 @@ func (u *uplink) timeLag(f *flight, tookS, rttS float64) {
 	switch {
 	case tookS < rttS+jitterS:
 		u.lagS = 0
-	case u.seed && f.among <= 2*f.chunks:
+	case u.seed && u.chunks-f.after <= int64(2*f.chunks):
 		u.lagS = min(tookS, 1)
 	}
 }
