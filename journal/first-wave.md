@@ -4,7 +4,7 @@
 a tenth of its speed, and everybody behind it waits. With the baseline's policy, simulated, the front of `launch-small` moved at 200 Mbit/s of the seed's 1000, and the slowest turns were the first arrivals.
 
 **What the seed does now.** It sends a chunk that has never left it before any that has. Among equals it prefers a fast uplink, and the chat that it is already serving. The rest are soon told who got the chunk.
-Volunteers do much the same with a slice that few neighbours have.
+Volunteers did much the same with a slice that few neighbours have; in a large swarm [that did harm](following-the-front.md), and they now only prefer fast uplinks.
 
 Simulated p99 on half of `launch-small`, one change at a time (noise is about 3 s):
 
@@ -20,7 +20,7 @@ Simulated p99 on half of `launch-small`, one change at a time (noise is about 3 
 
 - Letting a donor fetch whenever its uplink was idle, with half of what it sent as further credit: slow donors took far more than they ever gave back.
 - A further 15% of what it had sent: 79 s against 68 s at a tenth of `launch-night`.
-- **What its uplink pays back in 15 s, and at most twice what it has sent.** 8 s and 25 s were no better. (It is 10 s since stakes [follow the front](pioneer.md#at-full-size).)
+- **What its uplink pays back in 15 s, and at most twice what it has sent.** 8 s and 25 s were no better. (It is 7 s since stakes [follow the front](pioneer.md#at-full-size).)
 
 **Copying was in the way.** The second and third copies of a new model ran as repair, with a reserved quarter of every uplink, while the seed still held them all. In a rush they now wait for idle uplinks.
 

@@ -69,4 +69,5 @@ Two changes that were made for `launch-night` (ad484e8) nearly doubled `cold-tai
 | Neither at all (two seeds) | 14.2, 13.3 |
 
 We had meant the extra room as a guard against the cliff. But the delay that it followed includes the downlink's own queue, so it seems to have fed on itself: overfetch rose from 1.027 to 1.04.
-The last row was also the best for `launch-small`'s median (5.2 against 7.5, seed 1), but has not been run on `launch-night`. That is the next thing to try.
+The last row was also the best for `launch-small`'s median (5.2 against 7.5, seed 1), but [lost on `launch-night`](following-the-front.md#what-it-cost-and-what-did-not-help).
+The feeding had a deeper cause, too: [downlinks believed faster than they were](measuring-links.md#the-capacity).

@@ -41,9 +41,15 @@ The last column also has the changes below. We use 1.5: an uplink whose receiver
 Our second lowered the estimate after any flight that was three times too slow. Jitter set it off, and left 500 Mbit/s donors believing in 200 to 270, and the seed in 171. Now the first chat after a long
 pause measures the uplink afresh, and a flight must be half a second later still.
 
+*Wrong guess 4: a ping times the round trip.* On `cold-tail` the slowest turns were on the slowest links, and lost a third of their time, which no simulation showed. Logging each chatter in the lab showed that one in four believed its downlink
+1.4 to 2.2 times too fast, and that just those fetched up to a quarter of their chunks twice. Their round trips read 1 to 5 s. The answer to a ping had gone out in one write with the first batch, and an emulated link delivers a write's small frames with
+the chunks that follow them. A gauge takes a chunk to have begun a round trip after its ask, so whole batches seemed to cross in no time. A full modem would do the same on a real link.
+
+Now that answer is written by itself, and the gauge trusts no round trip beyond twice the node's shortest (18f7bfd). On the first 150 s of seed 3, one chatter in a hundred then overstated its downlink by more than a tenth.
+
 ## When every receiver is slow
 
-*Wrong guess 4: the window cannot spiral down.* We tried a crowd unlike any standard scenario: 50 chatters and 30 donors, all on 20/5 Mbit/s links with 60 ms of delay. Every receipt was late, the seed took
+*Wrong guess 5: the window cannot spiral down.* We tried a crowd unlike any standard scenario: 50 chatters and 30 donors, all on 20/5 Mbit/s links with 60 ms of delay. Every receipt was late, the seed took
 that for a queue of its own, and settled at a twentieth of its uplink. Simulated p99 excess, on two seeds where two are given:
 
 | | slow crowd (ideal 1.2 s) | half of `launch-small` |
@@ -56,3 +62,6 @@ that for a queue of its own, and settled at a twentieth of its uplink. Simulated
 | **The seed probes when 30% are** | 93, 86 | 28.5, 34.2 |
 
 The probe turned out to ruin the front of a large crowd, and [was replaced](pioneer.md#where-a-pioneer-does-harm).
+
+That replacement lost a case, as a review of its test found: receipts that take a second whatever the load left a seed at 14 chunks a second of a possible 500. A seed now notices a receipt that is late although its link
+carried almost nothing else, and counts that lag as round trip until one comes quickly. It then sends 460, and the old test is back.

@@ -56,7 +56,7 @@ The whole of `launch-night` then gave 98 s (60304df), with the front through at 
   Simulated, that cost more than it gave with 15 s of payback, and about broke even with 10 s. We kept it for what the lab showed.
 - First place in the queue was not enough. Twenty flights of one or two chunks, each on its own connection, left the pioneer a third of the link.
 
-The whole scenario then gave 62 s (ad484e8), and 78 s two fixes later (35e9310).
+The whole scenario then gave 62 s (ad484e8), and 78 s two fixes later (35e9310). The difference lay [behind the pioneer](following-the-front.md).
 
 ## Where a pioneer does harm
 
