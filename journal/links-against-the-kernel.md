@@ -15,7 +15,7 @@ bin/kestrel-lab run /tmp/scaled.yaml --seed 101 --out /tmp/scaled
 
 ## Results
 
-Stall in seconds, one run each, with the product as of caf3a02 but in the last row. The runs had six cores of a virtual machine whose other cores were busy. None was void, and no turn was wrong or failed.
+Stall in seconds, one run each, with the product as of caf3a02 but in the last two rows. The last had an idle machine of 32 cores, and the rest six cores of a busy one. None was void, and no turn was wrong or failed.
 
 | seed | p50: kernel | emulated | scale 1000 | p99: kernel | emulated | scale 1000 | first turns, p50: kernel | emulated | scale 1000 |
 |---|---|---|---|---|---|---|---|---|---|
@@ -23,9 +23,10 @@ Stall in seconds, one run each, with the product as of caf3a02 but in the last r
 | 102 | 54.5 | 43.1 | 41.7 | 137.6 | 121.0 | 117.1 | 108.8 | 86.4 | 85.9 |
 | 103 | 66.6 | 39.6 | 42.8 | 170.5 | 124.4 | 111.6 | 132.0 | 89.5 | 87.7 |
 | 101, at 2148a6d | 71.3 | 52.5 | 32.8 | 154.7 | 116.0 | 107.5 | 107.9 | 81.7 | 74.8 |
+| 101, at d664e5c | 53.3 | 45.4 | 30.4 | 163.8 | 118.3 | 111.4 | 108.0 | 82.6 | 83.5 |
 
-**The bar is missed.** The kernel's median is 24%, 27%, 68% and 36% above that of the emulation at scale 1, and its p99 25%, 14%, 37% and 33%.
-The two scales agree within 12% in every figure but the last row's median, where they are 60% apart.
+**The bar is missed.** The kernel's median is 24%, 27%, 68%, 36% and 17% above that of the emulation at scale 1, and its p99 25%, 14%, 37%, 33% and 38%.
+The two scales agree within 12% in every figure but the last two medians, where they are 60% and 49% apart.
 
 Two things make the comparison noisy. Half of the 32 turns are first turns, so the median of all is the slowest second turn, one sample
 from a tail. And routing depends on the weights, so another scale draws other slices. The median of the first turns is steadier, and we used it to look for the cause.
@@ -53,6 +54,8 @@ neighbours, and as many punched paths, on both kinds of link.
 80 and 140 for part of the time in which all the chatters are fetching, and recovers when their first turns end. A trace on seed 103 showed it never short of asks, but always waiting for
 room in its window: receipts took 0.2 to 2.1 s on average, against a steady 0.2 s emulated. So a real connection to a busy receiver is at times much slower than its fair share, and the
 seed's one window stays with it. A second trace had far fewer slow receipts. We did not find which of TCP's habits is to blame; it may take several.
+
+We hoped that [mistimed round trips](measuring-links.md#the-capacity) were the cause, but mending them left the gap as it was.
 
 **The emulation was not changed.** Equal shares and no loss are what scenarios define, and none of the effects that we could have added to it accounts for the gap.
 
