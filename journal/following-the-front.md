@@ -43,6 +43,8 @@ At full size and 80 s, as the mean of seeds 1, 2 and 4. All rows have the second
 
 Scouting costs a fifth more dials. In the long run it is the donors' that pays, perhaps because their stakes then go on rare slices: at a fifth and 330 s, 40.6 without, 40.5 by chats alone, 36.8 by both.
 
+A pioneer's uplink now counts as much as its downlink in choosing it, not three tenths: 15.8 against 16.3. That is within noise, but the worst seed's pioneer had a slow uplink.
+
 In the lab, `launch-night` with seed 101 went from 77.6 s to 33.6 s (0396f52). Its median rose from 6.5 s to 8.1 s, since chats of the other models now wait their turn.
 
 ## What it cost, and what did not help
