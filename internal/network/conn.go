@@ -53,9 +53,8 @@ type Conn interface {
 
 	Remote() wire.PeerID
 	Path() Path
-	// Addr is the address that the peer's packets come from: on a circuit, the
-	// tracker's. Subnet is the network around it that one owner is likely to hold.
-	Addr() netip.Addr
+	// Subnet is the /24, or /48, that the peer connected from: on a circuit, the
+	// tracker's. It stays the same if QUIC later follows the peer elsewhere.
 	Subnet() netip.Prefix
 }
 
@@ -63,12 +62,13 @@ type Conn interface {
 type conn struct {
 	*pipe
 	path    Path
+	subnet  netip.Prefix
 	release func()
 }
 
 func (h *Host) newConn(p *pipe, o opening, caller bool) Conn {
 	h.countConn(+1)
-	c := &conn{pipe: p, path: o.Path, release: sync.OnceFunc(func() { h.countConn(-1) })}
+	c := &conn{pipe: p, path: o.Path, subnet: subnetOf(p.from().Addr()), release: sync.OnceFunc(func() { h.countConn(-1) })}
 	return h.edge.Wrap(c, Info{Protocol: o.Protocol, Caller: caller, ID: o.Token, Relay: p.relay, TCP: p.tcp})
 }
 
@@ -80,8 +80,7 @@ func (h *Host) countConn(change int) {
 
 func (c *conn) Remote() wire.PeerID  { return c.remote }
 func (c *conn) Path() Path           { return c.path }
-func (c *conn) Addr() netip.Addr     { return c.from().Addr() }
-func (c *conn) Subnet() netip.Prefix { return subnetOf(c.Addr()) }
+func (c *conn) Subnet() netip.Prefix { return c.subnet }
 
 func (c *conn) Close() error {
 	c.release()

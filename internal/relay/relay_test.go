@@ -46,7 +46,6 @@ type pipeConn struct{ net.Conn }
 
 func (pipeConn) Remote() wire.PeerID  { return wire.PeerID{} }
 func (pipeConn) Path() network.Path   { return network.Direct }
-func (pipeConn) Addr() netip.Addr     { return netip.Addr{} }
 func (pipeConn) Subnet() netip.Prefix { return netip.Prefix{} }
 
 // A swarm is the directory and the network of a seeker behind symmetric NAT.

@@ -13,15 +13,15 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// stranger dials a swarm's first tracker under a new identity.
-func stranger(t testing.TB, s *trackertest.Swarm) (network.Conn, wire.Peer) {
+// stranger dials a tracker under a new identity.
+func stranger(t testing.TB, tracker wire.Peer) (network.Conn, wire.Peer) {
 	_, key, _ := ed25519.GenerateKey(nil)
 	host, err := network.New(network.Config{Key: key, Listen: "127.0.0.1:0"})
 	if err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { host.Close() })
-	conn, err := host.Dial(t.Context(), s.Invite.Trackers[0], network.Tracker, network.DialOptions{})
+	conn, err := host.Dial(t.Context(), tracker, network.Tracker, network.DialOptions{})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -40,7 +40,7 @@ func TestOneMachineWithManyNamesCannotCrowdOthersOut(t *testing.T) {
 	var admitted []network.Conn
 	beat := time.Now()
 	for range 1000 {
-		conn, self := stranger(t, s)
+		conn, self := stranger(t, s.Invite.Trackers[0])
 		wire.Write(conn, &wire.Hello{Self: self})
 		if _, err := wire.NewReader(conn).Read(); err == nil {
 			admitted = append(admitted, conn)
@@ -83,7 +83,7 @@ func TestTrackerHangsUpOnNonsense(t *testing.T) {
 			return []wire.Message{&wire.Hello{Self: self}, &wire.Hello{Self: wire.Peer{ID: self.ID, Role: wire.Donor}}}
 		},
 	} {
-		conn, self := stranger(t, s)
+		conn, self := stranger(t, s.Invite.Trackers[0])
 		wire.Write(conn, append(script(self), &wire.GetStatus{})...)
 		for r := wire.NewReader(conn); ; {
 			m, err := r.Read()
