@@ -74,6 +74,31 @@ func TestALyingRelayIsFoundOut(t *testing.T) {
 	}
 }
 
+// A circuit's handshake may end just as the Host begins to close.
+func TestACircuitThatComesTooLateDoesNotBlockClosing(t *testing.T) {
+	s, err := listen(newKey(), "127.0.0.1:0", newAdmission(1, 1))
+	if err != nil {
+		t.Fatal(err)
+	}
+	leg, err := s.adopt(&pipe{from: func() netip.AddrPort { return s.addr }, abort: func() {}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	s.cancel()
+	closed := make(chan error)
+	go func() {
+		if _, err := s.adopt(circuitPipe(leg)); err == nil {
+			t.Error("the circuit was let in")
+		}
+		closed <- s.close()
+	}()
+	select {
+	case <-closed:
+	case <-time.After(patience):
+		t.Fatal("closing is stuck")
+	}
+}
+
 func TestARelayIsNoOpenProxy(t *testing.T) {
 	w := newWorld(t)
 	outsider := w.start(dialable, Config{})

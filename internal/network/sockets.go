@@ -88,12 +88,12 @@ func (s *sockets) adopt(p *pipe) (*pipe, error) {
 		delete(s.pipes, p)
 	})
 	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.ctx.Err() != nil {
-		free()
+	s.pipes[p] = struct{}{}
+	s.mu.Unlock()
+	if s.ctx.Err() != nil { // close may have missed it
+		p.abort()
 		return nil, net.ErrClosed
 	}
-	s.pipes[p] = struct{}{}
 	return p, nil
 }
 
