@@ -197,6 +197,30 @@ func TestACallCarriesOnlyTheObservedAddress(t *testing.T) {
 	}
 }
 
+// Each verdict may name peers to dial, and a tracker may send any number of verdicts.
+func TestAFloodOfVerdictsStartsFewDials(t *testing.T) {
+	w := newWorld(t)
+	tracker := w.tracker(Config{})
+	h := w.peers(cone)[0]
+	lines, err := tracker.broker.lineTo(h.id)
+	if err != nil {
+		t.Fatal(err)
+	}
+	victim := wire.Peer{ID: wire.PeerID{1}, Addrs: []string{"127.0.0.1:9"}}
+	for port := range uint16(lineBacklog / 2) {
+		lines[0].send(&wire.Verdict{Addr: netip.AddrPortFrom(localhost(), port), Witnesses: []wire.Peer{victim}})
+	}
+	lines[0].send(&wire.Verdict{Addr: netip.MustParseAddrPort("127.0.0.2:1"), Dialable: true})
+	awaitReach(t, h, dialable) // so it has read them all
+
+	h.Close()
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if n := w.dialled[victim.ID]; n > 4 { // two tries for the first verdict, and two for the latest
+		t.Errorf("the victim was dialled %d times", n)
+	}
+}
+
 func FuzzOpening(f *testing.F) {
 	f.Add(make([]byte, binary.Size(opening{})))
 	f.Add([]byte{1, 9})

@@ -36,7 +36,6 @@ func (h *Host) firstSelf(hasTrackers bool) wire.Peer {
 // noteVerdict takes in what one tracker found.
 func (h *Host) noteVerdict(s *session, v *wire.Verdict) {
 	h.mu.Lock()
-	// A tracker that repeats itself must not set us dialling witnesses without end.
 	repeated := s.verdict != nil && s.verdict.Dialable == v.Dialable && s.verdict.Addr == v.Addr
 	s.verdict = v
 	sightings := h.sightings()
@@ -47,7 +46,7 @@ func (h *Host) noteVerdict(s *session, v *wire.Verdict) {
 	case v.Dialable || len(sightings) != 1:
 		h.judge(netip.AddrPort{})
 	default: // it takes two sightings to tell one kind of NAT from the other
-		h.spawn(func() { h.judgeWithWitness(v.Witnesses) })
+		h.consult(s, v)
 	}
 	if ip := v.Addr.Addr(); !v.Dialable && ip.Is4() && !ip.IsLoopback() && !slices.Contains(h.sockets.localIPs(), ip) {
 		h.mapOnce.Do(func() { h.spawn(func() { h.mapPort(ip) }) })
@@ -125,6 +124,28 @@ func kindOfNAT(sightings []netip.AddrPort, witnessed netip.AddrPort) wire.Reach 
 		}
 	}
 	return wire.ReachCone
+}
+
+// consult judges v with the help of a witness, in the background. A tracker's verdicts
+// take turns, and only the latest waits, so that a flood of them starts no flood of dials.
+func (h *Host) consult(s *session, v *wire.Verdict) {
+	next := func() (v *wire.Verdict) {
+		h.mu.Lock()
+		defer h.mu.Unlock()
+		v, s.unjudged, s.consulting = s.unjudged, nil, s.unjudged != nil
+		return v
+	}
+	h.mu.Lock()
+	busy := s.consulting
+	s.unjudged, s.consulting = v, true
+	h.mu.Unlock()
+	if !busy {
+		h.spawn(func() {
+			for v := next(); v != nil; v = next() {
+				h.judgeWithWitness(v.Witnesses)
+			}
+		})
+	}
 }
 
 // judgeWithWitness judges in good time, and again if a witness turns out only to be slow.

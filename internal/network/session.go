@@ -30,7 +30,9 @@ type session struct {
 	nudge   chan struct{} // there is reason to check on the tracker now
 
 	// The Host's lock guards the rest.
-	answered signal // the tracker has spoken
+	answered   signal        // the tracker has spoken
+	unjudged   *wire.Verdict // the latest that waits for a witness to be asked
+	consulting bool          // a goroutine is asking witnesses
 
 	// These are zero while there is no rendezvous.
 	line    *line

@@ -26,11 +26,12 @@ type world struct {
 	noPunch  bool
 	noUDP    bool
 	attempts map[Path]int
+	dialled  map[wire.PeerID]int
 }
 
 func newWorld(t *testing.T) *world {
 	t.Parallel()
-	return &world{t: t, nats: make(map[wire.PeerID]wire.Reach), attempts: make(map[Path]int)}
+	return &world{t: t, nats: make(map[wire.PeerID]wire.Reach), attempts: make(map[Path]int), dialled: make(map[wire.PeerID]int)}
 }
 
 func newKey() ed25519.PrivateKey {
@@ -159,6 +160,7 @@ type pretendNAT struct {
 func (n pretendNAT) Connect(ctx context.Context, a Attempt) error {
 	n.mu.Lock()
 	n.attempts[a.Path]++
+	n.dialled[a.Remote]++
 	mine, theirs := n.nats[n.self], n.nats[a.Remote]
 	allowed := theirs == wire.ReachDialable || a.Path == Relayed ||
 		(a.Path == Punched && mine == wire.ReachCone && theirs == wire.ReachCone && !n.noPunch)
