@@ -13,3 +13,15 @@ func (d *Directory) FirstReport(begun, made []manifest.ModelID) *wire.Report {
 	d.leader = &session{d: d, state: wire.State{Ready: true, Models: made}}
 	return d.leader.report(begun, true, time.Now())
 }
+
+// PretendTracker returns a function that plays a tracker to a Directory that is not running. It has the
+// Directory read a State for each list of models, and returns all that the Directory would then send.
+func (d *Directory) PretendTracker() func(states ...[]manifest.ModelID) []wire.Message {
+	s := newSession(d, nil)
+	return func(states ...[]manifest.ModelID) []wire.Message {
+		for _, models := range states {
+			s.handle(&wire.State{Models: models}, time.Now())
+		}
+		return s.outgoing(time.Now())
+	}
+}

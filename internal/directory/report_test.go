@@ -6,6 +6,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/directory"
 	"github.com/kestrel-commons/kestrel/internal/manifest"
 	"github.com/kestrel-commons/kestrel/internal/tracker/trackertest"
+	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
 // A tracker takes whatever a follower has not listed for missing, and orders it.
@@ -34,6 +35,38 @@ func TestDonorFollowsOnlyOnceItHasListedItsDisk(t *testing.T) {
 		}
 		if report.Following != c.following || held != c.held {
 			t.Errorf("%s: following is %v with %d slices listed; want %v with %d", c.name, report.Following, held, c.following, c.held)
+		}
+	}
+}
+
+// A tracker forgets who holds a model that is withdrawn, however soon it is published again.
+func TestAModelThatComesBackIsListedAgain(t *testing.T) {
+	t.Parallel()
+	s := trackertest.New(t, 1)
+	donor := s.Donors(1, 50)[0]
+	m := s.Publish("m", 5)
+	s.AwaitRest(s.Trackers[0], 1, 1)
+
+	say := directory.New(directory.Config{Host: donor.Host, Library: donor.Library, Holdings: donor.Store}).PretendTracker()
+	with, another := []manifest.ModelID{m.ID()}, []manifest.ModelID{m.ID(), m.ID() + 1}
+	for _, step := range []struct {
+		name   string
+		states [][]manifest.ModelID
+		held   int
+	}{
+		{"the tracker greets", [][]manifest.ModelID{with}, m.Len()},
+		{"another model comes and goes", [][]manifest.ModelID{another, with}, 0},
+		{"the model goes and comes between two reports", [][]manifest.ModelID{nil, with}, m.Len()},
+		{"nothing changes", nil, 0},
+	} {
+		held := 0
+		for _, message := range say(step.states...) {
+			if report, ok := message.(*wire.Report); ok && len(report.News) > 0 {
+				held += len(report.News[0].Held)
+			}
+		}
+		if held != step.held {
+			t.Errorf("when %s, %d slices are listed; want %d", step.name, held, step.held)
 		}
 	}
 }

@@ -24,7 +24,8 @@ type session struct {
 
 	// Guarded by d.mu.
 	state   wire.State
-	greeted bool // state has arrived
+	greeted bool               // state has arrived
+	steady  []manifest.ModelID // in every State since the writer last looked
 	heard   time.Time
 	late    bool          // it has let a query wait, and said nothing since
 	delay   time.Duration // smoothed time to an answer
@@ -102,9 +103,11 @@ func (s *session) outgoing(now time.Time) (messages []wire.Message) {
 	s.d.mu.Lock()
 	s.due = s.beat
 	s.timer.Reset(s.beat.Sub(now))
-	state, greeted, queue := s.state, s.greeted, s.queue
-	s.queue = nil
+	state, greeted, queue, steady := s.state, s.greeted, s.queue, s.steady
+	s.queue, s.steady = nil, state.Models
 	s.d.mu.Unlock()
+	// A tracker forgets who holds a model that it drops, even if only for a moment.
+	s.reported = common(s.reported, steady)
 
 	hello := wire.Hello{Self: s.d.host.Self(), CatalogVersion: s.d.library.Catalog().Version}
 	if !sameHello(hello, s.hello) {
@@ -119,6 +122,11 @@ func (s *session) outgoing(now time.Time) (messages []wire.Message) {
 		messages = append(messages, report)
 	}
 	return append(messages, queue...)
+}
+
+// common returns the models that are in both lists, and changes neither.
+func common(a, b []manifest.ModelID) []manifest.ModelID {
+	return slices.DeleteFunc(slices.Clone(a), func(id manifest.ModelID) bool { return !slices.Contains(b, id) })
 }
 
 func sameHello(a, b wire.Hello) bool {
@@ -166,7 +174,7 @@ func (s *session) handle(m wire.Message, now time.Time) error {
 	switch m := m.(type) {
 	case *wire.State:
 		if !s.greeted || m.Ready != s.state.Ready || m.CatalogVersion != s.state.CatalogVersion || !slices.Equal(m.Models, s.state.Models) {
-			s.state, s.greeted = *m, true
+			s.state, s.greeted, s.steady = *m, true, common(s.steady, m.Models)
 			s.sendWithin(0)
 			s.d.linksChanged()
 		}
