@@ -47,14 +47,10 @@ func (e *engineFlags) declareDir(cmd *cobra.Command) {
 
 func (a *app) llamaConfig(log *slog.Logger) llama.Config {
 	e := a.engine
-	var gpuLayers *int
-	if e.gpuLayers >= 0 {
-		gpuLayers = &e.gpuLayers
-	}
 	return llama.Config{
 		ChildArgs: []string{"engine", "child"}, Log: log,
 		Settings: llama.Settings{
-			Libraries: e.dir, GPULayers: gpuLayers,
+			Libraries: e.dir, CPUOnly: e.gpuLayers == 0, GPULayers: max(e.gpuLayers, 0),
 			Threads: int(e.threads), ContextTokens: int(e.contextTokens), MemoryBytes: int64(e.memory),
 		},
 	}

@@ -26,7 +26,7 @@ func fourGB() llamatest.Model {
 // automatic uses a GPU if there is one.
 func automatic(b *testing.B) llama.Config {
 	cfg := onCPU(b)
-	cfg.Threads, cfg.GPULayers = 8, nil
+	cfg.Threads, cfg.CPUOnly = 8, false
 	b.Log("on", must(llama.Probe(b.Context(), cfg)))
 	return cfg
 }

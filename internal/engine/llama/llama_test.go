@@ -163,23 +163,6 @@ func TestSamplingAndStopping(t *testing.T) {
 	}
 }
 
-// A pidLog learns from the engine's log which process is its child.
-type pidLog struct {
-	slog.Handler
-	pids []int
-}
-
-func (l *pidLog) Enabled(context.Context, slog.Level) bool { return true }
-
-func (l *pidLog) Handle(_ context.Context, r slog.Record) error {
-	for attr := range r.Attrs {
-		if attr.Key == "pid" {
-			l.pids = append(l.pids, int(attr.Value.Int64()))
-		}
-	}
-	return nil
-}
-
 func TestTheNextChatWorksAfterAFailure(t *testing.T) {
 	t.Parallel()
 	path := smallModel(t)
@@ -194,14 +177,15 @@ func TestTheNextChatWorksAfterAFailure(t *testing.T) {
 		"cancelled":     {func(_ int, cancel func()) error { cancel(); return nil }, context.Canceled, 1},
 		"killed":        {func(pid int, _ func()) error { return syscall.Kill(pid, syscall.SIGKILL) }, llama.ErrCrashed, 2},
 		"aborted":       {func(pid int, _ func()) error { return syscall.Kill(pid, syscall.SIGABRT) }, llama.ErrCrashed, 2},
-		"hung": {func(pid int, cancel func()) error {
+		"frozen":        {func(pid int, _ func()) error { return freeze(pid) }, llama.ErrCrashed, 2},
+		"frozen and cancelled": {func(pid int, cancel func()) error {
 			defer cancel()
 			return freeze(pid)
 		}, context.Canceled, 2},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			cfg, log, w := onCPU(t), new(pidLog), openWeights(t, path)
+			cfg, log, w := onCPU(t), new(childLog), openWeights(t, path)
 			cfg.Log, cfg.MemoryBytes = slog.New(log), 1
 			e := w.engine(t, cfg)
 			ctx, cancel := context.WithCancel(t.Context())
@@ -239,7 +223,7 @@ func TestAChildLostBetweenChatsIsReplaced(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			cfg, log := onCPU(t), new(pidLog)
+			cfg, log := onCPU(t), new(childLog)
 			cfg.Log = slog.New(log)
 			e := openWeights(t, path).engine(t, cfg)
 			want := chat(t, e, ask(question))

@@ -5,6 +5,7 @@ package llama_test
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"os"
 	"slices"
 	"strings"
@@ -19,7 +20,10 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/manifest"
 )
 
-const childArg = "be-the-child"
+const (
+	childArg = "be-the-child"
+	theCPU   = "the CPU" // as a child names it
+)
 
 func TestMain(m *testing.M) {
 	if !slices.Contains(os.Args, childArg) {
@@ -45,7 +49,7 @@ func onCPU(tb testing.TB) llama.Config {
 	}
 	return llama.Config{
 		ChildArgs: []string{childArg},
-		Settings:  llama.Settings{Threads: 1, GPULayers: new(0)},
+		Settings:  llama.Settings{Threads: 1, CPUOnly: true},
 	}
 }
 
@@ -106,6 +110,28 @@ func (w *localWeights) engine(tb testing.TB, cfg llama.Config) *llama.Engine {
 func closing(tb testing.TB, e *llama.Engine) *llama.Engine {
 	tb.Cleanup(func() { e.Close() })
 	return e
+}
+
+// A childLog learns from engines' logs which processes are their children, and
+// where each has put its model.
+type childLog struct {
+	slog.Handler
+	pids    []int
+	devices []string
+}
+
+func (l *childLog) Enabled(context.Context, slog.Level) bool { return true }
+
+func (l *childLog) Handle(_ context.Context, r slog.Record) error {
+	for attr := range r.Attrs {
+		switch attr.Key {
+		case "pid":
+			l.pids = append(l.pids, int(attr.Value.Int64()))
+		case "device":
+			l.devices = append(l.devices, attr.Value.String())
+		}
+	}
+	return nil
 }
 
 // An outcome is all that two runs must agree on.

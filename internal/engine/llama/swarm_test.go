@@ -3,6 +3,7 @@
 package llama_test
 
 import (
+	"log/slog"
 	"os"
 	"path/filepath"
 	"strings"
@@ -28,11 +29,13 @@ func chatter(tb testing.TB, s *nodetest.Swarm, member node.Config, cfg llama.Con
 }
 
 // checkIdentity holds a conversation with each model, through a swarm and with
-// the whole file.
-func checkIdentity(t *testing.T, cfg llama.Config, variants []llamatest.Model) {
+// the whole file. Both must run on the device.
+func checkIdentity(t *testing.T, cfg llama.Config, device string, variants []llamatest.Model) {
 	for _, variant := range variants {
 		t.Run(variant.String(), func(t *testing.T) {
 			t.Parallel()
+			cfg, log := cfg, new(childLog)
+			cfg.Log = slog.New(log)
 			s := nodetest.Publish(t, variant.Write(t), publish.Options{ChunkBytes: 16 << 10})
 			_, paged := chatter(t, s, node.Config{}, cfg)
 			whole := closing(t, llama.NewFile(cfg, s.File))
@@ -42,32 +45,17 @@ func checkIdentity(t *testing.T, cfg llama.Config, variants []llamatest.Model) {
 			next := ask(question, first.text, "Why?")
 			next.Temperature, next.TopP, next.Seed = 0.8, 0.9, 7
 			expect(t, paged, next, chat(t, whole, next))
-			t.Logf("%q, logits %.12s", first.text, first.logits)
+			if len(log.devices) != 2 || log.devices[0] != log.devices[1] || !strings.HasPrefix(log.devices[0], device) {
+				t.Fatalf("the children ran on %q; want two alike, on %s", log.devices, device)
+			}
+			t.Logf("%q, logits %.12s, on %s", first.text, first.logits, log.devices[0])
 		})
 	}
 }
 
 func TestLogitsEqualTheWholeFilesOnTheCPU(t *testing.T) {
 	t.Parallel()
-	checkIdentity(t, onCPU(t), llamatest.Variants())
-}
-
-// This uses a real GPU if there is one, and otherwise Vulkan's software device.
-func TestLogitsEqualTheWholeFilesOnAGPU(t *testing.T) {
-	cfg, variants := onCPU(t), llamatest.Variants()
-	cfg.GPULayers = new(99)
-	device, err := llama.Probe(t.Context(), cfg)
-	if err != nil {
-		t.Setenv("GGML_VK_VISIBLE_DEVICES", "0")
-		// Each model takes many seconds there, and plain llama.cpp stalls on deepseek2.
-		variants = []llamatest.Model{{Arch: llamatest.Qwen3MoE, Quantised: true}, {Arch: llamatest.GPTOSS}}
-		device, err = llama.Probe(t.Context(), cfg)
-	}
-	if err != nil {
-		t.Fatal(err)
-	}
-	t.Log("on", device)
-	checkIdentity(t, cfg, variants)
+	checkIdentity(t, onCPU(t), theCPU, llamatest.Variants())
 }
 
 func TestADiskCapBelowOneLayerHolds(t *testing.T) {

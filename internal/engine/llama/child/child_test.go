@@ -135,14 +135,6 @@ func TestCut(t *testing.T) {
 	}
 }
 
-func TestLayersThatFit(t *testing.T) {
-	for gpuGiB, want := range map[int64]int{1: 0, 8: 31, 24: 62} {
-		if got := layersThatFit(62, 10<<30, gpuGiB<<30); got != want {
-			t.Errorf("%d GiB takes %d layers, want %d", gpuGiB, got, want)
-		}
-	}
-}
-
 // These fail first when the pinned version is changed.
 func TestOurMirrorsMatchTheLibrary(t *testing.T) {
 	dir, err := libs.Find("")

@@ -4,7 +4,6 @@ package child
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"runtime"
 
@@ -103,39 +102,6 @@ func (m *model) params(metadata gguf.Metadata, denseBytes int64, experts *buffer
 	// Both would move weights to other buffers as they load, reading every expert.
 	p.repack, p.noHost = false, true
 	return p, err
-}
-
-// chooseGPU picks the GPU with the most memory, and how many layers to give it.
-// It goes by total and not free memory, so as to choose alike on every run.
-func (m *model) chooseGPU(layers int, denseBytes int64) (gpu *device, gpuLayers int, err error) {
-	asked := m.settings.GPULayers
-	for i := range m.deviceCount() {
-		d := m.deviceAt(i)
-		// An integrated GPU shares the CPU's memory, and is seldom the faster.
-		usable := m.deviceType(d) == deviceGPU || (m.deviceType(d) == deviceIntegratedGPU && asked != nil)
-		if usable && (gpu == nil || m.totalMemory(d) > m.totalMemory(gpu)) {
-			gpu = d
-		}
-	}
-	switch {
-	case asked != nil && *asked > 0 && gpu == nil:
-		return nil, 0, errors.New("layers were to go on a GPU, but llama.cpp finds none; is its Vulkan driver installed?")
-	case asked != nil:
-		gpuLayers = min(*asked, layers)
-	case gpu != nil:
-		gpuLayers = layersThatFit(layers, denseBytes, m.totalMemory(gpu))
-	}
-	if gpuLayers <= 0 {
-		return nil, 0, nil
-	}
-	m.device = m.deviceName(gpu)
-	return gpu, gpuLayers, nil
-}
-
-// layersThatFit leaves room for the context, scratch space and the desktop.
-func layersThatFit(layers int, denseBytes, gpuBytes int64) int {
-	room := max(gpuBytes*3/4-1<<30, 0)
-	return int(int64(layers) * min(room, denseBytes) / denseBytes)
 }
 
 func (m *model) openContext() (err error) {

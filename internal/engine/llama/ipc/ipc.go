@@ -3,7 +3,8 @@
 // The parent writes Commands to the child's standard input, and the child writes
 // Events to a pipe of its own, since C libraries print where they please. Both
 // are in gob: the two ends are the same program. A Load or a Chat is answered by
-// any number of Needs and Pieces, and then one Done.
+// any number of Needs and Pieces, and then one Done. No field may be a pointer to
+// a number, since gob delivers a pointer to zero as nil.
 //
 // The parent answers a Need on several more pipes, the lanes: its nth slice goes
 // on lane n % Lanes, as SliceFollows and then the verified bytes. SlicesFailed
@@ -68,8 +69,10 @@ type Load struct {
 type Settings struct {
 	// Libraries is the folder that holds llama.cpp, if not the usual one.
 	Libraries string
+	// CPUOnly leaves any GPU alone.
+	CPUOnly bool
 	// GPULayers is how many layers' attention and dense weights go on a GPU.
-	GPULayers *int
+	GPULayers int
 	Threads   int
 	// ContextTokens limits the length of a conversation.
 	ContextTokens int
