@@ -68,12 +68,11 @@ func (s *swarm) found(ctx context.Context, shared *site) (*operator, error) {
 			}
 		}
 	}
-	// A slice has as many chunks as it would at real size.
-	chunkBytes := max(1, int(math.Round(float64(s.ChunkKiB)*1024/s.plan.Scenario.Scale)))
 	o.manifests = make([]*manifest.Manifest, len(shared.files))
 	for i, m := range s.plan.Scenario.Models {
+		cut := publish.Options{ChunkBytes: chunkBytes(s.ChunkKiB, m.SliceMB, s.plan.Scenario.Scale)}
 		for _, site := range o.sites() {
-			o.manifests[i], err = site.folder.Slice(ctx, site.files[i], publish.Options{ChunkBytes: chunkBytes})
+			o.manifests[i], err = site.folder.Slice(ctx, site.files[i], cut)
 			if err != nil {
 				return nil, fmt.Errorf("model %q: %w", m.Name, err)
 			}
@@ -85,6 +84,21 @@ func (s *swarm) found(ctx context.Context, shared *site) (*operator, error) {
 		}
 	}
 	return o, nil
+}
+
+// chunkBytes is the size of a chunk at the run's scale, such that a slice has as
+// many chunks as it would at real size.
+func chunkBytes(chunkKiB int, sliceMB, scale float64) int {
+	size := float64(chunkKiB << 10)
+	if size != manifest.DefaultChunkBytes {
+		return max(1, int(math.Round(size/scale)))
+	}
+	// The product doubles its default until a slice has few enough chunks.
+	for size < manifest.MaxChunkBytes && size*manifest.MaxChunks < sliceMB*1e6 {
+		size *= 2
+	}
+	least := math.Ceil(sliceMB * 1e6 / scale / manifest.MaxChunks) // in case rounding down adds a chunk
+	return int(max(least, math.Round(size/scale)))
 }
 
 // officials makes the keys of the trackers and seeds, which the catalogue names.
