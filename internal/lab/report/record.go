@@ -65,7 +65,7 @@ type Node struct {
 	*plan.Node
 	Bytes
 	Cost
-	StoredBytes int64 // in finished slices, at the end
+	StoredBytes int64 // at the end; an unfinished slice counts at its full size
 }
 
 // Bytes are counted by the links from time 0.

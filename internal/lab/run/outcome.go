@@ -13,6 +13,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/lab/scenario"
 	"github.com/kestrel-commons/kestrel/internal/lab/workload"
 	"github.com/kestrel-commons/kestrel/internal/manifest"
+	"github.com/kestrel-commons/kestrel/internal/store"
 )
 
 // conclude fills in the record as the run ends, before the nodes are told so.
@@ -60,9 +61,9 @@ func (s *swarm) inspect(ref *workload.Reference) error {
 		n := &s.record.Nodes[i]
 		n.Cost = s.nodes[n.ID].cost
 		g.Go(func() error {
-			places, err := stored(s.nodes[n.ID].storeDir())
-			for _, p := range places {
-				n.StoredBytes += p.length
+			files, err := store.Survey(s.nodes[n.ID].storeDir())
+			for _, f := range files {
+				n.StoredBytes += int64(f.Slice.Bytes)
 			}
 			return err
 		})

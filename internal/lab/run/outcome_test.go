@@ -1,11 +1,17 @@
 package run
 
 import (
+	"bytes"
 	"maps"
+	"os"
 	"testing"
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/lab/member"
+	"github.com/kestrel-commons/kestrel/internal/lab/plan"
+	"github.com/kestrel-commons/kestrel/internal/lab/report"
+	"github.com/kestrel-commons/kestrel/internal/manifest"
+	"github.com/kestrel-commons/kestrel/internal/store"
 )
 
 // Leaving a turn out hides it from every figure, so only a fault may excuse one.
@@ -51,5 +57,24 @@ func TestLostTimeAddsUpToTheExcess(t *testing.T) {
 		if got := lostS(waits, downBytesPerS, floorS); !maps.Equal(got, want) {
 			t.Errorf("with a floor of %v s: got %v, want %v", floorS, got, want)
 		}
+	}
+}
+
+func TestUnfinishedSlicesCountAgainstTheCap(t *testing.T) {
+	h := newHost(&plan.Node{}, t.TempDir())
+	if err := os.Mkdir(h.storeDir(), 0o700); err != nil {
+		t.Fatal(err)
+	}
+	path := func(content byte) string {
+		return store.FileOf(h.storeDir(), manifest.Cut(bytes.Repeat([]byte{content}, 1000), 100).Slice()).Path
+	}
+	for _, name := range []string{path(1), path(2) + ".part"} {
+		if err := os.WriteFile(name, nil, 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
+	s := &swarm{nodes: []*host{h}, record: report.Record{Nodes: []report.Node{{Node: h.Node}}}}
+	if err := s.inspect(nil); err != nil || s.record.Nodes[0].StoredBytes != 2000 {
+		t.Errorf("counted %d bytes of 2000: %v", s.record.Nodes[0].StoredBytes, err)
 	}
 }
