@@ -128,3 +128,12 @@ func TestTheSlowestAddUpWhateverNodesClaim(t *testing.T) {
 		t.Errorf("got %+v", s)
 	}
 }
+
+// With under 1% of the turns failed the p99 is still a number, and could pass for a result.
+func TestTheSummarySaysThatAFailureSpoilsTheP99(t *testing.T) {
+	rec := example()
+	rec.Turns[0].StallS = Forever()
+	if summary := New(rec).Summary(); !strings.Contains(summary, "does not count") {
+		t.Errorf("summary:\n%s", summary)
+	}
+}

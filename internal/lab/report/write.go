@@ -106,6 +106,9 @@ func (r *Report) remarks() []string {
 			lines = append(lines, "slice waits and lone misses are hidden inside the program, and show as 0; --system packages measures them")
 		}
 	}
+	if r.Failed > 0 {
+		lines = append(lines, fmt.Sprintf("%d TURNS FAILED, so the p99 excess does not count", r.Failed))
+	}
 	if len(r.Crashes) > 0 {
 		lines = append(lines, fmt.Sprintf("%d NODES CRASHED, first %s", len(r.Crashes), r.Crashes[0]))
 	}
