@@ -66,8 +66,8 @@ func (ref *Reference) play(ctx context.Context, p *plan.Plan, id int, e *synth.E
 		if err != nil {
 			return err
 		}
-		if i == 0 {
-			r.need = slices.Insert(r.need, 0, plan.DenseMiss(p.Scenario.Model(chat.Model)))
+		if dense := plan.DenseMiss(p.Scenario.Model(chat.Model)); i == 0 && len(dense.Slices) > 0 {
+			r.need = slices.Insert(r.need, 0, dense)
 		}
 		ref.Replies[id], ref.Needs[id] = append(ref.Replies[id], reply), append(ref.Needs[id], r.need)
 	}

@@ -54,3 +54,16 @@ func TestPromptsHaveTheirLengthAndTopic(t *testing.T) {
 		}
 	}
 }
+
+// An empty miss would cost the ideal swarm a round trip, and so flatter the margin.
+func TestAModelWithoutDenseWeightsNeedsNone(t *testing.T) {
+	p := onePlan(scenario.Routing{Topics: 1}, &plan.Chat{Turns: []plan.Turn{{PromptTokens: 1, ReplyTokens: 1}}})
+	p.Scenario.Models[0].DenseMB = 0
+	needs, err := Needs(t.Context(), p, t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	if first := needs[0][0][0]; first.Layer == plan.DenseLayer {
+		t.Errorf("the first miss is %+v", first)
+	}
+}
