@@ -10,16 +10,6 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/lab/scenario"
 )
 
-// crash stands beside the scenario's actions as a way for a donor to be lost.
-const crash scenario.Action = "crash"
-
-// loss ties a donor's death to its repair in the census.
-type loss struct {
-	node   string
-	how    scenario.Action
-	repair int
-}
-
 // strike carries out the scenario's i'th event, and schedules its undoing.
 func (s *swarm) strike(i int) {
 	e := s.plan.Scenario.Events[i]
@@ -35,7 +25,7 @@ func (s *swarm) strike(i int) {
 	}
 	mark := report.Mark{AtS: s.clock.nowS(), What: fmt.Sprintf("%s %d %s", e.Do, len(victims), e.Who)}
 	s.record.Marks = append(s.record.Marks, mark)
-	s.sayf("%4.0f s: %s %v", mark.AtS, mark.What, ids(victims))
+	s.printf("%4.0f s: %s %v", mark.AtS, mark.What, ids(victims))
 
 	var undo func()
 	switch e.Do {
@@ -59,8 +49,8 @@ func (s *swarm) strike(i int) {
 	}
 }
 
-// churn takes a host for good, and brings in its successor. It ends with the
-// chats and events, so that the last repairs can.
+// churn takes a host for good, and brings in its successor. Churn stops once
+// the chats and events are over, so that the last repairs can finish.
 func (s *swarm) churn(h *host) {
 	if !h.arrived || h.gone || !s.busy() {
 		return
@@ -94,17 +84,6 @@ func (s *swarm) takeDown(how scenario.Action, victims ...*host) (restart func())
 			h.holds--
 			s.revive(h)
 		}
-	}
-}
-
-// lose starts timing the repair that follows the loss of those victims that are donors.
-func (s *swarm) lose(how scenario.Action, victims ...*host) {
-	if len(victims) == 0 || victims[0].Role != scenario.Donor {
-		return
-	}
-	repair := s.census.Lose(ids(victims)...)
-	for _, h := range victims {
-		s.losses = append(s.losses, loss{h.Name(), how, repair})
 	}
 }
 
@@ -155,7 +134,7 @@ func (s *swarm) slow(victims []*host, factor float64) {
 	}
 }
 
-// rot carries out the scenario's i'th event.
+// rot carries out the scenario's i'th event, by flipping bytes on the victims' disks.
 func (s *swarm) rot(victims []*host, i int) {
 	share := *s.plan.Scenario.Events[i].Factor
 	for _, h := range victims {

@@ -47,10 +47,10 @@ func (s *swarm) generate(dir string) (*site, error) {
 	return &site{dir: dir, files: files}, err
 }
 
-// found sets up the swarm's catalogue at shared, slices all the models, and
+// newOperator sets up the swarm's catalogue at shared, slices all the models, and
 // publishes those that are due before the clock starts.
-func (s *swarm) found(ctx context.Context, shared *site) (*operator, error) {
-	trackers, seeds, err := s.officials()
+func (s *swarm) newOperator(ctx context.Context, shared *site) (*operator, error) {
+	trackers, seeds, err := s.catalogNodes()
 	if err != nil {
 		return nil, err
 	}
@@ -62,7 +62,7 @@ func (s *swarm) found(ctx context.Context, shared *site) (*operator, error) {
 		return nil, err
 	}
 	for _, h := range s.nodes {
-		if h.Role == scenario.Seed && s.threatens(scenario.Rot, h) {
+		if h.Role == scenario.Seed && s.mayHit(scenario.Rot, h) {
 			if o.own[h.ID], err = shared.clone(h.dir + ".site"); err != nil {
 				return nil, err
 			}
@@ -101,8 +101,8 @@ func chunkBytes(chunkKiB int, sliceMB, scale float64) int {
 	return int(max(least, math.Round(size/scale)))
 }
 
-// officials makes the keys of the trackers and seeds, which the catalogue names.
-func (s *swarm) officials() (trackers []wire.Peer, seeds []wire.PeerID, err error) {
+// catalogNodes makes the keys of the trackers and seeds, which the catalogue names.
+func (s *swarm) catalogNodes() (trackers []wire.Peer, seeds []wire.PeerID, err error) {
 	for _, h := range s.nodes {
 		if h.Role != scenario.Tracker && h.Role != scenario.Seed {
 			continue
@@ -121,8 +121,8 @@ func (s *swarm) officials() (trackers []wire.Peer, seeds []wire.PeerID, err erro
 	return trackers, seeds, nil
 }
 
-// threatens reports whether any event may do that to the host.
-func (s *swarm) threatens(do scenario.Action, h *host) bool {
+// mayHit reports whether any event does that to the host's group.
+func (s *swarm) mayHit(do scenario.Action, h *host) bool {
 	return slices.ContainsFunc(s.plan.Scenario.Events, func(e scenario.Event) bool { return e.Do == do && e.Who == h.Group })
 }
 

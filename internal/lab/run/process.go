@@ -73,7 +73,7 @@ func (p *process) spawn(spec member.Spec, logPath string, note func(member.Note)
 	return nil
 }
 
-// tell sends the process a message, after those before it, without waiting.
+// tell sends the process a message without blocking. Messages keep their order.
 func (p *process) tell(message any) {
 	before, sent := p.told, make(chan struct{})
 	p.told = sent
@@ -113,14 +113,14 @@ func becomeParent() (release func()) {
 
 // signal reaches the process and any children of its own.
 func (p *process) signal(sig syscall.Signal) {
-	// The probe goes through a handle, so a number that has been reused is spared.
+	// Ask first through the process's handle: once it is gone, its id may be another's.
 	if p.cmd.Process.Signal(syscall.Signal(0)) == nil {
 		_ = syscall.Kill(-p.cmd.Process.Pid, sig) // it may just have exited
 	}
 }
 
-// weigh raises the peaks in cost to what the process holds now.
-func (p *process) weigh(cost *report.Cost) {
+// notePeaks raises the peaks in cost to what the process holds now.
+func (p *process) notePeaks(cost *report.Cost) {
 	status := readTable(fmt.Sprintf("/proc/%d/status", p.cmd.Process.Pid))
 	cost.PeakHeldBytes = max(cost.PeakHeldBytes, status["RssAnon"]*1024)
 	cost.PeakThreads = max(cost.PeakThreads, int(status["Threads"]))

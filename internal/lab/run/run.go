@@ -72,10 +72,10 @@ func Run(ctx context.Context, p *plan.Plan, opts Options) (rec *report.Record, e
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, s.fabric.Close()) }()
-	if s.operator, err = s.found(ctx, site); err != nil {
+	if s.operator, err = s.newOperator(ctx, site); err != nil {
 		return nil, err
 	}
-	s.sayf("models and reference replies are ready after %.0f s", time.Since(began).Seconds())
+	s.printf("models and reference replies are ready after %.0f s", time.Since(began).Seconds())
 	if err := s.observe(ctx, ref); err != nil {
 		return nil, err
 	}
@@ -109,22 +109,22 @@ func newSwarm(p *plan.Plan, opts Options) (s *swarm, err error) {
 
 // prepare makes the models and the reference, unless the machine is too small.
 func (s *swarm) prepare(ctx context.Context) (*site, *workload.Reference, error) {
-	machine, err := thisMachine(s.Out)
+	available, err := measureCapacity(s.Out)
 	if err != nil {
 		return nil, nil, err
 	}
-	if err := machine.admit(needOf(s.plan, nil)); err != nil {
+	if err := available.check(needOf(s.plan, nil)); err != nil {
 		return nil, nil, err
 	}
 	site, err := s.generate(s.path(dataDir, "site"))
 	if err != nil {
 		return nil, nil, err
 	}
-	ref, err := workload.Refer(ctx, s.plan, site.files)
+	ref, err := workload.NewReference(ctx, s.plan, site.files)
 	if err != nil {
 		return nil, nil, err
 	}
-	return site, ref, machine.admit(needOf(s.plan, ref.Needs))
+	return site, ref, available.check(needOf(s.plan, ref.Needs))
 }
 
 // observe runs the nodes from the start phase to the end, with the census beside them.

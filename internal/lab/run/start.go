@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -39,7 +38,7 @@ func (s *swarm) settle(ctx context.Context) error {
 	}
 	s.tellTrackers(member.Pace)
 	s.fabric.StartClock()
-	if s.sealed() {
+	if s.opaqueLinks() {
 		var err error
 		if s.heldAtStart, err = held(s.nodes...); err != nil {
 			return err
@@ -94,7 +93,7 @@ func (s *swarm) atRest() func() bool {
 		}
 		done := least >= enoughCopies || nowS-changedS > patientS || least >= 3 && nowS-changedS > quietS
 		if made > 0 && (done || nowS-shownS > progressS) {
-			s.sayf("start phase: at least %d copies of each slice after %.0f s", least, nowS)
+			s.printf("start phase: at least %d copies of each slice after %.0f s", least, nowS)
 			shownS = nowS
 		}
 		return done
@@ -106,27 +105,9 @@ func (s *swarm) snapshot() error {
 	var g errgroup.Group
 	g.SetLimit(diskWorkers)
 	for _, h := range s.nodes {
-		if h.Early && s.threatens(scenario.Rewind, h) {
+		if h.Early && s.mayHit(scenario.Rewind, h) {
 			g.Go(func() error { return copyTree(h.snapshotDir(), h.dir) })
 		}
 	}
 	return g.Wait()
-}
-
-// sweep keeps the census up to date until ctx ends.
-func (s *swarm) sweep(ctx context.Context) {
-	for {
-		began := time.Now()
-		s.census.Sweep()
-		// Looking must not take much of the machine, unless a repair is being timed.
-		rest := max(250*time.Millisecond, 3*time.Since(began))
-		if s.census.Repairing() {
-			rest = 100 * time.Millisecond
-		}
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(rest):
-		}
-	}
 }

@@ -2,17 +2,13 @@ package run
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"sort"
-	"sync/atomic"
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/lab/census"
-	"github.com/kestrel-commons/kestrel/internal/lab/member"
 	"github.com/kestrel-commons/kestrel/internal/lab/plan"
 	"github.com/kestrel-commons/kestrel/internal/lab/report"
-	"github.com/kestrel-commons/kestrel/internal/lab/scenario"
 	"github.com/kestrel-commons/kestrel/internal/manifest"
 )
 
@@ -40,7 +36,7 @@ type swarm struct {
 
 	record      report.Record
 	losses      []loss
-	heldAtStart map[manifest.Slice]bool // only if the links are sealed
+	heldAtStart map[manifest.Slice]bool // only on opaque links
 }
 
 type task struct {
@@ -54,7 +50,7 @@ func (s *swarm) at(atS float64, do func()) {
 	s.agenda = slices.Insert(s.agenda, i, task{atS, do})
 }
 
-// await is at for a task that the run must not end without.
+// await is like at, and keeps the run from ending until the task is done.
 func (s *swarm) await(atS float64, do func()) {
 	s.pending++
 	s.at(atS, func() {
@@ -123,100 +119,4 @@ func (s *swarm) loop(ctx context.Context, done func() bool) error {
 		}
 	}
 	return s.err
-}
-
-// play starts the clock, and runs the scenario to its end.
-func (s *swarm) play(ctx context.Context) error {
-	sc := s.plan.Scenario
-	s.clock.restart()
-	s.zeroTime = time.Now()
-	for i, m := range sc.Models {
-		if m.Published.Timed {
-			s.at(m.Published.AtS, func() { s.fail(s.operator.publish(i)) })
-		}
-	}
-	for _, h := range s.nodes {
-		if h.live() {
-			h.cost.CPU = -h.process.cpuSoFar() // the start phase does not count
-		}
-		if !h.Early && !h.Replacement {
-			s.at(h.StartS, func() { s.arrive(h) })
-		}
-		if h.ChurnS != plan.Never {
-			s.at(h.ChurnS, func() { s.churn(h) })
-		}
-	}
-	for i, e := range sc.Events {
-		s.await(e.AtS, func() { s.strike(i) })
-	}
-	s.every(1, s.sample)
-	s.every(progressS, s.showProgress)
-	return s.loop(ctx, func() bool {
-		return s.clock.nowS() >= sc.LimitS || !s.busy() && !s.census.Repairing()
-	})
-}
-
-// busy reports whether any chat or event is still to come.
-func (s *swarm) busy() bool {
-	return s.pending > 0 || slices.ContainsFunc(s.nodes, (*host).chatting)
-}
-
-// sample notes the traffic and the copies so far, for the plots.
-func (s *swarm) sample() {
-	sample := report.Sample{AtS: s.clock.nowS(), ToChatters: map[scenario.Role]int64{}}
-	for _, h := range s.nodes {
-		sample.ToChatters[h.Role] += s.fabric.Counts(h.ID).WeightsSentToChatters
-	}
-	for i := range s.plan.Scenario.Models {
-		least, mean := s.census.Copies(i)
-		sample.Copies = append(sample.Copies, report.Copies{Least: least, Mean: mean})
-	}
-	s.record.Samples = append(s.record.Samples, sample)
-}
-
-// progressS is the time between lines of progress.
-const progressS = 10
-
-func (s *swarm) showProgress() {
-	var up, open, ended, failed, all int
-	var received int64
-	for _, h := range s.nodes {
-		if h.process != nil {
-			up++
-		}
-		if h.Replacement && !h.arrived {
-			continue
-		}
-		if h.Chat != nil {
-			received += s.fabric.Counts(h.ID).WeightsReceived
-		}
-		for i, t := range h.turns {
-			all++
-			switch {
-			case t.end != nil && t.end.Error != "":
-				ended, failed = ended+1, failed+1
-			case t.end != nil:
-				ended++
-			case i == h.nextTurn()-1 && h.chatting():
-				open++
-			}
-		}
-	}
-	s.sayf("%4.0f s: %d nodes up; %d of %d turns over (%d failed), %d open; %.0f GB to chatters; lag %v",
-		s.clock.nowS(), up, ended, all, failed, open, float64(received)*s.plan.Scenario.Scale/1e9,
-		s.fabric.Lag().Round(100*time.Microsecond))
-}
-
-func (o Options) sayf(format string, args ...any) {
-	fmt.Fprintf(o.Progress, format+"\n", args...)
-}
-
-// clock is the run's clock, in seconds. It is safe for concurrent use.
-type clock struct{ zero atomic.Int64 }
-
-func (c *clock) restart()      { c.zero.Store(int64(member.Now())) }
-func (c *clock) nowS() float64 { return c.seconds(member.Now()) }
-
-func (c *clock) seconds(t member.Instant) float64 {
-	return time.Duration(int64(t) - c.zero.Load()).Seconds()
 }

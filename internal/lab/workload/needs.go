@@ -2,23 +2,10 @@ package workload
 
 import (
 	"context"
-	"fmt"
-	"path/filepath"
 
 	"github.com/kestrel-commons/kestrel/internal/engine/synth"
 	"github.com/kestrel-commons/kestrel/internal/lab/plan"
 )
-
-// Generate writes the plan's models into dir, and returns their paths.
-func Generate(p *plan.Plan, dir string) (paths []string, err error) {
-	for i, m := range p.Scenario.Models {
-		paths = append(paths, filepath.Join(dir, fmt.Sprintf("model-%d.gguf", i)))
-		if err := synth.Generate(paths[i], Spec(p, i)); err != nil {
-			return nil, fmt.Errorf("model %q: %w", m.Name, err)
-		}
-	}
-	return paths, nil
-}
 
 // Needs returns what each turn of a plan needs, indexed by node and then by
 // turn. It leaves the models in dir.
@@ -27,9 +14,26 @@ func Needs(ctx context.Context, p *plan.Plan, dir string) ([][]plan.Need, error)
 	if err != nil {
 		return nil, err
 	}
-	ref, err := Refer(ctx, p, paths)
+	ref, err := NewReference(ctx, p, paths)
 	if err != nil {
 		return nil, err
 	}
 	return ref.Needs, nil
+}
+
+// Slices lists the slices of a need, as layout numbers them.
+func Slices(layout synth.Layout, need plan.Need) (indexes []int) {
+	for _, miss := range need {
+		if miss.Layer == plan.DenseLayer {
+			for i := range layout.Dense() {
+				indexes = append(indexes, i)
+			}
+			continue
+		}
+		for _, expert := range miss.Slices {
+			i, _ := layout.Expert(miss.Layer, expert)
+			indexes = append(indexes, i)
+		}
+	}
+	return indexes
 }

@@ -19,9 +19,9 @@ type Reference struct {
 	Needs   [][]plan.Need
 }
 
-// Refer plays every chatter's turns. paths holds the file of each of the plan's
-// models, as generated from its Spec.
-func Refer(ctx context.Context, p *plan.Plan, paths []string) (*Reference, error) {
+// NewReference plays every chatter's turns. paths holds the file of each of the
+// plan's models, as Generate returns them.
+func NewReference(ctx context.Context, p *plan.Plan, paths []string) (*Reference, error) {
 	ref := &Reference{Replies: make([][]string, len(p.Nodes)), Needs: make([][]plan.Need, len(p.Nodes))}
 	for i, m := range p.Scenario.Models {
 		if err := ref.add(ctx, p, m.Name, paths[i]); err != nil {
@@ -97,21 +97,4 @@ func (r *recorder) Acquire(ctx context.Context, ask []int) (release func(), err 
 		}
 	}
 	return r.File.Acquire(ctx, ask)
-}
-
-// Slices lists the slices of a need, as layout numbers them.
-func Slices(layout synth.Layout, need plan.Need) (indexes []int) {
-	for _, miss := range need {
-		if miss.Layer == plan.DenseLayer {
-			for i := range layout.Dense() {
-				indexes = append(indexes, i)
-			}
-			continue
-		}
-		for _, expert := range miss.Slices {
-			i, _ := layout.Expert(miss.Layer, expert)
-			indexes = append(indexes, i)
-		}
-	}
-	return indexes
 }

@@ -7,7 +7,6 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
-	"math"
 	"math/rand/v2"
 	"strings"
 
@@ -16,18 +15,6 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/lab/plan"
 	"github.com/kestrel-commons/kestrel/internal/lab/scenario"
 )
-
-// Spec describes the plan's i'th model, at the run's scale.
-func Spec(p *plan.Plan, i int) synth.Spec {
-	m, r := p.Scenario.Models[i], p.Scenario.Models[i].Routing
-	scaled := func(mb float64) int { return int(math.Round(mb * 1e6 / p.Scenario.Scale)) }
-	return synth.Spec{
-		Name: m.Name, Seed: p.Rand("weights", i).Uint64(),
-		Layers: m.Layers, Experts: m.Experts, TopK: m.TopK,
-		SliceBytes: scaled(m.SliceMB), DenseBytes: scaled(m.DenseMB),
-		Routing: synth.Routing{Hot: r.Hot, HotShare: r.HotShare, Zipf: r.Zipf, Topics: max(1, r.Topics), Reuse: r.Reuse},
-	}
-}
 
 // Turn is one turn of a chat, ready for an engine.
 type Turn struct {

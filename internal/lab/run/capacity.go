@@ -21,15 +21,15 @@ const (
 	nodesPerCore    = 150
 )
 
-// machine is what a run needs, or what the host has.
-type machine struct {
+// capacity is what a run needs of this machine, or what the machine has.
+type capacity struct {
 	cores, memoryGB, diskGB, threads, files float64
 }
 
-// needOf estimates a run's needs. On disk, a donor or chatter is taken to hold
-// its cap or everything, whichever is less, but chatters only what their turns
-// need if that is known, with a margin.
-func needOf(p *plan.Plan, needs [][]plan.Need) machine {
+// needOf estimates a run's needs. Up to its cap, a donor is taken to store every
+// model, and a chatter a little more than its turns need. needs may be nil, for
+// a first estimate that leaves the chatters' disks out.
+func needOf(p *plan.Plan, needs [][]plan.Need) capacity {
 	s := p.Scenario
 	var nodes, modelsMB, largestMB float64
 	for _, m := range s.Models {
@@ -57,7 +57,7 @@ func needOf(p *plan.Plan, needs [][]plan.Need) machine {
 		diskMB += wantMB
 	}
 	const slicesInMemory = 2
-	return machine{
+	return capacity{
 		cores:    nodes / nodesPerCore,
 		memoryGB: nodes * (nodeMemoryBytes/1e9 + slicesInMemory*largestMB/1e3),
 		diskGB:   diskMB / 1e3,
@@ -69,15 +69,15 @@ func needOf(p *plan.Plan, needs [][]plan.Need) machine {
 // overfetch allows for prefetching, and for the blocks that small files round up to.
 const overfetch = 1.25
 
-// thisMachine measures the host, and the disk that holds dir.
-func thisMachine(dir string) (machine, error) {
+// measureCapacity measures this machine, and the disk that holds dir.
+func measureCapacity(dir string) (capacity, error) {
 	diskBytes, err := freeBytes(dir)
 	var files syscall.Rlimit
 	if err := errors.Join(err, syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files)); err != nil {
-		return machine{}, err
+		return capacity{}, err
 	}
 	memoryBytes := float64(readTable("/proc/meminfo")["MemAvailable"]) * 1024
-	return machine{
+	return capacity{
 		cores:    float64(runtime.GOMAXPROCS(0)),
 		memoryGB: min(memoryBytes, readLimit("/sys/fs/cgroup/memory.max")) / 1e9,
 		diskGB:   diskBytes / 1e9,
@@ -102,18 +102,18 @@ func readLimit(path string) float64 {
 	return limit
 }
 
-// admit says in what ways, if any, the machine is too small for the need.
-func (m machine) admit(need machine) error {
+// check says in what ways, if any, the machine is too small for the need.
+func (c capacity) check(need capacity) error {
 	var lacks []string
 	for _, r := range []struct {
 		unit       string
 		need, have float64
 	}{
-		{"cores", need.cores, m.cores},
-		{"GB of memory", need.memoryGB, m.memoryGB},
-		{"GB of disk", need.diskGB, m.diskGB},
-		{"threads", need.threads, m.threads},
-		{"open files", need.files, m.files},
+		{"cores", need.cores, c.cores},
+		{"GB of memory", need.memoryGB, c.memoryGB},
+		{"GB of disk", need.diskGB, c.diskGB},
+		{"threads", need.threads, c.threads},
+		{"open files", need.files, c.files},
 	} {
 		if r.need > r.have {
 			lacks = append(lacks, fmt.Sprintf("%.1f %s, and has %.1f", r.need, r.unit, r.have))

@@ -50,7 +50,7 @@ func TestWhatWasFetchedForOthersCountsAsRelayed(t *testing.T) {
 		}
 		s := &swarm{plan: p, nodes: []*host{h}, operator: &operator{manifests: []*manifest.Manifest{m}}}
 		s.record.Nodes = []report.Node{{Node: h.Node, Bytes: report.Bytes{Sent: tc.sent}}}
-		must(s.readOffDisks(ref))
+		must(s.estimateFromDisks(ref))
 		if got := s.record.Nodes[0].Relayed; got != tc.want {
 			t.Errorf("%s: %d bytes, want %d", tc.name, got, tc.want)
 		}

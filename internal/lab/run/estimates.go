@@ -8,17 +8,18 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/store"
 )
 
-// sealed reports whether the links cannot see which slices they carry.
-func (s *swarm) sealed() bool { return s.Links == "kernel" }
+// opaqueLinks reports whether the links see only encrypted packets, and so
+// cannot tell which slices they carry.
+func (s *swarm) opaqueLinks() bool { return s.Links == "kernel" }
 
-// readOffDisks estimates what sealed links could not count.
+// estimateFromDisks fills in the figures that opaque links could not count.
 //
 // A slice that no volunteer held at time 0 can only have come from a seed. That
 // misses those that were dropped since, and so can only overstate the repeats.
 //
 // A volunteer is taken to have passed on all that it fetched for others, as far
 // as its link sent that much.
-func (s *swarm) readOffDisks(ref *workload.Reference) error {
+func (s *swarm) estimateFromDisks(ref *workload.Reference) error {
 	all, err := held(s.nodes...)
 	if err != nil {
 		return err
