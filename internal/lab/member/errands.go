@@ -9,15 +9,15 @@ import (
 // that much of its count with it.
 const errandsEvery = time.Second
 
-// A volunteer is a Peer that counts the weights it has fetched on others' errands.
+// An errandCounter is a Peer that counts the weights it has fetched on others' errands.
 // Kernel links cannot overhear a donor's orders, and on its disk an errand looks
 // like any other slice, so there the lab has to take its word.
-type volunteer interface {
+type errandCounter interface {
 	errandBytes() (int64, error)
 }
 
-// tellErrands passes on what the count gains, and for the last time when ctx ends.
-func (m *member) tellErrands(ctx context.Context, v volunteer) {
+// tellErrands tells the runner of each rise in the count. It looks once more when ctx ends.
+func (m *member) tellErrands(ctx context.Context, v errandCounter) {
 	for told := int64(0); ctx.Err() == nil; {
 		select {
 		case <-ctx.Done():

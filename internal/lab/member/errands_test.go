@@ -17,7 +17,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// totals is a volunteer that gives each of its answers in turn.
+// totals is an errandCounter that gives each of its answers in turn.
 type totals []int64
 
 func (t *totals) errandBytes() (total int64, err error) {

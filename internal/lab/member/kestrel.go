@@ -24,7 +24,7 @@ import (
 const startUp = "start-up"
 
 // Kestrel returns the System that runs the product's own node, with its default
-// settings. With seedOnly it is a rival: nobody shares.
+// settings. With seedOnly it is the baseline in which every slice comes from the seed.
 func Kestrel(seedOnly bool) System {
 	return func(ctx context.Context, spec Spec, log *slog.Logger) (Peer, error) {
 		invite, err := catalog.ParseInvite(spec.Invite)

@@ -59,7 +59,7 @@ func Main(logs io.Writer, pick func(Spec) (System, error)) error {
 	if err := input.Decode(&spec); err != nil {
 		return fmt.Errorf("reading the node's spec: %w", err)
 	}
-	ctx, orders := obey(input)
+	ctx, orders := readOrders(input)
 
 	system, err := pick(spec)
 	if err != nil {
@@ -82,8 +82,8 @@ func Main(logs io.Writer, pick func(Spec) (System, error)) error {
 	return errors.Join(stopProfile(), peer.Close())
 }
 
-// obey returns a context that ends at the order to leave, and the orders before it.
-func obey(input *json.Decoder) (context.Context, <-chan Order) {
+// readOrders returns a context that ends at the order to leave, and the orders before it.
+func readOrders(input *json.Decoder) (context.Context, <-chan Order) {
 	ctx, leave := context.WithCancel(context.Background())
 	orders := make(chan Order, 2) // there is one start phase, to begin and to end
 	go func() {
@@ -110,7 +110,7 @@ func (m *member) run(ctx context.Context, orders <-chan Order) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	wg.Go(func() { m.chat(ctx) })
-	if v, ok := m.peer.(volunteer); ok && m.spec.Links == "kernel" && m.spec.Role == scenario.Donor {
+	if v, ok := m.peer.(errandCounter); ok && m.spec.Links == "kernel" && m.spec.Role == scenario.Donor {
 		wg.Go(func() { m.tellErrands(ctx, v) })
 	}
 	wg.Go(func() {

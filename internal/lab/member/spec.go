@@ -3,8 +3,6 @@ package member
 import (
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/kestrel-commons/kestrel/internal/lab/scenario"
 	"github.com/kestrel-commons/kestrel/internal/lab/workload"
 )
@@ -43,7 +41,7 @@ type Model struct {
 	Name   string
 	Bytes  int64
 	Before bool   // it is published before the clock starts
-	File   string // only a seed is told
+	File   string // its GGUF file; only a seed is told
 }
 
 // Order is what the runner may tell a node after its Spec.
@@ -52,65 +50,6 @@ type Order string
 // The orders.
 const (
 	Hurry Order = "hurry" // a tracker may make copies as fast as it can
-	Pace  Order = "pace"  // and no longer
+	Pace  Order = "pace"  // a tracker goes back to its usual pace
 	Leave Order = "leave" // do as the product does on SIGTERM
 )
-
-// Kind is what a Note tells.
-type Kind string
-
-// The kinds of Note.
-const (
-	Ready  Kind = "ready"  // the node has joined the swarm
-	Began  Kind = "began"  // a turn has, other than the process's first
-	Ended  Kind = "ended"  // a turn has, with an Outcome or an Error
-	Errand Kind = "errand" // a donor has fetched so many more Bytes for others
-)
-
-// Note is one line of a node's output.
-type Note struct {
-	Kind  Kind
-	At    Instant
-	Turn  int
-	Error string
-	Bytes int64 `json:",omitempty"`
-	Outcome
-}
-
-// Outcome is what became of one turn.
-type Outcome struct {
-	ReplySHA256 string
-	Misses      []Miss
-	Waits       map[string]Wait // by cause, as the node itself sees it
-}
-
-// addWait records what the turn added to a node's total for one cause.
-func (o Outcome) addWait(cause string, before, after Wait) {
-	if after.Time > before.Time {
-		o.Waits[cause] = Wait{Time: after.Time - before.Time, Bytes: after.Bytes - before.Bytes}
-	}
-}
-
-// Wait is the time that a turn spent waiting for one cause, and the weights
-// that it wanted and got meanwhile.
-type Wait struct {
-	Time  time.Duration
-	Bytes int64
-}
-
-// Miss is a slice that was not on disk when the engine asked for it.
-type Miss struct {
-	Slice int
-	WaitS float32
-	Lone  bool // nothing else in the ask was missing
-}
-
-// Instant is a time on the machine's monotonic clock, which all processes share.
-type Instant time.Duration
-
-// Now returns the present Instant.
-func Now() Instant {
-	var now unix.Timespec
-	_ = unix.ClockGettime(unix.CLOCK_MONOTONIC, &now) // every kernel has this clock
-	return Instant(now.Nano())
-}

@@ -4,6 +4,7 @@
 package report
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -41,8 +42,8 @@ type Report struct {
 	SliceWaitS Spread           `json:"slice_wait_s"`
 	LoneMissS  Spread           `json:"lone_miss_s"`
 
-	// The usual way: each chatter first downloads its whole model, with its
-	// downlink to itself; or all of them do, from the seeds' uplinks.
+	// For comparison, the time to download whole models before chatting: for each
+	// chatter at its full downlink, and for all of them from the seeds' uplinks.
 	WholeDownloadS Spread  `json:"whole_download_s"`
 	SeedsServeAll  Seconds `json:"whole_downloads_from_seeds_seconds"`
 
@@ -105,6 +106,17 @@ func New(rec *Record) *Report {
 	r.MarginS = r.ExcessS.P99 - r.IdealExcessS.P99
 	r.WholeDownloadS, r.SeedsServeAll = wholeDownloads(rec)
 	return r
+}
+
+// Err says why the run must not be trusted, if a reply was wrong or it is void.
+func (r *Report) Err() error {
+	switch {
+	case r.Wrong > 0:
+		return fmt.Errorf("%d replies differ from the reference", r.Wrong)
+	case r.Void:
+		return fmt.Errorf("the run is void: the links' timers were %.0f ms late, so the host was overloaded", r.LagMs)
+	}
+	return nil
 }
 
 func timesOf(turns []Turn) Times {

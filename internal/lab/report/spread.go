@@ -57,6 +57,7 @@ func percentile[T any](sorted []T, p int) (value T) {
 	return value
 }
 
+// column maps rows to one cell of each.
 func column[T, V any](rows []T, cell func(T) V) []V {
 	cells := make([]V, len(rows))
 	for i, row := range rows {
@@ -65,6 +66,7 @@ func column[T, V any](rows []T, cell func(T) V) []V {
 	return cells
 }
 
+// where returns the rows that keep accepts, in a new slice.
 func where[T any](rows []T, keep func(T) bool) []T {
 	return slices.DeleteFunc(slices.Clone(rows), func(row T) bool { return !keep(row) })
 }

@@ -5,11 +5,8 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
-	"maps"
 	"os"
 	"path/filepath"
-	"slices"
-	"strings"
 )
 
 // Write puts turns.jsonl, report.json and report.html in dir.
@@ -45,90 +42,4 @@ func (r *Report) writeJSON(w io.Writer) error {
 	e := json.NewEncoder(w)
 	e.SetIndent("", "  ")
 	return e.Encode(r)
-}
-
-// Err says why the run must not be trusted, if a reply was wrong or it is void.
-func (r *Report) Err() error {
-	switch {
-	case r.Wrong > 0:
-		return fmt.Errorf("%d replies differ from the reference", r.Wrong)
-	case r.Void:
-		return fmt.Errorf("the run is void: the links' timers were %.0f ms late, so the host was overloaded", r.LagMs)
-	}
-	return nil
-}
-
-// row is one line of the table of times.
-type row struct {
-	Name string
-	Spread
-}
-
-func (r *Report) rows() []row {
-	rows := []row{
-		{"excess", r.ExcessS}, {"ideal excess", r.IdealExcessS}, {"stall", r.StallS}, {"floor", r.FloorS},
-		{"excess, first turns", r.FirstTurns.ExcessS},
-		{"stall, first turns", r.FirstTurns.StallS},
-		{"floor, first turns", r.FirstTurns.FloorS},
-	}
-	for _, by := range []map[string]Times{r.ByGroup, r.ByLink, r.ByNAT} {
-		for _, class := range slices.Sorted(maps.Keys(by)) {
-			if len(by) > 1 {
-				rows = append(rows, row{"excess, " + class, by[class].ExcessS})
-			}
-		}
-	}
-	return append(rows,
-		row{"slice wait", r.SliceWaitS}, row{"lone miss", r.LoneMissS}, row{"repair", r.RepairS},
-		row{"whole download first", r.WholeDownloadS})
-}
-
-// remarks are the figures that are not times, in sentences.
-func (r *Report) remarks() []string {
-	causes := column(r.Slowest.causes(), func(c string) string { return fmt.Sprintf("%s %v", c, r.Slowest.ByCause[c]) })
-	lines := []string{
-		fmt.Sprintf("%d turns: %d wrong, %d failed; %d more left out; lag %.1f ms", r.Turns, r.Wrong, r.Failed, r.LeftOut, r.LagMs),
-		fmt.Sprintf("seed share %.4f, seed repeats %.2f, tracker share %.4f, relay share %.4f, overfetch %.3f",
-			r.SeedShare, r.SeedRepeats, r.TrackerShare, r.RelayShare, r.Overfetch),
-		fmt.Sprintf("control %.2f MB a node; p99 upload of a volunteer %.2f GB", float64(r.ControlBytes)/1e6, float64(r.UploadedBytes99)/1e9),
-		fmt.Sprintf("%d donors died; least copies %d", len(r.Deaths), r.LeastCopies),
-		fmt.Sprintf("whole downloads for all chatters would take the seeds %.1f h", float64(r.SeedsServeAll)/3600),
-		fmt.Sprintf("slowest 1%% of turns, mean excess %v s: %s", r.Slowest.MeanExcessS, strings.Join(causes, ", ")),
-	}
-	lines = append(lines, fmt.Sprintf("all nodes together took %.0f µs of CPU for each chunk that they received", r.Host.ChunkUs))
-	for _, role := range slices.Sorted(maps.Keys(r.Host.ByRole)) {
-		c := r.Host.ByRole[role]
-		lines = append(lines, fmt.Sprintf("a %s cost %v s of CPU, %.1f MB and %.1f threads", role, c.CPUS, c.PeakMB, c.Threads))
-	}
-	if r.Links == "kernel" {
-		lines = append(lines, "on kernel links the figures of bytes are estimates, and the relay share a high one: see docs/links.md")
-		if r.System == "kestrel" {
-			lines = append(lines, "slice waits and lone misses are hidden inside the program, and show as 0; --system packages measures them")
-		}
-	}
-	if r.Failed > 0 {
-		lines = append(lines, fmt.Sprintf("%d TURNS FAILED, so the p99 excess does not count", r.Failed))
-	}
-	if len(r.Crashes) > 0 {
-		lines = append(lines, fmt.Sprintf("%d NODES CRASHED, first %s", len(r.Crashes), r.Crashes[0]))
-	}
-	if r.OverCap > 0 {
-		lines = append(lines, fmt.Sprintf("%d NODES HOLD MORE THAN THEIR CAPS", r.OverCap))
-	}
-	if err := r.Err(); err != nil {
-		lines = append(lines, "NOT VALID: "+err.Error())
-	}
-	return lines
-}
-
-// Summary is the report for a terminal. Its last line gives the p99 excess.
-func (r *Report) Summary() string {
-	var b strings.Builder
-	fmt.Fprintf(&b, "%s, seed %d: %s on %s links, %d nodes\n", r.Scenario, r.Seed, r.System, r.Links, r.Nodes)
-	fmt.Fprintf(&b, "%-26s %9s %9s %9s\n", "seconds", "p50", "p99", "max")
-	for _, row := range r.rows() {
-		fmt.Fprintf(&b, "%-26s %9v %9v %9v\n", row.Name, row.P50, row.P99, row.Max)
-	}
-	fmt.Fprintf(&b, "%s\nmargin: %v s\np99 excess: %v s\n", strings.Join(r.remarks(), "\n"), r.MarginS, r.ExcessS.P99)
-	return b.String()
 }

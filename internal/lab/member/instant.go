@@ -1,0 +1,17 @@
+package member
+
+import (
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// Instant is a time on the machine's monotonic clock, which all processes share.
+type Instant time.Duration
+
+// Now returns the present Instant.
+func Now() Instant {
+	var now unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_MONOTONIC, &now) // every kernel has this clock
+	return Instant(now.Nano())
+}
