@@ -38,7 +38,7 @@ type donor struct {
 	disk    *disk // only Sweep uses it
 	counts  bool  // it is live and reachable
 	held    []int // its reported slices, as of the last sweep
-	changes int   // rises whenever a sweep in progress must not be believed
+	changes int   // rises at each Suspend or Doubt, which voids a sweep in progress
 	doubted bool  // its files must all be read again
 }
 
@@ -117,6 +117,7 @@ func (c *Census) suspend(ids []int) {
 	c.recount()
 }
 
+// recount adds up the copies, and ends the repairs that are complete.
 func (c *Census) recount() {
 	clear(c.copies)
 	for _, d := range c.donors {
@@ -136,6 +137,7 @@ func (c *Census) recount() {
 	}
 }
 
+// short counts the slices that a repair has yet to restore.
 func (c *Census) short(r *Repair) (n int) {
 	for _, slice := range r.owed {
 		if c.copies[slice] < promised {
@@ -154,8 +156,8 @@ func (c *Census) Repairing() bool {
 	return slices.ContainsFunc(c.repairs, (*Repair).open)
 }
 
-// Repairs returns the repairs so far, and the fewest copies that any slice owed
-// one has had since. That is 0 if none ever was.
+// Repairs returns the repairs so far. leastCopies is the lowest count reached by
+// any slice that had the promised copies before a loss, or 0 if there is none.
 func (c *Census) Repairs() (repairs []Repair, leastCopies int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()

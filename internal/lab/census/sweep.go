@@ -89,7 +89,7 @@ func (c *Census) beginSweep() (visits []visit) {
 type disk struct {
 	dir     string
 	sound   []int     // sorted
-	settled time.Time // the folder's time, if nothing in it needs another look
+	settled time.Time // the folder's modification time, if nothing in it needs another look
 }
 
 // look returns the slices whose files hold the right bytes.

@@ -72,14 +72,15 @@ func (c *carrier) run() {
 	_ = unix.Setpriority(unix.PRIO_PROCESS, unix.Gettid(), -20) // if not, the lag tells
 	tun := []unix.PollFd{{Fd: int32(c.from.tun), Events: unix.POLLIN}}
 	for !c.stopped.Load() {
-		sleep := unix.NsecToTimespec(int64(c.land()))
+		sleep := unix.NsecToTimespec(int64(c.forward()))
 		if n, _ := unix.Ppoll(tun, &sleep, nil); n > 0 {
-			c.takeOff()
+			c.receive()
 		}
 	}
 }
 
-func (c *carrier) takeOff() {
+// receive queues the packets that the site has sent, and drops those that must not arrive.
+func (c *carrier) receive() {
 	for range readBatch {
 		n, err := unix.Read(c.from.tun, c.buf[:])
 		if err != nil {
@@ -102,8 +103,8 @@ func (c *carrier) takeOff() {
 	}
 }
 
-// land passes on the packets that are due, and returns the time until the next is.
-func (c *carrier) land() (sleep time.Duration) {
+// forward passes on the packets that are due, and returns the time until the next is.
+func (c *carrier) forward() (sleep time.Duration) {
 	sleep = longestSleep
 	now := time.Now()
 	for _, l := range c.lines {

@@ -79,7 +79,7 @@ func (n *Net) build(p *plan.Plan) error {
 	}
 	for _, a := range n.sites {
 		for _, b := range n.sites {
-			a.walled = append(a.walled, a.NAT == scenario.Cone && b.NAT == scenario.Cone && !p.Punchable(a.ID, b.ID))
+			a.unpunchable = append(a.unpunchable, a.NAT == scenario.Cone && b.NAT == scenario.Cone && !p.Punchable(a.ID, b.ID))
 		}
 	}
 	return nil

@@ -36,11 +36,11 @@ const (
 // site is one node's place on the network.
 type site struct {
 	*plan.Node
-	host   *netns.Host
-	public netip.Addr
-	plug   string // its cable's end on the Internet, which carries its downlink
-	tun    int    // the descriptor of the device that carries its uplink
-	walled []bool // by node: no punch between the two gets through
+	host        *netns.Host
+	public      netip.Addr
+	plug        string // its cable's end on the Internet, which carries its downlink
+	tun         int    // the descriptor of the device that carries its uplink
+	unpunchable []bool // by node: no punch between the two gets through
 
 	live  atomic.Bool
 	side  atomic.Uint64 // sites reach each other if theirs are equal
@@ -55,9 +55,10 @@ func makeRouter(in *netns.Internet) error {
 	})
 }
 
+// newSite makes a node's machine, and routes all that it sends through a tun device.
 func newSite(in *netns.Internet, node *plan.Node) (*site, error) {
 	s := &site{Node: node}
-	outer, err := s.house(in)
+	outer, err := s.addMachine(in)
 	if err != nil {
 		return nil, err
 	}
@@ -81,9 +82,9 @@ func newSite(in *netns.Internet, node *plan.Node) (*site, error) {
 	return s, nil
 }
 
-// house makes the node's machine, and its router if it has one. It returns
+// addMachine makes the node's machine, and its router if it has one. It returns
 // whichever of them faces the Internet.
-func (s *site) house(in *netns.Internet) (outer *netns.Namespace, err error) {
+func (s *site) addMachine(in *netns.Internet) (outer *netns.Namespace, err error) {
 	// Most systems use cubic. BBR, which some kernels default to, keeps queues
 	// short and would hide what they cost. The lock keeps kestrel from asking for it.
 	const cubic = "route replace 198.18.0.0/15 %s congctl lock cubic"
@@ -124,5 +125,5 @@ func (s *site) caps(factor float64) string {
 
 // reaches reports whether a packet from s gets to another site now.
 func (s *site) reaches(to *site) bool {
-	return s.live.Load() && to.live.Load() && s.side.Load() == to.side.Load() && !s.walled[to.ID]
+	return s.live.Load() && to.live.Load() && s.side.Load() == to.side.Load() && !s.unpunchable[to.ID]
 }

@@ -27,7 +27,7 @@ type conn struct {
 	unread bytes.Buffer
 
 	mu       sync.Mutex
-	mute     bool   // the node has yet to send the greeting, which must be first
+	mute     bool   // the node has yet to send its greeting, which nothing may precede
 	backlog  []byte // frames, or the rest of one, that go before any other
 	flushing bool   // a goroutine is on its way to send the backlog
 

@@ -69,7 +69,7 @@ func (b *bench) write(conn uint64, r route, s size) {
 	b.mailboxes[r.from.id].parcels.push(parcel{conn: conn, route: r, at: b.now, end: b.written[conn], size: s, blocked: true})
 }
 
-// run steps for so long, and calls admitted, if it is set, as a Write would return.
+// run steps for so long, and calls admit, if it is set, as a Write would return.
 func (b *bench) run(d time.Duration, admit func(conn uint64)) {
 	for end := b.now + d; b.now < end; {
 		for _, id := range b.step(b.now + b.stepTime()) {

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"runtime"
 	"strconv"
 
 	"golang.org/x/sys/unix"
@@ -51,12 +50,4 @@ func listen(bell *os.File, rung func()) error {
 		rung()
 		return false
 	})
-}
-
-// hurry gives the calling goroutine a thread of its own, for good, that runs
-// ahead of the nodes. Without the privilege for that the links work all the
-// same, and their lag shows what it cost.
-func hurry() {
-	runtime.LockOSThread()
-	_ = unix.Setpriority(unix.PRIO_PROCESS, unix.Gettid(), -20)
 }

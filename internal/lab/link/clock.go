@@ -29,11 +29,3 @@ func newClock() (clock, error) {
 }
 
 func (c clock) now() time.Duration { return time.Since(c.boot) }
-
-// transferTime returns how long so many bytes take, and at most an hour.
-func transferTime(bytes, bytesPerS float64) time.Duration {
-	if bytes <= 0 {
-		return 0
-	}
-	return time.Duration(min(bytes/bytesPerS, time.Hour.Seconds()) * float64(time.Second))
-}

@@ -25,7 +25,7 @@ type conn struct {
 	route        route
 	tap          tap           // set between a donor and a tracker
 	opens        time.Duration // nothing is sent before this
-	patience     time.Duration // with silence
+	patience     time.Duration // how long the other end may be silent before the connection fails
 
 	writing sync.Mutex // held for the whole of a Write
 
@@ -37,14 +37,14 @@ type conn struct {
 
 	read, arrived int64      // bytes
 	ended         bool       // by the other end, after arrived bytes
-	muffler       *muffler   // if bytes lie in the socket until they are due
-	ahead         *readAhead // if not
+	muffler       *muffler   // set if bytes stay in the socket until they are due
+	ahead         *readAhead // set if they are read at once, and held here
 	socketErr     error      // what ended the real connection
 
 	meter    meter
 	written  int64
 	drained  time.Duration // when the queue is sure to be empty
-	admitted bool
+	admitted bool          // the arbiter has said that the blocked Write may return
 }
 
 func newConn(e *Edge, socket network.Conn, info network.Info, r route) *conn {

@@ -18,7 +18,7 @@ type flow struct {
 
 	bytesPerS float64       // in the last step
 	blocked   bool          // the writer waits for room
-	waiting   bool          // it is counted in its nodes' waiting
+	waiting   bool          // it is counted among the waiting connections of the nodes on its route
 	closing   bool          // its last parcel is among parcels
 	free      time.Duration // nothing leaves before this
 }
@@ -91,4 +91,12 @@ func (f *flow) forget(n int) {
 // drop loses all that is under way.
 func (f *flow) drop() {
 	f.parcels, f.sent, f.queued, f.blocked, f.closing = f.parcels[:0], 0, 0, false, false
+}
+
+// transferTime returns how long so many bytes take, and at most an hour.
+func transferTime(bytes, bytesPerS float64) time.Duration {
+	if bytes <= 0 {
+		return 0
+	}
+	return time.Duration(min(bytes/bytesPerS, time.Hour.Seconds()) * float64(time.Second))
 }

@@ -4,7 +4,6 @@ package link
 
 import (
 	"testing"
-	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/manifest"
 	"github.com/kestrel-commons/kestrel/internal/wire"
@@ -29,17 +28,5 @@ func TestWeigh(t *testing.T) {
 		if got, n := m.weigh(tt.frames); got != tt.want || n != int(got.weights+got.control) {
 			t.Errorf("%s: %d bytes weigh %+v, want %+v", name, n, got, tt.want)
 		}
-	}
-}
-
-func TestLag(t *testing.T) {
-	s := newBench(home(1, 1), home(1, 1)).shared
-	for range 98 {
-		s.mailboxes[0].lag.add(-time.Millisecond)
-	}
-	s.mailboxes[1].lag.add(60 * time.Millisecond)
-	s.mailboxes[1].lag.add(time.Hour)
-	if got := s.lag(0.99); got < 60*time.Millisecond || got > 66*time.Millisecond {
-		t.Errorf("p99 is %v, want 60 ms or a little more", got)
 	}
 }

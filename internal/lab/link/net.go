@@ -4,7 +4,6 @@ package link
 
 import (
 	"errors"
-	"math/rand/v2"
 	"net/netip"
 	"os"
 	"runtime"
@@ -99,7 +98,7 @@ func (n *Net) run() {
 	defer close(batches)
 	for range 1 + runtime.NumCPU()/coresPerRinger {
 		n.running.Go(func() {
-			hurry()
+			raisePriority()
 			for batch := range batches {
 				for _, id := range batch {
 					ringBell(n.bells[id])
@@ -107,9 +106,9 @@ func (n *Net) run() {
 			}
 		})
 	}
-	hurry()
+	raisePriority()
 	for !n.closed.Load() {
-		// Go's own timers are coarser, and are run by threads that do not hurry.
+		// Go's own timers are coarser, and are run by threads of ordinary priority.
 		next := unix.NsecToTimespec(int64((n.clock.now() + tick).Truncate(tick)))
 		_ = unix.ClockNanosleep(unix.CLOCK_MONOTONIC, unix.TIMER_ABSTIME, &next, nil) // a signal only makes a step early
 
@@ -120,6 +119,14 @@ func (n *Net) run() {
 			batches <- batch
 		}
 	}
+}
+
+// raisePriority binds the calling goroutine for good to a thread that runs ahead
+// of the nodes. Without the privilege for that the links still work, and their
+// lag shows what it cost.
+func raisePriority() {
+	runtime.LockOSThread()
+	_ = unix.Setpriority(unix.PRIO_PROCESS, unix.Gettid(), -20)
 }
 
 // Close stops the links and removes their folder. The Net must not be used again.
@@ -174,23 +181,6 @@ func (n *Net) Slow(id int, factor float64) {
 // Cut lets the nodes reach only each other until heal is called. Cuts may overlap.
 func (n *Net) Cut(ids []int) (heal func()) {
 	return Cut(&n.mu, ids, func(id int) *atomic.Uint64 { return &n.arbiter.nodes[id].side })
-}
-
-// Cut moves nodes to a side of their own until heal is called, holding mu for each
-// move. Nodes reach each other if their sides are equal. A side is the XOR of a
-// random label for each cut that the node is in, so cuts heal in any order.
-func Cut(mu sync.Locker, ids []int, sideOf func(id int) *atomic.Uint64) (heal func()) {
-	ids, label := slices.Clone(ids), rand.Uint64()
-	flip := func() {
-		mu.Lock()
-		defer mu.Unlock()
-		for _, id := range ids {
-			side := sideOf(id)
-			side.Store(side.Load() ^ label)
-		}
-	}
-	flip()
-	return sync.OnceFunc(flip)
 }
 
 // Counts returns what the link of node id has carried.

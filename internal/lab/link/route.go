@@ -7,8 +7,8 @@ import (
 	"time"
 )
 
-// stop is one life of one node. A connection does not outlast the life in which
-// it was made.
+// stop is a point on a route: one node, in one life of its process. A connection
+// does not outlast the life in which it was made.
 type stop struct {
 	id   int32
 	life uint32

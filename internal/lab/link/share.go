@@ -32,10 +32,11 @@ type sharer struct {
 
 // share settles the claims, given how many bytes each pipe carries in this step.
 //
-// It is water-filling at every bottleneck at once. A pipe's level can only rise
-// as claims that take less are settled. So a claim is final as soon as it wants
-// no more than its pipes' levels, or passes through a pipe that is the lowest
-// for all its claims; and the lowest pipe of all always is.
+// It is water-filling at every bottleneck at once. A pipe's level is its room
+// divided among its open claims, and can only rise as claims that take less are
+// settled. So a claim is final as soon as it wants no more than its pipes' levels,
+// or passes through a pipe that is the bottleneck of all that pipe's claims. The
+// pipe with the lowest level always is one, so each round settles something.
 func (s *sharer) share(claims []claim, capacity func(pipe) float64) {
 	s.open, s.wet = s.open[:0], s.wet[:0]
 	for i := range claims {

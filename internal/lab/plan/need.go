@@ -9,7 +9,7 @@ import (
 // DenseLayer is the Layer of a Miss on the dense weights.
 const DenseLayer = -1
 
-// Miss is one ask of a chatter's engine, less all that the chatter has asked for before.
+// Miss is one ask of a chatter's engine, without the slices that it has asked for before.
 type Miss struct {
 	Pass   int   // 0 for the prompt, then one a reply token
 	Layer  int   // or DenseLayer

@@ -82,7 +82,7 @@ func (p *Plan) Punchable(a, b int) bool {
 }
 
 // PunchWorks reports whether a punch between the nodes a and b would succeed if
-// both were behind cone NATs. It is for those who have only a plan's seed.
+// both were behind cone NATs. It serves a node's process, which has the seed but no Plan.
 func PunchWorks(seed int64, a, b int) bool {
 	return (&Plan{Seed: seed}).Rand("punch", min(a, b), max(a, b)).Float64() >= punchFailureShare
 }

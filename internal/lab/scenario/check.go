@@ -6,7 +6,7 @@ import (
 	"slices"
 )
 
-// complaints gathers all that is wrong with a file, so that one reading mends it.
+// complaints gathers all that is wrong with a file, so that it can be listed at once.
 type complaints struct {
 	where string
 	found []error

@@ -160,8 +160,8 @@ func Parse(text []byte, dir string) (*Scenario, error) {
 }
 
 // Reduce keeps a fraction of each group of volunteers, and of the victims that
-// events count among them, for a machine that cannot hold them all. The name
-// says so, lest the figures pass for the whole one's.
+// events count among them, for a machine that cannot hold them all. It adds the
+// fraction to the name, so that the figures are not taken for the full scenario's.
 func (s *Scenario) Reduce(fraction float64) error {
 	if !positive(fraction) || fraction > 1 {
 		return fmt.Errorf("a fraction must be above 0 and at most 1, not %v", fraction)

@@ -61,7 +61,7 @@ func (p *Published) UnmarshalYAML(n *yaml.Node) error {
 	return nil
 }
 
-// The tests below are written so that NaN and infinity fail them.
+// The checks below are written so that NaN and infinity fail them.
 
 func positive(xs ...float64) bool    { return within(math.SmallestNonzeroFloat64, math.MaxFloat64, xs) }
 func nonNegative(xs ...float64) bool { return within(0, math.MaxFloat64, xs) }
