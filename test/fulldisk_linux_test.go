@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strconv"
 	"syscall"
 	"testing"
 	"time"
@@ -65,14 +66,14 @@ func TestChatterOnAFullDisk(t *testing.T) {
 	m.beginChat().wantReply(s.want)
 	const other = "what do they eat in winter"
 	want := reference(t, s.file, other, tokens)
-	if chat := m.begin("run", "--max-tokens", "12", model, other); chat.wait() == 0 {
+	if chat := m.begin("run", "--max-tokens", strconv.Itoa(tokens), model, other); chat.wait() == 0 {
 		chat.wantReply(want) // it made room by evicting
 	} else {
 		chat.fail("no room")
 	}
 	m.soundSlices(wire.Chatter)
 	free()
-	m.begin("run", "--max-tokens", "12", model, other).wantReply(want)
+	m.begin("run", "--max-tokens", strconv.Itoa(tokens), model, other).wantReply(want)
 }
 
 // Promise 3: a full disk does not keep a node from starting, and serving what it has.

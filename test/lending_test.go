@@ -20,7 +20,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// The volunteer with --no-relay has a willing twin in these tests, which shows that what it is asked can be done.
+// In the tests of --no-relay a second volunteer runs without the flag, to show that the work could have been done.
 
 func TestNoRelayRunsNoErrands(t *testing.T) {
 	t.Parallel()

@@ -3,8 +3,6 @@
 package main
 
 import (
-	"context"
-	"encoding/json"
 	"maps"
 	"sync"
 	"time"
@@ -90,52 +88,4 @@ func onDisk(_ *machine, h *holding, slice string) bool { return !h.dead && h.sou
 
 func onHonestDisk(m *machine, h *holding, slice string) bool {
 	return m.vice == "" && onDisk(m, h, slice)
-}
-
-// status is the part of `kestrel status --json` that is checked.
-type status struct {
-	Ready          bool
-	CatalogVersion int64 `json:"catalog_version"`
-	Models         []struct {
-		Name     string
-		ByCopies []int `json:"by_copies"`
-	}
-}
-
-// ask returns what one tracker says, which is nothing if it does not answer.
-func (s *swarm) ask(tracker int) (st status) {
-	ctx, cancel := context.WithTimeout(s.life, 3*time.Second)
-	defer cancel()
-	if out, err := s.watchers[tracker].run(ctx, "status", "--json"); err == nil {
-		s.must(json.Unmarshal([]byte(out), &st))
-	}
-	return st
-}
-
-func (st status) counted() []int {
-	for _, m := range st.Models {
-		if m.Name == mainModel {
-			return m.ByCopies
-		}
-	}
-	return nil
-}
-
-// watch sets the trackers' counts beside the disks, all through the storm. A tracker may believe in a copy until it has
-// had time to notice its loss, and in a boaster until it has audited it.
-func (s *swarm) watch(ctx context.Context) {
-	grace := noticeDeath + s.slack
-	credible := func(m *machine, h *holding, slice string) bool { return m.vice == "boast" || h.hadLately(slice, grace) }
-	for sleep(ctx, time.Second) {
-		for i, m := range s.trackers {
-			if !m.calmFor(0) {
-				continue
-			}
-			began, st := time.Now(), s.ask(i)
-			if s.look(); st.counted() != nil && m.calmFor(grace) {
-				s.record.add(event{Node: m.name, Began: began, Claim: &claim{Counted: st.counted(), AtMost: s.byCopies(credible)}})
-			}
-		}
-		s.look()
-	}
 }

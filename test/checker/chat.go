@@ -40,23 +40,3 @@ func chatVerb(ctx context.Context, args []string) error {
 	}
 	return errors.Join(script.Err(), record.err)
 }
-
-// sleep reports whether it slept for all that time.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(d):
-		return ctx.Err() == nil
-	}
-}
-
-// until reports whether the condition came true before ctx ended.
-func until(ctx context.Context, holds func() bool) bool {
-	for !holds() {
-		if !sleep(ctx, 100*time.Millisecond) {
-			return false
-		}
-	}
-	return true
-}

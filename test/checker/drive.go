@@ -50,7 +50,7 @@ func (d *drive) survey() (digests map[string]string, tamperings int) {
 // snapshot may be taken of a running node, and so leaves out files that vanish meanwhile.
 func (d *drive) snapshot() image {
 	files := image{}
-	filepath.WalkDir(d.nodeDir, func(path string, entry fs.DirEntry, err error) error { //nolint:errcheck // as said
+	filepath.WalkDir(d.nodeDir, func(path string, entry fs.DirEntry, err error) error { //nolint:errcheck // the callback never fails
 		if err == nil && entry.Type().IsRegular() {
 			if data, err := os.ReadFile(path); err == nil {
 				files[path] = data

@@ -64,7 +64,7 @@ func (m *machine) torment(ctx context.Context) {
 	}
 	rng, old := s.rng("faults", m.name), m.snapshot()
 	for {
-		// Dealing rather than drawing gets to every kind in fewer faults.
+		// Going through a shuffled list reaches every kind sooner than drawing at random would.
 		rng.Shuffle(len(kinds), func(i, j int) { kinds[i], kinds[j] = kinds[j], kinds[i] })
 		for _, kind := range kinds {
 			if !sleep(ctx, between(rng, rest/4, 7*rest/4)) {
@@ -102,7 +102,7 @@ func (m *machine) suffer(kind string, f func()) {
 	m.swarm.faults.Add(1)
 }
 
-// inflict does the harm, lets it last, and undoes it.
+// inflict causes a fault, calls last to wait out its length, and undoes it. old is the disk that oldDisk goes back to.
 func (m *machine) inflict(kind string, rng *rand.Rand, old *image, last func()) {
 	s := m.swarm
 	restart := func(sig syscall.Signal, meanwhile func() error) {

@@ -36,7 +36,7 @@ type verdict struct {
 	broken map[promise][]string
 	counts map[string]int
 	notes  []string
-	stalls []time.Duration
+	took   []time.Duration // by each right turn
 }
 
 func judgeVerb(ctx context.Context, args []string) error {
@@ -129,7 +129,7 @@ func (v *verdict) turn(e event, faults []event, slack time.Duration) {
 		}
 	case t.Error == "":
 		v.counts["turns right"]++
-		v.stalls = append(v.stalls, e.took())
+		v.took = append(v.took, e.took())
 		if t.FetchedBytes > 0 {
 			v.counts["turns right, that had to fetch"]++
 		}

@@ -12,7 +12,7 @@ import (
 	"time"
 )
 
-// drawTurn picks among so many requests that a chatter seldom has one's slices, and so few that references are reused.
+// drawTurn picks one of 2,000 requests: enough that a chatter seldom has its slices, and few enough that references are reused.
 func drawTurn(rng *rand.Rand) *turn {
 	n := rng.IntN(2000)
 	return &turn{Model: mainModel, Prompt: fmt.Sprint("kestrel", n), Tokens: 2 + n%3, Stream: rng.IntN(2) == 0}
@@ -55,7 +55,7 @@ func (m *machine) askByCommand(ctx context.Context, t *turn) {
 	}
 }
 
-// take takes a turn, and records it.
+// take sends a turn's request with ask, and records the answer beside the full copy's.
 func (m *machine) take(t *turn, full *fullCopy, ask func(context.Context, *turn)) {
 	s := m.swarm
 	s.must(full.answer(s.life, t))

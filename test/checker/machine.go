@@ -42,7 +42,7 @@ type machine struct {
 	args       []string
 	*drive
 
-	// These belong to whoever is in charge of its faults.
+	// Only the goroutine that inflicts its faults may use these.
 	skew    time.Duration
 	process *process
 
@@ -179,7 +179,7 @@ func (p *process) hasExited() bool {
 	}
 }
 
-// note writes among the node's own words, to explain them.
+// note adds a line of the checker's to the node's log.
 func (m *machine) note(format string, args ...any) {
 	fmt.Fprintf(m.log, "--- %s %s\n", time.Now().Format("15:04:05.000"), fmt.Sprintf(format, args...))
 }

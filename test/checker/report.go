@@ -18,11 +18,11 @@ func (v *verdict) report(w io.Writer) error {
 	for _, note := range v.notes {
 		fmt.Fprintln(w, note)
 	}
-	if len(v.stalls) == 0 {
+	if len(v.took) == 0 {
 		v.broken[exact] = append(v.broken[exact], "no turn succeeded")
 	} else {
-		slices.Sort(v.stalls)
-		percentile := func(p int) float64 { return v.stalls[(len(v.stalls)*p+99)/100-1].Seconds() }
+		slices.Sort(v.took)
+		percentile := func(p int) float64 { return v.took[(len(v.took)*p+99)/100-1].Seconds() }
 		fmt.Fprintf(w, "a turn took: p50 %.2f s, p99 %.2f s, max %.2f s\n", percentile(50), percentile(99), percentile(100))
 	}
 

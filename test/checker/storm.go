@@ -106,7 +106,7 @@ func storm(ctx context.Context, o *options, recordPath string) (err error) {
 	return errors.Join(context.Cause(s.life), s.record.err)
 }
 
-// run takes the swarm through its life. The chatters are at work from the first stage to the last but one.
+// run takes the swarm through the storm and the trials that follow it. The chatters keep chatting until the last trial.
 func (s *swarm) run() {
 	s.census.holdings = map[*machine]*holding{}
 	for _, m := range slices.Concat(s.donors, s.chatters) {
@@ -121,7 +121,7 @@ func (s *swarm) run() {
 	}
 	users.Go(func() { s.visitor.visit(load) })
 	s.await(copies, "every slice is on three disks at first", hang, s.atFloor)
-	for _, stage := range []func(){s.rage, s.tryRecovery, s.tryEmptyTracker, s.tryRepair, endLoad, users.Wait, s.trySolitude} {
+	for _, stage := range []func(){s.injectFaults, s.tryRecovery, s.tryEmptyTracker, s.tryRepair, endLoad, users.Wait, s.trySolitude} {
 		if s.life.Err() == nil {
 			stage()
 		}
@@ -130,8 +130,8 @@ func (s *swarm) run() {
 	users.Wait()
 }
 
-// rage lets the faults loose, until there have been enough of them and of turns.
-func (s *swarm) rage() {
+// injectFaults hurts every honest node and the network, until there have been enough faults and turns.
+func (s *swarm) injectFaults() {
 	ctx, calm := context.WithCancel(s.life)
 	var troubles sync.WaitGroup
 	defer troubles.Wait()
