@@ -1,3 +1,5 @@
+//go:build linux
+
 // Command kestrel-lab runs scenarios on a swarm of real processes, and reports
 // how it did. docs/lab.md is its manual. It needs Linux.
 package main

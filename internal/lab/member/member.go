@@ -1,3 +1,5 @@
+//go:build linux
+
 // Package member is the process of one node in a run of the lab. It runs the
 // system under test, and plays a chatter's turns on it. It judges nothing.
 //

@@ -1,3 +1,5 @@
+//go:build linux
+
 // Package run plays a scenario on real processes, one a node, and records what
 // happens. docs/lab.md describes the whole instrument.
 //
