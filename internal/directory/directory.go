@@ -49,6 +49,7 @@ type Directory struct {
 	changed chan struct{}
 	leader  *session // whose orders a donor takes
 	load    func() (upBytesPerS int64, load float64)
+	detours map[manifest.Ref]uint64 // for slices whose last lookup found no holder
 
 	used     []manifest.Ref // by this node's engine, in order
 	isUsed   refSet
@@ -70,6 +71,7 @@ func New(cfg Config) *Directory {
 		started:  time.Now(),
 		orders:   make(chan *wire.Orders, maxWaitingOrders),
 		changed:  make(chan struct{}),
+		detours:  make(map[manifest.Ref]uint64),
 	}
 }
 

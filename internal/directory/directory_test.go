@@ -109,6 +109,26 @@ func TestLookupOutlivesEitherTracker(t *testing.T) {
 	}
 }
 
+func TestASeedThatOnlyOneTrackerKnowsIsFound(t *testing.T) {
+	t.Parallel()
+	for ignorant := range 2 {
+		s := trackertest.New(t, 2)
+		m := s.Publish("m", 5)
+		n := chatter(t, s, m)
+		unsourced := func(tracker int) int {
+			return s.Trackers[tracker].Tracker.Status().Models[0].ByCause[wire.CauseNoSource]
+		}
+		s.Seed.Stop()
+		s.Await("the seed is missed", func() bool { return unsourced(0) > 0 && unsourced(1) > 0 })
+		s.Seed.CutFrom = s.Trackers[ignorant].ID
+		s.Seed.Start()
+		s.Await("it is back at one tracker", func() bool { return unsourced(1-ignorant) == 0 })
+		if err := n.Exchange.Fetch(t.Context(), wire.ClassDemand, m.Ref(0), m.Ref(3)); err != nil {
+			t.Errorf("with tracker %d cut off from the seed: %v", ignorant, err)
+		}
+	}
+}
+
 func TestLongLookupIsSplit(t *testing.T) {
 	t.Parallel()
 	s := trackertest.New(t, 1)

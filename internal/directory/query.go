@@ -11,31 +11,58 @@ import (
 
 // Lookup returns the sources of each slice, best first and the seed last, and
 // lets others know that this node is about to fetch them. An empty list does
-// not prove that nobody has the slice: ask again later.
+// not prove that nobody has the slice: ask again, and another tracker will answer.
 func (d *Directory) Lookup(ctx context.Context, refs []manifest.Ref, class wire.Class) ([][]wire.Source, error) {
 	lists := make([][]wire.Source, 0, len(refs))
 	for batch := range slices.Chunk(refs, wire.MaxLookupRefs) {
-		found, err := d.sources(ctx, batch[0].Model, &wire.Lookup{Class: class, Refs: slices.Clone(batch)}, len(batch))
+		subj, detour := about(batch[0].Model), d.detour(batch)
+		subj.turn += detour
+		found, err := d.sources(ctx, subj, &wire.Lookup{Class: class, Refs: slices.Clone(batch)}, len(batch))
 		if err != nil {
 			return nil, err
 		}
+		d.noteFound(batch, found, detour)
 		lists = append(lists, found...)
 	}
 	return lists, nil
 }
 
+// detour returns how many trackers past the usual one to look some slices up at.
+func (d *Directory) detour(refs []manifest.Ref) (detour uint64) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, ref := range refs {
+		detour = max(detour, d.detours[ref])
+	}
+	return detour
+}
+
+// noteFound sends the next lookup of a slice that has no holder to the next tracker.
+// The one that answered may be cut off from the holders, or be lying.
+func (d *Directory) noteFound(refs []manifest.Ref, found [][]wire.Source, detour uint64) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for i, ref := range refs {
+		if slices.ContainsFunc(found[i], func(s wire.Source) bool { return s.Whole }) {
+			delete(d.detours, ref)
+		} else {
+			d.detours[ref] = detour + 1
+		}
+	}
+}
+
 // Neighbours returns up to n peers that this node can reach, and that have or
 // are fetching the slices of a model that chats use.
 func (d *Directory) Neighbours(ctx context.Context, model manifest.ModelID, n int) ([]wire.Source, error) {
-	found, err := d.sources(ctx, model, &wire.FindNeighbours{Model: model, Count: min(n, wire.MaxNeighbours)}, 1)
+	found, err := d.sources(ctx, about(model), &wire.FindNeighbours{Model: model, Count: min(n, wire.MaxNeighbours)}, 1)
 	if err != nil {
 		return nil, err
 	}
 	return found[0], nil
 }
 
-func (d *Directory) sources(ctx context.Context, model manifest.ModelID, query wire.Message, lists int) ([][]wire.Source, error) {
-	answer, err := ask[*wire.Sources](ctx, d, about(model), query)
+func (d *Directory) sources(ctx context.Context, subj subject, query wire.Message, lists int) ([][]wire.Source, error) {
+	answer, err := ask[*wire.Sources](ctx, d, subj, query)
 	if err != nil {
 		return nil, err
 	}

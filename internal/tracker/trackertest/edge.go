@@ -37,14 +37,15 @@ func (n *Node) Ordered() (refs []manifest.Ref) {
 
 // edge is the network.Edge of every node.
 type edge struct {
-	silent atomic.Bool
+	cutFrom wire.PeerID
+	silent  atomic.Bool
 
 	mu    sync.Mutex
 	heard []*bytes.Buffer // all that has been read from each stream to a tracker
 }
 
-func (e *edge) Connect(ctx context.Context, _ network.Attempt) error {
-	if e.silent.Load() {
+func (e *edge) Connect(ctx context.Context, a network.Attempt) error {
+	if e.silent.Load() || a.Remote == e.cutFrom {
 		<-ctx.Done()
 	}
 	return ctx.Err()

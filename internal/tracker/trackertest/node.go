@@ -31,6 +31,7 @@ type Node struct {
 	// These take effect at the next Start.
 	Listen   string
 	NewSwarm bool
+	CutFrom  wire.PeerID                     // a node that it cannot dial
 	Disguise func(store.Reader) store.Reader // stands between the store and all who ask it
 	Gate     <-chan struct{}                 // if set, a donor fetches nothing until it is closed
 
@@ -58,7 +59,7 @@ func (n *Node) SlicesDir() string { return filepath.Join(n.Dir, "slices") }
 
 func (n *Node) listen() {
 	var err error
-	n.edge = new(edge)
+	n.edge = &edge{cutFrom: n.CutFrom}
 	n.Host, err = network.New(network.Config{Key: n.key, Role: n.role, Listen: n.Listen, Trackers: n.swarm.Invite.Trackers, Edge: n.edge})
 	n.swarm.must(err)
 	host, _, _ := net.SplitHostPort(n.Listen)
