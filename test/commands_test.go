@@ -9,7 +9,7 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/kestrel-commons/kestrel/internal/network"
+	"github.com/kestrel-commons/kestrel/internal/loopback"
 	"github.com/kestrel-commons/kestrel/internal/node"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
@@ -105,7 +105,7 @@ func TestDoctor(t *testing.T) {
 func TestSecondTrackerCarriesOn(t *testing.T) {
 	t.Parallel()
 	s := newSwarm(t)
-	addr, err := network.FreeAddr()
+	addr, err := loopback.FreeAddr()
 	check(t, err)
 	second := newMachine(t).daemon("tracker", "--join", s.invite.String(), "--listen", addr)
 	id, err := second.ID.MarshalText()

@@ -11,7 +11,7 @@ import (
 	"testing"
 
 	"github.com/kestrel-commons/kestrel/internal/engine/llama/llamatest"
-	"github.com/kestrel-commons/kestrel/internal/network"
+	"github.com/kestrel-commons/kestrel/internal/loopback"
 )
 
 func TestARealModel(t *testing.T) {
@@ -23,7 +23,7 @@ func TestARealModel(t *testing.T) {
 	}
 	file := llamatest.Model{Arch: llamatest.Qwen3MoE, Quantised: true, Parts: 3}.Write(t)
 	want := oneThread(newMachine(t)).run("run", "--file", file, "--max-tokens", strconv.Itoa(tokens), prompt)
-	addr, err := network.FreeAddr()
+	addr, err := loopback.FreeAddr()
 	check(t, err)
 	s := emptySwarm(newMachine(t), addr)
 	s.operator.run("publish", file, "--name", model)

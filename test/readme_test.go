@@ -12,7 +12,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/kestrel-commons/kestrel/internal/network"
+	"github.com/kestrel-commons/kestrel/internal/loopback"
 )
 
 // readmeCommands returns the lines of the README's code blocks, by the heading that they are under.
@@ -40,7 +40,7 @@ func TestReadme(t *testing.T) {
 	commands := readmeCommands(t)
 	repository, err := filepath.Abs("..")
 	check(t, err)
-	addr, err := network.FreeAddr()
+	addr, err := loopback.FreeAddr()
 	check(t, err)
 	bin, invite := t.TempDir(), ""
 	staysUp := regexp.MustCompile(`^kestrel (host|serve|donate)\b`)

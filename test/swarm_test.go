@@ -11,7 +11,7 @@ import (
 	"testing"
 
 	"github.com/kestrel-commons/kestrel/internal/catalog"
-	"github.com/kestrel-commons/kestrel/internal/network"
+	"github.com/kestrel-commons/kestrel/internal/loopback"
 	"github.com/kestrel-commons/kestrel/internal/node"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
@@ -62,7 +62,7 @@ func newSwarm(t testing.TB) *swarm {
 
 func newSwarmOf(t testing.TB, file string) *swarm {
 	t.Helper()
-	addr, err := network.FreeAddr()
+	addr, err := loopback.FreeAddr()
 	check(t, err)
 	s := emptySwarm(newMachine(t), addr)
 	s.publish(file)

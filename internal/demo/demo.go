@@ -14,7 +14,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/catalog"
 	"github.com/kestrel-commons/kestrel/internal/engine/synth"
 	"github.com/kestrel-commons/kestrel/internal/gguf"
-	"github.com/kestrel-commons/kestrel/internal/network"
+	"github.com/kestrel-commons/kestrel/internal/loopback"
 	"github.com/kestrel-commons/kestrel/internal/node"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
@@ -104,7 +104,7 @@ func (s *Swarm) start(ctx context.Context) (err error) {
 		}
 	}
 	s.cfg.Step("Cutting it into slices, and signing them")
-	addr, err := network.FreeAddr()
+	addr, err := loopback.FreeAddr()
 	if err != nil {
 		return err
 	}

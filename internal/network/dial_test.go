@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kestrel-commons/kestrel/internal/loopback"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
@@ -97,7 +98,7 @@ func TestARestartedPeerIsReachableAtOnce(t *testing.T) {
 func TestCallsOutliveATracker(t *testing.T) {
 	w := newWorld(t)
 	key := newKey()
-	addr, err := FreeAddr() // which is still free when the first comes back
+	addr, err := loopback.FreeAddr() // which is still free when the first comes back
 	if err != nil {
 		t.Fatal(err)
 	}

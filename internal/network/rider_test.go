@@ -3,6 +3,7 @@ package network
 import (
 	"testing"
 
+	"github.com/kestrel-commons/kestrel/internal/loopback"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
@@ -37,7 +38,7 @@ func dialRider(t *testing.T, from *Host, tracker wire.Peer) (c Conn) {
 func TestReportsRideWhenATrackerHasNoDescriptors(t *testing.T) {
 	w := newWorld(t)
 	key := newKey()
-	addr, err := FreeAddr() // which is still free at the restart
+	addr, err := loopback.FreeAddr() // which is still free at the restart
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -20,6 +20,7 @@ import (
 
 	"github.com/kestrel-commons/kestrel/internal/engine/synth"
 	"github.com/kestrel-commons/kestrel/internal/library"
+	"github.com/kestrel-commons/kestrel/internal/loopback"
 	"github.com/kestrel-commons/kestrel/internal/network"
 	"github.com/kestrel-commons/kestrel/internal/publish"
 	"github.com/kestrel-commons/kestrel/internal/tracker"
@@ -87,7 +88,7 @@ func check(err error) {
 func TestLoad(t *testing.T) {
 	t.Parallel()
 	_, key, _ := ed25519.GenerateKey(nil)
-	addr, err := network.FreeAddr() // which is still free at the restart
+	addr, err := loopback.FreeAddr() // which is still free at the restart
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kestrel-commons/kestrel/internal/network"
+	"github.com/kestrel-commons/kestrel/internal/loopback"
 	"github.com/kestrel-commons/kestrel/internal/tracker/trackertest"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
@@ -66,7 +66,7 @@ type nat struct {
 // newNAT also hangs up on TCP, which makes a dialler turn to QUIC.
 func newNAT(t *testing.T, server string) *nat {
 	n := &nat{t: t}
-	addr, err := network.FreeAddr()
+	addr, err := loopback.FreeAddr()
 	n.must(err)
 	n.server, err = net.ResolveUDPAddr("udp", server)
 	n.must(err)

@@ -22,6 +22,7 @@ import (
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/lab/plan"
+	"github.com/kestrel-commons/kestrel/internal/loopback"
 	"github.com/kestrel-commons/kestrel/internal/network"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
@@ -50,7 +51,7 @@ func TestMain(m *testing.M) {
 // startLoad starts a process for each node, and sets them going.
 func startLoad(tb testing.TB, nodes []plan.Node, chunksPerFrame int) (n *Net, pids []int) {
 	memory := must(os.MkdirTemp("/dev/shm", "links"))
-	dir, port := filepath.Join(memory, "links"), netip.MustParseAddrPort(must(network.FreeAddr())).Port()
+	dir, port := filepath.Join(memory, "links"), netip.MustParseAddrPort(must(loopback.FreeAddr())).Port()
 	n = must(Create(dir, testPlan(testScale, nodes...)))
 	tb.Cleanup(func() { n.Close(); os.Remove(memory) })
 	var inputs []io.Writer

@@ -9,8 +9,8 @@ import (
 
 	"github.com/kestrel-commons/kestrel/internal/lab/link"
 	"github.com/kestrel-commons/kestrel/internal/lab/plan"
+	"github.com/kestrel-commons/kestrel/internal/loopback"
 	"github.com/kestrel-commons/kestrel/internal/manifest"
-	"github.com/kestrel-commons/kestrel/internal/network"
 )
 
 // Fabric connects the nodes of a run, and counts what passes between them. Its
@@ -58,7 +58,7 @@ type emulated struct {
 // Emulate makes emulated links for a plan, with their shared state in the new folder dir.
 func Emulate(dir string, p *plan.Plan) (Fabric, error) {
 	// All runs use the same addresses, so those that overlap need different ports.
-	free, err := network.FreeAddr()
+	free, err := loopback.FreeAddr()
 	if err != nil {
 		return nil, err
 	}

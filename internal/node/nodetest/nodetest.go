@@ -9,8 +9,8 @@ import (
 
 	"github.com/kestrel-commons/kestrel/internal/catalog"
 	"github.com/kestrel-commons/kestrel/internal/engine/synth"
+	"github.com/kestrel-commons/kestrel/internal/loopback"
 	"github.com/kestrel-commons/kestrel/internal/manifest"
-	"github.com/kestrel-commons/kestrel/internal/network"
 	"github.com/kestrel-commons/kestrel/internal/node"
 	"github.com/kestrel-commons/kestrel/internal/publish"
 	"github.com/kestrel-commons/kestrel/internal/wire"
@@ -43,7 +43,7 @@ func Publish(t testing.TB, file string, opts publish.Options) *Swarm {
 	t.Helper()
 	s := &Swarm{t: t, File: file}
 	trackerDir, seedDir, operatorDir := t.TempDir(), t.TempDir(), t.TempDir()
-	addr, err := network.FreeAddr()
+	addr, err := loopback.FreeAddr()
 	s.must(err)
 	tracker := wire.Peer{ID: s.identity(trackerDir), Role: wire.Tracker, Reach: wire.ReachDialable, Addrs: []string{addr}}
 	folder, err := publish.Init(operatorDir, []wire.Peer{tracker}, []wire.PeerID{s.identity(seedDir)})

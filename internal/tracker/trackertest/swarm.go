@@ -10,8 +10,8 @@ import (
 
 	"github.com/kestrel-commons/kestrel/internal/catalog"
 	"github.com/kestrel-commons/kestrel/internal/engine/synth"
+	"github.com/kestrel-commons/kestrel/internal/loopback"
 	"github.com/kestrel-commons/kestrel/internal/manifest"
-	"github.com/kestrel-commons/kestrel/internal/network"
 	"github.com/kestrel-commons/kestrel/internal/publish"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
@@ -59,7 +59,7 @@ func New(t testing.TB, trackers int) *Swarm {
 func (s *Swarm) Add(role wire.Role, slices int) *Node {
 	public, key, err := ed25519.GenerateKey(nil)
 	s.must(err)
-	addr, err := network.FreeAddr() // which is still free at a restart
+	addr, err := loopback.FreeAddr() // which is still free at a restart
 	s.must(err)
 	n := &Node{
 		ID: wire.PeerID(public), Dir: s.t.TempDir(), Listen: addr,

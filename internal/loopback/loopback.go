@@ -1,4 +1,5 @@
-package network
+// Package loopback finds free ports on this machine, for the demo, the lab and tests.
+package loopback
 
 import (
 	"errors"
@@ -9,6 +10,7 @@ import (
 )
 
 // FreeAddr draws from portPairs pairs of ports, below those that the system hands out by itself.
+// It claims a pair, against other processes too, by holding a UDP port in the range after them.
 const (
 	portPairs  = 7000
 	firstPair  = 10000
@@ -23,11 +25,11 @@ var claims sync.Map
 func FreeAddr() (string, error) {
 	for range 100 {
 		pair := rand.IntN(portPairs)
-		claim, err := net.ListenPacket("udp", loopbackAt(firstClaim+pair))
+		claim, err := net.ListenPacket("udp", addrAt(firstClaim+pair))
 		if err != nil {
 			continue
 		}
-		if addr := loopbackAt(firstPair + 2*pair); unused(addr) {
+		if addr := addrAt(firstPair + 2*pair); unused(addr) {
 			claims.Store(pair, claim)
 			return addr, nil
 		}
@@ -36,7 +38,7 @@ func FreeAddr() (string, error) {
 	return "", errors.New("found no free port on 127.0.0.1")
 }
 
-func loopbackAt(port int) string { return fmt.Sprint("127.0.0.1:", port) }
+func addrAt(port int) string { return fmt.Sprint("127.0.0.1:", port) }
 
 // unused reports whether addr can be bound, for both TCP and UDP.
 func unused(addr string) bool {
