@@ -146,8 +146,8 @@ func (b *broker) lineTo(id wire.PeerID) ([]*line, error) {
 	return nil, errDeclined
 }
 
-// witnesses draws a few members that can be dialled over UDP. The lock must be held.
-func (b *broker) witnesses() []wire.Peer {
+// mirrors draws a few members that can be dialled over UDP. The lock must be held.
+func (b *broker) mirrors() []wire.Peer {
 	const mostLooks = 32
 	var peers []wire.Peer
 	n := len(b.dialable)

@@ -170,7 +170,7 @@ func TestATrackerIsDialledByNameOnEitherFamily(t *testing.T) {
 func TestCloseDeliversLastWordsAndEndsReads(t *testing.T) {
 	w := newWorld(t)
 	w.tracker(Config{})
-	w.tracker(Config{}) // or the symmetric peer would need a witness to have joined before it
+	w.tracker(Config{}) // or the symmetric peer would need a mirror to have joined before it
 	hosts := w.peers(cone, dialable, cone, symmetric)
 	const lastWords = 200_000
 	for i, path := range []Path{Direct, Punched, Relayed} {

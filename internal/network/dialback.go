@@ -70,7 +70,7 @@ func (b *broker) pronounce(ctx context.Context, m *member, addr netip.AddrPort, 
 	b.setDialable(m, dialable)
 	v := &wire.Verdict{Dialable: dialable, Addr: addr}
 	if !dialable {
-		v.Witnesses = b.witnesses()
+		v.Mirrors = b.mirrors()
 	}
 	m.send(v)
 }

@@ -28,7 +28,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// Defaults for Config.
+// Defaults for Config.MaxConns, by role, and for Config.RelayBytesPerS.
 const (
 	volunteerConns = 100 // home routers choke on many more
 	seedConns      = 4000
@@ -84,7 +84,7 @@ type Host struct {
 	port     uint16     // where it hopes to be dialled: its own, or one that its router maps to that
 	public   netip.Addr // as the trackers see it
 	self     wire.Peer
-	changed  signal // self has
+	changed  signal // self has changed
 	joined   signal // a session has come up
 }
 

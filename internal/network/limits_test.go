@@ -208,7 +208,7 @@ func TestAFloodOfVerdictsStartsFewDials(t *testing.T) {
 	}
 	victim := wire.Peer{ID: wire.PeerID{1}, Addrs: []string{"127.0.0.1:9"}}
 	for port := range uint16(lineBacklog / 2) {
-		lines[0].send(&wire.Verdict{Addr: netip.AddrPortFrom(localhost(), port), Witnesses: []wire.Peer{victim}})
+		lines[0].send(&wire.Verdict{Addr: netip.AddrPortFrom(localhost(), port), Mirrors: []wire.Peer{victim}})
 	}
 	lines[0].send(&wire.Verdict{Addr: netip.MustParseAddrPort("127.0.0.2:1"), Dialable: true})
 	awaitReach(t, h, dialable) // so it has read them all

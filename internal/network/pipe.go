@@ -32,7 +32,7 @@ type pipe struct {
 	finish func() error          // tells the other end that no more will come
 	abort  func()                // frees everything at once
 
-	reading  sync.Mutex
+	reading  sync.Mutex // so that linger waits for a Read in progress
 	deadline sync.Mutex // so that no deadline undoes the one that Close sets
 	closed   atomic.Bool
 }

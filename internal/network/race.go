@@ -46,8 +46,8 @@ func race(ctx context.Context, tries ...try) (*pipe, int, error) {
 
 	var errs []error
 	var due <-chan time.Time
-	for started, hurry := 0, true; len(errs) < len(tries); {
-		if hurry && started < len(tries) {
+	for started, startNext := 0, true; len(errs) < len(tries); {
+		if startNext && started < len(tries) {
 			go start(started)
 			if started++; started < len(tries) {
 				due = time.After(tries[started].wait)
@@ -55,7 +55,7 @@ func race(ctx context.Context, tries ...try) (*pipe, int, error) {
 		}
 		select {
 		case <-due:
-			hurry = true
+			startNext = true
 		case r := <-results:
 			if r.err == nil {
 				return r.pipe, r.index, nil
@@ -67,7 +67,7 @@ func race(ctx context.Context, tries ...try) (*pipe, int, error) {
 			if ctx.Err() != nil {
 				return nil, 0, errs[0]
 			}
-			hurry = len(errs) == started
+			startNext = len(errs) == started
 		}
 	}
 	return nil, 0, errs[0] // the first failure is usually the telling one

@@ -9,8 +9,13 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
+// A node learns its reach from the trackers' verdicts. Behind NAT it also needs two
+// sightings of its UDP socket, to see whether the NAT gives every destination the
+// same port. If only one tracker has seen it, the second comes from a mirror: a
+// dialable peer that says where the node's packets come from.
+
 const (
-	// mirrorTimeout bounds the wait for a witness, so that a verdict takes under 3 s.
+	// mirrorTimeout bounds the wait for a mirror, so that a verdict takes under 3 s.
 	mirrorTimeout = time.Second
 
 	// watchEvery is how often the machine's addresses are looked at.
@@ -64,9 +69,9 @@ func (h *Host) sightings() []netip.AddrPort {
 	return addrs
 }
 
-// judge brings Self up to date with the trackers' verdicts, and with a witness's
+// judge brings Self up to date with the trackers' verdicts, and with a mirror's
 // sighting if there is one. While no tracker answers, the last judgement stands.
-func (h *Host) judge(witnessed netip.AddrPort) {
+func (h *Host) judge(mirrored netip.AddrPort) {
 	locals := h.sockets.localAddrs()
 	h.mu.Lock()
 	defer h.mu.Unlock()
@@ -84,7 +89,7 @@ func (h *Host) judge(witnessed netip.AddrPort) {
 		self.Addrs = append(self.Addrs, slices.DeleteFunc(locals, func(a string) bool { return a == self.Addrs[0] })...)
 	}
 	if !best.Dialable {
-		self.Reach = kindOfNAT(h.sightings(), witnessed)
+		self.Reach = kindOfNAT(h.sightings(), mirrored)
 		if len(self.Addrs) == 1 {
 			self.Addrs = nil // by itself the outer address is of no use to anybody
 		}
@@ -113,12 +118,12 @@ func outranks(a, b *wire.Verdict) bool {
 func isInside(ip netip.Addr) bool { return ip.IsPrivate() || ip.IsLoopback() }
 
 // kindOfNAT tells from the trackers' sightings of one UDP socket, and perhaps a
-// witness's, whether a punch can work: only if everybody sees the same port.
-func kindOfNAT(sightings []netip.AddrPort, witnessed netip.AddrPort) wire.Reach {
+// mirror's, whether a punch can work: only if everybody sees the same port.
+func kindOfNAT(sightings []netip.AddrPort, mirrored netip.AddrPort) wire.Reach {
 	if len(sightings) == 0 {
 		return wire.ReachSymmetric // UDP is blocked, which comes to the same
 	}
-	for _, a := range append(sightings, witnessed) {
+	for _, a := range append(sightings, mirrored) {
 		if slices.ContainsFunc(sightings, func(b netip.AddrPort) bool { return a.Addr() == b.Addr() && a != b }) {
 			return wire.ReachSymmetric
 		}
@@ -126,7 +131,7 @@ func kindOfNAT(sightings []netip.AddrPort, witnessed netip.AddrPort) wire.Reach 
 	return wire.ReachCone
 }
 
-// consult judges v with the help of a witness, in the background. A tracker's verdicts
+// consult judges v with the help of a mirror, in the background. A tracker's verdicts
 // take turns, and only the latest waits, so that a flood of them starts no flood of dials.
 func (h *Host) consult(s *session, v *wire.Verdict) {
 	next := func() (v *wire.Verdict) {
@@ -142,35 +147,35 @@ func (h *Host) consult(s *session, v *wire.Verdict) {
 	if !busy {
 		h.spawn(func() {
 			for v := next(); v != nil; v = next() {
-				h.judgeWithWitness(v.Witnesses)
+				h.judgeWithMirror(v.Mirrors)
 			}
 		})
 	}
 }
 
-// judgeWithWitness judges in good time, and again if a witness turns out only to be slow.
-func (h *Host) judgeWithWitness(witnesses []wire.Peer) {
+// judgeWithMirror judges in good time, and again if a mirror turns out only to be slow.
+func (h *Host) judgeWithMirror(mirrors []wire.Peer) {
 	for _, timeout := range []time.Duration{mirrorTimeout, handshakeTimeout} {
-		witnessed := h.askWitness(witnesses, timeout)
-		if h.judge(witnessed); witnessed.IsValid() {
+		mirrored := h.askMirror(mirrors, timeout)
+		if h.judge(mirrored); mirrored.IsValid() {
 			return
 		}
 	}
 }
 
-// askWitness returns our UDP address as one of the witnesses sees it, or none.
-func (h *Host) askWitness(witnesses []wire.Peer, timeout time.Duration) netip.AddrPort {
+// askMirror returns our UDP address as one of the mirrors sees it, or none.
+func (h *Host) askMirror(mirrors []wire.Peer, timeout time.Duration) netip.AddrPort {
 	ctx, cancel := context.WithTimeout(h.ctx, timeout)
 	defer cancel()
 	var tries []try
-	for _, w := range witnesses {
+	for _, m := range mirrors {
 		tries = append(tries, try{addrWait, func(ctx context.Context) (*pipe, error) {
-			return h.dialAddrs(ctx, w.ID, w.Addrs, h.dialQUIC)
+			return h.dialAddrs(ctx, m.ID, m.Addrs, h.dialQUIC)
 		}})
 	}
 	p, err := first(ctx, tries...)
 	if err != nil {
-		h.log.Debug("no witness could be dialled", "witnesses", len(witnesses), "err", err)
+		h.log.Debug("no mirror could be dialled", "mirrors", len(mirrors), "err", err)
 		return netip.AddrPort{}
 	}
 	c, err := h.open(p, mirror, Direct)
@@ -184,11 +189,11 @@ func (h *Host) askWitness(witnesses []wire.Peer, timeout time.Duration) netip.Ad
 	if observed, ok := m.(*wire.Observed); ok {
 		return observed.Addr
 	}
-	h.log.Debug("a witness did not answer", "err", err)
+	h.log.Debug("a mirror did not answer", "err", err)
 	return netip.AddrPort{}
 }
 
-// serveMirror is the witness's side of askWitness.
+// serveMirror is the mirror's side of askMirror.
 func (h *Host) serveMirror(c Conn, p *pipe) {
 	defer c.Close()
 	_ = wire.Write(c, &wire.Observed{Addr: h.observe(p)}) // too short to block; and the asker can do without

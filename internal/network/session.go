@@ -31,8 +31,8 @@ type session struct {
 
 	// The Host's lock guards the rest.
 	answered   signal        // the tracker has spoken
-	unjudged   *wire.Verdict // the latest that waits for a witness to be asked
-	consulting bool          // a goroutine is asking witnesses
+	unjudged   *wire.Verdict // the latest that waits for a mirror to be asked
+	consulting bool          // a goroutine is asking mirrors
 
 	// These are zero while there is no rendezvous.
 	line    *line

@@ -19,7 +19,8 @@ const (
 	maxAnswered = 256
 )
 
-// A switchboard keeps track of a peer's calls, in both directions.
+// A switchboard keeps track of a peer's calls, in both directions, and of the
+// peers that it has failed to get through to.
 type switchboard struct {
 	mu       sync.Mutex
 	placed   map[uint64]*call

@@ -22,7 +22,7 @@ import "net/netip"
 // Limits on the rendezvous protocol.
 const (
 	MaxRendezvousBytes = 16 << 10 // of one message's fields
-	MaxMirrors         = 2        // witnesses in one Verdict
+	MaxMirrors         = 2        // in one Verdict
 )
 
 // Register opens a rendezvous. Sent again, it asks for a new Verdict.
@@ -52,9 +52,9 @@ func (m *Observed) fields(c *codec) { c.addrPort(&m.Addr) }
 // Verdict says whether a tracker could dial a peer. A slow dial may overturn an
 // earlier no.
 type Verdict struct {
-	Dialable  bool
-	Addr      netip.AddrPort // that was tried
-	Witnesses []Peer         // dialable peers that can say where they see its packets come from
+	Dialable bool
+	Addr     netip.AddrPort // that was tried
+	Mirrors  []Peer         // dialable peers that can say where they see its packets come from
 }
 
 // Kind implements Message.
@@ -63,7 +63,7 @@ func (*Verdict) Kind() Kind { return KindVerdict }
 func (m *Verdict) fields(c *codec) {
 	c.bool(&m.Dialable)
 	c.addrPort(&m.Addr)
-	list(c, &m.Witnesses, MaxMirrors, (*codec).peer)
+	list(c, &m.Mirrors, MaxMirrors, (*codec).peer)
 }
 
 // Way is how a caller proposes to get through.

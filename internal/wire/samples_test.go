@@ -80,7 +80,7 @@ func rendezvousMessages() []wire.Message {
 	return []wire.Message{
 		&wire.Register{Role: wire.Donor, Port: 4100},
 		&wire.Observed{Addr: v4},
-		&wire.Verdict{Dialable: true, Addr: v6, Witnesses: []wire.Peer{{ID: wire.PeerID{1}}}},
+		&wire.Verdict{Dialable: true, Addr: v6, Mirrors: []wire.Peer{{ID: wire.PeerID{1}}}},
 		&wire.Call{Token: 1 << 63, Peer: wire.PeerID{1}, Way: wire.WayPunch},
 		&wire.Reply{Token: 1, Peer: wire.PeerID{2}, Accepted: true, Addr: v4},
 		&wire.KeepAlive{},
