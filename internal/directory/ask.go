@@ -26,8 +26,8 @@ const (
 // models spread over the trackers.
 type subject struct {
 	model manifest.ModelID // zero if any tracker will do
-	turn  uint64
-	bulky bool // the answer takes a while to arrive
+	turn  uint64           // the tracker to prefer, counting round the catalogue's list
+	bulky bool             // the answer takes a while to arrive
 }
 
 func about(model manifest.ModelID) subject { return subject{model: model, turn: uint64(model)} }
@@ -47,17 +47,25 @@ func (d *Directory) adviser(subj subject, tried []*session) (best *session) {
 		if s == nil || len(s.calls) >= maxBacklog || slices.Contains(tried, s) {
 			continue
 		}
-		faults := 0
-		for _, fault := range [...]bool{s.late, subj.model != 0 && !slices.Contains(s.state.Models, subj.model), !s.state.Ready} {
-			if faults *= 2; fault {
-				faults++
-			}
-		}
-		if best == nil || faults < bestFaults {
+		if faults := s.faults(subj); best == nil || faults < bestFaults {
 			best, bestFaults = s, faults
 		}
 	}
 	return best
+}
+
+// faults weighs the reasons not to ask s about a subject. Each outweighs all those after it.
+func (s *session) faults(subj subject) (weight int) {
+	if s.late {
+		weight += 4
+	}
+	if subj.model != 0 && !slices.Contains(s.state.Models, subj.model) {
+		weight += 2
+	}
+	if !s.state.Ready {
+		weight++
+	}
+	return weight
 }
 
 // ask returns the first answer that any tracker gives to query.

@@ -44,10 +44,10 @@ type Directory struct {
 	started  time.Time
 	orders   chan *wire.Orders
 
-	mu      sync.Mutex // also guards links and sessions
-	links   []*link    // in the catalogue's order
-	changed chan struct{}
-	leader  *session // whose orders a donor takes
+	mu      sync.Mutex    // also guards links and sessions
+	links   []*link       // in the catalogue's order
+	changed chan struct{} // closed when a session opens, ends or gets a new State
+	leader  *session      // whose orders a donor takes
 	load    func() (upBytesPerS int64, load float64)
 	detours map[manifest.Ref]uint64 // for slices whose last lookup found no holder
 
@@ -55,7 +55,7 @@ type Directory struct {
 	isUsed   refSet
 	standing wire.Standing
 	space    func() (usedBytes, capBytes int64)
-	taken    refSet
+	taken    refSet // the orders to fetch that a donor is working on
 }
 
 // New returns a Directory, which does nothing until it is Run.

@@ -5,8 +5,8 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// This file is the part of a Directory that only a donor uses, but for the
-// rushes that Orders also brings a chatter that lends.
+// This file is the part of a Directory that deals with orders. Only donors use it,
+// except that a chatter that lends reads Orders for the rushes.
 
 const maxWaitingOrders = 16
 

@@ -10,7 +10,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// How long news may wait for company. What a chatter has stored can wait for
+// How long news may wait, so that more can go in the same report. What a chatter has stored can wait for
 // the heartbeat, because its lookup has already made it known as a source.
 const (
 	leaderNewsDelay = 100 * time.Millisecond // its next orders wait on it
@@ -21,8 +21,9 @@ const (
 // news is what one tracker has yet to hear. Whether a touched slice is held is
 // settled only when the report is made, so events cannot get out of order.
 type news struct {
-	touched, taken, failed refSet
-	used                   int // how much of d.used it has heard
+	touched       refSet // gained or lost
+	taken, failed refSet // as in wire.News
+	used          int    // how much of d.used it has heard
 }
 
 type refSet map[manifest.Ref]struct{}
@@ -121,7 +122,8 @@ func (s *session) report(indexed []manifest.ModelID, beat bool, now time.Time) *
 	return report
 }
 
-// tell puts news of the known models into words.
+// tell turns what is pending, and all that is held of the fresh models, into wire.News.
+// It leaves out the models that are not known to both ends.
 func (d *Directory) tell(known []manifest.ModelID, fresh []*manifest.Manifest, pending news, used []manifest.Ref) []wire.News {
 	var all []wire.News
 	note := func(ref manifest.Ref, field func(*wire.News) *[]uint32) {

@@ -36,11 +36,11 @@ type session struct {
 	news    news
 
 	// Only the writer uses these.
-	hello    wire.Hello
-	offered  uint64 // the newest catalogue sent
-	vitals   wire.Vitals
-	beat     time.Time // of the next heartbeat
-	reported []manifest.ModelID
+	hello    wire.Hello         // the last sent
+	offered  uint64             // the newest catalogue sent
+	vitals   wire.Vitals        // the last sent
+	beat     time.Time          // of the next heartbeat
+	reported []manifest.ModelID // whose holdings the tracker has had in full
 }
 
 func newSession(d *Directory, conn network.Conn) *session {

@@ -72,7 +72,7 @@ func (a *allowance) spend(ctx context.Context, units int) (err error) {
 
 // cost returns the units that handling m takes, apart from its bytes.
 func cost(m wire.Message) int {
-	const signature, survey = 100, 2000
+	const signature, survey = 100, 2000 // to check one, and to go over every slice
 	switch m := m.(type) {
 	case *wire.Lookup:
 		return 2 + len(m.Refs)

@@ -9,12 +9,14 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// A donor is asked for one random chunk in each auditPeriod, and any peer as
-// soon as it claims a great deal at once; for a donor, a quarter of all that it
-// has, unasked, is a great deal. One wrong answer makes it a suspect:
-// its copies stop counting, and nobody is sent to it. An honest disk can rot,
-// so a suspect may clear itself, by a run of right answers that a peer lacking
-// a tenth of its claims would give one time in a hundred (0.9^44).
+// A donor is asked for one random chunk in each auditPeriod. Any peer but a seed
+// is also asked as soon as it claims suddenClaim slices at once, and a donor as
+// soon as a quarter of its claims are new ones that it had no orders for.
+//
+// One wrong answer makes a peer a suspect: its copies stop counting, and nobody
+// is sent to it. An honest disk can rot, so a suspect may clear itself, by a run
+// of right answers that a peer lacking a tenth of its claims would give one time
+// in a hundred (0.9^44).
 const (
 	auditPeriod = 2 * time.Minute
 	suddenClaim = 256 // slices in one report
@@ -50,8 +52,8 @@ type record struct {
 	due        time.Time
 	running    bool
 	owed       int // right answers, before it is no longer a suspect
-	failures   int
-	unanswered int
+	failures   int // wrong answers, ever
+	unanswered int // audits in a row
 }
 
 func (a *auditor) suspects(id wire.PeerID) bool {

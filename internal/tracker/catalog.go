@@ -61,7 +61,8 @@ func (t *Tracker) sendManifest(s *session, name string, now time.Time) {
 }
 
 // checkWithSeeds reports whether a seed has just answered, and so has passed on any
-// newer catalogue. It asks them again, for next time: a seed's stream outlasts it by many seconds.
+// newer catalogue. An open stream would not show that, since it outlasts a dead seed by many
+// seconds. So the seeds are asked again, for the next call.
 func (t *Tracker) checkWithSeeds(now time.Time) (answered bool) {
 	const askEvery, answerLasts = 500 * time.Millisecond, 2 * time.Second
 	for p := range t.index.Seeds() {

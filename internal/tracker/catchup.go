@@ -12,7 +12,8 @@ const (
 	catchUpTime = wire.Silence + 10*time.Second
 	// In a very large swarm they may still be queueing then.
 	maxCatchUpTime = 2 * time.Minute
-	settleTime     = 2 * time.Second
+	// settleTime is how long planning pauses when the models change.
+	settleTime = 2 * time.Second
 )
 
 // catchUp decides whether the index is complete enough to act on. It is not
@@ -21,9 +22,9 @@ const (
 type catchUp struct {
 	since   time.Time // when catching up began
 	done    bool
-	looked  time.Time
-	settled time.Time
-	counts  []count // of donors, over the last while
+	looked  time.Time // the last call of ready
+	settled time.Time // when the holders of a new model will have had time to report it
+	counts  []count   // of donors, over the last while
 }
 
 type count struct {
@@ -42,13 +43,14 @@ func (c *catchUp) noteModels(now time.Time) { c.settled = now.Add(settleTime) }
 // mayPlan reports whether copies may be ordered on the strength of the index.
 func (c *catchUp) mayPlan(now time.Time) bool { return c.done && !now.Before(c.settled) }
 
-// ready is given the number of live donors at every tick.
+// ready reports whether the tracker has caught up. It must be given the number
+// of live donors at every tick.
 func (c *catchUp) ready(now time.Time, donors int) bool {
 	const window, fewest = wire.Silence, 8
 	for len(c.counts) > 0 && now.Sub(c.counts[0].at) > window {
 		c.counts = c.counts[1:]
 	}
-	most, lately := donors, donors
+	most, lately := donors, donors // the most in the window, and the fewest in the last 2 s
 	for _, past := range c.counts {
 		most = max(most, past.donors)
 		if now.Sub(past.at) <= 2*time.Second {
@@ -69,7 +71,7 @@ func (c *catchUp) ready(now time.Time, donors int) bool {
 	}
 	c.looked, c.counts = now, append(c.counts, count{now, donors})
 
-	arriving := 50*(donors-lately) > max(donors, 100)
+	arriving := 50*(donors-lately) > max(donors, 100) // they have grown by over 2%, and by over two
 	waited := now.Sub(c.since)
 	c.done = c.done || waited >= maxCatchUpTime || (waited >= catchUpTime && !arriving)
 	return c.done

@@ -20,10 +20,10 @@ type session struct {
 	// Guarded by the tracker's lock.
 	peer     *index.Peer // nil until Hello
 	version  uint64      // of the newest catalogue that it has, or has been sent
-	released bool
-	reported time.Time
-	asked    time.Time // a seed, for a sign of life
-	answered time.Time // a request for a manifest
+	released bool        // it is leaving, and has been told that it may go
+	reported time.Time   // when its last Report came
+	asked    time.Time   // when it was last asked for a sign of life; only seeds are
+	answered time.Time   // when it last answered a GetManifest
 }
 
 // serve runs a session to its end.
@@ -79,8 +79,8 @@ func (t *Tracker) converse(ctx context.Context, s *session, r *wire.Reader, allo
 	return allowance.spend(ctx, recounted/slicesPerUnit+s.out.flush()/bytesPerUnit)
 }
 
-// handle applies m to the index. A few bytes can make that go over all of a
-// peer's slices, so it returns how many it did.
+// handle applies m to the index. A short message can make the index recount
+// all of a peer's slices, so it returns how many, for the peer to be charged.
 func (t *Tracker) handle(s *session, m wire.Message) (recounted int, err error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -88,8 +88,10 @@ func (t *Tracker) handle(s *session, m wire.Message) (recounted int, err error) 
 		return 0, t.apply(s, m, time.Now())
 	}
 	counted, reach := s.peer.Counted(), s.peer.Reach
-	if err = t.apply(s, m, time.Now()); s.peer.Counted() != counted || s.peer.Reach != reach {
-		recounted, t.atRest = s.peer.Claims(), t.atRest && s.peer.Role != wire.Donor
+	err = t.apply(s, m, time.Now())
+	if s.peer.Counted() != counted || s.peer.Reach != reach {
+		recounted = s.peer.Claims()
+		t.atRest = t.atRest && s.peer.Role != wire.Donor
 	}
 	return recounted, err
 }

@@ -32,8 +32,6 @@ type Config struct {
 	// NewSwarm says that no donor can be holding anything yet, so that there is
 	// nothing to catch up with. It is wrong for any start but a swarm's first.
 	NewSwarm bool
-	// Policy is placement.DefaultPolicy if left zero.
-	Policy placement.Policy
 	// PeersPerNetwork bounds what one /24 (or the like in IPv6) can cost the
 	// tracker. Zero means DefaultPeersPerNetwork.
 	PeersPerNetwork int
@@ -54,7 +52,7 @@ type Tracker struct {
 	catchUp  catchUp
 	rushes   rushes
 	auditor  auditor
-	atRest   bool
+	atRest   bool      // the last plan had nothing left to do, and nothing has changed since
 	doubted  time.Time // when it last looked for quiet donors
 	sought   time.Time // when peers were last asked for missing manifests
 }
@@ -64,9 +62,6 @@ func New(cfg Config) *Tracker {
 	if cfg.Log == nil {
 		cfg.Log = slog.New(slog.DiscardHandler)
 	}
-	if cfg.Policy == (placement.Policy{}) {
-		cfg.Policy = placement.DefaultPolicy()
-	}
 	if cfg.PeersPerNetwork == 0 {
 		cfg.PeersPerNetwork = DefaultPeersPerNetwork
 	}
@@ -75,7 +70,7 @@ func New(cfg Config) *Tracker {
 		cfg:      cfg,
 		buffers:  sync.Pool{New: func() any { return new([]byte) }},
 		index:    index.New(rng),
-		planner:  placement.New(cfg.Policy, rng),
+		planner:  placement.New(placement.DefaultPolicy(), rng),
 		sessions: make(map[wire.PeerID]*session),
 		networks: make(map[netip.Prefix]*allowance),
 		state:    new(wire.State),
@@ -130,12 +125,14 @@ func (t *Tracker) step() []audit {
 		state.Ready = ready
 		t.announce(&state)
 	}
-	if t.atRest = false; t.catchUp.mayPlan(now) {
+	t.atRest = false
+	if t.catchUp.mayPlan(now) {
 		t.plan(now)
 	}
 	return t.dueAudits(now)
 }
 
+// announce tells every peer of a new state.
 func (t *Tracker) announce(state *wire.State) {
 	t.state = state
 	for _, s := range t.sessions {
