@@ -137,8 +137,8 @@ func (x *Index) Tick(now time.Time) {
 	x.ageDemand(now)
 }
 
-// unordered removes v from list without keeping the order.
-func unordered[T comparable](list []T, v T) []T {
+// swapRemove removes v from list without keeping the order.
+func swapRemove[T comparable](list []T, v T) []T {
 	i, last := slices.Index(list, v), len(list)-1
 	if i < 0 {
 		return list

@@ -34,9 +34,9 @@ type Peer struct {
 type shelf struct {
 	model   *Model
 	held    bitset
-	count   int // of held
-	used    bitset
-	reached bitset // layers
+	count   int    // of held
+	used    bitset // slices that its chats have used
+	reached bitset // the layers of those
 }
 
 func (p *Peer) shelf(m *Model) *shelf {
@@ -125,10 +125,10 @@ func (x *Index) Leave(p *Peer) {
 	x.uplinks.change(p.UpBytesPerS, 0)
 	delete(x.peers, p.ID)
 	if p.Role == wire.Donor {
-		x.donors = unordered(x.donors, p)
+		x.donors = swapRemove(x.donors, p)
 	}
 	if p.Role == wire.Seed {
-		x.seeds = unordered(x.seeds, p)
+		x.seeds = swapRemove(x.seeds, p)
 	}
 }
 

@@ -13,9 +13,9 @@ const (
 	rushLoad = 0.6
 	// rushLinger keeps a rush from flickering.
 	rushLinger = 10 * time.Second
-	// rushSamples of the slices in demand are looked at.
+	// rushSamples is how many of the slices in demand have their holders' load looked at.
 	rushSamples = 16
-	// helpersPerChat of typical uplink are brought into a rush.
+	// helpersPerChat is how many helpers of typical uplink a rush brings in for each chat.
 	helpersPerChat = 2.0
 	// A chatter is worth bringing in if it has lenderUplink times that uplink.
 	lenderUplink = 2.0
@@ -58,6 +58,8 @@ func (x *Index) rushed(id manifest.ModelID, now time.Time) bool {
 	return now.Sub(m.rushedAt) < rushLinger
 }
 
+// holdersBusy reports whether the volunteers that hold the slices in demand are using
+// rushLoad of their uplinks. If there are none, as when only the seed has a model, they are.
 func (x *Index) holdersBusy(m *Model, now time.Time) bool {
 	hot := x.Demand(m.Layout.ID(), now)
 	var capacity, used float64

@@ -106,9 +106,9 @@ func (s *Slice) removeHolder(p *Peer) {
 	}
 	switch {
 	case p.Role == wire.Donor:
-		s.donors = unordered(s.donors, p)
+		s.donors = swapRemove(s.donors, p)
 	case p.Role == wire.Chatter && !p.gone:
-		s.chatters = unordered(s.chatters, p)
+		s.chatters = swapRemove(s.chatters, p)
 	case p.Role == wire.Chatter:
 		if s.departed++; 4*s.departed > len(s.chatters) {
 			s.chatters = slices.DeleteFunc(s.chatters, func(p *Peer) bool { return p.gone })

@@ -90,7 +90,7 @@ func (x *Index) tally(t *Task, change int) {
 func (x *Index) giveUpOn(t *Task) {
 	if !t.Overdue {
 		t.Overdue = true
-		t.Slice.tasks = unordered(t.Slice.tasks, t)
+		t.Slice.tasks = swapRemove(t.Slice.tasks, t)
 		x.tally(t, -1)
 	}
 }
@@ -107,7 +107,7 @@ func (x *Index) Hurry(s *Slice) {
 
 func (x *Index) end(t *Task) {
 	x.giveUpOn(t)
-	t.Donor.tasks = unordered(t.Donor.tasks, t)
+	t.Donor.tasks = swapRemove(t.Donor.tasks, t)
 	x.tasks--
 }
 

@@ -28,10 +28,10 @@ func rank(slice manifest.Hash, id wire.PeerID) manifest.Hash {
 
 // surplus is the slices that could spare a copy.
 type surplus struct {
-	mostCopies int
-	sliceBytes int64 // the mean
-	listed     bool
-	shiftless  bool    // no donor has room to shift a slice to
+	mostCopies int     // of any slice
+	sliceBytes int64   // the mean
+	listed     bool    // spares and takers have been filled in
+	noRoom     bool    // no donor can take a shifted slice
 	spares     []spare // highest level first
 	takers     map[*index.Peer]*taker
 }
@@ -51,6 +51,7 @@ func (r *round) makeRoom(s *index.Slice, class wire.Class, level int) bool {
 	return r.evictFor(s, class, level) || (level < max(Floor, r.affordable) && r.shiftFor(s, class, level))
 }
 
+// evictFor orders the eviction of the copy that is needed least, to make room for s.
 func (r *round) evictFor(s *index.Slice, class wire.Class, level int) bool {
 	// The slice that gives way must end up no worse off than s will be, or the
 	// two would take turns for ever.
@@ -108,7 +109,7 @@ func (r *round) evict(victim, s *index.Slice, class wire.Class, choosy bool) boo
 		case dialable(p) && victim.Dialable() == 1:
 		case onlyDialable && !dialable(p):
 		default:
-			witnesses := witnesses(r.x, victim.Hash(), victim.Donors(), p)
+			witnesses := witnessesFor(r.x, victim.Hash(), victim.Donors(), p)
 			if choosy && !dialable(p) {
 				witnesses = slices.DeleteFunc(witnesses, func(w *index.Peer) bool { return !dialable(w) })
 			}
@@ -126,7 +127,7 @@ func (r *round) evict(victim, s *index.Slice, class wire.Class, choosy bool) boo
 func (r *round) shiftFor(s *index.Slice, class wire.Class, level int) bool {
 	const maxTries = 256
 	v, copies := vacancy{inReserve: level < Floor}, max(level+1, Floor)
-	if r.surplus.shiftless {
+	if r.surplus.noRoom {
 		return false
 	}
 	var roomy, full *taker
@@ -140,7 +141,7 @@ func (r *round) shiftFor(s *index.Slice, class wire.Class, level int) bool {
 			full = t
 		}
 	}
-	if r.surplus.shiftless = roomy == nil; roomy == nil || full == nil {
+	if r.surplus.noRoom = roomy == nil; roomy == nil || full == nil {
 		return false
 	}
 	tries := 0
@@ -149,7 +150,7 @@ func (r *round) shiftFor(s *index.Slice, class wire.Class, level int) bool {
 			continue
 		}
 		holders := append(slices.Clip(other.Donors()), roomy.Peer)
-		if len(witnesses(r.x, other.Hash(), holders, full.Peer)) >= Floor {
+		if len(witnessesFor(r.x, other.Hash(), holders, full.Peer)) >= Floor {
 			r.order(roomy, Order{Task: index.Task{Donor: roomy.Peer, Slice: other, Class: class, Shift: true}})
 			return true
 		}
@@ -160,9 +161,9 @@ func (r *round) shiftFor(s *index.Slice, class wire.Class, level int) bool {
 	return false
 }
 
-// witnesses returns those of a slice's holders that p can reach and that
+// witnessesFor returns those of a slice's holders that p can reach and that
 // outrank it. Any Floor of them count as that many copies.
-func witnesses(x *index.Index, hash manifest.Hash, holders []*index.Peer, p *index.Peer) (found []*index.Peer) {
+func witnessesFor(x *index.Index, hash manifest.Hash, holders []*index.Peer, p *index.Peer) (found []*index.Peer) {
 	for _, w := range holders {
 		if !w.Counted() || !p.Reach.Meets(w.Reach) || !Outranks(hash, w.ID, p.ID) {
 			continue

@@ -4,7 +4,8 @@ import "github.com/kestrel-commons/kestrel/internal/index"
 
 // A slice's level is its number of copies, made and on their way. Above the
 // headroom it is scaled by demand, so that every slice is content at level
-// Ample. Within a level, slices go in order of heat.
+// Ample. Within a level, slices go in order of heat: one of this many grades of
+// how often chats use them.
 const heats = 4
 
 // survey sorts the slices that want another copy by priority.

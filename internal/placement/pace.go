@@ -6,7 +6,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/index"
 )
 
-// Windows hold a few tasks, plus as many as were finished in the last second.
+// A few tasks may be in hand, plus as many as were finished in the last second.
 // That is a few on a home link and hundreds on a LAN, with nothing to configure.
 
 // slots returns how many tasks a donor may have in each lane.

@@ -118,7 +118,7 @@ func (r *round) mayGrow(level int) bool {
 func (r *round) serve(priority int) {
 	level, queue := priority/heats, r.needs[priority]
 	for misses := 0; len(queue) > 0; queue = queue[1:] {
-		if misses == maxMisses || len(r.orders) >= maxOrders || r.held(level) {
+		if misses == maxMisses || len(r.orders) >= maxOrders || r.overBudget(level) {
 			r.unmet = min(r.unmet, level)
 			return
 		}
@@ -141,8 +141,8 @@ func (r *round) serve(priority int) {
 	}
 }
 
-// held reports whether the pace holds back copies at a level.
-func (r *round) held(level int) bool {
+// overBudget reports whether the budget holds back copies at a level.
+func (r *round) overBudget(level int) bool {
 	held := level >= r.Policy.Headroom && !r.Policy.Unpaced && r.budget.bytes <= 0
 	r.waiting = r.waiting || held
 	return held
@@ -171,8 +171,9 @@ func (r *round) place(s *index.Slice, level int) outcome {
 	case !task.FromSeed && s.Incoming() >= fanOut*volunteers:
 		return deferred
 	}
-	// The first spread of a new model is no repair while the seed has it and
-	// chats need the uplink: the seed's for the first copy, and in a rush, all.
+	// A copy below the Floor is a repair, which is sure of a share of any uplink.
+	// Two kinds are not, since the seed has the slice and chats need the uplinks:
+	// its very first copy, and during a rush, all of its first spread.
 	spreading := s.MostCopies() < Floor && r.x.Seeded(s) && s.InRush(r.now)
 	if level < Floor && !spreading && (!task.FromSeed || s.MostCopies() > 0) {
 		task.Class = wire.ClassRepair
@@ -202,6 +203,7 @@ func (r *round) place(s *index.Slice, level int) outcome {
 	return placed
 }
 
+// order records o, and charges it to t and to the budget.
 func (r *round) order(t *taker, o Order) {
 	t.slots[lane(o.Class)]--
 	if !o.Evict {

@@ -46,7 +46,7 @@ func (r *round) shed(t *taker) bool {
 		if r.x.Copies(s) <= Floor || s.Dialable() == 1 || len(s.Tasks()) > 0 || t.roomBytes+s.Bytes() > reserveBytes(t.Peer) {
 			continue
 		}
-		if witnesses := witnesses(r.x, s.Hash(), s.Donors(), t.Peer); len(witnesses) >= Floor {
+		if witnesses := witnessesFor(r.x, s.Hash(), s.Donors(), t.Peer); len(witnesses) >= Floor {
 			r.order(t, Order{index.Task{Donor: t.Peer, Slice: s, Class: wire.ClassExtra, Evict: true}, witnesses})
 			return true
 		}

@@ -43,7 +43,7 @@ func Diagnose(x *index.Index, m *index.Model) wire.ModelStatus {
 		if copies >= Floor {
 			continue
 		}
-		cause := cause(x, s, counted)
+		cause := causeOf(x, s, counted)
 		status.AtRisk++
 		status.ByCause[cause]++
 		if len(worst[copies]) < wire.MaxRisks {
@@ -55,8 +55,8 @@ func Diagnose(x *index.Index, m *index.Model) wire.ModelStatus {
 	return status
 }
 
-// cause says why s is below the Floor. Donors come roomiest first.
-func cause(x *index.Index, s *index.Slice, donors []*index.Peer) wire.Cause {
+// causeOf says why s is below the Floor. Donors come roomiest first.
+func causeOf(x *index.Index, s *index.Slice, donors []*index.Peer) wire.Cause {
 	switch {
 	case s.Volunteers(1) == 0 && !x.Seeded(s):
 		return wire.CauseNoSource

@@ -14,7 +14,8 @@ const (
 	sampledTakers    = 8 // weighed for each copy
 )
 
-// Repairs have slots of their own, so that they never queue behind extra copies.
+// A donor has slots for only a few tasks at once. They are in two lanes, one for
+// repairs, so that those never queue behind extra copies.
 const lanes = 2
 
 func lane(class wire.Class) int {
@@ -116,11 +117,13 @@ func (r *round) chooseRoom(s *index.Slice, class wire.Class, level int, onlyDial
 	return chosen, full
 }
 
+// chooseAmong draws from a sample of the idle donors, and looks at all of them only
+// if none of the sample will do.
 func (r *round) chooseAmong(s *index.Slice, class wire.Class, v vacancy) (chosen *taker, full bool) {
 	best := math.Inf(1)
 	weigh := func(t *taker) {
-		if time := r.rng.ExpFloat64() / r.worth(t, s); time < best {
-			chosen, best = t, time
+		if lot := r.rng.ExpFloat64() / r.worth(t, s); lot < best { // the lowest wins a draw weighted by worth
+			chosen, best = t, lot
 		}
 	}
 	suits := func(t *taker) bool { return (!v.onlyDialable || dialable(t.Peer)) && mayHold(r.x, t.Peer, s) }
@@ -167,8 +170,11 @@ func (r *round) worth(t *taker, s *index.Slice) float64 {
 		// A repair is as slow as its slowest copy: what counts is to reach all
 		// the holders, and to have little else to do.
 		worth *= math.Pow(r.reach(t, s), 6) / float64(1+len(t.Tasks())*len(t.Tasks()))
-	} else if worth *= r.x.Uplink(t.Peer); dialable(t.Peer) {
-		worth *= 2
+	} else {
+		worth *= r.x.Uplink(t.Peer)
+		if dialable(t.Peer) {
+			worth *= 2
+		}
 	}
 	if inNetwork(s, t.Peer) > 0 {
 		worth /= 8

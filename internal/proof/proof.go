@@ -26,6 +26,8 @@ import (
 // Timeout allows for a chunk on a slow uplink that many others are sharing.
 const Timeout = 30 * time.Second
 
+const maxChallengeBytes = 256 // of the message's fields
+
 // ErrDisproved reports a peer that lacks the slice, or sent wrong bytes. Other
 // errors say nothing about what the peer has.
 var ErrDisproved = errors.New("the peer does not have the slice")
@@ -130,7 +132,7 @@ func Serve(host *network.Host, lib *library.Library, holdings store.Reader, keep
 		defer conn.Close()
 		_ = conn.SetDeadline(time.Now().Add(Timeout)) // if this fails, so does the read
 		r := wire.NewReader(conn)
-		r.FieldLimit = 256
+		r.FieldLimit = maxChallengeBytes
 		r.Weights = wire.RefuseWeights
 		m, _ := r.Read()
 		if c, ok := m.(*wire.Challenge); ok && wire.Write(conn, answer(conn.Remote(), c)...) == nil {

@@ -14,8 +14,8 @@ import (
 )
 
 const (
-	// volunteersAsked at once start at different chunks and trade them, so that the
-	// slice comes at the sum of their uplinks.
+	// volunteersAsked is how many fetch a slice at once. They start at different chunks
+	// and trade them, so that the slice comes at the sum of their uplinks.
 	volunteersAsked = 3
 	mostAsked       = 12 // in one round, if they decline
 	candidates      = 32 // asked of the tracker, of which only some are dialable
@@ -61,9 +61,9 @@ type hunt struct {
 	gained   time.Time // when they last grew
 
 	sent    []wire.PeerID // volunteers that have accepted
-	asking  bool
-	askedAt time.Time
-	circuit bool
+	asking  bool          // a round of asking is under way
+	askedAt time.Time     // when the last one ended
+	circuit bool          // a tracker's relay may be used
 }
 
 // NewSeeker wraps a Directory.
@@ -98,7 +98,7 @@ func (s *Seeker) AllowsCircuit(peer wire.PeerID) bool {
 // needsVolunteers brings a slice's hunt up to date. If it returns true, send must follow.
 func (s *Seeker) needsVolunteers(errand wire.Errand, sources []wire.Source) bool {
 	var beyond []wire.PeerID
-	walled := true
+	walled := true // no holder is within reach
 	for _, source := range sources {
 		switch {
 		case !source.Whole:
