@@ -38,7 +38,7 @@ func direct(s *swarm) {
 	s.awaitPeers("seed", "dialable", 1)
 	chatter := s.chatter(s.symmetric())
 	chatter.chatsOver("direct")
-	s.awaitPeers("chatter", "symmetric", 1) // which takes the seed as a witness
+	s.awaitPeers("chatter", "symmetric", 1) // which takes the seed as a mirror
 	s.tracker.relayed(false)
 }
 
@@ -72,7 +72,7 @@ func volunteerRelay(s *swarm) {
 	s.tracker.relayed(false)
 }
 
-// With no witness to tell them otherwise, both ends first try a punch, which fails.
+// With no mirror to tell them otherwise, both ends first try a punch, which fails.
 func trackerRelay(s *swarm) {
 	s.usual().seed(s.symmetric())
 	s.chatter(s.symmetric()).chatsOver("relayed")
@@ -93,7 +93,7 @@ func sameRouter(s *swarm) {
 	router := s.usual().router(netns.Symmetric)
 	s.seed(s.behind(router))
 	chatter := s.chatter(s.behind(router))
-	s.awaitPeers("seed", "cone", 1) // for want of a witness
+	s.awaitPeers("seed", "cone", 1) // for want of a mirror
 	s.awaitPeers("chatter", "cone", 1)
 	chatter.chatsOver("direct")
 	s.tracker.relayed(false)
