@@ -5,6 +5,7 @@ package test
 import (
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"syscall"
 	"testing"
@@ -59,6 +60,16 @@ func TestManagingModels(t *testing.T) {
 			wantWords(t, m.run("__complete", "run", ""), model)
 		})
 	}
+}
+
+// A prompt may come from a file in another encoding.
+func TestAPromptKeepsItsBytesThroughServe(t *testing.T) {
+	t.Parallel()
+	const latin1 = "caf\xe9 cr\xe8me"
+	s := newSwarm(t)
+	m := s.volunteer()
+	m.daemon("serve")
+	m.begin("run", "--max-tokens", strconv.Itoa(tokens), model, latin1).wantReply(reference(t, s.file, latin1, tokens))
 }
 
 func TestPullTakesWhatOthersUse(t *testing.T) {

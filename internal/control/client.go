@@ -3,6 +3,7 @@ package control
 import (
 	"bytes"
 	"context"
+	"encoding/gob"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -78,11 +79,11 @@ func (c *Client) Progress(ctx context.Context) (node.Progress, error) {
 }
 
 func call[T any](ctx context.Context, c *Client, method string, args arguments, emit func(string) error) (result T, err error) {
-	body, err := json.Marshal(args)
-	if err != nil {
+	var body bytes.Buffer
+	if err := gob.NewEncoder(&body).Encode(args); err != nil {
 		return result, err
 	}
-	req, err := http.NewRequestWithContext(ctx, http.MethodPost, c.at.URL+method, bytes.NewReader(body))
+	req, err := http.NewRequestWithContext(ctx, http.MethodPost, c.at.URL+method, &body)
 	if err != nil {
 		return result, err
 	}

@@ -35,12 +35,13 @@ type endpoint struct {
 	Swarm []byte `json:"swarm"`
 }
 
-// arguments are those of every method together.
+// arguments are those of every method together. They are sent as a gob, because JSON replaces any bytes that are
+// not UTF-8, and a changed prompt gets a different reply.
 type arguments struct {
-	Model   string         `json:"model,omitzero"`
-	Request engine.Request `json:"request,omitzero"`
-	All     bool           `json:"all,omitzero"`
-	Path    string         `json:"path,omitzero"`
+	Model   string
+	Request engine.Request
+	All     bool
+	Path    string
 }
 
 // line is one line of an answer. The last has a result or an error.

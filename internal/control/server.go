@@ -1,9 +1,11 @@
 package control
 
 import (
+	"bytes"
 	"context"
 	"crypto/rand"
 	"crypto/subtle"
+	"encoding/gob"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -65,7 +67,7 @@ func (h handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	// The server notices that a caller has gone only once the body has been read to its end.
 	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxRequestBytes))
 	var args arguments
-	if err != nil || json.Unmarshal(body, &args) != nil {
+	if err != nil || gob.NewDecoder(bytes.NewReader(body)).Decode(&args) != nil {
 		http.Error(w, "unreadable arguments", http.StatusBadRequest)
 		return
 	}
