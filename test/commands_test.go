@@ -128,6 +128,8 @@ func TestSecondTrackerCarriesOn(t *testing.T) {
 	chatter.run("list")
 	s.tracker.kill()
 	chatter.beginChat().wantReply(s.want)
+	wantWords(t, chatter.run("status"), model)
+	wantWords(t, chatter.run("doctor"), addr+" answers")
 }
 
 func TestEveryRoleStopsCleanly(t *testing.T) {

@@ -126,6 +126,19 @@ func (a *app) invite() (catalog.Invite, error) {
 	return folder.Invite()
 }
 
+// updatedInvite is like invite, with any trackers that this machine's nodes have heard of since. It is for the
+// commands that ask trackers without starting a node.
+func (a *app) updatedInvite() (catalog.Invite, error) {
+	invite, err := a.invite()
+	if err != nil {
+		return invite, err
+	}
+	for _, role := range []wire.Role{wire.Chatter, wire.Donor, wire.Tracker} {
+		invite = node.UpdateInvite(a.nodeDir(role), invite)
+	}
+	return invite, nil
+}
+
 func (a *app) operatorFolder() (*publish.Folder, error) {
 	folder, err := publish.Open(filepath.Join(a.dataDir, operatorDir))
 	if errors.Is(err, publish.ErrNoSwarm) {

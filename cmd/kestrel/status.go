@@ -26,7 +26,7 @@ With three, a model survives the loss of the seed and any two donors, and is rea
 		Example: "  kestrel status\n  kestrel status --join INVITE --json",
 		Args:    takes(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			invite, err := a.invite()
+			invite, err := a.updatedInvite()
 			if err != nil {
 				return err
 			}

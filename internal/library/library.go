@@ -140,6 +140,16 @@ func (l *Library) Trackers() []wire.Peer {
 	return c.Trackers
 }
 
+// UpdateInvite returns invite with the trackers of the catalogue that is saved in dir, if those are newer. It
+// writes nothing, so another process may be using the library.
+func UpdateInvite(dir string, invite catalog.Invite) catalog.Invite {
+	f := folder{dir: dir}
+	if c, err := catalog.Verify(f.read(catalogFile), invite.Key); err == nil && c.TrackersSince > invite.TrackersSince {
+		invite.Trackers, invite.TrackersSince = c.Trackers, c.TrackersSince
+	}
+	return invite
+}
+
 // Models returns the manifests at hand. The caller must not change the list.
 func (l *Library) Models() []*manifest.Manifest { return l.current.Load().models }
 

@@ -13,7 +13,9 @@ import (
 
 	"github.com/gofrs/flock"
 
+	"github.com/kestrel-commons/kestrel/internal/catalog"
 	"github.com/kestrel-commons/kestrel/internal/durable"
+	"github.com/kestrel-commons/kestrel/internal/library"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
@@ -59,6 +61,11 @@ func Identity(dir string) (wire.PeerID, error) {
 		return wire.PeerID{}, err
 	}
 	return wire.PeerID(key.Public().(ed25519.PublicKey)), nil
+}
+
+// UpdateInvite returns invite with the newest trackers that a node in dir has heard of. It need not be running.
+func UpdateInvite(dir string, invite catalog.Invite) catalog.Invite {
+	return library.UpdateInvite(filepath.Join(dir, libraryDir), invite)
 }
 
 // readOrMakeKey must be called with dir locked.
