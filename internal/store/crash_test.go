@@ -136,6 +136,26 @@ func TestRunningOutOfDescriptorsLosesNothing(t *testing.T) {
 	wantReadable(t, s, x)
 }
 
+// Waiting does not cure these. A donor whose Check never succeeded would never count, and a chat would always fail.
+func TestAFileThatCannotBeReadIsGivenUp(t *testing.T) {
+	for _, cause := range []error{syscall.EIO, syscall.EACCES, syscall.EBADMSG} {
+		d, x, y := newMemDisk(), newSample(1), newSample(2)
+		mustAdd(t, openMem(t, d, Options{}), x, y)
+		d = d.crash(false, false)
+		s := openMem(t, d, Options{})
+		d.fail("open", cause)
+		_, err := s.Read(x.Slice, nil)
+		want(t, err, ErrRotten)
+		want(t, s.Check(t.Context()), nil)
+		if held := len(s.List()); held > 0 {
+			t.Errorf("%v: %d unreadable slices are still listed", cause, held)
+		}
+		d.intercept(nil)
+		mustAdd(t, s, x)
+		wantReadable(t, s, x)
+	}
+}
+
 const writerEnv = "KESTREL_TEST_STORE_WRITER"
 
 // TestKill9 kills a real process that is writing to a real folder.

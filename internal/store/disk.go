@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 
 	"github.com/kestrel-commons/kestrel/internal/durable"
@@ -106,9 +107,13 @@ func (f gatedFile) WriteAt(p []byte, offset int64) (int, error) {
 	return f.File.WriteAt(p, offset)
 }
 
-// lost reports whether err shows that a file's bytes are gone. Other errors,
-// such as having too many files open, are no reason to give up a good copy.
+// lost reports whether err shows that a file's bytes are gone, or that this user
+// may not read them, as after a run under sudo. Waiting cures neither. Other
+// errors, such as having too many files open, are no reason to give up a good copy.
 func lost(err error) bool {
-	return errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) ||
-		errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EIO)
+	causes := []error{
+		io.EOF, io.ErrUnexpectedEOF, fs.ErrNotExist, fs.ErrPermission,
+		syscall.EIO, syscall.EBADMSG, // the last is a failed checksum in the file system
+	}
+	return slices.ContainsFunc(causes, func(cause error) bool { return errors.Is(err, cause) })
 }
