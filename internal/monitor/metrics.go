@@ -36,7 +36,7 @@ func (s scrape) node(n *node.Node) {
 	s.add("trackers", "Trackers that this node is connected to.", float64(n.Directory().Trackers()))
 	s.traffic(n.Stats())
 	if origin := n.Origin(); origin != nil {
-		s.add("damaged_slices", "Slices that the seed withholds because its files have changed.", float64(origin.Damaged()))
+		s.add("damaged_slices", "Slices that the seed withholds because its files have changed or are missing.", float64(origin.Damaged()))
 	}
 	if store := n.Store(); store != nil {
 		used, capBytes := store.Usage()

@@ -39,11 +39,12 @@ type Origin struct {
 	// using is held shared while files are read, and alone to replace them.
 	using sync.RWMutex
 
-	mu      sync.Mutex
-	sources []*openSource // changed only under using too
-	rotten  map[manifest.Hash]bool
-	hashes  map[manifest.Hash]manifest.ChunkHashes
-	healer  *time.Timer // nil unless a try is due
+	mu       sync.Mutex
+	sources  []*openSource // changed only under using too
+	rotten   map[manifest.Hash]bool
+	unopened int // slices of the models whose files the last Set could not open
+	hashes   map[manifest.Hash]manifest.ChunkHashes
+	healer   *time.Timer // nil unless a try is due
 }
 
 // NewOrigin returns an Origin that holds nothing yet.
@@ -59,10 +60,12 @@ func NewOrigin() *Origin {
 // cannot be opened it serves the others, and returns an error as well.
 func (o *Origin) Set(sources ...Source) (err error) {
 	var opened []*openSource
+	unopened := 0
 	for _, source := range sources {
 		s := &openSource{Source: source}
 		if openErr := s.open(o.gate); openErr != nil {
 			err = errors.Join(err, fmt.Errorf("serving model %s: %w", source.Manifest.Name(), openErr))
+			unopened += source.Manifest.Len()
 			continue
 		}
 		opened = append(opened, s)
@@ -76,7 +79,7 @@ func (o *Origin) Set(sources ...Source) (err error) {
 	for _, s := range o.sources {
 		s.close()
 	}
-	o.sources = opened
+	o.sources, o.unopened = opened, unopened
 	clear(o.rotten) // the files may be new ones
 	for h := range o.heldLocked() {
 		if !before[h] {
@@ -119,11 +122,12 @@ func (o *Origin) List() []manifest.Hash {
 	return slices.Collect(maps.Keys(o.heldLocked()))
 }
 
-// Damaged returns how many slices are withheld because they failed their check.
+// Damaged returns how many slices are withheld because they failed their check,
+// or because their files could not be opened.
 func (o *Origin) Damaged() int {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	return len(o.rotten)
+	return len(o.rotten) + o.unopened
 }
 
 func (o *Origin) heldLocked() map[manifest.Hash]bool {

@@ -104,6 +104,22 @@ func TestOriginWithdrawsRotUntilTheFileIsRestored(t *testing.T) {
 	})
 }
 
+// A seed's health check reads this count.
+func TestOriginCountsAModelWithoutItsFileAsDamaged(t *testing.T) {
+	source, samples := newSource(t, 1)
+	path, moved := source.Paths[0], source.Paths[0]+".moved"
+	want(t, os.Rename(path, moved), nil)
+	o := NewOrigin()
+	defer o.Close()
+	if want(t, o.Set(source), os.ErrNotExist); o.Damaged() != len(samples) {
+		t.Errorf("without the file, %d of %d slices count as damaged", o.Damaged(), len(samples))
+	}
+	want(t, os.Rename(moved, path), nil)
+	if want(t, o.Set(source), nil); o.Damaged() != 0 {
+		t.Errorf("with the file back, %d slices count as damaged", o.Damaged())
+	}
+}
+
 func TestOriginFallsBackOnAnEqualSlice(t *testing.T) {
 	source, samples := newSource(t, 1)
 	twin, _ := newSource(t, 1)
