@@ -38,6 +38,18 @@ func runFor(t *testing.T, d time.Duration, ledgerPath string, capBytes int64) in
 	return moved.Load()
 }
 
+// A machine without a battery for its clock starts in the past, until the network tells it the time.
+func TestAClockThatIsSetBackRenewsNothing(t *testing.T) {
+	now := time.Date(2027, time.March, 15, 12, 0, 0, 0, time.UTC)
+	book := new(ledger)
+	book.meter.Watch(func() int64 { return 70 })
+	for _, at := range []time.Time{now, now.AddDate(-57, 0, 0), now} {
+		if got := book.update(at); got != 70 {
+			t.Errorf("on %v the total is %d, want 70", at, got)
+		}
+	}
+}
+
 func TestCapHoldsAcrossRestartsAndRenewsMonthly(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		time.Sleep(2 * day) // clear of the month's edge in every time zone

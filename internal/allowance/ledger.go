@@ -36,9 +36,10 @@ func openLedger(path string) (*ledger, error) {
 	return l, nil
 }
 
-// update brings the ledger up to now, and returns the month's total.
+// update brings the ledger up to now, and returns the month's total. Only a later month starts from zero,
+// since a machine that has just started may not know the date yet.
 func (l *ledger) update(now time.Time) int64 {
-	if month := now.Format("2006-01"); month != l.Month {
+	if month := now.Format("2006-01"); month > l.Month {
 		l.Month, l.Bytes = month, 0
 	}
 	l.Bytes += l.meter.take()
