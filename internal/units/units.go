@@ -51,7 +51,8 @@ func (r *BytesPerS) Set(s string) error {
 		}
 	}
 	var b Bytes
-	if err := b.Set(amount); err != nil {
+	ambiguous := perByte == 1 && strings.HasSuffix(amount, "b") // 5Mb is bits to some, and bytes to others
+	if err := b.Set(amount); err != nil || ambiguous {
 		return fmt.Errorf("%q is not a rate such as 2MB/s or 20Mbit", s)
 	}
 	// Rounding up keeps a tiny cap from becoming zero, which means none.

@@ -25,7 +25,10 @@ func TestBytesPerS(t *testing.T) {
 			t.Errorf("Set(%q) = %d, %v; want %d", text, got, err, want)
 		}
 	}
-	if err := new(BytesPerS).Set("fast"); err == nil {
-		t.Error(`Set("fast") succeeded`)
+	// Some write bits as 5Mb/s, and others bytes. Guessing wrongly would let through eight times the cap.
+	for _, text := range []string{"fast", "5Mb/s", "5mb"} {
+		if err := new(BytesPerS).Set(text); err == nil {
+			t.Errorf("Set(%q) succeeded", text)
+		}
 	}
 }
