@@ -95,6 +95,18 @@ func TestDemoAsOtherProgramsSeeIt(t *testing.T) {
 	}
 }
 
+// The README has its reader make a file of the same name as the demo's model.
+func TestDemoLeavesTheUsersModelAlone(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	path := filepath.Join(dir, "synth.gguf")
+	check(t, os.WriteFile(path, []byte("mine"), 0o600))
+	newMachine(t).begin("demo", "--dir", dir, "--json").firstLine()
+	if info, err := os.Stat(path); err != nil || info.Size() != int64(len("mine")) {
+		t.Errorf("the user's file was replaced or deleted: %v", err)
+	}
+}
+
 func TestKilledDemoTakesItsNodesWithIt(t *testing.T) {
 	t.Parallel()
 	p, demo := startDemo(t)

@@ -25,6 +25,9 @@ const (
 	// copies is how many times over they can hold the model: enough for three after any two have died.
 	copies = 5
 
+	// modelFolder holds a generated model, so that it cannot replace a file of the user's.
+	modelFolder = "model"
+
 	anyPort = "127.0.0.1:0"
 )
 
@@ -69,7 +72,7 @@ func Start(ctx context.Context, cfg Config) (_ *Swarm, err error) {
 	if cfg.Dir, err = filepath.Abs(cfg.Dir); err != nil {
 		return nil, err
 	}
-	s := &Swarm{cfg: cfg, File: filepath.Join(cfg.Dir, "synth.gguf")}
+	s := &Swarm{cfg: cfg, File: filepath.Join(cfg.Dir, modelFolder, "synth.gguf")}
 	if cfg.File != "" {
 		if s.File, err = filepath.Abs(cfg.File); err != nil {
 			return nil, err
@@ -98,8 +101,7 @@ func (s *Swarm) start(ctx context.Context) (err error) {
 		}
 	}
 	if s.cfg.File == "" {
-		s.cfg.Step("Generating a synthetic model")
-		if err := synth.Generate(s.File, synth.DefaultSpec()); err != nil {
+		if err := s.generate(); err != nil {
 			return err
 		}
 	}
@@ -135,6 +137,17 @@ func (s *Swarm) start(ctx context.Context) (err error) {
 	}
 	s.API = s.Chatter().URL + "/v1"
 	return s.awaitModel(ctx)
+}
+
+func (s *Swarm) generate() error {
+	s.cfg.Step("Generating a synthetic model")
+	if err := s.forget(modelFolder); err != nil {
+		return err
+	}
+	if err := s.claim(modelFolder); err != nil {
+		return err
+	}
+	return synth.Generate(s.File, synth.DefaultSpec())
 }
 
 // publish sets up the operator in the seed's folder, by the commands that an operator would use.

@@ -28,7 +28,7 @@ const (
 
 func (s *Swarm) dir(name string) string { return filepath.Join(s.cfg.Dir, name) }
 
-// claim makes a node's data folder.
+// claim makes a folder, and marks it as the demo's.
 func (s *Swarm) claim(name string) error {
 	if err := os.MkdirAll(s.dir(name), 0o700); err != nil {
 		return err
@@ -36,7 +36,7 @@ func (s *Swarm) claim(name string) error {
 	return os.WriteFile(filepath.Join(s.dir(name), markFile), nil, 0o600)
 }
 
-// forget deletes what an earlier demo left in a node's data folder.
+// forget deletes a folder that an earlier demo made. It refuses any other.
 func (s *Swarm) forget(name string) error {
 	if _, err := os.Lstat(s.dir(name)); errors.Is(err, fs.ErrNotExist) {
 		return nil
