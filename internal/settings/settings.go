@@ -5,6 +5,7 @@
 package settings
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -63,10 +64,7 @@ func FromEnvironment(flags *pflag.FlagSet) error {
 			}
 		}
 	})
-	if len(errs) > 0 {
-		return errs[0]
-	}
-	return nil
+	return cmp.Or(errs...) // the first
 }
 
 // FromFile gives each setting that is still unset its value in the file at path, if there is one.
@@ -85,14 +83,11 @@ func FromFile(flags *pflag.FlagSet, path string, known func(key string) bool) er
 		if flag := flags.Lookup(key); !IsSetting(flag) || flag.Changed {
 			continue
 		}
-		list, ok := values[key].([]any)
-		if !ok {
-			list = []any{values[key]}
+		if _, isList := values[key].([]any); isList {
+			return fmt.Errorf("%s: %s takes one value, not a list", path, key)
 		}
-		for _, value := range list {
-			if err := flags.Set(key, fmt.Sprint(value)); err != nil {
-				return fmt.Errorf("%s: %w", path, err)
-			}
+		if err := flags.Set(key, fmt.Sprint(values[key])); err != nil {
+			return fmt.Errorf("%s: %w", path, err)
 		}
 	}
 	return nil

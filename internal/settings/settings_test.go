@@ -3,7 +3,6 @@ package settings
 import (
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 
@@ -25,12 +24,11 @@ func TestPrecedence(t *testing.T) {
 	for name := range want {
 		flags.String(name, "default", "")
 	}
-	list := flags.StringSlice("list", []string{"default"}, "")
-	Declare(flags, "by-flag", "by-env", "by-file", "unset", "list")
+	Declare(flags, "by-flag", "by-env", "by-file", "unset")
 	for _, variable := range []string{"KESTREL_BY_FLAG", "KESTREL_BY_ENV", "KESTREL_NO_SETTING"} {
 		t.Setenv(variable, "env")
 	}
-	path := writeFile(t, "by-flag='file'\nby-env='file'\nby-file='file'\nlist=['a','b']\nof-another-command=1")
+	path := writeFile(t, "by-flag='file'\nby-env='file'\nby-file='file'\nof-another-command=1")
 
 	if err := flags.Parse([]string{"--by-flag=flag"}); err != nil {
 		t.Fatal(err)
@@ -46,13 +44,10 @@ func TestPrecedence(t *testing.T) {
 			t.Errorf("%s = %q, want %q", name, got, value)
 		}
 	}
-	if !slices.Equal(*list, []string{"a", "b"}) {
-		t.Errorf("list = %q", *list)
-	}
 }
 
 func TestMistakesNameTheFile(t *testing.T) {
-	for _, text := range []string{"cuont = 1", "count = 'many'", "count ="} {
+	for _, text := range []string{"cuont = 1", "count = 'many'", "count = [1, 2]", "count ="} {
 		flags := pflag.NewFlagSet("", pflag.ContinueOnError)
 		flags.Int("count", 0, "")
 		Declare(flags, "count")
