@@ -27,6 +27,7 @@ func (n *Node) Chat(ctx context.Context, model string, req engine.Request, emit 
 		spoke := false
 		result, err := n.chat(ctx, m, req, func(piece string) error { spoke = true; return emit(piece) })
 		// A node that was away starts on the model that it knew, and may hear only now that it has been replaced.
+		// If that is why the chat failed, and nothing has been said yet, it starts again on the new one.
 		if _, listed := n.library.Model(m.ID()); err == nil || listed || spoke || ctx.Err() != nil {
 			return result, err
 		}

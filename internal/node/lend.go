@@ -2,8 +2,8 @@ package node
 
 import "context"
 
-// lend has a chatter's idle uplink join the rushes that a tracker tells it of.
-// They are for models that it has not chatted with, so it may lack their manifests.
+// lend puts a chatter's idle uplink to use. A rush is a tracker's list of slices that a crowd is short of, for the
+// chatter to fetch and pass on. Those are of models that it has not chatted with, so it may lack their manifests.
 func (n *Node) lend(ctx context.Context) error {
 	for {
 		select {

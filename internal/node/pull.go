@@ -26,7 +26,7 @@ func (n *Node) Pull(ctx context.Context, model string, all bool) (Model, error) 
 	if err != nil {
 		return Model{}, err
 	}
-	wanted := firstSlices(m.Len())
+	wanted := allSlices(m)
 	if !all {
 		if wanted, err = n.hotSet(ctx, m); err != nil {
 			return Model{}, fmt.Errorf("asking which experts are popular: %w", err)
@@ -62,57 +62,9 @@ func (n *Node) Pull(ctx context.Context, model string, all bool) (Model, error) 
 	return n.describe(m), n.store.Sync(ctx)
 }
 
-// Remove deletes a model's slices from this machine, except those that another model shares.
-func (n *Node) Remove(ctx context.Context, model string) (freedBytes int64, err error) {
-	m, err := n.manifest(ctx, model)
-	if err != nil {
-		return 0, err
-	}
-	elsewhere := func(ref manifest.Ref) bool {
-		other, ok := n.library.Model(ref.Model)
-		// A model is in use here if its header is, which is the first thing that a chat fetches.
-		return ok && other != m && n.store.Has(other.Slice(0).Hash)
-	}
-	err = n.models.whileUnloaded(func() {
-		for i := range m.Len() {
-			slice := m.Slice(i)
-			if n.store.Have(slice.Hash).Empty() || slices.ContainsFunc(n.library.Refs(slice.Hash), elsewhere) {
-				continue
-			}
-			n.store.Remove(slice.Hash)
-			freedBytes += int64(slice.Bytes)
-		}
-	})
-	return freedBytes, err
-}
-
-// Prune deletes the slices of models that the operator has since replaced or withdrawn.
-func (n *Node) Prune(ctx context.Context) (freedBytes int64, err error) {
-	models, err := n.List(ctx)
-	if err != nil {
-		return 0, err
-	}
-	for _, model := range models { // without its manifest, a listed model's slices would look like strays
-		if _, err := n.manifest(ctx, model.Name); err != nil {
-			return 0, err
-		}
-	}
-	err = n.models.whileUnloaded(func() {
-		before, _ := n.store.Usage()
-		for _, hash := range n.store.List() {
-			if len(n.library.Refs(hash)) == 0 {
-				n.store.Remove(hash)
-			}
-		}
-		after, _ := n.store.Usage()
-		freedBytes = before - after
-	})
-	return freedBytes, err
-}
-
 // hotSet returns the dense slices, and the experts that the swarm's chatters commonly use.
 func (n *Node) hotSet(ctx context.Context, m *manifest.Manifest) ([]int, error) {
-	hot := firstSlices(m.Dense())
+	hot := m.DenseSlices()
 	demand, err := n.directory.Demand(ctx, m.ID())
 	for _, d := range demand {
 		if i := int(d.Index); m.Dense() <= i && i < m.Len() {
@@ -136,8 +88,8 @@ func (n *Node) missing(m *manifest.Manifest, indexes []int) []int {
 	return slices.DeleteFunc(slices.Clone(indexes), func(i int) bool { return n.store.Has(m.Slice(i).Hash) })
 }
 
-func firstSlices(count int) []int {
-	indexes := make([]int, count)
+func allSlices(m *manifest.Manifest) []int {
+	indexes := make([]int, m.Len())
 	for i := range indexes {
 		indexes[i] = i
 	}

@@ -1,0 +1,33 @@
+package node
+
+import (
+	"context"
+	"sync/atomic"
+)
+
+// Progress says what a chatter is waiting for, over all its chats and pulls.
+type Progress struct {
+	Slices        int   // awaited
+	Bytes         int64 // that those still lack
+	Peers         int
+	ReceivedBytes int64 // since the node started
+}
+
+// Progress never fails. It takes a context and returns an error so that another process can stand in for the node.
+func (n *Node) Progress(context.Context) (Progress, error) {
+	stats := n.Stats()
+	return Progress{
+		Slices:        stats.AwaitedSlices + int(n.pulling.slices.Load()),
+		Bytes:         stats.AwaitedBytes + n.pulling.bytes.Load(),
+		Peers:         stats.Sources,
+		ReceivedBytes: stats.ReceivedBytes,
+	}, nil
+}
+
+// backlog counts what pulls still want. The exchange counts only what chats do.
+type backlog struct{ slices, bytes atomic.Int64 }
+
+func (b *backlog) add(slices int, bytes int64) {
+	b.slices.Add(int64(slices))
+	b.bytes.Add(bytes)
+}
