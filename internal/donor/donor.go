@@ -25,7 +25,8 @@ import (
 type Fetcher interface {
 	// Fetch returns once the slices are all whole, or some cannot be had.
 	Fetch(ctx context.Context, class wire.Class, refs ...manifest.Ref) error
-	// Rush replaces the list of a model's slices to fetch as far as it pays.
+	// Rush names the slices of a model that a crowd is short of, in place of the
+	// last such list. The fetcher decides how many are worth fetching to pass on.
 	Rush(model manifest.ModelID, indexes []uint32)
 }
 

@@ -14,7 +14,7 @@ import (
 // Check reads every durable slice, and drops the damaged ones. A donor does this
 // before it reports what an old disk holds, so the watchers have heard of each drop
 // by the time it returns. An error means that ctx ended, or that some slice could
-// be neither cleared nor condemned.
+// not be read for a reason that may pass, such as too many open files.
 func (s *Store) Check(ctx context.Context) error {
 	var first error
 	for _, hash := range s.List() {
@@ -36,7 +36,7 @@ func (s *Store) Scrub(ctx context.Context, period time.Duration) {
 	for {
 		hashes := s.List()
 		pause := period / time.Duration(max(len(hashes), leastSteps))
-		// A machine that is never up for a whole period still gets everywhere.
+		// In a fixed order, a machine that is never up for a whole period would never reach the last ones.
 		rand.Shuffle(len(hashes), func(i, j int) { hashes[i], hashes[j] = hashes[j], hashes[i] })
 		for _, hash := range hashes {
 			if err := s.check(hash); undecided(err) {
@@ -77,6 +77,7 @@ func (s *Store) check(hash manifest.Hash) error {
 	return nil
 }
 
+// undecided reports whether a check failed without showing that the slice is gone.
 func undecided(err error) bool {
 	return err != nil && !errors.Is(err, ErrRotten) && !errors.Is(err, ErrMissing)
 }

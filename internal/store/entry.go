@@ -102,7 +102,7 @@ func (s *Store) unlink(name string) {
 	}
 }
 
-// discard drops an entry whose file has let us down.
+// discard drops an entry whose file is damaged, or could not be saved.
 func (s *Store) discard(e *entry, cause error) {
 	s.opts.Log.Warn("dropping a slice", "slice", e.slice.Hash, "err", cause)
 	s.naming.Lock()

@@ -13,9 +13,9 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/manifest"
 )
 
-// A slice's file holds its weights from offset 0, so that an engine can map it,
-// and then its chunks' hashes. Its name is HASH-BYTES-CHUNKBYTES, so that a
-// listing of the folder is the whole index.
+// A slice's file holds its weights from offset 0, and then its chunks' hashes.
+// Its name is HASH-BYTES-CHUNKBYTES, so that a listing of the folder is the
+// whole index.
 const unfinishedSuffix = ".part"
 
 // scanBytes is about how much of a file is in memory while it is checked.
@@ -54,7 +54,7 @@ func inRange(s manifest.Slice, first, count int) bool {
 	return first >= 0 && count > 0 && count <= s.Chunks()-first
 }
 
-// damaged reports whether an error from reading a slice condemns it.
+// damaged reports whether an error from reading a slice shows that the copy is of no use.
 func damaged(err error) bool { return errors.Is(err, manifest.ErrMismatch) || lost(err) }
 
 func readHashes(r io.ReaderAt, s manifest.Slice) (manifest.ChunkHashes, error) {

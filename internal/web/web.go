@@ -5,7 +5,7 @@
 // its figures, and ui/map for one byte a slice of a model. Those are private to
 // the pages, and may change with them.
 //
-// The handlers check nobody's right to see them; package api's Listen does.
+// The handlers answer whoever asks: package endpoint decides who may.
 package web
 
 import (
