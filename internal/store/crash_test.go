@@ -5,6 +5,7 @@ package store
 import (
 	"bufio"
 	"bytes"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -153,6 +154,9 @@ func TestAFileThatCannotBeReadIsGivenUp(t *testing.T) {
 		d.intercept(nil)
 		mustAdd(t, s, x)
 		wantReadable(t, s, x)
+		if kept := openMem(t, d.crash(true, true), Options{}).Has(y.Hash); kept != errors.Is(cause, syscall.EACCES) {
+			t.Errorf("%v: the file was kept: %v; only one that lacks permission should be", cause, kept)
+		}
 	}
 }
 

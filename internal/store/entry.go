@@ -29,6 +29,7 @@ type entry struct {
 	state   state
 	renamed bool // the file has its final name; changed only under naming too
 	durable bool
+	spared  bool          // dropping it leaves its file in place
 	place   *list.Element // on its state's shelf; nil once dropped
 	handle  *handle       // nil unless the file is open
 }
@@ -79,7 +80,9 @@ func (s *Store) drop(choose func() []*entry) {
 		if e == nil || e.dropped() {
 			continue
 		}
-		names = append(names, e.name())
+		if !e.spared {
+			names = append(names, e.name())
+		}
 		s.unshelveLocked(e)
 		delete(s.entries, e.slice.Hash)
 		s.announce(Event{e.slice.Hash, Dropped})
@@ -102,12 +105,17 @@ func (s *Store) unlink(name string) {
 	}
 }
 
-// discard drops an entry whose file is damaged, or could not be saved.
+// discard drops an entry whose file is damaged, or could not be saved. A
+// finished file that this user may not read is probably sound, so it is left for
+// its owner to put right; fetching the slice again replaces it.
 func (s *Store) discard(e *entry, cause error) {
 	s.opts.Log.Warn("dropping a slice", "slice", e.slice.Hash, "err", cause)
 	s.naming.Lock()
 	defer s.naming.Unlock()
-	s.drop(func() []*entry { return []*entry{e} })
+	s.drop(func() []*entry {
+		e.spared = e.durable && errors.Is(cause, fs.ErrPermission)
+		return []*entry{e}
+	})
 }
 
 // Remove deletes a slice, whole or not, and pinned or not.
