@@ -12,7 +12,7 @@ import (
 const (
 	RepairPatience = 40 * time.Second
 	EvictPatience  = 4 * time.Second  // an eviction that takes longer is waiting for a silent witness
-	patience       = 60 * time.Second // for other tasks
+	Patience       = 60 * time.Second // for other tasks
 	taskLifetime   = 10 * time.Minute
 )
 
@@ -98,8 +98,15 @@ func (x *Index) giveUpOn(t *Task) {
 // Hurry stops planning on the copies of s that were ordered as extras. They wait
 // behind every chat, and s can no longer afford that.
 func (x *Index) Hurry(s *Slice) {
+	x.giveUpOnTasks(s, func(t *Task) bool { return t.Class == wire.ClassExtra && !t.Evict && !t.Foreign })
+}
+
+// Doubt stops planning on the copies of s that another tracker is said to have ordered.
+func (x *Index) Doubt(s *Slice) { x.giveUpOnTasks(s, func(t *Task) bool { return t.Foreign }) }
+
+func (x *Index) giveUpOnTasks(s *Slice, which func(*Task) bool) {
 	for i := len(s.tasks) - 1; i >= 0; i-- {
-		if t := s.tasks[i]; t.Class == wire.ClassExtra && !t.Evict && !t.Foreign {
+		if t := s.tasks[i]; which(t) {
 			x.giveUpOn(t)
 		}
 	}
@@ -136,7 +143,7 @@ func (x *Index) ageTasks(now time.Time) {
 	for _, p := range x.donors {
 		x.endTasks(p, func(t *Task) bool {
 			age := now.Sub(t.began)
-			if age >= patience || (t.Class == wire.ClassRepair && age >= RepairPatience) || (t.Evict && age >= EvictPatience) {
+			if age >= Patience || (t.Class == wire.ClassRepair && age >= RepairPatience) || (t.Evict && age >= EvictPatience) {
 				x.giveUpOn(t)
 			}
 			return age >= taskLifetime

@@ -16,6 +16,7 @@ func (r *round) survey() {
 	for i := range r.needs {
 		r.needs[i] = r.needs[i][:0]
 	}
+	r.hearsay.forget(r.now)
 	var modelBytes, diskBytes, slices int64
 	for _, m := range r.x.Models() {
 		modelBytes, slices = modelBytes+m.Bytes, slices+int64(len(m.Slices))
@@ -24,12 +25,16 @@ func (r *round) survey() {
 			if r.lostCopy(s) {
 				r.x.Hurry(s)
 			}
+			if r.x.Copies(s) < Floor && r.hearsay.outstayed(s, r.now) {
+				r.x.Doubt(s)
+			}
 			r.surplus.mostCopies = max(r.surplus.mostCopies, r.x.Copies(s))
 			if priority, wanted := r.priority(s); wanted {
 				r.needs[priority] = append(r.needs[priority], s)
 			}
 		}
 	}
+	r.hearsay.surveyed = r.now
 	for _, p := range r.x.Donors() {
 		if p.Counted() {
 			diskBytes += min(p.DiskBytes-reserveBytes(p), modelBytes)

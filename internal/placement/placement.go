@@ -43,8 +43,9 @@ type Order struct {
 type Planner struct {
 	Policy Policy
 
-	rng    *rand.Rand
-	budget budget
+	rng     *rand.Rand
+	budget  budget
+	hearsay hearsay
 
 	// These are kept between rounds only to spare the allocator.
 	needs  [][]*index.Slice // by priority
@@ -52,7 +53,9 @@ type Planner struct {
 }
 
 // New returns a Planner that makes its random choices with rng.
-func New(policy Policy, rng *rand.Rand) *Planner { return &Planner{Policy: policy, rng: rng} }
+func New(policy Policy, rng *rand.Rand) *Planner {
+	return &Planner{Policy: policy, rng: rng, hearsay: hearsay{waits: make(map[*index.Slice]wait)}}
+}
 
 // Limits on one round, which holds up the tracker's answers.
 const (
