@@ -44,12 +44,12 @@ type Directory struct {
 	started  time.Time
 	orders   chan *wire.Orders
 
-	mu      sync.Mutex    // also guards links and sessions
-	links   []*link       // in the catalogue's order
-	changed chan struct{} // closed when a session opens, ends or gets a new State
-	leader  *session      // whose orders a donor takes
-	load    func() (upBytesPerS int64, load float64)
-	detours map[manifest.Ref]uint64 // for slices whose last lookup found no holder
+	mu       sync.Mutex    // also guards links and sessions
+	links    []*link       // in the catalogue's order
+	changed  chan struct{} // closed when a session opens, ends or gets a new State
+	leader   *session      // whose orders a donor takes
+	load     func() (upBytesPerS int64, load float64)
+	searches searches
 
 	used     []manifest.Ref // by this node's engine, in order
 	isUsed   refSet
@@ -71,7 +71,7 @@ func New(cfg Config) *Directory {
 		started:  time.Now(),
 		orders:   make(chan *wire.Orders, maxWaitingOrders),
 		changed:  make(chan struct{}),
-		detours:  make(map[manifest.Ref]uint64),
+		searches: searches{byRef: make(map[manifest.Ref]search)},
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/kestrel-commons/kestrel/internal/directory"
 	"github.com/kestrel-commons/kestrel/internal/manifest"
+	"github.com/kestrel-commons/kestrel/internal/store"
 	"github.com/kestrel-commons/kestrel/internal/tracker/trackertest"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
@@ -126,6 +127,35 @@ func TestASeedThatOnlyOneTrackerKnowsIsFound(t *testing.T) {
 		if err := n.Exchange.Fetch(t.Context(), wire.ClassDemand, m.Ref(0), m.Ref(3)); err != nil {
 			t.Errorf("with tracker %d cut off from the seed: %v", ignorant, err)
 		}
+	}
+}
+
+// boaster claims to have everything.
+type boaster struct{ store.Reader }
+
+func (boaster) Durable(manifest.Hash) bool { return true }
+
+func TestATrackerThatNamesOnlyFalseHoldersIsPassedOver(t *testing.T) {
+	t.Parallel()
+	s := trackertest.New(t, 2)
+	m := s.Publish("m", 5)
+	n := chatter(t, s, m)
+	usual, other := s.Trackers[m.ID()%2], s.Trackers[1-m.ID()%2]
+	unsourced := func(tracker *trackertest.Node) int {
+		return tracker.Tracker.Status().Models[0].ByCause[wire.CauseNoSource]
+	}
+	s.Seed.Stop()
+	s.Await("the seed is missed", func() bool { return unsourced(usual) > 0 && unsourced(other) > 0 })
+	s.Seed.CutFrom = usual.ID
+	s.Seed.Start()
+	liar := s.Add(wire.Chatter, 1)
+	liar.CutFrom, liar.Disguise = other.ID, func(r store.Reader) store.Reader { return boaster{r} }
+	if _, err := liar.Start().Directory.Model(t.Context(), "m"); err != nil {
+		t.Fatal(err)
+	}
+	s.Await("each tracker knows a holder", func() bool { return unsourced(usual) == 0 && unsourced(other) == 0 })
+	if err := n.Exchange.Fetch(t.Context(), wire.ClassDemand, m.Ref(3)); err != nil {
+		t.Error(err)
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/manifest"
 	"github.com/kestrel-commons/kestrel/internal/wire"
@@ -15,40 +16,30 @@ import (
 func (d *Directory) Lookup(ctx context.Context, refs []manifest.Ref, class wire.Class) ([][]wire.Source, error) {
 	lists := make([][]wire.Source, 0, len(refs))
 	for batch := range slices.Chunk(refs, wire.MaxLookupRefs) {
-		subj, detour := about(batch[0].Model), d.detour(batch)
-		subj.turn += detour
-		found, err := d.sources(ctx, subj, &wire.Lookup{Class: class, Refs: slices.Clone(batch)}, len(batch))
+		found, err := d.lookup(ctx, &wire.Lookup{Class: class, Refs: slices.Clone(batch)})
 		if err != nil {
 			return nil, err
 		}
-		d.noteFound(batch, found, detour)
 		lists = append(lists, found...)
 	}
 	return lists, nil
 }
 
-// detour returns how many trackers past the usual one to look some slices up at.
-func (d *Directory) detour(refs []manifest.Ref) (detour uint64) {
+func (d *Directory) lookup(ctx context.Context, query *wire.Lookup) ([][]wire.Source, error) {
 	d.mu.Lock()
-	defer d.mu.Unlock()
-	for _, ref := range refs {
-		detour = max(detour, d.detours[ref])
-	}
-	return detour
-}
+	detour := d.searches.detour(query.Refs, time.Now())
+	d.mu.Unlock()
 
-// noteFound sends the next lookup of a slice that has no holder to the next tracker.
-// The one that answered may be cut off from the holders, or be lying.
-func (d *Directory) noteFound(refs []manifest.Ref, found [][]wire.Source, detour uint64) {
+	subj := about(query.Refs[0].Model)
+	subj.turn += detour
+	found, err := d.sources(ctx, subj, query, len(query.Refs))
+	if err != nil {
+		return nil, err
+	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	for i, ref := range refs {
-		if slices.ContainsFunc(found[i], func(s wire.Source) bool { return s.Whole }) {
-			delete(d.detours, ref)
-		} else {
-			d.detours[ref] = detour + 1
-		}
-	}
+	d.searches.note(query, found, detour, time.Now())
+	return found, nil
 }
 
 // Neighbours returns up to n peers that this node can reach, and that have or
