@@ -55,7 +55,8 @@ type Directory struct {
 	isUsed   refSet
 	standing wire.Standing
 	space    func() (usedBytes, capBytes int64)
-	taken    refSet // the orders to fetch that a donor is working on
+	taken    refSet          // the orders to fetch that a donor is working on
+	dropped  []manifest.Hash // the last few slices that a donor gave up
 }
 
 // New returns a Directory, which does nothing until it is Run.
@@ -80,7 +81,7 @@ func (d *Directory) Run(ctx context.Context) error {
 	var running sync.WaitGroup
 	defer running.Wait()
 	defer d.holdings.Watch(d.noteEvent)()
-	proof.Serve(d.host, d.library, d.holdings, func() bool { return d.Standing() == wire.Keeping })
+	proof.Serve(d.host, d.library, d.holdings, func() bool { return d.Standing() == wire.Keeping }, d.droppedLately)
 	if d.role == wire.Donor {
 		running.Go(func() { d.collectManifests(ctx) })
 	}

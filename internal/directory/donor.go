@@ -1,6 +1,8 @@
 package directory
 
 import (
+	"slices"
+
 	"github.com/kestrel-commons/kestrel/internal/manifest"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
@@ -8,7 +10,10 @@ import (
 // This file is the part of a Directory that deals with orders. Only donors use it,
 // except that a chatter that lends reads Orders for the rushes.
 
-const maxWaitingOrders = 16
+const (
+	maxWaitingOrders = 16
+	keptDrops        = 64 // more than a donor evicts while a report is on its way
+)
 
 // Orders delivers the orders of the tracker that the node follows.
 func (d *Directory) Orders() <-chan *wire.Orders { return d.orders }
@@ -103,4 +108,10 @@ func (d *Directory) Done(ref manifest.Ref, ok bool) {
 		}
 		s.sendSoon()
 	}
+}
+
+func (d *Directory) droppedLately(h manifest.Hash) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return slices.Contains(d.dropped, h)
 }

@@ -41,6 +41,9 @@ func (d *Directory) noteEvent(e store.Event) {
 	refs := d.library.Refs(e.Hash)
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	if e.Kind == store.Dropped && d.role == wire.Donor {
+		d.dropped = append(d.dropped[max(len(d.dropped)+1-keptDrops, 0):], e.Hash)
+	}
 	for s := range d.sessions {
 		s.news.touched.add(refs...)
 		if d.role != wire.Chatter {

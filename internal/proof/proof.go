@@ -97,8 +97,9 @@ func judge(r *wire.Reader, slice manifest.Slice, chunk int) error {
 }
 
 // Serve makes host answer challenges from holdings. Keeper reports whether the
-// node is a donor that means to keep what it has.
-func Serve(host *network.Host, lib *library.Library, holdings store.Reader, keeper func() bool) {
+// node is a donor that means to keep what it has, and dropped whether it has lately
+// given a slice up.
+func Serve(host *network.Host, lib *library.Library, holdings store.Reader, keeper func() bool, dropped func(manifest.Hash) bool) {
 	// Proofs bypass the upload queue, so volunteers may have only a few. Trackers
 	// are exempt, or anyone could make a donor miss its audits.
 	const perSecond, burst = 4, 64
@@ -106,11 +107,16 @@ func Serve(host *network.Host, lib *library.Library, holdings store.Reader, keep
 
 	answer := func(from wire.PeerID, c *wire.Challenge) []wire.Message {
 		isTracker := slices.ContainsFunc(lib.Trackers(), func(t wire.Peer) bool { return t.ID == from })
+		refusal, later := []wire.Message{&wire.Refuse{Ref: c.Ref}}, []wire.Message{&wire.Refuse{Ref: c.Ref, Busy: true}}
 		if !isTracker && !limiter.Allow() {
-			return []wire.Message{&wire.Refuse{Ref: c.Ref, Busy: true}}
+			return later
 		}
-		refusal := []wire.Message{&wire.Refuse{Ref: c.Ref}}
 		slice, ok := lib.Slice(c.Ref)
+		if ok && isTracker && !holdings.Durable(slice.Hash) && dropped(slice.Hash) {
+			// The audit has crossed the report that withdraws the slice. To a
+			// liar this answer is worth no more than silence.
+			return later
+		}
 		if !ok || c.Chunk >= slice.Chunks() || !holdings.Durable(slice.Hash) || (c.Keeper && !keeper()) {
 			return refusal
 		}

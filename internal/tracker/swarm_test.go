@@ -2,6 +2,7 @@ package tracker_test
 
 import (
 	"context"
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/directory"
 	"github.com/kestrel-commons/kestrel/internal/manifest"
 	"github.com/kestrel-commons/kestrel/internal/placement"
+	"github.com/kestrel-commons/kestrel/internal/proof"
 	"github.com/kestrel-commons/kestrel/internal/store"
 	"github.com/kestrel-commons/kestrel/internal/tracker/trackertest"
 	"github.com/kestrel-commons/kestrel/internal/wire"
@@ -207,6 +209,31 @@ func TestDonorsTurnToTheNextTracker(t *testing.T) {
 	if least := leastOnDisk(m, donors); least != 3 {
 		t.Errorf("the rarest slice has %d copies", least)
 	}
+}
+
+func TestAnAuditThatCrossesAnEvictionDisprovesNothing(t *testing.T) {
+	t.Parallel()
+	s := trackertest.New(t, 1)
+	donor := s.Donors(1, 50)[0]
+	m := s.Publish("m", 5)
+	s.AwaitRest(s.Trackers[0], 1, 1)
+	s.Seed.Stop() // so that the slice cannot come back
+	claim := proof.Claim{Peer: donor.Host.Self(), Ref: m.Ref(3), Slice: m.Slice(3)}
+	if err := proof.Examine(t.Context(), s.Trackers[0].Host, claim); err != nil {
+		t.Fatalf("before the eviction: %v", err)
+	}
+
+	donor.Store.Remove(claim.Slice.Hash)
+	s.Await("the report has arrived", func() bool { return s.Trackers[0].Tracker.Copies(m.ID())[3] == 0 })
+	if err := proof.Examine(t.Context(), s.Trackers[0].Host, claim); err == nil || errors.Is(err, proof.ErrDisproved) {
+		t.Errorf("the audit gave %v; want neither a proof nor a disproof", err)
+	}
+
+	newcomer := s.Donors(1, 50)[0]
+	s.Await("a donor that never had the slice says so", func() bool {
+		claim.Peer = newcomer.Host.Self()
+		return errors.Is(proof.Examine(t.Context(), s.Trackers[0].Host, claim), proof.ErrDisproved)
+	})
 }
 
 // boaster claims to have everything.
