@@ -1,6 +1,7 @@
 package tracker
 
 import (
+	"errors"
 	"sync"
 	"time"
 
@@ -15,7 +16,8 @@ const maxQueued = 256
 // writing, so an idle session costs only the goroutine that reads.
 type outbox struct {
 	conn    network.Conn
-	buffers *sync.Pool // of *[]byte, shared by all outboxes
+	buffers *sync.Pool            // of *[]byte, shared by all outboxes
+	charge  func(bytes int) error // waits until what has been written is paid for
 
 	mu       sync.Mutex
 	queue    []wire.Message
@@ -44,21 +46,20 @@ func (o *outbox) push(m wire.Message) {
 	o.flushInBackground()
 }
 
-// flush writes what is queued, unless someone else already is, and returns how
-// many bytes it wrote. A failed write ends the session.
-func (o *outbox) flush() (written int) {
+// flush writes what is queued, unless someone else already is. A failed write
+// ends the session.
+func (o *outbox) flush() {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if o.flushing {
-		return 0
+		return
 	}
 	o.flushing = true
 	for len(o.queue) > 0 {
 		queue := o.queue
 		o.queue = nil
 		o.mu.Unlock()
-		n, err := o.send(queue)
-		written += n
+		err := o.send(queue)
 		o.mu.Lock()
 		if err != nil {
 			o.queue, o.broken = nil, true
@@ -66,24 +67,23 @@ func (o *outbox) flush() (written int) {
 		}
 	}
 	o.flushing = false
-	return written
 }
 
 // send writes the messages in batches. It borrows its buffer, because a large
 // tracker is held up by every garbage collection.
-func (o *outbox) send(queue []wire.Message) (written int, err error) {
+func (o *outbox) send(queue []wire.Message) (err error) {
 	const batchBytes = 32 << 10
 	buf := o.buffers.Get().(*[]byte)
 	for i := 0; i < len(queue) && err == nil; i++ {
 		if *buf = wire.Append(*buf, queue[i]); len(*buf) >= batchBytes || i == len(queue)-1 {
 			err = o.write(*buf)
-			written, *buf = written+len(*buf), (*buf)[:0]
+			*buf = (*buf)[:0]
 		}
 	}
 	if err == nil && cap(*buf) <= batchBytes {
 		o.buffers.Put(buf)
 	}
-	return written, err
+	return err
 }
 
 func (o *outbox) write(buf []byte) error {
@@ -91,5 +91,5 @@ func (o *outbox) write(buf []byte) error {
 		return err
 	}
 	_, err := o.conn.Write(buf)
-	return err
+	return errors.Join(err, o.charge(len(buf)))
 }

@@ -34,7 +34,8 @@ func (t *Tracker) serve(ctx context.Context, conn network.Conn) {
 	if allowance == nil {
 		return
 	}
-	s := &session{conn: conn, out: outbox{conn: conn, buffers: &t.buffers}}
+	charge := func(bytes int) error { return allowance.spend(ctx, bytes/bytesPerUnit) }
+	s := &session{conn: conn, out: outbox{conn: conn, buffers: &t.buffers, charge: charge}}
 	defer t.dismiss(s)
 
 	r := wire.NewReader(meteredReader{ctx, conn, allowance})
@@ -76,7 +77,8 @@ func (t *Tracker) converse(ctx context.Context, s *session, r *wire.Reader, allo
 	if err != nil {
 		return err
 	}
-	return allowance.spend(ctx, recounted/slicesPerUnit+s.out.flush()/bytesPerUnit)
+	s.out.flush()
+	return allowance.spend(ctx, recounted/slicesPerUnit)
 }
 
 // handle applies m to the index. A short message can make the index recount

@@ -1,0 +1,176 @@
+package tracker_test
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"net/netip"
+	"path/filepath"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/engine/synth"
+	"github.com/kestrel-commons/kestrel/internal/index/indextest"
+	"github.com/kestrel-commons/kestrel/internal/library"
+	"github.com/kestrel-commons/kestrel/internal/manifest"
+	"github.com/kestrel-commons/kestrel/internal/network"
+	"github.com/kestrel-commons/kestrel/internal/publish"
+	"github.com/kestrel-commons/kestrel/internal/tracker"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// stream is the tracker's end of a stream from the nth peer, which is in the nth network.
+type stream struct {
+	network.Conn
+	io.Reader
+	n     int
+	stall chan struct{} // if set, the peer reads nothing until it is closed
+}
+
+func (s *stream) Read(p []byte) (int, error)     { return s.Reader.Read(p) }
+func (s *stream) Remote() wire.PeerID            { return indextest.Peer(s.n, 0, 0).ID }
+func (s *stream) Subnet() netip.Prefix           { return indextest.Network(s.n) }
+func (*stream) Close() error                     { return nil }
+func (*stream) SetReadDeadline(time.Time) error  { return nil }
+func (*stream) SetWriteDeadline(time.Time) error { return nil }
+
+func (s *stream) Write(p []byte) (int, error) {
+	if s.stall != nil {
+		<-s.stall
+	}
+	return len(p), nil
+}
+
+// join opens a stream that lasts until the test ends, and waits until the tracker has dealt with some messages on it.
+func join(t *testing.T, tr *tracker.Tracker, n int, messages ...wire.Message) {
+	r, w := io.Pipe()
+	context.AfterFunc(t.Context(), func() { w.Close() })
+	s := &stream{n: n, Reader: io.MultiReader(bytes.NewReader(frames(messages...)), r)}
+	go tr.Serve(t.Context(), s)
+	synctest.Wait()
+}
+
+func frames(messages ...wire.Message) (buf []byte) {
+	for _, m := range messages {
+		buf = wire.Append(buf, m)
+	}
+	return buf
+}
+
+func hello(n int, role wire.Role) *wire.Hello {
+	return &wire.Hello{Self: indextest.Peer(n, role, wire.ReachDialable)}
+}
+
+// published returns a library with one model, which is always the same. Peer 1 is the seed.
+func published(t testing.TB) (*library.Library, *manifest.Manifest) {
+	must := func(err error) {
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	dir, self := t.TempDir(), wire.Peer{ID: wire.PeerID{1}, Addrs: []string{"192.0.2.1:4100"}}
+	folder, err := publish.Init(filepath.Join(dir, "operator"), []wire.Peer{self}, []wire.PeerID{hello(1, wire.Seed).Self.ID})
+	must(err)
+	spec := synth.DefaultSpec()
+	spec.Layers, spec.Experts, spec.Routing.Hot, spec.SliceBytes, spec.DenseBytes = 2, 100, 0, 2048, 2048
+	must(synth.Generate(filepath.Join(dir, "m.gguf"), spec))
+	m, err := folder.Publish(t.Context(), filepath.Join(dir, "m.gguf"), publish.Options{Name: "m"})
+	must(err)
+	snapshot, err := folder.Snapshot()
+	must(err)
+	invite, err := folder.Invite()
+	must(err)
+	lib, err := library.Open(filepath.Join(dir, "library"), invite)
+	must(err)
+	_, err = lib.Offer(snapshot.Envelope)
+	must(err)
+	_, err = lib.Add(m.Raw())
+	must(err)
+	return lib, m
+}
+
+// While the tracker is writing of its own accord, answers join that write.
+func TestAnswersThatJoinABackgroundWriteAreCharged(t *testing.T) {
+	lib, m := published(t)
+	synctest.Test(t, func(t *testing.T) {
+		const answers = 100
+		tr := tracker.New(tracker.Config{Library: lib, NewSwarm: true})
+		r, w := io.Pipe()
+		defer w.Close()
+		s := &stream{n: 2, Reader: r}
+		go tr.Serve(t.Context(), s)
+		wire.Write(w, hello(s.n, wire.Chatter))
+		synctest.Wait()
+
+		s.stall = make(chan struct{})
+		tr.Step() // which announces the model
+		synctest.Wait()
+		for range answers {
+			wire.Write(w, &wire.GetManifest{Name: m.Name()})
+		}
+		synctest.Wait()
+		before := tr.SpentBytes(s.Subnet())
+		close(s.stall)
+		synctest.Wait()
+		if charged, sent := tr.SpentBytes(s.Subnet())-before, answers*len(m.Raw()); charged < sent*9/10 {
+			t.Errorf("the network was charged for %d bytes of %d", charged, sent)
+		}
+	})
+}
+
+// stepper has the tracker do a second's work before each few bytes that it reads.
+type stepper struct {
+	io.Reader
+	tracker *tracker.Tracker
+}
+
+func (s stepper) Read(p []byte) (int, error) {
+	time.Sleep(time.Second)
+	s.tracker.Step()
+	s.tracker.Status()
+	return s.Reader.Read(p[:min(len(p), 32)])
+}
+
+// Whatever a member sends, the tracker carries on, and forgets the member when it goes.
+func FuzzSession(f *testing.F) {
+	const honest, member, maxBytes = 4, 9, 2048
+	lib, m := published(f)
+	some := []uint32{0, 1, 2, 3, 70, 1 << 31}
+	report := func(standing wire.Standing, news wire.News) *wire.Report {
+		news.Model = m.ID()
+		vitals := wire.Vitals{UpBytesPerS: 1e6, Load: 0.5, Standing: standing, Following: true, DiskBytes: 1 << 14, FreeBytes: 1 << 12}
+		return &wire.Report{Vitals: vitals, Ping: true, News: []wire.News{news}}
+	}
+	for role := range wire.Tracker + 1 {
+		moved := hello(member, role)
+		moved.Self.Reach = wire.ReachSymmetric
+		f.Add(frames(
+			hello(member, role), report(wire.Keeping, wire.News{Taken: some, Used: some}), report(wire.Keeping, wire.News{Held: some}),
+			&wire.Lookup{Refs: []manifest.Ref{m.Ref(0), {Model: m.ID(), Index: 1 << 31}, {}}},
+			&wire.FindNeighbours{Model: m.ID(), Count: 8}, &wire.GetDemand{Model: m.ID()}, &wire.GetManifest{Name: m.Name()}, moved,
+			report(wire.Leaving, wire.News{Dropped: some[:2], Failed: some}), &wire.Manifest{Raw: []byte("raw")}, &wire.GetStatus{},
+		))
+	}
+	f.Add(frames(&wire.Catalog{Envelope: lib.Envelope()}))
+
+	f.Fuzz(func(t *testing.T, sent []byte) {
+		synctest.Test(t, func(t *testing.T) {
+			tr := tracker.New(tracker.Config{Library: lib, NewSwarm: true})
+			tr.Step()
+			join(t, tr, 1, hello(1, wire.Seed), report(wire.Keeping, wire.News{Held: indextest.Model{Slices: m.Len()}.All()}))
+			for n := 2; n < 2+honest; n++ {
+				join(t, tr, n, hello(n, wire.Donor), report(wire.Keeping, wire.News{Held: some}))
+			}
+			tr.Serve(t.Context(), &stream{n: member, Reader: stepper{bytes.NewReader(sent[:min(len(sent), maxBytes)]), tr}})
+			tr.Step()
+			peers := 0
+			for _, census := range tr.Status().Peers {
+				peers += census.Count
+			}
+			if peers != 1+honest {
+				t.Errorf("%d peers are left, want %d", peers, 1+honest)
+			}
+		})
+	})
+}
