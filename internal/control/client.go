@@ -83,12 +83,13 @@ func call[T any](ctx context.Context, c *Client, method string, args arguments, 
 	if err := gob.NewEncoder(&body).Encode(args); err != nil {
 		return result, err
 	}
-	req, err := http.NewRequestWithContext(ctx, http.MethodPost, c.at.URL+method, &body)
+	req, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+c.at.Addr+method, &body)
 	if err != nil {
 		return result, err
 	}
 	req.Header.Set("Authorization", c.at.Secret)
-	resp, err := http.DefaultClient.Do(req)
+	transport := &http.Transport{TLSClientConfig: trustOnly(c.at.Certificate), DisableKeepAlives: true}
+	resp, err := transport.RoundTrip(req)
 	if err != nil {
 		return result, lost(err)
 	}

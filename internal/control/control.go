@@ -1,7 +1,8 @@
 // Package control lets a command use the chatter of another process that holds the same data folder.
 //
 // The holder listens on loopback, and leaves the address and a secret in a file that only its user can read.
-// A call is one HTTP request. The answer is a JSON line for each piece of a reply, and then one with the outcome.
+// After a crash anyone may take that port, so the file also has the certificate that the holder must show.
+// A call is one HTTPS request. The answer is a JSON line for each piece of a reply, and then one with the outcome.
 package control
 
 import (
@@ -29,8 +30,9 @@ type Chatter interface {
 const fileName = "control.json"
 
 type endpoint struct {
-	URL    string `json:"url"`
-	Secret string `json:"secret"`
+	Addr        string `json:"addr"`
+	Certificate []byte `json:"certificate"`
+	Secret      string `json:"secret"`
 	// Swarm is the operator's key, so that a command given another swarm's invite is not answered from this one.
 	Swarm []byte `json:"swarm"`
 }

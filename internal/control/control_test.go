@@ -2,8 +2,15 @@ package control
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/kestrel-commons/kestrel/internal/engine"
@@ -70,5 +77,33 @@ func TestCallsNeedTheSecret(t *testing.T) {
 	client.at.Secret = "a guess"
 	if _, err := client.Chat(t.Context(), "m", engine.Request{}, nil); err == nil {
 		t.Error("a stranger was served")
+	}
+}
+
+// A holder that crashes leaves its file behind, and anyone may then listen on the port that the file names.
+func TestAStrangerOnTheHoldersPortIsToldNothing(t *testing.T) {
+	for name, start := range map[string]func(*httptest.Server){
+		"plain": (*httptest.Server).Start,
+		"TLS":   (*httptest.Server).StartTLS,
+	} {
+		var heard atomic.Int32
+		stranger := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			heard.Add(1)
+			io.WriteString(w, `{"result":true}`)
+		}))
+		start(stranger)
+		defer stranger.Close()
+		server, client := connect(t, nil)
+		// Taking the very port would race with other tests, so the client and the file are pointed at the stranger's.
+		client.at.Addr = stranger.Listener.Addr().String()
+		raw, _ := json.Marshal(client.at)
+		if err := os.WriteFile(server.path, raw, 0o600); err != nil {
+			t.Fatal(err)
+		}
+		_, found := Find(t.Context(), filepath.Dir(server.path))
+		_, err := client.Chat(t.Context(), "m", engine.Request{}, nil)
+		if found || err == nil || heard.Load() > 0 {
+			t.Errorf("%s: taken for the holder: %v; the chat ended with %v; it heard %d calls", name, found, err, heard.Load())
+		}
 	}
 }

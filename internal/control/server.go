@@ -5,12 +5,13 @@ import (
 	"context"
 	"crypto/rand"
 	"crypto/subtle"
+	"crypto/tls"
 	"encoding/gob"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
-	"net"
+	"log"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -30,13 +31,20 @@ type Server struct {
 // Offer makes a chatter available to other processes until Close. The caller must hold dataDir.
 // The swarm is named by its operator's key. Each call gets its chatter from open, which may start it only then.
 func Offer(dataDir string, swarm []byte, open func() (Chatter, error)) (*Server, error) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	certificate, err := newCertificate()
 	if err != nil {
 		return nil, err
 	}
-	at := endpoint{URL: "http://" + listener.Addr().String(), Secret: rand.Text(), Swarm: swarm}
+	listener, err := tls.Listen("tcp", "127.0.0.1:0", &tls.Config{MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{certificate}})
+	if err != nil {
+		return nil, err
+	}
+	at := endpoint{Addr: listener.Addr().String(), Certificate: certificate.Certificate[0], Secret: rand.Text(), Swarm: swarm}
 	s := &Server{
-		http: &http.Server{Handler: handler{at.Secret, open}, ReadHeaderTimeout: 10 * time.Second},
+		http: &http.Server{
+			Handler: handler{at.Secret, open}, ReadHeaderTimeout: 10 * time.Second,
+			ErrorLog: log.New(io.Discard, "", 0), // a handshake that fails is the caller's to report
+		},
 		path: filepath.Join(dataDir, fileName),
 	}
 	raw, err := json.Marshal(at)
