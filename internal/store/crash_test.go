@@ -139,7 +139,11 @@ func TestRunningOutOfDescriptorsLosesNothing(t *testing.T) {
 
 // Waiting does not cure these. A donor whose Check never succeeded would never count, and a chat would always fail.
 func TestAFileThatCannotBeReadIsGivenUp(t *testing.T) {
-	for _, cause := range []error{syscall.EIO, syscall.EACCES, syscall.EBADMSG} {
+	const unclean = syscall.Errno(117) // Linux's EUCLEAN, which other systems lack
+	for cause, wantKept := range map[error]bool{
+		syscall.EIO: false, syscall.EBADMSG: false,
+		syscall.EACCES: true, syscall.EISDIR: true, unclean: true, errors.New("unheard of"): true,
+	} {
 		d, x, y := newMemDisk(), newSample(1), newSample(2)
 		mustAdd(t, openMem(t, d, Options{}), x, y)
 		d = d.crash(false, false)
@@ -154,8 +158,8 @@ func TestAFileThatCannotBeReadIsGivenUp(t *testing.T) {
 		d.intercept(nil)
 		mustAdd(t, s, x)
 		wantReadable(t, s, x)
-		if kept := openMem(t, d.crash(true, true), Options{}).Has(y.Hash); kept != errors.Is(cause, syscall.EACCES) {
-			t.Errorf("%v: the file was kept: %v; only one that lacks permission should be", cause, kept)
+		if kept := openMem(t, d.crash(true, true), Options{}).Has(y.Hash); kept != wantKept {
+			t.Errorf("%v: the file was kept: %v; only one that may be sound should be", cause, kept)
 		}
 	}
 }

@@ -108,12 +108,18 @@ func (f gatedFile) WriteAt(p []byte, offset int64) (int, error) {
 }
 
 // lost reports whether err shows that a file's bytes are gone, or that this user
-// may not read them, as after a run under sudo. Waiting cures neither. Other
-// errors, such as having too many files open, are no reason to give up a good copy.
+// may not read them, as after a run under sudo. Waiting cures neither.
 func lost(err error) bool {
-	causes := []error{
-		io.EOF, io.ErrUnexpectedEOF, fs.ErrNotExist, fs.ErrPermission,
-		syscall.EIO, syscall.EBADMSG, // the last is a failed checksum in the file system
-	}
+	return isAny(err, io.EOF, io.ErrUnexpectedEOF, fs.ErrNotExist, fs.ErrPermission,
+		syscall.EIO, syscall.EBADMSG) // the last is a failed checksum in the file system
+}
+
+// passing reports whether err is the machine's trouble and not the file's, such as
+// having too many files open. That is no reason to give up a good copy.
+func passing(err error) bool {
+	return errors.Is(err, fs.ErrClosed) || overloaded(err) || diskFull(err)
+}
+
+func isAny(err error, causes ...error) bool {
 	return slices.ContainsFunc(causes, func(cause error) bool { return errors.Is(err, cause) })
 }

@@ -106,14 +106,15 @@ func (s *Store) unlink(name string) {
 }
 
 // discard drops an entry whose file is damaged, or could not be saved. A
-// finished file that this user may not read is probably sound, so it is left for
-// its owner to put right; fetching the slice again replaces it.
+// finished file that this user may not read, or that fails for an unknown reason,
+// may be sound, so it is left for its owner to put right; fetching the slice again
+// replaces it.
 func (s *Store) discard(e *entry, cause error) {
 	s.opts.Log.Warn("dropping a slice", "slice", e.slice.Hash, "err", cause)
 	s.naming.Lock()
 	defer s.naming.Unlock()
 	s.drop(func() []*entry {
-		e.spared = e.durable && errors.Is(cause, fs.ErrPermission)
+		e.spared = e.durable && (errors.Is(cause, fs.ErrPermission) || !damaged(cause))
 		return []*entry{e}
 	})
 }

@@ -174,7 +174,7 @@ func (o *Origin) serve(h manifest.Hash, read func(io.ReaderAt, manifest.ChunkHas
 	if err == nil {
 		return nil
 	}
-	if !damaged(err) {
+	if passing(err) {
 		return sliceError(h, err)
 	}
 	o.mu.Lock()

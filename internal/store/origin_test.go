@@ -120,6 +120,18 @@ func TestOriginCountsAModelWithoutItsFileAsDamaged(t *testing.T) {
 	}
 }
 
+func TestOriginWithdrawsASliceThatCannotBeRead(t *testing.T) {
+	source, samples := newSource(t, 1)
+	source.Paths = []string{t.TempDir()} // a folder opens, but gives no bytes
+	o := NewOrigin()
+	defer o.Close()
+	want(t, o.Set(source), nil)
+	_, err := o.ReadChunks(samples[0].Slice, 0, 1, nil)
+	if want(t, err, ErrRotten); o.Damaged() != 1 {
+		t.Errorf("%d slices count as damaged", o.Damaged())
+	}
+}
+
 func TestOriginFallsBackOnAnEqualSlice(t *testing.T) {
 	source, samples := newSource(t, 1)
 	twin, _ := newSource(t, 1)

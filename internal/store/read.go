@@ -71,12 +71,12 @@ func (s *Store) judge(e *entry, err error) error {
 		return nil
 	}
 	s.mu.Lock()
-	dropped := e.dropped()
+	dropped, durable := e.dropped(), e.durable
 	s.mu.Unlock()
 	switch {
 	case dropped:
 		err = ErrMissing
-	case damaged(err):
+	case damaged(err), durable && !passing(err): // a durable file is only ever read
 		s.discard(e, err)
 		err = fmt.Errorf("%w (%s)", ErrRotten, err.Error())
 	case diskFull(err):
