@@ -2,6 +2,7 @@ package web
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -86,6 +87,33 @@ func TestAChatSaysWhyItWaitsAndWhyItFails(t *testing.T) {
 	page.say("anyone there?")
 	page.await("#waiting", "textContent", "Waiting for 2 slices")
 	page.await(".error", "textContent", "no reachable holder")
+}
+
+// faltering breaks off its reply to "fail", and otherwise tells how many messages it was sent.
+type faltering struct{ backend }
+
+func (faltering) Chat(_ context.Context, _ string, req engine.Request, emit func(string) error) (engine.Result, error) {
+	if req.Messages[len(req.Messages)-1].Content == "fail" {
+		return engine.Result{}, errors.Join(emit("half a"), errors.New("broken off"))
+	}
+	return engine.Result{}, emit(fmt.Sprint("messages: ", len(req.Messages)))
+}
+
+func TestAFailedTurnLeavesTheConversationAsItWas(t *testing.T) {
+	t.Parallel()
+	chatter := nodetest.New(t).Start(node.Config{Role: wire.Chatter})
+	mux := http.NewServeMux()
+	mux.Handle("/", volunteerSite(chatter))
+	mux.Handle("/v1/", api.New(faltering{backend{chatter}}))
+	page := browse(t, serve(t, "", mux))
+	page.say("fail")
+	page.await(".assistant", "textContent", "half a")
+	page.await(".error", "textContent", "broken off")
+	page.say("again")
+	page.await(".assistant", "textContent", "messages: ")
+	if got := page.text(`document.querySelector("#messages").lastChild.textContent`); got != "messages: 1" {
+		t.Errorf("the next turn had %s", got)
+	}
 }
 
 func TestADonorSeesWhatItKeeps(t *testing.T) {

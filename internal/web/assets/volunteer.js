@@ -100,6 +100,7 @@ async function converse(prompt) {
   say("user", prompt);
   const reply = say("assistant", "");
   setReplying(new AbortController());
+  let failed = false; // a turn that fails leaves the conversation as it was; one that the user stops is kept
   try {
     const body = JSON.stringify({ model: $("#model").value, messages, stream: true });
     for await (const piece of pieces(await ask("v1/chat/completions", { method: "POST", body, signal: replying.signal }))) {
@@ -107,10 +108,11 @@ async function converse(prompt) {
       reply.scrollIntoView({ block: "nearest" });
     }
   } catch (error) {
-    if (!replying.signal.aborted) say("error", error.message);
+    failed = !replying.signal.aborted;
+    if (failed) say("error", error.message);
   }
-  if (reply.textContent) history = [...messages, { role: "assistant", content: reply.textContent }];
-  else reply.remove();
+  if (!reply.textContent) reply.remove();
+  else if (!failed) history = [...messages, { role: "assistant", content: reply.textContent }];
   setReplying(null);
 }
 
