@@ -39,13 +39,16 @@ func newSim() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			chunkBytes := int(max(chunkKiB, 128)) << 10
-			printSketch(cmd.OutOrStdout(), p, needs, sim.Run(p, needs, chunkBytes))
+			result, err := sim.Run(p, needs, int(chunkKiB))
+			if err != nil {
+				return err
+			}
+			printSketch(cmd.OutOrStdout(), p, needs, result)
 			return nil
 		},
 	}
 	draw.addTo(cmd)
-	cmd.Flags().Uint16Var(&chunkKiB, "chunk-kib", 256, "the size of a chunk, at least 128")
+	cmd.Flags().Uint16Var(&chunkKiB, "chunk-kib", 256, "the size of a chunk, at real size")
 	return cmd
 }
 
@@ -53,10 +56,11 @@ func printSketch(w io.Writer, p *plan.Plan, needs [][]plan.Need, r sim.Result) {
 	var excess, ideal, lone []report.Seconds
 	var neededMB float64
 	for id, idealStalls := range fluid.Stalls(p, needs) {
-		for turn, need := range needs[id] {
+		for turn, stallS := range r.StallsS[id] {
+			need := needs[id][turn]
 			m := p.Scenario.Model(p.Nodes[id].Chat.Model)
 			floorS := need.FloorS(m, p.Nodes[id].Link)
-			excess = append(excess, report.Seconds(r.StallsS[id][turn]-floorS))
+			excess = append(excess, report.Seconds(stallS-floorS))
 			ideal = append(ideal, report.Seconds(idealStalls[turn]-floorS))
 			neededMB += need.MB(m)
 		}

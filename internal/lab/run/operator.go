@@ -8,12 +8,12 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"math"
 	"os"
 	"path/filepath"
 	"slices"
 
 	"github.com/kestrel-commons/kestrel/internal/catalog"
+	"github.com/kestrel-commons/kestrel/internal/lab/plan"
 	"github.com/kestrel-commons/kestrel/internal/lab/scenario"
 	"github.com/kestrel-commons/kestrel/internal/lab/workload"
 	"github.com/kestrel-commons/kestrel/internal/manifest"
@@ -72,7 +72,7 @@ func (s *swarm) newOperator(ctx context.Context, shared *site) (*operator, error
 	}
 	o.manifests = make([]*manifest.Manifest, len(shared.files))
 	for i, m := range s.plan.Scenario.Models {
-		cut := publish.Options{ChunkBytes: chunkBytes(s.ChunkKiB, m.SliceMB, s.plan.Scenario.Scale)}
+		cut := publish.Options{ChunkBytes: plan.ChunkBytes(s.ChunkKiB, m.SliceMB, s.plan.Scenario.Scale)}
 		for _, site := range o.sites() {
 			o.manifests[i], err = site.folder.Slice(ctx, site.files[i], cut)
 			if err != nil {
@@ -86,21 +86,6 @@ func (s *swarm) newOperator(ctx context.Context, shared *site) (*operator, error
 		}
 	}
 	return o, nil
-}
-
-// chunkBytes is the size of a chunk at the run's scale, such that a slice has as
-// many chunks as it would at real size.
-func chunkBytes(chunkKiB int, sliceMB, scale float64) int {
-	size := float64(chunkKiB << 10)
-	if size != manifest.DefaultChunkBytes {
-		return max(1, int(math.Round(size/scale)))
-	}
-	// The product doubles its default until a slice has few enough chunks.
-	for size < manifest.MaxChunkBytes && size*manifest.MaxChunks < sliceMB*1e6 {
-		size *= 2
-	}
-	least := math.Ceil(sliceMB * 1e6 / scale / manifest.MaxChunks) // in case rounding down adds a chunk
-	return int(max(least, math.Round(size/scale)))
 }
 
 // catalogNodes makes the keys of the trackers and seeds, which the catalogue names.

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"encoding/binary"
+	"fmt"
 
 	"github.com/kestrel-commons/kestrel/internal/lab/plan"
 	"github.com/kestrel-commons/kestrel/internal/lab/scenario"
@@ -16,8 +17,15 @@ type model struct {
 	chunkBytes int
 }
 
-func newModel(id manifest.ModelID, spec *scenario.Model, chunkBytes int) *model {
-	return &model{id, spec, len(plan.DenseMiss(spec).Slices), chunkBytes}
+func newModel(id manifest.ModelID, spec *scenario.Model, chunkKiB int) (*model, error) {
+	chunkBytes := plan.ChunkBytes(chunkKiB, spec.SliceMB, 1)
+	switch {
+	case chunkBytes > manifest.MaxChunkBytes:
+		return nil, fmt.Errorf("a chunk has at most %d KiB", manifest.MaxChunkBytes>>10)
+	case int(1e6*spec.SliceMB) > chunkBytes*manifest.MaxChunks:
+		return nil, fmt.Errorf("model %q: a slice of %g MB is more than %d chunks of %d KiB", spec.Name, spec.SliceMB, manifest.MaxChunks, chunkBytes>>10)
+	}
+	return &model{id, spec, len(plan.DenseMiss(spec).Slices), chunkBytes}, nil
 }
 
 func (m *model) ID() manifest.ModelID { return m.id }

@@ -34,6 +34,7 @@ const (
 // Result is the outcome of a run.
 type Result struct {
 	// StallsS is indexed by node, then by turn. An unfinished turn's is infinite.
+	// Replacements never start, and have none.
 	StallsS       [][]float64
 	LoneMissesS   []float64
 	ReceivedBytes int64 // by chatters
@@ -57,27 +58,33 @@ type world struct {
 }
 
 // Run plays a plan whose turns have these needs, indexed by node and then by turn.
-func Run(p *plan.Plan, needs [][]plan.Need, chunkBytes int) Result {
+// It sizes chunks as the lab does, and fails if they do not suit a model.
+func Run(p *plan.Plan, needs [][]plan.Need, chunkKiB int) (Result, error) {
 	rng := p.Rand("sim tracker")
 	w := &world{plan: p, index: index.New(rng), planner: placement.New(placement.DefaultPolicy(), rng)}
 	var layouts []index.Layout
 	for i := range p.Scenario.Models {
-		m := newModel(manifest.ModelID(i), &p.Scenario.Models[i], chunkBytes)
+		m, err := newModel(manifest.ModelID(i), &p.Scenario.Models[i], chunkKiB)
+		if err != nil {
+			return Result{}, err
+		}
 		w.models, layouts = append(w.models, m), append(layouts, m)
 	}
 	w.index.SetModels(layouts...)
 	for i := range p.Nodes {
 		w.nodes = append(w.nodes, newNode(w, &p.Nodes[i], needs[i]))
-		w.result.StallsS = append(w.result.StallsS, slices.Repeat([]float64{math.Inf(1)}, len(needs[i])))
 	}
+	w.result.StallsS = make([][]float64, len(w.nodes))
 	w.spread()
 	w.after(tick, w.place)
 	w.after(time.Second, w.rush)
 	for _, n := range w.nodes {
-		if n.Role != scenario.Tracker && !n.Replacement {
-			w.after(seconds(n.StartS), n.start)
+		if n.Role == scenario.Tracker || n.Replacement { // without churn, nobody is replaced
+			continue
 		}
+		w.after(seconds(n.StartS), n.start)
 		if n.Chat != nil {
+			w.result.StallsS[n.ID] = slices.Repeat([]float64{math.Inf(1)}, len(n.needs))
 			w.chatting++
 		}
 	}
@@ -92,7 +99,7 @@ func Run(p *plan.Plan, needs [][]plan.Need, chunkBytes int) Result {
 		w.now = end
 		w.carry()
 	}
-	return w.result
+	return w.result, nil
 }
 
 // spread gives seeds everything, and donors the models that were published before.

@@ -2,6 +2,8 @@ package sim_test
 
 import (
 	"math"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/kestrel-commons/kestrel/internal/lab/plan"
@@ -33,8 +35,10 @@ groups:
     chat: {model: m, turns: 2, prompt_tokens: 30, reply_tokens: 20, think_s: 2}
 `
 
-func TestACrowdServesItself(t *testing.T) {
-	s, err := scenario.Parse([]byte(launch), "")
+// draw plans the launch, with some of its text replaced.
+func draw(t *testing.T, oldNew ...string) (*plan.Plan, [][]plan.Need) {
+	t.Helper()
+	s, err := scenario.Parse([]byte(strings.NewReplacer(oldNew...).Replace(launch)), "")
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -43,7 +47,16 @@ func TestACrowdServesItself(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	r := sim.Run(p, needs, 256<<10)
+	return p, needs
+}
+
+func TestACrowdServesItself(t *testing.T) {
+	p, needs := draw(t)
+	s := p.Scenario
+	r, err := sim.Run(p, needs, 256)
+	if err != nil {
+		t.Fatal(err)
+	}
 
 	var neededBytes float64
 	for id, stalls := range r.StallsS {
@@ -62,5 +75,37 @@ func TestACrowdServesItself(t *testing.T) {
 	}
 	if r.SeedBytes > r.ReceivedBytes/3 {
 		t.Errorf("the seed sent %d of %d bytes", r.SeedBytes, r.ReceivedBytes)
+	}
+}
+
+func TestReplacementsAreNotWaitedFor(t *testing.T) {
+	p, needs := draw(t, "count: 40", "count: 4\n    churn: {per_hour: 10, how: kill, replaced: true}")
+	if !p.Nodes[len(p.Nodes)-1].Replacement {
+		t.Fatal("the plan has no replacement")
+	}
+	r, err := sim.Run(p, needs, 256)
+	if stalls := slices.Concat(r.StallsS...); err != nil || len(stalls) != 4*2 || slices.Contains(stalls, math.Inf(1)) {
+		t.Errorf("four chatters of two turns stalled for %v s: %v", stalls, err)
+	}
+}
+
+func TestChunksAreSizedAsInTheLab(t *testing.T) {
+	for _, tc := range []struct {
+		sliceMB  string
+		chunkKiB int
+		fits     bool
+	}{
+		{"100", 256, true}, // the default is doubled
+		{"100", 128, false},
+		{"10", 64, true},
+		{"10", 32, false},
+		{"10", 0, false},
+		{"10", 8192, false},
+	} {
+		p, needs := draw(t, "count: 40", "count: 2", "slice_mb: 10, dense_mb: 20", "slice_mb: "+tc.sliceMB+", dense_mb: 100")
+		r, err := sim.Run(p, needs, tc.chunkKiB)
+		if (err == nil) != tc.fits || slices.Contains(slices.Concat(r.StallsS...), math.Inf(1)) {
+			t.Errorf("%+v: stalls of %v s: %v", tc, r.StallsS, err)
+		}
 	}
 }

@@ -1,6 +1,6 @@
 //go:build linux
 
-package run
+package plan
 
 import "testing"
 
@@ -17,7 +17,7 @@ func TestASliceHasAsManyChunksAsAtRealSize(t *testing.T) {
 		{"rounding down must not make one chunk too many", 256, 67.1, 1000, 263},
 		{"a size that was asked for is kept", 32, 21.3, 1, 32 << 10},
 	} {
-		if got := chunkBytes(tc.chunkKiB, tc.sliceMB, tc.scale); got != tc.want {
+		if got := ChunkBytes(tc.chunkKiB, tc.sliceMB, tc.scale); got != tc.want {
 			t.Errorf("%s: %d bytes, want %d", tc.name, got, tc.want)
 		}
 	}
