@@ -147,6 +147,26 @@ func (a *app) operatorFolder() (*publish.Folder, error) {
 	return folder, err
 }
 
+// currentOperatorFolder is for the commands that change the catalogue. It refuses a folder that this machine's
+// seed or tracker knows to be behind the swarm.
+func (a *app) currentOperatorFolder() (*publish.Folder, error) {
+	folder, err := a.operatorFolder()
+	if err != nil {
+		return nil, err
+	}
+	for _, role := range []wire.Role{wire.Seed, wire.Tracker} {
+		path := node.CatalogPath(a.nodeDir(role))
+		copied, _ := os.ReadFile(path) // that node may never have run here
+		if err := folder.CheckAgainst(copied); errors.Is(err, publish.ErrBehind) {
+			return nil, fmt.Errorf("%w; copy %s into %s, and publish again the models that the seed then lacks",
+				err, path, filepath.Join(a.dataDir, operatorDir))
+		} else if err != nil {
+			return nil, err
+		}
+	}
+	return folder, nil
+}
+
 // daemonLog is for commands that stay up.
 func (a *app) daemonLog() *slog.Logger {
 	level := slog.LevelInfo

@@ -26,7 +26,7 @@ For a model in several parts, name any one of them.`,
 		Example: "  kestrel publish Qwen3-30B-A3B-Q4_K_M.gguf --name qwen3",
 		Args:    takes(1, 1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			folder, err := a.operatorFolder()
+			folder, err := a.currentOperatorFolder()
 			if err != nil {
 				return err
 			}

@@ -10,7 +10,7 @@ func (a *app) rotateKeyCommand() *cobra.Command {
 		Example: "  kestrel rotate-key",
 		Args:    takes(0, 0),
 		RunE: func(*cobra.Command, []string) error {
-			folder, err := a.operatorFolder()
+			folder, err := a.currentOperatorFolder()
 			if err != nil {
 				return err
 			}

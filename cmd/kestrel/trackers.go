@@ -23,7 +23,7 @@ Volunteers hear of the change from the trackers that they know, so add a new one
 		Example: "  kestrel trackers --add ID@second.example.org\n  kestrel trackers --remove ID",
 		Args:    takes(0, 0),
 		RunE: func(*cobra.Command, []string) error {
-			folder, err := a.operatorFolder()
+			folder, err := a.currentOperatorFolder()
 			if err != nil {
 				return err
 			}

@@ -10,7 +10,7 @@ func (a *app) withdrawCommand() *cobra.Command {
 		Example: "  kestrel withdraw qwen3",
 		Args:    takes(1, 1),
 		RunE: func(_ *cobra.Command, args []string) error {
-			folder, err := a.operatorFolder()
+			folder, err := a.currentOperatorFolder()
 			if err != nil {
 				return err
 			}

@@ -24,6 +24,9 @@ type folder struct {
 	manifests map[string]bool // by file name
 }
 
+// CatalogPath returns the file in which the library in dir saves its catalogue.
+func CatalogPath(dir string) string { return filepath.Join(dir, catalogFile) }
+
 func manifestFile(h manifest.Hash) string { return h.String() + manifestSuffix }
 
 func (f *folder) load(trusted catalog.Key) (*state, error) {

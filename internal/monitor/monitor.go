@@ -1,10 +1,11 @@
 // Package monitor tells machines how a node is doing: Prometheus metrics, and a
-// health check. It only reads figures that nodes keep anyway, when it is asked,
+// health check. It only reads what nodes keep anyway, when it is asked,
 // so a node that nobody monitors pays nothing.
 package monitor
 
 import (
 	"encoding/json"
+	"errors"
 	"net/http"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -12,6 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/kestrel-commons/kestrel/internal/node"
+	"github.com/kestrel-commons/kestrel/internal/publish"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
@@ -63,7 +65,22 @@ func problemOf(n *node.Node) string {
 		return "no tracker answers"
 	case n.Donor() != nil && n.Donor().Stats().Standing != wire.Keeping:
 		return n.Donor().Stats().Standing.String() + ", so its copies do not count"
-	case n.Origin() != nil && n.Origin().Damaged() > 0:
+	case n.Origin() != nil:
+		return problemOfSeed(n)
+	}
+	return ""
+}
+
+// problemOfSeed leaves the files' names to the log, since the health check may be public.
+func problemOfSeed(n *node.Node) string {
+	switch err := n.CheckOperator(); {
+	case errors.Is(err, publish.ErrBehind):
+		return publish.ErrBehind.Error()
+	case err != nil:
+		return "the operator's catalogue cannot be read"
+	case n.LacksRecords():
+		return "a model's records are damaged or missing; publish it again"
+	case n.Origin().Damaged() > 0:
 		return "some slices are damaged; restore the model's files"
 	}
 	return ""

@@ -68,6 +68,9 @@ func UpdateInvite(dir string, invite catalog.Invite) catalog.Invite {
 	return library.UpdateInvite(filepath.Join(dir, libraryDir), invite)
 }
 
+// CatalogPath returns the file that has the newest catalogue that a node in dir has heard of.
+func CatalogPath(dir string) string { return library.CatalogPath(filepath.Join(dir, libraryDir)) }
+
 // readOrMakeKey must be called with dir locked.
 func readOrMakeKey(dir string) (ed25519.PrivateKey, error) {
 	if key, err := readKey(dir); !errors.Is(err, fs.ErrNotExist) {

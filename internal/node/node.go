@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -22,6 +23,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/exchange"
 	"github.com/kestrel-commons/kestrel/internal/library"
 	"github.com/kestrel-commons/kestrel/internal/network"
+	"github.com/kestrel-commons/kestrel/internal/publish"
 	"github.com/kestrel-commons/kestrel/internal/relay"
 	"github.com/kestrel-commons/kestrel/internal/store"
 	"github.com/kestrel-commons/kestrel/internal/tracker"
@@ -75,6 +77,7 @@ type Node struct {
 	host      *network.Host
 	store     *store.Store
 	origin    *store.Origin
+	operator  *publish.Folder
 	directory *directory.Directory
 	exchange  *exchange.Exchange
 	tracker   *tracker.Tracker
@@ -82,8 +85,9 @@ type Node struct {
 	volunteer *relay.Volunteer
 	up, down  *rate.Limiter
 
-	models  loadedModels
-	pulling backlog
+	models       loadedModels
+	pulling      backlog
+	lacksRecords atomic.Bool
 
 	ctx       context.Context // the life of the tasks; its cause says why that ended
 	cancel    context.CancelCauseFunc

@@ -10,7 +10,6 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/donor"
 	"github.com/kestrel-commons/kestrel/internal/exchange"
 	"github.com/kestrel-commons/kestrel/internal/network"
-	"github.com/kestrel-commons/kestrel/internal/publish"
 	"github.com/kestrel-commons/kestrel/internal/relay"
 	"github.com/kestrel-commons/kestrel/internal/store"
 	"github.com/kestrel-commons/kestrel/internal/tracker"
@@ -21,38 +20,6 @@ func (n *Node) startTracker() error {
 	n.tracker = tracker.New(tracker.Config{Host: n.host, Library: n.library, NewSwarm: n.cfg.NewSwarm, Log: n.log})
 	n.run("tracker", n.tracker.Run)
 	return nil
-}
-
-func (n *Node) startSeed() error {
-	folder, err := publish.Open(n.cfg.OperatorDir)
-	if err != nil {
-		return err
-	}
-	n.origin = store.NewOrigin()
-	n.own(n.origin)
-	n.startPeer(n.origin)
-	n.tasks.Go(func() {
-		folder.Follow(n.ctx, n.log, n.serve)
-	})
-	return nil
-}
-
-// serve makes a seed offer what the operator has published. The files come first, so that the swarm never
-// hears of a model whose seed cannot yet send it.
-func (n *Node) serve(s publish.Snapshot) error {
-	sources := make([]store.Source, len(s.Sources))
-	for i, source := range s.Sources {
-		sources[i] = store.Source{Manifest: source.Manifest, Paths: source.Paths, ChunkHashes: source.ChunkHashes}
-	}
-	errs := []error{n.origin.Set(sources...)}
-	_, err := n.library.Offer(s.Envelope)
-	errs = append(errs, err)
-	for _, source := range sources {
-		_, err := n.library.Add(source.Manifest.Raw())
-		errs = append(errs, err)
-	}
-	n.log.Info("serving the catalogue", "version", s.Catalog.Version, "models", len(sources))
-	return errors.Join(errs...)
 }
 
 func (n *Node) startDonor() error {

@@ -14,6 +14,7 @@
 package publish
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -37,6 +38,9 @@ const (
 
 // ErrNoSwarm reports a folder in which Init has not been run.
 var ErrNoSwarm = errors.New("no swarm has been set up")
+
+// ErrBehind reports a folder that lacks changes which the swarm has, as after a restore from a backup.
+var ErrBehind = errors.New("the operator's folder is behind the swarm")
 
 // Folder is an operator's folder. Several processes may use it at once.
 type Folder struct{ dir string }
@@ -87,6 +91,20 @@ func (f *Folder) Catalog() (catalog.Catalog, error) {
 func (f *Folder) Invite() (catalog.Invite, error) {
 	c, err := f.Catalog()
 	return c.Invite(), err
+}
+
+// CheckAgainst returns ErrBehind if copied, a node's copy of the catalogue, is newer than the
+// folder's, or is another of the same version. Nodes would ignore what such a folder signs, until its version
+// passed theirs and undid their changes. A copy that is missing, damaged or another swarm's shows nothing.
+func (f *Folder) CheckAgainst(copied []byte) error {
+	envelope, ours, err := f.read()
+	if err != nil {
+		return err
+	}
+	if theirs, err := catalog.Verify(copied, ours.Key); err == nil && theirs.Version >= ours.Version && !bytes.Equal(copied, envelope) {
+		return fmt.Errorf("%w, whose catalogue has version %d", ErrBehind, theirs.Version)
+	}
+	return nil
 }
 
 func (f *Folder) read() (envelope []byte, c catalog.Catalog, err error) {

@@ -204,6 +204,42 @@ func TestASeedFollowsTheFolderWithoutTheKey(t *testing.T) {
 	})
 }
 
+func TestAFolderKnowsWhenItIsBehind(t *testing.T) {
+	f := newFolder(t)
+	// after returns a copy of the folder, to which some changes have been made.
+	after := func(changes ...func(*Folder) error) *Folder {
+		dir := t.TempDir()
+		err := os.CopyFS(dir, os.DirFS(f.dir))
+		clone := must(Open(dir))
+		for _, change := range changes {
+			err = errors.Join(err, change(clone))
+		}
+		return must(clone, err)
+	}
+	seed := func(id byte) func(*Folder) error {
+		return func(f *Folder) error { return f.SetSeeds([]wire.PeerID{{id}}) }
+	}
+	rotate := (*Folder).RotateKey
+	for name, tc := range map[string]struct {
+		folder, swarm *Folder
+		want          error
+	}{
+		"the same":         {f, f, nil},
+		"ahead":            {after(seed(1)), f, nil},
+		"behind":           {f, after(seed(1)), ErrBehind},
+		"behind by a key":  {f, after(rotate), ErrBehind},
+		"forked":           {after(seed(1)), after(seed(2)), ErrBehind},
+		"a retired key's":  {after(rotate), after(seed(1), seed(2)), nil},
+		"another swarm's":  {f, newFolder(t), nil},
+		"a node with none": {f, &Folder{dir: t.TempDir()}, nil},
+	} {
+		copied, _ := os.ReadFile(tc.swarm.path(catalogFile))
+		if err := tc.folder.CheckAgainst(copied); !errors.Is(err, tc.want) {
+			t.Errorf("%s: got %v, want %v", name, err, tc.want)
+		}
+	}
+}
+
 func TestPublishersAtOnceLoseNothing(t *testing.T) {
 	f, path := newFolder(t), tiny(0).Write(t)
 	var publishers sync.WaitGroup
