@@ -2,9 +2,10 @@
 // schedule makes every decision; this one carries them out on connections and
 // the store, and verifies all that arrives.
 //
-// One lock guards the scheduler. Nothing that can block is done under it: each
-// connection has a goroutine that reads, verifies and stores, and while there
-// is something to send, one that reads the disk and writes.
+// One lock guards the scheduler. No weights are read, written or verified under it:
+// each connection has a goroutine that reads, verifies and stores, and while there
+// is something to send, one that reads the disk and writes. The only disk work
+// under it is to give up an unfinished slice.
 package exchange
 
 import (

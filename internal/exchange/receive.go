@@ -142,7 +142,8 @@ func (l *link) receiveChunks(m *wire.Chunks) error {
 		if err != nil && !lost(err) {
 			x.cannotStore(m.Ref, err)
 		}
-		if whole {
+		// The store may have dropped the first chunks just before they were reported.
+		if whole || x.sched.Complete(m.Ref) {
 			x.recheck(hashes.Slice().Hash)
 		}
 	})

@@ -17,6 +17,7 @@ const (
 // ask is a standing ask for some chunks.
 type ask struct {
 	want   *want
+	class  wire.Class // the want's, when it was made
 	chunks manifest.ChunkSet
 	at     instant
 }
@@ -27,7 +28,7 @@ func (s *Scheduler) ask(n *neighbour, w *want, chunks manifest.ChunkSet) {
 		s.wake(n)
 	}
 	count := chunks.Len()
-	n.asks = append(n.asks, ask{w, chunks, s.now})
+	n.asks = append(n.asks, ask{w, w.class, chunks, s.now})
 	n.pipeline += count
 	n.ordered += uint64(count)
 	s.down.pipeline += count
@@ -101,7 +102,7 @@ func (s *Scheduler) touch(n *neighbour) {
 func (s *Scheduler) sendRequest(n *neighbour) {
 	asks, cancels := n.request.Asks, n.request.Cancels
 	n.request, n.touched = wire.Request{}, false
-	for !n.gone && (n.unacked || len(asks)+len(cancels) > 0) {
+	for !n.gone && (n.owedReceipt || len(asks)+len(cancels) > 0) {
 		r := &wire.Request{Received: n.received, UrgencyMs: int(1000 * s.urgencyS()), Full: s.down.full(s.now)}
 		r.DownBytesPerS = int64(s.down.peak * float64(s.chunkBytes))
 		if r.UpBytesPerS, _ = s.Load(); !s.plan.bulk {
@@ -110,7 +111,7 @@ func (s *Scheduler) sendRequest(n *neighbour) {
 		if r.Cancels, cancels = split(cancels, wire.MaxAsks); len(cancels) == 0 {
 			r.Asks, asks = split(asks, wire.MaxAsks)
 		}
-		n.unacked = false
+		n.owedReceipt = false
 		s.tellInPassing(n)
 		s.Effects.Send(n.peer.ID, r)
 	}
@@ -131,36 +132,47 @@ func (s *Scheduler) Owes(id wire.PeerID, chunks int) bool {
 // Arrived reports chunks from a neighbour. They are kept if they were verified
 // and stored, which they are not if nobody wants them any more.
 func (s *Scheduler) Arrived(from wire.PeerID, ref manifest.Ref, chunks manifest.ChunkSet, heldMs int, kept bool) {
-	count, w := chunks.Len(), s.wants.byRef[ref]
+	w := s.wants.byRef[ref]
 	if n := s.byID[from]; n != nil {
-		began := n.delivered
-		if a, ok := n.askFor(w, chunks); ok {
-			// They did not begin to arrive before their ask had got there and had its turn.
-			served := a.at + instant(float64(heldMs)/1000)
-			began = max(began, served+instant(s.surelyS(n)))
-			n.tripS += (max(0, s.since(served)) - n.tripS) / 4
+		s.delivered(n, w, chunks, float64(heldMs)/1000)
+		if w != nil && !w.opened && !kept { // without their hashes, they could be anything
+			s.stir()
+			s.letDown(n)
+		} else {
+			n.letDowns, n.doubted = 0, false
 		}
-		s.down.add(s.now, min(began, s.now), count)
-		if n.pipeline > 0 {
-			s.pace(n, float64(count))
-		}
-		if w != nil {
-			s.settle(n, w, chunks)
-		}
-		n.received += uint64(count)
-		n.carried(s.now, count, w == nil || copying(w.class))
-		n.heard, n.delivered, n.unacked, n.letDowns, n.doubted = s.now, s.now, true, 0, false
-		s.touch(n)
 	}
 	if w != nil && kept {
 		news := chunks.Intersect(w.missing()).Len()
-		if s.down.load(s.now) > 0.93 {
+		if s.down.load(s.now) > provenLoad {
 			s.turn.fullS += s.down.takesS(news)
 		}
 		s.turn.got(news, w.model.chunkBytes, s.wants.awaited > 0)
 		s.account(w, news)
 		s.gain(w, chunks)
 	}
+}
+
+// delivered times and books chunks from a source. If nobody wants them, w is nil.
+func (s *Scheduler) delivered(n *neighbour, w *want, chunks manifest.ChunkSet, heldS float64) {
+	count, began := chunks.Len(), n.delivered
+	if a, ok := n.askFor(w, chunks); ok {
+		// They did not begin to arrive before their ask had got there and had its turn.
+		served := a.at + instant(heldS)
+		began = max(began, served+instant(s.surelyS(n)))
+		n.tripS += (max(0, s.since(served)) - n.tripS) / 4
+	}
+	s.down.add(s.now, min(began, s.now), count)
+	if n.pipeline > 0 {
+		s.pace(n, float64(count))
+	}
+	if w != nil {
+		s.settle(n, w, chunks)
+	}
+	n.received += uint64(count)
+	n.carried(s.now, count, w == nil || copying(w.class))
+	n.heard, n.delivered, n.owedReceipt = s.now, s.now, true
+	s.touch(n)
 }
 
 // askFor returns the standing ask that these chunks answer.
@@ -191,7 +203,13 @@ func (s *Scheduler) refused(n *neighbour, m *wire.Refuse) {
 	}
 	if n.received == 0 {
 		n.disbelieve()
-	} else if s.now >= n.resting {
+	}
+	s.letDown(n)
+}
+
+// letDown rests a source that has failed us, and drops one that is doubted or keeps doing so.
+func (s *Scheduler) letDown(n *neighbour) {
+	if n.received > 0 && s.now >= n.resting {
 		n.resting = s.after(math.Ldexp(firstRestS, 2*min(n.letDowns, mostLetDowns-1)))
 		n.letDowns++
 	}

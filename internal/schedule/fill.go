@@ -1,6 +1,9 @@
 package schedule
 
 import (
+	"cmp"
+	"slices"
+
 	"github.com/kestrel-commons/kestrel/internal/manifest"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
@@ -11,6 +14,8 @@ const (
 	// barrenS is how long a source that had nothing to offer is passed over,
 	// unless it has news or there are new wants.
 	barrenS = 1.0
+	// passedOverS of silence shows that a source has better things to send.
+	passedOverS = 0.5
 )
 
 // fill gives a source the most urgent chunks that it can deliver when due.
@@ -41,6 +46,31 @@ func (s *Scheduler) fill(n *neighbour) {
 	}
 }
 
+// unblock takes back a source's asks if it is passing them over, and they leave
+// no room to ask it for something more urgent. A seed may put off anything but a
+// chat's miss for long, and a volunteer only extra copies.
+func (s *Scheduler) unblock(n *neighbour) {
+	if s.silenceS(n) < passedOverS {
+		return
+	}
+	best := slices.MinFunc(n.asks, func(a, b ask) int { return cmp.Compare(a.class, b.class) }).class
+	if !n.seed && best != wire.ClassExtra {
+		return
+	}
+	for _, w := range s.wants.order {
+		if w.class >= best {
+			return
+		}
+		_, promoted := n.askFor(w, w.all)
+		if w.claimed() && (promoted || !n.offer(w).Intersect(w.unasked()).Empty()) {
+			for len(n.asks) > 0 {
+				s.takeBack(n, n.asks[0].want, n.asks[0].chunks)
+			}
+			return
+		}
+	}
+}
+
 // askUpTo asks a source for up to room chunks, and returns the room that is left.
 func (s *Scheduler) askUpTo(n *neighbour, room int, trading bool) int {
 	nextS, downRoom := s.etaS(n, n.pipeline+1), s.down.room()
@@ -48,7 +78,8 @@ func (s *Scheduler) askUpTo(n *neighbour, room int, trading bool) int {
 		if room <= 0 || len(n.asks) >= maxQueue || (downRoom <= 0 && !w.claimed()) {
 			break
 		}
-		if w.dueS < nextS || (downRoom <= 0 && !s.jumpsQueue(n, w)) || (trading && w.likely && w.class == wire.ClassDemand) {
+		tooSlow, noRoom := w.dueS < nextS, downRoom <= 0 && !s.jumpsQueue(n, w)
+		if tooSlow || noRoom || (trading && w.likely && w.class == wire.ClassDemand) {
 			continue
 		}
 		free := n.offer(w)

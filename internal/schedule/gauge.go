@@ -43,7 +43,7 @@ type lap struct {
 
 const (
 	gaugeSpanS = 1.0
-	// The shortest lap, and how much longer each other is than the last.
+	// No lap is timed as under shortLapS. Each is lapGrowth times as long as the last, and the first as that.
 	shortLapS = 0.15
 	lapGrowth = 1.6
 )

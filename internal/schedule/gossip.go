@@ -23,17 +23,17 @@ const (
 // told takes a neighbour's news.
 func (s *Scheduler) told(n *neighbour, news *wire.Have) {
 	m := s.models[news.Model]
-	if m == nil || n.seed || n.doubted || s.role == wire.Seed {
+	if m == nil || n.seed || s.role == wire.Seed {
 		return
 	}
 	v := n.viewOrNew(m)
 	for _, index := range news.Whole {
-		if int(index) < m.slices {
+		if int64(index) < int64(m.slices) && s.believes(n, m.ref(index)) {
 			v.gain(index)
 		}
 	}
 	for _, part := range news.Parts {
-		if w := s.wants.byRef[m.ref(part.Index)]; w == nil {
+		if ref := m.ref(part.Index); s.wants.byRef[ref] == nil || !s.believes(n, ref) {
 			continue
 		}
 		v.dropPart(part.Index)
@@ -41,6 +41,15 @@ func (s *Scheduler) told(n *neighbour, news *wire.Have) {
 	}
 	n.barren = 0
 	s.touch(n)
+}
+
+// believes reports whether to take a neighbour's word that it has a slice.
+func (s *Scheduler) believes(n *neighbour, ref manifest.Ref) bool {
+	if !n.doubted {
+		return true
+	}
+	w := s.wants.byRef[ref]
+	return w != nil && s.inNeed(w)
 }
 
 func (s *Scheduler) followed(n *neighbour, f *wire.Follow) {

@@ -15,7 +15,8 @@ const wasteShare = 0.08
 // Likely returns the slices that are worth prefetching, given how often other
 // chats used them: the likeliest, for as long as the expected waste stays small.
 func Likely(demand []wire.Demand) []uint32 {
-	chance := func(d wire.Demand) float64 { return min(1, float64(d.Asked)/(float64(d.Of)+0.04)) }
+	const doubt = 0.04 // of a chat that did without the slice: one that all of few chats used is not certain
+	chance := func(d wire.Demand) float64 { return min(1, float64(d.Asked)/(float64(d.Of)+doubt)) }
 	band := func(d wire.Demand) int { return int(8 * (1 - chance(d))) }
 	demand = slices.Clone(demand)
 	slices.SortFunc(demand, func(a, b wire.Demand) int {

@@ -68,7 +68,10 @@ func (n *neighbour) carried(now instant, chunks int, copying bool) {
 // dial starts to connect to a peer if it may, and reports whether it did. In
 // need, even a relayed path or a shunned peer is better than nothing.
 func (s *Scheduler) dial(p wire.Peer, inNeed bool) bool {
-	if s.byID[p.ID] != nil || s.dialling[p.ID] || len(s.dialling) >= maxDials || p.ID == s.Facts.Self().ID {
+	if s.byID[p.ID] != nil || s.dialling[p.ID] || p.ID == s.Facts.Self().ID {
+		return false
+	}
+	if len(s.dialling) >= maxDials && !s.Facts.IsSeed(p.ID) {
 		return false
 	}
 	if !inNeed && !s.promising(p) {
@@ -93,7 +96,7 @@ func (s *Scheduler) DialFailed(id wire.PeerID) {
 	delete(s.dialling, id)
 	s.shun(id, unreachableS)
 	for _, w := range s.wants.order {
-		w.search.takeLead(id)
+		w.search.takeProspect(id)
 	}
 	s.stir()
 }

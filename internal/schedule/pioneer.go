@@ -1,6 +1,9 @@
 package schedule
 
-import "github.com/kestrel-commons/kestrel/internal/wire"
+import (
+	"github.com/kestrel-commons/kestrel/internal/manifest"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
 
 // Nobody knows which experts a new model's next layer needs until one chat has
 // the whole of this one. Left among equals, the first chats share the seed, wait
@@ -20,8 +23,6 @@ const (
 	pioneerGain  = 1.15
 	// A chat has caught up when it is within nearShare of the model.
 	nearShare = 0.07
-	// pioneerUplink is what a chunk a second of uplink adds to fitness.
-	pioneerUplink = 1.0
 	// A downlink under leastPioneer is filled soon enough without any favour.
 	leastPioneer = 3 * unknownRate
 	// A seed has no pioneer if over outpacedShare of the chats have downlinks of outpaced
@@ -43,6 +44,26 @@ func (p *pioneer) active(now instant) bool {
 	return p.neighbour != nil && !p.gone && now.since(p.asked) < pioneerIdleS
 }
 
+// division meters the chunks that a seed sends to its pioneers, and to the rest.
+type division struct{ pioneers, others meter }
+
+func (d *division) add(now instant, toPioneer bool, chunks int) {
+	if toPioneer {
+		d.pioneers.add(now, gaugeSpanS, float64(chunks))
+	} else {
+		d.others.add(now, momentS, float64(chunks))
+	}
+}
+
+func (s *Scheduler) isPioneer(n *neighbour, a wire.Ask) bool {
+	return s.models[a.Ref.Model].pioneer.neighbour == n
+}
+
+// pioneerRate returns how fast a requester would be served as the only pioneer.
+func (s *Scheduler) pioneerRate(n *neighbour) float64 {
+	return min(s.downlinkOf(n), pioneerShare*s.up.peak)
+}
+
 // audition takes a new ask at a seed, which may keep or win the pioneer's place.
 func (s *Scheduler) audition(n *neighbour, a wire.Ask) {
 	p := &s.models[a.Ref.Model].pioneer
@@ -50,10 +71,7 @@ func (s *Scheduler) audition(n *neighbour, a wire.Ask) {
 		return
 	}
 	if p.neighbour != n {
-		overtakes := p.active(s.now) && s.since(p.named) > pioneerIdleS &&
-			float64(p.reached)-float64(a.Ref.Index) <= nearShare*float64(s.models[a.Ref.Model].slices) &&
-			s.fitness(n) > pioneerGain*s.fitness(p.neighbour)
-		if !n.bulk || (p.active(s.now) && !overtakes) || !s.worthLeading(n) {
+		if !n.bulk || (p.active(s.now) && !s.overtakes(n, a.Ref)) || !s.worthLeading(n) {
 			return
 		}
 		*p = pioneer{neighbour: n, named: s.now}
@@ -69,10 +87,18 @@ func (s *Scheduler) audition(n *neighbour, a wire.Ask) {
 	s.Effects.Send(n.peer.ID, &wire.Lead{Model: a.Ref.Model})
 }
 
-// fitness ranks would-be pioneers, by their own word.
+// overtakes reports whether a chat that asks for a slice has caught up with the pioneer, and would make a better one.
+func (s *Scheduler) overtakes(n *neighbour, ref manifest.Ref) bool {
+	m := s.models[ref.Model]
+	behind := float64(m.pioneer.reached) - float64(ref.Index)
+	return s.since(m.pioneer.named) > pioneerIdleS && behind <= nearShare*float64(m.slices) &&
+		s.fitness(n) > pioneerGain*s.fitness(m.pioneer.neighbour)
+}
+
+// fitness ranks would-be pioneers by how fast they say that they can take chunks, and pass them on.
 func (s *Scheduler) fitness(n *neighbour) float64 {
-	down := min(s.downlinkOf(n), pioneerShare*s.up.peak)
-	return down + pioneerUplink*min(down, s.uplinkOf(n))
+	down := s.pioneerRate(n)
+	return down + min(down, s.uplinkOf(n))
 }
 
 // worthLeading reports whether it would pay to serve a requester first. One that
@@ -105,9 +131,9 @@ func (s *Scheduler) hasPioneer() bool {
 // its share it waits for second copies, or the seed would never find that it can send more.
 func (s *Scheduler) pioneerBonusS(n *neighbour, a wire.Ask) float64 {
 	switch {
-	case a.Class != wire.ClassDemand || s.models[a.Ref.Model].pioneer.neighbour != n:
+	case a.Class != wire.ClassDemand || !s.isPioneer(n, a):
 		return 0
-	case s.pioneers.rate(s.now, gaugeSpanS) < pioneerShare*s.up.peak:
+	case s.division.pioneers.rate(s.now, gaugeSpanS) < pioneerShare*s.up.peak:
 		return aboveAll
 	default:
 		return -2 * repeatS
@@ -120,9 +146,9 @@ func (s *Scheduler) pioneerBonusS(n *neighbour, a wire.Ask) float64 {
 func (s *Scheduler) crowdedOut() *neighbour {
 	for _, m := range s.models {
 		if p := &m.pioneer; p.active(s.now) && len(p.flights) > 0 && s.since(p.flights[0].at) < heldUpS {
-			due := min(s.downlinkOf(p.neighbour), pioneerShare*s.up.peak)
-			short := float64(p.sent-p.acked) > due*windowS && s.pioneers.rate(s.now, gaugeSpanS) < contentShare*due
-			if short && s.others.rate(s.now, momentS) > s.up.peak-due {
+			due := s.pioneerRate(p.neighbour)
+			short := float64(p.sent-p.acked) > due*windowS && s.division.pioneers.rate(s.now, gaugeSpanS) < contentShare*due
+			if short && s.division.others.rate(s.now, momentS) > s.up.peak-due {
 				return p.neighbour
 			}
 		}
@@ -133,7 +159,7 @@ func (s *Scheduler) crowdedOut() *neighbour {
 // led takes a seed's word that this node is its pioneer.
 func (s *Scheduler) led(n *neighbour, lead *wire.Lead) {
 	if m := s.models[lead.Model]; m != nil && n.seed {
-		m.leads, s.plan.stale = s.after(leadS), true
+		m.leadsUntil, s.plan.stale = s.after(leadS), true
 	}
 }
 
@@ -141,7 +167,7 @@ func (s *Scheduler) led(n *neighbour, lead *wire.Lead) {
 // gains nothing by asking peers for a rare slice, and one of them would be late.
 func (s *Scheduler) leaveToSeed(w *want) bool {
 	h := &w.search
-	alone := w.class == wire.ClassDemand && s.now < w.model.leads && h.copies < rareHolders
+	alone := w.class == wire.ClassDemand && s.now < w.model.leadsUntil && h.listed < rareHolders
 	if alone && !h.seedAlone {
 		for _, n := range s.neighbours {
 			if !n.seed && n.pipeline > 0 {

@@ -95,7 +95,7 @@ func TestOthersWaitWhileThePioneerIsCrowdedOut(t *testing.T) {
 	b := seedOf(t, uplink)
 	b.chatAsks(1, 0, downlink)
 	b.chatAsks(1, 2, downlink)
-	b.others.add(b.now, momentS, uplink*momentS)
+	b.division.others.add(b.now, momentS, uplink*momentS)
 	sent := len(b.uploads)
 	if b.say(2, request(1, wire.ClassPrefetch, 0)); len(b.uploads) != sent {
 		t.Fatal("another peer was served, though the others have had more than their share")
@@ -112,7 +112,7 @@ func TestAPioneerThatNeverAcknowledgesHoldsNobodyBack(t *testing.T) {
 		b.chatAsks(1, i, 2*uplink/3)
 		b.wait(300 * time.Millisecond)
 	}
-	b.others.add(b.now, momentS, uplink*momentS)
+	b.division.others.add(b.now, momentS, uplink*momentS)
 	if !b.hasPioneer() || b.crowdedOut() != nil {
 		t.Errorf("it is the pioneer: %v; others are held back for it: %v", b.hasPioneer(), b.crowdedOut() != nil)
 	}
@@ -126,7 +126,7 @@ func TestPioneersShareOneBudget(t *testing.T) {
 	if bonusS := b.pioneerBonusS(b.byID[id(1)], a); bonusS <= 0 {
 		t.Fatalf("the only pioneer has a bonus of %g s", bonusS)
 	}
-	b.pioneers.add(b.now, gaugeSpanS, pioneerShare*uplink) // as if to another model's
+	b.division.pioneers.add(b.now, gaugeSpanS, pioneerShare*uplink) // as if to another model's
 	if bonusS := b.pioneerBonusS(b.byID[id(1)], a); bonusS > 0 {
 		t.Errorf("with the budget spent, it has a bonus of %g s", bonusS)
 	}

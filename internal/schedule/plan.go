@@ -51,6 +51,7 @@ func (s *Scheduler) replan() {
 		// The quickest sources choose first, since the downlink's room may run out.
 		slices.SortFunc(s.neighbours, func(a, b *neighbour) int { return cmp.Compare(a.nextS, b.nextS) })
 		for _, n := range s.neighbours {
+			s.unblock(n)
 			s.fill(n)
 		}
 		s.rescue()
@@ -88,7 +89,8 @@ func (s *Scheduler) setDeadlines() {
 			continue
 		}
 		w.dueS = s.down.takesS(max(ahead, all/2)) + slackS
-		w.search.useSeed = (late || w.copies() < scarceCopies) && (s.spreads() || !w.staked()) && s.now >= s.plan.seedRests
+		w.search.seedAlone = false
+		w.search.useSeed = (late || w.nearby() < scarceCopies) && (s.spreads() || !w.staked()) && s.now >= s.plan.seedRests
 	}
 }
 

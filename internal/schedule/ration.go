@@ -123,16 +123,15 @@ func (s *Scheduler) recordSent(n *neighbour, a wire.Ask) {
 	for times, again := 0, a.Chunks; times < len(is.sent); times++ {
 		is.sent[times], again = is.sent[times].Union(again), is.sent[times].Intersect(again)
 	}
-	is.at, is.demanded = s.now, is.demanded || (a.Class == wire.ClassDemand && !a.Common)
+	if is.at = s.now; !s.rations() {
+		return
+	}
+	is.demanded = is.demanded || (a.Class == wire.ClassDemand && !a.Common)
 	if !slices.ContainsFunc(is.to, func(p wire.Peer) bool { return p.ID == n.peer.ID }) {
 		is.to = append(is.to[max(0, len(is.to)+1-wire.MaxOthers):], n.peer)
 	}
 	n.served.add(s.now, gaugeSpanS, float64(a.Chunks.Len()))
-	if s.models[a.Ref.Model].pioneer.neighbour == n {
-		s.pioneers.add(s.now, gaugeSpanS, float64(a.Chunks.Len()))
-	} else {
-		s.others.add(s.now, momentS, float64(a.Chunks.Len()))
-	}
+	s.division.add(s.now, s.isPioneer(n, a), a.Chunks.Len())
 }
 
 // expireAsks turns away the asks that have queued at a seed for too long.

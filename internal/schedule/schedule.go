@@ -115,8 +115,7 @@ type Scheduler struct {
 	up         uplink
 	servedS    float64 // the typical urgency of the chats served
 	repairs    meter   // chunks sent for repair
-	pioneers   meter   // chunks that a seed sent to them
-	others     meter   // and to the rest
+	division   division
 	ration     ration
 }
 
@@ -184,6 +183,7 @@ func (s *Scheduler) Receive(from wire.PeerID, m wire.Message) {
 func (s *Scheduler) Act() time.Time {
 	// A beat that is nearly due is not worth a wake-up of its own.
 	if s.since(s.beat) > 0.9*min(s.nextBeatS(), beatS) {
+		s.meterWindow(s.since(s.beat))
 		s.beat, s.plan.stale = s.now, true
 		s.tendNeighbours()
 		s.expireAsks()

@@ -6,10 +6,10 @@ import "github.com/kestrel-commons/kestrel/internal/manifest"
 // is seldom in it. Left to gossip, the slice would spread only once chats were
 // waiting for it. A node with downlink to spare therefore looks a few such slices up.
 const (
-	// Every scoutS, scoutWants likely slices are sought, and scoutLeads of each dialled.
-	scoutS     = 0.3
-	scoutWants = 4
-	scoutLeads = 2
+	// Every scoutS, scoutWants likely slices are sought, and scoutProspects of each dialled.
+	scoutS         = 0.3
+	scoutWants     = 4
+	scoutProspects = 2
 	// It dials only while all dials over the last dialSpanS have stayed under scoutDialsPerS.
 	scoutDialsPerS = 1.0
 )
@@ -27,9 +27,9 @@ func (s *Scheduler) scout() (lookups []manifest.Ref) {
 			continue
 		}
 		h := &w.search
-		for _, lead := range h.leads[:min(len(h.leads), scoutLeads)] {
+		for _, prospect := range h.prospects[:min(len(h.prospects), scoutProspects)] {
 			if s.dials.rate(s.now, dialSpanS) < scoutDialsPerS {
-				s.dial(lead.Peer, false)
+				s.dial(prospect.Peer, false)
 			}
 		}
 		if h.startLookup(s.now) {
@@ -43,7 +43,7 @@ func (s *Scheduler) scout() (lookups []manifest.Ref) {
 }
 
 func (s *Scheduler) worthScouting(w *want) bool {
-	if w.claimed() || w.copies() >= scarceCopies {
+	if w.claimed() || w.nearby() >= scarceCopies {
 		return false
 	}
 	return !w.staked() || (s.spreads() && s.mayStake(w.model.stake))

@@ -22,8 +22,8 @@ func TestOnlyLikelySlicesThatNeighboursLackAreScouted(t *testing.T) {
 		t.Fatalf("looked up %v, want only %v", b.lookups, ref(1))
 	}
 	b.Found(b.lookups, [][]wire.Source{{holder(10), holder(11), holder(12)}})
-	if b.wait(time.Second); len(b.dials) != scoutLeads {
-		t.Fatalf("dialled %v, want %d of the three holders", b.dials, scoutLeads)
+	if b.wait(time.Second); len(b.dials) != scoutProspects {
+		t.Fatalf("dialled %v, want %d of the three holders", b.dials, scoutProspects)
 	}
 	if b.connect(10); b.asked(10, 1).Empty() {
 		t.Error("the holder is not asked for the slice")

@@ -61,12 +61,12 @@ type search struct {
 	holders int     // neighbours with all that is missing, the seed apart
 	proven  int     // of those, the ones that have ever delivered
 
-	began   instant
-	looking instant // since when a lookup has been out, or zero
-	lookups int     // that have ended
-	retry   instant
-	leads   []wire.Source // not yet connected, best first
-	copies  int           // promising and whole, in the last answer, the seed's apart
+	began     instant
+	looking   instant // since when a lookup has been out, or zero
+	lookups   int     // that have ended
+	retry     instant
+	prospects []wire.Source // not yet connected, best first
+	listed    int           // promising holders of the whole in the last answer, the seed's apart
 
 	useSeed   bool
 	seedAlone bool    // no other source is to be used
@@ -95,17 +95,15 @@ func (s *Scheduler) seek() {
 		}
 		h := &w.search
 		h.began = cmp.Or(h.began, s.now)
-		stalled, inNeed := s.stalled(w), s.inNeed(w)
-		short := h.holders < enoughHolders && h.supply < s.supplyWanted(w) || h.proven == 0 && s.idleS(w) > unprovenS
 		alone := s.leaveToSeed(w)
-		if h.useSeed = s.SeedOnly || alone || (s.now >= h.seedAgain && (s.stalledForSeed(w) || (short && s.seedJustified(w)))); h.useSeed {
-			s.dialSeeds(inNeed && h.lookupDue(s.now))
+		if h.useSeed = s.SeedOnly || alone || s.needsSeed(w); h.useSeed {
+			s.dialSeeds(s.inNeed(w) && h.lookupDue(s.now))
 		}
-		if !short && !stalled {
+		if !s.short(w) && !s.stalled(w) {
 			continue
 		}
-		if !alone && (inNeed || !s.plan.bulk || h.holders < fewHolders || s.dials.rate(s.now, dialSpanS) < bulkDialsPerS) {
-			s.dialLeads(w, inNeed)
+		if !alone && s.mayDialFor(w) {
+			s.dialProspects(w)
 		}
 		if h.startLookup(s.now) {
 			lookups[w.class] = append(lookups[w.class], w.ref)
@@ -116,6 +114,19 @@ func (s *Scheduler) seek() {
 			s.Effects.Lookup(refs, wire.Class(class))
 		}
 	}
+}
+
+// short reports whether a want could do with more sources.
+func (s *Scheduler) short(w *want) bool {
+	h := &w.search
+	return (h.holders < enoughHolders && h.supply < s.supplyWanted(w)) || s.unproven(w)
+}
+
+// unproven reports whether a want has waited a while on sources that have never delivered.
+func (s *Scheduler) unproven(w *want) bool { return w.search.proven == 0 && s.idleS(w) > unprovenS }
+
+func (s *Scheduler) mayDialFor(w *want) bool {
+	return s.inNeed(w) || !s.plan.bulk || w.search.holders < fewHolders || s.dials.rate(s.now, dialSpanS) < bulkDialsPerS
 }
 
 // idleS returns how long a claimed want has gone without a chunk.
@@ -130,44 +141,59 @@ func (s *Scheduler) stalled(w *want) bool {
 	return s.idleS(w) > stalledS
 }
 
-// stalledForSeed reports whether a want has waited long enough for others. An extra
-// copy comes last at every holder, and is in no hurry.
-func (s *Scheduler) stalledForSeed(w *want) bool {
+// overdue reports whether a want has waited long enough for the sources that it has.
+// An extra copy comes last at every holder, and is in no hurry.
+func (s *Scheduler) overdue(w *want) bool {
 	return s.stalled(w) && (w.class != wire.ClassExtra || s.idleS(w) > extraStalledS)
 }
 
 // inNeed reports whether a want is stalled with no source worth the name.
-func (s *Scheduler) inNeed(w *want) bool { return s.stalled(w) && w.search.supply < 1 }
+func (s *Scheduler) inNeed(w *want) bool {
+	return w.claimed() && s.stalled(w) && w.search.supply < 1
+}
 
 // supplyWanted returns the rate beyond which a want needs no more sources.
 // Copying is not worth many connections: it has many slices in hand at once.
 func (s *Scheduler) supplyWanted(w *want) float64 {
-	if w.class == wire.ClassDemand {
+	switch w.class {
+	case wire.ClassDemand:
 		return 1.5 * max(s.down.capacity(), firstCapacity)
+	case wire.ClassRepair:
+		return unknownRate
+	case wire.ClassPrefetch:
+		return unknownRate / 2
+	default:
+		return unknownRate / 3
 	}
-	return unknownRate / float64(w.class)
 }
 
-func (s *Scheduler) seedJustified(w *want) bool {
+// needsSeed reports whether a claimed want may be asked of the seed.
+func (s *Scheduler) needsSeed(w *want) bool {
 	switch h := &w.search; {
+	case s.now < h.seedAgain:
+		return false
+	case s.overdue(w):
+		return true
+	case !s.short(w):
+		return false
 	case h.lookups == 0: // a tracker that is this late may be dead
 		return h.looking != 0 && s.since(h.looking) > firstRetryS && w.class == wire.ClassDemand
-	case w.class == wire.ClassDemand && h.proven == 0 && s.idleS(w) > unprovenS:
+	case w.class == wire.ClassDemand && s.unproven(w):
 		return true
 	case w.class != wire.ClassDemand:
-		return h.copies == 0
+		return h.listed == 0
 	default:
-		return h.copies < rareHolders || (!w.likely && !s.plan.bulk && h.supply < seedBelow*s.down.capacity())
+		return h.listed < rareHolders || (!w.likely && !s.plan.bulk && h.supply < seedBelow*s.down.capacity())
 	}
 }
 
 // common reports whether a want would do without the seed.
 func (s *Scheduler) common(w *want) bool {
 	if !w.claimed() {
-		return w.copies() >= scarceCopies
+		return w.nearby() >= scarceCopies
 	}
 	h := &w.search
-	return h.copies >= rareHolders && (h.proven > 0 || s.idleS(w) < unbelievedS) && !s.stalled(w)
+	return h.listed >= rareHolders && (h.proven > 0 || s.idleS(w) < unbelievedS) && !s.stalled(w)
 }
 
 func (s *Scheduler) dialSeeds(inNeed bool) {
@@ -187,7 +213,7 @@ func (s *Scheduler) seedRefused(w *want, m *wire.Refuse) {
 		h.seedBusy = s.now
 	}
 	for _, p := range m.Others {
-		s.lead(w, wire.Source{Peer: p})
+		s.hearOf(w, wire.Source{Peer: p})
 	}
 }
 
@@ -201,7 +227,7 @@ func (s *Scheduler) Found(refs []manifest.Ref, sources [][]wire.Source) {
 		}
 		h := &w.search
 		h.retry = s.after(min(math.Ldexp(firstRetryS, min(h.lookups, 8)), lastRetryS))
-		h.looking, h.copies, s.plan.stale = 0, 0, true
+		h.looking, h.listed, s.plan.stale = 0, 0, true
 		if h.lookups++; i < len(sources) {
 			s.takeSources(w, sources[i])
 		}
@@ -215,45 +241,45 @@ func (s *Scheduler) Found(refs []manifest.Ref, sources [][]wire.Source) {
 
 func (s *Scheduler) takeSources(w *want, sources []wire.Source) {
 	h := &w.search
-	h.leads = nil
+	h.prospects = nil
 	for _, source := range sources {
 		if s.Facts.IsSeed(source.ID) {
 			s.seeds = append(slices.DeleteFunc(s.seeds, func(p wire.Peer) bool { return p.ID == source.ID }), source.Peer)
 			continue
 		}
 		if source.Whole && s.promising(source.Peer) {
-			h.copies++
+			h.listed++
 		}
-		s.lead(w, source)
+		s.hearOf(w, source)
 	}
-	slices.SortStableFunc(h.leads, func(a, b wire.Source) int { return cmp.Compare(s.worth(b), s.worth(a)) })
+	slices.SortStableFunc(h.prospects, func(a, b wire.Source) int { return cmp.Compare(s.worth(b), s.worth(a)) })
 }
 
-// lead notes that a peer is said to have some of a want.
-func (s *Scheduler) lead(w *want, source wire.Source) {
+// hearOf notes that a peer is said to have some of a want.
+func (s *Scheduler) hearOf(w *want, source wire.Source) {
 	if s.SeedOnly {
 		return
 	}
 	if n := s.byID[source.ID]; n != nil {
 		s.use(n, w, source)
-	} else if len(w.search.leads) < maxDials {
-		w.search.leads = append(w.search.leads, source)
+	} else if len(w.search.prospects) < maxDials {
+		w.search.prospects = append(w.search.prospects, source)
 	}
 }
 
-// takeLead removes a peer from the leads.
-func (h *search) takeLead(id wire.PeerID) (lead wire.Source, ok bool) {
-	i := slices.IndexFunc(h.leads, func(l wire.Source) bool { return l.ID == id })
+// takeProspect removes a peer from the prospects.
+func (h *search) takeProspect(id wire.PeerID) (prospect wire.Source, ok bool) {
+	i := slices.IndexFunc(h.prospects, func(l wire.Source) bool { return l.ID == id })
 	if i >= 0 {
-		lead = h.leads[i]
-		h.leads = slices.Delete(h.leads, i, i+1)
+		prospect = h.prospects[i]
+		h.prospects = slices.Delete(h.prospects, i, i+1)
 	}
-	return lead, i >= 0
+	return prospect, i >= 0
 }
 
 // use makes a neighbour a source of a want.
 func (s *Scheduler) use(n *neighbour, w *want, source wire.Source) {
-	if n.doubted && !s.inNeed(w) {
+	if !s.believes(n, w.ref) {
 		return
 	}
 	if source.UpBytesPerS > 0 {
@@ -269,7 +295,7 @@ func (s *Scheduler) use(n *neighbour, w *want, source wire.Source) {
 	}
 }
 
-// worth returns the rate to hope for from a lead. One that is still fetching
+// worth returns the rate to hope for from a prospect. One that is still fetching
 // the slice itself, or is behind a NAT, may well come to nothing.
 func (s *Scheduler) worth(source wire.Source) float64 {
 	worth := s.promise(source.UpBytesPerS, source.Load)
@@ -282,21 +308,24 @@ func (s *Scheduler) worth(source wire.Source) float64 {
 	return worth
 }
 
-// dialLeads dials a want's best leads, until they should supply it.
-func (s *Scheduler) dialLeads(w *want, inNeed bool) {
-	hope, wanted := w.search.supply, s.supplyWanted(w)
-	for _, lead := range w.search.leads {
-		if s.dialling[lead.ID] || (hope < wanted && s.dial(lead.Peer, inNeed)) {
-			hope += s.worth(lead)
+// dialProspects dials a want's best prospects, until they should supply it.
+func (s *Scheduler) dialProspects(w *want) {
+	hope, wanted, inNeed := w.search.supply, s.supplyWanted(w), s.inNeed(w)
+	if s.overdue(w) { // the best may be dead or lying, and every lookup will name them again
+		wanted = math.Inf(1)
+	}
+	for _, prospect := range w.search.prospects {
+		if s.dialling[prospect.ID] || (hope < wanted && s.dial(prospect.Peer, inNeed)) {
+			hope += s.worth(prospect)
 		}
 	}
 }
 
-// adopt hands a new neighbour the wants that it was a lead for.
+// adopt hands a new neighbour the wants that it was a prospect for.
 func (s *Scheduler) adopt(n *neighbour) {
 	for _, w := range s.wants.order {
-		if lead, ok := w.search.takeLead(n.peer.ID); ok {
-			s.use(n, w, lead)
+		if prospect, ok := w.search.takeProspect(n.peer.ID); ok {
+			s.use(n, w, prospect)
 		}
 	}
 }

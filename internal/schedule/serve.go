@@ -49,6 +49,8 @@ type requester struct {
 	lossy    bool
 	bulk     bool  // it is fetching much at once
 	served   meter // chunks, kept by a seed
+	held     meter // seconds of the whole window
+	hog      bool
 
 	hashed   manifest.Ref // the last slice whose hashes it was sent
 	hashedAt instant
@@ -157,6 +159,9 @@ func (s *Scheduler) nextServed() (best *neighbour) {
 		score := s.score(n)
 		if n.walled() {
 			score += walledS
+		}
+		if n.hog {
+			score -= hogS
 		}
 		if score > bestScore {
 			best, bestScore = n, score

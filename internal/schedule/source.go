@@ -37,7 +37,7 @@ type source struct {
 	pipeline          int    // chunks in asks
 	ordered, received uint64 // chunks, ever
 	request           wire.Request
-	unacked           bool
+	owedReceipt       bool
 
 	// Its pace is paceChunks/paceS, counting only time when it had asks.
 	paceChunks, paceS float64
@@ -65,7 +65,8 @@ func (s *Scheduler) rate(n *neighbour) float64 {
 	}
 	// Its load, and ours, will have changed. Drifting back to its own word
 	// earns it another try, though a smaller one after each let-down.
-	trust := paceStaleS / (paceStaleS + idleS*idleS/paceStaleS + idleS)
+	age := idleS / paceStaleS
+	trust := 1 / (1 + age + age*age)
 	return trust*pace + (1-trust)*n.promised/float64(int(1)<<(2*min(n.letDowns, 4)))
 }
 

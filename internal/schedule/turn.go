@@ -33,9 +33,10 @@ type Wait struct {
 
 const (
 	// A downlink is seldom seen at full speed in a crowd. Until it has been full
-	// for provenS, it is taken to be up to optimism faster than measured.
-	optimism = 0.25
-	provenS  = 8.0
+	// (over provenLoad) for provenS, it is taken to be up to optimism faster than measured.
+	optimism   = 0.25
+	provenS    = 8.0
+	provenLoad = 0.93
 	// shortBonusS is the extra urgency of a chat that lacks little: serving
 	// it first delays the others by little.
 	shortBonusS = 5.0

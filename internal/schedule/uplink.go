@@ -16,9 +16,9 @@ const (
 	windowTrips = 2.0
 	windowS     = 0.1
 	// The flights of a fast uplink also wait at their receivers, for which it has up
-	// to waitingS more, from fastUplink on. On a slow one they would wait in the modem,
+	// to waitingS more, in full at fastUplink. On a slow one they would wait in the modem,
 	// ahead of the node's own receipts. A seed does without: links are shared by
-	// connection, so its pioneer gets half only if the queue is short.
+	// connection, so its pioneer gets its share only if the queue is short.
 	waitingS   = 0.17
 	fastUplink = 5 * unknownRate
 	// It holds at least leastBatches, so that one can follow another without a

@@ -25,8 +25,8 @@ type model struct {
 	following  bool
 	discovered instant
 
-	pioneer pioneer // at a seed
-	leads   instant // until when this node is a seed's pioneer
+	pioneer    pioneer // at a seed
+	leadsUntil instant // this node is a seed's pioneer
 }
 
 // modelOf returns the model of a slice, or nil if there is no such slice.

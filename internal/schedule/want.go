@@ -24,6 +24,7 @@ type want struct {
 
 	opened  bool    // its chunk hashes are here
 	gained  instant // when have last grew
+	movedUp instant // when the claimed want just ahead of it became whole
 	retried bool    // chunks were lost to a bad or vanished source
 	dueS    float64 // by the last plan: a chunk that takes longer holds it up
 
@@ -88,8 +89,8 @@ func (s *Scheduler) sortWants() {
 	})
 }
 
-// copies returns how many neighbours are known to have the whole slice.
-func (w *want) copies() int { return int(w.model.copies[w.ref.Index]) }
+// nearby returns how many neighbours are known to have the whole slice.
+func (w *want) nearby() int { return int(w.model.copies[w.ref.Index]) }
 
 // Want starts to fetch a slice, and reports whether it is missing. If so, the
 // claim lasts until the slice is Gained, or until a matching call of Unwant.
@@ -97,7 +98,7 @@ func (s *Scheduler) Want(ref manifest.Ref, class wire.Class) bool {
 	w := s.wantFor(ref)
 	if w != nil {
 		if h := &w.search; !w.claimed() { // what scouting found is old by now
-			h.lookups, h.retry, h.copies = 0, 0, 0
+			h.lookups, h.retry, h.listed = 0, 0, 0
 		}
 		w.claims[class]++
 		if class == wire.ClassDemand {
@@ -123,6 +124,12 @@ func (s *Scheduler) Wanted(ref manifest.Ref) (wanted, claimed bool) {
 	return w != nil, w != nil && w.claimed()
 }
 
+// Complete reports whether every chunk of a wanted slice has been kept.
+func (s *Scheduler) Complete(ref manifest.Ref) bool {
+	w := s.wants.byRef[ref]
+	return w != nil && w.missing().Empty()
+}
+
 // Opened reports that a slice's chunk hashes are here, with the chunks that an
 // earlier attempt left.
 func (s *Scheduler) Opened(ref manifest.Ref, have manifest.ChunkSet) {
@@ -139,6 +146,9 @@ func (s *Scheduler) Gained(ref manifest.Ref) {
 		m.changed = s.now
 	}
 	if w := s.wants.byRef[ref]; w != nil {
+		if next := slices.Index(s.wants.order, w) + 1; w.claimed() && next < len(s.wants.order) {
+			s.wants.order[next].movedUp = s.now
+		}
 		s.drop(w)
 	}
 }
@@ -227,11 +237,17 @@ func (s *Scheduler) gain(w *want, chunks manifest.ChunkSet) {
 	}
 }
 
-// Progress returns when a want last moved on: a chunk of it was verified, or
-// the operator's seed said that it has the slice but is busy.
+// Progress returns when a want last moved on: a chunk was verified of it, or of a
+// claimed want that it queues behind, or the operator's seed said that it is busy with one.
 func (s *Scheduler) Progress(ref manifest.Ref) time.Time {
-	if w := s.wants.byRef[ref]; w != nil {
-		return s.time(max(w.gained, w.search.seedBusy))
+	var latest instant
+	for _, w := range s.wants.order {
+		if w.claimed() {
+			latest = max(latest, w.gained, w.movedUp, w.search.seedBusy)
+		}
+		if w.ref == ref {
+			return s.time(latest)
+		}
 	}
 	return s.time(s.now)
 }

@@ -1,0 +1,162 @@
+package schedule
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/manifest"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// answerLookups gives every lookup that is out the same sources.
+func (b *bench) answerLookups(sources ...wire.Source) {
+	for len(b.lookups) > 0 {
+		r := b.lookups[0]
+		b.lookups = b.lookups[1:]
+		b.Found([]manifest.Ref{r}, [][]wire.Source{sources})
+		b.Act()
+	}
+}
+
+func holderOf(i int, uplink int64) wire.Source {
+	s := holder(i)
+	s.UpBytesPerS = 100 * uplink
+	return s
+}
+
+func TestHoldersThatNeverAnswerADialDoNotHideOneThatWould(t *testing.T) {
+	const dialTimeout, alive = 4 * time.Second, 99
+	for _, c := range []struct {
+		name  string
+		class wire.Class
+		dead  int
+	}{
+		{"a repair, two dead", wire.ClassRepair, 2},
+		{"a repair, four dead", wire.ClassRepair, 4},
+		{"a chat, four dead", wire.ClassDemand, 4},
+		{"a chat, eight dead", wire.ClassDemand, 8},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			b := newBench(t, wire.Donor)
+			sources := []wire.Source{holderOf(alive, 10)}
+			for i := 1; i <= c.dead; i++ {
+				sources = append(sources, holderOf(i, 200))
+			}
+			b.Want(ref(0), c.class)
+			start, dialled := b.clock, map[wire.PeerID]time.Time{}
+			for b.clock.Sub(start) < 5*time.Minute && !slices.Contains(b.dials, id(alive)) {
+				for _, p := range b.dials {
+					dialled[p] = b.clock
+				}
+				b.dials = nil
+				for p, at := range dialled {
+					if b.clock.Sub(at) >= dialTimeout {
+						delete(dialled, p)
+						b.DialFailed(p)
+					}
+				}
+				b.wait(100 * time.Millisecond)
+				b.answerLookups(sources...)
+			}
+			if took := b.clock.Sub(start); took > 2*stalledS*time.Second {
+				t.Errorf("after %v the live holder has been dialled: %v", took, slices.Contains(b.dials, id(alive)))
+			}
+		})
+	}
+}
+
+// The exchange cannot check chunks whose hashes never came, and reports them as not kept.
+func TestAPeerThatWithholdsTheHashesDoesNotHideAnHonestHolder(t *testing.T) {
+	b := newBench(t, wire.Chatter)
+	b.connect(1)
+	b.want(0, holderOf(1, 200))
+	junk := 0
+	for step := range int(time.Minute / trip) {
+		b.wait(trip)
+		if chunks := b.asked(1, 0); b.connected[id(1)] && !chunks.Empty() {
+			delete(b.standing[id(1)], ref(0))
+			b.Arrived(id(1), ref(0), chunks, 0, false)
+			junk += chunks.Len()
+		}
+		if step > 10 {
+			b.answerLookups(holderOf(1, 200), holder(2))
+		}
+	}
+	if !slices.Contains(b.dials, id(2)) {
+		t.Errorf("after a minute and %d unchecked chunks, the honest holder has not been dialled", junk)
+	}
+}
+
+func TestUnservedAsksOfALowerClassDoNotKeepAnUrgentOneFromItsSource(t *testing.T) {
+	for _, c := range []struct {
+		name   string
+		role   wire.Role
+		source int
+		urgent wire.Class
+		fill   func(*bench)
+	}{
+		{"extra copies before a repair", wire.Donor, 1, wire.ClassRepair, func(b *bench) {
+			for i := range 8 {
+				b.Want(ref(i), wire.ClassExtra)
+			}
+		}},
+		{"prefetching before a chat's miss", wire.Chatter, seedID, wire.ClassDemand, func(b *bench) {
+			b.Prefetch(benchModel, []uint32{0, 1, 2, 3, 4, 5, 6, 7})
+		}},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			b := newBench(t, c.role)
+			b.connect(c.source)
+			busy := func(d time.Duration) { // the source is alive, and has better things to send
+				for range d / trip {
+					b.wait(trip)
+					b.answerLookups(holder(c.source))
+					b.say(c.source, &wire.Ping{Reply: true})
+				}
+			}
+			c.fill(b)
+			busy(time.Second)
+			b.Want(ref(30), c.urgent)
+			if busy(12 * time.Second); b.asked(c.source, 30).Empty() {
+				t.Errorf("after 12 s it has not been asked for; %d chunks of lower classes have", b.down.pipeline)
+			}
+		})
+	}
+}
+
+func TestWithoutTrackersADoubtedNeighbourIsBelievedInNeed(t *testing.T) {
+	b := newBench(t, wire.Chatter)
+	b.connect(1)
+	b.want(5, holder(1))
+	b.say(1, &wire.Refuse{Ref: ref(5), Chunks: whole}) // it has just evicted that one
+	b.Unwant(ref(5), wire.ClassDemand)
+	b.connect(1)
+	b.Want(ref(0), wire.ClassDemand)
+	for range time.Minute / time.Second {
+		b.wait(time.Second)
+		if refs := b.lookups; len(refs) > 0 {
+			b.lookups = nil
+			b.Found(refs, nil)
+		}
+		b.say(1, &wire.Have{Model: benchModel, Whole: []uint32{0}})
+	}
+	if b.asked(1, 0).Empty() {
+		t.Error("after a minute, the only holder has not been asked")
+	}
+}
+
+func TestAWantSharesOnlyTheProgressOfThoseAheadOfIt(t *testing.T) {
+	b := newBench(t, wire.Chatter)
+	for i := range 3 {
+		b.Want(ref(i), wire.ClassDemand)
+	}
+	b.wait(time.Minute)
+	b.Gained(ref(1))
+	if idle := b.clock.Sub(b.Progress(ref(2))); idle > time.Second {
+		t.Errorf("the one behind has been idle for %v", idle)
+	}
+	if idle := b.clock.Sub(b.Progress(ref(0))); idle < time.Minute {
+		t.Errorf("the one ahead has been idle for only %v", idle)
+	}
+}
