@@ -146,17 +146,18 @@ func TestWithoutTrackersADoubtedNeighbourIsBelievedInNeed(t *testing.T) {
 	}
 }
 
-func TestAWantSharesOnlyTheProgressOfThoseAheadOfIt(t *testing.T) {
+func TestAWantWithASourceSharesTheProgressOfThoseAheadOfIt(t *testing.T) {
 	b := newBench(t, wire.Chatter)
+	b.connect(1)
 	for i := range 3 {
-		b.Want(ref(i), wire.ClassDemand)
+		b.want(i, holder(1))
 	}
-	b.wait(time.Minute)
+	b.want(3)
+	b.wait(5 * time.Second)
 	b.Gained(ref(1))
-	if idle := b.clock.Sub(b.Progress(ref(2))); idle > time.Second {
-		t.Errorf("the one behind has been idle for %v", idle)
-	}
-	if idle := b.clock.Sub(b.Progress(ref(0))); idle < time.Minute {
-		t.Errorf("the one ahead has been idle for only %v", idle)
+	for i, want := range map[int]bool{0: false, 2: true, 3: false} {
+		if moved := b.clock.Sub(b.Progress(ref(i))) < time.Second; moved != want {
+			t.Errorf("slice %d has just moved: %v", i, moved)
+		}
 	}
 }

@@ -237,19 +237,23 @@ func (s *Scheduler) gain(w *want, chunks manifest.ChunkSet) {
 	}
 }
 
-// Progress returns when a want last moved on: a chunk was verified of it, or of a
-// claimed want that it queues behind, or the operator's seed said that it is busy with one.
+// Progress returns when a want last moved on: a chunk of it was verified, or the
+// operator's seed said that it has the slice but is busy. A want that has a source,
+// and only waits for its turn, also moves with the claimed ones ahead of it.
 func (s *Scheduler) Progress(ref manifest.Ref) time.Time {
-	var latest instant
-	for _, w := range s.wants.order {
-		if w.claimed() {
-			latest = max(latest, w.gained, w.movedUp, w.search.seedBusy)
-		}
-		if w.ref == ref {
-			return s.time(latest)
+	w := s.wants.byRef[ref]
+	if w == nil {
+		return s.time(s.now)
+	}
+	latest := max(w.gained, w.search.seedBusy)
+	if slices.ContainsFunc(s.neighbours, func(n *neighbour) bool { return !n.offer(w).Empty() }) {
+		for _, ahead := range s.wants.order[:slices.Index(s.wants.order, w)+1] {
+			if ahead.claimed() {
+				latest = max(latest, ahead.gained, ahead.movedUp, ahead.search.seedBusy)
+			}
 		}
 	}
-	return s.time(s.now)
+	return s.time(latest)
 }
 
 func (s *Scheduler) allChunks(ref manifest.Ref) manifest.ChunkSet {
