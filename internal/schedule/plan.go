@@ -32,6 +32,7 @@ type plan struct {
 	offset    float64
 	luck      uint32 // shuffles slices, likewise
 	scouted   instant
+	tapCredit tapCredit
 	seedRests instant // it is not to be asked for likely slices until then
 }
 

@@ -109,6 +109,7 @@ func (s *Scheduler) seek() {
 			lookups[w.class] = append(lookups[w.class], w.ref)
 		}
 	}
+	lookups[wire.ClassPrefetch] = append(lookups[wire.ClassPrefetch], s.tapLookups()...)
 	for class, refs := range lookups {
 		if len(refs) > 0 {
 			s.Effects.Lookup(refs, wire.Class(class))
@@ -230,6 +231,7 @@ func (s *Scheduler) Found(refs []manifest.Ref, sources [][]wire.Source) {
 		h.looking, h.listed, s.plan.stale = 0, 0, true
 		if h.lookups++; i < len(sources) {
 			s.takeSources(w, sources[i])
+			s.tap(w)
 		}
 	}
 	for _, n := range s.neighbours {
