@@ -15,9 +15,6 @@ const (
 	// What exceeds one round trip lets a faster uplink show itself.
 	windowTrips = 2.0
 	windowS     = 0.1
-	// A connection that has idled for coldS starts slowly, so on a slow uplink its round trip counts as coldTrips.
-	coldS     = 0.15
-	coldTrips = 4.0
 	// The flights of a fast uplink also wait at their receivers, for which it has up
 	// to waitingS more, in full at fastUplink. On a slow one they would wait in the modem,
 	// ahead of the node's own receipts. A seed does without: links are shared by
@@ -145,15 +142,11 @@ func (u *uplink) launch(now instant, n *neighbour, chunks int, weight float64, c
 		u.chatted = now
 	}
 	f := &flight{at: now, chunks: chunks, copying: copying, counted: true, after: u.chunks, among: int(u.inFlight) + chunks, weight: weight}
-	tripS := u.tripS(n)
-	if len(n.flights) == 0 && now.since(n.landed) > coldS && !u.seed && u.peak < fastUplink/2 {
-		tripS *= coldTrips
-	}
 	u.flights, n.flights = append(u.flights, f), append(n.flights, f)
 	if u.inFlight += f.weight; n.lossy {
 		u.discount(f)
 	}
-	u.rttS += (min(tripS, 1) - u.rttS) / 8
+	u.rttS += (min(u.tripS(n), 1) - u.rttS) / 8
 }
 
 // land takes a neighbour's latest receipt.
