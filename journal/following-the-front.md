@@ -62,4 +62,4 @@ The hot slices leave the seed twice by design, and that is a twentieth of what i
 to send. They now wait 30 s: at a fifth, repeats in the first 330 s fell from 2.3 to 2.0.
 
 Ordering eight seconds' worth of first copies at a time instead of one took them from 1.9 to 1.55 at 400 s, and made first copies a fifth faster. We left it out, because `TestRoomIsMadeWhenRepairsQueueForANewcomer` then failed.
-Its world came out with a slice that only the seed had, and where there is no room for three copies, other repairs wait for that one. The next step is to let them go on, and then to widen the window.
+Its world came out with a slice that only the seed had, and where there is no room for three copies, other repairs wait for that one. Widening it only where there is room for three failed in the same way, since that world has room until its donors leave. The next step is to set room aside for such a slice, so that repairs can go on.

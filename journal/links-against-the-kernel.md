@@ -57,6 +57,23 @@ seed's one window stays with it. A second trace had far fewer slow receipts. We 
 
 We hoped that [mistimed round trips](measuring-links.md#the-capacity) were the cause, but mending them left the gap as it was.
 
+### Where the seed is not the bottleneck
+
+`true-size` hides the volunteers behind its seed, so we cut it down in two ways, both with only hot experts and one turn. One has 20 chatters, 6 donors, 3 layers, and no uplink over 50 Mbit/s. The other has 28 chatters, 6 donors, the usual links and a 400 Mbit/s seed.
+Every node logged its window. Seed 1, one run each:
+
+| | home links: p99 excess | a 50 Mbit/s uplink sent | usual links: p99 excess |
+|---|---|---|---|
+| emulated | 40.5 | 50 | 24.1 |
+| kernel | 58.7 | 33 | 32.9, 33.3 |
+| with no slow start after a pause | 53.6 | 34 | 33.6 |
+| with BBR | 55.4 | 38 | 36.2 |
+| with a longer window on slow uplinks, for connections that have idled (258cb03) | 55.8 | 40 | 38.4 |
+
+**A slow uplink idles for a third of the time, with asks waiting.** Its window assumes that a flight takes about 0.3 s, and on real TCP one takes 0.45 s or more. `ss` showed most connections back at ten packets, so we were sure that slow start was
+the cause, but turning it off gave little. That leaves the router's one queue, in which a receiver's acknowledgements and receipts wait behind its own uploads. It would also explain the last row: the longer window filled slow uplinks,
+and the seed, which sends to them, fell from 310 to 230 Mbit/s. Fast uplinks are most of a usual swarm, so we took the change out again. Next we would pace a slow uplink just under its rate, so that it is full with no queue.
+
 **The emulation was not changed.** Equal shares and no loss are what scenarios define, and none of the effects that we could have added to it accounts for the gap.
 
 Earlier, on a `true-size` cut down to 3 layers:

@@ -1,0 +1,37 @@
+# What reading found that the storm had not
+
+**Problem.** Five storms of 500 faults had kept every promise, so we expected the last reading of the tree to find only matters of style. Each package was read by someone who had not written it, with the promises beside it,
+and with the rule that a bug needs a failing test. That found over thirty, among them a wrong reply and a way for any peer to crash a tracker. [docs/reliability.md](../docs/reliability.md#bugs-found) lists them.
+
+The storm had missed them for three reasons. Its links are unlimited, so nothing in it waits a minute in a queue. Its liars have four vices that we chose, and defended against. And it sends only ordinary prompts and flags.
+
+## The choices that the fixes needed
+
+**A queue is not a missing holder.** A pull failed at full speed, because its later batches spent their 60 s behind the earlier ones. Letting any progress of the node count for every want mends that, but a slice that nobody has
+would then wait for as long as anything else moved. So a want shares only the progress of those ahead of it, and only while a neighbour offers it. Our first version read that from the slices still under way, and failed its test once,
+probably because each finished just before it looked. A finished slice now leaves a mark on the next.
+
+**Lateness is a requester's own word.** We had claimed that waiting outgrows any lie. At a seed it did not, since a refusal resets the wait, and at a volunteer it gave an honest chat 8 chunks a minute.
+
+| | |
+|---|---|
+| Keep the wait across refusals | By arithmetic, a batch every three minutes. Not built. |
+| Reserve every sixteenth batch for the longest wait | It holds against many liars, but a crowd's seed would spend it on repeats. Not built. |
+| **Demote whoever has held half the window for half a minute** | One liar gets about half. It does nothing against several. |
+
+The last is measured in time held, not in chunks sent, because a slow acknowledger takes few chunks. In the simulation it left `cold-tail` and a crowd on slow links as they were, and with liars it was within noise (57 s against 54, over twelve seeds).
+
+**Asks that block urgent ones** are taken back only at a seed, or if they are for extra copies. Doing it everywhere would hand each new miss to a staller that had been sitting harmlessly on a guess.
+
+## Tried, and left out
+
+Simulated p99 excess on half of `bad-night` without its events, as the mean of twelve seeds. Like runs gave 53 to 57 s.
+
+| | |
+|---|---|
+| Move an awaited chunk from a silent source after 2 s, however busy the downlink | 56, and more overfetch elsewhere |
+| No favour at the seed for the chat that is getting the second copies; a penalty for it | 55; 53 |
+| Less in flight from the seed to each receiver | 51 |
+
+We tried the last two because the worst runs are those in which the pioneer and the chat behind it both happen to be liars. Then nothing spreads for half a minute, while a third of the seed's uplink is idle.
+A seed cannot yet tell who passes chunks on, and that is what we would build next.
