@@ -8,7 +8,7 @@ The storm had missed them for three reasons. Its links are unlimited, so nothing
 ## The choices that the fixes needed
 
 **A queue is not a missing holder.** A pull failed at full speed, because its later batches spent their 60 s behind the earlier ones. Letting any progress of the node count for every want mends that, but a slice that nobody has
-would then wait for as long as anything else moved. So a want shares only the progress of those ahead of it, and only while a neighbour offers it. Our first version read that from the slices still under way, and failed its test once,
+would then wait for as long as anything else moved. So a want shares only the progress of those ahead of it, and only while a neighbour offers it. That still let a silent liar buy 400 s, so the neighbour must also have delivered before, and not yet have been asked for this slice. Our first version read that from the slices still under way, and failed its test once,
 probably because each finished just before it looked. A finished slice now leaves a mark on the next.
 
 **Lateness is a requester's own word.** We had claimed that waiting outgrows any lie. At a seed it did not, since a refusal resets the wait, and at a volunteer it gave an honest chat 8 chunks a minute.

@@ -146,18 +146,41 @@ func TestWithoutTrackersADoubtedNeighbourIsBelievedInNeed(t *testing.T) {
 	}
 }
 
-func TestAWantWithASourceSharesTheProgressOfThoseAheadOfIt(t *testing.T) {
-	b := newBench(t, wire.Chatter)
-	b.connect(1)
-	for i := range 3 {
-		b.want(i, holder(1))
-	}
-	b.want(3)
-	b.wait(5 * time.Second)
-	b.Gained(ref(1))
-	for i, want := range map[int]bool{0: false, 2: true, 3: false} {
-		if moved := b.clock.Sub(b.Progress(ref(i))) < time.Second; moved != want {
-			t.Errorf("slice %d has just moved: %v", i, moved)
-		}
+func TestOnlyAWantThatWaitsItsTurnSharesTheProgressAheadOfIt(t *testing.T) {
+	for name, c := range map[string]struct {
+		offered, delivered, busy bool // of the one neighbour
+		behind, moves            bool
+	}{
+		"its source is busy with an earlier one":   {true, true, true, true, true},
+		"it is ahead of the one that finishes":     {true, true, true, false, false},
+		"nobody offers it":                         {false, true, true, true, false},
+		"its source has never delivered":           {true, false, true, true, false},
+		"its source has been asked, and is silent": {true, true, false, true, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			const earlier, before, tested, after = 0, 1, 2, 3
+			b := newBench(t, wire.Chatter)
+			b.connect(1)
+			if c.delivered {
+				b.byID[id(1)].received = 1
+			}
+			offers := map[int]bool{earlier: c.busy, tested: c.offered}
+			for i := earlier; i <= after; i++ {
+				if offers[i] {
+					b.want(i, holder(1))
+				} else {
+					b.want(i)
+				}
+			}
+			b.wait(5 * time.Second)
+			if c.behind {
+				b.Gained(ref(before))
+			} else {
+				b.Gained(ref(after))
+			}
+			if moved := b.clock.Sub(b.Progress(ref(tested))) < time.Second; moved != c.moves {
+				t.Errorf("it has just moved: %v", moved)
+			}
+		})
 	}
 }

@@ -238,15 +238,15 @@ func (s *Scheduler) gain(w *want, chunks manifest.ChunkSet) {
 }
 
 // Progress returns when a want last moved on: a chunk of it was verified, or the
-// operator's seed said that it has the slice but is busy. A want that has a source,
-// and only waits for its turn, also moves with the claimed ones ahead of it.
+// operator's seed said that it has the slice but is busy. A want that only
+// waits for its turn also moves with the claimed ones ahead of it.
 func (s *Scheduler) Progress(ref manifest.Ref) time.Time {
 	w := s.wants.byRef[ref]
 	if w == nil {
 		return s.time(s.now)
 	}
 	latest := max(w.gained, w.search.seedBusy)
-	if slices.ContainsFunc(s.neighbours, func(n *neighbour) bool { return !n.offer(w).Empty() }) {
+	if s.queues(w) {
 		for _, ahead := range s.wants.order[:slices.Index(s.wants.order, w)+1] {
 			if ahead.claimed() {
 				latest = max(latest, ahead.gained, ahead.movedUp, ahead.search.seedBusy)
@@ -254,6 +254,14 @@ func (s *Scheduler) Progress(ref manifest.Ref) time.Time {
 		}
 	}
 	return s.time(latest)
+}
+
+// queues reports whether a want has a source that has proved itself, and is yet to ask it.
+// A stranger's offer does not count, nor one that is being put to the test.
+func (s *Scheduler) queues(w *want) bool {
+	return w.asked.Empty() && slices.ContainsFunc(s.neighbours, func(n *neighbour) bool {
+		return (n.seed || n.received > 0) && !n.offer(w).Empty()
+	})
 }
 
 func (s *Scheduler) allChunks(ref manifest.Ref) manifest.ChunkSet {
