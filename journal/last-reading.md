@@ -23,6 +23,9 @@ The last is measured in time held, not in chunks sent, because a slow acknowledg
 
 **Asks that block urgent ones** are taken back only at a seed, or if they are for extra copies. Doing it everywhere would hand each new miss to a staller that had been sitting harmlessly on a guess.
 
+Two more were chosen by reasoning, with no rival measured. **A donor's word that it is fetching a slice for another tracker** now delays a repair by 60 s in all, counted by slice so that a new identity renews nothing; the price is a spare copy when honest repairs take longer.
+**A slice that has been sought for 10 s** is looked up at the other trackers in turn, and no sooner, since only the usual one knows who else is fetching it.
+
 ## Tried, and left out
 
 Simulated p99 excess on half of `bad-night` without its events, as the mean of twelve seeds. Like runs gave 53 to 57 s.
