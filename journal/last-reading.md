@@ -26,6 +26,15 @@ The last is measured in time held, not in chunks sent, because a slow acknowledg
 Two more were chosen by reasoning, with no rival measured. **A donor's word that it is fetching a slice for another tracker** now delays a repair by 60 s in all, counted by slice so that a new identity renews nothing; the price is a spare copy when honest repairs take longer.
 **A slice that has been sought for 10 s** is looked up at the other trackers in turn, and no sooner, since only the usual one knows who else is fetching it.
 
+## The fixes had bugs too
+
+They were then read in their turn, which found four. Two were in the scheduler.
+
+The demotion also caught an honest chat that had a source to itself, and put it behind copying. Our first remedy spared any chat without a rival chat, and its test showed the price: at a seed, repair got nothing for as long as one peer kept asking.
+Now a chat also yields to repair that has under a twentieth. Chunks of 3,000 on one scripted uplink at a seed, for the chat and for the repair: 1,682 and 1,320 before, and 2,470 and 532 now.
+
+To get past dead holders, an overdue slice dialled all of them. But a slice that only waits its turn in a pull is overdue too: nine dials at once for one slice, in a test. It now takes a failed dial as well.
+
 ## Tried, and left out
 
 Simulated p99 excess on half of `bad-night` without its events, as the mean of twelve seeds. Like runs gave 53 to 57 s.

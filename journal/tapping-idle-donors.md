@@ -23,7 +23,7 @@ Simulated with no staking; p99 excess in seconds, and dials in all, as the mean 
 | **The same, and dial one** | 22 | 20 | 18,300 |
 
 More dials for the awaited slice were our first guess. By then it is too late: the downlink needs several slices under way at once. A random new neighbour often has only slices that the chat has already.
-Asking for a slice and dialling its holder wastes no dial. We took one holder and three dials a second at most, for the sake of home routers; with 120 turns, `donor-exodus`'s p99 is its second-worst turn and varies by more than those rows differ.
+Asking for a slice and dialling its holder wastes no dial. We took one holder and three dials a second at most, averaged over 20 s (so some 60 can come in a burst), for the sake of home routers; with 120 turns, `donor-exodus`'s p99 is its second-worst turn and varies by more than those rows differ.
 On two fresh seeds, `tight-repair` went from 80 s to 25 s, and `donor-exodus` from 36 s to 29 s. What is left is the first few chats, which nobody can prefetch for.
 
 We did not try letting full donors evict for a rush. It would trade fourth copies for speed, and `tight-repair` has few to spare.

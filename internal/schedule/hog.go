@@ -1,5 +1,11 @@
 package schedule
 
+import (
+	"slices"
+
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
 // Requesters are ranked largely on their own word. One that lies about how late it
 // is, and then takes much or acknowledges slowly, could keep the whole window. Honest
 // chats overtake each other too soon for that. So whoever has held over hogShare of
@@ -25,4 +31,14 @@ func (s *Scheduler) meterWindow(elapsedS float64) {
 			n.hog = n.held.rate(s.now, hogSpanS) > hogShare
 		}
 	}
+}
+
+// yields reports whether a requester loses hogS. A chat has a right to go before copying,
+// so it yields only to another chat, or to repair that would otherwise starve.
+func (s *Scheduler) yields(n *neighbour) bool {
+	rival := func(o *neighbour) bool {
+		class := o.queue[0].Class
+		return o != n && (!copying(class) || (class == wire.ClassRepair && s.repairsBelow(seedRepairShare)))
+	}
+	return n.hog && (copying(n.queue[0].Class) || slices.ContainsFunc(s.requesters, rival))
 }

@@ -75,3 +75,41 @@ func TestOneSlowAcknowledgerDoesNotIdleTheUplink(t *testing.T) {
 		t.Errorf("the honest chat got %d chunks, against %d without the liar", both, alone)
 	}
 }
+
+func TestALoneChatGoesBeforeRepairButDoesNotStarveIt(t *testing.T) {
+	for _, c := range []struct {
+		name        string
+		role        wire.Role
+		least, most float64 // of the chunks, for the repair
+	}{
+		{"at a donor", wire.Donor, repairShare, 0.4},
+		{"at a seed", wire.Seed, seedRepairShare / 2, 0.2},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			b := newBench(t, c.role).holdAll()
+			b.connect(1, 2)
+			b.wait(trip)
+			b.up.peak, b.up.trial, b.up.chatted = 10, 0, b.now
+			slicesAsked, received := map[int]int{}, map[wire.PeerID]uint64{}
+			keepAsking := func(peer int, class wire.Class, urgencyS int) {
+				n := b.byID[id(peer)]
+				r := request((2*slicesAsked[peer]+peer)%benchSlices, class, urgencyS)
+				if r.Batch, r.Received = 1, received[id(peer)]; len(n.queue) > 0 {
+					r.Asks = nil
+				}
+				slicesAsked[peer] += len(r.Asks)
+				b.say(peer, r)
+			}
+			for chunk := range 3000 { // the uplink carries ten chunks a second, in order
+				keepAsking(1, wire.ClassDemand, 30)
+				keepAsking(2, wire.ClassRepair, 0)
+				b.wait(time.Second / 10)
+				received[b.uploads[chunk].to]++
+			}
+			chat, repair := b.byID[id(1)].sent, b.byID[id(2)].sent
+			if share := float64(repair) / float64(chat+repair); share < c.least || share > c.most {
+				t.Errorf("the chat got %d chunks, and the repair %d", chat, repair)
+			}
+		})
+	}
+}

@@ -96,7 +96,9 @@ func (s *Scheduler) DialFailed(id wire.PeerID) {
 	delete(s.dialling, id)
 	s.shun(id, unreachableS)
 	for _, w := range s.wants.order {
-		w.search.takeProspect(id)
+		if _, ok := w.search.takeProspect(id); ok {
+			w.search.unreached = true
+		}
 	}
 	s.stir()
 }

@@ -160,7 +160,7 @@ func (s *Scheduler) nextServed() (best *neighbour) {
 		if n.walled() {
 			score += walledS
 		}
-		if n.hog {
+		if s.yields(n) {
 			score -= hogS
 		}
 		if score > bestScore {

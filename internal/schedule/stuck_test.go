@@ -184,3 +184,23 @@ func TestOnlyAWantThatWaitsItsTurnSharesTheProgressAheadOfIt(t *testing.T) {
 		})
 	}
 }
+
+func TestHoldersThatAnswerAreNotAllDialledAtOnce(t *testing.T) {
+	b := newBench(t, wire.Chatter)
+	var sources []wire.Source
+	for i := 1; i <= 16; i++ {
+		sources = append(sources, holderOf(i, 200))
+	}
+	b.Want(ref(0), wire.ClassPrefetch)
+	for start := b.clock; b.clock.Sub(start) < 2*stalledS*time.Second; {
+		b.wait(100 * time.Millisecond)
+		b.answerLookups(sources...)
+		dials := b.dials
+		if b.dials = nil; len(dials) > fewHolders {
+			t.Fatalf("after %v, %d holders were dialled at once", b.clock.Sub(start), len(dials))
+		}
+		for _, p := range dials {
+			b.connect(int(p[0]))
+		}
+	}
+}
