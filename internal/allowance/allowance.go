@@ -47,12 +47,13 @@ func Run(ctx context.Context, cfg Config) error {
 				return err
 			}
 		}
-		cfg.Log.Warn("this month's data cap is reached; resting until next month", "cap_bytes", cfg.CapBytes)
+		cfg.Log.Warn("this month's data cap is reached; resting until next month", "cap_bytes", cfg.CapBytes, "month", book.Month, "ledger", cfg.LedgerPath)
 		for book.update(time.Now()) >= cfg.CapBytes {
 			select {
 			case <-ctx.Done():
 				return nil
 			case <-time.After(recheckMonthEvery):
+				record(book, cfg.Log) // its month may have been corrected
 			}
 		}
 	}
@@ -65,18 +66,12 @@ func work(ctx context.Context, cfg Config, book *ledger) error {
 	done := make(chan error, 1)
 	go func() { done <- cfg.Work(ctx, &book.meter) }()
 
-	save := func() {
-		book.update(time.Now())
-		if err := book.save(); err != nil {
-			cfg.Log.Warn("cannot record this month's traffic", "err", err)
-		}
-	}
-	defer save()
+	defer record(book, cfg.Log)
 	checks, saves := time.Tick(checkEvery), time.Tick(saveEvery)
 	for {
 		select {
 		case <-saves:
-			save()
+			record(book, cfg.Log)
 		case now := <-checks:
 			if book.update(now) >= cfg.CapBytes {
 				stop(errUsedUp)
@@ -87,5 +82,13 @@ func work(ctx context.Context, cfg Config, book *ledger) error {
 			}
 			return err
 		}
+	}
+}
+
+// record brings the ledger up to date on disk.
+func record(book *ledger, log *slog.Logger) {
+	book.update(time.Now())
+	if err := book.save(); err != nil {
+		log.Warn("cannot record this month's traffic", "err", err)
 	}
 }

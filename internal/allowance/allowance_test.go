@@ -50,6 +50,23 @@ func TestAClockThatIsSetBackRenewsNothing(t *testing.T) {
 	}
 }
 
+func TestAClockThatWasOnceAheadDoesNotStopRenewal(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		time.Sleep(2 * day)
+		ahead := ledger{Month: "2036-02", Bytes: 100, path: filepath.Join(t.TempDir(), "traffic.json")}
+		if err := ahead.save(); err != nil {
+			t.Fatal(err)
+		}
+		if got := runFor(t, 2*day, ahead.path, 100); got != 0 {
+			t.Errorf("moved %d bytes in a month that was used up", got)
+		}
+		time.Sleep(31 * day)
+		if got := runFor(t, time.Hour, ahead.path, 100); got != 100 {
+			t.Errorf("moved %d bytes in the next month, want 100", got)
+		}
+	})
+}
+
 func TestCapHoldsAcrossRestartsAndRenewsMonthly(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		time.Sleep(2 * day) // clear of the month's edge in every time zone

@@ -11,13 +11,18 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/durable"
 )
 
+// believeClockAfter is how long a clock must show an earlier month than the ledger's, before
+// the ledger is taken to have been written by a clock that was ahead.
+const believeClockAfter = 12 * time.Hour
+
 // ledger is one month's traffic, added up across restarts.
 type ledger struct {
 	Month string `json:"month"`
 	Bytes int64  `json:"bytes"`
 
-	path  string
-	meter Meter
+	path       string
+	meter      Meter
+	aheadSince time.Time // zero unless Month is later than the clock's
 }
 
 func openLedger(path string) (*ledger, error) {
@@ -39,8 +44,15 @@ func openLedger(path string) (*ledger, error) {
 // update brings the ledger up to now, and returns the month's total. Only a later month starts from zero,
 // since a machine that has just started may not know the date yet.
 func (l *ledger) update(now time.Time) int64 {
-	if month := now.Format("2006-01"); month > l.Month {
-		l.Month, l.Bytes = month, 0
+	switch month := now.Format("2006-01"); {
+	case month > l.Month:
+		l.Month, l.Bytes, l.aheadSince = month, 0, time.Time{}
+	case month == l.Month:
+		l.aheadSince = time.Time{}
+	case l.aheadSince.IsZero():
+		l.aheadSince = now
+	case now.Sub(l.aheadSince) > believeClockAfter:
+		l.Month, l.aheadSince = month, time.Time{}
 	}
 	l.Bytes += l.meter.take()
 	return l.Bytes
