@@ -77,3 +77,40 @@ func TestAnOldOperatorsFolderIsNoticedAndMended(t *testing.T) {
 		chatter.begin("run", "--max-tokens", fmt.Sprint(tokens), name, prompt).wantReply(reference(t, file, prompt, tokens))
 	}
 }
+
+// A change that is made to an old folder before the seed has heard from the swarm leaves
+// the seed and the tracker with different catalogues of one version.
+func TestAForkedCatalogueIsMended(t *testing.T) {
+	t.Parallel()
+	s := newSwarm(t)
+	folder, backup := filepath.Join(s.operator.data, "operator"), filepath.Join(t.TempDir(), "operator")
+	check(t, os.CopyFS(backup, os.DirFS(folder)))
+	second := generate(t, 2)
+	s.operator.run("publish", second, "--name", "second")
+	s.awaitCatalog()
+
+	s.seed.kill()
+	check(t, os.RemoveAll(folder))
+	check(t, os.Rename(backup, folder))
+	unaware := newMachine(t)
+	check(t, os.CopyFS(filepath.Join(unaware.data, "operator"), os.DirFS(folder)))
+	unaware.run("withdraw", model)
+	seeds, trackers := filepath.Join(s.operator.data, "seed", "library", "catalog.json"), filepath.Join(s.operator.data, "tracker", "library", "catalog.json")
+	place := func(from, to string) {
+		envelope, err := os.ReadFile(from)
+		check(t, err)
+		check(t, os.WriteFile(to, envelope, 0o644))
+	}
+	place(filepath.Join(unaware.data, "operator", "catalog.json"), seeds)
+
+	publish := []string{"publish", second, "--name", "second"}
+	s.operator.begin(publish...).fail("copy " + trackers)
+	place(trackers, filepath.Join(folder, "catalog.json"))
+	s.operator.begin(publish...).fail("delete the seed's")
+	check(t, os.Remove(seeds))
+	s.operator.run(publish...)
+	s.startSeed()
+	s.awaitCatalog()
+	s.awaitSeedHealth(`"ok":true`)
+	s.volunteer().begin("run", "--max-tokens", fmt.Sprint(tokens), "second", prompt).wantReply(reference(t, second, prompt, tokens))
+}

@@ -154,11 +154,13 @@ func (a *app) currentOperatorFolder() (*publish.Folder, error) {
 	if err != nil {
 		return nil, err
 	}
-	for _, role := range []wire.Role{wire.Seed, wire.Tracker} {
+	// The tracker comes first: a seed's copy may be one that it took from this folder, and that the swarm ignored.
+	for _, role := range []wire.Role{wire.Tracker, wire.Seed} {
 		path := node.CatalogPath(a.nodeDir(role))
 		copied, _ := os.ReadFile(path) // that node may never have run here
 		if err := folder.CheckAgainst(copied); errors.Is(err, publish.ErrBehind) {
-			return nil, fmt.Errorf("%w; copy %s into %s, and publish again the models that the seed then lacks",
+			return nil, fmt.Errorf("%w; copy %s into %s, and publish again the models that the seed then lacks; "+
+				"if the folder has a tracker's copy already, stop the seed and delete the seed's",
 				err, path, filepath.Join(a.dataDir, operatorDir))
 		} else if err != nil {
 			return nil, err

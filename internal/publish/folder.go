@@ -14,12 +14,12 @@
 package publish
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"reflect"
 	"slices"
 
 	"github.com/gofrs/flock"
@@ -97,11 +97,12 @@ func (f *Folder) Invite() (catalog.Invite, error) {
 // folder's, or is another of the same version. Nodes would ignore what such a folder signs, until its version
 // passed theirs and undid their changes. A copy that is missing, damaged or another swarm's shows nothing.
 func (f *Folder) CheckAgainst(copied []byte) error {
-	envelope, ours, err := f.read()
+	ours, err := f.Catalog()
 	if err != nil {
 		return err
 	}
-	if theirs, err := catalog.Verify(copied, ours.Key); err == nil && theirs.Version >= ours.Version && !bytes.Equal(copied, envelope) {
+	// Only contents are signed, so anybody can make another envelope for the same catalogue.
+	if theirs, err := catalog.Verify(copied, ours.Key); err == nil && theirs.Version >= ours.Version && !reflect.DeepEqual(theirs, ours) {
 		return fmt.Errorf("%w, whose catalogue has version %d", ErrBehind, theirs.Version)
 	}
 	return nil

@@ -238,6 +238,10 @@ func TestAFolderKnowsWhenItIsBehind(t *testing.T) {
 			t.Errorf("%s: got %v, want %v", name, err, tc.want)
 		}
 	}
+	padded := append(must(os.ReadFile(f.path(catalogFile))), ' ')
+	if err := f.CheckAgainst(padded); err != nil {
+		t.Errorf("the same catalogue in another envelope: %v", err)
+	}
 }
 
 func TestPublishersAtOnceLoseNothing(t *testing.T) {
