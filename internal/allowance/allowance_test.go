@@ -43,7 +43,7 @@ func TestAClockThatIsSetBackRenewsNothing(t *testing.T) {
 	now := time.Date(2027, time.March, 15, 12, 0, 0, 0, time.UTC)
 	book := new(ledger)
 	book.meter.Watch(func() int64 { return 70 })
-	for _, at := range []time.Time{now, now.AddDate(-57, 0, 0), now} {
+	for _, at := range []time.Time{now, now.AddDate(-57, 0, 0), now, now.AddDate(-57, 0, 0), now.AddDate(-57, 0, 2), now} {
 		if got := book.update(at); got != 70 {
 			t.Errorf("on %v the total is %d, want 70", at, got)
 		}

@@ -19,6 +19,8 @@ const believeClockAfter = 12 * time.Hour
 type ledger struct {
 	Month string `json:"month"`
 	Bytes int64  `json:"bytes"`
+	// Doubted is a later month that was given up on the clock's word. If the clock comes back to it, the count goes on.
+	Doubted string `json:"doubted,omitempty"`
 
 	path       string
 	meter      Meter
@@ -46,13 +48,16 @@ func openLedger(path string) (*ledger, error) {
 func (l *ledger) update(now time.Time) int64 {
 	switch month := now.Format("2006-01"); {
 	case month > l.Month:
-		l.Month, l.Bytes, l.aheadSince = month, 0, time.Time{}
+		if month != l.Doubted {
+			l.Bytes = 0
+		}
+		l.Month, l.Doubted, l.aheadSince = month, "", time.Time{}
 	case month == l.Month:
 		l.aheadSince = time.Time{}
 	case l.aheadSince.IsZero():
 		l.aheadSince = now
 	case now.Sub(l.aheadSince) > believeClockAfter:
-		l.Month, l.aheadSince = month, time.Time{}
+		l.Month, l.Doubted, l.aheadSince = month, max(l.Month, l.Doubted), time.Time{}
 	}
 	l.Bytes += l.meter.take()
 	return l.Bytes
