@@ -96,9 +96,7 @@ func (s *Scheduler) DialFailed(id wire.PeerID) {
 	delete(s.dialling, id)
 	s.shun(id, unreachableS)
 	for _, w := range s.wants.order {
-		if _, ok := w.search.takeProspect(id); ok {
-			w.search.unreached = true
-		}
+		w.search.takeProspect(id)
 	}
 	s.stir()
 }

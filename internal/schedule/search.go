@@ -67,7 +67,6 @@ type search struct {
 	retry     instant
 	prospects []wire.Source // not yet connected, best first
 	listed    int           // promising holders of the whole in the last answer, the seed's apart
-	unreached bool          // a dial of one of them has failed
 
 	useSeed   bool
 	seedAlone bool    // no other source is to be used
@@ -314,7 +313,7 @@ func (s *Scheduler) worth(source wire.Source) float64 {
 // dialProspects dials a want's best prospects, until they should supply it.
 func (s *Scheduler) dialProspects(w *want) {
 	hope, wanted, inNeed := w.search.supply, s.supplyWanted(w), s.inNeed(w)
-	if w.search.unreached && s.overdue(w) { // more of the best may be dead, and every lookup will name them again
+	if inNeed && s.overdue(w) { // the best may be dead or lying, and every lookup will name them again
 		wanted = math.Inf(1)
 	}
 	for _, prospect := range w.search.prospects {

@@ -204,3 +204,32 @@ func TestHoldersThatAnswerAreNotAllDialledAtOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestHoldersThatAnswerSlowlyAndLieDoNotHideAnHonestOne(t *testing.T) {
+	const handshake, honest = 3 * time.Second, 99
+	b := newBench(t, wire.Donor)
+	sources := []wire.Source{holderOf(honest, 10)}
+	for i := 1; i <= 8; i++ {
+		sources = append(sources, holderOf(i, 200))
+	}
+	b.Want(ref(0), wire.ClassRepair)
+	dialled := map[wire.PeerID]time.Time{}
+	for start := b.clock; !slices.Contains(b.dials, id(honest)); {
+		if b.clock.Sub(start) > 2*stalledS*time.Second {
+			t.Fatal("the honest holder has not been dialled")
+		}
+		for _, p := range b.dials {
+			dialled[p] = b.clock
+		}
+		b.dials = nil
+		for p, at := range dialled {
+			if b.clock.Sub(at) >= handshake {
+				delete(dialled, p)
+				b.connect(int(p[0]))
+				b.Cheated(p)
+			}
+		}
+		b.wait(100 * time.Millisecond)
+		b.answerLookups(sources...)
+	}
+}
