@@ -33,7 +33,7 @@ They were then read in their turn, which found four. Two were in the scheduler.
 The demotion also caught an honest chat that had a source to itself, and put it behind copying. Our first remedy spared any chat without a rival chat, and its test showed the price: at a seed, repair got nothing for as long as one peer kept asking.
 Now a chat also yields to repair that has under a twentieth. Chunks of 3,000 on one scripted uplink at a seed, for the chat and for the repair: 1,682 and 1,320 before, and 2,470 and 532 now.
 
-To get past dead holders, an overdue slice dialled all of them. But a slice that only waits its turn in a pull is overdue too: nine dials at once for one slice, in a test. Requiring a failed dial (LOSER) let liars that answer slowly hide an honest holder again. Now the slice's connected sources must also be worth under a chunk a second.
+To get past dead holders, an overdue slice dialled all of them. But a slice that only waits its turn in a pull is overdue too: nine dials at once for one slice, in a test. Requiring a failed dial (651ea7b) let liars that answer slowly hide an honest holder again. Now the slice's connected sources must also be worth under a chunk a second.
 
 ## Tried, and left out
 
