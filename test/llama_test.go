@@ -3,10 +3,12 @@
 package test
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"regexp"
 	"strconv"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -44,6 +46,15 @@ func TestARealModel(t *testing.T) {
 			eventually(t, "the engine to be gone", func() bool { return syscall.Kill(pid, 0) != nil })
 		}
 	})
+	t.Run("the engine does not outlive the API", func(t *testing.T) {
+		serve := oneThread(s.volunteer()).daemon("serve")
+		if got, err := newClient(serve.URL+"/v1").reply(t, model, tokens, true); got != want || err != nil {
+			t.Fatalf("got %q, %v; want %q", got, err, want)
+		}
+		pid := enginePID(t, serve, 0)
+		check(t, serve.cmd.Process.Kill())
+		eventually(t, "the engine to exit", func() bool { return orphanHasExited(pid) })
+	})
 	t.Run("without llama.cpp", func(t *testing.T) {
 		dir := filepath.Join(t.TempDir(), "absent")
 		s.volunteer().beginChat("--llama-dir", dir).fail("kestrel engine install")
@@ -64,4 +75,10 @@ func enginePID(t *testing.T, d *daemon, n int) int {
 	pid, err := strconv.Atoi(started[n][1])
 	check(t, err)
 	return pid
+}
+
+// orphanHasExited allows for containers, in which nobody may reap it.
+func orphanHasExited(pid int) bool {
+	stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid)) // only Linux has one
+	return syscall.Kill(pid, 0) != nil || strings.Contains(string(stat), ") Z ")
 }
