@@ -56,6 +56,6 @@ the chat before it, and now and then differ from `run --file`. Instead each cut 
 - Every test passed while the experts' buffer type was being ignored. llama.cpp tells buffer types apart by name, ours had kept the CPU's, and so it allocated the experts as well, lazily and harmlessly, until a benchmark tried 324 GB.
   A test now loads a hollow terabyte.
 - On Vulkan's software device, plain llama.cpp did not finish a deepseek2 chat in six minutes. We blamed fusion, since one run without it passed, but that run also had a smaller latent rank: at the real rank it
-  timed out all the same. The cause is not known, and deepseek2 is left out there.
+  timed out all the same. The cause is not known, and deepseek2 is left out there. On a real GPU, an H200, it finished and was identical.
 - A child that was frozen while idle held the next chat for ever. A test found it by accident: it sent SIGSTOP and cancelled a chat, and the child sometimes answered the cancel before the
   signal took hold. We had given a deadline only to cancelling, since a forward pass may take any time. The child now has a pulse, and both orders of events have a test of their own.
