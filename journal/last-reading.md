@@ -35,6 +35,10 @@ Now a chat also yields to repair that has under a twentieth. Chunks of 3,000 on 
 
 To get past dead holders, an overdue slice dialled all of them. But a slice that only waits its turn in a pull is overdue too: nine dials at once for one slice, in a test. Requiring a failed dial (651ea7b) let liars that answer slowly hide an honest holder again. Now the slice's connected sources must also be worth under a chunk a second.
 
+The other two were chosen by reasoning. **A monthly ledger that is ahead of the clock** takes the clock's month after 12 hours of running, and keeps its count. One hour would suit laptops better, but a wrong renewal costs the owner money.
+Our first version (13a736d) renewed the cap when a clock that had long been behind was set right, so the ledger now remembers the month that it gave up. **A forked catalogue** is mended by the operator, who is told to keep the tracker's copy.
+Letting a local tracker overrule the seed by itself would not have helped an operator whose tracker is elsewhere.
+
 ## Tried, and left out
 
 Simulated p99 excess on half of `bad-night` without its events, as the mean of twelve seeds. Like runs gave 53 to 57 s.

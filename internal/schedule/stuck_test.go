@@ -9,6 +9,20 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
+// endDials notes new dials in dialled, and ends those that have rung for long enough.
+func (b *bench) endDials(dialled map[wire.PeerID]time.Time, after time.Duration, end func(wire.PeerID)) {
+	for _, p := range b.dials {
+		dialled[p] = b.clock
+	}
+	b.dials = nil
+	for p, at := range dialled {
+		if b.clock.Sub(at) >= after {
+			delete(dialled, p)
+			end(p)
+		}
+	}
+}
+
 // answerLookups gives every lookup that is out the same sources.
 func (b *bench) answerLookups(sources ...wire.Source) {
 	for len(b.lookups) > 0 {
@@ -46,16 +60,7 @@ func TestHoldersThatNeverAnswerADialDoNotHideOneThatWould(t *testing.T) {
 			b.Want(ref(0), c.class)
 			start, dialled := b.clock, map[wire.PeerID]time.Time{}
 			for b.clock.Sub(start) < 5*time.Minute && !slices.Contains(b.dials, id(alive)) {
-				for _, p := range b.dials {
-					dialled[p] = b.clock
-				}
-				b.dials = nil
-				for p, at := range dialled {
-					if b.clock.Sub(at) >= dialTimeout {
-						delete(dialled, p)
-						b.DialFailed(p)
-					}
-				}
+				b.endDials(dialled, dialTimeout, b.DialFailed)
 				b.wait(100 * time.Millisecond)
 				b.answerLookups(sources...)
 			}
@@ -218,17 +223,10 @@ func TestHoldersThatAnswerSlowlyAndLieDoNotHideAnHonestOne(t *testing.T) {
 		if b.clock.Sub(start) > 2*stalledS*time.Second {
 			t.Fatal("the honest holder has not been dialled")
 		}
-		for _, p := range b.dials {
-			dialled[p] = b.clock
-		}
-		b.dials = nil
-		for p, at := range dialled {
-			if b.clock.Sub(at) >= handshake {
-				delete(dialled, p)
-				b.connect(int(p[0]))
-				b.Cheated(p)
-			}
-		}
+		b.endDials(dialled, handshake, func(p wire.PeerID) {
+			b.connect(int(p[0]))
+			b.Cheated(p)
+		})
 		b.wait(100 * time.Millisecond)
 		b.answerLookups(sources...)
 	}
