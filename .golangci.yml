@@ -36,64 +36,82 @@ linters:
         # Formats know only each other.
         formats:
           list-mode: lax
-          files: ["!$test", "**/internal/gguf/**", "**/internal/manifest/**", "**/internal/wire/**", "**/internal/catalog/**"]
+          files: ["!$test", "**/internal/model/**", "**/internal/wire/**"]
           deny: &project
             - pkg: github.com/kestrel-commons/kestrel/internal
               desc: a package imports only its own layer and those below it (see CONTRIBUTING.md)
           allow:
-            - github.com/kestrel-commons/kestrel/internal/gguf
-            - github.com/kestrel-commons/kestrel/internal/manifest
+            - github.com/kestrel-commons/kestrel/internal/durable
+            - github.com/kestrel-commons/kestrel/internal/units
+            - github.com/kestrel-commons/kestrel/internal/model
             - github.com/kestrel-commons/kestrel/internal/wire
-            - github.com/kestrel-commons/kestrel/internal/catalog
-        # Policy is pure: events and time go in, and work comes out.
-        policy:
-          list-mode: lax
-          files: ["!$test", "**/internal/index/**", "**/internal/placement/**", "**/internal/schedule/**"]
-          deny: *project
-          allow:
-            - github.com/kestrel-commons/kestrel/internal/gguf
-            - github.com/kestrel-commons/kestrel/internal/manifest
-            - github.com/kestrel-commons/kestrel/internal/wire
-            - github.com/kestrel-commons/kestrel/internal/catalog
-            - github.com/kestrel-commons/kestrel/internal/index
-            - github.com/kestrel-commons/kestrel/internal/placement
         # These own the sockets and the files.
         resources:
           list-mode: lax
-          files: ["!$test", "**/internal/network/**", "**/internal/store/**", "**/internal/library/**", "**/internal/publish/**"]
+          files: ["!$test", "**/internal/network/**", "**/internal/store/**"]
           deny: *project
           allow:
-            - github.com/kestrel-commons/kestrel/internal/gguf
-            - github.com/kestrel-commons/kestrel/internal/manifest
-            - github.com/kestrel-commons/kestrel/internal/wire
-            - github.com/kestrel-commons/kestrel/internal/catalog
             - github.com/kestrel-commons/kestrel/internal/durable
+            - github.com/kestrel-commons/kestrel/internal/units
+            - github.com/kestrel-commons/kestrel/internal/model
+            - github.com/kestrel-commons/kestrel/internal/wire
             - github.com/kestrel-commons/kestrel/internal/network
             - github.com/kestrel-commons/kestrel/internal/store
-            - github.com/kestrel-commons/kestrel/internal/library
         # An engine is given verified slices, and knows nothing of peers.
         engines:
           list-mode: lax
           files: ["!$test", "**/internal/engine/**"]
           deny: *project
           allow:
-            - github.com/kestrel-commons/kestrel/internal/gguf
-            - github.com/kestrel-commons/kestrel/internal/manifest
-            - github.com/kestrel-commons/kestrel/internal/engine
             - github.com/kestrel-commons/kestrel/internal/durable
-        moving-parts:
-          files: ["!$test", "**/internal/{directory,donor,exchange,pager,relay,tracker}/**"]
+            - github.com/kestrel-commons/kestrel/internal/units
+            - github.com/kestrel-commons/kestrel/internal/model/gguf
+            - github.com/kestrel-commons/kestrel/internal/model/manifest
+            - github.com/kestrel-commons/kestrel/internal/engine
+        # Policy is pure: events and time go in, and work comes out.
+        policy:
+          list-mode: lax
+          files: ["!$test", "**/internal/tracker/index/**", "**/internal/tracker/placement/**", "**/internal/peer/schedule/**"]
+          deny: *project
+          allow:
+            - github.com/kestrel-commons/kestrel/internal/model/gguf
+            - github.com/kestrel-commons/kestrel/internal/model/manifest
+            - github.com/kestrel-commons/kestrel/internal/wire
+            - github.com/kestrel-commons/kestrel/internal/tracker/index
+            - github.com/kestrel-commons/kestrel/internal/tracker/placement
+            - github.com/kestrel-commons/kestrel/internal/peer/schedule
+        # A peer moves slices, and knows nothing of engines or of how a tracker works.
+        peers:
+          list-mode: lax
+          files: ["!$test", "**/internal/peer/**"]
+          deny: *project
+          allow:
+            - github.com/kestrel-commons/kestrel/internal/durable
+            - github.com/kestrel-commons/kestrel/internal/units
+            - github.com/kestrel-commons/kestrel/internal/model
+            - github.com/kestrel-commons/kestrel/internal/wire
+            - github.com/kestrel-commons/kestrel/internal/network
+            - github.com/kestrel-commons/kestrel/internal/store
+            - github.com/kestrel-commons/kestrel/internal/peer
+            - github.com/kestrel-commons/kestrel/internal/tracker/placement
+        trackers:
+          files: ["!$test", "**/internal/tracker/**"]
           deny:
-            - {pkg: github.com/kestrel-commons/kestrel/internal/api, desc: the API is built on this layer}
-            - {pkg: github.com/kestrel-commons/kestrel/internal/endpoint, desc: the owner's endpoint is built on this layer}
-            - {pkg: github.com/kestrel-commons/kestrel/internal/web, desc: the pages are built on this layer}
             - {pkg: github.com/kestrel-commons/kestrel/internal/node, desc: node wires this layer together}
+            - &httpd {pkg: github.com/kestrel-commons/kestrel/internal/httpd, desc: the HTTP servers are built on this layer}
+            - &cli {pkg: github.com/kestrel-commons/kestrel/internal/cli, desc: the commands are built on this layer}
+        nodes:
+          files: ["!$test", "**/internal/node/**"]
+          deny: [*httpd, *cli]
+        servers:
+          files: ["!$test", "**/internal/httpd/**"]
+          deny: [*cli]
         product:
-          files: ["!$test", "!**/internal/lab/**", "!**/cmd/kestrel-lab/**", "!**/test/**"]
+          files: ["!$test", "**/internal/**", "**/cmd/kestrel/**"]
           deny:
-            - {pkg: github.com/kestrel-commons/kestrel/internal/lab, desc: nothing of the lab is in the product's binary}
+            - {pkg: github.com/kestrel-commons/kestrel/lab, desc: nothing of the lab is in the product's binary}
         libp2p:
-          files: ["!$test", "!**/internal/network/**", "!**/internal/lab/**"]
+          files: ["!$test", "!**/internal/network/**", "!**/lab/**"]
           deny:
             - {pkg: github.com/libp2p/go-libp2p, desc: only package network touches libp2p}
   exclusions:

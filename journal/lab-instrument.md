@@ -11,7 +11,7 @@ A floor could be counted by the node, from what it fetched, or beforehand, by ru
 rise with its own waste, and a failed turn would have none. The sizes are the scenario's, not the manifest's, so a fat header cannot raise a floor.
 
 To check that, we compared it with a separate program, the yardstick, which draws picks straight from the routing law with no engine. These are medians
-over seeds 1 to 20 (`go test -v -run Yardstick ./internal/lab/fluid`):
+over seeds 1 to 20 (`go test -v -run Yardstick ./lab/fluid`):
 
 | | | GB needed | floor p50 | floor p99 | ideal excess p50 | ideal excess p99 |
 |---|---|---|---|---|---|---|
@@ -43,7 +43,7 @@ Bytes and the p99 floor agree within 1%. The figures in bold do not. The yardsti
 We first put both down to noise, and were half right. A chatter has two turns, and the second needs little. So the median of all floors falls in the gap between first and second
 turns: in a typical draw it is the largest floor of any second turn, which is an extreme and not a middle. These are medians over seeds 1 to 1000, the yardstick's and then the lab's:
 
-    go test -run - -bench Floors -benchtime 1000x ./internal/lab/fluid -scenario "$PWD/scenarios/walled-in.yaml"
+    go test -run - -bench Floors -benchtime 1000x ./lab/fluid -scenario "$PWD/scenarios/walled-in.yaml"
 
 | floor p50, s | all turns | first turns | second turns | all turns: the range of 50 medians of 20 seeds |
 |---|---|---|---|---|

@@ -20,7 +20,7 @@ The first two were rejected by arithmetic, and never built.
 A step shares *bytes*, not rates, over all the time since the step before, so a late step loses nothing. With steps up to 40 ms late, a
 downlink fed by four uplinks carries over 99.9% of its rate for five minutes (`TestLateStepsCostNoCapacity`). Among real processes the
 fullest downlink measured 1.01 of its rate over 10 s, the excess being frames that straddle the window's start. A step with 9,000 busy
-connections takes 1.8 ms of its 4 (`go test -run - -bench Step ./internal/lab/link`).
+connections takes 1.8 ms of its 4 (`go test -run - -bench Step ./lab/link`).
 
 ## Where the bytes wait
 
@@ -30,7 +30,7 @@ a close would have to linger. At the receiver they can simply lie in the socket,
 
 ## What a frame costs
 
-`go test -run - -bench Load -benchtime 4x ./internal/lab/link -nodes 500` starts bare processes, a link and a TLS connection and
+`go test -run - -bench Load -benchtime 4x ./lab/link -nodes 500` starts bare processes, a link and a TLS connection and
 nothing else. A fifth of them fetch, and answer each frame with a request. The figure is all CPU, the arbiter's included, for one
 frame and its request. The machine was a 32-core virtual one that was running other work.
 

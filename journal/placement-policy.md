@@ -2,7 +2,7 @@
 
 **The problem.** 15% of donors leave each hour. With the seed gone, a slice whose holders all die before it is repaired is lost for good.
 
-    go test ./internal/placement -run TestChurn -v -timeout 0 -days 30 -seeds 20
+    go test ./internal/tracker/placement -run TestChurn -v -timeout 0 -days 30 -seeds 20
 
 That runs the real index and planner for 30 days: 15,000 slices of 21.3 MB; 600 donors of 5 to 50 GB on 20 Mbit/s uplinks, half of which chats are taken to use;
 40% behind NAT; each that dies replaced by an empty one. Time moves in steps of 10 s, a death is noticed after 20 s, and a transfer draws on the uplinks of

@@ -13,7 +13,7 @@ and only 20 of the 60 chatters can be dialled.
   names two dialable volunteers. The chatter dials one, which calls the holder, and the two ends run TLS through it. A volunteer
   carries 16 circuits, and the tracker takes the rest. They work as libp2p's circuits do but are our own code, since circuit v2
   needs libp2p's host.
-- **Fetch and keep** (`internal/relay`). The chatter asks three dialable volunteers, the best uplinks first, to fetch the slice.
+- **Fetch and keep** (`internal/peer/relay`). The chatter asks three dialable volunteers, the best uplinks first, to fetch the slice.
   They become ordinary sources, and keep it.
 
 ## Measurements

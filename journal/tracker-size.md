@@ -1,7 +1,7 @@
 # How many peers a tracker holds: 50,000, but only 25,000 without a tail
 
 **The problem.** The design plans for 50,000 peers and 100,000 slices on 4-core trackers, with p99 lookups under 50 ms in under 8 GB. It argues from the size of the
-index. We measured, and the index turned out to be the small part: a lookup of a slice with 4,000 holders takes 6 µs (`go test ./internal/index -bench Lookup`).
+index. We measured, and the index turned out to be the small part: a lookup of a slice with 4,000 holders takes 6 µs (`go test ./internal/tracker/index -bench Lookup`).
 
     go test ./internal/tracker -run TestLoad -v -peers 4600 -joins 200 -slices 100000 -lookups 1500 -for 15s
 

@@ -13,7 +13,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/kestrel-commons/kestrel/internal/gguf"
+	"github.com/kestrel-commons/kestrel/internal/model/gguf"
 )
 
 // Bad input gets one clear line and a non-zero exit, and changes nothing.

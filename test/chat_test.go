@@ -15,7 +15,7 @@ import (
 	"github.com/openai/openai-go/v3"
 	"github.com/openai/openai-go/v3/option"
 
-	"github.com/kestrel-commons/kestrel/internal/control"
+	"github.com/kestrel-commons/kestrel/internal/httpd/control"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 

@@ -10,7 +10,7 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/kestrel-commons/kestrel/internal/loopback"
+	"github.com/kestrel-commons/kestrel/internal/network/loopback"
 	"github.com/kestrel-commons/kestrel/internal/node"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )

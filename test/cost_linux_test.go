@@ -15,8 +15,8 @@ import (
 
 	"github.com/kestrel-commons/kestrel/internal/engine"
 	"github.com/kestrel-commons/kestrel/internal/engine/synth"
-	"github.com/kestrel-commons/kestrel/internal/lab/netns"
 	"github.com/kestrel-commons/kestrel/internal/node"
+	"github.com/kestrel-commons/kestrel/lab/netns"
 )
 
 // These benchmarks measure what a volunteer pays, with the built program and default settings. See `make bench`.

@@ -13,7 +13,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kestrel-commons/kestrel/internal/manifest"
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/network"
 	"github.com/kestrel-commons/kestrel/internal/node"
 	"github.com/kestrel-commons/kestrel/internal/store"

@@ -13,7 +13,7 @@ import (
 	"testing"
 
 	"github.com/kestrel-commons/kestrel/internal/engine/llama/llamatest"
-	"github.com/kestrel-commons/kestrel/internal/loopback"
+	"github.com/kestrel-commons/kestrel/internal/network/loopback"
 )
 
 func TestARealModel(t *testing.T) {

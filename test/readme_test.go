@@ -12,7 +12,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/kestrel-commons/kestrel/internal/loopback"
+	"github.com/kestrel-commons/kestrel/internal/network/loopback"
 )
 
 // readmeCommands returns the lines of the README's code blocks, by the heading that they are under.

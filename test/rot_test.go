@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kestrel-commons/kestrel/internal/exchange"
 	"github.com/kestrel-commons/kestrel/internal/node"
+	"github.com/kestrel-commons/kestrel/internal/peer/exchange"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 

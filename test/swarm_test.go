@@ -10,8 +10,8 @@ import (
 	"strconv"
 	"testing"
 
-	"github.com/kestrel-commons/kestrel/internal/catalog"
-	"github.com/kestrel-commons/kestrel/internal/loopback"
+	"github.com/kestrel-commons/kestrel/internal/model/catalog"
+	"github.com/kestrel-commons/kestrel/internal/network/loopback"
 	"github.com/kestrel-commons/kestrel/internal/node"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )

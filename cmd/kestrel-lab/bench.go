@@ -5,11 +5,11 @@ package main
 import (
 	"fmt"
 
-	"github.com/kestrel-commons/kestrel/internal/lab/kernel"
-	"github.com/kestrel-commons/kestrel/internal/lab/member"
-	"github.com/kestrel-commons/kestrel/internal/lab/plan"
-	"github.com/kestrel-commons/kestrel/internal/lab/run"
-	"github.com/kestrel-commons/kestrel/internal/lab/torrent"
+	"github.com/kestrel-commons/kestrel/lab/kernel"
+	"github.com/kestrel-commons/kestrel/lab/member"
+	"github.com/kestrel-commons/kestrel/lab/plan"
+	"github.com/kestrel-commons/kestrel/lab/run"
+	"github.com/kestrel-commons/kestrel/lab/torrent"
 )
 
 // bench is a system under test on one kind of links.

@@ -7,8 +7,8 @@ import (
 	"os/exec"
 	"testing"
 
-	"github.com/kestrel-commons/kestrel/internal/lab/netns/netnstest"
-	"github.com/kestrel-commons/kestrel/internal/lab/torrent"
+	"github.com/kestrel-commons/kestrel/lab/netns/netnstest"
+	"github.com/kestrel-commons/kestrel/lab/torrent"
 )
 
 func TestKernelLinks(t *testing.T) {

@@ -16,9 +16,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kestrel-commons/kestrel/internal/lab/member"
-	"github.com/kestrel-commons/kestrel/internal/lab/report"
-	"github.com/kestrel-commons/kestrel/internal/lab/workload"
+	"github.com/kestrel-commons/kestrel/lab/member"
+	"github.com/kestrel-commons/kestrel/lab/report"
+	"github.com/kestrel-commons/kestrel/lab/workload"
 )
 
 // The test binary stands in for kestrel-lab, as the runner and as its nodes, so

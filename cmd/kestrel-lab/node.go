@@ -5,7 +5,7 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"github.com/kestrel-commons/kestrel/internal/lab/member"
+	"github.com/kestrel-commons/kestrel/lab/member"
 )
 
 // newNode is the verb by which a run starts each of its nodes.

@@ -5,8 +5,8 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"github.com/kestrel-commons/kestrel/internal/lab/plan"
-	"github.com/kestrel-commons/kestrel/internal/lab/scenario"
+	"github.com/kestrel-commons/kestrel/lab/plan"
+	"github.com/kestrel-commons/kestrel/lab/scenario"
 )
 
 // planFlags say how a verb draws a plan from a scenario.

@@ -12,9 +12,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/kestrel-commons/kestrel/internal/lab/plan"
-	"github.com/kestrel-commons/kestrel/internal/lab/report"
-	"github.com/kestrel-commons/kestrel/internal/lab/run"
+	"github.com/kestrel-commons/kestrel/lab/plan"
+	"github.com/kestrel-commons/kestrel/lab/report"
+	"github.com/kestrel-commons/kestrel/lab/run"
 )
 
 func newRun() *cobra.Command {

@@ -9,11 +9,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/kestrel-commons/kestrel/internal/lab/fluid"
-	"github.com/kestrel-commons/kestrel/internal/lab/plan"
-	"github.com/kestrel-commons/kestrel/internal/lab/report"
-	"github.com/kestrel-commons/kestrel/internal/lab/sim"
-	"github.com/kestrel-commons/kestrel/internal/lab/workload"
+	"github.com/kestrel-commons/kestrel/lab/fluid"
+	"github.com/kestrel-commons/kestrel/lab/plan"
+	"github.com/kestrel-commons/kestrel/lab/report"
+	"github.com/kestrel-commons/kestrel/lab/sim"
+	"github.com/kestrel-commons/kestrel/lab/workload"
 )
 
 func newSim() *cobra.Command {

@@ -14,11 +14,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/kestrel-commons/kestrel/internal/catalog"
-	"github.com/kestrel-commons/kestrel/internal/exchange"
+	"github.com/kestrel-commons/kestrel/internal/cli/settings"
+	"github.com/kestrel-commons/kestrel/internal/model/catalog"
+	"github.com/kestrel-commons/kestrel/internal/model/publish"
 	"github.com/kestrel-commons/kestrel/internal/node"
-	"github.com/kestrel-commons/kestrel/internal/publish"
-	"github.com/kestrel-commons/kestrel/internal/settings"
+	"github.com/kestrel-commons/kestrel/internal/peer/exchange"
 	"github.com/kestrel-commons/kestrel/internal/units"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )

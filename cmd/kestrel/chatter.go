@@ -12,7 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/kestrel-commons/kestrel/internal/control"
+	"github.com/kestrel-commons/kestrel/internal/httpd/control"
 	"github.com/kestrel-commons/kestrel/internal/node"
 	"github.com/kestrel-commons/kestrel/internal/units"
 	"github.com/kestrel-commons/kestrel/internal/wire"

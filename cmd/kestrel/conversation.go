@@ -9,8 +9,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/kestrel-commons/kestrel/internal/cli/progress"
 	"github.com/kestrel-commons/kestrel/internal/engine"
-	"github.com/kestrel-commons/kestrel/internal/progress"
 )
 
 // conversation is the terminal's side of a chat, whoever computes the replies.

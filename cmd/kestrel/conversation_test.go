@@ -8,8 +8,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/kestrel-commons/kestrel/internal/cli/progress"
 	"github.com/kestrel-commons/kestrel/internal/engine"
-	"github.com/kestrel-commons/kestrel/internal/progress"
 )
 
 func TestConversationKeepsOnlyFinishedTurns(t *testing.T) {

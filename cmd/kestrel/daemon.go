@@ -9,10 +9,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/kestrel-commons/kestrel/internal/endpoint"
-	"github.com/kestrel-commons/kestrel/internal/monitor"
+	"github.com/kestrel-commons/kestrel/internal/cli/settings"
+	"github.com/kestrel-commons/kestrel/internal/httpd/endpoint"
+	"github.com/kestrel-commons/kestrel/internal/httpd/monitor"
 	"github.com/kestrel-commons/kestrel/internal/node"
-	"github.com/kestrel-commons/kestrel/internal/settings"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 

@@ -10,12 +10,12 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/kestrel-commons/kestrel/internal/demo"
+	"github.com/kestrel-commons/kestrel/internal/cli/demo"
+	"github.com/kestrel-commons/kestrel/internal/cli/progress"
+	"github.com/kestrel-commons/kestrel/internal/cli/settings"
 	"github.com/kestrel-commons/kestrel/internal/engine"
-	"github.com/kestrel-commons/kestrel/internal/manifest"
-	"github.com/kestrel-commons/kestrel/internal/progress"
-	"github.com/kestrel-commons/kestrel/internal/reference"
-	"github.com/kestrel-commons/kestrel/internal/settings"
+	"github.com/kestrel-commons/kestrel/internal/engine/reference"
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/units"
 )
 

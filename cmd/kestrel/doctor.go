@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/kestrel-commons/kestrel/internal/doctor"
+	"github.com/kestrel-commons/kestrel/internal/cli/doctor"
 )
 
 func (a *app) doctorCommand() *cobra.Command {

@@ -7,10 +7,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/kestrel-commons/kestrel/internal/allowance"
-	"github.com/kestrel-commons/kestrel/internal/catalog"
+	"github.com/kestrel-commons/kestrel/internal/cli/settings"
+	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 	"github.com/kestrel-commons/kestrel/internal/node"
-	"github.com/kestrel-commons/kestrel/internal/settings"
+	"github.com/kestrel-commons/kestrel/internal/node/allowance"
 	"github.com/kestrel-commons/kestrel/internal/units"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )

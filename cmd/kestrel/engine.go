@@ -11,13 +11,13 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/kestrel-commons/kestrel/internal/cli/progress"
+	"github.com/kestrel-commons/kestrel/internal/cli/settings"
 	"github.com/kestrel-commons/kestrel/internal/engine/llama"
 	"github.com/kestrel-commons/kestrel/internal/engine/llama/child"
 	"github.com/kestrel-commons/kestrel/internal/engine/llama/libs"
-	"github.com/kestrel-commons/kestrel/internal/gguf"
-	"github.com/kestrel-commons/kestrel/internal/manifest"
-	"github.com/kestrel-commons/kestrel/internal/progress"
-	"github.com/kestrel-commons/kestrel/internal/settings"
+	"github.com/kestrel-commons/kestrel/internal/model/gguf"
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/units"
 )
 

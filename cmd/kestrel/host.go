@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/kestrel-commons/kestrel/internal/monitor"
-	"github.com/kestrel-commons/kestrel/internal/web"
+	"github.com/kestrel-commons/kestrel/internal/httpd/monitor"
+	"github.com/kestrel-commons/kestrel/internal/httpd/web"
 )
 
 func (a *app) hostCommand() *cobra.Command {

@@ -5,8 +5,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/kestrel-commons/kestrel/internal/control"
-	"github.com/kestrel-commons/kestrel/internal/progress"
+	"github.com/kestrel-commons/kestrel/internal/cli/progress"
+	"github.com/kestrel-commons/kestrel/internal/httpd/control"
 )
 
 func (a *app) importCommand() *cobra.Command {

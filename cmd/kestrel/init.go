@@ -9,8 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/kestrel-commons/kestrel/internal/model/publish"
 	"github.com/kestrel-commons/kestrel/internal/node"
-	"github.com/kestrel-commons/kestrel/internal/publish"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/kestrel-commons/kestrel/internal/publish"
+	"github.com/kestrel-commons/kestrel/internal/model/publish"
 )
 
 func (a *app) inviteCommand() *cobra.Command {

@@ -5,8 +5,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/kestrel-commons/kestrel/internal/control"
 	"github.com/kestrel-commons/kestrel/internal/durable"
+	"github.com/kestrel-commons/kestrel/internal/httpd/control"
 )
 
 func (a *app) joinCommand() *cobra.Command {

@@ -6,9 +6,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/kestrel-commons/kestrel/internal/control"
+	"github.com/kestrel-commons/kestrel/internal/cli/progress"
+	"github.com/kestrel-commons/kestrel/internal/httpd/control"
 	"github.com/kestrel-commons/kestrel/internal/node"
-	"github.com/kestrel-commons/kestrel/internal/progress"
 )
 
 func (a *app) pullCommand() *cobra.Command {

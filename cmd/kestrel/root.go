@@ -13,7 +13,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/kestrel-commons/kestrel/internal/settings"
+	"github.com/kestrel-commons/kestrel/internal/cli/settings"
 )
 
 // version is set by the release build.

@@ -9,9 +9,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/kestrel-commons/kestrel/internal/monitor"
+	"github.com/kestrel-commons/kestrel/internal/httpd/monitor"
+	"github.com/kestrel-commons/kestrel/internal/model/publish"
 	"github.com/kestrel-commons/kestrel/internal/node"
-	"github.com/kestrel-commons/kestrel/internal/publish"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 

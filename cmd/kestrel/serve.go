@@ -7,14 +7,14 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/kestrel-commons/kestrel/internal/api"
-	"github.com/kestrel-commons/kestrel/internal/catalog"
-	"github.com/kestrel-commons/kestrel/internal/control"
-	"github.com/kestrel-commons/kestrel/internal/directory"
 	"github.com/kestrel-commons/kestrel/internal/engine"
-	"github.com/kestrel-commons/kestrel/internal/monitor"
+	"github.com/kestrel-commons/kestrel/internal/httpd/api"
+	"github.com/kestrel-commons/kestrel/internal/httpd/control"
+	"github.com/kestrel-commons/kestrel/internal/httpd/monitor"
+	"github.com/kestrel-commons/kestrel/internal/httpd/web"
+	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 	"github.com/kestrel-commons/kestrel/internal/node"
-	"github.com/kestrel-commons/kestrel/internal/web"
+	"github.com/kestrel-commons/kestrel/internal/peer/trackerclient"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
@@ -95,7 +95,7 @@ func (b backend) Chat(ctx context.Context, model string, req engine.Request, emi
 		return engine.Result{}, err
 	}
 	result, err := chatter.Chat(ctx, model, req, emit)
-	if errors.Is(err, directory.ErrUnknownModel) {
+	if errors.Is(err, trackerclient.ErrUnknownModel) {
 		err = fmt.Errorf("%w %q", api.ErrUnknownModel, model)
 	}
 	return result, err

@@ -10,7 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kestrel-commons/kestrel/internal/node"
-	"github.com/kestrel-commons/kestrel/internal/placement"
+	"github.com/kestrel-commons/kestrel/internal/tracker/placement"
 	"github.com/kestrel-commons/kestrel/internal/units"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )

@@ -10,11 +10,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/kestrel-commons/kestrel/internal/catalog"
-	"github.com/kestrel-commons/kestrel/internal/monitor"
+	"github.com/kestrel-commons/kestrel/internal/cli/settings"
+	"github.com/kestrel-commons/kestrel/internal/httpd/monitor"
+	"github.com/kestrel-commons/kestrel/internal/httpd/web"
+	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 	"github.com/kestrel-commons/kestrel/internal/node"
-	"github.com/kestrel-commons/kestrel/internal/settings"
-	"github.com/kestrel-commons/kestrel/internal/web"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 

@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kestrel-commons/kestrel/internal/loopback"
+	"github.com/kestrel-commons/kestrel/internal/network/loopback"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 

@@ -3,7 +3,7 @@ package network
 import (
 	"testing"
 
-	"github.com/kestrel-commons/kestrel/internal/loopback"
+	"github.com/kestrel-commons/kestrel/internal/network/loopback"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 

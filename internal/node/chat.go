@@ -8,8 +8,8 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/engine"
 	"github.com/kestrel-commons/kestrel/internal/engine/llama"
 	"github.com/kestrel-commons/kestrel/internal/engine/synth"
-	"github.com/kestrel-commons/kestrel/internal/manifest"
-	"github.com/kestrel-commons/kestrel/internal/pager"
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/peer/pager"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 

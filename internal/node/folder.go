@@ -13,9 +13,9 @@ import (
 
 	"github.com/gofrs/flock"
 
-	"github.com/kestrel-commons/kestrel/internal/catalog"
 	"github.com/kestrel-commons/kestrel/internal/durable"
-	"github.com/kestrel-commons/kestrel/internal/library"
+	"github.com/kestrel-commons/kestrel/internal/model/catalog"
+	"github.com/kestrel-commons/kestrel/internal/model/metadata"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
@@ -65,11 +65,11 @@ func Identity(dir string) (wire.PeerID, error) {
 
 // UpdateInvite returns invite with the newest trackers that a node in dir has heard of. It need not be running.
 func UpdateInvite(dir string, invite catalog.Invite) catalog.Invite {
-	return library.UpdateInvite(filepath.Join(dir, libraryDir), invite)
+	return metadata.UpdateInvite(filepath.Join(dir, libraryDir), invite)
 }
 
 // CatalogPath returns the file that has the newest catalogue that a node in dir has heard of.
-func CatalogPath(dir string) string { return library.CatalogPath(filepath.Join(dir, libraryDir)) }
+func CatalogPath(dir string) string { return metadata.CatalogPath(filepath.Join(dir, libraryDir)) }
 
 // readOrMakeKey must be called with dir locked.
 func readOrMakeKey(dir string) (ed25519.PrivateKey, error) {

@@ -5,8 +5,8 @@ import (
 	"errors"
 	"time"
 
-	"github.com/kestrel-commons/kestrel/internal/catalog"
-	"github.com/kestrel-commons/kestrel/internal/manifest"
+	"github.com/kestrel-commons/kestrel/internal/model/catalog"
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 )
 
 // catalogTimeout is within the ten seconds that chat front ends wait for a list of models.

@@ -16,15 +16,15 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/kestrel-commons/kestrel/internal/catalog"
-	"github.com/kestrel-commons/kestrel/internal/directory"
-	"github.com/kestrel-commons/kestrel/internal/donor"
 	"github.com/kestrel-commons/kestrel/internal/engine/llama"
-	"github.com/kestrel-commons/kestrel/internal/exchange"
-	"github.com/kestrel-commons/kestrel/internal/library"
+	"github.com/kestrel-commons/kestrel/internal/model/catalog"
+	"github.com/kestrel-commons/kestrel/internal/model/metadata"
+	"github.com/kestrel-commons/kestrel/internal/model/publish"
 	"github.com/kestrel-commons/kestrel/internal/network"
-	"github.com/kestrel-commons/kestrel/internal/publish"
-	"github.com/kestrel-commons/kestrel/internal/relay"
+	"github.com/kestrel-commons/kestrel/internal/peer/donor"
+	"github.com/kestrel-commons/kestrel/internal/peer/exchange"
+	"github.com/kestrel-commons/kestrel/internal/peer/relay"
+	"github.com/kestrel-commons/kestrel/internal/peer/trackerclient"
 	"github.com/kestrel-commons/kestrel/internal/store"
 	"github.com/kestrel-commons/kestrel/internal/tracker"
 	"github.com/kestrel-commons/kestrel/internal/wire"
@@ -73,12 +73,12 @@ type Node struct {
 	log *slog.Logger
 
 	// A part is nil in the roles that do without it.
-	library   *library.Library
+	library   *metadata.Store
 	host      *network.Host
 	store     *store.Store
 	origin    *store.Origin
 	operator  *publish.Folder
-	directory *directory.Directory
+	directory *trackerclient.Client
 	exchange  *exchange.Exchange
 	tracker   *tracker.Tracker
 	donor     *donor.Donor
@@ -119,7 +119,7 @@ func (n *Node) start() error {
 	if err != nil {
 		return err
 	}
-	if n.library, err = library.Open(filepath.Join(n.cfg.DataDir, libraryDir), n.cfg.Invite); err != nil {
+	if n.library, err = metadata.Open(filepath.Join(n.cfg.DataDir, libraryDir), n.cfg.Invite); err != nil {
 		return err
 	}
 	n.host, err = network.New(network.Config{
@@ -148,7 +148,7 @@ func (n *Node) start() error {
 func (n *Node) Self() wire.Peer { return n.host.Self() }
 
 // Library returns the node's catalogue and manifests.
-func (n *Node) Library() *library.Library { return n.library }
+func (n *Node) Library() *metadata.Store { return n.library }
 
 // Host returns the node's presence on the network.
 func (n *Node) Host() *network.Host { return n.host }
@@ -160,7 +160,7 @@ func (n *Node) Store() *store.Store { return n.store }
 func (n *Node) Origin() *store.Origin { return n.origin }
 
 // Directory returns the node's client of the trackers, unless it is one.
-func (n *Node) Directory() *directory.Directory { return n.directory }
+func (n *Node) Directory() *trackerclient.Client { return n.directory }
 
 // Exchange returns what moves the node's weights, unless it is a tracker.
 func (n *Node) Exchange() *exchange.Exchange { return n.exchange }

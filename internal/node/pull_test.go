@@ -6,9 +6,9 @@ import (
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/engine/synth"
+	"github.com/kestrel-commons/kestrel/internal/model/publish"
 	"github.com/kestrel-commons/kestrel/internal/node"
 	"github.com/kestrel-commons/kestrel/internal/node/nodetest"
-	"github.com/kestrel-commons/kestrel/internal/publish"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 

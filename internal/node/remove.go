@@ -4,7 +4,7 @@ import (
 	"context"
 	"slices"
 
-	"github.com/kestrel-commons/kestrel/internal/manifest"
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 )
 
 // Remove deletes a model's slices from this machine, except those that another model shares.

@@ -6,11 +6,11 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/kestrel-commons/kestrel/internal/directory"
-	"github.com/kestrel-commons/kestrel/internal/donor"
-	"github.com/kestrel-commons/kestrel/internal/exchange"
 	"github.com/kestrel-commons/kestrel/internal/network"
-	"github.com/kestrel-commons/kestrel/internal/relay"
+	"github.com/kestrel-commons/kestrel/internal/peer/donor"
+	"github.com/kestrel-commons/kestrel/internal/peer/exchange"
+	"github.com/kestrel-commons/kestrel/internal/peer/relay"
+	"github.com/kestrel-commons/kestrel/internal/peer/trackerclient"
 	"github.com/kestrel-commons/kestrel/internal/store"
 	"github.com/kestrel-commons/kestrel/internal/tracker"
 	"github.com/kestrel-commons/kestrel/internal/wire"
@@ -66,7 +66,7 @@ func (n *Node) startPeer(holdings store.Reader) {
 	if sibling := n.cfg.Sibling; sibling != nil {
 		n.up, n.down = sibling.up, sibling.down
 	}
-	n.directory = directory.New(directory.Config{
+	n.directory = trackerclient.New(trackerclient.Config{
 		Host: n.host, Library: n.library, Holdings: holdings, Lends: n.lends(), Patience: n.cfg.Patience, Log: n.log,
 	})
 	cfg := exchange.Config{

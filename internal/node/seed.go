@@ -3,7 +3,7 @@ package node
 import (
 	"errors"
 
-	"github.com/kestrel-commons/kestrel/internal/publish"
+	"github.com/kestrel-commons/kestrel/internal/model/publish"
 	"github.com/kestrel-commons/kestrel/internal/store"
 )
 

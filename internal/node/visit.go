@@ -4,8 +4,8 @@ import (
 	"context"
 	"crypto/ed25519"
 
-	"github.com/kestrel-commons/kestrel/internal/directory"
 	"github.com/kestrel-commons/kestrel/internal/network"
+	"github.com/kestrel-commons/kestrel/internal/peer/trackerclient"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
@@ -16,7 +16,7 @@ func Status(ctx context.Context, trackers ...wire.Peer) (*wire.Status, error) {
 		return nil, err
 	}
 	defer host.Close()
-	return directory.Status(ctx, host, trackers)
+	return trackerclient.Status(ctx, host, trackers)
 }
 
 // Reach has the trackers test how a node that listens at listen can be reached. It is unknown if ctx ends first.

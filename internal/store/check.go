@@ -8,7 +8,7 @@ import (
 	"os"
 	"time"
 
-	"github.com/kestrel-commons/kestrel/internal/manifest"
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 )
 
 // Check reads every durable slice, and drops the damaged ones. A donor does this

@@ -6,7 +6,7 @@ import (
 	"io/fs"
 	"iter"
 
-	"github.com/kestrel-commons/kestrel/internal/manifest"
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 )
 
 // A state decides what can take a slice's room.

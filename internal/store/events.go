@@ -5,7 +5,7 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/kestrel-commons/kestrel/internal/manifest"
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 )
 
 // Kind says what happened to a slice.

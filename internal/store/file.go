@@ -10,7 +10,7 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/kestrel-commons/kestrel/internal/manifest"
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 )
 
 // A slice's file holds its weights from offset 0, and then its chunks' hashes.

@@ -5,7 +5,7 @@ import (
 	"os"
 	"sync"
 
-	"github.com/kestrel-commons/kestrel/internal/manifest"
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 )
 
 // maxHandles bounds the idle open files, each with up to 8 KiB of hashes.

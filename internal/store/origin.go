@@ -10,7 +10,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/kestrel-commons/kestrel/internal/manifest"
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 )
 
 const (

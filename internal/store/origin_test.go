@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/engine/synth"
-	"github.com/kestrel-commons/kestrel/internal/gguf"
-	"github.com/kestrel-commons/kestrel/internal/manifest"
+	"github.com/kestrel-commons/kestrel/internal/model/gguf"
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 )
 
 // newSource generates a small model, and returns its slices as the reference reads them.

@@ -3,7 +3,7 @@ package store
 import (
 	"fmt"
 
-	"github.com/kestrel-commons/kestrel/internal/manifest"
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 )
 
 // Hashes implements Reader.

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/kestrel-commons/kestrel/internal/manifest"
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 )
 
 // restore rebuilds the entries from the folder, before the store is shared.

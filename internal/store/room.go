@@ -5,7 +5,7 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/kestrel-commons/kestrel/internal/manifest"
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 )
 
 // maxAbandoned bounds the unfinished slices that are kept in case they are

@@ -3,7 +3,7 @@ package store
 import (
 	"testing"
 
-	"github.com/kestrel-commons/kestrel/internal/manifest"
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 )
 
 func TestWhatGivesWayToANewSlice(t *testing.T) {

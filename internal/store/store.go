@@ -24,7 +24,7 @@ import (
 	"os"
 	"sync"
 
-	"github.com/kestrel-commons/kestrel/internal/manifest"
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 )
 
 var (

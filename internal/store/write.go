@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"os"
 
-	"github.com/kestrel-commons/kestrel/internal/manifest"
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 )
 
 // Begin reserves room for a slice, and returns the chunks that are here already.

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kestrel-commons/kestrel/internal/manifest"
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/network"
 	"github.com/kestrel-commons/kestrel/internal/tracker"
 	"github.com/kestrel-commons/kestrel/internal/tracker/trackertest"

@@ -8,8 +8,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/kestrel-commons/kestrel/internal/index"
-	"github.com/kestrel-commons/kestrel/internal/proof"
+	"github.com/kestrel-commons/kestrel/internal/peer/audit"
+	"github.com/kestrel-commons/kestrel/internal/tracker/index"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
@@ -19,14 +19,14 @@ const (
 	maxAudits     = 256
 )
 
-// audit is one challenge to one peer.
-type audit struct {
+// challenge is one audit of one peer.
+type challenge struct {
 	peer  *index.Peer
-	claim proof.Claim
+	claim audit.Claim
 }
 
 // dueAudits returns the audits to begin now, the largest claims first.
-func (t *Tracker) dueAudits(now time.Time) (audits []audit) {
+func (t *Tracker) dueAudits(now time.Time) (audits []challenge) {
 	var due []*index.Peer
 	for id := range t.auditor.due(now) {
 		if s := t.sessions[id]; s != nil {
@@ -38,7 +38,7 @@ func (t *Tracker) dueAudits(now time.Time) (audits []audit) {
 	for _, p := range due[:min(len(due), most)] {
 		if claim, ok := t.randomClaim(p); ok {
 			t.auditor.begin(p.ID)
-			audits = append(audits, audit{p, claim})
+			audits = append(audits, challenge{p, claim})
 		} else {
 			t.auditor.excuse(p.ID)
 			t.index.SetSuspect(p, false)
@@ -47,26 +47,26 @@ func (t *Tracker) dueAudits(now time.Time) (audits []audit) {
 	return audits
 }
 
-func (t *Tracker) randomClaim(p *index.Peer) (claim proof.Claim, ok bool) {
+func (t *Tracker) randomClaim(p *index.Peer) (claim audit.Claim, ok bool) {
 	skip := rand.IntN(max(p.Claims(), 1))
 	for s := range p.Holdings() {
 		if skip--; skip < 0 {
 			slice, ok := t.cfg.Library.Slice(s.Ref())
-			return proof.Claim{Peer: p.Peer, Ref: s.Ref(), Slice: slice}, ok
+			return audit.Claim{Peer: p.Peer, Ref: s.Ref(), Slice: slice}, ok
 		}
 	}
 	return claim, false
 }
 
 // audit carries an audit out, and acts on the result.
-func (t *Tracker) audit(ctx context.Context, a audit) {
-	err := proof.Examine(ctx, t.cfg.Host, a.claim)
+func (t *Tracker) audit(ctx context.Context, a challenge) {
+	err := audit.Examine(ctx, t.cfg.Host, a.claim)
 
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	verdict := passed
 	switch _, listed := t.cfg.Library.Slice(a.claim.Ref); {
-	case errors.Is(err, proof.ErrDisproved) && listed:
+	case errors.Is(err, audit.ErrDisproved) && listed:
 		verdict = failed
 	case err != nil:
 		verdict = unanswered

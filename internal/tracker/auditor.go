@@ -5,7 +5,7 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/kestrel-commons/kestrel/internal/index"
+	"github.com/kestrel-commons/kestrel/internal/tracker/index"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 

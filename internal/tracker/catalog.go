@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/kestrel-commons/kestrel/internal/index"
-	"github.com/kestrel-commons/kestrel/internal/library"
+	"github.com/kestrel-commons/kestrel/internal/model/metadata"
+	"github.com/kestrel-commons/kestrel/internal/tracker/index"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
@@ -82,7 +82,7 @@ func (t *Tracker) takeCatalog(m *wire.Catalog) error {
 		t.cfg.Log.Info("a new catalogue", "version", t.cfg.Library.Catalog().Version)
 		t.followLibrary()
 	}
-	if errors.Is(err, library.ErrNotSaved) {
+	if errors.Is(err, metadata.ErrNotSaved) {
 		t.cfg.Log.Warn("the catalogue is kept in memory only", "error", err)
 		return nil
 	}
@@ -97,7 +97,7 @@ func (t *Tracker) takeManifest(s *session, m *wire.Manifest) {
 	if len(m.Raw) == 0 || len(t.cfg.Library.Missing()) == 0 {
 		return
 	}
-	if _, err := t.cfg.Library.Add(m.Raw); errors.Is(err, library.ErrNotSaved) {
+	if _, err := t.cfg.Library.Add(m.Raw); errors.Is(err, metadata.ErrNotSaved) {
 		t.cfg.Log.Warn("a manifest is kept in memory only", "error", err)
 	}
 	t.followLibrary()

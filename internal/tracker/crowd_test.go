@@ -14,10 +14,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/kestrel-commons/kestrel/internal/directory"
-	"github.com/kestrel-commons/kestrel/internal/library"
-	"github.com/kestrel-commons/kestrel/internal/manifest"
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/model/metadata"
 	"github.com/kestrel-commons/kestrel/internal/network"
+	"github.com/kestrel-commons/kestrel/internal/peer/trackerclient"
 	"github.com/kestrel-commons/kestrel/internal/store"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
@@ -68,7 +68,7 @@ const askDrops = "drops"
 type member struct {
 	*store.Origin
 	model     *manifest.Manifest
-	directory *directory.Directory
+	directory *trackerclient.Client
 
 	mu      sync.Mutex
 	held    map[manifest.ModelID]bool // by the start of the slice's hash
@@ -101,7 +101,7 @@ func (p part) beCrowd() {
 	}
 }
 
-func (m *member) join(p part, lib *library.Library, log *slog.Logger, n int) {
+func (m *member) join(p part, lib *metadata.Store, log *slog.Logger, n int) {
 	role := wire.Chatter
 	if n%donorEvery == 0 {
 		role = wire.Donor
@@ -115,7 +115,7 @@ func (m *member) join(p part, lib *library.Library, log *slog.Logger, n int) {
 	}
 	host, err := network.New(network.Config{Key: key, Role: role, Listen: listen.String()})
 	check(err)
-	m.directory = directory.New(directory.Config{Host: host, Library: lib, Holdings: m, Log: log})
+	m.directory = trackerclient.New(trackerclient.Config{Host: host, Library: lib, Holdings: m, Log: log})
 	upBytesPerS := 1 + rand.Int64N(1000)
 	m.directory.SetLoad(func() (int64, float64) { return upBytesPerS, 0 })
 

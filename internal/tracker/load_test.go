@@ -19,10 +19,10 @@ import (
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/engine/synth"
-	"github.com/kestrel-commons/kestrel/internal/library"
-	"github.com/kestrel-commons/kestrel/internal/loopback"
+	"github.com/kestrel-commons/kestrel/internal/model/metadata"
+	"github.com/kestrel-commons/kestrel/internal/model/publish"
 	"github.com/kestrel-commons/kestrel/internal/network"
-	"github.com/kestrel-commons/kestrel/internal/publish"
+	"github.com/kestrel-commons/kestrel/internal/network/loopback"
 	"github.com/kestrel-commons/kestrel/internal/tracker"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
@@ -236,14 +236,14 @@ func tellParent(v any) { check(json.NewEncoder(os.Stdout).Encode(v)) }
 
 // open returns the operator's model, and a library. A crowd's has the model in
 // it; the tracker must get that from them.
-func (p part) open() (*publish.Source, *library.Library) {
+func (p part) open() (*publish.Source, *metadata.Store) {
 	folder, err := publish.Open(p.Operator)
 	check(err)
 	snapshot, err := folder.Snapshot()
 	check(err)
 	invite := snapshot.Catalog.Invite()
 	invite.Trackers = []wire.Peer{p.Tracker}
-	lib, err := library.Open(p.Dir, invite)
+	lib, err := metadata.Open(p.Dir, invite)
 	check(err)
 	if p.Key != nil {
 		return nil, lib

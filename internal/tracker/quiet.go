@@ -3,7 +3,7 @@ package tracker
 import (
 	"time"
 
-	"github.com/kestrel-commons/kestrel/internal/index"
+	"github.com/kestrel-commons/kestrel/internal/tracker/index"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 

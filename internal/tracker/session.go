@@ -7,8 +7,8 @@ import (
 	"io"
 	"time"
 
-	"github.com/kestrel-commons/kestrel/internal/index"
 	"github.com/kestrel-commons/kestrel/internal/network"
+	"github.com/kestrel-commons/kestrel/internal/tracker/index"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 

@@ -11,12 +11,12 @@ import (
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/engine/synth"
-	"github.com/kestrel-commons/kestrel/internal/index/indextest"
-	"github.com/kestrel-commons/kestrel/internal/library"
-	"github.com/kestrel-commons/kestrel/internal/manifest"
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/model/metadata"
+	"github.com/kestrel-commons/kestrel/internal/model/publish"
 	"github.com/kestrel-commons/kestrel/internal/network"
-	"github.com/kestrel-commons/kestrel/internal/publish"
 	"github.com/kestrel-commons/kestrel/internal/tracker"
+	"github.com/kestrel-commons/kestrel/internal/tracker/index/indextest"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
@@ -63,7 +63,7 @@ func hello(n int, role wire.Role) *wire.Hello {
 }
 
 // published returns a library with one model, which is always the same. Peer 1 is the seed.
-func published(t testing.TB) (*library.Library, *manifest.Manifest) {
+func published(t testing.TB) (*metadata.Store, *manifest.Manifest) {
 	must := func(err error) {
 		if err != nil {
 			t.Fatal(err)
@@ -81,7 +81,7 @@ func published(t testing.TB) (*library.Library, *manifest.Manifest) {
 	must(err)
 	invite, err := folder.Invite()
 	must(err)
-	lib, err := library.Open(filepath.Join(dir, "library"), invite)
+	lib, err := metadata.Open(filepath.Join(dir, "library"), invite)
 	must(err)
 	_, err = lib.Offer(snapshot.Envelope)
 	must(err)

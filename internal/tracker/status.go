@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/kestrel-commons/kestrel/internal/manifest"
-	"github.com/kestrel-commons/kestrel/internal/placement"
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/tracker/placement"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 

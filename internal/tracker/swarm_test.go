@@ -8,11 +8,11 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/kestrel-commons/kestrel/internal/directory"
-	"github.com/kestrel-commons/kestrel/internal/manifest"
-	"github.com/kestrel-commons/kestrel/internal/placement"
-	"github.com/kestrel-commons/kestrel/internal/proof"
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/peer/audit"
+	"github.com/kestrel-commons/kestrel/internal/peer/trackerclient"
 	"github.com/kestrel-commons/kestrel/internal/store"
+	"github.com/kestrel-commons/kestrel/internal/tracker/placement"
 	"github.com/kestrel-commons/kestrel/internal/tracker/trackertest"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
@@ -51,7 +51,7 @@ func TestDonorsThatStartTogetherSplitTheModel(t *testing.T) {
 	}
 
 	asker := s.Add(wire.Chatter, 1).Start()
-	status, err := directory.Status(t.Context(), asker.Host, s.Invite.Trackers)
+	status, err := trackerclient.Status(t.Context(), asker.Host, s.Invite.Trackers)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -218,21 +218,21 @@ func TestAnAuditThatCrossesAnEvictionDisprovesNothing(t *testing.T) {
 	m := s.Publish("m", 5)
 	s.AwaitRest(s.Trackers[0], 1, 1)
 	s.Seed.Stop() // so that the slice cannot come back
-	claim := proof.Claim{Peer: donor.Host.Self(), Ref: m.Ref(3), Slice: m.Slice(3)}
-	if err := proof.Examine(t.Context(), s.Trackers[0].Host, claim); err != nil {
+	claim := audit.Claim{Peer: donor.Host.Self(), Ref: m.Ref(3), Slice: m.Slice(3)}
+	if err := audit.Examine(t.Context(), s.Trackers[0].Host, claim); err != nil {
 		t.Fatalf("before the eviction: %v", err)
 	}
 
 	donor.Store.Remove(claim.Slice.Hash)
 	s.Await("the report has arrived", func() bool { return s.Trackers[0].Tracker.Copies(m.ID())[3] == 0 })
-	if err := proof.Examine(t.Context(), s.Trackers[0].Host, claim); err == nil || errors.Is(err, proof.ErrDisproved) {
+	if err := audit.Examine(t.Context(), s.Trackers[0].Host, claim); err == nil || errors.Is(err, audit.ErrDisproved) {
 		t.Errorf("the audit gave %v; want neither a proof nor a disproof", err)
 	}
 
 	newcomer := s.Donors(1, 50)[0]
 	s.Await("a donor that never had the slice says so", func() bool {
 		claim.Peer = newcomer.Host.Self()
-		return errors.Is(proof.Examine(t.Context(), s.Trackers[0].Host, claim), proof.ErrDisproved)
+		return errors.Is(audit.Examine(t.Context(), s.Trackers[0].Host, claim), audit.ErrDisproved)
 	})
 }
 

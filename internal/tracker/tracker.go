@@ -13,10 +13,10 @@ import (
 	"sync"
 	"time"
 
-	"github.com/kestrel-commons/kestrel/internal/index"
-	"github.com/kestrel-commons/kestrel/internal/library"
+	"github.com/kestrel-commons/kestrel/internal/model/metadata"
 	"github.com/kestrel-commons/kestrel/internal/network"
-	"github.com/kestrel-commons/kestrel/internal/placement"
+	"github.com/kestrel-commons/kestrel/internal/tracker/index"
+	"github.com/kestrel-commons/kestrel/internal/tracker/placement"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
@@ -26,7 +26,7 @@ const tick = 250 * time.Millisecond
 // Config is what a Tracker works with.
 type Config struct {
 	Host    *network.Host
-	Library *library.Library
+	Library *metadata.Store
 	Log     *slog.Logger // may be nil
 
 	// NewSwarm says that no donor can be holding anything yet, so that there is
@@ -110,7 +110,7 @@ func (t *Tracker) SetUnpaced(unpaced bool) {
 }
 
 // step does one tick's work, and returns the audits to begin.
-func (t *Tracker) step() []audit {
+func (t *Tracker) step() []challenge {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	now := time.Now()

@@ -1,6 +1,6 @@
 package wire
 
-import "github.com/kestrel-commons/kestrel/internal/manifest"
+import "github.com/kestrel-commons/kestrel/internal/model/manifest"
 
 // Errand asks a dialable volunteer to fetch a slice whose holders the sender cannot
 // reach. It is all that the sender says on a connection of its own. The volunteer

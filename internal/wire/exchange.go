@@ -1,6 +1,6 @@
 package wire
 
-import "github.com/kestrel-commons/kestrel/internal/manifest"
+import "github.com/kestrel-commons/kestrel/internal/model/manifest"
 
 // The exchange protocol runs on one long-lived stream between two neighbours,
 // and is the same in both directions. Each side opens with a Greeting, and need

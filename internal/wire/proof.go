@@ -1,6 +1,6 @@
 package wire
 
-import "github.com/kestrel-commons/kestrel/internal/manifest"
+import "github.com/kestrel-commons/kestrel/internal/model/manifest"
 
 // Challenge opens a stream of the proof protocol, on which a tracker audits a
 // peer or a donor examines a witness. The answer is Hashes and then Chunks, or

@@ -3,7 +3,7 @@ package wire
 import (
 	"time"
 
-	"github.com/kestrel-commons/kestrel/internal/manifest"
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 )
 
 // The tracker protocol runs on one long-lived stream from a peer to each

@@ -1,6 +1,6 @@
 package wire
 
-import "github.com/kestrel-commons/kestrel/internal/manifest"
+import "github.com/kestrel-commons/kestrel/internal/model/manifest"
 
 // A tracker answers every query with exactly one message, in the order asked,
 // so queries carry no numbers.

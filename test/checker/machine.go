@@ -17,7 +17,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/kestrel-commons/kestrel/internal/lab/netns"
+	"github.com/kestrel-commons/kestrel/lab/netns"
 )
 
 // The roles, as they name their folders.

@@ -18,7 +18,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/kestrel-commons/kestrel/internal/lab/netns"
+	"github.com/kestrel-commons/kestrel/lab/netns"
 )
 
 // hang is how long anything may take before it counts as never.

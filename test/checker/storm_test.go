@@ -10,7 +10,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/kestrel-commons/kestrel/internal/lab/netns/netnstest"
+	"github.com/kestrel-commons/kestrel/lab/netns/netnstest"
 )
 
 // A short storm. Its slack is wide, since the machine may be busy: `make check` holds the bounds tightly.

@@ -14,7 +14,7 @@ import (
 	"strings"
 	"sync/atomic"
 
-	"github.com/kestrel-commons/kestrel/internal/lab/netns"
+	"github.com/kestrel-commons/kestrel/lab/netns"
 )
 
 // The model is small and flatly routed, and a chatter has room for a fifth of it, so that nearly every turn must fetch.

@@ -8,7 +8,7 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/kestrel-commons/kestrel/internal/lab/netns"
+	"github.com/kestrel-commons/kestrel/lab/netns"
 )
 
 // TestBehindNAT has a chatter get a 20 MB slice from the seed, in every setting.

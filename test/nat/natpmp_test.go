@@ -9,7 +9,7 @@ import (
 	"net/netip"
 	"testing"
 
-	"github.com/kestrel-commons/kestrel/internal/lab/netns"
+	"github.com/kestrel-commons/kestrel/lab/netns"
 )
 
 // offerNATPMP has a router map TCP ports on request (RFC 6886). It never grants the

@@ -19,8 +19,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kestrel-commons/kestrel/internal/lab/netns"
-	"github.com/kestrel-commons/kestrel/internal/lab/netns/netnstest"
+	"github.com/kestrel-commons/kestrel/lab/netns"
+	"github.com/kestrel-commons/kestrel/lab/netns/netnstest"
 )
 
 const (

@@ -10,9 +10,9 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/engine"
 	"github.com/kestrel-commons/kestrel/internal/engine/llama"
 	"github.com/kestrel-commons/kestrel/internal/engine/llama/llamatest"
+	"github.com/kestrel-commons/kestrel/internal/model/publish"
 	"github.com/kestrel-commons/kestrel/internal/node"
 	"github.com/kestrel-commons/kestrel/internal/node/nodetest"
-	"github.com/kestrel-commons/kestrel/internal/publish"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 

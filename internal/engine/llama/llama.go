@@ -15,7 +15,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/engine"
 	"github.com/kestrel-commons/kestrel/internal/engine/llama/ipc"
 	"github.com/kestrel-commons/kestrel/internal/engine/llama/libs"
-	"github.com/kestrel-commons/kestrel/internal/manifest"
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 )
 
 // ErrCrashed reports that the child died in the middle of a chat. The next chat

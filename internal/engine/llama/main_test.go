@@ -16,8 +16,8 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/engine/llama"
 	"github.com/kestrel-commons/kestrel/internal/engine/llama/child"
 	"github.com/kestrel-commons/kestrel/internal/engine/llama/libs"
-	"github.com/kestrel-commons/kestrel/internal/gguf"
-	"github.com/kestrel-commons/kestrel/internal/manifest"
+	"github.com/kestrel-commons/kestrel/internal/model/gguf"
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 )
 
 const (

@@ -8,7 +8,7 @@ import (
 	"lukechampine.com/blake3"
 
 	"github.com/kestrel-commons/kestrel/internal/engine"
-	"github.com/kestrel-commons/kestrel/internal/gguf"
+	"github.com/kestrel-commons/kestrel/internal/model/gguf"
 )
 
 // A model is what the dense slices say.

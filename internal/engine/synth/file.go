@@ -6,7 +6,7 @@ import (
 	"math"
 	"slices"
 
-	"github.com/kestrel-commons/kestrel/internal/gguf"
+	"github.com/kestrel-commons/kestrel/internal/model/gguf"
 )
 
 // File is the Layout and the Weights of a full local copy of a model. It finds

@@ -12,7 +12,7 @@ import (
 
 	"lukechampine.com/blake3"
 
-	"github.com/kestrel-commons/kestrel/internal/gguf"
+	"github.com/kestrel-commons/kestrel/internal/model/gguf"
 )
 
 // Generate writes a model to path, which never holds a part of one.

@@ -8,8 +8,8 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/kestrel-commons/kestrel/internal/gguf"
-	"github.com/kestrel-commons/kestrel/internal/manifest"
+	"github.com/kestrel-commons/kestrel/internal/model/gguf"
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 )
 
 // The reference and the slicer are written apart, and must agree on every slice.

@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"math"
 
-	"github.com/kestrel-commons/kestrel/internal/gguf"
-	"github.com/kestrel-commons/kestrel/internal/manifest"
+	"github.com/kestrel-commons/kestrel/internal/model/gguf"
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 )
 
 // Architecture is the general.architecture of a synthetic model.

@@ -11,13 +11,13 @@ import (
 	"strconv"
 	"sync"
 
-	"github.com/kestrel-commons/kestrel/internal/directory"
-	"github.com/kestrel-commons/kestrel/internal/donor"
-	"github.com/kestrel-commons/kestrel/internal/exchange"
-	"github.com/kestrel-commons/kestrel/internal/library"
-	"github.com/kestrel-commons/kestrel/internal/manifest"
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/model/metadata"
+	"github.com/kestrel-commons/kestrel/internal/model/publish"
 	"github.com/kestrel-commons/kestrel/internal/network"
-	"github.com/kestrel-commons/kestrel/internal/publish"
+	"github.com/kestrel-commons/kestrel/internal/peer/donor"
+	"github.com/kestrel-commons/kestrel/internal/peer/exchange"
+	"github.com/kestrel-commons/kestrel/internal/peer/trackerclient"
 	"github.com/kestrel-commons/kestrel/internal/store"
 	"github.com/kestrel-commons/kestrel/internal/tracker"
 	"github.com/kestrel-commons/kestrel/internal/wire"
@@ -37,9 +37,9 @@ type Node struct {
 
 	// The parts that the role has, made anew by each Start.
 	Host      *network.Host
-	Library   *library.Library
+	Library   *metadata.Store
 	Store     *store.Store
-	Directory *directory.Directory
+	Directory *trackerclient.Client
 	Exchange  *exchange.Exchange
 	Donor     *donor.Donor
 	Tracker   *tracker.Tracker
@@ -84,7 +84,7 @@ func (n *Node) Start() *Node {
 		})
 	}
 	var err error
-	n.Library, err = library.Open(filepath.Join(n.Dir, "library"), s.Invite)
+	n.Library, err = metadata.Open(filepath.Join(n.Dir, "library"), s.Invite)
 	s.must(err)
 	if n.role == wire.Tracker {
 		n.Tracker = tracker.New(tracker.Config{Host: n.Host, Library: n.Library, NewSwarm: n.NewSwarm})
@@ -97,7 +97,7 @@ func (n *Node) Start() *Node {
 	if n.Disguise != nil {
 		holdings = n.Disguise(holdings)
 	}
-	n.Directory = directory.New(directory.Config{Host: n.Host, Library: n.Library, Holdings: holdings})
+	n.Directory = trackerclient.New(trackerclient.Config{Host: n.Host, Library: n.Library, Holdings: holdings})
 	n.Exchange = exchange.New(exchange.Config{Host: n.Host, Directory: n.Directory, Library: n.Library, Reader: holdings, Store: n.Store})
 	if n.role == wire.Donor {
 		n.Donor = donor.New(donor.Config{Host: n.Host, Directory: n.Directory, Library: n.Library, Store: n.Store, Fetcher: gated{n.Exchange, n.Gate}})

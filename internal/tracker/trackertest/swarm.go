@@ -8,11 +8,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kestrel-commons/kestrel/internal/catalog"
 	"github.com/kestrel-commons/kestrel/internal/engine/synth"
-	"github.com/kestrel-commons/kestrel/internal/loopback"
-	"github.com/kestrel-commons/kestrel/internal/manifest"
-	"github.com/kestrel-commons/kestrel/internal/publish"
+	"github.com/kestrel-commons/kestrel/internal/model/catalog"
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/model/publish"
+	"github.com/kestrel-commons/kestrel/internal/network/loopback"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 

@@ -14,12 +14,12 @@ import (
 	"path/filepath"
 	"sync/atomic"
 
-	"github.com/kestrel-commons/kestrel/internal/catalog"
-	"github.com/kestrel-commons/kestrel/internal/lab/liar"
-	"github.com/kestrel-commons/kestrel/internal/lab/scenario"
+	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 	"github.com/kestrel-commons/kestrel/internal/network"
 	"github.com/kestrel-commons/kestrel/internal/node"
 	"github.com/kestrel-commons/kestrel/internal/wire"
+	"github.com/kestrel-commons/kestrel/lab/liar"
+	"github.com/kestrel-commons/kestrel/lab/scenario"
 )
 
 func main() {

@@ -12,7 +12,7 @@ import (
 
 	"github.com/kestrel-commons/kestrel/internal/engine"
 	"github.com/kestrel-commons/kestrel/internal/engine/llama/ipc"
-	"github.com/kestrel-commons/kestrel/internal/manifest"
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 )
 
 // A prompt is evaluated in batches of these sizes. Each batch is a pass through

@@ -14,8 +14,8 @@ import (
 	"github.com/ebitengine/purego"
 
 	"github.com/kestrel-commons/kestrel/internal/engine/llama/libs"
-	"github.com/kestrel-commons/kestrel/internal/gguf"
-	"github.com/kestrel-commons/kestrel/internal/manifest"
+	"github.com/kestrel-commons/kestrel/internal/model/gguf"
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 )
 
 // testArena has slice 0 dense and experts 1 to 4, each filled with its number.

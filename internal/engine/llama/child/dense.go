@@ -8,8 +8,8 @@ import (
 	"io"
 	"sync"
 
-	"github.com/kestrel-commons/kestrel/internal/gguf"
-	"github.com/kestrel-commons/kestrel/internal/manifest"
+	"github.com/kestrel-commons/kestrel/internal/model/gguf"
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 )
 
 var errNotPublished = errors.New("the manifest and the model's header disagree about it")

@@ -8,8 +8,8 @@ import (
 	"runtime"
 
 	"github.com/kestrel-commons/kestrel/internal/engine/llama/ipc"
-	"github.com/kestrel-commons/kestrel/internal/gguf"
-	"github.com/kestrel-commons/kestrel/internal/manifest"
+	"github.com/kestrel-commons/kestrel/internal/model/gguf"
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 )
 
 const (

@@ -11,8 +11,8 @@ import (
 
 	"github.com/ebitengine/purego"
 
-	"github.com/kestrel-commons/kestrel/internal/gguf"
-	"github.com/kestrel-commons/kestrel/internal/manifest"
+	"github.com/kestrel-commons/kestrel/internal/model/gguf"
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 )
 
 // loadPaged loads a model of which only the dense slices are at hand.

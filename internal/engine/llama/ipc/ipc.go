@@ -21,7 +21,7 @@ import (
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/engine"
-	"github.com/kestrel-commons/kestrel/internal/manifest"
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 )
 
 // The child's file descriptors.

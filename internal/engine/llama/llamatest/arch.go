@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"strings"
 
-	"github.com/kestrel-commons/kestrel/internal/gguf"
+	"github.com/kestrel-commons/kestrel/internal/model/gguf"
 )
 
 const (

@@ -12,7 +12,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/kestrel-commons/kestrel/internal/gguf"
+	"github.com/kestrel-commons/kestrel/internal/model/gguf"
 )
 
 // The architectures, by their names in GGUF.

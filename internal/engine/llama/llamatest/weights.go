@@ -7,7 +7,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/kestrel-commons/kestrel/internal/gguf"
+	"github.com/kestrel-commons/kestrel/internal/model/gguf"
 )
 
 // fill makes a tensor's weights. Any bits are valid quantised weights once each

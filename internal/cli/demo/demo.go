@@ -1,0 +1,200 @@
+// Package demo runs a whole swarm on this machine, each node a process of the kestrel program.
+package demo
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"sync"
+
+	"github.com/kestrel-commons/kestrel/internal/engine/synth"
+	"github.com/kestrel-commons/kestrel/internal/model/catalog"
+	"github.com/kestrel-commons/kestrel/internal/model/gguf"
+	"github.com/kestrel-commons/kestrel/internal/network/loopback"
+	"github.com/kestrel-commons/kestrel/internal/node"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+const (
+	// Donors is how many donors there are.
+	Donors = 6
+	// copies is how many times over they can hold the model: enough for three after any two have died.
+	copies = 5
+
+	// modelFolder holds a generated model, so that it cannot replace a file of the user's.
+	modelFolder = "model"
+
+	anyPort = "127.0.0.1:0"
+)
+
+// Config says where to run a swarm, and on what.
+type Config struct {
+	Program string // the kestrel executable
+	Dir     string // for every node's data and log
+	File    string // the GGUF to publish; a synthetic model is generated if it is empty
+	// IsSetting picks out the entries of the environment that would change how a node behaves.
+	IsSetting func(entry string) bool
+	// Step is told of each thing that takes a moment, before it is done.
+	Step func(string)
+}
+
+// Swarm is a running demo. Its nodes are not restarted if they die.
+type Swarm struct {
+	Invite string `json:"invite"`
+	Model  string `json:"model"`
+	File   string `json:"file"`
+	API    string `json:"api"` // the chatter's
+	Nodes  []Node `json:"nodes"`
+
+	cfg       Config
+	lock      io.Closer
+	tether    *os.File // each node's standard input
+	tetherEnd *os.File
+	processes []*os.Process
+	exits     sync.WaitGroup
+}
+
+// Node is one process of a Swarm.
+type Node struct {
+	Role string `json:"role"`
+	PID  int    `json:"pid"`
+	Data string `json:"data"`
+	URL  string `json:"url"`
+}
+
+// Start publishes a model and starts a tracker, a seed, the donors and a chatter.
+// It returns once the chatter lists the model, which donors may still be copying.
+func Start(ctx context.Context, cfg Config) (_ *Swarm, err error) {
+	if cfg.Dir, err = filepath.Abs(cfg.Dir); err != nil {
+		return nil, err
+	}
+	s := &Swarm{cfg: cfg, File: filepath.Join(cfg.Dir, modelFolder, "synth.gguf")}
+	if cfg.File != "" {
+		if s.File, err = filepath.Abs(cfg.File); err != nil {
+			return nil, err
+		}
+		model, err := gguf.OpenModel(s.File)
+		if err != nil {
+			return nil, err
+		}
+		model.Close()
+	}
+	if s.lock, err = node.Lock(cfg.Dir); err != nil {
+		return nil, err
+	}
+	if err := s.start(ctx); err != nil {
+		s.Close()
+		return nil, err
+	}
+	return s, nil
+}
+
+func (s *Swarm) start(ctx context.Context) (err error) {
+	// The model and the keys are new each time, so nothing of an earlier demo is of use.
+	for _, name := range nodeNames() {
+		if err := s.forget(name); err != nil {
+			return err
+		}
+	}
+	if s.cfg.File == "" {
+		if err := s.generate(); err != nil {
+			return err
+		}
+	}
+	s.cfg.Step("Cutting it into slices, and signing them")
+	addr, err := loopback.FreeAddr()
+	if err != nil {
+		return err
+	}
+	model, err := s.publish(ctx, addr)
+	if err != nil {
+		return err
+	}
+
+	s.cfg.Step(fmt.Sprintf("Starting a tracker, a seed, %d donors and a chatter", Donors))
+	if s.tether, s.tetherEnd, err = os.Pipe(); err != nil {
+		return err
+	}
+	if err := s.spawn(ctx, wire.Tracker, "tracker", "tracker", "--listen", addr, "--new-swarm", "--unpaced"); err != nil {
+		return err
+	}
+	if err := s.spawn(ctx, wire.Seed, "seed", "seed", "--listen", anyPort); err != nil {
+		return err
+	}
+	volunteer := []string{"--listen", anyPort, "--headroom", "0"}
+	disk := strconv.FormatInt(donorBytes(model), 10)
+	for i := range Donors {
+		if err := s.spawn(ctx, wire.Donor, donorName(i), slices.Concat([]string{"donate", "--disk", disk}, volunteer)...); err != nil {
+			return err
+		}
+	}
+	if err := s.spawn(ctx, wire.Chatter, "chatter", append([]string{"serve"}, volunteer...)...); err != nil {
+		return err
+	}
+	s.API = s.Chatter().URL + "/v1"
+	return s.awaitModel(ctx)
+}
+
+func (s *Swarm) generate() error {
+	s.cfg.Step("Generating a synthetic model")
+	if err := s.forget(modelFolder); err != nil {
+		return err
+	}
+	if err := s.claim(modelFolder); err != nil {
+		return err
+	}
+	return synth.Generate(s.File, synth.DefaultSpec())
+}
+
+// publish sets up the operator in the seed's folder, by the commands that an operator would use.
+func (s *Swarm) publish(ctx context.Context, trackerAddr string) (model catalog.Model, err error) {
+	var made struct{ Invite string }
+	if err := s.do(ctx, &made, "seed", "init", trackerAddr); err != nil {
+		return model, err
+	}
+	if err := s.do(ctx, &model, "seed", "publish", s.File); err != nil {
+		return model, err
+	}
+	s.Invite, s.Model = made.Invite, model.Name
+	// Init takes the tracker to be on the operator's machine. Here it gets a folder of its own, as the others do.
+	role := wire.Tracker.String()
+	if err := s.claim("tracker"); err != nil {
+		return model, err
+	}
+	return model, os.Rename(filepath.Join(s.dir("seed"), role), filepath.Join(s.dir("tracker"), role))
+}
+
+// donorBytes is a donor's share of the copies, and a little for the slices that do not divide evenly.
+func donorBytes(m catalog.Model) int64 { return m.Bytes*copies/Donors + 2*m.Bytes/int64(m.Slices) }
+
+func donorName(i int) string { return fmt.Sprint("donor-", i+1) }
+
+func nodeNames() []string {
+	names := []string{"tracker", "seed", "chatter"}
+	for i := range Donors {
+		names = append(names, donorName(i))
+	}
+	return names
+}
+
+// Tracker returns the tracker's process.
+func (s *Swarm) Tracker() Node { return s.Nodes[0] }
+
+// Chatter returns the chatter's process.
+func (s *Swarm) Chatter() Node { return s.Nodes[len(s.Nodes)-1] }
+
+// Close ends every node, and waits until they are gone. They are killed, since a donor that is asked to leave
+// waits for others to take over, and since the swarm must lose nothing that way either.
+func (s *Swarm) Close() {
+	for _, p := range s.processes {
+		_ = p.Kill() // it may have died already
+	}
+	s.exits.Wait()
+	s.tether.Close()
+	s.tetherEnd.Close()
+	s.lock.Close()
+}

@@ -1,0 +1,135 @@
+package demo
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/httpd/control"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+const (
+	// markFile tells a folder that a demo made, and may delete, from one of the user's with the same name.
+	markFile = "made-by-demo"
+
+	modelTimeout = time.Minute
+	pollEvery    = 50 * time.Millisecond
+)
+
+func (s *Swarm) dir(name string) string { return filepath.Join(s.cfg.Dir, name) }
+
+// claim makes a folder, and marks it as the demo's.
+func (s *Swarm) claim(name string) error {
+	if err := os.MkdirAll(s.dir(name), 0o700); err != nil {
+		return err
+	}
+	return os.WriteFile(filepath.Join(s.dir(name), markFile), nil, 0o600)
+}
+
+// forget deletes a folder that an earlier demo made. It refuses any other.
+func (s *Swarm) forget(name string) error {
+	if _, err := os.Lstat(s.dir(name)); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if _, err := os.Stat(filepath.Join(s.dir(name), markFile)); err != nil {
+		return fmt.Errorf("%s is in the way; give the demo an empty folder", s.dir(name))
+	}
+	return os.RemoveAll(s.dir(name))
+}
+
+// command prepares to run kestrel on a node's data folder, unaffected by the user's own settings.
+func (s *Swarm) command(ctx context.Context, name string, args []string) (*exec.Cmd, error) {
+	cmd := exec.CommandContext(ctx, s.cfg.Program, slices.Concat(args, []string{"--data", s.dir(name), "--json"})...)
+	cmd.Env = slices.DeleteFunc(os.Environ(), s.cfg.IsSetting)
+	return cmd, s.claim(name)
+}
+
+// do runs a command to its end, and reads what it printed into result.
+func (s *Swarm) do(ctx context.Context, result any, name string, args ...string) error {
+	cmd, err := s.command(ctx, name, args)
+	if err != nil {
+		return err
+	}
+	out, err := cmd.Output()
+	if exit, ok := errors.AsType[*exec.ExitError](err); ok {
+		return errors.New(lastWords(exit.Stderr))
+	} else if err != nil {
+		return err
+	}
+	return json.Unmarshal(out, result)
+}
+
+// spawn starts a node, and waits until it says that it is working.
+func (s *Swarm) spawn(ctx context.Context, role wire.Role, name string, args ...string) error {
+	cmd, err := s.command(ctx, name, slices.Concat(args, []string{"--join", s.Invite, "--http", anyPort, "--tethered"}))
+	if err != nil {
+		return err
+	}
+	log, err := os.Create(s.dir(name) + ".log")
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	cmd.Stdin, cmd.Stderr = s.tether, log
+	stdout, err := cmd.StdoutPipe()
+	if err != nil {
+		return err
+	}
+	if err := cmd.Start(); err != nil {
+		return err
+	}
+	s.processes = append(s.processes, cmd.Process)
+	n := Node{Role: role.String(), PID: cmd.Process.Pid, Data: s.dir(name)}
+	err = json.NewDecoder(stdout).Decode(&n)
+	s.exits.Go(func() { _ = cmd.Wait() }) // its log says how it ended
+	if err != nil {
+		said, _ := os.ReadFile(log.Name())
+		return fmt.Errorf("the %s did not start: %s", role, lastWords(said))
+	}
+	s.Nodes = append(s.Nodes, n)
+	return nil
+}
+
+func lastWords(stderr []byte) string {
+	stderr = bytes.TrimSpace(stderr)
+	return strings.TrimPrefix(string(stderr[bytes.LastIndexByte(stderr, '\n')+1:]), "kestrel: ")
+}
+
+// Client returns the chatter, as other commands on its data folder find it.
+func (s *Swarm) Client(ctx context.Context) (control.Chatter, error) {
+	client, ok := control.Find(ctx, s.Chatter().Data)
+	if !ok {
+		return nil, fmt.Errorf("the chatter does not answer; see %s.log", s.Chatter().Data)
+	}
+	return client, nil
+}
+
+// awaitModel waits until the catalogue and the manifest have gone from the seed through the tracker to the chatter.
+func (s *Swarm) awaitModel(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, modelTimeout)
+	defer cancel()
+	for {
+		client, err := s.Client(ctx)
+		if err == nil {
+			_, err = client.Show(ctx, s.Model)
+		}
+		if err == nil {
+			return nil
+		}
+		select {
+		case <-time.After(pollEvery):
+		case <-ctx.Done():
+			return fmt.Errorf("the model did not reach the chatter: %w", err)
+		}
+	}
+}

@@ -1,0 +1,94 @@
+package doctor
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/kestrel-commons/kestrel/internal/engine"
+	"github.com/kestrel-commons/kestrel/internal/engine/llama"
+	"github.com/kestrel-commons/kestrel/internal/engine/llama/libs"
+	"github.com/kestrel-commons/kestrel/internal/engine/reference"
+	"github.com/kestrel-commons/kestrel/internal/engine/synth"
+	"github.com/kestrel-commons/kestrel/internal/store"
+	"github.com/kestrel-commons/kestrel/internal/units"
+)
+
+// comfortable is about what a first chat with a small trained model takes.
+const comfortable = 10 * units.GB
+
+func checkDisk(cfg Config) Finding {
+	const elsewhere = "Free some space, or choose another folder with --data."
+	dir := nearestExisting(cfg.DataDir)
+	probe, err := os.CreateTemp(dir, ".kestrel-doctor-*")
+	if err == nil {
+		err = errors.Join(probe.Sync(), probe.Close(), os.Remove(probe.Name()))
+	}
+	if err != nil {
+		return found("disk", Failed, "cannot write in %s: %v", dir, err).advise("Mend its permissions, or choose another folder with --data.")
+	}
+	free, err := store.FreeBytes(dir)
+	switch room := units.Bytes(free - cfg.HeadroomBytes); {
+	case err != nil:
+		return found("disk", Warning, "cannot tell how much is free in %s: %v", dir, err)
+	case room <= 0:
+		return found("disk", Failed, "%s has %s free, less than the headroom", cfg.DataDir, units.Bytes(free)).advise(elsewhere)
+	case room < comfortable:
+		return found("disk", Warning, "%s has room for only %s", cfg.DataDir, room).advise(elsewhere)
+	default:
+		return found("disk", OK, "%s has room for %s", cfg.DataDir, room)
+	}
+}
+
+func nearestExisting(dir string) string {
+	for {
+		if _, err := os.Stat(dir); !errors.Is(err, fs.ErrNotExist) || dir == filepath.Dir(dir) {
+			return dir
+		}
+		dir = filepath.Dir(dir)
+	}
+}
+
+func checkSynth(ctx context.Context) Finding {
+	if err := trySynth(ctx); err != nil {
+		return found("engine", Failed, "the synthetic engine does not run: %v", err).advise("Check the temporary folder, and then report this as a bug.")
+	}
+	return found("engine", OK, "synthetic models run")
+}
+
+// checkLlama only warns, because a volunteer can do everything else without it.
+func checkLlama(ctx context.Context, cfg llama.Config) Finding {
+	build, err := libs.Current()
+	if err != nil {
+		return found("engine", Warning, "%v", err)
+	}
+	device, err := llama.Probe(ctx, cfg)
+	switch {
+	case errors.Is(err, libs.ErrNotInstalled):
+		return found("engine", Warning, "real models need llama.cpp, which is not installed").advise("Run `kestrel engine install`.")
+	case err != nil:
+		return found("engine", Warning, "real models do not run: %v", err).advise("Run `kestrel engine install` again, or try --gpu-layers 0.")
+	case !build.Tested:
+		return found("engine", Warning, "llama.cpp %s loads, on %s, but is untested on this platform", libs.Release, device)
+	default:
+		return found("engine", OK, "real models run with llama.cpp %s, on %s", libs.Release, device)
+	}
+}
+
+func trySynth(ctx context.Context) error {
+	dir, err := os.MkdirTemp("", "kestrel-doctor-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(dir)
+	path, spec := filepath.Join(dir, "tiny.gguf"), synth.DefaultSpec()
+	spec.Layers, spec.Experts = 2, 8
+	if err := synth.Generate(path, spec); err != nil {
+		return err
+	}
+	req := engine.Request{Messages: []engine.Message{{Role: "user", Content: "hello"}}, MaxTokens: 1}
+	_, err = reference.Reply(ctx, path, llama.Config{}, req)
+	return err
+}

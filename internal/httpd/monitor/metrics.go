@@ -1,0 +1,124 @@
+package monitor
+
+import (
+	"math"
+	"strings"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/kestrel-commons/kestrel/internal/network"
+	"github.com/kestrel-commons/kestrel/internal/node"
+	"github.com/kestrel-commons/kestrel/internal/peer/exchange"
+	"github.com/kestrel-commons/kestrel/internal/peer/schedule"
+	"github.com/kestrel-commons/kestrel/internal/tracker"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+type collector Nodes
+
+// Describe sends nothing, since which metrics there are depends on the role.
+func (collector) Describe(chan<- *prometheus.Desc) {}
+
+func (c collector) Collect(out chan<- prometheus.Metric) {
+	for _, n := range c() {
+		scrape{out, prometheus.Labels{"role": n.Self().Role.String()}}.node(n)
+	}
+}
+
+func (s scrape) node(n *node.Node) {
+	s.add("healthy", "Whether /healthz finds no problem.", oneIf(problemOf(n) == ""))
+	s.add("catalog_version", "The version of the catalogue in use.", float64(n.Library().Catalog().Version))
+	s.add("relayed_bytes_total", "Bytes fetched, or carried in circuits, for peers that have no direct path.", float64(n.RelayedBytes()))
+	if t := n.Tracker(); t != nil {
+		s.swarm(t)
+		return
+	}
+	s.add("trackers", "Trackers that this node is connected to.", float64(n.Directory().Trackers()))
+	s.traffic(n.Stats())
+	if origin := n.Origin(); origin != nil {
+		s.add("damaged_slices", "Slices that the seed withholds because its files have changed or are missing.", float64(origin.Damaged()))
+	}
+	if store := n.Store(); store != nil {
+		used, capBytes := store.Usage()
+		s.add("store_slices", "Slices that are verified and durable.", float64(len(store.List())))
+		s.add("store_bytes", "Weights on disk, and room reserved for those arriving.", float64(used))
+		if capBytes < math.MaxInt64 {
+			s.add("store_cap_bytes", "The cap on weights.", float64(capBytes))
+		}
+	}
+	if donor := n.Donor(); donor != nil {
+		stats := donor.Stats()
+		s.add("donor_orders", "Orders in hand.", float64(stats.Orders))
+		for outcome, count := range map[string]int64{"stored": stats.Stored, "evicted": stats.Evicted, "failed": stats.Failed} {
+			s.add("donor_slices_total", "Orders finished.", float64(count), label{"outcome", outcome})
+		}
+	}
+}
+
+// A scrape is one collection of one node's metrics.
+type scrape struct {
+	out  chan<- prometheus.Metric
+	role prometheus.Labels
+}
+
+type label struct{ name, value string }
+
+// add sends a counter if the name ends in _total, and otherwise a gauge.
+func (s scrape) add(name, help string, value float64, labels ...label) {
+	kind := prometheus.GaugeValue
+	if strings.HasSuffix(name, "_total") {
+		kind = prometheus.CounterValue
+	}
+	var names, values []string
+	for _, l := range labels {
+		names, values = append(names, l.name), append(values, l.value)
+	}
+	s.out <- prometheus.MustNewConstMetric(prometheus.NewDesc("kestrel_"+name, help, names, s.role), kind, value, values...)
+}
+
+func (s scrape) traffic(stats exchange.Stats) {
+	s.add("sent_bytes_total", "Weights sent.", float64(stats.SentBytes))
+	s.add("received_bytes_total", "Weights received.", float64(stats.ReceivedBytes))
+	s.add("awaited_slices", "Slices that chats are waiting for.", float64(stats.AwaitedSlices))
+	s.add("awaited_bytes", "What those slices still lack.", float64(stats.AwaitedBytes))
+	for path, count := range stats.Paths {
+		s.add("neighbours", "Peers connected to.", float64(count), label{"path", network.Path(path).String()})
+	}
+	for cause, wait := range stats.Waits {
+		why := label{"cause", schedule.Cause(cause).String()}
+		s.add("wait_seconds_total", "Time that chats have waited for weights.", wait.Time.Seconds(), why)
+		s.add("wait_bytes_total", "Weights that arrived during those waits.", float64(wait.Bytes), why)
+	}
+}
+
+func (s scrape) swarm(t *tracker.Tracker) {
+	status := t.Status()
+	for _, c := range status.Peers {
+		s.add("swarm_peers", "Live peers.", float64(c.Count), label{"peer_role", c.Role}, label{"reach", c.Reach})
+	}
+	s.add("swarm_donors", "Donors whose copies count.", float64(status.Donors))
+	s.add("swarm_suspects", "Peers that have failed an audit.", float64(status.Suspects))
+	s.add("swarm_disk_bytes", "Disk given by donors.", float64(status.DiskBytes))
+	s.add("swarm_free_bytes", "Disk given by donors and not yet used.", float64(status.FreeBytes))
+	s.add("swarm_orders", "Copies being made.", float64(status.Orders))
+	s.add("swarm_seed_bytes_per_second", "What the seeds say that they are sending.", float64(t.SeedBytesPerS()))
+	if !status.Ready {
+		return // counts of copies are still too low, and would set off alerts
+	}
+	for _, m := range status.Models {
+		model := label{"model", m.Name}
+		s.add("model_slices", "Slices in a model.", float64(m.Slices), model)
+		s.add("model_least_copies", "Donors' copies of a model's rarest slice.", float64(m.LeastCopies), model)
+		for cause, count := range m.ByCause {
+			s.add("model_slices_at_risk", "Slices with fewer copies than promised.", float64(count),
+				model, label{"cause", wire.Cause(cause).String()})
+		}
+	}
+}
+
+func oneIf(b bool) float64 {
+	if b {
+		return 1
+	}
+	return 0
+}

@@ -1,0 +1,87 @@
+// Package monitor tells machines how a node is doing: Prometheus metrics, and a
+// health check. It only reads what nodes keep anyway, when it is asked,
+// so a node that nobody monitors pays nothing.
+package monitor
+
+import (
+	"encoding/json"
+	"errors"
+	"net/http"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/kestrel-commons/kestrel/internal/model/publish"
+	"github.com/kestrel-commons/kestrel/internal/node"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// Nodes returns the nodes that a process is running now, each in another role.
+type Nodes func() []*node.Node
+
+// Always is the Nodes of a process that starts no others later.
+func Always(nodes ...*node.Node) Nodes { return func() []*node.Node { return nodes } }
+
+// Mount adds /metrics and /healthz to mux.
+func Mount(mux *http.ServeMux, nodes Nodes) {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(
+		collector(nodes),
+		collectors.NewGoCollector(),
+		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
+	)
+	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
+	mux.Handle("GET /healthz", health(nodes))
+}
+
+// health answers 200 if every node can do its whole job, and otherwise 503 and
+// why. A restart cures none of these problems.
+type health Nodes
+
+func (h health) ServeHTTP(w http.ResponseWriter, _ *http.Request) {
+	problems := []string{}
+	for _, n := range h() {
+		if problem := problemOf(n); problem != "" {
+			problems = append(problems, n.Self().Role.String()+": "+problem)
+		}
+	}
+	w.Header().Set("Content-Type", "application/json")
+	if len(problems) > 0 {
+		w.WriteHeader(http.StatusServiceUnavailable)
+	}
+	_ = json.NewEncoder(w).Encode(map[string]any{"ok": len(problems) == 0, "problems": problems})
+}
+
+func problemOf(n *node.Node) string {
+	if t := n.Tracker(); t != nil {
+		if !t.Status().Ready {
+			return "catching up with the swarm"
+		}
+		return ""
+	}
+	switch {
+	case n.Directory().Trackers() == 0:
+		return "no tracker answers"
+	case n.Donor() != nil && n.Donor().Stats().Standing != wire.Keeping:
+		return n.Donor().Stats().Standing.String() + ", so its copies do not count"
+	case n.Origin() != nil:
+		return problemOfSeed(n)
+	}
+	return ""
+}
+
+// problemOfSeed leaves the files' names to the log, since the health check may be public.
+func problemOfSeed(n *node.Node) string {
+	switch err := n.CheckOperator(); {
+	case errors.Is(err, publish.ErrBehind):
+		return publish.ErrBehind.Error()
+	case err != nil:
+		return "the operator's catalogue cannot be read"
+	case n.LacksRecords():
+		return "a model's records are damaged or missing; publish it again"
+	case n.Origin().Damaged() > 0:
+		return "some slices are damaged; restore the model's files"
+	}
+	return ""
+}

@@ -1,0 +1,118 @@
+package web
+
+import (
+	"fmt"
+	"net/http"
+
+	"github.com/kestrel-commons/kestrel/internal/model/catalog"
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/network"
+	"github.com/kestrel-commons/kestrel/internal/node"
+)
+
+// Volunteer returns the page of a process that runs a chatter, a donor or both:
+// nodes returns those that have started, and at least one. The page chats through
+// the OpenAI API, which it expects under v1/.
+func Volunteer(nodes func() []*node.Node) http.Handler {
+	v := volunteer{nodes}
+	return newSite("volunteer.html", v.state, v.grid)
+}
+
+type volunteer struct{ nodes func() []*node.Node }
+
+type volunteerState struct {
+	Models        []catalog.Model `json:"models"`
+	Trackers      int             `json:"trackers"`
+	SentBytes     int64           `json:"sent_bytes"`
+	ReceivedBytes int64           `json:"received_bytes"`
+	Paths         map[string]int  `json:"paths"`
+	Waiting       waiting         `json:"waiting"`
+	Donor         *donation       `json:"donor"`
+}
+
+type waiting struct {
+	Slices    int   `json:"slices"`
+	Bytes     int64 `json:"bytes"`
+	Peers     int   `json:"peers"`
+	BytesPerS int64 `json:"bytes_per_s"`
+}
+
+type donation struct {
+	Slices    int   `json:"slices"`
+	UsedBytes int64 `json:"used_bytes"`
+	CapBytes  int64 `json:"cap_bytes"`
+}
+
+func (v volunteer) state(*http.Request) (any, error) {
+	nodes := v.nodes()
+	s := volunteerState{
+		Models:   append([]catalog.Model{}, nodes[0].Library().Catalog().Models...),
+		Trackers: nodes[0].Directory().Trackers(),
+		Paths:    make(map[string]int),
+	}
+	for _, n := range nodes {
+		s.add(n)
+	}
+	return s, nil
+}
+
+func (s *volunteerState) add(n *node.Node) {
+	stats := n.Stats()
+	s.SentBytes += stats.SentBytes
+	s.ReceivedBytes += stats.ReceivedBytes
+	for path, neighbours := range stats.Paths {
+		s.Paths[network.Path(path).String()] += neighbours
+	}
+	if n.Donor() != nil {
+		used, capBytes := n.Store().Usage()
+		s.Donor = &donation{len(n.Store().List()), used, capBytes}
+	} else {
+		s.Waiting = waiting{stats.AwaitedSlices, stats.AwaitedBytes, stats.Sources, stats.DownBytesPerS}
+	}
+}
+
+// Where a slice is, in the order of the shades in volunteer.js.
+const (
+	elsewhere byte = iota
+	arriving
+	donated
+	fetched
+)
+
+type volunteerGrid struct {
+	grid
+	LocalSlices int   `json:"local_slices"`
+	LocalBytes  int64 `json:"local_bytes"`
+}
+
+func (v volunteer) grid(r *http.Request) (any, error) {
+	nodes := v.nodes()
+	m, err := nodes[0].Directory().Model(r.Context(), r.FormValue("model"))
+	if err != nil {
+		return nil, fmt.Errorf("drawing the map: %w", err)
+	}
+	g := volunteerGrid{grid: newGrid(m, make([]byte, m.Len()))}
+	for i := range g.Cells {
+		slice := m.Slice(i)
+		for _, n := range nodes {
+			g.Cells[i] = max(g.Cells[i], whereIs(n, slice))
+		}
+		if g.Cells[i] == donated || g.Cells[i] == fetched {
+			g.LocalSlices++
+			g.LocalBytes += int64(slice.Bytes)
+		}
+	}
+	return g, nil
+}
+
+func whereIs(n *node.Node, slice manifest.Slice) byte {
+	switch chunks := n.Store().Have(slice.Hash).Len(); {
+	case chunks == 0:
+		return elsewhere
+	case chunks < slice.Chunks():
+		return arriving
+	case n.Donor() != nil:
+		return donated
+	}
+	return fetched
+}

@@ -1,0 +1,65 @@
+// Package web serves the volunteer's page and the tracker's.
+//
+// Both are plain files in assets/, embedded in the binary, with no build step
+// and nothing loaded from elsewhere. Each polls two JSON endpoints: ui/state for
+// its figures, and ui/map for one byte a slice of a model. Those are private to
+// the pages, and may change with them.
+//
+// The handlers answer whoever asks: package endpoint decides who may.
+package web
+
+import (
+	"embed"
+	"encoding/json"
+	"net/http"
+
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+)
+
+//go:embed assets
+var assets embed.FS
+
+// newSite serves a page, its assets and its two endpoints.
+func newSite(page string, state, grid func(*http.Request) (any, error)) http.Handler {
+	mux := http.NewServeMux()
+	mux.HandleFunc("GET /{$}", func(w http.ResponseWriter, r *http.Request) {
+		http.ServeFileFS(w, r, assets, "assets/"+page)
+	})
+	mux.Handle("GET /assets/", http.FileServerFS(assets))
+	mux.Handle("GET /ui/state", jsonHandler(state))
+	mux.Handle("GET /ui/map", jsonHandler(grid))
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Content-Security-Policy", "default-src 'self'; base-uri 'none'; frame-ancestors 'none'")
+		w.Header().Set("Cache-Control", "no-store")
+		mux.ServeHTTP(w, r)
+	})
+}
+
+type jsonHandler func(*http.Request) (any, error)
+
+func (h jsonHandler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	answer, err := h(r)
+	if err != nil {
+		http.Error(w, err.Error(), http.StatusServiceUnavailable)
+		return
+	}
+	w.Header().Set("Content-Type", "application/json")
+	_ = json.NewEncoder(w).Encode(answer) // a page that has gone needs no answer
+}
+
+// A grid is a model's shape, and a number for each slice.
+type grid struct {
+	ID      string `json:"id"`
+	Dense   int    `json:"dense"`
+	Layers  []int  `json:"layers"` // those that have experts
+	Experts int    `json:"experts"`
+	Cells   []byte `json:"cells"`
+}
+
+func newGrid(m *manifest.Manifest, cells []byte) grid {
+	g := grid{ID: m.ID().String(), Dense: m.Dense(), Experts: m.Experts(), Cells: cells}
+	for i := m.Dense(); i < m.Len(); i += m.Experts() {
+		g.Layers = append(g.Layers, m.Layer(i))
+	}
+	return g
+}

@@ -1,0 +1,178 @@
+package web
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/chromedp/chromedp"
+
+	"github.com/kestrel-commons/kestrel/internal/engine"
+	"github.com/kestrel-commons/kestrel/internal/engine/synth"
+	"github.com/kestrel-commons/kestrel/internal/httpd/api"
+	"github.com/kestrel-commons/kestrel/internal/node"
+	"github.com/kestrel-commons/kestrel/internal/node/nodetest"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// backend is a chatter as the API wants it. The page lists models by other means.
+type backend struct{ *node.Node }
+
+func (backend) Models(context.Context) ([]string, error) { return nil, nil }
+
+func volunteerSite(n *node.Node) http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle("/", Volunteer(func() []*node.Node { return []*node.Node{n} }))
+	mux.Handle("/v1/", api.New(backend{n}))
+	return mux
+}
+
+func reference(t *testing.T, path string, messages ...engine.Message) (reply string) {
+	f, err := synth.OpenFile(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer f.Close()
+	emit := func(piece string) error { reply += piece; return nil }
+	if _, err := synth.New(f, f, synth.Options{}).Chat(t.Context(), engine.Request{Messages: messages}, emit); err != nil {
+		t.Fatal(err)
+	}
+	return reply
+}
+
+func (p tab) say(prompt string) {
+	p.t.Helper()
+	p.await("#send", "matches(':enabled') && document.querySelector('#send').textContent", "Send")
+	p.do(chromedp.SendKeys("#prompt", prompt+"\r"))
+}
+
+func TestAChatLightsUpTheMap(t *testing.T) {
+	t.Parallel()
+	swarm := nodetest.New(t)
+	chatter := swarm.Start(node.Config{Role: wire.Chatter})
+	url := serve(t, "secret", volunteerSite(chatter))
+	page := browse(t, strings.Replace(url, "://", "://me:secret@", 1))
+	page.await("#local", "textContent", "0 of 66 slices")
+	page.await("#caution", "textContent", "not language")
+
+	var conversation []engine.Message
+	for _, prompt := range []string{"<b>how</b> do kestrels hover", "and then?"} {
+		page.say(prompt)
+		conversation = append(conversation, engine.Message{Role: "user", Content: prompt})
+		reply := reference(t, swarm.File, conversation...)
+		conversation = append(conversation, engine.Message{Role: "assistant", Content: reply})
+		page.await(".user", "textContent", prompt)
+		page.await(".assistant", "textContent", reply)
+	}
+	model, _ := chatter.Show(t.Context(), "synthetic")
+	page.await("canvas", "ariaLabel", fmt.Sprintf("fetched for your chats: %d", model.LocalSlices))
+	page.awaitPainted("242,153,74")
+	page.await("#received", "textContent", "kB")
+}
+
+func TestAChatSaysWhyItWaitsAndWhyItFails(t *testing.T) {
+	t.Parallel()
+	swarm := nodetest.New(t)
+	chatter := swarm.Start(node.Config{Role: wire.Chatter, Patience: 10 * time.Second})
+	page := browse(t, serve(t, "", volunteerSite(chatter)))
+	page.await("#local", "textContent", "0 of 66 slices")
+	swarm.Seed.Close()
+	page.say("anyone there?")
+	page.await("#waiting", "textContent", "Waiting for 2 slices")
+	page.await(".error", "textContent", "no reachable holder")
+}
+
+// faltering breaks off its reply to "fail", and otherwise tells how many messages it was sent.
+type faltering struct{ backend }
+
+func (faltering) Chat(_ context.Context, _ string, req engine.Request, emit func(string) error) (engine.Result, error) {
+	if req.Messages[len(req.Messages)-1].Content == "fail" {
+		return engine.Result{}, errors.Join(emit("half a"), errors.New("broken off"))
+	}
+	return engine.Result{}, emit(fmt.Sprint("messages: ", len(req.Messages)))
+}
+
+func TestAFailedTurnLeavesTheConversationAsItWas(t *testing.T) {
+	t.Parallel()
+	chatter := nodetest.New(t).Start(node.Config{Role: wire.Chatter})
+	mux := http.NewServeMux()
+	mux.Handle("/", volunteerSite(chatter))
+	mux.Handle("/v1/", api.New(faltering{backend{chatter}}))
+	page := browse(t, serve(t, "", mux))
+	page.say("fail")
+	page.await(".assistant", "textContent", "half a")
+	page.await(".error", "textContent", "broken off")
+	page.say("again")
+	page.await(".assistant", "textContent", "messages: ")
+	if got := page.text(`document.querySelector("#messages").lastChild.textContent`); got != "messages: 1" {
+		t.Errorf("the next turn had %s", got)
+	}
+}
+
+func TestADonorSeesWhatItKeeps(t *testing.T) {
+	t.Parallel()
+	swarm := nodetest.New(t)
+	donor := swarm.Start(node.Config{Role: wire.Donor, DiskBytes: 1e6})
+	page := browse(t, serve(t, "", volunteerSite(donor)))
+	page.await("#kept", "textContent", "66 slices in 1.0 MB")
+	page.await("canvas", "ariaLabel", "kept for others: 66")
+}
+
+func TestTheTrackersPageFollowsTheCopies(t *testing.T) {
+	t.Parallel()
+	swarm := nodetest.New(t)
+	page := browse(t, serve(t, "", Tracker(t.Context(), swarm.Tracker)))
+	page.await("summary", "textContent", "66 slices at risk")
+	page.await("details tbody", "textContent", "too few donors")
+	page.awaitPainted("242,64,79")
+
+	var secrets []string
+	for range 3 {
+		donor := swarm.Start(node.Config{Role: wire.Donor, DiskBytes: 1e6})
+		secrets = append(secrets, "127.0.0.1", donor.Self().ID.String())
+	}
+	page.await(".verdict", "textContent", "ready to announce")
+	page.await("canvas", "ariaLabel", "3 copies: 66")
+	page.await("#paths tr:first-child", "innerText", "directly\t0\t3\t1")
+
+	shown := page.text(`Promise.all(["", "ui/state", "ui/map?model=synthetic"].map(async (path) => (await fetch(path)).text())).then(String)`)
+	for _, secret := range secrets {
+		if strings.Contains(shown, secret) {
+			t.Errorf("the page reveals %s", secret)
+		}
+	}
+}
+
+func TestAnotherSiteGetsNothing(t *testing.T) {
+	t.Parallel()
+	var reached atomic.Int32
+	victim := serve(t, "", http.HandlerFunc(func(http.ResponseWriter, *http.Request) { reached.Add(1) }))
+	attacker := serve(t, "", http.FileServerFS(os.DirFS(t.TempDir())))
+	page := browse(t, attacker)
+	// Such requests need no permission from the server, and so are really sent.
+	sent := page.text(fmt.Sprintf(`Promise.all(["GET", "POST"].map((method) => fetch(%q, {method, mode: "no-cors"})))
+		.then((responses) => responses.map((r) => r.type).join())`, victim))
+	if sent != "opaque,opaque" || reached.Load() > 0 {
+		t.Errorf("answers were %q, and %d requests got through", sent, reached.Load())
+	}
+}
+
+func TestHistoryKeepsAnHourOfRates(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var h history
+		began := time.Now()
+		seconds := func() int64 { return int64(time.Since(began).Seconds()) }
+		go h.record(t.Context(), seconds, func() int64 { return 7 * seconds() })
+		time.Sleep(2*time.Hour + time.Second)
+		if got := h.all(); len(got) != loadSamples || got[0] != (load{3605, 7}) || got[len(got)-1] != (load{7200, 7}) {
+			t.Errorf("%d samples, from %v to %v", len(got), got[0], got[len(got)-1])
+		}
+	})
+}

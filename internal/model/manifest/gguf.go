@@ -1,0 +1,112 @@
+package manifest
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/kestrel-commons/kestrel/internal/model/gguf"
+)
+
+// DefaultChunkBytes is small enough that a home uplink sends a chunk in a tenth
+// of a second, and large enough that the chunk's hash and framing are noise.
+const DefaultChunkBytes = 256 << 10
+
+// The engines that a manifest can name.
+const (
+	EngineSynth = "synth"
+	EngineLlama = "llama"
+)
+
+// SynthArchitecture marks a GGUF file as a synthetic model.
+const SynthArchitecture = "kestrel-synth"
+
+// ErrNoExperts reports a model that gains nothing from being paged.
+var ErrNoExperts = errors.New("the model has no experts; only mixture-of-experts models can be published")
+
+// EngineFor returns the engine that runs a model.
+func EngineFor(model gguf.Model) string {
+	if arch, _ := model[0].Metadata.String(gguf.KeyArchitecture); arch == SynthArchitecture {
+		return EngineSynth
+	}
+	return EngineLlama
+}
+
+// Options choose the sizes of a Layout. Zero means the default.
+type Options struct {
+	// ChunkBytes defaults to DefaultChunkBytes, doubled until no slice has
+	// more than MaxChunks chunks.
+	ChunkBytes int
+	// DenseSliceBytes defaults to the size of the largest expert.
+	DenseSliceBytes int
+}
+
+// LayOut decides how a model is cut into slices. It reads no weights.
+func LayOut(model gguf.Model, opts Options) (*Layout, error) {
+	var r rules
+	for i, file := range model {
+		r.FileBytes = append(r.FileBytes, file.Size)
+		for _, t := range file.Tensors {
+			if err := r.addTensor(i, t); err != nil {
+				return nil, err
+			}
+		}
+	}
+	if r.Experts == 0 {
+		return nil, ErrNoExperts
+	}
+	var largest int64
+	for _, extents := range r.Layers {
+		largest = max(largest, totalLength(extents))
+	}
+	r.DenseSliceBytes = cmp.Or(int64(opts.DenseSliceBytes), largest)
+	r.ChunkBytes = cmp.Or(opts.ChunkBytes, DefaultChunkBytes)
+	for opts.ChunkBytes == 0 && r.ChunkBytes < MaxChunkBytes && r.maxSliceBytes() < max(largest, r.DenseSliceBytes) {
+		r.ChunkBytes *= 2
+	}
+	return newLayout(r)
+}
+
+func (r *rules) addTensor(file int, t gguf.Tensor) error {
+	layer, ok := gguf.ExpertLayer(t.Name)
+	switch {
+	case !ok:
+		return nil
+	case len(t.Dims) != 3 || t.Bytes() == 0:
+		return fmt.Errorf("tensor %.80q has the shape %v, which is not a stack of experts", t.Name, t.Dims)
+	case r.Experts != 0 && t.Dims[2] != int64(r.Experts):
+		return fmt.Errorf("tensor %.80q has %d experts, but earlier ones have %d", t.Name, t.Dims[2], r.Experts)
+	}
+	r.Experts = int(t.Dims[2])
+	for len(r.Layers) <= layer {
+		r.Layers = append(r.Layers, nil)
+	}
+	r.Layers[layer] = append(r.Layers[layer], Extent{File: file, Offset: t.Offset, Length: t.Bytes() / t.Dims[2]})
+	return nil
+}
+
+func totalLength(extents []Extent) (n int64) {
+	for _, e := range extents {
+		n += e.Length
+	}
+	return n
+}
+
+// ReadExtents fills p from offset within the extents, taken end to end. The
+// bytes are not verified.
+func ReadExtents[F io.ReaderAt](files []F, extents []Extent, offset int64, p []byte) error {
+	for _, e := range extents {
+		if n := min(e.Length-offset, int64(len(p))); n > 0 {
+			if got, err := files[e.File].ReadAt(p[:n], e.Offset+offset); int64(got) < n {
+				return fmt.Errorf("reading the model's file %d at offset %d: %w", e.File+1, e.Offset+offset, err)
+			}
+			p = p[n:]
+		}
+		offset = max(offset-e.Length, 0)
+	}
+	if len(p) > 0 {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}

@@ -1,0 +1,215 @@
+package metadata
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/kestrel-commons/kestrel/internal/model/catalog"
+	"github.com/kestrel-commons/kestrel/internal/model/gguf"
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// A fixture is an operator, and one node's library.
+type fixture struct {
+	*Store
+	t      *testing.T
+	dir    string
+	signer catalog.Signer
+	next   catalog.Catalog
+	invite catalog.Invite
+}
+
+func newFixture(t *testing.T) *fixture {
+	f := &fixture{t: t, dir: filepath.Join(t.TempDir(), "library"), signer: catalog.NewSigner()}
+	f.next = catalog.Catalog{Key: f.signer.Key(), Trackers: []wire.Peer{{ID: wire.PeerID{1}, Addrs: []string{"old:1"}}}}
+	f.invite = f.next.Invite()
+	f.restart()
+	return f
+}
+
+func (f *fixture) restart() {
+	f.t.Helper()
+	var err error
+	if f.Store, err = Open(f.dir, f.invite); err != nil {
+		f.t.Fatal(err)
+	}
+}
+
+// sign returns the next version of the catalogue.
+func (f *fixture) sign(models ...*manifest.Manifest) []byte {
+	f.t.Helper()
+	f.next.Version++
+	f.next.Models = nil
+	for _, m := range models {
+		f.next.Models = append(f.next.Models, catalog.Entry(m))
+	}
+	envelope, err := f.next.Sign(f.signer)
+	if err != nil {
+		f.t.Fatal(err)
+	}
+	return envelope
+}
+
+func (f *fixture) rotate() {
+	heir := catalog.NewSigner()
+	f.next.HandOver(f.signer, heir.Key())
+	f.signer = heir
+}
+
+func (f *fixture) offer(envelope []byte, wantChanged bool, wantErr error) {
+	f.t.Helper()
+	if changed, err := f.Offer(envelope); changed != wantChanged || !errors.Is(err, wantErr) {
+		f.t.Fatalf("Offer = %t, %v; want %t, %v", changed, err, wantChanged, wantErr)
+	}
+}
+
+func (f *fixture) add(m *manifest.Manifest, wantErr error) {
+	f.t.Helper()
+	if _, err := f.Add(m.Raw()); !errors.Is(err, wantErr) {
+		f.t.Fatalf("Add(%s) = %v, want %v", m.Name(), err, wantErr)
+	}
+}
+
+func (f *fixture) expect(version uint64, names ...string) {
+	f.t.Helper()
+	var got []string
+	for _, m := range f.Models() {
+		got = append(got, m.Name())
+	}
+	if f.Catalog().Version != version || !slices.Equal(got, names) {
+		f.t.Fatalf("at version %d with %v; want %d with %v", f.Catalog().Version, got, version, names)
+	}
+}
+
+// model has one dense slice, which all such models share, and one expert.
+func model(t *testing.T, name string) *manifest.Manifest {
+	h := &gguf.Header{Tensors: []gguf.Tensor{{Name: "blk.0.ffn_up_exps.weight", Type: gguf.I8, Dims: []int64{8, 1, 1}, Offset: 8}}}
+	layout, err := manifest.LayOut(gguf.Model{{Header: h, Size: 16}}, manifest.Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	m, err := manifest.New(name, manifest.EngineSynth, layout, []manifest.Hash{{1}, manifest.Sum([]byte(name))})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return m
+}
+
+func TestModelsComeAndGo(t *testing.T) {
+	f, a, b := newFixture(t), model(t, "a"), model(t, "b")
+	f.add(a, ErrUnlisted)
+	changed := f.Changed()
+	f.offer(f.sign(a, b), true, nil)
+	<-changed
+	f.add(b, nil)
+	if missing := f.Missing(); len(missing) != 1 || missing[0].Name != "a" {
+		t.Errorf("missing %v", missing)
+	}
+	f.add(a, nil)
+	f.restart()
+	f.expect(1, "a", "b")
+	if got, want := f.Refs(manifest.Hash{1}), []manifest.Ref{a.Ref(0), b.Ref(0)}; !slices.Equal(got, want) {
+		t.Errorf("the shared slice is at %v, want %v", got, want)
+	}
+	if _, ok := f.Slice(a.Ref(2)); ok {
+		t.Error("resolved a slice past the end")
+	}
+
+	f.offer(f.sign(b), true, nil)
+	f.expect(2, "b")
+	if files, _ := os.ReadDir(f.dir); len(files) != 2 {
+		t.Errorf("after a withdrawal the folder holds %v", files)
+	}
+}
+
+func TestOlderAndForeignCataloguesAreRefused(t *testing.T) {
+	f := newFixture(t)
+	older, newer := f.sign(), f.sign()
+	f.offer(newer, true, nil)
+	f.restart()
+	f.offer(older, false, nil)
+	stranger := newFixture(t)
+	stranger.next.Version = 9
+	f.offer(stranger.sign(), false, catalog.ErrForged)
+	f.expect(2)
+}
+
+func TestANodeThatMissedVersionsFollowsKeysAndTrackers(t *testing.T) {
+	f := newFixture(t)
+	thief := *f
+	f.offer(f.sign(), true, nil)
+	f.rotate()
+	f.sign()
+	f.rotate()
+	f.next.Trackers = []wire.Peer{{ID: wire.PeerID{2}, Addrs: []string{"new:1"}}}
+	f.offer(f.sign(), true, nil)
+	f.restart()
+	if got := f.Trackers(); len(got) != 1 || !slices.Equal(got[0].Addrs, []string{"new:1"}) {
+		t.Errorf("trackers are %v", got)
+	}
+
+	// The invite's key, stolen later, signs nothing and appoints no one.
+	thief.next.Version = 100
+	f.offer(thief.sign(), false, catalog.ErrForged)
+	thief.rotate()
+	f.offer(thief.sign(), false, catalog.ErrForged)
+	f.expect(3)
+}
+
+func TestANewerInviteRescuesANodeWhoseTrackersAreAllGone(t *testing.T) {
+	f := newFixture(t)
+	f.offer(f.sign(), true, nil)
+	f.next.Trackers, f.next.TrackersSince = []wire.Peer{{ID: wire.PeerID{2}}}, 5
+	f.invite = f.next.Invite()
+	f.restart()
+	f.expect(1)
+	if got := f.Trackers(); len(got) != 1 || got[0].ID != (wire.PeerID{2}) {
+		t.Errorf("trackers are %v", got)
+	}
+}
+
+func TestRottenFilesCountAsAbsent(t *testing.T) {
+	f, a := newFixture(t), model(t, "a")
+	envelope := f.sign(a)
+	for name, version := range map[string]uint64{manifestFile(a.Hash()): 1, catalogFile: 0} {
+		f.Offer(envelope)
+		f.add(a, nil)
+		data := f.folder.read(name)
+		data[len(data)/2] ^= 1
+		os.WriteFile(filepath.Join(f.dir, name), data, 0o644)
+		f.restart()
+		f.expect(version)
+	}
+}
+
+func TestMendRestoresWhatARestartNeeds(t *testing.T) {
+	f, a := newFixture(t), model(t, "a")
+	f.Offer(f.sign(a))
+	f.add(a, nil)
+	for _, name := range []string{manifestFile(a.Hash()), catalogFile} {
+		os.WriteFile(filepath.Join(f.dir, name), []byte("rot"), 0o644)
+		if err := f.Mend(a); err != nil {
+			t.Fatal(err)
+		}
+		f.restart()
+		f.expect(1, "a")
+	}
+}
+
+func TestAFailingDiskOnlyDelaysSaving(t *testing.T) {
+	f, a := newFixture(t), model(t, "a")
+	envelope := f.sign(a)
+	os.Remove(f.dir)
+	f.offer(envelope, true, ErrNotSaved)
+	f.add(a, ErrNotSaved)
+	f.expect(1, "a")
+
+	os.Mkdir(f.dir, 0o755)
+	f.offer(envelope, false, nil)
+	f.restart()
+	f.expect(1, "a")
+}

@@ -1,0 +1,179 @@
+package publish
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"runtime"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kestrel-commons/kestrel/internal/durable"
+	"github.com/kestrel-commons/kestrel/internal/model/gguf"
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+)
+
+// Each worker holds one chunk, so slicing takes at most 64 MiB of buffers
+// whatever the model. More workers than this outrun any disk.
+const maxWorkers = 16
+
+// Options say how to publish a model. Zero values mean the defaults.
+type Options struct {
+	// Name defaults to the file's name, in lower case and without its suffixes.
+	Name string
+	// ChunkBytes and DenseSliceBytes are as in manifest.Options.
+	ChunkBytes, DenseSliceBytes int
+	// Progress, if set, is called after each slice, never concurrently.
+	Progress func(doneBytes, totalBytes int64)
+}
+
+// Publish slices a model and lists it, in place of any with its name.
+func (f *Folder) Publish(ctx context.Context, path string, opts Options) (*manifest.Manifest, error) {
+	if err := f.checkKey(); err != nil {
+		return nil, err
+	}
+	m, err := f.Slice(ctx, path, opts)
+	if err != nil {
+		return nil, err
+	}
+	return m, f.Add(m)
+}
+
+// Slice hashes the model of which path is the file, or one of the parts, and
+// prepares it for Add. The files must then stay where they are, unchanged, since
+// the seed serves from them.
+func (f *Folder) Slice(ctx context.Context, path string, opts Options) (*manifest.Manifest, error) {
+	path, err := filepath.Abs(path)
+	if err != nil {
+		return nil, err
+	}
+	model, err := gguf.OpenModel(path)
+	if err != nil {
+		return nil, err
+	}
+	defer model.Close()
+	layout, err := manifest.LayOut(model, manifest.Options{ChunkBytes: opts.ChunkBytes, DenseSliceBytes: opts.DenseSliceBytes})
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	name := cmp.Or(opts.Name, defaultName(model))
+	if err := manifest.CheckName(name); err != nil {
+		return nil, err
+	}
+
+	chunks, err := os.CreateTemp(f.path(modelsDir), "slicing.*"+durable.TempSuffix)
+	if err != nil {
+		return nil, err
+	}
+	defer durable.Discard(chunks)
+	hashes, err := hashSlices(ctx, model, layout, chunks, opts.Progress)
+	if err != nil {
+		return nil, err
+	}
+	m, err := manifest.New(name, manifest.EngineFor(model), layout, hashes)
+	if err != nil {
+		return nil, err
+	}
+	if err := f.saveModel(m, model, chunks); err != nil {
+		return nil, err
+	}
+	return m, nil
+}
+
+func defaultName(model gguf.Model) string {
+	name := strings.TrimSuffix(filepath.Base(model[0].Name()), gguf.PartName("", 0, len(model)))
+	name = strings.TrimSuffix(strings.ToLower(name), ".gguf")
+	return strings.Join(strings.Fields(name), "-")
+}
+
+func (f *Folder) saveModel(m *manifest.Manifest, model gguf.Model, chunks *os.File) error {
+	var paths []string
+	for _, file := range model {
+		paths = append(paths, file.Name())
+	}
+	list, err := json.MarshalIndent(paths, "", "\t")
+	if err != nil {
+		return err
+	}
+	if err := chunks.Chmod(0o644); err != nil { // the seed may run as a user who cannot read the key
+		return err
+	}
+	if err := durable.Commit(chunks, f.modelPath(m.Hash(), chunksSuffix)); err != nil {
+		return err
+	}
+	if err := durable.WriteFile(f.modelPath(m.Hash(), filesSuffix), list, 0o644); err != nil {
+		return err
+	}
+	return durable.WriteFile(f.modelPath(m.Hash(), manifestSuffix), m.Raw(), 0o644)
+}
+
+// hashSlices returns the slices' hashes, and writes their chunks' hashes to out.
+func hashSlices(ctx context.Context, model gguf.Model, layout *manifest.Layout, out io.WriterAt, progress func(done, total int64)) ([]manifest.Hash, error) {
+	var (
+		hashes    = make([]manifest.Hash, layout.Len())
+		offsets   = hashOffsets(layout)
+		taken     atomic.Int64
+		mu        sync.Mutex
+		doneBytes int64
+	)
+	group, ctx := errgroup.WithContext(ctx)
+	for range min(runtime.GOMAXPROCS(0), maxWorkers) {
+		group.Go(func() error {
+			// Tiny chunks are read many at a time.
+			buf := make([]byte, layout.ChunkBytes()*max(1, manifest.DefaultChunkBytes/layout.ChunkBytes()))
+			for ctx.Err() == nil {
+				i := int(taken.Add(1) - 1)
+				if i >= layout.Len() {
+					return nil
+				}
+				sums, err := hashChunks(model, layout, i, buf)
+				if err != nil {
+					return err
+				}
+				hashes[i] = manifest.Sum(sums)
+				if _, err := out.WriteAt(sums, offsets[i]); err != nil {
+					return err
+				}
+				if progress != nil {
+					mu.Lock()
+					doneBytes += int64(layout.SliceBytes(i))
+					progress(doneBytes, layout.Bytes())
+					mu.Unlock()
+				}
+			}
+			return ctx.Err()
+		})
+	}
+	return hashes, group.Wait()
+}
+
+// hashChunks returns the hashes of slice i's chunks, end to end. The length of
+// buf is a whole number of chunks.
+func hashChunks(model gguf.Model, layout *manifest.Layout, i int, buf []byte) (sums []byte, err error) {
+	extents, size := layout.Extents(i), layout.SliceBytes(i)
+	for offset := 0; offset < size; offset += len(buf) {
+		data := buf[:min(len(buf), size-offset)]
+		if err := manifest.ReadExtents(model, extents, int64(offset), data); err != nil {
+			return nil, err
+		}
+		sums = append(sums, manifest.Cut(data, layout.ChunkBytes()).Bytes()...)
+	}
+	return sums, nil
+}
+
+// hashOffsets returns where each slice's hashes begin in a .chunks file.
+func hashOffsets(layout *manifest.Layout) []int64 {
+	offsets := make([]int64, layout.Len())
+	for i := range len(offsets) - 1 {
+		s := manifest.Slice{Bytes: layout.SliceBytes(i), ChunkBytes: layout.ChunkBytes()}
+		offsets[i+1] = offsets[i] + int64(s.Chunks())*manifest.HashBytes
+	}
+	return offsets
+}

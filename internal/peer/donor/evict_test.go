@@ -1,0 +1,136 @@
+package donor_test
+
+import (
+	"io"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/network"
+	"github.com/kestrel-commons/kestrel/internal/peer/donor"
+	"github.com/kestrel-commons/kestrel/internal/tracker/placement"
+	"github.com/kestrel-commons/kestrel/internal/tracker/trackertest"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// full returns donors that each hold all of a model, and have no tracker.
+func full(t *testing.T, n int) (*trackertest.Swarm, *manifest.Manifest, []*trackertest.Node) {
+	s := trackertest.New(t, 1)
+	donors := s.Donors(n, 50)
+	m := s.Publish("m", 5)
+	if status := s.AwaitRest(s.Trackers[0], n, 1); status.Models[0].LeastCopies != n {
+		t.Fatalf("status is %+v", status)
+	}
+	s.Trackers[0].Stop() // or it would undo the evictions
+	return s, m, donors
+}
+
+// ranked returns nodes by their rank for a slice, highest first.
+func ranked(slice manifest.Slice, nodes []*trackertest.Node) []*trackertest.Node {
+	return slices.SortedFunc(slices.Values(nodes), func(a, b *trackertest.Node) int {
+		if placement.Outranks(slice.Hash, a.ID, b.ID) {
+			return -1
+		}
+		return 1
+	})
+}
+
+func evict(t *testing.T, d *trackertest.Node, ref manifest.Ref, witnesses ...*trackertest.Node) {
+	e := wire.Eviction{Ref: ref}
+	for _, w := range witnesses {
+		e.Witnesses = append(e.Witnesses, w.Host.Self())
+	}
+	donor.Evict(d.Donor, t.Context(), e)
+}
+
+func TestDonorDeletesOnlyOnThreeProofsFromAbove(t *testing.T) {
+	t.Parallel()
+	_, m, donors := full(t, 5)
+	for i, c := range []struct {
+		name      string
+		prepare   func(r []*trackertest.Node, slice manifest.Slice)
+		evictor   int   // by rank
+		witnesses []int // by rank
+		deleted   bool
+	}{
+		{name: "three above", evictor: 3, witnesses: []int{0, 1, 2}, deleted: true},
+		{name: "two above", evictor: 3, witnesses: []int{0, 1}},
+		{name: "one of them below", evictor: 2, witnesses: []int{0, 1, 3, 4}},
+		{name: "one named twice", evictor: 4, witnesses: []int{0, 1, 1}},
+		{name: "itself", evictor: 4, witnesses: []int{0, 1, 4}},
+		{name: "one has lost it", evictor: 4, witnesses: []int{0, 1, 2},
+			prepare: func(r []*trackertest.Node, slice manifest.Slice) { r[1].Store.Remove(slice.Hash) }},
+		{name: "a fourth stands in", evictor: 4, witnesses: []int{0, 1, 2, 3}, deleted: true,
+			prepare: func(r []*trackertest.Node, slice manifest.Slice) { r[1].Store.Remove(slice.Hash) }},
+		{name: "one is leaving", evictor: 4, witnesses: []int{0, 1, 2},
+			prepare: func(r []*trackertest.Node, _ manifest.Slice) { r[2].Donor.HandOver(t.Context()) }},
+	} {
+		slice := m.Slice(i)
+		r := ranked(slice, donors)
+		if c.prepare != nil {
+			c.prepare(r, slice)
+		}
+		var witnesses []*trackertest.Node
+		for _, rank := range c.witnesses {
+			witnesses = append(witnesses, r[rank])
+		}
+		evict(t, r[c.evictor], m.Ref(i), witnesses...)
+		if deleted := !r[c.evictor].Store.Has(slice.Hash); deleted != c.deleted {
+			t.Errorf("%s: deleted is %v", c.name, deleted)
+		}
+	}
+}
+
+// A witness that stalls must not hold up the room that a repair is waiting for.
+func TestSilentWitnessIsPassedOver(t *testing.T) {
+	t.Parallel()
+	_, m, donors := full(t, 5)
+	r := ranked(m.Slice(0), donors)
+	var asked atomic.Int32
+	r[0].Host.Handle(network.Proof, func(conn network.Conn) {
+		defer conn.Close()
+		asked.Add(1)
+		io.Copy(io.Discard, conn)
+	})
+
+	if evict(t, r[4], m.Ref(0), r[:4]...); r[4].Store.Has(m.Slice(0).Hash) {
+		t.Error("a fourth witness did not stand in")
+	}
+	for i := 1; i < m.Len(); i++ {
+		evict(t, r[4], m.Ref(i), r[:4]...)
+	}
+	if asked.Load() != 1 {
+		t.Errorf("the silent witness was asked %d times", asked.Load())
+	}
+}
+
+func TestSeedIsNoWitness(t *testing.T) {
+	t.Parallel()
+	s, m, donors := full(t, 3)
+	for i := range m.Len() {
+		for _, d := range donors {
+			if evict(t, d, m.Ref(i), append([]*trackertest.Node{s.Seed}, donors...)...); !d.Store.Has(m.Slice(i).Hash) {
+				t.Fatalf("slice %d was deleted on the strength of the seed's copy", i)
+			}
+		}
+	}
+}
+
+// As if every donor followed a tracker of its own, and each saw a surplus.
+func TestEveryoneEvictingAtOnceLeavesTheFloor(t *testing.T) {
+	t.Parallel()
+	_, m, donors := full(t, 6)
+	for i := range m.Len() {
+		var evicting sync.WaitGroup
+		for _, d := range donors {
+			evicting.Go(func() { evict(t, d, m.Ref(i), donors...) })
+		}
+		evicting.Wait()
+		left := slices.DeleteFunc(slices.Clone(donors), func(d *trackertest.Node) bool { return !d.Store.Has(m.Slice(i).Hash) })
+		if len(left) != placement.Floor {
+			t.Errorf("slice %d has %d copies left", i, len(left))
+		}
+	}
+}

@@ -1,0 +1,88 @@
+package donor_test
+
+import (
+	"crypto/ed25519"
+	"fmt"
+	"os"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/model/catalog"
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/model/metadata"
+	"github.com/kestrel-commons/kestrel/internal/network"
+	"github.com/kestrel-commons/kestrel/internal/peer/donor"
+	"github.com/kestrel-commons/kestrel/internal/peer/trackerclient"
+	"github.com/kestrel-commons/kestrel/internal/store"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// The donor has no tracker and no peers, so only its own scrub can find the rot.
+func TestDonorReadsItsWholeDiskOnceAWeek(t *testing.T) {
+	t.Parallel()
+	const (
+		week   = 7 * 24 * time.Hour
+		slices = 100
+	)
+	// Sockets cannot wait on the fake clock, so the host is made outside the bubble. Nothing is sent on it.
+	_, key, err := ed25519.GenerateKey(nil)
+	check(t, err)
+	host, err := network.New(network.Config{Key: key, Role: wire.Donor, Listen: "127.0.0.1:0"})
+	check(t, err)
+	defer host.Close()
+
+	synctest.Test(t, func(t *testing.T) {
+		dir := t.TempDir()
+		disk := storeOf(t, dir, slices)
+		lib, err := metadata.Open(t.TempDir(), catalog.Invite{})
+		check(t, err)
+		trackers := trackerclient.New(trackerclient.Config{Host: host, Library: lib, Holdings: disk})
+		d := donor.New(donor.Config{Host: host, Directory: trackers, Library: lib, Store: disk})
+		go d.Run(t.Context())
+		synctest.Wait()
+		if d.Stats().Standing != wire.Keeping || len(disk.List()) != slices {
+			t.Fatalf("after its first check it is %v, with %d slices", d.Stats().Standing, len(disk.List()))
+		}
+
+		files, err := store.Survey(dir)
+		check(t, err)
+		for _, f := range files {
+			check(t, os.Truncate(f.Path, 1))
+		}
+		time.Sleep(week / 2)
+		if left := len(disk.List()); left < 45 || left > 55 {
+			t.Errorf("after half a week %d of %d rotten slices are left, want about half", left, slices)
+		}
+		time.Sleep(week/2 + 2*time.Hour) // for the slice that was read just before it rotted
+		if left := len(disk.List()); left > 0 {
+			t.Errorf("after a week %d rotten slices are left", left)
+		}
+	})
+}
+
+// storeOf returns a store in dir with so many durable slices.
+func storeOf(t *testing.T, dir string, slices int) *store.Store {
+	s, err := store.Open(dir, store.Options{})
+	check(t, err)
+	t.Cleanup(func() { s.Close() })
+	for i := range slices {
+		data := fmt.Append(nil, "slice ", i)
+		hashes := manifest.Cut(data, len(data))
+		run, err := hashes.Verify(0, data)
+		check(t, err)
+		_, err = s.Begin(hashes, false)
+		check(t, err)
+		_, err = s.Put(run)
+		check(t, err)
+	}
+	check(t, s.Sync(t.Context()))
+	return s
+}
+
+func check(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}

@@ -1,0 +1,106 @@
+package exchange
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/network"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+const (
+	dialTimeout   = 15 * time.Second
+	lookupTimeout = 3 * time.Second
+	// lookupRefs is the most slices in one question to a tracker.
+	lookupRefs = 32
+)
+
+// effects implements schedule.Effects. Its methods run under the lock.
+type effects struct{ *Exchange }
+
+func (x effects) Send(to wire.PeerID, m wire.Message) { x.links[to].send(parcel{message: m}) }
+
+func (x effects) Upload(to wire.PeerID, a wire.Ask, heldMs int) {
+	x.links[to].send(parcel{ask: a, heldMs: heldMs, slice: facts(x).Slice(a.Ref)})
+}
+
+func (x effects) HangUp(id wire.PeerID) {
+	x.links[id].close()
+	delete(x.links, id)
+}
+
+func (x effects) Forget(ref manifest.Ref) {
+	if hashes, ok := x.hashes[ref]; ok {
+		delete(x.hashes, ref)
+		x.cfg.Store.Abandon(hashes.Slice().Hash)
+	}
+}
+
+func (x effects) Dial(p wire.Peer, allowRelay bool) {
+	x.background(dialTimeout, func(ctx context.Context) {
+		allowRelay := allowRelay && (x.cfg.AllowsCircuit == nil || x.cfg.AllowsCircuit(p.ID))
+		conn, err := x.cfg.Host.Dial(ctx, p, network.Exchange, network.DialOptions{AllowRelay: allowRelay})
+		if err != nil {
+			x.cfg.Log.Debug("dial failed", "peer", p.ID, "err", err)
+			x.do(func() { x.sched.DialFailed(p.ID) })
+			return
+		}
+		x.join(conn, true)
+	})
+}
+
+func (x effects) Lookup(refs []manifest.Ref, class wire.Class) {
+	for refs := range slices.Chunk(refs, lookupRefs) {
+		x.background(lookupTimeout, func(ctx context.Context) {
+			sources, err := x.cfg.Directory.Lookup(ctx, refs, class)
+			if err != nil {
+				x.cfg.Log.Debug("lookup failed", "err", err)
+			}
+			x.do(func() { x.sched.Found(refs, sources) })
+		})
+	}
+}
+
+func (x effects) Discover(model manifest.ModelID, n int) {
+	x.background(lookupTimeout, func(ctx context.Context) {
+		if sources, err := x.cfg.Directory.Neighbours(ctx, model, n); err == nil {
+			x.do(func() { x.sched.Discovered(sources) })
+		}
+	})
+}
+
+func (x effects) background(timeout time.Duration, f func(context.Context)) {
+	x.work.Go(func() {
+		ctx, cancel := context.WithTimeout(x.ctx, timeout)
+		defer cancel()
+		f(ctx)
+	})
+}
+
+// facts implements schedule.Facts. Its methods run under the lock.
+type facts struct{ *Exchange }
+
+func (x facts) Self() wire.Peer           { return x.cfg.Host.Self() }
+func (x facts) Reaches(p wire.Peer) bool  { return x.cfg.Host.Reaches(p) }
+func (x facts) Has(ref manifest.Ref) bool { return x.cfg.Reader.Has(x.Slice(ref).Hash) }
+
+func (x facts) Slice(ref manifest.Ref) manifest.Slice {
+	return x.models[ref.Model].Slice(int(ref.Index))
+}
+
+func (x facts) Slices(id manifest.ModelID) int {
+	if x.models[id] == nil {
+		m, ok := x.cfg.Library.Model(id)
+		if !ok {
+			return 0
+		}
+		x.models[id] = m
+	}
+	return x.models[id].Len()
+}
+
+func (x facts) IsSeed(id wire.PeerID) bool {
+	return slices.Contains(x.cfg.Library.Catalog().Seeds, id)
+}

@@ -1,0 +1,227 @@
+// Package exchange moves slices between this node and its neighbours. Package
+// schedule makes every decision; this one carries them out on connections and
+// the store, and verifies all that arrives.
+//
+// One lock guards the scheduler. No weights are read, written or verified under it:
+// each connection has a goroutine that reads, verifies and stores, and while there
+// is something to send, one that reads the disk and writes. The only disk work
+// under it is to give up an unfinished slice.
+package exchange
+
+import (
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/model/metadata"
+	"github.com/kestrel-commons/kestrel/internal/network"
+	"github.com/kestrel-commons/kestrel/internal/peer/schedule"
+	"github.com/kestrel-commons/kestrel/internal/store"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// DefaultPatience is how long a Fetch goes on without progress.
+const DefaultPatience = 60 * time.Second
+
+// Directory finds peers. Nothing that it says is trusted.
+type Directory interface {
+	// Lookup returns the sources of each slice.
+	Lookup(ctx context.Context, refs []manifest.Ref, class wire.Class) ([][]wire.Source, error)
+	// Neighbours returns up to n peers that have a model's popular slices.
+	Neighbours(ctx context.Context, model manifest.ModelID, n int) ([]wire.Source, error)
+}
+
+// Config describes an Exchange.
+type Config struct {
+	Host      *network.Host
+	Directory Directory
+	Library   *metadata.Store
+	Reader    store.Reader // what is served
+	Store     *store.Store // where fetched slices go; nil for a seed
+
+	// AllowsCircuit, if set, may forbid reaching a peer through a tracker.
+	AllowsCircuit func(wire.PeerID) bool
+
+	// Up and Down cap the bytes of weights a second. Nil is no cap.
+	Up, Down *rate.Limiter
+	// Patience replaces DefaultPatience.
+	Patience time.Duration
+	// SeedOnly is as in schedule.Config.
+	SeedOnly bool
+	Log      *slog.Logger
+}
+
+// Exchange is one node's side of the swarm's traffic in slices.
+type Exchange struct {
+	cfg     Config
+	ctx     context.Context // ends when Run does
+	stop    context.CancelFunc
+	work    sync.WaitGroup
+	buffers sync.Pool // of *[]byte
+
+	sentBytes, receivedBytes atomic.Int64
+
+	mu      sync.Mutex
+	sched   *schedule.Scheduler
+	links   map[wire.PeerID]*link
+	models  map[manifest.ModelID]*manifest.Manifest // kept, so that a withdrawal cannot pull one from under a chat
+	hashes  map[manifest.Ref]manifest.ChunkHashes   // of wanted slices
+	fetches map[manifest.Ref][]*fetch
+	alarm   *time.Timer
+	alarmAt time.Time // zero if the alarm is not set
+}
+
+// New returns an Exchange, which answers peers from then on.
+func New(cfg Config) *Exchange {
+	if cfg.Log == nil {
+		cfg.Log = slog.New(slog.DiscardHandler)
+	}
+	if cfg.Patience == 0 {
+		cfg.Patience = DefaultPatience
+	}
+	x := &Exchange{
+		cfg:     cfg,
+		buffers: sync.Pool{New: func() any { return new([]byte) }},
+		links:   map[wire.PeerID]*link{},
+		models:  map[manifest.ModelID]*manifest.Manifest{},
+		hashes:  map[manifest.Ref]manifest.ChunkHashes{},
+		fetches: map[manifest.Ref][]*fetch{},
+	}
+	x.ctx, x.stop = context.WithCancel(context.Background())
+	var downCap float64
+	if cfg.Down != nil {
+		downCap = float64(cfg.Down.Limit())
+	}
+	x.sched = schedule.New(schedule.Config{
+		Effects: effects{x}, Facts: facts{x}, SeedOnly: cfg.SeedOnly, DownCapBytesPerS: downCap,
+		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+	}, time.Now())
+	x.alarm = time.AfterFunc(time.Hour, func() { x.do(func() { x.alarmAt = time.Time{} }) })
+	cfg.Host.Handle(network.Exchange, func(conn network.Conn) { x.join(conn, false) })
+	return x
+}
+
+// Run follows the store until ctx ends, and then closes every connection.
+func (x *Exchange) Run(ctx context.Context) error {
+	unwatch := x.cfg.Reader.Watch(func(e store.Event) { x.do(func() { x.recheck(e.Hash) }) })
+	<-ctx.Done()
+	unwatch()
+
+	x.mu.Lock()
+	x.stop()
+	x.alarm.Stop()
+	for _, l := range x.links {
+		l.close()
+	}
+	x.mu.Unlock()
+	x.work.Wait()
+	return nil
+}
+
+// do reports events to the scheduler, and lets it act on them. Once the
+// Exchange has stopped it does nothing, so no goroutine can be started late.
+func (x *Exchange) do(events func()) {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	if x.ctx.Err() != nil {
+		return
+	}
+	x.sched.At(time.Now())
+	events()
+	if next := x.sched.Act(); x.alarmAt.IsZero() || next.Before(x.alarmAt) {
+		x.alarmAt = next
+		x.alarm.Reset(time.Until(next))
+	}
+}
+
+// recheck tells the scheduler, and those who wait, whether a slice is here.
+// It asks the store, because the store's events trail its changes.
+func (x *Exchange) recheck(h manifest.Hash) {
+	has := x.cfg.Reader.Has(h)
+	for _, m := range x.models {
+		for _, ref := range m.Refs(h) {
+			if has {
+				x.sched.Gained(ref)
+				x.finish(ref, nil)
+			} else if x.cfg.Store == nil {
+				x.sched.Lost(ref, manifest.ChunkSet{})
+			} else {
+				x.sched.Lost(ref, x.cfg.Store.Have(h))
+			}
+		}
+	}
+}
+
+// BeginTurn reports that a chat has started on a reply. The longer the swarm
+// then keeps it waiting, the sooner other peers serve it.
+func (x *Exchange) BeginTurn() { x.do(x.sched.BeginTurn) }
+
+// Prefetch replaces the list of a model's slices to fetch when the downlink has
+// nothing better to do. They never displace a stored slice.
+func (x *Exchange) Prefetch(model manifest.ModelID, indexes []uint32) {
+	indexes = x.fitting(model, indexes)
+	x.do(func() { x.sched.Prefetch(model, indexes) })
+}
+
+// Rush takes a wire.Rush: slices to fetch as far as the uplink can put them to
+// use. They never displace a stored slice either.
+func (x *Exchange) Rush(model manifest.ModelID, indexes []uint32) {
+	indexes = x.fitting(model, indexes)
+	x.do(func() { x.sched.Rush(model, indexes) })
+}
+
+// fitting cuts a list of slices short where the missing ones would take more
+// than half the free room. The rest is kept for slices that are surely needed.
+func (x *Exchange) fitting(model manifest.ModelID, indexes []uint32) []uint32 {
+	m, ok := x.cfg.Library.Model(model)
+	if !ok {
+		return nil
+	}
+	usedBytes, capBytes := x.cfg.Store.Usage()
+	roomBytes := (capBytes - usedBytes) / 2
+	for k, i := range indexes {
+		if int64(i) >= int64(m.Len()) {
+			return indexes[:k]
+		}
+		if s := m.Slice(int(i)); !x.cfg.Store.Has(s.Hash) {
+			if roomBytes -= int64(s.Bytes); roomBytes < 0 {
+				return indexes[:k]
+			}
+		}
+	}
+	return indexes
+}
+
+// Load returns the uplink's capacity as measured so far, and the share in use.
+func (x *Exchange) Load() (upBytesPerS int64, load float64) {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	x.sched.At(time.Now())
+	return x.sched.Load()
+}
+
+// Stats describes an Exchange's work.
+type Stats struct {
+	schedule.Stats
+	SentBytes     int64 // of weights
+	ReceivedBytes int64
+	Paths         [network.Relayed + 1]int // neighbours by how they are reached
+}
+
+// Stats returns the current figures.
+func (x *Exchange) Stats() Stats {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	x.sched.At(time.Now())
+	stats := Stats{Stats: x.sched.Stats(), SentBytes: x.sentBytes.Load(), ReceivedBytes: x.receivedBytes.Load()}
+	for _, l := range x.links {
+		stats.Paths[l.conn.Path()]++
+	}
+	return stats
+}

@@ -1,0 +1,172 @@
+// Package pager gives an engine the slices of one model, fetching each from the
+// swarm the first time that it is needed. A chat whose slices are all on disk
+// waits for nothing outside this machine.
+package pager
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/store"
+	"github.com/kestrel-commons/kestrel/internal/units"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+const (
+	// When other chats hold all the room, an ask is tried this often, for this
+	// long in all.
+	crowdedPause    = 200 * time.Millisecond
+	crowdedPatience = 20 * time.Second
+	// rereads is how often a slice may prove rotten in one Read before the
+	// disk is given up on.
+	rereads = 3
+)
+
+// Exchange fetches slices into the store.
+type Exchange interface {
+	Fetch(ctx context.Context, class wire.Class, refs ...manifest.Ref) error
+	Prefetch(model manifest.ModelID, indexes []uint32)
+	BeginTurn()
+}
+
+// Directory keeps the swarm's counts of which slices chats use.
+type Directory interface {
+	Demand(ctx context.Context, model manifest.ModelID) ([]wire.Demand, error)
+	Used(refs ...manifest.Ref)
+}
+
+// Config describes a Pager.
+type Config struct {
+	Manifest  *manifest.Manifest
+	Store     *store.Store
+	Exchange  Exchange
+	Directory Directory
+}
+
+// Pager implements engine.Weights.
+type Pager struct {
+	cfg         Config
+	expertBytes int64 // of the largest expert
+	maxAsk      int
+	crowded     chan struct{} // held by the one ask that may retry for room
+
+	mu       sync.Mutex
+	used     []bool // by slice: an engine has asked for it
+	turns    int    // in progress
+	stopPoll func() // set while prefetching
+}
+
+// New returns a Pager, or an error if the store's cap cannot hold the dense
+// weights and one expert.
+func New(cfg Config) (*Pager, error) {
+	m := cfg.Manifest
+	p := &Pager{cfg: cfg, expertBytes: 1, crowded: make(chan struct{}, 1), used: make([]bool, m.Len())}
+	for i := m.Dense(); i < m.Len(); i++ {
+		p.expertBytes = max(p.expertBytes, int64(m.SliceBytes(i)))
+	}
+	_, capBytes := cfg.Store.Usage()
+	if least := m.DenseBytes() + p.expertBytes; capBytes < least {
+		return nil, fmt.Errorf("a disk cap of %v is too small for model %q, which needs at least %v; raise it",
+			units.Bytes(capBytes), m.Name(), units.Bytes(least))
+	}
+	p.maxAsk = int(min((capBytes-m.DenseBytes())/p.expertBytes, int64(m.Len())))
+	return p, nil
+}
+
+// MaxAsk implements engine.Weights.
+func (p *Pager) MaxAsk() int { return p.maxAsk }
+
+// Ready implements engine.Weights.
+func (p *Pager) Ready(indexes []int) bool {
+	return !slices.ContainsFunc(indexes, func(i int) bool { return !p.cfg.Store.Has(p.cfg.Manifest.Slice(i).Hash) })
+}
+
+// Acquire implements engine.Weights.
+func (p *Pager) Acquire(ctx context.Context, indexes []int) (release func(), err error) {
+	p.noteUse(indexes)
+	if release, err = p.acquire(ctx, indexes); !errors.Is(err, store.ErrFull) {
+		return release, err
+	}
+
+	// Other chats have pinned the room. Asks that each held a part of it could
+	// wait for each other for ever, so they let go and go one at a time.
+	select {
+	case p.crowded <- struct{}{}:
+		defer func() { <-p.crowded }()
+	case <-ctx.Done():
+		return nil, context.Cause(ctx)
+	}
+	for range crowdedPatience / crowdedPause {
+		if release, err = p.acquire(ctx, indexes); !errors.Is(err, store.ErrFull) {
+			return release, err
+		}
+		select {
+		case <-time.After(crowdedPause):
+		case <-ctx.Done():
+			return nil, context.Cause(ctx)
+		}
+	}
+	return nil, err
+}
+
+func (p *Pager) acquire(ctx context.Context, indexes []int) (release func(), err error) {
+	hashes := make([]manifest.Hash, len(indexes))
+	for k, i := range indexes {
+		hashes[k] = p.cfg.Manifest.Slice(i).Hash
+	}
+	release = p.cfg.Store.Pin(hashes...)
+
+	var missing []manifest.Ref
+	for k, i := range indexes {
+		if !p.cfg.Store.Has(hashes[k]) {
+			missing = append(missing, p.cfg.Manifest.Ref(i))
+		}
+	}
+	if len(missing) > 0 {
+		p.startPrefetch()
+		if err := p.cfg.Exchange.Fetch(ctx, wire.ClassDemand, missing...); err != nil {
+			release()
+			return nil, err
+		}
+	}
+	return release, nil
+}
+
+// noteUse tells the swarm of the slices that are being used for the first time,
+// however they came to be here. Others prefetch by those counts.
+func (p *Pager) noteUse(indexes []int) {
+	var first []manifest.Ref
+	p.mu.Lock()
+	for _, i := range indexes {
+		if !p.used[i] {
+			p.used[i] = true
+			first = append(first, p.cfg.Manifest.Ref(i))
+		}
+	}
+	p.mu.Unlock()
+	if len(first) > 0 {
+		p.cfg.Directory.Used(first...)
+	}
+}
+
+// Read implements engine.Weights.
+func (p *Pager) Read(ctx context.Context, index int, buf []byte) ([]byte, error) {
+	m := p.cfg.Manifest
+	for try := 0; ; try++ {
+		data, err := p.cfg.Store.Read(m.Slice(index), buf)
+		if err == nil {
+			return data, nil
+		}
+		if try == rereads || !(errors.Is(err, store.ErrRotten) || errors.Is(err, store.ErrMissing)) {
+			return nil, fmt.Errorf("reading %s of model %q: %w", m.Describe(index), m.Name(), err)
+		}
+		if err := p.cfg.Exchange.Fetch(ctx, wire.ClassDemand, m.Ref(index)); err != nil {
+			return nil, err
+		}
+	}
+}

@@ -1,0 +1,180 @@
+// Package trackerclient is a peer's client of all the trackers.
+//
+// It keeps a stream open to each, tells them all what the node holds, passes
+// the catalogue both ways, and puts each question to one tracker, turning to
+// another when that one is late. Trackers are only advisers: what they send is
+// checked against the operator's signature, or is merely a place to try.
+package trackerclient
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/model/metadata"
+	"github.com/kestrel-commons/kestrel/internal/network"
+	"github.com/kestrel-commons/kestrel/internal/peer/audit"
+	"github.com/kestrel-commons/kestrel/internal/store"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// Config is what a Client works with.
+type Config struct {
+	Host     *network.Host
+	Library  *metadata.Store
+	Holdings store.Reader
+	Lends    bool          // a chatter is to be told of rushes
+	Patience time.Duration // for a manifest; 0 is a minute
+	Log      *slog.Logger  // may be nil
+}
+
+// Client is safe for concurrent use, and may be used before Run is called.
+type Client struct {
+	host     *network.Host
+	library  *metadata.Store
+	holdings store.Reader
+	log      *slog.Logger
+	role     wire.Role
+	lends    bool
+	patience time.Duration
+	started  time.Time
+	orders   chan *wire.Orders
+
+	mu       sync.Mutex    // also guards links and sessions
+	links    []*link       // in the catalogue's order
+	changed  chan struct{} // closed when a session opens, ends or gets a new State
+	leader   *session      // whose orders a donor takes
+	load     func() (upBytesPerS int64, load float64)
+	searches searches
+
+	used     []manifest.Ref // by this node's engine, in order
+	isUsed   refSet
+	standing wire.Standing
+	space    func() (usedBytes, capBytes int64)
+	taken    refSet          // the orders to fetch that a donor is working on
+	dropped  []manifest.Hash // the last few slices that a donor gave up
+}
+
+// New returns a Client, which does nothing until it is Run.
+func New(cfg Config) *Client {
+	if cfg.Log == nil {
+		cfg.Log = slog.New(slog.DiscardHandler)
+	}
+	return &Client{
+		host: cfg.Host, library: cfg.Library, holdings: cfg.Holdings, log: cfg.Log,
+		role:     cfg.Host.Self().Role,
+		lends:    cfg.Lends,
+		patience: cmp.Or(cfg.Patience, defaultPatience),
+		started:  time.Now(),
+		orders:   make(chan *wire.Orders, maxWaitingOrders),
+		changed:  make(chan struct{}),
+		searches: searches{byRef: make(map[manifest.Ref]search)},
+	}
+}
+
+// Run keeps in touch with the trackers until ctx ends.
+func (d *Client) Run(ctx context.Context) error {
+	var running sync.WaitGroup
+	defer running.Wait()
+	defer d.holdings.Watch(d.noteEvent)()
+	audit.Serve(d.host, d.library, d.holdings, func() bool { return d.Standing() == wire.Keeping }, d.droppedLately)
+	if d.role == wire.Donor {
+		running.Go(func() { d.collectManifests(ctx) })
+	}
+	for {
+		libraryChanged, hostChanged := d.library.Changed(), d.host.Changed()
+		d.followTrackers(ctx, &running)
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-libraryChanged:
+		case <-hostChanged:
+		}
+	}
+}
+
+// followTrackers gives each of the library's trackers a link, ends the other
+// links, and has the sessions pass on whatever has changed.
+func (d *Client) followTrackers(ctx context.Context, running *sync.WaitGroup) {
+	trackers := d.library.Trackers()
+	d.host.SetTrackers(trackers)
+
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	links := make([]*link, len(trackers))
+	for i, tracker := range trackers {
+		if known := slices.IndexFunc(d.links, func(l *link) bool { return l.tracker.ID == tracker.ID }); known >= 0 {
+			links[i] = d.links[known]
+			links[i].tracker = tracker // a new address matters only at the next dial
+			continue
+		}
+		ctx, stop := context.WithCancel(ctx)
+		links[i] = &link{tracker: tracker, stop: stop}
+		running.Go(func() { d.keep(ctx, links[i]) })
+	}
+	for s := range d.sessions {
+		s.sendWithin(0)
+	}
+	for _, l := range d.links {
+		if !slices.Contains(links, l) {
+			// A retired tracker is first sent the catalogue that retires it: most
+			// peers can learn of its successor only from there.
+			time.AfterFunc(wire.Heartbeat, l.stop)
+		}
+	}
+	d.links = links
+	d.linksChanged()
+}
+
+// sessions yields the open sessions, in the catalogue's order.
+func (d *Client) sessions(yield func(*session) bool) {
+	for _, l := range d.links {
+		if l.session != nil && !yield(l.session) {
+			return
+		}
+	}
+}
+
+// linksChanged wakes the waiting queries, and chooses the leader: the first
+// tracker that is ready. Nearly all donors then follow the same one, and a
+// missing copy is ordered once.
+func (d *Client) linksChanged() {
+	close(d.changed)
+	d.changed = make(chan struct{})
+
+	was := d.leader
+	d.leader = nil
+	for s := range d.sessions {
+		if s.state.Ready {
+			d.leader = s
+			break
+		}
+	}
+	if d.leader != was {
+		for s := range d.sessions {
+			s.sendWithin(0)
+		}
+	}
+}
+
+// Trackers returns how many trackers the node is in touch with.
+func (d *Client) Trackers() (n int) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for range d.sessions {
+		n++
+	}
+	return n
+}
+
+// SetLoad names the source of the node's measured uplink, and of the share of
+// that in use. Both go into every heartbeat.
+func (d *Client) SetLoad(load func() (upBytesPerS int64, load float64)) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.load = load
+}

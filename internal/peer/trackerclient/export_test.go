@@ -1,0 +1,27 @@
+package trackerclient
+
+import (
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// FirstReport returns what a Client that is not running would first tell its leader, if the leader listed
+// some models when the report was begun, and others by the time that it was made.
+func (d *Client) FirstReport(begun, made []manifest.ModelID) *wire.Report {
+	d.leader = &session{d: d, state: wire.State{Ready: true, Models: made}}
+	return d.leader.report(begun, true, time.Now())
+}
+
+// PretendTracker returns a function that plays a tracker to a Client that is not running. It has the
+// Client read a State for each list of models, and returns all that the Client would then send.
+func (d *Client) PretendTracker() func(states ...[]manifest.ModelID) []wire.Message {
+	s := newSession(d, nil)
+	return func(states ...[]manifest.ModelID) []wire.Message {
+		for _, models := range states {
+			s.handle(&wire.State{Models: models}, time.Now())
+		}
+		return s.outgoing(time.Now())
+	}
+}

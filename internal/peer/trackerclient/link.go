@@ -1,0 +1,80 @@
+package trackerclient
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/network"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// Every wait before a dial is drawn at random, so that a tracker that comes
+// back is not met by all peers at once. A restarted tracker counts on hearing
+// from every donor within wire.Silence + rejoinWithin, or dialTimeout + maxRedial.
+const (
+	dialTimeout  = 5 * time.Second
+	rejoinWithin = 3 * time.Second
+	firstRedial  = 250 * time.Millisecond
+	maxRedial    = 8 * time.Second
+)
+
+// link is the node's standing interest in one tracker.
+type link struct {
+	tracker wire.Peer
+	stop    context.CancelFunc
+	session *session // nil between sessions
+	tried   bool     // its first dial is over
+}
+
+// keep holds a session open with a tracker, or tries to, until ctx ends.
+func (d *Client) keep(ctx context.Context, l *link) {
+	for redial := firstRedial; ctx.Err() == nil; {
+		d.mu.Lock()
+		tracker := l.tracker
+		d.mu.Unlock()
+
+		began, wait := time.Now(), redial/2+rand.N(redial/2)
+		redial = min(2*redial, maxRedial)
+		conn, err := dial(ctx, d.host, tracker)
+		trouble := "cannot reach a tracker"
+		if err == nil {
+			trouble = "lost a tracker"
+			s := newSession(d, conn)
+			d.setSession(l, s)
+			err = s.run(ctx)
+			if time.Since(began) > wire.Heartbeat { // else it is turning us away
+				redial, wait = firstRedial, rand.N(rejoinWithin)
+			}
+		}
+		d.setSession(l, nil)
+		if ctx.Err() == nil {
+			d.log.Debug(trouble, "tracker", tracker.ID, "error", err)
+		}
+		sleep(ctx, wait)
+	}
+}
+
+func (d *Client) setSession(l *link, s *session) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if old := l.session; old != nil {
+		old.failCalls()
+	}
+	l.session, l.tried = s, true
+	d.linksChanged()
+}
+
+func dial(ctx context.Context, host *network.Host, tracker wire.Peer) (network.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	tracker.Role, tracker.Reach = wire.Tracker, wire.ReachDialable
+	return host.Dial(ctx, tracker, network.Tracker, network.DialOptions{})
+}
+
+func sleep(ctx context.Context, d time.Duration) {
+	select {
+	case <-ctx.Done():
+	case <-time.After(d):
+	}
+}

@@ -1,0 +1,136 @@
+package trackerclient
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/model/metadata"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// ErrUnknownModel reports a name that the swarm's catalogue does not list.
+var ErrUnknownModel = errors.New("unknown model")
+
+const (
+	// A model that was published a moment ago may not have reached the trackers.
+	catalogGrace = 3 * time.Second
+	// The same patience as a chat has for a slice.
+	defaultPatience = 60 * time.Second
+	manifestRetry   = 250 * time.Millisecond
+	// Enough to reach a tracker across the world, and little to lose offline.
+	freshenPatience = 2 * time.Second
+)
+
+// Freshen gives a node that has just started a moment to hear of a newer
+// catalogue, which a tracker sends before its greeting.
+func (d *Client) Freshen(ctx context.Context) {
+	ctx, cancel := context.WithDeadline(ctx, d.started.Add(freshenPatience))
+	defer cancel()
+	for greeted := false; ; {
+		d.mu.Lock()
+		changed := d.changed
+		for s := range d.sessions {
+			greeted = greeted || s.greeted
+		}
+		d.mu.Unlock()
+		if greeted {
+			return
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// Model returns the manifest of a model. If the library has it, the network
+// plays no part.
+func (d *Client) Model(ctx context.Context, name string) (*manifest.Manifest, error) {
+	if len(name) > wire.MaxNameBytes {
+		return nil, fmt.Errorf("%w %.40q", ErrUnknownModel, name)
+	}
+	var firstNo time.Time
+	for began, turn := time.Now(), rand.Uint64(); ; turn++ {
+		changed := d.library.Changed()
+		if m, ok := d.library.Named(name); ok {
+			return m, nil
+		}
+		asked := time.Now()
+		unsure, err := d.fetchManifest(ctx, name, turn/2) // twice each: the first has it check with the seed
+		if m, ok := d.library.Named(name); ok {
+			return m, nil
+		}
+
+		// A tracker without a catalogue, or a seed, is in no position to say no.
+		catalog := d.library.Catalog()
+		_, listed := catalog.Named(name)
+		unlisted := err == nil && catalog.Version > 0 && !listed
+		if unlisted && !unsure {
+			if firstNo.IsZero() {
+				firstNo = time.Now()
+			}
+			if asked.Sub(firstNo) > catalogGrace {
+				return nil, fmt.Errorf("%w %q", ErrUnknownModel, name)
+			}
+		}
+		if time.Since(began) > d.patience {
+			if unlisted {
+				return nil, fmt.Errorf("%w %q, unless it is new: the seed has not been heard from in %v", ErrUnknownModel, name, d.patience)
+			}
+			if err == nil {
+				err = errors.New("the trackers have not heard from the seed")
+			}
+			return nil, fmt.Errorf("no reachable holder of the manifest of model %q after %v: %w", name, d.patience, err)
+		}
+		select {
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case <-changed:
+		case <-time.After(manifestRetry):
+		}
+	}
+}
+
+// fetchManifest asks one tracker, and adds what it sends to the library. That
+// the tracker does not have it is no error; unsure says that a seed which is away might.
+func (d *Client) fetchManifest(ctx context.Context, name string, turn uint64) (unsure bool, _ error) {
+	answer, err := ask[*wire.Manifest](ctx, d, subject{turn: turn, bulky: true}, &wire.GetManifest{Name: name})
+	if err != nil || len(answer.Raw) == 0 {
+		return err == nil && answer.Unsure, err
+	}
+	if _, err = d.library.Add(answer.Raw); errors.Is(err, metadata.ErrNotSaved) {
+		d.log.Warn("a manifest will have to be fetched again after a restart", "model", name, "error", err)
+		return false, nil
+	}
+	return false, err
+}
+
+// collectManifests keeps the library complete, as a donor's must be.
+func (d *Client) collectManifests(ctx context.Context) {
+	// All donors hear of a new model at once, just when chatters want it too.
+	const spread = 1500 * time.Millisecond
+	for ctx.Err() == nil {
+		changed := d.library.Changed()
+		for _, entry := range d.library.Missing() {
+			if _, err := d.fetchManifest(ctx, entry.Name, rand.Uint64()); err != nil {
+				d.log.Debug("fetching a manifest", "model", entry.Name, "error", err)
+			}
+		}
+		complete := len(d.library.Missing()) == 0
+		hadModels := len(d.library.Models()) > 0
+		if complete {
+			select {
+			case <-ctx.Done():
+			case <-changed:
+			}
+		}
+		if !complete || hadModels {
+			sleep(ctx, rand.N(spread))
+		}
+	}
+}

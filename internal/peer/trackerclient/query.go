@@ -1,0 +1,81 @@
+package trackerclient
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// Lookup returns the sources of each slice, best first and the seed last, and
+// lets others know that this node is about to fetch them. An empty list does
+// not prove that nobody has the slice: ask again, and another tracker will answer.
+func (d *Client) Lookup(ctx context.Context, refs []manifest.Ref, class wire.Class) ([][]wire.Source, error) {
+	lists := make([][]wire.Source, 0, len(refs))
+	for batch := range slices.Chunk(refs, wire.MaxLookupRefs) {
+		found, err := d.lookup(ctx, &wire.Lookup{Class: class, Refs: slices.Clone(batch)})
+		if err != nil {
+			return nil, err
+		}
+		lists = append(lists, found...)
+	}
+	return lists, nil
+}
+
+func (d *Client) lookup(ctx context.Context, query *wire.Lookup) ([][]wire.Source, error) {
+	d.mu.Lock()
+	detour := d.searches.detour(query.Refs, time.Now())
+	d.mu.Unlock()
+
+	subj := about(query.Refs[0].Model)
+	subj.turn += detour
+	found, err := d.sources(ctx, subj, query, len(query.Refs))
+	if err != nil {
+		return nil, err
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.searches.note(query, found, detour, time.Now())
+	return found, nil
+}
+
+// Neighbours returns up to n peers that this node can reach, and that have or
+// are fetching the slices of a model that chats use.
+func (d *Client) Neighbours(ctx context.Context, model manifest.ModelID, n int) ([]wire.Source, error) {
+	found, err := d.sources(ctx, about(model), &wire.FindNeighbours{Model: model, Count: min(n, wire.MaxNeighbours)}, 1)
+	if err != nil {
+		return nil, err
+	}
+	return found[0], nil
+}
+
+func (d *Client) sources(ctx context.Context, subj subject, query wire.Message, lists int) ([][]wire.Source, error) {
+	answer, err := ask[*wire.Sources](ctx, d, subj, query)
+	if err != nil {
+		return nil, err
+	}
+	if len(answer.Lists) != lists {
+		return nil, fmt.Errorf("%w: a tracker sent %d lists of sources, not %d", wire.ErrMalformed, len(answer.Lists), lists)
+	}
+	self := d.host.Self().ID
+	for i, list := range answer.Lists {
+		answer.Lists[i] = slices.DeleteFunc(list, func(s wire.Source) bool { return s.ID == self })
+	}
+	return answer.Lists, nil
+}
+
+// Demand returns the slices of a model that at least a quarter of chats use.
+// Every index is one that the model has, and no count is zero.
+func (d *Client) Demand(ctx context.Context, model manifest.ModelID) ([]wire.Demand, error) {
+	answer, err := ask[*wire.Demands](ctx, d, about(model), &wire.GetDemand{Model: model})
+	if err != nil {
+		return nil, err
+	}
+	m, ok := d.library.Model(model)
+	return slices.DeleteFunc(answer.Slices, func(s wire.Demand) bool {
+		return !ok || int64(s.Index) >= int64(m.Len()) || s.Asked == 0 || s.Asked > s.Of
+	}), nil
+}

@@ -1,0 +1,174 @@
+package trackerclient
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/store"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// How long news may wait, so that more can go in the same report. What a chatter has stored can wait for
+// the heartbeat, because its lookup has already made it known as a source.
+const (
+	leaderNewsDelay = 100 * time.Millisecond // its next orders wait on it
+	otherNewsDelay  = time.Second
+	usedNewsDelay   = 200 * time.Millisecond
+)
+
+// news is what one tracker has yet to hear. Whether a touched slice is held is
+// settled only when the report is made, so events cannot get out of order.
+type news struct {
+	touched       refSet // gained or lost
+	taken, failed refSet // as in wire.News
+	used          int    // how much of d.used it has heard
+}
+
+type refSet map[manifest.Ref]struct{}
+
+func (set *refSet) add(refs ...manifest.Ref) {
+	if *set == nil {
+		*set = make(refSet)
+	}
+	for _, ref := range refs {
+		(*set)[ref] = struct{}{}
+	}
+}
+
+func (d *Client) noteEvent(e store.Event) {
+	refs := d.library.Refs(e.Hash)
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if e.Kind == store.Dropped && d.role == wire.Donor {
+		d.dropped = append(d.dropped[max(len(d.dropped)+1-keptDrops, 0):], e.Hash)
+	}
+	for s := range d.sessions {
+		s.news.touched.add(refs...)
+		if d.role != wire.Chatter {
+			s.sendSoon()
+		}
+	}
+}
+
+func (s *session) sendSoon() {
+	if s == s.d.leader {
+		s.sendWithin(leaderNewsDelay)
+	} else {
+		s.sendWithin(otherNewsDelay)
+	}
+}
+
+// Used tells the trackers that this node's engine has used some slices. Only
+// the first use of each counts.
+func (d *Client) Used(refs ...manifest.Ref) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	before := len(d.used)
+	for _, ref := range refs {
+		if _, known := d.isUsed[ref]; !known {
+			d.isUsed.add(ref)
+			d.used = append(d.used, ref)
+		}
+	}
+	// The tracker that others will ask about this model hears at once.
+	if len(d.used) > before {
+		if s := d.adviser(about(d.used[before].Model), nil); s != nil {
+			s.sendWithin(usedNewsDelay)
+		}
+	}
+}
+
+// report returns the next Report, or nil if there is nothing to say yet. The
+// first time that both ends know a model, it lists all that the node has of it.
+func (s *session) report(indexed []manifest.ModelID, beat bool, now time.Time) *wire.Report {
+	d := s.d
+	var fresh []*manifest.Manifest
+	known := make([]manifest.ModelID, 0, len(indexed))
+	for _, id := range indexed {
+		if m, ok := d.library.Model(id); ok {
+			if known = append(known, id); !slices.Contains(s.reported, id) {
+				fresh = append(fresh, m)
+			}
+		}
+	}
+	s.reported = known
+
+	d.mu.Lock()
+	if len(fresh) > 0 {
+		s.news.used, s.news.taken = 0, maps.Clone(d.taken)
+	}
+	pending, used := s.news, d.used[s.news.used:]
+	s.news = news{used: len(d.used)}
+	report := &wire.Report{Ping: beat && now.Sub(s.heard) > wire.Heartbeat/2}
+	report.Standing, report.Following = d.standing, (d.role == wire.Donor || d.lends) && d.leader == s
+	load, space, current := d.load, d.space, slices.Equal(known, s.state.Models)
+	d.mu.Unlock()
+
+	// A donor that has yet to get a manifest cannot say what it has of that
+	// model, and must not be handed slices that it may have already.
+	report.Following = report.Following && (d.lends || current)
+	report.News = d.tell(known, fresh, pending, used)
+	if space != nil {
+		usedBytes, capBytes := space()
+		report.DiskBytes, report.FreeBytes = capBytes, max(capBytes-usedBytes, 0)
+	}
+	report.UpBytesPerS, report.Load = s.vitals.UpBytesPerS, s.vitals.Load
+	if !beat && len(report.News) == 0 && report.Vitals == s.vitals {
+		return nil
+	}
+	if load != nil {
+		report.UpBytesPerS, report.Load = load()
+	}
+	s.vitals = report.Vitals
+	return report
+}
+
+// tell turns what is pending, and all that is held of the fresh models, into wire.News.
+// It leaves out the models that are not known to both ends.
+func (d *Client) tell(known []manifest.ModelID, fresh []*manifest.Manifest, pending news, used []manifest.Ref) []wire.News {
+	var all []wire.News
+	note := func(ref manifest.Ref, field func(*wire.News) *[]uint32) {
+		if !slices.Contains(known, ref.Model) {
+			return
+		}
+		i := slices.IndexFunc(all, func(n wire.News) bool { return n.Model == ref.Model })
+		if i < 0 {
+			i, all = len(all), append(all, wire.News{Model: ref.Model})
+		}
+		list := field(&all[i])
+		*list = append(*list, ref.Index)
+	}
+	held := func(n *wire.News) *[]uint32 { return &n.Held }
+
+	for _, m := range fresh {
+		for i := range m.Len() {
+			if d.holdings.Durable(m.Slice(i).Hash) {
+				note(m.Ref(i), held)
+			}
+		}
+	}
+	for ref := range pending.touched {
+		if slice, ok := d.library.Slice(ref); ok && d.holdings.Durable(slice.Hash) {
+			note(ref, held)
+		} else {
+			note(ref, func(n *wire.News) *[]uint32 { return &n.Dropped })
+		}
+	}
+	for ref := range pending.taken {
+		note(ref, func(n *wire.News) *[]uint32 { return &n.Taken })
+	}
+	for ref := range pending.failed {
+		note(ref, func(n *wire.News) *[]uint32 { return &n.Failed })
+	}
+	for _, ref := range used {
+		note(ref, func(n *wire.News) *[]uint32 { return &n.Used })
+	}
+	for _, n := range all {
+		for _, list := range [...][]uint32{n.Taken, n.Held, n.Dropped, n.Failed, n.Used} {
+			slices.Sort(list) // rising indexes take a byte each
+		}
+	}
+	return all
+}

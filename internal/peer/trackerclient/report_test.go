@@ -1,0 +1,72 @@
+package trackerclient_test
+
+import (
+	"testing"
+
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/peer/trackerclient"
+	"github.com/kestrel-commons/kestrel/internal/tracker/trackertest"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// A tracker takes whatever a follower has not listed for missing, and orders it.
+func TestDonorFollowsOnlyOnceItHasListedItsDisk(t *testing.T) {
+	t.Parallel()
+	s := trackertest.New(t, 1)
+	donor := s.Donors(1, 50)[0]
+	m := s.Publish("m", 5)
+	s.AwaitRest(s.Trackers[0], 1, 1)
+
+	one, two := []manifest.ModelID{m.ID()}, []manifest.ModelID{m.ID(), m.ID() + 1}
+	for _, c := range []struct {
+		name        string
+		begun, made []manifest.ModelID
+		following   bool
+		held        int
+	}{
+		{name: "it knows the tracker's models", begun: one, made: one, following: true, held: m.Len()},
+		{name: "the tracker's list arrives in mid-report", made: one},
+		{name: "it lacks a manifest", begun: two, made: two, held: m.Len()},
+	} {
+		returned := trackerclient.New(trackerclient.Config{Host: donor.Host, Library: donor.Library, Holdings: donor.Store})
+		report, held := returned.FirstReport(c.begun, c.made), 0
+		for _, news := range report.News {
+			held += len(news.Held)
+		}
+		if report.Following != c.following || held != c.held {
+			t.Errorf("%s: following is %v with %d slices listed; want %v with %d", c.name, report.Following, held, c.following, c.held)
+		}
+	}
+}
+
+// A tracker forgets who holds a model that is withdrawn, however soon it is published again.
+func TestAModelThatComesBackIsListedAgain(t *testing.T) {
+	t.Parallel()
+	s := trackertest.New(t, 1)
+	donor := s.Donors(1, 50)[0]
+	m := s.Publish("m", 5)
+	s.AwaitRest(s.Trackers[0], 1, 1)
+
+	say := trackerclient.New(trackerclient.Config{Host: donor.Host, Library: donor.Library, Holdings: donor.Store}).PretendTracker()
+	with, another := []manifest.ModelID{m.ID()}, []manifest.ModelID{m.ID(), m.ID() + 1}
+	for _, step := range []struct {
+		name   string
+		states [][]manifest.ModelID
+		held   int
+	}{
+		{"the tracker greets", [][]manifest.ModelID{with}, m.Len()},
+		{"another model comes and goes", [][]manifest.ModelID{another, with}, 0},
+		{"the model goes and comes between two reports", [][]manifest.ModelID{nil, with}, m.Len()},
+		{"nothing changes", nil, 0},
+	} {
+		held := 0
+		for _, message := range say(step.states...) {
+			if report, ok := message.(*wire.Report); ok && len(report.News) > 0 {
+				held += len(report.News[0].Held)
+			}
+		}
+		if held != step.held {
+			t.Errorf("when %s, %d slices are listed; want %d", step.name, held, step.held)
+		}
+	}
+}

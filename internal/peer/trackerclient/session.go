@@ -1,0 +1,200 @@
+package trackerclient
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/model/metadata"
+	"github.com/kestrel-commons/kestrel/internal/network"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// maxBacklog bounds a session's unanswered queries, and its unsent messages.
+const maxBacklog = 512
+
+// session is one stream to a tracker. One goroutine reads it and one writes it,
+// so that nobody else ever waits on the network.
+type session struct {
+	d    *Client
+	conn network.Conn
+
+	// Guarded by d.mu.
+	state   wire.State
+	greeted bool               // state has arrived
+	steady  []manifest.ModelID // in every State since the writer last looked
+	heard   time.Time
+	late    bool          // it has let a query wait, and said nothing since
+	delay   time.Duration // smoothed time to an answer
+	calls   []call        // unanswered, oldest first
+	queue   []wire.Message
+	timer   *time.Timer // fires at due
+	due     time.Time
+	news    news
+
+	// Only the writer uses these.
+	hello    wire.Hello         // the last sent
+	offered  uint64             // the newest catalogue sent
+	vitals   wire.Vitals        // the last sent
+	beat     time.Time          // of the next heartbeat
+	reported []manifest.ModelID // whose holdings the tracker has had in full
+}
+
+func newSession(d *Client, conn network.Conn) *session {
+	now := time.Now()
+	return &session{d: d, conn: conn, heard: now, timer: time.NewTimer(0), due: now, beat: d.nextBeat(now)}
+}
+
+// run returns when the stream fails or ctx ends.
+func (s *session) run(ctx context.Context) error {
+	ctx, fail := context.WithCancelCause(ctx)
+	done := make(chan struct{})
+	context.AfterFunc(ctx, func() { _ = s.conn.Close() })
+	go func() {
+		defer close(done)
+		fail(s.read())
+	}()
+	fail(s.write(ctx))
+	<-done
+	return context.Cause(ctx)
+}
+
+// sendWithin has the writer send what there is to send, no later than after wait.
+func (s *session) sendWithin(wait time.Duration) {
+	if due := time.Now().Add(wait); due.Before(s.due) {
+		s.due = due
+		s.timer.Reset(wait)
+	}
+}
+
+// nextBeat is the same for all sessions, so that an idle node wakes only once.
+func (d *Client) nextBeat(now time.Time) time.Time {
+	return now.Add(wire.Heartbeat - now.Sub(d.started)%wire.Heartbeat)
+}
+
+func (s *session) write(ctx context.Context) error {
+	defer s.timer.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-s.timer.C:
+		}
+		if messages := s.outgoing(time.Now()); len(messages) > 0 {
+			if err := s.conn.SetWriteDeadline(time.Now().Add(wire.Silence)); err != nil {
+				return err
+			}
+			if err := wire.Write(s.conn, messages...); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+// outgoing gathers all that the tracker has yet to be told or asked.
+func (s *session) outgoing(now time.Time) (messages []wire.Message) {
+	beat := !now.Before(s.beat)
+	if beat {
+		s.beat = s.d.nextBeat(now)
+	}
+	s.d.mu.Lock()
+	s.due = s.beat
+	s.timer.Reset(s.beat.Sub(now))
+	state, greeted, queue, steady := s.state, s.greeted, s.queue, s.steady
+	s.queue, s.steady = nil, state.Models
+	s.d.mu.Unlock()
+	// A tracker forgets who holds a model that it drops, even if only for a moment.
+	s.reported = common(s.reported, steady)
+
+	hello := wire.Hello{Self: s.d.host.Self(), CatalogVersion: s.d.library.Catalog().Version}
+	if !sameHello(hello, s.hello) {
+		s.hello = hello
+		messages = append(messages, &hello)
+	}
+	if greeted && hello.CatalogVersion > max(state.CatalogVersion, s.offered) {
+		s.offered = hello.CatalogVersion
+		messages = append(messages, &wire.Catalog{Envelope: s.d.library.Envelope()})
+	}
+	if report := s.report(state.Models, beat, now); report != nil {
+		messages = append(messages, report)
+	}
+	return append(messages, queue...)
+}
+
+// common returns the models that are in both lists, and changes neither.
+func common(a, b []manifest.ModelID) []manifest.ModelID {
+	return slices.DeleteFunc(slices.Clone(a), func(id manifest.ModelID) bool { return !slices.Contains(b, id) })
+}
+
+func sameHello(a, b wire.Hello) bool {
+	return a.CatalogVersion == b.CatalogVersion && a.Self.ID == b.Self.ID &&
+		a.Self.Reach == b.Self.Reach && slices.Equal(a.Self.Addrs, b.Self.Addrs)
+}
+
+func (s *session) read() error {
+	r := wire.NewReader(s.conn)
+	r.Weights = wire.RefuseWeights
+	for {
+		if err := s.conn.SetReadDeadline(time.Now().Add(wire.Silence)); err != nil {
+			return err
+		}
+		m, err := r.Read()
+		if err != nil {
+			return err
+		}
+		if c, ok := m.(*wire.Catalog); ok {
+			err = s.takeCatalog(c) // before the manifest that may follow it
+		} else {
+			err = s.handle(m, time.Now())
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func (s *session) takeCatalog(c *wire.Catalog) error {
+	_, err := s.d.library.Offer(c.Envelope)
+	if err != nil {
+		s.d.log.Warn("a catalogue from a tracker was not kept", "tracker", s.conn.Remote(), "error", err)
+	}
+	if errors.Is(err, metadata.ErrNotSaved) {
+		return nil
+	}
+	return err
+}
+
+func (s *session) handle(m wire.Message, now time.Time) error {
+	s.d.mu.Lock()
+	defer s.d.mu.Unlock()
+	s.heard, s.late = now, false
+	switch m := m.(type) {
+	case *wire.State:
+		if !s.greeted || m.Ready != s.state.Ready || m.CatalogVersion != s.state.CatalogVersion || !slices.Equal(m.Models, s.state.Models) {
+			s.state, s.greeted, s.steady = *m, true, common(s.steady, m.Models)
+			s.sendWithin(0)
+			s.d.linksChanged()
+		}
+	case *wire.Orders:
+		s.takeOrders(m)
+	case *wire.GetManifest:
+		answer := new(wire.Manifest)
+		if found, ok := s.d.library.Named(m.Name); ok {
+			answer.Raw = found.Raw()
+		}
+		// One at a time: they are large, and the tracker asks again if need be.
+		if !slices.ContainsFunc(s.queue, func(m wire.Message) bool { return m.Kind() == wire.KindManifest }) {
+			s.queue = append(s.queue, answer)
+			s.sendWithin(0)
+		}
+	default:
+		if len(s.calls) == 0 || s.calls[0].want != m.Kind() {
+			return fmt.Errorf("%w: kind %d answers no query", wire.ErrMalformed, m.Kind())
+		}
+		s.answer(m, now)
+	}
+	return nil
+}

@@ -1,0 +1,149 @@
+// Package index is what a tracker knows: who is alive, who holds and who is
+// fetching which slices, and what chats ask for.
+//
+// It is pure: the caller supplies the time and the randomness, and does all
+// I/O and locking. Everything in it came from live peers' reports, so a tracker
+// that loses it needs only to hear from them again.
+package index
+
+import (
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// Index is one tracker's view of the swarm.
+type Index struct {
+	rng *rand.Rand
+
+	models []*Model
+	peers  map[wire.PeerID]*Peer
+	donors []*Peer
+	seeds  []*Peer // all that say they are
+
+	operatorSeeds []wire.PeerID
+	networks      map[netip.Prefix]int // counted donors in each
+	uplinks       uplinks
+
+	tasks      int
+	clearing   int // fresh evictions and shifts
+	fromSeed   int // fresh tasks for slices that only a seed had
+	seedPace   meter
+	demandAged time.Time
+
+	candidates []candidate // scratch space of a draw
+	draws      uint64      // how many there have been
+}
+
+// New returns an empty index that makes its random choices with rng.
+func New(rng *rand.Rand) *Index {
+	return &Index{
+		rng:      rng,
+		peers:    make(map[wire.PeerID]*Peer),
+		networks: make(map[netip.Prefix]int),
+	}
+}
+
+// Layout is what the index needs to know of a model. A *manifest.Manifest is one.
+type Layout interface {
+	ID() manifest.ModelID
+	Len() int
+	Layers() int
+	Layer(i int) int // -1 for a dense slice
+	Slice(i int) manifest.Slice
+}
+
+// Model is the index of one model's slices.
+type Model struct {
+	Layout Layout
+	Slices []Slice
+	Bytes  int64
+
+	id       manifest.ModelID
+	reached  []int // chatters that have used a slice of each layer; the dense ones come first
+	hot      []wire.Demand
+	hotAt    time.Time // when hot was worked out
+	usedAt   time.Time // when a chat last used a slice for the first time
+	rushedAt time.Time
+}
+
+// Models returns the indexed models. The caller must not change the list.
+func (x *Index) Models() []*Model { return x.models }
+
+// SetModels makes layouts the indexed models. What is known of those that were
+// indexed already is kept.
+func (x *Index) SetModels(layouts ...Layout) {
+	next := make([]*Model, len(layouts))
+	for i, layout := range layouts {
+		if next[i] = x.model(layout.ID()); next[i] == nil {
+			next[i] = newModel(layout)
+		}
+	}
+	for _, m := range x.models {
+		if !slices.Contains(next, m) {
+			x.withdraw(m)
+		}
+	}
+	x.models = next
+}
+
+func newModel(layout Layout) *Model {
+	m := &Model{
+		Layout:  layout,
+		Slices:  make([]Slice, layout.Len()),
+		id:      layout.ID(),
+		reached: make([]int, 1+layout.Layers()),
+	}
+	for i := range m.Slices {
+		m.Slices[i] = Slice{model: m, index: uint32(i), layer: int32(1 + layout.Layer(i)), bytes: int64(layout.Slice(i).Bytes)}
+		m.Bytes += m.Slices[i].bytes
+	}
+	return m
+}
+
+func (x *Index) withdraw(m *Model) {
+	for _, p := range x.peers {
+		p.shelves = slices.DeleteFunc(p.shelves, func(sh *shelf) bool { return sh.model == m })
+		x.endTasks(p, func(t *Task) bool { return t.Slice.model == m })
+	}
+}
+
+func (x *Index) model(id manifest.ModelID) *Model {
+	for _, m := range x.models {
+		if m.id == id {
+			return m
+		}
+	}
+	return nil
+}
+
+// Slice returns the slice that ref names, or nil.
+func (x *Index) Slice(ref manifest.Ref) *Slice { return x.model(ref.Model).slice(ref.Index) }
+
+func (m *Model) slice(i uint32) *Slice {
+	if m == nil || int64(i) >= int64(len(m.Slices)) {
+		return nil
+	}
+	return &m.Slices[i]
+}
+
+// Tick lets time pass. Call it every second or so.
+func (x *Index) Tick(now time.Time) {
+	x.ageTasks(now)
+	x.ageDemand(now)
+}
+
+// swapRemove removes v from list without keeping the order.
+func swapRemove[T comparable](list []T, v T) []T {
+	i, last := slices.Index(list, v), len(list)-1
+	if i < 0 {
+		return list
+	}
+	var zero T
+	list[i], list[last] = list[last], zero
+	return list[:last]
+}

@@ -1,0 +1,32 @@
+package index
+
+import (
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// Neighbours returns up to n peers that asker can reach, and that hold or are
+// fetching slices of a model that chats use. A peer's chance grows with its
+// uplink, and with how many of those slices it has.
+func (x *Index) Neighbours(asker *Peer, id manifest.ModelID, n int, now time.Time) []wire.Source {
+	const holdersPerSlice = 4
+
+	m := x.model(id)
+	if m == nil || len(m.Slices) == 0 {
+		return nil
+	}
+	hot := x.Demand(id, now)
+	d := x.newDraw(asker, x.spareUplink)
+	d.reachableOnly = true
+	for range n {
+		s := &m.Slices[0] // every chat begins with it
+		if len(hot) > 0 {
+			s = &m.Slices[hot[x.rng.IntN(len(hot))].Index]
+		}
+		d.enterHolders(s, holdersPerSlice)
+		d.enterFetchers(s, now)
+	}
+	return d.winners(n, 0)
+}

@@ -1,0 +1,136 @@
+package index
+
+import (
+	"slices"
+
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// Copies that share a network may well fail together, or be one machine under
+// many names. So where donors span SpreadNetworks or more, only PerNetwork
+// copies in each are counted.
+const (
+	SpreadNetworks = 3
+	PerNetwork     = 2
+)
+
+// Slice is what is known of one slice.
+type Slice struct {
+	copies   int32 // on counted donors
+	spread   int32 // the same, but at most PerNetwork in each network
+	dialable int32 // the same, on donors that can be dialled
+	incoming int32 // fresh tasks to fetch it
+	asked    int32 // chatters that have used it
+	layer    int32 // its place in Model.reached
+	index    uint32
+	most     int32 // copies that it has ever had at once
+	bytes    int64
+	model    *Model
+
+	donors []*Peer // counted or not
+	tasks  []*Task // fresh ones
+
+	// A slice in demand has thousands of chatters, and each of them hundreds of
+	// such slices, so those that leave are swept out in batches.
+	chatters []*Peer
+	departed int
+
+	fetchers []fetcher
+}
+
+// Ref returns the slice's name on the wire.
+func (s *Slice) Ref() manifest.Ref { return manifest.Ref{Model: s.model.id, Index: s.index} }
+
+// Hash returns the slice's hash.
+func (s *Slice) Hash() manifest.Hash { return s.model.Layout.Slice(int(s.index)).Hash }
+
+// Bytes returns the slice's size.
+func (s *Slice) Bytes() int64 { return s.bytes }
+
+// Donors returns the live donors that have reported s, counted or not. The
+// caller must not change the list.
+func (s *Slice) Donors() []*Peer { return s.donors }
+
+// Tasks returns the tasks for s that are not overdue. The caller must not
+// change the list.
+func (s *Slice) Tasks() []*Task { return s.tasks }
+
+// Incoming returns the number of copies on their way, and not overdue.
+func (s *Slice) Incoming() int { return int(s.incoming) }
+
+// Dialable returns the number of copies on counted donors that can be dialled.
+func (s *Slice) Dialable() int { return int(s.dialable) }
+
+// MostCopies returns the most copies of s that the index has counted at once.
+func (s *Slice) MostCopies() int { return int(s.most) }
+
+// Copies returns the number of copies of s that count toward the promise.
+func (x *Index) Copies(s *Slice) int {
+	if len(x.networks) >= SpreadNetworks {
+		return int(s.spread)
+	}
+	return int(s.copies)
+}
+
+// Volunteers returns how many donors and chatters could send s, up to most.
+func (s *Slice) Volunteers(most int) (n int) {
+	for _, holders := range [...][]*Peer{s.donors, s.chatters} {
+		for _, p := range holders {
+			if n == most {
+				return n
+			}
+			if p.serves() {
+				n++
+			}
+		}
+	}
+	return n
+}
+
+func (s *Slice) addHolder(p *Peer) {
+	if p.Role == wire.Chatter {
+		s.chatters = append(s.chatters, p)
+	}
+	if p.Role == wire.Donor {
+		s.donors = append(s.donors, p)
+	}
+	if p.counted {
+		s.count(p, 1)
+	}
+}
+
+func (s *Slice) removeHolder(p *Peer) {
+	if p.counted {
+		s.count(p, -1)
+	}
+	switch {
+	case p.Role == wire.Donor:
+		s.donors = swapRemove(s.donors, p)
+	case p.Role == wire.Chatter && !p.gone:
+		s.chatters = swapRemove(s.chatters, p)
+	case p.Role == wire.Chatter:
+		if s.departed++; 4*s.departed > len(s.chatters) {
+			s.chatters = slices.DeleteFunc(s.chatters, func(p *Peer) bool { return p.gone })
+			s.departed = 0
+		}
+	}
+}
+
+// count adds p's copy to the counts of s, or takes it off.
+func (s *Slice) count(p *Peer, change int32) {
+	s.copies += change
+	s.most = max(s.most, s.copies)
+	if p.Reach == wire.ReachDialable {
+		s.dialable += change
+	}
+	neighbours := 0
+	for _, other := range s.donors {
+		if other != p && other.counted && other.Network == p.Network {
+			if neighbours++; neighbours == PerNetwork {
+				return
+			}
+		}
+	}
+	s.spread += change
+}

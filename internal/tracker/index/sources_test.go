@@ -1,0 +1,152 @@
+package index_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/tracker/index"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+func TestLookupPutsReachablePeersFirstAndTheSeedLast(t *testing.T) {
+	w := newWorld(4)
+	seed := w.add(wire.Seed, wire.ReachDialable, 1)
+	impostor := w.add(wire.Seed, wire.ReachDialable, 1)
+	w.SetSeeds([]wire.PeerID{seed.ID})
+	for range 25 {
+		w.add(wire.Donor, wire.ReachCone, 1)
+	}
+	open := w.add(wire.Donor, wire.ReachDialable, 1)
+	dead, liar := w.add(wire.Chatter, wire.ReachDialable, 1), w.add(wire.Donor, wire.ReachDialable, 1)
+	w.Leave(dead)
+	w.SetSuspect(liar, true)
+	asker := w.add(wire.Chatter, wire.ReachSymmetric, 1)
+
+	got := w.lookup(asker, 1)
+	if len(got) != wire.MaxSources || got[0].ID != open.ID || got[len(got)-1].ID != seed.ID {
+		t.Errorf("sources are %v", got)
+	}
+	for _, p := range []*index.Peer{impostor, dead, liar, asker} {
+		if names(got, p) {
+			t.Errorf("peer %v is among the sources", p.ID)
+		}
+	}
+}
+
+func TestThoseWhoAskedAreSourcesForAWhile(t *testing.T) {
+	w := newWorld(4)
+	first, second := w.add(wire.Chatter, wire.ReachDialable), w.add(wire.Chatter, wire.ReachDialable)
+	w.lookup(first, 1)
+	if got := w.lookup(second, 1); len(got) != 1 || got[0].ID != first.ID || got[0].Whole {
+		t.Errorf("sources are %v; want the first asker, in part", got)
+	}
+	w.now = w.now.Add(time.Hour)
+	if got := w.lookup(second, 1); len(got) != 0 {
+		t.Errorf("an hour later, sources are %v", got)
+	}
+}
+
+func TestFastIdlePeersAreFavoured(t *testing.T) {
+	w := newWorld(4)
+	peer := func(up int64, load float64) *index.Peer {
+		p := w.add(wire.Chatter, wire.ReachDialable, 1)
+		w.tell(p, wire.Vitals{UpBytesPerS: up, Load: load}, wire.News{})
+		return p
+	}
+	slow, busy, fast := peer(100, 0), peer(1000, 1), peer(1000, 0)
+	asker, firsts := w.add(wire.Chatter, wire.ReachDialable), make(map[wire.PeerID]int)
+	for range 1000 {
+		firsts[w.lookup(asker, 1)[0].ID]++
+	}
+	if firsts[fast.ID] < 600 || firsts[slow.ID] == 0 || firsts[busy.ID] == 0 {
+		t.Errorf("first places: fast %d, slow %d, busy %d", firsts[fast.ID], firsts[slow.ID], firsts[busy.ID])
+	}
+}
+
+func TestDemandIsCountedAgainstThoseWhoReachedTheLayer(t *testing.T) {
+	w := newWorld(12) // slices 1, 5 and 9 are of the first layer, and 2 of the second
+	for i := range 10 {
+		p, used := w.add(wire.Chatter, wire.ReachDialable), []uint32{1, 1}
+		if i == 0 {
+			used = append(used, 2, 5)
+		}
+		w.tell(p, p.Vitals, wire.News{Used: used})
+		w.Leave(p)
+	}
+	want := []wire.Demand{{Index: 1, Asked: 10, Of: 10}, {Index: 2, Asked: 1, Of: 1}}
+	if got := w.Demand(w.model.Name, w.now); !slices.Equal(got, want) {
+		t.Errorf("demand is %v, want %v", got, want)
+	}
+}
+
+func TestNeighboursAreReachableAndHaveWhatChatsUse(t *testing.T) {
+	w := newWorld(12)
+	good := w.add(wire.Donor, wire.ReachDialable, 1)
+	w.add(wire.Donor, wire.ReachCone, 1)
+	w.add(wire.Donor, wire.ReachDialable, 5)
+	asker := w.add(wire.Chatter, wire.ReachSymmetric, 1)
+	w.tell(asker, asker.Vitals, wire.News{Used: []uint32{1}})
+	if got := w.Neighbours(asker, w.model.Name, 8, w.now); len(got) != 1 || got[0].ID != good.ID {
+		t.Errorf("neighbours are %v", got)
+	}
+}
+
+func BenchmarkLookupOfAHotSlice(b *testing.B) {
+	w := newWorld(15_000)
+	for range 4000 {
+		w.add(wire.Chatter, wire.ReachDialable, 1)
+	}
+	asker := w.add(wire.Chatter, wire.ReachCone)
+	for b.Loop() {
+		w.lookup(asker, 1)
+	}
+}
+
+func TestScarceDialablePeersAreLeftToThoseWhoNeedThem(t *testing.T) {
+	w := newWorld(4)
+	dialable := w.add(wire.Chatter, wire.ReachDialable, 1)
+	for range 3 {
+		w.add(wire.Chatter, wire.ReachCone, 1)
+	}
+	asker, firsts := w.add(wire.Chatter, wire.ReachCone), 0
+	for range 1000 {
+		if w.lookup(asker, 1)[0].ID == dialable.ID {
+			firsts++
+		}
+	}
+	if firsts == 0 || firsts > 125 {
+		t.Errorf("the one dialable holder in four came first %d times in 1000", firsts)
+	}
+}
+
+func TestHelpersComeIntoARushAsTheCrowdGrows(t *testing.T) {
+	w := newWorld(4)
+	add := func(role wire.Role, up int64, following bool, used ...uint32) *index.Peer {
+		p := w.add(role, wire.ReachDialable)
+		w.tell(p, wire.Vitals{Standing: wire.Keeping, Following: following, UpBytesPerS: up}, wire.News{Used: used})
+		return p
+	}
+	helpers := func() []*index.Peer { return slices.Collect(w.Helpers(w.model.Name)) }
+	const donors = 100
+	for range donors {
+		add(wire.Donor, 100, true)
+	}
+	fast, slow, unwilling := add(wire.Chatter, 1000, true), add(wire.Chatter, 100, true), add(wire.Chatter, 1000, false)
+	inCrowd := add(wire.Chatter, 1000, true, 0)
+	if n := len(helpers()); n > donors/10 {
+		t.Errorf("one chat has %d helpers", n)
+	}
+	for range donors {
+		add(wire.Chatter, 100, true, 0)
+	}
+	got := helpers()
+	if len(got) != donors+1 || !slices.Contains(got, fast) {
+		t.Errorf("a crowd has %d helpers; want the donors and the fast chatter", len(got))
+	}
+	for _, p := range []*index.Peer{slow, unwilling, inCrowd} {
+		if slices.Contains(got, p) {
+			t.Errorf("peer %v is among the helpers", p.ID)
+		}
+	}
+}

@@ -1,0 +1,308 @@
+package placement_test
+
+import (
+	"flag"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/tracker/index"
+	"github.com/kestrel-commons/kestrel/internal/tracker/index/indextest"
+	"github.com/kestrel-commons/kestrel/internal/tracker/placement"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+var (
+	days  = flag.Float64("days", 0.1, "simulated days of churn in TestChurn")
+	seeds = flag.Int("seeds", 1, "seeds of each policy in TestChurn")
+)
+
+// The simulated swarm. Time moves in steps, and every delay is rounded up.
+const (
+	simDonors     = 600
+	simSlices     = 15_000
+	simSliceBytes = 21_300_000
+	leavePerHour  = 0.15
+	upBytesPerS   = 20e6 / 8
+	copyingShare  = 0.5 // of an uplink; chats are taken to keep the rest busy
+	step          = 10 * time.Second
+	noticeAfter   = 2 * step // at least wire.Silence
+)
+
+// TestChurn runs the real index and planner against donors that keep dying,
+// with the seed gone after the first spread. For the full comparison:
+//
+//	go test ./internal/tracker/placement -run TestChurn -v -timeout 0 -days 30 -seeds 20
+func TestChurn(t *testing.T) {
+	for _, p := range []struct {
+		name   string
+		policy placement.Policy // zero for random placement
+	}{
+		{"default", placement.DefaultPolicy()},
+		{"headroom", placement.Policy{Headroom: 5, Ample: 5}},
+		{"floor", placement.Policy{Headroom: placement.Floor, Ample: placement.Floor}},
+		{"random", placement.Policy{}},
+	} {
+		t.Run(p.name, func(t *testing.T) {
+			var mu sync.Mutex
+			var all []outcome
+			t.Cleanup(func() { t.Log(summary(all)) })
+			for seed := range uint64(*seeds) {
+				t.Run(fmt.Sprint(seed+1), func(t *testing.T) {
+					t.Parallel()
+					o := newSim(seed+1, p.policy).run(time.Duration(*days * 24 * float64(time.Hour)))
+					mu.Lock()
+					defer mu.Unlock()
+					all = append(all, o)
+					if p.name == "default" && (o.lost > 0 || o.uplinkShare > 0.1) {
+						t.Errorf("lost %d slices, and copied with %.1f%% of the uplinks", o.lost, 100*o.uplinkShare)
+					}
+				})
+			}
+		})
+	}
+}
+
+type outcome struct {
+	lost        int           // slices that were ever without a copy
+	least       int           // copies of any slice at any time
+	below       time.Duration // while some slice that was not lost had fewer than the Floor
+	uplinkShare float64
+	meanCopies  float64 // at the end
+}
+
+func summary(all []outcome) string {
+	sum, losers := outcome{least: math.MaxInt}, 0
+	for _, o := range all {
+		losers += min(o.lost, 1)
+		sum = outcome{sum.lost + o.lost, min(sum.least, o.least), sum.below + o.below, sum.uplinkShare + o.uplinkShare, sum.meanCopies + o.meanCopies}
+	}
+	n := float64(len(all))
+	return fmt.Sprintf("%d of %d seeds lost slices; least copies %d; a seed's mean: %.2f slices lost, %.0f s below the floor, %.1f%% of uplinks, %.1f copies",
+		losers, len(all), sum.least, float64(sum.lost)/n, sum.below.Seconds()/n, 100*sum.uplinkShare/n, sum.meanCopies/n)
+}
+
+type sim struct {
+	rng     *rand.Rand
+	now     time.Time
+	model   indextest.Model
+	x       *index.Index
+	planner *placement.Planner // nil for random placement
+	credit  float64            // bytes that random placement may copy
+
+	live      []*simDonor
+	donors    map[*index.Peer]*simDonor // the dead too, until they are noticed
+	unnoticed []*simDonor
+	joined    int
+	transfers []*transfer
+
+	copies      []int // the truth
+	short, lost int   // slices with some copies but too few, and with none
+	least       int
+	sentBytes   float64
+}
+
+type simDonor struct {
+	peer      *index.Peer
+	vitals    wire.Vitals
+	died      time.Time
+	sentAt    time.Time
+	sentBytes float64 // in the step sentAt
+}
+
+type transfer struct {
+	index.Task
+	to      *simDonor
+	missing float64 // bytes
+}
+
+func newSim(seed uint64, policy placement.Policy) *sim {
+	s := &sim{
+		rng:    rand.New(rand.NewPCG(seed, 0)),
+		now:    time.Unix(0, 0),
+		model:  indextest.Model{Name: 1, Slices: simSlices, SliceBytes: simSliceBytes},
+		x:      index.New(rand.New(rand.NewPCG(seed, 1))),
+		donors: make(map[*index.Peer]*simDonor),
+		copies: make([]int, simSlices),
+		lost:   simSlices,
+	}
+	if policy != (placement.Policy{}) {
+		s.planner = placement.New(policy, rand.New(rand.NewPCG(seed, 2)))
+	}
+	s.x.SetModels(s.model)
+	for range simDonors {
+		s.join()
+	}
+	s.spread()
+	return s
+}
+
+// spread makes the first copies, on unlimited links.
+func (s *sim) spread() {
+	if s.planner == nil {
+		s.credit = float64(placement.DefaultPolicy().Ample) * simSlices * simSliceBytes
+		for s.credit > 0 {
+			s.orderAtRandom(true)
+			s.move(true)
+		}
+		return
+	}
+	seed := s.x.Join(indextest.Peer(0, wire.Seed, wire.ReachDialable), indextest.Network(0))
+	s.x.Report(seed, &wire.Report{News: []wire.News{{Model: s.model.Name, Held: s.model.All()}}}, s.now)
+	s.planner.Policy.Unpaced = true
+	for !s.plan() {
+		s.move(true)
+	}
+	s.planner.Policy.Unpaced = false
+	s.x.Leave(seed)
+}
+
+func (s *sim) run(length time.Duration) (o outcome) {
+	s.least, s.sentBytes = slices.Min(s.copies), 0
+	gap := func() time.Duration {
+		return time.Duration(s.rng.ExpFloat64() / (leavePerHour * simDonors) * float64(time.Hour))
+	}
+	for end, death := s.now.Add(length), s.now.Add(gap()); s.now.Before(end); s.now = s.now.Add(step) {
+		for ; death.Before(s.now); death = death.Add(gap()) {
+			s.kill(s.rng.IntN(len(s.live)))
+			s.join()
+		}
+		for len(s.unnoticed) > 0 && s.now.Sub(s.unnoticed[0].died) >= noticeAfter {
+			s.x.Leave(s.unnoticed[0].peer)
+			delete(s.donors, s.unnoticed[0].peer)
+			s.unnoticed = s.unnoticed[1:]
+		}
+		if s.short > 0 {
+			o.below += step
+		}
+		s.x.Tick(s.now)
+		if s.planner != nil {
+			s.plan()
+		} else {
+			s.credit = min(s.credit, 0) + 0.07*simDonors*upBytesPerS*step.Seconds() // as much as the default policy
+			s.orderAtRandom(false)
+		}
+		s.move(false)
+	}
+	o.lost, o.least = s.lost, s.least
+	o.uplinkShare = s.sentBytes / (simDonors * upBytesPerS * length.Seconds())
+	for _, n := range s.copies {
+		o.meanCopies += float64(n) / simSlices
+	}
+	return o
+}
+
+func (s *sim) join() {
+	reach := wire.ReachDialable
+	if draw := s.rng.Float64(); draw < 0.1 {
+		reach = wire.ReachSymmetric
+	} else if draw < 0.4 {
+		reach = wire.ReachCone
+	}
+	s.joined++
+	diskBytes := int64(5e9 * math.Pow(10, s.rng.Float64()))
+	d := &simDonor{
+		peer:   s.x.Join(indextest.Peer(s.joined, wire.Donor, reach), indextest.Network(s.joined)),
+		vitals: wire.Vitals{UpBytesPerS: upBytesPerS, Standing: wire.Keeping, Following: true, DiskBytes: diskBytes, FreeBytes: diskBytes},
+	}
+	s.x.Report(d.peer, &wire.Report{Vitals: d.vitals}, s.now)
+	s.live, s.donors[d.peer] = append(s.live, d), d
+}
+
+func (s *sim) kill(i int) {
+	d := s.live[i]
+	s.live = slices.Delete(s.live, i, i+1)
+	d.died = s.now
+	s.unnoticed = append(s.unnoticed, d)
+	for slice := range d.peer.Holdings() {
+		s.count(slice, -1)
+	}
+}
+
+func (s *sim) count(slice *index.Slice, change int) {
+	tally := func(copies, change int) {
+		if copies == 0 {
+			s.lost += change
+		} else if copies < placement.Floor {
+			s.short += change
+		}
+	}
+	n := &s.copies[slice.Ref().Index]
+	tally(*n, -1)
+	*n += change
+	tally(*n, +1)
+	s.least = min(s.least, *n)
+}
+
+func (s *sim) plan() (atRest bool) {
+	orders, atRest := s.planner.Plan(s.x, s.now)
+	for _, o := range orders {
+		s.transfers = append(s.transfers, &transfer{o.Task, s.donors[o.Donor], simSliceBytes})
+	}
+	return atRest
+}
+
+// orderAtRandom has donors with room take slices without regard to their copies.
+func (s *sim) orderAtRandom(seeded bool) {
+	for range simDonors {
+		d, slice := s.live[s.rng.IntN(len(s.live))], s.x.Slice(s.model.Ref(s.rng.IntN(simSlices)))
+		room := d.vitals.FreeBytes >= int64(1+len(d.peer.Tasks()))*simSliceBytes
+		if s.credit > 0 && room && !d.peer.Holds(slice) && d.peer.Task(slice) == nil && (seeded || len(slice.Donors()) > 0) {
+			task := index.Task{Donor: d.peer, Slice: slice, Class: wire.ClassExtra}
+			s.x.Begin(task, s.now)
+			s.transfers = append(s.transfers, &transfer{task, d, simSliceBytes})
+			s.credit -= simSliceBytes
+		}
+	}
+}
+
+// move advances the transfers by one step, repairs first. One that has no
+// source within reach fails.
+func (s *sim) move(unlimited bool) {
+	slices.SortStableFunc(s.transfers, func(a, b *transfer) int { return int(a.Class) - int(b.Class) })
+	s.transfers = slices.DeleteFunc(s.transfers, func(t *transfer) bool {
+		if !t.to.died.IsZero() {
+			return true
+		}
+		news, which := wire.News{Model: s.model.Name}, []uint32{t.Slice.Ref().Index}
+		switch {
+		case t.Evict:
+			news.Dropped = which
+			t.to.vitals.FreeBytes += simSliceBytes
+			s.count(t.Slice, -1)
+		case !unlimited && !s.send(t):
+			news.Failed = which
+		case !unlimited && t.missing > 0:
+			return false
+		default:
+			news.Held = which
+			t.to.vitals.FreeBytes -= simSliceBytes
+			s.count(t.Slice, +1)
+		}
+		s.x.Report(t.Donor, &wire.Report{Vitals: t.to.vitals, News: []wire.News{news}}, s.now)
+		return true
+	})
+}
+
+func (s *sim) send(t *transfer) (sourced bool) {
+	for _, holder := range t.Slice.Donors() {
+		from := s.donors[holder]
+		if !from.died.IsZero() || !holder.Reach.Meets(t.Donor.Reach) {
+			continue
+		}
+		if sourced = true; from.sentAt != s.now {
+			from.sentAt, from.sentBytes = s.now, 0
+		}
+		n := min(t.missing, copyingShare*upBytesPerS*step.Seconds()-from.sentBytes)
+		from.sentBytes += n
+		s.sentBytes += n
+		if t.missing -= n; t.missing == 0 {
+			break
+		}
+	}
+	return sourced
+}

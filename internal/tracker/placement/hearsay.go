@@ -1,0 +1,43 @@
+package placement
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/tracker/index"
+)
+
+// hearsay keeps count of how long slices below the Floor have waited for copies
+// that donors say another tracker has ordered. Nothing can check that. Such a task
+// falls overdue like any other, but a liar can begin it again, under a new name if
+// need be. So the patience is the slice's, and not the task's.
+type hearsay struct {
+	waits    map[*index.Slice]wait
+	surveyed time.Time
+}
+
+type wait struct {
+	total time.Duration
+	last  time.Time
+}
+
+// outstayed adds this round to the wait of s, if it is waiting on hearsay, and
+// reports whether it has waited long enough.
+func (h *hearsay) outstayed(s *index.Slice, now time.Time) bool {
+	if !slices.ContainsFunc(s.Tasks(), func(t *index.Task) bool { return t.Foreign }) {
+		return false
+	}
+	w, ok := h.waits[s]
+	if ok {
+		w.total += now.Sub(h.surveyed)
+	}
+	h.waits[s] = wait{w.total, now}
+	return w.total >= index.Patience
+}
+
+// forget drops the waits that ended long ago. Dropping one as soon as its slice
+// reached the Floor would let a liar start afresh, by claiming the copy for a moment.
+func (h *hearsay) forget(now time.Time) {
+	maps.DeleteFunc(h.waits, func(_ *index.Slice, w wait) bool { return now.Sub(w.last) >= index.Patience })
+}

@@ -1,0 +1,77 @@
+package placement
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/kestrel-commons/kestrel/internal/tracker/index"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// Count returns how many copies the slices of m have.
+func Count(x *index.Index, m *index.Model) wire.ModelStatus {
+	status := wire.ModelStatus{Slices: len(m.Slices), Bytes: m.Bytes}
+	for i := range m.Slices {
+		copies := x.Copies(&m.Slices[i])
+		if i == 0 || copies < status.LeastCopies {
+			status.LeastCopies = copies
+		}
+		for copies = min(copies, wire.MaxCopiesKept); len(status.ByCopies) <= copies; {
+			status.ByCopies = append(status.ByCopies, 0)
+		}
+		status.ByCopies[copies]++
+	}
+	return status
+}
+
+// Diagnose is Count, and also says which slices are below the Floor, and why.
+func Diagnose(x *index.Index, m *index.Model) wire.ModelStatus {
+	status := Count(x, m)
+	status.ByCause = make([]int, wire.Causes)
+	var counted []*index.Peer
+	for _, p := range x.Donors() {
+		if p.Counted() {
+			counted = append(counted, p)
+		}
+	}
+	slices.SortFunc(counted, func(a, b *index.Peer) int { return cmp.Compare(b.FreeBytes, a.FreeBytes) })
+
+	var worst [Floor][]wire.Risk
+	for i := range m.Slices {
+		s := &m.Slices[i]
+		copies := x.Copies(s)
+		if copies >= Floor {
+			continue
+		}
+		cause := causeOf(x, s, counted)
+		status.AtRisk++
+		status.ByCause[cause]++
+		if len(worst[copies]) < wire.MaxRisks {
+			worst[copies] = append(worst[copies], wire.Risk{Index: uint32(i), Copies: copies, Cause: cause})
+		}
+	}
+	status.Risks = slices.Concat(worst[:]...)
+	status.Risks = status.Risks[:min(len(status.Risks), wire.MaxRisks)]
+	return status
+}
+
+// causeOf says why s is below the Floor. Donors come roomiest first.
+func causeOf(x *index.Index, s *index.Slice, donors []*index.Peer) wire.Cause {
+	switch {
+	case s.Volunteers(1) == 0 && !x.Seeded(s):
+		return wire.CauseNoSource
+	case s.Incoming() > 0:
+		return wire.CauseCopying
+	case len(donors) <= x.Copies(s):
+		return wire.CauseFewDonors
+	}
+	for _, p := range donors {
+		if p.FreeBytes < s.Bytes() {
+			break
+		}
+		if mayHold(x, p, s) {
+			return wire.CauseQueued
+		}
+	}
+	return wire.CauseNoRoom
+}

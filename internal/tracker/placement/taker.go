@@ -1,0 +1,238 @@
+package placement
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/tracker/index"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+const (
+	restAfterFailure = 3 * time.Second
+	sampledTakers    = 8 // weighed for each copy
+)
+
+// A donor has slots for only a few tasks at once. They are in two lanes, one for
+// repairs, so that those never queue behind extra copies.
+const lanes = 2
+
+func lane(class wire.Class) int {
+	if class == wire.ClassRepair {
+		return 0
+	}
+	return 1
+}
+
+// taker is a donor that takes this tracker's orders.
+type taker struct {
+	*index.Peer
+	roomBytes int64 // free, and not spoken for
+	slots     [lanes]int
+}
+
+type takers struct {
+	all         []taker
+	idle        [lanes][]*taker // likely to have a slot and room
+	counted     int             // donors, whomever they follow
+	anyDialable bool
+}
+
+// enlist finds the donors that can be given orders. One that has just failed or
+// is late sits the round out, so that no slice waits for it.
+func (r *round) enlist() {
+	r.roster = slices.Grow(r.roster[:0], len(r.x.Donors()))
+	r.takers.all = r.roster
+	for _, p := range r.x.Donors() {
+		if !p.Counted() {
+			continue
+		}
+		if r.takers.counted++; !p.Following {
+			continue
+		}
+		t, late := taker{Peer: p, roomBytes: p.FreeBytes, slots: r.Policy.slots(p.Pace(r.now))}, false
+		for _, task := range p.Tasks() {
+			t.slots[lane(task.Class)]--
+			late = late || (task.Overdue && !task.Evict && task.Class == wire.ClassRepair)
+			if !task.Evict {
+				t.roomBytes -= task.Slice.Bytes()
+			}
+		}
+		if late || r.now.Sub(p.FailedAt()) < restAfterFailure {
+			r.waiting = true
+			continue
+		}
+		r.takers.all = append(r.takers.all, t)
+		r.takers.anyDialable = r.takers.anyDialable || dialable(p)
+		for lane, slots := range t.slots {
+			if slots > 0 {
+				r.takers.idle[lane] = append(r.takers.idle[lane], &r.takers.all[len(r.takers.all)-1])
+			}
+		}
+	}
+}
+
+// A vacancy says which donors may take a copy.
+type vacancy struct {
+	onlyDialable bool
+	inReserve    bool // it may use the room that is kept for repairs
+}
+
+func (t *taker) fits(s *index.Slice, v vacancy) bool {
+	if v.inReserve {
+		return t.roomBytes >= s.Bytes()
+	}
+	return t.roomBytes-reserveBytes(t.Peer) >= s.Bytes()
+}
+
+// choose returns a donor for another copy of s. If there is none, full says
+// that it is for want of room, rather than of a free slot.
+func (r *round) choose(s *index.Slice, class wire.Class, level int) (chosen *taker, full bool) {
+	// Anyone can fetch from a donor that can be dialled, so that copy comes first.
+	needDialable := r.takers.anyDialable && !hasDialable(s)
+	// And such a donor can fetch from anyone, where another might be left with one slow holder.
+	if wantDialable := r.takers.anyDialable && r.lostCopy(s) && s.Dialable() < r.x.Copies(s); needDialable || wantDialable {
+		chosen, full = r.chooseRoom(s, class, level, true)
+		if chosen != nil || (needDialable && (!full || r.x.Copies(s)+s.Incoming() >= r.Policy.Ample)) {
+			return chosen, full
+		}
+	}
+	return r.chooseRoom(s, class, level, false)
+}
+
+// lostCopy reports whether s has fallen below the Floor, rather than not yet reached it.
+func (r *round) lostCopy(s *index.Slice) bool {
+	return r.x.Copies(s) < Floor && s.MostCopies() >= Floor
+}
+
+// chooseRoom leaves the reserves to a model's first spread only as a last resort.
+// It would fill the best donors first, and those are the ones that repairs need.
+func (r *round) chooseRoom(s *index.Slice, class wire.Class, level int, onlyDialable bool) (chosen *taker, full bool) {
+	v := vacancy{onlyDialable: onlyDialable, inReserve: level < Floor && s.MostCopies() >= Floor}
+	if chosen, full = r.chooseAmong(s, class, v); full && level < Floor && !v.inReserve {
+		v.inReserve = true
+		return r.chooseAmong(s, class, v)
+	}
+	return chosen, full
+}
+
+// chooseAmong draws from a sample of the idle donors, and looks at all of them only
+// if none of the sample will do.
+func (r *round) chooseAmong(s *index.Slice, class wire.Class, v vacancy) (chosen *taker, full bool) {
+	best := math.Inf(1)
+	weigh := func(t *taker) {
+		if lot := r.rng.ExpFloat64() / r.worth(t, s); lot < best { // the lowest wins a draw weighted by worth
+			chosen, best = t, lot
+		}
+	}
+	suits := func(t *taker) bool { return (!v.onlyDialable || dialable(t.Peer)) && mayHold(r.x, t.Peer, s) }
+
+	idle := &r.takers.idle[lane(class)]
+	for tries := 0; tries < sampledTakers && len(*idle) > 0; {
+		i := r.rng.IntN(len(*idle))
+		t := (*idle)[i]
+		if t.slots[lane(class)] <= 0 || !t.fits(s, v) {
+			(*idle)[i] = (*idle)[len(*idle)-1]
+			*idle = (*idle)[:len(*idle)-1]
+			continue
+		}
+		if tries++; suits(t) {
+			weigh(t)
+		}
+	}
+	if chosen != nil {
+		return chosen, false
+	}
+
+	full = true
+	for i := range r.takers.all {
+		t := &r.takers.all[i]
+		free := t.slots[lane(class)] > 0
+		if (free || full) && t.fits(s, v) && suits(t) {
+			if full = false; free {
+				weigh(t)
+			}
+		}
+	}
+	return chosen, full
+}
+
+// worth is the weight of a donor in the draw for a copy of s. Favouring room
+// fills all disks at about the same time, so that the last copies still have a
+// choice of donors.
+func (r *round) worth(t *taker, s *index.Slice) float64 {
+	worth := float64(t.roomBytes) / float64(max(t.DiskBytes, t.roomBytes, 1))
+	if r.lostCopy(s) {
+		worth = 1 // or all would go to the few newcomers
+	}
+	if copies := r.x.Copies(s); copies > 0 && copies < Floor {
+		// A repair is as slow as its slowest copy: what counts is to reach all
+		// the holders, and to have little else to do.
+		worth *= math.Pow(r.reach(t, s), 6) / float64(1+len(t.Tasks())*len(t.Tasks()))
+	} else {
+		worth *= r.x.Uplink(t.Peer)
+		if dialable(t.Peer) {
+			worth *= 2
+		}
+	}
+	if inNetwork(s, t.Peer) > 0 {
+		worth /= 8
+	}
+	return max(worth, math.SmallestNonzeroFloat32)
+}
+
+// reach returns the share of the uplink of s's donors that t can count on.
+func (r *round) reach(t *taker, s *index.Slice) float64 {
+	const punchWorth = 0.5 // it takes time, and may fail
+	var all, reached float64
+	for _, holder := range s.Donors() {
+		if !holder.Counted() {
+			continue
+		}
+		up := r.x.Uplink(holder)
+		switch all += up; {
+		case dialable(t.Peer) || dialable(holder):
+			reached += up
+		case t.Reach.Meets(holder.Reach):
+			reached += punchWorth * up
+		}
+	}
+	return reached / all
+}
+
+// mayHold reports whether a copy of s on p would add to its count.
+func mayHold(x *index.Index, p *index.Peer, s *index.Slice) bool {
+	return !p.Holds(s) && p.Task(s) == nil &&
+		(x.Networks() < index.SpreadNetworks || inNetwork(s, p) < index.PerNetwork)
+}
+
+// inNetwork counts the copies of s, made and on their way, in p's network.
+func inNetwork(s *index.Slice, p *index.Peer) (n int) {
+	for _, holder := range s.Donors() {
+		if holder.Network == p.Network && holder.Counted() {
+			n++
+		}
+	}
+	for _, t := range s.Tasks() {
+		if t.Donor.Network == p.Network && !t.Evict {
+			n++
+		}
+	}
+	return n
+}
+
+func dialable(p *index.Peer) bool { return p.Reach == wire.ReachDialable }
+
+// hasDialable reports whether a donor that can be dialled has s, or soon will.
+func hasDialable(s *index.Slice) bool {
+	if s.Dialable() > 0 {
+		return true
+	}
+	for _, t := range s.Tasks() {
+		if !t.Evict && dialable(t.Donor) {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,141 @@
+package census
+
+import (
+	"io"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/store"
+)
+
+// sweepers is how many disks are read at once.
+const sweepers = 4
+
+// catalog numbers the distinct slices of the models.
+type catalog struct {
+	slices  []manifest.Slice
+	refs    [][]manifest.Ref // by slice
+	numbers map[manifest.Hash]int
+	byModel [][]int
+}
+
+func newCatalog(models []*manifest.Manifest) *catalog {
+	c := &catalog{numbers: map[manifest.Hash]int{}, byModel: make([][]int, len(models))}
+	for i, m := range models {
+		for j := range m.Len() {
+			s := m.Slice(j)
+			n, known := c.numbers[s.Hash]
+			if !known {
+				n = len(c.slices)
+				c.numbers[s.Hash], c.slices, c.refs = n, append(c.slices, s), append(c.refs, nil)
+			}
+			c.refs[n], c.byModel[i] = append(c.refs[n], m.Ref(j)), append(c.byModel[i], n)
+		}
+	}
+	return c
+}
+
+// visit is one donor's part in a sweep.
+type visit struct {
+	id    int
+	donor donor // as it was when the sweep began
+	held  []int
+}
+
+// Sweep looks at the disks of all the donors that count.
+func (c *Census) Sweep() {
+	visits := c.beginSweep()
+	var wg sync.WaitGroup
+	for first := range sweepers {
+		wg.Go(func() {
+			for i := first; i < len(visits); i += sweepers {
+				v := &visits[i]
+				reported := c.reported(v.id)
+				for _, slice := range v.donor.disk.look(c.catalog, v.donor.doubted) {
+					if slices.ContainsFunc(c.catalog.refs[slice], reported) {
+						v.held = append(v.held, slice)
+					}
+				}
+			}
+		})
+	}
+	wg.Wait()
+
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, v := range visits {
+		if d := c.donors[v.id]; d.changes == v.donor.changes {
+			d.held, d.doubted = v.held, false
+		}
+	}
+	c.recount()
+}
+
+func (c *Census) beginSweep() (visits []visit) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for id, d := range c.donors {
+		if d.counts {
+			visits = append(visits, visit{id: id, donor: *d})
+		}
+	}
+	return visits
+}
+
+// disk remembers what was found in one store, so that a file is read only once.
+type disk struct {
+	dir     string
+	sound   []int     // sorted
+	settled time.Time // the folder's modification time, if nothing in it needs another look
+}
+
+// look returns the slices whose files hold the right bytes.
+func (d *disk) look(c *catalog, doubted bool) []int {
+	if doubted {
+		*d = disk{dir: d.dir}
+	}
+	info, err := os.Stat(d.dir)
+	if err != nil {
+		*d = disk{dir: d.dir}
+		return nil
+	}
+	if info.ModTime().Equal(d.settled) {
+		return d.sound
+	}
+	// A folder's time is coarse: a change just now may not be its last one.
+	settled := time.Since(info.ModTime()) > time.Second
+	files, err := store.Survey(d.dir)
+	var sound []int
+	for _, f := range files {
+		slice, known := c.numbers[f.Slice.Hash]
+		if !known || !f.Final {
+			continue
+		}
+		if _, seen := slices.BinarySearch(d.sound, slice); seen || holds(f.Path, c.slices[slice]) {
+			sound = append(sound, slice)
+		} else {
+			settled = false // it may be mended under the same name
+		}
+	}
+	slices.Sort(sound)
+	d.sound, d.settled = slices.Compact(sound), time.Time{}
+	if settled && err == nil {
+		d.settled = info.ModTime()
+	}
+	return d.sound
+}
+
+// holds checks a file against the manifest, without the store's help.
+func holds(path string, s manifest.Slice) bool {
+	file, err := os.Open(path)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	data := make([]byte, s.Bytes)
+	_, err = io.ReadFull(file, data)
+	return err == nil && manifest.Cut(data, s.ChunkBytes).Slice() == s
+}

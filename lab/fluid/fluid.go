@@ -1,0 +1,183 @@
+// Package fluid is the ideal swarm that a run is compared with.
+//
+// Every honest uplink that is online serves any chatter, shared max-min fairly,
+// except that chatters behind symmetric NAT draw only on dialable nodes. A pass
+// that misses pays one round trip a layer. A new model's slices leave the seed
+// once, in the order first wanted. The fluid knows nothing of placement, churn,
+// events or prefetching, so it is a yardstick and not a bound.
+package fluid
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/kestrel-commons/kestrel/lab/plan"
+	"github.com/kestrel-commons/kestrel/lab/scenario"
+)
+
+// stepS is how often the uplinks are shared out anew.
+const stepS = 0.5
+
+// Stalls returns the stall in seconds of each turn in the ideal swarm. Both
+// needs and the result are indexed by node, then by turn. A chatter without
+// needs takes no part.
+func Stalls(p *plan.Plan, needs [][]plan.Need) [][]float64 {
+	s := newSwarm(p, needs)
+	for now := 0.0; len(s.chatters) > 0; now += stepS {
+		s.step(now)
+	}
+	stalls := make([][]float64, len(p.Nodes))
+	for _, n := range s.nodes {
+		stalls[n.ID] = n.stalls
+	}
+	return stalls
+}
+
+type swarm struct {
+	nodes    []*node
+	chatters []*node // those with turns left
+}
+
+type node struct {
+	*plan.Node
+	upMbit float64 // what it gives the swarm
+	endS   float64
+
+	origin *origin
+	needs  []plan.Need
+	stalls []float64 // of the turns so far
+	nextS  float64   // when the next turn may begin
+
+	// The open turn, if busy.
+	busy           bool
+	beganS, readyS float64
+	leftMbit       float64
+}
+
+func newSwarm(p *plan.Plan, needs [][]plan.Need) *swarm {
+	s, origins := &swarm{}, newOrigins(p)
+	for i := range p.Nodes {
+		n := &node{Node: &p.Nodes[i], endS: plan.Never, needs: needs[i], nextS: p.Nodes[i].StartS}
+		if n.Chat != nil && len(n.needs) == 0 {
+			continue
+		}
+		// No node is lost to churn here, so no replacement adds to the supply.
+		if n.Vice == scenario.Honest && n.Role != scenario.Tracker && !n.Replacement {
+			n.upMbit = n.Link.UpMbit
+		}
+		s.nodes = append(s.nodes, n)
+		if n.Chat != nil {
+			n.origin = origins[n.Chat.Model]
+			s.chatters = append(s.chatters, n)
+		}
+	}
+	return s
+}
+
+func (s *swarm) step(now float64) {
+	var busy []*node
+	var walledWants []float64
+	for _, n := range s.chatters {
+		if !n.busy && n.nextS <= now {
+			n.begin(now)
+		}
+		if n.busy {
+			busy = append(busy, n)
+			if n.NAT == scenario.Symmetric {
+				walledWants = append(walledWants, n.Link.DownMbit)
+			}
+		}
+	}
+	spare, dialable := s.supply(now)
+	walled := fairShare(walledWants, dialable)
+	most := func(n *node) float64 {
+		if n.NAT == scenario.Symmetric {
+			return min(n.Link.DownMbit, walled)
+		}
+		return n.Link.DownMbit
+	}
+	slices.SortStableFunc(busy, func(a, b *node) int { return cmp.Compare(most(a), most(b)) })
+	for i, n := range busy {
+		rate := min(most(n), spare/float64(len(busy)-i))
+		if rate <= 0 {
+			if now > s.lastArrivalS() { // nobody can serve it, and nobody will come
+				n.finish(math.Inf(1))
+			}
+			continue
+		}
+		usedS := min(stepS, n.leftMbit/rate)
+		spare -= rate * usedS / stepS
+		if n.leftMbit -= rate * stepS; n.leftMbit <= 0 {
+			n.finish(now + usedS)
+		}
+	}
+	s.chatters = slices.DeleteFunc(s.chatters, func(n *node) bool { return len(n.stalls) == len(n.needs) })
+}
+
+// supply adds up the uplinks that are online: all of them, and the dialable ones.
+func (s *swarm) supply(now float64) (allMbit, dialableMbit float64) {
+	for _, n := range s.nodes {
+		if n.StartS <= now && now < n.endS {
+			allMbit += n.upMbit
+			if n.NAT == scenario.Open {
+				dialableMbit += n.upMbit
+			}
+		}
+	}
+	return allMbit, dialableMbit
+}
+
+func (s *swarm) lastArrivalS() float64 {
+	return slices.MaxFunc(s.nodes, func(a, b *node) int { return cmp.Compare(a.StartS, b.StartS) }).StartS
+}
+
+// fairShare is the most that any one gets when supply is shared max-min fairly.
+func fairShare(wants []float64, supply float64) float64 {
+	slices.Sort(wants)
+	for i, want := range wants {
+		if rest := float64(len(wants) - i); want*rest > supply {
+			return supply / rest
+		}
+		supply -= want
+	}
+	return math.Inf(1)
+}
+
+func (n *node) begin(now float64) {
+	need := n.needs[len(n.stalls)]
+	n.busy, n.beganS = true, now
+	n.leftMbit = need.MB(n.origin.model) * 8
+	n.readyS = n.origin.release(need, now)
+}
+
+// finish ends the open turn, whose last byte came at fetchedS.
+func (n *node) finish(fetchedS float64) {
+	i, model := len(n.stalls), n.origin.model
+	turn := n.Chat.Turns[i]
+	roundTripS := 4 * n.Link.DelayMs / 1000
+	stall := max(fetchedS, n.readyS) - n.beganS + float64(rounds(n.needs[i], turn.ReplyTokens*model.Layers))*roundTripS
+	n.stalls, n.busy = append(n.stalls, stall), false
+	if math.IsInf(stall, 1) {
+		return
+	}
+	doneS := n.beganS + stall + turn.ComputeS(model)
+	n.nextS = doneS + turn.ThinkS
+	if len(n.stalls) == len(n.needs) {
+		n.endS = doneS + n.Chat.StayS
+	}
+}
+
+// rounds counts a turn's round trips: one for each layer at which the prompt
+// misses, and one for each slice that the reply misses, up to one an ask.
+func rounds(need plan.Need, replyAsks int) int {
+	prompt, reply := 0, 0
+	for _, miss := range need {
+		if miss.Pass == 0 {
+			prompt++
+		} else {
+			reply += len(miss.Slices)
+		}
+	}
+	return prompt + min(reply, replyAsks)
+}

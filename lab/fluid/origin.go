@@ -1,0 +1,58 @@
+package fluid
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/kestrel-commons/kestrel/lab/plan"
+	"github.com/kestrel-commons/kestrel/lab/scenario"
+)
+
+// origin is the seeds' queue for one model.
+type origin struct {
+	model  *scenario.Model
+	upMbit float64
+	freeS  float64           // when the queue will have drained
+	leftS  map[slice]float64 // when each slice wanted so far leaves
+}
+
+type slice struct{ layer, index int }
+
+func newOrigins(p *plan.Plan) map[string]*origin {
+	upMbit := 0.0
+	for _, n := range p.Nodes {
+		if n.Role == scenario.Seed && !n.Replacement {
+			upMbit += n.Link.UpMbit
+		}
+	}
+	origins := map[string]*origin{}
+	for i := range p.Scenario.Models {
+		m := &p.Scenario.Models[i]
+		origins[m.Name] = &origin{model: m, upMbit: upMbit, leftS: map[slice]float64{}}
+	}
+	return origins
+}
+
+// release queues what nobody has wanted before, and returns when the last
+// slice of the need will have left the seed.
+func (o *origin) release(need plan.Need, now float64) (readyS float64) {
+	if !o.model.Published.Timed {
+		return now
+	}
+	var wanted []slice
+	for _, miss := range need {
+		for _, index := range miss.Slices {
+			wanted = append(wanted, slice{miss.Layer, index})
+		}
+	}
+	slices.SortFunc(wanted, func(a, b slice) int { return cmp.Or(a.layer-b.layer, a.index-b.index) })
+	readyS = now
+	for _, s := range wanted {
+		if _, queued := o.leftS[s]; !queued {
+			o.freeS = max(o.freeS, now) + plan.SliceMB(o.model, s.layer, s.index)*8/o.upMbit
+			o.leftS[s] = o.freeS
+		}
+		readyS = max(readyS, o.leftS[s])
+	}
+	return readyS
+}

@@ -1,0 +1,162 @@
+//go:build linux
+
+package kernel
+
+import (
+	"errors"
+	"fmt"
+	"net/netip"
+	"os"
+	"os/exec"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/lab/link"
+	"github.com/kestrel-commons/kestrel/lab/netns"
+	"github.com/kestrel-commons/kestrel/lab/plan"
+	"github.com/kestrel-commons/kestrel/lab/scenario"
+)
+
+// port is where every node listens, each in its own namespace.
+const port = 4100
+
+// Net is the links of one run. Its methods take the plan's node IDs, and may be
+// called concurrently.
+type Net struct {
+	dir      string
+	internet *netns.Internet
+	sites    []*site
+	backbone *backbone
+
+	mu  sync.Mutex
+	err error // of calls that cannot return one
+}
+
+// Create builds the network of a plan, and the new folder dir for the nodes to
+// share. There are no caps and no delays until StartClock.
+func Create(dir string, p *plan.Plan) (*Net, error) {
+	if err := check(p); err != nil {
+		return nil, err
+	}
+	internet, err := netns.NewInternet()
+	if err != nil {
+		return nil, err
+	}
+	n := &Net{dir: dir, internet: internet, backbone: newBackbone()}
+	if err := n.build(p); err != nil {
+		return nil, errors.Join(err, n.Close())
+	}
+	n.backbone.run(n.sites)
+	return n, nil
+}
+
+// check refuses what only the emulation can do.
+func check(p *plan.Plan) error {
+	switch {
+	case p.Scenario.Scale != 1:
+		return errors.New("kernel links cannot tell weights from other bytes, so they need scale: 1")
+	case slices.ContainsFunc(p.Nodes, func(n plan.Node) bool { return n.Vice != scenario.Honest }):
+		return errors.New("kernel links run the real program, which cannot misbehave; use emulated links")
+	}
+	return nil
+}
+
+func (n *Net) build(p *plan.Plan) error {
+	if err := errors.Join(os.Mkdir(n.dir, 0o700), makeRouter(n.internet)); err != nil {
+		return err
+	}
+	for id := range p.Nodes {
+		s, err := newSite(n.internet, &p.Nodes[id])
+		if err != nil {
+			return fmt.Errorf("the link of %s: %w", p.Nodes[id].Name(), err)
+		}
+		n.sites = append(n.sites, s)
+	}
+	for _, a := range n.sites {
+		for _, b := range n.sites {
+			a.unpunchable = append(a.unpunchable, a.NAT == scenario.Cone && b.NAT == scenario.Cone && !p.Punchable(a.ID, b.ID))
+		}
+	}
+	return nil
+}
+
+// Close removes the network, and reports any change to it that had failed.
+func (n *Net) Close() error {
+	n.backbone.stop()
+	for _, s := range n.sites {
+		n.note(unix.Close(s.tun))
+	}
+	n.internet.Close()
+	return errors.Join(n.err, os.RemoveAll(n.dir))
+}
+
+func (n *Net) note(err error) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.err = errors.Join(n.err, err)
+}
+
+// Listen returns the address of node id, inside its home if it has one.
+func (n *Net) Listen(id int) netip.AddrPort { return netip.AddrPortFrom(n.sites[id].host.Addr, port) }
+
+// Command returns a command that runs argv in the namespace of node id.
+func (n *Net) Command(id int, argv []string) *exec.Cmd {
+	return exec.Command("nsenter", append([]string{"--net=" + n.sites[id].host.Path(), "--"}, argv...)...)
+}
+
+// StartClock brings the caps and delays into force, and sets the counts to zero.
+func (n *Net) StartClock() {
+	var script string
+	for _, s := range n.sites {
+		script += s.caps(1)
+	}
+	n.tc(script)
+	n.backbone.startClock()
+}
+
+// Slow sets the rates of node id to factor times the plan's.
+func (n *Net) Slow(id int, factor float64) { n.tc(n.sites[id].caps(factor)) }
+
+func (n *Net) tc(script string) { n.note(n.internet.Run(script, "tc", "-batch", "-")) }
+
+// Start plugs node id in.
+func (n *Net) Start(id int) { n.sites[id].live.Store(true) }
+
+// Silence drops every packet to or from node id, until it starts again.
+func (n *Net) Silence(id int) { n.sites[id].live.Store(false) }
+
+// SetPaused does nothing: the kernel knows what to do for a stopped process.
+func (*Net) SetPaused(int, bool) {}
+
+// Cut lets the nodes reach only each other until heal is called. Cuts may overlap.
+func (n *Net) Cut(ids []int) (heal func()) {
+	return link.Cut(&n.mu, ids, func(id int) *atomic.Uint64 { return &n.sites[id].side })
+}
+
+// Counts estimates what the link of node id has carried. The packets are
+// encrypted, so the payload of large ones stands for weights, also when it is
+// sent again. Distinct bytes are unknown, and zero.
+func (n *Net) Counts(id int) link.Counts {
+	c := n.sites[id].meter.counts()
+	if n.sites[id].Role == scenario.Tracker { // it has no weights of its own
+		c.WeightsSent, c.Relayed = 0, c.WeightsSent
+	}
+	return c
+}
+
+// DistinctSent returns nothing, since packets do not show what they carry.
+func (*Net) DistinctSent(int) map[manifest.Ref]int64 { return nil }
+
+// Assigned returns nothing, likewise.
+func (*Net) Assigned(int) map[manifest.Ref]bool { return nil }
+
+// Reported takes every copy on a disk as reported, for the same reason.
+func (*Net) Reported(int) func(manifest.Ref) bool { return func(manifest.Ref) bool { return true } }
+
+// Lag returns the 99th percentile of how late the backbone passed packets on.
+func (n *Net) Lag() time.Duration { return n.backbone.lag.p99() }

@@ -1,0 +1,76 @@
+//go:build linux
+
+package link
+
+import (
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/lab/plan"
+	"github.com/kestrel-commons/kestrel/lab/scenario"
+)
+
+// Counts are the bytes that one node's link has delivered since the clock
+// started, over all its lives. Weights are counted at the run's scale.
+type Counts struct {
+	WeightsSent           int64 // as a source
+	WeightsSentToChatters int64 // the part of WeightsSent that chatters received
+	DistinctSent          int64 // for a seed, the part that no seed had sent before
+	WeightsReceived       int64
+	Relayed               int64 // weights that passed through its circuits
+	ControlSent           int64 // all that it sent or relayed but weights
+}
+
+// ledger counts what arrives.
+type ledger struct {
+	roles  []scenario.Role // by node
+	counts []Counts        // by node
+	sent   []tallies       // by node
+	seeded tallies         // of all seeds together
+}
+
+// tallies holds the distinct chunks that were sent of each slice.
+type tallies map[manifest.Ref]tally
+
+type tally struct {
+	chunks manifest.ChunkSet
+	bytes  int64
+}
+
+// add notes some chunks, and returns how many of their bytes are new.
+func (ts tallies) add(s size) (fresh int64) {
+	t, chunks := ts[s.ref], manifest.ChunkRange(int(s.first), int(s.count))
+	fresh = int64(s.weights) * int64(chunks.Minus(t.chunks).Len()) / int64(s.count)
+	if fresh > 0 {
+		ts[s.ref] = tally{t.chunks.Union(chunks), t.bytes + fresh}
+	}
+	return fresh
+}
+
+func newLedger(nodes []plan.Node) ledger {
+	l := ledger{counts: make([]Counts, len(nodes)), seeded: make(tallies)}
+	for _, n := range nodes {
+		l.roles, l.sent = append(l.roles, n.Role), append(l.sent, make(tallies))
+	}
+	return l
+}
+
+func (l *ledger) add(r route, s size) {
+	weights, control := int64(s.weights), int64(s.control)
+	from := &l.counts[r.from.id]
+	from.WeightsSent += weights
+	from.ControlSent += control
+	l.counts[r.to.id].WeightsReceived += weights
+	if l.roles[r.to.id] == scenario.Chatter {
+		from.WeightsSentToChatters += weights
+	}
+	if r.relayed() {
+		relay := &l.counts[r.via.id]
+		relay.Relayed += weights
+		relay.ControlSent += control
+	}
+	if s.count > 0 {
+		l.sent[r.from.id].add(s)
+		if l.roles[r.from.id] == scenario.Seed {
+			from.DistinctSent += l.seeded.add(s)
+		}
+	}
+}

@@ -1,0 +1,66 @@
+//go:build linux
+
+package link
+
+import (
+	"bytes"
+
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// size says what some frames weigh.
+type size struct {
+	weights, control uint32 // bytes
+
+	ref          manifest.Ref // which chunks the weights are
+	first, count uint16
+}
+
+// cost returns the bytes of a link that the frames take up.
+func (s size) cost(scale float64) float64 { return float64(s.weights)*scale + float64(s.control) }
+
+// meter weighs frames. It keeps its readers, to allocate little for each.
+type meter struct {
+	source bytes.Reader
+	frames *wire.Reader
+}
+
+// weigh weighs the frames at the start of p, up to and including the first that
+// carries weights, and returns how many bytes they are. Whatever is not a whole
+// frame of a known kind counts as weights, so that nothing travels free.
+func (m *meter) weigh(p []byte) (s size, n int) {
+	for n < len(p) && s.weights == 0 {
+		m.source.Reset(p[n:])
+		h, err := wire.ReadHeader(&m.source)
+		length := len(p) - n - m.source.Len() + h.FieldBytes + h.WeightBytes
+		switch {
+		case err != nil || n+length > len(p):
+			length = len(p) - n
+			s.weights = uint32(length)
+		case !h.Kind.Known():
+			s.weights = uint32(length)
+		default:
+			s.weights = uint32(h.WeightBytes)
+			s.control += uint32(length - h.WeightBytes)
+			if s.weights > 0 {
+				m.name(&s, p[n:n+length-h.WeightBytes])
+			}
+		}
+		n += length
+	}
+	return s, n
+}
+
+// name notes which chunks a Chunks frame carries, given all of it but the weights.
+func (m *meter) name(s *size, frame []byte) {
+	if m.frames == nil {
+		m.frames = wire.NewReader(&m.source)
+		m.frames.Weights = func(*wire.Chunks, int) ([]byte, error) { return nil, nil }
+	}
+	m.source.Reset(frame)
+	message, _ := m.frames.Read() // a malformed frame names no chunks
+	if c, ok := message.(*wire.Chunks); ok {
+		s.ref, s.first, s.count = c.Ref, uint16(c.First), uint16(c.Count)
+	}
+}

@@ -1,0 +1,162 @@
+//go:build linux
+
+package member
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/engine/synth"
+	"github.com/kestrel-commons/kestrel/internal/model/catalog"
+	"github.com/kestrel-commons/kestrel/internal/network"
+	"github.com/kestrel-commons/kestrel/internal/node"
+	"github.com/kestrel-commons/kestrel/internal/peer/pager"
+	"github.com/kestrel-commons/kestrel/internal/peer/schedule"
+	"github.com/kestrel-commons/kestrel/internal/store"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+	"github.com/kestrel-commons/kestrel/lab/liar"
+	"github.com/kestrel-commons/kestrel/lab/link"
+	"github.com/kestrel-commons/kestrel/lab/scenario"
+	"github.com/kestrel-commons/kestrel/lab/workload"
+)
+
+// startUp is the cause of the wait from a process's start until it can ask for slices.
+const startUp = "start-up"
+
+// Kestrel returns the System that runs the product's own node, with its default
+// settings. With seedOnly it is the baseline in which every slice comes from the seed.
+func Kestrel(seedOnly bool) System {
+	return func(ctx context.Context, spec Spec, log *slog.Logger) (Peer, error) {
+		invite, err := catalog.ParseInvite(spec.Invite)
+		if err != nil {
+			return nil, err
+		}
+		k := &kestrel{spec: spec, log: log}
+		started := make(chan struct{})
+		defer close(started)
+		models := func() []catalog.Model {
+			if <-started; k.Node == nil {
+				return nil
+			}
+			return k.Library().Catalog().Models
+		}
+		edge, err := k.openEdge(models)
+		if err != nil {
+			return nil, err
+		}
+		k.Node, err = node.Start(ctx, node.Config{
+			Role: spec.WireRole(), DataDir: spec.DataDir, Invite: invite, Listen: spec.Listen, DiskBytes: spec.DiskBytes,
+			OperatorDir: spec.OperatorDir, NewSwarm: spec.NewSwarm, SeedOnly: seedOnly,
+			Edge: edge, Log: log,
+		})
+		if err != nil {
+			return nil, errors.Join(err, k.closeEdge())
+		}
+		return k, nil
+	}
+}
+
+// WireRole is the node's role in the product's terms.
+func (s Spec) WireRole() wire.Role {
+	return map[scenario.Role]wire.Role{
+		scenario.Seed: wire.Seed, scenario.Tracker: wire.Tracker, scenario.Donor: wire.Donor, scenario.Chatter: wire.Chatter,
+	}[s.Role]
+}
+
+type kestrel struct {
+	*node.Node
+	spec Spec
+	log  *slog.Logger
+
+	closeEdge func() error
+
+	// A chatter's model, from its first turn on.
+	pager     *pager.Pager
+	stopwatch *Stopwatch
+	engine    *synth.Engine
+}
+
+// openEdge returns the node's emulated link, with its vice. On kernel links it has none.
+func (k *kestrel) openEdge(models func() []catalog.Model) (network.Edge, error) {
+	if k.spec.Links == "kernel" {
+		k.closeEdge = func() error { return nil }
+		return nil, nil
+	}
+	id, err := node.Identity(k.spec.DataDir)
+	if err != nil {
+		return nil, err
+	}
+	edge, err := link.Open(k.spec.LinksDir, k.spec.ID, id)
+	if err != nil {
+		return nil, err
+	}
+	k.closeEdge = edge.Close
+	return liar.Wrap(edge, k.spec.Vice, models), nil
+}
+
+// Join waits for a tracker, and its verdict on how the node can be reached.
+// Nothing waits for a chatter to join.
+func (k *kestrel) Join(ctx context.Context) error {
+	if k.spec.Role == scenario.Tracker || k.spec.Role == scenario.Chatter {
+		return nil
+	}
+	for k.Self().Reach == wire.ReachUnknown || k.Directory().Trackers() == 0 {
+		select {
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case <-time.After(200 * time.Millisecond):
+		}
+	}
+	return nil
+}
+
+func (k *kestrel) Hurry(on bool) { k.Tracker().SetUnpaced(on) }
+
+func (k *kestrel) errandBytes() (int64, error) { return k.RelayedBytes(), nil }
+
+func (k *kestrel) Chat(ctx context.Context, turn workload.Turn) (outcome Outcome, err error) {
+	outcome.Waits = map[string]Wait{}
+	if k.engine == nil {
+		if err := k.load(ctx); err != nil {
+			return outcome, err
+		}
+		outcome.Waits[startUp] = Wait{Time: time.Duration(Now() - k.spec.Started)}
+	}
+	before := k.Stats().Waits
+	end := k.pager.Turn()
+	outcome.ReplySHA256, err = turn.Play(ctx, k.engine)
+	end()
+	for cause, w := range k.Stats().Waits {
+		outcome.addWait(schedule.Cause(cause).String(), Wait(before[cause]), Wait(w))
+	}
+	outcome.Misses = k.stopwatch.Lap()
+	return outcome, err
+}
+
+// load puts the synthetic engine on the node's pager, with a stopwatch between them.
+func (k *kestrel) load(ctx context.Context) (err error) {
+	if k.pager, err = k.Pager(ctx, k.spec.Model); err != nil {
+		return err
+	}
+	m, ok := k.Library().Named(k.spec.Model)
+	if !ok {
+		return errors.New("the model was withdrawn")
+	}
+	k.stopwatch = &Stopwatch{Weights: k.pager}
+	k.engine = synth.New(m, k.stopwatch, synth.Options{TokenTime: k.spec.TokenTime})
+	k.Store().Watch(func(e store.Event) { // for as long as the store is open
+		if e.Kind == store.Stored {
+			for _, ref := range m.Refs(e.Hash) {
+				k.stopwatch.Arrived(int(ref.Index))
+			}
+		}
+	})
+	return nil
+}
+
+func (k *kestrel) Close() error {
+	k.log.Info("final figures", "self", k.Self().ID, "reach", k.Self().Reach, "stats", k.Stats())
+	return errors.Join(k.Node.Close(), k.closeEdge())
+}

@@ -1,0 +1,131 @@
+package plan
+
+import (
+	"math"
+	"math/rand/v2"
+
+	"github.com/kestrel-commons/kestrel/lab/scenario"
+)
+
+// New draws a plan for the scenario.
+func New(s *scenario.Scenario, seed int64) *Plan {
+	p := &Plan{Scenario: s, Seed: seed}
+	for i := range s.Groups {
+		g := &s.Groups[i]
+		rng := p.Rand("group", i)
+		links, nats, vices := strata(rng, g.Count), strata(rng, g.Count), strata(rng, g.Count)
+		for j := range g.Count {
+			p.add(g, lot{links[j], nats[j], vices[j]}, arrival(g.Arrive, rng.Float64())).Early = g.Arrive == nil
+		}
+	}
+	// The loop also visits the nodes that it appends: replacements churn too.
+	for id := 0; id < len(p.Nodes); id++ {
+		g, churnS := s.Group(p.Nodes[id].Group), p.Nodes[id].ChurnS
+		if churnS != Never && g.Churn.Replaced {
+			rng := p.Rand("successor", id)
+			p.Nodes[id].Successor = len(p.Nodes)
+			p.add(g, lot{rng.Float64(), rng.Float64(), rng.Float64()}, churnS).Replacement = true
+		}
+	}
+	return p
+}
+
+// lot holds the quantiles that decide which share of its group a node falls in.
+type lot struct{ link, nat, vice float64 }
+
+// strata returns n quantiles in random order, each uniform but together evenly
+// spaced. A twentieth of 60 donors is then three liars in every run, never none.
+func strata(rng *rand.Rand, n int) []float64 {
+	offset, us := rng.Float64(), make([]float64, n)
+	for i, place := range rng.Perm(n) {
+		us[i] = (float64(place) + offset) / float64(n)
+	}
+	return us
+}
+
+// add appends a node of the group g. The pointer is good until the next call.
+func (p *Plan) add(g *scenario.Group, lot lot, startS float64) *Node {
+	id, m := len(p.Nodes), g.Misbehave
+	rng := p.Rand("node", id)
+	n := Node{
+		ID: id, Group: g.Name, Role: g.Role, StartS: startS, ChurnS: Never, Successor: -1,
+		Link: link(g.Links, lot.link),
+		NAT: []scenario.NAT{
+			scenario.Cone, scenario.Symmetric, scenario.Open,
+		}[share(lot.nat, g.NAT.Cone, g.NAT.Symmetric)],
+		Vice: []scenario.Vice{
+			scenario.Corrupt, scenario.Boast, scenario.Stall, scenario.Leech, scenario.Honest,
+		}[share(lot.vice, m.Corrupt, m.Boast, m.Stall, m.Leech)],
+	}
+	if g.DiskGB != nil && g.Role != scenario.Seed {
+		n.DiskBytes = max(1, int64(g.DiskGB.At(rng.Float64())*1e9/p.Scenario.Scale))
+	}
+	if g.Churn != nil && g.Churn.PerHour > 0 {
+		// Exponential lifetimes add up to the group's Poisson process.
+		if at := startS + rng.ExpFloat64()*3600/g.Churn.PerHour; at < p.Scenario.LimitS {
+			n.ChurnS = at
+		}
+	}
+	if g.Chat != nil {
+		n.Chat = chat(g, p.Scenario.Model(g.Chat.Model), rng)
+	}
+	p.Nodes = append(p.Nodes, n)
+	return &p.Nodes[id]
+}
+
+// share returns which of the shares the quantile u falls in, or len(shares) for the rest.
+func share(u float64, shares ...float64) int {
+	for i, s := range shares {
+		if u -= s; u < 0 {
+			return i
+		}
+	}
+	return len(shares)
+}
+
+func link(classes []scenario.Link, u float64) Link {
+	weights, sum := make([]float64, len(classes)), 0.0
+	for i, l := range classes {
+		weights[i] = 1
+		if l.Share != nil {
+			weights[i] = *l.Share
+		}
+		sum += weights[i]
+	}
+	l := classes[min(share(u*sum, weights...), len(classes)-1)]
+	return Link{DownMbit: l.DownMbit, UpMbit: l.UpMbit, DelayMs: l.DelayMs}
+}
+
+func arrival(a *scenario.Arrive, u float64) float64 {
+	switch {
+	case a == nil:
+		return 0
+	case a.Shape == scenario.Even:
+		return a.FromS + a.OverS*u
+	case a.Shape == scenario.Front:
+		return a.FromS + a.OverS*(1-math.Sqrt(u))
+	default:
+		return a.FromS
+	}
+}
+
+func chat(g *scenario.Group, m *scenario.Model, rng *rand.Rand) *Chat {
+	topics := m.Routing.Topics
+	if n := len(m.Routing.Conversations); n > 0 {
+		topics = n
+	}
+	c := &Chat{Model: m.Name, Topic: rng.IntN(topics), StayS: Never}
+	if g.StayS != nil {
+		c.StayS = *g.StayS
+	}
+	tokens := func(r scenario.Range) int { return max(1, int(math.Round(r.At(rng.Float64())))) }
+	for range g.Chat.Turns {
+		c.Turns = append(c.Turns, Turn{
+			PromptTokens: tokens(g.Chat.PromptTokens),
+			ReplyTokens:  tokens(g.Chat.ReplyTokens),
+			PromptSeed:   rng.Uint64(),
+			ThinkS:       g.Chat.ThinkS.At(rng.Float64()),
+		})
+	}
+	return c
+}

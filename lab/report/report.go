@@ -1,0 +1,170 @@
+// Package report turns what was observed in a run into its figures, and writes
+// them as turns.jsonl, report.json, report.html and a summary for the terminal.
+// docs/scenarios.md defines each figure.
+package report
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/lab/scenario"
+)
+
+// maxLag is how late the links' timers may be before the run says more about
+// the host than about the swarm.
+const maxLag = 50 * time.Millisecond
+
+// Report holds the figures of one run. It is report.json.
+type Report struct {
+	Scenario string `json:"scenario"`
+	Seed     int64  `json:"seed"`
+	System   string `json:"system"`
+	Links    string `json:"links"`
+	ChunkKiB int    `json:"chunk_kib"`
+
+	Nodes   int      `json:"nodes"` // the scenario's own, without churn's replacements
+	Wrong   int      `json:"wrong"`
+	Failed  int      `json:"failed"`
+	LeftOut int      `json:"left_out"` // turns whose chatter a fault hit
+	Crashes []string `json:"crashes"`
+	OverCap int      `json:"over_cap"` // nodes that ended with more on disk than they may hold
+	Void    bool     `json:"void"`
+	LagMs   float64  `json:"lag_ms"`
+
+	Times
+	MarginS    Seconds          `json:"margin_s"`
+	FirstTurns Times            `json:"first_turns"`
+	ByGroup    map[string]Times `json:"by_group"`
+	ByLink     map[string]Times `json:"by_link"`
+	ByNAT      map[string]Times `json:"by_nat"`
+	Slowest    Slowest          `json:"slowest"`
+	SliceWaitS Spread           `json:"slice_wait_s"`
+	LoneMissS  Spread           `json:"lone_miss_s"`
+
+	// For comparison, the time to download whole models before chatting: for each
+	// chatter at its full downlink, and for all of them from the seeds' uplinks.
+	WholeDownloadS Spread  `json:"whole_download_s"`
+	SeedsServeAll  Seconds `json:"whole_downloads_from_seeds_seconds"`
+
+	RepairS     Spread  `json:"repair_s"`
+	LeastCopies int     `json:"least_copies"`
+	Deaths      []Death `json:"deaths"`
+	Events      []Mark  `json:"events"`
+
+	Traffic
+	Host Host `json:"host"`
+
+	record *Record
+	turns  []Turn // those that count
+}
+
+// Times sums up a set of turns.
+type Times struct {
+	Turns        int    `json:"turns"`
+	ExcessS      Spread `json:"excess_s"`
+	IdealExcessS Spread `json:"ideal_excess_s"`
+	StallS       Spread `json:"stall_s"`
+	FloorS       Spread `json:"floor_s"`
+}
+
+// New works out the figures of a run.
+func New(rec *Record) *Report {
+	turns := where(rec.Turns, func(t Turn) bool { return !t.Struck || t.wrong() })
+	r := &Report{
+		Scenario: rec.Plan.Scenario.Name, Seed: rec.Plan.Seed, System: rec.System, Links: rec.Links, ChunkKiB: rec.ChunkKiB,
+		Wrong:   len(where(turns, Turn.wrong)),
+		Failed:  len(where(turns, Turn.failed)),
+		LeftOut: len(rec.Turns) - len(turns),
+		Crashes: append([]string{}, rec.Crashes...),
+		OverCap: len(where(rec.Nodes, func(n Node) bool { return n.DiskBytes > 0 && n.StoredBytes > n.DiskBytes })),
+		Void:    rec.Lag > maxLag,
+		LagMs:   rec.Lag.Seconds() * 1000,
+
+		Times:      timesOf(turns),
+		FirstTurns: timesOf(where(turns, func(t Turn) bool { return t.Turn == 0 })),
+		ByGroup:    timesBy(turns, func(t Turn) string { return t.Group }),
+		ByLink:     timesBy(turns, func(t Turn) string { return t.Link }),
+		ByNAT:      timesBy(turns, func(t Turn) string { return string(t.NAT) }),
+		Slowest:    slowestOf(turns),
+		SliceWaitS: waitsOf(turns, func(w Waits) []float32 { return w.SliceS }),
+		LoneMissS:  waitsOf(turns, func(w Waits) []float32 { return w.LoneS }),
+
+		RepairS:     SpreadOf(column(rec.Deaths, func(d Death) Seconds { return d.RepairS })),
+		LeastCopies: rec.LeastCopies,
+		Deaths:      append([]Death{}, rec.Deaths...),
+		Events:      append([]Mark{}, rec.Marks...),
+
+		Traffic: trafficOf(rec),
+		Host:    hostOf(rec),
+		record:  rec,
+		turns:   turns,
+	}
+	for _, g := range rec.Plan.Scenario.Groups {
+		r.Nodes += g.Count
+	}
+	r.MarginS = r.ExcessS.P99 - r.IdealExcessS.P99
+	r.WholeDownloadS, r.SeedsServeAll = wholeDownloads(rec)
+	return r
+}
+
+// Err says why the run must not be trusted, if a reply was wrong or it is void.
+func (r *Report) Err() error {
+	switch {
+	case r.Wrong > 0:
+		return fmt.Errorf("%d replies differ from the reference", r.Wrong)
+	case r.Void:
+		return fmt.Errorf("the run is void: the links' timers were %.0f ms late, so the host was overloaded", r.LagMs)
+	}
+	return nil
+}
+
+func timesOf(turns []Turn) Times {
+	return Times{
+		Turns:        len(turns),
+		ExcessS:      SpreadOf(column(turns, Turn.excessS)),
+		IdealExcessS: SpreadOf(column(turns, Turn.idealExcessS)),
+		StallS:       SpreadOf(column(turns, func(t Turn) Seconds { return t.StallS })),
+		FloorS:       SpreadOf(column(turns, func(t Turn) Seconds { return t.FloorS })),
+	}
+}
+
+func timesBy(turns []Turn, class func(Turn) string) map[string]Times {
+	times := map[string]Times{}
+	for _, name := range classes(turns, class) {
+		times[name] = timesOf(where(turns, func(t Turn) bool { return class(t) == name }))
+	}
+	return times
+}
+
+// classes lists the distinct classes of the turns, in order.
+func classes(turns []Turn, class func(Turn) string) []string {
+	return slices.Compact(slices.Sorted(slices.Values(column(turns, class))))
+}
+
+func waitsOf(turns []Turn, kind func(Waits) []float32) Spread {
+	var sample []Seconds
+	for _, t := range turns {
+		for _, wait := range kind(t.Waits) {
+			sample = append(sample, Seconds(wait))
+		}
+	}
+	return SpreadOf(sample)
+}
+
+func wholeDownloads(rec *Record) (each Spread, fromSeeds Seconds) {
+	var sample []Seconds
+	var wantedMbit, seedsMbit float64
+	for _, n := range rec.Plan.Nodes {
+		switch {
+		case n.Replacement:
+		case n.Role == scenario.Seed:
+			seedsMbit += n.Link.UpMbit
+		case n.Chat != nil:
+			mbit := rec.Plan.Scenario.Model(n.Chat.Model).MB() * 8
+			sample = append(sample, Seconds(mbit/n.Link.DownMbit))
+			wantedMbit += mbit
+		}
+	}
+	return SpreadOf(sample), Seconds(ratio(wantedMbit, seedsMbit))
+}

@@ -1,0 +1,128 @@
+//go:build linux
+
+package run
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"runtime"
+	"strconv"
+	"strings"
+	"syscall"
+
+	"github.com/kestrel-commons/kestrel/lab/plan"
+	"github.com/kestrel-commons/kestrel/lab/scenario"
+)
+
+// What a node is taken to need of the machine.
+const (
+	nodeMemoryBytes = 22e6
+	nodeThreads     = 6
+	nodeFiles       = 3 // held open by the lab
+	nodesPerCore    = 150
+)
+
+// capacity is what a run needs of this machine, or what the machine has.
+type capacity struct {
+	cores, memoryGB, diskGB, threads, files float64
+}
+
+// needOf estimates a run's needs. Up to its cap, a donor is taken to store every
+// model, and a chatter a little more than its turns need. needs may be nil, for
+// a first estimate that leaves the chatters' disks out.
+func needOf(p *plan.Plan, needs [][]plan.Need) capacity {
+	s := p.Scenario
+	var nodes, modelsMB, largestMB float64
+	for _, m := range s.Models {
+		modelsMB += m.MB() / s.Scale
+		largestMB = max(largestMB, m.SliceMB/s.Scale)
+	}
+	diskMB := modelsMB
+	for _, n := range p.Nodes {
+		if n.Replacement {
+			continue
+		}
+		nodes++
+		wantMB := 0.0
+		switch {
+		case n.Role == scenario.Donor:
+			wantMB = modelsMB
+		case n.Chat != nil && needs != nil:
+			for _, need := range needs[n.ID] {
+				wantMB += overfetch * need.MB(s.Model(n.Chat.Model)) / s.Scale
+			}
+		}
+		if n.DiskBytes > 0 {
+			wantMB = min(wantMB, float64(n.DiskBytes)/1e6)
+		}
+		diskMB += wantMB
+	}
+	const slicesInMemory = 2
+	return capacity{
+		cores:    nodes / nodesPerCore,
+		memoryGB: nodes * (nodeMemoryBytes/1e9 + slicesInMemory*largestMB/1e3),
+		diskGB:   diskMB / 1e3,
+		threads:  nodes * nodeThreads,
+		files:    nodes * nodeFiles,
+	}
+}
+
+// overfetch allows for prefetching, and for the blocks that small files round up to.
+const overfetch = 1.25
+
+// measureCapacity measures this machine, and the disk that holds dir.
+func measureCapacity(dir string) (capacity, error) {
+	diskBytes, err := freeBytes(dir)
+	var files syscall.Rlimit
+	if err := errors.Join(err, syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files)); err != nil {
+		return capacity{}, err
+	}
+	memoryBytes := float64(readTable("/proc/meminfo")["MemAvailable"]) * 1024
+	return capacity{
+		cores:    float64(runtime.GOMAXPROCS(0)),
+		memoryGB: min(memoryBytes, readLimit("/sys/fs/cgroup/memory.max")) / 1e9,
+		diskGB:   diskBytes / 1e9,
+		threads:  min(readLimit("/proc/sys/kernel/pid_max"), readLimit("/sys/fs/cgroup/pids.max")),
+		files:    float64(files.Cur),
+	}, nil
+}
+
+func freeBytes(dir string) (float64, error) {
+	var disk syscall.Statfs_t
+	err := syscall.Statfs(dir, &disk)
+	return float64(disk.Bavail) * float64(disk.Bsize), err
+}
+
+// readLimit reads a file that holds one number, if there is a limit.
+func readLimit(path string) float64 {
+	text, _ := os.ReadFile(path)
+	limit, err := strconv.ParseFloat(strings.TrimSpace(string(text)), 64)
+	if err != nil {
+		return plan.Never
+	}
+	return limit
+}
+
+// check says in what ways, if any, the machine is too small for the need.
+func (c capacity) check(need capacity) error {
+	var lacks []string
+	for _, r := range []struct {
+		unit       string
+		need, have float64
+	}{
+		{"cores", need.cores, c.cores},
+		{"GB of memory", need.memoryGB, c.memoryGB},
+		{"GB of disk", need.diskGB, c.diskGB},
+		{"threads", need.threads, c.threads},
+		{"open files", need.files, c.files},
+	} {
+		if r.need > r.have {
+			lacks = append(lacks, fmt.Sprintf("%.1f %s, and has %.1f", r.need, r.unit, r.have))
+		}
+	}
+	if lacks != nil {
+		return fmt.Errorf("this machine is too small for the scenario: it needs %s", strings.Join(lacks, "; "))
+	}
+	return nil
+}

@@ -1,0 +1,20 @@
+//go:build linux
+
+package run
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/lab/member"
+)
+
+// clock is the run's clock, in seconds. It is safe for concurrent use.
+type clock struct{ zero atomic.Int64 }
+
+func (c *clock) restart()      { c.zero.Store(int64(member.Now())) }
+func (c *clock) nowS() float64 { return c.seconds(member.Now()) }
+
+func (c *clock) seconds(t member.Instant) float64 {
+	return time.Duration(int64(t) - c.zero.Load()).Seconds()
+}

@@ -1,0 +1,62 @@
+//go:build linux
+
+package run
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/lab/plan"
+	"github.com/kestrel-commons/kestrel/lab/report"
+	"github.com/kestrel-commons/kestrel/lab/scenario"
+)
+
+// play starts the clock, and runs the scenario to its end.
+func (s *swarm) play(ctx context.Context) error {
+	sc := s.plan.Scenario
+	s.clock.restart()
+	s.zeroTime = time.Now()
+	for i, m := range sc.Models {
+		if m.Published.Timed {
+			s.at(m.Published.AtS, func() { s.fail(s.operator.publish(i)) })
+		}
+	}
+	for _, h := range s.nodes {
+		if h.live() {
+			h.cost.CPU = -h.process.cpuSoFar() // the start phase does not count
+		}
+		if !h.Early && !h.Replacement {
+			s.at(h.StartS, func() { s.arrive(h) })
+		}
+		if h.ChurnS != plan.Never {
+			s.at(h.ChurnS, func() { s.churn(h) })
+		}
+	}
+	for i, e := range sc.Events {
+		s.await(e.AtS, func() { s.strike(i) })
+	}
+	s.every(1, s.sample)
+	s.every(progressS, s.showProgress)
+	return s.loop(ctx, func() bool {
+		return s.clock.nowS() >= sc.LimitS || !s.busy() && !s.census.Repairing()
+	})
+}
+
+// busy reports whether any chat or event is still to come.
+func (s *swarm) busy() bool {
+	return s.pending > 0 || slices.ContainsFunc(s.nodes, (*host).chatting)
+}
+
+// sample notes the traffic and the copies so far, for the plots.
+func (s *swarm) sample() {
+	sample := report.Sample{AtS: s.clock.nowS(), ToChatters: map[scenario.Role]int64{}}
+	for _, h := range s.nodes {
+		sample.ToChatters[h.Role] += s.fabric.Counts(h.ID).WeightsSentToChatters
+	}
+	for i := range s.plan.Scenario.Models {
+		least, mean := s.census.Copies(i)
+		sample.Copies = append(sample.Copies, report.Copies{Least: least, Mean: mean})
+	}
+	s.record.Samples = append(s.record.Samples, sample)
+}

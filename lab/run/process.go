@@ -1,0 +1,156 @@
+//go:build linux
+
+package run
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"runtime"
+	"strconv"
+	"strings"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/kestrel-commons/kestrel/lab/member"
+	"github.com/kestrel-commons/kestrel/lab/report"
+	"github.com/kestrel-commons/kestrel/lab/scenario"
+)
+
+// process is one life of a node.
+type process struct {
+	cmd  *exec.Cmd
+	line *os.File      // the socket that package member describes
+	told chan struct{} // closed when the last thing told has been sent
+
+	ready    bool
+	idle     bool // it has no turn left
+	pauses   int  // how many events hold it stopped
+	stopping bool // the lab has told it to go
+}
+
+// spawn starts the process, with its log appended to logPath, and tells it its
+// spec. Another goroutine passes its notes to note, in order, and then calls exited.
+//
+// The kernel kills the process when the thread that called spawn ends, so that
+// none outlives the lab, however that dies.
+func (p *process) spawn(spec member.Spec, logPath string, note func(member.Note), exited func()) error {
+	log, err := os.OpenFile(logPath, os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o644)
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	ends, err := syscall.Socketpair(syscall.AF_UNIX, syscall.SOCK_STREAM|syscall.SOCK_CLOEXEC|syscall.SOCK_NONBLOCK, 0)
+	if err != nil {
+		return err
+	}
+	theirs := os.NewFile(uintptr(ends[1]), "line to the runner")
+	defer theirs.Close()
+	p.line = os.NewFile(uintptr(ends[0]), "line to a node")
+
+	p.cmd.Stdout, p.cmd.Stderr, p.cmd.ExtraFiles = log, log, []*os.File{theirs}
+	p.cmd.Env = append(p.cmd.Environ(), fmt.Sprint("GOMAXPROCS=", coresOf(spec.Role)))
+	p.cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
+	if err := p.cmd.Start(); err != nil {
+		return errors.Join(err, p.line.Close())
+	}
+	p.tell(spec)
+	go func() {
+		// Waiting on the line takes no thread, whereas Wait would take one a node.
+		for notes := json.NewDecoder(p.line); ; {
+			var n member.Note
+			if notes.Decode(&n) != nil {
+				break
+			}
+			note(n)
+		}
+		_ = p.cmd.Wait() // cmd.ProcessState says how it ended
+		p.line.Close()
+		exited()
+	}()
+	return nil
+}
+
+// tell sends the process a message without blocking. Messages keep their order.
+func (p *process) tell(message any) {
+	before, sent := p.told, make(chan struct{})
+	p.told = sent
+	go func() {
+		defer close(sent)
+		if before != nil {
+			<-before
+		}
+		_ = json.NewEncoder(p.line).Encode(message) // if it has gone, the loop will hear of that
+	}()
+}
+
+// coresOf is the size of the machine that a role is taken to have.
+func coresOf(role scenario.Role) int {
+	if role == scenario.Seed || role == scenario.Tracker {
+		return 4
+	}
+	return 1
+}
+
+// timerSlack is how late the kernel may be with a node's timers. While a Go
+// process is busy its monitor thread wakes every 20 µs, which among thousands of
+// processes took a ninth of the machine. Late timers cannot flatter a run.
+const timerSlack = time.Millisecond
+
+// becomeParent binds the calling goroutine to the thread that will start the
+// nodes, until release is called. They inherit its timer slack, and die with it.
+func becomeParent() (release func()) {
+	runtime.LockOSThread()
+	setSlack := func(d time.Duration) { _ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(d), 0, 0, 0) } // it only saves CPU
+	setSlack(timerSlack)
+	return func() {
+		setSlack(0) // the default
+		runtime.UnlockOSThread()
+	}
+}
+
+// signal reaches the process and any children of its own.
+func (p *process) signal(sig syscall.Signal) {
+	// Ask first through the process's handle: once it is gone, its id may be another's.
+	if p.cmd.Process.Signal(syscall.Signal(0)) == nil {
+		_ = syscall.Kill(-p.cmd.Process.Pid, sig) // it may just have exited
+	}
+}
+
+// notePeaks raises the peaks in cost to what the process holds now.
+func (p *process) notePeaks(cost *report.Cost) {
+	status := readTable(fmt.Sprintf("/proc/%d/status", p.cmd.Process.Pid))
+	cost.PeakHeldBytes = max(cost.PeakHeldBytes, status["RssAnon"]*1024)
+	cost.PeakThreads = max(cost.PeakThreads, int(status["Threads"]))
+}
+
+// cpuSoFar is the CPU time of a process that is running.
+func (p *process) cpuSoFar() time.Duration {
+	// The kernel's name for another process's clock, as clock_getcpuclockid makes it.
+	clock := ^int32(p.cmd.Process.Pid)<<3 | 2
+	var t unix.Timespec
+	_ = unix.ClockGettime(clock, &t) // zero if it has just exited
+	return time.Duration(t.Nano())
+}
+
+// cpu is known once the process has exited.
+func (p *process) cpu() time.Duration {
+	return p.cmd.ProcessState.UserTime() + p.cmd.ProcessState.SystemTime()
+}
+
+// readTable reads a file of /proc whose lines are "Name: number". It returns
+// nothing for a file that has gone.
+func readTable(path string) map[string]int64 {
+	text, _ := os.ReadFile(path)
+	table := map[string]int64{}
+	for line := range strings.Lines(string(text)) {
+		if words := strings.Fields(line); len(words) >= 2 {
+			table[strings.TrimSuffix(words[0], ":")], _ = strconv.ParseInt(words[1], 10, 64)
+		}
+	}
+	return table
+}

@@ -1,0 +1,156 @@
+//go:build linux
+
+// Package run plays a scenario on real processes, one a node, and records what
+// happens. docs/lab.md describes the whole instrument.
+//
+// A run generates the models and the reference replies, lets the early nodes
+// settle on unlimited links, starts the clock, and then follows the plan:
+// arrivals, churn and events. It measures from outside: turns by its own clock,
+// bytes at the links, and copies on the disks. It needs Linux.
+package run
+
+import (
+	"context"
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/lab/census"
+	"github.com/kestrel-commons/kestrel/lab/plan"
+	"github.com/kestrel-commons/kestrel/lab/report"
+	"github.com/kestrel-commons/kestrel/lab/workload"
+)
+
+// The folders that a run makes under Options.Out, in place of any of these names.
+const (
+	dataDir     = "nodes"
+	logsDir     = "logs"
+	profilesDir = "profiles"
+)
+
+// Options say how to run a plan.
+type Options struct {
+	Out string // the folder for logs, and for the nodes' disks while they run
+
+	// Connect makes the links, in a folder that does not exist yet.
+	Connect func(dir string, p *plan.Plan) (Fabric, error)
+	// NodeCommand runs member.Main, which finds System and Links in its Spec.
+	NodeCommand   []string
+	System, Links string
+
+	ChunkKiB int       // at real size
+	Keep     bool      // leave the nodes' disks behind
+	Debug    bool      // have the nodes log in detail
+	Profile  int       // how many nodes of each group write profiles
+	Progress io.Writer // is told how the run is going
+}
+
+// Run plays the plan, and returns what was observed. No process outlives it.
+func Run(ctx context.Context, p *plan.Plan, opts Options) (rec *report.Record, err error) {
+	defer becomeParent()()
+
+	began := time.Now()
+	s, err := newSwarm(p, opts)
+	if err != nil {
+		return nil, err
+	}
+	if !s.Keep {
+		defer func() { err = errors.Join(err, removeAll(s.path(dataDir))) }()
+	}
+	site, ref, err := s.prepare(ctx)
+	if err != nil {
+		return nil, err
+	}
+	scratch, err := newScratch()
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, os.RemoveAll(scratch.Name()), scratch.Close()) }()
+	s.linksDir = filepath.Join(scratch.Name(), "links")
+	if s.fabric, err = s.Connect(s.linksDir, p); err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, s.fabric.Close()) }()
+	if s.operator, err = s.newOperator(ctx, site); err != nil {
+		return nil, err
+	}
+	s.printf("models and reference replies are ready after %.0f s", time.Since(began).Seconds())
+	if err := s.observe(ctx, ref); err != nil {
+		return nil, err
+	}
+	if err := s.inspect(ref); err != nil {
+		return nil, err
+	}
+	s.record.SetupS = s.zeroTime.Sub(began).Seconds()
+	return &s.record, nil
+}
+
+func newSwarm(p *plan.Plan, opts Options) (s *swarm, err error) {
+	if opts.Out, err = filepath.Abs(opts.Out); err != nil {
+		return nil, err
+	}
+	s = &swarm{
+		Options: opts, plan: p,
+		inbox: make(chan func(), len(p.Nodes)), over: make(chan struct{}),
+		record: report.Record{Plan: p, System: opts.System, Links: opts.Links, ChunkKiB: opts.ChunkKiB},
+	}
+	for i := range p.Nodes {
+		s.nodes = append(s.nodes, newHost(&p.Nodes[i], s.path(dataDir, p.Nodes[i].Name())))
+	}
+	for _, dir := range []string{dataDir, logsDir, profilesDir} {
+		err = errors.Join(err, removeAll(s.path(dir)))
+		if dir != profilesDir || s.Profile > 0 {
+			err = errors.Join(err, os.MkdirAll(s.path(dir), 0o755))
+		}
+	}
+	return s, err
+}
+
+// prepare makes the models and the reference, unless the machine is too small.
+func (s *swarm) prepare(ctx context.Context) (*site, *workload.Reference, error) {
+	available, err := measureCapacity(s.Out)
+	if err != nil {
+		return nil, nil, err
+	}
+	if err := available.check(needOf(s.plan, nil)); err != nil {
+		return nil, nil, err
+	}
+	site, err := s.generate(s.path(dataDir, "site"))
+	if err != nil {
+		return nil, nil, err
+	}
+	ref, err := workload.NewReference(ctx, s.plan, site.files)
+	if err != nil {
+		return nil, nil, err
+	}
+	return site, ref, available.check(needOf(s.plan, ref.Needs))
+}
+
+// observe runs the nodes from the start phase to the end, with the census beside them.
+func (s *swarm) observe(ctx context.Context, ref *workload.Reference) error {
+	s.clock.restart()
+	s.census = census.New(s.operator.manifests, s.fabric.Reported, s.clock.nowS)
+	defer s.shutdown()
+
+	var sweeping sync.WaitGroup
+	defer sweeping.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	sweeping.Go(func() { s.sweep(ctx) })
+
+	if err := s.settle(ctx); err != nil {
+		return err
+	}
+	if err := s.play(ctx); err != nil {
+		return err
+	}
+	s.conclude(ref)
+	return nil
+}
+
+func (o Options) path(names ...string) string {
+	return filepath.Join(append([]string{o.Out}, names...)...)
+}

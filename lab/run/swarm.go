@@ -1,0 +1,124 @@
+//go:build linux
+
+package run
+
+import (
+	"context"
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/lab/census"
+	"github.com/kestrel-commons/kestrel/lab/plan"
+	"github.com/kestrel-commons/kestrel/lab/report"
+)
+
+// tick is how often the loop asks whether it is done, when nothing else wakes it.
+const tick = 100 * time.Millisecond
+
+// swarm is a run in progress. One goroutine owns it, and runs its loop; others
+// reach it through post.
+type swarm struct {
+	Options
+	plan     *plan.Plan
+	operator *operator
+	fabric   Fabric
+	census   *census.Census
+	linksDir string
+	clock    clock
+	zeroTime time.Time // when the clock started; zero during the start phase
+	nodes    []*host
+
+	agenda  []task // by time
+	inbox   chan func()
+	over    chan struct{} // closed once no process is left
+	pending int           // events, undoings and disk work still to come
+	err     error         // the first failure of the lab itself
+
+	record      report.Record
+	losses      []loss
+	heldAtStart map[manifest.Slice]bool // only on opaque links
+}
+
+type task struct {
+	atS float64
+	do  func()
+}
+
+// at schedules do for a time on the run's clock, after all else that is due then.
+func (s *swarm) at(atS float64, do func()) {
+	i := sort.Search(len(s.agenda), func(i int) bool { return s.agenda[i].atS > atS })
+	s.agenda = slices.Insert(s.agenda, i, task{atS, do})
+}
+
+// await is like at, and keeps the run from ending until the task is done.
+func (s *swarm) await(atS float64, do func()) {
+	s.pending++
+	s.at(atS, func() {
+		do()
+		s.pending--
+	})
+}
+
+// every schedules do from now on, at intervals.
+func (s *swarm) every(intervalS float64, do func()) {
+	do()
+	s.at(s.clock.nowS()+intervalS, func() { s.every(intervalS, do) })
+}
+
+// post has the loop call do. Any goroutine may use it.
+func (s *swarm) post(do func()) {
+	select {
+	case s.inbox <- do:
+	case <-s.over:
+	}
+}
+
+// offload does slow work beside the loop, which calls then when it is done.
+func (s *swarm) offload(work func() error, then func()) {
+	s.pending++
+	go func() {
+		err := work()
+		s.post(func() {
+			s.fail(err)
+			then()
+			s.pending--
+		})
+	}()
+}
+
+func (s *swarm) fail(err error) {
+	if s.err == nil {
+		s.err = err
+	}
+}
+
+// loop runs tasks as they come due, and what is posted, until done says to stop.
+func (s *swarm) loop(ctx context.Context, done func() bool) error {
+	poll, due := time.NewTicker(tick), time.NewTimer(0)
+	defer poll.Stop()
+	defer due.Stop()
+	for s.err == nil {
+		if len(s.agenda) > 0 {
+			due.Reset(time.Duration(min(s.agenda[0].atS-s.clock.nowS(), 1) * float64(time.Second)))
+		}
+		select {
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case do := <-s.inbox:
+			do()
+		case <-due.C:
+			if len(s.agenda) > 0 && s.agenda[0].atS <= s.clock.nowS() {
+				next := s.agenda[0]
+				s.agenda = s.agenda[1:]
+				next.do()
+			}
+		case <-poll.C:
+			if done() {
+				return nil
+			}
+		}
+	}
+	return s.err
+}

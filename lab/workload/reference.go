@@ -1,0 +1,100 @@
+package workload
+
+import (
+	"context"
+	"fmt"
+	"runtime"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kestrel-commons/kestrel/internal/engine/synth"
+	"github.com/kestrel-commons/kestrel/lab/plan"
+)
+
+// Reference is what every turn of a plan does on a full local copy, with none
+// of the swarm's code. Its fields are indexed by node, then by turn.
+type Reference struct {
+	Replies [][]string // as Digest gives them
+	Needs   [][]plan.Need
+}
+
+// NewReference plays every chatter's turns. paths holds the file of each of the
+// plan's models, as Generate returns them.
+func NewReference(ctx context.Context, p *plan.Plan, paths []string) (*Reference, error) {
+	ref := &Reference{Replies: make([][]string, len(p.Nodes)), Needs: make([][]plan.Need, len(p.Nodes))}
+	for i, m := range p.Scenario.Models {
+		if err := ref.add(ctx, p, m.Name, paths[i]); err != nil {
+			return nil, fmt.Errorf("the reference for model %q: %w", m.Name, err)
+		}
+	}
+	return ref, nil
+}
+
+func (ref *Reference) add(ctx context.Context, p *plan.Plan, model, path string) error {
+	file, err := synth.OpenFile(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	g, ctx := errgroup.WithContext(ctx)
+	workers := runtime.GOMAXPROCS(0)
+	for first := range workers {
+		g.Go(func() error {
+			// One engine serves many chatters, so that it reads each slice once.
+			r := &recorder{File: file}
+			e := synth.New(file, r, synth.Options{})
+			for id := first; id < len(p.Nodes); id += workers {
+				if chat := p.Nodes[id].Chat; chat != nil && chat.Model == model {
+					if err := ref.play(ctx, p, id, e, r); err != nil {
+						return err
+					}
+				}
+			}
+			return nil
+		})
+	}
+	return g.Wait()
+}
+
+func (ref *Reference) play(ctx context.Context, p *plan.Plan, id int, e *synth.Engine, r *recorder) error {
+	chat := p.Nodes[id].Chat
+	r.asked = make([]bool, r.Len())
+	for i, turn := range Turns(p.Scenario, chat) {
+		r.asks, r.need = 0, nil
+		reply, err := turn.Play(ctx, e)
+		if err != nil {
+			return err
+		}
+		if dense := plan.DenseMiss(p.Scenario.Model(chat.Model)); i == 0 && len(dense.Slices) > 0 {
+			r.need = slices.Insert(r.need, 0, dense)
+		}
+		ref.Replies[id], ref.Needs[id] = append(ref.Replies[id], reply), append(ref.Needs[id], r.need)
+	}
+	return nil
+}
+
+// recorder is a full local copy that notes which experts one chatter asks it for.
+type recorder struct {
+	*synth.File
+	asked []bool // by slice, in any turn
+	asks  int    // in this turn: one for each layer of each pass
+	need  plan.Need
+}
+
+func (r *recorder) Acquire(ctx context.Context, ask []int) (release func(), err error) {
+	if spec := r.Spec(); ask[0] >= r.Dense() {
+		miss := plan.Miss{Pass: r.asks / spec.Layers, Layer: r.asks % spec.Layers}
+		r.asks++
+		for _, slice := range ask {
+			if !r.asked[slice] {
+				r.asked[slice] = true
+				miss.Slices = append(miss.Slices, (slice-r.Dense())%spec.Experts)
+			}
+		}
+		if miss.Slices != nil {
+			r.need = append(r.need, miss)
+		}
+	}
+	return r.File.Acquire(ctx, ask)
+}
