@@ -55,7 +55,7 @@ func newSim() *cobra.Command {
 func printSketch(w io.Writer, p *plan.Plan, needs [][]plan.Need, r sim.Result) {
 	var excess, ideal, lone []report.Seconds
 	var neededMB float64
-	for id, idealStalls := range fluid.Stalls(p, needs) {
+	for id, idealStalls := range fluid.Ideal(p, needs) {
 		for turn, stallS := range r.StallsS[id] {
 			need := needs[id][turn]
 			m := p.Scenario.Model(p.Nodes[id].Chat.Model)

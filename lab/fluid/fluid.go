@@ -1,10 +1,11 @@
-// Package fluid is the ideal swarm that a run is compared with.
+// Package fluid holds the two ideal swarms that a run is compared with.
 //
-// Every honest uplink that is online serves any chatter, shared max-min fairly,
-// except that chatters behind symmetric NAT draw only on dialable nodes. A pass
-// that misses pays one round trip a layer. A new model's slices leave the seed
-// once, in the order first wanted. The fluid knows nothing of placement, churn,
-// events or prefetching, so it is a yardstick and not a bound.
+// In both, every honest uplink that is online serves any chatter, except that
+// chatters behind symmetric NAT draw only on dialable nodes. A pass that misses
+// pays one round trip a layer. A new model's slices leave the seed once, in the
+// order first wanted. They differ in whom the uplinks serve first. Neither knows
+// of placement, loss, churn, events or prefetching, so they are yardsticks and
+// not bounds.
 package fluid
 
 import (
@@ -19,11 +20,21 @@ import (
 // stepS is how often the uplinks are shared out anew.
 const stepS = 0.5
 
-// Stalls returns the stall in seconds of each turn in the ideal swarm. Both
-// needs and the result are indexed by node, then by turn. A chatter without
-// needs takes no part.
-func Stalls(p *plan.Plan, needs [][]plan.Need) [][]float64 {
+// leastMbit stands for a rate of nothing, at which a turn that needs nothing still ends.
+const leastMbit = 1e-9
+
+// Ideal returns the stall in seconds of each turn when the uplinks are shared
+// max-min fairly. Both needs and the result are indexed by node, then by turn.
+// A chatter without needs takes no part.
+func Ideal(p *plan.Plan, needs [][]plan.Need) [][]float64 { return stalls(p, needs, false) }
+
+// Best is like Ideal, but the uplinks serve whoever is furthest behind its own
+// downlink. That lowers the p99 excess, and raises the median.
+func Best(p *plan.Plan, needs [][]plan.Need) [][]float64 { return stalls(p, needs, true) }
+
+func stalls(p *plan.Plan, needs [][]plan.Need, latestFirst bool) [][]float64 {
 	s := newSwarm(p, needs)
+	s.latestFirst = latestFirst
 	for now := 0.0; len(s.chatters) > 0; now += stepS {
 		s.step(now)
 	}
@@ -35,8 +46,9 @@ func Stalls(p *plan.Plan, needs [][]plan.Need) [][]float64 {
 }
 
 type swarm struct {
-	nodes    []*node
-	chatters []*node // those with turns left
+	nodes       []*node
+	chatters    []*node // those with turns left
+	latestFirst bool
 }
 
 type node struct {
@@ -53,6 +65,8 @@ type node struct {
 	busy           bool
 	beganS, readyS float64
 	leftMbit       float64
+	wholeMbit      float64
+	roundTripsS    float64
 }
 
 func newSwarm(p *plan.Plan, needs [][]plan.Need) *swarm {
@@ -89,7 +103,7 @@ func (s *swarm) step(now float64) {
 			}
 		}
 	}
-	spare, dialable := s.supply(now)
+	supply, dialable := s.supply(now)
 	walled := fairShare(walledWants, dialable)
 	most := func(n *node) float64 {
 		if n.NAT == scenario.Symmetric {
@@ -97,18 +111,26 @@ func (s *swarm) step(now float64) {
 		}
 		return n.Link.DownMbit
 	}
-	slices.SortStableFunc(busy, func(a, b *node) int { return cmp.Compare(most(a), most(b)) })
+	rank := most
+	if s.latestFirst {
+		rank = (*node).dueS
+	}
+	slices.SortStableFunc(busy, func(a, b *node) int { return cmp.Compare(rank(a), rank(b)) })
+	spare := supply
 	for i, n := range busy {
-		rate := min(most(n), spare/float64(len(busy)-i))
-		if rate <= 0 {
-			if now > s.lastArrivalS() { // nobody can serve it, and nobody will come
-				n.finish(math.Inf(1))
-			}
+		if min(most(n), supply) <= 0 && now > s.lastArrivalS() { // nobody can serve it, and nobody will come
+			n.finish(math.Inf(1))
 			continue
 		}
+		offer := spare
+		if !s.latestFirst {
+			offer /= float64(len(busy) - i)
+		}
+		rate := max(leastMbit, min(most(n), offer))
 		usedS := min(stepS, n.leftMbit/rate)
 		spare -= rate * usedS / stepS
-		if n.leftMbit -= rate * stepS; n.leftMbit <= 0 {
+		n.leftMbit -= rate * stepS
+		if n.leftMbit <= 0 {
 			n.finish(now + usedS)
 		}
 	}
@@ -145,18 +167,25 @@ func fairShare(wants []float64, supply float64) float64 {
 }
 
 func (n *node) begin(now float64) {
-	need := n.needs[len(n.stalls)]
+	i, model := len(n.stalls), n.origin.model
+	need := n.needs[i]
 	n.busy, n.beganS = true, now
-	n.leftMbit = need.MB(n.origin.model) * 8
+	n.wholeMbit = need.MB(model) * 8
+	n.leftMbit = n.wholeMbit
+	n.roundTripsS = float64(rounds(need, n.Chat.Turns[i].ReplyTokens*model.Layers)) * 4 * n.Link.DelayMs / 1000
 	n.readyS = n.origin.release(need, now)
+}
+
+// dueS is when the open turn's next byte would have had to come, for the turn to have no excess.
+func (n *node) dueS() float64 {
+	return n.beganS + (n.wholeMbit-n.leftMbit)/n.Link.DownMbit - n.roundTripsS
 }
 
 // finish ends the open turn, whose last byte came at fetchedS.
 func (n *node) finish(fetchedS float64) {
 	i, model := len(n.stalls), n.origin.model
 	turn := n.Chat.Turns[i]
-	roundTripS := 4 * n.Link.DelayMs / 1000
-	stall := max(fetchedS, n.readyS) - n.beganS + float64(rounds(n.needs[i], turn.ReplyTokens*model.Layers))*roundTripS
+	stall := max(fetchedS, n.readyS) - n.beganS + n.roundTripsS
 	n.stalls, n.busy = append(n.stalls, stall), false
 	if math.IsInf(stall, 1) {
 		return

@@ -93,7 +93,14 @@ func link(classes []scenario.Link, u float64) Link {
 		sum += weights[i]
 	}
 	l := classes[min(share(u*sum, weights...), len(classes)-1)]
-	return Link{DownMbit: l.DownMbit, UpMbit: l.UpMbit, DelayMs: l.DelayMs}
+	drawn := Link{DownMbit: l.DownMbit, UpMbit: l.UpMbit, DelayMs: l.DelayMs, BufferMs: scenario.DefaultBufferMs}
+	if l.LossPercent != nil {
+		drawn.LossPercent = *l.LossPercent
+	}
+	if l.BufferMs != nil {
+		drawn.BufferMs = *l.BufferMs
+	}
+	return drawn
 }
 
 func arrival(a *scenario.Arrive, u float64) float64 {

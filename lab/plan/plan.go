@@ -56,6 +56,8 @@ func (n *Node) Name() string { return fmt.Sprintf("%s-%d", url.PathEscape(n.Grou
 type Link struct {
 	DownMbit, UpMbit float64
 	DelayMs          float64 // one way
+	LossPercent      float64 // of packets, at random, in each direction
+	BufferMs         float64 // the depth of the drop-tail queue in each direction
 }
 
 // String names the link's class, as in "300/25".

@@ -38,7 +38,11 @@ func (r *Report) plots() []plot {
 		{
 			Title: "Excess", Caption: "The wait that the swarm adds. Failed turns keep a curve short of 100%.",
 			xLabel: "seconds", yLabel: shareLabel,
-			Series: []series{distribution("measured", r.turns, Turn.excessS), distribution("ideal", r.turns, Turn.idealExcessS)},
+			Series: []series{
+				distribution("measured", r.turns, Turn.excessS),
+				distribution("ideal", r.turns, Turn.idealExcessS),
+				distribution("best", r.turns, Turn.bestExcessS),
+			},
 		},
 		{
 			Title: "Stall", Caption: "All the wait, beside what the chatter's own downlink costs.",

@@ -37,6 +37,7 @@ type Turn struct {
 	StallS          Seconds `json:"stall_s"` // infinite if it failed
 	FloorS          Seconds `json:"floor_s"`
 	IdealStallS     Seconds `json:"ideal_stall_s"`
+	BestStallS      Seconds `json:"best_stall_s"`
 	OK              bool    `json:"ok"` // it finished, with the right reply
 	ReplySHA256     string  `json:"reply_sha256"`
 	ReferenceSHA256 string  `json:"reference_sha256"`
@@ -59,6 +60,7 @@ func (t Turn) failed() bool          { return !t.StallS.finite() }
 func (t Turn) wrong() bool           { return !t.failed() && t.ReplySHA256 != t.ReferenceSHA256 }
 func (t Turn) excessS() Seconds      { return t.StallS - t.FloorS }
 func (t Turn) idealExcessS() Seconds { return t.IdealStallS - t.FloorS }
+func (t Turn) bestExcessS() Seconds  { return t.BestStallS - t.FloorS }
 
 // Node is what one node's link carried, and what its processes cost.
 type Node struct {

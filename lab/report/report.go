@@ -64,9 +64,16 @@ type Times struct {
 	Turns        int    `json:"turns"`
 	ExcessS      Spread `json:"excess_s"`
 	IdealExcessS Spread `json:"ideal_excess_s"`
+	BestExcessS  Spread `json:"best_excess_s"`
 	StallS       Spread `json:"stall_s"`
 	FloorS       Spread `json:"floor_s"`
+
+	MeanExcessS      Seconds `json:"mean_excess_seconds"`
+	IdealMeanExcessS Seconds `json:"ideal_mean_excess_seconds"`
 }
+
+// YardstickS is the lower of the two fluid swarms' p99 excesses, from which the margin is counted.
+func (t Times) YardstickS() Seconds { return min(t.IdealExcessS.P99, t.BestExcessS.P99) }
 
 // New works out the figures of a run.
 func New(rec *Record) *Report {
@@ -81,8 +88,8 @@ func New(rec *Record) *Report {
 		Void:    rec.Lag > maxLag,
 		LagMs:   rec.Lag.Seconds() * 1000,
 
-		Times:      timesOf(turns),
-		FirstTurns: timesOf(where(turns, func(t Turn) bool { return t.Turn == 0 })),
+		Times:      TimesOf(turns),
+		FirstTurns: TimesOf(where(turns, func(t Turn) bool { return t.Turn == 0 })),
 		ByGroup:    timesBy(turns, func(t Turn) string { return t.Group }),
 		ByLink:     timesBy(turns, func(t Turn) string { return t.Link }),
 		ByNAT:      timesBy(turns, func(t Turn) string { return string(t.NAT) }),
@@ -103,7 +110,7 @@ func New(rec *Record) *Report {
 	for _, g := range rec.Plan.Scenario.Groups {
 		r.Nodes += g.Count
 	}
-	r.MarginS = r.ExcessS.P99 - r.IdealExcessS.P99
+	r.MarginS = r.ExcessS.P99 - r.YardstickS()
 	r.WholeDownloadS, r.SeedsServeAll = wholeDownloads(rec)
 	return r
 }
@@ -119,20 +126,25 @@ func (r *Report) Err() error {
 	return nil
 }
 
-func timesOf(turns []Turn) Times {
+// TimesOf sums up the turns.
+func TimesOf(turns []Turn) Times {
 	return Times{
 		Turns:        len(turns),
 		ExcessS:      SpreadOf(column(turns, Turn.excessS)),
 		IdealExcessS: SpreadOf(column(turns, Turn.idealExcessS)),
+		BestExcessS:  SpreadOf(column(turns, Turn.bestExcessS)),
 		StallS:       SpreadOf(column(turns, func(t Turn) Seconds { return t.StallS })),
 		FloorS:       SpreadOf(column(turns, func(t Turn) Seconds { return t.FloorS })),
+
+		MeanExcessS:      mean(column(turns, Turn.excessS)),
+		IdealMeanExcessS: mean(column(turns, Turn.idealExcessS)),
 	}
 }
 
 func timesBy(turns []Turn, class func(Turn) string) map[string]Times {
 	times := map[string]Times{}
 	for _, name := range classes(turns, class) {
-		times[name] = timesOf(where(turns, func(t Turn) bool { return class(t) == name }))
+		times[name] = TimesOf(where(turns, func(t Turn) bool { return class(t) == name }))
 	}
 	return times
 }

@@ -17,7 +17,7 @@ func example() *Record {
 	rec := &Record{Plan: &plan.Plan{Scenario: &scenario.Scenario{Name: "<example>", Scale: 1000}}}
 	for i := range 200 {
 		rec.Turns = append(rec.Turns, Turn{
-			Turn: i % 2, DownMbit: 8, FloorS: 5, StallS: Seconds(6 + i), IdealStallS: 7,
+			Turn: i % 2, DownMbit: 8, FloorS: 5, StallS: Seconds(6 + i), IdealStallS: 7, BestStallS: 8,
 			ReplySHA256: "right", ReferenceSHA256: "right",
 		})
 	}
@@ -50,6 +50,20 @@ func TestPercentilesAreByNearestRank(t *testing.T) {
 	}
 	if !strings.HasSuffix(r.Summary(), "\np99 excess: 198.00 s\n") || r.Err() != nil {
 		t.Errorf("error %v, summary:\n%s", r.Err(), r.Summary())
+	}
+}
+
+func TestTheMarginIsOverTheBetterIdeal(t *testing.T) {
+	rec := example()
+	for i := range rec.Turns {
+		rec.Turns[i].BestStallS = 6
+	}
+	figures, turns := written(t, New(rec))
+	if figures["margin_s"] != 197.0 || figures["mean_excess_seconds"] != 100.5 || figures["ideal_mean_excess_seconds"] != 2.0 {
+		t.Errorf("got %v", figures)
+	}
+	if strings.Count(turns, `"best_stall_s":6,`) != 200 {
+		t.Error("turns.jsonl lacks the best stalls")
 	}
 }
 
@@ -94,7 +108,7 @@ func TestEveryFigureIsThereWithoutSamples(t *testing.T) {
 			t.Errorf("%s = %v, want 0", key, figures[key])
 		}
 	}
-	for _, key := range strings.Fields("excess_s ideal_excess_s stall_s floor_s slice_wait_s lone_miss_s repair_s") {
+	for _, key := range strings.Fields("excess_s ideal_excess_s best_excess_s stall_s floor_s slice_wait_s lone_miss_s repair_s") {
 		if s, _ := figures[key].(map[string]any); s["p50"] != 0.0 || s["p99"] != 0.0 || s["max"] != 0.0 {
 			t.Errorf("%s = %v, want zeros", key, figures[key])
 		}

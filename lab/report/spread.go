@@ -49,6 +49,14 @@ func SpreadOf(sample []Seconds) Spread {
 	return Spread{P50: percentile(sorted, 50), P99: percentile(sorted, 99), Max: percentile(sorted, 100)}
 }
 
+func mean(sample []Seconds) Seconds {
+	sum := 0.0
+	for _, s := range sample {
+		sum += float64(s)
+	}
+	return Seconds(ratio(sum, float64(len(sample))))
+}
+
 // percentile is by nearest rank, in integers so that no rounding moves the rank.
 func percentile[T any](sorted []T, p int) (value T) {
 	if len(sorted) > 0 {

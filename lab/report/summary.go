@@ -15,7 +15,8 @@ type row struct {
 
 func (r *Report) rows() []row {
 	rows := []row{
-		{"excess", r.ExcessS}, {"ideal excess", r.IdealExcessS}, {"stall", r.StallS}, {"floor", r.FloorS},
+		{"excess", r.ExcessS}, {"ideal excess", r.IdealExcessS}, {"best excess", r.BestExcessS},
+		{"stall", r.StallS}, {"floor", r.FloorS},
 		{"excess, first turns", r.FirstTurns.ExcessS},
 		{"stall, first turns", r.FirstTurns.StallS},
 		{"floor, first turns", r.FirstTurns.FloorS},
@@ -37,6 +38,7 @@ func (r *Report) remarks() []string {
 	causes := column(r.Slowest.causes(), func(c string) string { return fmt.Sprintf("%s %v", c, r.Slowest.ByCause[c]) })
 	lines := []string{
 		fmt.Sprintf("%d turns: %d wrong, %d failed; %d more left out; lag %.1f ms", r.Turns, r.Wrong, r.Failed, r.LeftOut, r.LagMs),
+		fmt.Sprintf("mean excess %v s, against %v s in the ideal swarm", r.MeanExcessS, r.IdealMeanExcessS),
 		fmt.Sprintf("seed share %.4f, seed repeats %.2f, tracker share %.4f, relay share %.4f, overfetch %.3f",
 			r.SeedShare, r.SeedRepeats, r.TrackerShare, r.RelayShare, r.Overfetch),
 		fmt.Sprintf("control %.2f MB a node; p99 upload of a volunteer %.2f GB", float64(r.ControlBytes)/1e6, float64(r.UploadedBytes99)/1e9),

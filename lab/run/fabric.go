@@ -3,6 +3,7 @@
 package run
 
 import (
+	"errors"
 	"net/netip"
 	"os/exec"
 	"time"
@@ -57,6 +58,9 @@ type emulated struct {
 
 // Emulate makes emulated links for a plan, with their shared state in the new folder dir.
 func Emulate(dir string, p *plan.Plan) (Fabric, error) {
+	if p.Scenario.NeedsRealLinks() {
+		return nil, errors.New("emulated links have no loss_percent or buffer_ms; use --links calibrated or --links kernel")
+	}
 	// All runs use the same addresses, so those that overlap need different ports.
 	free, err := loopback.FreeAddr()
 	if err != nil {

@@ -28,11 +28,12 @@ func (s *swarm) conclude(ref *workload.Reference) {
 			needs[h.ID] = nil
 		}
 	}
-	ideal := fluid.Stalls(s.plan, needs)
+	ideal, best := fluid.Ideal(s.plan, needs), fluid.Best(s.plan, needs)
 	for _, h := range s.nodes {
 		for i, need := range needs[h.ID] {
 			t := s.turnOf(h, i, need)
-			t.ReferenceSHA256, t.IdealStallS = ref.Replies[h.ID][i], report.Seconds(ideal[h.ID][i])
+			t.ReferenceSHA256 = ref.Replies[h.ID][i]
+			t.IdealStallS, t.BestStallS = report.Seconds(ideal[h.ID][i]), report.Seconds(best[h.ID][i])
 			rec.Turns = append(rec.Turns, t)
 		}
 		if h.arrived {

@@ -13,7 +13,7 @@ import (
 )
 
 // turnOf returns the record of a chatter's i'th turn, without the reference's
-// reply and the ideal stall.
+// reply and the ideal stalls.
 func (s *swarm) turnOf(h *host, i int, need plan.Need) report.Turn {
 	model, seen := s.plan.Scenario.Model(h.Chat.Model), h.turns[i]
 	t := report.Turn{

@@ -73,6 +73,8 @@ func (g *Group) check(c *complaints) {
 	for _, l := range g.Links {
 		c.need(positive(l.DownMbit, l.UpMbit) && nonNegative(l.DelayMs), "a link needs positive rates, and no negative delay")
 		c.need(l.Share == nil || nonNegative(*l.Share), "a link's share must not be negative")
+		c.need(l.LossPercent == nil || shares(*l.LossPercent/100), "loss_percent must be from 0 to 100")
+		c.need(l.BufferMs == nil || nonNegative(*l.BufferMs), "buffer_ms must not be negative")
 	}
 	c.need(shares(g.NAT.Cone, g.NAT.Symmetric), "the shares of nat must add up to at most 1")
 	m := g.Misbehave

@@ -10,6 +10,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"go.yaml.in/yaml/v3"
 )
@@ -75,7 +76,14 @@ type Link struct {
 	DownMbit float64  `yaml:"down"`
 	UpMbit   float64  `yaml:"up"`
 	DelayMs  float64  `yaml:"delay_ms"` // one way
+
+	// Only kernel and calibrated links can lose packets, or have a buffer.
+	LossPercent *float64 `yaml:"loss_percent"` // in each direction; nil: none
+	BufferMs    *float64 `yaml:"buffer_ms"`    // nil: DefaultBufferMs
 }
+
+// DefaultBufferMs is the depth of a link's queue in each direction, unless it says otherwise.
+const DefaultBufferMs = 100
 
 // NATShares are the shares of a group behind each kind of NAT.
 type NATShares struct {
@@ -181,6 +189,13 @@ func (s *Scenario) Reduce(fraction float64) error {
 		reduce(e.Count, s.Group(e.Who))
 	}
 	return nil
+}
+
+// NeedsRealLinks reports whether any link has a loss_percent or a buffer_ms.
+func (s *Scenario) NeedsRealLinks() bool {
+	return slices.ContainsFunc(s.Groups, func(g Group) bool {
+		return slices.ContainsFunc(g.Links, func(l Link) bool { return l.LossPercent != nil || l.BufferMs != nil })
+	})
 }
 
 // Model returns the model of that name, or nil.

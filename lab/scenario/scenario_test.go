@@ -2,6 +2,8 @@ package scenario
 
 import (
 	"compress/gzip"
+	"errors"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -37,8 +39,24 @@ func TestStandardScenariosLoad(t *testing.T) {
 		t.Fatal("found no scenarios")
 	}
 	for _, path := range paths {
-		if _, err := Load(path); err != nil {
+		// Recorded traces are not in the repository.
+		if _, err := Load(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			t.Error(err)
+		}
+	}
+}
+
+func TestLossAndBuffers(t *testing.T) {
+	for keys, want := range map[string]struct{ real, sound bool }{
+		"":                    {false, true},
+		", loss_percent: 0":   {true, true},
+		", buffer_ms: 250":    {true, true},
+		", loss_percent: 101": {},
+		", buffer_ms: -1":     {},
+	} {
+		s, err := Parse([]byte(strings.Replace(sound, "delay_ms: 15", "delay_ms: 15"+keys, 1)), "")
+		if (err == nil) != want.sound || err == nil && s.NeedsRealLinks() != want.real {
+			t.Errorf("a link with %q: error %v, want %+v", keys, err, want)
 		}
 	}
 }
