@@ -110,10 +110,6 @@ linters:
           files: ["!$test", "**/internal/**", "**/cmd/kestrel/**"]
           deny:
             - {pkg: github.com/kestrel-commons/kestrel/lab, desc: nothing of the lab is in the product's binary}
-        libp2p:
-          files: ["!$test", "!**/internal/network/**", "!**/lab/**"]
-          deny:
-            - {pkg: github.com/libp2p/go-libp2p, desc: only package network touches libp2p}
   exclusions:
     presets: [std-error-handling]
     rules:

@@ -13,18 +13,6 @@ import (
 // maxLocalAddrs is how many of its interfaces' addresses a node tells others of.
 const maxLocalAddrs = 4
 
-// homeOf returns the addresses that one subscriber has: one for IPv4, a /64 for IPv6.
-func homeOf(ip netip.Addr) netip.Prefix { return prefixOf(ip, 32, 64) }
-
-func subnetOf(ip netip.Addr) netip.Prefix { return prefixOf(ip, 24, 48) }
-
-func prefixOf(ip netip.Addr, bits4, bits6 int) netip.Prefix {
-	if ip.Is4() {
-		return netip.PrefixFrom(ip, bits4).Masked()
-	}
-	return netip.PrefixFrom(ip, bits6).Masked()
-}
-
 func localhost() netip.Addr { return netip.AddrFrom4([4]byte{127, 0, 0, 1}) }
 
 func isLocalhost(ip netip.Addr) bool { return ip == localhost() || ip == netip.IPv6Loopback() }

@@ -4,9 +4,8 @@ import (
 	"net/netip"
 	"runtime/metrics"
 	"sync"
-	"time"
 
-	"github.com/libp2p/go-libp2p/x/rate"
+	"golang.org/x/time/rate"
 )
 
 // Identities cost nothing to make, so strangers are rationed by address.
@@ -34,30 +33,27 @@ const (
 // admission decides, before any handshake, whether to let a connection in.
 type admission struct {
 	most, mostPerAddress, mostPerSubnet int
-	handshakes                          rate.SubnetLimiter
 	runnable                            func() uint64
 
 	mu          sync.Mutex
 	total       int
 	descriptors int
-	byPrefix    map[netip.Prefix]int // addresses and subnets
+	byHome      tally
+	bySubnet    tally
+	handshakes  *limiters
 }
 
 // newAdmission leaves room beyond maxConns for connections that are opening or
 // closing, and for those that a full Host still accepts.
 func newAdmission(maxConns, crowding int) *admission {
-	limit := rate.Limit{RPS: float64(crowding * handshakesPerS), Burst: crowding * 2 * maxPerAddress}
 	return &admission{
 		most:           2*maxConns + 16,
 		mostPerAddress: min(crowding*maxPerAddress, maxConns*2/3+2),
 		mostPerSubnet:  crowding * maxPerSubnet,
 		runnable:       runnableGoroutines,
-		byPrefix:       make(map[netip.Prefix]int),
-		handshakes: rate.SubnetLimiter{
-			IPv4SubnetLimits: []rate.SubnetLimit{{PrefixLength: 32, Limit: limit}},
-			IPv6SubnetLimits: []rate.SubnetLimit{{PrefixLength: 64, Limit: limit}},
-			GracePeriod:      time.Minute,
-		},
+		byHome:         make(tally),
+		bySubnet:       make(tally),
+		handshakes:     newLimiters(rate.Limit(crowding*handshakesPerS), crowding*2*maxPerAddress),
 	}
 }
 
@@ -71,9 +67,9 @@ func (a *admission) admit(ip netip.Addr, needsDescriptor bool) (leave func(), ok
 	case a.total > manyConns && a.runnable() > mostRunnable:
 		return nil, false
 	case isLocalhost(ip): // whoever runs a swarm on one machine is not attacking it
-	case a.byPrefix[homeOf(ip)] >= a.mostPerAddress, a.byPrefix[subnetOf(ip)] >= a.mostPerSubnet:
+	case a.byHome[homeOf(ip)] >= a.mostPerAddress, a.bySubnet[SubnetOf(ip)] >= a.mostPerSubnet:
 		return nil, false
-	case !a.handshakes.Allow(ip, time.Now()):
+	case !a.handshakes.allow(homeOf(ip)):
 		return nil, false
 	}
 	a.count(ip, needsDescriptor, +1)
@@ -95,11 +91,8 @@ func (a *admission) count(ip netip.Addr, descriptor bool, change int) {
 	if descriptor {
 		a.descriptors += change
 	}
-	for _, prefix := range [...]netip.Prefix{homeOf(ip), subnetOf(ip)} {
-		if a.byPrefix[prefix] += change; a.byPrefix[prefix] == 0 {
-			delete(a.byPrefix, prefix)
-		}
-	}
+	a.byHome.add(homeOf(ip), change)
+	a.bySubnet.add(SubnetOf(ip), change)
 }
 
 // crowded reports whether places are short enough that a QUIC dialler should prove
@@ -107,5 +100,5 @@ func (a *admission) count(ip netip.Addr, descriptor bool, change int) {
 func (a *admission) crowded(ip netip.Addr) bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	return a.total >= a.most/2 || a.byPrefix[homeOf(ip)] >= a.mostPerAddress/2
+	return a.total >= a.most/2 || a.byHome[homeOf(ip)] >= a.mostPerAddress/2
 }

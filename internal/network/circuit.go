@@ -53,13 +53,13 @@ func (h *Host) dialThrough(ctx context.Context, relay wire.Peer, to wire.PeerID)
 		leg.abort()
 		return nil, err
 	}
-	return h.sockets.secure(ctx, circuitPipe(leg), &to)
+	return h.sockets.secure(ctx, circuitPipe(leg, leg.from().Addr()), &to)
 }
 
 // serveStop is the target's end of a circuit.
-func (h *Host) serveStop(leg *pipe) {
+func (h *Host) serveStop(leg *pipe, caller netip.Addr) {
 	ctx, cancel := context.WithTimeout(h.ctx, handshakeTimeout)
-	p, err := h.sockets.secure(ctx, circuitPipe(leg), nil)
+	p, err := h.sockets.secure(ctx, circuitPipe(leg, caller), nil)
 	cancel()
 	if err == nil {
 		h.serve(p)
@@ -67,8 +67,9 @@ func (h *Host) serveStop(leg *pipe) {
 }
 
 // circuitPipe makes a pipe, not yet secure, that runs inside a leg to a relay.
-func circuitPipe(leg *pipe) *pipe {
-	from := leg.from()
+// Its far end counts as being at the address far.
+func circuitPipe(leg *pipe, far netip.Addr) *pipe {
+	from := netip.AddrPortFrom(far, 0)
 	return &pipe{
 		Conn:   leg,
 		relay:  leg.remote,

@@ -53,8 +53,9 @@ type Conn interface {
 
 	Remote() wire.PeerID
 	Path() Path
-	// Subnet is the /24, or /48, that the peer connected from: on a circuit, the
-	// tracker's. It stays the same if QUIC later follows the peer elsewhere.
+	// Subnet is SubnetOf the address that the peer connected from, and stays the same
+	// if QUIC later follows the peer elsewhere. The called end of a circuit gets the
+	// caller's subnet, which the relay has seen. The caller gets the relay's.
 	Subnet() netip.Prefix
 }
 
@@ -68,7 +69,7 @@ type conn struct {
 
 func (h *Host) newConn(p *pipe, o opening, caller bool) Conn {
 	h.countConn(+1)
-	c := &conn{pipe: p, path: o.Path, subnet: subnetOf(p.from().Addr()), release: sync.OnceFunc(func() { h.countConn(-1) })}
+	c := &conn{pipe: p, path: o.Path, subnet: SubnetOf(p.from().Addr()), release: sync.OnceFunc(func() { h.countConn(-1) })}
 	return h.edge.Wrap(c, Info{Protocol: o.Protocol, Caller: caller, ID: o.Token, Relay: p.relay, TCP: p.tcp})
 }
 

@@ -9,7 +9,6 @@ import (
 	"io"
 	"net"
 	"net/netip"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -20,9 +19,7 @@ import (
 )
 
 func TestOneMachineCannotExhaustATracker(t *testing.T) {
-	if runtime.GOOS != "linux" {
-		t.Skip("only Linux has all of 127.0.0.0/8 on its loopback")
-	}
+	needLoopbackSubnets(t)
 	w := newWorld(t)
 	tracker := w.tracker(Config{MaxConns: 600})
 
@@ -95,8 +92,8 @@ func TestAdmission(t *testing.T) {
 				leave()
 				leave()
 			}
-			if a.total != 0 || a.descriptors != 0 || len(a.byPrefix) != 0 {
-				t.Errorf("left over: %d places, %d descriptors, %d prefixes", a.total, a.descriptors, len(a.byPrefix))
+			if a.total != 0 || a.descriptors != 0 || len(a.byHome)+len(a.bySubnet) != 0 {
+				t.Errorf("left over: %d places, %d descriptors, %d prefixes", a.total, a.descriptors, len(a.byHome)+len(a.bySubnet))
 			}
 		})
 	}

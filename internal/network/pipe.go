@@ -101,6 +101,7 @@ type opening struct {
 	Path     Path
 	Token    uint64      // of the call, for callBack; otherwise it names the Conn
 	Target   wire.PeerID // for circuitHop
+	Caller   [16]byte    // for circuitStop: the first address of the caller's subnet
 }
 
 // open sends o, and gives the pipe up if it cannot.

@@ -1,13 +1,11 @@
 package network
 
 import (
-	"context"
 	"errors"
 	"net/netip"
 	"time"
 
 	natpmp "github.com/jackpal/go-nat-pmp"
-	"github.com/libp2p/go-libp2p/p2p/net/nat"
 	"github.com/libp2p/go-netroute"
 )
 
@@ -15,8 +13,8 @@ const (
 	discoverEvery = 10 * time.Minute // while no router maps ports
 	renewEvery    = 30 * time.Second
 
-	natpmpTimeout  = time.Second
-	natpmpLifetime = 4 * renewEvery // so that a mapping lapses soon after we have gone
+	natpmpTimeout   = time.Second
+	mappingLifetime = 4 * renewEvery // so that a mapping lapses soon after we have gone
 )
 
 // A mapping has the router forward a TCP port to us, or go on doing so, and returns
@@ -53,8 +51,7 @@ func (h *Host) keep(renew mapping) error {
 	return h.ctx.Err()
 }
 
-// mapByNATPMP does without libp2p, whose client (v0.55.0) finds no gateway on Linux,
-// and takes it for granted that the router gives the port that it was asked for.
+// mapByNATPMP asks the gateway on the way to outer. It may grant another port than ours.
 func mapByNATPMP(outer netip.Addr, port uint16) (uint16, error) {
 	routes, err := netroute.New()
 	if err != nil {
@@ -68,7 +65,7 @@ func mapByNATPMP(outer netip.Addr, port uint16) (uint16, error) {
 		return 0, errors.New("there is no gateway")
 	}
 	granted, err := natpmp.NewClientWithTimeout(gateway, natpmpTimeout).
-		AddPortMapping("tcp", int(port), int(port), int(natpmpLifetime.Seconds()))
+		AddPortMapping("tcp", int(port), int(port), int(mappingLifetime.Seconds()))
 	if err != nil {
 		return 0, err
 	}
@@ -76,26 +73,13 @@ func mapByNATPMP(outer netip.Addr, port uint16) (uint16, error) {
 }
 
 func (h *Host) keepByUPnP() error {
-	if err := h.ctx.Err(); err != nil {
-		return err
-	}
-	ctx, cancel := context.WithTimeout(h.ctx, nat.DiscoveryTimeout)
-	router, err := nat.DiscoverNAT(ctx)
-	cancel()
+	router, err := discoverUPnP(h.ctx)
 	if err != nil {
 		return err
 	}
-	defer router.Close() // which removes the mapping; until then it renews it
-	if err := router.AddMapping(h.ctx, "tcp", int(h.Port())); err != nil {
-		return err
-	}
-	return h.keep(func() (uint16, error) {
-		outer, ok := router.GetMapping("tcp", int(h.Port()))
-		if !ok {
-			return 0, nat.ErrNoMapping
-		}
-		return outer.Port(), nil
-	})
+	m := &upnpMapping{router: router, inner: h.Port()}
+	defer m.remove()
+	return h.keep(func() (uint16, error) { return m.renew(h.ctx) })
 }
 
 // setPort asks the trackers for a new verdict, now that the router has changed.

@@ -64,7 +64,8 @@ func (h *Host) serveHop(caller *pipe, target wire.PeerID) {
 	ctx, cancel := context.WithTimeout(h.ctx, dialTimeout)
 	callee, err := h.dialReverse(ctx, target)
 	cancel()
-	if err != nil || callee.open(opening{Protocol: circuitStop}) != nil {
+	stop := opening{Protocol: circuitStop, Caller: SubnetOf(caller.from().Addr()).Addr().As16()}
+	if err != nil || callee.open(stop) != nil {
 		return
 	}
 	deadline := time.Now().Add(circuitLife)

@@ -59,7 +59,7 @@ func TestALyingRelayIsFoundOut(t *testing.T) {
 	liar.accept(func(leg *pipe) {
 		if _, err := leg.opened(t.Context()); err == nil {
 			close(asked)
-			_, _ = liar.secure(t.Context(), circuitPipe(leg), nil)
+			_, _ = liar.secure(t.Context(), circuitPipe(leg, localhost()), nil)
 		}
 	})
 	relay := wire.Peer{ID: idOf(key), Addrs: []string{liar.addr.String()}}
@@ -87,7 +87,7 @@ func TestACircuitThatComesTooLateDoesNotBlockClosing(t *testing.T) {
 	s.cancel()
 	closed := make(chan error)
 	go func() {
-		if _, err := s.adopt(circuitPipe(leg)); err == nil {
+		if _, err := s.adopt(circuitPipe(leg, localhost())); err == nil {
 			t.Error("the circuit was let in")
 		}
 		closed <- s.close()

@@ -1,6 +1,10 @@
 package network
 
-import "github.com/kestrel-commons/kestrel/internal/wire"
+import (
+	"net/netip"
+
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
 
 // serve finds out what a peer wants a pipe for, and hands it to whoever does that.
 func (h *Host) serve(p *pipe) {
@@ -29,7 +33,7 @@ func (h *Host) serve(p *pipe) {
 	case o.Protocol == circuitHop && h.relay != nil:
 		h.serveHop(p, o.Target)
 	case o.Protocol == circuitStop && h.isTracker(p.remote):
-		h.serveStop(p)
+		h.serveStop(p, netip.AddrFrom16(o.Caller).Unmap())
 	default:
 		h.handle(p, o)
 	}

@@ -1,0 +1,117 @@
+package network
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"net"
+	"time"
+
+	igd "github.com/huin/goupnp/dcps/internetgateway2"
+	"github.com/huin/goupnp/soap"
+)
+
+const (
+	upnpSearchTimeout  = 10 * time.Second
+	upnpRequestTimeout = 3 * time.Second
+
+	// upnpTries bounds the requests for one mapping. Another machine in the home may
+	// have the port that we ask for first.
+	upnpTries = 4
+
+	// onlyPermanentLeases is the error code of a router that keeps no timers.
+	onlyPermanentLeases = 725
+)
+
+// A upnpRouter is any of the three services by which a router forwards ports.
+type upnpRouter interface {
+	AddPortMappingCtx(ctx context.Context, remoteHost string, outer uint16, protocol string,
+		inner uint16, client string, enabled bool, description string, leaseS uint32) error
+	DeletePortMappingCtx(ctx context.Context, remoteHost string, outer uint16, protocol string) error
+	LocalAddr() net.IP // ours, on the router's LAN
+}
+
+// discoverUPnP searches the LAN for each kind of service in turn, the commonest first.
+func discoverUPnP(ctx context.Context) (upnpRouter, error) {
+	ctx, cancel := context.WithTimeout(ctx, upnpSearchTimeout)
+	defer cancel()
+	for _, search := range []upnpSearch{
+		searchBy(igd.NewWANIPConnection1ClientsCtx),
+		searchBy(igd.NewWANIPConnection2ClientsCtx),
+		searchBy(igd.NewWANPPPConnection1ClientsCtx),
+	} {
+		if err := ctx.Err(); err != nil {
+			return nil, err
+		}
+		if router := search(ctx); router != nil {
+			return router, nil
+		}
+	}
+	return nil, errors.New("no router answers")
+}
+
+// A upnpSearch returns a router with one kind of service, or nil.
+type upnpSearch func(context.Context) upnpRouter
+
+func searchBy[R upnpRouter](discover func(context.Context) ([]R, []error, error)) upnpSearch {
+	return func(ctx context.Context) upnpRouter {
+		routers, _, err := discover(ctx) // a device that answers badly is as good as none
+		if err != nil || len(routers) == 0 {
+			return nil
+		}
+		return routers[0]
+	}
+}
+
+// A upnpMapping is one TCP port that a router forwards to us.
+type upnpMapping struct {
+	router    upnpRouter
+	inner     uint16
+	outer     uint16 // zero until one is granted
+	permanent bool   // the router grants no other kind
+}
+
+// renew is a mapping. It asks for the port that it had, or at first for our own.
+func (m *upnpMapping) renew(ctx context.Context) (uint16, error) {
+	outer := m.outer
+	if outer == 0 {
+		outer = m.inner
+	}
+	var err error
+	for range upnpTries {
+		err = m.request(ctx, outer)
+		fault, refused := errors.AsType[*soap.SOAPFaultError](err)
+		switch {
+		case err == nil:
+			m.outer = outer
+			return outer, nil
+		case !refused:
+			return 0, err
+		case fault.Detail.UPnPError.Errorcode == onlyPermanentLeases:
+			m.permanent = true
+		default:
+			outer = 1<<15 + rand.N[uint16](1<<15)
+		}
+	}
+	return 0, err
+}
+
+func (m *upnpMapping) request(ctx context.Context, outer uint16) error {
+	ctx, cancel := context.WithTimeout(ctx, upnpRequestTimeout)
+	defer cancel()
+	leaseS := uint32(mappingLifetime.Seconds())
+	if m.permanent {
+		leaseS = 0
+	}
+	return m.router.AddPortMappingCtx(ctx, "", outer, "TCP", m.inner, m.router.LocalAddr().String(), true, "kestrel", leaseS)
+}
+
+// remove gives the port back. It runs while the Host closes, so it takes no context.
+func (m *upnpMapping) remove() {
+	if m.outer == 0 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), upnpRequestTimeout)
+	defer cancel()
+	_ = m.router.DeletePortMappingCtx(ctx, "", m.outer, "TCP") // a lease lapses in any case
+}

@@ -1,0 +1,61 @@
+package network
+
+import (
+	"context"
+	"net"
+	"testing"
+
+	"github.com/huin/goupnp/soap"
+)
+
+// pickyRouter is a upnpRouter that refuses what real ones are known to.
+type pickyRouter struct {
+	onlyPermanent bool
+	clients       map[uint16]string // by outer port
+}
+
+func upnpFault(code int) error {
+	fault := new(soap.SOAPFaultError)
+	fault.Detail.UPnPError.Errorcode = code
+	return fault
+}
+
+func (r *pickyRouter) AddPortMappingCtx(_ context.Context, _ string, outer uint16, _ string,
+	_ uint16, client string, _ bool, _ string, leaseS uint32,
+) error {
+	const conflict = 718
+	if r.onlyPermanent && leaseS != 0 {
+		return upnpFault(onlyPermanentLeases)
+	}
+	if owner, taken := r.clients[outer]; taken && owner != client {
+		return upnpFault(conflict)
+	}
+	r.clients[outer] = client
+	return nil
+}
+
+func (r *pickyRouter) DeletePortMappingCtx(_ context.Context, _ string, outer uint16, _ string) error {
+	delete(r.clients, outer)
+	return nil
+}
+
+func (*pickyRouter) LocalAddr() net.IP { return net.IPv4(192, 168, 1, 2) }
+
+func TestUPnPMapsAFreePortKeepsItAndGivesItBack(t *testing.T) {
+	const port, neighbour = 4100, "192.168.1.3"
+	for _, onlyPermanent := range []bool{false, true} {
+		router := &pickyRouter{onlyPermanent, map[uint16]string{port: neighbour}}
+		m := &upnpMapping{router: router, inner: port}
+		outer, err := m.renew(t.Context())
+		if err != nil || router.clients[outer] != "192.168.1.2" {
+			t.Fatalf("got port %d, error %v; the router has %v", outer, err, router.clients)
+		}
+		if again, err := m.renew(t.Context()); again != outer {
+			t.Errorf("port %d was renewed as %d, error %v", outer, again, err)
+		}
+		m.remove()
+		if len(router.clients) != 1 || router.clients[port] != neighbour {
+			t.Errorf("the router is left with %v", router.clients)
+		}
+	}
+}
