@@ -115,7 +115,7 @@ func BenchmarkWarmChat(b *testing.B) {
 		defer file.Close()
 		full := synth.New(file, file, synth.Options{})
 		req := engine.Request{Messages: []engine.Message{{Role: "user", Content: prompt}}, MaxTokens: tokens}
-		discard := func(string) error { return nil }
+		discard := func(engine.Piece) error { return nil }
 		finish := func(_ engine.Result, err error) { check(b, err) }
 		compare(b, func() { finish(chatter.Chat(b.Context(), model, req, discard)) }, func() { finish(full.Chat(b.Context(), req, discard)) })
 	})

@@ -15,7 +15,7 @@ import (
 
 // conversation is the terminal's side of a chat, whoever computes the replies.
 type conversation struct {
-	chat    func(context.Context, engine.Request, func(string) error) (engine.Result, error)
+	chat    func(context.Context, engine.Request, func(engine.Piece) error) (engine.Result, error)
 	request engine.Request // the settings, and the messages so far
 
 	in         io.Reader
@@ -72,9 +72,9 @@ func (c *conversation) turn(ctx context.Context, prompt string) error {
 	req := c.request
 	req.Messages = append(slices.Clone(req.Messages), engine.Message{Role: "user", Content: prompt})
 	var reply strings.Builder
-	_, err := c.chat(ctx, req, func(piece string) error {
-		reply.WriteString(piece)
-		return c.status.Print(c.out, piece)
+	_, err := c.chat(ctx, req, func(piece engine.Piece) error {
+		reply.WriteString(piece.Content)
+		return c.status.Print(c.out, piece.Content)
 	})
 	if err != nil {
 		if reply.Len() > 0 && progress.IsTerminal(c.out) {

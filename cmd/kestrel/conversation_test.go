@@ -18,14 +18,14 @@ func TestConversationKeepsOnlyFinishedTurns(t *testing.T) {
 		request: engine.Request{Messages: []engine.Message{{Role: "system", Content: "sys"}}},
 		in:      strings.NewReader("a\n\nfail\nb\n/clear\nc\n/bye\nunread\n"),
 		out:     io.Discard, notes: io.Discard, status: progress.NewLine(io.Discard),
-		chat: func(_ context.Context, req engine.Request, emit func(string) error) (engine.Result, error) {
+		chat: func(_ context.Context, req engine.Request, emit func(engine.Piece) error) (engine.Result, error) {
 			var contents []string
 			for _, m := range req.Messages {
 				contents = append(contents, m.Content)
 			}
 			asked = append(asked, strings.Join(contents, " "))
 			prompt := contents[len(contents)-1]
-			err := emit(strings.ToUpper(prompt))
+			err := emit(engine.Piece{Content: strings.ToUpper(prompt)})
 			if prompt == "fail" {
 				err = errors.New("no reachable holder")
 			}

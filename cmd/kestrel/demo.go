@@ -110,9 +110,9 @@ func (a *app) demoChat(ctx context.Context, swarm *demo.Swarm) error {
 	var got strings.Builder
 	status, began := progress.NewLine(a.stderr), time.Now()
 	stop := status.Follow(ctx, chatter.Progress, 0)
-	_, err = chatter.Chat(ctx, swarm.Model, req, func(piece string) error {
-		got.WriteString(piece)
-		return status.Print(a.stdout, piece)
+	_, err = chatter.Chat(ctx, swarm.Model, req, func(piece engine.Piece) error {
+		got.WriteString(piece.Content)
+		return status.Print(a.stdout, piece.Content)
 	})
 	stop()
 	took := time.Since(began)

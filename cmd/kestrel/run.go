@@ -34,7 +34,9 @@ With --file it runs a full local copy instead, and takes no MODEL. The reply is 
   kestrel run --file synth.gguf "Why do kestrels hover?"`,
 		ValidArgsFunction: a.completeModel,
 		RunE: func(cmd *cobra.Command, args []string) error {
-			if talk.request.MaxTokens < 0 || talk.request.Temperature < 0 || talk.request.TopP < 0 || talk.request.TopP > 1 {
+			sampling := &talk.request.Sampling
+			sampling.Temperature.Given, sampling.TopP.Given = cmd.Flags().Changed("temperature"), cmd.Flags().Changed("top-p")
+			if talk.request.MaxTokens < 0 || sampling.Check() != nil {
 				return errors.New("--max-tokens and --temperature cannot be negative, and --top-p is from 0 to 1")
 			}
 			talk.in, talk.out, talk.notes, talk.status = cmd.InOrStdin(), a.stdout, a.stderr, progress.NewLine(a.stderr)
@@ -56,9 +58,9 @@ With --file it runs a full local copy instead, and takes no MODEL. The reply is 
 	flags.StringVar(&file, "file", "", "run this full local `GGUF` file, without any swarm")
 	flags.StringVar(&system, "system", "", "the system `message`")
 	flags.IntVar(&talk.request.MaxTokens, "max-tokens", 0, "end each reply after this many tokens")
-	flags.Float64Var(&talk.request.Temperature, "temperature", 0, "sample at this temperature, instead of taking the likeliest token")
-	flags.Float64Var(&talk.request.TopP, "top-p", 0, "sample only from this share of the probability")
-	flags.Int64Var(&talk.request.Seed, "seed", 0, "the seed for sampling")
+	flags.Float64Var(&talk.request.Sampling.Temperature.Value, "temperature", 0, "sample at this temperature, instead of taking the likeliest token")
+	flags.Float64Var(&talk.request.Sampling.TopP.Value, "top-p", 0, "sample only from this share of the probability")
+	flags.Int64Var(&talk.request.Sampling.Seed, "seed", 0, "the seed for sampling")
 	a.chatterFlags(cmd)
 	return cmd
 }
@@ -89,7 +91,7 @@ func (a *app) runModel(ctx context.Context, talk *conversation, c control.Chatte
 		a.tellForecast(forecast)
 	}
 	likelyBytes := forecast.LikelyBytes
-	talk.chat = func(ctx context.Context, req engine.Request, emit func(string) error) (engine.Result, error) {
+	talk.chat = func(ctx context.Context, req engine.Request, emit func(engine.Piece) error) (engine.Result, error) {
 		defer talk.status.Follow(ctx, c.Progress, likelyBytes)()
 		likelyBytes = 0 // it was the first turn's
 		return c.Chat(ctx, model, req, emit)

@@ -89,7 +89,7 @@ func (b backend) Models(ctx context.Context) ([]string, error) {
 	return names, err
 }
 
-func (b backend) Chat(ctx context.Context, model string, req engine.Request, emit func(string) error) (engine.Result, error) {
+func (b backend) Chat(ctx context.Context, model string, req engine.Request, emit func(engine.Piece) error) (engine.Result, error) {
 	chatter, err := b.chatter()
 	if err != nil {
 		return engine.Result{}, err

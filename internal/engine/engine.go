@@ -27,33 +27,10 @@ type Weights interface {
 // Engine computes replies with one model.
 type Engine interface {
 	// Chat computes one reply, and passes it to emit piece by piece. An error
-	// from emit ends the chat, and is returned.
-	Chat(ctx context.Context, req Request, emit func(piece string) error) (Result, error)
+	// from emit ends the chat, and is returned. A request that cannot be
+	// answered as it stands gives a *RequestError or a *TooLongError.
+	Chat(ctx context.Context, req Request, emit func(Piece) error) (Result, error)
 
 	// Close releases what the engine holds.
 	Close() error
-}
-
-// Message is one turn of a conversation.
-type Message struct {
-	Role    string `json:"role"` // "system", "user" or "assistant"
-	Content string `json:"content"`
-}
-
-// Request asks for the next message of a conversation. Its zero settings mean
-// greedy sampling and the engine's own limit on tokens.
-type Request struct {
-	Messages    []Message
-	MaxTokens   int
-	Temperature float64
-	TopP        float64
-	Seed        int64
-	Stop        []string
-}
-
-// Result describes a finished reply.
-type Result struct {
-	PromptTokens int
-	ReplyTokens  int
-	Truncated    bool // the reply was ended by the limit on tokens
 }

@@ -7,6 +7,7 @@ import "strings"
 type Stopper struct {
 	stops []string
 	held  string // might be the start of a stop string
+	found string
 }
 
 // NewStopper returns a Stopper for one reply. Empty strings are ignored.
@@ -26,8 +27,8 @@ func (s *Stopper) Feed(piece string) (text string, stopped bool) {
 	text, s.held = s.held+piece, ""
 	end := len(text)
 	for _, stop := range s.stops {
-		if i := strings.Index(text, stop); i >= 0 {
-			end, stopped = min(end, i), true
+		if i := strings.Index(text, stop); i >= 0 && i < end {
+			end, s.found, stopped = i, stop, true
 		}
 	}
 	if stopped {
@@ -43,6 +44,9 @@ func (s *Stopper) Feed(piece string) (text string, stopped bool) {
 	}
 	return text, false
 }
+
+// Found returns the stop string that ended the reply, if one did.
+func (s *Stopper) Found() string { return s.found }
 
 // Rest returns what is still held back when a reply ends for another reason.
 func (s *Stopper) Rest() string { return s.held }

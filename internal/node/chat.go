@@ -16,7 +16,7 @@ import (
 var errNotChatter = errors.New("only a chatter runs models")
 
 // Chat computes one reply with the named model, fetching whatever weights it needs, and passes it to emit piece by piece.
-func (n *Node) Chat(ctx context.Context, model string, req engine.Request, emit func(string) error) (engine.Result, error) {
+func (n *Node) Chat(ctx context.Context, model string, req engine.Request, emit func(engine.Piece) error) (engine.Result, error) {
 	ctx, cancel := n.within(ctx)
 	defer cancel()
 	for {
@@ -25,7 +25,7 @@ func (n *Node) Chat(ctx context.Context, model string, req engine.Request, emit 
 			return engine.Result{}, err
 		}
 		spoke := false
-		result, err := n.chat(ctx, m, req, func(piece string) error { spoke = true; return emit(piece) })
+		result, err := n.chat(ctx, m, req, func(piece engine.Piece) error { spoke = true; return emit(piece) })
 		// A node that was away starts on the model that it knew, and may hear only now that it has been replaced.
 		// If that is why the chat failed, and nothing has been said yet, it starts again on the new one.
 		if _, listed := n.library.Model(m.ID()); err == nil || listed || spoke || ctx.Err() != nil {
@@ -34,7 +34,7 @@ func (n *Node) Chat(ctx context.Context, model string, req engine.Request, emit 
 	}
 }
 
-func (n *Node) chat(ctx context.Context, m *manifest.Manifest, req engine.Request, emit func(string) error) (engine.Result, error) {
+func (n *Node) chat(ctx context.Context, m *manifest.Manifest, req engine.Request, emit func(engine.Piece) error) (engine.Result, error) {
 	model, release, err := n.models.acquire(m, n.load)
 	if err != nil {
 		return engine.Result{}, err

@@ -65,8 +65,8 @@ func (t Turn) Play(ctx context.Context, e *synth.Engine) (replySHA256 string, er
 		script.Trace = func(token, layer int) []int { return t.Trace[token][layer] }
 	}
 	var reply strings.Builder
-	_, err = e.Play(ctx, t.Request, script, func(piece string) error {
-		reply.WriteString(piece)
+	_, err = e.Play(ctx, t.Request, script, func(piece engine.Piece) error {
+		reply.WriteString(piece.Content)
 		return nil
 	})
 	return Digest(reply.String()), err

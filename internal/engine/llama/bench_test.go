@@ -34,7 +34,7 @@ func automatic(b *testing.B) llama.Config {
 // varied samples, since a random model's greedy reply soon repeats a few experts.
 func varied(tokens int) engine.Request {
 	req := ask("Why do kestrels hover?")
-	req.MaxTokens, req.Temperature, req.TopP = tokens, 1, 0.1
+	req.MaxTokens, req.Sampling = tokens, engine.Sampling{Temperature: engine.Given(1.0), TopP: engine.Given(0.1)}
 	return req
 }
 
@@ -42,7 +42,7 @@ func varied(tokens int) engine.Request {
 // on a machine that has other work, where one lost time slice stalls all threads.
 func tokenGaps(b *testing.B, e *llama.Engine, req engine.Request, atFirst func()) (gaps []float64) {
 	var last time.Time
-	result, err := e.Chat(b.Context(), req, func(string) error {
+	result, err := e.Chat(b.Context(), req, func(engine.Piece) error {
 		if last.IsZero() {
 			atFirst()
 		} else {

@@ -85,7 +85,7 @@ func (e *Engine) Load(ctx context.Context) error {
 }
 
 // Chat implements engine.Engine.
-func (e *Engine) Chat(ctx context.Context, req engine.Request, emit func(piece string) error) (engine.Result, error) {
+func (e *Engine) Chat(ctx context.Context, req engine.Request, emit func(engine.Piece) error) (engine.Result, error) {
 	var done ipc.Done
 	err := e.withChild(ctx, func(ctx context.Context) (err error) {
 		if done, err = e.child.do(ctx, ipc.Command{Chat: &req}, &e.feeder, emit); err == nil {

@@ -14,6 +14,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/kestrel-commons/kestrel/internal/engine"
 	"github.com/kestrel-commons/kestrel/internal/engine/llama"
 	"github.com/kestrel-commons/kestrel/internal/engine/llama/llamatest"
 )
@@ -127,11 +128,11 @@ func TestSamplingAndStopping(t *testing.T) {
 	e := openWeights(t, smallModel(t)).engine(t, cfg)
 	sampled := func(temperature, topP float64, seed int64) string {
 		req := ask(question)
-		req.Temperature, req.TopP, req.Seed = temperature, topP, seed
+		req.Sampling = engine.Sampling{Temperature: engine.Given(temperature), TopP: engine.Given(topP), Seed: seed}
 		return chat(t, e, req).text
 	}
 	greedy := chat(t, e, ask(question))
-	if !greedy.result.Truncated || greedy.result.ReplyTokens != 16 {
+	if greedy.result.Finish != engine.FinishLength || greedy.result.ReplyTokens != 16 {
 		t.Errorf("a reply at its limit: %+v", greedy.result)
 	}
 	if drawn := sampled(1, 0, -1); drawn == greedy.text || drawn != sampled(1, 0, -1) || drawn == sampled(1, 0, 2) {
@@ -144,18 +145,18 @@ func TestSamplingAndStopping(t *testing.T) {
 	req := ask(question)
 	req.Stop = []string{greedy.text[8:11]}
 	want, _, _ := strings.Cut(greedy.text, req.Stop[0])
-	if got := chat(t, e, req); got.text != want || got.result.Truncated {
+	if got := chat(t, e, req); got.text != want || got.result.Finish != engine.FinishStop {
 		t.Errorf("stopping %q at %q gave %v", greedy.text, req.Stop, got)
 	}
 
 	req = ask(question)
 	req.MaxTokens = 0
-	if got := chat(t, e, req).result; got.PromptTokens+got.ReplyTokens != 256 || !got.Truncated {
+	if got := chat(t, e, req).result; got.PromptTokens+got.ReplyTokens != 256 || got.Finish != engine.FinishLength {
 		t.Errorf("a reply without a limit: %+v", got)
 	}
 	// Hot enough, every token is as likely, and so is the end of the reply.
-	req.Temperature = 100
-	if got := chat(t, e, req).result; got.Truncated {
+	req.Sampling.Temperature = engine.Given(100.0)
+	if got := chat(t, e, req).result; got.Finish != engine.FinishStop {
 		t.Errorf("the reply did not end by itself: %+v", got)
 	}
 	if _, err := try(t.Context(), e, ask(strings.Repeat(question, 6))); err == nil || !strings.Contains(err.Error(), "the context holds") {
@@ -275,7 +276,7 @@ func TestChatsAtOnceAndAListenerThatLeaves(t *testing.T) {
 			}
 		})
 		chats.Go(func() {
-			if _, err := e.Chat(t.Context(), ask("Hi"), func(string) error { return errGone }); !errors.Is(err, errGone) {
+			if _, err := e.Chat(t.Context(), ask("Hi"), func(engine.Piece) error { return errGone }); !errors.Is(err, errGone) {
 				t.Errorf("got %v, want %v", err, errGone)
 			}
 		})

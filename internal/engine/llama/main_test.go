@@ -143,8 +143,8 @@ type outcome struct {
 
 func try(ctx context.Context, e *llama.Engine, req engine.Request) (outcome, error) {
 	var text strings.Builder
-	result, err := e.Chat(ctx, req, func(piece string) error {
-		text.WriteString(piece)
+	result, err := e.Chat(ctx, req, func(piece engine.Piece) error {
+		text.WriteString(piece.Content)
 		return nil
 	})
 	return outcome{text.String(), result, e.Logits()}, err

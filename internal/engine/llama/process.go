@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/kestrel-commons/kestrel/internal/engine"
 	"github.com/kestrel-commons/kestrel/internal/engine/llama/ipc"
 )
 
@@ -108,7 +109,7 @@ func (p *process) watch() {
 
 // do sends a command and serves the child until it is done. Whatever goes wrong,
 // it leaves the child either ready for another command or dead.
-func (p *process) do(ctx context.Context, cmd ipc.Command, f *feeder, emit func(string) error) (ipc.Done, error) {
+func (p *process) do(ctx context.Context, cmd ipc.Command, f *feeder, emit func(engine.Piece) error) (ipc.Done, error) {
 	p.lastID++
 	cmd.ID, p.spoke = p.lastID, false
 	p.stderr.reset()
@@ -136,11 +137,8 @@ func (p *process) do(ctx context.Context, cmd ipc.Command, f *feeder, emit func(
 		var err error
 		switch {
 		case event.Done != nil:
-			if event.Done.Err != "" {
-				err = errors.New(event.Done.Err)
-			}
 			// The first cause is the one that can be acted on: a missing slice, say.
-			return *event.Done, cmp.Or(context.Cause(ctx), err)
+			return *event.Done, cmp.Or(context.Cause(ctx), event.Done.Failure.Err())
 		case event.Need != nil:
 			err = f.feed(ctx, event.Need, p.lanes)
 		case ctx.Err() == nil:

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kestrel-commons/kestrel/internal/engine"
 	"github.com/kestrel-commons/kestrel/internal/engine/llama"
 	"github.com/kestrel-commons/kestrel/internal/engine/llama/llamatest"
 	"github.com/kestrel-commons/kestrel/internal/model/publish"
@@ -43,7 +44,7 @@ func checkIdentity(t *testing.T, cfg llama.Config, device string, variants []lla
 			first := chat(t, whole, ask(question))
 			expect(t, paged, ask(question), first)
 			next := ask(question, first.text, "Why?")
-			next.Temperature, next.TopP, next.Seed = 0.8, 0.9, 7
+			next.Sampling = engine.Sampling{Temperature: engine.Given(0.8), TopP: engine.Given(0.9), Seed: 7}
 			expect(t, paged, next, chat(t, whole, next))
 			if len(log.devices) != 2 || log.devices[0] != log.devices[1] || !strings.HasPrefix(log.devices[0], device) {
 				t.Fatalf("the children ran on %q; want two alike, on %s", log.devices, device)

@@ -31,8 +31,8 @@ func Reply(ctx context.Context, path string, cfg llama.Config, req engine.Reques
 		return "", err
 	}
 	var reply strings.Builder
-	_, err = e.Chat(ctx, req, func(piece string) error {
-		reply.WriteString(piece)
+	_, err = e.Chat(ctx, req, func(piece engine.Piece) error {
+		reply.WriteString(piece.Content)
 		return nil
 	})
 	return reply.String(), errors.Join(err, e.Close())

@@ -64,12 +64,15 @@ func New(layout Layout, weights engine.Weights, opts Options) *Engine {
 
 // Chat implements engine.Engine. One word is one token. A reply has exactly
 // req.MaxTokens of them, if that is set and no stop string ends it sooner.
-func (e *Engine) Chat(ctx context.Context, req engine.Request, emit func(string) error) (engine.Result, error) {
-	return e.Play(ctx, req, Script{Topic: TopicOf(req.Messages)}, emit)
+func (e *Engine) Chat(ctx context.Context, req engine.Request, emit func(engine.Piece) error) (engine.Result, error) {
+	return e.Play(ctx, req, Script{Topic: TopicOf(conversation(req))}, emit)
 }
 
 // Play is like Chat, but follows a script.
-func (e *Engine) Play(ctx context.Context, req engine.Request, script Script, emit func(string) error) (engine.Result, error) {
+func (e *Engine) Play(ctx context.Context, req engine.Request, script Script, emit func(engine.Piece) error) (engine.Result, error) {
+	if req.MustCall || req.Schema != nil {
+		return engine.Result{}, engine.Refuse("a synthetic model writes only made-up words, so it cannot call a tool or follow a schema")
+	}
 	t := &turn{Engine: e, script: script, pacer: pacer{due: time.Now()}}
 	release, err := t.load(ctx)
 	if err != nil {
@@ -77,6 +80,14 @@ func (e *Engine) Play(ctx context.Context, req engine.Request, script Script, em
 	}
 	defer release()
 	return t.reply(ctx, req, emit)
+}
+
+// conversation returns what a request asks the model to read.
+func conversation(req engine.Request) []engine.Message {
+	if len(req.Messages) == 0 && req.Prompt != "" {
+		return []engine.Message{{Role: "user", Content: req.Prompt}}
+	}
+	return req.Messages
 }
 
 // Close implements engine.Engine. The weights remain their owner's to close.

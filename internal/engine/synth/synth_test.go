@@ -101,13 +101,13 @@ func request(prompt string, tokens int) engine.Request {
 func chat(t *testing.T, e *Engine, req engine.Request) string {
 	t.Helper()
 	var reply strings.Builder
-	if _, err := e.Chat(t.Context(), req, func(piece string) error { reply.WriteString(piece); return nil }); err != nil {
+	if _, err := e.Chat(t.Context(), req, func(piece engine.Piece) error { reply.WriteString(piece.Content); return nil }); err != nil {
 		t.Error(err)
 	}
 	return reply.String()
 }
 
-func discard(string) error { return nil }
+func discard(engine.Piece) error { return nil }
 
 // Replies are compared across machines and versions, so this must never change.
 func TestTheReplyIsTheSameEverywhere(t *testing.T) {
@@ -147,7 +147,7 @@ func TestEverySliceAskedForAffectsTheReply(t *testing.T) {
 				}
 			}
 			var got string
-			_, err := New(f, s, Options{}).Chat(t.Context(), req, func(piece string) error { got += piece; return nil })
+			_, err := New(f, s, Options{}).Chat(t.Context(), req, func(piece engine.Piece) error { got += piece.Content; return nil })
 			if err == nil && got == want {
 				t.Errorf("a wrong bit in slice %d went unnoticed", victim)
 			}
@@ -174,7 +174,7 @@ func TestAsksFollowATrace(t *testing.T) {
 	for range 2 { // knowing a slice is no excuse for not asking
 		s.asks = nil
 		result, err := e.Play(t.Context(), request("a b c", 2), script, discard)
-		if err != nil || result != (engine.Result{PromptTokens: 3, ReplyTokens: 2, Truncated: true}) {
+		if err != nil || result != (engine.Result{PromptTokens: 3, ReplyTokens: 2, Finish: engine.FinishLength}) {
 			t.Fatalf("got %+v, %v", result, err)
 		}
 		if !slices.EqualFunc(s.asks, want, slices.Equal) {
@@ -207,9 +207,9 @@ func TestSettings(t *testing.T) {
 	if got := chat(t, e, req); got != words[0]+" "+words[1]+" " {
 		t.Errorf("stopped with %q", got)
 	}
-	req.Stop, req.Seed = nil, 1
+	req.Stop, req.Sampling.Seed = nil, 1
 	seeded := chat(t, e, req)
-	req.Temperature = 1
+	req.Sampling.Temperature = engine.Given(1.0)
 	if sampled := chat(t, e, req); seeded != greedy || sampled == greedy {
 		t.Errorf("a seed alone gives %q, and with a temperature %q", seeded, sampled)
 	}
@@ -241,7 +241,7 @@ func TestWaitingAndComputingAddUp(t *testing.T) {
 		}}
 		began := time.Now()
 		var emitted []time.Duration
-		_, err := New(f, s, Options{TokenTime: pass}).Play(t.Context(), request("hello", 3), script, func(string) error {
+		_, err := New(f, s, Options{TokenTime: pass}).Play(t.Context(), request("hello", 3), script, func(engine.Piece) error {
 			emitted = append(emitted, time.Since(began))
 			return nil
 		})

@@ -23,16 +23,16 @@ type turn struct {
 	buf     []byte
 }
 
-func (t *turn) reply(ctx context.Context, req engine.Request, emit func(string) error) (engine.Result, error) {
+func (t *turn) reply(ctx context.Context, req engine.Request, emit func(engine.Piece) error) (engine.Result, error) {
 	m := t.model.Load()
 	for layer := range m.layers {
 		t.routers = append(t.routers, m.law.router(t.script.Topic%m.law.topics, layer))
 	}
-	if req.Temperature > 0 {
-		t.outcome = state(req.Seed).mix(golden)
+	if req.Sampling.Temperature.Value > 0 {
+		t.outcome = state(req.Sampling.Seed).mix(golden)
 	}
 	text := transcript{seen: m.dense}
-	prompt := text.read(req.Messages)
+	prompt := text.read(conversation(req))
 	result := engine.Result{PromptTokens: len(prompt)}
 	if err := t.pass(ctx, prompt); err != nil {
 		return result, err
@@ -56,14 +56,18 @@ func (t *turn) reply(ctx context.Context, req engine.Request, emit func(string) 
 
 		piece, ended := stopper.Feed(space + w)
 		if !ended && result.ReplyTokens == limit {
-			piece, ended, result.Truncated = piece+stopper.Rest(), true, req.MaxTokens > 0
+			piece, ended = piece+stopper.Rest(), true
+			if req.MaxTokens > 0 {
+				result.Finish = engine.FinishLength
+			}
 		}
 		if piece != "" {
-			if err := emit(piece); err != nil {
+			if err := emit(engine.Piece{Content: piece}); err != nil {
 				return result, err
 			}
 		}
 		if ended {
+			result.Stop = stopper.Found()
 			return result, nil
 		}
 	}

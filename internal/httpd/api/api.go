@@ -21,7 +21,7 @@ type Backend interface {
 	// Models returns the names of the models that Chat takes.
 	Models(ctx context.Context) ([]string, error)
 	// Chat is engine.Engine's, for a model by name.
-	Chat(ctx context.Context, model string, req engine.Request, emit func(piece string) error) (engine.Result, error)
+	Chat(ctx context.Context, model string, req engine.Request, emit func(engine.Piece) error) (engine.Result, error)
 }
 
 // New returns the handler of the paths under /v1/.

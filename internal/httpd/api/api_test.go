@@ -19,24 +19,28 @@ import (
 )
 
 // chatFunc is a Backend with two models.
-type chatFunc func(ctx context.Context, req engine.Request, emit func(string) error) error
+type chatFunc func(ctx context.Context, req engine.Request, emit func(engine.Piece) error) error
 
 func (chatFunc) Models(context.Context) ([]string, error) { return []string{"big", "org/small"}, nil }
 
-func (f chatFunc) Chat(ctx context.Context, model string, req engine.Request, emit func(string) error) (engine.Result, error) {
+func (f chatFunc) Chat(ctx context.Context, model string, req engine.Request, emit func(engine.Piece) error) (engine.Result, error) {
 	if model != "big" {
 		return engine.Result{}, fmt.Errorf("%w %q", ErrUnknownModel, model)
 	}
-	return engine.Result{PromptTokens: 2, ReplyTokens: 3, Truncated: req.MaxTokens > 0}, f(ctx, req, emit)
+	result := engine.Result{PromptTokens: 2, ReplyTokens: 3}
+	if req.MaxTokens > 0 {
+		result.Finish = engine.FinishLength
+	}
+	return result, f(ctx, req, emit)
 }
 
 var errNoHolder = errors.New("model big: no reachable holder for slice 7")
 
 // says emits the pieces, and then returns err.
 func says(err error, pieces ...string) chatFunc {
-	return func(_ context.Context, _ engine.Request, emit func(string) error) error {
+	return func(_ context.Context, _ engine.Request, emit func(engine.Piece) error) error {
 		for _, piece := range pieces {
-			if err := emit(piece); err != nil {
+			if err := emit(engine.Piece{Content: piece}); err != nil {
 				return err
 			}
 		}
@@ -114,7 +118,7 @@ func TestFailuresReachTheClientOnce(t *testing.T) {
 	bothWays(t, func(t *testing.T, call caller) {
 		for _, pieces := range [][]string{nil, {"half a", " reply"}} {
 			calls := make(chan struct{}, 10)
-			client := officialClient(t, chatFunc(func(ctx context.Context, req engine.Request, emit func(string) error) error {
+			client := officialClient(t, chatFunc(func(ctx context.Context, req engine.Request, emit func(engine.Piece) error) error {
 				calls <- struct{}{}
 				return says(errNoHolder, pieces...)(ctx, req, emit)
 			}))
@@ -140,7 +144,7 @@ func detail(err error) string {
 func TestAClientThatLeavesEndsItsChat(t *testing.T) {
 	ctx, leave := context.WithCancel(t.Context())
 	ended := make(chan struct{})
-	client := officialClient(t, chatFunc(func(ctx context.Context, _ engine.Request, _ func(string) error) error {
+	client := officialClient(t, chatFunc(func(ctx context.Context, _ engine.Request, _ func(engine.Piece) error) error {
 		leave()
 		<-ctx.Done()
 		close(ended)
@@ -159,9 +163,9 @@ func post(backend Backend, body string) *httptest.ResponseRecorder {
 func TestAQuietStreamIsKeptAlive(t *testing.T) {
 	var recorded *httptest.ResponseRecorder
 	synctest.Test(t, func(*testing.T) {
-		recorded = post(chatFunc(func(_ context.Context, _ engine.Request, emit func(string) error) error {
+		recorded = post(chatFunc(func(_ context.Context, _ engine.Request, emit func(engine.Piece) error) error {
 			time.Sleep(2*keepAliveInterval + time.Second)
-			emit("late")
+			emit(engine.Piece{Content: "late"})
 			time.Sleep(3*keepAliveInterval + time.Second)
 			return errNoHolder
 		}), `{"model": "big", "stream": true, "messages": [{"role": "user", "content": "hello"}]}`)
@@ -191,7 +195,8 @@ func TestSettingsReachTheEngine(t *testing.T) {
 		{"role": "user", "content": [{"type": "text", "text": "a"}, {"type": "text", "text": "b"}]}]}`))
 	want := engine.Request{
 		Messages:  []engine.Message{{Role: "system", Content: "be brief"}, {Role: "assistant"}, {Role: "user", Content: "a\nb"}},
-		MaxTokens: 9, Temperature: 0.5, TopP: 0.9, Seed: 4, Stop: []string{"END"},
+		MaxTokens: 9, Stop: []string{"END"},
+		Sampling: engine.Sampling{Recommended: true, Temperature: engine.Given(0.5), TopP: engine.Given(0.9), Seed: 4},
 	}
 	if err != nil || !reflect.DeepEqual(got, want) {
 		t.Errorf("got %+v, %v", got, err)

@@ -45,7 +45,7 @@ func usageOf(r engine.Result) *usage {
 }
 
 func finishReason(r engine.Result) *string {
-	if r.Truncated {
+	if r.Finish == engine.FinishLength {
 		return new("length")
 	}
 	return new("stop")
@@ -90,8 +90,8 @@ func (x exchange) completion(object string, choices ...choice) completion {
 // take a failure for an empty reply.
 func (x exchange) answer(ctx context.Context, w http.ResponseWriter) {
 	var reply strings.Builder
-	result, err := x.backend.Chat(ctx, x.Model, x.req, func(piece string) error {
-		reply.WriteString(piece)
+	result, err := x.backend.Chat(ctx, x.Model, x.req, func(piece engine.Piece) error {
+		reply.WriteString(piece.Content)
 		return nil
 	})
 	if err != nil {
@@ -116,11 +116,13 @@ func (x exchange) stream(ctx context.Context, w http.ResponseWriter) {
 		return events.send(x.completion(object, choice{Delta: d, FinishReason: finish}))
 	}
 	var held string // the start of a character, which JSON cannot carry
-	result, err := x.backend.Chat(ctx, x.Model, x.req, func(piece string) error {
-		if piece, held = engine.WholeRunes(held + piece); piece == "" {
+	result, err := x.backend.Chat(ctx, x.Model, x.req, func(piece engine.Piece) error {
+		var text string
+		text, held = engine.WholeRunes(held + piece.Content)
+		if text == "" {
 			return nil
 		}
-		return send(piece, nil)
+		return send(text, nil)
 	})
 	if err != nil {
 		events.fail(failureOf(err))

@@ -27,13 +27,13 @@ type chatRequest struct {
 		Content content `json:"content"`
 	} `json:"messages"`
 
-	MaxTokens           int     `json:"max_tokens"`
-	MaxCompletionTokens int     `json:"max_completion_tokens"`
-	Temperature         float64 `json:"temperature"`
-	TopP                float64 `json:"top_p"`
-	Seed                *int64  `json:"seed"`
-	Stop                stops   `json:"stop"`
-	N                   int     `json:"n"`
+	MaxTokens           int                      `json:"max_tokens"`
+	MaxCompletionTokens int                      `json:"max_completion_tokens"`
+	Temperature         engine.Optional[float64] `json:"temperature"`
+	TopP                engine.Optional[float64] `json:"top_p"`
+	Seed                *int64                   `json:"seed"`
+	Stop                stops                    `json:"stop"`
+	N                   int                      `json:"n"`
 
 	Stream        bool `json:"stream"`
 	StreamOptions struct {
@@ -50,15 +50,14 @@ func parseChat(body []byte) (*chatRequest, engine.Request, error) {
 		return nil, engine.Request{}, err
 	}
 	req := engine.Request{
-		MaxTokens:   cmp.Or(c.MaxCompletionTokens, c.MaxTokens),
-		Temperature: c.Temperature,
-		TopP:        c.TopP,
-		Stop:        c.Stop,
+		MaxTokens: cmp.Or(c.MaxCompletionTokens, c.MaxTokens),
+		Sampling:  engine.Sampling{Recommended: true, Temperature: c.Temperature, TopP: c.TopP},
+		Stop:      c.Stop,
 	}
 	if c.Seed != nil {
-		req.Seed = *c.Seed
-	} else if c.Temperature > 0 {
-		req.Seed = rand.Int64() // so that asking again gives another reply
+		req.Sampling.Seed = *c.Seed
+	} else {
+		req.Sampling.Seed = rand.Int64() // so that asking again gives another reply
 	}
 	for i, m := range c.Messages {
 		switch m.Role {
@@ -81,9 +80,9 @@ func (c *chatRequest) check() error {
 		return errors.New("messages must not be empty")
 	case c.MaxTokens < 0 || c.MaxCompletionTokens < 0:
 		return errors.New("a limit on tokens must not be negative")
-	case c.Temperature < 0 || c.Temperature > 2:
+	case c.Temperature.Value < 0 || c.Temperature.Value > 2:
 		return errors.New("temperature must be from 0 to 2")
-	case c.TopP < 0 || c.TopP > 1:
+	case c.TopP.Value < 0 || c.TopP.Value > 1:
 		return errors.New("top_p must be from 0 to 1")
 	case c.N < 0 || c.N > 1:
 		return errors.New("n must be 1")

@@ -38,7 +38,7 @@ func Find(ctx context.Context, dataDir string) (*Client, bool) {
 // Swarm returns the key of the operator whose swarm the chatter is in.
 func (c *Client) Swarm() []byte { return c.at.Swarm }
 
-func (c *Client) Chat(ctx context.Context, model string, req engine.Request, emit func(string) error) (engine.Result, error) {
+func (c *Client) Chat(ctx context.Context, model string, req engine.Request, emit func(engine.Piece) error) (engine.Result, error) {
 	return call[engine.Result](ctx, c, "/chat", arguments{Model: model, Request: req}, emit)
 }
 
@@ -78,7 +78,7 @@ func (c *Client) Progress(ctx context.Context) (node.Progress, error) {
 	return call[node.Progress](ctx, c, "/progress", arguments{}, nil)
 }
 
-func call[T any](ctx context.Context, c *Client, method string, args arguments, emit func(string) error) (result T, err error) {
+func call[T any](ctx context.Context, c *Client, method string, args arguments, emit func(engine.Piece) error) (result T, err error) {
 	var body bytes.Buffer
 	if err := gob.NewEncoder(&body).Encode(args); err != nil {
 		return result, err
@@ -108,7 +108,11 @@ func call[T any](ctx context.Context, c *Client, method string, args arguments, 
 			err := json.Unmarshal(l.Result, &result)
 			return result, err
 		case emit != nil:
-			if err := emit(string(l.Piece)); err != nil {
+			var piece engine.Piece
+			if err := gob.NewDecoder(bytes.NewReader(l.Piece)).Decode(&piece); err != nil {
+				return result, lost(err)
+			}
+			if err := emit(piece); err != nil {
 				return result, err
 			}
 		}

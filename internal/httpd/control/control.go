@@ -15,7 +15,7 @@ import (
 
 // Chatter is what the commands ask of a chatter, in this process or another. See node.Node for each method.
 type Chatter interface {
-	Chat(ctx context.Context, model string, req engine.Request, emit func(piece string) error) (engine.Result, error)
+	Chat(ctx context.Context, model string, req engine.Request, emit func(engine.Piece) error) (engine.Result, error)
 	List(ctx context.Context) ([]node.Model, error)
 	Show(ctx context.Context, model string) (node.Model, error)
 	Forecast(ctx context.Context, model string) (node.Forecast, error)
@@ -48,7 +48,7 @@ type arguments struct {
 
 // line is one line of an answer. The last has a result or an error.
 type line struct {
-	Piece  []byte          `json:"piece,omitzero"` // not a string: a token may end within a character
+	Piece  []byte          `json:"piece,omitzero"` // an engine.Piece in gob, for the same reason as the arguments
 	Result json.RawMessage `json:"result,omitzero"`
 	Error  string          `json:"error,omitzero"`
 }

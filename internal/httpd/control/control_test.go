@@ -19,14 +19,14 @@ import (
 // talker is a Chatter that can only chat.
 type talker struct {
 	Chatter
-	chat func(ctx context.Context, emit func(string) error) error
+	chat func(ctx context.Context, emit func(engine.Piece) error) error
 }
 
-func (c talker) Chat(ctx context.Context, _ string, _ engine.Request, emit func(string) error) (engine.Result, error) {
+func (c talker) Chat(ctx context.Context, _ string, _ engine.Request, emit func(engine.Piece) error) (engine.Result, error) {
 	return engine.Result{}, c.chat(ctx, emit)
 }
 
-func connect(t *testing.T, chat func(context.Context, func(string) error) error) (*Server, *Client) {
+func connect(t *testing.T, chat func(context.Context, func(engine.Piece) error) error) (*Server, *Client) {
 	t.Helper()
 	dir := t.TempDir()
 	server, err := Offer(dir, nil, func() (Chatter, error) { return talker{chat: chat}, nil })
@@ -43,11 +43,11 @@ func connect(t *testing.T, chat func(context.Context, func(string) error) error)
 
 func TestPiecesKeepTheirBytesAndErrorsTheirWords(t *testing.T) {
 	const text = "鷹"
-	_, client := connect(t, func(_ context.Context, emit func(string) error) error {
-		return errors.Join(emit(text[:1]), emit(text[1:]), errors.New("no reachable holder"))
+	_, client := connect(t, func(_ context.Context, emit func(engine.Piece) error) error {
+		return errors.Join(emit(engine.Piece{Content: text[:1]}), emit(engine.Piece{Content: text[1:]}), errors.New("no reachable holder"))
 	})
 	var got strings.Builder
-	_, err := client.Chat(t.Context(), "m", engine.Request{}, func(piece string) error { got.WriteString(piece); return nil })
+	_, err := client.Chat(t.Context(), "m", engine.Request{}, func(piece engine.Piece) error { got.WriteString(piece.Content); return nil })
 	if got.String() != text || err == nil || err.Error() != "no reachable holder" {
 		t.Errorf("got %q, %v", got.String(), err)
 	}
@@ -59,13 +59,13 @@ func TestEitherEndLeavingEndsTheChat(t *testing.T) {
 		"the holder": (*Server).Close,
 	} {
 		ended := make(chan struct{})
-		server, client := connect(t, func(ctx context.Context, emit func(string) error) error {
+		server, client := connect(t, func(ctx context.Context, emit func(engine.Piece) error) error {
 			defer close(ended)
-			emit("half a")
+			emit(engine.Piece{Content: "half a"})
 			<-ctx.Done()
 			return ctx.Err()
 		})
-		if _, err := client.Chat(t.Context(), "m", engine.Request{}, func(string) error { return leave(server) }); err == nil {
+		if _, err := client.Chat(t.Context(), "m", engine.Request{}, func(engine.Piece) error { return leave(server) }); err == nil {
 			t.Errorf("%s left, and half a reply passed for a whole one", name)
 		}
 		<-ended
@@ -73,7 +73,7 @@ func TestEitherEndLeavingEndsTheChat(t *testing.T) {
 }
 
 func TestCallsNeedTheSecret(t *testing.T) {
-	_, client := connect(t, func(context.Context, func(string) error) error { return nil })
+	_, client := connect(t, func(context.Context, func(engine.Piece) error) error { return nil })
 	client.at.Secret = "a guess"
 	if _, err := client.Chat(t.Context(), "m", engine.Request{}, nil); err == nil {
 		t.Error("a stranger was served")

@@ -18,6 +18,8 @@ import (
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/durable"
+
+	"github.com/kestrel-commons/kestrel/internal/engine"
 )
 
 const maxRequestBytes = 16 << 20
@@ -85,7 +87,13 @@ func (h handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		}
 		return http.NewResponseController(w).Flush()
 	}
-	result, err := h.call(r.Context(), r.URL.Path, args, func(piece string) error { return send(line{Piece: []byte(piece)}) })
+	result, err := h.call(r.Context(), r.URL.Path, args, func(piece engine.Piece) error {
+		var encoded bytes.Buffer
+		if err := gob.NewEncoder(&encoded).Encode(piece); err != nil {
+			return err
+		}
+		return send(line{Piece: encoded.Bytes()})
+	})
 	var last line
 	if err == nil {
 		last.Result, err = json.Marshal(result)
@@ -96,7 +104,7 @@ func (h handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	_ = send(last) // A caller that has gone needs no answer.
 }
 
-func (h handler) call(ctx context.Context, method string, args arguments, emit func(string) error) (any, error) {
+func (h handler) call(ctx context.Context, method string, args arguments, emit func(engine.Piece) error) (any, error) {
 	if method == "/ping" {
 		return true, nil
 	}

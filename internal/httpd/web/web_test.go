@@ -40,7 +40,7 @@ func reference(t *testing.T, path string, messages ...engine.Message) (reply str
 		t.Fatal(err)
 	}
 	defer f.Close()
-	emit := func(piece string) error { reply += piece; return nil }
+	emit := func(piece engine.Piece) error { reply += piece.Content; return nil }
 	if _, err := synth.New(f, f, synth.Options{}).Chat(t.Context(), engine.Request{Messages: messages}, emit); err != nil {
 		t.Fatal(err)
 	}
@@ -92,11 +92,11 @@ func TestAChatSaysWhyItWaitsAndWhyItFails(t *testing.T) {
 // faltering breaks off its reply to "fail", and otherwise tells how many messages it was sent.
 type faltering struct{ backend }
 
-func (faltering) Chat(_ context.Context, _ string, req engine.Request, emit func(string) error) (engine.Result, error) {
+func (faltering) Chat(_ context.Context, _ string, req engine.Request, emit func(engine.Piece) error) (engine.Result, error) {
 	if req.Messages[len(req.Messages)-1].Content == "fail" {
-		return engine.Result{}, errors.Join(emit("half a"), errors.New("broken off"))
+		return engine.Result{}, errors.Join(emit(engine.Piece{Content: "half a"}), errors.New("broken off"))
 	}
-	return engine.Result{}, emit(fmt.Sprint("messages: ", len(req.Messages)))
+	return engine.Result{}, emit(engine.Piece{Content: fmt.Sprint("messages: ", len(req.Messages))})
 }
 
 func TestAFailedTurnLeavesTheConversationAsItWas(t *testing.T) {

@@ -3,7 +3,6 @@
 package child
 
 import (
-	"fmt"
 	"math"
 	"slices"
 	"unsafe"
@@ -28,8 +27,11 @@ func (m *model) chat(req engine.Request, p *parent) (done ipc.Done, err error) {
 		return done, err
 	}
 	limit := m.contextTokens - len(prompt)
-	if len(prompt) == 0 || limit <= 0 {
-		return done, fmt.Errorf("the conversation has %d tokens, and the context holds 1 to %d", len(prompt), m.contextTokens-1)
+	if len(prompt) == 0 {
+		return done, engine.Refuse("the prompt is empty")
+	}
+	if limit <= 0 {
+		return done, &engine.TooLongError{PromptTokens: len(prompt), ContextTokens: m.contextTokens}
 	}
 	if req.MaxTokens > 0 {
 		limit = min(limit, req.MaxTokens)
@@ -104,7 +106,8 @@ func (m *model) reply(req engine.Request, limit int, p *parent, done *ipc.Done) 
 		if p.emit(text); stopped {
 			return nil
 		}
-		if done.Result.Truncated = done.Result.ReplyTokens == limit; done.Result.Truncated {
+		if done.Result.ReplyTokens == limit {
+			done.Result.Finish = engine.FinishLength
 			break
 		}
 		if p.cancelled() {
@@ -119,15 +122,15 @@ func (m *model) reply(req engine.Request, limit int, p *parent, done *ipc.Done) 
 }
 
 func (m *model) newSampler(req engine.Request) samplerHandle {
-	if req.Temperature <= 0 {
+	if req.Sampling.Temperature.Value <= 0 {
 		return m.newGreedy()
 	}
 	chain := m.newChain(true)
-	if req.TopP > 0 {
-		m.addToChain(chain, m.newTopP(float32(req.TopP), 1))
+	if req.Sampling.TopP.Value > 0 {
+		m.addToChain(chain, m.newTopP(float32(req.Sampling.TopP.Value), 1))
 	}
-	m.addToChain(chain, m.newTemperature(float32(req.Temperature)))
+	m.addToChain(chain, m.newTemperature(float32(req.Sampling.Temperature.Value)))
 	// The largest seed would ask llama.cpp for a random one.
-	m.addToChain(chain, m.newDraw(uint32(uint64(req.Seed)%math.MaxUint32)))
+	m.addToChain(chain, m.newDraw(uint32(uint64(req.Sampling.Seed)%math.MaxUint32)))
 	return chain
 }

@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/kestrel-commons/kestrel/internal/engine"
 	"github.com/kestrel-commons/kestrel/internal/engine/llama/ipc"
 )
 
@@ -81,9 +82,7 @@ func (p *parent) serve(commands <-chan ipc.Command) {
 		} else {
 			done, err = m.chat(*cmd.Chat, p)
 		}
-		if err != nil {
-			done.Err = err.Error()
-		}
+		done.Failure = ipc.FailureOf(err)
 		p.send(ipc.Event{Done: &done})
 	}
 }
@@ -93,7 +92,7 @@ func (p *parent) send(event ipc.Event) { _ = p.events.Encode(event) }
 
 func (p *parent) emit(piece string) {
 	if piece != "" {
-		p.send(ipc.Event{Piece: piece})
+		p.send(ipc.Event{Piece: engine.Piece{Content: piece}})
 	}
 }
 

@@ -18,6 +18,7 @@
 package ipc
 
 import (
+	"errors"
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/engine"
@@ -83,17 +84,47 @@ type Settings struct {
 // Event has one field set.
 type Event struct {
 	Need  []int
-	Piece string
+	Piece engine.Piece
 	Done  *Done
 }
 
 // Done ends a command.
 type Done struct {
-	// Err says why the command failed, if it did.
-	Err string
+	Failure Failure
 	// Device says where a Load has put the dense weights.
 	Device string
 	Result engine.Result
 	// Logits is a hash over the logits of every token of a Chat's reply.
 	Logits manifest.Hash
+}
+
+// Failure carries an error between the processes, and keeps the types that callers
+// tell apart. The zero value is no error.
+type Failure struct {
+	Request *engine.RequestError
+	TooLong *engine.TooLongError
+	Text    string
+}
+
+// FailureOf returns the Failure that carries err.
+func FailureOf(err error) (f Failure) {
+	if err != nil {
+		f.Request, _ = errors.AsType[*engine.RequestError](err)
+		f.TooLong, _ = errors.AsType[*engine.TooLongError](err)
+		f.Text = err.Error()
+	}
+	return f
+}
+
+// Err returns the error that f carries.
+func (f Failure) Err() error {
+	switch {
+	case f.Request != nil:
+		return f.Request
+	case f.TooLong != nil:
+		return f.TooLong
+	case f.Text != "":
+		return errors.New(f.Text)
+	}
+	return nil
 }

@@ -1,0 +1,77 @@
+package engine
+
+import "encoding/json"
+
+// Sampling says how each token is chosen. The zero value takes the likeliest.
+//
+// The settings are those of llama.cpp, under the names that its server gives them.
+type Sampling struct {
+	// Recommended takes the settings that are not given from the model's
+	// publisher. Without it they are off, and the temperature is zero.
+	Recommended bool `json:"-"`
+	// Seed decides the draws: the same request always gets the same reply.
+	Seed int64 `json:"-"`
+
+	Temperature Optional[float64] `json:"temperature,omitzero"`
+	TopK        Optional[int]     `json:"top_k,omitzero"`
+	TopP        Optional[float64] `json:"top_p,omitzero"`
+	MinP        Optional[float64] `json:"min_p,omitzero"`
+	TypicalP    Optional[float64] `json:"typical_p,omitzero"`
+
+	// The penalties apply to the last RepeatLastN tokens, or to all if that is -1.
+	RepeatLastN      Optional[int]     `json:"repeat_last_n,omitzero"`
+	RepeatPenalty    Optional[float64] `json:"repeat_penalty,omitzero"`
+	PresencePenalty  Optional[float64] `json:"presence_penalty,omitzero"`
+	FrequencyPenalty Optional[float64] `json:"frequency_penalty,omitzero"`
+
+	// LogitBias is added to the logits of tokens, given by their numbers.
+	LogitBias map[int]float64 `json:"logit_bias,omitzero"`
+}
+
+// Check returns a *RequestError if a setting is out of range.
+func (s Sampling) Check() error {
+	isShare := func(o Optional[float64]) bool { return o.Value >= 0 && o.Value <= 1 }
+	switch {
+	case s.Temperature.Value < 0 || s.TopK.Value < 0:
+		return Refuse("temperature and top_k cannot be negative")
+	case !isShare(s.TopP) || !isShare(s.MinP) || !isShare(s.TypicalP):
+		return Refuse("top_p, min_p and typical_p must be from 0 to 1")
+	case s.RepeatPenalty.Or(1) <= 0:
+		return Refuse("repeat_penalty must be above 0; 1 is no penalty")
+	case s.RepeatLastN.Value < -1:
+		return Refuse("repeat_last_n must be a number of tokens, or -1 for all")
+	}
+	return nil
+}
+
+// Optional is a setting for which zero and "not given" differ. In JSON it is its
+// value, or null. A pointer would not do, since gob sends a pointer to zero as nil.
+type Optional[T any] struct {
+	Value T
+	Given bool
+}
+
+// Given returns an Optional that has a value.
+func Given[T any](value T) Optional[T] { return Optional[T]{Value: value, Given: true} }
+
+// Or returns the value if there is one, and otherwise fallback.
+func (o Optional[T]) Or(fallback T) T {
+	if o.Given {
+		return o.Value
+	}
+	return fallback
+}
+
+// MarshalJSON implements json.Marshaler.
+func (o Optional[T]) MarshalJSON() ([]byte, error) {
+	if !o.Given {
+		return []byte("null"), nil
+	}
+	return json.Marshal(o.Value)
+}
+
+// UnmarshalJSON implements json.Unmarshaler.
+func (o *Optional[T]) UnmarshalJSON(raw []byte) error {
+	o.Given = string(raw) != "null"
+	return json.Unmarshal(raw, &o.Value)
+}
