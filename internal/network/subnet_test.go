@@ -38,6 +38,7 @@ func TestACircuitDoesNotHideItsCallersSubnet(t *testing.T) {
 	needLoopbackSubnets(t)
 	w := newWorld(t)
 	w.tracker(Config{})
+	w.tracker(Config{}) // it takes two to tell that a NAT is symmetric
 	caller, callee := w.start(symmetric, Config{Listen: "127.66.1.9:0"}), w.start(symmetric, Config{})
 	awaitReach(t, caller, symmetric)
 	awaitReach(t, callee, symmetric)
