@@ -3,9 +3,10 @@
 package kernel
 
 import (
-	"bytes"
+	"cmp"
 	"net/netip"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -14,32 +15,41 @@ import (
 )
 
 const (
-	// readBatch bounds the packets taken in before those that are due go out.
-	readBatch = 32
+	// tick is how often packets are taken from the sites and handed to them. A
+	// packet is on average one tick late, and a busy site wakes once for many.
+	tick = 500 * time.Microsecond
 
-	// longestSleep is how soon an idle carrier notices the end of the run.
-	longestSleep = 100 * time.Millisecond
+	// mostReads bounds the frames taken from one site in a tick.
+	mostReads = 512
+
+	coresPerCarrier = 3
+	slabBytes       = 1 << 20
 )
 
-// backbone carries packets between sites, after their delay. It has no limit of its own.
+// backbone carries packets between sites. It has no limit of its own.
 type backbone struct {
 	sites   map[netip.Addr]*site
-	delayed atomic.Bool
+	began   time.Time
 	lag     lateness
 	stopped atomic.Bool
 	running sync.WaitGroup
 }
 
-func newBackbone() *backbone { return &backbone{sites: make(map[netip.Addr]*site)} }
+func newBackbone() *backbone { return &backbone{sites: make(map[netip.Addr]*site), began: time.Now()} }
 
-// run carries the sites' packets until stop.
+func (b *backbone) now() time.Duration { return time.Since(b.began) }
+
+// run deals the sites out among a few carriers, which work until stop.
 func (b *backbone) run(sites []*site) {
-	for _, s := range sites {
+	carriers := make([]carrier, min(len(sites), 1+runtime.NumCPU()/coresPerCarrier))
+	for i, s := range sites {
 		b.sites[s.public] = s
+		c := &carriers[i%len(carriers)]
+		c.backbone, c.served = b, append(c.served, s)
+		c.tuns = append(c.tuns, unix.PollFd{Fd: int32(s.tun), Events: unix.POLLIN})
 	}
-	for _, s := range sites {
-		c := &carrier{backbone: b, from: s, lines: make(map[time.Duration]*line)}
-		b.running.Go(c.run)
+	for i := range carriers {
+		b.running.Go(carriers[i].run)
 	}
 }
 
@@ -48,21 +58,15 @@ func (b *backbone) stop() {
 	b.running.Wait()
 }
 
-func (b *backbone) startClock() {
-	b.delayed.Store(true)
-	b.lag.reset()
-	for _, s := range b.sites {
-		s.meter.reset()
-	}
-}
-
-// carrier takes the packets that leave one site, and hands them back to the
-// kernel as they fall due, which routes them on.
+// carrier moves packets through the links of some sites.
 type carrier struct {
 	*backbone
-	from  *site
-	lines map[time.Duration]*line // by delay, of which there are few
-	buf   [maxPacketBytes]byte
+	served []*site
+	tuns   []unix.PollFd // of served
+
+	slab     []byte // room for the frames to come
+	headers  []byte
+	arrivals []flight
 }
 
 // run has a thread to itself that goes ahead of the nodes, and sleeps in the
@@ -70,75 +74,94 @@ type carrier struct {
 func (c *carrier) run() {
 	runtime.LockOSThread()
 	_ = unix.Setpriority(unix.PRIO_PROCESS, unix.Gettid(), -20) // if not, the lag tells
-	tun := []unix.PollFd{{Fd: int32(c.from.tun), Events: unix.POLLIN}}
-	for !c.stopped.Load() {
-		sleep := unix.NsecToTimespec(int64(c.forward()))
-		if n, _ := unix.Ppoll(tun, &sleep, nil); n > 0 {
-			c.receive()
+	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(tick/10), 0, 0, 0)
+	for lastPolled := c.now(); !c.stopped.Load(); {
+		for _, s := range c.served {
+			c.deliver(s)
 		}
+		polled := c.now()
+		_, _ = unix.Poll(c.tuns, 0) // if a signal cuts it short, the next tick will do
+		for i, s := range c.served {
+			c.collect(s, c.tuns[i].Revents != 0, lastPolled)
+		}
+		lastPolled = polled
+		sleep := unix.NsecToTimespec(int64(tick - c.now()%tick))
+		_ = unix.Nanosleep(&sleep, nil)
 	}
 }
 
-// receive queues the packets that the site has sent, and drops those that must not arrive.
-func (c *carrier) receive() {
-	for range readBatch {
-		n, err := unix.Read(c.from.tun, c.buf[:])
+// collect puts what s has sent since some time into its uplink, and passes on what comes out.
+func (c *carrier) collect(s *site, readable bool, since time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for reads := 0; readable && reads < mostReads; reads++ {
+		frame, err := c.read(s)
 		if err != nil {
-			return
+			break
 		}
-		addr, payloadBytes := inspect(c.buf[:n])
-		to := c.sites[addr]
-		if to == nil || !c.from.reaches(to) {
+		if b, ok := parse(frame); ok && s.live.Load() {
+			s.up.enter(flight{batch: b, from: s, to: c.sites[b.destination()]}, since, c.now())
+		}
+	}
+	now := c.now()
+	for f, ok := s.up.leave(now); ok; f, ok = s.up.leave(now) {
+		if f.to != nil && s.reaches(f.to) {
+			f.to.inbox.put(f)
+		}
+	}
+	s.probe(now)
+}
+
+func (c *carrier) read(s *site) (frame []byte, err error) {
+	if len(c.slab) < maxFrameBytes {
+		c.slab = make([]byte, slabBytes)
+	}
+	n, err := unix.Read(s.tun, c.slab[:maxFrameBytes])
+	if err != nil {
+		return nil, err
+	}
+	frame, c.slab = c.slab[:n], c.slab[n:]
+	return frame, nil
+}
+
+// deliver puts what has come for s into its downlink, and hands it what comes out.
+func (c *carrier) deliver(s *site) {
+	c.arrivals = s.inbox.swap(c.arrivals)
+	slices.SortStableFunc(c.arrivals, func(a, b flight) int { return cmp.Compare(a.due, b.due) })
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, f := range c.arrivals {
+		s.down.enter(f, f.due, f.due)
+	}
+	now := c.now()
+	for f, ok := s.down.leave(now); ok; f, ok = s.down.leave(now) {
+		if !s.live.Load() {
 			continue
 		}
-		count(c.from, to, payloadBytes)
-		var delay time.Duration
-		if c.delayed.Load() {
-			delay = c.from.delay() + to.delay()
-		}
-		if c.lines[delay] == nil {
-			c.lines[delay] = new(line)
-		}
-		c.lines[delay].push(c.buf[:n], time.Now().Add(delay))
+		c.lag.add(now - f.due)
+		count(f)
+		c.headers = f.appendHeaders(c.headers[:0])
+		_, _ = unix.Writev(s.tun, [][]byte{c.headers, f.payload}) // or it is lost, as a packet may be
 	}
 }
 
-// forward passes on the packets that are due, and returns the time until the next is.
-func (c *carrier) forward() (sleep time.Duration) {
-	sleep = longestSleep
-	now := time.Now()
-	for _, l := range c.lines {
-		for len(l.flights) > 0 {
-			if early := l.flights[0].due.Sub(now); early > 0 {
-				sleep = min(sleep, early)
-				break
-			}
-			c.lag.add(now.Sub(l.flights[0].due))
-			_, _ = unix.Write(c.from.tun, l.pop()) // or it is lost, as a packet may be
-		}
-	}
-	return max(0, sleep-time.Since(now))
-}
-
-// line is a queue of packets that have one delay, and so fall due in order.
-type line struct {
+// inbox holds the flights that have left other sites' uplinks for one site.
+type inbox struct {
+	mu      sync.Mutex
 	flights []flight
-	packets bytes.Buffer // end to end
 }
 
-type flight struct {
-	bytes int
-	due   time.Time
+func (in *inbox) put(f flight) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	in.flights = append(in.flights, f)
 }
 
-func (l *line) push(packet []byte, due time.Time) {
-	l.flights = append(l.flights, flight{len(packet), due})
-	l.packets.Write(packet)
-}
-
-// pop returns the first packet, which is good until the next push.
-func (l *line) pop() []byte {
-	packet := l.packets.Next(l.flights[0].bytes)
-	l.flights = l.flights[1:]
-	return packet
+// swap returns the flights, and keeps the memory of spare for the next.
+func (in *inbox) swap(spare []flight) (flights []flight) {
+	clear(spare)
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	flights, in.flights = in.flights, spare[:0]
+	return flights
 }

@@ -1,13 +1,14 @@
-// Package kernel connects a run's nodes by links that Linux itself provides, as
-// a check on package link. Each node has a network namespace, behind a router
-// with nftables NAT if the plan says so. Its TCP is cubic, and tc caps its rates.
+// Package kernel connects a run's nodes at packet level. Each node has a network
+// namespace, and so Linux's own TCP (cubic) and UDP, behind a router with
+// nftables NAT if the plan says so.
 //
-//	node -- router -- plug --> tun ==== backbone ==== tun --> plug -- router -- node
-//	                          uplink's cap    delay        downlink's cap
+//	node -- router -- tun ==> uplink ==> downlink ==> tun -- router -- node
+//	                          \__ in this process _/
 //
-// Not every kernel has netem, so the backbone is this process: it takes each
-// packet from its sender's tun device and hands it back after the delay. It is
-// also where cuts and deaths drop packets, and where bytes are counted.
+// Each direction of a link loses packets at random, passes the rest through one
+// drop-tail queue at the link's rate, and delays them. Not every kernel has
+// netem, so this process does that itself, between tun devices. That is also
+// where cuts and deaths drop packets, and where bytes and delays are measured.
 //
-// It needs root, and the programs ip, tc, nft and nsenter.
+// It needs root, and the programs ip, nft and nsenter.
 package kernel

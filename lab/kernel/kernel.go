@@ -32,13 +32,11 @@ type Net struct {
 	internet *netns.Internet
 	sites    []*site
 	backbone *backbone
-
-	mu  sync.Mutex
-	err error // of calls that cannot return one
+	cutting  sync.Mutex
 }
 
 // Create builds the network of a plan, and the new folder dir for the nodes to
-// share. There are no caps and no delays until StartClock.
+// share. There are no limits, losses or delays until StartClock.
 func Create(dir string, p *plan.Plan) (*Net, error) {
 	if err := check(p); err != nil {
 		return nil, err
@@ -67,38 +65,29 @@ func check(p *plan.Plan) error {
 }
 
 func (n *Net) build(p *plan.Plan) error {
-	if err := errors.Join(os.Mkdir(n.dir, 0o700), makeRouter(n.internet)); err != nil {
+	if err := os.Mkdir(n.dir, 0o700); err != nil {
 		return err
 	}
 	for id := range p.Nodes {
-		s, err := newSite(n.internet, &p.Nodes[id])
-		if err != nil {
-			return fmt.Errorf("the link of %s: %w", p.Nodes[id].Name(), err)
-		}
+		s := newSite(p, id)
 		n.sites = append(n.sites, s)
-	}
-	for _, a := range n.sites {
-		for _, b := range n.sites {
-			a.unpunchable = append(a.unpunchable, a.NAT == scenario.Cone && b.NAT == scenario.Cone && !p.Punchable(a.ID, b.ID))
+		if err := s.build(n.internet); err != nil {
+			return fmt.Errorf("the link of %s: %w", s.Name(), err)
 		}
 	}
 	return nil
 }
 
-// Close removes the network, and reports any change to it that had failed.
-func (n *Net) Close() error {
+// Close removes the network.
+func (n *Net) Close() (err error) {
 	n.backbone.stop()
 	for _, s := range n.sites {
-		n.note(unix.Close(s.tun))
+		if s.tun >= 0 {
+			err = errors.Join(err, unix.Close(s.tun))
+		}
 	}
 	n.internet.Close()
-	return errors.Join(n.err, os.RemoveAll(n.dir))
-}
-
-func (n *Net) note(err error) {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	n.err = errors.Join(n.err, err)
+	return errors.Join(err, os.RemoveAll(n.dir))
 }
 
 // Listen returns the address of node id, inside its home if it has one.
@@ -109,20 +98,23 @@ func (n *Net) Command(id int, argv []string) *exec.Cmd {
 	return exec.Command("nsenter", append([]string{"--net=" + n.sites[id].host.Path(), "--"}, argv...)...)
 }
 
-// StartClock brings the caps and delays into force, and sets the counts to zero.
+// Public returns the address at which others see node id: its router's, if it has one.
+func (n *Net) Public(id int) netip.Addr { return n.sites[id].public }
+
+// Do calls f in the namespace of node id, where the sockets that it opens stay.
+func (n *Net) Do(id int, f func() error) error { return n.sites[id].host.Do(f) }
+
+// StartClock brings the rates, losses and delays into force, and sets the counts to zero.
 func (n *Net) StartClock() {
-	var script string
 	for _, s := range n.sites {
-		script += s.caps(1)
+		s.shape(1)
+		s.resetCounts()
 	}
-	n.tc(script)
-	n.backbone.startClock()
+	n.backbone.lag.reset()
 }
 
 // Slow sets the rates of node id to factor times the plan's.
-func (n *Net) Slow(id int, factor float64) { n.tc(n.sites[id].caps(factor)) }
-
-func (n *Net) tc(script string) { n.note(n.internet.Run(script, "tc", "-batch", "-")) }
+func (n *Net) Slow(id int, factor float64) { n.sites[id].shape(factor) }
 
 // Start plugs node id in.
 func (n *Net) Start(id int) { n.sites[id].live.Store(true) }
@@ -135,18 +127,30 @@ func (*Net) SetPaused(int, bool) {}
 
 // Cut lets the nodes reach only each other until heal is called. Cuts may overlap.
 func (n *Net) Cut(ids []int) (heal func()) {
-	return link.Cut(&n.mu, ids, func(id int) *atomic.Uint64 { return &n.sites[id].side })
+	return link.Cut(&n.cutting, ids, func(id int) *atomic.Uint64 { return &n.sites[id].side })
 }
 
 // Counts estimates what the link of node id has carried. The packets are
-// encrypted, so the payload of large ones stands for weights, also when it is
-// sent again. Distinct bytes are unknown, and zero.
+// encrypted, so the payload of large ones stands for weights, also when it
+// arrives twice. Distinct bytes are unknown, and zero.
 func (n *Net) Counts(id int) link.Counts {
 	c := n.sites[id].meter.counts()
 	if n.sites[id].Role == scenario.Tracker { // it has no weights of its own
 		c.WeightsSent, c.Relayed = 0, c.WeightsSent
 	}
 	return c
+}
+
+// Queues returns what the queues of node id have done since the clock started.
+func (n *Net) Queues(id int) link.Queues {
+	s := n.sites[id]
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return link.Queues{
+		AddedDelays: slices.Clone(s.addedDelays),
+		Packets:     s.up.offered + s.down.offered, Overflowed: s.up.overflowed + s.down.overflowed,
+		UpBacklog: s.up.backlog(n.backbone.now()), DownBacklog: s.down.backlog(n.backbone.now()),
+	}
 }
 
 // DistinctSent returns nothing, since packets do not show what they carry.

@@ -19,9 +19,10 @@ type meter struct {
 	smallSent                              atomic.Int64
 }
 
-func count(from, to *site, payloadBytes int) {
-	n := int64(payloadBytes)
-	if n < bulkBytes {
+// count notes a flight that has arrived.
+func count(f flight) {
+	from, to, n := f.from, f.to, int64(len(f.payload))
+	if f.packetBytes < bulkBytes {
 		from.meter.smallSent.Add(n)
 		return
 	}
@@ -63,7 +64,8 @@ func (l *lateness) p99() time.Duration {
 		total += l[ms].Load()
 	}
 	for ms := len(l) - 1; ms >= 0; ms-- {
-		if later += l[ms].Load(); later > total/100 {
+		later += l[ms].Load()
+		if later > total/100 {
 			return time.Duration(ms+1) * time.Millisecond
 		}
 	}

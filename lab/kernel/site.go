@@ -3,14 +3,10 @@
 package kernel
 
 import (
-	"errors"
-	"fmt"
 	"net/netip"
-	"os"
+	"sync"
 	"sync/atomic"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/kestrel-commons/kestrel/lab/netns"
 	"github.com/kestrel-commons/kestrel/lab/plan"
@@ -18,19 +14,11 @@ import (
 )
 
 const (
-	// routerQueue is what each direction of a link holds before it drops packets.
-	// As in most home routers it is one queue, shared by all connections.
-	routerQueue = 100 * time.Millisecond
+	probeEvery = 100 * time.Millisecond
 
-	// burstTime is how late the kernel's timer may be without loss of rate.
-	burstTime  = 4 * time.Millisecond
-	leastBurst = 2 * 1514 // bytes
-
-	// cableMAC is the address of both ends of every cable to the backbone. With
-	// ARP off a frame goes to its sender's address, and no first packet waits.
-	cableMAC = "02:00:00:00:00:01"
-
-	firstTable = 1000 // routing tables below it may have meanings
+	// inUseShare is how busy either direction of a link must have been since
+	// the last probe, for the link to be in use.
+	inUseShare = 0.1
 )
 
 // site is one node's place on the network.
@@ -38,92 +26,90 @@ type site struct {
 	*plan.Node
 	host        *netns.Host
 	public      netip.Addr
-	plug        string // its cable's end on the Internet, which carries its downlink
-	tun         int    // the descriptor of the device that carries its uplink
+	tun         int    // the descriptor of the device by which it meets the backbone
 	unpunchable []bool // by node: no punch between the two gets through
 
 	live  atomic.Bool
 	side  atomic.Uint64 // sites reach each other if theirs are equal
 	meter meter
+	inbox inbox
+
+	mu          sync.Mutex
+	up, down    pipe
+	probed      time.Duration
+	addedDelays []time.Duration
 }
 
-// makeRouter has the Internet forward packets by routes instead of its bridge.
-func makeRouter(in *netns.Internet) error {
-	set := func(name, value string) error { return os.WriteFile("/proc/sys/net/ipv4/"+name, []byte(value), 0) }
-	return in.Do(func() error {
-		return errors.Join(set("ip_forward", "1"), set("conf/all/rp_filter", "0"), set("conf/default/rp_filter", "0"))
-	})
+func newSite(p *plan.Plan, id int) *site {
+	s := &site{Node: &p.Nodes[id], tun: -1}
+	s.up.rng, s.down.rng = p.Rand("uplink loss", id), p.Rand("downlink loss", id)
+	for _, other := range p.Nodes {
+		bothCone := s.NAT == scenario.Cone && other.NAT == scenario.Cone
+		s.unpunchable = append(s.unpunchable, bothCone && !p.Punchable(id, other.ID))
+	}
+	return s
 }
 
-// newSite makes a node's machine, and routes all that it sends through a tun device.
-func newSite(in *netns.Internet, node *plan.Node) (*site, error) {
-	s := &site{Node: node}
-	outer, err := s.addMachine(in)
-	if err != nil {
-		return nil, err
-	}
-	if err := in.Do(func() (err error) { s.tun, err = openTun(s.tunName()); return err }); err != nil {
-		return nil, err
-	}
-	table := firstTable + s.ID
-	err = errors.Join(
-		outer.IP("link set eth0 arp off address "+cableMAC),
-		in.IP(
-			fmt.Sprintf("link set %s nomaster arp off address %s", s.plug, cableMAC),
-			fmt.Sprintf("link set %s up txqueuelen 10000", s.tunName()),
-			fmt.Sprintf("rule add iif %s table %d", s.plug, table),
-			fmt.Sprintf("route add default dev %s table %d", s.tunName(), table),
-			fmt.Sprintf("route add %s dev %s", s.public, s.plug),
-		),
-	)
-	if err != nil {
-		return nil, errors.Join(err, unix.Close(s.tun))
-	}
-	return s, nil
-}
-
-// addMachine makes the node's machine, and its router if it has one. It returns
-// whichever of them faces the Internet.
-func (s *site) addMachine(in *netns.Internet) (outer *netns.Namespace, err error) {
-	// Most systems use cubic. BBR, which some kernels default to, keeps queues
-	// short and would hide what they cost. The lock keeps kestrel from asking for it.
-	const cubic = "route replace 198.18.0.0/15 %s congctl lock cubic"
-	if s.NAT == scenario.Open {
-		if s.host, err = in.Host(); err != nil {
-			return nil, err
+// build makes the node's machine, and its router if it has one.
+func (s *site) build(in *netns.Internet) error {
+	outer, err := in.UncabledHost(func(device string) error {
+		tun, err := openTun(device)
+		if err == nil {
+			s.tun = tun
 		}
-		s.public, s.plug = s.host.Addr, s.host.Plug
-		return s.host.Namespace, s.host.IP(fmt.Sprintf(cubic, "dev eth0"))
-	}
-	router, err := in.Router(map[scenario.NAT]netns.NAT{scenario.Cone: netns.Cone, scenario.Symmetric: netns.Symmetric}[s.NAT])
+		return err
+	})
 	if err != nil {
-		return nil, err
+		return err
 	}
-	if s.host, err = router.Host(); err != nil {
-		return nil, err
+	// The device's own queue must hold a few ticks of the fastest sender.
+	if err := outer.IP("link set eth0 txqueuelen 10000"); err != nil {
+		return err
 	}
-	s.public, s.plug = router.Addr, router.Plug
-	return router.Namespace, s.host.IP(fmt.Sprintf(cubic, "via "+router.Inner().String()))
+	s.public, s.host = outer.Addr, outer
+	nextHop := "dev eth0"
+	if s.NAT != scenario.Open {
+		router, err := in.MakeRouter(outer, map[scenario.NAT]netns.NAT{scenario.Cone: netns.Cone, scenario.Symmetric: netns.Symmetric}[s.NAT])
+		if err != nil {
+			return err
+		}
+		if s.host, err = router.Host(); err != nil {
+			return err
+		}
+		nextHop = "via " + router.Inner().String()
+	}
+	// macOS and Windows use cubic, and have no BBR. The lock keeps a program from asking for it.
+	return s.host.IP("route replace 198.18.0.0/15 " + nextHop + " congctl lock cubic")
 }
 
-func (s *site) tunName() string { return fmt.Sprintf("tun%d", s.ID) }
-
-func (s *site) delay() time.Duration {
-	return time.Duration(s.Link.DelayMs * float64(time.Millisecond))
+// shape brings the link's limits into force, with factor times its rates.
+func (s *site) shape(factor float64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.up.shape(s.Link, s.Link.UpMbit*factor)
+	s.down.shape(s.Link, s.Link.DownMbit*factor)
 }
 
-// caps returns the tc commands that set the site's rates to factor times the plan's.
-func (s *site) caps(factor float64) string {
-	limit := func(device string, mbit float64) string {
-		bytesPerS := max(1, mbit*factor*1e6/8)
-		burst := max(leastBurst, bytesPerS*burstTime.Seconds())
-		return fmt.Sprintf("qdisc replace dev %s root tbf rate %.0fbps burst %.0f latency %dms\n",
-			device, bytesPerS, burst, routerQueue.Milliseconds())
-	}
-	return limit(s.tunName(), s.Link.UpMbit) + limit(s.plug, s.Link.DownMbit)
+func (s *site) resetCounts() {
+	s.meter.reset()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.up.offered, s.down.offered = 0, 0 // nothing overflows or waits before the link is shaped
 }
 
 // reaches reports whether a packet from s gets to another site now.
 func (s *site) reaches(to *site) bool {
 	return s.live.Load() && to.live.Load() && s.side.Load() == to.side.Load() && !s.unpunchable[to.ID]
+}
+
+// probe notes, now and then, how much longer than on an idle link a small packet
+// would take out and back. That is the wait in the two queues. The caller holds s.mu.
+func (s *site) probe(now time.Duration) {
+	if now-s.probed < probeEvery {
+		return
+	}
+	if max(s.up.busy, s.down.busy).Seconds() >= inUseShare*(now-s.probed).Seconds() {
+		s.addedDelays = append(s.addedDelays, s.up.backlog(now)+s.down.backlog(now))
+	}
+	s.probed, s.up.busy, s.down.busy = now, 0, 0
 }

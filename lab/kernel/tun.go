@@ -5,19 +5,13 @@ package kernel
 import (
 	"errors"
 	"fmt"
-	"net/netip"
 
 	"golang.org/x/sys/unix"
 )
 
-const (
-	// Each packet comes after a virtio header, by which TCP's large packets pass
-	// whole instead of as forty small ones. It is handed back unread.
-	virtioBytes    = 10
-	maxPacketBytes = virtioBytes + 1<<16
-)
-
-// openTun makes a tun device in the calling thread's namespace, and returns its descriptor.
+// openTun makes a tun device in the calling thread's namespace, and returns its
+// descriptor. The device takes batches of up to 64 kB whole, as a network card
+// with segmentation offload does, which costs far less than forty packets.
 func openTun(name string) (int, error) {
 	request, err := unix.NewIfreq(name)
 	if err != nil {
@@ -27,30 +21,14 @@ func openTun(name string) (int, error) {
 	if err != nil {
 		return 0, fmt.Errorf("/dev/net/tun: %w", err)
 	}
+	const tcp, udp = unix.TUN_F_CSUM | unix.TUN_F_TSO4, unix.TUN_F_USO4 | unix.TUN_F_USO6
 	request.SetUint16(unix.IFF_TUN | unix.IFF_NO_PI | unix.IFF_VNET_HDR)
-	if err = unix.IoctlIfreq(fd, unix.TUNSETIFF, request); err == nil {
-		err = unix.IoctlSetInt(fd, unix.TUNSETOFFLOAD, unix.TUN_F_CSUM|unix.TUN_F_TSO4)
+	err = unix.IoctlIfreq(fd, unix.TUNSETIFF, request)
+	if err == nil && unix.IoctlSetInt(fd, unix.TUNSETOFFLOAD, tcp|udp) != nil { // UDP's needs Linux 6.2
+		err = unix.IoctlSetInt(fd, unix.TUNSETOFFLOAD, tcp)
 	}
 	if err != nil {
 		return 0, errors.Join(fmt.Errorf("making %s: %w", name, err), unix.Close(fd))
 	}
 	return fd, nil
-}
-
-// inspect returns where a packet is going, and how much it carries above TCP or
-// UDP. The address is not valid for anything but IPv4.
-func inspect(packet []byte) (to netip.Addr, payloadBytes int) {
-	const ipBytes, tcpBytes, udpBytes = 20, 20, 8
-	ip := packet[min(virtioBytes, len(packet)):]
-	if len(ip) < ipBytes || ip[0] != 0x45 { // version 4, with no options
-		return netip.Addr{}, 0
-	}
-	to, rest := netip.AddrFrom4([4]byte(ip[16:20])), ip[ipBytes:]
-	switch protocol := ip[9]; {
-	case protocol == unix.IPPROTO_TCP && len(rest) >= tcpBytes:
-		payloadBytes = len(rest) - 4*int(rest[12]>>4)
-	case protocol == unix.IPPROTO_UDP:
-		payloadBytes = len(rest) - udpBytes
-	}
-	return to, max(0, payloadBytes)
 }

@@ -3,6 +3,8 @@
 package link
 
 import (
+	"time"
+
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/lab/plan"
 	"github.com/kestrel-commons/kestrel/lab/scenario"
@@ -17,6 +19,17 @@ type Counts struct {
 	WeightsReceived       int64
 	Relayed               int64 // weights that passed through its circuits
 	ControlSent           int64 // all that it sent or relayed but weights
+}
+
+// Queues says what the two queues of one node's link have done since the clock started.
+type Queues struct {
+	// AddedDelays are samples, at even intervals while the link was in use, of
+	// the time that a small packet would wait in both.
+	AddedDelays []time.Duration
+
+	Packets, Overflowed int64 // that came to a queue, and that found it full
+
+	UpBacklog, DownBacklog time.Duration // now
 }
 
 // ledger counts what arrives.

@@ -110,12 +110,33 @@ func (in *Internet) next(count *int, most int) (int, error) {
 
 // Host adds a machine that anybody can dial.
 func (in *Internet) Host() (*Host, error) {
-	n, err := in.next(&in.plugs, 511)
+	n, addr, err := in.nextAddr()
 	if err != nil {
 		return nil, err
 	}
-	addr := netip.AddrFrom4([4]byte{198, byte(18 + n/256), byte(n), 1})
-	return in.plugIn(in.Namespace, "net", n, netip.PrefixFrom(addr, 15))
+	return in.plugIn(in.Namespace, "net", n, addr)
+}
+
+// UncabledHost adds a machine that has a public address but is not on the bridge.
+// makeDevice is called inside it to make eth0, whose packets the caller must carry.
+func (in *Internet) UncabledHost(makeDevice func(name string) error) (*Host, error) {
+	_, addr, err := in.nextAddr()
+	if err != nil {
+		return nil, err
+	}
+	ns, err := in.newSpace()
+	if err != nil {
+		return nil, err
+	}
+	if err := ns.Do(func() error { return makeDevice("eth0") }); err != nil {
+		return nil, err
+	}
+	return &Host{Namespace: ns, Addr: addr.Addr()}, ns.IP(fmt.Sprintf("addr add %s dev eth0", addr), "link set eth0 up")
+}
+
+func (in *Internet) nextAddr() (n int, addr netip.Prefix, err error) {
+	n, err = in.next(&in.plugs, 511)
+	return n, netip.PrefixFrom(netip.AddrFrom4([4]byte{198, byte(18 + n/256), byte(n), 1}), 15), err
 }
 
 // plugIn makes a machine, and cables it to a bridge.
@@ -138,6 +159,11 @@ func (in *Internet) Router(nat NAT) (*Router, error) {
 	if err != nil {
 		return nil, err
 	}
+	return in.MakeRouter(h, nat)
+}
+
+// MakeRouter turns a machine with a public address into the Router of an empty home.
+func (in *Internet) MakeRouter(h *Host, nat NAT) (*Router, error) {
 	r := &Router{Namespace: h.Namespace, Addr: h.Addr, Plug: h.Plug, internet: in}
 	return r, errors.Join(
 		// Left to itself a bridge takes its lowest port's MAC address, and so may change it as hosts join.

@@ -66,6 +66,7 @@ func (t Turn) bestExcessS() Seconds  { return t.BestStallS - t.FloorS }
 type Node struct {
 	*plan.Node
 	Bytes
+	Queues
 	Cost
 	StoredBytes int64 // at the end; an unfinished slice counts at its full size
 }
@@ -77,6 +78,12 @@ type Bytes struct {
 	Received       int64
 	Relayed        int64 // passed on for another node
 	Control        int64 // all that was sent but weights
+}
+
+// Queues says what the queues of a node's link did from time 0.
+type Queues struct {
+	AddedDelays         []time.Duration // sampled while the link was in use
+	Packets, Overflowed int64
 }
 
 // Cost is what a node took of the machine.
@@ -106,6 +113,13 @@ type Sample struct {
 	AtS        float64
 	ToChatters map[scenario.Role]int64 // weights sent so far, by the role of their source
 	Copies     []Copies                // by model
+	Links      []LinkSample            // by node; none in a large swarm
+}
+
+// LinkSample is the state of one node's link.
+type LinkSample struct {
+	Sent, Received         int64 // weights so far
+	UpBacklog, DownBacklog time.Duration
 }
 
 // Copies sums up how many copies the slices of a model have.

@@ -53,6 +53,7 @@ type Report struct {
 	Events      []Mark  `json:"events"`
 
 	Traffic
+	Household
 	Host Host `json:"host"`
 
 	record *Record
@@ -102,10 +103,11 @@ func New(rec *Record) *Report {
 		Deaths:      append([]Death{}, rec.Deaths...),
 		Events:      append([]Mark{}, rec.Marks...),
 
-		Traffic: trafficOf(rec),
-		Host:    hostOf(rec),
-		record:  rec,
-		turns:   turns,
+		Traffic:   trafficOf(rec),
+		Household: householdOf(rec),
+		Host:      hostOf(rec),
+		record:    rec,
+		turns:     turns,
 	}
 	for _, g := range rec.Plan.Scenario.Groups {
 		r.Nodes += g.Count

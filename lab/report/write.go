@@ -9,12 +9,13 @@ import (
 	"path/filepath"
 )
 
-// Write puts turns.jsonl, report.json and report.html in dir.
+// Write puts turns.jsonl, report.json, report.html and links.csv in dir.
 func (r *Report) Write(dir string) error {
 	for name, write := range map[string]func(io.Writer) error{
 		"turns.jsonl": r.writeTurns,
 		"report.json": r.writeJSON,
 		"report.html": r.writeHTML,
+		"links.csv":   r.writeLinks,
 	} {
 		var text bytes.Buffer
 		if err := write(&text); err != nil {
@@ -33,6 +34,22 @@ func (r *Report) writeTurns(w io.Writer) error {
 		t.OK = !t.failed() && !t.wrong()
 		if err := lines.Encode(t); err != nil {
 			return err
+		}
+	}
+	return nil
+}
+
+// writeLinks writes what each link carried in each second, in Mbit/s of weights at real size.
+func (r *Report) writeLinks(w io.Writer) error {
+	fmt.Fprintln(w, "at_s,node,link,nat,up_mbit,down_mbit,up_backlog_ms,down_backlog_ms")
+	p, samples := r.record.Plan, r.record.Samples
+	for i := 1; i < len(samples); i++ {
+		from, to := samples[i-1], samples[i]
+		mbit := func(bytes int64) float64 { return ratio(float64(bytes)*p.Scenario.Scale*8/1e6, to.AtS-from.AtS) }
+		for id, l := range to.Links {
+			n := &p.Nodes[id]
+			fmt.Fprintf(w, "%.0f,%s,%v,%s,%.1f,%.1f,%d,%d\n", to.AtS, n.Name(), n.Link, n.NAT,
+				mbit(l.Sent-from.Links[id].Sent), mbit(l.Received-from.Links[id].Received), l.UpBacklog.Milliseconds(), l.DownBacklog.Milliseconds())
 		}
 	}
 	return nil

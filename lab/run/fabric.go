@@ -38,6 +38,8 @@ type Fabric interface {
 
 	// Counts returns what a node's link has carried.
 	Counts(id int) link.Counts
+	// Queues returns what the queues of a node's link have done, if it has any.
+	Queues(id int) link.Queues
 	// DistinctSent returns how much of each slice a node has sent at least once.
 	DistinctSent(id int) map[manifest.Ref]int64
 	// Assigned returns the slices that any tracker has asked a donor to fetch.
@@ -74,6 +76,8 @@ func Emulate(dir string, p *plan.Plan) (Fabric, error) {
 }
 
 func (e emulated) Listen(id int) netip.AddrPort { return netip.AddrPortFrom(link.Addr(id), e.port) }
+
+func (emulated) Queues(int) link.Queues { return link.Queues{} }
 
 func (emulated) Command(_ int, argv []string) *exec.Cmd { return exec.Command(argv[0], argv[1:]...) }
 

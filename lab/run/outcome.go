@@ -39,6 +39,8 @@ func (s *swarm) conclude(ref *workload.Reference) {
 		if h.arrived {
 			rec.SeedDistinctBytes += s.fabric.Counts(h.ID).DistinctSent
 			n := report.Node{Node: h.Node, Bytes: s.bytes(h.ID)}
+			q := s.fabric.Queues(h.ID)
+			n.Queues = report.Queues{AddedDelays: q.AddedDelays, Packets: q.Packets, Overflowed: q.Overflowed}
 			n.Relayed += s.passedOn(h, needs[h.ID])
 			rec.Nodes = append(rec.Nodes, n)
 		}

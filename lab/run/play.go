@@ -48,11 +48,21 @@ func (s *swarm) busy() bool {
 	return s.pending > 0 || slices.ContainsFunc(s.nodes, (*host).chatting)
 }
 
+// mostLinksSampled is the size of the largest swarm whose links are each sampled every second.
+const mostLinksSampled = 250
+
 // sample notes the traffic and the copies so far, for the plots.
 func (s *swarm) sample() {
 	sample := report.Sample{AtS: s.clock.nowS(), ToChatters: map[scenario.Role]int64{}}
 	for _, h := range s.nodes {
-		sample.ToChatters[h.Role] += s.fabric.Counts(h.ID).WeightsSentToChatters
+		c := s.fabric.Counts(h.ID)
+		sample.ToChatters[h.Role] += c.WeightsSentToChatters
+		if len(s.nodes) <= mostLinksSampled {
+			q := s.fabric.Queues(h.ID)
+			sample.Links = append(sample.Links, report.LinkSample{
+				Sent: c.WeightsSent + c.Relayed, Received: c.WeightsReceived, UpBacklog: q.UpBacklog, DownBacklog: q.DownBacklog,
+			})
+		}
 	}
 	for i := range s.plan.Scenario.Models {
 		least, mean := s.census.Copies(i)

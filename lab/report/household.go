@@ -1,0 +1,51 @@
+package report
+
+import (
+	"slices"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/lab/scenario"
+)
+
+// Household is what the swarm does to the others who use a volunteer's link.
+type Household struct {
+	AddedDelayMs       Delays            `json:"added_delay_ms"`
+	AddedDelayMsByLink map[string]Delays `json:"added_delay_ms_by_link"`
+	OverflowShare      float64           `json:"overflow_share"` // of packets, those that met a full queue
+}
+
+// Delays sums up a sample of delays, in milliseconds.
+type Delays struct {
+	P50 float64 `json:"p50"`
+	P95 float64 `json:"p95"`
+}
+
+func delaysOf(sample []time.Duration) Delays {
+	slices.Sort(sample)
+	ms := func(p int) float64 { return float64(percentile(sample, p).Microseconds()) / 1000 }
+	return Delays{ms(50), ms(95)}
+}
+
+func householdOf(rec *Record) Household {
+	var all Queues
+	byLink := map[string][]time.Duration{}
+	for _, n := range rec.Nodes {
+		if n.Role != scenario.Donor && n.Role != scenario.Chatter {
+			continue
+		}
+		all.AddedDelays = append(all.AddedDelays, n.AddedDelays...)
+		all.Packets += n.Packets
+		all.Overflowed += n.Overflowed
+		if len(n.AddedDelays) > 0 {
+			byLink[n.Link.String()] = append(byLink[n.Link.String()], n.AddedDelays...)
+		}
+	}
+	h := Household{
+		AddedDelayMs: delaysOf(all.AddedDelays), AddedDelayMsByLink: map[string]Delays{},
+		OverflowShare: ratio(all.Overflowed, all.Packets),
+	}
+	for class, sample := range byLink {
+		h.AddedDelayMsByLink[class] = delaysOf(sample)
+	}
+	return h
+}
