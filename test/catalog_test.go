@@ -160,8 +160,10 @@ func TestOperatorChangesModelsInARunningSwarm(t *testing.T) {
 		return len(list.Models) == 2
 	})
 	serving.beginChat().wantReply(s.want)
-	serving.begin("run", "second", prompt).fail("unknown model")
+	serving.begin("run", "--max-tokens", fmt.Sprint(tokens), "second", prompt).wantReply(reference(t, files["second"], prompt, tokens))
+	s.volunteer().begin("run", "second", prompt).fail("unknown model")
 	serving.run("rm", "--withdrawn")
+	serving.begin("run", "second", prompt).fail("unknown model")
 	var list struct{ Models []node.Model }
 	serving.query(&list, "list")
 	eventually(t, "only the listed models' slices are left", func() bool {

@@ -71,7 +71,7 @@ func (a *app) completeModel(cmd *cobra.Command, args []string, _ string) (names 
 		_ = a.withChatter(cmd.Context(), func(c control.Chatter) error { // no list is no completions
 			models, err := c.List(cmd.Context())
 			for _, model := range models {
-				names = append(names, model.Name)
+				names = append(names, model.Ref())
 			}
 			return err
 		})

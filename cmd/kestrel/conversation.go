@@ -6,8 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"slices"
 	"strings"
+	"syscall"
+	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/cli/progress"
 	"github.com/kestrel-commons/kestrel/internal/engine"
@@ -21,23 +24,50 @@ type conversation struct {
 	in         io.Reader
 	out, notes io.Writer
 	status     *progress.Line
+	lastNotice string
 }
 
-// hold answers the prompt or, if that is empty, what comes from the input.
+// readPrompt returns the typed prompt, followed by whatever is piped in. It is empty only in a terminal.
+func (c *conversation) readPrompt(ctx context.Context, typed string) (string, error) {
+	if progress.IsTerminal(c.in) {
+		return typed, nil
+	}
+	const quietFor = 3 * time.Second
+	hint := time.AfterFunc(quietFor, func() {
+		fmt.Fprintln(c.notes, "Reading standard input to its end. If there is none to read, redirect it from", os.DevNull+".")
+	})
+	defer hint.Stop()
+	text, err := interruptibly(ctx, func() ([]byte, error) { return io.ReadAll(c.in) })
+	if errors.Is(err, syscall.EBADF) { // nohup leaves it open for writing only
+		err = nil
+	}
+	if err != nil {
+		return "", fmt.Errorf("reading standard input: %w", err)
+	}
+	switch piped := strings.TrimSpace(string(text)); {
+	case typed == "" && piped == "":
+		return "", errors.New("no prompt: give one as an argument, or on standard input")
+	case typed == "" || piped == "":
+		return typed + piped, nil
+	default:
+		return typed + "\n\n" + piped, nil
+	}
+}
+
+// hold answers the prompt or, if that is empty, each line that is typed.
 func (c *conversation) hold(ctx context.Context, prompt string) error {
-	if prompt == "" && progress.IsTerminal(c.in) {
+	if prompt == "" {
 		return c.interact(ctx)
 	}
-	if prompt == "" {
-		text, err := interruptibly(ctx, func() ([]byte, error) { return io.ReadAll(c.in) })
-		if err != nil {
-			return err
-		}
-		if prompt = strings.TrimSpace(string(text)); prompt == "" {
-			return errors.New("no prompt: give one as an argument, or on standard input")
-		}
-	}
 	return c.turn(ctx, prompt)
+}
+
+// notice tells the user something about a reply, unless it was just said.
+func (c *conversation) notice(text string) {
+	if text != c.lastNotice {
+		c.lastNotice = text
+		_ = c.status.Print(c.notes, text+"\n") // the reply matters more
+	}
 }
 
 func (c *conversation) interact(ctx context.Context) error {

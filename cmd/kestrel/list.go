@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -34,10 +35,15 @@ func (a *app) listCommand() *cobra.Command {
 }
 
 func (a *app) reportModels(models []node.Model) error {
-	return a.report(map[string]any{"models": models}, func(w io.Writer) {
+	listed := slices.DeleteFunc(slices.Clone(models), func(m node.Model) bool { return m.Retired != "" })
+	return a.report(map[string]any{"models": listed, "retired": models[len(listed):]}, func(w io.Writer) {
 		fmt.Fprintln(w, "NAME\tENGINE\tSIZE\tON THIS MACHINE")
 		for _, m := range models {
-			fmt.Fprintf(w, "%s\t%s\t%s\t%s\n", m.Name, m.Engine, units.Bytes(m.Bytes), localShare(m))
+			fmt.Fprintf(w, "%s\t%s\t%s\t%s", m.Ref(), m.Engine, units.Bytes(m.Bytes), localShare(m))
+			if m.Retired != "" {
+				fmt.Fprintf(w, ", %s by the operator", m.Retired)
+			}
+			fmt.Fprintln(w)
 		}
 	})
 }

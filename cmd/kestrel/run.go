@@ -25,12 +25,15 @@ func (a *app) runCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "run MODEL [PROMPT]",
 		Short: "Chat with a model",
-		Long: `Run writes the model's reply, and nothing else, to standard output. Without a prompt it reads one
-from standard input or, in a terminal, holds a conversation.
+		Long: `Run writes the model's reply, and nothing else, to standard output. Text that is piped in is added after
+the prompt. With neither, in a terminal, it holds a conversation.
+
+A new conversation gets the newest version of the model. MODEL@VERSION asks for another; kestrel list shows them.
 
 With --file it runs a full local copy instead, and takes no MODEL. The reply is the same, byte for byte.`,
 		Example: `  kestrel run synth "Why do kestrels hover?"
   kestrel run synth
+  kestrel run synth "Summarise:" < notes.txt
   kestrel run --file synth.gguf "Why do kestrels hover?"`,
 		ValidArgsFunction: a.completeModel,
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -43,14 +46,23 @@ With --file it runs a full local copy instead, and takes no MODEL. The reply is 
 			if system != "" {
 				talk.request.Messages = []engine.Message{{Role: "system", Content: system}}
 			}
-			if file != "" {
-				return a.runFile(cmd.Context(), &talk, file, strings.Join(args, " "))
+			words := args
+			if file == "" {
+				if err := takes(1, math.MaxInt)(cmd, args); err != nil {
+					return err
+				}
+				words = args[1:]
 			}
-			if err := takes(1, math.MaxInt)(cmd, args); err != nil {
+			// The input comes first, since it may be the output of another run on this data folder.
+			prompt, err := talk.readPrompt(cmd.Context(), strings.Join(words, " "))
+			if err != nil {
 				return err
 			}
+			if file != "" {
+				return a.runFile(cmd.Context(), &talk, file, prompt)
+			}
 			return a.withChatter(cmd.Context(), func(c control.Chatter) error {
-				return a.runModel(cmd.Context(), &talk, c, args[0], strings.Join(args[1:], " "))
+				return a.runModel(cmd.Context(), &talk, c, args[0], prompt)
 			})
 		},
 	}
@@ -90,6 +102,7 @@ func (a *app) runModel(ctx context.Context, talk *conversation, c control.Chatte
 	if forecast.First {
 		a.tellForecast(forecast)
 	}
+	ctx = node.WithNotices(ctx, talk.notice)
 	likelyBytes := forecast.LikelyBytes
 	talk.chat = func(ctx context.Context, req engine.Request, emit func(engine.Piece) error) (engine.Result, error) {
 		defer talk.status.Follow(ctx, c.Progress, likelyBytes)()

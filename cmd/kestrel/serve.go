@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -82,9 +83,11 @@ type backend struct {
 
 func (b backend) Models(ctx context.Context) ([]string, error) {
 	models, err := b.node.List(ctx)
-	names := make([]string, len(models))
-	for i, model := range models {
-		names[i] = model.Name
+	var names []string
+	for _, model := range models {
+		if !slices.Contains(names, model.Name) { // as a replaced version's is
+			names = append(names, model.Name)
+		}
 	}
 	return names, err
 }

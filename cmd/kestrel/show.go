@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"io"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -24,7 +25,7 @@ func (a *app) showCommand() *cobra.Command {
 					return err
 				}
 				return a.report(m, func(w io.Writer) {
-					fmt.Fprintf(w, "name\t%s\nengine\t%s\n", m.Name, m.Engine)
+					fmt.Fprintf(w, "name\t%s\nversion\t%s\nengine\t%s\n", m.Name, strings.TrimSpace(m.Version+" "+m.Retired), m.Engine)
 					fmt.Fprintf(w, "experts\t%d in each of %d layers\n", m.Experts, m.Layers)
 					fmt.Fprintf(w, "size\t%s in %d slices\n", units.Bytes(m.Bytes), m.Slices)
 					fmt.Fprintf(w, "every chat needs\t%s\n", units.Bytes(m.DenseBytes))

@@ -4,34 +4,63 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 
 	"github.com/kestrel-commons/kestrel/internal/engine"
 	"github.com/kestrel-commons/kestrel/internal/engine/llama"
 	"github.com/kestrel-commons/kestrel/internal/engine/synth"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/peer/exchange"
 	"github.com/kestrel-commons/kestrel/internal/peer/pager"
-	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-var errNotChatter = errors.New("only a chatter runs models")
-
 // Chat computes one reply with the named model, fetching whatever weights it needs, and passes it to emit piece by piece.
+// It uses the version that choose returns, and sends a notice (see WithNotices) unless that is surely the newest.
 func (n *Node) Chat(ctx context.Context, model string, req engine.Request, emit func(engine.Piece) error) (engine.Result, error) {
 	ctx, cancel := n.within(ctx)
 	defer cancel()
-	for {
-		m, err := n.manifest(ctx, model)
-		if err != nil {
+	m, continued := n.conversations.version(model, req.Messages)
+	if !continued {
+		var err error
+		if m, err = n.choose(ctx, model); err != nil {
 			return engine.Result{}, err
 		}
+	}
+	for tried := []*manifest.Manifest{m}; ; tried = append(tried, m) {
+		var reply engine.Message
 		spoke := false
-		result, err := n.chat(ctx, m, req, func(piece engine.Piece) error { spoke = true; return emit(piece) })
-		// A node that was away starts on the model that it knew, and may hear only now that it has been replaced.
-		// If that is why the chat failed, and nothing has been said yet, it starts again on the new one.
-		if _, listed := n.library.Model(m.ID()); err == nil || listed || spoke || ctx.Err() != nil {
+		tellVersion := sync.OnceFunc(func() { n.tellVersion(ctx, m) })
+		result, err := n.chat(ctx, m, req, func(piece engine.Piece) error {
+			tellVersion()
+			spoke = true
+			reply.Append(piece)
+			return emit(piece)
+		})
+		switch {
+		case err == nil:
+			tellVersion()
+			n.conversations.remember(model, req.Messages, reply.Content, m)
+			return result, nil
+		case ctx.Err() != nil || !n.lacksWeights(m, err):
+			return result, err
+		case continued && !n.listed(m):
+			return result, fmt.Errorf("%w; a conversation keeps its version, so start a new one", err)
+		case continued || spoke:
 			return result, err
 		}
+		// Nothing has been said yet, so another version may answer instead.
+		other, chooseErr := n.choose(ctx, model, tried...)
+		if chooseErr != nil {
+			return result, n.suggestVersion(m, err)
+		}
+		m = other
 	}
+}
+
+// lacksWeights reports whether a chat with m may have failed for want of a slice.
+func (n *Node) lacksWeights(m *manifest.Manifest, err error) bool {
+	_, noHolder := errors.AsType[*exchange.NoHolderError](err)
+	return noHolder || !n.listed(m)
 }
 
 func (n *Node) chat(ctx context.Context, m *manifest.Manifest, req engine.Request, emit func(engine.Piece) error) (engine.Result, error) {
@@ -50,7 +79,7 @@ func (n *Node) chat(ctx context.Context, m *manifest.Manifest, req engine.Reques
 
 // Pager returns a new pager of the named model, for a caller that brings its own engine.
 func (n *Node) Pager(ctx context.Context, model string) (*pager.Pager, error) {
-	m, err := n.manifest(ctx, model)
+	m, err := n.choose(ctx, model)
 	if err != nil {
 		return nil, err
 	}
@@ -79,25 +108,4 @@ func (n *Node) load(m *manifest.Manifest) (*loadedModel, error) {
 	default:
 		return nil, fmt.Errorf("model %s needs the %s engine, which this version of kestrel lacks", m.Name(), m.Engine())
 	}
-}
-
-// currentManifest is like manifest, for callers that would rather wait a moment than work on a replaced model.
-func (n *Node) currentManifest(ctx context.Context, model string) (*manifest.Manifest, error) {
-	n.directory.Freshen(ctx)
-	return n.manifest(ctx, model)
-}
-
-// manifest returns a model's manifest: at once if it is on this machine, and otherwise from the swarm.
-func (n *Node) manifest(ctx context.Context, model string) (*manifest.Manifest, error) {
-	if n.cfg.Role != wire.Chatter {
-		return nil, errNotChatter
-	}
-	if sibling := n.cfg.Sibling; sibling != nil {
-		if m, ok := sibling.library.Named(model); ok {
-			// If either is refused, the swarm is asked instead.
-			_, _ = n.library.Offer(sibling.library.Envelope())
-			_, _ = n.library.Add(m.Raw())
-		}
-	}
-	return n.directory.Model(ctx, model)
 }

@@ -25,9 +25,9 @@ type Forecast struct {
 	RoomBytes   int64
 }
 
-// Forecast fails if the model cannot run here at all. After a first chat it consults nobody.
+// Forecast fails if the model cannot run here at all.
 func (n *Node) Forecast(ctx context.Context, model string) (Forecast, error) {
-	m, err := n.manifest(ctx, model)
+	m, err := n.choose(ctx, model)
 	if err != nil {
 		return Forecast{}, err
 	}
@@ -38,7 +38,8 @@ func (n *Node) Forecast(ctx context.Context, model string) (Forecast, error) {
 	defer release()
 
 	f := Forecast{Model: n.describe(m)}
-	if f.First = f.Model.LocalSlices <= m.Dense(); !f.First {
+	f.First = f.Model.LocalSlices <= m.Dense()
+	if !f.First {
 		return f, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, forecastTimeout)

@@ -12,16 +12,33 @@ import (
 // catalogTimeout is within the ten seconds that chat front ends wait for a list of models.
 const catalogTimeout = 8 * time.Second
 
+// What may have become of a version that the catalogue no longer lists.
+const (
+	Replaced  = "replaced"
+	Withdrawn = "withdrawn"
+)
+
 // Model describes a published model, and how much of it is on this machine.
 type Model struct {
 	catalog.Model
-	Layers      int   `json:"layers,omitzero"` // this and Experts are known once the manifest has been fetched
-	Experts     int   `json:"experts,omitzero"`
-	LocalSlices int   `json:"local_slices"`
-	LocalBytes  int64 `json:"local_bytes"`
+	Version     string `json:"version"`
+	Retired     string `json:"retired,omitzero"` // Replaced, Withdrawn, or empty for a listed model
+	Layers      int    `json:"layers,omitzero"`  // this and Experts are known once the manifest has been fetched
+	Experts     int    `json:"experts,omitzero"`
+	LocalSlices int    `json:"local_slices"`
+	LocalBytes  int64  `json:"local_bytes"`
 }
 
-// List returns the catalogue's models. Offline, those are the ones that it last heard of.
+// Ref returns what a user types to get this very version.
+func (m Model) Ref() string {
+	if m.Retired == "" {
+		return m.Name
+	}
+	return m.Name + "@" + m.Version
+}
+
+// List returns the catalogue's models, and then the retired versions that have slices here.
+// Offline, the catalogue is the last that it heard of.
 func (n *Node) List(ctx context.Context) ([]Model, error) {
 	timeout := time.After(catalogTimeout)
 	n.directory.Freshen(ctx)
@@ -36,18 +53,26 @@ func (n *Node) List(ctx context.Context) ([]Model, error) {
 	}
 	models := []Model{}
 	for _, entry := range n.library.Catalog().Models {
-		model := Model{Model: entry}
+		model := Model{Model: entry, Version: versionOf(entry.Manifest)}
 		if m, ok := n.library.Model(entry.ID()); ok && n.store != nil {
 			model = n.describe(m)
 		}
 		models = append(models, model)
+	}
+	if n.store == nil {
+		return models, nil
+	}
+	for _, r := range n.library.Retired() {
+		if model := n.describe(r.Manifest); model.LocalSlices > 0 {
+			models = append(models, model)
+		}
 	}
 	return models, nil
 }
 
 // Show describes one model, fetching its manifest if need be.
 func (n *Node) Show(ctx context.Context, model string) (Model, error) {
-	m, err := n.currentManifest(ctx, model)
+	m, err := n.choose(ctx, model)
 	if err != nil {
 		return Model{}, err
 	}
@@ -55,7 +80,10 @@ func (n *Node) Show(ctx context.Context, model string) (Model, error) {
 }
 
 func (n *Node) describe(m *manifest.Manifest) Model {
-	model := Model{Model: catalog.Entry(m), Layers: m.Layers(), Experts: m.Experts()}
+	model := Model{Model: catalog.Entry(m), Version: versionOf(m.Hash()), Layers: m.Layers(), Experts: m.Experts()}
+	if !n.listed(m) {
+		model.Retired = n.fate(m)
+	}
 	for i := range m.Len() {
 		if slice := m.Slice(i); n.store.Has(slice.Hash) {
 			model.LocalSlices++

@@ -85,9 +85,10 @@ type Node struct {
 	volunteer *relay.Volunteer
 	up, down  *rate.Limiter
 
-	models       loadedModels
-	pulling      backlog
-	lacksRecords atomic.Bool
+	models        loadedModels
+	conversations conversations
+	pulling       backlog
+	lacksRecords  atomic.Bool
 
 	ctx       context.Context // the life of the tasks; its cause says why that ended
 	cancel    context.CancelCauseFunc
@@ -132,6 +133,14 @@ func (n *Node) start() error {
 	}
 	n.own(n.host)
 
+	if err := n.startRole(); err != nil {
+		return err
+	}
+	n.run("library", n.forgetUnused)
+	return nil
+}
+
+func (n *Node) startRole() error {
 	switch n.cfg.Role {
 	case wire.Tracker:
 		return n.startTracker()

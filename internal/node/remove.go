@@ -7,25 +7,30 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 )
 
-// Remove deletes a model's slices from this machine, except those that another model shares.
+// Remove deletes from this machine the slices of every version of a model, or of NAME@VERSION alone.
+// It leaves those that another model or version shares.
 func (n *Node) Remove(ctx context.Context, model string) (freedBytes int64, err error) {
-	m, err := n.manifest(ctx, model)
-	if err != nil {
-		return 0, err
+	if len(n.versions(model)) == 0 {
+		if _, err := n.choose(ctx, model); err != nil {
+			return 0, err
+		}
 	}
-	elsewhere := func(ref manifest.Ref) bool {
-		other, ok := n.library.Model(ref.Model)
-		// A model is in use here if its header is, which is the first thing that a chat fetches.
-		return ok && other != m && n.store.Has(other.Slice(0).Hash)
-	}
+	doomed := n.versions(model)
+	// A model is in use here if its header is, which is the first thing that a chat fetches.
+	kept := slices.DeleteFunc(n.library.All(), func(m *manifest.Manifest) bool {
+		return slices.Contains(doomed, m) || !n.store.Has(m.Slice(0).Hash)
+	})
 	err = n.models.whileUnloaded(func() {
-		for i := range m.Len() {
-			slice := m.Slice(i)
-			if n.store.Have(slice.Hash).Empty() || slices.ContainsFunc(n.library.Refs(slice.Hash), elsewhere) {
-				continue
+		for _, m := range doomed {
+			for i := range m.Len() {
+				slice := m.Slice(i)
+				shares := func(other *manifest.Manifest) bool { return len(other.Refs(slice.Hash)) > 0 }
+				if !n.store.Have(slice.Hash).Empty() && !slices.ContainsFunc(kept, shares) {
+					n.store.Remove(slice.Hash)
+					freedBytes += int64(slice.Bytes)
+				}
 			}
-			n.store.Remove(slice.Hash)
-			freedBytes += int64(slice.Bytes)
+			n.library.Forget(m.ID())
 		}
 	})
 	return freedBytes, err
@@ -38,7 +43,10 @@ func (n *Node) Prune(ctx context.Context) (freedBytes int64, err error) {
 		return 0, err
 	}
 	for _, model := range models { // without its manifest, a listed model's slices would look like strays
-		if _, err := n.manifest(ctx, model.Name); err != nil {
+		if model.Retired != "" {
+			continue
+		}
+		if _, err := n.currentManifest(ctx, model.Name); err != nil {
 			return 0, err
 		}
 	}
@@ -48,6 +56,9 @@ func (n *Node) Prune(ctx context.Context) (freedBytes int64, err error) {
 			if len(n.library.Refs(hash)) == 0 {
 				n.store.Remove(hash)
 			}
+		}
+		for _, r := range n.library.Retired() {
+			n.library.Forget(r.ID())
 		}
 		after, _ := n.store.Usage()
 		freedBytes = before - after

@@ -16,6 +16,7 @@ const (
 	filling   state = iota // begun: its room is reserved
 	abandoned              // unfinished and unwanted: it gives way to anything
 	whole                  // gives way to eviction, unless it is pinned
+	obsolete               // whole, but of no listed model: it gives way to anything, unless it is pinned
 	states
 )
 
@@ -35,6 +36,8 @@ type entry struct {
 }
 
 func (e *entry) name() string { return fileName(e.slice, e.renamed) }
+
+func (e *entry) isWhole() bool { return e.state == whole || e.state == obsolete }
 
 func (e *entry) dropped() bool { return e.place == nil }
 

@@ -56,6 +56,20 @@ func (s *Store) Abandon(h manifest.Hash) {
 	})
 }
 
+// SetObsolete says whether a whole slice is the first to go when room is needed.
+// Until then it can be read as before, but its room counts as free.
+func (s *Store) SetObsolete(h manifest.Hash, isObsolete bool) {
+	to := whole
+	if isObsolete {
+		to = obsolete
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if e := s.entries[h]; e != nil && e.isWhole() && e.state != to {
+		s.shelveLocked(e, to)
+	}
+}
+
 // Fits reports whether that many more bytes could be stored without an eviction.
 func (s *Store) Fits(bytes int64) bool {
 	usedBytes, capBytes := s.Usage()
@@ -94,6 +108,7 @@ func (s *Store) makeRoom(needBytes int64, evict bool) error {
 			}
 		}
 		take(abandoned)
+		take(obsolete)
 		if evict {
 			take(whole)
 		}

@@ -145,7 +145,7 @@ func (s *Store) Has(h manifest.Hash) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	e := s.entries[h]
-	return e != nil && e.state == whole
+	return e != nil && e.isWhole()
 }
 
 // Durable implements Reader.
@@ -180,8 +180,8 @@ func (s *Store) List() []manifest.Hash {
 }
 
 // Usage returns the bytes that are taken, and the cap, which is math.MaxInt64
-// if there is none. Abandoned slices are left out, since they give way to any
-// Begin.
+// if there is none. Abandoned and obsolete slices are left out, since they give
+// way to any Begin.
 func (s *Store) Usage() (usedBytes, capBytes int64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()

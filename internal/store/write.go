@@ -98,7 +98,7 @@ func (s *Store) record(e *entry, chunks manifest.ChunkSet, writeErr error) (isWh
 	switch {
 	case e.dropped():
 		return false, ErrMissing
-	case e.state == whole: // another Put finished it, so it does not matter how ours went
+	case e.isWhole(): // another Put finished it, so it does not matter how ours went
 		return true, nil
 	case writeErr != nil:
 		return false, writeErr

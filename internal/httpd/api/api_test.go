@@ -223,6 +223,26 @@ func TestBadRequestsSayWhatIsWrong(t *testing.T) {
 	}
 }
 
+func TestNoParameterIsSilentlyIgnored(t *testing.T) {
+	const start = `{"model": "big", "messages": [{"role": "user", "content": "hello"}], `
+	for name, field := range map[string]string{
+		"frequency_penalty":      `"frequency_penalty": 1`,
+		"logit_bias":             `"logit_bias": {"7": -100}`,
+		"tools":                  `"tools": [{"type": "function"}]`,
+		"response_format":        `"response_format": {"type": "json_object"}`,
+		"new_sampler":            `"new_sampler": 3`,
+		"messages[0].tool_calls": `"messages": [{"role": "assistant", "tool_calls": [{}]}]`,
+	} {
+		if w := post(says(nil), start+field+"}"); w.Code != http.StatusBadRequest || !strings.Contains(w.Body.String(), name) {
+			t.Errorf("%s: got %d %s", field, w.Code, w.Body)
+		}
+	}
+	const idle = `"frequency_penalty": 0.0, "tools": [], "logit_bias": null, "response_format": {"type": "text"}, "user": "me"}`
+	if w := post(says(nil), start+idle); w.Code != http.StatusOK {
+		t.Errorf("fields that ask for nothing got %d %s", w.Code, w.Body)
+	}
+}
+
 func FuzzParseChat(f *testing.F) {
 	f.Add([]byte(`{"model": "m", "stop": ["a"], "messages": [{"role": "user", "content": [{"type": "text", "text": "a"}]}]}`))
 	f.Fuzz(func(t *testing.T, body []byte) {

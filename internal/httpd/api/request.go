@@ -18,8 +18,8 @@ const (
 	maxStopBytes    = 256
 )
 
-// chatRequest is the body of a request for a completion. Clients send many
-// other fields as a matter of course, and those are ignored.
+// chatRequest is the body of a request for a completion. refuseIgnored
+// deals with the fields that are not here.
 type chatRequest struct {
 	Model    string `json:"model"`
 	Messages []struct {
@@ -46,13 +46,16 @@ func parseChat(body []byte) (*chatRequest, engine.Request, error) {
 	if err := json.Unmarshal(body, c); err != nil {
 		return nil, engine.Request{}, fmt.Errorf("the body is not a chat request in JSON: %w", err)
 	}
-	if err := c.check(); err != nil {
+	if err := cmp.Or(c.check(), refuseIgnored(body)); err != nil {
 		return nil, engine.Request{}, err
 	}
 	req := engine.Request{
 		MaxTokens: cmp.Or(c.MaxCompletionTokens, c.MaxTokens),
 		Sampling:  engine.Sampling{Recommended: true, Temperature: c.Temperature, TopP: c.TopP},
 		Stop:      c.Stop,
+	}
+	if c.TopP.Given && c.TopP.Value == 0 { // which leaves only the likeliest token
+		req.Sampling.Temperature = engine.Given(0.0)
 	}
 	if c.Seed != nil {
 		req.Sampling.Seed = *c.Seed

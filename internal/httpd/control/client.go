@@ -107,6 +107,8 @@ func call[T any](ctx context.Context, c *Client, method string, args arguments, 
 		case l.Result != nil:
 			err := json.Unmarshal(l.Result, &result)
 			return result, err
+		case l.Notice != "":
+			node.Notify(ctx, l.Notice)
 		case emit != nil:
 			var piece engine.Piece
 			if err := gob.NewDecoder(bytes.NewReader(l.Piece)).Decode(&piece); err != nil {

@@ -48,7 +48,8 @@ type arguments struct {
 
 // line is one line of an answer. The last has a result or an error.
 type line struct {
-	Piece  []byte          `json:"piece,omitzero"` // an engine.Piece in gob, for the same reason as the arguments
+	Piece  []byte          `json:"piece,omitzero"`  // an engine.Piece in gob, for the same reason as the arguments
+	Notice string          `json:"notice,omitzero"` // see node.WithNotices
 	Result json.RawMessage `json:"result,omitzero"`
 	Error  string          `json:"error,omitzero"`
 }

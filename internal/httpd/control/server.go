@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/durable"
+	"github.com/kestrel-commons/kestrel/internal/node"
 
 	"github.com/kestrel-commons/kestrel/internal/engine"
 )
@@ -87,7 +88,8 @@ func (h handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		}
 		return http.NewResponseController(w).Flush()
 	}
-	result, err := h.call(r.Context(), r.URL.Path, args, func(piece engine.Piece) error {
+	ctx := node.WithNotices(r.Context(), func(notice string) { _ = send(line{Notice: notice}) })
+	result, err := h.call(ctx, r.URL.Path, args, func(piece engine.Piece) error {
 		var encoded bytes.Buffer
 		if err := gob.NewEncoder(&encoded).Encode(piece); err != nil {
 			return err

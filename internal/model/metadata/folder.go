@@ -2,9 +2,11 @@ package metadata
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/kestrel-commons/kestrel/internal/durable"
@@ -15,13 +17,14 @@ import (
 const (
 	catalogFile    = "catalog.json"
 	manifestSuffix = ".manifest"
+	retiredSuffix  = ".retired"
 )
 
 // A folder holds a state on disk, and remembers how much of it is there.
 type folder struct {
-	dir       string
-	version   uint64
-	manifests map[string]bool // by file name
+	dir     string
+	version uint64
+	saved   map[string]bool // the files other than the catalogue, by name
 }
 
 // CatalogPath returns the file in which the library in dir saves its catalogue.
@@ -29,23 +32,44 @@ func CatalogPath(dir string) string { return filepath.Join(dir, catalogFile) }
 
 func manifestFile(h manifest.Hash) string { return h.String() + manifestSuffix }
 
+func retiredFile(h manifest.Hash) string { return h.String() + retiredSuffix }
+
 func (f *folder) load(trusted catalog.Key) (*state, error) {
 	if err := os.MkdirAll(f.dir, 0o755); err != nil {
 		return nil, err
 	}
-	f.manifests = make(map[string]bool)
+	f.saved = make(map[string]bool)
 	s := &state{catalog: catalog.Catalog{Key: trusted}}
 	envelope := f.read(catalogFile)
 	if c, err := catalog.Verify(envelope, trusted); err == nil {
 		s.catalog, s.envelope, f.version = c, envelope, c.Version
 	}
 	for _, entry := range s.catalog.Models {
-		name := manifestFile(entry.Manifest)
-		if m, err := manifest.Parse(f.read(name), entry.Manifest); err == nil {
-			s.models, f.manifests[name] = append(s.models, m), true
+		if m, ok := f.loadManifest(entry.Manifest); ok {
+			s.models = append(s.models, m)
 		}
 	}
+
+	files, _ := os.ReadDir(f.dir) // what cannot be read counts as absent
+	for _, file := range files {
+		if !strings.HasSuffix(file.Name(), retiredSuffix) {
+			continue
+		}
+		if r, ok := f.loadRetired(file.Name(), s); ok {
+			s.retired, f.saved[file.Name()] = append(s.retired, r), true
+		}
+	}
+	slices.SortFunc(s.retired, func(a, b Retired) int { return cmp.Compare(b.listedIn, a.listedIn) })
 	return s, nil
+}
+
+func (f *folder) loadManifest(h manifest.Hash) (*manifest.Manifest, bool) {
+	m, err := manifest.Parse(f.read(manifestFile(h)), h)
+	if err != nil {
+		return nil, false
+	}
+	f.saved[manifestFile(h)] = true
+	return m, true
 }
 
 // read ignores errors: whatever went wrong, the bytes will fail to verify.
@@ -54,34 +78,51 @@ func (f *folder) read(name string) []byte {
 	return data
 }
 
-// inspect forgets having saved s's catalogue, or m, if its file says otherwise.
+// inspect forgets having saved whatever a restart needs to find m, if its file says otherwise.
 func (f *folder) inspect(s *state, m *manifest.Manifest) {
 	if !bytes.Equal(f.read(catalogFile), s.envelope) {
 		f.version = 0
 	}
 	if name := manifestFile(m.Hash()); !bytes.Equal(f.read(name), m.Raw()) {
-		delete(f.manifests, name)
+		delete(f.saved, name)
+	}
+	for _, r := range s.retired {
+		if name := retiredFile(r.Hash()); r.Manifest == m && !bytes.Equal(f.read(name), r.record()) {
+			delete(f.saved, name)
+		}
 	}
 }
 
-// save writes whatever of s is not on disk yet.
+// save writes whatever of s is not on disk yet. A manifest's retirement is saved before
+// the catalogue that retires it, so that at every moment one of the two vouches for it.
 func (f *folder) save(s *state) error {
+	for _, r := range s.retired {
+		if err := f.writeOnce(retiredFile(r.Hash()), r.record); err != nil {
+			return err
+		}
+	}
 	if f.version != s.catalog.Version {
 		if err := f.write(catalogFile, s.envelope); err != nil {
 			return err
 		}
 		f.version = s.catalog.Version
-		f.prune(s.catalog)
+		f.prune(s)
 	}
-	for _, m := range s.models {
-		if name := manifestFile(m.Hash()); !f.manifests[name] {
-			if err := f.write(name, m.Raw()); err != nil {
-				return err
-			}
-			f.manifests[name] = true
+	for _, m := range s.all() {
+		if err := f.writeOnce(manifestFile(m.Hash()), m.Raw); err != nil {
+			return err
 		}
 	}
 	return nil
+}
+
+func (f *folder) writeOnce(name string, data func() []byte) error {
+	if f.saved[name] {
+		return nil
+	}
+	err := f.write(name, data())
+	f.saved[name] = err == nil
+	return err
 }
 
 func (f *folder) write(name string, data []byte) error {
@@ -91,19 +132,27 @@ func (f *folder) write(name string, data []byte) error {
 	return nil
 }
 
-// prune removes the manifests that c does not list, and the remains of writes
+// prune removes the files that s has no use for, and the remains of writes
 // that a crash cut short. Failing to costs only space.
-func (f *folder) prune(c catalog.Catalog) {
-	listed := make(map[string]bool)
-	for _, entry := range c.Models {
-		listed[manifestFile(entry.Manifest)] = true
+func (f *folder) prune(s *state) {
+	keep := make(map[string]bool)
+	for _, entry := range s.catalog.Models {
+		keep[manifestFile(entry.Manifest)] = true
+	}
+	for _, r := range s.retired {
+		keep[manifestFile(r.Hash())], keep[retiredFile(r.Hash())] = true, true
 	}
 	files, _ := os.ReadDir(f.dir)
 	for _, file := range files {
 		name := file.Name()
-		if strings.HasSuffix(name, durable.TempSuffix) || (strings.HasSuffix(name, manifestSuffix) && !listed[name]) {
-			delete(f.manifests, name)
-			_ = os.Remove(filepath.Join(f.dir, name))
+		ours := strings.HasSuffix(name, manifestSuffix) || strings.HasSuffix(name, retiredSuffix)
+		if strings.HasSuffix(name, durable.TempSuffix) || (ours && !keep[name]) {
+			f.remove(name)
 		}
 	}
+}
+
+func (f *folder) remove(name string) {
+	delete(f.saved, name)
+	_ = os.Remove(filepath.Join(f.dir, name))
 }

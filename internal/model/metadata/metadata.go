@@ -3,7 +3,8 @@
 // It is the gate through which both enter a node: whatever it returns has been
 // traced to the operator's key, whether it came from a peer or from the node's
 // own disk. It never touches the network, so a node that has once had a model
-// can run it with everyone else gone.
+// can run it with everyone else gone. That holds after the operator has replaced
+// or withdrawn the model too: its manifest is then retired, and kept until Forget.
 package metadata
 
 import (
@@ -12,6 +13,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
@@ -42,6 +44,7 @@ type state struct {
 	catalog  catalog.Catalog
 	envelope []byte
 	models   []*manifest.Manifest // those at hand, in the catalogue's order
+	retired  []Retired            // the last to be listed comes first
 	replaced chan struct{}
 }
 
@@ -75,7 +78,7 @@ func (l *Store) Offer(envelope []byte) (changed bool, err error) {
 	if _, err := catalog.Verify(envelope, old.catalog.Key); err != nil {
 		return false, err
 	}
-	return true, l.replace(c, slices.Clone(envelope), old.models)
+	return true, l.replace(old.next(c, slices.Clone(envelope)))
 }
 
 // Add takes a manifest that the current catalogue lists. It keeps a copy of raw.
@@ -84,7 +87,7 @@ func (l *Store) Add(raw []byte) (*manifest.Manifest, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	old := l.current.Load()
-	if entry, ok := old.catalog.Model(hash.ModelID()); !ok || entry.Manifest != hash {
+	if !lists(old.catalog, hash) {
 		return nil, ErrUnlisted
 	}
 	if m, ok := l.Model(hash.ModelID()); ok {
@@ -94,7 +97,7 @@ func (l *Store) Add(raw []byte) (*manifest.Manifest, error) {
 	if err != nil {
 		return nil, err
 	}
-	return m, l.replace(old.catalog, old.envelope, append(slices.Clip(old.models), m))
+	return m, l.replace(old.next(old.catalog, old.envelope, m))
 }
 
 // Mend writes the catalogue and m again if the disk has spoiled them, or has never taken them.
@@ -107,14 +110,26 @@ func (l *Store) Mend(m *manifest.Manifest) error {
 	return l.folder.save(s)
 }
 
-// replace makes a new state current, with those of the manifests that c lists.
-func (l *Store) replace(c catalog.Catalog, envelope []byte, manifests []*manifest.Manifest) error {
-	s := &state{catalog: c, envelope: envelope, replaced: make(chan struct{})}
+// next returns the state that follows s when c is the catalogue. Of the manifests
+// at hand and those added, the ones that c does not list are retired.
+func (s *state) next(c catalog.Catalog, envelope []byte, added ...*manifest.Manifest) *state {
+	var all []Retired
+	for _, m := range slices.Concat(s.models, added) {
+		all = append(all, Retired{Manifest: m, Since: time.Now(), listedIn: s.catalog.Version, envelope: s.envelope})
+	}
+	next := &state{catalog: c, envelope: envelope, retired: append(all, s.retired...)}
 	for _, entry := range c.Models {
-		if i := slices.IndexFunc(manifests, func(m *manifest.Manifest) bool { return m.Hash() == entry.Manifest }); i >= 0 {
-			s.models = append(s.models, manifests[i])
+		if i := slices.IndexFunc(next.retired, func(r Retired) bool { return r.Hash() == entry.Manifest }); i >= 0 {
+			next.models = append(next.models, next.retired[i].Manifest)
+			next.retired = slices.Delete(next.retired, i, i+1)
 		}
 	}
+	return next
+}
+
+// replace makes s the current state, and saves it.
+func (l *Store) replace(s *state) error {
+	s.replaced = make(chan struct{})
 	close(l.current.Swap(s).replaced)
 	return l.folder.save(s)
 }
@@ -150,7 +165,7 @@ func UpdateInvite(dir string, invite catalog.Invite) catalog.Invite {
 	return invite
 }
 
-// Models returns the manifests at hand. The caller must not change the list.
+// Models returns the listed manifests that are at hand. The caller must not change the list.
 func (l *Store) Models() []*manifest.Manifest { return l.current.Load().models }
 
 // Missing returns the catalogue's models whose manifests are not at hand.
@@ -206,7 +221,7 @@ func (l *Store) Slice(ref manifest.Ref) (manifest.Slice, bool) {
 	return m.Slice(int(ref.Index)), true
 }
 
-// Refs returns every place that the slice named h has in the manifests at hand.
+// Refs returns every place that the slice named h has in the listed manifests at hand.
 func (l *Store) Refs(h manifest.Hash) (refs []manifest.Ref) {
 	for _, m := range l.Models() {
 		refs = append(refs, m.Refs(h)...)

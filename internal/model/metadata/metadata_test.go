@@ -121,8 +121,42 @@ func TestModelsComeAndGo(t *testing.T) {
 
 	f.offer(f.sign(b), true, nil)
 	f.expect(2, "b")
+	f.Forget(a.ID())
+	f.Forget(b.ID()) // which is listed
 	if files, _ := os.ReadDir(f.dir); len(files) != 2 {
-		t.Errorf("after a withdrawal the folder holds %v", files)
+		t.Errorf("with the withdrawn model forgotten, the folder holds %v", files)
+	}
+}
+
+func TestAWithdrawnManifestIsKeptUntilItIsListedAgain(t *testing.T) {
+	f, a := newFixture(t), model(t, "a")
+	f.offer(f.sign(a), true, nil)
+	f.add(a, nil)
+	f.rotate()
+	f.offer(f.sign(), true, nil)
+	os.WriteFile(filepath.Join(f.dir, retiredFile(a.Hash())), []byte("rot"), 0o644)
+	if err := f.Mend(f.Retired()[0].Manifest); err != nil {
+		t.Fatal(err)
+	}
+	f.invite = f.next.Invite() // which names only the new key
+	f.restart()
+	f.expect(2)
+	if versions := f.Versions("a"); len(versions) != 1 || versions[0].Hash() != a.Hash() || len(f.Refs(manifest.Hash{1})) > 0 {
+		t.Fatalf("after a restart its versions are %v", versions)
+	}
+
+	stranger := newFixture(t)
+	stranger.dir = f.dir
+	stranger.restart()
+	if len(stranger.Retired()) > 0 {
+		t.Error("another swarm's manifest was taken")
+	}
+
+	f.offer(f.sign(a), true, nil)
+	f.restart()
+	f.expect(3, "a")
+	if len(f.Retired()) > 0 {
+		t.Error("it is both listed and retired")
 	}
 }
 

@@ -43,6 +43,7 @@ type Config struct {
 // Donor carries out a tracker's orders.
 type Donor struct {
 	cfg      Config
+	started  time.Time
 	recheck  chan struct{}
 	released chan struct{}
 	examine  sync.Mutex // held while witnesses are examined
@@ -64,6 +65,7 @@ func New(cfg Config) *Donor {
 	cfg.Directory.SetSpace(cfg.Store.Usage)
 	return &Donor{
 		cfg:      cfg,
+		started:  time.Now(),
 		recheck:  make(chan struct{}, 1),
 		released: make(chan struct{}, 1),
 		busy:     make(map[manifest.Ref]bool),
@@ -82,6 +84,7 @@ func (d *Donor) Run(ctx context.Context) error {
 	d.mu.Unlock()
 
 	running.Go(func() { d.tend(work) })
+	running.Go(func() { d.followCatalog(ctx) })
 	running.Go(func() { d.cfg.Store.Scrub(work, scrubPeriod) })
 	for {
 		select {

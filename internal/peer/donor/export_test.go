@@ -4,4 +4,5 @@ package donor
 var (
 	Evict = (*Donor).evict
 	Obey  = (*Donor).obey
+	Sweep = (*Donor).sweep
 )

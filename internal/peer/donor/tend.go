@@ -9,7 +9,6 @@ import (
 
 const (
 	scrubPeriod = 7 * 24 * time.Hour
-	sweepRetry  = 2 * time.Second
 	checkRetry  = 10 * time.Second
 	// No tracker can make a donor read its whole disk more often than this.
 	recheckGap = 10 * time.Minute
@@ -27,16 +26,9 @@ func (d *Donor) tend(ctx context.Context) {
 
 	var rechecked time.Time
 	for {
-		changed := d.cfg.Library.Changed()
-		var retry <-chan time.Time
-		if !d.sweep() {
-			retry = time.After(sweepRetry)
-		}
 		select {
-		case <-retry:
 		case <-ctx.Done():
 			return
-		case <-changed:
 		case <-d.recheck:
 			if time.Since(rechecked) >= recheckGap {
 				d.cfg.Log.Warn("checking the disk, because a tracker's audit failed")
@@ -60,27 +52,4 @@ func (d *Donor) check(ctx context.Context) {
 		case <-time.After(checkRetry):
 		}
 	}
-}
-
-// sweep deletes the slices of models that the operator has withdrawn, and
-// reports whether it could tell which those are. That takes every manifest, and
-// a catalogue known to be the newest: to an old one, a new model looks withdrawn.
-func (d *Donor) sweep() (done bool) {
-	lib := d.cfg.Library
-	changed := lib.Changed()
-	if lib.Catalog().Version == 0 || len(lib.Missing()) > 0 || !d.cfg.Directory.Current() {
-		return false
-	}
-	for _, hash := range d.cfg.Store.List() {
-		if len(lib.Refs(hash)) > 0 {
-			continue
-		}
-		select {
-		case <-changed: // so the list of manifests may have had gaps
-			return false
-		default:
-			d.cfg.Store.Remove(hash)
-		}
-	}
-	return true
 }

@@ -50,6 +50,7 @@ type Client struct {
 	leader   *session      // whose orders a donor takes
 	load     func() (upBytesPerS int64, load float64)
 	searches searches
+	gaveUp   time.Time // when Freshen last waited in vain
 
 	used     []manifest.Ref // by this node's engine, in order
 	isUsed   refSet
@@ -113,7 +114,7 @@ func (d *Client) followTrackers(ctx context.Context, running *sync.WaitGroup) {
 			continue
 		}
 		ctx, stop := context.WithCancel(ctx)
-		links[i] = &link{tracker: tracker, stop: stop}
+		links[i] = &link{tracker: tracker, stop: stop, hurry: make(chan struct{}, 1)}
 		running.Go(func() { d.keep(ctx, links[i]) })
 	}
 	for s := range d.sessions {

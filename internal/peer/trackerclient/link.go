@@ -23,8 +23,9 @@ const (
 type link struct {
 	tracker wire.Peer
 	stop    context.CancelFunc
-	session *session // nil between sessions
-	tried   bool     // its first dial is over
+	hurry   chan struct{} // ends the pause before the next dial
+	session *session      // nil between sessions
+	tried   bool          // its first dial is over
 }
 
 // keep holds a session open with a tracker, or tries to, until ctx ends.
@@ -51,7 +52,11 @@ func (d *Client) keep(ctx context.Context, l *link) {
 		if ctx.Err() == nil {
 			d.log.Debug(trouble, "tracker", tracker.ID, "error", err)
 		}
-		sleep(ctx, wait)
+		select {
+		case <-ctx.Done():
+		case <-l.hurry:
+		case <-time.After(wait):
+		}
 	}
 }
 

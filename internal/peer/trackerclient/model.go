@@ -21,32 +21,7 @@ const (
 	// The same patience as a chat has for a slice.
 	defaultPatience = 60 * time.Second
 	manifestRetry   = 250 * time.Millisecond
-	// Enough to reach a tracker across the world, and little to lose offline.
-	freshenPatience = 2 * time.Second
 )
-
-// Freshen gives a node that has just started a moment to hear of a newer
-// catalogue, which a tracker sends before its greeting.
-func (d *Client) Freshen(ctx context.Context) {
-	ctx, cancel := context.WithDeadline(ctx, d.started.Add(freshenPatience))
-	defer cancel()
-	for greeted := false; ; {
-		d.mu.Lock()
-		changed := d.changed
-		for s := range d.sessions {
-			greeted = greeted || s.greeted
-		}
-		d.mu.Unlock()
-		if greeted {
-			return
-		}
-		select {
-		case <-changed:
-		case <-ctx.Done():
-			return
-		}
-	}
-}
 
 // Model returns the manifest of a model. If the library has it, the network
 // plays no part.

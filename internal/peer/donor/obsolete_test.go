@@ -1,0 +1,67 @@
+package donor_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/peer/donor"
+	"github.com/kestrel-commons/kestrel/internal/tracker/trackertest"
+)
+
+func withdraw(t *testing.T, s *trackertest.Swarm, d *trackertest.Node, name string) {
+	t.Helper()
+	if err := s.Folder.Withdraw(name); err != nil {
+		t.Fatal(err)
+	}
+	s.Await("the donor counts its room as free", func() bool {
+		usedBytes, _ := d.Store.Usage()
+		return usedBytes == 0
+	})
+}
+
+func TestPublishingAWithdrawnModelAgainMovesNoBytes(t *testing.T) {
+	t.Parallel()
+	s := trackertest.New(t, 1)
+	d := s.Donors(1, 50)[0]
+	m := s.Publish("m", 5)
+	s.AwaitRest(s.Trackers[0], 1, 1)
+	withdraw(t, s, d, "m")
+	d.Stop()
+	d.Start() // so that its counts are zero
+
+	s.Publish("m", 5)
+	s.Await("the copies count again", func() bool {
+		usedBytes, _ := d.Store.Usage()
+		models := s.Trackers[0].Tracker.Status().Models
+		return usedBytes == m.Bytes() && len(d.Library.Retired()) == 0 && len(models) == 1 && models[0].LeastCopies == 1
+	})
+	if received := d.Exchange.Stats().ReceivedBytes; received > 0 {
+		t.Errorf("it fetched %d bytes again", received)
+	}
+}
+
+func TestObsoleteSlicesGoWhenRoomIsNeededOrTheirDaysAreUp(t *testing.T) {
+	t.Parallel()
+	const room = 15
+	s := trackertest.New(t, 1)
+	d := s.Donors(1, room)[0]
+	s.Publish("old", 5)
+	s.AwaitRest(s.Trackers[0], 1, 1)
+	withdraw(t, s, d, "old")
+	fresh := s.Publish("new", 5)
+	s.Await("it holds the new model", func() bool {
+		usedBytes, _ := d.Store.Usage()
+		return usedBytes == fresh.Bytes()
+	})
+	s.AwaitRest(s.Trackers[0], 1, 1)
+
+	for _, c := range []struct {
+		after time.Duration
+		want  int
+	}{{donor.KeepObsolete - time.Hour, room}, {donor.KeepObsolete, fresh.Len()}} {
+		s.Await("it has swept", func() bool { return donor.Sweep(d.Donor, time.Now().Add(c.after)) })
+		if held := len(d.Store.List()); held != c.want {
+			t.Errorf("after %v it holds %d slices, want %d", c.after, held, c.want)
+		}
+	}
+}
