@@ -13,7 +13,10 @@ const (
 	// maxPerAddress lets a hundred peers share an address, each with two
 	// connections to a tracker and some passing ones.
 	maxPerAddress = 256
-	maxPerSubnet  = 4 * maxPerAddress
+
+	// A subnet gets what addressesPerSubnet addresses would.
+	addressesPerSubnet = 4
+	maxPerSubnet       = addressesPerSubnet * maxPerAddress
 
 	// handshakesPerS from one address take a twentieth of a core.
 	handshakesPerS = 50
@@ -32,28 +35,29 @@ const (
 
 // admission decides, before any handshake, whether to let a connection in.
 type admission struct {
-	most, mostPerAddress, mostPerSubnet int
-	runnable                            func() uint64
+	mostPerAddress, mostPerSubnet int
+	runnable                      func() uint64
 
-	mu          sync.Mutex
-	total       int
-	descriptors int
-	byHome      tally
-	bySubnet    tally
-	handshakes  *limiters
+	mu               sync.Mutex
+	places           *places
+	descriptors      int
+	byHome           tally
+	homeHandshakes   *limiters
+	subnetHandshakes *limiters
 }
 
 // newAdmission leaves room beyond maxConns for connections that are opening or
-// closing, and for those that a full Host still accepts.
-func newAdmission(maxConns, crowding int) *admission {
+// closing, and for those that a full Host still accepts. The share is as in places.
+func newAdmission(maxConns, crowding int, share float64) *admission {
+	perS, burst := crowding*handshakesPerS, crowding*2*maxPerAddress
 	return &admission{
-		most:           2*maxConns + 16,
-		mostPerAddress: min(crowding*maxPerAddress, maxConns*2/3+2),
-		mostPerSubnet:  crowding * maxPerSubnet,
-		runnable:       runnableGoroutines,
-		byHome:         make(tally),
-		bySubnet:       make(tally),
-		handshakes:     newLimiters(rate.Limit(crowding*handshakesPerS), crowding*2*maxPerAddress),
+		mostPerAddress:   crowding * maxPerAddress,
+		mostPerSubnet:    crowding * maxPerSubnet,
+		runnable:         runnableGoroutines,
+		places:           newPlaces(2*maxConns+16, share),
+		byHome:           make(tally),
+		homeHandshakes:   newLimiters(rate.Limit(perS), burst),
+		subnetHandshakes: newLimiters(rate.Limit(addressesPerSubnet*perS), addressesPerSubnet*burst),
 	}
 }
 
@@ -61,15 +65,16 @@ func newAdmission(maxConns, crowding int) *admission {
 func (a *admission) admit(ip netip.Addr, needsDescriptor bool) (leave func(), ok bool) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	home, subnet := homeOf(ip), SubnetOf(ip)
 	switch {
-	case a.total >= a.most, needsDescriptor && a.descriptors >= maxDescriptors:
+	case !a.places.hasRoomFor(ip), needsDescriptor && a.descriptors >= maxDescriptors:
 		return nil, false
-	case a.total > manyConns && a.runnable() > mostRunnable:
+	case a.places.taken > manyConns && a.runnable() > mostRunnable:
 		return nil, false
 	case isLocalhost(ip): // whoever runs a swarm on one machine is not attacking it
-	case a.byHome[homeOf(ip)] >= a.mostPerAddress, a.bySubnet[SubnetOf(ip)] >= a.mostPerSubnet:
+	case a.byHome[home] >= a.mostPerAddress, a.places.bySubnet[subnet] >= a.mostPerSubnet:
 		return nil, false
-	case !a.handshakes.allow(homeOf(ip)):
+	case !a.homeHandshakes.allow(home), !a.subnetHandshakes.allow(subnet):
 		return nil, false
 	}
 	a.count(ip, needsDescriptor, +1)
@@ -87,12 +92,11 @@ func runnableGoroutines() uint64 {
 }
 
 func (a *admission) count(ip netip.Addr, descriptor bool, change int) {
-	a.total += change
+	a.places.add(ip, change)
+	a.byHome.add(homeOf(ip), change)
 	if descriptor {
 		a.descriptors += change
 	}
-	a.byHome.add(homeOf(ip), change)
-	a.bySubnet.add(SubnetOf(ip), change)
 }
 
 // crowded reports whether places are short enough that a QUIC dialler should prove
@@ -100,5 +104,6 @@ func (a *admission) count(ip netip.Addr, descriptor bool, change int) {
 func (a *admission) crowded(ip netip.Addr) bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	return a.total >= a.most/2 || a.byHome[homeOf(ip)] >= a.mostPerAddress/2
+	mostForSubnet := min(a.mostPerAddress, a.places.limit())
+	return a.places.taken >= a.places.most/2 || a.places.bySubnet[SubnetOf(ip)] >= mostForSubnet/2
 }

@@ -117,8 +117,8 @@ func (h *Host) punch(ctx context.Context, to wire.PeerID) (*pipe, error) {
 // answer takes up a call that came through a tracker. It does not block.
 func (h *Host) answer(tracker wire.Peer, l *line, m *wire.Call) {
 	isNew, room := true, false
-	if !h.isFull(m.Peer) {
-		isNew, room = h.calls.takeUp(m.Token)
+	if !h.isFull(m.Peer, m.Addr.Addr()) {
+		isNew, room = h.calls.takeUp(m.Token, m.Addr.Addr())
 	}
 	switch {
 	case !isNew:

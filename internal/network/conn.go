@@ -68,15 +68,16 @@ type conn struct {
 }
 
 func (h *Host) newConn(p *pipe, o opening, caller bool) Conn {
-	h.countConn(+1)
-	c := &conn{pipe: p, path: o.Path, subnet: SubnetOf(p.from().Addr()), release: sync.OnceFunc(func() { h.countConn(-1) })}
+	from := p.from().Addr()
+	h.countConn(from, +1)
+	c := &conn{pipe: p, path: o.Path, subnet: SubnetOf(from), release: sync.OnceFunc(func() { h.countConn(from, -1) })}
 	return h.edge.Wrap(c, Info{Protocol: o.Protocol, Caller: caller, ID: o.Token, Relay: p.relay, TCP: p.tcp})
 }
 
-func (h *Host) countConn(change int) {
+func (h *Host) countConn(from netip.Addr, change int) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.conns += change
+	h.conns.add(from, change)
 }
 
 func (c *conn) Remote() wire.PeerID  { return c.remote }

@@ -44,8 +44,8 @@ type Config struct {
 	Listen   string // host:port, for TCP and QUIC; either part may be empty
 	Trackers []wire.Peer
 
-	// MaxConns is the number of Conns at which the Host turns callers away. The
-	// default suits the role.
+	// MaxConns is the number of Conns at which the Host turns all callers away. A
+	// subnet that has many is turned away sooner (places.go). The default suits the role.
 	MaxConns int
 	// Crowding multiplies the limits on one address and one subnet, for a swarm
 	// whose peers share only a few.
@@ -61,11 +61,10 @@ type Config struct {
 
 // A Host is one node's presence on the network. It is safe for concurrent use.
 type Host struct {
-	id       wire.PeerID
-	role     wire.Role
-	maxConns int
-	edge     Edge
-	log      *slog.Logger
+	id   wire.PeerID
+	role wire.Role
+	edge Edge
+	log  *slog.Logger
 
 	sockets *sockets
 	calls   *switchboard
@@ -80,7 +79,7 @@ type Host struct {
 	mu       sync.Mutex
 	handlers map[Protocol]func(Conn)
 	sessions map[wire.PeerID]*session
-	conns    int
+	conns    *places
 	port     uint16     // where it hopes to be dialled: its own, or one that its router maps to that
 	public   netip.Addr // as the trackers see it
 	self     wire.Peer
@@ -93,18 +92,20 @@ func New(cfg Config) (*Host, error) {
 	if len(cfg.Key) != ed25519.PrivateKeySize {
 		return nil, errors.New("network: an Ed25519 key is required")
 	}
+	maxConns, crowding := cmp.Or(cfg.MaxConns, defaultMaxConns(cfg.Role)), max(cfg.Crowding, 1)
+	share := float64(crowding) * shareFor(cfg.Role)
 	h := &Host{
 		id:       idOf(cfg.Key),
 		role:     cfg.Role,
-		maxConns: cmp.Or(cfg.MaxConns, defaultMaxConns(cfg.Role)),
 		edge:     cmp.Or[Edge](cfg.Edge, noEdge{}),
 		log:      cmp.Or(cfg.Log, slog.New(slog.DiscardHandler)),
 		calls:    newSwitchboard(),
 		handlers: make(map[Protocol]func(Conn)),
 		sessions: make(map[wire.PeerID]*session),
+		conns:    newPlaces(maxConns, share),
 	}
 	var err error
-	if h.sockets, err = listen(cfg.Key, cfg.Listen, newAdmission(h.maxConns, max(cfg.Crowding, 1))); err != nil {
+	if h.sockets, err = listen(cfg.Key, cfg.Listen, newAdmission(maxConns, crowding, share)); err != nil {
 		return nil, err
 	}
 	h.ctx, h.cancel = context.WithCancel(context.Background())

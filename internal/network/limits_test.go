@@ -31,7 +31,7 @@ func TestOneMachineCannotExhaustATracker(t *testing.T) {
 		closed.Add(1)
 	})
 	for i := range 1000 {
-		s, err := listen(newKey(), "127.66.0.1:0", newAdmission(1, 1))
+		s, err := listen(newKey(), "127.66.0.1:0", newAdmission(1, 1, usualShare))
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -77,7 +77,7 @@ func TestAdmission(t *testing.T) {
 	}
 	for name, tt := range tests {
 		t.Run(name, func(t *testing.T) {
-			a := newAdmission(trackerConns, 1)
+			a := newAdmission(trackerConns, 1, trackerShare)
 			a.runnable = func() uint64 { return 0 }
 			var leaves []func()
 			for i := range 50_000 {
@@ -92,8 +92,8 @@ func TestAdmission(t *testing.T) {
 				leave()
 				leave()
 			}
-			if a.total != 0 || a.descriptors != 0 || len(a.byHome)+len(a.bySubnet) != 0 {
-				t.Errorf("left over: %d places, %d descriptors, %d prefixes", a.total, a.descriptors, len(a.byHome)+len(a.bySubnet))
+			if a.places.taken != 0 || a.descriptors != 0 || len(a.byHome)+len(a.places.bySubnet) != 0 {
+				t.Errorf("left over: %d places, %d descriptors, %d prefixes", a.places.taken, a.descriptors, len(a.byHome)+len(a.places.bySubnet))
 			}
 		})
 	}
@@ -109,8 +109,8 @@ func TestALargeHostThatIsBehindTurnsNewcomersAway(t *testing.T) {
 		{manyConns + 1, mostRunnable, true},
 		{manyConns + 1, mostRunnable + 1, false},
 	} {
-		a := newAdmission(trackerConns, 1)
-		a.total, a.runnable = tt.conns, func() uint64 { return tt.runnable }
+		a := newAdmission(trackerConns, 1, trackerShare)
+		a.places.taken, a.runnable = tt.conns, func() uint64 { return tt.runnable }
 		if _, ok := a.admit(localhost(), false); ok != tt.want {
 			t.Errorf("with %d connections and %d runnable: admitted = %v", tt.conns, tt.runnable, ok)
 		}
@@ -120,7 +120,7 @@ func TestALargeHostThatIsBehindTurnsNewcomersAway(t *testing.T) {
 
 func TestHandshakesAreRationed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		a := newAdmission(trackerConns, 1)
+		a := newAdmission(trackerConns, 1, trackerShare)
 		churn := func() (admitted int) {
 			for range 10_000 {
 				if leave, ok := a.admit(netip.MustParseAddr("203.0.113.1"), true); ok {

@@ -18,8 +18,8 @@ const (
 )
 
 // A mapping has the router forward a TCP port to us, or go on doing so, and returns
-// that port. UDP is not mapped: the router might choose another port for it, and a
-// peer has only one.
+// that port. It asks for the same outer port for UDP. A peer advertises only one, so
+// if the router refuses that, dials to us fall back to TCP.
 type mapping func() (outer uint16, err error)
 
 // mapPort keeps a port open on the router, by NAT-PMP or else UPnP. It is started
@@ -64,11 +64,12 @@ func mapByNATPMP(outer netip.Addr, port uint16) (uint16, error) {
 	if gateway == nil {
 		return 0, errors.New("there is no gateway")
 	}
-	granted, err := natpmp.NewClientWithTimeout(gateway, natpmpTimeout).
-		AddPortMapping("tcp", int(port), int(port), int(mappingLifetime.Seconds()))
+	router, lifetimeS := natpmp.NewClientWithTimeout(gateway, natpmpTimeout), int(mappingLifetime.Seconds())
+	granted, err := router.AddPortMapping("tcp", int(port), int(port), lifetimeS)
 	if err != nil {
 		return 0, err
 	}
+	_, _ = router.AddPortMapping("udp", int(port), int(granted.MappedExternalPort), lifetimeS) // see mapping
 	return granted.MappedExternalPort, nil
 }
 

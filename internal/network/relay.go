@@ -22,25 +22,26 @@ const (
 	relayBytes = 16 << 10
 )
 
-// A relay carries a tracker's circuits, within a cap. Its callers' addresses take
+// A relay carries a tracker's circuits, within a cap. Its callers' subnets take
 // turns at the cap, so that opening more circuits wins no more of it.
 type relay struct {
 	limiter *rate.Limiter
 	relayed atomic.Int64
 
 	mu       sync.Mutex
-	circuits int
-	users    map[netip.Prefix]*relayUser
+	circuits *places
+	turns    map[netip.Prefix]turn
 }
 
-// A relayUser is all the circuits that were opened from one address.
-type relayUser struct {
-	circuits int
-	turn     chan struct{} // full while one of them waits at the cap
-}
+// A turn is shared by the circuits from one subnet, and is full while one of them waits at the cap.
+type turn chan struct{}
 
 func newRelay(bytesPerS int64) *relay {
-	return &relay{limiter: rate.NewLimiter(rate.Limit(bytesPerS), 4*relayBytes), users: make(map[netip.Prefix]*relayUser)}
+	return &relay{
+		limiter:  rate.NewLimiter(rate.Limit(bytesPerS), 4*relayBytes),
+		circuits: newPlaces(maxCircuits, usualShare),
+		turns:    make(map[netip.Prefix]turn),
+	}
 }
 
 // RelayedBytes returns how much a tracker has passed on in circuits.
@@ -54,63 +55,61 @@ func (h *Host) RelayedBytes() int64 {
 // serveHop is the relay's part in a circuit.
 func (h *Host) serveHop(caller *pipe, target wire.PeerID) {
 	defer caller.Close()
-	home := homeOf(caller.from().Addr())
-	user, ok := h.relay.enter(home)
+	from := caller.from().Addr()
+	turn, ok := h.relay.enter(from)
 	if !ok {
 		return
 	}
-	defer h.relay.leave(home)
+	defer h.relay.leave(from)
 
 	ctx, cancel := context.WithTimeout(h.ctx, dialTimeout)
 	callee, err := h.dialReverse(ctx, target)
 	cancel()
-	stop := opening{Protocol: circuitStop, Caller: SubnetOf(caller.from().Addr()).Addr().As16()}
+	stop := opening{Protocol: circuitStop, Caller: SubnetOf(from).Addr().As16()}
 	if err != nil || callee.open(stop) != nil {
 		return
 	}
 	deadline := time.Now().Add(circuitLife)
 	_, _ = caller.SetDeadline(deadline), callee.SetDeadline(deadline) // if either is broken, copy finds out
 	var both sync.WaitGroup
-	both.Go(func() { h.relay.copy(h.ctx, user, caller, callee) })
-	h.relay.copy(h.ctx, user, callee, caller)
+	both.Go(func() { h.relay.copy(h.ctx, turn, caller, callee) })
+	h.relay.copy(h.ctx, turn, callee, caller)
 	both.Wait()
 }
 
-// enter takes a place for a circuit. One address may have a quarter of them.
-func (r *relay) enter(home netip.Prefix) (*relayUser, bool) {
+// enter takes a place for a circuit, if the caller's subnet may have one more.
+func (r *relay) enter(from netip.Addr) (turn, bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	user := r.users[home]
-	if user == nil {
-		user = &relayUser{turn: make(chan struct{}, 1)}
-	}
-	if r.circuits >= maxCircuits || user.circuits >= maxCircuits/4 {
+	if !r.circuits.hasRoomFor(from) {
 		return nil, false
 	}
-	r.users[home] = user
-	r.circuits++
-	user.circuits++
-	return user, true
+	r.circuits.add(from, +1)
+	subnet := SubnetOf(from)
+	if r.turns[subnet] == nil {
+		r.turns[subnet] = make(turn, 1)
+	}
+	return r.turns[subnet], true
 }
 
-func (r *relay) leave(home netip.Prefix) {
+func (r *relay) leave(from netip.Addr) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.circuits--
-	if r.users[home].circuits--; r.users[home].circuits == 0 {
-		delete(r.users, home)
+	r.circuits.add(from, -1)
+	if subnet := SubnetOf(from); r.circuits.bySubnet[subnet] == 0 {
+		delete(r.turns, subnet)
 	}
 }
 
 // copy passes on one direction of a circuit. When that ends, so does the other.
-func (r *relay) copy(ctx context.Context, user *relayUser, dst, src *pipe) {
+func (r *relay) copy(ctx context.Context, turn turn, dst, src *pipe) {
 	defer dst.Close()
 	buf := make([]byte, relayBytes)
 	for {
 		n, readErr := src.Read(buf)
-		user.turn <- struct{}{}
+		turn <- struct{}{}
 		err := r.limiter.WaitN(ctx, n)
-		<-user.turn
+		<-turn
 		if err != nil {
 			return
 		}

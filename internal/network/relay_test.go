@@ -50,7 +50,7 @@ func TestALyingRelayIsFoundOut(t *testing.T) {
 	w := newWorld(t)
 	caller := w.start(symmetric, Config{})
 	key := newKey()
-	liar, err := listen(key, "127.0.0.1:0", newAdmission(1, 1))
+	liar, err := listen(key, "127.0.0.1:0", newAdmission(1, 1, usualShare))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -76,7 +76,7 @@ func TestALyingRelayIsFoundOut(t *testing.T) {
 
 // A circuit's handshake may end just as the Host begins to close.
 func TestACircuitThatComesTooLateDoesNotBlockClosing(t *testing.T) {
-	s, err := listen(newKey(), "127.0.0.1:0", newAdmission(1, 1))
+	s, err := listen(newKey(), "127.0.0.1:0", newAdmission(1, 1, usualShare))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -108,7 +108,7 @@ func TestARelayIsNoOpenProxy(t *testing.T) {
 	}
 }
 
-func TestARelaysCapIsSharedByAddress(t *testing.T) {
+func TestARelaysCapIsSharedBySubnet(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const bytesPerS, seconds = 1_000_000, 10
 		ctx, cancel := context.WithCancel(t.Context())
@@ -117,23 +117,23 @@ func TestARelaysCapIsSharedByAddress(t *testing.T) {
 		defer circuits.Wait()
 		defer cancel()
 
-		flood := func(home string, got *atomic.Int64) {
-			user, _ := r.enter(netip.MustParsePrefix(home))
+		flood := func(from netip.Addr, got *atomic.Int64) {
+			turn, _ := r.enter(from)
 			end := func() *pipe {
 				return &pipe{Conn: endless{got: got}, finish: func() error { return io.EOF }, abort: func() {}}
 			}
-			circuits.Go(func() { r.copy(ctx, user, end(), end()) })
+			circuits.Go(func() { r.copy(ctx, turn, end(), end()) })
 		}
 		var greedy, modest atomic.Int64
-		for range 9 {
-			flood("203.0.113.1/32", &greedy)
+		for host := range 9 {
+			flood(inSubnet(1, host), &greedy)
 		}
-		flood("203.0.113.2/32", &modest)
+		flood(inSubnet(2, 1), &modest)
 		time.Sleep(seconds * time.Second)
 
 		for name, got := range map[string]int64{"greedy": greedy.Load(), "modest": modest.Load()} {
 			if share := float64(got) / (bytesPerS * seconds); share < 0.48 || share > 0.52 {
-				t.Errorf("the %s address got %.0f%% of the cap", name, 100*share)
+				t.Errorf("the %s subnet got %.0f%% of the cap", name, 100*share)
 			}
 		}
 	})

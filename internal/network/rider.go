@@ -55,7 +55,7 @@ func (h *Host) serveRiders(c *quicConn) {
 			return
 		}
 		o, err := p.opened(h.ctx)
-		if err != nil || o.Protocol != Tracker || o.Path != Direct || h.isFull(p.remote) {
+		if err != nil || o.Protocol != Tracker || o.Path != Direct || h.isFull(p.remote, p.from().Addr()) {
 			p.abort()
 			continue
 		}

@@ -23,7 +23,7 @@ func (h *Host) serve(p *pipe) {
 		h.calls.connected(o.Token, p)
 	case o.Protocol == mirror && p.udp():
 		h.serveMirror(h.newConn(p, o, false), p)
-	case h.isFull(p.remote):
+	case h.isFull(p.remote, p.from().Addr()):
 		p.abort()
 	case o.Protocol == Rendezvous && h.broker != nil:
 		if p.udp() {
@@ -57,8 +57,8 @@ func (h *Host) isTracker(id wire.PeerID) bool {
 }
 
 // isFull reports whether the Host has no room for a caller. It always has for a tracker.
-func (h *Host) isFull(caller wire.PeerID) bool {
+func (h *Host) isFull(caller wire.PeerID, from netip.Addr) bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	return h.conns >= h.maxConns && h.sessions[caller] == nil
+	return !h.conns.hasRoomFor(from) && h.sessions[caller] == nil
 }

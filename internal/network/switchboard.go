@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"encoding/binary"
 	"maps"
+	"net/netip"
 	"sync"
 	"time"
 
@@ -25,6 +26,7 @@ type switchboard struct {
 	mu       sync.Mutex
 	placed   map[uint64]*call
 	answered recent[uint64] // tokens: a call may come through each tracker
+	callers  *places        // of the calls in answered
 	failures recent[wire.PeerID]
 }
 
@@ -46,6 +48,7 @@ func newSwitchboard() *switchboard {
 	return &switchboard{
 		placed:   make(map[uint64]*call),
 		answered: newRecent[uint64](dialTimeout, maxAnswered),
+		callers:  newPlaces(maxAnswered, usualShare),
 		failures: newRecent[wire.PeerID](failureMemory, maxFailures),
 	}
 }
@@ -99,13 +102,23 @@ func (b *switchboard) connected(token uint64, p *pipe) {
 }
 
 // takeUp reports whether an incoming call is new, and if so whether there is room for it.
-func (b *switchboard) takeUp(token uint64) (isNew, room bool) {
+// A tracker's own calls have no address, and so count as one subnet.
+func (b *switchboard) takeUp(token uint64, from netip.Addr) (isNew, room bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if b.answered.has(token) {
 		return false, false
 	}
-	return true, b.answered.add(token)
+	if !b.callers.hasRoomFor(from) || !b.answered.add(token) {
+		return true, false
+	}
+	b.callers.add(from, +1)
+	time.AfterFunc(dialTimeout, func() {
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		b.callers.add(from, -1)
+	})
+	return true, true
 }
 
 func (b *switchboard) rememberFailure(id wire.PeerID) {

@@ -63,11 +63,12 @@ func searchBy[R upnpRouter](discover func(context.Context) ([]R, []error, error)
 	}
 }
 
-// A upnpMapping is one TCP port that a router forwards to us.
+// A upnpMapping is one port that a router forwards to us.
 type upnpMapping struct {
 	router    upnpRouter
 	inner     uint16
 	outer     uint16 // zero until one is granted
+	udp       bool   // is forwarded as well as TCP
 	permanent bool   // the router grants no other kind
 }
 
@@ -79,11 +80,12 @@ func (m *upnpMapping) renew(ctx context.Context) (uint16, error) {
 	}
 	var err error
 	for range upnpTries {
-		err = m.request(ctx, outer)
+		err = m.request(ctx, "TCP", outer)
 		fault, refused := errors.AsType[*soap.SOAPFaultError](err)
 		switch {
 		case err == nil:
 			m.outer = outer
+			m.udp = m.request(ctx, "UDP", outer) == nil
 			return outer, nil
 		case !refused:
 			return 0, err
@@ -96,14 +98,14 @@ func (m *upnpMapping) renew(ctx context.Context) (uint16, error) {
 	return 0, err
 }
 
-func (m *upnpMapping) request(ctx context.Context, outer uint16) error {
+func (m *upnpMapping) request(ctx context.Context, protocol string, outer uint16) error {
 	ctx, cancel := context.WithTimeout(ctx, upnpRequestTimeout)
 	defer cancel()
 	leaseS := uint32(mappingLifetime.Seconds())
 	if m.permanent {
 		leaseS = 0
 	}
-	return m.router.AddPortMappingCtx(ctx, "", outer, "TCP", m.inner, m.router.LocalAddr().String(), true, "kestrel", leaseS)
+	return m.router.AddPortMappingCtx(ctx, "", outer, protocol, m.inner, m.router.LocalAddr().String(), true, "kestrel", leaseS)
 }
 
 // remove gives the port back. It runs while the Host closes, so it takes no context.
@@ -113,5 +115,8 @@ func (m *upnpMapping) remove() {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), upnpRequestTimeout)
 	defer cancel()
-	_ = m.router.DeletePortMappingCtx(ctx, "", m.outer, "TCP") // a lease lapses in any case
+	_ = m.router.DeletePortMappingCtx(ctx, "", m.outer, "TCP") // if not, a lease lapses by itself
+	if m.udp {
+		_ = m.router.DeletePortMappingCtx(ctx, "", m.outer, "UDP")
+	}
 }

@@ -11,7 +11,12 @@ import (
 // pickyRouter is a upnpRouter that refuses what real ones are known to.
 type pickyRouter struct {
 	onlyPermanent bool
-	clients       map[uint16]string // by outer port
+	clients       map[outerPort]string
+}
+
+type outerPort struct {
+	protocol string
+	number   uint16
 }
 
 func upnpFault(code int) error {
@@ -20,41 +25,41 @@ func upnpFault(code int) error {
 	return fault
 }
 
-func (r *pickyRouter) AddPortMappingCtx(_ context.Context, _ string, outer uint16, _ string,
+func (r *pickyRouter) AddPortMappingCtx(_ context.Context, _ string, outer uint16, protocol string,
 	_ uint16, client string, _ bool, _ string, leaseS uint32,
 ) error {
 	const conflict = 718
 	if r.onlyPermanent && leaseS != 0 {
 		return upnpFault(onlyPermanentLeases)
 	}
-	if owner, taken := r.clients[outer]; taken && owner != client {
+	if owner, taken := r.clients[outerPort{protocol, outer}]; taken && owner != client {
 		return upnpFault(conflict)
 	}
-	r.clients[outer] = client
+	r.clients[outerPort{protocol, outer}] = client
 	return nil
 }
 
-func (r *pickyRouter) DeletePortMappingCtx(_ context.Context, _ string, outer uint16, _ string) error {
-	delete(r.clients, outer)
+func (r *pickyRouter) DeletePortMappingCtx(_ context.Context, _ string, outer uint16, protocol string) error {
+	delete(r.clients, outerPort{protocol, outer})
 	return nil
 }
 
 func (*pickyRouter) LocalAddr() net.IP { return net.IPv4(192, 168, 1, 2) }
 
 func TestUPnPMapsAFreePortKeepsItAndGivesItBack(t *testing.T) {
-	const port, neighbour = 4100, "192.168.1.3"
+	const port, self, neighbour = 4100, "192.168.1.2", "192.168.1.3"
 	for _, onlyPermanent := range []bool{false, true} {
-		router := &pickyRouter{onlyPermanent, map[uint16]string{port: neighbour}}
+		router := &pickyRouter{onlyPermanent, map[outerPort]string{{"TCP", port}: neighbour}}
 		m := &upnpMapping{router: router, inner: port}
 		outer, err := m.renew(t.Context())
-		if err != nil || router.clients[outer] != "192.168.1.2" {
+		if err != nil || router.clients[outerPort{"TCP", outer}] != self || router.clients[outerPort{"UDP", outer}] != self {
 			t.Fatalf("got port %d, error %v; the router has %v", outer, err, router.clients)
 		}
 		if again, err := m.renew(t.Context()); again != outer {
 			t.Errorf("port %d was renewed as %d, error %v", outer, again, err)
 		}
 		m.remove()
-		if len(router.clients) != 1 || router.clients[port] != neighbour {
+		if len(router.clients) != 1 || router.clients[outerPort{"TCP", port}] != neighbour {
 			t.Errorf("the router is left with %v", router.clients)
 		}
 	}

@@ -18,8 +18,9 @@ import "github.com/kestrel-commons/kestrel/internal/model/manifest"
 
 // Limits on the exchange protocol.
 const (
-	MaxAsks   = 256 // in one Request, and slices in one Watch or parts in one Have
-	MaxOthers = 8   // peers named in one Refuse
+	MaxAsks   = 256  // in one Request, and slices in one Watch or parts in one Have
+	MaxWhole  = 8192 // whole slices in one Have, which then fits in MaxPeerFieldBytes
+	MaxOthers = 8    // peers named in one Refuse
 )
 
 // Greeting introduces a node to a new neighbour.

@@ -28,7 +28,14 @@ import (
 const (
 	MaxFieldBytes  = 16 << 20 // a manifest of some 400,000 slices
 	MaxWeightBytes = 16 << 20
+
+	// MaxPeerFieldBytes is the limit between peers, any of which may be hostile. A frame
+	// that is never finished then holds about as much memory as its connection does.
+	MaxPeerFieldBytes = 64 << 10
 )
+
+// firstReadBytes is the most memory that announcing a frame can claim.
+const firstReadBytes = 4 << 10
 
 // ErrMalformed reports a frame that no correct peer would send.
 var ErrMalformed = errors.New("malformed frame")
@@ -133,13 +140,16 @@ func (r *Reader) Read() (Message, error) {
 		if h.FieldBytes > r.FieldLimit {
 			return nil, fmt.Errorf("%w: kind %d with %d bytes of fields", ErrMalformed, h.Kind, h.FieldBytes)
 		}
+		m := h.Kind.message()
+		if m == nil {
+			if _, err := r.r.Discard(h.FieldBytes); err != nil {
+				return nil, cutShort(err)
+			}
+			continue
+		}
 		fields, err := r.take(h.FieldBytes)
 		if err != nil {
 			return nil, err
-		}
-		m := h.Kind.message()
-		if m == nil {
-			continue
 		}
 		c := codec{buf: fields, decoding: true}
 		if m.fields(&c); c.failed {
@@ -184,7 +194,7 @@ func (r *Reader) weights(m *Chunks, n int) ([]byte, error) {
 func (r *Reader) take(n int) ([]byte, error) {
 	var buf []byte
 	for len(buf) < n {
-		step := min(n-len(buf), max(len(buf), 64<<10))
+		step := min(n-len(buf), max(len(buf), firstReadBytes))
 		buf = slices.Grow(buf, step)[:len(buf)+step]
 		if _, err := io.ReadFull(r.r, buf[len(buf)-step:]); err != nil {
 			return nil, cutShort(err)

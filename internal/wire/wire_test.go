@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"math"
 	"reflect"
 	"slices"
 	"testing"
 
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
@@ -66,6 +68,23 @@ func TestBadFramesAreRefused(t *testing.T) {
 	} {
 		if _, err := readOne(c.frame); !errors.Is(err, c.want) {
 			t.Errorf("%s: got %v, want %v", c.name, err, c.want)
+		}
+	}
+}
+
+func TestTheLargestMessagesBetweenPeersFitTheirLimit(t *testing.T) {
+	ask := wire.Ask{
+		Ref:    manifest.Ref{Model: math.MaxUint64, Index: math.MaxUint32},
+		Chunks: manifest.ChunkRange(0, manifest.MaxChunks),
+	}
+	asks := slices.Repeat([]wire.Ask{ask}, wire.MaxAsks)
+	have := &wire.Have{Parts: slices.Repeat([]wire.Part{{Index: ask.Ref.Index, Chunks: ask.Chunks}}, wire.MaxAsks)}
+	for i := range uint32(wire.MaxWhole) {
+		have.Whole = append(have.Whole, wire.MaxWhole-i) // falling indexes take most room
+	}
+	for _, m := range []wire.Message{have, &wire.Request{Asks: asks, Cancels: asks}} {
+		if _, err := wire.ReadOne[wire.Message](bytes.NewReader(wire.Append(nil, m)), wire.MaxPeerFieldBytes); err != nil {
+			t.Errorf("%T: %v", m, err)
 		}
 	}
 }

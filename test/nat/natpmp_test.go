@@ -12,12 +12,12 @@ import (
 	"github.com/kestrel-commons/kestrel/lab/netns"
 )
 
-// offerNATPMP has a router map TCP ports on request (RFC 6886). It never grants the
+// offerNATPMP has a router map ports on request (RFC 6886). It never grants the
 // port that was asked for, as a router may not.
 func offerNATPMP(t *testing.T, router *netns.Router) {
 	const (
-		serverPort, grantedPort = 5351, 20_000
-		askAddress, mapTCP      = 0, 2
+		serverPort, grantedPort    = 5351, 20_000
+		askAddress, mapUDP, mapTCP = 0, 1, 2
 	)
 	var socket *net.UDPConn
 	check(t, router.Do(func() (err error) {
@@ -41,9 +41,10 @@ func offerNATPMP(t *testing.T, router *netns.Router) {
 			switch innerPort, lifetime := request[4:6], request[8:]; request[1] {
 			case askAddress:
 				reply = append(reply, router.Addr.AsSlice()...)
-			case mapTCP:
-				rule := "add rule ip router prerouting iifname eth0 tcp dport %d dnat to %s:%d"
-				if err := router.Nft(fmt.Sprintf(rule, grantedPort, from.Addr(), binary.BigEndian.Uint16(innerPort))); err != nil {
+			case mapUDP, mapTCP:
+				protocol := map[byte]string{mapUDP: "udp", mapTCP: "tcp"}[request[1]]
+				rule := "add rule ip router prerouting iifname eth0 %s dport %d dnat to %s:%d"
+				if err := router.Nft(fmt.Sprintf(rule, protocol, grantedPort, from.Addr(), binary.BigEndian.Uint16(innerPort))); err != nil {
 					t.Error(err)
 				}
 				reply = append(binary.BigEndian.AppendUint16(append(reply, innerPort...), grantedPort), lifetime...)

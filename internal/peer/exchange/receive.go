@@ -10,9 +10,6 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// fieldLimit allows a Have that lists every slice of the largest model.
-const fieldLimit = 2 << 20
-
 // errUnasked reports chunks that cannot be the answer to any ask.
 var errUnasked = errors.New("chunks that were not asked for")
 
@@ -21,7 +18,7 @@ var errUnasked = errors.New("chunks that were not asked for")
 func (l *link) read() {
 	var buf *[]byte
 	r := wire.NewReader(l.conn)
-	r.FieldLimit = fieldLimit
+	r.FieldLimit = wire.MaxPeerFieldBytes
 	r.Weights = func(m *wire.Chunks, n int) ([]byte, error) {
 		if !l.expects(m, n) {
 			return nil, errUnasked

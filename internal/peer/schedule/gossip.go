@@ -159,6 +159,10 @@ func (s *Scheduler) tell(n *neighbour, v *view) bool {
 	if len(news.Whole)+len(news.Parts) == 0 {
 		return false
 	}
+	for len(news.Whole) > wire.MaxWhole {
+		s.Effects.Send(n.peer.ID, &wire.Have{Model: news.Model, Whole: news.Whole[:wire.MaxWhole]})
+		news.Whole = news.Whole[wire.MaxWhole:]
+	}
 	s.Effects.Send(n.peer.ID, news)
 	return true
 }

@@ -1,0 +1,63 @@
+package network
+
+import (
+	"net/netip"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// inSubnet returns an address in the nth of many public subnets.
+func inSubnet(n, host int) netip.Addr {
+	return netip.AddrFrom4([4]byte{198, 18, byte(n), byte(host)})
+}
+
+// The figures here are those that SECURITY.md states.
+func TestGreedySubnetsLeavePlacesFree(t *testing.T) {
+	p := newPlaces(volunteerConns, usualShare)
+	wantFree := map[int]int{1: 80, 4: 40, 16: 1, 17: 0}
+	for n := 1; n <= 17; n++ {
+		for p.hasRoomFor(inSubnet(n, p.taken)) {
+			p.add(inSubnet(n, p.taken), +1)
+		}
+		if want, stated := wantFree[n]; stated && p.most-p.taken != want {
+			t.Errorf("%d greedy subnets leave %d places free, want %d", n, p.most-p.taken, want)
+		}
+	}
+}
+
+func TestStalledHandshakesLeaveRoomForOthers(t *testing.T) {
+	a := newAdmission(volunteerConns, 1, usualShare)
+	for i := range 1000 {
+		a.admit(inSubnet(i%4, i/4), true)
+	}
+	if _, ok := a.admit(inSubnet(4, 1), true); !ok {
+		t.Error("four subnets have shut a fifth out")
+	}
+}
+
+func TestAFloodOfCallsLeavesRoomForOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newSwitchboard()
+		for i := range 1000 {
+			b.takeUp(uint64(i), inSubnet(i%4, i/4))
+		}
+		if _, room := b.takeUp(1000, inSubnet(4, 1)); !room {
+			t.Error("four subnets have shut a fifth out")
+		}
+		time.Sleep(dialTimeout + time.Second)
+		if _, room := b.takeUp(1001, inSubnet(0, 1)); !room {
+			t.Error("a subnet is still shut out after its calls have lapsed")
+		}
+	})
+}
+
+func TestIdleCircuitsLeaveRoomForOthers(t *testing.T) {
+	r := newRelay(1)
+	for i := range maxCircuits {
+		r.enter(inSubnet(i%4, 1))
+	}
+	if _, ok := r.enter(inSubnet(4, 1)); !ok {
+		t.Error("four subnets have shut a fifth out")
+	}
+}
