@@ -93,7 +93,6 @@ linters:
             - github.com/kestrel-commons/kestrel/internal/network
             - github.com/kestrel-commons/kestrel/internal/store
             - github.com/kestrel-commons/kestrel/internal/peer
-            - github.com/kestrel-commons/kestrel/internal/tracker/placement
         trackers:
           files: ["!$test", "**/internal/tracker/**"]
           deny:

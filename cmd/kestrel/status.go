@@ -4,13 +4,11 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/kestrel-commons/kestrel/internal/node"
-	"github.com/kestrel-commons/kestrel/internal/tracker/placement"
 	"github.com/kestrel-commons/kestrel/internal/units"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
@@ -56,20 +54,17 @@ func writeStatus(w io.Writer, s *wire.Status) {
 		fmt.Fprintf(w, "%ss\t%s\t%d\n", c.Role, c.Reach, c.Count)
 	}
 	fmt.Fprintf(w, "\nDonors give %s, of which %s is free.\n", units.Bytes(s.DiskBytes), units.Bytes(s.FreeBytes))
+	if s.Newcomers > 0 {
+		fmt.Fprintf(w, "New donors, which count once they have fetched a slice and passed audits: %d.\n", s.Newcomers)
+	}
 }
 
 func modelState(s *wire.Status, m wire.ModelStatus) string {
 	switch {
-	case m.LeastCopies >= placement.Floor:
+	case m.LeastCopies >= wire.Floor:
 		return "ready to announce"
 	case !s.Ready:
 		return "unknown: the tracker has only just started"
 	}
-	var causes []string
-	for cause, count := range m.ByCause {
-		if count > 0 {
-			causes = append(causes, fmt.Sprintf("%s: %d", wire.Cause(cause), count))
-		}
-	}
-	return fmt.Sprintf("%d slices short of %d copies (%s)", m.AtRisk, placement.Floor, strings.Join(causes, ", "))
+	return fmt.Sprintf("%d slices short of %d copies (%s)", m.AtRisk, wire.Floor, m.Why())
 }

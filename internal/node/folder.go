@@ -21,10 +21,11 @@ import (
 
 // What a node keeps in its folder. All but the key can be fetched again.
 const (
-	KeyFile    = "identity.key"
-	SlicesDir  = "slices"
-	libraryDir = "library"
-	lockFile   = "lock"
+	KeyFile     = "identity.key"
+	SlicesDir   = "slices"
+	libraryDir  = "library"
+	voucherFile = "voucher"
+	lockFile    = "lock"
 )
 
 // ErrInUse reports a folder that another process holds.

@@ -6,6 +6,7 @@ package node
 import (
 	"cmp"
 	"context"
+	"crypto/ed25519"
 	"fmt"
 	"io"
 	"log/slog"
@@ -133,17 +134,17 @@ func (n *Node) start() error {
 	}
 	n.own(n.host)
 
-	if err := n.startRole(); err != nil {
+	if err := n.startRole(key); err != nil {
 		return err
 	}
 	n.run("library", n.forgetUnused)
 	return nil
 }
 
-func (n *Node) startRole() error {
+func (n *Node) startRole(key ed25519.PrivateKey) error {
 	switch n.cfg.Role {
 	case wire.Tracker:
-		return n.startTracker()
+		return n.startTracker(key)
 	case wire.Seed:
 		return n.startSeed()
 	case wire.Donor:

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"crypto/ed25519"
 	"errors"
 	"path/filepath"
 
@@ -16,8 +17,8 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-func (n *Node) startTracker() error {
-	n.tracker = tracker.New(tracker.Config{Host: n.host, Library: n.library, NewSwarm: n.cfg.NewSwarm, Log: n.log})
+func (n *Node) startTracker(key ed25519.PrivateKey) error {
+	n.tracker = tracker.New(tracker.Config{Host: n.host, Key: key, Library: n.library, NewSwarm: n.cfg.NewSwarm, Log: n.log})
 	n.run("tracker", n.tracker.Run)
 	return nil
 }
@@ -68,6 +69,7 @@ func (n *Node) startPeer(holdings store.Reader) {
 	}
 	n.directory = trackerclient.New(trackerclient.Config{
 		Host: n.host, Library: n.library, Holdings: holdings, Lends: n.lends(), Patience: n.cfg.Patience, Log: n.log,
+		VoucherFile: filepath.Join(n.cfg.DataDir, voucherFile),
 	})
 	cfg := exchange.Config{
 		Host: n.host, Directory: n.directory, Library: n.library, Reader: holdings, Store: n.store,

@@ -86,6 +86,10 @@ func cost(m wire.Message) int {
 		return units
 	case *wire.GetDemand:
 		return 20
+	case *wire.Hello:
+		if m.Voucher != (wire.Voucher{}) {
+			return signature
+		}
 	case *wire.Catalog:
 		return signature
 	case *wire.GetStatus:

@@ -15,7 +15,7 @@ import (
 
 // Limits on the audits of all peers together.
 const (
-	auditsPerTick = 8 // plus what it takes to keep to auditPeriod
+	auditsPerTick = 32 // plus what it takes to keep to auditPeriod
 	maxAudits     = 256
 )
 
@@ -39,10 +39,13 @@ func (t *Tracker) dueAudits(now time.Time) (audits []challenge) {
 		if claim, ok := t.randomClaim(p); ok {
 			t.auditor.begin(p.ID)
 			audits = append(audits, challenge{p, claim})
-		} else {
-			t.auditor.excuse(p.ID)
-			t.index.SetSuspect(p, false)
+			continue
 		}
+		t.auditor.excuse(p.ID, now)
+		if p.Suspect() && p.Role == wire.Donor {
+			t.demote(t.sessions[p.ID])
+		}
+		t.index.SetSuspect(p, false)
 	}
 	return audits
 }
@@ -73,9 +76,6 @@ func (t *Tracker) audit(ctx context.Context, a challenge) {
 	}
 	id := a.peer.ID
 	s := t.sessions[id]
-	if verdict == unanswered && (s == nil || s.peer != a.peer) {
-		verdict = void // it died, which is no lie
-	}
 	t.auditor.conclude(id, a.peer.Role == wire.Donor, verdict, time.Now())
 	if s == nil {
 		t.auditor.noteLeaving(id)
@@ -86,6 +86,9 @@ func (t *Tracker) audit(ctx context.Context, a challenge) {
 		t.cfg.Log.Info("an audit has changed a peer's standing", "peer", id, "suspect", suspect, "error", err)
 		t.index.SetSuspect(s.peer, suspect)
 		t.atRest = false
+	}
+	if s.peer == a.peer {
+		t.noteAudit(s, verdict == passed, time.Now())
 	}
 	if verdict == failed && s.peer.Role == wire.Donor {
 		s.out.push(&wire.Orders{Recheck: true})

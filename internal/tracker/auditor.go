@@ -35,9 +35,8 @@ const (
 type verdict int
 
 const (
-	passed verdict = iota
-	unanswered
-	void // the peer went away meanwhile
+	passed     verdict = iota
+	unanswered         // also if the peer hung up meanwhile, or hanging up would dodge every audit
 	failed
 )
 
@@ -51,9 +50,15 @@ type auditor struct {
 type record struct {
 	due        time.Time
 	running    bool
-	owed       int // right answers, before it is no longer a suspect
-	failures   int // wrong answers, ever
-	unanswered int // audits in a row
+	owed       int  // right answers, before it is no longer a suspect
+	failures   int  // wrong answers, ever
+	unanswered int  // audits in a row
+	forfeited  bool // it shed suspicion by dropping its claims, so its voucher is void
+}
+
+// clean reports whether there is nothing against the peer.
+func (r *record) clean() bool {
+	return r.owed == 0 && r.failures == 0 && r.unanswered == 0 && !r.forfeited
 }
 
 func (a *auditor) suspects(id wire.PeerID) bool {
@@ -74,14 +79,21 @@ func (a *auditor) noteClaims(p *index.Peer, added, ordered int, now time.Time) {
 		r = &record{due: now.Add(rand.N(auditPeriod))}
 		a.records[p.ID] = r
 	}
-	if sudden && r.owed == 0 {
+	if sudden {
+		a.hasten(p.ID, now)
+	}
+}
+
+// hasten makes a peer's next audit due at once. A suspect must wait its turn.
+func (a *auditor) hasten(id wire.PeerID, now time.Time) {
+	if r := a.records[id]; r != nil && r.owed == 0 {
 		r.due = now
 	}
 }
 
 // noteLeaving forgets a peer, unless it could gain by being forgotten.
 func (a *auditor) noteLeaving(id wire.PeerID) {
-	if r := a.records[id]; r != nil && !r.running && (r.owed == 0 || len(a.records) > maxRecords) {
+	if r := a.records[id]; r != nil && !r.running && (r.clean() || len(a.records) > maxRecords) {
 		delete(a.records, id)
 	}
 }
@@ -97,8 +109,30 @@ func (a *auditor) due(now time.Time) iter.Seq[wire.PeerID] {
 	}
 }
 
-// excuse forgets a peer that claims nothing.
-func (a *auditor) excuse(id wire.PeerID) { delete(a.records, id) }
+// excuse passes over a peer that claims nothing. A suspect's disk may have been
+// wiped, so it is let off, but it forfeits its standing and starts as a newcomer.
+func (a *auditor) excuse(id wire.PeerID, now time.Time) {
+	r := a.records[id]
+	if r.clean() {
+		delete(a.records, id)
+		return
+	}
+	r.forfeited = r.forfeited || r.owed > 0
+	r.owed, r.due = 0, now.Add(auditPeriod)
+}
+
+// forfeited reports whether a donor must pass probation again, whatever voucher it shows.
+func (a *auditor) forfeited(id wire.PeerID) bool {
+	r := a.records[id]
+	return r != nil && r.forfeited
+}
+
+// restore notes that a donor has passed probation.
+func (a *auditor) restore(id wire.PeerID) {
+	if r := a.records[id]; r != nil {
+		r.forfeited = false
+	}
+}
 
 func (a *auditor) begin(id wire.PeerID) {
 	a.records[id].running = true
@@ -128,7 +162,6 @@ func (a *auditor) conclude(id wire.PeerID, donor bool, v verdict, now time.Time)
 	case failed:
 		r.owed, wait = clearingRun, backOff(r.failures)
 		r.failures++
-	case void:
 	}
 	r.due = now.Add(wait)
 }

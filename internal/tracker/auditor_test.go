@@ -47,11 +47,24 @@ func TestOneWrongAnswerTakesALongRunToClear(t *testing.T) {
 func TestSilenceIsForgivenTwice(t *testing.T) {
 	a := newAudited()
 	var got []bool
-	for _, v := range []verdict{unanswered, unanswered, passed, unanswered, void, unanswered, unanswered, passed, passed, passed} {
+	for _, v := range []verdict{unanswered, unanswered, passed, unanswered, unanswered, unanswered, passed, passed, passed} {
 		got = append(got, a.next(v))
 	}
-	if want := []bool{6: true, 7: true, 8: true, 9: false}; !slices.Equal(got, want) {
+	if want := []bool{5: true, 6: true, 7: true, 8: false}; !slices.Equal(got, want) {
 		t.Errorf("suspect after each: %v, want %v", got, want)
+	}
+}
+
+func TestRediallingDoesNotWipeTheRecord(t *testing.T) {
+	a := newAudited()
+	for range maxUnanswered {
+		a.next(unanswered)
+		a.excuse(a.peer.ID, a.now) // it claims nothing for a moment
+		a.noteLeaving(a.peer.ID)
+		a.noteClaims(a.peer, 1, 1, a.now)
+	}
+	if !a.forfeited(a.peer.ID) {
+		t.Error("a donor that answered no audit has kept its standing")
 	}
 }
 

@@ -3,9 +3,18 @@ package tracker
 import (
 	"context"
 	"net/netip"
+	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/network"
 )
+
+// Probation is a donor's progress toward being established.
+type Probation = probation
+
+// NoteAudit reports whether an audit ends the probation.
+func (p *Probation) NoteAudit(passed, delivered bool, now time.Time) bool {
+	return p.noteAudit(passed, delivered, now)
+}
 
 // Serve runs a session on a Tracker that is not running.
 func (t *Tracker) Serve(ctx context.Context, conn network.Conn) { t.serve(ctx, conn) }

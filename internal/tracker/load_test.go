@@ -266,7 +266,7 @@ func (p part) beTracker() {
 	_, lib := p.open()
 	host, err := network.New(network.Config{Key: p.Key, Role: wire.Tracker, Listen: p.Listen, Crowding: p.Crowding})
 	check(err)
-	tr := tracker.New(tracker.Config{Host: host, Library: lib, NewSwarm: p.Tracker.Addrs == nil, PeersPerNetwork: p.Crowding * tracker.DefaultPeersPerNetwork})
+	tr := tracker.New(tracker.Config{Host: host, Key: p.Key, Library: lib, NewSwarm: p.Tracker.Addrs == nil, PeersPerNetwork: p.Crowding * tracker.DefaultPeersPerNetwork})
 	go tr.Run(context.Background())
 	tellParent(host.Self())
 	for in := bufio.NewScanner(os.Stdin); in.Scan(); {

@@ -24,6 +24,10 @@ type session struct {
 	reported time.Time   // when its last Report came
 	asked    time.Time   // when it was last asked for a sign of life; only seeds are
 	answered time.Time   // when it last answered a GetManifest
+
+	probation probation
+	vouchedBy wire.PeerID // the signer of the voucher that it has shown, if any
+	vouched   bool        // it has been sent this tracker's voucher
 }
 
 // serve runs a session to its end.
@@ -66,6 +70,8 @@ func (t *Tracker) converse(ctx context.Context, s *session, r *wire.Reader, allo
 	switch m := m.(type) {
 	case *wire.Catalog:
 		err = t.takeCatalog(m)
+	case *wire.Hello:
+		recounted, err = t.handle(s, withGoodVoucher(m))
 	case *wire.Manifest:
 		t.takeManifest(s, m)
 	case *wire.GetStatus:
@@ -116,8 +122,13 @@ func (t *Tracker) apply(s *session, m wire.Message, now time.Time) error {
 		for _, news := range m.News {
 			ordered += len(news.Taken)
 		}
+		delivered := s.peer.Delivered()
 		t.index.Report(s.peer, m, now)
 		t.auditor.noteClaims(s.peer, s.peer.Claims()-claims, ordered, now)
+		if s.peer.Delivered() && !delivered {
+			t.auditor.hasten(s.peer.ID, now)
+		}
+		t.checkVoucher(s)
 		if m.Ping {
 			s.out.add(t.state)
 		}
@@ -145,8 +156,10 @@ func (t *Tracker) greet(s *session, hello *wire.Hello) error {
 		return fmt.Errorf("%w: a Hello in another's name", wire.ErrMalformed)
 	}
 	s.version = max(s.version, hello.CatalogVersion)
+	s.vouchedBy = hello.Voucher.Tracker
 	if s.peer != nil {
 		t.index.Move(s.peer, self.Reach, self.Addrs)
+		t.checkVoucher(s)
 		return nil
 	}
 	if old := t.sessions[self.ID]; old != nil {
@@ -155,6 +168,8 @@ func (t *Tracker) greet(s *session, hello *wire.Hello) error {
 	s.peer = t.index.Join(self, s.conn.Subnet())
 	t.sessions[self.ID] = s
 	t.index.SetSuspect(s.peer, t.auditor.suspects(self.ID))
+	t.index.SetProbation(s.peer, self.Role == wire.Donor)
+	t.checkVoucher(s)
 	t.brief(s)
 	return nil
 }

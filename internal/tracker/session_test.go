@@ -3,6 +3,7 @@ package tracker_test
 import (
 	"bytes"
 	"context"
+	"crypto/ed25519"
 	"io"
 	"net/netip"
 	"path/filepath"
@@ -62,6 +63,15 @@ func hello(n int, role wire.Role) *wire.Hello {
 	return &wire.Hello{Self: indextest.Peer(n, role, wire.ReachDialable)}
 }
 
+// vouched is the Hello of an established donor.
+func vouched(n int) *wire.Hello {
+	h := hello(n, wire.Donor)
+	h.Voucher = *wire.NewVoucher(trackerKey, h.Self.ID)
+	return h
+}
+
+var trackerKey = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+
 // published returns a library with one model, which is always the same. Peer 1 is the seed.
 func published(t testing.TB) (*metadata.Store, *manifest.Manifest) {
 	must := func(err error) {
@@ -69,7 +79,7 @@ func published(t testing.TB) (*metadata.Store, *manifest.Manifest) {
 			t.Fatal(err)
 		}
 	}
-	dir, self := t.TempDir(), wire.Peer{ID: wire.PeerID{1}, Addrs: []string{"192.0.2.1:4100"}}
+	dir, self := t.TempDir(), wire.Peer{ID: wire.PeerID(trackerKey.Public().(ed25519.PublicKey)), Addrs: []string{"192.0.2.1:4100"}}
 	folder, err := publish.Init(filepath.Join(dir, "operator"), []wire.Peer{self}, []wire.PeerID{hello(1, wire.Seed).Self.ID})
 	must(err)
 	spec := synth.DefaultSpec()
@@ -95,7 +105,7 @@ func TestAnswersThatJoinABackgroundWriteAreCharged(t *testing.T) {
 	lib, m := published(t)
 	synctest.Test(t, func(t *testing.T) {
 		const answers = 100
-		tr := tracker.New(tracker.Config{Library: lib, NewSwarm: true})
+		tr := tracker.New(tracker.Config{Key: trackerKey, Library: lib, NewSwarm: true})
 		r, w := io.Pipe()
 		defer w.Close()
 		s := &stream{n: 2, Reader: r}
@@ -152,15 +162,16 @@ func FuzzSession(f *testing.F) {
 			report(wire.Leaving, wire.News{Dropped: some[:2], Failed: some}), &wire.Manifest{Raw: []byte("raw")}, &wire.GetStatus{},
 		))
 	}
+	f.Add(frames(vouched(member), report(wire.Keeping, wire.News{Taken: some}), report(wire.Keeping, wire.News{Held: some})))
 	f.Add(frames(&wire.Catalog{Envelope: lib.Envelope()}))
 
 	f.Fuzz(func(t *testing.T, sent []byte) {
 		synctest.Test(t, func(t *testing.T) {
-			tr := tracker.New(tracker.Config{Library: lib, NewSwarm: true})
+			tr := tracker.New(tracker.Config{Key: trackerKey, Library: lib, NewSwarm: true})
 			tr.Step()
 			join(t, tr, 1, hello(1, wire.Seed), report(wire.Keeping, wire.News{Held: indextest.Model{Slices: m.Len()}.All()}))
 			for n := 2; n < 2+honest; n++ {
-				join(t, tr, n, hello(n, wire.Donor), report(wire.Keeping, wire.News{Held: some}))
+				join(t, tr, n, vouched(n), report(wire.Keeping, wire.News{Held: some}))
 			}
 			tr.Serve(t.Context(), &stream{n: member, Reader: stepper{bytes.NewReader(sent[:min(len(sent), maxBytes)]), tr}})
 			tr.Step()

@@ -28,15 +28,18 @@ func (t *Tracker) Status() wire.Status {
 		if p.Suspect() {
 			status.Suspects++
 		}
+		if p.Active() && p.Following {
+			status.Followers++
+		}
+		if p.Active() && p.OnProbation() {
+			status.Newcomers++
+		}
 		if !p.Counted() {
 			continue
 		}
 		status.Donors++
 		status.DiskBytes += min(p.DiskBytes, maxBelievedBytes)
 		status.FreeBytes += min(p.FreeBytes, maxBelievedBytes)
-		if p.Following {
-			status.Followers++
-		}
 	}
 	for role, counts := range census {
 		for reach, count := range counts {
@@ -46,7 +49,7 @@ func (t *Tracker) Status() wire.Status {
 		}
 	}
 	// Donors that are still fetching a manifest follow nobody.
-	status.AtRest = t.atRest && status.Followers == status.Donors && len(t.cfg.Library.Missing()) == 0
+	status.AtRest = t.atRest && status.Followers == status.Donors+status.Newcomers && len(t.cfg.Library.Missing()) == 0
 	return status
 }
 

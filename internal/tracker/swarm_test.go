@@ -12,7 +12,6 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/peer/audit"
 	"github.com/kestrel-commons/kestrel/internal/peer/trackerclient"
 	"github.com/kestrel-commons/kestrel/internal/store"
-	"github.com/kestrel-commons/kestrel/internal/tracker/placement"
 	"github.com/kestrel-commons/kestrel/internal/tracker/trackertest"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
@@ -46,7 +45,7 @@ func TestDonorsThatStartTogetherSplitTheModel(t *testing.T) {
 	donors := s.Donors(6, 22) // room for 3.2 copies
 	m := s.Publish("m", 20)
 	s.AwaitRest(s.Trackers[0], 6, 1)
-	if least := leastOnDisk(m, donors); least != placement.Floor {
+	if least := leastOnDisk(m, donors); least != wire.Floor {
 		t.Errorf("the rarest slice has %d copies", least)
 	}
 
@@ -55,7 +54,7 @@ func TestDonorsThatStartTogetherSplitTheModel(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if got := status.Models[0]; got.Name != "m" || got.Slices != m.Len() || got.LeastCopies != placement.Floor || got.AtRisk != 0 {
+	if got := status.Models[0]; got.Name != "m" || got.Slices != m.Len() || got.LeastCopies != wire.Floor || got.AtRisk != 0 {
 		t.Errorf("status says %+v", got)
 	}
 }
@@ -77,7 +76,7 @@ func TestSilentDeathIsRepairedWithoutTheSeed(t *testing.T) {
 
 	donors = append(donors[1:], s.Donors(2, 25)...)
 	s.AwaitRest(s.Trackers[0], 4, 1)
-	if least := leastOnDisk(m, donors); least < placement.Floor {
+	if least := leastOnDisk(m, donors); least < wire.Floor {
 		t.Errorf("the rarest slice has %d copies", least)
 	}
 }
@@ -93,7 +92,7 @@ func TestSurplusMakesWayForANewModel(t *testing.T) {
 	fresh := s.Publish("fresh", 10)
 	s.AwaitRest(s.Trackers[0], 8, 2)
 	for _, m := range []*manifest.Manifest{old, fresh} {
-		if least := leastOnDisk(m, donors); least < placement.Floor {
+		if least := leastOnDisk(m, donors); least < wire.Floor {
 			t.Errorf("the rarest slice of %s has %d copies", m.Name(), least)
 		}
 	}
@@ -170,7 +169,7 @@ func TestWipedTrackerCatchesUpBeforeItActs(t *testing.T) {
 	donors := s.Donors(5, 14)
 	m := s.Publish("m", 10)
 	s.AwaitRest(s.Trackers[0], 5, 1)
-	s.Await("the donors have finished", func() bool { return stored(donors) >= placement.Floor*m.Len() })
+	s.Await("the donors have finished", func() bool { return stored(donors) >= wire.Floor*m.Len() })
 	s.Seed.Stop() // so the catalogue and the manifest must come from donors
 
 	tracker := s.Trackers[0]
@@ -193,7 +192,7 @@ func TestWipedTrackerCatchesUpBeforeItActs(t *testing.T) {
 		return status.Ready
 	})
 	s.AwaitRest(tracker, 5, 1)
-	if least := leastOnDisk(m, append(donors[1:], spare...)); least < placement.Floor {
+	if least := leastOnDisk(m, append(donors[1:], spare...)); least < wire.Floor {
 		t.Errorf("the rarest slice has %d copies", least)
 	}
 }

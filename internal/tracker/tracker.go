@@ -7,12 +7,14 @@ package tracker
 
 import (
 	"context"
+	"crypto/ed25519"
 	"log/slog"
 	"math/rand/v2"
 	"net/netip"
 	"sync"
 	"time"
 
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/model/metadata"
 	"github.com/kestrel-commons/kestrel/internal/network"
 	"github.com/kestrel-commons/kestrel/internal/tracker/index"
@@ -26,6 +28,7 @@ const tick = 250 * time.Millisecond
 // Config is what a Tracker works with.
 type Config struct {
 	Host    *network.Host
+	Key     ed25519.PrivateKey // the host's, which signs vouchers
 	Library *metadata.Store
 	Log     *slog.Logger // may be nil
 
@@ -40,21 +43,24 @@ type Config struct {
 // Tracker is safe for concurrent use.
 type Tracker struct {
 	cfg     Config
+	id      wire.PeerID
 	buffers sync.Pool // for the outboxes
 
 	// One lock guards everything. Nothing waits on a disk or a socket under it.
-	mu       sync.Mutex
-	index    *index.Index
-	planner  *placement.Planner
-	sessions map[wire.PeerID]*session // those that have said Hello
-	networks map[netip.Prefix]*allowance
-	state    *wire.State // replaced, never changed
-	catchUp  catchUp
-	rushes   rushes
-	auditor  auditor
-	atRest   bool      // the last plan had nothing left to do, and nothing has changed since
-	doubted  time.Time // when it last looked for quiet donors
-	sought   time.Time // when peers were last asked for missing manifests
+	mu         sync.Mutex
+	index      *index.Index
+	planner    *placement.Planner
+	sessions   map[wire.PeerID]*session // those that have said Hello
+	networks   map[netip.Prefix]*allowance
+	state      *wire.State // replaced, never changed
+	catchUp    catchUp
+	rushes     rushes
+	shortfalls map[manifest.ModelID]*shortfall
+	measured   time.Time // when shortfalls was last brought up to date
+	auditor    auditor
+	atRest     bool      // the last plan had nothing left to do, and nothing has changed since
+	doubted    time.Time // when it last looked for quiet donors
+	sought     time.Time // when peers were last asked for missing manifests
 }
 
 // New returns a Tracker, which does nothing until it is Run.
@@ -68,6 +74,7 @@ func New(cfg Config) *Tracker {
 	rng := rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
 	return &Tracker{
 		cfg:      cfg,
+		id:       wire.PeerID(cfg.Key.Public().(ed25519.PublicKey)),
 		buffers:  sync.Pool{New: func() any { return new([]byte) }},
 		index:    index.New(rng),
 		planner:  placement.New(placement.DefaultPolicy(), rng),
@@ -129,6 +136,7 @@ func (t *Tracker) step() []challenge {
 	if t.catchUp.mayPlan(now) {
 		t.plan(now)
 	}
+	t.watchShortfalls(now)
 	return t.dueAudits(now)
 }
 

@@ -36,6 +36,9 @@ const (
 	KindStatus
 )
 
+// KindVoucher is from a tracker to a donor.
+const KindVoucher Kind = 56
+
 // Between a peer and a tracker, to arrange connections.
 const (
 	KindRegister Kind = 64 + iota
@@ -102,6 +105,8 @@ func (k Kind) message() Message {
 		return new(GetStatus)
 	case KindStatus:
 		return new(Status)
+	case KindVoucher:
+		return new(Voucher)
 	case KindRegister:
 		return new(Register)
 	case KindObserved:

@@ -42,7 +42,8 @@ func trackerMessages() []wire.Message {
 	partial.Whole = false
 	ref := manifest.Ref{Model: 1 << 63, Index: 7}
 	return []wire.Message{
-		&wire.Hello{Self: peer, CatalogVersion: 3},
+		&wire.Hello{Self: peer, CatalogVersion: 3, Voucher: wire.Voucher{Tracker: wire.PeerID{2}}},
+		&wire.Voucher{Tracker: wire.PeerID{2}, Signature: [64]byte{3}},
 		&wire.State{Ready: true, CatalogVersion: 3, Models: []manifest.ModelID{1, 2}},
 		&wire.Catalog{Envelope: []byte("{}")},
 		&wire.Report{
@@ -70,7 +71,7 @@ func trackerMessages() []wire.Message {
 				ByCause: []int{0, 0, 2}, Risks: []wire.Risk{{Index: 1, Copies: 1, Cause: wire.CauseNoRoom}},
 			}},
 			Peers: []wire.Census{{Role: "donor", Reach: "cone", Count: 1}},
-			Ready: true, CatalogVersion: 1, Donors: 2, Followers: 3, Suspects: 4, Networks: 5, DiskBytes: 6, FreeBytes: 7, Orders: 8, AtRest: true,
+			Ready: true, CatalogVersion: 1, Donors: 2, Newcomers: 9, Followers: 3, Suspects: 4, Networks: 5, DiskBytes: 6, FreeBytes: 7, Orders: 8, AtRest: true,
 		},
 	}
 }

@@ -16,7 +16,7 @@ import (
 //	Catalog if newer        ------------->
 //	Report, all it holds    ------------->  for the models named in State
 //	Report, what changed    ------------->  at least every Heartbeat
-//	                        <-------------  State if pinged; Orders, to donors
+//	                        <-------------  State if pinged; Orders and a Voucher, to donors
 //
 // Queries (tracker_query.go) may follow the Hello at once.
 
@@ -38,7 +38,8 @@ const (
 // Hello opens a peer's stream, and is repeated when what it says changes.
 type Hello struct {
 	Self           Peer
-	CatalogVersion uint64 // zero if it has none
+	CatalogVersion uint64  // zero if it has none
+	Voucher        Voucher // an established donor's
 }
 
 // Kind implements Message.
@@ -47,6 +48,7 @@ func (*Hello) Kind() Kind { return KindHello }
 func (m *Hello) fields(c *codec) {
 	c.peer(&m.Self)
 	number(c, &m.CatalogVersion)
+	m.Voucher.fields(c)
 }
 
 // State is what a tracker says of itself: first, on any change, and when pinged.

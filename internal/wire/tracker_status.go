@@ -1,5 +1,10 @@
 package wire
 
+import (
+	"fmt"
+	"strings"
+)
+
 // Limits on a Status.
 const (
 	MaxRisks      = 100 // listed for one model
@@ -26,7 +31,8 @@ type Status struct {
 	CatalogVersion uint64 `json:"catalog_version"`
 
 	Donors    int   `json:"donors"`    // whose copies count
-	Followers int   `json:"followers"` // of those, the ones that take this tracker's orders
+	Newcomers int   `json:"newcomers"` // donors on probation, whose copies do not count yet
+	Followers int   `json:"followers"` // donors of either kind that take this tracker's orders
 	Suspects  int   `json:"suspects"`  // peers that failed an audit and have not made up for it
 	Networks  int   `json:"networks"`  // that the donors are in
 	DiskBytes int64 `json:"disk_bytes"`
@@ -55,6 +61,17 @@ type ModelStatus struct {
 	AtRisk  int    `json:"at_risk"`  // slices with fewer copies than promised
 	ByCause []int  `json:"by_cause"` // how many of those for each Cause
 	Risks   []Risk `json:"risks"`    // the worst of them
+}
+
+// Why returns ByCause in words, such as "copying: 3, no room: 12".
+func (m *ModelStatus) Why() string {
+	var causes []string
+	for cause, count := range m.ByCause {
+		if count > 0 {
+			causes = append(causes, fmt.Sprintf("%s: %d", Cause(cause), count))
+		}
+	}
+	return strings.Join(causes, ", ")
 }
 
 // Risk names a slice that has fewer copies than promised.
@@ -108,6 +125,7 @@ func (m *Status) fields(c *codec) {
 	c.bool(&m.Ready)
 	number(c, &m.CatalogVersion)
 	number(c, &m.Donors)
+	number(c, &m.Newcomers)
 	number(c, &m.Followers)
 	number(c, &m.Suspects)
 	number(c, &m.Networks)

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/peer/audit"
-	"github.com/kestrel-commons/kestrel/internal/tracker/placement"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
@@ -19,7 +18,7 @@ const (
 	silenceMemory = time.Minute
 )
 
-// evict deletes a slice if placement.Floor different donors that outrank this
+// evict deletes a slice if wire.Floor different donors that outrank this
 // one have just proved their copies, and reports whether it is gone. The
 // tracker's word counts for nothing: it only says whom to ask.
 func (d *Donor) evict(ctx context.Context, e wire.Eviction) bool {
@@ -35,7 +34,7 @@ func (d *Donor) evict(ctx context.Context, e wire.Eviction) bool {
 	var claims []audit.Claim
 	for _, w := range e.Witnesses {
 		repeated := slices.ContainsFunc(claims, func(c audit.Claim) bool { return c.Peer.ID == w.ID })
-		if !repeated && placement.Outranks(slice.Hash, w.ID, self) && !d.silent.has(w.ID) {
+		if !repeated && wire.Outranks(slice.Hash, w.ID, self) && !d.silent.has(w.ID) {
 			claims = append(claims, audit.Claim{Peer: w, Ref: e.Ref, Slice: slice, Keeper: true})
 		}
 	}
@@ -46,7 +45,7 @@ func (d *Donor) evict(ctx context.Context, e wire.Eviction) bool {
 	return true
 }
 
-// vouchedFor reports whether placement.Floor of the claims are proved. It examines no
+// vouchedFor reports whether wire.Floor of the claims are proved. It examines no
 // more than that at once, until one is late: then it calls yield, and turns to the rest.
 func (d *Donor) vouchedFor(ctx context.Context, claims []audit.Claim, yield func()) bool {
 	// One deadline for all, so that the first proof is still fresh at the last.
@@ -58,8 +57,8 @@ func (d *Donor) vouchedFor(ctx context.Context, claims []audit.Claim, yield func
 	}
 	verdicts, late := make(chan verdict, len(claims)), time.After(lateProof)
 	pending := make(map[wire.PeerID]bool)
-	for proved, wanted := 0, placement.Floor; proved < placement.Floor; {
-		if proved+len(pending)+len(claims) < placement.Floor {
+	for proved, wanted := 0, wire.Floor; proved < wire.Floor; {
+		if proved+len(pending)+len(claims) < wire.Floor {
 			return false
 		}
 		for ; proved+len(pending) < wanted && len(claims) > 0; claims = claims[1:] {

@@ -10,7 +10,6 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/network"
 	"github.com/kestrel-commons/kestrel/internal/peer/donor"
-	"github.com/kestrel-commons/kestrel/internal/tracker/placement"
 	"github.com/kestrel-commons/kestrel/internal/tracker/trackertest"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
@@ -30,7 +29,7 @@ func full(t *testing.T, n int) (*trackertest.Swarm, *manifest.Manifest, []*track
 // ranked returns nodes by their rank for a slice, highest first.
 func ranked(slice manifest.Slice, nodes []*trackertest.Node) []*trackertest.Node {
 	return slices.SortedFunc(slices.Values(nodes), func(a, b *trackertest.Node) int {
-		if placement.Outranks(slice.Hash, a.ID, b.ID) {
+		if wire.Outranks(slice.Hash, a.ID, b.ID) {
 			return -1
 		}
 		return 1
@@ -129,7 +128,7 @@ func TestEveryoneEvictingAtOnceLeavesTheFloor(t *testing.T) {
 		}
 		evicting.Wait()
 		left := slices.DeleteFunc(slices.Clone(donors), func(d *trackertest.Node) bool { return !d.Store.Has(m.Slice(i).Hash) })
-		if len(left) != placement.Floor {
+		if len(left) != wire.Floor {
 			t.Errorf("slice %d has %d copies left", i, len(left))
 		}
 	}

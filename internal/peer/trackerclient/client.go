@@ -30,6 +30,9 @@ type Config struct {
 	Lends    bool          // a chatter is to be told of rushes
 	Patience time.Duration // for a manifest; 0 is a minute
 	Log      *slog.Logger  // may be nil
+
+	// VoucherFile is where a donor keeps its wire.Voucher. If it is empty, the voucher is not saved.
+	VoucherFile string
 }
 
 // Client is safe for concurrent use, and may be used before Run is called.
@@ -44,6 +47,8 @@ type Client struct {
 	started  time.Time
 	orders   chan *wire.Orders
 
+	voucherFile string
+
 	mu       sync.Mutex    // also guards links and sessions
 	links    []*link       // in the catalogue's order
 	changed  chan struct{} // closed when a session opens, ends or gets a new State
@@ -55,6 +60,7 @@ type Client struct {
 	used     []manifest.Ref // by this node's engine, in order
 	isUsed   refSet
 	standing wire.Standing
+	voucher  wire.Voucher
 	space    func() (usedBytes, capBytes int64)
 	taken    refSet          // the orders to fetch that a donor is working on
 	dropped  []manifest.Hash // the last few slices that a donor gave up
@@ -74,6 +80,9 @@ func New(cfg Config) *Client {
 		orders:   make(chan *wire.Orders, maxWaitingOrders),
 		changed:  make(chan struct{}),
 		searches: searches{byRef: make(map[manifest.Ref]search)},
+
+		voucherFile: cfg.VoucherFile,
+		voucher:     loadVoucher(cfg.VoucherFile),
 	}
 }
 

@@ -105,11 +105,12 @@ func (s *session) outgoing(now time.Time) (messages []wire.Message) {
 	s.timer.Reset(s.beat.Sub(now))
 	state, greeted, queue, steady := s.state, s.greeted, s.queue, s.steady
 	s.queue, s.steady = nil, state.Models
+	voucher := s.d.voucher
 	s.d.mu.Unlock()
 	// A tracker forgets who holds a model that it drops, even if only for a moment.
 	s.reported = common(s.reported, steady)
 
-	hello := wire.Hello{Self: s.d.host.Self(), CatalogVersion: s.d.library.Catalog().Version}
+	hello := wire.Hello{Self: s.d.host.Self(), CatalogVersion: s.d.library.Catalog().Version, Voucher: voucher}
 	if !sameHello(hello, s.hello) {
 		s.hello = hello
 		messages = append(messages, &hello)
@@ -130,7 +131,7 @@ func common(a, b []manifest.ModelID) []manifest.ModelID {
 }
 
 func sameHello(a, b wire.Hello) bool {
-	return a.CatalogVersion == b.CatalogVersion && a.Self.ID == b.Self.ID &&
+	return a.CatalogVersion == b.CatalogVersion && a.Voucher == b.Voucher && a.Self.ID == b.Self.ID &&
 		a.Self.Reach == b.Self.Reach && slices.Equal(a.Self.Addrs, b.Self.Addrs)
 }
 
@@ -145,9 +146,12 @@ func (s *session) read() error {
 		if err != nil {
 			return err
 		}
-		if c, ok := m.(*wire.Catalog); ok {
-			err = s.takeCatalog(c) // before the manifest that may follow it
-		} else {
+		switch m := m.(type) {
+		case *wire.Catalog:
+			err = s.takeCatalog(m) // before the manifest that may follow it
+		case *wire.Voucher:
+			s.takeVoucher(m)
+		default:
 			err = s.handle(m, time.Now())
 		}
 		if err != nil {

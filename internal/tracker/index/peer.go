@@ -15,13 +15,15 @@ type Peer struct {
 	wire.Vitals
 	Network netip.Prefix // as the tracker observed it
 
-	counted bool // a donor whose copies count
-	suspect bool
-	quiet   bool
-	gone    bool
-	drawn   uint64  // the last draw that it was a candidate in
-	lot     float64 // its place in the queue to join a rush, from 0 to 1
-	named   int     // answers that it has been in
+	counted   bool // a donor whose copies count
+	probation bool
+	delivered bool // it has reported the slice of a trial order
+	suspect   bool
+	quiet     bool
+	gone      bool
+	drawn     uint64  // the last draw that it was a candidate in
+	lot       float64 // its place in the queue to join a rush, from 0 to 1
+	named     int     // answers that it has been in
 
 	shelves []*shelf
 
@@ -50,6 +52,16 @@ func (p *Peer) shelf(m *Model) *shelf {
 
 // Counted reports whether p is a donor whose copies count toward the promise.
 func (p *Peer) Counted() bool { return p.counted }
+
+// Active reports whether p is a donor that is keeping its copies and is not in
+// doubt. It is counted unless it is on probation.
+func (p *Peer) Active() bool { return p.Role == wire.Donor && p.Standing == wire.Keeping && p.serves() }
+
+// OnProbation reports whether p is a donor that is not yet established.
+func (p *Peer) OnProbation() bool { return p.probation }
+
+// Delivered reports whether p says that it has carried out a trial order.
+func (p *Peer) Delivered() bool { return p.delivered }
 
 // Suspect reports whether p has failed an audit and not yet made up for it.
 func (p *Peer) Suspect() bool { return p.suspect }
@@ -117,7 +129,6 @@ func (x *Index) Leave(p *Peer) {
 	}
 	p.gone = true
 	x.recount(p)
-	x.endTasks(p, func(*Task) bool { return true })
 	for s := range p.Holdings() {
 		s.removeHolder(p)
 	}
@@ -148,6 +159,13 @@ func (x *Index) SetSuspect(p *Peer, suspect bool) {
 	x.recount(p)
 }
 
+// SetProbation begins or ends a donor's probation. During it the donor is named as
+// a source, but neither its copies nor its tasks count.
+func (x *Index) SetProbation(p *Peer, probation bool) {
+	p.probation, p.delivered = probation, false
+	x.recount(p)
+}
+
 // SetQuiet says that p is late with its heartbeat. Until its next report its
 // copies do not count, and it is not named as a source.
 func (x *Index) SetQuiet(p *Peer) {
@@ -156,7 +174,10 @@ func (x *Index) SetQuiet(p *Peer) {
 }
 
 func (x *Index) recount(p *Peer) {
-	x.setCounted(p, p.Role == wire.Donor && p.Standing == wire.Keeping && p.serves())
+	x.setCounted(p, p.Active() && !p.probation)
+	if !p.Active() {
+		x.endTasks(p, func(*Task) bool { return true })
+	}
 }
 
 func (x *Index) setCounted(p *Peer, counted bool) {
@@ -172,7 +193,8 @@ func (x *Index) setCounted(p *Peer, counted bool) {
 	for s := range p.Holdings() {
 		s.count(p, change)
 	}
-	if x.networks[p.Network] += int(change); x.networks[p.Network] == 0 {
+	x.networks[p.Network] += int(change)
+	if x.networks[p.Network] == 0 {
 		delete(x.networks, p.Network)
 	}
 }

@@ -21,6 +21,7 @@ type Slice struct {
 	spread   int32 // the same, but at most PerNetwork in each network
 	dialable int32 // the same, on donors that can be dialled
 	incoming int32 // fresh tasks to fetch it
+	trials   int32 // fresh trial orders for it, which are not in incoming or tasks
 	asked    int32 // chatters that have used it
 	layer    int32 // its place in Model.reached
 	index    uint32
@@ -58,6 +59,9 @@ func (s *Slice) Tasks() []*Task { return s.tasks }
 
 // Incoming returns the number of copies on their way, and not overdue.
 func (s *Slice) Incoming() int { return int(s.incoming) }
+
+// Trials returns the number of donors on probation that are fetching s.
+func (s *Slice) Trials() int { return int(s.trials) }
 
 // Dialable returns the number of copies on counted donors that can be dialled.
 func (s *Slice) Dialable() int { return int(s.dialable) }
@@ -110,7 +114,8 @@ func (s *Slice) removeHolder(p *Peer) {
 	case p.Role == wire.Chatter && !p.gone:
 		s.chatters = swapRemove(s.chatters, p)
 	case p.Role == wire.Chatter:
-		if s.departed++; 4*s.departed > len(s.chatters) {
+		s.departed++
+		if 4*s.departed > len(s.chatters) {
 			s.chatters = slices.DeleteFunc(s.chatters, func(p *Peer) bool { return p.gone })
 			s.departed = 0
 		}
@@ -127,7 +132,8 @@ func (s *Slice) count(p *Peer, change int32) {
 	neighbours := 0
 	for _, other := range s.donors {
 		if other != p && other.counted && other.Network == p.Network {
-			if neighbours++; neighbours == PerNetwork {
+			neighbours++
+			if neighbours == PerNetwork {
 				return
 			}
 		}

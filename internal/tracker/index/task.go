@@ -25,6 +25,7 @@ type Task struct {
 	Evict    bool // rather than fetch
 	FromSeed bool // no volunteer had the slice
 	Shift    bool // the copy is made only so that another donor can give up its own
+	Trial    bool // the donor is on probation, so nothing is planned on it
 	Foreign  bool // another tracker ordered it, so Class is a guess
 
 	Overdue bool
@@ -64,17 +65,23 @@ func (x *Index) Work(now time.Time) Work {
 }
 
 // Begin records a task. It ends when the donor reports on the slice, or stops
-// being counted.
+// being active.
 func (x *Index) Begin(task Task, now time.Time) {
 	t := &task
 	t.began = now
 	t.Donor.tasks = append(t.Donor.tasks, t)
-	t.Slice.tasks = append(t.Slice.tasks, t)
+	if !t.Trial {
+		t.Slice.tasks = append(t.Slice.tasks, t)
+	}
 	x.tasks++
 	x.tally(t, 1)
 }
 
 func (x *Index) tally(t *Task, change int) {
+	if t.Trial {
+		t.Slice.trials += int32(change)
+		return
+	}
 	if t.Evict || t.Shift {
 		x.clearing += change
 	}
@@ -134,6 +141,7 @@ func (x *Index) finish(p *Peer, s *Slice, now time.Time) {
 	}
 	x.end(t)
 	p.pace.mark(now)
+	p.delivered = p.delivered || (t.Trial && p.probation && p.Holds(s))
 	if t.FromSeed {
 		x.seedPace.mark(now)
 	}

@@ -44,7 +44,7 @@ func TestChurn(t *testing.T) {
 	}{
 		{"default", placement.DefaultPolicy()},
 		{"headroom", placement.Policy{Headroom: 5, Ample: 5}},
-		{"floor", placement.Policy{Headroom: placement.Floor, Ample: placement.Floor}},
+		{"floor", placement.Policy{Headroom: wire.Floor, Ample: wire.Floor}},
 		{"random", placement.Policy{}},
 	} {
 		t.Run(p.name, func(t *testing.T) {
@@ -227,7 +227,7 @@ func (s *sim) count(slice *index.Slice, change int) {
 	tally := func(copies, change int) {
 		if copies == 0 {
 			s.lost += change
-		} else if copies < placement.Floor {
+		} else if copies < wire.Floor {
 			s.short += change
 		}
 	}

@@ -1,7 +1,6 @@
 package placement
 
 import (
-	"bytes"
 	"cmp"
 	"slices"
 
@@ -10,26 +9,9 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// Outranks reports whether a's copy of a slice takes precedence over b's.
-//
-// A donor deletes a slice only after Floor donors that outrank it have proved
-// their copies. Of any set of holders, the top Floor can find no such donors,
-// so evictions cannot take a slice below the Floor, however many are ordered at
-// once and by whom. The rank differs for each slice, so that no donor is stuck
-// with everything.
-func Outranks(slice manifest.Hash, a, b wire.PeerID) bool {
-	rankA, rankB := rank(slice, a), rank(slice, b)
-	return bytes.Compare(rankA[:], rankB[:]) > 0
-}
-
-func rank(slice manifest.Hash, id wire.PeerID) manifest.Hash {
-	return manifest.Sum(append(slice[:], id[:]...))
-}
-
 // surplus is the slices that could spare a copy.
 type surplus struct {
 	mostCopies int     // of any slice
-	sliceBytes int64   // the mean
 	listed     bool    // spares and takers have been filled in
 	noRoom     bool    // no donor can take a shifted slice
 	spares     []spare // highest level first
@@ -42,36 +24,109 @@ type spare struct {
 }
 
 // makeRoom sees to it that a donor that could hold s gives up a copy that is
-// needed less, and reports whether one will.
+// needed less, and reports whether one will. It tries the cheapest way first.
 func (r *round) makeRoom(s *index.Slice, class wire.Class, level int) bool {
 	if r.promised > 0 {
 		r.promised--
 		return true
 	}
-	return r.evictFor(s, class, level) || (level < max(Floor, r.affordable) && r.shiftFor(s, class, level))
+	switch {
+	case r.evictMostSurplus(s, class, level):
+		return true
+	case level >= max(wire.Floor, r.affordable):
+		return false
+	case level >= wire.Floor:
+		return r.shiftFor(s, class, level)
+	}
+	couldHold := func(t *taker) bool { return mayHold(r.x, t.Peer, s) }
+	return r.evictAnySurplus(class, couldHold) || r.shiftFor(s, class, level) || r.evictToShift(s, class)
 }
 
-// evictFor orders the eviction of the copy that is needed least, to make room for s.
-func (r *round) evictFor(s *index.Slice, class wire.Class, level int) bool {
+// evictMostSurplus makes room for s by evicting one of the copies that are needed
+// least. It looks at only a few, and only at evictions that are sure to be quick.
+func (r *round) evictMostSurplus(s *index.Slice, class wire.Class, level int) bool {
 	// The slice that gives way must end up no worse off than s will be, or the
 	// two would take turns for ever.
-	least := max(level+2, Floor+1)
+	least := max(level+2, wire.Floor+1)
 	if r.surplus.mostCopies < least {
 		return false
 	}
 	r.listSurplus()
 	const maxTries = 64
-	for try := range maxTries {
+	for range maxTries {
 		if len(r.surplus.spares) == 0 || r.surplus.spares[0].level < least {
 			break
 		}
 		victim := r.surplus.spares[0].slice
 		r.surplus.spares = r.surplus.spares[1:]
-		if victim != s && r.evict(victim, s, class, try < maxTries/2) {
+		if victim != s && len(victim.Tasks()) == 0 && r.evict(victim, s, class) {
 			return true
 		}
 	}
 	return false
+}
+
+// evictAnySurplus is for a slice below the Floor, and misses no legal eviction on the
+// donors that suit. A witness may need a punch, and in the last resort a
+// slice may lose its only copy that can be dialled.
+func (r *round) evictAnySurplus(class wire.Class, suits func(*taker) bool) bool {
+	if r.surplus.mostCopies <= wire.Floor {
+		return false
+	}
+	start := r.rng.IntN(len(r.takers.all))
+	for _, how := range [...]scruple{keepDialable, anyLegal} {
+		for i := range r.takers.all {
+			t := &r.takers.all[(start+i)%len(r.takers.all)]
+			if t.searched[how] || t.slots[lane(class)] <= 0 || !suits(t) {
+				continue
+			}
+			if r.evictFrom(t, class, how) {
+				return true
+			}
+			t.searched[how] = true
+		}
+	}
+	return false
+}
+
+// A scruple limits which surplus copies may be evicted.
+type scruple int
+
+const (
+	keepDialable scruple = iota // not a slice's only copy that can be dialled
+	anyLegal
+	scruples
+)
+
+// evictFrom orders t to give up a surplus copy, if it has one that it may. The copy
+// is chosen at random, so that a witness that cannot be reached does not block it for ever.
+func (r *round) evictFrom(t *taker, class wire.Class, how scruple) bool {
+	var spares []*index.Slice
+	for s := range t.Holdings() {
+		lastDialable := dialable(t.Peer) && s.Dialable() == 1
+		if r.x.Copies(s) > wire.Floor && len(s.Tasks()) == 0 && t.Task(s) == nil && (how == anyLegal || !lastDialable) {
+			spares = append(spares, s)
+		}
+	}
+	r.rng.Shuffle(len(spares), func(i, j int) { spares[i], spares[j] = spares[j], spares[i] })
+	for _, s := range spares {
+		if witnesses := witnessesFor(r.x, s.Hash(), s.Donors(), t.Peer); len(witnesses) >= wire.Floor {
+			r.order(t, Order{index.Task{Donor: t.Peer, Slice: s, Class: class, Evict: true}, witnesses})
+			return true
+		}
+	}
+	return false
+}
+
+// evictToShift is for when every disk is full, and only donors that cannot take s
+// have a surplus copy. It clears a place on one of those, for shiftFor to use.
+func (r *round) evictToShift(s *index.Slice, class wire.Class) bool {
+	couldHold := func(t taker) bool { return mayHold(r.x, t.Peer, s) }
+	hasRoom := func(t taker) bool { return t.roomBytes >= s.Bytes() }
+	if slices.ContainsFunc(r.takers.all, hasRoom) || !slices.ContainsFunc(r.takers.all, couldHold) {
+		return false
+	}
+	return r.evictAnySurplus(class, func(*taker) bool { return true })
 }
 
 func (r *round) listSurplus() {
@@ -82,7 +137,7 @@ func (r *round) listSurplus() {
 	for _, m := range r.x.Models() {
 		for i := range m.Slices {
 			s := &m.Slices[i]
-			if copies := r.x.Copies(s); copies > Floor && len(s.Tasks()) == 0 {
+			if copies := r.x.Copies(s); copies > wire.Floor && len(s.Tasks()) == 0 {
 				spares = append(spares, spare{s, r.Policy.level(s, copies)})
 			}
 		}
@@ -97,9 +152,9 @@ func (r *round) listSurplus() {
 	}
 }
 
-// evict orders one of victim's holders to give it up, for the sake of s. If
-// choosy, it passes over holders that would have to punch through to a witness.
-func (r *round) evict(victim, s *index.Slice, class wire.Class, choosy bool) bool {
+// evict orders one of victim's holders to give it up, for the sake of s. It
+// passes over holders that would have to punch through to a witness.
+func (r *round) evict(victim, s *index.Slice, class wire.Class) bool {
 	// A slice that has copies enough wants only one that can be dialled.
 	onlyDialable := r.x.Copies(s)+s.Incoming() >= r.Policy.Headroom && r.takers.anyDialable && !hasDialable(s)
 	for _, p := range victim.Donors() {
@@ -110,10 +165,10 @@ func (r *round) evict(victim, s *index.Slice, class wire.Class, choosy bool) boo
 		case onlyDialable && !dialable(p):
 		default:
 			witnesses := witnessesFor(r.x, victim.Hash(), victim.Donors(), p)
-			if choosy && !dialable(p) {
+			if !dialable(p) {
 				witnesses = slices.DeleteFunc(witnesses, func(w *index.Peer) bool { return !dialable(w) })
 			}
-			if len(witnesses) >= Floor {
+			if len(witnesses) >= wire.Floor {
 				r.order(t, Order{index.Task{Donor: p, Slice: victim, Class: class, Evict: true}, witnesses})
 				return true
 			}
@@ -126,7 +181,7 @@ func (r *round) evict(victim, s *index.Slice, class wire.Class, choosy bool) boo
 // It has one of them copy a slice that a full donor can then give up.
 func (r *round) shiftFor(s *index.Slice, class wire.Class, level int) bool {
 	const maxTries = 256
-	v, copies := vacancy{inReserve: level < Floor}, max(level+1, Floor)
+	v, copies := vacancy{inReserve: level < wire.Floor}, max(level+1, wire.Floor)
 	if r.surplus.noRoom {
 		return false
 	}
@@ -141,20 +196,22 @@ func (r *round) shiftFor(s *index.Slice, class wire.Class, level int) bool {
 			full = t
 		}
 	}
-	if r.surplus.noRoom = roomy == nil; roomy == nil || full == nil {
+	r.surplus.noRoom = roomy == nil
+	if roomy == nil || full == nil {
 		return false
 	}
 	tries := 0
 	for other := range full.Holdings() {
-		if r.x.Copies(other) != copies || len(other.Tasks()) > 0 || !roomy.fits(other, v) || !mayHold(r.x, roomy.Peer, other) {
+		if r.x.Copies(other) < copies || len(other.Tasks()) > 0 || !roomy.fits(other, v) || !mayHold(r.x, roomy.Peer, other) {
 			continue
 		}
 		holders := append(slices.Clip(other.Donors()), roomy.Peer)
-		if len(witnessesFor(r.x, other.Hash(), holders, full.Peer)) >= Floor {
+		if len(witnessesFor(r.x, other.Hash(), holders, full.Peer)) >= wire.Floor {
 			r.order(roomy, Order{Task: index.Task{Donor: roomy.Peer, Slice: other, Class: class, Shift: true}})
 			return true
 		}
-		if tries++; tries == maxTries {
+		tries++
+		if tries == maxTries {
 			break
 		}
 	}
@@ -165,7 +222,7 @@ func (r *round) shiftFor(s *index.Slice, class wire.Class, level int) bool {
 // outrank it. Any Floor of them count as that many copies.
 func witnessesFor(x *index.Index, hash manifest.Hash, holders []*index.Peer, p *index.Peer) (found []*index.Peer) {
 	for _, w := range holders {
-		if !w.Counted() || !p.Reach.Meets(w.Reach) || !Outranks(hash, w.ID, p.ID) {
+		if !w.Counted() || !p.Reach.Meets(w.Reach) || !wire.Outranks(hash, w.ID, p.ID) {
 			continue
 		}
 		neighbours := 0

@@ -5,14 +5,13 @@ import (
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/tracker/index"
-	"github.com/kestrel-commons/kestrel/internal/tracker/placement"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
 // afterADeath returns a world whose only slice has lost its third copy, and has somewhere to go.
 func afterADeath(t *testing.T) (w *world, s *index.Slice, taken wire.News) {
 	w = newWorld(t, 1)
-	donors := w.donors(placement.Floor, 100, dialable)
+	donors := w.donors(wire.Floor, 100, dialable)
 	m := w.publish(1)
 	w.settle()
 	w.Leave(donors[0])
@@ -47,7 +46,7 @@ func TestAFalseTakerDelaysARepairOnlySoLong(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			w, s, taken := afterADeath(t)
-			w.planner.Policy.Headroom, w.planner.Policy.Ample = placement.Floor, placement.Floor // so any order is the repair
+			w.planner.Policy.Headroom, w.planner.Policy.Ample = wire.Floor, wire.Floor // so any order is the repair
 			liar := w.outsider()
 			for range index.Patience/time.Second + 1 {
 				w.tell(liar, taken)
@@ -55,7 +54,7 @@ func TestAFalseTakerDelaysARepairOnlySoLong(t *testing.T) {
 				liar = trick(w, liar, taken)
 				w.pass(time.Second)
 			}
-			if w.Copies(s) < placement.Floor {
+			if w.Copies(s) < wire.Floor {
 				t.Errorf("after %v the slice still has %d copies", index.Patience, w.Copies(s))
 			}
 		})
@@ -64,7 +63,7 @@ func TestAFalseTakerDelaysARepairOnlySoLong(t *testing.T) {
 
 func TestAnotherTrackersRepairsAreNotDuplicated(t *testing.T) {
 	w, _, taken := afterADeath(t)
-	w.planner.Policy.Headroom, w.planner.Policy.Ample = placement.Floor, placement.Floor
+	w.planner.Policy.Headroom, w.planner.Policy.Ample = wire.Floor, wire.Floor
 	for death := range 3 {
 		taker := w.outsider()
 		w.tell(taker, taken)

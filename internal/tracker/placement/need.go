@@ -1,6 +1,9 @@
 package placement
 
-import "github.com/kestrel-commons/kestrel/internal/tracker/index"
+import (
+	"github.com/kestrel-commons/kestrel/internal/tracker/index"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
 
 // A slice's level is its number of copies, made and on their way. Above the
 // headroom it is scaled by demand, so that every slice is content at level
@@ -17,15 +20,14 @@ func (r *round) survey() {
 		r.needs[i] = r.needs[i][:0]
 	}
 	r.hearsay.forget(r.now)
-	var modelBytes, diskBytes, slices int64
+	var diskBytes int64
 	for _, m := range r.x.Models() {
-		modelBytes, slices = modelBytes+m.Bytes, slices+int64(len(m.Slices))
 		for i := range m.Slices {
 			s := &m.Slices[i]
 			if r.lostCopy(s) {
 				r.x.Hurry(s)
 			}
-			if r.x.Copies(s) < Floor && r.hearsay.outstayed(s, r.now) {
+			if r.x.Copies(s) < wire.Floor && r.hearsay.outstayed(s, r.now) {
 				r.x.Doubt(s)
 			}
 			r.surplus.mostCopies = max(r.surplus.mostCopies, r.x.Copies(s))
@@ -37,11 +39,10 @@ func (r *round) survey() {
 	r.hearsay.surveyed = r.now
 	for _, p := range r.x.Donors() {
 		if p.Counted() {
-			diskBytes += min(p.DiskBytes-reserveBytes(p), modelBytes)
+			diskBytes += min(p.DiskBytes-reserveBytes(p), r.catalog.bytes)
 		}
 	}
-	r.surplus.sliceBytes = modelBytes / max(slices, 1)
-	r.affordable = int(diskBytes / max(modelBytes, 1))
+	r.affordable = int(diskBytes / max(r.catalog.bytes, 1))
 }
 
 // priority returns how soon s should get another copy, if at all; 0 is soonest.
@@ -50,7 +51,7 @@ func (r *round) priority(s *index.Slice) (priority int, wanted bool) {
 	level := r.Policy.level(s, copies)
 	switch {
 	case r.lostCopy(s):
-		wanted = level < Floor // extra copies would share the holders with the repair
+		wanted = level < wire.Floor // extra copies would share the holders with the repair
 	case level >= r.Policy.Headroom && r.takers.anyDialable && !hasDialable(s):
 		level = r.Policy.Headroom - 1
 		wanted = copies <= r.Policy.Hot
@@ -87,3 +88,20 @@ func heat(s *index.Slice) int {
 	}
 	return 3
 }
+
+// size is how much there is to keep, in all models together.
+type size struct {
+	slices int
+	bytes  int64
+}
+
+func sizeOf(x *index.Index) (total size) {
+	for _, m := range x.Models() {
+		total.slices += len(m.Slices)
+		total.bytes += m.Bytes
+	}
+	return total
+}
+
+// sliceBytes returns the size of the average slice.
+func (s size) sliceBytes() int64 { return s.bytes / int64(max(s.slices, 1)) }

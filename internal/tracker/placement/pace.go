@@ -48,13 +48,7 @@ type budget struct {
 }
 
 func (b *budget) refill(x *index.Index, now time.Time) {
-	var modelBytes, slices float64
-	for _, m := range x.Models() {
-		modelBytes += float64(m.Bytes)
-		slices += float64(len(m.Slices))
-	}
-	sliceBytes := modelBytes / max(slices, 1)
-
+	sliceBytes := float64(sizeOf(x).sliceBytes())
 	var bytesPerS float64
 	for _, p := range x.Donors() {
 		switch {

@@ -10,14 +10,12 @@ package placement
 
 import (
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/tracker/index"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
-
-// Floor is the number of copies that is promised.
-const Floor = 3
 
 // Policy says how many copies to make where there is room.
 type Policy struct {
@@ -63,12 +61,16 @@ const (
 	maxMisses = 32 // slices of one priority that no donor can take, before the rest are skipped
 )
 
+// fanOut is how many new copies a holder feeds at a time. The seed feeds only the first.
+const fanOut = 2
+
 // round is the state of one call of Plan.
 type round struct {
 	*Planner
 	x   *index.Index
 	now time.Time
 
+	catalog    size
 	takers     takers
 	surplus    surplus
 	affordable int // copies of everything that the disks have room for
@@ -88,15 +90,22 @@ type round struct {
 func (p *Planner) Plan(x *index.Index, now time.Time) (orders []Order, atRest bool) {
 	work := x.Work(now)
 	r := &round{
-		Planner: p, x: x, now: now,
+		Planner: p, x: x, now: now, catalog: sizeOf(x),
 		seedSlots: p.Policy.seedWindow(work.SeedPace) - work.FromSeed,
 		promised:  work.Clearing,
 		unmet:     p.Policy.Ample,
 	}
 	p.budget.refill(x, now)
-	if r.enlist(); len(r.takers.all) == 0 {
-		return nil, false
+	r.enlist()
+	if len(r.takers.all) > 0 {
+		r.orderCopies()
 	}
+	r.orderTrials()
+	return r.orders, len(r.takers.all) > 0 && len(r.orders) == 0 && work.Tasks == 0 && !r.waiting
+}
+
+// orderCopies gives orders to the established donors, for the neediest slices first.
+func (r *round) orderCopies() {
 	r.survey()
 	for priority := range r.needs {
 		if level := priority / heats; len(r.needs[priority]) > 0 && r.mayGrow(level) {
@@ -104,14 +113,13 @@ func (p *Planner) Plan(x *index.Index, now time.Time) (orders []Order, atRest bo
 		}
 	}
 	r.restoreReserves()
-	return r.orders, len(r.orders) == 0 && work.Tasks == 0 && !r.waiting
 }
 
 // mayGrow reports whether slices at a level may have another copy now. Room is
 // not given to a slice if a needier one would have to take it back, nor links
 // while repairs are queueing for them.
 func (r *round) mayGrow(level int) bool {
-	if level >= Floor && r.backlog {
+	if level >= wire.Floor && r.backlog {
 		return false
 	}
 	return level <= r.unmet || (level < r.affordable && !r.cramped)
@@ -162,8 +170,6 @@ const (
 
 // place orders one more copy of s, or makes room for one.
 func (r *round) place(s *index.Slice, level int) outcome {
-	// Each holder feeds two new copies at a time, and the seed only the first.
-	const fanOut = 2
 	volunteers := s.Volunteers(1 + s.Incoming()/fanOut)
 	task := index.Task{Slice: s, Class: wire.ClassExtra, FromSeed: volunteers == 0}
 	switch {
@@ -177,8 +183,8 @@ func (r *round) place(s *index.Slice, level int) outcome {
 	// A copy below the Floor is a repair, which is sure of a share of any uplink.
 	// Two kinds are not, since the seed has the slice and chats need the uplinks:
 	// its very first copy, and during a rush, all of its first spread.
-	spreading := s.MostCopies() < Floor && r.x.Seeded(s) && s.InRush(r.now)
-	if level < Floor && !spreading && (!task.FromSeed || s.MostCopies() > 0) {
+	spreading := s.MostCopies() < wire.Floor && r.x.Seeded(s) && s.InRush(r.now)
+	if level < wire.Floor && !spreading && (!task.FromSeed || s.MostCopies() > 0) {
 		task.Class = wire.ClassRepair
 	}
 
@@ -218,10 +224,13 @@ func (r *round) order(t *taker, o Order) {
 }
 
 // Needed reports whether a donor that is leaving should stay a little, because
-// a slice of its that is below the Floor is being copied.
+// one of its slices is below the Floor, and is being copied or soon will be.
 func Needed(x *index.Index, p *index.Peer) bool {
+	heir := slices.ContainsFunc(x.Donors(), func(d *index.Peer) bool {
+		return d.OnProbation() && (d.Delivered() || len(d.Tasks()) > 0)
+	})
 	for s := range p.Holdings() {
-		if x.Copies(s) < Floor && s.Incoming() > 0 {
+		if x.Copies(s) < wire.Floor && (heir || s.Incoming() > 0) {
 			return true
 		}
 	}

@@ -93,7 +93,7 @@ func TestSeedSendsEachSliceOnceAndWantedOnesFirst(t *testing.T) {
 		}
 	}
 	fromSeed := 0
-	for orders := first; w.status(0).LeastCopies < placement.Floor; orders = w.plan() {
+	for orders := first; w.status(0).LeastCopies < wire.Floor; orders = w.plan() {
 		for _, o := range orders {
 			if len(o.Slice.Donors()) == 0 {
 				fromSeed++
@@ -244,7 +244,7 @@ func TestFloorIsMetOnNearlyFullDisks(t *testing.T) {
 		w.Leave(w.seed)
 		w.Leave(donors[seed%6])
 		w.settle()
-		if status := w.status(0); status.LeastCopies < placement.Floor {
+		if status := w.status(0); status.LeastCopies < wire.Floor {
 			t.Errorf("seed %d: slices by copies are %v, with room for 3.3", seed, status.ByCopies)
 		}
 	}
@@ -271,7 +271,7 @@ func TestNoEvictionsCanBreakTheFloor(t *testing.T) {
 	for seed := range uint64(2000) {
 		rng := rand.New(rand.NewPCG(seed, 0))
 		slice := manifest.Sum(fmt.Append(nil, seed))
-		n := placement.Floor + rng.IntN(6)
+		n := wire.Floor + rng.IntN(6)
 		id := func(i int) wire.PeerID { return indextest.Peer(i, wire.Donor, dialable).ID }
 		deleted, proofs := make(map[int]bool), make([]map[int]bool, n)
 		for i := range proofs {
@@ -279,13 +279,13 @@ func TestNoEvictionsCanBreakTheFloor(t *testing.T) {
 		}
 		for range 40 * n * n {
 			switch i, witness := rng.IntN(n), rng.IntN(n); {
-			case len(proofs[i]) >= placement.Floor && rng.IntN(8) == 0:
+			case len(proofs[i]) >= wire.Floor && rng.IntN(8) == 0:
 				deleted[i] = true
-			case !deleted[witness] && placement.Outranks(slice, id(witness), id(i)):
+			case !deleted[witness] && wire.Outranks(slice, id(witness), id(i)):
 				proofs[i][witness] = true
 			}
 		}
-		if left := n - len(deleted); left != placement.Floor {
+		if left := n - len(deleted); left != wire.Floor {
 			t.Fatalf("seed %d: %d of %d copies are left", seed, left, n)
 		}
 	}
@@ -316,7 +316,7 @@ func TestRepairsGoToDonorsThatReachEveryHolder(t *testing.T) {
 			w.obey(orders)
 			w.pass(time.Second)
 		}
-		if least := w.status(0).LeastCopies; least < placement.Floor {
+		if least := w.status(0).LeastCopies; least < wire.Floor {
 			t.Fatalf("a slice still has %d copies", least)
 		}
 		w.donors(1, 80, donors[dead].Reach)

@@ -14,15 +14,15 @@ func reserveBytes(p *index.Peer) int64 { return p.DiskBytes / 20 }
 // those are kept ready with room for a slice.
 func (r *round) restoreReserves() {
 	const mostEvictions = 16 // in one round
-	if r.surplus.mostCopies <= Floor {
+	if r.surplus.mostCopies <= wire.Floor {
 		return
 	}
 	var spent []*taker
 	ready := 0
 	for i := range r.takers.all {
 		switch t := &r.takers.all[i]; {
-		case !dialable(t.Peer) || reserveBytes(t.Peer) < 2*r.surplus.sliceBytes: // it is too small to keep one
-		case t.roomBytes >= r.surplus.sliceBytes || len(t.Tasks()) > 0:
+		case !dialable(t.Peer) || reserveBytes(t.Peer) < 2*r.catalog.sliceBytes(): // it is too small to keep one
+		case t.roomBytes >= r.catalog.sliceBytes() || len(t.Tasks()) > 0:
 			ready++
 		default:
 			spent = append(spent, t)
@@ -43,10 +43,10 @@ func (r *round) restoreReserves() {
 // fall within the reserve, or an extra copy would take it back.
 func (r *round) shed(t *taker) bool {
 	for s := range t.Holdings() {
-		if r.x.Copies(s) <= Floor || s.Dialable() == 1 || len(s.Tasks()) > 0 || t.roomBytes+s.Bytes() > reserveBytes(t.Peer) {
+		if r.x.Copies(s) <= wire.Floor || s.Dialable() == 1 || len(s.Tasks()) > 0 || t.roomBytes+s.Bytes() > reserveBytes(t.Peer) {
 			continue
 		}
-		if witnesses := witnessesFor(r.x, s.Hash(), s.Donors(), t.Peer); len(witnesses) >= Floor {
+		if witnesses := witnessesFor(r.x, s.Hash(), s.Donors(), t.Peer); len(witnesses) >= wire.Floor {
 			r.order(t, Order{index.Task{Donor: t.Peer, Slice: s, Class: wire.ClassExtra, Evict: true}, witnesses})
 			return true
 		}

@@ -24,6 +24,15 @@ func Count(x *index.Index, m *index.Model) wire.ModelStatus {
 	return status
 }
 
+// MissingBytes returns how much must be copied for every slice of m to reach the Floor.
+func MissingBytes(x *index.Index, m *index.Model) (bytes int64) {
+	for i := range m.Slices {
+		s := &m.Slices[i]
+		bytes += int64(max(wire.Floor-x.Copies(s), 0)) * s.Bytes()
+	}
+	return bytes
+}
+
 // Diagnose is Count, and also says which slices are below the Floor, and why.
 func Diagnose(x *index.Index, m *index.Model) wire.ModelStatus {
 	status := Count(x, m)
@@ -36,11 +45,11 @@ func Diagnose(x *index.Index, m *index.Model) wire.ModelStatus {
 	}
 	slices.SortFunc(counted, func(a, b *index.Peer) int { return cmp.Compare(b.FreeBytes, a.FreeBytes) })
 
-	var worst [Floor][]wire.Risk
+	var worst [wire.Floor][]wire.Risk
 	for i := range m.Slices {
 		s := &m.Slices[i]
 		copies := x.Copies(s)
-		if copies >= Floor {
+		if copies >= wire.Floor {
 			continue
 		}
 		cause := causeOf(x, s, counted)

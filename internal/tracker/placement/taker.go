@@ -30,6 +30,7 @@ type taker struct {
 	*index.Peer
 	roomBytes int64 // free, and not spoken for
 	slots     [lanes]int
+	searched  [scruples]bool // this round has found nothing that it may evict
 }
 
 type takers struct {
@@ -48,7 +49,8 @@ func (r *round) enlist() {
 		if !p.Counted() {
 			continue
 		}
-		if r.takers.counted++; !p.Following {
+		r.takers.counted++
+		if !p.Following {
 			continue
 		}
 		t, late := taker{Peer: p, roomBytes: p.FreeBytes, slots: r.Policy.slots(p.Pace(r.now))}, false
@@ -103,14 +105,15 @@ func (r *round) choose(s *index.Slice, class wire.Class, level int) (chosen *tak
 
 // lostCopy reports whether s has fallen below the Floor, rather than not yet reached it.
 func (r *round) lostCopy(s *index.Slice) bool {
-	return r.x.Copies(s) < Floor && s.MostCopies() >= Floor
+	return r.x.Copies(s) < wire.Floor && s.MostCopies() >= wire.Floor
 }
 
 // chooseRoom leaves the reserves to a model's first spread only as a last resort.
 // It would fill the best donors first, and those are the ones that repairs need.
 func (r *round) chooseRoom(s *index.Slice, class wire.Class, level int, onlyDialable bool) (chosen *taker, full bool) {
-	v := vacancy{onlyDialable: onlyDialable, inReserve: level < Floor && s.MostCopies() >= Floor}
-	if chosen, full = r.chooseAmong(s, class, v); full && level < Floor && !v.inReserve {
+	v := vacancy{onlyDialable: onlyDialable, inReserve: level < wire.Floor && s.MostCopies() >= wire.Floor}
+	chosen, full = r.chooseAmong(s, class, v)
+	if full && level < wire.Floor && !v.inReserve {
 		v.inReserve = true
 		return r.chooseAmong(s, class, v)
 	}
@@ -137,7 +140,8 @@ func (r *round) chooseAmong(s *index.Slice, class wire.Class, v vacancy) (chosen
 			*idle = (*idle)[:len(*idle)-1]
 			continue
 		}
-		if tries++; suits(t) {
+		tries++
+		if suits(t) {
 			weigh(t)
 		}
 	}
@@ -150,7 +154,8 @@ func (r *round) chooseAmong(s *index.Slice, class wire.Class, v vacancy) (chosen
 		t := &r.takers.all[i]
 		free := t.slots[lane(class)] > 0
 		if (free || full) && t.fits(s, v) && suits(t) {
-			if full = false; free {
+			full = false
+			if free {
 				weigh(t)
 			}
 		}
@@ -166,7 +171,7 @@ func (r *round) worth(t *taker, s *index.Slice) float64 {
 	if r.lostCopy(s) {
 		worth = 1 // or all would go to the few newcomers
 	}
-	if copies := r.x.Copies(s); copies > 0 && copies < Floor {
+	if copies := r.x.Copies(s); copies > 0 && copies < wire.Floor {
 		// A repair is as slow as its slowest copy: what counts is to reach all
 		// the holders, and to have little else to do.
 		worth *= math.Pow(r.reach(t, s), 6) / float64(1+len(t.Tasks())*len(t.Tasks()))

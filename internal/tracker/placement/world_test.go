@@ -88,7 +88,7 @@ func (w *world) obey(orders []placement.Order) {
 			continue
 		}
 		w.tell(o.Donor, wire.News{Model: ref.Model, Dropped: []uint32{ref.Index}})
-		if copies := w.Copies(o.Slice); copies < placement.Floor {
+		if copies := w.Copies(o.Slice); copies < wire.Floor {
 			w.t.Fatalf("an eviction left slice %v with %d copies", ref, copies)
 		}
 	}

@@ -39,6 +39,7 @@ type Node struct {
 	Host      *network.Host
 	Library   *metadata.Store
 	Store     *store.Store
+	Holdings  store.Reader // what it serves
 	Directory *trackerclient.Client
 	Exchange  *exchange.Exchange
 	Donor     *donor.Donor
@@ -87,7 +88,7 @@ func (n *Node) Start() *Node {
 	n.Library, err = metadata.Open(filepath.Join(n.Dir, "library"), s.Invite)
 	s.must(err)
 	if n.role == wire.Tracker {
-		n.Tracker = tracker.New(tracker.Config{Host: n.Host, Library: n.Library, NewSwarm: n.NewSwarm})
+		n.Tracker = tracker.New(tracker.Config{Host: n.Host, Key: n.key, Library: n.Library, NewSwarm: n.NewSwarm})
 		n.Tracker.SetUnpaced(true)
 		run(n.Tracker.Run)
 		return n
@@ -97,7 +98,8 @@ func (n *Node) Start() *Node {
 	if n.Disguise != nil {
 		holdings = n.Disguise(holdings)
 	}
-	n.Directory = trackerclient.New(trackerclient.Config{Host: n.Host, Library: n.Library, Holdings: holdings})
+	n.Holdings = holdings
+	n.Directory = trackerclient.New(trackerclient.Config{Host: n.Host, Library: n.Library, Holdings: holdings, VoucherFile: filepath.Join(n.Dir, "voucher")})
 	n.Exchange = exchange.New(exchange.Config{Host: n.Host, Directory: n.Directory, Library: n.Library, Reader: holdings, Store: n.Store})
 	if n.role == wire.Donor {
 		n.Donor = donor.New(donor.Config{Host: n.Host, Directory: n.Directory, Library: n.Library, Store: n.Store, Fetcher: gated{n.Exchange, n.Gate}})

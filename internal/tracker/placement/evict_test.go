@@ -1,0 +1,86 @@
+package placement_test
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/kestrel-commons/kestrel/internal/tracker/index"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+var swarms = flag.Int("swarms", 300, "random swarms in TestFloorIsReachedWheneverALegalEvictionExists")
+
+// legalEviction returns a donor that could hold a short slice, and may give up some other
+// slice for it. It restates the donor's rule, and shares no code with the planner.
+func legalEviction(w *world, short *index.Slice) (donor *index.Peer, victim *index.Slice) {
+	for _, p := range w.Donors() {
+		if p.Holds(short) {
+			continue
+		}
+		for s := range p.Holdings() {
+			witnesses := 0
+			for _, other := range s.Donors() {
+				if p.Reach.Meets(other.Reach) && wire.Outranks(s.Hash(), other.ID, p.ID) {
+					witnesses++
+				}
+			}
+			if witnesses >= wire.Floor {
+				return p, s
+			}
+		}
+	}
+	return nil, nil
+}
+
+func (w *world) everyoneMeets() bool {
+	return !slices.ContainsFunc(w.Donors(), func(p *index.Peer) bool { return p.Reach == wire.ReachSymmetric })
+}
+
+// Each swarm has some mix of NAT, and fills its disks. Then donors die, which leaves room for 3.0 to 3.5 copies.
+func TestFloorIsReachedWheneverALegalEvictionExists(t *testing.T) {
+	short := 0
+	for seed := range uint64(*swarms) {
+		rng := rand.New(rand.NewPCG(seed, 3))
+		survivors, deaths, length := 4+rng.IntN(12), 1+rng.IntN(3), 20+rng.IntN(130)
+		copies, walled, symmetric := 3+rng.Float64()/2, rng.Float64(), rng.Float64()/2
+		room := int(copies*float64(length)/float64(survivors)) + 1
+
+		w := newWorld(t, seed)
+		w.planner.Policy.Unpaced = true
+		var donors []*index.Peer
+		for range survivors + deaths {
+			reach := wire.ReachDialable
+			if rng.Float64() < walled {
+				reach = wire.ReachCone
+				if rng.Float64() < symmetric {
+					reach = wire.ReachSymmetric
+				}
+			}
+			donors = append(donors, w.donors(1, room, reach)...)
+		}
+		m := w.publish(length)
+		w.settle()
+		for _, p := range donors[:deaths] {
+			w.Leave(p)
+		}
+		w.settle()
+
+		swarm := fmt.Sprintf("seed %d, %d donors, %.0f%% behind NAT, room for %.2f: by copies %v", seed, survivors, 100*walled, copies, w.status(0).ByCopies)
+		if w.status(0).AtRisk > 0 {
+			short++
+			if w.everyoneMeets() {
+				t.Errorf("%s, although all donors can reach each other", swarm)
+			}
+		}
+		for _, risk := range w.status(0).Risks {
+			if p, victim := legalEviction(w, w.Slice(m.Ref(int(risk.Index)))); p != nil {
+				t.Errorf("%s; yet donor %v may give up slice %d for slice %d", swarm, p.ID, victim.Ref().Index, risk.Index)
+				break
+			}
+		}
+	}
+	t.Logf("%d of %d swarms stayed below the floor", short, *swarms)
+}

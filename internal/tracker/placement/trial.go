@@ -1,0 +1,118 @@
+package placement
+
+import (
+	"cmp"
+	"net/netip"
+	"slices"
+
+	"github.com/kestrel-commons/kestrel/internal/tracker/index"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// A donor on probation gets one order at a time, a trial. The rest of the plan
+// takes no account of trials, and no trial waits for another to end, so a donor
+// that sits on its trial delays nobody.
+const (
+	// costlyTrials is how many trials a round may order from the seed, or from
+	// holders that are busy with other copies.
+	costlyTrials = 2
+	// maxOverdueTrials is how many trials a donor may be late with and still get another.
+	maxOverdueTrials = 3
+)
+
+// orderTrials gives each donor on probation a slice to fetch.
+func (r *round) orderTrials() {
+	candidates := r.awaitingTrial()
+	if len(candidates) == 0 {
+		return
+	}
+	cheap, costly := r.trialSlices(len(candidates))
+	allowed := costlyTrials
+	if r.Policy.Unpaced {
+		allowed = len(candidates)
+	}
+	for _, p := range candidates {
+		switch {
+		case r.tryOn(p, &cheap):
+		case allowed == 0:
+			r.waiting = true
+		case r.tryOn(p, &costly):
+			allowed--
+		}
+	}
+}
+
+// awaitingTrial returns the donors that can be given a trial now, in a random
+// order in which each network has the same chance, however many names it uses.
+func (r *round) awaitingTrial() []*index.Peer {
+	var candidates []*index.Peer
+	names := make(map[netip.Prefix]int)
+	for _, p := range r.x.Donors() {
+		busy := slices.ContainsFunc(p.Tasks(), func(t *index.Task) bool { return !t.Overdue })
+		switch {
+		case !p.OnProbation() || !p.Active() || !p.Following:
+		case p.Delivered() || busy || len(p.Tasks()) > maxOverdueTrials || r.now.Sub(p.FailedAt()) < restAfterFailure:
+			r.waiting = true
+		case p.FreeBytes > 0 && p.Claims() < r.catalog.slices:
+			candidates = append(candidates, p)
+			names[p.Network]++
+		}
+	}
+	lots := make(map[*index.Peer]float64, len(candidates))
+	for _, p := range candidates {
+		lots[p] = r.rng.ExpFloat64() * float64(names[p.Network])
+	}
+	slices.SortFunc(candidates, func(a, b *index.Peer) int { return cmp.Compare(lots[a], lots[b]) })
+	return candidates
+}
+
+// trialSlices lists slices that have a source, enough for n trials, those most in
+// need of a copy first. The cheap ones have volunteers that are free to send them.
+func (r *round) trialSlices(n int) (cheap, costly []*index.Slice) {
+	const spare = 256 // for donors that have some of them already
+	var byNeed [2][heats * wire.Floor * 2][]*index.Slice
+	for _, m := range r.x.Models() {
+		start := r.rng.IntN(max(len(m.Slices), 1))
+		for i := range m.Slices {
+			s := &m.Slices[(start+i)%len(m.Slices)]
+			underWay := s.Incoming() + s.Trials()
+			volunteers := s.Volunteers(1 + underWay/fanOut)
+			if volunteers == 0 && !r.x.Seeded(s) {
+				continue
+			}
+			lists := &byNeed[0]
+			// A trial must not slow down a repair by sharing its holders.
+			if underWay >= fanOut*volunteers || (underWay > 0 && r.lostCopy(s)) {
+				lists = &byNeed[1]
+			}
+			need := min(heats*(r.x.Copies(s)+underWay)+heats-1-heat(s), len(lists)-1)
+			if len(lists[need]) < n+spare {
+				lists[need] = append(lists[need], s)
+			}
+		}
+	}
+	return slices.Concat(byNeed[0][:]...), slices.Concat(byNeed[1][:]...)
+}
+
+// tryOn orders p to fetch the first slice of a list that suits it, and takes that off the list.
+func (r *round) tryOn(p *index.Peer, list *[]*index.Slice) bool {
+	roomBytes := p.FreeBytes
+	for _, t := range p.Tasks() {
+		roomBytes -= t.Slice.Bytes()
+	}
+	i := slices.IndexFunc(*list, func(s *index.Slice) bool { return s.Bytes() <= roomBytes && !p.Holds(s) && p.Task(s) == nil })
+	if i < 0 {
+		return false
+	}
+	s := (*list)[i]
+	(*list)[i] = (*list)[0]
+	*list = (*list)[1:]
+
+	task := index.Task{Donor: p, Slice: s, Class: wire.ClassExtra, Trial: true}
+	if r.x.Copies(s) < wire.Floor && s.Volunteers(1) > 0 && !s.InRush(r.now) || r.lostCopy(s) {
+		task.Class = wire.ClassRepair
+	}
+	r.x.Begin(task, r.now)
+	r.orders = append(r.orders, Order{Task: task})
+	return true
+}

@@ -1,0 +1,84 @@
+package placement_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/tracker/index"
+	"github.com/kestrel-commons/kestrel/internal/tracker/placement"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// newcomers adds n donors on probation, in one network.
+func (w *world) newcomers(n, slices, network int) (donors []*index.Peer) {
+	for range n {
+		p := w.donor(slices, dialable, network)
+		w.SetProbation(p, true)
+		donors = append(donors, p)
+	}
+	return donors
+}
+
+// second runs a second of planning. Only the donors outside one network obey,
+// and each of those is established as soon as it has delivered.
+func (w *world) second(idle *index.Peer) {
+	for range 4 {
+		for _, o := range w.plan() {
+			if o.Donor.Network == idle.Network {
+				continue
+			}
+			w.obey([]placement.Order{o})
+			if o.Donor.Delivered() {
+				w.SetProbation(o.Donor, false)
+			}
+		}
+		w.pass(time.Second / 4)
+	}
+}
+
+func TestNewSwarmFillsBesideNewcomersThatSitOnTheirTrials(t *testing.T) {
+	w := newWorld(t, 1)
+	m := w.publish(20)
+	liars := w.newcomers(250, 100, 1)
+	for network := range 5 {
+		w.newcomers(1, 100, 2+network)
+	}
+	for range 10 {
+		for _, liar := range liars {
+			w.tell(liar, wire.News{Model: m.Name, Taken: m.All()})
+		}
+		w.second(liars[0])
+	}
+	if status := w.status(0); status.LeastCopies < wire.Floor {
+		t.Errorf("after 10 s, slices by copies are %v", status.ByCopies)
+	}
+}
+
+func TestNewcomerGetsOneTrialAndIsNoWitness(t *testing.T) {
+	w := newWorld(t, 1)
+	w.donors(3, 20, dialable)
+	old := w.publish(20)
+	w.settle()
+	newcomers := w.newcomers(12, 100, 1)
+	for _, p := range newcomers {
+		w.tell(p, wire.News{Model: old.Name, Held: old.All()})
+	}
+	w.publish(20)
+	trials := make(map[*index.Peer]int)
+	for range 100 {
+		orders := w.plan()
+		for _, o := range orders {
+			if o.Evict || !o.Trial {
+				t.Fatalf("with every established donor full, and no surplus, an order is %+v", o)
+			}
+			trials[o.Donor]++
+		}
+		w.obey(orders)
+		w.pass(time.Second)
+	}
+	for _, p := range newcomers {
+		if trials[p] != 1 || !p.Delivered() {
+			t.Errorf("a newcomer had %d trials", trials[p])
+		}
+	}
+}

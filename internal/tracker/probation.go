@@ -1,0 +1,97 @@
+package tracker
+
+import (
+	"slices"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// Identities are free, so a donor begins on probation: it is a source, but its
+// copies do not count, hold back no order and witness no eviction. It becomes
+// established in one of three ways:
+//
+//   - It fetches a slice on this tracker's trial order, and then passes trialAudits audits.
+//   - It passes every audit for longProbation. That is for a donor that cannot be
+//     given a trial, because its disk is full or it has every slice.
+//   - It shows a voucher from one of the swarm's trackers.
+//
+// Progress belongs to the session, so a donor that hangs up starts again.
+const (
+	trialAudits   = 2
+	longProbation = 10 * time.Minute
+)
+
+// probation is a donor's progress toward being established.
+type probation struct {
+	passedSince  time.Time // the start of its unbroken run of passed audits
+	passedTrials int       // audits in that run since it delivered its trial copy
+}
+
+// noteAudit records an audit's result, and reports whether probation is over.
+func (p *probation) noteAudit(passed, delivered bool, now time.Time) (over bool) {
+	if !passed {
+		*p = probation{}
+		return false
+	}
+	if p.passedSince.IsZero() {
+		p.passedSince = now
+	}
+	if delivered {
+		p.passedTrials++
+	}
+	return p.passedTrials >= trialAudits || now.Sub(p.passedSince) >= longProbation
+}
+
+// noteAudit ends a donor's probation if an audit has completed it.
+func (t *Tracker) noteAudit(s *session, passed bool, now time.Time) {
+	if !s.peer.OnProbation() {
+		return
+	}
+	switch {
+	case s.probation.noteAudit(passed && !s.peer.Suspect(), s.peer.Delivered(), now):
+		t.establish(s)
+		t.vouchFor(s)
+	case passed && s.peer.Delivered():
+		t.auditor.hasten(s.peer.ID, now)
+	}
+}
+
+func (t *Tracker) establish(s *session) {
+	t.index.SetProbation(s.peer, false)
+	t.auditor.restore(s.peer.ID)
+	t.atRest = false
+}
+
+// demote puts a donor back on probation.
+func (t *Tracker) demote(s *session) {
+	s.probation = probation{}
+	t.index.SetProbation(s.peer, true)
+}
+
+// withGoodVoucher returns hello, without its voucher if that is forged. It is
+// called outside the tracker's lock, since a signature takes time to check.
+func withGoodVoucher(hello *wire.Hello) *wire.Hello {
+	if !hello.Voucher.IsFor(hello.Self.ID) {
+		hello.Voucher = wire.Voucher{}
+	}
+	return hello
+}
+
+// checkVoucher establishes a donor that has shown a good voucher. The tracker
+// that a donor follows then gives it one of its own, so that a donor's voucher
+// stays good when the operator retires the tracker that first signed it.
+func (t *Tracker) checkVoucher(s *session) {
+	signedBy := func(tracker wire.Peer) bool { return tracker.ID == s.vouchedBy }
+	if s.peer.OnProbation() && !t.auditor.forfeited(s.peer.ID) && slices.ContainsFunc(t.cfg.Library.Trackers(), signedBy) {
+		t.establish(s)
+	}
+	if s.peer.Counted() && s.peer.Following && !s.vouched && s.vouchedBy != t.id {
+		t.vouchFor(s)
+	}
+}
+
+func (t *Tracker) vouchFor(s *session) {
+	s.vouched = true
+	s.out.push(wire.NewVoucher(t.cfg.Key, s.peer.ID))
+}

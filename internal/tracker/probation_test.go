@@ -1,0 +1,117 @@
+package tracker_test
+
+import (
+	"crypto/ed25519"
+	"os"
+	"path/filepath"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/store"
+	"github.com/kestrel-commons/kestrel/internal/tracker"
+	"github.com/kestrel-commons/kestrel/internal/tracker/index/indextest"
+	"github.com/kestrel-commons/kestrel/internal/tracker/trackertest"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// borrowers starts donors that store nothing, and yet claim every slice and pass
+// every audit: they answer from the disk of a donor that has everything.
+func borrowers(s *trackertest.Swarm, n int, lender store.Reader) {
+	for range n {
+		liar := s.Add(wire.Donor, 1000)
+		liar.Disguise = func(store.Reader) store.Reader { return lender }
+		liar.Start()
+	}
+}
+
+func TestBorrowedCopiesNeitherCountNorGetRealOnesDeleted(t *testing.T) {
+	t.Parallel()
+	const honest, liars = 6, 12
+	s := trackertest.New(t, 1)
+	old := s.Publish("old", 10)
+	tr := s.Trackers[0].Tracker
+	s.Await("the tracker has the model", func() bool { return tr.Copies(old.ID()) != nil })
+	borrowers(s, liars, s.Seed.Holdings)
+	s.Await("the liars have reported", func() bool { return tr.Status().Followers == liars })
+	if status := tr.Status(); status.Donors > 0 || status.Newcomers != liars || status.Models[0].AtRisk != old.Len() {
+		t.Fatalf("with no real copy, status says %+v", status)
+	}
+
+	donors := s.Donors(honest, old.Len()+3) // room for three copies of two such models
+	s.AwaitRest(s.Trackers[0], honest, 1)
+	fresh := s.Publish("fresh", 10)
+	s.Await("the new model has its copies", func() bool { return leastOnDisk(fresh, donors) >= wire.Floor })
+	status := s.AwaitRest(s.Trackers[0], honest, 2)
+	for i, m := range []*manifest.Manifest{fresh, old} {
+		if least := leastOnDisk(m, donors); least != wire.Floor || status.Models[i].LeastCopies != least {
+			t.Errorf("the rarest slice of %s has %d real copies, and status says %+v", m.Name(), least, status.Models[i])
+		}
+	}
+}
+
+func TestVoucherOutlastsRestartsOfDonorsAndTrackers(t *testing.T) {
+	t.Parallel()
+	s := trackertest.New(t, 2)
+	donors := s.Donors(3, 50)
+	s.Publish("m", 10)
+	s.AwaitRest(s.Trackers[0], 3, 1)
+	counts := func(n *trackertest.Node, copies, newcomers int) func() bool {
+		return func() bool {
+			status := n.Tracker.Status()
+			return status.Newcomers == newcomers && len(status.Models) == 1 && status.Models[0].LeastCopies == copies
+		}
+	}
+	s.Await("the tracker that ordered nothing counts the copies too", counts(s.Trackers[1], 3, 0))
+
+	for _, n := range append(donors, s.Trackers...) {
+		n.Stop()
+	}
+	if err := os.Remove(filepath.Join(donors[0].Dir, "voucher")); err != nil {
+		t.Fatal(err)
+	}
+	for _, n := range append(donors, s.Trackers[1]) {
+		n.Start()
+	}
+	s.Await("it counts the two that have their vouchers", counts(s.Trackers[1], 2, 1))
+}
+
+func TestOnlyASwarmTrackersVoucherForThisDonorIsGood(t *testing.T) {
+	lib, m := published(t)
+	_, strangerKey, _ := ed25519.GenerateKey(nil)
+	self := hello(2, wire.Donor).Self.ID
+	for name, c := range map[string]struct {
+		voucher wire.Voucher
+		copies  int
+	}{
+		"good":            {*wire.NewVoucher(trackerKey, self), 1},
+		"none":            {},
+		"another donor's": {voucher: vouched(3).Voucher},
+		"a stranger's":    {voucher: *wire.NewVoucher(strangerKey, self)},
+		"unsigned":        {voucher: wire.Voucher{Tracker: vouched(2).Voucher.Tracker}},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			tr := tracker.New(tracker.Config{Key: trackerKey, Library: lib, NewSwarm: true})
+			tr.Step()
+			h := hello(2, wire.Donor)
+			h.Voucher = c.voucher
+			all := wire.News{Model: m.ID(), Held: indextest.Model{Slices: m.Len()}.All()}
+			join(t, tr, 2, h, &wire.Report{Vitals: wire.Vitals{Standing: wire.Keeping}, News: []wire.News{all}})
+			if got := tr.Status().Models[0].LeastCopies; got != c.copies {
+				t.Errorf("%s: %d copies count", name, got)
+			}
+		})
+	}
+}
+
+func TestFullDonorIsEstablishedByALongRunOfAudits(t *testing.T) {
+	var p tracker.Probation
+	began := time.Unix(0, 0)
+	for minute := range 17 {
+		over := p.NoteAudit(minute != 5, false, began.Add(time.Duration(minute)*time.Minute))
+		if over != (minute == 16) {
+			t.Fatalf("after %d minutes, with an audit missed in the fifth, probation is over: %v", minute, over)
+		}
+	}
+}

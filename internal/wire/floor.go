@@ -1,0 +1,27 @@
+package wire
+
+import (
+	"bytes"
+
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+)
+
+// Floor is the number of copies of each slice that is promised.
+const Floor = 3
+
+// Outranks reports whether a's copy of a slice takes precedence over b's.
+//
+// A donor deletes a slice only after Floor donors that outrank it have proved
+// their copies. Of any set of holders, the top Floor can find no such donors,
+// so evictions cannot take a slice below the Floor, however many are ordered at
+// once and by whom. That holds only if every node ranks alike, so the ranking
+// is part of the protocol. It differs for each slice, so that no donor is stuck
+// with everything.
+func Outranks(slice manifest.Hash, a, b PeerID) bool {
+	rankA, rankB := rank(slice, a), rank(slice, b)
+	return bytes.Compare(rankA[:], rankB[:]) > 0
+}
+
+func rank(slice manifest.Hash, id PeerID) manifest.Hash {
+	return manifest.Sum(append(slice[:], id[:]...))
+}
