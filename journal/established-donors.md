@@ -1,0 +1,46 @@
+# Which donors count
+
+**The problem.** A donor's copies counted from the moment that it reported them, and identities are free. Sixteen identities with no disk showed
+as 16 copies and none at risk, while five honest donors were given nothing to keep. They answered "busy" to audits and hung up every 5 s, which wiped their records.
+Twelve that passed each challenge on to a real holder were named as witnesses, and honest donors deleted copies until a fifth of the slices had none.
+
+**What we built.** A donor begins on probation. It is a source for chats and may help in a rush, but its copies do not count, its tasks hold back no
+order, and it is never named as a witness. The tracker gives it one *trial* order. When it has reported that slice and passed two audits it is established, and the tracker
+signs a *voucher* for it. The donor saves the voucher and shows it to every tracker. A donor that cannot be given a trial, because its disk is full or it has every
+slice, is established by passing every audit for ten minutes on one connection.
+
+A record with anything against the peer now survives a redial, and hanging up during an audit counts as no answer. A suspect that drops all its claims is
+still let off, since its disk may have been wiped, but its voucher is then void on that tracker.
+
+## How a tracker learns that a donor is established
+
+Only the tracker that donors follow gives orders, and no tracker keeps anything on disk. These options were weighed on paper; we built the last.
+
+| option | why not, or why |
+|---|---|
+| each tracker saves its own list | The other trackers never order anything, so they would count no copy until they took over. A wiped tracker would be as blind. |
+| believe a donor that says that another tracker ordered its copy | The attackers said just that. |
+| believe those that are there while the tracker catches up | Anyone who stays connected is there at the next restart. |
+| audits alone, for long enough | Every restart would show an empty swarm for that long. It remains as the way in for full donors. |
+| **a signed voucher that the donor carries** | Trackers still keep nothing and never talk to each other. It costs 96 bytes in a Hello and one signature check. |
+
+## Trials
+
+In a new swarm everyone is on probation, so trials must not wait for each other: with a shared window, eight idle identities would stop the swarm from ever starting.
+Instead each donor has one trial at a time, for the neediest slice that a volunteer is free to send. Trials that must come from the seed or from busy holders are limited to
+eight a second, and drawn by network, so 250 names on one network have the chance of one. `TestNewSwarmFillsBesideNewcomersThatSitOnTheirTrials` covers that.
+
+## What an attack now costs
+
+Claims alone get nothing, however many names make them and however often they redial. To have false copies counted, each identity must
+
+1. follow the tracker, take its trial order and report it, or else stay connected for ten minutes;
+2. answer every audit for as long as it wants to count, for which it must keep the data or fetch each sample from a real holder; and
+3. have addresses on two networks, to supply the three witnesses that an eviction needs, once donors span three networks.
+
+That is cheap for someone who writes a client for the purpose. Such a liar is established in seconds, can then claim every slice, and can get real copies deleted
+when disks fill up, for as long as some real holder or the seed is there to borrow from. No audit can tell a copy from a fast path to a copy, and we stop here.
+The seed's file is the defence against losing a model. A tracker that lies can also vouch for liars to the other trackers.
+
+We considered counting only the copies that were ordered. Honest donors hold many that were not: they fetch slices in a rush, and come back with old disks. And a
+liar can report ordered copies as easily as others.
