@@ -37,6 +37,7 @@ func newRun() *cobra.Command {
 	draw.addTo(cmd)
 	flags := cmd.Flags()
 	flags.StringVar(&opts.Out, "out", "", "the `folder` for the results, the logs and the nodes' disks")
+	flags.StringVar(&opts.SecondDisk, "second-disk", "", "a `folder` on another disk for half of the nodes' disks, if the first is too small")
 	flags.StringVar(&opts.System, "system", "kestrel", "what to run: kestrel, seed-only, or on kernel links packages or libtorrent")
 	flags.StringVar(&opts.Links, "links", "emulated", "how nodes are connected: emulated or kernel")
 	flags.IntVar(&opts.ChunkKiB, "chunk-kib", 256, "the size of a chunk, at real size")

@@ -3,7 +3,6 @@
 package run
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"runtime"
@@ -71,11 +70,18 @@ func needOf(p *plan.Plan, needs [][]plan.Need) capacity {
 // overfetch allows for prefetching, and for the blocks that small files round up to.
 const overfetch = 1.25
 
-// measureCapacity measures this machine, and the disk that holds dir.
-func measureCapacity(dir string) (capacity, error) {
-	diskBytes, err := freeBytes(dir)
+// measureCapacity measures this machine, and the disks that hold dirs, which fill equally.
+func measureCapacity(dirs []string) (capacity, error) {
+	diskBytes := plan.Never
+	for _, dir := range dirs {
+		free, err := freeBytes(dir)
+		if err != nil {
+			return capacity{}, err
+		}
+		diskBytes = min(diskBytes, free*float64(len(dirs)))
+	}
 	var files syscall.Rlimit
-	if err := errors.Join(err, syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files)); err != nil {
+	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files); err != nil {
 		return capacity{}, err
 	}
 	memoryBytes := float64(readTable("/proc/meminfo")["MemAvailable"]) * 1024

@@ -34,6 +34,8 @@ const (
 // Options say how to run a plan.
 type Options struct {
 	Out string // the folder for logs, and for the nodes' disks while they run
+	// SecondDisk, if set, is a folder on another disk, which holds every other node's.
+	SecondDisk string
 
 	// Connect makes the links, in a folder that does not exist yet.
 	Connect func(dir string, p *plan.Plan) (Fabric, error)
@@ -58,7 +60,11 @@ func Run(ctx context.Context, p *plan.Plan, opts Options) (rec *report.Record, e
 		return nil, err
 	}
 	if !s.Keep {
-		defer func() { err = errors.Join(err, removeAll(s.path(dataDir))) }()
+		defer func() {
+			for _, dir := range s.dataDirs() {
+				err = errors.Join(err, removeAll(dir))
+			}
+		}()
 	}
 	site, ref, err := s.prepare(ctx)
 	if err != nil {
@@ -92,18 +98,24 @@ func newSwarm(p *plan.Plan, opts Options) (s *swarm, err error) {
 	if opts.Out, err = filepath.Abs(opts.Out); err != nil {
 		return nil, err
 	}
+	if opts.SecondDisk != "" {
+		if opts.SecondDisk, err = filepath.Abs(opts.SecondDisk); err != nil {
+			return nil, err
+		}
+	}
 	s = &swarm{
 		Options: opts, plan: p,
 		inbox: make(chan func(), len(p.Nodes)), over: make(chan struct{}),
 		record: report.Record{Plan: p, System: opts.System, Links: opts.Links, ChunkKiB: opts.ChunkKiB},
 	}
+	disks := s.dataDirs()
 	for i := range p.Nodes {
-		s.nodes = append(s.nodes, newHost(&p.Nodes[i], s.path(dataDir, p.Nodes[i].Name())))
+		s.nodes = append(s.nodes, newHost(&p.Nodes[i], filepath.Join(disks[i%len(disks)], p.Nodes[i].Name())))
 	}
-	for _, dir := range []string{dataDir, logsDir, profilesDir} {
-		err = errors.Join(err, removeAll(s.path(dir)))
-		if dir != profilesDir || s.Profile > 0 {
-			err = errors.Join(err, os.MkdirAll(s.path(dir), 0o755))
+	for _, dir := range append(disks, s.path(logsDir), s.path(profilesDir)) {
+		err = errors.Join(err, removeAll(dir))
+		if dir != s.path(profilesDir) || s.Profile > 0 {
+			err = errors.Join(err, os.MkdirAll(dir, 0o755))
 		}
 	}
 	return s, err
@@ -111,7 +123,7 @@ func newSwarm(p *plan.Plan, opts Options) (s *swarm, err error) {
 
 // prepare makes the models and the reference, unless the machine is too small.
 func (s *swarm) prepare(ctx context.Context) (*site, *workload.Reference, error) {
-	available, err := measureCapacity(s.Out)
+	available, err := measureCapacity(s.dataDirs())
 	if err != nil {
 		return nil, nil, err
 	}
@@ -149,6 +161,14 @@ func (s *swarm) observe(ctx context.Context, ref *workload.Reference) error {
 	}
 	s.conclude(ref)
 	return nil
+}
+
+// dataDirs returns the folders among which the nodes' disks are dealt out.
+func (o Options) dataDirs() []string {
+	if o.SecondDisk == "" {
+		return []string{o.path(dataDir)}
+	}
+	return []string{o.path(dataDir), filepath.Join(o.SecondDisk, dataDir)}
 }
 
 func (o Options) path(names ...string) string {
