@@ -4,77 +4,128 @@ package main
 
 import (
 	"fmt"
-	"io"
 	"os"
+	"path/filepath"
+	"runtime/debug"
+	"runtime/pprof"
+	"time"
 
 	"github.com/spf13/cobra"
 
-	"github.com/kestrel-commons/kestrel/lab/fluid"
 	"github.com/kestrel-commons/kestrel/lab/plan"
-	"github.com/kestrel-commons/kestrel/lab/report"
+	"github.com/kestrel-commons/kestrel/lab/scenario"
 	"github.com/kestrel-commons/kestrel/lab/sim"
-	"github.com/kestrel-commons/kestrel/lab/workload"
+	"github.com/kestrel-commons/kestrel/lab/sweep"
 )
 
 func newSim() *cobra.Command {
 	var (
-		draw     planFlags
-		chunkKiB uint16
+		flags   simFlags
+		slowest int
 	)
 	cmd := &cobra.Command{
 		Use:   "sim FILE",
-		Short: "Sketch a scenario in virtual time, on one core: the real policy, but no sockets, disks or faults",
+		Short: "Simulate a scenario in virtual time, on one core, and explain where the time went",
 		Args:  cobra.ExactArgs(1),
-		RunE: func(cmd *cobra.Command, args []string) error {
-			p, err := draw.plan(cmd, args[0])
+		RunE: flags.profiled(func(cmd *cobra.Command, args []string) error {
+			opts, err := flags.options()
 			if err != nil {
 				return err
 			}
-			dir, err := os.MkdirTemp("", "kestrel-sim")
+			p, err := flags.plan(cmd, args[0])
 			if err != nil {
 				return err
 			}
-			defer os.RemoveAll(dir)
-			needs, err := workload.Needs(cmd.Context(), p, dir)
+			swarm, err := sweep.Prepare(cmd.Context(), p, flags.cacheDir)
 			if err != nil {
 				return err
 			}
-			result, err := sim.Run(p, needs, int(chunkKiB))
+			opts.Explain = true
+			began := time.Now()
+			result, err := sim.Run(p, swarm.Needs, opts)
 			if err != nil {
 				return err
 			}
-			printSketch(cmd.OutOrStdout(), p, needs, result)
+			outcome, w := swarm.Outcome(result), cmd.OutOrStdout()
+			outcome.TookS = time.Since(began).Seconds()
+			swarm.Explain(w, result, slowest)
+			fmt.Fprintf(w, "\nlone miss: p50 %.2f s, p99 %.2f s\n\n", sweep.Percentile(result.LoneMissesS, 50), sweep.Percentile(result.LoneMissesS, 99))
+			sweep.Summarise(w, []sweep.Outcome{outcome}, 1)
 			return nil
-		},
+		}),
 	}
-	draw.addTo(cmd)
-	cmd.Flags().Uint16Var(&chunkKiB, "chunk-kib", 256, "the size of a chunk, at real size")
+	flags.addTo(cmd)
+	cmd.Flags().IntVar(&slowest, "slowest", 10, "how many of the slowest turns to show")
 	return cmd
 }
 
-func printSketch(w io.Writer, p *plan.Plan, needs [][]plan.Need, r sim.Result) {
-	var excess, ideal, lone []report.Seconds
-	var neededMB float64
-	for id, idealStalls := range fluid.Ideal(p, needs) {
-		for turn, stallS := range r.StallsS[id] {
-			need := needs[id][turn]
-			m := p.Scenario.Model(p.Nodes[id].Chat.Model)
-			floorS := need.FloorS(m, p.Nodes[id].Link)
-			excess = append(excess, report.Seconds(stallS-floorS))
-			ideal = append(ideal, report.Seconds(idealStalls[turn]-floorS))
-			neededMB += need.MB(m)
+// simFlags are those that sim and sweep share.
+type simFlags struct {
+	planFlags
+	sim.Options
+	settings   []string
+	exaggerate float64
+	cacheDir   string
+	cpuProfile string
+}
+
+func (f *simFlags) addTo(cmd *cobra.Command) {
+	f.planFlags.addTo(cmd)
+	f.Options = sim.DefaultOptions()
+	if dir, err := os.UserCacheDir(); err == nil {
+		f.cacheDir = filepath.Join(dir, "kestrel-lab")
+	}
+	flags := cmd.Flags()
+	flags.IntVar(&f.ChunkKiB, "chunk-kib", f.ChunkKiB, "the size of a chunk, at real size")
+	flags.IntVar(&f.Luck, "luck", 0, "changes the nodes' own random choices, and nothing else")
+	flags.StringSliceVar(&f.settings, "set", nil, "change tunable numbers, as in placement.hot=24,placement.ample=8")
+	flags.Float64Var(&f.exaggerate, "exaggerate", 0, "have this share of chatters lie about their waits and links")
+	flags.StringVar(&f.cacheDir, "cache", f.cacheDir, "where to keep what turns need, and the ideals' stalls; empty for nowhere")
+	flags.StringVar(&f.cpuProfile, "cpu-profile", "", "write a CPU profile to this file")
+}
+
+// options returns what the flags say, with some more settings.
+func (f *simFlags) options(more ...string) (sim.Options, error) {
+	opts := f.Options
+	for _, settings := range [][]string{f.settings, more} {
+		for _, assignment := range settings {
+			if err := opts.Settings.Set(assignment); err != nil {
+				return opts, err
+			}
 		}
 	}
-	for _, s := range r.LoneMissesS {
-		lone = append(lone, report.Seconds(s))
+	return opts, nil
+}
+
+func (f *simFlags) plan(cmd *cobra.Command, path string) (*plan.Plan, error) {
+	p, err := f.planFlags.plan(cmd, path)
+	if err != nil || f.exaggerate == 0 {
+		return p, err
 	}
-	row := func(name string, sample []report.Seconds) {
-		s := report.SpreadOf(sample)
-		fmt.Fprintf(w, "%-12s p50 %7.2f   p99 %7.2f   max %7.2f\n", name, float64(s.P50), float64(s.P99), float64(s.Max))
+	for i, g := range p.Scenario.Groups {
+		if g.Role == scenario.Chatter {
+			p.Scenario.Groups[i].Exaggerate = f.exaggerate
+		}
 	}
-	row("excess", excess)
-	row("ideal excess", ideal)
-	row("lone miss", lone)
-	fmt.Fprintf(w, "overfetch %.3f, seed share %.4f, %.2f writes a megabyte, %d dials\n", float64(r.ReceivedBytes)/1e6/neededMB,
-		float64(r.SeedBytes)/float64(r.ReceivedBytes), float64(r.Writes)/neededMB, r.Dials)
+	return plan.New(p.Scenario, p.Seed), nil
+}
+
+// profiled wraps a verb so that it heeds --cpu-profile. It also trades memory for speed.
+func (f *simFlags) profiled(verb func(*cobra.Command, []string) error) func(*cobra.Command, []string) error {
+	return func(cmd *cobra.Command, args []string) error {
+		defer debug.SetGCPercent(debug.SetGCPercent(300))
+		if f.cpuProfile == "" {
+			return verb(cmd, args)
+		}
+		file, err := os.Create(f.cpuProfile)
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		if err := pprof.StartCPUProfile(file); err != nil {
+			return err
+		}
+		defer pprof.StopCPUProfile()
+		return verb(cmd, args)
+	}
 }

@@ -14,8 +14,9 @@ func New(s *scenario.Scenario, seed int64) *Plan {
 		g := &s.Groups[i]
 		rng := p.Rand("group", i)
 		links, nats, vices := strata(rng, g.Count), strata(rng, g.Count), strata(rng, g.Count)
+		candours := strata(p.Rand("exaggerate", i), g.Count)
 		for j := range g.Count {
-			p.add(g, lot{links[j], nats[j], vices[j]}, arrival(g.Arrive, rng.Float64())).Early = g.Arrive == nil
+			p.add(g, lot{links[j], nats[j], vices[j], candours[j]}, arrival(g.Arrive, rng.Float64())).Early = g.Arrive == nil
 		}
 	}
 	// The loop also visits the nodes that it appends: replacements churn too.
@@ -24,14 +25,14 @@ func New(s *scenario.Scenario, seed int64) *Plan {
 		if churnS != Never && g.Churn.Replaced {
 			rng := p.Rand("successor", id)
 			p.Nodes[id].Successor = len(p.Nodes)
-			p.add(g, lot{rng.Float64(), rng.Float64(), rng.Float64()}, churnS).Replacement = true
+			p.add(g, lot{rng.Float64(), rng.Float64(), rng.Float64(), rng.Float64()}, churnS).Replacement = true
 		}
 	}
 	return p
 }
 
 // lot holds the quantiles that decide which share of its group a node falls in.
-type lot struct{ link, nat, vice float64 }
+type lot struct{ link, nat, vice, candour float64 }
 
 // strata returns n quantiles in random order, each uniform but together evenly
 // spaced. A twentieth of 60 donors is then three liars in every run, never none.
@@ -56,6 +57,7 @@ func (p *Plan) add(g *scenario.Group, lot lot, startS float64) *Node {
 		Vice: []scenario.Vice{
 			scenario.Corrupt, scenario.Boast, scenario.Stall, scenario.Leech, scenario.Honest,
 		}[share(lot.vice, m.Corrupt, m.Boast, m.Stall, m.Leech)],
+		Exaggerates: lot.candour < g.Exaggerate,
 	}
 	if g.DiskGB != nil && g.Role != scenario.Seed {
 		n.DiskBytes = max(1, int64(g.DiskGB.At(rng.Float64())*1e9/p.Scenario.Scale))

@@ -32,13 +32,15 @@ type Plan struct {
 
 // Node is one member of the swarm.
 type Node struct {
-	ID        int
-	Group     string
-	Role      scenario.Role
-	Link      Link
-	NAT       scenario.NAT
-	Vice      scenario.Vice
-	DiskBytes int64 // the cap on weights, at the run's scale; 0 if there is none
+	ID    int
+	Group string
+	Role  scenario.Role
+	Link  Link
+	NAT   scenario.NAT
+	Vice  scenario.Vice
+	// Exaggerates says that it lies about its waits and its link. It may have a Vice as well.
+	Exaggerates bool
+	DiskBytes   int64 // the cap on weights, at the run's scale; 0 if there is none
 
 	Early       bool    // it runs before the clock starts
 	StartS      float64 // when it arrives; 0 if Early

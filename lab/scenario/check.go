@@ -79,6 +79,7 @@ func (g *Group) check(c *complaints) {
 	c.need(shares(g.NAT.Cone, g.NAT.Symmetric), "the shares of nat must add up to at most 1")
 	m := g.Misbehave
 	c.need(shares(m.Corrupt, m.Boast, m.Stall, m.Leech), "the shares of misbehave must add up to at most 1")
+	c.need(shares(g.Exaggerate), "exaggerate must be from 0 to 1")
 	c.need(g.StayS == nil || nonNegative(*g.StayS), "stay_s must not be negative")
 	if g.Churn != nil {
 		c.need(nonNegative(g.Churn.PerHour), "per_hour must not be negative")

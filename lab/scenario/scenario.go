@@ -68,6 +68,8 @@ type Group struct {
 	Chat      *Chat     `yaml:"chat"`
 	StayS     *float64  `yaml:"stay_s"` // nil: to the end
 	Misbehave Misbehave `yaml:"misbehave"`
+	// Exaggerate is the share that lies about its waits and its link, to be served sooner.
+	Exaggerate float64 `yaml:"exaggerate"`
 }
 
 // Link is a class of access link.

@@ -5,103 +5,135 @@ import (
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
-	"github.com/kestrel-commons/kestrel/internal/peer/schedule"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 	"github.com/kestrel-commons/kestrel/lab/plan"
 )
 
-// pollDemand is how often a chatter reads the swarm's counts during a turn.
-const pollDemand = time.Second
+const (
+	// joinTrips to a tracker pass before a new chatter has the manifest.
+	joinTrips = 5
+	// The swarm's counts are read this often while they change, as in package pager.
+	quickPoll, slowPoll = 500 * time.Millisecond, 8 * time.Second
+)
 
 // chat stands in for an engine and its pager.
 type chat struct {
-	needs []plan.Need
 	model *model
+	turn  *Turn // nil between turns
 
-	turn    int
-	began   time.Duration
-	misses  plan.Need // still to come in this turn
-	layers  int       // computed in this turn, over all passes
-	asked   time.Duration
-	lone    bool
-	missing []uint32
-	polling bool
+	misses   plan.Need // still to come in this turn
+	layers   int       // computed in this turn, over all passes
+	asked    []manifest.Ref
+	waiting  *fetch // the latest
+	polling  bool
+	prefetch []uint32
 }
 
-func (n *node) beginTurn(startUp time.Duration) {
-	n.model = n.w.models[slices.IndexFunc(n.w.models, func(m *model) bool { return m.spec.Name == n.Chat.Model })]
-	n.began, n.misses, n.layers = n.w.now, n.needs[n.turn], 0
-	n.w.after(startUp, func() {
-		n.do(n.sched.BeginTurn)
+// pins reports whether the engine is using a slice.
+func (c *chat) pins(ref manifest.Ref) bool {
+	return c.model != nil && ref.Model == c.model.id && (int(ref.Index) < c.model.dense || slices.Contains(c.asked, ref))
+}
+
+// planTurns makes the records of a chatter's turns, none of which has begun.
+func (h *host) planTurns() {
+	for i, need := range h.needs {
+		floorS := need.FloorS(h.w.plan.Scenario.Model(h.Chat.Model), h.Link)
+		h.turns = append(h.turns, Turn{Node: h.ID, Turn: i, BeganS: h.w.plan.Scenario.LimitS, FloorS: floorS, Failed: true})
+	}
+}
+
+// chatting reports whether the host has turns to come.
+func (h *host) chatting() bool {
+	if h.gone || (h.process == nil && h.Replacement) {
+		return false
+	}
+	return h.nextTurn < len(h.turns) || (h.live() && h.process.node != nil && h.process.node.chat.turn != nil)
+}
+
+// startChat begins the next turn with the process.
+func (n *node) startChat() {
+	n.chat.model = n.w.model(n.Chat.Model)
+	n.nextOrLeave(2 * joinTrips * (n.delay + n.w.trackers[0].delay))
+}
+
+// nextOrLeave begins a turn, whose engine starts after a delay; or, if all are over, leaves in due course.
+func (n *node) nextOrLeave(delay time.Duration) {
+	if n.nextTurn == len(n.turns) {
+		n.after(seconds(n.Chat.StayS), func() {
+			n.gone = true
+			n.exit()
+		})
+		return
+	}
+	c := &n.chat
+	c.turn, c.misses, c.layers = &n.turns[n.nextTurn], n.needs[n.nextTurn], 0
+	c.turn.BeganS = n.w.nowS()
+	n.nextTurn++
+	n.after(delay, func() {
+		n.turnBegan()
 		n.compute()
 	})
 }
 
 // compute runs the engine up to its next miss, or to the end of the turn.
 func (n *node) compute() {
-	spec := n.model.spec
-	until, then := (1+n.Chat.Turns[n.turn].ReplyTokens)*spec.Layers, n.endTurn
-	if len(n.misses) > 0 {
-		until, then = n.misses[0].Pass*spec.Layers+max(0, n.misses[0].Layer), n.ask
+	c, spec := &n.chat, n.chat.model.spec
+	until, then := (1+n.Chat.Turns[c.turn.Turn].ReplyTokens)*spec.Layers, func() { n.endTurn(true) }
+	if len(c.misses) > 0 {
+		until, then = c.misses[0].Pass*spec.Layers+max(0, c.misses[0].Layer), n.acquire
 	}
-	n.w.after(seconds(float64(until-n.layers)*spec.TokenMs/1000/float64(spec.Layers)), func() { n.do(then) })
-	n.layers = until
+	n.after(seconds(float64(until-c.layers)*spec.TokenMs/1000/float64(spec.Layers)), then)
+	c.layers = until
 }
 
-func (n *node) ask() {
-	indexes := n.model.indexes(n.misses[0])
-	n.misses = n.misses[1:]
-	n.tell(wire.News{Model: n.model.id, Used: indexes})
-	for _, i := range indexes {
-		if n.sched.Want(manifest.Ref{Model: n.model.id, Index: i}, wire.ClassDemand) {
-			n.missing = append(n.missing, i)
+// acquire waits for the slices of the next miss.
+func (n *node) acquire() {
+	c, asked := &n.chat, n.w.now
+	c.asked, c.misses = c.model.refs(c.misses[0]), c.misses[1:]
+	n.use(c.asked)
+	var lone bool
+	c.waiting = n.fetch(wire.ClassDemand, c.asked, func(ok bool) {
+		if !ok {
+			n.endTurn(false)
+			return
 		}
-	}
-	if len(n.missing) == 0 {
-		n.compute()
-		return
-	}
-	n.asked, n.lone = n.w.now, len(n.missing) == 1
-	if !n.polling {
-		n.polling = true
-		n.poll(n.turn)
-	}
-}
-
-func (n *node) gained(ref manifest.Ref) {
-	i := slices.Index(n.missing, ref.Index)
-	if i < 0 || ref.Model != n.model.id {
-		return
-	}
-	if n.missing = slices.Delete(n.missing, i, i+1); len(n.missing) == 0 {
-		if n.lone {
-			n.w.result.LoneMissesS = append(n.w.result.LoneMissesS, (n.w.now - n.asked).Seconds())
+		if lone {
+			n.w.result.LoneMissesS = append(n.w.result.LoneMissesS, (n.w.now - asked).Seconds())
 		}
 		n.compute()
+	})
+	lone = len(c.waiting.missing) == 1
+	if len(c.waiting.missing) > 0 && !c.polling {
+		c.polling = true
+		n.poll(c.turn, quickPoll)
 	}
 }
 
-func (n *node) poll(turn int) {
-	n.askTracker(func(now time.Time) func() {
-		demand := n.w.index.Demand(n.model.id, now)
-		return func() {
-			if n.turn == turn {
-				n.sched.Prefetch(n.model.id, schedule.Likely(demand))
-				n.w.after(pollDemand, func() { n.poll(turn) })
-			}
+// poll keeps the list of likely slices current until a turn ends.
+func (n *node) poll(turn *Turn, pause time.Duration) {
+	c := &n.chat
+	if c.turn != turn {
+		return
+	}
+	n.getDemand(c.model.id, func(demand []wire.Demand) {
+		if list := likely(demand); c.turn == turn && demand != nil && !slices.Equal(list, c.prefetch) {
+			c.prefetch, pause = list, quickPoll
+			n.prefetch(c.model, list)
 		}
+		n.after(pause, func() { n.poll(turn, min(2*pause, slowPoll)) })
 	})
 }
 
-func (n *node) endTurn() {
-	planned := n.Chat.Turns[n.turn]
-	n.w.result.StallsS[n.ID][n.turn] = (n.w.now - n.began).Seconds() - planned.ComputeS(n.model.spec)
-	n.sched.Prefetch(n.model.id, nil)
-	n.polling = false
-	if n.turn++; n.turn < len(n.needs) {
-		n.w.after(seconds(planned.ThinkS), func() { n.beginTurn(0) })
-		return
+func (n *node) endTurn(ok bool) {
+	c := &n.chat
+	planned := n.Chat.Turns[c.turn.Turn]
+	if ok {
+		c.turn.Failed, c.turn.StallS = false, n.w.nowS()-c.turn.BeganS-planned.ComputeS(c.model.spec)
 	}
-	n.w.chatting--
-	n.w.after(seconds(n.Chat.StayS), n.leave)
+	*c = chat{model: c.model}
+	n.prefetch(c.model, nil)
+	if n.nextTurn == len(n.turns) {
+		planned.ThinkS = 0
+	}
+	n.after(seconds(planned.ThinkS), func() { n.nextOrLeave(0) })
 }

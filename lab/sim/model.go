@@ -1,7 +1,7 @@
 package sim
 
 import (
-	"encoding/binary"
+	"crypto/sha256"
 	"fmt"
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
@@ -11,10 +11,13 @@ import (
 
 // model is a manifest without weights, at real size. It is an index.Layout.
 type model struct {
-	id         manifest.ModelID
-	spec       *scenario.Model
-	dense      int
-	chunkBytes int
+	id     manifest.ModelID
+	spec   *scenario.Model
+	dense  int
+	bytes  int64
+	slices []manifest.Slice
+	all    []uint32            // the slices' indexes
+	seeded []manifest.ChunkSet // by slice: the chunks that seeds have sent
 }
 
 func newModel(id manifest.ModelID, spec *scenario.Model, chunkKiB int) (*model, error) {
@@ -25,7 +28,14 @@ func newModel(id manifest.ModelID, spec *scenario.Model, chunkKiB int) (*model, 
 	case int(1e6*spec.SliceMB) > chunkBytes*manifest.MaxChunks:
 		return nil, fmt.Errorf("model %q: a slice of %g MB is more than %d chunks of %d KiB", spec.Name, spec.SliceMB, manifest.MaxChunks, chunkBytes>>10)
 	}
-	return &model{id, spec, len(plan.DenseMiss(spec).Slices), chunkBytes}, nil
+	m := &model{id: id, spec: spec, dense: len(plan.DenseMiss(spec).Slices)}
+	m.seeded = make([]manifest.ChunkSet, m.Len())
+	for i := range m.Len() {
+		s := manifest.Slice{Bytes: max(1, int(1e6*plan.SliceMB(spec, m.Layer(i), i))), ChunkBytes: chunkBytes}
+		s.Hash = sha256.Sum256(fmt.Append(nil, id, i))
+		m.slices, m.all, m.bytes = append(m.slices, s), append(m.all, uint32(i)), m.bytes+int64(s.Bytes)
+	}
+	return m, nil
 }
 
 func (m *model) ID() manifest.ModelID { return m.id }
@@ -39,26 +49,27 @@ func (m *model) Layer(i int) int {
 	return (i - m.dense) / m.spec.Experts
 }
 
-func (m *model) Slice(i int) manifest.Slice {
-	s := manifest.Slice{Bytes: int(1e6 * plan.SliceMB(m.spec, m.Layer(i), i)), ChunkBytes: m.chunkBytes}
-	binary.BigEndian.PutUint64(s.Hash[:], uint64(m.id)<<32|uint64(i))
-	return s
-}
+func (m *model) Slice(i int) manifest.Slice { return m.slices[i] }
 
-// indexes returns the slices of a miss.
-func (m *model) indexes(miss plan.Miss) (indexes []uint32) {
-	for _, i := range miss.Slices {
+func (m *model) ref(index uint32) manifest.Ref { return manifest.Ref{Model: m.id, Index: index} }
+
+// refs returns the slices of a miss.
+func (m *model) refs(miss plan.Miss) []manifest.Ref {
+	refs := make([]manifest.Ref, len(miss.Slices))
+	for k, i := range miss.Slices {
 		if miss.Layer != plan.DenseLayer {
 			i += m.dense + miss.Layer*m.spec.Experts
 		}
-		indexes = append(indexes, uint32(i))
+		refs[k] = m.ref(uint32(i))
 	}
-	return indexes
+	return refs
 }
 
-func (m *model) all() (indexes []uint32) {
-	for i := range m.Len() {
-		indexes = append(indexes, uint32(i))
+// spanBytes returns the size of some chunks of a slice.
+func spanBytes(s manifest.Slice, chunks manifest.ChunkSet) int {
+	bytes := chunks.Len() * s.ChunkBytes
+	if chunks.Has(s.Chunks() - 1) {
+		bytes -= s.Chunks()*s.ChunkBytes - s.Bytes
 	}
-	return indexes
+	return bytes
 }

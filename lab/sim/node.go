@@ -1,190 +1,218 @@
 package sim
 
 import (
-	"encoding/binary"
-	"math"
-	"net/netip"
 	"slices"
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
-	"github.com/kestrel-commons/kestrel/internal/peer/schedule"
-	"github.com/kestrel-commons/kestrel/internal/tracker/index"
 	"github.com/kestrel-commons/kestrel/internal/wire"
-	"github.com/kestrel-commons/kestrel/lab/plan"
 	"github.com/kestrel-commons/kestrel/lab/scenario"
 )
 
-const (
-	// A node reports this soon after it has news, and this often without.
-	reportDelay = 250 * time.Millisecond
-	heartbeat   = 5 * time.Second
-	// joinTrips to the tracker pass before a new chatter has the manifest.
-	joinTrips = 5
-)
+// patience is how long a fetch goes on without progress, as in package exchange.
+const patience = 60 * time.Second
 
-// node stands in for all that surrounds a scheduler. It is its schedule.Facts.
+// node is the process of a seed, donor or chatter: all that surrounds a scheduler.
 type node struct {
-	*plan.Node
-	w        *world
-	self     wire.Peer
-	sched    *schedule.Scheduler
-	alarm    time.Duration // when the scheduler is next woken
-	up, down port
-	flows    map[wire.PeerID]*flow
-	gone     bool
+	*process
+	scheduler
+	awake bool          // something has happened in this tick
+	alarm time.Duration // when the scheduler is next woken
 
-	holds     [][]bool // by model and slice
-	usedBytes int64
-	parts     map[manifest.Ref]manifest.ChunkSet
+	peers       map[wire.PeerID]*socket
+	unpunchable map[wire.PeerID]bool
+	fetches     map[manifest.Ref][]*fetch
+	sessions    []*session // by tracker
 
-	entry   *index.Peer
-	news    []wire.News
-	punched map[wire.PeerID]bool // in vain
-
-	chat
+	client trackerClient
+	donor  donor
+	relay  relay
+	chat   chat
 }
 
-func newNode(w *world, p *plan.Node, needs []plan.Need) *node {
+func newNode(p *process) *node {
 	n := &node{
-		Node: p, w: w, up: newPort(p.Link.UpMbit), down: newPort(p.Link.DownMbit),
-		flows: map[wire.PeerID]*flow{}, parts: map[manifest.Ref]manifest.ChunkSet{}, punched: map[wire.PeerID]bool{},
-		chat: chat{needs: needs},
+		process: p,
+		peers:   map[wire.PeerID]*socket{}, unpunchable: map[wire.PeerID]bool{}, fetches: map[manifest.Ref][]*fetch{},
 	}
-	binary.BigEndian.PutUint32(n.self.ID[:], uint32(p.ID))
-	n.self.Role = map[scenario.Role]wire.Role{scenario.Seed: wire.Seed, scenario.Donor: wire.Donor}[p.Role]
-	n.self.Reach = map[scenario.NAT]wire.Reach{
-		scenario.Open: wire.ReachDialable, scenario.Cone: wire.ReachCone, scenario.Symmetric: wire.ReachSymmetric,
-	}[p.NAT]
-	for _, m := range w.models {
-		n.holds = append(n.holds, slices.Repeat([]bool{p.Role == scenario.Seed}, m.Len()))
+	n.startScheduler()
+	n.joinTrackers()
+	if n.Chat != nil {
+		n.startChat()
 	}
 	return n
 }
 
-func (n *node) delay() time.Duration { return seconds(n.Link.DelayMs / 1000) }
-
-func (n *node) start() {
-	n.sched = schedule.New(schedule.Config{Effects: effects{n}, Facts: n, Rand: n.w.plan.Rand("sim node", n.ID)}, n.w.clock())
-	n.entry = n.w.index.Join(n.self, netip.PrefixFrom(netip.AddrFrom4([4]byte(append(n.self.ID[1:4:4], 0))), 24))
-	for _, m := range n.w.models {
-		news := wire.News{Model: m.id}
-		for i, held := range n.holds[m.id] {
-			if n.Vice == scenario.Boast {
-				news.Held = append(news.Held, uint32(i))
-			} else if held {
-				n.usedBytes += int64(m.Slice(i).Bytes)
-				news.Held = append(news.Held, uint32(i))
-			}
-		}
-		n.news = append(n.news, news)
-	}
-	n.beat()
-	if n.Chat != nil {
-		n.beginTurn(joinTrips * 2 * (n.delay() + trackerDelay))
+// wake notes that something is happening, after which the scheduler is to act.
+func (n *node) wake() {
+	if !n.awake {
+		n.awake = true
+		n.w.awake = append(n.w.awake, n)
+		n.setTime()
 	}
 }
 
-func (n *node) leave() {
-	for id := range n.flows {
-		effects{n}.HangUp(id)
-	}
-	n.gone = true
-	n.w.index.Leave(n.entry)
-}
-
-// do reports events to the scheduler, and lets it act on them.
-func (n *node) do(events func()) {
-	if n.gone {
+// rest lets the scheduler act on the events of this tick, and sets its alarm.
+func (n *node) rest() {
+	n.awake = false
+	if n.dead {
 		return
 	}
-	n.sched.At(n.w.clock())
-	events()
-	if next := n.w.now + n.sched.Act().Sub(n.w.clock()); n.alarm <= n.w.now || next < n.alarm {
+	next := max(n.w.now, n.w.now+n.act().Sub(n.w.clock())).Truncate(tick) + tick
+	if n.alarm <= n.w.now || next < n.alarm {
 		n.alarm = next
-		n.w.after(next-n.w.now, func() {
-			if n.alarm == next {
-				n.do(func() {})
-			}
-		})
+		n.w.at(next, n)
 	}
 }
 
-// askTracker runs a question at the tracker, and then its answer here.
-func (n *node) askTracker(question func(now time.Time) (answer func())) {
-	trip := n.delay() + trackerDelay
-	n.w.after(trip, func() {
-		answer := question(n.w.clock())
-		n.w.after(trip, func() { n.do(answer) })
+// run rings the alarm, unless it has been set anew since.
+func (n *node) run() {
+	if n.alarm == n.w.now {
+		n.fire(func() {})
+	}
+}
+
+// fetch is a wait for some slices.
+type fetch struct {
+	class    wire.Class
+	missing  []manifest.Ref
+	progress time.Duration
+	done     func(ok bool) // nil once it is over
+}
+
+// fetch calls done when the slices are on the disk, or cannot be had.
+func (n *node) fetch(class wire.Class, refs []manifest.Ref, done func(ok bool)) *fetch {
+	f := &fetch{class: class, progress: n.w.now, done: done}
+	for _, ref := range refs {
+		if !n.disk.has(ref) {
+			n.want(ref, class)
+			f.missing = append(f.missing, ref)
+			n.fetches[ref] = append(n.fetches[ref], f)
+		}
+	}
+	if len(f.missing) == 0 {
+		n.endFetch(f, true)
+	} else {
+		n.watch(f)
+	}
+	return f
+}
+
+// watch fails a fetch that has gone too long without progress.
+func (n *node) watch(f *fetch) {
+	n.after(f.progress+patience-n.w.now, func() {
+		for _, ref := range f.missing {
+			f.progress = max(f.progress, n.w.now+n.progress(ref).Sub(n.w.clock()))
+		}
+		switch {
+		case f.done == nil:
+		case n.w.now-f.progress >= patience:
+			n.endFetch(f, false)
+		default:
+			n.watch(f)
+		}
 	})
 }
 
-func (n *node) beat() {
-	if !n.gone {
-		n.report()
-		n.w.after(heartbeat, n.beat)
+func (n *node) endFetch(f *fetch, ok bool) {
+	done, missing := f.done, f.missing
+	f.done, f.missing = nil, nil
+	for _, ref := range missing {
+		n.unwant(ref, f.class)
+		n.fetches[ref] = slices.DeleteFunc(n.fetches[ref], func(g *fetch) bool { return g == f })
+	}
+	if done != nil {
+		done(ok)
 	}
 }
 
-func (n *node) tell(news wire.News) {
-	if n.news = append(n.news, news); len(n.news) == 1 {
-		n.w.after(reportDelay, n.report)
+// open makes room for a slice, and reports whether that worked. A chatter gives up
+// its oldest experts for one that is needed. Otherwise the fetches of the slice fail.
+func (n *node) open(ref manifest.Ref, needed bool) bool {
+	for !n.disk.begin(ref, n.w.slice(ref).Bytes) {
+		i := slices.IndexFunc(n.disk.oldest, func(old manifest.Ref) bool { return !n.chat.pins(old) })
+		if n.Role != scenario.Chatter || !needed || i < 0 {
+			for _, f := range slices.Clone(n.fetches[ref]) {
+				n.endFetch(f, false)
+			}
+			return false
+		}
+		n.remove(n.disk.oldest[i])
 	}
+	return true
 }
 
-func (n *node) report() {
-	r := &wire.Report{Vitals: wire.Vitals{Following: true}}
-	n.sched.At(n.w.clock())
-	r.UpBytesPerS, r.Load = n.sched.Load()
-	if n.Role == scenario.Donor {
-		r.Standing = wire.Keeping
-		r.DiskBytes = int64(float64(n.DiskBytes) * n.w.plan.Scenario.Scale)
-		r.FreeBytes = max(0, r.DiskBytes-n.usedBytes)
-	}
-	n.w.index.Report(n.entry, r, n.w.clock())
-	for i := range n.news { // a report has one piece of news a model
-		r.News = n.news[i : i+1]
-		n.w.index.Report(n.entry, r, n.w.clock())
-	}
-	n.news = nil
+// put stores chunks of a slice that has been opened, and reports whether it then has them all.
+func (n *node) put(ref manifest.Ref, chunks manifest.ChunkSet) bool {
+	p := n.disk.file(ref).part
+	p.chunks, p.grown = p.chunks.Union(chunks), n.w.now
+	return p.chunks.Len() == n.w.slice(ref).Chunks()
 }
 
-// receive stores chunks.
-func (n *node) receive(from *node, a wire.Ask, bytes, heldMs int) {
-	if n.Chat != nil {
-		n.w.result.ReceivedBytes += int64(bytes)
-		if from.Role == scenario.Seed {
-			n.w.result.SeedBytes += int64(bytes)
+// finish makes a slice whole, and tells all who wait for it.
+func (n *node) finish(ref manifest.Ref) {
+	n.disk.finish(ref)
+	n.gained(ref)
+	n.touch(ref)
+	fetches := n.fetches[ref]
+	delete(n.fetches, ref)
+	for _, f := range fetches {
+		f.missing = slices.DeleteFunc(f.missing, func(r manifest.Ref) bool { return r == ref })
+		f.progress = n.w.now
+		if len(f.missing) == 0 {
+			n.endFetch(f, true)
 		}
 	}
-	const sound = 0.9 // of a corrupt peer's chunks
-	if from.Vice == scenario.Corrupt && n.sched.Rand.Float64() > math.Pow(sound, float64(a.Chunks.Len())) {
-		n.sched.Cheated(from.self.ID)
-		return
-	}
-	wanted, _ := n.sched.Wanted(a.Ref)
-	if wanted && a.Hashes {
-		n.sched.Opened(a.Ref, n.parts[a.Ref])
-	}
-	if n.sched.Arrived(from.self.ID, a.Ref, a.Chunks, heldMs, wanted); !wanted {
-		return
-	}
-	if n.parts[a.Ref] = n.parts[a.Ref].Union(a.Chunks); n.parts[a.Ref].Len() == n.Slice(a.Ref).Chunks() {
-		delete(n.parts, a.Ref)
-		n.holds[a.Ref.Model][a.Ref.Index] = true
-		n.usedBytes += int64(n.Slice(a.Ref).Bytes)
-		n.sched.Gained(a.Ref)
-		n.tell(wire.News{Model: a.Ref.Model, Held: []uint32{a.Ref.Index}})
-		n.gained(a.Ref)
-	}
 }
 
-func (n *node) Self() wire.Peer                { return n.self }
-func (n *node) Slices(id manifest.ModelID) int { return n.w.models[id].Len() }
-func (n *node) Has(ref manifest.Ref) bool      { return n.holds[ref.Model][ref.Index] }
-func (n *node) IsSeed(id wire.PeerID) bool     { return n.w.node(id).Role == scenario.Seed }
-func (n *node) Reaches(p wire.Peer) bool       { return n.self.Reach.Meets(p.Reach) && !n.punched[p.ID] }
+// remove deletes a whole slice.
+func (n *node) remove(ref manifest.Ref) {
+	n.disk.remove(ref, n.w.slice(ref).Bytes)
+	n.lost(ref)
+	n.touch(ref)
+}
 
-func (n *node) Slice(ref manifest.Ref) manifest.Slice {
-	return n.w.models[ref.Model].Slice(int(ref.Index))
+// readable reports whether a slice can be served. Reading finds rot, and then the slice is dropped.
+func (n *node) readable(ref manifest.Ref) bool {
+	f := n.disk.file(ref)
+	if f.rotten {
+		n.after(0, func() {
+			if f.rotten {
+				n.remove(ref)
+			}
+		})
+	}
+	return (f.whole || f.part != nil) && !f.rotten
+}
+
+// fitting cuts a list of guesses short where the missing ones would take more than half the free room.
+func (n *node) fitting(m *model, indexes []uint32) []uint32 {
+	roomBytes := n.disk.freeBytes() / 2
+	if roomBytes > m.bytes {
+		return indexes
+	}
+	for k, i := range indexes {
+		if !n.disk.has(m.ref(i)) {
+			roomBytes -= int64(m.Slice(int(i)).Bytes)
+		}
+		if roomBytes < 0 {
+			return indexes[:k]
+		}
+	}
+	return indexes
+}
+
+// exit ends the process in good order.
+func (n *node) exit() {
+	for _, h := range n.w.hosts { // in a fixed order
+		if s := n.peers[h.self.ID]; s != nil {
+			s.close()
+		}
+	}
+	for _, s := range n.sessions {
+		if s.socket != nil {
+			s.socket.close()
+		}
+	}
+	n.dead = true
 }

@@ -1,169 +1,203 @@
 // Package sim runs the product's scheduler, index and placement on a scenario in
-// virtual time, with fluid links and no bytes. A run takes one core, so dozens
-// fit side by side, which makes it the place to compare policies.
+// virtual time, with fluid links and no bytes. A run takes one core and repeats
+// exactly for a seed, which makes it the place to compare policies.
 //
-// It is a sketchpad, and no instrument: it has one tracker, and no relays,
-// audits, churn, events or disk caps. What it suggests is confirmed in the lab
-// before it is believed.
+// All that surrounds the policy is a model of the real code, with the same
+// delays: connections and their handshakes, the store, the trackers' client,
+// donors, relays and the pager. Audits are only their verdicts. An engine asks for
+// each slice once, so a chatter does not fetch again what it has evicted or lost.
+// What the simulation suggests is confirmed in the lab before it is believed.
 package sim
 
 import (
-	"container/heap"
 	"encoding/binary"
-	"math"
+	"math/rand/v2"
 	"slices"
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
-	"github.com/kestrel-commons/kestrel/internal/tracker/index"
-	"github.com/kestrel-commons/kestrel/internal/tracker/placement"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 	"github.com/kestrel-commons/kestrel/lab/plan"
 	"github.com/kestrel-commons/kestrel/lab/scenario"
 )
 
 const (
-	// step is how often the links' shares are worked out.
-	step = 5 * time.Millisecond
-	// trackerDelay is the tracker's side of a one-way trip.
-	trackerDelay = 10 * time.Millisecond
-	// spreadCopies is the most copies that donors start with.
-	spreadCopies = 12
+	// The start phase ends when each slice has enoughCopies, or none has been made for restTime.
+	enoughCopies = 12
+	restTime     = 5 * time.Second
+	// checkPeriod is how often a phase is checked for its end.
+	checkPeriod = 250 * time.Millisecond
 )
 
-// Result is the outcome of a run.
-type Result struct {
-	// StallsS is indexed by node, then by turn. An unfinished turn's is infinite.
-	// Replacements never start, and have none.
-	StallsS       [][]float64
-	LoneMissesS   []float64
-	ReceivedBytes int64 // by chatters
-	SeedBytes     int64 // sent to chatters
-	Writes        int64 // to connections
-	Dials         int64
+// Options says how to run a plan.
+type Options struct {
+	ChunkKiB int // the size of a chunk, at real size
+	Settings Settings
+	// Luck changes the nodes' own random choices, and nothing of the plan.
+	Luck int
+	// Explain fills in Turn.LostS and Result.Timeline. It changes nothing else but the time taken.
+	Explain bool
+}
+
+// DefaultOptions returns those that match a run in the lab.
+func DefaultOptions() Options {
+	return Options{ChunkKiB: manifest.DefaultChunkBytes >> 10, Settings: DefaultSettings()}
 }
 
 // world is all the state of a run.
 type world struct {
-	plan     *plan.Plan
-	now      time.Duration
-	agenda   agenda
-	models   []*model // by ModelID
-	nodes    []*node
-	flows    []*flow // with bytes waiting
-	index    *index.Index
-	planner  *placement.Planner
-	chatting int // chatters with turns to finish
+	Options
+	agenda
+	plan  *plan.Plan
+	links links
+
+	models    []*model // by ModelID
+	published []*model
+	hosts     []*host // by ID
+	trackers  []*host
+	donors    []*host
+
+	settling bool          // the clock has not started
+	zero     time.Duration // when it did
+	awake    []*node       // those to which something has happened in this tick
+	pending  int           // events to come
+	repairs  []*repair
 	result   Result
+	scratch  []byte
 }
 
 // Run plays a plan whose turns have these needs, indexed by node and then by turn.
 // It sizes chunks as the lab does, and fails if they do not suit a model.
-func Run(p *plan.Plan, needs [][]plan.Need, chunkKiB int) (Result, error) {
-	rng := p.Rand("sim tracker")
-	w := &world{plan: p, index: index.New(rng), planner: placement.New(placement.DefaultPolicy(), rng)}
-	var layouts []index.Layout
+func Run(p *plan.Plan, needs [][]plan.Need, opts Options) (Result, error) {
+	w := &world{Options: opts, plan: p}
 	for i := range p.Scenario.Models {
-		m, err := newModel(manifest.ModelID(i), &p.Scenario.Models[i], chunkKiB)
+		m, err := newModel(manifest.ModelID(i), &p.Scenario.Models[i], opts.ChunkKiB)
 		if err != nil {
 			return Result{}, err
 		}
-		w.models, layouts = append(w.models, m), append(layouts, m)
+		w.models = append(w.models, m)
 	}
-	w.index.SetModels(layouts...)
 	for i := range p.Nodes {
-		w.nodes = append(w.nodes, newNode(w, &p.Nodes[i], needs[i]))
-	}
-	w.result.StallsS = make([][]float64, len(w.nodes))
-	w.spread()
-	w.after(tick, w.place)
-	w.after(time.Second, w.rush)
-	for _, n := range w.nodes {
-		if n.Role == scenario.Tracker || n.Replacement { // without churn, nobody is replaced
-			continue
-		}
-		w.after(seconds(n.StartS), n.start)
-		if n.Chat != nil {
-			w.result.StallsS[n.ID] = slices.Repeat([]float64{math.Inf(1)}, len(n.needs))
-			w.chatting++
+		h := newHost(w, &p.Nodes[i], needs[i])
+		w.hosts = append(w.hosts, h)
+		switch h.Role {
+		case scenario.Tracker:
+			w.trackers = append(w.trackers, h)
+		case scenario.Donor:
+			w.donors = append(w.donors, h)
 		}
 	}
-
-	for end := step; w.chatting > 0 && end < seconds(p.Scenario.LimitS); end += step {
-		for len(w.agenda.events) > 0 && w.agenda.events[0].at <= end {
-			e := heap.Pop(&w.agenda).(event)
-			w.now = e.at
-			w.agenda.done++
-			e.do()
-		}
-		w.now = end
-		w.carry()
-	}
-	return w.result, nil
+	w.settle()
+	w.play()
+	return w.conclude(), nil
 }
 
-// spread gives seeds everything, and donors the models that were published before.
-func (w *world) spread() {
-	var donors []*node
-	for _, n := range w.nodes {
-		if n.Role == scenario.Donor && n.Early {
-			donors = append(donors, n)
+// settle is the start phase: the early nodes run until the models that were published before are spread.
+func (w *world) settle() {
+	w.settling = true
+	for _, m := range w.models {
+		if !m.spec.Published.Timed {
+			w.published = append(w.published, m)
 		}
 	}
-	rng := w.plan.Rand("sim spread")
-	room := make([]float64, len(donors))
-	for i, d := range donors {
-		room[i] = float64(d.DiskBytes) * w.plan.Scenario.Scale
+	for _, h := range w.hosts {
+		if h.Early {
+			h.start()
+		}
 	}
-	for range spreadCopies {
-		for _, m := range w.models {
-			for i := 0; i < m.Len() && !m.spec.Published.Timed && len(donors) > 0; i++ {
-				for range len(donors) {
-					k := rng.IntN(len(donors))
-					if size := float64(m.Slice(i).Bytes); room[k] >= size && !donors[k].holds[m.id][i] {
-						donors[k].holds[m.id][i], room[k] = true, room[k]-size
-						break
-					}
-				}
-			}
+	most, changed := 0, settleTime
+	w.runUntil(func() bool {
+		made := 0
+		for _, h := range w.donors {
+			made += len(h.disk.oldest)
+		}
+		if made > most {
+			most, changed = made, w.now
+		}
+		return w.now-changed > restTime || (made > 0 && w.spread())
+	})
+	w.settling, w.zero, w.result = false, w.now, Result{}
+	for _, h := range w.hosts {
+		if h.Early {
+			h.snapshot = h.disk.clone()
 		}
 	}
 }
 
-func (w *world) clock() time.Time { return time.Unix(1e9, 0).Add(w.now) }
-
-func (w *world) after(d time.Duration, do func()) {
-	w.agenda.count++
-	heap.Push(&w.agenda, event{w.now + d, w.agenda.count, do})
+// spread reports whether every published slice has enoughCopies.
+func (w *world) spread() bool {
+	for _, m := range w.published {
+		if slices.ContainsFunc(m.all, func(i uint32) bool { return w.copies(m.ref(i), enoughCopies) < enoughCopies }) {
+			return false
+		}
+	}
+	return true
 }
 
-func (w *world) node(id wire.PeerID) *node { return w.nodes[binary.BigEndian.Uint32(id[:])] }
-
-func seconds(s float64) time.Duration { return time.Duration(min(s, 1e9) * float64(time.Second)) }
-
-type event struct {
-	at    time.Duration
-	order int
-	do    func()
+// play starts the clock, and runs the scenario to its end.
+func (w *world) play() {
+	for _, m := range w.models {
+		if m.spec.Published.Timed {
+			w.after(seconds(m.spec.Published.AtS), func() { w.published = append(w.published, m) })
+		}
+	}
+	for _, h := range w.hosts {
+		if !h.Early && !h.Replacement {
+			w.after(seconds(h.StartS), h.start)
+		}
+		if h.ChurnS != plan.Never {
+			w.after(seconds(h.ChurnS), func() { w.churn(h) })
+		}
+	}
+	for i, e := range w.plan.Scenario.Events {
+		w.await(e.AtS, func() { w.strike(i) })
+	}
+	if w.Explain {
+		w.explain()
+	}
+	w.runUntil(func() bool {
+		w.checkRepairs()
+		return w.nowS() >= w.plan.Scenario.LimitS || (!w.busy() && len(w.repairs) == 0)
+	})
 }
 
-// agenda is a heap of events. Those due together keep their order.
-type agenda struct {
-	events      []event
-	count, done int // events added, and carried out
+// await schedules something that the run does not end before.
+func (w *world) await(atS float64, do func()) {
+	w.pending++
+	w.at(w.zero+seconds(atS), call(func() {
+		w.pending--
+		do()
+	}))
 }
 
-func (a *agenda) Len() int      { return len(a.events) }
-func (a *agenda) Swap(i, j int) { a.events[i], a.events[j] = a.events[j], a.events[i] }
-func (a *agenda) Push(e any)    { a.events = append(a.events, e.(event)) }
+// busy reports whether any chat or event is still to come.
+func (w *world) busy() bool { return w.pending > 0 || slices.ContainsFunc(w.hosts, (*host).chatting) }
 
-func (a *agenda) Less(i, j int) bool {
-	e, f := &a.events[i], &a.events[j]
-	return e.at < f.at || (e.at == f.at && e.order < f.order)
+func (w *world) runUntil(over func() bool) {
+	for w.now%checkPeriod != 0 || !over() {
+		w.advance()
+		for i := 0; i < len(w.awake); i++ {
+			w.awake[i].rest()
+		}
+		w.awake = w.awake[:0]
+		if w.now%step == 0 {
+			w.links.carry(w.now)
+		}
+	}
 }
 
-func (a *agenda) Pop() any {
-	last := a.events[len(a.events)-1]
-	a.events = a.events[:len(a.events)-1]
-	return last
+// nowS is the time on the scenario's clock.
+func (w *world) nowS() float64 { return (w.now - w.zero).Seconds() }
+
+// rand returns a fast generator that depends only on the seed, the luck, the purpose and the keys.
+func (w *world) rand(purpose string, keys ...int) *rand.Rand {
+	return rand.New(rand.NewPCG(w.plan.Rand(purpose, keys...).Uint64(), uint64(w.Luck)))
+}
+
+func (w *world) host(id wire.PeerID) *host { return w.hosts[binary.BigEndian.Uint32(id[:])] }
+
+func (w *world) slice(ref manifest.Ref) manifest.Slice { return w.models[ref.Model].slices[ref.Index] }
+
+func (w *world) model(name string) *model {
+	return w.models[slices.IndexFunc(w.models, func(m *model) bool { return m.spec.Name == name })]
 }

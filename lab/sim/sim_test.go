@@ -2,6 +2,7 @@ package sim_test
 
 import (
 	"math"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -20,10 +21,12 @@ limit_s: 600
 models:
   - {name: m, layers: 4, experts: 20, top_k: 2, slice_mb: 10, dense_mb: 20, token_ms: 50, published: 0,
      routing: {hot: 3, hot_share: 0.995, zipf: 0.8, topics: 2, reuse: 0.35}}
+  - {name: old, layers: 2, experts: 10, top_k: 2, slice_mb: 5, dense_mb: 5, token_ms: 50, published: before,
+     routing: {hot: 0, zipf: 0.8, topics: 2, reuse: 0.35}}
 groups:
   - {name: seed, role: seed, count: 1, links: [{down: 200, up: 200, delay_ms: 10}]}
-  - {name: trackers, role: tracker, count: 1, links: [{down: 200, up: 200, delay_ms: 10}]}
-  - {name: donors, role: donor, count: 6, disk_gb: 1, links: [{down: 200, up: 50, delay_ms: 15}]}
+  - {name: trackers, role: tracker, count: 2, links: [{down: 200, up: 200, delay_ms: 10}]}
+  - {name: donors, role: donor, count: 8, disk_gb: 1, links: [{down: 200, up: 50, delay_ms: 15}]}
   - name: crowd
     role: chatter
     count: 40
@@ -33,6 +36,7 @@ groups:
     misbehave: {corrupt: 0.05, boast: 0.05, stall: 0.05, leech: 0.05}
     arrive: {from_s: 0, over_s: 20, shape: even}
     chat: {model: m, turns: 2, prompt_tokens: 30, reply_tokens: 20, think_s: 2}
+events: []
 `
 
 // draw plans the launch, with some of its text replaced.
@@ -50,42 +54,126 @@ func draw(t *testing.T, oldNew ...string) (*plan.Plan, [][]plan.Need) {
 	return p, needs
 }
 
-func TestACrowdServesItself(t *testing.T) {
-	p, needs := draw(t)
-	s := p.Scenario
-	r, err := sim.Run(p, needs, 256)
+func run(t *testing.T, opts sim.Options, oldNew ...string) sim.Result {
+	t.Helper()
+	p, needs := draw(t, oldNew...)
+	r, err := sim.Run(p, needs, opts)
 	if err != nil {
 		t.Fatal(err)
 	}
+	return r
+}
 
-	var neededBytes float64
-	for id, stalls := range r.StallsS {
-		var stallS, floorS float64
-		for turn, need := range needs[id] {
-			stallS, floorS = stallS+stalls[turn], floorS+need.FloorS(&s.Models[0], p.Nodes[id].Link)
-			neededBytes += 1e6 * need.MB(&s.Models[0])
-		}
-		// Prefetching can hide a floor behind computing, but no more of it than that.
-		if computeS := 2 * 21 * 0.05; math.IsInf(stallS, 1) || stallS < floorS-computeS {
-			t.Errorf("node %d stalled for %.1f s on a floor of %.1f s", id, stallS, floorS)
+// tally counts the turns that failed, and those that were left out.
+func tally(r sim.Result) (failed, struck int) {
+	for _, turn := range r.Turns {
+		switch {
+		case turn.Struck:
+			struck++
+		case turn.Failed:
+			failed++
 		}
 	}
-	if received := float64(r.ReceivedBytes); received < neededBytes || received > 1.3*neededBytes {
-		t.Errorf("chatters needed %.0f bytes, and received %.0f", neededBytes, received)
+	return failed, struck
+}
+
+func TestACrowdServesItself(t *testing.T) {
+	r := run(t, sim.DefaultOptions())
+	var excessS float64
+	for _, turn := range r.Turns {
+		if turn.Turn == 0 {
+			excessS = 0
+		}
+		excessS += turn.ExcessS()
+		// Prefetching can hide a floor behind computing and thinking, but no more of it than that.
+		if hiddenS := 2*21*0.05 + 2; turn.Failed || excessS < -hiddenS {
+			t.Errorf("%+v", turn)
+		}
 	}
-	if r.SeedBytes > r.ReceivedBytes/3 {
-		t.Errorf("the seed sent %d of %d bytes", r.SeedBytes, r.ReceivedBytes)
+	if r.ChatterBytes < r.NeededBytes || float64(r.ChatterBytes) > 1.3*float64(r.NeededBytes) {
+		t.Errorf("chatters needed %d bytes, and received %d", r.NeededBytes, r.ChatterBytes)
+	}
+	if r.SeedToChatterBytes > r.ChatterBytes/3 {
+		t.Errorf("the seed sent %d of %d bytes", r.SeedToChatterBytes, r.ChatterBytes)
 	}
 }
 
-func TestReplacementsAreNotWaitedFor(t *testing.T) {
-	p, needs := draw(t, "count: 40", "count: 4\n    churn: {per_hour: 10, how: kill, replaced: true}")
-	if !p.Nodes[len(p.Nodes)-1].Replacement {
-		t.Fatal("the plan has no replacement")
+func TestARunRepeatsExactly(t *testing.T) {
+	troubles := []string{"count: 40", "count: 16", "events: []", `events:
+  - {at_s: 5, do: kill, who: donors, count: 2, pick: busiest, for_s: 20}
+  - {at_s: 6, do: cut, who: trackers, count: 1, for_s: 30}
+  - {at_s: 7, do: leave, who: crowd, count: 2}`}
+	opts := sim.DefaultOptions()
+	first := run(t, opts, troubles...)
+	if again := run(t, opts, troubles...); !reflect.DeepEqual(first, again) {
+		t.Errorf("the traffic was %+v, and then %+v", first.Traffic, again.Traffic)
 	}
-	r, err := sim.Run(p, needs, 256)
-	if stalls := slices.Concat(r.StallsS...); err != nil || len(stalls) != 4*2 || slices.Contains(stalls, math.Inf(1)) {
-		t.Errorf("four chatters of two turns stalled for %v s: %v", stalls, err)
+	opts.Explain = true
+	if explained := run(t, opts, troubles...); explained.Traffic != first.Traffic {
+		t.Errorf("explaining changed the traffic from %+v to %+v", first.Traffic, explained.Traffic)
+	}
+	opts.Luck++
+	if other := run(t, opts, troubles...); other.Traffic == first.Traffic {
+		t.Error("luck changed nothing")
+	}
+}
+
+func TestEvents(t *testing.T) {
+	for _, tc := range []struct {
+		event          string
+		failed, struck bool
+		repairs        int
+	}{
+		{event: "do: kill, who: donors, count: 2", repairs: 2},
+		{event: "do: leave, who: donors, count: 2", repairs: 2},
+		{event: "do: wipe, who: donors, count: 1, for_s: 5", repairs: 1},
+		{event: "do: rewind, who: donors, count: 1, for_s: 5", repairs: 1},
+		{event: "do: cut, who: donors, count: 1, for_s: 30", repairs: 1},
+		{event: "do: rot, who: donors, count: 4, factor: 0.5"},
+		{event: "do: slow, who: seed, count: 1, factor: 0.5"},
+		{event: "do: kill, who: trackers, count: 2, for_s: 10"},
+		{event: "do: pause, who: seed, count: 1, for_s: 20"},
+		{event: "do: pause, who: crowd, share: 1, for_s: 20", struck: true},
+		{event: "do: kill, who: crowd, share: 1", struck: true},
+		{event: "do: kill, who: seed, count: 1", failed: true},
+		{event: "do: cut, who: seed, count: 1", failed: true},
+	} {
+		t.Run(tc.event, func(t *testing.T) {
+			r := run(t, sim.DefaultOptions(), "count: 40", "count: 6", "shape: even", "shape: at-once", "events: []", "events: [{at_s: 2, "+tc.event+"}]")
+			if failed, struck := tally(r); (failed > 0) != tc.failed || (struck > 0) != tc.struck || len(r.RepairsS) != tc.repairs {
+				t.Errorf("%d turns failed, %d were left out, and the repairs took %v s", failed, struck, r.RepairsS)
+			}
+			if tc.repairs > 0 && r.RunS >= 600 {
+				t.Errorf("the repairs never ended: %v", r.RepairsS)
+			}
+		})
+	}
+}
+
+func TestALoneChatIsAsSlowAsTheSeed(t *testing.T) {
+	opts := sim.DefaultOptions()
+	opts.Explain = true
+	r := run(t, opts, "count: 40", "count: 1", "count: 8", "count: 0", "turns: 2", "turns: 1", "count: 1, links: [{down: 200, up: 200", "count: 1, links: [{down: 200, up: 20")
+	turn, leastS := r.Turns[0], float64(r.NeededBytes)*8/20e6
+	if turn.StallS < leastS-1 || turn.StallS > 1.2*leastS {
+		t.Errorf("the seed needs %.1f s, and the stall was %.1f s", leastS, turn.StallS)
+	}
+	if lostS := turn.LostS[sim.OnlySeed]; math.Abs(lostS-turn.ExcessS()) > 2 {
+		t.Errorf("of %.1f s of excess, %.1f s were put down to the seed", turn.ExcessS(), lostS)
+	}
+}
+
+func TestChurnBringsReplacements(t *testing.T) {
+	r := run(t, sim.DefaultOptions(), "count: 40", "count: 4\n    churn: {per_hour: 120, how: kill, replaced: true}")
+	if failed, _ := tally(r); len(r.Turns) <= 4*2 || failed > 0 || r.RunS >= 600 {
+		t.Errorf("%d of %d turns failed, in %.0f s", failed, len(r.Turns), r.RunS)
+	}
+}
+
+func TestDonorsKeepToTheirDisks(t *testing.T) {
+	r := run(t, sim.DefaultOptions(), "count: 40", "count: 4", "count: 8, disk_gb: 1", "count: 8, disk_gb: 0.005")
+	if r.DonorBytes > r.NeededBytes/10 {
+		t.Errorf("donors with no room for a slice received %d bytes", r.DonorBytes)
 	}
 }
 
@@ -103,9 +191,25 @@ func TestChunksAreSizedAsInTheLab(t *testing.T) {
 		{"10", 8192, false},
 	} {
 		p, needs := draw(t, "count: 40", "count: 2", "slice_mb: 10, dense_mb: 20", "slice_mb: "+tc.sliceMB+", dense_mb: 100")
-		r, err := sim.Run(p, needs, tc.chunkKiB)
-		if (err == nil) != tc.fits || slices.Contains(slices.Concat(r.StallsS...), math.Inf(1)) {
-			t.Errorf("%+v: stalls of %v s: %v", tc, r.StallsS, err)
+		opts := sim.DefaultOptions()
+		opts.ChunkKiB = tc.chunkKiB
+		r, err := sim.Run(p, needs, opts)
+		if (err == nil) != tc.fits || slices.ContainsFunc(r.Turns, func(t sim.Turn) bool { return t.Failed }) {
+			t.Errorf("%+v: turns of %+v: %v", tc, r.Turns, err)
+		}
+	}
+}
+
+func TestSettings(t *testing.T) {
+	s := sim.DefaultSettings()
+	want := s
+	want.Placement.Hot = 99
+	if err := s.Set("placement.hot=99"); err != nil || s != want {
+		t.Errorf("%+v: %v", s, err)
+	}
+	for _, wrong := range []string{"placement.hot", "placement.cold=1", "placement.hot=many"} {
+		if s.Set(wrong) == nil {
+			t.Errorf("%s was accepted", wrong)
 		}
 	}
 }

@@ -1,39 +1,260 @@
 package sim
 
 import (
-	"bytes"
 	"slices"
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/tracker/index"
+	"github.com/kestrel-commons/kestrel/internal/tracker/placement"
 	"github.com/kestrel-commons/kestrel/internal/wire"
+	"github.com/kestrel-commons/kestrel/lab/scenario"
 )
 
-// tick is how often the tracker plans.
-const tick = 250 * time.Millisecond
+// These are as in package tracker.
+const (
+	planPeriod  = 250 * time.Millisecond
+	rushPeriod  = time.Second
+	quietAfter  = wire.Heartbeat + 3*time.Second
+	catchUpTime = wire.Silence + 10*time.Second
+	settleTime  = 2 * time.Second
+	auditPeriod = 2 * time.Minute
+	suddenClaim = 256
+)
 
-// place carries out the real planner's orders to fetch.
-func (w *world) place() {
-	w.index.Tick(w.clock())
-	orders, _ := w.planner.Plan(w.index, w.clock())
-	for _, o := range orders {
-		if n, ref := w.node(o.Donor.ID), o.Slice.Ref(); !o.Evict {
-			n.tell(wire.News{Model: ref.Model, Taken: []uint32{ref.Index}})
-			n.do(func() { n.sched.Want(ref, o.Class) })
-		}
-	}
-	w.after(tick, w.place)
+// tracker runs the real index and placement.
+type tracker struct {
+	*process
+	index   *index.Index
+	planner *placement.Planner
+	members []*member // by host
+	models  []*model
+
+	ready    bool
+	readyAt  time.Duration // when it will have caught up
+	planFrom time.Duration // when the holders of the latest model will have reported it
+	donors   int           // the most that it has had since it last caught up
+	rushes   map[*model]toldRush
+	suspects map[*host]bool
 }
 
-// rush tells the helpers of the models that a crowd is rushing.
-func (w *world) rush() {
-	for _, m := range w.models {
-		likely := w.index.Rush(m.id, w.clock())
-		byID := func(a, b *index.Peer) int { return bytes.Compare(a.ID[:], b.ID[:]) }
-		for _, p := range slices.SortedFunc(w.index.Helpers(m.id), byID) {
-			n := w.node(p.ID)
-			n.do(func() { n.sched.Rush(m.id, likely) })
+// member is a tracker's side of a stream.
+type member struct {
+	socket   *socket
+	node     *node
+	session  *session
+	entry    *index.Peer
+	reported time.Duration
+	audited  bool // its audits have begun
+	released bool
+}
+
+type toldRush struct {
+	indexes []uint32
+	at      time.Duration
+}
+
+func newTracker(p *process) *tracker {
+	t := &tracker{
+		process: p, index: index.New(p.rng), planner: placement.New(p.w.Settings.Placement, p.rng),
+		members: make([]*member, len(p.w.hosts)), rushes: map[*model]toldRush{}, suspects: map[*host]bool{},
+	}
+	if !p.w.settling {
+		t.readyAt = p.w.now + catchUpTime
+	}
+	t.after(0, t.step)
+	return t
+}
+
+// accept serves the far end of a node's session.
+func (t *tracker) accept(s *socket, session *session) {
+	m := &member{socket: s, node: s.far.owner.node, session: session}
+	s.receive = func(payload any) {
+		if m.entry == nil {
+			t.greet(m)
+		}
+		if handle, ok := payload.(func(*tracker, *member)); ok {
+			handle(t, m)
+		} else {
+			t.dismiss(m)
 		}
 	}
-	w.after(time.Second, w.rush)
+}
+
+func (t *tracker) greet(m *member) {
+	if old := t.members[m.node.ID]; old != nil {
+		t.dismiss(old)
+	}
+	t.members[m.node.ID] = m
+	m.entry, m.reported = t.index.Join(m.node.self, m.node.network()), t.w.now
+	t.index.SetSuspect(m.entry, t.suspects[m.node.host])
+	t.brief(m)
+}
+
+func (t *tracker) dismiss(m *member) {
+	m.socket.close()
+	t.index.Leave(m.entry)
+	t.members[m.node.ID] = nil
+}
+
+// tell has a function run at a member's node.
+func (t *tracker) tell(m *member, bytes int, f func()) {
+	t.w.result.ControlBytes += int64(bytes)
+	m.socket.write(f, bytes)
+}
+
+func (t *tracker) brief(m *member) {
+	ready, models := t.ready, t.models
+	t.tell(m, headerBytes, func() { m.node.briefed(m.session, ready, models) })
+}
+
+func (t *tracker) hear(m *member, r *wire.Report) {
+	m.reported = t.w.now
+	claims := m.entry.Claims()
+	t.index.Report(m.entry, r, t.w.clock())
+	t.noteClaims(m, m.entry.Claims()-claims)
+	if r.Ping {
+		t.brief(m)
+	}
+}
+
+// step does one period's work.
+func (t *tracker) step() {
+	t.after(planPeriod, t.step)
+	t.index.Tick(t.w.clock())
+	t.checkHeartbeats()
+	t.updateState()
+	if t.ready && t.w.now >= t.planFrom {
+		t.plan()
+	}
+}
+
+func (t *tracker) checkHeartbeats() {
+	var quiet []*index.Peer
+	for _, m := range t.members {
+		switch {
+		case m == nil:
+		case t.w.now-m.reported > wire.Silence:
+			t.dismiss(m)
+		case t.w.now-m.reported > quietAfter && m.node.Role == scenario.Donor:
+			quiet = append(quiet, m.entry)
+		}
+	}
+	if 3*len(quiet) <= len(t.index.Donors()) { // or the fault looks to be the tracker's own
+		for _, p := range quiet {
+			t.index.SetQuiet(p)
+		}
+	}
+}
+
+// updateState takes in new models, and stops planning for a while after the loss of most donors.
+func (t *tracker) updateState() {
+	const fewest = 8
+	donors := len(t.index.Donors())
+	if (t.donors >= fewest && 2*donors < t.donors) || (donors == 0 && t.w.now < t.readyAt) {
+		t.readyAt, t.donors = t.w.now+catchUpTime, 0
+	}
+	t.donors = max(t.donors, donors)
+
+	ready, published := t.w.now >= t.readyAt, len(t.w.published) > len(t.models)
+	if ready == t.ready && !published {
+		return
+	}
+	if published {
+		var layouts []index.Layout
+		for _, m := range t.w.published {
+			layouts = append(layouts, m)
+		}
+		t.index.SetModels(layouts...)
+		t.planFrom = t.w.now + settleTime
+	}
+	t.ready, t.models = ready, t.w.published
+	for _, m := range t.members {
+		if m != nil {
+			t.brief(m)
+		}
+	}
+}
+
+// plan sends the volunteers their next orders.
+func (t *tracker) plan() {
+	mail := map[*index.Peer]*wire.Orders{}
+	to := func(p *index.Peer) *wire.Orders {
+		if mail[p] == nil {
+			mail[p] = new(wire.Orders)
+		}
+		return mail[p]
+	}
+	t.planner.Policy.Unpaced = t.w.settling
+	orders, _ := t.planner.Plan(t.index, t.w.clock())
+	for _, o := range orders {
+		m := to(o.Donor)
+		if !o.Evict {
+			m.Fetch = append(m.Fetch, wire.Assignment{Ref: o.Slice.Ref(), Class: o.Class})
+			continue
+		}
+		e := wire.Eviction{Ref: o.Slice.Ref()}
+		for _, w := range o.Witnesses {
+			e.Witnesses = append(e.Witnesses, w.Peer)
+		}
+		m.Evict = append(m.Evict, e)
+	}
+	for _, rush := range t.newsOfRushes() {
+		for p := range t.index.Helpers(rush.Model) {
+			to(p).Rush = append(to(p).Rush, rush)
+		}
+	}
+	for _, m := range t.members {
+		if m == nil {
+			continue
+		}
+		if m.entry.Standing == wire.Leaving && m.entry.Following && !m.released && !placement.Needed(t.index, m.entry) {
+			m.released, to(m.entry).Release = true, true
+		}
+		if orders := mail[m.entry]; orders != nil {
+			t.tell(m, headerBytes, func() { m.node.obey(m.session, orders) })
+		}
+	}
+}
+
+// newsOfRushes returns the rushes that have begun, changed, ended or would soon lapse.
+func (t *tracker) newsOfRushes() (news []wire.Rush) {
+	for _, m := range t.models {
+		told := t.rushes[m]
+		if t.w.now-told.at < rushPeriod {
+			continue
+		}
+		indexes := t.index.Rush(m.id, t.w.clock())
+		if !slices.Equal(indexes, told.indexes) || (len(indexes) > 0 && t.w.now-told.at > wire.RushLife/3) {
+			t.rushes[m] = toldRush{indexes, t.w.now}
+			news = append(news, wire.Rush{Model: m.id, Indexes: indexes})
+		}
+	}
+	return news
+}
+
+// noteClaims stands in for audits, by making a liar a suspect at about the time that they would.
+func (t *tracker) noteClaims(m *member, added int) {
+	const verdictTime, unansweredTime = 500 * time.Millisecond, 25 * time.Second
+	n := m.node
+	donor := n.Role == scenario.Donor
+	if n.Vice == scenario.Honest || m.audited || added <= 0 || (!donor && added < suddenClaim) {
+		return
+	}
+	m.audited = true
+	wait := verdictTime
+	if donor && n.Vice != scenario.Boast {
+		wait += time.Duration(t.rng.Int64N(int64(auditPeriod)))
+	}
+	switch n.Vice {
+	case scenario.Stall, scenario.Leech:
+		wait += unansweredTime
+	case scenario.Corrupt:
+		for t.rng.Float64() > corruptShare {
+			wait += auditPeriod
+		}
+	}
+	t.after(wait, func() {
+		t.suspects[n.host] = true
+		t.index.SetSuspect(m.entry, true)
+	})
 }

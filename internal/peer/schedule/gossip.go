@@ -116,7 +116,7 @@ func (s *Scheduler) watchedNews(v *view) bool {
 // hasNews reports whether anything was gained so lately that some neighbour may
 // not have heard yet.
 func (s *Scheduler) hasNews() bool {
-	for _, m := range s.models {
+	for _, m := range s.learned {
 		if s.since(m.changed) < lastNewsS {
 			return true
 		}

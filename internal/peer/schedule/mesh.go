@@ -26,7 +26,7 @@ func (s *Scheduler) tendMesh() {
 	if s.SeedOnly || s.role == wire.Seed {
 		return
 	}
-	for _, m := range s.models {
+	for _, m := range s.learned {
 		wanted := s.wantsMuchOf(m)
 		if wanted {
 			m.wanted = s.now

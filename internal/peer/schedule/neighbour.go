@@ -124,7 +124,7 @@ func (s *Scheduler) Connected(id wire.PeerID) bool {
 	s.ping(n)
 	s.adopt(n)
 	s.stir()
-	for _, m := range s.models {
+	for _, m := range s.learned {
 		s.follow(n, m)
 	}
 	return true

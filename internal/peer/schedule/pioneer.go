@@ -119,7 +119,7 @@ func (s *Scheduler) worthLeading(n *neighbour) bool {
 }
 
 func (s *Scheduler) hasPioneer() bool {
-	for _, m := range s.models {
+	for _, m := range s.learned {
 		if m.pioneer.active(s.now) {
 			return true
 		}
@@ -144,7 +144,7 @@ func (s *Scheduler) pioneerBonusS(n *neighbour, a wire.Ask) float64 {
 // others have had the rest of the uplink. Being served first is not enough: a link
 // is shared by connection, and a few small flights to each of many leave it little.
 func (s *Scheduler) crowdedOut() *neighbour {
-	for _, m := range s.models {
+	for _, m := range s.learned {
 		if p := &m.pioneer; p.active(s.now) && len(p.flights) > 0 && s.since(p.flights[0].at) < heldUpS {
 			due := s.pioneerRate(p.neighbour)
 			short := float64(p.sent-p.acked) > due*windowS && s.division.pioneers.rate(s.now, gaugeSpanS) < contentShare*due

@@ -94,7 +94,8 @@ type Scheduler struct {
 	beat  instant // when chores were last done
 
 	models     map[manifest.ModelID]*model
-	chunkBytes int // typical of the model last wanted or sent
+	learned    []*model // the same, in a fixed order
+	chunkBytes int      // typical of the model last wanted or sent
 
 	neighbours []*neighbour
 	byID       map[wire.PeerID]*neighbour

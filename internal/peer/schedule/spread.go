@@ -64,9 +64,9 @@ func (s *Scheduler) Rush(id manifest.ModelID, indexes []uint32) {
 
 // expireRushes ends those that have not been repeated.
 func (s *Scheduler) expireRushes() {
-	for id, m := range s.models {
+	for _, m := range s.learned {
 		if m.stake != nil && s.since(m.stake.told) > wire.RushLife.Seconds() {
-			s.Rush(id, nil)
+			s.Rush(m.id, nil)
 		}
 	}
 }

@@ -53,7 +53,7 @@ func (s *Scheduler) learn(id manifest.ModelID) *model {
 			m.held.add(i)
 		}
 	}
-	s.models[id] = m
+	s.models[id], s.learned = m, append(s.learned, m)
 	return m
 }
 

@@ -67,7 +67,7 @@ func (s *Scheduler) sortWants() {
 	}
 	if s.since(l.admitted) >= resortS {
 		l.admitted = s.now
-		for _, m := range s.models {
+		for _, m := range s.learned {
 			s.admit(m)
 		}
 	}

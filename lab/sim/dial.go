@@ -1,0 +1,146 @@
+package sim
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/wire"
+	"github.com/kestrel-commons/kestrel/lab/scenario"
+)
+
+// These are as in packages network and exchange.
+const (
+	dialTimeout  = 4 * time.Second
+	crossingTime = 3 * time.Second // two peers' dials of each other this close together are one meeting
+	circuitLife  = 2 * time.Minute
+)
+
+// opening is the first payload of a connection between peers.
+type opening struct{}
+
+// reaches reports whether a dial has any hope without a relay.
+func (n *node) reaches(p wire.Peer) bool {
+	return n.self.Reach.Meets(p.Reach) && (p.Reach != wire.ReachCone || !n.unpunchable[p.ID])
+}
+
+// dial connects to a peer, and tells the scheduler how that went.
+func (n *node) dial(to wire.Peer, allowCircuit bool) {
+	n.w.result.Dials++
+	peer := n.w.host(to.ID).process
+	takes, ok := n.handshake(peer)
+	if !ok && n.NAT == scenario.Cone && peer.NAT == scenario.Cone && n.broker(peer) != nil {
+		n.after(takes, func() { n.unpunchable[to.ID] = true })
+	}
+	var via *host
+	if !ok && allowCircuit && n.answers(peer) {
+		via = n.broker(peer)
+	}
+	if via != nil {
+		takes, ok = takes+6*(n.delay+2*via.delay+peer.delay), true
+	}
+	n.after(takes, func() {
+		if !ok || !n.answers(peer) {
+			n.dialFailed(to.ID)
+			return
+		}
+		s := connect(n.process, peer)
+		if via != nil {
+			via.carry(s)
+		}
+		s.far.receive = func(any) { peer.node.join(s.far) }
+		s.write(opening{}, 0)
+		n.join(s)
+	})
+}
+
+// handshake returns how long a dial without a relay takes, and whether it succeeds.
+func (n *node) handshake(peer *process) (time.Duration, bool) {
+	roundTrip, broker := 2*(n.delay+peer.delay), n.broker(peer)
+	switch {
+	case !n.reaches(peer.self) || (peer.NAT != scenario.Open && n.leader() == nil):
+		return 0, false
+	case !n.answers(peer):
+		return dialTimeout, false
+	case peer.NAT == scenario.Open:
+		return 2 * roundTrip, true
+	case broker == nil:
+		return dialTimeout, false
+	}
+	brokered := roundTrip + 4*broker.delay
+	switch {
+	case n.NAT == scenario.Open: // the peer is asked to dial back
+		return brokered/2 + 5*roundTrip/2, true
+	case n.w.plan.Punchable(n.ID, peer.ID):
+		return 3*brokered + roundTrip, true
+	}
+	return dialTimeout, false
+}
+
+// broker returns a tracker that can introduce the node to a peer, or nil.
+func (n *node) broker(peer *process) *host {
+	for i, s := range n.sessions {
+		if s.socket != nil && peer.node.sessions[i].socket != nil && n.answers(s.socket.far.owner) {
+			return s.host
+		}
+	}
+	return nil
+}
+
+// join offers the scheduler a new connection. Of two to one peer, both ends keep the same.
+func (n *node) join(s *socket) {
+	id := s.far.owner.self.ID
+	if old := n.peers[id]; old != nil {
+		crossed := s.caller != old.caller && s.made-old.made <= crossingTime
+		if crossed && s.caller != (bytes.Compare(n.self.ID[:], id[:]) < 0) {
+			s.close()
+			n.dialFailed(id)
+			return
+		}
+		n.hangUp(id)
+		n.disconnected(id)
+	}
+	n.peers[id] = s
+	s.receive = func(payload any) {
+		if _, last := payload.(hangUp); last {
+			n.disconnected(id)
+			delete(n.peers, id)
+			return
+		}
+		n.receive(s, payload)
+	}
+	if !n.connected(id) {
+		n.hangUp(id)
+	}
+}
+
+func (n *node) hangUp(id wire.PeerID) {
+	n.peers[id].close()
+	delete(n.peers, id)
+}
+
+// carry makes a connection a circuit through this tracker.
+func (h *host) carry(s *socket) {
+	for _, end := range []*socket{s, s.far} {
+		end.relay, end.delay = h, end.delay+2*h.delay
+		h.circuits = append(h.circuits, end)
+	}
+	h.w.after(circuitLife, func() {
+		h.circuits = slices.DeleteFunc(h.circuits, func(c *socket) bool { return c == s || c == s.far })
+		for _, end := range []*socket{s, s.far} {
+			end.drop()
+			end.write(hangUp{}, 0)
+		}
+	})
+}
+
+// circuitBytesPerS returns an equal share of the tracker's uplink for each busy circuit.
+func (h *host) circuitBytesPerS() float64 {
+	busy := 0
+	for _, s := range h.circuits {
+		if s.sending {
+			busy++
+		}
+	}
+	return h.up.bytesPerS / float64(max(busy, 1))
+}

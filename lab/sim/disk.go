@@ -1,0 +1,110 @@
+package sim
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/lab/scenario"
+)
+
+// disk is a store without bytes.
+type disk struct {
+	files     [][]file // by model and slice
+	capBytes  int64
+	usedBytes int64
+	oldest    []manifest.Ref // whole slices, in the order gained
+}
+
+// file is one slice on a disk.
+type file struct {
+	whole  bool
+	rotten bool
+	part   *part // while it is unfinished
+}
+
+// part is an unfinished slice.
+type part struct {
+	chunks        manifest.ChunkSet
+	grown         time.Duration
+	reservedBytes int64 // the room of the whole slice; none once it is abandoned, as it then makes way for others
+}
+
+func newDisk(h *host) *disk {
+	d := &disk{capBytes: math.MaxInt64}
+	if h.DiskBytes > 0 {
+		d.capBytes = int64(float64(h.DiskBytes) * h.w.plan.Scenario.Scale)
+	}
+	for _, m := range h.w.models {
+		d.files = append(d.files, slices.Repeat([]file{{whole: h.Role == scenario.Seed}}, m.Len()))
+	}
+	return d
+}
+
+func (d *disk) file(ref manifest.Ref) *file { return &d.files[ref.Model][ref.Index] }
+func (d *disk) has(ref manifest.Ref) bool   { return d.file(ref).whole }
+func (d *disk) freeBytes() int64            { return d.capBytes - d.usedBytes }
+
+// chunks returns what there is of an unfinished slice.
+func (d *disk) chunks(ref manifest.Ref) (chunks manifest.ChunkSet) {
+	if p := d.file(ref).part; p != nil {
+		return p.chunks
+	}
+	return chunks
+}
+
+// begin reserves room for a slice, and reports whether there was any.
+func (d *disk) begin(ref manifest.Ref, bytes int) bool {
+	f := d.file(ref)
+	if f.whole || (f.part != nil && f.part.reservedBytes > 0) {
+		return true
+	}
+	if d.freeBytes() < int64(bytes) {
+		return false
+	}
+	f.part = cmp.Or(f.part, &part{})
+	f.part.reservedBytes = int64(bytes)
+	d.usedBytes += int64(bytes)
+	return true
+}
+
+// abandon gives up the room of a slice, if it is unfinished.
+func (d *disk) abandon(f *file) {
+	if f.part != nil {
+		d.usedBytes -= f.part.reservedBytes
+		f.part.reservedBytes = 0
+	}
+}
+
+// reopen abandons what the last process left unfinished.
+func (d *disk) reopen() {
+	for _, files := range d.files {
+		for i := range files {
+			d.abandon(&files[i])
+		}
+	}
+}
+
+// finish makes a slice whole that has been begun.
+func (d *disk) finish(ref manifest.Ref) {
+	*d.file(ref) = file{whole: true}
+	d.oldest = append(d.oldest, ref)
+}
+
+// remove deletes a whole slice.
+func (d *disk) remove(ref manifest.Ref, bytes int) {
+	*d.file(ref) = file{}
+	d.usedBytes -= int64(bytes)
+	d.oldest = slices.DeleteFunc(d.oldest, func(r manifest.Ref) bool { return r == ref })
+}
+
+// clone copies a disk that has no unfinished slices.
+func (d *disk) clone() *disk {
+	c := &disk{capBytes: d.capBytes, usedBytes: d.usedBytes, oldest: slices.Clone(d.oldest)}
+	for _, files := range d.files {
+		c.files = append(c.files, slices.Clone(files))
+	}
+	return c
+}

@@ -1,0 +1,138 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+	"github.com/kestrel-commons/kestrel/lab/scenario"
+)
+
+// proofTime is about how long the witnesses of an eviction take to prove their copies.
+const proofTime = time.Second
+
+// donor is the state of a node that takes a tracker's orders.
+type donor struct {
+	busy map[manifest.Ref]bool // slices that an order is being carried out for
+}
+
+func (n *node) standing() wire.Standing {
+	switch {
+	case n.Role != scenario.Donor:
+		return wire.Checking
+	case n.leaving:
+		return wire.Leaving
+	}
+	return wire.Keeping
+}
+
+// obey carries out orders that came on a session.
+func (n *node) obey(s *session, orders *wire.Orders) {
+	var batches [wire.ClassExtra + 1][]manifest.Ref
+	for _, a := range orders.Fetch {
+		if n.claim(s, a.Ref) {
+			batches[a.Class] = append(batches[a.Class], a.Ref)
+		}
+	}
+	for class, refs := range batches {
+		if len(refs) > 0 {
+			n.copy(wire.Class(class), refs)
+		}
+	}
+	for _, e := range orders.Evict {
+		if n.claim(s, e.Ref) {
+			n.after(proofTime, func() { n.done(e.Ref, n.evict(e)) })
+		}
+	}
+	for _, r := range orders.Rush {
+		n.rush(n.w.models[r.Model], r.Indexes)
+	}
+	if orders.Release {
+		n.exit()
+	}
+}
+
+// claim reports whether an order for a slice is to be carried out, in which case done must follow.
+func (n *node) claim(s *session, ref manifest.Ref) bool {
+	if n.donor.busy[ref] {
+		return false
+	}
+	if s != n.leader() || n.leaving {
+		s.failed = append(s.failed, ref)
+		n.reportSoon(s)
+		return false
+	}
+	if n.donor.busy == nil {
+		n.donor.busy = map[manifest.Ref]bool{}
+	}
+	n.donor.busy[ref] = true
+	return true
+}
+
+// done tells the trackers how an order went.
+func (n *node) done(ref manifest.Ref, ok bool) {
+	delete(n.donor.busy, ref)
+	if ok {
+		n.touch(ref)
+		return
+	}
+	for _, s := range n.sessions {
+		s.failed = append(s.failed, ref)
+		n.reportSoon(s)
+	}
+}
+
+// copy fetches slices to keep. Before the clock starts, that takes no time.
+func (n *node) copy(class wire.Class, refs []manifest.Ref) {
+	finish := func(bool) {
+		for _, ref := range refs {
+			n.done(ref, n.disk.has(ref))
+		}
+	}
+	if n.w.settling {
+		for _, ref := range refs {
+			if !n.disk.has(ref) && n.open(ref, true) {
+				n.finish(ref)
+			}
+		}
+		finish(true)
+		return
+	}
+	for _, s := range n.sessions {
+		s.taken = append(s.taken, refs...)
+		n.reportWithin(s, otherNewsDelay)
+	}
+	n.fetch(class, refs, finish)
+}
+
+// evict deletes a slice if enough witnesses have it, and reports whether it is gone.
+func (n *node) evict(e wire.Eviction) bool {
+	proved := 0
+	for _, witness := range e.Witnesses {
+		if h := n.w.host(witness.ID); h.keeps(e.Ref) {
+			proved++
+		}
+	}
+	if proved >= wire.Floor && n.disk.has(e.Ref) {
+		n.remove(e.Ref)
+	}
+	return !n.disk.has(e.Ref)
+}
+
+// keeps reports whether the host has a sound copy of a slice, and would serve it.
+func (h *host) keeps(ref manifest.Ref) bool {
+	f := h.disk.file(ref)
+	return f.whole && !f.rotten && h.serves()
+}
+
+// leave shuts the node down. A donor first lets its endangered slices be copied.
+func (n *node) leave() {
+	n.leaving = true
+	if n.Role != scenario.Donor || n.leader() == nil {
+		n.exit()
+		return
+	}
+	for _, s := range n.sessions {
+		n.report(s, false)
+	}
+}

@@ -1,0 +1,126 @@
+package sim
+
+import (
+	"encoding/binary"
+	"math/rand/v2"
+	"net/netip"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/wire"
+	"github.com/kestrel-commons/kestrel/lab/plan"
+	"github.com/kestrel-commons/kestrel/lab/scenario"
+)
+
+// host is one machine: its link, its disk, and the process that runs on it.
+type host struct {
+	*plan.Node
+	w        *world
+	self     wire.Peer
+	up, down port
+	delay    time.Duration // one way
+	side     uint64        // of the cuts in force, one bit each
+	disk     *disk
+	snapshot *disk // as it was at time 0
+
+	process *process // the latest, or nil if it has not arrived
+	lives   int
+	holds   int  // faults that keep it down
+	gone    bool // for good
+
+	turns     []Turn // of a chatter
+	needs     []plan.Need
+	nextTurn  int
+	sentBytes int64     // of weights, since time 0
+	circuits  []*socket // that a tracker carries
+}
+
+func newHost(w *world, n *plan.Node, needs []plan.Need) *host {
+	h := &host{Node: n, w: w, needs: needs, delay: seconds(n.Link.DelayMs / 1000)}
+	h.up.bytesPerS, h.down.bytesPerS = n.Link.UpMbit*1e6/8, n.Link.DownMbit*1e6/8
+	binary.BigEndian.PutUint32(h.self.ID[:], uint32(n.ID))
+	h.self.Role = map[scenario.Role]wire.Role{
+		scenario.Seed: wire.Seed, scenario.Tracker: wire.Tracker, scenario.Donor: wire.Donor, scenario.Chatter: wire.Chatter,
+	}[n.Role]
+	h.self.Reach = map[scenario.NAT]wire.Reach{
+		scenario.Open: wire.ReachDialable, scenario.Cone: wire.ReachCone, scenario.Symmetric: wire.ReachSymmetric,
+	}[n.NAT]
+	h.disk = newDisk(h)
+	h.planTurns()
+	return h
+}
+
+// network gives each host a /24 of its own.
+func (h *host) network() netip.Prefix {
+	return netip.PrefixFrom(netip.AddrFrom4([4]byte{byte(h.ID >> 16), byte(h.ID >> 8), byte(h.ID), 0}), 24)
+}
+
+func (h *host) live() bool { return h.process != nil && !h.process.dead && !h.process.leaving }
+
+// serves reports whether the host would answer an ask just now.
+func (h *host) serves() bool {
+	return h.live() && h.process.pauses == 0 && h.side == 0 && h.Vice == scenario.Honest && h.Role != scenario.Tracker
+}
+
+// start runs a new process on the host.
+func (h *host) start() {
+	if h.process != nil {
+		h.process.dead = true
+		h.disk.reopen()
+	}
+	h.lives++
+	p := &process{host: h, rng: h.w.rand("sim process", h.ID, h.lives)}
+	h.process = p
+	if h.Role == scenario.Tracker {
+		p.tracker = newTracker(p)
+	} else {
+		p.node = newNode(p)
+	}
+}
+
+// process is one life of a host. It runs either a tracker or a node.
+type process struct {
+	*host
+	rng     *rand.Rand
+	tracker *tracker
+	node    *node
+
+	dead    bool
+	leaving bool
+	pauses  int
+	overdue []func() // timers that fired during a pause
+}
+
+// after sets a timer, which dies with the process and waits out its pauses.
+func (p *process) after(d time.Duration, do func()) { p.w.after(d, func() { p.fire(do) }) }
+
+func (p *process) fire(do func()) {
+	switch {
+	case p.dead:
+	case p.pauses > 0:
+		p.overdue = append(p.overdue, do)
+	default:
+		p.wake()
+		do()
+	}
+}
+
+// wake must precede anything that happens in the process.
+func (p *process) wake() {
+	if p.node != nil {
+		p.node.wake()
+	}
+}
+
+func (p *process) resume() {
+	p.pauses--
+	overdue := p.overdue
+	p.overdue = nil
+	for _, do := range overdue {
+		p.fire(do)
+	}
+}
+
+// answers reports whether a packet from p would be answered by other.
+func (p *process) answers(other *process) bool {
+	return other != nil && !other.dead && other.pauses == 0 && p.side == other.side
+}

@@ -1,0 +1,115 @@
+package sim
+
+import (
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/lab/scenario"
+)
+
+// Result is the outcome of a run.
+type Result struct {
+	Turns       []Turn
+	LoneMissesS []float64
+	RepairsS    []float64 // one for each donor lost; an unfinished repair counts until the run's end
+	RunS        float64
+	Traffic
+	Timeline []Sample // only if the run was explained
+}
+
+// Turn is what became of one turn.
+type Turn struct {
+	Node   int     `json:"node"`
+	Turn   int     `json:"turn"`
+	BeganS float64 `json:"began_s"`
+	// StallS of a failed turn runs to the scenario's limit.
+	StallS float64 `json:"stall_s"`
+	FloorS float64 `json:"floor_s"`
+	Failed bool    `json:"failed,omitempty"`
+	// Struck says that a fault hit the chatter itself, which leaves the turn out of the figures.
+	Struck bool `json:"struck,omitempty"`
+	// LostS divides the excess among its causes, if the run was explained.
+	LostS *[Causes]float64 `json:"-"`
+}
+
+// ExcessS is the wait that the swarm added to what the chatter's own link costs.
+func (t Turn) ExcessS() float64 { return t.StallS - t.FloorS }
+
+// Traffic counts what crossed the links, at real size.
+type Traffic struct {
+	NeededBytes        int64 `json:"needed_bytes"`  // in the floors of the turns that began
+	ChatterBytes       int64 `json:"chatter_bytes"` // weights that chatters received
+	DonorBytes         int64 `json:"donor_bytes"`   // and that donors did
+	CircuitBytes       int64 `json:"circuit_bytes"` // weights that trackers passed on
+	SeedBytes          int64 `json:"seed_bytes"`    // weights that seeds sent
+	SeedDistinctBytes  int64 `json:"seed_distinct_bytes"`
+	SeedToChatterBytes int64 `json:"seed_to_chatter_bytes"`
+	ControlBytes       int64 `json:"control_bytes"`
+	Messages           int64 `json:"messages"` // between peers, other than weights
+	Lookups            int64 `json:"lookups"`  // slices looked up
+	Dials              int64 `json:"dials"`
+}
+
+// Add adds another run's traffic to t.
+func (t *Traffic) Add(u Traffic) {
+	t.NeededBytes += u.NeededBytes
+	t.ChatterBytes += u.ChatterBytes
+	t.DonorBytes += u.DonorBytes
+	t.CircuitBytes += u.CircuitBytes
+	t.SeedBytes += u.SeedBytes
+	t.SeedDistinctBytes += u.SeedDistinctBytes
+	t.SeedToChatterBytes += u.SeedToChatterBytes
+	t.ControlBytes += u.ControlBytes
+	t.Messages += u.Messages
+	t.Lookups += u.Lookups
+	t.Dials += u.Dials
+}
+
+// countWeights books chunks that have arrived from s.
+func (w *world) countWeights(s *socket, ref manifest.Ref, chunks manifest.ChunkSet, size int) {
+	t, from, to, bytes := &w.result.Traffic, s.owner, s.far.owner, int64(size)
+	from.sentBytes += bytes
+	if to.Role == scenario.Chatter {
+		t.ChatterBytes += bytes
+	} else {
+		t.DonorBytes += bytes
+	}
+	if s.relay != nil {
+		t.CircuitBytes += bytes
+	}
+	if from.Role != scenario.Seed {
+		return
+	}
+	seeded := &w.models[ref.Model].seeded[ref.Index]
+	t.SeedBytes += bytes
+	t.SeedDistinctBytes += int64(spanBytes(w.slice(ref), chunks.Minus(*seeded)))
+	*seeded = seeded.Union(chunks)
+	if to.Role == scenario.Chatter {
+		t.SeedToChatterBytes += bytes
+	}
+}
+
+// conclude gathers the result of a run that is over.
+func (w *world) conclude() Result {
+	r := w.result
+	r.RunS = w.nowS()
+	for _, unfinished := range w.repairs {
+		r.RepairsS = append(r.RepairsS, r.RunS-unfinished.fromS)
+	}
+	for _, h := range w.hosts {
+		if h.process == nil && h.Replacement {
+			continue
+		}
+		for i, t := range h.turns {
+			if i < h.nextTurn {
+				r.NeededBytes += int64(1e6 * h.needs[i].MB(w.model(h.Chat.Model).spec))
+			} else {
+				t.Struck = h.process != nil && (!h.live() || h.process.pauses > 0)
+			}
+			if t.Failed {
+				t.StallS = max(w.plan.Scenario.LimitS-t.BeganS, t.FloorS)
+			}
+			t.balance()
+			r.Turns = append(r.Turns, t)
+		}
+	}
+	return r
+}

@@ -1,0 +1,143 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/peer/schedule"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+	"github.com/kestrel-commons/kestrel/lab/scenario"
+)
+
+// This file does for the scheduler what package exchange does in a real node.
+// With vices.go, it is all that knows the scheduler's API or the exchange protocol.
+
+type scheduler struct {
+	sched  *schedule.Scheduler
+	opened map[manifest.Ref]bool // wanted slices whose chunk hashes are here
+}
+
+func (n *node) startScheduler() {
+	n.opened = map[manifest.Ref]bool{}
+	n.sched = schedule.New(schedule.Config{Effects: effects{n}, Facts: facts{n}, Rand: n.rng}, n.w.clock())
+}
+
+func (n *node) setTime()                                  { n.sched.At(n.w.clock()) }
+func (n *node) act() time.Time                            { return n.sched.Act() }
+func (n *node) load() (upBytesPerS int64, load float64)   { return n.sched.Load() }
+func (n *node) turnBegan()                                { n.sched.BeginTurn() }
+func (n *node) want(ref manifest.Ref, class wire.Class)   { n.sched.Want(ref, class) }
+func (n *node) unwant(ref manifest.Ref, class wire.Class) { n.sched.Unwant(ref, class) }
+func (n *node) progress(ref manifest.Ref) time.Time       { return n.sched.Progress(ref) }
+func (n *node) gained(ref manifest.Ref)                   { n.sched.Gained(ref) }
+func (n *node) lost(ref manifest.Ref)                     { n.sched.Lost(ref, manifest.ChunkSet{}) }
+func (n *node) connected(id wire.PeerID) bool             { return n.sched.Connected(id) }
+func (n *node) disconnected(id wire.PeerID)               { n.sched.Disconnected(id) }
+func (n *node) dialFailed(id wire.PeerID)                 { n.sched.DialFailed(id) }
+func (n *node) prefetch(m *model, indexes []uint32)       { n.sched.Prefetch(m.id, n.fitting(m, indexes)) }
+func (n *node) rush(m *model, indexes []uint32)           { n.sched.Rush(m.id, n.fitting(m, indexes)) }
+
+// likely returns the slices that a chatter prefetches, given the swarm's counts.
+func likely(demand []wire.Demand) []uint32 { return schedule.Likely(demand) }
+
+// frame is the payload that stands for a run of chunks.
+type frame struct {
+	ref    manifest.Ref
+	chunks manifest.ChunkSet
+	bytes  int
+	hashes bool // the slice's chunk hashes came first
+	heldMs int
+}
+
+// receive takes a payload from a neighbour.
+func (n *node) receive(s *socket, payload any) {
+	from := s.far.owner.self.ID
+	switch m := payload.(type) {
+	case *frame:
+		n.w.countWeights(s.far, m.ref, m.chunks, m.bytes)
+		if n.spoilt(s, m.chunks.Len()) {
+			n.sched.Cheated(from)
+			return
+		}
+		n.store(from, m)
+	case wire.Message:
+		n.overhear(s, m)
+		n.sched.Receive(from, m)
+	}
+}
+
+func (n *node) store(from wire.PeerID, f *frame) {
+	if wanted, claimed := n.sched.Wanted(f.ref); wanted && f.hashes && !n.opened[f.ref] {
+		if n.open(f.ref, claimed) {
+			n.opened[f.ref] = true
+			n.sched.Opened(f.ref, n.disk.chunks(f.ref))
+		} else {
+			n.sched.Prefetch(f.ref.Model, nil)
+		}
+	}
+	kept := n.opened[f.ref]
+	whole := kept && n.put(f.ref, f.chunks)
+	n.sched.Arrived(from, f.ref, f.chunks, f.heldMs, kept)
+	if whole {
+		n.finish(f.ref)
+	}
+}
+
+// send writes a message as it is.
+func (n *node) send(s *socket, m wire.Message) {
+	n.w.scratch = wire.Append(n.w.scratch[:0], m)
+	n.w.result.ControlBytes += int64(len(n.w.scratch))
+	n.w.result.Messages++
+	s.write(m, len(n.w.scratch))
+}
+
+// effects implements schedule.Effects.
+type effects struct{ *node }
+
+func (n effects) HangUp(id wire.PeerID) { n.hangUp(id) }
+
+func (n effects) Dial(p wire.Peer, allowRelay bool) { n.dial(p, allowRelay && n.allowsCircuit(p.ID)) }
+
+func (n effects) Send(to wire.PeerID, m wire.Message) { n.send(n.peers[to], n.distort(m)) }
+
+func (n effects) Forget(ref manifest.Ref) {
+	delete(n.opened, ref)
+	n.disk.abandon(n.disk.file(ref))
+}
+
+func (n effects) Upload(to wire.PeerID, a wire.Ask, heldMs int) {
+	s, slice := n.peers[to], n.w.slice(a.Ref)
+	if !n.readable(a.Ref) {
+		n.after(0, func() {
+			if n.peers[to] == s {
+				n.sched.Unsent(to, a.Ref, a.Chunks)
+			}
+		})
+		return
+	}
+	// The runs of one ask are one write, and so arrive together.
+	f := &frame{ref: a.Ref, chunks: a.Chunks, bytes: spanBytes(slice, a.Chunks), hashes: a.Hashes, heldMs: heldMs}
+	if a.Hashes {
+		s.write(f, f.bytes+slice.Chunks()*manifest.HashBytes)
+	} else {
+		s.write(f, f.bytes)
+	}
+}
+
+func (n effects) Lookup(refs []manifest.Ref, class wire.Class) {
+	n.lookUp(refs, class, n.sched.Found)
+}
+
+func (n effects) Discover(model manifest.ModelID, count int) {
+	n.findNeighbours(model, count, n.sched.Discovered)
+}
+
+// facts implements schedule.Facts.
+type facts struct{ *node }
+
+func (n facts) Self() wire.Peer                       { return n.self }
+func (n facts) Slices(id manifest.ModelID) int        { return n.w.models[id].Len() }
+func (n facts) Slice(ref manifest.Ref) manifest.Slice { return n.w.slice(ref) }
+func (n facts) Has(ref manifest.Ref) bool             { return n.disk.has(ref) }
+func (n facts) IsSeed(id wire.PeerID) bool            { return n.w.host(id).Role == scenario.Seed }
+func (n facts) Reaches(p wire.Peer) bool              { return n.reaches(p) }

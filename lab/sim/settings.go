@@ -1,0 +1,35 @@
+package sim
+
+import (
+	"encoding/json"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/kestrel-commons/kestrel/internal/tracker/placement"
+)
+
+// Settings is the product's tunable numbers.
+type Settings struct {
+	Placement placement.Policy
+}
+
+// DefaultSettings returns those that the product runs with.
+func DefaultSettings() Settings { return Settings{Placement: placement.DefaultPolicy()} }
+
+// Set changes the field that an assignment such as "placement.hot=24" names. Case does not matter.
+func (s *Settings) Set(assignment string) error {
+	path, value, ok := strings.Cut(assignment, "=")
+	if !ok {
+		return fmt.Errorf("%q is not a setting: write it as placement.hot=24", assignment)
+	}
+	for _, field := range slices.Backward(strings.Split(path, ".")) {
+		value = fmt.Sprintf("{%q: %s}", field, value)
+	}
+	decoder := json.NewDecoder(strings.NewReader(value))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(s); err != nil {
+		return fmt.Errorf("setting %s: %w", assignment, err)
+	}
+	return nil
+}

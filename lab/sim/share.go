@@ -1,0 +1,115 @@
+package sim
+
+// port is one direction of a host's link.
+type port struct {
+	bytesPerS float64
+	debtBytes float64 // of small messages that were let through at once, and are yet to be paid for
+	usedBytes float64 // ever
+
+	// While a step's bytes are shared out:
+	room    float64 // that no settled claim has taken
+	claims  int32   // that are not settled
+	spilled bool    // one of those claims is held lower by something else
+	level   float64 // the room for each of them
+}
+
+// claim is what one connection asks of its two ports, for one step.
+type claim struct {
+	up, down *port
+	want     float64 // bytes
+
+	got   float64
+	level float64 // this much was to be had, whether wanted or not
+}
+
+// sameLevel is how little two levels may differ and count as one. It saves the
+// many rounds that near ties would add among links of one class.
+const sameLevel = 1e-2
+
+// sharer shares ports max-min fairly. It keeps its memory from step to step.
+type sharer struct {
+	open  []*claim
+	ports []*port // those that the open claims pass through
+}
+
+// share settles the claims on one step of the links, by water-filling at every
+// bottleneck at once. A claim is final when it has all that it wants, or passes
+// through a port that is the bottleneck of all that port's claims.
+func (s *sharer) share(claims []claim) {
+	s.open, s.ports = s.open[:0], s.ports[:0]
+	for i := range claims {
+		c := &claims[i]
+		s.open = append(s.open, c)
+		s.enter(c.up)
+		s.enter(c.down)
+	}
+	for len(s.open) > 0 {
+		s.measure()
+		s.offer()
+		s.settle()
+	}
+}
+
+func (s *sharer) enter(p *port) {
+	p.claims++
+	if p.claims == 1 {
+		capacity := p.bytesPerS * step.Seconds()
+		p.room, p.debtBytes = max(capacity-p.debtBytes, capacity/2), 0
+		s.ports = append(s.ports, p)
+	}
+}
+
+// measure finds each port's level.
+func (s *sharer) measure() {
+	ports := s.ports[:0]
+	for _, p := range s.ports {
+		if p.claims > 0 {
+			p.level, p.spilled = p.room/float64(p.claims), false
+			ports = append(ports, p)
+		}
+	}
+	s.ports = ports
+}
+
+// offer finds what each open claim would get, and the ports that it would not fill.
+func (s *sharer) offer() {
+	for _, c := range s.open {
+		c.level = lower(c.up.level, c.down.level)
+		c.got = lower(c.want, c.level)
+		nearly := c.got * (1 + sameLevel)
+		if nearly < c.up.level {
+			c.up.spilled = true
+		}
+		if nearly < c.down.level {
+			c.down.spilled = true
+		}
+	}
+}
+
+// settle closes the claims whose offers cannot improve.
+func (s *sharer) settle() {
+	open := s.open[:0]
+	for _, c := range s.open {
+		if c.got < c.want && c.up.spilled && c.down.spilled {
+			open = append(open, c)
+			continue
+		}
+		c.up.take(c.got)
+		c.down.take(c.got)
+	}
+	s.open = open
+}
+
+func (p *port) take(bytes float64) {
+	p.room -= bytes
+	p.usedBytes += bytes
+	p.claims--
+}
+
+// lower is min without its care for NaNs, which is slow in the innermost loop.
+func lower(a, b float64) float64 {
+	if a < b {
+		return a
+	}
+	return b
+}

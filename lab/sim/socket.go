@@ -1,0 +1,198 @@
+package sim
+
+import "time"
+
+const (
+	// step is how often the links are shared out. Within a step, the moment at which a
+	// packet leaves is worked out exactly.
+	step = 10 * time.Millisecond
+	// smallBytes is the size up to which a packet with none ahead of it leaves at once.
+	smallBytes = 1500
+	// heldRetry is how often a packet that a cut or a pause holds up is offered again.
+	heldRetry = 50 * time.Millisecond
+)
+
+// socket is one end of a connection, and all that it has sent which has yet to arrive.
+// Packets arrive whole and in order, so a message waits for the chunks ahead of it.
+type socket struct {
+	owner   *process
+	far     *socket
+	receive func(payload any) // called in the owner's process
+	caller  bool              // this end dialled
+	made    time.Duration
+	closed  bool
+	relay   *host // the tracker that carries the circuit, if it is one
+
+	up, down *port // the owner's uplink, and the far end's downlink
+	delay    time.Duration
+	packets  []packet
+	head     int           // packets before this have arrived
+	sent     int           // packets from head up to this are crossing the delay
+	queued   float64       // bytes of the rest that have yet to leave
+	free     time.Duration // nothing leaves before this
+	sending  bool          // it is in links.sending
+}
+
+type packet struct {
+	payload any
+	bytes   float64       // yet to leave
+	at      time.Duration // when it was written; once sent, when it arrives
+}
+
+// hangUp is the payload that ends a connection.
+type hangUp struct{}
+
+// connect returns the caller's end of a new connection.
+func connect(caller, callee *process) *socket {
+	a := &socket{owner: caller, caller: true, up: &caller.up, down: &callee.down}
+	b := &socket{owner: callee, far: a, up: &callee.up, down: &caller.down}
+	a.far = b
+	a.delay, b.delay = caller.delay+callee.delay, caller.delay+callee.delay
+	a.made, b.made = caller.w.now, caller.w.now
+	return a
+}
+
+// write sends a payload that takes so many bytes of the links.
+func (s *socket) write(payload any, bytes int) {
+	w := s.owner.w
+	if s.closed || s.far.owner.dead {
+		return
+	}
+	idle := s.sent == len(s.packets)
+	s.packets = append(s.packets, packet{payload, float64(bytes), w.now})
+	if idle && (bytes <= smallBytes || w.settling) {
+		s.up.debtBytes += float64(bytes)
+		s.down.debtBytes += float64(bytes)
+		s.depart(w.now)
+		return
+	}
+	if idle {
+		s.free = w.now
+	}
+	s.queued += float64(bytes)
+	if !s.sending {
+		s.sending = true
+		w.links.sending = append(w.links.sending, s)
+	}
+}
+
+// close drops what has not left, and tells the far end.
+func (s *socket) close() {
+	if !s.closed {
+		s.drop()
+		s.write(hangUp{}, 0)
+		s.closed = true
+	}
+}
+
+func (s *socket) drop() { s.packets, s.queued = s.packets[:s.sent], 0 }
+
+// depart sends the next packet across the delay.
+func (s *socket) depart(at time.Duration) {
+	p := &s.packets[s.sent]
+	p.at = (at + s.delay).Round(tick)
+	if s.sent == s.head {
+		s.owner.w.at(p.at, s)
+	}
+	s.sent++
+}
+
+// held reports whether a pause or a cut keeps the connection still.
+func (s *socket) held() bool {
+	a, b := s.owner, s.far.owner
+	return a.pauses+b.pauses > 0 || a.side != b.side
+}
+
+// run delivers the packets that have arrived. One such event is pending whenever any is crossing the delay.
+func (s *socket) run() {
+	w, far := s.owner.w, s.far
+	if s.held() && !far.owner.dead {
+		w.at(w.now+heldRetry, s)
+		return
+	}
+	for ; s.head < s.sent && s.packets[s.head].at <= w.now; s.head++ {
+		payload := s.packets[s.head].payload
+		s.packets[s.head].payload = nil
+		if far.closed || far.owner.dead {
+			continue
+		}
+		if _, last := payload.(hangUp); last {
+			far.drop()
+			far.closed = true
+		}
+		far.owner.wake()
+		far.receive(payload)
+	}
+	if s.head < s.sent {
+		w.at(s.packets[s.head].at, s)
+	}
+	if 2*s.head >= len(s.packets) {
+		s.packets = s.packets[:copy(s.packets, s.packets[s.head:])]
+		s.head, s.sent = 0, s.sent-s.head
+	}
+}
+
+// send moves so many bytes off the queue, at a rate, by now at the latest.
+func (s *socket) send(bytes, bytesPerS float64, now time.Duration) {
+	const crumb = 1e-3 // of a byte, left by rounding
+	s.queued -= bytes
+	for s.sent < len(s.packets) {
+		p := &s.packets[s.sent]
+		if p.bytes > bytes+crumb {
+			p.bytes -= bytes
+			s.free = now
+			return
+		}
+		bytes -= p.bytes
+		s.free = min(now, max(s.free, p.at)+seconds(p.bytes/bytesPerS))
+		s.depart(s.free)
+	}
+	s.queued = 0
+}
+
+// links moves the bytes of all connections.
+type links struct {
+	sending []*socket // those with bytes that have yet to leave
+	sharer  sharer
+	claims  []claim
+	owners  []*socket // of claims
+}
+
+// carry shares out the step that ends now.
+func (l *links) carry(now time.Duration) {
+	l.claims, l.owners = l.claims[:0], l.owners[:0]
+	sending := l.sending[:0]
+	for _, s := range l.sending {
+		if s.owner.dead || s.far.owner.dead {
+			s.drop()
+		}
+		if s.sent == len(s.packets) {
+			s.sending = false
+			continue
+		}
+		sending = append(sending, s)
+		if s.held() {
+			s.free = now
+		}
+		if s.free < now {
+			most := s.topBytesPerS() * float64(min(now-s.free, step)) / float64(time.Second)
+			l.claims = append(l.claims, claim{up: s.up, down: s.down, want: lower(s.queued, most)})
+			l.owners = append(l.owners, s)
+		}
+	}
+	l.sending = sending
+	l.sharer.share(l.claims)
+	for i, s := range l.owners {
+		c := &l.claims[i]
+		s.send(c.got, lower(c.level/step.Seconds(), s.topBytesPerS()), now)
+	}
+}
+
+// topBytesPerS is the rate that the connection would have to itself.
+func (s *socket) topBytesPerS() float64 {
+	top := lower(s.up.bytesPerS, s.down.bytesPerS)
+	if s.relay != nil {
+		return lower(top, s.relay.circuitBytesPerS())
+	}
+	return top
+}

@@ -1,0 +1,82 @@
+package sim
+
+import (
+	"math"
+
+	"github.com/kestrel-commons/kestrel/internal/wire"
+	"github.com/kestrel-commons/kestrel/lab/scenario"
+)
+
+// A node with a vice runs an honest scheduler, and its messages are tampered with as in package liar.
+
+const (
+	// corruptShare is the share of its chunks that a corrupt node spoils.
+	corruptShare = 0.1
+
+	// What a node that exaggerates claims: that its chat has waited a minute longer than it
+	// has, and that it has an idle gigabit link.
+	claimedWaitMs    = 60_000
+	claimedBytesPerS = 1e9 / 8
+)
+
+// spoilt reports whether so many chunks that came on s fail their check.
+func (n *node) spoilt(s *socket, chunks int) bool {
+	return s.far.owner.Vice == scenario.Corrupt && n.rng.Float64() > math.Pow(1-corruptShare, float64(chunks))
+}
+
+// overhear sees a message before the scheduler does, and may answer or change it.
+func (n *node) overhear(s *socket, m wire.Message) {
+	if n.Vice == scenario.Honest || n.Vice == scenario.Corrupt {
+		return
+	}
+	switch m := m.(type) {
+	case *wire.Request:
+		for _, a := range m.Asks {
+			if n.Vice != scenario.Stall {
+				n.send(s, &wire.Refuse{Ref: a.Ref, Chunks: a.Chunks, Busy: n.Vice == scenario.Leech})
+			}
+		}
+		m.Asks, m.Cancels = nil, nil
+	case *wire.Follow:
+		if n.Vice == scenario.Boast && !m.Stop {
+			n.send(s, &wire.Have{Model: m.Model, Whole: n.w.models[m.Model].all})
+		}
+	case *wire.Watch:
+		for _, ref := range m.Refs {
+			if n.Vice == scenario.Boast {
+				n.send(s, &wire.Have{Model: ref.Model, Whole: []uint32{ref.Index}})
+			}
+		}
+	}
+}
+
+// distort returns what the node sends in place of m.
+func (n *node) distort(m wire.Message) wire.Message {
+	if !n.Exaggerates {
+		return m
+	}
+	switch m := m.(type) {
+	case *wire.Greeting:
+		m.UpBytesPerS = claimedBytesPerS
+	case *wire.Request:
+		m.UrgencyMs += claimedWaitMs
+		m.UpBytesPerS, m.DownBytesPerS = claimedBytesPerS, claimedBytesPerS
+	}
+	return m
+}
+
+// distortReport changes what the node is about to tell a tracker.
+func (n *node) distortReport(r *wire.Report, fresh []*model) {
+	if n.Exaggerates {
+		r.UpBytesPerS, r.Load = claimedBytesPerS, 0
+	}
+	if n.Vice != scenario.Boast {
+		return
+	}
+	for i := range r.News {
+		r.News[i].Dropped = nil
+	}
+	for _, m := range fresh {
+		newsOf(r, m.id).Held = m.all
+	}
+}

@@ -1,0 +1,114 @@
+package sweep
+
+import (
+	"slices"
+
+	"github.com/kestrel-commons/kestrel/lab/sim"
+)
+
+// Totals holds the figures of one swarm, or their sums over several.
+type Totals struct {
+	Swarms, Turns, Failed int
+	P99S, YardstickS      float64 // the p99 excess, and the lower of the two ideals'
+	MeanS, IdealMeanS     float64 // of excess
+	FirstP50S, LaterP50S  float64 // the median excess of first turns, and of the rest
+	Repairing             int     // swarms that lost a donor
+	RepairS               float64 // the longest repair
+	sim.Traffic
+}
+
+// Totals returns the swarm's figures.
+func (o *Outcome) Totals() Totals {
+	t := Totals{Swarms: 1, Turns: len(o.Turns), Traffic: o.Traffic, Repairing: min(len(o.RepairsS), 1), RepairS: Percentile(o.RepairsS, 100)}
+	var excess, ideal, best, first, later []float64
+	for _, turn := range o.Turns {
+		if turn.Failed {
+			t.Failed++
+		}
+		if turn.Liar {
+			continue
+		}
+		excess = append(excess, turn.ExcessS())
+		ideal, best = append(ideal, turn.IdealStallS-turn.FloorS), append(best, turn.BestStallS-turn.FloorS)
+		if turn.Turn.Turn == 0 {
+			first = append(first, turn.ExcessS())
+		} else {
+			later = append(later, turn.ExcessS())
+		}
+	}
+	t.P99S, t.YardstickS = Percentile(excess, 99), min(Percentile(ideal, 99), Percentile(best, 99))
+	t.MeanS, t.IdealMeanS = mean(excess), mean(ideal)
+	t.FirstP50S, t.LaterP50S = Percentile(first, 50), Percentile(later, 50)
+	return t
+}
+
+func (t *Totals) add(u Totals) {
+	t.Swarms += u.Swarms
+	t.Turns += u.Turns
+	t.Failed += u.Failed
+	t.P99S += u.P99S
+	t.YardstickS += u.YardstickS
+	t.MeanS += u.MeanS
+	t.IdealMeanS += u.IdealMeanS
+	t.FirstP50S += u.FirstP50S
+	t.LaterP50S += u.LaterP50S
+	t.Repairing += u.Repairing
+	t.RepairS += u.RepairS
+	t.Add(u.Traffic)
+}
+
+// MarginS is the p99 excess less the yardstick.
+func (t Totals) MarginS() float64 { return t.P99S - t.YardstickS }
+
+// A figure is a ratio of sums over swarms. For all of them, less is better.
+type figure struct {
+	name string
+	of   func(Totals) float64
+}
+
+func figures() []figure {
+	return []figure{
+		{"p99 ratio", func(t Totals) float64 { return ratio(t.P99S, t.YardstickS) }},
+		{"mean ratio", func(t Totals) float64 { return ratio(t.MeanS, t.IdealMeanS) }},
+		{"failed turns", func(t Totals) float64 { return float64(t.Failed) }},
+		{"margin, s", func(t Totals) float64 { return ratio(t.MarginS(), t.Swarms) }},
+		{"first turns' median excess, s", func(t Totals) float64 { return ratio(t.FirstP50S, t.Swarms) }},
+		{"later turns' median excess, s", func(t Totals) float64 { return ratio(t.LaterP50S, t.Swarms) }},
+		{"seed repeats", func(t Totals) float64 { return ratio(t.SeedBytes, t.SeedDistinctBytes) }},
+		{"seed share, %", func(t Totals) float64 { return 100 * ratio(t.SeedToChatterBytes, t.ChatterBytes) }},
+		{"tracker share, %", func(t Totals) float64 { return 100 * ratio(t.CircuitBytes, t.ChatterBytes) }},
+		{"overfetch", func(t Totals) float64 { return ratio(t.ChatterBytes, t.NeededBytes) }},
+		{"donors' bytes per byte needed", func(t Totals) float64 { return ratio(t.DonorBytes, t.NeededBytes) }},
+		{"longest repair, s", func(t Totals) float64 { return ratio(t.RepairS, t.Repairing) }},
+		{"control bytes, %", func(t Totals) float64 { return 100 * ratio(t.ControlBytes, t.NeededBytes) }},
+		{"messages per MB", func(t Totals) float64 { return 1e6 * ratio(t.Messages, t.NeededBytes) }},
+		{"lookups per GB", func(t Totals) float64 { return 1e9 * ratio(t.Lookups, t.NeededBytes) }},
+		{"dials per GB", func(t Totals) float64 { return 1e9 * ratio(t.Dials, t.NeededBytes) }},
+	}
+}
+
+type number interface{ int | int64 | float64 }
+
+// ratio is zero where there is nothing to divide by.
+func ratio[P, W number](part P, whole W) float64 {
+	if whole == 0 {
+		return 0
+	}
+	return float64(part) / float64(whole)
+}
+
+func mean(sample []float64) float64 {
+	sum := 0.0
+	for _, x := range sample {
+		sum += x
+	}
+	return ratio(sum, len(sample))
+}
+
+// Percentile is by nearest rank, and zero for an empty sample.
+func Percentile(sample []float64, p int) float64 {
+	if len(sample) == 0 {
+		return 0
+	}
+	return slices.Sorted(slices.Values(sample))[max(len(sample)*p+99, 100)/100-1]
+}

@@ -1,0 +1,46 @@
+package sweep
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"slices"
+	"text/tabwriter"
+)
+
+// newTable returns a writer whose tab-ended cells are aligned on the right.
+func newTable(w io.Writer) *tabwriter.Writer {
+	return tabwriter.NewWriter(w, 0, 0, 2, ' ', tabwriter.AlignRight)
+}
+
+// Summarise prints the figures of a sweep, and so many of the swarms with the widest margins.
+func Summarise(w io.Writer, outcomes []Outcome, worst int) {
+	type row struct {
+		*Outcome
+		Totals
+	}
+	var rows []row
+	var all Totals
+	var tookS float64
+	for i := range outcomes {
+		o := &outcomes[i]
+		rows, tookS = append(rows, row{o, o.Totals()}), tookS+o.TookS
+		all.add(rows[i].Totals)
+	}
+	slices.SortStableFunc(rows, func(a, b row) int { return cmp.Compare(b.MarginS(), a.MarginS()) })
+
+	table := newTable(w)
+	if worst > 0 {
+		fmt.Fprintln(table, "swarm/seed\tnodes\tp99\tyardstick\tmargin\tmean\tideal\tfailed\trepeats\toverfetch\trepair\ttook\t")
+	}
+	for _, r := range rows[:min(worst, len(rows))] {
+		t := r.Totals
+		fmt.Fprintf(table, "%s\t%d\t%.1f\t%.1f\t%.1f\t%.1f\t%.1f\t%d\t%.2f\t%.2f\t%.0f\t%.1f\t\n", r.label(), r.Nodes, t.P99S, t.YardstickS, t.MarginS(),
+			t.MeanS, t.IdealMeanS, t.Failed, ratio(t.SeedBytes, t.SeedDistinctBytes), ratio(t.ChatterBytes, t.NeededBytes), t.RepairS, r.TookS)
+	}
+	table.Flush()
+	fmt.Fprintf(w, "\nswarms: %d, turns: %d, simulated in %.0f s of one core\n", all.Swarms, all.Turns, tookS)
+	for _, f := range figures() {
+		fmt.Fprintf(w, "%-30s %8.3f\n", f.name, f.of(all))
+	}
+}

@@ -1,0 +1,97 @@
+package sweep
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"encoding/gob"
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/kestrel-commons/kestrel/internal/durable"
+	"github.com/kestrel-commons/kestrel/lab/fluid"
+	"github.com/kestrel-commons/kestrel/lab/plan"
+	"github.com/kestrel-commons/kestrel/lab/sim"
+	"github.com/kestrel-commons/kestrel/lab/workload"
+)
+
+// Swarm is a plan, with all that follows from it whatever the policy.
+type Swarm struct {
+	Plan *plan.Plan
+	groundwork
+}
+
+// groundwork takes about as long to work out as a run does. It is indexed by node and then by turn.
+type groundwork struct {
+	Needs         [][]plan.Need
+	IdealS, BestS [][]float64 // stalls
+}
+
+// Prepare works out what a plan's turns need, and how the two ideal swarms would serve them.
+// If cacheDir is not empty, that is kept there for the next time.
+func Prepare(ctx context.Context, p *plan.Plan, cacheDir string) (*Swarm, error) {
+	s := &Swarm{Plan: p}
+	if cacheDir == "" {
+		return s, s.work(ctx)
+	}
+	key, err := json.Marshal(p)
+	if err != nil {
+		return nil, err
+	}
+	path := filepath.Join(cacheDir, fmt.Sprintf("%x.gob", sha256.Sum256(key)))
+	if kept, err := os.ReadFile(path); err == nil && gob.NewDecoder(bytes.NewReader(kept)).Decode(&s.groundwork) == nil {
+		return s, nil
+	}
+	if err := s.work(ctx); err != nil {
+		return nil, err
+	}
+	var encoded bytes.Buffer
+	if err := gob.NewEncoder(&encoded).Encode(s.groundwork); err != nil {
+		return nil, err
+	}
+	if err := os.MkdirAll(cacheDir, 0o755); err != nil {
+		return nil, err
+	}
+	return s, durable.WriteFile(path, encoded.Bytes(), 0o644)
+}
+
+func (s *Swarm) work(ctx context.Context) error {
+	dir, err := os.MkdirTemp("", "kestrel-sim")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(dir)
+	needs, err := workload.Needs(ctx, s.Plan, dir)
+	if err != nil {
+		return err
+	}
+	s.groundwork = groundwork{needs, fluid.Ideal(s.Plan, needs), fluid.Best(s.Plan, needs)}
+	return nil
+}
+
+// neededMB is a measure of how long the swarm takes to simulate.
+func (s *Swarm) neededMB() (mb float64) {
+	for id, needs := range s.Needs {
+		for _, need := range needs {
+			mb += need.MB(s.Plan.Scenario.Model(s.Plan.Nodes[id].Chat.Model))
+		}
+	}
+	return mb
+}
+
+// Outcome sets a run of the swarm beside the ideal ones.
+func (s *Swarm) Outcome(r sim.Result) Outcome {
+	o := Outcome{Name: s.Plan.Scenario.Name, Seed: s.Plan.Seed, Nodes: len(s.Plan.Nodes), RepairsS: r.RepairsS, Traffic: r.Traffic}
+	limitS := s.Plan.Scenario.LimitS
+	for _, t := range r.Turns {
+		if !t.Struck {
+			o.Turns = append(o.Turns, Turn{
+				Turn: t, Liar: s.Plan.Nodes[t.Node].Exaggerates,
+				IdealStallS: min(s.IdealS[t.Node][t.Turn], limitS), BestStallS: min(s.BestS[t.Node][t.Turn], limitS),
+			})
+		}
+	}
+	return o
+}
