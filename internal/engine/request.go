@@ -20,7 +20,7 @@ type Request struct {
 	MustCall bool
 	// Schema is a JSON schema that the reply's content must match. For any JSON
 	// object, use {"type": "object"}.
-	Schema json.RawMessage
+	Schema json.RawMessage `json:",omitempty"` // or nil would come back from JSON as "null"
 	// Effort says how much a model that can reason should do so.
 	Effort Effort
 

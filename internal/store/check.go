@@ -16,17 +16,38 @@ import (
 // by the time it returns. An error means that ctx ended, or that some slice could
 // not be read for a reason that may pass, such as too many open files.
 func (s *Store) Check(ctx context.Context) error {
+	// Damage found meanwhile is no cause for another round.
+	defer func() {
+		select {
+		case <-s.rot:
+		default:
+		}
+	}()
 	var first error
 	for _, hash := range s.List() {
 		if ctx.Err() != nil {
 			return context.Cause(ctx)
 		}
-		if err := s.check(hash); first == nil && undecided(err) {
+		if err := s.Verify(hash); first == nil && undecided(err) {
 			first = err
 		}
 	}
 	return cmp.Or(s.awaitDelivery(ctx), first)
 }
+
+// Rot returns a channel that gets a value when a durable slice has been found
+// damaged since the last Check.
+func (s *Store) Rot() <-chan struct{} { return s.rot }
+
+func (s *Store) noteRot() {
+	select {
+	case s.rot <- struct{}{}:
+	default:
+	}
+}
+
+// scrubBytesPerS is the fastest that Scrub reads, so a large store takes longer than the period.
+const scrubBytesPerS = 500_000
 
 // Scrub checks every slice about once a period, at an even pace, until ctx ends.
 // Without it, rot in a slice that nobody asks for would count as a copy for ever.
@@ -35,11 +56,13 @@ func (s *Store) Scrub(ctx context.Context, period time.Duration) {
 	const leastSteps = 100
 	for {
 		hashes := s.List()
-		pause := period / time.Duration(max(len(hashes), leastSteps))
+		usedBytes, _ := s.Usage()
+		meanBytes := usedBytes / int64(max(len(hashes), 1))
+		pause := max(period/time.Duration(max(len(hashes), leastSteps)), time.Duration(meanBytes)*(time.Second/scrubBytesPerS))
 		// In a fixed order, a machine that is never up for a whole period would never reach the last ones.
 		rand.Shuffle(len(hashes), func(i, j int) { hashes[i], hashes[j] = hashes[j], hashes[i] })
 		for _, hash := range hashes {
-			if err := s.check(hash); undecided(err) {
+			if err := s.Verify(hash); undecided(err) {
 				s.opts.Log.Warn("cannot check a slice", "err", err)
 			}
 			if !sleep(ctx, pause) {
@@ -52,10 +75,10 @@ func (s *Store) Scrub(ctx context.Context, period time.Duration) {
 	}
 }
 
-// check verifies a durable slice. It opens the file afresh,
+// Verify reads a durable slice, and drops it if it is damaged. It opens the file afresh,
 // since a cached handle would hide that the file has been replaced or
 // deleted, or that its hashes have rotted.
-func (s *Store) check(hash manifest.Hash) error {
+func (s *Store) Verify(hash manifest.Hash) error {
 	s.mu.Lock()
 	e, err := s.findLocked(hash)
 	if err == nil && !e.durable {

@@ -57,7 +57,7 @@ func TestPowerCutAtEveryStep(t *testing.T) {
 		reported := s.List()
 		again := openMem(t, c.disk.crash(false, false), Options{})
 		for _, h := range reported {
-			if err := again.check(h); err != nil {
+			if err := again.Verify(h); err != nil {
 				t.Fatalf("%s: after a second cut: %v", c.step, err)
 			}
 		}
@@ -205,7 +205,7 @@ func TestKill9(t *testing.T) {
 		t.Fatal("the writer reported nothing")
 	}
 	for _, h := range append(reported, s.List()...) {
-		err := s.check(h)
+		err := s.Verify(h)
 		want(t, err, nil)
 	}
 }

@@ -78,6 +78,9 @@ func (s *Store) judge(e *entry, err error) error {
 		err = ErrMissing
 	case damaged(err), durable && !passing(err): // a durable file is only ever read
 		s.discard(e, err)
+		if durable {
+			s.noteRot()
+		}
 		err = fmt.Errorf("%w (%s)", ErrRotten, err.Error())
 	case diskFull(err):
 		err = fmt.Errorf("%w: %w", ErrFull, err)

@@ -82,6 +82,7 @@ type Store struct {
 	opts    Options
 	disk    disk
 	commits committer
+	rot     chan struct{} // see Rot
 
 	// naming is held while files are created, renamed or deleted, so that
 	// entries and the folder change in step. It is taken before mu. Reads and
@@ -114,6 +115,7 @@ func open(d disk, opts Options) (*Store, error) {
 		opts:    opts,
 		disk:    d,
 		commits: newCommitter(),
+		rot:     make(chan struct{}, 1),
 		entries: make(map[manifest.Hash]*entry),
 		pins:    make(map[manifest.Hash]int),
 	}

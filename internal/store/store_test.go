@@ -198,6 +198,24 @@ func TestRestartKeepsSlicesAndChunks(t *testing.T) {
 	want(t, err, nil)
 }
 
+func TestScrubStaysUnderAMegabyteASecond(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const held = 20
+		dir := t.TempDir()
+		s := openDir(t, dir, Options{})
+		for i := range held {
+			x := newSample(i)
+			mustAdd(t, s, x)
+			want(t, os.Truncate(FileOf(dir, x.Slice).Path, 1), nil) // so that reading it shows
+		}
+		go s.Scrub(t.Context(), time.Microsecond)
+		time.Sleep(held / 2 * sampleBytes * time.Microsecond)
+		if read := held - len(s.List()); read == 0 || read > held/2 {
+			t.Errorf("it read %d slices in the time that %d take at 1 MB/s", read, held/2)
+		}
+	})
+}
+
 func TestRotIsNeverServed(t *testing.T) {
 	x := newSample(1)
 	damages := map[string]func(t *testing.T, path string){
@@ -278,7 +296,7 @@ func TestConcurrentUse(t *testing.T) {
 					s.Abandon(x.Hash)
 				case 2:
 					if err = s.Sync(t.Context()); err == nil {
-						err = s.check(x.Hash)
+						err = s.Verify(x.Hash)
 					}
 				case 3, 4, 5:
 					var got []byte

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/peer/audit"
 	"github.com/kestrel-commons/kestrel/internal/tracker/index"
 	"github.com/kestrel-commons/kestrel/internal/wire"
@@ -17,6 +18,14 @@ import (
 const (
 	auditsPerTick = 32 // plus what it takes to keep to auditPeriod
 	maxAudits     = 256
+	maxVetting    = 8 // donors are vetted only while fewer audits than this are running
+)
+
+const (
+	// idleLoad is the share of its uplink in use below which a donor may be vetted.
+	idleLoad = 0.25
+	// reportLag is how long a donor's news of a dropped slice may take to arrive.
+	reportLag = 3 * time.Second
 )
 
 // challenge is one audit of one peer.
@@ -25,8 +34,21 @@ type challenge struct {
 	claim audit.Claim
 }
 
-// dueAudits returns the audits to begin now, the largest claims first.
+// dueAudits returns the audits to begin now: those whose turn has come, the largest
+// claims first, and then some to vet new donors.
 func (t *Tracker) dueAudits(now time.Time) (audits []challenge) {
+	begin := func(p *index.Peer, thorough bool) {
+		if claim, ok := randomClaim(p, thorough); ok {
+			t.auditor.begin(p.ID)
+			audits = append(audits, challenge{p, claim})
+			return
+		}
+		t.auditor.excuse(p.ID, now)
+		if p.Suspect() && p.Role == wire.Donor {
+			t.demote(t.sessions[p.ID])
+		}
+		t.index.SetSuspect(p, false)
+	}
 	var due []*index.Peer
 	for id := range t.auditor.due(now) {
 		if s := t.sessions[id]; s != nil {
@@ -36,43 +58,63 @@ func (t *Tracker) dueAudits(now time.Time) (audits []challenge) {
 	slices.SortFunc(due, func(a, b *index.Peer) int { return cmp.Compare(b.Claims(), a.Claims()) })
 	most := min(auditsPerTick+len(t.index.Donors())/int(auditPeriod/tick), maxAudits-t.auditor.running)
 	for _, p := range due[:min(len(due), most)] {
-		if claim, ok := t.randomClaim(p); ok {
-			t.auditor.begin(p.ID)
-			audits = append(audits, challenge{p, claim})
-			continue
+		begin(p, t.auditor.suspects(p.ID))
+	}
+
+	for _, p := range t.index.Donors() {
+		if t.auditor.running >= maxVetting {
+			break
 		}
-		t.auditor.excuse(p.ID, now)
-		if p.Suspect() && p.Role == wire.Donor {
-			t.demote(t.sessions[p.ID])
+		if p.Following && p.Load < idleLoad && p.Claims() > 0 && t.auditor.unvetted(p.ID) {
+			begin(p, true)
 		}
-		t.index.SetSuspect(p, false)
 	}
 	return audits
 }
 
-func (t *Tracker) randomClaim(p *index.Peer) (claim audit.Claim, ok bool) {
-	skip := rand.IntN(max(p.Claims(), 1))
-	for s := range p.Holdings() {
-		if skip--; skip < 0 {
-			slice, ok := t.cfg.Library.Slice(s.Ref())
-			return audit.Claim{Peer: p.Peer, Ref: s.Ref(), Slice: slice}, ok
-		}
+// randomClaim draws auditSamples of p's slices, each independently of the rest.
+//
+// Unless it is to be thorough, it stops before the leaves add up to more than one
+// chunk. That happens only with chunks of a few kilobytes, where a leaf is
+// not much less than a chunk and the whole audit would rival fetching the slice.
+func randomClaim(p *index.Peer, thorough bool) (claim audit.Claim, ok bool) {
+	held := slices.Collect(p.Holdings())
+	if len(held) == 0 {
+		return claim, false
 	}
-	return claim, false
+	claim.Peer = p.Peer
+	for chunks := 0.0; len(claim.Samples) < auditSamples && (thorough || chunks < 1); {
+		s := held[rand.IntN(len(held))]
+		sample := audit.Sample{Ref: s.Ref(), Slice: s.Manifest()}
+		claim.Samples = append(claim.Samples, sample)
+		chunks += audit.LeafBytes / float64(sample.Slice.ChunkBytes)
+	}
+	return claim, true
 }
 
 // audit carries an audit out, and acts on the result.
 func (t *Tracker) audit(ctx context.Context, a challenge) {
 	err := audit.Examine(ctx, t.cfg.Host, a.claim)
+	excuse, excused := errors.AsType[*audit.ExcusedError](err)
+	if excused {
+		select {
+		case <-ctx.Done():
+		case <-time.After(reportLag):
+		}
+	}
 
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	verdict := passed
-	switch _, listed := t.cfg.Library.Slice(a.claim.Ref); {
-	case errors.Is(err, audit.ErrDisproved) && listed:
+	switch {
+	case errors.Is(err, audit.ErrDisproved) && t.listsAll(a.claim):
 		verdict = failed
+	case excused && t.withdrew(a.peer, excuse.Ref):
+		verdict = crossed
 	case err != nil:
 		verdict = unanswered
+	case len(a.claim.Samples) == auditSamples:
+		t.auditor.noteThorough(a.peer.ID)
 	}
 	id := a.peer.ID
 	s := t.sessions[id]
@@ -93,4 +135,18 @@ func (t *Tracker) audit(ctx context.Context, a challenge) {
 	if verdict == failed && s.peer.Role == wire.Donor {
 		s.out.push(&wire.Orders{Recheck: true})
 	}
+}
+
+// listsAll reports whether all of a claim's slices are still in the catalogue.
+func (t *Tracker) listsAll(claim audit.Claim) bool {
+	return !slices.ContainsFunc(claim.Samples, func(s audit.Sample) bool {
+		_, listed := t.cfg.Library.Slice(s.Ref)
+		return !listed
+	})
+}
+
+// withdrew reports whether p is still here, and no longer claims a slice.
+func (t *Tracker) withdrew(p *index.Peer, ref manifest.Ref) bool {
+	s, slice := t.sessions[p.ID], t.index.Slice(ref)
+	return s != nil && s.peer == p && (slice == nil || !p.Holds(slice))
 }

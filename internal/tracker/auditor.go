@@ -9,24 +9,29 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// A donor is asked for one random chunk in each auditPeriod. Any peer but a seed
-// is also asked as soon as it claims suddenClaim slices at once, and a donor as
-// soon as a quarter of its claims are new ones that it had no orders for.
+// A donor is audited once in each auditPeriod, on auditSamples of its slices. One that
+// lacks a tenth of its claims passes two such audits less than one time in a hundred
+// (0.9^48), so it is caught within five minutes. Any peer but a seed is also audited
+// as soon as it claims suddenClaim slices at once, and a donor as soon as a quarter
+// of its claims are new ones that it had no orders for. A new donor is vetted: it gets
+// its first few audits early, while it and the tracker have nothing better to do.
 //
 // One wrong answer makes a peer a suspect: its copies stop counting, and nobody
-// is sent to it. An honest disk can rot, so a suspect may clear itself, by a run
-// of right answers that a peer lacking a tenth of its claims would give one time
-// in a hundred (0.9^44).
+// is sent to it. An honest disk can rot, so a suspect may clear itself, by a run of
+// audits that a peer lacking a tenth of its claims would pass one time in 25,000.
 const (
-	auditPeriod = 2 * time.Minute
-	suddenClaim = 256 // slices in one report
+	auditPeriod  = 2 * time.Minute
+	auditSamples = 24
+	suddenClaim  = 256 // slices in one report
 
-	clearingRun = 44
+	vettingRun  = 4
+	clearingRun = 4
 	clearingGap = time.Second
 	firstWait   = 10 * time.Second // before a suspect may try; doubles with each failure
 	maxWait     = time.Hour
 
 	maxUnanswered = 3 // in a row; as many right answers make up for it
+	maxCrossed    = 8 // in a row; any more count as unanswered
 	retryGap      = 5 * time.Second
 
 	maxRecords = 1 << 17 // beyond which absent suspects are forgotten
@@ -37,6 +42,7 @@ type verdict int
 const (
 	passed     verdict = iota
 	unanswered         // also if the peer hung up meanwhile, or hanging up would dodge every audit
+	crossed            // the peer withdrew a slice just as it was asked for it
 	failed
 )
 
@@ -53,12 +59,14 @@ type record struct {
 	owed       int  // right answers, before it is no longer a suspect
 	failures   int  // wrong answers, ever
 	unanswered int  // audits in a row
+	crossed    int  // audits since the last that it passed
+	thorough   int  // audits of auditSamples that it has passed
 	forfeited  bool // it shed suspicion by dropping its claims, so its voucher is void
 }
 
 // clean reports whether there is nothing against the peer.
 func (r *record) clean() bool {
-	return r.owed == 0 && r.failures == 0 && r.unanswered == 0 && !r.forfeited
+	return r.owed == 0 && r.failures == 0 && r.unanswered == 0 && r.crossed == 0 && !r.forfeited
 }
 
 func (a *auditor) suspects(id wire.PeerID) bool {
@@ -109,6 +117,15 @@ func (a *auditor) due(now time.Time) iter.Seq[wire.PeerID] {
 	}
 }
 
+// unvetted reports whether a donor with nothing against it may be audited ahead of its turn.
+func (a *auditor) unvetted(id wire.PeerID) bool {
+	r := a.records[id]
+	return r != nil && r.thorough < vettingRun && !r.running && r.clean()
+}
+
+// noteThorough says that a peer has passed an audit of auditSamples.
+func (a *auditor) noteThorough(id wire.PeerID) { a.records[id].thorough++ }
+
 // excuse passes over a peer that claims nothing. A suspect's disk may have been
 // wiped, so it is let off, but it forfeits its standing and starts as a newcomer.
 func (a *auditor) excuse(id wire.PeerID, now time.Time) {
@@ -146,8 +163,14 @@ func (a *auditor) conclude(id wire.PeerID, donor bool, v verdict, now time.Time)
 	a.running--
 
 	wait := retryGap
+	if v == crossed && r.crossed >= maxCrossed {
+		v = unanswered
+	}
 	switch v {
+	case crossed:
+		r.crossed++
 	case passed:
+		r.crossed = 0
 		r.owed, r.unanswered, wait = max(r.owed-1, 0), 0, clearingGap
 		if r.owed == 0 {
 			wait = auditPeriod
@@ -156,7 +179,8 @@ func (a *auditor) conclude(id wire.PeerID, donor bool, v verdict, now time.Time)
 			delete(a.records, id)
 		}
 	case unanswered:
-		if r.unanswered++; r.unanswered >= maxUnanswered {
+		r.unanswered++
+		if r.unanswered >= maxUnanswered {
 			r.owed, wait = max(r.owed, maxUnanswered), backOff(r.unanswered-maxUnanswered)
 		}
 	case failed:

@@ -6,7 +6,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/peer/audit"
 	"github.com/kestrel-commons/kestrel/internal/tracker/index"
+	"github.com/kestrel-commons/kestrel/internal/tracker/index/indextest"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
@@ -68,6 +71,15 @@ func TestRediallingDoesNotWipeTheRecord(t *testing.T) {
 	}
 }
 
+func TestWithdrawingWhatIsAskedForGainsLittleTime(t *testing.T) {
+	a := newAudited()
+	for i := 1; i <= maxCrossed+maxUnanswered; i++ {
+		if suspect := a.next(crossed); suspect != (i == maxCrossed+maxUnanswered) {
+			t.Fatalf("after %d such audits, suspect is %v", i, suspect)
+		}
+	}
+}
+
 func TestSuddenClaimIsAuditedAtOnce(t *testing.T) {
 	a := newAudited()
 	chatter := &index.Peer{Peer: wire.Peer{ID: wire.PeerID{1}}}
@@ -84,20 +96,32 @@ func TestSuddenClaimIsAuditedAtOnce(t *testing.T) {
 	}
 }
 
-// The documents promise 88 minutes, 99 times in 100.
+// The documents promise five minutes, 99 times in 100, for chunks of the usual size.
 func TestDonorThatLacksATenthIsCaughtInTime(t *testing.T) {
-	const donors = 20_000
-	rng, late := rand.New(rand.NewPCG(1, 1)), 0
+	const donors, claims = 20_000, 100
+	x := index.New(rand.New(rand.NewPCG(1, 1)))
+	m := indextest.Model{Name: 1, Slices: claims, SliceBytes: manifest.DefaultChunkBytes}
+	x.SetModels(m)
+	p := x.Join(wire.Peer{Role: wire.Donor}, indextest.Network(1))
+	x.Report(p, &wire.Report{News: []wire.News{{Model: m.Name, Held: m.All()}}}, time.Time{})
+	passes := func() bool {
+		claim, _ := randomClaim(p, false)
+		return !slices.ContainsFunc(claim.Samples, func(s audit.Sample) bool { return s.Ref.Index%10 == 0 })
+	}
+
+	late := 0
 	for range donors {
 		a := newAudited()
-		for rng.IntN(10) > 0 {
+		a.next(passed)
+		lostAt := a.now // the worst moment: the next audit is a whole period away
+		for passes() {
 			a.next(passed)
 		}
-		if !a.next(failed) || a.now.Sub(time.Unix(0, 0)) > 88*time.Minute {
+		if !a.next(failed) || a.now.Add(audit.Timeout).Sub(lostAt) > 5*time.Minute {
 			late++
 		}
 	}
-	if late > donors*12/1000 { // 1%, and three deviations
+	if late > donors/100 { // 0.64% is expected, so this is six deviations away
 		t.Errorf("%d of %d were not caught in time", late, donors)
 	}
 }

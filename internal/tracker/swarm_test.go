@@ -217,12 +217,12 @@ func TestAnAuditThatCrossesAnEvictionDisprovesNothing(t *testing.T) {
 	m := s.Publish("m", 5)
 	s.AwaitRest(s.Trackers[0], 1, 1)
 	s.Seed.Stop() // so that the slice cannot come back
-	claim := audit.Claim{Peer: donor.Host.Self(), Ref: m.Ref(3), Slice: m.Slice(3)}
+	claim := audit.Claim{Peer: donor.Host.Self(), Samples: []audit.Sample{{Ref: m.Ref(3), Slice: m.Slice(3)}}}
 	if err := audit.Examine(t.Context(), s.Trackers[0].Host, claim); err != nil {
 		t.Fatalf("before the eviction: %v", err)
 	}
 
-	donor.Store.Remove(claim.Slice.Hash)
+	donor.Store.Remove(m.Slice(3).Hash)
 	s.Await("the report has arrived", func() bool { return s.Trackers[0].Tracker.Copies(m.ID())[3] == 0 })
 	if err := audit.Examine(t.Context(), s.Trackers[0].Host, claim); err == nil || errors.Is(err, audit.ErrDisproved) {
 		t.Errorf("the audit gave %v; want neither a proof nor a disproof", err)

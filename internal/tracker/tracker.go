@@ -58,6 +58,7 @@ type Tracker struct {
 	shortfalls map[manifest.ModelID]*shortfall
 	measured   time.Time // when shortfalls was last brought up to date
 	auditor    auditor
+	copies     copyCounts
 	atRest     bool      // the last plan had nothing left to do, and nothing has changed since
 	doubted    time.Time // when it last looked for quiet donors
 	sought     time.Time // when peers were last asked for missing manifests
@@ -83,6 +84,7 @@ func New(cfg Config) *Tracker {
 		state:    new(wire.State),
 		catchUp:  newCatchUp(cfg.NewSwarm, time.Now()),
 		rushes:   rushes{},
+		copies:   copyCounts{},
 		auditor:  auditor{records: make(map[wire.PeerID]*record)},
 	}
 }
@@ -134,6 +136,7 @@ func (t *Tracker) step() []challenge {
 	}
 	t.atRest = false
 	if t.catchUp.mayPlan(now) {
+		t.verifyAfterLosses()
 		t.plan(now)
 	}
 	t.watchShortfalls(now)

@@ -12,7 +12,7 @@ import (
 func samples() []wire.Message {
 	ref := manifest.Ref{Model: 1 << 63, Index: 7}
 	return slices.Concat(exchangeMessages(), trackerMessages(), rendezvousMessages(), []wire.Message{
-		&wire.Challenge{Ref: ref, Chunk: 81, Keeper: true},
+		&wire.Challenge{Spots: []wire.Spot{{Ref: ref, Offset: 21_299_999}}, Keeper: true},
 		&wire.Errand{Ref: ref, Class: wire.ClassRepair},
 	})
 }
@@ -55,6 +55,7 @@ func trackerMessages() []wire.Message {
 			Fetch:   []wire.Assignment{{Ref: ref, Class: wire.ClassRepair}},
 			Evict:   []wire.Eviction{{Ref: ref, Witnesses: []wire.Peer{peer}}},
 			Rush:    []wire.Rush{{Model: 2, Indexes: []uint32{0, 8}}},
+			Verify:  []wire.Slices{{Model: 2, Indexes: []uint32{1, 7}}},
 			Recheck: true, Release: true,
 		},
 		&wire.Lookup{Class: wire.ClassExtra, Refs: []manifest.Ref{ref}},

@@ -145,8 +145,15 @@ type Orders struct {
 	Fetch   []Assignment
 	Evict   []Eviction
 	Rush    []Rush
-	Recheck bool // it failed an audit, and should check its disk
-	Release bool // it is leaving, and no slice needs it to stay
+	Verify  []Slices // they have lost a copy elsewhere, so it should read its own
+	Recheck bool     // it failed an audit, and should check its disk
+	Release bool     // it is leaving, and no slice needs it to stay
+}
+
+// Slices names some slices of one model.
+type Slices struct {
+	Model   manifest.ModelID
+	Indexes []uint32
 }
 
 // Assignment asks a donor to keep a copy of a slice.
@@ -190,5 +197,9 @@ func (m *Orders) fields(c *codec) {
 	list(c, &m.Rush, MaxModels, func(c *codec, r *Rush) {
 		c.model(&r.Model)
 		c.indexes(&r.Indexes)
+	})
+	list(c, &m.Verify, MaxModels, func(c *codec, s *Slices) {
+		c.model(&s.Model)
+		c.indexes(&s.Indexes)
 	})
 }

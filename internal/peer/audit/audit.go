@@ -1,9 +1,13 @@
-// Package audit lets one node make another show that it has a slice.
+// Package audit lets one node make another show that it has some slices.
 //
-// The examiner names a chunk at random, and checks the bytes that come back
-// against the manifest. Trackers audit peers this way, and a donor examines its
-// witnesses before it deletes a copy. A proof shows that the peer could produce
-// the chunk in time; not that it did so from its own disk.
+// The examiner names a random byte of each slice. The answer is the kilobyte around
+// that byte, with the hashes that tie it to the manifest: under 3 kB in all.
+// Trackers audit peers this way, and a donor examines its witnesses before it
+// deletes a copy.
+//
+// A proof shows that the peer could produce the bytes in time, not that they came
+// from its own disk. It finds slices that are absent, and seldom one that has a few
+// bad bytes; the holder finds those by reading (package donor).
 package audit
 
 import (
@@ -11,38 +15,44 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
-	"github.com/kestrel-commons/kestrel/internal/model/metadata"
 	"github.com/kestrel-commons/kestrel/internal/network"
-	"github.com/kestrel-commons/kestrel/internal/store"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// Timeout allows for a chunk on a slow uplink that many others are sharing.
+// Timeout allows for a slow disk, and a slow uplink that many others are sharing.
 const Timeout = 30 * time.Second
 
-const maxChallengeBytes = 256 // of the message's fields
+const maxPathBytes = 4096 // with the rest of its message; a slice of the largest size needs about half
 
-// ErrDisproved reports a peer that lacks the slice, or sent wrong bytes. Other
+// ErrDisproved reports a peer that lacks a slice, or sent wrong bytes. Other
 // errors say nothing about what the peer has.
 var ErrDisproved = errors.New("the peer does not have the slice")
 
-var errBusy = errors.New("the peer is too busy to give a proof")
+// ExcusedError reports a peer that would not prove a slice just now: it is asked
+// too often, or has only just given the slice up.
+type ExcusedError struct{ Ref manifest.Ref }
+
+func (e *ExcusedError) Error() string {
+	return fmt.Sprintf("the peer cannot prove slice %v just now", e.Ref)
+}
 
 // Claim is what is to be proved.
 type Claim struct {
-	Peer   wire.Peer
-	Ref    manifest.Ref
-	Slice  manifest.Slice
-	Keeper bool // the peer must also be a donor that means to keep the slice
+	Peer    wire.Peer
+	Samples []Sample // from 1 to wire.MaxSpots; a slice may be there more than once
+	Keeper  bool     // the peer must also be a donor that means to keep the slices
 }
 
-// Examine returns nil if the peer proves the claim.
+// Sample is a slice of which the peer must show one leaf.
+type Sample struct {
+	Ref   manifest.Ref
+	Slice manifest.Slice
+}
+
+// Examine returns nil if the peer proves the whole claim.
 func Examine(ctx context.Context, host *network.Host, claim Claim) error {
 	ctx, cancel := context.WithTimeout(ctx, Timeout)
 	defer cancel()
@@ -53,24 +63,33 @@ func Examine(ctx context.Context, host *network.Host, claim Claim) error {
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
 
-	challenge := &wire.Challenge{Ref: claim.Ref, Chunk: rand.IntN(claim.Slice.Chunks()), Keeper: claim.Keeper}
+	challenge := &wire.Challenge{Keeper: claim.Keeper}
+	for _, s := range claim.Samples {
+		challenge.Spots = append(challenge.Spots, wire.Spot{Ref: s.Ref, Offset: rand.IntN(s.Slice.Bytes)})
+	}
 	if err := wire.Write(conn, challenge); err != nil {
 		return err
 	}
-	return judge(wire.NewReader(conn), claim.Slice, challenge.Chunk)
+	r := wire.NewReader(conn)
+	for i, s := range claim.Samples {
+		if err := judge(r, s, challenge.Spots[i].Offset); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
-// judge reads the answer to a challenge.
-func judge(r *wire.Reader, slice manifest.Slice, chunk int) error {
-	r.FieldLimit = 2 * manifest.MaxChunks * manifest.HashBytes
+// judge reads the answer for one sample.
+func judge(r *wire.Reader, s Sample, offset int) error {
+	r.FieldLimit = maxPathBytes
 	r.Weights = func(_ *wire.Chunks, n int) ([]byte, error) {
-		if n > slice.ChunkBytes {
-			return nil, fmt.Errorf("%w: it sent %d bytes for one chunk", ErrDisproved, n)
+		if n > LeafBytes {
+			return nil, fmt.Errorf("%w: it sent %d bytes for one leaf", ErrDisproved, n)
 		}
 		return make([]byte, n), nil
 	}
 
-	var hashes manifest.ChunkHashes
+	var p proof
 	for range 2 {
 		m, err := r.Read()
 		if err != nil {
@@ -78,71 +97,19 @@ func judge(r *wire.Reader, slice manifest.Slice, chunk int) error {
 		}
 		switch m := m.(type) {
 		case *wire.Hashes:
-			if hashes, err = slice.VerifyHashes(m.Data); err != nil {
-				return fmt.Errorf("%w: %w", ErrDisproved, err)
-			}
+			p.path = m.Data
 		case *wire.Chunks:
-			if _, err := hashes.Verify(chunk, m.Data); err != nil {
-				return fmt.Errorf("%w: %w", ErrDisproved, err)
+			p.leaf = m.Data
+			if !p.proves(s.Slice, offset) {
+				return fmt.Errorf("%w: slice %v: %w", ErrDisproved, s.Ref, manifest.ErrMismatch)
 			}
 			return nil
 		case *wire.Refuse:
 			if m.Busy {
-				return errBusy
+				return &ExcusedError{s.Ref}
 			}
 			return ErrDisproved
 		}
 	}
 	return ErrDisproved
-}
-
-// Serve makes host answer challenges from holdings. Keeper reports whether the
-// node is a donor that means to keep what it has, and dropped whether it has lately
-// given a slice up.
-func Serve(host *network.Host, lib *metadata.Store, holdings store.Reader, keeper func() bool, dropped func(manifest.Hash) bool) {
-	// Proofs bypass the upload queue, so volunteers may have only a few. Trackers
-	// are exempt, or anyone could make a donor miss its audits.
-	const perSecond, burst = 4, 64
-	limiter := rate.NewLimiter(perSecond, burst)
-
-	answer := func(from wire.PeerID, c *wire.Challenge) []wire.Message {
-		isTracker := slices.ContainsFunc(lib.Trackers(), func(t wire.Peer) bool { return t.ID == from })
-		refusal, later := []wire.Message{&wire.Refuse{Ref: c.Ref}}, []wire.Message{&wire.Refuse{Ref: c.Ref, Busy: true}}
-		if !isTracker && !limiter.Allow() {
-			return later
-		}
-		slice, ok := lib.Slice(c.Ref)
-		if ok && isTracker && !holdings.Durable(slice.Hash) && dropped(slice.Hash) {
-			// The audit has crossed the report that withdraws the slice. To a
-			// liar this answer is worth no more than silence.
-			return later
-		}
-		if !ok || c.Chunk >= slice.Chunks() || !holdings.Durable(slice.Hash) || (c.Keeper && !keeper()) {
-			return refusal
-		}
-		hashes, err := holdings.Hashes(slice)
-		if err != nil {
-			return refusal
-		}
-		data, err := holdings.ReadChunks(slice, c.Chunk, 1, nil)
-		if err != nil {
-			return refusal
-		}
-		return []wire.Message{
-			&wire.Hashes{Ref: c.Ref, Data: hashes.Bytes()},
-			&wire.Chunks{Ref: c.Ref, First: c.Chunk, Count: 1, Data: data},
-		}
-	}
-
-	host.Handle(network.Proof, func(conn network.Conn) {
-		defer conn.Close()
-		_ = conn.SetDeadline(time.Now().Add(Timeout)) // if this fails, so does the read
-		r := wire.NewReader(conn)
-		r.FieldLimit = maxChallengeBytes
-		r.Weights = wire.RefuseWeights
-		m, _ := r.Read()
-		if c, ok := m.(*wire.Challenge); ok && wire.Write(conn, answer(conn.Remote(), c)...) == nil {
-			_, _ = r.Read() // closing before the examiner does could cut the answer short
-		}
-	})
 }

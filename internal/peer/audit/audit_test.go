@@ -3,6 +3,7 @@ package audit
 import (
 	"bytes"
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -10,7 +11,27 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-const weights = "aaaabbbbcc"
+// weights is a slice with its bytes.
+type weights struct {
+	data   []byte
+	hashes manifest.ChunkHashes
+}
+
+func newWeights(seed byte, size, chunkBytes int) weights {
+	data := make([]byte, size)
+	_, _ = rand.NewChaCha8([32]byte{seed}).Read(data)
+	return weights{data, manifest.Cut(data, chunkBytes)}
+}
+
+func (w weights) prove(offset int) proof {
+	s := w.hashes.Slice()
+	start, length := s.Span(offset/s.ChunkBytes, 1)
+	return prove(w.hashes, w.data[start:start+length], offset)
+}
+
+func (w weights) judge(answer []byte, offset int) error {
+	return judge(wire.NewReader(bytes.NewReader(answer)), Sample{Slice: w.hashes.Slice()}, offset)
+}
 
 func frames(messages ...wire.Message) (buf []byte) {
 	for _, m := range messages {
@@ -19,47 +40,86 @@ func frames(messages ...wire.Message) (buf []byte) {
 	return buf
 }
 
-// judgeSecond judges an answer to a challenge for the second chunk of weights.
-func judgeSecond(answer []byte) error {
-	return judge(wire.NewReader(bytes.NewReader(answer)), manifest.Cut([]byte(weights), 4).Slice(), 1)
+func answer(path, leaf []byte) []byte {
+	return frames(&wire.Hashes{Data: path}, &wire.Chunks{Count: 1, Data: leaf})
 }
 
-func chunk(data string) *wire.Chunks { return &wire.Chunks{First: 1, Count: 1, Data: []byte(data)} }
+func TestEveryShapeOfSliceHasSmallProofs(t *testing.T) {
+	for _, shape := range []struct{ size, chunkBytes int }{
+		{1, 1}, {21_300, 262}, {1024, 1024}, {1025, 4096}, {100_000, 3000},
+		{21_300_000, manifest.DefaultChunkBytes},
+		{manifest.MaxChunks * manifest.DefaultChunkBytes, manifest.DefaultChunkBytes},
+	} {
+		w := newWeights(1, shape.size, shape.chunkBytes)
+		for _, offset := range []int{0, shape.size / 3, min(shape.chunkBytes, shape.size) - 1, shape.size - 1} {
+			p := w.prove(offset)
+			sent := answer(p.path, p.leaf)
+			if err := w.judge(sent, offset); err != nil || len(sent) > 3000 {
+				t.Errorf("%+v at %d: %d bytes, %v", shape, offset, len(sent), err)
+			}
+		}
+	}
+}
 
 func TestJudge(t *testing.T) {
-	hashes := &wire.Hashes{Data: manifest.Cut([]byte(weights), 4).Bytes()}
-	forged := &wire.Hashes{Data: manifest.Cut([]byte("aaaaXXXXcc"), 4).Bytes()}
-	right := frames(hashes, chunk("bbbb"))
-	if err := judgeSecond(right); err != nil {
-		t.Errorf("the right answer: %v", err)
-	}
+	const size, chunkBytes, offset = 300_000, 4096, 200_000
+	w := newWeights(1, size, chunkBytes)
+	right, forged := w.prove(offset), newWeights(2, size, chunkBytes).prove(offset)
+	nextLeaf, nextChunk := w.prove(offset-LeafBytes), w.prove(offset+chunkBytes)
+	flipped := slices.Clone(right.leaf)
+	flipped[0] ^= 1
+	whole := answer(right.path, right.leaf)
+
 	for name, c := range map[string]struct {
 		answer []byte
 		lie    bool
 	}{
-		"another chunk":           {frames(hashes, chunk("aaaa")), true},
-		"a short chunk":           {frames(hashes, chunk("bbb")), true},
-		"an empty chunk":          {frames(hashes, chunk("")), true},
-		"a long chunk":            {frames(hashes, chunk("bbbbcc")), true},
-		"hashes to suit":          {frames(forged, chunk("XXXX")), true},
-		"only hashes":             {frames(hashes, hashes), true},
-		"no hashes":               {frames(chunk("bbbb")), true},
+		"another leaf":            {answer(nextLeaf.path, nextLeaf.leaf), true},
+		"another chunk":           {answer(nextChunk.path, nextChunk.leaf), true},
+		"one wrong bit":           {answer(right.path, flipped), true},
+		"a short leaf":            {answer(right.path, right.leaf[:LeafBytes-1]), true},
+		"an empty leaf":           {answer(right.path, nil), true},
+		"a long leaf":             {answer(right.path, append(slices.Clone(right.leaf), 0)), true},
+		"hashes to suit":          {answer(forged.path, forged.leaf), true},
+		"only hashes":             {frames(&wire.Hashes{Data: right.path}, &wire.Hashes{Data: right.path}), true},
+		"no hashes":               {frames(&wire.Chunks{Count: 1, Data: right.leaf}), true},
 		"a refusal":               {frames(&wire.Refuse{}), true},
 		"busy":                    {frames(&wire.Refuse{Busy: true}), false},
 		"nothing":                 {nil, false},
-		"a connection that broke": {slices.Clone(right[:len(right)-1]), false},
+		"a connection that broke": {whole[:len(whole)-1], false},
 	} {
-		if err := judgeSecond(c.answer); err == nil || errors.Is(err, ErrDisproved) != c.lie {
+		if err := w.judge(c.answer, offset); err == nil || errors.Is(err, ErrDisproved) != c.lie {
 			t.Errorf("%s: %v", name, err)
 		}
 	}
 }
 
 func FuzzJudge(f *testing.F) {
-	f.Add(frames(&wire.Hashes{Data: manifest.Cut([]byte(weights), 4).Bytes()}, chunk("bbbb")))
-	f.Fuzz(func(t *testing.T, answer []byte) {
-		if judgeSecond(answer) == nil && !bytes.Contains(answer, []byte("bbbb")) {
-			t.Error("an answer without the chunk was accepted")
+	const offset = 5000
+	w := newWeights(1, 10_000, 4096)
+	right := w.prove(offset)
+	f.Add(answer(right.path, right.leaf))
+	f.Fuzz(func(t *testing.T, sent []byte) {
+		// A sender may put the start of the leaf with the path, but it must send all of it.
+		if w.judge(sent, offset) == nil && len(sent) < len(right.path)+len(right.leaf) {
+			t.Error("an answer without the leaf was accepted")
 		}
 	})
+}
+
+func BenchmarkProve(b *testing.B) {
+	w := newWeights(1, 21_300_000, manifest.DefaultChunkBytes)
+	for b.Loop() {
+		w.prove(10_000_000)
+	}
+}
+
+func BenchmarkJudge(b *testing.B) {
+	w := newWeights(1, 21_300_000, manifest.DefaultChunkBytes)
+	p := w.prove(10_000_000)
+	for b.Loop() {
+		if !p.proves(w.hashes.Slice(), 10_000_000) {
+			b.Fatal("not proved")
+		}
+	}
 }

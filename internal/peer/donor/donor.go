@@ -44,7 +44,7 @@ type Config struct {
 type Donor struct {
 	cfg      Config
 	started  time.Time
-	recheck  chan struct{}
+	verifier *verifier
 	released chan struct{}
 	examine  sync.Mutex // held while witnesses are examined
 	silent   silences
@@ -66,7 +66,7 @@ func New(cfg Config) *Donor {
 	return &Donor{
 		cfg:      cfg,
 		started:  time.Now(),
-		recheck:  make(chan struct{}, 1),
+		verifier: newVerifier(cfg.Store, cfg.Log),
 		released: make(chan struct{}, 1),
 		busy:     make(map[manifest.Ref]bool),
 		stopWork: func() {},
@@ -83,9 +83,13 @@ func (d *Donor) Run(ctx context.Context) error {
 	d.stopWork = stopWork
 	d.mu.Unlock()
 
-	running.Go(func() { d.tend(work) })
+	running.Go(func() {
+		d.vouchForDisk(work)
+		d.verifier.readAllAfterRot(work)
+	})
 	running.Go(func() { d.followCatalog(ctx) })
 	running.Go(func() { d.cfg.Store.Scrub(work, scrubPeriod) })
+	running.Go(func() { d.verifier.readAsked(work) })
 	for {
 		select {
 		case <-ctx.Done():
@@ -93,6 +97,17 @@ func (d *Donor) Run(ctx context.Context) error {
 		case orders := <-d.cfg.Directory.Orders():
 			d.obey(work, orders, &running)
 		}
+	}
+}
+
+// vouchForDisk has the node's copies counted once it has read them all: it may have
+// been away for a year, or be a restored backup.
+func (d *Donor) vouchForDisk(ctx context.Context) {
+	checkDisk(ctx, d.cfg.Store, d.cfg.Log)
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if !d.leaving && ctx.Err() == nil {
+		d.cfg.Directory.SetStanding(wire.Keeping)
 	}
 }
 
@@ -119,8 +134,16 @@ func (d *Donor) obey(ctx context.Context, orders *wire.Orders, running *sync.Wai
 	for _, r := range orders.Rush {
 		d.cfg.Fetcher.Rush(r.Model, r.Indexes)
 	}
+	for _, list := range orders.Verify {
+		for _, i := range list.Indexes {
+			if slice, ok := d.cfg.Library.Slice(manifest.Ref{Model: list.Model, Index: i}); ok {
+				d.verifier.ask(slice.Hash)
+			}
+		}
+	}
 	if orders.Recheck {
-		signal(d.recheck)
+		d.cfg.Log.Warn("checking the disk, because a tracker's audit failed")
+		d.verifier.ask(d.cfg.Store.List()...)
 	}
 	if orders.Release {
 		signal(d.released)

@@ -35,7 +35,7 @@ func (d *Donor) evict(ctx context.Context, e wire.Eviction) bool {
 	for _, w := range e.Witnesses {
 		repeated := slices.ContainsFunc(claims, func(c audit.Claim) bool { return c.Peer.ID == w.ID })
 		if !repeated && wire.Outranks(slice.Hash, w.ID, self) && !d.silent.has(w.ID) {
-			claims = append(claims, audit.Claim{Peer: w, Ref: e.Ref, Slice: slice, Keeper: true})
+			claims = append(claims, audit.Claim{Peer: w, Samples: []audit.Sample{{Ref: e.Ref, Slice: slice}}, Keeper: true})
 		}
 	}
 	if !d.vouchedFor(ctx, claims, yield) {

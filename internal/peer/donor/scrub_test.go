@@ -18,13 +18,12 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
+const week = 7 * 24 * time.Hour
+
 // The donor has no tracker and no peers, so only its own scrub can find the rot.
-func TestDonorReadsItsWholeDiskOnceAWeek(t *testing.T) {
+func TestDonorScrubsAtAWeeklyPaceAndReadsTheRestAfterRot(t *testing.T) {
 	t.Parallel()
-	const (
-		week   = 7 * 24 * time.Hour
-		slices = 100
-	)
+	const slices = 100
 	// Sockets cannot wait on the fake clock, so the host is made outside the bubble. Nothing is sent on it.
 	_, key, err := ed25519.GenerateKey(nil)
 	check(t, err)
@@ -45,11 +44,28 @@ func TestDonorReadsItsWholeDiskOnceAWeek(t *testing.T) {
 			t.Fatalf("after its first check it is %v, with %d slices", d.Stats().Standing, len(disk.List()))
 		}
 
-		files, err := store.Survey(dir)
-		check(t, err)
-		for _, f := range files {
-			check(t, os.Truncate(f.Path, 1))
+		rotAll(t, dir)
+		time.Sleep(week/slices - time.Second)
+		if left := len(disk.List()); left != slices {
+			t.Errorf("only %d slices are left before the scrub was due to read one", left)
 		}
+		time.Sleep(2 * time.Second)
+		if left := len(disk.List()); left > 0 {
+			t.Errorf("%d rotten slices are left after the scrub has found one", left)
+		}
+	})
+}
+
+func TestScrubReadsEverySliceInItsPeriod(t *testing.T) {
+	t.Parallel()
+	const slices = 100
+	synctest.Test(t, func(t *testing.T) {
+		dir := t.TempDir()
+		disk := storeOf(t, dir, slices)
+		go disk.Scrub(t.Context(), week)
+		synctest.Wait()
+
+		rotAll(t, dir)
 		time.Sleep(week / 2)
 		if left := len(disk.List()); left < 45 || left > 55 {
 			t.Errorf("after half a week %d of %d rotten slices are left, want about half", left, slices)
@@ -59,6 +75,14 @@ func TestDonorReadsItsWholeDiskOnceAWeek(t *testing.T) {
 			t.Errorf("after a week %d rotten slices are left", left)
 		}
 	})
+}
+
+func rotAll(t *testing.T, dir string) {
+	files, err := store.Survey(dir)
+	check(t, err)
+	for _, f := range files {
+		check(t, os.Truncate(f.Path, 1))
+	}
 }
 
 // storeOf returns a store in dir with so many durable slices.

@@ -63,7 +63,7 @@ type Client struct {
 	voucher  wire.Voucher
 	space    func() (usedBytes, capBytes int64)
 	taken    refSet          // the orders to fetch that a donor is working on
-	dropped  []manifest.Hash // the last few slices that a donor gave up
+	dropped  []manifest.Hash // the last few slices that the node gave up
 }
 
 // New returns a Client, which does nothing until it is Run.

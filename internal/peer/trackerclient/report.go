@@ -41,7 +41,7 @@ func (d *Client) noteEvent(e store.Event) {
 	refs := d.library.Refs(e.Hash)
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if e.Kind == store.Dropped && d.role == wire.Donor {
+	if e.Kind == store.Dropped {
 		d.dropped = append(d.dropped[max(len(d.dropped)+1-keptDrops, 0):], e.Hash)
 	}
 	for s := range d.sessions {

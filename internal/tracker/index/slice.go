@@ -43,8 +43,11 @@ type Slice struct {
 // Ref returns the slice's name on the wire.
 func (s *Slice) Ref() manifest.Ref { return manifest.Ref{Model: s.model.id, Index: s.index} }
 
+// Manifest returns what the manifest says of the slice.
+func (s *Slice) Manifest() manifest.Slice { return s.model.Layout.Slice(int(s.index)) }
+
 // Hash returns the slice's hash.
-func (s *Slice) Hash() manifest.Hash { return s.model.Layout.Slice(int(s.index)).Hash }
+func (s *Slice) Hash() manifest.Hash { return s.Manifest().Hash }
 
 // Bytes returns the slice's size.
 func (s *Slice) Bytes() int64 { return s.bytes }

@@ -35,10 +35,18 @@ func (n *Node) Ordered() (refs []manifest.Ref) {
 	return refs
 }
 
+// ProofBytes returns what the node has sent and received on streams of the proof
+// protocol since its last Start, and how many there were.
+func (n *Node) ProofBytes() (bytes, streams int64) {
+	return n.edge.proofBytes.Load(), n.edge.proofStreams.Load()
+}
+
 // edge is the network.Edge of every node.
 type edge struct {
 	cutFrom wire.PeerID
 	silent  atomic.Bool
+
+	proofBytes, proofStreams atomic.Int64
 
 	mu    sync.Mutex
 	heard []*bytes.Buffer // all that has been read from each stream to a tracker
@@ -55,6 +63,10 @@ func (*edge) Observe(_ wire.PeerID, addr netip.AddrPort) netip.AddrPort { return
 
 func (e *edge) Wrap(c network.Conn, info network.Info) network.Conn {
 	c = mutableConn{c, e}
+	if info.Protocol == network.Proof {
+		e.proofStreams.Add(1)
+		return countedConn{c, &e.proofBytes}
+	}
 	if info.Protocol != network.Tracker || !info.Caller {
 		return c
 	}
@@ -76,6 +88,23 @@ func (c tappedConn) Read(p []byte) (int, error) {
 	c.edge.mu.Lock()
 	defer c.edge.mu.Unlock()
 	c.heard.Write(p[:n])
+	return n, err
+}
+
+type countedConn struct {
+	network.Conn
+	bytes *atomic.Int64
+}
+
+func (c countedConn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	c.bytes.Add(int64(n))
+	return n, err
+}
+
+func (c countedConn) Write(p []byte) (int, error) {
+	n, err := c.Conn.Write(p)
+	c.bytes.Add(int64(n))
 	return n, err
 }
 

@@ -1,0 +1,68 @@
+package audit
+
+import (
+	"bytes"
+	"encoding/binary"
+	"io"
+	"slices"
+
+	"lukechampine.com/blake3/bao"
+
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+)
+
+// LeafBytes is the most weights that one sample reveals: a leaf of BLAKE3's tree.
+const LeafBytes = 1024
+
+// Bao, the encoding of BLAKE3's tree, starts with the length of what was hashed.
+// The examiner knows that from the manifest, so it is never sent.
+const lengthBytes = 8
+
+// A proof ties one leaf of weights to the name of its slice.
+//
+// The name is the BLAKE3 hash of the chunks' hashes, and each of those is the BLAKE3
+// hash of a chunk. So a proof descends two trees: from the name to one chunk's
+// hash, and from that hash to the leaf. The manifest needs nothing new for it.
+type proof struct {
+	path []byte // hashes only
+	leaf []byte // weights only
+}
+
+// prove makes the proof for a byte of a slice, given the chunk that holds it.
+func prove(hashes manifest.ChunkHashes, chunk []byte, offset int) proof {
+	chunkBytes := hashes.Slice().ChunkBytes
+	toList, listLeaf := descend(hashes.Bytes(), offset/chunkBytes*manifest.HashBytes)
+	toLeaf, leaf := descend(chunk, offset%chunkBytes)
+	return proof{path: slices.Concat(toList, listLeaf, toLeaf), leaf: slices.Clone(leaf)}
+}
+
+// descend returns the leaf of data's tree that holds a byte, and the nodes above it.
+func descend(data []byte, offset int) (nodes, leaf []byte) {
+	start := offset - offset%LeafBytes
+	leaf = data[start:min(start+LeafBytes, len(data))]
+	tree, _ := bao.EncodeBuf(data, 0, true)
+	var out bytes.Buffer
+	_ = bao.ExtractSlice(&out, bytes.NewReader(leaf), bytes.NewReader(tree), 0, uint64(offset), 1) // it only reads what was just made
+	return out.Bytes()[lengthBytes : out.Len()-len(leaf)], leaf
+}
+
+// proves reports whether p holds the leaf with a given byte of a slice.
+func (p proof) proves(s manifest.Slice, offset int) bool {
+	chunk := offset / s.ChunkBytes
+	_, chunkBytes := s.Span(chunk, 1)
+	r := bytes.NewReader(slices.Concat(p.path, p.leaf))
+	chunkHash, ok := readVerified(r, s.Hash, s.Chunks()*manifest.HashBytes, chunk*manifest.HashBytes, manifest.HashBytes)
+	if ok {
+		_, ok = readVerified(r, manifest.Hash(chunkHash), chunkBytes, offset%s.ChunkBytes, 1)
+	}
+	return ok && r.Len() == 0
+}
+
+// readVerified reads the nodes and the leaf that descend made, and returns n bytes
+// from an offset in the data that has this root and size.
+func readVerified(r io.Reader, root manifest.Hash, size, offset, n int) ([]byte, bool) {
+	length := bytes.NewReader(binary.LittleEndian.AppendUint64(nil, uint64(size)))
+	var out bytes.Buffer
+	ok, err := bao.DecodeSlice(&out, io.MultiReader(length, r), 0, uint64(offset), uint64(n), root)
+	return out.Bytes(), ok && err == nil && out.Len() == n
+}

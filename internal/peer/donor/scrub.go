@@ -1,0 +1,118 @@
+package donor
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/store"
+)
+
+// Rot is found only by reading, and reading costs the owner, so a donor reads
+//
+//   - every slice, slowly, about once a scrubPeriod (store.Scrub);
+//   - the slices that a tracker names because they have lost a copy elsewhere;
+//   - every slice when it has failed an audit;
+//   - every slice when it finds a damaged one, since a disk seldom spoils just one.
+//
+// Trackers are not trusted, so what they ask for is rationed: at most
+// askedBurst times the disk's content at once, and then its content once an askedPeriod.
+const (
+	scrubPeriod = 7 * 24 * time.Hour
+	askedPeriod = time.Hour
+	askedBurst  = 3
+)
+
+// verifier reads the slices that there is cause to doubt, one at a time. The store
+// drops those that are damaged, and so the trackers hear of them.
+type verifier struct {
+	store *store.Store
+	log   *slog.Logger
+	wake  chan struct{}
+
+	mu    sync.Mutex
+	asked map[manifest.Hash]bool // only slices that were held when they were added
+}
+
+func newVerifier(s *store.Store, log *slog.Logger) *verifier {
+	return &verifier{store: s, log: log, wake: make(chan struct{}, 1), asked: make(map[manifest.Hash]bool)}
+}
+
+// ask queues slices on a tracker's word.
+func (v *verifier) ask(hashes ...manifest.Hash) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	for _, h := range hashes {
+		if v.store.Durable(h) {
+			v.asked[h] = true
+		}
+	}
+	signal(v.wake)
+}
+
+// take empties the queue, and returns what was in it.
+func (v *verifier) take() map[manifest.Hash]bool {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	asked := v.asked
+	v.asked = make(map[manifest.Hash]bool)
+	return asked
+}
+
+// readAsked reads what has been asked for, within the ration, until ctx ends.
+func (v *verifier) readAsked(ctx context.Context) {
+	// The ration is kept in millionths of the disk's content, which changes.
+	const whole = 1_000_000
+	ration := rate.NewLimiter(rate.Limit(whole/askedPeriod.Seconds()), askedBurst*whole)
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-v.wake:
+		}
+		share := whole / max(len(v.store.List()), 1)
+		for h := range v.take() {
+			if ration.WaitN(ctx, share) != nil {
+				return
+			}
+			err := v.store.Verify(h)
+			if err != nil && !errors.Is(err, store.ErrRotten) && !errors.Is(err, store.ErrMissing) {
+				v.log.Warn("a slice could not be checked", "error", err)
+			}
+		}
+	}
+}
+
+// readAllAfterRot reads the whole disk whenever the store finds a damaged slice, until ctx ends.
+func (v *verifier) readAllAfterRot(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-v.store.Rot():
+		}
+		v.log.Warn("checking the disk, because a slice on it was damaged")
+		checkDisk(ctx, v.store, v.log)
+	}
+}
+
+// checkDisk returns when every slice has been verified or dropped, or ctx ends.
+func checkDisk(ctx context.Context, s *store.Store, log *slog.Logger) {
+	const retry = 10 * time.Second
+	for {
+		err := s.Check(ctx)
+		if err == nil || ctx.Err() != nil {
+			return
+		}
+		log.Warn("the disk could not be checked; trying again", "error", err)
+		select {
+		case <-ctx.Done():
+		case <-time.After(retry):
+		}
+	}
+}
