@@ -87,7 +87,7 @@ func (n *Node) Pager(ctx context.Context, model string) (*pager.Pager, error) {
 }
 
 func (n *Node) newPager(m *manifest.Manifest) (*pager.Pager, error) {
-	return pager.New(pager.Config{Manifest: m, Exchange: n.exchange, Store: n.store, Directory: n.directory})
+	return pager.New(pager.Config{Manifest: m, Exchange: n.fetcher(), Store: n.store, Directory: n.directory})
 }
 
 // load prepares a model for chats. It fetches nothing.

@@ -26,6 +26,8 @@ const (
 	libraryDir  = "library"
 	voucherFile = "voucher"
 	lockFile    = "lock"
+	peersFile   = "peers.json"
+	portFile    = "port"
 )
 
 // ErrInUse reports a folder that another process holds.

@@ -124,7 +124,7 @@ func (n *Node) start() error {
 	if n.library, err = metadata.Open(filepath.Join(n.cfg.DataDir, libraryDir), n.cfg.Invite); err != nil {
 		return err
 	}
-	n.host, err = network.New(network.Config{
+	n.host, err = n.listen(network.Config{
 		Key: key, Role: n.cfg.Role, Listen: n.cfg.Listen, Trackers: n.library.Trackers(),
 		MaxConns: n.cfg.MaxConns, NoRelay: n.cfg.NoRelay, RelayBytesPerS: n.cfg.UpBytesPerS,
 		Edge: n.cfg.Edge, Log: n.log,

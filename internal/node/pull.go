@@ -53,7 +53,7 @@ func (n *Node) Pull(ctx context.Context, model string, all bool) (Model, error) 
 				refs[j] = m.Ref(i)
 			}
 			// Others' chats go first: nobody is waiting on a pull for the next word.
-			return n.exchange.Fetch(groupCtx, wire.ClassPrefetch, refs...)
+			return n.fetcher().Fetch(groupCtx, wire.ClassPrefetch, refs...)
 		})
 	}
 	if err := group.Wait(); err != nil {

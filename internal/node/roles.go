@@ -69,6 +69,7 @@ func (n *Node) startPeer(holdings store.Reader) {
 	}
 	n.directory = trackerclient.New(trackerclient.Config{
 		Host: n.host, Library: n.library, Holdings: holdings, Lends: n.lends(), Patience: n.cfg.Patience, Log: n.log,
+		PeersPath:   filepath.Join(n.cfg.DataDir, peersFile),
 		VoucherFile: filepath.Join(n.cfg.DataDir, voucherFile),
 	})
 	cfg := exchange.Config{

@@ -3,12 +3,14 @@
 // It keeps a stream open to each, tells them all what the node holds, passes
 // the catalogue both ways, and puts each question to one tracker, turning to
 // another when that one is late. Trackers are only advisers: what they send is
-// checked against the operator's signature, or is merely a place to try.
+// checked against the operator's signature, or is merely a place to try. When
+// none answers, the peers that they named before are offered instead.
 package trackerclient
 
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"log/slog"
 	"slices"
 	"sync"
@@ -24,12 +26,13 @@ import (
 
 // Config is what a Client works with.
 type Config struct {
-	Host     *network.Host
-	Library  *metadata.Store
-	Holdings store.Reader
-	Lends    bool          // a chatter is to be told of rushes
-	Patience time.Duration // for a manifest; 0 is a minute
-	Log      *slog.Logger  // may be nil
+	Host      *network.Host
+	Library   *metadata.Store
+	Holdings  store.Reader
+	PeersPath string        // where the peers that trackers name are remembered; may be empty
+	Lends     bool          // a chatter is to be told of rushes
+	Patience  time.Duration // for a manifest; 0 is a minute
+	Log       *slog.Logger  // may be nil
 
 	// VoucherFile is where a donor keeps its wire.Voucher. If it is empty, the voucher is not saved.
 	VoucherFile string
@@ -46,6 +49,7 @@ type Client struct {
 	patience time.Duration
 	started  time.Time
 	orders   chan *wire.Orders
+	book     *addressBook
 
 	voucherFile string
 
@@ -71,6 +75,7 @@ func New(cfg Config) *Client {
 	if cfg.Log == nil {
 		cfg.Log = slog.New(slog.DiscardHandler)
 	}
+	isSeed := func(id wire.PeerID) bool { return slices.Contains(cfg.Library.Catalog().Seeds, id) }
 	return &Client{
 		host: cfg.Host, library: cfg.Library, holdings: cfg.Holdings, log: cfg.Log,
 		role:     cfg.Host.Self().Role,
@@ -78,6 +83,7 @@ func New(cfg Config) *Client {
 		patience: cmp.Or(cfg.Patience, defaultPatience),
 		started:  time.Now(),
 		orders:   make(chan *wire.Orders, maxWaitingOrders),
+		book:     openAddressBook(cfg.PeersPath, isSeed),
 		changed:  make(chan struct{}),
 		searches: searches{byRef: make(map[manifest.Ref]search)},
 
@@ -92,6 +98,9 @@ func (d *Client) Run(ctx context.Context) error {
 	defer running.Wait()
 	defer d.holdings.Watch(d.noteEvent)()
 	audit.Serve(d.host, d.library, d.holdings, func() bool { return d.Standing() == wire.Keeping }, d.droppedLately)
+	running.Go(func() {
+		d.book.keepSaved(ctx, func(err error) { d.log.Warn("cannot remember peers for the next start", "error", err) })
+	})
 	if d.role == wire.Donor {
 		running.Go(func() { d.collectManifests(ctx) })
 	}
@@ -179,6 +188,26 @@ func (d *Client) Trackers() (n int) {
 		n++
 	}
 	return n
+}
+
+// Trouble returns nil while some tracker answers, and otherwise says what the node is making do with.
+func (d *Client) Trouble() error {
+	remembered := len(d.book.sources())
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for s := range d.sessions {
+		if s.greeted && !s.late {
+			return nil
+		}
+	}
+	err := ErrNoTracker
+	if len(d.links) > 0 && d.links[0].failure != nil {
+		err = fmt.Errorf("%w (%w)", err, d.links[0].failure)
+	}
+	if remembered == 0 {
+		return fmt.Errorf("%w, and this machine knows of no other peer", err)
+	}
+	return fmt.Errorf("%w, so only the %d peers that this machine remembers could be tried", err, remembered)
 }
 
 // SetLoad names the source of the node's measured uplink, and of the share of

@@ -26,6 +26,7 @@ type link struct {
 	hurry   chan struct{} // ends the pause before the next dial
 	session *session      // nil between sessions
 	tried   bool          // its first dial is over
+	failure error         // of the last dial or session
 }
 
 // keep holds a session open with a tracker, or tries to, until ctx ends.
@@ -42,13 +43,13 @@ func (d *Client) keep(ctx context.Context, l *link) {
 		if err == nil {
 			trouble = "lost a tracker"
 			s := newSession(d, conn)
-			d.setSession(l, s)
+			d.setSession(l, s, nil)
 			err = s.run(ctx)
 			if time.Since(began) > wire.Heartbeat { // else it is turning us away
 				redial, wait = firstRedial, rand.N(rejoinWithin)
 			}
 		}
-		d.setSession(l, nil)
+		d.setSession(l, nil, err)
 		if ctx.Err() == nil {
 			d.log.Debug(trouble, "tracker", tracker.ID, "error", err)
 		}
@@ -60,13 +61,13 @@ func (d *Client) keep(ctx context.Context, l *link) {
 	}
 }
 
-func (d *Client) setSession(l *link, s *session) {
+func (d *Client) setSession(l *link, s *session, failure error) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if old := l.session; old != nil {
 		old.failCalls()
 	}
-	l.session, l.tried = s, true
+	l.session, l.tried, l.failure = s, true, failure
 	d.linksChanged()
 }
 

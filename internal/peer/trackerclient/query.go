@@ -2,6 +2,7 @@ package trackerclient
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -13,12 +14,19 @@ import (
 // Lookup returns the sources of each slice, best first and the seed last, and
 // lets others know that this node is about to fetch them. An empty list does
 // not prove that nobody has the slice: ask again, and another tracker will answer.
+// If none does, every list is the peers that the node remembers.
 func (d *Client) Lookup(ctx context.Context, refs []manifest.Ref, class wire.Class) ([][]wire.Source, error) {
 	lists := make([][]wire.Source, 0, len(refs))
 	for batch := range slices.Chunk(refs, wire.MaxLookupRefs) {
 		found, err := d.lookup(ctx, &wire.Lookup{Class: class, Refs: slices.Clone(batch)})
 		if err != nil {
-			return nil, err
+			remembered, err := d.fallBack(err)
+			if err != nil {
+				return nil, err
+			}
+			for range batch {
+				found = append(found, slices.Clone(remembered))
+			}
 		}
 		lists = append(lists, found...)
 	}
@@ -47,9 +55,18 @@ func (d *Client) lookup(ctx context.Context, query *wire.Lookup) ([][]wire.Sourc
 func (d *Client) Neighbours(ctx context.Context, model manifest.ModelID, n int) ([]wire.Source, error) {
 	found, err := d.sources(ctx, about(model), &wire.FindNeighbours{Model: model, Count: min(n, wire.MaxNeighbours)}, 1)
 	if err != nil {
-		return nil, err
+		remembered, err := d.fallBack(err)
+		return remembered[:min(n, len(remembered))], err
 	}
 	return found[0], nil
+}
+
+// fallBack answers a query that has failed from the address book, or returns its error if it cannot.
+func (d *Client) fallBack(err error) ([]wire.Source, error) {
+	if remembered := d.book.sources(); len(remembered) > 0 && !errors.Is(err, context.Canceled) {
+		return remembered, nil
+	}
+	return nil, err
 }
 
 func (d *Client) sources(ctx context.Context, subj subject, query wire.Message, lists int) ([][]wire.Source, error) {
@@ -64,6 +81,7 @@ func (d *Client) sources(ctx context.Context, subj subject, query wire.Message, 
 	for i, list := range answer.Lists {
 		answer.Lists[i] = slices.DeleteFunc(list, func(s wire.Source) bool { return s.ID == self })
 	}
+	d.book.note(answer.Lists, time.Now())
 	return answer.Lists, nil
 }
 

@@ -1,0 +1,34 @@
+package node
+
+import (
+	"net"
+	"os"
+	"path/filepath"
+	"strconv"
+
+	"github.com/kestrel-commons/kestrel/internal/durable"
+	"github.com/kestrel-commons/kestrel/internal/network"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// listen opens the node's sockets. A donor or a seed that is given no port takes the one that it had last time if
+// that is free, so that the peers who remember it can still find it.
+func (n *Node) listen(cfg network.Config) (*network.Host, error) {
+	ip, port, err := net.SplitHostPort(cfg.Listen)
+	if port != "" || (err != nil && cfg.Listen != "") || (cfg.Role != wire.Donor && cfg.Role != wire.Seed) {
+		return network.New(cfg)
+	}
+	path := filepath.Join(n.cfg.DataDir, portFile)
+	if last, err := os.ReadFile(path); err == nil && len(last) > 0 {
+		again := cfg
+		again.Listen = net.JoinHostPort(ip, string(last))
+		if host, err := network.New(again); err == nil {
+			return host, nil
+		}
+	}
+	host, err := network.New(cfg)
+	if err == nil {
+		_ = durable.WriteFile(path, []byte(strconv.Itoa(int(host.Port()))), 0o600) // at worst the port changes
+	}
+	return host, err
+}

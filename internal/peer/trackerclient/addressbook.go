@@ -1,0 +1,174 @@
+package trackerclient
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"maps"
+	"math/rand/v2"
+	"net/netip"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/durable"
+	"github.com/kestrel-commons/kestrel/internal/network"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+const (
+	// bookPeers is about as many as a chat can dial before its patience ends.
+	bookPeers = 256
+	// The pause between two saves doubles from the least to the most, since a node learns most in its first seconds.
+	leastSavePause = time.Second
+	mostSavePause  = 5 * time.Minute
+)
+
+// addressBook remembers the peers that trackers have named, across restarts too, for when no tracker answers.
+// It does not record who holds what: a peer can be asked, and the file then says nothing of its owner's chats.
+// It is safe for concurrent use.
+type addressBook struct {
+	path    string // empty if it is kept in memory only
+	isSeed  func(wire.PeerID) bool
+	changed chan struct{}
+
+	mu    sync.Mutex
+	peers map[wire.PeerID]contact
+}
+
+type contact struct {
+	wire.Peer
+	Named time.Time `json:"named"` // when a tracker last did
+}
+
+// openAddressBook takes a file that is damaged or missing to be empty.
+func openAddressBook(path string, isSeed func(wire.PeerID) bool) *addressBook {
+	b := &addressBook{path: path, isSeed: isSeed, changed: make(chan struct{}, 1), peers: make(map[wire.PeerID]contact)}
+	var saved []contact
+	if data, err := os.ReadFile(path); err != nil || json.Unmarshal(data, &saved) != nil {
+		return b
+	}
+	for _, c := range saved {
+		if c.Role <= wire.Seed && c.Reach <= wire.ReachSymmetric && len(c.Addrs) <= wire.MaxAddrs {
+			b.peers[c.ID] = c
+		}
+	}
+	return b
+}
+
+// note records the peers in a tracker's answer.
+func (b *addressBook) note(lists [][]wire.Source, now time.Time) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for _, list := range lists {
+		for _, source := range list {
+			old, known := b.peers[source.ID]
+			b.peers[source.ID] = contact{source.Peer, now}
+			if !known || !slices.Equal(old.Addrs, source.Addrs) {
+				select {
+				case b.changed <- struct{}{}:
+				default:
+				}
+			}
+		}
+	}
+	if len(b.peers) > 2*bookPeers {
+		kept := b.best()
+		clear(b.peers)
+		for _, c := range kept {
+			b.peers[c.ID] = c
+		}
+	}
+}
+
+// rank orders peers by their use to a node that has no tracker, lowest first. Only a tracker can get it through a
+// NAT, and donors hold more than chatters do, and stay longer.
+func (b *addressBook) rank(p wire.Peer) int {
+	switch {
+	case b.isSeed(p.ID):
+		return 0
+	case p.Reach != wire.ReachDialable:
+		return 3
+	case p.Role == wire.Chatter:
+		return 2
+	}
+	return 1
+}
+
+// best returns the bookPeers that are most worth keeping. Within a rank, every subnet gets a place before any gets
+// a second, so that one member with many identities cannot push the rest out. The caller holds mu.
+func (b *addressBook) best() []contact {
+	type group struct {
+		rank   int
+		subnet netip.Prefix
+	}
+	all := slices.SortedFunc(maps.Values(b.peers), func(x, y contact) int { return y.Named.Compare(x.Named) })
+	members, turn := make(map[group]int), make(map[wire.PeerID]int)
+	for _, c := range all {
+		g := group{b.rank(c.Peer), subnetOf(c.Peer)}
+		members[g]++
+		turn[c.ID] = members[g]
+	}
+	slices.SortStableFunc(all, func(x, y contact) int {
+		return cmp.Or(b.rank(x.Peer)-b.rank(y.Peer), turn[x.ID]-turn[y.ID])
+	})
+	return all[:min(len(all), bookPeers)]
+}
+
+func subnetOf(p wire.Peer) netip.Prefix {
+	if len(p.Addrs) == 0 {
+		return netip.Prefix{}
+	}
+	addr, _ := netip.ParseAddrPort(p.Addrs[0]) // the unreadable ones share a subnet
+	return network.SubnetOf(addr.Addr())
+}
+
+// sources returns the peers in the form of a tracker's answer, with the seeds last. Only those are said to have
+// whole slices; the rest must be asked. The order within a rank is random, so that repeated lookups reach them all.
+func (b *addressBook) sources() []wire.Source {
+	b.mu.Lock()
+	all := b.best()
+	b.mu.Unlock()
+	rand.Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
+	slices.SortStableFunc(all, func(x, y contact) int { return b.rank(x.Peer) - b.rank(y.Peer) })
+	var volunteers, seeds []wire.Source
+	for _, c := range all {
+		if b.isSeed(c.ID) {
+			seeds = append(seeds, wire.Source{Peer: c.Peer, Whole: true})
+		} else {
+			volunteers = append(volunteers, wire.Source{Peer: c.Peer})
+		}
+	}
+	return append(volunteers, seeds...)
+}
+
+// keepSaved saves the book when it has changed, until ctx ends, and then once more.
+func (b *addressBook) keepSaved(ctx context.Context, failed func(error)) {
+	for pause := leastSavePause; b.path != ""; pause = min(2*pause, mostSavePause) {
+		select {
+		case <-b.changed:
+		case <-ctx.Done():
+			select {
+			case <-b.changed:
+			default:
+				return
+			}
+		}
+		if err := b.save(); err != nil {
+			failed(err)
+		}
+		sleep(ctx, pause)
+	}
+}
+
+func (b *addressBook) save() error {
+	b.mu.Lock()
+	all := b.best()
+	b.mu.Unlock()
+	data, err := json.Marshal(all)
+	if err != nil {
+		return err
+	}
+	return durable.WriteFile(b.path, data, 0o600)
+}
