@@ -12,6 +12,9 @@ const (
 	catchUpTime = wire.Silence + 10*time.Second
 	// In a very large swarm they may still be queueing then.
 	maxCatchUpTime = 2 * time.Minute
+	// A tracker takes the loss of many donors for its own fault at most this often. Being
+	// wrong costs spare copies, whereas waiting for ever would cost slices.
+	cutOffGap = 5 * time.Minute
 	// settleTime is how long planning pauses when the models change.
 	settleTime = 2 * time.Second
 )
@@ -24,13 +27,19 @@ type catchUp struct {
 	done    bool
 	looked  time.Time // the last call of ready
 	settled time.Time // when the holders of a new model will have had time to report it
-	counts  []count   // of donors, over the last while
+	cutOff  time.Time // when it last lost half its donors
+	counts  []count   // over the last while
 }
 
 type count struct {
 	at     time.Time
 	donors int
 }
+
+// presence is how much of the swarm the tracker is in touch with. It counts the networks that have
+// an established donor, so that names which come and go cannot keep the tracker catching up. Any
+// donor at all makes it one, since a swarm may have none that is established yet.
+func (t *Tracker) presence() int { return max(t.index.Networks(), min(len(t.index.Donors()), 1)) }
 
 func newCatchUp(newSwarm bool, now time.Time) catchUp {
 	return catchUp{since: now, done: newSwarm, looked: now}
@@ -43,8 +52,8 @@ func (c *catchUp) noteModels(now time.Time) { c.settled = now.Add(settleTime) }
 // mayPlan reports whether copies may be ordered on the strength of the index.
 func (c *catchUp) mayPlan(now time.Time) bool { return c.done && !now.Before(c.settled) }
 
-// ready reports whether the tracker has caught up. It must be given the number
-// of live donors at every tick.
+// ready reports whether the tracker has caught up. It must be given the
+// tracker's presence at every tick.
 func (c *catchUp) ready(now time.Time, donors int) bool {
 	const window, fewest = wire.Silence, 8
 	for len(c.counts) > 0 && now.Sub(c.counts[0].at) > window {
@@ -61,7 +70,11 @@ func (c *catchUp) ready(now time.Time, donors int) bool {
 	// That half the donors have died together is less likely than that the
 	// tracker has been cut off from them.
 	stalled := now.Sub(c.looked) > wire.Silence-wire.Heartbeat
-	if stalled || (most >= fewest && 2*donors < most) {
+	cutOff := most >= fewest && 2*donors < most && now.Sub(c.cutOff) >= cutOffGap
+	if cutOff {
+		c.cutOff = now
+	}
+	if stalled || cutOff {
 		c.since, c.done, c.counts = now, false, nil
 	}
 	// Those that arrive when there were none may be the first of a crowd that

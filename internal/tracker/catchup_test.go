@@ -43,6 +43,12 @@ func TestCatchUp(t *testing.T) {
 			{what: "cut off", length: 20 * s, donors: 20},
 			{what: "they may be all that is left", length: 10 * s, donors: 20, ready: true},
 		}},
+		"donors leave in a body again and again": {newSwarm: true, phases: []phase{
+			{what: "before", length: 20 * s, donors: 30, ready: true},
+			{what: "the first time", length: 26 * s, donors: 5, ready: true},
+			{what: "they are back", length: 20 * s, donors: 30, ready: true},
+			{what: "the second time", length: tick, donors: 5, ready: true},
+		}},
 		"the tracker is paused": {newSwarm: true, phases: []phase{
 			{what: "before", length: 20 * s, donors: 5, ready: true},
 			{what: "just after", sleep: time.Minute, length: 20 * s, donors: 5},

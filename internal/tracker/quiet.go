@@ -19,12 +19,17 @@ func (t *Tracker) doubtQuietDonors(now time.Time) {
 	t.doubted = now
 
 	var quiet []*index.Peer
+	established := 0 // newcomers could be anybody, and must not sway the judgement
 	for _, p := range t.index.Donors() {
+		if p.OnProbation() {
+			continue
+		}
+		established++
 		if now.Sub(t.sessions[p.ID].reported) > quietAfter {
 			quiet = append(quiet, p)
 		}
 	}
-	if stalled || 3*len(quiet) > len(t.index.Donors()) {
+	if stalled || 3*len(quiet) > established {
 		return
 	}
 	for _, p := range quiet {

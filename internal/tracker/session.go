@@ -151,7 +151,7 @@ func (t *Tracker) apply(s *session, m wire.Message, now time.Time) error {
 }
 
 func (t *Tracker) greet(s *session, hello *wire.Hello) error {
-	self := hello.Self
+	self := network.Vet(hello.Self, s.conn.Subnet())
 	if self.ID != s.conn.Remote() || (s.peer != nil && self.Role != s.peer.Role) {
 		return fmt.Errorf("%w: a Hello in another's name", wire.ErrMalformed)
 	}

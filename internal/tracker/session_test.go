@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/netip"
 	"path/filepath"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -27,6 +28,7 @@ type stream struct {
 	io.Reader
 	n     int
 	stall chan struct{} // if set, the peer reads nothing until it is closed
+	sent  *bytes.Buffer // if set, it gets what the tracker writes
 }
 
 func (s *stream) Read(p []byte) (int, error)     { return s.Reader.Read(p) }
@@ -39,6 +41,9 @@ func (*stream) SetWriteDeadline(time.Time) error { return nil }
 func (s *stream) Write(p []byte) (int, error) {
 	if s.stall != nil {
 		<-s.stall
+	}
+	if s.sent != nil {
+		return s.sent.Write(p)
 	}
 	return len(p), nil
 }
@@ -183,5 +188,50 @@ func FuzzSession(f *testing.F) {
 				t.Errorf("%d peers are left, want %d", peers, 1+honest)
 			}
 		})
+	})
+}
+
+func TestNamesThatComeAndGoDoNotKeepTheTrackerCatchingUp(t *testing.T) {
+	lib, _ := published(t)
+	synctest.Test(t, func(t *testing.T) {
+		tr := tracker.New(tracker.Config{Key: trackerKey, Library: lib, NewSwarm: true})
+		join(t, tr, 2, vouched(2), &wire.Report{Vitals: wire.Vitals{Standing: wire.Keeping}})
+		var visitors []io.Closer
+		for n := 10; n < 22; n++ {
+			r, w := io.Pipe()
+			visitors = append(visitors, w)
+			go tr.Serve(t.Context(), &stream{n: n, Reader: r})
+			wire.Write(w, hello(n, wire.Donor), &wire.Report{Vitals: wire.Vitals{Standing: wire.Keeping}})
+		}
+		synctest.Wait()
+		tr.Step()
+		for _, v := range visitors {
+			v.Close()
+		}
+		synctest.Wait()
+		tr.Step()
+		if !tr.Status().Ready {
+			t.Error("the tracker has stopped work")
+		}
+	})
+}
+
+func TestTrackerPassesOnOnlyAddressesThatItHasSeen(t *testing.T) {
+	lib, m := published(t)
+	synctest.Test(t, func(t *testing.T) {
+		tr := tracker.New(tracker.Config{Key: trackerKey, Library: lib, NewSwarm: true})
+		tr.Step()
+		const honest, liar = 2 << 16, 3 << 16 // at 2.0.0.0/24 and 3.0.0.0/24
+		for n, addr := range map[int]string{honest: "2.0.0.1:4100", liar: "localhost:22"} {
+			h := hello(n, wire.Chatter)
+			h.Self.Addrs = []string{addr}
+			join(t, tr, n, h, &wire.Report{News: []wire.News{{Model: m.ID(), Held: []uint32{0}}}})
+		}
+		var answers bytes.Buffer
+		asks := frames(hello(4, wire.Chatter), &wire.Lookup{Refs: []manifest.Ref{m.Ref(0)}})
+		tr.Serve(t.Context(), &stream{n: 4, Reader: bytes.NewReader(asks), sent: &answers})
+		if got := answers.String(); !strings.Contains(got, "2.0.0.1:4100") || strings.Contains(got, "localhost") {
+			t.Errorf("the answers are %q", got)
+		}
 	})
 }

@@ -128,7 +128,7 @@ func (t *Tracker) step() []challenge {
 	t.seekManifests(now)
 	t.forgetNetworks()
 
-	if ready := t.catchUp.ready(now, len(t.index.Donors())); ready != t.state.Ready {
+	if ready := t.catchUp.ready(now, t.presence()); ready != t.state.Ready {
 		t.cfg.Log.Info("catching up with the swarm", "done", ready, "peers", len(t.sessions))
 		state := *t.state
 		state.Ready = ready

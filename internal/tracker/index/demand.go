@@ -1,6 +1,7 @@
 package index
 
 import (
+	"math"
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
@@ -9,33 +10,25 @@ import (
 
 // Demand is counted in chatters, not in requests, and against the chatters
 // that got as far as the slice's layer: in the first minute of a launch, nobody
-// has reached the last layer, and that says nothing against its slices. Counts
-// outlive the chatters that made them, and fade.
+// has reached the last layer, and that says nothing against its slices.
 const (
-	hotShare       = 0.25 // of chatters, for a slice to be listed as in demand
-	hotRefresh     = 100 * time.Millisecond
-	demandHalfLife = time.Hour
+	hotShare   = 0.25 // of chatters, for a slice to be listed as in demand
+	hotRefresh = 100 * time.Millisecond
 )
 
-// use counts a chatter's use of s, once.
-func (sh *shelf) use(s *Slice) {
-	m := sh.model
-	if sh.used.add(s.index, len(m.Slices)) {
-		s.asked++
-	}
-	if sh.reached.add(uint32(s.layer), len(m.reached)) {
-		m.reached[s.layer]++
-	}
-}
-
-// Demand returns how often chats use s.
+// Demand returns how often chats use s. Of is the number of ballots that reached
+// its layer, and Asked is the part of that which its share of the vote comes to.
 func (s *Slice) Demand() wire.Demand {
-	asked := int(s.asked)
-	return wire.Demand{Index: s.index, Asked: asked, Of: max(asked, s.model.reached[s.layer])}
+	d, layer := wire.Demand{Index: s.index}, s.model.reached[s.layer]
+	if layer.weight > 0 {
+		d.Of = int(layer.ballots)
+		d.Asked = int(math.Round(float64(d.Of) * float64(s.asked.weight) / float64(layer.weight)))
+	}
+	return d
 }
 
 // Asked reports whether any chat has lately used s.
-func (s *Slice) Asked() bool { return s.asked > 0 }
+func (s *Slice) Asked() bool { return s.asked.ballots > 0 }
 
 // Demand returns the slices of a model that at least a quarter of chats use,
 // in order. The result never changes.
@@ -53,22 +46,4 @@ func (x *Index) Demand(id manifest.ModelID, now time.Time) []wire.Demand {
 		}
 	}
 	return m.hot
-}
-
-func (x *Index) ageDemand(now time.Time) {
-	if x.demandAged.IsZero() {
-		x.demandAged = now
-	}
-	if now.Sub(x.demandAged) < demandHalfLife {
-		return
-	}
-	x.demandAged = now
-	for _, m := range x.models {
-		for i := range m.Slices {
-			m.Slices[i].asked /= 2
-		}
-		for layer := range m.reached {
-			m.reached[layer] /= 2
-		}
-	}
 }

@@ -13,6 +13,7 @@ import (
 // finishing is then a weighted draw without replacement.
 type draw struct {
 	x             *Index
+	pass          uint64
 	asker         *Peer
 	weight        func(*Peer) float64
 	reachableOnly bool
@@ -23,35 +24,55 @@ type candidate struct {
 	whole  bool
 	walled bool // it has no direct path to the asker
 	time   float64
+	turn   int // how many of its own network finished ahead of it
 }
 
 func (x *Index) newDraw(asker *Peer, weight func(*Peer) float64) draw {
-	x.draws++
 	x.candidates = x.candidates[:0]
-	asker.drawn = x.draws
-	return draw{x: x, asker: asker, weight: weight}
+	asker.drawn = x.newPass()
+	return draw{x: x, pass: asker.drawn, asker: asker, weight: weight}
 }
 
 func (d *draw) enter(p *Peer, whole bool) {
-	if p.drawn == d.x.draws || !p.serves() {
+	if p.drawn == d.pass || !p.serves() {
 		return
 	}
-	p.drawn = d.x.draws
+	p.drawn = d.pass
 	walled := !d.asker.Reach.Meets(p.Reach)
 	if walled && d.reachableOnly {
 		return
 	}
-	d.x.candidates = append(d.x.candidates, candidate{p, whole, walled, d.x.rng.ExpFloat64() / d.weight(p)})
+	d.x.candidates = append(d.x.candidates, candidate{peer: p, whole: whole, walled: walled, time: d.x.rng.ExpFloat64() / d.weight(p)})
 }
 
-// enterHolders enters about most of the donors that have s, and as many chatters.
-func (d *draw) enterHolders(s *Slice, most int) {
-	for _, holders := range [...][]*Peer{s.donors, s.chatters} {
-		for i := range min(most, len(holders)) {
-			if len(holders) > most {
-				i = d.x.rng.IntN(len(holders))
-			}
-			d.enter(holders[i], true)
+// enterHolders enters the donors that have s from some random networks, and the chatters from as many.
+func (d *draw) enterHolders(s *Slice, networks int) {
+	d.enterSample(s.donors, networks)
+	d.enterSample(s.chatters, networks)
+}
+
+// enterSample walks through holders until it has met so many networks. Counting peers
+// instead would let a few networks with many names fill the sample.
+func (d *draw) enterSample(holders []*Peer, networks int) {
+	const (
+		stride   = 2147483647 // a prime, so that the walk is scattered and visits no place twice
+		maxSteps = 2048
+	)
+	if len(holders) == 0 {
+		return
+	}
+	pass, at, step := d.x.newPass(), d.x.rng.IntN(len(holders)), stride%len(holders)
+	for range min(len(holders), maxSteps) {
+		at = (at + step) % len(holders)
+		before := holders[at].subnet.meet(pass)
+		if before < wire.MaxSources {
+			d.enter(holders[at], true)
+		}
+		if before == 0 {
+			networks--
+		}
+		if networks == 0 {
+			return
 		}
 	}
 }
@@ -64,21 +85,11 @@ func (d *draw) enterFetchers(s *Slice, now time.Time) {
 	}
 }
 
-// winners returns the first n, with room for spare more. Those that the asker
-// can reach come first. Fetchers may have nothing yet, so they cannot crowd
-// holders out: they get at most half of the places that holders could fill.
+// winners returns the first n, with room for spare more. Fetchers may have nothing yet, so
+// they cannot crowd holders out: they get at most half of the places that holders could fill.
 func (d *draw) winners(n, spare int) []wire.Source {
-	all := d.x.candidates
 	d.spareDialable()
-	slices.SortFunc(all, func(a, b candidate) int {
-		switch {
-		case a.walled == b.walled:
-			return cmp.Compare(a.time, b.time)
-		case b.walled:
-			return -1
-		}
-		return 1
-	})
+	all := d.rank()
 	holders := 0
 	for _, c := range all {
 		if c.whole {
@@ -92,14 +103,48 @@ func (d *draw) winners(n, spare int) []wire.Source {
 			break
 		}
 		if !c.whole {
-			if fetchers--; fetchers < 0 {
+			if fetchers <= 0 {
 				continue
 			}
+			fetchers--
 		}
 		c.peer.named++
 		sources = append(sources, c.peer.source(c.whole))
 	}
 	return sources
+}
+
+// rank puts the candidates in order, those that the asker can reach first. The networks
+// take turns, so that none can push the others back by having many names or by
+// claiming to be fast. Where there are enough networks, each has only PerNetwork turns.
+func (d *draw) rank() []candidate {
+	all := d.x.candidates
+	order := func(a, b candidate) int {
+		switch {
+		case a.walled == b.walled:
+			return cmp.Or(cmp.Compare(a.turn, b.turn), cmp.Compare(a.time, b.time))
+		case b.walled:
+			return -1
+		}
+		return 1
+	}
+	slices.SortFunc(all, order)
+
+	pass, networks := d.x.newPass(), 0
+	for i := range all {
+		all[i].turn = all[i].peer.subnet.meet(pass)
+		if all[i].turn == 0 {
+			networks++
+		}
+	}
+	if networks == len(all) {
+		return all
+	}
+	if networks >= SpreadNetworks {
+		all = slices.DeleteFunc(all, func(c candidate) bool { return c.turn >= PerNetwork })
+	}
+	slices.SortFunc(all, order)
+	return all
 }
 
 // spareDialable handicaps dialable candidates where they are scarce, if the asker

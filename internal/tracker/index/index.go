@@ -27,16 +27,19 @@ type Index struct {
 
 	operatorSeeds []wire.PeerID
 	networks      map[netip.Prefix]int // counted donors in each
-	uplinks       uplinks
+	subnets       map[netip.Prefix]*subnet
+	uplinks       logMean // of the subnets' own means
+	typicalUplink float64 // zero while none is known
 
-	tasks      int
-	clearing   int // fresh evictions and shifts
-	fromSeed   int // fresh tasks for slices that only a seed had
-	seedPace   meter
-	demandAged time.Time
+	tasks    int
+	clearing int // fresh evictions and shifts
+	fromSeed int // fresh tasks for slices that only a seed had
+	seedPace meter
+
+	ballotsExpired time.Time
 
 	candidates []candidate // scratch space of a draw
-	draws      uint64      // how many there have been
+	passes     uint64      // see newPass
 }
 
 // New returns an empty index that makes its random choices with rng.
@@ -45,6 +48,7 @@ func New(rng *rand.Rand) *Index {
 		rng:      rng,
 		peers:    make(map[wire.PeerID]*Peer),
 		networks: make(map[netip.Prefix]int),
+		subnets:  make(map[netip.Prefix]*subnet),
 	}
 }
 
@@ -64,7 +68,8 @@ type Model struct {
 	Bytes  int64
 
 	id       manifest.ModelID
-	reached  []int // chatters that have used a slice of each layer; the dense ones come first
+	ballots  map[netip.Prefix][]*ballot // oldest first
+	reached  []votes                    // for any slice of each layer; the dense ones come first
 	hot      []wire.Demand
 	hotAt    time.Time // when hot was worked out
 	usedAt   time.Time // when a chat last used a slice for the first time
@@ -79,7 +84,8 @@ func (x *Index) Models() []*Model { return x.models }
 func (x *Index) SetModels(layouts ...Layout) {
 	next := make([]*Model, len(layouts))
 	for i, layout := range layouts {
-		if next[i] = x.model(layout.ID()); next[i] == nil {
+		next[i] = x.model(layout.ID())
+		if next[i] == nil {
 			next[i] = newModel(layout)
 		}
 	}
@@ -96,7 +102,8 @@ func newModel(layout Layout) *Model {
 		Layout:  layout,
 		Slices:  make([]Slice, layout.Len()),
 		id:      layout.ID(),
-		reached: make([]int, 1+layout.Layers()),
+		ballots: make(map[netip.Prefix][]*ballot),
+		reached: make([]votes, 1+layout.Layers()),
 	}
 	for i := range m.Slices {
 		m.Slices[i] = Slice{model: m, index: uint32(i), layer: int32(1 + layout.Layer(i)), bytes: int64(layout.Slice(i).Bytes)}
@@ -134,7 +141,7 @@ func (m *Model) slice(i uint32) *Slice {
 // Tick lets time pass. Call it every second or so.
 func (x *Index) Tick(now time.Time) {
 	x.ageTasks(now)
-	x.ageDemand(now)
+	x.expireBallots(now)
 }
 
 // swapRemove removes v from list without keeping the order.

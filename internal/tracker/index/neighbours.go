@@ -11,7 +11,7 @@ import (
 // fetching slices of a model that chats use. A peer's chance grows with its
 // uplink, and with how many of those slices it has.
 func (x *Index) Neighbours(asker *Peer, id manifest.ModelID, n int, now time.Time) []wire.Source {
-	const holdersPerSlice = 4
+	const networksPerSlice = 8
 
 	m := x.model(id)
 	if m == nil || len(m.Slices) == 0 {
@@ -25,7 +25,7 @@ func (x *Index) Neighbours(asker *Peer, id manifest.ModelID, n int, now time.Tim
 		if len(hot) > 0 {
 			s = &m.Slices[hot[x.rng.IntN(len(hot))].Index]
 		}
-		d.enterHolders(s, holdersPerSlice)
+		d.enterHolders(s, networksPerSlice)
 		d.enterFetchers(s, now)
 	}
 	return d.winners(n, 0)

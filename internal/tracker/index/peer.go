@@ -25,6 +25,7 @@ type Peer struct {
 	lot       float64 // its place in the queue to join a rush, from 0 to 1
 	named     int     // answers that it has been in
 
+	subnet  *subnet
 	shelves []*shelf
 
 	tasks    []*Task
@@ -34,11 +35,10 @@ type Peer struct {
 
 // shelf is what a peer has to do with one model.
 type shelf struct {
-	model   *Model
-	held    bitset
-	count   int    // of held
-	used    bitset // slices that its chats have used
-	reached bitset // the layers of those
+	model *Model
+	held  bitset
+	count int  // of held
+	chats bool // its chats have used the model
 }
 
 func (p *Peer) shelf(m *Model) *shelf {
@@ -111,7 +111,7 @@ func (x *Index) Join(self wire.Peer, network netip.Prefix) *Peer {
 	if old := x.peers[self.ID]; old != nil {
 		x.Leave(old)
 	}
-	p := &Peer{Peer: self, Network: network, lot: x.rng.Float64()}
+	p := &Peer{Peer: self, Network: network, subnet: x.joinSubnet(network), lot: x.rng.Float64()}
 	x.peers[p.ID] = p
 	if p.Role == wire.Donor {
 		x.donors = append(x.donors, p)
@@ -133,7 +133,8 @@ func (x *Index) Leave(p *Peer) {
 		s.removeHolder(p)
 	}
 	p.shelves = nil
-	x.uplinks.change(p.UpBytesPerS, 0)
+	x.setUplink(p, 0)
+	x.leaveSubnet(p)
 	delete(x.peers, p.ID)
 	if p.Role == wire.Donor {
 		x.donors = swapRemove(x.donors, p)

@@ -13,7 +13,7 @@ func (x *Index) Report(p *Peer, r *wire.Report, now time.Time) {
 	if p.gone {
 		return
 	}
-	x.uplinks.change(p.UpBytesPerS, r.UpBytesPerS)
+	x.setUplink(p, r.UpBytesPerS)
 	p.Vitals, p.quiet = r.Vitals, false
 	x.recount(p)
 	for _, m := range x.models {
@@ -54,9 +54,9 @@ func (x *Index) hear(p *Peer, m *Model, news *wire.News, now time.Time) {
 			p.failedAt = now
 		}
 	}
-	for s := range m.each(news.Used) {
-		sh.use(s)
-		m.usedAt = now
+	if len(news.Used) > 0 {
+		sh.chats = true
+		x.vote(p, m, news.Used, now)
 	}
 }
 

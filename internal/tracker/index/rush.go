@@ -89,7 +89,7 @@ func (x *Index) Helpers(id manifest.ModelID) iter.Seq[*Peer] {
 		if m == nil || len(m.Slices) == 0 {
 			return
 		}
-		places := helpersPerChat * float64(m.Slices[0].asked) // every chat begins with it
+		places := helpersPerChat * float64(m.Slices[0].asked.ballots) // every chat begins with it
 		for _, p := range x.peers {
 			if x.mayHelp(p, m) && p.lot*float64(len(x.donors)) <= places*x.Uplink(p) && !yield(p) {
 				return
@@ -103,5 +103,5 @@ func (x *Index) mayHelp(p *Peer, m *Model) bool {
 		return p.Following && p.Standing == wire.Keeping
 	}
 	sh := p.shelf(m)
-	return p.Role == wire.Chatter && p.Following && x.Uplink(p) >= lenderUplink && (sh == nil || !sh.used.has(0))
+	return p.Role == wire.Chatter && p.Following && x.Uplink(p) >= lenderUplink && (sh == nil || !sh.chats)
 }

@@ -22,7 +22,7 @@ type Slice struct {
 	dialable int32 // the same, on donors that can be dialled
 	incoming int32 // fresh tasks to fetch it
 	trials   int32 // fresh trial orders for it, which are not in incoming or tasks
-	asked    int32 // chatters that have used it
+	asked    votes // of the chatters that have used it
 	layer    int32 // its place in Model.reached
 	index    uint32
 	most     int32 // copies that it has ever had at once

@@ -13,7 +13,7 @@ import (
 const (
 	keptFetchers    = 12 // for each slice, the latest
 	fetcherLifetime = 60 * time.Second
-	sampledHolders  = 32 // donors, and as many chatters, that one lookup weighs
+	sampledHolders  = 32 // networks whose donors one lookup weighs, and as many for chatters
 )
 
 type fetcher struct {
@@ -37,16 +37,28 @@ func (x *Index) Lookup(asker *Peer, ref manifest.Ref, now time.Time) []wire.Sour
 	d := x.newDraw(asker, x.spareUplink)
 	d.enterHolders(s, sampledHolders)
 	d.enterFetchers(s, now)
-	s.addFetcher(asker, now)
+	x.addFetcher(s, asker, now)
 	return append(d.winners(wire.MaxSources-len(seeds), len(seeds)), seeds...)
 }
 
-func (s *Slice) addFetcher(p *Peer, now time.Time) {
+func (x *Index) addFetcher(s *Slice, p *Peer, now time.Time) {
 	s.fetchers = slices.DeleteFunc(s.fetchers, func(f fetcher) bool { return f.peer == p || !f.current(now) })
 	if len(s.fetchers) == keptFetchers {
-		s.fetchers = slices.Delete(s.fetchers, 0, 1)
+		i := x.mostDispensable(s.fetchers)
+		s.fetchers = slices.Delete(s.fetchers, i, i+1)
 	}
 	s.fetchers = append(s.fetchers, fetcher{p, now})
+}
+
+// mostDispensable returns the place of the oldest fetcher in the network that has most.
+func (x *Index) mostDispensable(fetchers []fetcher) (place int) {
+	pass, most := x.newPass(), 0
+	for i, f := range slices.Backward(fetchers) {
+		if newer := f.peer.subnet.meet(pass); newer >= most {
+			place, most = i, newer
+		}
+	}
+	return place
 }
 
 func (f fetcher) current(now time.Time) bool {

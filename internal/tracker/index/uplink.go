@@ -2,29 +2,41 @@ package index
 
 import "math"
 
-// uplinks keeps the geometric mean of the uplinks that peers have measured,
-// which a few wild claims hardly move.
-type uplinks struct {
-	logSum  float64
-	count   int
-	typical float64 // zero while there are none
+// logMean keeps a geometric mean, which a few wild claims hardly move.
+type logMean struct {
+	logSum float64
+	count  int
 }
 
-func (u *uplinks) change(from, to int64) {
-	if from == to {
-		return
-	}
+// change replaces one of the values. Zero stands for none.
+func (m *logMean) change(from, to float64) {
 	if from > 0 {
-		u.logSum, u.count = u.logSum-math.Log(float64(from)), u.count-1
+		m.logSum, m.count = m.logSum-math.Log(from), m.count-1
 	}
 	if to > 0 {
-		u.logSum, u.count = u.logSum+math.Log(float64(to)), u.count+1
+		m.logSum, m.count = m.logSum+math.Log(to), m.count+1
 	}
-	if u.count == 0 {
-		*u = uplinks{}
+	if m.count == 0 {
+		m.logSum = 0 // rather than what rounding has left
+	}
+}
+
+func (m *logMean) value() float64 {
+	if m.count == 0 {
+		return 0
+	}
+	return math.Exp(m.logSum / float64(m.count))
+}
+
+// setUplink records p's measure of its uplink. Each network counts once toward the typical one.
+func (x *Index) setUplink(p *Peer, bytesPerS int64) {
+	if p.UpBytesPerS == bytesPerS {
 		return
 	}
-	u.typical = math.Exp(u.logSum / float64(u.count))
+	before := p.subnet.uplinks.value()
+	p.subnet.uplinks.change(float64(p.UpBytesPerS), float64(bytesPerS))
+	x.uplinks.change(before, p.subnet.uplinks.value())
+	p.UpBytesPerS, x.typicalUplink = bytesPerS, x.uplinks.value()
 }
 
 // Uplink returns p's uplink as a multiple of the typical one. It is p's own
@@ -34,7 +46,7 @@ func (x *Index) Uplink(p *Peer) float64 {
 	if p.UpBytesPerS == 0 {
 		return 1
 	}
-	return min(max(float64(p.UpBytesPerS)/x.uplinks.typical, 1.0/limit), limit)
+	return min(max(float64(p.UpBytesPerS)/x.typicalUplink, 1.0/limit), limit)
 }
 
 // spareUplink is the weight of a source. Load is seconds old and a chat's

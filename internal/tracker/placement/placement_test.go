@@ -111,8 +111,8 @@ func TestExtraCopiesArePacedAndFollowDemand(t *testing.T) {
 	w := newWorld(t, 1)
 	w.donors(60, 200, dialable)
 	m := w.publish(100)
-	for range 50 {
-		w.tell(w.join(wire.Chatter, dialable, 1), wire.News{Model: m.Name, Used: []uint32{7}})
+	for network := range 50 {
+		w.tell(w.join(wire.Chatter, dialable, network), wire.News{Model: m.Name, Used: []uint32{7}})
 	}
 	for range 60 {
 		w.obey(w.plan())
