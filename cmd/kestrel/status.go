@@ -6,6 +6,7 @@ import (
 	"io"
 	"time"
 
+	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
 	"github.com/kestrel-commons/kestrel/internal/node"
@@ -20,7 +21,8 @@ func (a *app) statusCommand() *cobra.Command {
 		Use:   "status",
 		Short: "Show how well the swarm keeps each model",
 		Long: `Status asks a tracker how many copies donors hold of each model's rarest slice.
-With three, a model survives the loss of the seed and any two donors, and is ready to announce.`,
+With three, a model survives the loss of the seed and any two donors, and is ready to announce.
+Until then it says how long that will take, or how much more disk the swarm needs.`,
 		Example: "  kestrel status\n  kestrel status --join INVITE --json",
 		Args:    takes(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -54,6 +56,10 @@ func writeStatus(w io.Writer, s *wire.Status) {
 		fmt.Fprintf(w, "%ss\t%s\t%d\n", c.Role, c.Reach, c.Count)
 	}
 	fmt.Fprintf(w, "\nDonors give %s, of which %s is free.\n", units.Bytes(s.DiskBytes), units.Bytes(s.FreeBytes))
+	if lack := s.Lack; lack.Bytes > 0 {
+		fmt.Fprintf(w, "For %d copies of everything, the swarm needs at least %s more: %s of %s each would do.\n",
+			wire.Floor, units.Bytes(lack.Bytes), english.Plural(lack.Donors, "more donor", ""), units.Bytes(lack.DonorBytes))
+	}
 	if s.Newcomers > 0 {
 		fmt.Fprintf(w, "New donors, which count once they have fetched a slice and passed audits: %d.\n", s.Newcomers)
 	}
@@ -64,7 +70,30 @@ func modelState(s *wire.Status, m wire.ModelStatus) string {
 	case m.LeastCopies >= wire.Floor:
 		return "ready to announce"
 	case !s.Ready:
-		return "unknown: the tracker has only just started"
+		short := 0
+		for _, slices := range m.ByCopies[:min(wire.Floor, len(m.ByCopies))] {
+			short += slices
+		}
+		return fmt.Sprintf("the tracker is catching up; %d slices look short of %d copies so far", short, wire.Floor)
 	}
-	return fmt.Sprintf("%d slices short of %d copies (%s)", m.AtRisk, wire.Floor, m.Why())
+	state := fmt.Sprintf("%d slices short of %d copies (%s)", m.AtRisk, wire.Floor, m.Why())
+	if m.ReadyInS > 0 {
+		return fmt.Sprintf("ready in about %s; %s", roughly(time.Duration(m.ReadyInS)*time.Second), state)
+	}
+	return state
+}
+
+// roughly puts an estimate into words, in the largest unit of which it has at least two.
+func roughly(d time.Duration) string {
+	const day = 24 * time.Hour
+	unit, name := time.Second, "second"
+	switch {
+	case d >= 2*day:
+		unit, name = day, "day"
+	case d >= 2*time.Hour:
+		unit, name = time.Hour, "hour"
+	case d >= 2*time.Minute:
+		unit, name = time.Minute, "minute"
+	}
+	return english.Plural(int(d.Round(unit)/unit), name, "")
 }

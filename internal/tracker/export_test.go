@@ -30,6 +30,13 @@ func (t *Tracker) Step() {
 	}
 }
 
+// Measure does the part of a tick that follows the models' shortfalls.
+func (t *Tracker) Measure() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.watchShortfalls(time.Now())
+}
+
 // SpentBytes returns how many sent bytes would explain what a network lacks of its full allowance.
 func (t *Tracker) SpentBytes(network netip.Prefix) int {
 	t.mu.Lock()

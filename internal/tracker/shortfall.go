@@ -1,6 +1,7 @@
 package tracker
 
 import (
+	"slices"
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
@@ -15,6 +16,8 @@ const (
 	// stuckAfter is how long a shortfall may go without shrinking before the operator is warned.
 	stuckAfter = time.Minute
 	warnEvery  = 5 * time.Minute
+	// paceWindow is how far back the tracker looks to say when a model will be ready.
+	paceWindow = 30 * time.Second
 )
 
 // shortfall follows a model for as long as some of its slices are below the floor.
@@ -22,10 +25,34 @@ type shortfall struct {
 	leastBytes int64     // the least that has been missing
 	shrank     time.Time // when that was reached
 	warned     time.Time
+	recent     []measurement // within paceWindow, oldest first
+}
+
+type measurement struct {
+	missingBytes int64
+	at           time.Time
+}
+
+// remaining returns how long the shortfall will last at the recent pace, or zero if it is not shrinking.
+func (s *shortfall) remaining() time.Duration {
+	const longest = 365 * 24 * time.Hour
+	first, last := s.recent[0], s.recent[len(s.recent)-1]
+	if last.missingBytes >= first.missingBytes {
+		return 0
+	}
+	windows := float64(last.missingBytes) / float64(first.missingBytes-last.missingBytes)
+	return time.Duration(min(windows*float64(last.at.Sub(first.at)), float64(longest)))
 }
 
 // note takes a measurement, and reports whether it is time for a warning.
 func (s *shortfall) note(missingBytes int64, now time.Time) (warn bool) {
+	// Neither the time before copying began nor a loss of donors says anything about its pace.
+	if len(s.recent) > 0 && missingBytes >= s.recent[0].missingBytes {
+		s.recent = s.recent[:0]
+	}
+	s.recent = slices.DeleteFunc(s.recent, func(m measurement) bool { return now.Sub(m.at) > paceWindow })
+	s.recent = append(s.recent, measurement{missingBytes, now})
+
 	if s.shrank.IsZero() || missingBytes < s.leastBytes {
 		s.leastBytes, s.shrank = missingBytes, now
 	}

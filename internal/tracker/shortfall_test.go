@@ -2,6 +2,7 @@ package tracker_test
 
 import (
 	"bytes"
+	"io"
 	"log/slog"
 	"strings"
 	"testing"
@@ -31,6 +32,39 @@ func TestTrackerWarnsWhenSlicesStayBelowTheFloor(t *testing.T) {
 		}
 		if !strings.Contains(log.String(), `model=m slices=201`) || !strings.Contains(log.String(), "too few donors") {
 			t.Errorf("the warning does not say what is wrong:\n%s", &log)
+		}
+	})
+}
+
+func TestStatusSaysWhenAModelWillBeReady(t *testing.T) {
+	lib, m := published(t)
+	synctest.Test(t, func(t *testing.T) {
+		tr := tracker.New(tracker.Config{Key: trackerKey, Library: lib, NewSwarm: true})
+		tr.Step()
+		all := indextest.Model{Slices: m.Len()}.All()
+		report := func(held []uint32) *wire.Report {
+			return &wire.Report{Vitals: wire.Vitals{Standing: wire.Keeping, DiskBytes: m.Bytes()}, News: []wire.News{{Model: m.ID(), Held: held}}}
+		}
+		join(t, tr, 2, vouched(2), report(all))
+		join(t, tr, 3, vouched(3), report(all))
+		if status := tr.Status(); status.Lack.Bytes != m.Bytes() || status.Lack.Donors != 1 || status.Models[0].ReadyInS != 0 {
+			t.Errorf("with two donors, status is %+v", status)
+		}
+
+		// The third copies a slice a second.
+		const seconds = 40
+		r, w := io.Pipe()
+		defer w.Close()
+		go tr.Serve(t.Context(), &stream{n: 4, Reader: r})
+		wire.Write(w, vouched(4))
+		for i := range seconds + 1 {
+			wire.Write(w, report(all[:i]))
+			synctest.Wait()
+			tr.Measure()
+			time.Sleep(time.Second)
+		}
+		if status := tr.Status(); status.Lack.Bytes != 0 || status.Models[0].ReadyInS != m.Len()-seconds {
+			t.Errorf("want it ready in %d s, and status is %+v", m.Len()-seconds, status)
 		}
 	})
 }

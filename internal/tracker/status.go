@@ -5,7 +5,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/tracker/index"
 	"github.com/kestrel-commons/kestrel/internal/tracker/placement"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
@@ -14,8 +16,10 @@ import (
 func (t *Tracker) Status() wire.Status {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	lack := t.lack()
 	status := wire.Status{
-		Models:         t.modelStatus(),
+		Models:         t.modelStatuses(lack.Bytes == 0),
+		Lack:           lack,
 		Peers:          []wire.Census{},
 		Ready:          t.state.Ready,
 		CatalogVersion: t.state.CatalogVersion,
@@ -34,12 +38,14 @@ func (t *Tracker) Status() wire.Status {
 		if p.Active() && p.OnProbation() {
 			status.Newcomers++
 		}
-		if !p.Counted() {
-			continue
+		if p.Counted() {
+			status.Donors++
 		}
-		status.Donors++
-		status.DiskBytes += min(p.DiskBytes, maxBelievedBytes)
-		status.FreeBytes += min(p.FreeBytes, maxBelievedBytes)
+		// Until a model is published nobody can be tried, so every donor is taken at its word.
+		if p.Counted() || (p.Active() && len(status.Models) == 0) {
+			status.DiskBytes += min(p.DiskBytes, maxBelievedBytes)
+			status.FreeBytes += min(p.FreeBytes, maxBelievedBytes)
+		}
 	}
 	for role, counts := range census {
 		for reach, count := range counts {
@@ -56,23 +62,47 @@ func (t *Tracker) Status() wire.Status {
 // maxBelievedBytes keeps sums from overflowing when a donor has set no cap.
 const maxBelievedBytes = 1 << 44
 
-func (t *Tracker) modelStatus() []wire.ModelStatus {
-	count := placement.Count
-	if t.state.Ready {
-		count = placement.Diagnose
+// lack returns what donors must add for all the listed models to reach the floor.
+func (t *Tracker) lack() wire.Lack {
+	if !t.state.Ready {
+		return wire.Lack{}
 	}
+	var modelBytes int64
+	for _, m := range t.index.Models() {
+		modelBytes += m.Bytes
+	}
+	return placement.Lack(t.index, modelBytes)
+}
+
+func (t *Tracker) modelStatuses(enoughDisk bool) []wire.ModelStatus {
 	models := []wire.ModelStatus{}
 	for _, entry := range t.cfg.Library.Catalog().Models {
-		status := wire.ModelStatus{Slices: entry.Slices, Bytes: entry.Bytes}
-		for _, m := range t.index.Models() {
-			if m.Layout.ID() == entry.ID() {
-				status = count(t.index, m)
-			}
-		}
+		status := t.modelStatus(entry)
 		status.Name = entry.Name
+		hopeful := enoughDisk && status.AtRisk > 0 && status.ByCause[wire.CauseNoSource] == 0
+		if s := t.shortfalls[entry.ID()]; s != nil && hopeful {
+			status.ReadyInS = int(math.Ceil(s.remaining().Seconds()))
+		}
 		models = append(models, status)
 	}
 	return models
+}
+
+func (t *Tracker) modelStatus(entry catalog.Model) wire.ModelStatus {
+	i := slices.IndexFunc(t.index.Models(), func(m *index.Model) bool { return m.Layout.ID() == entry.ID() })
+	switch {
+	case i >= 0 && t.state.Ready:
+		return placement.Diagnose(t.index, t.index.Models()[i])
+	case i >= 0:
+		return placement.Count(t.index, t.index.Models()[i])
+	}
+	// No peer has yet sent the manifest, so none is known to have any of the model.
+	status := wire.ModelStatus{Slices: entry.Slices, Bytes: entry.Bytes, ByCopies: []int{entry.Slices}}
+	if t.state.Ready {
+		status.AtRisk, status.ByCause = entry.Slices, make([]int, wire.Causes)
+		status.ByCause[wire.CauseNoSource] = entry.Slices
+	}
+	return status
 }
 
 // Copies returns how many copies each slice of a model has, up to 255, or nil

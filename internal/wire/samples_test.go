@@ -68,10 +68,11 @@ func trackerMessages() []wire.Message {
 		&wire.GetStatus{},
 		&wire.Status{
 			Models: []wire.ModelStatus{{
-				Name: "big", Slices: 2, LeastCopies: 1, Bytes: 5, ByCopies: []int{0, 2}, AtRisk: 2,
+				Name: "big", Slices: 2, LeastCopies: 1, Bytes: 5, ByCopies: []int{0, 2}, AtRisk: 2, ReadyInS: 9,
 				ByCause: []int{0, 0, 2}, Risks: []wire.Risk{{Index: 1, Copies: 1, Cause: wire.CauseNoRoom}},
 			}},
 			Peers: []wire.Census{{Role: "donor", Reach: "cone", Count: 1}},
+			Lack:  wire.Lack{Bytes: 3, Donors: 2, DonorBytes: 1},
 			Ready: true, CatalogVersion: 1, Donors: 2, Newcomers: 9, Followers: 3, Suspects: 4, Networks: 5, DiskBytes: 6, FreeBytes: 7, Orders: 8, AtRest: true,
 		},
 	}

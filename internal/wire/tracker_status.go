@@ -37,10 +37,20 @@ type Status struct {
 	Networks  int   `json:"networks"`  // that the donors are in
 	DiskBytes int64 `json:"disk_bytes"`
 	FreeBytes int64 `json:"free_bytes"`
+	Lack      Lack  `json:"lack"` // zero until the tracker has caught up
 
 	Orders int `json:"orders"` // being carried out
 	// AtRest says that the tracker has followers, and nothing more for them to do.
 	AtRest bool `json:"at_rest"`
+}
+
+// Lack is what donors must add, at the least, for every model to reach the Floor.
+// It is zero if they give enough.
+type Lack struct {
+	Bytes int64 `json:"bytes"`
+	// So many more donors would do, if each gave DonorBytes as a typical one does now.
+	Donors     int   `json:"donors"`
+	DonorBytes int64 `json:"donor_bytes"`
 }
 
 // Census counts the live peers of one role and reach.
@@ -61,6 +71,10 @@ type ModelStatus struct {
 	AtRisk  int    `json:"at_risk"`  // slices with fewer copies than promised
 	ByCause []int  `json:"by_cause"` // how many of those for each Cause
 	Risks   []Risk `json:"risks"`    // the worst of them
+
+	// ReadyInS is when the last of them will have its copies, at the recent pace.
+	// It is zero if none is at risk, or if there is no telling.
+	ReadyInS int `json:"ready_in_s"`
 }
 
 // Why returns ByCause in words, such as "copying: 3, no room: 12".
@@ -131,6 +145,9 @@ func (m *Status) fields(c *codec) {
 	number(c, &m.Networks)
 	number(c, &m.DiskBytes)
 	number(c, &m.FreeBytes)
+	number(c, &m.Lack.Bytes)
+	number(c, &m.Lack.Donors)
+	number(c, &m.Lack.DonorBytes)
 	number(c, &m.Orders)
 	c.bool(&m.AtRest)
 }
@@ -142,6 +159,7 @@ func (c *codec) modelStatus(m *ModelStatus) {
 	number(c, &m.Bytes)
 	list(c, &m.ByCopies, MaxCopiesKept+1, number[int])
 	number(c, &m.AtRisk)
+	number(c, &m.ReadyInS)
 	list(c, &m.ByCause, int(Causes), number[int])
 	list(c, &m.Risks, MaxRisks, func(c *codec, r *Risk) {
 		number(c, &r.Index)

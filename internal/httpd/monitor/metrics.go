@@ -97,6 +97,7 @@ func (s scrape) swarm(t *tracker.Tracker) {
 		s.add("swarm_peers", "Live peers.", float64(c.Count), label{"peer_role", c.Role}, label{"reach", c.Reach})
 	}
 	s.add("swarm_donors", "Donors whose copies count.", float64(status.Donors))
+	s.add("swarm_newcomers", "Donors on probation, whose copies do not count yet.", float64(status.Newcomers))
 	s.add("swarm_suspects", "Peers that have failed an audit.", float64(status.Suspects))
 	s.add("swarm_disk_bytes", "Disk given by donors.", float64(status.DiskBytes))
 	s.add("swarm_free_bytes", "Disk given by donors and not yet used.", float64(status.FreeBytes))
@@ -105,6 +106,7 @@ func (s scrape) swarm(t *tracker.Tracker) {
 	if !status.Ready {
 		return // counts of copies are still too low, and would set off alerts
 	}
+	s.add("swarm_lacking_bytes", "Disk that donors must add for every model to have its copies.", float64(status.Lack.Bytes))
 	for _, m := range status.Models {
 		model := label{"model", m.Name}
 		s.add("model_slices", "Slices in a model.", float64(m.Slices), model)

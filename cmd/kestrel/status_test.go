@@ -1,0 +1,27 @@
+package main
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+func TestStatusSaysWhatIsNeededAndHowLongItWillTake(t *testing.T) {
+	short := wire.ModelStatus{Name: "big", Slices: 10, ByCopies: []int{0, 3, 4, 3}, LeastCopies: 1, AtRisk: 7, ByCause: []int{7}}
+	soon := short
+	soon.ReadyInS = 754
+	for want, status := range map[string]wire.Status{
+		"needs at least 120 GB more: 6 more donors of 20 GB each": {
+			Ready: true, Models: []wire.ModelStatus{short}, Lack: wire.Lack{Bytes: 120e9, Donors: 6, DonorBytes: 20e9},
+		},
+		"ready in about 13 minutes; 7 slices short of 3 copies (copying: 7)": {Ready: true, Models: []wire.ModelStatus{soon}},
+		"catching up; 7 slices look short of 3 copies so far":                {Models: []wire.ModelStatus{short}},
+	} {
+		var out strings.Builder
+		writeStatus(&out, &status)
+		if !strings.Contains(out.String(), want) {
+			t.Errorf("want %q in:\n%s", want, &out)
+		}
+	}
+}

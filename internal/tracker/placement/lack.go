@@ -1,0 +1,41 @@
+package placement
+
+import (
+	"net/netip"
+	"slices"
+
+	"github.com/kestrel-commons/kestrel/internal/tracker/index"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// Lack returns what donors must add before modelBytes of weights can reach the Floor.
+// Disk is of use only up to one copy of everything on a donor, and up to index.PerNetwork
+// copies in a network where that limit applies.
+func Lack(x *index.Index, modelBytes int64) (lack wire.Lack) {
+	var disks []int64
+	inNetwork := make(map[netip.Prefix]int64)
+	for _, p := range x.Donors() {
+		if p.Counted() && p.DiskBytes > 0 {
+			usable := min(p.DiskBytes, modelBytes)
+			disks = append(disks, usable)
+			inNetwork[p.Network] += usable
+		}
+	}
+	missing := wire.Floor * modelBytes
+	for _, bytes := range inNetwork {
+		if x.Networks() >= index.SpreadNetworks {
+			bytes = min(bytes, index.PerNetwork*modelBytes)
+		}
+		missing -= bytes
+	}
+	if missing <= 0 {
+		return wire.Lack{}
+	}
+	lack = wire.Lack{Bytes: missing, DonorBytes: modelBytes}
+	if len(disks) > 0 {
+		slices.Sort(disks)
+		lack.DonorBytes = disks[len(disks)/2]
+	}
+	lack.Donors = int((missing + lack.DonorBytes - 1) / lack.DonorBytes)
+	return lack
+}

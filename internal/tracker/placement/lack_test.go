@@ -1,0 +1,42 @@
+package placement_test
+
+import (
+	"testing"
+
+	"github.com/kestrel-commons/kestrel/internal/tracker/placement"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// The advice is tried out: one donor fewer than it asks for must not be enough.
+func TestLackIsWhatItTakesToReachTheFloor(t *testing.T) {
+	type donor struct{ room, network int }
+	for name, c := range map[string]struct {
+		donors             []donor
+		slices, more, each int
+	}{
+		"no donor":            {nil, 300, 3, 100},
+		"two with vast disks": {[]donor{{5000, 1}, {5000, 2}}, 100, 1, 100},
+		"small disks":         {[]donor{{40, 1}, {40, 2}, {40, 3}, {10, 4}}, 170, 5, 40},
+		"one crowded network": {[]donor{{100, 1}, {100, 1}, {100, 1}, {100, 1}, {10, 2}, {10, 3}}, 80, 1, 100},
+		"enough":              {donors: []donor{{100, 1}, {100, 1}, {100, 1}}},
+	} {
+		w := newWorld(t, 1)
+		for _, d := range c.donors {
+			w.donor(d.room, dialable, d.network)
+		}
+		w.publish(100)
+		want := wire.Lack{Bytes: int64(c.slices) * sliceBytes, Donors: c.more, DonorBytes: int64(c.each) * sliceBytes}
+		if got := placement.Lack(w.Index, 100*sliceBytes); got != want {
+			t.Errorf("%s: the lack is %+v, want %+v", name, got, want)
+		}
+		for added := range c.more + 1 {
+			if len(w.Donors()) > 0 {
+				w.settle()
+			}
+			if reached := w.status(0).AtRisk == 0; reached != (added == c.more) {
+				t.Errorf("%s: with %d more donors, slices by copies are %v", name, added, w.status(0).ByCopies)
+			}
+			w.donors(1, c.each, dialable)
+		}
+	}
+}
