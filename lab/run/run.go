@@ -15,6 +15,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -52,6 +53,9 @@ type Options struct {
 
 // Run plays the plan, and returns what was observed. No process outlives it.
 func Run(ctx context.Context, p *plan.Plan, opts Options) (rec *report.Record, err error) {
+	if slices.ContainsFunc(p.Nodes, func(n plan.Node) bool { return n.Exaggerates }) {
+		return nil, errors.New("only the simulation plays nodes that exaggerate; use kestrel-lab sim")
+	}
 	defer becomeParent()()
 
 	began := time.Now()

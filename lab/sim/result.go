@@ -27,7 +27,7 @@ type Turn struct {
 	// Struck says that a fault hit the chatter itself, which leaves the turn out of the figures.
 	Struck bool `json:"struck,omitempty"`
 	// LostS divides the excess among its causes, if the run was explained.
-	LostS *[Causes]float64 `json:"-"`
+	LostS *[Causes]float64 `json:"lost_s,omitempty"`
 }
 
 // ExcessS is the wait that the swarm added to what the chatter's own link costs.

@@ -13,36 +13,70 @@ import (
 // moment, and what so many of the slowest turns waited for. The run must have been explained.
 func (s *Swarm) Explain(w io.Writer, r sim.Result, slowest int) {
 	printTimeline(w, r.Timeline)
-	turns := s.Outcome(r).Turns
-	slices.SortStableFunc(turns, func(a, b Turn) int { return cmp.Compare(b.ExcessS(), a.ExcessS()) })
+	turns := slowestFirst(s.Outcome(r).Turns)
 
 	fmt.Fprintln(w, "\nThe slowest turns, and the seconds of excess that went to each cause:")
 	table := newTable(w)
 	fmt.Fprint(table, "chatter\tturn\tlink\tNAT\tbegan\tfloor\texcess\tideal\tbest\t")
-	for cause := range sim.Causes {
-		fmt.Fprintf(table, "%s\t", cause)
-	}
-	var meanS [sim.Causes]float64
-	for i, t := range turns {
-		lostS := *cmp.Or(t.LostS, new([sim.Causes]float64))
-		for cause, seconds := range lostS {
-			meanS[cause] += seconds / float64(len(turns))
+	printCauseNames(table)
+	for i, t := range turns[:min(slowest, len(turns))] {
+		n, excess := &s.Plan.Nodes[t.Node], fmt.Sprintf("%.1f", t.ExcessS())
+		if t.Failed {
+			excess = "failed"
 		}
-		if i < slowest {
-			n := &s.Plan.Nodes[t.Node]
-			excess := fmt.Sprintf("%.1f", t.ExcessS())
-			if t.Failed {
-				excess = "failed"
-			}
-			fmt.Fprintf(table, "\n%s\t%d\t%s\t%s\t%.1f\t%.1f\t%s\t%.1f\t%.1f\t",
-				n.Name(), t.Turn.Turn, n.Link, n.NAT, t.BeganS, t.FloorS, excess, t.IdealStallS-t.FloorS, t.BestStallS-t.FloorS)
-			printCells(table, lostS[:])
-		}
+		fmt.Fprintf(table, "\n%s\t%d\t%s\t%s\t%.1f\t%.1f\t%s\t%.1f\t%.1f\t",
+			n.Name(), t.Turn.Turn, n.Link, n.NAT, t.BeganS, t.FloorS, excess, t.IdealStallS-t.FloorS, t.BestStallS-t.FloorS)
+		printCells(table, meanLostS(turns[i:i+1]))
 	}
 	fmt.Fprint(table, "\nmean of all\t\t\t\t\t\t\t\t\t")
+	printCells(table, meanLostS(turns))
+	fmt.Fprintln(table)
+	table.Flush()
+}
+
+// printCauses shows what turns waited for on average over the swarms, if those were explained.
+func printCauses(w io.Writer, outcomes []Outcome) {
+	var slowestS, meanS [sim.Causes]float64
+	for _, o := range outcomes {
+		turns := slowestFirst(o.Turns)
+		for cause := range sim.Causes {
+			slowestS[cause] += meanLostS(turns[:(len(turns)+19)/20])[cause] / float64(len(outcomes))
+			meanS[cause] += meanLostS(turns)[cause] / float64(len(outcomes))
+		}
+	}
+	if meanS == [sim.Causes]float64{} {
+		return
+	}
+	table := newTable(w)
+	fmt.Fprint(table, "\nseconds of excess\t")
+	printCauseNames(table)
+	fmt.Fprint(table, "\nslowest twentieth\t")
+	printCells(table, slowestS[:])
+	fmt.Fprint(table, "\nall turns\t")
 	printCells(table, meanS[:])
 	fmt.Fprintln(table)
 	table.Flush()
+}
+
+func slowestFirst(turns []Turn) []Turn {
+	return slices.SortedStableFunc(slices.Values(turns), func(a, b Turn) int { return cmp.Compare(b.ExcessS(), a.ExcessS()) })
+}
+
+// meanLostS returns the mean excess of some turns, by cause.
+func meanLostS(turns []Turn) []float64 {
+	meanS := make([]float64, sim.Causes)
+	for _, t := range turns {
+		for cause, lostS := range cmp.Or(t.LostS, new([sim.Causes]float64)) {
+			meanS[cause] += lostS / float64(len(turns))
+		}
+	}
+	return meanS
+}
+
+func printCauseNames(w io.Writer) {
+	for cause := range sim.Causes {
+		fmt.Fprintf(w, "%s\t", cause)
+	}
 }
 
 func printCells(w io.Writer, cells []float64) {

@@ -39,6 +39,9 @@ func Summarise(w io.Writer, outcomes []Outcome, worst int) {
 			t.MeanS, t.IdealMeanS, t.Failed, ratio(t.SeedBytes, t.SeedDistinctBytes), ratio(t.ChatterBytes, t.NeededBytes), t.RepairS, r.TookS)
 	}
 	table.Flush()
+	if len(rows) > 1 {
+		printCauses(w, outcomes)
+	}
 	fmt.Fprintf(w, "\nswarms: %d, turns: %d, simulated in %.0f s of one core\n", all.Swarms, all.Turns, tookS)
 	for _, f := range figures() {
 		fmt.Fprintf(w, "%-30s %8.3f\n", f.name, f.of(all))

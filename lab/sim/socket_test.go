@@ -1,0 +1,67 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/lab/plan"
+)
+
+// bench is a world of bare processes, whose links are given in MB/s up and down, each with 10 ms of delay.
+type bench struct {
+	*world
+	processes []*process
+	arrived   map[string]time.Duration
+}
+
+func newBench(links ...[2]float64) *bench {
+	b := &bench{world: &world{}, arrived: map[string]time.Duration{}}
+	for _, l := range links {
+		h := &host{Node: &plan.Node{}, w: b.world, delay: 10 * time.Millisecond}
+		h.up.bytesPerS, h.down.bytesPerS = l[0]*1e6, l[1]*1e6
+		b.processes = append(b.processes, &process{host: h})
+	}
+	return b
+}
+
+func (b *bench) connect(from, to int) *socket {
+	s := connect(b.processes[from], b.processes[to])
+	s.far.receive = func(payload any) { b.arrived[payload.(string)] = b.now }
+	return s
+}
+
+// expect runs for ten seconds, and checks when each payload arrived, in milliseconds.
+func (b *bench) expect(t *testing.T, wantMs map[string]int) {
+	t.Helper()
+	b.runUntil(func() bool { return b.now >= 10*time.Second })
+	for name, ms := range wantMs {
+		if off := b.arrived[name] - time.Duration(ms)*time.Millisecond; off.Abs() > step {
+			t.Errorf("%s arrived at %v, not at %d ms", name, b.arrived[name], ms)
+		}
+	}
+}
+
+func TestAMessageWaitsOnlyForItsOwnConnection(t *testing.T) {
+	b := newBench([2]float64{1, 1}, [2]float64{1, 10}, [2]float64{1, 10})
+	busy, idle := b.connect(0, 1), b.connect(0, 2)
+	busy.write("chunks", 500e3)
+	busy.write("behind", 50)
+	idle.write("beside", 50)
+	b.expect(t, map[string]int{"chunks": 520, "behind": 520, "beside": 20})
+}
+
+func TestWhatOneConnectionCannotUseGoesToTheOthers(t *testing.T) {
+	b := newBench([2]float64{9, 1}, [2]float64{1, 1}, [2]float64{1, 100}, [2]float64{1, 100})
+	b.connect(0, 1).write("narrow", 3e6) // 1 MB/s throughout
+	b.connect(0, 2).write("short", 4e6)  // 4 MB/s
+	b.connect(0, 3).write("long", 12e6)  // 4 MB/s, and then 8
+	b.expect(t, map[string]int{"narrow": 3020, "short": 1020, "long": 2020})
+}
+
+func TestACutHoldsAConnectionStill(t *testing.T) {
+	b := newBench([2]float64{1, 1}, [2]float64{1, 1})
+	b.connect(0, 1).write("chunks", 1e6)
+	b.after(500*time.Millisecond, func() { b.processes[1].side = 1 })
+	b.after(2500*time.Millisecond, func() { b.processes[1].side = 0 })
+	b.expect(t, map[string]int{"chunks": 3020})
+}
