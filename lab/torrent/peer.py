@@ -5,6 +5,7 @@ usage: peer.py HOST:PORT DATA_DIR
     {"do": "create", "model", "torrent", "trackers"}  ->  {"event": "created", "model"}
     {"do": "add", "model", "torrent", "seed", "keep"}     keep: slices to fetch at leisure
     {"do": "want", "model", "slices"}                 ->  {"event": "whole", "model", "slice"} for each
+    {"do": "prefetch", "model", "slices"}                 replaces the list of those to fetch at leisure
 
 A model is the folder DATA_DIR/MODEL, with one file a slice, named by its number.
 The settings follow libtorrent's tuning and streaming documents.
@@ -66,6 +67,7 @@ class Model:
     def __init__(self, session, data_dir, torrent, seed, keep):
         info = lt.torrent_info(torrent)
         files = info.files()
+        self.wanted, self.likely = set(), set()
         self.name, self.slice_of, self.pieces = info.name(), {}, {}
         for i in range(files.num_files()):
             if not files.file_flags(i) & files.flag_pad_file:
@@ -84,6 +86,7 @@ class Model:
         self.handle = session.add_torrent(params)
 
     def want(self, slices):
+        self.wanted.update(slices)
         missing = []
         for number in slices:
             lacking = [piece for piece in self.pieces[number] if not self.handle.have_piece(piece)]
@@ -93,6 +96,18 @@ class Model:
         self.handle.prioritize_pieces([(piece, URGENT) for piece in missing])
         for piece in missing:
             self.handle.set_piece_deadline(piece, 0)
+
+    def prefetch(self, slices):
+        priorities = {number: SKIP for number in self.likely} | {number: LEISURE for number in slices}
+        if os.environ.get("X_PRE") == "none":
+            return
+        if os.environ.get("X_PRE") == "graded":
+            for rank, number in enumerate(sorted(n for n in slices if n not in self.wanted)):
+                priorities[number] = max(1, 6 - rank // 3)
+        self.likely = set(slices)
+        self.handle.prioritize_pieces(
+            [(piece, p) for number, p in priorities.items() if number not in self.wanted for piece in self.pieces[number]]
+        )
 
 
 def create(data_dir, model, torrent, trackers):
@@ -138,6 +153,8 @@ def main(listen, data_dir):
                     models[order["model"]] = Model(session, data_dir, order["torrent"], order["seed"], order["keep"] or [])
                 case "want":
                     models[order["model"]].want(order["slices"])
+                case "prefetch":
+                    models[order["model"]].prefetch(order["slices"] or [])
 
 
 if __name__ == "__main__":

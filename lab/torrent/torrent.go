@@ -192,7 +192,13 @@ func (p *peer) load(ctx context.Context) error {
 	p.weights.manifest = m
 	p.weights.path = func(slice int) string { return p.slicePath(model, slice) }
 	p.weights.want = func(slices []int) error { return p.send(order{Do: "want", Model: model, Slices: slices}) }
+	used := usage(p.sharedPath(model, ".used"))
+	p.weights.use = func(slices []int) error { return used.add(p.spec.ID, slices) }
 	p.stopwatch = &member.Stopwatch{Weights: p.weights}
 	p.engine = synth.New(m, p.stopwatch, synth.Options{TokenTime: p.spec.TokenTime})
-	return p.send(order{Do: "add", Model: model, Torrent: p.sharedPath(model, ".torrent")})
+	if err := p.send(order{Do: "add", Model: model, Torrent: p.sharedPath(model, ".torrent")}); err != nil {
+		return err
+	}
+	go p.prefetch(ctx, m, used)
+	return nil
 }

@@ -21,13 +21,17 @@ type weights struct {
 	manifest *manifest.Manifest
 	path     func(slice int) string
 	want     func(slices []int) error
+	use      func(slices []int) error // is told of each slice once, when it is first asked for
+	used     map[int]bool
 
 	mu      sync.Mutex
 	whole   map[int]bool
 	changed chan struct{}
 }
 
-func newWeights() *weights { return &weights{whole: map[int]bool{}, changed: make(chan struct{}, 1)} }
+func newWeights() *weights {
+	return &weights{used: map[int]bool{}, whole: map[int]bool{}, changed: make(chan struct{}, 1)}
+}
 
 func (w *weights) arrive(slice int) {
 	w.mu.Lock()
@@ -51,6 +55,9 @@ func (w *weights) MaxAsk() int { return w.manifest.Len() }
 
 // Acquire serves one caller at a time, as a chatter's turns are.
 func (w *weights) Acquire(ctx context.Context, ask []int) (release func(), err error) {
+	if err := w.noteUse(ask); err != nil {
+		return nil, err
+	}
 	if missing := w.missing(ask); len(missing) > 0 {
 		if err := w.want(missing); err != nil {
 			return nil, err
@@ -64,6 +71,17 @@ func (w *weights) Acquire(ctx context.Context, ask []int) (release func(), err e
 		}
 	}
 	return func() {}, nil
+}
+
+func (w *weights) noteUse(ask []int) error {
+	fresh := slices.DeleteFunc(slices.Clone(ask), func(slice int) bool { return w.used[slice] })
+	if len(fresh) == 0 {
+		return nil
+	}
+	for _, slice := range fresh {
+		w.used[slice] = true
+	}
+	return w.use(fresh)
 }
 
 func (w *weights) Read(ctx context.Context, slice int, _ []byte) ([]byte, error) {
