@@ -4,13 +4,19 @@ import (
 	_ "embed"
 	"html/template"
 	"io"
-	"slices"
 
+	"github.com/kestrel-commons/kestrel/lab/plot"
 	"github.com/kestrel-commons/kestrel/lab/scenario"
 )
 
 //go:embed page.html
 var page string
+
+// figure is a chart on the page.
+type figure struct {
+	Caption string
+	plot.Chart
+}
 
 // bar is one cause's part of the slowest turns' excess.
 type bar struct {
@@ -31,97 +37,87 @@ func (r *Report) writeHTML(w io.Writer) error {
 	return t.Execute(w, map[string]any{"R": r, "Rows": r.rows(), "Remarks": r.remarks(), "Bars": bars, "Plots": r.plots()})
 }
 
-func (r *Report) plots() []plot {
+func (r *Report) plots() []figure {
 	const shareLabel = "% of turns"
+	marks := column(r.Events, func(m Mark) plot.Mark { return plot.Mark{X: m.AtS, Label: m.What} })
 	byLink := func(t Turn) string { return t.Link }
-	return []plot{
-		{
-			Title: "Excess", Caption: "The wait that the swarm adds. Failed turns keep a curve short of 100%.",
-			xLabel: "seconds", yLabel: shareLabel,
-			Series: []series{
+	return []figure{
+		{"The wait that the swarm adds. Failed turns keep a curve short of 100%.", plot.Chart{
+			Title: "Excess", XLabel: "seconds", YLabel: shareLabel,
+			Series: []plot.Series{
 				distribution("measured", r.turns, Turn.excessS),
 				distribution("ideal", r.turns, Turn.idealExcessS),
 				distribution("best", r.turns, Turn.bestExcessS),
 			},
-		},
-		{
-			Title: "Stall", Caption: "All the wait, beside what the chatter's own downlink costs.",
-			xLabel: "seconds", yLabel: shareLabel,
-			Series: []series{
+		}},
+		{"All the wait, beside what the chatter's own downlink costs.", plot.Chart{
+			Title: "Stall", XLabel: "seconds", YLabel: shareLabel,
+			Series: []plot.Series{
 				distribution("measured", r.turns, func(t Turn) Seconds { return t.StallS }),
 				distribution("ideal", r.turns, func(t Turn) Seconds { return t.IdealStallS }),
 				distribution("floor", r.turns, func(t Turn) Seconds { return t.FloorS }),
 			},
-		},
-		{
-			Title: "Excess against arrival", Caption: "A dot for each turn, by its link in Mbit/s down and up.",
-			xLabel: "when the turn began, s", yLabel: "excess, s", dots: true, marks: r.Events,
+		}},
+		{"A dot for each turn, by its link in Mbit/s down and up.", plot.Chart{
+			Title: "Excess against arrival", XLabel: "when the turn began, s", YLabel: "excess, s", Dots: true, Marks: marks,
 			Series: r.byClass(byLink, scatter),
-		},
-		{
-			Title: "Excess by link class", Caption: "Mbit/s down and up.", xLabel: "seconds", yLabel: shareLabel,
+		}},
+		{"Mbit/s down and up.", plot.Chart{
+			Title: "Excess by link class", XLabel: "seconds", YLabel: shareLabel,
 			Series: r.byClass(byLink, excesses),
-		},
-		{
-			Title: "Excess by NAT", Caption: "What stands in front of the chatter.", xLabel: "seconds", yLabel: shareLabel,
+		}},
+		{"What stands in front of the chatter.", plot.Chart{
+			Title: "Excess by NAT", XLabel: "seconds", YLabel: shareLabel,
 			Series: r.byClass(func(t Turn) string { return string(t.NAT) }, excesses),
-		},
-		{
-			Title: "Traffic by source", Caption: "Weights that reached chatters, at real size.",
-			xLabel: "seconds", yLabel: "Gbit/s", marks: r.Events, Series: r.traffic(),
-		},
-		{
-			Title: "Copies", Caption: "On the disks of honest, live, reachable donors.",
-			xLabel: "seconds", yLabel: "copies of a slice", marks: r.Events, Series: r.copies(),
-		},
+		}},
+		{"Weights that reached chatters, at real size.", plot.Chart{
+			Title: "Traffic by source", XLabel: "seconds", YLabel: "Gbit/s", Marks: marks, Series: r.traffic(),
+		}},
+		{"On the disks of honest, live, reachable donors.", plot.Chart{
+			Title: "Copies", XLabel: "seconds", YLabel: "copies of a slice", Marks: marks, Series: r.copies(),
+		}},
 	}
 }
 
-func (r *Report) byClass(class func(Turn) string, draw func(name string, turns []Turn) series) []series {
-	return column(classes(r.turns, class), func(name string) series {
+func (r *Report) byClass(class func(Turn) string, draw func(name string, turns []Turn) plot.Series) []plot.Series {
+	return column(classes(r.turns, class), func(name string) plot.Series {
 		return draw(name, where(r.turns, func(t Turn) bool { return class(t) == name }))
 	})
 }
 
-func excesses(name string, turns []Turn) series { return distribution(name, turns, Turn.excessS) }
+func excesses(name string, turns []Turn) plot.Series { return distribution(name, turns, Turn.excessS) }
 
-func distribution(name string, turns []Turn, value func(Turn) Seconds) series {
-	s := series{Name: name}
-	for i, v := range slices.Sorted(slices.Values(column(turns, value))) {
-		if v.finite() {
-			s.points = append(s.points, point{float64(v), 100 * float64(i+1) / float64(len(turns))})
-		}
-	}
-	return s
+func distribution(name string, turns []Turn, value func(Turn) Seconds) plot.Series {
+	return plot.Distribution(name, column(turns, value))
 }
 
-func scatter(name string, turns []Turn) series {
+func scatter(name string, turns []Turn) plot.Series {
 	finished := where(turns, func(t Turn) bool { return !t.failed() })
-	return series{name, column(finished, func(t Turn) point { return point{t.BeganS, float64(t.excessS())} })}
+	return plot.Series{Name: name, Points: column(finished, func(t Turn) plot.Point { return plot.Point{X: t.BeganS, Y: float64(t.excessS())} })}
 }
 
-func (r *Report) traffic() []series {
+func (r *Report) traffic() []plot.Series {
 	samples, scale := r.record.Samples, r.record.Plan.Scenario.Scale
 	const mostPoints = 150
 	stride := 1 + len(samples)/mostPoints
 	roles := []scenario.Role{scenario.Chatter, scenario.Donor, scenario.Seed, scenario.Tracker}
-	return column(roles, func(role scenario.Role) series {
-		s := series{Name: string(role) + "s"}
+	return column(roles, func(role scenario.Role) plot.Series {
+		s := plot.Series{Name: string(role) + "s"}
 		for i := stride; i < len(samples); i += stride {
 			from, to := samples[i-stride], samples[i]
 			gbit := float64(to.ToChatters[role]-from.ToChatters[role]) * scale * 8 / 1e9
-			s.points = append(s.points, point{to.AtS, ratio(gbit, to.AtS-from.AtS)})
+			s.Points = append(s.Points, plot.Point{X: to.AtS, Y: ratio(gbit, to.AtS-from.AtS)})
 		}
 		return s
 	})
 }
 
-func (r *Report) copies() (all []series) {
+func (r *Report) copies() (all []plot.Series) {
 	samples := r.record.Samples
 	for i, m := range r.record.Plan.Scenario.Models {
 		all = append(all,
-			series{m.Name + ", least", column(samples, func(s Sample) point { return point{s.AtS, float64(s.Copies[i].Least)} })},
-			series{m.Name + ", mean", column(samples, func(s Sample) point { return point{s.AtS, s.Copies[i].Mean} })})
+			plot.Series{Name: m.Name + ", least", Points: column(samples, func(s Sample) plot.Point { return plot.Point{X: s.AtS, Y: float64(s.Copies[i].Least)} })},
+			plot.Series{Name: m.Name + ", mean", Points: column(samples, func(s Sample) plot.Point { return plot.Point{X: s.AtS, Y: s.Copies[i].Mean} })})
 	}
 	return all
 }

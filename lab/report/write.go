@@ -2,6 +2,7 @@ package report
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -26,6 +27,25 @@ func (r *Report) Write(dir string) error {
 		}
 	}
 	return nil
+}
+
+// Read returns the figures that Write put in dir, and the turns.
+func Read(dir string) (*Report, []Turn, error) {
+	figures, figuresErr := os.ReadFile(filepath.Join(dir, "report.json"))
+	lines, linesErr := os.ReadFile(filepath.Join(dir, "turns.jsonl"))
+	r := new(Report)
+	if err := cmp.Or(figuresErr, linesErr, json.Unmarshal(figures, r)); err != nil {
+		return nil, nil, fmt.Errorf("the run in %s: %w", dir, err)
+	}
+	var turns []Turn
+	for line := range bytes.Lines(lines) {
+		var t Turn
+		if err := json.Unmarshal(line, &t); err != nil {
+			return nil, nil, fmt.Errorf("the turns in %s: %w", dir, err)
+		}
+		turns = append(turns, t)
+	}
+	return r, turns, nil
 }
 
 func (r *Report) writeTurns(w io.Writer) error {
