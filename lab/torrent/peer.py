@@ -99,11 +99,6 @@ class Model:
 
     def prefetch(self, slices):
         priorities = {number: SKIP for number in self.likely} | {number: LEISURE for number in slices}
-        if os.environ.get("X_PRE") == "none":
-            return
-        if os.environ.get("X_PRE") == "graded":
-            for rank, number in enumerate(sorted(n for n in slices if n not in self.wanted)):
-                priorities[number] = max(1, 6 - rank // 3)
         self.likely = set(slices)
         self.handle.prioritize_pieces(
             [(piece, p) for number, p in priorities.items() if number not in self.wanted for piece in self.pieces[number]]
