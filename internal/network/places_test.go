@@ -57,7 +57,7 @@ func TestIdleCircuitsLeaveRoomForOthers(t *testing.T) {
 	for i := range maxCircuits {
 		r.enter(inSubnet(i%4, 1))
 	}
-	if _, ok := r.enter(inSubnet(4, 1)); !ok {
+	if !r.enter(inSubnet(4, 1)) {
 		t.Error("four subnets have shut a fifth out")
 	}
 }

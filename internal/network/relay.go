@@ -25,22 +25,17 @@ const (
 // A relay carries a tracker's circuits, within a cap. Its callers' subnets take
 // turns at the cap, so that opening more circuits wins no more of it.
 type relay struct {
-	limiter *rate.Limiter
+	cap     *Cap
 	relayed atomic.Int64
 
 	mu       sync.Mutex
 	circuits *places
-	turns    map[netip.Prefix]turn
 }
-
-// A turn is shared by the circuits from one subnet, and is full while one of them waits at the cap.
-type turn chan struct{}
 
 func newRelay(bytesPerS int64) *relay {
 	return &relay{
-		limiter:  rate.NewLimiter(rate.Limit(bytesPerS), 4*relayBytes),
+		cap:      NewCap(rate.NewLimiter(rate.Limit(bytesPerS), 4*relayBytes)),
 		circuits: newPlaces(maxCircuits, usualShare),
-		turns:    make(map[netip.Prefix]turn),
 	}
 }
 
@@ -56,8 +51,7 @@ func (h *Host) RelayedBytes() int64 {
 func (h *Host) serveHop(caller *pipe, target wire.PeerID) {
 	defer caller.Close()
 	from := caller.from().Addr()
-	turn, ok := h.relay.enter(from)
-	if !ok {
+	if !h.relay.enter(from) {
 		return
 	}
 	defer h.relay.leave(from)
@@ -72,44 +66,35 @@ func (h *Host) serveHop(caller *pipe, target wire.PeerID) {
 	deadline := time.Now().Add(circuitLife)
 	_, _ = caller.SetDeadline(deadline), callee.SetDeadline(deadline) // if either is broken, copy finds out
 	var both sync.WaitGroup
-	both.Go(func() { h.relay.copy(h.ctx, turn, caller, callee) })
-	h.relay.copy(h.ctx, turn, callee, caller)
+	both.Go(func() { h.relay.copy(h.ctx, SubnetOf(from), caller, callee) })
+	h.relay.copy(h.ctx, SubnetOf(from), callee, caller)
 	both.Wait()
 }
 
 // enter takes a place for a circuit, if the caller's subnet may have one more.
-func (r *relay) enter(from netip.Addr) (turn, bool) {
+func (r *relay) enter(from netip.Addr) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if !r.circuits.hasRoomFor(from) {
-		return nil, false
+		return false
 	}
 	r.circuits.add(from, +1)
-	subnet := SubnetOf(from)
-	if r.turns[subnet] == nil {
-		r.turns[subnet] = make(turn, 1)
-	}
-	return r.turns[subnet], true
+	return true
 }
 
 func (r *relay) leave(from netip.Addr) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.circuits.add(from, -1)
-	if subnet := SubnetOf(from); r.circuits.bySubnet[subnet] == 0 {
-		delete(r.turns, subnet)
-	}
 }
 
 // copy passes on one direction of a circuit. When that ends, so does the other.
-func (r *relay) copy(ctx context.Context, turn turn, dst, src *pipe) {
+func (r *relay) copy(ctx context.Context, caller netip.Prefix, dst, src *pipe) {
 	defer dst.Close()
 	buf := make([]byte, relayBytes)
 	for {
 		n, readErr := src.Read(buf)
-		turn <- struct{}{}
-		err := r.limiter.WaitN(ctx, n)
-		<-turn
+		err := r.cap.Wait(ctx, caller, n, relayBytes)
 		if err != nil {
 			return
 		}

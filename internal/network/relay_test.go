@@ -118,11 +118,10 @@ func TestARelaysCapIsSharedBySubnet(t *testing.T) {
 		defer cancel()
 
 		flood := func(from netip.Addr, got *atomic.Int64) {
-			turn, _ := r.enter(from)
 			end := func() *pipe {
 				return &pipe{Conn: endless{got: got}, finish: func() error { return io.EOF }, abort: func() {}}
 			}
-			circuits.Go(func() { r.copy(ctx, turn, end(), end()) })
+			circuits.Go(func() { r.copy(ctx, SubnetOf(from), end(), end()) })
 		}
 		var greedy, modest atomic.Int64
 		for host := range 9 {

@@ -60,6 +60,7 @@ type Config struct {
 // Exchange is one node's side of the swarm's traffic in slices.
 type Exchange struct {
 	cfg     Config
+	up      *network.Cap
 	ctx     context.Context // ends when Run does
 	stop    context.CancelFunc
 	work    sync.WaitGroup
@@ -87,6 +88,7 @@ func New(cfg Config) *Exchange {
 	}
 	x := &Exchange{
 		cfg:     cfg,
+		up:      network.NewCap(cfg.Up),
 		buffers: sync.Pool{New: func() any { return new([]byte) }},
 		links:   map[wire.PeerID]*link{},
 		models:  map[manifest.ModelID]*manifest.Manifest{},

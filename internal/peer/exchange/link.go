@@ -27,6 +27,8 @@ const (
 type link struct {
 	x      *Exchange
 	conn   network.Conn
+	ctx    context.Context // ends at close
+	cancel context.CancelFunc
 	lossy  atomic.Bool
 	id     wire.PeerID
 	caller bool // this end dialled
@@ -55,6 +57,7 @@ func (p parcel) canShare() bool {
 // join offers the scheduler a new connection.
 func (x *Exchange) join(conn network.Conn, caller bool) {
 	l := &link{x: x, conn: conn, id: conn.Remote(), caller: caller, made: time.Now()}
+	l.ctx, l.cancel = context.WithCancel(x.ctx)
 	joined := false
 	x.do(func() {
 		if old := x.links[l.id]; old != nil {
@@ -67,6 +70,7 @@ func (x *Exchange) join(conn network.Conn, caller bool) {
 		}
 		x.links[l.id] = l
 		if joined = x.sched.Connected(l.id); joined {
+			x.sched.SetSubnet(l.id, conn.Subnet())
 			x.work.Go(l.read)
 		} else {
 			delete(x.links, l.id)
@@ -86,7 +90,10 @@ func (l *link) replaces(old *link) bool {
 	return l.caller == (bytes.Compare(self[:], l.id[:]) < 0)
 }
 
-func (l *link) close() { _ = l.conn.Close() }
+func (l *link) close() {
+	l.cancel()
+	_ = l.conn.Close()
+}
 
 // report is like Exchange.do, unless the link has been dropped or replaced.
 func (l *link) report(events func()) {
@@ -174,7 +181,9 @@ func (l *link) appendChunks(frames []byte, p parcel) []byte {
 		m := wire.Chunks{Ref: a.Ref, HeldMs: p.heldMs}
 		m.First, m.Count = a.Chunks.NextRun(0, manifest.MaxChunks)
 		if m.Data, err = l.x.cfg.Reader.ReadChunks(slice, m.First, m.Count, *buf); err == nil {
-			throttle(l.x.ctx, l.x.cfg.Up, len(m.Data))
+			if l.x.up.Wait(l.ctx, l.conn.Subnet(), len(m.Data), slice.ChunkBytes) != nil {
+				return frames
+			}
 			l.x.sentBytes.Add(int64(len(m.Data)))
 			frames, *buf, a.Chunks = wire.Append(frames, &m), m.Data[:0], a.Chunks.Minus(m.Set())
 		}

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/network"
 	"github.com/kestrel-commons/kestrel/internal/store"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
@@ -36,6 +37,9 @@ func (l *link) read() {
 			break
 		}
 		switch m := m.(type) {
+		case *wire.Greeting:
+			m.Self = network.Vet(m.Self, l.conn.Subnet())
+			l.report(func() { l.x.sched.Receive(l.id, m) })
 		case *wire.Hashes:
 			err = l.x.receiveHashes(m)
 		case *wire.Chunks:

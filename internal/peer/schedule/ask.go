@@ -103,7 +103,7 @@ func (s *Scheduler) sendRequest(n *neighbour) {
 	asks, cancels := n.request.Asks, n.request.Cancels
 	n.request, n.touched = wire.Request{}, false
 	for !n.gone && (n.owedReceipt || len(asks)+len(cancels) > 0) {
-		r := &wire.Request{Received: n.received, UrgencyMs: int(1000 * s.urgencyS()), Full: s.down.full(s.now)}
+		r := &wire.Request{Received: n.read, UrgencyMs: int(1000 * s.urgencyS()), Full: s.down.full(s.now)}
 		r.DownBytesPerS = int64(s.down.peak * float64(s.chunkBytes))
 		if r.UpBytesPerS, _ = s.Load(); !s.plan.bulk {
 			r.Batch = s.batch(n)
@@ -126,7 +126,7 @@ func split[T any](list []T, most int) (head, rest []T) {
 // it has sent. Cancelled asks count, since the chunks may have been on their way.
 func (s *Scheduler) Owes(id wire.PeerID, chunks int) bool {
 	n := s.byID[id]
-	return n != nil && n.received+uint64(chunks) <= n.ordered
+	return n != nil && n.read+uint64(chunks) <= n.ordered
 }
 
 // Arrived reports chunks from a neighbour. They are kept if they were verified
@@ -134,12 +134,13 @@ func (s *Scheduler) Owes(id wire.PeerID, chunks int) bool {
 func (s *Scheduler) Arrived(from wire.PeerID, ref manifest.Ref, chunks manifest.ChunkSet, heldMs int, kept bool) {
 	w := s.wants.byRef[ref]
 	if n := s.byID[from]; n != nil {
+		if kept {
+			s.credit(n, w, chunks.Len())
+		}
 		s.delivered(n, w, chunks, float64(heldMs)/1000)
 		if w != nil && !w.opened && !kept { // without their hashes, they could be anything
 			s.stir()
 			s.letDown(n)
-		} else {
-			n.letDowns, n.doubted = 0, false
 		}
 	}
 	if w != nil && kept {
@@ -153,6 +154,16 @@ func (s *Scheduler) Arrived(from wire.PeerID, ref manifest.Ref, chunks manifest.
 	}
 }
 
+// credit thinks better of a source for chunks that were verified. Others could be anything.
+func (s *Scheduler) credit(n *neighbour, w *want, count int) {
+	if n.pipeline > 0 {
+		s.pace(n, float64(count))
+	}
+	n.received += uint64(count)
+	n.carried(s.now, count, w == nil || copying(w.class))
+	n.letDowns, n.doubted = 0, false
+}
+
 // delivered times and books chunks from a source. If nobody wants them, w is nil.
 func (s *Scheduler) delivered(n *neighbour, w *want, chunks manifest.ChunkSet, heldS float64) {
 	count, began := chunks.Len(), n.delivered
@@ -163,14 +174,10 @@ func (s *Scheduler) delivered(n *neighbour, w *want, chunks manifest.ChunkSet, h
 		n.tripS += (max(0, s.since(served)) - n.tripS) / 4
 	}
 	s.down.add(s.now, min(began, s.now), count)
-	if n.pipeline > 0 {
-		s.pace(n, float64(count))
-	}
 	if w != nil {
 		s.settle(n, w, chunks)
 	}
-	n.received += uint64(count)
-	n.carried(s.now, count, w == nil || copying(w.class))
+	n.read += uint64(count)
 	n.heard, n.delivered, n.owedReceipt = s.now, s.now, true
 	s.touch(n)
 }
@@ -209,7 +216,7 @@ func (s *Scheduler) refused(n *neighbour, m *wire.Refuse) {
 
 // letDown rests a source that has failed us, and drops one that is doubted or keeps doing so.
 func (s *Scheduler) letDown(n *neighbour) {
-	if n.received > 0 && s.now >= n.resting {
+	if n.read > 0 && s.now >= n.resting {
 		n.resting = s.after(math.Ldexp(firstRestS, 2*min(n.letDowns, mostLetDowns-1)))
 		n.letDowns++
 	}

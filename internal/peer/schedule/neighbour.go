@@ -37,6 +37,7 @@ const (
 // neighbour is a peer that this node has an exchange stream with.
 type neighbour struct {
 	peer    wire.Peer
+	subnet  *subnet
 	seed    bool
 	joined  instant
 	heard   instant
@@ -110,7 +111,7 @@ func (s *Scheduler) Connected(id wire.PeerID) bool {
 		return false
 	}
 	n := &neighbour{
-		peer: wire.Peer{ID: id}, seed: s.Facts.IsSeed(id),
+		peer: wire.Peer{ID: id}, subnet: &subnet{members: 1}, seed: s.Facts.IsSeed(id),
 		joined: s.now, heard: s.now, rttS: unknownRTTS, source: source{promised: unknownRate},
 	}
 	n.doubted = s.shunned[id] > s.after(unreachableS)
@@ -172,7 +173,8 @@ func (s *Scheduler) Disconnected(id wire.PeerID) {
 		w.retried, s.plan.stale = true, true
 	}
 	n.disbelieve()
-	s.up.forget(n)
+	s.up.forget(s.now, n)
+	n.subnet.members--
 	n.gone = true
 	delete(s.byID, id)
 	s.neighbours = without(s.neighbours, n)

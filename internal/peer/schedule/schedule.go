@@ -20,6 +20,7 @@ package schedule
 import (
 	"math"
 	"math/rand/v2"
+	"net/netip"
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
@@ -114,6 +115,7 @@ type Scheduler struct {
 
 	requesters []*neighbour // have asks queued here
 	up         uplink
+	subnets    map[netip.Prefix]*subnet
 	servedS    float64 // the typical urgency of the chats served
 	repairs    meter   // chunks sent for repair
 	division   division
@@ -138,6 +140,7 @@ func New(cfg Config, now time.Time) *Scheduler {
 		down:      downlink{aheadS: downAheadS},
 		up:        newUplink(role),
 		ration:    ration{},
+		subnets:   map[netip.Prefix]*subnet{},
 	}
 }
 
@@ -187,6 +190,7 @@ func (s *Scheduler) Act() time.Time {
 		s.meterWindow(s.since(s.beat))
 		s.beat, s.plan.stale = s.now, true
 		s.tendNeighbours()
+		s.forgetSubnets()
 		s.expireAsks()
 		s.expireRushes()
 		s.gossip()

@@ -22,6 +22,8 @@ const (
 	// each time, up to a limit.
 	firstRetryS = 0.5
 	lastRetryS  = 8.0
+	// mostBusyS is for how long without a chunk a seed's "busy" counts as progress.
+	mostBusyS = 240.0
 	// maxDials bounds the dials in progress, for the sake of home routers.
 	maxDials = 32
 	// A connection costs as much processor time as ten batches. In bulk, a want
@@ -71,6 +73,7 @@ type search struct {
 	useSeed   bool
 	seedAlone bool    // no other source is to be used
 	seedBusy  instant // when a seed last said so
+	firstBusy instant // when it first did
 	seedAgain instant // not to be asked until then
 }
 
@@ -210,7 +213,10 @@ func (s *Scheduler) seedRefused(w *want, m *wire.Refuse) {
 	if !w.claimed() {
 		s.plan.seedRests = s.after(seedRestS)
 	}
-	if m.Busy {
+	if m.Busy && h.firstBusy == 0 {
+		h.firstBusy = s.now
+	}
+	if m.Busy && s.since(max(h.firstBusy, w.model.changed)) < mostBusyS {
 		h.seedBusy = s.now
 	}
 	for _, p := range m.Others {

@@ -152,8 +152,9 @@ func (s *Scheduler) serve() {
 // nextServed returns the requester that ranks first of those that may be sent more, if any.
 func (s *Scheduler) nextServed() (best *neighbour) {
 	bestScore, walledS, only := math.Inf(-1), s.walledBonus(), s.crowdedOut()
+	heavyWait := slices.ContainsFunc(s.requesters, s.displacesHeavy)
 	for _, n := range s.requesters {
-		if (only != nil && n != only) || s.backedUp(n) {
+		if (only != nil && n != only) || (heavyWait && s.heavy(n)) || s.backedUp(n) {
 			continue
 		}
 		score := s.score(n)
@@ -256,7 +257,7 @@ func (s *Scheduler) upload(n *neighbour) {
 func (s *Scheduler) SetLossy(to wire.PeerID, lossy bool) {
 	if n := s.byID[to]; n != nil {
 		if n.lossy = lossy; lossy {
-			s.up.forget(n)
+			s.up.forget(s.now, n)
 		}
 	}
 }

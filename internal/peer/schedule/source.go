@@ -33,11 +33,12 @@ const (
 
 // source is a neighbour as one to download from.
 type source struct {
-	asks              []ask  // standing, oldest first
-	pipeline          int    // chunks in asks
-	ordered, received uint64 // chunks, ever
-	request           wire.Request
-	owedReceipt       bool
+	asks          []ask  // standing, oldest first
+	pipeline      int    // chunks in asks
+	ordered, read uint64 // chunks, ever
+	received      uint64 // of those read, the ones that were verified
+	request       wire.Request
+	owedReceipt   bool
 
 	// Its pace is paceChunks/paceS, counting only time when it had asks.
 	paceChunks, paceS float64

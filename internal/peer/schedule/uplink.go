@@ -62,6 +62,7 @@ type uplink struct {
 	seed     bool
 	flights  []*flight // oldest first; all that count are here
 	inFlight float64   // the weight of those that count
+	charged  meter     // to all subnets
 	blocked  instant   // when the window last held an ask back
 }
 
@@ -75,6 +76,7 @@ func newUplink(role wire.Role) uplink {
 
 // flight is one batch of chunks that has been sent and not acknowledged.
 type flight struct {
+	subnet  *subnet
 	at      instant
 	chunks  int
 	weight  float64 // in the window
@@ -116,7 +118,7 @@ func (u *uplink) window() (chunks, seconds float64) {
 func (u *uplink) open(now instant) bool {
 	chunks, seconds := u.window()
 	for len(u.flights) > 0 && (!u.flights[0].counted || now.since(u.flights[0].at) > u.patience*seconds) {
-		u.discount(u.flights[0])
+		u.discount(now, u.flights[0])
 		u.flights = u.flights[1:]
 	}
 	if u.inFlight >= chunks {
@@ -126,9 +128,10 @@ func (u *uplink) open(now instant) bool {
 	return true
 }
 
-func (u *uplink) discount(f *flight) {
+func (u *uplink) discount(now instant, f *flight) {
 	if f.counted {
 		f.counted = false
+		u.charge(now, f)
 		u.inFlight = max(0, u.inFlight-f.weight)
 	}
 }
@@ -141,10 +144,10 @@ func (u *uplink) launch(now instant, n *neighbour, chunks int, weight float64, c
 		}
 		u.chatted = now
 	}
-	f := &flight{at: now, chunks: chunks, copying: copying, counted: true, after: u.chunks, among: int(u.inFlight) + chunks, weight: weight}
+	f := &flight{subnet: n.subnet, at: now, chunks: chunks, copying: copying, counted: true, after: u.chunks, among: int(u.inFlight) + chunks, weight: weight}
 	u.flights, n.flights = append(u.flights, f), append(n.flights, f)
 	if u.inFlight += f.weight; n.lossy {
-		u.discount(f)
+		u.discount(now, f)
 	}
 	u.rttS += (min(u.tripS(n), 1) - u.rttS) / 8
 }
@@ -156,7 +159,7 @@ func (u *uplink) land(now instant, n *neighbour, full bool) {
 		n.flights = slices.Delete(n.flights, 0, 1)
 		n.acked += uint64(f.chunks)
 		n.carried(now, f.chunks, f.copying)
-		u.discount(f)
+		u.discount(now, f)
 		u.timeLag(f, now.since(f.at), n.rttS)
 		u.add(now, max(n.landed, f.at+instant(n.rttS)), f.chunks)
 		n.landed = now
@@ -198,9 +201,9 @@ func (u *uplink) doubt(now instant, f *flight, tookS float64) {
 }
 
 // forget takes a neighbour's flights out of the window.
-func (u *uplink) forget(n *neighbour) {
+func (u *uplink) forget(now instant, n *neighbour) {
 	for _, f := range n.flights {
-		u.discount(f)
+		u.discount(now, f)
 	}
 }
 

@@ -58,6 +58,7 @@ func TestWhoIsServedFirst(t *testing.T) {
 func TestABusySeedNamesOthers(t *testing.T) {
 	b := newBench(t, wire.Seed).holdAll()
 	b.connect(1, 9)
+	b.putInSubnet(0, 1, 9) // or peer 9 could not keep the seed busy
 	for i := range benchSlices {
 		r := request(i, wire.ClassDemand, 0)
 		r.Batch = mostBatch // as for lone misses, which make no pioneer

@@ -1,0 +1,70 @@
+package schedule
+
+import (
+	"maps"
+	"net/netip"
+
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// Requesters are ranked on their own word, and identities are free. So a subnet that has
+// had over heavyShare of the uplink in the last chargeSpanS is not served while another
+// waits that has had less, whatever either claims. Five subnets cannot starve a sixth.
+//
+// A subnet is charged for the time that its chunks spend in the window, and not for the
+// chunks, so that one that acknowledges nothing pays for the room that it takes.
+const (
+	heavyShare  = 1.0 / 6
+	chargeSpanS = 10.0
+)
+
+// subnet is the account of all the neighbours in one network.SubnetOf. It outlasts a redial.
+type subnet struct {
+	charged meter
+	members int // neighbours
+}
+
+// SetSubnet says which subnet a new neighbour is in. Until then it has one to itself.
+func (s *Scheduler) SetSubnet(id wire.PeerID, prefix netip.Prefix) {
+	n := s.byID[id]
+	if n == nil {
+		return
+	}
+	if s.subnets[prefix] == nil {
+		s.subnets[prefix] = n.subnet
+	}
+	n.subnet.members--
+	n.subnet = s.subnets[prefix]
+	n.subnet.members++
+}
+
+// forgetSubnets drops the accounts that have no members, and nothing left on them.
+func (s *Scheduler) forgetSubnets() {
+	maps.DeleteFunc(s.subnets, func(_ netip.Prefix, net *subnet) bool {
+		return net.members == 0 && s.since(net.charged.at) > 5*chargeSpanS
+	})
+}
+
+// charge books a flight that leaves the window.
+func (u *uplink) charge(now instant, f *flight) {
+	cost := f.weight * now.since(f.at)
+	f.subnet.charged.add(now, chargeSpanS, cost)
+	u.charged.add(now, chargeSpanS, cost)
+}
+
+// heavy reports whether a requester's subnet has had more than heavyShare. A seed's
+// pioneer has a limit of its own.
+func (s *Scheduler) heavy(n *neighbour) bool {
+	if s.rations() && s.pioneerBonusS(n, n.queue[0].Ask) > 0 {
+		return false
+	}
+	return n.subnet.charged.rate(s.now, chargeSpanS) > heavyShare*s.up.charged.rate(s.now, chargeSpanS)
+}
+
+// displacesHeavy reports whether a requester may keep the heavy ones waiting: it is
+// not heavy itself, and asks for what a chat cannot get elsewhere or for a starved repair.
+func (s *Scheduler) displacesHeavy(n *neighbour) bool {
+	a := n.queue[0]
+	pressing := (a.Class == wire.ClassDemand && !a.Common) || (a.Class == wire.ClassRepair && s.repairsBelow(seedRepairShare))
+	return pressing && !s.backedUp(n) && !s.heavy(n)
+}
