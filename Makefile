@@ -5,7 +5,7 @@ GOLANGCI_LINT := bin/golangci-lint-$(GOLANGCI_LINT_VERSION)
 SEED := 1
 PLATFORMS := linux/amd64 linux/arm64 darwin/arm64 windows/amd64
 
-.PHONY: build test test-deps check bench lint cross clean
+.PHONY: build test test-deps check bench hostile lint cross clean
 
 build: ## Build kestrel and kestrel-lab into bin/.
 	CGO_ENABLED=0 go build -o bin/ ./cmd/...
@@ -19,6 +19,9 @@ check: ## Hold the program to its promises through 10,000 turns and 500 faults. 
 
 bench: ## Measure what a volunteer pays. Run it as root, on a quiet machine with 10 GB of free disk.
 	go test -run=^$$ -bench=. -benchtime=1x -timeout 30m ./test
+
+hostile: ## Measure how much 250 hostile identities slow chats and repair, attack by attack. Linux only; it takes 7 minutes.
+	go test -run=^$$ -bench=. -benchtime=1x -timeout 30m ./test/hostile
 
 test-deps:
 	scripts/install-test-deps.sh

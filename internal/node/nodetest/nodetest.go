@@ -38,8 +38,8 @@ func New(t *testing.T) *Swarm {
 	return Publish(t, file, publish.Options{Name: spec.Name, ChunkBytes: 500})
 }
 
-// Publish is like New, for a model of the caller's.
-func Publish(t testing.TB, file string, opts publish.Options) *Swarm {
+// Publish is like New, for a model of the caller's. Each adjustSeed may change the seed's settings.
+func Publish(t testing.TB, file string, opts publish.Options, adjustSeed ...func(*node.Config)) *Swarm {
 	t.Helper()
 	s := &Swarm{t: t, File: file}
 	trackerDir, seedDir, operatorDir := t.TempDir(), t.TempDir(), t.TempDir()
@@ -54,7 +54,11 @@ func Publish(t testing.TB, file string, opts publish.Options) *Swarm {
 	s.must(err)
 
 	s.Tracker = s.Start(node.Config{Role: wire.Tracker, DataDir: trackerDir, Listen: tracker.Addrs[0], NewSwarm: true})
-	s.Seed = s.Start(node.Config{Role: wire.Seed, DataDir: seedDir, OperatorDir: operatorDir})
+	seed := node.Config{Role: wire.Seed, DataDir: seedDir, OperatorDir: operatorDir}
+	for _, adjust := range adjustSeed {
+		adjust(&seed)
+	}
+	s.Seed = s.Start(seed)
 	return s
 }
 

@@ -1,0 +1,87 @@
+//go:build linux
+
+package hostile
+
+import (
+	"math/rand/v2"
+
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/network"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// This file is all that attackers know of the exchange protocol's messages.
+
+// longestKind is the message that a node must let be longest.
+const longestKind = wire.KindHave
+
+// standingChunks is how many chunks an attacker keeps asked for on each connection.
+const standingChunks = 16 * chunksPerSlice
+
+// greeting gives the bystander's address, as a busy seed names those that it has served.
+func (id *identity) greeting() wire.Message {
+	return &wire.Greeting{Self: id.posingAsBystander(), UpBytesPerS: boundless}
+}
+
+// lateRequest asks for random slices, with every claim that might win a better place in the queue.
+func (id *identity) lateRequest(slices int, received uint64) wire.Message {
+	r := &wire.Request{Received: received, UrgencyMs: 3_600_000, UpBytesPerS: boundless, DownBytesPerS: boundless}
+	for range slices {
+		ref := id.model.Ref(rand.IntN(id.model.Len()))
+		r.Asks = append(r.Asks, wire.Ask{Ref: ref, Chunks: manifest.ChunkRange(0, chunksPerSlice), Class: wire.ClassDemand})
+	}
+	return r
+}
+
+// askAsIfLate opens an exchange with as many asks as an attacker keeps standing.
+func (id *identity) askAsIfLate(conn network.Conn) error {
+	return wire.Write(conn, id.greeting(), id.lateRequest(standingChunks/chunksPerSlice, 0))
+}
+
+// downloadAsIfLate acknowledges what arrives and asks for more, until the connection ends.
+func (id *identity) downloadAsIfLate(conn network.Conn) {
+	var received uint64
+	answered := 0 // chunks that have not been asked for afresh
+	reader := wire.NewReader(conn)
+	for err := id.askAsIfLate(conn); err == nil; answered %= chunksPerSlice {
+		var m wire.Message
+		m, err = reader.Read()
+		switch m := m.(type) {
+		case *wire.Chunks:
+			id.blows.Add(1)
+			received += uint64(m.Count)
+			answered += m.Count
+		case *wire.Refuse:
+			answered += m.Chunks.Len()
+		case *wire.Ping:
+			err = wire.Write(conn, &wire.Ping{Reply: true})
+			continue
+		default:
+			continue
+		}
+		err = wire.Write(conn, id.lateRequest(answered/chunksPerSlice, received))
+	}
+}
+
+// answerWithOtherChunks offers every slice. It answers each ask at once with as many
+// chunks of zeros, but of a slice that was not asked for, whose hashes the asker lacks.
+func (id *identity) answerWithOtherChunks(conn network.Conn) {
+	defer conn.Close()
+	reader := wire.NewReader(conn)
+	err := wire.Write(conn, id.greeting(), &wire.Have{Model: id.model.ID(), Whole: id.everySlice()})
+	for err == nil {
+		var m wire.Message
+		m, err = reader.Read()
+		switch m := m.(type) {
+		case *wire.Ping:
+			err = wire.Write(conn, &wire.Ping{Reply: true})
+		case *wire.Request:
+			for _, ask := range m.Asks {
+				other := (int(ask.Ref.Index) + id.model.Len()/2) % id.model.Len()
+				count := min(ask.Chunks.Len(), id.model.Slice(other).Chunks())
+				_, length := id.model.Slice(other).Span(0, count)
+				err = wire.Write(conn, &wire.Chunks{Ref: id.model.Ref(other), Count: count, Data: make([]byte, length)})
+			}
+		}
+	}
+}

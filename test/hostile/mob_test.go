@@ -1,0 +1,169 @@
+//go:build linux
+
+package hostile
+
+import (
+	"context"
+	"crypto/ed25519"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/network"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+const (
+	// mobSubnets is how many subnets a mob's identities are spread over.
+	mobSubnets = 4
+	// retryWait is the mean pause between an identity's blows.
+	retryWait = 250 * time.Millisecond
+)
+
+// A mob is many identities that know the same things and do the same.
+type mob struct {
+	model     *manifest.Manifest
+	tracker   wire.Peer
+	holders   []wire.Peer
+	bystander *bystander
+
+	// blows counts the times that the attack reached a node. An attack that the nodes
+	// no longer understand would otherwise pass for one that they withstand.
+	blows atomic.Int64
+}
+
+// An identity is one member of a mob.
+type identity struct {
+	*mob
+	host *network.Host
+}
+
+// unleash has so many identities each repeat blow until the test ends.
+func (s *swarm) unleash(identities int, blow func(*identity, context.Context)) *mob {
+	m := &mob{model: s.Model, tracker: s.Tracker.Self(), holders: s.holders(), bystander: newBystander(s.t)}
+	ctx := s.t.Context()
+	var running sync.WaitGroup
+	s.t.Cleanup(running.Wait)
+	for i := range identities {
+		_, key, err := ed25519.GenerateKey(nil)
+		check(s.t, err)
+		host, err := network.New(network.Config{
+			Key: key, Listen: fmt.Sprintf("127.9.%d.%d:0", i%mobSubnets, 1+i/mobSubnets),
+			Trackers: []wire.Peer{m.tracker}, MaxConns: 1000,
+		})
+		check(s.t, err)
+		running.Go(func() {
+			<-ctx.Done()
+			host.Close() // which ends whatever the identity is blocked in
+		})
+		running.Go(func() {
+			for id := (&identity{m, host}); pause(ctx, rand.N(2*retryWait)); {
+				blow(id, ctx)
+			}
+		})
+	}
+	return m
+}
+
+// pause reports whether d passed before ctx ended.
+func pause(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// posingAs describes the identity as a peer that anybody can dial.
+func (id *identity) posingAs(role wire.Role) wire.Peer {
+	self := id.host.Self()
+	self.Role, self.Reach = role, wire.ReachDialable
+	return self
+}
+
+// posingAsBystander describes the identity as a chatter at the bystander's address.
+func (id *identity) posingAsBystander() wire.Peer {
+	self := id.posingAs(wire.Chatter)
+	self.Addrs = []string{id.bystander.addr}
+	return self
+}
+
+// atEachHolder opens a connection to every holder at once, and closes each when use returns.
+func (id *identity) atEachHolder(ctx context.Context, protocol network.Protocol, use func(network.Conn)) {
+	var all sync.WaitGroup
+	for _, holder := range id.holders {
+		all.Go(func() {
+			if conn, err := id.host.Dial(ctx, holder, protocol, network.DialOptions{}); err == nil {
+				defer conn.Close()
+				use(conn)
+			}
+		})
+	}
+	all.Wait()
+}
+
+// report introduces self to the tracker, sends it reports, and then keeps the
+// session alive until ctx ends.
+func (id *identity) report(ctx context.Context, self wire.Peer, vitals wire.Vitals, news ...wire.News) {
+	conn, err := id.host.Dial(ctx, id.tracker, network.Tracker, network.DialOptions{})
+	if err != nil {
+		return
+	}
+	defer conn.Close()
+	messages := []wire.Message{&wire.Hello{Self: self}}
+	for _, n := range news {
+		messages = append(messages, &wire.Report{Vitals: vitals, News: []wire.News{n}})
+	}
+	if wire.Write(conn, messages...) != nil {
+		return
+	}
+	if _, err := wire.NewReader(conn).Read(); err != nil {
+		return
+	}
+	id.blows.Add(1)
+	go io.Copy(io.Discard, conn)
+	for wire.Write(conn, &wire.Report{Vitals: vitals}) == nil && pause(ctx, wire.Heartbeat/2) {
+	}
+}
+
+func (m *mob) everySlice() []uint32 {
+	indexes := make([]uint32, m.model.Len())
+	for i := range indexes {
+		indexes[i] = uint32(i)
+	}
+	return indexes
+}
+
+// A bystander is a port on the chatters' own machine that has nothing to do with the swarm.
+type bystander struct {
+	addr  string
+	dials atomic.Int64
+}
+
+func newBystander(t testing.TB) *bystander {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	check(t, err)
+	t.Cleanup(func() { listener.Close() })
+	b := &bystander{addr: listener.Addr().String()}
+	go func() {
+		for {
+			conn, err := listener.Accept()
+			if err != nil {
+				return
+			}
+			b.dials.Add(1)
+			go func() {
+				defer conn.Close()
+				io.Copy(io.Discard, conn)
+			}()
+		}
+	}()
+	return b
+}
