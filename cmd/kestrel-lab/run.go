@@ -39,7 +39,7 @@ func newRun() *cobra.Command {
 	flags.StringVar(&opts.Out, "out", "", "the `folder` for the results, the logs and the nodes' disks")
 	flags.StringVar(&opts.SecondDisk, "second-disk", "", "a `folder` on another disk for half of the nodes' disks, if the first is too small")
 	flags.StringVar(&opts.System, "system", "kestrel", "what to run: kestrel, seed-only, or on kernel links packages or libtorrent")
-	flags.StringVar(&opts.Links, "links", "emulated", "how nodes are connected: emulated or kernel")
+	flags.StringVar(&opts.Links, "links", "emulated", "how nodes are connected: emulated, calibrated or kernel")
 	flags.IntVar(&opts.ChunkKiB, "chunk-kib", 256, "the size of a chunk, at real size")
 	flags.BoolVar(&opts.Keep, "keep", false, "leave the nodes' disks in DIR/nodes")
 	flags.BoolVar(&opts.Debug, "debug", false, "have the nodes log in detail")

@@ -4,6 +4,7 @@ package link
 
 import (
 	"math"
+	"math/rand/v2"
 	"time"
 )
 
@@ -27,6 +28,9 @@ type arbiter struct {
 	claims []claim
 	owners []*flow // of claims
 	woken  []int32 // nodes whose bells should ring
+
+	loads []load // by pipe
+	rng   *rand.Rand
 }
 
 func newArbiter(s *shared, l ledger, now time.Duration) *arbiter {
@@ -34,6 +38,8 @@ func newArbiter(s *shared, l ledger, now time.Duration) *arbiter {
 		shared: s, ledger: l, now: now,
 		flows:  make(map[flowID]*flow),
 		sharer: sharer{basins: make([]basin, 2*len(s.nodes))},
+		loads:  make([]load, 2*len(s.nodes)),
+		rng:    rand.New(rand.NewPCG(uint64(s.seed), 0)),
 	}
 }
 
@@ -73,7 +79,7 @@ func (a *arbiter) collect(id int32) {
 			return
 		}
 		if a.alive(p.route.from) && a.leadsSomewhere(p.route) {
-			a.flowOf(p).add(p, a.scale)
+			a.flowOf(p).add(p, a.cost(p.route, p.size))
 		}
 	}
 }
@@ -112,19 +118,24 @@ func (a *arbiter) serve(now time.Duration) {
 		}
 	}
 	seconds := (now - a.now).Seconds()
-	a.sharer.share(a.claims, func(p pipe) float64 { return a.bytesPerS(p) * seconds })
+	a.sharer.share(a.claims, func(p pipe) float64 { return a.roomPerS(p) * seconds })
 	for i, f := range a.owners {
 		c := &a.claims[i]
-		f.bytesPerS = max(c.level/seconds, c.got/(now-f.free).Seconds())
-		f.send(c.got, now, a.delay(f.route))
+		f.bytesPerS = max(min(c.level/seconds, c.topBytesPerS), c.got/(now-f.free).Seconds())
+		if a.kind == Calibrated {
+			a.sendCalibrated(f, c, now)
+		} else {
+			f.send(c.got, now, a.delay(f.route))
+		}
 	}
 }
 
 // claim returns the most that f could send by now if it were alone.
 func (a *arbiter) claim(f *flow, now time.Duration) claim {
-	c := claim{want: f.queued}
-	c.hops = len(f.route.pipes(c.pipes[:0]))
 	seconds := (now - f.free).Seconds()
+	c := claim{topBytesPerS: a.topBytesPerS(f.route, f.warmBytes)}
+	c.want = min(f.queued, c.topBytesPerS*seconds)
+	c.hops = len(f.route.pipes(c.pipes[:0]))
 	for _, p := range c.pipes[:c.hops] {
 		c.want = min(c.want, a.bytesPerS(p)*seconds)
 	}
@@ -136,7 +147,7 @@ func (a *arbiter) admit(f *flow) {
 	if !f.blocked {
 		return
 	}
-	if backlog := transferTime(f.queued, f.bytesPerS); backlog <= queueLimit {
+	if backlog := transferTime(f.queued, f.bytesPerS); backlog <= a.kind.queueLimit() {
 		f.blocked = !a.notify(f.from, notice{conn: f.conn, kind: admitted, due: a.now, value: int64(backlog)})
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/network"
+	"github.com/kestrel-commons/kestrel/lab/calibration"
 )
 
 // handshakeBytes is about what each end sends in a TLS handshake.
@@ -43,6 +44,7 @@ type conn struct {
 
 	meter    meter
 	written  int64
+	warm     float64       // the cost of what was written since the connection was last cold
 	drained  time.Duration // when the queue is sure to be empty
 	admitted bool          // the arbiter has said that the blocked Write may return
 }
@@ -113,7 +115,7 @@ func (c *conn) brokeOpenly() bool {
 	return c.ended || (c.edge.answers(c.route) && c.socketErr != io.EOF) //nolint:errorlint // Read returns it bare
 }
 
-// Write sends whole frames, and returns when at most queueLimit of them is queued.
+// Write sends whole frames, and returns when little enough of them is queued.
 func (c *conn) Write(p []byte) (int, error) {
 	c.writing.Lock()
 	defer c.writing.Unlock()
@@ -163,17 +165,22 @@ func (c *conn) announce(p []byte) (blocked bool, err error) {
 	if !e.moves(c.route) {
 		since = c.answered
 	}
+	if now-c.drained > calibration.ColdAfter {
+		c.warm = 0
+	}
 	for len(p) > 0 {
 		s, n := c.meter.weigh(p)
 		if c.written == 0 {
 			s.control += handshakeBytes
 		}
 		p, c.written = p[n:], c.written+int64(n)
+		cost := e.cost(c.route, s)
 		if e.limited.Load() {
-			c.drained = max(c.drained, since) + transferTime(s.cost(e.scale), e.leastShare(c.route))
+			c.drained = max(c.drained, since) + transferTime(cost, min(e.leastShare(c.route), e.topBytesPerS(c.route, c.warm)))
 		}
-		blocked = len(p) == 0 && c.drained-since > queueLimit
-		e.post(parcel{conn: c.id, route: c.route, at: max(now, c.opens), end: c.written, size: s, blocked: blocked})
+		blocked = len(p) == 0 && c.drained-since > e.kind.queueLimit()
+		e.post(parcel{conn: c.id, route: c.route, at: max(now, c.opens), end: c.written, size: s, warm: float32(c.warm), blocked: blocked})
+		c.warm += cost
 	}
 	c.admitted = false
 	return blocked, nil

@@ -49,7 +49,7 @@ func newSwarm(t *testing.T, scale int, nodes ...plan.Node) *swarm {
 	tracker.Role = scenario.Tracker
 	nodes = append([]plan.Node{tracker}, nodes...)
 	dir := filepath.Join(t.TempDir(), "links")
-	s := &swarm{Net: must(Create(dir, testPlan(scale, nodes...))), t: t}
+	s := &swarm{Net: must(Create(dir, testPlan(scale, nodes...), Emulated)), t: t}
 	t.Cleanup(func() { s.Close() })
 	for id := range nodes {
 		public, key, _ := ed25519.GenerateKey(nil)
@@ -126,7 +126,7 @@ func TestLoneTransfer(t *testing.T) {
 			if took, least := time.Since(began), handshake+transfer+20*time.Millisecond-tick; took < least {
 				t.Errorf("it took %v, under %v", took, least)
 			}
-			if took, least := <-wrote, handshake+transfer-queueLimit; took < least {
+			if took, least := <-wrote, handshake+transfer-Emulated.queueLimit(); took < least {
 				t.Errorf("the last Write returned after %v, under %v", took, least)
 			}
 			if got := s.Counts(2).WeightsReceived; got != int64(5e6/scale) {

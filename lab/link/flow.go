@@ -4,9 +4,6 @@ package link
 
 import "time"
 
-// queueLimit is the most traffic that a connection takes in without blocking.
-const queueLimit = 100 * time.Millisecond
-
 // flow is one direction of a connection, while it has parcels under way.
 type flow struct {
 	flowID
@@ -17,6 +14,7 @@ type flow struct {
 	queued  float64 // the cost of what has not
 
 	bytesPerS float64       // in the last step
+	warmBytes float64       // sent since the connection was last cold
 	blocked   bool          // the writer waits for room
 	waiting   bool          // it is counted among the waiting connections of the nodes on its route
 	closing   bool          // its last parcel is among parcels
@@ -36,10 +34,9 @@ type transit struct {
 	at   time.Duration // when it was written; once sent, when it arrives
 }
 
-func (f *flow) add(p parcel, scale float64) {
-	cost := p.size.cost(scale)
+func (f *flow) add(p parcel, cost float64) {
 	if f.sent == len(f.parcels) {
-		f.free = max(f.free, p.at)
+		f.free, f.warmBytes = max(f.free, p.at), float64(p.warm)
 	}
 	f.parcels = append(f.parcels, transit{size: p.size, end: p.end, left: cost, at: p.at})
 	f.queued += cost

@@ -52,7 +52,7 @@ func TestMain(m *testing.M) {
 func startLoad(tb testing.TB, nodes []plan.Node, chunksPerFrame int) (n *Net, pids []int) {
 	memory := must(os.MkdirTemp("/dev/shm", "links"))
 	dir, port := filepath.Join(memory, "links"), netip.MustParseAddrPort(must(loopback.FreeAddr())).Port()
-	n = must(Create(dir, testPlan(testScale, nodes...)))
+	n = must(Create(dir, testPlan(testScale, nodes...), Emulated))
 	tb.Cleanup(func() { n.Close(); os.Remove(memory) })
 	var inputs []io.Writer
 	var outputs []io.Reader

@@ -27,6 +27,9 @@ type pipe int32
 
 func pipeOf(s stop, direction int) pipe { return pipe(2*s.id) + pipe(direction) }
 
+// opposite returns the other direction of the same link.
+func (p pipe) opposite() pipe { return p ^ 1 }
+
 // pipes appends the pipes that the route passes through.
 func (r route) pipes(to []pipe) []pipe {
 	to = append(to, pipeOf(r.from, up), pipeOf(r.to, down))

@@ -10,6 +10,8 @@ type claim struct {
 	hops  int     // how many of pipes are used
 	want  float64 // bytes
 
+	topBytesPerS float64 // the connection's own limit, which want has taken into account
+
 	got   float64 // the result
 	level float64 // at least this much was to be had, whether wanted or not
 }

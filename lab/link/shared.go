@@ -31,7 +31,8 @@ type settings struct {
 	seed    int64
 	scale   float64
 	limited atomic.Bool // the clock has started
-	_       [44]byte
+	kind    Kind
+	_       [43]byte
 }
 
 // The directions of a link.
@@ -45,6 +46,8 @@ const (
 type node struct {
 	peer            atomic.Uint64 // see peerTag
 	delay           time.Duration // one way
+	buffer          time.Duration
+	loss            float64 // the share of packets, in each direction
 	cone, symmetric bool
 	isDonor         bool
 
@@ -70,8 +73,9 @@ type parcel struct {
 	at      time.Duration // when they were written
 	end     int64         // the connection's bytes up to and including them
 	size    size
-	blocked bool // the writer waits for an admitted notice
-	last    bool // the writer has closed the connection
+	warm    float32 // the cost of what the connection had been given before, since it was last cold
+	blocked bool    // the writer waits for an admitted notice
+	last    bool    // the writer has closed the connection
 }
 
 // notice tells a node that something has happened on one of its connections.

@@ -3,7 +3,6 @@
 package run
 
 import (
-	"errors"
 	"net/netip"
 	"os/exec"
 	"time"
@@ -59,16 +58,18 @@ type emulated struct {
 }
 
 // Emulate makes emulated links for a plan, with their shared state in the new folder dir.
-func Emulate(dir string, p *plan.Plan) (Fabric, error) {
-	if p.Scenario.NeedsRealLinks() {
-		return nil, errors.New("emulated links have no loss_percent or buffer_ms; use --links calibrated or --links kernel")
-	}
+func Emulate(dir string, p *plan.Plan) (Fabric, error) { return emulate(dir, p, link.Emulated) }
+
+// Calibrate is like Emulate, but makes calibrated links.
+func Calibrate(dir string, p *plan.Plan) (Fabric, error) { return emulate(dir, p, link.Calibrated) }
+
+func emulate(dir string, p *plan.Plan, kind link.Kind) (Fabric, error) {
 	// All runs use the same addresses, so those that overlap need different ports.
 	free, err := loopback.FreeAddr()
 	if err != nil {
 		return nil, err
 	}
-	net, err := link.Create(dir, p)
+	net, err := link.Create(dir, p, kind)
 	if err != nil {
 		return nil, err
 	}
