@@ -18,7 +18,9 @@ import (
 const (
 	auditsPerTick = 32 // plus what it takes to keep to auditPeriod
 	maxAudits     = 256
-	maxVetting    = 8 // donors are vetted only while fewer audits than this are running
+	// A silent peer keeps its audit running until it times out, so no network may have them all.
+	auditsPerNetwork = 4
+	maxVetting       = 8 // donors are vetted only while fewer audits than this are running
 )
 
 const (
@@ -40,6 +42,7 @@ func (t *Tracker) dueAudits(now time.Time) (audits []challenge) {
 	begin := func(p *index.Peer, thorough bool) {
 		if claim, ok := randomClaim(p, thorough); ok {
 			t.auditor.begin(p.ID)
+			t.auditing[p.Network]++
 			audits = append(audits, challenge{p, claim})
 			return
 		}
@@ -57,15 +60,17 @@ func (t *Tracker) dueAudits(now time.Time) (audits []challenge) {
 	}
 	slices.SortFunc(due, func(a, b *index.Peer) int { return cmp.Compare(b.Claims(), a.Claims()) })
 	most := min(auditsPerTick+len(t.index.Donors())/int(auditPeriod/tick), maxAudits-t.auditor.running)
-	for _, p := range due[:min(len(due), most)] {
-		begin(p, t.auditor.suspects(p.ID))
+	for _, p := range due {
+		if len(audits) < most && t.auditing[p.Network] < auditsPerNetwork {
+			begin(p, t.auditor.suspects(p.ID))
+		}
 	}
 
 	for _, p := range t.index.Donors() {
 		if t.auditor.running >= maxVetting {
 			break
 		}
-		if p.Following && p.Load < idleLoad && p.Claims() > 0 && t.auditor.unvetted(p.ID) {
+		if p.Following && p.Load < idleLoad && p.Claims() > 0 && t.auditing[p.Network] < auditsPerNetwork && t.auditor.unvetted(p.ID) {
 			begin(p, true)
 		}
 	}
@@ -118,7 +123,7 @@ func (t *Tracker) audit(ctx context.Context, a challenge) {
 	}
 	id := a.peer.ID
 	s := t.sessions[id]
-	t.auditor.conclude(id, a.peer.Role == wire.Donor, verdict, time.Now())
+	t.endAudit(a.peer, verdict, time.Now())
 	if s == nil {
 		t.auditor.noteLeaving(id)
 		return
@@ -134,6 +139,14 @@ func (t *Tracker) audit(ctx context.Context, a challenge) {
 	}
 	if verdict == failed && s.peer.Role == wire.Donor {
 		s.out.push(&wire.Orders{Recheck: true})
+	}
+}
+
+func (t *Tracker) endAudit(p *index.Peer, v verdict, now time.Time) {
+	t.auditor.conclude(p.ID, p.Role == wire.Donor, v, now)
+	t.auditing[p.Network]--
+	if t.auditing[p.Network] == 0 {
+		delete(t.auditing, p.Network)
 	}
 }
 

@@ -32,8 +32,8 @@ type catchUp struct {
 }
 
 type count struct {
-	at     time.Time
-	donors int
+	at       time.Time
+	presence int
 }
 
 // presence is how much of the swarm the tracker is in touch with. It counts the networks that have
@@ -54,23 +54,23 @@ func (c *catchUp) mayPlan(now time.Time) bool { return c.done && !now.Before(c.s
 
 // ready reports whether the tracker has caught up. It must be given the
 // tracker's presence at every tick.
-func (c *catchUp) ready(now time.Time, donors int) bool {
+func (c *catchUp) ready(now time.Time, presence int) bool {
 	const window, fewest = wire.Silence, 8
 	for len(c.counts) > 0 && now.Sub(c.counts[0].at) > window {
 		c.counts = c.counts[1:]
 	}
-	most, lately := donors, donors // the most in the window, and the fewest in the last 2 s
+	most, lately := presence, presence // the most in the window, and the fewest in the last 2 s
 	for _, past := range c.counts {
-		most = max(most, past.donors)
+		most = max(most, past.presence)
 		if now.Sub(past.at) <= 2*time.Second {
-			lately = min(lately, past.donors)
+			lately = min(lately, past.presence)
 		}
 	}
 
 	// That half the donors have died together is less likely than that the
 	// tracker has been cut off from them.
 	stalled := now.Sub(c.looked) > wire.Silence-wire.Heartbeat
-	cutOff := most >= fewest && 2*donors < most && now.Sub(c.cutOff) >= cutOffGap
+	cutOff := most >= fewest && 2*presence < most && now.Sub(c.cutOff) >= cutOffGap
 	if cutOff {
 		c.cutOff = now
 	}
@@ -79,12 +79,12 @@ func (c *catchUp) ready(now time.Time, donors int) bool {
 	}
 	// Those that arrive when there were none may be the first of a crowd that
 	// was cut off for longer than catching up takes.
-	if donors == 0 && !c.done {
+	if presence == 0 && !c.done {
 		c.since = now
 	}
-	c.looked, c.counts = now, append(c.counts, count{now, donors})
+	c.looked, c.counts = now, append(c.counts, count{now, presence})
 
-	arriving := 50*(donors-lately) > max(donors, 100) // they have grown by over 2%, and by over two
+	arriving := 50*(presence-lately) > max(presence, 100) // they have grown by over 2%, and by over two
 	waited := now.Sub(c.since)
 	c.done = c.done || waited >= maxCatchUpTime || (waited >= catchUpTime && !arriving)
 	return c.done

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/network"
+	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
 // Probation is a donor's progress toward being established.
@@ -26,8 +27,16 @@ func (t *Tracker) Step() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for _, a := range audits {
-		t.auditor.conclude(a.peer.ID, true, unanswered, t.doubted)
+		t.endAudit(a.peer, unanswered, t.doubted)
 	}
+}
+
+// BeginAudits does a tick's work, and returns whom it audits. The audits never end.
+func (t *Tracker) BeginAudits() (audited []wire.PeerID) {
+	for _, a := range t.step() {
+		audited = append(audited, a.peer.ID)
+	}
+	return audited
 }
 
 // Measure does the part of a tick that follows the models' shortfalls.

@@ -75,7 +75,8 @@ func (o *outbox) send(queue []wire.Message) (err error) {
 	const batchBytes = 32 << 10
 	buf := o.buffers.Get().(*[]byte)
 	for i := 0; i < len(queue) && err == nil; i++ {
-		if *buf = wire.Append(*buf, queue[i]); len(*buf) >= batchBytes || i == len(queue)-1 {
+		*buf = wire.Append(*buf, queue[i])
+		if len(*buf) >= batchBytes || i == len(queue)-1 {
 			err = o.write(*buf)
 			*buf = (*buf)[:0]
 		}

@@ -4,6 +4,7 @@ import (
 	"crypto/ed25519"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -114,4 +115,24 @@ func TestFullDonorIsEstablishedByALongRunOfAudits(t *testing.T) {
 			t.Fatalf("after %d minutes, with an audit missed in the fifth, probation is over: %v", minute, over)
 		}
 	}
+}
+
+func TestSilentNamesDoNotKeepANewcomerFromItsAudit(t *testing.T) {
+	lib, m := published(t)
+	synctest.Test(t, func(t *testing.T) {
+		tr := tracker.New(tracker.Config{Key: trackerKey, Library: lib, NewSwarm: true})
+		tr.Step()
+		claim := func(n, held int) {
+			news := wire.News{Model: m.ID(), Held: indextest.Model{Slices: held}.All()}
+			join(t, tr, n, hello(n, wire.Donor), &wire.Report{Vitals: wire.Vitals{Standing: wire.Keeping}, News: []wire.News{news}})
+		}
+		for name := range 300 {
+			claim(10+name%4+name*sameNetwork, m.Len())
+			tr.BeginAudits()
+		}
+		claim(2, 1)
+		if audited := tr.BeginAudits(); !slices.Contains(audited, hello(2, wire.Donor).Self.ID) {
+			t.Errorf("the newcomer is not among those audited: %v", audited)
+		}
+	})
 }

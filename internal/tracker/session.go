@@ -120,7 +120,9 @@ func (t *Tracker) apply(s *session, m wire.Message, now time.Time) error {
 		s.reported = now
 		claims, ordered := s.peer.Claims(), len(s.peer.Tasks())
 		for _, news := range m.News {
-			ordered += len(news.Taken)
+			if s.peer.Counted() { // only then is it believed to have another tracker's orders
+				ordered += len(news.Taken)
+			}
 		}
 		delivered := s.peer.Delivered()
 		t.index.Report(s.peer, m, now)

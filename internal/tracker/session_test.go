@@ -22,6 +22,9 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
+// Peers whose numbers differ by a multiple of sameNetwork share one.
+const sameNetwork = 1 << 20
+
 // stream is the tracker's end of a stream from the nth peer, which is in the nth network.
 type stream struct {
 	network.Conn
@@ -33,7 +36,7 @@ type stream struct {
 
 func (s *stream) Read(p []byte) (int, error)     { return s.Reader.Read(p) }
 func (s *stream) Remote() wire.PeerID            { return indextest.Peer(s.n, 0, 0).ID }
-func (s *stream) Subnet() netip.Prefix           { return indextest.Network(s.n) }
+func (s *stream) Subnet() netip.Prefix           { return indextest.Network(s.n % sameNetwork) }
 func (*stream) Close() error                     { return nil }
 func (*stream) SetReadDeadline(time.Time) error  { return nil }
 func (*stream) SetWriteDeadline(time.Time) error { return nil }

@@ -58,6 +58,7 @@ type Tracker struct {
 	shortfalls map[manifest.ModelID]*shortfall
 	measured   time.Time // when shortfalls was last brought up to date
 	auditor    auditor
+	auditing   map[netip.Prefix]int // audits that are running
 	copies     copyCounts
 	atRest     bool      // the last plan had nothing left to do, and nothing has changed since
 	doubted    time.Time // when it last looked for quiet donors
@@ -86,6 +87,7 @@ func New(cfg Config) *Tracker {
 		rushes:   rushes{},
 		copies:   copyCounts{},
 		auditor:  auditor{records: make(map[wire.PeerID]*record)},
+		auditing: make(map[netip.Prefix]int),
 	}
 }
 

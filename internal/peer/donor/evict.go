@@ -74,7 +74,8 @@ func (d *Donor) vouchedFor(ctx context.Context, claims []audit.Claim, yield func
 			wanted += len(pending)
 			yield()
 		case v := <-verdicts:
-			if delete(pending, v.witness); v.err != nil {
+			delete(pending, v.witness)
+			if v.err != nil {
 				d.cfg.Log.Debug("a witness did not prove its copy", "witness", v.witness, "error", v.err)
 				continue
 			}

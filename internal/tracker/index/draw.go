@@ -20,11 +20,11 @@ type draw struct {
 }
 
 type candidate struct {
-	peer   *Peer
-	whole  bool
-	walled bool // it has no direct path to the asker
-	time   float64
-	turn   int // how many of its own network finished ahead of it
+	peer        *Peer
+	whole       bool
+	unreachable bool // it has no direct path to the asker
+	time        float64
+	turn        int // how many of its own network finished ahead of it
 }
 
 func (x *Index) newDraw(asker *Peer, weight func(*Peer) float64) draw {
@@ -38,11 +38,11 @@ func (d *draw) enter(p *Peer, whole bool) {
 		return
 	}
 	p.drawn = d.pass
-	walled := !d.asker.Reach.Meets(p.Reach)
-	if walled && d.reachableOnly {
+	unreachable := !d.asker.Reach.Meets(p.Reach)
+	if unreachable && d.reachableOnly {
 		return
 	}
-	d.x.candidates = append(d.x.candidates, candidate{peer: p, whole: whole, walled: walled, time: d.x.rng.ExpFloat64() / d.weight(p)})
+	d.x.candidates = append(d.x.candidates, candidate{peer: p, whole: whole, unreachable: unreachable, time: d.x.rng.ExpFloat64() / d.weight(p)})
 }
 
 // enterHolders enters the donors that have s from some random networks, and the chatters from as many.
@@ -121,9 +121,9 @@ func (d *draw) rank() []candidate {
 	all := d.x.candidates
 	order := func(a, b candidate) int {
 		switch {
-		case a.walled == b.walled:
+		case a.unreachable == b.unreachable:
 			return cmp.Or(cmp.Compare(a.turn, b.turn), cmp.Compare(a.time, b.time))
-		case b.walled:
+		case b.unreachable:
 			return -1
 		}
 		return 1

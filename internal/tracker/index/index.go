@@ -114,7 +114,7 @@ func newModel(layout Layout) *Model {
 
 func (x *Index) withdraw(m *Model) {
 	for _, p := range x.peers {
-		p.shelves = slices.DeleteFunc(p.shelves, func(sh *shelf) bool { return sh.model == m })
+		p.inventories = slices.DeleteFunc(p.inventories, func(inv *inventory) bool { return inv.model == m })
 		x.endTasks(p, func(t *Task) bool { return t.Slice.model == m })
 	}
 }

@@ -25,26 +25,26 @@ type Peer struct {
 	lot       float64 // its place in the queue to join a rush, from 0 to 1
 	named     int     // answers that it has been in
 
-	subnet  *subnet
-	shelves []*shelf
+	subnet      *subnet
+	inventories []*inventory
 
 	tasks    []*Task
 	pace     meter // of finished tasks
 	failedAt time.Time
 }
 
-// shelf is what a peer has to do with one model.
-type shelf struct {
+// inventory is what a peer has to do with one model.
+type inventory struct {
 	model *Model
 	held  bitset
 	count int  // of held
 	chats bool // its chats have used the model
 }
 
-func (p *Peer) shelf(m *Model) *shelf {
-	for _, sh := range p.shelves {
-		if sh.model == m {
-			return sh
+func (p *Peer) inventory(m *Model) *inventory {
+	for _, inv := range p.inventories {
+		if inv.model == m {
+			return inv
 		}
 	}
 	return nil
@@ -71,14 +71,14 @@ func (p *Peer) serves() bool { return !p.gone && !p.suspect && !p.quiet }
 
 // Holds reports whether p has reported s.
 func (p *Peer) Holds(s *Slice) bool {
-	sh := p.shelf(s.model)
-	return sh != nil && sh.held.has(s.index)
+	inv := p.inventory(s.model)
+	return inv != nil && inv.held.has(s.index)
 }
 
 // Claims returns how many slices p has reported.
 func (p *Peer) Claims() (n int) {
-	for _, sh := range p.shelves {
-		n += sh.count
+	for _, inv := range p.inventories {
+		n += inv.count
 	}
 	return n
 }
@@ -86,9 +86,9 @@ func (p *Peer) Claims() (n int) {
 // Holdings yields the slices that p has reported.
 func (p *Peer) Holdings() iter.Seq[*Slice] {
 	return func(yield func(*Slice) bool) {
-		for _, sh := range p.shelves {
-			for i := range sh.held.all() {
-				if !yield(&sh.model.Slices[i]) {
+		for _, inv := range p.inventories {
+			for i := range inv.held.all() {
+				if !yield(&inv.model.Slices[i]) {
 					return
 				}
 			}
@@ -132,7 +132,7 @@ func (x *Index) Leave(p *Peer) {
 	for s := range p.Holdings() {
 		s.removeHolder(p)
 	}
-	p.shelves = nil
+	p.inventories = nil
 	x.setUplink(p, 0)
 	x.leaveSubnet(p)
 	delete(x.peers, p.ID)

@@ -24,10 +24,10 @@ func (x *Index) Report(p *Peer, r *wire.Report, now time.Time) {
 }
 
 func (x *Index) hear(p *Peer, m *Model, news *wire.News, now time.Time) {
-	sh := p.shelf(m)
-	if sh == nil {
-		sh = &shelf{model: m}
-		p.shelves = append(p.shelves, sh)
+	inv := p.inventory(m)
+	if inv == nil {
+		inv = &inventory{model: m}
+		p.inventories = append(p.inventories, inv)
 	}
 	for s := range m.each(news.Taken) {
 		if p.counted && !p.Holds(s) && p.Task(s) == nil && len(p.tasks) < wire.MaxOrders {
@@ -35,15 +35,15 @@ func (x *Index) hear(p *Peer, m *Model, news *wire.News, now time.Time) {
 		}
 	}
 	for s := range m.each(news.Held) {
-		if sh.held.add(s.index, len(m.Slices)) {
-			sh.count++
+		if inv.held.add(s.index, len(m.Slices)) {
+			inv.count++
 			s.addHolder(p)
 			x.finish(p, s, now)
 		}
 	}
 	for s := range m.each(news.Dropped) {
-		if sh.held.remove(s.index) {
-			sh.count--
+		if inv.held.remove(s.index) {
+			inv.count--
 			s.removeHolder(p)
 			x.finish(p, s, now)
 		}
@@ -55,7 +55,7 @@ func (x *Index) hear(p *Peer, m *Model, news *wire.News, now time.Time) {
 		}
 	}
 	if len(news.Used) > 0 {
-		sh.chats = true
+		inv.chats = true
 		x.vote(p, m, news.Used, now)
 	}
 }

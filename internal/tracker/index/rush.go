@@ -102,6 +102,6 @@ func (x *Index) mayHelp(p *Peer, m *Model) bool {
 	if p.Role == wire.Donor {
 		return p.Following && p.Standing == wire.Keeping
 	}
-	sh := p.shelf(m)
-	return p.Role == wire.Chatter && p.Following && x.Uplink(p) >= lenderUplink && (sh == nil || !sh.chats)
+	inv := p.inventory(m)
+	return p.Role == wire.Chatter && p.Following && x.Uplink(p) >= lenderUplink && (inv == nil || !inv.chats)
 }

@@ -102,14 +102,16 @@ func (x *Index) giveUpOn(t *Task) {
 	}
 }
 
-// Hurry stops planning on the copies of s that were ordered as extras. They wait
+// AbandonExtras stops planning on the copies of s that were ordered as extras. They wait
 // behind every chat, and s can no longer afford that.
-func (x *Index) Hurry(s *Slice) {
+func (x *Index) AbandonExtras(s *Slice) {
 	x.giveUpOnTasks(s, func(t *Task) bool { return t.Class == wire.ClassExtra && !t.Evict && !t.Foreign })
 }
 
-// Doubt stops planning on the copies of s that another tracker is said to have ordered.
-func (x *Index) Doubt(s *Slice) { x.giveUpOnTasks(s, func(t *Task) bool { return t.Foreign }) }
+// DistrustForeign stops planning on the copies of s that another tracker is said to have ordered.
+func (x *Index) DistrustForeign(s *Slice) {
+	x.giveUpOnTasks(s, func(t *Task) bool { return t.Foreign })
+}
 
 func (x *Index) giveUpOnTasks(s *Slice, which func(*Task) bool) {
 	for i := len(s.tasks) - 1; i >= 0; i-- {

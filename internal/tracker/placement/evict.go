@@ -74,7 +74,7 @@ func (r *round) evictAnySurplus(class wire.Class, suits func(*taker) bool) bool 
 		return false
 	}
 	start := r.rng.IntN(len(r.takers.all))
-	for _, how := range [...]scruple{keepDialable, anyLegal} {
+	for _, how := range [...]restriction{keepDialable, anyLegal} {
 		for i := range r.takers.all {
 			t := &r.takers.all[(start+i)%len(r.takers.all)]
 			if t.searched[how] || t.slots[lane(class)] <= 0 || !suits(t) {
@@ -89,18 +89,18 @@ func (r *round) evictAnySurplus(class wire.Class, suits func(*taker) bool) bool 
 	return false
 }
 
-// A scruple limits which surplus copies may be evicted.
-type scruple int
+// A restriction limits which surplus copies may be evicted.
+type restriction int
 
 const (
-	keepDialable scruple = iota // not a slice's only copy that can be dialled
+	keepDialable restriction = iota // not a slice's only copy that can be dialled
 	anyLegal
-	scruples
+	restrictions
 )
 
 // evictFrom orders t to give up a surplus copy, if it has one that it may. The copy
 // is chosen at random, so that a witness that cannot be reached does not block it for ever.
-func (r *round) evictFrom(t *taker, class wire.Class, how scruple) bool {
+func (r *round) evictFrom(t *taker, class wire.Class, how restriction) bool {
 	var spares []*index.Slice
 	for s := range t.Holdings() {
 		lastDialable := dialable(t.Peer) && s.Dialable() == 1

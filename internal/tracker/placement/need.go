@@ -19,16 +19,16 @@ func (r *round) survey() {
 	for i := range r.needs {
 		r.needs[i] = r.needs[i][:0]
 	}
-	r.hearsay.forget(r.now)
+	r.foreign.forget(r.now)
 	var diskBytes int64
 	for _, m := range r.x.Models() {
 		for i := range m.Slices {
 			s := &m.Slices[i]
 			if r.lostCopy(s) {
-				r.x.Hurry(s)
+				r.x.AbandonExtras(s)
 			}
-			if r.x.Copies(s) < wire.Floor && r.hearsay.outstayed(s, r.now) {
-				r.x.Doubt(s)
+			if r.x.Copies(s) < wire.Floor && r.foreign.waitedTooLong(s, r.now) {
+				r.x.DistrustForeign(s)
 			}
 			r.surplus.mostCopies = max(r.surplus.mostCopies, r.x.Copies(s))
 			if priority, wanted := r.priority(s); wanted {
@@ -36,7 +36,7 @@ func (r *round) survey() {
 			}
 		}
 	}
-	r.hearsay.surveyed = r.now
+	r.foreign.surveyed = r.now
 	for _, p := range r.x.Donors() {
 		if p.Counted() {
 			diskBytes += min(p.DiskBytes-reserveBytes(p), r.catalog.bytes)

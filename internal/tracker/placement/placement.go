@@ -43,7 +43,7 @@ type Planner struct {
 
 	rng     *rand.Rand
 	budget  budget
-	hearsay hearsay
+	foreign foreignWaits
 
 	// These are kept between rounds only to spare the allocator.
 	needs  [][]*index.Slice // by priority
@@ -52,7 +52,7 @@ type Planner struct {
 
 // New returns a Planner that makes its random choices with rng.
 func New(policy Policy, rng *rand.Rand) *Planner {
-	return &Planner{Policy: policy, rng: rng, hearsay: hearsay{waits: make(map[*index.Slice]wait)}}
+	return &Planner{Policy: policy, rng: rng, foreign: foreignWaits{waits: make(map[*index.Slice]wait)}}
 }
 
 // Limits on one round, which holds up the tracker's answers.

@@ -30,7 +30,7 @@ type taker struct {
 	*index.Peer
 	roomBytes int64 // free, and not spoken for
 	slots     [lanes]int
-	searched  [scruples]bool // this round has found nothing that it may evict
+	searched  [restrictions]bool // this round has found nothing that it may evict
 }
 
 type takers struct {

@@ -8,11 +8,11 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/tracker/index"
 )
 
-// hearsay keeps count of how long slices below the Floor have waited for copies
+// foreignWaits records how long slices below the Floor have waited for copies
 // that donors say another tracker has ordered. Nothing can check that. Such a task
 // falls overdue like any other, but a liar can begin it again, under a new name if
 // need be. So the patience is the slice's, and not the task's.
-type hearsay struct {
+type foreignWaits struct {
 	waits    map[*index.Slice]wait
 	surveyed time.Time
 }
@@ -22,22 +22,22 @@ type wait struct {
 	last  time.Time
 }
 
-// outstayed adds this round to the wait of s, if it is waiting on hearsay, and
+// waitedTooLong adds this round to the wait of s, if it is waiting for such a copy, and
 // reports whether it has waited long enough.
-func (h *hearsay) outstayed(s *index.Slice, now time.Time) bool {
+func (f *foreignWaits) waitedTooLong(s *index.Slice, now time.Time) bool {
 	if !slices.ContainsFunc(s.Tasks(), func(t *index.Task) bool { return t.Foreign }) {
 		return false
 	}
-	w, ok := h.waits[s]
+	w, ok := f.waits[s]
 	if ok {
-		w.total += now.Sub(h.surveyed)
+		w.total += now.Sub(f.surveyed)
 	}
-	h.waits[s] = wait{w.total, now}
+	f.waits[s] = wait{w.total, now}
 	return w.total >= index.Patience
 }
 
 // forget drops the waits that ended long ago. Dropping one as soon as its slice
 // reached the Floor would let a liar start afresh, by claiming the copy for a moment.
-func (h *hearsay) forget(now time.Time) {
-	maps.DeleteFunc(h.waits, func(_ *index.Slice, w wait) bool { return now.Sub(w.last) >= index.Patience })
+func (f *foreignWaits) forget(now time.Time) {
+	maps.DeleteFunc(f.waits, func(_ *index.Slice, w wait) bool { return now.Sub(w.last) >= index.Patience })
 }
