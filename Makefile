@@ -25,6 +25,7 @@ hostile: ## Measure how much 250 hostile identities slow chats and repair, attac
 
 test-deps:
 	scripts/install-test-deps.sh
+	scripts/install-chat-templates.sh
 	CGO_ENABLED=0 go run ./cmd/kestrel engine install --if-missing
 
 lint: $(GOLANGCI_LINT) ## Check style, and that packages import only downwards.

@@ -74,6 +74,7 @@ func newEngine(cfg Config, load ipc.Load, f feeder) *Engine {
 		cfg.Log = slog.New(slog.DiscardHandler)
 	}
 	load.Settings = cfg.Settings
+	load.Settings.HashLogits = cfg.HashLogits || cfg.Log.Enabled(context.Background(), slog.LevelDebug)
 	e := &Engine{cfg: cfg, load: load, feeder: f, busy: make(chan struct{}, 1)}
 	e.closed, e.close = context.WithCancel(context.Background())
 	return e
@@ -98,7 +99,7 @@ func (e *Engine) Chat(ctx context.Context, req engine.Request, emit func(engine.
 }
 
 // Logits returns a hash over the logits of every token of the last finished
-// reply. It compares two runs far more strictly than their text does.
+// reply, if Settings.HashLogits is set. It compares two runs far more strictly than their text does.
 func (e *Engine) Logits() (sum manifest.Hash) {
 	if last := e.logits.Load(); last != nil {
 		sum = *last
@@ -154,7 +155,7 @@ func (e *Engine) startChild(ctx context.Context) (err error) {
 		return err
 	}
 	e.device = done.Device
-	e.cfg.Log.Info("llama.cpp is ready", "device", e.device, "pid", e.child.cmd.Process.Pid)
+	e.cfg.Log.Info("llama.cpp is ready", "device", e.device, "context", done.ContextTokens, "pid", e.child.cmd.Process.Pid)
 	return nil
 }
 

@@ -49,7 +49,7 @@ func onCPU(tb testing.TB) llama.Config {
 	}
 	return llama.Config{
 		ChildArgs: []string{childArg},
-		Settings:  llama.Settings{Threads: 1, CPUOnly: true},
+		Settings:  llama.Settings{Threads: 1, CPUOnly: true, HashLogits: true},
 	}
 }
 
@@ -147,6 +147,7 @@ func try(ctx context.Context, e *llama.Engine, req engine.Request) (outcome, err
 		text.WriteString(piece.Content)
 		return nil
 	})
+	result.CachedTokens = 0 // it depends on the chats before
 	return outcome{text.String(), result, e.Logits()}, err
 }
 

@@ -138,7 +138,11 @@ func (p *process) do(ctx context.Context, cmd ipc.Command, f *feeder, emit func(
 		switch {
 		case event.Done != nil:
 			// The first cause is the one that can be acted on: a missing slice, say.
-			return *event.Done, cmp.Or(context.Cause(ctx), event.Done.Failure.Err())
+			err = cmp.Or(context.Cause(ctx), event.Done.Failure.Err())
+			if event.Done.Spent {
+				p.stop()
+			}
+			return *event.Done, err
 		case event.Need != nil:
 			err = f.feed(ctx, event.Need, p.lanes)
 		case ctx.Err() == nil:

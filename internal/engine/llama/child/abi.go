@@ -147,6 +147,32 @@ type batch struct {
 	rest   [5]uintptr
 }
 
+// recurrentOnly is LLAMA_STATE_SEQ_FLAGS_PARTIAL_ONLY: the part of a state that cannot drop tokens.
+const recurrentOnly = 1
+
+// candidate is struct llama_token_data.
+type candidate struct {
+	_                  structs.HostLayout
+	token              token
+	logit, probability float32
+}
+
+// candidateList is struct llama_token_data_array.
+type candidateList struct {
+	_        structs.HostLayout
+	first    *candidate
+	count    uint64
+	selected int64
+	sorted   bool
+}
+
+// logitBias is struct llama_logit_bias.
+type logitBias struct {
+	_     structs.HostLayout
+	token token
+	bias  float32
+}
+
 // ggufParams is struct gguf_init_params.
 type ggufParams struct {
 	_       structs.HostLayout

@@ -3,134 +3,170 @@
 package child
 
 import (
-	"math"
-	"slices"
+	"errors"
+	"runtime/metrics"
+	"time"
 	"unsafe"
 
 	"lukechampine.com/blake3"
 
 	"github.com/kestrel-commons/kestrel/internal/engine"
+	"github.com/kestrel-commons/kestrel/internal/engine/dialect"
 	"github.com/kestrel-commons/kestrel/internal/engine/llama/ipc"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 )
 
-// A prompt is evaluated in batches of these sizes. Each batch is a pass through
-// the layers with an ask at each, so they should be few.
+// A chat template may use this much to render a prompt. Real ones need far less.
 const (
-	minBatchTokens = 32
-	maxBatchTokens = 512
+	templateTime  = 10 * time.Second
+	templateBytes = 256 << 20
 )
 
+var errRunawayTemplate = errors.New("the model's chat template was stopped, since it seems never to end")
+
 func (m *model) chat(req engine.Request, p *parent) (done ipc.Done, err error) {
-	prompt, err := m.words.prompt(req.Messages)
+	turn, err := m.begin(req)
 	if err != nil {
 		return done, err
 	}
+	prompt := m.words.tokenize(turn.Prompt)
 	limit := m.contextTokens - len(prompt)
-	if len(prompt) == 0 {
+	switch {
+	case len(prompt) == 0:
 		return done, engine.Refuse("the prompt is empty")
-	}
-	if limit <= 0 {
+	case limit <= 0:
 		return done, &engine.TooLongError{PromptTokens: len(prompt), ContextTokens: m.contextTokens}
-	}
-	if req.MaxTokens > 0 {
+	case req.MaxTokens > 0:
 		limit = min(limit, req.MaxTokens)
 	}
-	done.Result.PromptTokens = len(prompt)
-	for _, tokens := range m.resume(cut(prompt, m.words.isControl)) {
-		if p.cancelled() {
-			return done, errCancelled
-		}
-		if err := m.evaluate(tokens); err != nil {
-			return done, err
-		}
-		m.evaluated = append(m.evaluated, tokens)
+	sampler, err := m.newSampler(req.Sampling, turn.Grammar, prompt)
+	if err != nil {
+		return done, err
 	}
-	err = m.reply(req, limit, p, &done)
+	defer sampler.free()
+
+	r := &reply{parent: p, parser: turn.Parser, stopper: engine.NewStopper(req.Stop)}
+	r.PromptTokens = len(prompt)
+	if r.CachedTokens, err = m.read(prompt, p.cancelled); err != nil {
+		return done, err
+	}
+	done.Logits, err = m.generate(r, sampler, limit)
+	done.Result = r.Result
 	return done, err
 }
 
-// cut divides a prompt into batches, by preference after control tokens, which
-// is where messages end.
-//
-// The last bits of a logit depend on how the tokens before it were batched. Each
-// cut depends only on the tokens before it, and only whole batches are ever
-// reused, so a reply depends on its conversation and not on earlier chats.
-func cut(prompt []token, isControl func(token) bool) (batches [][]token) {
-	start := 0
-	for i, t := range prompt {
-		if n := i + 1 - start; i == len(prompt)-1 || n == maxBatchTokens || (n >= minBatchTokens && isControl(t)) {
-			batches, start = append(batches, prompt[start:i+1]), i+1
+// begin renders the prompt. A template that runs away cannot be interrupted, so it is left
+// running, and the parent ends this process.
+func (m *model) begin(req engine.Request) (dialect.Turn, error) {
+	var turn dialect.Turn
+	rendered := make(chan error, 1)
+	go func() {
+		var err error
+		turn, err = m.template.Begin(req)
+		rendered <- err
+	}()
+	// Time is counted in ticks, which do not add up while the machine sleeps.
+	const tick = 10 * time.Millisecond
+	ticks, mostBytes := time.Tick(tick), heapBytes()+templateBytes
+	for spent := time.Duration(0); spent < templateTime && heapBytes() < mostBytes; spent += tick {
+		select {
+		case err := <-rendered:
+			return turn, err
+		case <-ticks:
 		}
 	}
-	return batches
+	return dialect.Turn{}, errRunawayTemplate
 }
 
-// resume keeps the batches that a prompt shares with the last one, and returns
-// the others. The final batch is never kept, since its logits are needed.
-func (m *model) resume(batches [][]token) [][]token {
-	var kept, keptTokens int
-	for kept < min(len(m.evaluated), len(batches)-1) && slices.Equal(m.evaluated[kept], batches[kept]) {
-		kept, keptTokens = kept+1, keptTokens+len(batches[kept])
-	}
-	// A recurrent layer cannot go back.
-	if kept == 0 || !m.removeTokens(m.memory(m.context), 0, int32(keptTokens), -1) {
-		m.forget()
-		return batches
-	}
-	m.evaluated = m.evaluated[:kept]
-	return batches[kept:]
+func heapBytes() uint64 {
+	sample := []metrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}}
+	metrics.Read(sample)
+	return sample[0].Value.Uint64()
 }
 
-// reply generates up to limit tokens after an evaluated prompt.
-func (m *model) reply(req engine.Request, limit int, p *parent, done *ipc.Done) error {
-	sampler := m.newSampler(req)
-	defer m.freeSampler(sampler)
-	var (
-		stopper     = engine.NewStopper(req.Stop)
-		digest      = blake3.New(manifest.HashBytes, nil)
-		logitsBytes = int(m.vocabSize(m.words.handle)) * 4
-		unfinished  string // the first bytes of a character
-	)
-	defer func() { digest.Sum(done.Logits[:0]) }()
+// generate adds up to limit tokens to the conversation. It returns a hash of their logits,
+// if the settings ask for one.
+func (m *model) generate(r *reply, sampler *sampler, limit int) (sum manifest.Hash, err error) {
+	digest := blake3.New(manifest.HashBytes, nil)
 	for {
-		_, _ = digest.Write(unsafe.Slice((*byte)(unsafe.Pointer(m.logits(m.context, -1))), logitsBytes))
-		next := m.sample(sampler, m.context, -1)
-		if m.endsReply(m.words.handle, next) {
+		logits := unsafe.Slice(m.logits(m.context, -1), m.words.size)
+		if m.settings.HashLogits {
+			_, _ = digest.Write(unsafe.Slice((*byte)(unsafe.Pointer(&logits[0])), 4*len(logits)))
+		}
+		next, err := sampler.next(logits)
+		if err != nil {
+			return sum, err
+		}
+		if m.words.endsReply(next) {
 			break
 		}
-		done.Result.ReplyTokens++
-		var whole string
-		whole, unfinished = engine.WholeRunes(unfinished + string(m.words.text(next, false)))
-		text, stopped := stopper.Feed(whole)
-		if p.emit(text); stopped {
-			return nil
-		}
-		if done.Result.ReplyTokens == limit {
-			done.Result.Finish = engine.FinishLength
+		r.add(m.words.text(next), m.words.isControl(next))
+		if r.stopped() {
 			break
 		}
-		if p.cancelled() {
-			return errCancelled
+		if r.ReplyTokens == limit {
+			r.Finish = engine.FinishLength
+			break
+		}
+		if r.parent.cancelled() {
+			return sum, errCancelled
 		}
 		if err := m.evaluate([]token{next}); err != nil {
-			return err
+			return sum, err
 		}
 	}
-	p.emit(stopper.Rest())
-	return nil
+	r.finish()
+	return manifest.Hash(digest.Sum(nil)), nil
 }
 
-func (m *model) newSampler(req engine.Request) samplerHandle {
-	if req.Sampling.Temperature.Value <= 0 {
-		return m.newGreedy()
-	}
-	chain := m.newChain(true)
-	if req.Sampling.TopP.Value > 0 {
-		m.addToChain(chain, m.newTopP(float32(req.Sampling.TopP.Value), 1))
-	}
-	m.addToChain(chain, m.newTemperature(float32(req.Sampling.Temperature.Value)))
-	// The largest seed would ask llama.cpp for a random one.
-	m.addToChain(chain, m.newDraw(uint32(uint64(req.Sampling.Seed)%math.MaxUint32)))
-	return chain
+// A reply passes tokens to the parent as pieces, and counts them.
+type reply struct {
+	engine.Result
+	parent  *parent
+	parser  *dialect.Parser
+	stopper *engine.Stopper
 }
+
+func (r *reply) add(text string, control bool) {
+	r.ReplyTokens++
+	if r.parser.Reasoning() {
+		r.ReasoningTokens++
+	}
+	for _, piece := range r.parser.Feed(text, control) {
+		r.send(piece)
+	}
+}
+
+func (r *reply) finish() {
+	var calls []engine.Piece
+	for _, piece := range r.parser.Finish(r.Finish == engine.FinishLength) {
+		if piece.Call != nil {
+			calls = append(calls, piece)
+		} else {
+			r.send(piece)
+		}
+	}
+	if r.stopped() {
+		r.Finish, r.Stop = engine.FinishStop, r.stopper.Found()
+		return
+	}
+	r.parent.emit(engine.Piece{Content: r.stopper.Rest()})
+	for _, call := range calls {
+		r.parent.emit(call)
+	}
+	if calls != nil && r.Finish == engine.FinishStop {
+		r.Finish = engine.FinishCalls
+	}
+}
+
+func (r *reply) send(piece engine.Piece) {
+	if r.stopped() {
+		return
+	}
+	if piece.Content != "" {
+		piece.Content, _ = r.stopper.Feed(piece.Content)
+	}
+	r.parent.emit(piece)
+}
+
+func (r *reply) stopped() bool { return r.stopper.Found() != "" }

@@ -19,54 +19,64 @@ import (
 
 // library is the part of llama.cpp's and ggml's interface that we use.
 type library struct {
-	backendInit     func()
-	loadBackends    func(dir string)
-	setLogger       func(callback, _ uintptr)
-	opName          func(op int32) string
-	deviceCount     func() uint64
-	deviceAt        func(i uint64) *device
-	deviceOfType    func(kind int32) *device
-	deviceType      func(*device) int32
-	deviceName      func(*device) string
-	deviceMemory    func(_ *device, free, total *uint64)
-	deviceRegistry  func(*device) uintptr
-	procAddress     func(registry uintptr, name string) uintptr
-	cpuBufferType   func() *bufferType
-	bufferFromPtr   func(unsafe.Pointer, uint64) uintptr
-	isHost          func(buffer uintptr) bool
-	tensorBytes     func(*tensor) int64
-	tensorSet       func(t *tensor, data *byte, offset, size int64)
-	initPoolParams  func(_ *threadPoolParams, threads int32)
-	parseGGUF       func(data *byte, size int64, _ ggufParams) uintptr
-	modelDefaults   func() modelParams
-	loadFile        func(path string, _ modelParams) modelHandle
-	loadFromUser    func(metadata, setTensor, _ uintptr, _ modelParams) modelHandle
-	trainedTokens   func(modelHandle) int32
-	chatTemplate    func(_ modelHandle, name *byte) string
-	vocab           func(modelHandle) vocabHandle
-	vocabSize       func(vocabHandle) int32
-	bos, eos        func(vocabHandle) token
-	wantsBOS        func(vocabHandle) bool
-	endsReply       func(vocabHandle, token) bool
-	isControl       func(vocabHandle, token) bool
-	tokenize        func(_ vocabHandle, text string, length int32, out *token, room int32, addSpecial, parseSpecial bool) int32
-	tokenToPiece    func(_ vocabHandle, _ token, out *byte, room, strip int32, special bool) int32
-	contextDefaults func() contextParams
-	newContext      func(modelHandle, contextParams) contextHandle
-	attachPool      func(_ contextHandle, pool, batchPool uintptr)
-	memory          func(contextHandle) memoryHandle
-	clearMemory     func(_ memoryHandle, data bool)
-	removeTokens    func(_ memoryHandle, sequence, from, to int32) bool
-	decode          func(contextHandle, batch) int32
-	logits          func(_ contextHandle, i int32) *float32
-	newChain        func(noPerf bool) samplerHandle
-	addToChain      func(chain, next samplerHandle)
-	newGreedy       func() samplerHandle
-	newTopP         func(p float32, minKeep uint64) samplerHandle
-	newTemperature  func(float32) samplerHandle
-	newDraw         func(seed uint32) samplerHandle
-	sample          func(_ samplerHandle, _ contextHandle, i int32) token
-	freeSampler     func(samplerHandle)
+	backendInit           func()
+	loadBackends          func(dir string)
+	setLogger             func(callback, _ uintptr)
+	opName                func(op int32) string
+	deviceCount           func() uint64
+	deviceAt              func(i uint64) *device
+	deviceOfType          func(kind int32) *device
+	deviceType            func(*device) int32
+	deviceName            func(*device) string
+	deviceMemory          func(_ *device, free, total *uint64)
+	deviceRegistry        func(*device) uintptr
+	procAddress           func(registry uintptr, name string) uintptr
+	cpuBufferType         func() *bufferType
+	bufferFromPtr         func(unsafe.Pointer, uint64) uintptr
+	isHost                func(buffer uintptr) bool
+	tensorBytes           func(*tensor) int64
+	tensorSet             func(t *tensor, data *byte, offset, size int64)
+	initPoolParams        func(_ *threadPoolParams, threads int32)
+	parseGGUF             func(data *byte, size int64, _ ggufParams) uintptr
+	modelDefaults         func() modelParams
+	loadFile              func(path string, _ modelParams) modelHandle
+	loadFromUser          func(metadata, setTensor, _ uintptr, _ modelParams) modelHandle
+	isHybrid, isRecurrent func(modelHandle) bool
+	chatTemplate          func(_ modelHandle, name *byte) string
+	vocab                 func(modelHandle) vocabHandle
+	vocabSize             func(vocabHandle) int32
+	bos, eos              func(vocabHandle) token
+	wantsBOS              func(vocabHandle) bool
+	endsReply             func(vocabHandle, token) bool
+	isControl             func(vocabHandle, token) bool
+	tokenize              func(_ vocabHandle, text string, length int32, out *token, room int32, addSpecial, parseSpecial bool) int32
+	tokenToPiece          func(_ vocabHandle, _ token, out *byte, room, strip int32, special bool) int32
+	contextDefaults       func() contextParams
+	newContext            func(modelHandle, contextParams) contextHandle
+	attachPool            func(_ contextHandle, pool, batchPool uintptr)
+	memory                func(contextHandle) memoryHandle
+	clearMemory           func(_ memoryHandle, data bool)
+	removeTokens          func(_ memoryHandle, sequence, from, to int32) bool
+	lastPosition          func(_ memoryHandle, sequence int32) int32
+	stateBytes            func(_ contextHandle, sequence int32, flags uint32) uint64
+	getState, setState    func(_ contextHandle, state []byte, size uint64, sequence int32, flags uint32) uint64
+	decode                func(contextHandle, batch) int32
+	logits                func(_ contextHandle, i int32) *float32
+	newChain              func(noPerf bool) samplerHandle
+	addToChain            func(chain, next samplerHandle)
+	newGreedy             func() samplerHandle
+	newTopP               func(p float32, minKeep uint64) samplerHandle
+	newTemperature        func(float32) samplerHandle
+	newDraw               func(seed uint32) samplerHandle
+	newTopK               func(k int32) samplerHandle
+	newMinP               func(p float32, minKeep uint64) samplerHandle
+	newTypical            func(p float32, minKeep uint64) samplerHandle
+	newPenalties          func(vocabSize, lastN int32, repeat, frequency, presence float32) samplerHandle
+	newLogitBias          func(vocabSize, count int32, _ []logitBias) samplerHandle
+	newGrammar            func(_ vocabHandle, rules, root string) samplerHandle
+	apply                 func(samplerHandle, *candidateList)
+	accept                func(samplerHandle, token)
+	freeSampler           func(samplerHandle)
 
 	// kept holds what C keeps pointers to. Nothing is ever freed: the process
 	// runs one model, and exits.
@@ -100,7 +110,8 @@ func (l *library) symbols() map[string]any {
 		"llama_model_default_params":        &l.modelDefaults,
 		"llama_model_load_from_file":        &l.loadFile,
 		"llama_model_init_from_user":        &l.loadFromUser,
-		"llama_model_n_ctx_train":           &l.trainedTokens,
+		"llama_model_is_hybrid":             &l.isHybrid,
+		"llama_model_is_recurrent":          &l.isRecurrent,
 		"llama_model_chat_template":         &l.chatTemplate,
 		"llama_model_get_vocab":             &l.vocab,
 		"llama_vocab_n_tokens":              &l.vocabSize,
@@ -117,6 +128,10 @@ func (l *library) symbols() map[string]any {
 		"llama_get_memory":                  &l.memory,
 		"llama_memory_clear":                &l.clearMemory,
 		"llama_memory_seq_rm":               &l.removeTokens,
+		"llama_memory_seq_pos_max":          &l.lastPosition,
+		"llama_state_seq_get_size_ext":      &l.stateBytes,
+		"llama_state_seq_get_data_ext":      &l.getState,
+		"llama_state_seq_set_data_ext":      &l.setState,
 		"llama_decode":                      &l.decode,
 		"llama_get_logits_ith":              &l.logits,
 		"llama_sampler_chain_init":          &l.newChain,
@@ -125,7 +140,14 @@ func (l *library) symbols() map[string]any {
 		"llama_sampler_init_top_p":          &l.newTopP,
 		"llama_sampler_init_temp":           &l.newTemperature,
 		"llama_sampler_init_dist":           &l.newDraw,
-		"llama_sampler_sample":              &l.sample,
+		"llama_sampler_init_top_k":          &l.newTopK,
+		"llama_sampler_init_min_p":          &l.newMinP,
+		"llama_sampler_init_typical":        &l.newTypical,
+		"llama_sampler_init_penalties":      &l.newPenalties,
+		"llama_sampler_init_logit_bias":     &l.newLogitBias,
+		"llama_sampler_init_grammar":        &l.newGrammar,
+		"llama_sampler_apply":               &l.apply,
+		"llama_sampler_accept":              &l.accept,
 		"llama_sampler_free":                &l.freeSampler,
 	}
 }

@@ -7,14 +7,15 @@ import (
 	"fmt"
 	"runtime"
 
+	"github.com/kestrel-commons/kestrel/internal/engine"
+	"github.com/kestrel-commons/kestrel/internal/engine/dialect"
 	"github.com/kestrel-commons/kestrel/internal/engine/llama/ipc"
 	"github.com/kestrel-commons/kestrel/internal/model/gguf"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 )
 
 const (
-	defaultContextTokens = 8192
-	maxDefaultThreads    = 16 // generating is bound by memory, and more only wait
+	maxDefaultThreads = 16 // generating is bound by memory, and more only wait
 
 	// The names that gguf.ExpertLayer accepts, and their small companions, which
 	// on a GPU would cost a round trip between each two of an expert's matrices.
@@ -27,6 +28,7 @@ type model struct {
 	*library
 	settings ipc.Settings
 	device   string
+	metadata gguf.Metadata
 	gate     *gate // nil for a whole file
 
 	handle        modelHandle
@@ -34,8 +36,11 @@ type model struct {
 	contextTokens int
 	words         vocabulary
 
-	// evaluated holds the batches of the last prompt that are still in the context.
-	evaluated [][]token
+	template    *dialect.Template
+	recommended engine.Sampling
+
+	recurrent bool // some layers are
+	history   []evaluatedBatch
 }
 
 func load(cmd ipc.Load, fetch fetcher) (m *model, err error) {
@@ -86,6 +91,8 @@ func (m *model) loadWhole(path string) error {
 // experts go.
 func (m *model) params(metadata gguf.Metadata, denseBytes int64, experts *bufferType) (modelParams, error) {
 	arch, _ := metadata.String(gguf.KeyArchitecture)
+	trained, _ := metadata.Int(arch + ".context_length")
+	m.metadata, m.contextTokens = metadata, cmp.Or(m.settings.ContextTokens, min(8192, int(trained)))
 	blocks, _ := metadata.Int(arch + ".block_count")
 	layers := int(blocks) + 1 // llama.cpp counts the output as a layer
 	gpu, gpuLayers, err := m.chooseGPU(layers, denseBytes)
@@ -106,7 +113,6 @@ func (m *model) params(metadata gguf.Metadata, denseBytes int64, experts *buffer
 
 func (m *model) openContext() (err error) {
 	threads := cmp.Or(m.settings.Threads, min(max(runtime.GOMAXPROCS(0)/2, 1), maxDefaultThreads))
-	m.contextTokens = cmp.Or(m.settings.ContextTokens, min(defaultContextTokens, int(m.trainedTokens(m.handle))))
 
 	p := m.contextDefaults()
 	p.contextTokens, p.batchTokens, p.microBatchTokens = uint32(m.contextTokens), maxBatchTokens, maxBatchTokens
@@ -117,7 +123,11 @@ func (m *model) openContext() (err error) {
 	}
 	pool := m.newThreadPool(threads)
 	m.attachPool(m.context, pool, pool)
-	m.words, err = newVocabulary(m.library, m.handle)
+	m.words, m.recurrent = newVocabulary(m.library, m.handle), m.isHybrid(m.handle) || m.isRecurrent(m.handle)
+	m.template, err = dialect.Compile(m.chatTemplate(m.handle, nil), m.words.text(m.bos(m.words.handle)), m.words.text(m.eos(m.words.handle)))
+	if err == nil {
+		m.recommended = withDefaults(samplingIn(m.metadata), m.template.Recommended())
+	}
 	return err
 }
 
@@ -133,10 +143,4 @@ func (m *model) evaluate(tokens []token) error {
 		err, m.gate.err = m.gate.err, nil
 	}
 	return err
-}
-
-// forget empties the conversation.
-func (m *model) forget() {
-	m.clearMemory(m.memory(m.context), true)
-	m.evaluated = nil
 }

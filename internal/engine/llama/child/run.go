@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/signal"
 	"runtime"
+	"runtime/debug"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -29,6 +30,7 @@ var (
 func Run() error {
 	// Ctrl-C reaches the whole process group, and is the parent's to interpret.
 	signal.Ignore(os.Interrupt, syscall.SIGTERM)
+	debug.SetMaxStack(64 << 20) // a chat template may recurse for ever
 	p := &parent{events: gob.NewEncoder(os.NewFile(ipc.EventsFD, "events"))}
 	for lane := range p.lanes {
 		p.lanes[lane] = os.NewFile(uintptr(ipc.FirstLaneFD+lane), "lane")
@@ -77,12 +79,13 @@ func (p *parent) serve(commands <-chan ipc.Command) {
 		p.currentID = cmd.ID
 		if cmd.Load != nil {
 			if m, err = load(*cmd.Load, p.fetch); err == nil {
-				done.Device = m.device
+				done.Device, done.ContextTokens = m.device, m.contextTokens
 			}
 		} else {
 			done, err = m.chat(*cmd.Chat, p)
 		}
 		done.Failure = ipc.FailureOf(err)
+		done.Spent = errors.Is(err, errRunawayTemplate)
 		p.send(ipc.Event{Done: &done})
 	}
 }
@@ -90,9 +93,9 @@ func (p *parent) serve(commands <-chan ipc.Command) {
 // send ignores errors. They mean that the parent is gone, which ends Run.
 func (p *parent) send(event ipc.Event) { _ = p.events.Encode(event) }
 
-func (p *parent) emit(piece string) {
-	if piece != "" {
-		p.send(ipc.Event{Piece: engine.Piece{Content: piece}})
+func (p *parent) emit(piece engine.Piece) {
+	if piece != (engine.Piece{}) {
+		p.send(ipc.Event{Piece: piece})
 	}
 }
 

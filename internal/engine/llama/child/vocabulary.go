@@ -2,71 +2,41 @@
 
 package child
 
-import (
-	"cmp"
-	"fmt"
-	"slices"
+import "slices"
 
-	"github.com/ardanlabs/jinja"
-
-	"github.com/kestrel-commons/kestrel/internal/engine"
-)
-
-// chatML is what llama.cpp too assumes of a model that has no chat template.
-const chatML = "{% for m in messages %}<|im_start|>{{ m.role }}\n{{ m.content }}<|im_end|>\n{% endfor %}<|im_start|>assistant\n"
-
-// A vocabulary turns conversations into tokens, and tokens into text, in the
-// model's own way.
+// A vocabulary turns text into a model's tokens, and back.
 type vocabulary struct {
-	lib      *library
-	handle   vocabHandle
-	template *jinja.Template
+	lib    *library
+	handle vocabHandle
+	size   int
 }
 
-func newVocabulary(l *library, m modelHandle) (vocabulary, error) {
-	template, err := jinja.Compile(cmp.Or(l.chatTemplate(m, nil), chatML))
-	if err != nil {
-		return vocabulary{}, fmt.Errorf("the model's chat template cannot be read: %w", err)
-	}
-	return vocabulary{lib: l, handle: l.vocab(m), template: template}, nil
+func newVocabulary(l *library, m modelHandle) vocabulary {
+	return vocabulary{lib: l, handle: l.vocab(m), size: int(l.vocabSize(l.vocab(m)))}
 }
 
-// prompt returns the tokens that ask for the conversation's next message.
-func (v vocabulary) prompt(conversation []engine.Message) ([]token, error) {
-	var messages []any
-	for _, m := range conversation {
-		messages = append(messages, map[string]any{"role": m.Role, "content": m.Content})
-	}
-	bos := v.lib.bos(v.handle)
-	text, err := v.template.Render(map[string]any{
-		"messages":              messages,
-		"add_generation_prompt": true,
-		"bos_token":             string(v.text(bos, true)),
-		"eos_token":             string(v.text(v.lib.eos(v.handle), true)),
-	})
-	if err != nil {
-		return nil, fmt.Errorf("the model's chat template refuses this conversation: %w", err)
-	}
+func (v vocabulary) tokenize(text string) []token {
 	tokens := sized(len(text)+1, func(out []token) int32 {
 		return v.lib.tokenize(v.handle, text, int32(len(text)), &out[0], int32(len(out)), false, true)
 	})
 	// Some templates write the first token themselves, and some leave it to us.
-	if v.lib.wantsBOS(v.handle) && (len(tokens) == 0 || tokens[0] != bos) {
+	if bos := v.lib.bos(v.handle); v.lib.wantsBOS(v.handle) && (len(tokens) == 0 || tokens[0] != bos) {
 		tokens = slices.Insert(tokens, 0, bos)
 	}
-	return tokens, nil
+	return tokens
 }
 
-// text returns a token's bytes, which need not be whole characters. Those of
-// control tokens are left out unless asked for.
-func (v vocabulary) text(t token, control bool) []byte {
+// text returns a token's bytes, which need not be whole characters.
+func (v vocabulary) text(t token) string {
 	if t < 0 {
-		return nil // the model has no such token
+		return "" // the model has no such token
 	}
-	return sized(32, func(out []byte) int32 { return v.lib.tokenToPiece(v.handle, t, &out[0], int32(len(out)), 0, control) })
+	return string(sized(32, func(out []byte) int32 { return v.lib.tokenToPiece(v.handle, t, &out[0], int32(len(out)), 0, true) }))
 }
 
 func (v vocabulary) isControl(t token) bool { return v.lib.isControl(v.handle, t) }
+
+func (v vocabulary) endsReply(t token) bool { return v.lib.endsReply(v.handle, t) }
 
 // sized calls a function that returns how much of out it filled, or minus the
 // length that it needs.

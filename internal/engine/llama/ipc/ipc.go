@@ -79,6 +79,8 @@ type Settings struct {
 	ContextTokens int
 	// MemoryBytes limits the experts that are kept in memory.
 	MemoryBytes int64
+	// HashLogits fills in Done.Logits, which takes a little time for each token.
+	HashLogits bool
 }
 
 // Event has one field set.
@@ -91,9 +93,13 @@ type Event struct {
 // Done ends a command.
 type Done struct {
 	Failure Failure
+	// Spent asks for the child to be ended, since it cannot serve another command.
+	Spent bool
 	// Device says where a Load has put the dense weights.
 	Device string
-	Result engine.Result
+	// ContextTokens is the size of the context that a Load has made.
+	ContextTokens int
+	Result        engine.Result
 	// Logits is a hash over the logits of every token of a Chat's reply.
 	Logits manifest.Hash
 }

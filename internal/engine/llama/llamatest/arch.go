@@ -1,7 +1,9 @@
 package llamatest
 
 import (
+	"cmp"
 	"fmt"
+	"regexp"
 	"strings"
 
 	"github.com/kestrel-commons/kestrel/internal/model/gguf"
@@ -10,9 +12,9 @@ import (
 const (
 	headWidth = 64
 
-	// The vocabulary is three special tokens, every byte, and three more.
+	// The vocabulary is three special tokens, every byte, three more, and any script.
 	firstByteToken = 3
-	vocabulary     = firstByteToken + 256 + 3
+	plainTokens    = firstByteToken + 256 + 3
 
 	chatTemplate = "{% for m in messages %}<|im_start|>{{ m.role }}\n{{ m.content }}<|im_end|>\n{% endfor %}" +
 		"{% if add_generation_prompt %}<|im_start|>assistant\n{% endif %}"
@@ -31,22 +33,30 @@ func (m Model) describe() (gguf.Metadata, []gguf.Tensor) {
 	b.put(gguf.KeyArchitecture, m.Arch)
 	b.hyperparameters()
 	b.tokenizer()
+	vocabulary := int64(plainTokens + len(m.extraTokens()))
 	b.matrix("token_embd", m.Width, vocabulary)
 	b.plain("output_norm.weight", m.Width)
 	b.plain("output.weight", m.Width, vocabulary)
 	for layer := range m.Layers {
 		b.prefix = fmt.Sprintf("blk.%d.", layer)
-		b.attention()
+		b.plain("attn_norm.weight", b.Width)
+		if m.Arch == Qwen3Next && (layer+1)%b.attentionInterval() != 0 {
+			b.recurrence()
+		} else {
+			b.attention()
+		}
 		b.feedForward(layer)
 	}
-	return b.metadata, b.tensors
+	return append(b.metadata, m.Metadata...), b.tensors
 }
 
 func (b *builder) heads() int64 { return b.Width / headWidth }
 
+func (b *builder) attentionInterval() int64 { return min(4, b.Layers) }
+
 func (b *builder) hyperparameters() {
 	b.count("block_count", b.Layers)
-	b.count("context_length", 2048)
+	b.count("context_length", 8192)
 	b.count("embedding_length", b.Width)
 	b.count("feed_forward_length", b.ExpertWidth)
 	b.count("expert_feed_forward_length", b.ExpertWidth)
@@ -62,6 +72,15 @@ func (b *builder) hyperparameters() {
 	switch b.Arch {
 	case GPTOSS:
 		b.count("attention.sliding_window", 16)
+	case Qwen3Next:
+		b.count("full_attention_interval", b.attentionInterval())
+		b.count("expert_shared_feed_forward_length", b.ExpertWidth)
+		b.count("rope.dimension_count", headWidth/4)
+		b.count("ssm.conv_kernel", 4)
+		b.count("ssm.inner_size", b.Width)
+		b.count("ssm.state_size", headWidth)
+		b.count("ssm.time_step_rank", b.heads())
+		b.count("ssm.group_count", b.heads()/2)
 	case DeepSeek2:
 		b.count("leading_dense_block_count", 1)
 		b.count("expert_shared_count", 1)
@@ -85,19 +104,41 @@ const (
 )
 
 func (b *builder) tokenizer() {
-	const normal, unknown, control, byteToken = 1, 2, 3, 6
+	const normal, unknown, control, userDefined, byteToken = 1, 2, 3, 4, 6
 	tokens, types := []string{"<unk>", "<s>", "</s>"}, []int32{unknown, control, control}
 	for i := range 256 {
 		tokens, types = append(tokens, fmt.Sprintf("<0x%02X>", i)), append(types, byteToken)
 	}
+	tokens, types = append(tokens, "▁", "<|im_start|>", "<|im_end|>"), append(types, normal, control, control)
+	for _, text := range b.extraTokens() {
+		switch {
+		case regexp.MustCompile(`^<[|｜][^<>]*>$`).MatchString(text):
+			tokens, types = append(tokens, text), append(types, control)
+		case regexp.MustCompile(`^<[^<>]*>$`).MatchString(text):
+			tokens, types = append(tokens, text), append(types, userDefined)
+		default:
+			tokens, types = append(tokens, strings.ReplaceAll(text, " ", "▁")), append(types, normal)
+		}
+	}
 	b.put("tokenizer.ggml.model", "llama")
-	b.put("tokenizer.ggml.tokens", append(tokens, "▁", "<|im_start|>", "<|im_end|>"))
-	b.put("tokenizer.ggml.token_type", append(types, normal, control, control))
-	b.put("tokenizer.chat_template", chatTemplate)
+	b.put("tokenizer.ggml.tokens", tokens)
+	b.put("tokenizer.ggml.token_type", types)
+	b.put("tokenizer.chat_template", cmp.Or(b.Template, chatTemplate))
+}
+
+// recurrence adds a gated delta network.
+func (b *builder) recurrence() {
+	b.matrix("attn_qkv", b.Width, 2*b.Width)
+	b.matrix("attn_gate", b.Width, b.Width)
+	b.matrix("ssm_ba", b.Width, 2*b.heads())
+	b.matrix("ssm_out", b.Width, b.Width)
+	b.plain("ssm_conv1d.weight", 4, 2*b.Width)
+	b.plain("ssm_dt.bias", b.heads())
+	b.plain("ssm_a", b.heads())
+	b.plain("ssm_norm.weight", headWidth)
 }
 
 func (b *builder) attention() {
-	b.plain("attn_norm.weight", b.Width)
 	b.matrix("attn_output", b.Width, b.Width)
 	if b.Arch == DeepSeek2 {
 		b.plain("attn_q_a_norm.weight", queryRank)
@@ -109,11 +150,15 @@ func (b *builder) attention() {
 		b.matrix("attn_v_b", latentRank, headWidth, b.heads())
 		return
 	}
-	b.matrix("attn_q", b.Width, b.Width)
+	queries := b.Width
+	if b.Arch == Qwen3Next {
+		queries *= 2 // with a gate
+	}
+	b.matrix("attn_q", b.Width, queries)
 	b.matrix("attn_k", b.Width, b.Width/4)
 	b.matrix("attn_v", b.Width, b.Width/4)
 	switch b.Arch {
-	case Qwen3MoE:
+	case Qwen3MoE, Qwen3Next:
 		b.plain("attn_q_norm.weight", headWidth)
 		b.plain("attn_k_norm.weight", headWidth)
 	case GPTOSS:
@@ -123,13 +168,18 @@ func (b *builder) attention() {
 }
 
 func (b *builder) feedForward(layer int64) {
-	if b.Arch == GPTOSS {
+	switch b.Arch {
+	case Qwen3Next:
+		b.plain("post_attention_norm.weight", b.Width)
+		b.plain("ffn_gate_inp_shexp.weight", b.Width)
+		b.gated("_shexp")
+	case GPTOSS:
 		b.plain("post_attention_norm.weight", b.Width)
 		b.plain("ffn_gate_inp.bias", b.Experts)
 		b.plain("ffn_gate_exps.bias", b.ExpertWidth, b.Experts)
 		b.plain("ffn_up_exps.bias", b.ExpertWidth, b.Experts)
 		b.plain("ffn_down_exps.bias", b.Width, b.Experts)
-	} else {
+	default:
 		b.plain("ffn_norm.weight", b.Width)
 	}
 	if b.Arch == DeepSeek2 {

@@ -21,6 +21,7 @@ const (
 	Mixtral   = "llama"
 	DeepSeek2 = "deepseek2" // with a leading dense layer, a shared expert and latent attention
 	GPTOSS    = "gpt-oss"   // with experts' biases and sliding-window attention
+	Qwen3Next = "qwen3next" // a hybrid: only every fourth layer has attention, and the others are recurrent
 )
 
 // Model describes what to generate. Sizes that are zero get small defaults.
@@ -36,6 +37,14 @@ type Model struct {
 	// Hollow leaves the experts as holes in the file, so that any size fits.
 	Hollow bool
 
+	// Template is the chat template, if not ChatML.
+	Template string
+	// Says, if set, is the reply to everything, with ¦ between its tokens. No two may be the same,
+	// and those like <|this|> are control tokens. It is for models that are not Quantised.
+	Says string
+	// Metadata is added to the model's own.
+	Metadata gguf.Metadata
+
 	Layers, Experts, TopK int64
 	Width, ExpertWidth    int64 // multiples of 256
 	Seed                  uint64
@@ -44,6 +53,9 @@ type Model struct {
 // Write generates the model in a temporary folder, and returns its first file.
 func (m Model) Write(tb testing.TB) string {
 	tb.Helper()
+	if m.Arch == Qwen3Next {
+		m.Layers = cmp.Or(m.Layers, 4)
+	}
 	m.Layers, m.Experts, m.TopK = cmp.Or(m.Layers, 3), cmp.Or(m.Experts, 16), cmp.Or(m.TopK, 2)
 	m.Width, m.ExpertWidth, m.Parts = cmp.Or(m.Width, 256), cmp.Or(m.ExpertWidth, 256), cmp.Or(m.Parts, 1)
 
@@ -96,6 +108,9 @@ func (m Model) writeFile(path string, metadata gguf.Metadata, tensors []gguf.Ten
 			if !out.skip {
 				fill(buf, t, random)
 			}
+			if m.Says != "" {
+				m.recite(buf, t)
+			}
 			if _, err := w.Write(buf); err != nil {
 				return err
 			}
@@ -137,7 +152,7 @@ func (m Model) String() string {
 
 // Variants returns small models that between them have every supported feature.
 func Variants() (models []Model) {
-	for _, arch := range []string{Qwen3MoE, Mixtral, DeepSeek2, GPTOSS} {
+	for _, arch := range []string{Qwen3MoE, Mixtral, DeepSeek2, GPTOSS, Qwen3Next} {
 		models = append(models, Model{Arch: arch}, Model{Arch: arch, Quantised: true})
 	}
 	return append(models,

@@ -30,6 +30,9 @@ func fill(data []byte, t gguf.Tensor, random *rand.ChaCha8) {
 			if norm {
 				weight++
 			}
+			if strings.HasSuffix(t.Name, "ssm_a") {
+				weight = -math.Abs(weight) / 50 // a rate of decay, so slow that the state remembers a whole prompt
+			}
 			le.PutUint32(block, math.Float32bits(float32(weight)))
 		case gguf.F16:
 			le.PutUint16(block, le.Uint16(block)&0x83ff|exponent)
@@ -48,7 +51,7 @@ func fill(data []byte, t gguf.Tensor, random *rand.ChaCha8) {
 	}
 	if t.Name == "output.weight" {
 		// With logits for letters alone, greedy replies are printable and never end.
-		row := len(data) / vocabulary
+		row := len(data) / int(t.Dims[1])
 		clear(data[:(firstByteToken+'a')*row])
 		clear(data[(firstByteToken+'z'+1)*row:])
 	}

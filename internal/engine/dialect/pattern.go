@@ -1,0 +1,237 @@
+package dialect
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"unicode"
+
+	"github.com/kestrel-commons/kestrel/internal/engine"
+)
+
+// A pattern shows how a call, or one of its arguments, is written. It is text with slots:
+//
+//	$NAME       the tool's name
+//	$INDEX      the call's number
+//	$JSON       all the arguments, as a JSON object
+//	$ARGUMENTS  all the arguments, each by the dialect's pattern for one
+//	$KEY        an argument's name
+//	$TYPE       whether its value is a string
+//	$VALUE      its value: a string as it is, and anything else in JSON
+//	$ANY        text that means nothing
+//
+// In reading, white space may differ from the pattern's, except within a value.
+type pattern string
+
+var patternPart = regexp.MustCompile(`\$[A-Z]+|[^$]+`)
+
+// parts returns the slots, and the texts between them.
+func (p pattern) parts() []string { return patternPart.FindAllString(string(p), -1) }
+
+// opening returns the first word of the pattern.
+func (p pattern) opening() string { return words(p.parts()[0])[0] }
+
+// words divides text at white space, and between tags.
+func words(text string) []string { return strings.Fields(strings.ReplaceAll(text, "><", "> <")) }
+
+// write returns a call as the dialect has it. Only calls whose arguments are in JSON are ever written.
+func (p pattern) write(call engine.Call, index int) string {
+	return strings.NewReplacer("$NAME", call.Name, "$INDEX", strconv.Itoa(index), "$JSON", call.Arguments).Replace(string(p))
+}
+
+// findCalls returns the well-formed calls in text.
+func (d dialect) findCalls(text string, tools []engine.Tool) []engine.Call {
+	for _, p := range []pattern{d.call, d.variant} {
+		if calls := d.findPattern(p, text, tools); calls != nil {
+			return calls
+		}
+	}
+	return findJSONCalls(text, tools)
+}
+
+func (d dialect) findPattern(p pattern, text string, tools []engine.Tool) (calls []engine.Call) {
+	for p != "" {
+		at := strings.Index(text, p.opening())
+		if at < 0 {
+			break
+		}
+		r := &reader{dialect: d, tools: tools, rest: text[at:], slots: make(map[string]string)}
+		if r.match(p) {
+			calls, text = append(calls, engine.Call{Name: r.slots["$NAME"], Arguments: r.slots["$JSON"]}), r.rest
+		} else {
+			text = text[at+1:]
+		}
+	}
+	return calls
+}
+
+// findJSONCalls reads calls that are JSON objects with a name, in whichever order their members come.
+func findJSONCalls(text string, tools []engine.Tool) (calls []engine.Call) {
+	for {
+		at := strings.IndexByte(text, '{')
+		if at < 0 {
+			return calls
+		}
+		var call struct {
+			Name                  string
+			Arguments, Parameters json.RawMessage
+		}
+		d := json.NewDecoder(strings.NewReader(text[at:]))
+		if d.Decode(&call) != nil || toolNamed(tools, call.Name) == nil {
+			return calls
+		}
+		arguments := cmp.Or(string(call.Arguments), string(call.Parameters), "{}")
+		if arguments[0] != '{' {
+			return calls
+		}
+		calls, text = append(calls, engine.Call{Name: call.Name, Arguments: arguments}), text[at+int(d.InputOffset()):]
+	}
+}
+
+func toolNamed(tools []engine.Tool, name string) *engine.Tool {
+	if at := slices.IndexFunc(tools, func(t engine.Tool) bool { return t.Name == name }); at >= 0 {
+		return &tools[at]
+	}
+	return nil
+}
+
+// A reader matches patterns against the start of some text.
+type reader struct {
+	dialect
+	tools []engine.Tool
+	rest  string
+	slots map[string]string
+}
+
+func (r *reader) match(p pattern) bool {
+	parts := append(p.parts(), "")
+	for i, part := range parts[:len(parts)-1] {
+		var ok bool
+		switch next := parts[i+1]; part {
+		case "$NAME":
+			ok = r.word(part, "_-./")
+		case "$INDEX", "$TYPE":
+			ok = r.word(part, "")
+		case "$KEY", "$ANY", "$VALUE":
+			ok = r.until(part, words(next)[0])
+		case "$JSON":
+			ok = r.object()
+		case "$ARGUMENTS":
+			ok = r.arguments()
+		default:
+			ok = r.literal(part)
+		}
+		if !ok {
+			return false
+		}
+	}
+	return true
+}
+
+// literal reads text, with any white space before each of its tags and words.
+func (r *reader) literal(text string) bool {
+	for _, word := range words(text) {
+		rest, ok := strings.CutPrefix(trimLeft(r.rest), word)
+		if !ok {
+			return false
+		}
+		r.rest = rest
+	}
+	return true
+}
+
+// word reads letters, digits and the other characters that are given.
+func (r *reader) word(slot, others string) bool {
+	text := trimLeft(r.rest)
+	r.rest = strings.TrimLeftFunc(text, func(c rune) bool {
+		return unicode.IsLetter(c) || unicode.IsDigit(c) || strings.ContainsRune(others, c)
+	})
+	r.slots[slot] = text[:len(text)-len(r.rest)]
+	return r.slots[slot] != ""
+}
+
+func (r *reader) until(slot, end string) bool {
+	at := strings.Index(r.rest, end)
+	if at >= 0 {
+		r.slots[slot], r.rest = r.rest[:at], r.rest[at:]
+	}
+	return at >= 0
+}
+
+func (r *reader) object() bool {
+	var raw json.RawMessage
+	d := json.NewDecoder(strings.NewReader(r.rest))
+	if d.Decode(&raw) != nil || raw[0] != '{' {
+		return false
+	}
+	r.slots["$JSON"], r.rest = string(raw), r.rest[d.InputOffset():]
+	return true
+}
+
+// arguments reads any number of them, and puts them together in $JSON.
+func (r *reader) arguments() bool {
+	var members []string
+	for strings.HasPrefix(trimLeft(r.rest), r.argument.opening()) {
+		if !r.match(r.argument) {
+			return false
+		}
+		key, value := r.slots["$KEY"], r.slots["$VALUE"]
+		if strings.Contains(string(r.argument), "\n$VALUE\n") {
+			value = strings.TrimSuffix(strings.TrimPrefix(value, "\n"), "\n")
+		}
+		members = append(members, quote(key)+": "+r.typed(key, value))
+	}
+	r.slots["$JSON"] = "{" + strings.Join(members, ", ") + "}"
+	return true
+}
+
+// typed returns a value in JSON. Whether 42 is a number or a string is said by $TYPE, if the
+// dialect has it, and otherwise by the tool's schema.
+func (r *reader) typed(key, value string) string {
+	mayBeString, mayBeNull := r.slots["$TYPE"] == r.isString, false
+	if r.isString == "" {
+		kinds := kindsOf(toolNamed(r.tools, r.slots["$NAME"]), key)
+		mayBeString, mayBeNull = strings.Contains(kinds, `"string"`), strings.Contains(kinds, `"null"`)
+	}
+	// Some templates show values as Python prints them, and their models learn that.
+	trimmed := strings.TrimSpace(value)
+	trimmed = cmp.Or(map[string]string{"True": "true", "False": "false", "None": "null"}[trimmed], trimmed)
+	if json.Valid([]byte(trimmed)) && (!mayBeString || (mayBeNull && trimmed == "null")) {
+		return trimmed
+	}
+	return quote(value)
+}
+
+// kindsOf returns the JSON text of all the types that a tool allows for an argument.
+func kindsOf(tool *engine.Tool, key string) string {
+	type typed struct{ Type json.RawMessage }
+	var schema struct {
+		Properties map[string]struct {
+			typed
+			AnyOf, OneOf []typed
+		}
+	}
+	if tool != nil {
+		_ = json.Unmarshal(tool.Parameters, &schema) // what cannot be read allows anything
+	}
+	property := schema.Properties[key]
+	kinds := string(property.Type)
+	for _, alternative := range slices.Concat(property.AnyOf, property.OneOf) {
+		kinds += string(alternative.Type)
+	}
+	return kinds
+}
+
+func quote(text string) string {
+	var quoted bytes.Buffer
+	e := json.NewEncoder(&quoted)
+	e.SetEscapeHTML(false)
+	_ = e.Encode(text) // a string always can be
+	return strings.TrimSuffix(quoted.String(), "\n")
+}
+
+func trimLeft(text string) string { return strings.TrimLeftFunc(text, unicode.IsSpace) }

@@ -1,0 +1,166 @@
+package dialect
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"strings"
+
+	"github.com/ardanlabs/jinja"
+
+	"github.com/kestrel-commons/kestrel/internal/engine"
+)
+
+// chatML is what llama.cpp too assumes of a model that has no chat template.
+const chatML = "{% for m in messages %}<|im_start|>{{ m.role }}\n{{ m.content }}<|im_end|>\n{% endfor %}<|im_start|>assistant\n"
+
+// Template is a model's chat template, with what is known of its family.
+type Template struct {
+	dialect
+	jinja    *jinja.Template
+	bos, eos string
+
+	reasons bool // the model has markup for reasoning
+	// What a template cannot render about tools is written into the messages instead.
+	rendersTools, rendersCalls, rendersResults bool
+}
+
+// Compile reads a chat template. bos and eos are the texts of the model's first and last tokens.
+func Compile(source, bos, eos string) (*Template, error) {
+	compiled, err := jinja.Compile(cmp.Or(source, chatML))
+	if err != nil {
+		return nil, fmt.Errorf("the model's chat template cannot be read: %w", err)
+	}
+	d, known := dialectOf(source)
+	hasCalls := known && strings.Contains(source, "tool_calls")
+	return &Template{
+		dialect: d, jinja: compiled, bos: bos, eos: eos,
+		reasons:        d.start == inHeader || (d.think.end != "" && strings.Contains(source, d.think.end)),
+		rendersTools:   known && strings.Contains(source, "tools"),
+		rendersCalls:   hasCalls && !d.ownCalls,
+		rendersResults: hasCalls,
+	}, nil
+}
+
+// Recommended returns the sampling that the publisher of the model's family advises, if that is known.
+func (t *Template) Recommended() engine.Sampling { return t.sampling }
+
+// Turn is a request in the model's own terms.
+type Turn struct {
+	Prompt string
+	// Grammar is what the reply must match, in GBNF, if anything.
+	Grammar string
+	// Parser reads the reply.
+	Parser *Parser
+}
+
+// Begin prepares for a reply. Its errors are all *engine.RequestError.
+//
+// A template is a program, and may never end. Nothing can interrupt it, so call this in a
+// process that can be given up.
+func (t *Template) Begin(req engine.Request) (turn Turn, err error) {
+	if req.Tools, err = checkedTools(req); err != nil {
+		return turn, err
+	}
+	if len(req.Messages) == 0 {
+		return Turn{Prompt: req.Prompt, Parser: &Parser{section: inContent, verbatim: true}}, nil
+	}
+	variables, err := t.variables(req)
+	if err != nil {
+		return turn, err
+	}
+	if turn.Prompt, err = t.jinja.RenderValues(variables); err != nil {
+		return turn, engine.Refuse("the model's chat template refuses this conversation: %v", err)
+	}
+	turn.Parser = newParser(t.dialect, turn.Prompt, req.Tools)
+	turn.Grammar, err = t.constraint(req, turn.Parser.section)
+	return turn, err
+}
+
+// checkedTools returns the request's tools, each with a schema.
+func checkedTools(req engine.Request) (tools []engine.Tool, err error) {
+	switch {
+	case req.MustCall && len(req.Tools) == 0:
+		return nil, engine.Refuse("a call is required, but there are no tools")
+	case len(req.Messages) == 0 && (len(req.Tools) > 0 || req.Schema != nil):
+		return nil, engine.Refuse("tools and schemas need a conversation, not a bare prompt")
+	}
+	for _, tool := range req.Tools {
+		if len(tool.Parameters) == 0 || string(tool.Parameters) == "null" {
+			tool.Parameters = json.RawMessage(`{"type": "object", "properties": {}, "additionalProperties": false}`)
+		}
+		if tool.Name == "" || !json.Valid(tool.Parameters) {
+			return nil, engine.Refuse("the tool %q needs a name, and parameters in JSON", tool.Name)
+		}
+		tools = append(tools, tool)
+	}
+	return tools, nil
+}
+
+// variables returns what Hugging Face's transformers library would give the template.
+func (t *Template) variables(req engine.Request) (map[string]jinja.Value, error) {
+	messages, err := t.messages(req)
+	variables := map[string]jinja.Value{
+		"messages":              jinja.NewList(messages),
+		"add_generation_prompt": jinja.NewBool(true),
+		"bos_token":             jinja.NewString(t.bos),
+		"eos_token":             jinja.NewString(t.eos),
+	}
+	if len(req.Tools) > 0 && t.rendersTools {
+		var tools []jinja.Value
+		for _, tool := range req.Tools {
+			tools = append(tools, dict("type", "function", "function",
+				dict("name", tool.Name, "description", tool.Description, "parameters", fromJSON(string(tool.Parameters)))))
+		}
+		variables["tools"] = jinja.NewList(tools)
+	}
+	if req.Effort != "" {
+		thinking, effort := jinja.NewBool(req.Effort != engine.EffortNone), req.Effort
+		if effort == engine.EffortNone {
+			effort = engine.EffortLow // for the models that always reason
+		}
+		variables["enable_thinking"], variables["thinking"] = thinking, thinking
+		variables["reasoning_effort"] = jinja.NewString(string(effort))
+	}
+	return variables, err
+}
+
+// dict makes a dictionary of keys and values in turn.
+func dict(pairs ...any) jinja.Value {
+	d := jinja.NewDict()
+	for i := 0; i < len(pairs); i += 2 {
+		value, ok := pairs[i+1].(jinja.Value)
+		if !ok {
+			value = jinja.FromGoValue(pairs[i+1])
+		}
+		d.AsDict().Set(pairs[i].(string), value)
+	}
+	return d
+}
+
+// fromJSON converts valid JSON. It keeps the order of keys, which is part of the prompt.
+func fromJSON(text string) jinja.Value {
+	d := json.NewDecoder(strings.NewReader(text))
+	d.UseNumber()
+	return nextValue(d)
+}
+
+func nextValue(d *json.Decoder) jinja.Value {
+	token, _ := d.Token()
+	if _, nested := token.(json.Delim); !nested {
+		return jinja.FromGoValue(token)
+	}
+	defer d.Token() //nolint:errcheck // the closing bracket
+	var items []jinja.Value
+	for d.More() {
+		items = append(items, nextValue(d))
+	}
+	if token == json.Delim('[') {
+		return jinja.NewList(items)
+	}
+	object := jinja.NewDict()
+	for i := 0; i < len(items); i += 2 {
+		object.AsDict().Set(items[i].AsString(), items[i+1])
+	}
+	return object
+}

@@ -1,0 +1,130 @@
+// Package grammar writes grammars in GBNF, with which llama.cpp keeps a model from
+// saying anything else. Its main work is to turn JSON schemas into them.
+//
+// A schema's grammar allows only JSON that matches the schema, but not all such
+// JSON: properties come in the order in which they are declared, for example.
+package grammar
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"unicode"
+)
+
+// Expr is a GBNF expression.
+type Expr string
+
+// Empty matches only the empty string.
+const Empty Expr = `""`
+
+// mostRepeats is the largest count that llama.cpp accepts in a repetition.
+const mostRepeats = 1999
+
+// unbounded stands for no upper limit on a repetition.
+const unbounded = -1
+
+// A Builder collects the rules of one grammar. The zero value is ready to use.
+type Builder struct {
+	rules []Expr
+}
+
+// Finish returns the text of a grammar that matches root.
+func (b *Builder) Finish(root Expr) string {
+	var text strings.Builder
+	fmt.Fprintf(&text, "root ::= %s\n%s", root, jsonRules)
+	for i, body := range b.rules {
+		fmt.Fprintf(&text, "%s ::= %s\n", ruleName(i), body)
+	}
+	return text.String()
+}
+
+// name makes a rule of an expression, so that it can be used many times but written once.
+func (b *Builder) name(body Expr) Expr {
+	b.rules = append(b.rules, body)
+	return ruleName(len(b.rules) - 1)
+}
+
+func ruleName(i int) Expr { return Expr(fmt.Sprint("r", i)) }
+
+// Literal matches exactly text.
+func Literal(text string) Expr {
+	var quoted strings.Builder
+	for _, r := range text {
+		quoted.WriteString(escape(r))
+	}
+	return Expr(`"` + quoted.String() + `"`)
+}
+
+// escape returns a character as it can stand in both a literal and a class.
+func escape(r rune) string {
+	if r < unicode.MaxASCII && (unicode.IsLetter(r) || unicode.IsDigit(r) || strings.ContainsRune(" <>|/{}:,._=", r)) {
+		return string(r)
+	}
+	if r <= unicode.MaxASCII {
+		return fmt.Sprintf(`\x%02X`, r)
+	}
+	return fmt.Sprintf(`\U%08X`, r)
+}
+
+// Sequence matches its parts one after another.
+func Sequence(parts ...Expr) Expr { return group(parts, " ") }
+
+// OneOf matches any one of the choices, of which there must be some.
+func OneOf(choices ...Expr) Expr { return group(choices, " | ") }
+
+func group(parts []Expr, separator string) Expr {
+	switch len(parts) {
+	case 0:
+		return Empty
+	case 1:
+		return parts[0]
+	}
+	texts := make([]string, len(parts))
+	for i, part := range parts {
+		texts[i] = string(part)
+	}
+	return Expr("(" + strings.Join(texts, separator) + ")")
+}
+
+// Optional matches e, or nothing.
+func Optional(e Expr) Expr { return "(" + e + ")?" }
+
+// repeat matches e from least to most times. A limit that llama.cpp would refuse is lowered.
+func (b *Builder) repeat(e Expr, least, most int) Expr {
+	switch most {
+	case 0:
+		return Empty
+	case unbounded:
+		return Expr(fmt.Sprintf("%s{%d,}", b.name(e), least))
+	}
+	return Expr(fmt.Sprintf("%s{%d,%d}", b.name(e), least, max(least, min(most, mostRepeats))))
+}
+
+// Through matches any text up to and including the first occurrence of end.
+func (b *Builder) Through(end string) Expr {
+	// There is a rule for each number of end's characters that have just been seen.
+	runes, first := []rune(end), len(b.rules)
+	alphabet := slices.Compact(slices.Sorted(slices.Values(runes)))
+	for seen := range runes {
+		var choices []Expr
+		others := "[^"
+		for _, r := range alphabet {
+			if next := overlap(string(runes[:seen])+string(r), runes); next > 0 {
+				choices, others = append(choices, Sequence(Literal(string(r)), ruleName(first+next))), others+escape(r)
+			}
+		}
+		b.name(OneOf(append(choices, Sequence(Expr(others+"]"), ruleName(first)))...))
+	}
+	b.name(Empty)
+	return ruleName(first)
+}
+
+// overlap returns the length of the longest start of runes that text ends with.
+func overlap(text string, runes []rune) int {
+	n := len(runes)
+	for !strings.HasSuffix(text, string(runes[:n])) {
+		n--
+	}
+	return n
+}

@@ -1,0 +1,351 @@
+package grammar
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// jsonRules are part of every grammar. White space is limited, since a model that may
+// write any amount of it sometimes never stops.
+const jsonRules = `ws ::= | " " | "\n" [ \t]{0,20}
+char ::= [^"\\\x00-\x1F] | "\\" (["\\/bfnrt] | "u" [0-9a-fA-F]{4})
+string ::= "\"" char* "\""
+integer ::= "-"? ("0" | [1-9] [0-9]{0,17})
+number ::= integer ("." [0-9]{1,17})? ([eE] [-+]? [0-9]{1,2})?
+boolean ::= "true" | "false"
+member ::= string ":" ws value
+object ::= "{" ws (member ("," ws member)* ws)? "}"
+array ::= "[" ws (value ("," ws value)* ws)? "]"
+value ::= object | array | string | number | boolean | "null"
+`
+
+// unenforceable lists the keywords that restrict a value in ways that these grammars cannot.
+var unenforceable = []string{
+	"not", "if", "multipleOf", "contains", "patternProperties", "dependentRequired", "dependentSchemas",
+	"minProperties", "maxProperties", "$dynamicRef",
+}
+
+const mostDepth = 64
+
+// A schema has the keywords of a JSON schema that affect its grammar.
+type schema struct {
+	Ref                 string `json:"$ref"`
+	Type                types
+	Const               json.RawMessage
+	Enum                []json.RawMessage
+	AnyOf, OneOf, AllOf []json.RawMessage
+
+	Properties           members
+	Required             []string
+	AdditionalProperties json.RawMessage
+
+	Items              json.RawMessage
+	PrefixItems        []json.RawMessage
+	MinItems, MaxItems *uint32
+	UniqueItems        bool
+
+	MinLength, MaxLength *uint32
+	Pattern, Format      string
+
+	Minimum, Maximum                   *float64
+	ExclusiveMinimum, ExclusiveMaximum *float64
+}
+
+// Schema matches JSON that is valid under a schema. It fails if it cannot promise that.
+func (b *Builder) Schema(raw json.RawMessage) (Expr, error) {
+	c := &compiler{Builder: b, root: raw, refs: make(map[string]Expr)}
+	return c.value(raw), c.err
+}
+
+// Property is one of an object's, for a caller that writes objects otherwise than in JSON.
+type Property struct {
+	Name     string
+	Required bool
+	// JSON matches its value.
+	JSON Expr
+	// IsString says that the value can only be a string. Choices lists which, if the schema does.
+	IsString bool
+	Choices  []string
+}
+
+// Properties returns those that an object's schema declares, in order.
+func (b *Builder) Properties(raw json.RawMessage) (properties []Property, err error) {
+	c := &compiler{Builder: b, root: raw, refs: make(map[string]Expr)}
+	object := c.parse(raw)
+	for _, m := range object.Properties {
+		s := c.parse(m.value)
+		p := Property{Name: m.name, Required: slices.Contains(object.Required, m.name), JSON: c.value(m.value)}
+		p.IsString = slices.Equal(s.Type, types{"string"})
+		for _, choice := range s.Enum {
+			var text string
+			if json.Unmarshal(choice, &text) == nil {
+				p.Choices = append(p.Choices, text)
+			}
+		}
+		properties = append(properties, p)
+	}
+	return properties, c.err
+}
+
+// A compiler translates one schema, and keeps the first error.
+type compiler struct {
+	*Builder
+	root  json.RawMessage
+	refs  map[string]Expr
+	depth int
+	err   error
+}
+
+func (c *compiler) fail(format string, args ...any) Expr {
+	if c.err == nil {
+		c.err = fmt.Errorf(format, args...)
+	}
+	return Empty
+}
+
+func (c *compiler) parse(raw json.RawMessage) (s schema) {
+	if raw == nil || string(raw) == "true" {
+		return s
+	}
+	var keywords map[string]json.RawMessage
+	if json.Unmarshal(raw, &keywords) != nil {
+		c.fail("%.40s is not a schema that any value matches", raw)
+	}
+	if err := json.Unmarshal(raw, &s); err != nil {
+		c.fail("it is not a JSON schema: %w", err)
+	}
+	for _, keyword := range unenforceable {
+		if keywords[keyword] != nil {
+			c.fail("the keyword %s cannot be enforced", keyword)
+		}
+	}
+	return s
+}
+
+func (c *compiler) value(raw json.RawMessage) Expr {
+	c.depth++
+	defer func() { c.depth-- }()
+	if c.depth > mostDepth || c.err != nil {
+		return c.fail("it is nested more than %d deep", mostDepth)
+	}
+	s := c.parse(raw)
+	alternatives := slices.Concat(s.AnyOf, s.OneOf)
+	var choices []Expr
+	switch {
+	case s.Properties != nil && (s.Ref != "" || s.AllOf != nil || alternatives != nil):
+		return c.fail("properties cannot be enforced together with $ref, allOf, anyOf or oneOf")
+	case s.Ref != "":
+		return c.reference(s.Ref)
+	case len(s.AllOf) == 1:
+		return c.value(s.AllOf[0])
+	case s.AllOf != nil:
+		return c.object(c.merge(s.AllOf))
+	case s.Const != nil:
+		return jsonLiteral(s.Const)
+	case s.Enum != nil:
+		for _, choice := range s.Enum {
+			choices = append(choices, jsonLiteral(choice))
+		}
+	case alternatives != nil:
+		for _, alternative := range alternatives {
+			choices = append(choices, c.value(alternative))
+		}
+	default:
+		for _, kind := range s.kinds() {
+			choices = append(choices, c.typed(kind, s))
+		}
+	}
+	if choices == nil {
+		return c.fail("no value matches %.60s", raw)
+	}
+	return c.name(OneOf(choices...))
+}
+
+// kinds returns the types that a value may have.
+func (s schema) kinds() []string {
+	switch {
+	case s.Type != nil:
+		return s.Type
+	case s.Properties != nil:
+		return []string{"object"}
+	}
+	return []string{"object", "array", "string", "number", "boolean", "null"}
+}
+
+func (c *compiler) typed(kind string, s schema) Expr {
+	switch kind {
+	case "object":
+		return c.object(s)
+	case "array":
+		return c.array(s)
+	case "string":
+		return c.text(s)
+	case "integer", "number":
+		return c.number(kind, s)
+	case "boolean":
+		return "boolean"
+	case "null":
+		return Literal("null")
+	}
+	return c.fail("there is no type %.20q", kind)
+}
+
+// reference names its rule before it compiles it, since a schema may refer to itself.
+func (c *compiler) reference(ref string) Expr {
+	if c.refs[ref] == "" {
+		at := len(c.rules)
+		c.refs[ref] = c.name(Empty)
+		body := c.value(c.resolve(ref))
+		c.rules[at] = body
+	}
+	return c.refs[ref]
+}
+
+func (c *compiler) resolve(ref string) json.RawMessage {
+	path, at := strings.Split(ref, "/"), c.root
+	for _, step := range path[1:] {
+		var object map[string]json.RawMessage
+		_ = json.Unmarshal(at, &object) // anything else has no such member
+		at = object[strings.NewReplacer("~1", "/", "~0", "~").Replace(step)]
+	}
+	if path[0] != "#" || at == nil {
+		c.fail("the reference %.80q leads to nothing within the schema", ref)
+	}
+	return at
+}
+
+// merge joins the properties of several objects' schemas.
+func (c *compiler) merge(parts []json.RawMessage) (whole schema) {
+	for _, raw := range parts {
+		part := c.parse(raw)
+		if part.Ref != "" {
+			part = c.parse(c.resolve(part.Ref))
+		}
+		if part.Properties == nil || slices.ContainsFunc(part.Properties, func(m member) bool { return whole.Properties.has(m.name) }) {
+			c.fail("allOf can only join objects that declare different properties")
+		}
+		whole.Properties = append(whole.Properties, part.Properties...)
+		whole.Required = append(whole.Required, part.Required...)
+	}
+	return whole
+}
+
+func (c *compiler) object(s schema) Expr {
+	for _, name := range s.Required {
+		if !s.Properties.has(name) {
+			s.Properties = append(s.Properties, member{name, s.AdditionalProperties})
+		}
+	}
+	if len(s.Properties) == 0 {
+		switch string(s.AdditionalProperties) {
+		case "":
+			return "object"
+		case "false":
+			return Literal("{}")
+		}
+		return c.list("{", Sequence(`string ":" ws`, c.value(s.AdditionalProperties)), 0, unbounded, "}")
+	}
+	// Working backwards: opening matches the properties from here on if none has been
+	// written yet, and following matches them if one has, so that each needs a comma.
+	opening, following := Empty, Empty
+	for _, m := range slices.Backward(s.Properties) {
+		key, _ := json.Marshal(m.name) // a string always can be
+		pair := c.name(Sequence(jsonLiteral(key), `":" ws`, c.value(m.value)))
+		first, later := Sequence(pair, following), Sequence(`"," ws`, pair)
+		if !slices.Contains(s.Required, m.name) {
+			first, later = OneOf(first, opening), Optional(later)
+		}
+		opening, following = c.name(first), c.name(Sequence(later, following))
+	}
+	return Sequence(`"{" ws`, opening, `ws "}"`)
+}
+
+func (c *compiler) array(s schema) Expr {
+	if s.UniqueItems {
+		return c.fail("the keyword uniqueItems cannot be enforced")
+	}
+	// Older drafts give a tuple's schemas in items.
+	if s.PrefixItems != nil || json.Unmarshal(s.Items, &s.PrefixItems) == nil {
+		parts := []Expr{`"[" ws`}
+		for i, item := range s.PrefixItems {
+			if i > 0 {
+				parts = append(parts, `"," ws`)
+			}
+			parts = append(parts, c.value(item))
+		}
+		return Sequence(append(parts, `ws "]"`)...)
+	}
+	item := Expr("value")
+	if s.Items != nil {
+		item = c.value(s.Items)
+	}
+	return c.list("[", item, count(s.MinItems, 0), count(s.MaxItems, unbounded), "]")
+}
+
+// list matches items with commas between them.
+func (c *compiler) list(open string, item Expr, least, most int, end string) Expr {
+	if most == 0 {
+		return Literal(open + end)
+	}
+	items := Sequence(item, c.repeat(Sequence(`"," ws`, item), max(least-1, 0), max(most-1, unbounded)), "ws")
+	if least == 0 {
+		items = Optional(items)
+	}
+	return Sequence(Literal(open), "ws", items, Literal(end))
+}
+
+func count(n *uint32, otherwise int) int {
+	if n == nil {
+		return otherwise
+	}
+	return int(*n)
+}
+
+func jsonLiteral(raw json.RawMessage) Expr {
+	var compact bytes.Buffer
+	_ = json.Compact(&compact, raw) // it has been parsed once already
+	return Literal(compact.String())
+}
+
+// types is a list of names, or just one.
+type types []string
+
+func (t *types) UnmarshalJSON(raw []byte) error {
+	if raw[0] != '"' {
+		return json.Unmarshal(raw, (*[]string)(t))
+	}
+	*t = types{""}
+	return json.Unmarshal(raw, &(*t)[0])
+}
+
+// members are those of a JSON object, in order.
+type members []member
+
+type member struct {
+	name  string
+	value json.RawMessage
+}
+
+func (ms members) has(name string) bool {
+	return slices.ContainsFunc(ms, func(m member) bool { return m.name == name })
+}
+
+func (ms *members) UnmarshalJSON(raw []byte) error {
+	d := json.NewDecoder(bytes.NewReader(raw))
+	if open, _ := d.Token(); open != json.Delim('{') {
+		return errors.New("properties must be an object")
+	}
+	for d.More() {
+		name, _ := d.Token() // raw is known to be valid
+		m := member{name: name.(string)}
+		if err := d.Decode(&m.value); err != nil {
+			return err
+		}
+		*ms = append(*ms, m)
+	}
+	return nil
+}

@@ -1,0 +1,135 @@
+//go:build (linux || darwin) && (amd64 || arm64)
+
+package child
+
+import "slices"
+
+// A prompt is evaluated in batches of these sizes.
+const (
+	minBatchTokens = 32
+	maxBatchTokens = 512
+)
+
+// mostCheckpoints limits the copies of a recurrent state, which has up to 200 MB.
+const mostCheckpoints = 6
+
+// An evaluatedBatch is a part of the last prompt that is still in the context.
+type evaluatedBatch struct {
+	tokens []token
+	end    int // in the prompt
+	// checkpoint, if not nil, is the state of the recurrent layers after the batch.
+	checkpoint []byte
+}
+
+// read evaluates a prompt, and returns how many of its tokens were there from the last one.
+func (m *model) read(prompt []token, cancelled func() bool) (cached int, err error) {
+	batches := cut(prompt, m.words.isControl)
+	m.rewind(m.shared(batches))
+	cached = m.historyTokens()
+	for _, tokens := range batches[len(m.history):] {
+		if cancelled() {
+			return cached, errCancelled
+		}
+		if err := m.evaluate(tokens); err != nil {
+			return cached, err
+		}
+		m.history = append(m.history, evaluatedBatch{tokens: tokens, end: m.historyTokens() + len(tokens)})
+		if m.recurrent {
+			m.checkpoint()
+		}
+	}
+	return cached, nil
+}
+
+// cut divides a prompt into batches, by preference after control tokens, which
+// is where messages end.
+//
+// The last bits of a logit depend on how the tokens before it were batched. Each
+// cut depends only on the tokens before it, and only whole batches are ever
+// reused, so a reply depends on its conversation and not on earlier chats.
+func cut(prompt []token, isControl func(token) bool) (batches [][]token) {
+	start := 0
+	for i, t := range prompt {
+		if n := i + 1 - start; i == len(prompt)-1 || n == maxBatchTokens || (n >= minBatchTokens && isControl(t)) {
+			batches, start = append(batches, prompt[start:i+1]), i+1
+		}
+	}
+	return batches
+}
+
+// shared counts the batches with which both a prompt and the history begin. The prompt's
+// last never counts, since its logits are needed.
+func (m *model) shared(batches [][]token) (n int) {
+	for n < min(len(m.history), len(batches)-1) && slices.Equal(m.history[n].tokens, batches[n]) {
+		n++
+	}
+	return n
+}
+
+func (m *model) historyTokens() int {
+	if len(m.history) == 0 {
+		return 0
+	}
+	return m.history[len(m.history)-1].end
+}
+
+// rewind takes the context back to the end of its first n batches, or further if it must.
+// Attention layers can drop any tokens, but recurrent ones can only return to a checkpoint.
+func (m *model) rewind(n int) {
+	for m.recurrent && n > 0 && m.history[n-1].checkpoint == nil {
+		n--
+	}
+	m.history = slices.Delete(m.history, n, len(m.history))
+	if n == 0 || !m.restore(m.history[n-1].checkpoint) || !m.dropFrom(m.historyTokens()) {
+		m.forget()
+	}
+}
+
+func (m *model) restore(checkpoint []byte) bool {
+	return checkpoint == nil || m.setState(m.context, checkpoint, uint64(len(checkpoint)), 0, recurrentOnly) > 0
+}
+
+// dropFrom removes the tokens from a position on, and reports whether it could.
+func (m *model) dropFrom(position int) bool {
+	memory := m.memory(m.context)
+	return m.removeTokens(memory, 0, int32(position), -1) && int(m.lastPosition(memory, 0)) == position-1
+}
+
+// forget empties the conversation.
+func (m *model) forget() {
+	m.clearMemory(m.memory(m.context), true)
+	m.history = nil
+}
+
+// checkpoint saves the state after the latest batch.
+func (m *model) checkpoint() {
+	size := m.stateBytes(m.context, 0, recurrentOnly)
+	state := slices.Grow(thin(m.history)[:0], int(size))[:size]
+	if size > 0 && m.getState(m.context, state, size, 0, recurrentOnly) == size {
+		m.history[len(m.history)-1].checkpoint = state
+	}
+}
+
+// thin makes room for a checkpoint, if need be, and returns the one that it removed. The next
+// turn usually resumes from one of the latest, which stay. The others are kept spread out,
+// for a conversation that is edited, or that shares only its system message.
+func thin(history []evaluatedBatch) (removed []byte) {
+	saved := []*evaluatedBatch{{}} // the empty conversation needs no checkpoint
+	for i := range history {
+		if history[i].checkpoint != nil {
+			saved = append(saved, &history[i])
+		}
+	}
+	if len(saved) <= mostCheckpoints {
+		return nil
+	}
+	gapWithout := func(i int) int { return saved[i+1].end - saved[i-1].end }
+	victim := 1
+	for i := 2; i < len(saved)-2; i++ {
+		if gapWithout(i) < gapWithout(victim) {
+			victim = i
+		}
+	}
+	removed, saved[victim].checkpoint = saved[victim].checkpoint, nil
+	return removed
+}

@@ -1,0 +1,146 @@
+//go:build (linux || darwin) && (amd64 || arm64)
+
+package child
+
+import (
+	"cmp"
+	"errors"
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/kestrel-commons/kestrel/internal/engine"
+	"github.com/kestrel-commons/kestrel/internal/model/gguf"
+)
+
+const defaultRepeatLastN = 64 // as in llama.cpp's server
+
+var errDeadEnd = errors.New("no token of this model can continue the reply as the schema demands")
+
+// A sampler chooses the tokens of one reply, with llama.cpp's own samplers in their usual order.
+type sampler struct {
+	lib            *library
+	chain, grammar samplerHandle // the grammar is zero if there is none
+	candidates     []candidate
+}
+
+func (m *model) newSampler(s engine.Sampling, grammar string, prompt []token) (*sampler, error) {
+	if s.Recommended {
+		s = withDefaults(s, m.recommended)
+	}
+	if err := s.Check(); err != nil {
+		return nil, err
+	}
+	var biases []logitBias
+	for _, t := range slices.Sorted(maps.Keys(s.LogitBias)) {
+		if t < 0 || t >= m.words.size {
+			return nil, engine.Refuse("logit_bias names token %d, but the model has only %d", t, m.words.size)
+		}
+		biases = append(biases, logitBias{token: token(t), bias: float32(s.LogitBias[t])})
+	}
+	made := &sampler{lib: m.library, candidates: make([]candidate, m.words.size)}
+	if grammar != "" {
+		if made.grammar = m.newGrammar(m.words.handle, grammar, "root"); made.grammar == 0 {
+			return nil, engine.Refuse("the schema cannot be used: %v", m.failure("make a grammar of it"))
+		}
+	}
+
+	lastN := min(s.RepeatLastN.Or(defaultRepeatLastN), m.contextTokens)
+	if lastN < 0 {
+		lastN = m.contextTokens
+	}
+	steps := []samplerHandle{
+		m.newLogitBias(int32(m.words.size), int32(len(biases)), biases),
+		m.newPenalties(int32(m.words.size), int32(lastN),
+			float32(s.RepeatPenalty.Or(1)), float32(s.FrequencyPenalty.Value), float32(s.PresencePenalty.Value)),
+	}
+	if s.Temperature.Value == 0 {
+		steps = append(steps, m.newGreedy())
+	} else {
+		steps = append(steps,
+			m.newTopK(int32(min(s.TopK.Value, m.words.size))),
+			m.newTypical(float32(cmp.Or(s.TypicalP.Value, 1)), 1),
+			m.newTopP(float32(cmp.Or(s.TopP.Value, 1)), 1),
+			m.newMinP(float32(s.MinP.Value), 1),
+			m.newTemperature(float32(s.Temperature.Value)),
+			m.newDraw(uint32(uint64(s.Seed)%math.MaxUint32))) // the largest seed would ask for a random one
+	}
+	made.chain = m.newChain(true)
+	for _, step := range steps {
+		m.addToChain(made.chain, step)
+	}
+	for _, t := range prompt[max(len(prompt)-lastN, 0):] {
+		m.accept(made.chain, t)
+	}
+	return made, nil
+}
+
+func (s *sampler) next(logits []float32) (token, error) {
+	// Checking every token against a grammar is slow, and the model's first choice nearly always fits.
+	choice := s.choose(logits, s.chain)
+	if s.grammar != 0 {
+		if !s.fits(choice) {
+			choice = s.choose(logits, s.grammar, s.chain)
+		}
+		if !s.fits(choice) {
+			return 0, errDeadEnd
+		}
+		s.lib.accept(s.grammar, choice)
+	}
+	s.lib.accept(s.chain, choice)
+	return choice, nil
+}
+
+func (s *sampler) choose(logits []float32, steps ...samplerHandle) token {
+	for t, logit := range logits {
+		s.candidates[t] = candidate{token: token(t), logit: logit}
+	}
+	list := &candidateList{first: &s.candidates[0], count: uint64(len(logits))}
+	for _, step := range steps {
+		s.lib.apply(step, list)
+	}
+	return s.candidates[list.selected].token
+}
+
+func (s *sampler) fits(t token) bool {
+	s.candidates[0] = candidate{token: t}
+	s.lib.apply(s.grammar, &candidateList{first: &s.candidates[0], count: 1})
+	return s.candidates[0].logit == 0
+}
+
+func (s *sampler) free() {
+	s.lib.freeSampler(s.chain)
+	if s.grammar != 0 {
+		s.lib.freeSampler(s.grammar)
+	}
+}
+
+// samplingIn returns the sampling that a model's file recommends.
+func samplingIn(metadata gguf.Metadata) (s engine.Sampling) {
+	const prefix = "general.sampling."
+	s.Temperature.Value, s.Temperature.Given = metadata.Float(prefix + "temp")
+	s.TopP.Value, s.TopP.Given = metadata.Float(prefix + "top_p")
+	s.MinP.Value, s.MinP.Given = metadata.Float(prefix + "min_p")
+	s.RepeatPenalty.Value, s.RepeatPenalty.Given = metadata.Float(prefix + "penalty_repeat")
+	if k, ok := metadata.Int(prefix + "top_k"); ok {
+		s.TopK = engine.Given(int(max(k, 0))) // some say -1 for none
+	}
+	if n, ok := metadata.Int(prefix + "penalty_last_n"); ok {
+		s.RepeatLastN = engine.Given(int(n))
+	}
+	if s.Check() != nil {
+		return engine.Sampling{}
+	}
+	return s
+}
+
+// withDefaults fills in the settings that a publisher can recommend.
+func withDefaults(s, defaults engine.Sampling) engine.Sampling {
+	s.Temperature = cmp.Or(s.Temperature, defaults.Temperature)
+	s.TopK = cmp.Or(s.TopK, defaults.TopK)
+	s.TopP = cmp.Or(s.TopP, defaults.TopP)
+	s.MinP = cmp.Or(s.MinP, defaults.MinP)
+	s.RepeatLastN = cmp.Or(s.RepeatLastN, defaults.RepeatLastN)
+	s.RepeatPenalty = cmp.Or(s.RepeatPenalty, defaults.RepeatPenalty)
+	return s
+}

@@ -1,0 +1,68 @@
+package llamatest
+
+import (
+	"encoding/json"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+)
+
+// The chat templates of real models belong to their publishers, so they are not kept here.
+// Those whose names have a colon come from a package that scripts/install-test-deps.sh
+// downloads, and the others with the Jinja library.
+const (
+	TemplateQwen3       = "Qwen3-8B-Q8_0"
+	TemplateQwen3Coder  = "qwen3-coder:30b"
+	TemplateQwen35      = "Qwen3.5-35B-A3B-Q8_0"
+	TemplateGPTOSS      = "gpt-oss-20b-Q8_0"
+	TemplateDeepSeekV3  = "deepseek-v3:671b"
+	TemplateDeepSeekV31 = "deepseek-v3.1:latest"
+	TemplateDeepSeekV4  = "DeepSeek-V4-Flash"
+	TemplateGLM         = "GLM-5.2"
+	TemplateKimiK3      = "Kimi-K3"
+	TemplateLlama3      = "Llama-3.2-1B-Instruct-GGUF"
+	TemplateLlama4      = "llama4:latest"
+	TemplateMixtral     = "mixtral:8x7b"
+)
+
+// Template returns a real model's chat template.
+func Template(tb testing.TB, name string) string {
+	tb.Helper()
+	read := templateFromModule
+	if strings.Contains(name, ":") {
+		read = templateFromPackage
+	}
+	source, err := read(name)
+	if err != nil {
+		tb.Fatalf("the template of %s is missing (try: make test-deps): %v", name, err)
+	}
+	return source
+}
+
+func templateFromModule(name string) (string, error) {
+	dir, err := exec.Command("go", "list", "-m", "-f", "{{.Dir}}", "github.com/ardanlabs/jinja").Output()
+	if err != nil {
+		return "", err
+	}
+	source, err := os.ReadFile(filepath.Join(strings.TrimSpace(string(dir)), "testdata", "templates", name+".jinja"))
+	return string(source), err
+}
+
+func templateFromPackage(name string) (source string, err error) {
+	home, err := os.UserHomeDir()
+	if err != nil {
+		return "", err
+	}
+	all, err := os.ReadFile(filepath.Join(home, ".cache", "kestrel-tests", "chat-templates.ts"))
+	if err != nil {
+		return "", err
+	}
+	entry := regexp.MustCompile(`"library/` + regexp.QuoteMeta(name) + `",\s+gguf: (".*"),`).FindSubmatch(all)
+	if entry == nil {
+		return "", os.ErrNotExist
+	}
+	return source, json.Unmarshal(entry[1], &source)
+}
