@@ -2,10 +2,12 @@ package main
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"os"
 	"slices"
 	"strings"
@@ -71,6 +73,8 @@ func (c *conversation) notice(text string) {
 }
 
 func (c *conversation) interact(ctx context.Context) error {
+	// Greedy sampling makes some models repeat themselves for ever.
+	c.request.Sampling.Recommended, c.request.Sampling.Seed = true, cmp.Or(c.request.Sampling.Seed, rand.Int64())
 	opening := slices.Clone(c.request.Messages)
 	lines := bufio.NewReader(c.in)
 	fmt.Fprintln(c.notes, "Send a message. /clear starts afresh; /bye or Ctrl-D leaves.")
@@ -101,23 +105,38 @@ func (c *conversation) interact(ctx context.Context) error {
 func (c *conversation) turn(ctx context.Context, prompt string) error {
 	req := c.request
 	req.Messages = append(slices.Clone(req.Messages), engine.Message{Role: "user", Content: prompt})
-	var reply strings.Builder
+	reply := engine.Message{Role: "assistant"}
 	_, err := c.chat(ctx, req, func(piece engine.Piece) error {
-		reply.WriteString(piece.Content)
-		return c.status.Print(c.out, piece.Content)
+		defer reply.Append(piece)
+		return c.show(reply, piece)
 	})
 	if err != nil {
-		if reply.Len() > 0 && progress.IsTerminal(c.out) {
+		if reply.Content+reply.Reasoning != "" && progress.IsTerminal(c.out) {
 			_ = c.status.Print(c.out, "\n") // the chat's error matters more
 		}
 		return err
 	}
-	c.request.Messages = append(req.Messages, engine.Message{Role: "assistant", Content: reply.String()})
+	c.request.Messages = append(req.Messages, reply)
 	if progress.IsTerminal(c.out) {
 		// A pipe gets exactly the reply, as the API would give it.
 		return c.status.Print(c.out, "\n")
 	}
 	return nil
+}
+
+// show writes the next piece of a reply. Reasoning is for someone who is watching.
+func (c *conversation) show(soFar engine.Message, piece engine.Piece) error {
+	if progress.IsTerminal(c.notes) {
+		switch {
+		case piece.Reasoning != "" && soFar.Reasoning == "":
+			return c.status.Print(c.notes, "Thinking...\n"+piece.Reasoning)
+		case piece.Reasoning != "":
+			return c.status.Print(c.notes, piece.Reasoning)
+		case soFar.Reasoning != "" && soFar.Content == "":
+			_ = c.status.Print(c.notes, "\n...done thinking.\n\n") // the reply matters more
+		}
+	}
+	return c.status.Print(c.out, piece.Content)
 }
 
 // interruptibly returns what read does, or gives up on it when ctx ends. Nothing can cancel a read of standard input.

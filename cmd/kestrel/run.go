@@ -70,7 +70,7 @@ With --file it runs a full local copy instead, and takes no MODEL. The reply is 
 	flags.StringVar(&file, "file", "", "run this full local `GGUF` file, without any swarm")
 	flags.StringVar(&system, "system", "", "the system `message`")
 	flags.IntVar(&talk.request.MaxTokens, "max-tokens", 0, "end each reply after this many tokens")
-	flags.Float64Var(&talk.request.Sampling.Temperature.Value, "temperature", 0, "sample at this temperature, instead of taking the likeliest token")
+	flags.Float64Var(&talk.request.Sampling.Temperature.Value, "temperature", 0, "sample at this temperature (default 0, or in a conversation what the model recommends)")
 	flags.Float64Var(&talk.request.Sampling.TopP.Value, "top-p", 0, "sample only from this share of the probability")
 	flags.Int64Var(&talk.request.Sampling.Seed, "seed", 0, "the seed for sampling")
 	a.chatterFlags(cmd)
