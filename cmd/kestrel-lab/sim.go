@@ -63,6 +63,7 @@ func newSim() *cobra.Command {
 type simFlags struct {
 	planFlags
 	sim.Options
+	links      string
 	settings   []string
 	exaggerate float64
 	cacheDir   string
@@ -77,6 +78,7 @@ func (f *simFlags) addTo(cmd *cobra.Command) {
 	}
 	flags := cmd.Flags()
 	flags.IntVar(&f.ChunkKiB, "chunk-kib", f.ChunkKiB, "the size of a chunk, at real size")
+	flags.StringVar(&f.links, "links", "emulated", "emulated or calibrated; a scenario with loss or buffers always has the latter")
 	flags.IntVar(&f.Luck, "luck", 0, "changes the nodes' own random choices, and nothing else")
 	flags.StringSliceVar(&f.settings, "set", nil, "change tunable numbers, as in placement.hot=24,placement.ample=8")
 	flags.Float64Var(&f.exaggerate, "exaggerate", 0, "have this share of chatters lie about their waits and links")
@@ -87,6 +89,10 @@ func (f *simFlags) addTo(cmd *cobra.Command) {
 // options returns what the flags say, with some more settings.
 func (f *simFlags) options(more ...string) (sim.Options, error) {
 	opts := f.Options
+	opts.Calibrated = f.links == "calibrated"
+	if !opts.Calibrated && f.links != "emulated" {
+		return opts, fmt.Errorf("the simulation has emulated and calibrated links, and no %q ones", f.links)
+	}
 	for _, settings := range [][]string{f.settings, more} {
 		for _, assignment := range settings {
 			if err := opts.Settings.Set(assignment); err != nil {

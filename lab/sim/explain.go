@@ -43,7 +43,7 @@ type Use struct{ UsedBytes, CapacityBytes float64 }
 
 func (u *Use) add(p *port, usedBytes float64) {
 	u.UsedBytes += usedBytes
-	u.CapacityBytes += p.bytesPerS * lookPeriod.Seconds()
+	u.CapacityBytes += p.nominalBytesPerS * lookPeriod.Seconds()
 }
 
 // Sample is one second of a run. Uplinks count while they are honest and online.
@@ -137,7 +137,7 @@ func (e *explainer) lookAtDownlink(h *host, s *Sample) {
 	if n.chat.turn.LostS == nil {
 		n.chat.turn.LostS = new([Causes]float64)
 	}
-	n.chat.turn.LostS[cause] += lookPeriod.Seconds() - used/h.down.bytesPerS
+	n.chat.turn.LostS[cause] += lookPeriod.Seconds() - used/h.down.nominalBytesPerS
 	s.WaitingDown.add(&h.down, used)
 	s.Waiting += lookPeriod.Seconds()
 }

@@ -104,8 +104,8 @@ func (h *host) strikeTurn() {
 }
 
 func (h *host) slow(factor float64) {
-	h.up.bytesPerS *= factor
-	h.down.bytesPerS *= factor
+	h.up.setRate(factor * h.up.nominalBytesPerS)
+	h.down.setRate(factor * h.down.nominalBytesPerS)
 }
 
 // rot spoils a share of the stored slices, for the scenario's i'th event.

@@ -36,7 +36,8 @@ type host struct {
 
 func newHost(w *world, n *plan.Node, needs []plan.Need) *host {
 	h := &host{Node: n, w: w, needs: needs, delay: seconds(n.Link.DelayMs / 1000)}
-	h.up.bytesPerS, h.down.bytesPerS = n.Link.UpMbit*1e6/8, n.Link.DownMbit*1e6/8
+	h.up.setRate(n.Link.UpMbit * 1e6 / 8)
+	h.down.setRate(n.Link.DownMbit * 1e6 / 8)
 	binary.BigEndian.PutUint32(h.self.ID[:], uint32(n.ID))
 	h.self.Role = map[scenario.Role]wire.Role{
 		scenario.Seed: wire.Seed, scenario.Tracker: wire.Tracker, scenario.Donor: wire.Donor, scenario.Chatter: wire.Chatter,

@@ -1,10 +1,15 @@
 package sim
 
+import "time"
+
 // port is one direction of a host's link.
 type port struct {
-	bytesPerS float64
-	debtBytes float64 // of small messages that were let through at once, and are yet to be paid for
-	usedBytes float64 // ever
+	nominalBytesPerS float64
+	bytesPerS        float64 // the same, unless the links are calibrated
+	debtBytes        float64 // of small messages that were let through at once, and are yet to be paid for
+	usedBytes        float64 // ever
+	load             load
+	queue            time.Duration
 
 	// While a step's bytes are shared out:
 	room    float64 // that no settled claim has taken
@@ -13,10 +18,13 @@ type port struct {
 	level   float64 // the room for each of them
 }
 
+func (p *port) setRate(bytesPerS float64) { p.nominalBytesPerS, p.bytesPerS = bytesPerS, bytesPerS }
+
 // claim is what one connection asks of its two ports, for one step.
 type claim struct {
-	up, down *port
-	want     float64 // bytes
+	up, down     *port
+	want         float64 // bytes
+	topBytesPerS float64 // of the connection alone
 
 	got   float64
 	level float64 // this much was to be had, whether wanted or not

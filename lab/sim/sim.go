@@ -33,6 +33,8 @@ const (
 type Options struct {
 	ChunkKiB int // the size of a chunk, at real size
 	Settings Settings
+	// Calibrated adds what real links and the transport cost. A scenario with loss or buffers always has it.
+	Calibrated bool
 	// Luck changes the nodes' own random choices, and nothing of the plan.
 	Luck int
 	// Explain fills in Turn.LostS and Result.Timeline. It changes nothing else but the time taken.
@@ -86,6 +88,9 @@ func Run(p *plan.Plan, needs [][]plan.Need, opts Options) (Result, error) {
 		case scenario.Donor:
 			w.donors = append(w.donors, h)
 		}
+	}
+	if opts.Calibrated || p.Scenario.NeedsRealLinks() {
+		w.links.calibrated = &calibrated{rng: w.rand("sim links"), hosts: w.hosts}
 	}
 	w.settle()
 	w.play()

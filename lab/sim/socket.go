@@ -1,6 +1,10 @@
 package sim
 
-import "time"
+import (
+	"time"
+
+	"github.com/kestrel-commons/kestrel/lab/calibration"
+)
 
 const (
 	// step is how often the links are shared out. Within a step, the moment at which a
@@ -23,19 +27,22 @@ type socket struct {
 	closed  bool
 	relay   *host // the tracker that carries the circuit, if it is one
 
-	up, down *port // the owner's uplink, and the far end's downlink
-	delay    time.Duration
-	packets  []packet
-	head     int           // packets before this have arrived
-	sent     int           // packets from head up to this are crossing the delay
-	queued   float64       // bytes of the rest that have yet to leave
-	free     time.Duration // nothing leaves before this
-	sending  bool          // it is in links.sending
+	up, down  *port // the owner's uplink, and the far end's downlink
+	delay     time.Duration
+	loss      float64 // the share of packets lost on the way
+	packets   []packet
+	head      int           // packets before this have arrived
+	sent      int           // packets from head up to this are crossing the delay
+	queued    float64       // bytes of the rest that have yet to leave
+	free      time.Duration // nothing leaves before this
+	sending   bool          // it is in links.sending
+	warmBytes float64       // sent since it last had a long pause
 }
 
 type packet struct {
 	payload any
-	bytes   float64       // yet to leave
+	bytes   float64
+	left    float64       // of those, the ones yet to leave
 	at      time.Duration // when it was written; once sent, when it arrives
 }
 
@@ -48,6 +55,8 @@ func connect(caller, callee *process) *socket {
 	b := &socket{owner: callee, far: a, up: &callee.up, down: &caller.down}
 	a.far = b
 	a.delay, b.delay = caller.delay+callee.delay, caller.delay+callee.delay
+	a.loss = calibration.PathLoss(caller.Link.LossPercent/100, callee.Link.LossPercent/100)
+	b.loss = a.loss
 	a.made, b.made = caller.w.now, caller.w.now
 	return a
 }
@@ -58,18 +67,21 @@ func (s *socket) write(payload any, bytes int) {
 	if s.closed || s.far.owner.dead {
 		return
 	}
-	idle := s.sent == len(s.packets)
-	s.packets = append(s.packets, packet{payload, float64(bytes), w.now})
+	idle, cost := s.sent == len(s.packets), float64(bytes)*calibration.SentPerDelivered(s.loss)
+	s.packets = append(s.packets, packet{payload, cost, cost, w.now})
 	if idle && (bytes <= smallBytes || w.settling) {
-		s.up.debtBytes += float64(bytes)
-		s.down.debtBytes += float64(bytes)
-		s.depart(w.now)
+		s.up.debtBytes += cost
+		s.down.debtBytes += cost
+		s.depart(w.now, s.up.bytesPerS)
 		return
 	}
 	if idle {
+		if w.now-s.free > calibration.ColdAfter {
+			s.warmBytes = 0
+		}
 		s.free = w.now
 	}
-	s.queued += float64(bytes)
+	s.queued += cost
 	if !s.sending {
 		s.sending = true
 		w.links.sending = append(w.links.sending, s)
@@ -87,9 +99,12 @@ func (s *socket) close() {
 
 func (s *socket) drop() { s.packets, s.queued = s.packets[:s.sent], 0 }
 
-// depart sends the next packet across the delay.
-func (s *socket) depart(at time.Duration) {
+// depart sends the next packet across the delay. Its bytes have left at a rate.
+func (s *socket) depart(at time.Duration, bytesPerS float64) {
 	p := &s.packets[s.sent]
+	if c := s.owner.w.links.calibrated; c != nil {
+		at += c.extraDelay(s, p, bytesPerS)
+	}
 	p.at = (at + s.delay).Round(tick)
 	if s.sent == s.head {
 		s.owner.w.at(p.at, s)
@@ -136,30 +151,35 @@ func (s *socket) run() {
 func (s *socket) send(bytes, bytesPerS float64, now time.Duration) {
 	const crumb = 1e-3 // of a byte, left by rounding
 	s.queued -= bytes
+	s.warmBytes += bytes
 	for s.sent < len(s.packets) {
 		p := &s.packets[s.sent]
-		if p.bytes > bytes+crumb {
-			p.bytes -= bytes
+		if p.left > bytes+crumb {
+			p.left -= bytes
 			s.free = now
 			return
 		}
-		bytes -= p.bytes
-		s.free = min(now, max(s.free, p.at)+seconds(p.bytes/bytesPerS))
-		s.depart(s.free)
+		bytes -= p.left
+		s.free = min(now, max(s.free, p.at)+seconds(p.left/bytesPerS))
+		s.depart(s.free, bytesPerS)
 	}
 	s.queued = 0
 }
 
 // links moves the bytes of all connections.
 type links struct {
-	sending []*socket // those with bytes that have yet to leave
-	sharer  sharer
-	claims  []claim
-	owners  []*socket // of claims
+	calibrated *calibrated // nil if they are not
+	sending    []*socket   // those with bytes that have yet to leave
+	sharer     sharer
+	claims     []claim
+	owners     []*socket // of claims
 }
 
 // carry shares out the step that ends now.
 func (l *links) carry(now time.Duration) {
+	if l.calibrated != nil {
+		l.calibrated.update()
+	}
 	l.claims, l.owners = l.claims[:0], l.owners[:0]
 	sending := l.sending[:0]
 	for _, s := range l.sending {
@@ -175,8 +195,9 @@ func (l *links) carry(now time.Duration) {
 			s.free = now
 		}
 		if s.free < now {
-			most := s.topBytesPerS() * float64(min(now-s.free, step)) / float64(time.Second)
-			l.claims = append(l.claims, claim{up: s.up, down: s.down, want: lower(s.queued, most)})
+			top := l.topBytesPerS(s)
+			most := top * float64(min(now-s.free, step)) / float64(time.Second)
+			l.claims = append(l.claims, claim{up: s.up, down: s.down, want: lower(s.queued, most), topBytesPerS: top})
 			l.owners = append(l.owners, s)
 		}
 	}
@@ -184,15 +205,18 @@ func (l *links) carry(now time.Duration) {
 	l.sharer.share(l.claims)
 	for i, s := range l.owners {
 		c := &l.claims[i]
-		s.send(c.got, lower(c.level/step.Seconds(), s.topBytesPerS()), now)
+		s.send(c.got, lower(c.level/step.Seconds(), c.topBytesPerS), now)
 	}
 }
 
-// topBytesPerS is the rate that the connection would have to itself.
-func (s *socket) topBytesPerS() float64 {
+// topBytesPerS is the rate that a connection would have to itself.
+func (l *links) topBytesPerS(s *socket) float64 {
 	top := lower(s.up.bytesPerS, s.down.bytesPerS)
 	if s.relay != nil {
-		return lower(top, s.relay.circuitBytesPerS())
+		top = lower(top, s.relay.circuitBytesPerS())
+	}
+	if l.calibrated != nil {
+		top = lower(top, calibration.TopBytesPerS(s.warmBytes, 2*s.delay))
 	}
 	return top
 }

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -18,8 +19,10 @@ func newBench(links ...[2]float64) *bench {
 	b := &bench{world: &world{}, arrived: map[string]time.Duration{}}
 	for _, l := range links {
 		h := &host{Node: &plan.Node{}, w: b.world, delay: 10 * time.Millisecond}
-		h.up.bytesPerS, h.down.bytesPerS = l[0]*1e6, l[1]*1e6
-		b.processes = append(b.processes, &process{host: h})
+		h.up.setRate(l[0] * 1e6)
+		h.down.setRate(l[1] * 1e6)
+		h.process = &process{host: h}
+		b.hosts, b.processes = append(b.hosts, h), append(b.processes, h.process)
 	}
 	return b
 }
@@ -64,4 +67,23 @@ func TestACutHoldsAConnectionStill(t *testing.T) {
 	b.after(500*time.Millisecond, func() { b.processes[1].side = 1 })
 	b.after(2500*time.Millisecond, func() { b.processes[1].side = 0 })
 	b.expect(t, map[string]int{"chunks": 3020})
+}
+
+func TestCalibratedLinksCost(t *testing.T) {
+	// sendUp times 1 MB up a narrow uplink, with so many bytes coming down meanwhile.
+	sendUp := func(isCalibrated bool, lossPercent float64, downBytes int) time.Duration {
+		b := newBench([2]float64{1, 30}, [2]float64{30, 30})
+		b.hosts[0].Link = plan.Link{LossPercent: lossPercent, BufferMs: 100}
+		if isCalibrated {
+			b.links.calibrated = &calibrated{rng: rand.New(rand.NewPCG(1, 1)), hosts: b.hosts}
+		}
+		b.connect(0, 1).write("up", 1e6)
+		b.connect(1, 0).write("down", downBytes)
+		b.expect(t, nil)
+		return b.arrived["up"]
+	}
+	plain, bare, lossy, acking := sendUp(false, 0, 0), sendUp(true, 0, 0), sendUp(true, 5, 0), sendUp(true, 0, 100e6)
+	if bare <= plain || lossy <= bare || acking <= bare {
+		t.Errorf("emulated %v, calibrated %v, with loss %v, beside a download %v", plain, bare, lossy, acking)
+	}
 }

@@ -1,0 +1,58 @@
+package sim
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/lab/calibration"
+)
+
+// leastRoom is the share of a port that acknowledgements leave to other bytes, however many they are.
+const leastRoom = 0.1
+
+// calibrated adds to the links what package calibration describes.
+type calibrated struct {
+	rng   *rand.Rand
+	hosts []*host
+}
+
+// load is the rate that a port has lately carried.
+type load struct {
+	bytesPerS float64
+	seenBytes float64 // of the port's usedBytes
+}
+
+// update sets each port's rate and queue from the traffic so far. It is called at every step.
+func (c *calibrated) update() {
+	for _, h := range c.hosts {
+		if h.process == nil || h.process.dead {
+			continue
+		}
+		h.up.measure()
+		h.down.measure()
+		buffer := seconds(h.Link.BufferMs / 1000)
+		h.up.calibrate(&h.down, buffer)
+		h.down.calibrate(&h.up, buffer)
+	}
+}
+
+func (p *port) measure() {
+	const weight = float64(step) / float64(calibration.LoadSpan)
+	bytesPerS := (p.usedBytes - p.load.seenBytes) / step.Seconds()
+	p.load = load{p.load.bytesPerS + weight*(bytesPerS-p.load.bytesPerS), p.usedBytes}
+	if p.load.bytesPerS < 1 {
+		p.load.bytesPerS = 0 // arithmetic on ever smaller numbers is very slow
+	}
+}
+
+func (p *port) calibrate(opposite *port, buffer time.Duration) {
+	usable := calibration.UsableShare * p.nominalBytesPerS
+	p.bytesPerS = max(usable-calibration.AckShare*opposite.load.bytesPerS, leastRoom*usable)
+	p.queue = calibration.QueueDelay(p.load.bytesPerS/p.bytesPerS, buffer)
+}
+
+// extraDelay is what queues and lost packets add to the crossing of a packet that has left at a rate.
+func (c *calibrated) extraDelay(s *socket, p *packet, bytesPerS float64) time.Duration {
+	queues := s.up.queue + s.down.queue
+	return queues + calibration.RecoveryDelay(c.rng, s.loss, p.bytes, bytesPerS, 2*(s.delay+queues))
+}
