@@ -50,6 +50,12 @@ itself in the certificate and use X25519 alone (1527829; its parent has the old 
 To catch any signal, a Go process starts up to three more threads. Nodes now take their orders over the socket that carries their notes (2b31023), and `leave` calls what
 the product calls on SIGTERM. In `mishaps` that took a volunteer from 7.1 threads to 5.2.
 
+## The census
+
+The census lists every donor's folder that has changed. It sorted and parsed the names, at 3.2 ms for a thousand files, and while a repair was timed it rested for only 100 ms between sweeps.
+For `launch-night`'s 600 donors that works out at about 3 cores of 32. It now looks the names up in a table, at 0.9 ms (`go test -run - -bench Look ./lab/census`),
+and rests for twice as long as a sweep took, or seven times when no repair is open. By the same arithmetic sweeps come more often than before, on 0.5 to 1.3 cores.
+
 ## What did not help
 
 In the scheduler's simulator, on `launch-small` with seeds 1 and 2, and with dials rationed as in the second row for the last two:

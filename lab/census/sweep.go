@@ -3,6 +3,7 @@ package census
 import (
 	"io"
 	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"time"
@@ -18,24 +19,30 @@ const sweepers = 4
 type catalog struct {
 	slices  []manifest.Slice
 	refs    [][]manifest.Ref // by slice
-	numbers map[manifest.Hash]int
+	numbers map[string]int   // by the name of the slice's finished file
 	byModel [][]int
 }
 
 func newCatalog(models []*manifest.Manifest) *catalog {
-	c := &catalog{numbers: map[manifest.Hash]int{}, byModel: make([][]int, len(models))}
+	c := &catalog{numbers: map[string]int{}, byModel: make([][]int, len(models))}
 	for i, m := range models {
 		for j := range m.Len() {
-			s := m.Slice(j)
-			n, known := c.numbers[s.Hash]
-			if !known {
-				n = len(c.slices)
-				c.numbers[s.Hash], c.slices, c.refs = n, append(c.slices, s), append(c.refs, nil)
-			}
+			n := c.number(m.Slice(j))
 			c.refs[n], c.byModel[i] = append(c.refs[n], m.Ref(j)), append(c.byModel[i], n)
 		}
 	}
 	return c
+}
+
+// number returns a slice's number, and gives it one if it is new.
+func (c *catalog) number(s manifest.Slice) int {
+	name := filepath.Base(store.FileOf("", s).Path)
+	n, known := c.numbers[name]
+	if !known {
+		n = len(c.slices)
+		c.numbers[name], c.slices, c.refs = n, append(c.slices, s), append(c.refs, nil)
+	}
+	return n
 }
 
 // visit is one donor's part in a sweep.
@@ -107,14 +114,14 @@ func (d *disk) look(c *catalog, doubted bool) []int {
 	}
 	// A folder's time is coarse: a change just now may not be its last one.
 	settled := time.Since(info.ModTime()) > time.Second
-	files, err := store.Survey(d.dir)
+	names, err := list(d.dir)
 	var sound []int
-	for _, f := range files {
-		slice, known := c.numbers[f.Slice.Hash]
-		if !known || !f.Final {
+	for _, name := range names {
+		slice, known := c.numbers[name]
+		if !known {
 			continue
 		}
-		if _, seen := slices.BinarySearch(d.sound, slice); seen || holds(f.Path, c.slices[slice]) {
+		if _, seen := slices.BinarySearch(d.sound, slice); seen || holds(filepath.Join(d.dir, name), c.slices[slice]) {
 			sound = append(sound, slice)
 		} else {
 			settled = false // it may be mended under the same name
@@ -126,6 +133,17 @@ func (d *disk) look(c *catalog, doubted bool) []int {
 		d.settled = info.ModTime()
 	}
 	return d.sound
+}
+
+// list returns the names in a folder. It neither sorts nor parses them: a large
+// run looks at half a million in each sweep.
+func list(dir string) ([]string, error) {
+	folder, err := os.Open(dir)
+	if err != nil {
+		return nil, err
+	}
+	defer folder.Close()
+	return folder.Readdirnames(0)
 }
 
 // holds checks a file against the manifest, without the store's help.

@@ -14,10 +14,11 @@ func (s *swarm) sweep(ctx context.Context) {
 	for {
 		began := time.Now()
 		s.census.Sweep()
-		// Looking must not take much of the machine, unless a repair is being timed.
-		rest := max(250*time.Millisecond, 3*time.Since(began))
+		// Looking must not take much of the machine, though it may take more while a repair is timed.
+		took := time.Since(began)
+		rest := max(250*time.Millisecond, 7*took)
 		if s.census.Repairing() {
-			rest = 100 * time.Millisecond
+			rest = max(100*time.Millisecond, 2*took)
 		}
 		select {
 		case <-ctx.Done():
