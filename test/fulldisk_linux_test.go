@@ -36,7 +36,7 @@ func TestDonorOnAFullDisk(t *testing.T) {
 	s := newSwarmOf(t, generate(t, 1, "--layers", "2", "--experts", "12", "--slice", "250kB"))
 	m := s.volunteer()
 	fill := m.smallDisk()
-	m.daemon("donate", "--disk", "1GB", "--max-download", "500kB")
+	m.daemon("donate", "--disk", "16MB", "--max-download", "500kB")
 	eventually(t, "the donor has begun", func() bool { return s.reported() > 1 })
 
 	before := s.reported()

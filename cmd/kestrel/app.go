@@ -18,6 +18,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 	"github.com/kestrel-commons/kestrel/internal/model/publish"
 	"github.com/kestrel-commons/kestrel/internal/node"
+	"github.com/kestrel-commons/kestrel/internal/node/limits"
 	"github.com/kestrel-commons/kestrel/internal/peer/exchange"
 	"github.com/kestrel-commons/kestrel/internal/units"
 	"github.com/kestrel-commons/kestrel/internal/wire"
@@ -37,20 +38,21 @@ type app struct {
 	dataDir, configPath, join string
 	verbose, tethered, json   bool
 
-	listen                 string
-	maxUpload, maxDownload units.BytesPerS
-	maxConnections         int
-	noRelay                bool
+	listen         string
+	maxConnections int
+	noRelay        bool
 
-	cache, headroom units.Bytes
-	patience        time.Duration
-	tokenTime       time.Duration
+	limits    limits.Limits
+	private   bool
+	patience  time.Duration
+	tokenTime time.Duration
 
 	engine engineFlags
 
 	httpAddr, apiKey string
 
-	typedSettings []string // the flags for a node that are on the command line
+	cmd           *cobra.Command // the one that is running
+	typedSettings []string       // the flags for a node that are on the command line
 
 	stdout, stderr io.Writer
 }
@@ -63,8 +65,8 @@ func (a *app) jsonFlag(cmd *cobra.Command) {
 func (a *app) networkFlags(cmd *cobra.Command) {
 	flags := cmd.Flags()
 	flags.StringVar(&a.listen, "listen", "", "the `host:port` for peers, on TCP and UDP; either part may be left out")
-	flags.Var(&a.maxUpload, "max-upload", "cap uploads, such as 5Mbit or 1MB/s")
-	flags.Var(&a.maxDownload, "max-download", "cap downloads")
+	flags.Var(&a.limits.MaxUpload, "max-upload", "cap uploads, such as 5Mbit or 1MB/s")
+	flags.Var(&a.limits.MaxDownload, "max-download", "cap downloads")
 	flags.IntVar(&a.maxConnections, "max-connections", 0, "cap connections (default 100 for volunteers)")
 	flags.BoolVar(&a.noRelay, "no-relay", false, "do not fetch weights for peers that cannot reach each other, nor (as a chatter) for a crowd on another model")
 	settings.Declare(flags, "listen", "max-upload", "max-download", "max-connections", "no-relay")
@@ -75,15 +77,21 @@ func (a *app) networkFlags(cmd *cobra.Command) {
 func (a *app) chatterFlags(cmd *cobra.Command) {
 	a.networkFlags(cmd)
 	a.engine.declare(cmd)
-	a.headroom = defaultHeadroom
+	a.limits.Headroom = defaultHeadroom
 	flags := cmd.Flags()
-	flags.Var(&a.cache, "cache", "cap the weights kept for your own chats, such as 100GB")
-	flags.Var(&a.headroom, "headroom", "always leave this much of the disk free")
+	flags.Var(&a.limits.Cache, "cache", "cap the weights kept for your own chats, such as 100GB")
+	flags.Var(&a.limits.Headroom, "headroom", "always leave this much of the disk free")
 	flags.DurationVar(&a.patience, "patience", exchange.DefaultPatience, "fail after waiting this long without any progress")
 	flags.DurationVar(&a.tokenTime, "token-time", 0, "have synthetic models take this long over each token")
 	flags.Lookup("token-time").Hidden = true
-	settings.Declare(flags, "cache", "headroom", "patience")
-	hideZeroDefaults(cmd, "cache")
+	flags.Var(&a.limits.MonthlyCap, "monthly-cap", "rest until next month after sending and receiving this much")
+	flags.Var(&a.limits.QuietHours, "quiet-hours", "move no data in these hours of each day, such as 18:00-23:00")
+	flags.BoolVar(&a.limits.Paused, "paused", false, "move no data until kestrel resume")
+	flags.Lookup("paused").Hidden = true
+	flags.BoolVar(&a.limits.Offline, "offline", false, "send no packet, and use only the weights on this machine")
+	flags.BoolVar(&a.private, "private", false, "tell nobody which weights your chats have used, and so upload none of them")
+	settings.Declare(flags, "cache", "headroom", "patience", "monthly-cap", "quiet-hours", "paused", "offline", "private")
+	hideZeroDefaults(cmd, "cache", "monthly-cap")
 }
 
 // hideZeroDefaults keeps the help from showing "no cap" as a cap of 0 B.
@@ -95,11 +103,12 @@ func hideZeroDefaults(cmd *cobra.Command, names ...string) {
 
 func (a *app) nodeDir(role wire.Role) string { return filepath.Join(a.dataDir, role.String()) }
 
+// nodeConfig describes a node. A volunteer's limits are added by process.start.
 func (a *app) nodeConfig(role wire.Role, invite catalog.Invite, log *slog.Logger) node.Config {
 	return node.Config{
 		Role: role, DataDir: a.nodeDir(role), Invite: invite, Listen: a.listen,
-		DiskBytes: int64(a.cache), HeadroomBytes: int64(a.headroom),
-		UpBytesPerS: int64(a.maxUpload), DownBytesPerS: int64(a.maxDownload),
+		UpBytesPerS: int64(a.limits.MaxUpload), DownBytesPerS: int64(a.limits.MaxDownload),
+		Private:  a.private && role == wire.Chatter,
 		MaxConns: a.maxConnections, NoRelay: a.noRelay, Patience: a.patience, TokenTime: a.tokenTime,
 		Llama:       a.llamaConfig(log),
 		OperatorDir: filepath.Join(a.dataDir, operatorDir), Log: log.With("role", role),

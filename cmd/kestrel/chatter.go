@@ -3,15 +3,16 @@ package main
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/spf13/cobra"
 
+	"github.com/kestrel-commons/kestrel/internal/cli/settings"
 	"github.com/kestrel-commons/kestrel/internal/httpd/control"
 	"github.com/kestrel-commons/kestrel/internal/node"
 	"github.com/kestrel-commons/kestrel/internal/units"
@@ -22,44 +23,65 @@ import (
 const toldFile = "told-of-uploads"
 
 // withChatter calls use with the chatter that is running on the data folder, or else with one of its own.
-func (a *app) withChatter(ctx context.Context, use func(control.Chatter) error) error {
-	invite, inviteErr := a.invite()
+func (a *app) withChatter(ctx context.Context, use func(control.Chatter) error) (err error) {
 	if running, ok := control.Find(ctx, a.dataDir); ok {
-		switch {
-		case a.join != "" && inviteErr != nil:
-			return inviteErr
-		case a.join != "" && !bytes.Equal(running.Swarm(), invite.Key[:]):
-			return fmt.Errorf("the data folder %s is %w, which has another invite", a.dataDir, node.ErrInUse)
-		case len(a.typedSettings) > 0:
-			a.note("Ignoring %s: the kestrel that is running on this data folder has its own settings.", strings.Join(a.typedSettings, ", "))
+		if err := a.checkRunning(ctx, running); err != nil {
+			return err
 		}
 		return use(running)
 	}
-	if inviteErr != nil {
-		return inviteErr
-	}
-	lock, err := node.Lock(a.dataDir)
+	p, _, err := a.newProcess(ctx, a.quietLog())
 	if err != nil {
 		return err
 	}
-	defer lock.Close()
-	n, err := node.Start(ctx, a.nodeConfig(wire.Chatter, invite, a.quietLog()))
+	defer closeInto(&err, p)
+	n, err := p.start(ctx, wire.Chatter)
 	if err != nil {
 		return err
 	}
-	err = use(n)
-	return errors.Join(err, n.Close())
+	defer closeInto(&err, n)
+	defer p.offer(nil)()
+	return use(n)
+}
+
+// checkRunning returns an error if the chatter of another process would not do for this command.
+func (a *app) checkRunning(ctx context.Context, running *control.Client) error {
+	if a.join != "" {
+		invite, err := a.invite()
+		if err != nil {
+			return err
+		}
+		if !bytes.Equal(running.Swarm(), invite.Key[:]) {
+			return fmt.Errorf("the data folder %s is %w, which has another invite", a.dataDir, node.ErrInUse)
+		}
+	}
+	status, err := running.Status(ctx)
+	if err != nil {
+		return err
+	}
+	for name, wanted := range map[string]bool{"private": a.private, "offline": a.limits.Offline} {
+		if given, _ := strconv.ParseBool(status.Settings[name]); wanted && !given {
+			return fmt.Errorf("the kestrel that is running on this data folder is not %s; stop it, or restart it with --%[1]s", name)
+		}
+	}
+	mine := settings.Given(a.cmd.Flags())
+	ignored := slices.DeleteFunc(slices.Clone(a.typedSettings), func(name string) bool { return mine[name] == status.Settings[name] })
+	if len(ignored) > 0 {
+		a.note("Ignoring --%s: the kestrel that is running on this data folder has its own settings. `kestrel config` changes them.",
+			strings.Join(ignored, ", --"))
+	}
+	return nil
 }
 
 // tellOfUploads says, once for each data folder, that chatting also gives.
 func (a *app) tellOfUploads() {
 	path := filepath.Join(a.dataDir, toldFile)
-	if _, err := os.Stat(path); err == nil {
+	if _, err := os.Stat(path); err == nil || a.private || a.limits.Offline {
 		return
 	}
 	_ = os.WriteFile(path, nil, 0o600) // at worst it is said again
-	a.note("While Kestrel runs, it also uploads the weights that it has to other volunteers.\n"+
-		"Limit that with --max-upload 2Mbit, or max-upload = \"2Mbit\" in %s.", a.configPath)
+	a.note("While Kestrel runs, it also uploads the weights that it has to other volunteers.\n" +
+		"Limit that with --max-upload 2Mbit, or for good with `kestrel config max-upload 2Mbit`.")
 }
 
 // completeModel offers the catalogue's models for a command's first argument, and files for the rest.

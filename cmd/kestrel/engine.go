@@ -123,7 +123,7 @@ func (a *app) installEngine(ctx context.Context, archive string) error {
 // Otherwise the first chat says what to run.
 func (a *app) offerEngine(ctx context.Context, name string) error {
 	_, missing := libs.Find(a.engine.dir)
-	if name != manifest.EngineLlama || !errors.Is(missing, libs.ErrNotInstalled) || !progress.IsTerminal(os.Stdin) || !progress.IsTerminal(a.stderr) {
+	if a.limits.Offline || name != manifest.EngineLlama || !errors.Is(missing, libs.ErrNotInstalled) || !progress.IsTerminal(os.Stdin) || !progress.IsTerminal(a.stderr) {
 		return nil
 	}
 	fmt.Fprintf(a.stderr, "This model runs on llama.cpp %s. Download it now (up to 25 MB)? [Y/n] ", libs.Release)

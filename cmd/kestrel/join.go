@@ -13,10 +13,15 @@ func (a *app) joinCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "join INVITE",
 		Short:   "Remember a swarm, and list its models",
-		Example: "  kestrel join kestrel1…",
+		Long:    "Join saves the invite, and any limits that are given with it, for every later command.",
+		Example: "  kestrel join kestrel1…\n  kestrel join kestrel1… --cache 50GB --max-upload 2Mbit",
 		Args:    takes(1, 1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			a.join = args[0]
+			// The limits come first, so that a kestrel that is running here takes them.
+			if err := a.saveTypedSettings(cmd.Context()); err != nil {
+				return err
+			}
 			return a.withChatter(cmd.Context(), func(c control.Chatter) error {
 				// An invite is saved only once it has worked, so that a stale one cannot displace a good one.
 				models, err := c.List(cmd.Context())

@@ -12,6 +12,8 @@ import (
 	"os/signal"
 	"strings"
 	"syscall"
+
+	"github.com/kestrel-commons/kestrel/internal/cli/autostart"
 )
 
 // exitInterrupted is what shells report for a process that Ctrl-C killed.
@@ -24,7 +26,7 @@ func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop) // a second signal kills at once
 
-	switch err := newRoot().ExecuteContext(ctx); {
+	switch err := autostart.Run(ctx, newRoot().ExecuteContext); {
 	case err == nil:
 	case ctx.Err() != nil && (errors.Is(err, context.Canceled) || errors.Is(err, context.Cause(ctx))):
 		fmt.Fprintln(os.Stderr, "kestrel: interrupted")

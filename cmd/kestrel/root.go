@@ -30,7 +30,7 @@ It fetches each expert from other volunteers when a chat first needs it, checks 
 against the operator's signature, and keeps it. Your prompts never leave the machine.
 
 Flags that describe this machine can also be set in the environment (--max-upload is
-KESTREL_MAX_UPLOAD) or in config.toml in the data folder (max-upload = "5Mbit").`,
+KESTREL_MAX_UPLOAD) or saved (kestrel config max-upload 5Mbit).`,
 		Example: `  kestrel demo
   kestrel join INVITE
   kestrel run MODEL "Why do kestrels hover?"
@@ -62,7 +62,8 @@ KESTREL_MAX_UPLOAD) or in config.toml in the data folder (max-upload = "5Mbit").
 	}
 	group("Chat:", a.joinCommand(), a.runCommand(), a.serveCommand(), a.listCommand(), a.showCommand(),
 		a.pullCommand(), a.importCommand(), a.rmCommand(), a.engineCommand())
-	group("Give:", a.donateCommand())
+	group("Give:", a.donateCommand(), a.leaveCommand())
+	group("Set limits:", a.configCommand(), a.pauseCommand(), a.resumeCommand(), a.serviceCommand())
 	group("Run a swarm:", a.initCommand(), a.publishCommand(), a.hostCommand(), a.withdrawCommand(), a.inviteCommand(),
 		a.seedCommand(), a.trackerCommand(), a.trackersCommand(), a.rotateKeyCommand())
 	group("Look around:", a.demoCommand(), a.statusCommand(), a.doctorCommand(), a.generateCommand())
@@ -71,10 +72,10 @@ KESTREL_MAX_UPLOAD) or in config.toml in the data folder (max-upload = "5Mbit").
 
 // configure fills in the flags that the command line left out.
 func (a *app) configure(cmd *cobra.Command) error {
-	a.stdout, a.stderr = cmd.OutOrStdout(), cmd.ErrOrStderr()
+	a.cmd, a.stdout, a.stderr = cmd, cmd.OutOrStdout(), cmd.ErrOrStderr()
 	cmd.LocalNonPersistentFlags().VisitAll(func(flag *pflag.Flag) {
 		if flag.Changed && settings.IsSetting(flag) {
-			a.typedSettings = append(a.typedSettings, "--"+flag.Name)
+			a.typedSettings = append(a.typedSettings, flag.Name)
 		}
 	})
 	if err := settings.FromEnvironment(cmd.Flags()); err != nil {

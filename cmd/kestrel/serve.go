@@ -13,7 +13,6 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/httpd/control"
 	"github.com/kestrel-commons/kestrel/internal/httpd/monitor"
 	"github.com/kestrel-commons/kestrel/internal/httpd/web"
-	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 	"github.com/kestrel-commons/kestrel/internal/node"
 	"github.com/kestrel-commons/kestrel/internal/peer/trackerclient"
 	"github.com/kestrel-commons/kestrel/internal/wire"
@@ -35,44 +34,31 @@ between chats. Other commands on the same data folder use that chatter, and its 
 }
 
 func (a *app) serve(ctx context.Context) (err error) {
-	invite, err := a.invite()
+	p, ctx, err := a.newProcess(ctx, a.daemonLog())
 	if err != nil {
 		return err
 	}
-	lock, err := node.Lock(a.dataDir)
-	if err != nil {
-		return err
-	}
-	defer lock.Close()
-	n, err := node.Start(ctx, a.nodeConfig(wire.Chatter, invite, a.daemonLog()))
+	defer closeInto(&err, p)
+	n, err := p.start(ctx, wire.Chatter)
 	if err != nil {
 		return err
 	}
 	defer closeInto(&err, n)
-	return a.volunteer(ctx, n, invite, func() (*node.Node, error) { return n, nil }, monitor.Always(n))
+	a.tellOfUploads()
+	return p.volunteer(ctx, n, func() (*node.Node, error) { return n, nil }, monitor.Always(n))
 }
 
 // volunteer keeps n up, and meanwhile offers a chatter through the API and to other commands.
-func (a *app) volunteer(
-	ctx context.Context, n *node.Node, invite catalog.Invite, chatter func() (*node.Node, error), running monitor.Nodes,
-) (err error) {
-	mux := site(web.Volunteer(running), running)
+func (p *process) volunteer(ctx context.Context, n *node.Node, chatter func() (*node.Node, error), running monitor.Nodes) error {
+	mux := site(web.Volunteer(running, p.enforcer.Status), running)
 	mux.Handle("/v1/", api.New(backend{n, chatter}))
-	server, err := a.listenHTTP(volunteerHTTP, mux)
+	server, err := p.app.listenHTTP(volunteerHTTP, mux)
 	if err != nil {
 		return err
 	}
 	defer server.Close()
-	offer, err := control.Offer(a.dataDir, invite.Key[:], func() (control.Chatter, error) { return chatter() })
-	if err != nil { // as on a full disk, which is no reason to withhold what is on it
-		a.note("Other commands cannot use this data folder until Kestrel is restarted: %v", err)
-	} else {
-		defer offer.Close()
-	}
-	if n.Self().Role == wire.Chatter {
-		a.tellOfUploads()
-	}
-	return a.stayUp(ctx, n, server, fmt.Sprintf("Point chat programs at %s/v1. Ctrl-C stops it.", server.URL()))
+	defer p.offer(func() (control.Chatter, error) { return chatter() })()
+	return p.app.stayUp(ctx, n, server, fmt.Sprintf("Point chat programs at %s/v1. Ctrl-C stops it.", server.URL()))
 }
 
 // backend is a volunteer as the API sees it.

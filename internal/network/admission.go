@@ -4,6 +4,7 @@ import (
 	"net/netip"
 	"runtime/metrics"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/time/rate"
 )
@@ -35,6 +36,8 @@ const (
 
 // admission decides, before any handshake, whether to let a connection in.
 type admission struct {
+	paused atomic.Bool // see Host.SetPaused
+
 	mostPerAddress, mostPerSubnet int
 	runnable                      func() uint64
 
@@ -67,7 +70,7 @@ func (a *admission) admit(ip netip.Addr, needsDescriptor bool) (leave func(), ok
 	defer a.mu.Unlock()
 	home, subnet := homeOf(ip), SubnetOf(ip)
 	switch {
-	case !a.places.hasRoomFor(ip), needsDescriptor && a.descriptors >= maxDescriptors:
+	case a.paused.Load(), !a.places.hasRoomFor(ip), needsDescriptor && a.descriptors >= maxDescriptors:
 		return nil, false
 	case a.places.taken > manyConns && a.runnable() > mostRunnable:
 		return nil, false

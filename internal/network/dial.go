@@ -43,6 +43,9 @@ func (h *Host) Dial(ctx context.Context, to wire.Peer, protocol Protocol, opts D
 	if to.ID == h.id {
 		return nil, errors.New("dial: that is this node")
 	}
+	if h.Paused() {
+		return nil, ErrPaused
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(h.ctx, cancel)()

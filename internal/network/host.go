@@ -43,6 +43,7 @@ type Config struct {
 	Role     wire.Role
 	Listen   string // host:port, for TCP and QUIC; either part may be empty
 	Trackers []wire.Peer
+	Paused   bool // it starts as after SetPaused
 
 	// MaxConns is the number of Conns at which the Host turns all callers away. A
 	// subnet that has many is turned away sooner (places.go). The default suits the role.
@@ -120,6 +121,7 @@ func New(cfg Config) (*Host, error) {
 	} else if h.sockets.addr.Addr().IsUnspecified() {
 		h.spawn(h.watchInterfaces)
 	}
+	h.SetPaused(cfg.Paused)
 	h.sockets.accept(h.serve)
 	h.SetTrackers(cfg.Trackers)
 	return h, nil
@@ -174,6 +176,9 @@ func (h *Host) SetTrackers(trackers []wire.Peer) {
 	defer h.mu.Unlock()
 	if h.ctx.Err() != nil {
 		return
+	}
+	if h.Paused() {
+		trackers = nil
 	}
 	for id, s := range h.sessions {
 		same := func(t wire.Peer) bool { return t.ID == id && slices.Equal(t.Addrs, s.tracker.Addrs) }

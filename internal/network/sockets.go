@@ -90,7 +90,7 @@ func (s *sockets) adopt(p *pipe) (*pipe, error) {
 	s.mu.Lock()
 	s.pipes[p] = struct{}{}
 	s.mu.Unlock()
-	if s.ctx.Err() != nil { // close may have missed it
+	if s.ctx.Err() != nil || s.admission.paused.Load() { // close or a pause may have missed it
 		p.abort()
 		return nil, net.ErrClosed
 	}

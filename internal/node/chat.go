@@ -60,7 +60,7 @@ func (n *Node) Chat(ctx context.Context, model string, req engine.Request, emit 
 // lacksWeights reports whether a chat with m may have failed for want of a slice.
 func (n *Node) lacksWeights(m *manifest.Manifest, err error) bool {
 	_, noHolder := errors.AsType[*exchange.NoHolderError](err)
-	return noHolder || !n.listed(m)
+	return noHolder || !n.listed(m) || n.Paused() != nil
 }
 
 func (n *Node) chat(ctx context.Context, m *manifest.Manifest, req engine.Request, emit func(engine.Piece) error) (engine.Result, error) {

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -19,11 +20,14 @@ type fetcher struct {
 func (n *Node) fetcher() fetcher { return fetcher{n.exchange, n} }
 
 func (f fetcher) Fetch(ctx context.Context, class wire.Class, refs ...manifest.Ref) error {
+	if paused := f.node.Paused(); paused != nil {
+		return fmt.Errorf("no reachable holder of the weights that this machine lacks: %w", paused)
+	}
 	err := f.Exchange.Fetch(ctx, class, refs...)
 	if _, noHolder := errors.AsType[*exchange.NoHolderError](err); !noHolder {
 		return err
 	}
-	if trouble := f.node.directory.Trouble(); trouble != nil {
+	if trouble := cmp.Or(f.node.Paused(), f.node.directory.Trouble()); trouble != nil {
 		return fmt.Errorf("%w: %w", trouble, err)
 	}
 	return err

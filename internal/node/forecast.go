@@ -61,5 +61,5 @@ func (n *Node) roomBytes() int64 {
 	if err != nil {
 		return capBytes // the store will say so if the disk turns out to be full
 	}
-	return min(capBytes, used+max(0, free-n.cfg.HeadroomBytes))
+	return min(capBytes, used+max(0, free-n.store.HeadroomBytes()))
 }

@@ -1,13 +1,10 @@
 package node
 
-import (
-	"context"
-	"sync"
-)
+import "sync"
 
 // Lazy is a node that starts when it is first wanted. A donor's owner may never chat.
 type Lazy struct {
-	cfg Config
+	start func() (*Node, error)
 
 	mu     sync.Mutex
 	node   *Node
@@ -15,7 +12,7 @@ type Lazy struct {
 }
 
 // NewLazy returns a node that has not started.
-func NewLazy(cfg Config) *Lazy { return &Lazy{cfg: cfg} }
+func NewLazy(start func() (*Node, error)) *Lazy { return &Lazy{start: start} }
 
 // Get returns the node, starting it if need be.
 func (l *Lazy) Get() (_ *Node, err error) {
@@ -25,7 +22,7 @@ func (l *Lazy) Get() (_ *Node, err error) {
 		return nil, errClosed
 	}
 	if l.node == nil {
-		l.node, err = Start(context.Background(), l.cfg)
+		l.node, err = l.start()
 	}
 	return l.node, err
 }
@@ -35,14 +32,6 @@ func (l *Lazy) Started() *Node {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return l.node
-}
-
-// MovedBytes is Node.MovedBytes, or zero if it has not started.
-func (l *Lazy) MovedBytes() int64 {
-	if n := l.Started(); n != nil {
-		return n.MovedBytes()
-	}
-	return 0
 }
 
 // Close closes the node if it has started, and otherwise sees that it never does.

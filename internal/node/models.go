@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
@@ -41,7 +42,10 @@ func (m Model) Ref() string {
 // Offline, the catalogue is the last that it heard of.
 func (n *Node) List(ctx context.Context) ([]Model, error) {
 	timeout := time.After(catalogTimeout)
-	n.directory.Freshen(ctx)
+	if paused := n.Paused(); paused != nil && n.library.Catalog().Version == 0 {
+		return nil, fmt.Errorf("this machine has no list of models yet: %w", paused)
+	}
+	n.freshen(ctx)
 	for changed := n.library.Changed(); n.library.Catalog().Version == 0; changed = n.library.Changed() {
 		select {
 		case <-changed:

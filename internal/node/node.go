@@ -45,6 +45,11 @@ type Config struct {
 	MaxConns                   int   // 0 suits the role
 	NoRelay                    bool
 
+	// Private keeps a chatter from telling anyone which slices it has or has used, and so from serving them.
+	Private bool
+	// Paused starts the node as after SetPaused with this reason.
+	Paused string
+
 	// Patience is how long a chat waits without any progress before it fails; 0 is exchange.DefaultPatience.
 	Patience time.Duration
 	// TokenTime is how long the synthetic engine takes over a token, so that it can stand in for a real one.
@@ -89,6 +94,7 @@ type Node struct {
 	models        loadedModels
 	conversations conversations
 	pulling       backlog
+	paused        atomic.Pointer[string] // the reason, or empty
 	lacksRecords  atomic.Bool
 
 	ctx       context.Context // the life of the tasks; its cause says why that ended
@@ -103,6 +109,7 @@ type Node struct {
 // because leaving gracefully takes a working node.
 func Start(ctx context.Context, cfg Config) (*Node, error) {
 	n := &Node{cfg: cfg, log: cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))}
+	n.paused.Store(&cfg.Paused)
 	n.ctx, n.cancel = context.WithCancelCause(context.WithoutCancel(ctx))
 	if err := n.start(); err != nil {
 		_ = n.stop() // the first error is the one to tell
@@ -127,7 +134,7 @@ func (n *Node) start() error {
 	n.host, err = n.listen(network.Config{
 		Key: key, Role: n.cfg.Role, Listen: n.cfg.Listen, Trackers: n.library.Trackers(),
 		MaxConns: n.cfg.MaxConns, NoRelay: n.cfg.NoRelay, RelayBytesPerS: n.cfg.UpBytesPerS,
-		Edge: n.cfg.Edge, Log: n.log,
+		Paused: n.cfg.Paused != "", Edge: n.cfg.Edge, Log: n.log,
 	})
 	if err != nil {
 		return fmt.Errorf("listening for peers: %w", err)
@@ -195,10 +202,4 @@ func (n *Node) RelayedBytes() int64 {
 		return n.volunteer.FetchedBytes()
 	}
 	return n.host.RelayedBytes()
-}
-
-// MovedBytes returns the traffic that the owner pays for: weights both ways, and what was relayed in and out.
-func (n *Node) MovedBytes() int64 {
-	stats := n.Stats()
-	return stats.SentBytes + stats.ReceivedBytes + 2*n.host.RelayedBytes()
 }

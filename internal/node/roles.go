@@ -5,8 +5,6 @@ import (
 	"errors"
 	"path/filepath"
 
-	"golang.org/x/time/rate"
-
 	"github.com/kestrel-commons/kestrel/internal/network"
 	"github.com/kestrel-commons/kestrel/internal/peer/donor"
 	"github.com/kestrel-commons/kestrel/internal/peer/exchange"
@@ -43,13 +41,16 @@ func (n *Node) startChatter() error {
 		return err
 	}
 	n.startPeer(n.store)
+	n.run("cache", n.trimCache)
 	if n.lends() {
 		n.run("lending", n.lend)
 	}
 	return nil
 }
 
-func (n *Node) lends() bool { return n.cfg.Role == wire.Chatter && !n.cfg.NoRelay && !n.cfg.SeedOnly }
+func (n *Node) lends() bool {
+	return n.cfg.Role == wire.Chatter && !n.cfg.NoRelay && !n.cfg.SeedOnly && !n.cfg.Private
+}
 
 func (n *Node) openStore() (err error) {
 	n.store, err = store.Open(filepath.Join(n.cfg.DataDir, SlicesDir), store.Options{
@@ -68,13 +69,13 @@ func (n *Node) startPeer(holdings store.Reader) {
 		n.up, n.down = sibling.up, sibling.down
 	}
 	n.directory = trackerclient.New(trackerclient.Config{
-		Host: n.host, Library: n.library, Holdings: holdings, Lends: n.lends(), Patience: n.cfg.Patience, Log: n.log,
+		Host: n.host, Library: n.library, Holdings: holdings, Lends: n.lends(), Private: n.cfg.Private, Patience: n.cfg.Patience, Log: n.log,
 		PeersPath:   filepath.Join(n.cfg.DataDir, peersFile),
 		VoucherFile: filepath.Join(n.cfg.DataDir, voucherFile),
 	})
 	cfg := exchange.Config{
 		Host: n.host, Directory: n.directory, Library: n.library, Reader: holdings, Store: n.store,
-		Up: n.up, Down: n.down, Patience: n.cfg.Patience, SeedOnly: n.cfg.SeedOnly, Log: n.log,
+		Up: n.up, Down: n.down, Patience: n.cfg.Patience, SeedOnly: n.cfg.SeedOnly, Private: n.cfg.Private, Log: n.log,
 	}
 	fetches := n.store != nil && !n.cfg.SeedOnly
 	if fetches {
@@ -82,19 +83,11 @@ func (n *Node) startPeer(holdings store.Reader) {
 		cfg.Directory, cfg.AllowsCircuit = seeker, seeker.AllowsCircuit
 	}
 	n.exchange = exchange.New(cfg)
-	if fetches && !n.cfg.NoRelay {
+	if fetches && !n.cfg.NoRelay && !n.cfg.Private {
 		n.volunteer = relay.NewVolunteer(n.library, n.store, n.exchange.Fetch)
 		n.host.Handle(network.Errand, n.volunteer.Serve)
 	}
 	n.directory.SetLoad(n.exchange.Load)
 	n.run("directory", n.directory.Run)
 	n.run("exchange", n.exchange.Run)
-}
-
-// newLimiter returns nil for no cap. Its burst is small, so that the cap holds over a second as well as over an hour.
-func newLimiter(bytesPerS int64) *rate.Limiter {
-	if bytesPerS <= 0 {
-		return nil
-	}
-	return rate.NewLimiter(rate.Limit(bytesPerS), int(max(bytesPerS/20, 1)))
 }

@@ -49,7 +49,7 @@ func (n *Node) choose(ctx context.Context, model string, tried ...*manifest.Mani
 	}
 
 	// With no manifest here, fetching one also brings the newest catalogue.
-	fresh := len(n.versions(model)) == 0 || n.directory.Freshen(ctx)
+	fresh := len(n.versions(model)) == 0 || n.freshen(ctx)
 	_, listed := n.library.Catalog().Named(model)
 	if !fresh || !listed {
 		for _, m := range n.versions(model) {
@@ -61,7 +61,7 @@ func (n *Node) choose(ctx context.Context, model string, tried ...*manifest.Mani
 	if !listed && len(tried) > 0 {
 		return nil, errNoOther
 	}
-	m, err := n.directory.Model(ctx, model)
+	m, err := n.listedManifest(ctx, model)
 	if err == nil && !untried(m) {
 		return nil, errNoOther
 	}
@@ -74,7 +74,21 @@ func (n *Node) currentManifest(ctx context.Context, model string) (*manifest.Man
 		return nil, errNotChatter
 	}
 	n.copySiblingManifest(model)
-	n.directory.Freshen(ctx)
+	n.freshen(ctx)
+	return n.listedManifest(ctx, model)
+}
+
+// freshen reports whether a tracker confirms the catalogue within a moment.
+func (n *Node) freshen(ctx context.Context) bool {
+	return n.Paused() == nil && n.directory.Freshen(ctx)
+}
+
+// listedManifest returns the listed version of a model: at once if it is here, and otherwise from the swarm.
+func (n *Node) listedManifest(ctx context.Context, model string) (*manifest.Manifest, error) {
+	_, here := n.library.Named(model)
+	if paused := n.Paused(); paused != nil && !here {
+		return nil, fmt.Errorf("no reachable holder of model %.100q, which is not on this machine: %w", model, paused)
+	}
 	return n.directory.Model(ctx, model)
 }
 

@@ -8,10 +8,10 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-func freeBytes(dir string) (int64, error) {
+func diskBytes(dir string) (free, total int64, err error) {
 	var fs unix.Statfs_t
-	err := unix.Statfs(dir, &fs)
-	return int64(fs.Bavail) * int64(fs.Bsize), err //nolint:unconvert // the types vary by system
+	err = unix.Statfs(dir, &fs)
+	return int64(fs.Bavail) * int64(fs.Bsize), int64(fs.Blocks) * int64(fs.Bsize), err //nolint:unconvert // the types vary by system
 }
 
 func diskFull(err error) bool {

@@ -6,14 +6,14 @@ import (
 	"golang.org/x/sys/windows"
 )
 
-func freeBytes(dir string) (int64, error) {
+func diskBytes(dir string) (free, total int64, err error) {
 	path, err := windows.UTF16PtrFromString(dir)
 	if err != nil {
-		return 0, err
+		return 0, 0, err
 	}
-	var free uint64
-	err = windows.GetDiskFreeSpaceEx(path, &free, nil, nil)
-	return int64(free), err
+	var available, size uint64
+	err = windows.GetDiskFreeSpaceEx(path, &available, &size, nil)
+	return int64(available), int64(size), err
 }
 
 func diskFull(err error) bool {

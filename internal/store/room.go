@@ -1,7 +1,10 @@
 package store
 
 import (
+	"cmp"
 	"fmt"
+	"iter"
+	"math"
 	"slices"
 	"sync"
 
@@ -28,7 +31,8 @@ func (s *Store) Pin(hashes ...manifest.Hash) (release func()) {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		for _, h := range hashes {
-			if s.pins[h]--; s.pins[h] == 0 {
+			s.pins[h]--
+			if s.pins[h] == 0 {
 				delete(s.pins, h)
 			}
 		}
@@ -74,7 +78,62 @@ func (s *Store) SetObsolete(h manifest.Hash, isObsolete bool) {
 func (s *Store) Fits(bytes int64) bool {
 	usedBytes, capBytes := s.Usage()
 	freeBytes, err := s.disk.FreeBytes()
-	return err == nil && bytes <= min(capBytes-usedBytes, freeBytes-s.opts.HeadroomBytes)
+	return err == nil && bytes <= min(capBytes-usedBytes, freeBytes-s.HeadroomBytes())
+}
+
+// HeadroomBytes returns how much of the disk the store leaves free.
+func (s *Store) HeadroomBytes() int64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.opts.HeadroomBytes
+}
+
+// SetLimits replaces Options.CapBytes and Options.HeadroomBytes. It deletes nothing.
+func (s *Store) SetLimits(capBytes, headroomBytes int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.opts.CapBytes, s.opts.HeadroomBytes = cmp.Or(capBytes, math.MaxInt64), headroomBytes
+}
+
+// Trim deletes what Begin would, until the store is within its cap or has no more of that.
+func (s *Store) Trim() {
+	s.naming.Lock()
+	defer s.naming.Unlock()
+	s.drop(func() (victims []*entry) {
+		overCap := s.heldBytesLocked() - s.opts.CapBytes
+		for e := range s.evictableLocked(s.opts.Evict) {
+			if overCap <= 0 {
+				break
+			}
+			victims = append(victims, e)
+			overCap -= int64(e.slice.Bytes)
+		}
+		return victims
+	})
+}
+
+func (s *Store) heldBytesLocked() (bytes int64) {
+	for i := range s.byState {
+		bytes += s.byState[i].bytes
+	}
+	return bytes
+}
+
+// evictableLocked yields the entries that may be dropped for room, in the order in which they should be.
+func (s *Store) evictableLocked(alsoWhole bool) iter.Seq[*entry] {
+	order := []state{abandoned, obsolete}
+	if alsoWhole {
+		order = append(order, whole)
+	}
+	return func(yield func(*entry) bool) {
+		for _, from := range order {
+			for e := range s.byState[from].all() {
+				if (from == abandoned || s.pins[e.slice.Hash] == 0) && !yield(e) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // makeRoom frees enough for a new slice, or else frees nothing. The caller
@@ -85,32 +144,20 @@ func (s *Store) makeRoom(needBytes int64, evict bool) error {
 		return err
 	}
 	s.drop(func() (victims []*entry) {
-		var heldBytes, owedBytes int64
-		for i := range s.byState {
-			heldBytes += s.byState[i].bytes
-		}
+		var owedBytes int64
 		for e := range s.byState[filling].all() {
 			owedBytes += int64(e.slice.Bytes) - e.writtenBytes()
 		}
-		overCap := heldBytes + needBytes - s.opts.CapBytes
+		overCap := s.heldBytesLocked() + needBytes - s.opts.CapBytes
 		overDisk := owedBytes + needBytes + s.opts.HeadroomBytes - freeBytes
 
-		take := func(from state) {
-			for e := range s.byState[from].all() {
-				if overCap <= 0 && overDisk <= 0 {
-					return
-				}
-				if from == abandoned || s.pins[e.slice.Hash] == 0 {
-					victims = append(victims, e)
-					overCap -= int64(e.slice.Bytes)
-					overDisk -= e.writtenBytes()
-				}
+		for e := range s.evictableLocked(evict) {
+			if overCap <= 0 && overDisk <= 0 {
+				break
 			}
-		}
-		take(abandoned)
-		take(obsolete)
-		if evict {
-			take(whole)
+			victims = append(victims, e)
+			overCap -= int64(e.slice.Bytes)
+			overDisk -= e.writtenBytes()
 		}
 		switch {
 		case overCap > 0:

@@ -79,7 +79,7 @@ type Options struct {
 // Store may use a folder at a time.
 type Store struct {
 	watchers
-	opts    Options
+	opts    Options // mu guards its limits
 	disk    disk
 	commits committer
 	rot     chan struct{} // see Rot
@@ -99,7 +99,7 @@ type Store struct {
 
 // Open opens or creates the store in dir, and recovers the chunks of slices
 // that were unfinished. It reads no whole slice; Check does that. It does not
-// evict either: a cap that has been lowered takes effect at the next Begin.
+// evict either: a cap that has been lowered takes effect at the next Begin or Trim.
 func Open(dir string, opts Options) (*Store, error) {
 	d, err := openFolder(dir)
 	if err != nil {
@@ -193,11 +193,17 @@ func (s *Store) Usage() (usedBytes, capBytes int64) {
 // FreeBytes returns how much more this user may write to the disk that holds
 // dir, which must exist.
 func FreeBytes(dir string) (int64, error) {
-	n, err := freeBytes(dir)
+	free, _, err := DiskBytes(dir)
+	return free, err
+}
+
+// DiskBytes is like FreeBytes, and also returns the size of the disk.
+func DiskBytes(dir string) (freeBytes, totalBytes int64, err error) {
+	freeBytes, totalBytes, err = diskBytes(dir)
 	if err != nil {
-		return 0, &os.PathError{Op: "measuring free space", Path: dir, Err: err}
+		return 0, 0, &os.PathError{Op: "measuring free space", Path: dir, Err: err}
 	}
-	return n, nil
+	return freeBytes, totalBytes, nil
 }
 
 func sliceError(h manifest.Hash, err error) error {

@@ -136,8 +136,12 @@ func (t *Tracker) apply(s *session, m wire.Message, now time.Time) error {
 		}
 	case *wire.Lookup:
 		answer := &wire.Sources{Lists: make([][]wire.Source, len(m.Refs))}
+		lookup := t.index.Lookup
+		if m.Unlisted {
+			lookup = t.index.Sources
+		}
 		for i, ref := range m.Refs {
-			answer.Lists[i] = t.index.Lookup(s.peer, ref, now)
+			answer.Lists[i] = lookup(s.peer, ref, now)
 		}
 		s.out.add(answer)
 	case *wire.FindNeighbours:

@@ -27,6 +27,7 @@ const (
 type Greeting struct {
 	Self        Peer
 	UpBytesPerS int64 // as in Source
+	Private     bool  // it serves nothing, and is never to be named to others
 }
 
 // Kind implements Message.
@@ -35,6 +36,7 @@ func (*Greeting) Kind() Kind { return KindGreeting }
 func (m *Greeting) fields(c *codec) {
 	c.peer(&m.Self)
 	number(c, &m.UpBytesPerS)
+	c.bool(&m.Private)
 }
 
 // Ping asks for a Ping in reply, to time the round trip or to see that a quiet

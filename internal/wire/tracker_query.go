@@ -21,8 +21,9 @@ const (
 // Lookup asks where some slices are, and says that the sender is about to
 // fetch them.
 type Lookup struct {
-	Class Class
-	Refs  []manifest.Ref
+	Class    Class
+	Refs     []manifest.Ref
+	Unlisted bool // the sender is not to be named as a source of them
 }
 
 // Kind implements Message.
@@ -31,6 +32,7 @@ func (*Lookup) Kind() Kind { return KindLookup }
 func (m *Lookup) fields(c *codec) {
 	c.class(&m.Class)
 	list(c, &m.Refs, MaxLookupRefs, (*codec).ref)
+	c.bool(&m.Unlisted)
 }
 
 // FindNeighbours asks for peers that have or are fetching the slices of a model

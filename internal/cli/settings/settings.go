@@ -29,8 +29,35 @@ const annotation = "setting"
 // Declare makes the named flags settings.
 func Declare(flags *pflag.FlagSet, names ...string) {
 	for _, name := range names {
-		flags.Lookup(name).Annotations = map[string][]string{annotation: nil}
+		flag := flags.Lookup(name)
+		flag.Annotations = map[string][]string{annotation: nil}
+		flag.Value = &written{Value: flag.Value}
 	}
+}
+
+// written is a flag's value that remembers the text that it was set to. Printing a size would round it.
+type written struct {
+	pflag.Value
+	text string
+}
+
+func (w *written) Set(text string) error {
+	err := w.Value.Set(text)
+	if err == nil {
+		w.text = text
+	}
+	return err
+}
+
+// Given returns the settings that have been given a value, and each value as it was written.
+func Given(flags *pflag.FlagSet) map[string]string {
+	given := make(map[string]string)
+	flags.VisitAll(func(flag *pflag.Flag) {
+		if w, ok := flag.Value.(*written); ok && flag.Changed {
+			given[flag.Name] = w.text
+		}
+	})
+	return given
 }
 
 // IsSetting reports whether a flag, which may be nil, was declared a setting.

@@ -19,11 +19,17 @@ import (
 // pingTimeout keeps a paused holder from hanging a command.
 const pingTimeout = 3 * time.Second
 
-// Client is the Chatter of another process.
+// Client is another Process, and its Chatter.
 type Client struct{ at endpoint }
 
 // Find returns the chatter that is on offer in dataDir, if there is one and it answers.
 func Find(ctx context.Context, dataDir string) (*Client, bool) {
+	c, ok := FindProcess(ctx, dataDir)
+	return c, ok && !c.at.NoChatter
+}
+
+// FindProcess is like Find, but also returns a process that offers no chatter.
+func FindProcess(ctx context.Context, dataDir string) (*Client, bool) {
 	c := new(Client)
 	raw, err := os.ReadFile(filepath.Join(dataDir, fileName))
 	if err != nil || json.Unmarshal(raw, &c.at) != nil {
@@ -76,6 +82,19 @@ func (c *Client) Prune(ctx context.Context) (int64, error) {
 
 func (c *Client) Progress(ctx context.Context) (node.Progress, error) {
 	return call[node.Progress](ctx, c, "/progress", arguments{}, nil)
+}
+
+func (c *Client) Status(ctx context.Context) (Status, error) {
+	return call[Status](ctx, c, "/status", arguments{}, nil)
+}
+
+func (c *Client) Change(ctx context.Context, name, value string, force bool) (bool, error) {
+	return call[bool](ctx, c, "/change", arguments{Name: name, Value: value, Force: force}, nil)
+}
+
+func (c *Client) Stop(ctx context.Context) error {
+	_, err := call[bool](ctx, c, "/stop", arguments{}, nil)
+	return err
 }
 
 func call[T any](ctx context.Context, c *Client, method string, args arguments, emit func(engine.Piece) error) (result T, err error) {

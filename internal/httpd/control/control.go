@@ -1,4 +1,4 @@
-// Package control lets a command use the chatter of another process that holds the same data folder.
+// Package control lets a command use the chatter of another process that holds the same data folder, and change its settings.
 //
 // The holder listens on loopback, and leaves the address and a secret in a file that only its user can read.
 // After a crash anyone may take that port, so the file also has the certificate that the holder must show.
@@ -11,6 +11,7 @@ import (
 
 	"github.com/kestrel-commons/kestrel/internal/engine"
 	"github.com/kestrel-commons/kestrel/internal/node"
+	"github.com/kestrel-commons/kestrel/internal/node/limits"
 )
 
 // Chatter is what the commands ask of a chatter, in this process or another. See node.Node for each method.
@@ -26,6 +27,26 @@ type Chatter interface {
 	Progress(ctx context.Context) (node.Progress, error)
 }
 
+// Process is what an owner's commands ask of whichever process holds the data folder.
+type Process interface {
+	Status(ctx context.Context) (Status, error)
+	// Change gives a setting a new value, and reports whether that works without a restart.
+	// Force lets a donor delete the swarm's last copies to come within its cap.
+	Change(ctx context.Context, name, value string, force bool) (applied bool, err error)
+	// Stop asks the process to exit, and does not wait for it.
+	Stop(ctx context.Context) error
+}
+
+// Status describes a Process.
+type Status struct {
+	Command  string            `json:"command"`
+	Settings map[string]string `json:"settings"` // those that were given a value, as it was written
+	Traffic  limits.Status     `json:"traffic"`
+	// DonatedBytes are on a donor's disk, and ExcessBytes of them are over its cap.
+	DonatedBytes int64 `json:"donated_bytes"`
+	ExcessBytes  int64 `json:"excess_bytes"`
+}
+
 // fileName is where, in the data folder, the holder leaves its endpoint.
 const fileName = "control.json"
 
@@ -35,6 +56,8 @@ type endpoint struct {
 	Secret      string `json:"secret"`
 	// Swarm is the operator's key, so that a command given another swarm's invite is not answered from this one.
 	Swarm []byte `json:"swarm"`
+	// NoChatter says that the holder will exit when its own work is done, so no other command should depend on it.
+	NoChatter bool `json:"no_chatter,omitzero"`
 }
 
 // arguments are those of every method together. They are sent as a gob, because JSON replaces any bytes that are
@@ -44,6 +67,9 @@ type arguments struct {
 	Request engine.Request
 	All     bool
 	Path    string
+
+	Name, Value string
+	Force       bool
 }
 
 // line is one line of an answer. The last has a result or an error.

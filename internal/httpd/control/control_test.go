@@ -29,7 +29,7 @@ func (c talker) Chat(ctx context.Context, _ string, _ engine.Request, emit func(
 func connect(t *testing.T, chat func(context.Context, func(engine.Piece) error) error) (*Server, *Client) {
 	t.Helper()
 	dir := t.TempDir()
-	server, err := Offer(dir, nil, func() (Chatter, error) { return talker{chat: chat}, nil })
+	server, err := Offer(dir, nil, nil, func() (Chatter, error) { return talker{chat: chat}, nil })
 	if err != nil {
 		t.Fatal(err)
 	}

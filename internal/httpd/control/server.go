@@ -31,9 +31,10 @@ type Server struct {
 	path string
 }
 
-// Offer makes a chatter available to other processes until Close. The caller must hold dataDir.
-// The swarm is named by its operator's key. Each call gets its chatter from open, which may start it only then.
-func Offer(dataDir string, swarm []byte, open func() (Chatter, error)) (*Server, error) {
+// Offer makes a process and its chatter available to other processes until Close. The caller must hold dataDir.
+// The swarm is named by its operator's key. Each call gets its chatter from open, which may start it only then;
+// a nil open offers none.
+func Offer(dataDir string, swarm []byte, process Process, open func() (Chatter, error)) (*Server, error) {
 	certificate, err := newCertificate()
 	if err != nil {
 		return nil, err
@@ -42,10 +43,10 @@ func Offer(dataDir string, swarm []byte, open func() (Chatter, error)) (*Server,
 	if err != nil {
 		return nil, err
 	}
-	at := endpoint{Addr: listener.Addr().String(), Certificate: certificate.Certificate[0], Secret: rand.Text(), Swarm: swarm}
+	at := endpoint{Addr: listener.Addr().String(), Certificate: certificate.Certificate[0], Secret: rand.Text(), Swarm: swarm, NoChatter: open == nil}
 	s := &Server{
 		http: &http.Server{
-			Handler: handler{at.Secret, open}, ReadHeaderTimeout: 10 * time.Second,
+			Handler: handler{at.Secret, process, open}, ReadHeaderTimeout: 10 * time.Second,
 			ErrorLog: log.New(io.Discard, "", 0), // a handshake that fails is the caller's to report
 		},
 		path: filepath.Join(dataDir, fileName),
@@ -66,8 +67,9 @@ func Offer(dataDir string, swarm []byte, open func() (Chatter, error)) (*Server,
 func (s *Server) Close() error { return errors.Join(os.Remove(s.path), s.http.Close()) }
 
 type handler struct {
-	secret string
-	open   func() (Chatter, error)
+	secret  string
+	process Process
+	open    func() (Chatter, error)
 }
 
 func (h handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -107,8 +109,18 @@ func (h handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 }
 
 func (h handler) call(ctx context.Context, method string, args arguments, emit func(engine.Piece) error) (any, error) {
-	if method == "/ping" {
+	switch method {
+	case "/ping":
 		return true, nil
+	case "/status":
+		return h.process.Status(ctx)
+	case "/change":
+		return h.process.Change(ctx, args.Name, args.Value, args.Force)
+	case "/stop":
+		return true, h.process.Stop(ctx)
+	}
+	if h.open == nil {
+		return nil, errors.New("the running kestrel offers no chatter")
 	}
 	chatter, err := h.open()
 	if err != nil {

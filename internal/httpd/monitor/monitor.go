@@ -61,6 +61,8 @@ func problemOf(n *node.Node) string {
 		return ""
 	}
 	switch {
+	case n.Paused() != nil:
+		return "paused by its owner's settings"
 	case n.Directory().Trackers() == 0:
 		return "no tracker answers"
 	case n.Donor() != nil && n.Donor().Stats().Standing != wire.Keeping:

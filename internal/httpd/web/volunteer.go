@@ -8,23 +8,28 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/network"
 	"github.com/kestrel-commons/kestrel/internal/node"
+	"github.com/kestrel-commons/kestrel/internal/node/limits"
 )
 
 // Volunteer returns the page of a process that runs a chatter, a donor or both:
 // nodes returns those that have started, and at least one. The page chats through
 // the OpenAI API, which it expects under v1/.
-func Volunteer(nodes func() []*node.Node) http.Handler {
-	v := volunteer{nodes}
+func Volunteer(nodes func() []*node.Node, traffic func() limits.Status) http.Handler {
+	v := volunteer{nodes, traffic}
 	return newSite("volunteer.html", v.state, v.grid)
 }
 
-type volunteer struct{ nodes func() []*node.Node }
+type volunteer struct {
+	nodes   func() []*node.Node
+	traffic func() limits.Status
+}
 
 type volunteerState struct {
 	Models        []catalog.Model `json:"models"`
 	Trackers      int             `json:"trackers"`
 	SentBytes     int64           `json:"sent_bytes"`
 	ReceivedBytes int64           `json:"received_bytes"`
+	Traffic       limits.Status   `json:"traffic"` // unlike the two above, across restarts
 	Paths         map[string]int  `json:"paths"`
 	Waiting       waiting         `json:"waiting"`
 	Donor         *donation       `json:"donor"`
@@ -48,6 +53,7 @@ func (v volunteer) state(*http.Request) (any, error) {
 	s := volunteerState{
 		Models:   append([]catalog.Model{}, nodes[0].Library().Catalog().Models...),
 		Trackers: nodes[0].Directory().Trackers(),
+		Traffic:  v.traffic(),
 		Paths:    make(map[string]int),
 	}
 	for _, n := range nodes {

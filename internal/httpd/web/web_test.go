@@ -18,6 +18,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/engine/synth"
 	"github.com/kestrel-commons/kestrel/internal/httpd/api"
 	"github.com/kestrel-commons/kestrel/internal/node"
+	"github.com/kestrel-commons/kestrel/internal/node/limits"
 	"github.com/kestrel-commons/kestrel/internal/node/nodetest"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
@@ -28,8 +29,9 @@ type backend struct{ *node.Node }
 func (backend) Models(context.Context) ([]string, error) { return nil, nil }
 
 func volunteerSite(n *node.Node) http.Handler {
+	traffic := func() limits.Status { return limits.Status{Totals: limits.Totals{SentBytes: 7e9}} }
 	mux := http.NewServeMux()
-	mux.Handle("/", Volunteer(func() []*node.Node { return []*node.Node{n} }))
+	mux.Handle("/", Volunteer(func() []*node.Node { return []*node.Node{n} }, traffic))
 	mux.Handle("/v1/", api.New(backend{n}))
 	return mux
 }
@@ -121,6 +123,7 @@ func TestADonorSeesWhatItKeeps(t *testing.T) {
 	swarm := nodetest.New(t)
 	donor := swarm.Start(node.Config{Role: wire.Donor, DiskBytes: 1e6})
 	page := browse(t, serve(t, "", volunteerSite(donor)))
+	page.await("#sent", "textContent", "7.0 GB")
 	page.await("#kept", "textContent", "66 slices in 1.0 MB")
 	page.await("canvas", "ariaLabel", "kept for others: 66")
 }

@@ -50,6 +50,7 @@ type Donor struct {
 	silent   silences
 
 	stored, evicted, failed atomic.Int64
+	forced                  atomic.Bool // the owner would have the cap kept even at the cost of last copies
 
 	mu       sync.Mutex
 	busy     map[manifest.Ref]bool // slices that an order is being carried out for
@@ -88,6 +89,7 @@ func (d *Donor) Run(ctx context.Context) error {
 		d.verifier.readAllAfterRot(work)
 	})
 	running.Go(func() { d.followCatalog(ctx) })
+	running.Go(func() { d.keepWithinCap(ctx) })
 	running.Go(func() { d.cfg.Store.Scrub(work, scrubPeriod) })
 	running.Go(func() { d.verifier.readAsked(work) })
 	for {
@@ -207,16 +209,20 @@ func (d *Donor) keeps(ref manifest.Ref) bool {
 	return ok && d.cfg.Store.Durable(slice.Hash)
 }
 
+// Resign has the trackers stop counting the node's copies, and takes no more orders.
+func (d *Donor) Resign() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.leaving = true
+	d.stopWork()
+	d.cfg.Directory.SetStanding(wire.Leaving)
+}
+
 // HandOver prepares for a clean exit. The trackers stop counting the node's
 // copies and have the endangered ones copied, fewest first, while it still
 // serves. It returns when that is done, or when ctx ends.
 func (d *Donor) HandOver(ctx context.Context) {
-	d.mu.Lock()
-	d.leaving = true
-	d.stopWork()
-	d.cfg.Directory.SetStanding(wire.Leaving)
-	d.mu.Unlock()
-
+	d.Resign()
 	for d.cfg.Directory.Led() {
 		select {
 		case <-ctx.Done():

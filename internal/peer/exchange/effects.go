@@ -20,7 +20,14 @@ const (
 // effects implements schedule.Effects. Its methods run under the lock.
 type effects struct{ *Exchange }
 
-func (x effects) Send(to wire.PeerID, m wire.Message) { x.links[to].send(parcel{message: m}) }
+func (x effects) Send(to wire.PeerID, m wire.Message) {
+	if x.cfg.Private {
+		m = conceal(m)
+	}
+	if m != nil {
+		x.links[to].send(parcel{message: m})
+	}
+}
 
 func (x effects) Upload(to wire.PeerID, a wire.Ask, heldMs int) {
 	x.links[to].send(parcel{ask: a, heldMs: heldMs, slice: facts(x).Slice(a.Ref)})

@@ -48,10 +48,12 @@ type Config struct {
 	// AllowsCircuit, if set, may forbid reaching a peer through a tracker.
 	AllowsCircuit func(wire.PeerID) bool
 
-	// Up and Down cap the bytes of weights a second. Nil is no cap.
+	// Up and Down cap the bytes of weights a second. Nil or rate.Inf is no cap, and the limits may change.
 	Up, Down *rate.Limiter
 	// Patience replaces DefaultPatience.
 	Patience time.Duration
+	// Private keeps the node from telling or serving what it holds.
+	Private bool
 	// SeedOnly is as in schedule.Config.
 	SeedOnly bool
 	Log      *slog.Logger
@@ -96,16 +98,14 @@ func New(cfg Config) *Exchange {
 		fetches: map[manifest.Ref][]*fetch{},
 	}
 	x.ctx, x.stop = context.WithCancel(context.Background())
-	var downCap float64
-	if cfg.Down != nil {
-		downCap = float64(cfg.Down.Limit())
-	}
 	x.sched = schedule.New(schedule.Config{
-		Effects: effects{x}, Facts: facts{x}, SeedOnly: cfg.SeedOnly, DownCapBytesPerS: downCap,
+		Effects: effects{x}, Facts: facts{x}, SeedOnly: cfg.SeedOnly,
 		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 	}, time.Now())
 	x.alarm = time.AfterFunc(time.Hour, func() { x.do(func() { x.alarmAt = time.Time{} }) })
-	cfg.Host.Handle(network.Exchange, func(conn network.Conn) { x.join(conn, false) })
+	if !cfg.Private {
+		cfg.Host.Handle(network.Exchange, func(conn network.Conn) { x.join(conn, false) })
+	}
 	return x
 }
 
@@ -135,6 +135,7 @@ func (x *Exchange) do(events func()) {
 		return
 	}
 	x.sched.At(time.Now())
+	x.sched.DownCapBytesPerS = capOf(x.cfg.Down)
 	events()
 	if next := x.sched.Act(); x.alarmAt.IsZero() || next.Before(x.alarmAt) {
 		x.alarmAt = next

@@ -205,3 +205,11 @@ func throttle(ctx context.Context, limit *rate.Limiter, n int) {
 		n -= step
 	}
 }
+
+// capOf returns a cap in bytes a second, or zero for none.
+func capOf(limit *rate.Limiter) float64 {
+	if limit == nil || limit.Limit() == rate.Inf {
+		return 0
+	}
+	return float64(limit.Limit())
+}

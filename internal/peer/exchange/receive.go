@@ -46,6 +46,9 @@ func (l *link) read() {
 			err = l.receiveChunks(m)
 			l.x.buffers.Put(buf)
 		default:
+			if l.x.cfg.Private {
+				disregard(m)
+			}
 			l.report(func() { l.x.sched.Receive(l.id, m) })
 		}
 	}

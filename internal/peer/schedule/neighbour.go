@@ -36,6 +36,8 @@ const (
 
 // neighbour is a peer that this node has an exchange stream with.
 type neighbour struct {
+	private bool // as in wire.Greeting
+
 	peer    wire.Peer
 	subnet  *subnet
 	seed    bool
@@ -205,7 +207,7 @@ func (s *Scheduler) shun(id wire.PeerID, seconds float64) {
 
 func (s *Scheduler) greeted(n *neighbour, m *wire.Greeting) {
 	if m.Self.ID == n.peer.ID {
-		n.peer = m.Self
+		n.peer, n.private = m.Self, m.Private
 	}
 	if n.upBytesPerS = m.UpBytesPerS; m.UpBytesPerS > 0 && n.promised == unknownRate {
 		n.promised = s.promise(m.UpBytesPerS, 0.5)

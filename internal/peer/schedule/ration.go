@@ -127,7 +127,7 @@ func (s *Scheduler) recordSent(n *neighbour, a wire.Ask) {
 		return
 	}
 	is.demanded = is.demanded || (a.Class == wire.ClassDemand && !a.Common)
-	if !slices.ContainsFunc(is.to, func(p wire.Peer) bool { return p.ID == n.peer.ID }) {
+	if !n.private && !slices.ContainsFunc(is.to, func(p wire.Peer) bool { return p.ID == n.peer.ID }) {
 		is.to = append(is.to[max(0, len(is.to)+1-wire.MaxOthers):], n.peer)
 	}
 	n.served.add(s.now, gaugeSpanS, float64(a.Chunks.Len()))

@@ -31,6 +31,7 @@ type Config struct {
 	Holdings  store.Reader
 	PeersPath string        // where the peers that trackers name are remembered; may be empty
 	Lends     bool          // a chatter is to be told of rushes
+	Private   bool          // the trackers are told nothing of what the node holds or uses
 	Patience  time.Duration // for a manifest; 0 is a minute
 	Log       *slog.Logger  // may be nil
 
@@ -46,6 +47,7 @@ type Client struct {
 	log      *slog.Logger
 	role     wire.Role
 	lends    bool
+	private  bool
 	patience time.Duration
 	started  time.Time
 	orders   chan *wire.Orders
@@ -64,6 +66,7 @@ type Client struct {
 	used     []manifest.Ref // by this node's engine, in order
 	isUsed   refSet
 	standing wire.Standing
+	shedding bool
 	voucher  wire.Voucher
 	space    func() (usedBytes, capBytes int64)
 	taken    refSet          // the orders to fetch that a donor is working on
@@ -75,10 +78,14 @@ func New(cfg Config) *Client {
 	if cfg.Log == nil {
 		cfg.Log = slog.New(slog.DiscardHandler)
 	}
+	if cfg.Private {
+		cfg.Holdings = store.NewOrigin() // which is empty
+	}
 	isSeed := func(id wire.PeerID) bool { return slices.Contains(cfg.Library.Catalog().Seeds, id) }
 	return &Client{
 		host: cfg.Host, library: cfg.Library, holdings: cfg.Holdings, log: cfg.Log,
 		role:     cfg.Host.Self().Role,
+		private:  cfg.Private,
 		lends:    cfg.Lends,
 		patience: cmp.Or(cfg.Patience, defaultPatience),
 		started:  time.Now(),
@@ -97,7 +104,7 @@ func (d *Client) Run(ctx context.Context) error {
 	var running sync.WaitGroup
 	defer running.Wait()
 	defer d.holdings.Watch(d.noteEvent)()
-	audit.Serve(d.host, d.library, d.holdings, func() bool { return d.Standing() == wire.Keeping }, d.droppedLately)
+	audit.Serve(d.host, d.library, d.holdings, d.keeper, d.droppedLately)
 	running.Go(func() {
 		d.book.keepSaved(ctx, func(err error) { d.log.Warn("cannot remember peers for the next start", "error", err) })
 	})
@@ -114,6 +121,15 @@ func (d *Client) Run(ctx context.Context) error {
 		case <-hostChanged:
 		}
 	}
+}
+
+// Reconnect is for when the Host's pause ends. The trackers are dialled at once.
+func (d *Client) Reconnect() {
+	d.host.SetTrackers(d.library.Trackers())
+	d.mu.Lock()
+	d.gaveUp = time.Time{}
+	d.mu.Unlock()
+	d.redialNow()
 }
 
 // followTrackers gives each of the library's trackers a link, ends the other

@@ -82,6 +82,20 @@ func (d *Client) SetStanding(standing wire.Standing) {
 	}
 }
 
+// SetShedding says whether the donor is deleting copies on the strength of others'. Meanwhile it is nobody's witness.
+func (d *Client) SetShedding(shedding bool) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.shedding = shedding
+}
+
+// keeper reports whether others may rely on the node's copies when they delete their own.
+func (d *Client) keeper() bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.standing == wire.Keeping && !d.shedding
+}
+
 // Taking tells all trackers that the node has begun to fetch slices to keep, so
 // that none of them orders the same copies elsewhere.
 func (d *Client) Taking(refs ...manifest.Ref) {

@@ -18,7 +18,7 @@ import (
 func (d *Client) Lookup(ctx context.Context, refs []manifest.Ref, class wire.Class) ([][]wire.Source, error) {
 	lists := make([][]wire.Source, 0, len(refs))
 	for batch := range slices.Chunk(refs, wire.MaxLookupRefs) {
-		found, err := d.lookup(ctx, &wire.Lookup{Class: class, Refs: slices.Clone(batch)})
+		found, err := d.lookup(ctx, &wire.Lookup{Class: class, Refs: slices.Clone(batch), Unlisted: d.private})
 		if err != nil {
 			remembered, err := d.fallBack(err)
 			if err != nil {
@@ -48,6 +48,23 @@ func (d *Client) lookup(ctx context.Context, query *wire.Lookup) ([][]wire.Sourc
 	defer d.mu.Unlock()
 	d.searches.note(query, found, detour, time.Now())
 	return found, nil
+}
+
+// Holders returns, for each slice, some of the other donors and seeds that a tracker says have all of it.
+func (d *Client) Holders(ctx context.Context, refs []manifest.Ref) (lists [][]wire.Source, _ error) {
+	for batch := range slices.Chunk(refs, wire.MaxLookupRefs) {
+		query := &wire.Lookup{Class: wire.ClassExtra, Refs: slices.Clone(batch), Unlisted: true}
+		found, err := d.sources(ctx, about(batch[0].Model), query, len(batch))
+		if err != nil {
+			return nil, err
+		}
+		for _, list := range found {
+			lists = append(lists, slices.DeleteFunc(list, func(s wire.Source) bool {
+				return !s.Whole || (s.Role != wire.Donor && !d.book.isSeed(s.ID))
+			}))
+		}
+	}
+	return lists, nil
 }
 
 // Neighbours returns up to n peers that this node can reach, and that have or

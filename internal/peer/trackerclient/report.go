@@ -63,6 +63,9 @@ func (s *session) sendSoon() {
 // Used tells the trackers that this node's engine has used some slices. Only
 // the first use of each counts.
 func (d *Client) Used(refs ...manifest.Ref) {
+	if d.private {
+		return
+	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	before := len(d.used)

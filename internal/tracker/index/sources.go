@@ -21,9 +21,17 @@ type fetcher struct {
 	at   time.Time
 }
 
-// Lookup returns the sources of a slice that asker should try, best first and
-// the seeds last, and notes that asker is fetching it.
+// Lookup is like Sources, and also notes that asker is fetching the slice.
 func (x *Index) Lookup(asker *Peer, ref manifest.Ref, now time.Time) []wire.Source {
+	sources := x.Sources(asker, ref, now)
+	if s := x.Slice(ref); s != nil {
+		x.addFetcher(s, asker, now)
+	}
+	return sources
+}
+
+// Sources returns the sources of a slice that asker should try, best first and the seeds last.
+func (x *Index) Sources(asker *Peer, ref manifest.Ref, now time.Time) []wire.Source {
 	s := x.Slice(ref)
 	if s == nil {
 		return nil
@@ -37,7 +45,6 @@ func (x *Index) Lookup(asker *Peer, ref manifest.Ref, now time.Time) []wire.Sour
 	d := x.newDraw(asker, x.spareUplink)
 	d.enterHolders(s, sampledHolders)
 	d.enterFetchers(s, now)
-	x.addFetcher(s, asker, now)
 	return append(d.winners(wire.MaxSources-len(seeds), len(seeds)), seeds...)
 }
 

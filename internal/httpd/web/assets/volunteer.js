@@ -23,7 +23,8 @@ async function refresh() {
   showGiving(state, rate("sent_bytes"), rate("received_bytes"));
   showWaiting(state);
   last = { state, at: performance.now() };
-  if (state.trackers > 0) showLink(`Connected to ${count(state.trackers, "tracker")}`, true);
+  if (state.traffic.paused) showLink(state.traffic.paused.replaceAll("`", ""), false);
+  else if (state.trackers > 0) showLink(`Connected to ${count(state.trackers, "tracker")}`, true);
   else showLink("No tracker answers; what is on this machine still works", false);
 
   showChoices(state.models);
@@ -52,9 +53,12 @@ function showModel(model, grid) {
 }
 
 function showGiving(state, upRate, downRate) {
-  showFigure("sent", bytes(state.sent_bytes), `${bytes(upRate)}/s`);
-  showFigure("received", bytes(state.received_bytes), `${bytes(downRate)}/s`);
-  const { donor } = state;
+  const { donor, traffic } = state;
+  $("main").classList.toggle("donor", Boolean(donor));
+  $("#since").textContent = `since ${new Date(traffic.since).toLocaleDateString(undefined, { dateStyle: "long" })}`;
+  showFigure("month", bytes(traffic.month_bytes), traffic.monthly_cap_bytes ? `of ${bytes(traffic.monthly_cap_bytes)}` : "no cap");
+  showFigure("sent", bytes(traffic.sent_bytes), `${bytes(upRate)}/s`);
+  showFigure("received", bytes(traffic.received_bytes), `${bytes(downRate)}/s`);
   if (donor) showFigure("kept", bytes(donor.used_bytes), `${count(donor.slices, "slice")} in ${bytes(donor.cap_bytes)}`);
   else showFigure("kept", "–", "try kestrel donate");
   const paths = Object.entries(state.paths).filter(([, n]) => n > 0);

@@ -1,0 +1,182 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"path/filepath"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/kestrel-commons/kestrel/internal/cli/settings"
+	"github.com/kestrel-commons/kestrel/internal/httpd/control"
+	"github.com/kestrel-commons/kestrel/internal/node/limits"
+	"github.com/kestrel-commons/kestrel/internal/units"
+)
+
+func (a *app) configCommand() *cobra.Command {
+	var unset, force bool
+	cmd := &cobra.Command{
+		Use:   "config [NAME [VALUE]]",
+		Short: "Show or change this machine's limits and other settings",
+		Long: `Config shows the settings, or saves one. Limits also take effect at once in a kestrel that is running.
+The names are those of the flags in kestrel donate --help.
+
+A donor whose disk is lowered deletes the copies that the swarm needs least, within a minute. It keeps a slice
+of which no other copy can be found until that has been handed on, unless you add --force.`,
+		Example: "  kestrel config\n  kestrel config max-upload 5Mbit\n  kestrel config quiet-hours 18:00-23:00\n  kestrel config --unset max-upload",
+		Args:    takes(0, 2),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			switch {
+			case force && (len(args) != 2 || args[0] != "disk"):
+				return errors.New("--force goes with a new size for disk")
+			case unset && len(args) != 1:
+				return errors.New("usage: kestrel config --unset NAME")
+			case unset:
+				return a.changeSetting(cmd.Context(), args[0], "", false)
+			case len(args) == 2:
+				return a.changeSetting(cmd.Context(), args[0], args[1], force)
+			case len(args) == 1:
+				return a.showSetting(cmd.Context(), args[0])
+			}
+			return a.showSettings(cmd.Context())
+		},
+	}
+	cmd.Flags().BoolVar(&unset, "unset", false, "put the setting back to its default")
+	cmd.Flags().BoolVar(&force, "force", false, "come within a lower disk even by deleting the swarm's last copies")
+	a.jsonFlag(cmd)
+	return cmd
+}
+
+// blankSettings returns a volunteer's flags, apart from this command's, and the app that they fill in.
+func blankSettings() (*pflag.FlagSet, *app) {
+	a, cmd := new(app), new(cobra.Command)
+	a.donorFlags(cmd)
+	return cmd.Flags(), a
+}
+
+func lookUpSetting(flags *pflag.FlagSet, name string) (*pflag.Flag, error) {
+	if flag := flags.Lookup(name); settings.IsSetting(flag) {
+		return flag, nil
+	}
+	return nil, fmt.Errorf("there is no setting %q; `kestrel config` lists them", name)
+}
+
+// changeSetting saves a setting, and passes it to the kestrel that is running, if one is. An empty value is the default.
+func (a *app) changeSetting(ctx context.Context, name, value string, force bool) error {
+	flags, checked := blankSettings()
+	flag, err := lookUpSetting(flags, name)
+	if err == nil && value != "" {
+		err = flag.Value.Set(value)
+	}
+	if err == nil && name == "disk" && value != "" {
+		err = a.checkDisk(checked.limits.Disk)
+	}
+	if err != nil {
+		return err
+	}
+
+	// The running process comes first, so that it can be paused even when the file cannot be written.
+	running, found := control.FindProcess(ctx, a.dataDir)
+	if force && !found {
+		return errors.New("--force needs a donor that is running")
+	}
+	if found {
+		applied, err := running.Change(ctx, name, value, force)
+		if err != nil {
+			return err
+		}
+		if !applied {
+			a.note("The kestrel that is running on this data folder keeps its old %s until it is restarted.", name)
+		}
+	}
+	if err := settings.Save(a.configPath, map[string]string{name: value}); err != nil {
+		return fmt.Errorf("saving %s for the next start: %w", name, err)
+	}
+	return nil
+}
+
+// saveTypedSettings makes the settings on the command line those of every later command.
+func (a *app) saveTypedSettings(ctx context.Context) error {
+	given := settings.Given(a.cmd.Flags())
+	for _, name := range a.typedSettings {
+		if err := a.changeSetting(ctx, name, given[name], false); err != nil {
+			return err
+		}
+		a.note("Saved %s in %s.", name, a.configPath)
+	}
+	return nil
+}
+
+// volunteerStatus describes the kestrel that is running on the data folder, or else one that would start now.
+func (a *app) volunteerStatus(ctx context.Context) (control.Status, error) {
+	if running, ok := control.FindProcess(ctx, a.dataDir); ok {
+		return running.Status(ctx)
+	}
+	flags, next := blankSettings()
+	anyKey := func(string) bool { return true } // configure has checked them
+	if err := errors.Join(settings.FromEnvironment(flags), settings.FromFile(flags, a.configPath, anyKey)); err != nil {
+		return control.Status{}, err
+	}
+	traffic, err := limits.ReadStatus(filepath.Join(a.dataDir, trafficFile), next.limits)
+	return control.Status{Settings: settings.Given(flags), Traffic: traffic, DonatedBytes: int64(a.donatedBytes())}, err
+}
+
+func (a *app) showSetting(ctx context.Context, name string) error {
+	flags, _ := blankSettings()
+	flag, err := lookUpSetting(flags, name)
+	if err != nil {
+		return err
+	}
+	status, err := a.volunteerStatus(ctx)
+	if err != nil {
+		return err
+	}
+	value := cmp.Or(status.Settings[name], flag.DefValue)
+	return a.report(value, func(w io.Writer) { fmt.Fprintln(w, value) })
+}
+
+func (a *app) showSettings(ctx context.Context) error {
+	status, err := a.volunteerStatus(ctx)
+	if err != nil {
+		return err
+	}
+	for _, secret := range []string{"api-key", "join"} {
+		if status.Settings[secret] != "" {
+			status.Settings[secret] = "(hidden)"
+		}
+	}
+	flags, _ := blankSettings()
+	return a.report(status, func(w io.Writer) {
+		flags.VisitAll(func(flag *pflag.Flag) {
+			if settings.IsSetting(flag) && !flag.Hidden {
+				fmt.Fprintf(w, "%s\t%s\n", flag.Name, cmp.Or(status.Settings[flag.Name], "("+cmp.Or(flag.DefValue, "not set")+")"))
+			}
+		})
+		fmt.Fprintln(w)
+		describeVolunteer(w, status)
+	})
+}
+
+func describeVolunteer(w io.Writer, status control.Status) {
+	if status.Command != "" {
+		fmt.Fprintf(w, "These are the settings of the `kestrel %s` that is running.\n", status.Command)
+	}
+	t := status.Traffic
+	fmt.Fprintf(w, "Since %s this machine has sent %s and received %s. This month's total is %s.\n",
+		t.Since.Format(time.DateOnly), units.Bytes(t.SentBytes), units.Bytes(t.ReceivedBytes), units.Bytes(t.MonthBytes))
+	if status.DonatedBytes > 0 {
+		fmt.Fprintf(w, "It keeps %s for the swarm.\n", units.Bytes(status.DonatedBytes))
+	}
+	if status.ExcessBytes > 0 {
+		fmt.Fprintf(w, "That is %s over its cap. A slice goes once another copy of it is found, or with `kestrel config disk SIZE --force`.\n",
+			units.Bytes(status.ExcessBytes))
+	}
+	if t.Paused != "" {
+		fmt.Fprintln(w, t.Paused+".")
+	}
+}

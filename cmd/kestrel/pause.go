@@ -1,0 +1,47 @@
+package main
+
+import (
+	"github.com/spf13/cobra"
+)
+
+func (a *app) pauseCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "pause",
+		Short: "Stop all traffic until resume",
+		Long: `Pause takes this machine out of the swarm at once, and keeps it out after a restart too.
+Chats still work with the weights that are here. To pause at the same time every day, set quiet-hours.`,
+		Example: "  kestrel pause\n  kestrel config quiet-hours 18:00-23:00",
+		Args:    takes(0, 0),
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if err := a.changeSetting(cmd.Context(), "paused", "true", false); err != nil {
+				return err
+			}
+			a.note("Paused. Nothing is sent or fetched until `kestrel resume`.")
+			return nil
+		},
+	}
+}
+
+func (a *app) resumeCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:     "resume",
+		Short:   "End a pause",
+		Example: "  kestrel resume",
+		Args:    takes(0, 0),
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if err := a.changeSetting(cmd.Context(), "paused", "", false); err != nil {
+				return err
+			}
+			status, err := a.volunteerStatus(cmd.Context())
+			switch {
+			case err != nil:
+				return err
+			case status.Traffic.Paused != "":
+				a.note("The pause is over, but %s.", status.Traffic.Paused)
+			default:
+				a.note("Resumed.")
+			}
+			return nil
+		},
+	}
+}

@@ -1,0 +1,99 @@
+// Package autostart has the system start this program at boot: through systemd, launchd or Windows's services.
+package autostart
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"runtime"
+	"strings"
+
+	"github.com/kardianos/service"
+)
+
+// ErrNotInstalled reports a service that the system does not have.
+var ErrNotInstalled = errors.New("no service is installed for this data folder")
+
+// Service is this program with some arguments. It runs as the user who installs it, except on Windows.
+type Service struct {
+	Name string
+	Args []string
+}
+
+// NameFor returns a service's name, which differs between data folders so that each can have its own.
+func NameFor(command, dataDir string) string {
+	return fmt.Sprintf("kestrel-%s-%.3x", command, sha256.Sum256([]byte(dataDir)))
+}
+
+// The library's own unit is wanted by a target that a user's systemd does not have, so it would never start.
+const systemdUnit = `[Unit]
+Description={{Description}}
+
+[Service]
+ExecStart={{Path | cmdEscape}}{{range Arguments}} {{. | cmd}}{{end}}
+Restart=on-failure
+RestartSec=10
+TimeoutStopSec=20
+NoNewPrivileges=yes
+
+[Install]
+WantedBy=default.target
+`
+
+func perUser() bool { return runtime.GOOS != "windows" && os.Geteuid() != 0 }
+
+func (s Service) open(program service.Interface) (service.Service, error) {
+	return service.New(program, &service.Config{
+		Name: s.Name, DisplayName: "Kestrel Commons (" + s.Name + ")", Description: "Kestrel Commons", Arguments: s.Args,
+		Option: service.KeyValue{
+			"UserService":   perUser(),
+			"SystemdScript": systemdUnit,
+			"RunAtLoad":     true,      // launchd
+			"OnFailure":     "restart", // Windows
+		},
+	})
+}
+
+// Install registers the service and starts it. The caveat, if any, is what its user should know about when it runs.
+func (s Service) Install() (caveat string, _ error) {
+	system, err := s.open(nil)
+	if err != nil {
+		return "", err
+	}
+	if err := system.Install(); err != nil {
+		return "", err
+	}
+	if err := system.Start(); err != nil {
+		return "", errors.Join(err, system.Uninstall())
+	}
+	switch {
+	case !perUser():
+	case !strings.Contains(system.Platform(), "systemd"):
+		caveat = "It starts when you log in."
+	case exec.Command("loginctl", "enable-linger").Run() != nil:
+		caveat = "It runs only while you are logged in. To have it start at boot, run `sudo loginctl enable-linger $USER`."
+	}
+	return caveat, nil
+}
+
+// Uninstall stops the service and removes it, or returns ErrNotInstalled.
+func (s Service) Uninstall() error {
+	system, err := s.open(nil)
+	if err != nil {
+		return ErrNotInstalled // this system has no services at all
+	}
+	if !isInstalled(system) {
+		return ErrNotInstalled
+	}
+	_ = system.Stop() // it may not be running
+	return system.Uninstall()
+}
+
+// isInstalled overlooks the library's errors, except its report of a unit that has failed: where no service manager
+// answers, there is no service.
+func isInstalled(system service.Service) bool {
+	_, err := system.Status()
+	return err == nil || strings.Contains(err.Error(), "failed state")
+}

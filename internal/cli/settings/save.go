@@ -1,0 +1,69 @@
+package settings
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/BurntSushi/toml"
+
+	"github.com/kestrel-commons/kestrel/internal/durable"
+)
+
+// Save writes settings into the configuration file at path. An empty value removes its setting.
+// The file's other lines, and so its owner's comments, stay as they are.
+func Save(path string, values map[string]string) error {
+	if target, err := filepath.EvalSymlinks(path); err == nil {
+		path = target
+	}
+	text, err := os.ReadFile(path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	var lines []string
+	for line := range strings.Lines(string(text)) {
+		lines = append(lines, strings.TrimSuffix(line, "\n")+"\n")
+	}
+	for _, name := range slices.Sorted(maps.Keys(values)) {
+		line, err := lineFor(name, values[name])
+		if err != nil {
+			return err
+		}
+		if i := slices.IndexFunc(lines, func(old string) bool { return keyOf(old) == name }); i >= 0 {
+			lines[i] = line
+		} else {
+			lines = append(lines, line)
+		}
+	}
+
+	edited := strings.Join(lines, "")
+	if _, err := toml.Decode(edited, new(map[string]any)); err != nil {
+		return fmt.Errorf("%s needs to be changed by hand: %w", path, err)
+	}
+	perm := fs.FileMode(0o600) // it may hold an invite or a key
+	if info, err := os.Stat(path); err == nil {
+		perm = info.Mode().Perm()
+	}
+	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return err
+	}
+	return durable.WriteFile(path, []byte(edited), perm)
+}
+
+func lineFor(name, value string) (string, error) {
+	if value == "" {
+		return "", nil
+	}
+	line, err := toml.Marshal(map[string]string{name: value})
+	return string(line), err
+}
+
+func keyOf(line string) string {
+	key, _, _ := strings.Cut(line, "=")
+	return strings.Trim(key, " \t\"'")
+}

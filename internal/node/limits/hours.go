@@ -1,0 +1,68 @@
+package limits
+
+import (
+	"fmt"
+	"strings"
+	"time"
+)
+
+// Hours are parts of every day in local time, written like 22:00-07:00 or 9-12,14-17. It is a command-line flag value.
+type Hours []span
+
+// A span is in minutes since midnight. It passes midnight if it ends before it starts.
+type span struct{ from, to int }
+
+const minutesPerDay = 24 * 60
+
+func (h Hours) String() string {
+	spans := make([]string, len(h))
+	for i, s := range h {
+		spans[i] = fmt.Sprintf("%02d:%02d-%02d:%02d", s.from/60, s.from%60, s.to/60, s.to%60)
+	}
+	return strings.Join(spans, ",")
+}
+
+// Type names the value in a command's help.
+func (*Hours) Type() string { return "hours" }
+
+// Set parses text into h. An empty text is no hours.
+func (h *Hours) Set(text string) error {
+	var spans Hours
+	for part := range strings.FieldsFuncSeq(text, func(r rune) bool { return r == ',' }) {
+		fromText, toText, _ := strings.Cut(part, "-")
+		from, fromOK := parseMinute(fromText)
+		to, toOK := parseMinute(toText)
+		if !fromOK || !toOK || from == to {
+			return fmt.Errorf("%q is not a part of the day such as 22:00-07:00 or 9-17", part)
+		}
+		spans = append(spans, span{from, to})
+	}
+	*h = spans
+	return nil
+}
+
+func parseMinute(text string) (minute int, ok bool) {
+	text = strings.TrimSpace(text)
+	if text == "24" || text == "24:00" {
+		return minutesPerDay, true
+	}
+	for _, layout := range []string{"15:04", "15"} {
+		if t, err := time.Parse(layout, text); err == nil {
+			return minuteOf(t), true
+		}
+	}
+	return 0, false
+}
+
+func minuteOf(t time.Time) int { return t.Hour()*60 + t.Minute() }
+
+// Contain reports whether t is within the hours.
+func (h Hours) Contain(t time.Time) bool {
+	now := minuteOf(t)
+	for _, s := range h {
+		if (s.from <= now && now < s.to) || (s.to < s.from && (s.from <= now || now < s.to)) {
+			return true
+		}
+	}
+	return false
+}

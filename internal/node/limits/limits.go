@@ -1,0 +1,228 @@
+// Package limits holds a volunteer's nodes to what their owner allows, and counts their traffic.
+//
+// A node that may not move data, whether by the clock, the month's cap or its owner's word, leaves the swarm
+// altogether. If it stayed and refused to send, the trackers would go on counting copies that nobody can fetch.
+package limits
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/node"
+	"github.com/kestrel-commons/kestrel/internal/units"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+const (
+	// checkEvery bounds how far a fast link can run over the monthly cap.
+	checkEvery = time.Second
+	// saveEvery bounds how much traffic a crash can forget.
+	saveEvery = time.Minute
+)
+
+// Limits are what an owner allows. A cap of zero is none.
+type Limits struct {
+	Disk, Cache, Headroom  units.Bytes
+	MaxUpload, MaxDownload units.BytesPerS
+	MonthlyCap             units.Bytes // sent and received together, in a calendar month of local time
+	QuietHours             Hours
+	Paused, Offline        bool
+}
+
+// For returns the limits of the node in a role.
+func (l Limits) For(role wire.Role) node.Limits {
+	disk := l.Cache
+	if role == wire.Donor {
+		disk = l.Disk
+	}
+	return node.Limits{
+		DiskBytes: int64(disk), HeadroomBytes: int64(l.Headroom),
+		UpBytesPerS: int64(l.MaxUpload), DownBytesPerS: int64(l.MaxDownload),
+	}
+}
+
+// pauseReason says why no data may move, or is empty if it may.
+func (l Limits) pauseReason(now time.Time, monthBytes int64) string {
+	switch {
+	case l.Offline:
+		return "Kestrel is set to be offline"
+	case l.Paused:
+		return "Kestrel is paused until `kestrel resume`"
+	case l.MonthlyCap > 0 && monthBytes >= int64(l.MonthlyCap):
+		return fmt.Sprintf("Kestrel has used its monthly-cap of %s, and is resting until next month", l.MonthlyCap)
+	case l.QuietHours.Contain(now):
+		return fmt.Sprintf("Kestrel is resting in its quiet-hours, %s", l.QuietHours)
+	}
+	return ""
+}
+
+// subject is the part of a node.Node that an Enforcer uses.
+type subject interface {
+	SetLimits(node.Limits)
+	SetPaused(reason string)
+	Traffic() (sentBytes, receivedBytes int64)
+}
+
+type member struct {
+	subject
+	role                     wire.Role
+	sentBytes, receivedBytes int64 // of its traffic, what the ledger has
+}
+
+// Enforcer applies Limits to the nodes of one process. It is safe for concurrent use.
+type Enforcer struct {
+	path    string
+	log     *slog.Logger
+	stop    context.CancelFunc
+	running sync.WaitGroup
+	saved   ledger // what is on disk; only run and Close use it
+
+	mu      sync.Mutex
+	limits  Limits
+	ledger  ledger
+	members []member
+	reason  string // why the nodes are paused
+}
+
+// Open starts an Enforcer whose counts are kept in the file at ledgerPath. The caller must hold the data folder.
+func Open(ledgerPath string, l Limits, log *slog.Logger) (*Enforcer, error) {
+	book, err := readLedger(ledgerPath)
+	if err != nil && l.MonthlyCap > 0 {
+		return nil, err // guessing zero could cost the owner money
+	}
+	ctx, stop := context.WithCancel(context.Background())
+	e := &Enforcer{path: ledgerPath, log: log, stop: stop, saved: book, limits: l, ledger: book}
+	e.check()
+	e.running.Go(func() { e.run(ctx) })
+	return e, nil
+}
+
+// Close saves the counts. Close the nodes first, so that all their traffic is in them.
+func (e *Enforcer) Close() {
+	e.stop()
+	e.running.Wait()
+	e.check()
+	e.save()
+}
+
+func (e *Enforcer) run(ctx context.Context) {
+	checks, saves := time.Tick(checkEvery), time.Tick(saveEvery)
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-saves:
+			e.save()
+		case <-checks:
+			if changed := e.check(); changed {
+				e.save()
+			}
+		}
+	}
+}
+
+// Start starts a chatter or a donor under the limits, which replace those in cfg.
+func (e *Enforcer) Start(ctx context.Context, cfg node.Config) (*node.Node, error) {
+	e.mu.Lock()
+	l := e.limits.For(cfg.Role)
+	cfg.DiskBytes, cfg.HeadroomBytes, cfg.UpBytesPerS, cfg.DownBytesPerS = l.DiskBytes, l.HeadroomBytes, l.UpBytesPerS, l.DownBytesPerS
+	cfg.Paused = e.reason
+	if e.limits.Offline {
+		cfg.Listen = "127.0.0.1:0" // so that it does not even refuse a caller
+	}
+	e.mu.Unlock()
+
+	n, err := node.Start(ctx, cfg)
+	if err == nil {
+		e.add(n, cfg.Role)
+	}
+	return n, err
+}
+
+func (e *Enforcer) add(s subject, role wire.Role) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.members = append(e.members, member{subject: s, role: role})
+	s.SetLimits(e.limits.For(role)) // they may have changed while it started
+	s.SetPaused(e.reason)
+}
+
+// Set replaces the limits. They are in force when it returns, except as node.Node.SetLimits says.
+func (e *Enforcer) Set(l Limits) {
+	e.mu.Lock()
+	e.limits = l
+	for _, m := range e.members {
+		m.SetLimits(l.For(m.role))
+	}
+	e.mu.Unlock()
+	e.check()
+}
+
+// check counts the latest traffic, and reports whether it has had to pause or resume the nodes.
+func (e *Enforcer) check() (changed bool) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	now := time.Now()
+	e.ledger.add(now, 0, 0)
+	for i := range e.members {
+		m := &e.members[i]
+		sentBytes, receivedBytes := m.Traffic()
+		e.ledger.add(now, sentBytes-m.sentBytes, receivedBytes-m.receivedBytes)
+		m.sentBytes, m.receivedBytes = sentBytes, receivedBytes
+	}
+
+	reason := e.limits.pauseReason(now, e.ledger.Bytes)
+	if reason == e.reason {
+		return false
+	}
+	e.reason = reason
+	for _, m := range e.members {
+		m.SetPaused(reason)
+	}
+	e.log.Info(cmp.Or(reason, "Kestrel is back in the swarm"))
+	return true
+}
+
+func (e *Enforcer) save() {
+	e.mu.Lock()
+	book := e.ledger
+	e.mu.Unlock()
+	if book == e.saved {
+		return
+	}
+	if err := book.save(e.path); err != nil {
+		e.log.Warn("cannot record the traffic", "error", err)
+		return
+	}
+	e.saved = book
+}
+
+// Status describes a volunteer's traffic, as of the last second.
+type Status struct {
+	Totals
+	MonthBytes      int64  `json:"month_bytes"`
+	MonthlyCapBytes int64  `json:"monthly_cap_bytes"`
+	Paused          string `json:"paused"` // why, or empty
+}
+
+// Status returns the counts, and whether the nodes are paused.
+func (e *Enforcer) Status() Status {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return e.limits.status(e.ledger, time.Now())
+}
+
+// ReadStatus is like Enforcer.Status, for a data folder on which nothing is running.
+func ReadStatus(ledgerPath string, l Limits) (Status, error) {
+	book, err := readLedger(ledgerPath)
+	book.add(time.Now(), 0, 0)
+	return l.status(book, time.Now()), err
+}
+
+func (l Limits) status(book ledger, now time.Time) Status {
+	return Status{book.Totals, book.Bytes, int64(l.MonthlyCap), l.pauseReason(now, book.Bytes)}
+}

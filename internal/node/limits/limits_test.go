@@ -1,0 +1,121 @@
+package limits
+
+import (
+	"log/slog"
+	"path/filepath"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/node"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+const day = 24 * time.Hour
+
+// sender is a node that sends a byte when told to, unless it is paused.
+type sender struct {
+	paused atomic.Bool
+	sent   atomic.Int64
+}
+
+func (*sender) SetLimits(node.Limits)     {}
+func (s *sender) SetPaused(reason string) { s.paused.Store(reason != "") }
+func (s *sender) Traffic() (int64, int64) { return s.sent.Load(), 0 }
+
+// runFor runs a node that moves one byte a second, and returns how many it moved.
+func runFor(t *testing.T, d time.Duration, ledgerPath string, l Limits) int64 {
+	e, err := Open(ledgerPath, l, slog.New(slog.DiscardHandler))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer e.Close()
+	var s sender
+	e.add(&s, wire.Donor)
+	for range d / time.Second {
+		time.Sleep(time.Second / 2)
+		if !s.paused.Load() {
+			s.sent.Add(1)
+		}
+		time.Sleep(time.Second / 2)
+	}
+	return s.sent.Load()
+}
+
+// A machine without a battery for its clock starts in the past, until the network tells it the time.
+func TestAClockThatIsSetBackRenewsNothing(t *testing.T) {
+	now := time.Date(2027, time.March, 15, 12, 0, 0, 0, time.UTC)
+	book := new(ledger)
+	book.add(now, 70, 0)
+	for _, at := range []time.Time{now, now.AddDate(-57, 0, 0), now, now.AddDate(-57, 0, 0), now.AddDate(-57, 0, 2), now} {
+		book.add(at, 0, 0)
+		if book.Bytes != 70 {
+			t.Errorf("on %v the total is %d, want 70", at, book.Bytes)
+		}
+	}
+}
+
+func TestAClockThatWasOnceAheadDoesNotStopRenewal(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		time.Sleep(2 * day)
+		ahead, path := ledger{Month: "2036-02", Bytes: 100}, filepath.Join(t.TempDir(), "traffic.json")
+		if err := ahead.save(path); err != nil {
+			t.Fatal(err)
+		}
+		if got := runFor(t, 2*day, path, Limits{MonthlyCap: 100}); got != 0 {
+			t.Errorf("moved %d bytes in a month that was used up", got)
+		}
+		time.Sleep(31 * day)
+		if got := runFor(t, time.Hour, path, Limits{MonthlyCap: 100}); got != 100 {
+			t.Errorf("moved %d bytes in the next month, want 100", got)
+		}
+	})
+}
+
+func TestCapHoldsAcrossRestartsAndRenewsMonthly(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		time.Sleep(2 * day) // clear of the month's edge in every time zone
+		path := filepath.Join(t.TempDir(), "traffic.json")
+		for _, step := range []struct {
+			name string
+			d    time.Duration
+			want int64
+		}{
+			{"within the cap", 30 * time.Second, 30},
+			{"the rest of it, after a restart", time.Hour, 70},
+			{"nothing more this month", time.Hour, 0},
+		} {
+			if got := runFor(t, step.d, path, Limits{MonthlyCap: 100}); got != step.want {
+				t.Errorf("%s: moved %d bytes, want %d", step.name, got, step.want)
+			}
+		}
+		year, month, _ := time.Now().Date()
+		time.Sleep(time.Until(time.Date(year, month+1, 1, 0, 0, 0, 0, time.Local)) - time.Hour)
+		if got := runFor(t, 2*time.Hour, path, Limits{MonthlyCap: 100}); got != 100 {
+			t.Errorf("running into the next month, it moved %d bytes, want 100", got)
+		}
+		if status, err := ReadStatus(path, Limits{}); err != nil || status.SentBytes != 200 || status.MonthBytes != 100 {
+			t.Errorf("the counts are %+v, %v", status, err)
+		}
+	})
+}
+
+func TestQuietHoursFollowTheClock(t *testing.T) {
+	for text, quiet := range map[string]time.Duration{"22:30-7": 8*time.Hour + 30*time.Minute, "9-12, 23-24": 4 * time.Hour, "": 0} {
+		var l Limits
+		if err := l.QuietHours.Set(text); err != nil {
+			t.Fatal(err)
+		}
+		synctest.Test(t, func(t *testing.T) {
+			if got := runFor(t, day, filepath.Join(t.TempDir(), "traffic.json"), l); got != int64((day - quiet).Seconds()) {
+				t.Errorf("with quiet hours of %q it worked for %d s of a day", text, got)
+			}
+		})
+	}
+	for _, text := range []string{"9", "9-9", "9-25", "night"} {
+		if new(Hours).Set(text) == nil {
+			t.Errorf("%q was accepted", text)
+		}
+	}
+}

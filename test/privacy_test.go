@@ -1,0 +1,120 @@
+//go:build unix
+
+package test
+
+import (
+	"net"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/engine"
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/network"
+	"github.com/kestrel-commons/kestrel/internal/node"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// Whoever learns which slices a chatter has can confirm a guess at its prompt. The spy tries every way that a member
+// has. It must succeed against an ordinary chatter, or the test would show nothing.
+func TestAPrivateChatterShowsNobodyWhatItHas(t *testing.T) {
+	t.Parallel()
+	for name, private := range map[string]bool{"ordinary": false, "private": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := newSwarm(t)
+			victim, spy := s.insider(node.Config{Private: private}), s.insider(node.Config{})
+			req := engine.Request{Messages: []engine.Message{{Role: "user", Content: prompt}}, MaxTokens: tokens}
+			var reply engine.Message
+			_, err := victim.Chat(t.Context(), model, req, func(piece engine.Piece) error { reply.Append(piece); return nil })
+			if err != nil || reply.Content != s.want {
+				t.Fatalf("it said %q, %v", reply.Content, err)
+			}
+			m, err := spy.Directory().Model(t.Context(), model)
+			check(t, err)
+
+			for way, learns := range map[string]func() bool{
+				"the tracker's sources": func() bool {
+					lists, _ := spy.Directory().Lookup(t.Context(), []manifest.Ref{m.Ref(0)}, wire.ClassExtra)
+					return slices.ContainsFunc(slices.Concat(lists...), func(s wire.Source) bool { return s.ID == victim.Self().ID })
+				},
+				"the tracker's counts": func() bool {
+					demand, _ := spy.Directory().Demand(t.Context(), m.ID())
+					return len(demand) > 0
+				},
+				"asking it": func() bool {
+					return answers[*wire.Have](t, spy, victim, network.Exchange, &wire.Greeting{Self: spy.Self()}, &wire.Watch{Refs: []manifest.Ref{m.Ref(0)}})
+				},
+				"auditing it": func() bool {
+					return answers[*wire.Chunks](t, spy, victim, network.Proof, &wire.Challenge{Spots: []wire.Spot{{Ref: m.Ref(0)}}})
+				},
+			} {
+				if !private {
+					eventually(t, "the spy learns from "+way, learns)
+					continue
+				}
+				for began := time.Now(); time.Since(began) < wire.Heartbeat/2; time.Sleep(100 * time.Millisecond) {
+					if learns() {
+						t.Fatalf("the spy learns from %s", way)
+					}
+				}
+			}
+		})
+	}
+}
+
+// answers reports whether some messages draw one of type M.
+func answers[M wire.Message](t *testing.T, from, to *node.Node, protocol network.Protocol, messages ...wire.Message) bool {
+	conn, err := from.Host().Dial(t.Context(), to.Self(), protocol, network.DialOptions{})
+	if err != nil {
+		return false
+	}
+	defer conn.Close()
+	conn.SetDeadline(time.Now().Add(2 * time.Second))
+	wire.Write(conn, messages...)
+	for r := wire.NewReader(conn); ; {
+		m, err := r.Read()
+		if _, ok := m.(M); ok || err != nil {
+			return err == nil
+		}
+	}
+}
+
+func TestAnOfflineChatterSendsNoPacket(t *testing.T) {
+	t.Parallel()
+	s := newSwarm(t)
+	m := s.volunteer()
+	m.beginChat().wantReply(s.want)
+	s.seed.kill()
+	s.tracker.kill()
+
+	var packets atomic.Int32
+	addr := s.trackerAddr()
+	tcp, err := net.Listen("tcp", addr)
+	check(t, err)
+	defer tcp.Close()
+	udp, err := net.ListenPacket("udp", addr)
+	check(t, err)
+	defer udp.Close()
+	go func() {
+		if _, err := tcp.Accept(); err == nil {
+			packets.Add(1)
+		}
+	}()
+	go func() {
+		if _, _, err := udp.ReadFrom(make([]byte, 1500)); err == nil {
+			packets.Add(1)
+		}
+	}()
+
+	m.beginChat("--offline").wantReply(s.want)
+	m.begin("run", "--offline", model, "what do they eat in winter").fail("no reachable holder", "offline")
+	m.begin("run", "--offline", "other", prompt).fail("offline")
+	m.daemon("serve", "--offline")
+	m.run("list")
+	time.Sleep(time.Second)
+	if packets.Load() > 0 {
+		t.Error("it called the tracker")
+	}
+}
