@@ -29,7 +29,11 @@ type backend struct{ *node.Node }
 func (backend) Models(context.Context) ([]string, error) { return nil, nil }
 
 func volunteerSite(n *node.Node) http.Handler {
-	traffic := func() limits.Status { return limits.Status{Totals: limits.Totals{SentBytes: 7e9}} }
+	traffic := func() limits.Status {
+		const sentInEarlierRuns = 7e9
+		sentBytes, receivedBytes := n.Traffic()
+		return limits.Status{Totals: limits.Totals{SentBytes: sentInEarlierRuns + sentBytes, ReceivedBytes: receivedBytes}}
+	}
 	mux := http.NewServeMux()
 	mux.Handle("/", Volunteer(func() []*node.Node { return []*node.Node{n} }, traffic))
 	mux.Handle("/v1/", api.New(backend{n}))
