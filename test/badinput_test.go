@@ -30,7 +30,7 @@ func TestBadInput(t *testing.T) {
 	text, short, dense := writeFile(t, []byte("no model")), writeFile(t, whole[:len(whole)/2]), writeFile(t, denseModel(t))
 	invite := s.invite.String()
 	stranger := s.invite
-	stranger.Key[0]++
+	stranger.Root[0]++
 
 	for _, test := range []struct {
 		name  string

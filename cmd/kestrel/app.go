@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -169,13 +170,21 @@ func (a *app) currentOperatorFolder() (*publish.Folder, error) {
 		copied, _ := os.ReadFile(path) // that node may never have run here
 		if err := folder.CheckAgainst(copied); errors.Is(err, publish.ErrBehind) {
 			return nil, fmt.Errorf("%w; copy %s into %s, and publish again the models that the seed then lacks; "+
-				"if the folder has a tracker's copy already, stop the seed and delete the seed's",
+				"if the folder has a tracker's copy already, stop the seed and delete the seed's; "+
+				"but if nobody of yours made that version, the signing key was stolen: run `kestrel rotate-key --stolen` instead",
 				err, path, filepath.Join(a.dataDir, operatorDir))
 		} else if err != nil {
 			return nil, err
 		}
 	}
 	return folder, nil
+}
+
+// announce hands the trackers a change that should not wait. If that fails, the change still stands.
+func (a *app) announce(ctx context.Context, folder *publish.Folder) {
+	if err := node.Announce(ctx, folder); err != nil {
+		a.note("The change is signed, but has not reached every tracker. A running seed passes it on when it can.\n%v", err)
+	}
 }
 
 // daemonLog is for commands that stay up.

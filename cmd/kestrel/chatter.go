@@ -51,7 +51,7 @@ func (a *app) checkRunning(ctx context.Context, running *control.Client) error {
 		if err != nil {
 			return err
 		}
-		if !bytes.Equal(running.Swarm(), invite.Key[:]) {
+		if !bytes.Equal(running.Swarm(), invite.Root[:]) {
 			return fmt.Errorf("the data folder %s is %w, which has another invite", a.dataDir, node.ErrInUse)
 		}
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/kestrel-commons/kestrel/internal/httpd/monitor"
 	"github.com/kestrel-commons/kestrel/internal/httpd/web"
+	"github.com/kestrel-commons/kestrel/internal/model/publish"
 )
 
 func (a *app) hostCommand() *cobra.Command {
@@ -57,5 +58,14 @@ func (a *app) host(ctx context.Context, opts trackerOptions) (err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go func() { <-seed.Done(); cancel() }()
-	return a.stayUp(ctx, tracker, server, "The seed takes them on the next port. Volunteers join with:\n\n  kestrel join "+invite.String()+"\n")
+	return a.stayUp(ctx, tracker, server, "The seed takes them on the next port. "+howToJoin(folder))
+}
+
+// howToJoin goes into logs, so it never has a named invite, which is a secret.
+func howToJoin(folder *publish.Folder) string {
+	invite, err := folder.NamedInvite(publish.PublicInvite)
+	if err != nil {
+		return "Volunteers need an invite from `kestrel invite NAME`."
+	}
+	return "Volunteers join with:\n\n  kestrel join " + invite.String() + "\n"
 }

@@ -21,11 +21,12 @@ func (a *app) initCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "init HOST[:PORT]",
 		Short: "Start a swarm: make its keys, and print its invite",
-		Long: `Init makes the key that signs the swarm's models, and names this machine as its first tracker and seed.
+		Long: `Init starts a swarm, and names this machine as its first tracker and seed.
 HOST is how volunteers will reach it. Open PORT (4100) and the next one, for TCP and UDP.
 
-The signing key is operator/signing-*.pem in the data folder. Keep a copy. Only the commands that change the
-catalogue need it, so between those it can be kept off the server.`,
+It makes two keys, in operator/ in the data folder. The signing key signs models and bans. The root key, root.pem,
+can replace that one if it is lost or stolen, and nothing can replace the root key. Only rotate-key and
+trackers --add or --remove need it, so back it up and then take it off the server.`,
 		Example: "  kestrel init swarm.example.org",
 		Args:    takes(1, 1),
 		RunE: func(_ *cobra.Command, args []string) error {
@@ -45,8 +46,10 @@ catalogue need it, so between those it can be kept off the server.`,
 			if err != nil {
 				return err
 			}
+			a.note("Back up the root key, %s, and then delete it from this machine.\n"+
+				"With it you can recover from a lost or stolen signing key. Whoever has it owns the swarm.\n", folder.RootPath())
 			a.note("Next, `kestrel publish FILE` and `kestrel host`. Volunteers join with this invite:")
-			return a.reportInvite(folder)
+			return a.reportOwnInvite(folder)
 		},
 	}
 	a.jsonFlag(cmd)

@@ -14,7 +14,7 @@ func (a *app) joinCommand() *cobra.Command {
 		Use:     "join INVITE",
 		Short:   "Remember a swarm, and list its models",
 		Long:    "Join saves the invite, and any limits that are given with it, for every later command.",
-		Example: "  kestrel join kestrel1…\n  kestrel join kestrel1… --cache 50GB --max-upload 2Mbit",
+		Example: "  kestrel join kestrel2…\n  kestrel join kestrel2… --cache 50GB --max-upload 2Mbit",
 		Args:    takes(1, 1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			a.join = args[0]

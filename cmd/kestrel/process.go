@@ -79,7 +79,7 @@ func (p *process) start(ctx context.Context, role wire.Role) (*node.Node, error)
 // offer lets other commands reach the process, and its chatter unless that is nil, until withdraw is called.
 // It fails on a full disk, which is no reason to withhold what is on it.
 func (p *process) offer(chatter func() (control.Chatter, error)) (withdraw func()) {
-	server, err := control.Offer(p.app.dataDir, p.invite.Key[:], p, chatter)
+	server, err := control.Offer(p.app.dataDir, p.invite.Root[:], p, chatter)
 	if err != nil {
 		p.log.Warn("other commands cannot use this data folder until Kestrel is restarted", "error", err)
 		return func() {}

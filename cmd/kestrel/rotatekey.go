@@ -1,25 +1,76 @@
 package main
 
-import "github.com/spf13/cobra"
+import (
+	"errors"
+	"fmt"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kestrel-commons/kestrel/internal/model/publish"
+	"github.com/kestrel-commons/kestrel/internal/node"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
 
 func (a *app) rotateKeyCommand() *cobra.Command {
+	var stolen bool
+	var root rootFlag
 	cmd := &cobra.Command{
-		Use:     "rotate-key",
-		Short:   "Replace the signing key, and print the new invite",
-		Long:    "The old key signs a handover to a new one, and is deleted. Earlier invites go on working.",
-		Example: "  kestrel rotate-key",
+		Use:   "rotate-key",
+		Short: "Replace the signing key, and print the new invite",
+		Long: `The root key appoints a new signing key, and the old one is deleted. Use it when that key is old, lost or stolen.
+Earlier invites go on working.
+
+With --stolen, the swarm goes back to the catalogue in this data folder, whatever the thief has signed since.`,
+		Example: "  kestrel rotate-key --root /media/usb/root.pem\n  kestrel rotate-key --stolen --root /media/usb/root.pem",
 		Args:    takes(0, 0),
-		RunE: func(*cobra.Command, []string) error {
-			folder, err := a.currentOperatorFolder()
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			open := a.currentOperatorFolder
+			if stolen {
+				open = a.operatorFolder
+			}
+			folder, err := open()
 			if err != nil {
 				return err
 			}
-			if err := folder.RotateKey(); err != nil {
+			var copies [][]byte
+			for _, role := range []wire.Role{wire.Tracker, wire.Seed} {
+				copied, _ := os.ReadFile(node.CatalogPath(a.nodeDir(role))) // that node may never have run here
+				copies = append(copies, copied)
+			}
+			if err := root.explain(root.of(folder).RotateKey(copies...)); err != nil {
 				return err
 			}
-			return a.reportInvite(folder)
+			a.announce(cmd.Context(), folder)
+			if stolen {
+				a.note("The thief's changes are undone. If the thief could also write to this machine, check `kestrel list`, `kestrel ban` and `kestrel invite --list`.")
+			}
+			return a.reportOwnInvite(folder)
 		},
 	}
+	cmd.Flags().BoolVar(&stolen, "stolen", false, "undo all that the old key has signed elsewhere")
+	root.declare(cmd)
 	a.jsonFlag(cmd)
 	return cmd
+}
+
+// rootFlag is for the commands that need the root key.
+type rootFlag struct{ path string }
+
+func (r *rootFlag) declare(cmd *cobra.Command) {
+	cmd.Flags().StringVar(&r.path, "root", "", "the `file` with the root key (default operator/root.pem in the data folder)")
+}
+
+func (r *rootFlag) of(folder *publish.Folder) *publish.Folder {
+	if r.path == "" {
+		return folder
+	}
+	return folder.WithRoot(r.path)
+}
+
+func (r *rootFlag) explain(err error) error {
+	if errors.Is(err, publish.ErrNoRoot) && r.path == "" {
+		return fmt.Errorf("%w; say where it is with --root FILE", err)
+	}
+	return err
 }

@@ -32,7 +32,7 @@ Until then it says how long that will take, or how much more disk the swarm need
 			}
 			ctx, cancel := context.WithTimeout(cmd.Context(), statusTimeout)
 			defer cancel()
-			status, err := node.Status(ctx, invite.Trackers...)
+			status, err := node.Status(ctx, invite)
 			if err != nil {
 				return err
 			}

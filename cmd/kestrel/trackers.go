@@ -14,12 +14,14 @@ import (
 
 func (a *app) trackersCommand() *cobra.Command {
 	var add, remove string
+	var root rootFlag
 	cmd := &cobra.Command{
 		Use:   "trackers",
 		Short: "List the swarm's trackers, or add or remove one",
 		Long: `Any one tracker is enough to keep a swarm going, so a second on another machine is cheap insurance.
 Start it there with kestrel tracker --join INVITE, which prints its id, and add it here.
-Volunteers hear of the change from the trackers that they know, so add a new one before removing the last.`,
+Volunteers hear of the change from the trackers that they know, so add a new one before removing the last.
+A change needs the root key.`,
 		Example: "  kestrel trackers --add ID@second.example.org\n  kestrel trackers --remove ID",
 		Args:    takes(0, 0),
 		RunE: func(*cobra.Command, []string) error {
@@ -36,7 +38,7 @@ Volunteers hear of the change from the trackers that they know, so add a new one
 				if trackers, err = changeTrackers(trackers, add, remove); err != nil {
 					return err
 				}
-				if err := folder.SetTrackers(trackers); err != nil {
+				if err := root.explain(root.of(folder).SetTrackers(trackers)); err != nil {
 					return err
 				}
 			}
@@ -49,6 +51,7 @@ Volunteers hear of the change from the trackers that they know, so add a new one
 	}
 	cmd.Flags().StringVar(&add, "add", "", "add a tracker, or move one, as `ID@HOST[:PORT]`")
 	cmd.Flags().StringVar(&remove, "remove", "", "remove the tracker with this `ID`")
+	root.declare(cmd)
 	cmd.MarkFlagsMutuallyExclusive("add", "remove")
 	a.jsonFlag(cmd)
 	return cmd

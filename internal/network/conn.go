@@ -64,13 +64,19 @@ type conn struct {
 	*pipe
 	path    Path
 	subnet  netip.Prefix
+	counts  *byteCounts
 	release func()
 }
 
 func (h *Host) newConn(p *pipe, o opening, caller bool) Conn {
 	from := p.from().Addr()
 	h.countConn(from, +1)
-	c := &conn{pipe: p, path: o.Path, subnet: SubnetOf(from), release: sync.OnceFunc(func() { h.countConn(from, -1) })}
+	c := &conn{pipe: p, path: o.Path, subnet: SubnetOf(from)}
+	c.counts = h.traffic.open(o.Protocol, c.subnet)
+	c.release = sync.OnceFunc(func() {
+		h.countConn(from, -1)
+		c.counts.conns.Add(-1)
+	})
 	return h.edge.Wrap(c, Info{Protocol: o.Protocol, Caller: caller, ID: o.Token, Relay: p.relay, TCP: p.tcp})
 }
 

@@ -64,6 +64,10 @@ func (h *Host) Dial(ctx context.Context, to wire.Peer, protocol Protocol, opts D
 
 // open makes a Conn of a pipe that we asked for.
 func (h *Host) open(p *pipe, protocol Protocol, path Path) (Conn, error) {
+	if h.denial(p) != wire.Admitted {
+		p.abort()
+		return nil, ErrDenied
+	}
 	o := opening{Protocol: protocol, Path: path, Token: rand.Uint64()}
 	if err := p.open(o); err != nil {
 		return nil, err

@@ -24,6 +24,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
@@ -40,6 +41,7 @@ const (
 // Config describes a Host. Only Key is required.
 type Config struct {
 	Key      ed25519.PrivateKey
+	Ticket   ed25519.PrivateKey // of the named invite that the node has, if any
 	Role     wire.Role
 	Listen   string // host:port, for TCP and QUIC; either part may be empty
 	Trackers []wire.Peer
@@ -68,6 +70,8 @@ type Host struct {
 	log  *slog.Logger
 
 	sockets *sockets
+	gate    atomic.Pointer[Gate]
+	traffic traffic
 	calls   *switchboard
 	relay   *relay  // nil if it does not relay
 	broker  *broker // nil unless it is a tracker
@@ -79,6 +83,7 @@ type Host struct {
 
 	mu       sync.Mutex
 	handlers map[Protocol]func(Conn)
+	denied   func(Conn, wire.Denial)
 	sessions map[wire.PeerID]*session
 	conns    *places
 	port     uint16     // where it hopes to be dialled: its own, or one that its router maps to that
@@ -101,12 +106,13 @@ func New(cfg Config) (*Host, error) {
 		edge:     cmp.Or[Edge](cfg.Edge, noEdge{}),
 		log:      cmp.Or(cfg.Log, slog.New(slog.DiscardHandler)),
 		calls:    newSwitchboard(),
+		traffic:  traffic{bySubnet: make(map[netip.Prefix]*byteCounts)},
 		handlers: make(map[Protocol]func(Conn)),
 		sessions: make(map[wire.PeerID]*session),
 		conns:    newPlaces(maxConns, share),
 	}
 	var err error
-	if h.sockets, err = listen(cfg.Key, cfg.Listen, newAdmission(maxConns, crowding, share)); err != nil {
+	if h.sockets, err = listen(cfg.Key, cfg.Ticket, cfg.Listen, newAdmission(maxConns, crowding, share)); err != nil {
 		return nil, err
 	}
 	h.ctx, h.cancel = context.WithCancel(context.Background())

@@ -25,6 +25,7 @@ const (
 type pipe struct {
 	net.Conn
 	remote wire.PeerID
+	ticket Ticket                // of the invite that it has shown
 	quic   *quicConn             // the connection, if it is a stream of one
 	tcp    *net.TCPConn          // the socket, if it has one of its own
 	relay  wire.PeerID           // of a circuit

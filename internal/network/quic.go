@@ -130,7 +130,7 @@ func (s *sockets) firstStream(ctx context.Context, raw *quic.Conn, next streamSo
 type quicConn struct {
 	raw     *quic.Conn
 	sockets *sockets
-	remote  wire.PeerID
+	remote  credentials
 	next    streamSource
 	streams atomic.Int32
 }
@@ -144,7 +144,8 @@ func (c *quicConn) nextStream(ctx context.Context) (*pipe, error) {
 	c.streams.Add(1)
 	return c.sockets.adopt(&pipe{
 		Conn:   quicStream{stream, c.raw},
-		remote: c.remote,
+		remote: c.remote.id,
+		ticket: c.remote.ticket,
 		quic:   c,
 		from:   func() netip.AddrPort { return addrPortOf(c.raw.RemoteAddr()) },
 		finish: stream.Close,

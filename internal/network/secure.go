@@ -6,7 +6,7 @@ import (
 	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
-	"errors"
+	"crypto/x509/pkix"
 	"fmt"
 
 	"github.com/kestrel-commons/kestrel/internal/wire"
@@ -16,9 +16,9 @@ import (
 //
 // A node's certificate holds its own key, and TLS 1.3 makes each end sign the
 // handshake with the key in its certificate. That is the whole proof of identity:
-// no name, date or issuer is looked at.
-func newTLSConfig(key ed25519.PrivateKey) (*tls.Config, error) {
-	var blank x509.Certificate
+// no name, date or issuer is looked at. credentials.go says what else is in it.
+func newTLSConfig(key, ticket ed25519.PrivateKey) (*tls.Config, error) {
+	blank := x509.Certificate{ExtraExtensions: []pkix.Extension{extensionFor(idOf(key), ticket)}}
 	cert, err := x509.CreateCertificate(rand.Reader, &blank, &blank, key.Public(), key)
 	if err != nil {
 		return nil, err
@@ -42,8 +42,8 @@ func (s *sockets) expecting(id wire.PeerID) *tls.Config {
 	config := s.tls.Clone()
 	config.VerifyConnection = func(state tls.ConnectionState) error {
 		remote, err := certified(state.PeerCertificates)
-		if err == nil && remote != id {
-			err = fmt.Errorf("%s answered in place of %s", remote, id)
+		if err == nil && remote.id != id {
+			err = fmt.Errorf("%s answered in place of %s", remote.id, id)
 		}
 		return err
 	}
@@ -60,22 +60,14 @@ func (s *sockets) secure(ctx context.Context, p *pipe, want *wire.PeerID) (*pipe
 		c = tls.Client(p.Conn, s.expecting(*want))
 	}
 	err := c.HandshakeContext(ctx)
+	var remote credentials
 	if err == nil {
-		p.remote, err = certified(c.ConnectionState().PeerCertificates)
+		remote, err = certified(c.ConnectionState().PeerCertificates)
 	}
 	if err != nil {
 		p.abort()
 		return nil, err
 	}
-	p.Conn = c
+	p.Conn, p.remote, p.ticket = c, remote.id, remote.ticket
 	return s.adopt(p)
-}
-
-func certified(chain []*x509.Certificate) (wire.PeerID, error) {
-	if len(chain) == 1 {
-		if key, ok := chain[0].PublicKey.(ed25519.PublicKey); ok {
-			return wire.PeerID(key), nil
-		}
-	}
-	return wire.PeerID{}, errors.New("the peer did not show one Ed25519 key")
 }

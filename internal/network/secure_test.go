@@ -23,7 +23,7 @@ func TestABorrowedCertificateIsRefused(t *testing.T) {
 		hosts[i] = h
 	}
 	judge, victim := hosts[0], hosts[1]
-	thief, err := listen(newKey(), "127.0.0.1:0", newAdmission(10, 1, usualShare))
+	thief, err := listen(newKey(), nil, "127.0.0.1:0", newAdmission(10, 1, usualShare))
 	if err != nil {
 		t.Fatal(err)
 	}

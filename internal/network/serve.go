@@ -18,7 +18,9 @@ func (h *Host) serve(p *pipe) {
 		p.abort() // circuits do not nest, and say nothing about anybody's address
 		return
 	}
-	switch {
+	switch why := h.denial(p); {
+	case why != wire.Admitted:
+		h.serveDenied(p, o, why)
 	case o.Protocol == callBack:
 		h.calls.connected(o.Token, p)
 	case o.Protocol == mirror && p.udp():

@@ -38,13 +38,13 @@ type sockets struct {
 	pipes map[*pipe]struct{}
 }
 
-func listen(key ed25519.PrivateKey, addr string, admission *admission) (*sockets, error) {
+func listen(key, ticket ed25519.PrivateKey, addr string, admission *admission) (*sockets, error) {
 	want, err := net.ResolveTCPAddr("tcp", cmp.Or(addr, ":0"))
 	if err != nil {
 		return nil, fmt.Errorf("cannot listen on %q: %w", addr, err)
 	}
 	s := &sockets{admission: admission, pipes: make(map[*pipe]struct{})}
-	if s.tls, err = newTLSConfig(key); err != nil {
+	if s.tls, err = newTLSConfig(key, ticket); err != nil {
 		return nil, err
 	}
 	// The TCP port that the system picks may be taken for UDP.

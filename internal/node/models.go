@@ -47,8 +47,12 @@ func (n *Node) List(ctx context.Context) ([]Model, error) {
 	}
 	n.freshen(ctx)
 	for changed := n.library.Changed(); n.library.Catalog().Version == 0; changed = n.library.Changed() {
+		if err := n.directory.ShutOut(); err != nil {
+			return nil, err
+		}
 		select {
 		case <-changed:
+		case <-time.After(time.Second / 4):
 		case <-timeout:
 			return nil, errors.New("no tracker has sent the list of models; `kestrel doctor` may tell why")
 		case <-ctx.Done():

@@ -132,7 +132,7 @@ func (n *Node) start() error {
 		return err
 	}
 	n.host, err = n.listen(network.Config{
-		Key: key, Role: n.cfg.Role, Listen: n.cfg.Listen, Trackers: n.library.Trackers(),
+		Key: key, Ticket: n.cfg.Invite.Ticket.Private(), Role: n.cfg.Role, Listen: n.cfg.Listen, Trackers: n.library.Trackers(),
 		MaxConns: n.cfg.MaxConns, NoRelay: n.cfg.NoRelay, RelayBytesPerS: n.cfg.UpBytesPerS,
 		Paused: n.cfg.Paused != "", Edge: n.cfg.Edge, Log: n.log,
 	})
@@ -140,6 +140,7 @@ func (n *Node) start() error {
 		return fmt.Errorf("listening for peers: %w", err)
 	}
 	n.own(n.host)
+	n.enforceAccess()
 
 	if err := n.startRole(key); err != nil {
 		return err

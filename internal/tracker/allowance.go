@@ -79,7 +79,7 @@ func cost(m wire.Message) int {
 	case *wire.FindNeighbours:
 		return 2 + m.Count
 	case *wire.Report:
-		units := 2
+		units := 2 + len(m.Traffic)/4
 		for _, n := range m.News {
 			units += len(n.Dropped) + (len(n.Taken)+len(n.Held)+len(n.Failed)+len(n.Used))/slicesPerUnit
 		}
@@ -91,8 +91,8 @@ func cost(m wire.Message) int {
 			return signature
 		}
 	case *wire.Catalog:
-		return signature
-	case *wire.GetStatus:
+		return 2 * signature // its own and its charter's
+	case *wire.GetStatus, *wire.GetPeers:
 		return survey
 	}
 	return 2

@@ -74,6 +74,8 @@ func (t *Tracker) converse(ctx context.Context, s *session, r *wire.Reader, allo
 		recounted, err = t.handle(s, withGoodVoucher(m))
 	case *wire.Manifest:
 		t.takeManifest(s, m)
+	case *wire.GetPeers:
+		err = t.answerPeers(s, m)
 	case *wire.GetStatus:
 		status := t.Status()
 		s.out.add(&status)
@@ -131,6 +133,7 @@ func (t *Tracker) apply(s *session, m wire.Message, now time.Time) error {
 			t.auditor.hasten(s.peer.ID, now)
 		}
 		t.checkVoucher(s)
+		t.noteTraffic(s.peer.ID, m.Traffic)
 		if m.Ping {
 			s.out.add(t.state)
 		}

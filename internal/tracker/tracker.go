@@ -60,6 +60,7 @@ type Tracker struct {
 	auditor    auditor
 	auditing   map[netip.Prefix]int // audits that are running
 	copies     copyCounts
+	usage      usage
 	atRest     bool      // the last plan had nothing left to do, and nothing has changed since
 	doubted    time.Time // when it last looked for quiet donors
 	sought     time.Time // when peers were last asked for missing manifests
@@ -86,6 +87,7 @@ func New(cfg Config) *Tracker {
 		catchUp:  newCatchUp(cfg.NewSwarm, time.Now()),
 		rushes:   rushes{},
 		copies:   copyCounts{},
+		usage:    newUsage(time.Now()),
 		auditor:  auditor{records: make(map[wire.PeerID]*record)},
 		auditing: make(map[netip.Prefix]int),
 	}
@@ -97,6 +99,7 @@ func (t *Tracker) Run(ctx context.Context) error {
 	defer audits.Wait()
 	t.followLibrary()
 	t.cfg.Host.Handle(network.Tracker, func(conn network.Conn) { t.serve(ctx, conn) })
+	t.cfg.Host.HandleDenied(func(conn network.Conn, why wire.Denial) { t.serveDenied(ctx, conn, why) })
 
 	ticker := time.NewTicker(tick)
 	defer ticker.Stop()
@@ -126,6 +129,7 @@ func (t *Tracker) step() []challenge {
 	defer t.mu.Unlock()
 	now := time.Now()
 	t.index.Tick(now)
+	t.usage.age(now)
 	t.doubtQuietDonors(now)
 	t.seekManifests(now)
 	t.forgetNetworks()

@@ -34,6 +34,9 @@ const (
 	KindManifest
 	KindGetStatus
 	KindStatus
+	KindDenied
+	KindGetPeers
+	KindPeers
 )
 
 // KindVoucher is from a tracker to a donor.
@@ -107,6 +110,12 @@ func (k Kind) message() Message {
 		return new(Status)
 	case KindVoucher:
 		return new(Voucher)
+	case KindDenied:
+		return new(Denied)
+	case KindGetPeers:
+		return new(GetPeers)
+	case KindPeers:
+		return new(Peers)
 	case KindRegister:
 		return new(Register)
 	case KindObserved:

@@ -40,6 +40,7 @@ func trackerMessages() []wire.Message {
 	whole := wire.Source{Peer: peer, Whole: true, UpBytesPerS: 9, Load: 0.5}
 	partial, other := whole, wire.Source{Peer: wire.Peer{ID: wire.PeerID{2}}}
 	partial.Whole = false
+	network := netip.MustParsePrefix("198.51.100.0/24")
 	ref := manifest.Ref{Model: 1 << 63, Index: 7}
 	return []wire.Message{
 		&wire.Hello{Self: peer, CatalogVersion: 3, Voucher: wire.Voucher{Tracker: wire.PeerID{2}}},
@@ -47,9 +48,10 @@ func trackerMessages() []wire.Message {
 		&wire.State{Ready: true, CatalogVersion: 3, Models: []manifest.ModelID{1, 2}},
 		&wire.Catalog{Envelope: []byte("{}")},
 		&wire.Report{
-			Vitals: wire.Vitals{UpBytesPerS: 1, Load: 0.25, Standing: wire.Leaving, Following: true, DiskBytes: 3, FreeBytes: 2},
-			Ping:   true,
-			News:   []wire.News{{Model: 1, Taken: []uint32{1}, Held: []uint32{2, 900}, Dropped: []uint32{3}, Failed: []uint32{4}, Used: []uint32{9, 5}}},
+			Vitals:  wire.Vitals{UpBytesPerS: 1, Load: 0.25, Standing: wire.Leaving, Following: true, DiskBytes: 3, FreeBytes: 2},
+			Ping:    true,
+			Traffic: []wire.Traffic{{Network: network, SentBytes: 1, ReceivedBytes: 2}},
+			News:    []wire.News{{Model: 1, Taken: []uint32{1}, Held: []uint32{2, 900}, Dropped: []uint32{3}, Failed: []uint32{4}, Used: []uint32{9, 5}}},
 		},
 		&wire.Orders{
 			Fetch:   []wire.Assignment{{Ref: ref, Class: wire.ClassRepair}},
@@ -57,6 +59,13 @@ func trackerMessages() []wire.Message {
 			Rush:    []wire.Rush{{Model: 2, Indexes: []uint32{0, 8}}},
 			Verify:  []wire.Slices{{Model: 2, Indexes: []uint32{1, 7}}},
 			Recheck: true, Release: true,
+		},
+		&wire.Denied{Why: wire.Uninvited, CatalogVersion: 9},
+		&wire.GetPeers{Network: network},
+		&wire.Peers{
+			Seconds:  300,
+			Networks: []wire.NetworkUse{{Network: network, Peers: 1, Suspects: 2, FromSeedsBytes: 3, FromVolunteersBytes: 4, GivenBytes: 5}},
+			Members:  []wire.Member{{ID: peer.ID, Network: network, Role: "donor", Reach: "cone", Slices: 6, Counted: true, Suspect: true}},
 		},
 		&wire.Lookup{Class: wire.ClassExtra, Refs: []manifest.Ref{ref}},
 		&wire.FindNeighbours{Model: 1, Count: 40},

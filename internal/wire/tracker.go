@@ -104,8 +104,9 @@ type Vitals struct {
 // Report is a peer's heartbeat, and its news.
 type Report struct {
 	Vitals
-	Ping bool // asks for a State, as a sign of life
-	News []News
+	Ping    bool // asks for a State, as a sign of life
+	News    []News
+	Traffic []Traffic // with its busiest networks, for the operator to see
 }
 
 // News is what has become of a peer's slices of one model. Taken is applied
@@ -138,6 +139,7 @@ func (m *Report) fields(c *codec) {
 		c.indexes(&n.Failed)
 		c.indexes(&n.Used)
 	})
+	list(c, &m.Traffic, MaxTraffic, (*codec).traffic)
 }
 
 // Orders is what a tracker would like a donor to do. A chatter gets only rushes.

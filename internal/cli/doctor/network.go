@@ -2,11 +2,14 @@ package doctor
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"strings"
 	"sync"
 	"time"
 
+	"github.com/kestrel-commons/kestrel/internal/model/catalog"
+	"github.com/kestrel-commons/kestrel/internal/network"
 	"github.com/kestrel-commons/kestrel/internal/node"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
@@ -26,31 +29,38 @@ func checkSwarm(ctx context.Context, cfg Config) []Finding {
 	findings := make([]Finding, len(invite.Trackers))
 	var checks sync.WaitGroup
 	for i, tracker := range invite.Trackers {
-		checks.Go(func() { findings[i] = checkTracker(ctx, tracker) })
+		checks.Go(func() { findings[i] = checkTracker(ctx, invite, tracker) })
 	}
 	checks.Wait()
 	if !slices.ContainsFunc(findings, func(f Finding) bool { return f.Verdict == OK }) {
 		return append(findings, found("swarm", Failed, "no tracker answers, so only weights that are already here can be used").
 			advise("Check this machine's connection and firewall, and ask the operator for a current invite."))
 	}
-	return append(findings, checkReach(ctx, cfg.Listen, invite.Trackers))
+	return append(findings, checkReach(ctx, cfg.Listen, invite))
 }
 
-func checkTracker(ctx context.Context, tracker wire.Peer) Finding {
+func checkTracker(ctx context.Context, invite catalog.Invite, tracker wire.Peer) Finding {
 	ctx, cancel := context.WithTimeout(ctx, trackerTimeout)
 	defer cancel()
 	where := strings.Join(tracker.Addrs, ", ")
-	status, err := node.Status(ctx, tracker)
+	invite.Trackers = []wire.Peer{tracker}
+	status, err := node.Status(ctx, invite)
+	if denied, ok := errors.AsType[*wire.Denied](err); ok {
+		return found("tracker", Warning, "%s: %v", where, denied)
+	}
+	if mismatch, ok := errors.AsType[*network.VersionError](err); ok {
+		return found("tracker", Warning, "%s: %v", where, mismatch)
+	}
 	if err != nil {
 		return found("tracker", Warning, "%s does not answer", where)
 	}
 	return found("tracker", OK, "%s answers; models: %d, donors: %d", where, len(status.Models), status.Donors)
 }
 
-func checkReach(ctx context.Context, listen string, trackers []wire.Peer) Finding {
+func checkReach(ctx context.Context, listen string, invite catalog.Invite) Finding {
 	ctx, cancel := context.WithTimeout(ctx, reachTimeout)
 	defer cancel()
-	reach, err := node.Reach(ctx, listen, trackers)
+	reach, err := node.Reach(ctx, listen, invite)
 	switch {
 	case err != nil:
 		return found("router", Warning, "not tested: %v", err).advise("If kestrel is running on that port, stop it and try again.")

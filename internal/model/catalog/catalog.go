@@ -1,14 +1,14 @@
 // Package catalog is the operator's signed word on what a swarm holds, and the
 // invite that tells a newcomer whose word to take.
 //
-// A catalogue lists manifests and trackers. Its version only rises, and it
+// A catalogue lists manifests, seeds, bans and invites. Its version only rises, and it
 // never expires, so checking one needs neither a clock nor a network, and
 // anyone may pass it on.
 //
-// To change the signing key, the old key signs a handover to the new one. Every
-// later catalogue carries all the handovers, so a node that has slept through
-// any number of versions walks from the key that it knows to the current one.
-// Having done so it takes nothing more from the keys that it passed.
+// There are two keys. The root key names the swarm, and can be kept offline. It signs
+// only charters, each of which appoints the trackers and a signing key. The signing key
+// signs the catalogue, which carries its charter. A charter allows only a range of
+// versions, below those of the next, so the root key can always overrule a stolen signing key.
 package catalog
 
 import (
@@ -29,13 +29,13 @@ const (
 	MaxModels   = 256
 	MaxTrackers = 16
 	MaxSeeds    = 64
-
-	maxHandovers = 256
 )
 
 const (
-	catalogType  = "application/vnd.kestrel.catalog.v1+json"
-	handoverType = "application/vnd.kestrel.handover.v1+json"
+	catalogType = "application/vnd.kestrel.catalog.v2+json"
+	charterType = "application/vnd.kestrel.charter.v1+json"
+
+	firstCatalogType = "application/vnd.kestrel.catalog.v1+json" // it had no root key
 )
 
 // ErrForged reports a catalogue that the operator did not sign as it stands.
@@ -43,16 +43,14 @@ var ErrForged = errors.New("the catalogue is not signed by this swarm's operator
 
 // Catalog is the content of one version. Version zero stands for none yet.
 type Catalog struct {
-	Version  uint64        `json:"version"`
-	Models   []Model       `json:"models"`
-	Trackers []wire.Peer   `json:"trackers"`
-	Seeds    []wire.PeerID `json:"seeds"`
-	// TrackersSince is the version in which Trackers last changed, if it has.
-	TrackersSince uint64 `json:"trackers_since,omitempty"`
+	Version uint64        `json:"version"`
+	Models  []Model       `json:"models"`
+	Seeds   []wire.PeerID `json:"seeds"`
+	Access  `json:"access,omitzero"`
 
-	// Key signs this version, and Handovers lead to it from the swarm's first.
-	Key       Key        `json:"key"`
-	Handovers []Handover `json:"handovers,omitempty"`
+	// Charter is what SealedCharter says. Adopt sets both.
+	Charter       `json:"-"`
+	SealedCharter dsse.Envelope `json:"charter"`
 }
 
 // Model is a catalogue's entry for one model. Its sizes let a node list the
@@ -91,10 +89,8 @@ func (c Catalog) find(match func(Model) bool) (Model, bool) {
 	return Model{}, false
 }
 
-// Invite returns an invite to the swarm as it is in this version.
-func (c Catalog) Invite() Invite {
-	return Invite{Key: c.Key, Trackers: c.Trackers, TrackersSince: c.TrackersSince}
-}
+// Invite returns the public invite to the swarm as it is in this version.
+func (c Catalog) Invite() Invite { return Invite{Root: c.Root, Epoch: c.Epoch, Trackers: c.Trackers} }
 
 // Sign returns the catalogue in a DSSE envelope. The signer must hold c.Key.
 func (c Catalog) Sign(s Signer) ([]byte, error) {
@@ -117,21 +113,20 @@ func (c Catalog) Sign(s Signer) ([]byte, error) {
 
 var errTooLong = fmt.Errorf("the catalogue is longer than %d bytes", MaxBytes)
 
-// Verify opens an envelope that trusted signed, or a successor of trusted. The
-// caller must still refuse a version that is no newer than its own, and trust
-// only the result's Key from then on.
-func Verify(envelope []byte, trusted Key) (Catalog, error) {
+// Verify opens an envelope that was signed under a charter from root. The
+// caller must still refuse a version that is no newer than its own.
+func Verify(envelope []byte, root Key) (Catalog, error) {
 	c, err := Inspect(envelope)
 	if err != nil {
 		return Catalog{}, err
 	}
-	if !c.descendsFrom(trusted) {
+	if c.Root != root {
 		return Catalog{}, ErrForged
 	}
 	return c, nil
 }
 
-// Inspect opens an envelope and checks it against the key that it names itself.
+// Inspect opens an envelope and checks it against the root key that it names itself.
 // That shows it to be undamaged, but not who made it: it is for the operator's
 // own copy.
 func Inspect(envelope []byte) (Catalog, error) {
@@ -142,9 +137,13 @@ func Inspect(envelope []byte) (Catalog, error) {
 	if err := json.Unmarshal(envelope, &e); err != nil {
 		return Catalog{}, fmt.Errorf("%w: %w", ErrForged, err)
 	}
+	if e.PayloadType == firstCatalogType {
+		return Catalog{}, errors.New("the catalogue is from an older kestrel, whose swarms had no root key; start the swarm again with `kestrel init`")
+	}
 	var c Catalog
-	if err := unseal(e, catalogType, &c, &c.Key); err != nil {
-		return Catalog{}, err
+	if !decode(e, catalogType, &c) || !decode(c.SealedCharter, charterType, &c.Charter) ||
+		!signedBy(c.SealedCharter, c.Root) || !signedBy(e, c.Key) {
+		return Catalog{}, ErrForged
 	}
 	if err := c.check(); err != nil {
 		return Catalog{}, err
@@ -160,8 +159,8 @@ func (c Catalog) check() error {
 		return fmt.Errorf("a catalogue holds at most %d models", MaxModels)
 	case len(c.Seeds) > MaxSeeds:
 		return fmt.Errorf("a catalogue holds at most %d seeds", MaxSeeds)
-	case len(c.Handovers) > maxHandovers:
-		return fmt.Errorf("the signing key can be changed at most %d times", maxHandovers)
+	case c.Version/EpochVersions != c.Epoch:
+		return fmt.Errorf("%w: its charter does not allow version %d", ErrForged, c.Version)
 	}
 	for i, m := range c.Models {
 		if err := manifest.CheckName(m.Name); err != nil {
@@ -171,23 +170,5 @@ func (c Catalog) check() error {
 			return fmt.Errorf("the catalogue lists model %s twice", m.Name)
 		}
 	}
-	return checkTrackers(c.Trackers)
-}
-
-func checkTrackers(trackers []wire.Peer) error {
-	if len(trackers) > MaxTrackers {
-		return fmt.Errorf("a swarm has at most %d trackers", MaxTrackers)
-	}
-	for _, t := range trackers {
-		if len(t.Addrs) > wire.MaxAddrs {
-			return fmt.Errorf("tracker %v has more than %d addresses", t.ID, wire.MaxAddrs)
-		}
-		if slices.ContainsFunc(t.Addrs, func(a string) bool { return a == "" || len(a) > wire.MaxAddrBytes }) {
-			return fmt.Errorf("tracker %v has an address that is empty or over %d bytes", t.ID, wire.MaxAddrBytes)
-		}
-		if t.Role > wire.Tracker || t.Reach > wire.ReachSymmetric {
-			return fmt.Errorf("tracker %v has an unknown role or reach", t.ID)
-		}
-	}
-	return nil
+	return errors.Join(c.Charter.check(), c.Access.check())
 }

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"encoding/json"
 	"errors"
+	"math"
+	"net/netip"
 	"reflect"
 	"testing"
 
@@ -11,15 +13,19 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-func sample(s Signer) Catalog {
-	return Catalog{
-		Version: 7, TrackersSince: 3, Key: s.Key(), Seeds: []wire.PeerID{{9}},
+// sample returns a catalogue of epoch 3, in which root has appointed signer.
+func sample(root, signer Signer) Catalog {
+	c := Catalog{
+		Seeds:  []wire.PeerID{{9}},
 		Models: []Model{{Name: "big", Manifest: manifest.Hash{1}, Slices: 15000}},
-		Trackers: []wire.Peer{
-			{ID: wire.PeerID{1}, Role: wire.Tracker, Reach: wire.ReachDialable, Addrs: []string{"one.example:4100", "[2001:db8::1]:4100"}},
-			{ID: wire.PeerID{2}, Role: wire.Tracker, Reach: wire.ReachDialable, Addrs: []string{"192.0.2.2:4100"}},
-		},
+		Access: Access{BannedPeers: []wire.PeerID{{5}}, BannedNetworks: []netip.Prefix{netip.MustParsePrefix("198.51.100.0/24")}},
 	}
+	c.Adopt(Charter{Epoch: 3, Key: signer.Key(), Trackers: []wire.Peer{
+		{ID: wire.PeerID{1}, Role: wire.Tracker, Reach: wire.ReachDialable, Addrs: []string{"one.example:4100", "[2001:db8::1]:4100"}},
+		{ID: wire.PeerID{2}, Role: wire.Tracker, Reach: wire.ReachDialable, Addrs: []string{"192.0.2.2:4100"}},
+	}}, root)
+	c.Version += 7
+	return c
 }
 
 func sign(tb testing.TB, c Catalog, s Signer) []byte {
@@ -32,62 +38,92 @@ func sign(tb testing.TB, c Catalog, s Signer) []byte {
 }
 
 func TestNoChangeToAnEnvelopeChangesWhatItSays(t *testing.T) {
-	operator := NewSigner()
-	want := sample(operator)
-	envelope := sign(t, want, operator)
-	if got, err := Verify(envelope, operator.Key()); err != nil || !reflect.DeepEqual(got, want) {
+	root, signer := NewSigner(), NewSigner()
+	want := sample(root, signer)
+	envelope := sign(t, want, signer)
+	if got, err := Verify(envelope, root.Key()); err != nil || !reflect.DeepEqual(got, want) {
 		t.Fatalf("got %+v, %v; want %+v", got, err, want)
 	}
 	for i := range envelope {
 		altered := bytes.Clone(envelope)
 		altered[i] ^= 1
-		if got, err := Verify(altered, operator.Key()); err == nil && !reflect.DeepEqual(got, want) {
+		if got, err := Verify(altered, root.Key()); err == nil && !reflect.DeepEqual(got, want) {
 			t.Fatalf("with byte %d changed it says %+v", i, got)
 		}
 	}
 }
 
-func TestHandoversLeadFromEveryEarlierKey(t *testing.T) {
-	keys := []Signer{NewSigner(), NewSigner(), NewSigner()}
-	c := sample(keys[0])
-	first := sign(t, c, keys[0])
-	c.HandOver(keys[0], keys[1].Key())
-	c.HandOver(keys[1], keys[2].Key())
-	last := sign(t, c, keys[2])
-	for i, trusted := range keys {
-		if got, err := Verify(last, trusted.Key()); err != nil || got.Key != keys[2].Key() {
-			t.Errorf("trusting key %d: %v", i, err)
-		}
-	}
-	if _, err := Verify(first, keys[2].Key()); !errors.Is(err, ErrForged) {
-		t.Errorf("a retired key was believed: %v", err)
-	}
-}
-
 func TestForgeriesAreRefused(t *testing.T) {
-	operator, heir, forger := NewSigner(), NewSigner(), NewSigner()
+	root, signer, forger := NewSigner(), NewSigner(), NewSigner()
 	sealed := func(payloadType string, c Catalog, s Signer) []byte {
 		e, _ := s.seal(payloadType, c)
 		raw, _ := json.Marshal(e)
 		return raw
 	}
-	withHandover := func(by Signer, from, to Key) []byte {
-		c := sample(forger)
-		e, _ := by.seal(handoverType, succession{From: from, To: to})
-		c.Handovers = []Handover{Handover(e)}
+	withCharter := func(payloadType string, by Signer) []byte {
+		c := sample(root, forger)
+		c.SealedCharter, _ = by.seal(payloadType, c.Charter)
 		return sign(t, c, forger)
 	}
+	withVersion := func(version uint64) []byte {
+		c := sample(root, signer)
+		c.Version = version
+		return sealed(catalogType, c, signer)
+	}
 	for name, envelope := range map[string][]byte{
-		"empty":              nil,
-		"unsigned":           []byte(`{"payloadType":"` + catalogType + `","payload":"e30=","signatures":[]}`),
-		"another swarm":      sign(t, sample(forger), forger),
-		"operator's name":    sealed(catalogType, sample(operator), forger),
-		"other payload type": sealed(handoverType, sample(operator), operator),
-		"forged handover":    withHandover(forger, operator.Key(), forger.Key()),
-		"borrowed handover":  withHandover(operator, operator.Key(), heir.Key()),
+		"empty":                           nil,
+		"unsigned":                        []byte(`{"payloadType":"` + catalogType + `","payload":"e30=","signatures":[]}`),
+		"another swarm":                   sign(t, sample(forger, forger), forger),
+		"borrowed charter":                sealed(catalogType, sample(root, signer), forger),
+		"other payload type":              sealed(charterType, sample(root, signer), signer),
+		"forged charter":                  withCharter(charterType, forger),
+		"charter from the signing key":    withCharter(charterType, signer),
+		"charter of other payload type":   withCharter(catalogType, root),
+		"a version of the next charter":   withVersion(4 * EpochVersions),
+		"a version of the last charter":   withVersion(3*EpochVersions - 1),
+		"the highest version that can be": withVersion(math.MaxUint64),
 	} {
-		if _, err := Verify(envelope, operator.Key()); !errors.Is(err, ErrForged) {
+		if _, err := Verify(envelope, root.Key()); !errors.Is(err, ErrForged) {
 			t.Errorf("%s: got %v, want ErrForged", name, err)
+		}
+	}
+}
+
+func TestTheSigningKeyCannotMoveTheTrackers(t *testing.T) {
+	root, signer := NewSigner(), NewSigner()
+	c := sample(root, signer)
+	want := c.Trackers
+	c.Trackers = []wire.Peer{{ID: wire.PeerID{66}}}
+	if got, err := Verify(sign(t, c, signer), root.Key()); err != nil || !reflect.DeepEqual(got.Trackers, want) {
+		t.Errorf("trackers are %v, %v", got.Trackers, err)
+	}
+}
+
+func TestWhoIsAdmitted(t *testing.T) {
+	open := sample(NewSigner(), NewSigner())
+	open.Invites, open.Revoked = []Key{{1}}, []Key{{2}}
+	closed := open
+	closed.Closed = true
+	home, banned := netip.MustParseAddr("192.0.2.7"), netip.MustParseAddr("198.51.100.7")
+	for name, c := range map[string]struct {
+		id           wire.PeerID
+		addr         netip.Addr
+		ticket       Key
+		open, closed bool
+	}{
+		"the public invite":         {wire.PeerID{7}, home, Key{}, true, false},
+		"a named invite":            {wire.PeerID{7}, home, Key{1}, true, true},
+		"a revoked invite":          {wire.PeerID{7}, home, Key{2}, false, false},
+		"a made-up invite":          {wire.PeerID{7}, home, Key{3}, true, false},
+		"a banned peer":             {wire.PeerID{5}, home, Key{1}, false, false},
+		"a banned network":          {wire.PeerID{7}, banned, Key{1}, false, false},
+		"a seed in that network":    {wire.PeerID{9}, banned, Key{}, true, true},
+		"a tracker in that network": {wire.PeerID{2}, banned, Key{}, true, true},
+		"the operator":              {wire.PeerID(open.Key), banned, Key{}, true, true},
+	} {
+		a, b := open.Denies(c.id, c.addr, c.ticket) == wire.Admitted, closed.Denies(c.id, c.addr, c.ticket) == wire.Admitted
+		if a != c.open || b != c.closed {
+			t.Errorf("%s: admitted to an open swarm: %t, to a closed one: %t", name, a, b)
 		}
 	}
 }
@@ -101,7 +137,8 @@ func TestSignerSurvivesPEM(t *testing.T) {
 }
 
 func TestInvite(t *testing.T) {
-	want := sample(NewSigner()).Invite()
+	want := sample(NewSigner(), NewSigner()).Invite()
+	want.Ticket = NewSigner()
 	text := want.String()
 	if got, err := ParseInvite(" " + text + "\n"); err != nil || !reflect.DeepEqual(got, want) {
 		t.Fatalf("got %+v, %v; want %+v", got, err, want)
@@ -116,10 +153,8 @@ func TestInvite(t *testing.T) {
 }
 
 func FuzzVerify(f *testing.F) {
-	operator, heir := NewSigner(), NewSigner()
-	c := sample(operator)
-	c.HandOver(operator, heir.Key())
-	f.Add(sign(f, c, heir))
+	signer := NewSigner()
+	f.Add(sign(f, sample(NewSigner(), signer), signer))
 	stranger := NewSigner().Key()
 	f.Fuzz(func(t *testing.T, envelope []byte) {
 		if _, err := Verify(envelope, stranger); err == nil {
@@ -129,7 +164,7 @@ func FuzzVerify(f *testing.F) {
 }
 
 func FuzzParseInvite(f *testing.F) {
-	f.Add(sample(NewSigner()).Invite().String())
+	f.Add(sample(NewSigner(), NewSigner()).Invite().String())
 	f.Fuzz(func(t *testing.T, text string) {
 		ParseInvite(text)
 		// The checksum would keep the fuzzer from the decoder behind it.

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"bytes"
+	"crypto/ed25519"
 	"encoding/base64"
 	"errors"
 	"fmt"
@@ -14,7 +15,8 @@ import (
 )
 
 const (
-	invitePrefix = "kestrel1"
+	invitePrefix = "kestrel2"
+	olderPrefix  = "kestrel1"
 
 	// The checksum tells a slip of the clipboard from a swarm that is down.
 	checksumBytes = 4
@@ -23,21 +25,28 @@ const (
 // ErrBadInvite is wrapped by every error of ParseInvite.
 var ErrBadInvite = errors.New("bad invite")
 
-// Invite is all that a newcomer needs: whose signature to trust, and where to
-// ask first. It is no secret. Later catalogues supersede both.
+// Invite is all that a newcomer needs: whose signature to trust, and where to ask first.
 type Invite struct {
-	Key      Key
+	Root     Key
 	Trackers []wire.Peer
-	// TrackersSince tells a node whether its catalogue or the invite is the newer.
-	TrackersSince uint64
+	// Epoch is that of the charter which named the trackers. It tells a node whether its
+	// catalogue or the invite is the newer, and a newcomer which signing keys are retired.
+	Epoch uint64
+	// Ticket is the secret of a named invite, which can be revoked by itself. The public invite has none.
+	Ticket Signer
 }
 
 // String returns the invite as one word, for a chat message or a command line.
 // It keeps only the trackers' ids and addresses.
 func (in Invite) String() string {
 	var b cryptobyte.Builder
-	b.AddBytes(in.Key[:])
-	b.AddUint64(in.TrackersSince)
+	b.AddBytes(in.Root[:])
+	b.AddUint64(in.Epoch)
+	b.AddUint8LengthPrefixed(func(b *cryptobyte.Builder) {
+		if in.Ticket.private != nil {
+			b.AddBytes(in.Ticket.private.Seed())
+		}
+	})
 	for _, t := range in.Trackers {
 		b.AddBytes(t.ID[:])
 		b.AddUint16LengthPrefixed(func(b *cryptobyte.Builder) {
@@ -57,7 +66,11 @@ func checksum(body []byte) []byte {
 
 // ParseInvite reads what String wrote, with or without white space around it.
 func ParseInvite(text string) (Invite, error) {
-	encoded, ok := strings.CutPrefix(strings.TrimSpace(text), invitePrefix)
+	text = strings.TrimSpace(text)
+	if strings.HasPrefix(text, olderPrefix) {
+		return Invite{}, fmt.Errorf("%w: it is for an older kestrel; ask the operator for a new one", ErrBadInvite)
+	}
+	encoded, ok := strings.CutPrefix(text, invitePrefix)
 	if !ok {
 		return Invite{}, fmt.Errorf("%w: it must begin with %q", ErrBadInvite, invitePrefix)
 	}
@@ -77,7 +90,15 @@ func ParseInvite(text string) (Invite, error) {
 }
 
 func decodeInvite(s cryptobyte.String) (in Invite, ok bool) {
-	if !s.CopyBytes(in.Key[:]) || !s.ReadUint64(&in.TrackersSince) {
+	var ticket cryptobyte.String
+	if !s.CopyBytes(in.Root[:]) || !s.ReadUint64(&in.Epoch) || !s.ReadUint8LengthPrefixed(&ticket) {
+		return Invite{}, false
+	}
+	switch len(ticket) {
+	case 0:
+	case ed25519.SeedSize:
+		in.Ticket = Signer{ed25519.NewKeyFromSeed(ticket)}
+	default:
 		return Invite{}, false
 	}
 	for !s.Empty() {

@@ -10,12 +10,11 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/secure-systems-lab/go-securesystemslib/dsse"
 )
 
-// Key is the public half of an operator's signing key.
+// Key is the public half of a root key, a signing key or an invite's ticket.
 type Key [ed25519.PublicKeySize]byte
 
 // String returns enough of the key to tell it from others.
@@ -33,10 +32,10 @@ func (k *Key) UnmarshalText(text []byte) error {
 	return err
 }
 
-// Signer is the private half of an operator's signing key.
+// Signer is the private half of a Key. The zero value stands for none.
 type Signer struct{ private ed25519.PrivateKey }
 
-// NewSigner makes a random signing key.
+// NewSigner makes a random key.
 func NewSigner() Signer {
 	var seed [ed25519.SeedSize]byte
 	rand.Read(seed[:])
@@ -47,15 +46,15 @@ func NewSigner() Signer {
 func ParseSigner(text []byte) (Signer, error) {
 	block, _ := pem.Decode(text)
 	if block == nil {
-		return Signer{}, errors.New("the signing key is not in PEM form")
+		return Signer{}, errors.New("the key is not in PEM form")
 	}
 	key, err := x509.ParsePKCS8PrivateKey(block.Bytes)
 	if err != nil {
-		return Signer{}, fmt.Errorf("the signing key is damaged: %w", err)
+		return Signer{}, fmt.Errorf("the key is damaged: %w", err)
 	}
 	private, ok := key.(ed25519.PrivateKey)
 	if !ok {
-		return Signer{}, errors.New("the signing key is not an Ed25519 key")
+		return Signer{}, errors.New("the key is not an Ed25519 key")
 	}
 	return Signer{private}, nil
 }
@@ -69,8 +68,16 @@ func (s Signer) PEM() ([]byte, error) {
 	return pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: der}), nil
 }
 
-// Key returns the public half.
-func (s Signer) Key() Key { return Key(s.private[ed25519.SeedSize:]) }
+// Key returns the public half, or zero if there is no key.
+func (s Signer) Key() Key {
+	if s.private == nil {
+		return Key{}
+	}
+	return Key(s.private[ed25519.SeedSize:])
+}
+
+// Private returns the key, or nil if there is none, for use in a handshake.
+func (s Signer) Private() ed25519.PrivateKey { return s.private }
 
 func (s Signer) seal(payloadType string, statement any) (dsse.Envelope, error) {
 	payload, err := json.Marshal(statement)
@@ -85,53 +92,17 @@ func (s Signer) seal(payloadType string, statement any) (dsse.Envelope, error) {
 	}, nil
 }
 
-// unseal decodes e into statement, and checks that it was signed by *by, which
-// is a field of the statement.
-func unseal(e dsse.Envelope, payloadType string, statement any, by *Key) error {
-	if e.PayloadType != payloadType || len(e.Signatures) != 1 {
-		return ErrForged
-	}
+// decode reads the statement in e, which is not yet known to be genuine.
+func decode(e dsse.Envelope, payloadType string, statement any) bool {
 	payload, err := e.DecodeB64Payload()
-	if err != nil || json.Unmarshal(payload, statement) != nil {
-		return ErrForged
+	return e.PayloadType == payloadType && err == nil && json.Unmarshal(payload, statement) == nil
+}
+
+func signedBy(e dsse.Envelope, key Key) bool {
+	payload, err := e.DecodeB64Payload()
+	if err != nil || len(e.Signatures) != 1 {
+		return false
 	}
 	sig, err := base64.StdEncoding.DecodeString(e.Signatures[0].Sig)
-	if err != nil || !ed25519.Verify(by[:], dsse.PAE(payloadType, payload), sig) {
-		return ErrForged
-	}
-	return nil
-}
-
-// Handover is one key's signed statement that another succeeds it.
-type Handover dsse.Envelope
-
-type succession struct {
-	From Key `json:"from"`
-	To   Key `json:"to"`
-}
-
-// HandOver makes next the catalogue's key, on the word of its current one.
-func (c *Catalog) HandOver(current Signer, next Key) error {
-	e, err := current.seal(handoverType, succession{From: current.Key(), To: next})
-	if err != nil {
-		return err
-	}
-	c.Key, c.Handovers = next, append(slices.Clip(c.Handovers), Handover(e))
-	return nil
-}
-
-// descendsFrom walks the handovers back from the catalogue's key to ancestor.
-func (c Catalog) descendsFrom(ancestor Key) bool {
-	key := c.Key
-	for _, h := range slices.Backward(c.Handovers) {
-		if key == ancestor {
-			break
-		}
-		var s succession
-		if unseal(dsse.Envelope(h), handoverType, &s, &s.From) != nil || s.To != key {
-			return false
-		}
-		key = s.From
-	}
-	return key == ancestor
+	return err == nil && ed25519.Verify(key[:], dsse.PAE(e.PayloadType, payload), sig)
 }

@@ -34,14 +34,14 @@ func manifestFile(h manifest.Hash) string { return h.String() + manifestSuffix }
 
 func retiredFile(h manifest.Hash) string { return h.String() + retiredSuffix }
 
-func (f *folder) load(trusted catalog.Key) (*state, error) {
+func (f *folder) load(root catalog.Key) (*state, error) {
 	if err := os.MkdirAll(f.dir, 0o755); err != nil {
 		return nil, err
 	}
 	f.saved = make(map[string]bool)
-	s := &state{catalog: catalog.Catalog{Key: trusted}}
+	s := &state{catalog: catalog.Catalog{Charter: catalog.Charter{Root: root}}}
 	envelope := f.read(catalogFile)
-	if c, err := catalog.Verify(envelope, trusted); err == nil {
+	if c, err := catalog.Verify(envelope, root); err == nil {
 		s.catalog, s.envelope, f.version = c, envelope, c.Version
 	}
 	for _, entry := range s.catalog.Models {

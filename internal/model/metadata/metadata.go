@@ -52,7 +52,7 @@ type state struct {
 // or are another swarm's, count as absent: all of them can be fetched again.
 func Open(dir string, invite catalog.Invite) (*Store, error) {
 	l := &Store{invite: invite, folder: folder{dir: dir}}
-	s, err := l.folder.load(invite.Key)
+	s, err := l.folder.load(invite.Root)
 	if err != nil {
 		return nil, fmt.Errorf("opening the library: %w", err)
 	}
@@ -67,16 +67,16 @@ func (l *Store) Offer(envelope []byte) (changed bool, err error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	old := l.current.Load()
-	c, err := catalog.Verify(envelope, l.invite.Key)
+	c, err := catalog.Verify(envelope, l.invite.Root)
 	if err != nil {
 		return false, err
 	}
 	if c.Version <= old.catalog.Version {
 		return false, l.folder.save(old)
 	}
-	// The invite's key may have been retired because it was stolen.
-	if _, err := catalog.Verify(envelope, old.catalog.Key); err != nil {
-		return false, err
+	// A charter older than the invite may name a key that was retired because it was stolen.
+	if c.Epoch < l.invite.Epoch {
+		return false, l.folder.save(old)
 	}
 	return true, l.replace(old.next(c, slices.Clone(envelope)))
 }
@@ -149,7 +149,7 @@ func (l *Store) Envelope() []byte { return l.current.Load().envelope }
 // that slept until every tracker that it knew was gone needs a new invite.
 func (l *Store) Trackers() []wire.Peer {
 	c := l.Catalog()
-	if len(c.Trackers) == 0 || l.invite.TrackersSince > c.TrackersSince {
+	if len(c.Trackers) == 0 || l.invite.Epoch > c.Epoch {
 		return l.invite.Trackers
 	}
 	return c.Trackers
@@ -159,8 +159,8 @@ func (l *Store) Trackers() []wire.Peer {
 // writes nothing, so another process may be using the library.
 func UpdateInvite(dir string, invite catalog.Invite) catalog.Invite {
 	f := folder{dir: dir}
-	if c, err := catalog.Verify(f.read(catalogFile), invite.Key); err == nil && c.TrackersSince > invite.TrackersSince {
-		invite.Trackers, invite.TrackersSince = c.Trackers, c.TrackersSince
+	if c, err := catalog.Verify(f.read(catalogFile), invite.Root); err == nil && c.Epoch > invite.Epoch {
+		invite.Trackers, invite.Epoch = c.Trackers, c.Epoch
 	}
 	return invite
 }

@@ -18,14 +18,15 @@ type fixture struct {
 	*Store
 	t      *testing.T
 	dir    string
+	root   catalog.Signer
 	signer catalog.Signer
 	next   catalog.Catalog
 	invite catalog.Invite
 }
 
 func newFixture(t *testing.T) *fixture {
-	f := &fixture{t: t, dir: filepath.Join(t.TempDir(), "library"), signer: catalog.NewSigner()}
-	f.next = catalog.Catalog{Key: f.signer.Key(), Trackers: []wire.Peer{{ID: wire.PeerID{1}, Addrs: []string{"old:1"}}}}
+	f := &fixture{t: t, dir: filepath.Join(t.TempDir(), "library"), root: catalog.NewSigner(), signer: catalog.NewSigner()}
+	f.charter(0, wire.Peer{ID: wire.PeerID{1}, Addrs: []string{"old:1"}})
 	f.invite = f.next.Invite()
 	f.restart()
 	return f
@@ -55,9 +56,15 @@ func (f *fixture) sign(models ...*manifest.Manifest) []byte {
 }
 
 func (f *fixture) rotate() {
-	heir := catalog.NewSigner()
-	f.next.HandOver(f.signer, heir.Key())
-	f.signer = heir
+	f.signer = catalog.NewSigner()
+	f.charter(f.next.Epoch+1, f.next.Trackers...)
+}
+
+func (f *fixture) charter(epoch uint64, trackers ...wire.Peer) {
+	f.t.Helper()
+	if err := f.next.Adopt(catalog.Charter{Epoch: epoch, Key: f.signer.Key(), Trackers: trackers}, f.root); err != nil {
+		f.t.Fatal(err)
+	}
 }
 
 func (f *fixture) offer(envelope []byte, wantChanged bool, wantErr error) {
@@ -138,9 +145,9 @@ func TestAWithdrawnManifestIsKeptUntilItIsListedAgain(t *testing.T) {
 	if err := f.Mend(f.Retired()[0].Manifest); err != nil {
 		t.Fatal(err)
 	}
-	f.invite = f.next.Invite() // which names only the new key
+	f.invite = f.next.Invite() // which is of the new epoch
 	f.restart()
-	f.expect(2)
+	f.expect(catalog.EpochVersions + 1)
 	if versions := f.Versions("a"); len(versions) != 1 || versions[0].Hash() != a.Hash() || len(f.Refs(manifest.Hash{1})) > 0 {
 		t.Fatalf("after a restart its versions are %v", versions)
 	}
@@ -154,7 +161,7 @@ func TestAWithdrawnManifestIsKeptUntilItIsListedAgain(t *testing.T) {
 
 	f.offer(f.sign(a), true, nil)
 	f.restart()
-	f.expect(3, "a")
+	f.expect(catalog.EpochVersions+2, "a")
 	if len(f.Retired()) > 0 {
 		t.Error("it is both listed and retired")
 	}
@@ -179,25 +186,36 @@ func TestANodeThatMissedVersionsFollowsKeysAndTrackers(t *testing.T) {
 	f.rotate()
 	f.sign()
 	f.rotate()
-	f.next.Trackers = []wire.Peer{{ID: wire.PeerID{2}, Addrs: []string{"new:1"}}}
+	f.charter(3, wire.Peer{ID: wire.PeerID{2}, Addrs: []string{"new:1"}})
 	f.offer(f.sign(), true, nil)
 	f.restart()
 	if got := f.Trackers(); len(got) != 1 || !slices.Equal(got[0].Addrs, []string{"new:1"}) {
 		t.Errorf("trackers are %v", got)
 	}
 
-	// The invite's key, stolen later, signs nothing and appoints no one.
-	thief.next.Version = 100
+	// The first signing key, stolen later, signs nothing and appoints no one.
+	thief.next.Version = catalog.EpochVersions - 2
+	f.offer(thief.sign(), false, nil)
+	thief.root = thief.signer
+	thief.charter(9)
 	f.offer(thief.sign(), false, catalog.ErrForged)
-	thief.rotate()
-	f.offer(thief.sign(), false, catalog.ErrForged)
-	f.expect(3)
+	f.expect(3*catalog.EpochVersions + 1)
+}
+
+func TestANewcomerTakesNothingFromAKeyThatItsInviteHasOutlived(t *testing.T) {
+	f := newFixture(t)
+	thief := *f
+	f.rotate()
+	f.invite = f.next.Invite()
+	f.restart()
+	f.offer(thief.sign(), false, nil)
+	f.offer(f.sign(), true, nil)
 }
 
 func TestANewerInviteRescuesANodeWhoseTrackersAreAllGone(t *testing.T) {
 	f := newFixture(t)
 	f.offer(f.sign(), true, nil)
-	f.next.Trackers, f.next.TrackersSince = []wire.Peer{{ID: wire.PeerID{2}}}, 5
+	f.charter(5, wire.Peer{ID: wire.PeerID{2}})
 	f.invite = f.next.Invite()
 	f.restart()
 	f.expect(1)

@@ -72,15 +72,9 @@ func (f *folder) loadRetired(name string, s *state) (Retired, bool) {
 	if json.Unmarshal(f.read(name), &record) != nil || name != retiredFile(record.Manifest) {
 		return Retired{}, false
 	}
-	then, err := catalog.Inspect(record.Envelope)
+	then, err := catalog.Verify(record.Envelope, s.catalog.Root)
 	if err != nil || !lists(then, record.Manifest) || lists(s.catalog, record.Manifest) {
 		return Retired{}, false
-	}
-	// The operator may have changed keys since, and then the present catalogue descends from the old key.
-	if then.Key != s.catalog.Key {
-		if _, err := catalog.Verify(s.envelope, then.Key); err != nil {
-			return Retired{}, false
-		}
 	}
 	m, ok := f.loadManifest(record.Manifest)
 	return Retired{Manifest: m, Since: record.Since, envelope: record.Envelope, listedIn: then.Version}, ok

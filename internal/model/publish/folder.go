@@ -5,6 +5,8 @@
 //
 //	catalog.json             the signed catalogue
 //	signing-KEY.pem          the signing key, needed only to change the catalogue
+//	root.pem                 the root key, until the operator moves it somewhere safer
+//	invites/NAME.pem         the ticket of each named invite
 //	models/HASH.manifest     a model's manifest
 //	models/HASH.chunks       the hashes of all its chunks, slice after slice
 //	models/HASH.files        where its GGUF files are; they are never copied
@@ -39,32 +41,35 @@ const (
 // ErrNoSwarm reports a folder in which Init has not been run.
 var ErrNoSwarm = errors.New("no swarm has been set up")
 
-// ErrBehind reports a folder that lacks changes which the swarm has, as after a restore from a backup.
+// ErrBehind reports a folder that lacks changes which the swarm has, as after a restore from a backup,
+// or when somebody else has used the signing key.
 var ErrBehind = errors.New("the operator's folder is behind the swarm")
 
 // Folder is an operator's folder. Several processes may use it at once.
-type Folder struct{ dir string }
+type Folder struct{ dir, rootPath string }
 
-// Init starts a swarm in dir: a new signing key, and a catalogue without models.
+func folderAt(dir string) *Folder { return &Folder{dir: dir, rootPath: filepath.Join(dir, rootFile)} }
+
+// Init starts a swarm in dir: a root key, a signing key, and a catalogue without models.
 func Init(dir string, trackers []wire.Peer, seeds []wire.PeerID) (*Folder, error) {
-	signer := catalog.NewSigner()
-	first := catalog.Catalog{Version: 1, Key: signer.Key(), Trackers: asTrackers(trackers), Seeds: seeds}
-	envelope, err := first.Sign(signer)
-	if err != nil {
+	root, signer := catalog.NewSigner(), catalog.NewSigner()
+	first := catalog.Catalog{Seeds: seeds}
+	if err := first.Adopt(catalog.Charter{Key: signer.Key(), Trackers: asTrackers(trackers)}, root); err != nil {
 		return nil, err
 	}
-	f := &Folder{dir: dir}
+	first.Version++ // zero stands for no catalogue
+	f := folderAt(dir)
 	if err := os.MkdirAll(f.path(modelsDir), 0o755); err != nil {
 		return nil, err
 	}
-	err = f.locked(func() error {
+	err := f.locked(func() error {
 		if _, err := os.Stat(f.path(catalogFile)); !errors.Is(err, fs.ErrNotExist) {
 			return fmt.Errorf("%s already holds a swarm", dir)
 		}
-		if err := f.saveSigner(signer); err != nil {
+		if err := errors.Join(saveKey(f.rootPath, root), saveKey(f.signerPath(signer.Key()), signer)); err != nil {
 			return err
 		}
-		return durable.WriteFile(f.path(catalogFile), envelope, 0o644)
+		return f.write(first, signer)
 	})
 	if err != nil {
 		return nil, err
@@ -74,7 +79,7 @@ func Init(dir string, trackers []wire.Peer, seeds []wire.PeerID) (*Folder, error
 
 // Open opens the folder of an existing swarm.
 func Open(dir string) (*Folder, error) {
-	f := &Folder{dir: dir}
+	f := folderAt(dir)
 	if _, err := f.Catalog(); err != nil {
 		return nil, err
 	}
@@ -87,10 +92,10 @@ func (f *Folder) Catalog() (catalog.Catalog, error) {
 	return c, err
 }
 
-// Invite returns an invite with the current key and trackers.
-func (f *Folder) Invite() (catalog.Invite, error) {
-	c, err := f.Catalog()
-	return c.Invite(), err
+// Envelope returns the current catalogue as it was signed.
+func (f *Folder) Envelope() ([]byte, error) {
+	envelope, _, err := f.read()
+	return envelope, err
 }
 
 // CheckAgainst returns ErrBehind if copied, a node's copy of the catalogue, is newer than the
@@ -102,7 +107,7 @@ func (f *Folder) CheckAgainst(copied []byte) error {
 		return err
 	}
 	// Only contents are signed, so anybody can make another envelope for the same catalogue.
-	if theirs, err := catalog.Verify(copied, ours.Key); err == nil && theirs.Version >= ours.Version && !reflect.DeepEqual(theirs, ours) {
+	if theirs, err := catalog.Verify(copied, ours.Root); err == nil && theirs.Version >= ours.Version && !reflect.DeepEqual(theirs, ours) {
 		return fmt.Errorf("%w, whose catalogue has version %d", ErrBehind, theirs.Version)
 	}
 	return nil
@@ -124,7 +129,7 @@ func (f *Folder) read() (envelope []byte, c catalog.Catalog, err error) {
 
 // Add lists a model that Slice has prepared, in place of any with its name.
 func (f *Folder) Add(m *manifest.Manifest) error {
-	return f.update(func(c *catalog.Catalog, _ *catalog.Signer) error {
+	return f.update(func(c *catalog.Catalog) error {
 		if _, err := f.source(m.Hash()); err != nil {
 			return err
 		}
@@ -135,7 +140,7 @@ func (f *Folder) Add(m *manifest.Manifest) error {
 
 // Withdraw takes a model off the catalogue. Its GGUF files are left alone.
 func (f *Folder) Withdraw(name string) error {
-	return f.update(func(c *catalog.Catalog, _ *catalog.Signer) error {
+	return f.update(func(c *catalog.Catalog) error {
 		if _, ok := c.Named(name); !ok {
 			return fmt.Errorf("unknown model %q: it is not in the catalogue", name)
 		}
@@ -148,83 +153,53 @@ func without(models []catalog.Model, name string) []catalog.Model {
 	return slices.DeleteFunc(slices.Clone(models), func(m catalog.Model) bool { return m.Name == name })
 }
 
-// SetTrackers replaces the swarm's trackers. Nodes hear of it through one that
-// they already know, so keep an old one running until they have.
-func (f *Folder) SetTrackers(trackers []wire.Peer) error {
-	return f.update(func(c *catalog.Catalog, _ *catalog.Signer) error {
-		if len(trackers) == 0 {
-			return errors.New("a swarm needs at least one tracker")
-		}
-		c.Trackers, c.TrackersSince = asTrackers(trackers), c.Version
-		return nil
-	})
-}
-
-func asTrackers(peers []wire.Peer) (trackers []wire.Peer) {
-	for _, p := range peers {
-		trackers = append(trackers, wire.Peer{ID: p.ID, Role: wire.Tracker, Reach: wire.ReachDialable, Addrs: p.Addrs})
-	}
-	return trackers
-}
-
 // SetSeeds replaces the list of nodes that are believed when they say that they
 // are the operator's seeds.
 func (f *Folder) SetSeeds(seeds []wire.PeerID) error {
-	return f.update(func(c *catalog.Catalog, _ *catalog.Signer) error {
+	return f.update(func(c *catalog.Catalog) error {
 		c.Seeds = seeds
 		return nil
 	})
 }
 
-// RotateKey hands the swarm over to a new signing key, and deletes the old one.
-// Earlier invites go on working.
-func (f *Folder) RotateKey() error {
-	var retired catalog.Key
-	err := f.update(func(c *catalog.Catalog, signer *catalog.Signer) error {
-		next := catalog.NewSigner()
-		if err := c.HandOver(*signer, next.Key()); err != nil {
-			return err
-		}
-		retired, *signer = signer.Key(), next
-		// Both keys are on disk until the catalogue has moved from one to the other.
-		return f.saveSigner(next)
-	})
-	if err != nil {
-		return err
-	}
-	return os.Remove(f.signerPath(retired))
-}
-
 // update signs the next version of the catalogue, as change leaves it.
-func (f *Folder) update(change func(*catalog.Catalog, *catalog.Signer) error) error {
+func (f *Folder) update(change func(*catalog.Catalog) error) error {
 	return f.locked(func() error {
-		old, err := f.Catalog()
+		c, err := f.Catalog()
 		if err != nil {
 			return err
 		}
-		signer, err := f.loadSigner(old.Key)
+		signer, err := f.loadSigner(c.Key)
 		if err != nil {
 			return err
 		}
-		next := old
-		next.Version++
-		if err := change(&next, &signer); err != nil {
+		listed := c.Models
+		c.Version++
+		if c.Version%catalog.EpochVersions == 0 {
+			return errors.New("this signing key has no versions left; run `kestrel rotate-key`")
+		}
+		if err := change(&c); err != nil {
 			return err
 		}
-		envelope, err := next.Sign(signer)
-		if err != nil {
+		if err := f.write(c, signer); err != nil {
 			return err
 		}
-		if err := durable.WriteFile(f.path(catalogFile), envelope, 0o644); err != nil {
-			return err
-		}
-		for _, m := range old.Models {
-			if _, listed := next.Model(m.ID()); !listed {
+		for _, m := range listed {
+			if _, still := c.Model(m.ID()); !still {
 				f.forget(m.Manifest)
 			}
 		}
 		return nil
 	})
+}
+
+// write signs c, and makes it the folder's catalogue.
+func (f *Folder) write(c catalog.Catalog, signer catalog.Signer) error {
+	envelope, err := c.Sign(signer)
+	if err != nil {
+		return err
+	}
+	return durable.WriteFile(f.path(catalogFile), envelope, 0o644)
 }
 
 // locked keeps two publishers from signing different catalogues with one version.
@@ -234,36 +209,6 @@ func (f *Folder) locked(do func() error) error {
 		return err
 	}
 	return errors.Join(do(), lock.Unlock())
-}
-
-// checkKey reports whether the signing key is at hand, so that its absence can
-// be found before an hour of slicing instead of after.
-func (f *Folder) checkKey() error {
-	c, err := f.Catalog()
-	if err == nil {
-		_, err = f.loadSigner(c.Key)
-	}
-	return err
-}
-
-func (f *Folder) loadSigner(key catalog.Key) (catalog.Signer, error) {
-	text, err := os.ReadFile(f.signerPath(key))
-	if err != nil {
-		return catalog.Signer{}, fmt.Errorf("changing the catalogue needs the signing key: %w", err)
-	}
-	return catalog.ParseSigner(text)
-}
-
-func (f *Folder) saveSigner(s catalog.Signer) error {
-	text, err := s.PEM()
-	if err != nil {
-		return err
-	}
-	return durable.WriteFile(f.signerPath(s.Key()), text, 0o600)
-}
-
-func (f *Folder) signerPath(key catalog.Key) string {
-	return f.path("signing-" + key.String() + ".pem")
 }
 
 func (f *Folder) path(name string) string { return filepath.Join(f.dir, name) }

@@ -45,7 +45,7 @@ func TestSlicesRebuildTheFilesBitForBit(t *testing.T) {
 			t.Parallel()
 			variant.Layers, variant.Experts = 2, 3
 			f := newFolder(t)
-			m := must(f.Publish(t.Context(), variant.Write(t), Options{ChunkBytes: []int{0, 2621, 65536}[i%3]}))
+			m := must(f.Publish(t.Context(), variant.Write(t), Options{ChunkBytes: []int{0, 10007, 65536}[i%3]}))
 			source := must(f.Snapshot()).Sources[0]
 			model := must(gguf.OpenModel(source.Paths[0]))
 			defer model.Close()
@@ -149,8 +149,8 @@ func TestBadInputChangesNothing(t *testing.T) {
 			t.Errorf("got %v, want one line with %q", err, want)
 		}
 	}
-	// The folders, the catalogue, its lock, the key and the model's three records.
-	if after := contents(f.dir); !maps.Equal(after, before) || len(after) != 8 {
+	// The folders, the catalogue, its lock, the two keys and the model's three records.
+	if after := contents(f.dir); !maps.Equal(after, before) || len(after) != 9 {
 		t.Errorf("the folder changed, and has %d entries", len(after))
 	}
 }
@@ -171,7 +171,7 @@ func TestASeedFollowsTheFolderWithoutTheKey(t *testing.T) {
 		expect := func(want ...*manifest.Manifest) {
 			t.Helper()
 			s := <-snapshots
-			c := must(catalog.Verify(s.Envelope, invite.Key))
+			c := must(catalog.Verify(s.Envelope, invite.Root))
 			if len(s.Sources) != len(want) || len(c.Models) != len(want) {
 				t.Fatalf("version %d lists %v, want %d models", c.Version, c.Models, len(want))
 			}
@@ -192,7 +192,7 @@ func TestASeedFollowsTheFolderWithoutTheKey(t *testing.T) {
 		a = must(f.Publish(ctx, tiny(3).Write(t), Options{Name: "a"}))
 		expect(b, a)
 		f.Withdraw("b")
-		keys := must(filepath.Glob(f.path("*.pem")))
+		keys := must(filepath.Glob(f.path("signing-*.pem")))
 		if records := must(os.ReadDir(f.path(modelsDir))); len(keys) != 1 || len(records) != 3 {
 			t.Errorf("left %v and %v", keys, records)
 		}
@@ -219,7 +219,7 @@ func TestAFolderKnowsWhenItIsBehind(t *testing.T) {
 	seed := func(id byte) func(*Folder) error {
 		return func(f *Folder) error { return f.SetSeeds([]wire.PeerID{{id}}) }
 	}
-	rotate := (*Folder).RotateKey
+	rotate := func(f *Folder) error { return f.RotateKey() }
 	for name, tc := range map[string]struct {
 		folder, swarm *Folder
 		want          error

@@ -36,7 +36,8 @@ type Options struct {
 
 // Publish slices a model and lists it, in place of any with its name.
 func (f *Folder) Publish(ctx context.Context, path string, opts Options) (*manifest.Manifest, error) {
-	if err := f.checkKey(); err != nil {
+	// A missing key is better found before an hour of slicing than after.
+	if _, err := f.Signer(); err != nil {
 		return nil, err
 	}
 	m, err := f.Slice(ctx, path, opts)

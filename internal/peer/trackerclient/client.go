@@ -61,6 +61,7 @@ type Client struct {
 	leader   *session      // whose orders a donor takes
 	load     func() (upBytesPerS int64, load float64)
 	searches searches
+	tallied  time.Time // when the host's counts of traffic were last taken
 	gaveUp   time.Time // when Freshen last waited in vain
 
 	used     []manifest.Ref // by this node's engine, in order
@@ -215,6 +216,9 @@ func (d *Client) Trouble() error {
 		if s.greeted && !s.late {
 			return nil
 		}
+	}
+	if err := d.shutOut(); err != nil {
+		return err
 	}
 	err := ErrNoTracker
 	if len(d.links) > 0 && d.links[0].failure != nil {

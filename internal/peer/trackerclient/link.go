@@ -27,6 +27,7 @@ type link struct {
 	session *session      // nil between sessions
 	tried   bool          // its first dial is over
 	failure error         // of the last dial or session
+	refusal error         // why the tracker will not have this node; see ShutOut
 }
 
 // keep holds a session open with a tracker, or tries to, until ctx ends.
@@ -42,7 +43,7 @@ func (d *Client) keep(ctx context.Context, l *link) {
 		trouble := "cannot reach a tracker"
 		if err == nil {
 			trouble = "lost a tracker"
-			s := newSession(d, conn)
+			s := newSession(d, l, conn)
 			d.setSession(l, s, nil)
 			err = s.run(ctx)
 			if time.Since(began) > wire.Heartbeat { // else it is turning us away
@@ -66,6 +67,9 @@ func (d *Client) setSession(l *link, s *session, failure error) {
 	defer d.mu.Unlock()
 	if old := l.session; old != nil {
 		old.failCalls()
+	}
+	if refusal := refusalIn(failure); refusal != nil {
+		d.noteRefusal(l, refusal)
 	}
 	l.session, l.tried, l.failure = s, true, failure
 	d.linksChanged()

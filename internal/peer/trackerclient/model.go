@@ -41,6 +41,10 @@ func (d *Client) Model(ctx context.Context, name string) (*manifest.Manifest, er
 			return m, nil
 		}
 
+		if err := d.ShutOut(); err != nil {
+			return nil, err
+		}
+
 		// A tracker without a catalogue, or a seed, is in no position to say no.
 		catalog := d.library.Catalog()
 		_, listed := catalog.Named(name)

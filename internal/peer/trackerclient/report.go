@@ -24,6 +24,7 @@ type news struct {
 	touched       refSet // gained or lost
 	taken, failed refSet // as in wire.News
 	used          int    // how much of d.used it has heard
+	traffic       []wire.Traffic
 }
 
 type refSet map[manifest.Ref]struct{}
@@ -83,6 +84,22 @@ func (d *Client) Used(refs ...manifest.Ref) {
 	}
 }
 
+// collectTraffic adds the busiest networks' traffic to every tracker's news, once in each heartbeat.
+func (d *Client) collectTraffic(now time.Time) {
+	if now.Sub(d.tallied) < wire.Heartbeat/2 {
+		return
+	}
+	most := 8 // which keeps a volunteer's heartbeat small
+	if d.role == wire.Seed {
+		most = wire.MaxTraffic
+	}
+	traffic := d.host.TakeTraffic(most)
+	d.tallied = now
+	for s := range d.sessions {
+		s.news.traffic = traffic
+	}
+}
+
 // report returns the next Report, or nil if there is nothing to say yet. The
 // first time that both ends know a model, it lists all that the node has of it.
 func (s *session) report(indexed []manifest.ModelID, beat bool, now time.Time) *wire.Report {
@@ -102,9 +119,12 @@ func (s *session) report(indexed []manifest.ModelID, beat bool, now time.Time) *
 	if len(fresh) > 0 {
 		s.news.used, s.news.taken = 0, maps.Clone(d.taken)
 	}
+	if beat {
+		d.collectTraffic(now)
+	}
 	pending, used := s.news, d.used[s.news.used:]
 	s.news = news{used: len(d.used)}
-	report := &wire.Report{Ping: beat && now.Sub(s.heard) > wire.Heartbeat/2}
+	report := &wire.Report{Traffic: pending.traffic, Ping: beat && now.Sub(s.heard) > wire.Heartbeat/2}
 	report.Standing, report.Following = d.standing, (d.role == wire.Donor || d.lends) && d.leader == s
 	load, space, current := d.load, d.space, slices.Equal(known, s.state.Models)
 	d.mu.Unlock()
@@ -118,7 +138,7 @@ func (s *session) report(indexed []manifest.ModelID, beat bool, now time.Time) *
 		report.DiskBytes, report.FreeBytes = capBytes, max(capBytes-usedBytes, 0)
 	}
 	report.UpBytesPerS, report.Load = s.vitals.UpBytesPerS, s.vitals.Load
-	if !beat && len(report.News) == 0 && report.Vitals == s.vitals {
+	if !beat && len(report.News)+len(report.Traffic) == 0 && report.Vitals == s.vitals {
 		return nil
 	}
 	if load != nil {

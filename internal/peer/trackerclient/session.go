@@ -20,6 +20,7 @@ const maxBacklog = 512
 // so that nobody else ever waits on the network.
 type session struct {
 	d    *Client
+	link *link
 	conn network.Conn
 
 	// Guarded by d.mu.
@@ -43,9 +44,9 @@ type session struct {
 	reported []manifest.ModelID // whose holdings the tracker has had in full
 }
 
-func newSession(d *Client, conn network.Conn) *session {
+func newSession(d *Client, l *link, conn network.Conn) *session {
 	now := time.Now()
-	return &session{d: d, conn: conn, heard: now, timer: time.NewTimer(0), due: now, beat: d.nextBeat(now)}
+	return &session{d: d, link: l, conn: conn, heard: now, timer: time.NewTimer(0), due: now, beat: d.nextBeat(now)}
 }
 
 // run returns when the stream fails or ctx ends.
@@ -176,7 +177,10 @@ func (s *session) handle(m wire.Message, now time.Time) error {
 	defer s.d.mu.Unlock()
 	s.heard, s.late = now, false
 	switch m := m.(type) {
+	case *wire.Denied:
+		s.takeDenial(m)
 	case *wire.State:
+		s.d.noteRefusal(s.link, nil)
 		if !s.greeted || m.Ready != s.state.Ready || m.CatalogVersion != s.state.CatalogVersion || !slices.Equal(m.Models, s.state.Models) {
 			s.state, s.greeted, s.steady = *m, true, common(s.steady, m.Models)
 			s.sendWithin(0)

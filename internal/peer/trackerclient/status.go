@@ -2,6 +2,7 @@ package trackerclient
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -24,7 +25,7 @@ func Status(ctx context.Context, host *network.Host, trackers []wire.Peer) (*wir
 	results := make(chan result, len(trackers))
 	for _, tracker := range trackers {
 		go func() {
-			status, err := askStatus(ctx, host, tracker)
+			status, err := visit[*wire.Status](ctx, host, tracker, &wire.GetStatus{})
 			results <- result{status, err}
 		}()
 	}
@@ -44,21 +45,38 @@ func Status(ctx context.Context, host *network.Host, trackers []wire.Peer) (*wir
 			best = r.status
 		}
 	}
+	if denied, ok := errors.AsType[*wire.Denied](lastErr); ok && best == nil {
+		return nil, denied
+	}
 	if best == nil {
 		return nil, fmt.Errorf("%w: %w", ErrNoTracker, lastErr)
 	}
 	return best, nil
 }
 
-func askStatus(ctx context.Context, host *network.Host, tracker wire.Peer) (*wire.Status, error) {
+// visit says something to a tracker without joining the swarm, and returns its one answer.
+func visit[A wire.Message](ctx context.Context, host *network.Host, tracker wire.Peer, messages ...wire.Message) (none A, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout+queryTimeout)
+	defer cancel()
 	conn, err := dial(ctx, host, tracker)
 	if err != nil {
-		return nil, err
+		return none, err
 	}
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
-	if err := wire.Write(conn, &wire.GetStatus{}); err != nil {
-		return nil, err
+	if err := wire.Write(conn, messages...); err != nil {
+		return none, err
 	}
-	return wire.ReadOne[*wire.Status](conn, wire.MaxFieldBytes)
+	r := wire.NewReader(conn)
+	r.Weights = wire.RefuseWeights
+	m, err := r.Read()
+	switch m := m.(type) {
+	case nil:
+		return none, err
+	case *wire.Denied:
+		return none, m
+	case A:
+		return m, nil
+	}
+	return none, fmt.Errorf("%w: kind %d where a %T was due", wire.ErrMalformed, m.Kind(), none)
 }

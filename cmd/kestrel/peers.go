@@ -1,0 +1,98 @@
+package main
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kestrel-commons/kestrel/internal/node"
+	"github.com/kestrel-commons/kestrel/internal/units"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+func (a *app) peersCommand() *cobra.Command {
+	var top int
+	cmd := &cobra.Command{
+		Use:   "peers [NETWORK]",
+		Short: "Show which networks take and give the most",
+		Long: `Peers shows what each network has taken from your swarm and given to it in the last five to ten minutes.
+With a network, it lists the peers in that. Only the holder of the signing key can ask.
+
+No peer is asked about itself: the figures come from the other end of each connection. Those of your own seed
+can be trusted. Volunteers could lie about each other, so look at both before you ban anyone.`,
+		Example: "  kestrel peers\n  kestrel peers 198.51.100.0/24",
+		Args:    takes(0, 1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			var within netip.Prefix
+			if len(args) > 0 {
+				var ok bool
+				if within, ok = parseNetwork(args[0]); !ok {
+					return fmt.Errorf("%q is not a network such as 198.51.100.0/24", args[0])
+				}
+			}
+			folder, err := a.operatorFolder()
+			if err != nil {
+				return err
+			}
+			peers, err := node.Peers(cmd.Context(), folder, within)
+			if err != nil {
+				return err
+			}
+			peers.Networks = append([]wire.NetworkUse{}, peers.Networks...) // a list in JSON, even if empty
+			return a.report(peers, func(w io.Writer) { writePeers(w, peers, max(top, 1)) })
+		},
+	}
+	cmd.Flags().IntVar(&top, "top", 10, "show the networks that are among this `many` by any column")
+	a.jsonFlag(cmd)
+	return cmd
+}
+
+func writePeers(w io.Writer, peers *wire.Peers, top int) {
+	fmt.Fprintln(w, "NETWORK\tPEERS\tFAILED AUDITS\tTOOK FROM SEEDS\tTOOK FROM VOLUNTEERS\tGAVE")
+	shown := leaders(peers.Networks, top)
+	for _, u := range peers.Networks {
+		if shown[u.Network] {
+			fmt.Fprintf(w, "%v\t%d\t%d\t%s\t%s\t%s\n", u.Network, u.Peers, u.Suspects,
+				units.Bytes(u.FromSeedsBytes), units.Bytes(u.FromVolunteersBytes), units.Bytes(u.GivenBytes))
+		}
+	}
+	if len(peers.Members) > 0 {
+		fmt.Fprintln(w, "\nID\tROLE\tREACH\tSLICES\tSTATE")
+	}
+	for _, m := range peers.Members {
+		fmt.Fprintf(w, "%x\t%s\t%s\t%d\t%s\n", m.ID[:], m.Role, m.Reach, m.Slices, memberState(m))
+	}
+	fmt.Fprintf(w, "\nBytes are for the last %v.\n", time.Duration(peers.Seconds)*time.Second)
+}
+
+// leaders returns the networks that are among the first few by some measure.
+func leaders(uses []wire.NetworkUse, few int) map[netip.Prefix]bool {
+	uses, leading := slices.Clone(uses), make(map[netip.Prefix]bool)
+	for _, measure := range []func(wire.NetworkUse) int64{
+		func(u wire.NetworkUse) int64 { return u.FromSeedsBytes },
+		func(u wire.NetworkUse) int64 { return u.FromVolunteersBytes },
+		func(u wire.NetworkUse) int64 { return u.GivenBytes },
+		func(u wire.NetworkUse) int64 { return int64(u.Peers) },
+	} {
+		slices.SortStableFunc(uses, func(a, b wire.NetworkUse) int { return cmp.Compare(measure(b), measure(a)) })
+		for _, u := range uses[:min(len(uses), few)] {
+			leading[u.Network] = true
+		}
+	}
+	return leading
+}
+
+func memberState(m wire.Member) string {
+	switch {
+	case m.Suspect:
+		return "failed an audit"
+	case m.Counted:
+		return "its copies count"
+	}
+	return ""
+}

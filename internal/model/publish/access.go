@@ -1,0 +1,202 @@
+package publish
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/kestrel-commons/kestrel/internal/model/catalog"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// Two invites have fixed names.
+const (
+	// PublicInvite has no ticket, and every swarm starts with it.
+	PublicInvite = "public"
+	// OperatorInvite is made when the public one is revoked, for the operator's own chats and donors.
+	OperatorInvite = "operator"
+)
+
+const (
+	invitesDir   = "invites"
+	ticketSuffix = ".pem"
+)
+
+// ErrRevoked reports an invite that has been revoked.
+var ErrRevoked = errors.New("has been revoked")
+
+// Ban shuts some peers and networks out of the swarm.
+func (f *Folder) Ban(peers []wire.PeerID, networks []netip.Prefix) error {
+	return f.update(func(c *catalog.Catalog) error {
+		if i := slices.IndexFunc(peers, c.IsOperator); i >= 0 {
+			return fmt.Errorf("%v is one of your own trackers or seeds, which cannot be banned", peers[i])
+		}
+		c.BannedPeers, c.BannedNetworks = union(c.BannedPeers, peers), union(c.BannedNetworks, networks)
+		return nil
+	})
+}
+
+// Lift undoes Ban.
+func (f *Folder) Lift(peers []wire.PeerID, networks []netip.Prefix) error {
+	return f.update(func(c *catalog.Catalog) error {
+		return errors.Join(lift(&c.BannedPeers, peers), lift(&c.BannedNetworks, networks))
+	})
+}
+
+func union[T comparable](list, more []T) []T {
+	for _, item := range more {
+		if !slices.Contains(list, item) {
+			list = append(list, item)
+		}
+	}
+	return list
+}
+
+func lift[T comparable](banned *[]T, items []T) error {
+	for _, item := range items {
+		i := slices.Index(*banned, item)
+		if i < 0 {
+			return fmt.Errorf("%v is not on the list of bans", item)
+		}
+		*banned = slices.Delete(*banned, i, i+1)
+	}
+	return nil
+}
+
+// Invite returns an invite for the operator's own use: the public one, unless that is revoked.
+func (f *Folder) Invite() (catalog.Invite, error) {
+	c, err := f.Catalog()
+	invite := c.Invite()
+	if c.Closed {
+		// Seeds and trackers need no ticket, so they must start even if it is lost.
+		invite.Ticket, _ = loadKey(f.ticketPath(OperatorInvite))
+	}
+	return invite, err
+}
+
+// NamedInvite returns the invite with a name, and makes it if there is none yet.
+func (f *Folder) NamedInvite(name string) (catalog.Invite, error) {
+	c, err := f.Catalog()
+	if err != nil {
+		return catalog.Invite{}, err
+	}
+	invite := c.Invite()
+	if name != PublicInvite {
+		if invite.Ticket, err = f.ticket(name); err != nil {
+			return catalog.Invite{}, err
+		}
+	}
+	key := invite.Ticket.Key()
+	switch {
+	case slices.Contains(c.Revoked, key), name == PublicInvite && c.Closed:
+		return catalog.Invite{}, fmt.Errorf("the invite named %q %w", name, ErrRevoked)
+	case name == PublicInvite, slices.Contains(c.Invites, key):
+		return invite, nil
+	}
+	return invite, f.update(func(c *catalog.Catalog) error {
+		c.Invites = union(c.Invites, []catalog.Key{key})
+		return nil
+	})
+}
+
+// Revoke shuts out everyone who uses the invite with a name, until they have another.
+func (f *Folder) Revoke(name string) error {
+	switch name {
+	case OperatorInvite:
+		return f.replaceOperatorInvite()
+	case PublicInvite:
+		if _, err := f.NamedInvite(OperatorInvite); err != nil {
+			return err
+		}
+		return f.update(func(c *catalog.Catalog) error {
+			c.Closed = true
+			return nil
+		})
+	}
+	return f.revokeTicket(name)
+}
+
+func (f *Folder) revokeTicket(name string) error {
+	ticket, err := loadKey(f.ticketPath(name))
+	if err != nil {
+		return fmt.Errorf("there is no invite named %q: %w", name, err)
+	}
+	return f.update(func(c *catalog.Catalog) error {
+		c.Invites = slices.DeleteFunc(c.Invites, func(k catalog.Key) bool { return k == ticket.Key() })
+		c.Revoked = union(c.Revoked, []catalog.Key{ticket.Key()})
+		return nil
+	})
+}
+
+// replaceOperatorInvite revokes the operator's invite and makes another, since a closed swarm needs one.
+func (f *Folder) replaceOperatorInvite() error {
+	if err := f.revokeTicket(OperatorInvite); err != nil {
+		return err
+	}
+	if err := os.Remove(f.ticketPath(OperatorInvite)); err != nil {
+		return err
+	}
+	_, err := f.NamedInvite(OperatorInvite)
+	return err
+}
+
+// InviteState says whether an invite still works.
+type InviteState struct {
+	Name    string `json:"name"`
+	Revoked bool   `json:"revoked"`
+}
+
+// Invites lists the invites: the public one, and then the others by name.
+func (f *Folder) Invites() ([]InviteState, error) {
+	c, err := f.Catalog()
+	if err != nil {
+		return nil, err
+	}
+	states := []InviteState{{PublicInvite, c.Closed}}
+	files, err := os.ReadDir(f.path(invitesDir))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	for _, file := range files {
+		name, ok := strings.CutSuffix(file.Name(), ticketSuffix)
+		if !ok {
+			continue
+		}
+		ticket, err := loadKey(f.ticketPath(name))
+		if err != nil {
+			return nil, fmt.Errorf("the invite named %q: %w", name, err)
+		}
+		states = append(states, InviteState{name, !c.Honours(ticket.Key())})
+	}
+	return states, nil
+}
+
+// ticket returns the secret of the invite with a name, and makes one if there is none yet.
+func (f *Folder) ticket(name string) (ticket catalog.Signer, err error) {
+	// Lower case only, because some file systems would take two names for one.
+	if ok, _ := regexp.MatchString(`^[a-z0-9][a-z0-9._-]{0,63}$`, name); !ok {
+		return ticket, fmt.Errorf("%.80q cannot name an invite: use up to 64 small letters, digits and \"._-\"", name)
+	}
+	if err := os.MkdirAll(f.path(invitesDir), 0o700); err != nil {
+		return ticket, err
+	}
+	err = f.locked(func() error {
+		ticket, err = loadKey(f.ticketPath(name))
+		if !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		ticket = catalog.NewSigner()
+		return saveKey(f.ticketPath(name), ticket)
+	})
+	return ticket, err
+}
+
+func (f *Folder) ticketPath(name string) string {
+	return filepath.Join(f.dir, invitesDir, name+ticketSuffix)
+}

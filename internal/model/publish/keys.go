@@ -1,0 +1,134 @@
+package publish
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+
+	"github.com/kestrel-commons/kestrel/internal/durable"
+	"github.com/kestrel-commons/kestrel/internal/model/catalog"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+const rootFile = "root.pem"
+
+// ErrNoRoot reports that the root key is not at hand.
+var ErrNoRoot = errors.New("this needs the root key")
+
+// RootPath returns where the folder looks for the root key.
+func (f *Folder) RootPath() string { return f.rootPath }
+
+// WithRoot returns the same folder, with its root key in another file.
+func (f *Folder) WithRoot(path string) *Folder { return &Folder{dir: f.dir, rootPath: path} }
+
+// SetTrackers replaces the swarm's trackers, which takes the root key. Nodes hear of
+// it through one that they already know, so keep an old one running until they have.
+func (f *Folder) SetTrackers(trackers []wire.Peer) error {
+	if len(trackers) == 0 {
+		return errors.New("a swarm needs at least one tracker")
+	}
+	return f.locked(func() error {
+		c, err := f.Catalog()
+		if err != nil {
+			return err
+		}
+		signer, err := f.loadSigner(c.Key)
+		if err != nil {
+			return err
+		}
+		if err := f.recharter(&c, catalog.Charter{Epoch: c.Epoch + 1, Key: c.Key, Trackers: asTrackers(trackers)}); err != nil {
+			return err
+		}
+		return f.write(c, signer)
+	})
+}
+
+func asTrackers(peers []wire.Peer) (trackers []wire.Peer) {
+	for _, p := range peers {
+		trackers = append(trackers, wire.Peer{ID: p.ID, Role: wire.Tracker, Reach: wire.ReachDialable, Addrs: p.Addrs})
+	}
+	return trackers
+}
+
+// RotateKey has the root key appoint a new signing key, and deletes the old one, which
+// need not be at hand. The folder's catalogue then supersedes all that the old key has signed
+// or will sign, and also the copies given, which may be of later charters than the folder's.
+// Earlier invites go on working.
+func (f *Folder) RotateKey(copies ...[]byte) error {
+	return f.locked(func() error {
+		c, err := f.Catalog()
+		if err != nil {
+			return err
+		}
+		retired, next, epoch := c.Key, catalog.NewSigner(), c.Epoch
+		for _, copied := range copies {
+			if theirs, err := catalog.Verify(copied, c.Root); err == nil {
+				epoch = max(epoch, theirs.Epoch)
+			}
+		}
+		if err := f.recharter(&c, catalog.Charter{Epoch: epoch + 1, Key: next.Key(), Trackers: c.Trackers}); err != nil {
+			return err
+		}
+		// Both keys are on disk until the catalogue has moved from one to the other.
+		if err := saveKey(f.signerPath(next.Key()), next); err != nil {
+			return err
+		}
+		if err := f.write(c, next); err != nil {
+			return err
+		}
+		if err := os.Remove(f.signerPath(retired)); !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		return nil
+	})
+}
+
+// recharter puts c under a new charter.
+func (f *Folder) recharter(c *catalog.Catalog, charter catalog.Charter) error {
+	root, err := loadKey(f.rootPath)
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrNoRoot, err)
+	}
+	if root.Key() != c.Root {
+		return fmt.Errorf("%w, and %s is another key", ErrNoRoot, f.rootPath)
+	}
+	return c.Adopt(charter, root)
+}
+
+// Signer returns the signing key. Trackers know the operator by it.
+func (f *Folder) Signer() (catalog.Signer, error) {
+	c, err := f.Catalog()
+	if err != nil {
+		return catalog.Signer{}, err
+	}
+	return f.loadSigner(c.Key)
+}
+
+func (f *Folder) loadSigner(key catalog.Key) (catalog.Signer, error) {
+	signer, err := loadKey(f.signerPath(key))
+	if err != nil {
+		return signer, fmt.Errorf("this needs the signing key (if it is lost, `kestrel rotate-key` makes another): %w", err)
+	}
+	return signer, nil
+}
+
+func (f *Folder) signerPath(key catalog.Key) string {
+	return f.path("signing-" + key.String() + ".pem")
+}
+
+func loadKey(path string) (catalog.Signer, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return catalog.Signer{}, err
+	}
+	return catalog.ParseSigner(text)
+}
+
+func saveKey(path string, s catalog.Signer) error {
+	text, err := s.PEM()
+	if err != nil {
+		return err
+	}
+	return durable.WriteFile(path, text, 0o600)
+}

@@ -1,0 +1,56 @@
+package network
+
+import (
+	"errors"
+	"net/netip"
+
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// ErrDenied reports a dial to a peer that the gate shuts out.
+var ErrDenied = errors.New("the operator has shut that peer out")
+
+// A Gate says whether a peer may be in the swarm. It must be quick, and safe for concurrent use.
+type Gate func(id wire.PeerID, addr netip.Addr, ticket Ticket) wire.Denial
+
+// SetGate makes the Host refuse the peers that gate denies, whichever end dials, and
+// breaks the connections that it has with them. The Host's own trackers are never refused.
+func (h *Host) SetGate(gate Gate) {
+	h.gate.Store(&gate)
+	for _, p := range h.sockets.adopted() {
+		if h.denial(p) != wire.Admitted {
+			p.abort()
+		}
+	}
+}
+
+// HandleDenied has handler called, in place of the Tracker protocol's, for a caller that the
+// gate denies. A tracker uses it to say why; everybody else just hangs up.
+func (h *Host) HandleDenied(handler func(Conn, wire.Denial)) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.denied = handler
+}
+
+func (h *Host) denial(p *pipe) wire.Denial {
+	gate := h.gate.Load()
+	if gate == nil {
+		return wire.Admitted
+	}
+	why := (*gate)(p.remote, p.from().Addr().Unmap(), p.ticket)
+	if why != wire.Admitted && h.isTracker(p.remote) {
+		return wire.Admitted
+	}
+	return why
+}
+
+func (h *Host) serveDenied(p *pipe, o opening, why wire.Denial) {
+	h.mu.Lock()
+	handler := h.denied
+	h.mu.Unlock()
+	if handler == nil || o.Protocol != Tracker || h.isFull(p.remote, p.from().Addr()) {
+		p.abort()
+		return
+	}
+	handler(h.newConn(p, o, false), why)
+}

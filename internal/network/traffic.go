@@ -1,0 +1,82 @@
+package network
+
+import (
+	"cmp"
+	"net/netip"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+const (
+	// notableBytes is more than an idle neighbour's pings come to in many minutes.
+	notableBytes = 16 << 10
+	// maxSubnetsCounted is reached only while nobody takes the counts.
+	maxSubnetsCounted = 8192
+)
+
+// traffic counts the bytes of the Exchange protocol by subnet, so that the operator can see who takes and who gives.
+type traffic struct {
+	mu       sync.Mutex
+	bySubnet map[netip.Prefix]*byteCounts
+}
+
+type byteCounts struct {
+	sent, received atomic.Int64
+	conns          atomic.Int32
+}
+
+// open returns the counts for a new Conn, which must take itself off conns when it closes.
+func (t *traffic) open(protocol Protocol, subnet netip.Prefix) *byteCounts {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	counts := t.bySubnet[subnet]
+	if protocol != Exchange || (counts == nil && len(t.bySubnet) >= maxSubnetsCounted) {
+		return new(byteCounts) // which nobody reads
+	}
+	if counts == nil {
+		counts = new(byteCounts)
+		t.bySubnet[subnet] = counts
+	}
+	counts.conns.Add(1)
+	return counts
+}
+
+// TakeTraffic returns what has been exchanged with the few busiest subnets, and counts
+// those from zero again. The others keep their counts for a later call.
+func (h *Host) TakeTraffic(most int) (busiest []wire.Traffic) {
+	t := &h.traffic
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for subnet, counts := range t.bySubnet {
+		sent, received := counts.sent.Load(), counts.received.Load()
+		if sent+received >= notableBytes {
+			busiest = append(busiest, wire.Traffic{Network: subnet, SentBytes: sent, ReceivedBytes: received})
+		} else if counts.conns.Load() == 0 {
+			delete(t.bySubnet, subnet)
+		}
+	}
+	slices.SortFunc(busiest, func(a, b wire.Traffic) int {
+		return cmp.Compare(b.SentBytes+b.ReceivedBytes, a.SentBytes+a.ReceivedBytes)
+	})
+	busiest = busiest[:min(len(busiest), most)]
+	for _, taken := range busiest {
+		t.bySubnet[taken.Network].sent.Add(-taken.SentBytes)
+		t.bySubnet[taken.Network].received.Add(-taken.ReceivedBytes)
+	}
+	return busiest
+}
+
+func (c *conn) Read(b []byte) (int, error) {
+	n, err := c.pipe.Read(b)
+	c.counts.received.Add(int64(n))
+	return n, err
+}
+
+func (c *conn) Write(b []byte) (int, error) {
+	n, err := c.pipe.Write(b)
+	c.counts.sent.Add(int64(n))
+	return n, err
+}

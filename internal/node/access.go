@@ -1,0 +1,35 @@
+package node
+
+import (
+	"net/netip"
+
+	"github.com/kestrel-commons/kestrel/internal/model/catalog"
+	"github.com/kestrel-commons/kestrel/internal/network"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// enforceAccess shuts out the peers that the catalogue denies, now and after every change.
+func (n *Node) enforceAccess() {
+	changed, enforced := n.library.Changed(), n.library.Catalog()
+	n.host.SetGate(gateOf(enforced))
+	n.tasks.Go(func() {
+		for {
+			select {
+			case <-n.ctx.Done():
+				return
+			case <-changed:
+			}
+			changed = n.library.Changed()
+			if c := n.library.Catalog(); c.Version != enforced.Version {
+				n.host.SetGate(gateOf(c))
+				enforced = c
+			}
+		}
+	})
+}
+
+func gateOf(c catalog.Catalog) network.Gate {
+	return func(id wire.PeerID, addr netip.Addr, ticket network.Ticket) wire.Denial {
+		return c.Denies(id, addr, catalog.Key(ticket))
+	}
+}

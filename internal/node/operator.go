@@ -1,0 +1,51 @@
+package node
+
+import (
+	"context"
+	"net/netip"
+
+	"github.com/kestrel-commons/kestrel/internal/model/catalog"
+	"github.com/kestrel-commons/kestrel/internal/model/publish"
+	"github.com/kestrel-commons/kestrel/internal/network"
+	"github.com/kestrel-commons/kestrel/internal/peer/trackerclient"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// Peers asks the trackers which networks take and give the most, or, given a network, who is in it.
+func Peers(ctx context.Context, folder *publish.Folder, within netip.Prefix) (*wire.Peers, error) {
+	host, c, err := operatorHost(folder)
+	if err != nil {
+		return nil, err
+	}
+	defer host.Close()
+	return trackerclient.Peers(ctx, host, c.Trackers, within)
+}
+
+// Announce hands the folder's catalogue to its trackers, which pass it on to every node at once.
+// A running seed does the same, but cannot say whether it worked. The error names the trackers that lack it.
+func Announce(ctx context.Context, folder *publish.Folder) error {
+	host, c, err := operatorHost(folder)
+	if err != nil {
+		return err
+	}
+	defer host.Close()
+	envelope, err := folder.Envelope()
+	if err != nil {
+		return err
+	}
+	return trackerclient.Announce(ctx, host, c.Trackers, envelope, c.Version)
+}
+
+// operatorHost returns a host whose identity is the signing key, by which trackers know the operator.
+func operatorHost(folder *publish.Folder) (*network.Host, catalog.Catalog, error) {
+	c, err := folder.Catalog()
+	if err != nil {
+		return nil, c, err
+	}
+	signer, err := folder.Signer()
+	if err != nil {
+		return nil, c, err
+	}
+	host, err := network.New(network.Config{Key: signer.Private(), NoRelay: true})
+	return host, c, err
+}

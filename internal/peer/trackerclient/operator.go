@@ -1,0 +1,58 @@
+package trackerclient
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/netip"
+	"strings"
+	"sync"
+
+	"github.com/kestrel-commons/kestrel/internal/network"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// Peers asks the trackers in turn who is in the swarm, until one answers. The
+// host's identity must be the catalogue's signing key.
+func Peers(ctx context.Context, host *network.Host, trackers []wire.Peer, within netip.Prefix) (*wire.Peers, error) {
+	var errs []error
+	for _, tracker := range trackers {
+		peers, err := visit[*wire.Peers](ctx, host, tracker, &wire.GetPeers{Network: within})
+		if err == nil {
+			return peers, nil
+		}
+		errs = append(errs, err)
+	}
+	return nil, fmt.Errorf("no tracker is running that knows this signing key: %w", errors.Join(errs...))
+}
+
+// Announce hands a catalogue to all the trackers, and returns an error for each that does not then have its version.
+func Announce(ctx context.Context, host *network.Host, trackers []wire.Peer, envelope []byte, version uint64) error {
+	errs := make([]error, len(trackers))
+	var visits sync.WaitGroup
+	for i, tracker := range trackers {
+		visits.Go(func() {
+			if err := announce(ctx, host, tracker, envelope, version); err != nil {
+				errs[i] = fmt.Errorf("tracker %s: %w", strings.Join(tracker.Addrs, ", "), err)
+			}
+		})
+	}
+	visits.Wait()
+	return errors.Join(errs...)
+}
+
+func announce(ctx context.Context, host *network.Host, tracker wire.Peer, envelope []byte, version uint64) error {
+	// A tracker that has yet to hear of a new signing key may deny its holder, but still takes the catalogue.
+	const tries = 5
+	for try := 1; ; try++ {
+		status, err := visit[*wire.Status](ctx, host, tracker, &wire.Catalog{Envelope: envelope}, &wire.GetStatus{})
+		if _, denied := errors.AsType[*wire.Denied](err); denied && try < tries {
+			sleep(ctx, firstRedial)
+			continue
+		}
+		if err == nil && status.CatalogVersion != version {
+			return fmt.Errorf("it has version %d of the catalogue, not %d", status.CatalogVersion, version)
+		}
+		return err
+	}
+}

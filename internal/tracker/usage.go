@@ -1,0 +1,133 @@
+package tracker
+
+import (
+	"cmp"
+	"errors"
+	"maps"
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/model/catalog"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+const (
+	// Traffic is summed over the current usagePeriod and the one before it.
+	usagePeriod = 5 * time.Minute
+	// A volunteer can make networks up. Beyond this many, it may only name those that have peers here.
+	maxUnknownNetworks = 1 << 14
+	// maxReportedBytes keeps sums from overflowing.
+	maxReportedBytes = 1 << 36
+)
+
+// usage sums up what peers say that they have sent to each network, and received from it.
+// It is for the operator's eyes only: volunteers can lie, so nothing is decided on it.
+type usage struct {
+	current, previous map[netip.Prefix]wire.NetworkUse
+	turned, since     time.Time // when each of those was begun
+}
+
+func newUsage(now time.Time) usage {
+	return usage{current: make(map[netip.Prefix]wire.NetworkUse), turned: now, since: now}
+}
+
+func (u *usage) age(now time.Time) {
+	if now.Sub(u.turned) >= usagePeriod {
+		u.previous, u.current = u.current, make(map[netip.Prefix]wire.NetworkUse)
+		u.since, u.turned = u.turned, now
+	}
+}
+
+// noteTraffic adds a peer's report to the sums.
+func (t *Tracker) noteTraffic(from wire.PeerID, report []wire.Traffic) {
+	fromSeed := len(report) > 0 && slices.Contains(t.cfg.Library.Catalog().Seeds, from)
+	for _, traffic := range report {
+		use, known := t.usage.current[traffic.Network]
+		known = known || fromSeed || t.networks[traffic.Network] != nil
+		if !traffic.Network.IsValid() || (!known && len(t.usage.current) >= maxUnknownNetworks) {
+			continue
+		}
+		if fromSeed {
+			use.FromSeedsBytes += min(traffic.SentBytes, maxReportedBytes)
+		} else {
+			use.FromVolunteersBytes += min(traffic.SentBytes, maxReportedBytes)
+		}
+		use.GivenBytes += min(traffic.ReceivedBytes, maxReportedBytes)
+		t.usage.current[traffic.Network] = use
+	}
+}
+
+// answerPeers answers the operator's question of who is in the swarm.
+func (t *Tracker) answerPeers(s *session, m *wire.GetPeers) error {
+	if catalog.Key(s.conn.Remote()) != t.cfg.Library.Catalog().Key {
+		return errors.New("only the operator may list the peers")
+	}
+	peers := t.peers(m.Network)
+	s.out.add(&peers)
+	return nil
+}
+
+// peers returns the networks that stand out. Given a network, it returns only what is in that, members included.
+func (t *Tracker) peers(within netip.Prefix) wire.Peers {
+	t.mu.Lock()
+	answer := wire.Peers{Seconds: int(time.Since(t.usage.since).Seconds())}
+	uses := maps.Clone(t.usage.current)
+	for network, before := range t.usage.previous {
+		use := uses[network]
+		use.FromSeedsBytes += before.FromSeedsBytes
+		use.FromVolunteersBytes += before.FromVolunteersBytes
+		use.GivenBytes += before.GivenBytes
+		uses[network] = use
+	}
+	for p := range t.index.Peers() {
+		use := uses[p.Network]
+		use.Peers++
+		if p.Suspect() {
+			use.Suspects++
+		}
+		uses[p.Network] = use
+		if within.Overlaps(p.Network) && len(answer.Members) < wire.MaxListed {
+			answer.Members = append(answer.Members, wire.Member{
+				ID: p.ID, Network: p.Network, Role: p.Role.String(), Reach: p.Reach.String(),
+				Slices: p.Claims(), Counted: p.Counted(), Suspect: p.Suspect(),
+			})
+		}
+	}
+	t.mu.Unlock()
+
+	for network, use := range uses {
+		if !within.IsValid() || within.Overlaps(network) {
+			use.Network = network
+			answer.Networks = append(answer.Networks, use)
+		}
+	}
+	answer.Networks = outstanding(answer.Networks)
+	slices.SortFunc(answer.Members, func(a, b wire.Member) int {
+		return cmp.Or(cmp.Compare(b.Slices, a.Slices), slices.Compare(a.ID[:], b.ID[:]))
+	})
+	return answer
+}
+
+// outstanding returns the networks that lead by any one measure, the greatest taker first. So
+// volunteers' lies cannot push off the list a network that the seed has seen take much.
+func outstanding(uses []wire.NetworkUse) (kept []wire.NetworkUse) {
+	byMost := func(measure func(wire.NetworkUse) int64) func(a, b wire.NetworkUse) int {
+		return func(a, b wire.NetworkUse) int {
+			return cmp.Or(cmp.Compare(measure(b), measure(a)), a.Network.Compare(b.Network))
+		}
+	}
+	measures := []func(wire.NetworkUse) int64{
+		func(u wire.NetworkUse) int64 { return u.FromSeedsBytes },
+		func(u wire.NetworkUse) int64 { return u.FromVolunteersBytes },
+		func(u wire.NetworkUse) int64 { return u.GivenBytes },
+		func(u wire.NetworkUse) int64 { return int64(u.Peers) },
+	}
+	for _, measure := range measures {
+		slices.SortFunc(uses, byMost(measure))
+		n := min(len(uses), wire.MaxListed/len(measures))
+		kept, uses = append(kept, uses[:n]...), uses[n:]
+	}
+	slices.SortFunc(kept, byMost(wire.NetworkUse.TakenBytes))
+	return kept
+}
