@@ -1,0 +1,85 @@
+//go:build linux
+
+package main
+
+import (
+	"flag"
+	"fmt"
+	"os"
+	"regexp"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+)
+
+func main() {
+	var (
+		script  = flag.String("act", "", "play one part of a trial (for its own use)")
+		jobs    = flag.Int("jobs", 1, "trials at once; allow four cores for each")
+		seconds = flag.Int("seconds", 20, "how long each trial is measured")
+		verbose = flag.Bool("v", false, "also print each trial second by second")
+	)
+	flag.Parse()
+	var err error
+	if *script != "" {
+		err = act(*script)
+	} else {
+		err = runAll(flag.Arg(0), *jobs, time.Duration(*seconds)*time.Second, *verbose)
+	}
+	if err != nil {
+		fmt.Fprintln(os.Stderr, "household:", err)
+		os.Exit(1)
+	}
+}
+
+func runAll(pattern string, jobs int, span time.Duration, verbose bool) error {
+	wanted, err := regexp.Compile(pattern)
+	if err != nil {
+		return err
+	}
+	var group errgroup.Group
+	group.SetLimit(jobs)
+	for _, t := range trials() {
+		if !wanted.MatchString(t.name) {
+			continue
+		}
+		group.Go(func() error {
+			o, err := t.run(span)
+			if err != nil {
+				return fmt.Errorf("%s: %w", t.name, err)
+			}
+			text := t.judge(o)
+			if verbose {
+				text += o.timeline()
+			}
+			fmt.Print(text)
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+// judge returns a line with each of the trial's figures beside its bar.
+func (t trial) judge(o *outcome) string {
+	var figures []string
+	for _, b := range t.bars {
+		value := b.measure(o)
+		text := fmt.Sprintf("%s %.1f", b.name, value)
+		switch {
+		case b.least > 0:
+			text += fmt.Sprintf(" (>= %g%s)", b.least, missed(value < b.least))
+		case b.most > 0:
+			text += fmt.Sprintf(" (<= %g%s)", b.most, missed(value > b.most))
+		}
+		figures = append(figures, text)
+	}
+	return fmt.Sprintf("%-19s %s; lag %d ms\n", t.name, strings.Join(figures, "; "), o.lag.Milliseconds())
+}
+
+func missed(is bool) string {
+	if is {
+		return " MISSED"
+	}
+	return ""
+}
