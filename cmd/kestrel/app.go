@@ -42,6 +42,7 @@ type app struct {
 	listen         string
 	maxConnections int
 	noRelay        bool
+	wholeLink      bool
 
 	limits    limits.Limits
 	private   bool
@@ -70,7 +71,8 @@ func (a *app) networkFlags(cmd *cobra.Command) {
 	flags.Var(&a.limits.MaxDownload, "max-download", "cap downloads")
 	flags.IntVar(&a.maxConnections, "max-connections", 0, "cap connections (default 100 for volunteers)")
 	flags.BoolVar(&a.noRelay, "no-relay", false, "do not fetch weights for peers that cannot reach each other, nor (as a chatter) for a crowd on another model")
-	settings.Declare(flags, "listen", "max-upload", "max-download", "max-connections", "no-relay")
+	flags.BoolVar(&a.wholeLink, "whole-link", false, "take the whole link, as on a rented server, instead of giving way to its other users (a seed always does)")
+	settings.Declare(flags, "listen", "max-upload", "max-download", "max-connections", "no-relay", "whole-link")
 	hideZeroDefaults(cmd, "max-upload", "max-download")
 }
 
@@ -110,7 +112,7 @@ func (a *app) nodeConfig(role wire.Role, invite catalog.Invite, log *slog.Logger
 		Role: role, DataDir: a.nodeDir(role), Invite: invite, Listen: a.listen,
 		UpBytesPerS: int64(a.limits.MaxUpload), DownBytesPerS: int64(a.limits.MaxDownload),
 		Private:  a.private && role == wire.Chatter,
-		MaxConns: a.maxConnections, NoRelay: a.noRelay, Patience: a.patience, TokenTime: a.tokenTime,
+		MaxConns: a.maxConnections, NoRelay: a.noRelay, WholeLink: a.wholeLink, Patience: a.patience, TokenTime: a.tokenTime,
 		Llama:       a.llamaConfig(log),
 		OperatorDir: filepath.Join(a.dataDir, operatorDir), Log: log.With("role", role),
 	}

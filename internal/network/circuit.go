@@ -46,7 +46,8 @@ func (h *Host) dialThrough(ctx context.Context, relay wire.Peer, to wire.PeerID)
 	if err != nil {
 		return nil, err
 	}
-	if err := leg.open(opening{Protocol: circuitHop, Target: to}); err != nil {
+	leg, err = h.begin(leg, opening{Protocol: circuitHop, Target: to})
+	if err != nil {
 		return nil, err
 	}
 	if err := h.edge.Connect(ctx, Attempt{Remote: to, Path: Relayed, Via: relay.ID, RoundTrips: 1}); err != nil {

@@ -69,7 +69,8 @@ func (h *Host) open(p *pipe, protocol Protocol, path Path) (Conn, error) {
 		return nil, ErrDenied
 	}
 	o := opening{Protocol: protocol, Path: path, Token: rand.Uint64()}
-	if err := p.open(o); err != nil {
+	p, err := h.begin(p, o)
+	if err != nil {
 		return nil, err
 	}
 	return h.newConn(p, o, true), nil

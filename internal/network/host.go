@@ -58,6 +58,8 @@ type Config struct {
 	RelayBytesPerS int64
 	NoRelay        bool
 
+	Pacing Pacing
+
 	Edge Edge
 	Log  *slog.Logger
 }
@@ -69,9 +71,12 @@ type Host struct {
 	edge Edge
 	log  *slog.Logger
 
+	pacing Pacing
+
 	sockets *sockets
 	gate    atomic.Pointer[Gate]
 	traffic traffic
+	pacer   *pacer
 	calls   *switchboard
 	relay   *relay  // nil if it does not relay
 	broker  *broker // nil unless it is a tracker
@@ -81,16 +86,17 @@ type Host struct {
 	tasks   sync.WaitGroup
 	mapOnce sync.Once
 
-	mu       sync.Mutex
-	handlers map[Protocol]func(Conn)
-	denied   func(Conn, wire.Denial)
-	sessions map[wire.PeerID]*session
-	conns    *places
-	port     uint16     // where it hopes to be dialled: its own, or one that its router maps to that
-	public   netip.Addr // as the trackers see it
-	self     wire.Peer
-	changed  signal // self has changed
-	joined   signal // a session has come up
+	mu           sync.Mutex
+	paceLoopback bool // for tests
+	handlers     map[Protocol]func(Conn)
+	denied       func(Conn, wire.Denial)
+	sessions     map[wire.PeerID]*session
+	conns        *places
+	port         uint16     // where it hopes to be dialled: its own, or one that its router maps to that
+	public       netip.Addr // as the trackers see it
+	self         wire.Peer
+	changed      signal // self has changed
+	joined       signal // a session has come up
 }
 
 // New starts a Host. It does not wait for the trackers.
@@ -103,6 +109,7 @@ func New(cfg Config) (*Host, error) {
 	h := &Host{
 		id:       idOf(cfg.Key),
 		role:     cfg.Role,
+		pacing:   cfg.Pacing,
 		edge:     cmp.Or[Edge](cfg.Edge, noEdge{}),
 		log:      cmp.Or(cfg.Log, slog.New(slog.DiscardHandler)),
 		calls:    newSwitchboard(),
@@ -116,6 +123,8 @@ func New(cfg Config) (*Host, error) {
 		return nil, err
 	}
 	h.ctx, h.cancel = context.WithCancel(context.Background())
+	h.pacer = newPacer(h.ctx, h.sockets, cfg.Pacing.manner(cfg.Role))
+	h.spawn(h.pacer.listen)
 	h.port = h.sockets.addr.Port()
 	h.self = h.firstSelf(len(cfg.Trackers) > 0)
 

@@ -100,6 +100,7 @@ func (p *pipe) linger() {
 type opening struct {
 	Protocol Protocol
 	Path     Path
+	Probes   bool        // the governors at both ends are to probe each other
 	Token    uint64      // of the call, for callBack; otherwise it names the Conn
 	Target   wire.PeerID // for circuitHop
 	Caller   [16]byte    // for circuitStop: the first address of the caller's subnet

@@ -13,6 +13,7 @@ import (
 
 	"github.com/quic-go/quic-go"
 
+	"github.com/kestrel-commons/kestrel/internal/network/governor"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
@@ -155,6 +156,20 @@ func (c *quicConn) nextStream(ctx context.Context) (*pipe, error) {
 			stream.CancelWrite(0)
 		},
 	})
+}
+
+// packetOverhead is about what QUIC adds to a stream's bytes in each packet.
+const packetOverhead = 40
+
+// payloadReceived estimates the bytes that have arrived for streams, in whatever order.
+func (c *quicConn) payloadReceived() int64 {
+	stats := c.raw.ConnectionStats()
+	return int64(stats.BytesReceived) - packetOverhead*int64(stats.PacketsReceived)
+}
+
+func (c *quicConn) packets() governor.Packets {
+	stats := c.raw.ConnectionStats()
+	return governor.Packets{Sent: uint32(stats.PacketsSent), Lost: uint32(stats.PacketsLost)}
 }
 
 func (c *quicConn) release() {

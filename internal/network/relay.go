@@ -59,8 +59,11 @@ func (h *Host) serveHop(caller *pipe, target wire.PeerID) {
 	ctx, cancel := context.WithTimeout(h.ctx, dialTimeout)
 	callee, err := h.dialReverse(ctx, target)
 	cancel()
-	stop := opening{Protocol: circuitStop, Caller: SubnetOf(from).Addr().As16()}
-	if err != nil || callee.open(stop) != nil {
+	if err != nil {
+		return
+	}
+	callee, err = h.begin(callee, opening{Protocol: circuitStop, Caller: SubnetOf(from).Addr().As16()})
+	if err != nil {
 		return
 	}
 	deadline := time.Now().Add(circuitLife)

@@ -33,9 +33,9 @@ func (h *Host) serve(p *pipe) {
 		}
 		h.broker.serve(h.newConn(p, o, false), p)
 	case o.Protocol == circuitHop && h.relay != nil:
-		h.serveHop(p, o.Target)
+		h.serveHop(h.pace(p, o), o.Target)
 	case o.Protocol == circuitStop && h.isTracker(p.remote):
-		h.serveStop(p, netip.AddrFrom16(o.Caller).Unmap())
+		h.serveStop(h.pace(p, o), netip.AddrFrom16(o.Caller).Unmap())
 	default:
 		h.handle(p, o)
 	}
@@ -49,7 +49,7 @@ func (h *Host) handle(p *pipe, o opening) {
 		p.abort()
 		return
 	}
-	handler(h.newConn(p, o, false))
+	handler(h.newConn(h.pace(p, o), o, false))
 }
 
 func (h *Host) isTracker(id wire.PeerID) bool {

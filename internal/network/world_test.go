@@ -62,6 +62,9 @@ func (w *world) start(nat wire.Reach, cfg Config) *Host {
 			w.t.Errorf("Close: %v", err)
 		}
 	})
+	h.mu.Lock()
+	h.paceLoopback = true
+	h.mu.Unlock()
 	h.Handle(Exchange, echo)
 	return h
 }

@@ -44,6 +44,7 @@ type Config struct {
 	UpBytesPerS, DownBytesPerS int64 // caps; 0 is none
 	MaxConns                   int   // 0 suits the role
 	NoRelay                    bool
+	WholeLink                  bool // do not give way to the link's other users
 
 	// Private keeps a chatter from telling anyone which slices it has or has used, and so from serving them.
 	Private bool
@@ -71,6 +72,17 @@ type Config struct {
 	Edge     network.Edge
 
 	Log *slog.Logger
+}
+
+func (c Config) pacing() network.Pacing {
+	switch {
+	case c.Edge != nil: // the bytes on an emulated link do not say how full it is
+		return network.Unpaced
+	case c.WholeLink:
+		return network.Greedy
+	default:
+		return network.PaceByRole
+	}
 }
 
 // Node is one member of a swarm. It is safe for concurrent use.
@@ -134,7 +146,7 @@ func (n *Node) start() error {
 	n.host, err = n.listen(network.Config{
 		Key: key, Ticket: n.cfg.Invite.Ticket.Private(), Role: n.cfg.Role, Listen: n.cfg.Listen, Trackers: n.library.Trackers(),
 		MaxConns: n.cfg.MaxConns, NoRelay: n.cfg.NoRelay, RelayBytesPerS: n.cfg.UpBytesPerS,
-		Paused: n.cfg.Paused != "", Edge: n.cfg.Edge, Log: n.log,
+		Paused: n.cfg.Paused != "", Pacing: n.cfg.pacing(), Edge: n.cfg.Edge, Log: n.log,
 	})
 	if err != nil {
 		return fmt.Errorf("listening for peers: %w", err)

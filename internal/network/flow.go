@@ -1,0 +1,113 @@
+package network
+
+import (
+	"net"
+	"sync/atomic"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/network/governor"
+)
+
+// wakeBytes on one connection are taken for weights, and set the governor going.
+const wakeBytes = 32 << 10
+
+// A flow is a connection under the governor. Its Write holds nothing back: it
+// returns once the last of the bytes have had their turn.
+type flow struct {
+	net.Conn
+	pacer     *pacer
+	peer      *governor.Peer
+	quic      *quicConn // nil over TCP
+	token     probeToken
+	sendProbe func(governor.Probe) // never blocks
+	ended     chan struct{}
+
+	read    atomic.Int64 // bytes
+	counted int64        // of those received, the ones that the governor knows of; under the pacer's lock
+	timer   *time.Timer  // the writer's
+}
+
+func (f *flow) Read(b []byte) (int, error) {
+	n, err := f.Conn.Read(b)
+	if total := f.read.Add(int64(n)); total/wakeBytes != (total-int64(n))/wakeBytes {
+		f.pacer.mu.Lock()
+		f.pacer.wake(f.pacer.now())
+		f.pacer.mu.Unlock()
+	}
+	return n, err
+}
+
+// newlyReceived returns the bytes that have come since it was last called. QUIC can
+// tell as they arrive, which is steadier than reading, since a lost packet holds that up.
+func (f *flow) newlyReceived() int {
+	total := f.read.Load()
+	if f.quic != nil {
+		total = f.quic.payloadReceived()
+	}
+	bytes := max(0, total-f.counted)
+	f.counted = total
+	return int(bytes)
+}
+
+func (f *flow) Write(b []byte) (written int, err error) {
+	if f.passControl(len(b)) {
+		return f.Conn.Write(b)
+	}
+	for written < len(b) && err == nil {
+		burst, wait := f.reserve(len(b) - written)
+		if !f.sleep(wait) {
+			return written, net.ErrClosed
+		}
+		if burst > 0 {
+			burst, err = f.Conn.Write(b[written : written+burst])
+			written += burst
+		}
+	}
+	return written, err
+}
+
+// passControl reports whether a write may skip the queue. As it may be a request
+// for weights, it is also the moment to correct what the peer is allowed.
+func (f *flow) passControl(bytes int) bool {
+	if bytes > governor.ControlBytes {
+		return false
+	}
+	pc := f.pacer
+	pc.mu.Lock()
+	pass, stale := pc.governor.PassControl(pc.now(), f.peer, bytes), pc.governor.AllowanceIsStale(f.peer)
+	pc.mu.Unlock()
+	if stale {
+		pc.probe(f)
+	}
+	return pass
+}
+
+func (f *flow) reserve(bytes int) (burst int, wait time.Duration) {
+	pc := f.pacer
+	pc.mu.Lock()
+	defer pc.mu.Unlock()
+	now := pc.now()
+	pc.wake(now)
+	if f.quic != nil {
+		pc.governor.SetPackets(now, f.peer, f.quic.packets())
+	}
+	burst, at := pc.governor.Reserve(now, f.peer, bytes)
+	return burst, at - now
+}
+
+// sleep reports whether the flow outlasted the wait.
+func (f *flow) sleep(wait time.Duration) bool {
+	if wait <= 0 {
+		return true
+	}
+	if f.timer == nil {
+		f.timer = time.NewTimer(wait)
+	}
+	f.timer.Reset(wait)
+	select {
+	case <-f.timer.C:
+		return true
+	case <-f.ended:
+		return false
+	}
+}

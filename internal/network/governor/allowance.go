@@ -1,0 +1,55 @@
+package governor
+
+import (
+	"math"
+	"slices"
+)
+
+// A node cannot pace what others send it, so it tells them how fast they may. All get
+// the same allowance, as in the Rate Control Protocol: the level at which those who want
+// more than that, and those who want less, together fill the downlink's rate.
+
+const (
+	leastAllowance = 0.1 * mbit
+
+	// A peer that sends more than heldShare of its allowance would probably send more if it could.
+	heldShare = 0.7
+)
+
+// shareOut returns the allowance that divides a rate among peers.
+func shareOut(rate float64, peers []*Peer) float64 {
+	var held int
+	var demands []float64
+	for _, p := range peers {
+		switch {
+		case !p.in.busy():
+		case p.in.rate > heldShare*p.told:
+			held++
+		default:
+			demands = append(demands, p.in.rate)
+		}
+	}
+	slices.Sort(demands)
+	senders := held + len(demands)
+	for _, demand := range demands {
+		if senders == 1 || demand*float64(senders) > rate {
+			break
+		}
+		rate -= demand
+		senders--
+	}
+	return max(rate/float64(max(senders, 1)), leastAllowance)
+}
+
+// allowanceIsUrgent reports whether telling p of its allowance would change our downlink's load noticeably.
+func (g *Governor) allowanceIsUrgent(p *Peer) bool {
+	const noticeable = 0.015
+	binds := p.in.rate > heldShare*min(p.told, g.allowance)
+	return binds && math.Abs(g.allowance-p.told) > noticeable*g.down.rate
+}
+
+// AllowanceIsStale reports whether p should be sent a Probe before it is asked for anything.
+func (g *Governor) AllowanceIsStale(p *Peer) bool {
+	const tolerance = 1.5
+	return !p.in.busy() && (g.allowance > p.told*tolerance || p.told > g.allowance*tolerance)
+}

@@ -1,0 +1,198 @@
+package governor
+
+import (
+	"slices"
+	"time"
+)
+
+const mbit = 1e6 / 8 // bytes a second
+
+// A policy is the settings of one controller.
+type policy struct {
+	target               time.Duration // the queue to keep
+	firstRate, leastRate float64
+
+	// competes is set if a queue that others keep is accepted. Otherwise it drives the rate down to the least.
+	competes bool
+}
+
+const firstDownRate = 50 * mbit
+
+func uplinkPolicy(m Manner) policy {
+	if m == Greedy {
+		return policy{target: 25 * time.Millisecond, firstRate: 30 * mbit, leastRate: 1 * mbit, competes: true}
+	}
+	return policy{target: 12 * time.Millisecond, firstRate: 10 * mbit, leastRate: 0.6 * mbit}
+}
+
+// A downlink always competes, because its owner may be waiting for a reply.
+func downlinkPolicy(m Manner) policy {
+	if m == Greedy {
+		return policy{target: 40 * time.Millisecond, firstRate: firstDownRate, leastRate: 1 * mbit, competes: true}
+	}
+	return policy{target: 14 * time.Millisecond, firstRate: firstDownRate, leastRate: 1 * mbit, competes: true}
+}
+
+const (
+	// The queue is to reach its target in twice the time that it takes to see a change, or in leastSettleTime.
+	leastSettleTime = 300 * time.Millisecond
+	// rateSpan is the time over which a rate is measured.
+	rateSpan = 100 * time.Millisecond
+
+	// In one tick the rate falls to no less than steepestCut, and climbs back to a known capacity by recovery.
+	steepestCut = 0.8
+	recovery    = 1.15
+
+	// The rate may lead what the link has carried by mostHeadroom, once no queue has been seen for fullCalm.
+	mostHeadroom = 0.75
+	fullCalm     = 1200 * time.Millisecond
+
+	// capacityMemory is how long congestion must last to change what we believe of the link.
+	capacityMemory = time.Second
+
+	// A buffer that overflows lowers the target, to no less than leastTarget, for shallowMemory.
+	leastTarget   = 3 * time.Millisecond
+	shallowMemory = 5 * time.Minute
+
+	// Every drainEvery the rate dips for drainTime, so that probes see the empty link.
+	drainEvery = 10 * time.Second
+	drainTime  = 150 * time.Millisecond
+	drainShare = 0.7
+)
+
+// A controller steers one direction of the node's link.
+//
+// While a queue stands, what leaves it is what the link has for us. The controller allows
+// that rate, plus or minus what brings the queue to its target. While none stands, the
+// longer that lasts, the further it lets the rate lead what the link has carried.
+type controller struct {
+	policy
+	rate     float64       // bytes a second
+	capacity float64       // the rate that the link has lately been seen to bear
+	queue    time.Duration // the latest reading
+	calm     time.Duration // of use without a queue
+
+	shallowTarget, shallowUntil time.Duration
+
+	rivals rivalQueue
+
+	totals   []total   // of the last second or so
+	readings []reading // likewise, in order of time
+}
+
+// A total is the bytes that had been carried by some time.
+type total struct {
+	at    time.Duration
+	bytes int64
+}
+
+const historyTicks = 48
+
+func newController(p policy) controller {
+	return controller{policy: p, rate: p.firstRate, calm: fullCalm, totals: []total{{}}}
+}
+
+// allowed returns the rate that is in force.
+func (c *controller) allowed(now time.Duration) float64 {
+	if now%drainEvery > drainEvery-drainTime {
+		return c.rate * drainShare
+	}
+	return c.rate
+}
+
+// steer sets the rate from the queue, and from the rate at which our bytes were leaving it.
+func (c *controller) steer(now time.Duration, r reading, drain float64) {
+	c.queue = r.queue
+	c.note(r)
+	target := c.targetAt(now)
+	if c.competes && c.rivals.watch(now, r.queue, target, drain, c.rate <= c.leastRate) {
+		c.calm = fullCalm
+	}
+	queue := r.queue - c.rivals.queue
+	settle := max(leastSettleTime, 2*(r.roundTrip+rateSpan))
+	wanted := drain * (1 + (target-queue).Seconds()/settle.Seconds())
+	if queue > target {
+		c.calm = 0
+		c.capacity += (drain - c.capacity) * TickEvery.Seconds() / capacityMemory.Seconds()
+		c.rate = max(wanted, c.rate*steepestCut, c.leastRate)
+		return
+	}
+	if queue < target/2 {
+		if drain > c.rate/2 {
+			c.calm = min(c.calm+TickEvery*leastSettleTime/settle, fullCalm)
+		}
+		c.rate = max(c.rate, min(c.rate*recovery, c.capacity))
+	}
+	c.capacity = max(c.capacity, min(drain, c.rate))
+	calm := c.calm.Seconds() / fullCalm.Seconds()
+	c.rate = max(c.rate, wanted+drain*mostHeadroom*calm*calm)
+}
+
+func (c *controller) targetAt(now time.Duration) time.Duration {
+	if now < c.shallowUntil {
+		return c.shallowTarget
+	}
+	return c.target
+}
+
+// overflow notes heavy loss. With a queue, but one near the target, that shows a buffer too shallow for the target.
+func (c *controller) overflow(now time.Duration) {
+	var depth time.Duration
+	for _, r := range c.readings {
+		depth = max(depth, r.queue)
+	}
+	if depth > leastTarget && depth/2 < c.targetAt(now) {
+		c.shallowTarget, c.shallowUntil = max(depth/2, leastTarget), now+shallowMemory
+	}
+}
+
+// carried notes the bytes since the last tick.
+func (c *controller) carried(now time.Duration, bytes int) {
+	c.totals = appendRecent(c.totals, total{now, c.totals[len(c.totals)-1].bytes + int64(bytes)})
+}
+
+// note keeps a reading, unless it is older than the last.
+func (c *controller) note(r reading) {
+	if len(c.readings) == 0 || r.at > c.readings[len(c.readings)-1].at {
+		c.readings = appendRecent(c.readings, r)
+	}
+}
+
+func appendRecent[T any](history []T, v T) []T {
+	if len(history) == historyTicks {
+		history = slices.Delete(history, 0, 1)
+	}
+	return append(history, v)
+}
+
+// rateUpTo returns the rate of the bytes that were counted just before a time. For a
+// downlink, where they are counted after the queue, that is the rate at which it drains.
+func (c *controller) rateUpTo(at time.Duration) float64 {
+	return (c.bytesBy(at) - c.bytesBy(at-rateSpan)) / rateSpan.Seconds()
+}
+
+// drainBefore is for an uplink, where bytes are counted before the queue. Those that were
+// sent between two probes left the queue between them too.
+func (c *controller) drainBefore(r reading) float64 {
+	earlier := reading{queue: r.queue, at: r.at - rateSpan}
+	for _, old := range c.readings {
+		if old.at <= r.at-rateSpan && old.at > r.at-3*rateSpan {
+			earlier = old
+		}
+	}
+	span := r.at - earlier.at
+	took := max(span+r.queue-earlier.queue, span/4)
+	return (c.bytesBy(r.at) - c.bytesBy(earlier.at)) / took.Seconds()
+}
+
+func (c *controller) bytesBy(at time.Duration) float64 {
+	i := slices.IndexFunc(c.totals, func(t total) bool { return t.at > at })
+	switch i {
+	case -1:
+		return float64(c.totals[len(c.totals)-1].bytes)
+	case 0:
+		return float64(c.totals[0].bytes)
+	}
+	a, b := c.totals[i-1], c.totals[i]
+	return float64(a.bytes) + float64(b.bytes-a.bytes)*(at-a.at).Seconds()/(b.at-a.at).Seconds()
+}

@@ -1,0 +1,203 @@
+// Package governor decides how fast a node sends and receives, so that its link is full
+// and the queue in its router is short. It is pure: events and time go in, and rates
+// and probes to send come out.
+//
+// Lost packets say little on a home link, so the governor steers by delay. It probes a
+// few of its peers, the reflectors, and splits each round trip into the wait on the way
+// out and the wait on the way back (delay.go). What nearly all reflectors have in common
+// is the node's own link (reflectors.go). One controller for each direction turns that
+// queue into a rate (controller.go), and three limits then apply to whatever is sent:
+//
+//	the uplink's rate       shared by all of the sender's connections        pace.go
+//	the peer's allowance    the receiver's share-out of its downlink's rate  allowance.go
+//	the path's limit        for congestion that is at neither end            path.go
+//
+// All three outlast any pause in a connection, and the first two are known before it
+// has carried anything. So no connection has a slow start of its own.
+//
+// Times are durations since any fixed moment. Peers' clocks need not agree.
+package governor
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+)
+
+// TickEvery is how often Tick is to be called.
+const TickEvery = 25 * time.Millisecond
+
+const (
+	// After restAfter without weights in either direction, a governor sends no more probes.
+	restAfter = 2 * time.Second
+
+	// A peer that weights go to or come from is probed at least every refreshEvery.
+	refreshEvery = 200 * time.Millisecond
+)
+
+// Manner says how a node treats others who use its link.
+type Manner uint8
+
+const (
+	// Polite keeps queues too short to disturb a call, and leaves the uplink to anybody who wants it.
+	Polite Manner = iota
+	// Greedy is for a server. It keeps longer queues, and holds its own against other traffic.
+	Greedy
+)
+
+// A Governor governs one node. It is not safe for concurrent use.
+type Governor struct {
+	up, down   controller
+	upLoss     lossMeter
+	downLoss   lossMeter
+	peers      []*Peer
+	reflectors reflectors
+
+	nextSend  time.Duration // when the uplink is free
+	allowance float64       // bytes a second that any one peer may send us
+	lastTick  time.Duration
+	lastBusy  time.Duration
+}
+
+// A Peer is the other end of one connection.
+type Peer struct {
+	// Owner is for the caller's own use.
+	Owner any
+
+	delay        delayMeter
+	path         pathLimit
+	nextSend     time.Duration
+	controlUntil time.Duration // when its control messages will have been paid for
+	probedAt     time.Duration
+
+	allowed float64 // bytes a second that it lets us send
+	told    float64 // bytes a second that we last let it send
+
+	out, in         traffic
+	packets, theirs Packets // that we have sent it, and that it says it has sent us
+	outLoss, inLoss Packets // of those, the ones that no lossMeter has seen
+}
+
+// New returns a Governor that knows nothing of its link yet.
+func New(manner Manner, random *rand.Rand) *Governor {
+	g := &Governor{
+		up:         newController(uplinkPolicy(manner)),
+		down:       newController(downlinkPolicy(manner)),
+		reflectors: reflectors{random: random},
+		lastBusy:   -restAfter,
+	}
+	g.allowance = g.down.rate
+	return g
+}
+
+// Add starts to govern a connection. The caller should send the peer a Probe at once.
+func (g *Governor) Add(owner any) *Peer {
+	p := &Peer{Owner: owner, allowed: firstDownRate, path: newPathLimit()}
+	g.peers = append(g.peers, p)
+	return p
+}
+
+// Remove forgets a peer.
+func (g *Governor) Remove(p *Peer) {
+	g.peers = without(g.peers, p)
+	g.reflectors.remove(p)
+}
+
+func without(peers []*Peer, p *Peer) []*Peer {
+	return slices.DeleteFunc(peers, func(other *Peer) bool { return other == p })
+}
+
+// Received notes bytes that have come from a peer.
+func (g *Governor) Received(p *Peer, bytes int) { p.in.pending += bytes }
+
+// SetPackets gives the transport's count of the packets that it has sent to a peer.
+// The lost ones are sent again without asking, so they are charged here.
+func (g *Governor) SetPackets(now time.Duration, p *Peer, total Packets) {
+	change := total.since(p.packets)
+	p.packets = total
+	if change.Lost > 0 {
+		g.charge(now, p, int(min(change.Lost, mostBurstBytes/packetBytes))*packetBytes)
+	}
+	p.outLoss.add(change)
+	p.path.packets.add(change)
+}
+
+// Wake notes that weights are on the move.
+func (g *Governor) Wake(now time.Duration) { g.lastBusy = now }
+
+// Resting reports whether Tick need not be called until Wake has been.
+func (g *Governor) Resting(now time.Duration) bool { return now-g.lastBusy >= restAfter }
+
+// Tick brings the rates up to date, and returns the peers that are due a Probe.
+func (g *Governor) Tick(now time.Duration) (due []*Peer) {
+	elapsed := max(now-g.lastTick, time.Millisecond)
+	g.lastTick = now
+	var sent, received int
+	for _, p := range g.peers {
+		sent += p.out.tick(elapsed)
+		received += p.in.tick(elapsed)
+	}
+	g.up.carried(now, sent)
+	g.down.carried(now, received)
+
+	if g.upLoss.overflowed(now, g.peers, func(p *Peer) *Packets { return &p.outLoss }) {
+		g.up.overflow(now)
+	}
+	if g.downLoss.overflowed(now, g.peers, func(p *Peer) *Packets { return &p.inLoss }) {
+		g.down.overflow(now)
+	}
+	if up, down, ok := g.reflectors.queues(now); ok {
+		g.up.steer(now, up, g.up.drainBefore(up))
+		g.down.steer(now, down, g.down.rateUpTo(now))
+	}
+	g.allowance = shareOut(g.down.allowed(now), g.peers)
+
+	due = g.reflectors.next(now, g.peers)
+	for _, p := range g.peers {
+		if g.needsProbe(now, p) && !slices.Contains(due, p) {
+			due = append(due, p)
+		}
+	}
+	return due
+}
+
+func (g *Governor) needsProbe(now time.Duration, p *Peer) bool {
+	busy := p.out.busy() || p.in.busy()
+	return busy && (now-p.probedAt >= refreshEvery || g.allowanceIsUrgent(p))
+}
+
+// State is what a governor believes of its link.
+type State struct {
+	UpBytesPerS, DownBytesPerS float64 // that it allows
+	UpQueue, DownQueue         time.Duration
+}
+
+// State returns the present figures.
+func (g *Governor) State() State {
+	return State{UpBytesPerS: g.up.rate, DownBytesPerS: g.down.rate, UpQueue: g.up.queue, DownQueue: g.down.queue}
+}
+
+// traffic is the rate of one direction of one connection.
+type traffic struct {
+	pending int     // bytes since the last tick
+	rate    float64 // bytes a second, smoothed
+}
+
+const (
+	trafficMemory = 75 * time.Millisecond
+	busyRate      = 16e3 // bytes a second; more than control messages come to
+)
+
+// tick returns the bytes since the last.
+func (t *traffic) tick(elapsed time.Duration) int {
+	bytes := t.pending
+	t.pending = 0
+	t.rate += (float64(bytes)/elapsed.Seconds() - t.rate) * min(1, elapsed.Seconds()/trafficMemory.Seconds())
+	return bytes
+}
+
+func (t *traffic) busy() bool { return t.rate > busyRate }
+
+func seconds(s float64) time.Duration { return time.Duration(s * float64(time.Second)) }
+
+func clamp[T ~int | ~int64 | ~float64](v, least, most T) T { return max(least, min(v, most)) }

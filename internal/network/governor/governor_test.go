@@ -1,0 +1,222 @@
+package governor
+
+import (
+	"testing"
+	"time"
+)
+
+const s = time.Second
+
+// Each home is tried uploading and downloading, on a link of 20 Mbit/s in that direction.
+func TestTheLinkIsFullAndItsQueueShort(t *testing.T) {
+	type home struct {
+		*node
+		link *queue
+		ends []*end
+	}
+	tests := map[string]struct {
+		peers     int
+		before    func(home) // from the start
+		later     func(home) // after five seconds, and three before measuring
+		leastMbit float64
+	}{
+		"one peer":      {peers: 1, leastMbit: 19},
+		"twelve peers":  {peers: 12, leastMbit: 19},
+		"4% loss":       {peers: 4, before: func(h home) { h.link.loss = 0.04 }, leastMbit: 18},
+		"jitter":        {peers: 6, before: func(h home) { h.up.jitter, h.down.jitter = 5*ms, 5*ms }, leastMbit: 18},
+		"far away":      {peers: 4, before: func(h home) { h.delay = 100 * ms }, leastMbit: 18},
+		"a call":        {peers: 4, later: func(h home) { h.link.others = 4 }, leastMbit: 15},
+		"a slower link": {peers: 4, later: func(h home) { h.link.mbit = 4 }, leastMbit: 3.5},
+		"a faster link": {peers: 4, later: func(h home) { h.link.mbit = 80 }, leastMbit: 75},
+		"a fast clock":  {peers: 4, before: func(h home) { h.drift = 1e-3 }, leastMbit: 19},
+		"a slow clock":  {peers: 4, before: func(h home) { h.drift = -1e-3 }, leastMbit: 19},
+		"a peer that hides the queue": {peers: 5, leastMbit: 19, before: func(h home) {
+			h.ends[0].other.node.lie = func(m *Probe) { m.SentAt, m.UpQueue = m.Echo, time.Second }
+		}},
+		"peers that invent a queue": {peers: 5, leastMbit: 19, later: func(h home) {
+			for _, e := range h.ends[:3] {
+				e.other.node.lie = func(m *Probe) { m.Echo -= 300 * ms; m.Packets.Lost = m.Packets.Sent }
+			}
+		}},
+	}
+	for name, tt := range tests {
+		for _, direction := range []string{"up", "down"} {
+			t.Run(name+"/"+direction, func(t *testing.T) {
+				w := newWorld(t)
+				h := home{node: w.node(Polite, 100, 100)}
+				h.link = h.down
+				if direction == "up" {
+					h.link = h.up
+				}
+				h.link.mbit = 20
+				h.ends = w.peers(h.node, tt.peers, 200, 200)
+				if tt.before != nil {
+					tt.before(h)
+				}
+				receivers := h.ends
+				if direction == "up" {
+					receivers = others(h.ends)
+				}
+				download(receivers)
+				w.run(5 * s)
+				if tt.later != nil {
+					tt.later(h)
+				}
+				w.run(3 * s)
+				w.expectFullAndShort(20*s, h.link, receivers, tt.leastMbit)
+			})
+		}
+	}
+}
+
+func TestAFirstSliceIsQuick(t *testing.T) {
+	w := newWorld(t)
+	home := w.node(Polite, 300, 20)
+	home.down.loss = 0.02
+	ends := w.peers(home, 1, 500, 100)
+	download(ends)
+	w.run(2300 * ms)
+	if t.Log(ends[0].got); ends[0].got < 20e6 {
+		t.Errorf("%d bytes in 2.3 s", ends[0].got)
+	}
+}
+
+func TestANewConnectionStartsAtTheNodesRate(t *testing.T) {
+	w := newWorld(t)
+	home := w.node(Polite, 100, 40)
+	old := w.peers(home, 3, 200, 200)
+	upload(old)
+	w.run(5 * s)
+	for _, e := range old {
+		e.backlog, e.burst = 0, 0
+	}
+	w.run(30 * s)
+	fresh := w.peers(home, 1, 200, 200)
+	upload(fresh)
+	w.run(40 * ms) // for the first packets to arrive
+	w.expectFullAndShort(200*ms, home.up, others(fresh), 36)
+}
+
+func TestAShallowBufferSeldomOverflows(t *testing.T) {
+	for _, direction := range []string{"up", "down"} {
+		t.Run(direction, func(t *testing.T) {
+			w := newWorld(t)
+			home := w.node(Polite, 20, 20)
+			home.up.buffer, home.down.buffer = 10*ms, 10*ms
+			q, receivers := home.down, w.peers(home, 4, 200, 200)
+			if direction == "up" {
+				q, receivers = home.up, others(receivers)
+			}
+			download(receivers)
+			w.run(3 * s)
+			w.expectFullAndShort(20*s, q, receivers, 18)
+			if t.Log(q.drops, q.passed); q.drops > q.passed/100 {
+				t.Errorf("%d packets were dropped, and %d passed", q.drops, q.passed)
+			}
+		})
+	}
+}
+
+func TestOnlyAPoliteUplinkGivesWay(t *testing.T) {
+	for manner, want := range map[Manner][2]float64{Polite: {0.5, 1}, Greedy: {10, 20}} {
+		t.Run([]string{"polite", "greedy"}[manner], func(t *testing.T) {
+			w := newWorld(t)
+			home := w.node(manner, 100, 20)
+			ends := w.peers(home, 4, 200, 200)
+			upload(ends)
+			w.run(3 * s)
+			// Another upload keeps a queue, which rises and falls as TCP's does.
+			for i := range 100 {
+				home.up.held = 100*ms + time.Duration(i%40)*ms/4
+				w.run(100 * ms)
+			}
+			w.run(s)
+			if got := mbitTo(others(ends), s); got < want[0] || got > want[1] {
+				t.Errorf("%.1f Mbit/s beside another upload, want %v", got, want)
+			}
+			home.up.held = 0
+			w.run(4 * s)
+			w.run(s)
+			if got := mbitTo(others(ends), s); got < 19 {
+				t.Errorf("%.1f Mbit/s after it has ended", got)
+			}
+		})
+	}
+}
+
+func TestALongerRouteIsNotTakenForAQueue(t *testing.T) {
+	w := newWorld(t)
+	home := w.node(Polite, 100, 20)
+	ends := w.peers(home, 4, 200, 200)
+	upload(ends)
+	w.run(3 * s)
+	home.delay += 40 * ms
+	w.run(12 * s)
+	w.expectFullAndShort(10*s, home.up, others(ends), 18)
+}
+
+func TestSlowPeersDoNotSlowTheNode(t *testing.T) {
+	w := newWorld(t)
+	home := w.node(Polite, 100, 50)
+	ends := append(w.peers(home, 3, 3, 3), w.peers(home, 2, 200, 200)...)
+	upload(ends)
+	w.run(5 * s)
+	w.expectFullAndShort(10*s, home.up, others(ends), 47)
+	if wait := ends[0].other.node.down.waitMs(0.5); wait > 25 {
+		t.Errorf("a slow peer's queue is %.0f ms", wait)
+	}
+}
+
+func TestABottleneckBetweenTheLinksIsNotFlooded(t *testing.T) {
+	for name, buffer := range map[string]time.Duration{"deep": 500 * ms, "shallow": 8 * ms} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			home := w.node(Polite, 100, 50)
+			ends := w.peers(home, 4, 200, 200)
+			w.peers(ends[0].other.node, 3, 200, 200)
+			middle := &queue{mbit: 5, buffer: buffer}
+			ends[0].middle = middle
+			upload(ends[:1])
+			w.run(5 * s)
+			middle.passed, middle.drops = 0, 0
+			w.run(20 * s)
+			got := mbitTo(others(ends), 20*s)
+			t.Log(got, middle.drops, middle.passed)
+			if got < 3.5 || middle.drops > middle.passed/6 {
+				t.Errorf("%.1f Mbit/s of 5, with %d packets dropped and %d passed", got, middle.drops, middle.passed)
+			}
+		})
+	}
+}
+
+func TestControlMessagesDoNotWaitButCannotCarryWeights(t *testing.T) {
+	g := New(Polite, nil)
+	for range 50 {
+		g.Reserve(0, g.Add(nil), 1<<20)
+	}
+	p, passed := g.Add(nil), 0
+	for g.PassControl(0, p, 1000) {
+		passed++
+	}
+	if passed < 10 || passed > 20 {
+		t.Errorf("%d kB passed a full queue", passed)
+	}
+}
+
+// FuzzProbes checks that nothing that one peer says can break the governor's arithmetic.
+func FuzzProbes(f *testing.F) {
+	honest := Probe{Reply: true, SentAt: 5 * s, Echo: ms, Allowance: 1e6}.Encode()
+	f.Add(append(honest[:], make([]byte, ProbeBytes)...))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		g := newWorld(t).node(Polite, 1, 1)
+		p := g.Add(nil)
+		for now := TickEvery; len(data) >= ProbeBytes; now, data = now+TickEvery, data[ProbeBytes:] {
+			g.Hear(now, p, DecodeProbe([ProbeBytes]byte(data)))
+			g.Reserve(now, p, 1<<20)
+			g.Tick(now)
+			if rate := g.RateTo(p); !(rate >= leastAllowance && rate < 1e12) {
+				t.Fatalf("the rate is %v", rate)
+			}
+		}
+	})
+}

@@ -1,0 +1,55 @@
+package governor
+
+import (
+	"math"
+	"time"
+)
+
+// Packets counts the packets that were sent, and those of them that were lost. Both wrap around.
+type Packets struct{ Sent, Lost uint32 }
+
+func (p Packets) since(before Packets) Packets {
+	return Packets{p.Sent - before.Sent, p.Lost - before.Lost}
+}
+
+func (p *Packets) add(more Packets) { p.Sent, p.Lost = p.Sent+more.Sent, p.Lost+more.Lost }
+
+func (p Packets) lossShare() float64 { return float64(p.Lost) / float64(max(p.Sent, p.Lost, 1)) }
+
+// lostMoreThan reports whether more were lost than chance would explain, if a share is lost at random.
+func (p Packets) lostMoreThan(share float64) bool {
+	expected := share * float64(p.Sent)
+	return float64(p.Lost) > expected+2.5*math.Sqrt(expected)+3
+}
+
+const (
+	lossSpan = 250 * time.Millisecond
+	// randomLoss is the most that two poor links lose between them without being full.
+	randomLoss = 0.05
+)
+
+// A lossMeter watches one direction of all connections for the loss that an overflowing buffer causes.
+type lossMeter struct{ nextAt time.Duration }
+
+// overflowed empties the peers' counts, every lossSpan. Unless it is alone, the peer that has
+// lost most is left out, since the trouble may be its own.
+func (m *lossMeter) overflowed(now time.Duration, peers []*Peer, counts func(*Peer) *Packets) bool {
+	if now < m.nextAt {
+		return false
+	}
+	m.nextAt = now + lossSpan
+	const fewPackets = 10
+	var all, worst Packets
+	for _, p := range peers {
+		packets := counts(p)
+		all.add(*packets)
+		if packets.Lost > worst.Lost {
+			worst = *packets
+		}
+		*packets = Packets{}
+	}
+	if others := all.since(worst); others.Sent > fewPackets {
+		return others.lostMoreThan(randomLoss)
+	}
+	return all.lostMoreThan(randomLoss)
+}

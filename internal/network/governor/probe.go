@@ -1,0 +1,96 @@
+package governor
+
+import (
+	"encoding/binary"
+	"math"
+	"time"
+)
+
+// A Probe is the one message between governors. Each is answered at once by
+// another, which echoes its time. A lost one is not sent again.
+type Probe struct {
+	Reply  bool
+	SentAt time.Duration // by the sender's clock
+	Echo   time.Duration // in a reply, the SentAt of the probe
+
+	Allowance float64       // bytes a second that the receiver may send
+	UpQueue   time.Duration // in the sender's link; zero if it has too few reflectors to be sure
+	DownQueue time.Duration
+	Packets   Packets // that the sender has sent to the receiver
+}
+
+// ProbeBytes is the length of an encoded Probe.
+const ProbeBytes = 33
+
+// The units in which a Probe is encoded.
+const (
+	rateUnit  = 1000 // bytes a second
+	queueUnit = 100 * time.Microsecond
+)
+
+// Encode returns the probe as it is sent.
+func (m Probe) Encode() [ProbeBytes]byte {
+	var b [ProbeBytes]byte
+	if m.Reply {
+		b[0] = 1
+	}
+	binary.BigEndian.PutUint64(b[1:], uint64(m.SentAt))
+	binary.BigEndian.PutUint64(b[9:], uint64(m.Echo))
+	binary.BigEndian.PutUint32(b[17:], uint32(min(m.Allowance/rateUnit, math.MaxUint32)))
+	binary.BigEndian.PutUint16(b[21:], uint16(min(m.UpQueue/queueUnit, math.MaxUint16)))
+	binary.BigEndian.PutUint16(b[23:], uint16(min(m.DownQueue/queueUnit, math.MaxUint16)))
+	binary.BigEndian.PutUint32(b[25:], m.Packets.Sent)
+	binary.BigEndian.PutUint32(b[29:], m.Packets.Lost)
+	return b
+}
+
+// DecodeProbe undoes Encode. Any bytes make some probe, and no probe can do much harm.
+func DecodeProbe(b [ProbeBytes]byte) Probe {
+	return Probe{
+		Reply:     b[0] != 0,
+		SentAt:    time.Duration(binary.BigEndian.Uint64(b[1:])),
+		Echo:      time.Duration(binary.BigEndian.Uint64(b[9:])),
+		Allowance: float64(binary.BigEndian.Uint32(b[17:])) * rateUnit,
+		UpQueue:   time.Duration(binary.BigEndian.Uint16(b[21:])) * queueUnit,
+		DownQueue: time.Duration(binary.BigEndian.Uint16(b[23:])) * queueUnit,
+		Packets:   Packets{Sent: binary.BigEndian.Uint32(b[25:]), Lost: binary.BigEndian.Uint32(b[29:])},
+	}
+}
+
+// Probe returns a probe, which is to be sent to p now.
+func (g *Governor) Probe(now time.Duration, p *Peer) Probe {
+	p.probedAt = now
+	return g.describe(now, p)
+}
+
+func (g *Governor) describe(now time.Duration, p *Peer) Probe {
+	p.told = g.allowance
+	m := Probe{SentAt: now, Allowance: g.allowance, Packets: p.packets}
+	if !g.Resting(now) {
+		m.DownQueue = g.down.queue
+		if g.reflectors.enough() {
+			m.UpQueue = g.up.queue
+		}
+	}
+	return m
+}
+
+// Hear takes in a probe or a reply that has just come from p. If ok, the reply is to be sent now.
+func (g *Governor) Hear(now time.Duration, p *Peer, m Probe) (reply Probe, ok bool) {
+	p.allowed = max(m.Allowance, leastAllowance)
+	if change := m.Packets.since(p.theirs); change.Sent < math.MaxInt32 { // or else it was overtaken
+		p.theirs = m.Packets
+		p.inLoss.add(change)
+	}
+	if !m.Reply {
+		reply = g.describe(now, p)
+		reply.Reply, reply.Echo = true, m.SentAt
+		return reply, true
+	}
+	if out, back, ok := p.delay.measure(m.Echo, m.SentAt, now); ok {
+		base := now - m.Echo - out - back
+		g.reflectors.heard(p, reading{out, m.Echo, base}, reading{max(0, back-m.UpQueue), now, base})
+		p.path.steer(now, now-m.Echo, out-g.up.queue-m.DownQueue, p.out.rate)
+	}
+	return Probe{}, false
+}

@@ -1,0 +1,127 @@
+package governor
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+	"time"
+)
+
+const (
+	maxReflectors = 6
+	probesPerTick = 2
+
+	// One reflector makes way every rotateEvery, so that none is trusted for long.
+	rotateEvery = 10 * time.Second
+
+	// A reflector's last reading counts for readingLife. After silenceLimit without one it is replaced.
+	readingLife  = 200 * time.Millisecond
+	silenceLimit = 2 * time.Second
+
+	// From quorum reflectors on, the lowest reading is left out, since it may be a lie.
+	quorum = 4
+)
+
+// A reading is what one probe showed of one direction.
+type reading struct {
+	queue     time.Duration // how long it waited
+	at        time.Duration // when it passed our own link
+	roundTrip time.Duration // without the waits
+}
+
+// reflectors are the peers by which a node measures its own link. A probe waits in that
+// link's queue and perhaps in others, so the lowest readings are the link's own.
+type reflectors struct {
+	random    *rand.Rand
+	all       []*reflector
+	turn      int
+	rotatedAt time.Duration
+	fresh     int // how many had a reading at the last look
+}
+
+type reflector struct {
+	peer       *Peer
+	up, down   [2]reading // the latest first
+	heardAt    time.Duration
+	unanswered int // probes since then
+}
+
+func (rs *reflectors) remove(p *Peer) {
+	rs.all = slices.DeleteFunc(rs.all, func(r *reflector) bool { return r.peer == p })
+}
+
+func (rs *reflectors) find(p *Peer) *reflector {
+	if i := slices.IndexFunc(rs.all, func(r *reflector) bool { return r.peer == p }); i >= 0 {
+		return rs.all[i]
+	}
+	return nil
+}
+
+// next returns the peers whose turn it is to be probed.
+func (rs *reflectors) next(now time.Duration, peers []*Peer) (due []*Peer) {
+	rs.renew(now, peers)
+	for range min(probesPerTick, len(rs.all)) {
+		rs.turn = (rs.turn + 1) % len(rs.all)
+		r := rs.all[rs.turn]
+		r.unanswered++
+		due = append(due, r.peer)
+	}
+	return due
+}
+
+// renew replaces the reflectors that are silent or have served longest, if other peers can take over.
+func (rs *reflectors) renew(now time.Duration, peers []*Peer) {
+	const silentProbes = int(silenceLimit/TickEvery) * probesPerTick / maxReflectors
+	if len(peers) > maxReflectors {
+		rs.all = slices.DeleteFunc(rs.all, func(r *reflector) bool { return r.unanswered > silentProbes })
+		if len(rs.all) == maxReflectors && now-rs.rotatedAt > rotateEvery {
+			rs.all, rs.rotatedAt = slices.Delete(rs.all, 0, 1), now
+		}
+	}
+	for len(rs.all) < min(maxReflectors, len(peers)) {
+		if p := peers[rs.random.IntN(len(peers))]; rs.find(p) == nil {
+			rs.all = append(rs.all, &reflector{peer: p, heardAt: -readingLife})
+		}
+	}
+}
+
+func (rs *reflectors) heard(p *Peer, up, down reading) {
+	r := rs.find(p)
+	if r == nil {
+		return
+	}
+	r.up, r.down = [2]reading{up, r.up[0]}, [2]reading{down, r.down[0]}
+	if down.at-r.heardAt > 2*TickEvery { // the one before is too old to help against jitter
+		r.up[1], r.down[1] = up, down
+	}
+	r.heardAt, r.unanswered = down.at, 0
+}
+
+// queues returns the queues in the node's own link, if any reflector has been heard from lately.
+func (rs *reflectors) queues(now time.Duration) (up, down reading, ok bool) {
+	var ups, downs []reading
+	for _, r := range rs.all {
+		if now-r.heardAt < readingLife {
+			ups = append(ups, slices.MinFunc(r.up[:], byQueue))
+			downs = append(downs, slices.MinFunc(r.down[:], byQueue))
+		}
+	}
+	rs.fresh = len(ups)
+	if rs.fresh == 0 {
+		return reading{}, reading{}, false
+	}
+	return common(ups), common(downs), true
+}
+
+// enough reports whether there are so many reflectors that what they have in common must be our link.
+func (rs *reflectors) enough() bool { return rs.fresh >= quorum-1 }
+
+func common(readings []reading) reading {
+	slices.SortFunc(readings, byQueue)
+	if len(readings) >= quorum {
+		return readings[1]
+	}
+	return readings[0]
+}
+
+func byQueue(a, b reading) int { return cmp.Or(cmp.Compare(a.queue, b.queue), cmp.Compare(b.at, a.at)) }
