@@ -136,7 +136,7 @@ func (h *Host) answer(tracker wire.Peer, l *line, m *wire.Call) {
 
 func (h *Host) answerReverse(m *wire.Call, addrs []string) {
 	ctx, cancel := context.WithTimeout(h.ctx, dialTimeout)
-	p, err := h.dialAddrs(ctx, m.Peer, addrs, h.tcpFirst)
+	p, err := h.dialAddrs(ctx, m.Peer, addrs, h.dialForWeights) // most calls are for weights
 	cancel()
 	if err == nil && p.open(opening{Protocol: callBack, Token: m.Token}) == nil {
 		h.serve(p)

@@ -42,7 +42,7 @@ func (h *Host) dialCircuit(ctx context.Context, to wire.PeerID) (*pipe, error) {
 }
 
 func (h *Host) dialThrough(ctx context.Context, relay wire.Peer, to wire.PeerID) (*pipe, error) {
-	leg, err := h.dialAddrs(ctx, relay.ID, relay.Addrs, h.tcpFirst)
+	leg, err := h.dialAddrs(ctx, relay.ID, relay.Addrs, h.dialForWeights)
 	if err != nil {
 		return nil, err
 	}

@@ -15,7 +15,7 @@ func TestCertificatesSuitAnyClock(t *testing.T) {
 	key := newKey()
 	var ends [2]*sockets
 	for i, key := range []ed25519.PrivateKey{key, newKey()} {
-		s, err := listen(key, nil, "127.0.0.1:0", newAdmission(10, 1, usualShare))
+		s, err := listen(Config{Key: key, Listen: "127.0.0.1:0"}, newAdmission(10, 1, usualShare))
 		if err != nil {
 			t.Fatal(err)
 		}

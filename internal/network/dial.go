@@ -154,10 +154,7 @@ func (h *Host) connect(ctx context.Context, to wire.Peer, protocol Protocol) (*p
 	}
 	wait := addrWait
 	if len(r.direct) > 0 {
-		dial := h.tcpFirst
-		if protocol == Tracker {
-			dial = h.tcpOrRide
-		}
+		dial := h.dialerFor(protocol)
 		add(Direct, 0, func(ctx context.Context) (*pipe, error) { return h.dialAddrs(ctx, to.ID, r.direct, dial) })
 		if to.Reach == wire.ReachDialable {
 			wait = fallbackWait
@@ -182,7 +179,7 @@ func (h *Host) connect(ctx context.Context, to wire.Peer, protocol Protocol) (*p
 func (h *Host) dialNearby(ctx context.Context, id wire.PeerID, r route) (*pipe, error) {
 	limited, cancel := context.WithTimeout(ctx, nearbyTimeout)
 	defer cancel()
-	p, err := h.dialAddrs(limited, id, r.nearby, h.dialTCP)
+	p, err := h.dialAddrs(limited, id, r.nearby, h.dialForWeights)
 	if err != nil && ctx.Err() == nil && !r.punch && !r.reverse {
 		h.calls.rememberFailure(id)
 	}
@@ -215,12 +212,44 @@ func (h *Host) dialAddrs(ctx context.Context, id wire.PeerID, addrs []string, di
 	return first(ctx, tries...)
 }
 
-// tcpFirst is the usual dialer, because a message costs far less CPU over TCP.
+func (h *Host) dialerFor(protocol Protocol) dialer {
+	switch protocol {
+	case Exchange:
+		return h.dialForWeights
+	case Tracker:
+		return h.tcpOrRide
+	default:
+		return h.tcpFirst
+	}
+}
+
+// dialForWeights prefers QUIC wherever the governor paces, because TCP slows down at every lost packet.
+func (h *Host) dialForWeights(ctx context.Context, id wire.PeerID, addr netip.AddrPort) (*pipe, error) {
+	if h.paces(addr.Addr()) && !h.udpIsBlocked() {
+		return h.quicFirst(ctx, id, addr)
+	}
+	return h.tcpFirst(ctx, id, addr)
+}
+
+// udpIsBlocked reports whether every rendezvous has had to do without QUIC.
+func (h *Host) udpIsBlocked() (blocked bool) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for _, s := range h.sessions {
+		if s.quic != nil {
+			return false
+		}
+		blocked = blocked || s.line != nil
+	}
+	return blocked
+}
+
+// tcpFirst is for messages, which cost far less CPU over TCP.
 func (h *Host) tcpFirst(ctx context.Context, id wire.PeerID, addr netip.AddrPort) (*pipe, error) {
 	return h.either(ctx, id, addr, h.dialTCP, h.dialQUIC)
 }
 
-// quicFirst is for a rendezvous, which shows a tracker our UDP address.
+// quicFirst is also for a rendezvous, which shows a tracker our UDP address.
 func (h *Host) quicFirst(ctx context.Context, id wire.PeerID, addr netip.AddrPort) (*pipe, error) {
 	return h.either(ctx, id, addr, h.dialQUIC, h.dialTCP)
 }

@@ -89,7 +89,8 @@ func (f *flow) reserve(bytes int) (burst int, wait time.Duration) {
 	now := pc.now()
 	pc.wake(now)
 	if f.quic != nil {
-		pc.governor.SetPackets(now, f.peer, f.quic.packets())
+		pc.governor.SetPackets(now, f.peer, f.quic.window.packets())
+		f.quic.follow(pc.governor.RateTo(f.peer))
 	}
 	burst, at := pc.governor.Reserve(now, f.peer, bytes)
 	return burst, at - now

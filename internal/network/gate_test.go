@@ -83,7 +83,7 @@ func TestCertificatesThatAreRefused(t *testing.T) {
 		"a later one that suits us": {[]byte{0, 99, 0, wire.Version, 7, 7}, ""},
 	} {
 		key := newKey()
-		s, err := listen(key, nil, "127.0.0.1:0", newAdmission(10, 1, usualShare))
+		s, err := listen(Config{Key: key, Listen: "127.0.0.1:0"}, newAdmission(10, 1, usualShare))
 		if err != nil {
 			t.Fatal(err)
 		}

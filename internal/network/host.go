@@ -119,7 +119,7 @@ func New(cfg Config) (*Host, error) {
 		conns:    newPlaces(maxConns, share),
 	}
 	var err error
-	if h.sockets, err = listen(cfg.Key, cfg.Ticket, cfg.Listen, newAdmission(maxConns, crowding, share)); err != nil {
+	if h.sockets, err = listen(cfg, newAdmission(maxConns, crowding, share)); err != nil {
 		return nil, err
 	}
 	h.ctx, h.cancel = context.WithCancel(context.Background())

@@ -31,7 +31,7 @@ func TestOneMachineCannotExhaustATracker(t *testing.T) {
 		closed.Add(1)
 	})
 	for i := range 1000 {
-		s, err := listen(newKey(), nil, "127.66.0.1:0", newAdmission(1, 1, usualShare))
+		s, err := listen(Config{Key: newKey(), Listen: "127.66.0.1:0"}, newAdmission(1, 1, usualShare))
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -11,9 +11,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/quic-go/quic-go"
+	"github.com/apernet/quic-go"
 
-	"github.com/kestrel-commons/kestrel/internal/network/governor"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
@@ -25,13 +24,27 @@ const connIDBytes = 12
 // those who accept do nothing else, and are several, in case one is kept from running.
 const quicAcceptors = 8
 
-func quicConfig() *quic.Config {
+// The windows of flow control. A stranger can fill the first with bytes that are out of order,
+// so only a node that has few connections, and downloads, begins with a large one.
+const (
+	serverFirstWindow    = 128 << 10
+	volunteerFirstWindow = 2 << 20  // 100 Mbit/s while a lost packet is sent again
+	largestWindow        = 24 << 20 // the same for a gigabit
+)
+
+func quicConfig(role wire.Role) *quic.Config {
+	first := uint64(volunteerFirstWindow)
+	if role == wire.Seed || role == wire.Tracker {
+		first = serverFirstWindow
+	}
 	return &quic.Config{
-		Versions:              []quic.Version{quic.Version1},
-		MaxIncomingStreams:    2, // the second is for a rider
-		MaxIncomingUniStreams: -1,
-		// Enough for 500 Mbit/s at 150 ms.
-		MaxStreamReceiveWindow: 10 << 20,
+		Versions:                       []quic.Version{quic.Version1},
+		MaxIncomingStreams:             2, // the second is for a rider
+		MaxIncomingUniStreams:          -1,
+		InitialStreamReceiveWindow:     first,
+		InitialConnectionReceiveWindow: first,
+		MaxStreamReceiveWindow:         largestWindow,
+		MaxConnectionReceiveWindow:     largestWindow,
 		// Shorter than a NAT's memory. Nothing is sent on a connection that is in use.
 		KeepAlivePeriod: 15 * time.Second,
 	}
@@ -57,7 +70,7 @@ func (s *sockets) listenQUIC(key ed25519.PrivateKey) error {
 		ConnContext:         s.admitQUIC,
 		VerifySourceAddress: func(from net.Addr) bool { return s.admission.crowded(addrPortOf(from).Addr()) },
 	}
-	if s.quic, err = s.udp.Listen(s.tls, quicConfig()); err != nil {
+	if s.quic, err = s.udp.Listen(s.tls, s.quicConfig); err != nil {
 		return errors.Join(err, s.closeQUIC())
 	}
 	return nil
@@ -99,7 +112,7 @@ func (s *sockets) acceptQUIC(serve func(*pipe)) {
 }
 
 func (s *sockets) dialQUIC(ctx context.Context, id wire.PeerID, addr netip.AddrPort) (*pipe, error) {
-	raw, err := s.udp.Dial(ctx, net.UDPAddrFromAddrPort(addr), s.expecting(id), quicConfig())
+	raw, err := s.udp.Dial(ctx, net.UDPAddrFromAddrPort(addr), s.expecting(id), s.quicConfig)
 	if err != nil {
 		return nil, err
 	}
@@ -134,6 +147,9 @@ type quicConn struct {
 	remote  credentials
 	next    streamSource
 	streams atomic.Int32
+
+	window     governedWindow
+	governedAt netip.AddrPort // where the peer was when the window took over
 }
 
 // nextStream opens a stream if we dialled the connection, and otherwise waits for one.
@@ -167,9 +183,15 @@ func (c *quicConn) payloadReceived() int64 {
 	return int64(stats.BytesReceived) - packetOverhead*int64(stats.PacketsReceived)
 }
 
-func (c *quicConn) packets() governor.Packets {
-	stats := c.raw.ConnectionStats()
-	return governor.Packets{Sent: uint32(stats.PacketsSent), Lost: uint32(stats.PacketsLost)}
+// follow lets the connection carry the rate that the governor gives it, whatever it loses.
+// Only the writer calls it.
+func (c *quicConn) follow(bytesPerS float64) {
+	c.window.bytesPerS.Store(int64(bytesPerS))
+	// QUIC goes back to its own congestion control when the peer moves.
+	if addr := addrPortOf(c.raw.RemoteAddr()); addr != c.governedAt {
+		c.governedAt = addr
+		c.raw.SetCongestionControl(&c.window)
+	}
 }
 
 func (c *quicConn) release() {

@@ -50,7 +50,7 @@ func TestALyingRelayIsFoundOut(t *testing.T) {
 	w := newWorld(t)
 	caller := w.start(symmetric, Config{})
 	key := newKey()
-	liar, err := listen(key, nil, "127.0.0.1:0", newAdmission(1, 1, usualShare))
+	liar, err := listen(Config{Key: key, Listen: "127.0.0.1:0"}, newAdmission(1, 1, usualShare))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -76,7 +76,7 @@ func TestALyingRelayIsFoundOut(t *testing.T) {
 
 // A circuit's handshake may end just as the Host begins to close.
 func TestACircuitThatComesTooLateDoesNotBlockClosing(t *testing.T) {
-	s, err := listen(newKey(), nil, "127.0.0.1:0", newAdmission(1, 1, usualShare))
+	s, err := listen(Config{Key: newKey(), Listen: "127.0.0.1:0"}, newAdmission(1, 1, usualShare))
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/quic-go/quic-go"
+	"github.com/apernet/quic-go"
 
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
@@ -23,14 +23,14 @@ func TestABorrowedCertificateIsRefused(t *testing.T) {
 		hosts[i] = h
 	}
 	judge, victim := hosts[0], hosts[1]
-	thief, err := listen(newKey(), nil, "127.0.0.1:0", newAdmission(10, 1, usualShare))
+	thief, err := listen(Config{Key: newKey(), Listen: "127.0.0.1:0"}, newAdmission(10, 1, usualShare))
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer thief.close()
 	thief.tls.Certificates[0].Certificate = victim.sockets.tls.Certificates[0].Certificate
 	thief.quic.Close() // to listen again with what it has borrowed
-	if thief.quic, err = thief.udp.Listen(thief.tls, quicConfig()); err != nil {
+	if thief.quic, err = thief.udp.Listen(thief.tls, quicConfig(wire.Chatter)); err != nil {
 		t.Fatal(err)
 	}
 

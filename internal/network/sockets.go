@@ -14,7 +14,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/quic-go/quic-go"
+	"github.com/apernet/quic-go"
 )
 
 // handshakeTimeout is how long a stranger may take to prove who it is, and then
@@ -23,12 +23,13 @@ const handshakeTimeout = 10 * time.Second
 
 // sockets makes pipes: it is a TCP and a UDP socket on one port, and a key.
 type sockets struct {
-	addr      netip.AddrPort // if the address is specific, dials come from it too
-	admission *admission
-	tls       *tls.Config
-	tcp       *net.TCPListener
-	udp       *quic.Transport
-	quic      *quic.Listener
+	addr       netip.AddrPort // if the address is specific, dials come from it too
+	admission  *admission
+	tls        *tls.Config
+	quicConfig *quic.Config
+	tcp        *net.TCPListener
+	udp        *quic.Transport
+	quic       *quic.Listener
 
 	ctx    context.Context // ends at close
 	cancel context.CancelFunc
@@ -38,13 +39,14 @@ type sockets struct {
 	pipes map[*pipe]struct{}
 }
 
-func listen(key, ticket ed25519.PrivateKey, addr string, admission *admission) (*sockets, error) {
+func listen(cfg Config, admission *admission) (*sockets, error) {
+	key, addr := cfg.Key, cfg.Listen
 	want, err := net.ResolveTCPAddr("tcp", cmp.Or(addr, ":0"))
 	if err != nil {
 		return nil, fmt.Errorf("cannot listen on %q: %w", addr, err)
 	}
-	s := &sockets{admission: admission, pipes: make(map[*pipe]struct{})}
-	if s.tls, err = newTLSConfig(key, ticket); err != nil {
+	s := &sockets{admission: admission, quicConfig: quicConfig(cfg.Role), pipes: make(map[*pipe]struct{})}
+	if s.tls, err = newTLSConfig(key, cfg.Ticket); err != nil {
 		return nil, err
 	}
 	// The TCP port that the system picks may be taken for UDP.
