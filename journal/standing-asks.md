@@ -5,7 +5,7 @@
 **Design.** Asks stand at a source until answered, so waiting costs no messages. Every want has a deadline, and a source gets the most urgent chunks that it can deliver in time. That one rule splits a lone slice in proportion
 to speed, and in a long download pushes slow sources to slices that are not needed yet.
 
-**Moving late chunks** went wrong three ways (simulated, "cold" and "half" as in [the simulation](policy-in-virtual-time.md)):
+**Moving late chunks** went wrong three ways (simulated, "cold" and "half" as in [the simulation](simulation.md)):
 
 | rule | chunks received twice, by 100 / 300 / 500 Mbit/s nodes |
 |---|---|
