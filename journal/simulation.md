@@ -37,7 +37,7 @@ Calibrated links use the lab's own numbers, and were not compared separately. Al
 
 ## Noise
 
-The same policy with other random choices (`--luck 1`) moved single swarms' p99 by up to 45%. Over 60 small swarms the p99 ratio was 2.000 and 2.001, with an interval of ±0.12, and the typical ratio's was ±0.07.
+The same policy with other random choices (`--luck 1`) moved one swarm's p99 from 209 s to 302 s, and another's from 7.5 s to 19.5 s. Over 60 small swarms the p99 ratio was 2.000 and 2.001, with an interval of ±0.12, and the typical ratio's was ±0.07.
 So one swarm proves nothing, 60 can show a gain of 5%, and smaller gains need all 300.
 
 ## Where the earlier sketch misled us
