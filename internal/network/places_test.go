@@ -1,6 +1,7 @@
 package network
 
 import (
+	"fmt"
 	"net/netip"
 	"testing"
 	"testing/synctest"
@@ -24,6 +25,21 @@ func TestGreedySubnetsLeavePlacesFree(t *testing.T) {
 			t.Errorf("%d greedy subnets leave %d places free, want %d", n, p.most-p.taken, want)
 		}
 	}
+}
+
+func TestIdleConnectionsLeaveRoomForOthers(t *testing.T) {
+	needLoopbackSubnets(t)
+	w := newWorld(t)
+	donor := w.start(dialable, Config{})
+	for subnet := range 4 {
+		attacker := w.start(dialable, Config{Listen: fmt.Sprintf("127.66.%d.1:0", subnet)})
+		for range volunteerConns / 2 {
+			if c, err := attacker.Dial(t.Context(), donor.Self(), Exchange, DialOptions{}); err == nil {
+				_ = roundTrip(c, 1) // to know that it is in, or has been turned away
+			}
+		}
+	}
+	dial(t, w.start(dialable, Config{Listen: "127.67.0.1:0"}), donor.Self(), Direct)
 }
 
 func TestStalledHandshakesLeaveRoomForOthers(t *testing.T) {

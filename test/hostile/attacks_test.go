@@ -24,6 +24,7 @@ type attack struct {
 
 var attacks = []attack{
 	{"claim to be late", (*identity).claimLateness, launch},
+	{"acknowledge early", (*identity).acknowledgeEarly, launch},
 	{"read nothing and redial", (*identity).askAndRedial, launch},
 	{"leave frames unfinished", (*identity).leaveFrameUnfinished, launch},
 	{"vote for everything", (*identity).voteForEverything, launch},
@@ -39,7 +40,12 @@ const boundless = 1 << 40
 
 // claimLateness downloads without end, as the latest chat that there can be.
 func (id *identity) claimLateness(ctx context.Context) {
-	id.atEachHolder(ctx, network.Exchange, id.downloadAsIfLate)
+	id.atEachHolder(ctx, network.Exchange, func(conn network.Conn) { id.downloadAsIfLate(conn, 0) })
+}
+
+// acknowledgeEarly does the same, and seems to take up none of the holder's window.
+func (id *identity) acknowledgeEarly(ctx context.Context) {
+	id.atEachHolder(ctx, network.Exchange, func(conn network.Conn) { id.downloadAsIfLate(conn, standingChunks) })
 }
 
 // askAndRedial asks for much, reads none of it, and hangs up before that is held against it.
@@ -71,11 +77,15 @@ func (zeros) Read(p []byte) (int, error) {
 	return len(p), nil
 }
 
-// holdIdleConnections takes up the holders' connections, and says nothing on them.
+// holdIdleConnections takes up the holders' connections, says nothing on them, and replaces those that are closed.
 func (id *identity) holdIdleConnections(ctx context.Context) {
 	var all sync.WaitGroup
 	for _, protocol := range []network.Protocol{network.Proof, network.Errand, network.Exchange} {
-		all.Go(func() { id.atEachHolder(ctx, protocol, id.stay) })
+		all.Go(func() {
+			for ok := true; ok; ok = pause(ctx, 3*time.Second) {
+				id.atEachHolder(ctx, protocol, id.stay)
+			}
+		})
 	}
 	all.Wait()
 }

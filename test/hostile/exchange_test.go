@@ -39,8 +39,9 @@ func (id *identity) askAsIfLate(conn network.Conn) error {
 }
 
 // downloadAsIfLate acknowledges what arrives and asks for more, until the connection ends.
-func (id *identity) downloadAsIfLate(conn network.Conn) {
-	var received uint64
+// Its receipts are for overstated chunks more than it has had.
+func (id *identity) downloadAsIfLate(conn network.Conn, overstated uint64) {
+	received := overstated
 	answered := 0 // chunks that have not been asked for afresh
 	reader := wire.NewReader(conn)
 	for err := id.askAsIfLate(conn); err == nil; answered %= chunksPerSlice {
@@ -53,6 +54,7 @@ func (id *identity) downloadAsIfLate(conn network.Conn) {
 			answered += m.Count
 		case *wire.Refuse:
 			answered += m.Chunks.Len()
+			id.bystander.noteIfAmong(m.Others)
 		case *wire.Ping:
 			err = wire.Write(conn, &wire.Ping{Reply: true})
 			continue

@@ -8,8 +8,8 @@ import (
 	"time"
 )
 
-// fewIdentities are enough for every attack to work on a node that has no defence.
-const fewIdentities = 64
+// fewIdentities keep the attackers, who share the tests' CPU, from being the bottleneck.
+const fewIdentities = 24
 
 func TestPromisesHoldUnderAttack(t *testing.T) {
 	for _, a := range attacks {

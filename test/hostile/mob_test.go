@@ -9,6 +9,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -145,6 +146,7 @@ func (m *mob) everySlice() []uint32 {
 type bystander struct {
 	addr  string
 	dials atomic.Int64
+	named atomic.Int64 // by honest nodes, as a source
 }
 
 func newBystander(t testing.TB) *bystander {
@@ -166,4 +168,10 @@ func newBystander(t testing.TB) *bystander {
 		}
 	}()
 	return b
+}
+
+func (b *bystander) noteIfAmong(sources []wire.Peer) {
+	if slices.ContainsFunc(sources, func(p wire.Peer) bool { return slices.Contains(p.Addrs, b.addr) }) {
+		b.named.Add(1)
+	}
 }

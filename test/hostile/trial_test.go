@@ -89,8 +89,8 @@ func (a attack) by(identities int) load {
 		m := s.unleash(identities, a.blow)
 		return func() {
 			s.await("the attack to reach a node", func() bool { return m.blows.Load() > 0 })
-			if dials := m.bystander.dials.Load(); dials > 0 {
-				s.t.Errorf("honest nodes dialled a bystander %d times on the attackers' word", dials)
+			if dials, named := m.bystander.dials.Load(), m.bystander.named.Load(); dials+named > 0 {
+				s.t.Errorf("on the attackers' word, honest nodes dialled a bystander %d times and named it %d times", dials, named)
 			}
 		}
 	}
