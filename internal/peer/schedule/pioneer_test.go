@@ -180,7 +180,7 @@ func TestASeedFindsItsUplinkThoughEveryReceiptIsLate(t *testing.T) {
 	u := newUplink(wire.Seed)
 	receivers := make([]*neighbour, 50)
 	for i := range receivers {
-		receivers[i] = &neighbour{rttS: 0.1, subnet: new(subnet)}
+		receivers[i] = &neighbour{rttS: 0.1}
 	}
 	next := 0
 	for now := instant(1e4); now < 1e4+60; now += 0.01 {

@@ -232,7 +232,10 @@ func (s *Scheduler) upload(n *neighbour) {
 	count := a.Chunks.Len()
 	n.sent += uint64(count)
 	n.waiting = s.now
-	s.up.launch(s.now, n, count, s.weigh(n, count), copying(a.Class))
+	f := s.up.launch(s.now, n, count, s.weigh(n, count), copying(a.Class))
+	if !s.leads(n, a) {
+		f.payer = n.subnet
+	}
 	switch a.Class {
 	case wire.ClassDemand, wire.ClassPrefetch:
 		if n.peer.Role == wire.Chatter { // what donors take from each other earns nothing

@@ -47,15 +47,23 @@ func (s *Scheduler) forgetSubnets() {
 
 // charge books a flight that leaves the window.
 func (u *uplink) charge(now instant, f *flight) {
+	if f.payer == nil {
+		return
+	}
 	cost := f.weight * now.since(f.at)
-	f.subnet.charged.add(now, chargeSpanS, cost)
+	f.payer.charged.add(now, chargeSpanS, cost)
 	u.charged.add(now, chargeSpanS, cost)
 }
 
-// heavy reports whether a requester's subnet has had more than heavyShare. A seed's
-// pioneer has a limit of its own.
+// leads reports whether an ask is within the share of a seed's pioneer. That is not
+// charged, or four subnets could stay under heavyShare and leave nothing of the rest.
+func (s *Scheduler) leads(n *neighbour, a wire.Ask) bool {
+	return s.rations() && s.pioneerBonusS(n, a) > 0
+}
+
+// heavy reports whether a requester's subnet has had more than heavyShare.
 func (s *Scheduler) heavy(n *neighbour) bool {
-	if s.rations() && s.pioneerBonusS(n, n.queue[0].Ask) > 0 {
+	if s.leads(n, n.queue[0].Ask) {
 		return false
 	}
 	return n.subnet.charged.rate(s.now, chargeSpanS) > heavyShare*s.up.charged.rate(s.now, chargeSpanS)

@@ -76,7 +76,7 @@ func newUplink(role wire.Role) uplink {
 
 // flight is one batch of chunks that has been sent and not acknowledged.
 type flight struct {
-	subnet  *subnet
+	payer   *subnet // nil if nobody is charged for it
 	at      instant
 	chunks  int
 	weight  float64 // in the window
@@ -136,7 +136,7 @@ func (u *uplink) discount(now instant, f *flight) {
 	}
 }
 
-func (u *uplink) launch(now instant, n *neighbour, chunks int, weight float64, copying bool) {
+func (u *uplink) launch(now instant, n *neighbour, chunks int, weight float64, copying bool) *flight {
 	if !copying {
 		if now.since(u.chatted) > afreshS {
 			u.peak, u.trial = 0, firstWindow
@@ -144,12 +144,13 @@ func (u *uplink) launch(now instant, n *neighbour, chunks int, weight float64, c
 		}
 		u.chatted = now
 	}
-	f := &flight{subnet: n.subnet, at: now, chunks: chunks, copying: copying, counted: true, after: u.chunks, among: int(u.inFlight) + chunks, weight: weight}
+	f := &flight{at: now, chunks: chunks, copying: copying, counted: true, after: u.chunks, among: int(u.inFlight) + chunks, weight: weight}
 	u.flights, n.flights = append(u.flights, f), append(n.flights, f)
 	if u.inFlight += f.weight; n.lossy {
 		u.discount(now, f)
 	}
 	u.rttS += (min(u.tripS(n), 1) - u.rttS) / 8
+	return f
 }
 
 // land takes a neighbour's latest receipt.
