@@ -4,6 +4,7 @@ package hostile
 
 import (
 	"math/rand/v2"
+	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/network"
@@ -56,6 +57,7 @@ func (id *identity) downloadAsIfLate(conn network.Conn, overstated uint64) {
 			answered += m.Chunks.Len()
 			id.bystander.noteIfAmong(m.Others)
 		case *wire.Ping:
+			time.Sleep(300 * time.Millisecond) // to seem far away, and so be sent more at once
 			err = wire.Write(conn, &wire.Ping{Reply: true})
 			continue
 		default:

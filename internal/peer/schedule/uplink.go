@@ -149,7 +149,9 @@ func (u *uplink) launch(now instant, n *neighbour, chunks int, weight float64, c
 	if u.inFlight += f.weight; n.lossy {
 		u.discount(now, f)
 	}
-	u.rttS += (min(u.tripS(n), 1) - u.rttS) / 8
+	// Averaged over less than a window, it would shut the window on a near receiver after a chunk or two.
+	window, _ := u.window()
+	u.rttS += (min(u.tripS(n), 1) - u.rttS) * min(1.0/8, float64(chunks)/window)
 	return f
 }
 
