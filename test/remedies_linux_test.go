@@ -2,6 +2,9 @@ package test
 
 import (
 	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"net/netip"
@@ -186,6 +189,28 @@ func TestTheRootKeyUndoesAStolenSigningKey(t *testing.T) {
 	s.volunteer().beginChat().wantReply(s.want) // with the first invite
 	if !slices.Equal(donors[0].on.slices(wire.Donor), held) {
 		t.Error("a donor's slices have changed")
+	}
+}
+
+func TestATrackerThatIsTooOldIsNamedAsTheCause(t *testing.T) {
+	t.Parallel()
+	public, key, err := ed25519.GenerateKey(nil)
+	check(t, err)
+	var blank x509.Certificate // as the first version of the protocol had
+	cert, err := x509.CreateCertificate(rand.Reader, &blank, &blank, public, key)
+	check(t, err)
+	old, err := tls.Listen("tcp", "127.0.0.1:0", &tls.Config{Certificates: []tls.Certificate{{Certificate: [][]byte{cert}, PrivateKey: key}}})
+	check(t, err)
+	defer old.Close()
+	go func() {
+		for conn, err := old.Accept(); err == nil; conn, err = old.Accept() {
+			go func() { conn.Read(make([]byte, 1)); conn.Close() }()
+		}
+	}()
+
+	invite := catalog.Invite{Trackers: []wire.Peer{{ID: wire.PeerID(public), Addrs: []string{old.Addr().String()}}}}
+	for _, command := range [][]string{{"run", model, prompt}, {"list"}, {"status"}} {
+		newMachine(t).begin(append(command, "--join", invite.String())...).fail("its kestrel is too old", "must upgrade")
 	}
 }
 
