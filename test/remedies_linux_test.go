@@ -232,6 +232,13 @@ func BenchmarkBan(b *testing.B) {
 			check(b, err)
 			conns = append(conns, conn)
 		}
+		for _, conn := range conns {
+			conn.SetReadDeadline(time.Now().Add(time.Millisecond))
+			if _, err := conn.Read(make([]byte, 1)); !errors.Is(err, os.ErrDeadlineExceeded) {
+				b.Fatalf("a connection ended before the ban: %v", err)
+			}
+			conn.SetReadDeadline(time.Time{})
+		}
 		began := time.Now()
 		s.operator.run("ban", ip)
 		for _, conn := range conns {

@@ -260,7 +260,9 @@ func (h *Host) either(ctx context.Context, id wire.PeerID, addr netip.AddrPort, 
 			p, err := dial(ctx, id, addr)
 			// Either nothing listens there, which UDP would take seconds to find, or it
 			// has no room for anybody, and a rendezvous over TCP would pass for blocked UDP.
-			if errors.Is(err, syscall.ECONNREFUSED) || isTurnedAway(err) {
+			// Nor does another transport help with a protocol that is too old.
+			_, mismatch := errors.AsType[*VersionError](err)
+			if errors.Is(err, syscall.ECONNREFUSED) || isTurnedAway(err) || mismatch {
 				err = final{err}
 			}
 			return p, err
