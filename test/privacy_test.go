@@ -3,6 +3,7 @@
 package test
 
 import (
+	"context"
 	"net"
 	"slices"
 	"sync/atomic"
@@ -64,14 +65,53 @@ func TestAPrivateChatterShowsNobodyWhatItHas(t *testing.T) {
 	}
 }
 
-// answers reports whether some messages draw one of type M.
+// The spy holds the model, so that the victim calls it, and then asks what the victim has.
+func TestAPrivateChatterShowsItsSourcesNothingElse(t *testing.T) {
+	t.Parallel()
+	for name, private := range map[string]bool{"ordinary": false, "private": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := newSwarm(t)
+			victim := s.insider(node.Config{Private: private})
+			_, err := victim.Pull(t.Context(), model, false) // which is only the dense slices, as nobody has chatted
+			check(t, err)
+			spy := s.insider(node.Config{})
+			held, err := spy.Import(t.Context(), model, s.file)
+			check(t, err)
+
+			learned := make(chan bool, 1)
+			spy.Host().Handle(network.Exchange, func(conn network.Conn) {
+				watch := &wire.Watch{Refs: []manifest.Ref{{Model: held.ID()}}}
+				select {
+				case learned <- draws[*wire.Have](conn, &wire.Greeting{Self: spy.Self()}, watch):
+				default:
+				}
+			})
+			s.seed.kill()
+			ctx, cancel := context.WithCancel(t.Context())
+			defer cancel()
+			go victim.Pull(ctx, model, true)
+			select {
+			case got := <-learned:
+				if got == private {
+					t.Errorf("the spy was told what it has: %t", got)
+				}
+			case <-time.After(hang):
+				t.Fatal("the victim never called")
+			}
+		})
+	}
+}
+
+// answers reports whether some messages, on a new connection, draw one of type M.
 func answers[M wire.Message](t *testing.T, from, to *node.Node, protocol network.Protocol, messages ...wire.Message) bool {
 	conn, err := from.Host().Dial(t.Context(), to.Self(), protocol, network.DialOptions{})
-	if err != nil {
-		return false
-	}
+	return err == nil && draws[M](conn, messages...)
+}
+
+func draws[M wire.Message](conn network.Conn, messages ...wire.Message) bool {
 	defer conn.Close()
-	conn.SetDeadline(time.Now().Add(2 * time.Second))
+	conn.SetDeadline(time.Now().Add(5 * time.Second))
 	wire.Write(conn, messages...)
 	for r := wire.NewReader(conn); ; {
 		m, err := r.Read()

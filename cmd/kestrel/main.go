@@ -26,7 +26,8 @@ func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop) // a second signal kills at once
 
-	switch err := autostart.Run(ctx, newRoot().ExecuteContext); {
+	err := autostart.Run(ctx, newRoot().ExecuteContext)
+	switch {
 	case err == nil:
 	case ctx.Err() != nil && (errors.Is(err, context.Canceled) || errors.Is(err, context.Cause(ctx))):
 		fmt.Fprintln(os.Stderr, "kestrel: interrupted")

@@ -24,7 +24,8 @@ func (b borrowing) Acquire(ctx context.Context, indexes []int) (release func(), 
 		if b.to.Has(slice.Hash) || !b.from.Has(slice.Hash) {
 			continue
 		}
-		if data, err = b.from.Read(slice, data); err == nil {
+		data, err = b.from.Read(slice, data)
+		if err == nil {
 			_ = put(b.to, slice, data) // whatever is still missing, the pager fetches or explains
 		}
 	}

@@ -22,7 +22,8 @@ func (n *Node) Chat(ctx context.Context, model string, req engine.Request, emit 
 	m, continued := n.conversations.version(model, req.Messages)
 	if !continued {
 		var err error
-		if m, err = n.choose(ctx, model); err != nil {
+		m, err = n.choose(ctx, model)
+		if err != nil {
 			return engine.Result{}, err
 		}
 	}

@@ -54,7 +54,8 @@ func Identity(dir string) (wire.PeerID, error) {
 	key, err := readKey(dir)
 	if errors.Is(err, fs.ErrNotExist) {
 		var lock io.Closer
-		if lock, err = Lock(dir); err != nil {
+		lock, err = Lock(dir)
+		if err != nil {
 			return wire.PeerID{}, err
 		}
 		defer lock.Close()

@@ -33,11 +33,13 @@ func (l *loadedModels) acquire(m *manifest.Manifest, load func(*manifest.Manifes
 	if l.closed {
 		return nil, nil, errClosed
 	}
-	if model = l.byID[m.ID()]; model == nil {
+	model = l.byID[m.ID()]
+	if model == nil {
 		if err := l.closeIdle(); err != nil {
 			return nil, nil, err
 		}
-		if model, err = load(m); err != nil {
+		model, err = load(m)
+		if err != nil {
 			return nil, nil, err
 		}
 		if l.byID == nil {

@@ -140,7 +140,8 @@ func (n *Node) start() error {
 	if err != nil {
 		return err
 	}
-	if n.library, err = metadata.Open(filepath.Join(n.cfg.DataDir, libraryDir), n.cfg.Invite); err != nil {
+	n.library, err = metadata.Open(filepath.Join(n.cfg.DataDir, libraryDir), n.cfg.Invite)
+	if err != nil {
 		return err
 	}
 	n.host, err = n.listen(network.Config{

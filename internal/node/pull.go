@@ -28,7 +28,8 @@ func (n *Node) Pull(ctx context.Context, model string, all bool) (Model, error) 
 	}
 	wanted := allSlices(m)
 	if !all {
-		if wanted, err = n.hotSet(ctx, m); err != nil {
+		wanted, err = n.hotSet(ctx, m)
+		if err != nil {
 			return Model{}, fmt.Errorf("asking which experts are popular: %w", err)
 		}
 	}

@@ -8,7 +8,8 @@ import (
 )
 
 func (n *Node) startSeed() (err error) {
-	if n.operator, err = publish.Open(n.cfg.OperatorDir); err != nil {
+	n.operator, err = publish.Open(n.cfg.OperatorDir)
+	if err != nil {
 		return err
 	}
 	n.origin = store.NewOrigin()

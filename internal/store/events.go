@@ -82,7 +82,8 @@ func (w *watchers) deliver() {
 	for {
 		w.mu.Lock()
 		events, funcs := w.queue, w.funcs
-		if w.queue = nil; len(events) == 0 {
+		w.queue = nil
+		if len(events) == 0 {
 			close(w.delivered)
 			w.delivered = nil
 		}

@@ -48,7 +48,8 @@ func (s *Store) load(h *handle) error {
 			flag = os.O_RDONLY
 		}
 		s.mu.Unlock()
-		if h.file, h.err = s.disk.Open(name, flag); h.err == nil {
+		h.file, h.err = s.disk.Open(name, flag)
+		if h.err == nil {
 			h.hashes, h.err = readHashes(h.file, h.entry.slice)
 		}
 	})

@@ -196,7 +196,8 @@ func (o *Origin) tryEach(h manifest.Hash, read func(io.ReaderAt, manifest.ChunkH
 	for _, s := range o.sources {
 		for _, ref := range s.Manifest.Refs(h) {
 			var hashes manifest.ChunkHashes
-			if hashes, err = o.chunkHashes(s, int(ref.Index)); err == nil {
+			hashes, err = o.chunkHashes(s, int(ref.Index))
+			if err == nil {
 				err = read(extentReader{s.files, s.Manifest.Extents(int(ref.Index))}, hashes)
 			}
 			if err == nil {

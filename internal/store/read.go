@@ -47,7 +47,8 @@ func (s *Store) use(hash manifest.Hash, need manifest.ChunkSet, f func(*handle) 
 	h := s.borrowLocked(e)
 	s.mu.Unlock()
 
-	if err = s.load(h); err == nil {
+	err = s.load(h)
+	if err == nil {
 		err = f(h)
 	}
 	s.giveBack(h)

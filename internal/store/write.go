@@ -22,7 +22,8 @@ func (s *Store) Begin(hashes manifest.ChunkHashes, evict bool) (have manifest.Ch
 	defer s.naming.Unlock()
 	have, err = s.resume(slice.Hash)
 	if errors.Is(err, ErrMissing) {
-		if err = s.makeRoom(int64(slice.Bytes), evict && s.opts.Evict); err == nil {
+		err = s.makeRoom(int64(slice.Bytes), evict && s.opts.Evict)
+		if err == nil {
 			err = s.create(hashes)
 		}
 	}

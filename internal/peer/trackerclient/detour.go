@@ -57,7 +57,8 @@ func (all *searches) note(query *wire.Lookup, found [][]wire.Source, detour uint
 			s.began = now
 		}
 		s.last, s.detour = now, detour
-		if s.barren = !slices.ContainsFunc(found[i], func(s wire.Source) bool { return s.Whole }); s.barren || awaited {
+		s.barren = !slices.ContainsFunc(found[i], func(s wire.Source) bool { return s.Whole })
+		if s.barren || awaited {
 			all.byRef[ref] = s
 		} else {
 			delete(all.byRef, ref)

@@ -2,6 +2,7 @@ package trackerclient
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/wire"
@@ -38,20 +39,30 @@ func (d *Client) Freshen(ctx context.Context) bool {
 		return fresh
 	}
 
+	began := time.Now()
 	d.redialNow()
-	deadline, polls := time.After(freshenPatience), time.Tick(10*time.Millisecond)
-	for !d.Fresh() {
+	for polls := time.Tick(10 * time.Millisecond); !d.Fresh(); {
+		if d.giveUp(began) {
+			return false
+		}
 		select {
 		case <-polls:
 		case <-ctx.Done():
 			return false
-		case <-deadline:
-			d.mu.Lock()
-			d.gaveUp = time.Now()
-			d.mu.Unlock()
-			return false
 		}
 	}
+	return true
+}
+
+// giveUp reports, and records, that a Freshen has run out of time, or has seen a dial to every tracker fail.
+func (d *Client) giveUp(began time.Time) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	hopeful := func(l *link) bool { return l.session != nil || l.failedDial.Before(began) }
+	if time.Since(began) < freshenPatience && (d.links == nil || slices.ContainsFunc(d.links, hopeful)) {
+		return false
+	}
+	d.gaveUp = time.Now()
 	return true
 }
 

@@ -21,13 +21,14 @@ const (
 
 // link is the node's standing interest in one tracker.
 type link struct {
-	tracker wire.Peer
-	stop    context.CancelFunc
-	hurry   chan struct{} // ends the pause before the next dial
-	session *session      // nil between sessions
-	tried   bool          // its first dial is over
-	failure error         // of the last dial or session
-	refusal error         // why the tracker will not have this node; see ShutOut
+	tracker    wire.Peer
+	stop       context.CancelFunc
+	hurry      chan struct{} // ends the pause before the next dial
+	session    *session      // nil between sessions
+	tried      bool          // its first dial is over
+	failure    error         // of the last dial or session
+	failedDial time.Time     // when the last dial that failed began
+	refusal    error         // why the tracker will not have this node; see ShutOut
 }
 
 // keep holds a session open with a tracker, or tries to, until ctx ends.
@@ -49,6 +50,11 @@ func (d *Client) keep(ctx context.Context, l *link) {
 			if time.Since(began) > wire.Heartbeat { // else it is turning us away
 				redial, wait = firstRedial, rand.N(rejoinWithin)
 			}
+		}
+		if conn == nil {
+			d.mu.Lock()
+			l.failedDial = began
+			d.mu.Unlock()
 		}
 		d.setSession(l, nil, err)
 		if ctx.Err() == nil {

@@ -82,7 +82,8 @@ func (d *Client) fetchManifest(ctx context.Context, name string, turn uint64) (u
 	if err != nil || len(answer.Raw) == 0 {
 		return err == nil && answer.Unsure, err
 	}
-	if _, err = d.library.Add(answer.Raw); errors.Is(err, metadata.ErrNotSaved) {
+	_, err = d.library.Add(answer.Raw)
+	if errors.Is(err, metadata.ErrNotSaved) {
 		d.log.Warn("a manifest will have to be fetched again after a restart", "model", name, "error", err)
 		return false, nil
 	}

@@ -1,0 +1,46 @@
+# Which version a name stands for
+
+**Problem.** A node kept only the manifests that its catalogue listed, and answered from whatever catalogue it had. That broke three things, each now a test in
+`test/versions_test.go` or `internal/peer/donor/obsolete_test.go`:
+
+- After a replacement, a cached prompt got the old weights' reply and exit status 0. It needed nothing from the network, so it finished before the tracker's greeting.
+- A chatter that had pulled a whole model lost the use of it on hearing of a withdrawal, because the slices were still there and the manifest was not.
+- A mistyped `withdraw` had every donor delete its copies within 2 s.
+
+The first wants us to prefer what is new, and the second what is here. So the question is who wins when.
+
+## The rule
+
+A conversation keeps its version. A new one gets the listed version if a tracker confirms the catalogue within 2 s, and otherwise the newest whose dense weights are here.
+Whenever the version is not surely the newest, the user is told which it is.
+
+**Offline, with the old version whole and the new one partly here.** We weighed three rules, by reasoning and not by measurement.
+
+| rule | what goes wrong |
+|---|---|
+| the newest only | someone who pulled everything for a journey, and then said hello to the replacement, has nothing |
+| whichever is more complete | a tracker's short outage turns a daily user of the new version back to the old one, even for prompts that are cached |
+| the newest, then older ones if it fails before its first word | the fallback can cost one wait of 60 s |
+
+We took the third. `NAME@VERSION` and `--offline` both skip the wait. Online there is no fallback, because a script that reads only the exit status would take an old reply for
+the new model's; the error names the version that is all here.
+
+**Conversations.** Chat programs name no conversation, so pinning in the `run` command would have left the API out. The node remembers a digest of the user's messages and its own reply
+for the last 4,096 replies. A key without the reply would confuse two conversations that both began with "hello". This memory does not survive a restart.
+The price is that a conversation fails once it needs a slice of a replaced version that it lacks, since nobody serves those.
+
+**The wait.** It is paid only by a node that already has a manifest for the name; fetching one brings the catalogue anyway. Our first version always waited the full 2 s when the
+trackers were dead, which was nine tenths of a 2.2 s chat on loopback. It now ends once a fresh dial to every tracker has failed, and is not repeated for a minute.
+
+**Trust.** A retired manifest is saved with the last catalogue that listed it. Trusting any manifest in the folder would have been shorter, but a folder can be reused for another swarm.
+
+## Donors
+
+Slices of no listed model stay readable, count as free room, and give way to anything. The trackers need not know: when the model is published again, the donor reports them as it
+would after a restart, and no byte moves. They go after a week. In a swarm with full disks, extra copies of other models begin to displace them at once, so a mistake is free only
+if it is undone soon.
+
+## Piped input
+
+`run` now reads standard input to its end whenever that is not a terminal. Giving up on a pipe that stays silent for a few seconds would spare a script that leaves one open, but would
+drop the text of any slow producer, and a first token here can take an hour. After 3 s it says what it is waiting for.

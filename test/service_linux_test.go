@@ -1,0 +1,60 @@
+package test
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+)
+
+// A test cannot boot the machine. So the unit is installed where only this test can see it, beside a systemctl
+// that agrees to everything, and its command is then run as systemd would: with none of the user's environment.
+func TestAnInstalledServiceDonatesByItself(t *testing.T) {
+	t.Parallel()
+	if err := exec.Command("unshare", "--mount", "true").Run(); err != nil && os.Getenv("CI") == "" {
+		t.Skipf("a mount namespace takes root: %v", err)
+	}
+	s := newSwarm(t)
+	m := s.volunteer()
+	units, bin := t.TempDir(), t.TempDir()
+	const systemctl = `#!/bin/sh
+[ "$1" != is-active ] || [ -f "/etc/systemd/system/$2" ] && echo active
+echo "$1" >> "$0.log"
+`
+	check(t, os.WriteFile(filepath.Join(bin, "systemctl"), []byte(systemctl), 0o700))
+	service := func(args ...string) {
+		const script = `mount -t tmpfs run /run && mkdir -p /run/systemd/system /etc/systemd/system &&
+			mount --bind "$1" /etc/systemd/system && PATH="$2:$PATH" && shift 2 && exec "$@"`
+		m.spawn(exec.Command("unshare", append([]string{"--mount", "sh", "-c", script, "sh", units, bin, kestrel, "service"}, args...)...)).succeed()
+	}
+	installed := func() []string {
+		paths, err := filepath.Glob(filepath.Join(units, "*.service"))
+		check(t, err)
+		return paths
+	}
+
+	service("install")
+	service("install", "--disk", share(1.1))
+	if len(installed()) != 1 {
+		t.Fatalf("the units are %v", installed())
+	}
+	unit, err := os.ReadFile(installed()[0])
+	check(t, err)
+	calls, err := os.ReadFile(filepath.Join(bin, "systemctl.log"))
+	check(t, err)
+	wantWords(t, string(calls), "enable", "start")
+
+	_, command, _ := strings.Cut(string(unit), "ExecStart=")
+	command, _, _ = strings.Cut(command, "\n")
+	donor := m.spawn(exec.Command("env", "-i", "/bin/sh", "-c", "exec "+command))
+	s.awaitCopies(1, 1)
+	donor.signal(syscall.SIGTERM)
+	donor.succeed()
+
+	service("uninstall")
+	if len(installed()) != 0 {
+		t.Errorf("%v is still installed", installed())
+	}
+}
