@@ -47,6 +47,7 @@ type Donor struct {
 	verifier *verifier
 	released chan struct{}
 	examine  sync.Mutex // held while witnesses are examined
+	shedding sync.Mutex // held for a round of shed
 	silent   silences
 
 	stored, evicted, failed atomic.Int64

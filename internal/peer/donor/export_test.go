@@ -5,4 +5,5 @@ var (
 	Evict = (*Donor).evict
 	Obey  = (*Donor).obey
 	Sweep = (*Donor).sweep
+	Shed  = (*Donor).shed
 )

@@ -86,6 +86,8 @@ func (d *Donor) keepWithinCap(ctx context.Context) {
 
 // shed is one round. Stuck reports that it found nothing that it might delete.
 func (d *Donor) shed(ctx context.Context, force bool, failures map[wire.PeerID]int) (stuck bool) {
+	d.shedding.Lock()
+	defer d.shedding.Unlock()
 	held := d.holdings()
 	_ = d.findHolders(ctx, held) // with no tracker, every copy may be the last
 	slices.SortStableFunc(held, func(a, b holding) int { return len(b.holders) - len(a.holders) })
