@@ -107,12 +107,23 @@ func TestQuietHoursFollowTheClock(t *testing.T) {
 		if err := l.QuietHours.Set(text); err != nil {
 			t.Fatal(err)
 		}
-		synctest.Test(t, func(t *testing.T) {
-			if got := runFor(t, day, filepath.Join(t.TempDir(), "traffic.json"), l); got != int64((day - quiet).Seconds()) {
-				t.Errorf("with quiet hours of %q it worked for %d s of a day", text, got)
+		var paused time.Duration
+		for at := time.Duration(0); at < day; at += time.Minute {
+			if l.pauseReason(time.Time{}.Add(at), 0) != "" {
+				paused += time.Minute
 			}
-		})
+		}
+		if paused != quiet {
+			t.Errorf("with quiet hours of %q it rests for %v a day", text, paused)
+		}
 	}
+	synctest.Test(t, func(t *testing.T) {
+		var l Limits
+		l.QuietHours.Set(time.Now().Add(time.Minute).Format("15:04") + "-" + time.Now().Add(3*time.Minute).Format("15:04"))
+		if got := runFor(t, 5*time.Minute, filepath.Join(t.TempDir(), "traffic.json"), l); got != 180 {
+			t.Errorf("it worked for %d s of five minutes, two of them quiet", got)
+		}
+	})
 	for _, text := range []string{"9", "9-9", "9-25", "night"} {
 		if new(Hours).Set(text) == nil {
 			t.Errorf("%q was accepted", text)
