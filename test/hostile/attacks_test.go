@@ -18,21 +18,21 @@ import (
 type attack struct {
 	name string
 	blow func(*identity, context.Context)
-	// The tests try it only in the scene where it does most harm. The benchmark tries both.
-	worstIn scene
+	// The tests try it only where it does most harm. The benchmark tries every scene.
+	worstIn []scene
 }
 
 var attacks = []attack{
-	{"claim to be late", (*identity).claimLateness, launch},
-	{"acknowledge early", (*identity).acknowledgeEarly, launch},
-	{"read nothing and redial", (*identity).askAndRedial, launch},
-	{"leave frames unfinished", (*identity).leaveFrameUnfinished, launch},
-	{"vote for everything", (*identity).voteForEverything, launch},
-	{"hold idle connections", (*identity).holdIdleConnections, settled},
-	{"pose as holders", (*identity).poseAsHolder, settled},
-	{"pose as donors", (*identity).poseAsDonor, settled},
-	{"send unasked chunks", (*identity).sendUnaskedChunks, settled},
-	{"say hello and leave", (*identity).sayHelloAndLeave, settled},
+	{"claim to be late", (*identity).claimLateness, []scene{launch, settled}},
+	{"acknowledge early", (*identity).acknowledgeEarly, []scene{launch}},
+	{"read nothing and redial", (*identity).askAndRedial, []scene{launch}},
+	{"leave frames unfinished", (*identity).leaveFrameUnfinished, []scene{launch}},
+	{"vote for everything", (*identity).voteForEverything, []scene{launch}},
+	{"hold idle connections", (*identity).holdIdleConnections, []scene{settled}},
+	{"pose as holders", (*identity).poseAsHolder, []scene{settled}},
+	{"pose as donors", (*identity).poseAsDonor, []scene{settled}},
+	{"send unasked chunks", (*identity).sendUnaskedChunks, []scene{settled}},
+	{"say hello and leave", (*identity).sayHelloAndLeave, []scene{settled}},
 }
 
 // boundless is a rate or a size that no honest peer has.

@@ -13,11 +13,14 @@ const fewIdentities = 24
 
 func TestPromisesHoldUnderAttack(t *testing.T) {
 	for _, a := range attacks {
-		t.Run(a.name, func(t *testing.T) {
-			t.Parallel()
-			o := trial(t, a.worstIn, a.by(fewIdentities), 1)
-			t.Logf("the chat took %v, and the repair %v", o.chats[0], o.repair)
-		})
+		for _, in := range a.worstIn {
+			t.Run(string(in)+"/"+a.name, func(t *testing.T) {
+				t.Parallel()
+				// A second chat prefetches what the first one used, and so asks in another way.
+				o := trial(t, in, a.by(fewIdentities), map[scene]int{launch: 1, settled: 2}[in])
+				t.Logf("the chats took %v, and the repair %v", o.chats, o.repair)
+			})
+		}
 	}
 }
 

@@ -69,10 +69,21 @@ func (s *Scheduler) heavy(n *neighbour) bool {
 	return n.subnet.charged.rate(s.now, chargeSpanS) > heavyShare*s.up.charged.rate(s.now, chargeSpanS)
 }
 
-// displacesHeavy reports whether a requester may keep the heavy ones waiting: it is
-// not heavy itself, and asks for what a chat cannot get elsewhere or for a starved repair.
+// displacesHeavy reports whether a requester may keep the heavy ones waiting.
 func (s *Scheduler) displacesHeavy(n *neighbour) bool {
-	a := n.queue[0]
-	pressing := (a.Class == wire.ClassDemand && !a.Common) || (a.Class == wire.ClassRepair && s.repairsBelow(seedRepairShare))
-	return pressing && !s.backedUp(n) && !s.heavy(n)
+	return s.pressing(n.queue[0].Ask) && !s.backedUp(n) && !s.heavy(n)
+}
+
+// pressing reports whether an ask must not be starved.
+func (s *Scheduler) pressing(a wire.Ask) bool {
+	switch a.Class {
+	case wire.ClassDemand:
+		return !a.Common
+	case wire.ClassPrefetch: // it blocks the chat's later asks; but a seed turns it away in time
+		return !s.rations()
+	case wire.ClassRepair:
+		return s.repairsBelow(seedRepairShare)
+	default:
+		return false
+	}
 }
