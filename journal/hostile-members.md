@@ -50,3 +50,4 @@ A seed's "busy" now counts as progress for 4 minutes without a chunk, so a starv
 
 ## Against the bar
 
+`make hostile` measures it.
