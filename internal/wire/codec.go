@@ -116,8 +116,12 @@ func (c *codec) ref(v *manifest.Ref) {
 }
 
 func (c *codec) chunkSet(v *manifest.ChunkSet) {
-	for i := range v {
-		number(c, &v[i])
+	words := v.Words()
+	for i := range words {
+		number(c, &words[i])
+	}
+	if c.decoding {
+		*v = words.Set()
 	}
 }
 

@@ -7,7 +7,20 @@ import "math/bits"
 const MaxChunks = 256
 
 // ChunkSet is a set of one slice's chunks.
-type ChunkSet [MaxChunks / 64]uint64
+type ChunkSet struct {
+	// The compiler keeps a struct of four words in registers, and an array of them
+	// in memory. The scheduler's inner loops are mostly arithmetic on these sets.
+	a, b, c, d uint64
+}
+
+// ChunkWords is a ChunkSet as bits, from the lowest bit of the first word on.
+type ChunkWords [MaxChunks / 64]uint64
+
+// Set returns the chunks whose bits are set.
+func (w ChunkWords) Set() ChunkSet { return ChunkSet{w[0], w[1], w[2], w[3]} }
+
+// Words returns the set as bits.
+func (s ChunkSet) Words() ChunkWords { return ChunkWords{s.a, s.b, s.c, s.d} }
 
 // ChunkRange returns the set of count chunks that starts at first.
 func ChunkRange(first, count int) ChunkSet {
@@ -15,40 +28,35 @@ func ChunkRange(first, count int) ChunkSet {
 }
 
 // below returns the set of the chunks before n.
-func below(n int) (s ChunkSet) {
-	for w := range s {
-		s[w] = 1<<min(max(n-64*w, 0), 64) - 1
-	}
-	return s
+func below(n int) ChunkSet {
+	lowest := func(count int) uint64 { return 1<<max(count, 0) - 1 }
+	return ChunkSet{lowest(n), lowest(n - 64), lowest(n - 128), lowest(n - 192)}
 }
 
 // Has reports whether chunk i is in the set.
-func (s ChunkSet) Has(i int) bool { return s[i/64]&(1<<(i%64)) != 0 }
+func (s ChunkSet) Has(i int) bool { return s.Words()[i/64]&(1<<(i%64)) != 0 }
 
 // Empty reports whether the set has no chunks.
-func (s ChunkSet) Empty() bool { return s[0]|s[1]|s[2]|s[3] == 0 }
+func (s ChunkSet) Empty() bool { return s.a|s.b|s.c|s.d == 0 }
 
 // Len returns the number of chunks in the set.
-func (s ChunkSet) Len() (n int) {
-	for _, word := range s {
-		n += bits.OnesCount64(word)
-	}
-	return n
+func (s ChunkSet) Len() int {
+	return bits.OnesCount64(s.a) + bits.OnesCount64(s.b) + bits.OnesCount64(s.c) + bits.OnesCount64(s.d)
 }
 
 // Union returns the chunks that are in either set.
 func (s ChunkSet) Union(t ChunkSet) ChunkSet {
-	return ChunkSet{s[0] | t[0], s[1] | t[1], s[2] | t[2], s[3] | t[3]}
+	return ChunkSet{s.a | t.a, s.b | t.b, s.c | t.c, s.d | t.d}
 }
 
 // Intersect returns the chunks that are in both sets.
 func (s ChunkSet) Intersect(t ChunkSet) ChunkSet {
-	return ChunkSet{s[0] & t[0], s[1] & t[1], s[2] & t[2], s[3] & t[3]}
+	return ChunkSet{s.a & t.a, s.b & t.b, s.c & t.c, s.d & t.d}
 }
 
 // Minus returns the chunks of s that are not in t.
 func (s ChunkSet) Minus(t ChunkSet) ChunkSet {
-	return ChunkSet{s[0] &^ t[0], s[1] &^ t[1], s[2] &^ t[2], s[3] &^ t[3]}
+	return ChunkSet{s.a &^ t.a, s.b &^ t.b, s.c &^ t.c, s.d &^ t.d}
 }
 
 // NextRun finds the set's first chunk at or after from, wrapping round if
@@ -59,7 +67,7 @@ func (s ChunkSet) NextRun(from, most int) (first, count int) {
 	if rest.Empty() {
 		rest = s
 	}
-	for w, word := range rest {
+	for w, word := range rest.Words() {
 		if word != 0 {
 			first = 64*w + bits.TrailingZeros64(word)
 			break
