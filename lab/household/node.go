@@ -7,6 +7,7 @@ import (
 	"crypto/ed25519"
 	"io"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -60,14 +61,20 @@ func playNode(ctx context.Context, p part, r *recorder) error {
 	return group.Wait()
 }
 
-// serve answers each byte with a chunk.
+// serve answers each byte with a chunk. Like the exchange, it goes on reading while it writes.
 func serve(c network.Conn) {
+	asked := make(chan struct{}, 1<<16)
+	go func() {
+		defer close(asked)
+		for request := make([]byte, 1); ; asked <- struct{}{} {
+			if _, err := io.ReadFull(c, request); err != nil {
+				return
+			}
+		}
+	}()
 	defer c.Close()
 	chunk := make([]byte, chunkBytes)
-	for {
-		if _, err := io.ReadFull(c, chunk[:1]); err != nil {
-			return
-		}
+	for range asked {
 		if _, err := c.Write(chunk); err != nil {
 			return
 		}
@@ -96,30 +103,33 @@ func ask(ctx context.Context, p part, joined, finished <-chan network.Conn) {
 	var (
 		conns       []network.Conn
 		recent      []time.Time // when chunks came, within the horizon
+		owed        = make(map[network.Conn]int)
 		outstanding int
 	)
 	for {
-		var next network.Conn
 		select {
 		case <-ctx.Done():
 			return
-		case next = <-joined:
-			conns = append(conns, next)
+		case c := <-joined:
+			conns = append(conns, c)
 			if p.Bytes > 0 {
-				_, _ = next.Write(make([]byte, (p.Bytes+chunkBytes-1)/chunkBytes))
+				_, _ = c.Write(make([]byte, (p.Bytes+chunkBytes-1)/chunkBytes))
 			}
-		case next = <-finished:
+		case c := <-finished:
 			recent = append(recent, time.Now())
+			owed[c]--
 			outstanding--
 		}
 		for len(recent) > 0 && time.Since(recent[0]) > horizon {
 			recent = recent[1:]
 		}
 		for ; p.Bytes == 0 && outstanding < len(recent)+spareChunks*len(conns); outstanding++ {
+			c := slices.MinFunc(conns, func(a, b network.Conn) int { return owed[a] - owed[b] })
 			if p.Bursty {
-				next = conns[rand.IntN(len(conns))]
+				c = conns[rand.IntN(len(conns))]
 			}
-			_, _ = next.Write([]byte{0})
+			owed[c]++
+			_, _ = c.Write([]byte{0})
 		}
 	}
 }
