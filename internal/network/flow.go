@@ -17,6 +17,7 @@ type flow struct {
 	net.Conn
 	pacer     *pacer
 	peer      *governor.Peer
+	turn      *subnetTurn
 	quic      *quicConn // nil over TCP
 	token     probeToken
 	sendProbe func(governor.Probe) // never blocks
@@ -54,16 +55,33 @@ func (f *flow) Write(b []byte) (written int, err error) {
 		return f.Conn.Write(b)
 	}
 	for written < len(b) && err == nil {
-		burst, wait := f.reserve(len(b) - written)
-		if !f.sleep(wait) {
+		burst := f.awaitBurst(len(b) - written)
+		if burst == 0 {
 			return written, net.ErrClosed
 		}
-		if burst > 0 {
-			burst, err = f.Conn.Write(b[written : written+burst])
-			written += burst
-		}
+		burst, err = f.Conn.Write(b[written : written+burst])
+		written += burst
 	}
 	return written, err
+}
+
+// awaitBurst waits until some of the bytes may go, and returns how many: none if the flow ends first.
+func (f *flow) awaitBurst(bytes int) int {
+	for {
+		f.turn.Lock()
+		burst, wait := f.reserve(bytes)
+		if burst > 0 {
+			defer f.turn.Unlock()
+			if !f.sleep(wait) {
+				return 0
+			}
+			return burst
+		}
+		f.turn.Unlock() // this wait is the peer's own
+		if !f.sleep(wait) {
+			return 0
+		}
+	}
 }
 
 // passControl reports whether a write may skip the queue. As it may be a request

@@ -99,8 +99,17 @@ type pacer struct {
 	governor *governor.Governor
 	flows    map[*flow]struct{}
 	byToken  map[probeToken]*flow
+	turns    map[netip.Prefix]*subnetTurn
 	timer    *time.Timer // for the next tick; nil until there has been one
 	ticking  bool
+}
+
+// A subnetTurn is held by the one flow of a subnet that is waiting for the uplink.
+// So opening more connections wins no more of it.
+type subnetTurn struct {
+	sync.Mutex
+	subnet netip.Prefix
+	flows  int // under the pacer's lock
 }
 
 func newPacer(ctx context.Context, s *sockets, manner governor.Manner) *pacer {
@@ -108,6 +117,7 @@ func newPacer(ctx context.Context, s *sockets, manner governor.Manner) *pacer {
 		ctx: ctx, sockets: s, epoch: time.Now(),
 		governor: governor.New(manner, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))),
 		flows:    make(map[*flow]struct{}),
+		turns:    make(map[netip.Prefix]*subnetTurn),
 		byToken:  make(map[probeToken]*flow),
 	}
 }
@@ -128,7 +138,12 @@ func (pc *pacer) add(p *pipe, probes bool) *pipe {
 	}
 
 	pc.mu.Lock()
-	f.peer = pc.governor.Add(f)
+	subnet := SubnetOf(p.from().Addr())
+	if pc.turns[subnet] == nil {
+		pc.turns[subnet] = &subnetTurn{subnet: subnet}
+	}
+	f.peer, f.turn = pc.governor.Add(f, subnet), pc.turns[subnet]
+	f.turn.flows++
 	pc.flows[f] = struct{}{}
 	if f.token != (probeToken{}) {
 		pc.byToken[f.token] = f
@@ -151,6 +166,10 @@ func (pc *pacer) remove(f *flow) {
 	pc.governor.Remove(f.peer)
 	delete(pc.flows, f)
 	delete(pc.byToken, f.token)
+	f.turn.flows--
+	if f.turn.flows == 0 {
+		delete(pc.turns, f.turn.subnet)
+	}
 }
 
 // wake notes that weights are on the move. The lock must be held.

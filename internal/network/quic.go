@@ -63,7 +63,7 @@ func (s *sockets) listenQUIC(key ed25519.PrivateKey) error {
 	}
 	// Dials leave by the listening socket too, which a punch relies on.
 	s.udp = &quic.Transport{
-		Conn:                socket,
+		Conn:                newBatchingSocket(socket),
 		ConnectionIDLength:  connIDBytes,
 		StatelessResetKey:   (*quic.StatelessResetKey)(keys[:32]),
 		TokenGeneratorKey:   (*quic.TokenGeneratorKey)(keys[32:]),

@@ -23,7 +23,7 @@ const (
 // It must never run without the governor, which alone keeps it from flooding a link.
 type governedWindow struct {
 	bytesPerS  atomic.Int64
-	sent, lost atomic.Uint32 // packets
+	sent, lost atomic.Uint32 // packets whose fate is known
 	rtt        congestion.RTTStatsProvider
 }
 
@@ -44,19 +44,18 @@ func (w *governedWindow) CanSend(inFlight congestion.ByteCount) bool {
 	return inFlight < w.GetCongestionWindow()
 }
 
-func (w *governedWindow) OnPacketSent(_ monotime.Time, _ congestion.ByteCount, _ congestion.PacketNumber, _ congestion.ByteCount, needsAck bool) {
-	if needsAck {
-		w.sent.Add(1)
-	}
+func (*governedWindow) OnPacketSent(monotime.Time, congestion.ByteCount, congestion.PacketNumber, congestion.ByteCount, bool) {
 }
 
 func (w *governedWindow) OnCongestionEvent(_ congestion.PacketNumber, lostBytes, _ congestion.ByteCount) {
 	if lostBytes > 0 { // or else a router has marked a packet, and has let it through
+		w.sent.Add(1)
 		w.lost.Add(1)
 	}
 }
 
-func (*governedWindow) OnPacketAcked(congestion.PacketNumber, congestion.ByteCount, congestion.ByteCount, monotime.Time) {
+func (w *governedWindow) OnPacketAcked(congestion.PacketNumber, congestion.ByteCount, congestion.ByteCount, monotime.Time) {
+	w.sent.Add(1)
 }
 
 func (*governedWindow) TimeUntilSend(congestion.ByteCount) monotime.Time { return 0 }

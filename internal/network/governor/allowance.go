@@ -14,6 +14,10 @@ const (
 
 	// A peer that sends more than heldShare of its allowance would probably send more if it could.
 	heldShare = 0.7
+
+	// A peer that is not sending may begin at no more than idleShare of the downlink,
+	// since others may begin too before we can tell any of them to slow down.
+	idleShare = 0.5
 )
 
 // shareOut returns the allowance that divides a rate among peers.
@@ -41,6 +45,13 @@ func shareOut(rate float64, peers []*Peer) float64 {
 	return max(rate/float64(max(senders, 1)), leastAllowance)
 }
 
+func (g *Governor) allowanceFor(p *Peer) float64 {
+	if p.in.busy() {
+		return g.allowance
+	}
+	return min(g.allowance, g.down.rate*idleShare)
+}
+
 // allowanceIsUrgent reports whether telling p of its allowance would change our downlink's load noticeably.
 func (g *Governor) allowanceIsUrgent(p *Peer) bool {
 	const noticeable = 0.015
@@ -51,5 +62,6 @@ func (g *Governor) allowanceIsUrgent(p *Peer) bool {
 // AllowanceIsStale reports whether p should be sent a Probe before it is asked for anything.
 func (g *Governor) AllowanceIsStale(p *Peer) bool {
 	const tolerance = 1.5
-	return !p.in.busy() && (g.allowance > p.told*tolerance || p.told > g.allowance*tolerance)
+	allowance := g.allowanceFor(p)
+	return !p.in.busy() && (allowance > p.told*tolerance || p.told > allowance*tolerance)
 }

@@ -22,7 +22,7 @@ func uplinkPolicy(m Manner) policy {
 	if m == Greedy {
 		return policy{target: 25 * time.Millisecond, firstRate: 30 * mbit, leastRate: 1 * mbit, competes: true}
 	}
-	return policy{target: 12 * time.Millisecond, firstRate: 10 * mbit, leastRate: 0.6 * mbit}
+	return policy{target: 10 * time.Millisecond, firstRate: 10 * mbit, leastRate: 0.6 * mbit}
 }
 
 // A downlink always competes, because its owner may be waiting for a reply.
@@ -30,7 +30,7 @@ func downlinkPolicy(m Manner) policy {
 	if m == Greedy {
 		return policy{target: 40 * time.Millisecond, firstRate: firstDownRate, leastRate: 1 * mbit, competes: true}
 	}
-	return policy{target: 14 * time.Millisecond, firstRate: firstDownRate, leastRate: 1 * mbit, competes: true}
+	return policy{target: 12 * time.Millisecond, firstRate: firstDownRate, leastRate: 1 * mbit, competes: true}
 }
 
 const (
@@ -47,17 +47,12 @@ const (
 	mostHeadroom = 0.75
 	fullCalm     = 1200 * time.Millisecond
 
-	// capacityMemory is how long congestion must last to change what we believe of the link.
-	capacityMemory = time.Second
+	longestPause = 200 * time.Millisecond
 
-	// A buffer that overflows lowers the target, to no less than leastTarget, for shallowMemory.
-	leastTarget   = 3 * time.Millisecond
-	shallowMemory = 5 * time.Minute
-
-	// Every drainEvery the rate dips for drainTime, so that probes see the empty link.
-	drainEvery = 10 * time.Second
-	drainTime  = 150 * time.Millisecond
-	drainShare = 0.7
+	// A buffer that overflows lowers the target, to no less than leastTarget, and for twice as long each time.
+	leastTarget      = 3 * time.Millisecond
+	leastShallowTime = 30 * time.Second
+	mostShallowTime  = 10 * time.Minute
 )
 
 // A controller steers one direction of the node's link.
@@ -67,12 +62,13 @@ const (
 // longer that lasts, the further it lets the rate lead what the link has carried.
 type controller struct {
 	policy
-	rate     float64       // bytes a second
-	capacity float64       // the rate that the link has lately been seen to bear
-	queue    time.Duration // the latest reading
-	calm     time.Duration // of use without a queue
+	rate      float64       // bytes a second
+	capacity  float64       // the rate that the link has lately been seen to bear
+	queue     time.Duration // the latest reading
+	calm      time.Duration // of use without a queue
+	congested time.Duration // since the queue was last within the target
 
-	shallowTarget, shallowUntil time.Duration
+	shallowTarget, shallowUntil, shallowFor time.Duration
 
 	rivals rivalQueue
 
@@ -89,15 +85,7 @@ type total struct {
 const historyTicks = 48
 
 func newController(p policy) controller {
-	return controller{policy: p, rate: p.firstRate, calm: fullCalm, totals: []total{{}}}
-}
-
-// allowed returns the rate that is in force.
-func (c *controller) allowed(now time.Duration) float64 {
-	if now%drainEvery > drainEvery-drainTime {
-		return c.rate * drainShare
-	}
-	return c.rate
+	return controller{policy: p, rate: p.firstRate, capacity: p.firstRate, calm: fullCalm, totals: []total{{}}}
 }
 
 // steer sets the rate from the queue, and from the rate at which our bytes were leaving it.
@@ -111,39 +99,70 @@ func (c *controller) steer(now time.Duration, r reading, drain float64) {
 	queue := r.queue - c.rivals.queue
 	settle := max(leastSettleTime, 2*(r.roundTrip+rateSpan))
 	wanted := drain * (1 + (target-queue).Seconds()/settle.Seconds())
+	inUse := drain > c.rate/2
+
 	if queue > target {
-		c.calm = 0
-		c.capacity += (drain - c.capacity) * TickEvery.Seconds() / capacityMemory.Seconds()
+		c.congested += TickEvery
+		c.calm = c.calm * 3 / 4
+		if inUse {
+			c.capacity += (drain - c.capacity) * TickEvery.Seconds() / c.capacityMemory(now).Seconds()
+		}
 		c.rate = max(wanted, c.rate*steepestCut, c.leastRate)
 		return
 	}
+
+	c.congested = 0
 	if queue < target/2 {
-		if drain > c.rate/2 {
+		if inUse {
 			c.calm = min(c.calm+TickEvery*leastSettleTime/settle, fullCalm)
 		}
 		c.rate = max(c.rate, min(c.rate*recovery, c.capacity))
 	}
 	c.capacity = max(c.capacity, min(drain, c.rate))
 	calm := c.calm.Seconds() / fullCalm.Seconds()
-	c.rate = max(c.rate, wanted+drain*mostHeadroom*calm*calm)
+	room := min(1, 1.5*(target-queue).Seconds()/target.Seconds())
+	c.rate = max(c.rate, wanted+drain*mostHeadroom*calm*calm*room)
 }
 
+// capacityMemory returns how slowly congestion is to change what we believe of the link.
+// A short spell may only be Wi-Fi or a busy processor pausing, which says nothing of its rate.
+func (c *controller) capacityMemory(now time.Duration) time.Duration {
+	if c.congested < longestPause && !c.isShallow(now) {
+		return 2 * time.Second
+	}
+	return 300 * time.Millisecond
+}
+
+func (c *controller) isShallow(now time.Duration) bool { return now < c.shallowUntil }
+
 func (c *controller) targetAt(now time.Duration) time.Duration {
-	if now < c.shallowUntil {
+	if c.isShallow(now) {
 		return c.shallowTarget
 	}
 	return c.target
 }
 
-// overflow notes heavy loss. With a queue, but one near the target, that shows a buffer too shallow for the target.
+// overflow notes heavy loss. If our own queue stood meanwhile, its buffer is too shallow for the target.
 func (c *controller) overflow(now time.Duration) {
-	var depth time.Duration
+	var queues []time.Duration
 	for _, r := range c.readings {
-		depth = max(depth, r.queue)
+		if r.at > now-r.roundTrip-2*lossSpan {
+			queues = append(queues, r.queue)
+		}
 	}
-	if depth > leastTarget && depth/2 < c.targetAt(now) {
-		c.shallowTarget, c.shallowUntil = max(depth/2, leastTarget), now+shallowMemory
+	slices.Sort(queues)
+	if len(queues) == 0 || queues[len(queues)/2] < leastTarget {
+		return
 	}
+	depth := queues[len(queues)-1]
+	if depth > 2*c.target {
+		return // the queue itself has told us
+	}
+	if !c.isShallow(now) {
+		c.shallowFor = clamp(2*c.shallowFor, leastShallowTime, mostShallowTime)
+	}
+	c.shallowTarget, c.shallowUntil = clamp(depth/2, leastTarget, c.target), now+c.shallowFor
+	c.calm = 0
 }
 
 // carried notes the bytes since the last tick.

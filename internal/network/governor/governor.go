@@ -20,6 +20,7 @@ package governor
 
 import (
 	"math/rand/v2"
+	"net/netip"
 	"slices"
 	"time"
 )
@@ -30,6 +31,9 @@ const TickEvery = 25 * time.Millisecond
 const (
 	// After restAfter without weights in either direction, a governor sends no more probes.
 	restAfter = 2 * time.Second
+
+	// A tick that comes stallTime after the last shows that this process was not running.
+	stallTime = 3 * TickEvery
 
 	// A peer that weights go to or come from is probed at least every refreshEvery.
 	refreshEvery = 200 * time.Millisecond
@@ -52,6 +56,7 @@ type Governor struct {
 	downLoss   lossMeter
 	peers      []*Peer
 	reflectors reflectors
+	dips       dips
 
 	nextSend  time.Duration // when the uplink is free
 	allowance float64       // bytes a second that any one peer may send us
@@ -64,6 +69,7 @@ type Peer struct {
 	// Owner is for the caller's own use.
 	Owner any
 
+	subnet       netip.Prefix
 	delay        delayMeter
 	path         pathLimit
 	nextSend     time.Duration
@@ -91,8 +97,8 @@ func New(manner Manner, random *rand.Rand) *Governor {
 }
 
 // Add starts to govern a connection. The caller should send the peer a Probe at once.
-func (g *Governor) Add(owner any) *Peer {
-	p := &Peer{Owner: owner, allowed: firstDownRate, path: newPathLimit()}
+func (g *Governor) Add(owner any, subnet netip.Prefix) *Peer {
+	p := &Peer{Owner: owner, subnet: subnet, allowed: firstDownRate * idleShare, path: newPathLimit()}
 	g.peers = append(g.peers, p)
 	return p
 }
@@ -123,7 +129,12 @@ func (g *Governor) SetPackets(now time.Duration, p *Peer, total Packets) {
 }
 
 // Wake notes that weights are on the move.
-func (g *Governor) Wake(now time.Duration) { g.lastBusy = now }
+func (g *Governor) Wake(now time.Duration) {
+	if g.Resting(now) {
+		g.dips.nextAt = now + firstDip
+	}
+	g.lastBusy = now
+}
 
 // Resting reports whether Tick need not be called until Wake has been.
 func (g *Governor) Resting(now time.Duration) bool { return now-g.lastBusy >= restAfter }
@@ -140,6 +151,9 @@ func (g *Governor) Tick(now time.Duration) (due []*Peer) {
 	g.up.carried(now, sent)
 	g.down.carried(now, received)
 
+	if elapsed > stallTime {
+		g.reflectors.distrustUpTo(now)
+	}
 	if g.upLoss.overflowed(now, g.peers, func(p *Peer) *Packets { return &p.outLoss }) {
 		g.up.overflow(now)
 	}
@@ -147,10 +161,14 @@ func (g *Governor) Tick(now time.Duration) (due []*Peer) {
 		g.down.overflow(now)
 	}
 	if up, down, ok := g.reflectors.queues(now); ok {
-		g.up.steer(now, up, g.up.drainBefore(up))
+		drain := g.up.drainBefore(up)
+		if g.up.isShallow(now) { // then what is lost may never have entered the queue
+			drain *= 1 - min(g.upLoss.share, 0.5)
+		}
+		g.up.steer(now, up, drain)
 		g.down.steer(now, down, g.down.rateUpTo(now))
 	}
-	g.allowance = shareOut(g.down.allowed(now), g.peers)
+	g.allowance = shareOut(g.down.rate*g.dips.share(now), g.peers)
 
 	due = g.reflectors.next(now, g.peers)
 	for _, p := range g.peers {

@@ -1,6 +1,7 @@
 package governor
 
 import (
+	"net/netip"
 	"testing"
 	"time"
 )
@@ -20,11 +21,16 @@ func TestTheLinkIsFullAndItsQueueShort(t *testing.T) {
 		later     func(home) // after five seconds, and three before measuring
 		leastMbit float64
 	}{
-		"one peer":      {peers: 1, leastMbit: 19},
-		"twelve peers":  {peers: 12, leastMbit: 19},
-		"4% loss":       {peers: 4, before: func(h home) { h.link.loss = 0.04 }, leastMbit: 18},
-		"jitter":        {peers: 6, before: func(h home) { h.up.jitter, h.down.jitter = 5*ms, 5*ms }, leastMbit: 18},
-		"far away":      {peers: 4, before: func(h home) { h.delay = 100 * ms }, leastMbit: 18},
+		"one peer":     {peers: 1, leastMbit: 19},
+		"twelve peers": {peers: 12, leastMbit: 19},
+		"4% loss":      {peers: 4, before: func(h home) { h.link.loss = 0.04 }, leastMbit: 18},
+		"jitter":       {peers: 6, before: func(h home) { h.up.jitter, h.down.jitter = 5*ms, 5*ms }, leastMbit: 18},
+		"far away":     {peers: 4, before: func(h home) { h.delay = 100 * ms }, leastMbit: 18},
+		"half far away": {peers: 6, leastMbit: 19, before: func(h home) {
+			for _, e := range h.ends[:3] {
+				e.other.node.delay = 150 * ms
+			}
+		}},
 		"a call":        {peers: 4, later: func(h home) { h.link.others = 4 }, leastMbit: 15},
 		"a slower link": {peers: 4, later: func(h home) { h.link.mbit = 4 }, leastMbit: 3.5},
 		"a faster link": {peers: 4, later: func(h home) { h.link.mbit = 80 }, leastMbit: 75},
@@ -83,7 +89,7 @@ func TestAFirstSliceIsQuick(t *testing.T) {
 
 func TestANewConnectionStartsAtTheNodesRate(t *testing.T) {
 	w := newWorld(t)
-	home := w.node(Polite, 100, 40)
+	home := w.node(Polite, 100, 20)
 	old := w.peers(home, 3, 200, 200)
 	upload(old)
 	w.run(5 * s)
@@ -94,7 +100,7 @@ func TestANewConnectionStartsAtTheNodesRate(t *testing.T) {
 	fresh := w.peers(home, 1, 200, 200)
 	upload(fresh)
 	w.run(40 * ms) // for the first packets to arrive
-	w.expectFullAndShort(200*ms, home.up, others(fresh), 36)
+	w.expectFullAndShort(200*ms, home.up, others(fresh), 18)
 }
 
 func TestAShallowBufferSeldomOverflows(t *testing.T) {
@@ -141,6 +147,22 @@ func TestOnlyAPoliteUplinkGivesWay(t *testing.T) {
 				t.Errorf("%.1f Mbit/s after it has ended", got)
 			}
 		})
+	}
+}
+
+// Wi-Fi stops for a moment whenever it scans for other networks.
+func TestPausesCostLittleMoreThanTheyLast(t *testing.T) {
+	w := newWorld(t)
+	home := w.node(Polite, 100, 50)
+	ends := w.peers(home, 4, 200, 200)
+	upload(ends)
+	w.run(3 * s)
+	for pause := w.now; pause < w.now+20*s; pause += s {
+		w.at(pause, func() { home.up.busyUntil += 100 * ms })
+	}
+	w.run(20 * s)
+	if got := mbitTo(others(ends), 20*s); got < 42 {
+		t.Errorf("%.1f Mbit/s of the 45 that there are", got)
 	}
 }
 
@@ -192,9 +214,9 @@ func TestABottleneckBetweenTheLinksIsNotFlooded(t *testing.T) {
 func TestControlMessagesDoNotWaitButCannotCarryWeights(t *testing.T) {
 	g := New(Polite, nil)
 	for range 50 {
-		g.Reserve(0, g.Add(nil), 1<<20)
+		g.Reserve(0, g.Add(nil, netip.Prefix{}), 1<<20)
 	}
-	p, passed := g.Add(nil), 0
+	p, passed := g.Add(nil, netip.Prefix{}), 0
 	for g.PassControl(0, p, 1000) {
 		passed++
 	}
@@ -209,7 +231,7 @@ func FuzzProbes(f *testing.F) {
 	f.Add(append(honest[:], make([]byte, ProbeBytes)...))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		g := newWorld(t).node(Polite, 1, 1)
-		p := g.Add(nil)
+		p := g.Add(nil, netip.Prefix{})
 		for now := TickEvery; len(data) >= ProbeBytes; now, data = now+TickEvery, data[ProbeBytes:] {
 			g.Hear(now, p, DecodeProbe([ProbeBytes]byte(data)))
 			g.Reserve(now, p, 1<<20)

@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// Packets counts the packets that were sent, and those of them that were lost. Both wrap around.
+// Packets counts the sent packets whose fate is known, and those of them that were lost. Both wrap around.
 type Packets struct{ Sent, Lost uint32 }
 
 func (p Packets) since(before Packets) Packets {
@@ -23,13 +23,16 @@ func (p Packets) lostMoreThan(share float64) bool {
 }
 
 const (
-	lossSpan = 250 * time.Millisecond
+	lossSpan = 150 * time.Millisecond
 	// randomLoss is the most that two poor links lose between them without being full.
 	randomLoss = 0.05
 )
 
 // A lossMeter watches one direction of all connections for the loss that an overflowing buffer causes.
-type lossMeter struct{ nextAt time.Duration }
+type lossMeter struct {
+	share  float64 // of the packets in the last lossSpan
+	nextAt time.Duration
+}
 
 // overflowed empties the peers' counts, every lossSpan. Unless it is alone, the peer that has
 // lost most is left out, since the trouble may be its own.
@@ -49,7 +52,8 @@ func (m *lossMeter) overflowed(now time.Duration, peers []*Peer, counts func(*Pe
 		*packets = Packets{}
 	}
 	if others := all.since(worst); others.Sent > fewPackets {
-		return others.lostMoreThan(randomLoss)
+		all = others
 	}
+	m.share = all.lossShare()
 	return all.lostMoreThan(randomLoss)
 }

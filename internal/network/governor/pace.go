@@ -46,7 +46,7 @@ func (g *Governor) Reserve(now time.Duration, p *Peer, bytes int) (burst int, at
 }
 
 func (g *Governor) charge(now time.Duration, p *Peer, bytes int) {
-	g.nextSend = max(g.nextSend, now-mostCredit) + seconds(float64(bytes)/g.up.allowed(now))
+	g.nextSend = max(g.nextSend, now-mostCredit) + seconds(float64(bytes)/(g.up.rate*g.dips.share(now)))
 	p.nextSend = max(p.nextSend, now-mostCredit) + seconds(float64(bytes)/p.limit())
 	p.out.pending += bytes
 }

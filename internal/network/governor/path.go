@@ -12,36 +12,39 @@ const (
 	pathLoss  = 0.1
 
 	pathCut       = 0.85
-	pathGrowth    = 1.2
 	leastPathRate = 0.3 * mbit
+
+	// The limit grows faster the longer it has gone uncut. After pathRecovery it doubles at each step.
+	pathRecovery = 5 * time.Second
 )
 
 // A pathLimit is one connection's own congestion control. It matters where the bottleneck
 // is between the two links, or one of them drops packets without queueing them, or a peer
 // allows more than it can take.
 type pathLimit struct {
-	rate    float64 // bytes a second
-	packets Packets // since the last step
-	nextAt  time.Duration
+	rate          float64 // bytes a second
+	packets       Packets // since the last step
+	bad           bool    // the last step showed congestion
+	nextAt, cutAt time.Duration
 }
 
-func newPathLimit() pathLimit { return pathLimit{rate: math.Inf(1)} }
+func newPathLimit() pathLimit { return pathLimit{rate: math.Inf(1), cutAt: -pathRecovery} }
 
-// steer takes a step, if the last one has had time to show.
-func (l *pathLimit) steer(now, roundTrip, queue time.Duration, sending float64) {
+// steer takes a step, if the last one has had time to show. The connection has lately
+// been sending at one rate, in bursts that may go at another.
+func (l *pathLimit) steer(now, roundTrip, queue time.Duration, sending, bursts float64) {
 	if now < l.nextAt {
 		return
 	}
-	l.nextAt = now + roundTrip + rateSpan
+	// One bad step may be a machine that has paused. Congestion lasts.
+	wasBad := l.bad
+	l.bad = l.packets.lostMoreThan(pathLoss) || (queue > pathQueue && sending > leastPathRate)
 	switch {
-	case l.packets.lostMoreThan(pathLoss):
-		l.rate = max(sending*pathCut*max(0.5, 1-l.packets.lossShare()), leastPathRate)
-	case queue > pathQueue && sending > leastPathRate:
-		l.rate = max(sending*pathCut, leastPathRate)
-	case l.rate > 3*sending:
-		l.rate *= 2 // it is not in use, so it soon lapses
-	default:
-		l.rate *= pathGrowth
+	case l.bad && (wasBad || now-l.cutAt < pathRecovery):
+		l.rate = max(min(sending, bursts)*pathCut*(1-l.packets.lossShare()), bursts/2, leastPathRate)
+		l.cutAt = now
+	case !l.bad:
+		l.rate *= 1 + (now-l.cutAt).Seconds()/pathRecovery.Seconds()
 	}
-	l.packets = Packets{}
+	l.packets, l.nextAt = Packets{}, now+roundTrip+rateSpan
 }

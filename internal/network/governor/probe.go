@@ -64,8 +64,8 @@ func (g *Governor) Probe(now time.Duration, p *Peer) Probe {
 }
 
 func (g *Governor) describe(now time.Duration, p *Peer) Probe {
-	p.told = g.allowance
-	m := Probe{SentAt: now, Allowance: g.allowance, Packets: p.packets}
+	p.told = g.allowanceFor(p)
+	m := Probe{SentAt: now, Allowance: p.told, Packets: p.packets}
 	if !g.Resting(now) {
 		m.DownQueue = g.down.queue
 		if g.reflectors.enough() {
@@ -87,10 +87,14 @@ func (g *Governor) Hear(now time.Duration, p *Peer, m Probe) (reply Probe, ok bo
 		reply.Reply, reply.Echo = true, m.SentAt
 		return reply, true
 	}
+	before := p.delay.least
 	if out, back, ok := p.delay.measure(m.Echo, m.SentAt, now); ok {
 		base := now - m.Echo - out - back
+		if base < before-steadyBand && g.reflectors.find(p) != nil {
+			g.dips.hasten(now)
+		}
 		g.reflectors.heard(p, reading{out, m.Echo, base}, reading{max(0, back-m.UpQueue), now, base})
-		p.path.steer(now, now-m.Echo, out-g.up.queue-m.DownQueue, p.out.rate)
+		p.path.steer(now, now-m.Echo, out-g.up.queue-m.DownQueue, p.out.rate, g.RateTo(p))
 	}
 	return Probe{}, false
 }

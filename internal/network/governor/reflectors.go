@@ -18,6 +18,8 @@ const (
 	readingLife  = 200 * time.Millisecond
 	silenceLimit = 2 * time.Second
 
+	nearMargin = 50 * time.Millisecond
+
 	// From quorum reflectors on, the lowest reading is left out, since it may be a lie.
 	quorum = 4
 )
@@ -32,11 +34,12 @@ type reading struct {
 // reflectors are the peers by which a node measures its own link. A probe waits in that
 // link's queue and perhaps in others, so the lowest readings are the link's own.
 type reflectors struct {
-	random    *rand.Rand
-	all       []*reflector
-	turn      int
-	rotatedAt time.Duration
-	fresh     int // how many had a reading at the last look
+	random         *rand.Rand
+	all            []*reflector
+	turn           int
+	rotatedAt      time.Duration
+	distrustedUpTo time.Duration
+	fresh          int // how many had a reading at the last look
 }
 
 type reflector struct {
@@ -69,25 +72,42 @@ func (rs *reflectors) next(now time.Duration, peers []*Peer) (due []*Peer) {
 	return due
 }
 
-// renew replaces the reflectors that are silent or have served longest, if other peers can take over.
+// renew replaces a reflector that is silent or has served long, if another peer can take over.
 func (rs *reflectors) renew(now time.Duration, peers []*Peer) {
 	const silentProbes = int(silenceLimit/TickEvery) * probesPerTick / maxReflectors
-	if len(peers) > maxReflectors {
-		rs.all = slices.DeleteFunc(rs.all, func(r *reflector) bool { return r.unanswered > silentProbes })
-		if len(rs.all) == maxReflectors && now-rs.rotatedAt > rotateEvery {
-			rs.all, rs.rotatedAt = slices.Delete(rs.all, 0, 1), now
+	leaving := slices.IndexFunc(rs.all, func(r *reflector) bool { return r.unanswered > silentProbes })
+	if leaving < 0 && len(rs.all) == maxReflectors && now-rs.rotatedAt > rotateEvery {
+		leaving, rs.rotatedAt = 0, now
+	}
+	if leaving >= 0 && len(peers) > len(rs.all) {
+		rs.all = slices.Delete(rs.all, leaving, leaving+1)
+	}
+	for len(rs.all) < maxReflectors {
+		p := rs.draw(peers)
+		if p == nil {
+			return
+		}
+		rs.all = append(rs.all, &reflector{peer: p, heardAt: -readingLife})
+	}
+}
+
+// draw returns a peer from a subnet that has no reflector yet, so that one liar cannot be several. It may be nil.
+func (rs *reflectors) draw(peers []*Peer) (drawn *Peer) {
+	candidates := 0
+	for _, p := range peers {
+		if !slices.ContainsFunc(rs.all, func(r *reflector) bool { return r.peer.subnet == p.subnet }) {
+			candidates++
+			if rs.random.IntN(candidates) == 0 {
+				drawn = p
+			}
 		}
 	}
-	for len(rs.all) < min(maxReflectors, len(peers)) {
-		if p := peers[rs.random.IntN(len(peers))]; rs.find(p) == nil {
-			rs.all = append(rs.all, &reflector{peer: p, heardAt: -readingLife})
-		}
-	}
+	return drawn
 }
 
 func (rs *reflectors) heard(p *Peer, up, down reading) {
 	r := rs.find(p)
-	if r == nil {
+	if r == nil || up.at < rs.distrustedUpTo {
 		return
 	}
 	r.up, r.down = [2]reading{up, r.up[0]}, [2]reading{down, r.down[0]}
@@ -95,6 +115,14 @@ func (rs *reflectors) heard(p *Peer, up, down reading) {
 		r.up[1], r.down[1] = up, down
 	}
 	r.heardAt, r.unanswered = down.at, 0
+}
+
+// distrustUpTo drops the readings of all probes sent so far, which may have waited in this process.
+func (rs *reflectors) distrustUpTo(now time.Duration) {
+	rs.distrustedUpTo = now
+	for _, r := range rs.all {
+		r.heardAt = now - readingLife
+	}
 }
 
 // queues returns the queues in the node's own link, if any reflector has been heard from lately.
@@ -116,7 +144,13 @@ func (rs *reflectors) queues(now time.Duration) (up, down reading, ok bool) {
 // enough reports whether there are so many reflectors that what they have in common must be our link.
 func (rs *reflectors) enough() bool { return rs.fresh >= quorum-1 }
 
+// common returns the queue that the readings share.
 func common(readings []reading) reading {
+	// A distant reflector's news is old, and would hide a queue that is growing.
+	slices.SortFunc(readings, func(a, b reading) int { return cmp.Compare(a.roundTrip, b.roundTrip) })
+	near := 2*readings[min(1, len(readings)-1)].roundTrip + nearMargin
+	readings = slices.DeleteFunc(readings, func(r reading) bool { return r.roundTrip > near })
+
 	slices.SortFunc(readings, byQueue)
 	if len(readings) >= quorum {
 		return readings[1]

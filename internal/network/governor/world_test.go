@@ -3,6 +3,7 @@ package governor
 import (
 	"fmt"
 	"math/rand/v2"
+	"net/netip"
 	"slices"
 	"testing"
 	"time"
@@ -29,6 +30,7 @@ type node struct {
 	drift    float64       // of its clock
 	lie      func(*Probe)  // changes what it sends
 	ends     []*end
+	subnet   netip.Prefix
 	phase    time.Duration // of its ticks
 }
 
@@ -69,6 +71,7 @@ func (w *world) node(manner Manner, downMbit, upMbit float64) *node {
 		up:       &queue{mbit: upMbit, buffer: 250 * ms},
 		down:     &queue{mbit: downMbit, buffer: 250 * ms},
 		delay:    15 * ms,
+		subnet:   netip.PrefixFrom(netip.AddrFrom4([4]byte{198, 18, byte(len(w.nodes))}), 24),
 		phase:    time.Duration(w.random.IntN(int(TickEvery/step))) * step,
 	}
 	w.nodes = append(w.nodes, n)
@@ -88,7 +91,7 @@ func (w *world) peers(home *node, count int, downMbit, upMbit float64) (ends []*
 func (w *world) connect(a, b *node) *end {
 	ends := [2]*end{{node: a}, {node: b}}
 	for i, e := range ends {
-		e.Peer, e.other = e.node.Add(e), ends[1-i]
+		e.Peer, e.other = e.node.Add(e, ends[1-i].node.subnet), ends[1-i]
 		e.node.ends = append(e.node.ends, e)
 	}
 	for _, e := range ends {
@@ -166,14 +169,15 @@ func (w *world) advance(n *node) {
 
 func (w *world) sendPacket(e *end, bytes int) {
 	e.backlog -= bytes
-	e.packets.Sent++
 	e.node.SetPackets(w.clock(e.node), e.Peer, e.packets)
 	w.carry(e, bytes, func() {
+		w.at(w.now+e.node.delay+e.other.node.delay, func() { e.packets.Sent++ })
 		e.other.got += bytes
 		e.other.node.Wake(w.clock(e.other.node))
 		e.other.node.Received(e.other.Peer, bytes)
 	}, func() {
 		w.at(w.now+2*(e.node.delay+e.other.node.delay), func() {
+			e.packets.Sent++
 			e.packets.Lost++
 			e.backlog += bytes
 			w.sendPacket(e, bytes)

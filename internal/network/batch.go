@@ -1,0 +1,81 @@
+package network
+
+import (
+	"net"
+	"time"
+
+	"golang.org/x/net/ipv4"
+)
+
+const (
+	// A pause is made if it should gather leastBatch packets. It ends before mostBatch have come,
+	// which even a small socket buffer holds.
+	longestPause = 2 * time.Millisecond
+	leastBatch   = 4
+	mostBatch    = 96
+
+	// QUIC drops packets when 256 wait for one connection. So a backlog in the socket, as
+	// after the process has been kept from running, is handed over longestRun at a time.
+	longestRun = 160
+	runPause   = 200 * time.Microsecond
+
+	// A read that takes longer than waitedFor has found the socket empty.
+	waitedFor = 40 * time.Microsecond
+	countSpan = 50 * time.Millisecond
+)
+
+// A batchingSocket lets packets gather for a moment while many are coming.
+//
+// QUIC acknowledges whatever it has been handed, and a prompt reader hands it two packets
+// at a time. The acknowledgements for 300 Mbit/s then fill most of a 10 Mbit/s uplink, and
+// most of the CPU goes on waking up.
+type batchingSocket struct {
+	*net.UDPConn
+	batches *ipv4.PacketConn
+
+	packets int // since counting began
+	since   time.Time
+	pause   time.Duration
+	run     int // packets since the socket was last empty
+}
+
+func newBatchingSocket(c *net.UDPConn) *batchingSocket {
+	return &batchingSocket{UDPConn: c, batches: ipv4.NewPacketConn(c)}
+}
+
+// ReadBatch is how QUIC reads, except on Windows.
+func (s *batchingSocket) ReadBatch(messages []ipv4.Message, flags int) (int, error) {
+	began := time.Now()
+	n, err := s.batches.ReadBatch(messages, flags)
+	s.gather(began, n)
+	return n, err
+}
+
+func (s *batchingSocket) ReadFrom(b []byte) (int, net.Addr, error) {
+	began := time.Now()
+	n, from, err := s.UDPConn.ReadFrom(b)
+	s.gather(began, 1)
+	return n, from, err
+}
+
+// gather follows each read.
+func (s *batchingSocket) gather(began time.Time, packets int) {
+	now := time.Now()
+	s.packets += packets
+	if span := now.Sub(s.since); span > countSpan {
+		gap := span / time.Duration(max(s.packets, 1))
+		s.packets, s.since, s.pause = 0, now, 0
+		if leastBatch*gap < longestPause {
+			s.pause = min(longestPause, mostBatch*gap)
+		}
+	}
+	s.run += packets
+	switch {
+	case now.Sub(began) > waitedFor:
+		s.run = 0
+		time.Sleep(s.pause)
+	case s.run > longestRun:
+		s.run = 0
+		time.Sleep(runPause)
+	}
+}
