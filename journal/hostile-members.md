@@ -50,4 +50,26 @@ A seed's "busy" now counts as progress for 4 minutes without a chunk, so a starv
 
 ## Against the bar
 
-`make hostile` measures it.
+The bar: with 250 identities on four networks, no chat fails, and none takes over 1.5 times as long as beside four honest, busy networks. **It is not met.**
+`make hostile` times four chats under each attack, on loopback with capped uplinks. These are the worst chat's time over its usual one, from one run at a858853 on a busy machine.
+Usually a chat takes 5.8 s when only the seed has the model, and 2 to 3 s from three donors, where repair takes 3 to 4 s.
+
+| attack | only the seed has it | only donors have it | repair, s |
+|---|---|---|---|
+| claim to be late | **1.6** | **failed** | |
+| acknowledge early | **7.3** | **failed** | |
+| read nothing and redial | **2.9** | **failed** | |
+| leave frames unfinished | 0.3 | **1.8** | 5 |
+| vote for everything | 0.5 | 0.9 | 3 |
+| hold idle connections | 0.3 | 1.1 | 4 |
+| pose as holders | 0.4 | 0.8 | 5 |
+| pose as donors | 0.5 | 0.8 | 5 |
+| send unasked chunks | **8.4** | **2.0** | 14 |
+| say hello and leave | 0.3 | 0.7 | 3 |
+
+Status never counted a false copy in the trials that got as far as a repair.
+
+The failures were a gap in the rule, which at first protected only asks that an engine was waiting for. A swarm's second chat also prefetches. Those asks starved at every donor,
+and filled its pipelines, so that it could make no other. Now prefetching is protected too, and a test has two chats under the first attack. The table is from before that.
+
+What is left belongs to the scheduler. It believes receipts for chunks that it has yet to write, and it gives a new source that sends rubbish as good a try as one that has delivered.
