@@ -71,7 +71,7 @@ linters:
         # Policy is pure: events and time go in, and work comes out.
         policy:
           list-mode: lax
-          files: ["!$test", "**/internal/tracker/index/**", "**/internal/tracker/placement/**", "**/internal/peer/schedule/**"]
+          files: ["!$test", "**/internal/network/governor/**", "**/internal/tracker/index/**", "**/internal/tracker/placement/**", "**/internal/peer/schedule/**"]
           deny: *project
           allow:
             - github.com/kestrel-commons/kestrel/internal/model/gguf
@@ -105,6 +105,10 @@ linters:
         servers:
           files: ["!$test", "**/internal/httpd/**"]
           deny: [*cli]
+        quic:
+          files: ["!**/internal/network/transport/**"]
+          deny:
+            - {pkg: github.com/apernet/quic-go, desc: only package transport depends on this fork}
         product:
           files: ["!$test", "**/internal/**", "**/cmd/kestrel/**"]
           deny:

@@ -19,12 +19,6 @@ func isLocalhost(ip netip.Addr) bool { return ip == localhost() || ip == netip.I
 
 func isPublic6(ip netip.Addr) bool { return ip.Is6() && ip.IsGlobalUnicast() && !ip.IsPrivate() }
 
-// addrPortOf converts a TCP or UDP address.
-func addrPortOf(addr net.Addr) netip.AddrPort {
-	ap := addr.(interface{ AddrPort() netip.AddrPort }).AddrPort()
-	return netip.AddrPortFrom(ap.Addr().Unmap(), ap.Port())
-}
-
 // resolve looks up host:port. IPv4 comes first, because a peer is known by the
 // address that it reaches the trackers from, and nearly everybody can dial IPv4.
 func resolve(ctx context.Context, addr string) ([]netip.AddrPort, error) {
@@ -53,8 +47,8 @@ func resolve(ctx context.Context, addr string) ([]netip.AddrPort, error) {
 
 // localIPs returns the addresses, other than loopback and link-local ones, that the
 // sockets can be reached at from the same network.
-func (s *sockets) localIPs() []netip.Addr {
-	ips := []netip.Addr{s.addr.Addr()}
+func (h *Host) localIPs() []netip.Addr {
+	ips := []netip.Addr{h.sockets.Addr().Addr()}
 	if ips[0].IsUnspecified() {
 		addrs, _ := net.InterfaceAddrs() // if the system will not say, we know of none
 		for _, addr := range addrs {
@@ -67,12 +61,13 @@ func (s *sockets) localIPs() []netip.Addr {
 }
 
 // localAddrs returns a few of localIPs, of both families, as host:port.
-func (s *sockets) localAddrs() []string {
+func (h *Host) localAddrs() []string {
 	var addrs []string
 	taken := make(map[bool]int)
-	for _, ip := range s.localIPs() {
-		if taken[ip.Is4()]++; taken[ip.Is4()] <= maxLocalAddrs/2 {
-			addrs = append(addrs, netip.AddrPortFrom(ip, s.addr.Port()).String())
+	for _, ip := range h.localIPs() {
+		taken[ip.Is4()]++
+		if taken[ip.Is4()] <= maxLocalAddrs/2 {
+			addrs = append(addrs, netip.AddrPortFrom(ip, h.Port()).String())
 		}
 	}
 	return addrs

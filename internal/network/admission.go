@@ -34,7 +34,7 @@ const (
 	mostRunnable = 200
 )
 
-// admission decides, before any handshake, whether to let a connection in.
+// admission implements [transport.Admission].
 type admission struct {
 	paused atomic.Bool // see Host.SetPaused
 
@@ -64,8 +64,10 @@ func newAdmission(maxConns, crowding int, share float64) *admission {
 	}
 }
 
-// admit takes a place for a connection from ip. Calling leave gives it back.
-func (a *admission) admit(ip netip.Addr, needsDescriptor bool) (leave func(), ok bool) {
+func (a *admission) Paused() bool { return a.paused.Load() }
+
+// Admit takes a place for a connection from ip. Calling leave gives it back.
+func (a *admission) Admit(ip netip.Addr, needsDescriptor bool) (leave func(), ok bool) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	home, subnet := homeOf(ip), SubnetOf(ip)
@@ -102,9 +104,9 @@ func (a *admission) count(ip netip.Addr, descriptor bool, change int) {
 	}
 }
 
-// crowded reports whether places are short enough that a QUIC dialler should prove
+// Crowded reports whether places are short enough that a QUIC dialler should prove
 // its address first, lest forged packets use up somebody else's.
-func (a *admission) crowded(ip netip.Addr) bool {
+func (a *admission) Crowded(ip netip.Addr) bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	mostForSubnet := min(a.mostPerAddress, a.places.limit())

@@ -31,7 +31,7 @@ type broker struct {
 
 // A member is a peer that has a rendezvous with the broker.
 type member struct {
-	*line
+	*channel
 	id       wire.PeerID
 	from     netip.AddrPort
 	udp      bool
@@ -46,15 +46,15 @@ func newBroker(h *Host) *broker {
 	return &broker{host: h, dialBacks: make(chan struct{}, maxDialBacks), members: make(map[wire.PeerID]*member)}
 }
 
-func (b *broker) serve(c Conn, p *pipe) {
-	m := &member{line: newLine(c), id: p.remote, from: b.host.observe(p), udp: p.udp(), stopTest: func() {}, slot: -1}
+func (b *broker) serve(c Conn, p source) {
+	m := &member{channel: newChannel(c), id: p.Remote(), from: b.host.observe(p), udp: p.OverUDP(), stopTest: func() {}, slot: -1}
 	defer m.cut()
 	b.join(m)
 	defer b.leave(m)
 
 	allowance := rate.NewLimiter(messagesPerS, messagesBurst)
 	for {
-		message, err := m.read(p.silence())
+		message, err := m.read(longestSilence(p.OverUDP()))
 		if err != nil || b.host.observe(p) != m.from {
 			return // if its NAT has moved it, it must register afresh
 		}
@@ -131,17 +131,17 @@ func (b *broker) passReply(from *member, r *wire.Reply) {
 	passed := &wire.Reply{Token: r.Token, Peer: from.id, Accepted: r.Accepted, Addr: from.from}
 	if r.Peer == b.host.id {
 		b.host.calls.replied(b.host.id, passed)
-	} else if lines, err := b.lineTo(r.Peer); err == nil {
-		lines[0].send(passed)
+	} else if channels, err := b.channelTo(r.Peer); err == nil {
+		channels[0].send(passed)
 	}
 }
 
-// lineTo returns the one line that a call to id can take.
-func (b *broker) lineTo(id wire.PeerID) ([]*line, error) {
+// channelTo returns the one channel that a call to id can take.
+func (b *broker) channelTo(id wire.PeerID) ([]*channel, error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if m := b.members[id]; m != nil {
-		return []*line{m.line}, nil
+		return []*channel{m.channel}, nil
 	}
 	return nil, errDeclined
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/kestrel-commons/kestrel/internal/network/transport"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
@@ -24,40 +25,40 @@ var (
 	errDeclined  = errors.New("the peer is full, or the trackers do not know it")
 )
 
-// call asks a peer for a connection, and returns either the pipe that it dials back
+// call asks a peer for a connection, and returns either the stream that it dials back
 // or its acceptance. The call goes through one tracker, and through the others too
 // if that one declines or is late.
-func (h *Host) call(ctx context.Context, to wire.PeerID, way wire.Way) (*pipe, reply, error) {
-	var lines []*line
+func (h *Host) call(ctx context.Context, to wire.PeerID, way wire.Way) (*transport.Stream, reply, error) {
+	var channels []*channel
 	var err error
 	if h.broker != nil {
-		lines, err = h.broker.lineTo(to)
+		channels, err = h.broker.channelTo(to)
 	} else {
-		lines, err = h.lines(ctx)
+		channels, err = h.channels(ctx)
 	}
 	if err != nil {
 		return nil, reply{}, err
 	}
-	c := h.calls.place(to, len(lines))
+	c := h.calls.place(to, len(channels))
 	defer h.calls.hangUp(c)
 	m := &wire.Call{Token: c.token, Peer: to, Way: way}
 	if h.broker != nil {
 		m.Peer = h.id // as if it had passed the call on
 	}
-	lines[0].send(m)
-	spare, late := lines[1:], time.After(callWait)
+	channels[0].send(m)
+	spare, late := channels[1:], time.After(callWait)
 	widen := func() {
 		for ; len(spare) > 0; spare = spare[1:] {
 			spare[0].send(m)
 		}
 	}
-	for answers := 0; answers < len(lines); {
+	for answers := 0; answers < len(channels); {
 		select {
-		case p := <-c.pipes:
+		case p := <-c.streams:
 			if way == wire.WayReverse {
 				return p, reply{}, nil
 			}
-			p.abort()
+			p.Abort()
 			answers++
 		case r := <-c.replies:
 			if r.Accepted && way == wire.WayPunch {
@@ -75,7 +76,7 @@ func (h *Host) call(ctx context.Context, to wire.PeerID, way wire.Way) (*pipe, r
 }
 
 // dialReverse has a peer dial us.
-func (h *Host) dialReverse(ctx context.Context, to wire.PeerID) (*pipe, error) {
+func (h *Host) dialReverse(ctx context.Context, to wire.PeerID) (*transport.Stream, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	if changed := h.Changed(); h.Self().Reach == wire.ReachUnknown {
@@ -95,16 +96,17 @@ func (h *Host) dialReverse(ctx context.Context, to wire.PeerID) (*pipe, error) {
 
 // punch dials a peer that has begun sending to us, so that each NAT takes the other
 // side's packets for replies.
-func (h *Host) punch(ctx context.Context, to wire.PeerID) (*pipe, error) {
+func (h *Host) punch(ctx context.Context, to wire.PeerID) (*transport.Stream, error) {
 	_, r, err := h.call(ctx, to, wire.WayPunch)
 	if err != nil {
 		return nil, err
 	}
 	limited, cancel := context.WithTimeout(ctx, punchTimeout)
 	defer cancel()
-	var p *pipe
-	if err = h.edge.Connect(limited, Attempt{Remote: to, Path: Punched, Via: r.via, RoundTrips: 1}); err == nil {
-		p, err = h.sockets.dialQUIC(limited, to, r.Addr)
+	var p *transport.Stream
+	err = h.edge.Connect(limited, Attempt{Remote: to, Path: Punched, Via: r.via, RoundTrips: 1})
+	if err == nil {
+		p, err = h.sockets.DialQUIC(limited, to, r.Addr)
 	}
 	if err != nil && ctx.Err() == nil {
 		// The peer has just answered, so it is the NATs that are at fault.
@@ -115,7 +117,7 @@ func (h *Host) punch(ctx context.Context, to wire.PeerID) (*pipe, error) {
 }
 
 // answer takes up a call that came through a tracker. It does not block.
-func (h *Host) answer(tracker wire.Peer, l *line, m *wire.Call) {
+func (h *Host) answer(tracker wire.Peer, ch *channel, m *wire.Call) {
 	isNew, room := true, false
 	if !h.isFull(m.Peer, m.Addr.Addr()) {
 		isNew, room = h.calls.takeUp(m.Token, m.Addr.Addr())
@@ -123,10 +125,10 @@ func (h *Host) answer(tracker wire.Peer, l *line, m *wire.Call) {
 	switch {
 	case !isNew:
 	case !room:
-		l.send(&wire.Reply{Token: m.Token, Peer: m.Peer})
+		ch.send(&wire.Reply{Token: m.Token, Peer: m.Peer})
 	case m.Way == wire.WayPunch:
 		h.answerPunch(m)
-		l.send(&wire.Reply{Token: m.Token, Peer: m.Peer, Accepted: true})
+		ch.send(&wire.Reply{Token: m.Token, Peer: m.Peer, Accepted: true})
 	case m.Peer == tracker.ID:
 		go h.answerReverse(m, tracker.Addrs)
 	default:
@@ -138,7 +140,7 @@ func (h *Host) answerReverse(m *wire.Call, addrs []string) {
 	ctx, cancel := context.WithTimeout(h.ctx, dialTimeout)
 	p, err := h.dialAddrs(ctx, m.Peer, addrs, h.dialForWeights) // most calls are for weights
 	cancel()
-	if err == nil && p.open(opening{Protocol: callBack, Token: m.Token}) == nil {
+	if err == nil && (opening{Protocol: callBack, Token: m.Token}).send(p) == nil {
 		h.serve(p)
 	}
 }
@@ -146,7 +148,7 @@ func (h *Host) answerReverse(m *wire.Call, addrs []string) {
 // answerPunch opens our NAT to the caller, whose dial then comes in like any other.
 // A NAT remembers one knock for longer than that takes; the second is in case it is lost.
 func (h *Host) answerPunch(m *wire.Call) {
-	if h.sockets.knock(m.Addr) == nil {
-		time.AfterFunc(knockAgain, func() { _ = h.sockets.knock(m.Addr) }) // the caller will time out
+	if h.sockets.Knock(m.Addr) == nil {
+		time.AfterFunc(knockAgain, func() { _ = h.sockets.Knock(m.Addr) }) // the caller will time out
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"net/netip"
 	"time"
 
+	"github.com/kestrel-commons/kestrel/internal/network/transport"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
@@ -24,15 +25,15 @@ const (
 	circuitTimeout = relayWait + 2*dialTimeout
 )
 
-// dialCircuit gets a pipe to a peer through any tracker that we have a rendezvous with.
-func (h *Host) dialCircuit(ctx context.Context, to wire.PeerID) (*pipe, error) {
+// dialCircuit gets a stream to a peer through any tracker that we have a rendezvous with.
+func (h *Host) dialCircuit(ctx context.Context, to wire.PeerID) (*transport.Stream, error) {
 	ctx, cancel := context.WithTimeout(ctx, circuitTimeout)
 	defer cancel()
 	var tries []try
 	h.mu.Lock()
 	for _, s := range h.sessions { // in no fixed order, which spreads the load
-		if s.line != nil {
-			tries = append(tries, try{relayWait, func(ctx context.Context) (*pipe, error) {
+		if s.channel != nil {
+			tries = append(tries, try{relayWait, func(ctx context.Context) (*transport.Stream, error) {
 				return h.dialThrough(ctx, s.tracker, to)
 			}})
 		}
@@ -41,7 +42,7 @@ func (h *Host) dialCircuit(ctx context.Context, to wire.PeerID) (*pipe, error) {
 	return first(ctx, tries...)
 }
 
-func (h *Host) dialThrough(ctx context.Context, relay wire.Peer, to wire.PeerID) (*pipe, error) {
+func (h *Host) dialThrough(ctx context.Context, relay wire.Peer, to wire.PeerID) (*transport.Stream, error) {
 	leg, err := h.dialAddrs(ctx, relay.ID, relay.Addrs, h.dialForWeights)
 	if err != nil {
 		return nil, err
@@ -51,31 +52,18 @@ func (h *Host) dialThrough(ctx context.Context, relay wire.Peer, to wire.PeerID)
 		return nil, err
 	}
 	if err := h.edge.Connect(ctx, Attempt{Remote: to, Path: Relayed, Via: relay.ID, RoundTrips: 1}); err != nil {
-		leg.abort()
+		leg.Abort()
 		return nil, err
 	}
-	return h.sockets.secure(ctx, circuitPipe(leg, leg.from().Addr()), &to)
+	return h.sockets.Secure(ctx, transport.Tunnel(leg, leg.From().Addr()), &to)
 }
 
 // serveStop is the target's end of a circuit.
-func (h *Host) serveStop(leg *pipe, caller netip.Addr) {
-	ctx, cancel := context.WithTimeout(h.ctx, handshakeTimeout)
-	p, err := h.sockets.secure(ctx, circuitPipe(leg, caller), nil)
+func (h *Host) serveStop(leg *transport.Stream, caller netip.Addr) {
+	ctx, cancel := context.WithTimeout(h.ctx, transport.HandshakeTimeout)
+	p, err := h.sockets.Secure(ctx, transport.Tunnel(leg, caller), nil)
 	cancel()
 	if err == nil {
 		h.serve(p)
-	}
-}
-
-// circuitPipe makes a pipe, not yet secure, that runs inside a leg to a relay.
-// Its far end counts as being at the address far.
-func circuitPipe(leg *pipe, far netip.Addr) *pipe {
-	from := netip.AddrPortFrom(far, 0)
-	return &pipe{
-		Conn:   leg,
-		relay:  leg.remote,
-		from:   func() netip.AddrPort { return from },
-		finish: leg.finish,
-		abort:  leg.abort,
 	}
 }

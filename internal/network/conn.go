@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/kestrel-commons/kestrel/internal/network/transport"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
@@ -21,7 +22,7 @@ const (
 	Rendezvous                     // this package's own signalling
 	mirror                         // asks where the caller's packets come from
 
-	// These are pipes that never become a Conn.
+	// These are streams that never become a Conn.
 	callBack    // the answer to a reverse call; the caller then says what it is for
 	circuitHop  // from a circuit's caller to the relay
 	circuitStop // from the relay to the circuit's other end
@@ -43,6 +44,10 @@ func (p Path) String() string { return [...]string{"direct", "reverse", "punched
 // A Conn is an encrypted connection to a peer whose identity is proven. One
 // goroutine may read while another writes. A write that times out breaks it.
 //
+// On a paced Conn, Write returns once the last byte has had its turn at the uplink.
+// Writes of up to governor.ControlBytes go ahead of other connections' weights. Its
+// owner must keep reading, since over TCP the governor's probes arrive that way.
+//
 // Close does not block. It ends calls in progress, and what has been written is
 // still delivered if that takes no more than a few seconds.
 type Conn interface {
@@ -59,25 +64,25 @@ type Conn interface {
 	Subnet() netip.Prefix
 }
 
-// conn is a pipe that has been put to use, and counts against the Host's limit.
+// conn is a stream that has been put to use, and counts against the Host's limit.
 type conn struct {
-	*pipe
+	*transport.Stream
 	path    Path
 	subnet  netip.Prefix
 	counts  *byteCounts
 	release func()
 }
 
-func (h *Host) newConn(p *pipe, o opening, caller bool) Conn {
-	from := p.from().Addr()
+func (h *Host) newConn(p *transport.Stream, o opening, caller bool) Conn {
+	from := p.From().Addr()
 	h.countConn(from, +1)
-	c := &conn{pipe: p, path: o.Path, subnet: SubnetOf(from)}
+	c := &conn{Stream: p, path: o.Path, subnet: SubnetOf(from)}
 	c.counts = h.traffic.open(o.Protocol, c.subnet)
 	c.release = sync.OnceFunc(func() {
 		h.countConn(from, -1)
 		c.counts.conns.Add(-1)
 	})
-	return h.edge.Wrap(c, Info{Protocol: o.Protocol, Caller: caller, ID: o.Token, Relay: p.relay, TCP: p.tcp})
+	return h.edge.Wrap(c, Info{Protocol: o.Protocol, Caller: caller, ID: o.Token, Relay: p.Relay(), TCP: p.TCP()})
 }
 
 func (h *Host) countConn(from netip.Addr, change int) {
@@ -86,18 +91,17 @@ func (h *Host) countConn(from netip.Addr, change int) {
 	h.conns.add(from, change)
 }
 
-func (c *conn) Remote() wire.PeerID  { return c.remote }
 func (c *conn) Path() Path           { return c.path }
 func (c *conn) Subnet() netip.Prefix { return c.subnet }
 
 func (c *conn) Close() error {
 	c.release()
-	return c.pipe.Close()
+	return c.Stream.Close()
 }
 
 // Lossy reports whether it is lost packets, and no full link, that limit what c
 // can send: other connections would then add to it. It knows only TCP on Linux.
 func Lossy(c Conn) bool {
 	plain, ok := c.(*conn)
-	return ok && plain.tcp != nil && lossy(plain.tcp)
+	return ok && plain.Lossy()
 }

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kestrel-commons/kestrel/internal/network/transport"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
@@ -29,7 +30,7 @@ func BenchmarkCost(b *testing.B) {
 	b.Run("quic", func(b *testing.B) { measureCosts(b, connectorFor(b, (*Host).dialQUIC)) })
 }
 
-func connectorFor(b *testing.B, dial func(*Host, context.Context, wire.PeerID, netip.AddrPort) (*pipe, error)) connector {
+func connectorFor(b *testing.B, dial func(*Host, context.Context, wire.PeerID, netip.AddrPort) (*transport.Stream, error)) connector {
 	var hosts [2]*Host
 	for i := range hosts {
 		h, err := New(Config{Key: newKey(), Listen: "127.0.0.1:0", MaxConns: 100_000})
@@ -41,7 +42,7 @@ func connectorFor(b *testing.B, dial func(*Host, context.Context, wire.PeerID, n
 		hosts[i] = h
 	}
 	return func() io.ReadWriteCloser {
-		p, err := dial(hosts[0], b.Context(), hosts[1].id, hosts[1].sockets.addr)
+		p, err := dial(hosts[0], b.Context(), hosts[1].id, hosts[1].sockets.Addr())
 		if err != nil {
 			b.Fatal(err)
 		}
@@ -107,7 +108,7 @@ func reportCPU(b *testing.B) func() {
 }
 
 func liveBytes() float64 {
-	time.Sleep(lingerTime) // for earlier connections to go
+	time.Sleep(3 * time.Second) // for earlier connections to go
 	runtime.GC()
 	runtime.GC() // the first only ages the buffer pools
 	var m runtime.MemStats

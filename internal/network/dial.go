@@ -10,6 +10,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/kestrel-commons/kestrel/internal/network/transport"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
@@ -62,10 +63,10 @@ func (h *Host) Dial(ctx context.Context, to wire.Peer, protocol Protocol, opts D
 	return h.open(p, protocol, path)
 }
 
-// open makes a Conn of a pipe that we asked for.
-func (h *Host) open(p *pipe, protocol Protocol, path Path) (Conn, error) {
+// open makes a Conn of a stream that we asked for.
+func (h *Host) open(p *transport.Stream, protocol Protocol, path Path) (Conn, error) {
 	if h.denial(p) != wire.Admitted {
-		p.abort()
+		p.Abort()
 		return nil, ErrDenied
 	}
 	o := opening{Protocol: protocol, Path: path, Token: rand.Uint64()}
@@ -141,33 +142,33 @@ func ipOf(addr string) netip.Addr {
 	return ap.Addr()
 }
 
-// connect gets a pipe to a peer by the best path without a relay.
-func (h *Host) connect(ctx context.Context, to wire.Peer, protocol Protocol) (*pipe, Path, error) {
+// connect gets a stream to a peer by the best path without a relay.
+func (h *Host) connect(ctx context.Context, to wire.Peer, protocol Protocol) (*transport.Stream, Path, error) {
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
 
 	r := h.routeTo(to)
 	var tries []try
 	var paths []Path
-	add := func(path Path, wait time.Duration, run func(context.Context) (*pipe, error)) {
+	add := func(path Path, wait time.Duration, run func(context.Context) (*transport.Stream, error)) {
 		tries, paths = append(tries, try{wait, run}), append(paths, path)
 	}
 	wait := addrWait
 	if len(r.direct) > 0 {
 		dial := h.dialerFor(protocol)
-		add(Direct, 0, func(ctx context.Context) (*pipe, error) { return h.dialAddrs(ctx, to.ID, r.direct, dial) })
+		add(Direct, 0, func(ctx context.Context) (*transport.Stream, error) { return h.dialAddrs(ctx, to.ID, r.direct, dial) })
 		if to.Reach == wire.ReachDialable {
 			wait = fallbackWait
 		}
 	}
 	if len(r.nearby) > 0 {
-		add(Direct, 0, func(ctx context.Context) (*pipe, error) { return h.dialNearby(ctx, to.ID, r) })
+		add(Direct, 0, func(ctx context.Context) (*transport.Stream, error) { return h.dialNearby(ctx, to.ID, r) })
 	}
 	if r.reverse {
-		add(Reverse, wait, func(ctx context.Context) (*pipe, error) { return h.dialReverse(ctx, to.ID) })
+		add(Reverse, wait, func(ctx context.Context) (*transport.Stream, error) { return h.dialReverse(ctx, to.ID) })
 	}
 	if r.punch {
-		add(Punched, addrWait, func(ctx context.Context) (*pipe, error) { return h.punch(ctx, to.ID) })
+		add(Punched, addrWait, func(ctx context.Context) (*transport.Stream, error) { return h.punch(ctx, to.ID) })
 	}
 	p, winner, err := race(ctx, tries...)
 	if err != nil {
@@ -176,7 +177,7 @@ func (h *Host) connect(ctx context.Context, to wire.Peer, protocol Protocol) (*p
 	return p, paths[winner], nil
 }
 
-func (h *Host) dialNearby(ctx context.Context, id wire.PeerID, r route) (*pipe, error) {
+func (h *Host) dialNearby(ctx context.Context, id wire.PeerID, r route) (*transport.Stream, error) {
 	limited, cancel := context.WithTimeout(ctx, nearbyTimeout)
 	defer cancel()
 	p, err := h.dialAddrs(limited, id, r.nearby, h.dialForWeights)
@@ -186,18 +187,18 @@ func (h *Host) dialNearby(ctx context.Context, id wire.PeerID, r route) (*pipe, 
 	return p, err
 }
 
-// A dialer gets a pipe to a peer at one address.
-type dialer func(context.Context, wire.PeerID, netip.AddrPort) (*pipe, error)
+// A dialer gets a stream to a peer at one address.
+type dialer func(context.Context, wire.PeerID, netip.AddrPort) (*transport.Stream, error)
 
 func (d dialer) try(wait time.Duration, id wire.PeerID, addr netip.AddrPort) try {
-	return try{wait, func(ctx context.Context) (*pipe, error) { return d(ctx, id, addr) }}
+	return try{wait, func(ctx context.Context) (*transport.Stream, error) { return d(ctx, id, addr) }}
 }
 
 // dialAddrs races a peer's addresses.
-func (h *Host) dialAddrs(ctx context.Context, id wire.PeerID, addrs []string, dial dialer) (*pipe, error) {
+func (h *Host) dialAddrs(ctx context.Context, id wire.PeerID, addrs []string, dial dialer) (*transport.Stream, error) {
 	tries := make([]try, len(addrs))
 	for i, addr := range addrs {
-		tries[i] = try{addrWait, func(ctx context.Context) (*pipe, error) {
+		tries[i] = try{addrWait, func(ctx context.Context) (*transport.Stream, error) {
 			found, err := resolve(ctx, addr)
 			if err != nil {
 				return nil, err
@@ -217,14 +218,14 @@ func (h *Host) dialerFor(protocol Protocol) dialer {
 	case Exchange:
 		return h.dialForWeights
 	case Tracker:
-		return h.tcpOrRide
+		return h.tcpOrSecondStream
 	default:
 		return h.tcpFirst
 	}
 }
 
 // dialForWeights prefers QUIC wherever the governor paces, because TCP slows down at every lost packet.
-func (h *Host) dialForWeights(ctx context.Context, id wire.PeerID, addr netip.AddrPort) (*pipe, error) {
+func (h *Host) dialForWeights(ctx context.Context, id wire.PeerID, addr netip.AddrPort) (*transport.Stream, error) {
 	if h.paces(addr.Addr()) && !h.udpIsBlocked() {
 		return h.quicFirst(ctx, id, addr)
 	}
@@ -239,30 +240,30 @@ func (h *Host) udpIsBlocked() (blocked bool) {
 		if s.quic != nil {
 			return false
 		}
-		blocked = blocked || s.line != nil
+		blocked = blocked || s.channel != nil
 	}
 	return blocked
 }
 
 // tcpFirst is for messages, which cost far less CPU over TCP.
-func (h *Host) tcpFirst(ctx context.Context, id wire.PeerID, addr netip.AddrPort) (*pipe, error) {
+func (h *Host) tcpFirst(ctx context.Context, id wire.PeerID, addr netip.AddrPort) (*transport.Stream, error) {
 	return h.either(ctx, id, addr, h.dialTCP, h.dialQUIC)
 }
 
 // quicFirst is also for a rendezvous, which shows a tracker our UDP address.
-func (h *Host) quicFirst(ctx context.Context, id wire.PeerID, addr netip.AddrPort) (*pipe, error) {
+func (h *Host) quicFirst(ctx context.Context, id wire.PeerID, addr netip.AddrPort) (*transport.Stream, error) {
 	return h.either(ctx, id, addr, h.dialQUIC, h.dialTCP)
 }
 
-func (h *Host) either(ctx context.Context, id wire.PeerID, addr netip.AddrPort, a, b dialer) (*pipe, error) {
+func (h *Host) either(ctx context.Context, id wire.PeerID, addr netip.AddrPort, a, b dialer) (*transport.Stream, error) {
 	refusalIsFinal := func(dial dialer) dialer {
-		return func(ctx context.Context, id wire.PeerID, addr netip.AddrPort) (*pipe, error) {
+		return func(ctx context.Context, id wire.PeerID, addr netip.AddrPort) (*transport.Stream, error) {
 			p, err := dial(ctx, id, addr)
 			// Either nothing listens there, which UDP would take seconds to find, or it
 			// has no room for anybody, and a rendezvous over TCP would pass for blocked UDP.
 			// Nor does another transport help with a protocol that is too old.
 			_, mismatch := errors.AsType[*VersionError](err)
-			if errors.Is(err, syscall.ECONNREFUSED) || isTurnedAway(err) || mismatch {
+			if errors.Is(err, syscall.ECONNREFUSED) || transport.IsTurnedAway(err) || mismatch {
 				err = final{err}
 			}
 			return p, err
@@ -271,16 +272,16 @@ func (h *Host) either(ctx context.Context, id wire.PeerID, addr netip.AddrPort, 
 	return first(ctx, refusalIsFinal(a).try(0, id, addr), refusalIsFinal(b).try(fallbackWait, id, addr))
 }
 
-func (h *Host) dialTCP(ctx context.Context, id wire.PeerID, addr netip.AddrPort) (*pipe, error) {
+func (h *Host) dialTCP(ctx context.Context, id wire.PeerID, addr netip.AddrPort) (*transport.Stream, error) {
 	if err := h.edge.Connect(ctx, Attempt{Remote: id, RoundTrips: 2}); err != nil {
 		return nil, err
 	}
-	return h.sockets.dialTCP(ctx, id, addr)
+	return h.sockets.DialTCP(ctx, id, addr)
 }
 
-func (h *Host) dialQUIC(ctx context.Context, id wire.PeerID, addr netip.AddrPort) (*pipe, error) {
+func (h *Host) dialQUIC(ctx context.Context, id wire.PeerID, addr netip.AddrPort) (*transport.Stream, error) {
 	if err := h.edge.Connect(ctx, Attempt{Remote: id, RoundTrips: 1}); err != nil {
 		return nil, err
 	}
-	return h.sockets.dialQUIC(ctx, id, addr)
+	return h.sockets.DialQUIC(ctx, id, addr)
 }

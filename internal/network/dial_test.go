@@ -122,8 +122,8 @@ func TestACallPassesOverATrackerThatSaysNothing(t *testing.T) {
 	mute, other := w.tracker(Config{}), w.tracker(Config{})
 	hosts := w.peers(dialable, symmetric)
 	eventually(t, "the caller to meet both trackers, and the callee the other", func() bool {
-		from, _ := hosts[0].lines(t.Context())
-		_, err := other.broker.lineTo(hosts[1].id)
+		from, _ := hosts[0].channels(t.Context())
+		_, err := other.broker.channelTo(hosts[1].id)
 		return len(from) == 2 && err == nil
 	})
 	mute.broker.mu.Lock()
@@ -141,7 +141,7 @@ func TestAnImpostorIsRefused(t *testing.T) {
 	if _, err := caller.Dial(t.Context(), to, Exchange, DialOptions{}); err == nil {
 		t.Fatal("connected to the wrong key")
 	}
-	if _, err := caller.dialQUIC(t.Context(), to.ID, impostor.sockets.addr); err == nil {
+	if _, err := caller.dialQUIC(t.Context(), to.ID, impostor.sockets.Addr()); err == nil {
 		t.Fatal("connected to the wrong key over QUIC")
 	}
 }

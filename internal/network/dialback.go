@@ -5,6 +5,7 @@ import (
 	"net/netip"
 	"time"
 
+	"github.com/kestrel-commons/kestrel/internal/network/transport"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
@@ -42,11 +43,11 @@ func (b *broker) dialBack(ctx context.Context, m *member, addr netip.AddrPort) {
 	}
 	result := make(chan bool, 1)
 	go func() {
-		ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+		ctx, cancel := context.WithTimeout(ctx, transport.HandshakeTimeout)
 		defer cancel()
 		p, err := b.host.dialTCP(ctx, m.id, addr)
 		if err == nil {
-			p.abort()
+			p.Abort()
 		}
 		result <- err == nil
 	}()

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net/netip"
 
+	"github.com/kestrel-commons/kestrel/internal/network/transport"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
@@ -17,9 +18,9 @@ type Gate func(id wire.PeerID, addr netip.Addr, ticket Ticket) wire.Denial
 // breaks the connections that it has with them. The Host's own trackers are never refused.
 func (h *Host) SetGate(gate Gate) {
 	h.gate.Store(&gate)
-	for _, p := range h.sockets.adopted() {
+	for _, p := range h.sockets.Streams() {
 		if h.denial(p) != wire.Admitted {
-			p.abort()
+			p.Abort()
 		}
 	}
 }
@@ -32,25 +33,33 @@ func (h *Host) HandleDenied(handler func(Conn, wire.Denial)) {
 	h.denied = handler
 }
 
-func (h *Host) denial(p *pipe) wire.Denial {
+func (h *Host) denial(p *transport.Stream) wire.Denial {
 	gate := h.gate.Load()
 	if gate == nil {
 		return wire.Admitted
 	}
-	why := (*gate)(p.remote, p.from().Addr().Unmap(), p.ticket)
-	if why != wire.Admitted && h.isTracker(p.remote) {
+	why := (*gate)(p.Remote(), p.From().Addr().Unmap(), p.Ticket())
+	if why != wire.Admitted && h.isTracker(p.Remote()) {
 		return wire.Admitted
 	}
 	return why
 }
 
-func (h *Host) serveDenied(p *pipe, o opening, why wire.Denial) {
+func (h *Host) serveDenied(p *transport.Stream, o opening, why wire.Denial) {
 	h.mu.Lock()
 	handler := h.denied
 	h.mu.Unlock()
-	if handler == nil || o.Protocol != Tracker || h.isFull(p.remote, p.from().Addr()) {
-		p.abort()
+	if handler == nil || o.Protocol != Tracker || h.isFull(p.Remote(), p.From().Addr()) {
+		p.Abort()
 		return
 	}
 	handler(h.newConn(p, o, false), why)
 }
+
+// These are proved, or found wanting, in the handshake.
+type (
+	// Ticket is the public half of a named invite's secret. It is zero for the public invite.
+	Ticket = transport.Ticket
+	// VersionError reports a peer whose protocol is too old for this node, or too new.
+	VersionError = transport.VersionError
+)

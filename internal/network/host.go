@@ -1,8 +1,10 @@
 // Package network connects nodes to each other, wherever they are.
 //
-// It speaks TLS 1.3, over TCP or in QUIC. A Conn is a whole connection, made for one
-// purpose and closed with it, so none is ever stale, and none waits behind another's
-// bytes. Only at a crowded tracker do two share one (rider.go).
+// Package transport makes the connections, over TCP or QUIC, and this one decides which
+// to make and to accept. A Conn is a whole connection, made for one purpose and closed
+// with it, so none is ever stale, and none waits behind another's bytes. Only at a
+// crowded tracker do two share one (multiplex.go). Those that carry weights are paced,
+// so as to fill the node's link without disturbing its other users (pacing.go).
 //
 // Dial takes the first of these paths that works:
 //
@@ -26,6 +28,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/kestrel-commons/kestrel/internal/network/transport"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
@@ -73,13 +76,14 @@ type Host struct {
 
 	pacing Pacing
 
-	sockets *sockets
-	gate    atomic.Pointer[Gate]
-	traffic traffic
-	pacer   *pacer
-	calls   *switchboard
-	relay   *relay  // nil if it does not relay
-	broker  *broker // nil unless it is a tracker
+	admission *admission
+	sockets   *transport.Sockets
+	gate      atomic.Pointer[Gate]
+	traffic   traffic
+	pacer     *transport.Pacer
+	calls     *callTable
+	relay     *relay  // nil if it does not relay
+	broker    *broker // nil unless it is a tracker
 
 	ctx     context.Context // ends at Close
 	cancel  context.CancelFunc
@@ -107,25 +111,28 @@ func New(cfg Config) (*Host, error) {
 	maxConns, crowding := cmp.Or(cfg.MaxConns, defaultMaxConns(cfg.Role)), max(cfg.Crowding, 1)
 	share := float64(crowding) * shareFor(cfg.Role)
 	h := &Host{
-		id:       idOf(cfg.Key),
-		role:     cfg.Role,
-		pacing:   cfg.Pacing,
-		edge:     cmp.Or[Edge](cfg.Edge, noEdge{}),
-		log:      cmp.Or(cfg.Log, slog.New(slog.DiscardHandler)),
-		calls:    newSwitchboard(),
-		traffic:  traffic{bySubnet: make(map[netip.Prefix]*byteCounts)},
-		handlers: make(map[Protocol]func(Conn)),
-		sessions: make(map[wire.PeerID]*session),
-		conns:    newPlaces(maxConns, share),
+		id:        idOf(cfg.Key),
+		role:      cfg.Role,
+		pacing:    cfg.Pacing,
+		edge:      cmp.Or[Edge](cfg.Edge, noEdge{}),
+		log:       cmp.Or(cfg.Log, slog.New(slog.DiscardHandler)),
+		admission: newAdmission(maxConns, crowding, share),
+		calls:     newCallTable(),
+		traffic:   traffic{bySubnet: make(map[netip.Prefix]*byteCounts)},
+		handlers:  make(map[Protocol]func(Conn)),
+		sessions:  make(map[wire.PeerID]*session),
+		conns:     newPlaces(maxConns, share),
 	}
 	var err error
-	if h.sockets, err = listen(cfg, newAdmission(maxConns, crowding, share)); err != nil {
+	h.sockets, err = transport.Listen(transport.Config{
+		Key: cfg.Key, Ticket: cfg.Ticket, Addr: cfg.Listen, Server: isServer(cfg.Role), Admission: h.admission,
+	})
+	if err != nil {
 		return nil, err
 	}
 	h.ctx, h.cancel = context.WithCancel(context.Background())
-	h.pacer = newPacer(h.ctx, h.sockets, cfg.Pacing.manner(cfg.Role))
-	h.spawn(h.pacer.listen)
-	h.port = h.sockets.addr.Port()
+	h.pacer = transport.NewPacer(h.sockets, cfg.Pacing.manner(cfg.Role))
+	h.port = h.sockets.Addr().Port()
 	h.self = h.firstSelf(len(cfg.Trackers) > 0)
 
 	if cfg.Role == wire.Tracker {
@@ -133,16 +140,18 @@ func New(cfg Config) (*Host, error) {
 		if !cfg.NoRelay {
 			h.relay = newRelay(cmp.Or(cfg.RelayBytesPerS, trackerRelayBytesPerS))
 		}
-	} else if h.sockets.addr.Addr().IsUnspecified() {
+	} else if h.sockets.Addr().Addr().IsUnspecified() {
 		h.spawn(h.watchInterfaces)
 	}
 	h.SetPaused(cfg.Paused)
-	h.sockets.accept(h.serve)
+	h.sockets.Accept(h.serve)
 	h.SetTrackers(cfg.Trackers)
 	return h, nil
 }
 
 func idOf(key ed25519.PrivateKey) wire.PeerID { return wire.PeerID(key[ed25519.SeedSize:]) }
+
+func isServer(role wire.Role) bool { return role == wire.Seed || role == wire.Tracker }
 
 func defaultMaxConns(role wire.Role) int {
 	switch role {
@@ -172,7 +181,7 @@ func (h *Host) Changed() <-chan struct{} {
 }
 
 // Port returns the port that the Host listens on.
-func (h *Host) Port() uint16 { return h.sockets.addr.Port() }
+func (h *Host) Port() uint16 { return h.sockets.Addr().Port() }
 
 // Handle has handler called for each Conn that a peer opens for p, in a goroutine
 // of its own. The handler owns the Conn, and may keep it after returning.
@@ -218,7 +227,7 @@ func (h *Host) Close() error {
 	if again {
 		return nil
 	}
-	err := h.sockets.close()
+	err := h.sockets.Close()
 	h.tasks.Wait()
 	return err
 }

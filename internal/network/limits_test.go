@@ -15,6 +15,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/kestrel-commons/kestrel/internal/network/transport"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
@@ -31,20 +32,20 @@ func TestOneMachineCannotExhaustATracker(t *testing.T) {
 		closed.Add(1)
 	})
 	for i := range 1000 {
-		s, err := listen(Config{Key: newKey(), Listen: "127.66.0.1:0"}, newAdmission(1, 1, usualShare))
+		s, err := transport.Listen(transport.Config{Key: newKey(), Addr: "127.66.0.1:0", Admission: newAdmission(1, 1, usualShare)})
 		if err != nil {
 			t.Fatal(err)
 		}
-		dial := s.dialTCP
+		dial := s.DialTCP
 		if i%2 == 1 {
-			dial = s.dialQUIC
+			dial = s.DialQUIC
 		}
-		p, err := dial(t.Context(), tracker.id, tracker.sockets.addr)
-		if err != nil || p.open(opening{Protocol: Tracker}) != nil {
-			s.close()
+		p, err := dial(t.Context(), tracker.id, tracker.sockets.Addr())
+		if err != nil || (opening{Protocol: Tracker}).send(p) != nil {
+			s.Close()
 			continue
 		}
-		defer s.close()
+		defer s.Close()
 	}
 	eventually(t, "the attacker's share to fill", func() bool { return admitted.Load() >= maxPerAddress })
 
@@ -81,7 +82,7 @@ func TestAdmission(t *testing.T) {
 			a.runnable = func() uint64 { return 0 }
 			var leaves []func()
 			for i := range 50_000 {
-				if leave, ok := a.admit(netip.MustParseAddr(tt.addr(i)), tt.descriptor); ok {
+				if leave, ok := a.Admit(netip.MustParseAddr(tt.addr(i)), tt.descriptor); ok {
 					leaves = append(leaves, leave)
 				}
 			}
@@ -111,7 +112,7 @@ func TestALargeHostThatIsBehindTurnsNewcomersAway(t *testing.T) {
 	} {
 		a := newAdmission(trackerConns, 1, trackerShare)
 		a.places.taken, a.runnable = tt.conns, func() uint64 { return tt.runnable }
-		if _, ok := a.admit(localhost(), false); ok != tt.want {
+		if _, ok := a.Admit(localhost(), false); ok != tt.want {
 			t.Errorf("with %d connections and %d runnable: admitted = %v", tt.conns, tt.runnable, ok)
 		}
 	}
@@ -123,7 +124,7 @@ func TestHandshakesAreRationed(t *testing.T) {
 		a := newAdmission(trackerConns, 1, trackerShare)
 		churn := func() (admitted int) {
 			for range 10_000 {
-				if leave, ok := a.admit(netip.MustParseAddr("203.0.113.1"), true); ok {
+				if leave, ok := a.Admit(netip.MustParseAddr("203.0.113.1"), true); ok {
 					leave()
 					admitted++
 				}
@@ -163,13 +164,13 @@ func TestACallCarriesOnlyTheObservedAddress(t *testing.T) {
 	w := newWorld(t)
 	tracker := w.tracker(Config{})
 	w.trackers = nil
-	member := func() (*Host, *line) {
+	member := func() (*Host, *channel) {
 		h := w.start(symmetric, Config{})
 		c, err := h.Dial(t.Context(), tracker.Self(), Rendezvous, DialOptions{})
 		if err != nil {
 			t.Fatal(err)
 		}
-		l := newLine(c)
+		l := newChannel(c)
 		t.Cleanup(l.cut)
 		l.send(&wire.Register{Port: 7})
 		if _, err := l.read(patience); err != nil {
@@ -199,15 +200,15 @@ func TestAFloodOfVerdictsStartsFewDials(t *testing.T) {
 	w := newWorld(t)
 	tracker := w.tracker(Config{})
 	h := w.peers(cone)[0]
-	lines, err := tracker.broker.lineTo(h.id)
+	channels, err := tracker.broker.channelTo(h.id)
 	if err != nil {
 		t.Fatal(err)
 	}
 	victim := wire.Peer{ID: wire.PeerID{1}, Addrs: []string{"127.0.0.1:9"}}
-	for port := range uint16(lineBacklog / 2) {
-		lines[0].send(&wire.Verdict{Addr: netip.AddrPortFrom(localhost(), port), Mirrors: []wire.Peer{victim}})
+	for port := range uint16(channelBacklog / 2) {
+		channels[0].send(&wire.Verdict{Addr: netip.AddrPortFrom(localhost(), port), Mirrors: []wire.Peer{victim}})
 	}
-	lines[0].send(&wire.Verdict{Addr: netip.MustParseAddrPort("127.0.0.2:1"), Dialable: true})
+	channels[0].send(&wire.Verdict{Addr: netip.MustParseAddrPort("127.0.0.2:1"), Dialable: true})
 	awaitReach(t, h, dialable) // so it has read them all
 
 	h.Close()
@@ -250,19 +251,16 @@ func FuzzBroker(f *testing.F) {
 	tracker.edge = nowhere{}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		ours, theirs := net.Pipe()
-		p := &pipe{
-			Conn: theirs, remote: id, finish: theirs.Close, abort: func() {},
-			from: func() netip.AddrPort { return netip.AddrPortFrom(localhost(), 1) },
-		}
+		c := fakeConn{theirs, id}
 		var peer sync.WaitGroup
 		peer.Go(func() { _, _ = io.Copy(io.Discard, ours) })
 		peer.Go(func() {
 			_, _ = ours.Write(data)
 			ours.Close()
 		})
-		tracker.broker.serve(tracker.newConn(p, opening{}, false), p)
+		tracker.broker.serve(c, c)
 		peer.Wait()
-		if _, err := tracker.broker.lineTo(id); err == nil {
+		if _, err := tracker.broker.channelTo(id); err == nil {
 			t.Error("the member is still there")
 		}
 	})
@@ -272,3 +270,15 @@ func FuzzBroker(f *testing.F) {
 type nowhere struct{ noEdge }
 
 func (nowhere) Connect(context.Context, Attempt) error { return ErrNoPath }
+
+// fakeConn is a Conn, and its own source, on any net.Conn.
+type fakeConn struct {
+	net.Conn
+	id wire.PeerID
+}
+
+func (c fakeConn) Remote() wire.PeerID { return c.id }
+func (fakeConn) Path() Path            { return Direct }
+func (fakeConn) Subnet() netip.Prefix  { return SubnetOf(localhost()) }
+func (fakeConn) From() netip.AddrPort  { return netip.AddrPortFrom(localhost(), 1) }
+func (fakeConn) OverUDP() bool         { return false }

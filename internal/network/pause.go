@@ -8,15 +8,15 @@ var ErrPaused = errors.New("this node is paused")
 // SetPaused takes the Host off the network, or puts it back. While it is paused it keeps its port, but has no
 // connection, makes none and accepts none. The rendezvous return at the next SetTrackers.
 func (h *Host) SetPaused(paused bool) {
-	h.sockets.admission.paused.Store(paused)
+	h.admission.paused.Store(paused)
 	if !paused {
 		return
 	}
 	h.SetTrackers(nil)
-	for _, p := range h.sockets.adopted() {
-		p.abort()
+	for _, p := range h.sockets.Streams() {
+		p.Abort()
 	}
 }
 
 // Paused reports what SetPaused, or Config.Paused, last said.
-func (h *Host) Paused() bool { return h.sockets.admission.paused.Load() }
+func (h *Host) Paused() bool { return h.admission.paused.Load() }

@@ -45,16 +45,16 @@ func TestIdleConnectionsLeaveRoomForOthers(t *testing.T) {
 func TestStalledHandshakesLeaveRoomForOthers(t *testing.T) {
 	a := newAdmission(volunteerConns, 1, usualShare)
 	for i := range 1000 {
-		a.admit(inSubnet(i%4, i/4), true)
+		a.Admit(inSubnet(i%4, i/4), true)
 	}
-	if _, ok := a.admit(inSubnet(4, 1), true); !ok {
+	if _, ok := a.Admit(inSubnet(4, 1), true); !ok {
 		t.Error("four subnets have shut a fifth out")
 	}
 }
 
 func TestAFloodOfCallsLeavesRoomForOthers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		b := newSwitchboard()
+		b := newCallTable()
 		for i := range 1000 {
 			b.takeUp(uint64(i), inSubnet(i%4, i/4))
 		}

@@ -4,21 +4,23 @@ import (
 	"context"
 	"errors"
 	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/network/transport"
 )
 
-// A try is one way of getting a pipe.
+// A try is one way of getting a stream.
 type try struct {
 	wait time.Duration // after the try before it has started, unless all before it fail sooner
-	run  func(context.Context) (*pipe, error)
+	run  func(context.Context) (*transport.Stream, error)
 }
 
 // final marks an error after which the other tries of the same race are pointless.
 type final struct{ error }
 
-// race starts the tries one after another, and returns the first pipe that any of
-// them gets, and that try's index. The losers' pipes are closed unopened, so the
+// race starts the tries one after another, and returns the first stream that any of
+// them gets, and that try's index. The losers' streams are closed unopened, so the
 // peer never takes them for a Conn.
-func race(ctx context.Context, tries ...try) (*pipe, int, error) {
+func race(ctx context.Context, tries ...try) (*transport.Stream, int, error) {
 	if len(tries) == 0 {
 		return nil, 0, ErrNoPath
 	}
@@ -26,9 +28,9 @@ func race(ctx context.Context, tries ...try) (*pipe, int, error) {
 	defer cancel()
 
 	type result struct {
-		pipe  *pipe
-		index int
-		err   error
+		stream *transport.Stream
+		index  int
+		err    error
 	}
 	results := make(chan result)
 	over := make(chan struct{})
@@ -39,7 +41,7 @@ func race(ctx context.Context, tries ...try) (*pipe, int, error) {
 		case results <- result{p, i, err}:
 		case <-over:
 			if err == nil {
-				p.abort()
+				p.Abort()
 			}
 		}
 	}
@@ -49,7 +51,8 @@ func race(ctx context.Context, tries ...try) (*pipe, int, error) {
 	for started, startNext := 0, true; len(errs) < len(tries); {
 		if startNext && started < len(tries) {
 			go start(started)
-			if started++; started < len(tries) {
+			started++
+			if started < len(tries) {
 				due = time.After(tries[started].wait)
 			}
 		}
@@ -58,7 +61,7 @@ func race(ctx context.Context, tries ...try) (*pipe, int, error) {
 			startNext = true
 		case r := <-results:
 			if r.err == nil {
-				return r.pipe, r.index, nil
+				return r.stream, r.index, nil
 			}
 			if f, ok := errors.AsType[final](r.err); ok {
 				return nil, 0, f.error
@@ -82,7 +85,7 @@ func sleep(ctx context.Context, d time.Duration) {
 }
 
 // first is race, for a caller who does not care which try won.
-func first(ctx context.Context, tries ...try) (*pipe, error) {
+func first(ctx context.Context, tries ...try) (*transport.Stream, error) {
 	if len(tries) == 1 { // the usual case needs no goroutine
 		return tries[0].run(ctx)
 	}

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kestrel-commons/kestrel/internal/network/portmap"
+	"github.com/kestrel-commons/kestrel/internal/network/transport"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
@@ -25,9 +27,9 @@ const (
 // firstSelf describes the node as well as it can be without a verdict.
 func (h *Host) firstSelf(hasTrackers bool) wire.Peer {
 	self := wire.Peer{ID: h.id, Role: h.role}
-	addr := h.sockets.addr
+	addr := h.sockets.Addr()
 	if h.role == wire.Tracker {
-		self.Reach, self.Addrs = wire.ReachDialable, h.sockets.localAddrs()
+		self.Reach, self.Addrs = wire.ReachDialable, h.localAddrs()
 	}
 	switch {
 	case !addr.Addr().IsUnspecified():
@@ -53,7 +55,7 @@ func (h *Host) noteVerdict(s *session, v *wire.Verdict) {
 	default: // it takes two sightings to tell one kind of NAT from the other
 		h.consult(s, v)
 	}
-	if ip := v.Addr.Addr(); !v.Dialable && ip.Is4() && !ip.IsLoopback() && !slices.Contains(h.sockets.localIPs(), ip) {
+	if ip := v.Addr.Addr(); !v.Dialable && ip.Is4() && !ip.IsLoopback() && !slices.Contains(h.localIPs(), ip) {
 		h.mapOnce.Do(func() { h.spawn(func() { h.mapPort(ip) }) })
 	}
 }
@@ -72,7 +74,7 @@ func (h *Host) sightings() []netip.AddrPort {
 // judge brings Self up to date with the trackers' verdicts, and with a mirror's
 // sighting if there is one. While no tracker answers, the last judgement stands.
 func (h *Host) judge(mirrored netip.AddrPort) {
-	locals := h.sockets.localAddrs()
+	locals := h.localAddrs()
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	var best *wire.Verdict
@@ -155,7 +157,7 @@ func (h *Host) consult(s *session, v *wire.Verdict) {
 
 // judgeWithMirror judges in good time, and again if a mirror turns out only to be slow.
 func (h *Host) judgeWithMirror(mirrors []wire.Peer) {
-	for _, timeout := range []time.Duration{mirrorTimeout, handshakeTimeout} {
+	for _, timeout := range []time.Duration{mirrorTimeout, transport.HandshakeTimeout} {
 		mirrored := h.askMirror(mirrors, timeout)
 		if h.judge(mirrored); mirrored.IsValid() {
 			return
@@ -169,7 +171,7 @@ func (h *Host) askMirror(mirrors []wire.Peer, timeout time.Duration) netip.AddrP
 	defer cancel()
 	var tries []try
 	for _, m := range mirrors {
-		tries = append(tries, try{addrWait, func(ctx context.Context) (*pipe, error) {
+		tries = append(tries, try{addrWait, func(ctx context.Context) (*transport.Stream, error) {
 			return h.dialAddrs(ctx, m.ID, m.Addrs, h.dialQUIC)
 		}})
 	}
@@ -182,10 +184,10 @@ func (h *Host) askMirror(mirrors []wire.Peer, timeout time.Duration) netip.AddrP
 	if err != nil {
 		return netip.AddrPort{}
 	}
-	l := newLine(c)
-	defer l.cut()
-	defer context.AfterFunc(ctx, l.cut)()
-	m, err := l.read(timeout)
+	ch := newChannel(c)
+	defer ch.cut()
+	defer context.AfterFunc(ctx, ch.cut)()
+	m, err := ch.read(timeout)
 	if observed, ok := m.(*wire.Observed); ok {
 		return observed.Addr
 	}
@@ -194,28 +196,35 @@ func (h *Host) askMirror(mirrors []wire.Peer, timeout time.Duration) netip.AddrP
 }
 
 // serveMirror is the mirror's side of askMirror.
-func (h *Host) serveMirror(c Conn, p *pipe) {
+func (h *Host) serveMirror(c Conn, p *transport.Stream) {
 	defer c.Close()
 	_ = wire.Write(c, &wire.Observed{Addr: h.observe(p)}) // too short to block; and the asker can do without
 }
 
-// observe returns the address that a pipe's packets come from.
-func (h *Host) observe(p *pipe) netip.AddrPort {
-	if !p.udp() {
-		return p.from()
+// A source is a stream, as far as where it comes from.
+type source interface {
+	Remote() wire.PeerID
+	From() netip.AddrPort
+	OverUDP() bool
+}
+
+// observe returns the address that a stream's packets come from.
+func (h *Host) observe(p source) netip.AddrPort {
+	if !p.OverUDP() {
+		return p.From()
 	}
-	return h.edge.Observe(p.remote, p.from())
+	return h.edge.Observe(p.Remote(), p.From())
 }
 
 // watchInterfaces starts afresh when the machine moves to another network.
 func (h *Host) watchInterfaces() {
-	known := h.sockets.localIPs()
+	known := h.localIPs()
 	for sleep(h.ctx, watchEvery); h.ctx.Err() == nil; sleep(h.ctx, watchEvery) {
-		now := h.sockets.localIPs()
+		now := h.localIPs()
 		if slices.Equal(now, known) {
 			continue
 		}
-		h.sockets.abandon(slices.DeleteFunc(known, func(ip netip.Addr) bool { return slices.Contains(now, ip) }))
+		h.sockets.Abandon(slices.DeleteFunc(known, func(ip netip.Addr) bool { return slices.Contains(now, ip) }))
 		known = now
 		h.calls.forgetFailures()
 		h.mu.Lock()
@@ -226,5 +235,21 @@ func (h *Host) watchInterfaces() {
 			}
 		}
 		h.mu.Unlock()
+	}
+}
+
+// mapPort keeps a port open on the router. It is started only once a tracker has
+// found a NAT in the way, which has that outer address.
+func (h *Host) mapPort(outer netip.Addr) { portmap.Keep(h.ctx, outer, h.Port(), h.setPort, h.log) }
+
+// setPort asks the trackers for a new verdict, now that the router has changed.
+func (h *Host) setPort(port uint16) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.port = port
+	for _, s := range h.sessions {
+		if s.channel != nil {
+			s.channel.send(h.registration())
+		}
 	}
 }

@@ -2,6 +2,7 @@ package network
 
 import (
 	"context"
+	"io"
 	"net/netip"
 	"sync"
 	"sync/atomic"
@@ -9,6 +10,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/kestrel-commons/kestrel/internal/network/transport"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
@@ -48,9 +50,9 @@ func (h *Host) RelayedBytes() int64 {
 }
 
 // serveHop is the relay's part in a circuit.
-func (h *Host) serveHop(caller *pipe, target wire.PeerID) {
+func (h *Host) serveHop(caller *transport.Stream, target wire.PeerID) {
 	defer caller.Close()
-	from := caller.from().Addr()
+	from := caller.From().Addr()
 	if !h.relay.enter(from) {
 		return
 	}
@@ -92,7 +94,7 @@ func (r *relay) leave(from netip.Addr) {
 }
 
 // copy passes on one direction of a circuit. When that ends, so does the other.
-func (r *relay) copy(ctx context.Context, caller netip.Prefix, dst, src *pipe) {
+func (r *relay) copy(ctx context.Context, caller netip.Prefix, dst io.WriteCloser, src io.Reader) {
 	defer dst.Close()
 	buf := make([]byte, relayBytes)
 	for {

@@ -2,8 +2,6 @@ package network
 
 import (
 	"context"
-	"io"
-	"net"
 	"net/netip"
 	"slices"
 	"sync"
@@ -12,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/kestrel-commons/kestrel/internal/network/transport"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
@@ -50,19 +49,19 @@ func TestALyingRelayIsFoundOut(t *testing.T) {
 	w := newWorld(t)
 	caller := w.start(symmetric, Config{})
 	key := newKey()
-	liar, err := listen(Config{Key: key, Listen: "127.0.0.1:0"}, newAdmission(1, 1, usualShare))
+	liar, err := transport.Listen(transport.Config{Key: key, Addr: "127.0.0.1:0", Admission: newAdmission(1, 1, usualShare)})
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer liar.close()
+	defer liar.Close()
 	asked := make(chan struct{})
-	liar.accept(func(leg *pipe) {
-		if _, err := leg.opened(t.Context()); err == nil {
+	liar.Accept(func(leg *transport.Stream) {
+		if _, err := awaitOpening(t.Context(), leg); err == nil {
 			close(asked)
-			_, _ = liar.secure(t.Context(), circuitPipe(leg, localhost()), nil)
+			_, _ = liar.Secure(t.Context(), transport.Tunnel(leg, localhost()), nil)
 		}
 	})
-	relay := wire.Peer{ID: idOf(key), Addrs: []string{liar.addr.String()}}
+	relay := wire.Peer{ID: idOf(key), Addrs: []string{liar.Addr().String()}}
 	w.nats[relay.ID] = dialable
 	if _, err := caller.dialThrough(t.Context(), relay, wire.PeerID{1}); err == nil {
 		t.Error("the relay passed for the target")
@@ -71,31 +70,6 @@ func TestALyingRelayIsFoundOut(t *testing.T) {
 	case <-asked:
 	default:
 		t.Error("the relay was never asked")
-	}
-}
-
-// A circuit's handshake may end just as the Host begins to close.
-func TestACircuitThatComesTooLateDoesNotBlockClosing(t *testing.T) {
-	s, err := listen(Config{Key: newKey(), Listen: "127.0.0.1:0"}, newAdmission(1, 1, usualShare))
-	if err != nil {
-		t.Fatal(err)
-	}
-	leg, err := s.adopt(&pipe{from: func() netip.AddrPort { return s.addr }, abort: func() {}})
-	if err != nil {
-		t.Fatal(err)
-	}
-	s.cancel()
-	closed := make(chan error)
-	go func() {
-		if _, err := s.adopt(circuitPipe(leg, localhost())); err == nil {
-			t.Error("the circuit was let in")
-		}
-		closed <- s.close()
-	}()
-	select {
-	case <-closed:
-	case <-time.After(patience):
-		t.Fatal("closing is stuck")
 	}
 }
 
@@ -118,10 +92,7 @@ func TestARelaysCapIsSharedBySubnet(t *testing.T) {
 		defer cancel()
 
 		flood := func(from netip.Addr, got *atomic.Int64) {
-			end := func() *pipe {
-				return &pipe{Conn: endless{got: got}, finish: func() error { return io.EOF }, abort: func() {}}
-			}
-			circuits.Go(func() { r.copy(ctx, SubnetOf(from), end(), end()) })
+			circuits.Go(func() { r.copy(ctx, SubnetOf(from), endless{got}, endless{got}) })
 		}
 		var greedy, modest atomic.Int64
 		for host := range 9 {
@@ -140,12 +111,11 @@ func TestARelaysCapIsSharedBySubnet(t *testing.T) {
 
 // endless always has more to read, and counts what is written.
 type endless struct {
-	net.Conn
 	got *atomic.Int64
 }
 
-func (endless) Read(b []byte) (int, error)  { return len(b), nil }
-func (endless) SetDeadline(time.Time) error { return nil }
+func (endless) Read(b []byte) (int, error) { return len(b), nil }
+func (endless) Close() error               { return nil }
 
 func (e endless) Write(b []byte) (int, error) {
 	e.got.Add(int64(len(b)))

@@ -3,19 +3,20 @@ package network
 import (
 	"net/netip"
 
+	"github.com/kestrel-commons/kestrel/internal/network/transport"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// serve finds out what a peer wants a pipe for, and hands it to whoever does that.
-func (h *Host) serve(p *pipe) {
-	o, err := p.opened(h.ctx)
+// serve finds out what a peer wants a stream for, and hands it to whoever does that.
+func (h *Host) serve(p *transport.Stream) {
+	o, err := awaitOpening(h.ctx, p)
 	if err != nil {
-		p.abort()
+		p.Abort()
 		return
 	}
-	inCircuit := p.relay != wire.PeerID{}
+	inCircuit := p.Relay() != wire.PeerID{}
 	if inCircuit != (o.Path == Relayed) || (inCircuit && o.Protocol >= Rendezvous) {
-		p.abort() // circuits do not nest, and say nothing about anybody's address
+		p.Abort() // circuits do not nest, and say nothing about anybody's address
 		return
 	}
 	switch why := h.denial(p); {
@@ -23,30 +24,30 @@ func (h *Host) serve(p *pipe) {
 		h.serveDenied(p, o, why)
 	case o.Protocol == callBack:
 		h.calls.connected(o.Token, p)
-	case o.Protocol == mirror && p.udp():
+	case o.Protocol == mirror && p.OverUDP():
 		h.serveMirror(h.newConn(p, o, false), p)
-	case h.isFull(p.remote, p.from().Addr()):
-		p.abort()
+	case h.isFull(p.Remote(), p.From().Addr()):
+		p.Abort()
 	case o.Protocol == Rendezvous && h.broker != nil:
-		if p.udp() {
-			go h.serveRiders(p.quic)
+		if p.OverUDP() {
+			go h.serveSecondStreams(p.QUIC())
 		}
 		h.broker.serve(h.newConn(p, o, false), p)
 	case o.Protocol == circuitHop && h.relay != nil:
 		h.serveHop(h.pace(p, o), o.Target)
-	case o.Protocol == circuitStop && h.isTracker(p.remote):
+	case o.Protocol == circuitStop && h.isTracker(p.Remote()):
 		h.serveStop(h.pace(p, o), netip.AddrFrom16(o.Caller).Unmap())
 	default:
 		h.handle(p, o)
 	}
 }
 
-func (h *Host) handle(p *pipe, o opening) {
+func (h *Host) handle(p *transport.Stream, o opening) {
 	h.mu.Lock()
 	handler := h.handlers[o.Protocol]
 	h.mu.Unlock()
 	if handler == nil {
-		p.abort()
+		p.Abort()
 		return
 	}
 	handler(h.newConn(h.pace(p, o), o, false))

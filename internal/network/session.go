@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"time"
 
+	"github.com/kestrel-commons/kestrel/internal/network/transport"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
@@ -35,9 +36,9 @@ type session struct {
 	consulting bool          // a goroutine is asking mirrors
 
 	// These are zero while there is no rendezvous.
-	line    *line
-	quic    *quicConn      // beneath the line, unless that is TCP
-	seenAt  netip.AddrPort // our UDP address, as the tracker sees it
+	channel *channel
+	quic    *transport.QUICConn // beneath the channel, unless that is TCP
+	seenAt  netip.AddrPort      // our UDP address, as the tracker sees it
 	verdict *wire.Verdict
 }
 
@@ -57,7 +58,7 @@ func (s *session) run(ctx context.Context) {
 		if time.Since(began) > dialTimeout+mostRedialWait {
 			wait = leastRedialWait
 		}
-		if isTurnedAway(err) {
+		if transport.IsTurnedAway(err) {
 			wait = mostRedialWait
 		}
 		select {
@@ -74,13 +75,13 @@ func (s *session) meet(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if p.udp() {
+	if p.OverUDP() {
 		return s.hold(ctx, p)
 	}
 
 	// Over TCP nobody can punch to us, and it may have won only because a few packets were late.
 	overTCP, moveOn := context.WithCancel(ctx)
-	found := make(chan *pipe)
+	found := make(chan *transport.Stream)
 	go func() {
 		better := s.seekUDP(overTCP)
 		moveOn()
@@ -88,20 +89,21 @@ func (s *session) meet(ctx context.Context) error {
 	}()
 	err = s.hold(overTCP, p)
 	moveOn()
-	if p = <-found; p == nil {
+	p = <-found
+	if p == nil {
 		return err
 	}
 	return s.hold(ctx, p)
 }
 
-func (s *session) dial(ctx context.Context, by dialer) (*pipe, error) {
+func (s *session) dial(ctx context.Context, by dialer) (*transport.Stream, error) {
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
 	return s.host.dialAddrs(ctx, s.tracker.ID, s.tracker.Addrs, by)
 }
 
-// seekUDP returns a pipe over QUIC, or nil if ctx ends first.
-func (s *session) seekUDP(ctx context.Context) *pipe {
+// seekUDP returns a stream over QUIC, or nil if ctx ends first.
+func (s *session) seekUDP(ctx context.Context) *transport.Stream {
 	for wait := leastUDPWait; ; wait = min(2*wait, recheckEvery) {
 		if sleep(ctx, wait/2+rand.N(wait/2)); ctx.Err() != nil {
 			return nil
@@ -113,23 +115,23 @@ func (s *session) seekUDP(ctx context.Context) *pipe {
 }
 
 // hold has a rendezvous on p, until it breaks or ctx ends.
-func (s *session) hold(ctx context.Context, p *pipe) error {
+func (s *session) hold(ctx context.Context, p *transport.Stream) error {
 	h := s.host
 	c, err := h.open(p, Rendezvous, Direct)
 	if err != nil {
 		return err
 	}
-	l := newLine(c)
-	defer l.cut()
-	s.setLine(l, p.quic)
-	defer s.setLine(nil, nil)
+	ch := newChannel(c)
+	defer ch.cut()
+	s.setChannel(ch, p.QUIC())
+	defer s.setChannel(nil, nil)
 
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	heard := make(chan struct{}, 1)
-	h.spawn(func() { s.keepAlive(ctx, l, p, heard) })
+	h.spawn(func() { s.keepAlive(ctx, ch, p, heard) })
 	for {
-		m, err := l.read(p.silence())
+		m, err := ch.read(longestSilence(p.OverUDP()))
 		if err != nil {
 			return err
 		}
@@ -137,7 +139,7 @@ func (s *session) hold(ctx context.Context, p *pipe) error {
 		case *wire.KeepAlive:
 			poke(heard)
 		case *wire.Observed:
-			if p.udp() {
+			if p.OverUDP() {
 				h.mu.Lock()
 				s.seenAt = m.Addr
 				h.mu.Unlock()
@@ -145,7 +147,7 @@ func (s *session) hold(ctx context.Context, p *pipe) error {
 		case *wire.Verdict:
 			h.noteVerdict(s, m)
 		case *wire.Call:
-			h.answer(s.tracker, l, m)
+			h.answer(s.tracker, ch, m)
 		case *wire.Reply:
 			h.calls.replied(s.tracker.ID, m)
 		}
@@ -157,7 +159,7 @@ func (s *session) hold(ctx context.Context, p *pipe) error {
 
 // awaitAnswer pings or redials the tracker now. Once that has spoken, it returns
 // the connection beneath the rendezvous, if that is QUIC.
-func (s *session) awaitAnswer(ctx context.Context) (*quicConn, error) {
+func (s *session) awaitAnswer(ctx context.Context) (*transport.QUICConn, error) {
 	h := s.host
 	h.mu.Lock()
 	answered := s.answered.next()
@@ -173,33 +175,33 @@ func (s *session) awaitAnswer(ctx context.Context) (*quicConn, error) {
 	return s.quic, nil
 }
 
-func (s *session) setLine(l *line, beneath *quicConn) {
+func (s *session) setChannel(ch *channel, beneath *transport.QUICConn) {
 	h := s.host
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	s.line, s.quic, s.seenAt, s.verdict = l, beneath, netip.AddrPort{}, nil
-	if l != nil {
-		l.send(h.registration())
+	s.channel, s.quic, s.seenAt, s.verdict = ch, beneath, netip.AddrPort{}, nil
+	if ch != nil {
+		ch.send(h.registration())
 		h.joined.fire()
 	}
 }
 
-// keepAlive pings the tracker, and cuts the line when it does not answer.
-func (s *session) keepAlive(ctx context.Context, l *line, p *pipe, heard <-chan struct{}) {
-	defer l.cut()
+// keepAlive pings the tracker, and cuts the channel when it does not answer.
+func (s *session) keepAlive(ctx context.Context, ch *channel, p *transport.Stream, heard <-chan struct{}) {
+	defer ch.cut()
 	ping, recheck := time.Tick(pingEvery), time.Tick(recheckEvery)
 	var overdue <-chan time.Time
 	asked := time.Now()
 	ask := func() {
 		if overdue == nil {
-			l.send(&wire.KeepAlive{})
+			ch.send(&wire.KeepAlive{})
 			asked, overdue = time.Now(), time.After(pingTimeout)
 		}
 	}
 	for {
 		select {
 		case <-ping:
-			if !p.ridden() || time.Since(asked) >= riddenPingEvery {
+			if !isMultiplexed(p) || time.Since(asked) >= multiplexedPingEvery {
 				ask()
 			}
 		case <-s.nudge:
@@ -209,7 +211,7 @@ func (s *session) keepAlive(ctx context.Context, l *line, p *pipe, heard <-chan 
 		case <-recheck:
 			s.host.mu.Lock()
 			s.verdict = nil // so that the same one again is judged afresh
-			l.send(s.host.registration())
+			ch.send(s.host.registration())
 			s.host.mu.Unlock()
 		case <-overdue:
 			return
@@ -234,21 +236,21 @@ func (h *Host) sawAlive(id wire.PeerID) {
 	}
 }
 
-// lines returns the rendezvous that are up, in no fixed order, once there is at least one.
-func (h *Host) lines(ctx context.Context) ([]*line, error) {
+// channels returns the rendezvous that are up, in no fixed order, once there is at least one.
+func (h *Host) channels(ctx context.Context) ([]*channel, error) {
 	for {
-		var lines []*line
+		var channels []*channel
 		h.mu.Lock()
 		for _, s := range h.sessions {
-			if s.line != nil {
-				lines = append(lines, s.line)
+			if s.channel != nil {
+				channels = append(channels, s.channel)
 			}
 		}
 		joined, hopeless := h.joined.next(), len(h.sessions) == 0
 		h.mu.Unlock()
 		switch {
-		case len(lines) > 0:
-			return lines, nil
+		case len(channels) > 0:
+			return channels, nil
 		case hopeless:
 			return nil, errNoTracker
 		}

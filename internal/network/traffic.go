@@ -70,13 +70,13 @@ func (h *Host) TakeTraffic(most int) (busiest []wire.Traffic) {
 }
 
 func (c *conn) Read(b []byte) (int, error) {
-	n, err := c.pipe.Read(b)
+	n, err := c.Stream.Read(b)
 	c.counts.received.Add(int64(n))
 	return n, err
 }
 
 func (c *conn) Write(b []byte) (int, error) {
-	n, err := c.pipe.Write(b)
+	n, err := c.Stream.Write(b)
 	c.counts.sent.Add(int64(n))
 	return n, err
 }

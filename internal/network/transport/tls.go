@@ -1,4 +1,4 @@
-package network
+package transport
 
 import (
 	"context"
@@ -38,7 +38,7 @@ func newTLSConfig(key, ticket ed25519.PrivateKey) (*tls.Config, error) {
 }
 
 // expecting returns the settings for a dial to id.
-func (s *sockets) expecting(id wire.PeerID) *tls.Config {
+func (s *Sockets) expecting(id wire.PeerID) *tls.Config {
 	config := s.tls.Clone()
 	config.VerifyConnection = func(state tls.ConnectionState) error {
 		remote, err := certified(state.PeerCertificates)
@@ -50,9 +50,9 @@ func (s *sockets) expecting(id wire.PeerID) *tls.Config {
 	return config
 }
 
-// secure runs the TLS handshake on p, in place. The side that dialled names the
+// Secure runs the TLS handshake on p, in place. The side that dialled names the
 // peer it expects; the other side passes nil.
-func (s *sockets) secure(ctx context.Context, p *pipe, want *wire.PeerID) (*pipe, error) {
+func (s *Sockets) Secure(ctx context.Context, p *Stream, want *wire.PeerID) (*Stream, error) {
 	var c *tls.Conn
 	if want == nil {
 		c = tls.Server(p.Conn, s.tls)
@@ -71,3 +71,5 @@ func (s *sockets) secure(ctx context.Context, p *pipe, want *wire.PeerID) (*pipe
 	p.Conn, p.remote, p.ticket = c, remote.id, remote.ticket
 	return s.adopt(p)
 }
+
+func idOf(key ed25519.PrivateKey) wire.PeerID { return wire.PeerID(key[ed25519.SeedSize:]) }

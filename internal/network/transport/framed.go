@@ -1,4 +1,4 @@
-package network
+package transport
 
 import (
 	"encoding/binary"

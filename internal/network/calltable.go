@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/kestrel-commons/kestrel/internal/network/transport"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
@@ -20,9 +21,9 @@ const (
 	maxAnswered = 256
 )
 
-// A switchboard keeps track of a peer's calls, in both directions, and of the
+// A callTable keeps track of a peer's calls, in both directions, and of the
 // peers that it has failed to get through to.
-type switchboard struct {
+type callTable struct {
 	mu       sync.Mutex
 	placed   map[uint64]*call
 	answered recent[uint64] // tokens: a call may come through each tracker
@@ -35,7 +36,7 @@ type call struct {
 	token   uint64
 	to      wire.PeerID
 	replies chan reply
-	pipes   chan *pipe
+	streams chan *transport.Stream
 }
 
 // A reply is a Reply and the tracker that it came through.
@@ -44,8 +45,8 @@ type reply struct {
 	via wire.PeerID
 }
 
-func newSwitchboard() *switchboard {
-	return &switchboard{
+func newCallTable() *callTable {
+	return &callTable{
 		placed:   make(map[uint64]*call),
 		answered: newRecent[uint64](dialTimeout, maxAnswered),
 		callers:  newPlaces(maxAnswered, usualShare),
@@ -54,29 +55,29 @@ func newSwitchboard() *switchboard {
 }
 
 // place starts a call that expects some replies. The caller must hang it up.
-func (b *switchboard) place(to wire.PeerID, replies int) *call {
+func (b *callTable) place(to wire.PeerID, replies int) *call {
 	var token [8]byte
 	rand.Read(token[:])
-	c := &call{binary.BigEndian.Uint64(token[:]), to, make(chan reply, replies), make(chan *pipe, 1)}
+	c := &call{binary.BigEndian.Uint64(token[:]), to, make(chan reply, replies), make(chan *transport.Stream, 1)}
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.placed[c.token] = c
 	return c
 }
 
-func (b *switchboard) hangUp(c *call) {
+func (b *callTable) hangUp(c *call) {
 	b.mu.Lock()
 	delete(b.placed, c.token)
 	b.mu.Unlock()
 	select {
-	case p := <-c.pipes:
-		p.abort()
+	case p := <-c.streams:
+		p.Abort()
 	default:
 	}
 }
 
 // replied passes a reply to the call that waits for it, if one does.
-func (b *switchboard) replied(via wire.PeerID, m *wire.Reply) {
+func (b *callTable) replied(via wire.PeerID, m *wire.Reply) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if c := b.placed[m.Token]; c != nil && c.to == m.Peer {
@@ -87,13 +88,13 @@ func (b *switchboard) replied(via wire.PeerID, m *wire.Reply) {
 	}
 }
 
-// connected passes a pipe to the call that waits for it, or else closes it.
-func (b *switchboard) connected(token uint64, p *pipe) {
+// connected passes a stream to the call that waits for it, or else closes it.
+func (b *callTable) connected(token uint64, p *transport.Stream) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if c := b.placed[token]; c != nil && c.to == p.remote {
+	if c := b.placed[token]; c != nil && c.to == p.Remote() {
 		select {
-		case c.pipes <- p:
+		case c.streams <- p:
 			return
 		default:
 		}
@@ -103,7 +104,7 @@ func (b *switchboard) connected(token uint64, p *pipe) {
 
 // takeUp reports whether an incoming call is new, and if so whether there is room for it.
 // A tracker's own calls have no address, and so count as one subnet.
-func (b *switchboard) takeUp(token uint64, from netip.Addr) (isNew, room bool) {
+func (b *callTable) takeUp(token uint64, from netip.Addr) (isNew, room bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if b.answered.has(token) {
@@ -121,19 +122,19 @@ func (b *switchboard) takeUp(token uint64, from netip.Addr) (isNew, room bool) {
 	return true, true
 }
 
-func (b *switchboard) rememberFailure(id wire.PeerID) {
+func (b *callTable) rememberFailure(id wire.PeerID) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.failures.add(id)
 }
 
-func (b *switchboard) failedBefore(id wire.PeerID) bool {
+func (b *callTable) failedBefore(id wire.PeerID) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	return b.failures.has(id)
 }
 
-func (b *switchboard) forgetFailures() {
+func (b *callTable) forgetFailures() {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	clear(b.failures.expiry)

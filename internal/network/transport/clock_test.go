@@ -1,4 +1,4 @@
-package network
+package transport
 
 import (
 	"crypto/ed25519"
@@ -13,17 +13,9 @@ import (
 // A peer whose clock is wrong must still get in. The clock of a synctest bubble starts in the year 2000.
 func TestCertificatesSuitAnyClock(t *testing.T) {
 	key := newKey()
-	var ends [2]*sockets
-	for i, key := range []ed25519.PrivateKey{key, newKey()} {
-		s, err := listen(Config{Key: key, Listen: "127.0.0.1:0"}, newAdmission(10, 1, usualShare))
-		if err != nil {
-			t.Fatal(err)
-		}
-		defer s.close()
-		ends[i] = s
-	}
-	ends[0].accept(func(*pipe) {})
-	p, err := ends[1].dialQUIC(t.Context(), wire.PeerID(key.Public().(ed25519.PublicKey)), ends[0].addr)
+	ends := [2]*Sockets{listen(t, key), listen(t, newKey())}
+	ends[0].Accept(func(*Stream) {})
+	p, err := ends[1].DialQUIC(t.Context(), wire.PeerID(key.Public().(ed25519.PublicKey)), ends[0].addr)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -1,7 +1,6 @@
-package network
+package transport
 
 import (
-	"context"
 	"net"
 	"net/netip"
 	"slices"
@@ -21,23 +20,23 @@ const (
 // A probeToken names a connection. Only its ends can know it, and those who see their packets.
 type probeToken [probeTokenBytes]byte
 
-func (c *quicConn) probeToken() (token probeToken) {
+func (c *QUICConn) probeToken() (token probeToken) {
 	state := c.raw.ConnectionState().TLS
 	secret, _ := state.ExportKeyingMaterial("kestrel probe token", nil, probeTokenBytes) // TLS 1.3 always can
 	copy(token[:], secret)
 	return token
 }
 
-func (s *sockets) sendProbe(to netip.AddrPort, token probeToken, m governor.Probe) {
+func (s *Sockets) sendProbe(to netip.AddrPort, token probeToken, m governor.Probe) {
 	body := m.Encode()
 	_, _ = s.udp.WriteTo(slices.Concat([]byte{probeMark}, token[:], body[:]), net.UDPAddrFromAddrPort(to)) // or it is lost
 }
 
 // readProbe waits for the next probe.
-func (s *sockets) readProbe(ctx context.Context) (probeToken, governor.Probe, error) {
+func (s *Sockets) readProbe() (probeToken, governor.Probe, error) {
 	var packet [probePacketBytes]byte
 	for {
-		n, _, err := s.udp.ReadNonQUICPacket(ctx, packet[:])
+		n, _, err := s.udp.ReadNonQUICPacket(s.ctx, packet[:])
 		if err != nil {
 			return probeToken{}, governor.Probe{}, err
 		}

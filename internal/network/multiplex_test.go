@@ -10,23 +10,22 @@ import (
 // useUpDescriptors has a tracker turn all TCP away, and echo on the Tracker protocol.
 func useUpDescriptors(tracker *Host) *Host {
 	tracker.Handle(Tracker, echo)
-	a := tracker.sockets.admission
+	a := tracker.admission
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.descriptors += maxDescriptors
 	return tracker
 }
 
-// dialRider dials until the tracker echoes, as a directory would, and checks that it was by riding.
-func dialRider(t *testing.T, from *Host, tracker wire.Peer) (c Conn) {
+// dialSecondStream dials until the tracker echoes, as a directory would, and checks that it was over a second stream.
+func dialSecondStream(t *testing.T, from *Host, tracker wire.Peer) (c Conn) {
 	t.Helper()
-	eventually(t, "a rider", func() bool {
+	eventually(t, "a second stream", func() bool {
 		var err error
 		if c, err = from.Dial(t.Context(), tracker, Tracker, DialOptions{}); err != nil {
 			return false
 		}
-		stream, isQUIC := c.(*conn).Conn.(quicStream)
-		if isQUIC && stream.StreamID() > 0 && roundTrip(c, 100_000) == nil {
+		if isMultiplexed(c.(*conn).Stream) && roundTrip(c, 100_000) == nil {
 			return true
 		}
 		c.Close()
@@ -35,7 +34,7 @@ func dialRider(t *testing.T, from *Host, tracker wire.Peer) (c Conn) {
 	return c
 }
 
-func TestReportsRideWhenATrackerHasNoDescriptors(t *testing.T) {
+func TestReportsShareTheRendezvousWhenATrackerHasNoDescriptors(t *testing.T) {
 	w := newWorld(t)
 	key := newKey()
 	addr, err := loopback.FreeAddr() // which is still free at the restart
@@ -45,20 +44,24 @@ func TestReportsRideWhenATrackerHasNoDescriptors(t *testing.T) {
 	tracker := useUpDescriptors(w.tracker(Config{Key: key, Listen: addr}))
 	peer := w.start(cone, Config{})
 	for range 3 { // more than a connection may have at once
-		dialRider(t, peer, tracker.Self()).Close()
+		dialSecondStream(t, peer, tracker.Self()).Close()
 	}
 
 	tracker.Close()
 	back := useUpDescriptors(w.start(dialable, Config{Key: key, Role: wire.Tracker, Listen: addr}))
-	c := dialRider(t, peer, back.Self())
+	c := dialSecondStream(t, peer, back.Self())
 
 	// A retired tracker must still be sent the catalogue that retires it.
 	peer.SetTrackers(nil)
-	eventually(t, "the rendezvous to end", func() bool { return c.(*conn).quic.streams.Load() == 1 })
+	eventually(t, "the rendezvous to end", func() bool { return c.(*conn).QUIC().Streams() == 1 })
 	if err := roundTrip(c, 1000); err != nil {
-		t.Errorf("the rider ended with its rendezvous: %v", err)
+		t.Errorf("the stream ended with its rendezvous: %v", err)
 	}
 
 	c.Close()
-	eventually(t, "the connection to end", func() bool { return c.(*conn).quic.raw.Context().Err() != nil })
+	eventually(t, "the connection to end", func() bool {
+		back.admission.mu.Lock()
+		defer back.admission.mu.Unlock()
+		return back.admission.places.taken == 0
+	})
 }

@@ -1,15 +1,9 @@
 package network
 
 import (
-	"bytes"
-	"io"
-	"net"
 	"net/netip"
 	"testing"
-	"testing/iotest"
-	"time"
 
-	"github.com/kestrel-commons/kestrel/internal/network/governor"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
@@ -35,7 +29,7 @@ func TestProbesCrossEveryPath(t *testing.T) {
 			w.noUDP = tt.noUDP
 			w.mu.Unlock()
 			c := dial(t, hosts[0], hosts[1].Self(), tt.path)
-			if overUDP := c.(*conn).udp(); tt.path != Relayed && overUDP == tt.noUDP {
+			if overUDP := c.(*conn).OverUDP(); tt.path != Relayed && overUDP == tt.noUDP {
 				t.Fatalf("over UDP: %v", overUDP)
 			}
 			first := hosts[0].Rates().UpBytesPerS
@@ -85,54 +79,4 @@ func TestACallerCannotOptOutOfPacing(t *testing.T) {
 	if callee.Rates() == (Rates{}) {
 		t.Error("the callee's governor has not run")
 	}
-}
-
-func TestAProbeDoesNotTripOverAnOldDeadline(t *testing.T) {
-	a, b := net.Pipe()
-	defer a.Close()
-	heard := make(chan governor.Probe, 1)
-	go io.Copy(io.Discard, &framedConn{Conn: b, heard: func(m governor.Probe) { heard <- m }})
-	c := &framedConn{Conn: a}
-	c.SetWriteDeadline(time.Unix(1, 0))
-	c.sendProbe(governor.Probe{SentAt: 7})
-	select {
-	case m := <-heard:
-		if m.SentAt != 7 {
-			t.Errorf("heard %+v", m)
-		}
-	case <-time.After(patience):
-		t.Fatal("the probe did not come")
-	}
-	if _, err := c.Write([]byte{1}); err == nil {
-		t.Error("the caller's deadline was forgotten")
-	}
-}
-
-type readerConn struct {
-	net.Conn
-	reader io.Reader
-}
-
-func (c readerConn) Read(b []byte) (int, error) { return c.reader.Read(b) }
-
-// FuzzFrames checks that a stream gives the same bytes however it is cut up and interrupted.
-func FuzzFrames(f *testing.F) {
-	f.Add(bytes.Join([][]byte{{0, 2, 'h', 'i', 0, 0}, make([]byte, governor.ProbeBytes), {0, 1, '!'}}, nil))
-	f.Fuzz(func(t *testing.T, stream []byte) {
-		read := func(r io.Reader) (data []byte, probes int) {
-			c := &framedConn{Conn: readerConn{reader: r}, heard: func(governor.Probe) { probes++ }}
-			for {
-				more, err := io.ReadAll(c)
-				data = append(data, more...)
-				if err != iotest.ErrTimeout { //nolint:errorlint // it is never wrapped
-					return data, probes
-				}
-			}
-		}
-		whole, probes := read(bytes.NewReader(stream))
-		pieces, again := read(iotest.TimeoutReader(iotest.OneByteReader(bytes.NewReader(stream))))
-		if !bytes.Equal(whole, pieces) || probes != again {
-			t.Errorf("%q and %d probes, then %q and %d", whole, probes, pieces, again)
-		}
-	})
 }

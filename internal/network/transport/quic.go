@@ -1,4 +1,4 @@
-package network
+package transport
 
 import (
 	"context"
@@ -32,14 +32,14 @@ const (
 	largestWindow        = 24 << 20 // the same for a gigabit
 )
 
-func quicConfig(role wire.Role) *quic.Config {
+func quicConfig(server bool) *quic.Config {
 	first := uint64(volunteerFirstWindow)
-	if role == wire.Seed || role == wire.Tracker {
+	if server {
 		first = serverFirstWindow
 	}
 	return &quic.Config{
 		Versions:                       []quic.Version{quic.Version1},
-		MaxIncomingStreams:             2, // the second is for a rider
+		MaxIncomingStreams:             2, // the second is for reports to a tracker
 		MaxIncomingUniStreams:          -1,
 		InitialStreamReceiveWindow:     first,
 		InitialConnectionReceiveWindow: first,
@@ -50,7 +50,7 @@ func quicConfig(role wire.Role) *quic.Config {
 	}
 }
 
-func (s *sockets) listenQUIC(key ed25519.PrivateKey) error {
+func (s *Sockets) listenQUIC(key ed25519.PrivateKey) error {
 	// Keys that survive a restart let a node reset its former connections at their
 	// next packet, instead of leaving them to time out.
 	keys, err := hkdf.Key(sha256.New, key, nil, "kestrel quic keys", 64)
@@ -68,19 +68,20 @@ func (s *sockets) listenQUIC(key ed25519.PrivateKey) error {
 		StatelessResetKey:   (*quic.StatelessResetKey)(keys[:32]),
 		TokenGeneratorKey:   (*quic.TokenGeneratorKey)(keys[32:]),
 		ConnContext:         s.admitQUIC,
-		VerifySourceAddress: func(from net.Addr) bool { return s.admission.crowded(addrPortOf(from).Addr()) },
+		VerifySourceAddress: func(from net.Addr) bool { return s.admission.Crowded(addrPortOf(from).Addr()) },
 	}
-	if s.quic, err = s.udp.Listen(s.tls, s.quicConfig); err != nil {
+	s.quic, err = s.udp.Listen(s.tls, s.quicConfig)
+	if err != nil {
 		return errors.Join(err, s.closeQUIC())
 	}
 	return nil
 }
 
-func (s *sockets) closeQUIC() error { return errors.Join(s.udp.Close(), s.udp.Conn.Close()) }
+func (s *Sockets) closeQUIC() error { return errors.Join(s.udp.Close(), s.udp.Conn.Close()) }
 
 // admitQUIC runs before the handshake, with a context that ends with the connection.
-func (s *sockets) admitQUIC(ctx context.Context, client *quic.ClientInfo) (context.Context, error) {
-	leave, ok := s.admission.admit(addrPortOf(client.RemoteAddr).Addr(), false)
+func (s *Sockets) admitQUIC(ctx context.Context, client *quic.ClientInfo) (context.Context, error) {
+	leave, ok := s.admission.Admit(addrPortOf(client.RemoteAddr).Addr(), false)
 	if !ok {
 		return nil, errors.New("too many connections")
 	}
@@ -88,20 +89,20 @@ func (s *sockets) admitQUIC(ctx context.Context, client *quic.ClientInfo) (conte
 	return ctx, nil
 }
 
-// isTurnedAway reports whether a QUIC dial failed because it was not admitted.
-func isTurnedAway(err error) bool {
+// IsTurnedAway reports whether a QUIC dial failed because it was not admitted.
+func IsTurnedAway(err error) bool {
 	e, ok := errors.AsType[*quic.TransportError](err)
 	return ok && e.Remote && e.ErrorCode == quic.ConnectionRefused
 }
 
-func (s *sockets) acceptQUIC(serve func(*pipe)) {
+func (s *Sockets) acceptQUIC(serve func(*Stream)) {
 	for {
 		raw, err := s.quic.Accept(s.ctx)
 		if err != nil {
 			return // only closing makes it fail
 		}
 		go func() {
-			ctx, cancel := context.WithTimeout(s.ctx, handshakeTimeout)
+			ctx, cancel := context.WithTimeout(s.ctx, HandshakeTimeout)
 			p, err := s.firstStream(ctx, raw, raw.AcceptStream)
 			cancel()
 			if err == nil {
@@ -111,7 +112,8 @@ func (s *sockets) acceptQUIC(serve func(*pipe)) {
 	}
 }
 
-func (s *sockets) dialQUIC(ctx context.Context, id wire.PeerID, addr netip.AddrPort) (*pipe, error) {
+// DialQUIC connects to the peer id at addr.
+func (s *Sockets) DialQUIC(ctx context.Context, id wire.PeerID, addr netip.AddrPort) (*Stream, error) {
 	raw, err := s.udp.Dial(ctx, net.UDPAddrFromAddrPort(addr), s.expecting(id), s.quicConfig)
 	if err != nil {
 		return nil, err
@@ -119,8 +121,8 @@ func (s *sockets) dialQUIC(ctx context.Context, id wire.PeerID, addr netip.AddrP
 	return s.firstStream(ctx, raw, raw.OpenStreamSync)
 }
 
-// knock opens our NAT to addr, by sending it something that is not QUIC.
-func (s *sockets) knock(addr netip.AddrPort) error {
+// Knock opens our NAT to addr, by sending it something that is not QUIC.
+func (s *Sockets) Knock(addr netip.AddrPort) error {
 	_, err := s.udp.WriteTo([]byte{0}, net.UDPAddrFromAddrPort(addr))
 	return err
 }
@@ -128,22 +130,22 @@ func (s *sockets) knock(addr netip.AddrPort) error {
 // A streamSource opens or accepts a connection's next stream.
 type streamSource func(context.Context) (*quic.Stream, error)
 
-// firstStream makes a pipe of a new connection, or else closes it.
-func (s *sockets) firstStream(ctx context.Context, raw *quic.Conn, next streamSource) (*pipe, error) {
-	c := &quicConn{raw: raw, sockets: s, next: next}
-	var err error
-	if c.remote, err = certified(raw.ConnectionState().TLS.PeerCertificates); err != nil {
+// firstStream makes a stream of a new connection, or else closes it.
+func (s *Sockets) firstStream(ctx context.Context, raw *quic.Conn, next streamSource) (*Stream, error) {
+	remote, err := certified(raw.ConnectionState().TLS.PeerCertificates)
+	if err != nil {
 		return nil, errors.Join(err, raw.CloseWithError(0, ""))
 	}
+	c := &QUICConn{raw: raw, sockets: s, remote: remote, next: next}
 	c.streams.Add(1)
 	defer c.release()
-	return c.nextStream(ctx)
+	return c.NextStream(ctx)
 }
 
-// A quicConn is a QUIC connection, which lasts as long as any of its streams.
-type quicConn struct {
+// A QUICConn is a QUIC connection, which lasts as long as any of its streams.
+type QUICConn struct {
 	raw     *quic.Conn
-	sockets *sockets
+	sockets *Sockets
 	remote  credentials
 	next    streamSource
 	streams atomic.Int32
@@ -152,14 +154,14 @@ type quicConn struct {
 	governedAt netip.AddrPort // where the peer was when the window took over
 }
 
-// nextStream opens a stream if we dialled the connection, and otherwise waits for one.
-func (c *quicConn) nextStream(ctx context.Context) (*pipe, error) {
+// NextStream opens a stream if we dialled the connection, and otherwise waits for one.
+func (c *QUICConn) NextStream(ctx context.Context) (*Stream, error) {
 	stream, err := c.next(ctx)
 	if err != nil {
 		return nil, err
 	}
 	c.streams.Add(1)
-	return c.sockets.adopt(&pipe{
+	return c.sockets.adopt(&Stream{
 		Conn:   quicStream{stream, c.raw},
 		remote: c.remote.id,
 		ticket: c.remote.ticket,
@@ -174,18 +176,21 @@ func (c *quicConn) nextStream(ctx context.Context) (*pipe, error) {
 	})
 }
 
+// Streams returns how many are open.
+func (c *QUICConn) Streams() int { return int(c.streams.Load()) }
+
 // packetOverhead is about what QUIC adds to a stream's bytes in each packet.
 const packetOverhead = 40
 
 // payloadReceived estimates the bytes that have arrived for streams, in whatever order.
-func (c *quicConn) payloadReceived() int64 {
+func (c *QUICConn) payloadReceived() int64 {
 	stats := c.raw.ConnectionStats()
 	return int64(stats.BytesReceived) - packetOverhead*int64(stats.PacketsReceived)
 }
 
 // follow lets the connection carry the rate that the governor gives it, whatever it loses.
 // Only the writer calls it.
-func (c *quicConn) follow(bytesPerS float64) {
+func (c *QUICConn) follow(bytesPerS float64) {
 	c.window.bytesPerS.Store(int64(bytesPerS))
 	// QUIC goes back to its own congestion control when the peer moves.
 	if addr := addrPortOf(c.raw.RemoteAddr()); addr != c.governedAt {
@@ -194,7 +199,7 @@ func (c *quicConn) follow(bytesPerS float64) {
 	}
 }
 
-func (c *quicConn) release() {
+func (c *QUICConn) release() {
 	if c.streams.Add(-1) == 0 {
 		_ = c.raw.CloseWithError(0, "") // it may be closed already
 	}

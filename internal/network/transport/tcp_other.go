@@ -1,6 +1,6 @@
 //go:build !linux && !darwin
 
-package network
+package transport
 
 import "net"
 

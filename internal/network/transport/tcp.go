@@ -1,4 +1,4 @@
-package network
+package transport
 
 import (
 	"context"
@@ -18,7 +18,7 @@ const (
 	acceptPause = 100 * time.Millisecond
 )
 
-func (s *sockets) listenTCP(addr *net.TCPAddr) error {
+func (s *Sockets) listenTCP(addr *net.TCPAddr) error {
 	l, err := net.ListenTCP("tcp", addr)
 	if err != nil {
 		return err
@@ -27,21 +27,24 @@ func (s *sockets) listenTCP(addr *net.TCPAddr) error {
 	return nil
 }
 
-func (s *sockets) acceptTCP(serve func(*pipe)) {
+func (s *Sockets) acceptTCP(serve func(*Stream)) {
 	for s.ctx.Err() == nil {
 		c, err := s.tcp.AcceptTCP()
 		if err != nil {
-			sleep(s.ctx, acceptPause)
+			select {
+			case <-s.ctx.Done():
+			case <-time.After(acceptPause):
+			}
 			continue
 		}
-		leave, ok := s.admission.admit(addrPortOf(c.RemoteAddr()).Addr(), true)
+		leave, ok := s.admission.Admit(addrPortOf(c.RemoteAddr()).Addr(), true)
 		if !ok {
 			_ = c.Close() // the dialler turns to QUIC, in case only descriptors were short
 			continue
 		}
 		go func() {
-			ctx, cancel := context.WithTimeout(s.ctx, handshakeTimeout)
-			p, err := s.secure(ctx, tcpPipe(c, leave), nil)
+			ctx, cancel := context.WithTimeout(s.ctx, HandshakeTimeout)
+			p, err := s.Secure(ctx, tcpStream(c, leave), nil)
 			cancel()
 			if err == nil {
 				serve(p)
@@ -50,8 +53,9 @@ func (s *sockets) acceptTCP(serve func(*pipe)) {
 	}
 }
 
-func (s *sockets) dialTCP(ctx context.Context, id wire.PeerID, addr netip.AddrPort) (*pipe, error) {
-	d := net.Dialer{KeepAlive: -1} // tcpPipe sets it
+// DialTCP connects to the peer id at addr.
+func (s *Sockets) DialTCP(ctx context.Context, id wire.PeerID, addr netip.AddrPort) (*Stream, error) {
+	d := net.Dialer{KeepAlive: -1} // tcpStream sets it
 	if ip := s.addr.Addr(); !ip.IsUnspecified() {
 		d.LocalAddr = &net.TCPAddr{IP: ip.AsSlice()}
 	}
@@ -59,16 +63,16 @@ func (s *sockets) dialTCP(ctx context.Context, id wire.PeerID, addr netip.AddrPo
 	if err != nil {
 		return nil, err
 	}
-	return s.secure(ctx, tcpPipe(c.(*net.TCPConn), func() {}), &id)
+	return s.Secure(ctx, tcpStream(c.(*net.TCPConn), func() {}), &id)
 }
 
-// tcpPipe makes a pipe that is not yet secure. It calls closed when the socket is.
-func tcpPipe(c *net.TCPConn, closed func()) *pipe {
+// tcpStream makes a stream that is not yet secure. It calls closed when the socket is.
+func tcpStream(c *net.TCPConn, closed func()) *Stream {
 	_ = c.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: tcpKeepAlive}) // we can do without
 	limitUnsent(c)
 	tolerateLoss(c)
 	from := addrPortOf(c.RemoteAddr())
-	return &pipe{
+	return &Stream{
 		Conn:   c,
 		tcp:    c,
 		from:   func() netip.AddrPort { return from },
@@ -79,3 +83,6 @@ func tcpPipe(c *net.TCPConn, closed func()) *pipe {
 		},
 	}
 }
+
+// Lossy reports whether it is lost packets, and no full link, that limit a TCP socket. It knows only Linux.
+func (p *Stream) Lossy() bool { return p.tcp != nil && lossy(p.tcp) }

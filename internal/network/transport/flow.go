@@ -1,4 +1,4 @@
-package network
+package transport
 
 import (
 	"net"
@@ -15,10 +15,10 @@ const wakeBytes = 32 << 10
 // returns once the last of the bytes have had their turn.
 type flow struct {
 	net.Conn
-	pacer     *pacer
+	pacer     *Pacer
 	peer      *governor.Peer
 	turn      *subnetTurn
-	quic      *quicConn // nil over TCP
+	quic      *QUICConn // nil over TCP
 	token     probeToken
 	sendProbe func(governor.Probe) // never blocks
 	ended     chan struct{}

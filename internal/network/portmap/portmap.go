@@ -1,7 +1,10 @@
-package network
+// Package portmap asks a home's router to forward a port, by NAT-PMP or else UPnP.
+package portmap
 
 import (
+	"context"
 	"errors"
+	"log/slog"
 	"net/netip"
 	"time"
 
@@ -22,33 +25,39 @@ const (
 // if the router refuses that, dials to us fall back to TCP.
 type mapping func() (outer uint16, err error)
 
-// mapPort keeps a port open on the router, by NAT-PMP or else UPnP. It is started
-// only once a tracker has found a NAT in the way, which has that outer address.
-func (h *Host) mapPort(outer netip.Addr) {
-	for ; h.ctx.Err() == nil; sleep(h.ctx, discoverEvery) {
-		err := h.keep(func() (uint16, error) { return mapByNATPMP(outer, h.Port()) })
-		h.log.Debug("no port is mapped by NAT-PMP", "err", err)
-		h.log.Debug("no port is mapped by UPnP", "err", h.keepByUPnP())
+// Keep has the router whose outer address is outer forward to port, until ctx ends. It calls
+// changed with each outer port that it is granted, and with port itself if it loses one.
+func Keep(ctx context.Context, outer netip.Addr, port uint16, changed func(uint16), log *slog.Logger) {
+	k := keeper{port, changed}
+	for ; ctx.Err() == nil; sleep(ctx, discoverEvery) {
+		err := k.keep(ctx, func() (uint16, error) { return mapByNATPMP(outer, port) })
+		log.Debug("no port is mapped by NAT-PMP", "err", err)
+		log.Debug("no port is mapped by UPnP", "err", k.keepByUPnP(ctx))
 	}
 }
 
-// keep renews a mapping until that fails, and has the trackers try it.
-func (h *Host) keep(renew mapping) error {
+type keeper struct {
+	port    uint16
+	changed func(uint16)
+}
+
+// keep renews a mapping until that fails.
+func (k keeper) keep(ctx context.Context, renew mapping) error {
 	var mapped uint16
-	for ; h.ctx.Err() == nil; sleep(h.ctx, renewEvery) {
+	for ; ctx.Err() == nil; sleep(ctx, renewEvery) {
 		outer, err := renew()
 		if err != nil {
 			if mapped != 0 {
-				h.setPort(h.Port())
+				k.changed(k.port)
 			}
 			return err
 		}
 		if outer != mapped {
 			mapped = outer
-			h.setPort(mapped)
+			k.changed(mapped)
 		}
 	}
-	return h.ctx.Err()
+	return ctx.Err()
 }
 
 // mapByNATPMP asks the gateway on the way to outer. It may grant another port than ours.
@@ -73,24 +82,19 @@ func mapByNATPMP(outer netip.Addr, port uint16) (uint16, error) {
 	return granted.MappedExternalPort, nil
 }
 
-func (h *Host) keepByUPnP() error {
-	router, err := discoverUPnP(h.ctx)
+func (k keeper) keepByUPnP(ctx context.Context) error {
+	router, err := discoverUPnP(ctx)
 	if err != nil {
 		return err
 	}
-	m := &upnpMapping{router: router, inner: h.Port()}
+	m := &upnpMapping{router: router, inner: k.port}
 	defer m.remove()
-	return h.keep(func() (uint16, error) { return m.renew(h.ctx) })
+	return k.keep(ctx, func() (uint16, error) { return m.renew(ctx) })
 }
 
-// setPort asks the trackers for a new verdict, now that the router has changed.
-func (h *Host) setPort(port uint16) {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	h.port = port
-	for _, s := range h.sessions {
-		if s.line != nil {
-			s.line.send(h.registration())
-		}
+func sleep(ctx context.Context, d time.Duration) {
+	select {
+	case <-ctx.Done():
+	case <-time.After(d):
 	}
 }

@@ -1,0 +1,51 @@
+package network
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"io"
+
+	"github.com/kestrel-commons/kestrel/internal/network/transport"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// An opening is the first thing said on a stream. It is not answered, so it costs
+// no round trip: a peer that does not want the stream closes it.
+type opening struct {
+	Protocol Protocol
+	Path     Path
+	Probes   bool        // the governors at both ends are to probe each other
+	Token    uint64      // of the call, for callBack; otherwise it names the Conn
+	Target   wire.PeerID // for circuitHop
+	Caller   [16]byte    // for circuitStop: the first address of the caller's subnet
+}
+
+// send gives the stream up if it fails.
+func (o opening) send(p *transport.Stream) error {
+	// A new stream's buffer is empty, so this cannot block.
+	err := binary.Write(p, binary.BigEndian, o)
+	if err != nil {
+		p.Abort()
+	}
+	return err
+}
+
+// awaitOpening waits for the other end's opening.
+func awaitOpening(ctx context.Context, p *transport.Stream) (opening, error) {
+	ctx, cancel := context.WithTimeout(ctx, transport.HandshakeTimeout)
+	defer cancel()
+	defer context.AfterFunc(ctx, p.Abort)()
+	return readOpening(p)
+}
+
+func readOpening(r io.Reader) (opening, error) {
+	var o opening
+	if err := binary.Read(r, binary.BigEndian, &o); err != nil {
+		return opening{}, err
+	}
+	if o.Path > Relayed {
+		return opening{}, fmt.Errorf("%w: opening with path %d", wire.ErrMalformed, uint8(o.Path))
+	}
+	return o, nil
+}

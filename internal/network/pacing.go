@@ -1,0 +1,82 @@
+package network
+
+import (
+	"net/netip"
+	"slices"
+
+	"github.com/kestrel-commons/kestrel/internal/network/governor"
+	"github.com/kestrel-commons/kestrel/internal/network/transport"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// Pacing says how a Host shares its link with others.
+type Pacing uint8
+
+const (
+	// PaceByRole is Greedy for a seed or a tracker, and otherwise polite: the Host keeps
+	// its router's queue short, and leaves the uplink to anybody else who wants it.
+	PaceByRole Pacing = iota
+	// Greedy takes the whole link, as suits a rented server.
+	Greedy
+	// Unpaced sends weights over TCP as fast as that goes. It is for links that an Edge emulates.
+	Unpaced
+)
+
+func (p Pacing) manner(role wire.Role) governor.Manner {
+	if p == Greedy || isServer(role) {
+		return governor.Greedy
+	}
+	return governor.Polite
+}
+
+// Rates are what the governor allows now, in bytes of payload a second. Each follows the
+// link's capacity while the link is full, and otherwise stays where it was or leads the
+// load. Both are zero until weights have crossed the link, and on a Host that is Unpaced.
+type Rates struct{ UpBytesPerS, DownBytesPerS int64 }
+
+// Rates returns the governor's present rates.
+func (h *Host) Rates() Rates {
+	state := h.pacer.State()
+	return Rates{UpBytesPerS: int64(state.UpBytesPerS), DownBytesPerS: int64(state.DownBytesPerS)}
+}
+
+// paces reports whether weights for ip are to be paced: whether they cross our link.
+func (h *Host) paces(ip netip.Addr) bool {
+	h.mu.Lock()
+	public, loopback := h.public, h.paceLoopback
+	h.mu.Unlock()
+	switch {
+	case h.pacing == Unpaced:
+		return false
+	case ip.IsLoopback():
+		return loopback
+	case ip.IsPrivate(): // our own LAN, unless the whole swarm has such addresses
+		return !public.IsValid() || isInside(public)
+	case ip.Is6():
+		return !slices.ContainsFunc(h.localIPs(), homeOf(ip).Contains)
+	default:
+		return ip != public
+	}
+}
+
+// carriesWeights reports whether a stream is for weights, and is not within one that is paced already.
+func (o opening) carriesWeights() bool {
+	return o.Protocol == circuitHop || o.Protocol == circuitStop || (o.Protocol == Exchange && o.Path != Relayed)
+}
+
+// begin sends o on a stream that we asked for, and returns the stream to use from then on.
+func (h *Host) begin(p *transport.Stream, o opening) (*transport.Stream, error) {
+	o.Probes = o.carriesWeights() && h.paces(p.From().Addr())
+	if err := o.send(p); err != nil {
+		return nil, err
+	}
+	return h.pace(p, o), nil
+}
+
+// pace puts a stream under the governor, if either end thinks that it should be.
+func (h *Host) pace(p *transport.Stream, o opening) *transport.Stream {
+	if !o.carriesWeights() || !(o.Probes || h.paces(p.From().Addr())) {
+		return p
+	}
+	return h.pacer.Pace(p, SubnetOf(p.From().Addr()), o.Probes)
+}

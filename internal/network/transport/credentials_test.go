@@ -1,0 +1,65 @@
+package transport
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"errors"
+	"net/netip"
+	"strings"
+	"testing"
+
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// certificateWith returns a certificate for key, with this in place of the usual extension.
+func certificateWith(t *testing.T, key ed25519.PrivateKey, value []byte) []byte {
+	var template x509.Certificate
+	if value != nil {
+		template.ExtraExtensions = []pkix.Extension{{Id: extensionID(), Value: value}}
+	}
+	der, err := x509.CreateCertificate(rand.Reader, &template, &template, key.Public(), key)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return der
+}
+
+func TestCertificatesThatAreRefused(t *testing.T) {
+	current := listen(t, newKey())
+	for name, c := range map[string]struct {
+		extension []byte
+		want      string
+	}{
+		"the first version":         {nil, "its kestrel is too old"},
+		"a much later one":          {[]byte{0, 99, 0, 98}, "this kestrel is too old"},
+		"somebody else's invite":    {extensionFor(idOf(newKey()), newKey()).Value, "not its own"},
+		"a later one that suits us": {[]byte{0, 99, 0, wire.Version, 7, 7}, ""},
+	} {
+		key := newKey()
+		s := listen(t, key)
+		showCertificate(t, s, certificateWith(t, key, c.extension))
+		s.Accept(func(*Stream) {})
+
+		for transport, dial := range map[string]func(context.Context, wire.PeerID, netip.AddrPort) (*Stream, error){"TCP": current.DialTCP, "QUIC": current.DialQUIC} {
+			_, err := dial(t.Context(), idOf(key), s.addr)
+			_, isVersion := errors.AsType[*VersionError](err)
+			if (err == nil) != (c.want == "") || (err != nil && !strings.Contains(err.Error(), c.want)) || isVersion != strings.Contains(c.want, "too old") {
+				t.Errorf("%s, over %s: got %v, want %q", name, transport, err, c.want)
+			}
+		}
+	}
+}
+
+func FuzzCertified(f *testing.F) {
+	key := newKey()
+	f.Add(extensionFor(idOf(newKey()), newKey()).Value)
+	f.Fuzz(func(t *testing.T, value []byte) {
+		c, err := certified([]*x509.Certificate{{PublicKey: key.Public(), Extensions: []pkix.Extension{{Id: extensionID(), Value: value}}}})
+		if err == nil && c.id != idOf(key) {
+			t.Errorf("the id is %v", c.id)
+		}
+	})
+}
