@@ -13,10 +13,10 @@ import (
 const (
 	// UsableShare of a link's rate carries frames. The rest goes to QUIC's headers
 	// and probes, or is left idle to keep the queue short.
-	UsableShare = 0.95
+	UsableShare = 0.97
 
 	// AckShare of the bytes that cross a link cross it the other way as acknowledgements.
-	AckShare = 0.02
+	AckShare = 0.005
 
 	// SendBuffer is how much of a connection's time a write leaves queued when it returns.
 	SendBuffer = 20 * time.Millisecond
