@@ -58,6 +58,9 @@ and rests for twice as long as a sweep took, or seven times when no repair is op
 
 ## What did not help
 
+**More slack for Go's monitor thread alone**, which is still 9% of the CPU. Three swarms of 140 nodes ran at once on 8 cores. With 1, 5 and 20 ms of slack for that thread
+a chunk cost 347, 331 and 317 µs, and the lag was 66, 66 and 72 ms. The monitor is what frees a node's one processor from a slow `fsync`, so the saving is paid for in lag, and lag is what voids a run.
+
 In the scheduler's simulator, on `launch-small` with seeds 1 and 2, and with dials rationed as in the second row for the last two:
 
 | | writes for each 256 KiB | dials | p99 excess, s |

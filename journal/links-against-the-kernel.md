@@ -1,5 +1,7 @@
 # The emulation against the kernel, and the rivals
 
+The gap described here was [explained later](why-real-links-were-slower.md).
+
 ## The problem
 
 The exchange is tuned on emulated links, whose connections get their whole share at once and never lose a packet. If real TCP told
@@ -122,3 +124,16 @@ only their large differences mean anything.
 | TCP; deadlines; donors fetch nothing | | 41.2 | 93.7 |
 
 With its defaults the rival would have looked nearly twice as bad as it is. Dialling by TCP costs it hole punching, which needs uTP.
+
+## Letting libtorrent prefetch
+
+Kestrel fetches what other chats have used before its engine asks, and the rival did not. Now it gets the same list, by the same function, from counts that cost it nothing.
+`true-size` on kernel links, seed 101, one run each on a virtual machine of 8 cores:
+
+| | p99 excess | mean excess | overfetch |
+|---|---|---|---|
+| no prefetching | 213 | 96.0 | 1.10 |
+| all likely slices at the lowest priority | 199 | 87.7 | 1.05 |
+| **earlier layers at higher priorities** | 191 | 89.5 | 1.08 |
+
+The last two are within the noise of each other, and we kept the one with the better p99. Prefetching gains the rival a tenth. Its seed is full throughout, and its fast volunteers send only a tenth of what they could.

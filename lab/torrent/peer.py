@@ -55,6 +55,7 @@ SETTINGS = {
 }
 
 SKIP, LEISURE, URGENT = 0, 1, 7  # piece priorities
+SLICES_PER_PRIORITY = 3
 
 
 def say(**event):
@@ -98,11 +99,12 @@ class Model:
             self.handle.set_piece_deadline(piece, 0)
 
     def prefetch(self, slices):
-        priorities = {number: SKIP for number in self.likely} | {number: LEISURE for number in slices}
+        """The earlier a slice is in the model, the sooner the engine will want it."""
+        priorities = {number: SKIP for number in self.likely - self.wanted}
+        for rank, number in enumerate(sorted(set(slices) - self.wanted)):
+            priorities[number] = max(LEISURE, URGENT - 1 - rank // SLICES_PER_PRIORITY)
         self.likely = set(slices)
-        self.handle.prioritize_pieces(
-            [(piece, p) for number, p in priorities.items() if number not in self.wanted for piece in self.pieces[number]]
-        )
+        self.handle.prioritize_pieces([(piece, p) for number, p in priorities.items() for piece in self.pieces[number]])
 
 
 def create(data_dir, model, torrent, trackers):
