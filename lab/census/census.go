@@ -90,7 +90,8 @@ func (c *Census) Lose(ids ...int) int {
 		}
 	}
 	c.suspend(ids)
-	if r.Slices = c.short(r); r.Slices > 0 {
+	r.Slices = c.short(r)
+	if r.Slices > 0 {
 		r.TookS = math.Inf(1)
 	}
 	c.repairs = append(c.repairs, r)

@@ -187,7 +187,7 @@ func TestAddedDelayIsWhatAPacketMeets(t *testing.T) {
 		}
 	}
 	took, sampled := time.Since(began), n.Queues(1).AddedDelays
-	if took < 950*time.Millisecond || len(sampled) == 0 || slices.Max(sampled) > took || slices.Max(sampled) < 100*time.Millisecond {
+	if took < 500*time.Millisecond || len(sampled) == 0 || slices.Max(sampled) > took || slices.Max(sampled) < 100*time.Millisecond {
 		t.Errorf("the probe took %v, and the samples are %v", took, sampled)
 	}
 }

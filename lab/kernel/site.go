@@ -73,7 +73,8 @@ func (s *site) build(in *netns.Internet) error {
 		if err != nil {
 			return err
 		}
-		if s.host, err = router.Host(); err != nil {
+		s.host, err = router.Host()
+		if err != nil {
 			return err
 		}
 		nextHop = "via " + router.Inner().String()

@@ -90,7 +90,8 @@ func (c *conn) rewrite(frames []byte) ([]byte, error) {
 		} else if err != nil {
 			return nil, err
 		}
-		if m = c.vice.say(m); m != nil {
+		m = c.vice.say(m)
+		if m != nil {
 			said = wire.Append(said, m)
 		}
 	}

@@ -37,7 +37,7 @@ func newArbiter(s *shared, l ledger, now time.Duration) *arbiter {
 	return &arbiter{
 		shared: s, ledger: l, now: now,
 		flows:  make(map[flowID]*flow),
-		sharer: sharer{basins: make([]basin, 2*len(s.nodes))},
+		sharer: sharer{states: make([]pipeState, 2*len(s.nodes))},
 		loads:  make([]load, 2*len(s.nodes)),
 		rng:    rand.New(rand.NewPCG(uint64(s.seed), 0)),
 	}

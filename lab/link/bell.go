@@ -20,7 +20,8 @@ func bellPath(dir string, id int) string { return filepath.Join(dir, "bell-"+str
 // is open for reading too, so that ringing works whether or not the node runs.
 func createBell(dir string, id int) (fd int, err error) {
 	path := bellPath(dir, id)
-	if err = unix.Mkfifo(path, 0o600); err == nil {
+	err = unix.Mkfifo(path, 0o600)
+	if err == nil {
 		fd, err = unix.Open(path, unix.O_RDWR|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
 	}
 	if err != nil {
@@ -43,7 +44,8 @@ func listen(bell *os.File, rung func()) error {
 	return raw.Read(func(fd uintptr) (done bool) {
 		// Each ring wakes the poller whether or not the last was read, so the
 		// pipe is emptied only often enough that it never fills.
-		if heard++; heard > len(rings)/2 {
+		heard++
+		if heard > len(rings)/2 {
 			heard = 0
 			_, _ = unix.Read(int(fd), rings[:])
 		}

@@ -38,7 +38,7 @@ type conn struct {
 
 	read, arrived int64      // bytes
 	ended         bool       // by the other end, after arrived bytes
-	muffler       *muffler   // set if bytes stay in the socket until they are due
+	lowWater      *lowWater  // set if bytes stay in the socket until they are due
 	ahead         *readAhead // set if they are read at once, and held here
 	socketErr     error      // what ended the real connection
 
@@ -53,7 +53,7 @@ func newConn(e *Edge, socket network.Conn, info network.Info, r route) *conn {
 	c := &conn{Conn: socket, edge: e, id: info.ID, route: r, patience: tcpSilence, answered: e.clock.now()}
 	c.reader.wake, c.writer.wake = make(chan struct{}, 1), make(chan struct{}, 1)
 	if info.TCP != nil && e.scale >= roomyScale {
-		c.muffler = newMuffler(info.TCP)
+		c.lowWater = newLowWater(info.TCP)
 	} else {
 		c.ahead = new(readAhead)
 		go c.readAhead()
@@ -95,7 +95,7 @@ func (c *conn) Read(p []byte) (int, error) {
 // other may be the reset of a killed process, which must not be heard.
 func (c *conn) readSocket(due []byte) (int, error) {
 	c.mu.Unlock()
-	n, err := c.muffler.read(c.Conn, due)
+	n, err := c.lowWater.read(c.Conn, due)
 	c.mu.Lock()
 	c.read += int64(n)
 	if err == nil || os.IsTimeout(err) {

@@ -57,7 +57,8 @@ func Open(dir string, id int, peer wire.PeerID) (*Edge, error) {
 	if id < 0 || id >= len(s.nodes) {
 		return nil, fmt.Errorf("the links in %s have no node %d", dir, id)
 	}
-	if e.bell, err = os.OpenFile(bellPath(dir, id), os.O_RDWR, 0); err != nil {
+	e.bell, err = os.OpenFile(bellPath(dir, id), os.O_RDWR, 0)
+	if err != nil {
 		return nil, err
 	}
 	e.self, e.mailbox = s.current(int32(id)), &s.mailboxes[id]

@@ -44,7 +44,8 @@ func (s *shared) lag(q float64) time.Duration {
 	}
 	rank := math.Ceil(q * total)
 	for bucket, n := range counts {
-		if rank -= n; n > 0 && rank <= 0 {
+		rank -= n
+		if n > 0 && rank <= 0 {
 			return time.Duration(float64(leastLag) * math.Exp2(float64(bucket)/bucketsPerOctave))
 		}
 	}

@@ -19,7 +19,8 @@ func (r *readAhead) empty() bool { return r == nil || len(r.pieces) == 0 }
 func (r *readAhead) take(p []byte) (n int) {
 	for n < len(p) && len(r.pieces) > 0 {
 		k := copy(p[n:], r.pieces[0])
-		if r.pieces[0] = r.pieces[0][k:]; len(r.pieces[0]) == 0 {
+		r.pieces[0] = r.pieces[0][k:]
+		if len(r.pieces[0]) == 0 {
 			r.pieces[0] = nil
 			r.pieces = r.pieces[1:]
 		}
@@ -38,7 +39,8 @@ func (c *conn) readAhead() {
 		if n > 0 {
 			c.ahead.pieces = append(c.ahead.pieces, bytes.Clone(buf[:n]))
 		}
-		if c.socketErr = err; err != nil || c.arrived > c.read {
+		c.socketErr = err
+		if err != nil || c.arrived > c.read {
 			c.reader.signal()
 		}
 		c.mu.Unlock()

@@ -16,20 +16,20 @@ type claim struct {
 	level float64 // at least this much was to be had, whether wanted or not
 }
 
-// basin is one pipe's state while a step's bytes are shared out.
-type basin struct {
-	room    float64 // bytes that no settled claim has taken
-	claims  int32   // those not yet settled
-	level   float64 // room for each of them
-	spilled bool    // one of them is held lower by something else
+// pipeState is one pipe's state while a step's bytes are shared out.
+type pipeState struct {
+	room      float64 // bytes that no settled claim has taken
+	claims    int32   // those not yet settled
+	level     float64 // room for each of them
+	underused bool    // one of them is held lower by something else
 }
 
 // sharer shares pipes max-min fairly: each pipe equally, with what one claim
 // cannot use going to the others. It keeps its memory from step to step.
 type sharer struct {
-	basins []basin // by pipe
-	open   []*claim
-	wet    []pipe // those that the open claims pass through
+	states  []pipeState // by pipe
+	open    []*claim
+	claimed []pipe // those that the open claims pass through
 }
 
 // share settles the claims, given how many bytes each pipe carries in this step.
@@ -40,15 +40,16 @@ type sharer struct {
 // or passes through a pipe that is the bottleneck of all that pipe's claims. The
 // pipe with the lowest level always is one, so each round settles something.
 func (s *sharer) share(claims []claim, capacity func(pipe) float64) {
-	s.open, s.wet = s.open[:0], s.wet[:0]
+	s.open, s.claimed = s.open[:0], s.claimed[:0]
 	for i := range claims {
 		c := &claims[i]
 		s.open = append(s.open, c)
 		for _, p := range c.pipes[:c.hops] {
-			b := &s.basins[p]
-			if b.claims++; b.claims == 1 {
+			b := &s.states[p]
+			b.claims++
+			if b.claims == 1 {
 				b.room = capacity(p)
-				s.wet = append(s.wet, p)
+				s.claimed = append(s.claimed, p)
 			}
 		}
 	}
@@ -61,14 +62,14 @@ func (s *sharer) share(claims []claim, capacity func(pipe) float64) {
 
 // measure finds each pipe's level.
 func (s *sharer) measure() {
-	wet := s.wet[:0]
-	for _, p := range s.wet {
-		if b := &s.basins[p]; b.claims > 0 {
-			b.level, b.spilled = max(b.room, 0)/float64(b.claims), false
-			wet = append(wet, p)
+	claimed := s.claimed[:0]
+	for _, p := range s.claimed {
+		if b := &s.states[p]; b.claims > 0 {
+			b.level, b.underused = max(b.room, 0)/float64(b.claims), false
+			claimed = append(claimed, p)
 		}
 	}
-	s.wet = wet
+	s.claimed = claimed
 }
 
 // offer finds what each open claim would get, and the pipes that it would not fill.
@@ -76,12 +77,12 @@ func (s *sharer) offer() {
 	for _, c := range s.open {
 		c.level = math.Inf(1)
 		for _, p := range c.pipes[:c.hops] {
-			c.level = min(c.level, s.basins[p].level)
+			c.level = min(c.level, s.states[p].level)
 		}
 		c.got = min(c.want, c.level)
 		for _, p := range c.pipes[:c.hops] {
-			if b := &s.basins[p]; c.got < b.level*(1-sameLevel) {
-				b.spilled = true
+			if b := &s.states[p]; c.got < b.level*(1-sameLevel) {
+				b.underused = true
 			}
 		}
 	}
@@ -97,15 +98,15 @@ func (s *sharer) settle() {
 	for _, c := range s.open {
 		final := c.got == c.want
 		for _, p := range c.pipes[:c.hops] {
-			final = final || !s.basins[p].spilled
+			final = final || !s.states[p].underused
 		}
 		if !final {
 			open = append(open, c)
 			continue
 		}
 		for _, p := range c.pipes[:c.hops] {
-			s.basins[p].room -= c.got
-			s.basins[p].claims--
+			s.states[p].room -= c.got
+			s.states[p].claims--
 		}
 	}
 	s.open = open

@@ -11,7 +11,7 @@ import (
 // got less than it wanted passes through a full pipe in which none got more.
 func TestShareIsMaxMinFair(t *testing.T) {
 	const pipes, slack = 20, 1e-4
-	s := sharer{basins: make([]basin, pipes)}
+	s := sharer{states: make([]pipeState, pipes)}
 	for seed := range uint64(500) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		var capacity, used, most [pipes]float64

@@ -28,7 +28,8 @@ func StartChild(name string, args ...string) (*Child, error) {
 	output, writer := io.Pipe()
 	c.cmd.Stdout, c.cmd.Stderr, c.Output = writer, os.Stderr, json.NewDecoder(output)
 	var err error
-	if c.Input, err = c.cmd.StdinPipe(); err != nil {
+	c.Input, err = c.cmd.StdinPipe()
+	if err != nil {
 		return nil, err
 	}
 	if err := c.cmd.Start(); err != nil {

@@ -27,7 +27,8 @@ type cappedWriter struct {
 }
 
 func (c *cappedWriter) Write(p []byte) (int, error) {
-	if c.left -= len(p); c.left < 0 && time.Since(c.last) < time.Second {
+	c.left -= len(p)
+	if c.left < 0 && time.Since(c.last) < time.Second {
 		return len(p), nil
 	}
 	c.last = time.Now()

@@ -68,7 +68,8 @@ table ip router {
 func NewInternet() (*Internet, error) {
 	in := new(Internet)
 	var err error
-	if in.Namespace, err = in.newSpace(); err == nil {
+	in.Namespace, err = in.newSpace()
+	if err == nil {
 		err = errors.Join(in.IP("link add net up type bridge"), in.Nft("list ruleset"))
 	}
 	if err != nil {

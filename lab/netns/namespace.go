@@ -38,7 +38,8 @@ func newNamespace() (*Namespace, error) {
 // inhabit never unlocks its thread, so that the thread ends when it does.
 func (ns *Namespace) inhabit(made chan<- error) {
 	runtime.LockOSThread()
-	if ns.thread = syscall.Gettid(); ns.thread == syscall.Getpid() {
+	ns.thread = syscall.Gettid()
+	if ns.thread == syscall.Getpid() {
 		// The main thread cannot end. Occupy it until another has been found.
 		found := make(chan error)
 		go ns.inhabit(found)

@@ -78,7 +78,8 @@ func (p *Plan) add(g *scenario.Group, lot lot, startS float64) *Node {
 // share returns which of the shares the quantile u falls in, or len(shares) for the rest.
 func share(u float64, shares ...float64) int {
 	for i, s := range shares {
-		if u -= s; u < 0 {
+		u -= s
+		if u < 0 {
 			return i
 		}
 	}

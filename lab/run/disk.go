@@ -94,7 +94,8 @@ func flipByte(path string, offset int64) error {
 		return err
 	}
 	var b [1]byte
-	if _, err = file.ReadAt(b[:], offset); err == nil {
+	_, err = file.ReadAt(b[:], offset)
+	if err == nil {
 		_, err = file.WriteAt([]byte{^b[0]}, offset)
 	}
 	return errors.Join(err, file.Close())

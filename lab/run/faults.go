@@ -101,7 +101,8 @@ func (s *swarm) pause(victims []*host) (resume func()) {
 	}
 	return func() {
 		for h, p := range paused {
-			if p.pauses--; p.pauses > 0 || p != h.process {
+			p.pauses--
+			if p.pauses > 0 || p != h.process {
 				continue
 			}
 			if !p.stopping {

@@ -57,15 +57,18 @@ func (s *swarm) newOperator(ctx context.Context, shared *site) (*operator, error
 		return nil, err
 	}
 	o := &operator{shared: shared, own: map[int]*site{}}
-	if shared.folder, err = publish.Init(shared.folderDir(), trackers, seeds); err != nil {
+	shared.folder, err = publish.Init(shared.folderDir(), trackers, seeds)
+	if err != nil {
 		return nil, err
 	}
-	if o.invite, err = shared.folder.Invite(); err != nil {
+	o.invite, err = shared.folder.Invite()
+	if err != nil {
 		return nil, err
 	}
 	for _, h := range s.nodes {
 		if h.Role == scenario.Seed && s.mayHit(scenario.Rot, h) {
-			if o.own[h.ID], err = shared.clone(h.dir + ".site"); err != nil {
+			o.own[h.ID], err = shared.clone(h.dir + ".site")
+			if err != nil {
 				return nil, err
 			}
 		}

@@ -80,11 +80,13 @@ func Run(ctx context.Context, p *plan.Plan, opts Options) (rec *report.Record, e
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(scratch.Name()), scratch.Close()) }()
 	s.linksDir = filepath.Join(scratch.Name(), "links")
-	if s.fabric, err = s.Connect(s.linksDir, p); err != nil {
+	s.fabric, err = s.Connect(s.linksDir, p)
+	if err != nil {
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, s.fabric.Close()) }()
-	if s.operator, err = s.newOperator(ctx, site); err != nil {
+	s.operator, err = s.newOperator(ctx, site)
+	if err != nil {
 		return nil, err
 	}
 	s.printf("models and reference replies are ready after %.0f s", time.Since(began).Seconds())
@@ -99,11 +101,13 @@ func Run(ctx context.Context, p *plan.Plan, opts Options) (rec *report.Record, e
 }
 
 func newSwarm(p *plan.Plan, opts Options) (s *swarm, err error) {
-	if opts.Out, err = filepath.Abs(opts.Out); err != nil {
+	opts.Out, err = filepath.Abs(opts.Out)
+	if err != nil {
 		return nil, err
 	}
 	if opts.SecondDisk != "" {
-		if opts.SecondDisk, err = filepath.Abs(opts.SecondDisk); err != nil {
+		opts.SecondDisk, err = filepath.Abs(opts.SecondDisk)
+		if err != nil {
 			return nil, err
 		}
 	}

@@ -42,7 +42,8 @@ func (s *swarm) settle(ctx context.Context) error {
 	s.fabric.StartClock()
 	if s.opaqueLinks() {
 		var err error
-		if s.heldAtStart, err = held(s.nodes...); err != nil {
+		s.heldAtStart, err = held(s.nodes...)
+		if err != nil {
 			return err
 		}
 	}

@@ -72,7 +72,8 @@ func (p *peer) cut(ctx context.Context, m member.Model) error {
 	}
 	var data []byte
 	for slice := range f.Len() {
-		if data, err = f.Read(ctx, slice, data); err != nil {
+		data, err = f.Read(ctx, slice, data)
+		if err != nil {
 			return err
 		}
 		if err := os.WriteFile(p.slicePath(m.Name, slice), data, 0o600); err != nil {
