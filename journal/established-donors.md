@@ -30,6 +30,21 @@ In a new swarm everyone is on probation, so trials must not wait for each other:
 Instead each donor has one trial at a time, for the neediest slice that a volunteer is free to send. Trials that must come from the seed or from busy holders are limited to
 eight a second, and drawn by network, so 250 names on one network have the chance of one. `TestNewSwarmFillsBesideNewcomersThatSitOnTheirTrials` covers that.
 
+## Measured
+
+One run each, on a 32-core machine that was busy with other work. The lab's swarms start from nothing, so every donor in them went through probation.
+
+| | result | bar |
+|---|---|---|
+| the 16 diskless names, with five honest donors | the honest ones made their copies | three of each |
+| the 12 that pass challenges on | no slice under 3 real copies, the same as with no liar | 3 |
+| `kestrel demo`, from its start to three copies of 15,010 slices | 27 s | 90 s |
+| `kestrel-lab run scenarios/tight-repair.yaml`: the longest repair | 45 s | 90 s |
+| `kestrel-lab run scenarios/donor-exodus.yaml`, in which a tracker restarts: the longest repair | 45 s | 300 s |
+
+No turn was wrong or failed. The p99 excess was 17 s in `tight-repair` and 52 s in `donor-exodus`, where earlier runs gave 19 and 40 s. We did not run the old code beside it, so we cannot say
+whether the 12 s is noise. When a fifth of the donors went at once, some slices had only the seed for a while, as before.
+
 ## What an attack now costs
 
 Claims alone get nothing, however many names make them and however often they redial. To have false copies counted, each identity must
