@@ -34,7 +34,7 @@ func (s *swarm) publishGenerated(flags ...string) {
 
 // holder has the machine serve the whole model as a chatter.
 func (s *swarm) holder(m *machine, flags ...string) *daemon {
-	s.join(m).run("import", model, s.file)
+	s.join(m).run("import", "--copy", model, s.file)
 	return m.daemon(append([]string{"serve"}, flags...)...)
 }
 

@@ -114,7 +114,7 @@ func newRush(t *testing.T) *rush {
 	t.Cleanup(func() { tracker.Close() })
 
 	r.holder = r.insider(node.Config{})
-	_, err = r.holder.Import(t.Context(), model, r.file)
+	_, err = r.holder.Copy(t.Context(), model, r.file)
 	check(t, err)
 	m, _ := r.holder.Library().Named(model)
 	all := wire.Rush{Model: m.ID()}

@@ -1,8 +1,6 @@
 package main
 
 import (
-	"context"
-
 	"github.com/spf13/cobra"
 
 	"github.com/kestrel-commons/kestrel/internal/cli/progress"
@@ -10,32 +8,39 @@ import (
 )
 
 func (a *app) importCommand() *cobra.Command {
+	var copies bool
 	cmd := &cobra.Command{
 		Use:   "import MODEL FILE",
-		Short: "Take a model's weights from a GGUF file that you already have",
-		Long: `Import copies the slices of FILE that match the published model, so that they need no download.
-The file is left as it is, and is not needed afterwards.`,
+		Short: "Use a GGUF file that you already have",
+		Long: `Import finds the model's weights in FILE, so that they need no download. It uses them where they lie, so
+leave the file in place, or add --copy. Every read is checked, and whatever is damaged or missing is fetched instead.
+The file's header may differ from the published one. For a model in several parts, name any one of them.
+
+While kestrel serve runs, others can fetch the model from this machine.`,
 		Example:           "  kestrel import synth ~/Downloads/synth.gguf",
 		Args:              takes(2, 2),
 		ValidArgsFunction: a.completeModel,
 		RunE: func(cmd *cobra.Command, args []string) error {
-			return a.withChatter(cmd.Context(), func(c control.Chatter) error {
-				stop := progress.NewLine(a.stderr).Keep(cmd.Context(), func(ctx context.Context) string {
-					m, err := c.Show(ctx, args[0])
-					if err != nil {
-						return "" // the import will report the same
-					}
-					return "importing · " + localShare(m)
-				})
-				m, err := c.Import(cmd.Context(), args[0], args[1])
+			ctx := cmd.Context()
+			return a.withChatter(ctx, func(c control.Chatter) error {
+				take := c.Import
+				if copies {
+					take = c.Copy
+				}
+				stop := progress.NewLine(a.stderr).Work(ctx, "importing", c.Progress)
+				m, err := take(ctx, args[0], args[1])
 				stop()
 				if err != nil {
 					return err
+				}
+				if !copies {
+					a.note("Kestrel now reads from %s, so leave it in place.", args[1])
 				}
 				return a.reportHolding(m)
 			})
 		},
 	}
+	cmd.Flags().BoolVar(&copies, "copy", false, "copy the weights, so that the file is not needed afterwards")
 	a.chatterFlags(cmd)
 	a.jsonFlag(cmd)
 	return cmd

@@ -61,7 +61,7 @@ KESTREL_MAX_UPLOAD) or saved (kestrel config max-upload 5Mbit).`,
 		}
 	}
 	group("Chat:", a.joinCommand(), a.runCommand(), a.serveCommand(), a.listCommand(), a.showCommand(),
-		a.pullCommand(), a.importCommand(), a.rmCommand(), a.engineCommand())
+		a.pullCommand(), a.importCommand(), a.exportCommand(), a.rmCommand(), a.engineCommand())
 	group("Give:", a.donateCommand(), a.leaveCommand())
 	group("Set limits:", a.configCommand(), a.pauseCommand(), a.resumeCommand(), a.serviceCommand())
 	group("Run a swarm:", a.initCommand(), a.publishCommand(), a.hostCommand(), a.withdrawCommand(), a.inviteCommand(),

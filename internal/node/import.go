@@ -4,18 +4,68 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
+	"path/filepath"
 	"slices"
+	"sync"
 
 	"github.com/kestrel-commons/kestrel/internal/model/gguf"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/store"
 )
 
-// Import copies a model's slices from a GGUF file that the user already has. It takes only those that match the
-// manifest, so a file that is damaged in places still spares most of the download.
+// Import uses the weights in a GGUF file that the user already has, where they lie. The node then chats from
+// that file and serves it to others, checking every read.
+//
+// It takes only the slices that match the manifest, so a file that is damaged in places still spares most of the
+// download. The file's header may differ from the published one, as after a mended chat template or another
+// split into parts: tensors are then matched by name, and the published header is fetched.
 func (n *Node) Import(ctx context.Context, model, path string) (Model, error) {
+	return n.importing(ctx, model, path, func(ctx context.Context, from *foreignModel) error {
+		var mu sync.Mutex
+		var links []store.Link
+		err := n.eachMatch(ctx, from, func(link store.Link, _ []byte) error {
+			mu.Lock()
+			defer mu.Unlock()
+			links = append(links, link)
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+		var paths []string
+		for _, f := range from.files {
+			paths = append(paths, f.Name())
+		}
+		return n.store.Link(paths, links)
+	})
+}
+
+// Copy is like Import, but copies the slices, so that the file is not needed afterwards.
+func (n *Node) Copy(ctx context.Context, model, path string) (Model, error) {
+	return n.importing(ctx, model, path, func(ctx context.Context, from *foreignModel) error {
+		release, err := n.makeRoom(from.manifest, allSlices(from.manifest))
+		if err != nil {
+			return err
+		}
+		defer release()
+		return n.eachMatch(ctx, from, func(link store.Link, data []byte) error {
+			slice := link.Hashes.Slice()
+			if n.store.Linked(slice.Hash) {
+				n.store.Remove(slice.Hash)
+			}
+			return put(n.store, slice, data)
+		})
+	})
+}
+
+func (n *Node) importing(ctx context.Context, model, path string, take func(context.Context, *foreignModel) error) (Model, error) {
 	ctx, cancel := n.within(ctx)
 	defer cancel()
+	path, err := filepath.Abs(path)
+	if err != nil {
+		return Model{}, err
+	}
 	files, err := gguf.OpenModel(path)
 	if err != nil {
 		return Model{}, err
@@ -25,37 +75,89 @@ func (n *Node) Import(ctx context.Context, model, path string) (Model, error) {
 	if err != nil {
 		return Model{}, err
 	}
-	errOther := fmt.Errorf("%s is not the file that was published as %s", path, model)
-	if !slices.EqualFunc(files, m.FileBytes(), func(f *gguf.File, size int64) bool { return f.Size == size }) {
-		return Model{}, errOther
+	from := &foreignModel{manifest: m, files: files}
+	if !from.hasPublishedHeader() {
+		published, err := n.publishedHeaders(ctx, m)
+		switch {
+		case err == nil:
+			from.matchTensors(published)
+		case !from.hasPublishedSizes():
+			return Model{}, fmt.Errorf("%s has another header than %s, so the published one is needed: %w", path, model, err)
+		}
 	}
-	wanted := allSlices(m)
-	release, err := n.makeRoom(m, wanted)
-	if err != nil {
+	if err := take(ctx, from); err != nil {
 		return Model{}, err
 	}
-	defer release()
-
-	var data []byte
-	matched := 0
-	for _, i := range wanted {
-		if ctx.Err() != nil {
-			return Model{}, context.Cause(ctx)
-		}
-		data = slices.Grow(data[:0], m.SliceBytes(i))[:m.SliceBytes(i)]
-		if err := manifest.ReadExtents(files, m.Extents(i), 0, data); err != nil {
-			return Model{}, err
-		}
-		if err := put(n.store, m.Slice(i), data); err == nil {
-			matched++
-		} else if !errors.Is(err, manifest.ErrMismatch) {
-			return Model{}, err
-		}
-	}
-	if matched == 0 {
-		return Model{}, errOther
-	}
 	return n.describe(m), n.store.Sync(ctx)
+}
+
+// eachMatch calls take, concurrently, for every slice that the files hold. The data is valid only during the call.
+func (n *Node) eachMatch(ctx context.Context, from *foreignModel, take func(link store.Link, data []byte) error) error {
+	m := from.manifest
+	matched := make([]bool, m.Len())
+	err := n.inBatches(ctx, m, allSlices(m), func(_ context.Context, batch []int) error {
+		var data []byte
+		for _, i := range batch {
+			data = slices.Grow(data[:0], m.SliceBytes(i))[:m.SliceBytes(i)]
+			link, err := from.read(i, data)
+			if errors.Is(err, manifest.ErrMismatch) {
+				continue
+			}
+			if err != nil {
+				return err
+			}
+			matched[i] = true
+			if err := take(link, data); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	if err == nil && !slices.Contains(matched, true) {
+		return fmt.Errorf("%s is not the file that was published as %s", from.files[0].Name(), m.Name())
+	}
+	return err
+}
+
+// publishedHeaders returns the header of each of a model's files, fetching the slices that hold them.
+func (n *Node) publishedHeaders(ctx context.Context, m *manifest.Manifest) ([]*gguf.Header, error) {
+	var headers []*gguf.Header
+	for file := range m.FileBytes() {
+		offset, _ := m.DenseOffset(manifest.Extent{File: file, Length: 1})
+		header, err := gguf.Read(&denseReader{offset: offset, manifest: m, read: func(i int) ([]byte, error) {
+			return n.readSlice(ctx, m, i, nil)
+		}})
+		if err != nil {
+			return nil, err
+		}
+		headers = append(headers, header)
+	}
+	return headers, nil
+}
+
+// denseReader reads a model's dense stream from an offset on, one slice at a time.
+type denseReader struct {
+	manifest *manifest.Manifest
+	read     func(slice int) ([]byte, error)
+	offset   int64
+	rest     []byte // of the slice at offset
+}
+
+func (r *denseReader) Read(p []byte) (int, error) {
+	if r.offset >= r.manifest.DenseBytes() {
+		return 0, io.EOF
+	}
+	if len(r.rest) == 0 {
+		sliceBytes := int64(r.manifest.SliceBytes(0))
+		data, err := r.read(int(r.offset / sliceBytes))
+		if err != nil {
+			return 0, err
+		}
+		r.rest = data[r.offset%sliceBytes:]
+	}
+	n := copy(p, r.rest)
+	r.offset, r.rest = r.offset+int64(n), r.rest[n:]
+	return n, nil
 }
 
 // put stores a slice whose bytes are all at hand, if they are the right ones.

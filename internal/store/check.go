@@ -88,8 +88,7 @@ func (s *Store) Verify(hash manifest.Hash) error {
 	if err != nil {
 		return sliceError(hash, err)
 	}
-	name := fileName(e.slice, true)
-	f, err := s.disk.Open(name, os.O_RDONLY)
+	f, err := s.openFile(e, fileName(e.slice, true), os.O_RDONLY)
 	if err == nil {
 		err = verifyFile(f, e.slice)
 		f.Close()

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/kestrel-commons/kestrel/internal/durable"
@@ -38,7 +39,7 @@ type file interface {
 type folder struct {
 	*os.Root
 	gate         gate
-	parentSynced bool
+	parentSynced atomic.Bool
 }
 
 func openFolder(dir string) (*folder, error) {
@@ -67,14 +68,14 @@ func (d *folder) Open(name string, flag int) (file, error) {
 
 func (d *folder) List() ([]fs.DirEntry, error) { return os.ReadDir(d.Name()) }
 
-// Sync is not safe for concurrent use. The folder's own name is synced here,
-// once, so that starting with an empty disk waits for no sync.
+// Sync also syncs the folder's own name, the first time,
+// so that starting with an empty disk waits for no sync.
 func (d *folder) Sync() error {
-	if !d.parentSynced {
+	if !d.parentSynced.Load() {
 		if err := durable.SyncDir(filepath.Dir(d.Name())); err != nil {
 			return err
 		}
-		d.parentSynced = true
+		d.parentSynced.Store(true)
 	}
 	return durable.SyncDir(d.Name())
 }

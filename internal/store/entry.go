@@ -17,6 +17,7 @@ const (
 	abandoned              // unfinished and unwanted: it gives way to anything
 	whole                  // gives way to eviction, unless it is pinned
 	obsolete               // whole, but of no listed model: it gives way to anything, unless it is pinned
+	linked                 // whole, in a file outside the store: it takes no room
 	states
 )
 
@@ -24,6 +25,7 @@ const (
 // begun again gets a new entry, so work in flight on the old one is harmless.
 type entry struct {
 	slice manifest.Slice // never changes
+	link  *linkedSlice   // nor does this; nil for a slice with a file of its own
 
 	// These are guarded by Store.mu.
 	have    manifest.ChunkSet
@@ -37,7 +39,7 @@ type entry struct {
 
 func (e *entry) name() string { return fileName(e.slice, e.renamed) }
 
-func (e *entry) isWhole() bool { return e.state == whole || e.state == obsolete }
+func (e *entry) isWhole() bool { return e.state == whole || e.state == obsolete || e.state == linked }
 
 func (e *entry) dropped() bool { return e.place == nil }
 
@@ -83,7 +85,13 @@ func (s *Store) drop(choose func() []*entry) {
 		if e == nil || e.dropped() {
 			continue
 		}
-		if !e.spared {
+		switch {
+		case e.link != nil:
+			e.link.table.live--
+			if e.link.table.live == 0 && !e.spared {
+				names = append(names, e.link.table.name)
+			}
+		case !e.spared:
 			names = append(names, e.name())
 		}
 		s.unshelveLocked(e)

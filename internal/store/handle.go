@@ -48,12 +48,19 @@ func (s *Store) load(h *handle) error {
 			flag = os.O_RDONLY
 		}
 		s.mu.Unlock()
-		h.file, h.err = s.disk.Open(name, flag)
+		h.file, h.err = s.openFile(h.entry, name, flag)
 		if h.err == nil {
 			h.hashes, h.err = readHashes(h.file, h.entry.slice)
 		}
 	})
 	return h.err
+}
+
+func (s *Store) openFile(e *entry, name string, flag int) (file, error) {
+	if e.link != nil {
+		return s.openLinked(e.link)
+	}
+	return s.disk.Open(name, flag)
 }
 
 // giveBack ends a borrowing, and closes whatever file is then one too many.

@@ -198,7 +198,7 @@ func (o *Origin) tryEach(h manifest.Hash, read func(io.ReaderAt, manifest.ChunkH
 			var hashes manifest.ChunkHashes
 			hashes, err = o.chunkHashes(s, int(ref.Index))
 			if err == nil {
-				err = read(extentReader{s.files, s.Manifest.Extents(int(ref.Index))}, hashes)
+				err = read(extentReader[gatedFile]{s.files, s.Manifest.Extents(int(ref.Index))}, hashes)
 			}
 			if err == nil {
 				return nil
@@ -291,12 +291,12 @@ func (s *openSource) close() {
 }
 
 // An extentReader reads a slice that is scattered over a model's files.
-type extentReader struct {
-	files   []gatedFile
+type extentReader[F io.ReaderAt] struct {
+	files   []F
 	extents []manifest.Extent
 }
 
-func (r extentReader) ReadAt(p []byte, offset int64) (int, error) {
+func (r extentReader[F]) ReadAt(p []byte, offset int64) (int, error) {
 	if err := manifest.ReadExtents(r.files, r.extents, offset, p); err != nil {
 		return 0, err
 	}

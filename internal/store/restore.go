@@ -4,6 +4,7 @@ import (
 	"io/fs"
 	"os"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
@@ -30,6 +31,11 @@ func (s *Store) restore() error {
 			s.unlink(item.Name())
 		default:
 			s.shelveLocked(&entry{slice: slice, have: allChunks(slice), renamed: true, durable: true}, whole)
+		}
+	}
+	for _, item := range listing {
+		if strings.HasSuffix(item.Name(), indexSuffix) {
+			s.restoreLinks(item.Name())
 		}
 	}
 	if len(s.entries) > 0 {

@@ -69,7 +69,7 @@ func (s *Store) SetObsolete(h manifest.Hash, isObsolete bool) {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if e := s.entries[h]; e != nil && e.isWhole() && e.state != to {
+	if e := s.entries[h]; e != nil && e.isWhole() && e.link == nil && e.state != to {
 		s.shelveLocked(e, to)
 	}
 }
@@ -116,7 +116,7 @@ func (s *Store) heldBytesLocked() (bytes int64) {
 	for i := range s.byState {
 		bytes += s.byState[i].bytes
 	}
-	return bytes
+	return bytes - s.byState[linked].bytes
 }
 
 // evictableLocked yields the entries that may be dropped for room, in the order in which they should be.

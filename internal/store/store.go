@@ -11,6 +11,8 @@
 // against the slice's hash, so a crash, a full disk or rot can cost a slice but
 // cannot pass off a wrong byte.
 //
+// A slice can also stay in a file that the user already has: see Link.
+//
 // An Origin serves the same slices straight from the operator's GGUF files.
 package store
 

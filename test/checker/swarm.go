@@ -128,7 +128,7 @@ func (s *swarm) launch() {
 
 	importer := s.watchers[0]
 	s.await(exact, "the model is published", hang, func() bool {
-		_, err := importer.run(s.life, "import", mainModel, s.full.file)
+		_, err := importer.run(s.life, "import", "--copy", mainModel, s.full.file)
 		return err == nil
 	})
 	s.genuine, _ = importer.survey()

@@ -85,3 +85,14 @@ func roughly(d time.Duration) string {
 		return fmt.Sprintf("%.1f h", d.Hours())
 	}
 }
+
+// Work keeps the line up to date with how much a long job has left, until stop is called.
+func (l *Line) Work(ctx context.Context, doing string, poll func(context.Context) (node.Progress, error)) (stop func()) {
+	return l.Keep(ctx, func(ctx context.Context) string {
+		p, err := poll(ctx)
+		if err != nil || p.Bytes == 0 {
+			return "" // the work itself will report any error
+		}
+		return fmt.Sprintf("%s · %s to go", doing, units.Bytes(p.Bytes))
+	})
+}

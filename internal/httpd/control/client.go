@@ -65,11 +65,15 @@ func (c *Client) Pull(ctx context.Context, model string, all bool) (node.Model, 
 }
 
 func (c *Client) Import(ctx context.Context, model, path string) (node.Model, error) {
-	path, err := filepath.Abs(path) // the holder has its own working folder
-	if err != nil {
-		return node.Model{}, err
-	}
-	return call[node.Model](ctx, c, "/import", arguments{Model: model, Path: path}, nil)
+	return callWithPath[node.Model](ctx, c, "/import", model, path)
+}
+
+func (c *Client) Copy(ctx context.Context, model, path string) (node.Model, error) {
+	return callWithPath[node.Model](ctx, c, "/copy", model, path)
+}
+
+func (c *Client) Export(ctx context.Context, model, path string) (node.Exported, error) {
+	return callWithPath[node.Exported](ctx, c, "/export", model, path)
 }
 
 func (c *Client) Remove(ctx context.Context, model string) (int64, error) {
@@ -95,6 +99,14 @@ func (c *Client) Change(ctx context.Context, name, value string, force bool) (bo
 func (c *Client) Stop(ctx context.Context) error {
 	_, err := call[bool](ctx, c, "/stop", arguments{}, nil)
 	return err
+}
+
+func callWithPath[T any](ctx context.Context, c *Client, method, model, path string) (result T, err error) {
+	path, err = filepath.Abs(path) // the holder has its own working folder
+	if err != nil {
+		return result, err
+	}
+	return call[T](ctx, c, method, arguments{Model: model, Path: path}, nil)
 }
 
 func call[T any](ctx context.Context, c *Client, method string, args arguments, emit func(engine.Piece) error) (result T, err error) {

@@ -22,6 +22,8 @@ type Chatter interface {
 	Forecast(ctx context.Context, model string) (node.Forecast, error)
 	Pull(ctx context.Context, model string, all bool) (node.Model, error)
 	Import(ctx context.Context, model, path string) (node.Model, error)
+	Copy(ctx context.Context, model, path string) (node.Model, error)
+	Export(ctx context.Context, model, path string) (node.Exported, error)
 	Remove(ctx context.Context, model string) (freedBytes int64, err error)
 	Prune(ctx context.Context) (freedBytes int64, err error)
 	Progress(ctx context.Context) (node.Progress, error)

@@ -139,6 +139,10 @@ func (h handler) call(ctx context.Context, method string, args arguments, emit f
 		return chatter.Pull(ctx, args.Model, args.All)
 	case "/import":
 		return chatter.Import(ctx, args.Model, args.Path)
+	case "/copy":
+		return chatter.Copy(ctx, args.Model, args.Path)
+	case "/export":
+		return chatter.Export(ctx, args.Model, args.Path)
 	case "/remove":
 		return chatter.Remove(ctx, args.Model)
 	case "/prune":

@@ -1,0 +1,44 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kestrel-commons/kestrel/internal/cli/progress"
+	"github.com/kestrel-commons/kestrel/internal/httpd/control"
+	"github.com/kestrel-commons/kestrel/internal/units"
+)
+
+func (a *app) exportCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "export MODEL FILE",
+		Short: "Write a model's GGUF file, for use with other programs",
+		Long: `Export writes the very file that was published, fetching whatever this machine lacks. It replaces FILE.
+A model that was published in several parts is written as FILE-00001-of-0000N.gguf and so on.
+
+To keep the weights on disk only once, follow it with kestrel rm MODEL and kestrel import MODEL FILE.`,
+		Example:           "  kestrel export synth synth.gguf",
+		Args:              takes(2, 2),
+		ValidArgsFunction: a.completeModel,
+		RunE: func(cmd *cobra.Command, args []string) error {
+			ctx := cmd.Context()
+			return a.withChatter(ctx, func(c control.Chatter) error {
+				stop := progress.NewLine(a.stderr).Work(ctx, "exporting", c.Progress)
+				exported, err := c.Export(ctx, args[0], args[1])
+				stop()
+				if err != nil {
+					return err
+				}
+				return a.report(exported, func(w io.Writer) {
+					fmt.Fprintf(w, "Wrote %s (%s) to %s.\n", exported.Model.Name, units.Bytes(exported.Model.Bytes), strings.Join(exported.Paths, ", "))
+				})
+			})
+		},
+	}
+	a.chatterFlags(cmd)
+	a.jsonFlag(cmd)
+	return cmd
+}
