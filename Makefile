@@ -23,8 +23,8 @@ bench: ## Measure what a volunteer pays. Run it as root, on a quiet machine with
 hostile: ## Measure how much 250 hostile identities slow chats and repair, attack by attack. Linux only; it takes 7 minutes.
 	go test -run=^$$ -bench=. -benchtime=1x -timeout 30m ./test/hostile
 
-household: ## Measure the transport on home links, beside a video call. Run it as root, on 4 quiet cores; it takes 12 minutes.
-	go run ./lab/household
+household: build ## Measure the transport on home links, beside a video call. Run it as root, on 4 quiet cores; it takes 12 minutes.
+	go run ./lab/household -program bin/kestrel
 
 test-deps:
 	scripts/install-test-deps.sh

@@ -16,6 +16,7 @@ import (
 func main() {
 	var (
 		script  = flag.String("act", "", "play one part of a trial (for its own use)")
+		program = flag.String("program", "", "the kestrel to run as each node, in place of a bare transport")
 		jobs    = flag.Int("jobs", 1, "trials at once; allow four cores for each")
 		seconds = flag.Int("seconds", 20, "how long each trial is measured")
 		verbose = flag.Bool("v", false, "also print each trial second by second")
@@ -25,7 +26,7 @@ func main() {
 	if *script != "" {
 		err = act(*script)
 	} else {
-		err = runAll(flag.Arg(0), *jobs, time.Duration(*seconds)*time.Second, *verbose)
+		err = runAll(flag.Arg(0), *program, *jobs, time.Duration(*seconds)*time.Second, *verbose)
 	}
 	if err != nil {
 		fmt.Fprintln(os.Stderr, "household:", err)
@@ -33,7 +34,7 @@ func main() {
 	}
 }
 
-func runAll(pattern string, jobs int, span time.Duration, verbose bool) error {
+func runAll(pattern, program string, jobs int, span time.Duration, verbose bool) error {
 	wanted, err := regexp.Compile(pattern)
 	if err != nil {
 		return err
@@ -41,11 +42,11 @@ func runAll(pattern string, jobs int, span time.Duration, verbose bool) error {
 	var group errgroup.Group
 	group.SetLimit(jobs)
 	for _, t := range trials() {
-		if !wanted.MatchString(t.name) {
+		if !wanted.MatchString(t.name) || (program != "" && t.seed) {
 			continue
 		}
 		group.Go(func() error {
-			o, err := t.run(span)
+			o, err := t.run(program, span)
 			if err != nil {
 				return fmt.Errorf("%s: %w", t.name, err)
 			}

@@ -25,9 +25,10 @@ func newOutcome(parts []part, records []record, span, lag time.Duration) *outcom
 			o.call = r
 		case p.Kind == kindFar:
 			o.rival = r.Received
-		case p.Kind == kindNode && p.Machine == home:
+		case p.Kind == kindRival:
+		case p.Machine == home:
 			o.node = r
-		case p.Kind == kindNode:
+		default:
 			for second, bytes := range r.Received {
 				o.up[second] += bytes
 			}

@@ -8,8 +8,10 @@ import (
 	"fmt"
 	"net/netip"
 	"os"
+	"strconv"
+	"strings"
 	"sync"
-	"syscall"
+	"sync/atomic"
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/wire"
@@ -17,10 +19,11 @@ import (
 
 // The kinds of part.
 const (
-	kindNode  = "node"
-	kindCall  = "call"
-	kindRival = "rival"
-	kindFar   = "far end"
+	kindNode    = "node"
+	kindProgram = "program"
+	kindCall    = "call"
+	kindRival   = "rival"
+	kindFar     = "far end"
 )
 
 // A part is what one process of a trial does.
@@ -36,6 +39,10 @@ type part struct {
 	Sources []wire.Peer
 	Bytes   int // to fetch; zero for no end
 	Bursty  bool
+
+	// These are for the program.
+	Program, Invite, Data string
+	Pulls                 string // a model, or none
 }
 
 // A record is what a part saw between Begin and End.
@@ -50,6 +57,7 @@ type record struct {
 // A recorder fills a record. It is safe for concurrent use.
 type recorder struct {
 	begin time.Time
+	pid   atomic.Int64 // of the process whose CPU counts
 
 	mu sync.Mutex
 	record
@@ -79,8 +87,9 @@ func act(script string) error {
 	}
 	seconds := int(p.End.Sub(p.Begin).Seconds())
 	r := &recorder{begin: p.Begin, record: record{Received: make([]int, seconds), AddedMs: make([][]float64, seconds)}}
+	r.pid.Store(int64(os.Getpid()))
 	play := map[string]func(context.Context, part, *recorder) error{
-		kindNode: playNode, kindCall: playCall, kindRival: playRival, kindFar: playFar,
+		kindNode: playNode, kindProgram: playProgram, kindCall: playCall, kindRival: playRival, kindFar: playFar,
 	}[p.Kind]
 
 	// The last of the call's packets need a moment to come back.
@@ -93,9 +102,9 @@ func act(script string) error {
 		}
 	}()
 	time.Sleep(time.Until(p.Begin))
-	before := cpuS()
+	before := cpuS(r.pid.Load())
 	time.Sleep(time.Until(p.End))
-	used := cpuS() - before
+	used := cpuS(r.pid.Load()) - before
 	select {
 	case err := <-failed:
 		return fmt.Errorf("%s: %w", p.Kind, err)
@@ -107,8 +116,15 @@ func act(script string) error {
 	return json.NewEncoder(os.Stdout).Encode(r.record)
 }
 
-func cpuS() float64 {
-	var u syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &u) // it fails only on a bad argument
-	return float64(u.Utime.Nano()+u.Stime.Nano()) / 1e9
+// cpuS returns the seconds of CPU that a process has used, or zero if it has ended.
+func cpuS(pid int64) (seconds float64) {
+	const userField, ticksPerS = 13, 100
+	stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid))
+	if fields := strings.Fields(string(stat)); len(fields) > userField+1 {
+		for _, field := range fields[userField : userField+2] { // user and system
+			ticks, _ := strconv.ParseFloat(field, 64)
+			seconds += ticks / ticksPerS
+		}
+	}
+	return seconds
 }

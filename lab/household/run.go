@@ -34,7 +34,7 @@ const (
 )
 
 // run plays the trial. Measuring begins with the first dial, so it includes the ramp.
-func (t trial) run(span time.Duration) (o *outcome, err error) {
+func (t trial) run(program string, span time.Duration) (o *outcome, err error) {
 	dir, err := os.MkdirTemp("", "household")
 	if err != nil {
 		return nil, err
@@ -49,6 +49,18 @@ func (t trial) run(span time.Duration) (o *outcome, err error) {
 	for id := range p.Nodes {
 		links.Start(id)
 	}
+	parts := t.parts(links)
+	if program != "" {
+		s, err := t.startSwarm(program, dir, links, span)
+		defer stop(s.tracker)
+		if err != nil {
+			return nil, err
+		}
+		parts, err = s.recast(parts)
+		if err != nil {
+			return nil, err
+		}
+	}
 	links.StartClock()
 	if t.noUDP {
 		if err := blockUDP(links); err != nil {
@@ -60,7 +72,6 @@ func (t trial) run(span time.Duration) (o *outcome, err error) {
 	if t.laterRate > 0 {
 		defer time.AfterFunc(settleTime+span/4, func() { links.Slow(home, t.laterRate) }).Stop()
 	}
-	parts := t.parts(links)
 	records := make([]record, len(parts))
 	var group errgroup.Group
 	for i, part := range parts {
