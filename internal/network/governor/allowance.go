@@ -3,6 +3,7 @@ package governor
 import (
 	"math"
 	"slices"
+	"time"
 )
 
 // A node cannot pace what others send it, so it tells them how fast they may. All get
@@ -13,12 +14,25 @@ const (
 	leastAllowance = 0.1 * mbit
 
 	// A peer that sends more than heldShare of its allowance would probably send more if it could.
-	heldShare = 0.7
+	// For the first youngBurst it takes only youngShare, since waiting to be sure would cost a queue.
+	heldShare  = 0.6
+	youngShare = 0.1
+	youngBurst = 200 * time.Millisecond
 
 	// A peer that is not sending may begin at no more than idleShare of the downlink,
 	// since others may begin too before we can tell any of them to slow down.
-	idleShare = 0.5
+	idleShare = 1.0 / 3
+
+	// An idle peer is told its allowance afresh once that is wrong by staleRatio.
+	staleRatio = 1.5
 )
+
+func (t *traffic) wouldExceed(allowance float64) bool {
+	if t.age < youngBurst {
+		return max(t.rate, t.latest) > youngShare*allowance
+	}
+	return t.rate > heldShare*allowance
+}
 
 // shareOut returns the allowance that divides a rate among peers.
 func shareOut(rate float64, peers []*Peer) float64 {
@@ -27,7 +41,7 @@ func shareOut(rate float64, peers []*Peer) float64 {
 	for _, p := range peers {
 		switch {
 		case !p.in.busy():
-		case p.in.rate > heldShare*p.told:
+		case p.in.wouldExceed(p.told):
 			held++
 		default:
 			demands = append(demands, p.in.rate)
@@ -55,13 +69,12 @@ func (g *Governor) allowanceFor(p *Peer) float64 {
 // allowanceIsUrgent reports whether telling p of its allowance would change our downlink's load noticeably.
 func (g *Governor) allowanceIsUrgent(p *Peer) bool {
 	const noticeable = 0.015
-	binds := p.in.rate > heldShare*min(p.told, g.allowance)
+	binds := p.in.busy() && p.in.wouldExceed(min(p.told, g.allowance))
 	return binds && math.Abs(g.allowance-p.told) > noticeable*g.down.rate
 }
 
 // AllowanceIsStale reports whether p should be sent a Probe before it is asked for anything.
 func (g *Governor) AllowanceIsStale(p *Peer) bool {
-	const tolerance = 1.5
 	allowance := g.allowanceFor(p)
-	return !p.in.busy() && (allowance > p.told*tolerance || p.told > allowance*tolerance)
+	return !p.in.busy() && (allowance > p.told*staleRatio || p.told > allowance*staleRatio)
 }

@@ -180,8 +180,10 @@ func (g *Governor) Tick(now time.Duration) (due []*Peer) {
 }
 
 func (g *Governor) needsProbe(now time.Duration, p *Peer) bool {
-	busy := p.out.busy() || p.in.busy()
-	return busy && (now-p.probedAt >= refreshEvery || g.allowanceIsUrgent(p))
+	if g.allowanceIsUrgent(p) {
+		return true
+	}
+	return now-p.probedAt >= refreshEvery && (p.out.busy() || p.in.busy() || p.told > staleRatio*g.allowanceFor(p))
 }
 
 // State is what a governor believes of its link.
@@ -197,12 +199,15 @@ func (g *Governor) State() State {
 
 // traffic is the rate of one direction of one connection.
 type traffic struct {
-	pending int     // bytes since the last tick
-	rate    float64 // bytes a second, smoothed
+	pending int           // bytes since the last tick
+	latest  float64       // bytes a second, in the last tick
+	rate    float64       // the same, smoothed
+	age     time.Duration // of the present burst
 }
 
 const (
 	trafficMemory = 75 * time.Millisecond
+	burstRatio    = 3    // a rate that leaps by this much is a new burst
 	busyRate      = 16e3 // bytes a second; more than control messages come to
 )
 
@@ -210,7 +215,12 @@ const (
 func (t *traffic) tick(elapsed time.Duration) int {
 	bytes := t.pending
 	t.pending = 0
-	t.rate += (float64(bytes)/elapsed.Seconds() - t.rate) * min(1, elapsed.Seconds()/trafficMemory.Seconds())
+	t.latest = float64(bytes) / elapsed.Seconds()
+	t.age += elapsed
+	if t.latest > burstRatio*t.rate {
+		t.age = 0
+	}
+	t.rate += (t.latest - t.rate) * min(1, elapsed.Seconds()/trafficMemory.Seconds())
 	return bytes
 }
 

@@ -1,6 +1,7 @@
 package governor
 
 import (
+	"math/rand/v2"
 	"net/netip"
 	"testing"
 	"time"
@@ -241,4 +242,36 @@ func FuzzProbes(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestAFastPeerGetsWhatSlowOnesLeave(t *testing.T) {
+	w := newWorld(t)
+	home := w.node(Polite, 150, 20)
+	ends := append(w.peers(home, 6, 100, 10), w.peers(home, 1, 200, 200)...)
+	download(ends)
+	w.run(5 * s)
+	w.expectFullAndShort(10*s, home.down, ends, 143)
+}
+
+// Uploaders answer when they choose, so in a swarm several often begin at once.
+func TestBurstsFromManyPeersSeldomOverflowADownlink(t *testing.T) {
+	const burstBytes, span = 2 << 20, 60 * s
+	w := newWorld(t)
+	home := w.node(Polite, 50, 10)
+	home.down.buffer = 100 * ms
+	ends := append(w.peers(home, 5, 200, 200), w.peers(home, 7, 100, 25)...)
+	for _, e := range others(ends) { // each has other peers, and knows its uplink
+		w.peers(e.node, 3, 200, 200)
+		e.node.Governor.up.capacity = e.node.up.mbit * mbit
+	}
+	random := rand.New(rand.NewPCG(3, 4))
+	for at := time.Duration(0); at < span; at += seconds(random.ExpFloat64() * burstBytes / (40 * mbit)) {
+		e := ends[random.IntN(len(ends))].other
+		w.at(at, func() { e.backlog += burstBytes })
+	}
+	w.run(span)
+	q := home.down
+	if got := mbitTo(ends, span); got < 35 || q.waitMs(0.95) > 90 || q.drops > q.passed/50 {
+		t.Errorf("%.1f Mbit/s, a queue of %.0f ms at p95, %d packets dropped and %d passed", got, q.waitMs(0.95), q.drops, q.passed)
+	}
 }

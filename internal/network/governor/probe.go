@@ -14,7 +14,7 @@ type Probe struct {
 	Echo   time.Duration // in a reply, the SentAt of the probe
 
 	Allowance float64       // bytes a second that the receiver may send
-	UpQueue   time.Duration // in the sender's link; zero if it has too few reflectors to be sure
+	UpQueue   time.Duration // in the sender's link
 	DownQueue time.Duration
 	Packets   Packets // that the sender has sent to the receiver
 }
@@ -67,12 +67,22 @@ func (g *Governor) describe(now time.Duration, p *Peer) Probe {
 	p.told = g.allowanceFor(p)
 	m := Probe{SentAt: now, Allowance: p.told, Packets: p.packets}
 	if !g.Resting(now) {
-		m.DownQueue = g.down.queue
-		if g.reflectors.enough() {
-			m.UpQueue = g.up.queue
-		}
+		m.UpQueue, m.DownQueue = g.ownUpQueue(), g.down.queue
 	}
 	return m
+}
+
+// ownUpQueue returns the delay that peers should not take for their downlinks'. With few
+// reflectors that is a guess, so it covers only what we keep short enough for them too.
+func (g *Governor) ownUpQueue() time.Duration {
+	switch {
+	case g.reflectors.enough():
+		return g.up.queue
+	case g.up.competes:
+		return 0
+	default:
+		return min(g.up.queue, g.up.target)
+	}
 }
 
 // Hear takes in a probe or a reply that has just come from p. If ok, the reply is to be sent now.
