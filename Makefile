@@ -5,7 +5,7 @@ GOLANGCI_LINT := bin/golangci-lint-$(GOLANGCI_LINT_VERSION)
 SEED := 1
 PLATFORMS := linux/amd64 linux/arm64 darwin/arm64 windows/amd64
 
-.PHONY: build test test-deps check bench hostile household lint cross clean
+.PHONY: build test test-deps check bench hostile household lint cross release clean
 
 build: ## Build kestrel and kestrel-lab into bin/.
 	CGO_ENABLED=0 go build -o bin/ ./cmd/...
@@ -39,6 +39,11 @@ cross: ## Check that the product builds without cgo on every platform.
 		echo "building for $$platform"; \
 		CGO_ENABLED=0 GOOS=$${platform%/*} GOARCH=$${platform#*/} go build -o /dev/null ./cmd/kestrel || exit 1; \
 	done
+
+release: ## Build the archives and packages into dist/.
+	for platform in $(sort $(PLATFORMS) darwin/amd64 windows/arm64); do packaging/archive.sh $$platform dist || exit 1; done
+	for arch in amd64 arm64; do packaging/packages.sh $$arch dist || exit 1; done
+	cd dist && sha256sum *.tar.gz *.zip *.deb *.rpm >checksums.txt
 
 clean:
 	rm -rf bin dist

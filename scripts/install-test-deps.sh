@@ -13,6 +13,10 @@ need iproute2 command -v ip
 need nftables command -v nft
 need python3-libtorrent /usr/bin/python3 -c "import libtorrent"
 need npm command -v npm
+need wine command -v wine
+need zip command -v zip
+need wine64 ls /usr/lib/wine/wine64
+need gcc-mingw-w64-x86-64-win32 command -v x86_64-w64-mingw32-gcc
 need mesa-vulkan-drivers ls /usr/share/vulkan/icd.d/lvp_icd*
 
 [ ${#missing[@]} -gt 0 ] || exit 0

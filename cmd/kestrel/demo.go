@@ -36,7 +36,7 @@ func (a *app) demoCommand() *cobra.Command {
 empty disk then answers a prompt, and the reply is compared with that of the full file. It takes about 2 GB of disk.
 
 With --json it does not chat. It prints one line that describes the swarm, and stays up until interrupted.`,
-		Example: "  kestrel demo\n  kestrel demo --stay --file model.gguf",
+		Example: "  kestrel demo\n  kestrel demo --stay --file models/fledgling.gguf",
 		Args:    takes(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
 			if cfg.Program, err = os.Executable(); err != nil {
@@ -106,6 +106,7 @@ func (a *app) demoChat(ctx context.Context, swarm *demo.Swarm) error {
 		return err
 	}
 	req := engine.Request{Messages: []engine.Message{{Role: "user", Content: demoPrompt}}, MaxTokens: demoTokens}
+	req.Sampling.Recommended = true // with the same seed on both sides
 	fmt.Fprintf(a.stdout, "\n>>> %s\n", demoPrompt)
 	var got strings.Builder
 	status, began := progress.NewLine(a.stderr), time.Now()

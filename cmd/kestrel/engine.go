@@ -2,6 +2,7 @@ package main
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/kestrel-commons/kestrel/internal/cli/progress"
 	"github.com/kestrel-commons/kestrel/internal/cli/settings"
+	"github.com/kestrel-commons/kestrel/internal/engine"
 	"github.com/kestrel-commons/kestrel/internal/engine/llama"
 	"github.com/kestrel-commons/kestrel/internal/engine/llama/child"
 	"github.com/kestrel-commons/kestrel/internal/engine/llama/libs"
@@ -25,6 +27,7 @@ import (
 type engineFlags struct {
 	dir           string
 	gpuLayers     int // negative for as many as fit
+	gpuExperts    int // the same
 	threads       uint16
 	contextTokens uint32
 	memory        units.Bytes
@@ -33,10 +36,11 @@ type engineFlags struct {
 func (e *engineFlags) declare(cmd *cobra.Command) {
 	flags := cmd.Flags()
 	flags.IntVar(&e.gpuLayers, "gpu-layers", -1, "put this many layers' dense weights on the GPU; -1 is as many as fit")
+	flags.IntVar(&e.gpuExperts, "gpu-experts", -1, "put this many `layers`' experts on the GPU too; -1 is as many as fit")
 	flags.Uint16Var(&e.threads, "threads", 0, "compute on this many threads (default half the CPUs, up to 16)")
-	flags.Uint32Var(&e.contextTokens, "context", 0, "the longest conversation, in `tokens` (default 8192)")
-	flags.Var(&e.memory, "memory", "cap the experts kept in memory (default half of it)")
-	settings.Declare(flags, "gpu-layers", "threads", "context", "memory")
+	flags.Uint32Var(&e.contextTokens, "context", 0, "the longest conversation, in `tokens` (default what the model and the memory allow)")
+	flags.Var(&e.memory, "memory", "cap the experts kept in RAM (default what other programs leave free)")
+	settings.Declare(flags, "gpu-layers", "gpu-experts", "threads", "context", "memory")
 	hideZeroDefaults(cmd, "memory")
 	e.declareDir(cmd)
 }
@@ -51,31 +55,37 @@ func (a *app) llamaConfig(log *slog.Logger) llama.Config {
 		ChildArgs: []string{"engine", "child"}, Log: log,
 		Settings: llama.Settings{
 			Libraries: e.dir, CPUOnly: e.gpuLayers == 0, GPULayers: max(e.gpuLayers, 0),
-			Threads: int(e.threads), ContextTokens: int(e.contextTokens), MemoryBytes: int64(e.memory),
+			GPUExperts: engine.Optional[int]{Value: e.gpuExperts, Given: e.gpuExperts >= 0},
+			Threads:    int(e.threads), ContextTokens: int(e.contextTokens), MemoryBytes: int64(e.memory),
 		},
 	}
 }
 
 func (a *app) engineCommand() *cobra.Command {
 	var (
-		archive   string
+		what      engineInstall
 		ifMissing bool
 	)
 	install := &cobra.Command{
 		Use:   "install",
 		Short: "Install llama.cpp",
 		Long: `Install fetches one pinned build of llama.cpp with npm, from whichever registry npm is set to use,
-and checks it against a hash that is part of this program.`,
-		Example: "  kestrel engine install\n  kestrel engine install --from archive.tgz",
+and checks it against a hash that is part of this program. A release of kestrel already has it.
+
+That build uses a GPU through Vulkan or Metal. With --cuda it also gets the backend for NVIDIA's CUDA
+Toolkit (up to 200 MB), which you install yourself.`,
+		Example: "  kestrel engine install\n  kestrel engine install --from archive.tgz\n  kestrel engine install --cuda 13",
 		Args:    takes(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			if _, err := libs.Find(a.engine.dir); err == nil && ifMissing {
+			if _, err := libs.Find(a.engine.dir); err == nil && ifMissing && what.cuda == 0 {
 				return nil
 			}
-			return a.installEngine(cmd.Context(), archive)
+			return a.installEngine(cmd.Context(), what)
 		},
 	}
-	install.Flags().StringVar(&archive, "from", "", "install from this `archive`, made by npm pack, instead of downloading it")
+	install.Flags().StringVar(&what.archive, "from", "", "install from this `archive`, made by npm pack, instead of downloading it")
+	install.Flags().IntVar(&what.cuda, "cuda", 0, "add the backend for this `version` of CUDA, 12 or 13")
+	install.Flags().StringVar(&what.platform, "platform", "", "install for this `os/arch`, to take to another machine")
 	install.Flags().BoolVar(&ifMissing, "if-missing", false, "do nothing if it is installed already")
 	a.engine.declareDir(install)
 
@@ -95,8 +105,16 @@ and checks it against a hash that is part of this program.`,
 	return cmd
 }
 
-func (a *app) installEngine(ctx context.Context, archive string) error {
-	build, err := libs.Current()
+// engineInstall says what to install. The zero value downloads this platform's build.
+type engineInstall struct {
+	platform string
+	cuda     int
+	archive  string // of the CUDA backend, if that is asked for, and otherwise of the build
+}
+
+func (a *app) installEngine(ctx context.Context, what engineInstall) error {
+	platform := cmp.Or(what.platform, libs.ThisPlatform)
+	build, err := libs.For(platform)
 	if err != nil {
 		return err
 	}
@@ -104,17 +122,27 @@ func (a *app) installEngine(ctx context.Context, archive string) error {
 	if err != nil {
 		return err
 	}
-	if archive != "" {
-		err = build.Unpack(archive, dir)
+	if what.cuda != 0 {
+		backend, err := libs.CUDA(platform, what.cuda)
+		if err == nil && !build.IsIn(dir) {
+			err = build.Install(ctx, dir)
+		}
+		if err != nil {
+			return err
+		}
+		build = backend
+	}
+	if what.archive != "" {
+		err = build.Unpack(what.archive, dir)
 	} else {
 		err = build.Install(ctx, dir)
 	}
 	if err != nil {
 		return err
 	}
-	a.note("Installed llama.cpp %s in %s.", libs.Release, dir)
-	if !build.Tested {
-		a.note("Kestrel has not been tested with it on this platform. Please tell us how it goes.")
+	a.note("Installed llama.cpp %s (%s) in %s.", libs.Release, build.Name, dir)
+	if !build.Tested && what.platform == "" {
+		a.note("Kestrel has not been tested with it on real hardware. Please tell us how it goes.")
 	}
 	return nil
 }
@@ -134,7 +162,7 @@ func (a *app) offerEngine(ctx context.Context, name string) error {
 	case err != nil || !strings.HasPrefix("yes", strings.ToLower(strings.TrimSpace(answer))):
 		return missing
 	}
-	return a.installEngine(ctx, "")
+	return a.installEngine(ctx, engineInstall{})
 }
 
 // offerEngineFor is like offerEngine, for whichever engine runs a file.

@@ -1,9 +1,12 @@
-//go:build linux || darwin
-
 package llama_test
 
 import (
+	"cmp"
+	"math/rand/v2"
+	"os"
+	"runtime"
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -26,7 +29,7 @@ func fourGB() llamatest.Model {
 // automatic uses a GPU if there is one.
 func automatic(b *testing.B) llama.Config {
 	cfg := onCPU(b)
-	cfg.Threads, cfg.CPUOnly = 8, false
+	cfg.Threads, cfg.CPUOnly = min(runtime.GOMAXPROCS(0), 8), false
 	b.Log("on", must(llama.Probe(b.Context(), cfg)))
 	return cfg
 }
@@ -57,28 +60,121 @@ func tokenGaps(b *testing.B, e *llama.Engine, req engine.Request, atFirst func()
 	return gaps
 }
 
-// BenchmarkWarm compares paged and plain llama.cpp in alternation, once every
-// expert of the reply is in memory.
-func BenchmarkWarm(b *testing.B) {
-	small := llamatest.Model{Arch: llamatest.Qwen3MoE, Quantised: true, Layers: 6, Experts: 64, TopK: 4}
-	for name, model := range map[string]llamatest.Model{"4GB": fourGB(), "50MB": small} {
-		b.Run(name, func(b *testing.B) {
-			cfg, req := automatic(b), varied(32)
-			s := nodetest.Publish(b, model.Write(b), publish.Options{})
-			_, paged := chatter(b, s, node.Config{}, cfg)
-			plain := closing(b, llama.NewFile(cfg, s.File))
-			expect(b, paged, req, chat(b, plain, req))
-			var pagedGaps, plainGaps []float64
-			for b.Loop() {
-				for range 25 {
-					pagedGaps = append(pagedGaps, tokenGaps(b, paged, req, func() {})...)
-					plainGaps = append(plainGaps, tokenGaps(b, plain, req, func() {})...)
-				}
+// BenchmarkAgainstStock compares speeds with llama.cpp on a whole file and its defaults, in
+// alternation, once the experts that are needed are in memory. KESTREL_BENCH_LAYERS sets the size.
+func BenchmarkAgainstStock(b *testing.B) {
+	plain := fourGB()
+	plain.Layers = int64(must(strconv.Atoi(cmp.Or(os.Getenv("KESTREL_BENCH_LAYERS"), "12"))))
+	hybrid := plain
+	hybrid.Arch = llamatest.Qwen3Next
+	for _, model := range []llamatest.Model{plain, hybrid} {
+		b.Run(model.Arch, func(b *testing.B) {
+			path, cfg := model.Write(b), automatic(b)
+			for _, place := range []struct {
+				name       string
+				gpuExperts int64 // in layers, or -1 for no GPU
+				pulled     bool
+			}{
+				{"cpu", -1, false}, {"gpu", model.Layers, false}, {"gpu-pulled", model.Layers, true},
+				{"gpu-half", model.Layers / 2, false}, {"gpu-dense", 0, false},
+			} {
+				b.Run(place.name, func(b *testing.B) {
+					cfg, w := cfg, openWeights(b, path)
+					cfg.CPUOnly, cfg.GPUExperts, w.local = place.gpuExperts < 0, engine.Given(int(place.gpuExperts)), place.pulled
+					if !cfg.CPUOnly && must(llama.Probe(b.Context(), cfg)) == theCPU {
+						b.Skip("there is no GPU")
+					}
+					compare(b, w.engine(b, cfg), closing(b, llama.NewStock(cfg, path)), !cfg.CPUOnly)
+				})
 			}
-			b.ReportMetric(1/median(pagedGaps), "paged-tokens/s")
-			b.ReportMetric(1/median(plainGaps), "plain-tokens/s")
-			b.ReportMetric(100*median(plainGaps)/median(pagedGaps), "%-of-plain")
 		})
+	}
+}
+
+// compare takes the reply first, since a long prompt leaves few experts absent. On the CPU alone
+// the logits differ, because stock llama.cpp repacks weights for other kernels.
+func compare(b *testing.B, paged, stock *llama.Engine, sameLogits bool) {
+	warm := func(req engine.Request) {
+		if got, want := chat(b, paged, req), chat(b, stock, req); sameLogits && got != want {
+			b.Errorf("got %v, want %v", got, want)
+		}
+	}
+	report := func(what string, rate func(*llama.Engine) float64) {
+		var ours, theirs []float64
+		for range 5 {
+			ours, theirs = append(ours, rate(paged)), append(theirs, rate(stock))
+		}
+		b.ReportMetric(median(ours), what+"-tokens/s")
+		b.ReportMetric(100*median(ours)/median(theirs), what+"-%-of-stock")
+	}
+	for b.Loop() {
+		short := varied(96)
+		warm(short)
+		report("reply", func(e *llama.Engine) float64 { return 1 / median(tokenGaps(b, e, short, func() {})) })
+		long := gibberish(1, 2000)
+		warm(long)
+		report("prompt", func(e *llama.Engine) float64 { return promptRate(b, e, long) })
+	}
+}
+
+// gibberish asks for one token after some messages that have so many tokens in all.
+func gibberish(messages, tokens int) engine.Request {
+	const markupTokens = 12
+	random, texts := rand.New(rand.NewPCG(1, uint64(messages))), make([]string, messages)
+	for i := range texts {
+		for range (tokens/messages - markupTokens) * (messages + 2*i + 1) / (2 * messages) { // of uneven lengths
+			texts[i] += string(rune('!' + random.IntN(90)))
+		}
+	}
+	random.Shuffle(messages, func(i, j int) { texts[i], texts[j] = texts[j], texts[i] })
+	req := ask(texts...)
+	req.MaxTokens = 1
+	return req
+}
+
+// promptRate returns the tokens a second at which a prompt is read from nothing.
+func promptRate(b *testing.B, e *llama.Engine, req engine.Request) float64 {
+	chat(b, e, engine.Request{Prompt: "x", MaxTokens: 1})
+	began := time.Now()
+	return float64(chat(b, e, req).result.PromptTokens) / time.Since(began).Seconds()
+}
+
+// BenchmarkManyMessages compares a prompt of 21 messages with one of a single message.
+func BenchmarkManyMessages(b *testing.B) {
+	model := fourGB()
+	model.Layers = 4
+	e := openWeights(b, model.Write(b)).engine(b, automatic(b))
+	one, many := gibberish(1, 2000), gibberish(21, 2000)
+	chat(b, e, one)
+	chat(b, e, many)
+	for b.Loop() {
+		var ratios []float64
+		for range 5 {
+			ratios = append(ratios, promptRate(b, e, many)/promptRate(b, e, one))
+		}
+		b.ReportMetric(100*median(ratios), "%-of-one-message")
+	}
+}
+
+// BenchmarkHybridsSecondTurn times a turn after a first of about 3,000 tokens. Where the first
+// ends within a batch matters, so it tries several lengths and reports the worst too.
+func BenchmarkHybridsSecondTurn(b *testing.B) {
+	model := fourGB()
+	model.Arch, model.Layers = llamatest.Qwen3Next, 4
+	e := openWeights(b, model.Write(b)).engine(b, automatic(b))
+	chat(b, e, gibberish(1, 3500))
+	for b.Loop() {
+		var shares []float64
+		for tokens := 2800; tokens <= 3300; tokens += 100 {
+			req := gibberish(1, tokens)
+			firstS := float64(tokens) / promptRate(b, e, req)
+			req.Messages = append(req.Messages, ask("", "Because they can.", "Why?").Messages[1:]...)
+			began := time.Now()
+			chat(b, e, req)
+			shares = append(shares, 100*time.Since(began).Seconds()/firstS)
+		}
+		b.ReportMetric(median(shares), "%-of-first")
+		b.ReportMetric(slices.Max(shares), "worst-%-of-first")
 	}
 }
 

@@ -8,13 +8,14 @@ import (
 
 	"github.com/kestrel-commons/kestrel/internal/engine"
 	"github.com/kestrel-commons/kestrel/internal/engine/llama/ipc"
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 )
 
 // A feeder answers the child's needs. The zero value is for a child that has the
 // whole file, and so has none.
 type feeder struct {
 	weights engine.Weights
-	dense   []int
+	layout  *manifest.Layout
 	buffers [ipc.Lanes][]byte
 }
 
@@ -25,7 +26,24 @@ func (f *feeder) holdDense(ctx context.Context) (release func(), err error) {
 	if f.weights == nil {
 		return func() {}, nil
 	}
-	return engine.Hold(engine.Groups(f.weights, f.dense), func(group []int) (func(), error) { return f.weights.Acquire(ctx, group) })
+	return engine.Hold(engine.Groups(f.weights, f.layout.DenseSlices()), func(group []int) (func(), error) { return f.weights.Acquire(ctx, group) })
+}
+
+// localLayers returns the layers whose experts are all on the local disk.
+func (f *feeder) localLayers() (layers []int) {
+	if f.weights == nil {
+		return nil
+	}
+	for first := f.layout.Dense(); first < f.layout.Len(); first += f.layout.Experts() {
+		all := make([]int, f.layout.Experts())
+		for n := range all {
+			all[n] = first + n
+		}
+		if f.weights.Ready(all) {
+			layers = append(layers, f.layout.Layer(first))
+		}
+	}
+	return layers
 }
 
 // feed asks for all the slices together, or for as many as the disk can hold.
@@ -69,7 +87,8 @@ func (f *feeder) feed(ctx context.Context, need []int, lanes [ipc.Lanes]*os.File
 			})
 		}
 		err = senders.Wait()
-		if release(); err != nil {
+		release()
+		if err != nil {
 			return err
 		}
 	}

@@ -3,8 +3,13 @@
 package llama_test
 
 import (
+	"context"
+	"errors"
+	"os/exec"
+	"path/filepath"
 	"testing"
 
+	"github.com/kestrel-commons/kestrel/internal/engine"
 	"github.com/kestrel-commons/kestrel/internal/engine/llama"
 	"github.com/kestrel-commons/kestrel/internal/engine/llama/llamatest"
 )
@@ -21,6 +26,11 @@ func onAGPU(t *testing.T) (cfg llama.Config, device string, variants []llamatest
 	cfg.GPULayers = 99 // which allows an integrated one
 	if _, err := llama.Probe(t.Context(), cfg); err != nil {
 		t.Setenv("GGML_VK_VISIBLE_DEVICES", "0")
+		shim := filepath.Join(t.TempDir(), "keepbuffers.so")
+		if output, err := exec.Command("cc", "-shared", "-fPIC", "-o", shim, "testdata/keepbuffers.c").CombinedOutput(); err != nil {
+			t.Fatalf("%v: %s", err, output)
+		}
+		t.Setenv("LD_PRELOAD", shim)
 		// Each model takes many seconds there, and plain llama.cpp stalls on deepseek2.
 		variants = []llamatest.Model{{Arch: llamatest.Qwen3MoE, Quantised: true}, {Arch: llamatest.GPTOSS}}
 	}
@@ -37,6 +47,51 @@ func TestLogitsEqualTheWholeFilesPartlyOnAGPU(t *testing.T) {
 	cfg, device, variants := onAGPU(t)
 	cfg.GPULayers, cfg.MemoryBytes = 2, 1
 	checkIdentity(t, cfg, device, variants)
+}
+
+// Most GPUs hold all the dense weights, and the experts of only some layers.
+func TestLogitsEqualTheWholeFilesWithSomeExpertsOnAGPU(t *testing.T) {
+	cfg, device, variants := onAGPU(t)
+	cfg.GPUExperts = engine.Given(1)
+	checkIdentity(t, cfg, device, variants)
+}
+
+// After a pass that finds all its experts in place, the next does not stop to look. Only the
+// log of its picks then keeps it from answering with zeros for an absent expert.
+func TestAnAbsentExpertOnAGPUIsNeverUsed(t *testing.T) {
+	cfg, _, _ := onAGPU(t)
+	path := llamatest.Model{Arch: llamatest.Qwen3MoE, Layers: 2, Experts: 64}.Write(t)
+	w, whole := openWeights(t, path), closing(t, llama.NewFile(cfg, path))
+	e, known := w.engine(t, cfg), engine.Request{Prompt: "a", MaxTokens: 2}
+	warmUp := func() {
+		chat(t, e, known)
+		chat(t, e, known)
+	}
+
+	warmUp()
+	asks, other := len(w.asks), engine.Request{Prompt: "b", MaxTokens: 2}
+	expect(t, e, other, chat(t, whole, other))
+	if len(w.asks) == asks {
+		t.Error("the chat fetched no other experts")
+	}
+
+	warmUp()
+	errNoHolder := errors.New("no reachable holder")
+	w.onAcquire = func(context.Context) error { return errNoHolder }
+	if got, err := try(t.Context(), e, engine.Request{Prompt: "c", MaxTokens: 2}); !errors.Is(err, errNoHolder) || got.text != "" {
+		t.Errorf("without its experts, a chat gave %q and %v", got.text, err)
+	}
+}
+
+func TestLayersThatAreOnDiskGoToAGPUWhole(t *testing.T) {
+	cfg, _, _ := onAGPU(t)
+	path := llamatest.Model{Arch: llamatest.Qwen3MoE, Layers: 2}.Write(t)
+	w, req := openWeights(t, path), engine.Request{Prompt: "a", MaxTokens: 2}
+	w.local, cfg.GPUExperts = true, engine.Given(1)
+	expect(t, w.engine(t, cfg), req, chat(t, closing(t, llama.NewFile(cfg, path)), req))
+	if len(w.asks[0]) != w.Experts() || w.Layer(w.asks[0][0]) != 1 || len(w.asks[1]) == w.Experts() {
+		t.Errorf("it asked for %v", w.asks)
+	}
 }
 
 func TestNothingGoesOnAGPUWhenToldNotTo(t *testing.T) {

@@ -53,7 +53,7 @@ type Engine struct {
 // New returns an engine that asks weights for each expert of m when the model's
 // router first picks it.
 func New(cfg Config, m *manifest.Manifest, weights engine.Weights) *Engine {
-	return newEngine(cfg, ipc.Load{Manifest: m.Raw()}, feeder{weights: weights, dense: m.DenseSlices()})
+	return newEngine(cfg, ipc.Load{Manifest: m.Raw()}, feeder{weights: weights, layout: m.Layout})
 }
 
 // NewFile returns the reference: llama.cpp with the same settings on a whole
@@ -89,7 +89,8 @@ func (e *Engine) Load(ctx context.Context) error {
 func (e *Engine) Chat(ctx context.Context, req engine.Request, emit func(engine.Piece) error) (engine.Result, error) {
 	var done ipc.Done
 	err := e.withChild(ctx, func(ctx context.Context) (err error) {
-		if done, err = e.child.do(ctx, ipc.Command{Chat: &req}, &e.feeder, emit); err == nil {
+		done, err = e.child.do(ctx, ipc.Command{Chat: &req, LocalLayers: e.feeder.localLayers()}, &e.feeder, emit)
+		if err == nil {
 			e.logits.Store(&done.Logits)
 			e.cfg.Log.Debug("llama.cpp finished a reply", "logits", done.Logits)
 		}

@@ -1,5 +1,3 @@
-//go:build linux || darwin
-
 package llama_test
 
 import (
@@ -58,6 +56,7 @@ type localWeights struct {
 	*manifest.Manifest
 	files  gguf.Model
 	maxAsk int
+	local  bool // whether the slices count as being on the disk already
 
 	mu         sync.Mutex
 	asks       [][]int // of experts
@@ -74,7 +73,7 @@ func openWeights(tb testing.TB, path string) *localWeights {
 	return &localWeights{Manifest: m, files: files, maxAsk: m.Len()}
 }
 
-func (w *localWeights) Ready([]int) bool { return true }
+func (w *localWeights) Ready([]int) bool { return w.local }
 func (w *localWeights) MaxAsk() int      { return w.maxAsk }
 
 func (w *localWeights) Acquire(ctx context.Context, ask []int) (func(), error) {

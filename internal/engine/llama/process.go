@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/engine"
@@ -29,10 +30,8 @@ type process struct {
 	cmd     *exec.Cmd
 	exited  chan struct{}
 	stderr  firstLine
-	events  *os.File
+	pipes   ipc.Pipes
 	decoder *gob.Decoder
-	pulse   *os.File
-	lanes   [ipc.Lanes]*os.File
 	lastID  int64
 	spoke   bool // the last command has given some of a reply
 
@@ -50,7 +49,6 @@ func start(args []string) (*process, error) {
 	}
 	p := &process{cmd: exec.Command(program, args...), exited: make(chan struct{})}
 	if err := p.launch(); err != nil {
-		p.closePipes()
 		return nil, fmt.Errorf("starting llama.cpp's process: %w", err)
 	}
 	go func() {
@@ -61,45 +59,33 @@ func start(args []string) (*process, error) {
 	return p, nil
 }
 
-func (p *process) launch() (err error) {
-	var theirs [2 + ipc.Lanes]*os.File // from ipc.EventsFD on
-	defer func() {
-		for _, end := range theirs {
-			end.Close()
-		}
-	}()
-	if p.events, theirs[0], err = os.Pipe(); err != nil {
-		return err
-	}
-	if p.pulse, theirs[1], err = os.Pipe(); err != nil {
-		return err
-	}
-	for lane := range p.lanes {
-		if theirs[2+lane], p.lanes[lane], err = os.Pipe(); err != nil {
-			return err
-		}
-	}
+func (p *process) launch() error {
 	commands, err := p.cmd.StdinPipe()
 	if err != nil {
 		return err
 	}
-	p.encoder, p.decoder = gob.NewEncoder(commands), gob.NewDecoder(p.events)
-	p.cmd.ExtraFiles = theirs[:]
 	p.cmd.Stderr = &p.stderr
-	return p.cmd.Start()
+	p.pipes, err = ipc.Start(p.cmd)
+	p.encoder, p.decoder = gob.NewEncoder(commands), gob.NewDecoder(p.pipes.Events)
+	return err
 }
 
 // watch kills the child if its pulse stops, and returns when it is dead.
 func (p *process) watch() {
-	var pulses [64]byte
-	for missed := 0; missed < mostMissedPulses; {
-		_ = p.pulse.SetReadDeadline(time.Now().Add(ipc.PulseEvery))
-		switch _, err := p.pulse.Read(pulses[:]); {
-		case err == nil:
-			missed = 0
-		case errors.Is(err, os.ErrDeadlineExceeded):
-			missed++
-		default:
+	var missed atomic.Int32
+	go func() {
+		var pulses [64]byte
+		for {
+			if _, err := p.pipes.Pulse.Read(pulses[:]); err != nil {
+				return
+			}
+			missed.Store(0)
+		}
+	}()
+	for ticks := time.Tick(ipc.PulseEvery); missed.Load() < mostMissedPulses; missed.Add(1) {
+		select {
+		case <-ticks:
+		case <-p.exited:
 			return
 		}
 	}
@@ -144,9 +130,10 @@ func (p *process) do(ctx context.Context, cmd ipc.Command, f *feeder, emit func(
 			}
 			return *event.Done, err
 		case event.Need != nil:
-			err = f.feed(ctx, event.Need, p.lanes)
+			err = f.feed(ctx, event.Need, p.pipes.Lanes)
 		case ctx.Err() == nil:
-			p.spoke, err = true, emit(event.Piece)
+			p.spoke = true
+			err = emit(event.Piece)
 		}
 		if err != nil {
 			cancel(err)
@@ -197,15 +184,7 @@ func (p *process) alive() bool {
 func (p *process) stop() {
 	_ = p.cmd.Process.Kill()
 	<-p.exited
-	p.closePipes()
-}
-
-func (p *process) closePipes() {
-	p.events.Close()
-	p.pulse.Close()
-	for _, lane := range p.lanes {
-		lane.Close()
-	}
+	p.pipes.Close()
 }
 
 // A firstLine keeps the start of what is written to it. A dying child says why

@@ -1,4 +1,4 @@
-//go:build (linux || darwin) && (amd64 || arm64)
+//go:build (linux || darwin || windows) && (amd64 || arm64)
 
 package child
 
@@ -34,7 +34,7 @@ type tensor struct {
 	flags    int32
 	sources  [10]*tensor
 	view     [2]uintptr
-	data     unsafe.Pointer
+	data     uintptr // on a GPU, not an address in this process
 	name     [64]byte
 	extra    [2]uintptr
 }
@@ -46,6 +46,21 @@ func (t *tensor) String() string {
 	name, _, _ := bytes.Cut(t.name[:], []byte{0})
 	return string(name)
 }
+
+const typeI32 = 26
+
+// reshape makes t a contiguous table of four-byte numbers.
+func (t *tensor) reshape(columns, rows int64) {
+	t.dims = [4]int64{columns, rows, 1, 1}
+	t.strides = [4]int64{4, 4 * columns, 4 * columns * rows, 4 * columns * rows}
+}
+
+// bytesAt returns memory that is not Go's.
+func bytesAt(address uintptr, size int64) []byte {
+	return unsafe.Slice(*(**byte)(unsafe.Pointer(&address)), size)
+}
+
+func addressOf(b []byte) uintptr { return uintptr(unsafe.Pointer(&b[0])) }
 
 // graph is struct ggml_cgraph.
 type graph struct {
@@ -67,15 +82,17 @@ func (g *graph) part(nodes []*tensor) *graph {
 
 // The values of enum ggml_status.
 const (
-	statusFailed  = -1
+	statusFailed  = ^uintptr(0)
 	statusSuccess = 0
 )
 
 // backend is the start of struct ggml_backend.
 type backend struct {
-	_            structs.HostLayout
-	earlier      [13]uintptr
-	graphCompute uintptr
+	_              structs.HostLayout
+	earlier        [3]uintptr
+	setTensorAsync uintptr
+	between        [9]uintptr
+	graphCompute   uintptr
 }
 
 // device is the start of struct ggml_backend_device.

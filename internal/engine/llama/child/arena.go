@@ -1,4 +1,4 @@
-//go:build (linux || darwin) && (amd64 || arm64)
+//go:build (linux || darwin || windows) && (amd64 || arm64)
 
 package child
 
@@ -8,15 +8,11 @@ import (
 	"io"
 	"os"
 	"sync"
-	"unsafe"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 )
 
 const (
-	reserveFlags  = unix.MAP_PRIVATE | unix.MAP_ANON | unix.MAP_NORESERVE
 	hugePageBytes = 2 << 20
 
 	// Each resident slice may split a mapping in three, and Linux allows 65,530.
@@ -33,6 +29,7 @@ type arena struct {
 	layout      *manifest.Layout
 	fetch       fetcher
 	budgetBytes int64
+	spareBytes  func() int64 // of the machine's RAM
 
 	space  []byte
 	starts []int // by slice, and one more for the end
@@ -45,17 +42,17 @@ type arena struct {
 
 func newArena(layout *manifest.Layout, fetch fetcher, budgetBytes int64) (*arena, error) {
 	a := &arena{
-		layout: layout, fetch: fetch, budgetBytes: budgetBytes,
+		layout: layout, fetch: fetch, budgetBytes: budgetBytes, spareBytes: spareRAMBytes,
 		starts: make([]int, layout.Len()+1), resident: make([]*list.Element, layout.Len()),
 	}
 	for i := layout.Dense(); i < layout.Len(); i++ {
 		a.starts[i+1] = a.starts[i] + a.stride(i)
 	}
-	space, err := unix.Mmap(-1, 0, a.starts[layout.Len()]+hugePageBytes, unix.PROT_NONE, reserveFlags)
+	space, err := reserve(a.starts[layout.Len()] + hugePageBytes)
 	if err != nil {
 		return nil, fmt.Errorf("reserving address space for the experts: %w", err)
 	}
-	a.space = space[-uintptr(unsafe.Pointer(&space[0]))%hugePageBytes:]
+	a.space = space[-addressOf(space)%hugePageBytes:]
 	return a, nil
 }
 
@@ -91,20 +88,27 @@ func (a *arena) ensure(slices []int) error {
 	if len(missing) == 0 {
 		return nil
 	}
-	crowded := func() bool {
-		return a.filledBytes+missingBytes > a.budgetBytes || a.recency.Len()+len(missing) > maxResident
-	}
-	for crowded() && a.recency.Len() > len(slices)-len(missing) {
-		if err := a.empty(a.recency.Back().Value.(int)); err != nil {
-			return err
-		}
+	if err := a.makeRoom(len(missing), missingBytes, len(slices)-len(missing)); err != nil {
+		return err
 	}
 	return a.fetch(missing, a.fill)
 }
 
+// makeRoom empties places, but not the most recently used few, until some more slices fit.
+// The arena gives way to other programs, even if it is within its budget.
+func (a *arena) makeRoom(slices int, bytes int64, keep int) error {
+	limit := min(a.budgetBytes, a.filledBytes+a.spareBytes())
+	for a.recency.Len() > keep && (a.filledBytes+bytes > limit || a.recency.Len()+slices > maxResident) {
+		if err := a.empty(a.recency.Back().Value.(int)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 func (a *arena) fill(slice int, r io.Reader) error {
 	place := a.place(slice)
-	if err := unix.Mprotect(place, unix.PROT_READ|unix.PROT_WRITE); err != nil {
+	if err := commit(place); err != nil {
 		return err
 	}
 	preferHugePages(place)
@@ -112,7 +116,7 @@ func (a *arena) fill(slice int, r io.Reader) error {
 	if _, err := io.ReadFull(r, place[:a.layout.SliceBytes(slice)]); err != nil {
 		return err
 	}
-	if err := unix.Mprotect(place, unix.PROT_READ); err != nil {
+	if err := seal(place); err != nil {
 		return err
 	}
 	a.filling.Lock()
@@ -128,10 +132,5 @@ func (a *arena) empty(slice int) error {
 	a.recency.Remove(a.resident[slice])
 	a.resident[slice] = nil
 	a.filledBytes -= int64(len(place))
-	_, err := unix.MmapPtr(-1, 0, unsafe.Pointer(&place[0]), uintptr(len(place)), unix.PROT_NONE, reserveFlags|unix.MAP_FIXED)
-	return err
-}
-
-func (a *arena) contains(p unsafe.Pointer) bool {
-	return uintptr(p)-uintptr(unsafe.Pointer(&a.space[0])) < uintptr(len(a.space))
+	return decommit(place)
 }

@@ -1,4 +1,4 @@
-//go:build (linux || darwin) && (amd64 || arm64)
+//go:build (linux || darwin || windows) && (amd64 || arm64)
 
 package child
 
@@ -24,7 +24,8 @@ const (
 
 var errRunawayTemplate = errors.New("the model's chat template was stopped, since it seems never to end")
 
-func (m *model) chat(req engine.Request, p *parent) (done ipc.Done, err error) {
+func (m *model) chat(cmd ipc.Command, p *parent) (done ipc.Done, err error) {
+	req := *cmd.Chat
 	turn, err := m.begin(req)
 	if err != nil {
 		return done, err
@@ -44,6 +45,12 @@ func (m *model) chat(req engine.Request, p *parent) (done ipc.Done, err error) {
 		return done, err
 	}
 	defer sampler.free()
+	if m.gpuGate != nil {
+		// A complete layer runs at full speed from the first token.
+		if err := m.gpuGate.resident.completeLayers(cmd.LocalLayers); err != nil {
+			return done, err
+		}
+	}
 
 	r := &reply{parent: p, parser: turn.Parser, stopper: engine.NewStopper(req.Stop)}
 	r.PromptTokens = len(prompt)

@@ -1,4 +1,4 @@
-//go:build (linux || darwin) && (amd64 || arm64)
+//go:build (linux || darwin || windows) && (amd64 || arm64)
 
 package child
 
@@ -38,6 +38,7 @@ func testArena(t *testing.T, asks *[][]int) *arena {
 	if err != nil {
 		t.Fatal(err)
 	}
+	a.spareBytes = func() int64 { return 1 << 30 }
 	a.budgetBytes = 2 * int64(len(a.place(1)))
 	return a
 }
@@ -77,15 +78,39 @@ func TestAbsentExpertsAreUnreadableNotZero(t *testing.T) {
 	}
 }
 
+func TestTheArenaGivesWayToOtherPrograms(t *testing.T) {
+	a := testArena(t, new([][]int))
+	a.budgetBytes = 1 << 30
+	a.ensure([]int{1, 2, 3})
+	a.spareBytes = func() int64 { return 0 }
+	a.ensure([]int{4})
+	if !bytes.Equal(readable(a), []byte{2, 3, 4}) {
+		t.Errorf("with no memory to spare, experts %v are readable", readable(a))
+	}
+	a.spareBytes = func() int64 { return -1 }
+	a.makeRoom(0, 0, 0)
+	if !bytes.Equal(readable(a), []byte{3, 4}) {
+		t.Errorf("with memory short, experts %v are readable", readable(a))
+	}
+}
+
 func TestGate(t *testing.T) {
 	const other, mulMatID = 1, 2
 	var asks [][]int
 	a := testArena(t, &asks)
-	experts := &tensor{data: unsafe.Pointer(&a.place(1)[0])}
-	stranger := &tensor{data: experts.data}
+	stacked := &tensor{dims: [4]int64{2: 4}}
 	// Each token's two picks are the start of a longer row.
+	tables := make(map[*tensor][]int32)
 	picked := func(rows ...int32) *tensor {
-		return &tensor{dims: [4]int64{2, int64(len(rows) / 3)}, strides: [4]int64{4, 12}, data: unsafe.Pointer(&rows[0])}
+		picks := &tensor{dims: [4]int64{2, int64(len(rows) / 3)}, strides: [4]int64{4, 12}}
+		tables[picks] = rows
+		return picks
+	}
+	e := &experts{
+		layout: a.layout, arena: a, mulMatID: mulMatID, stacks: map[*tensor]*stack{stacked: {tensor: stacked, inArena: new(tensor)}},
+		lib: &library{tensorGet: func(t *tensor, to *byte, _, size int64) {
+			copy(unsafe.Slice((*int32)(unsafe.Pointer(to)), size/4), tables[t])
+		}},
 	}
 	node := func(op int32, sources ...*tensor) *tensor {
 		n := &tensor{op: op, flags: flagCompute}
@@ -93,7 +118,7 @@ func TestGate(t *testing.T) {
 		return n
 	}
 	picks, plain := picked(2, 0, 3, 0, -1, 3), node(other)
-	multiply := node(mulMatID, experts, plain, picks)
+	multiply := func() *tensor { return node(mulMatID, stacked, plain, picks) }
 
 	for _, test := range []struct {
 		name  string
@@ -101,24 +126,21 @@ func TestGate(t *testing.T) {
 		parts []int32 // nil if the graph must be refused
 		asks  [][]int
 	}{
-		{"one ask for all tokens and matrices", []*tensor{plain, plain, multiply, multiply, plain}, []int32{2, 3}, [][]int{{1, 3}}},
-		{"a second router", []*tensor{plain, multiply, node(mulMatID, experts, plain, picked(1, 2, 3))}, []int32{1, 1, 1}, [][]int{{2}}},
-		{"a view of the experts", []*tensor{node(other, experts)}, nil, nil},
-		{"through another tensor", []*tensor{node(mulMatID, stranger, plain, picks)}, nil, nil},
-		{"experts as activations", []*tensor{node(mulMatID, plain, experts, picks)}, nil, nil},
-		{"no such expert", []*tensor{node(mulMatID, experts, plain, picked(0, 4, 0))}, nil, nil},
+		{"one ask for all tokens and matrices", []*tensor{plain, plain, multiply(), multiply(), plain}, []int32{2, 3}, [][]int{{1, 3}}},
+		{"a second router", []*tensor{plain, multiply(), node(mulMatID, stacked, plain, picked(1, 2, 3))}, []int32{1, 1, 1}, [][]int{{2}}},
+		{"a view of the experts", []*tensor{node(other, stacked)}, nil, nil},
+		{"experts as activations", []*tensor{node(mulMatID, plain, stacked, picks)}, nil, nil},
+		{"no such expert", []*tensor{node(mulMatID, stacked, plain, picked(0, 4, 0))}, nil, nil},
 	} {
 		var parts []int32
-		g := &gate{arena: a, layers: map[*tensor]int{experts: 0}, mulMatID: mulMatID, compute: func(_ *backend, part *graph) int32 {
-			if part.nodeCount > 0 {
-				parts = append(parts, part.nodeCount)
-			}
+		g := &cpuGate{experts: e, compute: func(_ *backend, part *graph) int32 {
+			parts = append(parts, part.nodeCount)
 			return statusSuccess
 		}}
 		asks = nil
-		status := g.pass(nil, new(graph).part(test.nodes))
-		if refused := status != statusSuccess && g.err != nil; refused != (test.parts == nil) || !slices.Equal(parts, test.parts) || !reflect.DeepEqual(asks, test.asks) {
-			t.Errorf("%s: computed parts of %v nodes, asked for %v, and failed with %v", test.name, parts, asks, g.err)
+		err := g.pass(nil, new(graph).part(test.nodes))
+		if (err != nil) != (test.parts == nil) || !slices.Equal(parts, test.parts) || !reflect.DeepEqual(asks, test.asks) {
+			t.Errorf("%s: computed parts of %v nodes, asked for %v, and failed with %v", test.name, parts, asks, err)
 		}
 	}
 }
@@ -127,7 +149,7 @@ func TestCut(t *testing.T) {
 	prompt := make([]token, 700)
 	prompt[5], prompt[39], prompt[50], prompt[650] = 1, 1, 1, 1
 	var sizes []int
-	for _, b := range cut(prompt, func(t token) bool { return t == 1 }) {
+	for _, b := range cut(prompt, 32, func(t token) bool { return t == 1 }) {
 		sizes = append(sizes, len(b))
 	}
 	if want := []int{40, 512, 99, 49}; !slices.Equal(sizes, want) {
@@ -153,9 +175,10 @@ func TestOurMirrorsMatchTheLibrary(t *testing.T) {
 	}
 	var tensorBytes func() uintptr
 	var blockElements, blockBytes func(gguf.Type) int64
-	purego.RegisterLibFunc(&tensorBytes, purego.RTLD_DEFAULT, "ggml_tensor_overhead")
-	purego.RegisterLibFunc(&blockElements, purego.RTLD_DEFAULT, "ggml_blck_size")
-	purego.RegisterLibFunc(&blockBytes, purego.RTLD_DEFAULT, "ggml_type_size")
+	for name, function := range map[string]any{"ggml_tensor_overhead": &tensorBytes, "ggml_blck_size": &blockElements, "ggml_type_size": &blockBytes} {
+		address, _ := l.find(name)
+		purego.RegisterFunc(function, address)
+	}
 	const objectBytes, typeCount = 32, 44
 	if got := unsafe.Sizeof(tensor{}); got != tensorBytes()-objectBytes {
 		t.Errorf("our tensor has %d bytes, and ggml's %d", got, tensorBytes()-objectBytes)

@@ -1,14 +1,15 @@
-//go:build (linux || darwin) && (amd64 || arm64)
+//go:build (linux || darwin || windows) && (amd64 || arm64)
 
 package child
 
-import "slices"
-
-// A prompt is evaluated in batches of these sizes.
-const (
-	minBatchTokens = 32
-	maxBatchTokens = 512
+import (
+	"os"
+	"slices"
+	"strconv"
 )
+
+// maxBatchTokens is how much of a prompt is evaluated at once.
+const maxBatchTokens = 512
 
 // mostCheckpoints limits the copies of a recurrent state, which has up to 200 MB.
 const mostCheckpoints = 6
@@ -23,7 +24,7 @@ type evaluatedBatch struct {
 
 // read evaluates a prompt, and returns how many of its tokens were there from the last one.
 func (m *model) read(prompt []token, cancelled func() bool) (cached int, err error) {
-	batches := cut(prompt, m.words.isControl)
+	batches := cut(prompt, m.minBatchTokens(), m.words.isControl)
 	m.rewind(m.shared(batches))
 	cached = m.historyTokens()
 	for _, tokens := range batches[len(m.history):] {
@@ -41,16 +42,28 @@ func (m *model) read(prompt []token, cancelled func() bool) (cached int, err err
 	return cached, nil
 }
 
+// minBatchTokens trades the speed of a prompt that has many messages, which is best in full
+// batches, against how much of it the next turn has to evaluate again.
+func (m *model) minBatchTokens() int {
+	if n, _ := strconv.Atoi(os.Getenv("KXCUT")); n > 0 {
+		return n
+	}
+	if m.gpu != nil {
+		return maxBatchTokens // a batch takes nearly as long there whatever its size
+	}
+	return 256
+}
+
 // cut divides a prompt into batches, by preference after control tokens, which
 // is where messages end.
 //
 // The last bits of a logit depend on how the tokens before it were batched. Each
 // cut depends only on the tokens before it, and only whole batches are ever
 // reused, so a reply depends on its conversation and not on earlier chats.
-func cut(prompt []token, isControl func(token) bool) (batches [][]token) {
+func cut(prompt []token, minTokens int, isControl func(token) bool) (batches [][]token) {
 	start := 0
 	for i, t := range prompt {
-		if n := i + 1 - start; i == len(prompt)-1 || n == maxBatchTokens || (n >= minBatchTokens && isControl(t)) {
+		if n := i + 1 - start; i == len(prompt)-1 || n == maxBatchTokens || (n >= minTokens && isControl(t)) {
 			batches, start = append(batches, prompt[start:i+1]), i+1
 		}
 	}

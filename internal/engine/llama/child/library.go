@@ -1,4 +1,4 @@
-//go:build (linux || darwin) && (amd64 || arm64)
+//go:build (linux || darwin || windows) && (amd64 || arm64)
 
 package child
 
@@ -9,74 +9,81 @@ import (
 	"runtime"
 	"strings"
 	"sync"
-	"unsafe"
 
 	"github.com/ebitengine/purego"
-	"golang.org/x/sys/unix"
 
 	"github.com/kestrel-commons/kestrel/internal/engine/llama/libs"
 )
 
 // library is the part of llama.cpp's and ggml's interface that we use.
 type library struct {
-	backendInit           func()
-	loadBackends          func(dir string)
-	setLogger             func(callback, _ uintptr)
-	opName                func(op int32) string
-	deviceCount           func() uint64
-	deviceAt              func(i uint64) *device
-	deviceOfType          func(kind int32) *device
-	deviceType            func(*device) int32
-	deviceName            func(*device) string
-	deviceMemory          func(_ *device, free, total *uint64)
-	deviceRegistry        func(*device) uintptr
-	procAddress           func(registry uintptr, name string) uintptr
-	cpuBufferType         func() *bufferType
-	bufferFromPtr         func(unsafe.Pointer, uint64) uintptr
-	isHost                func(buffer uintptr) bool
-	tensorBytes           func(*tensor) int64
-	tensorSet             func(t *tensor, data *byte, offset, size int64)
-	initPoolParams        func(_ *threadPoolParams, threads int32)
-	parseGGUF             func(data *byte, size int64, _ ggufParams) uintptr
-	modelDefaults         func() modelParams
-	loadFile              func(path string, _ modelParams) modelHandle
-	loadFromUser          func(metadata, setTensor, _ uintptr, _ modelParams) modelHandle
-	isHybrid, isRecurrent func(modelHandle) bool
-	chatTemplate          func(_ modelHandle, name *byte) string
-	vocab                 func(modelHandle) vocabHandle
-	vocabSize             func(vocabHandle) int32
-	bos, eos              func(vocabHandle) token
-	wantsBOS              func(vocabHandle) bool
-	endsReply             func(vocabHandle, token) bool
-	isControl             func(vocabHandle, token) bool
-	tokenize              func(_ vocabHandle, text string, length int32, out *token, room int32, addSpecial, parseSpecial bool) int32
-	tokenToPiece          func(_ vocabHandle, _ token, out *byte, room, strip int32, special bool) int32
-	contextDefaults       func() contextParams
-	newContext            func(modelHandle, contextParams) contextHandle
-	attachPool            func(_ contextHandle, pool, batchPool uintptr)
-	memory                func(contextHandle) memoryHandle
-	clearMemory           func(_ memoryHandle, data bool)
-	removeTokens          func(_ memoryHandle, sequence, from, to int32) bool
-	lastPosition          func(_ memoryHandle, sequence int32) int32
-	stateBytes            func(_ contextHandle, sequence int32, flags uint32) uint64
-	getState, setState    func(_ contextHandle, state []byte, size uint64, sequence int32, flags uint32) uint64
-	decode                func(contextHandle, batch) int32
-	logits                func(_ contextHandle, i int32) *float32
-	newChain              func(noPerf bool) samplerHandle
-	addToChain            func(chain, next samplerHandle)
-	newGreedy             func() samplerHandle
-	newTopP               func(p float32, minKeep uint64) samplerHandle
-	newTemperature        func(float32) samplerHandle
-	newDraw               func(seed uint32) samplerHandle
-	newTopK               func(k int32) samplerHandle
-	newMinP               func(p float32, minKeep uint64) samplerHandle
-	newTypical            func(p float32, minKeep uint64) samplerHandle
-	newPenalties          func(vocabSize, lastN int32, repeat, frequency, presence float32) samplerHandle
-	newLogitBias          func(vocabSize, count int32, _ []logitBias) samplerHandle
-	newGrammar            func(_ vocabHandle, rules, root string) samplerHandle
-	apply                 func(samplerHandle, *candidateList)
-	accept                func(samplerHandle, token)
-	freeSampler           func(samplerHandle)
+	backendInit                        func()
+	loadBackends                       func(dir string)
+	setLogger                          func(callback, _ uintptr)
+	opName                             func(op int32) string
+	deviceCount                        func() uint64
+	deviceAt                           func(i uint64) *device
+	deviceOfType                       func(kind int32) *device
+	deviceType                         func(*device) int32
+	deviceName                         func(*device) string
+	deviceMemory                       func(_ *device, free, total *uint64)
+	deviceRegistry                     func(*device) uintptr
+	procAddress                        func(registry uintptr, name string) uintptr
+	cpuBufferType                      func() *bufferType
+	bufferFromPtr                      func(address uintptr, size uint64) uintptr
+	isHost                             func(buffer uintptr) bool
+	tensorBytes                        func(*tensor) int64
+	tensorSet, tensorGet               func(t *tensor, data *byte, offset, size int64)
+	tensorGetAsync                     func(_ *backend, t *tensor, data *byte, offset, size int64)
+	tensorFill                         func(t *tensor, value byte, offset, size int64)
+	synchronize                        func(*backend)
+	registryName                       func(registry uintptr) string
+	deviceBufferType, pinnedBufferType func(*device) *bufferType
+	allocate                           func(_ *bufferType, size int64) (buffer uintptr)
+	bufferBase                         func(buffer uintptr) uintptr
+	initPoolParams                     func(_ *threadPoolParams, threads int32)
+	parseGGUF                          func(data *byte, size int64, _ ggufParams) uintptr
+	modelDefaults                      func() modelParams
+	loadFile                           func(path string, _ modelParams) modelHandle
+	loadFromUser                       func(metadata, setTensor, _ uintptr, _ modelParams) modelHandle
+	isHybrid, isRecurrent              func(modelHandle) bool
+	chatTemplate                       func(_ modelHandle, name *byte) string
+	vocab                              func(modelHandle) vocabHandle
+	vocabSize                          func(vocabHandle) int32
+	bos, eos                           func(vocabHandle) token
+	wantsBOS                           func(vocabHandle) bool
+	endsReply                          func(vocabHandle, token) bool
+	isControl                          func(vocabHandle, token) bool
+	tokenize                           func(_ vocabHandle, text string, length int32, out *token, room int32, addSpecial, parseSpecial bool) int32
+	tokenToPiece                       func(_ vocabHandle, _ token, out *byte, room, strip int32, special bool) int32
+	contextDefaults                    func() contextParams
+	newContext                         func(modelHandle, contextParams) contextHandle
+	attachPool                         func(_ contextHandle, pool, batchPool uintptr)
+	memory                             func(contextHandle) memoryHandle
+	clearMemory                        func(_ memoryHandle, data bool)
+	removeTokens                       func(_ memoryHandle, sequence, from, to int32) bool
+	lastPosition                       func(_ memoryHandle, sequence int32) int32
+	stateBytes                         func(_ contextHandle, sequence int32, flags uint32) uint64
+	getState, setState                 func(_ contextHandle, state []byte, size uint64, sequence int32, flags uint32) uint64
+	decode                             func(contextHandle, batch) int32
+	logits                             func(_ contextHandle, i int32) *float32
+	newChain                           func(noPerf bool) samplerHandle
+	addToChain                         func(chain, next samplerHandle)
+	newGreedy                          func() samplerHandle
+	newTopP                            func(p float32, minKeep uint64) samplerHandle
+	newTemperature                     func(float32) samplerHandle
+	newDraw                            func(seed uint32) samplerHandle
+	newTopK                            func(k int32) samplerHandle
+	newMinP                            func(p float32, minKeep uint64) samplerHandle
+	newTypical                         func(p float32, minKeep uint64) samplerHandle
+	newPenalties                       func(vocabSize, lastN int32, repeat, frequency, presence float32) samplerHandle
+	newLogitBias                       func(vocabSize, count int32, _ []logitBias) samplerHandle
+	newGrammar                         func(_ vocabHandle, rules, root string) samplerHandle
+	apply                              func(samplerHandle, *candidateList)
+	accept                             func(samplerHandle, token)
+	freeSampler                        func(samplerHandle)
+
+	find func(symbol string) (uintptr, error)
 
 	// kept holds what C keeps pointers to. Nothing is ever freed: the process
 	// runs one model, and exits.
@@ -103,6 +110,15 @@ func (l *library) symbols() map[string]any {
 		"ggml_backend_cpu_buffer_type":      &l.cpuBufferType,
 		"ggml_backend_cpu_buffer_from_ptr":  &l.bufferFromPtr,
 		"ggml_backend_buffer_is_host":       &l.isHost,
+		"ggml_backend_tensor_get":           &l.tensorGet,
+		"ggml_backend_tensor_get_async":     &l.tensorGetAsync,
+		"ggml_backend_tensor_memset":        &l.tensorFill,
+		"ggml_backend_synchronize":          &l.synchronize,
+		"ggml_backend_reg_name":             &l.registryName,
+		"ggml_backend_dev_buffer_type":      &l.deviceBufferType,
+		"ggml_backend_dev_host_buffer_type": &l.pinnedBufferType,
+		"ggml_backend_buft_alloc_buffer":    &l.allocate,
+		"ggml_backend_buffer_get_base":      &l.bufferBase,
 		"ggml_nbytes":                       &l.tensorBytes,
 		"ggml_backend_tensor_set":           &l.tensorSet,
 		"ggml_threadpool_params_init":       &l.initPoolParams,
@@ -162,13 +178,13 @@ func openLibrary(dir string) (*library, error) {
 	if err := os.Setenv("GGML_NO_BACKTRACE", "1"); err != nil {
 		return nil, err
 	}
-	handle, err := purego.Dlopen(path, purego.RTLD_NOW|purego.RTLD_GLOBAL)
+	find, err := loadLibrary(path)
 	if err != nil {
-		return nil, fmt.Errorf("this system cannot load llama.cpp: %w", err)
+		return nil, err
 	}
-	l := new(library)
+	l := &library{find: find}
 	for name, function := range l.symbols() {
-		address, err := purego.Dlsym(handle, name)
+		address, err := find(name)
 		if err != nil {
 			return nil, fmt.Errorf("%s is not the llama.cpp that this program was built for: %w", path, err)
 		}
@@ -184,12 +200,13 @@ func openLibrary(dir string) (*library, error) {
 }
 
 // log keeps the first of a run of errors: the rest only say that it was fatal.
-func (l *library) log(level int32, text *byte, _ uintptr) {
+func (l *library) log(level int32, text *byte, _ uintptr) uintptr {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if level == logLevelError && l.firstError == "" {
-		l.firstError = strings.Join(strings.Fields(unix.BytePtrToString(text)), " ")
+		l.firstError = strings.Join(strings.Fields(goString(text)), " ")
 	}
+	return 0 // on Windows, every callback must return something
 }
 
 // takeError returns the first error logged since the last call.
@@ -230,8 +247,11 @@ func (l *library) newThreadPool(threads int) uintptr {
 	return create(params)
 }
 
-func (l *library) totalMemory(d *device) int64 {
-	var free, total uint64
-	l.deviceMemory(d, &free, &total)
-	return int64(total)
+// pinnedBytes returns RAM to and from which a GPU copies fastest, or nil.
+func (l *library) pinnedBytes(gpu *device, size int64) []byte {
+	buffer := l.allocate(cmp.Or(l.pinnedBufferType(gpu), l.cpuBufferType()), size)
+	if buffer == 0 {
+		return nil
+	}
+	return bytesAt(l.bufferBase(buffer), size)
 }

@@ -1,41 +1,41 @@
-//go:build (linux || darwin) && (amd64 || arm64)
+//go:build (linux || darwin || windows) && (amd64 || arm64)
 
 package child
 
 import (
-	"cmp"
+	"errors"
 	"fmt"
-	"runtime"
+	"strings"
 
 	"github.com/kestrel-commons/kestrel/internal/engine"
 	"github.com/kestrel-commons/kestrel/internal/engine/dialect"
 	"github.com/kestrel-commons/kestrel/internal/engine/llama/ipc"
 	"github.com/kestrel-commons/kestrel/internal/model/gguf"
-	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 )
 
 const (
-	maxDefaultThreads = 16 // generating is bound by memory, and more only wait
-
 	// The names that gguf.ExpertLayer accepts, and their small companions, which
 	// on a GPU would cost a round trip between each two of an expert's matrices.
-	expertsPattern    = `^blk\.\d+\.(?!ffn_norm_exps).*_exps\.weight$`
-	companionsPattern = `_exps\.(bias|scale)$`
+	expertsPattern    = `(?!ffn_norm_exps).*_exps\.weight$`
+	companionsPattern = `.*_exps\.(bias|scale)$`
 )
 
 // A model is a loaded model and its one conversation.
 type model struct {
 	*library
 	settings ipc.Settings
-	device   string
+	stock    bool
 	metadata gguf.Metadata
-	gate     *gate // nil for a whole file
+	plan
+	gpu *device // nil if none is used
 
-	handle        modelHandle
-	context       contextHandle
-	contextTokens int
-	words         vocabulary
+	// These are nil for a whole file, and the second is also without a GPU.
+	experts *experts
+	gpuGate *gpuGate
 
+	handle      modelHandle
+	context     contextHandle
+	words       vocabulary
 	template    *dialect.Template
 	recommended engine.Sampling
 
@@ -44,24 +44,26 @@ type model struct {
 }
 
 func load(cmd ipc.Load, fetch fetcher) (m *model, err error) {
-	m = &model{settings: cmd.Settings, device: "the CPU"}
+	m = &model{settings: cmd.Settings, stock: cmd.Stock}
 	if m.library, err = openLibrary(cmd.Settings.Libraries); err != nil {
 		return nil, err
 	}
 	m.takeError() // of GPU backends that have no driver here
+	if m.gpu, err = m.chooseGPU(cmd.Settings); err != nil {
+		return nil, err
+	}
 	switch {
 	case cmd.File != "":
 		err = m.loadWhole(cmd.File)
 	case cmd.Manifest != nil:
 		err = m.loadPaged(cmd.Manifest, fetch)
 	default:
-		_, _, err = m.chooseGPU(1, 1)
-		return m, err
+		return m, nil
 	}
 	if err == nil {
 		err = m.openContext()
 	}
-	if err == nil && m.gate != nil {
+	if err == nil && m.experts != nil {
 		err = m.rehearse()
 	}
 	return m, err
@@ -73,74 +75,120 @@ func (m *model) loadWhole(path string) error {
 		return err
 	}
 	defer files.Close()
-	layout, err := manifest.LayOut(files, manifest.Options{})
-	if err != nil {
-		return fmt.Errorf("%s: %w", path, err)
+	var tensors []gguf.Tensor
+	for _, f := range files {
+		tensors = append(tensors, f.Tensors...)
 	}
-	params, err := m.params(files[0].Metadata, layout.DenseBytes(), m.cpuBufferType())
-	if err != nil {
-		return err
-	}
-	if m.handle = m.loadFile(files[0].Name(), params); m.handle == 0 {
-		return m.failure("load the model")
+	m.makePlan(files[0].Metadata, tensors)
+	if m.handle = m.loadFile(files[0].Name(), m.params(m.cpuBufferType())); m.handle == 0 {
+		return m.loadFailure("load the model")
 	}
 	return nil
 }
 
-// params are the same for a whole file and a paged model, but for where the
-// experts go.
-func (m *model) params(metadata gguf.Metadata, denseBytes int64, experts *bufferType) (modelParams, error) {
-	arch, _ := metadata.String(gguf.KeyArchitecture)
-	trained, _ := metadata.Int(arch + ".context_length")
-	m.metadata, m.contextTokens = metadata, cmp.Or(m.settings.ContextTokens, min(8192, int(trained)))
-	blocks, _ := metadata.Int(arch + ".block_count")
-	layers := int(blocks) + 1 // llama.cpp counts the output as a layer
-	gpu, gpuLayers, err := m.chooseGPU(layers, denseBytes)
-	if gpu != nil {
-		m.device += fmt.Sprintf(" (%d of %d layers, without their experts)", gpuLayers, layers)
+func (m *model) makePlan(metadata gguf.Metadata, tensors []gguf.Tensor) {
+	m.metadata, m.plan = metadata, newPlan(shapeOf(metadata, tensors), m.machineWith(m.gpu), m.settings)
+	if m.gpu != nil && m.gpuLayers == 0 {
+		m.gpu, m.plan = nil, newPlan(shapeOf(metadata, tensors), m.machineWith(nil), m.settings)
 	}
+}
 
+// device says where the model is.
+func (m *model) device() string {
+	switch {
+	case m.gpu == nil:
+		return "the CPU"
+	case m.layers == 0:
+		return m.deviceName(m.gpu)
+	}
+	return fmt.Sprintf("%s (%d of %d layers, %d with their experts)", m.deviceName(m.gpu), m.gpuLayers, m.layers, m.layers-1-m.firstGPUExperts)
+}
+
+// loadFailure adds advice, since the plan cannot know what other programs have taken of a GPU.
+func (m *model) loadFailure(what string) error {
+	if m.gpu == nil {
+		return m.failure(what)
+	}
+	return fmt.Errorf("%w; if %s is short of memory, lower --gpu-experts or --context", m.failure(what), m.device())
+}
+
+// params are the same for a whole file and a paged model, but for the buffers of the experts in RAM.
+func (m *model) params(inRAM *bufferType) modelParams {
 	p := m.modelDefaults()
-	p.devices, p.gpuLayers = keep(m.library, gpu, nil), int32(gpuLayers)
+	p.devices, p.gpuLayers = keep(m.library, m.gpu, nil), int32(m.gpuLayers)
 	p.overrides = keep(m.library,
-		override{pattern: m.cString(expertsPattern), to: experts},
-		override{pattern: m.cString(companionsPattern), to: m.cpuBufferType()},
+		override{pattern: m.cString(m.inRAM() + expertsPattern), to: inRAM},
+		override{pattern: m.cString(m.inRAM() + companionsPattern), to: m.cpuBufferType()},
 		override{})
-	// Both would move weights to other buffers as they load, reading every expert.
-	p.repack, p.noHost = false, true
-	return p, err
+	if !m.stock {
+		// Both would move weights to other buffers as they load, reading every expert.
+		p.repack, p.noHost = false, true
+	}
+	return p
 }
 
 func (m *model) openContext() (err error) {
-	threads := cmp.Or(m.settings.Threads, min(max(runtime.GOMAXPROCS(0)/2, 1), maxDefaultThreads))
-
 	p := m.contextDefaults()
 	p.contextTokens, p.batchTokens, p.microBatchTokens = uint32(m.contextTokens), maxBatchTokens, maxBatchTokens
-	p.threads, p.batchThreads = int32(threads), int32(threads)
-	p.opOffload = false // it would copy experts to the GPU behind the gate's back
+	p.threads, p.batchThreads = int32(m.threads), int32(m.threads)
+	p.opOffload = m.gpu != nil // only the GPU has a gate that can supply it with experts from RAM
 	if m.context = m.newContext(m.handle, p); m.context == 0 {
-		return m.failure(fmt.Sprintf("make a context of %d tokens on %s", m.contextTokens, m.device))
+		return m.loadFailure(fmt.Sprintf("make a context of %d tokens", m.contextTokens))
 	}
-	pool := m.newThreadPool(threads)
+	pool := m.newThreadPool(m.threads)
 	m.attachPool(m.context, pool, pool)
-	m.words, m.recurrent = newVocabulary(m.library, m.handle), m.isHybrid(m.handle) || m.isRecurrent(m.handle)
-	m.template, err = dialect.Compile(m.chatTemplate(m.handle, nil), m.words.text(m.bos(m.words.handle)), m.words.text(m.eos(m.words.handle)))
-	if err == nil {
-		m.recommended = withDefaults(samplingIn(m.metadata), m.template.Recommended())
+
+	// DeepSeek V4's attention compresses old tokens, and so cannot drop them either.
+	arch, _ := m.metadata.String(gguf.KeyArchitecture)
+	m.recurrent = m.isHybrid(m.handle) || m.isRecurrent(m.handle) || strings.HasPrefix(arch, "deepseek4")
+	m.words = newVocabulary(m.library, m.handle)
+	bos, eos := m.words.text(m.bos(m.words.handle)), m.words.text(m.eos(m.words.handle))
+	if m.template, err = dialect.Compile(m.chatTemplate(m.handle, nil), bos, eos); err != nil {
+		return err
 	}
-	return err
+	m.recommended = withDefaults(samplingIn(m.metadata), m.template.Recommended())
+	return nil
 }
 
 // evaluate appends tokens to the conversation, and computes the logits of the last.
 func (m *model) evaluate(tokens []token) error {
+	var err error
+	if m.gpuGate == nil {
+		err = m.decodeOnce(tokens)
+	} else {
+		err = m.decodeOnGPU(tokens)
+	}
+	if err != nil {
+		m.forget() // some layers have seen the tokens, and some have not
+	}
+	return err
+}
+
+// decodeOnGPU repeats an optimistic pass that has met an absent expert: see gpuGate.
+func (m *model) decodeOnGPU(tokens []token) error {
+	g := m.gpuGate
+	position, uploads := int(m.lastPosition(m.memory(m.context), 0))+1, g.resident.uploads
+	err := m.decodeOnce(tokens)
+	if errors.Is(err, errAbsentExpert) && g.optimistic {
+		g.optimistic = false
+		if !m.dropFrom(position) {
+			m.recurrent = true // in effect, so the next chat will be careful throughout
+			return err
+		}
+		err = m.decodeOnce(tokens)
+	}
+	// A recurrent layer cannot undo a pass.
+	g.optimistic = !m.recurrent && err == nil && !g.rehearsing && g.resident.uploads == uploads
+	return err
+}
+
+func (m *model) decodeOnce(tokens []token) error {
 	if m.decode(m.context, batch{count: int32(len(tokens)), tokens: &tokens[0]}) == 0 {
 		return nil
 	}
-	// Some layers have seen the tokens, and some have not.
-	m.forget()
 	err := m.failure("compute a token")
-	if m.gate != nil && m.gate.err != nil {
-		err, m.gate.err = m.gate.err, nil
+	if m.experts != nil && m.experts.err != nil {
+		err, m.experts.err = m.experts.err, nil
 	}
 	return err
 }

@@ -1,13 +1,11 @@
-//go:build (linux || darwin) && (amd64 || arm64)
+//go:build (linux || darwin || windows) && (amd64 || arm64)
 
 package child
 
 import (
-	"cmp"
+	"errors"
 	"fmt"
 	"os"
-	"slices"
-	"unsafe"
 
 	"github.com/ebitengine/purego"
 
@@ -26,22 +24,18 @@ func (m *model) loadPaged(raw []byte, fetch fetcher) error {
 	if err != nil {
 		return err
 	}
-	budgetBytes := cmp.Or(m.settings.MemoryBytes, min(m.totalMemory(m.deviceOfType(deviceCPU)), memoryLimitBytes())/2)
-	arena, err := newArena(published.Layout, fetch, budgetBytes)
-	if err != nil {
+	m.makePlan(header.Metadata, header.Tensors)
+	if err := m.installGates(published.Layout, fetch); err != nil {
 		return err
 	}
-	m.gate = &gate{arena: arena, layers: make(map[*tensor]int), mulMatID: m.op("MUL_MAT_ID")}
-	m.gate.install(m.library)
-
-	tensors, err := m.declare(header, published.DenseBytes())
+	tensors, err := m.declare(header)
 	if err != nil {
 		return err
 	}
 	for _, t := range tensors {
 		extent := extents[t.String()]
 		if layer, ok := gguf.ExpertLayer(t.String()); ok {
-			err = m.gate.adopt(t, layer, extent)
+			err = m.adopt(t, layer, extent)
 		} else {
 			err = m.expect(t, dense, extent)
 		}
@@ -52,18 +46,66 @@ func (m *model) loadPaged(raw []byte, fetch fetcher) error {
 	return dense.deliver()
 }
 
+func (m *model) installGates(layout *manifest.Layout, fetch fetcher) error {
+	arena, err := newArena(layout, fetch, m.arenaBytes)
+	if err != nil {
+		return err
+	}
+	m.experts = &experts{
+		lib: m.library, layout: layout, arena: arena, mulMatID: m.op("MUL_MAT_ID"),
+		stacks: make(map[*tensor]*stack), byAddress: make(map[uintptr]*stack),
+	}
+	(&cpuGate{experts: m.experts}).install(m.deviceOfType(deviceCPU))
+	if m.gpu == nil {
+		return nil
+	}
+	arch, _ := m.metadata.String(gguf.KeyArchitecture)
+	picksEach, _ := m.metadata.Int(arch + ".expert_used_count")
+	log, err := newPickLog(m.library, m.gpu, m.layers-1-m.firstGPUExperts, min(picksEach, int64(layout.Experts())))
+	if err != nil {
+		return err
+	}
+	m.gpuGate = &gpuGate{
+		experts: m.experts, resident: newResidents(m.library, layout, fetch), log: log,
+		streamer: &streamer{experts: m.experts, gpu: m.gpu, awaited: make(map[*tensor]*stack)},
+	}
+	m.gpuGate.install(m.gpu)
+	return nil
+}
+
+// adopt hands a stack of experts to the arena, or to the GPU's gate.
+func (m *model) adopt(t *tensor, layer int, extent manifest.Extent) error {
+	s, err := m.experts.adopt(t, layer, extent)
+	switch {
+	case err != nil:
+		return err
+	case layer < m.firstGPUExperts:
+		arena := m.experts.arena
+		s.inArena = keep(m.library, *t)
+		s.inArena.data = addressOf(s.matrix(arena.place(s.first)))
+		s.inArena.strides[2] = int64(arena.stride(s.first))
+		s.inArena.strides[3] = s.inArena.strides[2] * t.dims[2]
+		m.experts.byAddress[t.data] = s
+	case m.isHost(t.buffer):
+		return errors.New("the GPU cannot compute with it; try --gpu-experts 0")
+	default:
+		m.gpuGate.resident.adopt(s)
+	}
+	return nil
+}
+
 // expect arranges for a dense tensor to be filled, wherever it lives.
 func (m *model) expect(t *tensor, dense *denseStream, extent manifest.Extent) error {
 	if m.isHost(t.buffer) {
-		before := int(uintptr(t.data)) % os.Getpagesize()
-		preferHugePages(unsafe.Slice((*byte)(unsafe.Add(t.data, -before)), int64(before)+extent.Length))
+		before := t.data % uintptr(os.Getpagesize())
+		preferHugePages(bytesAt(t.data-before, int64(before)+extent.Length))
 	}
 	return dense.expect(extent, func(p []byte, offset int64) { m.tensorSet(t, &p[0], offset, int64(len(p))) })
 }
 
 // declare has llama.cpp build the model from its header, and returns the tensors,
 // all of them still empty.
-func (m *model) declare(header *gguf.Header, denseBytes int64) (tensors []*tensor, err error) {
+func (m *model) declare(header *gguf.Header) (tensors []*tensor, err error) {
 	raw, err := header.MarshalBinary()
 	if err != nil {
 		return nil, err
@@ -72,67 +114,47 @@ func (m *model) declare(header *gguf.Header, denseBytes int64) (tensors []*tenso
 	if metadata == 0 {
 		return nil, m.failure("read the model's header")
 	}
-
-	// The experts' buffer is like the CPU's, except that allocating it is free.
-	// It needs a name of its own, which is how llama.cpp tells buffer types apart.
-	space := m.gate.arena.space
-	experts := keep(m.library, *m.cpuBufferType())
-	name := m.cString("Kestrel")
-	experts.getName = purego.NewCallback(func(uintptr) *byte { return name })
-	experts.allocBuffer = purego.NewCallback(func(_ uintptr, size uint64) uintptr {
-		// Any size will do, since no tensor stays where ggml puts it.
-		return m.bufferFromPtr(unsafe.Pointer(&space[0]), max(size, uint64(len(space))))
+	collect := purego.NewCallback(func(t *tensor, _ uintptr) uintptr {
+		tensors = append(tensors, t)
+		return 0
 	})
-	params, err := m.params(header.Metadata, denseBytes, experts)
-	if err != nil {
-		return nil, err
-	}
-	collect := purego.NewCallback(func(t *tensor, _ uintptr) { tensors = append(tensors, t) })
-	if m.handle = m.loadFromUser(metadata, collect, 0, params); m.handle == 0 {
-		return nil, m.failure("load the model")
+	if m.handle = m.loadFromUser(metadata, collect, 0, m.params(m.unreadableBuffers())); m.handle == 0 {
+		return nil, m.loadFailure("load the model")
 	}
 
 	// Loading this way, llama.cpp invents whatever tensors its architecture wants.
 	for _, t := range tensors {
-		if described, ok := header.Tensor(t.String()); !ok {
+		described, ok := header.Tensor(t.String())
+		if !ok {
 			return nil, fmt.Errorf("the model lacks tensor %v, which its architecture needs", t)
-		} else if described.Bytes() != m.tensorBytes(t) || described.Type != gguf.Type(t.kind) {
+		}
+		if described.Bytes() != m.tensorBytes(t) || described.Type != gguf.Type(t.kind) {
 			return nil, fmt.Errorf("tensor %v has the shape %v, but its architecture needs %v", t, described.Dims, t.dims)
 		}
 	}
 	return tensors, nil
 }
 
-// adopt points a stack of experts' matrices into the arena. In the file it is
-// contiguous; here each matrix lies in its own expert's place.
-func (g *gate) adopt(t *tensor, layer int, whole manifest.Extent) error {
-	layout := g.arena.layout
-	first, ok := layout.Expert(layer, 0)
-	if !ok || t.dims[2] != int64(layout.Experts()) {
-		return errNotPublished
-	}
-	matrix := manifest.Extent{File: whole.File, Offset: whole.Offset, Length: t.strides[2]}
-	parts := layout.Extents(first)
-	at := slices.Index(parts, matrix)
-	if at < 0 {
-		return errNotPublished
-	}
-	var offset int64
-	for _, part := range parts[:at] {
-		offset += part.Length
-	}
-	t.data = unsafe.Pointer(&g.arena.place(first)[offset])
-	t.strides[2] = int64(g.arena.stride(first))
-	t.strides[3] = t.strides[2] * t.dims[2]
-	g.layers[t] = layer
-	return nil
+// unreadableBuffers returns a buffer type that is like the CPU's, but has only address space.
+// It needs a name of its own, which is how llama.cpp tells buffer types apart.
+func (l *library) unreadableBuffers() *bufferType {
+	kind, name := keep(l, *l.cpuBufferType()), l.cString("Kestrel")
+	kind.getName = purego.NewCallback(func(uintptr) *byte { return name })
+	kind.allocBuffer = purego.NewCallback(func(_, size uintptr) uintptr {
+		space, err := reserve(int(size))
+		if err != nil {
+			return 0
+		}
+		return l.bufferFromPtr(addressOf(space), uint64(size))
+	})
+	return kind
 }
 
 // rehearse runs one token through the model without its experts, so that an
-// architecture that the gate cannot follow is refused now and not mid-chat.
+// architecture that the gates cannot follow is refused now and not mid-chat.
 func (m *model) rehearse() error {
-	m.gate.rehearsing = true
-	defer func() { m.gate.rehearsing = false }()
+	m.experts.rehearsing = true
+	defer func() { m.experts.rehearsing = false }()
 	defer m.forget()
 	return m.evaluate([]token{0})
 }

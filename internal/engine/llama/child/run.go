@@ -1,4 +1,4 @@
-//go:build (linux || darwin) && (amd64 || arm64)
+//go:build (linux || darwin || windows) && (amd64 || arm64)
 
 package child
 
@@ -29,16 +29,16 @@ var (
 // computing then, so the caller must exit.
 func Run() error {
 	// Ctrl-C reaches the whole process group, and is the parent's to interpret.
-	signal.Ignore(os.Interrupt, syscall.SIGTERM)
+	signal.Notify(make(chan os.Signal, 1), os.Interrupt, syscall.SIGTERM)
 	debug.SetMaxStack(64 << 20) // a chat template may recurse for ever
-	p := &parent{events: gob.NewEncoder(os.NewFile(ipc.EventsFD, "events"))}
-	for lane := range p.lanes {
-		p.lanes[lane] = os.NewFile(uintptr(ipc.FirstLaneFD+lane), "lane")
-		widen(p.lanes[lane])
+	pipes, err := ipc.Inherit()
+	if err != nil {
+		return err
 	}
+	p := &parent{events: gob.NewEncoder(pipes.Events), lanes: pipes.Lanes}
 	commands := make(chan ipc.Command, 1)
 	go p.serve(commands)
-	go pulse(os.NewFile(ipc.PulseFD, "pulse"))
+	go pulse(pipes.Pulse)
 	for decoder := gob.NewDecoder(os.Stdin); ; {
 		var cmd ipc.Command
 		switch err := decoder.Decode(&cmd); {
@@ -73,20 +73,27 @@ type parent struct {
 func (p *parent) serve(commands <-chan ipc.Command) {
 	runtime.LockOSThread() // ggml's thread pool and GPU drivers keep state by thread
 	var m *model
-	for cmd := range commands {
-		var done ipc.Done
-		var err error
-		p.currentID = cmd.ID
-		if cmd.Load != nil {
-			if m, err = load(*cmd.Load, p.fetch); err == nil {
-				done.Device, done.ContextTokens = m.device, m.contextTokens
+	for idle := time.Tick(time.Second); ; {
+		select {
+		case <-idle:
+			if m != nil && m.experts != nil {
+				_ = m.experts.arena.makeRoom(0, 0, 0) // the next chat meets any error again
 			}
-		} else {
-			done, err = m.chat(*cmd.Chat, p)
+		case cmd := <-commands:
+			var done ipc.Done
+			var err error
+			p.currentID = cmd.ID
+			if cmd.Load == nil {
+				done, err = m.chat(cmd, p)
+			} else {
+				m, err = load(*cmd.Load, p.fetch)
+			}
+			if err == nil {
+				done.Device, done.ContextTokens = m.device(), m.contextTokens
+			}
+			done.Failure, done.Spent = ipc.FailureOf(err), errors.Is(err, errRunawayTemplate)
+			p.send(ipc.Event{Done: &done})
 		}
-		done.Failure = ipc.FailureOf(err)
-		done.Spent = errors.Is(err, errRunawayTemplate)
-		p.send(ipc.Event{Done: &done})
 	}
 }
 

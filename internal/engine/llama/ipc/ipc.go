@@ -25,13 +25,6 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 )
 
-// The child's file descriptors.
-const (
-	EventsFD    = 3
-	PulseFD     = 4
-	FirstLaneFD = 5
-)
-
 // PulseEvery is how often the child shows that it runs.
 const PulseEvery = time.Second
 
@@ -53,6 +46,8 @@ type Command struct {
 	Load   *Load
 	Chat   *engine.Request
 	Cancel bool
+	// LocalLayers, with a Chat, are those whose experts are all on the local disk.
+	LocalLayers []int
 }
 
 // Load is the first command. With neither Manifest nor File, it loads only the
@@ -63,6 +58,8 @@ type Load struct {
 	Manifest []byte
 	// File is a whole model, for llama.cpp to load in its ordinary way.
 	File string
+	// Stock lets llama.cpp repack a File's weights, as it would by default. It is for comparisons.
+	Stock bool
 }
 
 // Settings tune llama.cpp. The zero value of each chooses by itself. Two runs
@@ -74,10 +71,12 @@ type Settings struct {
 	CPUOnly bool
 	// GPULayers is how many layers' attention and dense weights go on a GPU.
 	GPULayers int
-	Threads   int
+	// GPUExperts is how many of those layers have their experts there too.
+	GPUExperts engine.Optional[int]
+	Threads    int
 	// ContextTokens limits the length of a conversation.
 	ContextTokens int
-	// MemoryBytes limits the experts that are kept in memory.
+	// MemoryBytes limits the experts that are kept in RAM.
 	MemoryBytes int64
 	// HashLogits fills in Done.Logits, which takes a little time for each token.
 	HashLogits bool
@@ -95,7 +94,7 @@ type Done struct {
 	Failure Failure
 	// Spent asks for the child to be ended, since it cannot serve another command.
 	Spent bool
-	// Device says where a Load has put the dense weights.
+	// Device says where a Load has put the model.
 	Device string
 	// ContextTokens is the size of the context that a Load has made.
 	ContextTokens int

@@ -19,7 +19,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/durable"
 )
 
-const maxArchiveBytes = 64 << 20 // the largest has 25 MB
+const maxArchiveBytes = 256 << 20 // the largest has 196 MB
 
 // Install downloads the package and unpacks it into dir. It leaves the download
 // to npm, which alone knows all of the user's settings for registries, proxies
@@ -74,12 +74,14 @@ func (p Package) Unpack(file, dir string) error {
 		if err != nil {
 			return err
 		}
+		name := path.Base(header.Name)
+		isPart := name == "LICENSE" || strings.HasPrefix(strings.TrimPrefix(name, "lib"), "ggml")
 		data, err := io.ReadAll(files)
-		switch name := path.Base(header.Name); {
+		switch {
 		case err != nil:
 		case name == p.main:
 			main = data
-		case name == "LICENSE" || strings.HasPrefix(name, "libggml"):
+		case isPart && !p.alone:
 			err = durable.WriteFile(filepath.Join(dir, name), data, 0o644)
 		}
 		if err != nil {

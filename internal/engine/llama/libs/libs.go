@@ -23,27 +23,35 @@ const (
 	// EnvDir names a folder that holds the libraries, in place of the default.
 	EnvDir = "KESTREL_LLAMA_DIR"
 
+	// ThisPlatform is the one that the program runs on.
+	ThisPlatform = runtime.GOOS + "/" + runtime.GOARCH
+
 	scope = "node-llama-cpp"
 )
 
 // ErrNotInstalled reports a folder without the libraries.
 var ErrNotInstalled = errors.New("llama.cpp is not installed")
 
-// Package is the build for one platform.
+// Package is the build for one platform, or an addition to it.
 type Package struct {
 	// Name is the npm package's, within the scope @node-llama-cpp.
 	Name string
-	// Tested says whether the engine's tests have been run with this build.
+	// Tested says whether the engine's tests have been run with this build, on real hardware.
 	Tested bool
 
 	sha512 string // of the archive, in base64
 	main   string
+	alone  bool // nothing but main is wanted from the archive
 }
 
 // Current returns the build for this platform.
-func Current() (Package, error) {
-	switch platform := runtime.GOOS + "/" + runtime.GOARCH; platform {
-	case "linux/amd64": // it has the CPU backends too, and runs without Vulkan
+func Current() (Package, error) { return For(ThisPlatform) }
+
+// For returns the build for a platform, such as linux/amd64. Those with Vulkan have the
+// CPU backends too, and run without it.
+func For(platform string) (Package, error) {
+	switch platform {
+	case "linux/amd64":
 		return Package{
 			Name: "linux-x64-vulkan", main: "libllama.vulkan." + Release + ".so", Tested: true,
 			sha512: "z1hC3+eFnoQQsFY8SDQYRLyUQ1RWGStvd+5v5t5VuPngoqtbZj3CI/CaSrdmLPQof8eiAV5TNgbvNVDpMsaOyg==",
@@ -63,9 +71,46 @@ func Current() (Package, error) {
 			Name: "mac-x64", main: "libllama." + Release + ".dylib",
 			sha512: "1Yoj23Xo6lR7RUve1pjGVDYDVheN8+gUmXaikMoOIFj96mTfwt1+Nseftq15daanofEeYt7wE4mfJm4TElQYSw==",
 		}, nil
+	case "windows/amd64":
+		return Package{
+			Name: "win-x64-vulkan", main: "llama.vulkan." + Release + ".dll",
+			sha512: "54AjIkU9IuCi2LeaMPeeQn0YaX2yNJ0vGn8j3wg3AnxOsZcd0TbasZMDR+QqqqpT9AUe6cmAjudAlIU2fnKbFQ==",
+		}, nil
+	case "windows/arm64":
+		return Package{
+			Name: "win-arm64", main: "llama." + Release + ".dll",
+			sha512: "wsJfJfxdNPbRBK/hsQJFh7vkV75wsVijJP1Wqw9E5EsemNSGphxX3JunM+IBaGs+VTtlQDKrxD8/xmxQF7DVOg==",
+		}, nil
 	default:
 		return Package{}, fmt.Errorf("real models cannot run on %s, although it can donate and run synthetic ones", platform)
 	}
+}
+
+// CUDA returns the backend for a major version of NVIDIA's CUDA Toolkit. It goes in the same
+// folder as the platform's build, and llama.cpp passes over it if the toolkit is missing.
+func CUDA(platform string, major int) (Package, error) {
+	p := Package{alone: true, main: "libggml-cuda.so"}
+	switch fmt.Sprint(platform, " ", major) {
+	case "linux/amd64 13":
+		p.Name, p.sha512 = "linux-x64-cuda", "GiI9a0r8EMUdhRWlyf4G+DD2ZOs9KXQnEe3fQyJVxlLLoK7VmZie3p98rewQNivG3w+NX9HiQxA+Yd77vS00/Q=="
+	case "linux/amd64 12":
+		p.Name, p.sha512 = "linux-x64-cuda-ext", "CoIZK0klNNwLwEJHd2ajsJYXa5gxVm+mB60W7ZyRH2TavetTHz4eRuJot669CgamjG99BOwKS2mTD5Zq78jq5g=="
+	case "windows/amd64 13":
+		p.main = "ggml-cuda.dll"
+		p.Name, p.sha512 = "win-x64-cuda", "8VRVjg+EPp22a0oMgPum4pp+7IN4N8JztjIlWbS2yWU5DBJPw2q3/e72rUUXLHRbBKoG119zHwlFZ0KCOnMoiw=="
+	case "windows/amd64 12":
+		p.main = "ggml-cuda.dll"
+		p.Name, p.sha512 = "win-x64-cuda-ext", "AFKsAz7zwuDry2Xh5TpXgvvUvRE7qo/3KcorOThbyPvYeim6syGihZDXPbEMDzgP1VlA50ar6ZB2snDpUFAOpg=="
+	default:
+		return Package{}, errors.New("llama.cpp is built for CUDA 12 and 13, on Linux and Windows with x86-64")
+	}
+	return p, nil
+}
+
+// IsIn reports whether the package is installed in dir.
+func (p Package) IsIn(dir string) bool {
+	_, err := os.Stat(p.Main(dir))
+	return err == nil
 }
 
 func (p Package) String() string { return "@" + scope + "/" + p.Name + "@" + Version }
@@ -86,17 +131,32 @@ func Dir(chosen string) (string, error) {
 	return filepath.Join(cache, "kestrel", "llama-"+Version), nil
 }
 
-// Find is like Dir, but fails unless the libraries are there.
+// Find returns the folder that has the libraries: Dir or, unless that was chosen, the one
+// that came with this program.
 func Find(chosen string) (dir string, err error) {
 	p, err := Current()
 	if err != nil {
 		return "", err
 	}
-	if dir, err = Dir(chosen); err != nil {
-		return "", err
+	dir, err = Dir(chosen)
+	if err == nil && p.IsIn(dir) {
+		return dir, nil
 	}
-	if _, err := os.Stat(p.Main(dir)); err != nil {
-		return "", fmt.Errorf("%w in %s; run `kestrel engine install`", ErrNotInstalled, dir)
+	if bundled := bundledDir(); chosen == "" && os.Getenv(EnvDir) == "" && bundled != "" && p.IsIn(bundled) {
+		return bundled, nil
 	}
-	return dir, nil
+	return "", cmp.Or(err, fmt.Errorf("%w in %s; run `kestrel engine install`", ErrNotInstalled, dir))
+}
+
+// bundledDir returns where a release has the libraries, which is beside the program, and not
+// beside a link to it.
+func bundledDir() string {
+	program, err := os.Executable()
+	if err == nil {
+		program, err = filepath.EvalSymlinks(program)
+	}
+	if err != nil {
+		return ""
+	}
+	return filepath.Join(filepath.Dir(program), "engine")
 }

@@ -1,0 +1,75 @@
+//go:build (linux || darwin || windows) && (amd64 || arm64)
+
+package child
+
+import (
+	"errors"
+	"runtime"
+
+	"github.com/KimMachineGun/automemlimit/memlimit"
+	"github.com/shirou/gopsutil/v4/mem"
+
+	"github.com/kestrel-commons/kestrel/internal/engine/llama/ipc"
+)
+
+// chooseGPU returns the GPU to use, or nil.
+func (l *library) chooseGPU(settings ipc.Settings) (*device, error) {
+	if settings.CPUOnly {
+		return nil, nil
+	}
+	gpu := l.best(deviceGPU)
+	if gpu != nil || settings.GPULayers == 0 {
+		return gpu, nil
+	}
+	// An integrated GPU is seldom faster than the CPU, so it has to be asked for.
+	if gpu = l.best(deviceIntegratedGPU); gpu == nil {
+		return nil, errors.New("layers were to go on a GPU, but llama.cpp finds none; is its Vulkan driver installed?")
+	}
+	return gpu, nil
+}
+
+// best returns the device of a kind that has the most memory, or nil. Vulkan lists NVIDIA's
+// cards too, but whoever has installed CUDA means it to be used.
+func (l *library) best(kind int32) (best *device) {
+	rank := func(d *device) int64 {
+		if l.registryName(l.deviceRegistry(d)) == "CUDA" {
+			return 1<<60 + l.totalMemory(d)
+		}
+		return l.totalMemory(d)
+	}
+	for i := range l.deviceCount() {
+		if d := l.deviceAt(i); l.deviceType(d) == kind && (best == nil || rank(d) > rank(best)) {
+			best = d
+		}
+	}
+	return best
+}
+
+func (l *library) totalMemory(d *device) int64 {
+	var free, total uint64
+	l.deviceMemory(d, &free, &total)
+	return int64(total)
+}
+
+// machineWith describes this machine, or this container, with a GPU that may be nil.
+func (l *library) machineWith(gpu *device) machine {
+	m := machine{cpus: runtime.GOMAXPROCS(0), ramBytes: l.totalMemory(l.deviceOfType(deviceCPU))}
+	if limit, err := memlimit.FromCgroup(); err == nil {
+		m.ramBytes = int64(min(limit, uint64(m.ramBytes)))
+	}
+	if gpu != nil {
+		m.gpuBytes = l.totalMemory(gpu)
+		m.unified = l.deviceType(gpu) == deviceIntegratedGPU || runtime.GOOS == "darwin"
+	}
+	return m
+}
+
+// spareRAMBytes returns how much more can be taken before other programs suffer, which is
+// negative if they do already.
+func spareRAMBytes() int64 {
+	ram, err := mem.VirtualMemory()
+	if err != nil {
+		return 1 << 60
+	}
+	return int64(ram.Available) - int64(ram.Total)/20
+}

@@ -1,0 +1,129 @@
+//go:build (linux || darwin || windows) && (amd64 || arm64)
+
+package child
+
+import (
+	"errors"
+	"unsafe"
+
+	"github.com/ebitengine/purego"
+)
+
+// errAbsentExpert fails a graph that used an expert that was not on the GPU.
+var errAbsentExpert = errors.New("an expert was used before it had reached the GPU")
+
+// A gpuGate stands in front of the GPU's backend.
+//
+// A GPU has no unreadable pages: an absent expert is zeros there. So the GPU copies every
+// pick into a log as it goes, and a graph fails if the log names an absent expert. That is
+// the guard against a wrong answer, whatever else the gate does.
+//
+// A careful pass stops at each incomplete layer to bring in what it picked. The stops cost
+// more than computing does, so once a pass has found everything in place, the next is
+// optimistic and makes none. If that fails, the caller undoes it and tries again, carefully.
+type gpuGate struct {
+	*experts
+	resident *residents
+	log      *pickLog
+	streamer *streamer
+	compute  computer
+
+	optimistic bool
+	nodes      []*tensor // those that pass has yet to compute
+}
+
+func (g *gpuGate) install(gpu *device) {
+	pass := purego.NewCallback(func(b *backend, whole *graph) uintptr { return g.status(g.pass(b, whole)) })
+	upload := purego.NewCallback(g.streamer.intercept)
+	onNewBackend(gpu, func(b *backend) {
+		purego.RegisterFunc(&g.compute, b.graphCompute)
+		purego.RegisterFunc(&g.streamer.upload, b.setTensorAsync)
+		b.graphCompute, b.setTensorAsync = pass, upload
+	})
+}
+
+func (g *gpuGate) pass(b *backend, whole *graph) error {
+	g.nodes = g.nodes[:0]
+	g.log.reset()
+	defer g.streamer.reset()
+	var (
+		last    routing
+		changed bool
+	)
+	for _, node := range unsafe.Slice(whole.nodes, whole.nodeCount) {
+		s, err := g.usedBy(node)
+		switch {
+		case err != nil:
+		case node.op == g.mulMatID && g.streamer.awaits(node.sources[0]):
+			changed, err = true, g.stream(b, whole, node)
+		case s != nil && !g.rehearsing && !g.resident.complete(s.layer) && last != routing{s.layer, node.sources[2]}:
+			last = routing{s.layer, node.sources[2]}
+			changed, err = true, g.watch(b, whole, last)
+		}
+		if err != nil {
+			return err
+		}
+		g.nodes = append(g.nodes, node)
+	}
+	switch {
+	case g.streamer.awaitsAny():
+		return errAbsentExpert
+	case !changed && g.compute(b, whole) != statusSuccess: // as it is, which lets a backend reuse its work
+		return errBackend
+	case !changed:
+		return nil
+	}
+	if err := g.compute.run(b, whole, g.nodes); err != nil {
+		return err
+	}
+	return g.audit(b)
+}
+
+// catchUp computes the nodes so far, and waits for them.
+func (g *gpuGate) catchUp(b *backend, whole *graph) error {
+	err := g.compute.run(b, whole, g.nodes)
+	g.lib.synchronize(b)
+	g.nodes = g.nodes[:0]
+	return err
+}
+
+// stream copies from RAM the experts that a node is about to use.
+func (g *gpuGate) stream(b *backend, whole *graph, node *tensor) error {
+	if err := g.catchUp(b, whole); err != nil {
+		return err
+	}
+	return g.streamer.fill(b, node.sources[0], node.sources[2])
+}
+
+// watch has a layer's picks logged and, in a careful pass, brings them in first.
+func (g *gpuGate) watch(b *backend, whole *graph, r routing) error {
+	if !g.optimistic {
+		if err := g.catchUp(b, whole); err != nil {
+			return err
+		}
+		wanted, err := g.picked(r.layer, r.picks)
+		if err != nil {
+			return err
+		}
+		if err := g.resident.ensure(wanted); err != nil {
+			return err
+		}
+	}
+	copier, err := g.log.add(r)
+	g.nodes = append(g.nodes, copier)
+	return err
+}
+
+// audit fails unless every expert in the log is on the GPU.
+func (g *gpuGate) audit(b *backend) error {
+	for layer, picks := range g.log.read(b) {
+		used, err := g.slicesOf(layer, picks)
+		if err != nil {
+			return err
+		}
+		if g.resident.missing(used) != nil {
+			return errAbsentExpert
+		}
+	}
+	return nil
+}

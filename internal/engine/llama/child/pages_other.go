@@ -1,0 +1,9 @@
+//go:build (darwin || windows) && (amd64 || arm64)
+
+package child
+
+// Only Linux takes these hints.
+
+func preferHugePages([]byte) {}
+
+func prefault([]byte) {}

@@ -1,0 +1,73 @@
+//go:build (linux || darwin || windows) && (amd64 || arm64)
+
+package child
+
+import (
+	"errors"
+	"iter"
+	"unsafe"
+)
+
+// logAlignment is the strictest that any backend asks of a tensor's address.
+const logAlignment = 256
+
+// A pickLog is memory on the GPU into which a graph copies its routers' picks. Their own
+// tensors cannot be read afterwards, since ggml reuses their memory within the graph.
+type pickLog struct {
+	lib    *library
+	whole  *tensor // all of the memory
+	mirror []byte  // its copy in RAM
+	cont   int32   // the operation that copies a view
+
+	copiers   []*tensor // reused by each graph
+	layers    []int     // for each copier in use
+	usedBytes int64
+}
+
+// newPickLog has room for so many routers, each with picksEach for every token of a batch.
+func newPickLog(l *library, gpu *device, routers int, picksEach int64) (*pickLog, error) {
+	size := max(int64(routers)*(4*picksEach*maxBatchTokens+logAlignment), logAlignment)
+	buffer, mirror := l.allocate(l.deviceBufferType(gpu), size), l.pinnedBytes(gpu, size)
+	if buffer == 0 || mirror == nil {
+		return nil, l.failure("allocate memory for the GPU")
+	}
+	whole := keep(l, tensor{kind: typeI32, buffer: buffer, data: l.bufferBase(buffer)})
+	whole.reshape(size/4, 1)
+	return &pickLog{lib: l, whole: whole, mirror: mirror, cont: l.op("CONT")}, nil
+}
+
+func (p *pickLog) reset() { p.layers, p.usedBytes = p.layers[:0], 0 }
+
+// add returns a node that logs some picks.
+func (p *pickLog) add(r routing) (*tensor, error) {
+	if len(p.layers) == len(p.copiers) {
+		p.copiers = append(p.copiers, keep(p.lib, tensor{}))
+	}
+	copier := p.copiers[len(p.layers)]
+	*copier = tensor{kind: typeI32, buffer: p.whole.buffer, data: p.whole.data + uintptr(p.usedBytes), op: p.cont, flags: flagCompute}
+	copier.sources[0] = r.picks
+	copier.reshape(r.picks.dims[0], r.picks.dims[1])
+
+	p.layers = append(p.layers, r.layer)
+	p.usedBytes += int64(roundUp(int(copier.strides[2]), logAlignment))
+	if p.usedBytes > int64(len(p.mirror)) {
+		return nil, errors.New("the model picks more experts than its header says; try --gpu-experts 0")
+	}
+	return copier, nil
+}
+
+// read waits for the graph, and returns each layer with its picks.
+func (p *pickLog) read(b *backend) iter.Seq2[int, []int32] {
+	if p.usedBytes > 0 {
+		p.lib.tensorGetAsync(b, p.whole, &p.mirror[0], 0, p.usedBytes)
+		p.lib.synchronize(b)
+	}
+	return func(yield func(int, []int32) bool) {
+		for i, layer := range p.layers {
+			c := p.copiers[i]
+			if !yield(layer, unsafe.Slice((*int32)(unsafe.Pointer(&p.mirror[c.data-p.whole.data])), c.dims[0]*c.dims[1])) {
+				return
+			}
+		}
+	}
+}

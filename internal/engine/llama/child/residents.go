@@ -1,0 +1,95 @@
+//go:build (linux || darwin || windows) && (amd64 || arm64)
+
+package child
+
+import (
+	"io"
+	"sync"
+
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+)
+
+// residents are the experts that belong on the GPU. Each has its place in llama.cpp's own
+// tensors there, is uploaded when it is first picked, and stays.
+type residents struct {
+	lib    *library
+	layout *manifest.Layout
+	fetch  fetcher
+	stacks map[int][]*stack // by layer
+
+	buffers sync.Pool
+	mu      sync.Mutex  // a backend takes one upload at a time
+	present []bool      // by slice
+	counts  map[int]int // of those present, by layer
+	uploads int
+}
+
+func newResidents(l *library, layout *manifest.Layout, fetch fetcher) *residents {
+	return &residents{
+		lib: l, layout: layout, fetch: fetch, stacks: make(map[int][]*stack),
+		present: make([]bool, layout.Len()), counts: make(map[int]int),
+	}
+}
+
+// adopt zeroes a stack. Garbage could give NaNs, and those a pick that is out of range.
+func (r *residents) adopt(s *stack) {
+	r.lib.tensorFill(s.tensor, 0, 0, r.lib.tensorBytes(s.tensor))
+	r.stacks[s.layer] = append(r.stacks[s.layer], s)
+}
+
+func (r *residents) complete(layer int) bool { return r.counts[layer] == r.layout.Experts() }
+
+func (r *residents) missing(slices []int) (missing []int) {
+	for _, slice := range slices {
+		if !r.present[slice] {
+			missing = append(missing, slice)
+		}
+	}
+	return missing
+}
+
+// ensure uploads those of the slices that are missing.
+func (r *residents) ensure(slices []int) error {
+	if missing := r.missing(slices); missing != nil {
+		return r.fetch(missing, r.upload)
+	}
+	return nil
+}
+
+// completeLayers uploads all the experts of those of the layers that belong on the GPU.
+func (r *residents) completeLayers(layers []int) error {
+	for _, layer := range layers {
+		if r.stacks[layer] == nil || r.complete(layer) {
+			continue
+		}
+		all := make([]int, r.layout.Experts())
+		for n := range all {
+			all[n] = r.stacks[layer][0].first + n
+		}
+		if err := r.ensure(all); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *residents) upload(slice int, from io.Reader) error {
+	size, layer := r.layout.SliceBytes(slice), r.layout.Layer(slice)
+	buf, _ := r.buffers.Get().(*[]byte)
+	if buf == nil || len(*buf) < size {
+		buf = new(make([]byte, size))
+	}
+	defer r.buffers.Put(buf)
+	if _, err := io.ReadFull(from, (*buf)[:size]); err != nil {
+		return err
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, s := range r.stacks[layer] {
+		r.lib.tensorSet(s.tensor, &s.matrix(*buf)[0], int64(slice-s.first)*s.matrixBytes(), s.matrixBytes())
+	}
+	r.present[slice] = true
+	r.counts[layer]++
+	r.uploads++
+	return nil
+}

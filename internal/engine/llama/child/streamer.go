@@ -1,0 +1,104 @@
+//go:build (linux || darwin || windows) && (amd64 || arm64)
+
+package child
+
+import (
+	"slices"
+	"sync"
+)
+
+const (
+	stagingBytes = 64 << 20
+	// overreadBytes is how far past a matrix a GPU's kernel may read. It multiplies that by zero,
+	// so anything will do but a NaN.
+	overreadBytes = 512
+	// copiers is how many threads fill the staging buffer. One is slower than the bus to the GPU.
+	copiers = 4
+)
+
+// A streamer takes experts from RAM to the GPU for one multiplication.
+//
+// For a large batch that is faster than computing on the CPU, so llama.cpp copies the picked
+// matrices of a stack into a scratch tensor on the GPU. It would copy them from a tensor that
+// is unreadable, and one at a time. The streamer takes note instead, and does the copying when
+// the gate reaches the multiplication, with one ask for all that are missing.
+type streamer struct {
+	*experts
+	gpu     *device
+	upload  func(_ *backend, to *tensor, from uintptr, offset, size int64) // the backend's own
+	awaited map[*tensor]*stack                                             // by scratch tensor
+	staging []byte                                                         // in RAM that the GPU reads directly
+}
+
+// intercept stands in for the backend's upload.
+func (st *streamer) intercept(b *backend, to *tensor, from uintptr, offset, size int64) uintptr {
+	if s := st.byAddress[from-uintptr(offset)]; s != nil {
+		st.awaited[to] = s
+	} else {
+		st.upload(b, to, from, offset, size)
+	}
+	return 0
+}
+
+func (st *streamer) awaits(scratch *tensor) bool { return st.awaited[scratch] != nil }
+
+func (st *streamer) awaitsAny() bool { return len(st.awaited) > 0 }
+
+func (st *streamer) reset() { clear(st.awaited) }
+
+// fill copies the picked matrices into a scratch tensor that awaits them.
+func (st *streamer) fill(b *backend, scratch, picks *tensor) error {
+	s := st.awaited[scratch]
+	delete(st.awaited, scratch)
+	wanted, err := st.admit(routing{s.layer, picks})
+	if err != nil {
+		return err
+	}
+	each := s.matrixBytes() + overreadBytes
+	if int64(len(st.staging)) < each {
+		if st.staging = st.lib.pinnedBytes(st.gpu, max(each, stagingBytes)); st.staging == nil {
+			return st.lib.failure("allocate memory for the GPU")
+		}
+	}
+	for group := range slices.Chunk(wanted, len(st.staging)/int(each)) {
+		st.send(b, s, scratch, group)
+	}
+	return nil
+}
+
+// send copies matrices that fit in the staging buffer together. Neighbours go as one run.
+func (st *streamer) send(b *backend, s *stack, scratch *tensor, group []int) {
+	type run struct{ staged, offset, size int64 }
+	var (
+		runs   []run
+		places = make([][]byte, len(group))
+		staged int64
+		size   = s.matrixBytes()
+	)
+	for i, slice := range group {
+		if i == 0 || slice != group[i-1]+1 {
+			runs = append(runs, run{staged: staged, offset: int64(slice-s.first) * size})
+		}
+		last := &runs[len(runs)-1]
+		places[i], staged, last.size = st.staging[staged:][:size], staged+size, last.size+size
+		if i == len(group)-1 || group[i+1] != slice+1 {
+			padding := min(overreadBytes, size, scratch.dims[2]*size-last.offset-last.size)
+			clear(st.staging[staged:][:padding])
+			staged, last.size = staged+padding, last.size+padding
+		}
+	}
+
+	var copying sync.WaitGroup
+	for worker := range copiers {
+		copying.Go(func() {
+			for i := worker; i < len(group); i += copiers {
+				copy(places[i], s.matrix(st.arena.place(group[i])))
+			}
+		})
+	}
+	copying.Wait()
+	for _, r := range runs {
+		st.upload(b, scratch, addressOf(st.staging[r.staged:]), r.offset, r.size)
+	}
+	st.lib.synchronize(b)
+}

@@ -1,0 +1,39 @@
+//go:build (linux || darwin) && (amd64 || arm64)
+
+package child
+
+import (
+	"fmt"
+	"unsafe"
+
+	"github.com/ebitengine/purego"
+	"golang.org/x/sys/unix"
+)
+
+const reserveFlags = unix.MAP_PRIVATE | unix.MAP_ANON | unix.MAP_NORESERVE
+
+// reserve returns address space that is neither backed nor readable.
+func reserve(size int) ([]byte, error) { return unix.Mmap(-1, 0, size, unix.PROT_NONE, reserveFlags) }
+
+// commit makes reserved pages writable.
+func commit(pages []byte) error { return unix.Mprotect(pages, unix.PROT_READ|unix.PROT_WRITE) }
+
+// seal makes committed pages read-only.
+func seal(pages []byte) error { return unix.Mprotect(pages, unix.PROT_READ) }
+
+// decommit frees pages, and makes them unreadable, in one step.
+func decommit(pages []byte) error {
+	_, err := unix.MmapPtr(-1, 0, unsafe.Pointer(&pages[0]), uintptr(len(pages)), unix.PROT_NONE, reserveFlags|unix.MAP_FIXED)
+	return err
+}
+
+// loadLibrary loads a library with those that it needs, and returns a function that finds their symbols.
+func loadLibrary(path string) (find func(name string) (uintptr, error), err error) {
+	handle, err := purego.Dlopen(path, purego.RTLD_NOW|purego.RTLD_GLOBAL)
+	if err != nil {
+		return nil, fmt.Errorf("this system cannot load llama.cpp: %w", err)
+	}
+	return func(name string) (uintptr, error) { return purego.Dlsym(handle, name) }, nil
+}
+
+func goString(text *byte) string { return unix.BytePtrToString(text) }

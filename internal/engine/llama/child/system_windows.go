@@ -1,0 +1,60 @@
+//go:build amd64 || arm64
+
+package child
+
+import (
+	"fmt"
+	"path/filepath"
+
+	"golang.org/x/sys/windows"
+)
+
+// system_unix.go says what each of these does.
+
+func reserve(size int) ([]byte, error) {
+	address, err := windows.VirtualAlloc(0, uintptr(size), windows.MEM_RESERVE, windows.PAGE_NOACCESS)
+	if err != nil {
+		return nil, err
+	}
+	return bytesAt(address, int64(size)), nil
+}
+
+func commit(pages []byte) error {
+	_, err := windows.VirtualAlloc(addressOf(pages), uintptr(len(pages)), windows.MEM_COMMIT, windows.PAGE_READWRITE)
+	return err
+}
+
+func seal(pages []byte) error {
+	return windows.VirtualProtect(addressOf(pages), uintptr(len(pages)), windows.PAGE_READONLY, new(uint32))
+}
+
+func decommit(pages []byte) error {
+	return windows.VirtualFree(addressOf(pages), uintptr(len(pages)), windows.MEM_DECOMMIT)
+}
+
+// loadLibrary searches each DLL in turn, since Windows finds a symbol only in the one that has it.
+func loadLibrary(path string) (find func(name string) (uintptr, error), err error) {
+	dir := filepath.Dir(path)
+	if err := windows.SetDllDirectory(dir); err != nil {
+		return nil, err
+	}
+	var handles []windows.Handle
+	ggml := "ggml" + filepath.Base(path)[len("llama"):]
+	for _, name := range []string{filepath.Base(path), ggml, "ggml-base.dll"} {
+		handle, err := windows.LoadLibrary(filepath.Join(dir, name))
+		if err != nil {
+			return nil, fmt.Errorf("this system cannot load llama.cpp; is Microsoft's Visual C++ Redistributable installed? %w", err)
+		}
+		handles = append(handles, handle)
+	}
+	return func(name string) (address uintptr, err error) {
+		for _, handle := range handles {
+			if address, err = windows.GetProcAddress(handle, name); err == nil {
+				break
+			}
+		}
+		return address, err
+	}, nil
+}
+
+func goString(text *byte) string { return windows.BytePtrToString(text) }

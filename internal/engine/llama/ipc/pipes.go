@@ -1,0 +1,71 @@
+package ipc
+
+import (
+	"encoding/json"
+	"errors"
+	"os"
+	"os/exec"
+)
+
+const (
+	// pipesEnv tells the child the numbers of the pipes that it has inherited.
+	pipesEnv  = "KESTREL_ENGINE_PIPES"
+	pipeBytes = 1 << 20
+)
+
+// Pipes are one process's ends of the pipes between the two.
+type Pipes struct {
+	Events, Pulse *os.File        // from the child
+	Lanes         [Lanes]*os.File // to the child
+}
+
+// Start starts the child, and returns the parent's ends.
+func Start(cmd *exec.Cmd) (ours Pipes, err error) {
+	var theirs Pipes
+	defer func() {
+		theirs.Close()
+		if err != nil {
+			ours.Close()
+		}
+	}()
+	if ours.Events, theirs.Events, err = os.Pipe(); err != nil {
+		return ours, err
+	}
+	if ours.Pulse, theirs.Pulse, err = os.Pipe(); err != nil {
+		return ours, err
+	}
+	for lane := range Lanes {
+		if theirs.Lanes[lane], ours.Lanes[lane], err = newPipe(); err != nil {
+			return ours, err
+		}
+	}
+	numbers, err := bequeath(cmd, theirs.all())
+	if err != nil {
+		return ours, err
+	}
+	list, _ := json.Marshal(numbers) // numbers always can be
+	cmd.Env = append(cmd.Environ(), pipesEnv+"="+string(list))
+	return ours, cmd.Start()
+}
+
+// Inherit returns the child's ends.
+func Inherit() (p Pipes, err error) {
+	var numbers [2 + Lanes]uintptr
+	if json.Unmarshal([]byte(os.Getenv(pipesEnv)), &numbers) != nil {
+		return p, errors.New("this is a part of kestrel that it starts by itself")
+	}
+	p.Events, p.Pulse = os.NewFile(numbers[0], "events"), os.NewFile(numbers[1], "pulse")
+	for lane := range Lanes {
+		p.Lanes[lane] = os.NewFile(numbers[2+lane], "lane")
+	}
+	return p, nil
+}
+
+// Close closes all the ends.
+func (p Pipes) Close() {
+	for _, end := range p.all() {
+		end.Close()
+	}
+}
+
+func (p Pipes) all() []*os.File { return append([]*os.File{p.Events, p.Pulse}, p.Lanes[:]...) }

@@ -1,0 +1,30 @@
+package ipc
+
+import (
+	"os"
+	"os/exec"
+	"syscall"
+
+	"golang.org/x/sys/windows"
+)
+
+func newPipe() (r, w *os.File, err error) {
+	var read, write windows.Handle
+	if err := windows.CreatePipe(&read, &write, nil, pipeBytes); err != nil {
+		return nil, nil, err
+	}
+	return os.NewFile(uintptr(read), "pipe"), os.NewFile(uintptr(write), "pipe"), nil
+}
+
+// bequeath has a command inherit files, and returns the numbers by which it will know them.
+func bequeath(cmd *exec.Cmd, files []*os.File) (numbers []uintptr, err error) {
+	cmd.SysProcAttr = new(syscall.SysProcAttr)
+	for _, f := range files {
+		if err := windows.SetHandleInformation(windows.Handle(f.Fd()), windows.HANDLE_FLAG_INHERIT, windows.HANDLE_FLAG_INHERIT); err != nil {
+			return nil, err
+		}
+		cmd.SysProcAttr.AdditionalInheritedHandles = append(cmd.SysProcAttr.AdditionalInheritedHandles, syscall.Handle(f.Fd()))
+		numbers = append(numbers, f.Fd())
+	}
+	return numbers, nil
+}

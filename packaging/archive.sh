@@ -1,0 +1,35 @@
+#!/usr/bin/env bash
+# Builds the release for one platform, as a folder and as an archive of it. It needs Go and npm,
+# and for Windows zip; whoever unpacks it needs none of them.
+#
+#   packaging/archive.sh linux/amd64 dist
+set -euo pipefail
+
+os=${1%/*} arch=${1#*/}
+mkdir -p "$2"
+out=$(cd "$2" && pwd)
+cd "$(dirname "$0")/.."
+
+name=kestrel-$os-$arch
+dir=$out/$name
+version=$(git describe --tags --always)
+rm -rf "$dir" "$dir.zip"
+mkdir -p "$dir/models" "$dir/completions"
+
+export CGO_ENABLED=0
+GOOS=$os GOARCH=$arch go build -trimpath -ldflags "-s -w -X main.version=${version#v}" -o "$dir/" ./cmd/kestrel
+go run -trimpath ./cmd/kestrel engine install --platform "$1" --llama-dir "$dir/engine"
+for shell in bash zsh fish; do
+  go run -trimpath ./cmd/kestrel completion "$shell" >"$dir/completions/kestrel.$shell"
+done
+cp LICENSE README.md "$dir/"
+cp packaging/NOTICE "$dir/engine/"
+cp models/fledgling.gguf "$dir/models/"
+[ "$os" != linux ] || cp packaging/kestrel@.service "$dir/"
+
+cd "$out"
+if [ "$os" = windows ]; then
+  zip -qr "$name.zip" "$name"
+else
+  tar czf "$name.tar.gz" "$name"
+fi

@@ -1,0 +1,78 @@
+//go:build linux && amd64
+
+package packaging
+
+import (
+	"bytes"
+	"encoding/json"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+// A wine runs the Windows release.
+type wine struct {
+	t       *testing.T
+	env     []string
+	release string
+}
+
+func newWine(t *testing.T) *wine {
+	dir := t.TempDir()
+	w := &wine{t: t, release: filepath.Join(dir, "kestrel-windows-amd64")}
+	w.env = append(os.Environ(), "WINEPREFIX="+filepath.Join(dir, "wine"), "WINEDEBUG=-all", "WINEDLLOVERRIDES=mscoree,mshtml=",
+		"CGO_ENABLED=0", "GOFLAGS=-overlay="+lenientNet(t))
+	t.Cleanup(func() {
+		for _, flag := range []string{"--kill", "--wait"} { // those of this prefix only
+			stop := exec.Command("wineserver", flag)
+			stop.Env = w.env
+			stop.Run()
+		}
+	})
+	w.run("./archive.sh", "windows/amd64", dir)
+	w.run("x86_64-w64-mingw32-gcc", "-shared", "-o", filepath.Join(w.release, "bcryptprimitives.dll"), "testdata/bcryptprimitives.c")
+	return w
+}
+
+// lenientNet returns an overlay for Go's net package that leaves out a socket option that wine 8 lacks.
+func lenientNet(t *testing.T) string {
+	original := filepath.Join(strings.TrimSpace(run(t, exec.Command("go", "env", "GOROOT"))), "src", "net", "fd_windows.go")
+	source, err := os.ReadFile(original)
+	if err != nil {
+		t.Fatal(err)
+	}
+	dir := t.TempDir()
+	patched, overlay := filepath.Join(dir, "fd_windows.go"), filepath.Join(dir, "overlay.json")
+	description, _ := json.Marshal(map[string]any{"Replace": map[string]string{original: patched}})
+	os.WriteFile(patched, bytes.ReplaceAll(source, []byte("SIO_UDP_NETRESET"), []byte("SIO_UDP_CONNRESET")), 0o644)
+	os.WriteFile(overlay, description, 0o644)
+	return overlay
+}
+
+func (w *wine) run(program string, args ...string) string {
+	w.t.Helper()
+	cmd := exec.CommandContext(w.t.Context(), program, args...)
+	cmd.Env = w.env
+	return run(w.t, cmd)
+}
+
+func TestTheWindowsReleaseUnderWine(t *testing.T) {
+	t.Parallel()
+	w := newWine(t)
+	wantEnglishDemo(t, w.run("wine", filepath.Join(w.release, "kestrel.exe"), "demo", "--file", filepath.Join(w.release, "models", "fledgling.gguf")))
+
+	// The engine's own tests find llama.cpp beside themselves, as the program does.
+	for pkg, tests := range map[string]string{
+		"llama":       "LogitsEqualTheWholeFilesOnTheCPU|LeastDiskAndMemory|EachSettingOfTheSampler|SchemasGrammar|HybridResumes|FailedRead",
+		"llama/child": "Unreadable|OurMirrors",
+	} {
+		program := filepath.Join(w.release, "test.exe")
+		w.run("env", "GOOS=windows", "go", "test", "-c", "-trimpath", "-o", program, "../internal/engine/"+pkg)
+		output := w.run("wine", program, "-test.v", "-test.parallel=2", "-test.run="+tests)
+		if got, want := strings.Count(output, "\n--- PASS"), strings.Count(tests, "|")+1; got != want {
+			t.Errorf("%d of %d tests passed:\n%s", got, want, output)
+		}
+	}
+}
