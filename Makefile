@@ -40,6 +40,7 @@ cross: ## Check that the product builds without cgo on every platform.
 		CGO_ENABLED=0 GOOS=$${platform%/*} GOARCH=$${platform#*/} go build -o /dev/null ./cmd/kestrel || exit 1; \
 	done
 
+release: export GOFLAGS += -trimpath
 release: ## Build the archives and packages into dist/.
 	for platform in $(sort $(PLATFORMS) darwin/amd64 windows/arm64); do packaging/archive.sh $$platform dist || exit 1; done
 	for arch in amd64 arm64; do packaging/packages.sh $$arch dist || exit 1; done

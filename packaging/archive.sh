@@ -17,10 +17,10 @@ rm -rf "$dir" "$dir.zip"
 mkdir -p "$dir/models" "$dir/completions"
 
 export CGO_ENABLED=0
-GOOS=$os GOARCH=$arch go build -trimpath -ldflags "-s -w -X main.version=${version#v}" -o "$dir/" ./cmd/kestrel
-go run -trimpath ./cmd/kestrel engine install --platform "$1" --llama-dir "$dir/engine"
+GOOS=$os GOARCH=$arch go build -ldflags "-s -w -X main.version=${version#v}" -o "$dir/" ./cmd/kestrel
+go run ./cmd/kestrel engine install --platform "$1" --llama-dir "$dir/engine"
 for shell in bash zsh fish; do
-  go run -trimpath ./cmd/kestrel completion "$shell" >"$dir/completions/kestrel.$shell"
+  go run ./cmd/kestrel completion "$shell" >"$dir/completions/kestrel.$shell"
 done
 cp LICENSE README.md "$dir/"
 cp packaging/NOTICE "$dir/engine/"

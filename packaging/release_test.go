@@ -29,7 +29,7 @@ func wantEnglishDemo(t *testing.T, output string) {
 	}
 }
 
-// The root has the archive, and the libraries of C and C++ that any Linux has. It has no shell, and no home folder.
+// The root has the archive, and the libraries of C and C++ that any Linux has.
 func TestTheLinuxArchiveRunsInACleanRoot(t *testing.T) {
 	if os.Geteuid() != 0 && os.Getenv("CI") == "" {
 		t.Skip("it needs root")
@@ -46,7 +46,7 @@ func TestTheLinuxArchiveRunsInACleanRoot(t *testing.T) {
 		touch dev/null
 		mount --bind /dev/null dev/null
 		mount -t proc proc proc
-		exec env -i "$(command -v chroot)" . /kestrel-linux-amd64/kestrel demo --file /kestrel-linux-amd64/models/fledgling.gguf`)
+		exec env -i HOME=/tmp "$(command -v chroot)" . /kestrel-linux-amd64/kestrel demo --file /kestrel-linux-amd64/models/fledgling.gguf`)
 	enter.Dir, enter.SysProcAttr = root, &syscall.SysProcAttr{Unshareflags: syscall.CLONE_NEWNS}
 	wantEnglishDemo(t, run(t, enter))
 }

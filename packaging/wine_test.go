@@ -23,7 +23,7 @@ func newWine(t *testing.T) *wine {
 	dir := t.TempDir()
 	w := &wine{t: t, release: filepath.Join(dir, "kestrel-windows-amd64")}
 	w.env = append(os.Environ(), "WINEPREFIX="+filepath.Join(dir, "wine"), "WINEDEBUG=-all", "WINEDLLOVERRIDES=mscoree,mshtml=",
-		"CGO_ENABLED=0", "GOFLAGS=-overlay="+lenientNet(t))
+		"CGO_ENABLED=0", "GOFLAGS=-overlay="+overlayForWine(t))
 	t.Cleanup(func() {
 		for _, flag := range []string{"--kill", "--wait"} { // those of this prefix only
 			stop := exec.Command("wineserver", flag)
@@ -32,21 +32,29 @@ func newWine(t *testing.T) *wine {
 		}
 	})
 	w.run("./archive.sh", "windows/amd64", dir)
-	w.run("x86_64-w64-mingw32-gcc", "-shared", "-o", filepath.Join(w.release, "bcryptprimitives.dll"), "testdata/bcryptprimitives.c")
+	w.run("wineboot", "--init")
+	w.run("x86_64-w64-mingw32-gcc", "-shared", "-o", filepath.Join(dir, "wine/drive_c/windows/system32/bcryptprimitives.dll"), "testdata/bcryptprimitives.c")
 	return w
 }
 
-// lenientNet returns an overlay for Go's net package that leaves out a socket option that wine 8 lacks.
-func lenientNet(t *testing.T) string {
-	original := filepath.Join(strings.TrimSpace(run(t, exec.Command("go", "env", "GOROOT"))), "src", "net", "fd_windows.go")
-	source, err := os.ReadFile(original)
-	if err != nil {
-		t.Fatal(err)
+// overlayForWine returns changes to Go's own library that avoid two calls that wine 8 lacks.
+func overlayForWine(t *testing.T) string {
+	src, dir := filepath.Join(strings.TrimSpace(run(t, exec.Command("go", "env", "GOROOT"))), "src"), t.TempDir()
+	replace := make(map[string]string)
+	for file, edit := range map[string][2]string{
+		"net/fd_windows.go":                      {"windows.SIO_UDP_NETRESET", "syscall.SIO_UDP_CONNRESET"},
+		"internal/syscall/windows/at_windows.go": {"var TestDeleteatFallback bool", "var TestDeleteatFallback = true"},
+	} {
+		original, patched := filepath.Join(src, file), filepath.Join(dir, filepath.Base(file))
+		source, err := os.ReadFile(original)
+		if err != nil {
+			t.Fatal(err)
+		}
+		os.WriteFile(patched, bytes.ReplaceAll(source, []byte(edit[0]), []byte(edit[1])), 0o644)
+		replace[original] = patched
 	}
-	dir := t.TempDir()
-	patched, overlay := filepath.Join(dir, "fd_windows.go"), filepath.Join(dir, "overlay.json")
-	description, _ := json.Marshal(map[string]any{"Replace": map[string]string{original: patched}})
-	os.WriteFile(patched, bytes.ReplaceAll(source, []byte("SIO_UDP_NETRESET"), []byte("SIO_UDP_CONNRESET")), 0o644)
+	overlay := filepath.Join(dir, "overlay.json")
+	description, _ := json.Marshal(map[string]any{"Replace": replace})
 	os.WriteFile(overlay, description, 0o644)
 	return overlay
 }
@@ -69,8 +77,8 @@ func TestTheWindowsReleaseUnderWine(t *testing.T) {
 		"llama/child": "Unreadable|OurMirrors",
 	} {
 		program := filepath.Join(w.release, "test.exe")
-		w.run("env", "GOOS=windows", "go", "test", "-c", "-trimpath", "-o", program, "../internal/engine/"+pkg)
-		output := w.run("wine", program, "-test.v", "-test.parallel=2", "-test.run="+tests)
+		w.run("env", "GOOS=windows", "go", "test", "-c", "-o", program, "../internal/engine/"+pkg)
+		output := w.run("wine", program, "-test.v", "-test.timeout=10m", "-test.parallel=2", "-test.run="+tests)
 		if got, want := strings.Count(output, "\n--- PASS"), strings.Count(tests, "|")+1; got != want {
 			t.Errorf("%d of %d tests passed:\n%s", got, want, output)
 		}

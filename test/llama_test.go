@@ -3,6 +3,7 @@
 package test
 
 import (
+	"encoding/json"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -11,6 +12,8 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+
+	"github.com/openai/openai-go/v3"
 
 	"github.com/kestrel-commons/kestrel/internal/engine/llama/llamatest"
 	"github.com/kestrel-commons/kestrel/internal/network/loopback"
@@ -81,4 +84,31 @@ func enginePID(t *testing.T, d *daemon, n int) int {
 func orphanHasExited(pid int) bool {
 	stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid)) // only Linux has one
 	return syscall.Kill(pid, 0) != nil || strings.Contains(string(stat), ") Z ")
+}
+
+func TestTheTrainedModelSpeaksEnglishThroughTheAPI(t *testing.T) {
+	t.Parallel()
+	file, err := filepath.Abs("../models/fledgling.gguf")
+	check(t, err)
+	dir, m := t.TempDir(), newMachine(t)
+	t.Cleanup(func() { showLogs(t, dir) })
+	p := m.begin("demo", "--dir", dir, "--json", "--file", file)
+	var demo demoLine
+	check(t, json.Unmarshal([]byte(p.firstLine()), &demo))
+
+	completion, err := newClient(demo.API).Chat.Completions.New(t.Context(), openai.ChatCompletionNewParams{
+		Model: demo.Model, Temperature: openai.Float(0), Messages: []openai.ChatCompletionMessageParamUnion{openai.UserMessage(prompt)},
+	})
+	check(t, err)
+	reply := completion.Choices[0]
+	common := regexp.MustCompile(`(?i)\b(the|and|of|to|that|in|he|shall|unto|for|I|his|a|they|be|is|him|not|them|it|with|will|my)\b`)
+	if text := reply.Message.Content; reply.FinishReason != "stop" || !regexp.MustCompile(`^[A-Z][A-Za-z ,']{15,}[.?!]$`).MatchString(text) ||
+		len(common.FindAllString(text, -1)) < len(strings.Fields(text))/4 {
+		t.Errorf("the reply is not an English sentence: %q, ending by %s", text, reply.FinishReason)
+	}
+	if want := m.run("run", "--file", file, prompt); reply.Message.Content != want {
+		t.Errorf("got %q; the full file says %q", reply.Message.Content, want)
+	}
+	p.signal(syscall.SIGINT)
+	p.succeed()
 }

@@ -2,6 +2,7 @@ package llama_test
 
 import (
 	"cmp"
+	"log/slog"
 	"math/rand/v2"
 	"os"
 	"runtime"
@@ -9,6 +10,8 @@ import (
 	"strconv"
 	"testing"
 	"time"
+
+	"github.com/shirou/gopsutil/v4/process"
 
 	"github.com/kestrel-commons/kestrel/internal/engine"
 	"github.com/kestrel-commons/kestrel/internal/engine/llama"
@@ -175,6 +178,39 @@ func BenchmarkHybridsSecondTurn(b *testing.B) {
 		}
 		b.ReportMetric(median(shares), "%-of-first")
 		b.ReportMetric(slices.Max(shares), "worst-%-of-first")
+	}
+}
+
+// BenchmarkModelOfMostOfTheRAM plans for a machine of which the model takes 80%, and for comparison
+// gives the experts half of it. Each reply is new, and is drawn from every printable character.
+func BenchmarkModelOfMostOfTheRAM(b *testing.B) {
+	s := nodetest.Publish(b, fourGB().Write(b), publish.Options{})
+	ramBytes := s.Model.Bytes() * 10 / 8
+	req := varied(64)
+	req.Sampling = engine.Sampling{Temperature: engine.Given(50.0), LogitBias: make(map[int]float64)}
+	for c := '!'; c <= '~'; c++ {
+		req.Sampling.LogitBias[3+int(c)] = 1e4
+	}
+	for name, memoryBytes := range map[string]int64{"planned": 0, "half": ramBytes / 2} {
+		b.Run(name, func(b *testing.B) {
+			cfg, log := automatic(b), new(childLog)
+			cfg.CPUOnly, cfg.MemoryBytes, cfg.Log = true, memoryBytes, slog.New(log)
+			_, paged := chatter(b, s, node.Config{}, cfg)
+			paged.PlanFor(ramBytes)
+			stock := closing(b, llama.NewStock(cfg, s.File))
+			chat(b, paged, gibberish(1, 2000))
+			var ours, theirs []float64
+			for b.Loop() {
+				for req.Sampling.Seed = range 12 {
+					ours = append(ours, tokenGaps(b, paged, req, func() {})...)
+					theirs = append(theirs, tokenGaps(b, stock, req, func() {})...)
+				}
+			}
+			b.ReportMetric(1/median(ours), "tokens/s")
+			b.ReportMetric(100*median(theirs)/median(ours), "%-of-stock")
+			memory := must(must(process.NewProcess(int32(log.pids[0]))).MemoryInfo())
+			b.ReportMetric(100*float64(memory.RSS)/float64(ramBytes), "%-of-RAM")
+		})
 	}
 }
 

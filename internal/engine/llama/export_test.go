@@ -6,3 +6,6 @@ import "github.com/kestrel-commons/kestrel/internal/engine/llama/ipc"
 func NewStock(cfg Config, path string) *Engine {
 	return newEngine(cfg, ipc.Load{File: path, Stock: true}, feeder{})
 }
+
+// PlanFor makes the engine plan as if the machine had so much RAM.
+func (e *Engine) PlanFor(ramBytes int64) { e.load.RAMBytes = ramBytes }

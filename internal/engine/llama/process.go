@@ -64,7 +64,8 @@ func (p *process) launch() error {
 	if err != nil {
 		return err
 	}
-	p.cmd.Stderr = &p.stderr
+	// Another process may have inherited the child's standard error, and keep it open.
+	p.cmd.Stderr, p.cmd.WaitDelay = &p.stderr, time.Second
 	p.pipes, err = ipc.Start(p.cmd)
 	p.encoder, p.decoder = gob.NewEncoder(commands), gob.NewDecoder(p.pipes.Events)
 	return err

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"reflect"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -289,5 +290,14 @@ func TestATemplateThatNeverEndsIsStopped(t *testing.T) {
 			}
 			expect(t, e, ask("Hi"), want)
 		})
+	}
+}
+
+func TestAShortChatWithTheTrainedModelLeavesMostExpertsAlone(t *testing.T) {
+	t.Parallel()
+	w := openWeights(t, "../../../models/fledgling.gguf")
+	got := chat(t, w.engine(t, onCPU(t)), ask("Why do kestrels hover?"))
+	if fetched, all := len(slices.Concat(w.asks...)), w.Len()-w.Dense(); fetched > all/2 {
+		t.Errorf("%q took %d of %d experts", got.text, fetched, all)
 	}
 }

@@ -97,7 +97,7 @@ func (m *model) generate(r *reply, sampler *sampler, limit int) (sum manifest.Ha
 	digest := blake3.New(manifest.HashBytes, nil)
 	for {
 		logits := unsafe.Slice(m.logits(m.context, -1), m.words.size)
-		if m.settings.HashLogits {
+		if m.Settings.HashLogits {
 			_, _ = digest.Write(unsafe.Slice((*byte)(unsafe.Pointer(&logits[0])), 4*len(logits)))
 		}
 		next, err := sampler.next(logits)

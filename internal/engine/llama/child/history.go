@@ -2,11 +2,7 @@
 
 package child
 
-import (
-	"os"
-	"slices"
-	"strconv"
-)
+import "slices"
 
 // maxBatchTokens is how much of a prompt is evaluated at once.
 const maxBatchTokens = 512
@@ -45,13 +41,10 @@ func (m *model) read(prompt []token, cancelled func() bool) (cached int, err err
 // minBatchTokens trades the speed of a prompt that has many messages, which is best in full
 // batches, against how much of it the next turn has to evaluate again.
 func (m *model) minBatchTokens() int {
-	if n, _ := strconv.Atoi(os.Getenv("KXCUT")); n > 0 {
-		return n
-	}
 	if m.gpu != nil {
 		return maxBatchTokens // a batch takes nearly as long there whatever its size
 	}
-	return 256
+	return 384
 }
 
 // cut divides a prompt into batches, by preference after control tokens, which

@@ -3,6 +3,7 @@
 package child
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"strings"
@@ -23,8 +24,7 @@ const (
 // A model is a loaded model and its one conversation.
 type model struct {
 	*library
-	settings ipc.Settings
-	stock    bool
+	ipc.Load
 	metadata gguf.Metadata
 	plan
 	gpu *device // nil if none is used
@@ -44,7 +44,7 @@ type model struct {
 }
 
 func load(cmd ipc.Load, fetch fetcher) (m *model, err error) {
-	m = &model{settings: cmd.Settings, stock: cmd.Stock}
+	m = &model{Load: cmd}
 	if m.library, err = openLibrary(cmd.Settings.Libraries); err != nil {
 		return nil, err
 	}
@@ -87,9 +87,12 @@ func (m *model) loadWhole(path string) error {
 }
 
 func (m *model) makePlan(metadata gguf.Metadata, tensors []gguf.Tensor) {
-	m.metadata, m.plan = metadata, newPlan(shapeOf(metadata, tensors), m.machineWith(m.gpu), m.settings)
-	if m.gpu != nil && m.gpuLayers == 0 {
-		m.gpu, m.plan = nil, newPlan(shapeOf(metadata, tensors), m.machineWith(nil), m.settings)
+	needs, here := shapeOf(metadata, tensors), m.machineWith(m.gpu)
+	here.ramBytes = cmp.Or(m.RAMBytes, here.ramBytes)
+	m.metadata, m.plan = metadata, newPlan(needs, here, m.Settings)
+	if m.gpuLayers == 0 {
+		here.gpuBytes = 0
+		m.gpu, m.plan = nil, newPlan(needs, here, m.Settings)
 	}
 }
 
@@ -120,7 +123,7 @@ func (m *model) params(inRAM *bufferType) modelParams {
 		override{pattern: m.cString(m.inRAM() + expertsPattern), to: inRAM},
 		override{pattern: m.cString(m.inRAM() + companionsPattern), to: m.cpuBufferType()},
 		override{})
-	if !m.stock {
+	if !m.Stock {
 		// Both would move weights to other buffers as they load, reading every expert.
 		p.repack, p.noHost = false, true
 	}

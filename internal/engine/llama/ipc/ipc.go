@@ -58,8 +58,11 @@ type Load struct {
 	Manifest []byte
 	// File is a whole model, for llama.cpp to load in its ordinary way.
 	File string
-	// Stock lets llama.cpp repack a File's weights, as it would by default. It is for comparisons.
-	Stock bool
+
+	// For benchmarks: Stock lets llama.cpp repack a File's weights, as it would by default,
+	// and RAMBytes plans for a smaller machine.
+	Stock    bool
+	RAMBytes int64
 }
 
 // Settings tune llama.cpp. The zero value of each chooses by itself. Two runs

@@ -1,0 +1,16 @@
+# Windows, and one download
+
+A user needed Go to build the program and Node to fetch llama.cpp, and on Windows could run no real model.
+
+**The engine lies beside the program.** Embedding it would add 68 MB to every donor and tracker, and it would have to be written to disk anyway. The program looks in the user's cache first, so that an added CUDA backend is found.
+
+**A script builds the archives, instead of GoReleaser.** CI has to test what is shipped, and building GoReleaser takes longer than the tests. `packaging/archive.sh` is 30 lines; the test runs the demo from its archive in a root that has six system
+libraries and nothing else. The packages come from nFPM, which is what GoReleaser used.
+
+**CUDA is one more file.** The CUDA packages are whole builds without Vulkan, and fall back to the CPU if the toolkit is missing. We take only their backend and put it beside the Vulkan build, so a missing toolkit costs nothing.
+On Linux the two builds have the same `libggml-base.so`; on Windows the backend imports nothing that the Vulkan build's lacks. It has never been run.
+
+**Windows needed four things:** `VirtualAlloc` for the arena, inherited handles for the pipes, a result from every callback, and a watch on the child's pulse that needs no read deadline. Under wine 8, the logits equal the whole file's.
+
+Wine lacks three calls that Go makes, which the test supplies or patches out; none of that is in a release. It also found a hang in two runs of seven. Two children started at once, one inherited the other's standard error,
+and waiting for the dead one never ended. Windows itself should not leak that handle, but the wait is now bounded everywhere.

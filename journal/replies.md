@@ -1,0 +1,41 @@
+# Reading what real models say
+
+Replies used to be passed on as they came. gpt-oss failed on its second turn, because its channel tags came back as history and its template refuses them. Reasoning ran into the answer, and a tool call was just text.
+
+## One description for each family
+
+| option | |
+|---|---|
+| llama.cpp's own parsers, in `libllama-common` | They have only a C++ interface, which a program without cgo cannot call |
+| a hand-written parser and grammar for each family | Thirteen of each, and each pair can drift apart |
+| **a table of patterns, from which both follow** | A family is about five lines of `dialect.go`, such as `<tool_call>$NAME$ARGUMENTS</tool_call>` |
+
+No large trained model could be run, so the ground truth is each family's real template, which shows how its model was taught to write calls. The tests render calls through twelve templates and parse them back.
+Three more kinds of test close the circle: a model that recites a script through llama.cpp, with real control tokens; a random model that a grammar forces to call a tool; and an independent validator on whatever
+a schema's grammar allows. Kimi K2 and GLM 4.5 are tested on written samples only, and DeepSeek V3.2 and V4.1 not at all; their patterns come from reading their templates.
+
+- **Calls that the model chooses to make are not constrained.** A grammar that differs from a model's habits by one line break could make it worse, and we had no way to see that. A call that cannot be read comes back as content.
+- **Calls are read when the reply ends.** Nothing follows them in any family, and no client can use half of one.
+- **A schema that cannot be enforced is refused**, naming the keyword. Ignoring `multipleOf` would be a wrong answer that looks right.
+- **What a template cannot say about tools goes in the system message.** DeepSeek V3's templates never mention the tools, and Mixtral's has no notion of them. So every model can be offered tools.
+
+## How much of a conversation is evaluated again
+
+A reply must not depend on earlier chats, and logits depend on how tokens were batched, so only whole batches are reused ([why](llama-engine.md)). Batches end at the end of a message once they have a least size.
+Small batches are slow, because each reads nearly every expert of a layer for few tokens. Large ones leave more to evaluate again at the next turn.
+
+A prompt of 2,000 tokens in 21 messages, against one message, on one thread by CPU time. The machine was heavily loaded, and single rates varied by 40%.
+
+| least size | 32, as it was | 128 | 256 | 512 |
+|---|---|---|---|---|
+| speed | 71% | 73% | 83% | 104% |
+
+We chose 384 for the CPU, the largest for which a turn after 3,000 tokens evaluates under 15% of them again. On a GPU it is 512. The price is that a conversation shorter than that is evaluated whole at each turn.
+
+A hybrid's recurrent layers cannot drop tokens, so it used to start from nothing at every turn. It now saves their state after each batch, and keeps six: the latest, and the others spread out, for an edited conversation.
+
+## Smaller things
+
+- Nothing can interrupt the Jinja library, so a template that runs for 10 s or takes 256 MB ends the child process, and the chat says why.
+- The logits were hashed at every token, 600 kB each for a real vocabulary. That is now done only when asked for.
+- The first model that we trained for the demo learned from whole verses, and when greedy it repeated "nor to the land of Egypt" without end. The second learned from sentences of at most 24 words.
