@@ -19,3 +19,5 @@ A connection counts as lossy when the kernel says that it has retransmitted, tha
 stands anywhere, and more connections will carry more. Once the uplink fills, round trips grow and the window rules again. Emulated links never look lossy.
 
 **Left undone.** Uploads from macOS and Windows, and those over QUIC, which is every punched path, have neither. They need a sign of loss that does not come from Linux.
+
+**Since then** [one governor over QUIC](one-governor.md) has replaced both mends, on every system. BBR is still asked for where weights have to go over TCP.

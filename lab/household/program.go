@@ -125,7 +125,8 @@ func (s *swarm) furnish(data, model string) error {
 	if err := os.MkdirAll(folder, 0o700); err != nil || model == "" {
 		return err
 	}
-	return exec.Command("cp", "-al", filepath.Join(s.dir, model, "chatter", "slices"), folder).Run()
+	from := filepath.Join(s.dir, model, "chatter")
+	return exec.Command("cp", "-al", filepath.Join(from, "slices"), filepath.Join(from, "library"), folder).Run()
 }
 
 // playProgram serves, and from Begin on pulls. What has been received is what the disk has gained.

@@ -1,0 +1,70 @@
+# One governor for a node's link
+
+## The problem
+
+Every earlier figure came from links that lose nothing, and from homes in which nobody else lives. On kernel links at a123d0f, without BBR:
+
+- At 2% loss a 20 MB slice from a 100 Mbit/s peer took about two minutes. `home-links`, with 0.5% in each home, failed most of its turns.
+- A node that uploaded added 230 ms to a video call, and left a housemate's upload 13% of the link.
+- A 300/10 link that was uploading downloaded at 129 Mbit/s, because its acknowledgements waited behind the upload.
+
+The two faults pull apart. Whatever ignores loss fills every buffer, and whatever is polite to a buffer by loss is crippled by Wi-Fi. So delay has to be the signal.
+
+## The design
+
+Congestion is at the home's link, which all of its connections share, so the knowledge belongs to the node and not to a connection. That also removes slow start,
+which had been [the main reason](why-real-links-were-slower.md) that real links were slower than emulated ones. `internal/network/governor` is the whole policy, and is pure.
+
+| choice | instead of | why |
+|---|---|---|
+| probes as bare UDP packets | QUIC datagrams, or messages in the stream | a stream is held up by any lost packet, and a datagram is acknowledged. Over TCP they have to be in the stream |
+| split the round trip by the peer's clock, and clamp | a least one-way delay for each direction | drift and lies can then only move delay between directions, and no creeping baseline is needed |
+| set the rate to what left the queue, plus or minus a correction | step the rate up and down | it lands on the link's rate in one step, and after a change too |
+| tell each sender an allowance | pace our reads, or our requests | a window must hold three round trips to ride out loss, so reading slowly lets in bursts of that size; and an ask may stand for long before it is answered |
+| pace writes, above the transport | pace packets, in QUIC's hook | one mechanism for QUIC, TCP and circuits, and a short write can go first |
+| a downlink competes with other traffic | it gives way, as the uplink does | its owner may be waiting for a reply |
+
+The middle column was reasoned about, and not built, except that the spike had stepped rates and paced requests; it held a lone download to 32 to 66 Mbit/s of 100.
+
+## The trade-off: a fork of quic-go, or today's transports
+
+quic-go lets nobody replace its congestion control. apernet/quic-go does, but is four versions behind, comes only as a pseudo-version, and brings uTLS.
+So we built the governor first over what we had, TCP with stock QUIC for punched paths (47a3da5), and then over the fork (5668c02).
+These are bare transports (`go run ./lab/household`), one run each, on virtual machines of 8 cores, with cubic and a round trip of 60 ms.
+
+| | no governor | governor, TCP and stock QUIC | governor, the fork | bar |
+|---|---|---|---|---|
+| a 20 MB slice at 2% loss, dialled and punched (the first two columns extrapolated) | 123, 87 s | 132, 81 s | 2.3, 2.5 s | 3 |
+| 8 senders into 300 Mbit/s at 0.5% | 30 | 29 | 288 | |
+| a 500 Mbit/s uplink at 0.5%, to 4 peers | | 12 | 462 | 450 |
+| added to a call while uploading, p50 and p95 | 230, 250 ms | 14, 28 | 13, 21 | 25, 80 |
+| a housemate's upload, of 20 Mbit/s | 2.6 | 18.5 | 18.3 | 16 |
+| the download on 300/10 while uploading | 129 | 243 | 287 | 260 |
+| cores for a gigabit | 0.3 | 0.3 | 0.5 | 2 |
+| `true-size`, seed 101, p99 excess (the old scheduler) | | 98 s | 104, 102 s | |
+| `home-links`, likewise | 25 of 32 turns failed | 30 of 32 failed | 102, 97 s | |
+
+The governor alone makes a node polite, and does nothing for loss. The fork won. Only package `transport` may import it, and the linter checks that.
+What we need of it is one call, `SetCongestionControl`, and `window.go`. TCP under the governor remains, for where UDP is blocked.
+
+## What went wrong on the way
+
+- **We expected acknowledgements to be the trouble on 300/10.** They took 5 to 7 Mbit/s in the spike. Letting packets gather for 2 ms before QUIC reads them raised the upload
+  only from 7.6 to 8.1 Mbit/s, since a sender's bursts and the lab's links already bunch them. We kept it for the CPU: 0.5 cores for a gigabit instead of 0.7 or 0.8.
+- **A shallow buffer lost 5 to 11% of the call.** The loss was noticed and the rate cut, and the next tick raised it again: we counted dropped packets as having left the queue.
+- **A queue that stands when a peer is first probed is invisible.** With both directions full, the call's delay stayed at 35 ms for ten seconds. Now the rates dip for 150 ms two seconds after a start, every ten after that, and again at once whenever a dip uncovers more.
+- **Pauses look like congestion.** One virtual machine stopped for 100 to 190 ms every few seconds, as Wi-Fi does when it scans. Each pause lowered the believed capacity, QUIC dropped the backlog
+  that followed, and that loss cut the path's limit to almost nothing: 73 Mbit/s of 300. With a rule against each it got 200 to 240. Short spells of congestion now count for little; that came later, and was measured only in virtual time.
+- **Senders that begin together overflow a slow downlink.** In virtual time, with five peers of 200 Mbit/s bursting into 50, the buffer dropped 3.7% of packets. We guessed that the allowance rose too
+  quickly, but slowing that gave little, and lengthened the senders' backlog by half. What mattered was how soon a new sender is counted: from its first bytes, it is 1%. Some overflow is inherent, since nobody can be told sooner than a round trip.
+- **Slow senders' own queues passed for ours.** Six peers that each kept 10 ms in their uplinks held a 150 Mbit/s downlink to 70. Each probe now says how much of the delay is the sender's.
+- **Two collapses were the benchmark's:** its downloader drifted to asking one peer for everything, and its uploader did not read while it wrote, so that probes over TCP waited.
+
+## What it does not do
+
+- Where UDP is blocked, loss still cripples a connection, unless the sender is Linux with BBR.
+- With a 10 ms buffer a housemate's TCP upload gets only 1 or 2 Mbit/s of 20, as it did before: it never builds a queue that we could give way to.
+- A policer, which drops packets without queueing them, is answered only at 10% loss.
+- A node's first transfer overshoots once, by about 100 ms for half a second.
+- A chatter and a donor in one process have a governor each. They aim at the same queue, but nothing makes them share it evenly.
+- It has run only on Linux.
