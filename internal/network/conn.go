@@ -15,12 +15,12 @@ type Protocol uint8
 
 // The protocols. A number is never reused.
 const (
-	Exchange   Protocol = 1 + iota // slices, between neighbours
-	Tracker                        // a peer's reports and questions
-	Proof                          // audits, and proofs before an eviction
-	Errand                         // asks a volunteer to fetch a slice
-	Rendezvous                     // this package's own signalling
-	mirror                         // asks where the caller's packets come from
+	Exchange Protocol = 1 + iota // slices, between neighbours
+	Tracker                      // a peer's reports and questions
+	Proof                        // audits, and proofs before an eviction
+	_
+	Rendezvous // this package's own signalling
+	mirror     // asks where the caller's packets come from
 
 	// These are streams that never become a Conn.
 	callBack    // the answer to a reverse call; the caller then says what it is for

@@ -24,7 +24,6 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/network"
 	"github.com/kestrel-commons/kestrel/internal/peer/donor"
 	"github.com/kestrel-commons/kestrel/internal/peer/exchange"
-	"github.com/kestrel-commons/kestrel/internal/peer/relay"
 	"github.com/kestrel-commons/kestrel/internal/peer/trackerclient"
 	"github.com/kestrel-commons/kestrel/internal/store"
 	"github.com/kestrel-commons/kestrel/internal/tracker"
@@ -100,7 +99,6 @@ type Node struct {
 	exchange  *exchange.Exchange
 	tracker   *tracker.Tracker
 	donor     *donor.Donor
-	volunteer *relay.Volunteer
 	up, down  *rate.Limiter
 
 	models        loadedModels
@@ -212,8 +210,8 @@ func (n *Node) Stats() exchange.Stats {
 
 // RelayedBytes returns what the node has handled on others' behalf: in a tracker's circuits, or on a volunteer's errands.
 func (n *Node) RelayedBytes() int64 {
-	if n.volunteer != nil {
-		return n.volunteer.FetchedBytes()
+	if n.exchange != nil {
+		return n.exchange.Stats().HelpedBytes
 	}
 	return n.host.RelayedBytes()
 }

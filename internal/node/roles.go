@@ -5,10 +5,8 @@ import (
 	"errors"
 	"path/filepath"
 
-	"github.com/kestrel-commons/kestrel/internal/network"
 	"github.com/kestrel-commons/kestrel/internal/peer/donor"
 	"github.com/kestrel-commons/kestrel/internal/peer/exchange"
-	"github.com/kestrel-commons/kestrel/internal/peer/relay"
 	"github.com/kestrel-commons/kestrel/internal/peer/trackerclient"
 	"github.com/kestrel-commons/kestrel/internal/store"
 	"github.com/kestrel-commons/kestrel/internal/tracker"
@@ -42,14 +40,7 @@ func (n *Node) startChatter() error {
 	}
 	n.startPeer(n.store)
 	n.run("cache", n.trimCache)
-	if n.lends() {
-		n.run("lending", n.lend)
-	}
 	return nil
-}
-
-func (n *Node) lends() bool {
-	return n.cfg.Role == wire.Chatter && !n.cfg.NoRelay && !n.cfg.SeedOnly && !n.cfg.Private
 }
 
 func (n *Node) openStore() (err error) {
@@ -69,24 +60,15 @@ func (n *Node) startPeer(holdings store.Reader) {
 		n.up, n.down = sibling.up, sibling.down
 	}
 	n.directory = trackerclient.New(trackerclient.Config{
-		Host: n.host, Library: n.library, Holdings: holdings, Lends: n.lends(), Private: n.cfg.Private, Patience: n.cfg.Patience, Log: n.log,
+		Host: n.host, Library: n.library, Holdings: holdings, Private: n.cfg.Private, Patience: n.cfg.Patience, Log: n.log,
 		PeersPath:   filepath.Join(n.cfg.DataDir, peersFile),
 		VoucherFile: filepath.Join(n.cfg.DataDir, voucherFile),
 	})
-	cfg := exchange.Config{
+	n.exchange = exchange.New(exchange.Config{
 		Host: n.host, Directory: n.directory, Library: n.library, Reader: holdings, Store: n.store,
-		Up: n.up, Down: n.down, Patience: n.cfg.Patience, SeedOnly: n.cfg.SeedOnly, Private: n.cfg.Private, Log: n.log,
-	}
-	fetches := n.store != nil && !n.cfg.SeedOnly
-	if fetches {
-		seeker := relay.NewSeeker(n.directory, n.host, n.library, n.store)
-		cfg.Directory, cfg.AllowsCircuit = seeker, seeker.AllowsCircuit
-	}
-	n.exchange = exchange.New(cfg)
-	if fetches && !n.cfg.NoRelay && !n.cfg.Private {
-		n.volunteer = relay.NewVolunteer(n.library, n.store, n.exchange.Fetch)
-		n.host.Handle(network.Errand, n.volunteer.Serve)
-	}
+		Up: n.up, Down: n.down, Patience: n.cfg.Patience, Log: n.log,
+		SeedOnly: n.cfg.SeedOnly, NoRelay: n.cfg.NoRelay, Private: n.cfg.Private,
+	})
 	n.directory.SetLoad(n.exchange.Load)
 	n.run("directory", n.directory.Run)
 	n.run("exchange", n.exchange.Run)

@@ -54,7 +54,6 @@ type Tracker struct {
 	networks   map[netip.Prefix]*allowance
 	state      *wire.State // replaced, never changed
 	catchUp    catchUp
-	rushes     rushes
 	shortfalls map[manifest.ModelID]*shortfall
 	measured   time.Time // when shortfalls was last brought up to date
 	auditor    auditor
@@ -85,7 +84,6 @@ func New(cfg Config) *Tracker {
 		networks: make(map[netip.Prefix]*allowance),
 		state:    new(wire.State),
 		catchUp:  newCatchUp(cfg.NewSwarm, time.Now()),
-		rushes:   rushes{},
 		copies:   copyCounts{},
 		usage:    newUsage(time.Now()),
 		auditor:  auditor{records: make(map[wire.PeerID]*record)},
@@ -181,11 +179,6 @@ func (t *Tracker) plan(now time.Time) {
 			e.Witnesses = append(e.Witnesses, w.Peer)
 		}
 		m.Evict = append(m.Evict, e)
-	}
-	for _, rush := range t.newsOfRushes(now) {
-		for p := range t.index.Helpers(rush.Model) {
-			to(p).Rush = append(to(p).Rush, rush)
-		}
 	}
 	for _, p := range t.index.Donors() {
 		if s := t.sessions[p.ID]; p.Standing == wire.Leaving && p.Following && !s.released && !placement.Needed(t.index, p) {

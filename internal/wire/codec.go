@@ -130,9 +130,11 @@ const MaxIndexes = 1 << 20
 
 // indexes codes slice indexes as differences, which is about a byte each when
 // they rise.
-func (c *codec) indexes(v *[]uint32) {
+func (c *codec) indexes(v *[]uint32) { c.indexesUpTo(v, MaxIndexes) }
+
+func (c *codec) indexesUpTo(v *[]uint32, most int) {
 	var last uint32
-	list(c, v, MaxIndexes, func(c *codec, index *uint32) {
+	list(c, v, most, func(c *codec, index *uint32) {
 		step := *index - last
 		number(c, &step)
 		if last += step; c.decoding {

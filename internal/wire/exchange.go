@@ -7,7 +7,7 @@ import "github.com/kestrel-commons/kestrel/internal/model/manifest"
 // not wait for the other's.
 //
 //	wants slices                        has slices
-//	Follow, Watch       ------------->
+//	Follow, Wish        ------------->
 //	                    <-------------  Have, now and as it gains more
 //	Request (asks)      ------------->
 //	                    <-------------  Hashes if asked, then Chunks; or Refuse
@@ -18,16 +18,18 @@ import "github.com/kestrel-commons/kestrel/internal/model/manifest"
 
 // Limits on the exchange protocol.
 const (
-	MaxAsks   = 256  // in one Request, and slices in one Watch or parts in one Have
-	MaxWhole  = 8192 // whole slices in one Have, which then fits in MaxPeerFieldBytes
-	MaxOthers = 8    // peers named in one Refuse
+	MaxAsks    = 256  // in one Request, and slices in one list of a Wish or parts in one Have
+	MaxWhole   = 8192 // whole slices in one Have, which then fits in MaxPeerFieldBytes
+	MaxHolders = 3    // that an Ask counts up to
+	MaxOthers  = 8    // peers named in one Refuse
 )
 
 // Greeting introduces a node to a new neighbour.
 type Greeting struct {
 	Self        Peer
-	UpBytesPerS int64 // as in Source
-	Private     bool  // it serves nothing, and is never to be named to others
+	UpBytesPerS int64   // as in Source
+	Load        float64 // likewise
+	Private     bool    // it serves nothing, and is never to be named to others
 }
 
 // Kind implements Message.
@@ -36,6 +38,7 @@ func (*Greeting) Kind() Kind { return KindGreeting }
 func (m *Greeting) fields(c *codec) {
 	c.peer(&m.Self)
 	number(c, &m.UpBytesPerS)
+	c.share(&m.Load)
 	c.bool(&m.Private)
 }
 
@@ -53,8 +56,9 @@ func (m *Ping) fields(c *codec) { c.bool(&m.Reply) }
 // Follow asks to be told which slices of a model the neighbour has, and kept up
 // to date when it has uplink to spare; or, with Stop, no longer to be.
 type Follow struct {
-	Model manifest.ModelID
-	Stop  bool
+	Model     manifest.ModelID
+	Stop      bool
+	UrgencyMs int // as in Request
 }
 
 // Kind implements Message.
@@ -63,18 +67,27 @@ func (*Follow) Kind() Kind { return KindFollow }
 func (m *Follow) fields(c *codec) {
 	c.model(&m.Model)
 	c.bool(&m.Stop)
+	number(c, &m.UrgencyMs)
 }
 
-// Watch asks to be told promptly of each chunk that the neighbour has or gains
-// of some slices, until it has them whole.
-type Watch struct {
-	Refs []manifest.Ref
+// Wish names slices that the sender is short of. A neighbour whose uplink is idle may fetch
+// them, to pass them on. It replaces the last Wish, and lapses after a few seconds.
+type Wish struct {
+	Model     manifest.ModelID
+	UrgencyMs int      // as in Request
+	Needed    []uint32 // awaited, and no volunteer within reach has them
+	Likely    []uint32 // missing, and nearly every chat uses them
 }
 
 // Kind implements Message.
-func (*Watch) Kind() Kind { return KindWatch }
+func (*Wish) Kind() Kind { return KindWish }
 
-func (m *Watch) fields(c *codec) { list(c, &m.Refs, MaxAsks, (*codec).ref) }
+func (m *Wish) fields(c *codec) {
+	c.model(&m.Model)
+	number(c, &m.UrgencyMs)
+	c.indexesUpTo(&m.Needed, MaxAsks)
+	c.indexesUpTo(&m.Likely, MaxAsks)
+}
 
 // Have adds to what a neighbour knows of the sender's slices of one model.
 // Losses are not announced: an ask for a lost slice is refused.
@@ -82,6 +95,9 @@ type Have struct {
 	Model manifest.ModelID
 	Whole []uint32
 	Parts []Part
+
+	UpBytesPerS int64   // as in Source
+	Load        float64 // likewise
 }
 
 // Part is the chunks held of an unfinished slice.
@@ -100,28 +116,31 @@ func (m *Have) fields(c *codec) {
 		number(c, &p.Index)
 		c.chunkSet(&p.Chunks)
 	})
+	number(c, &m.UpBytesPerS)
+	c.share(&m.Load)
 }
 
 // Request asks for chunks, takes earlier asks back, and acknowledges what has
 // arrived. Any of the three may be all that it does.
 type Request struct {
-	Received      uint64 // chunks read from this stream so far, good or not
-	UrgencyMs     int    // how long the swarm has kept the sender's chat waiting
-	UpBytesPerS   int64  // as in Source
-	DownBytesPerS int64  // as measured so far
-	Batch         int    // the most chunks to send at once; zero for no limit
-	Full          bool   // the sender's downlink is, so delays may be its own
-	Cancels       []Ask  // applied before Asks
-	Asks          []Ask
+	Received    uint64  // chunks read from this stream so far, good or not
+	UrgencyMs   int     // how long the swarm has kept the sender's chat waiting
+	UpBytesPerS int64   // as in Source
+	Load        float64 // likewise
+	Batch       int     // the most chunks to send at once
+	Full        bool    // the sender's downlink is, so delays may be its own
+	Cancels     []Ask   // applied before Asks
+	Asks        []Ask
 }
 
-// Ask names some chunks of a slice.
+// Ask names some chunks of a slice. With none, it gives the standing asks for the slice a new class.
 type Ask struct {
-	Ref    manifest.Ref
-	Chunks manifest.ChunkSet
-	Class  Class
-	Hashes bool // the sender lacks the slice's chunk hashes
-	Common bool // it has other sources, and asks a seed only to save time
+	Ref     manifest.Ref
+	Chunks  manifest.ChunkSet
+	Class   Class
+	Hashes  bool // the sender lacks the slice's chunk hashes
+	Spread  bool // the sender has idle uplink, and several neighbours that want the slice
+	Holders int  // volunteers that the sender knows to have the slice, up to MaxHolders
 }
 
 // Kind implements Message.
@@ -131,7 +150,7 @@ func (m *Request) fields(c *codec) {
 	number(c, &m.Received)
 	number(c, &m.UrgencyMs)
 	number(c, &m.UpBytesPerS)
-	number(c, &m.DownBytesPerS)
+	c.share(&m.Load)
 	bounded(c, &m.Batch, manifest.MaxChunks)
 	c.bool(&m.Full)
 	list(c, &m.Cancels, MaxAsks, (*codec).ask)
@@ -143,7 +162,8 @@ func (c *codec) ask(a *Ask) {
 	c.chunkSet(&a.Chunks)
 	c.class(&a.Class)
 	c.bool(&a.Hashes)
-	c.bool(&a.Common)
+	c.bool(&a.Spread)
+	bounded(c, &a.Holders, MaxHolders)
 }
 
 // Hashes carries the hashes of a slice's chunks, end to end.
@@ -187,8 +207,9 @@ func (m *Chunks) Set() manifest.ChunkSet { return manifest.ChunkRange(m.First, m
 type Refuse struct {
 	Ref    manifest.Ref
 	Chunks manifest.ChunkSet
-	Busy   bool   // the sender has them, and may be asked again later
-	Others []Peer // peers that it lately gave chunks of the slice to
+	Busy   bool              // the sender has them, and may be asked again later
+	Sent   manifest.ChunkSet // chunks of the slice that it has lately sent to others
+	Others []Peer            // peers that it lately gave chunks of the slice to
 }
 
 // Kind implements Message.
@@ -198,16 +219,6 @@ func (m *Refuse) fields(c *codec) {
 	c.ref(&m.Ref)
 	c.chunkSet(&m.Chunks)
 	c.bool(&m.Busy)
+	c.chunkSet(&m.Sent)
 	list(c, &m.Others, MaxOthers, (*codec).peer)
 }
-
-// Lead tells a chatter that a seed serves its chat with a model before all
-// others, so that it need not look further. It lapses unless it is repeated.
-type Lead struct {
-	Model manifest.ModelID
-}
-
-// Kind implements Message.
-func (*Lead) Kind() Kind { return KindLead }
-
-func (m *Lead) fields(c *codec) { c.model(&m.Model) }

@@ -7,14 +7,13 @@ type Kind uint8
 const (
 	KindGreeting Kind = 1 + iota
 	KindFollow
-	KindWatch
+	KindWish
 	KindHave
 	KindRequest
 	KindHashes
 	KindChunks
 	KindRefuse
 	KindPing
-	KindLead
 )
 
 // Between a peer and a tracker, and in proofs.
@@ -52,9 +51,6 @@ const (
 	KindKeepAlive
 )
 
-// KindErrand is between a peer and a volunteer relay.
-const KindErrand Kind = 79
-
 // message returns an empty message of kind k, or nil if k is unknown.
 func (k Kind) message() Message {
 	switch k {
@@ -62,8 +58,8 @@ func (k Kind) message() Message {
 		return new(Greeting)
 	case KindFollow:
 		return new(Follow)
-	case KindWatch:
-		return new(Watch)
+	case KindWish:
+		return new(Wish)
 	case KindHave:
 		return new(Have)
 	case KindRequest:
@@ -76,8 +72,6 @@ func (k Kind) message() Message {
 		return new(Refuse)
 	case KindPing:
 		return new(Ping)
-	case KindLead:
-		return new(Lead)
 	case KindHello:
 		return new(Hello)
 	case KindState:
@@ -128,8 +122,6 @@ func (k Kind) message() Message {
 		return new(Reply)
 	case KindKeepAlive:
 		return new(KeepAlive)
-	case KindErrand:
-		return new(Errand)
 	}
 	return nil
 }

@@ -142,11 +142,10 @@ func (m *Report) fields(c *codec) {
 	list(c, &m.Traffic, MaxTraffic, (*codec).traffic)
 }
 
-// Orders is what a tracker would like a donor to do. A chatter gets only rushes.
+// Orders is what a tracker would like a donor to do.
 type Orders struct {
 	Fetch   []Assignment
 	Evict   []Eviction
-	Rush    []Rush
 	Verify  []Slices // they have lost a copy elsewhere, so it should read its own
 	Recheck bool     // it failed an audit, and should check its disk
 	Release bool     // it is leaving, and no slice needs it to stay
@@ -163,17 +162,6 @@ type Assignment struct {
 	Ref   manifest.Ref
 	Class Class
 }
-
-// Rush assigns a volunteer as many of some slices as its idle uplink can put to use:
-// a crowd wants them faster than their holders can send them. It replaces the
-// last Rush for the model, and lapses after RushLife.
-type Rush struct {
-	Model   manifest.ModelID
-	Indexes []uint32
-}
-
-// RushLife is how long a Rush stands unless it is repeated.
-const RushLife = 30 * time.Second
 
 // Eviction suggests that a donor delete a slice, if enough of the witnesses
 // prove their copies to it.
@@ -196,10 +184,6 @@ func (m *Orders) fields(c *codec) {
 	})
 	c.bool(&m.Recheck)
 	c.bool(&m.Release)
-	list(c, &m.Rush, MaxModels, func(c *codec, r *Rush) {
-		c.model(&r.Model)
-		c.indexes(&r.Indexes)
-	})
 	list(c, &m.Verify, MaxModels, func(c *codec, s *Slices) {
 		c.model(&s.Model)
 		c.indexes(&s.Indexes)

@@ -21,11 +21,6 @@ func (b *boaster) hear(m wire.Message) (answers []wire.Message) {
 		b.tracked = m.Models
 	case *wire.Follow:
 		return b.claimToPeer(m.Model)
-	case *wire.Watch:
-		for _, ref := range m.Refs {
-			answers = append(answers, &wire.Have{Model: ref.Model, Whole: []uint32{ref.Index}})
-		}
-		return answers
 	}
 	return refuseAsks(m, false)
 }

@@ -76,7 +76,7 @@ func (s *staller) drip() error {
 	return err
 }
 
-// filler returns a Watch of no slices, padded with fields that readers skip.
+// filler returns a Wish of no slices, padded with fields that readers skip.
 func filler() []byte {
-	return append([]byte{byte(wire.KindWatch), fillerBytes, 0}, make([]byte, fillerBytes)...)
+	return append([]byte{byte(wire.KindWish), fillerBytes, 0}, make([]byte, fillerBytes)...)
 }

@@ -65,11 +65,6 @@ func (n *Net) Assigned(id int) map[manifest.Ref]bool {
 		for _, a := range orders.Fetch {
 			assigned[a.Ref] = true
 		}
-		for _, rush := range orders.Rush {
-			for _, index := range rush.Indexes {
-				assigned[manifest.Ref{Model: rush.Model, Index: index}] = true
-			}
-		}
 	}
 	return assigned
 }

@@ -26,7 +26,7 @@ type chat struct {
 	asked    []manifest.Ref
 	waiting  *fetch // the latest
 	polling  bool
-	prefetch []uint32
+	prefetch []wire.Demand
 }
 
 // pins reports whether the engine is using a slice.
@@ -91,6 +91,7 @@ func (n *node) acquire() {
 	c, asked := &n.chat, n.w.now
 	c.asked, c.misses = c.model.refs(c.misses[0]), c.misses[1:]
 	n.use(c.asked)
+	n.sched.Used(c.asked...)
 	var lone bool
 	c.waiting = n.fetch(wire.ClassDemand, c.asked, func(ok bool) {
 		if !ok {
@@ -131,6 +132,7 @@ func (n *node) endTurn(ok bool) {
 		c.turn.Failed, c.turn.StallS = false, n.w.nowS()-c.turn.BeganS-planned.ComputeS(c.model.spec)
 	}
 	*c = chat{model: c.model}
+	n.turnEnded()
 	n.prefetch(c.model, nil)
 	if n.nextTurn == len(n.turns) {
 		planned.ThinkS = 0

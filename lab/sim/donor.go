@@ -44,12 +44,6 @@ func (n *node) obey(s *session, orders *wire.Orders) {
 			n.after(proofTime, func() { n.done(e.Ref, n.evict(e)) })
 		}
 	}
-	for _, r := range orders.Rush {
-		n.rush(n.w.models[r.Model], r.Indexes)
-	}
-	if orders.Release {
-		n.exit()
-	}
 }
 
 // claim reports whether an order for a slice is to be carried out, in which case done must follow.

@@ -26,7 +26,6 @@ type node struct {
 
 	client trackerClient
 	donor  donor
-	relay  relay
 	chat   chat
 }
 
@@ -186,13 +185,13 @@ func (n *node) readable(ref manifest.Ref) bool {
 }
 
 // fitting cuts a list of guesses short where the missing ones would take more than half the free room.
-func (n *node) fitting(m *model, indexes []uint32) []uint32 {
+func (n *node) fitting(m *model, indexes []wire.Demand) []wire.Demand {
 	roomBytes := n.disk.freeBytes() / 2
 	if roomBytes > m.bytes {
 		return indexes
 	}
-	for k, i := range indexes {
-		if !n.disk.has(m.ref(i)) {
+	for k, d := range indexes {
+		if i := d.Index; !n.disk.has(m.ref(i)) {
 			roomBytes -= int64(m.Slice(int(i)).Bytes)
 		}
 		if roomBytes < 0 {

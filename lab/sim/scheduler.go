@@ -19,7 +19,7 @@ type scheduler struct {
 
 func (n *node) startScheduler() {
 	n.opened = map[manifest.Ref]bool{}
-	n.sched = schedule.New(schedule.Config{Effects: effects{n}, Facts: facts{n}, Rand: n.rng}, n.w.clock())
+	n.sched = schedule.New(schedule.Config{Effects: effects{n}, Facts: facts{n}, Rand: n.rng, Tuning: n.w.Settings.Schedule, TrueDown: n.Link.DownMbit * 1e6 / 8, TrueUp: n.Link.UpMbit * 1e6 / 8}, n.w.clock())
 }
 
 func (n *node) setTime()                                  { n.sched.At(n.w.clock()) }
@@ -31,14 +31,14 @@ func (n *node) unwant(ref manifest.Ref, class wire.Class) { n.sched.Unwant(ref, 
 func (n *node) progress(ref manifest.Ref) time.Time       { return n.sched.Progress(ref) }
 func (n *node) gained(ref manifest.Ref)                   { n.sched.Gained(ref) }
 func (n *node) lost(ref manifest.Ref)                     { n.sched.Lost(ref, manifest.ChunkSet{}) }
-func (n *node) connected(id wire.PeerID) bool             { return n.sched.Connected(id) }
+func (n *node) connected(id wire.PeerID) bool             { return n.sched.Connected(id, n.w.host(id).network()) }
 func (n *node) disconnected(id wire.PeerID)               { n.sched.Disconnected(id) }
 func (n *node) dialFailed(id wire.PeerID)                 { n.sched.DialFailed(id) }
-func (n *node) prefetch(m *model, indexes []uint32)       { n.sched.Prefetch(m.id, n.fitting(m, indexes)) }
-func (n *node) rush(m *model, indexes []uint32)           { n.sched.Rush(m.id, n.fitting(m, indexes)) }
+func (n *node) prefetch(m *model, likely []wire.Demand)   { n.sched.Prefetch(m.id, n.fitting(m, likely)) }
+func (n *node) turnEnded()                                { n.sched.EndTurn() }
 
 // likely returns the slices that a chatter prefetches, given the swarm's counts.
-func likely(demand []wire.Demand) []uint32 { return schedule.Likely(demand) }
+func likely(demand []wire.Demand) []wire.Demand { return schedule.Likely(demand) }
 
 // frame is the payload that stands for a run of chunks.
 type frame struct {
@@ -67,12 +67,17 @@ func (n *node) receive(s *socket, payload any) {
 }
 
 func (n *node) store(from wire.PeerID, f *frame) {
+	if n.sched.InTransit(f.ref) {
+		n.sched.Opened(f.ref, manifest.ChunkSet{})
+		n.sched.Arrived(from, f.ref, f.chunks, f.heldMs, true)
+		return
+	}
 	if wanted, claimed := n.sched.Wanted(f.ref); wanted && f.hashes && !n.opened[f.ref] {
 		if n.open(f.ref, claimed) {
 			n.opened[f.ref] = true
 			n.sched.Opened(f.ref, n.disk.chunks(f.ref))
 		} else {
-			n.sched.Prefetch(f.ref.Model, nil)
+			n.sched.NoRoom(f.ref)
 		}
 	}
 	kept := n.opened[f.ref]
@@ -96,7 +101,7 @@ type effects struct{ *node }
 
 func (n effects) HangUp(id wire.PeerID) { n.hangUp(id) }
 
-func (n effects) Dial(p wire.Peer, allowRelay bool) { n.dial(p, allowRelay && n.allowsCircuit(p.ID)) }
+func (n effects) Dial(p wire.Peer, allowRelay bool) { n.dial(p, allowRelay) }
 
 func (n effects) Send(to wire.PeerID, m wire.Message) { n.send(n.peers[to], n.distort(m)) }
 
@@ -107,7 +112,7 @@ func (n effects) Forget(ref manifest.Ref) {
 
 func (n effects) Upload(to wire.PeerID, a wire.Ask, heldMs int) {
 	s, slice := n.peers[to], n.w.slice(a.Ref)
-	if !n.readable(a.Ref) {
+	if !n.sched.InTransit(a.Ref) && !n.readable(a.Ref) {
 		n.after(0, func() {
 			if n.peers[to] == s {
 				n.sched.Unsent(to, a.Ref, a.Chunks)
@@ -139,5 +144,6 @@ func (n facts) Self() wire.Peer                       { return n.self }
 func (n facts) Slices(id manifest.ModelID) int        { return n.w.models[id].Len() }
 func (n facts) Slice(ref manifest.Ref) manifest.Slice { return n.w.slice(ref) }
 func (n facts) Has(ref manifest.Ref) bool             { return n.disk.has(ref) }
+func (n facts) Fits(bytes int64) bool                 { return n.disk.freeBytes() >= 2*bytes }
 func (n facts) IsSeed(id wire.PeerID) bool            { return n.w.host(id).Role == scenario.Seed }
 func (n facts) Reaches(p wire.Peer) bool              { return n.reaches(p) }

@@ -292,9 +292,6 @@ func (n *node) lookUp(refs []manifest.Ref, class wire.Class, found func([]manife
 			}
 			return lists, bytes
 		}, func(lists [][]wire.Source) {
-			for i, sources := range lists {
-				n.seekRelays(refs[i], class, sources)
-			}
 			found(refs, lists)
 		})
 	}

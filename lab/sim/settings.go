@@ -6,16 +6,20 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/kestrel-commons/kestrel/internal/peer/schedule"
 	"github.com/kestrel-commons/kestrel/internal/tracker/placement"
 )
 
 // Settings is the product's tunable numbers.
 type Settings struct {
 	Placement placement.Policy
+	Schedule  schedule.Tuning
 }
 
 // DefaultSettings returns those that the product runs with.
-func DefaultSettings() Settings { return Settings{Placement: placement.DefaultPolicy()} }
+func DefaultSettings() Settings {
+	return Settings{Placement: placement.DefaultPolicy(), Schedule: schedule.DefaultTuning()}
+}
 
 // Set changes the field that an assignment such as "placement.hot=24" names. Case does not matter.
 func (s *Settings) Set(assignment string) error {

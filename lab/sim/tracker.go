@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"slices"
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/tracker/index"
@@ -13,7 +12,6 @@ import (
 // These are as in package tracker.
 const (
 	planPeriod  = 250 * time.Millisecond
-	rushPeriod  = time.Second
 	quietAfter  = wire.Heartbeat + 3*time.Second
 	catchUpTime = wire.Silence + 10*time.Second
 	settleTime  = 2 * time.Second
@@ -33,7 +31,6 @@ type tracker struct {
 	readyAt  time.Duration // when it will have caught up
 	planFrom time.Duration // when the holders of the latest model will have reported it
 	donors   int           // the most that it has had since it last caught up
-	rushes   map[*model]toldRush
 	suspects map[*host]bool
 }
 
@@ -48,15 +45,10 @@ type member struct {
 	released bool
 }
 
-type toldRush struct {
-	indexes []uint32
-	at      time.Duration
-}
-
 func newTracker(p *process) *tracker {
 	t := &tracker{
 		process: p, index: index.New(p.rng), planner: placement.New(p.w.Settings.Placement, p.rng),
-		members: make([]*member, len(p.w.hosts)), rushes: map[*model]toldRush{}, suspects: map[*host]bool{},
+		members: make([]*member, len(p.w.hosts)), suspects: map[*host]bool{},
 	}
 	if !p.w.settling {
 		t.readyAt = p.w.now + catchUpTime
@@ -198,11 +190,6 @@ func (t *tracker) plan() {
 		}
 		m.Evict = append(m.Evict, e)
 	}
-	for _, rush := range t.newsOfRushes() {
-		for p := range t.index.Helpers(rush.Model) {
-			to(p).Rush = append(to(p).Rush, rush)
-		}
-	}
 	for _, m := range t.members {
 		if m == nil {
 			continue
@@ -214,22 +201,6 @@ func (t *tracker) plan() {
 			t.tell(m, headerBytes, func() { m.node.obey(m.session, orders) })
 		}
 	}
-}
-
-// newsOfRushes returns the rushes that have begun, changed, ended or would soon lapse.
-func (t *tracker) newsOfRushes() (news []wire.Rush) {
-	for _, m := range t.models {
-		told := t.rushes[m]
-		if t.w.now-told.at < rushPeriod {
-			continue
-		}
-		indexes := t.index.Rush(m.id, t.w.clock())
-		if !slices.Equal(indexes, told.indexes) || (len(indexes) > 0 && t.w.now-told.at > wire.RushLife/3) {
-			t.rushes[m] = toldRush{indexes, t.w.now}
-			news = append(news, wire.Rush{Model: m.id, Indexes: indexes})
-		}
-	}
-	return news
 }
 
 // noteClaims stands in for audits, by making a liar a suspect at about the time that they would.

@@ -41,12 +41,6 @@ func (n *node) overhear(s *socket, m wire.Message) {
 		if n.Vice == scenario.Boast && !m.Stop {
 			n.send(s, &wire.Have{Model: m.Model, Whole: n.w.models[m.Model].all})
 		}
-	case *wire.Watch:
-		for _, ref := range m.Refs {
-			if n.Vice == scenario.Boast {
-				n.send(s, &wire.Have{Model: ref.Model, Whole: []uint32{ref.Index}})
-			}
-		}
 	}
 }
 
@@ -57,10 +51,18 @@ func (n *node) distort(m wire.Message) wire.Message {
 	}
 	switch m := m.(type) {
 	case *wire.Greeting:
-		m.UpBytesPerS = claimedBytesPerS
+		m.UpBytesPerS, m.Load = claimedBytesPerS, 0
 	case *wire.Request:
 		m.UrgencyMs += claimedWaitMs
-		m.UpBytesPerS, m.DownBytesPerS = claimedBytesPerS, claimedBytesPerS
+		m.UpBytesPerS = claimedBytesPerS
+	case *wire.Have:
+		m.UpBytesPerS, m.Load = claimedBytesPerS, 0
+	case *wire.Follow:
+		m.UrgencyMs += claimedWaitMs
+	case *wire.Wish:
+		wish := *m
+		wish.UrgencyMs += claimedWaitMs
+		return &wish
 	}
 	return m
 }

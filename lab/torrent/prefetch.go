@@ -68,8 +68,8 @@ func (p *peer) prefetch(ctx context.Context, m *manifest.Manifest, u usage) {
 	var listed []int
 	for {
 		var likely []int
-		for _, index := range schedule.Likely(u.demand(m.Layer)) {
-			likely = append(likely, int(index))
+		for _, use := range schedule.Likely(u.demand(m.Layer)) {
+			likely = append(likely, int(use.Index))
 		}
 		if !slices.Equal(likely, listed) && p.send(order{Do: "prefetch", Model: m.Name(), Slices: likely}) != nil {
 			return

@@ -25,9 +25,6 @@ import (
 type Fetcher interface {
 	// Fetch returns once the slices are all whole, or some cannot be had.
 	Fetch(ctx context.Context, class wire.Class, refs ...manifest.Ref) error
-	// Rush names the slices of a model that a crowd is short of, in place of the
-	// last such list. The fetcher decides how many are worth fetching to pass on.
-	Rush(model manifest.ModelID, indexes []uint32)
 }
 
 // Config is what a Donor works with.
@@ -133,9 +130,6 @@ func (d *Donor) obey(ctx context.Context, orders *wire.Orders, running *sync.Wai
 		if d.claim(e.Ref) {
 			running.Go(func() { d.finish(e.Ref, d.evict(ctx, e), &d.evicted) })
 		}
-	}
-	for _, r := range orders.Rush {
-		d.cfg.Fetcher.Rush(r.Model, r.Indexes)
 	}
 	for _, list := range orders.Verify {
 		for _, i := range list.Indexes {

@@ -47,7 +47,6 @@ func (x effects) Forget(ref manifest.Ref) {
 
 func (x effects) Dial(p wire.Peer, allowRelay bool) {
 	x.background(dialTimeout, func(ctx context.Context) {
-		allowRelay := allowRelay && (x.cfg.AllowsCircuit == nil || x.cfg.AllowsCircuit(p.ID))
 		conn, err := x.cfg.Host.Dial(ctx, p, network.Exchange, network.DialOptions{AllowRelay: allowRelay})
 		if err != nil {
 			x.cfg.Log.Debug("dial failed", "peer", p.ID, "err", err)
@@ -92,6 +91,9 @@ type facts struct{ *Exchange }
 func (x facts) Self() wire.Peer           { return x.cfg.Host.Self() }
 func (x facts) Reaches(p wire.Peer) bool  { return x.cfg.Host.Reaches(p) }
 func (x facts) Has(ref manifest.Ref) bool { return x.cfg.Reader.Has(x.Slice(ref).Hash) }
+
+// Fits leaves at least as much room again for the node's own needs.
+func (x facts) Fits(bytes int64) bool { return x.cfg.Store != nil && x.cfg.Store.Fits(2*bytes) }
 
 func (x facts) Slice(ref manifest.Ref) manifest.Slice {
 	return x.models[ref.Model].Slice(int(ref.Index))

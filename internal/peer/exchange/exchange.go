@@ -45,9 +45,6 @@ type Config struct {
 	Reader    store.Reader // what is served
 	Store     *store.Store // where fetched slices go; nil for a seed
 
-	// AllowsCircuit, if set, may forbid reaching a peer through a tracker.
-	AllowsCircuit func(wire.PeerID) bool
-
 	// Up and Down cap the bytes of weights a second. Nil or rate.Inf is no cap, and the limits may change.
 	Up, Down *rate.Limiter
 	// Patience replaces DefaultPatience.
@@ -56,7 +53,9 @@ type Config struct {
 	Private bool
 	// SeedOnly is as in schedule.Config.
 	SeedOnly bool
-	Log      *slog.Logger
+	// NoRelay keeps the node from fetching slices for others.
+	NoRelay bool
+	Log     *slog.Logger
 }
 
 // Exchange is one node's side of the swarm's traffic in slices.
@@ -99,8 +98,9 @@ func New(cfg Config) *Exchange {
 	}
 	x.ctx, x.stop = context.WithCancel(context.Background())
 	x.sched = schedule.New(schedule.Config{
-		Effects: effects{x}, Facts: facts{x}, SeedOnly: cfg.SeedOnly,
-		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+		Effects: effects{x}, Facts: facts{x}, SeedOnly: cfg.SeedOnly, NoHelp: cfg.NoRelay || cfg.Private,
+		Tuning: schedule.DefaultTuning(),
+		Rand:   rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 	}, time.Now())
 	x.alarm = time.AfterFunc(time.Hour, func() { x.do(func() { x.alarmAt = time.Time{} }) })
 	if !cfg.Private {
@@ -165,40 +165,36 @@ func (x *Exchange) recheck(h manifest.Hash) {
 // then keeps it waiting, the sooner other peers serve it.
 func (x *Exchange) BeginTurn() { x.do(x.sched.BeginTurn) }
 
+// EndTurn reports that the reply is over.
+func (x *Exchange) EndTurn() { x.do(x.sched.EndTurn) }
+
 // Prefetch replaces the list of a model's slices to fetch when the downlink has
 // nothing better to do. They never displace a stored slice.
-func (x *Exchange) Prefetch(model manifest.ModelID, indexes []uint32) {
-	indexes = x.fitting(model, indexes)
-	x.do(func() { x.sched.Prefetch(model, indexes) })
-}
-
-// Rush takes a wire.Rush: slices to fetch as far as the uplink can put them to
-// use. They never displace a stored slice either.
-func (x *Exchange) Rush(model manifest.ModelID, indexes []uint32) {
-	indexes = x.fitting(model, indexes)
-	x.do(func() { x.sched.Rush(model, indexes) })
+func (x *Exchange) Prefetch(model manifest.ModelID, likely []wire.Demand) {
+	likely = x.fitting(model, likely)
+	x.do(func() { x.sched.Prefetch(model, likely) })
 }
 
 // fitting cuts a list of slices short where the missing ones would take more
 // than half the free room. The rest is kept for slices that are surely needed.
-func (x *Exchange) fitting(model manifest.ModelID, indexes []uint32) []uint32 {
+func (x *Exchange) fitting(model manifest.ModelID, likely []wire.Demand) []wire.Demand {
 	m, ok := x.cfg.Library.Model(model)
 	if !ok {
 		return nil
 	}
 	usedBytes, capBytes := x.cfg.Store.Usage()
 	roomBytes := (capBytes - usedBytes) / 2
-	for k, i := range indexes {
-		if int64(i) >= int64(m.Len()) {
-			return indexes[:k]
+	for k, use := range likely {
+		if int64(use.Index) >= int64(m.Len()) {
+			return likely[:k]
 		}
-		if s := m.Slice(int(i)); !x.cfg.Store.Has(s.Hash) {
+		if s := m.Slice(int(use.Index)); !x.cfg.Store.Has(s.Hash) {
 			if roomBytes -= int64(s.Bytes); roomBytes < 0 {
-				return indexes[:k]
+				return likely[:k]
 			}
 		}
 	}
-	return indexes
+	return likely
 }
 
 // Load returns the uplink's capacity as measured so far, and the share in use.

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -29,7 +28,6 @@ type link struct {
 	conn   network.Conn
 	ctx    context.Context // ends at close
 	cancel context.CancelFunc
-	lossy  atomic.Bool
 	id     wire.PeerID
 	caller bool // this end dialled
 	made   time.Time
@@ -69,8 +67,8 @@ func (x *Exchange) join(conn network.Conn, caller bool) {
 			x.sched.Disconnected(l.id)
 		}
 		x.links[l.id] = l
-		if joined = x.sched.Connected(l.id); joined {
-			x.sched.SetSubnet(l.id, conn.Subnet())
+		joined = x.sched.Connected(l.id, conn.Subnet())
+		if joined {
 			x.work.Go(l.read)
 		} else {
 			delete(x.links, l.id)
@@ -149,17 +147,7 @@ func (l *link) write() {
 				l.close() // the reader reports it
 				return
 			}
-			if p.message == nil {
-				l.noteLoss()
-			}
 		}
-	}
-}
-
-// noteLoss tells the scheduler when the connection begins or ceases to be held back by lost packets.
-func (l *link) noteLoss() {
-	if lossy := network.Lossy(l.conn); l.lossy.Swap(lossy) != lossy {
-		l.report(func() { l.x.sched.SetLossy(l.id, lossy) })
 	}
 }
 

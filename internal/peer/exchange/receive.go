@@ -162,6 +162,6 @@ func lost(err error) bool {
 // cannotStore gives a slice up, and with it prefetching, which may be what has
 // taken the room.
 func (x *Exchange) cannotStore(ref manifest.Ref, err error) {
-	x.sched.Prefetch(ref.Model, nil)
+	x.sched.NoRoom(ref)
 	x.finish(ref, fmt.Errorf("storing %s: %w", describe(x.models[ref.Model], ref), err))
 }

@@ -30,8 +30,9 @@ const (
 // Exchange fetches slices into the store.
 type Exchange interface {
 	Fetch(ctx context.Context, class wire.Class, refs ...manifest.Ref) error
-	Prefetch(model manifest.ModelID, indexes []uint32)
+	Prefetch(model manifest.ModelID, likely []wire.Demand)
 	BeginTurn()
+	EndTurn()
 }
 
 // Directory keeps the swarm's counts of which slices chats use.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/peer/schedule"
+	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
 // The swarm's counts are read this often while they are changing, and half as
@@ -25,6 +26,7 @@ func (p *Pager) Turn() (end func()) {
 	defer p.mu.Unlock()
 	p.turns++
 	return func() {
+		p.cfg.Exchange.EndTurn()
 		p.mu.Lock()
 		defer p.mu.Unlock()
 		if p.turns--; p.turns == 0 && p.stopPoll != nil {
@@ -54,7 +56,7 @@ func (p *Pager) prefetch(ctx context.Context) {
 	model := p.cfg.Manifest.ID()
 	defer p.cfg.Exchange.Prefetch(model, nil)
 
-	var listed []uint32
+	var listed []wire.Demand
 	for pause := quickPoll; ; pause = min(2*pause, slowPoll) {
 		if demand, err := p.cfg.Directory.Demand(ctx, model); err == nil {
 			if likely := schedule.Likely(demand); !slices.Equal(likely, listed) {

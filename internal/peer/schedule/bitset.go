@@ -1,34 +1,34 @@
 package schedule
 
-import "math/bits"
+import (
+	"iter"
+	"math/bits"
+)
 
-// bitset is a set of slice indexes.
+// bitset is a set of one model's slices. All of a model's bitsets have the same length.
 type bitset []uint64
 
-func (b bitset) has(i uint32) bool { return int(i/64) < len(b) && b[i/64]&(1<<(i%64)) != 0 }
+func newBitset(slices int) bitset { return make(bitset, (slices+63)/64) }
 
-func (b *bitset) add(i uint32) {
-	if short := int(i/64) + 1 - len(*b); short > 0 {
-		*b = append(*b, make(bitset, short)...)
-	}
-	(*b)[i/64] |= 1 << (i % 64)
-}
+func (b bitset) has(i uint32) bool { return b[i/64]&(1<<(i%64)) != 0 }
+func (b bitset) add(i uint32)      { b[i/64] |= 1 << (i % 64) }
+func (b bitset) remove(i uint32)   { b[i/64] &^= 1 << (i % 64) }
 
-func (b bitset) remove(i uint32) {
-	if b.has(i) {
-		b[i/64] &^= 1 << (i % 64)
-	}
-}
-
-// minus lists, in order, the members of b that are not in other.
-func (b bitset) minus(other bitset) (members []uint32) {
-	for w, word := range b {
-		if w < len(other) {
-			word &^= other[w]
-		}
-		for ; word != 0; word &= word - 1 {
-			members = append(members, uint32(64*w+bits.TrailingZeros64(word)))
+// members yields the members of a set that is computed a word at a time. It starts at
+// the word that holds slice from, and wraps round.
+func members(words int, from uint32, word func(w int) uint64) iter.Seq[uint32] {
+	return func(yield func(uint32) bool) {
+		for k := range words {
+			w := (k + int(from/64)) % words
+			for rest := word(w); rest != 0; rest &= rest - 1 {
+				if !yield(uint32(64*w + bits.TrailingZeros64(rest))) {
+					return
+				}
+			}
 		}
 	}
-	return members
+}
+
+func (b bitset) all() iter.Seq[uint32] {
+	return members(len(b), 0, func(w int) uint64 { return b[w] })
 }

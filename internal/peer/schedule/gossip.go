@@ -3,166 +3,160 @@ package schedule
 import (
 	"slices"
 
-	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-const (
-	// News rides along with other messages at most every passingS. By itself
-	// it goes to a follower every firstNewsS, and half as often each time that
-	// it brings no ask, down to every lastNewsS.
-	passingS   = 0.25
-	firstNewsS = 0.4
-	lastNewsS  = 4.0
-	// newsPerBeat bounds the messages that carry nothing but news.
-	newsPerBeat = 2
-	// maxParts bounds the unfinished slices told, or remembered, of one peer.
-	maxParts = 16
-)
+// gossip keeps neighbours told of what this node has, and has them do the same.
+//
+// News is an invitation to ask. It rides along with other messages, and is sent by itself only
+// to those who would be served if they took it up, the most urgent first. In a crowd, telling
+// everyone everything would cost more messages than the chunks do.
+type gossip struct {
+	*state
+	wants  *wantList
+	upload *uploader
+	next   instant // when news may next be sent by itself
+	told   instant // when there last was nobody left to tell
+}
 
-// told takes a neighbour's news.
-func (s *Scheduler) told(n *neighbour, news *wire.Have) {
-	m := s.models[news.Model]
-	if m == nil || n.seed || s.role == wire.Seed {
+// follow has every neighbour report on the models that are wanted, and on no others.
+func (g *gossip) follow(urgencyS float64) {
+	for _, w := range g.wants.order {
+		w.model.needed = g.now
+	}
+	for _, m := range g.models {
+		following := !g.SeedOnly && (m.guessing || g.now.since(m.needed) < g.StalledS)
+		if following == m.following {
+			continue
+		}
+		m.following = following
+		for _, n := range g.neighbours {
+			g.followAt(n, m, urgencyS)
+		}
+	}
+}
+
+func (g *gossip) followAt(n *neighbour, m *model, urgencyS float64) {
+	if v := n.view(m); !n.seed && m.following != (v != nil && v.following) {
+		n.viewOrNew(m).following = m.following
+		g.Effects.Send(n.peer.ID, &wire.Follow{Model: m.id, Stop: !m.following, UrgencyMs: int(1000 * urgencyS)})
+	}
+}
+
+func (g *gossip) followed(n *neighbour, f *wire.Follow) {
+	m := g.model(f.Model)
+	if m == nil {
+		return
+	}
+	v := n.viewOrNew(m)
+	v.followed = !f.Stop
+	if v.followed {
+		g.tell(n, v)
+	}
+}
+
+// heard takes a neighbour's news.
+func (g *gossip) heard(n *neighbour, news *wire.Have) {
+	m := g.model(news.Model)
+	if m == nil || n.seed || g.role == wire.Seed {
 		return
 	}
 	v := n.viewOrNew(m)
 	for _, index := range news.Whole {
-		if int64(index) < int64(m.slices) && s.believes(n, m.ref(index)) {
+		if m.contains(index) {
 			v.gain(index)
 		}
 	}
 	for _, part := range news.Parts {
-		if ref := m.ref(part.Index); s.wants.byRef[ref] == nil || !s.believes(n, ref) {
-			continue
-		}
-		v.dropPart(part.Index)
-		v.parts = append(v.parts[max(0, len(v.parts)+1-maxParts):], part)
-	}
-	n.barren = 0
-	s.touch(n)
-}
-
-// believes reports whether to take a neighbour's word that it has a slice.
-func (s *Scheduler) believes(n *neighbour, ref manifest.Ref) bool {
-	if !n.doubted {
-		return true
-	}
-	w := s.wants.byRef[ref]
-	return w != nil && s.inNeed(w)
-}
-
-func (s *Scheduler) followed(n *neighbour, f *wire.Follow) {
-	if m := s.modelOf(manifest.Ref{Model: f.Model}); m != nil {
-		v := n.viewOrNew(m)
-		if v.followed = !f.Stop; v.followed {
-			s.tell(n, v)
+		if m.contains(part.Index) {
+			v.gainPart(part)
 		}
 	}
 }
 
-func (s *Scheduler) watched(n *neighbour, watch *wire.Watch) {
-	for _, ref := range watch.Refs {
-		m := s.modelOf(ref)
-		if m == nil {
-			continue
+// announce sends news by itself, and returns when it next has some to send.
+func (g *gossip) announce() instant {
+	if !slices.ContainsFunc(g.models, func(m *model) bool { return m.changed > g.told }) {
+		return never
+	}
+	if g.now < g.next {
+		return g.next
+	}
+	const together = 3 // messages for one wake-up
+	g.next = g.now.plus(together / g.NewsPerS)
+	cutoffS := g.upload.cutoffS()
+	for sent := 0; sent < together; {
+		n, v, urgencyS := g.mostUrgent()
+		if n == nil {
+			g.told = g.now
+			return never
 		}
-		if v := n.viewOrNew(m); len(v.watched) < wire.MaxAsks && !slices.Contains(v.watched, ref.Index) {
-			v.watched, v.toldAt = append(v.watched, ref.Index), 0
-			v.told.remove(ref.Index)
+		if urgencyS < cutoffS {
+			break
+		}
+		if g.tell(n, v) {
+			sent++
 		}
 	}
-	for _, v := range n.views {
-		if v.toldAt == 0 && len(v.watched) > 0 {
-			s.tell(n, v)
-		}
-	}
+	return g.next
 }
 
-// gossip sends the news that cannot wait for a ride. Watchers hear at once.
-// Followers hear only if there is uplink to spare for them: in a crowd, telling
-// everyone everything would cost more messages than the chunks do.
-func (s *Scheduler) gossip() {
-	budget := newsPerBeat
-	if !s.hasSpareUplink() || len(s.neighbours) == 0 {
-		budget = 0
-	}
-	start := s.Rand.IntN(len(s.neighbours) + 1)
-	for i := range s.neighbours {
-		n := s.neighbours[(start+i)%len(s.neighbours)]
+// mostUrgent returns the follower that most needs news. One that has been quiet is taken to have been kept waiting since.
+func (g *gossip) mostUrgent() (best *neighbour, bestView *view, bestS float64) {
+	for _, n := range g.neighbours {
 		for _, v := range n.views {
-			switch {
-			case !v.stale():
-			case s.watchedNews(v):
-				s.tell(n, v)
-			case budget > 0 && v.followed && len(n.queue) == 0 && s.since(v.toldAt) > v.quietS && s.tell(n, v):
-				v.quietS = min(max(2*v.quietS, firstNewsS), lastNewsS)
-				budget--
+			if !v.stale() {
+				continue
+			}
+			urgencyS := n.urgencyS + g.now.since(max(n.urgencyAt, v.toldAt))*8
+			if len(n.queue) > 0 {
+				urgencyS = -1e9
+			}
+			if best == nil || urgencyS > bestS {
+				best, bestView, bestS = n, v, urgencyS
 			}
 		}
 	}
+	return best, bestView, bestS
 }
 
-func (v *view) stale() bool { return v.model.changed > v.toldAt }
-
-// watchedNews reports whether a slice that the neighbour watches has grown.
-func (s *Scheduler) watchedNews(v *view) bool {
-	return slices.ContainsFunc(v.watched, func(index uint32) bool {
-		w := s.wants.byRef[v.model.ref(index)]
-		return w == nil || w.gained > v.toldAt
-	})
-}
-
-// hasNews reports whether anything was gained so lately that some neighbour may
-// not have heard yet.
-func (s *Scheduler) hasNews() bool {
-	for _, m := range s.learned {
-		if s.since(m.changed) < lastNewsS {
-			return true
-		}
-	}
-	return false
-}
+func (v *view) stale() bool { return v.followed && v.model.changed > v.toldAt }
 
 // tellInPassing adds news to a message that is going to a neighbour anyway.
-func (s *Scheduler) tellInPassing(n *neighbour) {
+func (g *gossip) tellInPassing(n *neighbour) {
 	for _, v := range n.views {
-		if v.followed && v.stale() && s.since(v.toldAt) > passingS {
-			s.tell(n, v)
+		if v.stale() && g.now.since(v.toldAt) > g.BeatS {
+			g.tell(n, v)
 		}
 	}
 }
 
-// tell sends a neighbour what it has not heard, and reports whether there was any.
-func (s *Scheduler) tell(n *neighbour, v *view) bool {
-	news := &wire.Have{Model: v.model.id}
-	if v.followed {
-		news.Whole = v.model.held.minus(v.told)
-	}
-	v.watched = slices.DeleteFunc(v.watched, func(index uint32) bool {
-		if v.model.held.has(index) && !v.followed {
-			news.Whole = append(news.Whole, index)
-		}
-		return s.wants.byRef[v.model.ref(index)] == nil
-	})
-	for _, index := range news.Whole {
+// tell sends a neighbour what it has not heard of the slices that it lacks, and reports whether there was any.
+func (g *gossip) tell(n *neighbour, v *view) bool {
+	m := v.model
+	whole := slices.Collect(members(len(m.held), 0, func(w int) uint64 { return m.held[w] &^ v.told[w] &^ v.holds[w] }))
+	for _, index := range whole {
 		v.told.add(index)
 	}
-	for _, w := range s.wants.begun {
-		index := w.ref.Index
-		if w.model == v.model && w.gained > v.toldAt && !v.holds.has(index) && len(news.Parts) < maxParts &&
-			(v.followed || slices.Contains(v.watched, index)) {
-			news.Parts = append(news.Parts, wire.Part{Index: index, Chunks: w.have})
+	var parts []wire.Part
+	for _, w := range g.wants.order {
+		if w.model == m && w.gained > v.toldAt && !v.holds.has(w.ref.Index) && len(parts) < wire.MaxAsks {
+			parts = append(parts, wire.Part{Index: w.ref.Index, Chunks: w.have})
 		}
 	}
-	v.toldAt = s.now
-	if len(news.Whole)+len(news.Parts) == 0 {
-		return false
+	v.toldAt = g.now
+	any := len(whole)+len(parts) > 0
+	for len(whole)+len(parts) > 0 {
+		news := &wire.Have{Model: m.id, Parts: parts}
+		news.Whole, whole = split(whole, wire.MaxWhole)
+		news.UpBytesPerS, news.Load = g.upload.link.report()
+		g.Effects.Send(n.peer.ID, news)
+		parts = nil
 	}
-	for len(news.Whole) > wire.MaxWhole {
-		s.Effects.Send(n.peer.ID, &wire.Have{Model: news.Model, Whole: news.Whole[:wire.MaxWhole]})
-		news.Whole = news.Whole[wire.MaxWhole:]
-	}
-	s.Effects.Send(n.peer.ID, news)
-	return true
+	return any
+}
+
+func split[T any](list []T, most int) (head, rest []T) {
+	most = min(most, len(list))
+	return list[:most], list[most:]
 }

@@ -1,96 +1,202 @@
 package schedule
 
-import "github.com/kestrel-commons/kestrel/internal/wire"
+import (
+	"maps"
+	"net/netip"
+	"slices"
 
-// A node that wants much of a model does not look each slice up. It keeps a mesh
-// of neighbours that have the model, and follows what they hold.
-const (
-	// meshWants is the number of wants from which that pays.
-	meshWants = 4
-	// followLingerS bridges the gaps between one layer's wants and the next's.
-	followLingerS = 2.0
-	// A chatter's mesh starts at meshSize neighbours, and a donor's at
-	// donorMeshSize. Until the downlink is full, a chatter adds meshGrowth more
-	// every discoverS, and every rewireS once it has meshMost.
-	meshSize      = 24
-	donorMeshSize = 16
-	meshGrowth    = 8
-	meshMost      = 32
-	discoverS     = 2.0
-	rewireS       = 24.0
+	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// tendMesh follows the neighbours, and looks for more, for each model that much
-// is wanted of.
-func (s *Scheduler) tendMesh() {
-	if s.SeedOnly || s.role == wire.Seed {
-		return
+// Limits and timeouts of connections.
+const (
+	// volunteerNeighbours leaves room, within a volunteer's 100 connections, for trackers, audits and dials.
+	volunteerNeighbours = 84
+	seedNeighbours      = 8000
+	// maxDials bounds the dials in progress, for the sake of home routers.
+	maxDials = 32
+
+	// A neighbour that is silent is pinged, sooner if it owes chunks, and dropped if it stays
+	// silent. Peers die without a word, and routers forget quiet flows.
+	quietOwingS = 10.0
+	quietIdleS  = 120.0
+	pongS       = 25.0
+	// unusedS without a chunk either way ends a connection.
+	unusedS = 300.0
+	// How long a peer is not dialled after a hang-up or a failed dial, and not asked after a lie.
+	partedS = 5.0
+	liarS   = 3600.0
+	// unknownRTTS is assumed until a ping comes back.
+	unknownRTTS = 0.1
+)
+
+// neighbour is a peer that this node has an exchange stream with.
+type neighbour struct {
+	peer      wire.Peer
+	network   netip.Prefix
+	seed      bool
+	gone      bool
+	unhelpful bool
+	joined    instant
+	heard     instant
+	pinged    instant // zero unless a reply is due
+	rttS      float64
+	timed     bool  // rttS is measured
+	traffic   meter // bytes either way
+	views     []*view
+
+	// These are its own word.
+	uplink, load float64
+	urgencyS     float64
+	urgencyAt    instant
+
+	source
+	requester
+}
+
+// mesh decides whom this node is connected to.
+type mesh struct {
+	*state
+	dialling  map[wire.PeerID]bool
+	avoided   map[wire.PeerID]instant // not to be dialled until then, save as a last resort
+	leastRTTS float64                 // to any neighbour, ever
+	dropped   func(*neighbour)        // tells the other parts of the policy
+}
+
+// dial starts to connect to a peer, unless it is connected or too many dials are under way.
+func (m *mesh) dial(p wire.Peer, allowRelay bool) {
+	if m.mayDial(p) {
+		m.dialling[p.ID] = true
+		m.Effects.Dial(p, allowRelay)
 	}
-	for _, m := range s.learned {
-		wanted := s.wantsMuchOf(m)
-		if wanted {
-			m.wanted = s.now
-		} else if !m.following {
-			continue
+}
+
+func (m *mesh) mayDial(p wire.Peer) bool {
+	if m.byID[p.ID] != nil || m.dialling[p.ID] || p.ID == m.Facts.Self().ID {
+		return false
+	}
+	return len(m.dialling) < maxDials || m.Facts.IsSeed(p.ID)
+}
+
+// promising reports whether nothing is known against a peer as a source.
+func (m *mesh) promising(p wire.Peer) bool {
+	if n := m.byID[p.ID]; n != nil {
+		return n.letDowns == 0
+	}
+	return m.now >= m.avoided[p.ID] && m.Facts.Reaches(p)
+}
+
+func (m *mesh) avoid(id wire.PeerID, until instant) { m.avoided[id] = max(m.avoided[id], until) }
+
+func (m *mesh) dialFailed(id wire.PeerID) {
+	delete(m.dialling, id)
+	m.avoid(id, m.now.plus(partedS))
+}
+
+// join takes a new connection. It returns nil if there is no room for it.
+func (m *mesh) join(id wire.PeerID, network netip.Prefix) *neighbour {
+	dialled := m.dialling[id]
+	delete(m.dialling, id)
+	if !m.makeRoom(dialled) {
+		return nil
+	}
+	n := &neighbour{
+		peer: wire.Peer{ID: id}, network: network, seed: m.Facts.IsSeed(id),
+		joined: m.now, heard: m.now, rttS: unknownRTTS, traffic: meter{spanS: m.BurstS},
+	}
+	if until := m.avoided[id]; until > m.now.plus(partedS) {
+		n.resting, n.letDowns = until, mostLetDowns
+	}
+	m.neighbours = append(m.neighbours, n)
+	m.byID[id] = n
+	return n
+}
+
+// makeRoom drops the least useful neighbour if there are too many. A stranger who calls
+// is not worth one that is new, or in the middle of a transfer.
+func (m *mesh) makeRoom(dialled bool) bool {
+	most := volunteerNeighbours
+	if m.role == wire.Seed {
+		most = seedNeighbours
+	}
+	if len(m.neighbours) < most {
+		return true
+	}
+	var least *neighbour
+	var leastRank rank
+	for _, n := range m.neighbours {
+		r := rank{value: n.traffic.rate(m.now)}
+		if n.seed || n.pending > 0 || len(n.flights) > 0 || m.now.since(n.joined) < m.StalledS {
+			r.tier = 1
 		}
-		m.following = s.since(m.wanted) < followLingerS
-		mesh := 0
-		for _, n := range s.neighbours {
-			s.follow(n, m)
-			if v := n.view(m); v != nil && len(v.holds) > 0 {
-				mesh++
+		if (dialled || r.tier == 0) && (least == nil || leastRank.beats(r)) {
+			least, leastRank = n, r
+		}
+	}
+	if least != nil {
+		m.hangUp(least)
+	}
+	return least != nil
+}
+
+// part forgets a neighbour whose connection has ended.
+func (m *mesh) part(n *neighbour) {
+	n.gone = true
+	m.dropped(n)
+	for _, v := range n.views {
+		for index := range v.holds.all() {
+			v.model.copies[index]--
+		}
+	}
+	delete(m.byID, n.peer.ID)
+	m.neighbours = without(m.neighbours, n)
+	m.avoid(n.peer.ID, max(n.resting, m.now.plus(partedS)))
+}
+
+func (m *mesh) hangUp(n *neighbour) {
+	m.part(n)
+	m.Effects.HangUp(n.peer.ID)
+}
+
+func (m *mesh) ping(n *neighbour) {
+	n.pinged = m.now
+	m.Effects.Send(n.peer.ID, &wire.Ping{})
+}
+
+func (m *mesh) pinged(n *neighbour, p *wire.Ping) {
+	switch {
+	case !p.Reply:
+		m.Effects.Send(n.peer.ID, &wire.Ping{Reply: true})
+	case n.pinged != 0:
+		if rttS := m.now.since(n.pinged); !n.timed || rttS < n.rttS {
+			n.rttS, n.timed = rttS, true
+		}
+		n.pinged, m.leastRTTS = 0, min(m.leastRTTS, n.rttS)
+	}
+}
+
+// tend drops the dead and the unused.
+func (m *mesh) tend() {
+	for _, n := range slices.Backward(m.neighbours) {
+		quietS := m.now.since(n.heard)
+		switch {
+		case quietS < quietOwingS:
+		case n.pinged != 0:
+			if min(quietS, m.now.since(n.pinged)) > pongS {
+				m.hangUp(n)
 			}
-		}
-		if more := s.meshLacks(m, mesh); wanted && more > 0 {
-			m.discovered = s.now
-			s.Effects.Discover(m.id, more)
+		case n.pending == 0 && m.now.since(max(n.joined, n.traffic.at)) > unusedS:
+			m.hangUp(n)
+		case n.pending > 0 || quietS > quietIdleS:
+			m.ping(n)
 		}
 	}
+	maps.DeleteFunc(m.avoided, func(_ wire.PeerID, until instant) bool { return m.now > until })
 }
 
-func (s *Scheduler) wantsMuchOf(m *model) bool {
-	wants, likelyCount := 0, m.stake == nil || s.mayStake(m.stake)
-	for _, w := range s.wants.order {
-		if w.model == m && (w.class == wire.ClassDemand || (w.likely && likelyCount)) {
-			if wants++; wants == meshWants {
-				return true
-			}
-		}
+func without[T comparable](list []T, item T) []T {
+	if i := slices.Index(list, item); i >= 0 {
+		return slices.Delete(list, i, i+1)
 	}
-	return false
-}
-
-// meshLacks returns how many more neighbours to look for now.
-func (s *Scheduler) meshLacks(m *model, mesh int) int {
-	size, pauseS := meshSize, discoverS
-	if m.stake != nil {
-		size = donorMeshSize
-	}
-	if mesh >= size/2 {
-		if m.stake != nil || s.down.full(s.now) {
-			return 0
-		}
-		if len(s.neighbours) >= meshMost {
-			pauseS = rewireS
-		}
-	}
-	if s.since(m.discovered) < pauseS {
-		return 0
-	}
-	return max(size-mesh, meshGrowth)
-}
-
-// follow starts or stops following a neighbour, as the model's wants require.
-func (s *Scheduler) follow(n *neighbour, m *model) {
-	if v := n.view(m); !n.seed && m.following != (v != nil && v.following) {
-		n.viewOrNew(m).following = m.following
-		s.Effects.Send(n.peer.ID, &wire.Follow{Model: m.id, Stop: !m.following})
-	}
-}
-
-// Discovered takes the answer to a Discover.
-func (s *Scheduler) Discovered(sources []wire.Source) {
-	for _, source := range sources {
-		s.dial(source.Peer, false)
-	}
+	return list
 }

@@ -6,138 +6,155 @@ import (
 	"slices"
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-const (
-	// A download is in bulk from bulkWants wants that will take bulkS. It then
-	// aims at throughput, with few messages; otherwise at the last chunk's time.
-	bulkWants = 3
-	bulkS     = 1.0
-	// slackS is how much later than a slice's other chunks one may come.
-	slackS = 0.1
-	// replanGapS keeps a burst of arrivals from causing a plan each.
-	replanGapS = 0.02
-)
-
-// plan is the last look at all wants and sources together. Until the next, each
-// source is simply refilled as it delivers.
-type plan struct {
-	at    instant
-	stale bool
-
-	bulk  bool
-	workS float64 // that the downlink has in chunks not yet asked for
-	// offset is how far into a slice this node starts. It is drawn at random, so
-	// that peers who want the same slice get different chunks to trade.
-	offset    float64
-	luck      uint32 // shuffles slices, likewise
-	scouted   instant
-	tapCredit tapCredit
-	seedRests instant // it is not to be asked for likely slices until then
+// survey is what the last plan found of a want's sources.
+type survey struct {
+	supply    float64 // bytes a second that volunteers should deliver
+	allSupply float64
+	uplinks   float64           // their uplinks together
+	nearby    manifest.ChunkSet // the chunks that any of them has
+	finishS   float64           // how soon all sources could deliver the rest, if they did nothing else
+	// lastResort says that it has stalled, so that even sources that are resting may be asked.
+	lastResort bool
 }
 
-// stir notes that the sources have changed. In bulk, that can wait for the beat.
-func (s *Scheduler) stir() {
-	s.plan.stale = s.plan.stale || (len(s.wants.order) > 0 && !s.plan.bulk)
+// holders returns about how many volunteers have a slice, which tells a source how scarce it is.
+func (w *want) holders() int {
+	holders := max(int(w.model.copies[w.ref.Index]), w.search.listed)
+	if !w.claimed() && w.errand == noErrand {
+		holders = max(holders, 1) // it is likely because some chat has had it
+	}
+	return min(holders, wire.MaxHolders)
 }
 
-func (s *Scheduler) replan() {
-	s.plan.at = s.now
-	s.sortWants()
-	s.down.age(s.now, s.neighbours)
-	s.tendMesh()
-	if len(s.wants.order) > 0 {
-		s.setDeadlines()
-		s.seek()
-		// The quickest sources choose first, since the downlink's room may run out.
-		slices.SortFunc(s.neighbours, func(a, b *neighbour) int { return cmp.Compare(a.nextS, b.nextS) })
-		for _, n := range s.neighbours {
-			s.unblock(n)
-			s.fill(n)
+// stir notes that a want's sources have changed. Unless a chat is waiting, that can wait for the beat.
+func (d *downloader) stir(w *want) {
+	if w.awaited() {
+		d.nextPlan = min(d.nextPlan, max(d.now, d.planned.plus(d.QuickBeatS/3)))
+	}
+}
+
+// plan looks at all wants and sources together. Until the next one, each source is simply refilled as it delivers.
+func (d *downloader) plan() {
+	d.planned, d.nextPlan = d.now, d.now.plus(d.BeatS)
+	d.link.age()
+	for _, m := range d.models {
+		if len(m.demand) > 0 && d.now.since(m.guessed) > 1 {
+			d.reguess(m)
 		}
-		s.rescue()
-		s.turn.cause = s.cause()
 	}
-	s.plan.stale = false
+	for _, n := range d.neighbours {
+		n.nextS = d.etaS(n, n.ahead(wire.ClassDemand), d.chunkBytes)
+		n.supply = 1 / (1/d.rate(n) + d.silenceS(n)/d.chunkBytes)
+	}
+	d.surveyAll()
+	// A source does most good on the slice that has the fewest others.
+	slices.SortStableFunc(d.wants.order, func(a, b *want) int {
+		if a.class == b.class && a.errand != b.errand {
+			return cmp.Compare(b.errand, a.errand)
+		}
+		if a.class != b.class || a.claimed() != b.claimed() || !a.awaited() {
+			return cmp.Or(cmp.Compare(a.class, b.class), cmp.Compare(b.have.Len(), a.have.Len()))
+		}
+		return cmp.Compare(a.uplinks, b.uplinks)
+	})
+	// The quickest sources choose first, since the downlink's room may run out.
+	slices.SortFunc(d.neighbours, func(a, b *neighbour) int { return cmp.Compare(a.nextS, b.nextS) })
+	for _, n := range d.neighbours {
+		d.fill(n)
+	}
+	d.hedge()
 }
 
-// setDeadlines says when each want is due: when the downlink can have got
-// through it and all before it, or when its own sources can have delivered it,
-// whichever is later. A slice that is only likely has half the download's time.
-func (s *Scheduler) setDeadlines() {
-	s.chunkBytes = s.wants.order[0].model.chunkBytes
-	s.down.limit = s.DownCapBytesPerS / float64(s.chunkBytes)
-	for _, n := range s.neighbours {
-		n.nextS = s.etaS(n, n.pipeline+1)
-		n.supply = 1 / (1/s.rate(n) + s.silenceS(n))
+// surveyAll surveys the wants, and sets the deadline of those that a chat awaits. It cannot go on
+// until it has them all, so they share one: the soonest that the downlink and the sources allow.
+func (d *downloader) surveyAll() {
+	var awaitedBytes, slowestS float64
+	d.suppliers = d.suppliers[:0]
+	for _, n := range d.neighbours {
+		n.supplies = false
 	}
-	var all, ahead int
-	for _, w := range s.wants.order {
-		all += w.missing().Len()
-	}
-	s.plan.workS = s.down.takesS(all - s.down.pipeline)
-	s.plan.bulk = (len(s.wants.order) >= bulkWants && s.down.takesS(all) > bulkS) || s.wants.order[0].search.seedAlone
-
-	s.down.setAhead(s.plan.bulk, s.latenessS())
-	late := s.plan.bulk && s.latenessS() > lateS && !s.down.full(s.now)
-	if late {
-		s.dialSeeds(false)
-	}
-	for _, w := range s.wants.order {
-		ahead += w.missing().Len()
-		if w.claimed() {
-			w.dueS = max(s.down.takesS(ahead), s.survey(w)) + slackS
+	for _, w := range d.wants.order {
+		if w.class == wire.ClassExtra && !w.claimed() {
 			continue
 		}
-		w.dueS = s.down.takesS(max(ahead, all/2)) + slackS
-		w.search.seedAlone = false
-		w.search.useSeed = (late || w.nearby() < scarceCopies) && (s.spreads() || !w.staked()) && s.now >= s.plan.seedRests
+		d.survey(w)
+		if w.awaited() {
+			awaitedBytes += w.bytes(w.missing())
+			slowestS = max(slowestS, w.finishS)
+		}
+	}
+	d.supply = 0
+	for _, n := range d.neighbours {
+		if n.supplies {
+			d.supply += n.supply
+		}
+	}
+	d.downlinkS = awaitedBytes / d.link.capacity()
+	dueS := max(d.downlinkS, slowestS, awaitedBytes/max(d.supply, 1e-9))
+	d.due = d.now.plus(dueS + d.SlackS)
+	if d.wants.awaited > 0 && !d.hasOtherWork() {
+		d.nextPlan = d.now.plus(min(max(dueS/4, d.QuickBeatS), d.BeatS))
 	}
 }
 
-// survey counts a want's sources, and returns how soon they could deliver it.
-func (s *Scheduler) survey(w *want) float64 {
-	missing, unasked, h := w.missing(), w.unasked(), &w.search
-	h.supply, h.holders, h.proven = 0, 0, 0
+func (d *downloader) survey(w *want) {
+	missing, unasked := w.missing(), w.unasked()
+	w.survey = survey{lastResort: w.lastResort && w.idleS(d.now) > d.StalledS}
 	supply, soonestS := 0.0, math.Inf(1)
-	for _, n := range s.neighbours {
-		offer := n.offer(w).Intersect(missing)
-		if offer.Empty() || s.now < n.resting {
-			continue
-		}
-		share := n.supply * float64(offer.Len()) / float64(missing.Len())
-		if supply += share; !n.seed {
-			h.supply += share
-			if offer == missing {
-				h.holders++
-				h.proven += int(min(n.received, 1))
-			}
-		}
+	count := func(n *neighbour, offer manifest.ChunkSet) float64 {
+		share := float64(offer.Len()) / float64(missing.Len())
+		supply += n.supply * share
+		n.supplies = n.supplies || w.awaited()
 		if !offer.Intersect(unasked).Empty() {
 			soonestS = min(soonestS, n.nextS)
+		}
+		return share
+	}
+	for _, n := range d.neighbours {
+		v := n.view(w.model)
+		if !v.hasSome(w.ref.Index) || d.now < n.resting {
+			continue
+		}
+		offer := v.offer(w).Intersect(missing)
+		if !offer.Empty() {
+			share := count(n, offer)
+			w.supply += n.supply * share
+			w.uplinks += cmp.Or(n.uplink, d.ordinary()) * share
+			w.nearby = w.nearby.Union(offer)
+		}
+	}
+	w.lastResort = w.lastResort || (w.claimed() && w.supply < w.chunkBytes && w.idleS(d.now) > d.StalledS)
+	for _, n := range d.seeds {
+		if !missing.Empty() && d.usesSeed(w, n.uplink) {
+			count(n, missing)
 		}
 	}
 	if math.IsInf(soonestS, 1) {
 		soonestS = 0
 	}
-	// With no source, any that turns up is soon enough.
-	return soonestS + float64(missing.Len())/max(supply, 0.01)
+	w.allSupply = supply
+	w.finishS = soonestS + w.bytes(missing)/max(supply, 1e-9)
 }
 
-// offer returns the chunks of a want that a neighbour may be asked for.
-func (n *neighbour) offer(w *want) (chunks manifest.ChunkSet) {
-	if n.seed {
-		if w.search.useSeed {
-			return w.all
-		}
-		return chunks
-	}
-	switch v := n.view(w.model); {
-	case v == nil || w.search.seedAlone:
-		return chunks
-	case v.holds.has(w.ref.Index):
-		return w.all
+// usesSeed reports whether a seed is a source of a want. It is the only way in for a new
+// model, so it is spared wherever its uplink would add little to the volunteers'.
+func (d *downloader) usesSeed(w *want, uplink float64) bool {
+	switch h := &w.search; {
+	case d.SeedOnly, w.lastResort && (w.class != wire.ClassExtra || w.idleS(d.now) > 10*d.StalledS):
+		return true
+	case w.claimed() && h.lookups == 0 && w.idleS(d.now) < firstRetryS && w.model.copies[w.ref.Index] > 0:
+		return false
+	case w.class == wire.ClassRepair || w.class == wire.ClassExtra:
+		return w.claimed() && h.lookups > 0 && w.holders() == 0
 	default:
-		return v.part(w.ref.Index)
+		return w.uplinks < d.SeedFactor*cmp.Or(uplink, d.link.capacity())
 	}
+}
+
+// hasOtherWork reports whether the downlink has something useful to do while the chat waits.
+func (d *downloader) hasOtherWork() bool {
+	return d.link.fresh[wire.ClassPrefetch] > d.link.capacity()*d.SlackS
 }

@@ -1,9 +1,8 @@
 package schedule
 
 import (
+	"math"
 	"time"
-
-	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
 // Cause is what a waiting chat is waiting for.
@@ -31,125 +30,64 @@ type Wait struct {
 	Bytes int64
 }
 
-const (
-	// A downlink is seldom seen at full speed in a crowd. Until it has been full
-	// (over provenLoad) for provenS, it is taken to be up to optimism faster than measured.
-	optimism   = 0.25
-	provenS    = 8.0
-	provenLoad = 0.93
-	// shortBonusS is the extra urgency of a chat that lacks little: serving
-	// it first delays the others by little.
-	shortBonusS = 5.0
-	// spareBonusS is the extra urgency of a node with uplink to spare, which
-	// will pass on what it is given. One that fetches for others adds
-	// that of the chats it serves.
-	spareBonusS = 10.0
-)
-
 // turn keeps account of how long the swarm has kept the current chat waiting.
 type turn struct {
-	waitedS  float64
-	waited   instant // when it last did
-	fullS    float64 // for which the downlink has run at its capacity
-	chunks   int
+	open     int     // turns in progress
+	waitedS  float64 // in this one
+	bytes    float64 // that it has fetched and needs
+	earlier  float64 // the same for all earlier turns
 	capacity float64 // the most that the downlink has shown
+	fullS    float64 // for which the downlink has run at that
 
 	cause Cause
 	waits [Causes]Wait // since the node started
 }
 
-// BeginTurn reports that a chat has started on a reply.
-func (s *Scheduler) BeginTurn() { s.turn = turn{waits: s.turn.waits} }
-
-func (t *turn) pass(seconds float64, waiting bool) {
-	if waiting {
-		t.waitedS += seconds
-		t.waits[t.cause].Time += time.Duration(seconds * float64(time.Second))
-	}
+func (t *turn) begin() {
+	*t = turn{open: t.open + 1, earlier: t.earlier + t.bytes, waits: t.waits, fullS: t.fullS}
 }
 
-func (t *turn) got(chunks, chunkBytes int, waiting bool) {
-	if t.chunks += chunks; waiting {
-		t.waits[t.cause].Bytes += int64(chunks * chunkBytes)
-	}
+func (t *turn) wait(seconds float64) {
+	t.waitedS += seconds
+	t.waits[t.cause].Time += time.Duration(seconds * float64(time.Second))
 }
 
-// urgencyS returns what this node claims of its sources.
-func (s *Scheduler) urgencyS() (urgencyS float64) {
-	staking := len(s.wants.order) > 0 && s.wants.order[0].staked()
-	if s.hasSpareUplink() || (staking && s.frontMoves(s.wants.order[0].model.stake)) {
-		urgencyS = spareBonusS
-		if staking || s.role == wire.Donor {
-			urgencyS += s.servedS
-		}
+// latenessS returns a chat's wait so far beyond what its bytes cost on its own downlink.
+func (d *downloader) latenessS() float64 {
+	t := &d.turn
+	t.capacity = max(t.capacity, d.link.peak, 1)
+	// A downlink is seldom seen at full speed in a crowd, so until it has been it is taken to be faster than measured.
+	capacity := t.capacity * (1 + d.Optimism*math.Pow(max(0, 1-d.link.fullS/d.ProvenS), 2))
+	if d.OracleDown {
+		capacity = d.TrueDown
 	}
-	if s.wants.awaited > 0 && !s.plan.bulk {
-		urgencyS += shortBonusS
-	}
-	return urgencyS + s.latenessS()
+	return max(0, t.waitedS-t.bytes/capacity)
 }
 
-// latenessS returns a chat's wait so far beyond what the downlink has cost.
-func (s *Scheduler) latenessS() float64 {
-	s.turn.capacity = max(s.turn.capacity, s.down.peak, 1)
-	if s.wants.awaited == 0 {
+// urgencyS returns what a chat claims of its sources: its lateness, and more if the turn is short
+// beside the earlier ones, since serving it first then delays the others by little.
+func (d *downloader) urgencyS() float64 {
+	t := &d.turn
+	if t.open == 0 {
 		return 0
 	}
-	capacity := s.turn.capacity * (1 + optimism*max(0, 1-s.turn.fullS/provenS))
-	return max(0, s.turn.waitedS-float64(s.turn.chunks)/capacity)
+	return d.latenessS() * min(d.ShortTurnBoost, (t.earlier+t.bytes+1)/(t.bytes+1))
 }
 
 // cause judges by the most urgent want.
-func (s *Scheduler) cause() Cause {
-	w := s.wants.order[0]
-	switch h := &w.search; {
-	case h.supply == 0 && h.useSeed:
+func (d *downloader) cause() Cause {
+	switch w := d.wants.order[0]; {
+	case w.supply == 0 && !w.asked.Empty():
 		return CauseSeed
-	case h.supply == 0 && h.lookups == 0:
+	case w.supply == 0 && w.search.lookups == 0:
 		return CauseLookup
-	case h.supply == 0 && len(s.dialling) > 0:
+	case w.supply == 0 && len(d.mesh.dialling) > 0:
 		return CauseDial
-	case h.supply == 0 || (w.retried && s.wants.awaited == 1):
+	case w.supply == 0 || (w.retried && d.wants.awaited == 1):
 		return CauseRetry
-	case s.wants.awaited == 1 && w.unasked().Empty():
+	case d.wants.awaited == 1 && w.unasked().Empty():
 		return CauseTail
 	default:
 		return CauseQueue
 	}
-}
-
-// Stats describes a Scheduler's work.
-type Stats struct {
-	Neighbours    int
-	Sources       int // neighbours with standing asks
-	AwaitedSlices int // by chats
-	AwaitedBytes  int64
-	DownBytesPerS int64
-	UpBytesPerS   int64
-	// The capacities are as measured so far.
-	DownCapacityBytesPerS int64
-	UpCapacityBytesPerS   int64
-	Waits                 [Causes]Wait
-}
-
-// Stats returns the current figures.
-func (s *Scheduler) Stats() Stats {
-	stats := Stats{
-		Neighbours:            len(s.neighbours),
-		AwaitedSlices:         s.wants.awaited,
-		DownBytesPerS:         int64(s.down.rate(s.now) * float64(s.chunkBytes)),
-		UpBytesPerS:           int64(s.up.rate(s.now) * float64(s.chunkBytes)),
-		DownCapacityBytesPerS: int64(s.down.peak * float64(s.chunkBytes)),
-		UpCapacityBytesPerS:   int64(s.up.peak * float64(s.chunkBytes)),
-		Waits:                 s.turn.waits,
-	}
-	for _, n := range s.neighbours {
-		stats.Sources += min(n.pipeline, 1)
-	}
-	for _, w := range s.wants.order {
-		if slice := s.Facts.Slice(w.ref); w.class == wire.ClassDemand {
-			stats.AwaitedBytes += int64(min(w.missing().Len()*slice.ChunkBytes, slice.Bytes))
-		}
-	}
-	return stats
 }

@@ -30,7 +30,6 @@ type Config struct {
 	Library   *metadata.Store
 	Holdings  store.Reader
 	PeersPath string        // where the peers that trackers name are remembered; may be empty
-	Lends     bool          // a chatter is to be told of rushes
 	Private   bool          // the trackers are told nothing of what the node holds or uses
 	Patience  time.Duration // for a manifest; 0 is a minute
 	Log       *slog.Logger  // may be nil
@@ -46,7 +45,6 @@ type Client struct {
 	holdings store.Reader
 	log      *slog.Logger
 	role     wire.Role
-	lends    bool
 	private  bool
 	patience time.Duration
 	started  time.Time
@@ -87,7 +85,6 @@ func New(cfg Config) *Client {
 		host: cfg.Host, library: cfg.Library, holdings: cfg.Holdings, log: cfg.Log,
 		role:     cfg.Host.Self().Role,
 		private:  cfg.Private,
-		lends:    cfg.Lends,
 		patience: cmp.Or(cfg.Patience, defaultPatience),
 		started:  time.Now(),
 		orders:   make(chan *wire.Orders, maxWaitingOrders),

@@ -7,8 +7,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// This file is the part of a Client that deals with orders. Only donors use it,
-// except that a chatter that lends reads Orders for the rushes.
+// This file is the part of a Client that deals with orders. Only donors use it.
 
 const (
 	maxWaitingOrders = 16
@@ -35,7 +34,7 @@ func (d *Client) Current() bool {
 
 func (s *session) takeOrders(orders *wire.Orders) {
 	// Every tracker audits, so any may ask for a check of the disk.
-	if s != s.d.leader || (s.d.role != wire.Donor && !s.d.lends) {
+	if s != s.d.leader || s.d.role != wire.Donor {
 		s.decline(orders)
 		if orders = (&wire.Orders{Recheck: orders.Recheck}); !orders.Recheck {
 			return

@@ -125,13 +125,13 @@ func (s *session) report(indexed []manifest.ModelID, beat bool, now time.Time) *
 	pending, used := s.news, d.used[s.news.used:]
 	s.news = news{used: len(d.used)}
 	report := &wire.Report{Traffic: pending.traffic, Ping: beat && now.Sub(s.heard) > wire.Heartbeat/2}
-	report.Standing, report.Following = d.standing, (d.role == wire.Donor || d.lends) && d.leader == s
+	report.Standing, report.Following = d.standing, d.role == wire.Donor && d.leader == s
 	load, space, current := d.load, d.space, slices.Equal(known, s.state.Models)
 	d.mu.Unlock()
 
 	// A donor that has yet to get a manifest cannot say what it has of that
 	// model, and must not be handed slices that it may have already.
-	report.Following = report.Following && (d.lends || current)
+	report.Following = report.Following && current
 	report.News = d.tell(known, fresh, pending, used)
 	if space != nil {
 		usedBytes, capBytes := space()

@@ -14,6 +14,7 @@ import (
 const (
 	hotShare   = 0.25 // of chatters, for a slice to be listed as in demand
 	hotRefresh = 100 * time.Millisecond
+	inUseTime  = 10 * time.Second // after a chat last needed a slice that was new to it
 )
 
 // Demand returns how often chats use s. Of is the number of ballots that reached
@@ -47,3 +48,6 @@ func (x *Index) Demand(id manifest.ModelID, now time.Time) []wire.Demand {
 	}
 	return m.hot
 }
+
+// InUse reports whether chats are fetching the model of s.
+func (s *Slice) InUse(now time.Time) bool { return now.Sub(s.model.usedAt) < inUseTime }

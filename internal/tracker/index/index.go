@@ -20,10 +20,11 @@ import (
 type Index struct {
 	rng *rand.Rand
 
-	models []*Model
-	peers  map[wire.PeerID]*Peer
-	donors []*Peer
-	seeds  []*Peer // all that say they are
+	models     []*Model
+	peers      map[wire.PeerID]*Peer
+	donors     []*Peer
+	volunteers []*Peer // donors and chatters
+	seeds      []*Peer // all that say they are
 
 	operatorSeeds []wire.PeerID
 	networks      map[netip.Prefix]int // counted donors in each
@@ -67,13 +68,12 @@ type Model struct {
 	Slices []Slice
 	Bytes  int64
 
-	id       manifest.ModelID
-	ballots  map[netip.Prefix][]*ballot // oldest first
-	reached  []votes                    // for any slice of each layer; the dense ones come first
-	hot      []wire.Demand
-	hotAt    time.Time // when hot was worked out
-	usedAt   time.Time // when a chat last used a slice for the first time
-	rushedAt time.Time
+	id      manifest.ModelID
+	ballots map[netip.Prefix][]*ballot // oldest first
+	reached []votes                    // for any slice of each layer; the dense ones come first
+	hot     []wire.Demand
+	hotAt   time.Time // when hot was worked out
+	usedAt  time.Time // when a chat last used a slice for the first time
 }
 
 // Models returns the indexed models. The caller must not change the list.

@@ -7,9 +7,8 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// Neighbours returns up to n peers that asker can reach, and that hold or are
-// fetching slices of a model that chats use. A peer's chance grows with its
-// uplink, and with how many of those slices it has.
+// Neighbours returns up to n peers that asker can reach, to serve its chat with a model. A peer's chance grows with its
+// spare uplink, and with how many of the slices in demand it has. One that has none may fetch them to pass them on.
 func (x *Index) Neighbours(asker *Peer, id manifest.ModelID, n int, now time.Time) []wire.Source {
 	const networksPerSlice = 8
 
@@ -28,5 +27,6 @@ func (x *Index) Neighbours(asker *Peer, id manifest.ModelID, n int, now time.Tim
 		d.enterHolders(s, networksPerSlice)
 		d.enterFetchers(s, now)
 	}
+	d.enterSample(x.volunteers, 2*n)
 	return d.winners(n, 0)
 }

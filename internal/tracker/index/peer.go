@@ -21,9 +21,9 @@ type Peer struct {
 	suspect   bool
 	quiet     bool
 	gone      bool
-	drawn     uint64  // the last draw that it was a candidate in
-	lot       float64 // its place in the queue to join a rush, from 0 to 1
-	named     int     // answers that it has been in
+	drawn     uint64 // the last draw that it was a candidate in
+	place     int    // in the index's volunteers
+	named     int    // answers that it has been in
 
 	subnet      *subnet
 	inventories []*inventory
@@ -111,13 +111,15 @@ func (x *Index) Join(self wire.Peer, network netip.Prefix) *Peer {
 	if old := x.peers[self.ID]; old != nil {
 		x.Leave(old)
 	}
-	p := &Peer{Peer: self, Network: network, subnet: x.joinSubnet(network), lot: x.rng.Float64()}
+	p := &Peer{Peer: self, Network: network, subnet: x.joinSubnet(network)}
 	x.peers[p.ID] = p
 	if p.Role == wire.Donor {
 		x.donors = append(x.donors, p)
 	}
 	if p.Role == wire.Seed {
 		x.seeds = append(x.seeds, p)
+	} else {
+		p.place, x.volunteers = len(x.volunteers), append(x.volunteers, p)
 	}
 	return p
 }
@@ -128,6 +130,11 @@ func (x *Index) Leave(p *Peer) {
 		return
 	}
 	p.gone = true
+	if p.Role != wire.Seed {
+		last := x.volunteers[len(x.volunteers)-1]
+		x.volunteers[p.place], last.place = last, p.place
+		x.volunteers = x.volunteers[:len(x.volunteers)-1]
+	}
 	x.recount(p)
 	for s := range p.Holdings() {
 		s.removeHolder(p)

@@ -109,7 +109,7 @@ func (r *round) tryOn(p *index.Peer, list *[]*index.Slice) bool {
 	*list = (*list)[1:]
 
 	task := index.Task{Donor: p, Slice: s, Class: wire.ClassExtra, Trial: true}
-	if r.x.Copies(s) < wire.Floor && s.Volunteers(1) > 0 && !s.InRush(r.now) || r.lostCopy(s) {
+	if r.x.Copies(s) < wire.Floor && s.Volunteers(1) > 0 && !s.InUse(r.now) || r.lostCopy(s) {
 		task.Class = wire.ClassRepair
 	}
 	r.x.Begin(task, r.now)

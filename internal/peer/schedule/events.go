@@ -1,0 +1,302 @@
+package schedule
+
+import (
+	"net/netip"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// BeginTurn reports that a chat has started on a reply.
+func (s *Scheduler) BeginTurn() {
+	s.download.turn.begin()
+	s.download.link.chatting = true
+	s.download.classifyAll()
+}
+
+// EndTurn reports that the reply is over.
+func (s *Scheduler) EndTurn() {
+	s.download.turn.open--
+	s.download.link.chatting = s.download.turn.open > 0
+	s.download.classifyAll()
+}
+
+// Want starts to fetch a slice, and reports whether it is missing. If so, the
+// claim lasts until the slice is Gained, or until a matching call of Unwant.
+func (s *Scheduler) Want(ref manifest.Ref, class wire.Class) bool {
+	d, m := &s.download, s.modelOf(ref)
+	if m == nil || s.Facts.Has(ref) {
+		return false
+	}
+	if w := d.wants.byRef[ref]; w != nil && w.transit {
+		d.drop(w)
+	}
+	w := d.open(m, ref.Index)
+	if !w.claimed() {
+		w.search.lookups = 0 // what was found for a guess is old by now
+	}
+	w.claims[class]++
+	if class == wire.ClassDemand {
+		m.reached = ref.Index
+	}
+	d.classify(w)
+	d.nextPlan = s.now
+	return true
+}
+
+// Used reports slices that the engine has asked for, whether they were here or not.
+func (s *Scheduler) Used(refs ...manifest.Ref) {
+	for _, ref := range refs {
+		if m := s.modelOf(ref); m != nil {
+			m.used.add(ref.Index)
+			m.furthest = max(m.furthest, ref.Index)
+		}
+	}
+}
+
+// Unwant takes back one call of Want.
+func (s *Scheduler) Unwant(ref manifest.Ref, class wire.Class) {
+	if w := s.download.wants.byRef[ref]; w != nil && w.claims[class] > 0 {
+		w.claims[class]--
+		s.download.classify(w)
+	}
+}
+
+// Prefetch replaces the list of a model's slices that are worth fetching before they are asked for.
+func (s *Scheduler) Prefetch(id manifest.ModelID, likely []wire.Demand) {
+	if m := s.model(id); m != nil {
+		s.download.expect(m, likely)
+	}
+}
+
+// Wanted reports whether a slice is being fetched, and whether that is for a
+// caller of Want rather than on a guess.
+func (s *Scheduler) Wanted(ref manifest.Ref) (wanted, claimed bool) {
+	w := s.download.wants.byRef[ref]
+	return w != nil, w != nil && w.claimed()
+}
+
+// InTransit reports whether a wanted slice is to be kept only in memory, to be passed on.
+func (s *Scheduler) InTransit(ref manifest.Ref) bool {
+	w := s.download.wants.byRef[ref]
+	return w != nil && w.transit
+}
+
+// Complete reports whether every chunk of a wanted slice has been kept.
+func (s *Scheduler) Complete(ref manifest.Ref) bool {
+	w := s.download.wants.byRef[ref]
+	return w != nil && w.missing().Empty()
+}
+
+// Progress returns when a want last moved on: a chunk of it was verified, or the
+// operator's seed said that it has the slice but is busy.
+func (s *Scheduler) Progress(ref manifest.Ref) time.Time {
+	w := s.download.wants.byRef[ref]
+	if w == nil {
+		return s.time(s.now)
+	}
+	return s.time(max(w.gained, w.search.seedBusy))
+}
+
+// Opened reports that a slice's chunk hashes are here, with the chunks that an earlier attempt left.
+func (s *Scheduler) Opened(ref manifest.Ref, have manifest.ChunkSet) {
+	if w := s.download.wants.byRef[ref]; w != nil {
+		w.opened = true
+		s.download.gain(w, have)
+	}
+}
+
+// NoRoom reports that a slice cannot be stored. Only those who claimed it are left to want it.
+func (s *Scheduler) NoRoom(ref manifest.Ref) {
+	if w := s.download.wants.byRef[ref]; w != nil {
+		w.errand = noErrand
+		s.download.expect(w.model, nil)
+	}
+}
+
+// Gained reports that a slice is here, whole.
+func (s *Scheduler) Gained(ref manifest.Ref) {
+	if m := s.modelOf(ref); m != nil {
+		m.held.add(ref.Index)
+		m.changed = s.now
+	}
+	if w := s.download.wants.byRef[ref]; w != nil {
+		s.download.drop(w)
+	}
+}
+
+// Lost reports that a slice is not whole, and that at most these chunks are left.
+func (s *Scheduler) Lost(ref manifest.Ref, left manifest.ChunkSet) {
+	if m := s.modelOf(ref); m != nil {
+		m.held.remove(ref.Index)
+	}
+	if w := s.download.wants.byRef[ref]; w != nil && !w.have.Minus(left).Empty() {
+		w.have, w.retried = w.have.Intersect(left), true
+		s.download.stir(w)
+	}
+}
+
+// Found takes the answer to a Lookup: the sources of each slice, or nil if no tracker answered.
+func (s *Scheduler) Found(refs []manifest.Ref, sources [][]wire.Source) {
+	for i, ref := range refs {
+		switch w := s.download.wants.byRef[ref]; {
+		case w == nil:
+		case i < len(sources):
+			s.find.found(w, sources[i])
+		default:
+			s.find.found(w, nil)
+		}
+	}
+}
+
+// Discovered takes the answer to a Discover.
+func (s *Scheduler) Discovered(sources []wire.Source) { s.find.discovered(sources) }
+
+// Connected reports a new connection, dialled by either end, to a peer that is
+// not a neighbour. It returns false if the connection is to be closed.
+func (s *Scheduler) Connected(id wire.PeerID, network netip.Prefix) bool {
+	n := s.mesh.join(id, network)
+	if n == nil {
+		return false
+	}
+	greeting := &wire.Greeting{Self: s.Facts.Self()}
+	greeting.UpBytesPerS, greeting.Load = s.Load()
+	s.Effects.Send(id, greeting)
+	s.mesh.ping(n)
+	s.find.dialEnded(id)
+	for _, m := range s.models {
+		s.gossip.followAt(n, m, s.urgencyS())
+	}
+	if n.seed {
+		s.seeds = append(s.seeds, n)
+		s.download.nextPlan = s.now
+	}
+	return true
+}
+
+// DialFailed reports that a Dial came to nothing.
+func (s *Scheduler) DialFailed(id wire.PeerID) {
+	s.mesh.dialFailed(id)
+	s.find.dialEnded(id)
+}
+
+// Disconnected reports that a connection has ended.
+func (s *Scheduler) Disconnected(id wire.PeerID) {
+	if n := s.byID[id]; n != nil {
+		s.mesh.part(n)
+	}
+}
+
+// Cheated reports that a neighbour sent what no honest peer would. Only this node's own experience
+// ever leads here, never another's word. It is then asked only as a last resort, but may come back
+// and be served: bad memory is no crime.
+func (s *Scheduler) Cheated(id wire.PeerID) {
+	if n := s.byID[id]; n != nil {
+		s.mesh.hangUp(n)
+	}
+	s.mesh.avoid(id, s.now.plus(liarS))
+}
+
+// Receive takes a message from a neighbour. Hashes and Chunks, which have to be
+// verified, are reported through Opened, Arrived and Cheated instead.
+func (s *Scheduler) Receive(from wire.PeerID, message wire.Message) {
+	n := s.byID[from]
+	if n == nil {
+		return
+	}
+	n.heard = s.now
+	switch m := message.(type) {
+	case *wire.Greeting:
+		if m.Self.ID == from {
+			n.peer = m.Self
+		}
+		n.uplink, n.load = float64(m.UpBytesPerS), m.Load
+	case *wire.Ping:
+		s.mesh.pinged(n, m)
+	case *wire.Follow:
+		n.claims(s.now, m.UrgencyMs)
+		s.gossip.followed(n, m)
+	case *wire.Have:
+		n.uplink, n.load = float64(m.UpBytesPerS), m.Load
+		s.gossip.heard(n, m)
+		s.download.touch(n)
+	case *wire.Wish:
+		n.claims(s.now, m.UrgencyMs)
+		s.help.wished(n, m)
+		s.help.help()
+	case *wire.Request:
+		n.claims(s.now, m.UrgencyMs)
+		n.uplink, n.load = float64(m.UpBytesPerS), m.Load
+		s.upload.requested(n, m)
+	case *wire.Refuse:
+		s.refused(n, m)
+	}
+}
+
+func (n *neighbour) claims(now instant, urgencyMs int) {
+	n.urgencyS, n.urgencyAt = float64(urgencyMs)/1000, now
+}
+
+func (s *Scheduler) refused(n *neighbour, r *wire.Refuse) {
+	w := s.download.wants.byRef[r.Ref]
+	if w == nil {
+		return
+	}
+	s.download.refused(n, w, r)
+	for _, p := range r.Others {
+		if n.seed {
+			s.find.hearOf(w, wire.Source{Peer: p})
+		}
+	}
+}
+
+// Owes reports whether a neighbour has been asked for that many chunks more than
+// it has sent. Cancelled asks count, since the chunks may have been on their way.
+func (s *Scheduler) Owes(id wire.PeerID, chunks int) bool {
+	n := s.byID[id]
+	return n != nil && n.received+uint64(chunks) <= n.ordered
+}
+
+// Arrived reports chunks from a neighbour. They are kept if they were verified
+// and stored, which they are not if nobody wants them any more.
+func (s *Scheduler) Arrived(from wire.PeerID, ref manifest.Ref, chunks manifest.ChunkSet, heldMs int, kept bool) {
+	d := &s.download
+	w := d.wants.byRef[ref]
+	if n := s.byID[from]; n != nil {
+		slice := s.Facts.Slice(ref)
+		bytes := float64(chunks.Len()) * float64(slice.Bytes) / float64(slice.Chunks())
+		d.delivered(n, w, chunks, bytes, float64(heldMs)/1000)
+		switch {
+		case w != nil && kept:
+			n.letDowns = 0
+			n.carried(s.now, w.class, bytes)
+		case w != nil && !w.opened: // without their hashes, they could be anything
+			d.letDown(n)
+			d.stir(w)
+		}
+	}
+	if w == nil || !kept {
+		return
+	}
+	bytes := w.bytes(chunks.Intersect(w.missing()))
+	if w.errand != noErrand {
+		s.help.spend(w, bytes, heldMs)
+	}
+	if w.awaited() || w.model.sure.has(w.ref.Index) {
+		d.turn.bytes += bytes
+	}
+	if d.wants.awaited > 0 {
+		d.turn.waits[d.turn.cause].Bytes += int64(bytes)
+	}
+	d.gain(w, chunks)
+}
+
+// Unsent reports that chunks ordered by Upload could not be read.
+func (s *Scheduler) Unsent(to wire.PeerID, ref manifest.Ref, chunks manifest.ChunkSet) {
+	if n := s.byID[to]; n != nil {
+		n.unsent += uint64(chunks.Len())
+		s.upload.link.land(n, true)
+		s.Effects.Send(to, &wire.Refuse{Ref: ref, Chunks: chunks})
+	}
+}

@@ -1,0 +1,43 @@
+package schedule
+
+// Stats describes a Scheduler's work.
+type Stats struct {
+	Neighbours    int
+	Sources       int // neighbours with standing asks
+	AwaitedSlices int // by chats
+	AwaitedBytes  int64
+	DownBytesPerS int64
+	UpBytesPerS   int64
+	// The capacities are as measured so far.
+	DownCapacityBytesPerS int64
+	UpCapacityBytesPerS   int64
+	HelpedBytes           int64 // fetched only to be passed on
+	Waits                 [Causes]Wait
+}
+
+// Stats returns the current figures.
+func (s *Scheduler) Stats() Stats {
+	down, up := &s.download.link, &s.upload.link
+	stats := Stats{
+		Neighbours:            len(s.neighbours),
+		AwaitedSlices:         s.download.wants.awaited,
+		DownBytesPerS:         int64(down.recent.rate(s.now)),
+		UpBytesPerS:           int64(up.recent.rate(s.now)),
+		DownCapacityBytesPerS: int64(down.peak),
+		UpCapacityBytesPerS:   int64(up.peak),
+		HelpedBytes:           int64(s.help.fetched),
+		Waits:                 s.download.turn.waits,
+	}
+	for _, n := range s.neighbours {
+		stats.Sources += min(len(n.asks), 1)
+	}
+	for _, w := range s.download.wants.order {
+		if w.awaited() {
+			stats.AwaitedBytes += int64(w.bytes(w.missing()))
+		}
+	}
+	return stats
+}
+
+// Load returns the capacity of the uplink as measured so far, and the share of it that is in use.
+func (s *Scheduler) Load() (upBytesPerS int64, load float64) { return s.upload.link.report() }
