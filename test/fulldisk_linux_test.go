@@ -90,13 +90,14 @@ func TestRestartOnAFullDisk(t *testing.T) {
 	s.volunteer().beginChat().wantReply(s.want)
 }
 
-// With no cap on the cache, it is only on storing a slice that a lender finds that there is no room.
-func TestLendingEvictsNothingFromAFullDisk(t *testing.T) {
+// The volunteer keeps what it passes on in memory.
+func TestAVolunteerWithAFullDiskHelpsAndEvictsNothing(t *testing.T) {
 	t.Parallel()
-	r := newRush(t)
-	m := r.volunteer()
+	s := newSwarmOfTwoModels(t, generate(t, 1))
+	m := s.volunteer()
 	fill := m.smallDisk()
-	l := r.lender(m)
+	h := s.helper(m)
 	fill()
-	r.press(func() bool { return r.holder.Stats().SentBytes > 0 }, l.wantOwnSlices)
+	w := s.wishAt(h.daemon, downloads)
+	watchUntil(t, "it passes slices on", func() bool { return w.got() > wishedAtOnce }, h.wantOwnSlices)
 }

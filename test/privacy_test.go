@@ -45,7 +45,7 @@ func TestAPrivateChatterShowsNobodyWhatItHas(t *testing.T) {
 					return len(demand) > 0
 				},
 				"asking it": func() bool {
-					return answers[*wire.Have](t, spy, victim, network.Exchange, &wire.Greeting{Self: spy.Self()}, &wire.Watch{Refs: []manifest.Ref{m.Ref(0)}})
+					return answers[*wire.Have](t, spy, victim, network.Exchange, &wire.Greeting{Self: spy.Self()}, &wire.Follow{Model: m.ID()})
 				},
 				"auditing it": func() bool {
 					return answers[*wire.Chunks](t, spy, victim, network.Proof, &wire.Challenge{Spots: []wire.Spot{{Ref: m.Ref(0)}}})
@@ -81,9 +81,9 @@ func TestAPrivateChatterShowsItsSourcesNothingElse(t *testing.T) {
 
 			learned := make(chan bool, 1)
 			spy.Host().Handle(network.Exchange, func(conn network.Conn) {
-				watch := &wire.Watch{Refs: []manifest.Ref{{Model: held.ID()}}}
+				follow := &wire.Follow{Model: held.ID()}
 				select {
-				case learned <- draws[*wire.Have](conn, &wire.Greeting{Self: spy.Self()}, watch):
+				case learned <- draws[*wire.Have](conn, &wire.Greeting{Self: spy.Self()}, follow):
 				default:
 				}
 			})

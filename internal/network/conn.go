@@ -98,10 +98,3 @@ func (c *conn) Close() error {
 	c.release()
 	return c.Stream.Close()
 }
-
-// Lossy reports whether it is lost packets, and no full link, that limit what c
-// can send: other connections would then add to it. It knows only TCP on Linux.
-func Lossy(c Conn) bool {
-	plain, ok := c.(*conn)
-	return ok && plain.Lossy()
-}

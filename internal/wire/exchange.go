@@ -29,6 +29,7 @@ type Greeting struct {
 	Self        Peer
 	UpBytesPerS int64   // as in Source
 	Load        float64 // likewise
+	NoHelp      bool    // it fetches nothing for others, so a Wish would be wasted on it
 	Private     bool    // it serves nothing, and is never to be named to others
 }
 
@@ -39,6 +40,7 @@ func (m *Greeting) fields(c *codec) {
 	c.peer(&m.Self)
 	number(c, &m.UpBytesPerS)
 	c.share(&m.Load)
+	c.bool(&m.NoHelp)
 	c.bool(&m.Private)
 }
 

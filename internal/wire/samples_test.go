@@ -13,25 +13,23 @@ func samples() []wire.Message {
 	ref := manifest.Ref{Model: 1 << 63, Index: 7}
 	return slices.Concat(exchangeMessages(), trackerMessages(), rendezvousMessages(), []wire.Message{
 		&wire.Challenge{Spots: []wire.Spot{{Ref: ref, Offset: 21_299_999}}, Keeper: true},
-		&wire.Errand{Ref: ref, Class: wire.ClassRepair},
 	})
 }
 
 func exchangeMessages() []wire.Message {
 	peer := wire.Peer{ID: wire.PeerID{1}, Role: wire.Seed, Reach: wire.ReachDialable, Addrs: []string{"192.0.2.1:4100"}}
 	ref, chunks := manifest.Ref{Model: 1 << 63, Index: 7}, manifest.ChunkRange(60, 196)
-	ask := wire.Ask{Ref: ref, Chunks: chunks, Class: wire.ClassPrefetch, Hashes: true, Common: true}
+	ask := wire.Ask{Ref: ref, Chunks: chunks, Class: wire.ClassPrefetch, Hashes: true, Spread: true, Holders: 2}
 	return []wire.Message{
-		&wire.Greeting{Self: peer, UpBytesPerS: 9},
+		&wire.Greeting{Self: peer, UpBytesPerS: 9, Load: 0.5, NoHelp: true, Private: true},
 		&wire.Ping{Reply: true},
-		&wire.Lead{Model: 3},
-		&wire.Follow{Model: 3, Stop: true},
-		&wire.Watch{Refs: []manifest.Ref{ref}},
-		&wire.Have{Model: 3, Whole: []uint32{5, 900, 2}, Parts: []wire.Part{{Index: 1, Chunks: chunks}}},
-		&wire.Request{Received: 1, UrgencyMs: 2, UpBytesPerS: 3, DownBytesPerS: 5, Batch: 4, Full: true, Cancels: []wire.Ask{ask}, Asks: []wire.Ask{ask, {}}},
+		&wire.Follow{Model: 3, Stop: true, UrgencyMs: 4},
+		&wire.Wish{Model: 3, UrgencyMs: 4, Needed: []uint32{7}, Likely: []uint32{9, 2}},
+		&wire.Have{Model: 3, Whole: []uint32{5, 900, 2}, Parts: []wire.Part{{Index: 1, Chunks: chunks}}, UpBytesPerS: 9, Load: 0.25},
+		&wire.Request{Received: 1, UrgencyMs: 2, UpBytesPerS: 3, Load: 0.5, Batch: 4, Full: true, Cancels: []wire.Ask{ask}, Asks: []wire.Ask{ask, {}}},
 		&wire.Hashes{Ref: ref, Data: []byte("hashes")},
 		&wire.Chunks{Ref: ref, First: 250, Count: 6, HeldMs: 7, Data: []byte("weights")},
-		&wire.Refuse{Ref: ref, Chunks: chunks, Busy: true, Others: []wire.Peer{peer}},
+		&wire.Refuse{Ref: ref, Chunks: chunks, Busy: true, Sent: chunks, Others: []wire.Peer{peer}},
 	}
 }
 
@@ -56,7 +54,6 @@ func trackerMessages() []wire.Message {
 		&wire.Orders{
 			Fetch:   []wire.Assignment{{Ref: ref, Class: wire.ClassRepair}},
 			Evict:   []wire.Eviction{{Ref: ref, Witnesses: []wire.Peer{peer}}},
-			Rush:    []wire.Rush{{Model: 2, Indexes: []uint32{0, 8}}},
 			Verify:  []wire.Slices{{Model: 2, Indexes: []uint32{1, 7}}},
 			Recheck: true, Release: true,
 		},

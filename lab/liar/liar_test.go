@@ -143,7 +143,7 @@ func TestStallerTricklesAndStillAsks(t *testing.T) {
 
 		heard := collect(io.MultiReader(bytes.NewReader(trickle), peer))
 		wire.Write(node, ask)
-		if got, want := heard(), []wire.Message{&wire.Watch{}, ask}; !reflect.DeepEqual(got, want) {
+		if got, want := heard(), []wire.Message{&wire.Wish{}, ask}; !reflect.DeepEqual(got, want) {
 			t.Errorf("the peer heard %+v, want %+v", got, want)
 		}
 	})

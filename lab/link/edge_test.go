@@ -287,13 +287,12 @@ func TestOrdersAreOverheard(t *testing.T) {
 		wire.Write(c, &wire.Orders{
 			Fetch: []wire.Assignment{{Ref: manifest.Ref{Index: 1}}},
 			Evict: []wire.Eviction{{Ref: manifest.Ref{Index: 2}}},
-			Rush:  []wire.Rush{{Indexes: []uint32{3}}},
 		})
 	})
 	c := must(s.hosts[1].Dial(t.Context(), s.hosts[0].Self(), network.Tracker, network.DialOptions{}))
 	defer c.Close()
 	io.Copy(io.Discard, c)
-	if got := s.Assigned(1); len(got) != 2 || !got[manifest.Ref{Index: 1}] || !got[manifest.Ref{Index: 3}] {
+	if got := s.Assigned(1); len(got) != 1 || !got[manifest.Ref{Index: 1}] {
 		t.Errorf("assigned: %v", got)
 	}
 }

@@ -141,7 +141,6 @@ func (w *world) spread() bool {
 
 // play starts the clock, and runs the scenario to its end.
 func (w *world) play() {
-	w.debug()
 	for _, m := range w.models {
 		if m.spec.Published.Timed {
 			w.after(seconds(m.spec.Published.AtS), func() { w.published = append(w.published, m) })

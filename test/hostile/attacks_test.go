@@ -80,7 +80,7 @@ func (zeros) Read(p []byte) (int, error) {
 // holdIdleConnections takes up the holders' connections, says nothing on them, and replaces those that are closed.
 func (id *identity) holdIdleConnections(ctx context.Context) {
 	var all sync.WaitGroup
-	for _, protocol := range []network.Protocol{network.Proof, network.Errand, network.Exchange} {
+	for _, protocol := range []network.Protocol{network.Proof, network.Exchange} {
 		all.Go(func() {
 			for ok := true; ok; ok = pause(ctx, 3*time.Second) {
 				id.atEachHolder(ctx, protocol, id.stay)

@@ -19,6 +19,7 @@ func TestBehindNAT(t *testing.T) {
 		"reverse dial":    reverseDial,
 		"punch":           punch,
 		"volunteer relay": volunteerRelay,
+		"full volunteer":  fullVolunteerRelay,
 		"tracker relay":   trackerRelay,
 		"UDP blocked":     udpBlocked,
 		"same router":     sameRouter,
@@ -60,13 +61,19 @@ func punch(s *swarm) {
 	s.tracker.relayed(false)
 }
 
-// The volunteer has only the model's dense weights, and fetches the experts on an errand.
-func volunteerRelay(s *swarm) {
-	volunteer := s.usual().chatter(s.open())
+// The volunteer has never heard of the model, and fetches its slices because the chatter wishes for them.
+func volunteerRelay(s *swarm) { relayThrough(s, s.usual().chatter(s.open())) }
+
+// The volunteer has no room for a slice, and keeps them in memory.
+func fullVolunteerRelay(s *swarm) {
+	volunteer := s.usual().start(s.open(), "serve", s.t.TempDir(), "--join", s.invite, "--headroom=0B", "--cache=1kB")
+	relayThrough(s, volunteer)
+}
+
+func relayThrough(s *swarm, volunteer *node) {
 	s.awaitPeers("chatter", "dialable", 1)
 	s.seed(s.symmetric())
 	s.awaitPeers("seed", "symmetric", 1)
-	check(s.t, volunteer.at.Run("", s.program, "pull", "--data", volunteer.data, "model"))
 	s.chatter(s.symmetric()).chatsOver("direct")
 	volunteer.relayed(true)
 	s.tracker.relayed(false)

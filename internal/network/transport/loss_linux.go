@@ -15,19 +15,3 @@ func tolerateLoss(c *net.TCPConn) {
 		})
 	}
 }
-
-func lossy(c *net.TCPConn) (is bool) {
-	if raw, err := c.SyscallConn(); err == nil {
-		_ = raw.Control(func(fd uintptr) {
-			info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO)
-			is = err == nil && heldByLoss(info)
-		})
-	}
-	return is
-}
-
-// heldByLoss reports whether losses keep the window small although no queue stands on the path.
-func heldByLoss(info *unix.TCPInfo) bool {
-	const smallWindow, jitterMicros = 64, 10_000 // cubic keeps about 17 packets at 0.5% loss
-	return info.Total_retrans > 0 && info.Snd_cwnd < smallWindow && info.Rtt < info.Min_rtt+info.Min_rtt/4+jitterMicros
-}

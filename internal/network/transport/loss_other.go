@@ -6,6 +6,3 @@ import "net"
 
 // tolerateLoss does nothing: this system lets no program choose its congestion control.
 func tolerateLoss(*net.TCPConn) {}
-
-// lossy cannot tell.
-func lossy(*net.TCPConn) bool { return false }

@@ -83,6 +83,3 @@ func tcpStream(c *net.TCPConn, closed func()) *Stream {
 		},
 	}
 }
-
-// Lossy reports whether it is lost packets, and no full link, that limit a TCP socket. It knows only Linux.
-func (p *Stream) Lossy() bool { return p.tcp != nil && lossy(p.tcp) }

@@ -25,12 +25,16 @@ func (x effects) Send(to wire.PeerID, m wire.Message) {
 		m = conceal(m)
 	}
 	if m != nil {
-		x.links[to].send(parcel{message: m})
+		x.links[to].send(m)
 	}
 }
 
 func (x effects) Upload(to wire.PeerID, a wire.Ask, heldMs int) {
-	x.links[to].send(parcel{ask: a, heldMs: heldMs, slice: facts(x).Slice(a.Ref)})
+	b := batch{ask: a, heldMs: heldMs, slice: facts(x).Slice(a.Ref), from: x.cfg.Reader}
+	if in := x.incoming[a.Ref]; in != nil && in.inTransit() {
+		b.from = transitReader{x.Exchange, a.Ref}
+	}
+	x.links[to].upload(b)
 }
 
 func (x effects) HangUp(id wire.PeerID) {
@@ -39,10 +43,10 @@ func (x effects) HangUp(id wire.PeerID) {
 }
 
 func (x effects) Forget(ref manifest.Ref) {
-	if hashes, ok := x.hashes[ref]; ok {
-		delete(x.hashes, ref)
-		x.cfg.Store.Abandon(hashes.Slice().Hash)
+	if in := x.incoming[ref]; in != nil && !in.inTransit() {
+		x.cfg.Store.Abandon(in.hashes.Slice().Hash)
 	}
+	delete(x.incoming, ref)
 }
 
 func (x effects) Dial(p wire.Peer, allowRelay bool) {
@@ -91,9 +95,6 @@ type facts struct{ *Exchange }
 func (x facts) Self() wire.Peer           { return x.cfg.Host.Self() }
 func (x facts) Reaches(p wire.Peer) bool  { return x.cfg.Host.Reaches(p) }
 func (x facts) Has(ref manifest.Ref) bool { return x.cfg.Reader.Has(x.Slice(ref).Hash) }
-
-// Fits leaves at least as much room again for the node's own needs.
-func (x facts) Fits(bytes int64) bool { return x.cfg.Store != nil && x.cfg.Store.Fits(2*bytes) }
 
 func (x facts) Slice(ref manifest.Ref) manifest.Slice {
 	return x.models[ref.Model].Slice(int(ref.Index))

@@ -26,15 +26,14 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// DefaultPatience is how long a Fetch goes on without progress.
-const DefaultPatience = 60 * time.Second
-
 // Directory finds peers. Nothing that it says is trusted.
 type Directory interface {
 	// Lookup returns the sources of each slice.
 	Lookup(ctx context.Context, refs []manifest.Ref, class wire.Class) ([][]wire.Source, error)
-	// Neighbours returns up to n peers that have a model's popular slices.
+	// Neighbours returns up to n peers with uplink to spare for a model.
 	Neighbours(ctx context.Context, model manifest.ModelID, n int) ([]wire.Source, error)
+	// Model adds the manifest of a listed model to the library.
+	Model(ctx context.Context, name string) (*manifest.Manifest, error)
 }
 
 // Config describes an Exchange.
@@ -61,6 +60,7 @@ type Config struct {
 // Exchange is one node's side of the swarm's traffic in slices.
 type Exchange struct {
 	cfg     Config
+	role    wire.Role
 	up      *network.Cap
 	ctx     context.Context // ends when Run does
 	stop    context.CancelFunc
@@ -69,14 +69,20 @@ type Exchange struct {
 
 	sentBytes, receivedBytes atomic.Int64
 
-	mu      sync.Mutex
-	sched   *schedule.Scheduler
-	links   map[wire.PeerID]*link
-	models  map[manifest.ModelID]*manifest.Manifest // kept, so that a withdrawal cannot pull one from under a chat
-	hashes  map[manifest.Ref]manifest.ChunkHashes   // of wanted slices
-	fetches map[manifest.Ref][]*fetch
-	alarm   *time.Timer
-	alarmAt time.Time // zero if the alarm is not set
+	mu       sync.Mutex
+	sched    *schedule.Scheduler
+	links    map[wire.PeerID]*link
+	models   map[manifest.ModelID]*manifest.Manifest // kept, so that a withdrawal cannot pull one from under a chat
+	likely   map[manifest.ModelID][]wire.Demand      // as last given to Prefetch
+	incoming map[manifest.Ref]*incoming
+	waiting  map[manifest.Ref][]*fetch
+	queued   map[*fetch]bool // the fetches that no chat awaits
+	alarm    *time.Timer
+	alarmAt  time.Time // zero if the alarm is not set
+
+	guestBudget *rate.Limiter // slices that a chatter may yet store for others
+	diskFullAt  time.Time     // when the store last refused a slice
+	learning    bool          // a manifest is being fetched for a neighbour
 }
 
 // New returns an Exchange, which answers peers from then on.
@@ -88,17 +94,22 @@ func New(cfg Config) *Exchange {
 		cfg.Patience = DefaultPatience
 	}
 	x := &Exchange{
-		cfg:     cfg,
-		up:      network.NewCap(cfg.Up),
-		buffers: sync.Pool{New: func() any { return new([]byte) }},
-		links:   map[wire.PeerID]*link{},
-		models:  map[manifest.ModelID]*manifest.Manifest{},
-		hashes:  map[manifest.Ref]manifest.ChunkHashes{},
-		fetches: map[manifest.Ref][]*fetch{},
+		cfg:      cfg,
+		role:     cfg.Host.Self().Role,
+		up:       network.NewCap(cfg.Up),
+		buffers:  sync.Pool{New: func() any { return new([]byte) }},
+		links:    map[wire.PeerID]*link{},
+		models:   map[manifest.ModelID]*manifest.Manifest{},
+		likely:   map[manifest.ModelID][]wire.Demand{},
+		incoming: map[manifest.Ref]*incoming{},
+		waiting:  map[manifest.Ref][]*fetch{},
+		queued:   map[*fetch]bool{},
+
+		guestBudget: newGuestBudget(),
 	}
 	x.ctx, x.stop = context.WithCancel(context.Background())
 	x.sched = schedule.New(schedule.Config{
-		Effects: effects{x}, Facts: facts{x}, SeedOnly: cfg.SeedOnly, NoHelp: cfg.NoRelay || cfg.Private,
+		Effects: effects{x}, Facts: facts{x}, SeedOnly: cfg.SeedOnly, NoHelp: !x.helps(),
 		Tuning: schedule.DefaultTuning(),
 		Rand:   rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 	}, time.Now())
@@ -149,12 +160,14 @@ func (x *Exchange) recheck(h manifest.Hash) {
 	has := x.cfg.Reader.Has(h)
 	for _, m := range x.models {
 		for _, ref := range m.Refs(h) {
-			if has {
+			switch {
+			case has:
 				x.sched.Gained(ref)
 				x.finish(ref, nil)
-			} else if x.cfg.Store == nil {
+			case x.sched.InTransit(ref): // the store has no part in it
+			case x.cfg.Store == nil:
 				x.sched.Lost(ref, manifest.ChunkSet{})
-			} else {
+			default:
 				x.sched.Lost(ref, x.cfg.Store.Have(h))
 			}
 		}
@@ -168,11 +181,18 @@ func (x *Exchange) BeginTurn() { x.do(x.sched.BeginTurn) }
 // EndTurn reports that the reply is over.
 func (x *Exchange) EndTurn() { x.do(x.sched.EndTurn) }
 
+// Used reports slices that an engine has asked for, whether they were here or not.
+// From them the scheduler judges how many of the swarm's popular slices this chat will need.
+func (x *Exchange) Used(refs ...manifest.Ref) { x.do(func() { x.sched.Used(refs...) }) }
+
 // Prefetch replaces the list of a model's slices to fetch when the downlink has
 // nothing better to do. They never displace a stored slice.
 func (x *Exchange) Prefetch(model manifest.ModelID, likely []wire.Demand) {
 	likely = x.fitting(model, likely)
-	x.do(func() { x.sched.Prefetch(model, likely) })
+	x.do(func() {
+		x.likely[model] = likely
+		x.sched.Prefetch(model, likely)
+	})
 }
 
 // fitting cuts a list of slices short where the missing ones would take more
@@ -189,9 +209,10 @@ func (x *Exchange) fitting(model manifest.ModelID, likely []wire.Demand) []wire.
 			return likely[:k]
 		}
 		if s := m.Slice(int(use.Index)); !x.cfg.Store.Has(s.Hash) {
-			if roomBytes -= int64(s.Bytes); roomBytes < 0 {
-				return likely[:k]
-			}
+			roomBytes -= int64(s.Bytes)
+		}
+		if roomBytes < 0 {
+			return likely[:k]
 		}
 	}
 	return likely

@@ -33,24 +33,20 @@ func describe(m *manifest.Manifest, ref manifest.Ref) string {
 type fetch struct {
 	class    wire.Class
 	missing  []manifest.Ref
-	finished time.Time  // when one of its slices last came
+	patience patience
 	done     chan error // takes one value
 }
 
-// Fetch returns when the slices are in the store, verified. Calls that want
-// the same slice share its download. After Patience without a verified chunk of
-// any of them, it returns a *NoHolderError.
+// Fetch returns when the slices are in the store, verified. Calls that want the same slice share
+// its download. After Patience without a verified chunk of any of them, it returns a *NoHolderError.
+// A seed that answers "busy" can make that up to five times as long.
 func (x *Exchange) Fetch(ctx context.Context, class wire.Class, refs ...manifest.Ref) error {
 	f := &fetch{class: class, done: make(chan error, 1)}
 	x.do(func() { x.start(f, refs) })
 	defer x.do(func() { x.release(f) })
 
-	// Patience is counted in ticks, of which a machine that was asleep or
-	// paused misses all but one: it must not give up the moment it wakes.
-	const ticks = 30
-	ticker := time.NewTicker(x.cfg.Patience / ticks)
+	ticker := time.NewTicker(x.cfg.Patience / patienceTicks)
 	defer ticker.Stop()
-	last, idle := time.Now(), 0
 	for {
 		select {
 		case err := <-f.done:
@@ -60,16 +56,7 @@ func (x *Exchange) Fetch(ctx context.Context, class wire.Class, refs ...manifest
 		case <-x.ctx.Done():
 			return ErrStopped
 		case <-ticker.C:
-			x.do(func() {
-				if i := slices.IndexFunc(f.missing, x.unlisted); i >= 0 {
-					f.end(withdrawn(f.missing[i]))
-				} else if progress := x.progress(f); progress.After(last) {
-					last, idle = progress, 0
-				} else if idle++; idle >= ticks && len(f.missing) > 0 {
-					ref := f.missing[0]
-					f.end(&NoHolderError{ref, describe(x.models[ref.Model], ref), x.cfg.Patience})
-				}
-			})
+			x.do(func() { x.tick(f) })
 		}
 	}
 }
@@ -82,11 +69,24 @@ func (x *Exchange) start(f *fetch, refs []manifest.Ref) {
 		}
 		if x.sched.Want(ref, f.class) {
 			f.missing = append(f.missing, ref)
-			x.fetches[ref] = append(x.fetches[ref], f)
+			x.waiting[ref] = append(x.waiting[ref], f)
 		}
 	}
 	if len(f.missing) == 0 {
 		f.end(nil)
+	} else if queues(f.class) {
+		x.queued[f] = true
+	}
+}
+
+// tick ends a fetch that is not worth waiting for any longer.
+func (x *Exchange) tick(f *fetch) {
+	exhausted := f.patience.tick()
+	if i := slices.IndexFunc(f.missing, x.unlisted); i >= 0 {
+		f.end(withdrawn(f.missing[i]))
+	} else if exhausted && len(f.missing) > 0 {
+		ref := f.missing[0]
+		f.end(&NoHolderError{ref, describe(x.models[ref.Model], ref), x.cfg.Patience})
 	}
 }
 
@@ -101,34 +101,27 @@ func withdrawn(ref manifest.Ref) error {
 	return fmt.Errorf("no reachable holder of slice %v: the operator has replaced or withdrawn its model", ref)
 }
 
-func (x *Exchange) progress(f *fetch) time.Time {
-	latest := f.finished
-	for _, ref := range f.missing {
-		if t := x.sched.Progress(ref); t.After(latest) {
-			latest = t
-		}
-	}
-	return latest
-}
-
 // finish tells those who wait for a slice that it is here, or cannot be.
 func (x *Exchange) finish(ref manifest.Ref, err error) {
-	for _, f := range x.fetches[ref] {
+	x.hearten(ref, (*patience).chunkCame)
+	for _, f := range x.waiting[ref] {
 		x.sched.Unwant(ref, f.class)
 		f.missing = slices.DeleteFunc(f.missing, func(r manifest.Ref) bool { return r == ref })
-		if f.finished = time.Now(); err != nil || len(f.missing) == 0 {
+		if err != nil || len(f.missing) == 0 {
 			f.end(err)
 		}
 	}
-	delete(x.fetches, ref)
+	delete(x.waiting, ref)
 }
 
 // release takes back the claims of a fetch that is over.
 func (x *Exchange) release(f *fetch) {
+	delete(x.queued, f)
 	for _, ref := range f.missing {
 		x.sched.Unwant(ref, f.class)
-		if x.fetches[ref] = slices.DeleteFunc(x.fetches[ref], func(g *fetch) bool { return g == f }); len(x.fetches[ref]) == 0 {
-			delete(x.fetches, ref)
+		x.waiting[ref] = slices.DeleteFunc(x.waiting[ref], func(g *fetch) bool { return g == f })
+		if len(x.waiting[ref]) == 0 {
+			delete(x.waiting, ref)
 		}
 	}
 }

@@ -8,7 +8,7 @@ import "github.com/kestrel-commons/kestrel/internal/wire"
 // conceal returns what a private node sends in place of m, or nil for nothing.
 func conceal(m wire.Message) wire.Message {
 	switch m := m.(type) {
-	case *wire.Have:
+	case *wire.Have, *wire.Wish:
 		return nil
 	case *wire.Greeting:
 		m.Private = true
@@ -21,8 +21,6 @@ func disregard(m wire.Message) {
 	switch m := m.(type) {
 	case *wire.Request:
 		m.Asks = nil
-	case *wire.Watch:
-		m.Refs = nil
 	case *wire.Follow:
 		m.Stop = true
 	}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/network"
@@ -13,6 +14,13 @@ import (
 
 // errUnasked reports chunks that cannot be the answer to any ask.
 var errUnasked = errors.New("chunks that were not asked for")
+
+// incoming is a wanted slice whose chunk hashes are here.
+type incoming struct {
+	hashes manifest.ChunkHashes
+	have   manifest.ChunkSet // that have been verified, ever
+	memory [][]byte          // by chunk, if the slice is in transit; otherwise it is in the store
+}
 
 // read takes a neighbour's messages until the connection ends. The scheduler
 // hangs up on one that falls silent, which is every read's deadline.
@@ -33,23 +41,18 @@ func (l *link) read() {
 	var err error
 	for err == nil {
 		var m wire.Message
-		if m, err = r.Read(); err != nil {
+		m, err = r.Read()
+		if err != nil {
 			break
 		}
 		switch m := m.(type) {
-		case *wire.Greeting:
-			m.Self = network.Vet(m.Self, l.conn.Subnet())
-			l.report(func() { l.x.sched.Receive(l.id, m) })
 		case *wire.Hashes:
 			err = l.x.receiveHashes(m)
 		case *wire.Chunks:
 			err = l.receiveChunks(m)
 			l.x.buffers.Put(buf)
 		default:
-			if l.x.cfg.Private {
-				disregard(m)
-			}
-			l.report(func() { l.x.sched.Receive(l.id, m) })
+			l.report(func() { l.receiveControl(m) })
 		}
 	}
 
@@ -63,6 +66,28 @@ func (l *link) read() {
 		l.x.sched.Disconnected(l.id)
 		delete(l.x.links, l.id)
 	})
+}
+
+// receiveControl passes any message but Hashes and Chunks to the scheduler. It runs under the Exchange's lock.
+func (l *link) receiveControl(m wire.Message) {
+	x := l.x
+	if x.cfg.Private {
+		disregard(m)
+	}
+	switch m := m.(type) {
+	case *wire.Greeting:
+		m.Self = network.Vet(m.Self, l.conn.Subnet())
+	case *wire.Wish:
+		x.learnModel(m.Model)
+	case *wire.Refuse:
+		// A seed has vetted the peers that it names, by where they called it from. No other peer's word will do.
+		if !(facts{x}).IsSeed(l.id) {
+			m.Others = nil
+		} else if m.Busy {
+			x.hearten(m.Ref, (*patience).seedBusy)
+		}
+	}
+	x.sched.Receive(l.id, m)
 }
 
 // expects reports whether a frame with n bytes of weights is worth the memory.
@@ -82,7 +107,7 @@ func (l *link) expects(m *wire.Chunks, n int) bool {
 // It returns an error only if the sender is at fault.
 func (x *Exchange) receiveHashes(m *wire.Hashes) error {
 	x.mu.Lock()
-	_, known := x.hashes[m.Ref]
+	_, known := x.incoming[m.Ref]
 	wanted, _ := x.sched.Wanted(m.Ref)
 	model := x.models[m.Ref.Model]
 	x.mu.Unlock()
@@ -96,62 +121,102 @@ func (x *Exchange) receiveHashes(m *wire.Hashes) error {
 	return err
 }
 
-// begin opens a wanted slice in the store, and reports whether that worked.
+// begin makes room for a wanted slice, and reports whether that worked.
 func (x *Exchange) begin(ref manifest.Ref, hashes manifest.ChunkHashes) bool {
 	x.mu.Lock()
 	_, claimed := x.sched.Wanted(ref)
+	inTransit := x.sched.InTransit(ref)
 	x.mu.Unlock()
 
-	have, err := x.cfg.Store.Begin(hashes, claimed)
+	var have manifest.ChunkSet
+	var err error
+	if !inTransit {
+		have, err = x.cfg.Store.Begin(hashes, claimed)
+	}
 	x.do(func() {
-		if err != nil {
+		wanted, _ := x.sched.Wanted(ref)
+		switch {
+		case err != nil:
 			x.cannotStore(ref, err)
-			return
+		case !wanted || x.sched.InTransit(ref) != inTransit: // the scheduler has changed its mind meanwhile
+			if !inTransit {
+				x.cfg.Store.Abandon(hashes.Slice().Hash)
+			}
+		case !inTransit:
+			x.openInStore(ref, hashes, have)
+		case x.incoming[ref] == nil:
+			x.openInTransit(ref, hashes)
 		}
-		x.hashes[ref] = hashes
-		if wanted, _ := x.sched.Wanted(ref); !wanted {
-			effects{x}.Forget(ref)
-		}
-		x.sched.Opened(ref, have)
-		x.recheck(hashes.Slice().Hash)
 	})
 	return err == nil
 }
 
-// receiveChunks verifies and stores chunks, if they are still wanted. It
+func (x *Exchange) openInStore(ref manifest.Ref, hashes manifest.ChunkHashes, have manifest.ChunkSet) {
+	if x.incoming[ref] == nil {
+		x.incoming[ref] = &incoming{hashes: hashes, have: have}
+		x.chargeGuest(ref)
+	}
+	x.sched.Opened(ref, have)
+	x.recheck(hashes.Slice().Hash)
+}
+
+// receiveChunks verifies and keeps chunks, if they are still wanted. It
 // returns an error only if the sender is at fault.
 func (l *link) receiveChunks(m *wire.Chunks) error {
 	x := l.x
 	x.receivedBytes.Add(int64(len(m.Data)))
 	x.mu.Lock()
-	hashes, wanted := x.hashes[m.Ref]
+	in := x.incoming[m.Ref]
 	x.mu.Unlock()
-	if !wanted {
-		l.report(func() { x.sched.Arrived(l.id, m.Ref, m.Set(), m.HeldMs, false) })
+	if in == nil {
+		x.do(func() { l.arrived(m, nil) })
 		return nil
 	}
 
-	run, err := hashes.Verify(m.First, m.Data)
+	run, err := in.hashes.Verify(m.First, m.Data)
 	if err != nil {
 		return err
 	}
+	if in.inTransit() {
+		chunks := splitChunks(run)
+		x.do(func() {
+			copy(in.memory[m.First:], chunks)
+			l.arrived(m, in)
+		})
+		return nil
+	}
 	whole, err := x.cfg.Store.Put(run)
-	if lost(err) && x.begin(m.Ref, hashes) {
+	if lost(err) && x.begin(m.Ref, in.hashes) {
 		whole, err = x.cfg.Store.Put(run)
 	}
 	x.do(func() {
-		if x.links[l.id] == l {
-			x.sched.Arrived(l.id, m.Ref, m.Set(), m.HeldMs, err == nil)
+		if err == nil {
+			l.arrived(m, in)
+		} else {
+			l.arrived(m, nil)
 		}
 		if err != nil && !lost(err) {
 			x.cannotStore(m.Ref, err)
 		}
 		// The store may have dropped the first chunks just before they were reported.
 		if whole || x.sched.Complete(m.Ref) {
-			x.recheck(hashes.Slice().Hash)
+			x.recheck(in.hashes.Slice().Hash)
 		}
 	})
 	return nil
+}
+
+// arrived books chunks that were kept in a slice, or with nil, were not kept. It runs under the Exchange's lock.
+func (l *link) arrived(m *wire.Chunks, in *incoming) {
+	x := l.x
+	kept := in != nil && x.incoming[m.Ref] == in
+	if kept && !m.Set().Minus(in.have).Empty() {
+		in.have = in.have.Union(m.Set())
+		x.hearten(m.Ref, (*patience).chunkCame)
+	}
+	if x.links[l.id] == l {
+		x.sched.Arrived(l.id, m.Ref, m.Set(), m.HeldMs, kept)
+	}
 }
 
 // lost reports whether the store has dropped the unfinished slice.
@@ -162,6 +227,7 @@ func lost(err error) bool {
 // cannotStore gives a slice up, and with it prefetching, which may be what has
 // taken the room.
 func (x *Exchange) cannotStore(ref manifest.Ref, err error) {
+	x.diskFullAt = time.Now()
 	x.sched.NoRoom(ref)
 	x.finish(ref, fmt.Errorf("storing %s: %w", describe(x.models[ref.Model], ref), err))
 }

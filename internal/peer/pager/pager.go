@@ -31,6 +31,7 @@ const (
 type Exchange interface {
 	Fetch(ctx context.Context, class wire.Class, refs ...manifest.Ref) error
 	Prefetch(model manifest.ModelID, likely []wire.Demand)
+	Used(refs ...manifest.Ref)
 	BeginTurn()
 	EndTurn()
 }
@@ -151,6 +152,7 @@ func (p *Pager) noteUse(indexes []int) {
 	}
 	p.mu.Unlock()
 	if len(first) > 0 {
+		p.cfg.Exchange.Used(first...)
 		p.cfg.Directory.Used(first...)
 	}
 }

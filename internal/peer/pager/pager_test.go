@@ -6,7 +6,6 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -27,7 +26,7 @@ type swarm struct {
 	file     *synth.File
 	store    *store.Store
 	dir      string
-	listed   chan []uint32
+	listed   chan []wire.Demand
 
 	mu      sync.Mutex
 	fetched []manifest.Ref
@@ -51,7 +50,7 @@ func newSwarm(t *testing.T, room int) *swarm {
 	folder, err := publish.Init(t.TempDir(), []wire.Peer{{Role: wire.Tracker, Addrs: []string{"192.0.2.1:1"}}}, nil)
 	must(err)
 
-	s := &swarm{dir: t.TempDir(), listed: make(chan []uint32, 2)}
+	s := &swarm{dir: t.TempDir(), listed: make(chan []wire.Demand, 2)}
 	s.manifest, err = folder.Slice(t.Context(), path, publish.Options{Name: "m"})
 	must(err)
 	s.file, err = synth.OpenFile(path)
@@ -98,8 +97,9 @@ func (s *swarm) Used(refs ...manifest.Ref) {
 	s.used = append(s.used, refs...)
 }
 
-func (s *swarm) BeginTurn()                                   {}
-func (s *swarm) Prefetch(_ manifest.ModelID, likely []uint32) { s.listed <- likely }
+func (s *swarm) BeginTurn()                                        {}
+func (s *swarm) EndTurn()                                          {}
+func (s *swarm) Prefetch(_ manifest.ModelID, likely []wire.Demand) { s.listed <- likely }
 
 func (s *swarm) Demand(context.Context, manifest.ModelID) ([]wire.Demand, error) {
 	return []wire.Demand{{Index: 5, Asked: 9, Of: 9}, {Index: 6, Asked: 3, Of: 9}}, nil
@@ -122,7 +122,7 @@ func TestASliceIsFetchedAndCountedOnce(t *testing.T) {
 	}
 	acquire(t, p, 1, 2)()
 	acquire(t, p, 2, 1)()
-	if !p.Ready([]int{1, 2}) || len(s.fetched) != 2 || len(s.used) != 2 {
+	if !p.Ready([]int{1, 2}) || len(s.fetched) != 2 || len(s.used) != 2*2 { // to the exchange, and to the trackers
 		t.Errorf("fetched %v, counted %v", s.fetched, s.used)
 	}
 }
@@ -179,8 +179,8 @@ func TestPrefetchingLastsFromATurnsFirstMissToItsEnd(t *testing.T) {
 	p := s.pager(t)
 	end := p.Turn()
 	acquire(t, p, 1)()
-	if got := <-s.listed; !slices.Equal(got, []uint32{5}) {
-		t.Errorf("prefetching %v, want only the slice that all use", got)
+	if got := <-s.listed; len(got) != 2 || got[0].Index != 5 {
+		t.Errorf("prefetching %v, want the slice that all use first", got)
 	}
 	if end(); len(s.listed) != 1 || <-s.listed != nil {
 		t.Error("prefetching outlived the turn")

@@ -160,7 +160,7 @@ func (s *Scheduler) Connected(id wire.PeerID, network netip.Prefix) bool {
 	if n == nil {
 		return false
 	}
-	greeting := &wire.Greeting{Self: s.Facts.Self()}
+	greeting := &wire.Greeting{Self: s.Facts.Self(), NoHelp: s.NoHelp}
 	greeting.UpBytesPerS, greeting.Load = s.Load()
 	s.Effects.Send(id, greeting)
 	s.mesh.ping(n)
@@ -211,6 +211,7 @@ func (s *Scheduler) Receive(from wire.PeerID, message wire.Message) {
 		if m.Self.ID == from {
 			n.peer = m.Self
 		}
+		n.unhelpful, n.private = m.NoHelp, m.Private
 		n.uplink, n.load = float64(m.UpBytesPerS), m.Load
 	case *wire.Ping:
 		s.mesh.pinged(n, m)

@@ -29,6 +29,7 @@ type helper struct {
 	urgencyS float64 // of those whom it is fetching for
 	wishedAt instant
 	helped   instant
+	forgiven instant
 	votes    map[manifest.Ref]int
 }
 
@@ -172,7 +173,11 @@ func (h *helper) help() {
 		idleS := h.now.since(max(w.began, w.gained, w.served))
 		if idleS > 10*h.StalledS || (w.transit && w.missing().Empty() && idleS > h.TransitS) {
 			w.errand = noErrand
-			d.classify(w)
+			if w.transit {
+				d.drop(w) // even if it is likely: what is in memory would never reach the disk
+			} else {
+				d.classify(w)
+			}
 			continue
 		}
 		if idleS < h.StalledS {
@@ -185,7 +190,8 @@ func (h *helper) help() {
 	if h.now.since(h.wishedAt) > h.lifeS() {
 		return
 	}
-	h.credit = min(0, h.credit+h.uplink()*h.Forgive*h.BeatS)
+	h.credit = min(0, h.credit+h.uplink()*h.Forgive*h.now.since(h.forgiven))
+	h.forgiven = h.now
 	room := func() bool { return openBytes < h.uplink()*h.HelpAheadS && openBytes < h.credit+h.StakeS*h.uplink() }
 	if !room() || h.link.load() > h.HelpLoad {
 		return

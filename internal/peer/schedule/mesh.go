@@ -37,6 +37,7 @@ type neighbour struct {
 	seed      bool
 	gone      bool
 	unhelpful bool
+	private   bool // it serves nothing, and is never named to others
 	joined    instant
 	heard     instant
 	pinged    instant // zero unless a reply is due

@@ -150,7 +150,7 @@ func (u *uploader) enqueue(n *neighbour, a wire.Ask) {
 			q.issue = &issue{at: u.now}
 			u.issues[a.Ref] = q.issue
 		}
-		if is := q.issue; is.first == nil && a.Class == wire.ClassDemand && a.Holders == 0 {
+		if is := q.issue; is.first == nil && !n.private && a.Class == wire.ClassDemand && a.Holders == 0 {
 			is.first = n
 		}
 	}
@@ -308,14 +308,18 @@ func (u *uploader) upload(n *neighbour, i int) {
 	n.waiting = u.now
 	u.link.launch(n, a.Chunks.Len(), bytes)
 	if q.issue != nil {
-		q.issue.record(u.now, n.peer, a.Chunks)
+		q.issue.record(u.now, n, a.Chunks)
 	}
 	u.sending(n, a, bytes)
 	u.Effects.Upload(n.peer.ID, a, int(1000*u.now.since(q.at)))
 }
 
-func (is *issue) record(now instant, to wire.Peer, chunks manifest.ChunkSet) {
+func (is *issue) record(now instant, n *neighbour, chunks manifest.ChunkSet) {
 	is.at = now
+	if n.private {
+		return // it passes nothing on
+	}
+	to := n.peer
 	for times, sent := range is.sent {
 		is.sent[times], chunks = sent.Union(chunks), sent.Intersect(chunks)
 	}

@@ -120,33 +120,18 @@ func TestScarceDialablePeersAreLeftToThoseWhoNeedThem(t *testing.T) {
 	}
 }
 
-func TestHelpersComeIntoARushAsTheCrowdGrows(t *testing.T) {
+// A volunteer that holds nothing of a model can still fetch it for a chat, and pass it on.
+func TestNeighboursIncludeVolunteersThatHoldNothing(t *testing.T) {
 	w := newWorld(4)
-	add := func(role wire.Role, up int64, following bool, used ...uint32) *index.Peer {
-		p := w.add(role, wire.ReachDialable)
-		w.tell(p, wire.Vitals{Standing: wire.Keeping, Following: following, UpBytesPerS: up}, wire.News{Used: used})
-		return p
-	}
-	helpers := func() []*index.Peer { return slices.Collect(w.Helpers(w.model.Name)) }
-	const donors = 100
-	for range donors {
-		add(wire.Donor, 100, true)
-	}
-	fast, slow, unwilling := add(wire.Chatter, 1000, true), add(wire.Chatter, 100, true), add(wire.Chatter, 1000, false)
-	inCrowd := add(wire.Chatter, 1000, true, 0)
-	if n := len(helpers()); n > donors/10 {
-		t.Errorf("one chat has %d helpers", n)
-	}
-	for range donors {
-		add(wire.Chatter, 100, true, 0)
-	}
-	got := helpers()
-	if len(got) != donors+1 || !slices.Contains(got, fast) {
-		t.Errorf("a crowd has %d helpers; want the donors and the fast chatter", len(got))
-	}
-	for _, p := range []*index.Peer{slow, unwilling, inCrowd} {
-		if slices.Contains(got, p) {
-			t.Errorf("peer %v is among the helpers", p.ID)
+	donor, chatter := w.add(wire.Donor, wire.ReachDialable), w.add(wire.Chatter, wire.ReachDialable)
+	asker := w.add(wire.Chatter, wire.ReachSymmetric)
+	var named []wire.PeerID
+	for range 20 {
+		for _, source := range w.Neighbours(asker, w.model.ID(), 8, w.now) {
+			named = append(named, source.ID)
 		}
+	}
+	if !slices.Contains(named, donor.ID) || !slices.Contains(named, chatter.ID) || slices.Contains(named, asker.ID) {
+		t.Errorf("the neighbours were %v; want %v and %v, and never the asker", named, donor.ID, chatter.ID)
 	}
 }

@@ -1,0 +1,134 @@
+package exchange
+
+import (
+	"slices"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+const (
+	// maxUnsent messages or batches waiting for one peer mean that it has stopped reading.
+	maxUnsent    = 4096
+	writeTimeout = time.Minute
+)
+
+// chunkReader is where a batch is read from: the store, or memory.
+type chunkReader interface {
+	Hashes(manifest.Slice) (manifest.ChunkHashes, error)
+	ReadChunks(slice manifest.Slice, first, count int, buf []byte) ([]byte, error)
+}
+
+// batch is the answer to an ask. Its chunks are read only when their turn comes, to bound the memory in use.
+type batch struct {
+	ask    wire.Ask
+	slice  manifest.Slice
+	from   chunkReader
+	heldMs int
+}
+
+// send queues a control message. It runs under the Exchange's lock.
+func (l *link) send(m wire.Message) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.wakeWriter() {
+		l.messages = append(l.messages, m)
+	}
+}
+
+// upload queues chunks. It runs under the Exchange's lock.
+func (l *link) upload(b batch) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.wakeWriter() {
+		l.batches = append(l.batches, b)
+	}
+}
+
+// wakeWriter makes sure that a goroutine is writing. If the peer has stopped reading, it hangs up and returns false.
+func (l *link) wakeWriter() bool {
+	if len(l.messages)+len(l.batches) >= maxUnsent {
+		l.close()
+		return false
+	}
+	if !l.writing {
+		l.writing = true
+		l.x.work.Go(l.write)
+	}
+	return true
+}
+
+// next takes all the waiting messages, or if there are none, one batch. If it returns false, the writer must end.
+func (l *link) next() (messages []wire.Message, b batch, ok bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	switch {
+	case len(l.messages) > 0:
+		messages, l.messages = l.messages, nil
+	case len(l.batches) > 0:
+		b = l.batches[0]
+		l.batches = slices.Delete(l.batches, 0, 1)
+	default:
+		l.writing = false
+	}
+	return messages, b, l.writing
+}
+
+// write sends until nothing is waiting. Control messages go first, and never
+// in one write with chunks: the network lets a small write skip its queue.
+func (l *link) write() {
+	buf := l.x.buffers.Get().(*[]byte)
+	defer l.x.buffers.Put(buf)
+	for messages, b, ok := l.next(); ok; messages, b, ok = l.next() {
+		*buf = (*buf)[:0]
+		for _, m := range messages {
+			*buf = wire.Append(*buf, m)
+		}
+		if len(messages) == 0 {
+			*buf = l.appendBatch(*buf, b)
+		}
+		if len(*buf) == 0 {
+			continue
+		}
+		_ = l.conn.SetWriteDeadline(time.Now().Add(writeTimeout))
+		if _, err := l.conn.Write(*buf); err != nil {
+			l.close() // the reader reports it
+			return
+		}
+	}
+}
+
+// appendBatch appends the frames that answer an ask. The store verifies what
+// it reads, so rot here is never passed on.
+func (l *link) appendBatch(frames []byte, b batch) []byte {
+	a := b.ask
+	fail := func(err error) []byte {
+		l.x.cfg.Log.Debug("cannot serve", "slice", a.Ref, "err", err)
+		l.report(func() { l.x.sched.Unsent(l.id, a.Ref, a.Chunks) })
+		return frames
+	}
+	if a.Hashes {
+		hashes, err := b.from.Hashes(b.slice)
+		if err != nil {
+			return fail(err)
+		}
+		frames = wire.Append(frames, &wire.Hashes{Ref: a.Ref, Data: hashes.Bytes()})
+	}
+	buf := l.x.buffers.Get().(*[]byte)
+	defer l.x.buffers.Put(buf)
+	for !a.Chunks.Empty() {
+		first, count := a.Chunks.NextRun(0, manifest.MaxChunks)
+		data, err := b.from.ReadChunks(b.slice, first, count, (*buf)[:0])
+		if err != nil {
+			return fail(err)
+		}
+		if l.x.up.Wait(l.ctx, l.conn.Subnet(), len(data), b.slice.ChunkBytes) != nil {
+			return frames
+		}
+		l.x.sentBytes.Add(int64(len(data)))
+		m := wire.Chunks{Ref: a.Ref, First: first, Count: count, HeldMs: b.heldMs, Data: data}
+		frames, *buf, a.Chunks = wire.Append(frames, &m), data, a.Chunks.Minus(m.Set())
+	}
+	return frames
+}
