@@ -171,7 +171,9 @@ func TestChurnBringsReplacements(t *testing.T) {
 }
 
 func TestDonorsKeepToTheirDisks(t *testing.T) {
-	r := run(t, sim.DefaultOptions(), "count: 40", "count: 4", "count: 8, disk_gb: 1", "count: 8, disk_gb: 0.005")
+	opts := sim.DefaultOptions()
+	opts.Settings.Schedule.Helpers = 0 // or they would pass slices on from memory
+	r := run(t, opts, "count: 40", "count: 4", "count: 8, disk_gb: 1", "count: 8, disk_gb: 0.005")
 	if r.DonorBytes > r.NeededBytes/10 {
 		t.Errorf("donors with no room for a slice received %d bytes", r.DonorBytes)
 	}

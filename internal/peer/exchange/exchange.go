@@ -120,10 +120,17 @@ func New(cfg Config) *Exchange {
 	return x
 }
 
-// Run follows the store until ctx ends, and then closes every connection.
+// Run follows the store and the library until ctx ends, and then closes every connection.
 func (x *Exchange) Run(ctx context.Context) error {
 	unwatch := x.cfg.Reader.Watch(func(e store.Event) { x.do(func() { x.recheck(e.Hash) }) })
-	<-ctx.Done()
+	for ctx.Err() == nil {
+		changed := x.cfg.Library.Changed()
+		x.do(x.replayFollows)
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+	}
 	unwatch()
 
 	x.mu.Lock()

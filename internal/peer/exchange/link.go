@@ -23,6 +23,8 @@ type link struct {
 	id     wire.PeerID
 	caller bool // this end dialled
 	made   time.Time
+	// early is its last Follow, if that came before the model's manifest. The Exchange's lock guards it.
+	early *wire.Follow
 
 	mu       sync.Mutex
 	messages []wire.Message // waiting to be written

@@ -77,6 +77,11 @@ func (l *link) receiveControl(m wire.Message) {
 	switch m := m.(type) {
 	case *wire.Greeting:
 		m.Self = network.Vet(m.Self, l.conn.Subnet())
+	case *wire.Follow:
+		if (facts{x}).Slices(m.Model) == 0 {
+			l.early = m
+			return
+		}
 	case *wire.Wish:
 		x.learnModel(m.Model)
 	case *wire.Refuse:
@@ -88,6 +93,16 @@ func (l *link) receiveControl(m wire.Message) {
 		}
 	}
 	x.sched.Receive(l.id, m)
+}
+
+// replayFollows gives the scheduler the Follows that it had to ignore, now that their manifests may be here.
+func (x *Exchange) replayFollows() {
+	for _, l := range x.links {
+		if follow := l.early; follow != nil {
+			l.early = nil
+			l.receiveControl(follow)
+		}
+	}
 }
 
 // expects reports whether a frame with n bytes of weights is worth the memory.

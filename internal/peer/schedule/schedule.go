@@ -118,7 +118,7 @@ func New(cfg Config, now time.Time) *Scheduler {
 	}
 	s.upload = uploader{
 		state: st, wants: &s.download.wants, issues: map[manifest.Ref]*issue{}, shares: map[netip.Prefix]*share{}, sending: s.sending,
-		link: uplink{state: st, gauge: gauge{recent: meter{spanS: 1}, errorS: receiptJitterS}, busy: meter{spanS: 1}, rttS: unknownRTTS},
+		link: uplink{state: st, gauge: gauge{recent: meter{spanS: 1}, errorS: receiptJitterS}, busy: meter{spanS: 1}, held: meter{spanS: heldSpanS}, rttS: unknownRTTS},
 	}
 	s.gossip = gossip{state: st, wants: &s.download.wants, upload: &s.upload}
 	s.find = finder{

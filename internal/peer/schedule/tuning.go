@@ -66,7 +66,7 @@ func DefaultTuning() Tuning {
 		ReferS: 1, DemandBonusS: 1, ScarceCopies: 2, PeerScarce: 0, Pioneer: 1,
 		SeedFactor: 5, DialsPerS: 1.5, LookupsPerS: 4, BurstS: 30, StalledS: 3, MeshSize: 24, NewsPerS: 15, Scouts: 4,
 		Helpers: 8, WishS: 1, StakeS: 2, Reinvest: 0.5, HelpLoad: 0.7, HelpAheadS: 1, HelpWishes: 2,
-		RelayGain: 2, RelayS: 1, TransitS: 2, TransitChunks: 512, Forgive: 0.02, SpreadBonusS: 30, HeavyShare: 1, HandOn: false,
+		RelayGain: 2, RelayS: 1, TransitS: 2, TransitChunks: 512, Forgive: 0.02, SpreadBonusS: 30, HeavyShare: 1.0 / 6, HandOn: false,
 		Growth: 1.5, GuessAheadS: 0.05, PaceWindows: 2, ErrorS: 0.2, StartGain: 2, ProvenS: 3, IdleCost: 0.25,
 	}
 }

@@ -15,6 +15,8 @@ const (
 	receiptJitterS = 0.08
 	// firstWindow chunks may be in flight until the uplink has carried a few times that.
 	firstWindow = 16
+	// heldSpanS is for how long a network's use of the window counts against it.
+	heldSpanS = 10.0
 )
 
 // uplink lets just enough into the network to fill this node's link, so that
@@ -31,6 +33,7 @@ type uplink struct {
 	paced    instant   // when the clock next admits a batch
 	blocked  instant   // when an ask was last held back
 	busy     meter     // seconds for which chats' asks waited
+	held     meter     // as in share, for all networks
 	proven   bool
 	provenAt float64
 	chunks   int // that have landed
@@ -38,6 +41,7 @@ type uplink struct {
 
 // flight is one batch of chunks that has been sent and not acknowledged.
 type flight struct {
+	payer   *share
 	at      instant
 	chunks  int
 	bytes   float64
@@ -75,12 +79,15 @@ func (u *uplink) open() bool {
 func (u *uplink) discount(f *flight) {
 	if f.counted {
 		f.counted = false
+		held := f.bytes * u.now.since(f.at)
+		f.payer.held.add(u.now, held)
+		u.held.add(u.now, held)
 		u.inFlight = max(0, u.inFlight-f.bytes)
 	}
 }
 
 func (u *uplink) launch(n *neighbour, chunks int, bytes float64) {
-	f := &flight{at: u.now, chunks: chunks, bytes: bytes, counted: true}
+	f := &flight{payer: n.share, at: u.now, chunks: chunks, bytes: bytes, counted: true}
 	u.flights, n.flights = append(u.flights, f), append(n.flights, f)
 	u.inFlight += bytes
 	if u.OracleUp {

@@ -65,6 +65,13 @@ func (is *issue) least(chunks manifest.ChunkSet) (least manifest.ChunkSet, times
 type share struct {
 	due    float64 // it goes first once the uplink has sent this many bytes in all
 	active instant
+	held   meter // bytes times the seconds for which they were in the window
+}
+
+// heavy reports whether a network has lately had more than HeavyShare of the window. Requesters are ranked on
+// their own word, and identities are free, so it then gives way to chats from other networks, whatever it claims.
+func (u *uploader) heavy(n *neighbour) bool {
+	return n.share.held.rate(u.now) > u.HeavyShare*u.link.held.rate(u.now)
 }
 
 // rank orders by tier, and within a tier by value. The higher goes first.
@@ -88,7 +95,6 @@ type uploader struct {
 	copying    [classes]share
 	backlogged bool
 	servedS    float64
-	total      meter
 	networks   int     // that are waiting
 	bytes      float64 // ever sent
 	sending    func(n *neighbour, a wire.Ask, bytes float64)
@@ -173,7 +179,7 @@ func (u *uploader) shareOf(n *neighbour, class wire.Class) (*share, float64) {
 func (u *uploader) activate(n *neighbour, a wire.Ask) {
 	n.share = u.shares[n.network]
 	if n.share == nil {
-		n.share = &share{}
+		n.share = &share{held: meter{spanS: heldSpanS}}
 		u.shares[n.network] = n.share
 	}
 	s, size := u.shareOf(n, a.Class)
@@ -220,8 +226,11 @@ func (u *uploader) serve() instant {
 // next returns the ask that ranks first of those whose requesters may be sent more, if any.
 func (u *uploader) next() (best *neighbour, bestAsk int) {
 	var bestRank rank
+	lightWaits := slices.ContainsFunc(u.requesters, func(n *neighbour) bool {
+		return n.queue[0].Class == wire.ClassDemand && !u.backedUp(n) && !u.heavy(n)
+	})
 	for _, n := range u.requesters {
-		if n.sent-n.acked >= maxUnacked || (len(n.flights) > 0 && u.now.since(n.flights[0].at) > unackedS) {
+		if u.backedUp(n) || (lightWaits && u.heavy(n) && n.share.due > u.bytes) {
 			continue
 		}
 		for i := range n.queue {
@@ -234,6 +243,11 @@ func (u *uploader) next() (best *neighbour, bestAsk int) {
 		}
 	}
 	return best, bestAsk
+}
+
+// backedUp reports whether a requester has left too much unacknowledged to be sent more.
+func (u *uploader) backedUp(n *neighbour) bool {
+	return n.sent-n.acked >= maxUnacked || (len(n.flights) > 0 && u.now.since(n.flights[0].at) > unackedS)
 }
 
 // rank orders asks by these rules, the first that tells them apart deciding.

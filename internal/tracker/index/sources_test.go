@@ -80,15 +80,24 @@ func TestDemandIsCountedAgainstThoseWhoReachedTheLayer(t *testing.T) {
 	}
 }
 
-func TestNeighboursAreReachableAndHaveWhatChatsUse(t *testing.T) {
+// A volunteer that has nothing of what chats use can still fetch it for them, but comes second.
+func TestNeighboursAreReachableAndMostlyHaveWhatChatsUse(t *testing.T) {
 	w := newWorld(12)
 	good := w.add(wire.Donor, wire.ReachDialable, 1)
 	w.add(wire.Donor, wire.ReachCone, 1)
-	w.add(wire.Donor, wire.ReachDialable, 5)
+	idle := w.add(wire.Donor, wire.ReachDialable, 5)
 	asker := w.add(wire.Chatter, wire.ReachSymmetric, 1)
 	w.tell(asker, asker.Vitals, wire.News{Used: []uint32{1}})
-	if got := w.Neighbours(asker, w.model.Name, 8, w.now); len(got) != 1 || got[0].ID != good.ID {
-		t.Errorf("neighbours are %v", got)
+	firsts := map[wire.PeerID]int{}
+	for range 1000 {
+		got := w.Neighbours(asker, w.model.Name, 8, w.now)
+		if len(got) != 2 || slices.ContainsFunc(got, func(s wire.Source) bool { return s.ID != good.ID && s.ID != idle.ID }) {
+			t.Fatalf("neighbours are %v", got)
+		}
+		firsts[got[0].ID]++
+	}
+	if firsts[good.ID] <= firsts[idle.ID] {
+		t.Errorf("the holder came first %d times in 1000", firsts[good.ID])
 	}
 }
 
@@ -117,21 +126,5 @@ func TestScarceDialablePeersAreLeftToThoseWhoNeedThem(t *testing.T) {
 	}
 	if firsts == 0 || firsts > 125 {
 		t.Errorf("the one dialable holder in four came first %d times in 1000", firsts)
-	}
-}
-
-// A volunteer that holds nothing of a model can still fetch it for a chat, and pass it on.
-func TestNeighboursIncludeVolunteersThatHoldNothing(t *testing.T) {
-	w := newWorld(4)
-	donor, chatter := w.add(wire.Donor, wire.ReachDialable), w.add(wire.Chatter, wire.ReachDialable)
-	asker := w.add(wire.Chatter, wire.ReachSymmetric)
-	var named []wire.PeerID
-	for range 20 {
-		for _, source := range w.Neighbours(asker, w.model.ID(), 8, w.now) {
-			named = append(named, source.ID)
-		}
-	}
-	if !slices.Contains(named, donor.ID) || !slices.Contains(named, chatter.ID) || slices.Contains(named, asker.ID) {
-		t.Errorf("the neighbours were %v; want %v and %v, and never the asker", named, donor.ID, chatter.ID)
 	}
 }
