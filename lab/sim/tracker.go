@@ -15,7 +15,6 @@ const (
 	quietAfter  = wire.Heartbeat + 3*time.Second
 	catchUpTime = wire.Silence + 10*time.Second
 	settleTime  = 2 * time.Second
-	auditPeriod = 2 * time.Minute
 	suddenClaim = 256
 )
 
@@ -79,6 +78,7 @@ func (t *tracker) greet(m *member) {
 	t.members[m.node.ID] = m
 	m.entry, m.reported = t.index.Join(m.node.self, m.node.network()), t.w.now
 	t.index.SetSuspect(m.entry, t.suspects[m.node.host])
+	t.index.SetProbation(m.entry, m.node.Role == scenario.Donor && m.node.Vice != scenario.Honest) // an honest one passes in a second
 	t.brief(m)
 }
 
@@ -203,26 +203,18 @@ func (t *tracker) plan() {
 	}
 }
 
-// noteClaims stands in for audits, by making a liar a suspect at about the time that they would.
+// noteClaims stands in for audits. A donor's first claim, or another peer's sudden one, is
+// audited at once, and a liar is a suspect from then on.
 func (t *tracker) noteClaims(m *member, added int) {
 	const verdictTime, unansweredTime = 500 * time.Millisecond, 25 * time.Second
 	n := m.node
-	donor := n.Role == scenario.Donor
-	if n.Vice == scenario.Honest || m.audited || added <= 0 || (!donor && added < suddenClaim) {
+	if n.Vice == scenario.Honest || m.audited || added <= 0 || (n.Role != scenario.Donor && added < suddenClaim) {
 		return
 	}
 	m.audited = true
 	wait := verdictTime
-	if donor && n.Vice != scenario.Boast {
-		wait += time.Duration(t.rng.Int64N(int64(auditPeriod)))
-	}
-	switch n.Vice {
-	case scenario.Stall, scenario.Leech:
-		wait += unansweredTime
-	case scenario.Corrupt:
-		for t.rng.Float64() > corruptShare {
-			wait += auditPeriod
-		}
+	if n.Vice == scenario.Stall || n.Vice == scenario.Leech {
+		wait = unansweredTime
 	}
 	t.after(wait, func() {
 		t.suspects[n.host] = true
