@@ -29,6 +29,7 @@ household: build ## Measure the transport on home links, beside a video call. Ru
 test-deps:
 	scripts/install-test-deps.sh
 	scripts/install-chat-templates.sh
+	scripts/install-client-packages.sh
 	CGO_ENABLED=0 go run ./cmd/kestrel engine install --if-missing
 
 lint: $(GOLANGCI_LINT) ## Check style, and that packages import only downwards.

@@ -51,7 +51,7 @@ type app struct {
 
 	engine engineFlags
 
-	httpAddr, apiKey string
+	httpAddr, apiKey, origins string
 
 	cmd           *cobra.Command // the one that is running
 	typedSettings []string       // the flags for a node that are on the command line

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -43,17 +44,18 @@ func site(page http.Handler, nodes monitor.Nodes) *http.ServeMux {
 
 // listenHTTP opens a process's endpoint for its owner.
 func (a *app) listenHTTP(usual string, handler http.Handler) (*endpoint.Server, error) {
+	access := endpoint.Access{Key: a.apiKey, Origins: strings.Fields(strings.ReplaceAll(a.origins, ",", " "))}
 	if a.httpAddr != "" {
-		server, err := endpoint.Listen(a.httpAddr, a.apiKey, handler)
+		server, err := endpoint.Listen(a.httpAddr, access, handler)
 		if errors.Is(err, endpoint.ErrNeedsKey) {
 			err = fmt.Errorf("%w; give one with --api-key", err)
 		}
 		return server, err
 	}
-	if server, err := endpoint.Listen(usual, a.apiKey, handler); err == nil {
+	if server, err := endpoint.Listen(usual, access, handler); err == nil {
 		return server, nil
 	}
-	return endpoint.Listen(anyPortHTTP, a.apiKey, handler)
+	return endpoint.Listen(anyPortHTTP, access, handler)
 }
 
 // started is what a process that stays up prints once it is working.

@@ -39,7 +39,7 @@ func (a *app) donorFlags(cmd *cobra.Command) {
 	settings.Declare(cmd.Flags(), "disk")
 	hideZeroDefaults(cmd, "disk")
 	a.chatterFlags(cmd)
-	a.daemonFlags(cmd, volunteerHTTP)
+	a.volunteerHTTPFlags(cmd)
 }
 
 func (a *app) donate(ctx context.Context) (err error) {

@@ -64,8 +64,8 @@ KESTREL_MAX_UPLOAD) or saved (kestrel config max-upload 5Mbit).`,
 		a.pullCommand(), a.importCommand(), a.exportCommand(), a.rmCommand(), a.engineCommand())
 	group("Give:", a.donateCommand(), a.leaveCommand())
 	group("Set limits:", a.configCommand(), a.pauseCommand(), a.resumeCommand(), a.serviceCommand())
-	group("Run a swarm:", a.initCommand(), a.publishCommand(), a.hostCommand(), a.withdrawCommand(), a.inviteCommand(),
-		a.peersCommand(), a.banCommand(), a.seedCommand(), a.trackerCommand(), a.trackersCommand(), a.rotateKeyCommand())
+	group("Run a swarm:", a.initCommand(), a.publishCommand(), a.describeCommand(), a.hostCommand(), a.withdrawCommand(),
+		a.inviteCommand(), a.peersCommand(), a.banCommand(), a.seedCommand(), a.trackerCommand(), a.trackersCommand(), a.rotateKeyCommand())
 	group("Look around:", a.demoCommand(), a.statusCommand(), a.doctorCommand(), a.generateCommand())
 	return root
 }

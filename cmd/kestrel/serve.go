@@ -2,35 +2,40 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/spf13/cobra"
 
-	"github.com/kestrel-commons/kestrel/internal/engine"
+	"github.com/kestrel-commons/kestrel/internal/cli/settings"
+	"github.com/kestrel-commons/kestrel/internal/httpd"
 	"github.com/kestrel-commons/kestrel/internal/httpd/api"
 	"github.com/kestrel-commons/kestrel/internal/httpd/control"
 	"github.com/kestrel-commons/kestrel/internal/httpd/monitor"
 	"github.com/kestrel-commons/kestrel/internal/httpd/web"
 	"github.com/kestrel-commons/kestrel/internal/node"
-	"github.com/kestrel-commons/kestrel/internal/peer/trackerclient"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
 func (a *app) serveCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "serve",
-		Short: "Offer the swarm's models through OpenAI's API, and a chat page",
-		Long: `Serve answers /v1/models and /v1/chat/completions for any chat program, and keeps a chatter running
+		Short: "Offer the swarm's models to chat programs, and on a chat page",
+		Long: `Serve answers programs that are made for OpenAI's, Anthropic's or Ollama's API, and keeps a chatter running
 between chats. Other commands on the same data folder use that chatter, and its settings.`,
-		Example: "  kestrel serve\n  kestrel serve --http 0.0.0.0:8080 --api-key SECRET",
+		Example: "  kestrel serve\n  kestrel serve --http 0.0.0.0:8080 --api-key SECRET\n  kestrel serve --http localhost:11434   # in Ollama's place",
 		Args:    takes(0, 0),
 		RunE:    func(cmd *cobra.Command, _ []string) error { return a.serve(cmd.Context()) },
 	}
 	a.chatterFlags(cmd)
-	a.daemonFlags(cmd, volunteerHTTP)
+	a.volunteerHTTPFlags(cmd)
 	return cmd
+}
+
+// volunteerHTTPFlags are those of the commands that serve the chat APIs.
+func (a *app) volunteerHTTPFlags(cmd *cobra.Command) {
+	a.daemonFlags(cmd, volunteerHTTP)
+	cmd.Flags().StringVar(&a.origins, "allow-origin", "", "let pages of these `sites` chat, such as https://chat.example,chrome-extension://*")
+	settings.Declare(cmd.Flags(), "allow-origin")
 }
 
 func (a *app) serve(ctx context.Context) (err error) {
@@ -51,7 +56,7 @@ func (a *app) serve(ctx context.Context) (err error) {
 // volunteer keeps n up, and meanwhile offers a chatter through the API and to other commands.
 func (p *process) volunteer(ctx context.Context, n *node.Node, chatter func() (*node.Node, error), running monitor.Nodes) error {
 	mux := site(web.Volunteer(running, p.enforcer.Status), running)
-	mux.Handle("/v1/", api.New(backend{n, chatter}))
+	httpd.MountAPIs(mux, backend{running, chatter})
 	server, err := p.app.listenHTTP(volunteerHTTP, mux)
 	if err != nil {
 		return err
@@ -61,31 +66,15 @@ func (p *process) volunteer(ctx context.Context, n *node.Node, chatter func() (*
 	return p.app.stayUp(ctx, n, server, fmt.Sprintf("Point chat programs at %s/v1. Ctrl-C stops it.", server.URL()))
 }
 
-// backend is a volunteer as the API sees it.
+// backend is a volunteer as the APIs see it. A donor starts its chatter for anything but a list.
 type backend struct {
-	node    *node.Node
+	running monitor.Nodes
 	chatter func() (*node.Node, error)
 }
 
-func (b backend) Models(ctx context.Context) ([]string, error) {
-	models, err := b.node.List(ctx)
-	var names []string
-	for _, model := range models {
-		if !slices.Contains(names, model.Name) { // as a replaced version's is
-			names = append(names, model.Name)
-		}
-	}
-	return names, err
+func (b backend) List(ctx context.Context) ([]node.Model, error) {
+	nodes := b.running()
+	return nodes[len(nodes)-1].List(ctx) // the chatter, if it has started
 }
 
-func (b backend) Chat(ctx context.Context, model string, req engine.Request, emit func(engine.Piece) error) (engine.Result, error) {
-	chatter, err := b.chatter()
-	if err != nil {
-		return engine.Result{}, err
-	}
-	result, err := chatter.Chat(ctx, model, req, emit)
-	if errors.Is(err, trackerclient.ErrUnknownModel) {
-		err = fmt.Errorf("%w %q", api.ErrUnknownModel, model)
-	}
-	return result, err
-}
+func (b backend) Chatter() (api.Chatter, error) { return b.chatter() }

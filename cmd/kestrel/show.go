@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"strings"
@@ -26,6 +27,10 @@ func (a *app) showCommand() *cobra.Command {
 				}
 				return a.report(m, func(w io.Writer) {
 					fmt.Fprintf(w, "name\t%s\nversion\t%s\nengine\t%s\n", m.Name, strings.TrimSpace(m.Version+" "+m.Retired), m.Engine)
+					if m.Description != "" {
+						fmt.Fprintf(w, "description\t%s\n", m.Description)
+					}
+					fmt.Fprintf(w, "licence\t%s\n", cmp.Or(m.License, "not stated"))
 					fmt.Fprintf(w, "experts\t%d in each of %d layers\n", m.Experts, m.Layers)
 					fmt.Fprintf(w, "size\t%s in %d slices\n", units.Bytes(m.Bytes), m.Slices)
 					fmt.Fprintf(w, "every chat needs\t%s\n", units.Bytes(m.DenseBytes))

@@ -57,6 +57,12 @@ func (l *loadedModels) acquire(m *manifest.Manifest, load func(*manifest.Manifes
 	}, nil
 }
 
+func (l *loadedModels) has(id manifest.ModelID) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.byID[id] != nil
+}
+
 // whileUnloaded calls f with no engine open and no chat able to start, or fails if one is in progress.
 // That covers every model, since they may share slices.
 func (l *loadedModels) whileUnloaded(f func()) error {

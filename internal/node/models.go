@@ -28,6 +28,7 @@ type Model struct {
 	Experts     int    `json:"experts,omitzero"`
 	LocalSlices int    `json:"local_slices"`
 	LocalBytes  int64  `json:"local_bytes"`
+	Loaded      bool   `json:"loaded,omitzero"` // an engine is kept ready for it
 }
 
 // Ref returns what a user types to get this very version.
@@ -89,6 +90,8 @@ func (n *Node) Show(ctx context.Context, model string) (Model, error) {
 
 func (n *Node) describe(m *manifest.Manifest) Model {
 	model := Model{Model: catalog.Entry(m), Version: versionOf(m.Hash()), Layers: m.Layers(), Experts: m.Experts()}
+	entry, _ := n.library.Catalog().Named(m.Name())
+	model.About, model.Loaded = entry.About, n.models.has(m.ID())
 	if !n.listed(m) {
 		model.Retired = n.fate(m)
 	}

@@ -1,116 +1,91 @@
-// Package api serves the part of OpenAI's HTTP API that chat programs use.
-// It answers whoever asks: package endpoint decides who may.
+// Package api is what the chat APIs have in common: the chatter behind them, strict reading of requests, and
+// keeping a client waiting through a long download. Packages openai, anthropic and ollama only translate.
+//
+// They answer whoever asks: package endpoint decides who may.
 package api
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
 	"slices"
 
 	"github.com/kestrel-commons/kestrel/internal/engine"
+	"github.com/kestrel-commons/kestrel/internal/node"
+	"github.com/kestrel-commons/kestrel/internal/peer/trackerclient"
 )
 
-// ErrUnknownModel is for a Backend to wrap, so that a client is told 404.
-var ErrUnknownModel = errors.New("unknown model")
-
-// Backend is the chatter behind the API.
+// Backend is the volunteer behind the APIs.
 type Backend interface {
-	// Models returns the names of the models that Chat takes.
-	Models(ctx context.Context) ([]string, error)
-	// Chat is engine.Engine's, for a model by name.
+	// List is node.Node's.
+	List(ctx context.Context) ([]node.Model, error)
+	// Chatter may have to start one.
+	Chatter() (Chatter, error)
+}
+
+// Chatter is what the APIs ask of a node.Node.
+type Chatter interface {
+	Show(ctx context.Context, model string) (node.Model, error)
 	Chat(ctx context.Context, model string, req engine.Request, emit func(engine.Piece) error) (engine.Result, error)
+	Pull(ctx context.Context, model string, all bool) (node.Model, error)
+	Remove(ctx context.Context, model string) (freedBytes int64, err error)
+	Progress(ctx context.Context) (node.Progress, error)
 }
 
-// New returns the handler of the paths under /v1/.
-func New(backend Backend) http.Handler {
-	h := handler{backend}
-	mux := http.NewServeMux()
-	mux.HandleFunc("GET /v1/models", h.models)
-	mux.HandleFunc("GET /v1/models/{name...}", h.model)
-	mux.HandleFunc("POST /v1/chat/completions", h.chat)
-	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
-		Refuse(w, http.StatusNotFound, "unknown_url",
-			"there is no %s %.100s; try GET /v1/models or POST /v1/chat/completions", r.Method, r.URL.Path)
-	})
-	return mux
+// Models returns one version of each model: the listed one, if there is one.
+func Models(ctx context.Context, backend Backend) ([]node.Model, error) {
+	versions, err := backend.List(ctx)
+	var models []node.Model
+	for _, v := range versions {
+		if !slices.ContainsFunc(models, func(m node.Model) bool { return m.Name == v.Name }) {
+			models = append(models, v)
+		}
+	}
+	return models, err
 }
 
-type handler struct{ backend Backend }
-
-type model struct {
-	ID      string `json:"id"`
-	Object  string `json:"object"`
-	Created int64  `json:"created"` // clients require it, but a catalogue has no dates
-	OwnedBy string `json:"owned_by"`
-}
-
-func newModel(name string) model { return model{ID: name, Object: "model", OwnedBy: "kestrel"} }
-
-func (h handler) models(w http.ResponseWriter, r *http.Request) {
-	names, err := h.backend.Models(r.Context())
+// Find returns one of the Models by name.
+func Find(ctx context.Context, backend Backend, name string) (node.Model, error) {
+	models, err := Models(ctx, backend)
 	if err != nil {
-		failureOf(err).write(w)
-		return
+		return node.Model{}, err
 	}
-	models := make([]model, len(names))
-	for i, name := range names {
-		models[i] = newModel(name)
+	for _, m := range models {
+		if m.Name == name {
+			return m, nil
+		}
 	}
-	writeJSON(w, http.StatusOK, map[string]any{"object": "list", "data": models})
+	return node.Model{}, fmt.Errorf("%w: %.100q", trackerclient.ErrUnknownModel, name)
 }
 
-func (h handler) model(w http.ResponseWriter, r *http.Request) {
-	name := r.PathValue("name")
-	names, err := h.backend.Models(r.Context())
-	if err == nil && !slices.Contains(names, name) {
-		err = fmt.Errorf("%w %.100q", ErrUnknownModel, name)
+// Failure is an error, with the status and the code that a client is told.
+type Failure struct {
+	Status int
+	Code   string // as OpenAI names it
+	Err    error
+}
+
+func (f *Failure) Error() string { return f.Err.Error() }
+
+// Fail returns a Failure with a message.
+func Fail(status int, code, format string, args ...any) *Failure {
+	return &Failure{status, code, fmt.Errorf(format, args...)}
+}
+
+// failureOf blames the request where that is at fault, and otherwise the swarm.
+func failureOf(err error) *Failure {
+	if f, ok := errors.AsType[*Failure](err); ok {
+		return f
 	}
-	if err != nil {
-		failureOf(err).write(w)
-		return
+	if _, ok := errors.AsType[*engine.TooLongError](err); ok {
+		return &Failure{http.StatusBadRequest, "context_length_exceeded", err}
 	}
-	writeJSON(w, http.StatusOK, newModel(name))
-}
-
-// A failure is an error as OpenAI's clients expect it.
-type failure struct {
-	status  int
-	Message string `json:"message"`
-	Type    string `json:"type"`
-	Code    string `json:"code"`
-}
-
-// Refuse turns a request away, in the form that chat programs show to their users.
-func Refuse(w http.ResponseWriter, status int, code, format string, args ...any) {
-	refuse(status, code, format, args...).write(w)
-}
-
-// refuse blames the request.
-func refuse(status int, code, format string, args ...any) *failure {
-	return &failure{status, fmt.Sprintf(format, args...), "invalid_request_error", code}
-}
-
-func failureOf(err error) *failure {
-	if errors.Is(err, ErrUnknownModel) {
-		return refuse(http.StatusNotFound, "model_not_found", "%v", err)
+	if _, ok := errors.AsType[*engine.RequestError](err); ok {
+		return &Failure{http.StatusBadRequest, "invalid_request", err}
 	}
-	return &failure{http.StatusServiceUnavailable, err.Error(), "server_error", "unavailable"}
-}
-
-func (f *failure) body() any { return map[string]any{"error": f} }
-
-func (f *failure) write(w http.ResponseWriter) {
-	// The node has already tried for as long as is useful. The official clients
-	// would silently make their user wait that long twice more.
-	w.Header().Set("X-Should-Retry", "false")
-	writeJSON(w, f.status, f.body())
-}
-
-func writeJSON(w http.ResponseWriter, status int, body any) {
-	w.Header().Set("Content-Type", "application/json")
-	w.WriteHeader(status)
-	_ = json.NewEncoder(w).Encode(body) // a client that has gone needs no answer
+	if errors.Is(err, trackerclient.ErrUnknownModel) {
+		return &Failure{http.StatusNotFound, "model_not_found", err}
+	}
+	return &Failure{http.StatusServiceUnavailable, "unavailable", err}
 }

@@ -8,40 +8,58 @@ import (
 	"net"
 	"net/http"
 	"time"
+
+	"golang.org/x/net/netutil"
+)
+
+const (
+	readTimeout    = 10 * time.Second
+	maxPublicConns = 256
 )
 
 // ErrNeedsKey reports an address that other machines can reach, with no key.
 var ErrNeedsKey = errors.New("other machines can reach it, so it needs a key")
 
-// Server is an HTTP endpoint for a node's owner.
+// Server is an HTTP endpoint.
 type Server struct {
-	http http.Server
+	http *http.Server
 	url  string
 }
 
-// Listen serves handler at addr, a host and port, until Close. Requests made by
-// other sites' pages are refused. If key is not empty every request must carry
-// it; without one, addr must be on loopback.
-func Listen(addr, key string, handler http.Handler) (*Server, error) {
+// Listen serves handler at addr, a host and port, until Close, to those whom access lets in.
+// Without a key, addr must be on loopback.
+func Listen(addr string, access Access, handler http.Handler) (*Server, error) {
 	listener, err := net.Listen("tcp", addr)
 	if err != nil {
 		return nil, err
 	}
-	bound := *listener.Addr().(*net.TCPAddr)
-	if key == "" && !bound.IP.IsLoopback() {
+	if access.Key == "" && !listener.Addr().(*net.TCPAddr).IP.IsLoopback() {
 		listener.Close()
 		return nil, fmt.Errorf("cannot serve on %s: %w", addr, ErrNeedsKey)
 	}
+	// There is no limit on a whole request: a chat can take hours.
+	return serve(listener, &http.Server{Handler: newGuard(access, handler), ReadHeaderTimeout: readTimeout, IdleTimeout: 2 * time.Minute}), nil
+}
+
+// ListenPublic serves handler at addr to anyone, until Close. It bounds the connections that
+// strangers can hold, since the node needs its file descriptors for peers.
+func ListenPublic(addr string, handler http.Handler) (*Server, error) {
+	listener, err := net.Listen("tcp", addr)
+	if err != nil {
+		return nil, err
+	}
+	return serve(netutil.LimitListener(listener, maxPublicConns), &http.Server{
+		Handler: handler, ReadTimeout: readTimeout, WriteTimeout: readTimeout, MaxHeaderBytes: 16 << 10,
+	}), nil
+}
+
+func serve(listener net.Listener, server *http.Server) *Server {
+	bound := *listener.Addr().(*net.TCPAddr)
 	if bound.IP.IsUnspecified() {
 		bound.IP = net.IPv4(127, 0, 0, 1)
 	}
-	s := &Server{
-		url: "http://" + bound.String(),
-		// There is no limit on a whole request: a chat can take hours.
-		http: http.Server{Handler: guard{key, handler}, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute},
-	}
-	go s.http.Serve(listener) //nolint:errcheck // It retries what is temporary, and so ends only on Close.
-	return s, nil
+	go server.Serve(listener) //nolint:errcheck // It retries what is temporary, and so ends only on Close.
+	return &Server{http: server, url: "http://" + bound.String()}
 }
 
 // URL returns where this machine finds the server, without a final slash.

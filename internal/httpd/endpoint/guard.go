@@ -5,17 +5,41 @@ import (
 	"net/http"
 	"net/netip"
 	"net/url"
+	"path"
 	"strings"
 
+	"github.com/rs/cors"
+
 	"github.com/kestrel-commons/kestrel/internal/httpd/api"
+	"github.com/kestrel-commons/kestrel/internal/httpd/api/openai"
 )
+
+// Access says who may use an endpoint, besides programs on this machine and the endpoint's own pages.
+type Access struct {
+	// Key, if there is one, must be on every request. It lets other machines in.
+	Key string
+	// Origins are the sites whose pages may use the chat APIs, such as https://chat.example. Each may have one *.
+	Origins []string
+}
 
 // A guard keeps out what loopback does not: the owner's own browser, driven by
 // somebody else's page. Such a page could otherwise spend the owner's bandwidth
 // on chats, or learn from the map of slices what the chats were about.
 type guard struct {
-	key  string
-	next http.Handler
+	key     string
+	origins *cors.Cors // nil if none is allowed
+	next    http.Handler
+}
+
+func newGuard(access Access, next http.Handler) guard {
+	g := guard{key: access.Key, next: next}
+	if len(access.Origins) > 0 {
+		g.origins = cors.New(cors.Options{
+			AllowedOrigins: access.Origins, AllowedHeaders: []string{"*"}, ExposedHeaders: []string{"X-Should-Retry"},
+			AllowedMethods: []string{http.MethodGet, http.MethodPost, http.MethodDelete}, AllowPrivateNetwork: true,
+		})
+	}
+	return g
 }
 
 func (g guard) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -24,17 +48,33 @@ func (g guard) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case g.key == "" && !namesLoopback(r.Host):
 		// A site that points its own name at loopback is its own origin. Only
 		// this header gives it away, or else its not having the key.
-		api.Refuse(w, http.StatusForbidden, "foreign_host",
-			"without a key this server answers only as localhost, not as %.100q", r.Host)
-	case fromAnotherSite(r):
-		api.Refuse(w, http.StatusForbidden, "foreign_origin", "this server does not answer other sites' pages")
-	case g.key != "" && subtle.ConstantTimeCompare([]byte(keyOf(r)), []byte(g.key)) != 1:
-		w.Header().Set("WWW-Authenticate", `Basic realm="kestrel"`)
-		api.Refuse(w, http.StatusUnauthorized, "invalid_api_key",
-			"give the key as a bearer token, or as the password of any user")
+		refuse(w, http.StatusForbidden, "foreign_host", "without a key this server answers only as localhost, not as %.100q", r.Host)
+	case !fromAnotherSite(r):
+		g.checkKey(w, r)
+	case g.origins != nil && g.origins.OriginAllowed(r) && isChatAPI(r.URL.Path):
+		g.origins.ServeHTTP(w, r, g.checkKey) // it answers a browser's preflight, which carries no key
 	default:
-		g.next.ServeHTTP(w, r)
+		refuse(w, http.StatusForbidden, "foreign_origin", "this server answers other sites' pages only with --allow-origin, and only for chats")
 	}
+}
+
+func (g guard) checkKey(w http.ResponseWriter, r *http.Request) {
+	if g.key != "" && subtle.ConstantTimeCompare([]byte(keyOf(r)), []byte(g.key)) != 1 {
+		w.Header().Set("WWW-Authenticate", `Basic realm="kestrel"`)
+		refuse(w, http.StatusUnauthorized, "invalid_api_key", "give the key as a bearer token, or as the password of any user")
+		return
+	}
+	g.next.ServeHTTP(w, r)
+}
+
+// refuse words a refusal in the form that most chat programs show to their users.
+func refuse(w http.ResponseWriter, status int, code, format string, args ...any) {
+	api.Dialect(openai.Error).Refuse(w, api.Fail(status, code, format, args...))
+}
+
+func isChatAPI(urlPath string) bool {
+	urlPath = path.Clean(urlPath)
+	return strings.HasPrefix(urlPath, "/v1/") || strings.HasPrefix(urlPath, "/api/")
 }
 
 func namesLoopback(hostPort string) bool {
@@ -64,5 +104,5 @@ func keyOf(r *http.Request) string {
 	if scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " "); strings.EqualFold(scheme, "Bearer") {
 		return token
 	}
-	return ""
+	return r.Header.Get("X-Api-Key") // as Anthropic's clients send it
 }

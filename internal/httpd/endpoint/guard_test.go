@@ -27,6 +27,7 @@ func TestGuard(t *testing.T) {
 		{"a name that looks local", "", "localhost.evil.example", "", 403},
 		{"the key", "k", "nas.example", "Authorization=Bearer k", 200},
 		{"the key as a password", "k", "nas.example", "Authorization=Basic dXU6aw==", 200},
+		{"the key in Anthropic's header", "k", local, "X-Api-Key=k", 200},
 		{"no key", "k", local, "", 401},
 		{"a wrong key", "k", local, "Authorization=Bearer kk", 401},
 		{"a remembered password on another site", "k", "nas.example", "Authorization=Basic dXU6aw==,Origin=https://evil.example", 403},
@@ -39,7 +40,7 @@ func TestGuard(t *testing.T) {
 				r.Header.Set(name, value)
 			}
 			var reached bool
-			guard{tc.key, http.HandlerFunc(func(http.ResponseWriter, *http.Request) { reached = true })}.ServeHTTP(w, r)
+			newGuard(Access{Key: tc.key}, http.HandlerFunc(func(http.ResponseWriter, *http.Request) { reached = true })).ServeHTTP(w, r)
 			if w.Code != tc.want || reached != (tc.want == http.StatusOK) {
 				t.Errorf("got %d %s", w.Code, w.Body)
 			}
@@ -47,11 +48,33 @@ func TestGuard(t *testing.T) {
 	}
 }
 
+func TestAnAllowedOriginGetsOnlyTheChatAPIs(t *testing.T) {
+	g := newGuard(Access{Key: "k", Origins: []string{"https://*.friend.example"}}, http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
+	for _, tc := range []struct {
+		origin, path, key string
+		want              int
+	}{
+		{"https://chat.friend.example", "/v1/models", "k", 200},
+		{"https://chat.friend.example", "/api/tags", "k", 200},
+		{"https://chat.friend.example", "/v1/models", "", 401},
+		{"https://chat.friend.example", "/ui/map", "k", 403},
+		{"https://chat.friend.example", "/v1/../ui/map", "k", 403},
+		{"https://evil.example", "/v1/models", "k", 403},
+	} {
+		r, w := httptest.NewRequest(http.MethodGet, tc.path, nil), httptest.NewRecorder()
+		r.Header = http.Header{"Origin": {tc.origin}, "X-Api-Key": {tc.key}}
+		g.ServeHTTP(w, r)
+		if readable := w.Header().Get("Access-Control-Allow-Origin") == tc.origin; w.Code != tc.want || readable == (tc.want == 403) {
+			t.Errorf("%+v: got %d %v", tc, w.Code, w.Header())
+		}
+	}
+}
+
 func TestListeningBeyondLoopbackNeedsAKey(t *testing.T) {
-	if _, err := Listen(":0", "", http.NotFoundHandler()); !errors.Is(err, ErrNeedsKey) {
+	if _, err := Listen(":0", Access{}, http.NotFoundHandler()); !errors.Is(err, ErrNeedsKey) {
 		t.Errorf("got %v", err)
 	}
-	s, err := Listen(":0", "secret", http.NotFoundHandler())
+	s, err := Listen(":0", Access{Key: "secret"}, http.NotFoundHandler())
 	if err != nil {
 		t.Fatal(err)
 	}

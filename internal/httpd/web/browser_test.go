@@ -22,7 +22,7 @@ type tab struct {
 }
 
 func serve(t *testing.T, key string, handler http.Handler) (url string) {
-	server, err := endpoint.Listen("127.0.0.1:0", key, handler)
+	server, err := endpoint.Listen("127.0.0.1:0", endpoint.Access{Key: key}, handler)
 	if err != nil {
 		t.Fatal(err)
 	}

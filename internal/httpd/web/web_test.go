@@ -16,6 +16,7 @@ import (
 
 	"github.com/kestrel-commons/kestrel/internal/engine"
 	"github.com/kestrel-commons/kestrel/internal/engine/synth"
+	"github.com/kestrel-commons/kestrel/internal/httpd"
 	"github.com/kestrel-commons/kestrel/internal/httpd/api"
 	"github.com/kestrel-commons/kestrel/internal/node"
 	"github.com/kestrel-commons/kestrel/internal/node/limits"
@@ -24,9 +25,10 @@ import (
 )
 
 // backend is a chatter as the API wants it. The page lists models by other means.
-type backend struct{ *node.Node }
+type backend struct{ chatter api.Chatter }
 
-func (backend) Models(context.Context) ([]string, error) { return nil, nil }
+func (backend) List(context.Context) ([]node.Model, error) { return nil, nil }
+func (b backend) Chatter() (api.Chatter, error)            { return b.chatter, nil }
 
 func volunteerSite(n *node.Node) http.Handler {
 	traffic := func() limits.Status {
@@ -36,7 +38,7 @@ func volunteerSite(n *node.Node) http.Handler {
 	}
 	mux := http.NewServeMux()
 	mux.Handle("/", Volunteer(func() []*node.Node { return []*node.Node{n} }, traffic))
-	mux.Handle("/v1/", api.New(backend{n}))
+	httpd.MountAPIs(mux, backend{n})
 	return mux
 }
 
@@ -96,7 +98,7 @@ func TestAChatSaysWhyItWaitsAndWhyItFails(t *testing.T) {
 }
 
 // faltering breaks off its reply to "fail", and otherwise tells how many messages it was sent.
-type faltering struct{ backend }
+type faltering struct{ api.Chatter }
 
 func (faltering) Chat(_ context.Context, _ string, req engine.Request, emit func(engine.Piece) error) (engine.Result, error) {
 	if req.Messages[len(req.Messages)-1].Content == "fail" {
@@ -110,7 +112,7 @@ func TestAFailedTurnLeavesTheConversationAsItWas(t *testing.T) {
 	chatter := nodetest.New(t).Start(node.Config{Role: wire.Chatter})
 	mux := http.NewServeMux()
 	mux.Handle("/", volunteerSite(chatter))
-	mux.Handle("/v1/", api.New(faltering{backend{chatter}}))
+	httpd.MountAPIs(mux, backend{faltering{}})
 	page := browse(t, serve(t, "", mux))
 	page.say("fail")
 	page.await(".assistant", "textContent", "half a")

@@ -62,6 +62,7 @@ type Model struct {
 	Slices     int           `json:"slices"`
 	Bytes      int64         `json:"bytes"`
 	DenseBytes int64         `json:"dense_bytes"`
+	About
 }
 
 // Entry returns the entry that lists m.
@@ -163,7 +164,7 @@ func (c Catalog) check() error {
 		return fmt.Errorf("%w: its charter does not allow version %d", ErrForged, c.Version)
 	}
 	for i, m := range c.Models {
-		if err := manifest.CheckName(m.Name); err != nil {
+		if err := errors.Join(manifest.CheckName(m.Name), m.Check()); err != nil {
 			return err
 		}
 		if slices.ContainsFunc(c.Models[:i], func(o Model) bool { return o.Name == m.Name || o.ID() == m.ID() }) {

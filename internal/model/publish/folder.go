@@ -130,10 +130,14 @@ func (f *Folder) read() (envelope []byte, c catalog.Catalog, err error) {
 // Add lists a model that Slice has prepared, in place of any with its name.
 func (f *Folder) Add(m *manifest.Manifest) error {
 	return f.update(func(c *catalog.Catalog) error {
-		if _, err := f.source(m.Hash()); err != nil {
+		source, err := f.source(m.Hash())
+		if err != nil {
 			return err
 		}
-		c.Models = append(without(c.Models, m.Name()), catalog.Entry(m))
+		replaced, _ := c.Named(m.Name())
+		entry := catalog.Entry(m)
+		entry.About = source.about(replaced.About)
+		c.Models = append(without(c.Models, m.Name()), entry)
 		return nil
 	})
 }

@@ -1,7 +1,8 @@
-package api
+package httpd
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
@@ -16,22 +17,42 @@ import (
 	"github.com/openai/openai-go/v3/option"
 
 	"github.com/kestrel-commons/kestrel/internal/engine"
+	"github.com/kestrel-commons/kestrel/internal/httpd/api"
+	"github.com/kestrel-commons/kestrel/internal/model/catalog"
+	"github.com/kestrel-commons/kestrel/internal/node"
+	"github.com/kestrel-commons/kestrel/internal/peer/trackerclient"
 )
 
 // chatFunc is a Backend with two models.
 type chatFunc func(ctx context.Context, req engine.Request, emit func(engine.Piece) error) error
 
-func (chatFunc) Models(context.Context) ([]string, error) { return []string{"big", "org/small"}, nil }
+func (chatFunc) List(context.Context) ([]node.Model, error) {
+	big := node.Model{Model: catalog.Model{Name: "big"}}
+	return []node.Model{big, {Model: catalog.Model{Name: "org/small"}}, big}, nil
+}
 
-func (f chatFunc) Chat(ctx context.Context, model string, req engine.Request, emit func(engine.Piece) error) (engine.Result, error) {
+func (f chatFunc) Chatter() (api.Chatter, error) { return chatter{chat: f}, nil }
+
+type chatter struct {
+	api.Chatter
+	chat chatFunc
+}
+
+func handler(backend api.Backend) http.Handler {
+	mux := http.NewServeMux()
+	MountAPIs(mux, backend)
+	return mux
+}
+
+func (c chatter) Chat(ctx context.Context, model string, req engine.Request, emit func(engine.Piece) error) (engine.Result, error) {
 	if model != "big" {
-		return engine.Result{}, fmt.Errorf("%w %q", ErrUnknownModel, model)
+		return engine.Result{}, fmt.Errorf("%w %q", trackerclient.ErrUnknownModel, model)
 	}
 	result := engine.Result{PromptTokens: 2, ReplyTokens: 3}
 	if req.MaxTokens > 0 {
 		result.Finish = engine.FinishLength
 	}
-	return result, f(ctx, req, emit)
+	return result, c.chat(ctx, req, emit)
 }
 
 var errNoHolder = errors.New("model big: no reachable holder for slice 7")
@@ -48,8 +69,8 @@ func says(err error, pieces ...string) chatFunc {
 	}
 }
 
-func officialClient(t *testing.T, backend Backend) *openai.Client {
-	server := httptest.NewServer(New(backend))
+func officialClient(t *testing.T, backend api.Backend) *openai.Client {
+	server := httptest.NewServer(handler(backend))
 	t.Cleanup(server.Close)
 	return new(openai.NewClient(option.WithBaseURL(server.URL+"/v1"), option.WithAPIKey("secret")))
 }
@@ -96,7 +117,7 @@ func TestModels(t *testing.T) {
 
 func TestReply(t *testing.T) {
 	bothWays(t, func(t *testing.T, call caller) {
-		client := officialClient(t, says(nil, "a kestrel", " \xf0\x9f", "\xa6", "\x85\n\nhovers"))
+		client := officialClient(t, says(nil, "a kestrel", " 🦅", "\n\nhovers"))
 		for limit, reason := range []string{"stop", "length"} {
 			params := hello("big")
 			params.MaxCompletionTokens = openai.Int(int64(limit))
@@ -154,9 +175,9 @@ func TestAClientThatLeavesEndsItsChat(t *testing.T) {
 	<-ended
 }
 
-func post(backend Backend, body string) *httptest.ResponseRecorder {
+func post(backend api.Backend, body string) *httptest.ResponseRecorder {
 	w := httptest.NewRecorder()
-	New(backend).ServeHTTP(w, httptest.NewRequest(http.MethodPost, "/v1/chat/completions", strings.NewReader(body)))
+	handler(backend).ServeHTTP(w, httptest.NewRequest(http.MethodPost, "/v1/chat/completions", strings.NewReader(body)))
 	return w
 }
 
@@ -164,9 +185,9 @@ func TestAQuietStreamIsKeptAlive(t *testing.T) {
 	var recorded *httptest.ResponseRecorder
 	synctest.Test(t, func(*testing.T) {
 		recorded = post(chatFunc(func(_ context.Context, _ engine.Request, emit func(engine.Piece) error) error {
-			time.Sleep(2*keepAliveInterval + time.Second)
+			time.Sleep(2*api.KeepAliveInterval + time.Second)
 			emit(engine.Piece{Content: "late"})
-			time.Sleep(3*keepAliveInterval + time.Second)
+			time.Sleep(3*api.KeepAliveInterval + time.Second)
 			return errNoHolder
 		}), `{"model": "big", "stream": true, "messages": [{"role": "user", "content": "hello"}]}`)
 		time.Sleep(time.Hour)
@@ -188,34 +209,73 @@ func TestAQuietStreamIsKeptAlive(t *testing.T) {
 	}
 }
 
+func TestAnAnswerThatIsNotStreamedIsKeptAlive(t *testing.T) {
+	const body = `{"model": "big", "stream": false, "messages": [{"role": "user", "content": "hello"}]}`
+	after := func(wait time.Duration, err error) chatFunc {
+		return func(ctx context.Context, req engine.Request, emit func(engine.Piece) error) error {
+			for range wait / time.Second { // pieces that are held back must not pass for signs of life
+				time.Sleep(time.Second)
+				emit(engine.Piece{Content: "x"})
+			}
+			return err
+		}
+	}
+	for _, path := range []string{"/v1/chat/completions", "/v1/messages", "/api/chat"} {
+		synctest.Test(t, func(t *testing.T) {
+			serve := func(backend api.Backend) (w *httptest.ResponseRecorder, cut any) {
+				defer func() { cut = recover() }()
+				w = httptest.NewRecorder()
+				handler(backend).ServeHTTP(w, httptest.NewRequest(http.MethodPost, path, strings.NewReader(body)))
+				return w, nil
+			}
+			w, cut := serve(after(time.Hour, nil))
+			padding := strings.Repeat(" ", int((time.Hour-api.StatusHold)/api.KeepAliveInterval))
+			if cut != nil || !strings.HasPrefix(w.Body.String(), padding) || !json.Valid(w.Body.Bytes()) {
+				t.Errorf("%s: a slow reply gives %.500q, %v", path, w.Body, cut)
+			}
+			if w, _ := serve(after(time.Minute, errNoHolder)); w.Code != http.StatusServiceUnavailable {
+				t.Errorf("%s: an early failure has status %d", path, w.Code)
+			}
+			if w, cut := serve(after(time.Hour, errNoHolder)); cut == nil || !strings.Contains(w.Body.String(), errNoHolder.Error()) {
+				t.Errorf("%s: a late failure passes for an answer: %.500q", path, w.Body)
+			}
+		})
+	}
+}
+
 func TestSettingsReachTheEngine(t *testing.T) {
-	_, got, err := parseChat([]byte(`{"model": "big", "max_tokens": 9, "temperature": 0.5, "top_p": 0.9, "seed": 4,
-		"stop": "END", "user": "ignored", "messages": [{"role": "developer", "content": "be brief"},
-		{"role": "assistant", "content": null},
-		{"role": "user", "content": [{"type": "text", "text": "a"}, {"type": "text", "text": "b"}]}]}`))
+	var got engine.Request
+	post(chatFunc(func(_ context.Context, req engine.Request, _ func(engine.Piece) error) error { got = req; return nil }),
+		`{"model": "big", "max_tokens": 9, "temperature": 0.5, "top_p": 0.9, "seed": 4, "frequency_penalty": 1, "logit_bias": {"7": -100},
+		"stop": "END", "user": "ignored", "chat_template_kwargs": {"enable_thinking": false},
+		"messages": [{"role": "developer", "content": "be brief"}, {"role": "assistant", "content": null},
+		{"role": "user", "content": [{"type": "text", "text": "a"}, {"type": "text", "text": "b"}]}]}`)
 	want := engine.Request{
 		Messages:  []engine.Message{{Role: "system", Content: "be brief"}, {Role: "assistant"}, {Role: "user", Content: "a\nb"}},
-		MaxTokens: 9, Stop: []string{"END"},
-		Sampling: engine.Sampling{Recommended: true, Temperature: engine.Given(0.5), TopP: engine.Given(0.9), Seed: 4},
+		MaxTokens: 9, Stop: []string{"END"}, Effort: engine.EffortNone,
+		Sampling: engine.Sampling{
+			Recommended: true, Temperature: engine.Given(0.5), TopP: engine.Given(0.9), Seed: 4,
+			FrequencyPenalty: engine.Given(1.0), LogitBias: map[int]float64{7: -100},
+		},
 	}
-	if err != nil || !reflect.DeepEqual(got, want) {
-		t.Errorf("got %+v, %v", got, err)
+	if !reflect.DeepEqual(got, want) {
+		t.Errorf("got %+v", got)
 	}
 }
 
 func TestBadRequestsSayWhatIsWrong(t *testing.T) {
 	const start = `{"model": "big", "messages": [{"role": "user", "content": "hello"}], `
 	for body, want := range map[string]string{
-		``:                          "not a chat request",
-		`{"model": "big"}`:          "messages",
-		start + `"model": ""}`:      "model is required",
-		start + `"max_tokens": -1}`: "negative",
-		start + `"temperature": 3}`: "temperature",
-		start + `"n": 2}`:           "n must be 1",
-		start + `"stop": 7}`:        "not a chat request",
-		start + `"messages": [{"role": "tool"}]}`:                                     "role",
+		``:                           "not a JSON object",
+		`{"model": "big"}`:           "messages",
+		start + `"model": ""}`:       "model is required",
+		start + `"max_tokens": -1}`:  "negative",
+		start + `"temperature": -1}`: "temperature",
+		start + `"n": 2}`:            "n is not supported",
+		start + `"stop": 7}`:         "cannot use",
+		start + `"messages": [{"role": "robot"}]}`:                                    "role",
 		start + `"messages": [{"role": "user", "content": [{"type": "image_url"}]}]}`: "only text",
-		strings.Repeat(" ", maxRequestBytes+1):                                        "may have up to",
+		strings.Repeat(" ", 16<<20+1):                                                 "may have up to",
 	} {
 		if w := post(says(nil), body); w.Code/100 != 4 || !strings.Contains(w.Body.String(), want) {
 			t.Errorf("%.200s: got %d %s", body, w.Code, w.Body)
@@ -226,28 +286,37 @@ func TestBadRequestsSayWhatIsWrong(t *testing.T) {
 func TestNoParameterIsSilentlyIgnored(t *testing.T) {
 	const start = `{"model": "big", "messages": [{"role": "user", "content": "hello"}], `
 	for name, field := range map[string]string{
-		"frequency_penalty":      `"frequency_penalty": 1`,
-		"logit_bias":             `"logit_bias": {"7": -100}`,
-		"tools":                  `"tools": [{"type": "function"}]`,
-		"response_format":        `"response_format": {"type": "json_object"}`,
-		"new_sampler":            `"new_sampler": 3`,
-		"messages[0].tool_calls": `"messages": [{"role": "assistant", "tool_calls": [{}]}]`,
+		"logprobs":    `"logprobs": true`,
+		"tools":       `"tools": [{"type": "function"}]`,
+		"tool_choice": `"tool_choice": "required"`,
+		"yaml":        `"response_format": {"type": "yaml"}`,
+		"new_sampler": `"new_sampler": 3`,
+		"new_switch":  `"chat_template_kwargs": {"new_switch": true}`,
+		"audio":       `"messages": [{"role": "assistant", "audio": {"id": "7"}}]`,
 	} {
 		if w := post(says(nil), start+field+"}"); w.Code != http.StatusBadRequest || !strings.Contains(w.Body.String(), name) {
 			t.Errorf("%s: got %d %s", field, w.Code, w.Body)
 		}
 	}
-	const idle = `"frequency_penalty": 0.0, "tools": [], "logit_bias": null, "response_format": {"type": "text"}, "user": "me"}`
+	const idle = `"mirostat": 0.0, "n": 1, "tools": [], "logit_bias": null, "response_format": {"type": "text"}, "user": "me"}`
 	if w := post(says(nil), start+idle); w.Code != http.StatusOK {
 		t.Errorf("fields that ask for nothing got %d %s", w.Code, w.Body)
 	}
 }
 
-func FuzzParseChat(f *testing.F) {
-	f.Add([]byte(`{"model": "m", "stop": ["a"], "messages": [{"role": "user", "content": [{"type": "text", "text": "a"}]}]}`))
-	f.Fuzz(func(t *testing.T, body []byte) {
-		if _, req, err := parseChat(body); err == nil && (len(req.Messages) == 0 || req.MaxTokens < 0) {
-			t.Errorf("accepted %+v", req)
+func FuzzRequests(f *testing.F) {
+	f.Add(`{"model": "big", "stop": ["a"], "messages": [{"role": "user", "content": [{"type": "text", "text": "a"}]}]}`)
+	f.Add(`{"model": "big", "stream": true, "input": [{"type": "function_call"}], "tool_choice": {"name": "a"}}`)
+	f.Add(`{"model": "big", "prompt": "a", "format": "json", "options": {"num_predict": -1}}`)
+	f.Fuzz(func(t *testing.T, body string) {
+		h := handler(chatFunc(func(_ context.Context, req engine.Request, emit func(engine.Piece) error) error {
+			if len(req.Messages) == 0 && req.Prompt == "" || req.MaxTokens < 0 {
+				t.Errorf("accepted %+v", req)
+			}
+			return emit(engine.Piece{Content: "a"})
+		}))
+		for _, path := range strings.Fields("/v1/chat/completions /v1/completions /v1/responses /v1/messages /api/chat /api/generate") {
+			h.ServeHTTP(httptest.NewRecorder(), httptest.NewRequest(http.MethodPost, path, strings.NewReader(body)))
 		}
 	})
 }

@@ -1,0 +1,115 @@
+package anthropic
+
+import (
+	"encoding/json"
+
+	"github.com/kestrel-commons/kestrel/internal/engine"
+	"github.com/kestrel-commons/kestrel/internal/httpd/api"
+)
+
+// An answer words a reply as a message, whose content is a list of blocks.
+type answer struct {
+	conn      *api.Conn
+	id, model string
+
+	// In a stream, only the last block can still grow.
+	blocks   int
+	lastType string
+}
+
+func (a *answer) whole(reply api.Reply) api.Object {
+	content := []api.Object{}
+	if reply.Reasoning != "" {
+		content = append(content, thinking(reply.Reasoning))
+	}
+	if reply.Content != "" {
+		content = append(content, text(reply.Content))
+	}
+	for _, call := range reply.Calls {
+		content = append(content, toolUse(call, call.Arguments))
+	}
+	message := a.message(content, reply)
+	message["stop_reason"], message["stop_sequence"] = stop(reply)
+	return message
+}
+
+func (a *answer) message(content []api.Object, reply api.Reply) api.Object {
+	return api.Object{
+		"id": a.id, "type": "message", "role": "assistant", "model": a.model,
+		"content": content, "stop_reason": nil, "stop_sequence": nil, "usage": usage(reply),
+	}
+}
+
+func (a *answer) Begin() {
+	a.send("message_start", api.Object{"message": a.message([]api.Object{}, api.Reply{})})
+}
+
+func (a *answer) Idle() { a.send("ping", api.Object{}) }
+
+func (a *answer) Piece(p engine.Piece) {
+	var empty, delta api.Object
+	switch {
+	case p.Call != nil:
+		empty, delta = toolUse(*p.Call, "{}"), api.Object{"type": "input_json_delta", "partial_json": p.Call.Arguments}
+	case p.Reasoning != "":
+		empty, delta = thinking(""), api.Object{"type": "thinking_delta", "thinking": p.Reasoning}
+	default:
+		empty, delta = text(""), api.Object{"type": "text_delta", "text": p.Content}
+	}
+	if p.Call != nil || empty["type"] != a.lastType {
+		a.closeBlock()
+		a.send("content_block_start", api.Object{"index": a.blocks, "content_block": empty})
+		a.blocks, a.lastType = a.blocks+1, empty["type"].(string)
+	}
+	a.send("content_block_delta", api.Object{"index": a.blocks - 1, "delta": delta})
+}
+
+func (a *answer) closeBlock() {
+	if a.blocks > 0 {
+		a.send("content_block_stop", api.Object{"index": a.blocks - 1})
+	}
+}
+
+func (a *answer) End(reply api.Reply) {
+	a.closeBlock()
+	reason, sequence := stop(reply)
+	a.send("message_delta", api.Object{"delta": api.Object{"stop_reason": reason, "stop_sequence": sequence}, "usage": usage(reply)})
+	a.send("message_stop", api.Object{})
+}
+
+func (a *answer) Fail(f *api.Failure) { a.conn.Event("error", wordError(f)) }
+
+func (a *answer) send(kind string, fields api.Object) {
+	fields["type"] = kind
+	a.conn.Event(kind, fields)
+}
+
+func text(s string) api.Object { return api.Object{"type": "text", "text": s} }
+
+// thinking has a signature, because clients drop the blocks that have none. Nothing checks it.
+func thinking(s string) api.Object {
+	return api.Object{"type": "thinking", "thinking": s, "signature": "unsigned"}
+}
+
+func toolUse(call engine.Call, input string) api.Object {
+	return api.Object{"type": "tool_use", "id": call.ID, "name": call.Name, "input": json.RawMessage(input)}
+}
+
+func stop(reply api.Reply) (reason string, sequence any) {
+	switch {
+	case reply.Finish == engine.FinishLength:
+		return "max_tokens", nil
+	case reply.Finish == engine.FinishCalls:
+		return "tool_use", nil
+	case reply.Stop != "":
+		return "stop_sequence", reply.Stop
+	}
+	return "end_turn", nil
+}
+
+func usage(r api.Reply) api.Object {
+	return api.Object{
+		"input_tokens": r.PromptTokens - r.CachedTokens, "output_tokens": r.ReplyTokens,
+		"cache_read_input_tokens": r.CachedTokens, "cache_creation_input_tokens": 0,
+	}
+}

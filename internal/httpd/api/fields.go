@@ -1,0 +1,99 @@
+package api
+
+import (
+	"encoding/json"
+	"fmt"
+	"maps"
+	"reflect"
+	"slices"
+	"strings"
+
+	"github.com/kestrel-commons/kestrel/internal/engine"
+)
+
+// Unmarshal decodes a JSON object into the struct that v points at. So that no setting is silently ignored, it refuses
+// a field that the struct lacks, unless it is named as harmless or its value asks for nothing.
+func Unmarshal(raw []byte, v any, harmless ...string) error {
+	var fields map[string]any
+	if err := json.Unmarshal(raw, &fields); err != nil {
+		return fmt.Errorf("it is not a JSON object: %w", err)
+	}
+	for _, field := range reflect.VisibleFields(reflect.TypeOf(v).Elem()) {
+		name, _, _ := strings.Cut(field.Tag.Get("json"), ",")
+		delete(fields, name)
+	}
+	for _, name := range slices.Sorted(maps.Keys(fields)) {
+		if !slices.Contains(harmless, name) && !asksForNothing(name, encode(fields[name])) {
+			return fmt.Errorf("%.60s is not supported; leave it out", name)
+		}
+	}
+	return json.Unmarshal(raw, v)
+}
+
+// asksForNothing reports whether a field that is not supported has a value, in JSON, that turns it off.
+// Many clients send those as a matter of course.
+func asksForNothing(field, value string) bool {
+	off := map[string]string{
+		"n": "1", "best_of": "1", "repetition_penalty": "1", "tfs_z": "1",
+		"top_logprobs": "0", "mirostat": "0", "dry_multiplier": "0", "xtc_probability": "0", "dynatemp_range": "0",
+		"logprobs": "false", "echo": "false", "background": "false",
+		"modalities": `["text"]`, "function_call": `"none"`,
+	}
+	return value == off[field] || slices.Contains([]string{"null", "[]", "{}", `""`}, value)
+}
+
+// Text is a string, or a list of parts that are all text.
+type Text string
+
+func (t *Text) UnmarshalJSON(raw []byte) error {
+	if raw[0] != '[' {
+		return json.Unmarshal(raw, (*string)(t))
+	}
+	var parts []struct{ Type, Text string }
+	if err := json.Unmarshal(raw, &parts); err != nil {
+		return err
+	}
+	texts := make([]string, len(parts))
+	for i, part := range parts {
+		if !strings.HasSuffix(part.Type, "text") { // such as input_text
+			return fmt.Errorf("only text is supported, not %.20q", part.Type)
+		}
+		texts[i] = part.Text
+	}
+	*t = Text(strings.Join(texts, "\n"))
+	return nil
+}
+
+// Strings is a list of strings, or just one.
+type Strings []string
+
+func (s *Strings) UnmarshalJSON(raw []byte) error {
+	if raw[0] != '"' {
+		return json.Unmarshal(raw, (*[]string)(s))
+	}
+	*s = Strings{""}
+	return json.Unmarshal(raw, &(*s)[0])
+}
+
+// Effort is a level of reasoning, in any of the APIs' words, or true or false.
+type Effort engine.Effort
+
+func (e *Effort) UnmarshalJSON(raw []byte) error {
+	switch strings.Trim(string(raw), `"`) {
+	case "null", "":
+	case "none", "false":
+		*e = Effort(engine.EffortNone)
+	case "minimal", "low":
+		*e = Effort(engine.EffortLow)
+	case "medium", "true":
+		*e = Effort(engine.EffortMedium)
+	case "high", "xhigh", "max":
+		*e = Effort(engine.EffortHigh)
+	default:
+		return fmt.Errorf("%.20s is no level of reasoning; use none, low, medium or high", raw)
+	}
+	return nil
+}
+
+// AnyObject is the schema of every JSON object.
+const AnyObject = `{"type": "object"}`

@@ -1,0 +1,184 @@
+// Package ollama serves the part of Ollama's API that chat programs use: chatting, and listing, pulling and deleting models.
+package ollama
+
+import (
+	"cmp"
+	"context"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/engine"
+	"github.com/kestrel-commons/kestrel/internal/httpd/api"
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/node"
+)
+
+// version is that of the Ollama whose API this follows. Clients choose their features by it.
+const version = "0.15.0"
+
+const progressInterval = 500 * time.Millisecond
+
+// Mount adds the paths under /api/ to mux.
+func Mount(mux *http.ServeMux, backend api.Backend) {
+	s := server{backend}
+	for pattern, serve := range map[string]func(*api.Conn) error{
+		"GET /api/version":   func(c *api.Conn) error { c.JSON(api.Object{"version": version}); return nil },
+		"GET /api/tags":      s.list(func(node.Model) bool { return true }),
+		"GET /api/ps":        s.list(func(m node.Model) bool { return m.Loaded }),
+		"POST /api/show":     s.show,
+		"POST /api/pull":     s.pull,
+		"DELETE /api/delete": s.remove,
+		"POST /api/chat":     s.chat,
+		"POST /api/generate": s.generate,
+		"/api/":              unknown,
+	} {
+		mux.Handle(pattern, api.Dialect(wordError).Handler(serve))
+	}
+}
+
+func wordError(f *api.Failure) any { return api.Object{"error": f.Error()} }
+
+func unknown(c *api.Conn) error {
+	return api.Fail(http.StatusNotFound, "unknown_url",
+		"Kestrel has no %s %.100s: it runs the swarm's chat models, and makes no others", c.Request.Method, c.Request.URL.Path)
+}
+
+type server struct{ backend api.Backend }
+
+// target is the fields that every request has.
+type target struct {
+	Model  string                `json:"model"`
+	Name   string                `json:"name"` // what older clients call the model
+	Stream engine.Optional[bool] `json:"stream"`
+}
+
+// resolve drops the tag that Ollama's clients add to a name that has none.
+func (s server) resolve(ctx context.Context, t target) string {
+	name := cmp.Or(t.Model, t.Name)
+	if bare, tagged := strings.CutSuffix(name, ":latest"); tagged {
+		if _, err := api.Find(ctx, s.backend, name); err != nil {
+			return bare
+		}
+	}
+	return name
+}
+
+func (s server) list(wanted func(node.Model) bool) func(*api.Conn) error {
+	return func(c *api.Conn) error {
+		models, err := api.Models(c.Context(), s.backend)
+		if err != nil {
+			return err
+		}
+		described := []api.Object{}
+		for _, m := range models {
+			if wanted(m) {
+				described = append(described, describe(m))
+			}
+		}
+		c.JSON(api.Object{"models": described})
+		return nil
+	}
+}
+
+func describe(m node.Model) api.Object {
+	capabilities := []string{"completion"}
+	if m.Engine == manifest.EngineLlama {
+		capabilities = append(capabilities, "tools", "thinking")
+	}
+	return api.Object{
+		"name": m.Name, "model": m.Name, "size": m.Bytes, "digest": m.Manifest, "capabilities": capabilities,
+		"modified_at": time.Unix(0, 0).UTC(), // clients require it, but a catalogue has no dates
+		"details":     api.Object{"format": "gguf", "family": "", "families": []string{}, "parameter_size": "", "quantization_level": ""},
+	}
+}
+
+func (s server) show(c *api.Conn) error {
+	var t target
+	if err := c.Read(&t, "verbose"); err != nil {
+		return err
+	}
+	m, err := api.Find(c.Context(), s.backend, s.resolve(c.Context(), t))
+	if err != nil {
+		return err
+	}
+	described := describe(m)
+	described["license"], described["model_info"] = m.License, api.Object{"general.description": m.Description}
+	c.JSON(described)
+	return nil
+}
+
+func (s server) remove(c *api.Conn) error {
+	var t target
+	if err := c.Read(&t); err != nil {
+		return err
+	}
+	chatter, err := s.backend.Chatter()
+	if err != nil {
+		return err
+	}
+	_, err = chatter.Remove(c.Context(), s.resolve(c.Context(), t))
+	return err
+}
+
+// pull does what the command of that name does: it fetches the dense weights and the popular experts.
+func (s server) pull(c *api.Conn) error {
+	var t target
+	if err := c.Read(&t, "insecure"); err != nil {
+		return err
+	}
+	chatter, err := s.backend.Chatter()
+	if err != nil {
+		return err
+	}
+	ctx := c.Context()
+	before, err := chatter.Show(ctx, s.resolve(ctx, t))
+	if err != nil {
+		return err
+	}
+	streamed := t.Stream.Or(true)
+	report := c.Padding()
+	if streamed {
+		c.Line(api.Object{"status": "pulling manifest"})
+		report = progress(c, chatter, before)
+	}
+	done := make(chan error)
+	go func() {
+		_, err := chatter.Pull(ctx, before.Name, false)
+		done <- err
+	}()
+	for ticks := time.Tick(progressInterval); ; {
+		select {
+		case <-ticks:
+			report()
+		case err := <-done:
+			switch {
+			case err != nil && streamed:
+				c.Line(api.Object{"error": err.Error()})
+			case err != nil:
+				return err
+			case streamed:
+				report()
+				c.Line(api.Object{"status": "success"})
+			default:
+				c.JSON(api.Object{"status": "success"})
+			}
+			return nil
+		}
+	}
+}
+
+// progress returns a function that tells the client how far a pull has got. That never goes backwards.
+func progress(c *api.Conn, chatter api.Chatter, before node.Model) func() {
+	var completed, total int64
+	return func() {
+		now, _ := chatter.Show(c.Context(), before.Name) // if these fail, so does the pull
+		awaited, _ := chatter.Progress(c.Context())
+		completed = max(completed, now.LocalBytes-before.LocalBytes)
+		total = max(total, completed, awaited.Bytes)
+		if awaited.Bytes == 0 {
+			total = completed
+		}
+		c.Line(api.Object{"status": "pulling " + before.Version, "digest": before.Manifest, "completed": completed, "total": total})
+	}
+}

@@ -1,0 +1,102 @@
+package openai
+
+import (
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/engine"
+	"github.com/kestrel-commons/kestrel/internal/httpd/api"
+)
+
+// complete continues a text, without any chat template.
+func (s *server) complete(c *api.Conn) error {
+	var r struct {
+		settings
+		Prompt api.Strings `json:"prompt"`
+	}
+	if err := c.Read(&r, harmless()...); err != nil {
+		return err
+	}
+	if len(r.Prompt) != 1 {
+		return engine.Refuse("give one prompt in each request")
+	}
+	t := r.turn()
+	t.Prompt = r.Prompt[0]
+	answer := newCompletion(c, r.settings, "text_completion")
+	if r.Stream {
+		return c.Stream(s.backend, t, textStream{answer})
+	}
+	return c.Answer(s.backend, t, func(reply api.Reply) api.Object { return answer.whole("text", reply.Content, reply) })
+}
+
+type textStream struct{ completion }
+
+func (s textStream) Begin()               {}
+func (s textStream) Piece(p engine.Piece) { s.send("text", p.Content) }
+func (s textStream) End(reply api.Reply)  { s.end("text", "", reply) }
+
+// A completion words the answer to a chat or to a text. They differ in one field of the choice, whose name
+// and value the methods take.
+type completion struct {
+	conn     *api.Conn
+	settings settings
+	id, kind string
+	created  int64
+}
+
+func newCompletion(c *api.Conn, s settings, kind string) completion {
+	return completion{c, s, api.NewID("chatcmpl-"), kind, time.Now().Unix()}
+}
+
+func (c completion) with(choices ...api.Object) api.Object {
+	return api.Object{"id": c.id, "object": c.kind, "created": c.created, "model": c.settings.Model, "choices": append([]api.Object{}, choices...)}
+}
+
+func choice(field string, value, finishReason any) api.Object {
+	return api.Object{"index": 0, field: value, "finish_reason": finishReason, "logprobs": nil}
+}
+
+func (c completion) whole(field string, value any, reply api.Reply) api.Object {
+	return withUsage(c.with(choice(field, value, finishReason(reply))), reply)
+}
+
+func (c completion) send(field string, value any) {
+	c.conn.Event("", c.with(choice(field, value, nil)))
+}
+
+func (c completion) end(field string, value any, reply api.Reply) {
+	c.conn.Event("", c.with(choice(field, value, finishReason(reply))))
+	if c.settings.StreamOptions.IncludeUsage {
+		c.conn.Event("", withUsage(c.with(), reply))
+	}
+	c.conn.RawEvent("data: [DONE]")
+}
+
+func (c completion) Idle() { c.conn.RawEvent(": working") }
+
+// Fail sends no [DONE], so even a client that skips the event sees no clean end.
+func (c completion) Fail(f *api.Failure) { c.conn.Event("", Error(f)) }
+
+func finishReason(reply api.Reply) string {
+	switch reply.Finish {
+	case engine.FinishLength:
+		return "length"
+	case engine.FinishCalls:
+		return "tool_calls"
+	}
+	return "stop"
+}
+
+// withUsage adds OpenAI's counts of tokens to an answer, and llama-server's timings.
+func withUsage(answer api.Object, r api.Reply) api.Object {
+	answer["usage"] = api.Object{
+		"prompt_tokens": r.PromptTokens, "completion_tokens": r.ReplyTokens, "total_tokens": r.PromptTokens + r.ReplyTokens,
+		"prompt_tokens_details":     api.Object{"cached_tokens": r.CachedTokens},
+		"completion_tokens_details": api.Object{"reasoning_tokens": r.ReasoningTokens},
+	}
+	answer["timings"] = api.Object{
+		"cache_n": r.CachedTokens, "prompt_n": r.PromptTokens - r.CachedTokens, "prompt_ms": 1000 * r.PromptTime.Seconds(),
+		"predicted_n": r.ReplyTokens, "predicted_ms": 1000 * r.ReplyTime.Seconds(),
+		"predicted_per_second": float64(r.ReplyTokens) / max(r.ReplyTime, time.Microsecond).Seconds(),
+	}
+	return answer
+}

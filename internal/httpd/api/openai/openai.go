@@ -1,0 +1,72 @@
+// Package openai serves OpenAI's API as llama-server does: models, chat completions, completions and responses.
+package openai
+
+import (
+	"net/http"
+
+	"github.com/kestrel-commons/kestrel/internal/httpd/api"
+	"github.com/kestrel-commons/kestrel/internal/node"
+)
+
+// Mount adds the paths under /v1/ to mux.
+func Mount(mux *http.ServeMux, backend api.Backend) {
+	s := &server{backend: backend}
+	for pattern, serve := range map[string]func(*api.Conn) error{
+		"GET /v1/models":            s.models,
+		"GET /v1/models/{name...}":  s.model,
+		"POST /v1/chat/completions": s.chat,
+		"POST /v1/completions":      s.complete,
+		"POST /v1/responses":        s.respond,
+		"/v1/":                      unknown,
+	} {
+		mux.Handle(pattern, api.Dialect(Error).Handler(serve))
+	}
+}
+
+// Error words a failure as OpenAI's clients expect it.
+func Error(f *api.Failure) any {
+	kind := "invalid_request_error"
+	if f.Status >= http.StatusInternalServerError {
+		kind = "server_error"
+	}
+	return api.Object{"error": api.Object{"message": f.Error(), "type": kind, "code": f.Code}}
+}
+
+type server struct {
+	backend   api.Backend
+	responses store
+}
+
+func unknown(c *api.Conn) error {
+	return api.Fail(http.StatusNotFound, "unknown_url",
+		"there is no %s %.100s; try GET /v1/models or POST /v1/chat/completions", c.Request.Method, c.Request.URL.Path)
+}
+
+func (s *server) models(c *api.Conn) error {
+	models, err := api.Models(c.Context(), s.backend)
+	if err != nil {
+		return err
+	}
+	data := []api.Object{}
+	for _, m := range models {
+		data = append(data, describe(m))
+	}
+	c.JSON(api.Object{"object": "list", "data": data, "has_more": false})
+	return nil
+}
+
+func (s *server) model(c *api.Conn) error {
+	m, err := api.Find(c.Context(), s.backend, c.Request.PathValue("name"))
+	if err == nil {
+		c.JSON(describe(m))
+	}
+	return err
+}
+
+// describe also suits Anthropic's clients, which ask at the same path. Both require a date, which a catalogue lacks.
+func describe(m node.Model) api.Object {
+	return api.Object{
+		"id": m.Name, "object": "model", "owned_by": "kestrel", "created": 0,
+		"type": "model", "display_name": m.Name, "created_at": "1970-01-01T00:00:00Z",
+	}
+}

@@ -1,0 +1,184 @@
+package openai
+
+import (
+	"maps"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/engine"
+	"github.com/kestrel-commons/kestrel/internal/httpd/api"
+)
+
+// A response words the answer at /v1/responses: a list of items, of which only the last can still grow.
+type response struct {
+	conn    *api.Conn
+	request responseRequest
+	keep    func(id string, output []item)
+	id      string
+	created int64
+
+	output []item
+	events int
+}
+
+func newResponse(c *api.Conn, r responseRequest, keep func(id string, output []item)) *response {
+	return &response{conn: c, request: r, keep: keep, id: api.NewID("resp_"), created: time.Now().Unix()}
+}
+
+func (r *response) whole(reply api.Reply) api.Object {
+	if reply.Reasoning != "" {
+		r.Piece(engine.Piece{Reasoning: reply.Reasoning})
+	}
+	if reply.Content != "" {
+		r.Piece(engine.Piece{Content: reply.Content})
+	}
+	for _, call := range reply.Calls {
+		r.Piece(engine.Piece{Call: &call})
+	}
+	return r.finish(reply)
+}
+
+func (r *response) Begin() {
+	r.send("response.created", api.Object{"response": r.object("in_progress")})
+}
+
+// Idle sends an event and not a comment, since some clients time the gap between events.
+func (r *response) Idle() {
+	r.send("response.in_progress", api.Object{"response": r.object("in_progress")})
+}
+
+func (r *response) Piece(p engine.Piece) {
+	switch {
+	case p.Call != nil:
+		r.open(item{Type: itemCall, ID: api.NewID("fc_"), CallID: p.Call.ID, Name: p.Call.Name})
+		r.last().Arguments = p.Call.Arguments
+		r.sendAbout("response.function_call_arguments.delta", api.Object{"delta": p.Call.Arguments})
+	case p.Reasoning != "":
+		if r.last().Type != itemReasoning {
+			r.open(item{Type: itemReasoning, ID: api.NewID("rs_")})
+		}
+		r.last().Summary += api.Text(p.Reasoning)
+		r.sendAbout("response.reasoning_summary_text.delta", api.Object{"delta": p.Reasoning})
+	default:
+		if r.last().Type != itemMessage {
+			r.open(item{Type: itemMessage, ID: api.NewID("msg_"), Role: "assistant"})
+		}
+		r.last().Content += api.Text(p.Content)
+		r.sendAbout("response.output_text.delta", api.Object{"delta": p.Content, "logprobs": []any{}})
+	}
+}
+
+func (r *response) End(reply api.Reply) {
+	answer := r.finish(reply)
+	r.send("response."+answer["status"].(string), api.Object{"response": answer})
+}
+
+// Fail sends both of the events by which clients learn of a failure.
+func (r *response) Fail(f *api.Failure) {
+	event := Error(f).(api.Object)
+	event["code"], event["message"] = f.Code, f.Error()
+	r.send("error", event)
+	answer := r.object("failed")
+	answer["error"] = event["error"]
+	r.send("response.failed", api.Object{"response": answer})
+}
+
+// last returns the item that is open, or a blank one.
+func (r *response) last() *item {
+	if len(r.output) == 0 {
+		return &item{}
+	}
+	return &r.output[len(r.output)-1]
+}
+
+func (r *response) open(it item) {
+	r.closeLast()
+	r.output = append(r.output, it)
+	added := it.object([]api.Object{})
+	added["status"] = "in_progress"
+	r.sendAbout("response.output_item.added", api.Object{"item": added})
+	switch it.Type {
+	case itemReasoning:
+		r.sendAbout("response.reasoning_summary_part.added", api.Object{"part": it.part()})
+	case itemMessage:
+		r.sendAbout("response.content_part.added", api.Object{"part": it.part()})
+	}
+}
+
+func (r *response) closeLast() {
+	it := *r.last()
+	switch it.Type {
+	case "":
+		return
+	case itemReasoning:
+		r.sendAbout("response.reasoning_summary_text.done", api.Object{"text": it.Summary})
+		r.sendAbout("response.reasoning_summary_part.done", api.Object{"part": it.part()})
+	case itemMessage:
+		r.sendAbout("response.output_text.done", api.Object{"text": it.Content, "logprobs": []any{}})
+		r.sendAbout("response.content_part.done", api.Object{"part": it.part()})
+	case itemCall:
+		r.sendAbout("response.function_call_arguments.done", api.Object{"name": it.Name, "arguments": it.Arguments})
+	}
+	r.sendAbout("response.output_item.done", api.Object{"item": it.object([]api.Object{it.part()})})
+}
+
+func (r *response) finish(reply api.Reply) api.Object {
+	r.closeLast()
+	r.keep(r.id, r.output)
+	answer := r.object("completed")
+	if reply.Finish == engine.FinishLength {
+		answer["status"], answer["incomplete_details"] = "incomplete", api.Object{"reason": "max_output_tokens"}
+	}
+	answer["usage"] = api.Object{
+		"input_tokens": reply.PromptTokens, "output_tokens": reply.ReplyTokens, "total_tokens": reply.PromptTokens + reply.ReplyTokens,
+		"input_tokens_details":  api.Object{"cached_tokens": reply.CachedTokens},
+		"output_tokens_details": api.Object{"reasoning_tokens": reply.ReasoningTokens},
+	}
+	return answer
+}
+
+func (r *response) object(status string) api.Object {
+	output := []api.Object{}
+	for _, it := range r.output {
+		output = append(output, it.object([]api.Object{it.part()}))
+	}
+	return api.Object{
+		"id": r.id, "object": "response", "created_at": r.created, "model": r.request.Model,
+		"status": status, "output": output, "error": nil, "incomplete_details": nil,
+	}
+}
+
+// sendAbout sends an event about the last item, which has just one part.
+func (r *response) sendAbout(kind string, fields api.Object) {
+	maps.Copy(fields, api.Object{"item_id": r.last().ID, "output_index": len(r.output) - 1, "content_index": 0, "summary_index": 0})
+	r.send(kind, fields)
+}
+
+func (r *response) send(kind string, fields api.Object) {
+	if !r.request.Stream {
+		return
+	}
+	fields["type"], fields["sequence_number"] = kind, r.events
+	r.events++
+	r.conn.Event(kind, fields)
+}
+
+func (it item) object(parts []api.Object) api.Object {
+	o := api.Object{"type": it.Type, "id": it.ID, "status": "completed"}
+	switch it.Type {
+	case itemReasoning:
+		o["summary"] = parts
+	case itemMessage:
+		o["role"], o["content"] = it.Role, parts
+	case itemCall:
+		o["call_id"], o["name"], o["arguments"] = it.CallID, it.Name, it.Arguments
+	}
+	return o
+}
+
+// part returns an item's text. Reasoning goes as a summary, since that is what every client shows.
+func (it item) part() api.Object {
+	if it.Type == itemReasoning {
+		return api.Object{"type": "summary_text", "text": it.Summary}
+	}
+	return api.Object{"type": "output_text", "text": it.Content, "annotations": []any{}}
+}

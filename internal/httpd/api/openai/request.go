@@ -1,0 +1,95 @@
+package openai
+
+import (
+	"encoding/json"
+
+	"github.com/kestrel-commons/kestrel/internal/engine"
+	"github.com/kestrel-commons/kestrel/internal/httpd/api"
+)
+
+// harmless returns the fields of any request that cannot change a reply, and those given.
+func harmless(more ...string) []string {
+	return append(more, "user", "metadata", "store", "service_tier", "safety_identifier", "prediction",
+		"prompt_cache_key", "prompt_cache_retention", "keep_alive", "cache_prompt", "timings_per_token")
+}
+
+// settings are the fields that every request for a reply has.
+type settings struct {
+	Model string `json:"model"`
+	engine.Sampling
+	Seed          *int64      `json:"seed"`
+	Stop          api.Strings `json:"stop"`
+	MaxTokens     int         `json:"max_tokens"`
+	Stream        bool        `json:"stream"`
+	StreamOptions struct {
+		IncludeUsage bool `json:"include_usage"`
+	} `json:"stream_options"`
+}
+
+func (s settings) turn() api.Turn {
+	return api.Turn{Model: s.Model, Seed: s.Seed, Request: engine.Request{Sampling: s.Sampling, Stop: s.Stop, MaxTokens: s.MaxTokens}}
+}
+
+// toolbox is the fields that offer tools.
+type toolbox struct {
+	Tools      []tool                `json:"tools"`
+	ToolChoice toolChoice            `json:"tool_choice"`
+	Parallel   engine.Optional[bool] `json:"parallel_tool_calls"`
+}
+
+func (b toolbox) offer(t *api.Turn) error {
+	for _, tool := range b.Tools {
+		f := tool.function()
+		if tool.Type != "function" || f.Name == "" {
+			return engine.Refuse("tools must be functions with names; one of type %.20q is not supported", tool.Type)
+		}
+		t.Tools = append(t.Tools, f)
+	}
+	t.OneCall = !b.Parallel.Or(true)
+	return t.Choose(b.ToolChoice.Type, b.ToolChoice.function().Name)
+}
+
+// A tool has its function in a field in a chat, and beside its type in a response.
+type tool struct {
+	Type     string
+	Function *engine.Tool
+	engine.Tool
+}
+
+func (t tool) function() engine.Tool {
+	if t.Function != nil {
+		return *t.Function
+	}
+	return t.Tool
+}
+
+// toolChoice is a tool, or just a word in place of its type.
+type toolChoice struct{ tool }
+
+func (c *toolChoice) UnmarshalJSON(raw []byte) error {
+	if raw[0] == '{' {
+		return json.Unmarshal(raw, &c.tool)
+	}
+	return json.Unmarshal(raw, &c.Type)
+}
+
+// A format has its schema in a field in a chat, and beside its type in a response.
+type format struct {
+	Type       string
+	Schema     json.RawMessage
+	JSONSchema struct{ Schema json.RawMessage } `json:"json_schema"`
+}
+
+func (f format) schema() (json.RawMessage, error) {
+	switch {
+	case f.Type == "" || f.Type == "text":
+		return nil, nil
+	case f.Type != "json_schema" && f.Type != "json_object":
+		return nil, engine.Refuse("the format %.20q is not supported; use text, json_object or json_schema", f.Type)
+	case f.JSONSchema.Schema != nil:
+		return f.JSONSchema.Schema, nil
+	case f.Schema != nil:
+		return f.Schema, nil
+	}
+	return json.RawMessage(api.AnyObject), nil
+}
