@@ -12,6 +12,7 @@ need chromium command -v chromium
 need iproute2 command -v ip
 need nftables command -v nft
 need python3-libtorrent /usr/bin/python3 -c "import libtorrent"
+need nginx-light command -v nginx
 need npm command -v npm
 need wine command -v wine
 need zip command -v zip

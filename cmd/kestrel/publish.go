@@ -7,8 +7,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kestrel-commons/kestrel/internal/cli/progress"
-	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 	"github.com/kestrel-commons/kestrel/internal/model/publish"
+	"github.com/kestrel-commons/kestrel/internal/node"
 	"github.com/kestrel-commons/kestrel/internal/units"
 )
 
@@ -18,12 +18,19 @@ func (a *app) publishCommand() *cobra.Command {
 		chunk units.Bytes
 	)
 	cmd := &cobra.Command{
-		Use:   "publish FILE",
+		Use:   "publish FILE-or-URL",
 		Short: "Sign a GGUF model into the catalogue",
 		Long: `Publish cuts a model into slices and signs their hashes, replacing any model of the same name.
 A running swarm picks it up at once. The seed serves from FILE itself, so leave it where it is.
-For a model in several parts, name any one of them.`,
-		Example: "  kestrel publish Qwen3-30B-A3B-Q4_K_M.gguf --name qwen3",
+For a model in several parts, name any one of them.
+
+Given a URL, it reads the model once from that web server, keeps none of it, and signs the address too.
+Volunteers then fetch from there whatever they cannot get from each other, and the seed uploads no weights.
+hf:OWNER/REPO/FILE is a file on Hugging Face, pinned to the present commit; write REPO@REVISION for another.
+For a gated model, set HF_TOKEN. It never goes to the swarm: each volunteer uses their own.`,
+		Example: `  kestrel publish Qwen3-30B-A3B-Q4_K_M.gguf --name qwen3
+  kestrel publish hf:Qwen/Qwen3-30B-A3B-GGUF/Qwen3-30B-A3B-Q4_K_M.gguf --name qwen3
+  kestrel publish https://example.org/models/qwen3.gguf`,
 		Args:    takes(1, 1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			folder, err := a.currentOperatorFolder()
@@ -31,7 +38,7 @@ For a model in several parts, name any one of them.`,
 				return err
 			}
 			status := progress.NewLine(a.stderr)
-			m, err := folder.Publish(cmd.Context(), args[0], publish.Options{
+			m, err := node.Publish(cmd.Context(), folder, args[0], publish.Options{
 				Name: name, ChunkBytes: int(chunk),
 				Progress: func(done, total int64) {
 					status.Show(fmt.Sprintf("hashing · %s of %s", units.Bytes(done), units.Bytes(total)))
@@ -41,9 +48,12 @@ For a model in several parts, name any one of them.`,
 			if err != nil {
 				return err
 			}
-			return a.report(catalog.Entry(m), func(w io.Writer) {
+			return a.report(m, func(w io.Writer) {
 				fmt.Fprintf(w, "Published %s: %s in %d slices. `kestrel status` tells when it is ready to announce.\n",
-					m.Name(), units.Bytes(m.Bytes()), m.Len())
+					m.Name, units.Bytes(m.Bytes), m.Slices)
+				if m.URL != "" {
+					fmt.Fprintf(w, "Its weights come from %s.\n", m.URL)
+				}
 			})
 		},
 	}

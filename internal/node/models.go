@@ -92,7 +92,9 @@ func (n *Node) describe(m *manifest.Manifest) Model {
 	model := Model{Model: catalog.Entry(m), Version: versionOf(m.Hash()), Layers: m.Layers(), Experts: m.Experts()}
 	entry, _ := n.library.Catalog().Named(m.Name())
 	model.About, model.Loaded = entry.About, n.models.has(m.ID())
-	if !n.listed(m) {
+	if n.listed(m) {
+		model.URL = entry.URL
+	} else {
 		model.Retired = n.fate(m)
 	}
 	for i := range m.Len() {

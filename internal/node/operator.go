@@ -5,11 +5,33 @@ import (
 	"net/netip"
 
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
+	"github.com/kestrel-commons/kestrel/internal/model/gguf"
 	"github.com/kestrel-commons/kestrel/internal/model/publish"
 	"github.com/kestrel-commons/kestrel/internal/network"
+	"github.com/kestrel-commons/kestrel/internal/network/httprange"
 	"github.com/kestrel-commons/kestrel/internal/peer/trackerclient"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
+
+// Publish lists the model at a path, an address or an `hf:` name in the folder's catalogue, and returns its entry.
+func Publish(ctx context.Context, folder *publish.Folder, where string, opts publish.Options) (catalog.Model, error) {
+	if !httprange.IsRemote(where) {
+		m, err := folder.Publish(ctx, where, opts)
+		if err != nil {
+			return catalog.Model{}, err
+		}
+		return catalog.Entry(m), nil
+	}
+	client := httprange.NewClient(httprange.Config{Hub: httprange.HubFromEnvironment()})
+	defer client.Close()
+	address, err := client.Locate(ctx, where)
+	if err != nil {
+		return catalog.Model{}, err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	return folder.PublishURL(ctx, address, func(address string) (gguf.Source, error) { return client.Open(ctx, address) }, opts)
+}
 
 // Peers asks the trackers which networks take and give the most, or, given a network, who is in it.
 func Peers(ctx context.Context, folder *publish.Folder, within netip.Prefix) (*wire.Peers, error) {

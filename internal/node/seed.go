@@ -24,18 +24,20 @@ func (n *Node) startSeed() (err error) {
 // hears of a model whose seed cannot yet send it.
 func (n *Node) serve(s publish.Snapshot) error {
 	n.lacksRecords.Store(len(s.Sources) < len(s.Catalog.Models))
-	sources := make([]store.Source, len(s.Sources))
-	for i, source := range s.Sources {
-		sources[i] = store.Source{Manifest: source.Manifest, Paths: source.Paths, ChunkHashes: source.ChunkHashes}
+	var sources []store.Source
+	for _, source := range s.Sources {
+		if len(source.Paths) > 0 {
+			sources = append(sources, store.Source{Manifest: source.Manifest, Paths: source.Paths, ChunkHashes: source.ChunkHashes})
+		}
 	}
 	errs := []error{n.origin.Set(sources...)}
 	_, err := n.library.Offer(s.Envelope)
 	errs = append(errs, err)
-	for _, source := range sources {
+	for _, source := range s.Sources {
 		_, err := n.library.Add(source.Manifest.Raw())
 		errs = append(errs, err)
 	}
-	n.log.Info("serving the catalogue", "version", s.Catalog.Version, "models", len(sources))
+	n.log.Info("serving the catalogue", "version", s.Catalog.Version, "models", len(s.Sources))
 	return errors.Join(errs...)
 }
 

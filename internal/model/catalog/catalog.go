@@ -15,7 +15,9 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net/url"
 	"slices"
+	"strings"
 
 	"github.com/secure-systems-lab/go-securesystemslib/dsse"
 
@@ -29,6 +31,7 @@ const (
 	MaxModels   = 256
 	MaxTrackers = 16
 	MaxSeeds    = 64
+	MaxURLBytes = 2048
 )
 
 const (
@@ -62,12 +65,29 @@ type Model struct {
 	Slices     int           `json:"slices"`
 	Bytes      int64         `json:"bytes"`
 	DenseBytes int64         `json:"dense_bytes"`
+	// URL is the address of the model's first file, if it was published from a web server. No seed then has its weights.
+	URL string `json:"url,omitzero"`
 	About
 }
 
 // Entry returns the entry that lists m.
 func Entry(m *manifest.Manifest) Model {
 	return Model{Name: m.Name(), Manifest: m.Hash(), Engine: m.Engine(), Slices: m.Len(), Bytes: m.Bytes(), DenseBytes: m.DenseBytes()}
+}
+
+// CheckURL refuses an address that a catalogue must not carry.
+func CheckURL(address string) error {
+	u, err := url.Parse(address)
+	unprintable := func(r rune) bool { return r <= ' ' || r > '~' }
+	switch {
+	case err != nil || (u.Scheme != "http" && u.Scheme != "https") || u.Host == "" || strings.ContainsFunc(address, unprintable):
+		return fmt.Errorf("%.200q is not an http or https address", address)
+	case len(address) > MaxURLBytes:
+		return fmt.Errorf("an address has at most %d characters", MaxURLBytes)
+	case u.User != nil:
+		return errors.New("the address has a user name or a password in it, which everyone in the swarm would see")
+	}
+	return nil
 }
 
 // ID returns the short name of the model's manifest.
@@ -165,6 +185,9 @@ func (c Catalog) check() error {
 	}
 	for i, m := range c.Models {
 		if err := errors.Join(manifest.CheckName(m.Name), m.Check()); err != nil {
+			return err
+		}
+		if err := CheckURL(m.URL); m.URL != "" && err != nil {
 			return err
 		}
 		if slices.ContainsFunc(c.Models[:i], func(o Model) bool { return o.Name == m.Name || o.ID() == m.ID() }) {

@@ -1,7 +1,9 @@
 package gguf
 
 import (
+	"bufio"
 	"fmt"
+	"io"
 	"os"
 	"strings"
 )
@@ -12,51 +14,76 @@ const (
 	KeySplitCount = "split.count"
 )
 
+// Source is a file's bytes, on a disk or elsewhere.
+type Source interface {
+	io.ReaderAt
+	io.Closer
+	Name() string
+	Size() int64
+}
+
 // File is an open GGUF file that is long enough for all of its tensors.
 type File struct {
-	*os.File
+	Source
 	*Header
 	Size int64
 }
 
+// headerReadBytes is how much of a header is read at once. A Source may be a round trip away.
+const headerReadBytes = 1 << 20
+
 // Open opens one file and reads its header.
-func Open(path string) (*File, error) {
+func Open(path string) (*File, error) { return openWith(path, openLocal) }
+
+func openWith(name string, open func(string) (Source, error)) (*File, error) {
+	source, err := open(name)
+	if err != nil {
+		return nil, err
+	}
+	size := source.Size()
+	h, err := Read(bufio.NewReaderSize(io.NewSectionReader(source, 0, size), int(min(size/16, headerReadBytes))))
+	if err == nil && size < h.End() {
+		err = malformed("it has %d of %d bytes; is its download unfinished?", size, h.End())
+	}
+	if err != nil {
+		source.Close()
+		return nil, fmt.Errorf("%s: %w", name, err)
+	}
+	return &File{Source: source, Header: h, Size: size}, nil
+}
+
+type localFile struct {
+	*os.File
+	size int64
+}
+
+func (f localFile) Size() int64 { return f.size }
+
+func openLocal(path string) (Source, error) {
 	f, err := os.Open(path)
 	if err != nil {
 		return nil, err
 	}
-	file, err := inspect(f)
+	info, err := f.Stat()
+	if err == nil && info.IsDir() {
+		err = fmt.Errorf("%s: %w", path, malformed("it is a folder"))
+	}
 	if err != nil {
 		f.Close()
-		return nil, fmt.Errorf("%s: %w", path, err)
-	}
-	return file, nil
-}
-
-func inspect(f *os.File) (*File, error) {
-	info, err := f.Stat()
-	if err != nil {
 		return nil, err
 	}
-	if info.IsDir() {
-		return nil, malformed("it is a folder")
-	}
-	h, err := Read(f)
-	if err != nil {
-		return nil, err
-	}
-	if info.Size() < h.End() {
-		return nil, malformed("it has %d of %d bytes; is its download unfinished?", info.Size(), h.End())
-	}
-	return &File{File: f, Header: h, Size: info.Size()}, nil
+	return localFile{f, info.Size()}, nil
 }
 
 // Model is the files of one model, in order. The first holds its metadata.
 type Model []*File
 
 // OpenModel opens the model of which path is the only file, or any one part.
-func OpenModel(path string) (Model, error) {
-	given, err := Open(path)
+func OpenModel(path string) (Model, error) { return OpenModelWith(path, openLocal) }
+
+// OpenModelWith is like OpenModel, for files that open finds by their names.
+func OpenModelWith(name string, open func(name string) (Source, error)) (Model, error) {
+	given, err := openWith(name, open)
 	if err != nil {
 		return nil, err
 	}
@@ -65,14 +92,13 @@ func OpenModel(path string) (Model, error) {
 		return Model{given}, nil
 	}
 	given.Close()
-	prefix, ok := strings.CutSuffix(path, PartName("", index, count))
-	if !ok {
-		return nil, fmt.Errorf("%s is one of %d parts, so its name must end in %s for the others to be found",
-			path, count, PartName("", index, count))
+	names, err := PartNames(name, index, count)
+	if err != nil {
+		return nil, err
 	}
 	var model Model
-	for i := range count {
-		part, err := Open(PartName(prefix, i, count))
+	for i, name := range names {
+		part, err := openWith(name, open)
 		if err == nil {
 			model = append(model, part)
 			if gotIndex, gotCount := part.split(); gotIndex != i || gotCount != count {
@@ -97,6 +123,23 @@ func (m Model) Close() {
 // PartName returns the conventional name of a part, whose index is from zero.
 func PartName(prefix string, index, count int) string {
 	return fmt.Sprintf("%s-%05d-of-%05d.gguf", prefix, index+1, count)
+}
+
+// PartNames returns the names of all of a model's count files, given that of the one with this index.
+func PartNames(name string, index, count int) ([]string, error) {
+	if count == 1 {
+		return []string{name}, nil
+	}
+	prefix, ok := strings.CutSuffix(name, PartName("", index, count))
+	if !ok || count > maxEntries {
+		return nil, fmt.Errorf("%s is one of %d parts, so its name must end in %s for the others to be found",
+			name, count, PartName("", index, count))
+	}
+	names := make([]string, count)
+	for i := range names {
+		names[i] = PartName(prefix, i, count)
+	}
+	return names, nil
 }
 
 func (h *Header) split() (index, count int) {

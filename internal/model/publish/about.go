@@ -21,15 +21,10 @@ func (f *Folder) Describe(name string, change func(*catalog.About)) error {
 	})
 }
 
-// about returns what was said of the version that s replaces, with any gaps filled from the model's own header.
-func (s *Source) about(said catalog.About) catalog.About {
-	model, err := gguf.OpenModel(s.Paths[0])
-	if err != nil {
-		return said
-	}
-	defer model.Close()
-	description, _ := model[0].Metadata.String("general.description")
-	license, _ := model[0].Metadata.String("general.license")
+// about returns what was said of the version that a model replaces, with any gaps filled from its own metadata.
+func about(said catalog.About, metadata gguf.Metadata) catalog.About {
+	description, _ := metadata.String("general.description")
+	license, _ := metadata.String("general.license")
 	filled := catalog.About{Description: cmp.Or(said.Description, description), License: cmp.Or(said.License, license)}
 	if filled.Check() != nil {
 		return said

@@ -11,6 +11,8 @@
 //	models/HASH.chunks       the hashes of all its chunks, slice after slice
 //	models/HASH.files        where its GGUF files are; they are never copied
 //
+// A model that is published from a web server has only its manifest here.
+//
 // Slicing a model is slow and changes nothing that others see. Changing the
 // catalogue is one atomic write, which a running seed notices (see Follow).
 package publish
@@ -28,6 +30,7 @@ import (
 
 	"github.com/kestrel-commons/kestrel/internal/durable"
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
+	"github.com/kestrel-commons/kestrel/internal/model/gguf"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
@@ -129,15 +132,26 @@ func (f *Folder) read() (envelope []byte, c catalog.Catalog, err error) {
 
 // Add lists a model that Slice has prepared, in place of any with its name.
 func (f *Folder) Add(m *manifest.Manifest) error {
+	source, err := f.source(catalog.Entry(m))
+	if err != nil {
+		return err
+	}
+	var metadata gguf.Metadata
+	if file, err := gguf.Open(source.Paths[0]); err == nil { // it only supplies a description
+		defer file.Close()
+		metadata = file.Metadata
+	}
+	return f.add(catalog.Entry(m), metadata)
+}
+
+func (f *Folder) add(entry catalog.Model, metadata gguf.Metadata) error {
 	return f.update(func(c *catalog.Catalog) error {
-		source, err := f.source(m.Hash())
-		if err != nil {
+		if _, err := f.source(entry); err != nil {
 			return err
 		}
-		replaced, _ := c.Named(m.Name())
-		entry := catalog.Entry(m)
-		entry.About = source.about(replaced.About)
-		c.Models = append(without(c.Models, m.Name()), entry)
+		replaced, _ := c.Named(entry.Name)
+		entry.About = about(replaced.About, metadata)
+		c.Models = append(without(c.Models, entry.Name), entry)
 		return nil
 	})
 }

@@ -60,25 +60,13 @@ func (f *Folder) Slice(ctx context.Context, path string, opts Options) (*manifes
 		return nil, err
 	}
 	defer model.Close()
-	layout, err := manifest.LayOut(model, manifest.Options{ChunkBytes: opts.ChunkBytes, DenseSliceBytes: opts.DenseSliceBytes})
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
-	}
-	name := cmp.Or(opts.Name, defaultName(model))
-	if err := manifest.CheckName(name); err != nil {
-		return nil, err
-	}
-
 	chunks, err := os.CreateTemp(f.path(modelsDir), "slicing.*"+durable.TempSuffix)
 	if err != nil {
 		return nil, err
 	}
 	defer durable.Discard(chunks)
-	hashes, err := hashSlices(ctx, model, layout, chunks, opts.Progress)
-	if err != nil {
-		return nil, err
-	}
-	m, err := manifest.New(name, manifest.EngineFor(model), layout, hashes)
+	opts.Name = cmp.Or(opts.Name, defaultName(filepath.Base(model[0].Name()), len(model)))
+	m, err := makeManifest(ctx, model, opts, reading{min(runtime.GOMAXPROCS(0), maxWorkers), manifest.DefaultChunkBytes}, chunks)
 	if err != nil {
 		return nil, err
 	}
@@ -88,8 +76,27 @@ func (f *Folder) Slice(ctx context.Context, path string, opts Options) (*manifes
 	return m, nil
 }
 
-func defaultName(model gguf.Model) string {
-	name := strings.TrimSuffix(filepath.Base(model[0].Name()), gguf.PartName("", 0, len(model)))
+// reading says how a model's files are best read.
+type reading struct{ workers, bytesAtOnce int }
+
+// makeManifest reads a whole model, and writes its chunks' hashes to chunks unless that is nil.
+func makeManifest(ctx context.Context, model gguf.Model, opts Options, how reading, chunks io.WriterAt) (*manifest.Manifest, error) {
+	layout, err := manifest.LayOut(model, manifest.Options{ChunkBytes: opts.ChunkBytes, DenseSliceBytes: opts.DenseSliceBytes})
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", model[0].Name(), err)
+	}
+	if err := manifest.CheckName(opts.Name); err != nil {
+		return nil, err
+	}
+	hashes, err := hashSlices(ctx, model, layout, how, chunks, opts.Progress)
+	if err != nil {
+		return nil, err
+	}
+	return manifest.New(opts.Name, manifest.EngineFor(model), layout, hashes)
+}
+
+func defaultName(firstFile string, parts int) string {
+	name := strings.TrimSuffix(firstFile, gguf.PartName("", 0, parts))
 	name = strings.TrimSuffix(strings.ToLower(name), ".gguf")
 	return strings.Join(strings.Fields(name), "-")
 }
@@ -115,8 +122,8 @@ func (f *Folder) saveModel(m *manifest.Manifest, model gguf.Model, chunks *os.Fi
 	return durable.WriteFile(f.modelPath(m.Hash(), manifestSuffix), m.Raw(), 0o644)
 }
 
-// hashSlices returns the slices' hashes, and writes their chunks' hashes to out.
-func hashSlices(ctx context.Context, model gguf.Model, layout *manifest.Layout, out io.WriterAt, progress func(done, total int64)) ([]manifest.Hash, error) {
+// hashSlices returns the slices' hashes, and writes their chunks' hashes to out unless that is nil.
+func hashSlices(ctx context.Context, model gguf.Model, layout *manifest.Layout, how reading, out io.WriterAt, progress func(done, total int64)) ([]manifest.Hash, error) {
 	var (
 		hashes    = make([]manifest.Hash, layout.Len())
 		offsets   = hashOffsets(layout)
@@ -125,10 +132,9 @@ func hashSlices(ctx context.Context, model gguf.Model, layout *manifest.Layout, 
 		doneBytes int64
 	)
 	group, ctx := errgroup.WithContext(ctx)
-	for range min(runtime.GOMAXPROCS(0), maxWorkers) {
+	for range how.workers {
 		group.Go(func() error {
-			// Tiny chunks are read many at a time.
-			buf := make([]byte, layout.ChunkBytes()*max(1, manifest.DefaultChunkBytes/layout.ChunkBytes()))
+			buf := make([]byte, layout.ChunkBytes()*max(1, how.bytesAtOnce/layout.ChunkBytes()))
 			for ctx.Err() == nil {
 				i := int(taken.Add(1) - 1)
 				if i >= layout.Len() {
@@ -139,8 +145,10 @@ func hashSlices(ctx context.Context, model gguf.Model, layout *manifest.Layout, 
 					return err
 				}
 				hashes[i] = manifest.Sum(sums)
-				if _, err := out.WriteAt(sums, offsets[i]); err != nil {
-					return err
+				if out != nil {
+					if _, err := out.WriteAt(sums, offsets[i]); err != nil {
+						return err
+					}
 				}
 				if progress != nil {
 					mu.Lock()

@@ -27,7 +27,7 @@ const (
 // Source is what a seed needs in order to serve one model. It holds no open files.
 type Source struct {
 	Manifest *manifest.Manifest
-	// Paths are the model's GGUF files, as Extent.File numbers them.
+	// Paths are the model's GGUF files, as Extent.File numbers them. A model on a web server has none.
 	Paths []string
 
 	chunksPath string
@@ -49,7 +49,8 @@ func (s *Source) ChunkHashes(i int) (manifest.ChunkHashes, error) {
 	return slice.VerifyHashes(raw)
 }
 
-func (f *Folder) source(h manifest.Hash) (*Source, error) {
+func (f *Folder) source(entry catalog.Model) (*Source, error) {
+	h := entry.Manifest
 	raw, err := os.ReadFile(f.modelPath(h, manifestSuffix))
 	if err != nil {
 		return nil, err
@@ -57,6 +58,9 @@ func (f *Folder) source(h manifest.Hash) (*Source, error) {
 	m, err := manifest.Parse(raw, h)
 	if err != nil {
 		return nil, err
+	}
+	if entry.URL != "" {
+		return &Source{Manifest: m}, nil
 	}
 	s := &Source{Manifest: m, chunksPath: f.modelPath(h, chunksSuffix), offsets: hashOffsets(m.Layout)}
 	list, err := os.ReadFile(f.modelPath(h, filesSuffix))
@@ -93,7 +97,7 @@ func (f *Folder) Snapshot() (Snapshot, error) {
 	envelope, c, err := f.read()
 	s := Snapshot{Envelope: envelope, Catalog: c}
 	for _, entry := range c.Models {
-		source, sourceErr := f.source(entry.Manifest)
+		source, sourceErr := f.source(entry)
 		if sourceErr != nil {
 			err = errors.Join(err, fmt.Errorf("model %s must be published again: %w", entry.Name, sourceErr))
 			continue

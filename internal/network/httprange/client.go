@@ -1,0 +1,107 @@
+// Package httprange reads ranges of large files from web servers.
+//
+// It is a polite client. A redirect is followed once and kept until it stops working, because hubs count those
+// requests. After a 429 or a 503 it sends that file's server nothing for as long as it was told to wait.
+// It checks that each answer is the range that was asked for, but not what is in it: that is for the caller.
+package httprange
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"net"
+	"net/http"
+	"net/netip"
+	"net/url"
+	"syscall"
+	"time"
+)
+
+const (
+	// MaxRequests is how many requests a caller should keep under way for one model. Each has a connection to
+	// itself, so that a server which throttles each, or a path that loses packets, can still fill a link.
+	MaxRequests = 16
+
+	// defaultSilence is how long a server may send nothing before a request fails.
+	defaultSilence = 20 * time.Second
+	maxHeaderBytes = 64 << 10
+)
+
+// Config describes a Client. The zero value reaches any address, and has no token.
+type Config struct {
+	// Permit, if set, may forbid an address. It sees each one just before it is dialled, so neither a name nor a
+	// redirect gets round it. For the same reason, a Client that has one uses no proxy.
+	Permit func(netip.Addr) error
+	// Halted, if set, returns an error while the Client must move no bytes.
+	Halted func() error
+	// Hub is where `hf:` names are, and the only server that is sent a token.
+	Hub Hub
+	// Silence replaces defaultSilence.
+	Silence time.Duration
+}
+
+// Client is safe for concurrent use.
+type Client struct {
+	cfg       Config
+	transport *http.Transport
+}
+
+// NewClient returns a Client that has no connections yet.
+func NewClient(cfg Config) *Client {
+	cfg.Silence = cmp.Or(cfg.Silence, defaultSilence)
+	if cfg.Halted == nil {
+		cfg.Halted = func() error { return nil }
+	}
+	dialer := new(net.Dialer)
+	transport := &http.Transport{
+		DialContext:            dialer.DialContext,
+		Protocols:              new(http.Protocols),
+		DisableCompression:     true,
+		MaxIdleConnsPerHost:    MaxRequests,
+		IdleConnTimeout:        time.Minute,
+		TLSHandshakeTimeout:    cfg.Silence,
+		MaxResponseHeaderBytes: maxHeaderBytes,
+	}
+	transport.Protocols.SetHTTP1(true) // HTTP/2 would put every request on one connection
+	if cfg.Permit == nil {
+		transport.Proxy = http.ProxyFromEnvironment
+	} else {
+		dialer.Control = func(_, address string, _ syscall.RawConn) error {
+			addr, err := netip.ParseAddrPort(address)
+			if err != nil {
+				return err
+			}
+			return cfg.Permit(addr.Addr())
+		}
+	}
+	return &Client{cfg, transport}
+}
+
+// Close closes the connections that are not in use.
+func (c *Client) Close() error {
+	c.transport.CloseIdleConnections()
+	return nil
+}
+
+// send makes one request, and follows no redirect.
+func (c *Client) send(ctx context.Context, method string, u *url.URL, byteRange string) (*http.Response, error) {
+	if err := c.cfg.Halted(); err != nil {
+		return nil, err
+	}
+	req, err := http.NewRequestWithContext(ctx, method, u.String(), nil)
+	if err != nil {
+		return nil, err
+	}
+	req.Header.Set("User-Agent", "kestrel")
+	if byteRange != "" {
+		req.Header.Set("Range", byteRange)
+	}
+	if c.cfg.Hub.Token != "" && c.cfg.Hub.serves(u) {
+		req.Header.Set("Authorization", "Bearer "+c.cfg.Hub.Token)
+	}
+	resp, err := c.transport.RoundTrip(req)
+	if err != nil && !errors.Is(err, ErrForbidden) {
+		err = cmp.Or(context.Cause(ctx), err)
+	}
+	return resp, err
+}

@@ -1,0 +1,111 @@
+package httprange
+
+import (
+	"cmp"
+	"context"
+	"encoding/hex"
+	"fmt"
+	"net/http"
+	"net/url"
+	"os"
+	"path"
+	"path/filepath"
+	"strings"
+)
+
+// HubPrefix begins the name of a file on the Hub: hf:OWNER/REPO/FILE, or hf:OWNER/REPO@REVISION/FILE.
+const HubPrefix = "hf:"
+
+const defaultEndpoint = "https://huggingface.co"
+
+// Hub is Hugging Face, or a mirror of it.
+type Hub struct {
+	Endpoint string // defaultEndpoint if empty
+	Token    string // for gated files
+}
+
+// HubFromEnvironment returns the user's own settings, found where Hugging Face's tools keep them.
+func HubFromEnvironment() Hub {
+	hub := Hub{Endpoint: os.Getenv("HF_ENDPOINT"), Token: os.Getenv("HF_TOKEN")}
+	if home, err := os.UserHomeDir(); err == nil && hub.Token == "" {
+		saved, _ := os.ReadFile(filepath.Join(cmp.Or(os.Getenv("HF_HOME"), filepath.Join(home, ".cache", "huggingface")), "token"))
+		hub.Token = strings.TrimSpace(string(saved))
+	}
+	return hub
+}
+
+func (h Hub) endpoint() string { return strings.TrimSuffix(cmp.Or(h.Endpoint, defaultEndpoint), "/") }
+
+// serves reports whether u downloads a file from the hub. Addresses come from a catalogue, which must not be able to
+// spend the user's token on another server, or on the rest of the hub's API.
+func (h Hub) serves(u *url.URL) bool {
+	_, ok := h.fileAt(u)
+	return ok
+}
+
+// fileAt returns the parts of u's path: the owner, the repository, "resolve", the revision and the file.
+func (h Hub) fileAt(u *url.URL) (parts []string, ok bool) {
+	rest, ok := strings.CutPrefix(u.Scheme+"://"+u.Host+u.EscapedPath(), h.endpoint()+"/")
+	parts = strings.SplitN(rest, "/", 5)
+	return parts, ok && u.Path == path.Clean(u.Path) && len(parts) == 5 && parts[0] != "api" && parts[2] == "resolve"
+}
+
+// IsRemote reports whether a name is for Locate, rather than a path on this machine.
+func IsRemote(name string) bool {
+	return strings.HasPrefix(name, HubPrefix) || strings.HasPrefix(name, "http://") || strings.HasPrefix(name, "https://")
+}
+
+// Locate returns the lasting address of a file. One on the hub is pinned to the commit that its revision names now,
+// so that a later upload cannot change it. Any other address is returned as it is.
+func (c *Client) Locate(ctx context.Context, name string) (address string, err error) {
+	hub := c.cfg.Hub
+	address = name
+	if rest, ok := strings.CutPrefix(name, HubPrefix); ok {
+		parts := strings.SplitN(strings.TrimPrefix(rest, "//"), "/", 3)
+		if len(parts) < 3 {
+			return "", fmt.Errorf("%s does not name a file; write %sOWNER/REPO/FILE.gguf", name, HubPrefix)
+		}
+		repo, revision, _ := strings.Cut(parts[1], "@")
+		address, err = url.JoinPath(hub.endpoint(), parts[0], repo, "resolve", cmp.Or(revision, "main"), parts[2])
+		if err != nil {
+			return "", err
+		}
+	}
+	u, err := url.Parse(address)
+	if err != nil {
+		return "", err
+	}
+	parts, onHub := hub.fileAt(u)
+	if !onHub {
+		return address, nil
+	}
+	parts[3], err = c.commitOf(ctx, u)
+	if err != nil {
+		return "", fmt.Errorf("%s: %w", name, err)
+	}
+	return hub.endpoint() + "/" + strings.Join(parts, "/"), nil
+}
+
+// commitOf asks the hub which commit a file's address stands for. A repository that was renamed redirects first.
+func (c *Client) commitOf(ctx context.Context, u *url.URL) (string, error) {
+	ctx, cancel := context.WithTimeoutCause(ctx, c.cfg.Silence, errSilent)
+	defer cancel()
+	for range maxRedirects {
+		resp, err := c.send(ctx, http.MethodHead, u, "")
+		if err != nil {
+			return "", err
+		}
+		resp.Body.Close()
+		if resp.StatusCode >= http.StatusBadRequest {
+			return "", c.refusal(u, resp.StatusCode)
+		}
+		if commit, err := hex.DecodeString(resp.Header.Get("X-Repo-Commit")); err == nil && len(commit) > 0 {
+			return hex.EncodeToString(commit), nil
+		}
+		u, err = resp.Location()
+		if err != nil {
+			break
+		}
+	}
+	return "", fmt.Errorf("%w to say which commit the file belongs to", ErrRefused)
+}

@@ -1,0 +1,170 @@
+// Package webseed fetches a model's chunks from the web server at which it was published.
+//
+// A Seed takes asks as a neighbour does, and turns them into as few requests for ranges as it can without leaving
+// the link idle. It is trusted no more than a neighbour: it hands over bytes, and its caller verifies them.
+//
+// A web server has no chunk hashes to send. Until a peer supplies them, a slice's chunks wait in an Assembly;
+// once all are there they yield their own hashes, which the manifest confirms or refutes.
+package webseed
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"sync"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/model/gguf"
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/network/httprange"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// Chunk is a chunk as the server sent it, unverified.
+type Chunk struct {
+	Slice, Number int
+	Data          []byte        // the receiver may keep it
+	Held          time.Duration // from the ask until it was requested
+}
+
+// Receiver hears the outcome of asks, on several goroutines at once. While it blocks, that request is not read.
+type Receiver interface {
+	Arrived(Chunk)
+	Failed(slice int, chunks manifest.ChunkSet, err error)
+}
+
+// Server is where one model's files are. It remembers redirects and pleas to slow down from one Seed to the next.
+type Server struct {
+	manifest *manifest.Manifest
+	files    []*httprange.File
+}
+
+// NewServer takes the address of a model's first file.
+func NewServer(client *httprange.Client, m *manifest.Manifest, address string) (*Server, error) {
+	addresses, err := gguf.PartNames(address, 0, len(m.FileBytes()))
+	if err != nil {
+		return nil, err
+	}
+	s := &Server{manifest: m, files: make([]*httprange.File, len(addresses))}
+	for i, address := range addresses {
+		s.files[i], err = client.File(address)
+		if err != nil {
+			return nil, err
+		}
+	}
+	return s, nil
+}
+
+// Ping fetches one byte, which shows that the server is there and takes ranges.
+func (s *Server) Ping(ctx context.Context) error {
+	body, err := s.get(ctx, manifest.Extent{Length: 1})
+	if err != nil {
+		return err
+	}
+	defer body.Close()
+	_, err = io.Copy(io.Discard, body)
+	return err
+}
+
+func (s *Server) get(ctx context.Context, e manifest.Extent) (io.ReadCloser, error) {
+	r, err := s.files[e.File].Get(ctx, e.Offset, e.Length)
+	if err != nil {
+		return nil, err
+	}
+	if want := s.manifest.FileBytes()[e.File]; r.FileBytes != want {
+		r.Close()
+		return nil, fmt.Errorf("the file on the server has %d bytes, but the one that was published had %d", r.FileBytes, want)
+	}
+	return r, nil
+}
+
+// Seed is a session with a Server. It is safe for concurrent use, and only Run blocks.
+type Seed struct {
+	server   *Server
+	receiver Receiver
+	wake     chan struct{}
+
+	mu    sync.Mutex
+	queue queue
+}
+
+// NewSeed returns a Seed that takes asks at once, and acts on them while Run runs.
+func NewSeed(server *Server, receiver Receiver) *Seed {
+	return &Seed{server: server, receiver: receiver, wake: make(chan struct{}, 1), queue: newQueue(server.manifest.Layout)}
+}
+
+// Request applies a request's cancels and asks. A chunk that is already on its way cannot be cancelled.
+func (s *Seed) Request(r *wire.Request) {
+	s.change(func() {
+		for _, a := range r.Cancels {
+			s.queue.cancel(int(a.Ref.Index), a.Chunks)
+		}
+		for _, a := range r.Asks {
+			s.queue.ask(int(a.Ref.Index), a.Chunks, a.Class, time.Now())
+		}
+	})
+}
+
+// change changes the queue, and has Run look at it again.
+func (s *Seed) change(f func()) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	f()
+	select {
+	case s.wake <- struct{}{}:
+	default:
+	}
+}
+
+// Run makes requests until ctx ends, and returns when the last of them has.
+func (s *Seed) Run(ctx context.Context) {
+	var requests sync.WaitGroup
+	defer requests.Wait()
+	alarm := time.NewTimer(time.Hour)
+	defer alarm.Stop()
+	for {
+		s.mu.Lock()
+		due, wait := s.queue.takeDue(time.Now())
+		s.mu.Unlock()
+		for _, r := range due {
+			requests.Go(func() { s.fetch(ctx, r) })
+		}
+		alarm.Reset(wait)
+		select {
+		case <-ctx.Done():
+			return
+		case <-s.wake:
+		case <-alarm.C:
+		}
+	}
+}
+
+// fetch makes one request, and reports each chunk that it completes or fails.
+func (s *Seed) fetch(ctx context.Context, r request) {
+	rest, err := s.read(ctx, r)
+	var failed map[int]manifest.ChunkSet
+	s.change(func() { failed = s.queue.end(rest) })
+	for slice, chunks := range failed {
+		s.receiver.Failed(slice, chunks, err)
+	}
+}
+
+// read returns the pieces that did not come, and why.
+func (s *Seed) read(ctx context.Context, r request) (rest request, err error) {
+	body, err := s.server.get(ctx, r.extent())
+	if err != nil {
+		return r, err
+	}
+	defer body.Close()
+	for i, p := range r {
+		if _, err := io.ReadFull(body, p.buffer()); err != nil {
+			return r[i:], fmt.Errorf("reading from the server: %w", err)
+		}
+		var whole bool
+		s.change(func() { whole = s.queue.land(p) })
+		if c := p.chunk; whole {
+			s.receiver.Arrived(Chunk{Slice: c.slice, Number: c.number, Data: c.data, Held: c.held})
+		}
+	}
+	return nil, nil
+}
