@@ -110,7 +110,7 @@ func (a *app) demoChat(ctx context.Context, swarm *demo.Swarm) error {
 	fmt.Fprintf(a.stdout, "\n>>> %s\n", demoPrompt)
 	var got strings.Builder
 	status, began := progress.NewLine(a.stderr), time.Now()
-	stop := status.Follow(ctx, chatter.Progress, 0)
+	stop := status.Follow(ctx, chatter.Progress)
 	_, err = chatter.Chat(ctx, swarm.Model, req, func(piece engine.Piece) error {
 		got.WriteString(piece.Content)
 		return status.Print(a.stdout, piece.Content)

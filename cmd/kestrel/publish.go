@@ -31,7 +31,7 @@ For a gated model, set HF_TOKEN. It never goes to the swarm: each volunteer uses
 		Example: `  kestrel publish Qwen3-30B-A3B-Q4_K_M.gguf --name qwen3
   kestrel publish hf:Qwen/Qwen3-30B-A3B-GGUF/Qwen3-30B-A3B-Q4_K_M.gguf --name qwen3
   kestrel publish https://example.org/models/qwen3.gguf`,
-		Args:    takes(1, 1),
+		Args: takes(1, 1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			folder, err := a.currentOperatorFolder()
 			if err != nil {

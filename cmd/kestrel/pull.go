@@ -24,7 +24,7 @@ With --all it fetches everything, so that any chat works offline. An interrupted
 		RunE: func(cmd *cobra.Command, args []string) error {
 			ctx := cmd.Context()
 			return a.withChatter(ctx, func(c control.Chatter) error {
-				stop := progress.NewLine(a.stderr).Follow(ctx, c.Progress, 0)
+				stop := progress.NewLine(a.stderr).Follow(ctx, c.Progress)
 				m, err := c.Pull(ctx, args[0], all)
 				stop()
 				if err != nil {

@@ -12,9 +12,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/engine"
 	"github.com/kestrel-commons/kestrel/internal/engine/reference"
 	"github.com/kestrel-commons/kestrel/internal/httpd/control"
-	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/node"
-	"github.com/kestrel-commons/kestrel/internal/units"
 )
 
 func (a *app) runCommand() *cobra.Command {
@@ -102,33 +100,13 @@ func (a *app) runModel(ctx context.Context, talk *conversation, c control.Chatte
 	if forecast.First {
 		a.tellForecast(forecast)
 	}
+	if err := a.confirmFit(ctx, forecast); err != nil {
+		return err
+	}
 	ctx = node.WithNotices(ctx, talk.notice)
-	likelyBytes := forecast.LikelyBytes
 	talk.chat = func(ctx context.Context, req engine.Request, emit func(engine.Piece) error) (engine.Result, error) {
-		defer talk.status.Follow(ctx, c.Progress, likelyBytes)()
-		likelyBytes = 0 // it was the first turn's
+		defer talk.status.Follow(ctx, c.Progress)()
 		return c.Chat(ctx, model, req, emit)
 	}
 	return talk.hold(ctx, prompt)
-}
-
-func (a *app) tellForecast(f node.Forecast) {
-	switch {
-	case f.LikelyBytes > f.LeastBytes:
-		a.note("A first chat with %s is likely to download %s or more of its %s. Later chats reuse that.",
-			f.Model.Name, units.Bytes(f.LikelyBytes), units.Bytes(f.Model.Bytes))
-	case f.LeastBytes == 0:
-		a.note("A first chat with %s downloads each expert that it uses. Later chats reuse them.", f.Model.Name)
-	default:
-		a.note("A first chat with %s downloads %s of its %s, and then each expert that it uses. Later chats reuse that.",
-			f.Model.Name, units.Bytes(f.LeastBytes), units.Bytes(f.Model.Bytes))
-	}
-	if f.RoomBytes < f.LikelyBytes {
-		a.note("The disk has room for only %s, so some weights will be fetched again and again.", units.Bytes(f.RoomBytes))
-	} else {
-		a.note("The disk has room for %s.", units.Bytes(f.RoomBytes))
-	}
-	if f.Model.Engine == manifest.EngineSynth {
-		a.note("This model is synthetic: its replies are words, but not language.")
-	}
 }

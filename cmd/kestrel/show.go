@@ -9,23 +9,32 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kestrel-commons/kestrel/internal/httpd/control"
+	"github.com/kestrel-commons/kestrel/internal/node"
 	"github.com/kestrel-commons/kestrel/internal/units"
 )
+
+type shownModel struct {
+	node.Model
+	Forecast node.Forecast `json:"forecast"`
+}
 
 func (a *app) showCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:               "show MODEL",
-		Short:             "Describe a model",
+		Short:             "Describe a model, and what it will take on this machine",
 		Example:           "  kestrel show synth",
 		Args:              takes(1, 1),
 		ValidArgsFunction: a.completeModel,
 		RunE: func(cmd *cobra.Command, args []string) error {
 			return a.withChatter(cmd.Context(), func(c control.Chatter) error {
-				m, err := c.Show(cmd.Context(), args[0])
+				f, err := c.Forecast(cmd.Context(), args[0])
 				if err != nil {
 					return err
 				}
-				return a.report(m, func(w io.Writer) {
+				m := f.Model
+				shown := shownModel{m, f}
+				shown.Forecast.Model = node.Model{} // it is there once already
+				return a.report(shown, func(w io.Writer) {
 					fmt.Fprintf(w, "name\t%s\nversion\t%s\nengine\t%s\n", m.Name, strings.TrimSpace(m.Version+" "+m.Retired), m.Engine)
 					if m.Description != "" {
 						fmt.Fprintf(w, "description\t%s\n", m.Description)
@@ -35,6 +44,10 @@ func (a *app) showCommand() *cobra.Command {
 					fmt.Fprintf(w, "size\t%s in %d slices\n", units.Bytes(m.Bytes), m.Slices)
 					fmt.Fprintf(w, "every chat needs\t%s\n", units.Bytes(m.DenseBytes))
 					fmt.Fprintf(w, "on this machine\t%s in %d slices\n", localShare(m), m.LocalSlices)
+					printForecast(w, f)
+					if m.URL != "" {
+						fmt.Fprintf(w, "published at\t%s\n", m.URL)
+					}
 					fmt.Fprintf(w, "manifest\t%s\n", m.Manifest)
 				})
 			})

@@ -71,7 +71,12 @@ func (n *Node) chat(ctx context.Context, m *manifest.Manifest, req engine.Reques
 	}
 	defer release()
 	defer model.pager.Turn()()
-	result, err := model.engine.Chat(ctx, req, emit)
+	ctx, endWait := n.watchWait(ctx, m, req)
+	defer endWait()
+	result, err := model.engine.Chat(ctx, req, func(piece engine.Piece) error {
+		endWait()
+		return emit(piece)
+	})
 	if err := n.library.Mend(m); err != nil {
 		n.log.Warn("after a restart, this model will need a tracker", "model", m.Name(), "error", err)
 	}
@@ -101,6 +106,7 @@ func (n *Node) load(m *manifest.Manifest) (*loadedModel, error) {
 	if n.cfg.Sibling != nil {
 		weights = borrowing{Weights: p, manifest: m, from: n.cfg.Sibling.store, to: n.store}
 	}
+	weights = watched{weights}
 	switch m.Engine() {
 	case manifest.EngineSynth:
 		return &loadedModel{pager: p, engine: synth.New(m, weights, synth.Options{TokenTime: n.cfg.TokenTime})}, nil

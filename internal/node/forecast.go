@@ -4,6 +4,8 @@ import (
 	"context"
 	"time"
 
+	"github.com/pbnjay/memory"
+
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/store"
 )
@@ -11,45 +13,70 @@ import (
 const (
 	// forecastTimeout bounds what a guess may add to a first chat.
 	forecastTimeout = 2 * time.Second
-	// firstChatShare is how much of a trained model's experts a 150-token chat touches, by public routing traces.
-	firstChatShare = 0.4
+	// A forecast is for a chat with a short question and a paragraph in reply.
+	typicalPromptTokens, typicalChatTokens = 30, 150
 )
 
-// Forecast says what the next chat with a model is likely to cost.
+// Forecast says what a first chat with a model is likely to take on this machine.
 type Forecast struct {
-	Model Model
-	// First says that no chat has got as far as an expert on this machine. Only then are the rest set.
-	First       bool
-	LeastBytes  int64 // the dense weights that are missing
-	LikelyBytes int64 // those, and the experts
-	RoomBytes   int64
+	Model Model `json:"model,omitzero"`
+	// First says that no chat has got as far as an expert on this machine.
+	First bool `json:"first"`
+
+	// These count only what has yet to be downloaded.
+	LeastBytes      int64 `json:"least_bytes"` // the dense weights
+	FirstTokenBytes int64 `json:"first_token_bytes"`
+	FirstReplyBytes int64 `json:"first_reply_bytes"`
+
+	// BytesPerS is the speed of the last long download, or the cap. If there is neither, it is assumed.
+	BytesPerS    int64 `json:"bytes_per_s"`
+	SpeedAssumed bool  `json:"speed_assumed"`
+
+	DiskBytes int64 `json:"disk_bytes"` // that the model takes in the cache after the reply
+	RoomBytes int64 `json:"room_bytes"`
+
+	// LeastMemoryBytes holds the dense weights and one layer's experts. The engine is faster with more.
+	LeastMemoryBytes int64 `json:"least_memory_bytes"`
+	MemoryBytes      int64 `json:"memory_bytes"` // that the machine has; zero if unknown
 }
 
-// Forecast fails if the model cannot run here at all.
+// FitsDisk reports whether a first chat can keep all that it downloads.
+func (f Forecast) FitsDisk() bool { return f.DiskBytes <= f.RoomBytes }
+
+// FitsMemory reports whether the engine can run without swapping.
+func (f Forecast) FitsMemory() bool { return f.MemoryBytes == 0 || f.LeastMemoryBytes <= f.MemoryBytes }
+
+// Forecast fetches the model's manifest if need be, but no weights.
 func (n *Node) Forecast(ctx context.Context, model string) (Forecast, error) {
 	m, err := n.choose(ctx, model)
 	if err != nil {
 		return Forecast{}, err
 	}
-	_, release, err := n.models.acquire(m, n.load)
-	if err != nil {
-		return Forecast{}, err
-	}
-	defer release()
-
-	f := Forecast{Model: n.describe(m)}
+	f := Forecast{Model: n.describe(m), RoomBytes: n.roomBytes(), MemoryBytes: int64(memory.TotalMemory())}
 	f.First = f.Model.LocalSlices <= m.Dense()
-	if !f.First {
-		return f, nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, forecastTimeout)
-	defer cancel()
-	hot, _ := n.hotSet(ctx, m) // without the trackers' counts, the guess is only rougher
-	f.RoomBytes = n.roomBytes()
+	speed, known := n.expectedSpeed()
+	f.BytesPerS, f.SpeedAssumed = speed, !known
+
 	f.LeastBytes = bytesOf(m, n.missing(m, m.DenseSlices()))
-	f.LikelyBytes = bytesOf(m, n.missing(m, hot))
-	if m.Engine() != manifest.EngineSynth {
-		f.LikelyBytes = max(f.LikelyBytes, f.LeastBytes+int64(firstChatShare*float64(m.Bytes()-m.DenseBytes())))
+	missingExperts := float64(m.Bytes() - f.Model.LocalBytes - f.LeastBytes)
+	f.FirstTokenBytes = f.LeastBytes + int64(expertShare(m, typicalPromptTokens)*missingExperts)
+	f.FirstReplyBytes = f.LeastBytes + int64(expertShare(m, typicalChatTokens)*missingExperts)
+	if f.First {
+		ctx, cancel := context.WithTimeout(ctx, forecastTimeout)
+		defer cancel()
+		hot, _ := n.hotSet(ctx, m) // without the trackers' counts, the guess is only rougher
+		f.FirstReplyBytes = max(f.FirstReplyBytes, bytesOf(m, n.missing(m, hot)))
+	}
+
+	f.DiskBytes = f.FirstReplyBytes
+	for i := range m.Len() {
+		if slice := m.Slice(i); n.store.Has(slice.Hash) && !n.store.Linked(slice.Hash) {
+			f.DiskBytes += int64(slice.Bytes)
+		}
+	}
+	f.LeastMemoryBytes = m.DenseBytes() + int64(m.Experts())*int64(m.SliceBytes(m.Len()-1))
+	if m.Engine() == manifest.EngineSynth { // it reads one slice at a time
+		f.LeastMemoryBytes = int64(m.SliceBytes(0))
 	}
 	return f, nil
 }

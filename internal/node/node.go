@@ -103,6 +103,7 @@ type Node struct {
 
 	models        loadedModels
 	conversations conversations
+	waits         waits
 	pulling       backlog
 	paused        atomic.Pointer[string] // the reason, or empty
 	lacksRecords  atomic.Bool

@@ -3,6 +3,8 @@ package node
 import (
 	"context"
 	"sync/atomic"
+
+	"github.com/kestrel-commons/kestrel/internal/node/estimate"
 )
 
 // Progress says what a chatter is waiting for, over all its chats and pulls.
@@ -11,6 +13,8 @@ type Progress struct {
 	Bytes         int64 // that those still lack
 	Peers         int
 	ReceivedBytes int64 // since the node started
+	// FirstToken is set while a chat that has had to wait for weights has not begun its reply.
+	FirstToken *estimate.FirstToken
 }
 
 // Progress never fails. It takes a context and returns an error so that another process can stand in for the node.
@@ -21,6 +25,7 @@ func (n *Node) Progress(context.Context) (Progress, error) {
 		Bytes:         stats.AwaitedBytes + n.pulling.bytes.Load(),
 		Peers:         stats.Sources,
 		ReceivedBytes: stats.ReceivedBytes,
+		FirstToken:    n.FirstToken(),
 	}, nil
 }
 

@@ -40,6 +40,7 @@ func (n *Node) startChatter() error {
 	}
 	n.startPeer(n.store)
 	n.run("cache", n.trimCache)
+	n.run("speed", n.recordSpeed)
 	return nil
 }
 

@@ -15,16 +15,16 @@ import (
 // rateWindow is long enough to smooth over the pauses between an engine's asks.
 const rateWindow = 4 * time.Second
 
-// Follow keeps the line up to date with what poll says, until stop is called. The whole download is expected to be
-// at least likelyBytes, which may be zero: a chat's needs are known only one layer at a time.
-func (l *Line) Follow(ctx context.Context, poll func(context.Context) (node.Progress, error), likelyBytes int64) (stop func()) {
-	d := download{likelyBytes: likelyBytes}
+// Follow keeps the line up to date with what poll says, until stop is called.
+func (l *Line) Follow(ctx context.Context, poll func(context.Context) (node.Progress, error)) (stop func()) {
+	var d download
 	status := func(ctx context.Context) string {
 		p, err := poll(ctx)
 		if err != nil {
 			return "" // the work itself will report the same
 		}
-		if d.observe(time.Now(), p); p.Slices == 0 {
+		d.observe(time.Now(), p)
+		if p.Slices == 0 && p.FirstToken == nil {
 			return ""
 		}
 		return d.String()
@@ -35,10 +35,9 @@ func (l *Line) Follow(ctx context.Context, poll func(context.Context) (node.Prog
 
 // download turns a series of readings into a sentence.
 type download struct {
-	likelyBytes int64
-	startBytes  int64
-	stirredAt   time.Time // when something last arrived, or nothing was awaited
-	recent      []reading // oldest first, spanning rateWindow
+	startBytes int64
+	stirredAt  time.Time // when something last arrived, or nothing was awaited
+	recent     []reading // oldest first, spanning rateWindow
 }
 
 type reading struct {
@@ -61,28 +60,45 @@ func (d *download) observe(now time.Time, p node.Progress) {
 
 func (d *download) String() string {
 	first, last := d.recent[0], d.recent[len(d.recent)-1]
-	fetched := last.ReceivedBytes - d.startBytes
-	parts := []string{fmt.Sprintf("need %s (%s)", english.Plural(last.Slices, "slice", ""), units.Bytes(last.Bytes))}
-	if last.ReceivedBytes == first.ReceivedBytes {
-		parts = append(parts, "looking for a holder for "+roughly(last.at.Sub(d.stirredAt)))
-	} else {
-		rate := float64(last.ReceivedBytes-first.ReceivedBytes) / last.at.Sub(first.at).Seconds()
-		left := time.Duration(float64(max(last.Bytes, d.likelyBytes-fetched)) / rate * float64(time.Second))
-		parts = append(parts,
-			fmt.Sprintf("%s from %s", units.BytesPerS(rate), english.Plural(last.Peers, "peer", "")), "about "+roughly(left))
+	head := fmt.Sprintf("need %s (%s)", english.Plural(last.Slices, "slice", ""), units.Bytes(last.Bytes))
+	tail := units.Bytes(last.ReceivedBytes-d.startBytes).String() + " so far"
+	if f := last.FirstToken; f != nil {
+		head, tail = "first token "+bar(f.Share), units.Bytes(f.LeftBytes).String()+" to go"
 	}
-	return strings.Join(append(parts, units.Bytes(fetched).String()+" so far"), " · ")
+	if last.ReceivedBytes == first.ReceivedBytes {
+		if last.Slices == 0 {
+			return head + " · computing"
+		}
+		return fmt.Sprintf("%s · looking for a holder for %s · %s", head, Roughly(last.at.Sub(d.stirredAt).Seconds()), tail)
+	}
+
+	rate := float64(last.ReceivedBytes-first.ReceivedBytes) / last.at.Sub(first.at).Seconds()
+	parts, leftS := []string{head}, float64(last.Bytes)/rate
+	if last.FirstToken != nil {
+		leftS = last.FirstToken.LeftS
+	}
+	if leftS > 0 {
+		parts = append(parts, "about "+Roughly(leftS))
+	}
+	speed := fmt.Sprintf("%s from %s", units.BytesPerS(rate), english.Plural(last.Peers, "source", ""))
+	return strings.Join(append(parts, speed, tail), " · ")
 }
 
-// roughly writes d no more exactly than an estimate deserves.
-func roughly(d time.Duration) string {
+func bar(share float64) string {
+	const cells = 10
+	full := min(int(share*cells), cells)
+	return fmt.Sprintf("%s%s %d%%", strings.Repeat("█", full), strings.Repeat("░", cells-full), int(100*share))
+}
+
+// Roughly writes a time no more exactly than an estimate deserves.
+func Roughly(seconds float64) string {
 	switch {
-	case d < 100*time.Second:
-		return fmt.Sprintf("%.0f s", max(d.Seconds(), 1))
-	case d < 100*time.Minute:
-		return fmt.Sprintf("%.0f min", d.Minutes())
+	case seconds < 100:
+		return fmt.Sprintf("%.0f s", max(seconds, 1))
+	case seconds < 100*60:
+		return fmt.Sprintf("%.0f min", seconds/60)
 	default:
-		return fmt.Sprintf("%.1f h", d.Hours())
+		return fmt.Sprintf("%.1f h", seconds/3600)
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/network"
 	"github.com/kestrel-commons/kestrel/internal/node"
+	"github.com/kestrel-commons/kestrel/internal/node/estimate"
 	"github.com/kestrel-commons/kestrel/internal/node/limits"
 )
 
@@ -40,6 +41,8 @@ type waiting struct {
 	Bytes     int64 `json:"bytes"`
 	Peers     int   `json:"peers"`
 	BytesPerS int64 `json:"bytes_per_s"`
+
+	FirstToken *estimate.FirstToken `json:"first_token"`
 }
 
 type donation struct {
@@ -73,7 +76,7 @@ func (s *volunteerState) add(n *node.Node) {
 		used, capBytes := n.Store().Usage()
 		s.Donor = &donation{len(n.Store().List()), used, capBytes}
 	} else {
-		s.Waiting = waiting{stats.AwaitedSlices, stats.AwaitedBytes, stats.Sources, stats.DownBytesPerS}
+		s.Waiting = waiting{stats.AwaitedSlices, stats.AwaitedBytes, stats.Sources, stats.DownBytesPerS, n.FirstToken()}
 	}
 }
 

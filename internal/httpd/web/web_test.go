@@ -93,7 +93,7 @@ func TestAChatSaysWhyItWaitsAndWhyItFails(t *testing.T) {
 	page.await("#local", "textContent", "0 of 66 slices")
 	swarm.Seed.Close()
 	page.say("anyone there?")
-	page.await("#waiting", "textContent", "Waiting for 2 slices")
+	page.await("#waiting", "textContent", "First token: 0%")
 	page.await(".error", "textContent", "no reachable holder")
 }
 

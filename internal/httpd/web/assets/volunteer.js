@@ -66,14 +66,20 @@ function showGiving(state, upRate, downRate) {
   showFigure("neighbours", number(total), paths.map(([path, n]) => `${n} ${path}`).join(", ") || "none needed yet");
 }
 
+// showWaiting shows the whole wait for the first token and, once the reply has begun, each pause in it.
 function showWaiting({ waiting }) {
-  const parts = [`Waiting for ${count(waiting.slices, "slice")}`, bytes(waiting.bytes)];
-  if (waiting.peers === 0) parts.push("looking for holders");
-  else parts.push(`from ${count(waiting.peers, "peer")}`);
-  if (waiting.peers > 0 && waiting.bytes_per_s > 0) {
-    parts.push(`${bytes(waiting.bytes_per_s)}/s`, `about ${duration(waiting.bytes / waiting.bytes_per_s)}`);
-  }
-  $("#waiting").textContent = waiting.slices > 0 ? parts.join(" · ") : "";
+  const first = waiting.first_token;
+  const flowing = waiting.peers > 0 && waiting.bytes_per_s > 0;
+  const leftS = first ? first.left_s : waiting.bytes / waiting.bytes_per_s;
+  const parts = first
+    ? [`First token: ${Math.floor(100 * first.share)}%`, `${bytes(first.left_bytes)} to go`]
+    : [`Waiting for ${count(waiting.slices, "slice")}`, bytes(waiting.bytes)];
+  if (leftS > 0 && (flowing || (first && waiting.slices === 0))) parts.push(`about ${duration(leftS)}`);
+  if (flowing) parts.push(`${bytes(waiting.bytes_per_s)}/s from ${count(waiting.peers, "source")}`);
+  else if (waiting.slices > 0) parts.push("looking for holders");
+  $("#waiting").textContent = first || waiting.slices > 0 ? parts.join(" · ") : "";
+  $("#first-token").hidden = !first;
+  $("#first-token").value = first?.share ?? 0;
 }
 
 function say(role, text) {

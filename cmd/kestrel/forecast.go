@@ -1,0 +1,94 @@
+package main
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+
+	"github.com/kestrel-commons/kestrel/internal/cli/progress"
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/node"
+	"github.com/kestrel-commons/kestrel/internal/units"
+)
+
+// printForecast writes the rows of kestrel show that say what a model will take.
+func printForecast(w io.Writer, f node.Forecast) {
+	if missing := f.Model.Bytes - f.Model.LocalBytes; missing > 0 {
+		fmt.Fprintf(w, "to the first token\t%s\n", download(f, f.FirstTokenBytes))
+		fmt.Fprintf(w, "to the end of a reply\t%s\n", download(f, f.FirstReplyBytes))
+		fmt.Fprintf(w, "to have all of it\t%s\n", download(f, missing))
+		fmt.Fprintf(w, "speed\t%s\n", speed(f))
+	}
+	fmt.Fprintf(w, "disk\t%s after a reply, of %s available\n", units.Bytes(f.DiskBytes), units.Bytes(f.RoomBytes))
+	fmt.Fprintf(w, "memory\tat least %s, of %s\n", units.Bytes(f.LeastMemoryBytes), units.Bytes(f.MemoryBytes))
+	for _, warning := range misfits(f) {
+		fmt.Fprintf(w, "warning\t%s\n", warning)
+	}
+}
+
+// tellForecast says the same in a few sentences, before a first chat.
+func (a *app) tellForecast(f node.Forecast) {
+	if f.Model.Engine == manifest.EngineSynth {
+		a.note("A first chat with %s downloads %s of its %s, or more. Later chats reuse that.",
+			f.Model.Name, download(f, f.FirstReplyBytes), units.Bytes(f.Model.Bytes))
+		defer a.note("This model is synthetic: its replies are words, but not language.")
+	} else {
+		a.note("A first chat with %s is likely to download %s before its first token, and %s by the end of its reply.\n"+
+			"The whole model is %s. Later chats reuse what is here.",
+			f.Model.Name, download(f, f.FirstTokenBytes), download(f, f.FirstReplyBytes), units.Bytes(f.Model.Bytes))
+	}
+	a.note("That is at %s. The disk has room for %s. The model needs at least %s of this machine's %s of memory.",
+		speed(f), units.Bytes(f.RoomBytes), units.Bytes(f.LeastMemoryBytes), units.Bytes(f.MemoryBytes))
+}
+
+// confirmFit warns of a model that is too big for this machine, and on a terminal asks whether to go on.
+// It does so only before a first chat: after that the user has chosen.
+func (a *app) confirmFit(ctx context.Context, f node.Forecast) error {
+	warnings := misfits(f)
+	if !f.First || len(warnings) == 0 {
+		return nil
+	}
+	for _, warning := range warnings {
+		a.note("Warning: %s.", warning)
+	}
+	if !progress.IsTerminal(os.Stdin) || !progress.IsTerminal(a.stderr) {
+		return nil
+	}
+	fmt.Fprint(a.stderr, "Go on anyway? [y/N] ")
+	answer, _ := interruptibly(ctx, func() (string, error) { return bufio.NewReader(os.Stdin).ReadString('\n') })
+	if !strings.HasPrefix(strings.ToLower(strings.TrimSpace(answer)), "y") {
+		return errors.Join(ctx.Err(), errors.New("stopped before downloading anything"))
+	}
+	return nil
+}
+
+func misfits(f node.Forecast) (warnings []string) {
+	if !f.FitsDisk() {
+		warnings = append(warnings, fmt.Sprintf("a chat needs about %s of disk but there is room for %s, so weights will be fetched again and again",
+			units.Bytes(f.DiskBytes), units.Bytes(f.RoomBytes)))
+	}
+	if !f.FitsMemory() {
+		warnings = append(warnings, fmt.Sprintf("the model needs at least %s of memory but this machine has %s, so it will be very slow or fail",
+			units.Bytes(f.LeastMemoryBytes), units.Bytes(f.MemoryBytes)))
+	}
+	return warnings
+}
+
+func download(f node.Forecast, bytes int64) string {
+	return fmt.Sprintf("%s (about %s)", units.Bytes(bytes), progress.Roughly(float64(bytes)/float64(f.BytesPerS)))
+}
+
+func speed(f node.Forecast) string {
+	text := fmt.Sprintf("%.3g Mbit/s", float64(f.BytesPerS)*8/1e6)
+	if f.BytesPerS >= 100e6/8 {
+		text = fmt.Sprintf("%d Mbit/s", f.BytesPerS*8/1e6)
+	}
+	if f.SpeedAssumed {
+		return text + ", a guess until this machine has downloaded something"
+	}
+	return text
+}

@@ -1,0 +1,93 @@
+package estimate_test
+
+import (
+	"math"
+	"math/rand/v2"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/engine/synth"
+	"github.com/kestrel-commons/kestrel/internal/model/gguf"
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/node/estimate"
+)
+
+func layout(t *testing.T) *manifest.Layout {
+	t.Helper()
+	spec, path := synth.DefaultSpec(), filepath.Join(t.TempDir(), "model.gguf")
+	spec.Layers, spec.Experts, spec.SliceBytes, spec.DenseBytes = 40, 64, 2000, 40_000
+	if err := synth.Generate(path, spec); err != nil {
+		t.Fatal(err)
+	}
+	model, err := gguf.OpenModel(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer model.Close()
+	l, err := manifest.LayOut(model, manifest.Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return l
+}
+
+// A steady link brings one slice a second.
+func TestTheEstimateIsCloseFromAFifthOfTheWaitOn(t *testing.T) {
+	l := layout(t)
+	for name, test := range map[string]struct{ used, cached float64 }{
+		"a short prompt": {0.15, 0}, "a long one": {0.9, 0}, "a second chat": {0.6, 0.5},
+	} {
+		rng := rand.New(rand.NewPCG(1, 2))
+		here, asks := make([]bool, l.Len()), make([][]int, 1+l.Layers())
+		var total float64
+		for i := range here {
+			here[i] = rng.Float64() < test.cached
+			if i < l.Dense() || rng.Float64() < test.used {
+				asks[1+l.Layer(i)] = append(asks[1+l.Layer(i)], i)
+				if !here[i] {
+					total++
+				}
+			}
+		}
+		w := estimate.NewWait(l, func(i int) int64 {
+			if here[i] {
+				return 0
+			}
+			return int64(l.SliceBytes(i))
+		}, estimate.ExpertShare(30))
+
+		var elapsed, share float64
+		now := func() time.Time { return time.Unix(int64(elapsed), 0) }
+		for _, ask := range asks {
+			w.Ask(ask, now())
+			for _, i := range ask {
+				if here[i] {
+					continue
+				}
+				here[i] = true
+				elapsed++
+				got := w.Estimate(now())
+				// The last layers' picks are too few to foretell to within 30% of what is left.
+				if miss := math.Abs(got.LeftS - (total - elapsed)); elapsed >= total/5 && miss > max(0.3*(total-elapsed), total/20) {
+					t.Fatalf("%s: after %v s of %v it said %.0f s more", name, elapsed, total, got.LeftS)
+				}
+				if got.Share < share {
+					t.Fatalf("%s: the bar fell from %v to %v", name, share, got.Share)
+				}
+				share = got.Share
+			}
+		}
+		if share != 1 {
+			t.Errorf("%s: the bar ended at %v", name, share)
+		}
+	}
+}
+
+func TestAChatThatHasItsWeightsShowsNoBar(t *testing.T) {
+	w := estimate.NewWait(layout(t), func(int) int64 { return 0 }, 1)
+	w.Ask([]int{0, 1}, time.Now())
+	if got := w.Estimate(time.Now()); got != nil {
+		t.Errorf("got %+v", got)
+	}
+}

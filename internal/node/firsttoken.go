@@ -1,0 +1,79 @@
+package node
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/engine"
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/node/estimate"
+)
+
+// waits lists the chats that have not reached their first token, oldest first.
+type waits struct {
+	mu   sync.Mutex
+	list []*estimate.Wait
+}
+
+type waitKey struct{}
+
+// watchWait follows a chat that runs in the context returned, until end is first called.
+func (n *Node) watchWait(ctx context.Context, m *manifest.Manifest, req engine.Request) (_ context.Context, end func()) {
+	w := estimate.NewWait(m.Layout, func(i int) int64 {
+		slice := m.Slice(i)
+		return int64(max(slice.Bytes-n.store.Have(slice.Hash).Len()*slice.ChunkBytes, 0))
+	}, expertShare(m, promptTokens(req)))
+
+	n.waits.mu.Lock()
+	defer n.waits.mu.Unlock()
+	n.waits.list = append(n.waits.list, w)
+	return context.WithValue(ctx, waitKey{}, w), sync.OnceFunc(func() {
+		n.waits.mu.Lock()
+		defer n.waits.mu.Unlock()
+		n.waits.list = slices.DeleteFunc(n.waits.list, func(other *estimate.Wait) bool { return other == w })
+	})
+}
+
+// FirstToken returns the estimate for the oldest chat that waits for weights before its first token, or nil.
+func (n *Node) FirstToken() *estimate.FirstToken {
+	n.waits.mu.Lock()
+	list := slices.Clone(n.waits.list)
+	n.waits.mu.Unlock()
+	for _, w := range list {
+		if f := w.Estimate(time.Now()); f != nil {
+			return f
+		}
+	}
+	return nil
+}
+
+// expertShare guesses how much of a model's experts so many tokens use. A synthetic model's routing is
+// whatever its maker chose, so it is taken to need one expert a layer until it shows otherwise.
+func expertShare(m *manifest.Manifest, tokens int) float64 {
+	if m.Engine() == manifest.EngineSynth {
+		return 1 / float64(m.Experts())
+	}
+	return estimate.ExpertShare(tokens)
+}
+
+// promptTokens guesses a prompt's length, since the tokenizer is among the weights that have yet to come.
+func promptTokens(req engine.Request) int {
+	const bytesPerToken, tokensPerMessage = 4, 8
+	tokens := len(req.Prompt) / bytesPerToken
+	for _, message := range req.Messages {
+		tokens += tokensPerMessage + len(message.Content)/bytesPerToken
+	}
+	return tokens
+}
+
+// watched tells each chat's Wait what the engine asks for on its behalf.
+type watched struct{ engine.Weights }
+
+func (w watched) Acquire(ctx context.Context, indexes []int) (release func(), err error) {
+	if wait, ok := ctx.Value(waitKey{}).(*estimate.Wait); ok {
+		wait.Ask(indexes, time.Now())
+	}
+	return w.Weights.Acquire(ctx, indexes)
+}

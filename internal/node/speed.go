@@ -1,0 +1,57 @@
+package node
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"strconv"
+	"time"
+
+	"golang.org/x/time/rate"
+)
+
+const (
+	// speedFile keeps the bytes a second of the last long download, from which the next one's time is foretold.
+	speedFile = "download-speed"
+	// A speed is measured over speedSeconds in a row in which the node was waiting for weights.
+	speedSeconds = 10
+	// assumedBytesPerS stands in before the first download: 100 Mbit/s.
+	assumedBytesPerS = 12_500_000
+)
+
+// expectedSpeed returns how fast weights are likely to come, and whether that is more than an assumption.
+func (n *Node) expectedSpeed() (bytesPerS int64, known bool) {
+	text, _ := os.ReadFile(filepath.Join(n.cfg.DataDir, speedFile))
+	bytesPerS, _ = strconv.ParseInt(string(text), 10, 64)
+	known = bytesPerS > 0
+	if !known {
+		bytesPerS = assumedBytesPerS
+	}
+	if limit := n.down.Limit(); limit < rate.Limit(bytesPerS) {
+		return max(int64(limit), 1), true
+	}
+	return bytesPerS, known
+}
+
+// recordSpeed keeps speedFile up to date until ctx ends.
+func (n *Node) recordSpeed(ctx context.Context) error {
+	var last, bytes, seconds int64
+	for ticks := time.Tick(time.Second); ; {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-ticks:
+		}
+		stats := n.Stats()
+		arrived := stats.ReceivedBytes - last
+		last = stats.ReceivedBytes
+		if arrived == 0 || (stats.AwaitedSlices == 0 && n.pulling.slices.Load() == 0) {
+			bytes, seconds = 0, 0
+			continue
+		}
+		bytes, seconds = bytes+arrived, seconds+1
+		if seconds%speedSeconds == 0 { // a write that fails, or is torn, only spoils a guess
+			_ = os.WriteFile(filepath.Join(n.cfg.DataDir, speedFile), strconv.AppendInt(nil, bytes/seconds, 10), 0o600)
+		}
+	}
+}
