@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/pbnjay/memory"
+	"github.com/shirou/gopsutil/v4/mem"
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/store"
@@ -52,7 +52,10 @@ func (n *Node) Forecast(ctx context.Context, model string) (Forecast, error) {
 	if err != nil {
 		return Forecast{}, err
 	}
-	f := Forecast{Model: n.describe(m), RoomBytes: n.roomBytes(), MemoryBytes: int64(memory.TotalMemory())}
+	f := Forecast{Model: n.describe(m), RoomBytes: n.roomBytes()}
+	if memory, err := mem.VirtualMemoryWithContext(ctx); err == nil {
+		f.MemoryBytes = int64(memory.Total)
+	}
 	f.First = f.Model.LocalSlices <= m.Dense()
 	speed, known := n.expectedSpeed()
 	f.BytesPerS, f.SpeedAssumed = speed, !known

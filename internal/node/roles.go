@@ -5,6 +5,7 @@ import (
 	"errors"
 	"path/filepath"
 
+	"github.com/kestrel-commons/kestrel/internal/network/httprange"
 	"github.com/kestrel-commons/kestrel/internal/peer/donor"
 	"github.com/kestrel-commons/kestrel/internal/peer/exchange"
 	"github.com/kestrel-commons/kestrel/internal/peer/trackerclient"
@@ -67,10 +68,24 @@ func (n *Node) startPeer(holdings store.Reader) {
 	})
 	n.exchange = exchange.New(exchange.Config{
 		Host: n.host, Directory: n.directory, Library: n.library, Reader: holdings, Store: n.store,
-		Up: n.up, Down: n.down, Patience: n.cfg.Patience, Log: n.log,
+		Web: n.newWebClient(), Up: n.up, Down: n.down, Patience: n.cfg.Patience, Log: n.log,
 		SeedOnly: n.cfg.SeedOnly, NoRelay: n.cfg.NoRelay, Private: n.cfg.Private,
 	})
 	n.directory.SetLoad(n.exchange.Load)
 	n.run("directory", n.directory.Run)
 	n.run("exchange", n.exchange.Run)
+}
+
+// newWebClient returns the client of models' web servers. It trusts the invite, which the user chose, and not
+// the catalogue, which the operator can change, to say whether this is a swarm in the user's own network.
+func (n *Node) newWebClient() *httprange.Client {
+	var trackers []string
+	for _, t := range n.cfg.Invite.Trackers {
+		trackers = append(trackers, t.Addrs...)
+	}
+	client := httprange.NewClient(httprange.Config{
+		Permit: httprange.Beside(trackers), Halted: n.Paused, Hub: httprange.HubFromEnvironment(),
+	})
+	n.own(client)
+	return client
 }

@@ -30,6 +30,10 @@ func (t *Tracker) followLibrary() {
 	}
 	t.index.SetSeeds(catalog.Seeds)
 	t.index.SetModels(layouts...)
+	for _, m := range t.index.Models() {
+		entry, _ := catalog.Model(m.Layout.ID())
+		m.OnWeb = entry.URL != ""
+	}
 	t.catchUp.noteModels(time.Now())
 	t.atRest, t.sought = false, time.Time{}
 	t.announce(state)

@@ -21,6 +21,10 @@ const (
 type effects struct{ *Exchange }
 
 func (x effects) Send(to wire.PeerID, m wire.Message) {
+	if s := x.web[to]; s != nil && s.link != nil {
+		s.link.send(m)
+		return
+	}
 	if x.cfg.Private {
 		m = conceal(m)
 	}
@@ -38,6 +42,10 @@ func (x effects) Upload(to wire.PeerID, a wire.Ask, heldMs int) {
 }
 
 func (x effects) HangUp(id wire.PeerID) {
+	if s := x.web[id]; s != nil && s.link != nil {
+		s.link.close()
+		return
+	}
 	x.links[id].close()
 	delete(x.links, id)
 }
@@ -47,9 +55,14 @@ func (x effects) Forget(ref manifest.Ref) {
 		x.cfg.Store.Abandon(in.hashes.Slice().Hash)
 	}
 	delete(x.incoming, ref)
+	delete(x.assemblies, ref)
 }
 
 func (x effects) Dial(p wire.Peer, allowRelay bool) {
+	if entry, ok := x.onWeb(p.ID); ok && x.cfg.Web != nil && facts(x).Slices(entry.ID()) > 0 {
+		x.dialWeb(entry)
+		return
+	}
 	x.background(dialTimeout, func(ctx context.Context) {
 		conn, err := x.cfg.Host.Dial(ctx, p, network.Exchange, network.DialOptions{AllowRelay: allowRelay})
 		if err != nil {
@@ -68,7 +81,7 @@ func (x effects) Lookup(refs []manifest.Ref, class wire.Class) {
 			if err != nil {
 				x.cfg.Log.Debug("lookup failed", "err", err)
 			}
-			x.do(func() { x.sched.Found(refs, sources) })
+			x.do(func() { x.sched.Found(refs, x.withWeb(refs, sources)) })
 		})
 	}
 }
@@ -93,7 +106,7 @@ func (x effects) background(timeout time.Duration, f func(context.Context)) {
 type facts struct{ *Exchange }
 
 func (x facts) Self() wire.Peer           { return x.cfg.Host.Self() }
-func (x facts) Reaches(p wire.Peer) bool  { return x.cfg.Host.Reaches(p) }
+func (x facts) Reaches(p wire.Peer) bool  { return x.isWebServer(p.ID) || x.cfg.Host.Reaches(p) }
 func (x facts) Has(ref manifest.Ref) bool { return x.cfg.Reader.Has(x.Slice(ref).Hash) }
 
 func (x facts) Slice(ref manifest.Ref) manifest.Slice {
@@ -112,5 +125,5 @@ func (x facts) Slices(id manifest.ModelID) int {
 }
 
 func (x facts) IsSeed(id wire.PeerID) bool {
-	return slices.Contains(x.cfg.Library.Catalog().Seeds, id)
+	return x.isWebServer(id) || slices.Contains(x.cfg.Library.Catalog().Seeds, id)
 }

@@ -21,6 +21,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/model/metadata"
 	"github.com/kestrel-commons/kestrel/internal/network"
+	"github.com/kestrel-commons/kestrel/internal/network/httprange"
 	"github.com/kestrel-commons/kestrel/internal/peer/schedule"
 	"github.com/kestrel-commons/kestrel/internal/store"
 	"github.com/kestrel-commons/kestrel/internal/wire"
@@ -43,6 +44,9 @@ type Config struct {
 	Library   *metadata.Store
 	Reader    store.Reader // what is served
 	Store     *store.Store // where fetched slices go; nil for a seed
+
+	// Web fetches the models that were published from a web server. If it is nil, only peers supply them.
+	Web *httprange.Client
 
 	// Up and Down cap the bytes of weights a second. Nil or rate.Inf is no cap, and the limits may change.
 	Up, Down *rate.Limiter
@@ -67,7 +71,7 @@ type Exchange struct {
 	work    sync.WaitGroup
 	buffers sync.Pool // of *[]byte
 
-	sentBytes, receivedBytes atomic.Int64
+	sentBytes, receivedBytes, webBytes atomic.Int64
 
 	mu       sync.Mutex
 	sched    *schedule.Scheduler
@@ -79,6 +83,9 @@ type Exchange struct {
 	queued   map[*fetch]bool // the fetches that no chat awaits
 	alarm    *time.Timer
 	alarmAt  time.Time // zero if the alarm is not set
+
+	web        map[wire.PeerID]*webServer
+	assemblies map[manifest.Ref]*assembly
 
 	guestBudget *rate.Limiter // slices that a chatter may yet store for others
 	diskFullAt  time.Time     // when the store last refused a slice
@@ -105,11 +112,14 @@ func New(cfg Config) *Exchange {
 		waiting:  map[manifest.Ref][]*fetch{},
 		queued:   map[*fetch]bool{},
 
+		web:        map[wire.PeerID]*webServer{},
+		assemblies: map[manifest.Ref]*assembly{},
+
 		guestBudget: newGuestBudget(),
 	}
 	x.ctx, x.stop = context.WithCancel(context.Background())
 	x.sched = schedule.New(schedule.Config{
-		Effects: effects{x}, Facts: facts{x}, SeedOnly: cfg.SeedOnly, NoHelp: !x.helps(),
+		Effects: effects{x}, Facts: facts{x}, Origin: x.origin, SeedOnly: cfg.SeedOnly, NoHelp: !x.helps(),
 		Tuning: schedule.DefaultTuning(),
 		Rand:   rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 	}, time.Now())
@@ -126,6 +136,7 @@ func (x *Exchange) Run(ctx context.Context) error {
 	for ctx.Err() == nil {
 		changed := x.cfg.Library.Changed()
 		x.do(x.replayFollows)
+		x.do(x.closeMovedWeb)
 		select {
 		case <-changed:
 		case <-ctx.Done():
@@ -175,7 +186,7 @@ func (x *Exchange) recheck(h manifest.Hash) {
 			case x.cfg.Store == nil:
 				x.sched.Lost(ref, manifest.ChunkSet{})
 			default:
-				x.sched.Lost(ref, x.cfg.Store.Have(h))
+				x.sched.Lost(ref, x.cfg.Store.Have(h).Union(x.assembled(ref)))
 			}
 		}
 	}
@@ -238,6 +249,7 @@ type Stats struct {
 	schedule.Stats
 	SentBytes     int64 // of weights
 	ReceivedBytes int64
+	WebBytes      int64                    // of those, from web servers
 	Paths         [network.Relayed + 1]int // neighbours by how they are reached
 }
 
@@ -246,7 +258,7 @@ func (x *Exchange) Stats() Stats {
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	x.sched.At(time.Now())
-	stats := Stats{Stats: x.sched.Stats(), SentBytes: x.sentBytes.Load(), ReceivedBytes: x.receivedBytes.Load()}
+	stats := Stats{Stats: x.sched.Stats(), SentBytes: x.sentBytes.Load(), ReceivedBytes: x.receivedBytes.Load(), WebBytes: x.webBytes.Load()}
 	for _, l := range x.links {
 		stats.Paths[l.conn.Path()]++
 	}

@@ -86,7 +86,7 @@ func (x *Exchange) tick(f *fetch) {
 		f.end(withdrawn(f.missing[i]))
 	} else if exhausted && len(f.missing) > 0 {
 		ref := f.missing[0]
-		f.end(&NoHolderError{ref, describe(x.models[ref.Model], ref), x.cfg.Patience})
+		f.end(x.withWebTrouble(ref.Model, &NoHolderError{ref, describe(x.models[ref.Model], ref), x.cfg.Patience}))
 	}
 }
 

@@ -163,6 +163,7 @@ func (x *Exchange) begin(ref manifest.Ref, hashes manifest.ChunkHashes) bool {
 			x.openInTransit(ref, hashes)
 		}
 	})
+	x.storeAssembly(ref)
 	return err == nil
 }
 
@@ -175,16 +176,24 @@ func (x *Exchange) openInStore(ref manifest.Ref, hashes manifest.ChunkHashes, ha
 	x.recheck(hashes.Slice().Hash)
 }
 
-// receiveChunks verifies and keeps chunks, if they are still wanted. It
-// returns an error only if the sender is at fault.
 func (l *link) receiveChunks(m *wire.Chunks) error {
 	x := l.x
 	x.receivedBytes.Add(int64(len(m.Data)))
+	return x.keepChunks(m, func(kept bool) {
+		if x.links[l.id] == l {
+			x.sched.Arrived(l.id, m.Ref, m.Set(), m.HeldMs, kept)
+		}
+	})
+}
+
+// keepChunks verifies and keeps chunks, if they are still wanted, and tells report under the lock whether it did.
+// It returns an error, and reports nothing, if the sender is at fault.
+func (x *Exchange) keepChunks(m *wire.Chunks, report func(kept bool)) error {
 	x.mu.Lock()
 	in := x.incoming[m.Ref]
 	x.mu.Unlock()
 	if in == nil {
-		x.do(func() { l.arrived(m, nil) })
+		x.do(func() { report(false) })
 		return nil
 	}
 
@@ -196,7 +205,7 @@ func (l *link) receiveChunks(m *wire.Chunks) error {
 		chunks := splitChunks(run)
 		x.do(func() {
 			copy(in.memory[m.First:], chunks)
-			l.arrived(m, in)
+			report(x.book(m, in))
 		})
 		return nil
 	}
@@ -206,9 +215,9 @@ func (l *link) receiveChunks(m *wire.Chunks) error {
 	}
 	x.do(func() {
 		if err == nil {
-			l.arrived(m, in)
+			report(x.book(m, in))
 		} else {
-			l.arrived(m, nil)
+			report(false)
 		}
 		if err != nil && !lost(err) {
 			x.cannotStore(m.Ref, err)
@@ -221,17 +230,14 @@ func (l *link) receiveChunks(m *wire.Chunks) error {
 	return nil
 }
 
-// arrived books chunks that were kept in a slice, or with nil, were not kept. It runs under the Exchange's lock.
-func (l *link) arrived(m *wire.Chunks, in *incoming) {
-	x := l.x
-	kept := in != nil && x.incoming[m.Ref] == in
+// book notes chunks that were put in a slice, and reports whether that is still wanted. It runs under the lock.
+func (x *Exchange) book(m *wire.Chunks, in *incoming) (kept bool) {
+	kept = x.incoming[m.Ref] == in
 	if kept && !m.Set().Minus(in.have).Empty() {
 		in.have = in.have.Union(m.Set())
 		x.hearten(m.Ref, (*patience).chunkCame)
 	}
-	if x.links[l.id] == l {
-		x.sched.Arrived(l.id, m.Ref, m.Set(), m.HeldMs, kept)
-	}
+	return kept
 }
 
 // lost reports whether the store has dropped the unfinished slice.

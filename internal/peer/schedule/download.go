@@ -21,8 +21,9 @@ type downloader struct {
 	offset float64
 	luck   uint32
 
-	touched   []*neighbour
-	suppliers []*neighbour
+	touched    []*neighbour
+	suppliers  []*neighbour
+	volunteers plannedSupply
 
 	// These are from the last plan, and are about the wants that a chat awaits.
 	planned, nextPlan instant
@@ -37,7 +38,7 @@ func (d *downloader) offer(n *neighbour, w *want) manifest.ChunkSet {
 	case d.now < n.resting && !w.lastResort:
 	case !n.seed:
 		return n.view(w.model).offer(w)
-	case d.usesSeed(w, n.uplink):
+	case d.usesOrigin(w, n.peer.ID, n.uplink):
 		return w.all
 	}
 	return manifest.ChunkSet{}

@@ -140,7 +140,7 @@ func (g *gossip) tell(n *neighbour, v *view) bool {
 	}
 	var parts []wire.Part
 	for _, w := range g.wants.order {
-		if w.model == m && w.gained > v.toldAt && !v.holds.has(w.ref.Index) && len(parts) < wire.MaxAsks {
+		if w.model == m && w.opened && w.gained > v.toldAt && !v.holds.has(w.ref.Index) && len(parts) < wire.MaxAsks {
 			parts = append(parts, wire.Part{Index: w.ref.Index, Chunks: w.have})
 		}
 	}

@@ -128,7 +128,7 @@ func (d *downloader) survey(w *want) {
 	}
 	w.lastResort = w.lastResort || (w.claimed() && w.supply < w.chunkBytes && w.idleS(d.now) > d.StalledS)
 	for _, n := range d.seeds {
-		if !missing.Empty() && d.usesSeed(w, n.uplink) {
+		if !missing.Empty() && d.usesOrigin(w, n.peer.ID, n.uplink) {
 			count(n, missing)
 		}
 	}

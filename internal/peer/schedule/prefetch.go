@@ -123,7 +123,7 @@ func (d *downloader) guess(n *neighbour, class wire.Class) *want {
 		w := d.open(m, best)
 		d.classify(w)
 		d.survey(w)
-		if n.seed && !d.usesSeed(w, n.uplink) {
+		if n.seed && !d.usesOrigin(w, n.peer.ID, n.uplink) {
 			d.drop(w)
 			return nil
 		}

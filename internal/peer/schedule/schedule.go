@@ -62,6 +62,8 @@ type Config struct {
 	// SeedOnly makes the node act as the client or server of a plain
 	// download: peers are ignored, and the seed turns nobody away.
 	SeedOnly bool
+	// Origin may be nil if every seed has every model.
+	Origin OriginFunc
 	// NoHelp keeps the node from fetching slices for others.
 	NoHelp bool
 	// DownCapBytesPerS is the owner's cap on downloads, or zero. The caller

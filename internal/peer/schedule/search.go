@@ -142,7 +142,7 @@ func (f *finder) dialSeeds(w *want) {
 			continue
 		}
 		retry := w.lastResort && f.now >= w.search.retry
-		if f.download.usesSeed(w, float64(seed.UpBytesPerS)) && (f.mesh.promising(seed.Peer) || retry) {
+		if f.download.usesOrigin(w, seed.ID, float64(seed.UpBytesPerS)) && (f.mesh.promising(seed.Peer) || retry) {
 			f.mesh.dial(seed.Peer, w.idleS(f.now) > circuitS)
 		}
 	}

@@ -67,6 +67,7 @@ type Model struct {
 	Layout Layout
 	Slices []Slice
 	Bytes  int64
+	OnWeb  bool // a web server has it, in place of the seeds
 
 	id      manifest.ModelID
 	ballots map[netip.Prefix][]*ballot // oldest first

@@ -34,10 +34,10 @@ func (x *Index) seedsOf(s *Slice) iter.Seq[*Peer] {
 	}
 }
 
-// Seeded reports whether a live seed has s.
+// Seeded reports whether a live seed has s, or a web server should.
 func (x *Index) Seeded(s *Slice) bool {
 	for range x.seedsOf(s) {
 		return true
 	}
-	return false
+	return s.model.OnWeb
 }

@@ -1,0 +1,224 @@
+//go:build unix
+
+package test
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/kestrel-commons/kestrel/internal/model/catalog"
+	"github.com/kestrel-commons/kestrel/internal/network/loopback"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// webSwarm is a swarm whose model is on a web server, and whose seed has no weights.
+type webSwarm struct {
+	*swarm
+	web *webServer
+}
+
+// unpublishedWebSwarm has the model on its server, as tiny.gguf.
+func unpublishedWebSwarm(t *testing.T, rules string) webSwarm {
+	t.Helper()
+	addr, err := loopback.FreeAddr()
+	check(t, err)
+	s := emptySwarm(newMachine(t), addr)
+	s.file = generate(t, 1)
+	s.want = reference(t, s.file, prompt, tokens)
+	root := t.TempDir()
+	check(t, os.WriteFile(filepath.Join(root, "tiny.gguf"), readFile(t, s.file), 0o600))
+	return webSwarm{s, newWebServer(newMachine(t), root, rules)}
+}
+
+func newWebSwarm(t *testing.T) webSwarm {
+	t.Helper()
+	s := unpublishedWebSwarm(t, "")
+	s.publishFrom(s.web.url("tiny.gguf"))
+	return s
+}
+
+func (s webSwarm) publishFrom(where string) (entry catalog.Model) {
+	s.t.Helper()
+	s.operator.query(&entry, "publish", where, "--chunk", strconv.Itoa(chunkBytes))
+	s.awaitCatalog()
+	return entry
+}
+
+// spoil changes a byte of the server's file every so many, or with zero restores it.
+func (s webSwarm) spoil(every int) {
+	data := readFile(s.t, s.file)
+	for i := 0; every > 0 && i < len(data); i += every {
+		data[i] ^= 1
+	}
+	check(s.t, os.WriteFile(filepath.Join(s.web.root, "tiny.gguf"), data, 0o600))
+}
+
+func (s webSwarm) wantExport(m *machine) {
+	s.t.Helper()
+	path := filepath.Join(s.t.TempDir(), "out.gguf")
+	m.run("export", model, path)
+	if !bytes.Equal(readFile(s.t, path), readFile(s.t, s.file)) {
+		s.t.Error("the exported file differs from the published one")
+	}
+}
+
+func readFile(t testing.TB, path string) []byte {
+	t.Helper()
+	data, err := os.ReadFile(path)
+	check(t, err)
+	return data
+}
+
+func TestAWebServerIsEnoughForASwarm(t *testing.T) {
+	t.Parallel()
+	s := unpublishedWebSwarm(t, "")
+	entry := s.publishFrom(s.web.url("tiny.gguf"))
+	var local catalog.Model
+	other := newMachine(t)
+	other.run("init", "127.0.0.1:1")
+	other.query(&local, "publish", s.file, "--chunk", strconv.Itoa(chunkBytes))
+	if entry.Manifest != local.Manifest || s.web.sentBytes() > modelBytes*11/10 {
+		t.Errorf("got manifest %v from %d bytes, want %v from about %d", entry.Manifest, s.web.sentBytes(), local.Manifest, modelBytes)
+	}
+
+	m := s.volunteer()
+	wantWords(t, m.run("show", model), "to the first token", "memory", s.web.url("tiny.gguf"))
+	s.seed.kill()
+	s.tracker.kill()
+	m.beginChat().wantReply(s.want)
+	s.web.restart("")
+	s.wantExport(m)
+	if requests := len(s.web.requests()); requests > modelBytes/chunkBytes/2 {
+		t.Errorf("it took %d requests, so neighbouring ranges were not joined", requests)
+	}
+}
+
+func TestDonorsCopyFromTheWebAndOutliveIt(t *testing.T) {
+	t.Parallel()
+	s := newWebSwarm(t)
+	donor := s.volunteer()
+	donor.daemon("donate", "--disk", strconv.Itoa(2*modelBytes))
+	eventually(t, "the donor has the model", func() bool { return len(donor.slices(wire.Donor)) == modelBytes/sliceBytes })
+	s.web.kill()
+	s.volunteer().beginChat().wantReply(s.want)
+}
+
+// hubRules make nginx act as Hugging Face does for a gated file: it redirects to a signed address, which expires.
+const hubRules = `
+	location ~ ^/owner/repo/resolve/(main|c0ffee)/(.*)$ {
+		if ($http_authorization != "Bearer secret") { return 401; }
+		add_header X-Repo-Commit c0ffee;
+		return 302 /signed/$2?key=%[1]d;
+	}
+	location /signed/ {
+		if ($arg_key != %[1]d) { return 403; }
+		rewrite ^/signed(/.*)$ $1 break;
+	}`
+
+func TestAGatedFileOnTheHub(t *testing.T) {
+	t.Parallel()
+	s := unpublishedWebSwarm(t, fmt.Sprintf(hubRules, 1))
+	hub := []string{"HF_ENDPOINT=" + s.web.url(""), "HF_HOME=" + t.TempDir(), "HF_TOKEN="}
+	s.operator.env = append(s.operator.env, hub...)
+	s.operator.begin("publish", "hf:owner/repo/tiny.gguf").fail("401", "HF_TOKEN")
+	s.operator.env = append(s.operator.env, "HF_TOKEN=secret")
+	if got, want := s.publishFrom("hf:owner/repo/tiny.gguf").URL, s.web.url("owner/repo/resolve/c0ffee/tiny.gguf"); got != want {
+		t.Errorf("published %s, want %s", got, want)
+	}
+
+	m := s.volunteer()
+	m.env = append(m.env, hub...)
+	m.begin("run", "--patience", "5s", model, prompt).fail("no reachable holder", "HF_TOKEN")
+	m.env = append(m.env, "HF_TOKEN=secret")
+	m.daemon("serve")
+	for key, work := range []func(){func() { m.beginChat().wantReply(s.want) }, func() { s.wantExport(m) }} {
+		s.web.restart(fmt.Sprintf(hubRules, 2+key))
+		work()
+		if redirects := s.web.count(302); redirects != 1 {
+			t.Errorf("it followed %d redirects, want one for each key", redirects)
+		}
+		for _, r := range s.web.requests() {
+			if r.auth != "-" && !strings.Contains(r.path, "/resolve/") {
+				t.Fatalf("the token was sent with %s", r.path)
+			}
+		}
+	}
+}
+
+func TestAWebServerThatThrottles(t *testing.T) {
+	t.Parallel()
+	s := newWebSwarm(t)
+	s.web.restart("limit_req zone=requests burst=30 nodelay; limit_req_status 429; add_header Retry-After 1 always; limit_rate 200k;")
+	s.wantExport(s.volunteer())
+	if refused, served := s.web.count(429), s.web.count(206); refused > served {
+		t.Errorf("it was refused %d times for %d answers, so it did not wait", refused, served)
+	}
+}
+
+func TestAWebServerThatIsOfNoUse(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		ruin func(webSwarm)
+		why  string
+	}{
+		"lies":          {func(s webSwarm) { s.spoil(3000) }, "do not match the manifest"},
+		"ignores Range": {func(s webSwarm) { s.web.restart("max_ranges 0;") }, "range"},
+		"is dead":       {func(s webSwarm) { s.web.kill() }, "connection refused"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := newWebSwarm(t)
+			test.ruin(s)
+			m := s.volunteer()
+			m.begin("run", "--patience", "5s", model, prompt).fail("no reachable holder", test.why)
+
+			holder := s.volunteer()
+			holder.run("import", model, s.file)
+			holder.daemon("serve")
+			m.beginChat().wantReply(s.want)
+			s.wantExport(m)
+		})
+	}
+}
+
+func TestAWebServerThatFailsForAWhile(t *testing.T) {
+	t.Parallel()
+	for name, fail := range map[string]func(webSwarm){
+		"dies": func(s webSwarm) {
+			eventually(s.t, "some has been sent", func() bool { return s.web.sentBytes() > modelBytes/10 })
+			s.web.kill()
+		},
+		"lies": func(s webSwarm) {
+			s.spoil(3000)
+			before := s.web.sentBytes()
+			eventually(s.t, "a lie has been sent", func() bool { return s.web.sentBytes() > before+3*sliceBytes })
+			s.spoil(0)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := newWebSwarm(t)
+			s.web.restart("")
+			m := s.volunteer()
+			pull := m.begin("pull", "--all", "--max-download", "2Mbit", model)
+			fail(s)
+			s.web.restart("")
+			pull.succeed()
+			s.web.kill()
+			s.wantExport(m)
+		})
+	}
+}
+
+func TestAnAddressThatCannotBePublished(t *testing.T) {
+	t.Parallel()
+	s := unpublishedWebSwarm(t, "location /whole/ { max_ranges 0; rewrite ^/whole(/.*)$ $1 break; }")
+	s.operator.begin("publish", s.web.url("whole/tiny.gguf")).fail("range")
+	s.operator.begin("publish", s.web.url("absent.gguf")).fail("404")
+	s.operator.begin("publish", "http://me:secret@"+s.web.addr+"/tiny.gguf").fail("password")
+}
