@@ -66,5 +66,5 @@ What we need of it is one call, `SetCongestionControl`, and `window.go`. TCP und
 - With a 10 ms buffer a housemate's TCP upload gets only 1 or 2 Mbit/s of 20, as it did before: it never builds a queue that we could give way to.
 - A policer, which drops packets without queueing them, is answered only at 10% loss.
 - A node's first transfer overshoots once, by about 100 ms for half a second.
-- A chatter and a donor in one process have a governor each. They aim at the same queue, but nothing makes them share it evenly.
+- A donor and its owner's chatter share one governor, but two programs in one home have one each. They aim at the same queue, and nothing makes them share it evenly.
 - It has run only on Linux.

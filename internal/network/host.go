@@ -62,6 +62,8 @@ type Config struct {
 	NoRelay        bool
 
 	Pacing Pacing
+	// Sibling is a Host on the same link. The two then have one governor, which is the Sibling's.
+	Sibling *Host
 
 	Edge Edge
 	Log  *slog.Logger
@@ -131,7 +133,8 @@ func New(cfg Config) (*Host, error) {
 		return nil, err
 	}
 	h.ctx, h.cancel = context.WithCancel(context.Background())
-	h.pacer = transport.NewPacer(h.sockets, cfg.Pacing.manner(cfg.Role))
+	h.pacer = cfg.pacer()
+	h.pacer.Attach(h.sockets)
 	h.port = h.sockets.Addr().Port()
 	h.self = h.firstSelf(len(cfg.Trackers) > 0)
 

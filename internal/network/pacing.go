@@ -6,7 +6,6 @@ import (
 
 	"github.com/kestrel-commons/kestrel/internal/network/governor"
 	"github.com/kestrel-commons/kestrel/internal/network/transport"
-	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
 // Pacing says how a Host shares its link with others.
@@ -22,11 +21,15 @@ const (
 	Unpaced
 )
 
-func (p Pacing) manner(role wire.Role) governor.Manner {
-	if p == Greedy || isServer(role) {
-		return governor.Greedy
+func (c Config) pacer() *transport.Pacer {
+	switch {
+	case c.Sibling != nil:
+		return c.Sibling.pacer
+	case c.Pacing == Greedy || isServer(c.Role):
+		return transport.NewPacer(governor.Greedy)
+	default:
+		return transport.NewPacer(governor.Polite)
 	}
-	return governor.Polite
 }
 
 // Rates are what the governor allows now, in bytes of payload a second. Each follows the
@@ -50,12 +53,14 @@ func (h *Host) paces(ip netip.Addr) bool {
 		return false
 	case ip.IsLoopback():
 		return loopback
+	case ip == public:
+		return false
 	case ip.IsPrivate(): // our own LAN, unless the whole swarm has such addresses
 		return !public.IsValid() || isInside(public)
 	case ip.Is6():
 		return !slices.ContainsFunc(h.localIPs(), homeOf(ip).Contains)
 	default:
-		return ip != public
+		return true
 	}
 }
 

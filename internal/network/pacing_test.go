@@ -54,6 +54,7 @@ func TestOnlyWhatCrossesTheLinkIsPaced(t *testing.T) {
 		{PaceByRole, "203.0.113.1", "203.0.113.1", false},
 		{PaceByRole, "203.0.113.1", "127.0.0.1", false},
 		{PaceByRole, "10.0.0.1", "10.0.0.2", true},
+		{PaceByRole, "10.0.0.1", "10.0.0.1", false},
 		{Greedy, "203.0.113.1", "198.51.100.1", true},
 		{Unpaced, "203.0.113.1", "198.51.100.1", false},
 	}
@@ -63,6 +64,20 @@ func TestOnlyWhatCrossesTheLinkIsPaced(t *testing.T) {
 			t.Errorf("%+v: got %v", tt, got)
 		}
 	}
+}
+
+func TestSiblingsHaveOneGovernor(t *testing.T) {
+	w := newWorld(t)
+	donor := w.start(wire.ReachDialable, Config{})
+	chatter := w.start(wire.ReachDialable, Config{Sibling: donor})
+	c := dial(t, chatter, w.start(wire.ReachDialable, Config{}).Self(), Direct)
+	first := donor.Rates().UpBytesPerS
+	eventually(t, "the chatter's traffic to change the donor's rate", func() bool {
+		if err := roundTrip(c, 300_000); err != nil {
+			t.Fatal(err)
+		}
+		return donor.Rates().UpBytesPerS != first
+	})
 }
 
 // A caller that does not ask for probes must not get weights at any rate that it likes.

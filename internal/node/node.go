@@ -73,6 +73,13 @@ type Config struct {
 	Log *slog.Logger
 }
 
+func (c Config) siblingHost() *network.Host {
+	if c.Sibling == nil {
+		return nil
+	}
+	return c.Sibling.host
+}
+
 func (c Config) pacing() network.Pacing {
 	switch {
 	case c.Edge != nil: // the bytes on an emulated link do not say how full it is
@@ -146,7 +153,7 @@ func (n *Node) start() error {
 	n.host, err = n.listen(network.Config{
 		Key: key, Ticket: n.cfg.Invite.Ticket.Private(), Role: n.cfg.Role, Listen: n.cfg.Listen, Trackers: n.library.Trackers(),
 		MaxConns: n.cfg.MaxConns, NoRelay: n.cfg.NoRelay, RelayBytesPerS: n.cfg.UpBytesPerS,
-		Paused: n.cfg.Paused != "", Pacing: n.cfg.pacing(), Edge: n.cfg.Edge, Log: n.log,
+		Paused: n.cfg.Paused != "", Pacing: n.cfg.pacing(), Sibling: n.cfg.siblingHost(), Edge: n.cfg.Edge, Log: n.log,
 	})
 	if err != nil {
 		return fmt.Errorf("listening for peers: %w", err)

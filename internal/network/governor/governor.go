@@ -74,6 +74,7 @@ type Peer struct {
 	path         pathLimit
 	nextSend     time.Duration
 	controlUntil time.Duration // when its control messages will have been paid for
+	repliesUntil time.Duration // likewise, our replies to its probes
 	probedAt     time.Duration
 
 	allowed float64 // bytes a second that it lets us send

@@ -226,6 +226,19 @@ func TestControlMessagesDoNotWaitButCannotCarryWeights(t *testing.T) {
 	}
 }
 
+func TestAFloodOfProbesGetsFewReplies(t *testing.T) {
+	g := New(Polite, nil)
+	p, replies := g.Add(nil, netip.Prefix{}), 0
+	for now := time.Duration(0); now < s; now += 10 * time.Microsecond {
+		if _, ok := g.Hear(now, p, Probe{}); ok {
+			replies++
+		}
+	}
+	if replies < 100 || replies > 250 {
+		t.Errorf("%d replies in a second", replies)
+	}
+}
+
 // FuzzProbes checks that nothing that one peer says can break the governor's arithmetic.
 func FuzzProbes(f *testing.F) {
 	honest := Probe{Reply: true, SentAt: 5 * s, Echo: ms, Allowance: 1e6}.Encode()

@@ -85,6 +85,13 @@ func (g *Governor) ownUpQueue() time.Duration {
 	}
 }
 
+// Replies are not paced, so a peer gets one in replyEvery, or a store of replyStore at once.
+// That is more than an honest one asks for.
+const (
+	replyEvery = TickEvery / 4
+	replyStore = 10 * TickEvery
+)
+
 // Hear takes in a probe or a reply that has just come from p. If ok, the reply is to be sent now.
 func (g *Governor) Hear(now time.Duration, p *Peer, m Probe) (reply Probe, ok bool) {
 	p.allowed = max(m.Allowance, leastAllowance)
@@ -93,6 +100,10 @@ func (g *Governor) Hear(now time.Duration, p *Peer, m Probe) (reply Probe, ok bo
 		p.inLoss.add(change)
 	}
 	if !m.Reply {
+		if p.repliesUntil > now+replyStore {
+			return Probe{}, false
+		}
+		p.repliesUntil = max(p.repliesUntil, now) + replyEvery
 		reply = g.describe(now, p)
 		reply.Reply, reply.Echo = true, m.SentAt
 		return reply, true

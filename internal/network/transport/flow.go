@@ -18,8 +18,8 @@ type flow struct {
 	pacer     *Pacer
 	peer      *governor.Peer
 	turn      *subnetTurn
-	quic      *QUICConn // nil over TCP
-	token     probeToken
+	quic      *QUICConn            // nil over TCP
+	addr      probeAddr            // zero over TCP
 	sendProbe func(governor.Probe) // never blocks
 	ended     chan struct{}
 

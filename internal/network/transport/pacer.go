@@ -11,13 +11,12 @@ import (
 
 // A Pacer runs a node's governor: it gives it the time, and carries its probes.
 type Pacer struct {
-	sockets *Sockets
-	epoch   time.Time
+	epoch time.Time
 
 	mu       sync.Mutex
 	governor *governor.Governor
 	flows    map[*flow]struct{}
-	byToken  map[probeToken]*flow
+	byAddr   map[probeAddr]*flow
 	turns    map[netip.Prefix]*subnetTurn
 	timer    *time.Timer // for the next tick; nil until there has been one
 	ticking  bool
@@ -31,18 +30,25 @@ type subnetTurn struct {
 	flows  int // under the pacer's lock
 }
 
-// NewPacer returns a Pacer, which works until its Sockets close.
-func NewPacer(s *Sockets, manner governor.Manner) *Pacer {
-	pc := &Pacer{
-		sockets: s, epoch: time.Now(),
+// A probeAddr says which flow a probe over UDP is for. Both ends of one may have the same Pacer.
+type probeAddr struct {
+	sockets *Sockets
+	token   probeToken
+}
+
+// NewPacer returns a Pacer. It runs only while weights are moving, and needs no closing.
+func NewPacer(manner governor.Manner) *Pacer {
+	return &Pacer{
+		epoch:    time.Now(),
 		governor: governor.New(manner, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))),
 		flows:    make(map[*flow]struct{}),
 		turns:    make(map[netip.Prefix]*subnetTurn),
-		byToken:  make(map[probeToken]*flow),
+		byAddr:   make(map[probeAddr]*flow),
 	}
-	s.loops.Go(pc.listen)
-	return pc
 }
+
+// Attach lets the Pacer pace the streams of s. All Sockets on one link should have the same Pacer.
+func (pc *Pacer) Attach(s *Sockets) { s.loops.Go(func() { pc.listen(s) }) }
 
 // State returns what the governor believes of the link. It is zero until weights have been paced.
 func (pc *Pacer) State() governor.State {
@@ -63,8 +69,8 @@ func (pc *Pacer) Pace(p *Stream, subnet netip.Prefix, probes bool) *Stream {
 	f := &flow{Conn: p.Conn, pacer: pc, quic: p.quic, ended: make(chan struct{}), sendProbe: func(governor.Probe) {}}
 	switch {
 	case probes && p.OverUDP():
-		f.token = p.quic.probeToken()
-		f.sendProbe = func(m governor.Probe) { pc.sockets.sendProbe(p.from(), f.token, m) }
+		f.addr = probeAddr{p.quic.sockets, p.quic.probeToken()}
+		f.sendProbe = func(m governor.Probe) { f.addr.sockets.sendProbe(p.from(), f.addr.token, m) }
 	case probes:
 		framed := &framedConn{Conn: p.Conn, heard: func(m governor.Probe) { pc.hear(f, m) }}
 		f.Conn, f.sendProbe = framed, framed.sendProbe
@@ -77,8 +83,8 @@ func (pc *Pacer) Pace(p *Stream, subnet netip.Prefix, probes bool) *Stream {
 	f.peer, f.turn = pc.governor.Add(f, subnet), pc.turns[subnet]
 	f.turn.flows++
 	pc.flows[f] = struct{}{}
-	if f.token != (probeToken{}) {
-		pc.byToken[f.token] = f
+	if f.addr.sockets != nil {
+		pc.byAddr[f.addr] = f
 	}
 	pc.mu.Unlock()
 	pc.probe(f)
@@ -97,7 +103,7 @@ func (pc *Pacer) remove(f *flow) {
 	defer pc.mu.Unlock()
 	pc.governor.Remove(f.peer)
 	delete(pc.flows, f)
-	delete(pc.byToken, f.token)
+	delete(pc.byAddr, f.addr)
 	f.turn.flows--
 	if f.turn.flows == 0 {
 		delete(pc.turns, f.turn.subnet)
@@ -119,7 +125,7 @@ func (pc *Pacer) tick() {
 	}
 	now := pc.now()
 	due := pc.governor.Tick(now)
-	pc.ticking = !pc.governor.Resting(now) && pc.sockets.ctx.Err() == nil
+	pc.ticking = !pc.governor.Resting(now)
 	if pc.ticking {
 		pc.timer.Reset(governor.TickEvery)
 	}
@@ -146,14 +152,14 @@ func (pc *Pacer) hear(f *flow, m governor.Probe) {
 }
 
 // listen takes the probes that come over UDP, until the sockets close.
-func (pc *Pacer) listen() {
+func (pc *Pacer) listen(s *Sockets) {
 	for {
-		token, m, err := pc.sockets.readProbe()
+		token, m, err := s.readProbe()
 		if err != nil {
 			return
 		}
 		pc.mu.Lock()
-		f := pc.byToken[token]
+		f := pc.byAddr[probeAddr{s, token}]
 		pc.mu.Unlock()
 		if f != nil {
 			pc.hear(f, m)
