@@ -140,3 +140,13 @@ test("each API's way of turning reasoning off reaches the engine", async () => {
   ];
   for (const reply of replies) assert.equal(JSON.parse(reply).Effort, "none");
 });
+
+test("an agent's tools can be in namespaces, and its instructions in several messages", async () => {
+  const { responses } = openai(url);
+  const request = { tools: [{ type: "namespace", name: "sky", tools: [{ type: "function", ...tools[0] }] }], temperature: 0 };
+  const { output } = await responses.create({ ...request, model: "answers", input: prompt, tool_choice: "required" });
+  assert.deepEqual([output.at(-1).namespace, output.at(-1).name], ["sky", "weather"]);
+  const input = [{ role: "developer", content: "two" }, ...messages, ...output];
+  const seen = JSON.parse((await openai(scripted).responses.create({ ...request, model: "echoes", instructions: "one", input })).output_text);
+  assert.deepEqual([seen.Messages[0].Content, seen.Messages[2].Calls[0].Name], ["one\n\ntwo", seen.Tools[0].Name]);
+});

@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	mathrand "math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/engine"
@@ -68,14 +69,10 @@ func (t Turn) request() (engine.Request, error) {
 	case len(req.Stop) > maxStops || slices.ContainsFunc(req.Stop, func(s string) bool { return len(s) > maxStopBytes }):
 		return req, engine.Refuse("stop takes up to %d strings of up to %d bytes", maxStops, maxStopBytes)
 	}
-	for i, m := range req.Messages {
-		switch m.Role {
-		case "system", "user", "assistant", "tool":
-		case "developer":
-			req.Messages[i].Role = "system"
-		default:
-			return req, engine.Refuse("a message has the role %.20q; use system, user, assistant or tool", m.Role)
-		}
+	var err error
+	req.Messages, err = plainRoles(req.Messages)
+	if err != nil {
+		return req, err
 	}
 	sampling := &req.Sampling
 	sampling.Recommended, sampling.Seed = true, mathrand.Int64()
@@ -89,4 +86,27 @@ func (t Turn) request() (engine.Request, error) {
 		sampling.TopK.Value = 0
 	}
 	return req, sampling.Check()
+}
+
+// plainRoles returns the messages in the roles that chat templates know. It also joins the
+// system messages at the start: agents send several, and some templates allow only one.
+func plainRoles(messages []engine.Message) (plain []engine.Message, _ error) {
+	var opening []string
+	for _, m := range messages {
+		if m.Role == "developer" {
+			m.Role = "system"
+		}
+		switch {
+		case !slices.Contains([]string{"system", "user", "assistant", "tool"}, m.Role):
+			return nil, engine.Refuse("a message has the role %.20q; use system, user, assistant or tool", m.Role)
+		case m.Role == "system" && len(plain) == 0:
+			opening = append(opening, m.Content)
+		default:
+			plain = append(plain, m)
+		}
+	}
+	if opening != nil {
+		plain = slices.Insert(plain, 0, engine.Message{Role: "system", Content: strings.Join(opening, "\n\n")})
+	}
+	return plain, nil
 }

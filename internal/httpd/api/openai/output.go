@@ -49,7 +49,8 @@ func (r *response) Idle() {
 func (r *response) Piece(p engine.Piece) {
 	switch {
 	case p.Call != nil:
-		r.open(item{Type: itemCall, ID: api.NewID("fc_"), CallID: p.Call.ID, Name: p.Call.Name})
+		namespace, name := r.request.unqualify(p.Call.Name)
+		r.open(item{Type: itemCall, ID: api.NewID("fc_"), CallID: p.Call.ID, Namespace: namespace, Name: name})
 		r.last().Arguments = p.Call.Arguments
 		r.sendAbout("response.function_call_arguments.delta", api.Object{"delta": p.Call.Arguments})
 	case p.Reasoning != "":
@@ -171,6 +172,9 @@ func (it item) object(parts []api.Object) api.Object {
 		o["role"], o["content"] = it.Role, parts
 	case itemCall:
 		o["call_id"], o["name"], o["arguments"] = it.CallID, it.Name, it.Arguments
+		if it.Namespace != "" {
+			o["namespace"] = it.Namespace
+		}
 	}
 	return o
 }

@@ -38,15 +38,42 @@ type toolbox struct {
 }
 
 func (b toolbox) offer(t *api.Turn) error {
-	for _, tool := range b.Tools {
-		f := tool.function()
-		if tool.Type != "function" || f.Name == "" {
-			return engine.Refuse("tools must be functions with names; one of type %.20q is not supported", tool.Type)
+	for _, outer := range b.Tools {
+		namespace, members := "", []tool{outer}
+		if outer.Type == "namespace" {
+			namespace, members = outer.Name, outer.Tools
 		}
-		t.Tools = append(t.Tools, f)
+		for _, member := range members {
+			f := member.function()
+			if member.Type != "function" || f.Name == "" {
+				return engine.Refuse("tools must be functions with names; turn off the one of type %.20q", member.Type)
+			}
+			f.Name = qualify(namespace, f.Name)
+			t.Tools = append(t.Tools, f)
+		}
 	}
 	t.OneCall = !b.Parallel.Or(true)
 	return t.Choose(b.ToolChoice.Type, b.ToolChoice.function().Name)
+}
+
+// qualify returns the name by which the model knows a function, since chat templates have no namespaces.
+func qualify(namespace, name string) string {
+	if namespace == "" {
+		return name
+	}
+	return namespace + "__" + name
+}
+
+// unqualify undoes qualify.
+func (b toolbox) unqualify(qualified string) (namespace, name string) {
+	for _, outer := range b.Tools {
+		for _, member := range outer.Tools {
+			if qualify(outer.Name, member.Name) == qualified {
+				return outer.Name, member.Name
+			}
+		}
+	}
+	return "", qualified
 }
 
 // A tool has its function in a field in a chat, and beside its type in a response.
@@ -54,6 +81,7 @@ type tool struct {
 	Type     string
 	Function *engine.Tool
 	engine.Tool
+	Tools []tool // of a namespace
 }
 
 func (t tool) function() engine.Tool {

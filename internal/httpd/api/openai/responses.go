@@ -36,10 +36,10 @@ func (in *input) UnmarshalJSON(raw []byte) error {
 
 // An item is a part of a conversation: a message, reasoning, a call, or a call's result.
 type item struct {
-	Type, ID, Role           string
-	Content, Summary, Output api.Text
-	CallID                   string `json:"call_id"`
-	Name, Arguments          string
+	Type, ID, Role             string
+	Content, Summary, Output   api.Text
+	CallID                     string `json:"call_id"`
+	Namespace, Name, Arguments string
 }
 
 // The types of item that a reply has.
@@ -108,7 +108,7 @@ func messagesOf(items []item) (messages []engine.Message, _ error) {
 		case kind == itemReasoning:
 			assistant(engine.Piece{Reasoning: string(cmp.Or(it.Content, it.Summary))})
 		case kind == itemCall:
-			assistant(engine.Piece{Call: &engine.Call{ID: it.CallID, Name: it.Name, Arguments: it.Arguments}})
+			assistant(engine.Piece{Call: &engine.Call{ID: it.CallID, Name: qualify(it.Namespace, it.Name), Arguments: it.Arguments}})
 		case kind == "function_call_output":
 			messages = append(messages, engine.Message{Role: "tool", CallID: it.CallID, Content: string(it.Output)})
 		default:
