@@ -14,6 +14,7 @@ need nftables command -v nft
 need python3-libtorrent /usr/bin/python3 -c "import libtorrent"
 need nginx-light command -v nginx
 need npm command -v npm
+need tmux command -v tmux
 need wine command -v wine
 need zip command -v zip
 need wine64 ls /usr/lib/wine/wine64

@@ -30,6 +30,7 @@ const (
 	inviteFile  = "invite"
 	operatorDir = "operator"
 	trafficFile = "traffic.json"
+	historyFile = "history"
 )
 
 const defaultHeadroom = 1 * units.GB
@@ -55,6 +56,7 @@ type app struct {
 
 	cmd           *cobra.Command // the one that is running
 	typedSettings []string       // the flags for a node that are on the command line
+	staysOpen     bool           // it is a conversation, so other commands may use its chatter
 
 	stdout, stderr io.Writer
 }

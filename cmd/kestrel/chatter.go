@@ -40,8 +40,22 @@ func (a *app) withChatter(ctx context.Context, use func(control.Chatter) error) 
 		return err
 	}
 	defer closeInto(&err, n)
-	defer p.offer(nil)()
+	var shared func() (control.Chatter, error)
+	if a.staysOpen {
+		shared = func() (control.Chatter, error) { return n, nil }
+	}
+	offer := p.offer(shared)
+	defer offer.Close()
+	defer offer.Drain(ctx, func() { a.note("Waiting for another command that is using this chatter. Ctrl-C ends it.") })
 	return use(n)
+}
+
+// historyPath returns the file for what is typed in conversations, or "" if none is to be kept.
+func (a *app) historyPath() string {
+	if a.private || os.MkdirAll(a.dataDir, 0o700) != nil {
+		return ""
+	}
+	return filepath.Join(a.dataDir, historyFile)
 }
 
 // checkRunning returns an error if the chatter of another process would not do for this command.

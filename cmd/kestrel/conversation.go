@@ -1,7 +1,6 @@
 package main
 
 import (
-	"bufio"
 	"cmp"
 	"context"
 	"errors"
@@ -14,6 +13,8 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/kestrel-commons/kestrel/internal/cli/editor"
+	"github.com/kestrel-commons/kestrel/internal/cli/interrupt"
 	"github.com/kestrel-commons/kestrel/internal/cli/progress"
 	"github.com/kestrel-commons/kestrel/internal/engine"
 )
@@ -23,10 +24,11 @@ type conversation struct {
 	chat    func(context.Context, engine.Request, func(engine.Piece) error) (engine.Result, error)
 	request engine.Request // the settings, and the messages so far
 
-	in         io.Reader
-	out, notes io.Writer
-	status     *progress.Line
-	lastNotice string
+	in          io.Reader
+	out, notes  io.Writer
+	status      *progress.Line
+	lastNotice  string
+	historyPath string // of what was typed; empty to keep none
 }
 
 // readPrompt returns the typed prompt, followed by whatever is piped in. It is empty only in a terminal.
@@ -56,10 +58,12 @@ func (c *conversation) readPrompt(ctx context.Context, typed string) (string, er
 	}
 }
 
-// hold answers the prompt or, if that is empty, each line that is typed.
+// hold answers the prompt or, if that is empty, each message that is typed.
 func (c *conversation) hold(ctx context.Context, prompt string) error {
 	if prompt == "" {
-		return c.interact(ctx)
+		typed := editor.New(c.historyPath)
+		defer typed.Close()
+		return c.interact(ctx, typed)
 	}
 	return c.turn(ctx, prompt)
 }
@@ -72,36 +76,67 @@ func (c *conversation) notice(text string) {
 	}
 }
 
-func (c *conversation) interact(ctx context.Context) error {
+const conversationHelp = `/clear  start a new conversation
+/retry  ask again for the last reply
+/bye    leave, as Ctrl-D does
+Ctrl-C stops a reply. Up and Ctrl-R find earlier messages. To send several lines, paste them or put them between """.`
+
+func (c *conversation) interact(ctx context.Context, typed editor.Editor) error {
 	// Greedy sampling makes some models repeat themselves for ever.
 	c.request.Sampling.Recommended, c.request.Sampling.Seed = true, cmp.Or(c.request.Sampling.Seed, rand.Int64())
-	opening := slices.Clone(c.request.Messages)
-	lines := bufio.NewReader(c.in)
-	fmt.Fprintln(c.notes, "Send a message. /clear starts afresh; /bye or Ctrl-D leaves.")
+	opening := c.request.Messages
+	var last struct { // the turn that /retry repeats
+		before []engine.Message
+		prompt string
+	}
+	fmt.Fprintln(c.notes, "Send a message. /help says more, and Ctrl-D leaves.")
 	for {
-		fmt.Fprint(c.notes, "\n>>> ")
-		line, err := interruptibly(ctx, func() (string, error) { return lines.ReadString('\n') })
+		fmt.Fprintln(c.notes)
+		text, err := interruptibly(ctx, typed.Read)
 		if err != nil {
-			fmt.Fprintln(c.notes)
 			return nil
 		}
-		switch line = strings.TrimSpace(line); line {
-		case "":
-		case "/bye":
+		text = strings.TrimSpace(text)
+		switch {
+		case text == "":
+			continue
+		case text == "/bye":
 			return nil
-		case "/clear":
-			c.request.Messages = slices.Clone(opening)
+		case text == "/clear":
+			c.request.Messages, last.prompt = opening, ""
+			continue
+		case text == "/retry" && last.prompt != "":
+			c.request.Messages = last.before
+			c.request.Sampling.Seed++
+		case text[0] == '/' && !strings.ContainsAny(text[1:], "/ \n"):
+			fmt.Fprintln(c.notes, conversationHelp)
+			continue
 		default:
-			if err := c.turn(ctx, line); ctx.Err() != nil {
-				return err
-			} else if err != nil {
-				fmt.Fprintln(c.notes, "kestrel:", err)
-			}
+			last.before, last.prompt = c.request.Messages, text
+		}
+		if err := c.stoppableTurn(ctx, last.prompt); err != nil {
+			return err
 		}
 	}
 }
 
-// turn writes one reply. A turn that fails leaves the conversation as it was.
+// stoppableTurn is a turn that Ctrl-C ends. It returns an error only if the conversation cannot go on.
+func (c *conversation) stoppableTurn(ctx context.Context, prompt string) error {
+	turnCtx, release := interrupt.Catch(ctx)
+	defer release()
+	err := c.turn(turnCtx, prompt)
+	switch {
+	case err == nil || ctx.Err() != nil:
+		return err
+	case turnCtx.Err() != nil:
+		fmt.Fprintln(c.notes, "Stopped.")
+	default:
+		fmt.Fprintln(c.notes, "kestrel:", err)
+	}
+	return nil
+}
+
+// turn writes one reply. A turn that fails leaves the conversation as it was, but one that is stopped keeps what was said.
 func (c *conversation) turn(ctx context.Context, prompt string) error {
 	req := c.request
 	req.Messages = append(slices.Clone(req.Messages), engine.Message{Role: "user", Content: prompt})
@@ -110,18 +145,14 @@ func (c *conversation) turn(ctx context.Context, prompt string) error {
 		defer reply.Append(piece)
 		return c.show(reply, piece)
 	})
-	if err != nil {
-		if reply.Content+reply.Reasoning != "" && progress.IsTerminal(c.out) {
-			_ = c.status.Print(c.out, "\n") // the chat's error matters more
-		}
-		return err
+	if err == nil || ctx.Err() != nil && reply.Content != "" {
+		c.request.Messages = append(req.Messages, reply)
 	}
-	c.request.Messages = append(req.Messages, reply)
-	if progress.IsTerminal(c.out) {
-		// A pipe gets exactly the reply, as the API would give it.
-		return c.status.Print(c.out, "\n")
+	// A pipe gets exactly the reply, as the API would give it.
+	if progress.IsTerminal(c.out) && (err == nil || reply.Content+reply.Reasoning != "") {
+		return cmp.Or(err, c.status.Print(c.out, "\n"))
 	}
-	return nil
+	return err
 }
 
 // show writes the next piece of a reply. Reasoning is for someone who is watching.

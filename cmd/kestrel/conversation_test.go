@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/kestrel-commons/kestrel/internal/cli/editor"
 	"github.com/kestrel-commons/kestrel/internal/cli/progress"
 	"github.com/kestrel-commons/kestrel/internal/engine"
 )
@@ -16,7 +17,6 @@ func TestConversationKeepsOnlyFinishedTurns(t *testing.T) {
 	var asked []string
 	talk := conversation{
 		request: engine.Request{Messages: []engine.Message{{Role: "system", Content: "sys"}}},
-		in:      strings.NewReader("a\n\nfail\nb\n/clear\nc\n/bye\nunread\n"),
 		out:     io.Discard, notes: io.Discard, status: progress.NewLine(io.Discard),
 		chat: func(_ context.Context, req engine.Request, emit func(engine.Piece) error) (engine.Result, error) {
 			var contents []string
@@ -32,10 +32,11 @@ func TestConversationKeepsOnlyFinishedTurns(t *testing.T) {
 			return engine.Result{}, err
 		},
 	}
-	if err := talk.interact(t.Context()); err != nil {
+	typed := strings.NewReader("a\n\nfail\n/retry\nb\n/retry\n/help\n/clear\n/retry\nc\n/bye\nunread\n")
+	if err := talk.interact(t.Context(), editor.Plain(typed, io.Discard)); err != nil {
 		t.Fatal(err)
 	}
-	if want := []string{"sys a", "sys a A fail", "sys a A b", "sys c"}; !slices.Equal(asked, want) {
+	if want := []string{"sys a", "sys a A fail", "sys a A fail", "sys a A b", "sys a A b", "sys c"}; !slices.Equal(asked, want) {
 		t.Errorf("asked %q, want %q", asked, want)
 	}
 }

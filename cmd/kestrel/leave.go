@@ -107,7 +107,7 @@ func (a *app) handOn(ctx context.Context) (err error) {
 		return err
 	}
 	defer closeInto(&err, donor)
-	defer p.offer(nil)()
+	defer p.offer(nil).Close()
 
 	stop := progress.NewLine(a.stderr).Keep(ctx, func(context.Context) string {
 		sentBytes, _ := donor.Traffic()

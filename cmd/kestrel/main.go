@@ -9,11 +9,10 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"os/signal"
 	"strings"
-	"syscall"
 
 	"github.com/kestrel-commons/kestrel/internal/cli/autostart"
+	"github.com/kestrel-commons/kestrel/internal/cli/interrupt"
 )
 
 // exitInterrupted is what shells report for a process that Ctrl-C killed.
@@ -23,9 +22,7 @@ func main() {
 	// Only root can raise the buffer that this is about, and home links do not need it.
 	_ = os.Setenv("QUIC_GO_DISABLE_RECEIVE_BUFFER_WARNING", "true")
 
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	context.AfterFunc(ctx, stop) // a second signal kills at once
-
+	ctx := interrupt.Context()
 	err := autostart.Run(ctx, newRoot().ExecuteContext)
 	switch {
 	case err == nil:

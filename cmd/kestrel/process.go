@@ -76,15 +76,14 @@ func (p *process) start(ctx context.Context, role wire.Role) (*node.Node, error)
 	return n, err
 }
 
-// offer lets other commands reach the process, and its chatter unless that is nil, until withdraw is called.
-// It fails on a full disk, which is no reason to withhold what is on it.
-func (p *process) offer(chatter func() (control.Chatter, error)) (withdraw func()) {
+// offer lets other commands reach the process, and its chatter unless that is nil, until the server is closed.
+// It fails on a full disk, which is no reason to withhold what is on it, and then returns nil.
+func (p *process) offer(chatter func() (control.Chatter, error)) *control.Server {
 	server, err := control.Offer(p.app.dataDir, p.invite.Root[:], p, chatter)
 	if err != nil {
 		p.log.Warn("other commands cannot use this data folder until Kestrel is restarted", "error", err)
-		return func() {}
 	}
-	return func() { _ = server.Close() } // a file that is left behind names nobody
+	return server
 }
 
 func (p *process) Status(context.Context) (control.Status, error) {

@@ -56,6 +56,9 @@ With --file it runs a full local copy instead, and takes no MODEL. The reply is 
 			if err != nil {
 				return err
 			}
+			if prompt == "" {
+				a.staysOpen, talk.historyPath = true, a.historyPath()
+			}
 			if file != "" {
 				return a.runFile(cmd.Context(), &talk, file, prompt)
 			}

@@ -62,7 +62,7 @@ func (p *process) volunteer(ctx context.Context, n *node.Node, chatter func() (*
 		return err
 	}
 	defer server.Close()
-	defer p.offer(func() (control.Chatter, error) { return chatter() })()
+	defer p.offer(func() (control.Chatter, error) { return chatter() }).Close()
 	return p.app.stayUp(ctx, n, server, fmt.Sprintf("Point chat programs at %s/v1. Ctrl-C stops it.", server.URL()))
 }
 

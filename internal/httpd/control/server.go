@@ -15,20 +15,21 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/durable"
-	"github.com/kestrel-commons/kestrel/internal/node"
-
 	"github.com/kestrel-commons/kestrel/internal/engine"
+	"github.com/kestrel-commons/kestrel/internal/node"
 )
 
 const maxRequestBytes = 16 << 20
 
-// Server answers other processes' calls.
+// Server answers other processes' calls. A nil one answers none, and may be closed.
 type Server struct {
-	http *http.Server
-	path string
+	http  *http.Server
+	path  string
+	calls atomic.Int32 // in progress
 }
 
 // Offer makes a process and its chatter available to other processes until Close. The caller must hold dataDir.
@@ -46,11 +47,16 @@ func Offer(dataDir string, swarm []byte, process Process, open func() (Chatter, 
 	at := endpoint{Addr: listener.Addr().String(), Certificate: certificate.Certificate[0], Secret: rand.Text(), Swarm: swarm, NoChatter: open == nil}
 	s := &Server{
 		http: &http.Server{
-			Handler: handler{at.Secret, process, open}, ReadHeaderTimeout: 10 * time.Second,
-			ErrorLog: log.New(io.Discard, "", 0), // a handshake that fails is the caller's to report
+			ReadHeaderTimeout: 10 * time.Second,
+			ErrorLog:          log.New(io.Discard, "", 0), // a handshake that fails is the caller's to report
 		},
 		path: filepath.Join(dataDir, fileName),
 	}
+	s.http.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		s.calls.Add(1)
+		defer s.calls.Add(-1)
+		handler{at.Secret, process, open}.ServeHTTP(w, r)
+	})
 	raw, err := json.Marshal(at)
 	if err == nil {
 		err = durable.WriteFile(s.path, raw, 0o600)
@@ -63,8 +69,21 @@ func Offer(dataDir string, swarm []byte, process Process, open func() (Chatter, 
 	return s, nil
 }
 
+// Drain returns once no call is in progress, or ctx has ended. It calls slow if that takes a while.
+func (s *Server) Drain(ctx context.Context, slow func()) {
+	defer time.AfterFunc(time.Second, slow).Stop()
+	for s != nil && s.calls.Load() > 0 && ctx.Err() == nil {
+		time.Sleep(20 * time.Millisecond)
+	}
+}
+
 // Close withdraws the offer, and cancels the calls in progress.
-func (s *Server) Close() error { return errors.Join(os.Remove(s.path), s.http.Close()) }
+func (s *Server) Close() error {
+	if s == nil {
+		return nil
+	}
+	return errors.Join(os.Remove(s.path), s.http.Close())
+}
 
 type handler struct {
 	secret  string

@@ -1,0 +1,100 @@
+// Package editor reads the messages that someone types, with line editing, history and pasting of several lines.
+package editor
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+
+	"github.com/reeflective/readline"
+	"github.com/reeflective/readline/inputrc"
+	"golang.org/x/term"
+)
+
+const (
+	prompt = ">>> "
+	// quotes open and close a message of several lines, as in Ollama.
+	quotes = `"""`
+	// stopBracketing undoes what the editor asks of the terminal so that it can tell pasting from typing.
+	stopBracketing = "\x1b[?2004l"
+)
+
+// Editor reads messages.
+type Editor struct {
+	// Read returns the next message, or io.EOF. Ctrl-C drops the message, and gives an empty one.
+	Read func() (string, error)
+	// Close leaves the terminal as it was found, even while a Read is waiting.
+	Close func()
+}
+
+// New returns an editor on the terminal, which keeps its history in a file unless the path is empty.
+// Where it cannot draw, because the terminal is dumb or the output is redirected, it reads plain lines.
+func New(historyPath string) Editor {
+	in := int(os.Stdin.Fd())
+	found, err := term.GetState(in)
+	if err != nil || !term.IsTerminal(int(os.Stdout.Fd())) || os.Getenv("TERM") == "dumb" {
+		return Plain(os.Stdin, os.Stderr)
+	}
+	shell := newShell(historyPath)
+	return Editor{
+		Read: func() (string, error) {
+			text, err := shell.Readline()
+			if errors.Is(err, readline.ErrInterrupt) {
+				if text == "" {
+					fmt.Print("Use Ctrl-D or /bye to leave.\n")
+				}
+				return "", nil
+			}
+			return unquote(text), err
+		},
+		Close: func() {
+			fmt.Print(stopBracketing)
+			_ = term.Restore(in, found) // it fails only if the terminal has gone
+		},
+	}
+}
+
+func newShell(historyPath string) *readline.Shell {
+	shell := readline.NewShell(inputrc.WithApp("kestrel"))
+	shell.Prompt.Primary(func() string { return prompt })
+	shell.Prompt.Secondary(func() string { return "... " })
+	shell.AcceptMultiline = func(line []rune) bool {
+		rest, quoted := strings.CutPrefix(string(line), quotes)
+		return !quoted || strings.HasSuffix(strings.TrimSpace(rest), quotes)
+	}
+	for name, value := range map[string]bool{
+		"enable-bracketed-paste": true,
+		"convert-meta":           false, // or letters beyond ASCII are taken for commands
+		"cursor-position-probe":  false, // it waits for ever on a terminal that does not answer
+	} {
+		_ = shell.Config.Set(name, value) // it only fills a map
+	}
+	if historyPath != "" {
+		history, _ := readline.NewHistoryFromFile(historyPath) // a file that is not there yet is an empty history
+		shell.History.Add("messages", history)
+	}
+	return shell
+}
+
+func unquote(text string) string {
+	rest, quoted := strings.CutPrefix(text, quotes)
+	if !quoted {
+		return text
+	}
+	return strings.TrimSuffix(strings.TrimSpace(rest), quotes)
+}
+
+// Plain returns an editor that takes each line of in for a message, and writes its prompts to out.
+func Plain(in io.Reader, out io.Writer) Editor {
+	lines := bufio.NewReader(in)
+	return Editor{
+		Read: func() (string, error) {
+			fmt.Fprint(out, prompt)
+			return lines.ReadString('\n')
+		},
+		Close: func() {},
+	}
+}

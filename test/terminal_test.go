@@ -1,0 +1,136 @@
+//go:build unix
+
+package test
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"testing"
+)
+
+// A terminal is a kestrel command in tmux, which gives it a pty and draws what it writes.
+type terminal struct {
+	on     *machine
+	socket string
+}
+
+func (m *machine) terminal(args ...string) terminal {
+	if _, err := exec.LookPath("tmux"); err != nil && os.Getenv("CI") == "" {
+		m.t.Skip("tmux is not installed; make test installs it")
+	}
+	dir, err := os.MkdirTemp("", "tmux") // a socket's path must be short
+	check(m.t, err)
+	tty := terminal{m, filepath.Join(dir, "socket")}
+	m.t.Cleanup(func() {
+		if m.t.Failed() {
+			screen, _ := exec.Command("tmux", "-S", tty.socket, "capture-pane", "-p", "-S", "-").Output()
+			m.t.Logf("the screen:\n%s", screen)
+		}
+		exec.Command("tmux", "-S", tty.socket, "kill-server").Run()
+		os.RemoveAll(dir)
+	})
+	script := `trap : INT; "$@"; echo "exited with $?"; read -r _`
+	tty.tmux(append([]string{"new-session", "-d", "-x", "120", "-y", "40", "sh", "-c", script, "sh", kestrel}, args...)...)
+	return tty
+}
+
+func (tty terminal) tmux(args ...string) string {
+	tty.on.t.Helper()
+	return tty.on.spawn(exec.Command("tmux", append([]string{"-u", "-f", os.DevNull, "-S", tty.socket}, args...)...)).succeed()
+}
+
+func (tty terminal) screen() string {
+	return strings.Join(strings.Fields(tty.tmux("capture-pane", "-p", "-J", "-S", "-")), " ")
+}
+
+// await waits until the screen ends with text.
+func (tty terminal) await(text string) {
+	tty.on.t.Helper()
+	text = strings.Join(strings.Fields(text), " ")
+	eventually(tty.on.t, fmt.Sprintf("the screen ends with %q", text), func() bool { return strings.HasSuffix(tty.screen(), text) })
+}
+
+func (tty terminal) press(keys ...string) { tty.tmux(append([]string{"send-keys"}, keys...)...) }
+
+func (tty terminal) paste(text string) {
+	tty.tmux("set-buffer", text)
+	tty.tmux("paste-buffer", "-p")
+}
+
+func TestAConversationInATerminal(t *testing.T) {
+	t.Parallel()
+	s := newSwarm(t)
+	m := s.volunteer()
+	args := []string{"run", model, "--temperature", "0", "--max-tokens", strconv.Itoa(tokens)}
+	tty := m.terminal(args...)
+	// exchange sends what has been typed, and checks by the reply that it was exactly want.
+	exchange := func(want string) {
+		t.Helper()
+		tty.press("Enter")
+		tty.await(reference(t, s.file, want, tokens) + " >>>")
+		tty.press("/clear", "Enter")
+		tty.await("/clear >>>")
+	}
+	tty.await(">>>")
+
+	tty.press("never mind", "C-c")
+	tty.await("never mind >>>")
+	tty.press("do kestrels hovr 鷹é", "BSpace", "Left", "Left", "Left", "e", "C-a", "why ")
+	exchange("why do kestrels hover 鷹")
+
+	const pasted = "three lines:\n\tone, and\n\nthé last"
+	tty.paste(pasted)
+	tty.await("thé last")
+	exchange(pasted)
+
+	tty.press(`"""two`, "Enter", `lines"""`)
+	exchange("two\nlines")
+
+	wantWords(t, m.run("list"), model)
+	m.beginChat().wantReply(s.want)
+
+	tty.press("the last one")
+	exchange("the last one")
+	tty.press("C-d")
+	tty.await("exited with 0")
+
+	tty = m.terminal(args...)
+	tty.await(">>>")
+	tty.press("Up", "Up")
+	exchange("the last one")
+}
+
+func TestCtrlCStopsAReplyAndKeepsTheConversation(t *testing.T) {
+	t.Parallel()
+	s := newSwarm(t)
+	m := s.volunteer()
+	tty := m.terminal("run", model, "--temperature", "0", "--max-tokens", "100000", "--token-time", "100ms", "--private")
+	tty.await(">>>")
+	tty.press(prompt, "Enter")
+	opening := strings.Join(strings.Fields(s.want)[:3], " ")
+	eventually(t, "the reply begins", func() bool { return strings.Contains(tty.screen(), opening) })
+	tty.press("C-c")
+	tty.await("Stopped. >>>")
+
+	// The same words get another reply, since what was said before the stop is part of the conversation.
+	tty.press(prompt, "Enter")
+	var second string
+	eventually(t, "the second reply begins", func() bool {
+		_, second, _ = strings.Cut(tty.screen(), "Stopped. >>> "+prompt)
+		return len(strings.Fields(second)) > 30
+	})
+	if strings.Contains(second, opening) {
+		t.Errorf("the stopped turn was forgotten: %s", second)
+	}
+	tty.press("C-c")
+	tty.await("Stopped. >>>")
+	tty.press("/bye", "Enter")
+	tty.await("exited with 0")
+	if _, err := os.Stat(filepath.Join(m.data, "history")); err == nil {
+		t.Error("a private conversation left its history on disk")
+	}
+}
