@@ -12,7 +12,7 @@ Replies used to be passed on as they came. gpt-oss failed on its second turn, be
 
 No large trained model could be run, so the ground truth is each family's real template, which shows how its model was taught to write calls. The tests render calls through twelve templates and parse them back.
 Three more kinds of test close the circle: a model that recites a script through llama.cpp, with real control tokens; a random model that a grammar forces to call a tool; and an independent validator on whatever
-a schema's grammar allows. Kimi K2 and GLM 4.5 are tested on written samples only, and DeepSeek V3.2 and V4.1 not at all; their patterns come from reading their templates.
+a schema's grammar allows. Kimi K2, GLM 4.5 and DeepSeek V3.2 and V4.1 are tested on written samples only.
 
 - **Calls that the model chooses to make are not constrained.** A grammar that differs from a model's habits by one line break could make it worse, and we had no way to see that. A call that cannot be read comes back as content.
 - **Calls are read when the reply ends.** Nothing follows them in any family, and no client can use half of one.

@@ -107,6 +107,11 @@ func (a *app) demoChat(ctx context.Context, swarm *demo.Swarm) error {
 	}
 	req := engine.Request{Messages: []engine.Message{{Role: "user", Content: demoPrompt}}, MaxTokens: demoTokens}
 	req.Sampling.Recommended = true // with the same seed on both sides
+	// The full file goes first, since a GPU may not have room for both.
+	want, err := reference.Reply(ctx, swarm.File, a.llamaConfig(a.quietLog()), req)
+	if err != nil {
+		return err
+	}
 	fmt.Fprintf(a.stdout, "\n>>> %s\n", demoPrompt)
 	var got strings.Builder
 	status, began := progress.NewLine(a.stderr), time.Now()
@@ -122,10 +127,6 @@ func (a *app) demoChat(ctx context.Context, swarm *demo.Swarm) error {
 		return err
 	}
 
-	want, err := reference.Reply(ctx, swarm.File, a.llamaConfig(a.quietLog()), req)
-	if err != nil {
-		return err
-	}
 	if got.String() != want {
 		return errors.New("the reply differs from the full file's; please report this as a bug")
 	}

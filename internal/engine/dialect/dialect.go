@@ -16,8 +16,8 @@ import (
 //
 //	[think.open reasoning think.end] (answer content answerEnd | calls.open call... calls.end) end
 type dialect struct {
-	// sign is text that only this family's templates have.
-	sign string
+	// sign is text that only this family's templates have, and versionSign tells its versions apart.
+	sign, versionSign string
 
 	think, calls           pair
 	answer, answerEnd, end string
@@ -87,9 +87,9 @@ func dialects() []dialect {
 			call:     "<|tool_call_begin|>functions.$NAME:$INDEX<|tool_call_argument_begin|>$JSON<|tool_call_end|>",
 			sampling: sampling(0.6, 1, 0),
 		},
-		dsml("<｜DSML｜ calls>", " calls", " "),         // DeepSeek V4.1
-		dsml("function_calls>", "function_calls", ""), // DeepSeek V3.2
-		dsml("｜DSML｜", "tool_calls", ""),              // DeepSeek V4
+		dsml(" calls", " "),        // DeepSeek V4.1
+		dsml("function_calls", ""), // DeepSeek V3.2
+		dsml("tool_calls", ""),     // DeepSeek V4
 		{ // DeepSeek V3 and R1
 			sign: "['type'] + '<｜tool▁sep｜>'", think: think, calls: deepSeekCalls,
 			call:     "<｜tool▁call▁begin｜>function<｜tool▁sep｜>$NAME\n```json\n$JSON\n```<｜tool▁call▁end｜>",
@@ -136,7 +136,9 @@ const hermesCall = "<tool_call>\n{\"name\": \"$NAME\", \"arguments\": $JSON}\n</
 // dialectOf returns a template's family, and whether it is a known one.
 func dialectOf(template string) (d dialect, known bool) {
 	all := dialects()
-	at := slices.IndexFunc(all, func(d dialect) bool { return strings.Contains(template, d.sign) })
+	at := slices.IndexFunc(all, func(d dialect) bool {
+		return strings.Contains(template, d.sign) && strings.Contains(template, d.versionSign)
+	})
 	if at < 0 {
 		return dialect{think: pair{"<think>", "</think>"}, call: hermesCall}, false
 	}
@@ -144,10 +146,10 @@ func dialectOf(template string) (d dialect, known bool) {
 }
 
 // dsml returns a version of DeepSeek's markup language. They differ in the names of the tags.
-func dsml(sign, calls, space string) dialect {
+func dsml(calls, space string) dialect {
 	tag := "｜DSML｜" + space
 	return dialect{
-		sign:     sign,
+		sign: "｜DSML｜", versionSign: calls + ">",
 		think:    pair{"<think>", "</think>"},
 		calls:    pair{"<｜DSML｜" + calls + ">", "</｜DSML｜" + calls + ">"},
 		call:     pattern("\n<" + tag + "invoke name=\"$NAME\">\n$ARGUMENTS</" + tag + "invoke>\n"),

@@ -110,6 +110,10 @@ func TestParsing(t *testing.T) {
 			engine.Message{Content: "First.\n\n1"}},
 		"GLM 4.5": {"<arg_key>", "\n<think></think>\n<tool_call>write\n<arg_key>text</arg_key>\n<arg_value></tool_call></arg_value>\n</tool_call>",
 			engine.Message{Calls: call}},
+		"DeepSeek V3.2": {"｜DSML｜function_calls>", "<｜DSML｜function_calls>\n<｜DSML｜invoke name=\"write\">\n" +
+			"<｜DSML｜parameter name=\"text\" string=\"true\"></tool_call></｜DSML｜parameter>\n</｜DSML｜invoke>", engine.Message{Calls: call}},
+		"DeepSeek V4.1": {"<｜DSML｜ calls>", "<｜DSML｜ calls>\n<｜DSML｜ invoke name=\"write\">\n" +
+			"<｜DSML｜ parameter name=\"text\" string=\"true\"></tool_call></｜DSML｜ parameter>\n</｜DSML｜ invoke>", engine.Message{Calls: call}},
 		"Kimi K2": {"<|im_middle|>", `<think>Hm</think><|tool_calls_section_begin|><|tool_call_begin|>functions.write:0<|tool_call_argument_begin|>` +
 			`{"text": "</tool_call>"}<|tool_call_end|><|tool_calls_section_end|>`, engine.Message{Reasoning: "Hm", Calls: call}},
 	} {

@@ -2,7 +2,8 @@
 // saying anything else. Its main work is to turn JSON schemas into them.
 //
 // A schema's grammar allows only JSON that matches the schema, but not all such
-// JSON: properties come in the order in which they are declared, for example.
+// JSON: properties come in the order in which they are declared, for example. The one
+// exception is oneOf, which is taken to mean anyOf.
 package grammar
 
 import (

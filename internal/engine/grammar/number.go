@@ -14,7 +14,7 @@ const (
 
 // number matches an integer or a number within the schema's bounds.
 func (c *compiler) number(kind string, s schema) Expr {
-	if s.Minimum == nil && s.Maximum == nil && s.ExclusiveMinimum == nil && s.ExclusiveMaximum == nil {
+	if !s.isBounded() {
 		return Expr(kind)
 	}
 	var choices []Expr

@@ -2,6 +2,7 @@ package grammar
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -126,22 +127,28 @@ func (c *compiler) parse(raw json.RawMessage) (s schema) {
 	return s
 }
 
-func (c *compiler) value(raw json.RawMessage) Expr {
+func (c *compiler) value(raw json.RawMessage) Expr { return c.valueOfType(raw, nil) }
+
+// valueOfType is for a schema that is one of the alternatives of another, which may name the types.
+func (c *compiler) valueOfType(raw json.RawMessage, outer types) Expr {
 	c.depth++
 	defer func() { c.depth-- }()
 	if c.depth > mostDepth || c.err != nil {
 		return c.fail("it is nested more than %d deep", mostDepth)
 	}
 	s := c.parse(raw)
+	if s.Type == nil {
+		s.Type = outer
+	}
 	alternatives := slices.Concat(s.AnyOf, s.OneOf)
 	var choices []Expr
 	switch {
-	case s.Properties != nil && (s.Ref != "" || s.AllOf != nil || alternatives != nil):
-		return c.fail("properties cannot be enforced together with $ref, allOf, anyOf or oneOf")
+	case s.restricts() && (s.Ref != "" || s.AllOf != nil || alternatives != nil):
+		return c.fail("other restrictions cannot be enforced together with $ref, allOf, anyOf or oneOf")
 	case s.Ref != "":
 		return c.reference(s.Ref)
 	case len(s.AllOf) == 1:
-		return c.value(s.AllOf[0])
+		return c.valueOfType(s.AllOf[0], s.Type)
 	case s.AllOf != nil:
 		return c.object(c.merge(s.AllOf))
 	case s.Const != nil:
@@ -152,7 +159,7 @@ func (c *compiler) value(raw json.RawMessage) Expr {
 		}
 	case alternatives != nil:
 		for _, alternative := range alternatives {
-			choices = append(choices, c.value(alternative))
+			choices = append(choices, c.valueOfType(alternative, s.Type))
 		}
 	default:
 		for _, kind := range s.kinds() {
@@ -163,6 +170,16 @@ func (c *compiler) value(raw json.RawMessage) Expr {
 		return c.fail("no value matches %.60s", raw)
 	}
 	return c.name(OneOf(choices...))
+}
+
+// restricts reports whether the schema says more of a value than its type.
+func (s schema) restricts() bool {
+	return s.Properties != nil || s.Required != nil || s.Items != nil || s.PrefixItems != nil || s.Pattern != "" ||
+		cmp.Or(s.MinItems, s.MaxItems, s.MinLength, s.MaxLength) != nil || s.isBounded()
+}
+
+func (s schema) isBounded() bool {
+	return cmp.Or(s.Minimum, s.Maximum, s.ExclusiveMinimum, s.ExclusiveMaximum) != nil
 }
 
 // kinds returns the types that a value may have.

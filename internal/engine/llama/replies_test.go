@@ -166,6 +166,7 @@ func TestWhateverASchemasGrammarAllowsMatchesIt(t *testing.T) {
 		`{"type": "array", "minItems": 9, "items": {"type": "integer", "minimum": 98, "maximum": 1203}}`,
 		`{"type": "string", "pattern": "^[A-Z]{2}-(\\d+|x\\.\")$"}`,
 		`{"$ref": "#/$defs/list", "$defs": {"list": {"anyOf": [{"type": "null"}, {"properties": {"next": {"$ref": "#/$defs/list"}}, "required": ["next"]}]}}}`,
+		`{"type": "integer", "anyOf": [{"minimum": 5, "maximum": 7}, {"minimum": -3, "maximum": -1}]}`,
 		`{"allOf": [{"properties": {"a": {"type": "null"}}, "required": ["a"]}, {"properties": {"b": {"const": 2}}, "required": ["b"]}]}`,
 	} {
 		replies := make(map[string]bool)
