@@ -138,7 +138,7 @@ func BenchmarkPullFromTheWeb(b *testing.B) {
 // The bar: from a fifth of the wait on, the estimate of the time to the first token is within 30%.
 func BenchmarkAConversation(b *testing.B) {
 	file := llamatest.Model{Arch: llamatest.Qwen3MoE, Quantised: true, Layers: 30, Experts: 128, TopK: 8, Width: 2048, ExpertWidth: 768}.Write(b)
-	s := newShapedSwarm(b, file, home(300, 20), home(300, 20))
+	s := newShapedSwarm(b, file, home(500, 50), home(500, 50))
 	s.links.StartClock()
 	paged := s.converse(b, 0)
 	webBytes := s.web.sentBytes()

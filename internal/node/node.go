@@ -1,6 +1,6 @@
 // Package node wires the parts into a running tracker, seed, donor or chatter.
 //
-// It has no HTTP, no flags and no terminal, so that the lab runs exactly what users do, at the least cost.
+// It serves no HTTP, and has no flags and no terminal, so that the lab runs exactly what users do, at the least cost.
 package node
 
 import (
@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"net/http"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
@@ -69,6 +70,8 @@ type Config struct {
 	// SeedOnly and Edge are for the lab: a baseline in which peers do not share, and emulated links.
 	SeedOnly bool
 	Edge     network.Edge
+	// WebEdge is to models' web servers what Edge is to peers.
+	WebEdge http.RoundTripper
 
 	Log *slog.Logger
 }

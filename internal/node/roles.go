@@ -84,7 +84,7 @@ func (n *Node) newWebClient() *httprange.Client {
 		trackers = append(trackers, t.Addrs...)
 	}
 	client := httprange.NewClient(httprange.Config{
-		Permit: httprange.Beside(trackers), Halted: n.Paused, Hub: httprange.HubFromEnvironment(),
+		Permit: httprange.Beside(trackers), Halted: n.Paused, Hub: httprange.HubFromEnvironment(), Transport: n.cfg.WebEdge,
 	})
 	n.own(client)
 	return client

@@ -19,6 +19,7 @@ import (
 	"github.com/kestrel-commons/kestrel/lab/liar"
 	"github.com/kestrel-commons/kestrel/lab/link"
 	"github.com/kestrel-commons/kestrel/lab/scenario"
+	"github.com/kestrel-commons/kestrel/lab/webserver"
 	"github.com/kestrel-commons/kestrel/lab/workload"
 )
 
@@ -50,9 +51,13 @@ func Kestrel(seedOnly bool) System {
 			Role: spec.WireRole(), DataDir: spec.DataDir, Invite: invite, Listen: spec.Listen, DiskBytes: spec.DiskBytes,
 			OperatorDir: spec.OperatorDir, NewSwarm: spec.NewSwarm, SeedOnly: seedOnly,
 			Edge: edge, Log: log,
+			WebEdge: webserver.NewTransport(func() *network.Host { <-started; return k.Host() }),
 		})
 		if err != nil {
 			return nil, errors.Join(err, k.closeEdge())
+		}
+		if spec.WebDir != "" {
+			webserver.Serve(k.Host(), spec.WebDir)
 		}
 		return k, nil
 	}

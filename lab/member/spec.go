@@ -25,6 +25,7 @@ type Spec struct {
 	System, Links string
 	LinksDir      string
 	Vice          scenario.Vice
+	WebDir        string // for a seed that plays a web server: where the models' files are
 	Started       Instant
 	Debug         bool
 	ProfilePrefix string // if set, where CPU and heap profiles go

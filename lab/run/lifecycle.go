@@ -70,6 +70,9 @@ func (s *swarm) specOf(h *host) member.Spec {
 	}
 	if h.Role == scenario.Seed {
 		spec.OperatorDir = s.operator.siteOf(h.ID).folderDir()
+		if s.plan.Scenario.Web {
+			spec.WebDir = s.operator.siteOf(h.ID).dir
+		}
 	}
 	for i, m := range s.plan.Scenario.Models {
 		model := member.Model{Name: s.operator.manifests[i].Name(), Bytes: s.operator.manifests[i].Bytes(), Before: !m.Published.Timed}

@@ -19,6 +19,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 	"github.com/kestrel-commons/kestrel/lab/plan"
 	"github.com/kestrel-commons/kestrel/lab/scenario"
+	"github.com/kestrel-commons/kestrel/lab/webserver"
 	"github.com/kestrel-commons/kestrel/lab/workload"
 )
 
@@ -27,6 +28,7 @@ import (
 type operator struct {
 	invite    catalog.Invite
 	manifests []*manifest.Manifest // by the scenario's models
+	urls      []string             // likewise, if they are on a web server
 	shared    *site
 	own       map[int]*site // for each seed whose files may rot
 }
@@ -82,6 +84,10 @@ func (s *swarm) newOperator(ctx context.Context, shared *site) (*operator, error
 				return nil, fmt.Errorf("model %q: %w", m.Name, err)
 			}
 		}
+		if s.plan.Scenario.Web {
+			server := s.nodes[slices.IndexFunc(s.nodes, func(h *host) bool { return h.Role == scenario.Seed })]
+			o.urls = append(o.urls, webserver.URL(seeds[0], s.fabric.Listen(server.ID), shared.files[i]))
+		}
 		if !m.Published.Timed {
 			if err := o.publish(i); err != nil {
 				return nil, err
@@ -136,7 +142,11 @@ func (o *operator) siteOf(seed int) *site { return cmp.Or(o.own[seed], o.shared)
 // publish signs the scenario's i'th model into the catalogue.
 func (o *operator) publish(i int) (err error) {
 	for _, site := range o.sites() {
-		err = errors.Join(err, site.folder.Add(o.manifests[i]))
+		if o.urls != nil {
+			err = errors.Join(err, site.folder.AddURL(o.manifests[i], o.urls[i]))
+		} else {
+			err = errors.Join(err, site.folder.Add(o.manifests[i]))
+		}
 	}
 	return err
 }

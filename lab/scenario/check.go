@@ -30,6 +30,13 @@ func (s *Scenario) check() error {
 		c.need(slices.ContainsFunc(s.Groups, func(g Group) bool { return g.Role == role && g.Count > 0 }),
 			"it needs a "+string(role))
 	}
+	seeds := 0
+	for _, g := range s.Groups {
+		if g.Role == Seed {
+			seeds += g.Count
+		}
+	}
+	c.need(!s.Web || seeds == 1, "a web server must be the only one, with no seed beside it")
 	for i := range s.Models {
 		m := &s.Models[i]
 		c.where = fmt.Sprintf("model %q", m.Name)
@@ -66,7 +73,7 @@ func (m *Model) check(c *complaints) {
 }
 
 func (g *Group) check(c *complaints) {
-	c.need(oneOf(g.Role, Seed, Tracker, Donor, Chatter), "role must be seed, tracker, donor or chatter")
+	c.need(oneOf(g.Role, Seed, Tracker, Donor, Chatter), "role must be seed, web, tracker, donor or chatter")
 	c.need(g.Count >= 0, "count must not be negative")
 	c.need(g.Role != Donor || g.DiskGB != nil, "donors need disk_gb")
 	c.need(len(g.Links) > 0, "it needs a link")

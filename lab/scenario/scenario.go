@@ -17,6 +17,9 @@ import (
 
 // Scenario is one checked scenario file.
 type Scenario struct {
+	// Web says that the one seed is a web server.
+	Web bool `yaml:"-" json:",omitzero"`
+
 	Name   string  `yaml:"name"`
 	Seed   int64   `yaml:"seed"`
 	Scale  float64 `yaml:"scale"` // weights are this many times smaller than real ones
@@ -161,6 +164,11 @@ func Parse(text []byte, dir string) (*Scenario, error) {
 	for i := range s.Models {
 		if err := s.Models[i].loadTraces(dir); err != nil {
 			return nil, fmt.Errorf("model %q: %w", s.Models[i].Name, err)
+		}
+	}
+	for i := range s.Groups {
+		if g := &s.Groups[i]; g.Role == Web {
+			g.Role, s.Web = Seed, true
 		}
 	}
 	if err := s.check(); err != nil {

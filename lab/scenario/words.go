@@ -9,6 +9,8 @@ const (
 	Tracker Role = "tracker"
 	Donor   Role = "donor"
 	Chatter Role = "chatter"
+	// Web is a web server that has the models, in place of a seed. Parse makes it a Seed, and sets Scenario.Web.
+	Web Role = "web"
 )
 
 // NAT is what stands between a node and those who would dial it.

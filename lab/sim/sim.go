@@ -11,6 +11,7 @@ package sim
 
 import (
 	"encoding/binary"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -71,6 +72,9 @@ type world struct {
 // Run plays a plan whose turns have these needs, indexed by node and then by turn.
 // It sizes chunks as the lab does, and fails if they do not suit a model.
 func Run(p *plan.Plan, needs [][]plan.Need, opts Options) (Result, error) {
+	if p.Scenario.Web {
+		return Result{}, errors.New("the simulation has no web server; use `kestrel-lab run`")
+	}
 	w := &world{Options: opts, plan: p}
 	for i := range p.Scenario.Models {
 		m, err := newModel(manifest.ModelID(i), &p.Scenario.Models[i], opts.ChunkKiB)

@@ -9,10 +9,18 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/durable"
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 	"github.com/kestrel-commons/kestrel/internal/model/gguf"
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 )
 
 // webReadBytes is the most that one read takes from a web server. Each costs a round trip, so they are large.
 const webReadBytes = 8 << 20
+
+// AddURL is like Add, for a model whose files are also on a web server. The seed leaves the weights to that server.
+func (f *Folder) AddURL(m *manifest.Manifest, address string) error {
+	entry := catalog.Entry(m)
+	entry.URL = address
+	return f.add(entry, nil)
+}
 
 // PublishURL is like Publish for a model on a web server, whose files open reads. It keeps none of the weights,
 // and signs the address of the first file into the catalogue.

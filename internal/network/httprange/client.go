@@ -38,6 +38,8 @@ type Config struct {
 	Hub Hub
 	// Silence replaces defaultSilence.
 	Silence time.Duration
+	// Transport, if set, carries the requests in place of real connections. It is for emulated links.
+	Transport http.RoundTripper
 }
 
 // Client is safe for concurrent use.
@@ -74,6 +76,9 @@ func NewClient(cfg Config) *Client {
 			return cfg.Permit(addr.Addr())
 		}
 	}
+	if cfg.Transport == nil {
+		cfg.Transport = transport
+	}
 	return &Client{cfg, transport}
 }
 
@@ -99,7 +104,7 @@ func (c *Client) send(ctx context.Context, method string, u *url.URL, byteRange 
 	if c.cfg.Hub.Token != "" && c.cfg.Hub.serves(u) {
 		req.Header.Set("Authorization", "Bearer "+c.cfg.Hub.Token)
 	}
-	resp, err := c.transport.RoundTrip(req)
+	resp, err := c.cfg.Transport.RoundTrip(req)
 	if err != nil && !errors.Is(err, ErrForbidden) {
 		err = cmp.Or(context.Cause(ctx), err)
 	}

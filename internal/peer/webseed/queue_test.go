@@ -1,0 +1,92 @@
+package webseed
+
+import (
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/engine/synth"
+	"github.com/kestrel-commons/kestrel/internal/model/gguf"
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// testQueue is for a model whose experts have 3 tensors and 10 chunks, so that some chunks lie across two tensors.
+func testQueue(t *testing.T) (q queue, firstExpert int) {
+	t.Helper()
+	spec, path := synth.DefaultSpec(), filepath.Join(t.TempDir(), "model.gguf")
+	spec.Layers, spec.Experts, spec.SliceBytes, spec.DenseBytes = 2, 8, 3000, 6000
+	if err := synth.Generate(path, spec); err != nil {
+		t.Fatal(err)
+	}
+	model, err := gguf.OpenModel(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer model.Close()
+	layout, err := manifest.LayOut(model, manifest.Options{ChunkBytes: 300})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return newQueue(layout), layout.Dense()
+}
+
+var whole = manifest.ChunkRange(0, 10)
+
+func TestNeighbouringExpertsShareRequests(t *testing.T) {
+	q, first := testQueue(t)
+	now := time.Now()
+	for _, expert := range []int{2, 0, 1, 5} {
+		q.ask(first+expert, whole, wire.ClassPrefetch, now)
+	}
+	due, _ := q.takeDue(now)
+	if want := 2 * len(q.layout.Extents(first)); len(due) != want {
+		t.Errorf("made %d requests, want %d: two for each tensor", len(due), want)
+	}
+	chunks := 0
+	for _, r := range due {
+		for _, p := range r {
+			if q.land(p) {
+				chunks++
+			}
+		}
+		q.end(nil)
+	}
+	if chunks != 40 || len(q.chunks) > 0 || q.flyingBytes != 0 || q.requests != 0 {
+		t.Errorf("%d chunks came, and the queue is left as %+v", chunks, q)
+	}
+}
+
+func TestAsksAreHeldOnlyWhileTheLinkIsBusy(t *testing.T) {
+	q, first := testQueue(t)
+	now := time.Now()
+	q.ask(first, whole, wire.ClassDemand, now)
+	if due, _ := q.takeDue(now); len(due) == 0 {
+		t.Fatal("an ask was held while nothing was on its way")
+	}
+	q.ask(first+4, manifest.ChunkRange(0, 1), wire.ClassDemand, now)
+	if due, wait := q.takeDue(now); len(due) > 0 || wait != demandHold {
+		t.Fatalf("made %d requests and waits %v, want none and %v", len(due), wait, demandHold)
+	}
+	q.ask(first+4, manifest.ChunkRange(1, 2), wire.ClassDemand, now)
+	q.cancel(first+4, manifest.ChunkRange(2, 1))
+	if due, _ := q.takeDue(now.Add(demandHold)); len(due) != 1 || due[0].extent().Length != 600 {
+		t.Errorf("got %v, want one request for two chunks", due)
+	}
+}
+
+func TestAChunkFailsOnceWithAnyOfItsPieces(t *testing.T) {
+	q, first := testQueue(t)
+	across := manifest.ChunkRange(3, 1)
+	q.ask(first, across, wire.ClassDemand, time.Now())
+	due, _ := q.takeDue(time.Now())
+	if len(due) != 2 {
+		t.Fatalf("made %d requests, want 2", len(due))
+	}
+	if failed := q.end(due[0]); failed[first] != across {
+		t.Errorf("got %v", failed)
+	}
+	if q.land(due[1][0]) {
+		t.Error("half a chunk passed for a whole one")
+	}
+}
