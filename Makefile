@@ -5,7 +5,7 @@ GOLANGCI_LINT := bin/golangci-lint-$(GOLANGCI_LINT_VERSION)
 SEED := 1
 PLATFORMS := linux/amd64 linux/arm64 darwin/arm64 windows/amd64
 
-.PHONY: build test test-deps check bench hostile household lint cross release clean
+.PHONY: build test test-deps check bench hostile load-test household lint cross release clean
 
 build: ## Build kestrel and kestrel-lab into bin/.
 	CGO_ENABLED=0 go build -o bin/ ./cmd/...
@@ -22,6 +22,10 @@ bench: ## Measure what a volunteer pays. Run it as root, on a quiet machine with
 
 hostile: ## Measure how much 250 hostile identities slow chats and repair, attack by attack. Linux only; it takes 7 minutes.
 	go test -run=^$$ -bench=. -benchtime=1x -timeout 30m ./test/hostile
+
+load-test: ## Load one tracker on 4 cores with 50,000 peers. Linux only; it takes 4 minutes, and its crowd needs 16 GB and 6 more cores.
+	@CGO_ENABLED=0 go build -o bin/ ./cmd/kestrel ./lab/load
+	@bin/load run -program bin/kestrel
 
 household: build ## Measure the transport on home links, beside a video call. Run it as root, on 4 quiet cores; it takes 12 minutes.
 	go run ./lab/household -program bin/kestrel

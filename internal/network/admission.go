@@ -22,9 +22,9 @@ const (
 	// handshakesPerS from one address take a twentieth of a core.
 	handshakesPerS = 50
 
-	// maxDescriptors leaves room under a limit of 20,000 for files and for our own
-	// dials. Further peers come in over QUIC, which needs no descriptor.
-	maxDescriptors = 12_000
+	// maxDescriptors bounds the TCP connections, each of which has a descriptor, TLS
+	// buffers and a goroutine. Further peers come in over UDP.
+	maxDescriptors = 6000
 
 	// A Host with over manyConns turns newcomers away while more than mostRunnable
 	// goroutines wait for a core. Otherwise their handshakes would delay the heartbeats

@@ -2,6 +2,7 @@ package network
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"net/netip"
 	"slices"
@@ -18,6 +19,8 @@ const (
 	messagesBurst = 400
 )
 
+var errMoved = errors.New("the peer's NAT has moved it, so it must register afresh")
+
 // A broker is a tracker's side of every rendezvous. It remembers nothing about
 // calls: it only passes them on, with the addresses that it has seen.
 type broker struct {
@@ -32,10 +35,11 @@ type broker struct {
 // A member is a peer that has a rendezvous with the broker.
 type member struct {
 	*channel
-	id       wire.PeerID
-	from     netip.AddrPort
-	udp      bool
-	stopTest context.CancelFunc // used only by serve
+	id        wire.PeerID
+	from      netip.AddrPort
+	udp       bool
+	allowance *rate.Limiter
+	stopTest  context.CancelFunc // used only by its Listener
 
 	// The broker's lock guards the rest.
 	registered wire.Register
@@ -46,31 +50,40 @@ func newBroker(h *Host) *broker {
 	return &broker{host: h, dialBacks: make(chan struct{}, maxDialBacks), members: make(map[wire.PeerID]*member)}
 }
 
+// serve may return before the rendezvous ends.
 func (b *broker) serve(c Conn, p source) {
-	m := &member{channel: newChannel(c), id: p.Remote(), from: b.host.observe(p), udp: p.OverUDP(), stopTest: func() {}, slot: -1}
-	defer m.cut()
+	m := &member{
+		channel: newChannel(c), id: p.Remote(), from: b.host.observe(p), udp: p.OverUDP(),
+		allowance: rate.NewLimiter(messagesPerS, messagesBurst), stopTest: func() {}, slot: -1,
+	}
 	b.join(m)
-	defer b.leave(m)
+	listener := &Listener{
+		Conn: c, Reader: m.reader, Silence: longestSilence(m.udp),
+		Handle: func(message wire.Message) error {
+			if b.host.observe(p) != m.from {
+				return errMoved
+			}
+			b.hear(m, message)
+			return nil
+		},
+		Done: func(error) { b.leave(m) },
+	}
+	listener.Listen()
+}
 
-	allowance := rate.NewLimiter(messagesPerS, messagesBurst)
-	for {
-		message, err := m.read(longestSilence(p.OverUDP()))
-		if err != nil || b.host.observe(p) != m.from {
-			return // if its NAT has moved it, it must register afresh
-		}
-		if _, isPing := message.(*wire.KeepAlive); !allowance.Allow() && !isPing {
-			continue
-		}
-		switch message := message.(type) {
-		case *wire.KeepAlive:
-			m.send(message)
-		case *wire.Register:
-			b.register(m, message)
-		case *wire.Call:
-			b.passCall(m, message)
-		case *wire.Reply:
-			b.passReply(m, message)
-		}
+func (b *broker) hear(m *member, message wire.Message) {
+	if _, isPing := message.(*wire.KeepAlive); !m.allowance.Allow() && !isPing {
+		return
+	}
+	switch message := message.(type) {
+	case *wire.KeepAlive:
+		m.send(message)
+	case *wire.Register:
+		b.register(m, message)
+	case *wire.Call:
+		b.passCall(m, message)
+	case *wire.Reply:
+		b.passReply(m, message)
 	}
 }
 
@@ -86,6 +99,7 @@ func (b *broker) join(m *member) {
 }
 
 func (b *broker) leave(m *member) {
+	defer m.cut()
 	m.stopTest()
 	b.mu.Lock()
 	defer b.mu.Unlock()

@@ -24,8 +24,7 @@ const (
 )
 
 // A channel is either end of a rendezvous, which carries only signalling.
-// Sending on it never blocks, and an idle
-// one costs only the goroutine that reads it.
+// Sending on it never blocks, and needs a goroutine only while it writes.
 type channel struct {
 	conn   Conn
 	reader *wire.Reader

@@ -26,6 +26,7 @@ const (
 	callBack    // the answer to a reverse call; the caller then says what it is for
 	circuitHop  // from a circuit's caller to the relay
 	circuitStop // from the relay to the circuit's other end
+	becomeLean  // asks a tracker to exchange this QUIC connection for a lean link
 )
 
 // Path says how a Conn came about.

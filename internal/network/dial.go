@@ -232,12 +232,12 @@ func (h *Host) dialForWeights(ctx context.Context, id wire.PeerID, addr netip.Ad
 	return h.tcpFirst(ctx, id, addr)
 }
 
-// udpIsBlocked reports whether every rendezvous has had to do without QUIC.
+// udpIsBlocked reports whether every rendezvous has had to do without UDP.
 func (h *Host) udpIsBlocked() (blocked bool) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	for _, s := range h.sessions {
-		if s.quic != nil {
+		if s.link != nil {
 			return false
 		}
 		blocked = blocked || s.channel != nil
@@ -250,7 +250,6 @@ func (h *Host) tcpFirst(ctx context.Context, id wire.PeerID, addr netip.AddrPort
 	return h.either(ctx, id, addr, h.dialTCP, h.dialQUIC)
 }
 
-// quicFirst is also for a rendezvous, which shows a tracker our UDP address.
 func (h *Host) quicFirst(ctx context.Context, id wire.PeerID, addr netip.AddrPort) (*transport.Stream, error) {
 	return h.either(ctx, id, addr, h.dialQUIC, h.dialTCP)
 }

@@ -9,10 +9,29 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// A peer's reports go to a tracker over TCP, which costs least, and tells each end
-// at once when the other's process dies. But a tracker has descriptors for only so
-// many. The other peers' reports are the second stream of their rendezvous's connection,
-// and so cost no handshake and little memory.
+// A rendezvous over UDP runs on a lean link (package lean), which costs the tracker
+// little memory and no goroutine.
+//
+// A peer's reports go over TCP, which tells each end at once when the other's process dies.
+// But a tracker has room for only so many of those connections. The other peers' reports
+// are a second stream on the link of their rendezvous.
+
+// dialLean is the dialer for a rendezvous over UDP.
+func (h *Host) dialLean(ctx context.Context, id wire.PeerID, addr netip.AddrPort) (*transport.Stream, error) {
+	p, err := h.dialQUIC(ctx, id, addr)
+	if err != nil {
+		return nil, err
+	}
+	if err := (opening{Protocol: becomeLean}).send(p); err != nil {
+		return nil, err
+	}
+	return h.sockets.DialLean(ctx, p)
+}
+
+// leanFirst is for a rendezvous, which shows a tracker our UDP address if it can.
+func (h *Host) leanFirst(ctx context.Context, id wire.PeerID, addr netip.AddrPort) (*transport.Stream, error) {
+	return h.either(ctx, id, addr, h.dialLean, h.dialTCP)
+}
 
 // tcpOrSecondStream is the dialer for the Tracker protocol.
 func (h *Host) tcpOrSecondStream(ctx context.Context, id wire.PeerID, addr netip.AddrPort) (*transport.Stream, error) {
@@ -30,36 +49,20 @@ func (h *Host) openSecondStream(ctx context.Context, id wire.PeerID, addr netip.
 			return nil, err
 		}
 		if c != nil {
-			return c.NextStream(ctx)
+			return c.Open()
 		}
 	}
 	return h.dialQUIC(ctx, id, addr)
 }
 
-// isMultiplexed reports whether reports share a connection with the rendezvous on p.
-func isMultiplexed(p *transport.Stream) bool { return p.OverUDP() && p.QUIC().Streams() > 1 }
+// isMultiplexed reports whether reports share a link with the rendezvous on p.
+func isMultiplexed(p *transport.Stream) bool { return p.Lean() != nil && p.Lean().Streams() > 1 }
 
-// longestSilence returns how long a rendezvous may go without a message. QUIC may get
+// longestSilence returns how long a rendezvous may go without a message. A lean link may get
 // a second stream meanwhile, and finds out for itself when the other end is dead.
 func longestSilence(overUDP bool) time.Duration {
 	if overUDP {
 		return 2 * multiplexedPingEvery
 	}
 	return 2*pingEvery + pingTimeout
-}
-
-// serveSecondStreams is the tracker's side. It takes one at a time, until the connection ends.
-func (h *Host) serveSecondStreams(c *transport.QUICConn) {
-	for {
-		p, err := c.NextStream(h.ctx)
-		if err != nil {
-			return
-		}
-		o, err := awaitOpening(h.ctx, p)
-		if err != nil || o.Protocol != Tracker || o.Path != Direct || h.isFull(p.Remote(), p.From().Addr()) {
-			p.Abort()
-			continue
-		}
-		h.handle(p, o)
-	}
 }

@@ -53,7 +53,7 @@ func TestReportsShareTheRendezvousWhenATrackerHasNoDescriptors(t *testing.T) {
 
 	// A retired tracker must still be sent the catalogue that retires it.
 	peer.SetTrackers(nil)
-	eventually(t, "the rendezvous to end", func() bool { return c.(*conn).QUIC().Streams() == 1 })
+	eventually(t, "the rendezvous to end", func() bool { return c.(*conn).Lean().Streams() == 1 })
 	if err := roundTrip(c, 1000); err != nil {
 		t.Errorf("the stream ended with its rendezvous: %v", err)
 	}

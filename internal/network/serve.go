@@ -19,6 +19,10 @@ func (h *Host) serve(p *transport.Stream) {
 		p.Abort() // circuits do not nest, and say nothing about anybody's address
 		return
 	}
+	if p.Lean() != nil && o.Protocol != Rendezvous && o.Protocol != Tracker {
+		p.Abort()
+		return
+	}
 	switch why := h.denial(p); {
 	case why != wire.Admitted:
 		h.serveDenied(p, o, why)
@@ -28,10 +32,9 @@ func (h *Host) serve(p *transport.Stream) {
 		h.serveMirror(h.newConn(p, o, false), p)
 	case h.isFull(p.Remote(), p.From().Addr()):
 		p.Abort()
+	case o.Protocol == becomeLean && h.broker != nil:
+		_ = h.sockets.AcceptLean(p, h.serve) // the peer will dial again
 	case o.Protocol == Rendezvous && h.broker != nil:
-		if p.OverUDP() {
-			go h.serveSecondStreams(p.QUIC())
-		}
 		h.broker.serve(h.newConn(p, o, false), p)
 	case o.Protocol == circuitHop && h.relay != nil:
 		h.serveHop(h.pace(p, o), o.Target)

@@ -19,7 +19,7 @@ const (
 	// have changed: somebody may have opened or shut a port on the router.
 	recheckEvery = 10 * time.Minute
 
-	// leastUDPWait doubles, up to recheckEvery, between tries to get from TCP back to QUIC.
+	// leastUDPWait doubles, up to recheckEvery, between tries to get from TCP back to UDP.
 	leastUDPWait = 2 * time.Second
 )
 
@@ -37,7 +37,7 @@ type session struct {
 
 	// These are zero while there is no rendezvous.
 	channel *channel
-	quic    *transport.QUICConn // beneath the channel, unless that is TCP
+	link    *transport.LeanConn // beneath the channel, unless that is TCP
 	seenAt  netip.AddrPort      // our UDP address, as the tracker sees it
 	verdict *wire.Verdict
 }
@@ -71,7 +71,7 @@ func (s *session) run(ctx context.Context) {
 
 // meet keeps a rendezvous, until it breaks.
 func (s *session) meet(ctx context.Context) error {
-	p, err := s.dial(ctx, s.host.quicFirst)
+	p, err := s.dial(ctx, s.host.leanFirst)
 	if err != nil {
 		return err
 	}
@@ -102,13 +102,13 @@ func (s *session) dial(ctx context.Context, by dialer) (*transport.Stream, error
 	return s.host.dialAddrs(ctx, s.tracker.ID, s.tracker.Addrs, by)
 }
 
-// seekUDP returns a stream over QUIC, or nil if ctx ends first.
+// seekUDP returns a stream over UDP, or nil if ctx ends first.
 func (s *session) seekUDP(ctx context.Context) *transport.Stream {
 	for wait := leastUDPWait; ; wait = min(2*wait, recheckEvery) {
 		if sleep(ctx, wait/2+rand.N(wait/2)); ctx.Err() != nil {
 			return nil
 		}
-		if p, err := s.dial(ctx, s.host.dialQUIC); err == nil {
+		if p, err := s.dial(ctx, s.host.dialLean); err == nil {
 			return p
 		}
 	}
@@ -123,7 +123,7 @@ func (s *session) hold(ctx context.Context, p *transport.Stream) error {
 	}
 	ch := newChannel(c)
 	defer ch.cut()
-	s.setChannel(ch, p.QUIC())
+	s.setChannel(ch, p.Lean())
 	defer s.setChannel(nil, nil)
 
 	ctx, cancel := context.WithCancel(ctx)
@@ -158,8 +158,8 @@ func (s *session) hold(ctx context.Context, p *transport.Stream) error {
 }
 
 // awaitAnswer pings or redials the tracker now. Once that has spoken, it returns
-// the connection beneath the rendezvous, if that is QUIC.
-func (s *session) awaitAnswer(ctx context.Context) (*transport.QUICConn, error) {
+// the lean link beneath the rendezvous, if there is one.
+func (s *session) awaitAnswer(ctx context.Context) (*transport.LeanConn, error) {
 	h := s.host
 	h.mu.Lock()
 	answered := s.answered.next()
@@ -172,14 +172,14 @@ func (s *session) awaitAnswer(ctx context.Context) (*transport.QUICConn, error) 
 	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	return s.quic, nil
+	return s.link, nil
 }
 
-func (s *session) setChannel(ch *channel, beneath *transport.QUICConn) {
+func (s *session) setChannel(ch *channel, beneath *transport.LeanConn) {
 	h := s.host
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	s.channel, s.quic, s.seenAt, s.verdict = ch, beneath, netip.AddrPort{}, nil
+	s.channel, s.link, s.seenAt, s.verdict = ch, beneath, netip.AddrPort{}, nil
 	if ch != nil {
 		ch.send(h.registration())
 		h.joined.fire()

@@ -51,7 +51,7 @@ func Lock(dir string) (io.Closer, error) {
 
 // Identity returns the id that a node in dir has or will have, so that it can be named before it starts.
 func Identity(dir string) (wire.PeerID, error) {
-	key, err := readKey(dir)
+	key, err := ReadKey(dir)
 	if errors.Is(err, fs.ErrNotExist) {
 		var lock io.Closer
 		lock, err = Lock(dir)
@@ -77,7 +77,7 @@ func CatalogPath(dir string) string { return metadata.CatalogPath(filepath.Join(
 
 // readOrMakeKey must be called with dir locked.
 func readOrMakeKey(dir string) (ed25519.PrivateKey, error) {
-	if key, err := readKey(dir); !errors.Is(err, fs.ErrNotExist) {
+	if key, err := ReadKey(dir); !errors.Is(err, fs.ErrNotExist) {
 		return key, err
 	}
 	_, key, err := ed25519.GenerateKey(nil)
@@ -97,7 +97,8 @@ func readOrMakeKey(dir string) (ed25519.PrivateKey, error) {
 
 var errDamagedKey = errors.New("damaged")
 
-func readKey(dir string) (ed25519.PrivateKey, error) {
+// ReadKey returns the key of the node in dir.
+func ReadKey(dir string) (ed25519.PrivateKey, error) {
 	path := filepath.Join(dir, KeyFile)
 	text, err := os.ReadFile(path)
 	if err != nil {

@@ -153,8 +153,10 @@ func (n *Node) start() error {
 	if err != nil {
 		return err
 	}
+	self := wire.Peer{ID: wire.PeerID(key.Public().(ed25519.PublicKey)), Role: n.cfg.Role}
 	n.host, err = n.listen(network.Config{
-		Key: key, Ticket: n.cfg.Invite.Ticket.Private(), Role: n.cfg.Role, Listen: n.cfg.Listen, Trackers: n.library.Trackers(),
+		Key: key, Ticket: n.cfg.Invite.Ticket.Private(), Role: n.cfg.Role, Listen: n.cfg.Listen,
+		Trackers: trackerclient.FirstChoice(self, n.library.Trackers()),
 		MaxConns: n.cfg.MaxConns, NoRelay: n.cfg.NoRelay, RelayBytesPerS: n.cfg.UpBytesPerS,
 		Paused: n.cfg.Paused != "", Pacing: n.cfg.pacing(), Sibling: n.cfg.siblingHost(), Edge: n.cfg.Edge, Log: n.log,
 	})

@@ -13,7 +13,7 @@ import (
 const maxQueued = 256
 
 // outbox is the messages for one peer, in order. Whoever finds it idle does the
-// writing, so an idle session costs only the goroutine that reads.
+// writing, so an idle session needs no goroutine for it.
 type outbox struct {
 	conn    network.Conn
 	buffers *sync.Pool            // of *[]byte, shared by all outboxes

@@ -30,39 +30,36 @@ type session struct {
 	vouched   bool        // it has been sent this tracker's voucher
 }
 
-// serve runs a session to its end.
+// serve begins a session. It may return before that ends.
 func (t *Tracker) serve(ctx context.Context, conn network.Conn) {
-	defer conn.Close()
-	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
 	allowance := t.admit(conn.Subnet())
 	if allowance == nil {
+		_ = conn.Close()
 		return
 	}
 	charge := func(bytes int) error { return allowance.spend(ctx, bytes/bytesPerUnit) }
 	s := &session{conn: conn, out: outbox{conn: conn, buffers: &t.buffers, charge: charge}}
-	defer t.dismiss(s)
+	stop := context.AfterFunc(ctx, func() { _ = conn.Close() })
 
 	r := wire.NewReader(meteredReader{ctx, conn, allowance})
 	r.Weights = wire.RefuseWeights
-	for {
-		if err := t.converse(ctx, s, r, allowance); err != nil {
+	listener := &network.Listener{
+		Conn: conn, Reader: r, Silence: wire.Silence,
+		Handle: func(m wire.Message) error { return t.converse(ctx, s, m, allowance) },
+		Done: func(err error) {
 			if !errors.Is(err, io.EOF) && ctx.Err() == nil {
 				t.cfg.Log.Debug("a peer is gone", "peer", conn.Remote(), "error", err)
 			}
-			return
-		}
+			stop()
+			t.dismiss(s)
+			_ = conn.Close()
+		},
 	}
+	listener.Listen()
 }
 
-// converse reads one message, and answers it.
-func (t *Tracker) converse(ctx context.Context, s *session, r *wire.Reader, allowance *allowance) error {
-	if err := s.conn.SetReadDeadline(time.Now().Add(wire.Silence)); err != nil {
-		return err
-	}
-	m, err := r.Read()
-	if err != nil {
-		return err
-	}
+// converse answers one message.
+func (t *Tracker) converse(ctx context.Context, s *session, m wire.Message, allowance *allowance) (err error) {
 	if err := allowance.spend(ctx, cost(m)); err != nil {
 		return err
 	}

@@ -164,6 +164,9 @@ func (r *Reader) Read() (Message, error) {
 	}
 }
 
+// Buffered returns how many bytes the Reader has taken from the stream and has yet to decode.
+func (r *Reader) Buffered() int { return r.r.Buffered() }
+
 // ReadOne reads the only message of a stream, which must be an M with at most
 // fieldLimit bytes of fields and no weights.
 func ReadOne[M Message](stream io.Reader, fieldLimit int) (M, error) {

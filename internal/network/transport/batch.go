@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"golang.org/x/net/ipv4"
+
+	"github.com/kestrel-commons/kestrel/internal/network/lean"
 )
 
 const (
@@ -29,9 +31,12 @@ const (
 // QUIC acknowledges whatever it has been handed, and a prompt reader hands it two packets
 // at a time. The acknowledgements for 300 Mbit/s then fill most of a 10 Mbit/s uplink, and
 // most of the CPU goes on waking up.
+//
+// It also takes out the packets of lean links. QUIC would pass them on, but through a queue of only 32.
 type batchingSocket struct {
 	*net.UDPConn
 	batches *ipv4.PacketConn
+	lean    *lean.Endpoint
 
 	packets int // since counting began
 	since   time.Time
@@ -39,23 +44,43 @@ type batchingSocket struct {
 	run     int // packets since the socket was last empty
 }
 
-func newBatchingSocket(c *net.UDPConn) *batchingSocket {
-	return &batchingSocket{UDPConn: c, batches: ipv4.NewPacketConn(c)}
+func newBatchingSocket(c *net.UDPConn, links *lean.Endpoint) *batchingSocket {
+	return &batchingSocket{UDPConn: c, batches: ipv4.NewPacketConn(c), lean: links}
 }
 
 // ReadBatch is how QUIC reads, except on Windows.
-func (s *batchingSocket) ReadBatch(messages []ipv4.Message, flags int) (int, error) {
-	began := time.Now()
-	n, err := s.batches.ReadBatch(messages, flags)
-	s.gather(began, n)
-	return n, err
+func (s *batchingSocket) ReadBatch(messages []ipv4.Message, flags int) (kept int, _ error) {
+	for kept == 0 {
+		began := time.Now()
+		n, err := s.batches.ReadBatch(messages, flags)
+		if err != nil {
+			return 0, err
+		}
+		s.gather(began, n)
+		for i := range messages[:n] {
+			m := &messages[i]
+			if s.lean.Receive(m.Buffers[0][:m.N], addrPortOf(m.Addr)) {
+				continue
+			}
+			if to := &messages[kept]; to != m { // QUIC knows its buffers by their places, so they must stay there
+				to.N, to.NN = copy(to.Buffers[0], m.Buffers[0][:m.N]), copy(to.OOB, m.OOB[:m.NN])
+				to.Addr, to.Flags = m.Addr, m.Flags
+			}
+			kept++
+		}
+	}
+	return kept, nil
 }
 
 func (s *batchingSocket) ReadFrom(b []byte) (int, net.Addr, error) {
-	began := time.Now()
-	n, from, err := s.UDPConn.ReadFrom(b)
-	s.gather(began, 1)
-	return n, from, err
+	for {
+		began := time.Now()
+		n, from, err := s.UDPConn.ReadFrom(b)
+		s.gather(began, 1)
+		if err != nil || !s.lean.Receive(b[:n], addrPortOf(from)) {
+			return n, from, err
+		}
+	}
 }
 
 // gather follows each read.

@@ -8,21 +8,26 @@ import (
 	"errors"
 	"net"
 	"net/netip"
-	"sync/atomic"
 	"time"
 
 	"github.com/apernet/quic-go"
 
+	"github.com/kestrel-commons/kestrel/internal/network/lean"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// connIDBytes makes a heartbeat's packet longer than the 42 bytes that a restarted
-// tracker would not answer with a reset.
+// connIDBytes makes even a short packet longer than the 42 bytes that a restarted
+// node would not answer with a reset.
 const connIDBytes = 12
 
-// quic-go hangs up on a finished handshake if 32 others wait to be accepted. So
-// those who accept do nothing else, and are several, in case one is kept from running.
-const quicAcceptors = 8
+// quicAcceptors returns how many goroutines are to accept connections. quic-go hangs up on a finished
+// handshake if 32 others are waiting, so a server has several, in case one is kept from running.
+func quicAcceptors(server bool) int {
+	if server {
+		return 8
+	}
+	return 1
+}
 
 // The windows of flow control. A stranger can fill the first with bytes that are out of order,
 // so only a node that has few connections, and downloads, begins with a large one.
@@ -39,7 +44,7 @@ func quicConfig(server bool) *quic.Config {
 	}
 	return &quic.Config{
 		Versions:                       []quic.Version{quic.Version1},
-		MaxIncomingStreams:             2, // the second is for reports to a tracker
+		MaxIncomingStreams:             1,
 		MaxIncomingUniStreams:          -1,
 		InitialStreamReceiveWindow:     first,
 		InitialConnectionReceiveWindow: first,
@@ -53,7 +58,7 @@ func quicConfig(server bool) *quic.Config {
 func (s *Sockets) listenQUIC(key ed25519.PrivateKey) error {
 	// Keys that survive a restart let a node reset its former connections at their
 	// next packet, instead of leaving them to time out.
-	keys, err := hkdf.Key(sha256.New, key, nil, "kestrel quic keys", 64)
+	keys, err := hkdf.Key(sha256.New, key, nil, "kestrel quic keys", 96)
 	if err != nil {
 		return err
 	}
@@ -61,12 +66,13 @@ func (s *Sockets) listenQUIC(key ed25519.PrivateKey) error {
 	if err != nil {
 		return err
 	}
+	s.lean = lean.NewEndpoint(socket, keys[64:])
 	// Dials leave by the listening socket too, which a punch relies on.
 	s.udp = &quic.Transport{
-		Conn:                newBatchingSocket(socket),
+		Conn:                newBatchingSocket(socket, s.lean),
 		ConnectionIDLength:  connIDBytes,
 		StatelessResetKey:   (*quic.StatelessResetKey)(keys[:32]),
-		TokenGeneratorKey:   (*quic.TokenGeneratorKey)(keys[32:]),
+		TokenGeneratorKey:   (*quic.TokenGeneratorKey)(keys[32:64]),
 		ConnContext:         s.admitQUIC,
 		VerifySourceAddress: func(from net.Addr) bool { return s.admission.Crowded(addrPortOf(from).Addr()) },
 	}
@@ -85,8 +91,23 @@ func (s *Sockets) admitQUIC(ctx context.Context, client *quic.ClientInfo) (conte
 	if !ok {
 		return nil, errors.New("too many connections")
 	}
-	context.AfterFunc(ctx, leave)
-	return ctx, nil
+	return context.WithValue(ctx, placeKey{}, place{leave, context.AfterFunc(ctx, leave)}), nil
+}
+
+// A place is what an Admission has given a connection.
+type place struct {
+	leave func()
+	keep  func() bool // stops the connection's end from calling leave
+}
+
+type placeKey struct{}
+
+// takePlace has the connection's place outlast it, until leave is called. It returns nil if there is none.
+func (c *QUICConn) takePlace() (leave func()) {
+	if p, ok := c.raw.Context().Value(placeKey{}).(place); ok && p.keep() {
+		return p.leave
+	}
+	return nil
 }
 
 // IsTurnedAway reports whether a QUIC dial failed because it was not admitted.
@@ -127,57 +148,39 @@ func (s *Sockets) Knock(addr netip.AddrPort) error {
 	return err
 }
 
-// A streamSource opens or accepts a connection's next stream.
+// A streamSource opens or accepts a connection's stream.
 type streamSource func(context.Context) (*quic.Stream, error)
 
-// firstStream makes a stream of a new connection, or else closes it.
+// firstStream makes a stream of a new connection, or else closes it. The connection ends with the stream.
 func (s *Sockets) firstStream(ctx context.Context, raw *quic.Conn, next streamSource) (*Stream, error) {
 	remote, err := certified(raw.ConnectionState().TLS.PeerCertificates)
+	var stream *quic.Stream
+	if err == nil {
+		stream, err = next(ctx)
+	}
 	if err != nil {
 		return nil, errors.Join(err, raw.CloseWithError(0, ""))
 	}
-	c := &QUICConn{raw: raw, sockets: s, remote: remote, next: next}
-	c.streams.Add(1)
-	defer c.release()
-	return c.NextStream(ctx)
+	return s.adopt(&Stream{
+		Conn:   quicStream{stream, raw},
+		remote: remote.id,
+		ticket: remote.ticket,
+		quic:   &QUICConn{raw: raw, sockets: s, remote: remote},
+		from:   func() netip.AddrPort { return addrPortOf(raw.RemoteAddr()) },
+		finish: stream.Close,
+		abort:  func() { _ = raw.CloseWithError(0, "") }, // it may be closed already
+	})
 }
 
-// A QUICConn is a QUIC connection, which lasts as long as any of its streams.
+// A QUICConn is a QUIC connection, which has one stream.
 type QUICConn struct {
 	raw     *quic.Conn
 	sockets *Sockets
 	remote  credentials
-	next    streamSource
-	streams atomic.Int32
 
 	window     governedWindow
 	governedAt netip.AddrPort // where the peer was when the window took over
 }
-
-// NextStream opens a stream if we dialled the connection, and otherwise waits for one.
-func (c *QUICConn) NextStream(ctx context.Context) (*Stream, error) {
-	stream, err := c.next(ctx)
-	if err != nil {
-		return nil, err
-	}
-	c.streams.Add(1)
-	return c.sockets.adopt(&Stream{
-		Conn:   quicStream{stream, c.raw},
-		remote: c.remote.id,
-		ticket: c.remote.ticket,
-		quic:   c,
-		from:   func() netip.AddrPort { return addrPortOf(c.raw.RemoteAddr()) },
-		finish: stream.Close,
-		abort: func() {
-			c.release()
-			stream.CancelRead(0)
-			stream.CancelWrite(0)
-		},
-	})
-}
-
-// Streams returns how many are open.
-func (c *QUICConn) Streams() int { return int(c.streams.Load()) }
 
 // packetOverhead is about what QUIC adds to a stream's bytes in each packet.
 const packetOverhead = 40
@@ -196,12 +199,6 @@ func (c *QUICConn) follow(bytesPerS float64) {
 	if addr := addrPortOf(c.raw.RemoteAddr()); addr != c.governedAt {
 		c.governedAt = addr
 		c.raw.SetCongestionControl(&c.window)
-	}
-}
-
-func (c *QUICConn) release() {
-	if c.streams.Add(-1) == 0 {
-		_ = c.raw.CloseWithError(0, "") // it may be closed already
 	}
 }
 

@@ -20,6 +20,8 @@ import (
 	"time"
 
 	"github.com/apernet/quic-go"
+
+	"github.com/kestrel-commons/kestrel/internal/network/lean"
 )
 
 // HandshakeTimeout is how long a stranger may take to prove who it is, and then
@@ -51,9 +53,11 @@ type Sockets struct {
 	admission  Admission
 	tls        *tls.Config
 	quicConfig *quic.Config
+	acceptors  int
 	tcp        *net.TCPListener
 	udp        *quic.Transport
 	quic       *quic.Listener
+	lean       *lean.Endpoint
 
 	ctx    context.Context // ends at close
 	cancel context.CancelFunc
@@ -71,6 +75,7 @@ func Listen(cfg Config) (*Sockets, error) {
 		return nil, fmt.Errorf("cannot listen on %q: %w", addr, err)
 	}
 	s := &Sockets{admission: cfg.Admission, quicConfig: quicConfig(cfg.Server), streams: make(map[*Stream]struct{})}
+	s.acceptors = quicAcceptors(cfg.Server)
 	s.tls, err = newTLSConfig(key, cfg.Ticket)
 	if err != nil {
 		return nil, err
@@ -102,7 +107,7 @@ func (s *Sockets) bind(key ed25519.PrivateKey, addr *net.TCPAddr) error {
 // Accept hands each stream that a peer makes to serve, in a goroutine of its own.
 func (s *Sockets) Accept(serve func(*Stream)) {
 	s.loops.Go(func() { s.acceptTCP(serve) })
-	for range quicAcceptors {
+	for range s.acceptors {
 		s.loops.Go(func() { s.acceptQUIC(serve) })
 	}
 }
@@ -153,6 +158,7 @@ func (s *Sockets) Close() error {
 	for _, p := range s.Streams() {
 		p.abort()
 	}
+	s.lean.Close()
 	err = errors.Join(err, s.closeQUIC())
 	s.loops.Wait()
 	return err

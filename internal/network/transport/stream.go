@@ -18,12 +18,13 @@ const (
 	lingerBytes = 1 << 20
 )
 
-// A Stream is an encrypted byte stream to a proven peer, over TCP, QUIC or a circuit.
+// A Stream is an encrypted byte stream to a proven peer, over TCP, QUIC, a lean link or a circuit.
 type Stream struct {
 	net.Conn
 	remote wire.PeerID
 	ticket Ticket
 	quic   *QUICConn
+	lean   *LeanConn
 	tcp    *net.TCPConn
 	relay  wire.PeerID
 	from   func() netip.AddrPort
@@ -50,11 +51,11 @@ func (p *Stream) Relay() wire.PeerID { return p.relay }
 // TCP returns the socket, if the stream has one of its own.
 func (p *Stream) TCP() *net.TCPConn { return p.tcp }
 
-// QUIC returns the connection, if the stream is part of one.
-func (p *Stream) QUIC() *QUICConn { return p.quic }
+// Lean returns the lean link, if the stream is part of one.
+func (p *Stream) Lean() *LeanConn { return p.lean }
 
-// OverUDP reports whether QUIC is not nil.
-func (p *Stream) OverUDP() bool { return p.quic != nil }
+// OverUDP reports whether the stream is part of a QUIC connection or a lean link.
+func (p *Stream) OverUDP() bool { return p.quic != nil || p.lean != nil }
 
 // Abort frees everything at once. Unlike Close, it may discard what has been written.
 func (p *Stream) Abort() { p.abort() }

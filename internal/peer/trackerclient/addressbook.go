@@ -66,10 +66,7 @@ func (b *addressBook) note(lists [][]wire.Source, now time.Time) {
 			old, known := b.peers[source.ID]
 			b.peers[source.ID] = contact{source.Peer, now}
 			if !known || !slices.Equal(old.Addrs, source.Addrs) {
-				select {
-				case b.changed <- struct{}{}:
-				default:
-				}
+				poke(b.changed)
 			}
 		}
 	}

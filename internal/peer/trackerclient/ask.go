@@ -26,7 +26,7 @@ const (
 // models spread over the trackers.
 type subject struct {
 	model manifest.ModelID // zero if any tracker will do
-	turn  uint64           // the tracker to prefer, counting round the catalogue's list
+	turn  uint64           // the tracker to prefer, counting round the node's links
 	bulky bool             // the answer takes a while to arrive
 }
 
@@ -114,9 +114,9 @@ func ask[A wire.Message](ctx context.Context, d *Client, subj subject, query wir
 	}
 }
 
-// triedAll reports whether every tracker has been dialled at least once.
+// triedAll reports whether every tracker that the node needs has been dialled at least once.
 func (d *Client) triedAll() bool {
-	return d.links != nil && !slices.ContainsFunc(d.links, func(l *link) bool { return !l.tried })
+	return d.links != nil && len(d.links) >= len(d.chosen()) && !slices.ContainsFunc(d.links, func(l *link) bool { return !l.tried })
 }
 
 // call sends a query, and returns how long to wait before asking elsewhere too.

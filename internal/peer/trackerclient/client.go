@@ -1,6 +1,6 @@
-// Package trackerclient is a peer's client of all the trackers.
+// Package trackerclient is a peer's client of the trackers.
 //
-// It keeps a stream open to each, tells them all what the node holds, passes
+// It keeps a stream open to each (or to two of many: choose.go), tells them what the node holds, passes
 // the catalogue both ways, and puts each question to one tracker, turning to
 // another when that one is late. Trackers are only advisers: what they send is
 // checked against the operator's signature, or is merely a place to try. When
@@ -50,11 +50,13 @@ type Client struct {
 	started  time.Time
 	orders   chan *wire.Orders
 	book     *addressBook
+	rechoose chan struct{} // other trackers may be needed
 
 	voucherFile string
 
 	mu       sync.Mutex    // also guards links and sessions
-	links    []*link       // in the catalogue's order
+	trackers []wire.Peer   // all of them, in the order that the node prefers
+	links    []*link       // to the first few of those
 	changed  chan struct{} // closed when a session opens, ends or gets a new State
 	leader   *session      // whose orders a donor takes
 	load     func() (upBytesPerS int64, load float64)
@@ -90,6 +92,7 @@ func New(cfg Config) *Client {
 		orders:   make(chan *wire.Orders, maxWaitingOrders),
 		book:     openAddressBook(cfg.PeersPath, isSeed),
 		changed:  make(chan struct{}),
+		rechoose: make(chan struct{}, 1),
 		searches: searches{byRef: make(map[manifest.Ref]search)},
 
 		voucherFile: cfg.VoucherFile,
@@ -117,31 +120,34 @@ func (d *Client) Run(ctx context.Context) error {
 			return nil
 		case <-libraryChanged:
 		case <-hostChanged:
+		case <-d.rechoose:
 		}
 	}
 }
 
 // Reconnect is for when the Host's pause ends. The trackers are dialled at once.
 func (d *Client) Reconnect() {
-	d.host.SetTrackers(d.library.Trackers())
 	d.mu.Lock()
+	d.host.SetTrackers(d.chosen())
 	d.gaveUp = time.Time{}
 	d.mu.Unlock()
 	d.redialNow()
 }
 
-// followTrackers gives each of the library's trackers a link, ends the other
+// followTrackers gives each of the chosen trackers a link, ends the other
 // links, and has the sessions pass on whatever has changed.
 func (d *Client) followTrackers(ctx context.Context, running *sync.WaitGroup) {
-	trackers := d.library.Trackers()
-	d.host.SetTrackers(trackers)
+	all := preferred(d.host.Self(), d.library.Trackers())
 
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	d.trackers = all
+	trackers := d.chosen()
+	d.host.SetTrackers(trackers)
 	links := make([]*link, len(trackers))
 	for i, tracker := range trackers {
-		if known := slices.IndexFunc(d.links, func(l *link) bool { return l.tracker.ID == tracker.ID }); known >= 0 {
-			links[i] = d.links[known]
+		if known := d.linkTo(tracker.ID); known != nil {
+			links[i] = known
 			links[i].tracker = tracker // a new address matters only at the next dial
 			continue
 		}
@@ -163,7 +169,17 @@ func (d *Client) followTrackers(ctx context.Context, running *sync.WaitGroup) {
 	d.linksChanged()
 }
 
-// sessions yields the open sessions, in the catalogue's order.
+// linkTo returns nil if the node does not keep in touch with that tracker.
+func (d *Client) linkTo(id wire.PeerID) *link {
+	for _, l := range d.links {
+		if l.tracker.ID == id {
+			return l
+		}
+	}
+	return nil
+}
+
+// sessions yields the open sessions, in order of preference.
 func (d *Client) sessions(yield func(*session) bool) {
 	for _, l := range d.links {
 		if l.session != nil && !yield(l.session) {

@@ -72,10 +72,7 @@ func (d *Client) redialNow() {
 	defer d.mu.Unlock()
 	for _, l := range d.links {
 		if l.session == nil {
-			select {
-			case l.hurry <- struct{}{}:
-			default:
-			}
+			poke(l.hurry)
 		}
 	}
 }

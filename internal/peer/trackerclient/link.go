@@ -29,6 +29,7 @@ type link struct {
 	failure    error         // of the last dial or session
 	failedDial time.Time     // when the last dial that failed began
 	refusal    error         // why the tracker will not have this node; see ShutOut
+	outage     *outage       // nil unless it has failed since it was last ready
 }
 
 // keep holds a session open with a tracker, or tries to, until ctx ends.
@@ -78,6 +79,9 @@ func (d *Client) setSession(l *link, s *session, failure error) {
 		d.noteRefusal(l, refusal)
 	}
 	l.session, l.tried, l.failure = s, true, failure
+	if s == nil {
+		d.noteOutage(l)
+	}
 	d.linksChanged()
 }
 

@@ -181,6 +181,9 @@ func (s *session) handle(m wire.Message, now time.Time) error {
 		s.takeDenial(m)
 	case *wire.State:
 		s.d.noteRefusal(s.link, nil)
+		if m.Ready {
+			s.d.endOutage(s.link)
+		}
 		if !s.greeted || m.Ready != s.state.Ready || m.CatalogVersion != s.state.CatalogVersion || !slices.Equal(m.Models, s.state.Models) {
 			s.state, s.greeted, s.steady = *m, true, common(s.steady, m.Models)
 			s.sendWithin(0)

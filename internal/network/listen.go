@@ -1,0 +1,45 @@
+package network
+
+import (
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// A Listener reads the messages of a Conn that is mostly idle. Over a lean link it has no
+// goroutine between messages, which spares a large tracker a hundred thousand stacks.
+type Listener struct {
+	Conn    Conn
+	Reader  *wire.Reader  // of Conn
+	Silence time.Duration // the longest wait for a message
+
+	Handle func(wire.Message) error // is called for one message at a time
+	Done   func(error)              // is called once, when reading or Handle has failed
+}
+
+// Listen may return before Done is called.
+func (l *Listener) Listen() {
+	if l.await() {
+		l.read()
+	}
+}
+
+func (l *Listener) read() {
+	for more := true; more; more = l.await() {
+		m, err := l.Reader.Read()
+		if err == nil {
+			err = l.Handle(m)
+		}
+		if err != nil {
+			l.Done(err)
+			return
+		}
+	}
+}
+
+// await reports whether the caller is to read the next message. If not, another goroutine will.
+func (l *Listener) await() bool {
+	_ = l.Conn.SetReadDeadline(time.Now().Add(l.Silence)) // if this fails, so does the read
+	plain, ok := l.Conn.(*conn)
+	return !ok || l.Reader.Buffered() > 0 || !plain.Park(l.read)
+}

@@ -1,0 +1,145 @@
+//go:build linux
+
+package main
+
+import (
+	"context"
+	"crypto/ed25519"
+	"encoding/json"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"os"
+	"sync/atomic"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/model/metadata"
+	"github.com/kestrel-commons/kestrel/internal/model/publish"
+	"github.com/kestrel-commons/kestrel/internal/node"
+	"github.com/kestrel-commons/kestrel/internal/store"
+)
+
+// peersPerProcess keeps a crowd's garbage collections short, since they count as waits too.
+const peersPerProcess = 2500
+
+// A crowd is the peers of one process. They share a copy of the model and of its manifest.
+type crowd struct {
+	options
+	model      *manifest.Manifest
+	library    *metadata.Store
+	origin     *store.Origin
+	trackerKey ed25519.PrivateKey // signs the vouchers of the donors that the swarm begins with
+	scratch    string
+
+	members []atomic.Pointer[member] // nil until it has joined
+	tally   tally
+	fail    context.CancelCauseFunc
+}
+
+// beCrowd writes a line of figures every second, until ctx ends.
+func beCrowd(ctx context.Context, o options, out io.Writer) (err error) {
+	c := &crowd{options: o, members: make([]atomic.Pointer[member], o.count)}
+	c.scratch, err = os.MkdirTemp(o.dir, "crowd-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(c.scratch)
+	if err := c.open(); err != nil {
+		return err
+	}
+	running, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	c.fail = fail
+
+	for slot := range c.members {
+		time.AfterFunc(rand.N(o.joinWithin), func() { c.join(running, slot, true) })
+	}
+	go c.each(running, lookupsPerS, (*member).lookUp)
+	go c.each(running, demandsPerS, (*member).askDemand)
+	go c.each(running, neighboursPerS, (*member).askNeighbours)
+	go c.each(running, departuresPerS, func(m *member, _ time.Time) {
+		if c.members[m.slot].CompareAndSwap(m, nil) {
+			m.leave()
+			c.join(running, m.slot, false)
+		}
+	})
+
+	for running.Err() == nil {
+		end := time.Now().Truncate(time.Second).Add(time.Second)
+		time.Sleep(time.Until(end))
+		if err := json.NewEncoder(out).Encode(c.figures(end)); err != nil {
+			return err
+		}
+	}
+	if ctx.Err() != nil {
+		return nil
+	}
+	return context.Cause(running)
+}
+
+func (c *crowd) open() error {
+	folder, err := publish.Open(operatorDir(c.dir))
+	if err != nil {
+		return err
+	}
+	snapshot, err := folder.Snapshot()
+	if err != nil {
+		return err
+	}
+	c.library, err = metadata.Open(c.scratch, snapshot.Catalog.Invite())
+	if err != nil {
+		return err
+	}
+	if _, err := c.library.Offer(snapshot.Envelope); err != nil {
+		return err
+	}
+	source := snapshot.Sources[0]
+	c.model, err = c.library.Add(source.Manifest.Raw())
+	if err != nil {
+		return err
+	}
+	c.trackerKey, err = node.ReadKey(trackerDir(c.dir, 0))
+	if err != nil {
+		return err
+	}
+	c.origin = store.NewOrigin()
+	return c.origin.Set(store.Source{Manifest: c.model, Paths: source.Paths, ChunkHashes: source.ChunkHashes})
+}
+
+// join fills a slot with a new peer. A founder is one that the swarm begins with.
+func (c *crowd) join(ctx context.Context, slot int, founder bool) {
+	m, err := newMember(ctx, c, slot, founder)
+	if err != nil {
+		c.fail(fmt.Errorf("starting peer %d: %w", c.first+slot, err))
+		return
+	}
+	c.members[slot].Store(m)
+}
+
+// each has every member do something at random moments, at a mean rate. It keeps
+// to those moments however long the earlier calls take.
+func (c *crowd) each(ctx context.Context, perS float64, do func(m *member, due time.Time)) {
+	meanGap := float64(time.Second) / (perS * c.busy * float64(c.count))
+	for due := time.Now(); ctx.Err() == nil; {
+		due = due.Add(time.Duration(rand.ExpFloat64() * meanGap))
+		time.Sleep(time.Until(due))
+		if m := c.members[rand.IntN(c.count)].Load(); m != nil {
+			go do(m, due)
+		}
+	}
+}
+
+// figures returns those of the second that has just ended.
+func (c *crowd) figures(end time.Time) figures {
+	f := c.tally.take()
+	f.UnixS = end.Unix()
+	for i := range c.members {
+		if m := c.members[i].Load(); m != nil {
+			sessions := m.client.Trackers()
+			f.Sessions += sessions
+			f.InTouch += min(sessions, 1)
+		}
+	}
+	return f
+}

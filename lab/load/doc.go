@@ -1,0 +1,18 @@
+// Load measures trackers under a crowd of peers.
+//
+//	go run ./lab/load run -program bin/kestrel [-peers N] [-for D] [-restart]
+//
+// runs the real program as one tracker on 4 cores, and the crowd in other processes on the same machine. Its
+// last line is the p99 of the lookups and the tracker's peak memory. With -restart it also kills the tracker,
+// starts it with an empty disk, and times its catching up.
+//
+// Each peer has its own key, address, sockets and client of the trackers. Only its weights are make-believe.
+// member.go says what it does.
+//
+// The parts can also be started by hand, on several machines that have the same copy of DIR:
+//
+//	load prepare -dir DIR HOST:PORT...            once: a model, and a swarm with those trackers
+//	load tracker -dir DIR -nth N -crowding 1000   a tracker that lets many peers share an address
+//	load crowd -dir DIR -peers N -first N -count N -ip IP > FILE
+//	load report FILE...                           the crowds' figures, over time
+package main

@@ -1,0 +1,49 @@
+//go:build linux
+
+package main
+
+import (
+	"bytes"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"testing"
+	"time"
+)
+
+// TestMain lets the test's own program be started as a crowd.
+func TestMain(m *testing.M) {
+	if len(os.Args) > 1 && os.Args[1] == "crowd" {
+		main()
+		return
+	}
+	os.Exit(m.Run())
+}
+
+// The run fails if a lookup finds no holder, a peer is dropped or suspected, or the restarted tracker orders too soon.
+func TestASmallCrowdIsServedAndComesBack(t *testing.T) {
+	program := filepath.Join(t.TempDir(), "kestrel")
+	if out, err := exec.Command("go", "build", "-o", program, "../../cmd/kestrel").CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, out)
+	}
+	var out bytes.Buffer
+	err := run(t.Context(), options{
+		program: program, peers: 200, slices: 1000, joinWithin: time.Second / 4, busy: 10, measure: 2 * time.Second, restart: true,
+	}, &out)
+	if err != nil || !regexp.MustCompile(`\np99 lookup: [0-9.]+ ms; memory: [1-9][0-9]* MB\n$`).Match(out.Bytes()) {
+		t.Fatalf("error %v, after:\n%s", err, &out)
+	}
+}
+
+func TestQuantilesRoundUp(t *testing.T) {
+	var h histogram
+	for ms := range 1000 {
+		h.add(time.Duration(1+ms) * time.Millisecond)
+	}
+	for q, want := range map[float64]float64{0.5: 500, 0.99: 990, 1: 1000} {
+		if got := h.quantileMs(q); got < want || got > bucketRatio*want {
+			t.Errorf("quantile %v is %v ms, want %v", q, got, want)
+		}
+	}
+}

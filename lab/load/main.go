@@ -1,0 +1,82 @@
+//go:build linux
+
+package main
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"log"
+	"os"
+	"os/signal"
+	"syscall"
+	"time"
+)
+
+// options are the flags of all the verbs.
+type options struct {
+	dir    string
+	peers  int
+	slices int
+
+	joinWithin time.Duration
+	busy       float64 // multiplies the rates of member.go
+
+	// For run.
+	program string
+	measure time.Duration
+	restart bool
+
+	// For crowd.
+	first, count int
+	ip           string
+
+	// For tracker.
+	nth, crowding int
+}
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	err := execute(ctx, os.Args[1:])
+	stop()
+	if err != nil {
+		log.Fatal(err)
+	}
+}
+
+func execute(ctx context.Context, args []string) error {
+	usage := errors.New("usage: load run|prepare|tracker|crowd|report [FLAGS]; see `go doc ./lab/load`")
+	if len(args) == 0 {
+		return usage
+	}
+	var o options
+	flags := flag.NewFlagSet(args[0], flag.ExitOnError)
+	flags.StringVar(&o.dir, "dir", "", "the swarm's `folder`")
+	flags.IntVar(&o.peers, "peers", 50_000, "peers in the whole swarm")
+	flags.IntVar(&o.slices, "slices", 100_000, "slices in the model")
+	flags.DurationVar(&o.joinWithin, "join", 75*time.Second, "the time in which the peers join")
+	flags.Float64Var(&o.busy, "busy", 1, "multiplies the rates of queries and of churn")
+	flags.StringVar(&o.program, "program", "bin/kestrel", "run: the built `kestrel`")
+	flags.DurationVar(&o.measure, "for", 2*time.Minute, "run: how long to measure")
+	flags.BoolVar(&o.restart, "restart", false, "run: also kill the tracker, and start it with an empty disk")
+	flags.IntVar(&o.first, "first", 0, "crowd: the number of its first peer")
+	flags.IntVar(&o.count, "count", peersPerProcess, "crowd: how many peers it has")
+	flags.StringVar(&o.ip, "ip", "", "crowd: the address that they share (default: each has a network of its own on loopback)")
+	flags.IntVar(&o.nth, "nth", 0, "tracker: which one, counting from 0")
+	flags.IntVar(&o.crowding, "crowding", 1, "tracker: multiplies the limits on one network")
+	_ = flags.Parse(args[1:]) // it exits if they are wrong
+
+	switch args[0] {
+	case "run":
+		return run(ctx, o, os.Stdout)
+	case "prepare":
+		return prepare(ctx, o.dir, o.slices, flags.Args())
+	case "tracker":
+		return beTracker(ctx, o)
+	case "crowd":
+		return beCrowd(ctx, o, os.Stdout)
+	case "report":
+		return report(flags.Args(), os.Stdout)
+	}
+	return usage
+}

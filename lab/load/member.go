@@ -1,0 +1,223 @@
+//go:build linux
+
+package main
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/network"
+	"github.com/kestrel-commons/kestrel/internal/peer/trackerclient"
+	"github.com/kestrel-commons/kestrel/internal/store"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// What each peer does in a second, on average. The queries are those of 2,000 chats among 50,000 peers.
+const (
+	lookupsPerS    = 5400.0 / 50_000 // each is followed by a report
+	demandsPerS    = 2000.0 / 50_000
+	neighboursPerS = 600.0 / 50_000
+	departuresPerS = 0.15 / 3600 // a newcomer takes the place of each
+
+	askedNeighbours = 12
+)
+
+// The donors begin with 11 copies of everything, so the tracker has more to order. Chatters
+// hold most of the hot slices, where nine lookups in ten go.
+const (
+	donorEvery = 8
+	copies     = 11
+	hotSlices  = 300
+	hotShare   = 0.9
+)
+
+// firstPort is below the ports that dials draw on, of which listeners would otherwise take most.
+const firstPort = 10_000
+
+// A member is a real Host and Client. It gains a slice without fetching it, and answers audits from the model's file.
+type member struct {
+	*store.Origin
+	crowd  *crowd
+	slot   int
+	host   *network.Host
+	client *trackerclient.Client
+	ctx    context.Context // ends when it leaves
+	cancel context.CancelFunc
+
+	mu      sync.Mutex
+	held    map[manifest.ModelID]struct{} // by the start of the slice's hash
+	watcher func(store.Event)
+}
+
+func newMember(ctx context.Context, c *crowd, slot int, founder bool) (*member, error) {
+	m := &member{Origin: c.origin, crowd: c, slot: slot, held: make(map[manifest.ModelID]struct{})}
+	n, role := c.first+slot, wire.Chatter
+	if n%donorEvery == 0 {
+		role = wire.Donor
+	}
+	if err := m.listen(n, role); err != nil {
+		return nil, err
+	}
+	m.ctx, m.cancel = context.WithCancel(ctx)
+	cfg := trackerclient.Config{Host: m.host, Library: c.library, Holdings: m, Log: slog.New(dropCounter{slog.DiscardHandler, m})}
+	if role == wire.Donor && founder {
+		id := m.host.Self().ID
+		cfg.VoucherFile = filepath.Join(c.scratch, id.String())
+		if err := os.WriteFile(cfg.VoucherFile, wire.Append(nil, wire.NewVoucher(c.trackerKey, id)), 0o600); err != nil {
+			return nil, err
+		}
+		m.stock(n/donorEvery, (c.peers+donorEvery-1)/donorEvery)
+	}
+	m.client = trackerclient.New(cfg)
+	upBytesPerS := 1 + rand.Int64N(1000)
+	m.client.SetLoad(func() (int64, float64) { return upBytesPerS, 0 })
+	if role == wire.Donor {
+		go m.donate()
+	} else {
+		for range hotSlices {
+			m.use(m.pick())
+		}
+	}
+	go func() { _ = m.client.Run(m.ctx) }() // it fails only by being stopped
+	return m, nil
+}
+
+// listen gives peer n a loopback network of its own, unless the crowd has been given an address.
+func (m *member) listen(n int, role wire.Role) (err error) {
+	const portsTried = 8
+	ip, port := m.crowd.ip, firstPort+n%20_000
+	if ip == "" {
+		ip = netip.AddrFrom4([4]byte{127, byte(1 + n/256%254), byte(n), byte(200 + n/(254*256))}).String()
+	}
+	_, key, _ := ed25519.GenerateKey(nil)
+	for range portsTried {
+		m.host, err = network.New(network.Config{Key: key, Role: role, Listen: net.JoinHostPort(ip, strconv.Itoa(port))})
+		if !errors.Is(err, syscall.EADDRINUSE) {
+			break
+		}
+		port = firstPort + rand.IntN(20_000)
+	}
+	return err
+}
+
+func (m *member) leave() {
+	m.cancel()
+	_ = m.host.Close() // a newcomer can take another port
+}
+
+// stock gives the nth of so many donors its share of the copies.
+func (m *member) stock(nth, donors int) {
+	model := m.crowd.model
+	for i := range copies {
+		for slice := (nth + i*(1+donors/copies)) % donors; slice < model.Len(); slice += donors {
+			m.gain(model.Ref(slice))
+		}
+	}
+}
+
+func (m *member) donate() {
+	m.client.SetSpace(func() (int64, int64) { return 0, 1e9 })
+	m.client.SetStanding(wire.Keeping)
+	for {
+		select {
+		case <-m.ctx.Done():
+			return
+		case orders := <-m.client.Orders():
+			m.crowd.tally.note(func(f *figures) { f.Orders += len(orders.Fetch) })
+			for _, a := range orders.Fetch {
+				m.gain(a.Ref)
+			}
+		}
+	}
+}
+
+// lookUp counts the wait from when the lookup was due. It has failed unless a holder of the slice is named.
+func (m *member) lookUp(due time.Time) {
+	ref := m.pick()
+	lists, err := m.client.Lookup(m.ctx, []manifest.Ref{ref}, wire.ClassDemand)
+	wait := time.Since(due)
+	if m.ctx.Err() != nil {
+		return
+	}
+	m.crowd.tally.note(func(f *figures) {
+		f.Waits.add(wait)
+		if err != nil || !slices.ContainsFunc(lists[0], func(s wire.Source) bool { return s.Whole }) {
+			f.Failed++
+		}
+	})
+	m.use(ref)
+}
+
+// These two are only load: the lookups show whether the tracker answers.
+func (m *member) askDemand(time.Time) { _, _ = m.client.Demand(m.ctx, m.crowd.model.ID()) }
+func (m *member) askNeighbours(time.Time) {
+	_, _ = m.client.Neighbours(m.ctx, m.crowd.model.ID(), askedNeighbours)
+}
+
+func (m *member) pick() manifest.Ref {
+	model := m.crowd.model
+	if rand.Float64() < hotShare {
+		return model.Ref(rand.IntN(hotSlices))
+	}
+	return model.Ref(rand.IntN(model.Len()))
+}
+
+func (m *member) use(ref manifest.Ref) {
+	m.gain(ref)
+	m.client.Used(ref)
+}
+
+func (m *member) gain(ref manifest.Ref) {
+	hash := m.crowd.model.Slice(int(ref.Index)).Hash
+	m.mu.Lock()
+	m.held[hash.ModelID()] = struct{}{}
+	watcher := m.watcher
+	m.mu.Unlock()
+	if watcher != nil {
+		watcher(store.Event{Hash: hash, Kind: store.Stored})
+	}
+}
+
+// Durable implements [store.Reader].
+func (m *member) Durable(h manifest.Hash) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	_, held := m.held[h.ModelID()]
+	return held
+}
+
+// Watch implements [store.Reader].
+func (m *member) Watch(f func(store.Event)) (stop func()) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.watcher = f
+	return func() {}
+}
+
+// dropCounter is a member's log. A Client redials by itself, so only its log tells of a session that has ended.
+type dropCounter struct {
+	slog.Handler
+	member *member
+}
+
+func (dropCounter) Enabled(context.Context, slog.Level) bool { return true }
+
+func (d dropCounter) Handle(_ context.Context, r slog.Record) error {
+	if r.Message == "lost a tracker" {
+		d.member.crowd.tally.note(func(f *figures) { f.Drops++ })
+	}
+	return nil
+}

@@ -1,0 +1,261 @@
+//go:build linux
+
+package main
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/model/catalog"
+	"github.com/kestrel-commons/kestrel/internal/network"
+	"github.com/kestrel-commons/kestrel/internal/network/loopback"
+	"github.com/kestrel-commons/kestrel/internal/node"
+	"github.com/kestrel-commons/kestrel/internal/peer/trackerclient"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+const (
+	trackerCores = 4
+	crowdCores   = 2 // for each process
+
+	// catchUpLimit only ends a run that has gone wrong.
+	catchUpLimit = 5 * time.Minute
+	// allShare of the peers count as all of them, since some are always being replaced.
+	allShare = 0.995
+	// crowdLag is how long the crowds may take to report a second.
+	crowdLag = 2 * time.Second
+)
+
+// A trial is one tracker and its crowds, on this machine.
+type trial struct {
+	options
+	out      io.Writer
+	invite   catalog.Invite
+	visitor  *network.Host // asks the tracker for its status
+	tracker  *exec.Cmd
+	timeline *timeline
+	printed  int64 // the end of the last row of the timeline that has been printed
+}
+
+// run prints its figures, and then returns an error if the tracker has got anything wrong. Being slow is no error.
+func run(ctx context.Context, o options, out io.Writer) (err error) {
+	o.dir, err = os.MkdirTemp("", "kestrel-load-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(o.dir)
+	var crowds sync.WaitGroup
+	defer crowds.Wait()
+	ctx, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+
+	t := &trial{options: o, out: out, timeline: newTimeline(), printed: time.Now().Unix()}
+	if err := t.prepare(ctx); err != nil {
+		return err
+	}
+	defer t.visitor.Close()
+	if err := t.startTracker(ctx); err != nil {
+		return err
+	}
+	defer t.killTracker()
+	for first := 0; first < o.peers; first += peersPerProcess {
+		crowds.Go(func() { fail(t.runCrowd(ctx, first)) })
+	}
+	printHeading(out)
+	if _, err := t.awaitCatchUp(ctx, o.joinWithin); err != nil {
+		return err
+	}
+	return t.measureAll(ctx)
+}
+
+func (t *trial) prepare(ctx context.Context) error {
+	addr, err := loopback.FreeAddr()
+	if err != nil {
+		return err
+	}
+	if err := prepare(ctx, t.dir, t.slices, []string{addr}); err != nil {
+		return err
+	}
+	t.invite, err = readInvite(t.dir)
+	if err != nil {
+		return err
+	}
+	_, key, _ := ed25519.GenerateKey(nil)
+	t.visitor, err = network.New(network.Config{Key: key, Listen: "127.0.0.1:0"})
+	return err
+}
+
+// startTracker starts the real program, with its default settings and nothing on its disk but its key.
+func (t *trial) startTracker(ctx context.Context) error {
+	data, err := os.MkdirTemp(t.dir, "data-")
+	if err != nil {
+		return err
+	}
+	home := filepath.Join(data, wire.Tracker.String())
+	if err := os.Mkdir(home, 0o700); err != nil {
+		return err
+	}
+	if err := os.Link(filepath.Join(trackerDir(t.dir, 0), node.KeyFile), filepath.Join(home, node.KeyFile)); err != nil {
+		return err
+	}
+	t.tracker = command(ctx, trackerCores, t.program, "tracker", "--data", data, "--join", t.invite.String(), "--http", "127.0.0.1:0")
+	return t.tracker.Start()
+}
+
+func (t *trial) killTracker() {
+	if t.tracker.Process != nil {
+		_, _ = t.tracker.Process.Kill(), t.tracker.Wait() // it may be dead already
+	}
+}
+
+// runCrowd runs this program as a crowd, and says why that has ended.
+func (t *trial) runCrowd(ctx context.Context, first int) error {
+	self, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	cmd := command(ctx, crowdCores, self, "crowd", "-dir", t.dir, "-join", t.joinWithin.String(), fmt.Sprint("-busy=", t.busy),
+		fmt.Sprint("-peers=", t.peers), fmt.Sprint("-first=", first), fmt.Sprint("-count=", min(peersPerProcess, t.peers-first)))
+	lines, err := cmd.StdoutPipe()
+	if err != nil {
+		return err
+	}
+	if err := cmd.Start(); err != nil {
+		return err
+	}
+	return errors.Join(errors.New("a crowd has stopped"), t.timeline.read(lines), cmd.Wait())
+}
+
+// wait prints the timeline meanwhile.
+func (t *trial) wait(ctx context.Context, d time.Duration) error {
+	for end := time.Now().Add(d); time.Now().Before(end); {
+		select {
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case <-time.After(min(time.Until(end), time.Second)):
+		}
+		if time.Since(time.Unix(t.printed+rowS, 0)) > crowdLag {
+			t.printed += rowS
+			t.timeline.printRow(t.out, t.printed)
+		}
+	}
+	return nil
+}
+
+// A catchUp is how a tracker came to know the swarm.
+type catchUp struct {
+	everyone, ready time.Duration // until all the peers were in, and until it said that it had caught up
+	donorsAtReady   int
+	lastUnready     time.Time // it had not caught up until after this
+}
+
+func (t *trial) awaitCatchUp(ctx context.Context, extra time.Duration) (c catchUp, _ error) {
+	began := time.Now()
+	for c.lastUnready = began; c.everyone == 0 || c.ready == 0; {
+		if time.Since(began) > catchUpLimit+extra {
+			return c, fmt.Errorf("the tracker has not caught up after %v", catchUpLimit+extra)
+		}
+		if err := t.wait(ctx, time.Second/2); err != nil {
+			return c, err
+		}
+		asked := time.Now()
+		status, err := trackerclient.Status(ctx, t.visitor, t.invite.Trackers)
+		if err != nil {
+			continue // it is starting, or is turning newcomers away
+		}
+		if c.everyone == 0 && t.hasEveryone(status) {
+			c.everyone = time.Since(began)
+		}
+		if c.ready == 0 && status.Ready {
+			c.ready, c.donorsAtReady = time.Since(began), status.Donors+status.Newcomers
+		} else if c.ready == 0 {
+			c.lastUnready = asked
+		}
+	}
+	return c, nil
+}
+
+func (t *trial) hasEveryone(status *wire.Status) bool {
+	peers := 0
+	for _, census := range status.Peers {
+		peers += census.Count
+	}
+	return float64(peers) >= allShare*float64(t.peers) && len(status.Models) > 0 && status.Models[0].LeastCopies >= wire.Floor
+}
+
+func (t *trial) measureAll(ctx context.Context) error {
+	seen, used, err := t.measureLookups(ctx)
+	if err != nil {
+		return err
+	}
+	status, err := trackerclient.Status(ctx, t.visitor, t.invite.Trackers)
+	if err != nil {
+		return err
+	}
+	var wrong error
+	if seen.Waits.count() == 0 || seen.Failed+seen.Drops+status.Suspects > 0 {
+		wrong = fmt.Errorf("%d of %d lookups found no holder, %d peers were dropped, and %d honest ones are suspected",
+			seen.Failed, seen.Waits.count(), seen.Drops, status.Suspects)
+	}
+	if t.restart {
+		wrong = errors.Join(wrong, t.measureRestart(ctx))
+	}
+	fmt.Fprintf(t.out, "p99 lookup: %.1f ms; memory: %d MB\n", seen.Waits.quantileMs(0.99), used.peakMB)
+	return wrong
+}
+
+func (t *trial) measureLookups(ctx context.Context) (seen figures, after usage, _ error) {
+	before, err := usageOf(t.tracker.Process.Pid)
+	if err != nil {
+		return seen, after, err
+	}
+	from := before.at.Unix() + 1
+	fmt.Fprintf(t.out, "the tracker has caught up with the peers; measuring for %v\n", t.measure)
+	if err := t.wait(ctx, time.Second+t.measure+crowdLag); err != nil {
+		return seen, after, err
+	}
+	after, err = usageOf(t.tracker.Process.Pid)
+	seen = t.timeline.between(from, from+int64(t.measure.Seconds()))
+	fmt.Fprintf(t.out, "%d peers, %.0f lookups a second: p50 %.1f ms, p99.9 %.1f ms, max %.1f ms; the tracker used %.1f cores\n",
+		seen.InTouch, float64(seen.Waits.count())/t.measure.Seconds(),
+		seen.Waits.quantileMs(0.5), seen.Waits.quantileMs(0.999), seen.Waits.quantileMs(1), after.coresSince(before))
+	return seen, after, err
+}
+
+func (t *trial) measureRestart(ctx context.Context) error {
+	fmt.Fprintln(t.out, "killing the tracker, and starting it with an empty disk")
+	t.killTracker()
+	killed := time.Now()
+	if err := t.startTracker(ctx); err != nil {
+		return err
+	}
+	c, err := t.awaitCatchUp(ctx, 0)
+	if err != nil {
+		return err
+	}
+	if err := t.wait(ctx, crowdLag); err != nil {
+		return err
+	}
+	used, err := usageOf(t.tracker.Process.Pid)
+	if err != nil {
+		return err
+	}
+	early := t.timeline.between(killed.Add(crowdLag).Unix(), c.lastUnready.Unix()).Orders
+	fmt.Fprintf(t.out, "%.1f%% of the peers were back after %.0f s; it had caught up after %.0f s, with %d donors of %d; orders before then: %d; memory: %d MB\n",
+		100*allShare, c.everyone.Seconds(), c.ready.Seconds(), c.donorsAtReady, (t.peers+donorEvery-1)/donorEvery, early, used.peakMB)
+	if drops := t.timeline.between(killed.Unix()-1, time.Now().Unix()).Drops; float64(drops) < allShare*float64(t.peers) {
+		return fmt.Errorf("the kill dropped all %d peers, but only %d drops were counted", t.peers, drops)
+	}
+	if early > 0 {
+		return fmt.Errorf("the tracker ordered %d copies before it had caught up", early)
+	}
+	return nil
+}

@@ -1,0 +1,89 @@
+//go:build linux
+
+package main
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"path/filepath"
+
+	"github.com/kestrel-commons/kestrel/internal/engine/synth"
+	"github.com/kestrel-commons/kestrel/internal/model/catalog"
+	"github.com/kestrel-commons/kestrel/internal/model/metadata"
+	"github.com/kestrel-commons/kestrel/internal/model/publish"
+	"github.com/kestrel-commons/kestrel/internal/network"
+	"github.com/kestrel-commons/kestrel/internal/node"
+	"github.com/kestrel-commons/kestrel/internal/tracker"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+func operatorDir(dir string) string { return filepath.Join(dir, "operator") }
+
+// trackerDir is where the nth tracker's key is.
+func trackerDir(dir string, nth int) string { return filepath.Join(dir, fmt.Sprint("tracker-", nth)) }
+
+// prepare makes a swarm in dir, with a tracker at each address and a model of tiny slices.
+func prepare(ctx context.Context, dir string, slices int, addrs []string) error {
+	var trackers []wire.Peer
+	for nth, addr := range addrs {
+		id, err := node.Identity(trackerDir(dir, nth))
+		if err != nil {
+			return err
+		}
+		trackers = append(trackers, wire.Peer{ID: id, Role: wire.Tracker, Reach: wire.ReachDialable, Addrs: []string{addr}})
+	}
+	folder, err := publish.Init(operatorDir(dir), trackers, nil)
+	if err != nil {
+		return err
+	}
+	spec := synth.DefaultSpec()
+	spec.Layers, spec.Experts, spec.SliceBytes, spec.DenseBytes = 50, slices/50, 256, 8192
+	path := filepath.Join(dir, "load.gguf")
+	if err := synth.Generate(path, spec); err != nil {
+		return err
+	}
+	_, err = folder.Publish(ctx, path, publish.Options{})
+	return err
+}
+
+func readInvite(dir string) (catalog.Invite, error) {
+	folder, err := publish.Open(operatorDir(dir))
+	if err != nil {
+		return catalog.Invite{}, err
+	}
+	return folder.Invite()
+}
+
+// beTracker is for a crowd that has few addresses, which the real program would turn away.
+// It starts with an empty disk every time.
+func beTracker(ctx context.Context, o options) error {
+	invite, err := readInvite(o.dir)
+	if err != nil {
+		return err
+	}
+	key, err := node.ReadKey(trackerDir(o.dir, o.nth))
+	if err != nil {
+		return err
+	}
+	disk, err := os.MkdirTemp("", "kestrel-load-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(disk)
+	library, err := metadata.Open(disk, invite)
+	if err != nil {
+		return err
+	}
+	_, port, _ := net.SplitHostPort(invite.Trackers[o.nth].Addrs[0])
+	host, err := network.New(network.Config{Key: key, Role: wire.Tracker, Listen: ":" + port, Crowding: o.crowding})
+	if err != nil {
+		return err
+	}
+	defer host.Close()
+	return tracker.New(tracker.Config{
+		Host: host, Key: key, Library: library, PeersPerNetwork: o.crowding * tracker.DefaultPeersPerNetwork, Log: slog.Default(),
+	}).Run(ctx)
+}
