@@ -44,6 +44,7 @@ type admission struct {
 	mu               sync.Mutex
 	places           *places
 	descriptors      int
+	shed             int // newcomers turned away for want of a core
 	byHome           tally
 	homeHandshakes   *limiters
 	subnetHandshakes *limiters
@@ -75,6 +76,7 @@ func (a *admission) Admit(ip netip.Addr, needsDescriptor bool) (leave func(), ok
 	case a.paused.Load(), !a.places.hasRoomFor(ip), needsDescriptor && a.descriptors >= maxDescriptors:
 		return nil, false
 	case a.places.taken > manyConns && a.runnable() > mostRunnable:
+		a.shed++
 		return nil, false
 	case isLocalhost(ip): // whoever runs a swarm on one machine is not attacking it
 	case a.byHome[home] >= a.mostPerAddress, a.places.bySubnet[subnet] >= a.mostPerSubnet:
@@ -88,6 +90,15 @@ func (a *admission) Admit(ip netip.Addr, needsDescriptor bool) (leave func(), ok
 		defer a.mu.Unlock()
 		a.count(ip, needsDescriptor, -1)
 	}), true
+}
+
+// TakeShed returns how many newcomers the Host has turned away for want of CPU since the last call.
+func (h *Host) TakeShed() (shed int) {
+	a := h.admission
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	shed, a.shed = a.shed, 0
+	return shed
 }
 
 func runnableGoroutines() uint64 {

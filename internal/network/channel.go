@@ -35,7 +35,7 @@ type channel struct {
 }
 
 func newChannel(c Conn) *channel {
-	ch := &channel{conn: c, reader: wire.NewReader(c)}
+	ch := &channel{conn: c, reader: wire.NewReaderSize(c, IdleBufferBytes)}
 	ch.reader.FieldLimit = wire.MaxRendezvousBytes
 	ch.reader.Weights = wire.RefuseWeights
 	return ch

@@ -6,6 +6,9 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
+// IdleBufferBytes is the size of buffer for a Listener's Reader. Every Conn has a buffer beneath it, so more would save little.
+const IdleBufferBytes = 64
+
 // A Listener reads the messages of a Conn that is mostly idle. Over a lean link it has no
 // goroutine between messages, which spares a large tracker a hundred thousand stacks.
 type Listener struct {

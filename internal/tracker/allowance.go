@@ -103,12 +103,15 @@ type meteredReader struct {
 	ctx       context.Context
 	r         io.Reader
 	allowance *allowance
+	unpaid    int // bytes that do not yet make a unit
 }
 
-func (m meteredReader) Read(p []byte) (int, error) {
+func (m *meteredReader) Read(p []byte) (int, error) {
 	n, err := m.r.Read(p)
 	if err == nil {
-		err = m.allowance.spend(m.ctx, n/bytesInPerUnit)
+		m.unpaid += n
+		err = m.allowance.spend(m.ctx, m.unpaid/bytesInPerUnit)
+		m.unpaid %= bytesInPerUnit
 	}
 	return n, err
 }

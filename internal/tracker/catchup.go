@@ -12,6 +12,8 @@ const (
 	catchUpTime = wire.Silence + 10*time.Second
 	// In a very large swarm they may still be queueing then.
 	maxCatchUpTime = 2 * time.Minute
+	// Peers that the tracker was too busy to let in have all tried again within shedTime.
+	shedTime = 8 * time.Second
 	// A tracker takes the loss of many donors for its own fault at most this often. Being
 	// wrong costs spare copies, whereas waiting for ever would cost slices.
 	cutOffGap = 5 * time.Minute
@@ -28,6 +30,7 @@ type catchUp struct {
 	looked  time.Time // the last call of ready
 	settled time.Time // when the holders of a new model will have had time to report it
 	cutOff  time.Time // when it last lost half its donors
+	shedAt  time.Time // when it last turned a crowd away
 	counts  []count   // over the last while
 }
 
@@ -48,6 +51,14 @@ func newCatchUp(newSwarm bool, now time.Time) catchUp {
 // noteModels says that the index has just taken in a model. Its holders, who
 // may have had it for long, need a moment to say so.
 func (c *catchUp) noteModels(now time.Time) { c.settled = now.Add(settleTime) }
+
+// noteShed says how many newcomers were turned away in a tick, while so many peers were in. A
+// busy tracker's count of donors stands still, which must not be taken for the end of the queue.
+func (c *catchUp) noteShed(now time.Time, shed, peers int) {
+	if 100*shed*int(time.Second/tick) > peers { // over 1% a second
+		c.shedAt = now
+	}
+}
 
 // mayPlan reports whether copies may be ordered on the strength of the index.
 func (c *catchUp) mayPlan(now time.Time) bool { return c.done && !now.Before(c.settled) }
@@ -85,7 +96,8 @@ func (c *catchUp) ready(now time.Time, presence int) bool {
 	c.looked, c.counts = now, append(c.counts, count{now, presence})
 
 	arriving := 50*(presence-lately) > max(presence, 100) // they have grown by over 2%, and by over two
+	queueing := now.Sub(c.shedAt) < shedTime
 	waited := now.Sub(c.since)
-	c.done = c.done || waited >= maxCatchUpTime || (waited >= catchUpTime && !arriving)
+	c.done = c.done || waited >= maxCatchUpTime || (waited >= catchUpTime && !arriving && !queueing)
 	return c.done
 }

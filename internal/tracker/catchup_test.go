@@ -12,6 +12,7 @@ func TestCatchUp(t *testing.T) {
 		length time.Duration
 		donors int
 		gain   int // each tick
+		shed   int // each tick
 		ready  bool
 	}
 	const s = time.Second
@@ -27,6 +28,11 @@ func TestCatchUp(t *testing.T) {
 		"a queue at the door": {phases: []phase{
 			{what: "they keep coming", length: 40 * s, donors: 1, gain: 30},
 			{what: "they have all come", length: 3 * s, donors: 4800, ready: true},
+		}},
+		"too busy to let them in": {phases: []phase{
+			{what: "they are turned away", length: 40 * s, donors: 4000, shed: 100},
+			{what: "they wait their turn", length: 7 * s, donors: 4000},
+			{what: "only a few are turned away", length: 2 * s, donors: 4000, shed: 1, ready: true},
 		}},
 		"a fifth die": {newSwarm: true, phases: []phase{
 			{what: "before", length: 20 * s, donors: 600, ready: true},
@@ -62,6 +68,7 @@ func TestCatchUp(t *testing.T) {
 				var ready bool
 				now = now.Add(p.sleep)
 				for end := now.Add(p.length); now.Before(end); now, p.donors = now.Add(tick), p.donors+p.gain {
+					catchUp.noteShed(now, p.shed, p.donors)
 					ready = catchUp.ready(now, p.donors)
 				}
 				if ready != p.ready {

@@ -28,7 +28,7 @@ func (t *Tracker) serveDenied(ctx context.Context, conn network.Conn, why wire.D
 	if wire.Write(conn, &wire.Denied{Why: why, CatalogVersion: version}) != nil {
 		return
 	}
-	r := wire.NewReader(meteredReader{ctx, conn, allowance})
+	r := wire.NewReader(&meteredReader{ctx: ctx, r: conn, allowance: allowance})
 	r.FieldLimit, r.Weights = 2*wire.MaxCatalogBytes, wire.RefuseWeights
 	for awaited := false; ; {
 		m, err := r.Read()

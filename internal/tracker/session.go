@@ -41,7 +41,7 @@ func (t *Tracker) serve(ctx context.Context, conn network.Conn) {
 	s := &session{conn: conn, out: outbox{conn: conn, buffers: &t.buffers, charge: charge}}
 	stop := context.AfterFunc(ctx, func() { _ = conn.Close() })
 
-	r := wire.NewReader(meteredReader{ctx, conn, allowance})
+	r := wire.NewReaderSize(&meteredReader{ctx: ctx, r: conn, allowance: allowance}, network.IdleBufferBytes)
 	r.Weights = wire.RefuseWeights
 	listener := &network.Listener{
 		Conn: conn, Reader: r, Silence: wire.Silence,

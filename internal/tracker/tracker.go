@@ -108,6 +108,7 @@ func (t *Tracker) Run(ctx context.Context) error {
 		case <-ticker.C:
 		}
 		t.followLibrary()
+		t.noteShed(t.cfg.Host.TakeShed())
 		for _, a := range t.step() {
 			audits.Go(func() { t.audit(ctx, a) })
 		}
@@ -119,6 +120,12 @@ func (t *Tracker) SetUnpaced(unpaced bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.planner.Policy.Unpaced, t.atRest = unpaced, false
+}
+
+func (t *Tracker) noteShed(shed int) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.catchUp.noteShed(time.Now(), shed, len(t.sessions))
 }
 
 // step does one tick's work, and returns the audits to begin.

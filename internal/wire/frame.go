@@ -123,7 +123,12 @@ type Reader struct {
 func NewReader(r io.Reader) *Reader {
 	// A node has a Reader for each of its many connections, and large reads
 	// pass the buffer by, so it is small.
-	return &Reader{FieldLimit: MaxFieldBytes, r: bufio.NewReaderSize(r, 1024)}
+	return NewReaderSize(r, 1024)
+}
+
+// NewReaderSize is NewReader with a buffer of so many bytes.
+func NewReaderSize(r io.Reader, bufferBytes int) *Reader {
+	return &Reader{FieldLimit: MaxFieldBytes, r: bufio.NewReaderSize(r, bufferBytes)}
 }
 
 // RefuseWeights is the Weights of a Reader whose protocol carries none.

@@ -44,8 +44,12 @@ const (
 	hotShare   = 0.9
 )
 
-// firstPort is below the ports that dials draw on, of which listeners would otherwise take most.
-const firstPort = 10_000
+// Peers listen below the ports that dials draw on, of which they would otherwise take most.
+const (
+	firstPort     = 1100
+	sharedPorts   = 15_000 // for peers on one address
+	loopbackPorts = 100    // for those that each have their own
+)
 
 // A member is a real Host and Client. It gains a slice without fetching it, and answers audits from the model's file.
 type member struct {
@@ -97,18 +101,19 @@ func newMember(ctx context.Context, c *crowd, slot int, founder bool) (*member, 
 
 // listen gives peer n a loopback network of its own, unless the crowd has been given an address.
 func (m *member) listen(n int, role wire.Role) (err error) {
-	const portsTried = 8
-	ip, port := m.crowd.ip, firstPort+n%20_000
+	const tries = 32
+	ip, ports := m.crowd.ip, sharedPorts
 	if ip == "" {
-		ip = netip.AddrFrom4([4]byte{127, byte(1 + n/256%254), byte(n), byte(200 + n/(254*256))}).String()
+		ip, ports = netip.AddrFrom4([4]byte{127, byte(1 + n/256%254), byte(n), byte(200 + n/(254*256))}).String(), loopbackPorts
 	}
 	_, key, _ := ed25519.GenerateKey(nil)
-	for range portsTried {
-		m.host, err = network.New(network.Config{Key: key, Role: role, Listen: net.JoinHostPort(ip, strconv.Itoa(port))})
+	port := n % ports
+	for range tries {
+		m.host, err = network.New(network.Config{Key: key, Role: role, Listen: net.JoinHostPort(ip, strconv.Itoa(firstPort+port))})
 		if !errors.Is(err, syscall.EADDRINUSE) {
 			break
 		}
-		port = firstPort + rand.IntN(20_000)
+		port = rand.IntN(ports)
 	}
 	return err
 }

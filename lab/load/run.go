@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"sync"
 	"time"
@@ -37,12 +36,14 @@ const (
 // A trial is one tracker and its crowds, on this machine.
 type trial struct {
 	options
-	out      io.Writer
-	invite   catalog.Invite
-	visitor  *network.Host // asks the tracker for its status
-	tracker  *exec.Cmd
-	timeline *timeline
-	printed  int64 // the end of the last row of the timeline that has been printed
+	out         io.Writer
+	invite      catalog.Invite
+	visitor     *network.Host // asks the tracker for its status
+	fail        context.CancelCauseFunc
+	trackerPID  int
+	killTracker func()
+	timeline    *timeline
+	printed     int64 // the end of the last row of the timeline that has been printed
 }
 
 // run prints its figures, and then returns an error if the tracker has got anything wrong. Being slow is no error.
@@ -57,7 +58,7 @@ func run(ctx context.Context, o options, out io.Writer) (err error) {
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
 
-	t := &trial{options: o, out: out, timeline: newTimeline(), printed: time.Now().Unix()}
+	t := &trial{options: o, out: out, fail: fail, timeline: newTimeline(), printed: time.Now().Unix()}
 	if err := t.prepare(ctx); err != nil {
 		return err
 	}
@@ -65,7 +66,7 @@ func run(ctx context.Context, o options, out io.Writer) (err error) {
 	if err := t.startTracker(ctx); err != nil {
 		return err
 	}
-	defer t.killTracker()
+	defer func() { t.killTracker() }()
 	for first := 0; first < o.peers; first += peersPerProcess {
 		crowds.Go(func() { fail(t.runCrowd(ctx, first)) })
 	}
@@ -106,14 +107,20 @@ func (t *trial) startTracker(ctx context.Context) error {
 	if err := os.Link(filepath.Join(trackerDir(t.dir, 0), node.KeyFile), filepath.Join(home, node.KeyFile)); err != nil {
 		return err
 	}
-	t.tracker = command(ctx, trackerCores, t.program, "tracker", "--data", data, "--join", t.invite.String(), "--http", "127.0.0.1:0")
-	return t.tracker.Start()
-}
-
-func (t *trial) killTracker() {
-	if t.tracker.Process != nil {
-		_, _ = t.tracker.Process.Kill(), t.tracker.Wait() // it may be dead already
+	life, kill := context.WithCancel(ctx)
+	cmd := command(life, trackerCores, t.program, "tracker", "--data", data, "--join", t.invite.String(), "--http", "127.0.0.1:0")
+	if err := cmd.Start(); err != nil {
+		kill()
+		return err
 	}
+	var waiting sync.WaitGroup
+	waiting.Go(func() {
+		if err := cmd.Wait(); life.Err() == nil {
+			t.fail(errors.Join(errors.New("the tracker has stopped"), err))
+		}
+	})
+	t.trackerPID, t.killTracker = cmd.Process.Pid, func() { kill(); waiting.Wait() }
+	return nil
 }
 
 // runCrowd runs this program as a crowd, and says why that has ended.
@@ -213,7 +220,7 @@ func (t *trial) measureAll(ctx context.Context) error {
 }
 
 func (t *trial) measureLookups(ctx context.Context) (seen figures, after usage, _ error) {
-	before, err := usageOf(t.tracker.Process.Pid)
+	before, err := usageOf(t.trackerPID)
 	if err != nil {
 		return seen, after, err
 	}
@@ -222,7 +229,7 @@ func (t *trial) measureLookups(ctx context.Context) (seen figures, after usage, 
 	if err := t.wait(ctx, time.Second+t.measure+crowdLag); err != nil {
 		return seen, after, err
 	}
-	after, err = usageOf(t.tracker.Process.Pid)
+	after, err = usageOf(t.trackerPID)
 	seen = t.timeline.between(from, from+int64(t.measure.Seconds()))
 	fmt.Fprintf(t.out, "%d peers, %.0f lookups a second: p50 %.1f ms, p99.9 %.1f ms, max %.1f ms; the tracker used %.1f cores\n",
 		seen.InTouch, float64(seen.Waits.count())/t.measure.Seconds(),
@@ -244,7 +251,7 @@ func (t *trial) measureRestart(ctx context.Context) error {
 	if err := t.wait(ctx, crowdLag); err != nil {
 		return err
 	}
-	used, err := usageOf(t.tracker.Process.Pid)
+	used, err := usageOf(t.trackerPID)
 	if err != nil {
 		return err
 	}

@@ -5,8 +5,8 @@ import (
 	"time"
 )
 
-// An alarm rings no later than the earliest time that it has been set for. It is never put off, because
-// moving one of a hundred thousand timers at every packet is dear. So it may ring when there is nothing to do.
+// An alarm rings no later than the earliest time that it has been set for. It is never put off, so it may ring when
+// there is nothing to do. Moving a pending timer makes the runtime go over all the others, and a tracker has many.
 type alarm struct {
 	mu    *sync.Mutex // guards the alarm, and is held while it rings
 	ring  func()

@@ -17,7 +17,8 @@ type Stream struct {
 
 	out      sender
 	in       receiver
-	transmit alarm // for what those two have to send later
+	resend   alarm // for what out has in flight
+	lateAck  alarm // for what in has yet to acknowledge
 	finished bool  // the end has been written
 	err      error
 
@@ -30,7 +31,8 @@ type Stream struct {
 func newStream(l *Link, number uint32) *Stream {
 	s := &Stream{link: l, number: number, out: sender{limit: window}, in: receiver{advertised: window}}
 	s.changed.L = &l.mu
-	s.transmit = alarm{mu: &l.mu, ring: s.transmitLate}
+	s.resend = alarm{mu: &l.mu, ring: s.flushLate}
+	s.lateAck = s.resend
 	s.deadline = alarm{mu: &l.mu, ring: s.wake}
 	return s
 }
@@ -208,20 +210,21 @@ func (s *Stream) flush(now time.Time) {
 	if passed(s.in.due, now) {
 		s.link.send(&frame{kind: ackFrame, stream: s.number, ack: s.in.acknowledge()})
 	}
-	s.transmit.set(s.in.due)
-	s.transmit.set(s.out.due)
+	s.lateAck.set(s.in.due)
+	s.resend.set(s.out.due)
 }
 
 func (s *Stream) fail(err error) {
 	if s.err == nil {
 		s.err, s.out = err, sender{}
 	}
-	s.transmit.stop()
+	s.resend.stop()
+	s.lateAck.stop()
 	s.deadline.stop()
 	s.wake()
 }
 
-func (s *Stream) transmitLate() {
+func (s *Stream) flushLate() {
 	now := time.Now()
 	s.out.expire(now)
 	s.flush(now)

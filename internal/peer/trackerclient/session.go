@@ -34,6 +34,7 @@ type session struct {
 	queue   []wire.Message
 	timer   *time.Timer // fires at due
 	due     time.Time
+	urgent  chan struct{} // has the writer send at once
 	news    news
 
 	// Only the writer uses these.
@@ -46,7 +47,10 @@ type session struct {
 
 func newSession(d *Client, l *link, conn network.Conn) *session {
 	now := time.Now()
-	return &session{d: d, link: l, conn: conn, heard: now, timer: time.NewTimer(0), due: now, beat: d.nextBeat(now)}
+	return &session{
+		d: d, link: l, conn: conn, heard: now,
+		timer: time.NewTimer(0), due: now, urgent: make(chan struct{}, 1), beat: d.nextBeat(now),
+	}
 }
 
 // run returns when the stream fails or ctx ends.
@@ -65,7 +69,10 @@ func (s *session) run(ctx context.Context) error {
 
 // sendWithin has the writer send what there is to send, no later than after wait.
 func (s *session) sendWithin(wait time.Duration) {
-	if due := time.Now().Add(wait); due.Before(s.due) {
+	switch due := time.Now().Add(wait); {
+	case wait == 0:
+		poke(s.urgent)
+	case due.Before(s.due):
 		s.due = due
 		s.timer.Reset(wait)
 	}
@@ -83,6 +90,7 @@ func (s *session) write(ctx context.Context) error {
 		case <-ctx.Done():
 			return nil
 		case <-s.timer.C:
+		case <-s.urgent:
 		}
 		if messages := s.outgoing(time.Now()); len(messages) > 0 {
 			if err := s.conn.SetWriteDeadline(time.Now().Add(wire.Silence)); err != nil {

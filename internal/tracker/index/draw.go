@@ -62,17 +62,28 @@ func (d *draw) enterSample(holders []*Peer, networks int) {
 		return
 	}
 	pass, at, step := d.x.newPass(), d.x.rng.IntN(len(holders)), stride%len(holders)
-	for range min(len(holders), maxSteps) {
-		at = (at + step) % len(holders)
-		before := holders[at].subnet.meet(pass)
-		if before < wire.MaxSources {
-			d.enter(holders[at], true)
+	// Among many peers, each one met is a miss in the processor's cache. Short loops over a batch let those overlap.
+	var (
+		peers  [sampledHolders]*Peer
+		before [sampledHolders]int // how many of the same network were met earlier
+	)
+	for left := min(len(holders), maxSteps); left > 0 && networks > 0; {
+		batch := peers[:min(left, networks, len(peers))]
+		left -= len(batch)
+		for i := range batch {
+			at = (at + step) % len(holders)
+			batch[i] = holders[at]
 		}
-		if before == 0 {
-			networks--
+		for i, p := range batch {
+			before[i] = p.subnet.meet(pass)
 		}
-		if networks == 0 {
-			return
+		for i, p := range batch {
+			if before[i] < wire.MaxSources {
+				d.enter(p, true)
+			}
+			if before[i] == 0 {
+				networks--
+			}
 		}
 	}
 }
@@ -80,7 +91,7 @@ func (d *draw) enterSample(holders []*Peer, networks int) {
 func (d *draw) enterFetchers(s *Slice, now time.Time) {
 	for _, f := range s.fetchers {
 		if f.current(now) {
-			d.enter(f.peer, f.peer.Holds(s))
+			d.enter(f.peer, f.whole)
 		}
 	}
 }

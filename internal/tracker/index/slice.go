@@ -96,6 +96,7 @@ func (s *Slice) Volunteers(most int) (n int) {
 }
 
 func (s *Slice) addHolder(p *Peer) {
+	s.noteWhole(p, true)
 	if p.Role == wire.Chatter {
 		s.chatters = append(s.chatters, p)
 	}
@@ -108,6 +109,7 @@ func (s *Slice) addHolder(p *Peer) {
 }
 
 func (s *Slice) removeHolder(p *Peer) {
+	s.noteWhole(p, false)
 	if p.counted {
 		s.count(p, -1)
 	}

@@ -17,8 +17,9 @@ const (
 )
 
 type fetcher struct {
-	peer *Peer
-	at   time.Time
+	peer  *Peer
+	at    time.Time
+	whole bool // the peer has reported the slice; kept here, where a lookup finds it at once
 }
 
 // Lookup is like Sources, and also notes that asker is fetching the slice.
@@ -54,7 +55,16 @@ func (x *Index) addFetcher(s *Slice, p *Peer, now time.Time) {
 		i := x.mostDispensable(s.fetchers)
 		s.fetchers = slices.Delete(s.fetchers, i, i+1)
 	}
-	s.fetchers = append(s.fetchers, fetcher{p, now})
+	s.fetchers = append(s.fetchers, fetcher{p, now, p.Holds(s)})
+}
+
+// noteWhole says whether p now has s, in case it is among the fetchers.
+func (s *Slice) noteWhole(p *Peer, whole bool) {
+	for i := range s.fetchers {
+		if s.fetchers[i].peer == p {
+			s.fetchers[i].whole = whole
+		}
+	}
 }
 
 // mostDispensable returns the place of the oldest fetcher in the network that has most.

@@ -1,11 +1,13 @@
 package index_test
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/tracker/index"
+	"github.com/kestrel-commons/kestrel/internal/tracker/index/indextest"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
@@ -127,4 +129,28 @@ func TestScarceDialablePeersAreLeftToThoseWhoNeedThem(t *testing.T) {
 	if firsts == 0 || firsts > 125 {
 		t.Errorf("the one dialable holder in four came first %d times in 1000", firsts)
 	}
+}
+
+// At this size the peers do not fit in a processor's cache.
+func BenchmarkQueriesAmongFiftyThousand(b *testing.B) {
+	const peers, hot = 50_000, 300
+	x, m, now := index.New(rand.New(rand.NewPCG(1, 2))), indextest.Model{Name: 1, Slices: 100_000}, time.Now()
+	x.SetModels(m)
+	var all []*index.Peer
+	for n := range peers {
+		p := x.Join(indextest.Peer(n, wire.Chatter, wire.ReachDialable), indextest.Network(n))
+		held := slices.DeleteFunc(indextest.Model{Slices: hot}.All(), func(uint32) bool { return rand.IntN(3) == 0 })
+		x.Report(p, &wire.Report{Vitals: wire.Vitals{UpBytesPerS: 1e6}, News: []wire.News{{Model: m.Name, Held: held, Used: held}}}, now)
+		all = append(all, p)
+	}
+	b.Run("lookup", func(b *testing.B) {
+		for b.Loop() {
+			x.Lookup(all[rand.IntN(peers)], m.Ref(rand.IntN(hot)), now)
+		}
+	})
+	b.Run("neighbours", func(b *testing.B) {
+		for b.Loop() {
+			x.Neighbours(all[rand.IntN(peers)], m.Name, 12, now)
+		}
+	})
 }
