@@ -23,6 +23,7 @@ for shell in bash zsh fish; do
   go run ./cmd/kestrel completion "$shell" >"$dir/completions/kestrel.$shell"
 done
 cp LICENSE README.md "$dir/"
+cp internal/httpd/web/assets/lib/LICENSES.txt "$dir/LICENSES-web.txt"
 cp packaging/NOTICE "$dir/engine/"
 cp models/fledgling.gguf "$dir/models/"
 [ "$os" != linux ] || cp packaging/kestrel@.service "$dir/"

@@ -9,6 +9,8 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+
+	"github.com/kestrel-commons/kestrel/internal/network/loopback"
 )
 
 func TestEveryRoleHasAPageMetricsAndHealth(t *testing.T) {
@@ -32,5 +34,48 @@ func TestEveryRoleHasAPageMetricsAndHealth(t *testing.T) {
 				return response.StatusCode == http.StatusOK && strings.Contains(string(body), want)
 			})
 		}
+	}
+}
+
+func TestThePublicPage(t *testing.T) {
+	t.Parallel()
+	s := newSwarm(t)
+	addr, err := loopback.FreeAddr()
+	check(t, err)
+	s.tracker.kill()
+	s.startTracker("--new-swarm", "--public-http", addr)
+	get := func(path string) string {
+		response, err := http.Get("http://" + addr + path)
+		check(t, err)
+		defer response.Body.Close()
+		body, err := io.ReadAll(response.Body)
+		check(t, err)
+		return response.Status + string(body)
+	}
+	await := func(text string) {
+		t.Helper()
+		eventually(t, "the page says "+text, func() bool { return strings.Contains(get("/"), text) })
+	}
+
+	s.operator.run("describe", model, "--description", "Good at <code>.", "--license", "MIT")
+	s.operator.begin("describe", model, "--description", "\x1b[2J").fail("one line")
+	s.publish(s.file)
+	await("Good at &lt;code&gt;.")
+	await("Some models have too few copies")
+	wantWords(t, get("/"), "licence: MIT", "kestrel join "+s.invite.String(), "kestrel run "+model, "for 3 copies of everything")
+	wantWords(t, s.volunteer().run("show", model), "Good at <code>.", "MIT")
+	for _, private := range []string{"/ui/state", "/metrics", "/assets/"} {
+		wantWords(t, get(private), "404")
+	}
+
+	for range 3 {
+		s.volunteer().daemon("donate", "--disk", "10MB")
+	}
+	await("The swarm is healthy")
+
+	s.operator.run("invite", "--revoke", "public")
+	await("by invitation")
+	if page := get("/"); strings.Contains(page, "kestrel2") {
+		t.Errorf("the page of a closed swarm has an invite:\n%s", page)
 	}
 }

@@ -19,7 +19,7 @@ func (a *app) hostCommand() *cobra.Command {
 		Short: "Run your swarm's tracker and seed together",
 		Long: `Host is all that a swarm needs of its operator. The tracker listens on the port that the invite names,
 and the seed on the next one.`,
-		Example: "  kestrel host",
+		Example: "  kestrel host\n  kestrel host --public-http :8080",
 		Args:    takes(0, 0),
 		RunE:    func(cmd *cobra.Command, _ []string) error { return a.host(cmd.Context(), opts) },
 	}
@@ -55,6 +55,11 @@ func (a *app) host(ctx context.Context, opts trackerOptions) (err error) {
 		return err
 	}
 	defer server.Close()
+	stop, err := a.servePublicPage(tracker, opts)
+	if err != nil {
+		return err
+	}
+	defer stop()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go func() { <-seed.Done(); cancel() }()

@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kestrel-commons/kestrel/internal/cli/settings"
+	"github.com/kestrel-commons/kestrel/internal/httpd/endpoint"
 	"github.com/kestrel-commons/kestrel/internal/httpd/monitor"
 	"github.com/kestrel-commons/kestrel/internal/httpd/web"
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
@@ -19,13 +20,30 @@ import (
 )
 
 // trackerOptions are the flags that only a tracker has.
-type trackerOptions struct{ newSwarm, unpaced bool }
+type trackerOptions struct {
+	newSwarm, unpaced bool
+	publicAddr        string
+}
 
 func (o *trackerOptions) flags(cmd *cobra.Command) {
 	flags := cmd.Flags()
 	flags.BoolVar(&o.newSwarm, "new-swarm", false, "skip the wait for donors to report, at a swarm's very first start")
 	flags.BoolVar(&o.unpaced, "unpaced", false, "have extra copies made as fast as links allow, as suits a LAN")
-	settings.Declare(flags, "unpaced")
+	flags.StringVar(&o.publicAddr, "public-http", "", "show anyone the models, the swarm's health and how to join at this `host:port`, such as :8080")
+	settings.Declare(flags, "unpaced", "public-http")
+}
+
+// servePublicPage does so until stop is called, if it was asked for.
+func (a *app) servePublicPage(tracker *node.Node, opts trackerOptions) (stop func(), err error) {
+	if opts.publicAddr == "" {
+		return func() {}, nil
+	}
+	server, err := endpoint.ListenPublic(opts.publicAddr, web.Public(tracker))
+	if err != nil {
+		return nil, fmt.Errorf("--public-http: %w", err)
+	}
+	a.note("The public page is at %s.", server.URL())
+	return func() { _ = server.Close() }, nil
 }
 
 func (a *app) trackerCommand() *cobra.Command {
@@ -52,6 +70,11 @@ It must be reachable from outside. It keeps nothing of value on disk but its ide
 				return err
 			}
 			defer server.Close()
+			stop, err := a.servePublicPage(n, opts)
+			if err != nil {
+				return err
+			}
+			defer stop()
 			advice := "Ctrl-C stops it."
 			if id := n.Self().ID; !slices.ContainsFunc(n.Library().Trackers(), func(t wire.Peer) bool { return t.ID == id }) {
 				advice = fmt.Sprintf("If it is new, the operator must run: kestrel trackers --add %x@HOST:%d", id[:], n.Host().Port())

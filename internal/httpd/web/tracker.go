@@ -23,7 +23,7 @@ const (
 func Tracker(ctx context.Context, n *node.Node) http.Handler {
 	t := &trackerPage{node: n}
 	go t.load.record(ctx, n.Tracker().SeedBytesPerS, n.Host().RelayedBytes)
-	return newSite("tracker.html", t.state, t.grid)
+	return selfContained(newSite("tracker.html", t.state, t.grid))
 }
 
 type trackerPage struct {

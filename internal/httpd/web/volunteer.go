@@ -17,7 +17,9 @@ import (
 // the OpenAI API, which it expects under v1/.
 func Volunteer(nodes func() []*node.Node, traffic func() limits.Status) http.Handler {
 	v := volunteer{nodes, traffic}
-	return newSite("volunteer.html", v.state, v.grid)
+	mux := newSite("volunteer.html", v.state, v.grid)
+	mux.Handle("GET /ui/forecast", jsonHandler(v.forecast))
+	return selfContained(mux)
 }
 
 type volunteer struct {
@@ -78,6 +80,11 @@ func (s *volunteerState) add(n *node.Node) {
 	} else {
 		s.Waiting = waiting{stats.AwaitedSlices, stats.AwaitedBytes, stats.Sources, stats.DownBytesPerS, n.FirstToken()}
 	}
+}
+
+func (v volunteer) forecast(r *http.Request) (any, error) {
+	nodes := v.nodes()
+	return nodes[len(nodes)-1].Forecast(r.Context(), r.FormValue("model")) // the chatter's, if it has started
 }
 
 // Where a slice is, in the order of the shades in volunteer.js.

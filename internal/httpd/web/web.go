@@ -1,6 +1,6 @@
-// Package web serves the volunteer's page and the tracker's.
+// Package web serves the volunteer's page, the tracker's, and the swarm's public one.
 //
-// Both are plain files in assets/, embedded in the binary, with no build step
+// The first two are plain files in assets/, embedded in the binary, with no build step
 // and nothing loaded from elsewhere. Each polls two JSON endpoints: ui/state for
 // its figures, and ui/map for one byte a slice of a model. Those are private to
 // the pages, and may change with them.
@@ -20,7 +20,7 @@ import (
 var assets embed.FS
 
 // newSite serves a page, its assets and its two endpoints.
-func newSite(page string, state, grid func(*http.Request) (any, error)) http.Handler {
+func newSite(page string, state, grid func(*http.Request) (any, error)) *http.ServeMux {
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /{$}", func(w http.ResponseWriter, r *http.Request) {
 		http.ServeFileFS(w, r, assets, "assets/"+page)
@@ -28,10 +28,15 @@ func newSite(page string, state, grid func(*http.Request) (any, error)) http.Han
 	mux.Handle("GET /assets/", http.FileServerFS(assets))
 	mux.Handle("GET /ui/state", jsonHandler(state))
 	mux.Handle("GET /ui/map", jsonHandler(grid))
+	return mux
+}
+
+// selfContained has the browser refuse to load anything from elsewhere.
+func selfContained(site http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		w.Header().Set("Content-Security-Policy", "default-src 'self'; base-uri 'none'; frame-ancestors 'none'")
+		w.Header().Set("Content-Security-Policy", "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'")
 		w.Header().Set("Cache-Control", "no-store")
-		mux.ServeHTTP(w, r)
+		site.ServeHTTP(w, r)
 	})
 }
 

@@ -2,7 +2,6 @@ package web
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -95,33 +94,6 @@ func TestAChatSaysWhyItWaitsAndWhyItFails(t *testing.T) {
 	page.say("anyone there?")
 	page.await("#waiting", "textContent", "First token: 0%")
 	page.await(".error", "textContent", "no reachable holder")
-}
-
-// faltering breaks off its reply to "fail", and otherwise tells how many messages it was sent.
-type faltering struct{ api.Chatter }
-
-func (faltering) Chat(_ context.Context, _ string, req engine.Request, emit func(engine.Piece) error) (engine.Result, error) {
-	if req.Messages[len(req.Messages)-1].Content == "fail" {
-		return engine.Result{}, errors.Join(emit(engine.Piece{Content: "half a"}), errors.New("broken off"))
-	}
-	return engine.Result{}, emit(engine.Piece{Content: fmt.Sprint("messages: ", len(req.Messages))})
-}
-
-func TestAFailedTurnLeavesTheConversationAsItWas(t *testing.T) {
-	t.Parallel()
-	chatter := nodetest.New(t).Start(node.Config{Role: wire.Chatter})
-	mux := http.NewServeMux()
-	mux.Handle("/", volunteerSite(chatter))
-	httpd.MountAPIs(mux, backend{faltering{}})
-	page := browse(t, serve(t, "", mux))
-	page.say("fail")
-	page.await(".assistant", "textContent", "half a")
-	page.await(".error", "textContent", "broken off")
-	page.say("again")
-	page.await(".assistant", "textContent", "messages: ")
-	if got := page.text(`document.querySelector("#messages").lastChild.textContent`); got != "messages: 1" {
-		t.Errorf("the next turn had %s", got)
-	}
 }
 
 func TestADonorSeesWhatItKeeps(t *testing.T) {

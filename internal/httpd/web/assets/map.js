@@ -18,12 +18,11 @@ export class SliceMap {
   // Each shade is { from, colour, label, glows }, in rising order of from. A cell
   // takes the last one whose from it has reached.
   constructor(figure, legend, shades) {
-    const style = getComputedStyle(figure);
-    this.#shades = shades.map((shade) => ({ ...shade, colour: style.getPropertyValue(shade.colour) }));
+    this.#shades = shades.map((shade) => ({ ...shade, swatch: element("i") }));
     for (const shade of this.#shades) {
       const item = element("li", shade.label);
-      item.prepend(element("i"));
-      item.firstChild.style.background = shade.colour;
+      item.prepend(shade.swatch);
+      shade.swatch.style.background = `var(${shade.colour})`;
       legend.append(item);
     }
     legend.append(this.#pointed);
@@ -33,6 +32,7 @@ export class SliceMap {
     this.#canvas.onpointerleave = () => this.#point(-1, -1);
     this.#point(-1, -1);
     new ResizeObserver(() => this.#draw()).observe(figure);
+    document.addEventListener("theme", () => this.#draw());
   }
 
   // show takes a grid as the node sends it.
@@ -95,7 +95,7 @@ export class SliceMap {
       pen.fillRect(left, top, side(left, right, box[2] - box[0]), side(top, bottom, box[3] - box[1]));
     };
     for (const shade of this.#shades) {
-      pen.fillStyle = shade.colour;
+      pen.fillStyle = getComputedStyle(shade.swatch).backgroundColor;
       this.#cells.forEach((cell, i) => this.#shade(cell) === shade && fill(i));
     }
     pen.fillStyle = "white";

@@ -6,6 +6,40 @@ export function element(tag, text = "", className = "") {
   return Object.assign(document.createElement(tag), { textContent: text, className });
 }
 
+export const button = (text, onclick, className = "") => Object.assign(element("button", text, `quiet ${className}`), { onclick });
+
+export function copyButton(text) {
+  return button("Copy", async ({ target }) => {
+    if (navigator.clipboard) {
+      await navigator.clipboard.writeText(text);
+    } else { // as on another machine, without TLS
+      document.addEventListener("copy", (event) => {
+        event.clipboardData.setData("text/plain", text);
+        event.preventDefault();
+      }, { once: true });
+      document.execCommand("copy");
+    }
+    target.textContent = "Copied";
+    setTimeout(() => (target.textContent = "Copy"), 2000);
+  }, "copy");
+}
+
+// The theme is the system's until the reader chooses one. The document gets a "theme" event when it changes.
+const systemIsDark = matchMedia("(prefers-color-scheme: dark)");
+const theme = () => localStorage.getItem("theme") ?? (systemIsDark.matches ? "dark" : "light");
+
+function showTheme() {
+  document.documentElement.style.colorScheme = theme();
+  document.dispatchEvent(new Event("theme"));
+}
+
+showTheme();
+systemIsDark.onchange = showTheme;
+$("#theme").onclick = () => {
+  localStorage.setItem("theme", theme() === "dark" ? "light" : "dark");
+  showTheme();
+};
+
 // ask is fetch, but rejects with the node's own words when it refuses.
 export async function ask(path, options) {
   // The origin leaves out a password in the page's address, which fetch forbids.

@@ -1,7 +1,8 @@
 // The volunteer's page: a chat, beside the slices that it brings to this machine.
 
+import * as chat from "./chat.js";
 import { SliceMap } from "./map.js";
-import { $, ask, bytes, count, duration, element, get, number, poll, showFigure, showLink } from "./page.js";
+import { $, bytes, count, duration, get, number, poll, showFigure, showLink } from "./page.js";
 
 const map = new SliceMap($(".map"), $(".legend"), [
   { from: 0, colour: "--empty", label: "in the swarm" },
@@ -10,11 +11,14 @@ const map = new SliceMap($(".map"), $(".legend"), [
   { from: 3, colour: "--accent", label: "fetched for your chats", glows: true },
 ]);
 
-let history = [];
-let replying = null; // the AbortController of the reply under way
+let forecastFor = null; // the model whose forecast is shown, unless that is out of date
 let last = null; // the previous state, and when it came
 
-const refreshNow = poll(refresh, () => (replying ? 300 : 1500));
+const refreshNow = poll(refresh, () => (chat.isReplying() ? 300 : 1500));
+chat.events.addEventListener("change", () => {
+  forecastFor = null;
+  refreshNow();
+});
 
 async function refresh() {
   const state = await get("ui/state");
@@ -27,18 +31,14 @@ async function refresh() {
   else if (state.trackers > 0) showLink(`Connected to ${count(state.trackers, "tracker")}`, true);
   else showLink("No tracker answers; what is on this machine still works", false);
 
-  showChoices(state.models);
+  chat.offer(state.models.map((m) => m.name));
   const model = state.models.find((m) => m.name === $("#model").value);
-  if (model) showModel(model, await get(`ui/map?model=${encodeURIComponent(model.name)}`));
-}
-
-function showChoices(models) {
-  const select = $("#model");
-  const chosen = select.value;
-  if (models.map((m) => m.name).join() !== [...select.options].map((o) => o.value).join()) {
-    select.replaceChildren(...models.map((m) => new Option(m.name, m.name, false, m.name === chosen)));
+  if (!model) return;
+  showModel(model, await get(`ui/map?model=${encodeURIComponent(model.name)}`));
+  if (forecastFor !== model.name && !chat.isReplying()) {
+    await showForecast(model.name);
+    forecastFor = model.name;
   }
-  $("#send").disabled = models.length === 0;
 }
 
 function showModel(model, grid) {
@@ -46,10 +46,25 @@ function showModel(model, grid) {
   const share = ((100 * grid.local_bytes) / model.bytes).toFixed(1);
   $("#local").textContent =
     `${number(grid.local_slices)} of ${count(model.slices, "slice")} · ${bytes(grid.local_bytes)} of ${bytes(model.bytes)} · ${share}%`;
-  $("#caution").textContent =
-    model.engine === "synth"
-      ? "This model is synthetic: its replies are exact, but they are not language."
-      : `A first chat can fetch 40% of a model or more, which here is ${bytes(0.4 * model.bytes)}. Nothing that stays on disk is fetched twice.`;
+  $("#about").textContent = [model.description, model.license && `Licence: ${model.license}`].filter(Boolean).join(" · ");
+}
+
+// showForecast says what a first chat will cost, which users must know before they wait for it.
+async function showForecast(name) {
+  const f = await get(`ui/forecast?model=${encodeURIComponent(name)}`);
+  const download = (n) => `${bytes(n)} (about ${duration(n / f.bytes_per_s)})`;
+  const notes = [];
+  if (f.model.engine === "synth") {
+    notes.push("This model is synthetic: its replies are exact, but they are not language.");
+  } else if (f.first) {
+    notes.push(`A first chat is likely to download ${download(f.first_token_bytes)} before its first token,`,
+      `and ${download(f.first_reply_bytes)} by the end of its reply. Later chats reuse that.`);
+    if (f.speed_assumed) notes.push(`The times assume ${bytes(f.bytes_per_s)}/s.`);
+  }
+  if (f.memory_bytes > 0 && f.least_memory_bytes > f.memory_bytes) {
+    notes.push(`It needs ${bytes(f.least_memory_bytes)} of memory, and this machine has ${bytes(f.memory_bytes)}.`);
+  }
+  $("#caution").textContent = notes.join(" ");
 }
 
 function showGiving(state, upRate, downRate) {
@@ -81,77 +96,3 @@ function showWaiting({ waiting }) {
   $("#first-token").hidden = !first;
   $("#first-token").value = first?.share ?? 0;
 }
-
-function say(role, text) {
-  const item = $("#messages").appendChild(element("li", text, role));
-  item.scrollIntoView({ block: "nearest" });
-  return item;
-}
-
-// pieces yields a streamed reply, and throws unless it ends as it should.
-async function* pieces(response) {
-  const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
-  for (let rest = ""; ; ) {
-    const { value, done } = await reader.read();
-    if (done) throw new Error("The reply was cut off.");
-    const lines = (rest + value).split("\n");
-    rest = lines.pop();
-    for (const line of lines.filter((l) => l.startsWith("data: "))) {
-      if (line === "data: [DONE]") return;
-      const event = JSON.parse(line.slice("data: ".length));
-      if (event.error) throw new Error(event.error.message);
-      yield event.choices[0].delta.content ?? "";
-    }
-  }
-}
-
-async function converse(prompt) {
-  const messages = [...history, { role: "user", content: prompt }];
-  say("user", prompt);
-  const reply = say("assistant", "");
-  setReplying(new AbortController());
-  let failed = false; // a turn that fails leaves the conversation as it was; one that the user stops is kept
-  try {
-    const body = JSON.stringify({ model: $("#model").value, messages, stream: true });
-    for await (const piece of pieces(await ask("v1/chat/completions", { method: "POST", body, signal: replying.signal }))) {
-      reply.append(piece);
-      reply.scrollIntoView({ block: "nearest" });
-    }
-  } catch (error) {
-    failed = !replying.signal.aborted;
-    if (failed) say("error", error.message);
-  }
-  if (!reply.textContent) reply.remove();
-  else if (!failed) history = [...messages, { role: "assistant", content: reply.textContent }];
-  setReplying(null);
-}
-
-function setReplying(controller) {
-  replying = controller;
-  $("#send").textContent = replying ? "Stop" : "Send";
-  $("#model").disabled = Boolean(replying);
-  refreshNow();
-}
-
-$("form").onsubmit = (event) => {
-  event.preventDefault();
-  const prompt = $("#prompt").value.trim();
-  if (replying) {
-    replying.abort();
-  } else if (prompt) {
-    $("#prompt").value = "";
-    converse(prompt);
-  }
-};
-
-$("#prompt").onkeydown = (event) => {
-  if (event.key !== "Enter" || event.shiftKey || event.isComposing) return;
-  event.preventDefault();
-  if (!replying) $("#send").click();
-};
-
-$("#model").onchange = () => {
-  history = [];
-  $("#messages").replaceChildren();
-  refreshNow();
-};

@@ -1,0 +1,200 @@
+// The chat: the list of conversations, the one that is open, and the reply under way.
+
+import * as conversations from "./conversations.js";
+import { render } from "./markdown.js";
+import { $, ask, button, copyButton, count, element } from "./page.js";
+
+// events says "change" when the model changes, and when a reply begins or ends.
+export const events = new EventTarget();
+export const isReplying = () => replying !== null;
+
+let replying = null; // { conversation, turn, controller }
+let current = null; // the conversation that is open
+
+const readSettings = () => Object.fromEntries(new FormData($("#settings form")));
+const changed = () => events.dispatchEvent(new Event("change"));
+
+// offer sets the models to choose from. A conversation keeps its model, even one that has since been withdrawn.
+export function offer(names) {
+  current.model ||= names[0] ?? "";
+  const choices = [...new Set([...names, current.model])].filter(Boolean);
+  if (choices.join() !== [...$("#model").options].map((option) => option.value).join()) {
+    $("#model").replaceChildren(...choices.map((name) => new Option(name)));
+  }
+  $("#model").value = current.model;
+  $("#send").disabled = !current.model;
+}
+
+function open(conversation) {
+  current = conversation.id === replying?.conversation.id ? replying.conversation : conversation;
+  sessionStorage.setItem("open", current.id);
+  for (const [name, value] of Object.entries(current.settings)) $("#settings form").elements[name].value = value;
+  offer([...$("#model").options].map((option) => option.value));
+  showConversation();
+  changed();
+}
+
+const openNew = () => open(conversations.create(current?.model, readSettings()));
+
+function save(conversation) {
+  if (conversation.turns.length === 0) return;
+  try {
+    conversations.save(conversation);
+    $("#unsaved").hidden = true;
+  } catch {
+    $("#unsaved").hidden = false;
+  }
+}
+
+function remove({ id }) {
+  if (!confirm("Delete this conversation?")) return;
+  if (id === replying?.conversation.id) {
+    replying.conversation.turns = []; // so that the end of the reply does not save it again
+    replying.controller.abort();
+  }
+  conversations.remove(id);
+  if (id === current.id) openNew();
+  else showList();
+}
+
+function showList() {
+  $("#conversations").replaceChildren(...conversations.all().map((saved) => {
+    const item = element("li");
+    const [title, cross] = [button(saved.turns[0].prompt.slice(0, 100), () => open(conversations.load(saved.id))), button("×", () => remove(saved))];
+    title.ariaCurrent = saved.id === current.id;
+    cross.ariaLabel = cross.title = "Delete";
+    item.append(title, cross);
+    return item;
+  }));
+}
+
+function showConversation() {
+  $("#messages").replaceChildren(...current.turns.map((turn) => showTurn(turn, $("#turn").content.firstElementChild.cloneNode(true))));
+  $("#messages").scrollTop = $("#messages").scrollHeight;
+  $("#send").textContent = replying ? "Stop" : "Send";
+  showList();
+}
+
+function showTurn(turn, item) {
+  const live = turn === replying?.turn;
+  item.ariaBusy = live;
+  $(".user", item).textContent = turn.prompt;
+  $(".reasoning", item).hidden = !turn.reasoning;
+  $(".reasoning summary", item).textContent = live && !turn.content ? "Thinking…" : "Reasoning";
+  $(".reasoning div", item).textContent = turn.reasoning;
+  $(".assistant", item).replaceChildren(render(turn.content));
+  $(".error", item).textContent = turn.error ?? "";
+
+  const notes = turn.tokens ? [count(turn.tokens, "token"), `${turn.tokensPerS.toFixed(1)} tokens/s`] : [];
+  if (turn.cutShort && !live) notes.push(turn.tokens ? "reached the limit on tokens" : "stopped");
+  const footer = $("footer", item);
+  footer.replaceChildren(element("span", notes.join(" · ")));
+  if (turn.content && !live) footer.append(copyButton(turn.content));
+  if (turn === current.turns.at(-1) && !replying) footer.append(button("Retry", () => converse(current.turns.pop().prompt), "retry"));
+  return item;
+}
+
+// showLastTurn redraws it in place, and follows it down unless the reader has scrolled up.
+function showLastTurn() {
+  const list = $("#messages");
+  const following = list.scrollHeight - list.scrollTop - list.clientHeight < 40;
+  if (list.lastChild) showTurn(current.turns.at(-1), list.lastChild);
+  if (following) list.scrollTop = list.scrollHeight;
+}
+
+// chunks yields the events of a streamed reply, and throws unless it ends as it should.
+async function* chunks(response) {
+  const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
+  for (let rest = ""; ; ) {
+    const { value, done } = await reader.read();
+    if (done) throw new Error("The reply was cut off.");
+    const lines = (rest + value).split("\n");
+    rest = lines.pop();
+    for (const line of lines.filter((l) => l.startsWith("data: "))) {
+      if (line === "data: [DONE]") return;
+      const chunk = JSON.parse(line.slice("data: ".length));
+      if (chunk.error) throw new Error(chunk.error.message);
+      yield chunk;
+    }
+  }
+}
+
+function absorb(turn, { choices: [choice], timings }) {
+  turn.content += choice?.delta.content ?? "";
+  turn.reasoning += choice?.delta.reasoning_content ?? "";
+  if (choice?.finish_reason) turn.cutShort = choice.finish_reason === "length";
+  if (timings) [turn.tokens, turn.tokensPerS] = [timings.predicted_n, timings.predicted_per_second];
+}
+
+async function converse(prompt) {
+  const [conversation, turn, controller] = [current, { prompt, content: "", reasoning: "", cutShort: true }, new AbortController()];
+  conversation.turns.push(turn);
+  replying = { conversation, turn, controller };
+  save(conversation);
+  showConversation();
+  changed();
+  let frame = 0;
+  try {
+    const body = JSON.stringify(conversations.request(conversation));
+    for await (const chunk of chunks(await ask("v1/chat/completions", { method: "POST", body, signal: controller.signal }))) {
+      absorb(turn, chunk);
+      cancelAnimationFrame(frame);
+      if (conversation === current) frame = requestAnimationFrame(showLastTurn);
+    }
+  } catch (error) {
+    if (!controller.signal.aborted) Object.assign(turn, { error: error.message, cutShort: false });
+  }
+  cancelAnimationFrame(frame);
+  replying = null;
+  save(conversation);
+  $("#send").textContent = "Send";
+  showLastTurn();
+  showList();
+  changed();
+}
+
+$("#compose").onsubmit = (event) => {
+  event.preventDefault();
+  const prompt = $("#prompt").value.trim();
+  if (replying) {
+    replying.controller.abort();
+  } else if (prompt) {
+    $("#prompt").value = "";
+    converse(prompt);
+  }
+};
+
+$("#prompt").onkeydown = (event) => {
+  if (event.key !== "Enter" || event.shiftKey || event.isComposing) return;
+  event.preventDefault();
+  if (!replying) $("#send").click();
+};
+
+$("#new").onclick = () => {
+  openNew();
+  $("#prompt").focus();
+};
+
+$("#model").onchange = () => {
+  current.model = $("#model").value;
+  save(current);
+  changed();
+};
+
+$("#settings form").oninput = () => {
+  current.settings = readSettings();
+  save(current);
+};
+
+addEventListener("pagehide", () => replying && save(replying.conversation));
+
+// Another tab has saved a conversation. If it is the one that is open here, this tab must not write over it.
+addEventListener("storage", () => {
+  const saved = conversations.load(current.id);
+  if (saved && saved.savedAt !== current.savedAt) open(saved);
+  else showList();
+});
+
+const reopened = conversations.load(sessionStorage.getItem("open"));
+if (reopened) open(reopened);
+else openNew();

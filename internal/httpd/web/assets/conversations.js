@@ -1,0 +1,36 @@
+// Conversations, kept in this browser and nowhere else. Each has a key of its own, so that two tabs do not undo each other.
+//
+// A conversation is { id, model, settings, turns, savedAt }, and a turn is
+// { prompt, content, reasoning, tokens, tokensPerS, cutShort, error }.
+
+const prefix = "conversation ";
+
+export const create = (model, settings) => ({ id: crypto.getRandomValues(new Uint32Array(2)).join("-"), model, settings, turns: [] });
+
+export const load = (id) => JSON.parse(localStorage.getItem(prefix + id));
+
+export const remove = (id) => localStorage.removeItem(prefix + id);
+
+// save throws if the browser has no more room.
+export function save(conversation) {
+  conversation.savedAt = Date.now();
+  localStorage.setItem(prefix + conversation.id, JSON.stringify(conversation));
+}
+
+// all returns the newest first.
+export function all() {
+  const ids = Object.keys(localStorage).filter((key) => key.startsWith(prefix)).map((key) => key.slice(prefix.length));
+  return ids.map(load).sort((a, b) => b.savedAt - a.savedAt);
+}
+
+// request returns what asks the API for the last turn's reply. It leaves out the turns that got no answer.
+export function request({ model, settings, turns }) {
+  const { system, reasoning_effort, ...numbers } = settings;
+  const messages = system ? [{ role: "system", content: system }] : [];
+  for (const { prompt, content, error } of turns.slice(0, -1)) {
+    if (content && !error) messages.push({ role: "user", content: prompt }, { role: "assistant", content });
+  }
+  messages.push({ role: "user", content: turns.at(-1).prompt });
+  const given = Object.entries(numbers).filter(([, value]) => value !== "").map(([name, value]) => [name, Number(value)]);
+  return { model, messages, reasoning_effort, ...Object.fromEntries(given), stream: true, stream_options: { include_usage: true } };
+}

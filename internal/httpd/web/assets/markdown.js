@@ -1,0 +1,42 @@
+// A model's words as elements. They are not to be trusted: a prompt can make a model write anything.
+
+import highlighter from "./lib/highlight.js";
+import { Marked } from "./lib/marked.js";
+import purifier from "./lib/purify.js";
+import { copyButton, element } from "./page.js";
+
+const asText = (text) => element("span", text).innerHTML;
+
+const markdown = new Marked({
+  breaks: true,
+  renderer: {
+    html: ({ text }) => asText(text),
+    // Loading a picture would tell its server something of the conversation.
+    image(token) { return this.link({ ...token, tokens: [{ type: "text", text: token.text || token.href }] }); },
+    checkbox: ({ checked }) => (checked ? "☑ " : "☐ "),
+  },
+});
+
+const allowed = {
+  ALLOWED_TAGS: "p br hr h1 h2 h3 h4 h5 h6 em strong del a code pre blockquote ul ol li table thead tbody tr th td".split(" "),
+  ALLOWED_ATTR: ["href", "title", "start", "align", "class"],
+  RETURN_DOM_FRAGMENT: true,
+};
+
+export function render(text) {
+  const fragment = purifier.sanitize(markdown.parse(text), allowed);
+  for (const link of fragment.querySelectorAll("a")) Object.assign(link, { target: "_blank", rel: "noreferrer" });
+  for (const code of fragment.querySelectorAll("pre > code")) decorate(code);
+  return fragment;
+}
+
+function decorate(code) {
+  const language = code.className.replace("language-", "");
+  const [source, pre] = [code.textContent, code.parentElement];
+  if (highlighter.getLanguage(language)) code.innerHTML = highlighter.highlight(source, { language }).value;
+  const caption = element("figcaption", language);
+  caption.append(copyButton(source));
+  const figure = element("figure", "", "code");
+  pre.replaceWith(figure);
+  figure.append(caption, pre);
+}

@@ -1,0 +1,180 @@
+package web
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/chromedp/chromedp"
+
+	"github.com/kestrel-commons/kestrel/internal/engine"
+	"github.com/kestrel-commons/kestrel/internal/httpd"
+	"github.com/kestrel-commons/kestrel/internal/httpd/api"
+	"github.com/kestrel-commons/kestrel/internal/httpd/endpoint"
+	"github.com/kestrel-commons/kestrel/internal/node"
+	"github.com/kestrel-commons/kestrel/internal/node/nodetest"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+const (
+	markdown = "## Hovering\n\nIt is **hard**.\n\n```go\nif a < b { return \"<up>\" }\n```\n\n| wind |\n|---|\n| 3 |"
+	hostile  = `<img src="https://evil.example/a" onerror="document.title='run'"> <script>document.title='run'</script>
+
+![a picture](https://evil.example/b) [a link](javascript:document.title='run') <div id="send" style="position:fixed">the end</div>`
+)
+
+// scripted is a chatter that does what the prompt says. To anything else it replies with what it was sent.
+type scripted struct {
+	api.Chatter
+	chats atomic.Int32
+}
+
+func (s *scripted) Chat(ctx context.Context, _ string, req engine.Request, emit func(engine.Piece) error) (engine.Result, error) {
+	result := engine.Result{ReplyTokens: 7}
+	switch req.Messages[len(req.Messages)-1].Content {
+	case "fail":
+		return result, errors.Join(emit(engine.Piece{Content: "half a"}), errors.New("broken off"))
+	case "hang":
+		emit(engine.Piece{Content: "so far"})
+		<-ctx.Done()
+		return result, ctx.Err()
+	case "markdown":
+		emit(engine.Piece{Reasoning: "Let me see."})
+		return result, emit(engine.Piece{Content: markdown})
+	case "hostile":
+		return result, emit(engine.Piece{Content: hostile})
+	case "settings":
+		return result, emit(engine.Piece{Content: fmt.Sprint(req.Messages[0].Content, req.Sampling.Temperature, req.Sampling.TopP, req.MaxTokens, req.Effort)})
+	}
+	var said []string
+	for _, m := range req.Messages {
+		said = append(said, m.Content)
+	}
+	return result, emit(engine.Piece{Content: fmt.Sprintf("chat %d (%s)", s.chats.Add(1), strings.Join(said, ", "))})
+}
+
+func scriptedPage(t *testing.T) tab {
+	mux := http.NewServeMux()
+	mux.Handle("/", volunteerSite(nodetest.New(t).Start(node.Config{Role: wire.Chatter})))
+	httpd.MountAPIs(mux, backend{new(scripted)})
+	return browse(t, serve(t, "", mux))
+}
+
+// click waits for the last element that selector finds, and clicks it.
+func (p tab) click(selector string) {
+	p.t.Helper()
+	p.await(selector, "isConnected", "true")
+	p.text(fmt.Sprintf("String([...document.querySelectorAll(%q)].at(-1).click())", selector))
+}
+
+func (p tab) want(expression, want string) {
+	p.t.Helper()
+	if got := p.text("String(" + expression + ")"); got != want {
+		p.t.Errorf("%s is %q, want %q", expression, got, want)
+	}
+}
+
+func TestAReplyIsDrawnSafely(t *testing.T) {
+	t.Parallel()
+	page := scriptedPage(t)
+	page.say("markdown")
+	page.await("footer", "textContent", "7 tokens · ")
+	page.await("footer", "textContent", " tokens/s")
+	page.want(`[...document.querySelectorAll(".assistant :is(h2, strong, .hljs-string, td)")].map((e) => e.textContent)`, `Hovering,hard,"<up>",3`)
+	page.want(`document.body.innerText.includes("Let me see.")`, "false")
+	page.click(".reasoning summary")
+	page.await("#messages", "innerText", "Let me see.")
+
+	page.text(`String(navigator.clipboard.writeText = async (text) => { window.copied = text })`)
+	page.click(".code .copy")
+	page.want("copied", "if a < b { return \"<up>\" }\n")
+	page.click("footer .copy")
+	page.want("copied", markdown)
+
+	page.say("hostile")
+	page.await(".assistant", "textContent", "the end</div>")
+	page.want(`document.querySelectorAll(".assistant :is(img, script, div, [href^=javascript])").length`, "0")
+	page.want("document.title", "Kestrel Commons")
+}
+
+func TestOnlyAnsweredTurnsGoOn(t *testing.T) {
+	t.Parallel()
+	page := scriptedPage(t)
+	page.say("fail")
+	page.await(".assistant", "textContent", "half a")
+	page.await(".error", "textContent", "broken off")
+	page.say("hang")
+	page.await(".assistant", "textContent", "so far")
+	page.click("#send")
+	page.await("footer", "textContent", "stopped")
+	page.say("again")
+	page.await(".assistant", "textContent", "chat 1 (hang, so far, again)")
+	page.click(".retry")
+	page.await(".assistant", "textContent", "chat 2 (hang, so far, again)")
+	page.want(`document.querySelectorAll("#messages > li").length`, "3")
+}
+
+func TestConversationsAndTheirSettingsAreSaved(t *testing.T) {
+	t.Parallel()
+	page := scriptedPage(t)
+	page.say("one")
+	page.await(".assistant", "textContent", "chat 1 (one)")
+	page.click("#new")
+	page.click("#settings summary")
+	page.do(chromedp.SendKeys("[name=system]", "Be brief."), chromedp.SendKeys("[name=temperature]", "0"),
+		chromedp.SendKeys("[name=max_tokens]", "9"), chromedp.SendKeys("[name=reasoning_effort]", "h"))
+	page.say("two")
+	page.await(".assistant", "textContent", "chat 2 (Be brief., two)")
+
+	page.await("footer", "textContent", "Retry")
+	page.do(chromedp.Reload())
+	page.await(".assistant", "textContent", "chat 2")
+	page.say("settings")
+	page.await(".assistant", "textContent", "Be brief.{0 true} {0 false} 9high")
+	page.click("#conversations li:last-child button:first-child")
+	page.say("three")
+	page.await(".assistant", "textContent", "chat 3 (one, chat 1 (one), three)")
+
+	page.say("hang")
+	page.await(".assistant", "textContent", "so far")
+	page.text("String(window.confirm = () => true)")
+	page.click("#conversations li:first-child [title=Delete]")
+	page.await("#send", "textContent", "Send")
+	page.do(chromedp.Reload())
+	page.await("#conversations", "textContent", "two")
+	page.want(`document.querySelector("#conversations").textContent`, "two×")
+}
+
+func TestTheThemeIsRememberedAndReachesTheMap(t *testing.T) {
+	t.Parallel()
+	const lightCell, darkCell = "229,226,218", "34,40,51"
+	page := scriptedPage(t)
+	page.awaitPainted(lightCell)
+	page.click("#theme")
+	page.awaitPainted(darkCell)
+	page.do(chromedp.Reload())
+	page.awaitPainted(darkCell)
+}
+
+func TestAnAllowedSiteCanChat(t *testing.T) {
+	t.Parallel()
+	friend := serve(t, "", http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, "<html>") }))
+	mux := http.NewServeMux()
+	httpd.MountAPIs(mux, backend{new(scripted)})
+	server, err := endpoint.Listen("127.0.0.1:0", endpoint.Access{Key: "secret", Origins: []string{friend}}, mux)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer server.Close()
+	got := browse(t, friend).text(fmt.Sprintf(`fetch("%s/api/generate", {
+		method: "POST", headers: {Authorization: "Bearer secret", "Content-Type": "application/json"},
+		body: JSON.stringify({model: "m", prompt: "hi", stream: false}),
+	}).then((r) => r.json()).then((reply) => reply.response)`, server.URL()))
+	if got != "chat 1 (hi)" {
+		t.Errorf("got %q", got)
+	}
+}
