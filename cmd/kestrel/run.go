@@ -24,7 +24,8 @@ func (a *app) runCommand() *cobra.Command {
 		Use:   "run MODEL [PROMPT]",
 		Short: "Chat with a model",
 		Long: `Run writes the model's reply, and nothing else, to standard output. Text that is piped in is added after
-the prompt. With neither, in a terminal, it holds a conversation.
+the prompt. With neither, in a terminal, it holds a conversation. What you type there is kept in
+the file "history" in the data folder, unless the chat is --private.
 
 A new conversation gets the newest version of the model. MODEL@VERSION asks for another; kestrel list shows them.
 

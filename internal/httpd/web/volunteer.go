@@ -82,9 +82,14 @@ func (s *volunteerState) add(n *node.Node) {
 	}
 }
 
+// forecast is null for a donor whose owner has not chatted: looking at the page should start no chatter.
 func (v volunteer) forecast(r *http.Request) (any, error) {
-	nodes := v.nodes()
-	return nodes[len(nodes)-1].Forecast(r.Context(), r.FormValue("model")) // the chatter's, if it has started
+	for _, n := range v.nodes() {
+		if n.Donor() == nil {
+			return n.Forecast(r.Context(), r.FormValue("model"))
+		}
+	}
+	return nil, nil
 }
 
 // Where a slice is, in the order of the shades in volunteer.js.

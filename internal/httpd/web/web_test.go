@@ -104,6 +104,7 @@ func TestADonorSeesWhatItKeeps(t *testing.T) {
 	page.await("#sent", "textContent", "7.0 GB")
 	page.await("#kept", "textContent", "66 slices in 1.0 MB")
 	page.await("canvas", "ariaLabel", "kept for others: 66")
+	page.await("#caution", "textContent", "not language")
 }
 
 func TestTheTrackersPageFollowsTheCopies(t *testing.T) {

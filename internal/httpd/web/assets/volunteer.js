@@ -36,7 +36,7 @@ async function refresh() {
   if (!model) return;
   showModel(model, await get(`ui/map?model=${encodeURIComponent(model.name)}`));
   if (forecastFor !== model.name && !chat.isReplying()) {
-    await showForecast(model.name);
+    await showForecast(model);
     forecastFor = model.name;
   }
 }
@@ -50,18 +50,20 @@ function showModel(model, grid) {
 }
 
 // showForecast says what a first chat will cost, which users must know before they wait for it.
-async function showForecast(name) {
-  const f = await get(`ui/forecast?model=${encodeURIComponent(name)}`);
+async function showForecast(model) {
+  const f = await get(`ui/forecast?model=${encodeURIComponent(model.name)}`);
   const download = (n) => `${bytes(n)} (about ${duration(n / f.bytes_per_s)})`;
   const notes = [];
-  if (f.model.engine === "synth") {
+  if (model.engine === "synth") {
     notes.push("This model is synthetic: its replies are exact, but they are not language.");
+  } else if (!f) {
+    notes.push(`A first chat can download 40% of a model or more, which here is ${bytes(0.4 * model.bytes)}.`);
   } else if (f.first) {
     notes.push(`A first chat is likely to download ${download(f.first_token_bytes)} before its first token,`,
       `and ${download(f.first_reply_bytes)} by the end of its reply. Later chats reuse that.`);
     if (f.speed_assumed) notes.push(`The times assume ${bytes(f.bytes_per_s)}/s.`);
   }
-  if (f.memory_bytes > 0 && f.least_memory_bytes > f.memory_bytes) {
+  if (f?.memory_bytes > 0 && f.least_memory_bytes > f.memory_bytes) {
     notes.push(`It needs ${bytes(f.least_memory_bytes)} of memory, and this machine has ${bytes(f.memory_bytes)}.`);
   }
   $("#caution").textContent = notes.join(" ");
