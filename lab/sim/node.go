@@ -128,9 +128,6 @@ func (n *node) endFetch(f *fetch, ok bool) {
 // open makes room for a slice, and reports whether that worked. A chatter gives up
 // its oldest experts for one that is needed. Otherwise the fetches of the slice fail.
 func (n *node) open(ref manifest.Ref, needed bool) bool {
-	if n.w.Settings.Trials.Roomy && !needed && n.disk.file(ref).part == nil {
-		n.disk.capBytes += int64(n.w.slice(ref).Bytes)
-	}
 	for !n.disk.begin(ref, n.w.slice(ref).Bytes) {
 		i := slices.IndexFunc(n.disk.oldest, func(old manifest.Ref) bool { return !n.chat.pins(old) })
 		if n.Role != scenario.Chatter || !needed || i < 0 {

@@ -144,8 +144,6 @@ func (n facts) Self() wire.Peer                       { return n.self }
 func (n facts) Slices(id manifest.ModelID) int        { return n.w.models[id].Len() }
 func (n facts) Slice(ref manifest.Ref) manifest.Slice { return n.w.slice(ref) }
 func (n facts) Has(ref manifest.Ref) bool             { return n.disk.has(ref) }
-func (n facts) Fits(bytes int64) bool {
-	return n.w.Settings.Trials.Roomy || n.disk.freeBytes() >= 2*bytes
-}
-func (n facts) IsSeed(id wire.PeerID) bool { return n.w.host(id).Role == scenario.Seed }
-func (n facts) Reaches(p wire.Peer) bool   { return n.reaches(p) }
+func (n facts) Fits(bytes int64) bool                 { return n.disk.freeBytes() >= 2*bytes }
+func (n facts) IsSeed(id wire.PeerID) bool            { return n.w.host(id).Role == scenario.Seed }
+func (n facts) Reaches(p wire.Peer) bool              { return n.reaches(p) }

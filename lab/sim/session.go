@@ -173,9 +173,6 @@ func (n *node) report(s *session, beat bool) {
 	}
 	s.vitals = r.Vitals
 	r.UpBytesPerS, r.Load = n.load()
-	if n.w.Settings.Trials.KnownUplinks && n.Role == scenario.Donor {
-		r.UpBytesPerS = int64(n.up.bytesPerS)
-	}
 	n.distortReport(r, s.fresh)
 	s.fresh = nil
 	n.tell(s, headerBytes+entries, func(t *tracker, m *member) { t.hear(m, r) })

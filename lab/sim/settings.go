@@ -14,7 +14,6 @@ import (
 type Settings struct {
 	Placement placement.Policy
 	Schedule  schedule.Tuning
-	Trials    Trials
 }
 
 // DefaultSettings returns those that the product runs with.

@@ -12,7 +12,6 @@ package sim
 import (
 	"encoding/binary"
 	"errors"
-	"github.com/kestrel-commons/kestrel/internal/tracker/index"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -76,10 +75,6 @@ func Run(p *plan.Plan, needs [][]plan.Need, opts Options) (Result, error) {
 	if p.Scenario.Web {
 		return Result{}, errors.New("the simulation has no web server; use `kestrel-lab run`")
 	}
-	if pieces := opts.Settings.Trials.Stripes; pieces > 1 {
-		p, needs = stripe(p, needs, pieces)
-	}
-	index.X = opts.Settings.Trials.X
 	w := &world{Options: opts, plan: p}
 	for i := range p.Scenario.Models {
 		m, err := newModel(manifest.ModelID(i), &p.Scenario.Models[i], opts.ChunkKiB)
@@ -113,9 +108,6 @@ func (w *world) settle() {
 		if !m.spec.Published.Timed {
 			w.published = append(w.published, m)
 		}
-	}
-	if k := w.Settings.Trials.Oracle; k > 0 {
-		w.oracle(k)
 	}
 	for _, h := range w.hosts {
 		if h.Early {

@@ -168,7 +168,7 @@ func (d *draw) spareDialable() {
 			dialable++
 		}
 	}
-	if X.NoSpare || d.asker.Reach == wire.ReachSymmetric || float64(dialable) >= scarceShare*float64(len(all)) {
+	if d.asker.Reach == wire.ReachSymmetric || float64(dialable) >= scarceShare*float64(len(all)) {
 		return
 	}
 	for i := range all {

@@ -53,20 +53,11 @@ func (x *Index) Uplink(p *Peer) float64 {
 // requests go ahead of others, so even a full uplink keeps some weight.
 func (x *Index) spareUplink(p *Peer) float64 {
 	const leastSpare = 0.1
-	if X.Even {
-		return 1
-	}
 	if p.UpBytesPerS == 0 {
 		// It deserves a try. But if it is named again and again, and has still
 		// sent nothing, then it cannot or will not.
 		const tries = 16
 		return 0.5 / (1 + math.Pow(float64(p.named)/tries, 2))
-	}
-	if X.NoLoad {
-		return x.Uplink(p)
-	}
-	if X.Greedy {
-		return math.Pow(x.Uplink(p)*max(1-p.Load, leastSpare), 3)
 	}
 	return x.Uplink(p) * max(1-p.Load, leastSpare)
 }

@@ -25,7 +25,7 @@ func (p Policy) seedWindow(pace int) int {
 	if p.Unpaced {
 		return min(unpaced+pace, most)
 	}
-	return min(few+index.X.SeedFew+pace, most)
+	return min(few+pace, most)
 }
 
 // Copies beyond the headroom are made only while all copying together stays
@@ -59,7 +59,6 @@ func (b *budget) refill(x *index.Index, now time.Time) {
 			bytesPerS += uplinkShare * min(float64(p.UpBytesPerS), sliceBytes/leastSliceTime.Seconds())
 		}
 	}
-	bytesPerS *= 1 + index.X.Budget
 	b.bytes = max(b.bytes, -bytesPerS*budgetDebts.Seconds())
 	b.bytes = min(b.bytes+bytesPerS*now.Sub(b.at).Seconds(), bytesPerS*budgetSavings.Seconds())
 	b.at = now

@@ -113,11 +113,6 @@ func (r *round) orderCopies() {
 		}
 	}
 	r.restoreReserves()
-	for i := range r.takers.all {
-		if t := &r.takers.all[i]; index.X.Shed > 0 && t.slots[1] > 0 && t.Load < 0.7 && t.roomBytes < reserveBytes(t.Peer) && r.x.Uplink(t.Peer) >= index.X.Shed {
-			r.shedCold(t)
-		}
-	}
 }
 
 // mayGrow reports whether slices at a level may have another copy now. Room is
@@ -139,19 +134,6 @@ func (r *round) serve(priority int) {
 			return
 		}
 		i := r.rng.IntN(len(queue))
-		if index.X.Front && level == 0 {
-			for k, s := range queue {
-				key := func(s *index.Slice) int {
-					if s.Demand().Of > 0 && !s.Asked() {
-						return 1<<20 + int(s.Ref().Index)
-					}
-					return int(s.Ref().Index)
-				}
-				if key(s) < key(queue[i]) {
-					i = k
-				}
-			}
-		}
 		queue[0], queue[i] = queue[i], queue[0]
 		s := queue[0]
 
@@ -191,10 +173,6 @@ func (r *round) place(s *index.Slice, level int) outcome {
 	volunteers := s.Volunteers(1 + s.Incoming()/fanOut)
 	task := index.Task{Slice: s, Class: wire.ClassExtra, FromSeed: volunteers == 0}
 	switch {
-	case index.X.Paced && level >= 1 && r.budget.bytes <= 0 && s.InUse(r.now) && !r.lostCopy(s) && r.x.Seeded(s):
-		return missed
-	case index.X.Quiet > 0 && level >= index.X.Quiet-1 && s.InUse(r.now) && !r.lostCopy(s):
-		return missed
 	case task.FromSeed && !r.x.Seeded(s):
 		return sourceless
 	case task.FromSeed && (s.Incoming() > 0 || r.seedSlots <= 0):
@@ -257,27 +235,4 @@ func Needed(x *index.Index, p *index.Peer) bool {
 		}
 	}
 	return false
-}
-
-func (r *round) shedCold(t *taker) {
-	var best *index.Slice
-	var ws []*index.Peer
-	tries := 0
-	for s := range t.Holdings() {
-		if r.x.Copies(s) <= wire.Floor+1 || (dialable(t.Peer) && s.Dialable() == 1) || len(s.Tasks()) > 0 || t.roomBytes+s.Bytes() > max(reserveBytes(t.Peer), 4*s.Bytes()) {
-			continue
-		}
-		if best != nil && (heat(s) > heat(best) || heat(s) == heat(best) && r.x.Copies(s) <= r.x.Copies(best)) {
-			continue
-		}
-		if w := witnessesFor(r.x, s.Hash(), s.Donors(), t.Peer); len(w) >= wire.Floor {
-			best, ws = s, w
-		}
-		if tries++; tries > 50 {
-			break
-		}
-	}
-	if best != nil {
-		r.order(t, Order{index.Task{Donor: t.Peer, Slice: best, Class: wire.ClassExtra, Evict: true}, ws})
-	}
 }

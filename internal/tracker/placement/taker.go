@@ -77,8 +77,6 @@ func (r *round) enlist() {
 
 // A vacancy says which donors may take a copy.
 type vacancy struct {
-extra bool
-	leastUplink  float64
 	onlyDialable bool
 	inReserve    bool // it may use the room that is kept for repairs
 }
@@ -87,9 +85,6 @@ func (t *taker) fits(s *index.Slice, v vacancy) bool {
 	if v.inReserve {
 		return t.roomBytes >= s.Bytes()
 	}
-	if v.extra && dialable(t.Peer) && float64(t.roomBytes) < index.X.Spare*float64(t.DiskBytes) {
-return false
-}
 	return t.roomBytes-reserveBytes(t.Peer) >= s.Bytes()
 }
 
@@ -97,7 +92,7 @@ return false
 // that it is for want of room, rather than of a free slot.
 func (r *round) choose(s *index.Slice, class wire.Class, level int) (chosen *taker, full bool) {
 	// Anyone can fetch from a donor that can be dialled, so that copy comes first.
-	needDialable := r.takers.anyDialable && !hasDialable(s) && (r.lostCopy(s) || r.x.Copies(s)+s.Incoming() >= index.X.DialAt)
+	needDialable := r.takers.anyDialable && !hasDialable(s)
 	// And such a donor can fetch from anyone, where another might be left with one slow holder.
 	if wantDialable := r.takers.anyDialable && r.lostCopy(s) && s.Dialable() < r.x.Copies(s); needDialable || wantDialable {
 		chosen, full = r.chooseRoom(s, class, level, true)
@@ -117,20 +112,6 @@ func (r *round) lostCopy(s *index.Slice) bool {
 // It would fill the best donors first, and those are the ones that repairs need.
 func (r *round) chooseRoom(s *index.Slice, class wire.Class, level int, onlyDialable bool) (chosen *taker, full bool) {
 	v := vacancy{onlyDialable: onlyDialable, inReserve: level < wire.Floor && s.MostCopies() >= wire.Floor}
-	v.extra = level >= wire.Floor && !onlyDialable
-	share := index.X.FastExtras
-	if r.x.Copies(s)+s.Incoming() == 0 {
-		share = max(share, index.X.FirstFast)
-	}
-	if class == wire.ClassExtra && share > 0 {
-		best := 0.0
-		for i := range r.takers.all {
-			if t := &r.takers.all[i]; (!onlyDialable || dialable(t.Peer)) && t.fits(s, v) && r.x.Uplink(t.Peer) > best && mayHold(r.x, t.Peer, s) {
-				best = r.x.Uplink(t.Peer)
-			}
-		}
-		v.leastUplink = share * best
-	}
 	chosen, full = r.chooseAmong(s, class, v)
 	if full && level < wire.Floor && !v.inReserve {
 		v.inReserve = true
@@ -148,9 +129,7 @@ func (r *round) chooseAmong(s *index.Slice, class wire.Class, v vacancy) (chosen
 			chosen, best = t, lot
 		}
 	}
-	suits := func(t *taker) bool {
-		return r.x.Uplink(t.Peer) >= v.leastUplink && (!v.onlyDialable || dialable(t.Peer)) && mayHold(r.x, t.Peer, s)
-	}
+	suits := func(t *taker) bool { return (!v.onlyDialable || dialable(t.Peer)) && mayHold(r.x, t.Peer, s) }
 
 	idle := &r.takers.idle[lane(class)]
 	for tries := 0; tries < sampledTakers && len(*idle) > 0; {
@@ -252,11 +231,13 @@ func dialable(p *index.Peer) bool { return p.Reach == wire.ReachDialable }
 
 // hasDialable reports whether a donor that can be dialled has s, or soon will.
 func hasDialable(s *index.Slice) bool {
-	n := s.Dialable()
+	if s.Dialable() > 0 {
+		return true
+	}
 	for _, t := range s.Tasks() {
 		if !t.Evict && dialable(t.Donor) {
-			n++
+			return true
 		}
 	}
-	return n > index.X.Open
+	return false
 }
