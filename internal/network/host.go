@@ -13,7 +13,7 @@
 //	Punched   ask it to send to us while we send to it            call.go
 //	Relayed   a circuit through a tracker, if the caller allows   circuit.go
 //
-// Each peer keeps a rendezvous with each tracker (session.go), whose broker
+// Each peer keeps a rendezvous with each of its trackers (session.go), whose broker
 // (broker.go) tells it whether it can be dialled and puts its calls through.
 package network
 

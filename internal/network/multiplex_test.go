@@ -1,6 +1,8 @@
 package network
 
 import (
+	"net"
+	"runtime"
 	"testing"
 
 	"github.com/kestrel-commons/kestrel/internal/network/loopback"
@@ -64,4 +66,61 @@ func TestReportsShareTheRendezvousWhenATrackerHasNoDescriptors(t *testing.T) {
 		defer back.admission.mu.Unlock()
 		return back.admission.places.taken == 0
 	})
+}
+
+func TestALeanLinkCarriesNoWeights(t *testing.T) {
+	w := newWorld(t)
+	tracker := useUpDescriptors(w.tracker(Config{}))
+	peer := w.start(cone, Config{})
+	p, err := dialSecondStream(t, peer, tracker.Self()).(*conn).Lean().Open()
+	if err != nil {
+		t.Fatal(err)
+	}
+	c, err := peer.open(p, Exchange, Direct)
+	if err == nil && roundTrip(c, 1) == nil {
+		t.Error("it was served")
+	}
+}
+
+// The system would answer from 127.0.0.1, and a NAT would drop that.
+func TestATrackerAnswersFromTheAddressThatWasDialled(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("needs a second loopback address")
+	}
+	w := newWorld(t)
+	tracker := w.start(dialable, Config{Role: wire.Tracker, Listen: ":0"})
+	tracker.Handle(Tracker, echo)
+
+	// Like a NAT, the outer socket takes packets only from where it has sent.
+	outer, err := net.DialUDP("udp", nil, &net.UDPAddr{IP: net.IPv4(127, 0, 9, 9), Port: int(tracker.Port())})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer outer.Close()
+	inner, err := net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer inner.Close()
+	peer := w.start(cone, Config{})
+	forward := func(from *net.UDPConn, write func([]byte)) {
+		buf := make([]byte, 2048)
+		for n, err := from.Read(buf); err == nil; n, err = from.Read(buf) {
+			write(buf[:n])
+		}
+	}
+	go forward(inner, func(b []byte) { outer.Write(b) })
+	go forward(outer, func(b []byte) { inner.WriteToUDPAddrPort(b, peer.sockets.Addr()) })
+
+	p, err := peer.dialLean(t.Context(), tracker.id, inner.LocalAddr().(*net.UDPAddr).AddrPort())
+	if err != nil {
+		t.Fatal(err)
+	}
+	c, err := peer.open(p, Tracker, Direct)
+	if err == nil {
+		err = roundTrip(c, 10_000)
+	}
+	if err != nil {
+		t.Error(err)
+	}
 }

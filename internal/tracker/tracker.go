@@ -1,8 +1,8 @@
 // Package tracker runs the index and placement on real sockets and time.
 //
 // Trackers are equals that never talk to each other. Each hears from every
-// peer, keeps what it hears in memory only, answers lookups, audits claims, and
-// gives orders to the donors that have chosen to follow it.
+// donor and from its share of the chatters, keeps what it hears in memory only,
+// answers lookups, audits claims, and gives orders to the donors that have chosen to follow it.
 package tracker
 
 import (

@@ -2,8 +2,8 @@ package wire
 
 import "net/netip"
 
-// The rendezvous protocol runs on one long-lived stream from every peer to every
-// tracker. On it a peer learns how it can be reached, and is put through to peers
+// The rendezvous protocol runs on one long-lived stream from a peer to each of its
+// trackers. On it a peer learns how it can be reached, and is put through to peers
 // that it cannot dial.
 //
 //	peer               tracker                 other peer

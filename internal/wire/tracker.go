@@ -6,8 +6,8 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 )
 
-// The tracker protocol runs on one long-lived stream from a peer to each
-// tracker. A peer is alive for as long as its stream is, and all that it has
+// The tracker protocol runs on one long-lived stream from a peer to each of its
+// trackers. A peer is alive for as long as its stream is, and all that it has
 // reported is forgotten with the stream.
 //
 //	peer                                    tracker

@@ -1,4 +1,4 @@
-// Package transport makes encrypted streams between proven peers, over TCP or QUIC, and
+// Package transport makes encrypted streams between proven peers, over TCP, QUIC or a lean link, and
 // paces those that carry weights as package governor decides.
 //
 // It is the only package that knows of QUIC. It uses a fork of quic-go, because the
