@@ -68,7 +68,7 @@ func (pc *Pacer) now() time.Duration { return time.Since(pc.epoch) }
 func (pc *Pacer) Pace(p *Stream, subnet netip.Prefix, probes bool) *Stream {
 	f := &flow{Conn: p.Conn, pacer: pc, quic: p.quic, ended: make(chan struct{}), sendProbe: func(governor.Probe) {}}
 	switch {
-	case probes && p.OverUDP():
+	case probes && p.quic != nil:
 		f.addr = probeAddr{p.quic.sockets, p.quic.probeToken()}
 		f.sendProbe = func(m governor.Probe) { f.addr.sockets.sendProbe(p.from(), f.addr.token, m) }
 	case probes:
