@@ -21,9 +21,9 @@ type downloader struct {
 	offset float64
 	luck   uint32
 
-	touched    []*neighbour
-	suppliers  []*neighbour
-	volunteers plannedSupply
+	touched   []*neighbour
+	suppliers []*neighbour
+	topUp     topUp
 
 	// These are from the last plan, and are about the wants that a chat awaits.
 	planned, nextPlan instant
