@@ -23,7 +23,7 @@ type downloader struct {
 
 	touched   []*neighbour
 	suppliers []*neighbour
-	topUp     topUp
+	webTrial  webTrial
 
 	// These are from the last plan, and are about the wants that a chat awaits.
 	planned, nextPlan instant

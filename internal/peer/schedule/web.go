@@ -28,11 +28,10 @@ func (d *downloader) usesOrigin(w *want, id wire.PeerID, uplink float64) bool {
 	if d.Origin != nil {
 		origin = d.Origin(id, w.ref.Model)
 	}
-	return (origin == SeedOrigin && d.usesSeed(w, uplink)) || (origin == WebOrigin && d.usesWeb(w, d.byID[id]))
+	return (origin == SeedOrigin && d.usesSeed(w, uplink)) || (origin == WebOrigin && d.usesWeb(w))
 }
 
-// usesWeb takes a nil server if it is not yet a neighbour.
-func (d *downloader) usesWeb(w *want, server *neighbour) bool {
+func (d *downloader) usesWeb(w *want) bool {
 	unstarted := w.have.Empty() && w.asked.Empty() && w.idleS(d.now) < firstRetryS
 	switch h := &w.search; {
 	case w.transit:
@@ -51,68 +50,62 @@ func (d *downloader) usesWeb(w *want, server *neighbour) bool {
 	case w.awaited() && w.bytes(w.missing()) > w.uplinks*(d.downlinkS+d.SlackS):
 		return true
 	default:
-		return server == nil || d.topUp.allows(d, server)
+		return d.webTrial.allows(d.now, d.link.bytes)
 	}
 }
 
-// topUp meters what a web server is asked for while volunteers have the same slices: the downlink's capacity,
-// less what they deliver, less a little slack for them to grow into. Left to compete freely, the server would take
-// half of the link, and nothing would show that volunteers could have filled it.
+// webTrial finds out whether volunteers alone are as fast as volunteers and the web server together, by trying both.
+// Nothing less will do: while the server is in use it fills the link, and volunteers give way to it.
 //
-// Only the server can reveal that the link is faster than it seems, so now and then it is allowed more.
-type topUp struct {
-	at       instant
-	credit   float64 // bytes
-	capacity float64 // the highest rate of arrivals
+// It counts in steps of trialStepS, and only time in which some want could come from either.
+type webTrial struct {
+	sparing   bool
+	steps     int     // since the last switch. The first is not measured, because the sources are still adjusting.
+	holdSteps int     // for how many more than two the server is used before the next trial
+	withWeb   float64 // bytes a second
 
-	// These were the totals at the last look.
-	server            *neighbour
-	arrivedBytes      float64
-	ordered, received uint64
-
-	probing       bool
-	until         instant // the end of this probe, or of this rest between probes
-	restS, before float64 // the last rest's length, and the capacity when the probe began
+	at           instant
+	arrivedBytes float64 // in all, at the last look
+	bytes, timeS float64 // of this step
 }
 
 const (
-	topUpShare   = 0.97
-	topUpBurstS  = 0.2
-	topUpMemoryS = 600.0
-	// A probe allows probeGain times the capacity for probeS, and is repeated at once if that rose by probeGrowth.
-	probeGain, probeS, probeGrowth = 1.5, 1.0, 1.1
-	leastRestS, mostRestS          = 4.0, 16.0
+	trialStepS = 1.5
+	// trialShare is how much of the speed volunteers must reach alone for the server to be spared.
+	trialShare = 0.8
+	// Trials are spaced so that those which fail cost this share of the time,
+	trialCost = 0.02
+	// and a spared server is tried again after this many steps, in case the link has become faster.
+	mostSparedSteps = 60
 )
 
-// allows reports whether the server may be asked for more now.
-func (t *topUp) allows(d *downloader, server *neighbour) bool {
-	elapsedS := d.now.since(t.at)
-	if server == t.server && elapsedS < probeS {
-		// The server is charged for chunks when they are asked for, and volunteers when theirs arrive.
-		fromServer := float64(server.received-t.received) * d.chunkBytes
-		t.credit -= d.link.bytes - t.arrivedBytes - fromServer + float64(server.ordered-t.ordered)*d.chunkBytes
-		t.capacity *= 1 - elapsedS/topUpMemoryS
+// allows reports whether the server is in use now, given the bytes that have ever arrived from anywhere.
+func (t *webTrial) allows(now instant, arrivedBytes float64) bool {
+	if elapsedS := now.since(t.at); elapsedS < trialStepS/3 {
+		t.bytes, t.timeS = t.bytes+arrivedBytes-t.arrivedBytes, t.timeS+elapsedS
 	}
-	t.at, t.server, t.arrivedBytes, t.ordered, t.received = d.now, server, d.link.bytes, server.ordered, server.received
-	t.capacity = max(t.capacity, d.link.recent.rate(d.now))
-
-	rate := t.gain(d.now) * max(t.capacity, d.link.capacity())
-	t.credit = min(max(t.credit+rate*elapsedS, -rate*topUpBurstS*2), rate*topUpBurstS)
-	return t.credit > 0
+	t.at, t.arrivedBytes = now, arrivedBytes
+	if t.timeS >= trialStepS {
+		t.endStep(t.bytes / t.timeS)
+		t.bytes, t.timeS = 0, 0
+	}
+	return !t.sparing
 }
 
-// gain returns the share of the capacity to aim for.
-func (t *topUp) gain(now instant) float64 {
+func (t *webTrial) endStep(rate float64) {
+	t.steps++
 	switch {
-	case now < t.until:
-	case t.probing && t.capacity < probeGrowth*t.before:
-		t.restS = min(max(2*t.restS, leastRestS), mostRestS)
-		t.probing, t.until = false, now.plus(t.restS)
-	default:
-		t.probing, t.until, t.before = true, now.plus(probeS), t.capacity
+	case t.steps == 1:
+	case !t.sparing:
+		t.withWeb = rate
+		if t.steps >= 2+t.holdSteps {
+			t.sparing, t.steps = true, 0
+		}
+	case rate < trialShare*t.withWeb:
+		// After a long success, one slow step is more likely a passing trouble, so the next trial comes sooner.
+		lostSteps := 2 * (1 - rate/t.withWeb)
+		t.sparing, t.holdSteps, t.steps = false, int(lostSteps/trialCost)/(t.steps-1), 0
+	case t.steps >= mostSparedSteps:
+		t.sparing, t.holdSteps, t.steps = false, 0, 0
 	}
-	if t.probing {
-		return probeGain
-	}
-	return topUpShare
 }
