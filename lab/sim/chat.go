@@ -21,13 +21,15 @@ type chat struct {
 	model *model
 	turn  *Turn // nil between turns
 
-	misses   plan.Need // still to come in this turn
-	layers   int       // computed in this turn, over all passes
-	asked    []manifest.Ref
-	waiting  *fetch // the latest
-	polling  bool
-	prefetch []wire.Demand
+	misses  plan.Need // still to come in this turn
+	layers  int       // computed in this turn, over all passes
+	asked   []manifest.Ref
+	waiting *fetch  // the latest
+	poller  *poller // nil unless it is prefetching
 }
+
+// poller keeps the list of likely slices current.
+type poller struct{ listed []wire.Demand }
 
 // pins reports whether the engine is using a slice.
 func (c *chat) pins(ref manifest.Ref) bool {
@@ -104,24 +106,24 @@ func (n *node) acquire() {
 		n.compute()
 	})
 	lone = len(c.waiting.missing) == 1
-	if len(c.waiting.missing) > 0 && !c.polling {
-		c.polling = true
-		n.poll(c.turn, quickPoll)
+	if len(c.waiting.missing) > 0 && c.poller == nil {
+		c.poller = &poller{}
+		n.poll(c.poller, quickPoll)
 	}
 }
 
-// poll keeps the list of likely slices current until a turn ends.
-func (n *node) poll(turn *Turn, pause time.Duration) {
+// poll reads the swarm's counts for as long as p is the chat's poller.
+func (n *node) poll(p *poller, pause time.Duration) {
 	c := &n.chat
-	if c.turn != turn {
+	if c.poller != p {
 		return
 	}
 	n.getDemand(c.model.id, func(demand []wire.Demand) {
-		if list := likely(demand); c.turn == turn && demand != nil && !slices.Equal(list, c.prefetch) {
-			c.prefetch, pause = list, quickPoll
+		if list := likely(demand); c.poller == p && demand != nil && !slices.Equal(list, p.listed) {
+			p.listed, pause = list, quickPoll
 			n.prefetch(c.model, list)
 		}
-		n.after(pause, func() { n.poll(turn, min(2*pause, slowPoll)) })
+		n.after(pause, func() { n.poll(p, min(2*pause, slowPoll)) })
 	})
 }
 
@@ -131,9 +133,12 @@ func (n *node) endTurn(ok bool) {
 	if ok {
 		c.turn.Failed, c.turn.StallS = false, n.w.nowS()-c.turn.BeganS-planned.ComputeS(c.model.spec)
 	}
-	*c = chat{model: c.model}
+	*c = chat{model: c.model, poller: c.poller}
 	n.turnEnded()
-	n.prefetch(c.model, nil)
+	if !n.w.Settings.IdleFetch {
+		c.poller = nil
+		n.prefetch(c.model, nil)
+	}
 	if n.nextTurn == len(n.turns) {
 		planned.ThinkS = 0
 	}

@@ -14,11 +14,13 @@ import (
 type Settings struct {
 	Placement placement.Policy
 	Schedule  schedule.Tuning
+	// IdleFetch is the setting of that name: chatters go on prefetching between turns.
+	IdleFetch bool
 }
 
 // DefaultSettings returns those that the product runs with.
 func DefaultSettings() Settings {
-	return Settings{Placement: placement.DefaultPolicy(), Schedule: schedule.DefaultTuning()}
+	return Settings{Placement: placement.DefaultPolicy(), Schedule: schedule.DefaultTuning(), IdleFetch: true}
 }
 
 // Set changes the field that an assignment such as "placement.hot=24" names. Case does not matter.
