@@ -72,7 +72,7 @@ func (a *app) networkFlags(cmd *cobra.Command) {
 	flags.Var(&a.limits.MaxUpload, "max-upload", "cap uploads, such as 5Mbit or 1MB/s")
 	flags.Var(&a.limits.MaxDownload, "max-download", "cap downloads")
 	flags.IntVar(&a.maxConnections, "max-connections", 0, "cap connections (default 100 for volunteers)")
-	flags.BoolVar(&a.noRelay, "no-relay", false, "do not fetch weights for peers that cannot reach each other, nor (as a chatter) for a crowd on another model")
+	flags.BoolVar(&a.noRelay, "no-relay", false, "do not fetch weights in order to pass them on to other peers")
 	flags.BoolVar(&a.wholeLink, "whole-link", false, "take the whole link, as on a rented server, instead of giving way to its other users (a seed always does)")
 	settings.Declare(flags, "listen", "max-upload", "max-download", "max-connections", "no-relay", "whole-link")
 	hideZeroDefaults(cmd, "max-upload", "max-download")
@@ -94,8 +94,9 @@ func (a *app) chatterFlags(cmd *cobra.Command) {
 	flags.BoolVar(&a.limits.Paused, "paused", false, "move no data until kestrel resume")
 	flags.Lookup("paused").Hidden = true
 	flags.BoolVar(&a.limits.Offline, "offline", false, "send no packet, and use only the weights on this machine")
+	flags.BoolVar(&a.limits.NoIdleFetch, "no-idle-fetch", false, "fetch weights only while a chat or a pull is waiting for them")
 	flags.BoolVar(&a.private, "private", false, "tell nobody which weights your chats have used, and so upload none of them")
-	settings.Declare(flags, "cache", "headroom", "patience", "monthly-cap", "quiet-hours", "paused", "offline", "private")
+	settings.Declare(flags, "cache", "headroom", "patience", "monthly-cap", "quiet-hours", "paused", "offline", "private", "no-idle-fetch")
 	hideZeroDefaults(cmd, "cache", "monthly-cap")
 }
 

@@ -56,8 +56,19 @@ func (a *app) donate(ctx context.Context) (err error) {
 		return err
 	}
 	defer closeInto(&err, donor)
-	chatter := node.NewLazy(func() (*node.Node, error) { return p.start(ctx, wire.Chatter) })
+	chatter := node.NewLazy(func() (*node.Node, error) {
+		n, err := p.start(ctx, wire.Chatter)
+		if err == nil {
+			n.ResumeIdle()
+		}
+		return n, err
+	})
 	defer closeInto(&err, chatter)
+	if node.HasIdleGoals(a.nodeDir(wire.Chatter)) {
+		if _, err := chatter.Get(); err != nil {
+			p.log.Warn("cannot go on fetching in the background", "error", err)
+		}
+	}
 	return p.volunteer(ctx, donor, chatter.Get, func() []*node.Node {
 		if started := chatter.Started(); started != nil {
 			return []*node.Node{donor, started}

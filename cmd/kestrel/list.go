@@ -43,6 +43,9 @@ func (a *app) reportModels(models []node.Model) error {
 			if m.Retired != "" {
 				fmt.Fprintf(w, ", %s by the operator", m.Retired)
 			}
+			if m.IdleGoal != node.GoalNone {
+				fmt.Fprint(w, "; ", idleWords(m))
+			}
 			fmt.Fprintln(w)
 		}
 	})

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"io"
 
@@ -12,18 +13,24 @@ import (
 )
 
 func (a *app) pullCommand() *cobra.Command {
-	var all bool
+	var all, background, cancel bool
 	cmd := &cobra.Command{
 		Use:   "pull MODEL",
 		Short: "Fetch a model's popular parts ahead of time, or all of it",
 		Long: `Pull fetches the weights that every chat needs, and the experts that the swarm's chats use most.
-With --all it fetches everything, so that any chat works offline. An interrupted pull resumes.`,
-		Example:           "  kestrel pull synth\n  kestrel pull --all synth",
+With --all it fetches everything, so that any chat works offline. An interrupted pull resumes.
+
+With --background it returns at once, and kestrel serve or kestrel donate fetches the whole model whenever the link
+is idle, behind every chat in the swarm, and after a restart too. kestrel list shows how far it is.`,
+		Example:           "  kestrel pull synth\n  kestrel pull --all synth\n  kestrel pull --background synth",
 		Args:              takes(1, 1),
 		ValidArgsFunction: a.completeModel,
 		RunE: func(cmd *cobra.Command, args []string) error {
 			ctx := cmd.Context()
 			return a.withChatter(ctx, func(c control.Chatter) error {
+				if background || cancel {
+					return a.pullWhenIdle(ctx, c, args[0], background)
+				}
 				stop := progress.NewLine(a.stderr).Follow(ctx, c.Progress)
 				m, err := c.Pull(ctx, args[0], all)
 				stop()
@@ -36,9 +43,39 @@ With --all it fetches everything, so that any chat works offline. An interrupted
 		},
 	}
 	cmd.Flags().BoolVar(&all, "all", false, "fetch the whole model")
+	cmd.Flags().BoolVar(&background, "background", false, "fetch the whole model while the link is idle, and do not wait for it")
+	cmd.Flags().BoolVar(&cancel, "cancel", false, "stop fetching the model in the background")
+	cmd.MarkFlagsMutuallyExclusive("background", "cancel")
 	a.chatterFlags(cmd)
 	a.jsonFlag(cmd)
 	return cmd
+}
+
+func (a *app) pullWhenIdle(ctx context.Context, c control.Chatter, model string, whole bool) error {
+	goal := node.GoalNone
+	if whole {
+		goal = node.GoalWhole
+	}
+	m, err := c.FetchWhenIdle(ctx, model, goal)
+	if err != nil {
+		return err
+	}
+	if m.IdleGoal != node.GoalNone {
+		a.note("%s: %s.", m.Name, idleWords(m))
+	}
+	return a.reportHolding(m)
+}
+
+// idleWords says what is being fetched of a model that has a goal.
+func idleWords(m node.Model) string {
+	switch {
+	case m.IdleHalted != "":
+		return "waiting to fetch the rest (" + m.IdleHalted + ")"
+	case m.IdleGoal == node.GoalWhole:
+		return "fetching the rest while the link is idle"
+	default:
+		return "fetching what the next turn is likely to need"
+	}
 }
 
 func (a *app) reportHolding(m node.Model) error {

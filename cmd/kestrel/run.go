@@ -107,10 +107,22 @@ func (a *app) runModel(ctx context.Context, talk *conversation, c control.Chatte
 	if err := a.confirmFit(ctx, forecast); err != nil {
 		return err
 	}
+	if prompt == "" {
+		a.fetchWhileTyping(ctx, c, model)
+	}
 	ctx = node.WithNotices(ctx, talk.notice)
 	talk.chat = func(ctx context.Context, req engine.Request, emit func(engine.Piece) error) (engine.Result, error) {
 		defer talk.status.Follow(ctx, c.Progress)()
 		return c.Chat(ctx, model, req, emit)
 	}
 	return talk.hold(ctx, prompt)
+}
+
+// fetchWhileTyping starts on a model's weights before the first message, and says so.
+func (a *app) fetchWhileTyping(ctx context.Context, c control.Chatter, model string) {
+	m, err := c.FetchWhenIdle(ctx, model, node.GoalLikely) // if it fails, so will the first turn, and say why
+	if err == nil && m.IdleGoal == node.GoalLikely {
+		a.note("While you type and read, Kestrel fetches what the next turn is likely to need; --no-idle-fetch turns that off.\n"+
+			"To have it finish the whole model, run `kestrel pull --background %s`.", m.Name)
+	}
 }

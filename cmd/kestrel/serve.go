@@ -49,6 +49,7 @@ func (a *app) serve(ctx context.Context) (err error) {
 		return err
 	}
 	defer closeInto(&err, n)
+	n.ResumeIdle()
 	a.tellOfUploads()
 	return p.volunteer(ctx, n, func() (*node.Node, error) { return n, nil }, monitor.Always(n))
 }

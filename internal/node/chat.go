@@ -70,6 +70,7 @@ func (n *Node) chat(ctx context.Context, m *manifest.Manifest, req engine.Reques
 		return engine.Result{}, err
 	}
 	defer release()
+	n.idle.choose(m)
 	defer model.pager.Turn()()
 	ctx, endWait := n.watchWait(ctx, m, req)
 	defer endWait()
@@ -89,11 +90,12 @@ func (n *Node) Pager(ctx context.Context, model string) (*pager.Pager, error) {
 	if err != nil {
 		return nil, err
 	}
+	n.idle.choose(m)
 	return n.newPager(m)
 }
 
 func (n *Node) newPager(m *manifest.Manifest) (*pager.Pager, error) {
-	return pager.New(pager.Config{Manifest: m, Exchange: n.fetcher(), Store: n.store, Directory: n.directory})
+	return pager.New(pager.Config{Manifest: m, Exchange: n.fetcher(), Store: n.store, Directory: n.directory, Prefetcher: n.prefetcher})
 }
 
 // load prepares a model for chats. It fetches nothing.

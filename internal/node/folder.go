@@ -25,6 +25,7 @@ const (
 	SlicesDir   = "slices"
 	libraryDir  = "library"
 	voucherFile = "voucher"
+	idleFile    = "idle.json"
 	lockFile    = "lock"
 	peersFile   = "peers.json"
 	portFile    = "port"

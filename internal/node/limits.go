@@ -12,6 +12,8 @@ import (
 type Limits struct {
 	DiskBytes, HeadroomBytes   int64
 	UpBytesPerS, DownBytesPerS int64
+	// IdleHalted, unless it is empty, says why a chatter is to fetch nothing while its link is idle.
+	IdleHalted string
 }
 
 // SetLimits changes the rates at once. A node that is over its new cap on disk comes down to it within a minute,
@@ -24,6 +26,9 @@ func (n *Node) SetLimits(l Limits) {
 	}
 	setRate(n.up, l.UpBytesPerS)
 	setRate(n.down, l.DownBytesPerS)
+	if n.idle != nil {
+		n.idle.halt(l.IdleHalted)
+	}
 }
 
 func newLimiter(bytesPerS int64) *rate.Limiter {

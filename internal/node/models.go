@@ -28,7 +28,9 @@ type Model struct {
 	Experts     int    `json:"experts,omitzero"`
 	LocalSlices int    `json:"local_slices"`
 	LocalBytes  int64  `json:"local_bytes"`
-	Loaded      bool   `json:"loaded,omitzero"` // an engine is kept ready for it
+	Loaded      bool   `json:"loaded,omitzero"`      // an engine is kept ready for it
+	IdleGoal    Goal   `json:"idle_goal,omitzero"`   // what of it is fetched while the link is idle
+	IdleHalted  string `json:"idle_halted,omitzero"` // why that is not going on just now
 }
 
 // Ref returns what a user types to get this very version.
@@ -102,6 +104,9 @@ func (n *Node) describe(m *manifest.Manifest) Model {
 			model.LocalSlices++
 			model.LocalBytes += int64(slice.Bytes)
 		}
+	}
+	if n.idle != nil {
+		model.IdleGoal, model.IdleHalted = n.idle.describe(m.ID(), bytesOf(m, n.missing(m, allSlices(m))))
 	}
 	return model
 }

@@ -25,6 +25,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/network"
 	"github.com/kestrel-commons/kestrel/internal/peer/donor"
 	"github.com/kestrel-commons/kestrel/internal/peer/exchange"
+	"github.com/kestrel-commons/kestrel/internal/peer/pager"
 	"github.com/kestrel-commons/kestrel/internal/peer/trackerclient"
 	"github.com/kestrel-commons/kestrel/internal/store"
 	"github.com/kestrel-commons/kestrel/internal/tracker"
@@ -100,16 +101,18 @@ type Node struct {
 	log *slog.Logger
 
 	// A part is nil in the roles that do without it.
-	library   *metadata.Store
-	host      *network.Host
-	store     *store.Store
-	origin    *store.Origin
-	operator  *publish.Folder
-	directory *trackerclient.Client
-	exchange  *exchange.Exchange
-	tracker   *tracker.Tracker
-	donor     *donor.Donor
-	up, down  *rate.Limiter
+	library    *metadata.Store
+	host       *network.Host
+	store      *store.Store
+	origin     *store.Origin
+	operator   *publish.Folder
+	directory  *trackerclient.Client
+	exchange   *exchange.Exchange
+	tracker    *tracker.Tracker
+	donor      *donor.Donor
+	prefetcher *pager.Prefetcher
+	idle       *idler
+	up, down   *rate.Limiter
 
 	models        loadedModels
 	conversations conversations
@@ -221,7 +224,7 @@ func (n *Node) Stats() exchange.Stats {
 	return n.exchange.Stats()
 }
 
-// RelayedBytes returns what the node has handled on others' behalf: in a tracker's circuits, or on a volunteer's errands.
+// RelayedBytes returns what the node has handled on others' behalf: in a tracker's circuits, or for a volunteer's neighbours.
 func (n *Node) RelayedBytes() int64 {
 	if n.exchange != nil {
 		return n.exchange.Stats().HelpedBytes

@@ -21,6 +21,7 @@ func (n *Node) Remove(ctx context.Context, model string) (freedBytes int64, err 
 		return slices.Contains(doomed, m) || !n.store.Has(m.Slice(0).Hash)
 	})
 	err = n.models.whileUnloaded(func() {
+		n.idle.forget(doomed...)
 		for _, m := range doomed {
 			for i := range m.Len() {
 				slice := m.Slice(i)

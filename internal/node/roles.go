@@ -8,6 +8,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/network/httprange"
 	"github.com/kestrel-commons/kestrel/internal/peer/donor"
 	"github.com/kestrel-commons/kestrel/internal/peer/exchange"
+	"github.com/kestrel-commons/kestrel/internal/peer/pager"
 	"github.com/kestrel-commons/kestrel/internal/peer/trackerclient"
 	"github.com/kestrel-commons/kestrel/internal/store"
 	"github.com/kestrel-commons/kestrel/internal/tracker"
@@ -42,6 +43,8 @@ func (n *Node) startChatter() error {
 	n.startPeer(n.store)
 	n.run("cache", n.trimCache)
 	n.run("speed", n.recordSpeed)
+	n.prefetcher = pager.NewPrefetcher(n.fetcher(), n.directory)
+	n.idle = startIdler(n)
 	return nil
 }
 

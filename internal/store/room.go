@@ -75,10 +75,16 @@ func (s *Store) SetObsolete(h manifest.Hash, isObsolete bool) {
 }
 
 // Fits reports whether that many more bytes could be stored without an eviction.
-func (s *Store) Fits(bytes int64) bool {
+func (s *Store) Fits(bytes int64) bool { return bytes <= s.SpareBytes() }
+
+// SpareBytes returns how many more bytes could be stored without an eviction. It may be negative.
+func (s *Store) SpareBytes() int64 {
 	usedBytes, capBytes := s.Usage()
 	freeBytes, err := s.disk.FreeBytes()
-	return err == nil && bytes <= min(capBytes-usedBytes, freeBytes-s.HeadroomBytes())
+	if err != nil {
+		return -1
+	}
+	return min(capBytes-usedBytes, freeBytes-s.HeadroomBytes())
 }
 
 // HeadroomBytes returns how much of the disk the store leaves free.

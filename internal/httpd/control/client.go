@@ -64,6 +64,10 @@ func (c *Client) Pull(ctx context.Context, model string, all bool) (node.Model, 
 	return call[node.Model](ctx, c, "/pull", arguments{Model: model, All: all}, nil)
 }
 
+func (c *Client) FetchWhenIdle(ctx context.Context, model string, goal node.Goal) (node.Model, error) {
+	return call[node.Model](ctx, c, "/idle", arguments{Model: model, Goal: goal}, nil)
+}
+
 func (c *Client) Import(ctx context.Context, model, path string) (node.Model, error) {
 	return callWithPath[node.Model](ctx, c, "/import", model, path)
 }

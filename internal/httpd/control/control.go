@@ -21,6 +21,7 @@ type Chatter interface {
 	Show(ctx context.Context, model string) (node.Model, error)
 	Forecast(ctx context.Context, model string) (node.Forecast, error)
 	Pull(ctx context.Context, model string, all bool) (node.Model, error)
+	FetchWhenIdle(ctx context.Context, model string, goal node.Goal) (node.Model, error)
 	Import(ctx context.Context, model, path string) (node.Model, error)
 	Copy(ctx context.Context, model, path string) (node.Model, error)
 	Export(ctx context.Context, model, path string) (node.Exported, error)
@@ -68,6 +69,7 @@ type arguments struct {
 	Model   string
 	Request engine.Request
 	All     bool
+	Goal    node.Goal
 	Path    string
 
 	Name, Value string

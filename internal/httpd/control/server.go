@@ -156,6 +156,8 @@ func (h handler) call(ctx context.Context, method string, args arguments, emit f
 		return chatter.Forecast(ctx, args.Model)
 	case "/pull":
 		return chatter.Pull(ctx, args.Model, args.All)
+	case "/idle":
+		return chatter.FetchWhenIdle(ctx, args.Model, args.Goal)
 	case "/import":
 		return chatter.Import(ctx, args.Model, args.Path)
 	case "/copy":

@@ -31,10 +31,11 @@ type Limits struct {
 	MonthlyCap             units.Bytes // sent and received together, in a calendar month of local time
 	QuietHours             Hours
 	Paused, Offline        bool
+	NoIdleFetch            bool
 }
 
-// For returns the limits of the node in a role.
-func (l Limits) For(role wire.Role) node.Limits {
+// For returns the limits of the node in a role, after so much traffic this month.
+func (l Limits) For(role wire.Role, monthBytes int64) node.Limits {
 	disk := l.Cache
 	if role == wire.Donor {
 		disk = l.Disk
@@ -42,7 +43,19 @@ func (l Limits) For(role wire.Role) node.Limits {
 	return node.Limits{
 		DiskBytes: int64(disk), HeadroomBytes: int64(l.Headroom),
 		UpBytesPerS: int64(l.MaxUpload), DownBytesPerS: int64(l.MaxDownload),
+		IdleHalted: l.idleHaltReason(monthBytes),
 	}
+}
+
+// idleHaltReason says why nothing may be fetched ahead of need, or is empty if it may.
+func (l Limits) idleHaltReason(monthBytes int64) string {
+	switch {
+	case l.NoIdleFetch:
+		return "no-idle-fetch is set"
+	case l.MonthlyCap > 0 && monthBytes >= int64(l.MonthlyCap)/5*4:
+		return "the last fifth of the monthly-cap is kept for chats"
+	}
+	return ""
 }
 
 // pauseReason says why no data may move, or is empty if it may.
@@ -81,11 +94,12 @@ type Enforcer struct {
 	running sync.WaitGroup
 	saved   ledger // what is on disk; only run and Close use it
 
-	mu      sync.Mutex
-	limits  Limits
-	ledger  ledger
-	members []member
-	reason  string // why the nodes are paused
+	mu         sync.Mutex
+	limits     Limits
+	ledger     ledger
+	members    []member
+	reason     string // why the nodes are paused
+	idleHalted string // why they fetch nothing ahead of need
 }
 
 // Open starts an Enforcer whose counts are kept in the file at ledgerPath. The caller must hold the data folder.
@@ -128,7 +142,7 @@ func (e *Enforcer) run(ctx context.Context) {
 // Start starts a chatter or a donor under the limits, which replace those in cfg.
 func (e *Enforcer) Start(ctx context.Context, cfg node.Config) (*node.Node, error) {
 	e.mu.Lock()
-	l := e.limits.For(cfg.Role)
+	l := e.limits.For(cfg.Role, e.ledger.Bytes)
 	cfg.DiskBytes, cfg.HeadroomBytes, cfg.UpBytesPerS, cfg.DownBytesPerS = l.DiskBytes, l.HeadroomBytes, l.UpBytesPerS, l.DownBytesPerS
 	cfg.Paused = e.reason
 	if e.limits.Offline {
@@ -147,7 +161,7 @@ func (e *Enforcer) add(s subject, role wire.Role) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	e.members = append(e.members, member{subject: s, role: role})
-	s.SetLimits(e.limits.For(role)) // they may have changed while it started
+	s.SetLimits(e.limits.For(role, e.ledger.Bytes)) // they may have changed while it started
 	s.SetPaused(e.reason)
 }
 
@@ -155,11 +169,16 @@ func (e *Enforcer) add(s subject, role wire.Role) {
 func (e *Enforcer) Set(l Limits) {
 	e.mu.Lock()
 	e.limits = l
-	for _, m := range e.members {
-		m.SetLimits(l.For(m.role))
-	}
+	e.apply()
 	e.mu.Unlock()
 	e.check()
+}
+
+func (e *Enforcer) apply() {
+	e.idleHalted = e.limits.idleHaltReason(e.ledger.Bytes)
+	for _, m := range e.members {
+		m.SetLimits(e.limits.For(m.role, e.ledger.Bytes))
+	}
 }
 
 // check counts the latest traffic, and reports whether it has had to pause or resume the nodes.
@@ -175,6 +194,9 @@ func (e *Enforcer) check() (changed bool) {
 		m.sentBytes, m.receivedBytes = sentBytes, receivedBytes
 	}
 
+	if e.limits.idleHaltReason(e.ledger.Bytes) != e.idleHalted {
+		e.apply()
+	}
 	reason := e.limits.pauseReason(now, e.ledger.Bytes)
 	if reason == e.reason {
 		return false

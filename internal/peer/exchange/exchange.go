@@ -213,6 +213,17 @@ func (x *Exchange) Prefetch(model manifest.ModelID, likely []wire.Demand) {
 	})
 }
 
+// Discover connects to some peers that have a model's popular slices, unless there are enough
+// neighbours already. Between turns, slices are prefetched only from neighbours.
+func (x *Exchange) Discover(model manifest.ModelID) {
+	const enough = 8
+	x.do(func() {
+		if len(x.links) < enough && !x.cfg.SeedOnly {
+			effects{x}.Discover(model, enough)
+		}
+	})
+}
+
 // fitting cuts a list of slices short where the missing ones would take more
 // than half the free room. The rest is kept for slices that are surely needed.
 func (x *Exchange) fitting(model manifest.ModelID, likely []wire.Demand) []wire.Demand {
@@ -220,8 +231,7 @@ func (x *Exchange) fitting(model manifest.ModelID, likely []wire.Demand) []wire.
 	if !ok {
 		return nil
 	}
-	usedBytes, capBytes := x.cfg.Store.Usage()
-	roomBytes := (capBytes - usedBytes) / 2
+	roomBytes := x.cfg.Store.SpareBytes() / 2
 	for k, use := range likely {
 		if int64(use.Index) >= int64(m.Len()) {
 			return likely[:k]

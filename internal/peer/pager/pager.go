@@ -44,10 +44,11 @@ type Directory interface {
 
 // Config describes a Pager.
 type Config struct {
-	Manifest  *manifest.Manifest
-	Store     *store.Store
-	Exchange  Exchange
-	Directory Directory
+	Manifest   *manifest.Manifest
+	Store      *store.Store
+	Exchange   Exchange
+	Directory  Directory
+	Prefetcher *Prefetcher
 }
 
 // Pager implements engine.Weights.
@@ -57,10 +58,10 @@ type Pager struct {
 	maxAsk      int
 	crowded     chan struct{} // held by the one ask that may retry for room
 
-	mu       sync.Mutex
-	used     []bool // by slice: an engine has asked for it
-	turns    int    // in progress
-	stopPoll func() // set while prefetching
+	mu           sync.Mutex
+	used         []bool // by slice: an engine has asked for it
+	turns        int    // in progress
+	stopPrefetch func() // set while prefetching
 }
 
 // New returns a Pager, or an error if the store's cap cannot hold the dense
@@ -91,7 +92,8 @@ func (p *Pager) Ready(indexes []int) bool {
 // Acquire implements engine.Weights.
 func (p *Pager) Acquire(ctx context.Context, indexes []int) (release func(), err error) {
 	p.noteUse(indexes)
-	if release, err = p.acquire(ctx, indexes); !errors.Is(err, store.ErrFull) {
+	release, err = p.acquire(ctx, indexes)
+	if !errors.Is(err, store.ErrFull) {
 		return release, err
 	}
 
@@ -104,7 +106,8 @@ func (p *Pager) Acquire(ctx context.Context, indexes []int) (release func(), err
 		return nil, context.Cause(ctx)
 	}
 	for range crowdedPatience / crowdedPause {
-		if release, err = p.acquire(ctx, indexes); !errors.Is(err, store.ErrFull) {
+		release, err = p.acquire(ctx, indexes)
+		if !errors.Is(err, store.ErrFull) {
 			return release, err
 		}
 		select {

@@ -63,7 +63,7 @@ func newSwarm(t *testing.T, room int) *swarm {
 
 func (s *swarm) pager(t *testing.T) *pager.Pager {
 	t.Helper()
-	p, err := pager.New(pager.Config{Manifest: s.manifest, Store: s.store, Exchange: s, Directory: s})
+	p, err := pager.New(pager.Config{Manifest: s.manifest, Store: s.store, Exchange: s, Directory: s, Prefetcher: pager.NewPrefetcher(s, s)})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -3,8 +3,10 @@ package pager
 import (
 	"context"
 	"slices"
+	"sync"
 	"time"
 
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/peer/schedule"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
@@ -16,51 +18,60 @@ const (
 	slowPoll  = 8 * time.Second
 )
 
-// Turn reports that a chat has started on a reply; end reports that it is over.
-// From a turn's first miss until then, slices that nearly every chat has needed
-// are fetched too, so that the downlink is not idle between one layer's ask and
-// the next.
-func (p *Pager) Turn() (end func()) {
-	p.cfg.Exchange.BeginTurn()
+// A Prefetcher keeps the exchange told of which slices the swarm's chats use. The exchange fetches those
+// that this node is likely to need when it has nothing better to do. All of a node's Pagers share one.
+type Prefetcher struct {
+	exchange  Exchange
+	directory Directory
+
+	mu    sync.Mutex
+	polls map[manifest.ModelID]*poll
+}
+
+// poll is the goroutine that reads one model's counts.
+type poll struct {
+	users int
+	stop  func()
+}
+
+// NewPrefetcher returns a Prefetcher that is doing nothing yet.
+func NewPrefetcher(exchange Exchange, directory Directory) *Prefetcher {
+	return &Prefetcher{exchange: exchange, directory: directory, polls: map[manifest.ModelID]*poll{}}
+}
+
+// Start has a model prefetched until every caller of Start has called stop.
+func (p *Prefetcher) Start(model manifest.ModelID) (stop func()) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.turns++
+	running := p.polls[model]
+	if running == nil {
+		ctx, cancel := context.WithCancel(context.Background())
+		var done sync.WaitGroup
+		done.Go(func() { p.poll(ctx, model) })
+		running = &poll{stop: func() { cancel(); done.Wait() }}
+		p.polls[model] = running
+	}
+	running.users++
 	return func() {
-		p.cfg.Exchange.EndTurn()
 		p.mu.Lock()
 		defer p.mu.Unlock()
-		if p.turns--; p.turns == 0 && p.stopPoll != nil {
-			p.stopPoll()
-			p.stopPoll = nil
+		running.users--
+		if running.users == 0 {
+			running.stop()
+			delete(p.polls, model)
 		}
 	}
 }
 
-func (p *Pager) startPrefetch() {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if p.turns == 0 || p.stopPoll != nil {
-		return
-	}
-	ctx, cancel := context.WithCancel(context.Background())
-	done := make(chan struct{})
-	p.stopPoll = func() { cancel(); <-done }
-	go func() {
-		defer close(done)
-		p.prefetch(ctx)
-	}()
-}
-
-// prefetch keeps the exchange's list of likely slices current until ctx ends.
-func (p *Pager) prefetch(ctx context.Context) {
-	model := p.cfg.Manifest.ID()
-	defer p.cfg.Exchange.Prefetch(model, nil)
+// poll keeps the exchange's list of likely slices current until ctx ends.
+func (p *Prefetcher) poll(ctx context.Context, model manifest.ModelID) {
+	defer p.exchange.Prefetch(model, nil)
 
 	var listed []wire.Demand
 	for pause := quickPoll; ; pause = min(2*pause, slowPoll) {
-		if demand, err := p.cfg.Directory.Demand(ctx, model); err == nil {
+		if demand, err := p.directory.Demand(ctx, model); err == nil {
 			if likely := schedule.Likely(demand); !slices.Equal(likely, listed) {
-				p.cfg.Exchange.Prefetch(model, likely)
+				p.exchange.Prefetch(model, likely)
 				listed, pause = likely, quickPoll
 			}
 		}

@@ -1,0 +1,59 @@
+package exchange
+
+import (
+	"testing"
+
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// ticksUntilExhausted calls between before each tick. It gives up at ten times the patience.
+func ticksUntilExhausted(p *patience, between func()) (ticks int) {
+	for ticks < 10*patienceTicks {
+		between()
+		ticks++
+		if p.tick() {
+			break
+		}
+	}
+	return ticks
+}
+
+func TestPatience(t *testing.T) {
+	for name, tc := range map[string]struct {
+		news func(*patience)
+		want int
+	}{
+		"silence":                    {func(*patience) {}, patienceTicks + 1},
+		"a seed that is always busy": {(*patience).seedBusy, 5 * patienceTicks},
+		"a chunk now and then":       {(*patience).chunkCame, 10 * patienceTicks},
+	} {
+		var p patience
+		if got := ticksUntilExhausted(&p, func() { tc.news(&p) }); got != tc.want {
+			t.Errorf("%s: it waited %d ticks, want %d", name, got, tc.want)
+		}
+	}
+}
+
+func TestWhoseChunksKeepAFetchWaiting(t *testing.T) {
+	for name, tc := range map[string]struct {
+		stuck, moving wire.Class
+		waits         bool
+	}{
+		"a chat does not wait on another's chunks": {wire.ClassDemand, wire.ClassDemand, false},
+		"a chat does not wait on a pull's":         {wire.ClassDemand, wire.ClassPrefetch, false},
+		"a pull waits behind its earlier batch":    {wire.ClassPrefetch, wire.ClassPrefetch, true},
+		"a pull waits behind a chat":               {wire.ClassPrefetch, wire.ClassDemand, true},
+		"a pull does not wait behind idle work":    {wire.ClassPrefetch, wire.ClassExtra, false},
+	} {
+		stuck, moving, ref := &fetch{class: tc.stuck}, &fetch{class: tc.moving}, manifest.Ref{Index: 1}
+		x := &Exchange{waiting: map[manifest.Ref][]*fetch{{}: {stuck}, ref: {moving}}, queued: map[*fetch]bool{}}
+		if queues(tc.stuck) {
+			x.queued[stuck] = true
+		}
+		ticks := ticksUntilExhausted(&stuck.patience, func() { x.hearten(ref, (*patience).chunkCame) })
+		if waits := ticks > patienceTicks+1; waits != tc.waits {
+			t.Errorf("%s: it waited %d ticks", name, ticks)
+		}
+	}
+}

@@ -1,0 +1,28 @@
+package pager
+
+// Turn reports that a chat has started on a reply; end reports that it is over. From a turn's first miss until
+// then the model is prefetched, so that the downlink is not idle between one layer's ask and the next.
+func (p *Pager) Turn() (end func()) {
+	p.cfg.Exchange.BeginTurn()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.turns++
+	return func() {
+		p.cfg.Exchange.EndTurn()
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.turns--
+		if p.turns == 0 && p.stopPrefetch != nil {
+			p.stopPrefetch()
+			p.stopPrefetch = nil
+		}
+	}
+}
+
+func (p *Pager) startPrefetch() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.turns > 0 && p.stopPrefetch == nil {
+		p.stopPrefetch = p.cfg.Prefetcher.Start(p.cfg.Manifest.ID())
+	}
+}
