@@ -57,6 +57,7 @@ func (a *app) serve(ctx context.Context) (err error) {
 // volunteer keeps n up, and meanwhile offers a chatter through the API and to other commands.
 func (p *process) volunteer(ctx context.Context, n *node.Node, chatter func() (*node.Node, error), running monitor.Nodes) error {
 	mux := site(web.Volunteer(running, p.enforcer.Status), running)
+	mux.Handle(web.IdlePattern, web.Idle(chatter))
 	httpd.MountAPIs(mux, backend{running, chatter})
 	server, err := p.app.listenHTTP(volunteerHTTP, mux)
 	if err != nil {

@@ -217,16 +217,17 @@ func (i *idler) run(ctx context.Context, saved idleGoals) {
 	}
 }
 
-// describe returns the goal for a model that lacks so many bytes, and why that is not being worked on, if it is not.
-func (i *idler) describe(id manifest.ModelID, missingBytes int64) (goal Goal, halted string) {
+// IdleGoal returns a chatter's goal for a model, and why that is not being worked on, if it is not.
+func (n *Node) IdleGoal(m *manifest.Manifest) (goal Goal, halted string) {
+	i, id, missingBytes := n.idle, m.ID(), bytesOf(m, n.missing(m, allSlices(m)))
 	i.mu.Lock()
 	defer i.mu.Unlock()
-	halted = cmp.Or(i.halted, *i.node.paused.Load())
+	halted = cmp.Or(i.halted, *n.paused.Load())
 	switch {
 	case missingBytes == 0:
 	case i.goals.Whole[id] && !i.active:
 		return GoalWhole, cmp.Or(halted, notRunning)
-	case i.goals.Whole[id] && !i.node.store.Fits(missingBytes):
+	case i.goals.Whole[id] && !n.store.Fits(missingBytes):
 		return GoalWhole, cmp.Or(halted, noRoom)
 	case i.goals.Whole[id]:
 		return GoalWhole, halted

@@ -106,7 +106,7 @@ func (n *Node) describe(m *manifest.Manifest) Model {
 		}
 	}
 	if n.idle != nil {
-		model.IdleGoal, model.IdleHalted = n.idle.describe(m.ID(), bytesOf(m, n.missing(m, allSlices(m))))
+		model.IdleGoal, model.IdleHalted = n.IdleGoal(m)
 	}
 	return model
 }

@@ -102,8 +102,10 @@ const (
 
 type volunteerGrid struct {
 	grid
-	LocalSlices int   `json:"local_slices"`
-	LocalBytes  int64 `json:"local_bytes"`
+	LocalSlices int       `json:"local_slices"`
+	LocalBytes  int64     `json:"local_bytes"`
+	IdleGoal    node.Goal `json:"idle_goal"`
+	IdleHalted  string    `json:"idle_halted"`
 }
 
 func (v volunteer) grid(r *http.Request) (any, error) {
@@ -113,6 +115,11 @@ func (v volunteer) grid(r *http.Request) (any, error) {
 		return nil, fmt.Errorf("drawing the map: %w", err)
 	}
 	g := volunteerGrid{grid: newGrid(m, make([]byte, m.Len()))}
+	for _, n := range nodes {
+		if n.Donor() == nil {
+			g.IdleGoal, g.IdleHalted = n.IdleGoal(m)
+		}
+	}
 	for i := range g.Cells {
 		slice := m.Slice(i)
 		for _, n := range nodes {

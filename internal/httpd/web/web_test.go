@@ -37,6 +37,7 @@ func volunteerSite(n *node.Node) http.Handler {
 	}
 	mux := http.NewServeMux()
 	mux.Handle("/", Volunteer(func() []*node.Node { return []*node.Node{n} }, traffic))
+	mux.Handle(IdlePattern, Idle(func() (*node.Node, error) { return n, nil }))
 	httpd.MountAPIs(mux, backend{n})
 	return mux
 }
@@ -82,6 +83,17 @@ func TestAChatLightsUpTheMap(t *testing.T) {
 	page.await("canvas", "ariaLabel", fmt.Sprintf("fetched for your chats: %d", model.LocalSlices))
 	page.awaitPainted("242,153,74")
 	page.await("#received", "textContent", "kB")
+}
+
+func TestThePageFetchesWhileYouTypeAndOffersTheRest(t *testing.T) {
+	t.Parallel()
+	page := browse(t, serve(t, "", volunteerSite(nodetest.New(t).Start(node.Config{Role: wire.Chatter}))))
+	page.await("#local", "textContent", "0 of 66 slices")
+	page.do(chromedp.SendKeys("#prompt", "how"))
+	page.await("#idle", "textContent", "likely to need")
+	page.await("#local", "textContent", "2 of 66 slices")
+	page.do(chromedp.Click("#idle button"))
+	page.await("#local", "textContent", "66 of 66 slices")
 }
 
 func TestAChatSaysWhyItWaitsAndWhyItFails(t *testing.T) {

@@ -12,12 +12,18 @@ const map = new SliceMap($(".map"), $(".legend"), [
 ]);
 
 let forecastFor = null; // the model whose forecast is shown, unless that is out of date
+let idleRefusal = ""; // why the last goal for the idle link was refused
 let last = null; // the previous state, and when it came
 
 const refreshNow = poll(refresh, () => (chat.isReplying() ? 300 : 1500));
 chat.events.addEventListener("change", () => {
   forecastFor = null;
+  idleRefusal = "";
   refreshNow();
+});
+// Beginning to type chooses the model. Merely looking at one fetches nothing.
+$("#prompt").addEventListener("input", (event) => {
+  if (event.target.value.length === 1 && $("#model").value) setIdleGoal("likely");
 });
 
 async function refresh() {
@@ -43,6 +49,7 @@ async function refresh() {
 
 function showModel(model, grid) {
   map.show(grid);
+  showIdle(model, grid);
   const share = ((100 * grid.local_bytes) / model.bytes).toFixed(1);
   $("#local").textContent =
     `${number(grid.local_slices)} of ${count(model.slices, "slice")} · ${bytes(grid.local_bytes)} of ${bytes(model.bytes)} · ${share}%`;
@@ -67,6 +74,29 @@ async function showForecast(model) {
     notes.push(`It needs ${bytes(f.least_memory_bytes)} of memory, and this machine has ${bytes(f.memory_bytes)}.`);
   }
   $("#caution").textContent = notes.join(" ");
+}
+
+// setIdleGoal says what is to be fetched of the chosen model while the link is idle.
+async function setIdleGoal(goal) {
+  idleRefusal = "";
+  try {
+    await ask("ui/idle", { method: "POST", body: new URLSearchParams({ model: $("#model").value, goal }) });
+  } catch (error) {
+    idleRefusal = error.message;
+  }
+  refreshNow();
+}
+
+function showIdle(model, grid) {
+  const whole = grid.idle_goal === "whole";
+  const doing = {
+    likely: "Fetching what your next message is likely to need.",
+    whole: grid.idle_halted ? `Waiting to fetch the rest: ${grid.idle_halted}.` : "Fetching the rest while the link is idle.",
+  };
+  $("#idle").hidden = grid.local_slices === model.slices;
+  $("#idle span").textContent = (idleRefusal || (doing[grid.idle_goal] ?? "")).replaceAll("`", "");
+  $("#idle button").textContent = whole ? "Stop" : `Fetch the other ${bytes(model.bytes - grid.local_bytes)} in the background`;
+  $("#idle button").onclick = () => setIdleGoal(whole ? "" : "whole");
 }
 
 function showGiving(state, upRate, downRate) {
