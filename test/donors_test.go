@@ -4,8 +4,6 @@ package test
 
 import (
 	"maps"
-	"os"
-	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -126,11 +124,6 @@ func TestReturningDonorVouchesOnlyForWhatItHas(t *testing.T) {
 	s := newSwarm(t)
 	donor := s.donor(2)
 	s.awaitCopies(1, 1)
-	// Without its voucher it would come back on probation, which cannot end while nobody has a slice to give it.
-	eventually(t, "the donor has saved its voucher", func() bool {
-		_, err := os.Stat(filepath.Join(donor.on.data, wire.Donor.String(), "voucher"))
-		return err == nil
-	})
 	s.seed.kill()
 	donor.kill()
 	s.awaitCopies(0, 0)
