@@ -27,15 +27,16 @@ type prover struct {
 	lib      *metadata.Store
 	holdings store.Reader
 	keeper   func() bool
+	checking func() bool
 	dropped  func(manifest.Hash) bool
 	limiter  *rate.Limiter
 }
 
 // Serve makes host answer challenges from holdings. Keeper reports whether the
-// node is a donor that means to keep what it has, and dropped whether it has lately
-// given a slice up.
-func Serve(host *network.Host, lib *metadata.Store, holdings store.Reader, keeper func() bool, dropped func(manifest.Hash) bool) {
-	p := &prover{lib, holdings, keeper, dropped, rate.NewLimiter(samplesPerS, sampleBurst)}
+// node is a donor that means to keep what it has, checking whether it is one that has
+// yet to verify what it found on its disk, and dropped whether it has lately given a slice up.
+func Serve(host *network.Host, lib *metadata.Store, holdings store.Reader, keeper, checking func() bool, dropped func(manifest.Hash) bool) {
+	p := &prover{lib, holdings, keeper, checking, dropped, rate.NewLimiter(samplesPerS, sampleBurst)}
 	host.Handle(network.Proof, p.serve)
 }
 
@@ -54,6 +55,8 @@ func (p *prover) serve(conn network.Conn) {
 // answer proves the spots in order, up to the first that it cannot.
 func (p *prover) answer(from wire.PeerID, c *wire.Challenge) (messages []wire.Message) {
 	fromTracker := slices.ContainsFunc(p.lib.Trackers(), func(t wire.Peer) bool { return t.ID == from })
+	// A donor that is checking its disk has not vouched for it, so what it then finds missing was no lie.
+	unvouched := fromTracker && p.checking()
 	for _, spot := range c.Spots {
 		if !fromTracker && !p.limiter.Allow() {
 			return append(messages, &wire.Refuse{Ref: spot.Ref, Busy: true})
@@ -64,11 +67,11 @@ func (p *prover) answer(from wire.PeerID, c *wire.Challenge) (messages []wire.Me
 			return append(messages, &wire.Refuse{Ref: spot.Ref, Busy: true})
 		}
 		if !ok || spot.Offset >= slice.Bytes || !p.holdings.Durable(slice.Hash) || (c.Keeper && !p.keeper()) {
-			return append(messages, &wire.Refuse{Ref: spot.Ref})
+			return append(messages, &wire.Refuse{Ref: spot.Ref, Busy: unvouched})
 		}
 		made, err := p.read(slice, spot.Offset)
 		if err != nil {
-			return append(messages, &wire.Refuse{Ref: spot.Ref})
+			return append(messages, &wire.Refuse{Ref: spot.Ref, Busy: unvouched})
 		}
 		messages = append(messages,
 			&wire.Hashes{Ref: spot.Ref, Data: made.path},

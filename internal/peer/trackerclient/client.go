@@ -105,7 +105,7 @@ func (d *Client) Run(ctx context.Context) error {
 	var running sync.WaitGroup
 	defer running.Wait()
 	defer d.holdings.Watch(d.noteEvent)()
-	audit.Serve(d.host, d.library, d.holdings, d.keeper, d.droppedLately)
+	audit.Serve(d.host, d.library, d.holdings, d.keeper, d.checking, d.droppedLately)
 	running.Go(func() {
 		d.book.keepSaved(ctx, func(err error) { d.log.Warn("cannot remember peers for the next start", "error", err) })
 	})

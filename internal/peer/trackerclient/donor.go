@@ -88,6 +88,8 @@ func (d *Client) SetShedding(shedding bool) {
 	d.shedding = shedding
 }
 
+func (d *Client) checking() bool { return d.role == wire.Donor && d.Standing() == wire.Checking }
+
 // keeper reports whether others may rely on the node's copies when they delete their own.
 func (d *Client) keeper() bool {
 	d.mu.Lock()
