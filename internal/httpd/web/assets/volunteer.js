@@ -2,7 +2,7 @@
 
 import * as chat from "./chat.js";
 import { SliceMap } from "./map.js";
-import { $, bytes, count, duration, get, number, poll, showFigure, showLink } from "./page.js";
+import { $, ask, bytes, count, duration, get, number, poll, showFigure, showLink } from "./page.js";
 
 const map = new SliceMap($(".map"), $(".legend"), [
   { from: 0, colour: "--empty", label: "in the swarm" },
@@ -13,17 +13,21 @@ const map = new SliceMap($(".map"), $(".legend"), [
 
 let forecastFor = null; // the model whose forecast is shown, unless that is out of date
 let idleRefusal = ""; // why the last goal for the idle link was refused
+let typing = false; // a message has been begun since the last change to the chat
 let last = null; // the previous state, and when it came
 
 const refreshNow = poll(refresh, () => (chat.isReplying() ? 300 : 1500));
 chat.events.addEventListener("change", () => {
   forecastFor = null;
   idleRefusal = "";
+  typing = false;
   refreshNow();
 });
 // Beginning to type chooses the model. Merely looking at one fetches nothing.
-$("#prompt").addEventListener("input", (event) => {
-  if (event.target.value.length === 1 && $("#model").value) setIdleGoal("likely");
+$("#prompt").addEventListener("input", () => {
+  if (typing || !$("#model").value) return;
+  typing = true;
+  setIdleGoal("likely");
 });
 
 async function refresh() {
