@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"math"
 	"slices"
-	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/lab/scenario"
@@ -28,7 +27,6 @@ type file struct {
 // part is an unfinished slice.
 type part struct {
 	chunks        manifest.ChunkSet
-	grown         time.Duration
 	reservedBytes int64 // the room of the whole slice; none once it is abandoned, as it then makes way for others
 }
 

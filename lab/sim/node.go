@@ -9,9 +9,6 @@ import (
 	"github.com/kestrel-commons/kestrel/lab/scenario"
 )
 
-// patience is how long a fetch goes on without progress, as in package exchange.
-const patience = 60 * time.Second
-
 // node is the process of a seed, donor or chatter: all that surrounds a scheduler.
 type node struct {
 	*process
@@ -22,10 +19,12 @@ type node struct {
 	peers       map[wire.PeerID]*socket
 	unpunchable map[wire.PeerID]bool
 	fetches     map[manifest.Ref][]*fetch
+	queued      []*fetch   // those that wait their turn behind others
 	sessions    []*session // by tracker
 
 	client trackerClient
 	donor  donor
+	guests guests
 	chat   chat
 }
 
@@ -71,60 +70,6 @@ func (n *node) run() {
 	}
 }
 
-// fetch is a wait for some slices.
-type fetch struct {
-	class    wire.Class
-	missing  []manifest.Ref
-	progress time.Duration
-	done     func(ok bool) // nil once it is over
-}
-
-// fetch calls done when the slices are on the disk, or cannot be had.
-func (n *node) fetch(class wire.Class, refs []manifest.Ref, done func(ok bool)) *fetch {
-	f := &fetch{class: class, progress: n.w.now, done: done}
-	for _, ref := range refs {
-		if !n.disk.has(ref) {
-			n.want(ref, class)
-			f.missing = append(f.missing, ref)
-			n.fetches[ref] = append(n.fetches[ref], f)
-		}
-	}
-	if len(f.missing) == 0 {
-		n.endFetch(f, true)
-	} else {
-		n.watch(f)
-	}
-	return f
-}
-
-// watch fails a fetch that has gone too long without progress.
-func (n *node) watch(f *fetch) {
-	n.after(f.progress+patience-n.w.now, func() {
-		for _, ref := range f.missing {
-			f.progress = max(f.progress, n.w.now+n.progress(ref).Sub(n.w.clock()))
-		}
-		switch {
-		case f.done == nil:
-		case n.w.now-f.progress >= patience:
-			n.endFetch(f, false)
-		default:
-			n.watch(f)
-		}
-	})
-}
-
-func (n *node) endFetch(f *fetch, ok bool) {
-	done, missing := f.done, f.missing
-	f.done, f.missing = nil, nil
-	for _, ref := range missing {
-		n.unwant(ref, f.class)
-		n.fetches[ref] = slices.DeleteFunc(n.fetches[ref], func(g *fetch) bool { return g == f })
-	}
-	if done != nil {
-		done(ok)
-	}
-}
-
 // open makes room for a slice, and reports whether that worked. A chatter gives up
 // its oldest experts for one that is needed. Otherwise the fetches of the slice fail.
 func (n *node) open(ref manifest.Ref, needed bool) bool {
@@ -144,7 +89,8 @@ func (n *node) open(ref manifest.Ref, needed bool) bool {
 // put stores chunks of a slice that has been opened, and reports whether it then has them all.
 func (n *node) put(ref manifest.Ref, chunks manifest.ChunkSet) bool {
 	p := n.disk.file(ref).part
-	p.chunks, p.grown = p.chunks.Union(chunks), n.w.now
+	p.chunks = p.chunks.Union(chunks)
+	n.hearten(ref, (*fetch).chunkCame)
 	return p.chunks.Len() == n.w.slice(ref).Chunks()
 }
 
@@ -157,7 +103,6 @@ func (n *node) finish(ref manifest.Ref) {
 	delete(n.fetches, ref)
 	for _, f := range fetches {
 		f.missing = slices.DeleteFunc(f.missing, func(r manifest.Ref) bool { return r == ref })
-		f.progress = n.w.now
 		if len(f.missing) == 0 {
 			n.endFetch(f, true)
 		}

@@ -28,7 +28,6 @@ func (n *node) load() (upBytesPerS int64, load float64)   { return n.sched.Load(
 func (n *node) turnBegan()                                { n.sched.BeginTurn() }
 func (n *node) want(ref manifest.Ref, class wire.Class)   { n.sched.Want(ref, class) }
 func (n *node) unwant(ref manifest.Ref, class wire.Class) { n.sched.Unwant(ref, class) }
-func (n *node) progress(ref manifest.Ref) time.Time       { return n.sched.Progress(ref) }
 func (n *node) gained(ref manifest.Ref)                   { n.sched.Gained(ref) }
 func (n *node) lost(ref manifest.Ref)                     { n.sched.Lost(ref, manifest.ChunkSet{}) }
 func (n *node) connected(id wire.PeerID) bool             { return n.sched.Connected(id, n.w.host(id).network()) }
@@ -61,6 +60,9 @@ func (n *node) receive(s *socket, payload any) {
 		}
 		n.store(from, m)
 	case wire.Message:
+		if r, ok := m.(*wire.Refuse); ok && r.Busy && s.far.owner.Role == scenario.Seed {
+			n.hearten(r.Ref, (*fetch).seedBusy)
+		}
 		n.overhear(s, m)
 		n.sched.Receive(from, m)
 	}
@@ -75,6 +77,7 @@ func (n *node) store(from wire.PeerID, f *frame) {
 	if wanted, claimed := n.sched.Wanted(f.ref); wanted && f.hashes && !n.opened[f.ref] {
 		if n.open(f.ref, claimed) {
 			n.opened[f.ref] = true
+			n.chargeGuest(f.ref, claimed)
 			n.sched.Opened(f.ref, n.disk.chunks(f.ref))
 		} else {
 			n.sched.NoRoom(f.ref)
@@ -144,6 +147,5 @@ func (n facts) Self() wire.Peer                       { return n.self }
 func (n facts) Slices(id manifest.ModelID) int        { return n.w.models[id].Len() }
 func (n facts) Slice(ref manifest.Ref) manifest.Slice { return n.w.slice(ref) }
 func (n facts) Has(ref manifest.Ref) bool             { return n.disk.has(ref) }
-func (n facts) Fits(bytes int64) bool                 { return n.disk.freeBytes() >= 2*bytes }
 func (n facts) IsSeed(id wire.PeerID) bool            { return n.w.host(id).Role == scenario.Seed }
 func (n facts) Reaches(p wire.Peer) bool              { return n.reaches(p) }
