@@ -71,7 +71,7 @@ func (t trial) startSwarm(program, dir string, links *kernel.Net, span time.Dura
 	}
 	defer stop(seed)
 	for model := range slices {
-		do("import", "--data", filepath.Join(dir, model), "--join", s.invite, model, file(model))
+		do("import", "--copy", "--data", filepath.Join(dir, model), "--join", s.invite, model, file(model))
 	}
 	return s, err
 }
