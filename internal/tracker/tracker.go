@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net/netip"
+	"slices"
 	"sync"
 	"time"
 
@@ -154,13 +155,25 @@ func (t *Tracker) step() []challenge {
 	return t.dueAudits(now)
 }
 
-// announce tells every peer of a new state.
+// announce tells every peer of a new state. Thousands are told over some seconds, or their answers would hold up the lookups.
 func (t *Tracker) announce(state *wire.State) {
+	const batch, batchGap = 100, 10 * time.Millisecond
 	t.state = state
+	var outboxes []*outbox
 	for _, s := range t.sessions {
 		t.brief(s)
-		s.out.flushInBackground()
+		outboxes = append(outboxes, &s.out)
 	}
+	go func() {
+		for some := range slices.Chunk(outboxes, batch) {
+			for _, o := range some {
+				o.flushInBackground()
+			}
+			if len(some) == batch {
+				time.Sleep(batchGap)
+			}
+		}
+	}()
 }
 
 // plan sends the donors their next orders.

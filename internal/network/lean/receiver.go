@@ -15,9 +15,9 @@ type receiver struct {
 	due        time.Time // of the next acknowledgement; zero if none is owed
 }
 
-// add takes a segment. It is acknowledged at once if it is the second that is owed, or is out of order.
+// add takes a segment. It is acknowledged at once if it is the second that is owed, or shows a gap.
 func (r *receiver) add(seq uint32, data []byte, now time.Time) {
-	inOrder := seq == r.next && int(seq-r.first) == len(r.queue)
+	gapless := seq <= r.next && int(r.next-r.first) == len(r.queue)
 	if seq >= r.next && seq-r.first < window {
 		for int(seq-r.first) >= len(r.queue) {
 			r.queue = append(r.queue, nil)
@@ -27,7 +27,7 @@ func (r *receiver) add(seq uint32, data []byte, now time.Time) {
 	for int(r.next-r.first) < len(r.queue) && r.queue[r.next-r.first] != nil {
 		r.next++
 	}
-	if inOrder && r.due.IsZero() {
+	if gapless && r.due.IsZero() {
 		r.due = now.Add(ackDelay)
 	} else {
 		r.due = now

@@ -12,7 +12,7 @@ const (
 
 	// A sender that hears nothing waits at least timeoutMargin longer than a round trip. The
 	// wait doubles each time, up to longestTimeout.
-	timeoutMargin  = ackDelay + 100*time.Millisecond
+	timeoutMargin  = ackDelay + 200*time.Millisecond
 	longestTimeout = 4 * time.Second
 )
 
@@ -35,7 +35,7 @@ type sender struct {
 	sends    uint64 // so far, counting repeats
 	inFlight int
 	due      time.Time // when those in flight are given up; zero if there are none
-	timeouts int       // in a row
+	timeouts int       // since a round trip was last measured
 
 	congestionWindow float64
 	recovering       uint64 // the send that was latest when the window last shrank; zero in slow start
@@ -85,11 +85,15 @@ func (s *sender) next(now time.Time, rt *roundTrip) (seq uint32, data []byte, ok
 		s.inFlight++
 		*seg = segment{data: seg.data, state: inFlight, repeated: seg.send > 0, send: s.sends, sentAt: now}
 		if s.due.IsZero() {
-			s.due = now.Add(min(rt.timeout()<<min(s.timeouts, 8), longestTimeout))
+			s.due = now.Add(s.timeout(rt))
 		}
 		return seq, seg.data, true
 	}
 	return 0, nil, false
+}
+
+func (s *sender) timeout(rt *roundTrip) time.Duration {
+	return min(rt.timeout()<<min(s.timeouts, 8), longestTimeout)
 }
 
 // acknowledge takes the receiver's word for what has arrived.
@@ -110,8 +114,9 @@ func (s *sender) acknowledge(a *ack, now time.Time, rt *roundTrip) {
 	if latest.send == 0 {
 		return
 	}
-	if !latest.repeated { // or else it is not known which send is answered
+	if !latest.repeated { // or else it is not known which send is answered, and the timeout may be too short (Karn)
 		rt.note(now.Sub(latest.sentAt))
+		s.timeouts = 0
 	}
 	for i := range s.queue {
 		if seg := &s.queue[i]; seg.state == inFlight && seg.send+reorderLimit <= latest.send {
@@ -125,9 +130,9 @@ func (s *sender) acknowledge(a *ack, now time.Time, rt *roundTrip) {
 	if len(s.queue) == 0 {
 		s.queue = nil // an idle stream keeps no buffer
 	}
-	s.timeouts, s.due = 0, time.Time{}
+	s.due = time.Time{}
 	if s.inFlight > 0 {
-		s.due = now.Add(rt.timeout())
+		s.due = now.Add(s.timeout(rt))
 	}
 }
 

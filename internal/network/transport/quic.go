@@ -66,7 +66,7 @@ func (s *Sockets) listenQUIC(key ed25519.PrivateKey) error {
 	if err != nil {
 		return err
 	}
-	s.lean = lean.NewEndpoint(socket, keys[64:])
+	s.lean = lean.NewEndpoint(parallel(socket), keys[64:])
 	// Dials leave by the listening socket too, which a punch relies on.
 	s.udp = &quic.Transport{
 		Conn:                newBatchingSocket(socket, s.lean),
