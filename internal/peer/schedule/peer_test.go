@@ -1,0 +1,252 @@
+package schedule_test
+
+import (
+	"encoding/binary"
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// manner is how a made-up peer behaves.
+type manner string
+
+const (
+	honest     manner = "honest"
+	dead       manner = "dead"       // answers neither dials nor messages
+	silent     manner = "silent"     // answers pings, and never sends what it is asked for
+	boastful   manner = "boastful"   // refuses what it said that it had
+	busy       manner = "busy"       // refuses everything as busy
+	corrupt    manner = "corrupt"    // sends chunks that fail their check
+	hashless   manner = "hashless"   // sends chunks without the hashes to check them by
+	ungrateful manner = "ungrateful" // never acknowledges what it is sent
+)
+
+// peer is a made-up neighbour, which speaks just enough of the exchange protocol.
+type peer struct {
+	wire.Peer
+	n        *node
+	name     string
+	network  netip.Prefix
+	manner   manner
+	has      [modelSlices]bool
+	uplink   pipe
+	unlisted bool // no tracker names it
+	private  bool
+	helps    bool // it gains the slices that it is told are needed
+
+	link    *link // nil unless it is connected
+	ringing bool
+	peerRecord
+}
+
+// peerRecord is what has passed between a peer and the node since it was last cleared.
+type peerRecord struct {
+	dialled, dropped, asked, wished bool
+	gave, took                      int // chunks
+	lacked                          bool
+	referredTo                      []wire.PeerID
+}
+
+// link is one connection's state, at the peer's end.
+type link struct {
+	queue   []wire.Ask // the node's standing asks
+	sending bool
+
+	// As one that asks:
+	wants     []int // slices, in order
+	class     wire.Class
+	urgencyMs int
+	pending   [modelSlices]manifest.ChunkSet
+	got       [modelSlices]manifest.ChunkSet
+	received  uint64
+}
+
+func (n *node) addPeer(name string) *peer {
+	number := len(n.peers) + 1
+	p := &peer{n: n, name: name, manner: honest, uplink: pipe{chunksPerS: 20}, network: network(number)}
+	p.Role, p.Reach = wire.Chatter, wire.ReachDialable
+	binary.BigEndian.PutUint32(p.ID[:], uint32(number))
+	n.peers = append(n.peers, p)
+	return p
+}
+
+func network(number int) netip.Prefix {
+	return netip.PrefixFrom(netip.AddrFrom4([4]byte{11, byte(number >> 8), byte(number), 0}), 24)
+}
+
+func (p *peer) upBytesPerS() int64 { return int64(p.uplink.chunksPerS) * chunkBytes }
+
+func (p *peer) source() wire.Source {
+	return wire.Source{Peer: p.Peer, Whole: slices.Contains(p.has[:], true), UpBytesPerS: p.upBytesPerS()}
+}
+
+func (p *peer) connect() {
+	p.link = &link{}
+	if !p.n.Connected(p.ID, p.network) {
+		p.link = nil
+		return
+	}
+	p.say(&wire.Greeting{Self: p.Peer, UpBytesPerS: p.upBytesPerS(), Private: p.private})
+}
+
+// later does something after a while, if the connection lasts and the peer is alive.
+func (p *peer) later(d time.Duration, do func()) {
+	l := p.link
+	p.n.after(d, func() {
+		if l != nil && p.link == l && p.manner != dead {
+			do()
+		}
+	})
+}
+
+func (p *peer) say(m wire.Message) { p.later(oneWay, func() { p.n.Receive(p.ID, m) }) }
+
+func (p *peer) hear(m wire.Message) {
+	switch m := m.(type) {
+	case *wire.Ping:
+		if !m.Reply {
+			p.say(&wire.Ping{Reply: true})
+		}
+	case *wire.Follow:
+		p.announce()
+	case *wire.Wish:
+		p.grant(m)
+	case *wire.Request:
+		p.enqueue(m)
+		p.serve()
+	case *wire.Refuse:
+		p.refused(m)
+	}
+}
+
+func (p *peer) announce() {
+	have := &wire.Have{Model: model, UpBytesPerS: p.upBytesPerS()}
+	for index, held := range p.has {
+		if held {
+			have.Whole = append(have.Whole, uint32(index))
+		}
+	}
+	p.say(have)
+}
+
+func (p *peer) grant(wish *wire.Wish) {
+	p.wished = true
+	if p.helps {
+		p.later(time.Second/2, func() {
+			for _, index := range wish.Needed {
+				p.has[index] = true
+			}
+			p.announce()
+		})
+	}
+}
+
+func (p *peer) enqueue(r *wire.Request) {
+	l := p.link
+	for _, cancel := range r.Cancels {
+		for i, a := range l.queue {
+			if a.Ref == cancel.Ref {
+				l.queue[i].Chunks = a.Chunks.Minus(cancel.Chunks)
+			}
+		}
+	}
+	for _, a := range r.Asks {
+		p.asked = true
+		switch {
+		case a.Chunks.Empty():
+			l.reclass(a)
+		case p.manner == busy, p.manner == boastful, !p.has[a.Ref.Index]:
+			p.say(&wire.Refuse{Ref: a.Ref, Chunks: a.Chunks, Busy: p.manner == busy})
+		default:
+			l.queue = append(l.queue, a)
+		}
+	}
+	l.queue = slices.DeleteFunc(l.queue, func(a wire.Ask) bool { return a.Chunks.Empty() })
+	slices.SortStableFunc(l.queue, func(a, b wire.Ask) int { return int(a.Class) - int(b.Class) })
+}
+
+func (l *link) reclass(to wire.Ask) {
+	for i := range l.queue {
+		if l.queue[i].Ref == to.Ref {
+			l.queue[i].Class = to.Class
+		}
+	}
+}
+
+// serve sends the first chunk that has been asked for, and then goes on to the next.
+func (p *peer) serve() {
+	l := p.link
+	if l.sending || len(l.queue) == 0 || p.manner == silent {
+		return
+	}
+	a := l.queue[0]
+	a.Chunks = manifest.ChunkRange(a.Chunks.NextRun(0, 1))
+	a.Hashes = a.Hashes && p.manner != hashless
+	l.queue[0].Chunks = l.queue[0].Chunks.Minus(a.Chunks)
+	if l.queue[0].Chunks.Empty() {
+		l.queue = l.queue[1:]
+	}
+	l.sending = true
+	p.later(p.uplink.carry(p.n.now, 1).Sub(p.n.now), func() {
+		p.later(oneWay, func() {
+			if p.manner == corrupt {
+				p.n.Cheated(p.ID)
+			} else {
+				p.n.store(p, a)
+			}
+		})
+		l.sending = false
+		p.serve()
+	})
+}
+
+// ask keeps the peer's first two unfinished slices asked for, and acknowledges what has come.
+func (p *peer) ask() {
+	l := p.link
+	r := &wire.Request{Received: l.received, UrgencyMs: l.urgencyMs, UpBytesPerS: p.upBytesPerS(), Batch: 2}
+	if p.manner == ungrateful {
+		r.Received = 0
+	}
+	l.wants = slices.DeleteFunc(l.wants, func(index int) bool { return l.got[index] == allChunks() })
+	for _, index := range l.wants[:min(len(l.wants), 2)] {
+		if chunks := allChunks().Minus(l.got[index]).Minus(l.pending[index]); !chunks.Empty() {
+			r.Asks = append(r.Asks, wire.Ask{Ref: ref(index), Chunks: chunks, Class: l.class, Hashes: true})
+			l.pending[index] = l.pending[index].Union(chunks)
+		}
+	}
+	p.say(r)
+}
+
+// take receives chunks from the node.
+func (p *peer) take(a wire.Ask) {
+	l, index := p.link, a.Ref.Index
+	l.got[index], l.pending[index] = l.got[index].Union(a.Chunks), l.pending[index].Minus(a.Chunks)
+	l.received += uint64(a.Chunks.Len())
+	p.took += a.Chunks.Len()
+	p.ask()
+}
+
+// refused asks again after a while.
+func (p *peer) refused(r *wire.Refuse) {
+	p.lacked = p.lacked || !r.Busy
+	for _, other := range r.Others {
+		p.referredTo = append(p.referredTo, other.ID)
+	}
+	if r.Ref.Model == model && r.Ref.Index < modelSlices {
+		p.later(time.Second/4, func() {
+			p.link.pending[r.Ref.Index] = p.link.pending[r.Ref.Index].Minus(r.Chunks)
+			p.ask()
+		})
+	}
+}
+
+// wish sends a Wish every second, until a time.
+func (p *peer) wish(wish *wire.Wish, until time.Time) {
+	if p.n.now.Before(until) {
+		p.say(wish)
+		p.later(time.Second, func() { p.wish(wish, until) })
+	}
+}

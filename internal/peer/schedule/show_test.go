@@ -1,0 +1,93 @@
+package schedule_test
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// show puts one thing that has happened into words.
+func (n *node) show(c command, what string) string {
+	switch what {
+	case "dialled":
+		return n.who(func(p *peer) bool { return p.dialled })
+	case "dropped":
+		return n.who(func(p *peer) bool { return p.dropped })
+	case "connected":
+		return n.who(func(p *peer) bool { return p.link != nil })
+	case "asked":
+		return n.who(func(p *peer) bool { return p.asked })
+	case "owing": // it has standing asks from the node
+		return n.who(func(p *peer) bool { return p.link != nil && len(p.link.queue) > 0 })
+	case "wished":
+		return n.who(func(p *peer) bool { return p.wished })
+	case "sources":
+		return n.who(func(p *peer) bool { return p.gave > 0 })
+	case "served":
+		return n.who(func(p *peer) bool { return p.took > 0 })
+	case "satisfied": // it has all that it asked for
+		return n.who(func(p *peer) bool { return p.took > 0 && p.link != nil && len(p.link.wants) == 0 })
+	case "told-missing":
+		return n.who(func(p *peer) bool { return p.lacked })
+	case "named": // to others, in a refusal
+		return n.who(func(p *peer) bool {
+			return slices.ContainsFunc(n.peers, func(q *peer) bool { return slices.Contains(q.referredTo, p.ID) })
+		})
+	case "main-source":
+		return n.mostly(func(p *peer) int { return p.gave })
+	case "mainly-served":
+		return n.mostly(func(p *peer) int { return p.took })
+	}
+	return n.measure(c, what)
+}
+
+func (n *node) measure(c command, what string) string {
+	switch what {
+	case "waste":
+		return under(n.wasted, n.kept/5, "under a fifth")
+	case "fetched":
+		return under(n.kept, modelSlices*sliceChunks/4, "under a quarter of the model")
+	case "connections":
+		return under(n.Stats().Neighbours, 100, "under 100")
+	case "dials":
+		return under(len(n.where(func(p *peer) bool { return p.dialled })), wire.MaxSources, "not all")
+	case "stored":
+		return fmt.Sprint(slices.Sorted(slices.Values(n.completed)))
+	}
+	c.Fatalf(c.t, "cannot show %q", what)
+	return ""
+}
+
+// under returns words if a count is below a limit, and otherwise the count.
+func under(count, limit int, words string) string {
+	if count < limit {
+		return words
+	}
+	return fmt.Sprint(count)
+}
+
+func (n *node) where(fits func(*peer) bool) []*peer {
+	return slices.DeleteFunc(slices.Clone(n.peers), func(p *peer) bool { return !fits(p) })
+}
+
+// who names the peers that fit.
+func (n *node) who(fits func(*peer) bool) string {
+	var names []string
+	for _, p := range n.where(fits) {
+		names = append(names, p.name)
+	}
+	return cmp.Or(strings.Join(slices.Compact(names), ", "), "nobody")
+}
+
+// mostly names the peer, or the peers of one name, that account for two thirds of some chunks.
+func (n *node) mostly(chunks func(*peer) int) string {
+	all, byName := 0, map[string]int{}
+	for _, p := range n.peers {
+		all += chunks(p)
+		byName[p.name] += chunks(p)
+	}
+	return n.who(func(p *peer) bool { return 3*byName[p.name] > 2*all })
+}
