@@ -54,6 +54,7 @@ func TestRealClients(t *testing.T) {
 	out, err := cmd.CombinedOutput()
 	t.Logf("%s", out)
 	check(t, err)
+	wantWords(t, serve.stderr.String(), "a chat failed", "the context holds")
 }
 
 // scripted is a chatter whose models do what their names say.

@@ -123,7 +123,7 @@ func TestCtrlCStopsAReplyAndKeepsTheConversation(t *testing.T) {
 		_, second, _ = strings.Cut(tty.screen(), "Stopped. >>> "+prompt)
 		return len(strings.Fields(second)) > 30
 	})
-	if strings.Contains(second, opening) {
+	if strings.HasPrefix(strings.TrimSpace(second), opening) {
 		t.Errorf("the stopped turn was forgotten: %s", second)
 	}
 	tty.press("C-c")

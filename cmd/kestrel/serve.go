@@ -3,10 +3,12 @@ package main
 import (
 	"context"
 	"fmt"
+	"log/slog"
 
 	"github.com/spf13/cobra"
 
 	"github.com/kestrel-commons/kestrel/internal/cli/settings"
+	"github.com/kestrel-commons/kestrel/internal/engine"
 	"github.com/kestrel-commons/kestrel/internal/httpd"
 	"github.com/kestrel-commons/kestrel/internal/httpd/api"
 	"github.com/kestrel-commons/kestrel/internal/httpd/control"
@@ -58,7 +60,7 @@ func (a *app) serve(ctx context.Context) (err error) {
 func (p *process) volunteer(ctx context.Context, n *node.Node, chatter func() (*node.Node, error), running monitor.Nodes) error {
 	mux := site(web.Volunteer(running, p.enforcer.Status), running)
 	mux.Handle(web.IdlePattern, web.Idle(chatter))
-	httpd.MountAPIs(mux, backend{running, chatter})
+	httpd.MountAPIs(mux, backend{running, chatter, p.log})
 	server, err := p.app.listenHTTP(volunteerHTTP, mux)
 	if err != nil {
 		return err
@@ -72,6 +74,7 @@ func (p *process) volunteer(ctx context.Context, n *node.Node, chatter func() (*
 type backend struct {
 	running monitor.Nodes
 	chatter func() (*node.Node, error)
+	log     *slog.Logger
 }
 
 func (b backend) List(ctx context.Context) ([]node.Model, error) {
@@ -79,4 +82,21 @@ func (b backend) List(ctx context.Context) ([]node.Model, error) {
 	return nodes[len(nodes)-1].List(ctx) // the chatter, if it has started
 }
 
-func (b backend) Chatter() (api.Chatter, error) { return b.chatter() }
+func (b backend) Chatter() (api.Chatter, error) {
+	n, err := b.chatter()
+	return loggingChatter{n, b.log}, err
+}
+
+// loggingChatter logs why a chat failed, since a client that has waited long may say only that it was cut off.
+type loggingChatter struct {
+	*node.Node
+	log *slog.Logger
+}
+
+func (c loggingChatter) Chat(ctx context.Context, model string, req engine.Request, emit func(engine.Piece) error) (engine.Result, error) {
+	result, err := c.Node.Chat(ctx, model, req, emit)
+	if err != nil && ctx.Err() == nil {
+		c.log.Warn("a chat failed", "model", model, "error", err)
+	}
+	return result, err
+}

@@ -150,3 +150,8 @@ test("an agent's tools can be in namespaces, and its instructions in several mes
   const seen = JSON.parse((await openai(scripted).responses.create({ ...request, model: "echoes", instructions: "one", input })).output_text);
   assert.deepEqual([seen.Messages[0].Content, seen.Messages[2].Calls[0].Name], ["one\n\ntwo", seen.Tools[0].Name]);
 });
+
+test("a reply that the client has begun is refused, and not begun again", async () => {
+  const begun = [...messages, { role: "assistant", content: "It" }];
+  await assert.rejects(anthropic(scripted).messages.create({ model: "echoes", max_tokens: 9, messages: begun }), { status: 400 });
+});

@@ -112,6 +112,9 @@ func (r request) turn() (api.Turn, error) {
 		}
 		t.Messages = append(t.Messages, messages...)
 	}
+	if n := len(t.Messages); n > 0 && t.Messages[n-1].Role == "assistant" {
+		return t, engine.Refuse("the last message must be the user's: the engine cannot continue a reply that has been begun")
+	}
 	for _, tool := range r.Tools {
 		if tool.Type != "" && tool.Type != "custom" {
 			return t, engine.Refuse("tools of type %.30q are not supported", tool.Type)
