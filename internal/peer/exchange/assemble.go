@@ -2,6 +2,7 @@ package exchange
 
 import (
 	"errors"
+	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/peer/webseed"
@@ -59,6 +60,7 @@ func (l *webLink) assemble(m *wire.Chunks, c webseed.Chunk) (taken bool) {
 	var hashes manifest.ChunkHashes
 	whole := false
 	l.report(func() {
+		l.failingSince = time.Time{}
 		wanted, _ := x.sched.Wanted(m.Ref)
 		a := x.assemblies[m.Ref]
 		taken = wanted && x.incoming[m.Ref] == nil && (a == nil || !a.sealed)
@@ -83,11 +85,9 @@ func (l *webLink) assemble(m *wire.Chunks, c webseed.Chunk) (taken bool) {
 		whole = err == nil
 		if whole {
 			l.server.proved()
-			return
+		} else {
+			l.lied(err)
 		}
-		delete(x.assemblies, m.Ref)
-		x.sched.Lost(m.Ref, manifest.ChunkSet{})
-		l.lied(err)
 	})
 	if whole {
 		x.begin(m.Ref, hashes)
@@ -123,6 +123,17 @@ func (x *Exchange) storeAssembly(ref manifest.Ref) {
 			a.from.lied(lie)
 		}
 	})
+}
+
+// discardAssemblies drops a model's unverified chunks, after a lie. Any of them could spoil another slice long
+// after the server has mended its ways. It runs under the lock.
+func (x *Exchange) discardAssemblies(model manifest.ModelID) {
+	for ref, a := range x.assemblies {
+		if ref.Model == model && !a.sealed {
+			delete(x.assemblies, ref)
+			x.sched.Lost(ref, manifest.ChunkSet{})
+		}
+	}
 }
 
 // assembled returns the chunks of a slice that wait in memory. It runs under the lock.

@@ -21,6 +21,8 @@ const (
 	webUplinkBytesPerS = 10_000_000_000
 	// A server that sends wrong bytes is not called again for a second, doubled for each further lie, up to maxLies.
 	maxLies = 9
+	// webGrace is how long a server's requests may all fail before it is dropped.
+	webGrace = 3 * time.Second
 )
 
 // webServer is what is known of one model's server. The Exchange's lock guards it.
@@ -41,6 +43,8 @@ type webLink struct {
 	seed   *webseed.Seed
 	ctx    context.Context
 	cancel context.CancelFunc
+
+	failingSince time.Time // zero unless a request has failed since the last chunk; the Exchange's lock guards it
 }
 
 func webID(m manifest.Hash) wire.PeerID { return wire.PeerID(m) }
@@ -143,8 +147,7 @@ func (x *Exchange) joinWeb(s *webServer, m *manifest.Manifest) {
 func (x *Exchange) closeMovedWeb() {
 	for id, s := range x.web {
 		if entry, _ := x.onWeb(id); s.link != nil && entry.URL != s.url {
-			s.link.close()
-			x.sched.Disconnected(id)
+			s.link.drop()
 		}
 	}
 }
@@ -162,6 +165,12 @@ func (l *webLink) id() wire.PeerID { return webID(l.model.Hash()) }
 func (l *webLink) close() {
 	l.cancel()
 	l.server.link = nil
+}
+
+// drop ends the session, and tells the scheduler.
+func (l *webLink) drop() {
+	l.close()
+	l.x.sched.Disconnected(l.id())
 }
 
 // report is like Exchange.do, unless the session has ended.
@@ -187,11 +196,19 @@ func (l *webLink) send(m wire.Message) {
 	}
 }
 
-// Failed implements webseed.Receiver.
+// Failed implements webseed.Receiver. One failed request costs only itself: the scheduler hears "busy", and asks again.
+// A server that fails and delivers nothing for a while is dropped, and called again later.
 func (l *webLink) Failed(slice int, chunks manifest.ChunkSet, err error) {
 	l.report(func() {
 		l.server.failed(l.x, err)
-		l.x.sched.Receive(l.id(), &wire.Refuse{Ref: l.model.Ref(slice), Chunks: chunks})
+		if l.failingSince.IsZero() {
+			l.failingSince = time.Now()
+		}
+		if time.Since(l.failingSince) > webGrace {
+			l.drop()
+			return
+		}
+		l.x.sched.Receive(l.id(), &wire.Refuse{Ref: l.model.Ref(slice), Chunks: chunks, Busy: true})
 	})
 }
 
@@ -199,13 +216,13 @@ func (l *webLink) Failed(slice int, chunks manifest.ChunkSet, err error) {
 // because it may be the only source, and a cache on the way may have been at fault. It runs under the lock.
 func (l *webLink) lied(err error) {
 	s := l.server
+	l.x.discardAssemblies(l.model.ID())
 	if s.link != l {
 		return
 	}
 	s.failed(l.x, err)
 	s.resting, s.lies = time.Now().Add(time.Second<<s.lies), min(s.lies+1, maxLies)
-	l.close()
-	l.x.sched.Disconnected(l.id())
+	l.drop()
 }
 
 // proved notes that a whole slice from the server was sound. It runs under the lock.

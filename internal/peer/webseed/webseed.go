@@ -20,6 +20,9 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
+// failurePause keeps a request that fails from being made again at once.
+const failurePause = 300 * time.Millisecond
+
 // Chunk is a chunk as the server sent it, unverified.
 type Chunk struct {
 	Slice, Number int
@@ -142,6 +145,12 @@ func (s *Seed) Run(ctx context.Context) {
 // fetch makes one request, and reports each chunk that it completes or fails.
 func (s *Seed) fetch(ctx context.Context, r request) {
 	rest, err := s.read(ctx, r)
+	if err != nil {
+		select {
+		case <-time.After(failurePause):
+		case <-ctx.Done():
+		}
+	}
 	var failed map[int]manifest.ChunkSet
 	s.change(func() { failed = s.queue.end(rest) })
 	for slice, chunks := range failed {
