@@ -20,17 +20,20 @@ const (
 type downlink struct {
 	*state
 	gauge
-	moment   meter
-	fullS    float64
-	bytes    float64          // ever
-	rttS     float64          // typical of the sources
-	fresh    [classes]float64 // bytes asked for since staleAt
-	staleAt  instant
-	chatting bool
+	moment         meter
+	heldS          float64
+	fullS          float64
+	bytes          float64          // ever
+	rttS           float64          // typical of the sources
+	fresh          [classes]float64 // bytes asked for since staleAt
+	staleAt        instant
+	chatting       bool
+	needed, steady meter
 }
 
 func (l *downlink) add(began instant, bytes float64) {
 	l.bytes += bytes
+	l.steady.add(l.now, bytes)
 	l.moment.add(l.now, bytes)
 	l.peak *= 1 - bytes/max(l.recent.rate(l.now), bytes)/capacityMemoryS
 	before := l.peak
@@ -61,9 +64,9 @@ func (l *downlink) full() bool {
 // room returns how many more bytes may be asked for in a class. Less urgent asks
 // do not count, so that they give way. Nor do old ones, which are waiting their turn at a source.
 func (l *downlink) room(class wire.Class) float64 {
-	room := l.capacity()*(l.rttS+l.DownAheadS) + 2*l.chunkBytes
+	room := l.capacity()*(l.rttS+l.DownAheadS+l.HeldShare*l.heldS) + 2*l.chunkBytes
 	if class == wire.ClassExtra && l.chatting {
-		room = l.capacity() * (l.rttS + l.GuessAheadS)
+		return (l.GuessShare*l.capacity()-l.needed.rate(l.now))*(l.rttS+l.GuessAheadS) - l.fresh[class]
 	}
 	for _, bytes := range l.fresh[:class+1] {
 		room -= bytes

@@ -21,6 +21,8 @@ type downloader struct {
 	offset float64
 	luck   uint32
 
+	hungry    [classes][]*want
+	guessed   int
 	touched   []*neighbour
 	suppliers []*neighbour
 	webTrial  webTrial
@@ -38,18 +40,28 @@ func (d *downloader) offer(n *neighbour, w *want) manifest.ChunkSet {
 	case d.now < n.resting && !w.lastResort:
 	case !n.seed:
 		return n.view(w.model).offer(w)
-	case d.usesOrigin(w, n.peer.ID, n.uplink):
+	case !d.usesOrigin(w, n.peer.ID, n.uplink):
+	case w.lastResort:
 		return w.all
+	default:
+		offer := w.all
+		if w.idle > d.IdleFactor*d.link.capacity() {
+			offer = offer.Minus(w.nearby)
+		}
+		if d.SuperSeed && d.now.since(w.search.seedBusy) < d.ReferS/2 {
+			offer = offer.Minus(w.search.issued)
+		}
+		return offer
 	}
 	return manifest.ChunkSet{}
 }
 
 // fill gives a source the most urgent chunks that it can deliver in time.
 func (d *downloader) fill(n *neighbour) {
-	if n.gone {
+	if n.gone || (!n.seed && len(n.views) == 0) {
 		return
 	}
-	for _, w := range d.wants.order {
+	for _, w := range d.hungry[wire.ClassPrefetch] {
 		if w.errand == spreading && w.class == wire.ClassPrefetch {
 			if room := d.room(n, w.class); room > 0 {
 				d.askUpTo(n, w, room)
@@ -68,8 +80,11 @@ func (d *downloader) fillClass(n *neighbour, class wire.Class) {
 	if d.NoCopy && d.role == wire.Donor && (class == wire.ClassExtra || class == wire.ClassRepair) {
 		return
 	}
+	if (len(d.hungry[class]) == 0 && class < wire.ClassPrefetch) || (d.link.room(class) <= 0 && class > wire.ClassRepair && d.turn.open > 0) {
+		return
+	}
 	room := d.room(n, class)
-	for _, w := range d.wants.order {
+	for _, w := range d.hungry[class] {
 		if room <= 0 {
 			return
 		}
@@ -77,12 +92,13 @@ func (d *downloader) fillClass(n *neighbour, class wire.Class) {
 			room -= d.askUpTo(n, w, room)
 		}
 	}
-	for room > 0 && d.now >= n.resting && d.link.room(class) > 0 {
+	for room > 0 && d.now >= n.resting && d.link.room(class) > 0 && d.guessed < d.MostGuesses {
 		w := d.guess(n, class)
 		if w == nil {
 			return
 		}
 		asked := d.askUpTo(n, w, room)
+		d.guessed++
 		if asked == 0 {
 			return
 		}
@@ -120,7 +136,7 @@ func (d *downloader) askUpTo(n *neighbour, w *want, room float64) float64 {
 		return 0
 	}
 	// A want that its sources cannot deliver as fast as the downlink would take it does not wait for the downlink.
-	if scarce := w.claimed() && w.finishS > 2*d.downlinkS && n.ahead(w.class) == 0; scarce {
+	if scarce := w.claimed() && w.finishS > d.ScarceDue*d.downlinkS && n.ahead(w.class) == 0; scarce {
 		room = min(room, max(d.link.room(w.class), w.chunkBytes))
 	} else {
 		room = min(room, d.link.room(w.class))

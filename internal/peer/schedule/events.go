@@ -38,7 +38,7 @@ func (s *Scheduler) Want(ref manifest.Ref, class wire.Class) bool {
 	}
 	w.claims[class]++
 	if class == wire.ClassDemand {
-		m.reached = ref.Index
+		m.reached, d.turn.fed = ref.Index, s.now
 	}
 	d.classify(w)
 	d.nextPlan = s.now
@@ -281,6 +281,12 @@ func (s *Scheduler) Arrived(from wire.PeerID, ref manifest.Ref, chunks manifest.
 		return
 	}
 	bytes := w.bytes(chunks.Intersect(w.missing()))
+	if w.awaited() {
+		d.turn.fed = s.now
+	}
+	if w.class != wire.ClassExtra {
+		d.link.needed.add(s.now, bytes)
+	}
 	if w.errand != noErrand {
 		s.help.spend(w, bytes, heldMs)
 	}

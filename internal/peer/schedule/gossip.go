@@ -108,7 +108,7 @@ func (g *gossip) mostUrgent() (best *neighbour, bestView *view, bestS float64) {
 			if !v.stale() {
 				continue
 			}
-			urgencyS := n.urgencyS + g.now.since(max(n.urgencyAt, v.toldAt))*8
+			urgencyS := n.urgencyS + g.now.since(max(n.urgencyAt, v.toldAt))*g.NewsAgeing
 			if len(n.queue) > 0 {
 				urgencyS = -1e9
 			}

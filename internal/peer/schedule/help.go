@@ -29,7 +29,6 @@ type helper struct {
 	urgencyS float64 // of those whom it is fetching for
 	wishedAt instant
 	helped   instant
-	forgiven instant
 	votes    map[manifest.Ref]int
 }
 
@@ -56,7 +55,7 @@ func (h *helper) wish(urgencyS float64) {
 	var likely []uint32
 	if d.wants.awaited > 0 && !d.link.full() {
 		for _, w := range d.wants.order {
-			if w.model == m && w.awaited() && !m.sure.has(w.ref.Index) && len(likely) < wire.MaxAsks {
+			if w.model == m && w.awaited() && !m.sure.has(w.ref.Index) && !(h.WishAll && m.likely.has(w.ref.Index)) && !w.wished && len(likely) < wire.MaxAsks {
 				likely = append(likely, w.ref.Index)
 			}
 		}
@@ -90,6 +89,13 @@ func (h *helper) wish(urgencyS float64) {
 			if n.view(m) != nil && n.view(m).holds.has(w.ref.Index) || (w.search.beyond > 0 && n.peer.Reach != wire.ReachDialable) {
 				continue
 			}
+			if w.search.beyond == 0 && !w.lastResort {
+				w.handedOn = most > 0 && h.spare(n) > 3*h.uplink() && h.spare(n) > 2*h.ordinary()
+				if w.handedOn {
+					wishes[i].Needed = append(wishes[i].Needed, w.ref.Index)
+				}
+				break
+			}
 			if most == 0 || lacking <= 0 || (h.spare(n) < h.RelayGain*w.allSupply && !w.lastResort && !n.view(m).offer(w).Has(0)) {
 				break
 			}
@@ -118,7 +124,7 @@ func (h *helper) needsRelay(w *want) bool {
 	if !w.awaited() || w.search.lookups == 0 {
 		return false
 	}
-	if h.HandOn && w.holders() == 0 && w.search.beyond == 0 {
+	if h.HandOn && w.holders() == 0 && w.search.beyond == 0 && len(h.seeds) > 0 && h.seeds[0].uplink < h.HandOnBelow*h.ordinary() {
 		return true
 	}
 	return w.search.beyond > 0 && w.finishS > h.download.downlinkS+h.RelayS
@@ -161,17 +167,21 @@ func (h *helper) spend(w *want, bytes float64, heldMs int) {
 // help begins to fetch the slices that neighbours most wish for, as far as this node's uplink can put them to use.
 func (h *helper) help() {
 	d := h.download
-	if h.now.since(h.helped) < h.QuickBeatS {
+	if h.now.since(h.helped) < h.QuickBeatS || (h.now.since(h.wishedAt) > h.lifeS() && !slices.ContainsFunc(d.wants.order, func(w *want) bool { return w.errand != noErrand })) {
 		return
 	}
+	h.credit = min(0, h.credit+h.uplink()*h.Forgive*h.now.since(h.helped))
 	h.helped = h.now
+	wished := h.tally()
 	var openBytes, transitChunks float64
+	var stale []*want
 	for _, w := range slices.Backward(d.wants.order) {
 		if w.errand == noErrand {
 			continue
 		}
 		idleS := h.now.since(max(w.began, w.gained, w.served))
-		if idleS > 10*h.StalledS || (w.transit && w.missing().Empty() && idleS > h.TransitS) {
+		done := w.transit && w.missing().Empty()
+		if idleS > 10*h.StalledS || (h.votes[w.ref] == 0 && !done) {
 			w.errand = noErrand
 			if w.transit {
 				d.drop(w) // even if it is likely: what is in memory would never reach the disk
@@ -185,22 +195,33 @@ func (h *helper) help() {
 		}
 		if w.transit {
 			transitChunks += float64(w.all.Len())
+			if done && idleS > h.TransitS {
+				stale = append(stale, w)
+			}
 		}
 	}
-	if h.now.since(h.wishedAt) > h.lifeS() {
-		return
-	}
-	h.credit = min(0, h.credit+h.uplink()*h.Forgive*h.now.since(h.forgiven))
-	h.forgiven = h.now
+	slices.SortFunc(stale, func(a, b *want) int { return cmp.Compare(max(a.gained, a.served), max(b.gained, b.served)) })
 	room := func() bool { return openBytes < h.uplink()*h.HelpAheadS && openBytes < h.credit+h.StakeS*h.uplink() }
 	if !room() || h.link.load() > h.HelpLoad {
 		return
 	}
-	for _, ref := range h.mostWished() {
-		m, slice := h.modelOf(ref), h.Facts.Slice(ref)
-		transit := !m.wanted.has(ref.Index) && !h.Facts.Fits(int64(openBytes)+int64(slice.Bytes))
-		if !room() || (transit && transitChunks+float64(slice.Chunks()) > h.TransitChunks) {
+	for _, ref := range h.best(wished) {
+		if !room() {
 			return
+		}
+		m, slice := h.modelOf(ref), h.Facts.Slice(ref)
+		own := m.wanted.has(ref.Index) || m.sure.has(ref.Index)
+		if d.turn.open > 0 && !own && (d.link.full() || h.votes[ref] < 100 && !m.likely.has(ref.Index)) {
+			continue
+		}
+		transit := !m.wanted.has(ref.Index) && !h.Facts.Fits(int64(openBytes)+int64(slice.Bytes))
+		for transit && transitChunks+float64(slice.Chunks()) > h.TransitChunks {
+			if len(stale) == 0 {
+				return
+			}
+			transitChunks -= float64(stale[0].all.Len())
+			d.drop(stale[0])
+			stale = stale[1:]
 		}
 		w := d.open(m, ref.Index)
 		w.errand, w.transit = spreading, transit
@@ -217,8 +238,8 @@ func (h *helper) help() {
 	}
 }
 
-// mostWished returns the missing slices that are worth fetching for neighbours, the best first.
-func (h *helper) mostWished() (refs []manifest.Ref) {
+// tally counts the neighbours' wishes, and returns the missing slices that they are for.
+func (h *helper) tally() (refs []manifest.Ref) {
 	clear(h.votes)
 	h.urgencyS = 0
 	for _, n := range h.neighbours {
@@ -234,12 +255,6 @@ func (h *helper) mostWished() (refs []manifest.Ref) {
 						continue
 					}
 					ref := m.ref(index)
-					if m.wanted.has(index) && h.download.wants.byRef[ref].errand != noErrand {
-						continue
-					}
-					if h.download.turn.open > 0 && weight == 1 && !m.wanted.has(index) && !m.likely.has(index) {
-						continue
-					}
 					if h.votes[ref] == 0 {
 						refs = append(refs, ref)
 					}
@@ -250,14 +265,18 @@ func (h *helper) mostWished() (refs []manifest.Ref) {
 			vote(v.wish.Likely, 1)
 		}
 	}
-	refs = slices.DeleteFunc(refs, func(ref manifest.Ref) bool { return h.votes[ref] < h.HelpWishes })
+	return refs
+}
+
+func (h *helper) best(refs []manifest.Ref) []manifest.Ref {
+	refs = slices.DeleteFunc(refs, func(ref manifest.Ref) bool {
+		w := h.download.wants.byRef[ref]
+		return h.votes[ref] < h.HelpWishes || (w != nil && w.errand != noErrand)
+	})
 	luck := h.download.luck
-	key := func(ref manifest.Ref) float64 {
-		return float64(h.votes[ref]) / float64(1+int(h.modelOf(ref).copies[ref.Index])) * (1 + float64((ref.Index+1)*luck>>16)/65536)
-	}
 	keys := make(map[manifest.Ref]float64, len(refs))
 	for _, ref := range refs {
-		keys[ref] = key(ref)
+		keys[ref] = float64(h.votes[ref]) / float64(1+int(h.modelOf(ref).copies[ref.Index])) * (1 + float64((ref.Index+1)*luck>>16)/65536)
 	}
 	slices.SortFunc(refs, func(a, b manifest.Ref) int { return cmp.Compare(keys[b], keys[a]) })
 	return refs

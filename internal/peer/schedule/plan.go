@@ -12,7 +12,9 @@ import (
 // survey is what the last plan found of a want's sources.
 type survey struct {
 	supply    float64 // bytes a second that volunteers should deliver
+	surveyed  instant
 	allSupply float64
+	idle      float64
 	uplinks   float64           // their uplinks together
 	nearby    manifest.ChunkSet // the chunks that any of them has
 	finishS   float64           // how soon all sources could deliver the rest, if they did nothing else
@@ -56,10 +58,26 @@ func (d *downloader) plan() {
 			return cmp.Compare(b.errand, a.errand)
 		}
 		if a.class != b.class || a.claimed() != b.claimed() || !a.awaited() {
-			return cmp.Or(cmp.Compare(a.class, b.class), cmp.Compare(b.have.Len(), a.have.Len()))
+			return cmp.Compare(a.class, b.class)
+		}
+		if d.ByMissing {
+			return cmp.Compare(b.finishS, a.finishS)
 		}
 		return cmp.Compare(a.uplinks, b.uplinks)
 	})
+	d.guessed = 0
+	for class := range d.hungry {
+		d.hungry[class] = d.hungry[class][:0]
+	}
+	for _, w := range d.wants.order {
+		w.listed = false
+		if !w.unasked().Empty() {
+			d.list(w)
+		}
+		if !w.claimed() && w.errand == noErrand {
+			d.guessed++
+		}
+	}
 	// The quickest sources choose first, since the downlink's room may run out.
 	slices.SortFunc(d.neighbours, func(a, b *neighbour) int { return cmp.Compare(a.nextS, b.nextS) })
 	for _, n := range d.neighbours {
@@ -77,7 +95,7 @@ func (d *downloader) surveyAll() {
 		n.supplies = false
 	}
 	for _, w := range d.wants.order {
-		if w.class == wire.ClassExtra && !w.claimed() {
+		if !w.claimed() && (w.class == wire.ClassExtra || w.missing().Empty() || d.now.since(w.surveyed) < 1) {
 			continue
 		}
 		d.survey(w)
@@ -102,7 +120,7 @@ func (d *downloader) surveyAll() {
 
 func (d *downloader) survey(w *want) {
 	missing, unasked := w.missing(), w.unasked()
-	w.survey = survey{lastResort: w.lastResort && w.idleS(d.now) > d.StalledS}
+	w.survey = survey{surveyed: d.now, lastResort: w.lastResort && w.idleS(d.now) > d.StalledS}
 	supply, soonestS := 0.0, math.Inf(1)
 	count := func(n *neighbour, offer manifest.ChunkSet) float64 {
 		share := float64(offer.Len()) / float64(missing.Len())
@@ -123,13 +141,14 @@ func (d *downloader) survey(w *want) {
 			share := count(n, offer)
 			w.supply += n.supply * share
 			w.uplinks += cmp.Or(n.uplink, d.ordinary()) * share
+			w.idle += cmp.Or(n.uplink, d.ordinary()) * max(0, 1-n.load/d.HelpLoad)
 			w.nearby = w.nearby.Union(offer)
 		}
 	}
 	w.lastResort = w.lastResort || (w.claimed() && w.supply < w.chunkBytes && w.idleS(d.now) > d.StalledS)
 	for _, n := range d.seeds {
-		if !missing.Empty() && d.usesOrigin(w, n.peer.ID, n.uplink) {
-			count(n, missing)
+		if offer := d.offer(n, w).Intersect(missing); !offer.Empty() {
+			count(n, offer)
 		}
 	}
 	if math.IsInf(soonestS, 1) {
@@ -145,6 +164,8 @@ func (d *downloader) usesSeed(w *want, uplink float64) bool {
 	switch h := &w.search; {
 	case d.SeedOnly, w.lastResort && (w.class != wire.ClassExtra || w.idleS(d.now) > 10*d.StalledS):
 		return true
+	case w.handedOn && w.idleS(d.now) < d.StalledS/2:
+		return false
 	case w.claimed() && h.lookups == 0 && w.idleS(d.now) < firstRetryS && w.model.copies[w.ref.Index] > 0:
 		return false
 	case w.class == wire.ClassRepair || w.class == wire.ClassExtra:
@@ -157,4 +178,10 @@ func (d *downloader) usesSeed(w *want, uplink float64) bool {
 // hasOtherWork reports whether the downlink has something useful to do while the chat waits.
 func (d *downloader) hasOtherWork() bool {
 	return d.link.fresh[wire.ClassPrefetch] > d.link.capacity()*d.SlackS
+}
+
+func (d *downloader) list(w *want) {
+	if !w.listed && w.class < classes {
+		w.listed, d.hungry[w.class] = true, append(d.hungry[w.class], w)
+	}
 }

@@ -56,6 +56,9 @@ func (d *downloader) reguess(m *model) {
 	}
 	length = min(1, length*d.Growth)
 	sure, likely := math.Pow(1-d.SureChance, 1/length), math.Pow(1-d.LeastChance, 1/length)
+	if busy := d.Picky * d.link.steady.rate(d.now) / d.link.capacity(); d.turn.open > 0 && busy > d.SureChance {
+		sure = min(sure, math.Pow(1-min(busy, 0.97), d.Growth/length))
+	}
 
 	clear(m.sure)
 	clear(m.likely)

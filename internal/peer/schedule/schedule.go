@@ -116,11 +116,11 @@ func New(cfg Config, now time.Time) *Scheduler {
 	s.mesh = mesh{state: st, dialling: map[wire.PeerID]bool{}, avoided: map[wire.PeerID]instant{}, leastRTTS: math.Inf(1), dropped: s.dropped}
 	s.download = downloader{
 		state: st, mesh: &s.mesh, wants: wantList{byRef: map[manifest.Ref]*want{}}, offset: cfg.Rand.Float64(), luck: cfg.Rand.Uint32() | 1,
-		link: downlink{state: st, gauge: gauge{recent: meter{spanS: 1}}, moment: meter{spanS: 0.15}, rttS: unknownRTTS},
+		link: downlink{state: st, gauge: gauge{recent: meter{spanS: 1}}, moment: meter{spanS: 0.15}, needed: meter{spanS: 2}, steady: meter{spanS: 3}, rttS: unknownRTTS},
 	}
 	s.upload = uploader{
 		state: st, wants: &s.download.wants, issues: map[manifest.Ref]*issue{}, shares: map[netip.Prefix]*share{}, sending: s.sending,
-		link: uplink{state: st, gauge: gauge{recent: meter{spanS: 1}, errorS: receiptJitterS}, busy: meter{spanS: 1}, held: meter{spanS: heldSpanS}, rttS: unknownRTTS},
+		link: uplink{state: st, gauge: gauge{recent: meter{spanS: 1}, errorS: receiptJitterS}, busy: meter{spanS: 1}, held: meter{spanS: cfg.HeavySpanS}, rttS: unknownRTTS},
 	}
 	s.gossip = gossip{state: st, wants: &s.download.wants, upload: &s.upload}
 	s.find = finder{

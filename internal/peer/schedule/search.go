@@ -75,7 +75,7 @@ func (f *finder) lacking(w *want, hungry bool) float64 {
 	d := f.download
 	switch {
 	case w.awaited() && (w.finishS > d.downlinkS+f.SlackS || d.supply < d.link.capacity()) && !d.link.full():
-		return max(1.5*d.link.capacity()-w.supply, w.chunkBytes)
+		return max(f.WantSupply*d.link.capacity()-w.supply, w.chunkBytes)
 	case w.awaited() && w.finishS > 2*d.downlinkS+f.LazyHedgeS:
 		return d.link.capacity() - w.supply
 	case w.class == wire.ClassPrefetch && w.claimed() && hungry:
@@ -191,6 +191,9 @@ func (f *finder) found(w *want, sources []wire.Source) {
 	for _, source := range sources {
 		if f.Facts.IsSeed(source.ID) {
 			f.seedSources = append(slices.DeleteFunc(f.seedSources, func(s wire.Source) bool { return s.ID == source.ID }), source)
+			if !f.Facts.Reaches(source.Peer) {
+				h.beyond++
+			}
 			continue
 		}
 		if source.Whole && f.mesh.promising(source.Peer) {

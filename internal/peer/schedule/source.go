@@ -53,7 +53,7 @@ func (d *downloader) promise(uplink, load float64) float64 {
 	if uplink == 0 {
 		return d.ordinary()
 	}
-	return min(max(uplink*(0.8-0.5*load), d.chunkBytes), d.link.capacity())
+	return min(max(uplink*d.Promise*(1-0.6*load), d.chunkBytes), d.link.capacity())
 }
 
 // rate returns how fast a source is expected to deliver. While it is idle its
@@ -121,8 +121,15 @@ func (d *downloader) ask(n *neighbour, w *want, chunks manifest.ChunkSet) {
 	n.ordered += uint64(chunks.Len())
 	d.link.book(a, w.bytes(chunks))
 	w.asked = w.asked.Union(chunks)
-	n.request.Asks = append(n.request.Asks, wire.Ask{Ref: w.ref, Chunks: chunks, Class: w.class, Hashes: !w.opened, Holders: w.holders(), Spread: w.errand == spreading})
+	n.request.Asks = append(n.request.Asks, wire.Ask{Ref: w.ref, Chunks: chunks, Class: w.class, Hashes: !w.opened, Holders: d.alternatives(w), Spread: w.errand == spreading})
 	d.touch(n)
+}
+
+func (d *downloader) alternatives(w *want) int {
+	if d.HoldersIdle && w.holders() > 0 {
+		return min(wire.MaxHolders, 1+int(w.idle/2/d.ordinary()))
+	}
+	return w.holders()
 }
 
 func (n *neighbour) sortAsks() {
@@ -219,6 +226,7 @@ func (d *downloader) delivered(n *neighbour, w *want, chunks manifest.ChunkSet, 
 		began = max(began, served.plus(0.75*min(n.rttS, 2*d.mesh.leastRTTS)))
 		n.tripS += (max(0, d.now.since(served)) - n.tripS) / 4
 	}
+	d.link.heldS += (min(heldS, 0.5) - d.link.heldS) * min(1, bytes/d.link.capacity())
 	d.link.add(min(began, d.now), bytes)
 	if n.pending > 0 {
 		d.pace(n, bytes)
@@ -248,6 +256,7 @@ func (d *downloader) refused(n *neighbour, w *want, r *wire.Refuse) {
 		return
 	}
 	d.touch(n)
+	d.list(w)
 	if n.seed && r.Busy {
 		w.search.issued, w.search.seedBusy = r.Sent, d.now
 		return

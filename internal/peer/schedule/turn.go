@@ -39,6 +39,7 @@ type turn struct {
 	capacity float64 // the most that the downlink has shown
 	fullS    float64 // for which the downlink has run at that
 
+	fed   instant
 	cause Cause
 	waits [Causes]Wait // since the node started
 }
@@ -71,7 +72,11 @@ func (d *downloader) urgencyS() float64 {
 	if t.open == 0 {
 		return 0
 	}
-	return d.latenessS() * min(d.ShortTurnBoost, (t.earlier+t.bytes+1)/(t.bytes+1))
+	starvedS := 0.0
+	if d.wants.awaited > 0 {
+		starvedS = max(0, d.now.since(t.fed)-d.StarvedS)
+	}
+	return starvedS*starvedS + d.latenessS()*min(d.ShortTurnBoost, (t.earlier+t.bytes+1)/(t.bytes+1))
 }
 
 // cause judges by the most urgent want.

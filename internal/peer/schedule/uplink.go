@@ -45,6 +45,7 @@ type flight struct {
 	at      instant
 	chunks  int
 	bytes   float64
+	full    bool
 	counted bool // against the window
 }
 
@@ -69,6 +70,17 @@ func (u *uplink) open() bool {
 		u.discount(u.flights[0])
 		u.flights = u.flights[1:]
 	}
+	if u.FullHold < 100 {
+		holdS := u.FullHold * (u.WindowTrips*u.rttS + u.WindowS)
+		for _, f := range u.flights {
+			if u.now.since(f.at) < holdS {
+				break
+			}
+			if f.full {
+				u.discount(f)
+			}
+		}
+	}
 	if window := u.window(); u.inFlight < window || (u.now >= u.paced && u.inFlight < u.PaceWindows*window) {
 		return true
 	}
@@ -87,7 +99,7 @@ func (u *uplink) discount(f *flight) {
 }
 
 func (u *uplink) launch(n *neighbour, chunks int, bytes float64) {
-	f := &flight{payer: n.share, at: u.now, chunks: chunks, bytes: bytes, counted: true}
+	f := &flight{full: n.full, payer: n.share, at: u.now, chunks: chunks, bytes: bytes, counted: true}
 	u.flights, n.flights = append(u.flights, f), append(n.flights, f)
 	u.inFlight += bytes
 	if u.OracleUp {

@@ -23,6 +23,7 @@ type requester struct {
 	queue    []queued // by class, then oldest first
 	waiting  instant  // since its last batch, or since it began to ask
 	batch    int      // the most that it takes at once
+	full     bool
 	supplies bool
 
 	hashed   manifest.Ref // the last slice whose hashes it was sent
@@ -45,10 +46,12 @@ type queued struct {
 
 // issue is what has lately been sent of a scarce slice.
 type issue struct {
-	sent  [wire.MaxHolders]manifest.ChunkSet // at least once, at least twice, ...
-	to    []wire.Peer                        // the latest
-	first *neighbour                         // the chat that asked first
-	at    instant
+	sent     [wire.MaxHolders]manifest.ChunkSet // at least once, at least twice, ...
+	to       []wire.Peer                        // the latest
+	spread   manifest.ChunkSet
+	spreadAt instant
+	first    *neighbour // the chat that asked first
+	at       instant
 }
 
 // least returns those of some chunks that have been sent least, and how often.
@@ -102,6 +105,7 @@ type uploader struct {
 
 func (u *uploader) requested(n *neighbour, r *wire.Request) {
 	n.batch, n.reported = max(1, r.Batch), r.Received
+	n.full = r.Full
 	u.link.land(n, r.Full)
 	for _, cancel := range r.Cancels {
 		n.withdraw(cancel.Ref, cancel.Chunks)
@@ -160,6 +164,15 @@ func (u *uploader) enqueue(n *neighbour, a wire.Ask) {
 			is.first = n
 		}
 	}
+	if is := q.issue; u.SuperSeed && u.role == wire.Seed && is != nil && is.first != n && u.now.since(is.spreadAt) < u.ReferS {
+		if again := a.Chunks.Intersect(is.spread); !again.Empty() {
+			u.Effects.Send(n.peer.ID, &wire.Refuse{Ref: a.Ref, Chunks: again, Busy: true, Sent: is.spread, Others: slices.Clone(is.to)})
+			q.Chunks = q.Chunks.Minus(again)
+			if q.Chunks.Empty() {
+				return
+			}
+		}
+	}
 	n.queue = append(n.queue, q)
 	u.activate(n, a)
 }
@@ -179,7 +192,7 @@ func (u *uploader) shareOf(n *neighbour, class wire.Class) (*share, float64) {
 func (u *uploader) activate(n *neighbour, a wire.Ask) {
 	n.share = u.shares[n.network]
 	if n.share == nil {
-		n.share = &share{held: meter{spanS: heldSpanS}}
+		n.share = &share{held: meter{spanS: u.HeavySpanS}}
 		u.shares[n.network] = n.share
 	}
 	s, size := u.shareOf(n, a.Class)
@@ -226,9 +239,16 @@ func (u *uploader) serve() instant {
 // next returns the ask that ranks first of those whose requesters may be sent more, if any.
 func (u *uploader) next() (best *neighbour, bestAsk int) {
 	var bestRank rank
-	lightWaits := slices.ContainsFunc(u.requesters, func(n *neighbour) bool {
-		return n.queue[0].Class == wire.ClassDemand && !u.backedUp(n) && !u.heavy(n)
-	})
+	lightS, heavyS := math.Inf(1), 0.0
+	for _, n := range u.requesters {
+		switch {
+		case u.heavy(n):
+			heavyS = max(heavyS, n.urgencyS)
+		case n.queue[0].Class == wire.ClassDemand && !u.backedUp(n):
+			lightS = min(lightS, n.urgencyS)
+		}
+	}
+	lightWaits := heavyS > lightS+u.HeavyGapS
 	for _, n := range u.requesters {
 		if u.backedUp(n) || (lightWaits && u.heavy(n) && n.share.due > u.bytes) {
 			continue
@@ -257,13 +277,37 @@ func (u *uploader) rank(n *neighbour, q *queued) rank {
 		return rank{10, u.now.since(n.waiting)}
 	}
 	if q.Class == wire.ClassExtra {
-		return rank{-1, u.now.since(n.waiting)}
+		return rank{-2, u.now.since(n.waiting)}
 	}
 	if q.issue != nil && q.Class != wire.ClassRepair {
 		_, times := q.issue.least(q.Chunks)
 		copies := max(times, q.Holders)
 		pioneer := q.issue.first == n
+		if u.SeedOrder > 0 {
+			value := n.urgencyS + u.now.since(n.urgencyAt) + u.SpreaderS*math.Log2(1+n.uplink/u.ordinary())
+			if q.Class != wire.ClassDemand && q.issue.first == nil {
+				value -= 30
+			}
+			switch {
+			case u.SeedOrder == 3 && pioneer && u.Pioneer > 0:
+				return rank{0, value + 2*u.ScarceS}
+			case u.SeedOrder == 3 && copies < 2:
+				return rank{0, value + float64(2-copies)*u.ScarceS}
+			case u.SeedOrder == 3:
+			case u.Pioneer == 2 && pioneer:
+				return rank{9, 0}
+			case copies == 0:
+				return rank{8, value}
+			case u.Pioneer == 1 && pioneer:
+				return rank{7, 0}
+			case copies < u.ScarceCopies && u.SeedOrder == 2:
+				return rank{8, value}
+			case copies < u.ScarceCopies:
+				return rank{5, value}
+			}
+		}
 		switch {
+		case u.SeedOrder == 3:
 		case u.Pioneer == 2 && pioneer:
 			return rank{9, 0}
 		case copies == 0:
@@ -323,6 +367,9 @@ func (u *uploader) upload(n *neighbour, i int) {
 	u.link.launch(n, a.Chunks.Len(), bytes)
 	if q.issue != nil {
 		q.issue.record(u.now, n, a.Chunks)
+		if n.uplink*(1-n.load) > u.link.peak/2 {
+			q.issue.spread, q.issue.spreadAt = q.issue.spread.Union(a.Chunks), u.now
+		}
 	}
 	u.sending(n, a, bytes)
 	u.Effects.Upload(n.peer.ID, a, int(1000*u.now.since(q.at)))

@@ -25,11 +25,13 @@ type want struct {
 	served  instant
 	class   wire.Class // the most urgent of those reasons
 
-	opened  bool    // its chunk hashes are here
-	began   instant // when it was last given a more urgent reason
-	gained  instant // when have last grew
-	wished  bool
-	retried bool // chunks were lost to a bad or vanished source
+	opened   bool    // its chunk hashes are here
+	began    instant // when it was last given a more urgent reason
+	gained   instant // when have last grew
+	listed   bool
+	handedOn bool
+	wished   bool
+	retried  bool // chunks were lost to a bad or vanished source
 
 	survey
 	search search
@@ -95,6 +97,8 @@ func (d *downloader) classify(w *want) {
 			w.began, w.search.retry = d.now, 0
 		}
 		d.setClass(w, class)
+		w.listed = false
+		d.list(w)
 		d.reclass(w)
 	}
 }
