@@ -77,8 +77,8 @@ func (m *Follow) fields(c *codec) {
 type Wish struct {
 	Model     manifest.ModelID
 	UrgencyMs int      // as in Request
-	Needed    []uint32 // awaited, and no volunteer within reach has them
-	Likely    []uint32 // missing, and nearly every chat uses them
+	Needed    []uint32 // it asks this neighbour to relay them
+	Likely    []uint32 // worth fetching if others wish for them too
 }
 
 // Kind implements Message.
@@ -141,7 +141,6 @@ type Ask struct {
 	Chunks  manifest.ChunkSet
 	Class   Class
 	Hashes  bool // the sender lacks the slice's chunk hashes
-	Spread  bool // the sender has idle uplink, and several neighbours that want the slice
 	Holders int  // volunteers that the sender knows to have the slice, up to MaxHolders
 }
 
@@ -164,7 +163,6 @@ func (c *codec) ask(a *Ask) {
 	c.chunkSet(&a.Chunks)
 	c.class(&a.Class)
 	c.bool(&a.Hashes)
-	c.bool(&a.Spread)
 	bounded(c, &a.Holders, MaxHolders)
 }
 

@@ -19,7 +19,7 @@ type scheduler struct {
 
 func (n *node) startScheduler() {
 	n.opened = map[manifest.Ref]bool{}
-	n.sched = schedule.New(schedule.Config{Effects: effects{n}, Facts: facts{n}, Rand: n.rng, Tuning: n.w.Settings.Schedule, TrueDown: n.Link.DownMbit * 1e6 / 8, TrueUp: n.Link.UpMbit * 1e6 / 8}, n.w.clock())
+	n.sched = schedule.New(schedule.Config{Effects: effects{n}, Facts: facts{n}, Rand: n.rng, Tuning: n.w.Settings.Schedule}, n.w.clock())
 }
 
 func (n *node) setTime()                                  { n.sched.At(n.w.clock()) }
@@ -61,7 +61,7 @@ func (n *node) receive(s *socket, payload any) {
 		n.store(from, m)
 	case wire.Message:
 		if r, ok := m.(*wire.Refuse); ok && r.Busy && s.far.owner.Role == scenario.Seed {
-			n.hearten(r.Ref, (*fetch).seedBusy)
+			n.hearten(r.Ref)
 		}
 		n.overhear(s, m)
 		n.sched.Receive(from, m)
@@ -84,6 +84,9 @@ func (n *node) store(from wire.PeerID, f *frame) {
 		}
 	}
 	kept := n.opened[f.ref]
+	if kept {
+		n.hearten(f.ref)
+	}
 	whole := kept && n.put(f.ref, f.chunks)
 	n.sched.Arrived(from, f.ref, f.chunks, f.heldMs, kept)
 	if whole {
@@ -147,5 +150,7 @@ func (n facts) Self() wire.Peer                       { return n.self }
 func (n facts) Slices(id manifest.ModelID) int        { return n.w.models[id].Len() }
 func (n facts) Slice(ref manifest.Ref) manifest.Slice { return n.w.slice(ref) }
 func (n facts) Has(ref manifest.Ref) bool             { return n.disk.has(ref) }
+func (n facts) Fits(bytes int64) bool                 { return n.disk.freeBytes() >= 2*bytes }
+func (n facts) PacedBytesPerS() float64               { return 0 }
 func (n facts) IsSeed(id wire.PeerID) bool            { return n.w.host(id).Role == scenario.Seed }
 func (n facts) Reaches(p wire.Peer) bool              { return n.reaches(p) }

@@ -109,6 +109,8 @@ func (x facts) Self() wire.Peer           { return x.cfg.Host.Self() }
 func (x facts) Reaches(p wire.Peer) bool  { return x.isWebServer(p.ID) || x.cfg.Host.Reaches(p) }
 func (x facts) Has(ref manifest.Ref) bool { return x.cfg.Reader.Has(x.Slice(ref).Hash) }
 
+func (x facts) PacedBytesPerS() float64 { return float64(x.cfg.Host.Rates().UpBytesPerS) }
+
 func (x facts) Slice(ref manifest.Ref) manifest.Slice {
 	return x.models[ref.Model].Slice(int(ref.Index))
 }

@@ -1,55 +1,52 @@
 package schedule
 
-import (
-	"math"
+import "github.com/kestrel-commons/kestrel/internal/wire"
 
-	"github.com/kestrel-commons/kestrel/internal/wire"
-)
-
-// Until firstChunks have crossed a downlink, it is taken to be up to firstSources times as fast as an ordinary source.
 const (
+	// Until firstChunks have crossed it, a downlink is taken to be as fast as up to firstSources ordinary sources.
 	firstChunks  = 160
 	firstSources = 5
 	// capacityMemoryS is how many seconds of traffic it takes to forget a downlink's capacity.
 	// Forgetting by traffic, not by time, keeps it through idle spells.
 	capacityMemoryS = 300.0
+	// momentS is the span of a downlink's rate at this moment.
+	momentS = 0.15
+	// mostHeldS bounds the allowance for asks that wait at their sources.
+	mostHeldS = 0.5
 )
 
-// downlink bounds what all sources together are asked for. Too little would idle the
-// link, and too much would queue in it, ahead of whatever is urgent next.
+// downlink bounds what all sources together are asked for. Too little would idle the link.
+// Too much would queue in it, ahead of whatever is urgent next, and fill its senders' windows.
 type downlink struct {
 	*state
 	gauge
-	moment         meter
-	heldS          float64
-	fullS          float64
-	bytes          float64          // ever
-	rttS           float64          // typical of the sources
-	fresh          [classes]float64 // bytes asked for since staleAt
-	staleAt        instant
-	chatting       bool
-	needed, steady meter
+	turn   *turn
+	moment meter
+	needed meter   // bytes that were more than likely
+	bytes  float64 // ever
+	rttS   float64 // typical of the sources
+	heldS  float64 // how long asks have lately waited at them
+
+	fresh   [classes]float64 // bytes asked for since staleAt
+	staleAt instant
 }
 
-func (l *downlink) add(began instant, bytes float64) {
+func newDownlink(s *state, t *turn) downlink {
+	return downlink{state: s, turn: t, gauge: newGauge(0), moment: meter{spanS: momentS}, needed: meter{spanS: 2}, rttS: unknownRTTS}
+}
+
+// add takes bytes that waited heldS at their source, and began to arrive no sooner than began.
+func (l *downlink) add(began instant, bytes, heldS float64) {
 	l.bytes += bytes
-	l.steady.add(l.now, bytes)
+	l.heldS += (min(heldS, mostHeldS) - l.heldS) * min(1, bytes/l.capacity())
 	l.moment.add(l.now, bytes)
 	l.peak *= 1 - bytes/max(l.recent.rate(l.now), bytes)/capacityMemoryS
-	before := l.peak
 	l.gauge.add(l.now, began, bytes)
-	l.fullS *= math.Pow(before/l.peak, 8)
-	if l.load(l.now) > 0.9 {
-		l.fullS = min(l.fullS+bytes/l.peak, 2*l.ProvenS)
-	}
 }
 
 func (l *downlink) capacity() float64 {
 	assumed := firstSources * l.ordinary() * (1 - l.bytes/l.chunkBytes/firstChunks)
 	capacity := max(l.peak, assumed, l.chunkBytes)
-	if l.OracleDown {
-		capacity = l.TrueDown
-	}
 	if l.DownCapBytesPerS > 0 {
 		return min(capacity, l.DownCapBytesPerS)
 	}
@@ -61,13 +58,14 @@ func (l *downlink) full() bool {
 	return max(l.recent.rate(l.now), l.moment.rate(l.now)) > l.FullShare*l.capacity()
 }
 
-// room returns how many more bytes may be asked for in a class. Less urgent asks
-// do not count, so that they give way. Nor do old ones, which are waiting their turn at a source.
+// room returns how many more bytes may be asked for in a class. Less urgent asks do not count, so
+// that they give way. During a turn, the least urgent get only the part of the link that it leaves idle.
 func (l *downlink) room(class wire.Class) float64 {
-	room := l.capacity()*(l.rttS+l.DownAheadS+l.HeldShare*l.heldS) + 2*l.chunkBytes
-	if class == wire.ClassExtra && l.chatting {
-		return (l.GuessShare*l.capacity()-l.needed.rate(l.now))*(l.rttS+l.GuessAheadS) - l.fresh[class]
+	aheadS := l.rttS + l.DownlinkAheadS
+	if class == wire.ClassExtra && l.turn.inProgress() {
+		return (l.FullShare*l.capacity()-l.needed.rate(l.now))*aheadS - l.fresh[class]
 	}
+	room := l.capacity()*(aheadS+l.heldS) + 2*l.chunkBytes
 	for _, bytes := range l.fresh[:class+1] {
 		room -= bytes
 	}
@@ -89,7 +87,7 @@ func (l *downlink) age() {
 			l.book(a, a.want.bytes(a.chunks))
 		}
 		if n.pending > 0 {
-			l.rttS += (min(n.rttS, 1) - l.rttS) / 8
+			l.rttS += (min(n.rttS, mostRTTS) - l.rttS) / 8
 		}
 	}
 }

@@ -2,7 +2,6 @@ package schedule
 
 import (
 	"net/netip"
-	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/wire"
@@ -11,24 +10,23 @@ import (
 // BeginTurn reports that a chat has started on a reply.
 func (s *Scheduler) BeginTurn() {
 	s.download.turn.begin()
-	s.download.link.chatting = true
 	s.download.classifyAll()
 }
 
 // EndTurn reports that the reply is over.
 func (s *Scheduler) EndTurn() {
 	s.download.turn.open--
-	s.download.link.chatting = s.download.turn.open > 0
 	s.download.classifyAll()
 }
 
 // Want starts to fetch a slice, and reports whether it is missing. If so, the
 // claim lasts until the slice is Gained, or until a matching call of Unwant.
 func (s *Scheduler) Want(ref manifest.Ref, class wire.Class) bool {
-	d, m := &s.download, s.modelOf(ref)
+	d, m := s.download, s.modelOf(ref)
 	if m == nil || s.Facts.Has(ref) {
 		return false
 	}
+	m.held.remove(ref.Index) // the news of its loss may be yet to come
 	if w := d.wants.byRef[ref]; w != nil && w.transit {
 		d.drop(w)
 	}
@@ -63,7 +61,7 @@ func (s *Scheduler) Unwant(ref manifest.Ref, class wire.Class) {
 	}
 }
 
-// Prefetch replaces the list of a model's slices that are worth fetching before they are asked for.
+// Prefetch replaces the counts by which a model's slices are fetched before they are asked for.
 func (s *Scheduler) Prefetch(id manifest.ModelID, likely []wire.Demand) {
 	if m := s.model(id); m != nil {
 		s.download.expect(m, likely)
@@ -89,16 +87,6 @@ func (s *Scheduler) Complete(ref manifest.Ref) bool {
 	return w != nil && w.missing().Empty()
 }
 
-// Progress returns when a want last moved on: a chunk of it was verified, or the
-// operator's seed said that it has the slice but is busy.
-func (s *Scheduler) Progress(ref manifest.Ref) time.Time {
-	w := s.download.wants.byRef[ref]
-	if w == nil {
-		return s.time(s.now)
-	}
-	return s.time(max(w.gained, w.search.seedBusy))
-}
-
 // Opened reports that a slice's chunk hashes are here, with the chunks that an earlier attempt left.
 func (s *Scheduler) Opened(ref manifest.Ref, have manifest.ChunkSet) {
 	if w := s.download.wants.byRef[ref]; w != nil {
@@ -110,8 +98,12 @@ func (s *Scheduler) Opened(ref manifest.Ref, have manifest.ChunkSet) {
 // NoRoom reports that a slice cannot be stored. Only those who claimed it are left to want it.
 func (s *Scheduler) NoRoom(ref manifest.Ref) {
 	if w := s.download.wants.byRef[ref]; w != nil {
-		w.errand = noErrand
-		s.download.expect(w.model, nil)
+		if w.favour == noFavour {
+			s.download.expect(w.model, nil)
+			return
+		}
+		w.favour = noFavour
+		s.download.classify(w)
 	}
 }
 
@@ -169,7 +161,6 @@ func (s *Scheduler) Connected(id wire.PeerID, network netip.Prefix) bool {
 		s.gossip.followAt(n, m, s.urgencyS())
 	}
 	if n.seed {
-		s.seeds = append(s.seeds, n)
 		s.download.nextPlan = s.now
 	}
 	return true
@@ -211,7 +202,7 @@ func (s *Scheduler) Receive(from wire.PeerID, message wire.Message) {
 		if m.Self.ID == from {
 			n.peer = m.Self
 		}
-		n.unhelpful, n.private = m.NoHelp, m.Private
+		n.noHelp, n.private = m.NoHelp, m.Private
 		n.uplink, n.load = float64(m.UpBytesPerS), m.Load
 	case *wire.Ping:
 		s.mesh.pinged(n, m)
@@ -225,7 +216,6 @@ func (s *Scheduler) Receive(from wire.PeerID, message wire.Message) {
 	case *wire.Wish:
 		n.claims(s.now, m.UrgencyMs)
 		s.help.wished(n, m)
-		s.help.help()
 	case *wire.Request:
 		n.claims(s.now, m.UrgencyMs)
 		n.uplink, n.load = float64(m.UpBytesPerS), m.Load
@@ -233,10 +223,6 @@ func (s *Scheduler) Receive(from wire.PeerID, message wire.Message) {
 	case *wire.Refuse:
 		s.refused(n, m)
 	}
-}
-
-func (n *neighbour) claims(now instant, urgencyMs int) {
-	n.urgencyS, n.urgencyAt = float64(urgencyMs)/1000, now
 }
 
 func (s *Scheduler) refused(n *neighbour, r *wire.Refuse) {
@@ -262,11 +248,10 @@ func (s *Scheduler) Owes(id wire.PeerID, chunks int) bool {
 // Arrived reports chunks from a neighbour. They are kept if they were verified
 // and stored, which they are not if nobody wants them any more.
 func (s *Scheduler) Arrived(from wire.PeerID, ref manifest.Ref, chunks manifest.ChunkSet, heldMs int, kept bool) {
-	d := &s.download
+	d := s.download
 	w := d.wants.byRef[ref]
 	if n := s.byID[from]; n != nil {
-		slice := s.Facts.Slice(ref)
-		bytes := float64(chunks.Len()) * float64(slice.Bytes) / float64(slice.Chunks())
+		bytes := float64(chunks.Len()) * meanChunkBytes(s.Facts.Slice(ref))
 		d.delivered(n, w, chunks, bytes, float64(heldMs)/1000)
 		switch {
 		case w != nil && kept:
@@ -277,9 +262,14 @@ func (s *Scheduler) Arrived(from wire.PeerID, ref manifest.Ref, chunks manifest.
 			d.stir(w)
 		}
 	}
-	if w == nil || !kept {
-		return
+	if w != nil && kept {
+		s.keep(w, chunks)
 	}
+}
+
+// keep books verified chunks.
+func (s *Scheduler) keep(w *want, chunks manifest.ChunkSet) {
+	d := s.download
 	bytes := w.bytes(chunks.Intersect(w.missing()))
 	if w.awaited() {
 		d.turn.fed = s.now
@@ -287,8 +277,8 @@ func (s *Scheduler) Arrived(from wire.PeerID, ref manifest.Ref, chunks manifest.
 	if w.class != wire.ClassExtra {
 		d.link.needed.add(s.now, bytes)
 	}
-	if w.errand != noErrand {
-		s.help.spend(w, bytes, heldMs)
+	if w.favour != noFavour {
+		s.help.spend(w, bytes)
 	}
 	if w.awaited() || w.model.sure.has(w.ref.Index) {
 		d.turn.bytes += bytes
@@ -297,6 +287,13 @@ func (s *Scheduler) Arrived(from wire.PeerID, ref manifest.Ref, chunks manifest.
 		d.turn.waits[d.turn.cause].Bytes += int64(bytes)
 	}
 	d.gain(w, chunks)
+}
+
+// Written reports that the transport has taken all of the oldest Upload to a neighbour that had not been reported.
+func (s *Scheduler) Written(to wire.PeerID) {
+	if n := s.byID[to]; n != nil {
+		s.upload.link.written(n)
+	}
 }
 
 // Unsent reports that chunks ordered by Upload could not be read.

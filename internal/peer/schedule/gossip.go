@@ -1,9 +1,17 @@
 package schedule
 
 import (
+	"math"
 	"slices"
 
 	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+const (
+	// newsTogether messages are sent for one wake-up.
+	newsTogether = 3
+	// newsAgeing is the urgency that a follower gains for each second without news, so that all are told in the end.
+	newsAgeing = 8
 )
 
 // gossip keeps neighbours told of what this node has, and has them do the same.
@@ -82,10 +90,10 @@ func (g *gossip) announce() instant {
 	if g.now < g.next {
 		return g.next
 	}
-	const together = 3 // messages for one wake-up
-	g.next = g.now.plus(together / g.NewsPerS)
+
+	g.next = g.now.plus(newsTogether / g.NewsPerS)
 	cutoffS := g.upload.cutoffS()
-	for sent := 0; sent < together; {
+	for sent := 0; sent < newsTogether; {
 		n, v, urgencyS := g.mostUrgent()
 		if n == nil {
 			g.told = g.now
@@ -101,16 +109,16 @@ func (g *gossip) announce() instant {
 	return g.next
 }
 
-// mostUrgent returns the follower that most needs news. One that has been quiet is taken to have been kept waiting since.
+// mostUrgent returns the follower that most needs news.
 func (g *gossip) mostUrgent() (best *neighbour, bestView *view, bestS float64) {
 	for _, n := range g.neighbours {
 		for _, v := range n.views {
 			if !v.stale() {
 				continue
 			}
-			urgencyS := n.urgencyS + g.now.since(max(n.urgencyAt, v.toldAt))*g.NewsAgeing
-			if len(n.queue) > 0 {
-				urgencyS = -1e9
+			urgencyS := n.urgencyS + g.now.since(max(n.urgencyAt, v.toldAt))*newsAgeing
+			if len(n.queue) > 0 { // it will hear in passing
+				urgencyS = -math.MaxFloat64
 			}
 			if best == nil || urgencyS > bestS {
 				best, bestView, bestS = n, v, urgencyS
@@ -145,7 +153,7 @@ func (g *gossip) tell(n *neighbour, v *view) bool {
 		}
 	}
 	v.toldAt = g.now
-	any := len(whole)+len(parts) > 0
+	some := len(whole)+len(parts) > 0
 	for len(whole)+len(parts) > 0 {
 		news := &wire.Have{Model: m.id, Parts: parts}
 		news.Whole, whole = split(whole, wire.MaxWhole)
@@ -153,7 +161,7 @@ func (g *gossip) tell(n *neighbour, v *view) bool {
 		g.Effects.Send(n.peer.ID, news)
 		parts = nil
 	}
-	return any
+	return some
 }
 
 func split[T any](list []T, most int) (head, rest []T) {

@@ -8,127 +8,49 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// errand says why a node fetches a slice for others.
-type errand uint8
-
 const (
-	noErrand  errand = iota
-	relaying         // one neighbour cannot get it fast enough by itself
-	spreading        // several want it, so each chunk fetched is sent on more than once
+	// maxTransitChunks bounds what a node whose disk is full keeps in memory for others: 128 MiB of ordinary chunks.
+	maxTransitChunks = 512
+	// transitS is how long a slice in memory must have gone unasked to make way for another.
+	transitS = 1.0
+	// abandonS without a chunk either way ends a favour.
+	abandonS = 30.0
+	// forgivenShare of its uplink is written off a helper's debt, or one that was unlucky would never help again.
+	// It is also all that strangers who take nothing can make it download.
+	forgivenShare = 0.04
+	// wishLife is how many times WishS a wish stands.
+	wishLife = 3
 )
 
-// helper makes supply follow demand. A chat that the swarm cannot keep busy tells
-// its best idle neighbours what it wishes for, and they fetch that to pass it on.
+// favour says why a node fetches a slice for others.
+type favour uint8
+
+const (
+	noFavour favour = iota
+	relay           // one neighbour cannot get it fast enough by itself
+	spread          // several want it, so each chunk fetched is sent on more than once
+)
+
+// helper puts an idle uplink to use. It fetches what neighbours wish for, and serves it as it comes.
+//
+// Whatever it fetches comes out of the crowd's share, so it keeps an account. A relayed byte
+// must be paid for by one sent, and a spread byte by two, and it stops at a debt of StakeS.
 type helper struct {
 	*state
 	download *downloader
 	link     *uplink
 
-	credit   float64 // bytes that it may yet fetch for others, beyond its stake
-	fetched  float64 // ever, for others alone
+	debt     float64 // bytes
+	fetched  float64 // bytes ever, for others alone
 	urgencyS float64 // of those whom it is fetching for
-	wishedAt instant
+	wishedAt instant // when the last wish came
 	helped   instant
-	votes    map[manifest.Ref]int
+	favours  int // as of then
+	votes    map[manifest.Ref]votes
 }
 
-// spare returns how much of its uplink a neighbour is not using, by its own word.
-func (h *helper) spare(n *neighbour) float64 { return cmp.Or(n.uplink, h.ordinary()) * (1.05 - n.load) }
-
-// wish tells idle neighbours what this node is short of.
-func (h *helper) wish(urgencyS float64) {
-	d := h.download
-	if h.SeedOnly || h.Helpers == 0 || len(d.wants.order) == 0 {
-		return
-	}
-	m := d.wants.order[0].model
-	var needed []*want
-	fresh := false
-	for _, w := range d.wants.order {
-		if w.model == m && w.claimed() && len(needed) < wire.MaxAsks && h.needsRelay(w) {
-			needed, fresh, w.wished = append(needed, w), fresh || !w.wished, true
-		}
-	}
-	if !fresh && h.now.since(m.wished) < h.WishS {
-		return
-	}
-	var likely []uint32
-	if d.wants.awaited > 0 && !d.link.full() {
-		for _, w := range d.wants.order {
-			if w.model == m && w.awaited() && !m.sure.has(w.ref.Index) && !(h.WishAll && m.likely.has(w.ref.Index)) && !w.wished && len(likely) < wire.MaxAsks {
-				likely = append(likely, w.ref.Index)
-			}
-		}
-		for index := range members(len(m.held), m.reached, func(w int) uint64 {
-			if h.WishAll {
-				return m.likely[w] &^ m.held[w]
-			}
-			return m.sure[w] &^ m.held[w]
-		}) {
-			if len(likely) == wire.MaxAsks {
-				break
-			}
-			likely = append(likely, index)
-		}
-	}
-	if len(needed)+len(likely) == 0 {
-		return
-	}
-	m.wished = h.now
-	helpers := slices.DeleteFunc(slices.Clone(h.neighbours), func(n *neighbour) bool { return n.seed || n.letDowns > 0 || n.unhelpful })
-	slices.SortStableFunc(helpers, func(a, b *neighbour) int { return cmp.Compare(h.spare(b), h.spare(a)) })
-	helpers = helpers[:min(len(helpers), h.Helpers)]
-	wishes := make([]wire.Wish, len(helpers))
-	for _, w := range needed {
-		lacking := d.link.capacity() - w.supply
-		most := 1 + int(w.idleS(h.now)/h.StalledS)
-		if w.supply == 0 && w.search.beyond > 0 {
-			most += 2
-		}
-		for i, n := range helpers {
-			if n.view(m) != nil && n.view(m).holds.has(w.ref.Index) || (w.search.beyond > 0 && n.peer.Reach != wire.ReachDialable) {
-				continue
-			}
-			if w.search.beyond == 0 && !w.lastResort {
-				w.handedOn = most > 0 && h.spare(n) > 3*h.uplink() && h.spare(n) > 2*h.ordinary()
-				if w.handedOn {
-					wishes[i].Needed = append(wishes[i].Needed, w.ref.Index)
-				}
-				break
-			}
-			if most == 0 || lacking <= 0 || (h.spare(n) < h.RelayGain*w.allSupply && !w.lastResort && !n.view(m).offer(w).Has(0)) {
-				break
-			}
-			wishes[i].Needed = append(wishes[i].Needed, w.ref.Index)
-			lacking -= h.spare(n)
-			most--
-		}
-	}
-	for i, n := range helpers {
-		wish := &wishes[i]
-		wish.Model, wish.UrgencyMs = m.id, int(1000*urgencyS)
-		if n.load < h.HelpLoad {
-			wish.Likely = likely
-		}
-		if len(wish.Needed)+len(wish.Likely) > 0 {
-			h.Effects.Send(n.peer.ID, wish)
-		}
-	}
-}
-
-// needsRelay reports whether a want is held up by sources that a neighbour may do better than.
-func (h *helper) needsRelay(w *want) bool {
-	if w.lastResort && w.class != wire.ClassExtra {
-		return true
-	}
-	if !w.awaited() || w.search.lookups == 0 {
-		return false
-	}
-	if h.HandOn && w.holders() == 0 && w.search.beyond == 0 && len(h.seeds) > 0 && h.seeds[0].uplink < h.HandOnBelow*h.ordinary() {
-		return true
-	}
-	return w.search.beyond > 0 && w.finishS > h.download.downlinkS+h.RelayS
-}
+// votes counts the neighbours that wish for a slice.
+type votes struct{ needed, likely int }
 
 func (h *helper) wished(n *neighbour, wish *wire.Wish) {
 	m := h.model(wish.Model)
@@ -137,104 +59,58 @@ func (h *helper) wished(n *neighbour, wish *wire.Wish) {
 	}
 	v := n.viewOrNew(m)
 	v.wish, v.wishedAt, h.wishedAt = wish, h.now, h.now
-	if len(wish.Needed) > 0 {
-		h.helped = 0
+	if len(wish.Needed) > 0 || h.now.since(h.helped) > h.QuickBeatS {
+		h.help()
 	}
 }
 
-func (h *helper) lifeS() float64 { return 3 * h.WishS }
+func (h *helper) current(wishedAt instant) bool { return h.now.since(wishedAt) < wishLife*h.WishS }
+
+// active reports whether there are wishes to look at, or favours to end.
+func (h *helper) active() bool { return h.current(h.wishedAt) || h.favours > 0 }
 
 func (h *helper) uplink() float64 { return cmp.Or(h.link.estimate(), h.ordinary()) }
 
 // earn books bytes that were sent to a chat.
-func (h *helper) earn(bytes float64) { h.credit = min(h.credit+h.Reinvest*bytes, 0) }
+func (h *helper) earn(bytes float64) { h.debt = max(0, h.debt-bytes) }
 
-// spend books bytes that were fetched on an errand.
-func (h *helper) spend(w *want, bytes float64, heldMs int) {
-	cost := bytes
-	if w.errand == relaying {
-		cost *= h.Reinvest
+// spend books bytes that were fetched as a favour.
+func (h *helper) spend(w *want, bytes float64) {
+	h.debt += bytes
+	if w.favour == spread {
+		h.debt += bytes
 	}
-	if heldMs < 100 {
-		cost *= h.IdleCost
-	}
-	h.credit -= cost
 	if !w.claimed() && !w.model.sure.has(w.ref.Index) {
 		h.fetched += bytes
 	}
 }
 
-// help begins to fetch the slices that neighbours most wish for, as far as this node's uplink can put them to use.
+// help ends the favours that nobody needs any more, and begins as many as the uplink can put to use.
 func (h *helper) help() {
 	d := h.download
-	if h.now.since(h.helped) < h.QuickBeatS || (h.now.since(h.wishedAt) > h.lifeS() && !slices.ContainsFunc(d.wants.order, func(w *want) bool { return w.errand != noErrand })) {
-		return
-	}
-	h.credit = min(0, h.credit+h.uplink()*h.Forgive*h.now.since(h.helped))
+	h.earn(forgivenShare * h.uplink() * h.now.since(h.helped))
 	h.helped = h.now
 	wished := h.tally()
-	var openBytes, transitChunks float64
-	var stale []*want
-	for _, w := range slices.Backward(d.wants.order) {
-		if w.errand == noErrand {
-			continue
-		}
-		idleS := h.now.since(max(w.began, w.gained, w.served))
-		done := w.transit && w.missing().Empty()
-		if idleS > 10*h.StalledS || (h.votes[w.ref] == 0 && !done) {
-			w.errand = noErrand
-			if w.transit {
-				d.drop(w) // even if it is likely: what is in memory would never reach the disk
-			} else {
-				d.classify(w)
-			}
-			continue
-		}
-		if idleS < h.StalledS {
-			openBytes += w.bytes(w.missing())
-		}
-		if w.transit {
-			transitChunks += float64(w.all.Len())
-			if done && idleS > h.TransitS {
-				stale = append(stale, w)
-			}
-		}
-	}
-	slices.SortFunc(stale, func(a, b *want) int { return cmp.Compare(max(a.gained, a.served), max(b.gained, b.served)) })
-	room := func() bool { return openBytes < h.uplink()*h.HelpAheadS && openBytes < h.credit+h.StakeS*h.uplink() }
-	if !room() || h.link.load() > h.HelpLoad {
+	openBytes := h.review()
+	room := func() bool { return openBytes < h.uplink()*h.WishS && h.debt/2+openBytes < h.uplink()*h.StakeS }
+	if !room() || h.link.load() > h.BusyLoad {
 		return
 	}
-	for _, ref := range h.best(wished) {
-		if !room() {
+	for _, ref := range h.worthFetching(wished) {
+		m, slice := h.modelOf(ref), h.Facts.Slice(ref)
+		transit := !m.wanted.has(ref.Index) && !h.Facts.Fits(int64(openBytes)+int64(slice.Bytes))
+		if !room() || (transit && !h.makeTransitRoom(slice.Chunks())) {
 			return
 		}
-		m, slice := h.modelOf(ref), h.Facts.Slice(ref)
-		own := m.wanted.has(ref.Index) || m.sure.has(ref.Index)
-		if d.turn.open > 0 && !own && (d.link.full() || h.votes[ref] < 100 && !m.likely.has(ref.Index)) {
-			continue
-		}
-		transit := !m.wanted.has(ref.Index) && !h.Facts.Fits(int64(openBytes)+int64(slice.Bytes))
-		for transit && transitChunks+float64(slice.Chunks()) > h.TransitChunks {
-			if len(stale) == 0 {
-				return
-			}
-			transitChunks -= float64(stale[0].all.Len())
-			d.drop(stale[0])
-			stale = stale[1:]
-		}
 		w := d.open(m, ref.Index)
-		w.errand, w.transit = spreading, transit
-		if h.votes[ref] == 100 {
-			w.errand = relaying
+		w.favour, w.transit = spread, transit
+		if h.votes[ref] == (votes{needed: 1}) {
+			w.favour = relay
 		}
 		d.classify(w)
-		d.reclass(w)
-		d.nextPlan = h.now
+		d.nextPlan, w.surveyed = h.now, 0
 		openBytes += w.bytes(w.missing())
-		if transit {
-			transitChunks += float64(slice.Chunks())
-		}
+		h.favours++
 	}
 }
 
@@ -242,42 +118,107 @@ func (h *helper) help() {
 func (h *helper) tally() (refs []manifest.Ref) {
 	clear(h.votes)
 	h.urgencyS = 0
+	count := func(v *view, indexes []uint32, vote votes) {
+		for _, index := range indexes {
+			if m := v.model; m.contains(index) && !m.held.has(index) && !v.holds.has(index) {
+				sum, seen := h.votes[m.ref(index)]
+				if !seen {
+					refs = append(refs, m.ref(index))
+				}
+				h.votes[m.ref(index)] = votes{sum.needed + vote.needed, sum.likely + vote.likely}
+			}
+		}
+	}
 	for _, n := range h.neighbours {
 		for _, v := range n.views {
-			if v.wish == nil || h.now.since(v.wishedAt) > h.lifeS() {
-				continue
+			if v.wish != nil && h.current(v.wishedAt) {
+				h.urgencyS = max(h.urgencyS, n.urgencyS)
+				count(v, v.wish.Needed, votes{needed: 1})
+				count(v, v.wish.Likely, votes{likely: 1})
 			}
-			h.urgencyS = max(h.urgencyS, n.urgencyS)
-			vote := func(indexes []uint32, weight int) {
-				for _, index := range indexes {
-					m := v.model
-					if !m.contains(index) || m.held.has(index) || v.holds.has(index) {
-						continue
-					}
-					ref := m.ref(index)
-					if h.votes[ref] == 0 {
-						refs = append(refs, ref)
-					}
-					h.votes[ref] += weight
-				}
-			}
-			vote(v.wish.Needed, 100)
-			vote(v.wish.Likely, 1)
 		}
 	}
 	return refs
 }
 
-func (h *helper) best(refs []manifest.Ref) []manifest.Ref {
-	refs = slices.DeleteFunc(refs, func(ref manifest.Ref) bool {
-		w := h.download.wants.byRef[ref]
-		return h.votes[ref] < h.HelpWishes || (w != nil && w.errand != noErrand)
-	})
-	luck := h.download.luck
-	keys := make(map[manifest.Ref]float64, len(refs))
-	for _, ref := range refs {
-		keys[ref] = float64(h.votes[ref]) / float64(1+int(h.modelOf(ref).copies[ref.Index])) * (1 + float64((ref.Index+1)*luck>>16)/65536)
+// review ends the favours that have lapsed, and returns the bytes still to come of those that are moving.
+func (h *helper) review() (openBytes float64) {
+	h.favours = 0
+	for _, w := range slices.Backward(h.download.wants.order) {
+		_, wished := h.votes[w.ref]
+		switch idleS := h.now.since(w.lastUsed()); {
+		case w.favour == noFavour:
+		case idleS > abandonS || (!wished && !w.missing().Empty()):
+			w.favour = noFavour
+			h.download.classify(w)
+		default:
+			h.favours++
+			if idleS < h.StalledS {
+				openBytes += w.bytes(w.missing())
+			}
+		}
 	}
-	slices.SortFunc(refs, func(a, b manifest.Ref) int { return cmp.Compare(keys[b], keys[a]) })
+	return openBytes
+}
+
+func (w *want) lastUsed() instant { return max(w.began, w.gained, w.served) }
+
+// worthFetching returns the wished slices that this node should take on: those that are needed
+// first, and then those that the most neighbours want and the fewest have.
+func (h *helper) worthFetching(wished []manifest.Ref) []manifest.Ref {
+	type choice struct {
+		ref  manifest.Ref
+		rank rank
+	}
+	var choices []choice
+	for _, ref := range wished {
+		if v := h.votes[ref]; h.suits(ref, v) {
+			gain := float64(v.needed+v.likely) / float64(1+int(h.modelOf(ref).copies[ref.Index]))
+			choices = append(choices, choice{ref, rank{min(v.needed, 1), gain * (1 + h.download.shuffle(ref.Index))}})
+		}
+	}
+	slices.SortFunc(choices, func(a, b choice) int {
+		return cmp.Or(cmp.Compare(b.rank.tier, a.rank.tier), cmp.Compare(b.rank.value, a.rank.value))
+	})
+	refs := wished[:len(choices)]
+	for i, c := range choices {
+		refs[i] = c.ref
+	}
 	return refs
+}
+
+// suits reports whether a slice has the votes, and would not get in the way of this node's own chat.
+func (h *helper) suits(ref manifest.Ref, v votes) bool {
+	d, m := h.download, h.modelOf(ref)
+	switch w := d.wants.byRef[ref]; {
+	case v.needed == 0 && v.likely < h.SpreadWishes:
+		return false
+	case w != nil:
+		return w.favour == noFavour
+	case !d.turn.inProgress() || m.sure.has(ref.Index):
+		return true
+	default:
+		return !d.link.full() && (v.needed > 0 || m.likely.has(ref.Index))
+	}
+}
+
+// makeTransitRoom drops the least lately used whole slices from memory until more chunks fit, and reports whether they do.
+func (h *helper) makeTransitRoom(chunks int) bool {
+	for {
+		held := chunks
+		var oldest *want
+		for _, w := range h.download.wants.order {
+			if !w.transit {
+				continue
+			}
+			held += w.all.Len()
+			if w.missing().Empty() && h.now.since(w.lastUsed()) > transitS && (oldest == nil || w.lastUsed() < oldest.lastUsed()) {
+				oldest = w
+			}
+		}
+		if held <= maxTransitChunks || oldest == nil {
+			return held <= maxTransitChunks
+		}
+		h.download.drop(oldest)
+	}
 }

@@ -17,18 +17,19 @@ type model struct {
 	copies     []uint8 // by slice: the neighbours known to have all of it
 	changed    instant // when a chunk was last gained
 
-	sure, likely bitset // guesses at what the chat will need; sure is part of likely
+	// The chat's use of the model, and the forecast of what it will use.
 	used         bitset
+	reached      uint32 // the slice that it last waited for
+	furthest     uint32 // the last slice that it has used, in the order of the layers
 	demand       []wire.Demand
-	guessed      instant
-	furthest     uint32
-	guessing     bool   // there are some
-	reached      uint32 // the slice that a chat last asked for
+	sure, likely bitset // sure is part of likely
+	guessing     bool   // some likely slices are missing
+	forecastAt   instant
 
+	following  bool    // the neighbours have been asked to report on it
 	needed     instant // when there last was a want
-	following  bool
-	discovered instant
-	wished     instant
+	discovered instant // when a tracker was last asked for neighbours
+	wished     instant // when neighbours were last sent a wish
 }
 
 func (m *model) ref(index uint32) manifest.Ref { return manifest.Ref{Model: m.id, Index: index} }
@@ -45,7 +46,7 @@ func (s *state) model(id manifest.ModelID) *model {
 	}
 	last := s.Facts.Slice(manifest.Ref{Model: id, Index: uint32(count - 1)})
 	m := &model{
-		id: id, slices: count, chunkBytes: float64(last.Bytes) / float64(last.Chunks()), changed: s.now,
+		id: id, slices: count, chunkBytes: meanChunkBytes(last), changed: s.now,
 		held: newBitset(count), wanted: newBitset(count), sure: newBitset(count), used: newBitset(count), likely: newBitset(count), copies: make([]uint8, count),
 	}
 	for i := range uint32(count) {

@@ -2,6 +2,7 @@ package schedule
 
 import (
 	"maps"
+	"math"
 	"net/netip"
 	"slices"
 
@@ -28,23 +29,27 @@ const (
 	liarS   = 3600.0
 	// unknownRTTS is assumed until a ping comes back.
 	unknownRTTS = 0.1
+	// mostRTTS bounds what one neighbour's round trip counts as. It can delay its pings at will.
+	mostRTTS = 0.5
+	// trafficSpanS is how long a neighbour is valued for what it sent or took.
+	trafficSpanS = 30.0
 )
 
 // neighbour is a peer that this node has an exchange stream with.
 type neighbour struct {
-	peer      wire.Peer
-	network   netip.Prefix
-	seed      bool
-	gone      bool
-	unhelpful bool
-	private   bool // it serves nothing, and is never named to others
-	joined    instant
-	heard     instant
-	pinged    instant // zero unless a reply is due
-	rttS      float64
-	timed     bool  // rttS is measured
-	traffic   meter // bytes either way
-	views     []*view
+	peer    wire.Peer
+	network netip.Prefix
+	seed    bool
+	gone    bool
+	noHelp  bool // it fetches nothing for others
+	private bool // it serves nothing, and is never named to others
+	joined  instant
+	heard   instant
+	pinged  instant // zero unless a reply is due
+	rttS    float64
+	timed   bool  // rttS is measured
+	traffic meter // bytes either way
+	views   []*view
 
 	// These are its own word.
 	uplink, load float64
@@ -55,6 +60,20 @@ type neighbour struct {
 	requester
 }
 
+// claims takes a neighbour's word on how late its chat is.
+func (n *neighbour) claims(now instant, urgencyMs int) {
+	n.urgencyS, n.urgencyAt = float64(urgencyMs)/1000, now
+}
+
+// carried values a neighbour for bytes that went either way. Copying is in no
+// hurry and can dial again, so it hardly counts against a chat's warm connection.
+func (n *neighbour) carried(now instant, class wire.Class, bytes float64) {
+	if class == wire.ClassRepair || class == wire.ClassExtra {
+		bytes /= 1000
+	}
+	n.traffic.add(now, bytes)
+}
+
 // mesh decides whom this node is connected to.
 type mesh struct {
 	*state
@@ -62,6 +81,10 @@ type mesh struct {
 	avoided   map[wire.PeerID]instant // not to be dialled until then, save as a last resort
 	leastRTTS float64                 // to any neighbour, ever
 	dropped   func(*neighbour)        // tells the other parts of the policy
+}
+
+func newMesh(s *state, dropped func(*neighbour)) *mesh {
+	return &mesh{state: s, dialling: map[wire.PeerID]bool{}, avoided: map[wire.PeerID]instant{}, leastRTTS: math.Inf(1), dropped: dropped}
 }
 
 // dial starts to connect to a peer, unless it is connected or too many dials are under way.
@@ -103,13 +126,16 @@ func (m *mesh) join(id wire.PeerID, network netip.Prefix) *neighbour {
 	}
 	n := &neighbour{
 		peer: wire.Peer{ID: id}, network: network, seed: m.Facts.IsSeed(id),
-		joined: m.now, heard: m.now, rttS: unknownRTTS, traffic: meter{spanS: m.BurstS},
+		joined: m.now, heard: m.now, rttS: unknownRTTS, traffic: meter{spanS: trafficSpanS},
 	}
 	if until := m.avoided[id]; until > m.now.plus(partedS) {
 		n.resting, n.letDowns = until, mostLetDowns
 	}
 	m.neighbours = append(m.neighbours, n)
 	m.byID[id] = n
+	if n.seed {
+		m.seeds = append(m.seeds, n)
+	}
 	return n
 }
 
@@ -150,7 +176,7 @@ func (m *mesh) part(n *neighbour) {
 		}
 	}
 	delete(m.byID, n.peer.ID)
-	m.neighbours = without(m.neighbours, n)
+	m.neighbours, m.seeds = without(m.neighbours, n), without(m.seeds, n)
 	m.avoid(n.peer.ID, max(n.resting, m.now.plus(partedS)))
 }
 

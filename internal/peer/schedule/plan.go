@@ -9,23 +9,30 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
+const (
+	// slackS is how much later than the others one of a chat's chunks may come.
+	slackS = 0.1
+	// resurveyS is how often the sources are counted of a want that nobody waits for.
+	resurveyS = 1.0
+	// extraPatience times as long as any other want, an extra copy waits for volunteers before it turns to the seed.
+	extraPatience = 10
+)
+
 // survey is what the last plan found of a want's sources.
 type survey struct {
-	supply    float64 // bytes a second that volunteers should deliver
-	surveyed  instant
-	allSupply float64
-	idle      float64
-	uplinks   float64           // their uplinks together
-	nearby    manifest.ChunkSet // the chunks that any of them has
-	finishS   float64           // how soon all sources could deliver the rest, if they did nothing else
+	surveyed instant
+	supply   float64           // bytes a second that volunteers should deliver
+	uplinks  float64           // their uplinks together
+	nearby   manifest.ChunkSet // the chunks that any of them has
+	finishS  float64           // how soon all sources, seeds included, could deliver the rest if they did nothing else
 	// lastResort says that it has stalled, so that even sources that are resting may be asked.
 	lastResort bool
 }
 
-// holders returns about how many volunteers have a slice, which tells a source how scarce it is.
+// holders returns about how many volunteers have a slice, which tells a seed how scarce it is.
 func (w *want) holders() int {
 	holders := max(int(w.model.copies[w.ref.Index]), w.search.listed)
-	if !w.claimed() && w.errand == noErrand {
+	if w.guessed() {
 		holders = max(holders, 1) // it is likely because some chat has had it
 	}
 	return min(holders, wire.MaxHolders)
@@ -43,41 +50,17 @@ func (d *downloader) plan() {
 	d.planned, d.nextPlan = d.now, d.now.plus(d.BeatS)
 	d.link.age()
 	for _, m := range d.models {
-		if len(m.demand) > 0 && d.now.since(m.guessed) > 1 {
-			d.reguess(m)
+		if len(m.demand) > 0 && d.now.since(m.forecastAt) > resurveyS {
+			d.forecast(m)
 		}
 	}
 	for _, n := range d.neighbours {
 		n.nextS = d.etaS(n, n.ahead(wire.ClassDemand), d.chunkBytes)
-		n.supply = 1 / (1/d.rate(n) + d.silenceS(n)/d.chunkBytes)
+		n.supply, n.supplies = 1/(1/d.rate(n)+d.silenceS(n)/d.chunkBytes), false
 	}
-	d.surveyAll()
-	// A source does most good on the slice that has the fewest others.
-	slices.SortStableFunc(d.wants.order, func(a, b *want) int {
-		if a.class == b.class && a.errand != b.errand {
-			return cmp.Compare(b.errand, a.errand)
-		}
-		if a.class != b.class || a.claimed() != b.claimed() || !a.awaited() {
-			return cmp.Compare(a.class, b.class)
-		}
-		if d.ByMissing {
-			return cmp.Compare(b.finishS, a.finishS)
-		}
-		return cmp.Compare(a.uplinks, b.uplinks)
-	})
-	d.guessed = 0
-	for class := range d.hungry {
-		d.hungry[class] = d.hungry[class][:0]
-	}
-	for _, w := range d.wants.order {
-		w.listed = false
-		if !w.unasked().Empty() {
-			d.list(w)
-		}
-		if !w.claimed() && w.errand == noErrand {
-			d.guessed++
-		}
-	}
+	d.setDeadline()
+	slices.SortStableFunc(d.wants.order, byUrgency)
+	d.wants.requeue()
 	// The quickest sources choose first, since the downlink's room may run out.
 	slices.SortFunc(d.neighbours, func(a, b *neighbour) int { return cmp.Compare(a.nextS, b.nextS) })
 	for _, n := range d.neighbours {
@@ -86,19 +69,23 @@ func (d *downloader) plan() {
 	d.hedge()
 }
 
-// surveyAll surveys the wants, and sets the deadline of those that a chat awaits. It cannot go on
-// until it has them all, so they share one: the soonest that the downlink and the sources allow.
-func (d *downloader) surveyAll() {
-	var awaitedBytes, slowestS float64
-	d.suppliers = d.suppliers[:0]
-	for _, n := range d.neighbours {
-		n.supplies = false
+// byUrgency orders wants by class, and then those that neighbours wish for first. Among
+// a chat's, a source does most good on the one that has the least uplink behind it.
+func byUrgency(a, b *want) int {
+	if order := cmp.Or(cmp.Compare(a.class, b.class), cmp.Compare(b.favour, a.favour)); order != 0 || !a.awaited() {
+		return order
 	}
+	return cmp.Compare(a.uplinks, b.uplinks)
+}
+
+// setDeadline surveys the wants, and says when those that a chat awaits are due. It cannot go on
+// until it has them all, so they share one deadline: the soonest that the downlink and the sources allow.
+func (d *downloader) setDeadline() {
+	var awaitedBytes, slowestS float64
 	for _, w := range d.wants.order {
-		if !w.claimed() && (w.class == wire.ClassExtra || w.missing().Empty() || d.now.since(w.surveyed) < 1) {
-			continue
+		if w.claimed() || d.now.since(w.surveyed) > resurveyS {
+			d.survey(w)
 		}
-		d.survey(w)
 		if w.awaited() {
 			awaitedBytes += w.bytes(w.missing())
 			slowestS = max(slowestS, w.finishS)
@@ -111,19 +98,26 @@ func (d *downloader) surveyAll() {
 		}
 	}
 	d.downlinkS = awaitedBytes / d.link.capacity()
-	dueS := max(d.downlinkS, slowestS, awaitedBytes/max(d.supply, 1e-9))
-	d.due = d.now.plus(dueS + d.SlackS)
+	dueS := max(d.downlinkS, slowestS, takesS(awaitedBytes, d.supply))
+	d.due = d.now.plus(dueS + slackS)
 	if d.wants.awaited > 0 && !d.hasOtherWork() {
 		d.nextPlan = d.now.plus(min(max(dueS/4, d.QuickBeatS), d.BeatS))
 	}
 }
 
+// takesS returns how long bytes take at a rate, which may be zero.
+func takesS(bytes, rate float64) float64 { return bytes / max(rate, 1e-9) }
+
 func (d *downloader) survey(w *want) {
 	missing, unasked := w.missing(), w.unasked()
-	w.survey = survey{surveyed: d.now, lastResort: w.lastResort && w.idleS(d.now) > d.StalledS}
+	stalled := w.claimed() && w.idleS(d.now) > d.StalledS
+	w.survey = survey{surveyed: d.now, lastResort: w.lastResort && stalled}
 	supply, soonestS := 0.0, math.Inf(1)
-	count := func(n *neighbour, offer manifest.ChunkSet) float64 {
-		share := float64(offer.Len()) / float64(missing.Len())
+	count := func(n *neighbour, offer manifest.ChunkSet) (share float64) {
+		if offer.Empty() {
+			return 0
+		}
+		share = float64(offer.Len()) / float64(missing.Len())
 		supply += n.supply * share
 		n.supplies = n.supplies || w.awaited()
 		if !offer.Intersect(unasked).Empty() {
@@ -132,44 +126,35 @@ func (d *downloader) survey(w *want) {
 		return share
 	}
 	for _, n := range d.neighbours {
-		v := n.view(w.model)
-		if !v.hasSome(w.ref.Index) || d.now < n.resting {
-			continue
-		}
-		offer := v.offer(w).Intersect(missing)
-		if !offer.Empty() {
-			share := count(n, offer)
-			w.supply += n.supply * share
-			w.uplinks += cmp.Or(n.uplink, d.ordinary()) * share
-			w.idle += cmp.Or(n.uplink, d.ordinary()) * max(0, 1-n.load/d.HelpLoad)
+		if v := n.view(w.model); v.hasSome(w.ref.Index) && d.now >= n.resting {
+			offer := v.offer(w).Intersect(missing)
+			w.uplinks += d.uplinkOf(n) * count(n, offer)
 			w.nearby = w.nearby.Union(offer)
 		}
 	}
-	w.lastResort = w.lastResort || (w.claimed() && w.supply < w.chunkBytes && w.idleS(d.now) > d.StalledS)
+	w.supply = supply
+	w.lastResort = w.lastResort || (stalled && w.supply < w.chunkBytes)
 	for _, n := range d.seeds {
-		if offer := d.offer(n, w).Intersect(missing); !offer.Empty() {
-			count(n, offer)
-		}
+		count(n, d.offer(n, w).Intersect(missing))
 	}
 	if math.IsInf(soonestS, 1) {
 		soonestS = 0
 	}
-	w.allSupply = supply
-	w.finishS = soonestS + w.bytes(missing)/max(supply, 1e-9)
+	w.finishS = soonestS + takesS(w.bytes(missing), supply)
 }
 
-// usesSeed reports whether a seed is a source of a want. It is the only way in for a new
-// model, so it is spared wherever its uplink would add little to the volunteers'.
+// usesSeed reports whether a seed with that uplink is a source of a want. It is the only way in
+// for a new model, so it is spared wherever it would add little to the volunteers' uplinks.
 func (d *downloader) usesSeed(w *want, uplink float64) bool {
 	switch h := &w.search; {
-	case d.SeedOnly, w.lastResort && (w.class != wire.ClassExtra || w.idleS(d.now) > 10*d.StalledS):
+	case d.SeedOnly, w.lastResort && (w.class != wire.ClassExtra || w.idleS(d.now) > extraPatience*d.StalledS):
 		return true
-	case w.handedOn && w.idleS(d.now) < d.StalledS/2:
-		return false
 	case w.claimed() && h.lookups == 0 && w.idleS(d.now) < firstRetryS && w.model.copies[w.ref.Index] > 0:
+		return false // a tracker is about to name more holders
+	case w.class == wire.ClassRepair, w.class == wire.ClassExtra && d.role == wire.Donor:
+		return h.lookups > 0 && w.holders() == 0
+	case w.class == wire.ClassExtra && d.turn.inProgress():
 		return false
-	case w.class == wire.ClassRepair || w.class == wire.ClassExtra:
-		return w.claimed() && h.lookups > 0 && w.holders() == 0
 	default:
 		return w.uplinks < d.SeedFactor*cmp.Or(uplink, d.link.capacity())
 	}
@@ -177,11 +162,5 @@ func (d *downloader) usesSeed(w *want, uplink float64) bool {
 
 // hasOtherWork reports whether the downlink has something useful to do while the chat waits.
 func (d *downloader) hasOtherWork() bool {
-	return d.link.fresh[wire.ClassPrefetch] > d.link.capacity()*d.SlackS
-}
-
-func (d *downloader) list(w *want) {
-	if !w.listed && w.class < classes {
-		w.listed, d.hungry[w.class] = true, append(d.hungry[w.class], w)
-	}
+	return d.link.fresh[wire.ClassPrefetch] > d.link.capacity()*slackS
 }

@@ -9,88 +9,97 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// Likely returns the slices that more chats have used than not, the likeliest first.
+const (
+	// doubt is the part of a chat that is taken to have done without every slice. One that all of few chats used is not certain.
+	doubt = 0.1
+	// replyGrowth is how much longer a turn is taken to end up than it has been so far.
+	replyGrowth = 1.5
+	// lookahead is how many of the next likely slices are compared, to fetch the rarest.
+	lookahead = 128
+)
+
+// Likely returns the slices that at least half of all chats have used, the likeliest first.
 func Likely(demand []wire.Demand) []wire.Demand {
-	likely := slices.DeleteFunc(slices.Clone(demand), func(d wire.Demand) bool { return 4*d.Asked < d.Of })
+	likely := slices.DeleteFunc(slices.Clone(demand), func(d wire.Demand) bool { return 2*d.Asked < d.Of })
 	slices.SortStableFunc(likely, func(a, b wire.Demand) int { return cmp.Compare(b.Asked*a.Of, a.Asked*b.Of) })
 	return likely
 }
 
-// expect replaces a model's guesses.
+// unusedChance returns the chance that a typical chat does without a slice.
+func unusedChance(use wire.Demand) float64 {
+	return 1 - min(1, float64(use.Asked)/(float64(use.Of)+doubt))
+}
+
+// expect takes the swarm's counts of how often chats use a model's slices.
 func (d *downloader) expect(m *model, demand []wire.Demand) {
 	m.demand = slices.DeleteFunc(slices.Clone(demand), func(use wire.Demand) bool { return !m.contains(use.Index) })
-	d.reguess(m)
+	d.forecast(m)
 	d.nextPlan = min(d.nextPlan, d.now.plus(d.QuickBeatS))
 }
 
-// reguess sorts a model's slices by the chance that this chat will use them. A chat r times as long as the
-// others uses a slice that they use with chance p with chance 1-(1-p)^r, and r is fitted to the layers that it has passed.
-func (d *downloader) reguess(m *model) {
-	m.guessed = d.now
-	const bands = 32
-	var passed [bands]float64
-	var used float64
-	unused := func(use wire.Demand) float64 { return 1 - min(1, float64(use.Asked)/(float64(use.Of)+d.Doubt)) }
-	var sums [bands]float64
-	for _, use := range m.demand {
-		if use.Index <= m.furthest {
-			band := min(int(unused(use)*bands), bands-1)
-			passed[band]++
-			sums[band] += unused(use)
-			if m.used.has(use.Index) {
-				used++
-			}
-		}
-	}
-	length := 1.0
-	for ; length > 0.05; length *= 0.85 {
-		expected := 0.0
-		for band, count := range passed {
-			if count > 0 {
-				expected += count * (1 - math.Pow(sums[band]/count, length))
-			}
-		}
-		if expected <= used+1 {
-			break
-		}
-	}
-	length = min(1, length*d.Growth)
-	sure, likely := math.Pow(1-d.SureChance, 1/length), math.Pow(1-d.LeastChance, 1/length)
-	if busy := d.Picky * d.link.steady.rate(d.now) / d.link.capacity(); d.turn.open > 0 && busy > d.SureChance {
-		sure = min(sure, math.Pow(1-min(busy, 0.97), d.Growth/length))
-	}
-
+// forecast sorts a model's slices by the chance that this node's chat will use them. If a typical
+// chat does without a slice with chance q, then one that is r times as long does so with chance q^r.
+func (d *downloader) forecast(m *model) {
+	length := min(1, replyGrowth*m.chatLength())
+	sure, likely := math.Pow(1-d.SureChance, 1/length), math.Pow(1-d.LikelyChance, 1/length)
 	clear(m.sure)
 	clear(m.likely)
-	m.guessing = false
+	m.forecastAt, m.guessing = d.now, false
 	for _, use := range m.demand {
-		if unused(use) <= likely {
+		if unusedChance(use) <= likely {
 			m.likely.add(use.Index)
 			m.guessing = m.guessing || !m.held.has(use.Index)
 		}
-		if unused(use) <= sure {
+		if unusedChance(use) <= sure {
 			m.sure.add(use.Index)
 		}
 	}
 	d.classifyAll()
 }
 
-func (d *downloader) classifyAll() {
-	for _, w := range slices.Backward(d.wants.order) {
-		d.classify(w)
+// chatLength returns how long this node's chat has been beside a typical one, up to 1. That is the length which explains how
+// many of the counted slices it has used, in the layers that it has reached. So counts that are false soon lose their say.
+func (m *model) chatLength() float64 {
+	const shortest, step = 0.05, 0.85
+	var bands [32]struct{ slices, unused float64 } // of like chance, which spares a power for each slice
+	used := 0.0
+	for _, use := range m.demand {
+		if use.Index > m.furthest {
+			continue
+		}
+		band := &bands[min(int(unusedChance(use)*float64(len(bands))), len(bands)-1)]
+		band.slices++
+		band.unused += unusedChance(use)
+		if m.used.has(use.Index) {
+			used++
+		}
 	}
+	length := 1.0
+	for ; length > shortest; length *= step {
+		expected := 0.0
+		for _, band := range bands {
+			if band.slices > 0 {
+				expected += band.slices * (1 - math.Pow(band.unused/band.slices, length))
+			}
+		}
+		if expected <= used+1 {
+			break
+		}
+	}
+	return length
 }
 
-// guesses yields a model's likely slices of a class that are missing and not yet wanted, in the order in which
+// candidates yields a model's likely slices of a class that are missing and not yet wanted, in the order in which
 // the engine will come to them. If v is not nil, they are only those of which that neighbour has something.
-func (d *downloader) guesses(m *model, class wire.Class, v *view) iter.Seq[uint32] {
-	return members(len(m.held), m.reached, func(w int) uint64 {
-		word := m.sure[w]
-		if class == wire.ClassExtra {
+func (d *downloader) candidates(m *model, class wire.Class, v *view) iter.Seq[uint32] {
+	return members(len(m.held), m.reached, func(w int) (word uint64) {
+		switch chatting := d.turn.inProgress(); {
+		case class == wire.ClassPrefetch && chatting:
+			word = m.sure[w]
+		case class == wire.ClassExtra && chatting:
+			word = m.likely[w] &^ m.sure[w]
+		case class == wire.ClassExtra:
 			word = m.likely[w]
-			if d.turn.open > 0 {
-				word &^= m.sure[w]
-			}
 		}
 		if v != nil {
 			word &= v.holds[w] | v.begun[w]
@@ -102,35 +111,46 @@ func (d *downloader) guesses(m *model, class wire.Class, v *view) iter.Seq[uint3
 // guess makes a want of the likely slice that is best fetched from a source: of the next
 // few, the one that the fewest neighbours have, which gives this node something to trade.
 func (d *downloader) guess(n *neighbour, class wire.Class) *want {
-	if class != wire.ClassExtra && (class != wire.ClassPrefetch || d.turn.open == 0) {
+	if class < wire.ClassPrefetch || d.wants.guesses >= d.MostGuesses {
 		return nil
 	}
 	for _, m := range d.models {
 		v := n.view(m)
-		if !m.guessing || (v == nil && (!n.seed || class == wire.ClassExtra)) {
+		if !m.guessing || (v == nil && (!n.seed || class == wire.ClassExtra && d.turn.inProgress())) {
 			continue
 		}
-		best, bestRarity, seen := uint32(0), 0, 0
-		for index := range d.guesses(m, class, v) {
-			if rarity := int(m.copies[index])<<16 + int((index+1)*d.luck>>16); seen == 0 || rarity < bestRarity {
-				best, bestRarity = index, rarity
-			}
-			seen++
-			if seen == d.Lookahead {
-				break
-			}
-		}
-		if seen == 0 {
+		index, ok := d.rarest(m, d.candidates(m, class, v))
+		if !ok {
 			continue
 		}
-		w := d.open(m, best)
-		d.classify(w)
-		d.survey(w)
+		w := d.openGuess(m, index)
 		if n.seed && !d.usesOrigin(w, n.peer.ID, n.uplink) {
 			d.drop(w)
 			return nil
 		}
+		d.wants.guesses++
 		return w
 	}
 	return nil
+}
+
+func (d *downloader) rarest(m *model, candidates iter.Seq[uint32]) (best uint32, ok bool) {
+	fewest, seen := math.Inf(1), 0
+	for index := range candidates {
+		if copies := float64(m.copies[index]) + d.shuffle(index); copies < fewest {
+			best, fewest = index, copies
+		}
+		seen++
+		if seen == lookahead {
+			break
+		}
+	}
+	return best, seen > 0
+}
+
+func (d *downloader) openGuess(m *model, index uint32) *want {
+	w := d.open(m, index)
+	d.classify(w)
+	d.survey(w)
+	return w
 }

@@ -56,6 +56,8 @@ type gauge struct {
 	errorS float64 // added to every lap, for error in the times given
 }
 
+func newGauge(errorS float64) gauge { return gauge{recent: meter{spanS: 1}, errorS: errorS} }
+
 type lap struct {
 	start instant
 	bytes float64
@@ -85,12 +87,4 @@ func (g *gauge) add(now, began instant, bytes float64) {
 
 func (g *gauge) observe(bytes, seconds float64) {
 	g.peak = max(g.peak, bytes/(max(seconds, shortLapS)+g.errorS))
-}
-
-// load returns the share of the capacity that is in use.
-func (g *gauge) load(now instant) float64 {
-	if g.peak == 0 {
-		return 0
-	}
-	return min(1, g.recent.rate(now)/g.peak)
 }

@@ -2,12 +2,34 @@
 // and whom it stays connected to. It touches no socket, disk or clock: the
 // caller reports events, calls Act, and carries out the Effects that Act orders.
 // The same code therefore runs in a node and, by the thousand, in a simulation.
+//
+// It follows two principles.
+//
+// The earliest deadline goes first, at both ends. A chat's deadline is when its own downlink would have brought what it
+// has so far, and it tells its sources how far past that it is. An uploader keeps its queue to itself and serves the latest
+// chat first, within fair shares, which evens the wait out across the swarm with no coordination. A downloader gives each
+// source the most urgent chunks that it can deliver in time, and moves those that turn out late.
+//
+// Supply follows demand. A chat that cannot fill its downlink tells its most idle neighbours what it wishes for, and they
+// fetch that to pass it on. This spreads a new model, brings idle donors into a flash crowd, and relays past NAT.
+//
+// Each part is a type of its own:
+//
+//	mesh        whom the node is connected to
+//	gossip      what it tells its neighbours of its slices
+//	finder      when it asks a tracker for sources, and which it dials
+//	downloader  which source is asked for each chunk; its downlink bounds them all
+//	uploader    whom it serves next; its uplink says when
+//	wisher      what it asks idle neighbours to fetch
+//	helper      what it fetches for others
+//
+// All amounts are in bytes. Nothing here knows how fast any link is, except by measuring.
 package schedule
 
 import (
-	"math"
+	"cmp"
 	"math/rand/v2"
-	"net/netip"
+	"slices"
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
@@ -51,6 +73,9 @@ type Facts interface {
 	IsSeed(wire.PeerID) bool
 	// Reaches reports whether there may be a path to a peer without a relay.
 	Reaches(wire.Peer) bool
+	// PacedBytesPerS returns the rate at which the transport lets weights out, or zero if
+	// it does not pace them. If it does, the end of each Upload is reported to Written.
+	PacedBytesPerS() float64
 }
 
 // Config sets a Scheduler up.
@@ -70,7 +95,6 @@ type Config struct {
 	// enforces it by reading slowly, but whatever has been asked for crosses
 	// the link regardless, into the system's buffers.
 	DownCapBytesPerS float64
-	TrueDown, TrueUp float64
 }
 
 // state is what all parts of the policy share.
@@ -88,18 +112,22 @@ type state struct {
 // ordinary returns the bytes a second that a source is expected to send when nothing is known of it.
 func (s *state) ordinary() float64 { return s.OrdinaryChunksPerS * s.chunkBytes }
 
+// uplinkOf returns a neighbour's uplink by its own word, or an ordinary one.
+func (s *state) uplinkOf(n *neighbour) float64 { return cmp.Or(n.uplink, s.ordinary()) }
+
 // Scheduler is one node's policy. It is not safe for concurrent use.
 type Scheduler struct {
 	*state
 	epoch  time.Time
 	tended instant
 
-	mesh     mesh
-	gossip   gossip
-	find     finder
-	download downloader
-	upload   uploader
-	help     helper
+	mesh     *mesh
+	gossip   *gossip
+	find     *finder
+	download *downloader
+	upload   *uploader
+	wisher   *wisher
+	help     *helper
 }
 
 // idleBeatS is how often a node with nothing to do looks at its connections.
@@ -113,21 +141,13 @@ func New(cfg Config, now time.Time) *Scheduler {
 		byID: map[wire.PeerID]*neighbour{}, chunkBytes: manifest.DefaultChunkBytes,
 	}
 	s := &Scheduler{state: st, epoch: now.Add(-longAgo)}
-	s.mesh = mesh{state: st, dialling: map[wire.PeerID]bool{}, avoided: map[wire.PeerID]instant{}, leastRTTS: math.Inf(1), dropped: s.dropped}
-	s.download = downloader{
-		state: st, mesh: &s.mesh, wants: wantList{byRef: map[manifest.Ref]*want{}}, offset: cfg.Rand.Float64(), luck: cfg.Rand.Uint32() | 1,
-		link: downlink{state: st, gauge: gauge{recent: meter{spanS: 1}}, moment: meter{spanS: 0.15}, needed: meter{spanS: 2}, steady: meter{spanS: 3}, rttS: unknownRTTS},
-	}
-	s.upload = uploader{
-		state: st, wants: &s.download.wants, issues: map[manifest.Ref]*issue{}, shares: map[netip.Prefix]*share{}, sending: s.sending,
-		link: uplink{state: st, gauge: gauge{recent: meter{spanS: 1}, errorS: receiptJitterS}, busy: meter{spanS: 1}, held: meter{spanS: cfg.HeavySpanS}, rttS: unknownRTTS},
-	}
-	s.gossip = gossip{state: st, wants: &s.download.wants, upload: &s.upload}
-	s.find = finder{
-		state: st, mesh: &s.mesh, download: &s.download,
-		dials: budget{perS: cfg.DialsPerS, burstS: cfg.BurstS}, lookups: budget{perS: cfg.LookupsPerS, burstS: cfg.BurstS},
-	}
-	s.help = helper{state: st, download: &s.download, link: &s.upload.link, votes: map[manifest.Ref]int{}}
+	s.mesh = newMesh(st, s.dropped)
+	s.download = newDownloader(st, s.mesh)
+	s.upload = newUploader(st, &s.download.wants, s.sending)
+	s.find = newFinder(st, s.mesh, s.download)
+	s.gossip = &gossip{state: st, wants: &s.download.wants, upload: s.upload}
+	s.wisher = &wisher{state: st, download: s.download}
+	s.help = &helper{state: st, download: s.download, link: &s.upload.link, votes: map[manifest.Ref]votes{}}
 	return s
 }
 
@@ -137,28 +157,25 @@ func (s *Scheduler) At(t time.Time) {
 	if s.download.wants.awaited > 0 {
 		s.download.turn.wait(now.since(s.now))
 	}
-	s.upload.link.pass(now, s.upload.backlogged)
+	s.upload.pass(now)
 	s.now = now
 }
 
 // Act orders the work that the events so far call for. It returns when it must
 // be called again if nothing else happens.
 func (s *Scheduler) Act() time.Time {
-	d := &s.download
-	if s.now.since(s.tended) > 0.9*s.BeatS {
-		s.tended = s.now
-		s.mesh.tend()
-		s.upload.tend()
-		s.gossip.follow(s.urgencyS())
-		s.help.help()
+	// Work that is nearly due is not worth a wake-up of its own.
+	const nearlyS = 0.005
+	if s.now.plus(5*nearlyS) > s.tended.plus(s.BeatS) {
+		s.tend()
 	}
-	next := s.now.plus(idleBeatS)
+	d, next := s.download, s.now.plus(idleBeatS)
 	if s.downloading() {
-		if s.now >= d.nextPlan.plus(-0.005) {
+		if s.now.plus(nearlyS) >= d.nextPlan {
 			s.plan()
 		} else {
-			for i := 0; i < len(d.touched); i++ {
-				d.fill(d.touched[i])
+			for _, n := range d.touched {
+				d.fill(n)
 			}
 		}
 		next = d.nextPlan
@@ -169,45 +186,46 @@ func (s *Scheduler) Act() time.Time {
 	}
 	d.touched = d.touched[:0]
 	next = min(next, s.gossip.announce())
-	if len(s.upload.requesters) > 0 || s.now.since(s.help.wishedAt) < s.help.lifeS() {
+	if len(s.upload.requesters) > 0 || s.help.active() {
 		next = min(next, s.tended.plus(s.BeatS))
 	}
-	return s.time(max(next, s.now.plus(0.001)))
+	return s.epoch.Add(time.Duration(max(next, s.now.plus(0.001)) * instant(time.Second)))
+}
+
+func (s *Scheduler) tend() {
+	s.tended = s.now
+	s.mesh.tend()
+	s.upload.tend()
+	s.gossip.follow(s.urgencyS())
+	if s.help.active() {
+		s.help.help()
+	}
 }
 
 func (s *Scheduler) downloading() bool {
-	for _, m := range s.models {
-		if m.guessing {
-			return true
-		}
-	}
-	return len(s.download.wants.order) > 0
+	return len(s.download.wants.order) > 0 || slices.ContainsFunc(s.models, func(m *model) bool { return m.guessing })
 }
 
 func (s *Scheduler) plan() {
-	d := &s.download
+	d := s.download
 	if len(d.wants.order) > 0 {
 		s.chunkBytes = d.wants.order[0].model.chunkBytes
 	}
 	s.gossip.follow(s.urgencyS())
 	d.plan()
 	s.find.seek()
-	s.help.wish(s.urgencyS())
+	s.wisher.wish(s.urgencyS())
 	if d.wants.awaited > 0 {
 		d.turn.cause = d.cause()
 	}
 }
 
-// urgencyS returns what this node claims of its sources. One that fetches for others claims what they do.
+// urgencyS returns what this node claims of its sources. One that fetches only for others claims what they do.
 func (s *Scheduler) urgencyS() float64 {
-	urgencyS := s.download.urgencyS()
-	if s.download.turn.open == 0 && s.now.since(s.help.wishedAt) < s.help.lifeS() {
-		urgencyS = max(urgencyS, s.help.urgencyS)
+	if !s.download.turn.inProgress() && s.help.active() {
+		return s.help.urgencyS
 	}
-	if s.now.since(s.upload.link.blocked) > 0.5 {
-		urgencyS += s.SpareBonusS
-	}
-	return urgencyS
+	return s.download.urgencyS()
 }
 
 // sendRequest sends what has been gathered for a source, if anything.
@@ -239,22 +257,8 @@ func (s *Scheduler) sending(n *neighbour, a wire.Ask, bytes float64) {
 	}
 }
 
-// carried values a neighbour for bytes that went either way. Copying is in no
-// hurry and can dial again, so it hardly counts against a chat's warm connection.
-func (n *neighbour) carried(now instant, class wire.Class, bytes float64) {
-	if class == wire.ClassRepair || class == wire.ClassExtra {
-		bytes /= 1000
-	}
-	n.traffic.add(now, bytes)
-}
-
 // dropped hears of each neighbour that has gone.
 func (s *Scheduler) dropped(n *neighbour) {
-	s.seeds = without(s.seeds, n)
 	s.download.forget(n)
 	s.upload.forget(n)
-}
-
-func (s *Scheduler) time(t instant) time.Time {
-	return s.epoch.Add(time.Duration(t * instant(time.Second)))
 }

@@ -15,6 +15,8 @@ const (
 	lastRetryS  = 8.0
 	// circuitS without a chunk allows a path through a tracker.
 	circuitS = 10.0
+	// lookupsPerDial is how many lookups cost about as much as one connection.
+	lookupsPerDial = 3
 )
 
 // search is what is known of a want's sources beyond the neighbours.
@@ -23,11 +25,11 @@ type search struct {
 	lookups   int // that have ended
 	retry     instant
 	prospects []wire.Source // not yet connected, best first
-	beyond    int           // holders of the whole in the last answer that are out of reach
-	listed    int           // promising holders of the whole in the last answer, the seeds apart
+	// The last answer's holders of the whole: promising volunteers, and any that are out of reach.
+	listed, beyond int
 
 	issued   manifest.ChunkSet // chunks that a seed has said it has sent to others
-	seedBusy instant           // when it last did
+	referred instant           // when it last did
 }
 
 // finder finds more sources while those at hand leave the downlink idle.
@@ -39,6 +41,14 @@ type finder struct {
 	seedSources    []wire.Source // as last heard of
 }
 
+func newFinder(s *state, m *mesh, d *downloader) *finder {
+	return &finder{
+		state: s, mesh: m, download: d,
+		dials: budget{perS: s.DialsPerS, burstS: s.BurstS}, lookups: budget{perS: lookupsPerDial * s.DialsPerS, burstS: s.BurstS},
+	}
+}
+
+// seek looks up and dials holders of the wants that lack supply. One that has next to none need not wait for the budgets.
 func (f *finder) seek() {
 	d := f.download
 	hungry := !d.link.full()
@@ -49,10 +59,10 @@ func (f *finder) seek() {
 	for _, w := range d.wants.order {
 		h := &w.search
 		lacking := f.lacking(w, hungry)
-		if lacking <= 0 {
+		if lacking <= 0 || w.missing().Empty() {
 			continue
 		}
-		starved := w.supply < w.chunkBytes && (w.claimed() || w.errand != noErrand)
+		starved := w.supply < w.chunkBytes && !w.guessed()
 		f.dialSeeds(w)
 		f.dialProspects(w, lacking, starved)
 		if !h.looking && f.now >= h.retry && (starved || (h.lookups == 0 && f.lookups.take(f.now))) {
@@ -70,47 +80,34 @@ func (f *finder) seek() {
 	}
 }
 
-// lacking returns how many more bytes a second a want could do with.
+// lacking returns how many more bytes a second a want could do with. A chat or a pull is to fill the downlink,
+// with some to spare. Copying has many slices in hand at once, and is not worth many connections.
 func (f *finder) lacking(w *want, hungry bool) float64 {
 	d := f.download
 	switch {
-	case w.awaited() && (w.finishS > d.downlinkS+f.SlackS || d.supply < d.link.capacity()) && !d.link.full():
-		return max(f.WantSupply*d.link.capacity()-w.supply, w.chunkBytes)
+	case w.awaited() && (w.finishS > d.downlinkS+slackS || d.supply < d.link.capacity()) && hungry:
+		return max(1.5*d.link.capacity()-w.supply, w.chunkBytes)
 	case w.awaited() && w.finishS > 2*d.downlinkS+f.LazyHedgeS:
 		return d.link.capacity() - w.supply
 	case w.class == wire.ClassPrefetch && w.claimed() && hungry:
 		return d.link.capacity() - w.supply
-	case w.class == wire.ClassRepair, w.errand != noErrand:
+	case w.class == wire.ClassRepair, w.favour != noFavour:
 		return f.ordinary() - w.supply
-	case w.claimed(), w.class == wire.ClassPrefetch && hungry:
+	case w.claimed(), hungry && (w.class == wire.ClassPrefetch || !d.turn.inProgress()):
 		return f.ordinary()/3 - w.supply
 	}
 	return 0
 }
 
-// scout makes wants of a few slices that the chat is sure to need and no neighbour has, so that they are looked up.
+// scout makes a want of a likely slice if nothing is being fetched between turns, so that its holders are looked up.
 func (f *finder) scout() {
 	d := f.download
-	places := f.Scouts
-	for _, w := range d.wants.order {
-		if w.class == wire.ClassPrefetch && w.nearby.Empty() && !w.missing().Empty() {
-			places--
-		}
+	if len(d.wants.order) > 0 || d.turn.inProgress() {
+		return
 	}
 	for _, m := range f.models {
-		if !m.guessing || d.turn.open == 0 {
-			continue
-		}
-		for index := range d.guesses(m, wire.ClassPrefetch, nil) {
-			if places <= 0 {
-				return
-			}
-			if m.copies[index] == 0 {
-				w := d.open(m, index)
-				d.classify(w)
-				d.survey(w)
-				places--
-			}
+		if index, ok := d.rarest(m, d.candidates(m, wire.ClassExtra, nil)); ok {
+			d.openGuess(m, index)
 		}
 	}
 }
@@ -122,7 +119,9 @@ func (f *finder) discover() {
 		return
 	}
 	w := d.wants.order[0]
-	if m := w.model; (w.awaited() || (w.claimed() && w.class == wire.ClassPrefetch)) && f.now.since(m.discovered) > f.StalledS {
+	m := w.model
+	bulk := w.awaited() || (f.role == wire.Chatter && w.favour == noFavour && len(f.neighbours) < f.MeshSize) || (w.claimed() && w.class == wire.ClassPrefetch)
+	if bulk && f.now.since(m.discovered) > f.StalledS {
 		m.discovered = f.now
 		f.Effects.Discover(m.id, max(f.MeshSize-len(f.neighbours)-len(f.mesh.dialling), f.MeshSize/4))
 	}
@@ -160,7 +159,7 @@ func (f *finder) dialProspects(w *want, lacking float64, starved bool) {
 			f.mesh.dial(p.Peer, true)
 		case w.lastResort && w.class != wire.ClassExtra && f.Facts.Reaches(p.Peer):
 			f.mesh.dial(p.Peer, false)
-		case lacking > 0 && f.mesh.promising(p.Peer) && (f.dials.take(f.now) || (starved && w.claimed() && lacking > 0)):
+		case lacking > 0 && f.mesh.promising(p.Peer) && (f.dials.take(f.now) || (starved && w.claimed())):
 			f.mesh.dial(p.Peer, false)
 		default:
 			continue

@@ -1,7 +1,6 @@
 package schedule
 
 import (
-	"cmp"
 	"math"
 	"slices"
 
@@ -36,24 +35,17 @@ type source struct {
 	letDowns int     // since its last chunk
 	resting  instant // until then it is asked only as a last resort
 
-	supply float64 // by the last plan: its rate, allowing for silence
-	nextS  float64 // by the last plan: how soon one more chunk would come
+	supply   float64 // by the last plan: its rate, allowing for silence
+	supplies bool    // by the last plan: it has something that the chat awaits
+	nextS    float64 // by the last plan: how soon one more chunk would come
 }
 
-// ask is a standing ask for some chunks.
-type ask struct {
-	want   *want
-	class  wire.Class
-	chunks manifest.ChunkSet
-	at     instant
-}
-
-// promise turns a peer's word on its uplink into the rate to expect of it.
+// promise turns a peer's word on its uplink into the rate to expect of it: most of an idle one, and a third of a busy one.
 func (d *downloader) promise(uplink, load float64) float64 {
 	if uplink == 0 {
 		return d.ordinary()
 	}
-	return min(max(uplink*d.Promise*(1-0.6*load), d.chunkBytes), d.link.capacity())
+	return min(max(uplink*(0.8-0.5*load), d.chunkBytes), d.link.capacity())
 }
 
 // rate returns how fast a source is expected to deliver. While it is idle its
@@ -108,106 +100,6 @@ func (d *downloader) pace(n *neighbour, bytes float64) {
 	n.owing = d.now
 }
 
-// ask asks a source for chunks that nobody has been asked for.
-func (d *downloader) ask(n *neighbour, w *want, chunks manifest.ChunkSet) {
-	if len(n.asks) == 0 {
-		n.paceBytes, n.paceS = d.rate(n)*priorS, priorS
-		n.owing = d.now.plus(n.rttS)
-	}
-	a := ask{w, w.class, chunks, d.now}
-	n.asks = append(n.asks, a)
-	n.sortAsks()
-	n.pending += w.bytes(chunks)
-	n.ordered += uint64(chunks.Len())
-	d.link.book(a, w.bytes(chunks))
-	w.asked = w.asked.Union(chunks)
-	n.request.Asks = append(n.request.Asks, wire.Ask{Ref: w.ref, Chunks: chunks, Class: w.class, Hashes: !w.opened, Holders: d.alternatives(w), Spread: w.errand == spreading})
-	d.touch(n)
-}
-
-func (d *downloader) alternatives(w *want) int {
-	if d.HoldersIdle && w.holders() > 0 {
-		return min(wire.MaxHolders, 1+int(w.idle/2/d.ordinary()))
-	}
-	return w.holders()
-}
-
-func (n *neighbour) sortAsks() {
-	slices.SortStableFunc(n.asks, func(a, b ask) int { return cmp.Compare(a.class, b.class) })
-}
-
-// reclass tells the sources that have been asked for a want of its new class.
-func (d *downloader) reclass(w *want) {
-	if w.asked.Empty() {
-		return
-	}
-	for _, n := range d.neighbours {
-		found := false
-		for i := range n.asks {
-			if a := &n.asks[i]; a.want == w {
-				d.link.book(*a, -w.bytes(a.chunks))
-				a.class, found = w.class, true
-				d.link.book(*a, w.bytes(a.chunks))
-			}
-		}
-		if found {
-			n.sortAsks()
-			n.request.Asks = append(n.request.Asks, wire.Ask{Ref: w.ref, Class: w.class, Spread: w.errand == spreading})
-			d.touch(n)
-		}
-	}
-}
-
-// settle forgets that a source was asked for these chunks, and returns the ones that it was.
-func (d *downloader) settle(n *neighbour, w *want, chunks manifest.ChunkSet) (settled manifest.ChunkSet) {
-	kept := n.asks[:0]
-	for _, a := range n.asks {
-		if a.want == w {
-			done := a.chunks.Intersect(chunks)
-			d.link.book(a, -w.bytes(done))
-			settled, a.chunks = settled.Union(done), a.chunks.Minus(done)
-		}
-		if !a.chunks.Empty() {
-			kept = append(kept, a)
-		}
-	}
-	clear(n.asks[len(kept):])
-	n.asks, n.pending = kept, n.pending-w.bytes(settled)
-	if len(kept) == 0 {
-		n.pending = 0 // exactly
-	}
-	w.asked = w.asked.Minus(settled)
-	return settled
-}
-
-// takeBack cancels one source's asks for these chunks.
-func (d *downloader) takeBack(n *neighbour, w *want, chunks manifest.ChunkSet) {
-	taken := d.settle(n, w, chunks)
-	if taken.Empty() {
-		return
-	}
-	// Cancels are applied before asks, so an ask not yet sent must shrink.
-	for i := range n.request.Asks {
-		if a := &n.request.Asks[i]; a.Ref == w.ref {
-			a.Chunks = a.Chunks.Minus(taken)
-		}
-	}
-	n.request.Cancels = append(n.request.Cancels, wire.Ask{Ref: w.ref, Chunks: taken})
-	d.touch(n)
-}
-
-// cancel cancels all asks for these chunks.
-func (d *downloader) cancel(w *want, chunks manifest.ChunkSet) {
-	for _, n := range d.neighbours {
-		if w.asked.Intersect(chunks).Empty() {
-			return
-		}
-		if n.pending > 0 {
-			d.takeBack(n, w, chunks)
-		}
-	}
-}
-
 // touch notes that a source may have room for asks, or a Request to be sent.
 func (d *downloader) touch(n *neighbour) {
 	if !n.touched {
@@ -226,8 +118,7 @@ func (d *downloader) delivered(n *neighbour, w *want, chunks manifest.ChunkSet, 
 		began = max(began, served.plus(0.75*min(n.rttS, 2*d.mesh.leastRTTS)))
 		n.tripS += (max(0, d.now.since(served)) - n.tripS) / 4
 	}
-	d.link.heldS += (min(heldS, 0.5) - d.link.heldS) * min(1, bytes/d.link.capacity())
-	d.link.add(min(began, d.now), bytes)
+	d.link.add(min(began, d.now), bytes, heldS)
 	if n.pending > 0 {
 		d.pace(n, bytes)
 	}
@@ -250,15 +141,15 @@ func (d *downloader) letDown(n *neighbour) {
 // refused takes a source's word that some chunks will not come.
 func (d *downloader) refused(n *neighbour, w *want, r *wire.Refuse) {
 	if n.seed && r.Busy {
-		d.pace(n, w.chunkBytes/2)
+		d.pace(n, w.chunkBytes/2) // the wait tells against it, though nothing came
 	}
 	if d.settle(n, w, r.Chunks).Empty() {
 		return
 	}
 	d.touch(n)
-	d.list(w)
+	d.wants.queue(w)
 	if n.seed && r.Busy {
-		w.search.issued, w.search.seedBusy = r.Sent, d.now
+		w.search.issued, w.search.referred = r.Sent, d.now
 		return
 	}
 	if v := n.view(w.model); v != nil && !r.Busy {

@@ -1,79 +1,102 @@
 package schedule
 
-// Tuning holds every number that the policy can be tuned by. `kestrel-lab sweep --set` changes them by name.
+// Tuning holds the numbers that the policy can be tuned by. `kestrel-lab sweep --set schedule.NAME=VALUE` tries another,
+// and journal/scheduler-design.md says what each is worth. Protocol limits, timeouts and the spans of meters are
+// constants beside the code that they bound.
+//
+// None is in bytes or depends on a link's speed. Times are seconds.
 type Tuning struct {
+	// BeatS is how often all wants and sources are looked at together, and QuickBeatS how
+	// often at most, when a chat's last chunks are near. Each beat costs a wake-up.
 	BeatS, QuickBeatS float64
-
+	// OrdinaryChunksPerS is expected of a peer that has not measured its uplink: about 50 Mbit/s.
 	OrdinaryChunksPerS float64
-	AheadS             float64
-	DownAheadS         float64
-	StaleAskS          float64
-	FullShare          float64
-	PaceSpanS          float64
-	SlackS             float64
+	// StalledS without a chunk, and without a source worth the name, makes a want try every last resort.
+	StalledS float64
+
+	// Downloading.
+
+	// SourceAheadS of work beyond its round trip is kept waiting at each source, so that it can choose whom to serve.
+	SourceAheadS float64
+	// DownlinkAheadS of the downlink is asked for beyond the round trip. More would queue in the link, and hold up its senders.
+	DownlinkAheadS float64
+	// StaleAskS is the age at which an ask is taken to be waiting its turn, and no longer to be a claim on the downlink.
+	StaleAskS float64
+	// FullShare of its capacity in use makes a downlink full.
+	FullShare float64
+	// PaceSpanS is how far back a source's pace is measured.
+	PaceSpanS float64
+	// A chunk is moved to another source if that gains HedgeS, or LazyHedgeS while the downlink has other work.
 	HedgeS, LazyHedgeS float64
-	TradeShare         float64
-	Lookahead          int
-	SureChance         float64
-	LeastChance        float64
-	Doubt              float64
-	Optimism           float64
-	ShortTurnBoost     float64
-	SpareBonusS        float64
+	// ShortTurnBoost is the most that a turn's lateness is multiplied by for being short.
+	ShortTurnBoost float64
+	// SeedFactor times the seed's uplink is how much a slice's other holders must have for the seed to be spared.
+	SeedFactor float64
 
-	BatchS       float64
-	WindowS      float64
-	WindowTrips  float64
-	PaceShare    float64
-	LateFactor   float64
-	FairShare    float64
-	RepairShare  float64
-	ExtraShare   float64
-	ReferS       float64
-	DemandBonusS float64
-	ScarceCopies int
-	PeerScarce   int
-	Pioneer      int
+	// Prefetching.
 
-	SeedFactor  float64
-	DialsPerS   float64
-	LookupsPerS float64
-	BurstS      float64
-	StalledS    float64
-	MeshSize    int
-	NewsPerS    float64
-	Scouts      int
+	// A slice with SureChance of being used is fetched at the chat's own priority. One with LikelyChance gets only idle links.
+	SureChance, LikelyChance float64
+	// MostGuesses bounds the likely slices that are unfinished at once. Every beat looks at each.
+	MostGuesses int
 
-	Helpers                                                                                  int
-	WishS                                                                                    float64
-	StakeS                                                                                   float64
-	Reinvest                                                                                 float64
-	HelpLoad                                                                                 float64
-	HelpAheadS                                                                               float64
-	HelpWishes                                                                               int
-	RelayGain, RelayS, TransitS, TransitChunks, Forgive, SpreadBonusS, HeavyShare            float64
-	Growth, GuessAheadS, PaceWindows, ErrorS, StartGain, ProvenS, IdleCost                   float64
-	SeedOrder                                                                                int
-	SuperSeed                                                                                bool
-	MostGuesses                                                                              int
-	FullHold, HeldShare, HeavyGapS, IdleFactor, Picky, StarvedS                              float64
-	HeavyWaitS, ScarceS, HeavySpanS, HandOnBelow, NewsAgeing, Promise, WantSupply, ScarceDue float64
-	HoldersIdle, HeavyAll, ByMissing                                                         bool
-	GuessShare, SpreaderS                                                                    float64
-	WishAll, HandOn, OracleDown, OracleUp, NoCopy                                            bool
+	// Uploading.
+
+	// BatchS of a link is sent in one message. Less costs processor time, and more holds up what is behind it.
+	BatchS float64
+	// The window holds WindowTrips round trips and WindowS of the uplink, and StartGain times that until the uplink has been full.
+	WindowTrips, WindowS, StartGain float64
+	// PacedWindows is how many windows may be in flight to slow receivers, sent by the clock.
+	PacedWindows float64
+	// RepairShare of the uplink is guaranteed to repair. LeastShare is to extra copies, and again to the waiting networks together.
+	RepairShare, LeastShare float64
+	// Networks with HeavyShare of the window each, and HeavyTotal together, give way to a lighter one if they claim to be HeavyGapS later.
+	HeavyShare, HeavyTotal, HeavyGapS float64
+	// At a seed, a chunk with only one copy counts as ScarceS more urgent, and one with none as twice that. It also
+	// counts as SpreaderS more for each doubling of the asker's uplink.
+	ScarceS, SpreaderS float64
+	// ReferS is how long an ask may wait at a seed before it is referred to those who were served.
+	ReferS float64
+
+	// Finding sources.
+
+	// DialsPerS is the rate of dials and of lookups that only add speed, and BurstS how much of it may be saved up.
+	DialsPerS, BurstS float64
+	// MeshSize is how many neighbours a chat starts with.
+	MeshSize int
+	// NewsPerS bounds the messages that carry nothing but news of chunks.
+	NewsPerS float64
+
+	// Helping.
+
+	// A chat tells its Helpers most idle neighbours what it wishes for, every WishS.
+	Helpers int
+	WishS   float64
+	// RelayS is how long a slice must hold a chat up for a neighbour to be asked to relay it.
+	RelayS float64
+	// SpreadWishes is how many neighbours must wish for a slice for it to be fetched and passed on.
+	SpreadWishes int
+	// StakeS of its uplink is how far a helper's fetching may run ahead of its sending.
+	StakeS float64
+	// BusyLoad is the load above which an uplink is not idle.
+	BusyLoad float64
 }
 
 // DefaultTuning returns the numbers that the product runs with.
 func DefaultTuning() Tuning {
 	return Tuning{
-		BeatS: 0.25, QuickBeatS: 0.06,
-		OrdinaryChunksPerS: 24, AheadS: 0.18, DownAheadS: 0.25, StaleAskS: 1.5, FullShare: 0.8, PaceSpanS: 2, SlackS: 0.1,
-		HedgeS: 0.15, LazyHedgeS: 3, TradeShare: 0, Lookahead: 128, SureChance: 0.85, LeastChance: 0.5, Doubt: 0.1, Optimism: 0, ShortTurnBoost: 1.5,
-		BatchS: 0.035, WindowS: 0.18, WindowTrips: 1.5, PaceShare: 1, LateFactor: 1.5, FairShare: 0.03, RepairShare: 0.25, ExtraShare: 0.02,
-		ReferS: 1, DemandBonusS: 0, ScarceCopies: 2, PeerScarce: 0, Pioneer: 0,
-		SeedFactor: 8, DialsPerS: 1.5, LookupsPerS: 4, BurstS: 30, StalledS: 3, MeshSize: 24, NewsPerS: 15, Scouts: 0,
-		Helpers: 6, WishS: 1, StakeS: 2, Reinvest: 0.5, HelpLoad: 0.7, HelpAheadS: 1, HelpWishes: 3,
-		RelayGain: 3, RelayS: 1, TransitS: 1, TransitChunks: 512, Forgive: 0.02, SpreadBonusS: 0, HeavyShare: 1.0 / 6, HandOn: false,
-		Picky: 0, IdleFactor: 1000, FullHold: 1000, HeldShare: 1, HeavyGapS: 30, SuperSeed: true, MostGuesses: 128, StarvedS: 15, SeedOrder: 3, ScarceS: 25, HeavySpanS: 20, HandOnBelow: 10, NewsAgeing: 8, Promise: 0.8, WantSupply: 1.5, ScarceDue: 2, GuessShare: 0.8, SpreaderS: 8, Growth: 1.5, GuessAheadS: 0.3, PaceWindows: 2, ErrorS: 0.2, StartGain: 2, ProvenS: 3, IdleCost: 1,
+		BeatS: 0.25, QuickBeatS: 0.06, OrdinaryChunksPerS: 24, StalledS: 3,
+
+		SourceAheadS: 0.18, DownlinkAheadS: 0.25, StaleAskS: 1.5, FullShare: 0.8, PaceSpanS: 2,
+		HedgeS: 0.15, LazyHedgeS: 2, ShortTurnBoost: 1.5, SeedFactor: 8,
+
+		SureChance: 0.85, LikelyChance: 0.5, MostGuesses: 128,
+
+		BatchS: 0.035, WindowTrips: 1.5, WindowS: 0.18, StartGain: 2, PacedWindows: 2,
+		RepairShare: 0.25, LeastShare: 0.03, HeavyShare: 1.0 / 6, HeavyTotal: 0.6, HeavyGapS: 30, ScarceS: 25, SpreaderS: 8, ReferS: 1,
+
+		DialsPerS: 1.5, BurstS: 30, MeshSize: 24, NewsPerS: 15,
+
+		Helpers: 6, WishS: 1, RelayS: 1, SpreadWishes: 3, StakeS: 2, BusyLoad: 0.7,
 	}
 }

@@ -1,9 +1,6 @@
 package schedule
 
-import (
-	"math"
-	"time"
-)
+import "time"
 
 // Cause is what a waiting chat is waiting for.
 type Cause uint8
@@ -30,53 +27,44 @@ type Wait struct {
 	Bytes int64
 }
 
+// A chat that has had no chunk at all for starvedS claims more and more, so that it is served long before it would give up.
+const starvedS = 15.0
+
 // turn keeps account of how long the swarm has kept the current chat waiting.
 type turn struct {
 	open     int     // turns in progress
 	waitedS  float64 // in this one
 	bytes    float64 // that it has fetched and needs
 	earlier  float64 // the same for all earlier turns
-	capacity float64 // the most that the downlink has shown
-	fullS    float64 // for which the downlink has run at that
+	capacity float64 // the most that the downlink has shown in it
+	fed      instant // when it last got a chunk that it awaited, or began to wait
 
-	fed   instant
 	cause Cause
 	waits [Causes]Wait // since the node started
 }
 
-func (t *turn) begin() {
-	*t = turn{open: t.open + 1, earlier: t.earlier + t.bytes, waits: t.waits, fullS: t.fullS}
-}
+func (t *turn) begin() { *t = turn{open: t.open + 1, earlier: t.earlier + t.bytes, waits: t.waits} }
+
+func (t *turn) inProgress() bool { return t.open > 0 }
 
 func (t *turn) wait(seconds float64) {
 	t.waitedS += seconds
 	t.waits[t.cause].Time += time.Duration(seconds * float64(time.Second))
 }
 
-// latenessS returns a chat's wait so far beyond what its bytes cost on its own downlink.
-func (d *downloader) latenessS() float64 {
-	t := &d.turn
-	t.capacity = max(t.capacity, d.link.peak, 1)
-	// A downlink is seldom seen at full speed in a crowd, so until it has been it is taken to be faster than measured.
-	capacity := t.capacity * (1 + d.Optimism*math.Pow(max(0, 1-d.link.fullS/d.ProvenS), 2))
-	if d.OracleDown {
-		capacity = d.TrueDown
-	}
-	return max(0, t.waitedS-t.bytes/capacity)
-}
-
-// urgencyS returns what a chat claims of its sources: its lateness, and more if the turn is short
-// beside the earlier ones, since serving it first then delays the others by little.
+// urgencyS returns how far the chat is past its deadline, which is when its own downlink alone would have brought what it has.
+// It claims more if the turn is short beside the earlier ones, since serving it first then delays the others by little.
 func (d *downloader) urgencyS() float64 {
 	t := &d.turn
-	if t.open == 0 {
+	if !t.inProgress() {
 		return 0
 	}
-	starvedS := 0.0
-	if d.wants.awaited > 0 {
-		starvedS = max(0, d.now.since(t.fed)-d.StarvedS)
+	t.capacity = max(t.capacity, d.link.peak, 1)
+	urgencyS := max(0, t.waitedS-t.bytes/t.capacity) * min(d.ShortTurnBoost, (t.earlier+t.bytes+1)/(t.bytes+1))
+	if overS := d.now.since(t.fed) - starvedS; overS > 0 && d.wants.awaited > 0 {
+		urgencyS += overS * overS
 	}
-	return starvedS*starvedS + d.latenessS()*min(d.ShortTurnBoost, (t.earlier+t.bytes+1)/(t.bytes+1))
+	return urgencyS
 }
 
 // cause judges by the most urgent want.

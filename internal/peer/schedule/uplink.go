@@ -12,40 +12,49 @@ const (
 	// unackedS is how long a neighbour may leave a flight unacknowledged before it gets no more.
 	unackedS = 2.0
 	// receiptJitterS is how much receipts may bunch on their way back.
-	receiptJitterS = 0.08
+	receiptJitterS = 0.2
 	// firstWindow chunks may be in flight until the uplink has carried a few times that.
 	firstWindow = 16
 	// heldSpanS is for how long a network's use of the window counts against it.
-	heldSpanS = 10.0
+	heldSpanS = 20.0
+	// A transport that paces itself is handed handedS of the uplink at a time, and at least handedBatches.
+	handedS       = 0.1
+	handedBatches = 2.5
 )
 
 // uplink lets just enough into the network to fill this node's link, so that
-// the queue forms in the node, where it can be ordered.
+// the queue forms in the node, where it can be ordered. It has one window over all connections.
 //
-// There are two ways in. A window over all connections opens as receipts come, and finds out when the link is faster than
-// was thought. But slow receivers can fill a window while the link idles, so a clock also admits a little less than the capacity.
+// Where the transport paces itself to the link, a flight leaves the window once it has been written. Elsewhere a write may only
+// fill a buffer, so a flight stays until its receipt comes, and the window is sized by the measured capacity. Slow receivers
+// can fill that window while the link idles, so a clock also admits flights, as fast as the link is known to carry them.
 type uplink struct {
 	*state
 	gauge
-	rttS     float64   // typical of the receivers
+	proven   bool    // flights have queued since the capacity last leapt, so it is the link's and not just the demand's
+	leaptTo  float64 // the capacity after that leap
+	rttS     float64 // typical of the receivers
+	landed   int     // chunks, ever
+	pacedAt  float64 // the transport's bytes a second, or zero if it does not pace
+	busy     meter   // seconds for which chats' asks waited
+	held     meter   // as in share, for all networks
+	nextSend instant // by the clock
+
 	flights  []*flight // oldest first; all that count are here
 	inFlight float64   // bytes in those that count
-	paced    instant   // when the clock next admits a batch
-	blocked  instant   // when an ask was last held back
-	busy     meter     // seconds for which chats' asks waited
-	held     meter     // as in share, for all networks
-	proven   bool
-	provenAt float64
-	chunks   int // that have landed
+}
+
+func newUplink(s *state) uplink {
+	return uplink{state: s, gauge: newGauge(receiptJitterS), rttS: unknownRTTS, busy: meter{spanS: 1}, held: meter{spanS: heldSpanS}}
 }
 
 // flight is one batch of chunks that has been sent and not acknowledged.
 type flight struct {
-	payer   *share
 	at      instant
 	chunks  int
 	bytes   float64
-	full    bool
+	payer   *share
+	written bool
 	counted bool // against the window
 }
 
@@ -55,63 +64,77 @@ func (s *state) batchFor(rate, chunkBytes float64) int {
 	return int(max(1, min(1+rate*s.BatchS/chunkBytes, mostBatch, maxBatchBytes/chunkBytes)))
 }
 
+// window returns the bytes that may be in flight.
 func (u *uplink) window() float64 {
-	least := max(1.5*float64(u.batchFor(u.peak, u.chunkBytes)), firstWindow-float64(u.chunks)/4)
-	gain := 1.0
-	if !u.proven {
-		gain = u.StartGain
+	batch := float64(u.batchFor(u.peak, u.chunkBytes)) * u.chunkBytes
+	if u.pacedAt > 0 {
+		return max(u.pacedAt*handedS, handedBatches*batch)
 	}
-	return max(gain*u.peak*(u.WindowTrips*u.rttS+u.WindowS), least*u.chunkBytes)
+	bytes := u.peak * (u.WindowTrips*u.rttS + u.WindowS)
+	if !u.proven {
+		bytes *= u.StartGain
+	}
+	return max(bytes, 1.5*batch, (firstWindow-float64(u.landed)/4)*u.chunkBytes)
 }
 
-// open reports whether a batch may be sent now.
-func (u *uplink) open() bool {
-	for len(u.flights) > 0 && (!u.flights[0].counted || u.now.since(u.flights[0].at) > unackedS) {
+// admits reports whether a batch may be sent now. If not, it returns when one may be even if no receipt comes.
+func (u *uplink) admits() (ok bool, retry instant) {
+	u.pacedAt = u.Facts.PacedBytesPerS()
+	window, patienceS := u.window(), unackedS
+	if u.pacedAt > 0 { // a write that takes longer is held up by its receiver
+		patienceS = min(patienceS, 2*window/u.pacedAt)
+	}
+	for len(u.flights) > 0 && (!u.flights[0].counted || u.now.since(u.flights[0].at) >= patienceS) {
 		u.discount(u.flights[0])
 		u.flights = u.flights[1:]
 	}
-	if u.FullHold < 100 {
-		holdS := u.FullHold * (u.WindowTrips*u.rttS + u.WindowS)
-		for _, f := range u.flights {
-			if u.now.since(f.at) < holdS {
-				break
-			}
-			if f.full {
-				u.discount(f)
-			}
-		}
+	switch {
+	case u.inFlight < window || len(u.flights) == 0:
+		return true, u.now
+	case u.pacedAt == 0 && u.inFlight < u.PacedWindows*window:
+		return u.now >= u.nextSend, u.nextSend
+	default:
+		return false, u.flights[0].at.plus(patienceS)
 	}
-	if window := u.window(); u.inFlight < window || (u.now >= u.paced && u.inFlight < u.PaceWindows*window) {
-		return true
-	}
-	u.blocked = u.now
-	return false
 }
 
+// discount takes a flight out of the window, and charges its network for the room that it took.
+// The least charge is that of a prompt flight, or receipts sent early would make chunks free.
 func (u *uplink) discount(f *flight) {
 	if f.counted {
 		f.counted = false
-		held := f.bytes * u.now.since(f.at)
+		u.inFlight = max(0, u.inFlight-f.bytes)
+		held := f.bytes * max(u.now.since(f.at), u.WindowS)
 		f.payer.held.add(u.now, held)
 		u.held.add(u.now, held)
-		u.inFlight = max(0, u.inFlight-f.bytes)
 	}
 }
 
 func (u *uplink) launch(n *neighbour, chunks int, bytes float64) {
-	f := &flight{full: n.full, payer: n.share, at: u.now, chunks: chunks, bytes: bytes, counted: true}
+	f := &flight{at: u.now, chunks: chunks, bytes: bytes, payer: n.share, counted: true}
 	u.flights, n.flights = append(u.flights, f), append(n.flights, f)
 	u.inFlight += bytes
-	if u.OracleUp {
-		u.peak = u.TrueUp
-	}
-	u.rttS += (min(n.rttS, 1) - u.rttS) / 8
+	u.rttS += (min(n.rttS, mostRTTS) - u.rttS) / 8
 	if u.peak == 0 {
-		u.paced = u.now.plus(unackedS)
+		u.nextSend = u.now.plus(unackedS)
 		return
 	}
-	sendS := bytes / (u.PaceShare * u.peak)
-	u.paced = min(max(u.paced, u.now.plus(-0.01)).plus(sendS), u.now.plus(max(sendS, u.window()/u.peak)))
+	// The clock makes up for a late wake-up, and never runs more than a window ahead.
+	const lateS = 0.01
+	sendS := bytes / u.peak
+	u.nextSend = min(max(u.nextSend, u.now.plus(-lateS)).plus(sendS), u.now.plus(max(sendS, u.window()/u.peak)))
+}
+
+// written notes that the transport has taken the next of a neighbour's flights.
+func (u *uplink) written(n *neighbour) {
+	i := slices.IndexFunc(n.flights, func(f *flight) bool { return !f.written })
+	if i < 0 {
+		return
+	}
+	n.flights[i].written = true
+	if u.pacedAt > 0 {
+		u.discount(n.flights[i])
+	}
 }
 
 // land takes a neighbour's latest receipt. If its downlink is full, any delay may be its own.
@@ -120,28 +143,32 @@ func (u *uplink) land(n *neighbour, full bool) {
 		f := n.flights[0]
 		n.flights = slices.Delete(n.flights, 0, 1)
 		n.acked += uint64(f.chunks)
-		u.chunks += f.chunks
+		u.landed += f.chunks
 		u.discount(f)
-		u.errorS = u.ErrorS
-		before := u.peak
 		u.add(u.now, max(n.landed, f.at.plus(n.rttS)), f.bytes)
 		n.landed = u.now
-		if u.peak > 1.3*u.provenAt && u.peak > before {
-			u.proven, u.provenAt = false, u.peak
-		}
-		if !full {
-			u.doubt(f, u.now.since(f.at)-n.rttS)
-		}
+		u.revise(f, u.now.since(f.at)-n.rttS, full)
 	}
 }
 
-// doubt lowers the capacity towards the rate at hand if a flight has queued for longer than the window
-// explains. An uplink that is thought faster than it is loses the power to choose whom it serves.
-func (u *uplink) doubt(f *flight, queuedS float64) {
-	rate := u.recent.rate(u.now)
-	u.proven = u.proven || (rate > 0.5*u.peak && queuedS > 0.6*u.window()/u.peak)
-	if rate < u.peak && queuedS > u.LateFactor*u.window()/u.peak {
-		u.peak *= math.Pow(rate/u.peak, min(1, f.bytes/rate)/2)
+// revise corrects the capacity by how long a flight has queued. An uplink that
+// is thought faster than it is loses the power to choose whom it serves.
+func (u *uplink) revise(f *flight, queuedS float64, full bool) {
+	const leap, longQueue, overlongQueue = 1.3, 0.6, 1.5 // the last two in windows
+	if u.peak > leap*u.leaptTo {
+		u.proven, u.leaptTo = false, u.peak
+	}
+	rate, queue := u.recent.rate(u.now), queuedS*u.peak/u.window()
+	switch {
+	case u.pacedAt > 0:
+		if u.load() > u.BusyLoad { // the transport's rate follows the link's only while that is full
+			u.peak, u.leaptTo, u.proven = u.pacedAt, u.pacedAt, true
+		}
+	case !full:
+		u.proven = u.proven || (queue > longQueue && rate > u.peak/2)
+		if queue > overlongQueue && rate < u.peak {
+			u.peak *= math.Pow(rate/u.peak, min(1, f.bytes/rate)/2)
+		}
 	}
 }
 
@@ -152,26 +179,16 @@ func (u *uplink) forget(n *neighbour) {
 	}
 }
 
-// report returns the capacity as measured so far, and the share of it that is in use.
-func (u *uplink) report() (upBytesPerS int64, load float64) {
-	return int64(u.estimate()), u.load()
-}
+// load returns the share of the last second or so for which chats' asks had to wait.
+func (u *uplink) load() float64 { return min(1, u.busy.rate(u.now)) }
 
-// estimate returns the capacity to tell others of, or zero while it has hardly been tried.
+// estimate returns the capacity to tell others of, or zero if nothing has been sent.
+// Until it is proven, it errs on the high side, so that it is put to the test.
 func (u *uplink) estimate() float64 {
-	switch {
-	case u.OracleUp:
-		return u.TrueUp
-	case u.proven || u.peak == 0:
+	if u.proven || u.peak == 0 {
 		return u.peak
 	}
 	return max(1.5*u.peak, u.ordinary())
 }
 
-func (u *uplink) load() float64 { return min(1, u.busy.rate(u.now)) }
-
-func (u *uplink) pass(until instant, backlogged bool) {
-	if backlogged {
-		u.busy.add(until, min(until.since(u.now), 1))
-	}
-}
+func (u *uplink) report() (upBytesPerS int64, load float64) { return int64(u.estimate()), u.load() }

@@ -7,6 +7,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
+// classes is the number of classes. As a want's class, it means that there is no reason to fetch it.
 const classes = wire.ClassExtra + 1
 
 // want is a slice that this node is fetching.
@@ -20,18 +21,17 @@ type want struct {
 
 	// A slice is wanted because somebody waits for it, because it is likely, or for neighbours' sake.
 	claims  [classes]int // callers of Want
-	errand  errand
-	transit bool // it is kept only in memory, to be passed on
-	served  instant
+	favour  favour
 	class   wire.Class // the most urgent of those reasons
+	transit bool       // it is kept only in memory, to be passed on
 
-	opened   bool    // its chunk hashes are here
-	began    instant // when it was last given a more urgent reason
-	gained   instant // when have last grew
-	listed   bool
-	handedOn bool
-	wished   bool
-	retried  bool // chunks were lost to a bad or vanished source
+	opened  bool    // its chunk hashes are here
+	queued  bool    // it is in wantList.unasked
+	wished  bool    // a neighbour has been asked to relay it
+	retried bool    // chunks were lost to a bad or vanished source
+	began   instant // when it was last given a more urgent reason
+	gained  instant // when have last grew
+	served  instant // when a chunk of it was last uploaded
 
 	survey
 	search search
@@ -41,6 +41,7 @@ func (w *want) missing() manifest.ChunkSet { return w.all.Minus(w.have) }
 func (w *want) unasked() manifest.ChunkSet { return w.missing().Minus(w.asked) }
 func (w *want) awaited() bool              { return w.class == wire.ClassDemand }
 func (w *want) claimed() bool              { return w.claims != [classes]int{} }
+func (w *want) guessed() bool              { return !w.claimed() && w.favour == noFavour }
 
 func (w *want) bytes(chunks manifest.ChunkSet) float64 { return float64(chunks.Len()) * w.chunkBytes }
 
@@ -51,7 +52,44 @@ func (w *want) idleS(now instant) float64 { return now.since(max(w.began, w.gain
 type wantList struct {
 	order   []*want
 	byRef   map[manifest.Ref]*want
-	awaited int // wants that a chat is waiting for
+	unasked [classes][]*want // those that may have chunks which nobody has been asked for, in order
+	awaited int              // wants that a chat is waiting for
+	guesses int              // wants that are only likely, as of the last plan or later
+}
+
+// queue lists a want as having chunks to ask for.
+func (l *wantList) queue(w *want) {
+	if !w.queued && w.class < classes {
+		w.queued, l.unasked[w.class] = true, append(l.unasked[w.class], w)
+	}
+}
+
+// requeue brings the lists and counts up to date with the order.
+func (l *wantList) requeue() {
+	l.guesses = 0
+	for class := range l.unasked {
+		l.unasked[class] = l.unasked[class][:0]
+	}
+	for _, w := range l.order {
+		w.queued = false
+		if !w.unasked().Empty() {
+			l.queue(w)
+		}
+		if w.guessed() {
+			l.guesses++
+		}
+	}
+}
+
+func (l *wantList) setClass(w *want, class wire.Class) {
+	if w.awaited() {
+		l.awaited--
+	}
+	w.class, w.queued = class, false
+	if w.awaited() {
+		l.awaited++
+	}
+	l.queue(w)
 }
 
 // open returns the want for a missing slice, making it if need be. The caller must give it a reason, and classify it.
@@ -61,21 +99,22 @@ func (d *downloader) open(m *model, index uint32) *want {
 		return w
 	}
 	slice := d.Facts.Slice(ref)
-	w := &want{
-		ref: ref, model: m, class: classes,
-		all: manifest.ChunkRange(0, slice.Chunks()), chunkBytes: float64(slice.Bytes) / float64(slice.Chunks()),
-	}
+	w := &want{ref: ref, model: m, class: classes, all: manifest.ChunkRange(0, slice.Chunks()), chunkBytes: meanChunkBytes(slice)}
 	m.wanted.add(index)
 	d.wants.byRef[ref] = w
 	d.wants.order = append(d.wants.order, w)
 	return w
 }
 
-// reason returns the most urgent class that a want has a reason for, or classes if it has none.
+func meanChunkBytes(slice manifest.Slice) float64 {
+	return float64(slice.Bytes) / float64(slice.Chunks())
+}
+
+// reason returns the most urgent class that a want has a reason for.
 func (d *downloader) reason(w *want) wire.Class {
 	class := classes
 	switch index := w.ref.Index; {
-	case w.errand != noErrand, w.model.sure.has(index) && d.turn.open > 0:
+	case w.favour != noFavour, w.model.sure.has(index) && d.turn.inProgress():
 		class = wire.ClassPrefetch
 	case w.model.likely.has(index):
 		class = wire.ClassExtra
@@ -88,34 +127,27 @@ func (d *downloader) reason(w *want) wire.Class {
 
 // classify gives a want the class that its reasons call for, and drops it if it has none.
 func (d *downloader) classify(w *want) {
-	switch class := d.reason(w); class {
-	case classes:
+	switch class := d.reason(w); {
+	case class == classes, w.transit && w.favour == noFavour: // even if it is likely: memory never reaches the disk
 		d.drop(w)
-	case w.class:
-	default:
+	case class != w.class:
 		if class < w.class {
 			w.began, w.search.retry = d.now, 0
 		}
-		d.setClass(w, class)
-		w.listed = false
-		d.list(w)
+		d.wants.setClass(w, class)
 		d.reclass(w)
 	}
 }
 
-func (d *downloader) setClass(w *want, class wire.Class) {
-	if w.awaited() {
-		d.wants.awaited--
-	}
-	w.class = class
-	if w.awaited() {
-		d.wants.awaited++
+func (d *downloader) classifyAll() {
+	for _, w := range slices.Backward(d.wants.order) {
+		d.classify(w)
 	}
 }
 
 func (d *downloader) drop(w *want) {
 	d.cancel(w, w.asked)
-	d.setClass(w, classes)
+	d.wants.setClass(w, classes)
 	w.model.wanted.remove(w.ref.Index)
 	delete(d.wants.byRef, w.ref)
 	d.wants.order = without(d.wants.order, w)

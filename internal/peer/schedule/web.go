@@ -38,7 +38,7 @@ func (d *downloader) usesWeb(w *want) bool {
 		return false // whoever wished for it can ask the server itself
 	case d.SeedOnly || w.lastResort:
 		return true
-	case w.errand != noErrand && !w.claimed():
+	case w.favour != noFavour && !w.claimed():
 		return false
 	case w.class == wire.ClassRepair || (w.class == wire.ClassExtra && d.role == wire.Donor):
 		return h.lookups > 0 && w.holders() == 0
@@ -47,7 +47,7 @@ func (d *downloader) usesWeb(w *want) bool {
 		return !(w.claimed() && unstarted && mayBeHeld)
 	case !w.missing().Minus(w.nearby).Empty():
 		return true
-	case w.awaited() && w.bytes(w.missing()) > w.uplinks*(d.downlinkS+d.SlackS):
+	case w.awaited() && w.bytes(w.missing()) > w.uplinks*(d.downlinkS+slackS):
 		return true
 	default:
 		return d.webTrial.allows(d.now, d.link.bytes)

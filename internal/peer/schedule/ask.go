@@ -1,0 +1,110 @@
+package schedule
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// ask is a standing ask for some chunks.
+type ask struct {
+	want   *want
+	class  wire.Class
+	chunks manifest.ChunkSet
+	at     instant
+}
+
+// ask asks a source for chunks that nobody has been asked for.
+func (d *downloader) ask(n *neighbour, w *want, chunks manifest.ChunkSet) {
+	if len(n.asks) == 0 {
+		n.paceBytes, n.paceS = d.rate(n)*priorS, priorS
+		n.owing = d.now.plus(n.rttS)
+	}
+	a := ask{w, w.class, chunks, d.now}
+	n.asks = append(n.asks, a)
+	n.sortAsks()
+	n.pending += w.bytes(chunks)
+	n.ordered += uint64(chunks.Len())
+	d.link.book(a, w.bytes(chunks))
+	w.asked = w.asked.Union(chunks)
+	n.request.Asks = append(n.request.Asks, wire.Ask{Ref: w.ref, Chunks: chunks, Class: w.class, Hashes: !w.opened, Holders: w.holders()})
+	d.touch(n)
+}
+
+func (n *neighbour) sortAsks() {
+	slices.SortStableFunc(n.asks, func(a, b ask) int { return cmp.Compare(a.class, b.class) })
+}
+
+// reclass tells the sources that have been asked for a want of its new class.
+func (d *downloader) reclass(w *want) {
+	if w.asked.Empty() {
+		return
+	}
+	for _, n := range d.neighbours {
+		found := false
+		for i := range n.asks {
+			if a := &n.asks[i]; a.want == w {
+				d.link.book(*a, -w.bytes(a.chunks))
+				a.class, found = w.class, true
+				d.link.book(*a, w.bytes(a.chunks))
+			}
+		}
+		if found {
+			n.sortAsks()
+			n.request.Asks = append(n.request.Asks, wire.Ask{Ref: w.ref, Class: w.class})
+			d.touch(n)
+		}
+	}
+}
+
+// settle forgets that a source was asked for these chunks, and returns the ones that it was.
+func (d *downloader) settle(n *neighbour, w *want, chunks manifest.ChunkSet) (settled manifest.ChunkSet) {
+	kept := n.asks[:0]
+	for _, a := range n.asks {
+		if a.want == w {
+			done := a.chunks.Intersect(chunks)
+			d.link.book(a, -w.bytes(done))
+			settled, a.chunks = settled.Union(done), a.chunks.Minus(done)
+		}
+		if !a.chunks.Empty() {
+			kept = append(kept, a)
+		}
+	}
+	clear(n.asks[len(kept):])
+	n.asks, n.pending = kept, n.pending-w.bytes(settled)
+	if len(kept) == 0 {
+		n.pending = 0 // exactly
+	}
+	w.asked = w.asked.Minus(settled)
+	return settled
+}
+
+// takeBack cancels one source's asks for these chunks.
+func (d *downloader) takeBack(n *neighbour, w *want, chunks manifest.ChunkSet) {
+	taken := d.settle(n, w, chunks)
+	if taken.Empty() {
+		return
+	}
+	// Cancels are applied before asks, so an ask not yet sent must shrink.
+	for i := range n.request.Asks {
+		if a := &n.request.Asks[i]; a.Ref == w.ref {
+			a.Chunks = a.Chunks.Minus(taken)
+		}
+	}
+	n.request.Cancels = append(n.request.Cancels, wire.Ask{Ref: w.ref, Chunks: taken})
+	d.touch(n)
+}
+
+// cancel cancels all asks for these chunks.
+func (d *downloader) cancel(w *want, chunks manifest.ChunkSet) {
+	for _, n := range d.neighbours {
+		if w.asked.Intersect(chunks).Empty() {
+			return
+		}
+		if n.pending > 0 {
+			d.takeBack(n, w, chunks)
+		}
+	}
+}

@@ -1,0 +1,109 @@
+package schedule
+
+import (
+	"maps"
+	"math"
+	"net/netip"
+	"slices"
+
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// Requesters are ranked on their own word, and identities are free. Two limits therefore hold whatever they claim,
+// and both go by network: each that is waiting gets a small share, and one that takes much gives way to those that take little.
+// Equal shares would be safer still, but they double the slowest honest turns, because no chat could catch up.
+
+// shareMemoryS is how long a network's account outlasts its last ask, so that it gains nothing by dialling again.
+const shareMemoryS = 120.0
+
+// share is the account of one network, or of one kind of copying.
+type share struct {
+	due    float64 // it goes first once the uplink has sent this many bytes in all
+	active instant // when it last had an ask waiting
+	held   meter   // bytes times the seconds for which they were in the window
+}
+
+// shares guarantees each account a least part of the uplink.
+type shares struct {
+	*state
+	networks map[netip.Prefix]*share
+	copying  [classes]share
+	waiting  int     // networks with a chat's ask here
+	bytes    float64 // ever sent
+}
+
+func newShares(s *state) shares { return shares{state: s, networks: map[netip.Prefix]*share{}} }
+
+// of returns the account that an ask is served from, and its part of the uplink.
+func (s *shares) of(n *neighbour, class wire.Class) (*share, float64) {
+	switch class {
+	case wire.ClassRepair:
+		return &s.copying[class], s.RepairShare
+	case wire.ClassExtra:
+		return &s.copying[class], s.LeastShare
+	default:
+		return n.share, s.LeastShare / float64(max(s.waiting, 1))
+	}
+}
+
+func (s *shares) owed(account *share) bool { return account.due <= s.bytes }
+
+// activate takes a new ask. An account saves nothing up while it has none.
+func (s *shares) activate(n *neighbour, class wire.Class) {
+	n.share = s.networks[n.network]
+	if n.share == nil {
+		n.share = &share{held: meter{spanS: heldSpanS}}
+		s.networks[n.network] = n.share
+	}
+	account, part := s.of(n, class)
+	if s.now.since(account.active) > s.StaleAskS {
+		account.due = s.bytes + s.chunkBytes/part
+	}
+	account.active = s.now
+}
+
+func (s *shares) charge(n *neighbour, class wire.Class, bytes float64) {
+	account, part := s.of(n, class)
+	account.due = s.bytes + bytes/part
+	s.bytes += bytes
+}
+
+// tend counts the networks that are waiting, and forgets those that have long stopped.
+func (s *shares) tend(requesters []*neighbour) {
+	s.waiting = 0
+	for _, n := range requesters {
+		for _, q := range n.queue {
+			account, _ := s.of(n, q.Class)
+			if account == n.share && account.active != s.now {
+				s.waiting++
+			}
+			account.active = s.now
+		}
+	}
+	maps.DeleteFunc(s.networks, func(_ netip.Prefix, account *share) bool { return s.now.since(account.active) > shareMemoryS })
+}
+
+// heavy reports whether a requester's network has lately had more than HeavyShare of the window.
+func (u *uploader) heavy(n *neighbour) bool {
+	return n.share.held.rate(u.now) > u.HeavyShare*u.link.held.rate(u.now)
+}
+
+// curbsHeavy reports whether the heavy networks are to give way now. They are if together they have most of the window, and one
+// claims to be far later than a light one that is waiting. An honest crowd's lateness evens out, and the chat at the front of a new
+// model may need half of the seed. A smaller lie costs the light one no more than HeavyGapS.
+func (u *uploader) curbsHeavy() bool {
+	var heavy []*share // few, since each has HeavyShare
+	lightS, heavyS, held := math.Inf(1), 0.0, 0.0
+	for _, n := range u.requesters {
+		switch {
+		case u.heavy(n):
+			heavyS = max(heavyS, n.urgencyS)
+			if !slices.Contains(heavy, n.share) {
+				heavy, held = append(heavy, n.share), held+n.share.held.rate(u.now)
+			}
+		case n.queue[0].Class == wire.ClassDemand && !u.backedUp(n):
+			lightS = min(lightS, n.urgencyS)
+		}
+	}
+	return heavyS > lightS+u.HeavyGapS && held > u.HeavyTotal*u.link.held.rate(u.now)
+}
