@@ -29,7 +29,7 @@ func (id *identity) lateRequest(slices int, received uint64) wire.Message {
 	r := &wire.Request{Received: received, UrgencyMs: 3_600_000, UpBytesPerS: boundless, Batch: manifest.MaxChunks}
 	for range slices {
 		ref := id.model.Ref(rand.IntN(id.model.Len()))
-		r.Asks = append(r.Asks, wire.Ask{Ref: ref, Chunks: manifest.ChunkRange(0, chunksPerSlice), Class: wire.ClassDemand, Spread: true})
+		r.Asks = append(r.Asks, wire.Ask{Ref: ref, Chunks: manifest.ChunkRange(0, chunksPerSlice), Class: wire.ClassDemand})
 	}
 	return r
 }
