@@ -70,64 +70,6 @@ func (n *node) run() {
 	}
 }
 
-// fetch is a wait for some slices.
-type fetch struct {
-	class    wire.Class
-	missing  []manifest.Ref
-	progress time.Duration
-	done     func(ok bool) // nil once it is over
-}
-
-// fetch calls done when the slices are on the disk, or cannot be had.
-func (n *node) fetch(class wire.Class, refs []manifest.Ref, done func(ok bool)) *fetch {
-	f := &fetch{class: class, progress: n.w.now, done: done}
-	for _, ref := range refs {
-		if !n.disk.has(ref) {
-			n.want(ref, class)
-			f.missing = append(f.missing, ref)
-			n.fetches[ref] = append(n.fetches[ref], f)
-		}
-	}
-	if len(f.missing) == 0 {
-		n.endFetch(f, true)
-	} else {
-		n.watch(f)
-	}
-	return f
-}
-
-// hearten notes progress in the fetches of a slice.
-func (n *node) hearten(ref manifest.Ref) {
-	for _, f := range n.fetches[ref] {
-		f.progress = n.w.now
-	}
-}
-
-// watch fails a fetch that has gone too long without progress.
-func (n *node) watch(f *fetch) {
-	n.after(f.progress+patience-n.w.now, func() {
-		switch {
-		case f.done == nil:
-		case n.w.now-f.progress >= patience:
-			n.endFetch(f, false)
-		default:
-			n.watch(f)
-		}
-	})
-}
-
-func (n *node) endFetch(f *fetch, ok bool) {
-	done, missing := f.done, f.missing
-	f.done, f.missing = nil, nil
-	for _, ref := range missing {
-		n.unwant(ref, f.class)
-		n.fetches[ref] = slices.DeleteFunc(n.fetches[ref], func(g *fetch) bool { return g == f })
-	}
-	if done != nil {
-		done(ok)
-	}
-}
-
 // open makes room for a slice, and reports whether that worked. A chatter gives up
 // its oldest experts for one that is needed. Otherwise the fetches of the slice fail.
 func (n *node) open(ref manifest.Ref, needed bool) bool {

@@ -61,7 +61,7 @@ func (n *node) receive(s *socket, payload any) {
 		n.store(from, m)
 	case wire.Message:
 		if r, ok := m.(*wire.Refuse); ok && r.Busy && s.far.owner.Role == scenario.Seed {
-			n.hearten(r.Ref)
+			n.hearten(r.Ref, (*fetch).seedBusy)
 		}
 		n.overhear(s, m)
 		n.sched.Receive(from, m)
@@ -84,9 +84,6 @@ func (n *node) store(from wire.PeerID, f *frame) {
 		}
 	}
 	kept := n.opened[f.ref]
-	if kept {
-		n.hearten(f.ref)
-	}
 	whole := kept && n.put(f.ref, f.chunks)
 	n.sched.Arrived(from, f.ref, f.chunks, f.heldMs, kept)
 	if whole {
@@ -150,7 +147,6 @@ func (n facts) Self() wire.Peer                       { return n.self }
 func (n facts) Slices(id manifest.ModelID) int        { return n.w.models[id].Len() }
 func (n facts) Slice(ref manifest.Ref) manifest.Slice { return n.w.slice(ref) }
 func (n facts) Has(ref manifest.Ref) bool             { return n.disk.has(ref) }
-func (n facts) Fits(bytes int64) bool                 { return n.disk.freeBytes() >= 2*bytes }
 func (n facts) PacedBytesPerS() float64               { return 0 }
 func (n facts) IsSeed(id wire.PeerID) bool            { return n.w.host(id).Role == scenario.Seed }
 func (n facts) Reaches(p wire.Peer) bool              { return n.reaches(p) }

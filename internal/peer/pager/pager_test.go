@@ -179,8 +179,8 @@ func TestPrefetchingLastsFromATurnsFirstMissToItsEnd(t *testing.T) {
 	p := s.pager(t)
 	end := p.Turn()
 	acquire(t, p, 1)()
-	if got := <-s.listed; len(got) != 2 || got[0].Index != 5 {
-		t.Errorf("prefetching %v, want the slice that all use first", got)
+	if got := <-s.listed; len(got) != 1 || got[0].Index != 5 {
+		t.Errorf("prefetching %v, want only the slice that most chats use", got)
 	}
 	if end(); len(s.listed) != 1 || <-s.listed != nil {
 		t.Error("prefetching outlived the turn")

@@ -122,6 +122,7 @@ func (s *Scheduler) Gained(ref manifest.Ref) {
 func (s *Scheduler) Lost(ref manifest.Ref, left manifest.ChunkSet) {
 	if m := s.modelOf(ref); m != nil {
 		m.held.remove(ref.Index)
+		s.gossip.retract(m, ref.Index)
 	}
 	if w := s.download.wants.byRef[ref]; w != nil && !w.have.Minus(left).Empty() {
 		w.have, w.retried = w.have.Intersect(left), true

@@ -82,6 +82,15 @@ func (g *gossip) heard(n *neighbour, news *wire.Have) {
 	}
 }
 
+// retract notes that a slice is lost, so that it is news again if it comes back.
+func (g *gossip) retract(m *model, index uint32) {
+	for _, n := range g.neighbours {
+		if v := n.view(m); v != nil {
+			v.told.remove(index)
+		}
+	}
+}
+
 // announce sends news by itself, and returns when it next has some to send.
 func (g *gossip) announce() instant {
 	if !slices.ContainsFunc(g.models, func(m *model) bool { return m.changed > g.told }) {

@@ -133,7 +133,7 @@ func (d *downloader) survey(w *want) {
 		}
 	}
 	w.supply = supply
-	w.lastResort = w.lastResort || (stalled && w.supply < w.chunkBytes)
+	w.lastResort = w.lastResort || (stalled && (w.supply < w.chunkBytes || w.idleS(d.now) > circuitS))
 	for _, n := range d.seeds {
 		count(n, d.offer(n, w).Intersect(missing))
 	}

@@ -40,7 +40,11 @@ func (d *downloader) expect(m *model, demand []wire.Demand) {
 // forecast sorts a model's slices by the chance that this node's chat will use them. If a typical
 // chat does without a slice with chance q, then one that is r times as long does so with chance q^r.
 func (d *downloader) forecast(m *model) {
-	length := min(1, replyGrowth*m.chatLength())
+	length := replyGrowth * m.chatLength()
+	if !d.turn.inProgress() {
+		length *= 2 // by the end of the next turn
+	}
+	length = min(length, 1)
 	sure, likely := math.Pow(1-d.SureChance, 1/length), math.Pow(1-d.LikelyChance, 1/length)
 	clear(m.sure)
 	clear(m.likely)
