@@ -39,11 +39,13 @@ With --json it does not chat. It prints one line that describes the swarm, and s
 		Example: "  kestrel demo\n  kestrel demo --stay --file models/fledgling.gguf",
 		Args:    takes(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
-			if cfg.Program, err = os.Executable(); err != nil {
+			cfg.Program, err = os.Executable()
+			if err != nil {
 				return err
 			}
 			if cfg.Dir == "" {
-				if cfg.Dir, err = os.MkdirTemp("", "kestrel-demo-"); err != nil {
+				cfg.Dir, err = os.MkdirTemp("", "kestrel-demo-")
+				if err != nil {
 					return err
 				}
 				defer os.RemoveAll(cfg.Dir)

@@ -31,7 +31,8 @@ can be trusted. Volunteers could lie about each other, so look at both before yo
 			var within netip.Prefix
 			if len(args) > 0 {
 				var ok bool
-				if within, ok = parseNetwork(args[0]); !ok {
+				within, ok = parseNetwork(args[0])
+				if !ok {
 					return fmt.Errorf("%q is not a network such as 198.51.100.0/24", args[0])
 				}
 			}

@@ -35,7 +35,8 @@ A change needs the root key.`,
 			}
 			trackers := c.Trackers
 			if add != "" || remove != "" {
-				if trackers, err = changeTrackers(trackers, add, remove); err != nil {
+				trackers, err = changeTrackers(trackers, add, remove)
+				if err != nil {
 					return err
 				}
 				if err := root.explain(root.of(folder).SetTrackers(trackers)); err != nil {

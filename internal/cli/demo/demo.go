@@ -69,12 +69,14 @@ type Node struct {
 // Start publishes a model and starts a tracker, a seed, the donors and a chatter.
 // It returns once the chatter lists the model, which donors may still be copying.
 func Start(ctx context.Context, cfg Config) (_ *Swarm, err error) {
-	if cfg.Dir, err = filepath.Abs(cfg.Dir); err != nil {
+	cfg.Dir, err = filepath.Abs(cfg.Dir)
+	if err != nil {
 		return nil, err
 	}
 	s := &Swarm{cfg: cfg, File: filepath.Join(cfg.Dir, modelFolder, "synth.gguf")}
 	if cfg.File != "" {
-		if s.File, err = filepath.Abs(cfg.File); err != nil {
+		s.File, err = filepath.Abs(cfg.File)
+		if err != nil {
 			return nil, err
 		}
 		model, err := gguf.OpenModel(s.File)
@@ -83,7 +85,8 @@ func Start(ctx context.Context, cfg Config) (_ *Swarm, err error) {
 		}
 		model.Close()
 	}
-	if s.lock, err = node.Lock(cfg.Dir); err != nil {
+	s.lock, err = node.Lock(cfg.Dir)
+	if err != nil {
 		return nil, err
 	}
 	if err := s.start(ctx); err != nil {
@@ -116,7 +119,8 @@ func (s *Swarm) start(ctx context.Context) (err error) {
 	}
 
 	s.cfg.Step(fmt.Sprintf("Starting a tracker, a seed, %d donors and a chatter", Donors))
-	if s.tether, s.tetherEnd, err = os.Pipe(); err != nil {
+	s.tether, s.tetherEnd, err = os.Pipe()
+	if err != nil {
 		return err
 	}
 	if err := s.spawn(ctx, wire.Tracker, "tracker", "tracker", "--listen", addr, "--new-swarm", "--unpaced"); err != nil {
