@@ -24,7 +24,7 @@ func FuzzPeers(f *testing.F) {
 		in := &choices{input[:min(len(input), 4000)]}
 		self := wire.Peer{Role: pick(in, wire.Chatter, wire.Donor, wire.Seed), Reach: wire.ReachDialable}
 		n := newNode(t, self, 1, false)
-		n.noRoom = in.flag()
+		n.noRoom, n.paced = in.flag(), in.flag()
 		n.gain(0)
 		holder, asker := n.addPeer("holder"), n.addPeer("asker")
 		var strangers []*peer

@@ -40,6 +40,7 @@ type node struct {
 	agenda     map[time.Time][]func()
 	uplink     pipe
 	peers      []*peer
+	paced      bool // its transport knows the uplink's rate, and takes weights no faster
 	noTracker  bool
 	noRoom     bool // for others' sake
 	chatting   bool
@@ -177,8 +178,11 @@ func (n *node) Upload(to wire.PeerID, a wire.Ask, _ int) {
 	if a.Ref.Model != model || a.Ref.Index >= modelSlices || a.Chunks.Empty() || !a.Chunks.Minus(n.chunks[a.Ref.Index]).Empty() {
 		n.t.Fatalf("an upload of chunks that are not here: %+v", a)
 	}
-	arrives := n.uplink.carry(n.now, a.Chunks.Len()).Add(oneWay)
-	p.later(arrives.Sub(n.now), func() { p.take(a) })
+	takes := n.uplink.carry(n.now, a.Chunks.Len()).Sub(n.now)
+	if n.paced {
+		p.later(takes, func() { n.Written(to) })
+	}
+	p.later(takes+oneWay, func() { p.take(a) })
 }
 
 func (n *node) Dial(to wire.Peer, allowRelay bool) {
@@ -252,9 +256,15 @@ func (n *node) Discover(_ manifest.ModelID, most int) {
 // The methods of schedule.Facts.
 
 func (n *node) Self() wire.Peer          { return n.self }
-func (n *node) PacedBytesPerS() float64  { return 0 }
 func (n *node) Fits(int64) bool          { return !n.noRoom }
 func (n *node) Reaches(p wire.Peer) bool { return n.self.Reach.Meets(p.Reach) }
+
+func (n *node) PacedBytesPerS() float64 {
+	if n.paced {
+		return float64(n.uplink.chunksPerS * chunkBytes)
+	}
+	return 0
+}
 
 func (n *node) Has(r manifest.Ref) bool {
 	n.Slice(r)

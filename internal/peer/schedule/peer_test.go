@@ -44,10 +44,10 @@ type peer struct {
 
 // peerRecord is what has passed between a peer and the node since it was last cleared.
 type peerRecord struct {
-	dialled, dropped, asked, wished bool
-	gave, took                      int // chunks
-	lacked                          bool
-	referredTo                      []wire.PeerID
+	dialled, dropped, asked, wished, told bool
+	gave, took                            int // chunks
+	lacked                                bool
+	referredTo                            []wire.PeerID
 }
 
 // link is one connection's state, at the peer's end.
@@ -112,6 +112,8 @@ func (p *peer) hear(m wire.Message) {
 		}
 	case *wire.Follow:
 		p.announce()
+	case *wire.Have:
+		p.told = p.told || len(m.Whole) > 0
 	case *wire.Wish:
 		p.grant(m)
 	case *wire.Request:

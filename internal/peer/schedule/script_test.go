@@ -15,14 +15,15 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// TestScripts plays the stories in testdata, each with several seeds. They show what the
-// scheduler decides, in words that no tuning should change. Slices have 40 chunks, and rates
-// are chunks a second: 20 unless given. SLICES is a list such as (0, 3-5). The commands:
+// TestScripts plays the stories in testdata, each with several seeds and on both kinds of transport.
+// They show what the scheduler decides, in words that no tuning should change. Slices have 40
+// chunks, and rates are chunks a second: 20 unless given. SLICES is a list such as (0, 3-5). The commands:
 //
 //	node [role=] [nat=] [has=SLICES] [rate=] [no-tracker] [no-room] [no-help]    begins a story
 //	peer NAME [count=] [role=] [nat=] [network=] [has=SLICES] [rate=] [is=MANNER] [connected] [unlisted] [private] [helps]
 //	change NAME [is=] [rate=] [has=]    connect NAME    disconnect NAME
-//	want slices=SLICES [class=]    unwant slices=SLICES    likely slices=SLICES    lose slices=SLICES
+//	want slices=SLICES [class=]    unwant slices=SLICES    likely slices=SLICES
+//	lose slices=SLICES    gain slices=SLICES
 //	ask NAME slices=SLICES [class=] [waited=]             the peer asks the node
 //	wish NAME [needed=SLICES] [likely=SLICES] for=TIME
 //	run for=TIME
@@ -39,6 +40,7 @@ func TestScripts(t *testing.T) {
 				c := command{t, d}
 				if d.Cmd == "node" {
 					n = c.newNode(seed)
+					n.paced = seed%2 == 1
 					return ""
 				}
 				n.t = t
@@ -120,7 +122,7 @@ func (n *node) obey(c command) string {
 		for range c.number("count", 1) {
 			c.describe(n.addPeer(c.CmdArgs[0].Key))
 		}
-	case "want", "unwant", "likely", "lose":
+	case "want", "unwant", "likely", "lose", "gain":
 		n.chat(c)
 	case "run":
 		n.run(c.duration("for"), never)
@@ -185,6 +187,8 @@ func (n *node) chat(c command) {
 		case "lose":
 			n.whole[index], n.chunks[index] = false, manifest.ChunkSet{}
 			n.Lost(ref(index), manifest.ChunkSet{})
+		case "gain":
+			n.gain(index)
 		case "likely":
 			likely = append(likely, wire.Demand{Index: uint32(index), Asked: 100, Of: 100})
 		}
@@ -192,7 +196,7 @@ func (n *node) chat(c command) {
 	if c.Cmd == "likely" {
 		n.Prefetch(model, likely)
 	}
-	if !n.chatting && n.self.Role == wire.Chatter && c.Cmd != "lose" {
+	if !n.chatting && n.self.Role == wire.Chatter && (c.Cmd == "want" || c.Cmd == "likely") {
 		n.chatting = true
 		n.BeginTurn()
 	}

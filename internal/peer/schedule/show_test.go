@@ -22,6 +22,8 @@ func (n *node) show(c command, what string) string {
 		return n.who(func(p *peer) bool { return p.asked })
 	case "owing": // it has standing asks from the node
 		return n.who(func(p *peer) bool { return p.link != nil && len(p.link.queue) > 0 })
+	case "told": // of whole slices
+		return n.who(func(p *peer) bool { return p.told })
 	case "wished":
 		return n.who(func(p *peer) bool { return p.wished })
 	case "sources":
