@@ -39,7 +39,7 @@ func TestASeedWithDamagedRecordsIsNotHealthy(t *testing.T) {
 	}
 }
 
-// The seed's machine is restored from a backup, and the operator follows the remedy in docs/operating.md.
+// The seed's machine is restored from a backup, and the operator follows the remedy in docs/guide/operate.md.
 func TestAnOldOperatorsFolderIsNoticedAndMended(t *testing.T) {
 	t.Parallel()
 	s := newSwarm(t)

@@ -11,7 +11,7 @@ import (
 	"time"
 )
 
-// catchUp is how long docs/operating.md says that a tracker takes to start giving orders.
+// catchUp is how long docs/guide/operate.md says that a tracker takes to start giving orders.
 const catchUp = 25 * time.Second
 
 // await records how long a condition took to come true.

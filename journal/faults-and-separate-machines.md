@@ -27,7 +27,7 @@ The documents promise more, which only other tests hold:
 | promise | test |
 |---|---|
 | A lying tracker cannot change an answer, even with a forged or an older catalogue | `TestLyingTrackerCannotChangeTheAnswer` |
-| Disk caps, monthly caps and rate caps hold | `TestConcurrentChatsKeepWithinASmallCap`, `TestDonorRestsAtItsMonthlyCap`, [costs.md](costs.md) |
+| Disk caps, monthly caps and rate caps hold | `TestConcurrentChatsKeepWithinASmallCap`, `TestDonorRestsAtItsMonthlyCap`, [costs.md](../docs/reference/costs.md) |
 | With `--no-relay` a volunteer fetches nothing for others | `TestAChatterWithNoRelayFetchesNothingForOthers`, `TestADonorWithNoRelayFetchesNothingForOthers` |
 | A chatter evicts nothing in order to help, and helps with a full disk too | `TestHelpingEvictsNothingFromTheCache`, `TestAVolunteerWithAFullDiskHelpsAndEvictsNothing` |
 | Strangers can neither fill a chatter's disk nor make it download much | `TestAStrangerCannotFillAChattersDisk`, `TestAStrangerWhoTakesNothingCannotMakeAVolunteerDownloadMuch` |
@@ -104,7 +104,7 @@ Each of these was planted with `go build -overlay`, and met a short storm with 1
 | 4 | a donor does not read its disk on returning | 15 slices were not back on three disks in 30 s |
 | 5 | a tracker does not wait to catch up | it said that it had caught up, and counted 188 slices below three copies |
 
-The last was missed at first. [The journal](../journal/checker-from-outside.md) has that, and the two places where the checker asked for more than is promised.
+The last was missed at first. [The journal](checker-from-outside.md) has that, and the two places where the checker asked for more than is promised.
 
 ## Separate machines
 
@@ -127,7 +127,7 @@ The last two lines are from a repeat, in which only the seed had two cores and t
 
 **Why the machines are a third slower than the lab.** The seed sent as much in both, 2.7 GB, but more slowly: 110 Mbit/s in the first 25 s, of the 200 that the lab's link would
 carry. Everybody is then waiting for the seed. Real links also carry headers and retransmissions, 3% of the latter on the seed's busiest connection, and connections start slowly.
-There was no run without loss, so we cannot say how much is due to each. [Loss had crippled transfers](../journal/packet-loss.md), and without BBR still doubles the wait or worse.
+There was no run without loss, so we cannot say how much is due to each. [Loss had crippled transfers](packet-loss.md), and without BBR still doubles the wait or worse.
 
 **The faults.** During the crowd a tracker lost power, 14 machines were parted from the rest for 20 s, and donors lost power 20 times, once all 16 together. A power cut dropped
 every write that had not been synced. Every slice had three copies after 215 s; then the seed lost power for good.
@@ -167,9 +167,9 @@ One gave a wrong answer, and is in bold. Those after the sixth were found by oth
 | A returning donor's rotten copy could count for a moment (found by reading). | Its drop was heard after the check had ended. | `TestCheckWaitsUntilItsDropsAreHeard` |
 | A llama.cpp child that froze while idle held the next chat for ever. | Only cancelling had a deadline. | `TestAChildLostBetweenChatsIsReplaced` |
 | A model published while the seed was away was called unknown. | A tracker said no without having heard from the seed. | `TestAModelPublishedWhileTheSeedIsAwayIsWaitedFor` |
-| A repair at full size took 109 s. | In reruns, [repairs waited](../journal/repair-time.md) on donors behind NAT, for room, and for extra copies. | `TestRepairsGoToDonorsThatReachEveryHolder`, `TestRoomIsMadeWhenRepairsQueueForANewcomer`, `TestARepairDoesNotWaitForAnExtraCopy` |
+| A repair at full size took 109 s. | In reruns, [repairs waited](repair-time.md) on donors behind NAT, for room, and for extra copies. | `TestRepairsGoToDonorsThatReachEveryHolder`, `TestRoomIsMadeWhenRepairsQueueForANewcomer`, `TestARepairDoesNotWaitForAnExtraCopy` |
 | A returning donor once counted two slices fetched for one. | Probably it followed a tracker before it had listed its disk, and so was sent an order that crossed its report. | `TestDonorFollowsOnlyOnceItHasListedItsDisk`, `TestOrderThatCrossesAReportMovesNoBytes`; `TestReturningDonorCountsOnlyWhatItHasChecked` reads its orders off the wire. |
-| Two lying [pioneers](../journal/pioneer.md), on two models, could take all of a seed (found by reading). | Each had 60% of its own. On a simulated link of 500 chunks a second honest chats got none, and now get 200. | `TestPioneersShareOneBudget` |
+| Two lying [pioneers](pioneer.md), on two models, could take all of a seed (found by reading). | Each had 60% of its own. On a simulated link of 500 chunks a second honest chats got none, and now get 200. | `TestPioneersShareOneBudget` |
 | A pioneer that acknowledged nothing could idle over half of a seed (likewise). | The others were held back for it. They got 142 to 214 chunks a second, and now get 500. | `TestAPioneerThatNeverAcknowledgesHoldsNobodyBack` |
 | One turn of 8,000 failed in `launch-night`. | Prefetching kept the downlink's room from an awaited slice whose many holders were all idle. | `TestAnAwaitedSliceWithManyIdleHoldersIsNotStarvedByPrefetching` |
 | A seed whose receipts all came a second late used 3% of a simulated link. | It took the delay for a queue of its own. The test for that had gone with the probe in `9cfbe10`, and its successor had prompt receipts. | `TestASeedFindsItsUplinkThoughEveryReceiptIsLate` |
@@ -210,4 +210,4 @@ One gave a wrong answer, and is in bold. Those after the sixth were found by oth
 | A clock that had once been years ahead stopped the monthly cap from renewing (likewise). | Only a later month began a new count. An earlier one is now believed after 12 hours of running. | `TestAClockThatWasOnceAheadDoesNotStopRenewal` |
 | A slice that the store dropped just as a chunk arrived could be waited for until patience ran out (likewise; never reproduced). | The chunk was booked after the loss had been. | None |
 
-**Still open.** A lying pioneer can take 60% of a seed. A neighbour that delivers some slices, and falsely offers one that nobody has, can put off `no reachable holder` until 60 s after that slice's turn comes. A lying donor counts as a copy until an audit catches it: in a swarm of 17 with a fifth lying and no seed, some slices were still short of three honest copies after five minutes. One that keeps silent about the few slices that it lacks is [seldom caught](tracker.md#liars). Packet loss is mended only for TCP from Linux. A rotten identity key is not among the faults, and neither is rot under a running donor, whose bad copies count until they are read. [SECURITY.md](../SECURITY.md) lists what else a hostile member can do. A flood of a tracker slows the honest peers in the same network. An old `operator/` does not catch up by itself, and is [noticed](operating.md#the-data-folder) only if a seed or tracker beside it has heard from the swarm: changes that are made before then, and reach the swarm's version, go unnoticed.
+**Still open.** A lying pioneer can take 60% of a seed. A neighbour that delivers some slices, and falsely offers one that nobody has, can put off `no reachable holder` until 60 s after that slice's turn comes. A lying donor counts as a copy until an audit catches it: in a swarm of 17 with a fifth lying and no seed, some slices were still short of three honest copies after five minutes. One that keeps silent about the few slices that it lacks is [seldom caught](../docs/reference/tracker.md#liars). Packet loss is mended only for TCP from Linux. A rotten identity key is not among the faults, and neither is rot under a running donor, whose bad copies count until they are read. [SECURITY.md](../SECURITY.md) lists what else a hostile member can do. A flood of a tracker slows the honest peers in the same network. An old `operator/` does not catch up by itself, and is [noticed](../docs/guide/operate.md#the-data-folder) only if a seed or tracker beside it has heard from the swarm: changes that are made before then, and reach the swarm's version, go unnoticed.
