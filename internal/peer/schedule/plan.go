@@ -16,6 +16,8 @@ const (
 	resurveyS = 1.0
 	// extraPatience times as long as any other want, an extra copy waits for volunteers before it turns to the seed.
 	extraPatience = 10
+	// After stuckS without a chunk no source's word counts, and even a path through a tracker is allowed.
+	stuckS = 10.0
 )
 
 // survey is what the last plan found of a want's sources.
@@ -133,7 +135,7 @@ func (d *downloader) survey(w *want) {
 		}
 	}
 	w.supply = supply
-	w.lastResort = w.lastResort || (stalled && (w.supply < w.chunkBytes || w.idleS(d.now) > circuitS))
+	w.lastResort = w.lastResort || (stalled && (w.supply < w.chunkBytes || d.stuck(w)))
 	for _, n := range d.seeds {
 		count(n, d.offer(n, w).Intersect(missing))
 	}
@@ -141,6 +143,11 @@ func (d *downloader) survey(w *want) {
 		soonestS = 0
 	}
 	w.finishS = soonestS + takesS(w.bytes(missing), supply)
+}
+
+// stuck reports whether a want has had no chunk for stuckS, and is not just waiting its turn behind the rest of a chat's.
+func (d *downloader) stuck(w *want) bool {
+	return w.idleS(d.now) > stuckS && (!w.awaited() || d.now.since(d.turn.fed) > d.StalledS)
 }
 
 // usesSeed reports whether a seed with that uplink is a source of a want. It is the only way in

@@ -13,8 +13,6 @@ import (
 const (
 	firstRetryS = 0.5
 	lastRetryS  = 8.0
-	// circuitS without a chunk allows a path through a tracker.
-	circuitS = 10.0
 	// lookupsPerDial is how many lookups cost about as much as one connection.
 	lookupsPerDial = 3
 )
@@ -142,7 +140,7 @@ func (f *finder) dialSeeds(w *want) {
 		}
 		retry := w.lastResort && f.now >= w.search.retry
 		if f.download.usesOrigin(w, seed.ID, float64(seed.UpBytesPerS)) && (f.mesh.promising(seed.Peer) || retry) {
-			f.mesh.dial(seed.Peer, w.idleS(f.now) > circuitS)
+			f.mesh.dial(seed.Peer, f.download.stuck(w))
 		}
 	}
 }
@@ -155,7 +153,7 @@ func (f *finder) dialProspects(w *want, lacking float64, starved bool) {
 		case f.mesh.dialling[p.ID]:
 		case !f.mesh.mayDial(p.Peer):
 			continue
-		case w.lastResort && w.class != wire.ClassExtra && w.idleS(f.now) > circuitS:
+		case w.lastResort && w.class != wire.ClassExtra && f.download.stuck(w):
 			f.mesh.dial(p.Peer, true)
 		case w.lastResort && w.class != wire.ClassExtra && f.Facts.Reaches(p.Peer):
 			f.mesh.dial(p.Peer, false)
