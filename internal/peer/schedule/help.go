@@ -16,8 +16,10 @@ const (
 	// abandonS without a chunk either way ends a favour.
 	abandonS = 30.0
 	// forgivenShare of its uplink is written off a helper's debt, or one that was unlucky would never help again.
-	// It is also all that strangers who take nothing can make it download.
-	forgivenShare = 0.04
+	// Strangers who take nothing can so make it download twice that share, and no more.
+	forgivenShare = 0.03
+	// A helper owes this many bytes sent for each that it fetches. A relay is often overtaken by the chat's own sources.
+	relayCost, spreadCost = 0.5, 2.0
 	// wishLife is how many times WishS a wish stands.
 	wishLife = 3
 )
@@ -33,8 +35,7 @@ const (
 
 // helper puts an idle uplink to use. It fetches what neighbours wish for, and serves it as it comes.
 //
-// Whatever it fetches comes out of the crowd's share, so it keeps an account. A relayed byte
-// must be paid for by one sent, and a spread byte by two, and it stops at a debt of StakeS.
+// Whatever it fetches comes out of the crowd's share, so it keeps an account of that against what it sends.
 type helper struct {
 	*state
 	download *downloader
@@ -76,10 +77,11 @@ func (h *helper) earn(bytes float64) { h.debt = max(0, h.debt-bytes) }
 
 // spend books bytes that were fetched as a favour.
 func (h *helper) spend(w *want, bytes float64) {
-	h.debt += bytes
+	cost := relayCost
 	if w.favour == spread {
-		h.debt += bytes
+		cost = spreadCost
 	}
+	h.debt += cost * bytes
 	if !w.claimed() && !w.model.sure.has(w.ref.Index) {
 		h.fetched += bytes
 	}
@@ -92,7 +94,7 @@ func (h *helper) help() {
 	h.helped = h.now
 	wished := h.tally()
 	openBytes := h.review()
-	room := func() bool { return openBytes < h.uplink()*h.WishS && h.debt/2+openBytes < h.uplink()*h.StakeS }
+	room := func() bool { return openBytes < h.uplink()*h.WishS && h.debt/spreadCost+openBytes < h.uplink()*h.StakeS }
 	if !room() || h.link.load() > h.BusyLoad {
 		return
 	}
