@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -104,7 +105,7 @@ func BenchmarkPullFromTheWeb(b *testing.B) {
 		{"alone-large-experts", largeExperts, home(200, 20), 0, 0},
 		{"alone-small-experts", smallExperts, home(200, 20), 0, 0},
 		{"alone-gigabit", smallExperts, home(1000, 50), 0, 0},
-		{"alone-lossy", smallExperts, lossy, 0, 0},
+		{"alone-lossy", slices.Concat(smallExperts, []string{"--experts", "8"}), lossy, 0, 0},
 		{"peers-have-twice", smallExperts, home(200, 20), 8, 50},
 		{"peers-have-half", smallExperts, home(200, 20), 4, 25},
 	} {
@@ -139,6 +140,7 @@ func BenchmarkPullFromTheWeb(b *testing.B) {
 func BenchmarkAConversation(b *testing.B) {
 	file := llamatest.Model{Arch: llamatest.Qwen3MoE, Quantised: true, Layers: 30, Experts: 128, TopK: 8, Width: 2048, ExpertWidth: 768}.Write(b)
 	s := newShapedSwarm(b, file, home(500, 50), home(500, 50))
+	s.web.restart("")
 	s.links.StartClock()
 	paged := s.converse(b, 0)
 	webBytes := s.web.sentBytes()
