@@ -222,3 +222,17 @@ func TestAnAddressThatCannotBePublished(t *testing.T) {
 	s.operator.begin("publish", s.web.url("absent.gguf")).fail("404")
 	s.operator.begin("publish", "http://me:secret@"+s.web.addr+"/tiny.gguf").fail("password")
 }
+
+func TestASwarmElsewhereCannotSendVolunteersToTheirOwnMachine(t *testing.T) {
+	t.Parallel()
+	s := newWebSwarm(t)
+	s.web.restart("")
+	invite, err := catalog.ParseInvite(s.invite.String())
+	check(t, err)
+	invite.Trackers[0].Addrs = append(invite.Trackers[0].Addrs, "tracker.invalid:1")
+	newMachine(t).begin("run", "--join", invite.String(), "--listen", "127.0.0.1:0", "--patience", "10s", model, prompt).
+		fail("no reachable holder", "own network")
+	if requests := s.web.requests(); len(requests) > 0 {
+		t.Errorf("the server was sent %v", requests)
+	}
+}

@@ -39,18 +39,20 @@ func (d *downloader) usesWeb(w *want) bool {
 	case d.SeedOnly || w.lastResort:
 		return true
 	case w.favour != noFavour && !w.claimed():
-		return false
+		return false // likewise
 	case w.class == wire.ClassRepair || (w.class == wire.ClassExtra && d.role == wire.Donor):
+		// Donors take only the first copy from it.
 		return h.lookups > 0 && w.holders() == 0
 	case w.nearby.Empty():
+		// No neighbour has any of it. A lookup and a dial get a moment to find a volunteer who does.
 		mayBeHeld := h.listed > 0 || (h.lookups == 0 && len(d.neighbours) > len(d.seeds))
 		return !(w.claimed() && unstarted && mayBeHeld)
 	case !w.missing().Minus(w.nearby).Empty():
-		return true
+		return true // neighbours have only a part of it
 	case w.awaited() && w.bytes(w.missing()) > w.uplinks*(d.downlinkS+slackS):
-		return true
+		return true // its holders' uplinks would hold the chat up
 	default:
-		return d.webTrial.allows(d.now, d.link.bytes)
+		return d.webTrial.allows(d.now, d.link.bytes, d.wants.awaited > 0)
 	}
 }
 
@@ -72,7 +74,8 @@ type webTrial struct {
 const (
 	trialStepS = 1.5
 	// trialShare is how much of the speed volunteers must reach alone for the server to be spared.
-	trialShare = 0.8
+	// While a chat waits, they must reach more.
+	trialShare, waitingTrialShare = 0.8, 0.92
 	// Trials are spaced so that those which fail cost this share of the time,
 	trialCost = 0.02
 	// and a spared server is tried again after this many steps, in case the link has become faster.
@@ -80,19 +83,23 @@ const (
 )
 
 // allows reports whether the server is in use now, given the bytes that have ever arrived from anywhere.
-func (t *webTrial) allows(now instant, arrivedBytes float64) bool {
+func (t *webTrial) allows(now instant, arrivedBytes float64, chatWaits bool) bool {
 	if elapsedS := now.since(t.at); elapsedS < trialStepS/3 {
 		t.bytes, t.timeS = t.bytes+arrivedBytes-t.arrivedBytes, t.timeS+elapsedS
 	}
 	t.at, t.arrivedBytes = now, arrivedBytes
 	if t.timeS >= trialStepS {
-		t.endStep(t.bytes / t.timeS)
+		t.endStep(t.bytes/t.timeS, chatWaits)
 		t.bytes, t.timeS = 0, 0
 	}
 	return !t.sparing
 }
 
-func (t *webTrial) endStep(rate float64) {
+func (t *webTrial) endStep(rate float64, chatWaits bool) {
+	enough := trialShare * t.withWeb
+	if chatWaits {
+		enough = waitingTrialShare * t.withWeb
+	}
 	t.steps++
 	switch {
 	case t.steps == 1:
@@ -101,7 +108,7 @@ func (t *webTrial) endStep(rate float64) {
 		if t.steps >= 2+t.holdSteps {
 			t.sparing, t.steps = true, 0
 		}
-	case rate < trialShare*t.withWeb:
+	case rate < enough:
 		// After a long success, one slow step is more likely a passing trouble, so the next trial comes sooner.
 		lostSteps := 2 * (1 - rate/t.withWeb)
 		t.sparing, t.holdSteps, t.steps = false, int(lostSteps/trialCost)/(t.steps-1), 0
