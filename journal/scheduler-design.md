@@ -1,0 +1,86 @@
+# A scheduler of two principles
+
+**Problem.** The scheduler of a123d0f had 174 constants and one type of 163 methods. It was quick on the scenarios that it grew up on. On swarms drawn at random its
+p99 excess was twice a perfect swarm's, and each rule had been added for one case. So we wrote it again, and kept only what a sweep could show to matter.
+
+Unless they say otherwise, figures here are simulated (`kestrel-lab sweep`). A *ratio* is the sum of p99 excesses over the sum of the better ideal's. The *small set* is 70 of the
+cheapest drawn swarms among numbers 1 to 100 and 201 to 400. Its noise is about 0.04, and the old scheduler's ratio on it is 2.07. Numbers 101 to 124 were not used for any choice.
+
+## The design
+
+**The earliest deadline goes first, at both ends.** A chat's deadline is when its own downlink would have brought what it has so far. It tells its sources how far past that it is.
+An uploader lets only enough into the network to fill its link, and serves the latest chat first, within [fair shares](fair-shares.md).
+A downloader gives each source the most urgent chunks that it can deliver in time, and moves those that turn out late.
+
+**Supply follows demand.** A chat that cannot fill its downlink tells its six most idle neighbours what it wishes for. A neighbour fetches a slice that three wish for, or that one cannot reach,
+and serves it as it comes. If its disk is full it keeps the slice in memory. This one mechanism replaced the trackers' rush, lending, tapping and the relay package.
+
+A seed adds one thing: it super-seeds. It favours chunks that it has sent least and askers with fast uplinks, and refers others to them. There is no pioneer any more.
+The chat at the front of a new model asks for chunks that have never been sent, and it is the latest, so it goes first anyway.
+
+## How it got there
+
+| step | small set |
+|---|---|
+| The first draft: both principles, and a floor of 30% of an equal share for each network | 2.08 (on a similar set of 60) |
+| A floor of 3% | 1.95 (the same 60) |
+| Helpers may use memory; one relay for a slice instead of eight | 2.06 |
+| Guesses scaled by the chat's own length; a cap on flights sent by the clock (43be061 is about this) | 1.92 |
+| First copies by lateness, and not by uplink; guesses get only the idle part of a downlink | 1.83 |
+| Scarcity as a bonus in seconds, and not as a tier; short batches; a longer window at senders and a shorter one at receivers; a narrower curb on heavy networks (3e1a2ec) | **1.72** |
+
+The mean ratio went from 1.92 to 1.57. Each step came from reading the state of every node in the worst swarms. Trying one setting at a time taught us almost nothing, since most changed the ratio by less than its noise.
+
+## Many settings at once
+
+So we gave 39 settings two values each, and ran 298 drawn swarms 3,104 times with random mixtures, each beside its opposite. A regression then gives every setting's effect from all the runs.
+Four named scenarios had 145 to 2,038 runs each, on one seed and some at half size. The table has the change in the logarithm of p99 excess plus 15 s, in percent. Standard errors are 0.6 on drawn swarms and 0.3 to 1.6 elsewhere.
+An empty cell was not among that scenario's twelve largest. All these switches are in d59e1cd.
+
+| setting | drawn | launch-small | cold-tail | walled-in | true-size | kept |
+|---|---|---|---|---|---|---|
+| The sender's window, 0.08 to 0.18 s | −0.5 | −11 | −11 | −39 | +3 | 0.18 |
+| The receiver's window, 0.3 to 0.5 s | +1.1 | +5 | +10 | +22 | | 0.25, plus the time that asks wait at sources |
+| Sending by the clock when slow receivers fill the window | −1.2 | −8 | −5 | −19 | | yes |
+| Batches of 0.03 to 0.08 s | +3.3 | +5 | +6 | +8 | | 0.035 |
+| The seed favours scarce chunks | −3.3 | −5 | | | −5 | yes |
+| and fast uplinks for them | −0.9 | −5 | | | | yes |
+| and refers askers at once to a fast peer that has just got them | −1.0 | | | | −3 | yes |
+| A doubled window until the uplink has been full | −1.5 | | −3 | −7 | | yes |
+| Short turns count up to 3 times as late | +3.2 | | +10 | | +4 | 1.5: it lowers the mean |
+| A curb on every heavy network | +3.0 | +10 | | | +16 | [narrowed](fair-shares.md) |
+| A pioneer | +0.6 | | | | +3 | no |
+| Handing first copies to a fast helper | −0.4 | | | | +13 | no |
+| Volunteers also favour scarce chunks | +1.5 | | | | | no |
+| A bonus for a helper's asks | +0.9 | +5 | | +4 | +2 | no |
+| Awaited slices before likely ones, at the sender | −0.2 | +11 | −4 | +10 | | no |
+| Looking up likely slices that no neighbour has | +0.3 | +3 | | | | only between turns |
+| Half of all asks go to rare slices | −0.1 | | | | | no |
+| Fewer guesses on a busy downlink | +0.8 | | +3 | +8 | | no |
+| Taking an unproven downlink to be faster | +0.1 | | | | | no |
+
+The first four rows are one finding. A chunk that queues in a receiver's downlink still takes room in its sender's window, so a fast uplink idles. Queues belong in the sender, where they can be ordered.
+
+On the small set, the final design without helpers gives 1.92, without spreading (relays alone) 1.75, and without the seed's favours 1.77.
+
+## Wrong guesses
+
+- **That first copies should go to fast uplinks, whoever is late.** With a slow seed, chats on slow uplinks then waited two minutes for slices that only they wanted.
+- **That handing first copies on would mend a slow seed.** An earlier trial said so, but it had been told the true uplinks. Here it seemed to gain 0.07 on the small set, and then gained nothing over 298 swarms.
+- **That knowing the downlink was the key.** Telling each node its true downlink gains about 0.12, and its true uplink 0.08. Three ways of guessing higher while asks wait at their sources gained nothing.
+- **That flights to a full receiver should leave the window early.** The order was lost: 2.22 against 2.11 on reduced named scenarios, and 2.53 when they left sooner.
+- **That unsure guesses are free at the lowest priority.** They are at the sender. On an 80 Mbit/s downlink they took the gaps between layers and then stood in the way, and cost one chat 117 s.
+  A guess is now scaled by how many of the counted slices this chat has really used, which also disarms false counts.
+- **That background copying was in the way.** Forbidding it changed the ratio by 0.02.
+
+## What is still slow
+
+The bar was a ratio of 1.3, and [the benchmarks](../docs/benchmarks.md) have where we stand. We see three causes in the worst swarms.
+
+1. The ideal lets any uplink serve any byte. A real one must first be sent what it is to serve, out of the same scarce supply. Giving every donor every slice of a model that was published before takes 0.33 off the ratio, and
+   [no real placement](placing-by-uplink.md) gets near that.
+2. Once its reply begins, a chat on a flat model misses one slice at a time, and waits a round trip and a queue for each. A gigabit helper is of no use for a slice that only one chat wants.
+3. The ideal ignores events, and three drawn swarms in ten lose their busiest donors.
+
+We thought through, and did not build, a design in which senders grant credit and chunks are named only when a sender is ready. It would end stuck asks and most hedging, for an extra round trip on each lone miss and more messages.
+It is what we would try next, with a helper that fetches a flat model's likely slices in a cycle for all its neighbours.
