@@ -94,7 +94,9 @@ func (h *helper) help() {
 	h.helped = h.now
 	wished := h.tally()
 	openBytes := h.review()
-	room := func() bool { return openBytes < h.uplink()*h.WishS && h.debt/spreadCost+openBytes < h.uplink()*h.StakeS }
+	room := func() bool {
+		return openBytes < h.uplink()*h.WishS && h.debt/spreadCost+openBytes < h.uplink()*h.StakeS
+	}
 	if !room() || h.link.load() > h.BusyLoad {
 		return
 	}

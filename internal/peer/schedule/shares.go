@@ -84,14 +84,16 @@ func (s *shares) tend(requesters []*neighbour) {
 }
 
 // heavy reports whether a requester's network has lately had more than HeavyShare of the window.
-func (u *uploader) heavy(n *neighbour) bool {
-	return n.share.held.rate(u.now) > u.HeavyShare*u.link.held.rate(u.now)
+func (u *uploader) heavy(n *neighbour) bool { return u.heavyShare(n.share) }
+
+func (u *uploader) heavyShare(s *share) bool {
+	return s.held.rate(u.now) > u.HeavyShare*u.link.held.rate(u.now)
 }
 
-// curbsHeavy reports whether the heavy networks are to give way now. They are if together they have most of the window, and one
+// curbs reports whether the heavy networks are to give way now. They are if together they have most of the window, and one
 // claims to be far later than a light one that is waiting. An honest crowd's lateness evens out, and the chat at the front of a new
 // model may need half of the seed. A smaller lie costs the light one no more than HeavyGapS.
-func (u *uploader) curbsHeavy() bool {
+func (u *uploader) curbs() bool {
 	var heavy []*share // few, since each has HeavyShare
 	lightS, heavyS, held := math.Inf(1), 0.0, 0.0
 	for _, n := range u.requesters {
@@ -101,9 +103,28 @@ func (u *uploader) curbsHeavy() bool {
 			if !slices.Contains(heavy, n.share) {
 				heavy, held = append(heavy, n.share), held+n.share.held.rate(u.now)
 			}
-		case n.queue[0].Class == wire.ClassDemand && !u.backedUp(n):
+		case n.awaits() && !u.backedUp(n):
 			lightS = min(lightS, n.urgencyS)
 		}
 	}
-	return heavyS > lightS+u.HeavyGapS && held > u.HeavyTotal*u.link.held.rate(u.now)
+	curbs := heavyS > lightS+u.HeavyGapS && held > u.HeavyTotal*u.link.held.rate(u.now)
+	if curbs {
+		u.curbed = u.now
+	}
+	return curbs
+}
+
+// shutOut returns a light requester that may be sent a batch although the window is full, if there is one.
+// Heavy networks that acknowledge nothing would otherwise keep the window for seconds whenever it had room.
+func (u *uploader) shutOut() *neighbour {
+	if u.now.since(u.curbed) > u.StalledS || len(u.link.flights) == 0 || !u.heavyShare(u.link.flights[0].payer) {
+		return nil
+	}
+	i := slices.IndexFunc(u.requesters, func(n *neighbour) bool {
+		return n.awaits() && len(n.flights) == 0 && !u.heavy(n)
+	})
+	if i < 0 || u.link.inFlight > (u.PacedWindows+1)*u.link.window() {
+		return nil
+	}
+	return u.requesters[i]
 }

@@ -47,6 +47,7 @@ type uploader struct {
 	shares     shares
 	issues     issues       // nil unless this is a seed that rations
 	requesters []*neighbour // have asks queued here
+	curbed     instant      // when the heavy networks last had to give way
 	backlogged bool         // some of those are waiting for the uplink, and are not just extra copies
 	// sending hears of each batch just before it goes.
 	sending func(n *neighbour, a wire.Ask, bytes float64)
@@ -75,6 +76,9 @@ func (u *uploader) requested(n *neighbour, r *wire.Request) {
 	}
 	slices.SortStableFunc(n.queue, func(a, b queued) int { return cmp.Compare(a.Class, b.Class) })
 }
+
+// awaits reports whether its chat is waiting for something that it has asked for here.
+func (r *requester) awaits() bool { return len(r.queue) > 0 && r.queue[0].Class == wire.ClassDemand }
 
 func (r *requester) withdraw(ref manifest.Ref, chunks manifest.ChunkSet) {
 	for i := range r.queue {
@@ -134,7 +138,12 @@ func (u *uploader) serve() instant {
 		if len(u.requesters) == 0 {
 			return never
 		}
-		if ok, retry := u.link.admits(); !ok {
+		ok, retry := u.link.admits()
+		if n := u.shutOut(); !ok && n != nil {
+			u.upload(n, 0)
+			continue
+		}
+		if !ok {
 			u.backlogged = slices.ContainsFunc(u.requesters, func(n *neighbour) bool { return n.queue[0].Class != wire.ClassExtra })
 			return retry
 		}
@@ -149,7 +158,7 @@ func (u *uploader) serve() instant {
 // next returns the ask that ranks first of those whose requesters may be sent more, if any.
 func (u *uploader) next() (best *neighbour, bestAsk int) {
 	var bestRank rank
-	curbed := u.curbsHeavy()
+	curbed := u.curbs()
 	for _, n := range u.requesters {
 		if u.backedUp(n) || (curbed && u.heavy(n) && !u.shares.owed(n.share)) {
 			continue
@@ -249,6 +258,7 @@ func (u *uploader) pass(until instant) {
 
 func (u *uploader) tend() {
 	u.shares.tend(u.requesters)
+	u.curbs()
 	if u.issues != nil {
 		u.referWaiting()
 	}
