@@ -54,7 +54,7 @@ An empty cell was not among that scenario's twelve largest. All these switches a
 | Volunteers also favour scarce chunks | +1.5 | | | | | no |
 | A bonus for a helper's asks | +0.9 | +5 | | +4 | +2 | no |
 | Awaited slices before likely ones, at the sender | −0.2 | +11 | −4 | +10 | | no |
-| Looking up likely slices that no neighbour has | +0.3 | +3 | | | | only between turns |
+| Looking up likely slices that no neighbour has | +0.3 | +3 | | | | yes: it gains 0.7 s among sparse donors |
 | Half of all asks go to rare slices | −0.1 | | | | | no |
 | Fewer guesses on a busy downlink | +0.8 | | +3 | +8 | | no |
 | Taking an unproven downlink to be faster | +0.1 | | | | | no |
@@ -62,6 +62,9 @@ An empty cell was not among that scenario's twelve largest. All these switches a
 The first four rows are one finding. A chunk that queues in a receiver's downlink still takes room in its sender's window, so a fast uplink idles. Queues belong in the sender, where they can be ordered.
 
 On the small set, the final design without helpers gives 1.92, without spreading (relays alone) 1.75, and without the seed's favours 1.77.
+
+`donor-exodus` then gave 90 s against the old scheduler's 47. Its 600 donors are idle and each holds a hundredth of the model, so a chat needs ten dials a second, and was allowed 1.5.
+Dials to idle holders are no longer rationed; in a crowd there are none. On six reduced swarms of that kind the margin went from 17.8 to 14.6 s, where the old scheduler's is 13.0.
 
 ## Wrong guesses
 

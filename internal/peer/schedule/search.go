@@ -97,15 +97,30 @@ func (f *finder) lacking(w *want, hungry bool) float64 {
 	return 0
 }
 
-// scout makes a want of a likely slice if nothing is being fetched between turns, so that its holders are looked up.
+// scout makes wants of the next few likely slices that no neighbour has, so that their holders are looked up and dialled in good time.
 func (f *finder) scout() {
 	d := f.download
-	if len(d.wants.order) > 0 || d.turn.inProgress() {
-		return
+	class, places := wire.ClassExtra, f.Scouts
+	if d.turn.inProgress() {
+		class = wire.ClassPrefetch
+	}
+	for _, w := range d.wants.unasked[class] {
+		if w.class == class && w.nearby.Empty() {
+			places--
+		}
 	}
 	for _, m := range f.models {
-		if index, ok := d.rarest(m, d.candidates(m, wire.ClassExtra, nil)); ok {
-			d.openGuess(m, index)
+		if !m.guessing {
+			continue
+		}
+		for index := range d.candidates(m, class, nil) {
+			if places <= 0 {
+				return
+			}
+			if m.copies[index] == 0 {
+				d.openGuess(m, index)
+				places--
+			}
 		}
 	}
 }
@@ -157,7 +172,7 @@ func (f *finder) dialProspects(w *want, lacking float64, starved bool) {
 			f.mesh.dial(p.Peer, true)
 		case w.lastResort && w.class != wire.ClassExtra && f.Facts.Reaches(p.Peer):
 			f.mesh.dial(p.Peer, false)
-		case lacking > 0 && f.mesh.promising(p.Peer) && (f.dials.take(f.now) || (starved && w.claimed())):
+		case lacking > 0 && f.mesh.promising(p.Peer) && (f.isIdleHolder(w, p) || f.dials.take(f.now) || (starved && w.claimed())):
 			f.mesh.dial(p.Peer, false)
 		default:
 			continue
@@ -165,6 +180,11 @@ func (f *finder) dialProspects(w *want, lacking float64, starved bool) {
 		lacking -= f.worth(p)
 		starved = false
 	}
+}
+
+// isIdleHolder reports whether a prospect is sure to repay a chat's dial. In a crowd there are none, and dials are rationed.
+func (f *finder) isIdleHolder(w *want, p wire.Source) bool {
+	return p.Whole && p.Load < f.BusyLoad/2 && (w.awaited() || w.class == wire.ClassPrefetch)
 }
 
 // worth returns the rate to hope for from a prospect. One that is still fetching

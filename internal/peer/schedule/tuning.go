@@ -64,6 +64,8 @@ type Tuning struct {
 	DialsPerS, BurstS float64
 	// MeshSize is how many neighbours a chat starts with.
 	MeshSize int
+	// Scouts is how many likely slices that no neighbour has are looked up at a time.
+	Scouts int
 	// NewsPerS bounds the messages that carry nothing but news of chunks.
 	NewsPerS float64
 
@@ -95,7 +97,7 @@ func DefaultTuning() Tuning {
 		BatchS: 0.035, WindowTrips: 1.5, WindowS: 0.18, StartGain: 2, PacedWindows: 2,
 		RepairShare: 0.25, LeastShare: 0.03, HeavyShare: 1.0 / 6, HeavyTotal: 0.6, HeavyGapS: 30, ScarceS: 25, SpreaderS: 8, ReferS: 1,
 
-		DialsPerS: 1.5, BurstS: 30, MeshSize: 24, NewsPerS: 15,
+		DialsPerS: 1.5, BurstS: 30, MeshSize: 24, Scouts: 4, NewsPerS: 15,
 
 		Helpers: 6, WishS: 1, RelayS: 1, SpreadWishes: 3, StakeS: 2, BusyLoad: 0.7,
 	}
