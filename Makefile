@@ -5,7 +5,7 @@ GOLANGCI_LINT := bin/golangci-lint-$(GOLANGCI_LINT_VERSION)
 SEED := 1
 PLATFORMS := linux/amd64 linux/arm64 darwin/arm64 windows/amd64
 
-.PHONY: build test test-deps check bench hostile load-test household lint cross release clean
+.PHONY: build test test-deps check bench hostile load-test household lint cross docs release clean
 
 build: ## Build kestrel and kestrel-lab into bin/.
 	CGO_ENABLED=0 go build -o bin/ ./cmd/...
@@ -44,6 +44,9 @@ cross: ## Check that the product builds without cgo on every platform.
 		echo "building for $$platform"; \
 		CGO_ENABLED=0 GOOS=$${platform%/*} GOARCH=$${platform#*/} go build -o /dev/null ./cmd/kestrel || exit 1; \
 	done
+
+docs: ## Write the commands' reference pages again from their help texts.
+	go test -count=1 ./cmd/... -run Reference -update
 
 release: export GOFLAGS += -trimpath
 release: ## Build the archives and packages into dist/.

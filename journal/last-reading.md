@@ -1,7 +1,7 @@
 # What reading found that the storm had not
 
 **Problem.** Five storms of 500 faults had kept every promise, so we expected the last reading of the tree to find only matters of style. Each package was read by someone who had not written it, with the promises beside it,
-and with the rule that a bug needs a failing test. That found over thirty, among them a wrong reply and a way for any peer to crash a tracker. [journal/faults-and-separate-machines.md](faults-and-separate-machines.md#bugs-found) lists them.
+and with the rule that a bug needs a failing test. That found over thirty, among them a wrong reply and a way for any peer to crash a tracker. [The page on faults](faults-and-separate-machines.md#bugs-found) lists them.
 
 The storm had missed them for three reasons. Its links are unlimited, so nothing in it waits a minute in a queue. Its liars have four vices that we chose, and defended against. And it sends only ordinary prompts and flags.
 

@@ -69,4 +69,4 @@ The whole scenario then gave 62 s (ad484e8), and 78 s two fixes later (35e9310).
 The probe had been there for that last crowd: late receipts from slow receivers made the seed believe itself slow. Now that a request states its downlink, a flight to a slow receiver simply weighs less in the window,
 and the probe is gone (it is in caf3a02). The same discount beside a pioneer fills the link, and took the front from layer 41 to 19, so it applies only when there is none.
 
-[docs/benchmarks.md](../docs/benchmarks.md) has the runs in the lab.
+[first-benchmarks.md](first-benchmarks.md) has the runs in the lab.

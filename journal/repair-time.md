@@ -5,7 +5,7 @@ are charged with each other's repairs. With one every 40 s, a repair has to be w
 
 The figures are from small copies of the scenarios: `tight-repair` and `donor-exodus` with 80 donors, 8 talkers and 8 layers (2,003 slices), and the events moved closer
 together (single deaths at 10, 60 and 110 s, and one more by churn at 40 s). Each ran once, on a busy machine. A survivor has more to send in them than at full size.
-The full-size runs are in [docs/benchmarks.md](../docs/benchmarks.md).
+The full-size runs are in [first-benchmarks.md](first-benchmarks.md).
 
 | `tight-repair`, small | seconds to repair each of the four deaths |
 |---|---|

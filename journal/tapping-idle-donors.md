@@ -33,4 +33,4 @@ We did not try letting full donors evict for a rush. It would trade fourth copie
 There nobody is idle, and every lookup is wasted: half as many again in `launch-small`. So lookups now have to be earned by the dials that they lead to, beyond a trickle, which leaves 15% more than before.
 Simulated p99 excess, without tapping and with: `launch-small` 35.4 and 33.4; `cold-tail` 10.4 and 10.7; `walled-in` 16.2 and 16.0; half of `bad-night`, without its events, 51.4 and 51.5; `real-routing`, one seed, 83 and 86. All are within noise.
 
-In the lab, on seed 101, `tight-repair` went from 66.6 s to 18.1, and `donor-exodus` from 103.9 (at 921eead) to 51.3. [docs/benchmarks.md](../docs/benchmarks.md) has the later runs.
+In the lab, on seed 101, `tight-repair` went from 66.6 s to 18.1, and `donor-exodus` from 103.9 (at 921eead) to 51.3. [first-benchmarks.md](first-benchmarks.md) has the later runs.

@@ -182,7 +182,7 @@ func (r *round) place(s *index.Slice, level int) outcome {
 	}
 	// A copy below the Floor is a repair, which is sure of a share of any uplink.
 	// Two kinds are not, since the seed has the slice and chats need the uplinks:
-	// its very first copy, and during a rush, all of its first spread.
+	// its very first copy, and while chats are using it, all of its first spread.
 	spreading := s.MostCopies() < wire.Floor && r.x.Seeded(s) && s.InUse(r.now)
 	if level < wire.Floor && !spreading && (!task.FromSeed || s.MostCopies() > 0) {
 		task.Class = wire.ClassRepair

@@ -1,0 +1,87 @@
+# The journal
+
+Each page tells of one decision: the problem, the options with their numbers, and the guesses that were wrong. A page is true of the
+commit that it was written for. [The design](../docs/design.md) describes the system as it is now.
+
+## Moving slices
+
+- [scheduler-design](scheduler-design.md): The scheduler: two principles in place of many rules.
+- [fair-shares](fair-shares.md): What an uploader guarantees, whatever its askers claim.
+- [fetching-for-neighbours](fetching-for-neighbours.md): What a neighbour's wish may cost a volunteer.
+- [idle-link](idle-link.md): Using the link while the user types and reads.
+- [remembered-peers](remembered-peers.md): Chatting with no tracker, after a restart.
+
+## The network
+
+- [network-bare-connections](network-bare-connections.md): One connection for each purpose.
+- [one-governor](one-governor.md): One congestion controller for a node's whole link.
+- [packet-loss](packet-loss.md): What 0.5% loss did to TCP.
+- [relays](relays.md): Circuits, or volunteers that fetch and pass on.
+
+## Keeping copies
+
+- [placement-policy](placement-policy.md): Why three copies are not enough.
+- [placing-by-uplink](placing-by-uplink.md): Placing copies by uplink, and in stripes: neither helps.
+- [repair-time](repair-time.md): Noticing a death sooner, and choosing who repairs it.
+- [stuck-repair](stuck-repair.md): Repair that stuck beside surplus copies.
+- [established-donors](established-donors.md): Which donors count.
+- [cheap-audits](cheap-audits.md): Cheap audits, and finding rot.
+- [tracker-size](tracker-size.md): How many peers a tracker holds.
+
+## Trust and abuse
+
+- [manifest-and-catalogue](manifest-and-catalogue.md): The formats that the operator signs.
+- [operator-remedies](operator-remedies.md): A root key, bans and invites.
+- [hostile-members](hostile-members.md): Attacks by members, and sharing among networks.
+- [networks-not-names](networks-not-names.md): Why a tracker counts networks, and not identities.
+
+## A volunteer's machine
+
+- [store-design](store-design.md): One self-checking file for each slice.
+- [one-folder-two-nodes](one-folder-two-nodes.md): A donor who also chats.
+- [owners-limits](owners-limits.md): Keeping to an owner's limits.
+- [model-versions](model-versions.md): Which version a model's name stands for.
+- [other-peoples-clients](other-peoples-clients.md): Working in the chat programs that people use.
+- [releases](releases.md): Windows, and one download.
+
+## Engines
+
+- [llama-engine](llama-engine.md): Making llama.cpp wait for its experts.
+- [gpu-experts](gpu-experts.md): Experts on the GPU.
+- [replies](replies.md): Reasoning and tool calls in real models' replies.
+- [synthetic-engine](synthetic-engine.md): An engine that needs weights as a real one does, and costs almost nothing.
+
+## Measuring
+
+- [lab-instrument](lab-instrument.md): A lab that does not flatter.
+- [lab-cost](lab-cost.md): Fitting thousands of nodes on one machine.
+- [links-fluid-arbiter](links-fluid-arbiter.md): Emulated links.
+- [packet-level-links](packet-level-links.md): Links that lose, queue and delay real packets.
+- [links-against-the-kernel](links-against-the-kernel.md): The emulation beside the kernel, and beside libtorrent.
+- [why-real-links-were-slower](why-real-links-were-slower.md): Where the gap between them came from.
+- [calibrated-links](calibrated-links.md): Adding what packets cost to the emulation.
+- [simulation](simulation.md): A simulation that can be believed.
+
+## Testing
+
+- [tests-that-can-fail](tests-that-can-fail.md): Seeing each promise's test fail.
+- [checker-from-outside](checker-from-outside.md): Checking the promises from outside.
+- [faults-and-separate-machines](faults-and-separate-machines.md): What random faults, and separate machines, found.
+- [last-reading](last-reading.md): What reading found that the faults had not.
+- [rare-failures](rare-failures.md): Tests that fail once in a while.
+
+## The first scheduler
+
+It has been replaced, and these pages describe code that is gone. What they found about swarms still holds.
+
+- [first-benchmarks](first-benchmarks.md): Its figures.
+- [volunteer-costs](volunteer-costs.md): What it cost a volunteer.
+- [three-trade-offs](three-trade-offs.md): Who picks sources, whether to prefetch, and how many neighbours.
+- [standing-asks](standing-asks.md): Deadlines, and when to ask twice.
+- [latest-first](latest-first.md): Serving the chat that has waited longest.
+- [measuring-links](measuring-links.md): Knowing a link's speed without being told.
+- [first-wave](first-wave.md): Getting a new model out of the seed.
+- [pioneer](pioneer.md): Serving one chat first while a model is new.
+- [following-the-front](following-the-front.md): Why the chats behind that one were late.
+- [lending](lending.md): Putting idle chatters' uplinks to use.
+- [tapping-idle-donors](tapping-idle-donors.md): Why an ordinary day was slower than a flash crowd.

@@ -1,0 +1,86 @@
+// Package docs checks that the repository's Markdown pages lead where they say.
+package docs
+
+import (
+	"io/fs"
+	"os"
+	"path"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+)
+
+func TestLinksResolve(t *testing.T) {
+	repository := os.DirFS("../..")
+	for _, page := range pages(t, repository) {
+		for _, link := range links(prose(t, repository, page)) {
+			file, anchor, _ := strings.Cut(link, "#")
+			target := page
+			if file != "" {
+				target = path.Join(path.Dir(page), file)
+			}
+			if _, err := fs.Stat(repository, target); err != nil {
+				t.Errorf("%s links to %s, which does not exist", page, link)
+			} else if anchor != "" && !slices.Contains(anchors(prose(t, repository, target)), anchor) {
+				t.Errorf("%s links to %s, but that page has no such heading", page, link)
+			}
+		}
+	}
+}
+
+func TestTheJournalsIndexIsComplete(t *testing.T) {
+	journal := os.DirFS("../../journal")
+	listed := links(prose(t, journal, "README.md"))
+	for _, page := range pages(t, journal) {
+		if page != "README.md" && !slices.Contains(listed, page) {
+			t.Errorf("journal/README.md does not list %s; add a line for it", page)
+		}
+	}
+}
+
+// pages lists the Markdown files in a folder, apart from those that are built or installed.
+func pages(t *testing.T, folder fs.FS) (found []string) {
+	skipped := regexp.MustCompile(`^(\..+|bin|dist|out|shared|node_modules)$`)
+	err := fs.WalkDir(folder, ".", func(name string, entry fs.DirEntry, err error) error {
+		switch {
+		case err != nil:
+			return err
+		case entry.IsDir() && skipped.MatchString(entry.Name()):
+			return fs.SkipDir
+		case path.Ext(name) == ".md":
+			found = append(found, name)
+		}
+		return nil
+	})
+	if err != nil || len(found) == 0 {
+		t.Fatalf("found %d pages: %v", len(found), err)
+	}
+	return found
+}
+
+// prose returns a page without its fenced code.
+func prose(t *testing.T, folder fs.FS, page string) string {
+	text, err := fs.ReadFile(folder, page)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return regexp.MustCompile("(?ms)^```.*?^```").ReplaceAllString(string(text), "")
+}
+
+// links returns the targets of a page's links and images, except for URLs.
+func links(text string) (targets []string) {
+	for _, match := range regexp.MustCompile(`\]\(([^):\s]+)\)`).FindAllStringSubmatch(text, -1) {
+		targets = append(targets, match[1])
+	}
+	return targets
+}
+
+// anchors returns the names that GitHub gives a page's headings.
+func anchors(text string) (names []string) {
+	punctuation := regexp.MustCompile(`[^\pL\pN _-]`)
+	for _, match := range regexp.MustCompile(`(?m)^#+ (.+)$`).FindAllStringSubmatch(text, -1) {
+		names = append(names, strings.ReplaceAll(punctuation.ReplaceAllString(strings.ToLower(match[1]), ""), " ", "-"))
+	}
+	return names
+}
