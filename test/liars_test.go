@@ -92,7 +92,7 @@ func (f *forgery) Wrap(c network.Conn, info network.Info) network.Conn {
 }
 
 func (f *forgery) slice(ref manifest.Ref) []byte {
-	slice, _ := f.node.Library().Slice(ref)
+	slice, _ := f.node.Metadata().Slice(ref)
 	data, _ := f.node.Store().Read(slice, nil)
 	return data
 }

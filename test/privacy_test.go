@@ -32,16 +32,16 @@ func TestAPrivateChatterShowsNobodyWhatItHas(t *testing.T) {
 			if err != nil || reply.Content != s.want {
 				t.Fatalf("it said %q, %v", reply.Content, err)
 			}
-			m, err := spy.Directory().Model(t.Context(), model)
+			m, err := spy.TrackerClient().Model(t.Context(), model)
 			check(t, err)
 
 			for way, learns := range map[string]func() bool{
 				"the tracker's sources": func() bool {
-					lists, _ := spy.Directory().Lookup(t.Context(), []manifest.Ref{m.Ref(0)}, wire.ClassExtra)
+					lists, _ := spy.TrackerClient().Lookup(t.Context(), []manifest.Ref{m.Ref(0)}, wire.ClassExtra)
 					return slices.ContainsFunc(slices.Concat(lists...), func(s wire.Source) bool { return s.ID == victim.Self().ID })
 				},
 				"the tracker's counts": func() bool {
-					demand, _ := spy.Directory().Demand(t.Context(), m.ID())
+					demand, _ := spy.TrackerClient().Demand(t.Context(), m.ID())
 					return len(demand) > 0
 				},
 				"asking it": func() bool {

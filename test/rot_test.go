@@ -82,7 +82,7 @@ func TestRottenSliceIsNeverServed(t *testing.T) {
 			s := newSwarm(t)
 			rotAll := holder(s)
 			spy := s.insider(node.Config{Patience: 10 * time.Second})
-			m, err := spy.Directory().Model(t.Context(), model)
+			m, err := spy.TrackerClient().Model(t.Context(), model)
 			check(t, err)
 			check(t, spy.Exchange().Fetch(t.Context(), wire.ClassDemand, m.Ref(m.Len()-1))) // it does serve sound slices
 

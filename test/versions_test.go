@@ -92,7 +92,7 @@ func TestAConversationKeepsItsVersion(t *testing.T) {
 
 	s.publish(generate(t, 2))
 	version := s.catalog().Version
-	eventually(t, "the chatter has heard", func() bool { return chatter.Library().Catalog().Version == version })
+	eventually(t, "the chatter has heard", func() bool { return chatter.Metadata().Catalog().Version == version })
 	if got := say(prompt); got != s.want {
 		t.Errorf("a new conversation got %q, want %q", got, s.want)
 	}

@@ -150,7 +150,7 @@ const (
 
 func (s *swarm) wishAt(d *daemon, style wishStyle) *wisher {
 	stranger := s.insider(node.Config{NoRelay: true})
-	m, err := stranger.Directory().Model(s.t.Context(), model)
+	m, err := stranger.TrackerClient().Model(s.t.Context(), model)
 	check(s.t, err)
 	peer := wire.Peer{ID: d.ID, Reach: wire.ReachDialable, Addrs: []string{fmt.Sprint(d.on.ip, ":", d.Port)}}
 	conn, err := stranger.Host().Dial(s.t.Context(), peer, network.Exchange, network.DialOptions{})

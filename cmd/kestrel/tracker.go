@@ -76,7 +76,7 @@ It must be reachable from outside. It keeps nothing of value on disk but its ide
 			}
 			defer stop()
 			advice := "Ctrl-C stops it."
-			if id := n.Self().ID; !slices.ContainsFunc(n.Library().Trackers(), func(t wire.Peer) bool { return t.ID == id }) {
+			if id := n.Self().ID; !slices.ContainsFunc(n.Metadata().Trackers(), func(t wire.Peer) bool { return t.ID == id }) {
 				advice = fmt.Sprintf("If it is new, the operator must run: kestrel trackers --add %x@HOST:%d", id[:], n.Host().Port())
 			}
 			return a.stayUp(cmd.Context(), n, server, advice)

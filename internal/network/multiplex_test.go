@@ -19,7 +19,7 @@ func useUpDescriptors(tracker *Host) *Host {
 	return tracker
 }
 
-// dialSecondStream dials until the tracker echoes, as a directory would, and checks that it was over a second stream.
+// dialSecondStream dials until the tracker echoes, as a tracker client would, and checks that it was over a second stream.
 func dialSecondStream(t *testing.T, from *Host, tracker wire.Peer) (c Conn) {
 	t.Helper()
 	eventually(t, "a second stream", func() bool {

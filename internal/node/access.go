@@ -10,7 +10,7 @@ import (
 
 // enforceAccess shuts out the peers that the catalogue denies, now and after every change.
 func (n *Node) enforceAccess() {
-	changed, enforced := n.library.Changed(), n.library.Catalog()
+	changed, enforced := n.metadata.Changed(), n.metadata.Catalog()
 	n.host.SetGate(gateOf(enforced))
 	n.tasks.Go(func() {
 		for {
@@ -19,8 +19,8 @@ func (n *Node) enforceAccess() {
 				return
 			case <-changed:
 			}
-			changed = n.library.Changed()
-			if c := n.library.Catalog(); c.Version != enforced.Version {
+			changed = n.metadata.Changed()
+			if c := n.metadata.Catalog(); c.Version != enforced.Version {
 				n.host.SetGate(gateOf(c))
 				enforced = c
 			}

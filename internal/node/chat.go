@@ -78,7 +78,7 @@ func (n *Node) chat(ctx context.Context, m *manifest.Manifest, req engine.Reques
 		endWait()
 		return emit(piece)
 	})
-	if err := n.library.Mend(m); err != nil {
+	if err := n.metadata.Mend(m); err != nil {
 		n.log.Warn("after a restart, this model will need a tracker", "model", m.Name(), "error", err)
 	}
 	return result, err
@@ -95,7 +95,7 @@ func (n *Node) Pager(ctx context.Context, model string) (*pager.Pager, error) {
 }
 
 func (n *Node) newPager(m *manifest.Manifest) (*pager.Pager, error) {
-	return pager.New(pager.Config{Manifest: m, Exchange: n.fetcher(), Store: n.store, Directory: n.directory, Prefetcher: n.prefetcher})
+	return pager.New(pager.Config{Manifest: m, Exchange: n.fetcher(), Store: n.store, Trackers: n.trackers, Prefetcher: n.prefetcher})
 }
 
 // load prepares a model for chats. It fetches nothing.

@@ -27,7 +27,7 @@ func (f fetcher) Fetch(ctx context.Context, class wire.Class, refs ...manifest.R
 	if _, noHolder := errors.AsType[*exchange.NoHolderError](err); !noHolder {
 		return err
 	}
-	if trouble := cmp.Or(f.node.Paused(), f.node.directory.Trouble()); trouble != nil {
+	if trouble := cmp.Or(f.node.Paused(), f.node.trackers.Trouble()); trouble != nil {
 		return fmt.Errorf("%w: %w", trouble, err)
 	}
 	return err

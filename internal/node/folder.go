@@ -23,7 +23,7 @@ import (
 const (
 	KeyFile     = "identity.key"
 	SlicesDir   = "slices"
-	libraryDir  = "library"
+	metadataDir = "library"
 	voucherFile = "voucher"
 	idleFile    = "idle.json"
 	lockFile    = "lock"
@@ -70,11 +70,11 @@ func Identity(dir string) (wire.PeerID, error) {
 
 // UpdateInvite returns invite with the newest trackers that a node in dir has heard of. It need not be running.
 func UpdateInvite(dir string, invite catalog.Invite) catalog.Invite {
-	return metadata.UpdateInvite(filepath.Join(dir, libraryDir), invite)
+	return metadata.UpdateInvite(filepath.Join(dir, metadataDir), invite)
 }
 
 // CatalogPath returns the file that has the newest catalogue that a node in dir has heard of.
-func CatalogPath(dir string) string { return metadata.CatalogPath(filepath.Join(dir, libraryDir)) }
+func CatalogPath(dir string) string { return metadata.CatalogPath(filepath.Join(dir, metadataDir)) }
 
 // readOrMakeKey must be called with dir locked.
 func readOrMakeKey(dir string) (ed25519.PrivateKey, error) {

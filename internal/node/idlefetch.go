@@ -22,7 +22,7 @@ const (
 // the popular experts from volunteers, as the scheduler picks them from the swarm's counts.
 func (i *idler) fetchLikely(ctx context.Context, id manifest.ModelID) {
 	n := i.node
-	m, listed := n.library.Model(id)
+	m, listed := n.metadata.Model(id)
 	if listed && len(n.missing(m, allSlices(m))) > 0 {
 		defer n.prefetcher.Start(id)()
 	}
@@ -54,7 +54,7 @@ func (i *idler) sinceChosen() time.Duration {
 // fetchWhole fetches all of a model, however long that takes. It does not follow the model to a new version.
 func (i *idler) fetchWhole(ctx context.Context, id manifest.ModelID) {
 	n := i.node
-	for m, listed := n.library.Model(id); listed; listed = n.listed(m) {
+	for m, listed := n.metadata.Model(id); listed; listed = n.listed(m) {
 		n.fetchIdly(ctx, m, n.byPopularity(ctx, m))
 		if len(n.missing(m, allSlices(m))) == 0 && n.store.Sync(ctx) == nil {
 			n.log.Info("the whole model is on this machine", "model", m.Name())

@@ -32,7 +32,7 @@ func (n *Node) Leave(ctx context.Context, patience time.Duration) (leftBytes int
 
 // awaitLeader reports whether a tracker is ready to give orders within patience.
 func (n *Node) awaitLeader(ctx context.Context, patience time.Duration) bool {
-	for began := time.Now(); !n.directory.Led(); {
+	for began := time.Now(); !n.trackers.Led(); {
 		if pause(ctx) != nil || time.Since(began) > patience {
 			return false
 		}

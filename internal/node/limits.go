@@ -67,7 +67,7 @@ func (n *Node) SetPaused(reason string) {
 	was := *n.paused.Swap(&reason)
 	n.host.SetPaused(reason != "")
 	if was != "" && reason == "" {
-		n.directory.Reconnect()
+		n.trackers.Reconnect()
 	}
 }
 

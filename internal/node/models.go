@@ -45,12 +45,12 @@ func (m Model) Ref() string {
 // Offline, the catalogue is the last that it heard of.
 func (n *Node) List(ctx context.Context) ([]Model, error) {
 	timeout := time.After(catalogTimeout)
-	if paused := n.Paused(); paused != nil && n.library.Catalog().Version == 0 {
+	if paused := n.Paused(); paused != nil && n.metadata.Catalog().Version == 0 {
 		return nil, fmt.Errorf("this machine has no list of models yet: %w", paused)
 	}
 	n.freshen(ctx)
-	for changed := n.library.Changed(); n.library.Catalog().Version == 0; changed = n.library.Changed() {
-		if err := n.directory.ShutOut(); err != nil {
+	for changed := n.metadata.Changed(); n.metadata.Catalog().Version == 0; changed = n.metadata.Changed() {
+		if err := n.trackers.ShutOut(); err != nil {
 			return nil, err
 		}
 		select {
@@ -63,9 +63,9 @@ func (n *Node) List(ctx context.Context) ([]Model, error) {
 		}
 	}
 	models := []Model{}
-	for _, entry := range n.library.Catalog().Models {
+	for _, entry := range n.metadata.Catalog().Models {
 		model := Model{Model: entry, Version: versionOf(entry.Manifest)}
-		if m, ok := n.library.Model(entry.ID()); ok && n.store != nil {
+		if m, ok := n.metadata.Model(entry.ID()); ok && n.store != nil {
 			model = n.describe(m)
 		}
 		models = append(models, model)
@@ -73,7 +73,7 @@ func (n *Node) List(ctx context.Context) ([]Model, error) {
 	if n.store == nil {
 		return models, nil
 	}
-	for _, r := range n.library.Retired() {
+	for _, r := range n.metadata.Retired() {
 		if model := n.describe(r.Manifest); model.LocalSlices > 0 {
 			models = append(models, model)
 		}
@@ -92,7 +92,7 @@ func (n *Node) Show(ctx context.Context, model string) (Model, error) {
 
 func (n *Node) describe(m *manifest.Manifest) Model {
 	model := Model{Model: catalog.Entry(m), Version: versionOf(m.Hash()), Layers: m.Layers(), Experts: m.Experts()}
-	entry, _ := n.library.Catalog().Named(m.Name())
+	entry, _ := n.metadata.Catalog().Named(m.Name())
 	model.About, model.Loaded = entry.About, n.models.has(m.ID())
 	if n.listed(m) {
 		model.URL = entry.URL

@@ -101,12 +101,12 @@ type Node struct {
 	log *slog.Logger
 
 	// A part is nil in the roles that do without it.
-	library    *metadata.Store
+	metadata   *metadata.Store
 	host       *network.Host
 	store      *store.Store
 	origin     *store.Origin
 	operator   *publish.Folder
-	directory  *trackerclient.Client
+	trackers   *trackerclient.Client
 	exchange   *exchange.Exchange
 	tracker    *tracker.Tracker
 	donor      *donor.Donor
@@ -152,14 +152,14 @@ func (n *Node) start() error {
 	if err != nil {
 		return err
 	}
-	n.library, err = metadata.Open(filepath.Join(n.cfg.DataDir, libraryDir), n.cfg.Invite)
+	n.metadata, err = metadata.Open(filepath.Join(n.cfg.DataDir, metadataDir), n.cfg.Invite)
 	if err != nil {
 		return err
 	}
 	self := wire.Peer{ID: wire.PeerID(key.Public().(ed25519.PublicKey)), Role: n.cfg.Role}
 	n.host, err = n.listen(network.Config{
 		Key: key, Ticket: n.cfg.Invite.Ticket.Private(), Role: n.cfg.Role, Listen: n.cfg.Listen,
-		Trackers: trackerclient.FirstChoice(self, n.library.Trackers()),
+		Trackers: trackerclient.FirstChoice(self, n.metadata.Trackers()),
 		MaxConns: n.cfg.MaxConns, NoRelay: n.cfg.NoRelay, RelayBytesPerS: n.cfg.UpBytesPerS,
 		Paused: n.cfg.Paused != "", Pacing: n.cfg.pacing(), Sibling: n.cfg.siblingHost(), Edge: n.cfg.Edge, Log: n.log,
 	})
@@ -172,7 +172,7 @@ func (n *Node) start() error {
 	if err := n.startRole(key); err != nil {
 		return err
 	}
-	n.run("library", n.forgetUnused)
+	n.run("metadata", n.forgetUnused)
 	return nil
 }
 
@@ -192,8 +192,8 @@ func (n *Node) startRole(key ed25519.PrivateKey) error {
 // Self returns what others need to know to contact the node.
 func (n *Node) Self() wire.Peer { return n.host.Self() }
 
-// Library returns the node's catalogue and manifests.
-func (n *Node) Library() *metadata.Store { return n.library }
+// Metadata returns the node's catalogue and manifests.
+func (n *Node) Metadata() *metadata.Store { return n.metadata }
 
 // Host returns the node's presence on the network.
 func (n *Node) Host() *network.Host { return n.host }
@@ -204,8 +204,8 @@ func (n *Node) Store() *store.Store { return n.store }
 // Origin returns a seed's slices.
 func (n *Node) Origin() *store.Origin { return n.origin }
 
-// Directory returns the node's client of the trackers, unless it is one.
-func (n *Node) Directory() *trackerclient.Client { return n.directory }
+// TrackerClient returns the node's client of the trackers, unless it is one.
+func (n *Node) TrackerClient() *trackerclient.Client { return n.trackers }
 
 // Exchange returns what moves the node's weights, unless it is a tracker.
 func (n *Node) Exchange() *exchange.Exchange { return n.exchange }

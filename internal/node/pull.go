@@ -106,7 +106,7 @@ func (n *Node) readSlice(ctx context.Context, m *manifest.Manifest, i int, buf [
 // hotSet returns the dense slices, and the experts that the swarm's chatters commonly use.
 func (n *Node) hotSet(ctx context.Context, m *manifest.Manifest) ([]int, error) {
 	hot := m.DenseSlices()
-	demand, err := n.directory.Demand(ctx, m.ID())
+	demand, err := n.trackers.Demand(ctx, m.ID())
 	for _, d := range demand {
 		if i := int(d.Index); m.Dense() <= i && i < m.Len() {
 			hot = append(hot, i)

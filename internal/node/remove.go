@@ -17,7 +17,7 @@ func (n *Node) Remove(ctx context.Context, model string) (freedBytes int64, err 
 	}
 	doomed := n.versions(model)
 	// A model is in use here if its header is, which is the first thing that a chat fetches.
-	kept := slices.DeleteFunc(n.library.All(), func(m *manifest.Manifest) bool {
+	kept := slices.DeleteFunc(n.metadata.All(), func(m *manifest.Manifest) bool {
 		return slices.Contains(doomed, m) || !n.store.Has(m.Slice(0).Hash)
 	})
 	err = n.models.whileUnloaded(func() {
@@ -31,7 +31,7 @@ func (n *Node) Remove(ctx context.Context, model string) (freedBytes int64, err 
 					freedBytes += int64(slice.Bytes)
 				}
 			}
-			n.library.Forget(m.ID())
+			n.metadata.Forget(m.ID())
 		}
 	})
 	return freedBytes, err
@@ -54,12 +54,12 @@ func (n *Node) Prune(ctx context.Context) (freedBytes int64, err error) {
 	err = n.models.whileUnloaded(func() {
 		before, _ := n.store.Usage()
 		for _, hash := range n.store.List() {
-			if len(n.library.Refs(hash)) == 0 {
+			if len(n.metadata.Refs(hash)) == 0 {
 				n.store.Remove(hash)
 			}
 		}
-		for _, r := range n.library.Retired() {
-			n.library.Forget(r.ID())
+		for _, r := range n.metadata.Retired() {
+			n.metadata.Forget(r.ID())
 		}
 		after, _ := n.store.Usage()
 		freedBytes = before - after

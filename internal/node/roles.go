@@ -16,7 +16,7 @@ import (
 )
 
 func (n *Node) startTracker(key ed25519.PrivateKey) error {
-	n.tracker = tracker.New(tracker.Config{Host: n.host, Key: key, Library: n.library, NewSwarm: n.cfg.NewSwarm, Log: n.log})
+	n.tracker = tracker.New(tracker.Config{Host: n.host, Key: key, Metadata: n.metadata, NewSwarm: n.cfg.NewSwarm, Log: n.log})
 	n.run("tracker", n.tracker.Run)
 	return nil
 }
@@ -30,7 +30,7 @@ func (n *Node) startDonor() error {
 	}
 	n.startPeer(n.store)
 	n.donor = donor.New(donor.Config{
-		Host: n.host, Directory: n.directory, Library: n.library, Store: n.store, Fetcher: n.exchange, Log: n.log,
+		Host: n.host, Trackers: n.trackers, Metadata: n.metadata, Store: n.store, Fetcher: n.exchange, Log: n.log,
 	})
 	n.run("donor", n.donor.Run)
 	return nil
@@ -43,7 +43,7 @@ func (n *Node) startChatter() error {
 	n.startPeer(n.store)
 	n.run("cache", n.trimCache)
 	n.run("speed", n.recordSpeed)
-	n.prefetcher = pager.NewPrefetcher(n.fetcher(), n.directory)
+	n.prefetcher = pager.NewPrefetcher(n.fetcher(), n.trackers)
 	n.idle = startIdler(n)
 	return nil
 }
@@ -64,18 +64,18 @@ func (n *Node) startPeer(holdings store.Reader) {
 	if sibling := n.cfg.Sibling; sibling != nil {
 		n.up, n.down = sibling.up, sibling.down
 	}
-	n.directory = trackerclient.New(trackerclient.Config{
-		Host: n.host, Library: n.library, Holdings: holdings, Private: n.cfg.Private, Patience: n.cfg.Patience, Log: n.log,
+	n.trackers = trackerclient.New(trackerclient.Config{
+		Host: n.host, Metadata: n.metadata, Holdings: holdings, Private: n.cfg.Private, Patience: n.cfg.Patience, Log: n.log,
 		PeersPath:   filepath.Join(n.cfg.DataDir, peersFile),
 		VoucherFile: filepath.Join(n.cfg.DataDir, voucherFile),
 	})
 	n.exchange = exchange.New(exchange.Config{
-		Host: n.host, Directory: n.directory, Library: n.library, Reader: holdings, Store: n.store,
+		Host: n.host, Trackers: n.trackers, Metadata: n.metadata, Reader: holdings, Store: n.store,
 		Web: n.newWebClient(), Up: n.up, Down: n.down, Patience: n.cfg.Patience, Log: n.log,
 		SeedOnly: n.cfg.SeedOnly, NoRelay: n.cfg.NoRelay, Private: n.cfg.Private,
 	})
-	n.directory.SetLoad(n.exchange.Load)
-	n.run("directory", n.directory.Run)
+	n.trackers.SetLoad(n.exchange.Load)
+	n.run("tracker client", n.trackers.Run)
 	n.run("exchange", n.exchange.Run)
 }
 

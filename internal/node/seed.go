@@ -31,10 +31,10 @@ func (n *Node) serve(s publish.Snapshot) error {
 		}
 	}
 	errs := []error{n.origin.Set(sources...)}
-	_, err := n.library.Offer(s.Envelope)
+	_, err := n.metadata.Offer(s.Envelope)
 	errs = append(errs, err)
 	for _, source := range s.Sources {
-		_, err := n.library.Add(source.Manifest.Raw())
+		_, err := n.metadata.Add(source.Manifest.Raw())
 		errs = append(errs, err)
 	}
 	n.log.Info("serving the catalogue", "version", s.Catalog.Version, "models", len(s.Sources))
@@ -44,7 +44,7 @@ func (n *Node) serve(s publish.Snapshot) error {
 // watchOperator tells the log when the swarm turns out to know more than the operator's folder.
 func (n *Node) watchOperator() {
 	for {
-		changed := n.library.Changed()
+		changed := n.metadata.Changed()
 		if err := n.CheckOperator(); errors.Is(err, publish.ErrBehind) {
 			n.log.Error("changes to the catalogue will not reach the swarm", "error", err)
 		}
@@ -57,7 +57,7 @@ func (n *Node) watchOperator() {
 }
 
 // CheckOperator returns an error if a seed's operator's folder has no sound catalogue, or is behind the swarm.
-func (n *Node) CheckOperator() error { return n.operator.CheckAgainst(n.library.Envelope()) }
+func (n *Node) CheckOperator() error { return n.operator.CheckAgainst(n.metadata.Envelope()) }
 
 // LacksRecords reports whether a seed leaves out a listed model, because its records are damaged or missing.
 func (n *Node) LacksRecords() bool { return n.lacksRecords.Load() }

@@ -50,7 +50,7 @@ func (n *Node) choose(ctx context.Context, model string, tried ...*manifest.Mani
 
 	// With no manifest here, fetching one also brings the newest catalogue.
 	fresh := len(n.versions(model)) == 0 || n.freshen(ctx)
-	_, listed := n.library.Catalog().Named(model)
+	_, listed := n.metadata.Catalog().Named(model)
 	if !fresh || !listed {
 		for _, m := range n.versions(model) {
 			if untried(m) && n.canStart(m) {
@@ -80,16 +80,16 @@ func (n *Node) currentManifest(ctx context.Context, model string) (*manifest.Man
 
 // freshen reports whether a tracker confirms the catalogue within a moment.
 func (n *Node) freshen(ctx context.Context) bool {
-	return n.Paused() == nil && n.directory.Freshen(ctx)
+	return n.Paused() == nil && n.trackers.Freshen(ctx)
 }
 
 // listedManifest returns the listed version of a model: at once if it is here, and otherwise from the swarm.
 func (n *Node) listedManifest(ctx context.Context, model string) (*manifest.Manifest, error) {
-	_, here := n.library.Named(model)
+	_, here := n.metadata.Named(model)
 	if paused := n.Paused(); paused != nil && !here {
 		return nil, fmt.Errorf("no reachable holder of model %.100q, which is not on this machine: %w", model, paused)
 	}
-	return n.directory.Model(ctx, model)
+	return n.trackers.Model(ctx, model)
 }
 
 // copySiblingManifest lets a donor's owner chat offline with a model that only the donor has seen.
@@ -97,23 +97,23 @@ func (n *Node) copySiblingManifest(model string) {
 	if n.cfg.Sibling == nil {
 		return
 	}
-	if m, ok := n.cfg.Sibling.library.Named(model); ok {
+	if m, ok := n.cfg.Sibling.metadata.Named(model); ok {
 		// If either is refused, the swarm is asked instead.
-		_, _ = n.library.Offer(n.cfg.Sibling.library.Envelope())
-		_, _ = n.library.Add(m.Raw())
+		_, _ = n.metadata.Offer(n.cfg.Sibling.metadata.Envelope())
+		_, _ = n.metadata.Add(m.Raw())
 	}
 }
 
 // versions returns the manifests at hand that NAME or NAME@VERSION may stand for, newest first.
 func (n *Node) versions(model string) []*manifest.Manifest {
 	name, version, _ := strings.Cut(model, "@")
-	return slices.DeleteFunc(n.library.Versions(name), func(m *manifest.Manifest) bool {
+	return slices.DeleteFunc(n.metadata.Versions(name), func(m *manifest.Manifest) bool {
 		return !strings.HasPrefix(m.Hash().String(), version)
 	})
 }
 
 func (n *Node) listed(m *manifest.Manifest) bool {
-	_, ok := n.library.Catalog().Model(m.ID())
+	_, ok := n.metadata.Catalog().Model(m.ID())
 	return ok
 }
 
@@ -122,7 +122,7 @@ func (n *Node) canStart(m *manifest.Manifest) bool { return len(n.missing(m, m.D
 
 // fate says what the operator has done with a retired version.
 func (n *Node) fate(m *manifest.Manifest) string {
-	if _, replaced := n.library.Catalog().Named(m.Name()); replaced {
+	if _, replaced := n.metadata.Catalog().Named(m.Name()); replaced {
 		return Replaced
 	}
 	return Withdrawn
@@ -133,14 +133,14 @@ func (n *Node) tellVersion(ctx context.Context, m *manifest.Manifest) {
 	switch {
 	case !n.listed(m):
 		n.notify(ctx, fmt.Sprintf("This reply is from version %s, which the operator has %s.", fullName(m), n.fate(m)))
-	case !n.directory.Fresh():
+	case !n.trackers.Fresh():
 		n.notify(ctx, fmt.Sprintf("This reply is from version %s. No tracker could confirm that it is the newest.", fullName(m)))
 	}
 }
 
 // suggestVersion adds to the failure of a chat with m that another version is wholly here, if one is.
 func (n *Node) suggestVersion(m *manifest.Manifest, err error) error {
-	for _, other := range n.library.Versions(m.Name()) {
+	for _, other := range n.metadata.Versions(m.Name()) {
 		if other.Hash() != m.Hash() && len(n.missing(other, allSlices(other))) == 0 {
 			return fmt.Errorf("%w; another version is all here, and runs as %s", err, fullName(other))
 		}
@@ -151,10 +151,10 @@ func (n *Node) suggestVersion(m *manifest.Manifest, err error) error {
 // forgetUnused deletes each retired manifest once none of its slices is here, until ctx ends.
 func (n *Node) forgetUnused(ctx context.Context) error {
 	for {
-		changed := n.library.Changed()
-		for _, r := range n.library.Retired() {
+		changed := n.metadata.Changed()
+		for _, r := range n.metadata.Retired() {
 			if n.store == nil || n.describe(r.Manifest).LocalSlices == 0 {
-				n.library.Forget(r.ID())
+				n.metadata.Forget(r.ID())
 			}
 		}
 		select {

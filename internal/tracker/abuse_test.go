@@ -35,7 +35,7 @@ func TestOneMachineWithManyNamesCannotCrowdOthersOut(t *testing.T) {
 	t.Parallel()
 	s := trackertest.New(t, 1)
 	m := s.Publish("m", 10)
-	s.Await("the seed has joined", func() bool { return len(s.Trackers[0].Library.Models()) == 1 })
+	s.Await("the seed has joined", func() bool { return len(s.Trackers[0].Metadata.Models()) == 1 })
 
 	var admitted []network.Conn
 	beat := time.Now()
@@ -64,7 +64,7 @@ func TestOneMachineWithManyNamesCannotCrowdOthersOut(t *testing.T) {
 
 	honest := s.Add(wire.Chatter, 1)
 	honest.Listen = "127.0.1.1:0"
-	if _, err := honest.Start().Directory.Model(t.Context(), m.Name()); err != nil {
+	if _, err := honest.Start().TrackerClient.Model(t.Context(), m.Name()); err != nil {
 		t.Error(err)
 	}
 }

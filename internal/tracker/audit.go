@@ -153,7 +153,7 @@ func (t *Tracker) endAudit(p *index.Peer, v verdict, now time.Time) {
 // listsAll reports whether all of a claim's slices are still in the catalogue.
 func (t *Tracker) listsAll(claim audit.Claim) bool {
 	return !slices.ContainsFunc(claim.Samples, func(s audit.Sample) bool {
-		_, listed := t.cfg.Library.Slice(s.Ref)
+		_, listed := t.cfg.Metadata.Slice(s.Ref)
 		return !listed
 	})
 }

@@ -14,14 +14,14 @@ import (
 // A tracker gets its catalogue and manifests from peers, like everything else.
 // It needs no key, and one with an empty disk needs no help from the operator.
 
-// followLibrary brings the index, and then the peers, up to date with the library.
-func (t *Tracker) followLibrary() {
+// followMetadata brings the index, and then the peers, up to date with the metadata.
+func (t *Tracker) followMetadata() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	catalog := t.cfg.Library.Catalog()
+	catalog := t.cfg.Metadata.Catalog()
 	state := &wire.State{Ready: t.state.Ready, CatalogVersion: catalog.Version}
 	var layouts []index.Layout
-	for _, m := range t.cfg.Library.Models() {
+	for _, m := range t.cfg.Metadata.Models() {
 		state.Models = append(state.Models, m.ID())
 		layouts = append(layouts, m)
 	}
@@ -47,15 +47,15 @@ func (t *Tracker) brief(s *session) {
 }
 
 func (t *Tracker) sendCatalog(s *session) {
-	if version := t.cfg.Library.Catalog().Version; s.version < version {
+	if version := t.cfg.Metadata.Catalog().Version; s.version < version {
 		s.version = version
-		s.out.add(&wire.Catalog{Envelope: t.cfg.Library.Envelope()})
+		s.out.add(&wire.Catalog{Envelope: t.cfg.Metadata.Envelope()})
 	}
 }
 
 func (t *Tracker) sendManifest(s *session, name string, now time.Time) {
 	answer := new(wire.Manifest)
-	if m, ok := t.cfg.Library.Named(name); ok {
+	if m, ok := t.cfg.Metadata.Named(name); ok {
 		answer.Raw = m.Raw()
 	} else {
 		answer.Unsure = !t.checkWithSeeds(now)
@@ -81,10 +81,10 @@ func (t *Tracker) checkWithSeeds(now time.Time) (answered bool) {
 }
 
 func (t *Tracker) takeCatalog(m *wire.Catalog) error {
-	changed, err := t.cfg.Library.Offer(m.Envelope)
+	changed, err := t.cfg.Metadata.Offer(m.Envelope)
 	if changed {
-		t.cfg.Log.Info("a new catalogue", "version", t.cfg.Library.Catalog().Version)
-		t.followLibrary()
+		t.cfg.Log.Info("a new catalogue", "version", t.cfg.Metadata.Catalog().Version)
+		t.followMetadata()
 	}
 	if errors.Is(err, metadata.ErrNotSaved) {
 		t.cfg.Log.Warn("the catalogue is kept in memory only", "error", err)
@@ -98,20 +98,20 @@ func (t *Tracker) takeManifest(s *session, m *wire.Manifest) {
 	t.mu.Lock()
 	s.answered = time.Now()
 	t.mu.Unlock()
-	if len(m.Raw) == 0 || len(t.cfg.Library.Missing()) == 0 {
+	if len(m.Raw) == 0 || len(t.cfg.Metadata.Missing()) == 0 {
 		return
 	}
-	if _, err := t.cfg.Library.Add(m.Raw); errors.Is(err, metadata.ErrNotSaved) {
+	if _, err := t.cfg.Metadata.Add(m.Raw); errors.Is(err, metadata.ErrNotSaved) {
 		t.cfg.Log.Warn("a manifest is kept in memory only", "error", err)
 	}
-	t.followLibrary()
+	t.followMetadata()
 }
 
 // seekManifests asks one peer of each role, at random, for a manifest that the
-// library lacks. A seed always has it; the others matter when the seed is away.
+// metadata lacks. A seed always has it; the others matter when the seed is away.
 func (t *Tracker) seekManifests(now time.Time) {
 	const retry = 500 * time.Millisecond
-	missing := t.cfg.Library.Missing()
+	missing := t.cfg.Metadata.Missing()
 	if len(missing) == 0 || now.Sub(t.sought) < retry {
 		return
 	}

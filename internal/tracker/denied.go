@@ -23,7 +23,7 @@ func (t *Tracker) serveDenied(ctx context.Context, conn network.Conn, why wire.D
 		t.release(conn.Subnet())
 	}()
 
-	version := t.cfg.Library.Catalog().Version
+	version := t.cfg.Metadata.Catalog().Version
 	_ = conn.SetDeadline(time.Now().Add(wire.Heartbeat)) // if this fails, so does the write
 	if wire.Write(conn, &wire.Denied{Why: why, CatalogVersion: version}) != nil {
 		return

@@ -22,7 +22,7 @@ func (t *Tracker) Serve(ctx context.Context, conn network.Conn) { t.serve(ctx, c
 
 // Step does a tick's work, but sends no challenge: every audit that is due goes unanswered.
 func (t *Tracker) Step() {
-	t.followLibrary()
+	t.followMetadata()
 	audits := t.step()
 	t.mu.Lock()
 	defer t.mu.Unlock()

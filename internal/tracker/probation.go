@@ -83,7 +83,7 @@ func withGoodVoucher(hello *wire.Hello) *wire.Hello {
 // stays good when the operator retires the tracker that first signed it.
 func (t *Tracker) checkVoucher(s *session) {
 	signedBy := func(tracker wire.Peer) bool { return tracker.ID == s.vouchedBy }
-	if s.peer.OnProbation() && !t.auditor.forfeited(s.peer.ID) && slices.ContainsFunc(t.cfg.Library.Trackers(), signedBy) {
+	if s.peer.OnProbation() && !t.auditor.forfeited(s.peer.ID) && slices.ContainsFunc(t.cfg.Metadata.Trackers(), signedBy) {
 		t.establish(s)
 	}
 	if s.peer.Counted() && s.peer.Following && !s.vouched && s.vouchedBy != t.id {

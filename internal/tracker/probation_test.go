@@ -79,7 +79,7 @@ func TestVoucherOutlastsRestartsOfDonorsAndTrackers(t *testing.T) {
 }
 
 func TestOnlyASwarmTrackersVoucherForThisDonorIsGood(t *testing.T) {
-	lib, m := published(t)
+	meta, m := published(t)
 	_, strangerKey, _ := ed25519.GenerateKey(nil)
 	self := hello(2, wire.Donor).Self.ID
 	for name, c := range map[string]struct {
@@ -93,7 +93,7 @@ func TestOnlyASwarmTrackersVoucherForThisDonorIsGood(t *testing.T) {
 		"unsigned":        {voucher: wire.Voucher{Tracker: vouched(2).Voucher.Tracker}},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			tr := tracker.New(tracker.Config{Key: trackerKey, Library: lib, NewSwarm: true})
+			tr := tracker.New(tracker.Config{Key: trackerKey, Metadata: meta, NewSwarm: true})
 			tr.Step()
 			h := hello(2, wire.Donor)
 			h.Voucher = c.voucher
@@ -118,9 +118,9 @@ func TestFullDonorIsEstablishedByALongRunOfAudits(t *testing.T) {
 }
 
 func TestSilentNamesDoNotKeepANewcomerFromItsAudit(t *testing.T) {
-	lib, m := published(t)
+	meta, m := published(t)
 	synctest.Test(t, func(t *testing.T) {
-		tr := tracker.New(tracker.Config{Key: trackerKey, Library: lib, NewSwarm: true})
+		tr := tracker.New(tracker.Config{Key: trackerKey, Metadata: meta, NewSwarm: true})
 		tr.Step()
 		claim := func(n, held int) {
 			news := wire.News{Model: m.ID(), Held: indextest.Model{Slices: held}.All()}

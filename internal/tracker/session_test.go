@@ -80,7 +80,7 @@ func vouched(n int) *wire.Hello {
 
 var trackerKey = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 
-// published returns a library with one model, which is always the same. Peer 1 is the seed.
+// published returns metadata with one model, which is always the same. Peer 1 is the seed.
 func published(t testing.TB) (*metadata.Store, *manifest.Manifest) {
 	must := func(err error) {
 		if err != nil {
@@ -99,21 +99,21 @@ func published(t testing.TB) (*metadata.Store, *manifest.Manifest) {
 	must(err)
 	invite, err := folder.Invite()
 	must(err)
-	lib, err := metadata.Open(filepath.Join(dir, "library"), invite)
+	meta, err := metadata.Open(filepath.Join(dir, "library"), invite)
 	must(err)
-	_, err = lib.Offer(snapshot.Envelope)
+	_, err = meta.Offer(snapshot.Envelope)
 	must(err)
-	_, err = lib.Add(m.Raw())
+	_, err = meta.Add(m.Raw())
 	must(err)
-	return lib, m
+	return meta, m
 }
 
 // While the tracker is writing of its own accord, answers join that write.
 func TestAnswersThatJoinABackgroundWriteAreCharged(t *testing.T) {
-	lib, m := published(t)
+	meta, m := published(t)
 	synctest.Test(t, func(t *testing.T) {
 		const answers = 100
-		tr := tracker.New(tracker.Config{Key: trackerKey, Library: lib, NewSwarm: true})
+		tr := tracker.New(tracker.Config{Key: trackerKey, Metadata: meta, NewSwarm: true})
 		r, w := io.Pipe()
 		defer w.Close()
 		s := &stream{n: 2, Reader: r}
@@ -153,7 +153,7 @@ func (s stepper) Read(p []byte) (int, error) {
 // Whatever a member sends, the tracker carries on, and forgets the member when it goes.
 func FuzzSession(f *testing.F) {
 	const honest, member, maxBytes = 4, 9, 2048
-	lib, m := published(f)
+	meta, m := published(f)
 	some := []uint32{0, 1, 2, 3, 70, 1 << 31}
 	report := func(standing wire.Standing, news wire.News) *wire.Report {
 		news.Model = m.ID()
@@ -171,11 +171,11 @@ func FuzzSession(f *testing.F) {
 		))
 	}
 	f.Add(frames(vouched(member), report(wire.Keeping, wire.News{Taken: some}), report(wire.Keeping, wire.News{Held: some})))
-	f.Add(frames(&wire.Catalog{Envelope: lib.Envelope()}))
+	f.Add(frames(&wire.Catalog{Envelope: meta.Envelope()}))
 
 	f.Fuzz(func(t *testing.T, sent []byte) {
 		synctest.Test(t, func(t *testing.T) {
-			tr := tracker.New(tracker.Config{Key: trackerKey, Library: lib, NewSwarm: true})
+			tr := tracker.New(tracker.Config{Key: trackerKey, Metadata: meta, NewSwarm: true})
 			tr.Step()
 			join(t, tr, 1, hello(1, wire.Seed), report(wire.Keeping, wire.News{Held: indextest.Model{Slices: m.Len()}.All()}))
 			for n := 2; n < 2+honest; n++ {
@@ -195,9 +195,9 @@ func FuzzSession(f *testing.F) {
 }
 
 func TestNamesThatComeAndGoDoNotKeepTheTrackerCatchingUp(t *testing.T) {
-	lib, _ := published(t)
+	meta, _ := published(t)
 	synctest.Test(t, func(t *testing.T) {
-		tr := tracker.New(tracker.Config{Key: trackerKey, Library: lib, NewSwarm: true})
+		tr := tracker.New(tracker.Config{Key: trackerKey, Metadata: meta, NewSwarm: true})
 		join(t, tr, 2, vouched(2), &wire.Report{Vitals: wire.Vitals{Standing: wire.Keeping}})
 		var visitors []io.Closer
 		for n := 10; n < 22; n++ {
@@ -220,9 +220,9 @@ func TestNamesThatComeAndGoDoNotKeepTheTrackerCatchingUp(t *testing.T) {
 }
 
 func TestTrackerPassesOnOnlyAddressesThatItHasSeen(t *testing.T) {
-	lib, m := published(t)
+	meta, m := published(t)
 	synctest.Test(t, func(t *testing.T) {
-		tr := tracker.New(tracker.Config{Key: trackerKey, Library: lib, NewSwarm: true})
+		tr := tracker.New(tracker.Config{Key: trackerKey, Metadata: meta, NewSwarm: true})
 		tr.Step()
 		const honest, liar = 2 << 16, 3 << 16 // at 2.0.0.0/24 and 3.0.0.0/24
 		for n, addr := range map[int]string{honest: "2.0.0.1:4100", liar: "localhost:22"} {

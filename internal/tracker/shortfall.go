@@ -100,7 +100,7 @@ func (t *Tracker) warnOf(m *index.Model, stuck time.Duration) {
 }
 
 func (t *Tracker) nameOf(m *index.Model) string {
-	if found, ok := t.cfg.Library.Model(m.Layout.ID()); ok {
+	if found, ok := t.cfg.Metadata.Model(m.Layout.ID()); ok {
 		return found.Name()
 	}
 	return ""

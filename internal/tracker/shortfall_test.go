@@ -15,10 +15,10 @@ import (
 )
 
 func TestTrackerWarnsWhenSlicesStayBelowTheFloor(t *testing.T) {
-	lib, m := published(t)
+	meta, m := published(t)
 	synctest.Test(t, func(t *testing.T) {
 		var log bytes.Buffer
-		tr := tracker.New(tracker.Config{Key: trackerKey, Library: lib, NewSwarm: true, Log: slog.New(slog.NewTextHandler(&log, nil))})
+		tr := tracker.New(tracker.Config{Key: trackerKey, Metadata: meta, NewSwarm: true, Log: slog.New(slog.NewTextHandler(&log, nil))})
 		tr.Step()
 		join(t, tr, 1, hello(1, wire.Seed), &wire.Report{News: []wire.News{{Model: m.ID(), Held: indextest.Model{Slices: m.Len()}.All()}}})
 		for _, c := range []struct{ seconds, warnings int }{{50, 0}, {20, 1}, {200, 1}, {100, 2}} {
@@ -37,9 +37,9 @@ func TestTrackerWarnsWhenSlicesStayBelowTheFloor(t *testing.T) {
 }
 
 func TestStatusSaysWhenAModelWillBeReady(t *testing.T) {
-	lib, m := published(t)
+	meta, m := published(t)
 	synctest.Test(t, func(t *testing.T) {
-		tr := tracker.New(tracker.Config{Key: trackerKey, Library: lib, NewSwarm: true})
+		tr := tracker.New(tracker.Config{Key: trackerKey, Metadata: meta, NewSwarm: true})
 		tr.Step()
 		all := indextest.Model{Slices: m.Len()}.All()
 		report := func(held []uint32) *wire.Report {

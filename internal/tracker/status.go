@@ -55,7 +55,7 @@ func (t *Tracker) Status() wire.Status {
 		}
 	}
 	// Donors that are still fetching a manifest follow nobody.
-	status.AtRest = t.atRest && status.Followers == status.Donors+status.Newcomers && len(t.cfg.Library.Missing()) == 0
+	status.AtRest = t.atRest && status.Followers == status.Donors+status.Newcomers && len(t.cfg.Metadata.Missing()) == 0
 	return status
 }
 
@@ -76,7 +76,7 @@ func (t *Tracker) lack() wire.Lack {
 
 func (t *Tracker) modelStatuses(enoughDisk bool) []wire.ModelStatus {
 	models := []wire.ModelStatus{}
-	for _, entry := range t.cfg.Library.Catalog().Models {
+	for _, entry := range t.cfg.Metadata.Catalog().Models {
 		status := t.modelStatus(entry)
 		status.Name = entry.Name
 		hopeful := enoughDisk && status.AtRisk > 0 && status.ByCause[wire.CauseNoSource] == 0
@@ -123,7 +123,7 @@ func (t *Tracker) Copies(model manifest.ModelID) (copies []uint8) {
 
 // SeedBytesPerS returns how fast the operator's seeds say that they are sending.
 func (t *Tracker) SeedBytesPerS() (total int64) {
-	named := t.cfg.Library.Catalog().Seeds
+	named := t.cfg.Metadata.Catalog().Seeds
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for p := range t.index.Peers() {

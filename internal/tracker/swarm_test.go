@@ -262,10 +262,10 @@ func TestBoasterStopsCounting(t *testing.T) {
 	})
 
 	chatter := s.Add(wire.Chatter, 1).Start()
-	if _, err := chatter.Directory.Model(t.Context(), "m"); err != nil {
+	if _, err := chatter.TrackerClient.Model(t.Context(), "m"); err != nil {
 		t.Fatal(err)
 	}
-	lists, err := chatter.Directory.Lookup(t.Context(), []manifest.Ref{m.Ref(1)}, wire.ClassDemand)
+	lists, err := chatter.TrackerClient.Lookup(t.Context(), []manifest.Ref{m.Ref(1)}, wire.ClassDemand)
 	if err != nil || len(lists[0]) != 1 || lists[0][0].ID != s.Seed.ID {
 		t.Errorf("sources are %v, %v; want only the seed", lists, err)
 	}

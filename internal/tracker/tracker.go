@@ -28,10 +28,10 @@ const tick = 250 * time.Millisecond
 
 // Config is what a Tracker works with.
 type Config struct {
-	Host    *network.Host
-	Key     ed25519.PrivateKey // the host's, which signs vouchers
-	Library *metadata.Store
-	Log     *slog.Logger // may be nil
+	Host     *network.Host
+	Key      ed25519.PrivateKey // the host's, which signs vouchers
+	Metadata *metadata.Store
+	Log      *slog.Logger // may be nil
 
 	// NewSwarm says that no donor can be holding anything yet, so that there is
 	// nothing to catch up with. It is wrong for any start but a swarm's first.
@@ -96,7 +96,7 @@ func New(cfg Config) *Tracker {
 func (t *Tracker) Run(ctx context.Context) error {
 	var audits sync.WaitGroup
 	defer audits.Wait()
-	t.followLibrary()
+	t.followMetadata()
 	t.cfg.Host.Handle(network.Tracker, func(conn network.Conn) { t.serve(ctx, conn) })
 	t.cfg.Host.HandleDenied(func(conn network.Conn, why wire.Denial) { t.serveDenied(ctx, conn, why) })
 
@@ -108,7 +108,7 @@ func (t *Tracker) Run(ctx context.Context) error {
 			return nil
 		case <-ticker.C:
 		}
-		t.followLibrary()
+		t.followMetadata()
 		t.noteShed(t.cfg.Host.TakeShed())
 		for _, a := range t.step() {
 			audits.Go(func() { t.audit(ctx, a) })

@@ -41,7 +41,7 @@ func (u *usage) age(now time.Time) {
 
 // noteTraffic adds a peer's report to the sums.
 func (t *Tracker) noteTraffic(from wire.PeerID, report []wire.Traffic) {
-	fromSeed := len(report) > 0 && slices.Contains(t.cfg.Library.Catalog().Seeds, from)
+	fromSeed := len(report) > 0 && slices.Contains(t.cfg.Metadata.Catalog().Seeds, from)
 	for _, traffic := range report {
 		use, known := t.usage.current[traffic.Network]
 		known = known || fromSeed || t.networks[traffic.Network] != nil
@@ -60,7 +60,7 @@ func (t *Tracker) noteTraffic(from wire.PeerID, report []wire.Traffic) {
 
 // answerPeers answers the operator's question of who is in the swarm.
 func (t *Tracker) answerPeers(s *session, m *wire.GetPeers) error {
-	if catalog.Key(s.conn.Remote()) != t.cfg.Library.Catalog().Key {
+	if catalog.Key(s.conn.Remote()) != t.cfg.Metadata.Catalog().Key {
 		return errors.New("only the operator may list the peers")
 	}
 	peers := t.peers(m.Network)

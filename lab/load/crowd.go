@@ -27,7 +27,7 @@ const peersPerProcess = 2500
 type crowd struct {
 	options
 	model      *manifest.Manifest
-	library    *metadata.Store
+	metadata   *metadata.Store
 	origin     *store.Origin
 	trackerKey ed25519.PrivateKey // signs the vouchers of the donors that the swarm begins with
 	scratch    string
@@ -87,15 +87,15 @@ func (c *crowd) open() error {
 	if err != nil {
 		return err
 	}
-	c.library, err = metadata.Open(c.scratch, snapshot.Catalog.Invite())
+	c.metadata, err = metadata.Open(c.scratch, snapshot.Catalog.Invite())
 	if err != nil {
 		return err
 	}
-	if _, err := c.library.Offer(snapshot.Envelope); err != nil {
+	if _, err := c.metadata.Offer(snapshot.Envelope); err != nil {
 		return err
 	}
 	source := snapshot.Sources[0]
-	c.model, err = c.library.Add(source.Manifest.Raw())
+	c.model, err = c.metadata.Add(source.Manifest.Raw())
 	if err != nil {
 		return err
 	}
@@ -136,7 +136,7 @@ func (c *crowd) figures(end time.Time) figures {
 	f.UnixS = end.Unix()
 	for i := range c.members {
 		if m := c.members[i].Load(); m != nil {
-			sessions := m.client.Trackers()
+			sessions := m.client.Connected()
 			f.Sessions += sessions
 			f.InTouch += min(sessions, 1)
 		}

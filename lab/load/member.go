@@ -76,7 +76,7 @@ func newMember(ctx context.Context, c *crowd, slot int, founder bool) (*member, 
 		return nil, err
 	}
 	m.ctx, m.cancel = context.WithCancel(ctx)
-	cfg := trackerclient.Config{Host: m.host, Library: c.library, Holdings: m, Log: slog.New(dropCounter{slog.DiscardHandler, m})}
+	cfg := trackerclient.Config{Host: m.host, Metadata: c.metadata, Holdings: m, Log: slog.New(dropCounter{slog.DiscardHandler, m})}
 	if role == wire.Donor && founder {
 		id := m.host.Self().ID
 		cfg.VoucherFile = filepath.Join(c.scratch, id.String())

@@ -73,7 +73,7 @@ func beTracker(ctx context.Context, o options) error {
 		return err
 	}
 	defer os.RemoveAll(disk)
-	library, err := metadata.Open(disk, invite)
+	meta, err := metadata.Open(disk, invite)
 	if err != nil {
 		return err
 	}
@@ -84,6 +84,6 @@ func beTracker(ctx context.Context, o options) error {
 	}
 	defer host.Close()
 	return tracker.New(tracker.Config{
-		Host: host, Key: key, Library: library, PeersPerNetwork: o.crowding * tracker.DefaultPeersPerNetwork, Log: slog.Default(),
+		Host: host, Key: key, Metadata: meta, PeersPerNetwork: o.crowding * tracker.DefaultPeersPerNetwork, Log: slog.Default(),
 	}).Run(ctx)
 }

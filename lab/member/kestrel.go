@@ -41,7 +41,7 @@ func Kestrel(seedOnly bool) System {
 			if <-started; k.Node == nil {
 				return nil
 			}
-			return k.Library().Catalog().Models
+			return k.Metadata().Catalog().Models
 		}
 		edge, err := k.openEdge(models)
 		if err != nil {
@@ -107,7 +107,7 @@ func (k *kestrel) Join(ctx context.Context) error {
 	if k.spec.Role == scenario.Tracker || k.spec.Role == scenario.Chatter {
 		return nil
 	}
-	for k.Self().Reach == wire.ReachUnknown || k.Directory().Trackers() == 0 {
+	for k.Self().Reach == wire.ReachUnknown || k.TrackerClient().Connected() == 0 {
 		select {
 		case <-ctx.Done():
 			return context.Cause(ctx)
@@ -145,7 +145,7 @@ func (k *kestrel) load(ctx context.Context) (err error) {
 	if k.pager, err = k.Pager(ctx, k.spec.Model); err != nil {
 		return err
 	}
-	m, ok := k.Library().Named(k.spec.Model)
+	m, ok := k.Metadata().Named(k.spec.Model)
 	if !ok {
 		return errors.New("the model was withdrawn")
 	}

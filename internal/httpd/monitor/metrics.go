@@ -27,13 +27,13 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 
 func (s scrape) node(n *node.Node) {
 	s.add("healthy", "Whether /healthz finds no problem.", oneIf(problemOf(n) == ""))
-	s.add("catalog_version", "The version of the catalogue in use.", float64(n.Library().Catalog().Version))
+	s.add("catalog_version", "The version of the catalogue in use.", float64(n.Metadata().Catalog().Version))
 	s.add("relayed_bytes_total", "Bytes fetched, or carried in circuits, for peers that have no direct path.", float64(n.RelayedBytes()))
 	if t := n.Tracker(); t != nil {
 		s.swarm(t)
 		return
 	}
-	s.add("trackers", "Trackers that this node is connected to.", float64(n.Directory().Trackers()))
+	s.add("trackers", "Trackers that this node is connected to.", float64(n.TrackerClient().Connected()))
 	s.traffic(n.Stats())
 	if origin := n.Origin(); origin != nil {
 		s.add("damaged_slices", "Slices that the seed withholds because its files have changed or are missing.", float64(origin.Damaged()))

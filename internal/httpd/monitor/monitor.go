@@ -63,7 +63,7 @@ func problemOf(n *node.Node) string {
 	switch {
 	case n.Paused() != nil:
 		return "paused by its owner's settings"
-	case n.Directory().Trackers() == 0:
+	case n.TrackerClient().Connected() == 0:
 		return "no tracker answers"
 	case n.Donor() != nil && n.Donor().Stats().Standing != wire.Keeping:
 		return n.Donor().Stats().Standing.String() + ", so its copies do not count"

@@ -58,7 +58,7 @@ func (p *publicPage) render() ([]byte, error) {
 		return p.html, nil
 	}
 	var html bytes.Buffer
-	if err := p.template.Execute(&html, summarise(p.node.Library().Catalog(), p.node.Tracker().Status())); err != nil {
+	if err := p.template.Execute(&html, summarise(p.node.Metadata().Catalog(), p.node.Tracker().Status())); err != nil {
 		return nil, err
 	}
 	p.html, p.renderedAt = html.Bytes(), time.Now()

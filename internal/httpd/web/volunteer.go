@@ -56,8 +56,8 @@ type donation struct {
 func (v volunteer) state(*http.Request) (any, error) {
 	nodes := v.nodes()
 	s := volunteerState{
-		Models:   append([]catalog.Model{}, nodes[0].Library().Catalog().Models...),
-		Trackers: nodes[0].Directory().Trackers(),
+		Models:   append([]catalog.Model{}, nodes[0].Metadata().Catalog().Models...),
+		Trackers: nodes[0].TrackerClient().Connected(),
 		Traffic:  v.traffic(),
 		Paths:    make(map[string]int),
 	}
@@ -110,7 +110,7 @@ type volunteerGrid struct {
 
 func (v volunteer) grid(r *http.Request) (any, error) {
 	nodes := v.nodes()
-	m, err := nodes[0].Directory().Model(r.Context(), r.FormValue("model"))
+	m, err := nodes[0].TrackerClient().Model(r.Context(), r.FormValue("model"))
 	if err != nil {
 		return nil, fmt.Errorf("drawing the map: %w", err)
 	}

@@ -27,7 +27,7 @@ type folder struct {
 	saved   map[string]bool // the files other than the catalogue, by name
 }
 
-// CatalogPath returns the file in which the library in dir saves its catalogue.
+// CatalogPath returns the file in which the Store in dir saves its catalogue.
 func CatalogPath(dir string) string { return filepath.Join(dir, catalogFile) }
 
 func manifestFile(h manifest.Hash) string { return h.String() + manifestSuffix }

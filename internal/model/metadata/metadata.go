@@ -48,7 +48,7 @@ type state struct {
 	replaced chan struct{}
 }
 
-// Open loads the library in dir, creating it if need be. Files that are damaged,
+// Open loads the Store in dir, creating it if need be. Files that are damaged,
 // or are another swarm's, count as absent: all of them can be fetched again.
 func Open(dir string, invite catalog.Invite) (*Store, error) {
 	l := &Store{invite: invite, folder: folder{dir: dir}}
@@ -156,7 +156,7 @@ func (l *Store) Trackers() []wire.Peer {
 }
 
 // UpdateInvite returns invite with the trackers of the catalogue that is saved in dir, if those are newer. It
-// writes nothing, so another process may be using the library.
+// writes nothing, so another process may be using the folder.
 func UpdateInvite(dir string, invite catalog.Invite) catalog.Invite {
 	f := folder{dir: dir}
 	if c, err := catalog.Verify(f.read(catalogFile), invite.Root); err == nil && c.Epoch > invite.Epoch {

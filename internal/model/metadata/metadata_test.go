@@ -13,7 +13,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// A fixture is an operator, and one node's library.
+// A fixture is an operator, and one node's Store.
 type fixture struct {
 	*Store
 	t      *testing.T

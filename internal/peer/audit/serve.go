@@ -24,7 +24,7 @@ const (
 
 // prover answers challenges.
 type prover struct {
-	lib      *metadata.Store
+	meta     *metadata.Store
 	holdings store.Reader
 	keeper   func() bool
 	checking func() bool
@@ -35,8 +35,8 @@ type prover struct {
 // Serve makes host answer challenges from holdings. Keeper reports whether the
 // node is a donor that means to keep what it has, checking whether it is one that has
 // yet to verify what it found on its disk, and dropped whether it has lately given a slice up.
-func Serve(host *network.Host, lib *metadata.Store, holdings store.Reader, keeper, checking func() bool, dropped func(manifest.Hash) bool) {
-	p := &prover{lib, holdings, keeper, checking, dropped, rate.NewLimiter(samplesPerS, sampleBurst)}
+func Serve(host *network.Host, meta *metadata.Store, holdings store.Reader, keeper, checking func() bool, dropped func(manifest.Hash) bool) {
+	p := &prover{meta, holdings, keeper, checking, dropped, rate.NewLimiter(samplesPerS, sampleBurst)}
 	host.Handle(network.Proof, p.serve)
 }
 
@@ -54,14 +54,14 @@ func (p *prover) serve(conn network.Conn) {
 
 // answer proves the spots in order, up to the first that it cannot.
 func (p *prover) answer(from wire.PeerID, c *wire.Challenge) (messages []wire.Message) {
-	fromTracker := slices.ContainsFunc(p.lib.Trackers(), func(t wire.Peer) bool { return t.ID == from })
+	fromTracker := slices.ContainsFunc(p.meta.Trackers(), func(t wire.Peer) bool { return t.ID == from })
 	// A donor that is checking its disk has not vouched for it, so what it then finds missing was no lie.
 	unvouched := fromTracker && p.checking()
 	for _, spot := range c.Spots {
 		if !fromTracker && !p.limiter.Allow() {
 			return append(messages, &wire.Refuse{Ref: spot.Ref, Busy: true})
 		}
-		slice, ok := p.lib.Slice(spot.Ref)
+		slice, ok := p.meta.Slice(spot.Ref)
 		if ok && fromTracker && !p.holdings.Durable(slice.Hash) && p.dropped(slice.Hash) {
 			// The audit has crossed the report that withdraws the slice.
 			return append(messages, &wire.Refuse{Ref: spot.Ref, Busy: true})

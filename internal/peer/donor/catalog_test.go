@@ -11,7 +11,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// The library can be older than the slices: a full disk may have kept the
+// The metadata can be older than the slices: a full disk may have kept the
 // newest catalogue from being saved.
 func TestOldCatalogueDoesNotCondemnANewModel(t *testing.T) {
 	t.Parallel()

@@ -1,6 +1,6 @@
 // Package donor keeps slices on the swarm's behalf.
 //
-// A donor fetches what its tracker assigns, and the store and the directory see
+// A donor fetches what its tracker assigns, and the store and the tracker client see
 // to it that a slice is reported only once it is verified and durable. Trackers
 // may be wrong, or disagree, so the donor itself makes sure that nothing is
 // deleted which the swarm cannot spare.
@@ -29,12 +29,12 @@ type Fetcher interface {
 
 // Config is what a Donor works with.
 type Config struct {
-	Host      *network.Host
-	Directory *trackerclient.Client
-	Library   *metadata.Store
-	Store     *store.Store
-	Fetcher   Fetcher
-	Log       *slog.Logger // may be nil
+	Host     *network.Host
+	Trackers *trackerclient.Client
+	Metadata *metadata.Store
+	Store    *store.Store
+	Fetcher  Fetcher
+	Log      *slog.Logger // may be nil
 }
 
 // Donor carries out a tracker's orders.
@@ -61,7 +61,7 @@ func New(cfg Config) *Donor {
 	if cfg.Log == nil {
 		cfg.Log = slog.New(slog.DiscardHandler)
 	}
-	cfg.Directory.SetSpace(cfg.Store.Usage)
+	cfg.Trackers.SetSpace(cfg.Store.Usage)
 	return &Donor{
 		cfg:      cfg,
 		started:  time.Now(),
@@ -94,7 +94,7 @@ func (d *Donor) Run(ctx context.Context) error {
 		select {
 		case <-ctx.Done():
 			return nil
-		case orders := <-d.cfg.Directory.Orders():
+		case orders := <-d.cfg.Trackers.Orders():
 			d.obey(work, orders, &running)
 		}
 	}
@@ -107,7 +107,7 @@ func (d *Donor) vouchForDisk(ctx context.Context) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if !d.leaving && ctx.Err() == nil {
-		d.cfg.Directory.SetStanding(wire.Keeping)
+		d.cfg.Trackers.SetStanding(wire.Keeping)
 	}
 }
 
@@ -115,7 +115,7 @@ func (d *Donor) obey(ctx context.Context, orders *wire.Orders, running *sync.Wai
 	var batches [wire.ClassExtra + 1][]manifest.Ref
 	for _, a := range orders.Fetch {
 		if d.keeps(a.Ref) { // the order has crossed our report
-			d.cfg.Directory.Done(a.Ref, true)
+			d.cfg.Trackers.Done(a.Ref, true)
 		} else if d.claim(a.Ref) {
 			class := max(a.Class, wire.ClassRepair) // no tracker can put copies ahead of chats
 			batches[class] = append(batches[class], a.Ref)
@@ -133,7 +133,7 @@ func (d *Donor) obey(ctx context.Context, orders *wire.Orders, running *sync.Wai
 	}
 	for _, list := range orders.Verify {
 		for _, i := range list.Indexes {
-			if slice, ok := d.cfg.Library.Slice(manifest.Ref{Model: list.Model, Index: i}); ok {
+			if slice, ok := d.cfg.Metadata.Slice(manifest.Ref{Model: list.Model, Index: i}); ok {
 				d.verifier.ask(slice.Hash)
 			}
 		}
@@ -159,12 +159,12 @@ func signal(c chan<- struct{}) {
 func (d *Donor) claim(ref manifest.Ref) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	_, known := d.cfg.Library.Slice(ref)
+	_, known := d.cfg.Metadata.Slice(ref)
 	switch {
 	case d.busy[ref]:
 		return false
 	case !known || d.leaving || len(d.busy) >= wire.MaxOrders:
-		d.cfg.Directory.Done(ref, false)
+		d.cfg.Trackers.Done(ref, false)
 		return false
 	}
 	d.busy[ref] = true
@@ -175,7 +175,7 @@ func (d *Donor) finish(ref manifest.Ref, ok bool, successes *atomic.Int64) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	delete(d.busy, ref)
-	d.cfg.Directory.Done(ref, ok)
+	d.cfg.Trackers.Done(ref, ok)
 	if ok {
 		successes.Add(1)
 	} else {
@@ -189,7 +189,7 @@ func (d *Donor) fetch(ctx context.Context, class wire.Class, refs []manifest.Ref
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 
-	d.cfg.Directory.Taking(refs...)
+	d.cfg.Trackers.Taking(refs...)
 	if err := d.cfg.Fetcher.Fetch(ctx, class, refs...); err != nil {
 		d.cfg.Log.Debug("an assignment was not fetched", "class", class, "slices", len(refs), "error", err)
 	}
@@ -200,7 +200,7 @@ func (d *Donor) fetch(ctx context.Context, class wire.Class, refs []manifest.Ref
 }
 
 func (d *Donor) keeps(ref manifest.Ref) bool {
-	slice, ok := d.cfg.Library.Slice(ref)
+	slice, ok := d.cfg.Metadata.Slice(ref)
 	return ok && d.cfg.Store.Durable(slice.Hash)
 }
 
@@ -210,7 +210,7 @@ func (d *Donor) Resign() {
 	defer d.mu.Unlock()
 	d.leaving = true
 	d.stopWork()
-	d.cfg.Directory.SetStanding(wire.Leaving)
+	d.cfg.Trackers.SetStanding(wire.Leaving)
 }
 
 // HandOver prepares for a clean exit. The trackers stop counting the node's
@@ -218,7 +218,7 @@ func (d *Donor) Resign() {
 // serves. It returns when that is done, or when ctx ends.
 func (d *Donor) HandOver(ctx context.Context) {
 	d.Resign()
-	for d.cfg.Directory.Led() {
+	for d.cfg.Trackers.Led() {
 		select {
 		case <-ctx.Done():
 			return
@@ -242,5 +242,5 @@ type Stats struct {
 func (d *Donor) Stats() Stats {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return Stats{d.cfg.Directory.Standing(), len(d.busy), d.stored.Load(), d.evicted.Load(), d.failed.Load()}
+	return Stats{d.cfg.Trackers.Standing(), len(d.busy), d.stored.Load(), d.evicted.Load(), d.failed.Load()}
 }

@@ -25,7 +25,7 @@ func (d *Donor) evict(ctx context.Context, e wire.Eviction) bool {
 	d.examine.Lock() // a home router has few connections to spare
 	yield := sync.OnceFunc(d.examine.Unlock)
 	defer yield()
-	slice, ok := d.cfg.Library.Slice(e.Ref)
+	slice, ok := d.cfg.Metadata.Slice(e.Ref)
 	if !ok || !d.cfg.Store.Has(slice.Hash) {
 		return ok
 	}

@@ -19,7 +19,7 @@ const (
 // followCatalog sweeps the store whenever the models change, until ctx ends.
 func (d *Donor) followCatalog(ctx context.Context) {
 	for {
-		changed, pause := d.cfg.Library.Changed(), sweepEvery
+		changed, pause := d.cfg.Metadata.Changed(), sweepEvery
 		if !d.sweep(time.Now()) {
 			pause = sweepRetry
 		}
@@ -36,11 +36,11 @@ func (d *Donor) followCatalog(ctx context.Context) {
 // reports whether it could tell which they are. That takes every manifest, and a catalogue known to be the newest:
 // to an old one, a new model looks withdrawn.
 func (d *Donor) sweep(now time.Time) (done bool) {
-	lib := d.cfg.Library
-	changed := lib.Changed()
-	done = lib.Catalog().Version > 0 && len(lib.Missing()) == 0 && d.cfg.Directory.Current()
+	meta := d.cfg.Metadata
+	changed := meta.Changed()
+	done = meta.Catalog().Version > 0 && len(meta.Missing()) == 0 && d.cfg.Trackers.Current()
 	for _, hash := range d.cfg.Store.List() {
-		listed := len(lib.Refs(hash)) > 0
+		listed := len(meta.Refs(hash)) > 0
 		select {
 		case <-changed: // so the list of manifests may have had gaps
 			return false
@@ -62,7 +62,7 @@ func (d *Donor) sweep(now time.Time) (done bool) {
 // obsoleteSince returns when a slice's last model was retired. If its manifest has been lost, the days count from
 // the donor's start.
 func (d *Donor) obsoleteSince(hash manifest.Hash) time.Time {
-	for _, r := range d.cfg.Library.Retired() {
+	for _, r := range d.cfg.Metadata.Retired() {
 		if len(r.Refs(hash)) > 0 {
 			return r.Since
 		}

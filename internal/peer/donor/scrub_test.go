@@ -34,10 +34,10 @@ func TestDonorScrubsAtAWeeklyPaceAndReadsTheRestAfterRot(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		dir := t.TempDir()
 		disk := storeOf(t, dir, slices)
-		lib, err := metadata.Open(t.TempDir(), catalog.Invite{})
+		meta, err := metadata.Open(t.TempDir(), catalog.Invite{})
 		check(t, err)
-		trackers := trackerclient.New(trackerclient.Config{Host: host, Library: lib, Holdings: disk})
-		d := donor.New(donor.Config{Host: host, Directory: trackers, Library: lib, Store: disk})
+		trackers := trackerclient.New(trackerclient.Config{Host: host, Metadata: meta, Holdings: disk})
+		d := donor.New(donor.Config{Host: host, Trackers: trackers, Metadata: meta, Store: disk})
 		go d.Run(t.Context())
 		synctest.Wait()
 		if d.Stats().Standing != wire.Keeping || len(disk.List()) != slices {

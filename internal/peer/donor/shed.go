@@ -106,8 +106,8 @@ func (d *Donor) shed(ctx context.Context, force bool, failures map[wire.PeerID]i
 		clear(failures) // everyone gets another chance
 		return true
 	}
-	d.cfg.Directory.SetShedding(true)
-	defer d.cfg.Directory.SetShedding(false)
+	d.cfg.Trackers.SetShedding(true)
+	defer d.cfg.Trackers.SetShedding(false)
 	failed := d.examineWitnesses(ctx, victims)
 	for id := range failed {
 		failures[id]++
@@ -139,8 +139,8 @@ func (d *Donor) removeIfOver(hash manifest.Hash) {
 // holdings returns the donor's slices of the listed models, in random order.
 func (d *Donor) holdings() (held []holding) {
 	for _, hash := range d.cfg.Store.List() {
-		for _, ref := range d.cfg.Library.Refs(hash) {
-			if slice, ok := d.cfg.Library.Slice(ref); ok {
+		for _, ref := range d.cfg.Metadata.Refs(hash) {
+			if slice, ok := d.cfg.Metadata.Slice(ref); ok {
 				held = append(held, holding{Sample: audit.Sample{Ref: ref, Slice: slice}})
 				break
 			}
@@ -155,7 +155,7 @@ func (d *Donor) findHolders(ctx context.Context, held []holding) error {
 	for i, h := range held {
 		refs[i] = h.Ref
 	}
-	lists, err := d.cfg.Directory.Holders(ctx, refs)
+	lists, err := d.cfg.Trackers.Holders(ctx, refs)
 	for i, list := range lists {
 		held[i].holders = list
 	}
@@ -190,7 +190,7 @@ func (d *Donor) examineWitnesses(ctx context.Context, victims []holding) (failed
 	for _, h := range slices.Backward(victims) {
 		id := h.witness.ID
 		if claims[id] == nil {
-			claims[id] = &audit.Claim{Peer: h.witness, Keeper: !slices.Contains(d.cfg.Library.Catalog().Seeds, id)}
+			claims[id] = &audit.Claim{Peer: h.witness, Keeper: !slices.Contains(d.cfg.Metadata.Catalog().Seeds, id)}
 		}
 		if len(claims[id].Samples) < witnessSamples {
 			claims[id].Samples = append(claims[id].Samples, h.Sample)

@@ -77,7 +77,7 @@ func (x effects) Dial(p wire.Peer, allowRelay bool) {
 func (x effects) Lookup(refs []manifest.Ref, class wire.Class) {
 	for refs := range slices.Chunk(refs, lookupRefs) {
 		x.background(lookupTimeout, func(ctx context.Context) {
-			sources, err := x.cfg.Directory.Lookup(ctx, refs, class)
+			sources, err := x.cfg.Trackers.Lookup(ctx, refs, class)
 			if err != nil {
 				x.cfg.Log.Debug("lookup failed", "err", err)
 			}
@@ -88,7 +88,7 @@ func (x effects) Lookup(refs []manifest.Ref, class wire.Class) {
 
 func (x effects) Discover(model manifest.ModelID, n int) {
 	x.background(lookupTimeout, func(ctx context.Context) {
-		if sources, err := x.cfg.Directory.Neighbours(ctx, model, n); err == nil {
+		if sources, err := x.cfg.Trackers.Neighbours(ctx, model, n); err == nil {
 			x.do(func() { x.sched.Discovered(sources) })
 		}
 	})
@@ -117,7 +117,7 @@ func (x facts) Slice(ref manifest.Ref) manifest.Slice {
 
 func (x facts) Slices(id manifest.ModelID) int {
 	if x.models[id] == nil {
-		m, ok := x.cfg.Library.Model(id)
+		m, ok := x.cfg.Metadata.Model(id)
 		if !ok {
 			return 0
 		}
@@ -127,5 +127,5 @@ func (x facts) Slices(id manifest.ModelID) int {
 }
 
 func (x facts) IsSeed(id wire.PeerID) bool {
-	return x.isWebServer(id) || slices.Contains(x.cfg.Library.Catalog().Seeds, id)
+	return x.isWebServer(id) || slices.Contains(x.cfg.Metadata.Catalog().Seeds, id)
 }

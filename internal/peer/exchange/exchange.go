@@ -27,23 +27,23 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// Directory finds peers. Nothing that it says is trusted.
-type Directory interface {
+// Trackers finds peers. Nothing that it says is trusted.
+type Trackers interface {
 	// Lookup returns the sources of each slice.
 	Lookup(ctx context.Context, refs []manifest.Ref, class wire.Class) ([][]wire.Source, error)
 	// Neighbours returns up to n peers with uplink to spare for a model.
 	Neighbours(ctx context.Context, model manifest.ModelID, n int) ([]wire.Source, error)
-	// Model adds the manifest of a listed model to the library.
+	// Model adds the manifest of a listed model to the metadata.
 	Model(ctx context.Context, name string) (*manifest.Manifest, error)
 }
 
 // Config describes an Exchange.
 type Config struct {
-	Host      *network.Host
-	Directory Directory
-	Library   *metadata.Store
-	Reader    store.Reader // what is served
-	Store     *store.Store // where fetched slices go; nil for a seed
+	Host     *network.Host
+	Trackers Trackers
+	Metadata *metadata.Store
+	Reader   store.Reader // what is served
+	Store    *store.Store // where fetched slices go; nil for a seed
 
 	// Web fetches the models that were published from a web server. If it is nil, only peers supply them.
 	Web *httprange.Client
@@ -130,11 +130,11 @@ func New(cfg Config) *Exchange {
 	return x
 }
 
-// Run follows the store and the library until ctx ends, and then closes every connection.
+// Run follows the store and the metadata until ctx ends, and then closes every connection.
 func (x *Exchange) Run(ctx context.Context) error {
 	unwatch := x.cfg.Reader.Watch(func(e store.Event) { x.do(func() { x.recheck(e.Hash) }) })
 	for ctx.Err() == nil {
-		changed := x.cfg.Library.Changed()
+		changed := x.cfg.Metadata.Changed()
 		x.do(x.replayFollows)
 		x.do(x.closeMovedWeb)
 		select {
@@ -227,7 +227,7 @@ func (x *Exchange) Discover(model manifest.ModelID) {
 // fitting cuts a list of slices short where the missing ones would take more
 // than half the free room. The rest is kept for slices that are surely needed.
 func (x *Exchange) fitting(model manifest.ModelID, likely []wire.Demand) []wire.Demand {
-	m, ok := x.cfg.Library.Model(model)
+	m, ok := x.cfg.Metadata.Model(model)
 	if !ok {
 		return nil
 	}

@@ -93,7 +93,7 @@ func (x *Exchange) tick(f *fetch) {
 // unlisted reports whether a slice's model has left the catalogue, after which
 // nobody will serve it.
 func (x *Exchange) unlisted(ref manifest.Ref) bool {
-	_, listed := x.cfg.Library.Model(ref.Model)
+	_, listed := x.cfg.Metadata.Model(ref.Model)
 	return !listed
 }
 

@@ -117,13 +117,13 @@ func (x *Exchange) learnModel(id manifest.ModelID) {
 	if x.learning || x.role != wire.Chatter || !x.helps() {
 		return
 	}
-	for _, entry := range x.cfg.Library.Missing() {
+	for _, entry := range x.cfg.Metadata.Missing() {
 		if entry.Manifest.ModelID() != id {
 			continue
 		}
 		x.learning = true
 		effects{x}.background(manifestTimeout, func(ctx context.Context) {
-			if _, err := x.cfg.Directory.Model(ctx, entry.Name); err != nil {
+			if _, err := x.cfg.Trackers.Model(ctx, entry.Name); err != nil {
 				x.cfg.Log.Debug("no manifest for a neighbour's wish", "model", entry.Name, "err", err)
 				<-ctx.Done() // to space the attempts out
 			}

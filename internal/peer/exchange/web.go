@@ -51,7 +51,7 @@ func webID(m manifest.Hash) wire.PeerID { return wire.PeerID(m) }
 
 // onWeb returns the entry of the model whose web server has this id.
 func (x *Exchange) onWeb(id wire.PeerID) (catalog.Model, bool) {
-	entry, _ := x.cfg.Library.Catalog().Model(manifest.Hash(id).ModelID())
+	entry, _ := x.cfg.Metadata.Catalog().Model(manifest.Hash(id).ModelID())
 	return entry, entry.URL != "" && webID(entry.Manifest) == id
 }
 
@@ -62,7 +62,7 @@ func (x *Exchange) isWebServer(id wire.PeerID) bool {
 
 // origin implements schedule.Config.Origin.
 func (x *Exchange) origin(seed wire.PeerID, model manifest.ModelID) schedule.Origin {
-	entry, _ := x.cfg.Library.Catalog().Model(model)
+	entry, _ := x.cfg.Metadata.Catalog().Model(model)
 	switch {
 	case entry.URL != "" && seed == webID(entry.Manifest):
 		return schedule.WebOrigin
@@ -76,7 +76,7 @@ func (x *Exchange) origin(seed wire.PeerID, model manifest.ModelID) schedule.Ori
 // withWeb adds each slice's web server to a tracker's answer, which may be nil.
 func (x *Exchange) withWeb(refs []manifest.Ref, sources [][]wire.Source) [][]wire.Source {
 	for i, ref := range refs {
-		entry, _ := x.cfg.Library.Catalog().Model(ref.Model)
+		entry, _ := x.cfg.Metadata.Catalog().Model(ref.Model)
 		if entry.URL == "" || x.cfg.Web == nil {
 			continue
 		}

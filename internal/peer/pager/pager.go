@@ -36,8 +36,8 @@ type Exchange interface {
 	EndTurn()
 }
 
-// Directory keeps the swarm's counts of which slices chats use.
-type Directory interface {
+// Trackers keeps the swarm's counts of which slices chats use.
+type Trackers interface {
 	Demand(ctx context.Context, model manifest.ModelID) ([]wire.Demand, error)
 	Used(refs ...manifest.Ref)
 }
@@ -47,7 +47,7 @@ type Config struct {
 	Manifest   *manifest.Manifest
 	Store      *store.Store
 	Exchange   Exchange
-	Directory  Directory
+	Trackers   Trackers
 	Prefetcher *Prefetcher
 }
 
@@ -156,7 +156,7 @@ func (p *Pager) noteUse(indexes []int) {
 	p.mu.Unlock()
 	if len(first) > 0 {
 		p.cfg.Exchange.Used(first...)
-		p.cfg.Directory.Used(first...)
+		p.cfg.Trackers.Used(first...)
 	}
 }
 

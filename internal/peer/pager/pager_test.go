@@ -20,7 +20,7 @@ import (
 
 const sliceBytes = 4096
 
-// swarm is an Exchange and a Directory that fetch from a full local file.
+// swarm is an Exchange and Trackers that fetch from a full local file.
 type swarm struct {
 	manifest *manifest.Manifest
 	file     *synth.File
@@ -63,7 +63,7 @@ func newSwarm(t *testing.T, room int) *swarm {
 
 func (s *swarm) pager(t *testing.T) *pager.Pager {
 	t.Helper()
-	p, err := pager.New(pager.Config{Manifest: s.manifest, Store: s.store, Exchange: s, Directory: s, Prefetcher: pager.NewPrefetcher(s, s)})
+	p, err := pager.New(pager.Config{Manifest: s.manifest, Store: s.store, Exchange: s, Trackers: s, Prefetcher: pager.NewPrefetcher(s, s)})
 	if err != nil {
 		t.Fatal(err)
 	}

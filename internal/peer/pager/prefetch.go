@@ -21,8 +21,8 @@ const (
 // A Prefetcher keeps the exchange told of which slices the swarm's chats use. The exchange fetches those
 // that this node is likely to need when it has nothing better to do. All of a node's Pagers share one.
 type Prefetcher struct {
-	exchange  Exchange
-	directory Directory
+	exchange Exchange
+	trackers Trackers
 
 	mu    sync.Mutex
 	polls map[manifest.ModelID]*poll
@@ -35,8 +35,8 @@ type poll struct {
 }
 
 // NewPrefetcher returns a Prefetcher that is doing nothing yet.
-func NewPrefetcher(exchange Exchange, directory Directory) *Prefetcher {
-	return &Prefetcher{exchange: exchange, directory: directory, polls: map[manifest.ModelID]*poll{}}
+func NewPrefetcher(exchange Exchange, trackers Trackers) *Prefetcher {
+	return &Prefetcher{exchange: exchange, trackers: trackers, polls: map[manifest.ModelID]*poll{}}
 }
 
 // Start has a model prefetched until every caller of Start has called stop.
@@ -69,7 +69,7 @@ func (p *Prefetcher) poll(ctx context.Context, model manifest.ModelID) {
 
 	var listed []wire.Demand
 	for pause := quickPoll; ; pause = min(2*pause, slowPoll) {
-		if demand, err := p.directory.Demand(ctx, model); err == nil {
+		if demand, err := p.trackers.Demand(ctx, model); err == nil {
 			if likely := schedule.Likely(demand); !slices.Equal(likely, listed) {
 				p.exchange.Prefetch(model, likely)
 				listed, pause = likely, quickPoll

@@ -40,10 +40,10 @@ type call struct {
 }
 
 // adviser returns the best session for a subject, other than those tried.
-func (d *Client) adviser(subj subject, tried []*session) (best *session) {
+func (c *Client) adviser(subj subject, tried []*session) (best *session) {
 	bestFaults := 0
-	for i := range d.links {
-		s := d.links[(subj.turn+uint64(i))%uint64(len(d.links))].session
+	for i := range c.links {
+		s := c.links[(subj.turn+uint64(i))%uint64(len(c.links))].session
 		if s == nil || len(s.calls) >= maxBacklog || slices.Contains(tried, s) {
 			continue
 		}
@@ -69,7 +69,7 @@ func (s *session) faults(subj subject) (weight int) {
 }
 
 // ask returns the first answer that any tracker gives to query.
-func ask[A wire.Message](ctx context.Context, d *Client, subj subject, query wire.Message) (none A, _ error) {
+func ask[A wire.Message](ctx context.Context, c *Client, subj subject, query wire.Message) (none A, _ error) {
 	const maxTries = 4
 	timeout := queryTimeout
 	if subj.bulky {
@@ -83,14 +83,14 @@ func ask[A wire.Message](ctx context.Context, d *Client, subj subject, query wir
 	)
 	for {
 		var hedge <-chan time.Time
-		d.mu.Lock()
-		changed, s := d.changed, d.adviser(subj, tried)
+		c.mu.Lock()
+		changed, s := c.changed, c.adviser(subj, tried)
 		if s != nil && len(tried) < maxTries {
 			hedge, changed = time.After(s.call(query, none.Kind(), subj.bulky, answers)), nil
 			tried, open = append(tried, s), open+1
 		}
-		hopeless := open == 0 && d.triedAll()
-		d.mu.Unlock()
+		hopeless := open == 0 && c.triedAll()
+		c.mu.Unlock()
 		if hopeless {
 			return none, ErrNoTracker
 		}
@@ -102,9 +102,9 @@ func ask[A wire.Message](ctx context.Context, d *Client, subj subject, query wir
 			}
 			open--
 		case <-hedge:
-			d.mu.Lock()
+			c.mu.Lock()
 			s.late = len(s.calls) > 0
-			d.mu.Unlock()
+			c.mu.Unlock()
 		case <-changed:
 		case <-deadline:
 			return none, ErrNoTracker
@@ -115,8 +115,8 @@ func ask[A wire.Message](ctx context.Context, d *Client, subj subject, query wir
 }
 
 // triedAll reports whether every tracker that the node needs has been dialled at least once.
-func (d *Client) triedAll() bool {
-	return d.links != nil && len(d.links) >= len(d.chosen()) && !slices.ContainsFunc(d.links, func(l *link) bool { return !l.tried })
+func (c *Client) triedAll() bool {
+	return c.links != nil && len(c.links) >= len(c.chosen()) && !slices.ContainsFunc(c.links, func(l *link) bool { return !l.tried })
 }
 
 // call sends a query, and returns how long to wait before asking elsewhere too.

@@ -57,54 +57,54 @@ func FirstChoice(self wire.Peer, trackers []wire.Peer) []wire.Peer {
 
 // chosen returns the trackers to keep in touch with. It includes those that have
 // been replaced, so that the node goes back to them.
-func (d *Client) chosen() []wire.Peer {
-	if !keepsToFew(d.role, len(d.trackers)) {
-		return d.trackers
+func (c *Client) chosen() []wire.Peer {
+	if !keepsToFew(c.role, len(c.trackers)) {
+		return c.trackers
 	}
 	kept := 0
-	for i, tracker := range d.trackers {
-		if l := d.linkTo(tracker.ID); l == nil || l.outage == nil || !l.outage.replaced {
+	for i, tracker := range c.trackers {
+		if l := c.linkTo(tracker.ID); l == nil || l.outage == nil || !l.outage.replaced {
 			kept++
 		}
 		if kept == keptTrackers {
-			return d.trackers[:i+1]
+			return c.trackers[:i+1]
 		}
 	}
-	return d.trackers
+	return c.trackers
 }
 
 // noteOutage is called when a dial or a session has failed.
-func (d *Client) noteOutage(l *link) {
-	if !keepsToFew(d.role, len(d.trackers)) {
+func (c *Client) noteOutage(l *link) {
+	if !keepsToFew(c.role, len(c.trackers)) {
 		return
 	}
 	if l.outage == nil {
 		o := new(outage)
 		l.outage = o
 		time.AfterFunc(rand.N(spareWithin), func() {
-			d.mu.Lock()
-			defer d.mu.Unlock()
-			d.replace(o)
+			c.mu.Lock()
+			defer c.mu.Unlock()
+			c.replace(o)
 		})
 	}
-	if !slices.ContainsFunc(d.links, func(l *link) bool { return l.outage == nil }) {
-		for _, l := range d.links {
-			d.replace(l.outage)
+	if !slices.ContainsFunc(c.links, func(l *link) bool { return l.outage == nil }) {
+		for _, l := range c.links {
+			c.replace(l.outage)
 		}
 	}
 }
 
-func (d *Client) replace(o *outage) {
+func (c *Client) replace(o *outage) {
 	if !o.replaced {
 		o.replaced = true
-		poke(d.rechoose)
+		poke(c.rechoose)
 	}
 }
 
-func (d *Client) endOutage(l *link) {
+func (c *Client) endOutage(l *link) {
 	if l.outage != nil {
 		l.outage = nil
-		poke(d.rechoose)
+		poke(c.rechoose)
 	}
 }
 

@@ -38,7 +38,7 @@ func TestAChatterOutlivesAllTrackersButOneAndGoesBackToItsOwn(t *testing.T) {
 	m := s.Publish("m", 5)
 	s.Donors(1, 50) // without which a restarted tracker never catches up
 	n := s.Add(wire.Chatter, 50).Start()
-	if _, err := n.Directory.Model(t.Context(), m.Name()); err != nil {
+	if _, err := n.TrackerClient.Model(t.Context(), m.Name()); err != nil {
 		t.Fatal(err)
 	}
 	var own, others []*trackertest.Node

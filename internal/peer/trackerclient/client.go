@@ -27,7 +27,7 @@ import (
 // Config is what a Client works with.
 type Config struct {
 	Host      *network.Host
-	Library   *metadata.Store
+	Metadata  *metadata.Store
 	Holdings  store.Reader
 	PeersPath string        // where the peers that trackers name are remembered; may be empty
 	Private   bool          // the trackers are told nothing of what the node holds or uses
@@ -41,7 +41,7 @@ type Config struct {
 // Client is safe for concurrent use, and may be used before Run is called.
 type Client struct {
 	host     *network.Host
-	library  *metadata.Store
+	metadata *metadata.Store
 	holdings store.Reader
 	log      *slog.Logger
 	role     wire.Role
@@ -82,9 +82,9 @@ func New(cfg Config) *Client {
 	if cfg.Private {
 		cfg.Holdings = store.NewOrigin() // which is empty
 	}
-	isSeed := func(id wire.PeerID) bool { return slices.Contains(cfg.Library.Catalog().Seeds, id) }
+	isSeed := func(id wire.PeerID) bool { return slices.Contains(cfg.Metadata.Catalog().Seeds, id) }
 	return &Client{
-		host: cfg.Host, library: cfg.Library, holdings: cfg.Holdings, log: cfg.Log,
+		host: cfg.Host, metadata: cfg.Metadata, holdings: cfg.Holdings, log: cfg.Log,
 		role:     cfg.Host.Self().Role,
 		private:  cfg.Private,
 		patience: cmp.Or(cfg.Patience, defaultPatience),
@@ -101,77 +101,77 @@ func New(cfg Config) *Client {
 }
 
 // Run keeps in touch with the trackers until ctx ends.
-func (d *Client) Run(ctx context.Context) error {
+func (c *Client) Run(ctx context.Context) error {
 	var running sync.WaitGroup
 	defer running.Wait()
-	defer d.holdings.Watch(d.noteEvent)()
-	audit.Serve(d.host, d.library, d.holdings, d.keeper, d.checking, d.droppedLately)
+	defer c.holdings.Watch(c.noteEvent)()
+	audit.Serve(c.host, c.metadata, c.holdings, c.keeper, c.checking, c.droppedLately)
 	running.Go(func() {
-		d.book.keepSaved(ctx, func(err error) { d.log.Warn("cannot remember peers for the next start", "error", err) })
+		c.book.keepSaved(ctx, func(err error) { c.log.Warn("cannot remember peers for the next start", "error", err) })
 	})
-	if d.role == wire.Donor {
-		running.Go(func() { d.collectManifests(ctx) })
+	if c.role == wire.Donor {
+		running.Go(func() { c.collectManifests(ctx) })
 	}
 	for {
-		libraryChanged, hostChanged := d.library.Changed(), d.host.Changed()
-		d.followTrackers(ctx, &running)
+		metadataChanged, hostChanged := c.metadata.Changed(), c.host.Changed()
+		c.followTrackers(ctx, &running)
 		select {
 		case <-ctx.Done():
 			return nil
-		case <-libraryChanged:
+		case <-metadataChanged:
 		case <-hostChanged:
-		case <-d.rechoose:
+		case <-c.rechoose:
 		}
 	}
 }
 
 // Reconnect is for when the Host's pause ends. The trackers are dialled at once.
-func (d *Client) Reconnect() {
-	d.mu.Lock()
-	d.host.SetTrackers(d.chosen())
-	d.gaveUp = time.Time{}
-	d.mu.Unlock()
-	d.redialNow()
+func (c *Client) Reconnect() {
+	c.mu.Lock()
+	c.host.SetTrackers(c.chosen())
+	c.gaveUp = time.Time{}
+	c.mu.Unlock()
+	c.redialNow()
 }
 
 // followTrackers gives each of the chosen trackers a link, ends the other
 // links, and has the sessions pass on whatever has changed.
-func (d *Client) followTrackers(ctx context.Context, running *sync.WaitGroup) {
-	all := preferred(d.host.Self(), d.library.Trackers())
+func (c *Client) followTrackers(ctx context.Context, running *sync.WaitGroup) {
+	all := preferred(c.host.Self(), c.metadata.Trackers())
 
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	d.trackers = all
-	trackers := d.chosen()
-	d.host.SetTrackers(trackers)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.trackers = all
+	trackers := c.chosen()
+	c.host.SetTrackers(trackers)
 	links := make([]*link, len(trackers))
 	for i, tracker := range trackers {
-		if known := d.linkTo(tracker.ID); known != nil {
+		if known := c.linkTo(tracker.ID); known != nil {
 			links[i] = known
 			links[i].tracker = tracker // a new address matters only at the next dial
 			continue
 		}
 		ctx, stop := context.WithCancel(ctx)
 		links[i] = &link{tracker: tracker, stop: stop, hurry: make(chan struct{}, 1)}
-		running.Go(func() { d.keep(ctx, links[i]) })
+		running.Go(func() { c.keep(ctx, links[i]) })
 	}
-	for s := range d.sessions {
+	for s := range c.sessions {
 		s.sendWithin(0)
 	}
-	for _, l := range d.links {
+	for _, l := range c.links {
 		if !slices.Contains(links, l) {
 			// A retired tracker is first sent the catalogue that retires it: most
 			// peers can learn of its successor only from there.
 			time.AfterFunc(wire.Heartbeat, l.stop)
 		}
 	}
-	d.links = links
-	d.linksChanged()
+	c.links = links
+	c.linksChanged()
 }
 
 // linkTo returns nil if the node does not keep in touch with that tracker.
-func (d *Client) linkTo(id wire.PeerID) *link {
-	for _, l := range d.links {
+func (c *Client) linkTo(id wire.PeerID) *link {
+	for _, l := range c.links {
 		if l.tracker.ID == id {
 			return l
 		}
@@ -180,8 +180,8 @@ func (d *Client) linkTo(id wire.PeerID) *link {
 }
 
 // sessions yields the open sessions, in order of preference.
-func (d *Client) sessions(yield func(*session) bool) {
-	for _, l := range d.links {
+func (c *Client) sessions(yield func(*session) bool) {
+	for _, l := range c.links {
 		if l.session != nil && !yield(l.session) {
 			return
 		}
@@ -191,51 +191,51 @@ func (d *Client) sessions(yield func(*session) bool) {
 // linksChanged wakes the waiting queries, and chooses the leader: the first
 // tracker that is ready. Nearly all donors then follow the same one, and a
 // missing copy is ordered once.
-func (d *Client) linksChanged() {
-	close(d.changed)
-	d.changed = make(chan struct{})
+func (c *Client) linksChanged() {
+	close(c.changed)
+	c.changed = make(chan struct{})
 
-	was := d.leader
-	d.leader = nil
-	for s := range d.sessions {
+	was := c.leader
+	c.leader = nil
+	for s := range c.sessions {
 		if s.state.Ready {
-			d.leader = s
+			c.leader = s
 			break
 		}
 	}
-	if d.leader != was {
-		for s := range d.sessions {
+	if c.leader != was {
+		for s := range c.sessions {
 			s.sendWithin(0)
 		}
 	}
 }
 
-// Trackers returns how many trackers the node is in touch with.
-func (d *Client) Trackers() (n int) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	for range d.sessions {
+// Connected returns how many trackers the node is in touch with.
+func (c *Client) Connected() (n int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for range c.sessions {
 		n++
 	}
 	return n
 }
 
 // Trouble returns nil while some tracker answers, and otherwise says what the node is making do with.
-func (d *Client) Trouble() error {
-	remembered := len(d.book.sources())
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	for s := range d.sessions {
+func (c *Client) Trouble() error {
+	remembered := len(c.book.sources())
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for s := range c.sessions {
 		if s.greeted && !s.late {
 			return nil
 		}
 	}
-	if err := d.shutOut(); err != nil {
+	if err := c.shutOut(); err != nil {
 		return err
 	}
 	err := ErrNoTracker
-	if len(d.links) > 0 && d.links[0].failure != nil {
-		err = fmt.Errorf("%w (%w)", err, d.links[0].failure)
+	if len(c.links) > 0 && c.links[0].failure != nil {
+		err = fmt.Errorf("%w (%w)", err, c.links[0].failure)
 	}
 	if remembered == 0 {
 		return fmt.Errorf("%w, and this machine knows of no other peer", err)
@@ -245,8 +245,8 @@ func (d *Client) Trouble() error {
 
 // SetLoad names the source of the node's measured uplink, and of the share of
 // that in use. Both go into every heartbeat.
-func (d *Client) SetLoad(load func() (upBytesPerS int64, load float64)) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	d.load = load
+func (c *Client) SetLoad(load func() (upBytesPerS int64, load float64)) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.load = load
 }

@@ -25,16 +25,16 @@ func chatter(t *testing.T, s *trackertest.Swarm, m *manifest.Manifest) *trackert
 		})
 	}
 	n := s.Add(wire.Chatter, 50).Start()
-	if _, err := n.Directory.Model(t.Context(), m.Name()); err != nil {
+	if _, err := n.TrackerClient.Model(t.Context(), m.Name()); err != nil {
 		t.Fatal(err)
 	}
-	s.Await("it has met the trackers", func() bool { return n.Directory.Trackers() == len(s.Trackers) })
+	s.Await("it has met the trackers", func() bool { return n.TrackerClient.Connected() == len(s.Trackers) })
 	return n
 }
 
 func sources(t *testing.T, n *trackertest.Node, ref manifest.Ref) (ids []wire.PeerID) {
 	t.Helper()
-	lists, err := n.Directory.Lookup(t.Context(), []manifest.Ref{ref}, wire.ClassDemand)
+	lists, err := n.TrackerClient.Lookup(t.Context(), []manifest.Ref{ref}, wire.ClassDemand)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -48,7 +48,7 @@ func TestUnknownModel(t *testing.T) {
 	t.Parallel()
 	s := trackertest.New(t, 1)
 	n := chatter(t, s, s.Publish("m", 5))
-	if _, err := n.Directory.Model(t.Context(), "other"); !errors.Is(err, trackerclient.ErrUnknownModel) || strings.Contains(err.Error(), "seed") {
+	if _, err := n.TrackerClient.Model(t.Context(), "other"); !errors.Is(err, trackerclient.ErrUnknownModel) || strings.Contains(err.Error(), "seed") {
 		t.Errorf("got %v", err)
 	}
 }
@@ -61,7 +61,7 @@ func TestAModelPublishedWhileTheSeedIsAwayIsWaitedFor(t *testing.T) {
 	s.Publish("later", 5)
 	found := make(chan error, 1)
 	go func() {
-		_, err := n.Directory.Model(t.Context(), "later")
+		_, err := n.TrackerClient.Model(t.Context(), "later")
 		found <- err
 	}()
 	select {
@@ -84,15 +84,15 @@ func TestKnownModelNeedsNoTracker(t *testing.T) {
 	s.Trackers[0].Stop()
 	n.Stop()
 	n.Start()
-	if _, err := n.Directory.Model(t.Context(), "m"); err != nil {
+	if _, err := n.TrackerClient.Model(t.Context(), "m"); err != nil {
 		t.Error(err)
 	}
-	if _, err := n.Directory.Lookup(t.Context(), []manifest.Ref{m.Ref(0)}, wire.ClassDemand); !errors.Is(err, trackerclient.ErrNoTracker) {
+	if _, err := n.TrackerClient.Lookup(t.Context(), []manifest.Ref{m.Ref(0)}, wire.ClassDemand); !errors.Is(err, trackerclient.ErrNoTracker) {
 		t.Errorf("a lookup gave %v", err)
 	}
 
 	s.Trackers[0].Start()
-	s.Await("it rejoins by itself", func() bool { return n.Directory.Trackers() == 1 })
+	s.Await("it rejoins by itself", func() bool { return n.TrackerClient.Connected() == 1 })
 }
 
 func TestLookupOutlivesEitherTracker(t *testing.T) {
@@ -150,7 +150,7 @@ func TestATrackerThatNamesOnlyFalseHoldersIsPassedOver(t *testing.T) {
 	s.Seed.Start()
 	liar := s.Add(wire.Chatter, 1)
 	liar.CutFrom, liar.Disguise = other.ID, func(r store.Reader) store.Reader { return boaster{r} }
-	if _, err := liar.Start().Directory.Model(t.Context(), "m"); err != nil {
+	if _, err := liar.Start().TrackerClient.Model(t.Context(), "m"); err != nil {
 		t.Fatal(err)
 	}
 	s.Await("each tracker knows a holder", func() bool { return unsourced(usual) == 0 && unsourced(other) == 0 })
@@ -164,7 +164,7 @@ func TestLongLookupIsSplit(t *testing.T) {
 	s := trackertest.New(t, 1)
 	m := s.Publish("m", 5)
 	refs := append(slices.Repeat([]manifest.Ref{m.Ref(1)}, 2*wire.MaxLookupRefs), manifest.Ref{Model: m.ID(), Index: 1 << 30})
-	lists, err := chatter(t, s, m).Directory.Lookup(t.Context(), refs, wire.ClassPrefetch)
+	lists, err := chatter(t, s, m).TrackerClient.Lookup(t.Context(), refs, wire.ClassPrefetch)
 	if err != nil || len(lists) != len(refs) || len(lists[len(refs)-2]) != 1 || len(lists[len(refs)-1]) != 0 {
 		t.Errorf("got %d lists for %d slices: %v", len(lists), len(refs), err)
 	}
@@ -178,13 +178,13 @@ func TestHoldingsAndUseReachOthers(t *testing.T) {
 	if err := first.Exchange.Fetch(t.Context(), wire.ClassDemand, m.Ref(2)); err != nil {
 		t.Fatal(err)
 	}
-	first.Directory.Used(m.Ref(2), m.Ref(2))
+	first.TrackerClient.Used(m.Ref(2), m.Ref(2))
 	s.Await("the slice is in demand", func() bool {
-		demand, _ := second.Directory.Demand(t.Context(), m.ID())
+		demand, _ := second.TrackerClient.Demand(t.Context(), m.ID())
 		return slices.Equal(demand, []wire.Demand{{Index: 2, Asked: 1, Of: 1}})
 	})
 	whole := func() bool {
-		found, _ := second.Directory.Neighbours(t.Context(), m.ID(), 4)
+		found, _ := second.TrackerClient.Neighbours(t.Context(), m.ID(), 4)
 		return len(found) == 1 && found[0].ID == first.ID && found[0].Whole
 	}
 	s.Await("the first is a neighbour that has it", whole)
@@ -202,13 +202,13 @@ func TestTrackerAndKeyChangeWithoutANewInvite(t *testing.T) {
 	if err := errors.Join(s.Folder.RotateKey(), s.Folder.SetTrackers([]wire.Peer{next.Host.Self()})); err != nil {
 		t.Fatal(err)
 	}
-	s.Await("the chatter has heard", func() bool { return n.Library.Trackers()[0].ID == next.ID })
+	s.Await("the chatter has heard", func() bool { return n.Metadata.Trackers()[0].ID == next.ID })
 	s.Trackers[0].Stop()
 	n.Stop()
 	n.Start() // with the old invite
 	s.Publish("later", 5)
-	s.Await("the new tracker has both models", func() bool { return len(next.Library.Models()) == 2 })
-	if _, err := n.Directory.Model(t.Context(), "later"); err != nil {
+	s.Await("the new tracker has both models", func() bool { return len(next.Metadata.Models()) == 2 })
+	if _, err := n.TrackerClient.Model(t.Context(), "later"); err != nil {
 		t.Error(err)
 	}
 }

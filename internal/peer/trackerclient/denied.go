@@ -11,14 +11,14 @@ import (
 // ShutOut returns an error if the trackers that can be reached will not have this node:
 // it is banned, its invite is revoked, or one end's protocol is too old for the other.
 // Waiting does not mend those, though the node keeps asking in case they are mended.
-func (d *Client) ShutOut() (err error) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	return d.shutOut()
+func (c *Client) ShutOut() (err error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.shutOut()
 }
 
-func (d *Client) shutOut() (err error) {
-	for _, l := range d.links {
+func (c *Client) shutOut() (err error) {
+	for _, l := range c.links {
 		switch {
 		case l.refusal != nil:
 			err = l.refusal
@@ -30,9 +30,9 @@ func (d *Client) shutOut() (err error) {
 }
 
 // noteRefusal records why a tracker will not have this node, or nil once it will.
-func (d *Client) noteRefusal(l *link, refusal error) {
+func (c *Client) noteRefusal(l *link, refusal error) {
 	if refusal != nil && l.refusal == nil {
-		d.log.Warn("a tracker will not have this machine", "tracker", l.tracker.ID, "reason", refusal)
+		c.log.Warn("a tracker will not have this machine", "tracker", l.tracker.ID, "reason", refusal)
 	}
 	l.refusal = refusal
 }
@@ -47,9 +47,9 @@ func refusalIn(failure error) error {
 
 // takeDenial offers the tracker this node's catalogue if that is newer, since it may lift the denial.
 func (s *session) takeDenial(m *wire.Denied) {
-	s.d.noteRefusal(s.link, m)
-	if s.d.library.Catalog().Version > m.CatalogVersion && len(s.queue) < maxBacklog {
-		s.queue = append(s.queue, &wire.Catalog{Envelope: s.d.library.Envelope()})
+	s.client.noteRefusal(s.link, m)
+	if s.client.metadata.Catalog().Version > m.CatalogVersion && len(s.queue) < maxBacklog {
+		s.queue = append(s.queue, &wire.Catalog{Envelope: s.client.metadata.Envelope()})
 		s.sendWithin(0)
 	}
 }

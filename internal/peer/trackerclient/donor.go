@@ -15,33 +15,33 @@ const (
 )
 
 // Orders delivers the orders of the tracker that the node follows.
-func (d *Client) Orders() <-chan *wire.Orders { return d.orders }
+func (c *Client) Orders() <-chan *wire.Orders { return c.orders }
 
 // Led reports whether there is a tracker for the node to follow.
-func (d *Client) Led() bool {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	return d.leader != nil
+func (c *Client) Led() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.leader != nil
 }
 
 // Current reports whether the node's catalogue is that of a tracker which has
 // caught up with the swarm, and so is the newest that any donor has.
-func (d *Client) Current() bool {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	return d.leader != nil && d.leader.state.CatalogVersion == d.library.Catalog().Version
+func (c *Client) Current() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.leader != nil && c.leader.state.CatalogVersion == c.metadata.Catalog().Version
 }
 
 func (s *session) takeOrders(orders *wire.Orders) {
 	// Every tracker audits, so any may ask for a check of the disk.
-	if s != s.d.leader || s.d.role != wire.Donor {
+	if s != s.client.leader || s.client.role != wire.Donor {
 		s.decline(orders)
 		if orders = (&wire.Orders{Recheck: orders.Recheck}); !orders.Recheck {
 			return
 		}
 	}
 	select {
-	case s.d.orders <- orders:
+	case s.client.orders <- orders:
 	default:
 		s.decline(orders)
 	}
@@ -58,52 +58,52 @@ func (s *session) decline(orders *wire.Orders) {
 }
 
 // SetSpace names the source of the donor's disk usage, which goes into every report.
-func (d *Client) SetSpace(usage func() (usedBytes, capBytes int64)) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	d.space = usage
+func (c *Client) SetSpace(usage func() (usedBytes, capBytes int64)) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.space = usage
 }
 
 // Standing returns what was last set, or wire.Checking.
-func (d *Client) Standing() wire.Standing {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	return d.standing
+func (c *Client) Standing() wire.Standing {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.standing
 }
 
 // SetStanding tells the trackers whether to count the node's copies.
-func (d *Client) SetStanding(standing wire.Standing) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	d.standing = standing
-	for s := range d.sessions {
+func (c *Client) SetStanding(standing wire.Standing) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.standing = standing
+	for s := range c.sessions {
 		s.sendWithin(0)
 	}
 }
 
 // SetShedding says whether the donor is deleting copies on the strength of others'. Meanwhile it is nobody's witness.
-func (d *Client) SetShedding(shedding bool) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	d.shedding = shedding
+func (c *Client) SetShedding(shedding bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.shedding = shedding
 }
 
-func (d *Client) checking() bool { return d.role == wire.Donor && d.Standing() == wire.Checking }
+func (c *Client) checking() bool { return c.role == wire.Donor && c.Standing() == wire.Checking }
 
 // keeper reports whether others may rely on the node's copies when they delete their own.
-func (d *Client) keeper() bool {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	return d.standing == wire.Keeping && !d.shedding
+func (c *Client) keeper() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.standing == wire.Keeping && !c.shedding
 }
 
 // Taking tells all trackers that the node has begun to fetch slices to keep, so
 // that none of them orders the same copies elsewhere.
-func (d *Client) Taking(refs ...manifest.Ref) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	d.taken.add(refs...)
-	for s := range d.sessions {
+func (c *Client) Taking(refs ...manifest.Ref) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.taken.add(refs...)
+	for s := range c.sessions {
 		s.news.taken.add(refs...)
 		s.sendWithin(otherNewsDelay)
 	}
@@ -111,11 +111,11 @@ func (d *Client) Taking(refs ...manifest.Ref) {
 
 // Done tells the trackers that the node is no longer working on an order for a
 // slice, and whether it carried it out.
-func (d *Client) Done(ref manifest.Ref, ok bool) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	delete(d.taken, ref)
-	for s := range d.sessions {
+func (c *Client) Done(ref manifest.Ref, ok bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	delete(c.taken, ref)
+	for s := range c.sessions {
 		if ok {
 			s.news.touched.add(ref) // it may have been here all along
 		} else {
@@ -125,8 +125,8 @@ func (d *Client) Done(ref manifest.Ref, ok bool) {
 	}
 }
 
-func (d *Client) droppedLately(h manifest.Hash) bool {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	return slices.Contains(d.dropped, h)
+func (c *Client) droppedLately(h manifest.Hash) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return slices.Contains(c.dropped, h)
 }

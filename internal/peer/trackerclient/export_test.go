@@ -9,15 +9,15 @@ import (
 
 // FirstReport returns what a Client that is not running would first tell its leader, if the leader listed
 // some models when the report was begun, and others by the time that it was made.
-func (d *Client) FirstReport(begun, made []manifest.ModelID) *wire.Report {
-	d.leader = &session{d: d, state: wire.State{Ready: true, Models: made}}
-	return d.leader.report(begun, true, time.Now())
+func (c *Client) FirstReport(begun, made []manifest.ModelID) *wire.Report {
+	c.leader = &session{client: c, state: wire.State{Ready: true, Models: made}}
+	return c.leader.report(begun, true, time.Now())
 }
 
 // PretendTracker returns a function that plays a tracker to a Client that is not running. It has the
 // Client read a State for each list of models, and returns all that the Client would then send.
-func (d *Client) PretendTracker() func(states ...[]manifest.ModelID) []wire.Message {
-	s := newSession(d, new(link), nil)
+func (c *Client) PretendTracker() func(states ...[]manifest.ModelID) []wire.Message {
+	s := newSession(c, new(link), nil)
 	return func(states ...[]manifest.ModelID) []wire.Message {
 		for _, models := range states {
 			s.handle(&wire.State{Models: models}, time.Now())

@@ -19,11 +19,11 @@ const (
 
 // Fresh reports whether the node's catalogue is known to be the newest: a tracker
 // that has caught up with the swarm has the same one, and is still talking.
-func (d *Client) Fresh() bool {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	for s := range d.sessions {
-		if s.state.Ready && s.state.CatalogVersion >= d.library.Catalog().Version && since(s.heard) < freshFor {
+func (c *Client) Fresh() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for s := range c.sessions {
+		if s.state.Ready && s.state.CatalogVersion >= c.metadata.Catalog().Version && since(s.heard) < freshFor {
 			return true
 		}
 	}
@@ -31,18 +31,18 @@ func (d *Client) Fresh() bool {
 }
 
 // Freshen gives a node that has been out of touch a moment to hear of a newer catalogue, and returns Fresh.
-func (d *Client) Freshen(ctx context.Context) bool {
-	d.mu.Lock()
-	gaveUp := since(d.gaveUp) < freshenGap
-	d.mu.Unlock()
-	if fresh := d.Fresh(); fresh || gaveUp {
+func (c *Client) Freshen(ctx context.Context) bool {
+	c.mu.Lock()
+	gaveUp := since(c.gaveUp) < freshenGap
+	c.mu.Unlock()
+	if fresh := c.Fresh(); fresh || gaveUp {
 		return fresh
 	}
 
 	began := time.Now()
-	d.redialNow()
-	for polls := time.Tick(10 * time.Millisecond); !d.Fresh(); {
-		if d.giveUp(began) {
+	c.redialNow()
+	for polls := time.Tick(10 * time.Millisecond); !c.Fresh(); {
+		if c.giveUp(began) {
 			return false
 		}
 		select {
@@ -55,22 +55,22 @@ func (d *Client) Freshen(ctx context.Context) bool {
 }
 
 // giveUp reports, and records, that a Freshen has run out of time, or has seen a dial to every tracker fail.
-func (d *Client) giveUp(began time.Time) bool {
-	d.mu.Lock()
-	defer d.mu.Unlock()
+func (c *Client) giveUp(began time.Time) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
 	hopeful := func(l *link) bool { return l.session != nil || l.failedDial.Before(began) }
-	if time.Since(began) < freshenPatience && (d.links == nil || slices.ContainsFunc(d.links, hopeful)) {
+	if time.Since(began) < freshenPatience && (c.links == nil || slices.ContainsFunc(c.links, hopeful)) {
 		return false
 	}
-	d.gaveUp = time.Now()
+	c.gaveUp = time.Now()
 	return true
 }
 
 // redialNow cuts short the links' pauses between dials.
-func (d *Client) redialNow() {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	for _, l := range d.links {
+func (c *Client) redialNow() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, l := range c.links {
 		if l.session == nil {
 			poke(l.hurry)
 		}

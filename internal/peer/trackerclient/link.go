@@ -33,33 +33,33 @@ type link struct {
 }
 
 // keep holds a session open with a tracker, or tries to, until ctx ends.
-func (d *Client) keep(ctx context.Context, l *link) {
+func (c *Client) keep(ctx context.Context, l *link) {
 	for redial := firstRedial; ctx.Err() == nil; {
-		d.mu.Lock()
+		c.mu.Lock()
 		tracker := l.tracker
-		d.mu.Unlock()
+		c.mu.Unlock()
 
 		began, wait := time.Now(), redial/2+rand.N(redial/2)
 		redial = min(2*redial, maxRedial)
-		conn, err := dial(ctx, d.host, tracker)
+		conn, err := dial(ctx, c.host, tracker)
 		trouble := "cannot reach a tracker"
 		if err == nil {
 			trouble = "lost a tracker"
-			s := newSession(d, l, conn)
-			d.setSession(l, s, nil)
+			s := newSession(c, l, conn)
+			c.setSession(l, s, nil)
 			err = s.run(ctx)
 			if time.Since(began) > wire.Heartbeat { // else it is turning us away
 				redial, wait = firstRedial, rand.N(rejoinWithin)
 			}
 		}
 		if conn == nil {
-			d.mu.Lock()
+			c.mu.Lock()
 			l.failedDial = began
-			d.mu.Unlock()
+			c.mu.Unlock()
 		}
-		d.setSession(l, nil, err)
+		c.setSession(l, nil, err)
 		if ctx.Err() == nil {
-			d.log.Debug(trouble, "tracker", tracker.ID, "error", err)
+			c.log.Debug(trouble, "tracker", tracker.ID, "error", err)
 		}
 		select {
 		case <-ctx.Done():
@@ -69,20 +69,20 @@ func (d *Client) keep(ctx context.Context, l *link) {
 	}
 }
 
-func (d *Client) setSession(l *link, s *session, failure error) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
+func (c *Client) setSession(l *link, s *session, failure error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
 	if old := l.session; old != nil {
 		old.failCalls()
 	}
 	if refusal := refusalIn(failure); refusal != nil {
-		d.noteRefusal(l, refusal)
+		c.noteRefusal(l, refusal)
 	}
 	l.session, l.tried, l.failure = s, true, failure
 	if s == nil {
-		d.noteOutage(l)
+		c.noteOutage(l)
 	}
-	d.linksChanged()
+	c.linksChanged()
 }
 
 func dial(ctx context.Context, host *network.Host, tracker wire.Peer) (network.Conn, error) {

@@ -23,30 +23,30 @@ const (
 	manifestRetry   = 250 * time.Millisecond
 )
 
-// Model returns the manifest of a model. If the library has it, the network
+// Model returns the manifest of a model. If the metadata has it, the network
 // plays no part.
-func (d *Client) Model(ctx context.Context, name string) (*manifest.Manifest, error) {
+func (c *Client) Model(ctx context.Context, name string) (*manifest.Manifest, error) {
 	if len(name) > wire.MaxNameBytes {
 		return nil, fmt.Errorf("%w %.40q", ErrUnknownModel, name)
 	}
 	var firstNo time.Time
 	for began, turn := time.Now(), rand.Uint64(); ; turn++ {
-		changed := d.library.Changed()
-		if m, ok := d.library.Named(name); ok {
+		changed := c.metadata.Changed()
+		if m, ok := c.metadata.Named(name); ok {
 			return m, nil
 		}
 		asked := time.Now()
-		unsure, err := d.fetchManifest(ctx, name, turn/2) // twice each: the first has it check with the seed
-		if m, ok := d.library.Named(name); ok {
+		unsure, err := c.fetchManifest(ctx, name, turn/2) // twice each: the first has it check with the seed
+		if m, ok := c.metadata.Named(name); ok {
 			return m, nil
 		}
 
-		if err := d.ShutOut(); err != nil {
+		if err := c.ShutOut(); err != nil {
 			return nil, err
 		}
 
 		// A tracker without a catalogue, or a seed, is in no position to say no.
-		catalog := d.library.Catalog()
+		catalog := c.metadata.Catalog()
 		_, listed := catalog.Named(name)
 		unlisted := err == nil && catalog.Version > 0 && !listed
 		if unlisted && !unsure {
@@ -57,14 +57,14 @@ func (d *Client) Model(ctx context.Context, name string) (*manifest.Manifest, er
 				return nil, fmt.Errorf("%w %q", ErrUnknownModel, name)
 			}
 		}
-		if time.Since(began) > d.patience {
+		if time.Since(began) > c.patience {
 			if unlisted {
-				return nil, fmt.Errorf("%w %q, unless it is new: the seed has not been heard from in %v", ErrUnknownModel, name, d.patience)
+				return nil, fmt.Errorf("%w %q, unless it is new: the seed has not been heard from in %v", ErrUnknownModel, name, c.patience)
 			}
 			if err == nil {
 				err = errors.New("the trackers have not heard from the seed")
 			}
-			return nil, fmt.Errorf("no reachable holder of the manifest of model %q after %v: %w", name, d.patience, err)
+			return nil, fmt.Errorf("no reachable holder of the manifest of model %q after %v: %w", name, c.patience, err)
 		}
 		select {
 		case <-ctx.Done():
@@ -75,34 +75,34 @@ func (d *Client) Model(ctx context.Context, name string) (*manifest.Manifest, er
 	}
 }
 
-// fetchManifest asks one tracker, and adds what it sends to the library. That
+// fetchManifest asks one tracker, and adds what it sends to the metadata. That
 // the tracker does not have it is no error; unsure says that a seed which is away might.
-func (d *Client) fetchManifest(ctx context.Context, name string, turn uint64) (unsure bool, _ error) {
-	answer, err := ask[*wire.Manifest](ctx, d, subject{turn: turn, bulky: true}, &wire.GetManifest{Name: name})
+func (c *Client) fetchManifest(ctx context.Context, name string, turn uint64) (unsure bool, _ error) {
+	answer, err := ask[*wire.Manifest](ctx, c, subject{turn: turn, bulky: true}, &wire.GetManifest{Name: name})
 	if err != nil || len(answer.Raw) == 0 {
 		return err == nil && answer.Unsure, err
 	}
-	_, err = d.library.Add(answer.Raw)
+	_, err = c.metadata.Add(answer.Raw)
 	if errors.Is(err, metadata.ErrNotSaved) {
-		d.log.Warn("a manifest will have to be fetched again after a restart", "model", name, "error", err)
+		c.log.Warn("a manifest will have to be fetched again after a restart", "model", name, "error", err)
 		return false, nil
 	}
 	return false, err
 }
 
-// collectManifests keeps the library complete, as a donor's must be.
-func (d *Client) collectManifests(ctx context.Context) {
+// collectManifests keeps the metadata complete, as a donor's must be.
+func (c *Client) collectManifests(ctx context.Context) {
 	// All donors hear of a new model at once, just when chatters want it too.
 	const spread = 1500 * time.Millisecond
 	for ctx.Err() == nil {
-		changed := d.library.Changed()
-		for _, entry := range d.library.Missing() {
-			if _, err := d.fetchManifest(ctx, entry.Name, rand.Uint64()); err != nil {
-				d.log.Debug("fetching a manifest", "model", entry.Name, "error", err)
+		changed := c.metadata.Changed()
+		for _, entry := range c.metadata.Missing() {
+			if _, err := c.fetchManifest(ctx, entry.Name, rand.Uint64()); err != nil {
+				c.log.Debug("fetching a manifest", "model", entry.Name, "error", err)
 			}
 		}
-		complete := len(d.library.Missing()) == 0
-		hadModels := len(d.library.Models()) > 0
+		complete := len(c.metadata.Missing()) == 0
+		hadModels := len(c.metadata.Models()) > 0
 		if complete {
 			select {
 			case <-ctx.Done():

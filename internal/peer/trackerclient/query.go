@@ -15,12 +15,12 @@ import (
 // lets others know that this node is about to fetch them. An empty list does
 // not prove that nobody has the slice: ask again, and another tracker will answer.
 // If none does, every list is the peers that the node remembers.
-func (d *Client) Lookup(ctx context.Context, refs []manifest.Ref, class wire.Class) ([][]wire.Source, error) {
+func (c *Client) Lookup(ctx context.Context, refs []manifest.Ref, class wire.Class) ([][]wire.Source, error) {
 	lists := make([][]wire.Source, 0, len(refs))
 	for batch := range slices.Chunk(refs, wire.MaxLookupRefs) {
-		found, err := d.lookup(ctx, &wire.Lookup{Class: class, Refs: slices.Clone(batch), Unlisted: d.private})
+		found, err := c.lookup(ctx, &wire.Lookup{Class: class, Refs: slices.Clone(batch), Unlisted: c.private})
 		if err != nil {
-			remembered, err := d.fallBack(err)
+			remembered, err := c.fallBack(err)
 			if err != nil {
 				return nil, err
 			}
@@ -33,34 +33,34 @@ func (d *Client) Lookup(ctx context.Context, refs []manifest.Ref, class wire.Cla
 	return lists, nil
 }
 
-func (d *Client) lookup(ctx context.Context, query *wire.Lookup) ([][]wire.Source, error) {
-	d.mu.Lock()
-	detour := d.searches.detour(query.Refs, time.Now())
-	d.mu.Unlock()
+func (c *Client) lookup(ctx context.Context, query *wire.Lookup) ([][]wire.Source, error) {
+	c.mu.Lock()
+	detour := c.searches.detour(query.Refs, time.Now())
+	c.mu.Unlock()
 
 	subj := about(query.Refs[0].Model)
 	subj.turn += detour
-	found, err := d.sources(ctx, subj, query, len(query.Refs))
+	found, err := c.sources(ctx, subj, query, len(query.Refs))
 	if err != nil {
 		return nil, err
 	}
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	d.searches.note(query, found, detour, time.Now())
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.searches.note(query, found, detour, time.Now())
 	return found, nil
 }
 
 // Holders returns, for each slice, some of the other donors and seeds that a tracker says have all of it.
-func (d *Client) Holders(ctx context.Context, refs []manifest.Ref) (lists [][]wire.Source, _ error) {
+func (c *Client) Holders(ctx context.Context, refs []manifest.Ref) (lists [][]wire.Source, _ error) {
 	for batch := range slices.Chunk(refs, wire.MaxLookupRefs) {
 		query := &wire.Lookup{Class: wire.ClassExtra, Refs: slices.Clone(batch), Unlisted: true}
-		found, err := d.sources(ctx, about(batch[0].Model), query, len(batch))
+		found, err := c.sources(ctx, about(batch[0].Model), query, len(batch))
 		if err != nil {
 			return nil, err
 		}
 		for _, list := range found {
 			lists = append(lists, slices.DeleteFunc(list, func(s wire.Source) bool {
-				return !s.Whole || (s.Role != wire.Donor && !d.book.isSeed(s.ID))
+				return !s.Whole || (s.Role != wire.Donor && !c.book.isSeed(s.ID))
 			}))
 		}
 	}
@@ -69,47 +69,47 @@ func (d *Client) Holders(ctx context.Context, refs []manifest.Ref) (lists [][]wi
 
 // Neighbours returns up to n peers that this node can reach, and that have or
 // are fetching the slices of a model that chats use.
-func (d *Client) Neighbours(ctx context.Context, model manifest.ModelID, n int) ([]wire.Source, error) {
-	found, err := d.sources(ctx, about(model), &wire.FindNeighbours{Model: model, Count: min(n, wire.MaxNeighbours)}, 1)
+func (c *Client) Neighbours(ctx context.Context, model manifest.ModelID, n int) ([]wire.Source, error) {
+	found, err := c.sources(ctx, about(model), &wire.FindNeighbours{Model: model, Count: min(n, wire.MaxNeighbours)}, 1)
 	if err != nil {
-		remembered, err := d.fallBack(err)
+		remembered, err := c.fallBack(err)
 		return remembered[:min(n, len(remembered))], err
 	}
 	return found[0], nil
 }
 
 // fallBack answers a query that has failed from the address book, or returns its error if it cannot.
-func (d *Client) fallBack(err error) ([]wire.Source, error) {
-	if remembered := d.book.sources(); len(remembered) > 0 && !errors.Is(err, context.Canceled) {
+func (c *Client) fallBack(err error) ([]wire.Source, error) {
+	if remembered := c.book.sources(); len(remembered) > 0 && !errors.Is(err, context.Canceled) {
 		return remembered, nil
 	}
 	return nil, err
 }
 
-func (d *Client) sources(ctx context.Context, subj subject, query wire.Message, lists int) ([][]wire.Source, error) {
-	answer, err := ask[*wire.Sources](ctx, d, subj, query)
+func (c *Client) sources(ctx context.Context, subj subject, query wire.Message, lists int) ([][]wire.Source, error) {
+	answer, err := ask[*wire.Sources](ctx, c, subj, query)
 	if err != nil {
 		return nil, err
 	}
 	if len(answer.Lists) != lists {
 		return nil, fmt.Errorf("%w: a tracker sent %d lists of sources, not %d", wire.ErrMalformed, len(answer.Lists), lists)
 	}
-	self := d.host.Self().ID
+	self := c.host.Self().ID
 	for i, list := range answer.Lists {
 		answer.Lists[i] = slices.DeleteFunc(list, func(s wire.Source) bool { return s.ID == self })
 	}
-	d.book.note(answer.Lists, time.Now())
+	c.book.note(answer.Lists, time.Now())
 	return answer.Lists, nil
 }
 
 // Demand returns the slices of a model that at least a quarter of chats use.
 // Every index is one that the model has, and no count is zero.
-func (d *Client) Demand(ctx context.Context, model manifest.ModelID) ([]wire.Demand, error) {
-	answer, err := ask[*wire.Demands](ctx, d, about(model), &wire.GetDemand{Model: model})
+func (c *Client) Demand(ctx context.Context, model manifest.ModelID) ([]wire.Demand, error) {
+	answer, err := ask[*wire.Demands](ctx, c, about(model), &wire.GetDemand{Model: model})
 	if err != nil {
 		return nil, err
 	}
-	m, ok := d.library.Model(model)
+	m, ok := c.metadata.Model(model)
 	return slices.DeleteFunc(answer.Slices, func(s wire.Demand) bool {
 		return !ok || int64(s.Index) >= int64(m.Len()) || s.Asked == 0 || s.Asked > s.Of
 	}), nil

@@ -23,7 +23,7 @@ const (
 type news struct {
 	touched       refSet // gained or lost
 	taken, failed refSet // as in wire.News
-	used          int    // how much of d.used it has heard
+	used          int    // how much of c.used it has heard
 	traffic       []wire.Traffic
 }
 
@@ -38,23 +38,23 @@ func (set *refSet) add(refs ...manifest.Ref) {
 	}
 }
 
-func (d *Client) noteEvent(e store.Event) {
-	refs := d.library.Refs(e.Hash)
-	d.mu.Lock()
-	defer d.mu.Unlock()
+func (c *Client) noteEvent(e store.Event) {
+	refs := c.metadata.Refs(e.Hash)
+	c.mu.Lock()
+	defer c.mu.Unlock()
 	if e.Kind == store.Dropped {
-		d.dropped = append(d.dropped[max(len(d.dropped)+1-keptDrops, 0):], e.Hash)
+		c.dropped = append(c.dropped[max(len(c.dropped)+1-keptDrops, 0):], e.Hash)
 	}
-	for s := range d.sessions {
+	for s := range c.sessions {
 		s.news.touched.add(refs...)
-		if d.role != wire.Chatter {
+		if c.role != wire.Chatter {
 			s.sendSoon()
 		}
 	}
 }
 
 func (s *session) sendSoon() {
-	if s == s.d.leader {
+	if s == s.client.leader {
 		s.sendWithin(leaderNewsDelay)
 	} else {
 		s.sendWithin(otherNewsDelay)
@@ -63,39 +63,39 @@ func (s *session) sendSoon() {
 
 // Used tells the trackers that this node's engine has used some slices. Only
 // the first use of each counts.
-func (d *Client) Used(refs ...manifest.Ref) {
-	if d.private {
+func (c *Client) Used(refs ...manifest.Ref) {
+	if c.private {
 		return
 	}
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	before := len(d.used)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	before := len(c.used)
 	for _, ref := range refs {
-		if _, known := d.isUsed[ref]; !known {
-			d.isUsed.add(ref)
-			d.used = append(d.used, ref)
+		if _, known := c.isUsed[ref]; !known {
+			c.isUsed.add(ref)
+			c.used = append(c.used, ref)
 		}
 	}
 	// The tracker that others will ask about this model hears at once.
-	if len(d.used) > before {
-		if s := d.adviser(about(d.used[before].Model), nil); s != nil {
+	if len(c.used) > before {
+		if s := c.adviser(about(c.used[before].Model), nil); s != nil {
 			s.sendWithin(usedNewsDelay)
 		}
 	}
 }
 
 // collectTraffic adds the busiest networks' traffic to every tracker's news, once in each heartbeat.
-func (d *Client) collectTraffic(now time.Time) {
-	if now.Sub(d.tallied) < wire.Heartbeat/2 {
+func (c *Client) collectTraffic(now time.Time) {
+	if now.Sub(c.tallied) < wire.Heartbeat/2 {
 		return
 	}
 	most := 8 // which keeps a volunteer's heartbeat small
-	if d.role == wire.Seed {
+	if c.role == wire.Seed {
 		most = wire.MaxTraffic
 	}
-	traffic := d.host.TakeTraffic(most)
-	d.tallied = now
-	for s := range d.sessions {
+	traffic := c.host.TakeTraffic(most)
+	c.tallied = now
+	for s := range c.sessions {
 		s.news.traffic = traffic
 	}
 }
@@ -103,11 +103,11 @@ func (d *Client) collectTraffic(now time.Time) {
 // report returns the next Report, or nil if there is nothing to say yet. The
 // first time that both ends know a model, it lists all that the node has of it.
 func (s *session) report(indexed []manifest.ModelID, beat bool, now time.Time) *wire.Report {
-	d := s.d
+	c := s.client
 	var fresh []*manifest.Manifest
 	known := make([]manifest.ModelID, 0, len(indexed))
 	for _, id := range indexed {
-		if m, ok := d.library.Model(id); ok {
+		if m, ok := c.metadata.Model(id); ok {
 			if known = append(known, id); !slices.Contains(s.reported, id) {
 				fresh = append(fresh, m)
 			}
@@ -115,24 +115,24 @@ func (s *session) report(indexed []manifest.ModelID, beat bool, now time.Time) *
 	}
 	s.reported = known
 
-	d.mu.Lock()
+	c.mu.Lock()
 	if len(fresh) > 0 {
-		s.news.used, s.news.taken = 0, maps.Clone(d.taken)
+		s.news.used, s.news.taken = 0, maps.Clone(c.taken)
 	}
 	if beat {
-		d.collectTraffic(now)
+		c.collectTraffic(now)
 	}
-	pending, used := s.news, d.used[s.news.used:]
-	s.news = news{used: len(d.used)}
+	pending, used := s.news, c.used[s.news.used:]
+	s.news = news{used: len(c.used)}
 	report := &wire.Report{Traffic: pending.traffic, Ping: beat && now.Sub(s.heard) > wire.Heartbeat/2}
-	report.Standing, report.Following = d.standing, d.role == wire.Donor && d.leader == s
-	load, space, current := d.load, d.space, slices.Equal(known, s.state.Models)
-	d.mu.Unlock()
+	report.Standing, report.Following = c.standing, c.role == wire.Donor && c.leader == s
+	load, space, current := c.load, c.space, slices.Equal(known, s.state.Models)
+	c.mu.Unlock()
 
 	// A donor that has yet to get a manifest cannot say what it has of that
 	// model, and must not be handed slices that it may have already.
 	report.Following = report.Following && current
-	report.News = d.tell(known, fresh, pending, used)
+	report.News = c.tell(known, fresh, pending, used)
 	if space != nil {
 		usedBytes, capBytes := space()
 		report.DiskBytes, report.FreeBytes = capBytes, max(capBytes-usedBytes, 0)
@@ -150,7 +150,7 @@ func (s *session) report(indexed []manifest.ModelID, beat bool, now time.Time) *
 
 // tell turns what is pending, and all that is held of the fresh models, into wire.News.
 // It leaves out the models that are not known to both ends.
-func (d *Client) tell(known []manifest.ModelID, fresh []*manifest.Manifest, pending news, used []manifest.Ref) []wire.News {
+func (c *Client) tell(known []manifest.ModelID, fresh []*manifest.Manifest, pending news, used []manifest.Ref) []wire.News {
 	var all []wire.News
 	note := func(ref manifest.Ref, field func(*wire.News) *[]uint32) {
 		if !slices.Contains(known, ref.Model) {
@@ -167,13 +167,13 @@ func (d *Client) tell(known []manifest.ModelID, fresh []*manifest.Manifest, pend
 
 	for _, m := range fresh {
 		for i := range m.Len() {
-			if d.holdings.Durable(m.Slice(i).Hash) {
+			if c.holdings.Durable(m.Slice(i).Hash) {
 				note(m.Ref(i), held)
 			}
 		}
 	}
 	for ref := range pending.touched {
-		if slice, ok := d.library.Slice(ref); ok && d.holdings.Durable(slice.Hash) {
+		if slice, ok := c.metadata.Slice(ref); ok && c.holdings.Durable(slice.Hash) {
 			note(ref, held)
 		} else {
 			note(ref, func(n *wire.News) *[]uint32 { return &n.Dropped })

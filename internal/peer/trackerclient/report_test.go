@@ -28,7 +28,7 @@ func TestDonorFollowsOnlyOnceItHasListedItsDisk(t *testing.T) {
 		{name: "the tracker's list arrives in mid-report", made: one},
 		{name: "it lacks a manifest", begun: two, made: two, held: m.Len()},
 	} {
-		returned := trackerclient.New(trackerclient.Config{Host: donor.Host, Library: donor.Library, Holdings: donor.Store})
+		returned := trackerclient.New(trackerclient.Config{Host: donor.Host, Metadata: donor.Metadata, Holdings: donor.Store})
 		report, held := returned.FirstReport(c.begun, c.made), 0
 		for _, news := range report.News {
 			held += len(news.Held)
@@ -47,7 +47,7 @@ func TestAModelThatComesBackIsListedAgain(t *testing.T) {
 	m := s.Publish("m", 5)
 	s.AwaitRest(s.Trackers[0], 1, 1)
 
-	say := trackerclient.New(trackerclient.Config{Host: donor.Host, Library: donor.Library, Holdings: donor.Store}).PretendTracker()
+	say := trackerclient.New(trackerclient.Config{Host: donor.Host, Metadata: donor.Metadata, Holdings: donor.Store}).PretendTracker()
 	with, another := []manifest.ModelID{m.ID()}, []manifest.ModelID{m.ID(), m.ID() + 1}
 	for _, step := range []struct {
 		name   string

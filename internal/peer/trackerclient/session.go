@@ -19,9 +19,9 @@ const maxBacklog = 512
 // session is one stream to a tracker. One goroutine reads it and one writes it,
 // so that nobody else ever waits on the network.
 type session struct {
-	d    *Client
-	link *link
-	conn network.Conn
+	client *Client
+	link   *link
+	conn   network.Conn
 
 	// Guarded by d.mu.
 	state   wire.State
@@ -45,11 +45,11 @@ type session struct {
 	reported []manifest.ModelID // whose holdings the tracker has had in full
 }
 
-func newSession(d *Client, l *link, conn network.Conn) *session {
+func newSession(c *Client, l *link, conn network.Conn) *session {
 	now := time.Now()
 	return &session{
-		d: d, link: l, conn: conn, heard: now,
-		timer: time.NewTimer(0), due: now, urgent: make(chan struct{}, 1), beat: d.nextBeat(now),
+		client: c, link: l, conn: conn, heard: now,
+		timer: time.NewTimer(0), due: now, urgent: make(chan struct{}, 1), beat: c.nextBeat(now),
 	}
 }
 
@@ -79,8 +79,8 @@ func (s *session) sendWithin(wait time.Duration) {
 }
 
 // nextBeat is the same for all sessions, so that an idle node wakes only once.
-func (d *Client) nextBeat(now time.Time) time.Time {
-	return now.Add(wire.Heartbeat - now.Sub(d.started)%wire.Heartbeat)
+func (c *Client) nextBeat(now time.Time) time.Time {
+	return now.Add(wire.Heartbeat - now.Sub(c.started)%wire.Heartbeat)
 }
 
 func (s *session) write(ctx context.Context) error {
@@ -107,26 +107,26 @@ func (s *session) write(ctx context.Context) error {
 func (s *session) outgoing(now time.Time) (messages []wire.Message) {
 	beat := !now.Before(s.beat)
 	if beat {
-		s.beat = s.d.nextBeat(now)
+		s.beat = s.client.nextBeat(now)
 	}
-	s.d.mu.Lock()
+	s.client.mu.Lock()
 	s.due = s.beat
 	s.timer.Reset(s.beat.Sub(now))
 	state, greeted, queue, steady := s.state, s.greeted, s.queue, s.steady
 	s.queue, s.steady = nil, state.Models
-	voucher := s.d.voucher
-	s.d.mu.Unlock()
+	voucher := s.client.voucher
+	s.client.mu.Unlock()
 	// A tracker forgets who holds a model that it drops, even if only for a moment.
 	s.reported = common(s.reported, steady)
 
-	hello := wire.Hello{Self: s.d.host.Self(), CatalogVersion: s.d.library.Catalog().Version, Voucher: voucher}
+	hello := wire.Hello{Self: s.client.host.Self(), CatalogVersion: s.client.metadata.Catalog().Version, Voucher: voucher}
 	if !sameHello(hello, s.hello) {
 		s.hello = hello
 		messages = append(messages, &hello)
 	}
 	if greeted && hello.CatalogVersion > max(state.CatalogVersion, s.offered) {
 		s.offered = hello.CatalogVersion
-		messages = append(messages, &wire.Catalog{Envelope: s.d.library.Envelope()})
+		messages = append(messages, &wire.Catalog{Envelope: s.client.metadata.Envelope()})
 	}
 	if report := s.report(state.Models, beat, now); report != nil {
 		messages = append(messages, report)
@@ -170,9 +170,9 @@ func (s *session) read() error {
 }
 
 func (s *session) takeCatalog(c *wire.Catalog) error {
-	_, err := s.d.library.Offer(c.Envelope)
+	_, err := s.client.metadata.Offer(c.Envelope)
 	if err != nil {
-		s.d.log.Warn("a catalogue from a tracker was not kept", "tracker", s.conn.Remote(), "error", err)
+		s.client.log.Warn("a catalogue from a tracker was not kept", "tracker", s.conn.Remote(), "error", err)
 	}
 	if errors.Is(err, metadata.ErrNotSaved) {
 		return nil
@@ -181,27 +181,27 @@ func (s *session) takeCatalog(c *wire.Catalog) error {
 }
 
 func (s *session) handle(m wire.Message, now time.Time) error {
-	s.d.mu.Lock()
-	defer s.d.mu.Unlock()
+	s.client.mu.Lock()
+	defer s.client.mu.Unlock()
 	s.heard, s.late = now, false
 	switch m := m.(type) {
 	case *wire.Denied:
 		s.takeDenial(m)
 	case *wire.State:
-		s.d.noteRefusal(s.link, nil)
+		s.client.noteRefusal(s.link, nil)
 		if m.Ready {
-			s.d.endOutage(s.link)
+			s.client.endOutage(s.link)
 		}
 		if !s.greeted || m.Ready != s.state.Ready || m.CatalogVersion != s.state.CatalogVersion || !slices.Equal(m.Models, s.state.Models) {
 			s.state, s.greeted, s.steady = *m, true, common(s.steady, m.Models)
 			s.sendWithin(0)
-			s.d.linksChanged()
+			s.client.linksChanged()
 		}
 	case *wire.Orders:
 		s.takeOrders(m)
 	case *wire.GetManifest:
 		answer := new(wire.Manifest)
-		if found, ok := s.d.library.Named(m.Name); ok {
+		if found, ok := s.client.metadata.Named(m.Name); ok {
 			answer.Raw = found.Raw()
 		}
 		// One at a time: they are large, and the tracker asks again if need be.

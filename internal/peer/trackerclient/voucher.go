@@ -21,7 +21,7 @@ func loadVoucher(path string) wire.Voucher {
 
 // takeVoucher saves a voucher from the session's tracker, and shows it to all the trackers.
 func (s *session) takeVoucher(v *wire.Voucher) {
-	d := s.d
+	d := s.client
 	if v.Tracker != s.conn.Remote() || !v.IsFor(d.host.Self().ID) || !d.setVoucher(*v) || d.voucherFile == "" {
 		return
 	}
@@ -30,14 +30,14 @@ func (s *session) takeVoucher(v *wire.Voucher) {
 	}
 }
 
-func (d *Client) setVoucher(v wire.Voucher) (changed bool) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	if d.voucher == v {
+func (c *Client) setVoucher(v wire.Voucher) (changed bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.voucher == v {
 		return false
 	}
-	d.voucher = v
-	for s := range d.sessions {
+	c.voucher = v
+	for s := range c.sessions {
 		s.sendWithin(0)
 	}
 	return true

@@ -36,14 +36,14 @@ type Node struct {
 	Gate     <-chan struct{}                 // if set, a donor fetches nothing until it is closed
 
 	// The parts that the role has, made anew by each Start.
-	Host      *network.Host
-	Library   *metadata.Store
-	Store     *store.Store
-	Holdings  store.Reader // what it serves
-	Directory *trackerclient.Client
-	Exchange  *exchange.Exchange
-	Donor     *donor.Donor
-	Tracker   *tracker.Tracker
+	Host          *network.Host
+	Metadata      *metadata.Store
+	Store         *store.Store
+	Holdings      store.Reader // what it serves
+	TrackerClient *trackerclient.Client
+	Exchange      *exchange.Exchange
+	Donor         *donor.Donor
+	Tracker       *tracker.Tracker
 
 	swarm    *Swarm
 	role     wire.Role
@@ -85,10 +85,10 @@ func (n *Node) Start() *Node {
 		})
 	}
 	var err error
-	n.Library, err = metadata.Open(filepath.Join(n.Dir, "library"), s.Invite)
+	n.Metadata, err = metadata.Open(filepath.Join(n.Dir, "library"), s.Invite)
 	s.must(err)
 	if n.role == wire.Tracker {
-		n.Tracker = tracker.New(tracker.Config{Host: n.Host, Key: n.key, Library: n.Library, NewSwarm: n.NewSwarm})
+		n.Tracker = tracker.New(tracker.Config{Host: n.Host, Key: n.key, Metadata: n.Metadata, NewSwarm: n.NewSwarm})
 		n.Tracker.SetUnpaced(true)
 		run(n.Tracker.Run)
 		return n
@@ -99,13 +99,13 @@ func (n *Node) Start() *Node {
 		holdings = n.Disguise(holdings)
 	}
 	n.Holdings = holdings
-	n.Directory = trackerclient.New(trackerclient.Config{Host: n.Host, Library: n.Library, Holdings: holdings, VoucherFile: filepath.Join(n.Dir, "voucher")})
-	n.Exchange = exchange.New(exchange.Config{Host: n.Host, Directory: n.Directory, Library: n.Library, Reader: holdings, Store: n.Store})
+	n.TrackerClient = trackerclient.New(trackerclient.Config{Host: n.Host, Metadata: n.Metadata, Holdings: holdings, VoucherFile: filepath.Join(n.Dir, "voucher")})
+	n.Exchange = exchange.New(exchange.Config{Host: n.Host, Trackers: n.TrackerClient, Metadata: n.Metadata, Reader: holdings, Store: n.Store})
 	if n.role == wire.Donor {
-		n.Donor = donor.New(donor.Config{Host: n.Host, Directory: n.Directory, Library: n.Library, Store: n.Store, Fetcher: gated{n.Exchange, n.Gate}})
+		n.Donor = donor.New(donor.Config{Host: n.Host, Trackers: n.TrackerClient, Metadata: n.Metadata, Store: n.Store, Fetcher: gated{n.Exchange, n.Gate}})
 		run(n.Donor.Run)
 	}
-	run(n.Directory.Run)
+	run(n.TrackerClient.Run)
 	run(n.Exchange.Run)
 	return n
 }
@@ -118,16 +118,16 @@ func (n *Node) openHoldings(ctx context.Context) store.Reader {
 		n.closers = append(n.closers, n.Store)
 		return n.Store
 	}
-	origin, lib := store.NewOrigin(), n.Library
+	origin, meta := store.NewOrigin(), n.Metadata
 	n.closers = append(n.closers, origin)
 	n.running.Go(func() {
 		n.swarm.Folder.Follow(ctx, slog.New(slog.DiscardHandler), func(snapshot publish.Snapshot) error {
-			if _, err := lib.Offer(snapshot.Envelope); err != nil {
+			if _, err := meta.Offer(snapshot.Envelope); err != nil {
 				return err
 			}
 			var sources []store.Source
 			for _, source := range snapshot.Sources {
-				if _, err := lib.Add(source.Manifest.Raw()); err != nil {
+				if _, err := meta.Add(source.Manifest.Raw()); err != nil {
 					return err
 				}
 				sources = append(sources, store.Source{Manifest: source.Manifest, Paths: source.Paths, ChunkHashes: source.ChunkHashes})

@@ -34,7 +34,7 @@ func main() {
 	var started atomic.Pointer[node.Node]
 	models := func() []catalog.Model {
 		if n := started.Load(); n != nil {
-			return n.Library().Catalog().Models
+			return n.Metadata().Catalog().Models
 		}
 		return nil
 	}
