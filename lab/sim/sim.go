@@ -4,7 +4,7 @@
 //
 // All that surrounds the policy is a model of the real code, with the same
 // delays: connections and their handshakes, the store, the trackers' client,
-// donors, relays and the pager. Audits are only their verdicts. An engine asks for
+// donors, circuits and the pager. Audits are only their verdicts. An engine asks for
 // each slice once, so a chatter does not fetch again what it has evicted or lost.
 // What the simulation suggests is confirmed in the lab before it is believed.
 package sim
