@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"net/netip"
+	"time"
 
 	"golang.org/x/time/rate"
 
@@ -54,7 +55,12 @@ func (t *Tracker) release(network netip.Prefix) { t.networks[network].sessions--
 
 // forgetNetworks drops the allowances that are as good as new. Dropping one
 // sooner would let a network clear its debts by hanging up.
-func (t *Tracker) forgetNetworks() {
+func (t *Tracker) forgetNetworks(now time.Time) {
+	const every = 10 * time.Second // there may be as many as there are peers
+	if now.Sub(t.swept) < every {
+		return
+	}
+	t.swept = now
 	for network, a := range t.networks {
 		if a.sessions == 0 && a.work.Tokens() >= float64(a.work.Burst()) {
 			delete(t.networks, network)

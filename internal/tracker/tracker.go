@@ -63,6 +63,7 @@ type Tracker struct {
 	usage      usage
 	atRest     bool      // the last plan had nothing left to do, and nothing has changed since
 	doubted    time.Time // when it last looked for quiet donors
+	swept      time.Time // when it last forgot idle networks
 	sought     time.Time // when peers were last asked for missing manifests
 }
 
@@ -138,7 +139,7 @@ func (t *Tracker) step() []challenge {
 	t.usage.age(now)
 	t.doubtQuietDonors(now)
 	t.seekManifests(now)
-	t.forgetNetworks()
+	t.forgetNetworks(now)
 
 	if ready := t.catchUp.ready(now, t.presence()); ready != t.state.Ready {
 		t.cfg.Log.Info("catching up with the swarm", "done", ready, "peers", len(t.sessions))
