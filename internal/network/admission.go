@@ -2,6 +2,7 @@ package network
 
 import (
 	"net/netip"
+	"runtime"
 	"runtime/metrics"
 	"sync"
 	"sync/atomic"
@@ -31,7 +32,9 @@ const (
 	// of those who are in, who would redial too. Counting handshakes in progress
 	// instead would let a few addresses that stall theirs shut everybody out.
 	manyConns    = 2000
-	mostRunnable = 200
+	mostRunnable = 64
+	// Most of what a newcomer costs comes after it is let in, so such a Host also limits their rate.
+	newcomersPerCoreS = 200
 )
 
 // admission implements [transport.Admission].
@@ -48,13 +51,16 @@ type admission struct {
 	byHome           tally
 	homeHandshakes   *limiters
 	subnetHandshakes *limiters
+	newcomers        *rate.Limiter
 }
 
 // newAdmission leaves room beyond maxConns for connections that are opening or
 // closing, and for those that a full Host still accepts. The share is as in places.
 func newAdmission(maxConns, crowding int, share float64) *admission {
 	perS, burst := crowding*handshakesPerS, crowding*2*maxPerAddress
+	newcomersPerS := newcomersPerCoreS * runtime.GOMAXPROCS(0)
 	return &admission{
+		newcomers:        rate.NewLimiter(rate.Limit(newcomersPerS), newcomersPerS/8),
 		mostPerAddress:   crowding * maxPerAddress,
 		mostPerSubnet:    crowding * maxPerSubnet,
 		runnable:         runnableGoroutines,
@@ -75,13 +81,14 @@ func (a *admission) Admit(ip netip.Addr, needsDescriptor bool) (leave func(), ok
 	switch {
 	case a.paused.Load(), !a.places.hasRoomFor(ip), needsDescriptor && a.descriptors >= maxDescriptors:
 		return nil, false
-	case a.places.taken > manyConns && a.runnable() > mostRunnable:
-		a.shed++
-		return nil, false
 	case isLocalhost(ip): // whoever runs a swarm on one machine is not attacking it
 	case a.byHome[home] >= a.mostPerAddress, a.places.bySubnet[subnet] >= a.mostPerSubnet:
 		return nil, false
 	case !a.homeHandshakes.allow(home), !a.subnetHandshakes.allow(subnet):
+		return nil, false
+	}
+	if a.places.taken > manyConns && (a.runnable() > mostRunnable || !a.newcomers.Allow()) {
+		a.shed++
 		return nil, false
 	}
 	a.count(ip, needsDescriptor, +1)

@@ -127,7 +127,8 @@ func New(cfg Config) (*Host, error) {
 	}
 	var err error
 	h.sockets, err = transport.Listen(transport.Config{
-		Key: cfg.Key, Ticket: cfg.Ticket, Addr: cfg.Listen, Server: isServer(cfg.Role), Admission: h.admission,
+		Key: cfg.Key, Ticket: cfg.Ticket, Addr: cfg.Listen,
+		Server: isServer(cfg.Role), Prompt: cfg.Role == wire.Tracker, Admission: h.admission,
 	})
 	if err != nil {
 		return nil, err

@@ -119,6 +119,21 @@ func TestALargeHostThatIsBehindTurnsNewcomersAway(t *testing.T) {
 	runnableGoroutines() // it would panic if the runtime had no such metric
 }
 
+func TestALargeHostLetsNewcomersInAtAPace(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a := newAdmission(trackerConns, 1, trackerShare)
+		a.places.taken, a.runnable = manyConns+1, func() uint64 { return 0 }
+		const tries = 100_000
+		for range tries {
+			time.Sleep(time.Second / tries)
+			a.Admit(localhost(), false)
+		}
+		if admitted, pace := tries-a.shed, int(a.newcomers.Limit()); admitted < min(pace, tries) || admitted > pace+a.newcomers.Burst() {
+			t.Errorf("%d were let in within a second, at a pace of %d", admitted, pace)
+		}
+	})
+}
+
 func TestHandshakesAreRationed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		a := newAdmission(trackerConns, 1, trackerShare)

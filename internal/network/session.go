@@ -2,8 +2,12 @@ package network
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"io"
 	"math/rand/v2"
 	"net/netip"
+	"syscall"
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/network/transport"
@@ -23,12 +27,15 @@ const (
 	leastUDPWait = 2 * time.Second
 )
 
+var errTurnedAway = errors.New("the tracker has no room just now")
+
 // A session keeps up a peer's rendezvous with one tracker.
 type session struct {
 	host    *Host
 	tracker wire.Peer
 	stop    context.CancelFunc
 	nudge   chan struct{} // there is reason to check on the tracker now
+	alive   chan struct{} // the tracker has just let us in for something else
 
 	// The Host's lock guards the rest.
 	answered   signal        // the tracker has spoken
@@ -45,7 +52,7 @@ type session struct {
 // startSession is called with the Host's lock held.
 func (h *Host) startSession(tracker wire.Peer) *session {
 	ctx, stop := context.WithCancel(h.ctx)
-	s := &session{host: h, tracker: tracker, stop: stop, nudge: make(chan struct{}, 1)}
+	s := &session{host: h, tracker: tracker, stop: stop, nudge: make(chan struct{}, 1), alive: make(chan struct{}, 1)}
 	h.tasks.Go(func() { s.run(ctx) })
 	return s
 }
@@ -58,12 +65,14 @@ func (s *session) run(ctx context.Context) {
 		if time.Since(began) > dialTimeout+mostRedialWait {
 			wait = leastRedialWait
 		}
-		if transport.IsTurnedAway(err) {
-			wait = mostRedialWait
+		nudge := s.nudge
+		if errors.Is(err, errTurnedAway) { // then so are thousands of others, and each try costs the tracker
+			wait, nudge = mostRedialWait, nil
 		}
 		select {
 		case <-ctx.Done():
-		case <-s.nudge:
+		case <-nudge:
+		case <-s.alive:
 		case <-time.After(wait/2 + rand.N(wait/2)):
 		}
 	}
@@ -72,6 +81,9 @@ func (s *session) run(ctx context.Context) {
 // meet keeps a rendezvous, until it breaks.
 func (s *session) meet(ctx context.Context) error {
 	p, err := s.dial(ctx, s.host.leanFirst)
+	if transport.IsTurnedAway(err) || errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET) { // TCP is just hung up on
+		return fmt.Errorf("%w: %w", errTurnedAway, err)
+	}
 	if err != nil {
 		return err
 	}
@@ -233,6 +245,7 @@ func (h *Host) sawAlive(id wire.PeerID) {
 	defer h.mu.Unlock()
 	if s := h.sessions[id]; s != nil {
 		poke(s.nudge)
+		poke(s.alive)
 	}
 }
 

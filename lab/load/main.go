@@ -54,7 +54,7 @@ func execute(ctx context.Context, args []string) error {
 	flags.StringVar(&o.dir, "dir", "", "the swarm's `folder`")
 	flags.IntVar(&o.peers, "peers", 50_000, "peers in the whole swarm")
 	flags.IntVar(&o.slices, "slices", 100_000, "slices in the model")
-	flags.DurationVar(&o.joinWithin, "join", 75*time.Second, "the time in which the peers join")
+	flags.DurationVar(&o.joinWithin, "join", 2*time.Minute, "the time in which the peers join")
 	flags.Float64Var(&o.busy, "busy", 1, "multiplies the rates of queries and of churn")
 	flags.StringVar(&o.program, "program", "bin/kestrel", "run: the built `kestrel`")
 	flags.DurationVar(&o.measure, "for", 2*time.Minute, "run: how long to measure")

@@ -56,6 +56,7 @@ type member struct {
 	*store.Origin
 	crowd  *crowd
 	slot   int
+	born   time.Time
 	host   *network.Host
 	client *trackerclient.Client
 	ctx    context.Context // ends when it leaves
@@ -67,7 +68,7 @@ type member struct {
 }
 
 func newMember(ctx context.Context, c *crowd, slot int, founder bool) (*member, error) {
-	m := &member{Origin: c.origin, crowd: c, slot: slot, held: make(map[manifest.ModelID]struct{})}
+	m := &member{Origin: c.origin, crowd: c, slot: slot, born: time.Now(), held: make(map[manifest.ModelID]struct{})}
 	n, role := c.first+slot, wire.Chatter
 	if n%donorEvery == 0 {
 		role = wire.Donor
@@ -151,6 +152,10 @@ func (m *member) donate() {
 
 // lookUp counts the wait from when the lookup was due. It has failed unless a holder of the slice is named.
 func (m *member) lookUp(due time.Time) {
+	if m.cutOff() {
+		m.crowd.tally.note(func(f *figures) { f.Failed++ })
+		return
+	}
 	ref := m.pick()
 	lists, err := m.client.Lookup(m.ctx, []manifest.Ref{ref}, wire.ClassDemand)
 	wait := time.Since(due)
@@ -166,10 +171,22 @@ func (m *member) lookUp(due time.Time) {
 	m.use(ref)
 }
 
-// These two are only load: the lookups show whether the tracker answers.
-func (m *member) askDemand(time.Time) { _, _ = m.client.Demand(m.ctx, m.crowd.model.ID()) }
+// cutOff reports whether the member has had time to reach a tracker, and has none. It then asks nothing,
+// since falling back on its address book would take the CPU that the rest of the crowd needs.
+func (m *member) cutOff() bool {
+	return m.client.Trackers() == 0 && time.Since(m.born) > wire.Heartbeat
+}
+
+// The other queries are only load: the lookups show whether the tracker answers.
+
+func (m *member) askDemand(time.Time) {
+	_, _ = m.client.Demand(m.ctx, m.crowd.model.ID())
+}
+
 func (m *member) askNeighbours(time.Time) {
-	_, _ = m.client.Neighbours(m.ctx, m.crowd.model.ID(), askedNeighbours)
+	if !m.cutOff() {
+		_, _ = m.client.Neighbours(m.ctx, m.crowd.model.ID(), askedNeighbours)
+	}
 }
 
 func (m *member) pick() manifest.Ref {

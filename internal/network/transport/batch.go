@@ -37,6 +37,7 @@ type batchingSocket struct {
 	*net.UDPConn
 	batches *ipv4.PacketConn
 	lean    *lean.Endpoint
+	prompt  bool // it never pauses
 
 	packets int // since counting began
 	since   time.Time
@@ -44,8 +45,8 @@ type batchingSocket struct {
 	run     int // packets since the socket was last empty
 }
 
-func newBatchingSocket(c *net.UDPConn, links *lean.Endpoint) *batchingSocket {
-	return &batchingSocket{UDPConn: c, batches: ipv4.NewPacketConn(c), lean: links}
+func newBatchingSocket(c *net.UDPConn, links *lean.Endpoint, prompt bool) *batchingSocket {
+	return &batchingSocket{UDPConn: c, batches: ipv4.NewPacketConn(c), lean: links, prompt: prompt}
 }
 
 // ReadBatch is how QUIC reads, except on Windows.
@@ -85,6 +86,9 @@ func (s *batchingSocket) ReadFrom(b []byte) (int, net.Addr, error) {
 
 // gather follows each read.
 func (s *batchingSocket) gather(began time.Time, packets int) {
+	if s.prompt {
+		return
+	}
 	now := time.Now()
 	s.packets += packets
 	if span := now.Sub(s.since); span > countSpan {

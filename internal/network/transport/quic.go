@@ -69,7 +69,7 @@ func (s *Sockets) listenQUIC(key ed25519.PrivateKey) error {
 	s.lean = lean.NewEndpoint(parallel(socket), keys[64:])
 	// Dials leave by the listening socket too, which a punch relies on.
 	s.udp = &quic.Transport{
-		Conn:                newBatchingSocket(socket, s.lean),
+		Conn:                newBatchingSocket(socket, s.lean, s.prompt),
 		ConnectionIDLength:  connIDBytes,
 		StatelessResetKey:   (*quic.StatelessResetKey)(keys[:32]),
 		TokenGeneratorKey:   (*quic.TokenGeneratorKey)(keys[32:64]),

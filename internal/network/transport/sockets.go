@@ -34,6 +34,7 @@ type Config struct {
 	Ticket    ed25519.PrivateKey // of a named invite; it may be nil
 	Addr      string             // host:port; either part may be empty
 	Server    bool               // it has many connections, and downloads little
+	Prompt    bool               // packets are never left to gather: after each pause, a busy process would be slow to read again
 	Admission Admission
 }
 
@@ -54,6 +55,7 @@ type Sockets struct {
 	tls        *tls.Config
 	quicConfig *quic.Config
 	acceptors  int
+	prompt     bool
 	tcp        *net.TCPListener
 	udp        *quic.Transport
 	quic       *quic.Listener
@@ -75,7 +77,7 @@ func Listen(cfg Config) (*Sockets, error) {
 		return nil, fmt.Errorf("cannot listen on %q: %w", addr, err)
 	}
 	s := &Sockets{admission: cfg.Admission, quicConfig: quicConfig(cfg.Server), streams: make(map[*Stream]struct{})}
-	s.acceptors = quicAcceptors(cfg.Server)
+	s.acceptors, s.prompt = quicAcceptors(cfg.Server), cfg.Prompt
 	s.tls, err = newTLSConfig(key, cfg.Ticket)
 	if err != nil {
 		return nil, err

@@ -45,9 +45,15 @@ func (d *draw) enter(p *Peer, whole bool) {
 	d.x.candidates = append(d.x.candidates, candidate{peer: p, whole: whole, unreachable: unreachable, time: d.x.rng.ExpFloat64() / d.weight(p)})
 }
 
+// Where a slice has over plentifulChatters, uplinks are not scarce and the tracker's time is, so half as many are weighed.
+const plentifulChatters = 5000
+
 // enterHolders enters the donors that have s from some random networks, and the chatters from as many.
 func (d *draw) enterHolders(s *Slice, networks int) {
 	d.enterSample(s.donors, networks)
+	if len(s.chatters) > plentifulChatters {
+		networks /= 2
+	}
 	d.enterSample(s.chatters, networks)
 }
 
@@ -132,12 +138,14 @@ func (d *draw) rank() []candidate {
 	all := d.x.candidates
 	order := func(a, b candidate) int {
 		switch {
-		case a.unreachable == b.unreachable:
-			return cmp.Or(cmp.Compare(a.turn, b.turn), cmp.Compare(a.time, b.time))
-		case b.unreachable:
+		case a.unreachable && !b.unreachable:
+			return 1
+		case b.unreachable && !a.unreachable:
 			return -1
+		case a.turn != b.turn:
+			return a.turn - b.turn
 		}
-		return 1
+		return cmp.Compare(a.time, b.time)
 	}
 	slices.SortFunc(all, order)
 
