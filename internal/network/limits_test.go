@@ -15,6 +15,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/kestrel-commons/kestrel/internal/network/transport"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
@@ -79,6 +81,7 @@ func TestAdmission(t *testing.T) {
 	for name, tt := range tests {
 		t.Run(name, func(t *testing.T) {
 			a := newAdmission(trackerConns, 1, trackerShare)
+			a.newcomers.SetLimit(rate.Inf) // this is about how many, not how fast
 			a.runnable = func() uint64 { return 0 }
 			var leaves []func()
 			for i := range 50_000 {
