@@ -32,8 +32,9 @@ const (
 	// of those who are in, who would redial too. Counting handshakes in progress
 	// instead would let a few addresses that stall theirs shut everybody out.
 	manyConns    = 2000
-	mostRunnable = 64
-	// Most of what a newcomer costs comes after it is let in, so such a Host also limits their rate.
+	mostRunnable = 200
+	// Most of what a newcomer costs comes after it is let in, so over crowdConns their rate is limited too.
+	crowdConns        = 10_000
 	newcomersPerCoreS = 200
 )
 
@@ -87,7 +88,7 @@ func (a *admission) Admit(ip netip.Addr, needsDescriptor bool) (leave func(), ok
 	case !a.homeHandshakes.allow(home), !a.subnetHandshakes.allow(subnet):
 		return nil, false
 	}
-	if a.places.taken > manyConns && (a.runnable() > mostRunnable || !a.newcomers.Allow()) {
+	if a.isSwamped() {
 		a.shed++
 		return nil, false
 	}
@@ -97,6 +98,12 @@ func (a *admission) Admit(ip netip.Addr, needsDescriptor bool) (leave func(), ok
 		defer a.mu.Unlock()
 		a.count(ip, needsDescriptor, -1)
 	}), true
+}
+
+// isSwamped reports whether a newcomer is to be turned away for want of CPU. If not, it counts against the pace.
+func (a *admission) isSwamped() bool {
+	taken := a.places.taken
+	return (taken > manyConns && a.runnable() > mostRunnable) || (taken > crowdConns && !a.newcomers.Allow())
 }
 
 // TakeShed returns how many newcomers the Host has turned away for want of CPU since the last call.

@@ -125,7 +125,7 @@ func TestALargeHostThatIsBehindTurnsNewcomersAway(t *testing.T) {
 func TestALargeHostLetsNewcomersInAtAPace(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		a := newAdmission(trackerConns, 1, trackerShare)
-		a.places.taken, a.runnable = manyConns+1, func() uint64 { return 0 }
+		a.places.taken, a.runnable = crowdConns+1, func() uint64 { return 0 }
 		const tries = 100_000
 		for range tries {
 			time.Sleep(time.Second / tries)

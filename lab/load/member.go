@@ -174,7 +174,7 @@ func (m *member) lookUp(due time.Time) {
 // cutOff reports whether the member has had time to reach a tracker, and has none. It then asks nothing,
 // since falling back on its address book would take the CPU that the rest of the crowd needs.
 func (m *member) cutOff() bool {
-	return m.client.Trackers() == 0 && time.Since(m.born) > wire.Heartbeat
+	return m.client.Connected() == 0 && time.Since(m.born) > wire.Heartbeat
 }
 
 // The other queries are only load: the lookups show whether the tracker answers.
