@@ -87,6 +87,7 @@ func (d *downloader) takeBack(n *neighbour, w *want, chunks manifest.ChunkSet) {
 	if taken.Empty() {
 		return
 	}
+	n.cancelled += taken.Len()
 	// Cancels are applied before asks, so an ask not yet sent must shrink.
 	for i := range n.request.Asks {
 		if a := &n.request.Asks[i]; a.Ref == w.ref {

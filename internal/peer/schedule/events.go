@@ -253,8 +253,9 @@ func (s *Scheduler) Arrived(from wire.PeerID, ref manifest.Ref, chunks manifest.
 	w := d.wants.byRef[ref]
 	if n := s.byID[from]; n != nil {
 		bytes := float64(chunks.Len()) * meanChunkBytes(s.Facts.Slice(ref))
-		d.delivered(n, w, chunks, bytes, float64(heldMs)/1000)
-		switch {
+		switch asked := d.delivered(n, w, chunks, bytes, float64(heldMs)/1000); {
+		case !asked:
+			s.Cheated(from)
 		case w != nil && kept:
 			n.letDowns = 0
 			n.carried(s.now, w.class, bytes)

@@ -83,11 +83,11 @@ func (s *shares) tend(requesters []*neighbour) {
 	maps.DeleteFunc(s.networks, func(_ netip.Prefix, account *share) bool { return s.now.since(account.active) > shareMemoryS })
 }
 
-// heavy reports whether a requester's network has lately had more than HeavyShare of the window.
+// heavy reports whether a requester's network has lately had more than HeavyShare of the window, and half as much as the heaviest.
 func (u *uploader) heavy(n *neighbour) bool { return u.heavyShare(n.share) }
 
 func (u *uploader) heavyShare(s *share) bool {
-	return s.held.rate(u.now) > u.HeavyShare*u.link.held.rate(u.now)
+	return s.held.rate(u.now) > max(u.HeavyShare, u.heaviest/2)*u.link.held.rate(u.now)
 }
 
 // curbs reports whether the heavy networks are to give way now. They are if together they have most of the window, and one

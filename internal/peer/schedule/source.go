@@ -22,6 +22,7 @@ type source struct {
 	asks              []ask   // standing, in the order that it will serve them
 	pending           float64 // bytes in asks
 	ordered, received uint64  // chunks, ever
+	cancelled         int     // chunks that were taken back, and may yet come
 	request           wire.Request
 	owedReceipt       bool
 	touched           bool
@@ -109,7 +110,8 @@ func (d *downloader) touch(n *neighbour) {
 }
 
 // delivered times and books chunks from a source. If nobody wants them, w is nil.
-func (d *downloader) delivered(n *neighbour, w *want, chunks manifest.ChunkSet, bytes, heldS float64) {
+// It returns false if some cannot be the answer to any ask, standing or cancelled.
+func (d *downloader) delivered(n *neighbour, w *want, chunks manifest.ChunkSet, bytes, heldS float64) bool {
 	began := n.delivered
 	if i := slices.IndexFunc(n.asks, func(a ask) bool { return a.want == w && !a.chunks.Intersect(chunks).Empty() }); i >= 0 {
 		// They did not begin to arrive before their ask had got there and had its turn. A round trip may
@@ -122,12 +124,15 @@ func (d *downloader) delivered(n *neighbour, w *want, chunks manifest.ChunkSet, 
 	if n.pending > 0 {
 		d.pace(n, bytes)
 	}
+	stray := chunks.Len()
 	if w != nil {
-		d.settle(n, w, chunks)
+		stray -= d.settle(n, w, chunks).Len()
 	}
+	n.cancelled -= stray
 	n.received += uint64(chunks.Len())
 	n.heard, n.delivered, n.owedReceipt = d.now, d.now, true
 	d.touch(n)
+	return n.cancelled >= 0 || n.seed
 }
 
 // letDown rests a source that has refused, stayed silent, or sent what could not be checked.

@@ -3,6 +3,8 @@ package schedule
 import (
 	"math"
 	"slices"
+
+	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
 const (
@@ -34,6 +36,7 @@ type uplink struct {
 	proven   bool    // flights have queued since the capacity last leapt, so it is the link's and not just the demand's
 	leaptTo  float64 // the capacity after that leap
 	rttS     float64 // typical of the receivers
+	lagS     float64 // that receipts have lately taken beyond it, however idle the link; a seed's only
 	landed   int     // chunks, ever
 	pacedAt  float64 // the transport's bytes a second, or zero if it does not pace
 	busy     meter   // seconds for which chats' asks waited
@@ -53,6 +56,7 @@ type flight struct {
 	at      instant
 	chunks  int
 	bytes   float64
+	alone   bool // it had the link nearly to itself
 	payer   *share
 	written bool
 	counted bool // against the window
@@ -70,7 +74,7 @@ func (u *uplink) window() float64 {
 	if u.pacedAt > 0 {
 		return max(u.pacedAt*handedS, handedBatches*batch)
 	}
-	bytes := u.peak * (u.WindowTrips*u.rttS + u.WindowS)
+	bytes := u.peak * (u.WindowTrips*(u.rttS+u.lagS) + u.WindowS)
 	if !u.proven {
 		bytes *= u.StartGain
 	}
@@ -111,7 +115,7 @@ func (u *uplink) discount(f *flight) {
 }
 
 func (u *uplink) launch(n *neighbour, chunks int, bytes float64) {
-	f := &flight{at: u.now, chunks: chunks, bytes: bytes, payer: n.share, counted: true}
+	f := &flight{at: u.now, chunks: chunks, bytes: bytes, alone: u.inFlight < 2*bytes, payer: n.share, counted: true}
 	u.flights, n.flights = append(u.flights, f), append(n.flights, f)
 	u.inFlight += bytes
 	u.rttS += (min(n.rttS, mostRTTS) - u.rttS) / 8
@@ -147,7 +151,19 @@ func (u *uplink) land(n *neighbour, full bool) {
 		u.discount(f)
 		u.add(u.now, max(n.landed, f.at.plus(n.rttS)), f.bytes)
 		n.landed = u.now
-		u.revise(f, u.now.since(f.at)-n.rttS, full)
+		u.timeLag(f, u.now.since(f.at)-n.rttS)
+		u.revise(f, u.now.since(f.at)-n.rttS-u.lagS, full)
+	}
+}
+
+// timeLag notes receipts that are late although their flight was alone. No seed is that slow, so they were held up
+// elsewhere. Taken for a queue here, they would shrink the window to nothing. One prompt receipt ends it.
+func (u *uplink) timeLag(f *flight, queuedS float64) {
+	switch {
+	case queuedS < u.WindowS:
+		u.lagS = 0
+	case f.alone && u.role == wire.Seed:
+		u.lagS = min(queuedS, unackedS/2)
 	}
 }
 

@@ -47,6 +47,7 @@ type uploader struct {
 	shares     shares
 	issues     issues       // nil unless this is a seed that rations
 	requesters []*neighbour // have asks queued here
+	heaviest   float64      // the largest share of the window that a waiting network has lately had
 	curbed     instant      // when the heavy networks last had to give way
 	backlogged bool         // some of those are waiting for the uplink, and are not just extra copies
 	// sending hears of each batch just before it goes.
@@ -258,6 +259,10 @@ func (u *uploader) pass(until instant) {
 
 func (u *uploader) tend() {
 	u.shares.tend(u.requesters)
+	u.heaviest = 0
+	for _, n := range u.requesters {
+		u.heaviest = max(u.heaviest, n.share.held.rate(u.now)/max(u.link.held.rate(u.now), 1e-9))
+	}
 	u.curbs()
 	if u.issues != nil {
 		u.referWaiting()
