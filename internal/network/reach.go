@@ -159,7 +159,8 @@ func (h *Host) consult(s *session, v *wire.Verdict) {
 func (h *Host) judgeWithMirror(mirrors []wire.Peer) {
 	for _, timeout := range []time.Duration{mirrorTimeout, transport.HandshakeTimeout} {
 		mirrored := h.askMirror(mirrors, timeout)
-		if h.judge(mirrored); mirrored.IsValid() {
+		h.judge(mirrored)
+		if mirrored.IsValid() {
 			return
 		}
 	}

@@ -117,7 +117,8 @@ func (s *session) dial(ctx context.Context, by dialer) (*transport.Stream, error
 // seekUDP returns a stream over UDP, or nil if ctx ends first.
 func (s *session) seekUDP(ctx context.Context) *transport.Stream {
 	for wait := leastUDPWait; ; wait = min(2*wait, recheckEvery) {
-		if sleep(ctx, wait/2+rand.N(wait/2)); ctx.Err() != nil {
+		sleep(ctx, wait/2+rand.N(wait/2))
+		if ctx.Err() != nil {
 			return nil
 		}
 		if p, err := s.dial(ctx, s.host.dialLean); err == nil {

@@ -37,7 +37,8 @@ func number[T integer](c *codec, v *T) {
 
 // bounded codes an integer from zero to most.
 func bounded[T integer](c *codec, v *T, most T) {
-	if number(c, v); c.decoding && *v > most {
+	number(c, v)
+	if c.decoding && *v > most {
 		*v = 0
 		c.fail()
 	}
@@ -60,7 +61,8 @@ func (c *codec) bool(v *bool) {
 	if *v {
 		u = 1
 	}
-	if bounded(c, &u, 1); c.decoding {
+	bounded(c, &u, 1)
+	if c.decoding {
 		*v = u == 1
 	}
 }
@@ -68,7 +70,8 @@ func (c *codec) bool(v *bool) {
 // share codes a number from 0 to 1, in thousandths.
 func (c *codec) share(v *float64) {
 	u := int(math.Round(1000 * min(*v, 1)))
-	if bounded(c, &u, 1000); c.decoding {
+	bounded(c, &u, 1000)
+	if c.decoding {
 		*v = float64(u) / 1000
 	}
 }
@@ -137,7 +140,8 @@ func (c *codec) indexesUpTo(v *[]uint32, most int) {
 	list(c, v, most, func(c *codec, index *uint32) {
 		step := *index - last
 		number(c, &step)
-		if last += step; c.decoding {
+		last += step
+		if c.decoding {
 			*index = last
 		}
 	})

@@ -64,7 +64,8 @@ func ReadHeader(r io.ByteReader) (Header, error) {
 	}
 	var lengths [2]uint64
 	for i := range lengths {
-		if lengths[i], err = binary.ReadUvarint(r); err != nil {
+		lengths[i], err = binary.ReadUvarint(r)
+		if err != nil {
 			return Header{}, cutShort(err)
 		}
 	}
@@ -157,11 +158,13 @@ func (r *Reader) Read() (Message, error) {
 			return nil, err
 		}
 		c := codec{buf: fields, decoding: true}
-		if m.fields(&c); c.failed {
+		m.fields(&c)
+		if c.failed {
 			return nil, fmt.Errorf("%w: fields of kind %d", ErrMalformed, h.Kind)
 		}
 		if chunks, ok := m.(*Chunks); ok {
-			if chunks.Data, err = r.weights(chunks, h.WeightBytes); err != nil {
+			chunks.Data, err = r.weights(chunks, h.WeightBytes)
+			if err != nil {
 				return nil, err
 			}
 		}

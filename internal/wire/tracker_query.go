@@ -65,9 +65,11 @@ func (m *Sources) fields(c *codec) {
 	list(c, &m.Lists, MaxLookupRefs, func(c *codec, sources *[]Source) {
 		list(c, sources, MaxNeighbours, func(c *codec, s *Source) {
 			place := places[s.ID]
-			if bounded(c, &place, len(spelt)); place == 0 {
+			bounded(c, &place, len(spelt))
+			if place == 0 {
 				c.source(s)
-				if spelt = append(spelt, s); !c.decoding {
+				spelt = append(spelt, s)
+				if !c.decoding {
 					places[s.ID] = len(spelt)
 				}
 				return

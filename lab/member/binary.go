@@ -56,7 +56,8 @@ func Binary(ctx context.Context, spec Spec, log *slog.Logger) (Peer, error) {
 	b := &binary{model: spec.Model, started: spec.Started}
 	args := append(verb(spec), "--data", data, "--join", spec.Invite, "--listen", spec.Listen,
 		"--http", "127.0.0.1:0", "--json", "--tethered", fmt.Sprint("--verbose=", spec.Debug))
-	if b.Child, err = StartChild(path, args...); err != nil {
+	b.Child, err = StartChild(path, args...)
+	if err != nil {
 		return nil, err
 	}
 	var started struct{ URL string }

@@ -38,7 +38,8 @@ func Kestrel(seedOnly bool) System {
 		started := make(chan struct{})
 		defer close(started)
 		models := func() []catalog.Model {
-			if <-started; k.Node == nil {
+			<-started
+			if k.Node == nil {
 				return nil
 			}
 			return k.Metadata().Catalog().Models
@@ -142,7 +143,8 @@ func (k *kestrel) Chat(ctx context.Context, turn workload.Turn) (outcome Outcome
 
 // load puts the synthetic engine on the node's pager, with a stopwatch between them.
 func (k *kestrel) load(ctx context.Context) (err error) {
-	if k.pager, err = k.Pager(ctx, k.spec.Model); err != nil {
+	k.pager, err = k.Pager(ctx, k.spec.Model)
+	if err != nil {
 		return err
 	}
 	m, ok := k.Metadata().Named(k.spec.Model)

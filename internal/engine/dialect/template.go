@@ -59,7 +59,8 @@ type Turn struct {
 // A template is a program, and may never end. Nothing can interrupt it, so call this in a
 // process that can be given up.
 func (t *Template) Begin(req engine.Request) (turn Turn, err error) {
-	if req.Tools, err = checkedTools(req); err != nil {
+	req.Tools, err = checkedTools(req)
+	if err != nil {
 		return turn, err
 	}
 	if len(req.Messages) == 0 {
@@ -69,7 +70,8 @@ func (t *Template) Begin(req engine.Request) (turn Turn, err error) {
 	if err != nil {
 		return turn, err
 	}
-	if turn.Prompt, err = t.jinja.RenderValues(variables); err != nil {
+	turn.Prompt, err = t.jinja.RenderValues(variables)
+	if err != nil {
 		return turn, engine.Refuse("the model's chat template refuses this conversation: %v", err)
 	}
 	turn.Parser = newParser(t.dialect, turn.Prompt, req.Tools)

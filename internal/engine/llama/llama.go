@@ -124,7 +124,8 @@ func (e *Engine) withChild(ctx context.Context, use func(context.Context) error)
 	}
 	if e.child == nil {
 		// Find this out before fetching gigabytes of dense weights.
-		if e.load.Settings.Libraries, err = libs.Find(e.cfg.Libraries); err != nil {
+		e.load.Settings.Libraries, err = libs.Find(e.cfg.Libraries)
+		if err != nil {
 			return err
 		}
 	}
@@ -147,7 +148,8 @@ func (e *Engine) withChild(ctx context.Context, use func(context.Context) error)
 }
 
 func (e *Engine) startChild(ctx context.Context) (err error) {
-	if e.child, err = start(e.cfg.ChildArgs); err != nil {
+	e.child, err = start(e.cfg.ChildArgs)
+	if err != nil {
 		return err
 	}
 	done, err := e.child.do(ctx, ipc.Command{Load: &e.load}, &e.feeder, nil)

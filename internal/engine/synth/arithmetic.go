@@ -66,7 +66,8 @@ func log2(n uint64) fixed {
 	whole := bits.Len64(n) - 1
 	log, mantissa := fixed(whole)<<point, fixed(n<<(63-whole)>>(63-point))
 	for bit := fixed(one / 2); bit > 0; bit /= 2 {
-		if mantissa = mantissa.times(mantissa); mantissa >= 2*one {
+		mantissa = mantissa.times(mantissa)
+		if mantissa >= 2*one {
 			log, mantissa = log|bit, mantissa/2
 		}
 	}

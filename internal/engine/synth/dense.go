@@ -67,7 +67,8 @@ func (r *denseReader) Read(p []byte) (n int, err error) {
 		if len(r.left) == 0 {
 			return 0, io.EOF
 		}
-		if r.unread, err = r.read(r.left[0]); err != nil {
+		r.unread, err = r.read(r.left[0])
+		if err != nil {
 			return 0, err
 		}
 		r.left = r.left[1:]

@@ -36,7 +36,8 @@ func OpenFile(path string) (*File, error) {
 }
 
 func (f *File) index() (err error) {
-	if f.spec, err = specOf(f.file.Header); err != nil {
+	f.spec, err = specOf(f.file.Header)
+	if err != nil {
 		return err
 	}
 	f.tensors = make([][]gguf.Tensor, f.spec.Layers)
@@ -92,7 +93,8 @@ func (f *File) Read(_ context.Context, slice int, buf []byte) (data []byte, err 
 	data = buf[:0]
 	for _, t := range f.tensors[layer] {
 		each := t.Bytes() / int64(f.spec.Experts)
-		if data, err = f.appendAt(data, t.Offset+int64(expert)*each, int(each)); err != nil {
+		data, err = f.appendAt(data, t.Offset+int64(expert)*each, int(each))
+		if err != nil {
 			return nil, err
 		}
 	}

@@ -100,7 +100,8 @@ func (h *Header) encode() ([]byte, error) {
 	b = le.AppendUint64(b, uint64(len(h.Metadata)))
 	for _, kv := range h.Metadata {
 		var err error
-		if b, err = appendValue(appendString(b, kv.Key), kv.Value); err != nil {
+		b, err = appendValue(appendString(b, kv.Key), kv.Value)
+		if err != nil {
 			return nil, fmt.Errorf("key %s: %w", kv.Key, err)
 		}
 	}

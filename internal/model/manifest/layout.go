@@ -71,7 +71,8 @@ func newLayout(r rules) (*Layout, error) {
 			if !r.holds(e) {
 				return nil, fmt.Errorf("the experts of layer %d lie outside their file", layer)
 			}
-			if expertBytes += e.Length; expertBytes > r.maxSliceBytes() {
+			expertBytes += e.Length
+			if expertBytes > r.maxSliceBytes() {
 				return nil, fmt.Errorf("an expert of layer %d is over %d chunks of %d bytes", layer, MaxChunks, r.ChunkBytes)
 			}
 			tensors = append(tensors, Extent{e.File, e.Offset, e.Length * int64(r.Experts)})
@@ -136,7 +137,8 @@ func (l *Layout) findStream(tensors []Extent) error {
 		if t.File != gap.File {
 			gap = Extent{File: t.File}
 		}
-		if gap.Length = t.Offset - gap.Offset; gap.Length < 0 {
+		gap.Length = t.Offset - gap.Offset
+		if gap.Length < 0 {
 			return errors.New("the experts' tensors overlap")
 		}
 		if gap.Length > 0 {

@@ -92,7 +92,8 @@ func (m *Manifest) parse() (err error) {
 	if err := CheckName(p.Name); err != nil {
 		return err
 	}
-	if m.Layout, err = newLayout(p.rules); err != nil {
+	m.Layout, err = newLayout(p.rules)
+	if err != nil {
 		return err
 	}
 	if len(hashes) != m.Len()*HashBytes {

@@ -88,7 +88,8 @@ func (f *Folder) NamedInvite(name string) (catalog.Invite, error) {
 	}
 	invite := c.Invite()
 	if name != PublicInvite {
-		if invite.Ticket, err = f.ticket(name); err != nil {
+		invite.Ticket, err = f.ticket(name)
+		if err != nil {
 			return catalog.Invite{}, err
 		}
 	}

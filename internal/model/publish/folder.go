@@ -124,7 +124,8 @@ func (f *Folder) read() (envelope []byte, c catalog.Catalog, err error) {
 	if err != nil {
 		return nil, c, err
 	}
-	if c, err = catalog.Inspect(envelope); err != nil {
+	c, err = catalog.Inspect(envelope)
+	if err != nil {
 		return nil, c, fmt.Errorf("%s is damaged; any node's library has a copy: %w", f.path(catalogFile), err)
 	}
 	return envelope, c, nil

@@ -36,7 +36,8 @@ func (s *session) takeOrders(orders *wire.Orders) {
 	// Every tracker audits, so any may ask for a check of the disk.
 	if s != s.client.leader || s.client.role != wire.Donor {
 		s.decline(orders)
-		if orders = (&wire.Orders{Recheck: orders.Recheck}); !orders.Recheck {
+		orders = &wire.Orders{Recheck: orders.Recheck}
+		if !orders.Recheck {
 			return
 		}
 	}

@@ -108,7 +108,8 @@ func (s *session) report(indexed []manifest.ModelID, beat bool, now time.Time) *
 	known := make([]manifest.ModelID, 0, len(indexed))
 	for _, id := range indexed {
 		if m, ok := c.metadata.Model(id); ok {
-			if known = append(known, id); !slices.Contains(s.reported, id) {
+			known = append(known, id)
+			if !slices.Contains(s.reported, id) {
 				fresh = append(fresh, m)
 			}
 		}

@@ -196,7 +196,8 @@ func (r *round) reach(t *taker, s *index.Slice) float64 {
 			continue
 		}
 		up := r.x.Uplink(holder)
-		switch all += up; {
+		all += up
+		switch {
 		case dialable(t.Peer) || dialable(holder):
 			reached += up
 		case t.Reach.Meets(holder.Reach):

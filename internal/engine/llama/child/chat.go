@@ -54,7 +54,8 @@ func (m *model) chat(cmd ipc.Command, p *parent) (done ipc.Done, err error) {
 
 	r := &reply{parent: p, parser: turn.Parser, stopper: engine.NewStopper(req.Stop)}
 	r.PromptTokens = len(prompt)
-	if r.CachedTokens, err = m.read(prompt, p.cancelled); err != nil {
+	r.CachedTokens, err = m.read(prompt, p.cancelled)
+	if err != nil {
 		return done, err
 	}
 	done.Logits, err = m.generate(r, sampler, limit)

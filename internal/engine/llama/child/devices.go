@@ -22,7 +22,8 @@ func (l *library) chooseGPU(settings ipc.Settings) (*device, error) {
 		return gpu, nil
 	}
 	// An integrated GPU is seldom faster than the CPU, so it has to be asked for.
-	if gpu = l.best(deviceIntegratedGPU); gpu == nil {
+	gpu = l.best(deviceIntegratedGPU)
+	if gpu == nil {
 		return nil, errors.New("layers were to go on a GPU, but llama.cpp finds none; is its Vulkan driver installed?")
 	}
 	return gpu, nil

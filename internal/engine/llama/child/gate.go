@@ -97,7 +97,8 @@ func (g *cpuGate) pass(b *backend, whole *graph) error {
 
 // admit brings into the arena all the experts that a batch's tokens picked, in one ask.
 func (e *experts) admit(r routing) (wanted []int, err error) {
-	if wanted, err = e.picked(r.layer, r.picks); err != nil {
+	wanted, err = e.picked(r.layer, r.picks)
+	if err != nil {
 		return nil, err
 	}
 	return wanted, e.arena.ensure(wanted)

@@ -45,11 +45,13 @@ type model struct {
 
 func load(cmd ipc.Load, fetch fetcher) (m *model, err error) {
 	m = &model{Load: cmd}
-	if m.library, err = openLibrary(cmd.Settings.Libraries); err != nil {
+	m.library, err = openLibrary(cmd.Settings.Libraries)
+	if err != nil {
 		return nil, err
 	}
 	m.takeError() // of GPU backends that have no driver here
-	if m.gpu, err = m.chooseGPU(cmd.Settings); err != nil {
+	m.gpu, err = m.chooseGPU(cmd.Settings)
+	if err != nil {
 		return nil, err
 	}
 	switch {
@@ -80,7 +82,8 @@ func (m *model) loadWhole(path string) error {
 		tensors = append(tensors, f.Tensors...)
 	}
 	m.makePlan(files[0].Metadata, tensors)
-	if m.handle = m.loadFile(files[0].Name(), m.params(m.cpuBufferType())); m.handle == 0 {
+	m.handle = m.loadFile(files[0].Name(), m.params(m.cpuBufferType()))
+	if m.handle == 0 {
 		return m.loadFailure("load the model")
 	}
 	return nil
@@ -135,7 +138,8 @@ func (m *model) openContext() (err error) {
 	p.contextTokens, p.batchTokens, p.microBatchTokens = uint32(m.contextTokens), maxBatchTokens, maxBatchTokens
 	p.threads, p.batchThreads = int32(m.threads), int32(m.threads)
 	p.opOffload = m.gpu != nil // only the GPU has a gate that can supply it with experts from RAM
-	if m.context = m.newContext(m.handle, p); m.context == 0 {
+	m.context = m.newContext(m.handle, p)
+	if m.context == 0 {
 		return m.loadFailure(fmt.Sprintf("make a context of %d tokens", m.contextTokens))
 	}
 	pool := m.newThreadPool(m.threads)
@@ -146,7 +150,8 @@ func (m *model) openContext() (err error) {
 	m.recurrent = m.isHybrid(m.handle) || m.isRecurrent(m.handle) || strings.HasPrefix(arch, "deepseek4")
 	m.words = newVocabulary(m.library, m.handle)
 	bos, eos := m.words.text(m.bos(m.words.handle)), m.words.text(m.eos(m.words.handle))
-	if m.template, err = dialect.Compile(m.chatTemplate(m.handle, nil), bos, eos); err != nil {
+	m.template, err = dialect.Compile(m.chatTemplate(m.handle, nil), bos, eos)
+	if err != nil {
 		return err
 	}
 	m.recommended = withDefaults(samplingIn(m.metadata), m.template.Recommended())

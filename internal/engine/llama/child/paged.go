@@ -118,7 +118,8 @@ func (m *model) declare(header *gguf.Header) (tensors []*tensor, err error) {
 		tensors = append(tensors, t)
 		return 0
 	})
-	if m.handle = m.loadFromUser(metadata, collect, 0, m.params(m.unreadableBuffers())); m.handle == 0 {
+	m.handle = m.loadFromUser(metadata, collect, 0, m.params(m.unreadableBuffers()))
+	if m.handle == 0 {
 		return nil, m.loadFailure("load the model")
 	}
 

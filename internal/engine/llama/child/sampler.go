@@ -40,7 +40,8 @@ func (m *model) newSampler(s engine.Sampling, grammar string, prompt []token) (*
 	}
 	made := &sampler{lib: m.library, candidates: make([]candidate, m.words.size)}
 	if grammar != "" {
-		if made.grammar = m.newGrammar(m.words.handle, grammar, "root"); made.grammar == 0 {
+		made.grammar = m.newGrammar(m.words.handle, grammar, "root")
+		if made.grammar == 0 {
 			return nil, engine.Refuse("the schema cannot be used: %v", m.failure("make a grammar of it"))
 		}
 	}

@@ -56,7 +56,8 @@ func (st *streamer) fill(b *backend, scratch, picks *tensor) error {
 	}
 	each := s.matrixBytes() + overreadBytes
 	if int64(len(st.staging)) < each {
-		if st.staging = st.lib.pinnedBytes(st.gpu, max(each, stagingBytes)); st.staging == nil {
+		st.staging = st.lib.pinnedBytes(st.gpu, max(each, stagingBytes))
+		if st.staging == nil {
 			return st.lib.failure("allocate memory for the GPU")
 		}
 	}

@@ -49,7 +49,8 @@ func loadLibrary(path string) (find func(name string) (uintptr, error), err erro
 	}
 	return func(name string) (address uintptr, err error) {
 		for _, handle := range handles {
-			if address, err = windows.GetProcAddress(handle, name); err == nil {
+			address, err = windows.GetProcAddress(handle, name)
+			if err == nil {
 				break
 			}
 		}

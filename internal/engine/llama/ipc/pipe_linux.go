@@ -8,7 +8,8 @@ import (
 
 // newPipe widens the pipe, so that it carries weights in fewer steps. Failing to costs only time.
 func newPipe() (r, w *os.File, err error) {
-	if r, w, err = os.Pipe(); err != nil {
+	r, w, err = os.Pipe()
+	if err != nil {
 		return nil, nil, err
 	}
 	if conn, err := w.SyscallConn(); err == nil {

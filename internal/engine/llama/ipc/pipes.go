@@ -28,14 +28,17 @@ func Start(cmd *exec.Cmd) (ours Pipes, err error) {
 			ours.Close()
 		}
 	}()
-	if ours.Events, theirs.Events, err = os.Pipe(); err != nil {
+	ours.Events, theirs.Events, err = os.Pipe()
+	if err != nil {
 		return ours, err
 	}
-	if ours.Pulse, theirs.Pulse, err = os.Pipe(); err != nil {
+	ours.Pulse, theirs.Pulse, err = os.Pipe()
+	if err != nil {
 		return ours, err
 	}
 	for lane := range Lanes {
-		if theirs.Lanes[lane], ours.Lanes[lane], err = newPipe(); err != nil {
+		theirs.Lanes[lane], ours.Lanes[lane], err = newPipe()
+		if err != nil {
 			return ours, err
 		}
 	}

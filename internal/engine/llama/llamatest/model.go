@@ -128,7 +128,8 @@ type sparseWriter struct {
 }
 
 func (w *sparseWriter) Write(p []byte) (n int, err error) {
-	if n = len(p); !w.skip {
+	n = len(p)
+	if !w.skip {
 		n, err = w.file.WriteAt(p, w.offset)
 	}
 	w.offset += int64(n)
