@@ -1,19 +1,22 @@
 package node_test
 
 import (
+	"errors"
 	"path/filepath"
 	"testing"
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/engine/synth"
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/model/publish"
 	"github.com/kestrel-commons/kestrel/internal/node"
 	"github.com/kestrel-commons/kestrel/internal/node/nodetest"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// Patience is worth 30 slices of the downlink, as a minute is of 21 MB slices at 85 Mbit/s.
-func TestAPullThatIsMovingDoesNotRunOutOfPatience(t *testing.T) {
+// slowChatter returns a chatter whose patience is worth 30 slices of its downlink, as a minute is of 21 MB slices at 85 Mbit/s.
+// It has the dense slices of a model of 160 experts.
+func slowChatter(t *testing.T) (n *node.Node, model string) {
 	const sliceBytes, patience = 20_000, 3 * time.Second
 	file := filepath.Join(t.TempDir(), "model.gguf")
 	spec := synth.DefaultSpec()
@@ -22,13 +25,39 @@ func TestAPullThatIsMovingDoesNotRunOutOfPatience(t *testing.T) {
 		t.Fatal(err)
 	}
 	s := nodetest.Publish(t, file, publish.Options{Name: spec.Name, ChunkBytes: 500})
-	n := s.Start(node.Config{Role: wire.Chatter, DownBytesPerS: 10 * sliceBytes, Patience: patience})
+	n = s.Start(node.Config{Role: wire.Chatter, DownBytesPerS: 10 * sliceBytes, Patience: patience})
 	s.Await("the model", func() bool {
 		_, err := n.Pull(t.Context(), spec.Name, false)
 		return err == nil
 	})
-	if _, err := n.Pull(t.Context(), spec.Name, true); err != nil {
+	return n, spec.Name
+}
+
+func TestAPullThatIsMovingDoesNotRunOutOfPatience(t *testing.T) {
+	n, model := slowChatter(t)
+	if _, err := n.Pull(t.Context(), model, true); err != nil {
 		models, _ := n.List(t.Context())
 		t.Errorf("%v\nwith %+v", err, models)
+	}
+}
+
+func TestAChatDoesNotRunOutOfPatienceBehindAnother(t *testing.T) {
+	n, model := slowChatter(t)
+	m, err := n.TrackerClient().Model(t.Context(), model)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var layer []manifest.Ref // it takes twice the patience
+	for i := range 60 {
+		layer = append(layer, m.Ref(10+i))
+	}
+	first := make(chan error)
+	go func() { first <- n.Exchange().Fetch(t.Context(), wire.ClassDemand, layer...) }()
+	for n.Stats().AwaitedSlices == 0 {
+		time.Sleep(10 * time.Millisecond)
+	}
+	second := n.Exchange().Fetch(t.Context(), wire.ClassDemand, m.Ref(100))
+	if err := errors.Join(<-first, second); err != nil {
+		t.Error(err)
 	}
 }

@@ -79,7 +79,7 @@ func (x *Exchange) start(f *fetch, refs []manifest.Ref) {
 	}
 }
 
-// tick ends a fetch that is not worth waiting for any longer.
+// tick ends a fetch that is not worth waiting for any longer, and hurries a chat's that may be stuck behind another's.
 func (x *Exchange) tick(f *fetch) {
 	exhausted := f.patience.tick()
 	if i := slices.IndexFunc(f.missing, x.unlisted); i >= 0 {
@@ -87,6 +87,8 @@ func (x *Exchange) tick(f *fetch) {
 	} else if exhausted && len(f.missing) > 0 {
 		ref := f.missing[0]
 		f.end(x.withWebTrouble(ref.Model, &NoHolderError{ref, describe(x.models[ref.Model], ref), x.cfg.Patience}))
+	} else if waited := f.patience.sinceChunk; waited >= hurryTicks && f.class == wire.ClassDemand && len(f.missing) > 0 {
+		x.sched.Hurry(f.missing[waited%len(f.missing)]) // each in turn, since some may have no source just now
 	}
 }
 

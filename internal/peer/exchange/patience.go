@@ -16,6 +16,8 @@ const (
 	patienceTicks = 30
 	// A seed's "busy" counts only this soon after a chunk: by default, 240 s.
 	busyTicks = 4 * patienceTicks
+	// A chat that has had no chunk for this long goes before other chats: by default, after 20 s.
+	hurryTicks = patienceTicks / 3
 )
 
 // patience decides when a fetch gives up.

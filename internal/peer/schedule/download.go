@@ -120,7 +120,7 @@ func (d *downloader) askUpTo(n *neighbour, w *want, room float64) float64 {
 		return 0
 	}
 	linkRoom := d.link.room(w.class)
-	if w.claimed() && w.finishS > 2*d.downlinkS && n.ahead(w.class) == 0 {
+	if w.claimed() && (w.hurried || w.finishS > 2*d.downlinkS) && n.ahead(w.class) == 0 {
 		// Its few sources cannot fill the downlink, and must not idle because other wants' sources do.
 		linkRoom = max(linkRoom, w.chunkBytes)
 	}

@@ -43,6 +43,15 @@ func (s *Scheduler) Want(ref manifest.Ref, class wire.Class) bool {
 	return true
 }
 
+// Hurry puts an awaited slice before all others until a chunk of it comes. The scheduler does not know which
+// chat awaits which slice, so this is how a chat that has long had nothing gets past another one's downloads.
+func (s *Scheduler) Hurry(ref manifest.Ref) {
+	if w := s.download.wants.byRef[ref]; w != nil && w.awaited() {
+		w.hurried = true
+		s.download.stir(w)
+	}
+}
+
 // Used reports slices that the engine has asked for, whether they were here or not.
 func (s *Scheduler) Used(refs ...manifest.Ref) {
 	for _, ref := range refs {

@@ -71,9 +71,15 @@ func (d *downloader) plan() {
 	d.hedge()
 }
 
-// byUrgency orders wants by class, and then those that neighbours wish for first. Among
+// byUrgency orders wants by class, and then those that are hurried or that neighbours wish for first. Among
 // a chat's, a source does most good on the one that has the least uplink behind it.
 func byUrgency(a, b *want) int {
+	if a.hurried != b.hurried && a.awaited() && b.awaited() {
+		if a.hurried {
+			return -1
+		}
+		return 1
+	}
 	if order := cmp.Or(cmp.Compare(a.class, b.class), cmp.Compare(b.favour, a.favour)); order != 0 || !a.awaited() {
 		return order
 	}

@@ -27,6 +27,7 @@ type want struct {
 
 	opened  bool    // its chunk hashes are here
 	queued  bool    // it is in wantList.unasked
+	hurried bool    // it goes before the others that are awaited, until a chunk of it comes
 	wished  bool    // a neighbour has been asked to relay it
 	retried bool    // chunks were lost to a bad or vanished source
 	began   instant // when it was last given a more urgent reason
@@ -160,6 +161,6 @@ func (d *downloader) gain(w *want, chunks manifest.ChunkSet) {
 	if !chunks.Empty() {
 		d.cancel(w, chunks)
 		w.have = w.have.Union(chunks)
-		w.gained, w.model.changed = d.now, d.now
+		w.gained, w.model.changed, w.hurried = d.now, d.now, false
 	}
 }
