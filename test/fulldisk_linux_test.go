@@ -101,3 +101,22 @@ func TestAVolunteerWithAFullDiskHelpsAndEvictsNothing(t *testing.T) {
 	w := s.wishAt(h.daemon, downloads)
 	watchUntil(t, "it passes slices on", func() bool { return w.got() > wishedAtOnce }, h.wantOwnSlices)
 }
+
+func TestADonorThatStartedOnAFullDiskObeysItsOwnerOnceThereIsRoom(t *testing.T) {
+	t.Parallel()
+	s := newSwarm(t)
+	m := s.volunteer()
+	fill := m.smallDisk()
+	first := m.donate(1.1)
+	s.awaitCopies(1, 1)
+	first.kill()
+	check(t, os.Remove(filepath.Join(m.data, "control.json")))
+
+	free := fill()
+	m.donate(1.1)
+	s.awaitCopies(1, 1)
+	free()
+	eventually(t, "other commands find it", func() bool { return m.config().Command == "donate" })
+	m.run("pause")
+	s.awaitCopies(0, 0)
+}

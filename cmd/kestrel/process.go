@@ -77,7 +77,7 @@ func (p *process) start(ctx context.Context, role wire.Role) (*node.Node, error)
 }
 
 // offer lets other commands reach the process, and its chatter unless that is nil, until the server is closed.
-// It fails on a full disk, which is no reason to withhold what is on it, and then returns nil.
+// A failure is no reason to withhold what is on the disk, so it then returns nil.
 func (p *process) offer(chatter func() (control.Chatter, error)) *control.Server {
 	server, err := control.Offer(p.app.dataDir, p.invite.Root[:], p, chatter)
 	if err != nil {

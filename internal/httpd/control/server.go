@@ -15,6 +15,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -23,18 +24,24 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/node"
 )
 
-const maxRequestBytes = 16 << 20
+const (
+	maxRequestBytes = 16 << 20
+	rewritePause    = 250 * time.Millisecond
+)
 
 // Server answers other processes' calls. A nil one answers none, and may be closed.
 type Server struct {
 	http  *http.Server
 	path  string
 	calls atomic.Int32 // in progress
+
+	stop    func() // ends the writing
+	writing sync.WaitGroup
 }
 
 // Offer makes a process and its chatter available to other processes until Close. The caller must hold dataDir.
 // The swarm is named by its operator's key. Each call gets its chatter from open, which may start it only then;
-// a nil open offers none.
+// a nil open offers none. On a full disk, other processes find the offer only once there is room for its file.
 func Offer(dataDir string, swarm []byte, process Process, open func() (Chatter, error)) (*Server, error) {
 	certificate, err := newCertificate()
 	if err != nil {
@@ -58,15 +65,31 @@ func Offer(dataDir string, swarm []byte, process Process, open func() (Chatter, 
 		handler{at.Secret, process, open}.ServeHTTP(w, r)
 	})
 	raw, err := json.Marshal(at)
-	if err == nil {
-		err = durable.WriteFile(s.path, raw, 0o600)
-	}
 	if err != nil {
 		listener.Close()
 		return nil, err
 	}
+	ctx, stop := context.WithCancel(context.Background())
+	s.stop = stop
+	if durable.WriteFile(s.path, raw, 0o600) != nil {
+		s.writing.Go(func() { s.keepWriting(ctx, raw) })
+	}
 	go s.http.Serve(listener) //nolint:errcheck // It ends only on Close, or callers see that it has.
 	return s, nil
+}
+
+// keepWriting tries to write the offer's file until that works, or ctx ends.
+func (s *Server) keepWriting(ctx context.Context, raw []byte) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(rewritePause):
+		}
+		if durable.WriteFile(s.path, raw, 0o600) == nil {
+			return
+		}
+	}
 }
 
 // Drain returns once no call is in progress, or ctx has ended. It calls slow if that takes a while.
@@ -82,6 +105,8 @@ func (s *Server) Close() error {
 	if s == nil {
 		return nil
 	}
+	s.stop()
+	s.writing.Wait()
 	return errors.Join(os.Remove(s.path), s.http.Close())
 }
 
