@@ -101,10 +101,26 @@ func FuzzJudge(f *testing.F) {
 	f.Add(answer(right.path, right.leaf))
 	f.Fuzz(func(t *testing.T, sent []byte) {
 		// A sender may put the start of the leaf with the path, but it must send all of it.
-		if w.judge(sent, offset) == nil && len(sent) < len(right.path)+len(right.leaf) {
+		if w.judge(sent, offset) == nil && !bytes.Contains(payload(sent), right.leaf) {
 			t.Error("an answer without the leaf was accepted")
 		}
 	})
+}
+
+// payload joins the data in an answer's messages.
+func payload(answer []byte) (data []byte) {
+	for r := wire.NewReader(bytes.NewReader(answer)); ; {
+		m, err := r.Read()
+		if err != nil {
+			return data
+		}
+		switch m := m.(type) {
+		case *wire.Hashes:
+			data = append(data, m.Data...)
+		case *wire.Chunks:
+			data = append(data, m.Data...)
+		}
+	}
 }
 
 func BenchmarkProve(b *testing.B) {

@@ -55,6 +55,7 @@ type node struct {
 type record struct {
 	wasted, kept int // chunks
 	completed    []int
+	ran          time.Duration
 }
 
 // pipe carries chunks one after another.
@@ -89,7 +90,7 @@ func (n *node) after(d time.Duration, do func()) {
 func (n *node) run(d time.Duration, done func() bool) {
 	n.alarm = n.now // the caller may have reported events
 	for end := n.now.Add(d); n.now.Before(end) && !done(); {
-		n.now = n.now.Add(tick)
+		n.now, n.ran = n.now.Add(tick), n.ran+tick
 		due := n.agenda[n.now]
 		delete(n.agenda, n.now)
 		if len(due) == 0 && n.now.Before(n.alarm) {
@@ -195,7 +196,7 @@ func (n *node) Dial(to wire.Peer, allowRelay bool) {
 		return
 	}
 	p.dialled, p.ringing = true, true
-	wait, answers := 4*oneWay, p.manner != dead && (n.Reaches(p.Peer) || allowRelay)
+	wait, answers := 4*oneWay+p.slowHandshake, p.manner != dead && (n.Reaches(p.Peer) || allowRelay)
 	if !answers {
 		wait = dialTimeout
 	}

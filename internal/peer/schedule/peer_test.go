@@ -37,6 +37,9 @@ type peer struct {
 	private  bool
 	helps    bool // it gains the slices that it is told are needed
 
+	lateReceipts  time.Duration // how long it takes to acknowledge a chunk
+	slowHandshake time.Duration // how much longer than usual it takes to answer a dial
+
 	link    *link // nil unless it is connected
 	ringing bool
 	peerRecord
@@ -226,9 +229,16 @@ func (p *peer) ask() {
 func (p *peer) take(a wire.Ask) {
 	l, index := p.link, a.Ref.Index
 	l.got[index], l.pending[index] = l.got[index].Union(a.Chunks), l.pending[index].Minus(a.Chunks)
-	l.received += uint64(a.Chunks.Len())
 	p.took += a.Chunks.Len()
-	p.ask()
+	acknowledge := func() {
+		l.received += uint64(a.Chunks.Len())
+		p.ask()
+	}
+	if p.lateReceipts == 0 {
+		acknowledge()
+	} else {
+		p.later(p.lateReceipts, acknowledge)
+	}
 }
 
 // refused asks again after a while.

@@ -21,9 +21,10 @@ import (
 //
 //	node [role=] [nat=] [has=SLICES] [rate=] [no-tracker] [no-room] [no-help]    begins a story
 //	peer NAME [count=] [role=] [nat=] [network=] [has=SLICES] [rate=] [is=MANNER] [connected] [unlisted] [private] [helps]
+//	          [late-receipts=TIME] [slow-handshake=TIME]
 //	change NAME [is=] [rate=] [has=]    connect NAME    disconnect NAME
 //	want slices=SLICES [class=]    unwant slices=SLICES    likely slices=SLICES
-//	lose slices=SLICES    gain slices=SLICES
+//	hurry slices=SLICES    lose slices=SLICES    gain slices=SLICES
 //	ask NAME slices=SLICES [class=] [waited=]             the peer asks the node
 //	wish NAME [needed=SLICES] [likely=SLICES] for=TIME
 //	run for=TIME
@@ -122,7 +123,7 @@ func (n *node) obey(c command) string {
 		for range c.number("count", 1) {
 			c.describe(n.addPeer(c.CmdArgs[0].Key))
 		}
-	case "want", "unwant", "likely", "lose", "gain":
+	case "want", "unwant", "hurry", "likely", "lose", "gain":
 		n.chat(c)
 	case "run":
 		n.run(c.duration("for"), never)
@@ -156,6 +157,7 @@ func (c command) describe(p *peer) {
 	c.identify(&p.Peer)
 	c.change(p)
 	p.unlisted, p.private, p.helps = c.HasArg("unlisted"), c.HasArg("private"), c.HasArg("helps")
+	p.lateReceipts, p.slowHandshake = c.duration("late-receipts"), c.duration("slow-handshake")
 	if c.HasArg("network") {
 		p.network = network(1000 + c.number("network", 0))
 	}
@@ -184,6 +186,8 @@ func (n *node) chat(c command) {
 			n.Want(ref(index), c.class())
 		case "unwant":
 			n.Unwant(ref(index), c.class())
+		case "hurry":
+			n.Hurry(ref(index))
 		case "lose":
 			n.whole[index], n.chunks[index] = false, manifest.ChunkSet{}
 			n.Lost(ref(index), manifest.ChunkSet{})

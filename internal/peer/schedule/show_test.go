@@ -56,11 +56,31 @@ func (n *node) measure(c command, what string) string {
 		return under(n.Stats().Neighbours, 100, "under 100")
 	case "dials":
 		return under(len(n.where(func(p *peer) bool { return p.dialled })), wire.MaxSources, "not all")
+	case "begun":
+		if n.chunks[modelSlices-1].Empty() {
+			return "not the last slice"
+		}
+		return "the last slice"
+	case "uplink":
+		return n.uplinkUse()
 	case "stored":
 		return fmt.Sprint(slices.Sorted(slices.Values(n.completed)))
 	}
 	c.Fatalf(c.t, "cannot show %q", what)
 	return ""
+}
+
+// uplinkUse says how much of the node's uplink has been used.
+func (n *node) uplinkUse() string {
+	sent := 0
+	for _, p := range n.peers {
+		sent += p.took
+	}
+	share := float64(sent) / (n.ran.Seconds() * float64(n.uplink.chunksPerS))
+	if share >= 0.8 {
+		return "full"
+	}
+	return fmt.Sprintf("%.0f%% used", 100*share)
 }
 
 // under returns words if a count is below a limit, and otherwise the count.
