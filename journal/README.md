@@ -41,6 +41,7 @@ commit that it was written for. [The design](../docs/design.md) describes the sy
 - [one-folder-two-nodes](one-folder-two-nodes.md): A donor who also chats.
 - [owners-limits](owners-limits.md): Keeping to an owner's limits.
 - [model-versions](model-versions.md): Which version a model's name stands for.
+- [web-seed](web-seed.md): A web server as one more source, one bar to the first token, and files used in place.
 - [other-peoples-clients](other-peoples-clients.md): Working in the chat programs that people use.
 - [releases](releases.md): Windows, and one download.
 
