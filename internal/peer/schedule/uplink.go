@@ -19,17 +19,16 @@ const (
 	firstWindow = 16
 	// heldSpanS is for how long a network's use of the window counts against it.
 	heldSpanS = 20.0
-	// A transport that paces itself is handed handedS of the uplink at a time, and at least handedBatches.
-	handedS       = 0.1
-	handedBatches = 2.5
+	// pacedWindowS takes the place of Tuning.WindowS where the transport paces itself, and so knows the capacity.
+	pacedWindowS = 0.1
 )
 
 // uplink lets just enough into the network to fill this node's link, so that
 // the queue forms in the node, where it can be ordered. It has one window over all connections.
 //
-// Where the transport paces itself to the link, a flight leaves the window once it has been written. Elsewhere a write may only
-// fill a buffer, so a flight stays until its receipt comes, and the window is sized by the measured capacity. Slow receivers
-// can fill that window while the link idles, so a clock also admits flights, as fast as the link is known to carry them.
+// A flight stays in the window until its receipt comes. The window is sized by the capacity, which is the transport's rate where
+// that paces itself, and is otherwise measured. Slow receivers can fill the window while the link idles, so a clock also admits
+// flights, as fast as the link is known to carry them.
 type uplink struct {
 	*state
 	gauge
@@ -38,7 +37,7 @@ type uplink struct {
 	rttS     float64 // typical of the receivers
 	lagS     float64 // that receipts have lately taken beyond it, however idle the link; a seed's only
 	landed   int     // chunks, ever
-	pacedAt  float64 // the transport's bytes a second, or zero if it does not pace
+	paced    bool    // the capacity is the transport's rate
 	busy     meter   // seconds for which chats' asks waited
 	held     meter   // as in share, for all networks
 	nextSend instant // by the clock
@@ -58,7 +57,6 @@ type flight struct {
 	bytes   float64
 	alone   bool // it had the link nearly to itself
 	payer   *share
-	written bool
 	counted bool // against the window
 }
 
@@ -71,10 +69,11 @@ func (s *state) batchFor(rate, chunkBytes float64) int {
 // window returns the bytes that may be in flight.
 func (u *uplink) window() float64 {
 	batch := float64(u.batchFor(u.peak, u.chunkBytes)) * u.chunkBytes
-	if u.pacedAt > 0 {
-		return max(u.pacedAt*handedS, handedBatches*batch)
+	queueS := u.WindowS
+	if u.paced {
+		queueS = pacedWindowS
 	}
-	bytes := u.peak * (u.WindowTrips*(u.rttS+u.lagS) + u.WindowS)
+	bytes := u.peak * (u.WindowTrips*(u.rttS+u.lagS) + queueS)
 	if !u.proven {
 		bytes *= u.StartGain
 	}
@@ -83,22 +82,22 @@ func (u *uplink) window() float64 {
 
 // admits reports whether a batch may be sent now. If not, it returns when one may be even if no receipt comes.
 func (u *uplink) admits() (ok bool, retry instant) {
-	u.pacedAt = u.Facts.PacedBytesPerS()
-	window, patienceS := u.window(), unackedS
-	if u.pacedAt > 0 { // a write that takes longer is held up by its receiver
-		patienceS = min(patienceS, 2*window/u.pacedAt)
+	if rate := u.Facts.PacedBytesPerS(); rate > 0 {
+		u.paced, u.proven = true, true
+		u.peak, u.leaptTo = rate, rate
 	}
-	for len(u.flights) > 0 && (!u.flights[0].counted || u.now.since(u.flights[0].at) >= patienceS) {
+	window := u.window()
+	for len(u.flights) > 0 && (!u.flights[0].counted || u.now.since(u.flights[0].at) >= unackedS) {
 		u.discount(u.flights[0])
 		u.flights = u.flights[1:]
 	}
 	switch {
 	case u.inFlight < window || len(u.flights) == 0:
 		return true, u.now
-	case u.pacedAt == 0 && u.inFlight < u.PacedWindows*window:
+	case u.inFlight < u.PacedWindows*window:
 		return u.now >= u.nextSend, u.nextSend
 	default:
-		return false, u.flights[0].at.plus(patienceS)
+		return false, u.flights[0].at.plus(unackedS)
 	}
 }
 
@@ -129,18 +128,6 @@ func (u *uplink) launch(n *neighbour, chunks int, bytes float64) {
 	u.nextSend = min(max(u.nextSend, u.now.plus(-lateS)).plus(sendS), u.now.plus(max(sendS, u.window()/u.peak)))
 }
 
-// written notes that the transport has taken the next of a neighbour's flights.
-func (u *uplink) written(n *neighbour) {
-	i := slices.IndexFunc(n.flights, func(f *flight) bool { return !f.written })
-	if i < 0 {
-		return
-	}
-	n.flights[i].written = true
-	if u.pacedAt > 0 {
-		u.discount(n.flights[i])
-	}
-}
-
 // land takes a neighbour's latest receipt. If its downlink is full, any delay may be its own.
 func (u *uplink) land(n *neighbour, full bool) {
 	for len(n.flights) > 0 && n.acked+uint64(n.flights[0].chunks) <= n.reported+n.unsent {
@@ -152,7 +139,9 @@ func (u *uplink) land(n *neighbour, full bool) {
 		u.add(u.now, max(n.landed, f.at.plus(n.rttS)), f.bytes)
 		n.landed = u.now
 		u.timeLag(f, u.now.since(f.at)-n.rttS)
-		u.revise(f, u.now.since(f.at)-n.rttS-u.lagS, full)
+		if !u.paced {
+			u.revise(f, u.now.since(f.at)-n.rttS-u.lagS, full)
+		}
 	}
 }
 
@@ -175,12 +164,7 @@ func (u *uplink) revise(f *flight, queuedS float64, full bool) {
 		u.proven, u.leaptTo = false, u.peak
 	}
 	rate, queue := u.recent.rate(u.now), queuedS*u.peak/u.window()
-	switch {
-	case u.pacedAt > 0:
-		if u.load() > u.BusyLoad { // the transport's rate follows the link's only while that is full
-			u.peak, u.leaptTo, u.proven = u.pacedAt, u.pacedAt, true
-		}
-	case !full:
+	if !full {
 		u.proven = u.proven || (queue > longQueue && rate > u.peak/2)
 		if queue > overlongQueue && rate < u.peak {
 			u.peak *= math.Pow(rate/u.peak, min(1, f.bytes/rate)/2)
