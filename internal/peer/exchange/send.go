@@ -96,6 +96,9 @@ func (l *link) write() {
 			l.close() // the reader reports it
 			return
 		}
+		if len(messages) == 0 && l.x.cfg.Host.Rates().UpBytesPerS > 0 {
+			l.report(func() { l.x.sched.Written(l.id) })
+		}
 	}
 }
 

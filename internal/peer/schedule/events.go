@@ -300,6 +300,13 @@ func (s *Scheduler) keep(w *want, chunks manifest.ChunkSet) {
 	d.gain(w, chunks)
 }
 
+// Written reports that the transport has taken all of the oldest Upload to a neighbour that had not been reported.
+func (s *Scheduler) Written(to wire.PeerID) {
+	if n := s.byID[to]; n != nil {
+		s.upload.link.written(n)
+	}
+}
+
 // Unsent reports that chunks ordered by Upload could not be read.
 func (s *Scheduler) Unsent(to wire.PeerID, ref manifest.Ref, chunks manifest.ChunkSet) {
 	if n := s.byID[to]; n != nil {

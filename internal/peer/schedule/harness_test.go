@@ -180,6 +180,9 @@ func (n *node) Upload(to wire.PeerID, a wire.Ask, _ int) {
 		n.t.Fatalf("an upload of chunks that are not here: %+v", a)
 	}
 	takes := n.uplink.carry(n.now, a.Chunks.Len()).Sub(n.now)
+	if n.paced {
+		p.later(takes, func() { n.Written(to) })
+	}
 	p.later(takes+oneWay, func() { p.take(a) })
 }
 

@@ -74,7 +74,7 @@ type Facts interface {
 	// Reaches reports whether there may be a path to a peer without a relay.
 	Reaches(wire.Peer) bool
 	// PacedBytesPerS returns the rate at which the transport lets weights out, or zero if
-	// it does not pace them.
+	// it does not pace them. If it does, the end of each Upload is reported to Written.
 	PacedBytesPerS() float64
 }
 

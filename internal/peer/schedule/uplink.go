@@ -19,16 +19,17 @@ const (
 	firstWindow = 16
 	// heldSpanS is for how long a network's use of the window counts against it.
 	heldSpanS = 20.0
-	// pacedWindowS takes the place of Tuning.WindowS where the transport paces itself, and so knows the capacity.
-	pacedWindowS = 0.1
+	// A transport that paces itself is handed handedS of the uplink at a time, and at least handedBatches.
+	handedS       = 0.2
+	handedBatches = 2.5
 )
 
 // uplink lets just enough into the network to fill this node's link, so that
 // the queue forms in the node, where it can be ordered. It has one window over all connections.
 //
-// A flight stays in the window until its receipt comes. The window is sized by the capacity, which is the transport's rate where
-// that paces itself, and is otherwise measured. Slow receivers can fill the window while the link idles, so a clock also admits
-// flights, as fast as the link is known to carry them.
+// Where the transport paces itself to the link, a flight leaves the window once it has been written. Elsewhere a write may only
+// fill a buffer, so a flight stays until its receipt comes, and the window is sized by the measured capacity. Slow receivers
+// can fill that window while the link idles, so a clock also admits flights, as fast as the link is known to carry them.
 type uplink struct {
 	*state
 	gauge
@@ -37,7 +38,7 @@ type uplink struct {
 	rttS     float64 // typical of the receivers
 	lagS     float64 // that receipts have lately taken beyond it, however idle the link; a seed's only
 	landed   int     // chunks, ever
-	paced    bool    // the capacity is the transport's rate
+	pacedAt  float64 // the transport's bytes a second, or zero if it does not pace
 	busy     meter   // seconds for which chats' asks waited
 	held     meter   // as in share, for all networks
 	nextSend instant // by the clock
@@ -57,6 +58,7 @@ type flight struct {
 	bytes   float64
 	alone   bool // it had the link nearly to itself
 	payer   *share
+	written bool
 	counted bool // against the window
 }
 
@@ -69,11 +71,10 @@ func (s *state) batchFor(rate, chunkBytes float64) int {
 // window returns the bytes that may be in flight.
 func (u *uplink) window() float64 {
 	batch := float64(u.batchFor(u.peak, u.chunkBytes)) * u.chunkBytes
-	queueS := u.WindowS
-	if u.paced {
-		queueS = pacedWindowS
+	if u.pacedAt > 0 {
+		return max(u.pacedAt*handedS, handedBatches*batch)
 	}
-	bytes := u.peak * (u.WindowTrips*(u.rttS+u.lagS) + queueS)
+	bytes := u.peak * (u.WindowTrips*(u.rttS+u.lagS) + u.WindowS)
 	if !u.proven {
 		bytes *= u.StartGain
 	}
@@ -82,22 +83,22 @@ func (u *uplink) window() float64 {
 
 // admits reports whether a batch may be sent now. If not, it returns when one may be even if no receipt comes.
 func (u *uplink) admits() (ok bool, retry instant) {
-	if rate := u.Facts.PacedBytesPerS(); rate > 0 {
-		u.paced, u.proven = true, true
-		u.peak, u.leaptTo = rate, rate
+	u.pacedAt = u.Facts.PacedBytesPerS()
+	window, patienceS := u.window(), unackedS
+	if u.pacedAt > 0 { // a write that takes longer is held up by its receiver
+		patienceS = min(patienceS, 2*window/u.pacedAt)
 	}
-	window := u.window()
-	for len(u.flights) > 0 && (!u.flights[0].counted || u.now.since(u.flights[0].at) >= unackedS) {
+	for len(u.flights) > 0 && (!u.flights[0].counted || u.now.since(u.flights[0].at) >= patienceS) {
 		u.discount(u.flights[0])
 		u.flights = u.flights[1:]
 	}
 	switch {
 	case u.inFlight < window || len(u.flights) == 0:
 		return true, u.now
-	case u.inFlight < u.PacedWindows*window:
+	case u.pacedAt == 0 && u.inFlight < u.PacedWindows*window:
 		return u.now >= u.nextSend, u.nextSend
 	default:
-		return false, u.flights[0].at.plus(unackedS)
+		return false, u.flights[0].at.plus(patienceS)
 	}
 }
 
@@ -128,6 +129,18 @@ func (u *uplink) launch(n *neighbour, chunks int, bytes float64) {
 	u.nextSend = min(max(u.nextSend, u.now.plus(-lateS)).plus(sendS), u.now.plus(max(sendS, u.window()/u.peak)))
 }
 
+// written notes that the transport has taken the next of a neighbour's flights.
+func (u *uplink) written(n *neighbour) {
+	i := slices.IndexFunc(n.flights, func(f *flight) bool { return !f.written })
+	if i < 0 {
+		return
+	}
+	n.flights[i].written = true
+	if u.pacedAt > 0 {
+		u.discount(n.flights[i])
+	}
+}
+
 // land takes a neighbour's latest receipt. If its downlink is full, any delay may be its own.
 func (u *uplink) land(n *neighbour, full bool) {
 	for len(n.flights) > 0 && n.acked+uint64(n.flights[0].chunks) <= n.reported+n.unsent {
@@ -139,9 +152,7 @@ func (u *uplink) land(n *neighbour, full bool) {
 		u.add(u.now, max(n.landed, f.at.plus(n.rttS)), f.bytes)
 		n.landed = u.now
 		u.timeLag(f, u.now.since(f.at)-n.rttS)
-		if !u.paced {
-			u.revise(f, u.now.since(f.at)-n.rttS-u.lagS, full)
-		}
+		u.revise(f, u.now.since(f.at)-n.rttS-u.lagS, full)
 	}
 }
 
@@ -164,7 +175,12 @@ func (u *uplink) revise(f *flight, queuedS float64, full bool) {
 		u.proven, u.leaptTo = false, u.peak
 	}
 	rate, queue := u.recent.rate(u.now), queuedS*u.peak/u.window()
-	if !full {
+	switch {
+	case u.pacedAt > 0:
+		if u.load() > u.BusyLoad { // the transport's rate follows the link's only while that is full
+			u.peak, u.leaptTo, u.proven = u.pacedAt, u.pacedAt, true
+		}
+	case !full:
 		u.proven = u.proven || (queue > longQueue && rate > u.peak/2)
 		if queue > overlongQueue && rate < u.peak {
 			u.peak *= math.Pow(rate/u.peak, min(1, f.bytes/rate)/2)
