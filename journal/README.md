@@ -69,6 +69,7 @@ commit that it was written for. [The design](../docs/design.md) describes the sy
 - [checker-from-outside](checker-from-outside.md): Checking the promises from outside.
 - [faults-and-separate-machines](faults-and-separate-machines.md): What random faults, and separate machines, found.
 - [last-reading](last-reading.md): What reading found that the faults had not.
+- [newcomer-trial](newcomer-trial.md): Finding code by its file names, and following the guides.
 - [rare-failures](rare-failures.md): Tests that fail once in a while.
 
 ## The first scheduler
