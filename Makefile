@@ -13,7 +13,7 @@ build: ## Build kestrel and kestrel-lab into bin/.
 test: test-deps ## Install what the tests need, and run them with the race detector.
 	go test -race -count=1 -timeout 20m ./...
 
-check: ## Hold the program to its promises through 10,000 turns and 500 faults. Run it as root; it takes 7 minutes.
+check: ## Hold the program to its promises through 10,000 turns and 500 faults. Run it as root; it takes 9 minutes.
 	scripts/build-checker.sh bin/check
 	bin/check/checker storm --kestrel bin/check/kestrel --skewed bin/check/kestrel-skewed --liar bin/check/liar --out out/check --seed $(SEED)
 

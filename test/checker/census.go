@@ -19,7 +19,8 @@ type holding struct {
 	lastSeen   map[string]time.Time // when each slice was last a copy that a tracker could have heard of
 	forged     map[string]bool
 	tamperings int
-	dead       bool // for good
+	dead       bool // or banned
+	shrinking  bool // its cap has been lowered
 }
 
 // look reads every volunteer's disk, and records forgeries and deletions.
@@ -54,8 +55,17 @@ func (s *swarm) look() {
 		for _, name := range names {
 			// Those who proved their copies may have lost them since, to a fault.
 			others := s.holders(func(other *machine, h *holding) bool { return other != m && h.hadLately(name, s.slack) })
-			s.record.add(event{Node: m.name, Deletion: &deletion{Slice: name, Others: others}})
+			s.record.add(event{Node: m.name, Deletion: &deletion{Slice: name, Others: others, Shrinking: s.census.holdings[m].shrinking}})
 		}
+	}
+}
+
+// amend changes what the census knows of a volunteer.
+func (c *census) amend(m *machine, change func(*holding)) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if h := c.holdings[m]; h != nil {
+		change(h)
 	}
 }
 

@@ -30,30 +30,40 @@ const (
 	rot         = "rot while running"
 	clock       = "restart with the clock hours off"
 	maroon      = "restart alone"
+	lossy       = "a tenth of packets lost"
+	suspend     = "kestrel pause"
+	throttle    = "rates capped"
+	ban         = "ban"
 )
 
-// cutRules drops packets on the wire, where neither end is told.
+// cutRules drops packets on the wire, where neither end is told. Its parameter is how many in 10,000 are always lost.
 const cutRules = `table bridge cuts {
 	set deaf { type ifname; }
 	set mute { type ifname; }
 	set apart { type ifname; }
+	set lossy { type ifname; }
 	chain forward {
 		type filter hook forward priority 0;
 		oifname @deaf drop
 		iifname @mute drop
 		iifname @apart oifname != @apart drop
 		iifname != @apart oifname @apart drop
+		iifname @lossy numgen random mod 10 < 1 drop
+		oifname @lossy numgen random mod 10 < 1 drop
+		numgen random mod 10000 < %d drop
 	}
 }`
 
 // torment inflicts one fault after another on a machine until ctx ends, and leaves it healthy.
 func (m *machine) torment(ctx context.Context) {
 	s := m.swarm
-	kinds := []string{kill, leave, pause, cut, deaf, mute, oldDisk, emptyDisk, rottenDisk, fullRestart, fullDisk}
+	kinds := []string{kill, leave, pause, cut, deaf, mute, oldDisk, emptyDisk, rottenDisk, fullRestart, fullDisk, lossy}
 	rest := s.rest
 	switch m.role {
 	case chatter:
-		kinds = append(kinds, rot, maroon)
+		kinds = append(kinds, rot, maroon, suspend, throttle)
+	case donor:
+		kinds = append(kinds, suspend, throttle)
 	case seed:
 		kinds = append(kinds, rot)
 	case tracker:
@@ -155,6 +165,17 @@ func (m *machine) inflict(kind string, rng *rand.Rand, old *image, last func()) 
 		m.unplug(last, "deaf")
 	case mute:
 		m.unplug(last, "mute")
+	case lossy:
+		m.unplug(last, "lossy")
+	case suspend:
+		m.order("pause")
+		last()
+		m.order("resume")
+	case throttle:
+		limit := []string{"max-upload", "max-download"}[rng.IntN(2)]
+		m.order("config", limit, "100kbit")
+		last()
+		m.order("config", "--unset", limit)
 	case maroon:
 		m.repeatAlone(rng)
 	}

@@ -56,7 +56,7 @@ func judgeVerb(ctx context.Context, args []string) error {
 		record = append(record, events...)
 	}
 	for _, e := range record {
-		if e.Turn != nil && e.Turn.Reference == "" {
+		if e.Turn != nil && e.Turn.Reference == "" && e.Turn.Versions == nil {
 			if err := full.answer(ctx, e.Turn); err != nil {
 				return err
 			}
@@ -94,7 +94,7 @@ func judge(record []event, slack time.Duration) *verdict {
 			v.breaks(verified, e, "it stored wrong bytes as %s", e.Forgery.Slice)
 		case e.Deletion != nil:
 			v.counts["deletions by donors"]++
-			if e.Deletion.Others < copyFloor {
+			if e.Deletion.Others == 0 || (e.Deletion.Others < copyFloor && !e.Deletion.Shrinking) {
 				v.breaks(copies, e, "it gave up %s, which only %d others had", e.Deletion.Slice, e.Deletion.Others)
 			}
 		case e.Wait != nil && !e.Wait.Met:
@@ -121,11 +121,16 @@ func (v *verdict) turn(e event, faults []event, slack time.Duration) {
 			return f.Began.Before(e.Ended) && e.Began.Before(f.Ended) && slices.Contains(kinds, f.Fault.Kind)
 		})
 	}
+	says := func(words string) bool { return strings.Contains(t.Error, words) }
+	references := t.Versions
+	if references == nil {
+		references = []string{t.Reference}
+	}
 	switch {
-	case t.Error == "" && t.Reply != t.Reference, !strings.HasPrefix(t.Reference, t.Reply):
+	case !slices.ContainsFunc(references, t.agreesWith):
 		// From outside, a bad byte cannot be told from any other cause of a wrong reply.
 		for _, p := range []promise{verified, exact} {
-			v.breaks(p, e, "%q got %q, and the full file says %q", t.Prompt, t.Reply, t.Reference)
+			v.breaks(p, e, "%q got %q, and the full file says %q", t.Prompt, t.Reply, references)
 		}
 	case t.Error == "":
 		v.counts["turns right"]++
@@ -133,27 +138,41 @@ func (v *verdict) turn(e event, faults []event, slack time.Duration) {
 		if t.FetchedBytes > 0 {
 			v.counts["turns right, that had to fetch"]++
 		}
+		if t.Versions != nil {
+			v.counts["turns right, with a model that keeps changing"]++
+		}
 		if t.Alone {
 			v.counts["turns right, with nobody in reach"]++
 		}
-	case t.Alone && t.Repeat && t.DenseRotted && strings.Contains(t.Error, noHolder):
+	case t.Alone && t.Repeat && t.DenseRotted && says(noHolder):
 		v.counts["repeats refused, after a dense slice rotted"]++
 	case t.Alone && t.Repeat:
 		v.breaks(offline, e, "alone, it could not repeat %q: %s", t.Prompt, t.Error)
+	case t.Versions != nil && (says("replaced or withdrawn") || says("unknown model")):
+		v.counts["turns refused, since their model was replaced or withdrawn"]++
+	case says("banned") && during(ban):
+		v.counts["turns refused, under a ban"]++
+	case says("paused") && during(suspend):
+		v.counts["turns refused, under kestrel pause"]++
 	case t.Alone:
 		v.counts["turns refused, with nobody in reach"]++
-		if !strings.Contains(t.Error, noHolder) || e.took() < t.Patience || e.took() > t.Patience+slack {
+		if !says(noHolder) || e.took() < t.Patience || e.took() > t.Patience+slack {
 			v.breaks(exact, e, "with a patience of %v, it said after %v: %s", t.Patience, e.took(), t.Error)
 		}
 	case strings.HasPrefix(t.Error, hungUp) && during(kill, leave, oldDisk, emptyDisk, rottenDisk, fullRestart, clock),
-		during(leave) && !strings.Contains(t.Error, noHolder):
+		during(leave) && !says(noHolder):
 		v.counts["turns cut short by their chatter's death"]++
-	case (strings.Contains(t.Error, "no room") || strings.Contains(t.Error, "no space")) && during(fullDisk, fullRestart):
+	case (says("no room") || says("no space")) && during(fullDisk, fullRestart):
 		v.counts["turns refused, on a full disk"]++
 	default:
 		// No fault lasts half as long as a chat's patience, and every slice keeps a holder.
 		v.breaks(survives, e, "%q failed after %v: %s", t.Prompt, e.took().Round(time.Millisecond), t.Error)
 	}
+}
+
+// agreesWith reports whether the reply is the reference, or the start of it if the turn failed.
+func (t *turn) agreesWith(reference string) bool {
+	return t.Reply == reference || (t.Error != "" && strings.HasPrefix(reference, t.Reply))
 }
 
 func (v *verdict) claim(e event) {

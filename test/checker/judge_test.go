@@ -20,6 +20,7 @@ func TestJudge(t *testing.T) {
 	}
 	faultOf := func(fromS, toS int64, kind string) event { return span(fromS, toS, event{Fault: &fault{Kind: kind}}) }
 	refused := turn{Error: noHolder, Alone: true, Patience: time.Minute}
+	versions := []string{"a b", "c d"}
 	genuine := event{Disk: &disk{Genuine: true, Slices: map[string]string{"x": "1", "y": "2"}}}
 	listed := event{Disk: &disk{Listed: true, Slices: map[string]string{"x": ""}}}
 
@@ -43,6 +44,16 @@ func TestJudge(t *testing.T) {
 		"a refusal, after rot":         {record: []event{turnOf(61, turn{Error: noHolder, Alone: true, Repeat: true, DenseRotted: true})}},
 		"a hang-up, after rot":         {[]event{turnOf(1, turn{Error: hungUp, Alone: true, Repeat: true, DenseRotted: true})}, []promise{offline}},
 		"a wrong reply, after rot":     {[]event{turnOf(1, turn{Reply: "a", Alone: true, Repeat: true, DenseRotted: true})}, []promise{verified, exact}},
+		"an older version's reply":     {record: []event{turnOf(1, turn{Reply: "a b", Versions: versions})}},
+		"a mix of two versions":        {[]event{turnOf(1, turn{Reply: "a d", Versions: versions})}, []promise{verified, exact}},
+		"a withdrawal in mid-reply":    {record: []event{turnOf(1, turn{Reply: "c", Error: "replaced or withdrawn", Versions: versions})}},
+		"a lasting model is unknown":   {[]event{turnOf(1, turn{Error: "unknown model"})}, []promise{survives}},
+		"a refusal under a ban":        {record: []event{turnOf(1, turn{Error: "banned"}), faultOf(9, 12, ban)}},
+		"a refusal after a ban":        {[]event{turnOf(1, turn{Error: "banned"}), faultOf(1, 9, ban)}, []promise{survives}},
+		"no repeat under a ban":        {[]event{turnOf(1, turn{Error: "banned", Alone: true, Repeat: true}), faultOf(9, 12, ban)}, []promise{offline}},
+		"a refusal after a resume":     {[]event{turnOf(1, turn{Error: "paused"}), faultOf(1, 9, suspend)}, []promise{survives}},
+		"shrinking below the floor":    {record: []event{{Deletion: &deletion{Others: 1, Shrinking: true}}}},
+		"shrinking by a last copy":     {[]event{{Deletion: &deletion{Shrinking: true}}}, []promise{copies}},
 		"a modest count":               {record: []event{{Claim: &claim{Counted: []int{0, 2}, AtMost: []int{0, 1, 1}}}}},
 		"a count with a copy too many": {[]event{{Claim: &claim{Counted: []int{1, 0, 1}, AtMost: []int{0, 2}}}}, []promise{copies}},
 		"ready too soon":               {[]event{{Claim: &claim{Counted: []int{1, 0, 0, 5}, AtLeast: 3}}}, []promise{survives}},

@@ -21,6 +21,7 @@ func drawTurn(rng *rand.Rand) *turn {
 // converse keeps a chatter busy until ctx ends. Now and then a second user asks at the same moment.
 func (m *machine) converse(ctx context.Context) {
 	s := m.swarm
+	aside := s.rng("side turns", m.name)
 	for rng := s.rng("turns", m.name); sleep(ctx, between(rng, 0, 2*s.think)); {
 		first, second, crowded := drawTurn(rng), drawTurn(rng), rng.IntN(20) == 0
 		if !until(ctx, func() bool { return m.api.answers(ctx) }) {
@@ -33,6 +34,9 @@ func (m *machine) converse(ctx context.Context) {
 			users.Go(func() { m.take(second, s.full, m.api.ask) })
 		}
 		users.Wait()
+		if aside.IntN(10) == 0 && s.changing.Load() {
+			m.takeSide(drawSideTurn(aside))
+		}
 		m.chatting.Unlock()
 	}
 }
@@ -69,6 +73,20 @@ func (m *machine) take(t *turn, full *fullCopy, ask func(context.Context, *turn)
 	s.record.add(event{Node: m.name, Began: began, Turn: t})
 	if t.Error == "" {
 		s.turns.Add(1)
+	}
+}
+
+// takeSide is take for the side model. Its versions are asked afterwards, since one may be published meanwhile.
+func (m *machine) takeSide(t *turn) {
+	s := m.swarm
+	ctx, cancel := context.WithTimeout(s.life, hang)
+	defer cancel()
+	began := time.Now()
+	m.api.askMetered(ctx, t)
+	ended := time.Now()
+	s.must(s.side.answer(s.life, t))
+	if s.life.Err() == nil {
+		s.record.add(event{Node: m.name, Began: began, Ended: ended, Turn: t})
 	}
 }
 

@@ -115,6 +115,13 @@ func (m *machine) run(ctx context.Context, args ...string) (string, error) {
 	return stdout.String(), err
 }
 
+// order runs a verb that must succeed, and returns its standard output.
+func (m *machine) order(args ...string) string {
+	out, err := m.run(m.swarm.life, args...)
+	m.swarm.must(err)
+	return out
+}
+
 // start starts the node, and waits until it answers or has exited.
 func (m *machine) start(flags ...string) {
 	s := m.swarm

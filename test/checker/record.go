@@ -42,6 +42,9 @@ type turn struct {
 	Reference    string `json:"reference,omitempty"` // the reply of the full file
 	FetchedBytes int64  `json:"fetched_bytes"`
 
+	// Versions takes the place of Reference for a model that keeps changing. It has the reply of each version so far.
+	Versions []string `json:"versions,omitempty"`
+
 	// Alone says that the chatter could reach nobody, and Repeat that it had just answered the same request.
 	Alone    bool          `json:"alone,omitempty"`
 	Repeat   bool          `json:"repeat,omitempty"`
@@ -73,6 +76,8 @@ type claim struct {
 type deletion struct {
 	Slice  string `json:"slice"`
 	Others int    `json:"others"` // donors that had it
+
+	Shrinking bool `json:"shrinking,omitempty"` // its owner had lowered its cap
 }
 
 // A forgery is a slice's file with the wrong bytes, which the checker did not put there.
@@ -102,9 +107,11 @@ type recorder struct {
 	err error
 }
 
-// add ends an event now.
+// add ends an event now, unless it has ended already.
 func (r *recorder) add(e event) {
-	e.Ended = time.Now()
+	if e.Ended.IsZero() {
+		e.Ended = time.Now()
+	}
 	if e.Began.IsZero() {
 		e.Began = e.Ended
 	}

@@ -8,7 +8,6 @@ import (
 	"flag"
 	"fmt"
 	"hash/fnv"
-	"log"
 	"math/rand/v2"
 	"os"
 	"os/exec"
@@ -30,6 +29,7 @@ type options struct {
 	randomSeed               uint64
 	donorCount, chatterCount int
 	turnCount, faultCount    int64
+	lossPercent              float64
 	rest, think              time.Duration
 	limit, slack, patience   time.Duration
 }
@@ -46,6 +46,7 @@ func stormVerb(ctx context.Context, args []string) error {
 	flags.IntVar(&o.chatterCount, "chatters", 20, "running chatters")
 	flags.Int64Var(&o.turnCount, "turns", 10_000, "the storm lasts until this many turns have been answered")
 	flags.Int64Var(&o.faultCount, "faults", 500, "and until this many faults have been healed")
+	flags.Float64Var(&o.lossPercent, "loss", 0.5, "the `percent` of all packets that are lost")
 	flags.DurationVar(&o.rest, "rest", 16*time.Second, "the mean time between a node's faults")
 	flags.DurationVar(&o.think, "think", 200*time.Millisecond, "the mean time between a chatter's turns")
 	flags.DurationVar(&o.limit, "limit", 15*time.Minute, "give up on a storm that lasts longer")
@@ -121,7 +122,11 @@ func (s *swarm) run() {
 	}
 	users.Go(func() { s.visitor.visit(load) })
 	s.await(copies, "every slice is on three disks at first", hang, s.atFloor)
-	for _, stage := range []func(){s.injectFaults, s.tryRecovery, s.tryEmptyTracker, s.tryRepair, endLoad, users.Wait, s.trySolitude} {
+	stages := []func(){
+		s.injectFaults, s.tryRecovery, s.tryEmptyTracker, s.tryLyingWeb, s.tryBan, s.tryLowerCaps, s.tryRepair,
+		endLoad, users.Wait, s.trySolitude,
+	}
+	for _, stage := range stages {
 		if s.life.Err() == nil {
 			stage()
 		}
@@ -143,14 +148,8 @@ func (s *swarm) injectFaults() {
 	}
 	troubles.Go(func() { s.split(ctx) })
 	troubles.Go(func() { s.watch(ctx) })
-	troubles.Go(func() {
-		for weights := 2; sleep(ctx, s.rest); weights++ {
-			s.seed.roomy.Lock()
-			s.replaceSideModel(weights)
-			s.seed.roomy.Unlock()
-			log.Printf("%d turns, %d faults", s.turns.Load(), s.faults.Load())
-		}
-	})
+	troubles.Go(func() { s.changeModels(ctx) })
+	troubles.Go(func() { s.web.torment(ctx) })
 
 	s.turns.Store(0)
 	limit, cancel := context.WithTimeout(ctx, s.limit)

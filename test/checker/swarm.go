@@ -49,6 +49,10 @@ type swarm struct {
 	dense    []string          // the digests of its dense slices
 	census   census
 
+	web      *webServer
+	side     versions
+	changing atomic.Bool // whether the side model is being replaced again and again
+
 	turns, faults atomic.Int64
 }
 
@@ -62,6 +66,8 @@ func (s *swarm) must(err error) {
 func (s *swarm) nodes() []*machine {
 	return slices.Concat(s.trackers, []*machine{s.seed}, s.donors, s.chatters)
 }
+
+func (s *swarm) donorBytes() int { return roomCopies * modelBytes / s.donorCount }
 
 // build makes the machines. Two volunteers in five are behind a router.
 func (s *swarm) build() (err error) {
@@ -77,7 +83,7 @@ func (s *swarm) build() (err error) {
 		return machines
 	}
 	open := nats[:1]
-	room := strconv.Itoa(roomCopies * modelBytes / s.donorCount)
+	room := strconv.Itoa(s.donorBytes())
 	vices := []string{"corrupt", "boast", "stall", "leech"}
 
 	s.trackers = group(tracker, tracker, 2, open, "tracker", "--unpaced")
@@ -98,7 +104,11 @@ func (s *swarm) build() (err error) {
 		const only = "table ip watch { chain out { type filter hook output priority 0; ip daddr != %s reject; }; }"
 		s.must(w.host.Nft(fmt.Sprintf(only, s.trackers[i].host.Addr)))
 	}
-	return s.internet.Nft(cutRules)
+	s.web, err = s.serveWeb()
+	if err != nil {
+		return err
+	}
+	return s.internet.Nft(fmt.Sprintf(cutRules, int(s.lossPercent*100)))
 }
 
 // launch founds the swarm as an operator would, and starts every node.
@@ -167,11 +177,7 @@ func (m *machine) id() string {
 }
 
 // operate runs one of the operator's commands.
-func (s *swarm) operate(args ...string) string {
-	out, err := s.seed.run(s.life, args...)
-	s.must(err)
-	return out
-}
+func (s *swarm) operate(args ...string) string { return s.seed.order(args...) }
 
 func (s *swarm) generate(name string, weights, experts int) (path string) {
 	path = filepath.Join(s.dir, "disks", name)
@@ -182,11 +188,4 @@ func (s *swarm) generate(name string, weights, experts int) (path string) {
 
 func (s *swarm) publish(model, file string) {
 	s.operate("publish", file, "--name", model, "--chunk", strconv.Itoa(sliceBytes/4))
-}
-
-// replaceSideModel publishes new weights under the same name, and returns their full copy.
-func (s *swarm) replaceSideModel(weights int) *fullCopy {
-	file := s.generate(fmt.Sprintf("side%d.gguf", weights), weights, 16)
-	s.publish(sideModel, file)
-	return &fullCopy{program: s.kestrel, file: file}
 }

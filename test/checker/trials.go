@@ -18,7 +18,8 @@ const catchUp = 25 * time.Second
 func (s *swarm) await(p promise, what string, bound time.Duration, holds func() bool) bool {
 	ctx, cancel := context.WithTimeout(s.life, bound)
 	defer cancel()
-	began, met := time.Now(), until(ctx, holds)
+	began := time.Now()
+	met := until(ctx, holds) && ctx.Err() == nil
 	if s.life.Err() == nil {
 		s.record.add(event{Node: "the swarm", Began: began, Wait: &wait{Promise: p, Until: what, Bound: bound, Met: met}})
 	}
@@ -41,7 +42,7 @@ func (s *swarm) countsTruly(tracker int) bool {
 
 // tryRecovery follows the storm: the floor returns, and every node learns of a model that was replaced meanwhile.
 func (s *swarm) tryRecovery() {
-	side := s.replaceSideModel(0)
+	side := s.replaceSideModel(0, false)
 	s.await(copies, "every slice is on three disks after the storm", catchUp+noticeDeath+2*s.slack, s.atFloor)
 	var newest int64
 	s.await(survives, "every node has the newest catalogue", catchUp+2*s.slack, func() bool {
@@ -114,11 +115,7 @@ func (m *machine) vanish() {
 		s.must(s.internet.Nft(fmt.Sprintf("add element bridge cuts mute { %q }", m.plug)))
 		m.stop(syscall.SIGKILL)
 	})
-	s.census.mu.Lock()
-	defer s.census.mu.Unlock()
-	if h := s.census.holdings[m]; h != nil {
-		h.dead = true
-	}
+	s.census.amend(m, func(h *holding) { h.dead = true })
 }
 
 // trySolitude ends the swarm. Each chatter can still repeat its last turn, and says in time why it cannot take a long new one.

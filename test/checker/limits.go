@@ -1,0 +1,89 @@
+//go:build linux
+
+package main
+
+import (
+	"context"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+	"time"
+)
+
+// shrinkTime is how long a volunteer may take to come within a lowered cap.
+const shrinkTime = time.Minute
+
+// tryBan bans a donor and a chatter, and lets them in again. Meanwhile the donor's copies are made elsewhere,
+// and the chatter can use what it has, and is told why it can get no more.
+func (s *swarm) tryBan() {
+	giver, taker := s.donors[0], s.chatters[0] // neither is behind a router
+	networks := []string{giver.host.Addr.String(), taker.host.Addr.String()}
+	taker.chatting.Lock()
+	defer taker.chatting.Unlock()
+	last := drawTurn(s.rng("ban", taker.name))
+	taker.take(last, s.full, taker.api.askMetered)
+
+	askMore := func(ask func(context.Context, *turn)) (refusal string) {
+		t := &turn{Model: mainModel, Prompt: "more than a cache holds", Tokens: 30, Patience: s.patience}
+		taker.take(t, s.full, ask)
+		return t.Error
+	}
+	taker.suffer(ban, func() {
+		s.operate(slices.Concat([]string{"ban"}, networks)...)
+		s.census.amend(giver, func(h *holding) { h.dead = true })
+		s.await(survives, "a banned chatter has lost its trackers", s.slack, func() bool {
+			trackers, ok := taker.api.metric(s.life, "kestrel_trackers")
+			return ok && trackers == 0
+		})
+		taker.take(last.repeated(), s.full, taker.api.ask)
+		s.await(copies, "a banned donor's copies are made again, and its own do not count", noticeDeath+s.slack, func() bool { return s.countsTruly(0) })
+		taker.stop(syscall.SIGKILL)
+		s.await(survives, "a banned chatter is told why it gets nothing", s.patience+s.slack, func() bool {
+			return strings.Contains(askMore(taker.askByCommand), "banned")
+		})
+		taker.start()
+
+		s.operate(slices.Concat([]string{"ban", "--lift"}, networks)...)
+		s.census.amend(giver, func(h *holding) { h.dead = false })
+		s.await(survives, "a chatter is answered after its ban is lifted", defaultPatience+s.slack, func() bool {
+			return askMore(taker.api.askMetered) == ""
+		})
+	})
+	s.await(copies, "a donor counts again after its ban is lifted", defaultPatience+s.slack, func() bool { return s.countsTruly(0) })
+}
+
+// tryLowerCaps halves the disks of a third of the donors and chatters, all at once and as they run, and then gives them back.
+func (s *swarm) tryLowerCaps() {
+	donors, chatters := s.donors[:s.donorCount/3], s.chatters[:s.chatterCount/3]
+	setCaps := func(divisor int) {
+		for _, m := range donors {
+			m.order("config", "disk", strconv.Itoa(s.donorBytes()/divisor))
+		}
+		for _, m := range chatters {
+			m.order("config", "cache", strconv.Itoa(cacheBytes/divisor))
+		}
+	}
+	setShrinking := func(shrinking bool) {
+		s.look()
+		for _, m := range donors {
+			s.census.amend(m, func(h *holding) { h.shrinking = shrinking })
+		}
+	}
+	within := func(machines []*machine, capBytes int) bool {
+		return !slices.ContainsFunc(machines, func(m *machine) bool {
+			return len(listSlices(filepath.Join(m.nodeDir, "slices")))*sliceBytes > capBytes
+		})
+	}
+
+	setShrinking(true)
+	setCaps(2)
+	s.await(survives, "volunteers are within their halved caps", shrinkTime+s.slack, func() bool {
+		s.look()
+		return within(donors, s.donorBytes()/2) && within(chatters, cacheBytes/2)
+	})
+	s.await(copies, "every slice is on three disks after that", noticeDeath+s.slack, s.atFloor)
+	setCaps(1)
+	setShrinking(false)
+}
