@@ -68,6 +68,7 @@ commit that it was written for. [The design](../docs/design.md) describes the sy
 - [tests-that-can-fail](tests-that-can-fail.md): Seeing each promise's test fail.
 - [checker-from-outside](checker-from-outside.md): Checking the promises from outside.
 - [faults-and-separate-machines](faults-and-separate-machines.md): What random faults, and separate machines, found.
+- [outside-check-2](outside-check-2.md): The storm with bans, caps, loss and a lying web server, and a review of changed tests.
 - [last-reading](last-reading.md): What reading found that the faults had not.
 - [newcomer-trial](newcomer-trial.md): Finding code by its file names, and following the guides.
 - [rare-failures](rare-failures.md): Tests that fail once in a while.
