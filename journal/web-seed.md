@@ -35,7 +35,10 @@ We expected the second to win, since it leaves volunteers room to grow. In its t
 cause is the governor: traffic with peers gives way to any queue in the modem, and the server's bursts make one. So no figure that is measured while the server is in use says what volunteers could do, and
 the only way to know is to stop using it for three seconds. Trials that fail are spaced to cost 2% of the time. The price is that weak volunteers contribute next to nothing while the server is in use.
 
-A waiting chat needs volunteers to reach 92%. With 80%, one chatter among 60 donors stalled for 92.0 s, where the whole file takes 87.9 s.
+A waiting chat needs volunteers to reach 92%. With 80%, one chatter among 60 donors stalled for 92.0 s, where the whole file takes 87.9 s, and took 39% from the web. With 92% it stalled for 82.7 s, and took 97%.
+
+A later scheduler took any slice that had gone 10 s without a chunk for stuck, which sent the tail of a pull's queue to the server: 48 to 56% of the bytes, in four runs. A slice that only waits its turn
+on a full link no longer counts.
 
 ## Requests
 
@@ -57,6 +60,31 @@ a 500 Mbit/s link with a round trip of 50 ms. There are no peers. Five short pro
 | fifth reply done | 266 | 322 |
 
 `curl` took 224 s, and Kestrel fetched about 7 GB. That flatters us: random weights use fewer experts in their later layers than trained ones do, and `curl`'s one connection averaged about 400 Mbit/s.
+
+**`pull --all`** (`-bench PullFromTheWeb`), in seconds. The model has 1 GB, or 114 MB on the lossy link. The bars are 10% of `curl`, and 10% of the bytes where peers have twice the uplink needed.
+
+| | `curl` | Kestrel | from the web |
+|---|---|---|---|
+| 200 Mbit/s, experts of 2.9 MB | 40.4 | 49.4, 40.9, 41.2 | all |
+| 200 Mbit/s, experts of 21 MB | 40.6 | 44.9, 41.6, 41.4 | all |
+| 1 Gbit/s | 18.6 | 10.7 | all |
+| 200 Mbit/s with 0.1% loss | 92.8 | 12.4 | all |
+| 200 Mbit/s, 8 peers of 50 | 40.4 | 41.8, 42.1, 42.1 | 1.2, 1.6, 1.0% |
+| 200 Mbit/s, 4 peers of 25 | 40.4 | 43.5, 43.9 | 93, 89% |
+
+Two of the six runs in the first two rows miss the bar. Both were made while the machine was busy with much else, but we did not find the cause.
+
+**`real-routing` with a 10 Gbit/s `web` in place of its seed**, on emulated links. The bar is a p99 stall no worse than downloading the whole file. These chats need about 95% of the file, so there is little to gain.
+
+| chatters | p99 stall, s | whole file, s | from the web |
+|---|---|---|---|
+| 1, and no donors | 89.0 | 87.9 | all |
+| 1, three seeds | 82.7, 96.9, 85.0 | 87.9 | 96 to 98% |
+| 20 | 433.8 | 439.4 | 7% |
+| 150, void: the host was overloaded | 499.5 | 439.4 | 29% |
+
+No reply was wrong and no turn failed. So the bar is met with 20, is missed in two runs of four with one, and is not shown with 150. The run with 20 was made before a waiting chat needed 92%, and the
+whole file's time assumes a server with uplink to spare, which 150 chatters would not find. A lone chatter pays a round trip at every layer, since nobody's counts tell it what to fetch ahead.
 
 ## One bar to the first token
 

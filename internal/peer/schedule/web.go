@@ -33,10 +33,12 @@ func (d *downloader) usesOrigin(w *want, id wire.PeerID, uplink float64) bool {
 
 func (d *downloader) usesWeb(w *want) bool {
 	unstarted := w.have.Empty() && w.asked.Empty() && w.idleS(d.now) < firstRetryS
+	// A pull wants many slices at once, and the last of them wait a long time without being stuck.
+	queued := !w.awaited() && w.supply >= w.chunkBytes && d.link.full()
 	switch h := &w.search; {
 	case w.transit:
 		return false // whoever wished for it can ask the server itself
-	case d.SeedOnly || w.lastResort:
+	case d.SeedOnly || (w.lastResort && !queued):
 		return true
 	case w.favour != noFavour && !w.claimed():
 		return false // likewise
