@@ -26,7 +26,8 @@ commit that it was written for. [The design](../docs/design.md) describes the sy
 - [stuck-repair](stuck-repair.md): Repair that stuck beside surplus copies.
 - [established-donors](established-donors.md): Which donors count.
 - [cheap-audits](cheap-audits.md): Cheap audits, and finding rot.
-- [tracker-size](tracker-size.md): How many peers a tracker holds.
+- [tracker-size](tracker-size.md): How many peers a tracker held with a QUIC connection for each.
+- [lean-links](lean-links.md): A tracker for 50,000 peers, and more trackers for more.
 
 ## Trust and abuse
 

@@ -1,5 +1,7 @@
 # How many peers a tracker holds: 50,000, but only 25,000 without a tail
 
+This is the earlier design, and its test has since become `make load-test`. [Lean links](lean-links.md) replaced it.
+
 **The problem.** The design plans for 50,000 peers and 100,000 slices on 4-core trackers, with p99 lookups under 50 ms in under 8 GB. It argues from the size of the
 index. We measured, and the index turned out to be the small part: a lookup of a slice with 4,000 holders takes 6 µs (`go test ./internal/tracker/index -bench Lookup`).
 
