@@ -7,7 +7,16 @@ of a lookup was 1.3 s. Every peer also reported to every tracker, so a second tr
 2. Six hold 150,000. Killing one fails no lookup, and p99 is back within 30 s.
 3. One that restarts with an empty disk has caught up within a minute, and orders nothing before then.
 
-RESULTS
+## Results
+
+**No bar has yet been shown at full size.** The one full-size run found the faults that are listed at the end. Since they were mended there has been this run, of the real program at about
+half the size on half the cores, on a machine that was busy with other work. The pace for newcomers was 200 a second for each core, and is now 250.
+
+| peers | cores allowed | lookups a second | for | p50 | p99 | cores used | peak memory | after a restart with an empty disk |
+|---|---|---|---|---|---|---|---|---|
+| 22,500 | 2 | 2,425 | 30 s | 0.8 ms | 9.8 ms | 1.1 | 814 MB | caught up in 63 s, with 2,808 donors of 2,813, and no order before then |
+
+Every peer of the load test can be dialled, so it has no calls or circuits.
 
 ## The options
 
@@ -41,6 +50,6 @@ then need all of them, and none could repair alone.
 - **The first full-size run collapsed,** on 47 virtual machines (3cf465c and a little more). The crowd's machines were themselves saturated, so its times overstate the tracker's part. One tracker held all 50,000 in 1.4 GB and dropped none, but its p99 was
   between 49 ms and 5 s, mostly about 1 s. Six trackers lost their peers at 130,000 and never got them back, and nor did the one after a restart. We found four causes:
   - The socket's reader paused after every 160 packets, as suits a downloader, and then waited behind 200 handshakes for a core. Half of all datagrams were dropped, heartbeats included.
-  - Newcomers were let in by the length of the run queue alone, though most of their cost comes later. Now there is also a pace of 200 a second for each core.
+  - Newcomers were let in by the length of the run queue alone, though most of their cost comes later. Now there is also a pace of 250 a second for each core.
   - A peer that was turned away was woken by its own second stream's dial, and so tried twice as often.
   - During a collection, a goroutine that allocates pays for 64 kB of marking in advance. The 6,000 readers of TCP connections would so pay for nearly all of it, and such assists did two thirds of the marking. Now each message has a new goroutine, whose credit is returned when it exits.

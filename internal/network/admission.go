@@ -35,7 +35,7 @@ const (
 	mostRunnable = 200
 	// Most of what a newcomer costs comes after it is let in, so over crowdConns their rate is limited too.
 	crowdConns        = 10_000
-	newcomersPerCoreS = 200
+	newcomersPerCoreS = 250
 )
 
 // admission implements [transport.Admission].
