@@ -142,7 +142,7 @@ func (v *view) stale() bool { return v.followed && v.model.changed > v.toldAt }
 // tellInPassing adds news to a message that is going to a neighbour anyway.
 func (g *gossip) tellInPassing(n *neighbour) {
 	for _, v := range n.views {
-		if v.stale() && g.now.since(v.toldAt) > g.BeatS {
+		if v.stale() && g.now.since(v.toldAt) > g.PassingS {
 			g.tell(n, v)
 		}
 	}

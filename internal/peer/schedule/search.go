@@ -13,8 +13,8 @@ import (
 const (
 	firstRetryS = 0.5
 	lastRetryS  = 8.0
-	// lookupsPerDial is how many lookups cost about as much as one connection.
-	lookupsPerDial = 3
+	// lookupsPerDial is how many lookups are allowed for each dial. They cost far less.
+	lookupsPerDial = 7
 )
 
 // search is what is known of a want's sources beyond the neighbours.
