@@ -66,6 +66,12 @@ On the small set, the final design without helpers gives 1.92, without spreading
 `donor-exodus` then gave 90 s against the old scheduler's 47. Its 600 donors are idle and each holds a hundredth of the model, so a chat needs ten dials a second, and was allowed 1.5.
 Dials to idle holders are no longer rationed; in a crowd there are none. On six reduced swarms of that kind the margin went from 17.8 to 14.6 s, where the old scheduler's is 13.0.
 
+## What it costs the processor
+
+In the lab, side by side on a busy machine, a cut-down `launch-small` took 569 µs for each chunk against the old scheduler's 439. The old `launch-night` left 32 cores little to spare, so that matters.
+Handshakes were a quarter of it, and the rest follows the number of messages. We lengthened batches from 0.035 to 0.06 s, halved the news that rides along, and cut the rationed dials from 1.5 to 0.6 a second.
+That is 13% fewer messages. The small set went from 1.74 to 1.75, and the margin of `launch-small` at a quarter of its size from 17.6 to 18.9 s.
+
 ## Wrong guesses
 
 - **That first copies should go to fast uplinks, whoever is late.** With a slow seed, chats on slow uplinks then waited two minutes for slices that only they wanted.

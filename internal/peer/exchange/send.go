@@ -59,34 +59,39 @@ func (l *link) wakeWriter() bool {
 	return true
 }
 
-// next takes all the waiting messages, or if there are none, one batch. If it returns false, the writer must end.
-func (l *link) next() (messages []wire.Message, b batch, ok bool) {
+// next takes all the waiting messages, and one batch unless those are to go ahead of it. If it returns false, the writer must end.
+//
+// A network that paces lets a small write skip its queue, so there every message is worth a write of its own.
+// Elsewhere news is not, and a write costs more than the chunks in it.
+func (l *link) next(paced bool) (messages []wire.Message, b *batch, ok bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	switch {
-	case len(l.messages) > 0:
-		messages, l.messages = l.messages, nil
-	case len(l.batches) > 0:
-		b = l.batches[0]
+	messages, l.messages = l.messages, nil
+	urgent := slices.ContainsFunc(messages, func(m wire.Message) bool { return paced || m.Kind() != wire.KindHave })
+	if len(l.batches) > 0 && !urgent {
+		b = new(l.batches[0])
 		l.batches = slices.Delete(l.batches, 0, 1)
-	default:
-		l.writing = false
 	}
+	l.writing = len(messages) > 0 || b != nil
 	return messages, b, l.writing
 }
 
-// write sends until nothing is waiting. Control messages go first, and never
-// in one write with chunks: the network lets a small write skip its queue.
+// write sends until nothing is waiting. Control messages go first.
 func (l *link) write() {
 	buf := l.x.buffers.Get().(*[]byte)
 	defer l.x.buffers.Put(buf)
-	for messages, b, ok := l.next(); ok; messages, b, ok = l.next() {
+	for {
+		paced := l.x.cfg.Host.Rates().UpBytesPerS > 0
+		messages, b, ok := l.next(paced)
+		if !ok {
+			return
+		}
 		*buf = (*buf)[:0]
 		for _, m := range messages {
 			*buf = wire.Append(*buf, m)
 		}
-		if len(messages) == 0 {
-			*buf = l.appendBatch(*buf, b)
+		if b != nil {
+			*buf = l.appendBatch(*buf, *b)
 		}
 		if len(*buf) == 0 {
 			continue
@@ -96,7 +101,7 @@ func (l *link) write() {
 			l.close() // the reader reports it
 			return
 		}
-		if len(messages) == 0 && l.x.cfg.Host.Rates().UpBytesPerS > 0 {
+		if b != nil && l.x.cfg.Host.Rates().UpBytesPerS > 0 {
 			l.report(func() { l.x.sched.Written(l.id) })
 		}
 	}
