@@ -72,6 +72,12 @@ In the lab, side by side on a busy machine, a cut-down `launch-small` took 569 Â
 Handshakes were a quarter of it, and the rest follows the number of messages. We lengthened batches from 0.035 to 0.06 s, halved the news that rides along, and cut the rationed dials from 1.5 to 0.6 a second.
 That is 13% fewer messages. The small set went from 1.74 to 1.75, and the margin of `launch-small` at a quarter of its size from 17.6 to 18.9 s.
 
+## Where the simulation misled us
+
+On that cut-down run the lab gave 51 and 62 s on two seeds, where the old scheduler gave 50 and 54, although the simulation had the new one well ahead. Two things exist only in the lab.
+Its donors fill up over unlimited links, and then believed in absurd speeds: each was everyone's best helper, and had no limit to its stake. And its chunks are a thousandth of the usual size, which a donor with no wants did not know.
+We had dropped the old rule that measures a link afresh for the first chat, because no sweep could show what it was for. With it back, and the chunk size taken from the model, the same seeds gave 40 and 56 s.
+
 ## Wrong guesses
 
 - **That first copies should go to fast uplinks, whoever is late.** With a slow seed, chats on slow uplinks then waited two minutes for slices that only they wanted.

@@ -58,6 +58,10 @@ func (h *helper) wished(n *neighbour, wish *wire.Wish) {
 	if m == nil || h.role == wire.Seed || h.NoHelp {
 		return
 	}
+	if h.role == wire.Donor && h.now.since(h.wishedAt) > afreshS {
+		h.download.link.forget()
+		h.download.link.bytes = 0
+	}
 	v := n.viewOrNew(m)
 	v.wish, v.wishedAt, h.wishedAt = wish, h.now, h.now
 	if len(wish.Needed) > 0 || h.now.since(h.helped) > h.QuickBeatS {

@@ -54,6 +54,9 @@ func (s *state) model(id manifest.ModelID) *model {
 			m.held.add(i)
 		}
 	}
+	if len(s.models) == 0 {
+		s.chunkBytes = m.chunkBytes
+	}
 	s.models = append(s.models, m)
 	return m
 }

@@ -63,6 +63,10 @@ type lap struct {
 	bytes float64
 }
 
+// afreshS without a chat, what is known of a link comes from copying long ago, perhaps over another network.
+// Believing too much would cost chats their first seconds, so it is measured afresh.
+const afreshS = 600.0
+
 // shortLapS is the least that a lap is timed as. The laps are 2, 4, 8... times as long.
 const shortLapS = 0.125
 
@@ -84,6 +88,9 @@ func (g *gauge) add(now, began instant, bytes float64) {
 	}
 	g.observe(bytes, now.since(began))
 }
+
+// forget starts measuring afresh.
+func (g *gauge) forget() { *g = newGauge(g.errorS) }
 
 func (g *gauge) observe(bytes, seconds float64) {
 	g.peak = max(g.peak, bytes/(max(seconds, shortLapS)+g.errorS))

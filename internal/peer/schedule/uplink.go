@@ -37,6 +37,7 @@ type uplink struct {
 	leaptTo  float64 // the capacity after that leap
 	rttS     float64 // typical of the receivers
 	lagS     float64 // that receipts have lately taken beyond it, however idle the link; a seed's only
+	chatted  instant // when a chat was last served
 	landed   int     // chunks, ever
 	pacedAt  float64 // the transport's bytes a second, or zero if it does not pace
 	busy     meter   // seconds for which chats' asks waited
@@ -112,6 +113,15 @@ func (u *uplink) discount(f *flight) {
 		f.payer.held.add(u.now, held)
 		u.held.add(u.now, held)
 	}
+}
+
+// servesChat notes that a chat has asked for something.
+func (u *uplink) servesChat() {
+	if u.now.since(u.chatted) > afreshS {
+		u.gauge.forget()
+		u.proven, u.leaptTo, u.landed = false, 0, 0
+	}
+	u.chatted = u.now
 }
 
 func (u *uplink) launch(n *neighbour, chunks int, bytes float64) {
@@ -201,10 +211,14 @@ func (u *uplink) load() float64 { return min(1, u.busy.rate(u.now)) }
 // estimate returns the capacity to tell others of, or zero if nothing has been sent.
 // Until it is proven, it errs on the high side, so that it is put to the test.
 func (u *uplink) estimate() float64 {
-	if u.proven || u.peak == 0 {
+	switch {
+	case u.now.since(u.chatted) > afreshS:
+		return min(u.peak, 2*u.ordinary())
+	case u.proven || u.peak == 0:
 		return u.peak
+	default:
+		return max(1.5*u.peak, u.ordinary())
 	}
-	return max(1.5*u.peak, u.ordinary())
 }
 
 func (u *uplink) report() (upBytesPerS int64, load float64) { return int64(u.estimate()), u.load() }

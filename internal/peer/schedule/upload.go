@@ -117,6 +117,9 @@ func (u *uploader) enqueue(n *neighbour, a wire.Ask) {
 		}
 		n.queue = append(n.queue, q)
 		u.shares.activate(n, q.Class)
+		if q.Class == wire.ClassDemand || q.Class == wire.ClassPrefetch {
+			u.link.servesChat()
+		}
 	}
 }
 
