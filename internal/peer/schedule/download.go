@@ -22,6 +22,8 @@ type downloader struct {
 	offset float64
 	luck   uint32
 
+	fed [classes]instant // when a claimed want of each class last got a chunk, or a chat began to wait
+
 	planned, nextPlan instant
 	webTrial          webTrial
 	// These are from the last plan, and are about the wants that a chat awaits.

@@ -36,7 +36,7 @@ func (s *Scheduler) Want(ref manifest.Ref, class wire.Class) bool {
 	}
 	w.claims[class]++
 	if class == wire.ClassDemand {
-		m.reached, d.turn.fed = ref.Index, s.now
+		m.reached, d.fed[class] = ref.Index, s.now
 	}
 	d.classify(w)
 	d.nextPlan = s.now
@@ -282,8 +282,8 @@ func (s *Scheduler) Arrived(from wire.PeerID, ref manifest.Ref, chunks manifest.
 func (s *Scheduler) keep(w *want, chunks manifest.ChunkSet) {
 	d := s.download
 	bytes := w.bytes(chunks.Intersect(w.missing()))
-	if w.awaited() {
-		d.turn.fed = s.now
+	if w.claimed() {
+		d.fed[w.class] = s.now
 	}
 	if w.class != wire.ClassExtra {
 		d.link.needed.add(s.now, bytes)

@@ -151,9 +151,10 @@ func (d *downloader) survey(w *want) {
 	w.finishS = soonestS + takesS(w.bytes(missing), supply)
 }
 
-// stuck reports whether a want has had no chunk for stuckS, and is not just waiting its turn behind the rest of a chat's.
+// stuck reports whether a want has had no chunk for stuckS, and is not just waiting its turn behind the rest of a chat's or a pull's.
 func (d *downloader) stuck(w *want) bool {
-	return w.idleS(d.now) > stuckS && (!w.awaited() || d.now.since(d.turn.fed) > d.StalledS)
+	queues := w.awaited() || (w.class == wire.ClassPrefetch && w.asked.Empty())
+	return w.idleS(d.now) > stuckS && !(queues && d.now.since(d.fed[w.class]) < d.StalledS)
 }
 
 // usesSeed reports whether a seed with that uplink is a source of a want. It is the only way in

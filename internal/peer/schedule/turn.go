@@ -1,6 +1,10 @@
 package schedule
 
-import "time"
+import (
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
 
 // Cause is what a waiting chat is waiting for.
 type Cause uint8
@@ -37,7 +41,6 @@ type turn struct {
 	bytes    float64 // that it has fetched and needs
 	earlier  float64 // the same for all earlier turns
 	capacity float64 // the most that the downlink has shown in it
-	fed      instant // when it last got a chunk that it awaited, or began to wait
 
 	cause Cause
 	waits [Causes]Wait // since the node started
@@ -61,7 +64,7 @@ func (d *downloader) urgencyS() float64 {
 	}
 	t.capacity = max(t.capacity, d.link.peak, 1)
 	urgencyS := max(0, t.waitedS-t.bytes/t.capacity) * min(d.ShortTurnBoost, (t.earlier+t.bytes+1)/(t.bytes+1))
-	if overS := d.now.since(t.fed) - starvedS; overS > 0 && d.wants.awaited > 0 {
+	if overS := d.now.since(d.fed[wire.ClassDemand]) - starvedS; overS > 0 && d.wants.awaited > 0 {
 		urgencyS += overS * overS
 	}
 	return urgencyS
