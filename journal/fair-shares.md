@@ -16,6 +16,19 @@ everyone behind it: p99 excess was 86 s, and 54 s with the last rule and the oth
 
 A network is charged for the time that its chunks spend in the window, so one that acknowledges nothing pays for the room that it takes. The least charge is that of a prompt flight, so receipts sent early do not make chunks free.
 
+Networks that acknowledge nothing kept the window for two seconds whenever it had room, which slowed an honest chat tenfold. A light network may now pass a window that they hold.
+A network is also heavy only if it has half as much as the heaviest, so one liar leaves an honest chat a third.
+
+With real nodes, 250 hostile identities on four networks and the seed as the only source (`make hostile`; one run each, on a busy machine), an honest chat took this many times as long as beside four honest networks. The bar is 1.5.
+
+| attack | slowdown |
+|---|---|
+| claim to be late | 2.0 |
+| acknowledge early | 3.5 |
+| read nothing and redial | 1.5 |
+| send unasked chunks | 0.4; before such chunks ended the connection, a chat failed |
+| the other six | under 0.4 |
+
 An honest newcomer can wait as long as the crowd is late, which may be more than its patience. One simulated swarm failed four turns so. A chat that has had no chunk for 15 s therefore claims more and more.
 
 **What this does not stop.** An attacker with two heavy networks and two light ones stays under the 60%. So does one with many networks. An honest chat then has its floor, and what it gains by claiming more as it starves.

@@ -139,10 +139,10 @@ func (g *gossip) mostUrgent() (best *neighbour, bestView *view, bestS float64) {
 
 func (v *view) stale() bool { return v.followed && v.model.changed > v.toldAt }
 
-// tellInPassing adds news to a message that is going to a neighbour anyway.
+// tellInPassing adds news to a message that is going to a neighbour anyway, at most every other beat.
 func (g *gossip) tellInPassing(n *neighbour) {
 	for _, v := range n.views {
-		if v.stale() && g.now.since(v.toldAt) > g.PassingS {
+		if v.stale() && g.now.since(v.toldAt) > 2*g.BeatS {
 			g.tell(n, v)
 		}
 	}

@@ -68,8 +68,6 @@ type Tuning struct {
 	Scouts int
 	// NewsPerS bounds the messages that carry nothing but news of chunks.
 	NewsPerS float64
-	// PassingS is how often news may ride along with other messages to one neighbour.
-	PassingS float64
 
 	// Helping.
 
@@ -99,7 +97,7 @@ func DefaultTuning() Tuning {
 		BatchS: 0.06, WindowTrips: 1.5, WindowS: 0.18, StartGain: 2, PacedWindows: 2,
 		RepairShare: 0.25, LeastShare: 0.03, HeavyShare: 1.0 / 6, HeavyTotal: 0.6, HeavyGapS: 30, ScarceS: 25, SpreaderS: 8, ReferS: 1,
 
-		DialsPerS: 0.6, BurstS: 50, MeshSize: 24, Scouts: 4, NewsPerS: 12, PassingS: 0.5,
+		DialsPerS: 0.6, BurstS: 50, MeshSize: 24, Scouts: 4, NewsPerS: 12,
 
 		Helpers: 6, WishS: 1, RelayS: 1, SpreadWishes: 3, StakeS: 2, BusyLoad: 0.7,
 	}

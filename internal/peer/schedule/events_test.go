@@ -1,0 +1,101 @@
+package schedule
+
+import (
+	"math/rand/v2"
+	"net/netip"
+	"testing"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// lone is a donor with one model, of which it has the even slices, and one neighbour.
+type lone struct {
+	*Scheduler
+	clock    time.Time
+	uploaded uint64
+	hungUp   bool
+}
+
+const loneChunks, loneChunkBytes = 40, 100
+
+var other = wire.PeerID{1}
+
+func newLone() *lone {
+	l := &lone{clock: time.Unix(1e9, 0)}
+	l.Scheduler = New(Config{Effects: loneWorld{l}, Facts: loneWorld{l}, Rand: rand.New(rand.NewPCG(1, 2)), Tuning: DefaultTuning()}, l.clock)
+	l.Connected(other, netip.MustParsePrefix("192.0.2.0/24"))
+	return l
+}
+
+func (l *lone) pass(d time.Duration) {
+	l.Act()
+	l.clock = l.clock.Add(d)
+	l.At(l.clock)
+}
+
+type loneWorld struct{ *lone }
+
+func (w loneWorld) Upload(_ wire.PeerID, a wire.Ask, _ int) { w.uploaded += uint64(a.Chunks.Len()) }
+func (w loneWorld) HangUp(wire.PeerID)                      { w.hungUp = true }
+
+func (loneWorld) Send(wire.PeerID, wire.Message)    {}
+func (loneWorld) Dial(wire.Peer, bool)              {}
+func (loneWorld) Lookup([]manifest.Ref, wire.Class) {}
+func (loneWorld) Forget(manifest.Ref)               {}
+func (loneWorld) Discover(manifest.ModelID, int)    {}
+func (loneWorld) Self() wire.Peer                   { return wire.Peer{Role: wire.Donor} }
+func (loneWorld) Slices(manifest.ModelID) int       { return 64 }
+func (loneWorld) Has(ref manifest.Ref) bool         { return ref.Index%2 == 0 }
+func (loneWorld) Fits(int64) bool                   { return true }
+func (loneWorld) IsSeed(wire.PeerID) bool           { return false }
+func (loneWorld) Reaches(wire.Peer) bool            { return true }
+func (loneWorld) PacedBytesPerS() float64           { return 0 }
+
+func (loneWorld) Slice(manifest.Ref) manifest.Slice {
+	return manifest.Slice{Bytes: loneChunks * loneChunkBytes, ChunkBytes: loneChunkBytes}
+}
+
+func TestChunksThatAnswerNoAskEndTheConnection(t *testing.T) {
+	wanted, unasked := manifest.Ref{Index: 1}, manifest.Ref{Index: 3}
+	for name, cancelled := range map[string]bool{"of another slice": false, "of a cancelled ask": true} {
+		t.Run(name, func(t *testing.T) {
+			l := newLone()
+			l.Want(wanted, wire.ClassDemand)
+			l.Receive(other, &wire.Have{Whole: []uint32{wanted.Index}})
+			l.pass(time.Millisecond)
+			sent := unasked
+			if cancelled {
+				l.Unwant(wanted, wire.ClassDemand)
+				sent = wanted
+			}
+			l.Arrived(other, sent, manifest.ChunkRange(0, 1), 0, false)
+			if l.hungUp == cancelled {
+				t.Errorf("hung up: %v", l.hungUp)
+			}
+		})
+	}
+}
+
+func TestSpeedShownOnlyInCopyingIsNotPromisedToChats(t *testing.T) {
+	l := newLone()
+	ask := func(class wire.Class) {
+		l.Receive(other, &wire.Request{Received: l.uploaded, Batch: mostBatch, Asks: []wire.Ask{{Chunks: manifest.ChunkRange(0, loneChunks), Class: class}}})
+		l.pass(time.Millisecond)
+	}
+	for range 3000 {
+		ask(wire.ClassExtra)
+	}
+	const most = 100 * loneChunkBytes
+	if measured := l.Stats().UpCapacityBytesPerS; measured < 10*most {
+		t.Fatalf("copying ran at only %d bytes a second", measured)
+	}
+	if promised, _ := l.Load(); promised > most {
+		t.Errorf("after copying, it promises %d bytes a second", promised)
+	}
+	ask(wire.ClassDemand)
+	if promised, _ := l.Load(); promised > most {
+		t.Errorf("when a chat first asks, it promises %d bytes a second", promised)
+	}
+}
