@@ -47,6 +47,24 @@ These are bare transports (`go run ./lab/household`), one run each, on virtual m
 The governor alone makes a node polite, and does nothing for loss. The fork won. Only package `transport` may import it, and the linter checks that.
 What we need of it is one call, `SetCongestionControl`, and `window.go`. TCP under the governor remains, for where UDP is blocked.
 
+## The trade-off: what clocks the scheduler
+
+The new scheduler first sized its upload window by the rate that it measured from receipts, as it must on emulated links. On kernel links its seed then sent 140 to 160 Mbit/s of 200.
+We suspected our own allowances, but without them it was worse: on `home-links` a p99 excess of 125 s against 112, and on slow downlinks 8% of packets met a full queue against 0.2%.
+The window was the limit. There are two ways to let the governor size it, and we built both. Each cell is one run: p99 and mean excess in seconds. The last column is `forty-machines` at `scale: 1`, whose downlinks are slow.
+
+| a batch leaves the window | the window holds | `home-links` 101 | 102 | 103 | slow downlinks |
+|---|---|---|---|---|---|
+| when it has been written | 0.1 s of the governor's rate | 85, 40 | 95, 44 | 87, 39 | 43, 14 |
+| | 0.25 s | 84, 36 | 80, 38 | 89, 45 | 27, 12 |
+| | 0.5 s | 108, 52 | 94, 41 | 103, 56 | 67, 26 |
+| when its receipt comes (76e0809) | 1.5 round trips and 0.05 s | 73, 36 | 73, 36 | 88, 42 | 56, 25 |
+| | and 0.1 s | 81, 36 | 77, 36 | 83, 42 | 43, 17 |
+| | and 0.18 s | 99, 49 | 87, 40 | 89, 43 | 48, 18 |
+
+At their best the two are level: the four p99s add up to 280 and 284 s. We kept the first, at 0.2 s, because it does not depend on what receivers say, and did better where they are slow.
+Either way a window that is too large costs more than one that is too small, since the seed then commits early, and sends more chunks twice.
+
 ## What went wrong on the way
 
 - **We expected acknowledgements to be the trouble on 300/10.** They took 5 to 7 Mbit/s in the spike. Letting packets gather for 2 ms before QUIC reads them raised the upload
@@ -60,6 +78,45 @@ What we need of it is one call, `SetCongestionControl`, and `window.go`. TCP und
 - **Slow senders' own queues passed for ours.** Six peers that each kept 10 ms in their uplinks held a 150 Mbit/s downlink to 70. Each probe now says how much of the delay is the sender's.
 - **Two collapses were the benchmark's:** its downloader drifted to asking one peer for everything, and its uploader did not read while it wrote, so that probes over TCP waited.
 
+## Results
+
+These are of the whole program at c5688f2, with default settings and cubic, on virtual machines of 8 cores whose processors vary.
+
+p99 excess in seconds, from `kestrel-lab run FILE --links kernel --seed N`. No turn was wrong or failed. We did not run libtorrent on `home-links`.
+
+| | 101 | 102 | 103 | 104 | 105 | 106 | the sum, over that of `true-size` | bar |
+|---|---|---|---|---|---|---|---|---|
+| `true-size` | 84 | 76 | 97 | 70 | 75 | 67 | | |
+| `home-links` | 86 | 84 | 86 | 76 | 88 | 65 | 1.04 | 1.15 |
+| the same at 2% loss | 101 | 99 | 89 | 90 | 90 | 80 | 1.17 | 1.4 |
+| libtorrent on `true-size` | 202 | 196 | 194 | 191 | 204 | 183 | `home-links` takes 0.41 of it | 0.5 |
+
+Single links, from `go run ./lab/household -program bin/kestrel -seconds 30`. Each is one run, and includes the dial and the ramp.
+
+| | | bar |
+|---|---|---|
+| a 20 MB slice from one peer of 100 Mbit/s at 2% loss, dialled and punched | 2.6 and 2.9 s (3.2 and 3.6 on a busy machine, with an earlier scheduler) | 3 |
+| the same through a tracker, which relays 50 Mbit/s and is the last resort | 14 s, of which 10 pass before it is tried | |
+| added to a call, p50 and p95: uploading, downloading, both | 12 and 18 ms; 11 and 18; 23 and 60 | 25 and 80 |
+| the same without UDP; when the link halves; when it triples | 12 and 18; 13 and 25; 13 and 19 | 25 and 80 |
+| the call's packets lost with a 10 ms buffer, uploading and downloading | 0.9 and 0.1% | 2 |
+| of an idle uplink of 20 Mbit/s, and of 500 | 95 and 94% | 90 |
+| a housemate's upload gets | 94%, but 9% with a 10 ms buffer | 80 |
+| on 300/10, down and up | 269 and 8.4 Mbit/s | 260 and 2 |
+| a gigabit, down and up | 948 and 939 Mbit/s, on 1.3 and 0.8 cores | 2 cores |
+| ten senders of 20 Mbit/s each | 152 Mbit/s, where the bare transport gets 192. We did not find why | 180, our own |
+
+**On 41 separate virtual machines:** one ran `kestrel host`, 16 `donate --disk 500MB` and 24 `serve`, with a new model of 67 slices of 20 MB. Chatters arrived over 30 s and took two turns each.
+Twelve machines were behind nftables cone NAT and four behind symmetric NAT. Links were 50/10, 100/25 and 200/200 Mbit/s with 250 ms buffers, a round trip of 60 ms and 0.5% loss each way.
+Each line is one run, and the machines' tunnels and processors vary. These are stalls, which include what a chatter's own downlink costs. Every finished reply was right.
+
+| stall, in seconds | first turns, p50 | worst | second turns, p50 | worst | added delay in use, p50 and p95 | the seed's 200 Mbit/s |
+|---|---|---|---|---|---|---|
+| a123d0f on cubic, stopped after 270 s | 247 | 9 of 24 unfinished | | 21 of 24 unfinished | 1, 31 ms | 77 |
+| a123d0f with BBR everywhere, on another set of machines | 86 | 124 | 10 | 34 | 4, 111 ms | |
+| the governor, while the scheduler still measured its own rate, on that other set | 95 | 140 | 9 | one unfinished after 170 s | 3, 39 ms | |
+| **c5688f2 on cubic** | **54** | **111** | **6.5** | **15** | 7, 58 ms | 188 |
+
 ## What it does not do
 
 - Where UDP is blocked, loss still cripples a connection, unless the sender is Linux with BBR.
@@ -67,4 +124,4 @@ What we need of it is one call, `SetCongestionControl`, and `window.go`. TCP und
 - A policer, which drops packets without queueing them, is answered only at 10% loss.
 - A node's first transfer overshoots once, by about 100 ms for half a second.
 - A donor and its owner's chatter share one governor, but two programs in one home have one each. They aim at the same queue, and nothing makes them share it evenly.
-- It has run only on Linux.
+- Everything here was measured on Linux.
