@@ -32,6 +32,23 @@ func (a *app) daemonFlags(cmd *cobra.Command, usualHTTP string) {
 	flags.StringVar(&a.apiKey, "api-key", "", "require this `key` there, as is needed beyond loopback")
 	settings.Declare(flags, "http", "api-key")
 	a.jsonFlag(cmd)
+	cmd.PreRunE = func(*cobra.Command, []string) error { return a.checkHTTP() }
+}
+
+// checkHTTP refuses a bad --http before a node has started and written to the data folder.
+func (a *app) checkHTTP() error {
+	if a.httpAddr == "" {
+		return nil
+	}
+	_, err := endpoint.Resolve(a.httpAddr, a.access())
+	if errors.Is(err, endpoint.ErrNeedsKey) {
+		return fmt.Errorf("%w; give one with --api-key", err)
+	}
+	return err
+}
+
+func (a *app) access() endpoint.Access {
+	return endpoint.Access{Key: a.apiKey, Origins: strings.Fields(strings.ReplaceAll(a.origins, ",", " "))}
 }
 
 // site is what every process that stays up shows its owner: a page, metrics and health.
@@ -44,13 +61,9 @@ func site(page http.Handler, nodes monitor.Nodes) *http.ServeMux {
 
 // listenHTTP opens a process's endpoint for its owner.
 func (a *app) listenHTTP(usual string, handler http.Handler) (*endpoint.Server, error) {
-	access := endpoint.Access{Key: a.apiKey, Origins: strings.Fields(strings.ReplaceAll(a.origins, ",", " "))}
+	access := a.access()
 	if a.httpAddr != "" {
-		server, err := endpoint.Listen(a.httpAddr, access, handler)
-		if errors.Is(err, endpoint.ErrNeedsKey) {
-			err = fmt.Errorf("%w; give one with --api-key", err)
-		}
-		return server, err
+		return endpoint.Listen(a.httpAddr, access, handler)
 	}
 	if server, err := endpoint.Listen(usual, access, handler); err == nil {
 		return server, nil

@@ -26,16 +26,27 @@ type Server struct {
 	url  string
 }
 
-// Listen serves handler at addr, a host and port, until Close, to those whom access lets in.
-// Without a key, addr must be on loopback.
+// Resolve returns the address that addr, a host and port, names. Without a key, it must be on loopback.
+func Resolve(addr string, access Access) (*net.TCPAddr, error) {
+	resolved, err := net.ResolveTCPAddr("tcp", addr)
+	if err != nil {
+		return nil, fmt.Errorf("cannot serve on %s: %w", addr, err)
+	}
+	if access.Key == "" && !resolved.IP.IsLoopback() {
+		return nil, fmt.Errorf("cannot serve on %s: %w", addr, ErrNeedsKey)
+	}
+	return resolved, nil
+}
+
+// Listen serves handler at addr until Close, to those whom access lets in. It refuses what Resolve refuses.
 func Listen(addr string, access Access, handler http.Handler) (*Server, error) {
-	listener, err := net.Listen("tcp", addr)
+	resolved, err := Resolve(addr, access)
 	if err != nil {
 		return nil, err
 	}
-	if access.Key == "" && !listener.Addr().(*net.TCPAddr).IP.IsLoopback() {
-		listener.Close()
-		return nil, fmt.Errorf("cannot serve on %s: %w", addr, ErrNeedsKey)
+	listener, err := net.ListenTCP("tcp", resolved)
+	if err != nil {
+		return nil, err
 	}
 	// There is no limit on a whole request: a chat can take hours.
 	return serve(listener, &http.Server{Handler: newGuard(access, handler), ReadHeaderTimeout: readTimeout, IdleTimeout: 2 * time.Minute}), nil
