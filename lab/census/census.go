@@ -32,6 +32,7 @@ type Census struct {
 	watched []bool // by slice: it had the promised copies before some death
 	least   int
 	repairs []*Repair
+	sweeps  int // that have ended
 }
 
 type donor struct {

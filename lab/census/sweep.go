@@ -79,6 +79,14 @@ func (c *Census) Sweep() {
 		}
 	}
 	c.recount()
+	c.sweeps++
+}
+
+// Sweeps returns how many sweeps have ended.
+func (c *Census) Sweeps() int {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.sweeps
 }
 
 func (c *Census) beginSweep() (visits []visit) {

@@ -83,7 +83,9 @@ func (s *swarm) join(ctx context.Context, role scenario.Role) error {
 func (s *swarm) atRest() func() bool {
 	donors := slices.ContainsFunc(s.nodes, func(h *host) bool { return h.Early && h.Role == scenario.Donor })
 	most, changedS, shownS := 0.0, s.clock.nowS(), s.clock.nowS()
+	changedSweep := s.census.Sweeps()
 	return func() bool {
+		sweep := s.census.Sweeps()
 		least, made, nowS := enoughCopies, 0.0, s.clock.nowS()
 		for i, m := range s.plan.Scenario.Models {
 			if !m.Published.Timed && donors {
@@ -92,9 +94,11 @@ func (s *swarm) atRest() func() bool {
 			}
 		}
 		if made > most {
-			most, changedS = made, nowS
+			most, changedS, changedSweep = made, nowS, sweep
 		}
-		done := least >= enoughCopies || nowS-changedS > patientS || least >= 3 && nowS-changedS > quietS
+		// On a busy machine one sweep can outlast the patience, so silence counts only once whole sweeps have found nothing new.
+		swept := sweep > changedSweep+1
+		done := least >= enoughCopies || swept && (nowS-changedS > patientS || least >= 3 && nowS-changedS > quietS)
 		if made > 0 && (done || nowS-shownS > progressS) {
 			s.printf("start phase: at least %d copies of each slice after %.0f s", least, nowS)
 			shownS = nowS
