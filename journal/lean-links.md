@@ -9,14 +9,30 @@ of a lookup was 1.3 s. Every peer also reported to every tracker, so a second tr
 
 ## Results
 
-**No bar has yet been shown at full size.** The one full-size run found the faults that are listed at the end. Since they were mended there has been this run, of the real program at about
-half the size on half the cores, on a machine that was busy with other work. The pace for newcomers was 200 a second for each core, and is now 250.
+**The memory goal is met. None of the three bars is.**
 
-| peers | cores allowed | lookups a second | for | p50 | p99 | cores used | peak memory | after a restart with an empty disk |
-|---|---|---|---|---|---|---|---|---|
-| 22,500 | 2 | 2,425 | 30 s | 0.8 ms | 9.8 ms | 1.1 | 814 MB | caught up in 63 s, with 2,808 donors of 2,813, and no order before then |
+On one machine that was busy with other work, with the real program, and the pace for newcomers at 200 a second for each core (`load run -peers 22500 -join 65s -for 30s -restart`, with the tracker held to 2 cores):
 
-Every peer of the load test can be dialled, so it has no calls or circuits.
+| peers | lookups a second | p50 | p99 | cores used | peak memory | after a restart with an empty disk |
+|---|---|---|---|---|---|---|
+| 22,500 | 2,425 | 0.8 ms | 9.8 ms | 1.1 | 814 MB | caught up in 63 s, with 2,808 donors of 2,813, and no order before then |
+
+At full size, on 47 virtual machines, with the present code. Each tracker was pinned to 4 cores. The crowd had 40 addresses, so the limits for one network were lifted (`load tracker -crowding 1000`).
+
+| | outcome |
+|---|---|
+| one tracker, 50,000 peers | It held them in 1.44 GB, on about 2.7 cores. **p99 was 5 s, and a quarter of the lookups failed,** for 80 s after the last had joined; then p99 was 1.1 to 1.8 s, and almost none failed. p99 passed 50 ms at about 13,000 peers, with a burst of orders, and p50 passed 100 ms at 35,000. |
+| the same, restarted with an empty disk | **It did not recover:** after 95 s only 3,600 peers were in. |
+| six trackers, 150,000 peers | **They collapsed** before the crowd was in: lookups began to fail in numbers at 120,000 peers, and then nearly all were dropped. Memory reached 3.6 GB. So the kill showed nothing. |
+
+Both swarms ran at once on the same 40 machines, which had under a tenth of their CPU idle, and all traffic went through tunnels. So these times include the bench's, and we cannot say how much.
+But two faults are the tracker's own:
+
+- **The index's lock is nearly always held:** handling messages took 0.7 s of each second at 50,000, and planning another 0.06. Lookups should run outside it, on samples that are refreshed a few times a second.
+- **Overload feeds itself.** Dropped peers dial again, and turning away tens of thousands is itself dear. After the restart, refusals were a large part of the tracker's work and few handshakes finished. We have not found
+  what keeps it there. The earlier design did come back at this size, in about a minute, though on another bench and without the other queries. Try first: a wait that grows to a minute for a peer that is turned away, and dropping its first packet unanswered.
+
+`make load-test` has not been run at its full size on a machine large enough for it. On 8 cores, before the mends listed below, the crowd starved the tracker. Every peer of the load test can be dialled, so it has no calls or circuits.
 
 ## The options
 
@@ -48,8 +64,8 @@ then need all of them, and none could repair alone.
 - **Moving a pending timer makes the runtime go over all the others.** That was 5% of the tracker's time at 12,000 peers, and 29% of the crowd's.
 - **A busy tracker thought that it had caught up.** While it turned newcomers away its count of donors stood still, which looked like the end of the queue. It now waits until it has stopped doing that.
 - **The first full-size run collapsed,** on 47 virtual machines (3cf465c and a little more). The crowd's machines were themselves saturated, so its times overstate the tracker's part. One tracker held all 50,000 in 1.4 GB and dropped none, but its p99 was
-  between 49 ms and 5 s, mostly about 1 s. Six trackers lost their peers at 130,000 and never got them back, and nor did the one after a restart. We found four causes:
+  between 49 ms and 5 s, mostly about 1 s. Six trackers lost their peers at 130,000 and never got them back, and nor did the one after a restart. We found and mended these four things, which was not enough:
   - The socket's reader paused after every 160 packets, as suits a downloader, and then waited behind 200 handshakes for a core. Half of all datagrams were dropped, heartbeats included.
   - Newcomers were let in by the length of the run queue alone, though most of their cost comes later. Now there is also a pace of 250 a second for each core.
   - A peer that was turned away was woken by its own second stream's dial, and so tried twice as often.
-  - During a collection, a goroutine that allocates pays for 64 kB of marking in advance. The 6,000 readers of TCP connections would so pay for nearly all of it, and such assists did two thirds of the marking. Now each message has a new goroutine, whose credit is returned when it exits.
+  - During a collection, a goroutine that allocates pays for 64 kB of marking in advance. The 6,000 readers of TCP connections would so pay for nearly all of it, and such assists did two thirds of the marking. Now each message has a new goroutine, whose credit is returned when it exits. Assists still did two thirds afterwards, so that guess was wrong or incomplete.
