@@ -44,7 +44,7 @@ func (d *downloader) shuffle(index uint32) float64 { return float64((index+1)*d.
 // offer returns the chunks of a want that a neighbour may be asked for.
 func (d *downloader) offer(n *neighbour, w *want) manifest.ChunkSet {
 	switch {
-	case d.now < n.resting && !w.lastResort:
+	case d.rests(n, w):
 		return manifest.ChunkSet{}
 	case !n.seed:
 		return n.view(w.model).offer(w)

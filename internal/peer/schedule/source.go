@@ -34,6 +34,7 @@ type source struct {
 	tripS            float64 // from an ask to its chunks, less the time that the source held it
 
 	letDowns int     // since its last chunk
+	failed   instant // when the last of those was
 	resting  instant // until then it is asked only as a last resort
 
 	supply   float64 // by the last plan: its rate, allowing for silence
@@ -137,10 +138,17 @@ func (d *downloader) delivered(n *neighbour, w *want, chunks manifest.ChunkSet, 
 
 // letDown rests a source that has refused, stayed silent, or sent what could not be checked.
 func (d *downloader) letDown(n *neighbour) {
+	n.failed = d.now
 	if d.now >= n.resting {
 		n.resting = d.now.plus(math.Ldexp(firstRestS, 2*min(n.letDowns, mostLetDowns-1)))
 		n.letDowns = min(n.letDowns+1, mostLetDowns)
 	}
+}
+
+// rests reports whether a source is not to be asked for a want just now. Even as a last resort it is left
+// alone for a moment, or one that refuses at once would be asked again before any other had a chance.
+func (d *downloader) rests(n *neighbour, w *want) bool {
+	return d.now < n.resting && (!w.lastResort || d.now.since(n.failed) < d.StalledS)
 }
 
 // refused takes a source's word that some chunks will not come.
@@ -162,6 +170,7 @@ func (d *downloader) refused(n *neighbour, w *want, r *wire.Refuse) {
 	}
 	if n.received == 0 {
 		n.letDowns = max(n.letDowns, 2) // one that has delivered before may only have had stale news
+		n.paceBytes, n.paceS = 0, 0     // this was only its own word
 	}
 	d.letDown(n)
 	d.stir(w)
