@@ -1,7 +1,7 @@
 # Fair shares that an honest crowd can afford
 
 **Problem.** An uploader serves the latest chat first, and lateness is the chat's own word. A few networks that claim to be very late can starve everyone else.
-But any guarantee to the others is paid for by the slowest honest turns, because it is uplink that they cannot use to catch up. All figures are simulated.
+But any guarantee to the others is paid for by the slowest honest turns, because it is uplink that they cannot use to catch up. The figures in this first table are simulated.
 
 | rule | cost to honest swarms | against liars |
 |---|---|---|
@@ -19,15 +19,19 @@ A network is charged for the time that its chunks spend in the window, so one th
 Networks that acknowledge nothing kept the window for two seconds whenever it had room, which slowed an honest chat tenfold. A light network may now pass a window that they hold.
 A network is also heavy only if it has half as much as the heaviest, so one liar leaves an honest chat a third.
 
-With real nodes, 250 hostile identities on four networks and the seed as the only source (`make hostile`; one run each, on a busy machine), an honest chat took this many times as long as beside four honest networks. The bar is 1.5.
+With real nodes and 250 hostile identities on four networks (`make hostile`; one run each, on a busy machine), an honest chat took this many times as long as beside four honest networks. The bar is 1.5, and it is missed.
+At a launch the seed is the only source. In a settled swarm donors have the model, and a repair is timed too: it takes 4.4 s beside honest networks.
 
-| attack | slowdown |
-|---|---|
-| claim to be late | 2.0 |
-| acknowledge early | 3.5 |
-| read nothing and redial | 1.5 |
-| send unasked chunks | 0.4; before such chunks ended the connection, a chat failed |
-| the other six | under 0.4 |
+| attack | at a launch | settled | repair |
+|---|---|---|---|
+| claim to be late | 1.4; 2.0 in an earlier run | **5.4** | 12.5 s |
+| acknowledge early | **1.9**; 3.5 in an earlier run | **6.1** | 12.5 s |
+| read nothing and redial | 1.5 | **3.9** | 7.7 s |
+| leave frames unfinished | 0.3 | 1.2 | 5.4 s |
+| send unasked chunks | 0.3; before such chunks ended the connection, a chat failed | 1.2 | 8.0 s |
+
+The other five attacks were run only at a launch, on an earlier commit, and gave under 0.4.
+We think that the settled swarm does worse because honest networks soon have what they want and stop asking, while attackers never do. The slowest chat took 6 to 9 s under those three attacks, in either kind of swarm.
 
 An honest newcomer can wait as long as the crowd is late, which may be more than its patience. One simulated swarm failed four turns so. A chat that has had no chunk for 15 s therefore claims more and more.
 

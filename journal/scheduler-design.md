@@ -66,6 +66,31 @@ On the small set, the final design without helpers gives 1.92, without spreading
 `donor-exodus` then gave 90 s against the old scheduler's 47. Its 600 donors are idle and each holds a hundredth of the model, so a chat needs ten dials a second, and was allowed 1.5.
 Dials to idle holders are no longer rationed; in a crowd there are none. On six reduced swarms of that kind the margin went from 17.8 to 14.6 s, where the old scheduler's is 13.0.
 
+## Each mechanism switched off
+
+This is the change on the small set at 87e5b72, where the ratios are 1.77 and 1.59, with 95% intervals. All rows share one baseline, which looks about 0.025 unlucky.
+
+| without | setting | p99 ratio | mean ratio | failed turns |
+|---|---|---|---|---|
+| helpers | `Helpers=0` | +0.18 ± 0.15 | +0.18 ± 0.12 | 0 |
+| prefetching | `MostGuesses=0` | +0.14 ± 0.10 | +0.24 ± 0.07 | 0 |
+| moving late asks | `HedgeS=1000, LazyHedgeS=1000` | +1.87 ± 1.92 | +1.12 ± 1.02 | 23 |
+| a seed's answering "busy" within a second, with referrals | `ReferS=1000` | +2.91 ± 2.28 | +1.16 ± 0.88 | 8 |
+| the sender's window | `WindowS=10` | +1.35 ± 0.31 | +1.15 ± 0.31 | 0 |
+| spreading | `SpreadWishes=90` | +0.03 ± 0.05 | +0.03 ± 0.03 | 0 |
+| the doubled window at the start | `StartGain=1` | +0.01 ± 0.04 | +0.03 ± 0.02 | 0 |
+| looking up likely slices | `Scouts=0` | −0.01 ± 0.04 | −0.00 ± 0.02 | 0 |
+| the seed's favour to scarce chunks | `ScarceS=0` | −0.02 ± 0.03 | +0.01 ± 0.03 | 0 |
+| and to fast uplinks | `SpreaderS=0` | +0.03 ± 0.07 | +0.04 ± 0.06 | 0 |
+| the boost for short turns | `ShortTurnBoost=1` | −0.04 ± 0.03 | +0.01 ± 0.02 | 0 |
+| sparing the seed | `SeedFactor=1000` | −0.03 ± 0.04 | +0.00 ± 0.02 | 0 |
+| relaying for slow supply | `RelayS=1000` | −0.02 ± 0.03 | −0.01 ± 0.02 | 0 |
+| sending by the clock | `PacedWindows=1` | −0.07 ± 0.05 | −0.03 ± 0.02 | 0 |
+| the curb on heavy networks | `HeavyGapS=100000` | −0.06 ± 0.04 | −0.03 ± 0.02 | 0 |
+| each network's floor | `LeastShare=0.0001` | −0.03 ± 0.04 | −0.03 ± 0.02 | 0 |
+
+Only the first five clearly matter here. Most of the rest were kept for a named scenario in the table above, or against liars. `SeedFactor` and `RelayS` are in neither table's favour, and are the first to try without.
+
 ## What it costs the processor
 
 In the lab, side by side on a busy machine, a cut-down `launch-small` took 569 µs for each chunk against the old scheduler's 439. The old `launch-night` left 32 cores little to spare, so that matters.
@@ -78,6 +103,14 @@ On that cut-down run the lab gave 51 and 62 s on two seeds, where the old schedu
 Its donors fill up over unlimited links, and then believed in absurd speeds: each was everyone's best helper, and had no limit to its stake. And its chunks are a thousandth of the usual size, which a donor with no wants did not know.
 We had dropped the old rule that measures a link afresh for the first chat, because no sweep could show what it was for. With it back, and the chunk size taken from the model, the same seeds gave 40 and 56 s.
 
+Then the whole of `launch-small`, seed 101, ran with both side by side: p99 excess was 27.7 s against the old scheduler's 31.4, and the mean 10.8 against 11.1. A chunk cost 336 µs of CPU against 253.
+
+## A turn that failed
+
+One of 300 drawn swarms, number 80, had a failed turn, and four with packet loss. Each lacked the last chunks of one slice, which several idle neighbours and the seed had.
+A stalled slice may be asked of sources that are resting. A liar refused as busy, and was asked again in the same instant: 3,303 chunks in a minute. No ask was ever old enough to be moved.
+Now a source that has just let us down is left alone for three seconds even then, and loses the speed that was only its own word (114cc5a). The small set stayed at 1.77.
+
 ## Wrong guesses
 
 - **That first copies should go to fast uplinks, whoever is late.** With a slow seed, chats on slow uplinks then waited two minutes for slices that only they wanted.
@@ -89,6 +122,15 @@ We had dropped the old rule that measures a link afresh for the first chat, beca
 - **That background copying was in the way.** Forbidding it changed the ratio by 0.02.
 
 ## What is still slow
+
+| simulated, at 87e5b72 | a123d0f | now | bar |
+|---|---|---|---|
+| Drawn swarms 1–100 and 201–400: p99 ratio, mean ratio | 2.13, 2.00 | 1.79, 1.69 | |
+| Drawn swarms 101–124 | 2.59, 2.17 | 2.03, 1.88 | 1.3, 1.4 |
+| The same with loss: p99 ratio | 3.47 | 2.55 | 1.6 |
+| A fifth of the chatters lie: seconds added to the others' p99 | 26 to 39 | 11 to 19 | 10 |
+
+The old scheduler ran in an earlier revision of the simulation. Over the 300 swarms some things got worse: seed repeats went from 2.3 to 2.5, overfetch from 1.05 to 1.11, and the trackers' share from 0.3 to 0.6%.
 
 The bar was a ratio of 1.3, and [the benchmarks](../docs/benchmarks.md) have where we stand. We see three causes in the worst swarms.
 
