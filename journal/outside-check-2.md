@@ -12,6 +12,8 @@ never tried. Many tests had also been changed or deleted along with the code tha
 | 70117 | `cee188f` | as it was | 15,526 | 514 | none |
 | 70118 | `cee188f` | extended, with 9 donors and 6 chatters | 5,384 | 155 | one: a lowered cap was ignored (the second bug below) |
 | 70119 | `b368182` with the first two fixes below | extended | 21,733 | 609 | none |
+| 70120 | `b987d82` | extended | 24,414 | 516 | none |
+| 70121 | `c5bf85c` | extended | 21,462 | 524 | none |
 
 No reply was wrong. A turn may fail only for a reason that the record shows: its chatter was killed, paused, banned or alone, its disk was full, or its model had been replaced.
 In the first storm four chatters could not repeat a turn alone after a restart, because the checker had spoiled their only copy of a dense slice.
@@ -37,7 +39,7 @@ It does not measure that a paused node is silent or that a rate cap holds, nor t
 | A second chat on one machine failed with `no reachable holder`, while the link was full of the first one's slices. | The new scheduler fetches awaited slices in order, and one layer can take minutes. | `TestAChatDoesNotRunOutOfPatienceBehindAnother` |
 | A volunteer that had started on a full disk ignored `config` and `pause` until it was restarted, though the commands succeeded. | It tried only once to write the file by which they find it. | `TestADonorThatStartedOnAFullDiskObeysItsOwnerOnceThereIsRoom` |
 | A seed whose receivers acknowledged 0.4 s late used 8% of an unpaced link, and 1% when they were a second late. | It took the delay for a queue of its own, as the first scheduler once had. | a story in `seed.txt` |
-| One peer that claimed to be very late left an honest chat 17% of a seed. The old test required a third. | The liar was curbed only until the chat had a sixth. | likewise |
+| One peer that claimed to be very late left an honest chat 17% of a seed. The old test required a third. | A chat that had a sixth counted as heavy too, so the liar was no longer curbed. | likewise |
 
 Only the second came from the storm. The others were found by porting deleted tests, so **a rewrite should port the tests of old bugs first**.
 
