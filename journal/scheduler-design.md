@@ -103,7 +103,14 @@ On that cut-down run the lab gave 51 and 62 s on two seeds, where the old schedu
 Its donors fill up over unlimited links, and then believed in absurd speeds: each was everyone's best helper, and had no limit to its stake. And its chunks are a thousandth of the usual size, which a donor with no wants did not know.
 We had dropped the old rule that measures a link afresh for the first chat, because no sweep could show what it was for. With it back, and the chunk size taken from the model, the same seeds gave 40 and 56 s.
 
-Then the whole of `launch-small`, seed 101, ran with both side by side: p99 excess was 27.7 s against the old scheduler's 31.4, and the mean 10.8 against 11.1. A chunk cost 336 µs of CPU against 253.
+The whole of `launch-small` in the lab gives these p99 excesses, in seconds. **On this scenario, which the old scheduler was tuned on, the new one is no better, and costs a third more CPU for each chunk.**
+
+| seed | 101 | 102 | 103 |
+|---|---|---|---|
+| a123d0f, alone on a machine | 29.5 | 27.5 | 32.5 |
+| 87672ff, which lacks that rule, alternately with it | 35.6 | 45.8 | 61.9 |
+| the old scheduler, on a shared machine | 31.4 | 27.5 | 31.2 |
+| with the rule (d4dbae3 for 101, else 114cc5a), side by side with it | 27.7 | 27.6 | 40.2 |
 
 ## A turn that failed
 
@@ -130,6 +137,7 @@ Now a source that has just let us down is left alone for three seconds even then
 | The same with loss: p99 ratio | 3.47 | 2.55 | 1.6 |
 | A fifth of the chatters lie: seconds added to the others' p99 | 26 to 39 | 11 to 19 | 10 |
 
+At 114cc5a, swarms 101–124 give 2.10 and 1.92, and 2.64 with loss. In the lab they gave 2.24 and 1.95 (f7ec87d), where a123d0f gave 2.63 and 2.15 on 23 of them.
 The old scheduler ran in an earlier revision of the simulation. Over the 300 swarms some things got worse: seed repeats went from 2.3 to 2.5, overfetch from 1.05 to 1.11, and the trackers' share from 0.3 to 0.6%.
 
 The bar was a ratio of 1.3, and [the benchmarks](../docs/benchmarks.md) have where we stand. We see three causes in the worst swarms.
