@@ -159,25 +159,34 @@ func BenchmarkManyMessages(b *testing.B) {
 	}
 }
 
-// BenchmarkHybridsSecondTurn times a turn after a first of about 3,000 tokens. Where the first
-// ends within a batch matters, so it tries several lengths and reports the worst too.
+// BenchmarkHybridsSecondTurn times a turn after a first of about 3,000 tokens, in one message or
+// many. Where the first ends within a batch matters, so it tries several lengths and reports the worst too.
 func BenchmarkHybridsSecondTurn(b *testing.B) {
 	model := fourGB()
 	model.Arch, model.Layers = llamatest.Qwen3Next, 4
 	e := openWeights(b, model.Write(b)).engine(b, automatic(b))
 	chat(b, e, gibberish(1, 3500))
-	for b.Loop() {
-		var shares []float64
-		for tokens := 2800; tokens <= 3300; tokens += 100 {
-			req := gibberish(1, tokens)
-			firstS := float64(tokens) / promptRate(b, e, req)
-			req.Messages = append(req.Messages, ask("", "Because they can.", "Why?").Messages[1:]...)
-			began := time.Now()
-			chat(b, e, req)
-			shares = append(shares, 100*time.Since(began).Seconds()/firstS)
-		}
-		b.ReportMetric(median(shares), "%-of-first")
-		b.ReportMetric(slices.Max(shares), "worst-%-of-first")
+	seconds := func(req engine.Request) float64 {
+		began := time.Now()
+		chat(b, e, req)
+		return time.Since(began).Seconds()
+	}
+	for _, messages := range []int{1, 21} {
+		b.Run("messages="+strconv.Itoa(messages), func(b *testing.B) {
+			var shares []float64
+			for b.Loop() {
+				for tokens := 2800; tokens <= 3300; tokens += 100 {
+					req := gibberish(messages, tokens)
+					seconds(engine.Request{Prompt: "x", MaxTokens: 1}) // so that nothing is reused
+					first := seconds(req)
+					req.Messages = append(req.Messages, ask("", "Because they can.", "Why?").Messages[1:]...)
+					shares = append(shares, 100*seconds(req)/first)
+				}
+			}
+			b.Logf("by length: %.1f", shares)
+			b.ReportMetric(median(shares), "%-of-first")
+			b.ReportMetric(slices.Max(shares), "worst-%-of-first")
+		})
 	}
 }
 

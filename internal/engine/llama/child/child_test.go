@@ -5,6 +5,7 @@ package child
 import (
 	"bytes"
 	"io"
+	"math"
 	"reflect"
 	"runtime/debug"
 	"slices"
@@ -146,14 +147,27 @@ func TestGate(t *testing.T) {
 }
 
 func TestCut(t *testing.T) {
-	prompt := make([]token, 700)
-	prompt[5], prompt[39], prompt[50], prompt[650] = 1, 1, 1, 1
-	var sizes []int
-	for _, b := range cut(prompt, 32, func(t token) bool { return t == 1 }) {
-		sizes = append(sizes, len(b))
-	}
-	if want := []int{40, 512, 99, 49}; !slices.Equal(sizes, want) {
-		t.Errorf("got batches of %v, want %v", sizes, want)
+	for name, test := range map[string]struct {
+		messages  []int // their lengths
+		minTokens int
+		want      []int
+	}{
+		"short messages are joined": {[]int{6, 34, 11, 600, 49}, 32, []int{40, 512, 99, 49}},
+		"a long one ends its batch": {[]int{600, 10, 10}, 384, []int{512, 88, 20}},
+		"a short one need not":      {[]int{300, 300, 10}, 384, []int{512, 98}},
+		"on a GPU":                  {[]int{600, 10, 10}, math.MaxInt, []int{512, 108}},
+	} {
+		var prompt []token
+		for _, length := range test.messages {
+			prompt = append(append(prompt, make([]token, length-1)...), 1)
+		}
+		var sizes []int
+		for _, b := range cut(prompt, test.minTokens, func(t token) bool { return t == 1 }) {
+			sizes = append(sizes, len(b))
+		}
+		if !slices.Equal(sizes, test.want) {
+			t.Errorf("%s: got batches of %v, want %v", name, sizes, test.want)
+		}
 	}
 }
 

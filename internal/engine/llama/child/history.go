@@ -2,7 +2,10 @@
 
 package child
 
-import "slices"
+import (
+	"math"
+	"slices"
+)
 
 // maxBatchTokens is how much of a prompt is evaluated at once.
 const maxBatchTokens = 512
@@ -42,22 +45,27 @@ func (m *model) read(prompt []token, cancelled func() bool) (cached int, err err
 // batches, against how much of it the next turn has to evaluate again.
 func (m *model) minBatchTokens() int {
 	if m.gpu != nil {
-		return maxBatchTokens // a batch takes nearly as long there whatever its size
+		return math.MaxInt // no batch ends early, since it takes nearly as long there whatever its size
 	}
 	return 384
 }
 
-// cut divides a prompt into batches, by preference after control tokens, which
-// is where messages end.
+// cut divides a prompt into batches. One that is not full ends after a control token, which
+// is where messages end, if either the batch or the message has minTokens.
 //
 // The last bits of a logit depend on how the tokens before it were batched. Each
 // cut depends only on the tokens before it, and only whole batches are ever
 // reused, so a reply depends on its conversation and not on earlier chats.
 func cut(prompt []token, minTokens int, isControl func(token) bool) (batches [][]token) {
-	start := 0
+	var batchStart, messageStart int
 	for i, t := range prompt {
-		if n := i + 1 - start; i == len(prompt)-1 || n == maxBatchTokens || (n >= minTokens && isControl(t)) {
-			batches, start = append(batches, prompt[start:i+1]), i+1
+		end, early := i+1, false
+		if isControl(t) {
+			early = end-min(batchStart, messageStart) >= minTokens
+			messageStart = end
+		}
+		if early || end-batchStart == maxBatchTokens || end == len(prompt) {
+			batches, batchStart = append(batches, prompt[batchStart:end]), end
 		}
 	}
 	return batches
