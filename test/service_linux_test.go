@@ -36,7 +36,7 @@ echo "$1" >> "$0.log"
 	}
 
 	service("install")
-	service("install", "--disk", share(1.1))
+	service("install", "--disk", share(1.1), "--llama-dir", "/opt/llama")
 	if len(installed()) != 1 {
 		t.Fatalf("the units are %v", installed())
 	}
@@ -45,6 +45,7 @@ echo "$1" >> "$0.log"
 	calls, err := os.ReadFile(filepath.Join(bin, "systemctl.log"))
 	check(t, err)
 	wantWords(t, string(calls), "enable", "start")
+	wantWords(t, string(unit), "User=root", `"--llama-dir" "/opt/llama"`) // or it would not find the engine
 
 	_, command, _ := strings.Cut(string(unit), "ExecStart=")
 	command, _, _ = strings.Cut(command, "\n")

@@ -1,8 +1,10 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 
 	"github.com/spf13/cobra"
@@ -10,6 +12,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/cli/autostart"
 	"github.com/kestrel-commons/kestrel/internal/cli/settings"
 	"github.com/kestrel-commons/kestrel/internal/durable"
+	"github.com/kestrel-commons/kestrel/internal/engine/llama/libs"
 	"github.com/kestrel-commons/kestrel/internal/httpd/control"
 	"github.com/kestrel-commons/kestrel/internal/node"
 )
@@ -51,6 +54,10 @@ func (a *app) service(command string) autostart.Service {
 	if a.cmd.Flags().Changed("config") {
 		configPath, _ := filepath.Abs(a.configPath)
 		args = append(args, "--config", configPath)
+	}
+	if chosen := cmp.Or(a.engine.dir, os.Getenv(libs.EnvDir)); chosen != "" {
+		engineDir, _ := filepath.Abs(chosen)
+		args = append(args, "--llama-dir", engineDir)
 	}
 	return autostart.Service{Name: autostart.NameFor(command, dataDir), Args: args}
 }

@@ -33,7 +33,8 @@ Description={{Description}}
 
 [Service]
 ExecStart={{Path | cmdEscape}}{{range Arguments}} {{. | cmd}}{{end}}
-Restart=on-failure
+{{if UserName}}User={{UserName}}
+{{end}}Restart=on-failure
 RestartSec=10
 TimeoutStopSec=20
 NoNewPrivileges=yes
@@ -45,8 +46,13 @@ WantedBy=default.target
 func perUser() bool { return runtime.GOOS != "windows" && os.Geteuid() != 0 }
 
 func (s Service) open(program service.Interface) (service.Service, error) {
+	var user string
+	if os.Geteuid() == 0 {
+		user = "root" // without which it would have no $HOME, and not find the engine there
+	}
 	return service.New(program, &service.Config{
 		Name: s.Name, DisplayName: "Kestrel Commons (" + s.Name + ")", Description: "Kestrel Commons", Arguments: s.Args,
+		UserName: user,
 		Option: service.KeyValue{
 			"UserService":   perUser(),
 			"SystemdScript": systemdUnit,
