@@ -59,6 +59,18 @@ func (s *swarm) awaitAnswers(host *network.Host, want bool, nodes ...*daemon) {
 	}
 }
 
+func TestABannedChatterIsToldWhyAsItWaits(t *testing.T) {
+	t.Parallel()
+	s := newSwarm(t)
+	m := s.volunteerAt("127.9.0.1")
+	m.run("show", model)
+	s.operator.run("ban", "127.9.0.1")
+	tty := m.terminal("run", model, "--patience", "10m")
+	tty.await(">>>")
+	tty.press("Hello", "Enter")
+	tty.await("has banned this machine, or its network · still trying")
+}
+
 func TestTheOperatorFindsAndBansANetwork(t *testing.T) {
 	t.Parallel()
 	s := newSwarm(t)

@@ -15,6 +15,7 @@ type Progress struct {
 	ReceivedBytes int64 // since the node started
 	// FirstToken is set while a chat that has had to wait for weights has not begun its reply.
 	FirstToken *estimate.FirstToken
+	ShutOut    string // see Node.ShutOut
 }
 
 // Progress never fails. It takes a context and returns an error so that another process can stand in for the node.
@@ -26,7 +27,17 @@ func (n *Node) Progress(context.Context) (Progress, error) {
 		Peers:         stats.Sources,
 		ReceivedBytes: stats.ReceivedBytes,
 		FirstToken:    n.FirstToken(),
+		ShutOut:       n.ShutOut(),
 	}, nil
+}
+
+// ShutOut says why the trackers will not have this node, or nothing if they will.
+// Fetches carry on regardless, since peers or a web server may still answer.
+func (n *Node) ShutOut() string {
+	if refusal := n.trackers.ShutOut(); refusal != nil {
+		return refusal.Error()
+	}
+	return ""
 }
 
 // backlog counts what pulls still want. The exchange counts only what chats do.

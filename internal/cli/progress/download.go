@@ -69,6 +69,9 @@ func (d *download) String() string {
 		if last.Slices == 0 {
 			return head + " · computing"
 		}
+		if last.ShutOut != "" {
+			return last.ShutOut + " · still trying"
+		}
 		return fmt.Sprintf("%s · looking for a holder for %s · %s", head, Roughly(last.at.Sub(d.stirredAt).Seconds()), tail)
 	}
 

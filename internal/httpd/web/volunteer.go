@@ -45,6 +45,7 @@ type waiting struct {
 	BytesPerS int64 `json:"bytes_per_s"`
 
 	FirstToken *estimate.FirstToken `json:"first_token"`
+	ShutOut    string               `json:"shut_out"`
 }
 
 type donation struct {
@@ -78,7 +79,7 @@ func (s *volunteerState) add(n *node.Node) {
 		used, capBytes := n.Store().Usage()
 		s.Donor = &donation{len(n.Store().List()), used, capBytes}
 	} else {
-		s.Waiting = waiting{stats.AwaitedSlices, stats.AwaitedBytes, stats.Sources, stats.DownBytesPerS, n.FirstToken()}
+		s.Waiting = waiting{stats.AwaitedSlices, stats.AwaitedBytes, stats.Sources, stats.DownBytesPerS, n.FirstToken(), n.ShutOut()}
 	}
 }
 

@@ -127,7 +127,7 @@ function showWaiting({ waiting }) {
     : [`Waiting for ${count(waiting.slices, "slice")}`, bytes(waiting.bytes)];
   if (leftS > 0 && (flowing || (first && waiting.slices === 0))) parts.push(`about ${duration(leftS)}`);
   if (flowing) parts.push(`${bytes(waiting.bytes_per_s)}/s from ${count(waiting.peers, "source")}`);
-  else if (waiting.slices > 0) parts.push("looking for holders");
+  else if (waiting.slices > 0) parts.push(waiting.shut_out || "looking for holders");
   $("#waiting").textContent = first || waiting.slices > 0 ? parts.join(" · ") : "";
   $("#first-token").hidden = !first;
   $("#first-token").value = first?.share ?? 0;
