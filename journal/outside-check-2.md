@@ -46,7 +46,8 @@ Only the second came from the storm. The others were found by porting deleted te
 For the first, the old scheduler gave a chat more patience while its slice waited its turn. That let a neighbour's false offer put off the error, and promise 2 allows only the seed to do so.
 Now a chat that has had no chunk for 20 s goes before the others until it gets one, and its patience stays as it was.
 
-A banned chatter is told of the ban only when its patience runs out, after a minute. That keeps the promise, but is slow.
+A banned chatter was told of the ban only when its patience ran out, after a minute. Now the status line and the chat page say so as soon as it waits.
+The chat itself still lasts out its patience: ending it on a tracker's word would fail turns that a web server, or a ban just lifted, would have let through.
 
 ## The changed tests
 

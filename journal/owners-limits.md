@@ -31,6 +31,14 @@ So the pause is in the network's host, beneath every protocol. It breaks all con
 `pause`, quiet hours, the monthly cap and `--offline` are four reasons for that one state. Under `strace`, a paused donor sent nothing in 12 s, starting 1 s after the command,
 and `run --offline` made no `connect` or `send` call, against 12 without it. A port mapping is still renewed with the router.
 
+## Starting at boot
+
+The test of `service install` uses a stand-in for `systemctl`. We also tried it by hand with systemd 252, in a Debian 12 container booted by `systemd-nspawn`, as root and as an ordinary user.
+Both services started, came back after a reboot with nobody logged in, and were removed by `leave`; the user's was also killed, and was restarted.
+
+That found what the stand-in could not: root's service had no `$HOME`, so it could donate but found no engine to chat with, and both kinds lost `--llama-dir`. Both are mended.
+launchd and Windows's services have never been tried.
+
 ## A wrong guess
 
 A chatter first trimmed its cache to the cap as it started. An existing test then showed that `run --cache 10kB`, which fails as too small, had emptied the cache on the way.

@@ -32,6 +32,19 @@ A prompt of 2,000 tokens in 21 messages, against one message, on one thread by C
 
 We chose 384 for the CPU, the largest for which a turn after 3,000 tokens evaluates under 15% of them again. On a GPU it is 512. The price is that a conversation shorter than that is evaluated whole at each turn.
 
+A hybrid's second turn then took a median 11% of its first, but up to 21%, against an aim of 15%. A long message is cut every 512 tokens, and a tail of under 384 shared its batch with the opening of the reply, so it was read again.
+Those are the last tokens, whose attention costs most: 13% of the tokens took 18% of the time. Now a message of 384 tokens or more ends its batch, however small that leaves it. Short messages are batched as before.
+
+The second turn as a share of the first, for six lengths from 2,800 to 3,300 tokens. `-bench HybridsSecondTurn`, one run of each, on two threads of a busy machine:
+
+| the first turn is | before: median, worst | now |
+|---|---|---|
+| one message | 9.8%, 21.2% | **4.8%, 5.2%** |
+| 21 short messages | 10.5%, 15.2% | 11.7%, 13.1% |
+
+The second row's batches did not change, so its difference is noise, and its worst case is at the aim. A smaller least size would mend that, and miss the aim for prompts of many messages.
+On a GPU no batch ends early, since one that streams experts from RAM takes nearly as long whatever its size.
+
 A hybrid's recurrent layers cannot drop tokens, so it used to start from nothing at every turn. It now saves their state after each batch, and keeps six: the latest, and the others spread out, for an edited conversation.
 
 ## Smaller things

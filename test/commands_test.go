@@ -32,7 +32,8 @@ func TestManagingModels(t *testing.T) {
 			wantLocal := func(after string, want int64) {
 				t.Helper()
 				var shown node.Model
-				if m.query(&shown, "show", model); shown.LocalBytes != want {
+				m.query(&shown, "show", model)
+				if shown.LocalBytes != want {
 					t.Errorf("after %s it has %d bytes, want %d", after, shown.LocalBytes, want)
 				}
 			}

@@ -86,7 +86,8 @@ func TestDonorKilledWhileWriting(t *testing.T) {
 		var reported int
 		eventually(t, "the donor reports more", func() bool { reported = s.reported(); return reported > kept || kept > experts })
 		donor.kill()
-		if kept = len(m.soundSlices(wire.Donor)); kept < reported {
+		kept = len(m.soundSlices(wire.Donor))
+		if kept < reported {
 			t.Fatalf("round %d: it reported %d slices, and has %d", round, reported, kept)
 		}
 		s.awaitCopies(0, 0)
@@ -111,7 +112,8 @@ func TestChatterKilledWhileWriting(t *testing.T) {
 			t.Fatalf("round %d: %q is not the start of %q", round, got, s.want)
 		}
 		had := kept
-		if kept = len(chatter.soundSlices(wire.Chatter)); kept < had {
+		kept = len(chatter.soundSlices(wire.Chatter))
+		if kept < had {
 			t.Fatalf("round %d: %d slices are left of %d", round, kept, had)
 		}
 	}

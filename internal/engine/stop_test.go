@@ -25,7 +25,8 @@ func TestStopper(t *testing.T) {
 			var stopped bool
 			for piece := range strings.SplitSeq(tc.pieces, "|") {
 				text, stopped = s.Feed(piece)
-				if got = append(got, text); stopped {
+				got = append(got, text)
+				if stopped {
 					break
 				}
 			}

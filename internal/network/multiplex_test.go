@@ -24,7 +24,8 @@ func dialSecondStream(t *testing.T, from *Host, tracker wire.Peer) (c Conn) {
 	t.Helper()
 	eventually(t, "a second stream", func() bool {
 		var err error
-		if c, err = from.Dial(t.Context(), tracker, Tracker, DialOptions{}); err != nil {
+		c, err = from.Dial(t.Context(), tracker, Tracker, DialOptions{})
+		if err != nil {
 			return false
 		}
 		if isMultiplexed(c.(*conn).Stream) && roundTrip(c, 100_000) == nil {

@@ -111,11 +111,13 @@ func TestOriginCountsAModelWithoutItsFileAsDamaged(t *testing.T) {
 	want(t, os.Rename(path, moved), nil)
 	o := NewOrigin()
 	defer o.Close()
-	if want(t, o.Set(source), os.ErrNotExist); o.Damaged() != len(samples) {
+	want(t, o.Set(source), os.ErrNotExist)
+	if o.Damaged() != len(samples) {
 		t.Errorf("without the file, %d of %d slices count as damaged", o.Damaged(), len(samples))
 	}
 	want(t, os.Rename(moved, path), nil)
-	if want(t, o.Set(source), nil); o.Damaged() != 0 {
+	want(t, o.Set(source), nil)
+	if o.Damaged() != 0 {
 		t.Errorf("with the file back, %d slices count as damaged", o.Damaged())
 	}
 }
@@ -127,7 +129,8 @@ func TestOriginWithdrawsASliceThatCannotBeRead(t *testing.T) {
 	defer o.Close()
 	want(t, o.Set(source), nil)
 	_, err := o.ReadChunks(samples[0].Slice, 0, 1, nil)
-	if want(t, err, ErrRotten); o.Damaged() != 1 {
+	want(t, err, ErrRotten)
+	if o.Damaged() != 1 {
 		t.Errorf("%d slices count as damaged", o.Damaged())
 	}
 }

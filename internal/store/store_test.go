@@ -272,7 +272,8 @@ func TestOpenFilesAreBoundedAndAllClosed(t *testing.T) {
 		t.Errorf("%d files are open", d.open)
 	}
 	s.Remove(newSample(3*maxHandles - 1).Hash)
-	if s.Close(); d.open != 0 {
+	s.Close()
+	if d.open != 0 {
 		t.Errorf("%d files were left open", d.open)
 	}
 }
@@ -295,12 +296,14 @@ func TestConcurrentUse(t *testing.T) {
 				case 1:
 					s.Abandon(x.Hash)
 				case 2:
-					if err = s.Sync(t.Context()); err == nil {
+					err = s.Sync(t.Context())
+					if err == nil {
 						err = s.Verify(x.Hash)
 					}
 				case 3, 4, 5:
 					var got []byte
-					if got, err = s.Read(x.Slice, nil); err == nil && !bytes.Equal(got, x.data) {
+					got, err = s.Read(x.Slice, nil)
+					if err == nil && !bytes.Equal(got, x.data) {
 						t.Error("read wrong bytes")
 					}
 				default:
@@ -347,7 +350,8 @@ func TestCheckWaitsUntilItsDropsAreHeard(t *testing.T) {
 		heard := false
 		s.Watch(func(Event) { time.Sleep(time.Second); heard = true })
 		want(t, os.Remove(FileOf(dir, x.Slice).Path), nil)
-		if want(t, s.Check(t.Context()), nil); !heard {
+		want(t, s.Check(t.Context()), nil)
+		if !heard {
 			t.Error("Check returned before its watcher had heard")
 		}
 	})

@@ -91,7 +91,8 @@ func TestSuddenClaimIsAuditedAtOnce(t *testing.T) {
 	if !slices.Contains(slices.Collect(a.due(a.now)), chatter.ID) {
 		t.Error("a boastful chatter is not")
 	}
-	if a.noteClaims(a.peer, 3, 1, a.now); !slices.Contains(slices.Collect(a.due(a.now)), a.peer.ID) {
+	a.noteClaims(a.peer, 3, 1, a.now)
+	if !slices.Contains(slices.Collect(a.due(a.now)), a.peer.ID) {
 		t.Error("nor is a donor that claims more than it was told to take")
 	}
 }

@@ -137,7 +137,8 @@ func TestStallerTricklesAndStillAsks(t *testing.T) {
 		ask := &wire.Request{Asks: []wire.Ask{{Chunks: manifest.ChunkRange(0, 1)}}}
 		wire.Write(peer, ask)
 		began, trickle := time.Now(), make([]byte, 10)
-		if io.ReadFull(peer, trickle); time.Since(began) != 10*time.Second {
+		io.ReadFull(peer, trickle)
+		if time.Since(began) != 10*time.Second {
 			t.Errorf("ten bytes took %v", time.Since(began))
 		}
 

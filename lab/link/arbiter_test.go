@@ -80,7 +80,10 @@ func (b *bench) run(d time.Duration, admit func(conn uint64)) {
 			for n, ok := m.notices.pop(); ok; n, ok = m.notices.pop() {
 				if n.kind != admitted {
 					b.arrived[n.conn], b.arrival[n.conn] = n.value, n.due
-				} else if b.admitted[n.conn] = n.due; admit != nil {
+					continue
+				}
+				b.admitted[n.conn] = n.due
+				if admit != nil {
 					admit(n.conn)
 				}
 			}
@@ -247,7 +250,8 @@ func TestFullMailboxLosesNothing(t *testing.T) {
 	b.run(time.Second, nil)
 	b.mailboxes[1].notices.clear()
 	b.mailboxes[1].rung.Store(false)
-	if b.run(tick, nil); b.arrived[1] != 10 {
+	b.run(tick, nil)
+	if b.arrived[1] != 10 {
 		t.Errorf("%d bytes arrived, want 10", b.arrived[1])
 	}
 }

@@ -273,7 +273,8 @@ func TestReportsAreOverheard(t *testing.T) {
 			t.Errorf("after report %d: %v", i, held)
 		}
 	}
-	if s.Start(1); len(must(s.Reported(1))) != 0 {
+	s.Start(1)
+	if len(must(s.Reported(1))) != 0 {
 		t.Error("reports outlived the donor")
 	}
 }

@@ -48,7 +48,8 @@ func (ns *Namespace) inhabit(made chan<- error) {
 		return
 	}
 	err := syscall.Unshare(syscall.CLONE_NEWNET)
-	if made <- err; err != nil {
+	made <- err
+	if err != nil {
 		return
 	}
 	for f := range ns.work {

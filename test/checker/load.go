@@ -54,7 +54,8 @@ func (m *machine) askByCommand(ctx context.Context, t *turn) {
 		args = append(args, "--patience", t.Patience.String())
 	}
 	reply, err := m.run(ctx, args...)
-	if t.Reply = reply; err != nil {
+	t.Reply = reply
+	if err != nil {
 		t.Error = err.Error()
 	}
 }
@@ -96,7 +97,8 @@ func (m *machine) repeatAlone(rng *rand.Rand) {
 	defer m.chatting.Unlock()
 	t := drawTurn(rng)
 	running, restarted := t.repeated(), t.repeated()
-	if m.take(t, m.swarm.full, m.api.askMetered); t.Error != "" {
+	m.take(t, m.swarm.full, m.api.askMetered)
+	if t.Error != "" {
 		return
 	}
 	m.unplug(func() {

@@ -61,7 +61,8 @@ type process struct {
 func (s *swarm) newMachine(name, role string, nat netns.NAT) (_ *machine, err error) {
 	m := &machine{swarm: s, name: name, role: role}
 	if nat == "" {
-		if m.host, err = s.internet.Host(); err != nil {
+		m.host, err = s.internet.Host()
+		if err != nil {
 			return nil, err
 		}
 		m.plug = m.host.Plug
@@ -70,13 +71,15 @@ func (s *swarm) newMachine(name, role string, nat netns.NAT) (_ *machine, err er
 		if err != nil {
 			return nil, err
 		}
-		if m.host, err = router.Host(); err != nil {
+		m.host, err = router.Host()
+		if err != nil {
 			return nil, err
 		}
 		m.plug = router.Plug
 	}
 	m.api = client{&http.Client{Transport: &http.Transport{DialContext: m.dial}}, "http://" + httpAddr}
-	if m.log, err = os.Create(filepath.Join(s.dir, "logs", name+".log")); err != nil {
+	m.log, err = os.Create(filepath.Join(s.dir, "logs", name+".log"))
+	if err != nil {
 		return nil, err
 	}
 	m.drive, err = mountDrive(filepath.Join(s.dir, "disks", name), role)

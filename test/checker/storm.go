@@ -77,7 +77,8 @@ func stormVerb(ctx context.Context, args []string) error {
 }
 
 func storm(ctx context.Context, o *options, recordPath string) (err error) {
-	if o.dir, err = filepath.Abs(o.dir); err != nil {
+	o.dir, err = filepath.Abs(o.dir)
+	if err != nil {
 		return err
 	}
 	disks := filepath.Join(o.dir, "disks")
@@ -96,7 +97,8 @@ func storm(ctx context.Context, o *options, recordPath string) (err error) {
 	s := &swarm{options: o, record: &recorder{out: file}}
 	s.life, s.abort = context.WithCancelCause(ctx)
 	defer s.abort(nil)
-	if s.internet, err = netns.NewInternet(); err != nil {
+	s.internet, err = netns.NewInternet()
+	if err != nil {
 		return err
 	}
 	defer s.internet.Close()

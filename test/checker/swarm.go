@@ -75,7 +75,8 @@ func (s *swarm) build() (err error) {
 	group := func(name, role string, count int, nats []netns.NAT, args ...string) (machines []*machine) {
 		for i := 0; i < count && err == nil; i++ {
 			var m *machine
-			if m, err = s.newMachine(name+strconv.Itoa(i), role, nats[i%len(nats)]); err == nil {
+			m, err = s.newMachine(name+strconv.Itoa(i), role, nats[i%len(nats)])
+			if err == nil {
 				m.args = slices.Clip(append(slices.Clone(args), "--http", httpAddr))
 				machines = append(machines, m)
 			}

@@ -48,7 +48,8 @@ func (s *swarm) watch(ctx context.Context) {
 				continue
 			}
 			began, st := time.Now(), s.ask(i)
-			if s.look(); st.counted() != nil && m.calmFor(grace) {
+			s.look()
+			if st.counted() != nil && m.calmFor(grace) {
 				s.record.add(event{Node: m.name, Began: began, Claim: &claim{Counted: st.counted(), AtMost: s.byCopies(credible)}})
 			}
 		}

@@ -80,7 +80,8 @@ func TestAChildLostBetweenChatsIsReplaced(t *testing.T) {
 			if err := fault(log.pids[0]); err != nil {
 				t.Fatal(err)
 			}
-			if expect(t, e, ask(question), want); len(log.pids) != 2 {
+			expect(t, e, ask(question), want)
+			if len(log.pids) != 2 {
 				t.Errorf("the children were %v; want 2", log.pids)
 			}
 		})

@@ -19,7 +19,8 @@ import (
 func onAGPU(t *testing.T) (cfg llama.Config, device string, variants []llamatest.Model) {
 	cfg, variants = onCPU(t), llamatest.Variants()
 	cfg.CPUOnly = false
-	if device = must(llama.Probe(t.Context(), cfg)); device != theCPU {
+	device = must(llama.Probe(t.Context(), cfg))
+	if device != theCPU {
 		t.Log("chosen automatically:", device)
 		return cfg, device, variants
 	}

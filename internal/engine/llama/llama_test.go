@@ -38,7 +38,8 @@ func TestExpertsAreAskedForWhenPickedAndALayerAtATime(t *testing.T) {
 			t.Errorf("layer %d asked for %v", layer, ask)
 		}
 	}
-	if chat(t, e, req); len(w.asks) != w.Layers() {
+	chat(t, e, req)
+	if len(w.asks) != w.Layers() {
 		t.Errorf("the same chat again asked for %v", w.asks[w.Layers():])
 	}
 }

@@ -49,7 +49,8 @@ func TestWeightsAreIncompressible(t *testing.T) {
 	var packed bytes.Buffer
 	w, _ := flate.NewWriter(&packed, flate.BestCompression)
 	w.Write(weights)
-	if w.Close(); packed.Len() < len(weights) {
+	w.Close()
+	if packed.Len() < len(weights) {
 		t.Errorf("%d bytes compress to %d", len(weights), packed.Len())
 	}
 }

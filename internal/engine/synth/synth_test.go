@@ -63,7 +63,8 @@ func (s *spy) Ready(ask []int) bool {
 
 func (s *spy) Acquire(_ context.Context, ask []int) (func(), error) {
 	ask = slices.Clone(ask)
-	if s.asks = append(s.asks, ask); len(s.asks) == s.failAsk || len(ask) > s.maxAsk {
+	s.asks = append(s.asks, ask)
+	if len(s.asks) == s.failAsk || len(ask) > s.maxAsk {
 		return nil, errNoHolder
 	}
 	if !s.Ready(ask) {
@@ -76,7 +77,8 @@ func (s *spy) Acquire(_ context.Context, ask []int) (func(), error) {
 	}
 	return func() {
 		for _, i := range ask {
-			if s.held[i]--; s.held[i] == 0 {
+			s.held[i]--
+			if s.held[i] == 0 {
 				delete(s.held, i)
 			}
 		}

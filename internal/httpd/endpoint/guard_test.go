@@ -83,7 +83,8 @@ func TestListeningBeyondLoopbackNeedsAKey(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if response.Body.Close(); response.StatusCode != http.StatusUnauthorized {
+	response.Body.Close()
+	if response.StatusCode != http.StatusUnauthorized {
 		t.Errorf("got %s", response.Status)
 	}
 }

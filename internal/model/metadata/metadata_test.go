@@ -35,7 +35,8 @@ func newFixture(t *testing.T) *fixture {
 func (f *fixture) restart() {
 	f.t.Helper()
 	var err error
-	if f.Store, err = Open(f.dir, f.invite); err != nil {
+	f.Store, err = Open(f.dir, f.invite)
+	if err != nil {
 		f.t.Fatal(err)
 	}
 }

@@ -83,7 +83,8 @@ func TestAFirstSliceIsQuick(t *testing.T) {
 	ends := w.peers(home, 1, 500, 100)
 	download(ends)
 	w.run(2300 * ms)
-	if t.Log(ends[0].got); ends[0].got < 20e6 {
+	t.Log(ends[0].got)
+	if ends[0].got < 20e6 {
 		t.Errorf("%d bytes in 2.3 s", ends[0].got)
 	}
 }
@@ -117,7 +118,8 @@ func TestAShallowBufferSeldomOverflows(t *testing.T) {
 			download(receivers)
 			w.run(3 * s)
 			w.expectFullAndShort(20*s, q, receivers, 18)
-			if t.Log(q.drops, q.passed); q.drops > q.passed/100 {
+			t.Log(q.drops, q.passed)
+			if q.drops > q.passed/100 {
 				t.Errorf("%d packets were dropped, and %d passed", q.drops, q.passed)
 			}
 		})

@@ -50,7 +50,8 @@ func socketPair(t *testing.T) (a, b net.Conn) {
 		t.Fatal(err)
 	}
 	defer l.Close()
-	if a, err = net.Dial("tcp", l.Addr().String()); err == nil {
+	a, err = net.Dial("tcp", l.Addr().String())
+	if err == nil {
 		b, err = l.Accept()
 	}
 	if err != nil {

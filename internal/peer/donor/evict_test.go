@@ -94,7 +94,8 @@ func TestSilentWitnessIsPassedOver(t *testing.T) {
 		io.Copy(io.Discard, conn)
 	})
 
-	if evict(t, r[4], m.Ref(0), r[:4]...); r[4].Store.Has(m.Slice(0).Hash) {
+	evict(t, r[4], m.Ref(0), r[:4]...)
+	if r[4].Store.Has(m.Slice(0).Hash) {
 		t.Error("a fourth witness did not stand in")
 	}
 	for i := 1; i < m.Len(); i++ {
@@ -110,7 +111,8 @@ func TestSeedIsNoWitness(t *testing.T) {
 	s, m, donors := full(t, 3)
 	for i := range m.Len() {
 		for _, d := range donors {
-			if evict(t, d, m.Ref(i), append([]*trackertest.Node{s.Seed}, donors...)...); !d.Store.Has(m.Slice(i).Hash) {
+			evict(t, d, m.Ref(i), append([]*trackertest.Node{s.Seed}, donors...)...)
+			if !d.Store.Has(m.Slice(i).Hash) {
 				t.Fatalf("slice %d was deleted on the strength of the seed's copy", i)
 			}
 		}

@@ -182,7 +182,8 @@ func TestPrefetchingLastsFromATurnsFirstMissToItsEnd(t *testing.T) {
 	if got := <-s.listed; len(got) != 1 || got[0].Index != 5 {
 		t.Errorf("prefetching %v, want only the slice that most chats use", got)
 	}
-	if end(); len(s.listed) != 1 || <-s.listed != nil {
+	end()
+	if len(s.listed) != 1 || <-s.listed != nil {
 		t.Error("prefetching outlived the turn")
 	}
 }

@@ -71,7 +71,8 @@ func TestOnlyAKeepingDonorsReportedCopyCounts(t *testing.T) {
 		{"joins afresh", func() { w.Join(donor.Peer, donor.Network) }, 0},
 		{"reports on its old stream", func() { w.tell(donor, keeping, wire.News{Held: []uint32{1}}) }, 0},
 	} {
-		if step.do(); w.Copies(s) != step.copies {
+		step.do()
+		if w.Copies(s) != step.copies {
 			t.Fatalf("after the donor %s there are %d copies, want %d", step.what, w.Copies(s), step.copies)
 		}
 	}
@@ -135,11 +136,13 @@ func recount(t *testing.T, w *world) {
 			if p.Role != wire.Donor || p.Standing != wire.Keeping || p.Suspect() {
 				continue
 			}
-			if networks[p.Network] += 0; !p.Holds(s) {
+			networks[p.Network] += 0
+			if !p.Holds(s) {
 				continue
 			}
 			copies++
-			if networks[p.Network]++; networks[p.Network] <= index.PerNetwork {
+			networks[p.Network]++
+			if networks[p.Network] <= index.PerNetwork {
 				spread++
 			}
 			if p.Reach == wire.ReachDialable {

@@ -294,13 +294,15 @@ func (s *sim) send(t *transfer) (sourced bool) {
 		if !from.died.IsZero() || !holder.Reach.Meets(t.Donor.Reach) {
 			continue
 		}
-		if sourced = true; from.sentAt != s.now {
+		sourced = true
+		if from.sentAt != s.now {
 			from.sentAt, from.sentBytes = s.now, 0
 		}
 		n := min(t.missing, copyingShare*upBytesPerS*step.Seconds()-from.sentBytes)
 		from.sentBytes += n
 		s.sentBytes += n
-		if t.missing -= n; t.missing == 0 {
+		t.missing -= n
+		if t.missing == 0 {
 			break
 		}
 	}

@@ -165,7 +165,8 @@ func TestStuckEvictionDelaysARepairOnlySoLong(t *testing.T) {
 	if stuck == 0 || slices.ContainsFunc(w.plan(), evicts) {
 		t.Fatalf("after %d evictions, want the planner to wait for them", stuck)
 	}
-	if w.pass(index.EvictPatience); !slices.ContainsFunc(w.plan(), evicts) {
+	w.pass(index.EvictPatience)
+	if !slices.ContainsFunc(w.plan(), evicts) {
 		t.Error("no room is made elsewhere")
 	}
 }
@@ -309,7 +310,8 @@ func TestRepairsGoToDonorsThatReachEveryHolder(t *testing.T) {
 				if o.Class != wire.ClassRepair || o.Evict {
 					continue
 				}
-				if repairs++; o.Donor.Reach != dialable && o.Slice.Dialable() < w.Copies(o.Slice) {
+				repairs++
+				if o.Donor.Reach != dialable && o.Slice.Dialable() < w.Copies(o.Slice) {
 					walled++
 				}
 			}
@@ -366,7 +368,8 @@ func TestRoomOnASlicesOwnHoldersIsNotWasted(t *testing.T) {
 		}
 		w.tell(p, wire.News{Model: m.Name, Held: held})
 	}
-	if w.settle(); w.status(0).LeastCopies != 4 {
+	w.settle()
+	if w.status(0).LeastCopies != 4 {
 		t.Errorf("slices by copies: %v", w.status(0).ByCopies)
 	}
 }

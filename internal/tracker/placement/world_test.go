@@ -103,7 +103,8 @@ func (w *world) settle() (count int) {
 			w.t.Fatal("placement never came to rest")
 		}
 		orders, atRest := w.planner.Plan(w.Index, w.now)
-		if quiet++; !atRest {
+		quiet++
+		if !atRest {
 			quiet = 0
 		}
 		count += len(orders)
