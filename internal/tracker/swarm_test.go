@@ -116,11 +116,12 @@ func TestCleanExitHandsOver(t *testing.T) {
 	heir := s.Add(wire.Donor, 50)
 	heir.Gate = gate
 	heir.Start()
-	s.Await("the heir counts", func() bool { return s.Trackers[0].Tracker.Status().Followers == 2 })
+	s.Await("the heir follows", func() bool { return s.Trackers[0].Tracker.Status().Followers == 2 })
 	s.Await("the heir has orders", func() bool { return heir.Donor.Stats().Orders > 0 })
 	go func() {
 		defer close(gate)
-		s.Await("the leaver no longer counts", func() bool { return s.Trackers[0].Tracker.Status().Donors == 1 })
+		// Nor does the heir, which is on probation until it holds something.
+		s.Await("the leaver no longer counts", func() bool { return s.Trackers[0].Tracker.Status().Donors == 0 })
 	}()
 	only.Donor.HandOver(context.Background())
 	only.Stop()
