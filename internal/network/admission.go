@@ -3,9 +3,9 @@ package network
 import (
 	"net/netip"
 	"runtime"
-	"runtime/metrics"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/time/rate"
 )
@@ -26,16 +26,6 @@ const (
 	// maxDescriptors bounds the TCP connections, each of which has a descriptor, TLS
 	// buffers and a goroutine. Further peers come in over UDP.
 	maxDescriptors = 6000
-
-	// A Host with over manyConns turns newcomers away while more than mostRunnable
-	// goroutines wait for a core. Otherwise their handshakes would delay the heartbeats
-	// of those who are in, who would redial too. Counting handshakes in progress
-	// instead would let a few addresses that stall theirs shut everybody out.
-	manyConns    = 2000
-	mostRunnable = 200
-	// Most of what a newcomer costs comes after it is let in, so over crowdConns their rate is limited too.
-	crowdConns        = 10_000
-	newcomersPerCoreS = 250
 )
 
 // admission implements [transport.Admission].
@@ -43,28 +33,24 @@ type admission struct {
 	paused atomic.Bool // see Host.SetPaused
 
 	mostPerAddress, mostPerSubnet int
-	runnable                      func() uint64
 
 	mu               sync.Mutex
 	places           *places
 	descriptors      int
-	shed             int // newcomers turned away for want of a core
 	byHome           tally
 	homeHandshakes   *limiters
 	subnetHandshakes *limiters
-	newcomers        *rate.Limiter
+	door             *door
 }
 
 // newAdmission leaves room beyond maxConns for connections that are opening or
 // closing, and for those that a full Host still accepts. The share is as in places.
 func newAdmission(maxConns, crowding int, share float64) *admission {
 	perS, burst := crowding*handshakesPerS, crowding*2*maxPerAddress
-	newcomersPerS := newcomersPerCoreS * runtime.GOMAXPROCS(0)
 	return &admission{
-		newcomers:        rate.NewLimiter(rate.Limit(newcomersPerS), newcomersPerS/8),
+		door:             newDoor(runtime.GOMAXPROCS(0)),
 		mostPerAddress:   crowding * maxPerAddress,
 		mostPerSubnet:    crowding * maxPerSubnet,
-		runnable:         runnableGoroutines,
 		places:           newPlaces(2*maxConns+16, share),
 		byHome:           make(tally),
 		homeHandshakes:   newLimiters(rate.Limit(perS), burst),
@@ -88,8 +74,7 @@ func (a *admission) Admit(ip netip.Addr, needsDescriptor bool) (leave func(), ok
 	case !a.homeHandshakes.allow(home), !a.subnetHandshakes.allow(subnet):
 		return nil, false
 	}
-	if a.isSwamped() {
-		a.shed++
+	if a.places.taken > manyConns && !a.door.admit(time.Now()) {
 		return nil, false
 	}
 	a.count(ip, needsDescriptor, +1)
@@ -100,10 +85,11 @@ func (a *admission) Admit(ip netip.Addr, needsDescriptor bool) (leave func(), ok
 	}), true
 }
 
-// isSwamped reports whether a newcomer is to be turned away for want of CPU. If not, it counts against the pace.
-func (a *admission) isSwamped() bool {
-	taken := a.places.taken
-	return (taken > manyConns && a.runnable() > mostRunnable) || (taken > crowdConns && !a.newcomers.Allow())
+// HasRoom speaks only of CPU, and leaves the other limits to Admit.
+func (a *admission) HasRoom() bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.places.taken <= manyConns || a.door.invite(time.Now())
 }
 
 // TakeShed returns how many newcomers the Host has turned away for want of CPU since the last call.
@@ -111,14 +97,8 @@ func (h *Host) TakeShed() (shed int) {
 	a := h.admission
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	shed, a.shed = a.shed, 0
+	shed, a.door.shed = a.door.shed, 0
 	return shed
-}
-
-func runnableGoroutines() uint64 {
-	sample := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
-	metrics.Read(sample)
-	return sample[0].Value.Uint64()
 }
 
 func (a *admission) count(ip netip.Addr, descriptor bool, change int) {

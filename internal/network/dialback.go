@@ -18,13 +18,17 @@ const (
 	maxDialBacks = 4000
 )
 
-// register starts a test of whether m can be dialled, in place of any earlier one.
+// register starts a test of whether m can be dialled, in place of any earlier one. A test costs as much as
+// the rest of letting a peer in. So a large tracker leaves one that has not moved to its next recheck.
 func (b *broker) register(m *member, r *wire.Register) {
 	m.send(&wire.Observed{Addr: m.from})
 	b.mu.Lock()
 	m.registered = *r
-	addr := m.dialAddr()
+	addr, large := m.dialAddr(), len(b.members) > manyConns
 	b.mu.Unlock()
+	if large && r.Tested == addr {
+		return
+	}
 
 	m.stopTest()
 	ctx, stop := context.WithCancel(b.host.ctx)

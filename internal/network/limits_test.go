@@ -81,8 +81,7 @@ func TestAdmission(t *testing.T) {
 	for name, tt := range tests {
 		t.Run(name, func(t *testing.T) {
 			a := newAdmission(trackerConns, 1, trackerShare)
-			a.newcomers.SetLimit(rate.Inf) // this is about how many, not how fast
-			a.runnable = func() uint64 { return 0 }
+			a.door.leastAdmitted.SetLimit(rate.Inf) // this is about how many, not how fast
 			var leaves []func()
 			for i := range 50_000 {
 				if leave, ok := a.Admit(netip.MustParseAddr(tt.addr(i)), tt.descriptor); ok {
@@ -101,40 +100,6 @@ func TestAdmission(t *testing.T) {
 			}
 		})
 	}
-}
-
-func TestALargeHostThatIsBehindTurnsNewcomersAway(t *testing.T) {
-	for _, tt := range []struct {
-		conns    int
-		runnable uint64
-		want     bool
-	}{
-		{manyConns, 10 * mostRunnable, true},
-		{manyConns + 1, mostRunnable, true},
-		{manyConns + 1, mostRunnable + 1, false},
-	} {
-		a := newAdmission(trackerConns, 1, trackerShare)
-		a.places.taken, a.runnable = tt.conns, func() uint64 { return tt.runnable }
-		if _, ok := a.Admit(localhost(), false); ok != tt.want {
-			t.Errorf("with %d connections and %d runnable: admitted = %v", tt.conns, tt.runnable, ok)
-		}
-	}
-	runnableGoroutines() // it would panic if the runtime had no such metric
-}
-
-func TestALargeHostLetsNewcomersInAtAPace(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		a := newAdmission(trackerConns, 1, trackerShare)
-		a.places.taken, a.runnable = crowdConns+1, func() uint64 { return 0 }
-		const tries = 100_000
-		for range tries {
-			time.Sleep(time.Second / tries)
-			a.Admit(localhost(), false)
-		}
-		if admitted, pace := tries-a.shed, int(a.newcomers.Limit()); admitted < min(pace, tries) || admitted > pace+a.newcomers.Burst() {
-			t.Errorf("%d were let in within a second, at a pace of %d", admitted, pace)
-		}
-	})
 }
 
 func TestHandshakesAreRationed(t *testing.T) {

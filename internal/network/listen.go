@@ -41,17 +41,8 @@ func (l *Listener) read() {
 }
 
 // await reports whether the caller is to read the next message. If not, another goroutine will.
-//
-// Even over TCP each message gets a new goroutine. During a garbage collection, one that allocates pays for
-// 64 kB of marking in advance, and gets the rest back only when it exits. Thousands that stay would stall the process.
 func (l *Listener) await() bool {
 	_ = l.Conn.SetReadDeadline(time.Now().Add(l.Silence)) // if this fails, so does the read
 	plain, ok := l.Conn.(*conn)
-	if !ok || l.Reader.Buffered() > 0 {
-		return true
-	}
-	if !plain.Park(l.read) {
-		go l.read()
-	}
-	return false
+	return !ok || l.Reader.Buffered() > 0 || !plain.Park(l.read)
 }

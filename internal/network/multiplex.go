@@ -33,8 +33,25 @@ func (h *Host) leanFirst(ctx context.Context, id wire.PeerID, addr netip.AddrPor
 	return h.either(ctx, id, addr, h.dialLean, h.dialTCP)
 }
 
-// tcpOrSecondStream is the dialer for the Tracker protocol.
+// leanIfRoom is leanFirst, unless the tracker says that it has no room.
+func (h *Host) leanIfRoom(ctx context.Context, id wire.PeerID, addr netip.AddrPort) (*transport.Stream, error) {
+	asking, cancel := context.WithTimeout(ctx, roomTimeout)
+	defer cancel()
+	if h.sockets.IsFull(asking, addr) {
+		return nil, final{ErrNoRoom}
+	}
+	return h.leanFirst(ctx, id, addr)
+}
+
+// tcpOrSecondStream is the dialer for the Tracker protocol. The rendezvous does the queueing for both.
 func (h *Host) tcpOrSecondStream(ctx context.Context, id wire.PeerID, addr netip.AddrPort) (*transport.Stream, error) {
+	h.mu.Lock()
+	s := h.sessions[id]
+	queueing := s != nil && s.queueing
+	h.mu.Unlock()
+	if queueing {
+		return nil, ErrNoRoom
+	}
 	return h.either(ctx, id, addr, h.dialTCP, h.openSecondStream)
 }
 

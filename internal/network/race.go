@@ -17,6 +17,8 @@ type try struct {
 // final marks an error after which the other tries of the same race are pointless.
 type final struct{ error }
 
+func (f final) Unwrap() error { return f.error }
+
 // race starts the tries one after another, and returns the first stream that any of
 // them gets, and that try's index. The losers' streams are closed unopened, so the
 // peer never takes them for a Conn.

@@ -44,7 +44,7 @@ func (h *Host) firstSelf(hasTrackers bool) wire.Peer {
 func (h *Host) noteVerdict(s *session, v *wire.Verdict) {
 	h.mu.Lock()
 	repeated := s.verdict != nil && s.verdict.Dialable == v.Dialable && s.verdict.Addr == v.Addr
-	s.verdict = v
+	s.verdict, s.tested = v, v.Addr
 	sightings := h.sightings()
 	h.mu.Unlock()
 

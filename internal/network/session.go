@@ -19,6 +19,12 @@ const (
 	leastRedialWait = 200 * time.Millisecond
 	mostRedialWait  = 8 * time.Second
 
+	// A tracker that has no room is asked again within mostRedialWait. Donors and seeds ask
+	// more often, and so are let in first: a tracker that has restarted can do little without them.
+	holdersRoomWait = 2 * time.Second
+	// roomTimeout is how long a peer waits to hear whether there is room, before it dials anyway.
+	roomTimeout = 500 * time.Millisecond
+
 	// recheckEvery is how often a new verdict is asked for although nothing seems to
 	// have changed: somebody may have opened or shut a port on the router.
 	recheckEvery = 10 * time.Minute
@@ -27,7 +33,10 @@ const (
 	leastUDPWait = 2 * time.Second
 )
 
-var errTurnedAway = errors.New("the tracker has no room just now")
+// ErrNoRoom reports a tracker that has asked this node to wait. [Host.Joined] says when it has been let in.
+var ErrNoRoom = errors.New("the tracker has no room just now")
+
+var errTurnedAway = errors.New("the tracker has turned this node away")
 
 // A session keeps up a peer's rendezvous with one tracker.
 type session struct {
@@ -38,9 +47,11 @@ type session struct {
 	alive   chan struct{} // the tracker has just let us in for something else
 
 	// The Host's lock guards the rest.
-	answered   signal        // the tracker has spoken
-	unjudged   *wire.Verdict // the latest that waits for a mirror to be asked
-	consulting bool          // a goroutine is asking mirrors
+	answered   signal         // the tracker has spoken
+	unjudged   *wire.Verdict  // the latest that waits for a mirror to be asked
+	consulting bool           // a goroutine is asking mirrors
+	queueing   bool           // the tracker's last word was that it has no room
+	tested     netip.AddrPort // the address in its last verdict, which outlasts the rendezvous
 
 	// These are zero while there is no rendezvous.
 	channel *channel
@@ -58,15 +69,25 @@ func (h *Host) startSession(tracker wire.Peer) *session {
 }
 
 func (s *session) run(ctx context.Context) {
+	h := s.host
+	by := dialer(h.leanFirst)
 	for wait := leastRedialWait; ctx.Err() == nil; wait = min(2*wait, mostRedialWait) {
 		began := time.Now()
-		err := s.meet(ctx)
-		s.host.log.Debug("no rendezvous", "tracker", s.tracker.ID, "err", err)
+		err := s.meet(ctx, by)
+		by = h.leanIfRoom // whatever has happened to us may have happened to all its peers
+		queueing := errors.Is(err, ErrNoRoom)
+		h.mu.Lock()
+		s.queueing = queueing
+		h.mu.Unlock()
+		h.log.Debug("no rendezvous", "tracker", s.tracker.ID, "err", err)
 		if time.Since(began) > dialTimeout+mostRedialWait {
 			wait = leastRedialWait
 		}
 		nudge := s.nudge
-		if errors.Is(err, errTurnedAway) { // then so are thousands of others, and each try costs the tracker
+		switch {
+		case queueing && h.role != wire.Chatter:
+			wait, nudge = holdersRoomWait, nil
+		case queueing, errors.Is(err, errTurnedAway): // then so are thousands of others, and each try costs the tracker
 			wait, nudge = mostRedialWait, nil
 		}
 		select {
@@ -79,8 +100,8 @@ func (s *session) run(ctx context.Context) {
 }
 
 // meet keeps a rendezvous, until it breaks.
-func (s *session) meet(ctx context.Context) error {
-	p, err := s.dial(ctx, s.host.leanFirst)
+func (s *session) meet(ctx context.Context, by dialer) error {
+	p, err := s.dial(ctx, by)
 	if transport.IsTurnedAway(err) || errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET) { // TCP is just hung up on
 		return fmt.Errorf("%w: %w", errTurnedAway, err)
 	}
@@ -194,7 +215,9 @@ func (s *session) setChannel(ch *channel, beneath *transport.LeanConn) {
 	defer h.mu.Unlock()
 	s.channel, s.link, s.seenAt, s.verdict = ch, beneath, netip.AddrPort{}, nil
 	if ch != nil {
-		ch.send(h.registration())
+		register := h.registration()
+		register.Tested, s.queueing = s.tested, false
+		ch.send(register)
 		h.joined.fire()
 	}
 }
@@ -202,7 +225,8 @@ func (s *session) setChannel(ch *channel, beneath *transport.LeanConn) {
 // keepAlive pings the tracker, and cuts the channel when it does not answer.
 func (s *session) keepAlive(ctx context.Context, ch *channel, p *transport.Stream, heard <-chan struct{}) {
 	defer ch.cut()
-	ping, recheck := time.Tick(pingEvery), time.Tick(recheckEvery)
+	// Peers that came in together do not all ask for a verdict together.
+	ping, recheck := time.Tick(pingEvery), time.After(recheckEvery/2+rand.N(recheckEvery/2))
 	var overdue <-chan time.Time
 	asked := time.Now()
 	ask := func() {
@@ -222,6 +246,7 @@ func (s *session) keepAlive(ctx context.Context, ch *channel, p *transport.Strea
 		case <-heard:
 			overdue = nil
 		case <-recheck:
+			recheck = time.After(recheckEvery)
 			s.host.mu.Lock()
 			s.verdict = nil // so that the same one again is judged afresh
 			ch.send(s.host.registration())
@@ -248,6 +273,13 @@ func (h *Host) sawAlive(id wire.PeerID) {
 		poke(s.nudge)
 		poke(s.alive)
 	}
+}
+
+// Joined returns a channel that is closed when a rendezvous next comes up.
+func (h *Host) Joined() <-chan struct{} {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.joined.next()
 }
 
 // channels returns the rendezvous that are up, in no fixed order, once there is at least one.

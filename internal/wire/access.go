@@ -6,7 +6,7 @@ import "net/netip"
 // change, and OldestVersion with every change that an older peer could not live with.
 // Each end of a connection learns both of the other's in the handshake.
 const (
-	Version       = 3
+	Version       = 4
 	OldestVersion = 3 // that this one can work with
 )
 

@@ -29,6 +29,10 @@ const (
 type Register struct {
 	Role Role
 	Port uint16 // where the peer hopes that it can be dialled
+
+	// Tested is the address in the Verdict of an earlier rendezvous. If that is
+	// still the one to try, a busy tracker may send no new Verdict.
+	Tested netip.AddrPort
 }
 
 // Kind implements Message.
@@ -37,6 +41,9 @@ func (*Register) Kind() Kind { return KindRegister }
 func (m *Register) fields(c *codec) {
 	bounded(c, &m.Role, Tracker)
 	number(c, &m.Port)
+	if !c.decoding || len(c.buf) > 0 { // version 3 ends here
+		c.addrPort(&m.Tested)
+	}
 }
 
 // Observed tells a peer where its packets come from.

@@ -15,6 +15,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -61,6 +62,10 @@ type member struct {
 	client *trackerclient.Client
 	ctx    context.Context // ends when it leaves
 	cancel context.CancelFunc
+
+	// A new session asks about every slice of the model. With a lock and a map for each,
+	// that would take most of the crowd's CPU, so a bit for each hash rules most of them out.
+	mayHold [filterWords]atomic.Uint64
 
 	mu      sync.Mutex
 	held    map[manifest.ModelID]struct{} // by the start of the slice's hash
@@ -206,6 +211,8 @@ func (m *member) gain(ref manifest.Ref) {
 	hash := m.crowd.model.Slice(int(ref.Index)).Hash
 	m.mu.Lock()
 	m.held[hash.ModelID()] = struct{}{}
+	word, bit := m.filter(hash)
+	word.Or(bit)
 	watcher := m.watcher
 	m.mu.Unlock()
 	if watcher != nil {
@@ -213,8 +220,17 @@ func (m *member) gain(ref manifest.Ref) {
 	}
 }
 
+const filterWords = 256
+
+func (m *member) filter(h manifest.Hash) (word *atomic.Uint64, bit uint64) {
+	return &m.mayHold[h[0]], 1 << (h[1] % 64)
+}
+
 // Durable implements [store.Reader].
 func (m *member) Durable(h manifest.Hash) bool {
+	if word, bit := m.filter(h); word.Load()&bit == 0 {
+		return false
+	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	_, held := m.held[h.ModelID()]

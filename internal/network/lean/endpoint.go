@@ -32,6 +32,7 @@ type Socket interface {
 type Endpoint struct {
 	socket   Socket
 	tokenKey []byte
+	clock    *clock
 	buffers  sync.Pool // of *[maxPacketBytes]byte
 
 	mu    sync.Mutex
@@ -43,7 +44,7 @@ type Endpoint struct {
 // If tokenKey is the same after a restart, the Endpoint can tell its former peers that their links are gone.
 func NewEndpoint(socket Socket, tokenKey []byte) *Endpoint {
 	return &Endpoint{
-		socket: socket, tokenKey: tokenKey, links: make(map[linkID]*Link),
+		socket: socket, tokenKey: tokenKey, clock: newClock(), links: make(map[linkID]*Link),
 		buffers: sync.Pool{New: func() any { return new([maxPacketBytes]byte) }},
 	}
 }

@@ -75,7 +75,7 @@ func newLink(e *Endpoint, h Handshake, dialled bool) *Link {
 		local: h.Local, remote: h.Remote, oob: h.OOB, seal: seal, open: open, ended: func() {},
 		heard: time.Now(), roundTrip: roundTrip{mean: h.RoundTrip, deviation: h.RoundTrip / 2},
 	}
-	l.idle = alarm{mu: &l.mu, ring: l.endIfIdle}
+	l.idle = alarm{link: l, ring: l.endIfIdle}
 	return l
 }
 

@@ -31,9 +31,9 @@ type Stream struct {
 func newStream(l *Link, number uint32) *Stream {
 	s := &Stream{link: l, number: number, out: sender{limit: window}, in: receiver{advertised: window}}
 	s.changed.L = &l.mu
-	s.resend = alarm{mu: &l.mu, ring: s.flushLate}
+	s.resend = alarm{link: l, ring: s.flushLate}
 	s.lateAck = s.resend
-	s.deadline = alarm{mu: &l.mu, ring: s.wake}
+	s.deadline = alarm{link: l, ring: s.wake}
 	return s
 }
 

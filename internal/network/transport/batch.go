@@ -2,11 +2,10 @@ package transport
 
 import (
 	"net"
+	"net/netip"
 	"time"
 
 	"golang.org/x/net/ipv4"
-
-	"github.com/kestrel-commons/kestrel/internal/network/lean"
 )
 
 const (
@@ -32,12 +31,12 @@ const (
 // at a time. The acknowledgements for 300 Mbit/s then fill most of a 10 Mbit/s uplink, and
 // most of the CPU goes on waking up.
 //
-// It also takes out the packets of lean links. QUIC would pass them on, but through a queue of only 32.
+// It also takes out the packets that are not QUIC's. QUIC would pass them on, but through a queue of only 32.
 type batchingSocket struct {
 	*net.UDPConn
 	batches *ipv4.PacketConn
-	lean    *lean.Endpoint
-	prompt  bool // it never pauses
+	take    func(packet []byte, from netip.AddrPort) bool // reports whether it was one of those
+	prompt  bool                                          // it never pauses
 
 	packets int // since counting began
 	since   time.Time
@@ -45,8 +44,8 @@ type batchingSocket struct {
 	run     int // packets since the socket was last empty
 }
 
-func newBatchingSocket(c *net.UDPConn, links *lean.Endpoint, prompt bool) *batchingSocket {
-	return &batchingSocket{UDPConn: c, batches: ipv4.NewPacketConn(c), lean: links, prompt: prompt}
+func newBatchingSocket(c *net.UDPConn, take func([]byte, netip.AddrPort) bool, prompt bool) *batchingSocket {
+	return &batchingSocket{UDPConn: c, batches: ipv4.NewPacketConn(c), take: take, prompt: prompt}
 }
 
 // ReadBatch is how QUIC reads, except on Windows.
@@ -60,7 +59,7 @@ func (s *batchingSocket) ReadBatch(messages []ipv4.Message, flags int) (kept int
 		s.gather(began, n)
 		for i := range messages[:n] {
 			m := &messages[i]
-			if s.lean.Receive(m.Buffers[0][:m.N], addrPortOf(m.Addr)) {
+			if s.take(m.Buffers[0][:m.N], addrPortOf(m.Addr)) {
 				continue
 			}
 			if to := &messages[kept]; to != m { // QUIC knows its buffers by their places, so they must stay there
@@ -78,7 +77,7 @@ func (s *batchingSocket) ReadFrom(b []byte) (int, net.Addr, error) {
 		began := time.Now()
 		n, from, err := s.UDPConn.ReadFrom(b)
 		s.gather(began, 1)
-		if err != nil || !s.lean.Receive(b[:n], addrPortOf(from)) {
+		if err != nil || !s.take(b[:n], addrPortOf(from)) {
 			return n, from, err
 		}
 	}

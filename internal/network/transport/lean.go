@@ -114,9 +114,3 @@ func (c *LeanConn) adopt(stream *lean.Stream) (*Stream, error) {
 		abort:  func() { _ = stream.Close() },
 	})
 }
-
-// Park is as in [lean.Stream]. Any other kind of stream reports false.
-func (p *Stream) Park(resume func()) bool {
-	stream, ok := p.Conn.(*lean.Stream)
-	return ok && stream.Park(resume)
-}

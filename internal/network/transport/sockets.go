@@ -42,6 +42,8 @@ type Config struct {
 type Admission interface {
 	// Admit takes a place for a connection from ip. Calling leave gives it back.
 	Admit(ip netip.Addr, needsDescriptor bool) (leave func(), ok bool)
+	// HasRoom reports whether one who asks should dial now. It must be quick.
+	HasRoom() bool
 	// Crowded reports whether a QUIC dialler should first prove its address.
 	Crowded(ip netip.Addr) bool
 	// Paused reports whether there are to be no streams at all, in either direction.
@@ -60,6 +62,7 @@ type Sockets struct {
 	udp        *quic.Transport
 	quic       *quic.Listener
 	lean       *lean.Endpoint
+	room       roomQueries
 
 	ctx    context.Context // ends at close
 	cancel context.CancelFunc
@@ -78,6 +81,10 @@ func Listen(cfg Config) (*Sockets, error) {
 	}
 	s := &Sockets{admission: cfg.Admission, quicConfig: quicConfig(cfg.Server), streams: make(map[*Stream]struct{})}
 	s.acceptors, s.prompt = quicAcceptors(cfg.Server), cfg.Prompt
+	s.room.waiting = make(map[uint64]chan<- bool)
+	if cfg.Server {
+		s.room.hasRoom = cfg.Admission.HasRoom
+	}
 	s.tls, err = newTLSConfig(key, cfg.Ticket)
 	if err != nil {
 		return nil, err

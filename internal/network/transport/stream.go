@@ -31,6 +31,9 @@ type Stream struct {
 	finish func() error // tells the other end that no more will come
 	abort  func()
 
+	beneath *valve    // under TLS, if that is over TCP
+	ahead   lookahead // above it
+
 	reading  sync.Mutex // so that linger waits for a Read in progress
 	deadline sync.Mutex // so that no deadline undoes the one that Close sets
 	closed   atomic.Bool
@@ -66,7 +69,7 @@ func (p *Stream) Read(b []byte) (int, error) {
 	if p.closed.Load() {
 		return 0, net.ErrClosed
 	}
-	n, err := p.Conn.Read(b)
+	n, err := p.ahead.read(p.Conn, b)
 	return n, p.explain(err)
 }
 

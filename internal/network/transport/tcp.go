@@ -72,11 +72,13 @@ func tcpStream(c *net.TCPConn, closed func()) *Stream {
 	limitUnsent(c)
 	tolerateLoss(c)
 	from := addrPortOf(c.RemoteAddr())
+	beneath := &valve{Conn: c}
 	return &Stream{
-		Conn:   c,
-		tcp:    c,
-		from:   func() netip.AddrPort { return from },
-		finish: c.CloseWrite,
+		Conn:    beneath,
+		beneath: beneath,
+		tcp:     c,
+		from:    func() netip.AddrPort { return from },
+		finish:  c.CloseWrite,
 		abort: func() {
 			_ = c.Close()
 			closed()

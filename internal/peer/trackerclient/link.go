@@ -2,6 +2,7 @@ package trackerclient
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"time"
 
@@ -41,6 +42,7 @@ func (c *Client) keep(ctx context.Context, l *link) {
 
 		began, wait := time.Now(), redial/2+rand.N(redial/2)
 		redial = min(2*redial, maxRedial)
+		joined := c.host.Joined()
 		conn, err := dial(ctx, c.host, tracker)
 		trouble := "cannot reach a tracker"
 		if err == nil {
@@ -61,8 +63,12 @@ func (c *Client) keep(ctx context.Context, l *link) {
 		if ctx.Err() == nil {
 			c.log.Debug(trouble, "tracker", tracker.ID, "error", err)
 		}
+		if !errors.Is(err, network.ErrNoRoom) {
+			joined = nil
+		}
 		select {
 		case <-ctx.Done():
+		case <-joined:
 		case <-l.hurry:
 		case <-time.After(wait):
 		}

@@ -1,0 +1,161 @@
+package network
+
+import (
+	"cmp"
+	"errors"
+	"net/netip"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+func TestACrowdIsLetInAsFastAsThereIsCPU(t *testing.T) {
+	const tries, cores = 50_000, 4
+	const paced = newcomersPerCoreS*cores + leastNewcomersPerS
+	for name, tt := range map[string]struct {
+		conns, runnable int
+		ask             bool
+		want            int
+	}{
+		"a small host, however busy":   {manyConns, 10 * mostRunnableToAdmit, true, tries},
+		"idle":                         {manyConns + 1, mostRunnableToInvite, true, paced},
+		"busy":                         {manyConns + 1, mostRunnableToInvite + 1, true, leastNewcomersPerS},
+		"busy, and they do not ask":    {manyConns + 1, mostRunnableToAdmit, false, paced},
+		"swamped, and they do not ask": {manyConns + 1, mostRunnableToAdmit + 1, false, leastNewcomersPerS},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				a := newAdmission(trackerConns, 1, trackerShare)
+				a.places.taken, a.door = tt.conns, newDoor(cores)
+				a.door.countRunnable = func() int { return tt.runnable }
+				var admitted, invitedInVain int
+				for range 2 { // the first second uses up the burst
+					admitted, invitedInVain, a.door.shed = 0, 0, 0
+					for range tries {
+						time.Sleep(time.Second / tries)
+						if tt.ask && !a.HasRoom() {
+							continue
+						}
+						if leave, ok := a.Admit(localhost(), false); ok {
+							admitted++
+							leave()
+						} else if tt.ask {
+							invitedInVain++
+						}
+					}
+				}
+				if 20*admitted < 19*tt.want || 20*admitted > 21*tt.want || admitted+a.door.shed != tries {
+					t.Errorf("%d were let in within a second and %d shed, want %d of %d", admitted, a.door.shed, tt.want, tries)
+				}
+				if invitedInVain > admitted/4 {
+					t.Errorf("%d were invited and then refused", invitedInVain)
+				}
+			})
+		})
+	}
+	newDoor(cores).countRunnable() // it would panic if the runtime had no such metric
+}
+
+func TestQuestionsAloneDoNotShutTheDoor(t *testing.T) {
+	d, now := newDoor(4), time.Now()
+	d.countRunnable = func() int { return 0 }
+	for range 100_000 {
+		if !d.invite(now) {
+			t.Fatal("nobody has come in, and yet there is no room")
+		}
+	}
+}
+
+func TestAPeerQueuesForAFullTrackerWithoutAHandshake(t *testing.T) {
+	w := newWorld(t)
+	tracker := w.tracker(Config{})
+	tracker.Handle(Tracker, echo)
+	peer := w.start(dialable, Config{Role: wire.Donor})
+	awaitReach(t, peer, dialable)
+	dials := func() int {
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		return w.dialled[tracker.id]
+	}
+	setDoor := func(limit rate.Limit) {
+		a := tracker.admission
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		a.places.taken += manyConns + 1
+		a.door.pace, a.door.leastInvited = rate.NewLimiter(0, 0), rate.NewLimiter(limit, 0)
+	}
+
+	setDoor(0)
+	before := dials()
+	for _, p := range tracker.sockets.Streams() {
+		p.Abort()
+	}
+	eventually(t, "the peer to be told to wait", func() bool {
+		peer.mu.Lock()
+		defer peer.mu.Unlock()
+		return peer.sessions[tracker.id].queueing
+	})
+	joined := peer.Joined()
+	if _, err := peer.Dial(t.Context(), tracker.Self(), Tracker, DialOptions{}); !errors.Is(err, ErrNoRoom) {
+		t.Errorf("a dial for its reports returned %v", err)
+	}
+	if more := dials() - before; more > 0 || tracker.TakeShed() == 0 {
+		t.Errorf("it began %d handshakes, or was not counted as shed", more)
+	}
+
+	setDoor(rate.Inf)
+	select {
+	case <-joined:
+	case <-time.After(patience):
+		t.Fatal("it did not come back")
+	}
+	c, err := peer.Dial(t.Context(), tracker.Self(), Tracker, DialOptions{})
+	if err == nil {
+		err = errors.Join(roundTrip(c, 10), c.Close())
+	}
+	if err != nil {
+		t.Error(err)
+	}
+}
+
+func TestALargeTrackerDialsBackOnlyThoseThatHaveMoved(t *testing.T) {
+	w := newWorld(t)
+	tracker := w.tracker(Config{})
+	peer := w.peers(dialable)[0]
+	b := tracker.broker
+	b.mu.Lock()
+	for i := range manyConns {
+		b.members[wire.PeerID{byte(i), byte(i >> 8)}] = new(member)
+	}
+	b.mu.Unlock()
+	rejoin := func(tested netip.AddrPort) (dialBacks int) {
+		w.mu.Lock()
+		before := w.dialled[peer.id]
+		w.mu.Unlock()
+		peer.mu.Lock()
+		s := peer.sessions[tracker.id]
+		old := s.channel
+		s.tested = cmp.Or(tested, s.tested)
+		peer.mu.Unlock()
+		old.cut()
+		eventually(t, "a new rendezvous", func() bool {
+			peer.mu.Lock()
+			defer peer.mu.Unlock()
+			return s.channel != old && s.seenAt.IsValid() && (s.verdict != nil || !tested.IsValid())
+		})
+		time.Sleep(200 * time.Millisecond) // for a dial-back that should not come
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		return w.dialled[peer.id] - before
+	}
+	if n := rejoin(netip.AddrPort{}); n != 0 || peer.Self().Reach != dialable {
+		t.Errorf("in the same place it was dialled %d times, and is %v", n, peer.Self().Reach)
+	}
+	if n := rejoin(netip.MustParseAddrPort("192.0.2.1:1")); n != 1 {
+		t.Errorf("after a move it was dialled %d times", n)
+	}
+}
