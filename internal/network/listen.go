@@ -1,6 +1,7 @@
 package network
 
 import (
+	"errors"
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/wire"
@@ -8,6 +9,9 @@ import (
 
 // IdleBufferBytes is the size of buffer for a Listener's Reader. Every Conn has a buffer beneath it, so more would save little.
 const IdleBufferBytes = 64
+
+// ErrLater is what a Listener's Handle returns if it has left a message to another goroutine, which must call Resume.
+var ErrLater = errors.New("the message is still being handled")
 
 // A Listener reads the messages of a Conn that is mostly idle. Over a lean link it has no
 // goroutine between messages, which spares a large tracker a hundred thousand stacks.
@@ -27,11 +31,23 @@ func (l *Listener) Listen() {
 	}
 }
 
+// Resume follows [ErrLater], with what Handle would have returned.
+func (l *Listener) Resume(err error) {
+	if err != nil {
+		l.Done(err)
+		return
+	}
+	l.Listen()
+}
+
 func (l *Listener) read() {
 	for more := true; more; more = l.await() {
 		m, err := l.Reader.Read()
 		if err == nil {
 			err = l.Handle(m)
+		}
+		if errors.Is(err, ErrLater) {
+			return
 		}
 		if err != nil {
 			l.Done(err)

@@ -14,8 +14,10 @@ import (
 
 // session is one peer's stream. The peer is alive for as long as it lasts.
 type session struct {
-	conn network.Conn
-	out  outbox
+	conn      network.Conn
+	allowance *allowance
+	in        network.Listener
+	out       outbox
 
 	// Guarded by the tracker's lock.
 	peer     *index.Peer // nil until Hello
@@ -38,14 +40,14 @@ func (t *Tracker) serve(ctx context.Context, conn network.Conn) {
 		return
 	}
 	charge := func(bytes int) error { return allowance.spend(ctx, bytes/bytesPerUnit) }
-	s := &session{conn: conn, out: outbox{conn: conn, buffers: &t.buffers, charge: charge}}
+	s := &session{conn: conn, allowance: allowance, out: outbox{conn: conn, buffers: &t.buffers, charge: charge}}
 	stop := context.AfterFunc(ctx, func() { _ = conn.Close() })
 
 	r := wire.NewReaderSize(&meteredReader{ctx: ctx, r: conn, allowance: allowance}, network.IdleBufferBytes)
 	r.Weights = wire.RefuseWeights
-	listener := &network.Listener{
+	s.in = network.Listener{
 		Conn: conn, Reader: r, Silence: wire.Silence,
-		Handle: func(m wire.Message) error { return t.converse(ctx, s, m, allowance) },
+		Handle: func(m wire.Message) error { return t.converse(ctx, s, m) },
 		Done: func(err error) {
 			if !errors.Is(err, io.EOF) && ctx.Err() == nil {
 				t.cfg.Log.Debug("a peer is gone", "peer", conn.Remote(), "error", err)
@@ -55,20 +57,17 @@ func (t *Tracker) serve(ctx context.Context, conn network.Conn) {
 			_ = conn.Close()
 		},
 	}
-	listener.Listen()
+	s.in.Listen()
 }
 
 // converse answers one message.
-func (t *Tracker) converse(ctx context.Context, s *session, m wire.Message, allowance *allowance) (err error) {
-	if err := allowance.spend(ctx, cost(m)); err != nil {
+func (t *Tracker) converse(ctx context.Context, s *session, m wire.Message) (err error) {
+	if err := s.allowance.spend(ctx, cost(m)); err != nil {
 		return err
 	}
-	var recounted int
 	switch m := m.(type) {
 	case *wire.Catalog:
 		err = t.takeCatalog(m)
-	case *wire.Hello:
-		recounted, err = t.handle(s, withGoodVoucher(m))
 	case *wire.Manifest:
 		t.takeManifest(s, m)
 	case *wire.GetPeers:
@@ -76,21 +75,43 @@ func (t *Tracker) converse(ctx context.Context, s *session, m wire.Message, allo
 	case *wire.GetStatus:
 		status := t.Status()
 		s.out.add(&status)
+	case *wire.Hello:
+		return t.handleInTurn(ctx, s, withGoodVoucher(m))
 	default:
-		recounted, err = t.handle(s, m)
+		return t.handleInTurn(ctx, s, m)
 	}
-	if err != nil {
-		return err
+	if err == nil {
+		s.out.flush()
 	}
-	s.out.flush()
-	return allowance.spend(ctx, recounted/slicesPerUnit)
+	return err
 }
 
-// handle applies m to the index. A short message can make the index recount
+// handleInTurn returns [network.ErrLater] if m has to wait for its turn.
+func (t *Tracker) handleInTurn(ctx context.Context, s *session, m wire.Message) error {
+	var outcome struct {
+		recounted int
+		err       error
+	}
+	answer := func() error {
+		if outcome.err != nil {
+			return outcome.err
+		}
+		s.out.flush()
+		return s.allowance.spend(ctx, outcome.recounted/slicesPerUnit)
+	}
+	queued := t.turns.take(turn{
+		work: func() { outcome.recounted, outcome.err = t.handle(s, m) },
+		then: func() { s.in.Resume(answer()) },
+	})
+	if queued {
+		return network.ErrLater
+	}
+	return answer()
+}
+
+// handle applies m to the index, under the lock. A short message can make the index recount
 // all of a peer's slices, so it returns how many, for the peer to be charged.
 func (t *Tracker) handle(s *session, m wire.Message) (recounted int, err error) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
 	if s.peer == nil {
 		return 0, t.apply(s, m, time.Now())
 	}

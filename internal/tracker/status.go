@@ -12,7 +12,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// Status returns this tracker's view of the swarm. It takes a millisecond or so.
+// Status returns this tracker's view of the swarm. It goes over every peer and every slice.
 func (t *Tracker) Status() wire.Status {
 	t.mu.Lock()
 	defer t.mu.Unlock()

@@ -46,6 +46,7 @@ type Tracker struct {
 	cfg     Config
 	id      wire.PeerID
 	buffers sync.Pool // for the outboxes
+	turns   turns     // at mu, for the work that is frequent
 
 	// One lock guards everything. Nothing waits on a disk or a socket under it.
 	mu         sync.Mutex
@@ -76,7 +77,7 @@ func New(cfg Config) *Tracker {
 		cfg.PeersPerNetwork = DefaultPeersPerNetwork
 	}
 	rng := rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
-	return &Tracker{
+	t := &Tracker{
 		cfg:      cfg,
 		id:       wire.PeerID(cfg.Key.Public().(ed25519.PublicKey)),
 		buffers:  sync.Pool{New: func() any { return new([]byte) }},
@@ -91,6 +92,8 @@ func New(cfg Config) *Tracker {
 		auditor:  auditor{records: make(map[wire.PeerID]*record)},
 		auditing: make(map[netip.Prefix]int),
 	}
+	t.turns.lock = &t.mu
+	return t
 }
 
 // Run serves peers until ctx ends.
@@ -130,17 +133,30 @@ func (t *Tracker) noteShed(shed int) {
 	t.catchUp.noteShed(time.Now(), shed, len(t.sessions))
 }
 
-// step does one tick's work, and returns the audits to begin.
-func (t *Tracker) step() []challenge {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	now := time.Now()
+// step does one tick's work, and returns the audits to begin. Each part goes over every
+// donor or every slice, so the messages that have come meanwhile are answered between them.
+func (t *Tracker) step() (audits []challenge) {
+	for _, part := range []func(now time.Time){
+		t.age,
+		t.doubtQuietDonors,
+		t.lead,
+		t.watchShortfalls,
+		func(now time.Time) { audits = t.dueAudits(now) },
+	} {
+		t.turns.await(func() { part(time.Now()) })
+	}
+	return audits
+}
+
+func (t *Tracker) age(now time.Time) {
 	t.index.Tick(now)
 	t.usage.age(now)
-	t.doubtQuietDonors(now)
 	t.seekManifests(now)
 	t.forgetNetworks(now)
+}
 
+// lead gives orders, if the index is complete enough. It must judge that in the same turn.
+func (t *Tracker) lead(now time.Time) {
 	if ready := t.catchUp.ready(now, t.presence()); ready != t.state.Ready {
 		t.cfg.Log.Info("catching up with the swarm", "done", ready, "peers", len(t.sessions))
 		state := *t.state
@@ -152,8 +168,6 @@ func (t *Tracker) step() []challenge {
 		t.verifyAfterLosses()
 		t.plan(now)
 	}
-	t.watchShortfalls(now)
-	return t.dueAudits(now)
 }
 
 // announce tells every peer of a new state. Thousands are told over some seconds, or their answers would hold up the lookups.
@@ -202,7 +216,10 @@ func (t *Tracker) plan(now time.Time) {
 		m.Evict = append(m.Evict, e)
 	}
 	for _, p := range t.index.Donors() {
-		if s := t.sessions[p.ID]; p.Standing == wire.Leaving && p.Following && !s.released && !placement.Needed(t.index, p) {
+		if p.Standing != wire.Leaving || !p.Following {
+			continue
+		}
+		if s := t.sessions[p.ID]; !s.released && !placement.Needed(t.index, p) {
 			s.released, to(p).Release = true, true
 		}
 	}

@@ -60,17 +60,21 @@ type Sources struct {
 func (*Sources) Kind() Kind { return KindSources }
 
 func (m *Sources) fields(c *codec) {
-	var spelt []*Source
-	places := make(map[PeerID]int) // in spelt, counting from 1; only for encoding
+	var spelt []*Source       // only for decoding
+	var places map[PeerID]int // in that, counting from 1; only for encoding, and one list has no use for it
+	if len(m.Lists) > 1 {
+		places = make(map[PeerID]int)
+	}
 	list(c, &m.Lists, MaxLookupRefs, func(c *codec, sources *[]Source) {
 		list(c, sources, MaxNeighbours, func(c *codec, s *Source) {
 			place := places[s.ID]
 			bounded(c, &place, len(spelt))
 			if place == 0 {
 				c.source(s)
-				spelt = append(spelt, s)
-				if !c.decoding {
-					places[s.ID] = len(spelt)
+				if c.decoding {
+					spelt = append(spelt, s)
+				} else if places != nil {
+					places[s.ID] = len(places) + 1
 				}
 				return
 			}
