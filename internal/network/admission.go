@@ -24,7 +24,8 @@ const (
 	handshakesPerS = 50
 
 	// maxDescriptors bounds the TCP connections, each of which has a descriptor, TLS
-	// buffers and a goroutine. Further peers come in over UDP.
+	// buffers and a goroutine. Further peers come in over UDP. Half are
+	// kept for addresses that have no connection over UDP, since it may be blocked there.
 	maxDescriptors = 6000
 )
 
@@ -38,6 +39,7 @@ type admission struct {
 	places           *places
 	descriptors      int
 	byHome           tally
+	tcpByHome        tally
 	homeHandshakes   *limiters
 	subnetHandshakes *limiters
 	door             *door
@@ -52,6 +54,7 @@ func newAdmission(maxConns, crowding int, share float64) *admission {
 		mostPerAddress:   crowding * maxPerAddress,
 		mostPerSubnet:    crowding * maxPerSubnet,
 		places:           newPlaces(2*maxConns+16, share),
+		tcpByHome:        make(tally),
 		byHome:           make(tally),
 		homeHandshakes:   newLimiters(rate.Limit(perS), burst),
 		subnetHandshakes: newLimiters(rate.Limit(addressesPerSubnet*perS), addressesPerSubnet*burst),
@@ -66,7 +69,7 @@ func (a *admission) Admit(ip netip.Addr, needsDescriptor bool) (leave func(), ok
 	defer a.mu.Unlock()
 	home, subnet := homeOf(ip), SubnetOf(ip)
 	switch {
-	case a.paused.Load(), !a.places.hasRoomFor(ip), needsDescriptor && a.descriptors >= maxDescriptors:
+	case a.paused.Load(), !a.places.hasRoomFor(ip), needsDescriptor && !a.hasDescriptorFor(home):
 		return nil, false
 	case isLocalhost(ip): // whoever runs a swarm on one machine is not attacking it
 	case a.byHome[home] >= a.mostPerAddress, a.places.bySubnet[subnet] >= a.mostPerSubnet:
@@ -83,6 +86,13 @@ func (a *admission) Admit(ip netip.Addr, needsDescriptor bool) (leave func(), ok
 		defer a.mu.Unlock()
 		a.count(ip, needsDescriptor, -1)
 	}), true
+}
+
+func (a *admission) hasDescriptorFor(home netip.Prefix) bool {
+	if hasUDP := a.byHome[home] > a.tcpByHome[home]; hasUDP {
+		return a.descriptors < maxDescriptors/2
+	}
+	return a.descriptors < maxDescriptors
 }
 
 // HasRoom speaks only of CPU, and leaves the other limits to Admit.
@@ -106,6 +116,7 @@ func (a *admission) count(ip netip.Addr, descriptor bool, change int) {
 	a.byHome.add(homeOf(ip), change)
 	if descriptor {
 		a.descriptors += change
+		a.tcpByHome.add(homeOf(ip), change)
 	}
 }
 

@@ -95,10 +95,25 @@ func TestAdmission(t *testing.T) {
 				leave()
 				leave()
 			}
-			if a.places.taken != 0 || a.descriptors != 0 || len(a.byHome)+len(a.places.bySubnet) != 0 {
+			if a.places.taken != 0 || a.descriptors != 0 || len(a.byHome)+len(a.tcpByHome)+len(a.places.bySubnet) != 0 {
 				t.Errorf("left over: %d places, %d descriptors, %d prefixes", a.places.taken, a.descriptors, len(a.byHome)+len(a.places.bySubnet))
 			}
 		})
+	}
+}
+
+func TestPeersThatHaveUDPLeaveDescriptorsForThoseWithout(t *testing.T) {
+	a := newAdmission(trackerConns, 1, trackerShare)
+	a.door.leastAdmitted.SetLimit(rate.Inf)
+	for i := range maxDescriptors {
+		ip := netip.AddrFrom4([4]byte{11, byte(i >> 8), byte(i), 1})
+		a.Admit(ip, false)
+		a.Admit(ip, true)
+	}
+	for _, purpose := range []string{"rendezvous", "reports"} {
+		if _, ok := a.Admit(netip.MustParseAddr("203.0.113.1"), true); !ok {
+			t.Errorf("a peer without UDP got no connection for its %s", purpose)
+		}
 	}
 }
 

@@ -53,7 +53,7 @@ func (t *Tracker) serve(ctx context.Context, conn network.Conn) {
 				t.cfg.Log.Debug("a peer is gone", "peer", conn.Remote(), "error", err)
 			}
 			stop()
-			t.dismiss(s)
+			t.turns.take(turn{work: func() { t.dismiss(s) }}) // thousands may go at once
 			_ = conn.Close()
 		},
 	}
@@ -201,10 +201,8 @@ func (t *Tracker) greet(s *session, hello *wire.Hello) error {
 	return nil
 }
 
-// dismiss forgets a session that has ended.
+// dismiss forgets a session that has ended. The caller holds the lock.
 func (t *Tracker) dismiss(s *session) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
 	t.release(s.conn.Subnet())
 	if t.sessions[s.conn.Remote()] == s {
 		delete(t.sessions, s.peer.ID)

@@ -17,7 +17,7 @@ type turns struct {
 
 type turn struct {
 	work func() // is called with the lock held
-	then func() // follows it in a new goroutine, but only if the turn was queued
+	then func() // follows it in a new goroutine, but only if the turn was queued; may be nil
 }
 
 // take does a turn's work at once if no other is under way, and otherwise queues it.
@@ -50,7 +50,9 @@ func (q *turns) serve(waiting []turn) {
 	for ; len(waiting) > 0; waiting = q.next() {
 		for _, t := range waiting {
 			q.do(t.work)
-			go t.then()
+			if t.then != nil {
+				go t.then()
+			}
 		}
 	}
 }
