@@ -3,6 +3,7 @@ package placement_test
 import (
 	"flag"
 	"fmt"
+	"iter"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -19,6 +20,8 @@ import (
 var (
 	days  = flag.Float64("days", 0.1, "simulated days of churn in TestChurn")
 	seeds = flag.Int("seeds", 1, "seeds of each policy in TestChurn")
+	first = flag.Uint64("first-seed", 1, "the first of those seeds")
+	rot   = flag.Float64("rot", 0.1, "the share of donors an hour whose disks silently spoil a tenth of their copies, in TestChurn")
 )
 
 // The simulated swarm. Time moves in steps, and every delay is rounded up.
@@ -31,10 +34,17 @@ const (
 	copyingShare  = 0.5 // of an uplink; chats are taken to keep the rest busy
 	step          = 10 * time.Second
 	noticeAfter   = 2 * step // at least wire.Silence
+	spoiledShare  = 0.1
+	readBytesPerS = 50e6 // of a donor that checks its disk
 )
 
-// TestChurn runs the real index and planner against donors that keep dying,
-// with the seed gone after the first spread. For the full comparison:
+// TestChurn runs the real index and planner against donors that keep dying and disks that keep rotting,
+// with the seed gone after the first spread. It logs every slice that is left without a sound copy.
+//
+// A rotten copy counts until its donor tries to send it, and then the donor checks its whole disk.
+// Real donors find rot sooner: chats read their copies too, and so do scrubs and audits.
+//
+// For the full comparison:
 //
 //	go test ./internal/tracker/placement -run TestChurn -v -timeout 0 -days 30 -seeds 20
 func TestChurn(t *testing.T) {
@@ -52,12 +62,17 @@ func TestChurn(t *testing.T) {
 			var all []outcome
 			t.Cleanup(func() { t.Log(summary(all)) })
 			for seed := range uint64(*seeds) {
-				t.Run(fmt.Sprint(seed+1), func(t *testing.T) {
+				t.Run(fmt.Sprint(*first+seed), func(t *testing.T) {
 					t.Parallel()
-					o := newSim(seed+1, p.policy).run(time.Duration(*days * 24 * float64(time.Hour)))
+					o := newSim(*first+seed, p.policy).run(time.Duration(*days * 24 * float64(time.Hour)))
 					mu.Lock()
 					defer mu.Unlock()
 					all = append(all, o)
+					if p.policy.Headroom > wire.Floor { // the others lose thousands
+						for _, l := range o.losses {
+							t.Logf("slice %d lost its last sound copy after %v", l.slice, l.after)
+						}
+					}
 					if p.name == "default" && (o.lost > 0 || o.uplinkShare > 0.1) {
 						t.Errorf("lost %d slices, and copied with %.1f%% of the uplinks", o.lost, 100*o.uplinkShare)
 					}
@@ -73,17 +88,29 @@ type outcome struct {
 	below       time.Duration // while some slice that was not lost had fewer than the Floor
 	uplinkShare float64
 	meanCopies  float64 // at the end
+	spoiled     int     // copies
+	losses      []loss
+}
+
+type loss struct {
+	slice uint32
+	after time.Duration
 }
 
 func summary(all []outcome) string {
 	sum, losers := outcome{least: math.MaxInt}, 0
 	for _, o := range all {
 		losers += min(o.lost, 1)
-		sum = outcome{sum.lost + o.lost, min(sum.least, o.least), sum.below + o.below, sum.uplinkShare + o.uplinkShare, sum.meanCopies + o.meanCopies}
+		sum.lost += o.lost
+		sum.least = min(sum.least, o.least)
+		sum.below += o.below
+		sum.uplinkShare += o.uplinkShare
+		sum.meanCopies += o.meanCopies
+		sum.spoiled += o.spoiled
 	}
 	n := float64(len(all))
-	return fmt.Sprintf("%d of %d seeds lost slices; least copies %d; a seed's mean: %.2f slices lost, %.0f s below the floor, %.1f%% of uplinks, %.1f copies",
-		losers, len(all), sum.least, float64(sum.lost)/n, sum.below.Seconds()/n, 100*sum.uplinkShare/n, sum.meanCopies/n)
+	return fmt.Sprintf("%d of %d seeds lost slices; least copies %d; a seed's mean: %.2f slices lost, %.0f s below the floor, %.1f%% of uplinks, %.1f copies, %.0f spoiled",
+		losers, len(all), sum.least, float64(sum.lost)/n, sum.below.Seconds()/n, 100*sum.uplinkShare/n, sum.meanCopies/n, float64(sum.spoiled)/n)
 }
 
 type sim struct {
@@ -100,9 +127,10 @@ type sim struct {
 	joined    int
 	transfers []*transfer
 
-	copies      []int // the truth
+	copies      []int // the sound ones
 	short, lost int   // slices with some copies but too few, and with none
 	least       int
+	losses      []loss
 	sentBytes   float64
 }
 
@@ -112,6 +140,8 @@ type simDonor struct {
 	died      time.Time
 	sentAt    time.Time
 	sentBytes float64 // in the step sentAt
+	rotten    map[*index.Slice]bool
+	checkedAt time.Time // when the check of its disk will end, if one is under way
 }
 
 type transfer struct {
@@ -176,6 +206,15 @@ func (s *sim) run(length time.Duration) (o outcome) {
 			delete(s.donors, s.unnoticed[0].peer)
 			s.unnoticed = s.unnoticed[1:]
 		}
+		for _, d := range s.live {
+			if !d.checkedAt.IsZero() && !s.now.Before(d.checkedAt) {
+				s.dropRotten(d, d.peer.Holdings())
+				d.checkedAt = time.Time{}
+			}
+		}
+		if s.rng.Float64() < *rot*simDonors*step.Hours() {
+			o.spoiled += s.spoil(s.live[s.rng.IntN(len(s.live))])
+		}
 		if s.short > 0 {
 			o.below += step
 		}
@@ -188,7 +227,7 @@ func (s *sim) run(length time.Duration) (o outcome) {
 		}
 		s.move(false)
 	}
-	o.lost, o.least = s.lost, s.least
+	o.lost, o.least, o.losses = s.lost, s.least, s.losses
 	o.uplinkShare = s.sentBytes / (simDonors * upBytesPerS * length.Seconds())
 	for _, n := range s.copies {
 		o.meanCopies += float64(n) / simSlices
@@ -208,6 +247,7 @@ func (s *sim) join() {
 	d := &simDonor{
 		peer:   s.x.Join(indextest.Peer(s.joined, wire.Donor, reach), indextest.Network(s.joined)),
 		vitals: wire.Vitals{UpBytesPerS: upBytesPerS, Standing: wire.Keeping, Following: true, DiskBytes: diskBytes, FreeBytes: diskBytes},
+		rotten: make(map[*index.Slice]bool),
 	}
 	s.x.Report(d.peer, &wire.Report{Vitals: d.vitals}, s.now)
 	s.live, s.donors[d.peer] = append(s.live, d), d
@@ -219,8 +259,35 @@ func (s *sim) kill(i int) {
 	d.died = s.now
 	s.unnoticed = append(s.unnoticed, d)
 	for slice := range d.peer.Holdings() {
-		s.count(slice, -1)
+		if !d.rotten[slice] {
+			s.count(slice, -1)
+		}
 	}
+}
+
+// spoil rots some of d's copies, and tells nobody.
+func (s *sim) spoil(d *simDonor) (spoiled int) {
+	for slice := range d.peer.Holdings() {
+		if s.rng.Float64() < spoiledShare && !d.rotten[slice] {
+			d.rotten[slice] = true
+			s.count(slice, -1)
+			spoiled++
+		}
+	}
+	return spoiled
+}
+
+// dropRotten has d read some copies, and report the loss of the bad ones.
+func (s *sim) dropRotten(d *simDonor, read iter.Seq[*index.Slice]) {
+	news := wire.News{Model: s.model.Name}
+	for slice := range read {
+		if d.rotten[slice] {
+			delete(d.rotten, slice)
+			d.vitals.FreeBytes += simSliceBytes
+			news.Dropped = append(news.Dropped, slice.Ref().Index)
+		}
+	}
+	s.x.Report(d.peer, &wire.Report{Vitals: d.vitals, News: []wire.News{news}}, s.now)
 }
 
 func (s *sim) count(slice *index.Slice, change int) {
@@ -236,6 +303,9 @@ func (s *sim) count(slice *index.Slice, change int) {
 	*n += change
 	tally(*n, +1)
 	s.least = min(s.least, *n)
+	if *n == 0 {
+		s.losses = append(s.losses, loss{slice.Ref().Index, s.now.Sub(time.Unix(0, 0))})
+	}
 }
 
 func (s *sim) plan() (atRest bool) {
@@ -270,6 +340,9 @@ func (s *sim) move(unlimited bool) {
 		}
 		news, which := wire.News{Model: s.model.Name}, []uint32{t.Slice.Ref().Index}
 		switch {
+		case t.Evict && (t.to.rotten[t.Slice] || !t.Donor.Holds(t.Slice)):
+			s.dropRotten(t.to, slices.Values([]*index.Slice{t.Slice}))
+			return true
 		case t.Evict:
 			news.Dropped = which
 			t.to.vitals.FreeBytes += simSliceBytes
@@ -289,9 +362,17 @@ func (s *sim) move(unlimited bool) {
 }
 
 func (s *sim) send(t *transfer) (sourced bool) {
-	for _, holder := range t.Slice.Donors() {
+	for _, holder := range slices.Clone(t.Slice.Donors()) {
 		from := s.donors[holder]
 		if !from.died.IsZero() || !holder.Reach.Meets(t.Donor.Reach) {
+			continue
+		}
+		if from.rotten[t.Slice] {
+			s.dropRotten(from, slices.Values([]*index.Slice{t.Slice}))
+			if from.checkedAt.IsZero() {
+				heldBytes := float64(from.vitals.DiskBytes - from.vitals.FreeBytes)
+				from.checkedAt = s.now.Add(time.Duration(heldBytes / readBytesPerS * float64(time.Second)))
+			}
 			continue
 		}
 		sourced = true
