@@ -13,7 +13,8 @@ import (
 	"time"
 )
 
-// chatVerb reads lines like `2.5 20 "a prompt"`: seconds to think first, tokens to ask for, and what to say.
+// chatVerb reads lines like `2.5 31.2 20 "a prompt"`: seconds to think first, seconds that the turn
+// would take with no excess (or 0), tokens to ask for, and what to say.
 func chatVerb(ctx context.Context, args []string) error {
 	flags := flag.NewFlagSet("chat <SCRIPT >>RECORD", flag.ExitOnError)
 	node := flags.String("node", "", "the chatter's `name` in the record")
@@ -27,7 +28,7 @@ func chatVerb(ctx context.Context, args []string) error {
 	for script.Scan() && ctx.Err() == nil {
 		t := &turn{Model: *model, Stream: true}
 		var thinkS float64
-		if _, err := fmt.Sscanf(script.Text(), "%g %d %q", &thinkS, &t.Tokens, &t.Prompt); err != nil {
+		if _, err := fmt.Sscanf(script.Text(), "%g %g %d %q", &thinkS, &t.LeastS, &t.Tokens, &t.Prompt); err != nil {
 			return fmt.Errorf("the script's line %q: %w", script.Text(), err)
 		}
 		sleep(ctx, time.Duration(thinkS*float64(time.Second)))
@@ -36,7 +37,7 @@ func chatVerb(ctx context.Context, args []string) error {
 		until(ctx, func() bool { return c.answers(ctx) }) // a first turn starts with its chatter
 		c.askMetered(ctx, t)
 		cancel()
-		record.add(event{Node: *node, Began: began, Turn: t})
+		record.add(event{Node: *node, Began: began, Ended: began.Add(time.Since(began)), Turn: t}) // even if the clock was set meanwhile
 	}
 	return errors.Join(script.Err(), record.err)
 }

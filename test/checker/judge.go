@@ -37,6 +37,7 @@ type verdict struct {
 	counts map[string]int
 	notes  []string
 	took   []time.Duration // by each right turn
+	excess []time.Duration // of those whose least time is known
 }
 
 func judgeVerb(ctx context.Context, args []string) error {
@@ -135,6 +136,9 @@ func (v *verdict) turn(e event, faults []event, slack time.Duration) {
 	case t.Error == "":
 		v.counts["turns right"]++
 		v.took = append(v.took, e.took())
+		if t.LeastS > 0 {
+			v.excess = append(v.excess, e.took()-time.Duration(t.LeastS*float64(time.Second)))
+		}
 		if t.FetchedBytes > 0 {
 			v.counts["turns right, that had to fetch"]++
 		}

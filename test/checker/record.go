@@ -42,6 +42,9 @@ type turn struct {
 	Reference    string `json:"reference,omitempty"` // the reply of the full file
 	FetchedBytes int64  `json:"fetched_bytes"`
 
+	// LeastS is how long its own link and its computing must take, if that is known. The rest is its excess.
+	LeastS float64 `json:"least_s,omitempty"`
+
 	// Versions takes the place of Reference for a model that keeps changing. It has the reply of each version so far.
 	Versions []string `json:"versions,omitempty"`
 

@@ -8,6 +8,7 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"time"
 )
 
 // report prints the verdict, and fails unless every promise was kept.
@@ -20,11 +21,9 @@ func (v *verdict) report(w io.Writer) error {
 	}
 	if len(v.took) == 0 {
 		v.broken[exact] = append(v.broken[exact], "no turn succeeded")
-	} else {
-		slices.Sort(v.took)
-		percentile := func(p int) float64 { return v.took[(len(v.took)*p+99)/100-1].Seconds() }
-		fmt.Fprintf(w, "a turn took: p50 %.2f s, p99 %.2f s, max %.2f s\n", percentile(50), percentile(99), percentile(100))
 	}
+	reportSpread(w, "a turn took", v.took)
+	reportSpread(w, "its excess", v.excess)
 
 	const shown = 8
 	for p := verified; p <= survives; p++ {
@@ -42,4 +41,13 @@ func (v *verdict) report(w io.Writer) error {
 		return errors.New("a promise was broken")
 	}
 	return nil
+}
+
+func reportSpread(w io.Writer, what string, times []time.Duration) {
+	if len(times) == 0 {
+		return
+	}
+	slices.Sort(times)
+	percentile := func(p int) float64 { return times[(len(times)*p+99)/100-1].Seconds() }
+	fmt.Fprintf(w, "%s: p50 %.2f s, p99 %.2f s, max %.2f s\n", what, percentile(50), percentile(99), percentile(100))
 }
