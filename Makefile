@@ -13,9 +13,11 @@ build: ## Build kestrel and kestrel-lab into bin/.
 test: test-deps ## Install what the tests need, and run them with the race detector.
 	go test -race -count=1 -timeout 20m ./...
 
+check: export KESTREL_LLAMA_DIR := $(CURDIR)/bin/check/llama
 check: ## Hold the program to its promises through 10,000 turns and 500 faults. Run it as root; it takes 9 minutes.
 	scripts/build-checker.sh bin/check
-	bin/check/checker storm --kestrel bin/check/kestrel --skewed bin/check/kestrel-skewed --liar bin/check/liar --out out/check --seed $(SEED)
+	bin/check/kestrel engine install --if-missing
+	bin/check/checker storm --kestrel bin/check/kestrel --skewed bin/check/kestrel-skewed --liar bin/check/liar --real models/fledgling.gguf --out out/check --seed $(SEED)
 
 bench: ## Measure what a volunteer pays. Run it as root, on a quiet machine with 10 GB of free disk.
 	go test -run=^$$ -bench=. -benchtime=1x -timeout 30m ./test

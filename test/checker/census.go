@@ -88,7 +88,7 @@ func (s *swarm) byCopies(has func(m *machine, h *holding, slice string) bool) []
 	s.census.mu.Lock()
 	defer s.census.mu.Unlock()
 	slices := make([]int, len(s.donors)+1)
-	for name := range s.genuine {
+	for _, name := range s.main.slices {
 		slices[s.holders(func(m *machine, h *holding) bool { return has(m, h, name) })]++
 	}
 	return slices

@@ -48,10 +48,14 @@ func (c client) askMetered(ctx context.Context, t *turn) {
 }
 
 func (c client) complete(ctx context.Context, t *turn) error {
-	request, err := json.Marshal(map[string]any{
+	fields := map[string]any{
 		"model": t.Model, "max_tokens": t.Tokens, "stream": t.Stream,
 		"messages": []map[string]string{{"role": "user", "content": t.Prompt}},
-	})
+	}
+	if t.Seed != 0 {
+		fields["temperature"], fields["seed"] = 1, t.Seed
+	}
+	request, err := json.Marshal(fields)
 	if err != nil {
 		return err
 	}

@@ -10,6 +10,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"time"
 )
@@ -48,6 +49,12 @@ func listSlices(dir string) map[string]string {
 		}
 	}
 	return names
+}
+
+// weightBytes returns a slice's size, which is in its name. Its file also has hashes.
+func weightBytes(name string) int {
+	size, _ := strconv.Atoi(strings.Split(name, "-")[1])
+	return size
 }
 
 // readSlices is listSlices with each file's digest.

@@ -47,6 +47,14 @@ func (d *drive) survey() (digests map[string]string, tamperings int) {
 	return digests, d.tamperings
 }
 
+// heldBytes adds up the finished slices.
+func (d *drive) heldBytes() (total int) {
+	for name := range listSlices(filepath.Join(d.nodeDir, "slices")) {
+		total += weightBytes(name)
+	}
+	return total
+}
+
 // snapshot may be taken of a running node, and so leaves out files that vanish meanwhile.
 func (d *drive) snapshot() image {
 	files := image{}

@@ -34,6 +34,7 @@ const (
 	suspend     = "kestrel pause"
 	throttle    = "rates capped"
 	ban         = "ban"
+	killEngine  = "llama.cpp killed"
 )
 
 // cutRules drops packets on the wire, where neither end is told. Its parameter is how many in 10,000 are always lost.
@@ -62,6 +63,9 @@ func (m *machine) torment(ctx context.Context) {
 	switch m.role {
 	case chatter:
 		kinds = append(kinds, rot, maroon, suspend, throttle)
+		if m.model == s.real {
+			kinds = append(kinds, killEngine)
+		}
 	case donor:
 		kinds = append(kinds, suspend, throttle)
 	case seed:
@@ -176,6 +180,8 @@ func (m *machine) inflict(kind string, rng *rand.Rand, old *image, last func()) 
 		m.order("config", limit, "100kbit")
 		last()
 		m.order("config", "--unset", limit)
+	case killEngine:
+		m.killChildren()
 	case maroon:
 		m.repeatAlone(rng)
 	}
@@ -210,7 +216,7 @@ func (s *swarm) rotSeedFile(rng *rand.Rand, last func()) {
 		return
 	}
 	rotten := slices.Clone(sound)
-	for range len(s.genuine) / 3 {
+	for range len(s.main.slices) / 3 {
 		rotten[rng.IntN(len(rotten))] ^= 1
 	}
 	s.must(overwrite(s.seedFile, rotten))

@@ -78,6 +78,9 @@ func judge(record []event, slack time.Duration) *verdict {
 			v.counts["faults"]++
 			v.counts["faults: "+e.Fault.Kind]++
 			v.counts["faults on a "+e.Fault.Role]++
+			if e.Fault.Role == mob {
+				v.counts["blows landed by the "+e.Fault.Kind] += int(e.Fault.Blows)
+			}
 		case e.Disk != nil && e.Disk.Genuine:
 			maps.Copy(genuine, e.Disk.Slices)
 		}
@@ -142,6 +145,9 @@ func (v *verdict) turn(e event, faults []event, slack time.Duration) {
 		if t.FetchedBytes > 0 {
 			v.counts["turns right, that had to fetch"]++
 		}
+		if t.Model == realModel {
+			v.counts["turns right, on llama.cpp"]++
+		}
 		if t.Versions != nil {
 			v.counts["turns right, with a model that keeps changing"]++
 		}
@@ -166,6 +172,8 @@ func (v *verdict) turn(e event, faults []event, slack time.Duration) {
 	case strings.HasPrefix(t.Error, hungUp) && during(kill, leave, oldDisk, emptyDisk, rottenDisk, fullRestart, clock),
 		during(leave) && !says(noHolder):
 		v.counts["turns cut short by their chatter's death"]++
+	case says("llama.cpp") && during(killEngine):
+		v.counts["turns cut short by their engine's death"]++
 	case (says("no room") || says("no space")) && during(fullDisk, fullRestart):
 		v.counts["turns refused, on a full disk"]++
 	default:

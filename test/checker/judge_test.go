@@ -52,6 +52,8 @@ func TestJudge(t *testing.T) {
 		"a refusal after a ban":        {[]event{turnOf(1, turn{Error: "banned"}), faultOf(1, 9, ban)}, []promise{survives}},
 		"no repeat under a ban":        {[]event{turnOf(1, turn{Error: "banned", Alone: true, Repeat: true}), faultOf(9, 12, ban)}, []promise{offline}},
 		"a refusal after a resume":     {[]event{turnOf(1, turn{Error: "paused"}), faultOf(1, 9, suspend)}, []promise{survives}},
+		"an engine that was killed":    {record: []event{turnOf(1, turn{Reply: "the", Error: "llama.cpp ended"}), faultOf(9, 12, killEngine)}},
+		"an engine that stays dead":    {[]event{turnOf(1, turn{Error: "llama.cpp ended"}), faultOf(1, 9, killEngine)}, []promise{survives}},
 		"shrinking below the floor":    {record: []event{{Deletion: &deletion{Others: 1, Shrinking: true}}}},
 		"shrinking by a last copy":     {[]event{{Deletion: &deletion{Shrinking: true}}}, []promise{copies}},
 		"a modest count":               {record: []event{{Claim: &claim{Counted: []int{0, 2}, AtMost: []int{0, 1, 1}}}}},

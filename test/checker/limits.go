@@ -4,7 +4,6 @@ package main
 
 import (
 	"context"
-	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -22,12 +21,12 @@ func (s *swarm) tryBan() {
 	networks := []string{giver.host.Addr.String(), taker.host.Addr.String()}
 	taker.chatting.Lock()
 	defer taker.chatting.Unlock()
-	last := drawTurn(s.rng("ban", taker.name))
-	taker.take(last, s.full, taker.api.askMetered)
+	last := s.main.draw(s.rng("ban", taker.name))
+	taker.take(last, s.main.full, taker.api.askMetered)
 
 	askMore := func(ask func(context.Context, *turn)) (refusal string) {
 		t := &turn{Model: mainModel, Prompt: "more than a cache holds", Tokens: 30, Patience: s.patience}
-		taker.take(t, s.full, ask)
+		taker.take(t, s.main.full, ask)
 		return t.Error
 	}
 	taker.suffer(ban, func() {
@@ -37,7 +36,7 @@ func (s *swarm) tryBan() {
 			trackers, ok := taker.api.metric(s.life, "kestrel_trackers")
 			return ok && trackers == 0
 		})
-		taker.take(last.repeated(), s.full, taker.api.ask)
+		taker.take(last.repeated(), s.main.full, taker.api.ask)
 		s.await(copies, "a banned donor's copies are made again, and its own do not count", noticeDeath+s.slack, func() bool { return s.countsTruly(0) })
 		taker.stop(syscall.SIGKILL)
 		s.await(survives, "a banned chatter is told why it gets nothing", s.patience+s.slack, func() bool {
@@ -73,7 +72,7 @@ func (s *swarm) tryLowerCaps() {
 	}
 	within := func(machines []*machine, capBytes int) bool {
 		return !slices.ContainsFunc(machines, func(m *machine) bool {
-			return len(listSlices(filepath.Join(m.nodeDir, "slices")))*sliceBytes > capBytes
+			return m.heldBytes() > capBytes
 		})
 	}
 

@@ -4,7 +4,6 @@ package main
 
 import (
 	"context"
-	"fmt"
 	"math/rand/v2"
 	"strconv"
 	"sync"
@@ -12,26 +11,20 @@ import (
 	"time"
 )
 
-// drawTurn picks one of 2,000 requests: enough that a chatter seldom has its slices, and few enough that references are reused.
-func drawTurn(rng *rand.Rand) *turn {
-	n := rng.IntN(2000)
-	return &turn{Model: mainModel, Prompt: fmt.Sprint("kestrel", n), Tokens: 2 + n%3, Stream: rng.IntN(2) == 0}
-}
-
 // converse keeps a chatter busy until ctx ends. Now and then a second user asks at the same moment.
 func (m *machine) converse(ctx context.Context) {
 	s := m.swarm
 	aside := s.rng("side turns", m.name)
 	for rng := s.rng("turns", m.name); sleep(ctx, between(rng, 0, 2*s.think)); {
-		first, second, crowded := drawTurn(rng), drawTurn(rng), rng.IntN(20) == 0
+		first, second, crowded := m.model.draw(rng), m.model.draw(rng), rng.IntN(20) == 0
 		if !until(ctx, func() bool { return m.api.answers(ctx) }) {
 			return
 		}
 		var users sync.WaitGroup
 		m.chatting.Lock()
-		users.Go(func() { m.take(first, s.full, m.api.askMetered) })
+		users.Go(func() { m.take(first, m.model.full, m.api.askMetered) })
 		if crowded {
-			users.Go(func() { m.take(second, s.full, m.api.ask) })
+			users.Go(func() { m.take(second, m.model.full, m.api.ask) })
 		}
 		users.Wait()
 		if aside.IntN(10) == 0 && s.changing.Load() {
@@ -44,12 +37,12 @@ func (m *machine) converse(ctx context.Context) {
 // visit is converse for a user who has no chatter running, and so joins the swarm afresh for each turn.
 func (m *machine) visit(ctx context.Context) {
 	for rng := m.swarm.rng("turns", m.name); sleep(ctx, time.Second); {
-		m.take(drawTurn(rng), m.swarm.full, m.askByCommand)
+		m.take(m.model.draw(rng), m.model.full, m.askByCommand)
 	}
 }
 
 func (m *machine) askByCommand(ctx context.Context, t *turn) {
-	args := []string{"run", "--cache", strconv.Itoa(cacheBytes), "--max-tokens", strconv.Itoa(t.Tokens), t.Model, t.Prompt}
+	args := append([]string{"run", "--cache", strconv.Itoa(m.model.cacheBytes), t.Model, t.Prompt}, t.flags()...)
 	if t.Patience != 0 && t.Patience != defaultPatience {
 		args = append(args, "--patience", t.Patience.String())
 	}
@@ -95,21 +88,21 @@ func (m *machine) takeSide(t *turn) {
 func (m *machine) repeatAlone(rng *rand.Rand) {
 	m.chatting.Lock()
 	defer m.chatting.Unlock()
-	t := drawTurn(rng)
+	t := m.model.draw(rng)
 	running, restarted := t.repeated(), t.repeated()
-	m.take(t, m.swarm.full, m.api.askMetered)
+	m.take(t, m.model.full, m.api.askMetered)
 	if t.Error != "" {
 		return
 	}
 	m.unplug(func() {
-		m.take(running, m.swarm.full, m.api.ask)
+		m.take(running, m.model.full, m.api.ask)
 		m.stop(syscall.SIGKILL)
-		restarted.DenseRotted = m.lostToRot(m.swarm.dense)
+		restarted.DenseRotted = m.lostToRot(m.model.dense)
 		m.start()
-		m.take(restarted, m.swarm.full, m.api.ask)
+		m.take(restarted, m.model.full, m.api.ask)
 	}, "deaf", "mute")
 }
 
 func (t *turn) repeated() *turn {
-	return &turn{Model: t.Model, Prompt: t.Prompt, Tokens: t.Tokens, Stream: t.Stream, Alone: true, Repeat: true}
+	return &turn{Model: t.Model, Prompt: t.Prompt, Tokens: t.Tokens, Stream: t.Stream, Seed: t.Seed, Alone: true, Repeat: true}
 }

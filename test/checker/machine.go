@@ -11,6 +11,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -40,6 +41,7 @@ type machine struct {
 	api        client
 	log        *os.File
 	args       []string
+	model      *model // that it chats with, if it is a chatter
 	*drive
 
 	// Only the goroutine that inflicts its faults may use these.
@@ -99,21 +101,26 @@ func (m *machine) command(ctx context.Context, program string, args ...string) *
 	cmd.Env = []string{
 		"HOME=" + m.dir, "KESTREL_DATA=" + m.dir, "KESTREL_JOIN=" + m.swarm.invite, "KESTREL_HEADROOM=0",
 		"GOMAXPROCS=2", "GORACE=halt_on_error=1 atexit_sleep_ms=0",
+		"KESTREL_THREADS=1", "KESTREL_LLAMA_DIR=" + os.Getenv("KESTREL_LLAMA_DIR"),
 	}
 	return cmd
 }
 
 // run runs a verb to its end, and returns its standard output. Its error has what it wrote to standard error.
 func (m *machine) run(ctx context.Context, args ...string) (string, error) {
+	return m.runProgram(ctx, m.swarm.kestrel, args...)
+}
+
+func (m *machine) runProgram(ctx context.Context, program string, args ...string) (string, error) {
 	var stdout, stderr bytes.Buffer
-	cmd := m.command(ctx, m.swarm.kestrel, args...)
+	cmd := m.command(ctx, program, args...)
 	cmd.Stdout, cmd.Stderr = &stdout, &stderr
 	err := m.host.Start(cmd)
 	if err == nil {
 		err = cmd.Wait()
 	}
 	if err != nil {
-		err = fmt.Errorf("kestrel %s: %w: %s", args[0], err, strings.TrimSpace(stderr.String()))
+		err = fmt.Errorf("%s %s: %w: %s", filepath.Base(program), args[0], err, strings.TrimSpace(stderr.String()))
 	}
 	return stdout.String(), err
 }
@@ -177,6 +184,22 @@ func (m *machine) stop(sig syscall.Signal) {
 func (m *machine) signal(sig syscall.Signal) {
 	if m.process != nil {
 		m.process.Process.Signal(sig) //nolint:errcheck // an exit is recorded by itself
+	}
+}
+
+// killChildren kills the processes that the node has started, and waits until they are gone.
+func (m *machine) killChildren() {
+	if m.process == nil {
+		return
+	}
+	lists, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/children", m.process.Process.Pid))
+	for _, list := range lists {
+		children, _ := os.ReadFile(list) // or that thread has ended
+		for child := range strings.FieldsSeq(string(children)) {
+			if pid, err := strconv.Atoi(child); err == nil && syscall.Kill(pid, syscall.SIGKILL) == nil {
+				until(m.swarm.life, func() bool { return syscall.Kill(pid, 0) != nil })
+			}
+		}
 	}
 }
 

@@ -36,6 +36,7 @@ type turn struct {
 	Prompt string `json:"prompt"`
 	Tokens int    `json:"tokens"`
 	Stream bool   `json:"stream,omitempty"`
+	Seed   int    `json:"seed,omitempty"` // for sampling at a temperature of 1; without one, it is greedy
 
 	Reply        string `json:"reply"` // as far as it got
 	Error        string `json:"error,omitempty"`
@@ -61,6 +62,8 @@ type turn struct {
 type fault struct {
 	Kind string `json:"kind"`
 	Role string `json:"role"`
+
+	Blows int64 `json:"blows,omitempty"` // how often an attack reached a node
 }
 
 // An exit is a process that ended by itself.

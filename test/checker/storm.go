@@ -24,7 +24,7 @@ import (
 const hang = 3 * time.Minute
 
 type options struct {
-	kestrel, skewed, liar, dir string
+	kestrel, skewed, liar, realFile, dir string
 
 	randomSeed               uint64
 	donorCount, chatterCount int
@@ -40,6 +40,7 @@ func stormVerb(ctx context.Context, args []string) error {
 	flags.StringVar(&o.kestrel, "kestrel", "", "the `program` under test")
 	flags.StringVar(&o.skewed, "skewed", "", "the same `program`, with a clock that is off by $CLOCK_SKEW_S; without it, clocks agree")
 	flags.StringVar(&o.liar, "liar", "", "the `program` in test/checker/liar")
+	flags.StringVar(&o.realFile, "real", "", "the `GGUF` of a small model for llama.cpp, which must be in $KESTREL_LLAMA_DIR; a fifth as many chatters again use it")
 	flags.StringVar(&o.dir, "out", "", "the `folder` for the record and the logs")
 	flags.Uint64Var(&o.randomSeed, "seed", 1, "fixes each node's faults and requests")
 	flags.IntVar(&o.donorCount, "donors", 15, "honest donors")
@@ -125,7 +126,7 @@ func (s *swarm) run() {
 	users.Go(func() { s.visitor.visit(load) })
 	s.await(copies, "every slice is on three disks at first", hang, s.atFloor)
 	stages := []func(){
-		s.injectFaults, s.tryRecovery, s.tryEmptyTracker, s.tryLyingWeb, s.tryBan, s.tryLowerCaps, s.tryRepair,
+		s.injectFaults, s.tryRecovery, s.tryEmptyTracker, s.tryLyingWeb, s.tryStolenKey, s.tryBan, s.tryLowerCaps, s.tryRepair,
 		endLoad, users.Wait, s.trySolitude,
 	}
 	for _, stage := range stages {
@@ -152,6 +153,7 @@ func (s *swarm) injectFaults() {
 	troubles.Go(func() { s.watch(ctx) })
 	troubles.Go(func() { s.changeModels(ctx) })
 	troubles.Go(func() { s.web.torment(ctx) })
+	troubles.Go(func() { s.besiege(ctx) })
 
 	s.turns.Store(0)
 	limit, cancel := context.WithTimeout(ctx, s.limit)

@@ -3,11 +3,9 @@
 package main
 
 import (
-	"bytes"
 	"context"
 	"encoding/json"
 	"fmt"
-	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -41,13 +39,14 @@ type swarm struct {
 	seed               *machine   // also the operator's
 	trackers, watchers []*machine // each watcher can reach one tracker, and nothing else
 	donors, chatters   []*machine
-	visitor            *machine // runs a process for each turn
+	visitor            *machine   // runs a process for each turn
+	attackers          []*machine // each is a network of the mob
+	thief              *machine
 
-	full     *fullCopy
-	seedFile string            // the seed's own copy, which may rot
-	genuine  map[string]string // the main model's digests, by slice
-	dense    []string          // the digests of its dense slices
-	census   census
+	main, real *model            // real is nil if the storm has none
+	seedFile   string            // the seed's own copy of the main model, which may rot
+	genuine    map[string]string // the digests of both models, by slice
+	census     census
 
 	web      *webServer
 	side     versions
@@ -67,10 +66,19 @@ func (s *swarm) nodes() []*machine {
 	return slices.Concat(s.trackers, []*machine{s.seed}, s.donors, s.chatters)
 }
 
-func (s *swarm) donorBytes() int { return roomCopies * modelBytes / s.donorCount }
+func (s *swarm) donorBytes() int {
+	total := 0
+	for _, m := range s.models() {
+		total += m.bytes
+	}
+	return roomCopies * total / s.donorCount
+}
 
 // build makes the machines. Two volunteers in five are behind a router.
 func (s *swarm) build() (err error) {
+	if err := s.chooseModels(); err != nil {
+		return err
+	}
 	nats := []netns.NAT{"", netns.Cone, "", "", netns.Symmetric, "", netns.Cone, "", netns.Cone, ""}
 	group := func(name, role string, count int, nats []netns.NAT, args ...string) (machines []*machine) {
 		for i := 0; i < count && err == nil; i++ {
@@ -90,13 +98,25 @@ func (s *swarm) build() (err error) {
 	s.trackers = group(tracker, tracker, 2, open, "tracker", "--unpaced")
 	s.watchers = group("watcher", chatter, len(s.trackers), open)
 	s.donors = group(donor, donor, s.donorCount, nats, "donate", "--disk", room)
-	s.chatters = group(chatter, chatter, s.chatterCount, nats, "serve", "--cache", strconv.Itoa(cacheBytes))
+	for _, model := range s.models() {
+		chatters := group(model.name+"-chatter", chatter, model.chatterCount, nats, "serve", "--cache", strconv.Itoa(model.cacheBytes))
+		for _, m := range chatters {
+			m.model = model
+		}
+		s.chatters = append(s.chatters, chatters...)
+	}
 	seeds, visitors := group(seed, seed, 1, open, "seed"), group("visitor", chatter, 1, nats[1:])
 	liars := group("liar", donor, len(vices), open)
+	s.attackers = group("attacker", chatter, mobNetworks, open)
+	thieves := group("thief", seed, 1, open)
 	if err != nil {
 		return err
 	}
-	s.seed, s.visitor = seeds[0], visitors[0]
+	s.seed, s.visitor, s.thief = seeds[0], visitors[0], thieves[0]
+	s.visitor.model = s.main
+	for _, m := range s.attackers {
+		s.must(m.narrow())
+	}
 	for i, m := range liars {
 		m.vice, m.args = vices[i], []string{"--vice", vices[i], "--disk", strconv.Itoa(modelBytes / 4)}
 	}
@@ -127,9 +147,12 @@ func (s *swarm) launch() {
 	}
 	s.invite = strings.TrimSpace(s.operate("invite"))
 
-	s.full = &fullCopy{program: s.kestrel, file: s.generate("main.gguf", 1, 128)}
+	s.main.full.file = s.generate("main.gguf", 1, 128)
 	s.seedFile = s.generate("seed.gguf", 1, 128)
 	s.publish(mainModel, s.seedFile)
+	if s.real != nil {
+		s.publish(realModel, s.real.full.file)
+	}
 	for i, m := range s.nodes()[len(s.trackers):] {
 		if m.vice == "" && i%3 == 2 {
 			m.setClock(s.rng("clock", m.name))
@@ -137,29 +160,9 @@ func (s *swarm) launch() {
 		m.start()
 	}
 
-	importer := s.watchers[0]
-	s.await(exact, "the model is published", hang, func() bool {
-		_, err := importer.run(s.life, "import", "--copy", mainModel, s.full.file)
-		return err == nil
-	})
-	s.genuine, _ = importer.survey()
-	if len(s.genuine) != modelBytes/sliceBytes {
-		s.abort(fmt.Errorf("importing the model gave %d slices", len(s.genuine)))
-	}
-	s.findDense(importer.snapshot())
-}
-
-// findDense picks out the slices that come from the start of the model's file.
-func (s *swarm) findDense(imported image) {
-	weights, err := os.ReadFile(s.full.file)
-	s.must(err)
-	for _, data := range imported {
-		if len(data) >= sliceBytes && bytes.Contains(weights[:min(denseBytes, len(weights))], data[:sliceBytes]) {
-			s.dense = append(s.dense, digest(data))
-		}
-	}
-	if len(s.dense) != denseBytes/sliceBytes {
-		s.abort(fmt.Errorf("importing the model gave %d dense slices", len(s.dense)))
+	s.genuine = map[string]string{}
+	for _, m := range s.models() {
+		s.learn(m)
 	}
 }
 

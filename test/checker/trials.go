@@ -53,7 +53,7 @@ func (s *swarm) tryRecovery() {
 		})
 	})
 	for _, m := range s.chatters {
-		m.take(&turn{Model: sideModel, Prompt: "which model is this", Tokens: 2}, side, m.api.ask)
+		m.take(whichModel(), side, m.api.ask)
 	}
 }
 
@@ -122,8 +122,8 @@ func (m *machine) vanish() {
 func (s *swarm) trySolitude() {
 	var again []*turn
 	for _, m := range s.chatters {
-		t := drawTurn(s.rng("last turn", m.name))
-		m.take(t, s.full, m.api.askMetered)
+		t := m.model.draw(s.rng("last turn", m.name))
+		m.take(t, m.model.full, m.api.askMetered)
 		again = append(again, t.repeated())
 	}
 	for _, m := range s.nodes() {
@@ -133,9 +133,9 @@ func (s *swarm) trySolitude() {
 	for i, m := range s.chatters {
 		users.Go(func() {
 			m.unplug(func() {
-				again[i].Patience, again[i].DenseRotted = s.patience, m.lostToRot(s.dense)
-				m.take(again[i], s.full, m.askByCommand)
-				m.take(&turn{Model: mainModel, Prompt: "is anybody there", Tokens: 100, Alone: true, Patience: s.patience}, s.full, m.askByCommand)
+				again[i].Patience, again[i].DenseRotted = s.patience, m.lostToRot(m.model.dense)
+				m.take(again[i], m.model.full, m.askByCommand)
+				m.take(&turn{Model: m.model.name, Prompt: "is anybody there", Tokens: 100, Alone: true, Patience: s.patience}, m.model.full, m.askByCommand)
 			}, "deaf", "mute")
 		})
 	}

@@ -44,7 +44,7 @@ func drawSideTurn(rng *rand.Rand) *turn {
 }
 
 // changeModels keeps replacing the side model until ctx ends. Every other version comes from the web server,
-// and every fourth is withdrawn for a while first.
+// every fourth is withdrawn for a while first, and every third is signed by a new key.
 func (s *swarm) changeModels(ctx context.Context) {
 	defer s.changing.Store(false)
 	operate := func(change func()) {
@@ -56,6 +56,9 @@ func (s *swarm) changeModels(ctx context.Context) {
 		if weights%4 == 1 {
 			operate(func() { s.operate("withdraw", sideModel) })
 			sleep(ctx, s.rest/4)
+		}
+		if weights%3 == 0 {
+			operate(s.rotateKey)
 		}
 		operate(func() { s.replaceSideModel(weights, weights%2 == 1) })
 		s.changing.Store(true)

@@ -30,6 +30,9 @@ const (
 	donorDiskBytes = 100 << 20
 	promisedCopies = 3
 
+	// mobSubnets is how many subnets a mob's identities are spread over.
+	mobSubnets = 4
+
 	// patience bounds a wait for what must happen, generously enough for a loaded machine.
 	patience = 2 * time.Minute
 )
@@ -90,6 +93,18 @@ func (s *swarm) holders() []wire.Peer {
 		peers = append(peers, d.Self())
 	}
 	return peers
+}
+
+// unleash has so many identities each repeat blow until the test ends.
+func (s *swarm) unleash(identities int, blow func(*identity, context.Context)) *mob {
+	addrs := make([]string, identities)
+	for i := range addrs {
+		addrs[i] = fmt.Sprintf("127.9.%d.%d:0", i%mobSubnets, 1+i/mobSubnets)
+	}
+	m, err := unleash(s.t.Context(), Target{s.Model, s.Tracker.Self(), s.holders()}, addrs, blow)
+	check(s.t, err)
+	s.t.Cleanup(m.running.Wait)
+	return m
 }
 
 // countedCopies returns the fewest copies of any slice, by the tracker's status.

@@ -13,14 +13,6 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// A scene is the state that a swarm is in when it is attacked.
-type scene string
-
-const (
-	launch  scene = "launch"  // only the seed has the model
-	settled scene = "settled" // only donors have it; after the chats one dies, and another joins
-)
-
 // headStart lets a load build up before the first chat.
 const headStart = 3 * time.Second
 

@@ -1,12 +1,14 @@
 //go:build linux
 
 // Liar is a donor with one of the lab's vices, for the checker to mix in among real ones.
+// With --attack it is instead one network of a mob, as in test/hostile.
 // Like kestrel, it finds its folder and its invite in KESTREL_DATA and KESTREL_JOIN.
 package main
 
 import (
 	"context"
 	"flag"
+	"fmt"
 	"log"
 	"log/slog"
 	"net/netip"
@@ -25,10 +27,22 @@ import (
 func main() {
 	vice := flag.String("vice", "", "corrupt, boast, stall or leech")
 	diskBytes := flag.Int64("disk", 0, "the `bytes` that it gives")
+	attack := flag.String("attack", "", "the `name` of one of the attacks of test/hostile")
+	model := flag.String("model", "", "the `name` of the model to attack")
+	length := flag.Duration("for", 0, "how long to attack")
 	flag.Parse()
 	invite, err := catalog.ParseInvite(os.Getenv("KESTREL_JOIN"))
 	if err != nil {
 		log.Fatal(err)
+	}
+
+	if *attack != "" {
+		blows, err := besiege(invite, *attack, *model, *length)
+		if err != nil {
+			log.Fatal(err)
+		}
+		fmt.Println(blows)
+		return
 	}
 
 	var started atomic.Pointer[node.Node]

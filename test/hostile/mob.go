@@ -12,7 +12,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"testing"
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
@@ -20,12 +19,15 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-const (
-	// mobSubnets is how many subnets a mob's identities are spread over.
-	mobSubnets = 4
-	// retryWait is the mean pause between an identity's blows.
-	retryWait = 250 * time.Millisecond
-)
+// retryWait is the mean pause between an identity's blows.
+const retryWait = 250 * time.Millisecond
+
+// A Target is what attackers know of a swarm.
+type Target struct {
+	Model   *manifest.Manifest
+	Tracker wire.Peer
+	Holders []wire.Peer
+}
 
 // A mob is many identities that know the same things and do the same.
 type mob struct {
@@ -33,6 +35,7 @@ type mob struct {
 	tracker   wire.Peer
 	holders   []wire.Peer
 	bystander *bystander
+	running   sync.WaitGroup
 
 	// blows counts the times that the attack reached a node. An attack that the nodes
 	// no longer understand would otherwise pass for one that they withstand.
@@ -45,31 +48,48 @@ type identity struct {
 	host *network.Host
 }
 
-// unleash has so many identities each repeat blow until the test ends.
-func (s *swarm) unleash(identities int, blow func(*identity, context.Context)) *mob {
-	m := &mob{model: s.Model, tracker: s.Tracker.Self(), holders: s.holders(), bystander: newBystander(s.t)}
-	ctx := s.t.Context()
-	var running sync.WaitGroup
-	s.t.Cleanup(running.Wait)
-	for i := range identities {
+// Attack carries out one of Attacks until ctx ends, with an identity listening on each address.
+// It returns how often the attack reached a node.
+func Attack(ctx context.Context, name string, target Target, addrs []string) (blows int64, err error) {
+	i := slices.IndexFunc(attacks, func(a attack) bool { return a.name == name })
+	if i < 0 {
+		return 0, fmt.Errorf("there is no attack called %q", name)
+	}
+	m, err := unleash(ctx, target, addrs, attacks[i].blow)
+	if err != nil {
+		return 0, err
+	}
+	m.running.Wait()
+	return m.blows.Load(), nil
+}
+
+// unleash has an identity on each address repeat blow until ctx ends.
+func unleash(ctx context.Context, target Target, addrs []string, blow func(*identity, context.Context)) (*mob, error) {
+	bystander, err := newBystander(ctx)
+	if err != nil {
+		return nil, err
+	}
+	m := &mob{model: target.Model, tracker: target.Tracker, holders: target.Holders, bystander: bystander}
+	for _, addr := range addrs {
 		_, key, err := ed25519.GenerateKey(nil)
-		check(s.t, err)
-		host, err := network.New(network.Config{
-			Key: key, Listen: fmt.Sprintf("127.9.%d.%d:0", i%mobSubnets, 1+i/mobSubnets),
-			Trackers: []wire.Peer{m.tracker}, MaxConns: 1000,
-		})
-		check(s.t, err)
-		running.Go(func() {
+		if err != nil {
+			return nil, err
+		}
+		host, err := network.New(network.Config{Key: key, Listen: addr, Trackers: []wire.Peer{m.tracker}, MaxConns: 1000})
+		if err != nil {
+			return nil, err
+		}
+		m.running.Go(func() {
 			<-ctx.Done()
 			host.Close() // which ends whatever the identity is blocked in
 		})
-		running.Go(func() {
+		m.running.Go(func() {
 			for id := (&identity{m, host}); pause(ctx, rand.N(2*retryWait)); {
 				blow(id, ctx)
 			}
 		})
 	}
-	return m
+	return m, nil
 }
 
 // pause reports whether d passed before ctx ended.
@@ -149,10 +169,12 @@ type bystander struct {
 	named atomic.Int64 // by honest nodes, as a source
 }
 
-func newBystander(t testing.TB) *bystander {
+func newBystander(ctx context.Context) (*bystander, error) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	check(t, err)
-	t.Cleanup(func() { listener.Close() })
+	if err != nil {
+		return nil, err
+	}
+	context.AfterFunc(ctx, func() { listener.Close() })
 	b := &bystander{addr: listener.Addr().String()}
 	go func() {
 		for {
@@ -167,7 +189,7 @@ func newBystander(t testing.TB) *bystander {
 			}()
 		}
 	}()
-	return b
+	return b, nil
 }
 
 func (b *bystander) noteIfAmong(sources []wire.Peer) {

@@ -16,8 +16,10 @@ import (
 // longestKind is the message that a node must let be longest.
 const longestKind = wire.KindHave
 
-// standingChunks is how many chunks an attacker keeps asked for on each connection.
-const standingChunks = 16 * chunksPerSlice
+// standingSlices is how many slices an attacker keeps asked for on each connection.
+const standingSlices = 16
+
+func (m *mob) chunksPerSlice() int { return m.model.Slice(0).Chunks() }
 
 // greeting gives the bystander's address, as a busy seed names those that it has served.
 func (id *identity) greeting() wire.Message {
@@ -29,14 +31,14 @@ func (id *identity) lateRequest(slices int, received uint64) wire.Message {
 	r := &wire.Request{Received: received, UrgencyMs: 3_600_000, UpBytesPerS: boundless, Batch: manifest.MaxChunks}
 	for range slices {
 		ref := id.model.Ref(rand.IntN(id.model.Len()))
-		r.Asks = append(r.Asks, wire.Ask{Ref: ref, Chunks: manifest.ChunkRange(0, chunksPerSlice), Class: wire.ClassDemand})
+		r.Asks = append(r.Asks, wire.Ask{Ref: ref, Chunks: manifest.ChunkRange(0, id.chunksPerSlice()), Class: wire.ClassDemand})
 	}
 	return r
 }
 
 // askAsIfLate opens an exchange with as many asks as an attacker keeps standing.
 func (id *identity) askAsIfLate(conn network.Conn) error {
-	return wire.Write(conn, id.greeting(), id.lateRequest(standingChunks/chunksPerSlice, 0))
+	return wire.Write(conn, id.greeting(), id.lateRequest(standingSlices, 0))
 }
 
 // downloadAsIfLate acknowledges what arrives and asks for more, until the connection ends.
@@ -45,7 +47,7 @@ func (id *identity) downloadAsIfLate(conn network.Conn, overstated uint64) {
 	received := overstated
 	answered := 0 // chunks that have not been asked for afresh
 	reader := wire.NewReader(conn)
-	for err := id.askAsIfLate(conn); err == nil; answered %= chunksPerSlice {
+	for err := id.askAsIfLate(conn); err == nil; answered %= id.chunksPerSlice() {
 		var m wire.Message
 		m, err = reader.Read()
 		switch m := m.(type) {
@@ -63,7 +65,7 @@ func (id *identity) downloadAsIfLate(conn network.Conn, overstated uint64) {
 		default:
 			continue
 		}
-		err = wire.Write(conn, id.lateRequest(answered/chunksPerSlice, received))
+		err = wire.Write(conn, id.lateRequest(answered/id.chunksPerSlice(), received))
 	}
 }
 

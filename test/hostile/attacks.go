@@ -14,6 +14,14 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
+// A scene is the state that a swarm is in when it is attacked.
+type scene string
+
+const (
+	launch  scene = "launch"  // only the seed has the model
+	settled scene = "settled" // only donors have it; after the chats one dies, and another joins
+)
+
 // An attack is what each identity of a mob does, over and over.
 type attack struct {
 	name string
@@ -35,6 +43,14 @@ var attacks = []attack{
 	{"say hello and leave", (*identity).sayHelloAndLeave, []scene{settled}},
 }
 
+// Attacks returns the names of the attacks.
+func Attacks() (names []string) {
+	for _, a := range attacks {
+		names = append(names, a.name)
+	}
+	return names
+}
+
 // boundless is a rate or a size that no honest peer has.
 const boundless = 1 << 40
 
@@ -45,7 +61,7 @@ func (id *identity) claimLateness(ctx context.Context) {
 
 // acknowledgeEarly does the same, and seems to take up none of the holder's window.
 func (id *identity) acknowledgeEarly(ctx context.Context) {
-	id.atEachHolder(ctx, network.Exchange, func(conn network.Conn) { id.downloadAsIfLate(conn, standingChunks) })
+	id.atEachHolder(ctx, network.Exchange, func(conn network.Conn) { id.downloadAsIfLate(conn, standingSlices*uint64(id.chunksPerSlice())) })
 }
 
 // askAndRedial asks for much, reads none of it, and hangs up before that is held against it.

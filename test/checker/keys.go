@@ -1,0 +1,79 @@
+//go:build linux
+
+package main
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"syscall"
+	"time"
+)
+
+const newKey = "a new signing key"
+
+// rotateKey replaces the signing key. The swarm keeps its first invite, so a node with an empty disk must find its way from that.
+func (s *swarm) rotateKey() {
+	began := time.Now()
+	s.operate("rotate-key")
+	s.record.add(event{Node: "the operator", Began: began, Fault: &fault{Kind: newKey, Role: "operator"}})
+	s.faults.Add(1)
+}
+
+// tryStolenKey has a thief replace the side model with the operator's signing key, and the operator take that back.
+// From then on nothing that the thief signs may change a reply, even of a chatter that has forgotten everything.
+func (s *swarm) tryStolenKey() {
+	ours := s.replaceSideModel(2000, false)
+	s.awaitSideModel("every chatter has the operator's model", ours)
+
+	loot := filepath.Join(s.thief.dir, "operator")
+	s.must(os.CopyFS(loot, os.DirFS(filepath.Join(s.seed.dir, "operator"))))
+	s.must(os.Remove(filepath.Join(loot, "root.pem")))
+	forge := func(weights int) (*fullCopy, error) {
+		name := "forged" + strconv.Itoa(weights) + ".gguf"
+		full := &fullCopy{program: s.kestrel, file: s.generate(name, weights, 16)}
+		_, err := s.thief.run(s.life, "publish", s.web.url(name), "--name", sideModel, "--chunk", strconv.Itoa(sliceBytes/4))
+		return full, err
+	}
+	theirs, err := forge(2001)
+	s.must(err)
+	s.side.add(theirs)
+	s.awaitSideModel("every chatter has the thief's model", theirs) // or the rest would show nothing
+
+	s.operate("rotate-key", "--stolen")
+	s.awaitSideModel("every chatter has the operator's model again", ours)
+	for weights := 2002; weights < 2006; weights++ {
+		forge(weights) //nolint:errcheck // the thief may well be refused
+	}
+	forgetful := s.chatters[len(s.chatters)-1]
+	forgetful.suffer(emptyDisk, func() {
+		forgetful.stop(syscall.SIGKILL)
+		s.must(forgetful.wipe(false))
+		forgetful.start()
+	})
+	for _, m := range s.chatters {
+		m.chatting.Lock()
+		m.take(whichModel(), ours, m.api.ask)
+		m.chatting.Unlock()
+	}
+}
+
+// awaitSideModel asks every chatter until it answers as one version does. Meanwhile any version's reply is right.
+func (s *swarm) awaitSideModel(what string, version *fullCopy) {
+	want := whichModel()
+	s.must(version.answer(s.life, want))
+	behind := slices.Clone(s.chatters)
+	s.await(survives, what, defaultPatience+s.slack, func() bool {
+		behind = slices.DeleteFunc(behind, func(m *machine) bool {
+			m.chatting.Lock()
+			defer m.chatting.Unlock()
+			t := whichModel()
+			m.takeSide(t)
+			return t.Reply == want.Reference
+		})
+		return len(behind) == 0
+	})
+}
+
+func whichModel() *turn { return &turn{Model: sideModel, Prompt: "which model is this", Tokens: 2} }

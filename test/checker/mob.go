@@ -1,0 +1,61 @@
+//go:build linux
+
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/test/hostile"
+)
+
+const (
+	mob         = "mob"
+	mobNetworks = 4 // as many as SECURITY.md says that the defences are sized for
+)
+
+// narrow gives an attacker a link of 2 Mbit/s, some 120 chunks a second. With none, it would attack the machine's processors.
+func (m *machine) narrow() error {
+	const limit = "qdisc add dev %s root tbf rate 2mbit burst 16kb latency 100ms"
+	return errors.Join(
+		m.host.Run("", "tc", strings.Fields(fmt.Sprintf(limit, "eth0"))...),
+		m.swarm.internet.Run("", "tc", strings.Fields(fmt.Sprintf(limit, m.plug))...),
+	)
+}
+
+// besiege has the mob carry out one attack after another, until ctx ends. No turn may fail because of them.
+func (s *swarm) besiege(ctx context.Context) {
+	rng, attacks := s.rng("attacks", ""), hostile.Attacks()
+	for {
+		rng.Shuffle(len(attacks), func(i, j int) { attacks[i], attacks[j] = attacks[j], attacks[i] })
+		for _, name := range attacks {
+			if !sleep(ctx, between(rng, 0, s.rest/4)) {
+				return
+			}
+			s.attack(name, between(rng, s.rest/2, s.rest))
+		}
+	}
+}
+
+func (s *swarm) attack(name string, length time.Duration) {
+	var networks sync.WaitGroup
+	var blows atomic.Int64
+	began := time.Now()
+	for _, m := range s.attackers {
+		networks.Go(func() {
+			out, err := m.runProgram(s.life, s.liar, "--attack", name, "--model", mainModel, "--for", length.String())
+			s.must(err)
+			landed, _ := strconv.ParseInt(strings.TrimSpace(out), 10, 64)
+			blows.Add(landed)
+		})
+	}
+	networks.Wait()
+	s.record.add(event{Node: "the mob", Began: began, Fault: &fault{Kind: "attack: " + name, Role: mob, Blows: blows.Load()}})
+	s.faults.Add(1)
+}

@@ -1,0 +1,97 @@
+//go:build linux
+
+package main
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+)
+
+const realModel = "real"
+
+// A model lasts through the storm, and has chatters of its own.
+type model struct {
+	name              string
+	full              *fullCopy
+	bytes, cacheBytes int
+	chatterCount      int
+	draw              func(*rand.Rand) *turn
+
+	slices []string // their names
+	dense  []string // the digests of those that hold no expert
+}
+
+// chooseModels describes the synthetic model and, if there is one, the model that llama.cpp runs.
+func (s *swarm) chooseModels() error {
+	s.main = &model{
+		name: mainModel, full: &fullCopy{program: s.kestrel},
+		bytes: modelBytes, cacheBytes: cacheBytes, chatterCount: s.chatterCount, draw: drawMainTurn,
+	}
+	if s.realFile == "" {
+		return nil
+	}
+	info, err := os.Stat(s.realFile)
+	if err != nil {
+		return err
+	}
+	s.real = &model{
+		name: realModel, full: &fullCopy{program: s.kestrel, file: s.realFile},
+		bytes: int(info.Size()), cacheBytes: int(info.Size()) / 2, chatterCount: s.chatterCount / 5, draw: drawRealTurn,
+	}
+	return nil
+}
+
+func (s *swarm) models() []*model {
+	if s.real == nil {
+		return []*model{s.main}
+	}
+	return []*model{s.main, s.real}
+}
+
+// drawMainTurn picks one of 2,000 requests: enough that a chatter seldom has its slices, and few enough that references are reused.
+func drawMainTurn(rng *rand.Rand) *turn {
+	n := rng.IntN(2000)
+	return &turn{Model: mainModel, Prompt: fmt.Sprint("kestrel", n), Tokens: 2 + n%3, Stream: rng.IntN(2) == 0}
+}
+
+// drawRealTurn samples, since a tiny trained model has only a few greedy replies.
+func drawRealTurn(rng *rand.Rand) *turn {
+	n := rng.IntN(300)
+	return &turn{Model: realModel, Prompt: fmt.Sprint(n), Tokens: 8, Seed: 1 + n, Stream: rng.IntN(2) == 0}
+}
+
+// learn imports a model from its own file, and so finds what its slices must hold.
+func (s *swarm) learn(m *model) {
+	importer := s.watchers[0]
+	s.await(exact, "the "+m.name+" model is published", hang, func() bool {
+		_, err := importer.run(s.life, "import", "--copy", m.name, m.full.file)
+		return err == nil
+	})
+	weights, err := os.ReadFile(m.full.file)
+	s.must(err)
+	dir := filepath.Join(importer.nodeDir, "slices")
+	for name, digest := range readSlices(dir) {
+		if s.genuine[name] != "" {
+			continue // it is the other model's
+		}
+		s.genuine[name], m.slices = digest, append(m.slices, name)
+		data, err := os.ReadFile(filepath.Join(dir, name))
+		s.must(err)
+		if isDense(weights, data[:min(weightBytes(name), len(data))]) {
+			m.dense = append(m.dense, digest)
+		}
+	}
+	if m == s.main && (len(m.slices) != modelBytes/sliceBytes || len(m.dense) != denseBytes/sliceBytes) {
+		s.abort(fmt.Errorf("importing the model gave %d slices, and %d dense ones", len(m.slices), len(m.dense)))
+	}
+}
+
+// isDense tells the kinds of slice apart by where their bytes lie in the file. An expert has a third from
+// each of three tensors, but at least half of a dense slice is in one piece.
+func isDense(file, slice []byte) bool {
+	half := len(slice) / 2
+	return bytes.Contains(file, slice[:half]) || bytes.Contains(file, slice[half:])
+}
