@@ -141,13 +141,7 @@ The repeat at `d664e5c` had the same kinds and number of faults, and one more cu
 - All 66 turns were right, and none failed. For the last 18, donors and the nine chatters themselves were the only sources.
 - No finished slice was missing after the 36 cuts of donors (500 sought), and all 501 files that were read back had the right bytes.
 
-To repeat it on any machines, start the nodes as in the README, and beside them:
-
-    checker chat --node NAME --model MODEL <script >>record        # on a chatter; lines like: 5 20 "a prompt"
-    checker disk --node NAME DATA/donor/slices >>record            # on a donor, before each start
-    checker disk --node NAME --follow DATA/donor/slices >>record   # and while it runs
-    checker disk --genuine DATA/chatter/slices >genuine            # once, after kestrel import --copy
-    checker judge --file MODEL.gguf genuine record...
+[The lab's page](../docs/reference/lab.md#on-separate-machines) says how to run such a crowd now.
 
 ## Bugs found
 

@@ -9,7 +9,7 @@
 //	checker disk    record what a folder of slices holds, on any machine
 //	checker judge   judge records
 //
-// journal/faults-and-separate-machines.md says what is checked, and what was found.
+// docs/reference/promises.md says what is checked.
 package main
 
 import (

@@ -13,7 +13,7 @@ import (
 
 func TestLinksResolve(t *testing.T) {
 	repository := os.DirFS("../..")
-	for _, page := range pages(t, repository) {
+	for _, page := range files(t, repository, ".md") {
 		for _, link := range links(prose(t, repository, page)) {
 			file, anchor, _ := strings.Cut(link, "#")
 			target := page
@@ -32,15 +32,29 @@ func TestLinksResolve(t *testing.T) {
 func TestTheJournalsIndexIsComplete(t *testing.T) {
 	journal := os.DirFS("../../journal")
 	listed := links(prose(t, journal, "README.md"))
-	for _, page := range pages(t, journal) {
+	for _, page := range files(t, journal, ".md") {
 		if page != "README.md" && !slices.Contains(listed, page) {
 			t.Errorf("journal/README.md does not list %s; add a line for it", page)
 		}
 	}
 }
 
-// pages lists the Markdown files in a folder, apart from those that are built or installed.
-func pages(t *testing.T, folder fs.FS) (found []string) {
+func TestEveryPromisesTestExists(t *testing.T) {
+	repository := os.DirFS("../..")
+	var code strings.Builder
+	for _, file := range files(t, repository, "_test.go") {
+		code.WriteString(prose(t, repository, file))
+	}
+	page := prose(t, repository, "docs/reference/promises.md")
+	for _, match := range regexp.MustCompile("`((?:Test|Benchmark)\\w+)`").FindAllStringSubmatch(page, -1) {
+		if !strings.Contains(code.String(), "\nfunc "+match[1]+"(") {
+			t.Errorf("docs/reference/promises.md names %s, which is gone; name what checks that promise now", match[1])
+		}
+	}
+}
+
+// files lists those with a suffix in a folder, apart from any that are built or installed.
+func files(t *testing.T, folder fs.FS, suffix string) (found []string) {
 	skipped := regexp.MustCompile(`^(\..+|bin|dist|out|shared|node_modules)$`)
 	err := fs.WalkDir(folder, ".", func(name string, entry fs.DirEntry, err error) error {
 		switch {
@@ -48,13 +62,13 @@ func pages(t *testing.T, folder fs.FS) (found []string) {
 			return err
 		case entry.IsDir() && skipped.MatchString(entry.Name()):
 			return fs.SkipDir
-		case path.Ext(name) == ".md":
+		case strings.HasSuffix(name, suffix):
 			found = append(found, name)
 		}
 		return nil
 	})
 	if err != nil || len(found) == 0 {
-		t.Fatalf("found %d pages: %v", len(found), err)
+		t.Fatalf("found %d files: %v", len(found), err)
 	}
 	return found
 }
