@@ -116,7 +116,7 @@ linters:
   exclusions:
     presets: [std-error-handling]
     rules:
-      - path: _test\.go
+      - path: _test\.go|^test/hostile/
         linters: [errcheck]
 
 issues:
