@@ -8,6 +8,8 @@ missing=()
 # need takes a Debian package, and a command that succeeds once it is installed.
 need() { "${@:2}" >/dev/null 2>&1 || missing+=("$1"); }
 
+need gcc command -v gcc # for the race detector
+need libc6-dev ls /usr/include/stdlib.h
 need chromium command -v chromium
 need iproute2 command -v ip
 need nftables command -v nft
