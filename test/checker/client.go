@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"strconv"
 	"strings"
@@ -53,7 +54,8 @@ func (c client) complete(ctx context.Context, t *turn) error {
 		"messages": []map[string]string{{"role": "user", "content": t.Prompt}},
 	}
 	if t.Seed != 0 {
-		fields["temperature"], fields["seed"] = 1, t.Seed
+		// What is left out would be as the model recommends, which it is not for `kestrel run`.
+		maps.Copy(fields, map[string]any{"temperature": 1, "seed": t.Seed, "top_k": 0, "top_p": 1, "min_p": 0})
 	}
 	request, err := json.Marshal(fields)
 	if err != nil {

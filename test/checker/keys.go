@@ -33,9 +33,11 @@ func (s *swarm) tryStolenKey() {
 	forge := func(weights int) (*fullCopy, error) {
 		name := "forged" + strconv.Itoa(weights) + ".gguf"
 		full := &fullCopy{program: s.kestrel, file: s.generate(name, weights, 16)}
-		_, err := s.thief.run(s.life, "publish", s.web.url(name), "--name", sideModel, "--chunk", strconv.Itoa(sliceBytes/4))
+		_, err := s.thief.run(s.life, "publish", full.file, "--name", sideModel, "--chunk", strconv.Itoa(sliceBytes/4))
 		return full, err
 	}
+	s.thief.start()
+	defer s.thief.stop(syscall.SIGKILL)
 	theirs, err := forge(2001)
 	s.must(err)
 	s.side.add(theirs)

@@ -108,7 +108,7 @@ func (s *swarm) build() (err error) {
 	seeds, visitors := group(seed, seed, 1, open, "seed"), group("visitor", chatter, 1, nats[1:])
 	liars := group("liar", donor, len(vices), open)
 	s.attackers = group("attacker", chatter, mobNetworks, open)
-	thieves := group("thief", seed, 1, open)
+	thieves := group("thief", seed, 1, open, "seed")
 	if err != nil {
 		return err
 	}
