@@ -11,6 +11,7 @@ need() { "${@:2}" >/dev/null 2>&1 || missing+=("$1"); }
 need gcc command -v gcc # for the race detector
 need libc6-dev ls /usr/include/stdlib.h
 need chromium command -v chromium
+need git command -v git
 need iproute2 command -v ip
 need nftables command -v nft
 need python3-libtorrent /usr/bin/python3 -c "import libtorrent"

@@ -1,8 +1,12 @@
 // TestRealClients in ../clients_test.go starts the two servers, says what their models do, and runs this.
 
 import assert from "node:assert/strict";
+import { webcrypto } from "node:crypto";
 import { describe, test } from "node:test";
 import { anthropic, clients, ollama, openai } from "./clients.js";
+
+// LangChain needs this global, which Debian 12's Node 18 lacks.
+globalThis.crypto ??= webcrypto;
 
 const { KESTREL_URL: url, SCRIPTED_URL: scripted } = process.env;
 const prompt = "How is the weather?";
