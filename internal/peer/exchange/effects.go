@@ -34,7 +34,8 @@ func (x effects) Send(to wire.PeerID, m wire.Message) {
 }
 
 func (x effects) Upload(to wire.PeerID, a wire.Ask, heldMs int) {
-	b := batch{ask: a, heldMs: heldMs, slice: facts(x).Slice(a.Ref), from: x.cfg.Reader}
+	asked := time.Now().Add(-time.Duration(heldMs) * time.Millisecond)
+	b := batch{ask: a, asked: asked, slice: facts(x).Slice(a.Ref), from: x.cfg.Reader}
 	if in := x.incoming[a.Ref]; in != nil && in.inTransit() {
 		b.from = transitReader{x.Exchange, a.Ref}
 	}

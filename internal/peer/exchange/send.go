@@ -22,10 +22,10 @@ type chunkReader interface {
 
 // batch is the answer to an ask. Its chunks are read only when their turn comes, to bound the memory in use.
 type batch struct {
-	ask    wire.Ask
-	slice  manifest.Slice
-	from   chunkReader
-	heldMs int
+	ask   wire.Ask
+	asked time.Time
+	slice manifest.Slice
+	from  chunkReader
 }
 
 // send queues a control message. It runs under the Exchange's lock.
@@ -135,7 +135,9 @@ func (l *link) appendBatch(frames []byte, b batch) []byte {
 			return frames
 		}
 		l.x.sentBytes.Add(int64(len(data)))
-		m := wire.Chunks{Ref: a.Ref, First: first, Count: count, HeldMs: b.heldMs, Data: data}
+		// The wait behind earlier batches counts as held. The asker would otherwise take it for a long path,
+		// and ask for more here, at the cost of its other sources.
+		m := wire.Chunks{Ref: a.Ref, First: first, Count: count, HeldMs: int(time.Since(b.asked).Milliseconds()), Data: data}
 		frames, *buf, a.Chunks = wire.Append(frames, &m), data, a.Chunks.Minus(m.Set())
 	}
 	return frames
