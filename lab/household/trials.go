@@ -67,6 +67,7 @@ func trials() []trial {
 		{name: "up-idle", home: cable, peer: fibre, receivers: 8, bars: []bar{up.atLeast(18)}},
 		{name: "up-idle-lossy", home: lossy, peer: fibre, receivers: 8, bursty: true, bars: []bar{up.atLeast(18)}},
 		{name: "up-idle-fast", home: link(500, 500, 0.5, 250), peer: fibre, receivers: 4, bursty: true, bars: []bar{up.atLeast(450)}},
+		{name: "up-idle-shallow", home: shallow, peer: fibre, receivers: 8, bars: []bar{up.atLeast(18)}},
 		{name: "up-call", home: cable, peer: fibre, receivers: 8, call: true, bars: polite(up)},
 		{name: "up-call-one", home: lossy, peer: fibre, receivers: 1, call: true, bars: polite(up)},
 		{name: "up-call-no-udp", home: cable, peer: fibre, receivers: 4, call: true, noUDP: true, bars: polite(up)},
@@ -74,7 +75,7 @@ func trials() []trial {
 		{name: "up-call-tripled", home: cable, peer: fibre, receivers: 4, call: true, laterRate: 3, bars: polite(up)},
 		{name: "up-call-shallow", home: shallow, peer: fibre, receivers: 8, call: true, bars: []bar{up, callLost.atMost(2)}},
 		{name: "up-rival", home: cable, peer: fibre, receivers: 8, rival: true, bars: []bar{up, rival.atLeast(16)}},
-		{name: "up-rival-shallow", home: shallow, peer: fibre, receivers: 8, rival: true, bars: []bar{up, rival}},
+		{name: "up-rival-shallow", home: shallow, peer: fibre, receivers: 8, rival: true, bars: []bar{up, rival.atLeast(16)}},
 		{name: "up-seed", home: link(200, 200, 0, 100), peer: lossy, receivers: 8, seed: true, bursty: true, bars: []bar{up}},
 		{name: "up-seed-rival", home: link(200, 200, 0, 100), peer: lossy, receivers: 8, seed: true, rival: true, bars: []bar{up, rival}},
 
@@ -83,6 +84,7 @@ func trials() []trial {
 		{name: "down-call-one", home: link(100, 10, 0.5, 250), peer: server, senders: 1, call: true, bars: polite(down)},
 		{name: "down-call-no-udp", home: link(100, 10, 0, 250), peer: fibre, senders: 4, call: true, noUDP: true, bars: polite(down)},
 		{name: "down-call-shallow", home: shallow, peer: fibre, senders: 4, call: true, bars: []bar{down, callLost.atMost(2)}},
+		{name: "down-lossy-no-udp", home: lossy, peer: lossy, senders: 10, noUDP: true, bars: []bar{down}},
 		{name: "down-slow-peers", home: lossy, peer: lossy, senders: 10, bars: []bar{down.atLeast(180)}},
 
 		{name: "both", home: link(300, 10, 0, 250), peer: fibre, senders: 6, receivers: 4, bars: []bar{down.atLeast(260), up.atLeast(2)}},

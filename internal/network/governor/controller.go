@@ -48,11 +48,6 @@ const (
 	fullCalm     = 1200 * time.Millisecond
 
 	longestPause = 200 * time.Millisecond
-
-	// A buffer that overflows lowers the target, to no less than leastTarget, and for twice as long each time.
-	leastTarget      = 3 * time.Millisecond
-	leastShallowTime = 30 * time.Second
-	mostShallowTime  = 10 * time.Minute
 )
 
 // A controller steers one direction of the node's link.
@@ -68,9 +63,8 @@ type controller struct {
 	calm      time.Duration // of use without a queue
 	congested time.Duration // since the queue was last within the target
 
-	shallowTarget, shallowUntil, shallowFor time.Duration
-
-	rivals rivalQueue
+	shallow shallowBuffer
+	rivals  rivalQueue
 
 	totals   []total   // of the last second or so
 	readings []reading // likewise, in order of time
@@ -92,7 +86,17 @@ func newController(p policy) controller {
 func (c *controller) steer(now time.Duration, r reading, drain float64) {
 	c.queue = r.queue
 	c.note(r)
-	target := c.targetAt(now)
+	if !c.shallow.known(now) {
+		c.aimAt(c.target, now, r, drain)
+		return
+	}
+	c.aimAt(c.shallow.target, now, r, drain)
+	if !c.competes {
+		c.rate = clamp(c.rate, c.leastRate, c.shallow.ceiling(now, r, min(drain, c.rate)))
+	}
+}
+
+func (c *controller) aimAt(target, now time.Duration, r reading, drain float64) {
 	if c.competes && c.rivals.watch(now, r.queue, target, drain, c.rate <= c.leastRate) {
 		c.calm = fullCalm
 	}
@@ -127,42 +131,10 @@ func (c *controller) steer(now time.Duration, r reading, drain float64) {
 // capacityMemory returns how slowly congestion is to change what we believe of the link.
 // A short spell may only be Wi-Fi or a busy processor pausing, which says nothing of its rate.
 func (c *controller) capacityMemory(now time.Duration) time.Duration {
-	if c.congested < longestPause && !c.isShallow(now) {
+	if c.congested < longestPause && !c.shallow.known(now) {
 		return 2 * time.Second
 	}
 	return 300 * time.Millisecond
-}
-
-func (c *controller) isShallow(now time.Duration) bool { return now < c.shallowUntil }
-
-func (c *controller) targetAt(now time.Duration) time.Duration {
-	if c.isShallow(now) {
-		return c.shallowTarget
-	}
-	return c.target
-}
-
-// overflow notes heavy loss. If our own queue stood meanwhile, its buffer is too shallow for the target.
-func (c *controller) overflow(now time.Duration) {
-	var queues []time.Duration
-	for _, r := range c.readings {
-		if r.at > now-r.roundTrip-2*lossSpan {
-			queues = append(queues, r.queue)
-		}
-	}
-	slices.Sort(queues)
-	if len(queues) == 0 || queues[len(queues)/2] < leastTarget {
-		return
-	}
-	depth := queues[len(queues)-1]
-	if depth > 2*c.target {
-		return // the queue itself has told us
-	}
-	if !c.isShallow(now) {
-		c.shallowFor = clamp(2*c.shallowFor, leastShallowTime, mostShallowTime)
-	}
-	c.shallowTarget, c.shallowUntil = clamp(depth/2, leastTarget, c.target), now+c.shallowFor
-	c.calm = 0
 }
 
 // carried notes the bytes since the last tick.

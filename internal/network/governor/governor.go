@@ -163,7 +163,7 @@ func (g *Governor) Tick(now time.Duration) (due []*Peer) {
 	}
 	if up, down, ok := g.reflectors.queues(now); ok {
 		drain := g.up.drainBefore(up)
-		if g.up.isShallow(now) { // then what is lost may never have entered the queue
+		if g.up.shallow.known(now) { // then what is lost may never have entered the queue
 			drain *= 1 - min(g.upLoss.share, 0.5)
 		}
 		g.up.steer(now, up, drain)

@@ -153,6 +153,27 @@ func TestOnlyAPoliteUplinkGivesWay(t *testing.T) {
 	}
 }
 
+func TestAHousematesUploadGetsTheLinkWhateverItsBuffer(t *testing.T) {
+	for _, buffer := range []time.Duration{10 * ms, 15 * ms, 20 * ms, 30 * ms, 250 * ms} {
+		t.Run(buffer.String(), func(t *testing.T) {
+			w := newWorld(t)
+			home := w.node(Polite, 100, 20)
+			home.up.buffer = buffer
+			ends := w.peers(home, 6, 200, 200)
+			upload(ends)
+			w.run(5 * s)
+			housemate := w.tcpUpload(home)
+			w.run(10 * s)
+			if got := housemate.mbitIn(20 * s); got < 16 {
+				t.Errorf("the housemate gets %.1f Mbit/s of 20", got)
+			}
+			housemate.stopped = true
+			w.run(10 * s)
+			w.expectFullAndShort(10*s, home.up, others(ends), 18)
+		})
+	}
+}
+
 // Wi-Fi stops for a moment whenever it scans for other networks.
 func TestPausesCostLittleMoreThanTheyLast(t *testing.T) {
 	w := newWorld(t)

@@ -1,0 +1,71 @@
+package governor
+
+import (
+	"math"
+	"slices"
+	"time"
+)
+
+const (
+	// A buffer is shallow if it overflows at no more than shallowDepth times the target.
+	shallowDepth = 2.5
+
+	// It lowers the target, to no less than leastTarget, and for twice as long each time that it is found.
+	leastTarget      = 3 * time.Millisecond
+	leastShallowTime = 2 * time.Minute
+	mostShallowTime  = 10 * time.Minute
+
+	// Giving way, the rate drops to yieldShare of what was getting through, and is back there after regainTime.
+	yieldShare = 0.94
+	regainTime = 2500 * time.Millisecond
+)
+
+// A shallowBuffer is what a controller knows of a buffer that is too small for its target.
+//
+// Another upload cannot build a queue in such a buffer for us to give way to: while we keep the link
+// full, each attempt to speed up loses it a packet. So a polite node leaves a little of that link free. It steps
+// back at every sign of a queue, and returns more slowly than TCP grows. Alone, that costs it about 5%.
+type shallowBuffer struct {
+	target, until, lasts time.Duration
+
+	yieldedAt   time.Duration
+	yieldedRate float64
+}
+
+func (b *shallowBuffer) known(now time.Duration) bool { return now < b.until }
+
+// overflow notes heavy loss. If our own queue stood meanwhile, its buffer is too shallow for the target.
+func (c *controller) overflow(now time.Duration) {
+	var queues []time.Duration
+	for _, r := range c.readings {
+		if r.at > now-r.roundTrip-2*lossSpan {
+			queues = append(queues, r.queue)
+		}
+	}
+	slices.Sort(queues)
+	if len(queues) == 0 || queues[len(queues)/2] < leastTarget {
+		return
+	}
+	depth := queues[len(queues)-1]
+	if depth.Seconds() > shallowDepth*c.target.Seconds() {
+		return // the queue itself has told us
+	}
+	b := &c.shallow
+	if !b.known(now) {
+		b.lasts = clamp(2*b.lasts, leastShallowTime, mostShallowTime)
+	}
+	b.target, b.until = clamp(depth/2, leastTarget, c.target), now+b.lasts
+	c.calm = 0
+}
+
+// ceiling returns the highest rate that leaves others room to grow. It is called at each tick.
+// It rises hardly at all at first, and then so steeply that it is gone within a few regainTimes.
+func (b *shallowBuffer) ceiling(now time.Duration, r reading, drain float64) float64 {
+	if r.queue > b.target && now-b.yieldedAt > r.roundTrip+rateSpan { // the last step has had time to show
+		b.yieldedAt, b.yieldedRate = now, drain*yieldShare
+	}
+	if b.yieldedRate == 0 {
+		return math.Inf(1)
+	}
+	return b.yieldedRate / math.Pow(yieldShare, math.Pow((now-b.yieldedAt).Seconds()/regainTime.Seconds(), 4))
+}

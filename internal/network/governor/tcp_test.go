@@ -1,0 +1,70 @@
+package governor
+
+import (
+	"math"
+	"time"
+)
+
+// A tcpUpload is a housemate's, with cubic as RFC 9438 describes it. It is clocked by its acknowledgements.
+type tcpUpload struct {
+	w         *world
+	from      *end
+	roundTrip time.Duration
+
+	window, peak, reno float64 // packets
+	flying             int
+	cutAt              time.Duration
+	stopped            bool
+}
+
+const cubicScale, cubicCut = 0.4, 0.7
+
+// tcpUpload starts one from a home. What has arrived is counted at from.other.
+func (w *world) tcpUpload(home *node) *tcpUpload {
+	far := w.node(Polite, 1000, 1000)
+	from := &end{node: home, other: &end{node: far}}
+	u := &tcpUpload{w: w, from: from, roundTrip: 2 * (home.delay + far.delay), window: 10}
+	u.send()
+	return u
+}
+
+func (u *tcpUpload) send() {
+	for w := u.w; !u.stopped && float64(u.flying) < u.window; u.flying++ {
+		sent := w.now
+		w.carry(u.from, packetBytes, func() {
+			u.from.other.got += packetBytes
+			w.at(w.now+u.roundTrip/2, u.acknowledged)
+		}, func() {
+			w.at(w.now+u.roundTrip+u.from.node.up.buffer, func() { u.lost(sent) })
+		})
+	}
+}
+
+func (u *tcpUpload) acknowledged() {
+	u.flying--
+	if u.peak == 0 {
+		u.window++
+	} else {
+		since := (u.w.now - u.cutAt).Seconds() - math.Cbrt(u.peak*(1-cubicCut)/cubicScale)
+		u.reno += 3 * (1 - cubicCut) / (1 + cubicCut) / u.window
+		u.window += clamp(max(u.peak+cubicScale*since*since*since, u.reno)-u.window, 0, u.window/2) / u.window
+	}
+	u.send()
+}
+
+func (u *tcpUpload) lost(sent time.Duration) {
+	u.flying--
+	if sent >= u.cutAt {
+		u.peak, u.cutAt = u.window, u.w.now
+		u.window = max(2, u.window*cubicCut)
+		u.reno = u.window
+	}
+	u.send()
+}
+
+// mbitIn runs the world for span, and returns the upload's rate meanwhile.
+func (u *tcpUpload) mbitIn(span time.Duration) float64 {
+	u.from.other.got = 0
+	u.w.run(span)
+	return mbitTo([]*end{u.from.other}, span)
+}
