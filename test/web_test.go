@@ -4,9 +4,13 @@ package test
 
 import (
 	"bytes"
+	"crypto/x509"
+	"encoding/pem"
 	"fmt"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"runtime"
 	"strconv"
 	"strings"
 	"testing"
@@ -148,6 +152,50 @@ func TestAGatedFileOnTheHub(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestAWebServerOverHTTPS(t *testing.T) {
+	t.Parallel()
+	if runtime.GOOS == "darwin" {
+		t.Skip("macOS does not read SSL_CERT_FILE")
+	}
+	addr, err := loopback.FreeAddr()
+	check(t, err)
+	certificate, key := loopbackCertificate(t)
+	s := unpublishedWebSwarm(t, fmt.Sprintf(`listen %s ssl; ssl_certificate %s; ssl_certificate_key %s;
+		location = /moved/tiny.gguf { return 302 https://%[1]s/tiny.gguf; }`, addr, certificate, key))
+	address := "https://" + addr + "/moved/tiny.gguf"
+	s.operator.begin("publish", address).fail("certificate")
+	trust := "SSL_CERT_FILE=" + certificate
+	s.operator.env = append(s.operator.env, trust)
+	s.publishFrom(address)
+
+	m := s.volunteer()
+	m.begin("run", "--patience", "5s", model, prompt).fail("no reachable holder", "certificate")
+	m.env = append(m.env, trust)
+	m.beginChat().wantReply(s.want)
+	s.wantExport(m)
+}
+
+// loopbackCertificate returns the files of a self-signed certificate for 127.0.0.1, and of its key.
+func loopbackCertificate(t *testing.T) (certificate, key string) {
+	lender := httptest.NewTLSServer(nil)
+	defer lender.Close()
+	keyBytes, err := x509.MarshalPKCS8PrivateKey(lender.TLS.Certificates[0].PrivateKey)
+	check(t, err)
+	write := func(kind string, data []byte) string {
+		path := filepath.Join(t.TempDir(), "file.pem")
+		check(t, os.WriteFile(path, pem.EncodeToMemory(&pem.Block{Type: kind, Bytes: data}), 0o600))
+		return path
+	}
+	return write("CERTIFICATE", lender.Certificate().Raw), write("PRIVATE KEY", keyBytes)
+}
+
+// Until a slice is whole, nothing shows that its chunks are not a liar's, who could send them for hours.
+func TestUnverifiedChunksDoNotKeepAChatWaiting(t *testing.T) {
+	t.Parallel()
+	m := newWebSwarm(t).volunteer()
+	m.begin("run", "--patience", "3s", "--max-download", "10kbit", model, prompt).fail("no reachable holder", "no whole slice")
 }
 
 func TestAWebServerThatThrottles(t *testing.T) {

@@ -2,8 +2,10 @@ package test
 
 import (
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"os/exec"
@@ -85,13 +87,23 @@ func (s *shapedSwarm) curlSeconds(m *machine) float64 {
 	})
 }
 
+// downloadForEver has a home download an endless file from a second server.
+func (s *shapedSwarm) downloadForEver(m *machine) {
+	var listener net.Listener
+	check(m.t, s.links.Do(0, func() (err error) { listener, err = net.Listen("tcp", s.operator.ip+":0"); return err }))
+	m.t.Cleanup(func() { listener.Close() })
+	go http.Serve(listener, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { io.Copy(w, rand.Reader) }))
+	m.spawn(exec.Command("curl", "-sSf", "-o", "/dev/null", "http://"+listener.Addr().String()))
+}
+
 // Models of 1 GB, with experts of the largest real size and of Qwen3-30B's.
 var (
 	largeExperts = []string{"--layers", "2", "--experts", "23", "--slice", "21.3MB", "--dense", "21.3MB"}
 	smallExperts = []string{"--layers", "4", "--experts", "84", "--slice", "2.9MB", "--dense", "21.3MB"}
 )
 
-// The bars: alone, within 10% of curl; where peers have twice the uplink that is needed, under 10% from the web.
+// The bars: alone, within 10% of curl; where peers have twice the uplink that is needed, under 10% from the web;
+// and no more delay added to the home than 25 ms at p50 and 80 at p95.
 func BenchmarkPullFromTheWeb(b *testing.B) {
 	lossy := home(200, 20)
 	lossy.LossPercent = 0.1
@@ -101,13 +113,16 @@ func BenchmarkPullFromTheWeb(b *testing.B) {
 		link     plan.Link
 		peers    int
 		peerMbit float64
+		rival    bool // a housemate downloads all the while
 	}{
-		{"alone-large-experts", largeExperts, home(200, 20), 0, 0},
-		{"alone-small-experts", smallExperts, home(200, 20), 0, 0},
-		{"alone-gigabit", smallExperts, home(1000, 50), 0, 0},
-		{"alone-lossy", slices.Concat(smallExperts, []string{"--experts", "8"}), lossy, 0, 0},
-		{"peers-have-twice", smallExperts, home(200, 20), 8, 50},
-		{"peers-have-half", smallExperts, home(200, 20), 4, 25},
+		{"alone-large-experts", largeExperts, home(200, 20), 0, 0, false},
+		{"alone-small-experts", smallExperts, home(200, 20), 0, 0, false},
+		{"alone-gigabit", smallExperts, home(1000, 50), 0, 0, false},
+		{"alone-slow", slices.Concat(smallExperts, []string{"--experts", "8"}), home(25, 5), 0, 0, false},
+		{"alone-beside-a-download", slices.Concat(smallExperts, []string{"--experts", "30"}), home(200, 20), 0, 0, true},
+		{"alone-lossy", slices.Concat(smallExperts, []string{"--experts", "8"}), lossy, 0, 0, false},
+		{"peers-have-twice", smallExperts, home(200, 20), 8, 50, false},
+		{"peers-have-half", smallExperts, home(200, 20), 4, 25, false},
 	} {
 		b.Run(test.name, func(b *testing.B) {
 			homes := []plan.Link{test.link}
@@ -121,8 +136,15 @@ func BenchmarkPullFromTheWeb(b *testing.B) {
 			}
 			s.links.StartClock()
 			m := s.homes[0]
+			if test.rival {
+				s.downloadForEver(m)
+			}
 			curlS := s.curlSeconds(m)
+			before := len(s.links.Queues(1).AddedDelays)
 			pullS := seconds(func() *process { return m.begin("pull", "--all", model) })
+			added := slices.Sorted(slices.Values(s.links.Queues(1).AddedDelays[before:]))
+			b.ReportMetric(float64(added[len(added)/2].Milliseconds()), "added-ms-p50")
+			b.ReportMetric(float64(added[len(added)*95/100].Milliseconds()), "added-ms-p95")
 			var held node.Model
 			m.query(&held, "show", model)
 			b.ReportMetric(curlS, "curl-s")

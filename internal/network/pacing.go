@@ -43,6 +43,14 @@ func (h *Host) Rates() Rates {
 	return Rates{UpBytesPerS: int64(state.UpBytesPerS), DownBytesPerS: int64(state.DownBytesPerS)}
 }
 
+// PaceDownload puts the traffic from a web server at ip under the governor. It reports false if that does not cross our link.
+func (h *Host) PaceDownload(ip netip.Addr) (*transport.Download, bool) {
+	if !ip.IsValid() || !h.paces(ip) {
+		return nil, false
+	}
+	return h.pacer.Download(SubnetOf(ip)), true
+}
+
 // paces reports whether weights for ip are to be paced: whether they cross our link.
 func (h *Host) paces(ip netip.Addr) bool {
 	h.mu.Lock()

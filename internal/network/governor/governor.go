@@ -70,6 +70,7 @@ type Peer struct {
 	Owner any
 
 	subnet       netip.Prefix
+	server       bool // see server.go
 	delay        delayMeter
 	path         pathLimit
 	nextSend     time.Duration
@@ -161,19 +162,23 @@ func (g *Governor) Tick(now time.Duration) (due []*Peer) {
 	if g.downLoss.overflowed(now, g.peers, func(p *Peer) *Packets { return &p.inLoss }) {
 		g.down.overflow(now)
 	}
-	if up, down, ok := g.reflectors.queues(now); ok {
+	ups, downs := g.reflectors.readings(now)
+	if len(ups) > 0 {
+		up := common(ups)
 		drain := g.up.drainBefore(up)
 		if g.up.shallow.known(now) { // then what is lost may never have entered the queue
 			drain *= 1 - min(g.upLoss.share, 0.5)
 		}
 		g.up.steer(now, up, drain)
-		g.down.steer(now, down, g.down.rateUpTo(now))
+	}
+	if len(downs) > 0 {
+		g.down.steer(now, common(downs), g.down.rateUpTo(now))
 	}
 	g.allowance = shareOut(g.down.rate*g.dips.share(now), g.peers)
 
 	due = g.reflectors.next(now, g.peers)
 	for _, p := range g.peers {
-		if g.needsProbe(now, p) && !slices.Contains(due, p) {
+		if !p.server && g.needsProbe(now, p) && !slices.Contains(due, p) {
 			due = append(due, p)
 		}
 	}

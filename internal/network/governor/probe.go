@@ -108,14 +108,21 @@ func (g *Governor) Hear(now time.Duration, p *Peer, m Probe) (reply Probe, ok bo
 		reply.Reply, reply.Echo = true, m.SentAt
 		return reply, true
 	}
-	before := p.delay.least
-	if out, back, ok := p.delay.measure(m.Echo, m.SentAt, now); ok {
-		base := now - m.Echo - out - back
-		if base < before-steadyBand && g.reflectors.find(p) != nil {
-			g.dips.hasten(now)
-		}
-		g.reflectors.heard(p, reading{out, m.Echo, base}, reading{max(0, back-m.UpQueue), now, base})
-		p.path.steer(now, now-m.Echo, out-g.up.queue-m.DownQueue, p.out.rate, g.RateTo(p))
-	}
+	g.reflect(now, p, m)
 	return Probe{}, false
+}
+
+// reflect takes the delays that a reply shows.
+func (g *Governor) reflect(now time.Duration, p *Peer, m Probe) {
+	before := p.delay.least
+	out, back, ok := p.delay.measure(m.Echo, m.SentAt, now)
+	if !ok {
+		return
+	}
+	base := now - m.Echo - out - back
+	if base < before-steadyBand && g.reflectors.find(p) != nil {
+		g.dips.hasten(now)
+	}
+	g.reflectors.heard(p, reading{out, m.Echo, base}, reading{max(0, back-m.UpQueue), now, base})
+	p.path.steer(now, now-m.Echo, out-g.up.queue-m.DownQueue, p.out.rate, g.RateTo(p))
 }

@@ -125,20 +125,19 @@ func (rs *reflectors) distrustUpTo(now time.Duration) {
 	}
 }
 
-// queues returns the queues in the node's own link, if any reflector has been heard from lately.
-func (rs *reflectors) queues(now time.Duration) (up, down reading, ok bool) {
-	var ups, downs []reading
+// readings returns those of the reflectors that have been heard from lately.
+func (rs *reflectors) readings(now time.Duration) (ups, downs []reading) {
 	for _, r := range rs.all {
-		if now-r.heardAt < readingLife {
+		if now-r.heardAt >= readingLife {
+			continue
+		}
+		downs = append(downs, slices.MinFunc(r.down[:], byQueue))
+		if !r.peer.server {
 			ups = append(ups, slices.MinFunc(r.up[:], byQueue))
-			downs = append(downs, slices.MinFunc(r.down[:], byQueue))
 		}
 	}
 	rs.fresh = len(ups)
-	if rs.fresh == 0 {
-		return reading{}, reading{}, false
-	}
-	return common(ups), common(downs), true
+	return ups, downs
 }
 
 // enough reports whether there are so many reflectors that what they have in common must be our link.

@@ -16,15 +16,15 @@ const (
 	mostShallowTime  = 10 * time.Minute
 
 	// Giving way, the rate drops to yieldShare of what was getting through, and is back there after regainTime.
-	yieldShare = 0.94
-	regainTime = 2500 * time.Millisecond
+	yieldShare = 0.97
+	regainTime = 2 * time.Second
 )
 
 // A shallowBuffer is what a controller knows of a buffer that is too small for its target.
 //
 // Another upload cannot build a queue in such a buffer for us to give way to: while we keep the link
 // full, each attempt to speed up loses it a packet. So a polite node leaves a little of that link free. It steps
-// back at every sign of a queue, and returns more slowly than TCP grows. Alone, that costs it about 5%.
+// back at every sign of a queue, and returns more slowly than TCP grows. Alone, that costs it a few percent.
 type shallowBuffer struct {
 	target, until, lasts time.Duration
 

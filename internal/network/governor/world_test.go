@@ -153,7 +153,9 @@ func (w *world) advance(n *node) {
 	}
 	if w.now%TickEvery == n.phase && !n.Resting(now) {
 		for _, p := range n.Tick(now) {
-			w.sendProbe(p.Owner.(*end), n.Probe(now, p))
+			if !p.server {
+				w.sendProbe(p.Owner.(*end), n.Probe(now, p))
+			}
 		}
 	}
 	for _, e := range n.ends {

@@ -59,7 +59,7 @@ func NewClient(cfg Config) *Client {
 		DialContext:            dialer.DialContext,
 		Protocols:              new(http.Protocols),
 		DisableCompression:     true,
-		MaxIdleConnsPerHost:    MaxRequests,
+		MaxIdleConnsPerHost:    MaxRequests + 1, // and one to time the server by
 		IdleConnTimeout:        time.Minute,
 		TLSHandshakeTimeout:    cfg.Silence,
 		MaxResponseHeaderBytes: maxHeaderBytes,

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptrace"
+	"net/netip"
 	"net/url"
 	"strconv"
 	"sync"
@@ -59,8 +61,23 @@ func (c *Client) File(address string) (*File, error) {
 // Range is the answer to one request. Its reader ends with an error unless all of the bytes come.
 type Range struct {
 	io.ReadCloser
+	Route
 	FileBytes int64
 	Version   string // the server's tag for the file's present contents, if it gives one
+}
+
+// Route says where a request went in the end, and when it had its connection. It is zero with a Config.Transport.
+type Route struct {
+	Server netip.Addr
+	SentAt time.Time
+}
+
+// watch has the requests that are made with the context keep the Route up to date.
+func (r *Route) watch(ctx context.Context) context.Context {
+	return httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) {
+		addr, _ := netip.ParseAddrPort(info.Conn.RemoteAddr().String()) // or it stays zero
+		*r = Route{Server: addr.Addr().Unmap(), SentAt: time.Now()}
+	}})
 }
 
 // Get asks for length bytes from offset on. It first waits for as long as the server has asked it to.
@@ -73,13 +90,14 @@ func (f *File) Get(ctx context.Context, offset, length int64) (*Range, error) {
 	b.watchdog = time.AfterFunc(b.cfg.Silence, func() { cancel(errSilent) })
 	defer b.watchdog.Stop()
 
-	resp, err := f.request(ctx, fmt.Sprintf("bytes=%d-%d", offset, offset+length-1)) //nolint:bodyclose // b closes it
+	var route Route
+	resp, err := f.request(route.watch(ctx), fmt.Sprintf("bytes=%d-%d", offset, offset+length-1)) //nolint:bodyclose // b closes it
 	if err != nil {
 		cancel(nil)
 		return nil, fmt.Errorf("%s: %w", f.address.Host, err)
 	}
 	b.from = resp.Body
-	r := &Range{ReadCloser: b, Version: resp.Header.Get("ETag")}
+	r := &Range{ReadCloser: b, Route: route, Version: resp.Header.Get("ETag")}
 	var first, last int64
 	if resp.StatusCode == http.StatusOK {
 		r.FileBytes, last = resp.ContentLength, resp.ContentLength-1

@@ -131,7 +131,12 @@ func (pc *Pacer) tick() {
 	}
 	pc.mu.Unlock()
 	for _, p := range due {
-		pc.probe(p.Owner.(*flow))
+		switch owner := p.Owner.(type) {
+		case *flow:
+			pc.probe(owner)
+		case *Download:
+			owner.probeDue.Store(true)
+		}
 	}
 }
 

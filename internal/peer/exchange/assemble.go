@@ -71,10 +71,7 @@ func (l *webLink) assemble(m *wire.Chunks, c webseed.Chunk) (taken bool) {
 			a = &assembly{Assembly: webseed.NewAssembly(l.model.Slice(c.Slice))}
 			x.assemblies[m.Ref] = a
 		}
-		// On a slow link a slice takes longer than a fetch's patience, so a server is believed until it has lied.
-		if !a.have.Has(c.Number) && l.server.lies == 0 {
-			x.hearten(m.Ref, (*patience).chunkCame)
-		}
+		x.hearten(m.Ref, (*patience).unverifiedCame)
 		a.from, a.have = l, a.have.Union(m.Set())
 		x.sched.Arrived(l.id(), m.Ref, m.Set(), m.HeldMs, true)
 		if !a.Add(c, sum) {

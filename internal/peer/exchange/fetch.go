@@ -87,7 +87,7 @@ func (x *Exchange) tick(f *fetch) {
 	} else if exhausted && len(f.missing) > 0 {
 		ref := f.missing[0]
 		f.end(x.withWebTrouble(ref.Model, &NoHolderError{ref, describe(x.models[ref.Model], ref), x.cfg.Patience}))
-	} else if waited := f.patience.sinceChunk; waited >= hurryTicks && f.class == wire.ClassDemand && len(f.missing) > 0 {
+	} else if waited := f.patience.sinceBytes; waited >= hurryTicks && f.class == wire.ClassDemand && len(f.missing) > 0 {
 		x.sched.Hurry(f.missing[waited%len(f.missing)]) // each in turn, since some may have no source just now
 	}
 }

@@ -16,17 +16,22 @@ const (
 	patienceTicks = 30
 	// A seed's "busy" counts only this soon after a chunk: by default, 240 s.
 	busyTicks = 4 * patienceTicks
-	// A chat that has had no chunk for this long goes before other chats: by default, after 20 s.
+	// A chat that has had nothing for this long goes before other chats: by default, after 20 s.
 	hurryTicks = patienceTicks / 3
 )
 
 // patience decides when a fetch gives up.
 type patience struct {
-	sinceChunk int // ticks
+	sinceBytes int // ticks since any, verified or not
+	sinceChunk int // ticks since a verified chunk
 	sinceHope  int // ticks since a chunk, or since a "busy" that counted
 }
 
 func (p *patience) chunkCame() { *p = patience{} }
+
+// unverifiedCame is no reason to wait longer, since a server could send wrong bytes for hours. But
+// the fetch is not stuck, and hurrying its other slices would only keep this one from being finished.
+func (p *patience) unverifiedCame() { p.sinceBytes = 0 }
 
 func (p *patience) seedBusy() {
 	if p.sinceChunk < busyTicks {
@@ -36,6 +41,7 @@ func (p *patience) seedBusy() {
 
 // tick reports whether patience has run out. The first tick comes early, so it does not count.
 func (p *patience) tick() (exhausted bool) {
+	p.sinceBytes++
 	p.sinceChunk++
 	p.sinceHope++
 	return p.sinceHope > patienceTicks

@@ -26,6 +26,7 @@ func TestPatience(t *testing.T) {
 	}{
 		"silence":                    {func(*patience) {}, patienceTicks + 1},
 		"a seed that is always busy": {(*patience).seedBusy, 5 * patienceTicks},
+		"unverified chunks":          {(*patience).unverifiedCame, patienceTicks + 1},
 		"a chunk now and then":       {(*patience).chunkCame, 10 * patienceTicks},
 	} {
 		var p patience

@@ -8,6 +8,7 @@ import (
 
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/network/httprange"
 	"github.com/kestrel-commons/kestrel/internal/peer/schedule"
 	"github.com/kestrel-commons/kestrel/internal/peer/webseed"
 	"github.com/kestrel-commons/kestrel/internal/wire"
@@ -95,8 +96,9 @@ func (x *Exchange) dialWeb(entry catalog.Model) {
 	s, err := x.webServer(m, entry.URL)
 	rest := time.Until(s.resting)
 	effects{x}.background(dialTimeout, func(ctx context.Context) {
+		var route httprange.Route
 		if err == nil && rest <= 0 {
-			err = s.Ping(ctx)
+			route, err = s.Ping(ctx)
 		}
 		x.do(func() {
 			switch {
@@ -106,7 +108,7 @@ func (x *Exchange) dialWeb(entry catalog.Model) {
 			case rest > 0:
 				x.sched.DialFailed(id)
 			default:
-				x.joinWeb(s, m)
+				x.joinWeb(s, m, route.Server)
 			}
 		})
 	})
@@ -131,10 +133,15 @@ func (s *webServer) failed(x *Exchange, err error) {
 	s.trouble = err
 }
 
-func (x *Exchange) joinWeb(s *webServer, m *manifest.Manifest) {
+func (x *Exchange) joinWeb(s *webServer, m *manifest.Manifest, ip netip.Addr) {
 	l := &webLink{x: x, server: s, model: m}
 	l.ctx, l.cancel = context.WithCancel(x.ctx)
-	l.seed, s.link = webseed.NewSeed(s.Server, l), l
+	var pacer webseed.Pacer
+	if download, ok := x.cfg.Host.PaceDownload(ip); ok {
+		pacer = download
+		context.AfterFunc(l.ctx, download.Close)
+	}
+	l.seed, s.link = webseed.NewSeed(s.Server, l, pacer), l
 	if !x.sched.Connected(l.id(), netip.Prefix{}) {
 		l.close()
 		return
@@ -156,6 +163,11 @@ func (x *Exchange) closeMovedWeb() {
 func (x *Exchange) withWebTrouble(model manifest.ModelID, err error) error {
 	if s := x.web[webID(x.models[model].Hash())]; s != nil && s.trouble != nil {
 		return fmt.Errorf("%w; the model's web server failed too: %w", err, s.trouble)
+	}
+	for ref := range x.assemblies {
+		if ref.Model == model {
+			return fmt.Errorf("%w; the model's web server sent no whole slice in that time, so on a slow link raise --patience", err)
+		}
 	}
 	return err
 }
@@ -189,7 +201,7 @@ func (l *webLink) send(m wire.Message) {
 		l.seed.Request(m)
 	case *wire.Ping:
 		l.x.work.Go(func() {
-			if l.server.Ping(l.ctx) == nil {
+			if _, err := l.server.Ping(l.ctx); err == nil {
 				l.report(func() { l.x.sched.Receive(l.id(), &wire.Ping{Reply: true}) })
 			}
 		})

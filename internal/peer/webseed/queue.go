@@ -12,6 +12,8 @@ import (
 const (
 	// maxRequestBytes bounds what must be read before a connection is free for something more urgent.
 	maxRequestBytes = 8 << 20
+	// maxPieceBytes is the least that a paced request takes: 13 ms of a slow downlink.
+	maxPieceBytes = 32 << 10
 	// Asks come a few chunks at a time. While the link has enough on its way, they are held for at most this long,
 	// so that the next ones can join them in one request.
 	demandHold = 20 * time.Millisecond
@@ -32,7 +34,7 @@ type chunk struct {
 	pieces  []*piece
 }
 
-// piece is the part of a chunk that lies in one range of a file.
+// piece is a part of a chunk that lies in one range of a file.
 type piece struct {
 	manifest.Extent
 	chunk   *chunk
@@ -69,6 +71,7 @@ type queue struct {
 
 	requests    int // under way
 	flyingBytes int64
+	pace        pace
 }
 
 func newQueue(layout *manifest.Layout) queue {
@@ -77,6 +80,9 @@ func newQueue(layout *manifest.Layout) queue {
 
 // ask adds chunks, and gives those of the slice that are still waiting the new class.
 func (q *queue) ask(slice int, chunks manifest.ChunkSet, class wire.Class, now time.Time) {
+	if q.waitingBytes == 0 {
+		q.pace.saveAtMost(0, now)
+	}
 	shape := manifest.Slice{Bytes: q.layout.SliceBytes(slice), ChunkBytes: q.layout.ChunkBytes()}
 	extents := q.layout.Extents(slice)
 	for number := range shape.Chunks() {
@@ -95,12 +101,13 @@ func (q *queue) add(c *chunk, extents []manifest.Extent, offset int64) {
 	q.chunks[c.chunkID] = c
 	at := 0
 	for _, e := range extents {
-		if length := min(e.Length-offset, int64(c.bytes-at)); length > 0 {
+		for offset < e.Length && at < c.bytes {
+			length := min(e.Length-offset, int64(c.bytes-at), maxPieceBytes)
 			p := &piece{Extent: manifest.Extent{File: e.File, Offset: e.Offset + offset, Length: length}, chunk: c, at: at, waiting: true}
 			c.pieces, q.waiting = append(c.pieces, p), append(q.waiting, p)
 			q.byStart[p.start()], q.byEnd[p.end()] = p, p
 			q.waitingBytes += length
-			at += int(length)
+			at, offset = at+int(length), offset+length
 		}
 		offset = max(offset-e.Length, 0)
 	}
@@ -134,26 +141,30 @@ func (q *queue) unqueue(p *piece) {
 func (q *queue) takeDue(now time.Time) (due []request, wait time.Duration) {
 	flushing := 2*q.waitingBytes >= q.flyingBytes
 	for q.requests < httprange.MaxRequests && q.waitingBytes > 0 {
+		mostBytes, wait := q.pace.allows(now)
+		if mostBytes == 0 {
+			return due, wait
+		}
 		q.waiting = slices.DeleteFunc(q.waiting, func(p *piece) bool { return !p.waiting })
 		first := slices.MinFunc(q.waiting, func(a, b *piece) int { return int(a.chunk.class) - int(b.chunk.class) })
 		hold := otherHold
 		if first.chunk.class == wire.ClassDemand {
 			hold = demandHold
 		}
-		if wait := hold - now.Sub(first.chunk.asked); wait > 0 && !flushing {
+		if wait := hold - now.Sub(first.chunk.asked); wait > 0 && !flushing && q.waitingBytes < mostBytes {
 			return due, wait
 		}
-		due = append(due, q.takeAround(first, now))
+		due = append(due, q.takeAround(first, mostBytes, now))
 	}
 	return due, time.Hour
 }
 
 // takeAround makes a request of a piece and its waiting neighbours in the file.
-func (q *queue) takeAround(p *piece, now time.Time) (r request) {
-	for bytes := p.Length; q.byEnd[p.start()] != nil && bytes < maxRequestBytes/2; bytes += p.Length {
+func (q *queue) takeAround(p *piece, mostBytes int64, now time.Time) (r request) {
+	for bytes := p.Length; q.byEnd[p.start()] != nil && bytes < mostBytes/2; bytes += p.Length {
 		p = q.byEnd[p.start()]
 	}
-	for bytes := int64(0); p != nil && bytes < maxRequestBytes; p = q.byStart[p.end()] {
+	for bytes := int64(0); p != nil && bytes < mostBytes; p = q.byStart[p.end()] {
 		q.unqueue(p)
 		if c := p.chunk; c.data == nil {
 			c.data, c.held = make([]byte, c.bytes), now.Sub(c.asked)
@@ -162,6 +173,7 @@ func (q *queue) takeAround(p *piece, now time.Time) (r request) {
 	}
 	q.requests++
 	q.flyingBytes += r.extent().Length
+	q.pace.charge(r.extent().Length)
 	return r
 }
 

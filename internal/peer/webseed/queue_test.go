@@ -1,6 +1,7 @@
 package webseed
 
 import (
+	"math"
 	"path/filepath"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/engine/synth"
 	"github.com/kestrel-commons/kestrel/internal/model/gguf"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/network/httprange"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
@@ -88,5 +90,43 @@ func TestAChunkFailsOnceWithAnyOfItsPieces(t *testing.T) {
 	}
 	if q.land(due[1][0]) {
 		t.Error("half a chunk passed for a whole one")
+	}
+}
+
+func TestPacedRequestsAreSmallAndEven(t *testing.T) {
+	q, first := testQueue(t)
+	const bytesPerS, grainBytes, pieceBytes = 30_000, 600, 300
+	q.pace.bytesPerS = bytesPerS
+	began := time.Now()
+	for expert := range 8 {
+		q.ask(first+expert, whole, wire.ClassDemand, began)
+	}
+	var asked int64
+	for now := began; q.waitingBytes > 0; {
+		due, wait := q.takeDue(now)
+		if len(due) != 1 || due[0].extent().Length > grainBytes+pieceBytes {
+			t.Fatalf("made the requests %v at once", due)
+		}
+		if want := bytesPerS * now.Sub(began).Seconds(); math.Abs(float64(asked)-want) > 1 {
+			t.Fatalf("had asked for %d bytes after %v, want %.0f", asked, now.Sub(began), want)
+		}
+		asked, now = asked+due[0].extent().Length, now.Add(wait)
+		q.end(nil)
+	}
+}
+
+func TestASlowServerGetsLargerRequests(t *testing.T) {
+	q, first := testQueue(t)
+	q.pace.bytesPerS = 30_000
+	now := time.Now()
+	for expert := range 8 {
+		q.ask(first+expert, whole, wire.ClassDemand, now)
+	}
+	q.requests = httprange.MaxRequests
+	now = now.Add(time.Minute)
+	q.end(nil)
+	due, _ := q.takeDue(now)
+	if got := due[0].extent().Length; got < 6000 || got > 6300 {
+		t.Errorf("asked for %d bytes, want the 6000 of %v", got, mostSaved)
 	}
 }

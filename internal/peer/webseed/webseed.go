@@ -1,7 +1,7 @@
 // Package webseed fetches a model's chunks from the web server at which it was published.
 //
-// A Seed takes asks as a neighbour does, and turns them into as few requests for ranges as it can without leaving
-// the link idle. It is trusted no more than a neighbour: it hands over bytes, and its caller verifies them.
+// A Seed takes asks as a neighbour does, and turns them into requests for ranges, as few as will keep the link full
+// and its queue short. It is trusted no more than a neighbour: it hands over bytes, and its caller verifies them.
 //
 // A web server has no chunk hashes to send. Until a peer supplies them, a slice's chunks wait in an Assembly;
 // once all are there they yield their own hashes, which the manifest confirms or refutes.
@@ -9,9 +9,11 @@ package webseed
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/model/gguf"
@@ -38,8 +40,9 @@ type Receiver interface {
 
 // Server is where one model's files are. It remembers redirects and pleas to slow down from one Seed to the next.
 type Server struct {
-	manifest *manifest.Manifest
-	files    []*httprange.File
+	manifest       *manifest.Manifest
+	files          []*httprange.File
+	countsRequests atomic.Bool // it has said that it is busy
 }
 
 // NewServer takes the address of a model's first file.
@@ -59,18 +62,21 @@ func NewServer(client *httprange.Client, m *manifest.Manifest, address string) (
 }
 
 // Ping fetches one byte, which shows that the server is there and takes ranges.
-func (s *Server) Ping(ctx context.Context) error {
+func (s *Server) Ping(ctx context.Context) (httprange.Route, error) {
 	body, err := s.get(ctx, manifest.Extent{Length: 1})
 	if err != nil {
-		return err
+		return httprange.Route{}, err
 	}
 	defer body.Close()
 	_, err = io.Copy(io.Discard, body)
-	return err
+	return body.Route, err
 }
 
-func (s *Server) get(ctx context.Context, e manifest.Extent) (io.ReadCloser, error) {
+func (s *Server) get(ctx context.Context, e manifest.Extent) (*httprange.Range, error) {
 	r, err := s.files[e.File].Get(ctx, e.Offset, e.Length)
+	if errors.Is(err, httprange.ErrBusy) {
+		s.countsRequests.Store(true)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -85,15 +91,17 @@ func (s *Server) get(ctx context.Context, e manifest.Extent) (io.ReadCloser, err
 type Seed struct {
 	server   *Server
 	receiver Receiver
+	pacer    Pacer
+	probing  atomic.Bool
 	wake     chan struct{}
 
 	mu    sync.Mutex
 	queue queue
 }
 
-// NewSeed returns a Seed that takes asks at once, and acts on them while Run runs.
-func NewSeed(server *Server, receiver Receiver) *Seed {
-	return &Seed{server: server, receiver: receiver, wake: make(chan struct{}, 1), queue: newQueue(server.manifest.Layout)}
+// NewSeed returns a Seed that takes asks at once, and acts on them while Run runs. The pacer may be nil.
+func NewSeed(server *Server, receiver Receiver, pacer Pacer) *Seed {
+	return &Seed{server: server, receiver: receiver, pacer: pacer, wake: make(chan struct{}, 1), queue: newQueue(server.manifest.Layout)}
 }
 
 // Request applies a request's cancels and asks. A chunk that is already on its way cannot be cancelled.
@@ -126,9 +134,16 @@ func (s *Seed) Run(ctx context.Context) {
 	alarm := time.NewTimer(time.Hour)
 	defer alarm.Stop()
 	for {
+		rate := s.rate()
 		s.mu.Lock()
+		s.queue.pace.bytesPerS = rate
 		due, wait := s.queue.takeDue(time.Now())
 		s.mu.Unlock()
+		// A probe that goes just ahead of a request sees the queue that stands, and not that request's burst.
+		if rate > 0 && len(due) > 0 && s.pacer.ProbeIsDue() && !s.probing.Swap(true) {
+			requests.Go(func() { s.probe(ctx) })
+			time.Sleep(probeLead)
+		}
 		for _, r := range due {
 			requests.Go(func() { s.fetch(ctx, r) })
 		}
@@ -168,6 +183,9 @@ func (s *Seed) read(ctx context.Context, r request) (rest request, err error) {
 	for i, p := range r {
 		if _, err := io.ReadFull(body, p.buffer()); err != nil {
 			return r[i:], fmt.Errorf("reading from the server: %w", err)
+		}
+		if s.pacer != nil {
+			s.pacer.Received(int(p.Length))
 		}
 		var whole bool
 		s.change(func() { whole = s.queue.land(p) })

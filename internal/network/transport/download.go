@@ -1,0 +1,58 @@
+package transport
+
+import (
+	"net/netip"
+	"sync/atomic"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/network/governor"
+)
+
+// A Download is the traffic from one web server, under the governor. Its user
+// paces its own requests, and times one now and then. It is safe for concurrent use.
+type Download struct {
+	pacer    *Pacer
+	peer     *governor.Peer
+	probeDue atomic.Bool
+}
+
+// Download gives a server in a subnet its share of the downlink, until Close is called.
+func (pc *Pacer) Download(subnet netip.Prefix) *Download {
+	d := &Download{pacer: pc}
+	pc.mu.Lock()
+	defer pc.mu.Unlock()
+	d.peer = pc.governor.AddServer(d, subnet)
+	return d
+}
+
+// BytesPerS returns how fast to ask for bytes.
+func (d *Download) BytesPerS() float64 {
+	d.pacer.mu.Lock()
+	defer d.pacer.mu.Unlock()
+	return d.pacer.governor.RateFrom(d.peer)
+}
+
+// Received notes bytes that have come.
+func (d *Download) Received(bytes int) {
+	d.pacer.mu.Lock()
+	defer d.pacer.mu.Unlock()
+	d.pacer.wake(d.pacer.now())
+	d.pacer.governor.Received(d.peer, bytes)
+}
+
+// ProbeIsDue reports, once, that the governor wants a request timed.
+func (d *Download) ProbeIsDue() bool { return d.probeDue.Swap(false) }
+
+// Timed notes that a request which the server can answer at once has just been answered.
+func (d *Download) Timed(sent time.Time) {
+	d.pacer.mu.Lock()
+	defer d.pacer.mu.Unlock()
+	d.pacer.governor.Timed(d.pacer.now(), d.peer, sent.Sub(d.pacer.epoch))
+}
+
+// Close ends the Download.
+func (d *Download) Close() {
+	d.pacer.mu.Lock()
+	defer d.pacer.mu.Unlock()
+	d.pacer.governor.Remove(d.peer)
+}
