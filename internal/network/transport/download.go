@@ -19,6 +19,7 @@ type Download struct {
 // Download gives a server in a subnet its share of the downlink, until Close is called.
 func (pc *Pacer) Download(subnet netip.Prefix) *Download {
 	d := &Download{pacer: pc}
+	d.probeDue.Store(true) // a queue that stood at the first probe would stay hidden
 	pc.mu.Lock()
 	defer pc.mu.Unlock()
 	d.peer = pc.governor.AddServer(d, subnet)
