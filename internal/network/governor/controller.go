@@ -90,10 +90,11 @@ func (c *controller) steer(now time.Duration, r reading, drain float64) {
 		c.aimAt(c.target, now, r, drain)
 		return
 	}
-	c.aimAt(c.shallow.target, now, r, drain)
 	if !c.competes {
-		c.rate = clamp(c.rate, c.leastRate, c.shallow.ceiling(now, r, min(drain, c.rate)))
+		c.shallow.watch(now, r, c.rate, drain)
 	}
+	c.aimAt(c.shallow.target, now, r, drain)
+	c.rate = clamp(c.rate, c.leastRate, c.shallow.ceiling(now))
 }
 
 func (c *controller) aimAt(target, now time.Duration, r reading, drain float64) {

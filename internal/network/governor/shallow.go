@@ -16,8 +16,10 @@ const (
 	mostShallowTime  = 10 * time.Minute
 
 	// Giving way, the rate drops to yieldShare of what was getting through, and is back there after regainTime.
-	yieldShare = 0.97
-	regainTime = 2 * time.Second
+	// One reading may be noise, so what was getting through is taken to be at least longestStep of the rate.
+	yieldShare  = 0.97
+	longestStep = 0.9
+	regainTime  = 2 * time.Second
 )
 
 // A shallowBuffer is what a controller knows of a buffer that is too small for its target.
@@ -58,12 +60,16 @@ func (c *controller) overflow(now time.Duration) {
 	c.calm = 0
 }
 
-// ceiling returns the highest rate that leaves others room to grow. It is called at each tick.
-// It rises hardly at all at first, and then so steeply that it is gone within a few regainTimes.
-func (b *shallowBuffer) ceiling(now time.Duration, r reading, drain float64) float64 {
-	if r.queue > b.target && now-b.yieldedAt > r.roundTrip+rateSpan { // the last step has had time to show
-		b.yieldedAt, b.yieldedRate = now, drain*yieldShare
+// watch steps back if a reading shows a queue, once the last step has had time to show.
+func (b *shallowBuffer) watch(now time.Duration, r reading, rate, drain float64) {
+	if r.queue > b.target && now-b.yieldedAt > r.roundTrip+rateSpan {
+		b.yieldedAt, b.yieldedRate = now, clamp(drain, rate*longestStep, rate)*yieldShare
 	}
+}
+
+// ceiling returns the highest rate that leaves others room to grow.
+// It rises hardly at all at first, and then so steeply that it is gone within a few regainTimes.
+func (b *shallowBuffer) ceiling(now time.Duration) float64 {
 	if b.yieldedRate == 0 {
 		return math.Inf(1)
 	}
