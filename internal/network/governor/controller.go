@@ -86,6 +86,9 @@ func newController(p policy) controller {
 func (c *controller) steer(now time.Duration, r reading, drain float64) {
 	c.queue = r.queue
 	c.note(r)
+	if c.congested > longestPause && c.isDeep(r.queue) {
+		c.shallow = shallowBuffer{} // it was a deep one's loss, reported before its queue was
+	}
 	if !c.shallow.known(now) {
 		c.aimAt(c.target, now, r, drain)
 		return

@@ -36,6 +36,10 @@ type shallowBuffer struct {
 
 func (b *shallowBuffer) known(now time.Duration) bool { return now < b.until }
 
+func (p policy) isDeep(queue time.Duration) bool {
+	return queue.Seconds() > shallowDepth*p.target.Seconds()
+}
+
 // overflow notes heavy loss. If our own queue stood meanwhile, its buffer is too shallow for the target.
 func (c *controller) overflow(now time.Duration) {
 	var queues []time.Duration
@@ -49,7 +53,7 @@ func (c *controller) overflow(now time.Duration) {
 		return
 	}
 	depth := queues[len(queues)-1]
-	if depth.Seconds() > shallowDepth*c.target.Seconds() {
+	if c.isDeep(depth) {
 		return // the queue itself has told us
 	}
 	b := &c.shallow
