@@ -51,6 +51,7 @@ const (
 
 // A Governor governs one node. It is not safe for concurrent use.
 type Governor struct {
+	manner     Manner
 	up, down   controller
 	upLoss     lossMeter
 	downLoss   lossMeter
@@ -70,7 +71,7 @@ type Peer struct {
 	Owner any
 
 	subnet       netip.Prefix
-	server       bool // see server.go
+	server       *server // nil for a peer with a governor
 	delay        delayMeter
 	path         pathLimit
 	nextSend     time.Duration
@@ -89,6 +90,7 @@ type Peer struct {
 // New returns a Governor that knows nothing of its link yet.
 func New(manner Manner, random *rand.Rand) *Governor {
 	g := &Governor{
+		manner:     manner,
 		up:         newController(uplinkPolicy(manner)),
 		down:       newController(downlinkPolicy(manner)),
 		reflectors: reflectors{random: random},
@@ -172,13 +174,14 @@ func (g *Governor) Tick(now time.Duration) (due []*Peer) {
 		g.up.steer(now, up, drain)
 	}
 	if len(downs) > 0 {
+		g.down.target = g.downTarget()
 		g.down.steer(now, common(downs), g.down.rateUpTo(now))
 	}
 	g.allowance = shareOut(g.down.rate*g.dips.share(now), g.peers)
 
 	due = g.reflectors.next(now, g.peers)
 	for _, p := range g.peers {
-		if !p.server && g.needsProbe(now, p) && !slices.Contains(due, p) {
+		if p.server == nil && g.needsProbe(now, p) && !slices.Contains(due, p) {
 			due = append(due, p)
 		}
 	}

@@ -111,7 +111,8 @@ func (rs *reflectors) heard(p *Peer, up, down reading) {
 		return
 	}
 	r.up, r.down = [2]reading{up, r.up[0]}, [2]reading{down, r.down[0]}
-	if down.at-r.heardAt > 2*TickEvery { // the one before is too old to help against jitter
+	// The one before may be too old to help against jitter. A server's come less often, and need it more.
+	if age := down.at - r.heardAt; age > readingLife || (age > 2*TickEvery && p.server == nil) {
 		r.up[1], r.down[1] = up, down
 	}
 	r.heardAt, r.unanswered = down.at, 0
@@ -132,7 +133,7 @@ func (rs *reflectors) readings(now time.Duration) (ups, downs []reading) {
 			continue
 		}
 		downs = append(downs, slices.MinFunc(r.down[:], byQueue))
-		if !r.peer.server {
+		if r.peer.server == nil {
 			ups = append(ups, slices.MinFunc(r.up[:], byQueue))
 		}
 	}

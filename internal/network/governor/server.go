@@ -1,6 +1,7 @@
 package governor
 
 import (
+	"math/bits"
 	"net/netip"
 	"time"
 )
@@ -13,17 +14,63 @@ import (
 // When Tick returns it, the caller should time a request and call Timed.
 func (g *Governor) AddServer(owner any, subnet netip.Prefix) *Peer {
 	p := g.Add(owner, subnet)
-	p.server = true
+	p.server = new(server)
 	return p
 }
 
-// RateFrom returns the bytes a second that may be asked of a server.
-func (g *Governor) RateFrom(p *Peer) float64 {
+// RateFrom returns the bytes a second that may be asked of a server, or zero if nothing can be known of the link.
+func (g *Governor) RateFrom(now time.Duration, p *Peer) float64 {
+	if now < p.server.erraticUntil && g.reflectors.fresh == 0 {
+		return 0
+	}
 	p.told = g.allowance
 	return p.told
 }
 
 // Timed notes that a server has just answered a request that was sent at the given time.
 func (g *Governor) Timed(now time.Duration, p *Peer, sent time.Duration) {
+	p.server.note(now, now-sent)
 	g.reflect(now, p, Probe{Echo: sent, SentAt: sent})
+}
+
+const (
+	// A server is erratic if half of its last 16 answers each took a leap more or less than the one before. No
+	// queue that we steer changes so fast. Taking its delays for one would slow the download to a crawl.
+	leap        = 15 * time.Millisecond
+	erraticTime = time.Minute
+)
+
+// A server is what is known of how evenly one answers.
+type server struct {
+	took         time.Duration // the last answer
+	leaps        uint16        // a bit for each of the latest
+	erraticUntil time.Duration
+}
+
+func (s *server) note(now, took time.Duration) {
+	s.leaps <<= 1
+	if (took - s.took).Abs() > leap {
+		s.leaps |= 1
+	}
+	s.took = took
+	if bits.OnesCount16(s.leaps) >= 8 {
+		s.leaps, s.erraticUntil = 0, now+erraticTime
+	}
+}
+
+// besideServerTarget is the downlink's target while both a server and peers are sending. A peer with few
+// reflectors takes our queue for its own, and gives way to it. A server never does, and would end up with the whole link.
+const besideServerTarget = 5 * time.Millisecond
+
+func (g *Governor) downTarget() time.Duration {
+	var server, peer bool
+	for _, p := range g.peers {
+		if p.in.busy() {
+			server, peer = server || p.server != nil, peer || p.server == nil
+		}
+	}
+	if server && peer {
+		return besideServerTarget
+	}
+	return downlinkPolicy(g.manner).target
 }

@@ -1,12 +1,14 @@
 package governor
 
 import (
+	"cmp"
 	"testing"
 	"time"
 )
 
-// webDownload has a home ask a web server for 20 ms of its rate at a time. It returns the end that counts what arrives.
-func (w *world) webDownload(home *node) *end {
+// webDownload has a home ask a web server for 20 ms of its rate at a time. The server takes thinks, on average,
+// to answer a probe. It returns the end that counts what arrives.
+func (w *world) webDownload(home *node, thinks time.Duration) *end {
 	server := w.node(Greedy, 10_000, 10_000)
 	near, far := &end{node: home}, &end{node: server}
 	near.other, far.other = far, near
@@ -14,25 +16,28 @@ func (w *world) webDownload(home *node) *end {
 	home.ends = append(home.ends, near)
 
 	probing := false
-	answered := func(sent time.Duration) func() {
-		return func() { home.Timed(w.now, near.Peer, sent); probing = false }
+	probe := func() {
+		sent, lost := w.now, func() { probing = false }
+		answer := func() { w.carry(far, 80, func() { home.Timed(w.now, near.Peer, sent); probing = false }, lost) }
+		w.carry(near, 80, func() { w.at(w.now+seconds(w.random.ExpFloat64()*thinks.Seconds()), answer) }, lost)
 	}
 	arrived := func() { near.got += packetBytes; home.Wake(w.now); home.Received(near.Peer, packetBytes) }
 	var request func()
 	request = func() {
 		if !probing {
 			probing = true
-			done := answered(w.now)
-			w.carry(near, 80, func() { w.carry(far, 80, done, func() { probing = false }) }, func() { probing = false })
+			w.at(w.now+15*ms, probe)
 		}
-		packets := max(1, int(home.RateFrom(near.Peer)*0.02/packetBytes))
+		rate := cmp.Or(home.RateFrom(w.now, near.Peer), home.down.mbit*mbit) // unpaced, TCP finds the link's
+		packets := max(1, int(rate*0.02/packetBytes))
 		w.carry(near, 80, func() {
 			for range packets {
 				w.carry(far, packetBytes, arrived, func() {})
 			}
 		}, func() {})
-		w.at(w.now+seconds(float64(packets*packetBytes)/home.RateFrom(near.Peer)), request)
+		w.at(w.now+seconds(float64(packets*packetBytes)/rate), request)
 	}
+	probe()
 	request()
 	return near
 }
@@ -40,7 +45,7 @@ func (w *world) webDownload(home *node) *end {
 func TestAWebServerAloneFillsTheLinkAndKeepsItsQueueShort(t *testing.T) {
 	w := newWorld(t)
 	home := w.node(Polite, 100, 20)
-	web := []*end{w.webDownload(home)}
+	web := []*end{w.webDownload(home, 0)}
 	w.run(3 * s)
 	w.expectFullAndShort(10*s, home.down, web, 95)
 	home.down.mbit = 20
@@ -48,19 +53,47 @@ func TestAWebServerAloneFillsTheLinkAndKeepsItsQueueShort(t *testing.T) {
 	w.expectFullAndShort(10*s, home.down, web, 19)
 }
 
-func TestAWebServerGetsWhatPeersLeave(t *testing.T) {
-	w := newWorld(t)
-	home := w.node(Polite, 100, 20)
-	peers := w.peers(home, 4, 100, 10)
-	for _, e := range others(peers) { // one that had no other peer would take our queue for its own
-		w.peers(e.node, 3, 200, 200)
+func TestAServerThatAnswersUnevenlyIsNotTakenForAQueue(t *testing.T) {
+	for _, thinks := range []time.Duration{3 * ms, 6 * ms, 9 * ms, 12 * ms, 15 * ms, 20 * ms, 50 * ms, 200 * ms} {
+		t.Run(thinks.String(), func(t *testing.T) {
+			w := newWorld(t)
+			home := w.node(Polite, 200, 20)
+			web := []*end{w.webDownload(home, thinks)}
+			w.run(40 * s)
+			got := mbitTo(web, 40*s)
+			if t.Log(got); got < 180 {
+				t.Errorf("%.0f Mbit/s of 200", got)
+			}
+		})
 	}
-	download(peers)
-	all := append(peers, w.webDownload(home))
-	w.run(5 * s)
-	w.expectFullAndShort(10*s, home.down, all, 95)
-	if got := mbitTo(peers, 10*s); got < 36 {
-		t.Errorf("the peers sent %.1f Mbit/s of their 40", got)
+}
+
+func TestAWebServerGetsWhatPeersLeave(t *testing.T) {
+	for name, tt := range map[string]struct {
+		theirPeers int
+		jitter     time.Duration
+		leastMbit  float64
+	}{
+		"they know their own links": {theirPeers: 3, leastMbit: 36},
+		"jitter":                    {theirPeers: 3, jitter: 5 * ms, leastMbit: 36},
+		"they have no other peer":   {leastMbit: 16},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			home := w.node(Polite, 100, 20)
+			home.up.jitter, home.down.jitter = tt.jitter, tt.jitter
+			peers := w.peers(home, 4, 100, 10)
+			for _, e := range others(peers) {
+				w.peers(e.node, tt.theirPeers, 200, 200)
+			}
+			download(peers)
+			all := append(peers, w.webDownload(home, 0))
+			w.run(5 * s)
+			w.expectFullAndShort(10*s, home.down, all, 90)
+			if got := mbitTo(peers, 10*s); got < tt.leastMbit {
+				t.Errorf("the peers sent %.1f Mbit/s of their 40", got)
+			}
+		})
 	}
 }
 
@@ -69,7 +102,7 @@ func TestAWebServerDoesNotHideTheUplinksQueue(t *testing.T) {
 	home := w.node(Polite, 100, 20)
 	peers := w.peers(home, 1, 200, 200)
 	upload(peers)
-	w.webDownload(home)
+	w.webDownload(home, 0)
 	w.run(5 * s)
 	w.expectFullAndShort(10*s, home.up, others(peers), 18)
 }

@@ -153,7 +153,7 @@ func (w *world) advance(n *node) {
 	}
 	if w.now%TickEvery == n.phase && !n.Resting(now) {
 		for _, p := range n.Tick(now) {
-			if !p.server {
+			if p.server == nil {
 				w.sendProbe(p.Owner.(*end), n.Probe(now, p))
 			}
 		}

@@ -19,18 +19,17 @@ type Download struct {
 // Download gives a server in a subnet its share of the downlink, until Close is called.
 func (pc *Pacer) Download(subnet netip.Prefix) *Download {
 	d := &Download{pacer: pc}
-	d.probeDue.Store(true) // a queue that stood at the first probe would stay hidden
 	pc.mu.Lock()
 	defer pc.mu.Unlock()
 	d.peer = pc.governor.AddServer(d, subnet)
 	return d
 }
 
-// BytesPerS returns how fast to ask for bytes.
+// BytesPerS returns how fast to ask for bytes, or zero for no limit.
 func (d *Download) BytesPerS() float64 {
 	d.pacer.mu.Lock()
 	defer d.pacer.mu.Unlock()
-	return d.pacer.governor.RateFrom(d.peer)
+	return d.pacer.governor.RateFrom(d.pacer.now(), d.peer)
 }
 
 // Received notes bytes that have come.

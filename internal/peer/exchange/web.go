@@ -108,7 +108,7 @@ func (x *Exchange) dialWeb(entry catalog.Model) {
 			case rest > 0:
 				x.sched.DialFailed(id)
 			default:
-				x.joinWeb(s, m, route.Server)
+				x.joinWeb(s, m, route)
 			}
 		})
 	})
@@ -133,11 +133,12 @@ func (s *webServer) failed(x *Exchange, err error) {
 	s.trouble = err
 }
 
-func (x *Exchange) joinWeb(s *webServer, m *manifest.Manifest, ip netip.Addr) {
+func (x *Exchange) joinWeb(s *webServer, m *manifest.Manifest, ping httprange.Route) {
 	l := &webLink{x: x, server: s, model: m}
 	l.ctx, l.cancel = context.WithCancel(x.ctx)
 	var pacer webseed.Pacer
-	if download, ok := x.cfg.Host.PaceDownload(ip); ok {
+	if download, ok := x.cfg.Host.PaceDownload(ping.Server); ok {
+		download.Timed(ping.SentAt) // before our requests have made a queue
 		pacer = download
 		context.AfterFunc(l.ctx, download.Close)
 	}

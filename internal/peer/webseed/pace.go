@@ -12,8 +12,8 @@ const (
 	// While all connections are in use, up to mostSaved of the rate is saved for larger requests. So a
 	// distant or slow server can still fill the link.
 	mostSaved = 200 * time.Millisecond
-	// probeLead is the head start of a probe over the request that follows it.
-	probeLead = time.Millisecond
+	// A probe follows a request by probeDelay, so that it sees the queue that stands and little of that request's burst.
+	probeDelay = grainTime * 3 / 4
 )
 
 // A Pacer is the node's governor, as a Seed sees it. transport.Download describes the methods.
@@ -67,6 +67,7 @@ func (s *Seed) rate() float64 {
 // probe times a request for the governor. It asks for the same byte each time, which any cache on the way then has at hand.
 func (s *Seed) probe(ctx context.Context) {
 	defer s.probing.Store(false)
+	time.Sleep(probeDelay)
 	if answer, err := s.server.Ping(ctx); err == nil {
 		s.pacer.Timed(answer.SentAt)
 	}

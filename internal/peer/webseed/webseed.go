@@ -139,10 +139,8 @@ func (s *Seed) Run(ctx context.Context) {
 		s.queue.pace.bytesPerS = rate
 		due, wait := s.queue.takeDue(time.Now())
 		s.mu.Unlock()
-		// A probe that goes just ahead of a request sees the queue that stands, and not that request's burst.
 		if rate > 0 && len(due) > 0 && s.pacer.ProbeIsDue() && !s.probing.Swap(true) {
 			requests.Go(func() { s.probe(ctx) })
-			time.Sleep(probeLead)
 		}
 		for _, r := range due {
 			requests.Go(func() { s.fetch(ctx, r) })
