@@ -19,6 +19,12 @@ const (
 	youngShare = 0.1
 	youngBurst = 200 * time.Millisecond
 
+	// Most peers have slow uplinks, and send a chunk now and then. To keep a full share for each of those bursts would
+	// leave half of the downlink idle. So a peer that has sent knownBytes, and has not lately gone beyond
+	// slowShare of the downlink, is taken to be sending all that it can.
+	knownBytes = 128 << 10
+	slowShare  = 0.2
+
 	// A peer that is not sending may begin at no more than idleShare of the downlink,
 	// since others may begin too before we can tell any of them to slow down.
 	idleShare = 1.0 / 3
@@ -34,6 +40,10 @@ func (t *traffic) wouldExceed(allowance float64) bool {
 	return t.rate > heldShare*allowance
 }
 
+func (t *traffic) isSlowBurst(downlink float64) bool {
+	return t.age < youngBurst && t.bytes >= knownBytes && t.peak < slowShare*downlink
+}
+
 // shareOut returns the allowance that divides a rate among peers.
 func shareOut(rate float64, peers []*Peer) float64 {
 	var held int
@@ -41,6 +51,8 @@ func shareOut(rate float64, peers []*Peer) float64 {
 	for _, p := range peers {
 		switch {
 		case !p.in.busy():
+		case p.in.isSlowBurst(rate):
+			demands = append(demands, max(p.in.rate, p.in.latest))
 		case p.in.wouldExceed(p.told):
 			held++
 		default:

@@ -211,11 +211,14 @@ type traffic struct {
 	pending int           // bytes since the last tick
 	latest  float64       // bytes a second, in the last tick
 	rate    float64       // the same, smoothed
+	peak    float64       // the highest of late; it fades only while weights flow
 	age     time.Duration // of the present burst
+	bytes   int64         // ever
 }
 
 const (
 	trafficMemory = 75 * time.Millisecond
+	peakMemory = 2 * time.Second
 	burstRatio    = 3    // a rate that leaps by this much is a new burst
 	busyRate      = 16e3 // bytes a second; more than control messages come to
 )
@@ -230,6 +233,10 @@ func (t *traffic) tick(elapsed time.Duration) int {
 		t.age = 0
 	}
 	t.rate += (t.latest - t.rate) * min(1, elapsed.Seconds()/trafficMemory.Seconds())
+	if t.latest > busyRate {
+		t.peak = max(t.latest, t.peak*(1-elapsed.Seconds()/peakMemory.Seconds()))
+	}
+	t.bytes += int64(bytes)
 	return bytes
 }
 

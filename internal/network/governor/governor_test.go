@@ -311,3 +311,23 @@ func TestBurstsFromManyPeersSeldomOverflowADownlink(t *testing.T) {
 		t.Errorf("%.1f Mbit/s, a queue of %.0f ms at p95, %d packets dropped and %d passed", got, q.waitMs(0.95), q.drops, q.passed)
 	}
 }
+
+// In a swarm, slow peers send a chunk now and then, and each chunk is a new burst.
+func TestAFastPeerGetsWhatSlowOnesBurstsLeave(t *testing.T) {
+	const chunkBytes, span = 256 << 10, 15 * s
+	w := newWorld(t)
+	home := w.node(Polite, 300, 25)
+	ends := append(w.peers(home, 1, 500, 500), w.peers(home, 16, 300, 25)...)
+	for _, e := range others(ends) { // each has other peers, and knows its uplink
+		w.peers(e.node, 3, 200, 200)
+		e.node.Governor.up.capacity = e.node.up.mbit * mbit
+	}
+	download(ends[:1])
+	random := rand.New(rand.NewPCG(3, 4))
+	for at := time.Duration(0); at < span; at += seconds(random.ExpFloat64() * chunkBytes / (60 * mbit)) {
+		e := ends[1+random.IntN(len(ends)-1)].other
+		w.at(at, func() { e.backlog += chunkBytes })
+	}
+	w.run(5 * s)
+	w.expectFullAndShort(span-5*s, home.down, ends, 270)
+}
