@@ -218,7 +218,7 @@ type traffic struct {
 
 const (
 	trafficMemory = 75 * time.Millisecond
-	peakMemory = 2 * time.Second
+	peakMemory    = 2 * time.Second
 	burstRatio    = 3    // a rate that leaps by this much is a new burst
 	busyRate      = 16e3 // bytes a second; more than control messages come to
 )
