@@ -34,27 +34,29 @@ func (g *Governor) Timed(now time.Duration, p *Peer, sent time.Duration) {
 }
 
 const (
-	// A server is erratic if half of its last 16 answers each took a leap more or less than the one before. No
-	// queue that we steer changes so fast. Taking its delays for one would slow the download to a crawl.
+	// A server is erratic if its answers leap from slow to quick, or back, mostTurns times in 16.
+	// A queue rises for a while and then falls. Taking its delays for one would slow the download to a crawl.
 	leap        = 15 * time.Millisecond
+	mostTurns   = 6
 	erraticTime = time.Minute
 )
 
 // A server is what is known of how evenly one answers.
 type server struct {
 	took         time.Duration // the last answer
-	leaps        uint16        // a bit for each of the latest
+	rose         bool          // at the last leap
+	turns        uint16        // a bit for each of the latest answers
 	erraticUntil time.Duration
 }
 
 func (s *server) note(now, took time.Duration) {
-	s.leaps <<= 1
-	if (took - s.took).Abs() > leap {
-		s.leaps |= 1
+	change := took - s.took
+	s.took, s.turns = took, s.turns<<1
+	if rose := change > 0; change.Abs() > leap && rose != s.rose {
+		s.rose, s.turns = rose, s.turns|1
 	}
-	s.took = took
-	if bits.OnesCount16(s.leaps) >= 8 {
-		s.leaps, s.erraticUntil = 0, now+erraticTime
+	if bits.OnesCount16(s.turns) >= mostTurns {
+		s.turns, s.erraticUntil = 0, now+erraticTime
 	}
 }
 

@@ -2,6 +2,7 @@ package governor
 
 import (
 	"cmp"
+	"fmt"
 	"testing"
 	"time"
 )
@@ -51,6 +52,22 @@ func TestAWebServerAloneFillsTheLinkAndKeepsItsQueueShort(t *testing.T) {
 	home.down.mbit = 20
 	w.run(5 * s)
 	w.expectFullAndShort(10*s, home.down, web, 19)
+}
+
+// The first rate is more than these links carry.
+func TestAQueueThatRisesAndFallsIsNotTakenForAnUnevenServer(t *testing.T) {
+	for _, downMbit := range []float64{10, 15, 25, 35} {
+		t.Run(fmt.Sprint(downMbit), func(t *testing.T) {
+			w := newWorld(t)
+			home := w.node(Polite, downMbit, 5)
+			home.down.buffer = 100 * ms
+			web := w.webDownload(home, 0)
+			w.run(10 * s)
+			if home.RateFrom(w.now, web.Peer) == 0 {
+				t.Error("the download is no longer paced")
+			}
+		})
+	}
 }
 
 func TestAServerThatAnswersUnevenlyIsNotTakenForAQueue(t *testing.T) {
