@@ -1,0 +1,69 @@
+package node_test
+
+import (
+	"context"
+	"net/netip"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/kestrel-commons/kestrel/internal/engine"
+	"github.com/kestrel-commons/kestrel/internal/network"
+	"github.com/kestrel-commons/kestrel/internal/node"
+	"github.com/kestrel-commons/kestrel/internal/node/nodetest"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+func TestNoWordOfAChatLeavesTheMachine(t *testing.T) {
+	s, tap := nodetest.New(t), new(wiretap)
+	chatter := s.Start(node.Config{Role: wire.Chatter, Edge: tap})
+	const prompt = "unmistakable confidential question"
+	var reply strings.Builder
+	request := engine.Request{Messages: []engine.Message{{Role: "user", Content: prompt}}, MaxTokens: 40}
+	_, err := chatter.Chat(t.Context(), s.Model.Name(), request, func(p engine.Piece) error {
+		reply.WriteString(p.Content)
+		return nil
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	self := chatter.Self()
+	chatter.Close()
+
+	if !tap.heard(string(self.ID[:])) {
+		t.Fatal("the tap did not even hear the chatter introduce itself")
+	}
+	for word := range strings.FieldsSeq(prompt + " " + reply.String()) {
+		if len(word) > 5 && tap.heard(word) { // a shorter one might be there by chance
+			t.Errorf("the chatter sent %q", word)
+		}
+	}
+}
+
+// A wiretap is a network.Edge that keeps all that a node sends, before it is encrypted.
+type wiretap struct {
+	mu   sync.Mutex
+	sent strings.Builder
+}
+
+func (w *wiretap) heard(text string) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return strings.Contains(w.sent.String(), text)
+}
+
+func (*wiretap) Connect(context.Context, network.Attempt) error            { return nil }
+func (*wiretap) Observe(_ wire.PeerID, addr netip.AddrPort) netip.AddrPort { return addr }
+func (w *wiretap) Wrap(c network.Conn, _ network.Info) network.Conn        { return tappedConn{c, w} }
+
+type tappedConn struct {
+	network.Conn
+	tap *wiretap
+}
+
+func (c tappedConn) Write(p []byte) (int, error) {
+	c.tap.mu.Lock()
+	c.tap.sent.Write(p)
+	c.tap.mu.Unlock()
+	return c.Conn.Write(p)
+}
