@@ -43,6 +43,7 @@ The second turn as a share of the first, for six lengths from 2,800 to 3,300 tok
 | 21 short messages | 10.5%, 15.2% | 11.7%, 13.1% |
 
 The second row's batches did not change, so its difference is noise, and its worst case is at the aim. A smaller least size would mend that, and miss the aim for prompts of many messages.
+The extra small batches cost little: four messages of about 600 tokens run at 94% of the speed of one, as do 21 short ones.
 On a GPU no batch ends early, since one that streams experts from RAM takes nearly as long whatever its size.
 
 A hybrid's recurrent layers cannot drop tokens, so it used to start from nothing at every turn. It now saves their state after each batch, and keeps six: the latest, and the others spread out, for an edited conversation.
