@@ -2,8 +2,9 @@
 
 Experts always stayed on the CPU, in half of the RAM. A model that fitted a GPU ran at the CPU's speed, and one that just fitted the RAM kept reading experts from the disk.
 
-**No real GPU could be had for this work.** The logits were compared on Vulkan's software device, and no speed on a GPU has been measured. The choices below that concern speed there are reasoned.
-`KESTREL_BENCH_LAYERS=48 go test -run '^$' -bench AgainstStock -benchtime 1x ./internal/engine/llama` measures them.
+**No real GPU could be had for this work, so none of it has run on one.** The logits were compared on Vulkan's software device, and no speed on a GPU has been measured. The choices below that concern speed there are reasoned.
+`KESTREL_BENCH_LAYERS=48 go test -run '^$' -bench AgainstStock -benchtime 1x ./internal/engine/llama` measures them, and `go test -run GPU ./internal/engine/llama` uses a real GPU if there is one.
+Expect the worst figure from a hybrid that is not all on the local disk, since it stops at every layer.
 
 ## The guard
 
