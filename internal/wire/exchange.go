@@ -141,7 +141,8 @@ type Ask struct {
 	Chunks  manifest.ChunkSet
 	Class   Class
 	Hashes  bool // the sender lacks the slice's chunk hashes
-	Holders int  // volunteers that the sender knows to have the slice, up to MaxHolders
+	Others  float64
+	Holders int // volunteers that the sender knows to have the slice, up to MaxHolders
 }
 
 // Kind implements Message.

@@ -213,22 +213,21 @@ func (s *Scheduler) Receive(from wire.PeerID, message wire.Message) {
 			n.peer = m.Self
 		}
 		n.noHelp, n.private = m.NoHelp, m.Private
-		n.uplink, n.load = float64(m.UpBytesPerS), m.Load
+		n.uplink, n.load, n.loadAt = float64(m.UpBytesPerS), m.Load, s.now
 	case *wire.Ping:
 		s.mesh.pinged(n, m)
 	case *wire.Follow:
 		n.claims(s.now, m.UrgencyMs)
 		s.gossip.followed(n, m)
 	case *wire.Have:
-		n.uplink, n.load = float64(m.UpBytesPerS), m.Load
+		n.uplink, n.load, n.loadAt = float64(m.UpBytesPerS), m.Load, s.now
 		s.gossip.heard(n, m)
 		s.download.touch(n)
 	case *wire.Wish:
-		n.claims(s.now, m.UrgencyMs)
 		s.help.wished(n, m)
 	case *wire.Request:
 		n.claims(s.now, m.UrgencyMs)
-		n.uplink, n.load = float64(m.UpBytesPerS), m.Load
+		n.uplink, n.load, n.loadAt = float64(m.UpBytesPerS), m.Load, s.now
 		s.upload.requested(n, m)
 	case *wire.Refuse:
 		s.refused(n, m)

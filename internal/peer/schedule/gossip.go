@@ -156,19 +156,26 @@ func (g *gossip) tell(n *neighbour, v *view) bool {
 		v.told.add(index)
 	}
 	var parts []wire.Part
+	for index := range members(len(m.held), 0, func(w int) uint64 { return v.toldPart[w] &^ m.wanted[w] }) {
+		v.toldPart.remove(index)
+		if !m.held.has(index) {
+			parts = append(parts, wire.Part{Index: index})
+		}
+	}
 	for _, w := range g.wants.order {
-		if w.model == m && w.opened && w.gained > v.toldAt && !v.holds.has(w.ref.Index) && len(parts) < wire.MaxAsks {
+		if w.model == m && w.opened && w.gained > v.toldAt && !v.holds.has(w.ref.Index) {
+			v.toldPart.add(w.ref.Index)
 			parts = append(parts, wire.Part{Index: w.ref.Index, Chunks: w.have})
 		}
 	}
 	v.toldAt = g.now
 	some := len(whole)+len(parts) > 0
 	for len(whole)+len(parts) > 0 {
-		news := &wire.Have{Model: m.id, Parts: parts}
+		news := &wire.Have{Model: m.id}
+		news.Parts, parts = split(parts, wire.MaxAsks)
 		news.Whole, whole = split(whole, wire.MaxWhole)
 		news.UpBytesPerS, news.Load = g.upload.link.report()
 		g.Effects.Send(n.peer.ID, news)
-		parts = nil
 	}
 	return some
 }

@@ -46,12 +46,16 @@ type helper struct {
 	urgencyS float64 // of those whom it is fetching for
 	wishedAt instant // when the last wish came
 	helped   instant
+	wishers  int
 	favours  int // as of then
 	votes    map[manifest.Ref]votes
 }
 
 // votes counts the neighbours that wish for a slice.
-type votes struct{ needed, likely int }
+type votes struct {
+	needed, likely int
+	had            manifest.ChunkSet
+}
 
 func (h *helper) wished(n *neighbour, wish *wire.Wish) {
 	m := h.model(wish.Model)
@@ -112,7 +116,10 @@ func (h *helper) help() {
 		}
 		w := d.open(m, ref.Index)
 		w.favour, w.transit = spread, transit
-		if h.votes[ref] == (votes{needed: 1}) {
+		if v := h.votes[ref]; v.needed == 1 && v.likely == 0 {
+			if h.R > 0 {
+				w.spare = v.had
+			}
 			w.favour = relay
 		}
 		d.classify(w)
@@ -125,7 +132,7 @@ func (h *helper) help() {
 // tally counts the neighbours' wishes, and returns the missing slices that they are for.
 func (h *helper) tally() (refs []manifest.Ref) {
 	clear(h.votes)
-	h.urgencyS = 0
+	h.urgencyS, h.wishers = 0, 0
 	count := func(v *view, indexes []uint32, vote votes) {
 		for _, index := range indexes {
 			if m := v.model; m.contains(index) && !m.held.has(index) && !v.holds.has(index) {
@@ -133,14 +140,21 @@ func (h *helper) tally() (refs []manifest.Ref) {
 				if !seen {
 					refs = append(refs, m.ref(index))
 				}
-				h.votes[m.ref(index)] = votes{sum.needed + vote.needed, sum.likely + vote.likely}
+				had := v.parts[index]
+				if seen {
+					had = had.Intersect(sum.had)
+				}
+				h.votes[m.ref(index)] = votes{sum.needed + vote.needed, sum.likely + vote.likely, had}
 			}
 		}
 	}
 	for _, n := range h.neighbours {
 		for _, v := range n.views {
 			if v.wish != nil && h.current(v.wishedAt) {
-				h.urgencyS = max(h.urgencyS, n.urgencyS)
+				h.urgencyS = max(h.urgencyS, float64(v.wish.UrgencyMs)/1000)
+				if len(v.wish.Likely) > 0 {
+					h.wishers++
+				}
 				count(v, v.wish.Needed, votes{needed: 1})
 				count(v, v.wish.Likely, votes{likely: 1})
 			}
@@ -153,7 +167,10 @@ func (h *helper) tally() (refs []manifest.Ref) {
 func (h *helper) review() (openBytes float64) {
 	h.favours = 0
 	for _, w := range slices.Backward(h.download.wants.order) {
-		_, wished := h.votes[w.ref]
+		v, wished := h.votes[w.ref]
+		if h.R > 0 && w.favour == relay {
+			w.spare = v.had
+		}
 		switch idleS := h.now.since(w.lastUsed()); {
 		case w.favour == noFavour:
 		case idleS > abandonS || (!wished && !w.missing().Empty()):
@@ -162,7 +179,7 @@ func (h *helper) review() (openBytes float64) {
 		default:
 			h.favours++
 			if idleS < h.StalledS {
-				openBytes += w.bytes(w.missing())
+				openBytes += w.bytes(w.missing().Minus(w.spare))
 			}
 		}
 	}
@@ -210,6 +227,13 @@ func (h *helper) suits(ref manifest.Ref, v votes) bool {
 	}
 }
 
+func (h *helper) keepS(w *want) float64 {
+	if _, wished := h.votes[w.ref]; wished {
+		return max(transitS, h.P)
+	}
+	return transitS
+}
+
 // makeTransitRoom drops the least lately used whole slices from memory until more chunks fit, and reports whether they do.
 func (h *helper) makeTransitRoom(chunks int) bool {
 	for {
@@ -220,7 +244,7 @@ func (h *helper) makeTransitRoom(chunks int) bool {
 				continue
 			}
 			held += w.all.Len()
-			if w.missing().Empty() && h.now.since(w.lastUsed()) > transitS && (oldest == nil || w.lastUsed() < oldest.lastUsed()) {
+			if w.missing().Empty() && h.now.since(w.lastUsed()) > h.keepS(w) && (oldest == nil || w.lastUsed() < oldest.lastUsed()) {
 				oldest = w
 			}
 		}

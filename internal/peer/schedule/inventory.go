@@ -69,6 +69,9 @@ func (s *state) modelOf(ref manifest.Ref) *model {
 	return nil
 }
 
+// maxParts bounds the unfinished slices that are remembered of one neighbour. An honest one has fewer.
+const maxParts = 2 * maxTransitChunks
+
 // view is what this node and one neighbour know of each other's share of a model.
 type view struct {
 	model *model
@@ -78,8 +81,9 @@ type view struct {
 	parts        map[uint32]manifest.ChunkSet
 	following    bool // it has been asked to tell
 
-	followed bool // it has asked to be told
-	told     bitset
+	followed bool   // it has asked to be told
+	told     bitset // of whole slices
+	toldPart bitset // of some chunks
 	toldAt   instant
 
 	wish     *wire.Wish // its latest
@@ -98,7 +102,7 @@ func (n *neighbour) view(m *model) *view {
 func (n *neighbour) viewOrNew(m *model) *view {
 	v := n.view(m)
 	if v == nil {
-		v = &view{model: m, holds: newBitset(m.slices), begun: newBitset(m.slices), told: newBitset(m.slices)}
+		v = &view{model: m, holds: newBitset(m.slices), begun: newBitset(m.slices), told: newBitset(m.slices), toldPart: newBitset(m.slices)}
 		n.views = append(n.views, v)
 	}
 	return v
@@ -113,9 +117,13 @@ func (v *view) gain(index uint32) {
 	}
 }
 
-// gainPart records that the neighbour has some chunks of a slice.
+// gainPart records which chunks of a slice the neighbour has. None means that it has given the slice up.
 func (v *view) gainPart(p wire.Part) {
-	if v.holds.has(p.Index) || (!v.begun.has(p.Index) && len(v.parts) >= wire.MaxAsks) {
+	if p.Chunks.Empty() {
+		v.lose(p.Index)
+		return
+	}
+	if v.holds.has(p.Index) || (!v.begun.has(p.Index) && len(v.parts) >= maxParts) {
 		return
 	}
 	if v.parts == nil {

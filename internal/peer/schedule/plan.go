@@ -40,6 +40,21 @@ func (w *want) holders() int {
 	return min(holders, wire.MaxHolders)
 }
 
+func (d *downloader) holders(w *want) int {
+	if false && w.uplinks < d.up.estimate()*d.AC {
+		return min(w.holders(), 1)
+	}
+	return w.holders()
+}
+
+func (d *downloader) others(n *neighbour, w *want) float64 {
+	uplinks, holders := w.uplinks, w.holders()
+	if !n.seed {
+		uplinks, holders = uplinks-d.uplinkOf(n), holders-1
+	}
+	return max(uplinks, float64(holders)*d.ordinary()/2, 0)
+}
+
 // stir notes that a want's sources have changed. Unless a chat is waiting, that can wait for the beat.
 func (d *downloader) stir(w *want) {
 	if w.awaited() {
@@ -59,6 +74,20 @@ func (d *downloader) plan() {
 	for _, n := range d.neighbours {
 		n.nextS = d.etaS(n, n.ahead(wire.ClassDemand), d.chunkBytes)
 		n.supply, n.supplies = 1/(1/d.rate(n)+d.silenceS(n)/d.chunkBytes), false
+	}
+	if d.BC > 0 && !d.link.full() && d.link.room(wire.ClassPrefetch) < d.chunkBytes {
+		for _, n := range d.neighbours {
+			keep := float64(d.batch(n)) * d.chunkBytes
+			if n.load > 0.5 && n.pending > 2*keep && d.silenceS(n) > d.BC+d.chunkBytes/d.uplinkOf(n) {
+				n.paceBytes, n.paceS = d.chunkBytes, d.silenceS(n)
+				for n.pending > keep {
+					a := n.asks[len(n.asks)-1]
+					count := min(a.chunks.Len(), max(1, int((n.pending-keep)/a.want.chunkBytes)))
+					d.takeBack(n, a.want, a.chunks.Minus(take(a.chunks, 0, a.chunks.Len()-count)))
+					d.wants.queue(a.want)
+				}
+			}
+		}
 	}
 	d.setDeadline()
 	slices.SortStableFunc(d.wants.order, byUrgency)
@@ -163,6 +192,8 @@ func (d *downloader) usesSeed(w *want, uplink float64) bool {
 	switch h := &w.search; {
 	case d.SeedOnly, w.lastResort && (w.class != wire.ClassExtra || w.idleS(d.now) > extraPatience*d.StalledS):
 		return true
+	case d.J > 0 && w.favour == relay && !w.claimed():
+		return d.J == 1 && h.lookups > 0 && w.holders() == 0 && w.nearby.Empty()
 	case w.claimed() && h.lookups == 0 && w.idleS(d.now) < firstRetryS && w.model.copies[w.ref.Index] > 0:
 		return false // a tracker is about to name more holders
 	case w.class == wire.ClassRepair, w.class == wire.ClassExtra && d.role == wire.Donor:

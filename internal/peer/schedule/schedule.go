@@ -28,6 +28,7 @@ package schedule
 
 import (
 	"cmp"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -84,6 +85,7 @@ type Config struct {
 	Facts   Facts
 	Rand    *rand.Rand
 	Tuning
+	TrueDown, TrueUp float64
 	// SeedOnly makes the node act as the client or server of a plain
 	// download: peers are ignored, and the seed turns nobody away.
 	SeedOnly bool
@@ -144,6 +146,7 @@ func New(cfg Config, now time.Time) *Scheduler {
 	s.mesh = newMesh(st, s.dropped)
 	s.download = newDownloader(st, s.mesh)
 	s.upload = newUploader(st, &s.download.wants, s.sending)
+	s.download.up = &s.upload.link
 	s.find = newFinder(st, s.mesh, s.download)
 	s.gossip = &gossip{state: st, wants: &s.download.wants, upload: s.upload}
 	s.wisher = &wisher{state: st, download: s.download}
@@ -214,7 +217,7 @@ func (s *Scheduler) plan() {
 	s.gossip.follow(s.urgencyS())
 	d.plan()
 	s.find.seek()
-	s.wisher.wish(s.urgencyS())
+	s.wisher.wish(d.urgencyS())
 	if d.wants.awaited > 0 {
 		d.turn.cause = d.cause()
 	}
@@ -222,6 +225,18 @@ func (s *Scheduler) plan() {
 
 // urgencyS returns what this node claims of its sources. One that fetches only for others claims what they do.
 func (s *Scheduler) urgencyS() float64 {
+	if s.A > 0 && s.help.current(s.help.wishedAt) {
+		h := s.help
+		idle := h.uplink() - h.link.recent.rate(s.now)
+		if s.D > 0 {
+			idle = h.uplink() * (1 - h.link.load())
+		}
+		gain := min(float64(h.wishers), idle/max(s.download.link.recent.rate(s.now), s.ordinary()*s.E))
+		if gain > 1 {
+			own := s.download.urgencyS()
+			return own + max(0, h.urgencyS-own)*min(1, gain-1)*s.F + s.A*math.Log2(gain)
+		}
+	}
 	if !s.download.turn.inProgress() && s.help.active() {
 		return s.help.urgencyS
 	}
@@ -249,6 +264,7 @@ func (s *Scheduler) sendRequest(n *neighbour) {
 func (s *Scheduler) sending(n *neighbour, a wire.Ask, bytes float64) {
 	if w := s.download.wants.byRef[a.Ref]; w != nil {
 		w.served = s.now
+		w.sentBytes += bytes
 	}
 	s.gossip.tellInPassing(n)
 	n.carried(s.now, a.Class, bytes)

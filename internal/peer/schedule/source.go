@@ -25,7 +25,7 @@ type source struct {
 	cancelled         int     // chunks that were taken back, and may yet come
 	request           wire.Request
 	owedReceipt       bool
-	touched           bool
+	touched, parked   bool
 
 	// Its pace is paceBytes/paceS, counting only time when it had asks.
 	paceBytes, paceS float64
@@ -47,7 +47,7 @@ func (d *downloader) promise(uplink, load float64) float64 {
 	if uplink == 0 {
 		return d.ordinary()
 	}
-	return min(max(uplink*(0.8-0.5*load), d.chunkBytes), d.link.capacity())
+	return min(max(uplink*(0.8-d.BB*load), d.chunkBytes), d.link.capacity())
 }
 
 // rate returns how fast a source is expected to deliver. While it is idle its
@@ -119,6 +119,9 @@ func (d *downloader) delivered(n *neighbour, w *want, chunks manifest.ChunkSet, 
 		// have been timed under load, and believing it would make the downlink seem faster than it is.
 		served := n.asks[i].at.plus(heldS)
 		began = max(began, served.plus(0.75*min(n.rttS, 2*d.mesh.leastRTTS)))
+		if !d.link.full() {
+			d.link.tripS += (max(0, d.now.since(served)) - d.link.tripS) * min(1, bytes/d.link.capacity())
+		}
 		n.tripS += (max(0, d.now.since(served)) - n.tripS) / 4
 	}
 	d.link.add(min(began, d.now), bytes, heldS)

@@ -79,6 +79,25 @@ func (u *uploader) referWaiting() {
 
 // scarcityS returns how much more urgent an ask is for the sake of everyone else who will want its chunks.
 func (u *uploader) scarcityS(n *neighbour, q *queued) float64 {
+	if u.AD > 0 && q.Class != wire.ClassRepair {
+		own, others := max(u.link.estimate(), u.chunkBytes), q.Others
+		switch _, times := q.issue.leastSent(q.Chunks); times {
+		case 1:
+			others = max(others, u.ordinary()/2)
+		case 2:
+			others = max(others, own/2)
+		}
+		needS, first := u.AD*math.Log2(1+own/(others+u.ordinary()/2)), 0.0
+		if q.issue == nil {
+			needS *= u.AF
+		} else if others == 0 {
+			first = u.AH
+		}
+		return first + needS + u.AE*math.Log2(1+min(n.uplink, 16*own)/(others+u.ordinary()*u.AG))
+	}
+	if false && q.Holders < 2 && q.Class != wire.ClassRepair {
+		return u.AB * math.Log2(max(1, min(n.uplink/max(u.link.peak, u.chunkBytes), 16)))
+	}
 	if q.issue == nil || q.Class == wire.ClassRepair {
 		return 0
 	}
@@ -99,6 +118,13 @@ func (u *uploader) recordIssue(n *neighbour, is *issue, chunks manifest.ChunkSet
 	is.at = u.now
 	if n.uplink*(1-n.load) > u.link.peak/2 {
 		is.spread, is.spreadAt = is.spread.Union(chunks), u.now
+	}
+	if u.AA > 0 {
+		is.sent[0] = is.sent[0].Union(chunks)
+		if n.uplink > u.link.peak/u.AA {
+			is.sent[1] = is.sent[1].Union(chunks)
+		}
+		chunks = manifest.ChunkSet{}
 	}
 	for times, sent := range is.sent {
 		is.sent[times], chunks = sent.Union(chunks), sent.Intersect(chunks)

@@ -6,6 +6,9 @@ package schedule
 //
 // None is in bytes or depends on a link's speed. Times are seconds.
 type Tuning struct {
+	BA, BB, BC, BD                                                               float64
+	AA, AB, AC, AD, AE, AF, AG, AH, AI, AJ                                       float64
+	A, B, C, D, E, F, G, H, I, J, K, L, M, N, O, P, Q, R, S, T, U, V, W, X, Y, Z float64
 	// BeatS is how often all wants and sources are looked at together, and QuickBeatS how
 	// often at most, when a chat's last chunks are near. Each beat costs a wake-up.
 	BeatS, QuickBeatS float64
@@ -87,18 +90,21 @@ type Tuning struct {
 // DefaultTuning returns the numbers that the product runs with.
 func DefaultTuning() Tuning {
 	return Tuning{
+		BB: 0.5,
+		P:  10,
+		H:  0, I: 1, J: 1, AA: 4, AD: 4, AE: 5, AH: 15, AF: 0.6, AG: 0.25, W: 0, X: 0.2, Y: 0.8, Z: 0.5, S: 0.85, R: 1, Q: 0, N: 0, O: 30, A: 5, B: 1, C: 1, G: 0.1, E: 1, F: 1,
 		BeatS: 0.25, QuickBeatS: 0.06, OrdinaryChunksPerS: 24, StalledS: 3,
 
-		SourceAheadS: 0.18, DownlinkAheadS: 0.25, StaleAskS: 1.5, FullShare: 0.8, PaceSpanS: 2,
-		HedgeS: 0.15, LazyHedgeS: 2, ShortTurnBoost: 1.5, SeedFactor: 8,
+		SourceAheadS: 0.18, DownlinkAheadS: 0.25, StaleAskS: 1.5, FullShare: 0.75, PaceSpanS: 2.5,
+		HedgeS: 0.2, LazyHedgeS: 1.5, ShortTurnBoost: 1, SeedFactor: 8,
 
-		SureChance: 0.85, LikelyChance: 0.5, MostGuesses: 128,
+		SureChance: 0.78, LikelyChance: 0.5, MostGuesses: 128,
 
-		BatchS: 0.06, WindowTrips: 1.5, WindowS: 0.18, StartGain: 2, PacedWindows: 2,
+		BatchS: 0.05, WindowTrips: 1.5, WindowS: 0.18, StartGain: 2, PacedWindows: 2,
 		RepairShare: 0.25, LeastShare: 0.03, HeavyShare: 1.0 / 6, HeavyTotal: 0.6, HeavyGapS: 30, ScarceS: 25, SpreaderS: 8, ReferS: 1,
 
 		DialsPerS: 0.6, BurstS: 50, MeshSize: 24, Scouts: 4, NewsPerS: 12,
 
-		Helpers: 6, WishS: 1, RelayS: 1, SpreadWishes: 3, StakeS: 2, BusyLoad: 0.7,
+		Helpers: 6, WishS: 1, RelayS: 1, SpreadWishes: 3, StakeS: 1.5, BusyLoad: 0.7,
 	}
 }

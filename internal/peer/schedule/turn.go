@@ -1,6 +1,7 @@
 package schedule
 
 import (
+	"math"
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/wire"
@@ -63,7 +64,21 @@ func (d *downloader) urgencyS() float64 {
 		return 0
 	}
 	t.capacity = max(t.capacity, d.link.peak, 1)
-	urgencyS := max(0, t.waitedS-t.bytes/t.capacity) * min(d.ShortTurnBoost, (t.earlier+t.bytes+1)/(t.bytes+1))
+	if d.M == 1 {
+		t.capacity = d.TrueDown
+	}
+	capacity := t.capacity
+	if d.M > 1 {
+		capacity *= 1 + (d.M-1)*min(1, max(0, (0.85-d.link.sustained/capacity)/0.2))
+	}
+	urgencyS := max(0, t.waitedS-t.bytes/capacity) * min(d.ShortTurnBoost, (t.earlier+t.bytes+1)/(t.bytes+1))
+	for _, m := range d.models {
+		urgencyS += d.AC * float64(m.furthest) / float64(m.slices)
+	}
+	urgencyS -= min(0, d.AC)
+	if d.N > 0 && math.Mod(float64(d.now)+d.offset*d.O, d.O) < d.N && urgencyS > 3 {
+		urgencyS += 15
+	}
 	if overS := d.now.since(d.fed[wire.ClassDemand]) - starvedS; overS > 0 && d.wants.awaited > 0 {
 		urgencyS += overS * overS
 	}

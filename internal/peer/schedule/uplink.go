@@ -36,6 +36,7 @@ type uplink struct {
 	proven   bool    // flights have queued since the capacity last leapt, so it is the link's and not just the demand's
 	leaptTo  float64 // the capacity after that leap
 	rttS     float64 // typical of the receivers
+	queueS   float64
 	lagS     float64 // that receipts have lately taken beyond it, however idle the link; a seed's only
 	chatted  instant // when a chat was last served
 	landed   int     // chunks, ever
@@ -85,6 +86,9 @@ func (u *uplink) window() float64 {
 // admits reports whether a batch may be sent now. If not, it returns when one may be even if no receipt comes.
 func (u *uplink) admits() (ok bool, retry instant) {
 	u.pacedAt = u.Facts.PacedBytesPerS()
+	if u.T > 0 {
+		u.peak, u.proven, u.leaptTo, u.landed = u.TrueUp, true, u.TrueUp, 1000
+	}
 	window, patienceS := u.window(), unackedS
 	if u.pacedAt > 0 { // a write that takes longer is held up by its receiver
 		patienceS = min(patienceS, 2*window/u.pacedAt)
@@ -94,9 +98,11 @@ func (u *uplink) admits() (ok bool, retry instant) {
 		u.flights = u.flights[1:]
 	}
 	switch {
+	case u.W > 0 && u.pacedAt == 0 && u.proven && u.inFlight >= u.peak*u.rttS*u.Z && u.inFlight < u.PacedWindows*window && len(u.flights) > 0:
+		return u.now >= u.nextSend, u.nextSend
 	case u.inFlight < window || len(u.flights) == 0:
 		return true, u.now
-	case u.pacedAt == 0 && u.inFlight < u.PacedWindows*window:
+	case u.pacedAt == 0 && u.inFlight < u.PacedWindows*max(window, u.peak*(u.rttS+0.18)*u.V):
 		return u.now >= u.nextSend, u.nextSend
 	default:
 		return false, u.flights[0].at.plus(patienceS)
@@ -135,7 +141,10 @@ func (u *uplink) launch(n *neighbour, chunks int, bytes float64) {
 	}
 	// The clock makes up for a late wake-up, and never runs more than a window ahead.
 	const lateS = 0.01
-	sendS := bytes / u.peak
+	sendS := bytes / u.peak / u.S
+	if u.W > 0 && u.proven {
+		sendS = bytes / u.peak / min(max(1+(u.W-u.queueS)/u.X, u.Y), 1.5)
+	}
 	u.nextSend = min(max(u.nextSend, u.now.plus(-lateS)).plus(sendS), u.now.plus(max(sendS, u.window()/u.peak)))
 }
 
@@ -161,6 +170,11 @@ func (u *uplink) land(n *neighbour, full bool) {
 		u.discount(f)
 		u.add(u.now, max(n.landed, f.at.plus(n.rttS)), f.bytes)
 		n.landed = u.now
+		if q := max(0, u.now.since(f.at)-n.rttS-f.bytes/u.peak); q < u.queueS {
+			u.queueS = q
+		} else if !full {
+			u.queueS += (q - u.queueS) * min(1, f.bytes/u.peak/0.4)
+		}
 		u.timeLag(f, u.now.since(f.at)-n.rttS)
 		u.revise(f, u.now.since(f.at)-n.rttS-u.lagS, full)
 	}
@@ -211,6 +225,9 @@ func (u *uplink) load() float64 { return min(1, u.busy.rate(u.now)) }
 // estimate returns the capacity to tell others of, or zero if nothing has been sent.
 // Until it is proven, it errs on the high side, so that it is put to the test.
 func (u *uplink) estimate() float64 {
+	if u.T > 0 {
+		return u.TrueUp
+	}
 	switch {
 	case u.now.since(u.chatted) > afreshS:
 		return min(u.peak, 2*u.ordinary())

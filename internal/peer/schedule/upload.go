@@ -155,6 +155,9 @@ func (u *uploader) serve() instant {
 		if n == nil {
 			return never
 		}
+		if l := &u.link; u.AI > 0 && n.queue[i].Class == wire.ClassExtra && !u.shares.owed(&u.shares.copying[wire.ClassExtra]) && u.now.since(l.chatted) < 10 && l.inFlight > l.peak*l.rttS*u.AI {
+			return u.now.plus(u.BeatS)
+		}
 		u.upload(n, i)
 	}
 }
@@ -209,8 +212,18 @@ func (u *uploader) rank(n *neighbour, q *queued) rank {
 	case q.Class == wire.ClassExtra:
 		return rank{tierExtra, u.now.since(n.waiting)}
 	default:
-		return rank{tierChat, n.urgencyS + u.now.since(n.urgencyAt) + u.scarcityS(n, q)}
+		return rank{tierChat, n.urgencyS + u.now.since(n.urgencyAt) + u.scarcityS(n, q) + u.walledS(n)}
 	}
+}
+
+func (u *uploader) walledS(n *neighbour) float64 {
+	switch n.peer.Reach {
+	case wire.ReachSymmetric:
+		return u.K
+	case wire.ReachCone:
+		return u.L
+	}
+	return 0
 }
 
 // cutoffS returns the urgency that an ask needs to be served soon.

@@ -1,6 +1,7 @@
 package schedule
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
@@ -34,6 +35,8 @@ type want struct {
 	gained  instant // when have last grew
 	served  instant // when a chunk of it was last uploaded
 
+	sentBytes float64
+	spare     manifest.ChunkSet
 	survey
 	search search
 }
@@ -147,6 +150,9 @@ func (d *downloader) classifyAll() {
 }
 
 func (d *downloader) drop(w *want) {
+	if trace && w.transit && w.sentBytes >= 0 {
+		fmt.Printf("drop @%.1f node %x slice %d favour %d age %.1f have %d/%d sent %.1f idle %.1f\n", float64(d.now)-86400, d.Facts.Self().ID[3], w.ref.Index, w.favour, d.now.since(w.began), w.have.Len(), w.all.Len(), w.sentBytes/w.chunkBytes, d.now.since(w.lastUsed()))
+	}
 	d.cancel(w, w.asked)
 	d.wants.setClass(w, classes)
 	w.model.wanted.remove(w.ref.Index)

@@ -54,7 +54,7 @@ func (x *wisher) wish(urgencyS float64) {
 	for i, n := range helpers {
 		wish := &wishes[i]
 		wish.Model, wish.UrgencyMs = m.id, int(1000*urgencyS)
-		if n.load < x.BusyLoad {
+		if x.loadOf(n) < x.BusyLoad {
 			wish.Likely = likely
 		}
 		if len(wish.Needed)+len(wish.Likely) > 0 {
@@ -65,6 +65,9 @@ func (x *wisher) wish(urgencyS float64) {
 
 // needsRelay reports whether a want has stalled, or holds a chat up while some of its holders are out of reach.
 func (x *wisher) needsRelay(w *want) bool {
+	if x.B > 0 && w.search.beyond == 0 && x.now.since(w.search.referred) < x.StalledS {
+		return false
+	}
 	if w.lastResort {
 		return w.class != wire.ClassExtra
 	}
@@ -93,13 +96,22 @@ func (x *wisher) likely(m *model) (indexes []uint32) {
 
 // helpers returns the neighbours with the most idle uplink, in order.
 func (x *wisher) helpers() []*neighbour {
-	helpers := slices.DeleteFunc(slices.Clone(x.neighbours), func(n *neighbour) bool { return n.seed || n.noHelp || n.letDowns > 0 })
+	helpers := slices.DeleteFunc(slices.Clone(x.neighbours), func(n *neighbour) bool {
+		return n.seed || n.noHelp || (n.letDowns > 0 && (x.I == 0 || x.now < n.resting))
+	})
 	slices.SortStableFunc(helpers, func(a, b *neighbour) int { return cmp.Compare(x.idle(b), x.idle(a)) })
 	return helpers[:min(len(helpers), x.Helpers)]
 }
 
 // idle returns how much of its uplink a neighbour is not using, by its own word. A full one is still better than none.
-func (x *wisher) idle(n *neighbour) float64 { return x.uplinkOf(n) * (1.05 - n.load) }
+func (x *wisher) idle(n *neighbour) float64 { return x.uplinkOf(n) * (1.05 - x.loadOf(n)) }
+
+func (s *state) loadOf(n *neighbour) float64 {
+	if s.H == 0 || n.pending > 0 {
+		return n.load
+	}
+	return n.load / (1 + s.now.since(n.loadAt)/s.H)
+}
 
 // relays chooses which helpers are to relay a want. Every one more loads its holders, so there are few until it has stalled.
 func (x *wisher) relays(w *want, helpers []*neighbour) (chosen []int) {
