@@ -18,10 +18,9 @@ import "github.com/kestrel-commons/kestrel/internal/model/manifest"
 
 // Limits on the exchange protocol.
 const (
-	MaxAsks    = 256  // in one Request, and slices in one list of a Wish or parts in one Have
-	MaxWhole   = 8192 // whole slices in one Have, which then fits in MaxPeerFieldBytes
-	MaxHolders = 3    // that an Ask counts up to
-	MaxOthers  = 8    // peers named in one Refuse
+	MaxAsks   = 256  // in one Request, and slices in one list of a Wish or parts in one Have
+	MaxWhole  = 8192 // whole slices in one Have, which then fits in MaxPeerFieldBytes
+	MaxOthers = 8    // peers named in one Refuse
 )
 
 // Greeting introduces a node to a new neighbour.
@@ -92,7 +91,7 @@ func (m *Wish) fields(c *codec) {
 }
 
 // Have adds to what a neighbour knows of the sender's slices of one model.
-// Losses are not announced: an ask for a lost slice is refused.
+// The loss of a whole slice is not announced: an ask for it is refused.
 type Have struct {
 	Model manifest.ModelID
 	Whole []uint32
@@ -102,7 +101,7 @@ type Have struct {
 	Load        float64 // likewise
 }
 
-// Part is the chunks held of an unfinished slice.
+// Part is the chunks held of an unfinished slice. With none, it says that the slice has been given up.
 type Part struct {
 	Index  uint32
 	Chunks manifest.ChunkSet
@@ -137,12 +136,12 @@ type Request struct {
 
 // Ask names some chunks of a slice. With none, it gives the standing asks for the slice a new class.
 type Ask struct {
-	Ref     manifest.Ref
-	Chunks  manifest.ChunkSet
-	Class   Class
-	Hashes  bool // the sender lacks the slice's chunk hashes
-	Others  float64
-	Holders int // volunteers that the sender knows to have the slice, up to MaxHolders
+	Ref    manifest.Ref
+	Chunks manifest.ChunkSet
+	Class  Class
+	Hashes bool // the sender lacks the slice's chunk hashes
+	// ElsewhereBytesPerS is the sum of the uplinks of the other volunteers that the sender knows to have the slice.
+	ElsewhereBytesPerS int64
 }
 
 // Kind implements Message.
@@ -164,7 +163,7 @@ func (c *codec) ask(a *Ask) {
 	c.chunkSet(&a.Chunks)
 	c.class(&a.Class)
 	c.bool(&a.Hashes)
-	bounded(c, &a.Holders, MaxHolders)
+	number(c, &a.ElsewhereBytesPerS)
 }
 
 // Hashes carries the hashes of a slice's chunks, end to end.

@@ -19,7 +19,7 @@ func samples() []wire.Message {
 func exchangeMessages() []wire.Message {
 	peer := wire.Peer{ID: wire.PeerID{1}, Role: wire.Seed, Reach: wire.ReachDialable, Addrs: []string{"192.0.2.1:4100"}}
 	ref, chunks := manifest.Ref{Model: 1 << 63, Index: 7}, manifest.ChunkRange(60, 196)
-	ask := wire.Ask{Ref: ref, Chunks: chunks, Class: wire.ClassPrefetch, Hashes: true, Holders: 2}
+	ask := wire.Ask{Ref: ref, Chunks: chunks, Class: wire.ClassPrefetch, Hashes: true, ElsewhereBytesPerS: 2e6}
 	return []wire.Message{
 		&wire.Greeting{Self: peer, UpBytesPerS: 9, Load: 0.5, NoHelp: true, Private: true},
 		&wire.Ping{Reply: true},

@@ -27,9 +27,11 @@ func (d *downloader) ask(n *neighbour, w *want, chunks manifest.ChunkSet) {
 	n.sortAsks()
 	n.pending += w.bytes(chunks)
 	n.ordered += uint64(chunks.Len())
-	d.link.book(n, a, w.bytes(chunks))
+	d.link.book(a, w.bytes(chunks))
 	w.asked = w.asked.Union(chunks)
-	n.request.Asks = append(n.request.Asks, wire.Ask{Ref: w.ref, Chunks: chunks, Class: w.class, Hashes: !w.opened, Holders: d.holders(w), Others: d.others(n, w)})
+	n.request.Asks = append(n.request.Asks, wire.Ask{
+		Ref: w.ref, Chunks: chunks, Class: w.class, Hashes: !w.opened, ElsewhereBytesPerS: int64(d.elsewhere(n, w)),
+	})
 	d.touch(n)
 }
 
@@ -46,9 +48,9 @@ func (d *downloader) reclass(w *want) {
 		found := false
 		for i := range n.asks {
 			if a := &n.asks[i]; a.want == w {
-				d.link.book(n, *a, -w.bytes(a.chunks))
+				d.link.book(*a, -w.bytes(a.chunks))
 				a.class, found = w.class, true
-				d.link.book(n, *a, w.bytes(a.chunks))
+				d.link.book(*a, w.bytes(a.chunks))
 			}
 		}
 		if found {
@@ -65,7 +67,7 @@ func (d *downloader) settle(n *neighbour, w *want, chunks manifest.ChunkSet) (se
 	for _, a := range n.asks {
 		if a.want == w {
 			done := a.chunks.Intersect(chunks)
-			d.link.book(n, a, -w.bytes(done))
+			d.link.book(a, -w.bytes(done))
 			settled, a.chunks = settled.Union(done), a.chunks.Minus(done)
 		}
 		if !a.chunks.Empty() {

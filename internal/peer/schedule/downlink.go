@@ -22,10 +22,8 @@ type downlink struct {
 	gauge
 	turn   *turn
 	moment meter
-	needed meter   // bytes that were more than likely
 	bytes  float64 // ever
 	rttS   float64 // typical of the sources
-	tripS  float64
 	heldS  float64 // how long asks have lately waited at them
 
 	fresh   [classes]float64 // bytes asked for since staleAt
@@ -33,7 +31,7 @@ type downlink struct {
 }
 
 func newDownlink(s *state, t *turn) downlink {
-	return downlink{state: s, turn: t, gauge: newGauge(0), moment: meter{spanS: momentS}, needed: meter{spanS: 2}, rttS: unknownRTTS}
+	return downlink{state: s, turn: t, gauge: newGauge(0), moment: meter{spanS: momentS}, rttS: unknownRTTS}
 }
 
 // add takes bytes that waited heldS at their source, and began to arrive no sooner than began.
@@ -46,9 +44,6 @@ func (l *downlink) add(began instant, bytes, heldS float64) {
 }
 
 func (l *downlink) capacity() float64 {
-	if l.U > 0 {
-		return l.TrueDown
-	}
 	assumed := firstSources * l.ordinary() * (1 - l.bytes/l.chunkBytes/firstChunks)
 	capacity := max(l.peak, assumed, l.chunkBytes)
 	if l.DownCapBytesPerS > 0 {
@@ -62,22 +57,13 @@ func (l *downlink) full() bool {
 	return max(l.recent.rate(l.now), l.moment.rate(l.now)) > l.FullShare*l.capacity()
 }
 
-// room returns how many more bytes may be asked for in a class. Less urgent asks do not count, so
-// that they give way. During a turn, the least urgent get only the part of the link that it leaves idle.
+// room returns how many more bytes may be asked for in a class. Less urgent asks do not count, so that they give
+// way. During a turn, the least urgent get only what will have come before the answer to a new ask could begin to.
 func (l *downlink) room(class wire.Class) float64 {
-	aheadS := l.rttS + l.DownlinkAheadS
-	if class == wire.ClassExtra && l.turn.inProgress() && l.C > 0 {
-		room := l.capacity() * (l.rttS*l.C + l.G)
-		for _, bytes := range l.fresh {
-			room -= bytes
-		}
-		return room
-	}
+	room := l.capacity()*(l.rttS+l.DownlinkAheadS+l.heldS) + 2*l.chunkBytes
 	if class == wire.ClassExtra && l.turn.inProgress() {
-		return (l.FullShare*l.capacity()-l.needed.rate(l.now))*aheadS - l.fresh[class]
+		room = l.capacity() * (l.rttS + slackS)
 	}
-	aheadS = max(aheadS, l.AB*min(l.tripS, 1))
-	room := l.capacity()*(aheadS+l.heldS) + 2*l.chunkBytes
 	for _, bytes := range l.fresh[:class+1] {
 		room -= bytes
 	}
@@ -85,8 +71,8 @@ func (l *downlink) room(class wire.Class) float64 {
 }
 
 // book notes that an ask has grown or shrunk.
-func (l *downlink) book(n *neighbour, a ask, bytes float64) {
-	if a.at > l.staleAt && !n.parked {
+func (l *downlink) book(a ask, bytes float64) {
+	if a.at > l.staleAt {
 		l.fresh[a.class] += bytes
 	}
 }
@@ -95,9 +81,8 @@ func (l *downlink) book(n *neighbour, a ask, bytes float64) {
 func (l *downlink) age() {
 	l.staleAt, l.fresh = l.now.plus(-l.StaleAskS-l.rttS), [classes]float64{}
 	for _, n := range l.neighbours {
-		n.parked = l.BA > 0 && n.pending > 0 && n.load > 0.5 && l.now.since(n.owing) > l.BA+l.chunkBytes/l.uplinkOf(n)
 		for _, a := range n.asks {
-			l.book(n, a, a.want.bytes(a.chunks))
+			l.book(a, a.want.bytes(a.chunks))
 		}
 		if n.pending > 0 {
 			l.rttS += (min(n.rttS, mostRTTS) - l.rttS) / 8

@@ -12,7 +12,6 @@ import (
 type downloader struct {
 	*state
 	mesh    *mesh
-	up      *uplink
 	wants   wantList
 	link    downlink
 	turn    turn
@@ -47,8 +46,6 @@ func (d *downloader) offer(n *neighbour, w *want) manifest.ChunkSet {
 	switch {
 	case d.rests(n, w):
 		return manifest.ChunkSet{}
-	case d.Q > 0 && w.favour == relay && !w.claimed() && !w.model.sure.has(w.ref.Index) && !n.seed && n.peer.Reach == wire.ReachDialable && n.load > d.Q:
-		return manifest.ChunkSet{}
 	case !n.seed:
 		return n.view(w.model).offer(w)
 	case !d.usesOrigin(w, n.peer.ID, n.uplink):
@@ -62,7 +59,7 @@ func (d *downloader) offer(n *neighbour, w *want) manifest.ChunkSet {
 
 // fill gives a source as much work as it has room for.
 func (d *downloader) fill(n *neighbour) {
-	if n.gone || (n.parked && n.pending > 0 && d.silenceS(n) > d.BA) || (!n.seed && len(n.views) == 0) {
+	if n.gone || (!n.seed && len(n.views) == 0) {
 		return
 	}
 	for class := range classes {
@@ -121,9 +118,6 @@ func (d *downloader) askUpTo(n *neighbour, w *want, room float64) float64 {
 		return 0
 	}
 	free := w.unasked().Intersect(d.offer(n, w))
-	if w.favour != noFavour && !w.claimed() {
-		free = free.Minus(w.spare)
-	}
 	if free.Empty() {
 		return 0
 	}

@@ -213,21 +213,21 @@ func (s *Scheduler) Receive(from wire.PeerID, message wire.Message) {
 			n.peer = m.Self
 		}
 		n.noHelp, n.private = m.NoHelp, m.Private
-		n.uplink, n.load, n.loadAt = float64(m.UpBytesPerS), m.Load, s.now
+		n.uplink, n.load = float64(m.UpBytesPerS), m.Load
 	case *wire.Ping:
 		s.mesh.pinged(n, m)
 	case *wire.Follow:
 		n.claims(s.now, m.UrgencyMs)
 		s.gossip.followed(n, m)
 	case *wire.Have:
-		n.uplink, n.load, n.loadAt = float64(m.UpBytesPerS), m.Load, s.now
+		n.uplink, n.load = float64(m.UpBytesPerS), m.Load
 		s.gossip.heard(n, m)
 		s.download.touch(n)
 	case *wire.Wish:
 		s.help.wished(n, m)
 	case *wire.Request:
 		n.claims(s.now, m.UrgencyMs)
-		n.uplink, n.load, n.loadAt = float64(m.UpBytesPerS), m.Load, s.now
+		n.uplink, n.load = float64(m.UpBytesPerS), m.Load
 		s.upload.requested(n, m)
 	case *wire.Refuse:
 		s.refused(n, m)
@@ -283,9 +283,6 @@ func (s *Scheduler) keep(w *want, chunks manifest.ChunkSet) {
 	bytes := w.bytes(chunks.Intersect(w.missing()))
 	if w.claimed() {
 		d.fed[w.class] = s.now
-	}
-	if w.class != wire.ClassExtra {
-		d.link.needed.add(s.now, bytes)
 	}
 	if w.favour != noFavour {
 		s.help.spend(w, bytes)

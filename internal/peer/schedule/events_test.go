@@ -3,6 +3,7 @@ package schedule
 import (
 	"math/rand/v2"
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
@@ -16,6 +17,7 @@ type lone struct {
 	clock    time.Time
 	uploaded uint64
 	hungUp   bool
+	sent     []wire.Message
 }
 
 const loneChunks, loneChunkBytes = 40, 100
@@ -38,9 +40,9 @@ func (l *lone) pass(d time.Duration) {
 type loneWorld struct{ *lone }
 
 func (w loneWorld) Upload(_ wire.PeerID, a wire.Ask, _ int) { w.uploaded += uint64(a.Chunks.Len()) }
+func (w loneWorld) Send(_ wire.PeerID, m wire.Message)      { w.sent = append(w.sent, m) }
 func (w loneWorld) HangUp(wire.PeerID)                      { w.hungUp = true }
 
-func (loneWorld) Send(wire.PeerID, wire.Message)    {}
 func (loneWorld) Dial(wire.Peer, bool)              {}
 func (loneWorld) Lookup([]manifest.Ref, wire.Class) {}
 func (loneWorld) Forget(manifest.Ref)               {}
@@ -55,6 +57,63 @@ func (loneWorld) PacedBytesPerS() float64           { return 0 }
 
 func (loneWorld) Slice(manifest.Ref) manifest.Slice {
 	return manifest.Slice{Bytes: loneChunks * loneChunkBytes, ChunkBytes: loneChunkBytes}
+}
+
+// last returns the last message of a kind that was sent, or nil.
+func last[M wire.Message](l *lone) (m M) {
+	for _, sent := range l.sent {
+		if sent, ok := sent.(M); ok {
+			m = sent
+		}
+	}
+	return m
+}
+
+func TestNeighboursHearOfASliceThatIsGivenUp(t *testing.T) {
+	l, ref, first := newLone(), manifest.Ref{Index: 1}, manifest.ChunkRange(0, 1)
+	l.Receive(other, &wire.Follow{})
+	l.Want(ref, wire.ClassDemand)
+	l.pass(time.Second)
+	l.Opened(ref, first)
+	l.pass(time.Second)
+	if got, want := last[*wire.Have](l).Parts, []wire.Part{{Index: 1, Chunks: first}}; !slices.Equal(got, want) {
+		t.Fatalf("with one chunk, it tells of %v", got)
+	}
+	l.Unwant(ref, wire.ClassDemand)
+	l.pass(time.Second)
+	if got, want := last[*wire.Have](l).Parts, []wire.Part{{Index: 1}}; !slices.Equal(got, want) {
+		t.Errorf("having given it up, it tells of %v", got)
+	}
+}
+
+func TestASliceThatANeighbourGaveUpIsNotAskedOfIt(t *testing.T) {
+	l := newLone()
+	l.Receive(other, &wire.Have{Parts: []wire.Part{{Index: 1, Chunks: manifest.ChunkRange(0, loneChunks)}}})
+	l.Receive(other, &wire.Have{Parts: []wire.Part{{Index: 1}}})
+	if parts := l.byID[other].views[0].parts; len(parts) > 0 {
+		t.Errorf("it still remembers %v", parts)
+	}
+}
+
+func TestAChatterWithIdleUplinkGoesBeforeThoseWhoWaitOnIt(t *testing.T) {
+	const theirsMs = 40_000
+	for uplink, first := range map[float64]bool{20 * loneChunkBytes: false, 400 * loneChunkBytes: true} {
+		l := newLone()
+		l.upload.link.servesChat()
+		l.upload.link.peak, l.upload.link.proven = uplink, true
+		l.BeginTurn()
+		for i := range byte(8) {
+			l.Connected(wire.PeerID{2, i}, netip.MustParsePrefix("192.0.2.0/24"))
+			l.Receive(wire.PeerID{2, i}, &wire.Wish{Likely: []uint32{1}, UrgencyMs: theirsMs})
+		}
+		l.pass(time.Second)
+		l.Want(manifest.Ref{Index: 1}, wire.ClassDemand)
+		l.Receive(other, &wire.Have{Whole: []uint32{1}})
+		l.pass(time.Second)
+		if claimedMs := last[*wire.Request](l).UrgencyMs; (claimedMs > theirsMs) != first {
+			t.Errorf("with an uplink of %v bytes a second, it claims %d ms", uplink, claimedMs)
+		}
+	}
 }
 
 func TestChunksThatAnswerNoAskEndTheConnection(t *testing.T) {

@@ -128,7 +128,7 @@ func (in *choices) chunks() manifest.ChunkSet {
 
 func (in *choices) ask() wire.Ask {
 	class := pick(in, wire.ClassDemand, wire.ClassRepair, wire.ClassPrefetch, wire.ClassExtra)
-	return wire.Ask{Ref: in.ref(), Chunks: in.chunks(), Class: class, Hashes: in.flag(), Holders: pick(in, 0, 1, wire.MaxHolders)}
+	return wire.Ask{Ref: in.ref(), Chunks: in.chunks(), Class: class, Hashes: in.flag(), ElsewhereBytesPerS: pick[int64](in, 0, 1, 1<<62)}
 }
 
 // peer describes the sender, the node or another, in any role.

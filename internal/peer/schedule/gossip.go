@@ -155,7 +155,23 @@ func (g *gossip) tell(n *neighbour, v *view) bool {
 	for _, index := range whole {
 		v.told.add(index)
 	}
-	var parts []wire.Part
+	parts := g.newParts(v)
+	v.toldAt = g.now
+	some := len(whole)+len(parts) > 0
+	for len(whole)+len(parts) > 0 {
+		news := &wire.Have{Model: m.id}
+		news.Parts, parts = split(parts, wire.MaxAsks)
+		news.Whole, whole = split(whole, wire.MaxWhole)
+		news.UpBytesPerS, news.Load = g.upload.link.report()
+		g.Effects.Send(n.peer.ID, news)
+	}
+	return some
+}
+
+// newParts returns the unfinished slices that have grown since a neighbour was last told, and those that have been given up.
+// A slice that is passed on from memory never becomes whole, so without the latter the neighbour's view would fill with them.
+func (g *gossip) newParts(v *view) (parts []wire.Part) {
+	m := v.model
 	for index := range members(len(m.held), 0, func(w int) uint64 { return v.toldPart[w] &^ m.wanted[w] }) {
 		v.toldPart.remove(index)
 		if !m.held.has(index) {
@@ -168,16 +184,7 @@ func (g *gossip) tell(n *neighbour, v *view) bool {
 			parts = append(parts, wire.Part{Index: w.ref.Index, Chunks: w.have})
 		}
 	}
-	v.toldAt = g.now
-	some := len(whole)+len(parts) > 0
-	for len(whole)+len(parts) > 0 {
-		news := &wire.Have{Model: m.id}
-		news.Parts, parts = split(parts, wire.MaxAsks)
-		news.Whole, whole = split(whole, wire.MaxWhole)
-		news.UpBytesPerS, news.Load = g.upload.link.report()
-		g.Effects.Send(n.peer.ID, news)
-	}
-	return some
+	return parts
 }
 
 func split[T any](list []T, most int) (head, rest []T) {

@@ -68,7 +68,7 @@ func (d *downloader) relief(o overdue, byS float64) (to *neighbour, chunks manif
 		if offer.Empty() {
 			continue
 		}
-		if etaS := d.etaS(n, n.ahead(w.class), w.chunkBytes) + d.AJ*n.load; etaS < soonestS {
+		if etaS := d.etaS(n, n.ahead(w.class), w.chunkBytes); etaS < soonestS {
 			to, chunks, soonestS = n, offer, etaS
 		}
 	}

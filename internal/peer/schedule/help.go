@@ -2,6 +2,7 @@ package schedule
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
@@ -11,8 +12,10 @@ import (
 const (
 	// maxTransitChunks bounds what a node whose disk is full keeps in memory for others: 128 MiB of ordinary chunks.
 	maxTransitChunks = 512
-	// transitS is how long a slice in memory must have gone unasked to make way for another.
-	transitS = 1.0
+	// A slice in memory makes way for another when it has gone unasked for transitS, or for wishedTransitS if it is still wished for.
+	transitS, wishedTransitS = 1.0, 10.0
+	// leastFanOut is how often a chatter must be able to pass each chunk on to count as a helper during its own turn.
+	leastFanOut = 1.5
 	// abandonS without a chunk either way ends a favour.
 	abandonS = 30.0
 	// forgivenShare of its uplink is written off a helper's debt, or one that was unlucky would never help again.
@@ -43,10 +46,10 @@ type helper struct {
 
 	debt     float64 // bytes
 	fetched  float64 // bytes ever, for others alone
-	urgencyS float64 // of those whom it is fetching for
+	latestS  float64 // the most that a neighbour with a wish is late
+	hungry   int     // neighbours whose downlinks the swarm is not filling
 	wishedAt instant // when the last wish came
 	helped   instant
-	wishers  int
 	favours  int // as of then
 	votes    map[manifest.Ref]votes
 }
@@ -54,7 +57,7 @@ type helper struct {
 // votes counts the neighbours that wish for a slice.
 type votes struct {
 	needed, likely int
-	had            manifest.ChunkSet
+	had            manifest.ChunkSet // by all of them
 }
 
 func (h *helper) wished(n *neighbour, wish *wire.Wish) {
@@ -79,6 +82,20 @@ func (h *helper) current(wishedAt instant) bool { return h.now.since(wishedAt) <
 func (h *helper) active() bool { return h.current(h.wishedAt) || h.favours > 0 }
 
 func (h *helper) uplink() float64 { return cmp.Or(h.link.estimate(), h.ordinary()) }
+
+// urgencyS returns what the node claims of its sources when its own chat is so late. A chunk that an idle uplink
+// will pass on several times is worth more to the crowd than the same chunk sent to the latest of its chats.
+func (h *helper) urgencyS(ownS float64) float64 {
+	if !h.active() {
+		return ownS
+	}
+	idle := h.uplink() - h.link.recent.rate(h.now)
+	fanOut := min(float64(h.hungry), idle/max(h.download.link.recent.rate(h.now), h.ordinary()))
+	if h.download.turn.inProgress() && fanOut < leastFanOut {
+		return ownS
+	}
+	return max(ownS, h.latestS) + h.SpreaderS*math.Log2(max(fanOut, 1))
+}
 
 // earn books bytes that were sent to a chat.
 func (h *helper) earn(bytes float64) { h.debt = max(0, h.debt-bytes) }
@@ -117,10 +134,7 @@ func (h *helper) help() {
 		w := d.open(m, ref.Index)
 		w.favour, w.transit = spread, transit
 		if v := h.votes[ref]; v.needed == 1 && v.likely == 0 {
-			if h.R > 0 {
-				w.spare = v.had
-			}
-			w.favour = relay
+			w.favour, w.spare = relay, v.had
 		}
 		d.classify(w)
 		d.nextPlan, w.surveyed = h.now, 0
@@ -132,29 +146,23 @@ func (h *helper) help() {
 // tally counts the neighbours' wishes, and returns the missing slices that they are for.
 func (h *helper) tally() (refs []manifest.Ref) {
 	clear(h.votes)
-	h.urgencyS, h.wishers = 0, 0
+	h.latestS, h.hungry = 0, 0
 	count := func(v *view, indexes []uint32, vote votes) {
 		for _, index := range indexes {
 			if m := v.model; m.contains(index) && !m.held.has(index) && !v.holds.has(index) {
 				sum, seen := h.votes[m.ref(index)]
 				if !seen {
-					refs = append(refs, m.ref(index))
+					refs, sum.had = append(refs, m.ref(index)), v.parts[index]
 				}
-				had := v.parts[index]
-				if seen {
-					had = had.Intersect(sum.had)
-				}
-				h.votes[m.ref(index)] = votes{sum.needed + vote.needed, sum.likely + vote.likely, had}
+				h.votes[m.ref(index)] = votes{sum.needed + vote.needed, sum.likely + vote.likely, sum.had.Intersect(v.parts[index])}
 			}
 		}
 	}
 	for _, n := range h.neighbours {
 		for _, v := range n.views {
 			if v.wish != nil && h.current(v.wishedAt) {
-				h.urgencyS = max(h.urgencyS, float64(v.wish.UrgencyMs)/1000)
-				if len(v.wish.Likely) > 0 {
-					h.wishers++
-				}
+				h.latestS = max(h.latestS, float64(v.wish.UrgencyMs)/1000)
+				h.hungry += min(len(v.wish.Likely), 1)
 				count(v, v.wish.Needed, votes{needed: 1})
 				count(v, v.wish.Likely, votes{likely: 1})
 			}
@@ -168,7 +176,7 @@ func (h *helper) review() (openBytes float64) {
 	h.favours = 0
 	for _, w := range slices.Backward(h.download.wants.order) {
 		v, wished := h.votes[w.ref]
-		if h.R > 0 && w.favour == relay {
+		if w.relayed() {
 			w.spare = v.had
 		}
 		switch idleS := h.now.since(w.lastUsed()); {
@@ -227,14 +235,16 @@ func (h *helper) suits(ref manifest.Ref, v votes) bool {
 	}
 }
 
-func (h *helper) keepS(w *want) float64 {
+// served reports whether a slice in memory has done its work.
+func (h *helper) served(w *want) bool {
+	patienceS := transitS
 	if _, wished := h.votes[w.ref]; wished {
-		return max(transitS, h.P)
+		patienceS = wishedTransitS
 	}
-	return transitS
+	return w.missing().Minus(w.spare).Empty() && h.now.since(w.lastUsed()) > patienceS
 }
 
-// makeTransitRoom drops the least lately used whole slices from memory until more chunks fit, and reports whether they do.
+// makeTransitRoom drops the least lately used slices from memory until more chunks fit, and reports whether they do.
 func (h *helper) makeTransitRoom(chunks int) bool {
 	for {
 		held := chunks
@@ -244,7 +254,7 @@ func (h *helper) makeTransitRoom(chunks int) bool {
 				continue
 			}
 			held += w.all.Len()
-			if w.missing().Empty() && h.now.since(w.lastUsed()) > h.keepS(w) && (oldest == nil || w.lastUsed() < oldest.lastUsed()) {
+			if h.served(w) && (oldest == nil || w.lastUsed() < oldest.lastUsed()) {
 				oldest = w
 			}
 		}

@@ -15,7 +15,7 @@ type model struct {
 	held       bitset
 	wanted     bitset  // the slices that there is a want for
 	copies     []uint8 // by slice: the neighbours known to have all of it
-	changed    instant // when a chunk was last gained
+	changed    instant // when a chunk was last gained or given up
 
 	// The chat's use of the model, and the forecast of what it will use.
 	used         bitset
@@ -69,7 +69,7 @@ func (s *state) modelOf(ref manifest.Ref) *model {
 	return nil
 }
 
-// maxParts bounds the unfinished slices that are remembered of one neighbour. An honest one has fewer.
+// maxParts bounds the unfinished slices that are remembered of one neighbour. It leaves room for a memory full of the smallest.
 const maxParts = 2 * maxTransitChunks
 
 // view is what this node and one neighbour know of each other's share of a model.
@@ -83,7 +83,7 @@ type view struct {
 
 	followed bool   // it has asked to be told
 	told     bitset // of whole slices
-	toldPart bitset // of some chunks
+	toldPart bitset // of unfinished ones
 	toldAt   instant
 
 	wish     *wire.Wish // its latest
@@ -117,7 +117,7 @@ func (v *view) gain(index uint32) {
 	}
 }
 
-// gainPart records which chunks of a slice the neighbour has. None means that it has given the slice up.
+// gainPart records which chunks of an unfinished slice the neighbour has.
 func (v *view) gainPart(p wire.Part) {
 	if p.Chunks.Empty() {
 		v.lose(p.Index)

@@ -53,7 +53,6 @@ type neighbour struct {
 
 	// These are its own word.
 	uplink, load float64
-	loadAt       instant
 	urgencyS     float64
 	urgencyAt    instant
 

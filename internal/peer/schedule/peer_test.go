@@ -49,7 +49,7 @@ type peer struct {
 type peerRecord struct {
 	dialled, dropped, asked, wished, told bool
 	gave, took                            int // chunks
-	lacked                                bool
+	lacked, askedToRelay                  bool
 	referredTo                            []wire.PeerID
 }
 
@@ -138,7 +138,7 @@ func (p *peer) announce() {
 }
 
 func (p *peer) grant(wish *wire.Wish) {
-	p.wished = true
+	p.wished, p.askedToRelay = true, p.askedToRelay || len(wish.Needed) > 0
 	if p.helps {
 		p.later(time.Second/2, func() {
 			for _, index := range wish.Needed {

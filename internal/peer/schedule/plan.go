@@ -31,28 +31,23 @@ type survey struct {
 	lastResort bool
 }
 
-// holders returns about how many volunteers have a slice, which tells a seed how scarce it is.
+// holders returns about how many volunteers have a slice.
 func (w *want) holders() int {
 	holders := max(int(w.model.copies[w.ref.Index]), w.search.listed)
 	if w.guessed() {
 		holders = max(holders, 1) // it is likely because some chat has had it
 	}
-	return min(holders, wire.MaxHolders)
+	return holders
 }
 
-func (d *downloader) holders(w *want) int {
-	if false && w.uplinks < d.up.estimate()*d.AC {
-		return min(w.holders(), 1)
-	}
-	return w.holders()
-}
-
-func (d *downloader) others(n *neighbour, w *want) float64 {
-	uplinks, holders := w.uplinks, w.holders()
+// elsewhere returns the uplink that volunteers other than a source have behind a want, which tells that source how scarce it is.
+func (d *downloader) elsewhere(n *neighbour, w *want) float64 {
+	const mostHolders, mostBytesPerS = 3, 1 << 40 // neighbours may claim any uplink
+	uplinks, holders := w.uplinks, min(w.holders(), mostHolders)
 	if !n.seed {
 		uplinks, holders = uplinks-d.uplinkOf(n), holders-1
 	}
-	return max(uplinks, float64(holders)*d.ordinary()/2, 0)
+	return min(max(uplinks, float64(holders)*d.ordinary()/2, 0), mostBytesPerS)
 }
 
 // stir notes that a want's sources have changed. Unless a chat is waiting, that can wait for the beat.
@@ -74,20 +69,6 @@ func (d *downloader) plan() {
 	for _, n := range d.neighbours {
 		n.nextS = d.etaS(n, n.ahead(wire.ClassDemand), d.chunkBytes)
 		n.supply, n.supplies = 1/(1/d.rate(n)+d.silenceS(n)/d.chunkBytes), false
-	}
-	if d.BC > 0 && !d.link.full() && d.link.room(wire.ClassPrefetch) < d.chunkBytes {
-		for _, n := range d.neighbours {
-			keep := float64(d.batch(n)) * d.chunkBytes
-			if n.load > 0.5 && n.pending > 2*keep && d.silenceS(n) > d.BC+d.chunkBytes/d.uplinkOf(n) {
-				n.paceBytes, n.paceS = d.chunkBytes, d.silenceS(n)
-				for n.pending > keep {
-					a := n.asks[len(n.asks)-1]
-					count := min(a.chunks.Len(), max(1, int((n.pending-keep)/a.want.chunkBytes)))
-					d.takeBack(n, a.want, a.chunks.Minus(take(a.chunks, 0, a.chunks.Len()-count)))
-					d.wants.queue(a.want)
-				}
-			}
-		}
 	}
 	d.setDeadline()
 	slices.SortStableFunc(d.wants.order, byUrgency)
@@ -183,7 +164,11 @@ func (d *downloader) survey(w *want) {
 // stuck reports whether a want has had no chunk for stuckS, and is not just waiting its turn behind the rest of a chat's or a pull's.
 func (d *downloader) stuck(w *want) bool {
 	queues := w.awaited() || (w.class == wire.ClassPrefetch && w.asked.Empty())
-	return w.idleS(d.now) > stuckS && !(queues && d.now.since(d.fed[w.class]) < d.StalledS)
+	patienceS := stuckS
+	if len(d.neighbours) == 0 && w.search.listed == 0 {
+		patienceS = d.StalledS // no volunteer could relay it
+	}
+	return w.idleS(d.now) > patienceS && !(queues && d.now.since(d.fed[w.class]) < d.StalledS)
 }
 
 // usesSeed reports whether a seed with that uplink is a source of a want. It is the only way in
@@ -192,8 +177,8 @@ func (d *downloader) usesSeed(w *want, uplink float64) bool {
 	switch h := &w.search; {
 	case d.SeedOnly, w.lastResort && (w.class != wire.ClassExtra || w.idleS(d.now) > extraPatience*d.StalledS):
 		return true
-	case d.J > 0 && w.favour == relay && !w.claimed():
-		return d.J == 1 && h.lookups > 0 && w.holders() == 0 && w.nearby.Empty()
+	case w.relayed(): // the chat can ask the seed itself
+		return h.lookups > 0 && w.holders() == 0 && w.nearby.Empty()
 	case w.claimed() && h.lookups == 0 && w.idleS(d.now) < firstRetryS && w.model.copies[w.ref.Index] > 0:
 		return false // a tracker is about to name more holders
 	case w.class == wire.ClassRepair, w.class == wire.ClassExtra && d.role == wire.Donor:

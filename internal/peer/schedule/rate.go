@@ -50,11 +50,10 @@ func (b *budget) take(now instant) bool {
 // link is at least that fast. Short laps catch the moments at full speed that a node gets in a
 // crowd; long ones lose little to the chunks that straddle their start.
 type gauge struct {
-	recent    meter
-	laps      [6]lap
-	peak      float64 // bytes a second
-	sustained float64
-	errorS    float64 // added to every lap, for error in the times given
+	recent meter
+	laps   [6]lap
+	peak   float64 // bytes a second
+	errorS float64 // added to every lap, for error in the times given
 }
 
 func newGauge(errorS float64) gauge { return gauge{recent: meter{spanS: 1}, errorS: errorS} }
@@ -84,9 +83,6 @@ func (g *gauge) add(now, began instant, bytes float64) {
 		}
 		g.observe(l.bytes, now.since(l.start))
 		if now.since(l.start) > shortLapS*float64(int(2)<<i) {
-			if i >= 3 {
-				g.sustained = max(g.sustained, l.bytes/now.since(l.start))
-			}
 			*l = lap{start: now}
 		}
 	}

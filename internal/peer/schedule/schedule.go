@@ -11,7 +11,8 @@
 // source the most urgent chunks that it can deliver in time, and moves those that turn out late.
 //
 // Supply follows demand. A chat that cannot fill its downlink tells its most idle neighbours what it wishes for, and they
-// fetch that to pass it on. This spreads a new model, brings idle donors into a flash crowd, and relays past NAT.
+// fetch that to pass it on. Whoever can pass a chunk on most often gets it first. This spreads a new model, brings idle
+// donors into a flash crowd, and relays past NAT.
 //
 // Each part is a type of its own:
 //
@@ -28,7 +29,6 @@ package schedule
 
 import (
 	"cmp"
-	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -85,7 +85,6 @@ type Config struct {
 	Facts   Facts
 	Rand    *rand.Rand
 	Tuning
-	TrueDown, TrueUp float64
 	// SeedOnly makes the node act as the client or server of a plain
 	// download: peers are ignored, and the seed turns nobody away.
 	SeedOnly bool
@@ -146,7 +145,6 @@ func New(cfg Config, now time.Time) *Scheduler {
 	s.mesh = newMesh(st, s.dropped)
 	s.download = newDownloader(st, s.mesh)
 	s.upload = newUploader(st, &s.download.wants, s.sending)
-	s.download.up = &s.upload.link
 	s.find = newFinder(st, s.mesh, s.download)
 	s.gossip = &gossip{state: st, wants: &s.download.wants, upload: s.upload}
 	s.wisher = &wisher{state: st, download: s.download}
@@ -217,31 +215,14 @@ func (s *Scheduler) plan() {
 	s.gossip.follow(s.urgencyS())
 	d.plan()
 	s.find.seek()
-	s.wisher.wish(d.urgencyS())
+	s.wisher.wish()
 	if d.wants.awaited > 0 {
 		d.turn.cause = d.cause()
 	}
 }
 
-// urgencyS returns what this node claims of its sources. One that fetches only for others claims what they do.
-func (s *Scheduler) urgencyS() float64 {
-	if s.A > 0 && s.help.current(s.help.wishedAt) {
-		h := s.help
-		idle := h.uplink() - h.link.recent.rate(s.now)
-		if s.D > 0 {
-			idle = h.uplink() * (1 - h.link.load())
-		}
-		gain := min(float64(h.wishers), idle/max(s.download.link.recent.rate(s.now), s.ordinary()*s.E))
-		if gain > 1 {
-			own := s.download.urgencyS()
-			return own + max(0, h.urgencyS-own)*min(1, gain-1)*s.F + s.A*math.Log2(gain)
-		}
-	}
-	if !s.download.turn.inProgress() && s.help.active() {
-		return s.help.urgencyS
-	}
-	return s.download.urgencyS()
-}
+// urgencyS returns what this node claims of its sources: its own chat's lateness, or more if others depend on it.
+func (s *Scheduler) urgencyS() float64 { return s.help.urgencyS(s.download.urgencyS()) }
 
 // sendRequest sends what has been gathered for a source, if anything.
 func (s *Scheduler) sendRequest(n *neighbour) {
@@ -264,7 +245,6 @@ func (s *Scheduler) sendRequest(n *neighbour) {
 func (s *Scheduler) sending(n *neighbour, a wire.Ask, bytes float64) {
 	if w := s.download.wants.byRef[a.Ref]; w != nil {
 		w.served = s.now
-		w.sentBytes += bytes
 	}
 	s.gossip.tellInPassing(n)
 	n.carried(s.now, a.Class, bytes)

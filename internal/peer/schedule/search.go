@@ -239,7 +239,7 @@ func (f *finder) hearOf(w *want, source wire.Source) {
 // use makes a neighbour a source of a want on another's word, which saves waiting for its own.
 func (f *finder) use(n *neighbour, w *want, source wire.Source) {
 	if source.UpBytesPerS > 0 {
-		n.uplink, n.load, n.loadAt = float64(source.UpBytesPerS), source.Load, f.now
+		n.uplink, n.load = float64(source.UpBytesPerS), source.Load
 	}
 	if source.Whole {
 		n.viewOrNew(w.model).gain(w.ref.Index)

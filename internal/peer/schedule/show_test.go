@@ -26,6 +26,8 @@ func (n *node) show(c command, what string) string {
 		return n.who(func(p *peer) bool { return p.told })
 	case "wished":
 		return n.who(func(p *peer) bool { return p.wished })
+	case "relays": // it has been asked to be one
+		return n.who(func(p *peer) bool { return p.askedToRelay })
 	case "sources":
 		return n.who(func(p *peer) bool { return p.gave > 0 })
 	case "served":

@@ -25,7 +25,7 @@ type source struct {
 	cancelled         int     // chunks that were taken back, and may yet come
 	request           wire.Request
 	owedReceipt       bool
-	touched, parked   bool
+	touched           bool
 
 	// Its pace is paceBytes/paceS, counting only time when it had asks.
 	paceBytes, paceS float64
@@ -47,7 +47,7 @@ func (d *downloader) promise(uplink, load float64) float64 {
 	if uplink == 0 {
 		return d.ordinary()
 	}
-	return min(max(uplink*(0.8-d.BB*load), d.chunkBytes), d.link.capacity())
+	return min(max(uplink*(0.8-0.5*load), d.chunkBytes), d.link.capacity())
 }
 
 // rate returns how fast a source is expected to deliver. While it is idle its
@@ -100,6 +100,9 @@ func (d *downloader) pace(n *neighbour, bytes float64) {
 	keep := math.Exp(-elapsedS / d.PaceSpanS)
 	n.paceBytes, n.paceS = n.paceBytes*keep+bytes, n.paceS*keep+elapsedS
 	n.owing = d.now
+	if n.paceS > d.PaceSpanS/4 { // its word may be from before it had measured anything
+		n.uplink = max(n.uplink, n.paceBytes/n.paceS)
+	}
 }
 
 // touch notes that a source may have room for asks, or a Request to be sent.
@@ -119,9 +122,6 @@ func (d *downloader) delivered(n *neighbour, w *want, chunks manifest.ChunkSet, 
 		// have been timed under load, and believing it would make the downlink seem faster than it is.
 		served := n.asks[i].at.plus(heldS)
 		began = max(began, served.plus(0.75*min(n.rttS, 2*d.mesh.leastRTTS)))
-		if !d.link.full() {
-			d.link.tripS += (max(0, d.now.since(served)) - d.link.tripS) * min(1, bytes/d.link.capacity())
-		}
 		n.tripS += (max(0, d.now.since(served)) - n.tripS) / 4
 	}
 	d.link.add(min(began, d.now), bytes, heldS)

@@ -6,9 +6,6 @@ package schedule
 //
 // None is in bytes or depends on a link's speed. Times are seconds.
 type Tuning struct {
-	BA, BB, BC, BD                                                               float64
-	AA, AB, AC, AD, AE, AF, AG, AH, AI, AJ                                       float64
-	A, B, C, D, E, F, G, H, I, J, K, L, M, N, O, P, Q, R, S, T, U, V, W, X, Y, Z float64
 	// BeatS is how often all wants and sources are looked at together, and QuickBeatS how
 	// often at most, when a chat's last chunks are near. Each beat costs a wake-up.
 	BeatS, QuickBeatS float64
@@ -31,8 +28,8 @@ type Tuning struct {
 	PaceSpanS float64
 	// A chunk is moved to another source if that gains HedgeS, or LazyHedgeS while the downlink has other work.
 	HedgeS, LazyHedgeS float64
-	// ShortTurnBoost is the most that a turn's lateness is multiplied by for being short.
-	ShortTurnBoost float64
+	// CarriedShare of the lateness that a turn ended with counts for the next.
+	CarriedShare float64
 	// SeedFactor times the seed's uplink is how much a slice's other holders must have for the seed to be spared.
 	SeedFactor float64
 
@@ -55,9 +52,9 @@ type Tuning struct {
 	RepairShare, LeastShare float64
 	// Networks with HeavyShare of the window each, and HeavyTotal together, give way to a lighter one if they claim to be HeavyGapS later.
 	HeavyShare, HeavyTotal, HeavyGapS float64
-	// At a seed, a chunk with only one copy counts as ScarceS more urgent, and one with none as twice that. It also
-	// counts as SpreaderS more for each doubling of the asker's uplink.
-	ScarceS, SpreaderS float64
+	// A chunk counts as ScarceS more urgent for each doubling of its supply that is owed to this uplink, and SpreaderS
+	// more for each that the asker's would add. One that has never left the seed counts as FirstCopyS more again.
+	ScarceS, SpreaderS, FirstCopyS float64
 	// ReferS is how long an ask may wait at a seed before it is referred to those who were served.
 	ReferS float64
 
@@ -90,21 +87,19 @@ type Tuning struct {
 // DefaultTuning returns the numbers that the product runs with.
 func DefaultTuning() Tuning {
 	return Tuning{
-		BB: 0.5,
-		P:  10,
-		H:  0, I: 1, J: 1, AA: 4, AD: 4, AE: 5, AH: 15, AF: 0.6, AG: 0.25, W: 0, X: 0.2, Y: 0.8, Z: 0.5, S: 0.85, R: 1, Q: 0, N: 0, O: 30, A: 5, B: 1, C: 1, G: 0.1, E: 1, F: 1,
 		BeatS: 0.25, QuickBeatS: 0.06, OrdinaryChunksPerS: 24, StalledS: 3,
 
 		SourceAheadS: 0.18, DownlinkAheadS: 0.25, StaleAskS: 1.5, FullShare: 0.75, PaceSpanS: 2.5,
-		HedgeS: 0.2, LazyHedgeS: 1.5, ShortTurnBoost: 1, SeedFactor: 8,
+		HedgeS: 0.2, LazyHedgeS: 1.5, CarriedShare: 0.4, SeedFactor: 8,
 
 		SureChance: 0.78, LikelyChance: 0.5, MostGuesses: 128,
 
-		BatchS: 0.05, WindowTrips: 1.5, WindowS: 0.18, StartGain: 2, PacedWindows: 2,
-		RepairShare: 0.25, LeastShare: 0.03, HeavyShare: 1.0 / 6, HeavyTotal: 0.6, HeavyGapS: 30, ScarceS: 25, SpreaderS: 8, ReferS: 1,
+		BatchS: 0.05, WindowTrips: 1.3, WindowS: 0.19, StartGain: 2, PacedWindows: 3,
+		RepairShare: 0.25, LeastShare: 0.03, HeavyShare: 1.0 / 6, HeavyTotal: 0.6, HeavyGapS: 30,
+		ScarceS: 2, SpreaderS: 7, FirstCopyS: 10, ReferS: 1,
 
 		DialsPerS: 0.6, BurstS: 50, MeshSize: 24, Scouts: 4, NewsPerS: 12,
 
-		Helpers: 6, WishS: 1, RelayS: 1, SpreadWishes: 3, StakeS: 1.5, BusyLoad: 0.7,
+		Helpers: 6, WishS: 1.2, RelayS: 1, SpreadWishes: 3, StakeS: 1.5, BusyLoad: 0.7,
 	}
 }

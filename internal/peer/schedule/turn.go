@@ -1,7 +1,6 @@
 package schedule
 
 import (
-	"math"
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/wire"
@@ -40,45 +39,34 @@ type turn struct {
 	open     int     // turns in progress
 	waitedS  float64 // in this one
 	bytes    float64 // that it has fetched and needs
-	earlier  float64 // the same for all earlier turns
+	earlierS float64 // how late the one before ended
 	capacity float64 // the most that the downlink has shown in it
 
 	cause Cause
 	waits [Causes]Wait // since the node started
 }
 
-func (t *turn) begin() { *t = turn{open: t.open + 1, earlier: t.earlier + t.bytes, waits: t.waits} }
+func (t *turn) begin() { *t = turn{open: t.open + 1, earlierS: t.lateS(), waits: t.waits} }
 
 func (t *turn) inProgress() bool { return t.open > 0 }
+
+// lateS returns how far the chat is past its deadline, which is when its own downlink alone would have brought what it has.
+func (t *turn) lateS() float64 { return max(0, t.waitedS-t.bytes/max(t.capacity, 1)) }
 
 func (t *turn) wait(seconds float64) {
 	t.waitedS += seconds
 	t.waits[t.cause].Time += time.Duration(seconds * float64(time.Second))
 }
 
-// urgencyS returns how far the chat is past its deadline, which is when its own downlink alone would have brought what it has.
-// It claims more if the turn is short beside the earlier ones, since serving it first then delays the others by little.
+// urgencyS returns what the chat claims of its sources. A later turn does not start at the back
+// of the queue: it needs far less than a first one, so serving it sooner delays the others by little.
 func (d *downloader) urgencyS() float64 {
 	t := &d.turn
 	if !t.inProgress() {
 		return 0
 	}
-	t.capacity = max(t.capacity, d.link.peak, 1)
-	if d.M == 1 {
-		t.capacity = d.TrueDown
-	}
-	capacity := t.capacity
-	if d.M > 1 {
-		capacity *= 1 + (d.M-1)*min(1, max(0, (0.85-d.link.sustained/capacity)/0.2))
-	}
-	urgencyS := max(0, t.waitedS-t.bytes/capacity) * min(d.ShortTurnBoost, (t.earlier+t.bytes+1)/(t.bytes+1))
-	for _, m := range d.models {
-		urgencyS += d.AC * float64(m.furthest) / float64(m.slices)
-	}
-	urgencyS -= min(0, d.AC)
-	if d.N > 0 && math.Mod(float64(d.now)+d.offset*d.O, d.O) < d.N && urgencyS > 3 {
-		urgencyS += 15
-	}
+	t.capacity = max(t.capacity, d.link.peak)
+	urgencyS := t.lateS() + d.CarriedShare*t.earlierS
 	if overS := d.now.since(d.fed[wire.ClassDemand]) - starvedS; overS > 0 && d.wants.awaited > 0 {
 		urgencyS += overS * overS
 	}

@@ -15,6 +15,8 @@ const (
 	unackedS = 2.0
 	// receiptJitterS is how much receipts may bunch on their way back.
 	receiptJitterS = 0.2
+	// The clock runs at clockShare of the capacity. Were it the least bit fast, a queue would stand in the link.
+	clockShare = 0.9
 	// firstWindow chunks may be in flight until the uplink has carried a few times that.
 	firstWindow = 16
 	// heldSpanS is for how long a network's use of the window counts against it.
@@ -29,14 +31,13 @@ const (
 //
 // Where the transport paces itself to the link, a flight leaves the window once it has been written. Elsewhere a write may only
 // fill a buffer, so a flight stays until its receipt comes, and the window is sized by the measured capacity. Slow receivers
-// can fill that window while the link idles, so a clock also admits flights, as fast as the link is known to carry them.
+// can fill that window while the link idles, so a clock also admits flights, nearly as fast as the link is known to carry them.
 type uplink struct {
 	*state
 	gauge
 	proven   bool    // flights have queued since the capacity last leapt, so it is the link's and not just the demand's
 	leaptTo  float64 // the capacity after that leap
 	rttS     float64 // typical of the receivers
-	queueS   float64
 	lagS     float64 // that receipts have lately taken beyond it, however idle the link; a seed's only
 	chatted  instant // when a chat was last served
 	landed   int     // chunks, ever
@@ -86,9 +87,6 @@ func (u *uplink) window() float64 {
 // admits reports whether a batch may be sent now. If not, it returns when one may be even if no receipt comes.
 func (u *uplink) admits() (ok bool, retry instant) {
 	u.pacedAt = u.Facts.PacedBytesPerS()
-	if u.T > 0 {
-		u.peak, u.proven, u.leaptTo, u.landed = u.TrueUp, true, u.TrueUp, 1000
-	}
 	window, patienceS := u.window(), unackedS
 	if u.pacedAt > 0 { // a write that takes longer is held up by its receiver
 		patienceS = min(patienceS, 2*window/u.pacedAt)
@@ -98,11 +96,9 @@ func (u *uplink) admits() (ok bool, retry instant) {
 		u.flights = u.flights[1:]
 	}
 	switch {
-	case u.W > 0 && u.pacedAt == 0 && u.proven && u.inFlight >= u.peak*u.rttS*u.Z && u.inFlight < u.PacedWindows*window && len(u.flights) > 0:
-		return u.now >= u.nextSend, u.nextSend
 	case u.inFlight < window || len(u.flights) == 0:
 		return true, u.now
-	case u.pacedAt == 0 && u.inFlight < u.PacedWindows*max(window, u.peak*(u.rttS+0.18)*u.V):
+	case u.pacedAt == 0 && u.inFlight < u.PacedWindows*window:
 		return u.now >= u.nextSend, u.nextSend
 	default:
 		return false, u.flights[0].at.plus(patienceS)
@@ -141,10 +137,7 @@ func (u *uplink) launch(n *neighbour, chunks int, bytes float64) {
 	}
 	// The clock makes up for a late wake-up, and never runs more than a window ahead.
 	const lateS = 0.01
-	sendS := bytes / u.peak / u.S
-	if u.W > 0 && u.proven {
-		sendS = bytes / u.peak / min(max(1+(u.W-u.queueS)/u.X, u.Y), 1.5)
-	}
+	sendS := bytes / (clockShare * u.peak)
 	u.nextSend = min(max(u.nextSend, u.now.plus(-lateS)).plus(sendS), u.now.plus(max(sendS, u.window()/u.peak)))
 }
 
@@ -170,11 +163,6 @@ func (u *uplink) land(n *neighbour, full bool) {
 		u.discount(f)
 		u.add(u.now, max(n.landed, f.at.plus(n.rttS)), f.bytes)
 		n.landed = u.now
-		if q := max(0, u.now.since(f.at)-n.rttS-f.bytes/u.peak); q < u.queueS {
-			u.queueS = q
-		} else if !full {
-			u.queueS += (q - u.queueS) * min(1, f.bytes/u.peak/0.4)
-		}
 		u.timeLag(f, u.now.since(f.at)-n.rttS)
 		u.revise(f, u.now.since(f.at)-n.rttS-u.lagS, full)
 	}
@@ -225,9 +213,6 @@ func (u *uplink) load() float64 { return min(1, u.busy.rate(u.now)) }
 // estimate returns the capacity to tell others of, or zero if nothing has been sent.
 // Until it is proven, it errs on the high side, so that it is put to the test.
 func (u *uplink) estimate() float64 {
-	if u.T > 0 {
-		return u.TrueUp
-	}
 	switch {
 	case u.now.since(u.chatted) > afreshS:
 		return min(u.peak, 2*u.ordinary())

@@ -155,9 +155,6 @@ func (u *uploader) serve() instant {
 		if n == nil {
 			return never
 		}
-		if l := &u.link; u.AI > 0 && n.queue[i].Class == wire.ClassExtra && !u.shares.owed(&u.shares.copying[wire.ClassExtra]) && u.now.since(l.chatted) < 10 && l.inFlight > l.peak*l.rttS*u.AI {
-			return u.now.plus(u.BeatS)
-		}
 		u.upload(n, i)
 	}
 }
@@ -212,18 +209,24 @@ func (u *uploader) rank(n *neighbour, q *queued) rank {
 	case q.Class == wire.ClassExtra:
 		return rank{tierExtra, u.now.since(n.waiting)}
 	default:
-		return rank{tierChat, n.urgencyS + u.now.since(n.urgencyAt) + u.scarcityS(n, q) + u.walledS(n)}
+		return rank{tierChat, n.urgencyS + u.now.since(n.urgencyAt) + u.scarcityS(n, q)}
 	}
 }
 
-func (u *uploader) walledS(n *neighbour) float64 {
-	switch n.peer.Reach {
-	case wire.ReachSymmetric:
-		return u.K
-	case wire.ReachCone:
-		return u.L
+// scarcityS returns how much more urgent an ask is because few others could serve it, and because
+// its sender could pass it on. Both are measured against the uplink that its chunks already have behind them.
+func (u *uploader) scarcityS(n *neighbour, q *queued) (bonusS float64) {
+	const mostSpreader = 16 // times this uplink; a claim to be faster still gains nothing
+	if q.Class == wire.ClassRepair {
+		return 0
 	}
-	return 0
+	_, sent := u.scarcest(q.issue, q.Chunks)
+	own, elsewhere := max(u.link.estimate(), u.chunkBytes), max(sent, float64(q.ElsewhereBytesPerS))
+	if q.issue != nil && elsewhere == 0 {
+		bonusS = u.FirstCopyS
+	}
+	elsewhere += u.ordinary() / 3
+	return bonusS + u.ScarceS*math.Log2(1+own/elsewhere) + u.SpreaderS*math.Log2(1+min(n.uplink, mostSpreader*own)/elsewhere)
 }
 
 // cutoffS returns the urgency that an ask needs to be served soon.
@@ -244,7 +247,7 @@ func (u *uploader) upload(n *neighbour, i int) {
 	if len(u.wants.order) == 0 {
 		u.chunkBytes = m.chunkBytes
 	}
-	a.Chunks, _ = q.issue.leastSent(a.Chunks)
+	a.Chunks, _ = u.scarcest(q.issue, a.Chunks)
 	a.Chunks = take(a.Chunks, 0, min(u.batchFor(u.link.peak, m.chunkBytes), n.batch))
 	n.withdraw(a.Ref, a.Chunks)
 

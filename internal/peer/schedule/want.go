@@ -1,7 +1,6 @@
 package schedule
 
 import (
-	"fmt"
 	"slices"
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
@@ -19,6 +18,7 @@ type want struct {
 	all        manifest.ChunkSet
 	have       manifest.ChunkSet
 	asked      manifest.ChunkSet // each of exactly one source, and none in have
+	spare      manifest.ChunkSet // not to be asked for, since the neighbour that it is relayed for has them
 
 	// A slice is wanted because somebody waits for it, because it is likely, or for neighbours' sake.
 	claims  [classes]int // callers of Want
@@ -35,17 +35,18 @@ type want struct {
 	gained  instant // when have last grew
 	served  instant // when a chunk of it was last uploaded
 
-	sentBytes float64
-	spare     manifest.ChunkSet
 	survey
 	search search
 }
 
 func (w *want) missing() manifest.ChunkSet { return w.all.Minus(w.have) }
-func (w *want) unasked() manifest.ChunkSet { return w.missing().Minus(w.asked) }
+func (w *want) unasked() manifest.ChunkSet { return w.missing().Minus(w.asked).Minus(w.spare) }
 func (w *want) awaited() bool              { return w.class == wire.ClassDemand }
 func (w *want) claimed() bool              { return w.claims != [classes]int{} }
 func (w *want) guessed() bool              { return !w.claimed() && w.favour == noFavour }
+
+// relayed reports whether it is fetched only for one neighbour.
+func (w *want) relayed() bool { return w.favour == relay && !w.claimed() }
 
 func (w *want) bytes(chunks manifest.ChunkSet) float64 { return float64(chunks.Len()) * w.chunkBytes }
 
@@ -131,6 +132,9 @@ func (d *downloader) reason(w *want) wire.Class {
 
 // classify gives a want the class that its reasons call for, and drops it if it has none.
 func (d *downloader) classify(w *want) {
+	if !w.relayed() {
+		w.spare = manifest.ChunkSet{}
+	}
 	switch class := d.reason(w); {
 	case class == classes, w.transit && w.favour == noFavour: // even if it is likely: memory never reaches the disk
 		d.drop(w)
@@ -150,12 +154,12 @@ func (d *downloader) classifyAll() {
 }
 
 func (d *downloader) drop(w *want) {
-	if trace && w.transit && w.sentBytes >= 0 {
-		fmt.Printf("drop @%.1f node %x slice %d favour %d age %.1f have %d/%d sent %.1f idle %.1f\n", float64(d.now)-86400, d.Facts.Self().ID[3], w.ref.Index, w.favour, d.now.since(w.began), w.have.Len(), w.all.Len(), w.sentBytes/w.chunkBytes, d.now.since(w.lastUsed()))
-	}
 	d.cancel(w, w.asked)
 	d.wants.setClass(w, classes)
 	w.model.wanted.remove(w.ref.Index)
+	if !w.have.Empty() {
+		w.model.changed = d.now
+	}
 	delete(d.wants.byRef, w.ref)
 	d.wants.order = without(d.wants.order, w)
 	d.Effects.Forget(w.ref)

@@ -22,7 +22,7 @@ type wisher struct {
 }
 
 // wish sends wishes every WishS, and at once when a slice first needs a relay.
-func (x *wisher) wish(urgencyS float64) {
+func (x *wisher) wish() {
 	d := x.download
 	if x.SeedOnly || len(d.wants.order) == 0 {
 		return
@@ -53,8 +53,8 @@ func (x *wisher) wish(urgencyS float64) {
 	}
 	for i, n := range helpers {
 		wish := &wishes[i]
-		wish.Model, wish.UrgencyMs = m.id, int(1000*urgencyS)
-		if x.loadOf(n) < x.BusyLoad {
+		wish.Model, wish.UrgencyMs = m.id, int(1000*d.urgencyS())
+		if n.load < x.BusyLoad {
 			wish.Likely = likely
 		}
 		if len(wish.Needed)+len(wish.Likely) > 0 {
@@ -65,13 +65,14 @@ func (x *wisher) wish(urgencyS float64) {
 
 // needsRelay reports whether a want has stalled, or holds a chat up while some of its holders are out of reach.
 func (x *wisher) needsRelay(w *want) bool {
-	if x.B > 0 && w.search.beyond == 0 && x.now.since(w.search.referred) < x.StalledS {
-		return false
-	}
-	if w.lastResort {
+	switch h := &w.search; {
+	case h.beyond == 0 && x.now.since(h.referred) < x.StalledS:
+		return false // it is waiting its turn at a seed, where a relay would only join the queue
+	case w.lastResort:
 		return w.class != wire.ClassExtra
+	default:
+		return w.awaited() && h.beyond > 0 && w.finishS > x.download.downlinkS+x.RelayS
 	}
-	return w.awaited() && w.search.beyond > 0 && w.finishS > x.download.downlinkS+x.RelayS
 }
 
 // likely returns the slices that the chat awaits or is sure to need, if the swarm is not keeping its downlink full.
@@ -96,22 +97,13 @@ func (x *wisher) likely(m *model) (indexes []uint32) {
 
 // helpers returns the neighbours with the most idle uplink, in order.
 func (x *wisher) helpers() []*neighbour {
-	helpers := slices.DeleteFunc(slices.Clone(x.neighbours), func(n *neighbour) bool {
-		return n.seed || n.noHelp || (n.letDowns > 0 && (x.I == 0 || x.now < n.resting))
-	})
+	helpers := slices.DeleteFunc(slices.Clone(x.neighbours), func(n *neighbour) bool { return n.seed || n.noHelp || x.now < n.resting })
 	slices.SortStableFunc(helpers, func(a, b *neighbour) int { return cmp.Compare(x.idle(b), x.idle(a)) })
 	return helpers[:min(len(helpers), x.Helpers)]
 }
 
 // idle returns how much of its uplink a neighbour is not using, by its own word. A full one is still better than none.
-func (x *wisher) idle(n *neighbour) float64 { return x.uplinkOf(n) * (1.05 - x.loadOf(n)) }
-
-func (s *state) loadOf(n *neighbour) float64 {
-	if s.H == 0 || n.pending > 0 {
-		return n.load
-	}
-	return n.load / (1 + s.now.since(n.loadAt)/s.H)
-}
+func (x *wisher) idle(n *neighbour) float64 { return x.uplinkOf(n) * (1.05 - n.load) }
 
 // relays chooses which helpers are to relay a want. Every one more loads its holders, so there are few until it has stalled.
 func (x *wisher) relays(w *want, helpers []*neighbour) (chosen []int) {
