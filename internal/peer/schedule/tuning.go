@@ -55,7 +55,6 @@ type Tuning struct {
 	// A chunk counts as ScarceS more urgent for each doubling of its supply that is owed to this uplink, and SpreaderS
 	// more for each that the asker's would add. One that has never left the seed counts as FirstCopyS more again.
 	ScarceS, SpreaderS, FirstCopyS float64
-	DoubtS, DoubtAll float64
 	// ReferS is how long an ask may wait at a seed before it is referred to those who were served.
 	ReferS float64
 

@@ -48,7 +48,6 @@ type uploader struct {
 	issues     issues       // nil unless this is a seed that rations
 	requesters []*neighbour // have asks queued here
 	heaviest   float64      // the largest share of the window that a waiting network has lately had
-	crowdS     float64      // the lateness that a good part of those who are waiting claim
 	curbed     instant      // when the heavy networks last had to give way
 	backlogged bool         // some of those are waiting for the uplink, and are not just extra copies
 	// sending hears of each batch just before it goes.
@@ -210,33 +209,8 @@ func (u *uploader) rank(n *neighbour, q *queued) rank {
 	case q.Class == wire.ClassExtra:
 		return rank{tierExtra, u.now.since(n.waiting)}
 	default:
-		return rank{tierChat, u.believedS(n) + u.now.since(n.urgencyAt) + u.scarcityS(n, q)}
+		return rank{tierChat, n.urgencyS + u.now.since(n.urgencyAt) + u.scarcityS(n, q)}
 	}
-}
-
-// crowd returns the lateness that a third of the waiting chats claim at least. A minority of liars cannot raise it.
-func (u *uploader) crowd() float64 {
-	const fewest = 4
-	var claims []float64
-	for _, n := range u.requesters {
-		if len(n.queue) > 0 && n.queue[0].Class != wire.ClassExtra {
-			claims = append(claims, n.urgencyS)
-		}
-	}
-	if len(claims) < fewest {
-		return math.Inf(1)
-	}
-	slices.Sort(claims)
-	return claims[(len(claims)-1)*3/5]
-}
-
-// believedS returns what a claim of lateness counts as. Beyond the crowd's it counts less and less: an
-// honest chat that is so late still goes first among its like, but a lie does not outweigh scarcity.
-func (u *uploader) believedS(n *neighbour) float64 {
-	if beyondS := n.urgencyS - u.crowdS; beyondS > 0 && u.DoubtS > 0 && (u.issues != nil || u.DoubtAll > 0) {
-		return u.crowdS + u.DoubtS*math.Log1p(beyondS/u.DoubtS)
-	}
-	return n.urgencyS
 }
 
 // scarcityS returns how much more urgent an ask is because few others could serve it, and because
@@ -304,7 +278,6 @@ func (u *uploader) pass(until instant) {
 
 func (u *uploader) tend() {
 	u.shares.tend(u.requesters)
-	u.crowdS = u.crowd()
 	u.heaviest = 0
 	for _, n := range u.requesters {
 		u.heaviest = max(u.heaviest, n.share.held.rate(u.now)/max(u.link.held.rate(u.now), 1e-9))
