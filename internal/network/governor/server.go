@@ -29,34 +29,45 @@ func (g *Governor) RateFrom(now time.Duration, p *Peer) float64 {
 
 // Timed notes that a server has just answered a request that was sent at the given time.
 func (g *Governor) Timed(now time.Duration, p *Peer, sent time.Duration) {
-	p.server.note(now, now-sent)
+	p.server.note(now, now-sent, g.down.rate, g.down.rateUpTo(now))
 	g.reflect(now, p, Probe{Echo: sent, SentAt: sent})
 }
 
+// A server's own delays, taken for a queue, would slow the download to a crawl. They show as turns: leaps from slow
+// answers to quick ones, or back. Our bursts cause some turns too, above all on a slow link, but leave the link full.
 const (
-	// A server is erratic if its answers leap from slow to quick, or back, mostTurns times in 16.
-	// A queue rises for a while and then falls. Taking its delays for one would slow the download to a crawl.
-	leap        = 15 * time.Millisecond
-	mostTurns   = 6
+	leap = 15 * time.Millisecond
+
+	// In 16 answers, someTurns make a server erratic if we have slowed to slowedShare of what the link has carried.
+	// Above the first rate manyTurns do in any case, since they may keep us from finding what it can carry.
+	someTurns, manyTurns = 4, 7
+	slowedShare          = 0.95
+
 	erraticTime = time.Minute
 )
 
 // A server is what is known of how evenly one answers.
 type server struct {
-	took         time.Duration // the last answer
-	rose         bool          // at the last leap
-	turns        uint16        // a bit for each of the latest answers
-	erraticUntil time.Duration
+	took  time.Duration // the last answer
+	rose  bool          // at the last leap
+	turns uint16        // a bit for each of the latest answers
+
+	allowed, carried, mostCarried float64 // the downlink's rates, over several answers
+	erraticUntil                  time.Duration
 }
 
-func (s *server) note(now, took time.Duration) {
+func (s *server) note(now, took time.Duration, allowed, carried float64) {
 	change := took - s.took
 	s.took, s.turns = took, s.turns<<1
 	if rose := change > 0; change.Abs() > leap && rose != s.rose {
 		s.rose, s.turns = rose, s.turns|1
 	}
-	if bits.OnesCount16(s.turns) >= mostTurns {
-		s.turns, s.erraticUntil = 0, now+erraticTime
+	s.allowed += (allowed - s.allowed) / 8
+	s.carried += (carried - s.carried) / 8
+	s.mostCarried = max(s.mostCarried, s.carried)
+	turns, slowed := bits.OnesCount16(s.turns), s.allowed < slowedShare*s.mostCarried
+	if (turns >= someTurns && slowed) || (turns >= manyTurns && s.allowed > firstDownRate) {
+		*s = server{erraticUntil: now + erraticTime}
 	}
 }
 
