@@ -6,6 +6,7 @@ commit that it was written for. [The design](../docs/design.md) describes the sy
 ## Moving slices
 
 - [scheduler-design](scheduler-design.md): The scheduler: two principles in place of many rules.
+- [following-the-bytes](following-the-bytes.md): Five faults that only the slowest swarms showed.
 - [fair-shares](fair-shares.md): What an uploader guarantees, whatever its askers claim.
 - [fetching-for-neighbours](fetching-for-neighbours.md): What a neighbour's wish may cost a volunteer.
 - [idle-link](idle-link.md): Using the link while the user types and reads.

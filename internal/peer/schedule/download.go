@@ -126,10 +126,11 @@ func (d *downloader) askUpTo(n *neighbour, w *want, room float64) float64 {
 		// Its few sources cannot fill the downlink, and must not idle because other wants' sources do.
 		linkRoom = max(linkRoom, w.chunkBytes)
 	}
-	room = min(room, linkRoom)
-	if room < w.chunkBytes/2 {
+	if min(room, linkRoom) < w.chunkBytes/2 {
 		return 0
 	}
+	// Room comes free a chunk at a time. Handing it out so would cost a fast source a message for each.
+	room = min(room, max(linkRoom, float64(d.batch(n))*w.chunkBytes))
 	if w.awaited() {
 		spareS := max(d.due.since(d.now), slackS) - d.etaS(n, n.ahead(w.class), w.chunkBytes)
 		if spareS < 0 {

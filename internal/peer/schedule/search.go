@@ -168,7 +168,7 @@ func (f *finder) dialProspects(w *want, lacking float64, starved bool) {
 		case f.mesh.dialling[p.ID]:
 		case !f.mesh.mayDial(p.Peer):
 			continue
-		case w.lastResort && w.class != wire.ClassExtra && f.download.stuck(w):
+		case w.lastResort && w.class != wire.ClassExtra && f.needsCircuit(w):
 			f.mesh.dial(p.Peer, true)
 		case w.lastResort && w.class != wire.ClassExtra && f.Facts.Reaches(p.Peer):
 			f.mesh.dial(p.Peer, false)
@@ -180,6 +180,12 @@ func (f *finder) dialProspects(w *want, lacking float64, starved bool) {
 		lacking -= f.worth(p)
 		starved = false
 	}
+}
+
+// needsCircuit reports whether a want may be fetched through a tracker. If a neighbour has it, the chat may only
+// be waiting its turn in a crowd, so it holds out until its starving has made it the most urgent there.
+func (f *finder) needsCircuit(w *want) bool {
+	return f.download.stuck(w) && (w.nearby.Empty() || w.idleS(f.now) > stuckS+starvedS)
 }
 
 // isIdleHolder reports whether a prospect is sure to repay a chat's dial. In a crowd there are none, and dials are rationed.

@@ -98,7 +98,7 @@ func DefaultTuning() Tuning {
 		RepairShare: 0.25, LeastShare: 0.03, HeavyShare: 1.0 / 6, HeavyTotal: 0.6, HeavyGapS: 30,
 		ScarceS: 2, SpreaderS: 7, FirstCopyS: 10, ReferS: 1,
 
-		DialsPerS: 0.6, BurstS: 50, MeshSize: 24, Scouts: 4, NewsPerS: 12,
+		DialsPerS: 0.6, BurstS: 50, MeshSize: 20, Scouts: 4, NewsPerS: 12,
 
 		Helpers: 6, WishS: 1.2, RelayS: 1, SpreadWishes: 3, StakeS: 1.5, BusyLoad: 0.7,
 	}
