@@ -162,8 +162,10 @@ func appendRecent[T any](history []T, v T) []T {
 
 // rateUpTo returns the rate of the bytes that were counted just before a time. For a
 // downlink, where they are counted after the queue, that is the rate at which it drains.
-func (c *controller) rateUpTo(at time.Duration) float64 {
-	return (c.bytesBy(at) - c.bytesBy(at-rateSpan)) / rateSpan.Seconds()
+func (c *controller) rateUpTo(at time.Duration) float64 { return c.rateOver(rateSpan, at) }
+
+func (c *controller) rateOver(span, upTo time.Duration) float64 {
+	return (c.bytesBy(upTo) - c.bytesBy(upTo-span)) / span.Seconds()
 }
 
 // drainBefore is for an uplink, where bytes are counted before the queue. Those that were

@@ -21,6 +21,8 @@ func (g *Governor) AddServer(owner any, subnet netip.Prefix) *Peer {
 // RateFrom returns the bytes a second that may be asked of a server, or zero if nothing can be known of the link.
 func (g *Governor) RateFrom(now time.Duration, p *Peer) float64 {
 	if now < p.server.erraticUntil && g.reflectors.fresh == 0 {
+		// What comes unpaced is the mark that pacing must reach when it is tried again.
+		p.server.mostCarried = max(p.server.mostCarried, g.down.rateOver(time.Second, now))
 		return 0
 	}
 	p.told = g.allowance
@@ -43,7 +45,8 @@ const (
 	someTurns, manyTurns = 4, 7
 	slowedShare          = 0.95
 
-	erraticTime = time.Minute
+	// It is left unpaced for eight times as long each time, since the first may be a false alarm.
+	leastErraticTime, mostErraticTime = 3 * time.Second, 80 * time.Second
 )
 
 // A server is what is known of how evenly one answers.
@@ -53,7 +56,7 @@ type server struct {
 	turns uint16        // a bit for each of the latest answers
 
 	allowed, carried, mostCarried float64 // the downlink's rates, over several answers
-	erraticUntil                  time.Duration
+	erraticUntil, erraticFor      time.Duration
 }
 
 func (s *server) note(now, took time.Duration, allowed, carried float64) {
@@ -67,7 +70,8 @@ func (s *server) note(now, took time.Duration, allowed, carried float64) {
 	s.mostCarried = max(s.mostCarried, s.carried)
 	turns, slowed := bits.OnesCount16(s.turns), s.allowed < slowedShare*s.mostCarried
 	if (turns >= someTurns && slowed) || (turns >= manyTurns && s.allowed > firstDownRate) {
-		*s = server{erraticUntil: now + erraticTime}
+		span := clamp(8*s.erraticFor, leastErraticTime, mostErraticTime)
+		*s = server{allowed: s.allowed, erraticUntil: now + span, erraticFor: span}
 	}
 }
 

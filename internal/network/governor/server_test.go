@@ -25,7 +25,7 @@ func (w *world) webDownload(home *node, thinks time.Duration) *end {
 	arrived := func() { near.got += packetBytes; home.Wake(w.now); home.Received(near.Peer, packetBytes) }
 	var request func()
 	request = func() {
-		if !probing {
+		if !probing && home.RateFrom(w.now, near.Peer) > 0 {
 			probing = true
 			w.at(w.now+15*ms, probe)
 		}
@@ -50,7 +50,7 @@ func TestAWebServerAloneFillsTheLinkAndKeepsItsQueueShort(t *testing.T) {
 	w.run(3 * s)
 	w.expectFullAndShort(10*s, home.down, web, 95)
 	home.down.mbit = 20
-	w.run(5 * s)
+	w.run(10 * s) // such a drop may pass for an erratic server, once
 	w.expectFullAndShort(10*s, home.down, web, 19)
 }
 
@@ -63,8 +63,8 @@ func TestAQueueThatRisesAndFallsIsNotTakenForAnUnevenServer(t *testing.T) {
 			home.down.buffer = 100 * ms
 			web := w.webDownload(home, 0)
 			w.run(10 * s)
-			if home.RateFrom(w.now, web.Peer) == 0 {
-				t.Error("the download is no longer paced")
+			if web.server.erraticFor > 0 {
+				t.Error("the download went unpaced")
 			}
 		})
 	}
