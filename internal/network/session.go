@@ -19,8 +19,9 @@ const (
 	leastRedialWait = 200 * time.Millisecond
 	mostRedialWait  = 8 * time.Second
 
-	// A tracker that has no room is asked again within mostRedialWait. Donors and seeds ask
-	// more often, and so are let in first: a tracker that has restarted can do little without them.
+	// The wait for room begins at leastRoomWait, since thousands of others may be asking. For donors and seeds it
+	// stays short, and so they are let in first: a tracker that has restarted can do little without them.
+	leastRoomWait   = time.Second
 	holdersRoomWait = 2 * time.Second
 	// roomTimeout is how long a peer waits to hear whether there is room, before it dials anyway.
 	roomTimeout = 500 * time.Millisecond
@@ -83,12 +84,15 @@ func (s *session) run(ctx context.Context) {
 		if time.Since(began) > dialTimeout+mostRedialWait {
 			wait = leastRedialWait
 		}
+		if queueing {
+			wait = max(wait, leastRoomWait)
+		}
+		if queueing && h.role != wire.Chatter {
+			wait = min(wait, holdersRoomWait)
+		}
 		nudge := s.nudge
-		switch {
-		case queueing && h.role != wire.Chatter:
-			wait, nudge = holdersRoomWait, nil
-		case queueing, errors.Is(err, errTurnedAway): // then so are thousands of others, and each try costs the tracker
-			wait, nudge = mostRedialWait, nil
+		if queueing || errors.Is(err, errTurnedAway) { // or the dials for our reports would double the tries
+			nudge = nil
 		}
 		select {
 		case <-ctx.Done():
