@@ -25,7 +25,7 @@ func (t *Tracker) doubtQuietDonors(now time.Time) {
 			continue
 		}
 		established++
-		if now.Sub(t.sessions[p.ID].reported) > quietAfter {
+		if now.Sub(p.Reported()) > quietAfter {
 			quiet = append(quiet, p)
 		}
 	}

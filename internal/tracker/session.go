@@ -23,7 +23,6 @@ type session struct {
 	peer     *index.Peer // nil until Hello
 	version  uint64      // of the newest catalogue that it has, or has been sent
 	released bool        // it is leaving, and has been told that it may go
-	reported time.Time   // when its last Report came
 	asked    time.Time   // when it was last asked for a sign of life; only seeds are
 	answered time.Time   // when it last answered a GetManifest
 
@@ -137,7 +136,6 @@ func (t *Tracker) apply(s *session, m wire.Message, now time.Time) error {
 		if s.peer.Role != wire.Chatter && (len(m.News) > 0 || m.Following != s.peer.Following) {
 			t.atRest = false // until the planner has seen it
 		}
-		s.reported = now
 		claims, ordered := s.peer.Claims(), len(s.peer.Tasks())
 		for _, news := range m.News {
 			if s.peer.Counted() { // only then is it believed to have another tracker's orders

@@ -26,6 +26,13 @@ import (
 // tick is how often the tracker plans, and looks after everything else.
 const tick = 250 * time.Millisecond
 
+// A plan goes over every donor, and holds up lookups meanwhile. So for each
+// donorsPerRest of them, the tracker lets one more tick pass between plans.
+const (
+	donorsPerRest = 2500
+	longestRest   = 7 // ticks
+)
+
 // Config is what a Tracker works with.
 type Config struct {
 	Host     *network.Host
@@ -63,6 +70,7 @@ type Tracker struct {
 	copies     copyCounts
 	usage      usage
 	atRest     bool      // the last plan had nothing left to do, and nothing has changed since
+	rested     int       // ticks since the last plan
 	doubted    time.Time // when it last looked for quiet donors
 	swept      time.Time // when it last forgot idle networks
 	sought     time.Time // when peers were last asked for missing manifests
@@ -163,8 +171,13 @@ func (t *Tracker) lead(now time.Time) {
 		state.Ready = ready
 		t.announce(&state)
 	}
-	t.atRest = false
-	if t.catchUp.mayPlan(now) {
+	switch {
+	case !t.catchUp.mayPlan(now):
+		t.atRest = false
+	case t.rested < min(len(t.index.Donors())/donorsPerRest, longestRest):
+		t.rested++
+	default:
+		t.rested = 0
 		t.verifyAfterLosses()
 		t.plan(now)
 	}

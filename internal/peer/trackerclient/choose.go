@@ -20,7 +20,7 @@ const (
 
 	// A chatter that has lost one tracker and still has another turns to a spare within
 	// spareWithin, at random, so that the spares are not met by all the handshakes at once.
-	spareWithin = 20 * time.Second
+	spareWithin = 90 * time.Second
 )
 
 // An outage lasts from when a link fails until its tracker is back and has caught up.

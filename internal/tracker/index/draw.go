@@ -50,35 +50,36 @@ const plentifulChatters = 5000
 
 // enterHolders enters the donors that have s from some random networks, and the chatters from as many.
 func (d *draw) enterHolders(s *Slice, networks int) {
-	d.enterSample(s.donors, networks)
+	d.enterSample(peerList{peers: s.donors}, networks)
 	if len(s.chatters) > plentifulChatters {
 		networks /= 2
 	}
-	d.enterSample(s.chatters, networks)
+	d.enterSample(s.chatterList(), networks)
 }
 
 // enterSample walks through holders until it has met so many networks. Counting peers
 // instead would let a few networks with many names fill the sample.
-func (d *draw) enterSample(holders []*Peer, networks int) {
+func (d *draw) enterSample(holders peerList, networks int) {
 	const (
 		stride   = 2147483647 // a prime, so that the walk is scattered and visits no place twice
 		maxSteps = 2048
 	)
-	if len(holders) == 0 {
+	n := holders.len()
+	if n == 0 {
 		return
 	}
-	pass, at, step := d.x.newPass(), d.x.rng.IntN(len(holders)), stride%len(holders)
+	pass, at, step := d.x.newPass(), d.x.rng.IntN(n), stride%n
 	// Among many peers, each one met is a miss in the processor's cache. Short loops over a batch let those overlap.
 	var (
 		peers  [sampledHolders]*Peer
 		before [sampledHolders]int // how many of the same network were met earlier
 	)
-	for left := min(len(holders), maxSteps); left > 0 && networks > 0; {
+	for left := min(n, maxSteps); left > 0 && networks > 0; {
 		batch := peers[:min(left, networks, len(peers))]
 		left -= len(batch)
 		for i := range batch {
-			at = (at + step) % len(holders)
-			batch[i] = holders[at]
+			at = (at + step) % n
+			batch[i] = holders.at(at)
 		}
 		for i, p := range batch {
 			before[i] = p.subnet.meet(pass)

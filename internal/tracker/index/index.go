@@ -25,6 +25,7 @@ type Index struct {
 	donors     []*Peer
 	volunteers []*Peer // donors and chatters
 	seeds      []*Peer // all that say they are
+	roll       roll
 
 	operatorSeeds []wire.PeerID
 	networks      map[netip.Prefix]int // counted donors in each
@@ -70,6 +71,7 @@ type Model struct {
 	OnWeb  bool // a web server has it, in place of the seeds
 
 	id      manifest.ModelID
+	roll    *roll                      // the index's
 	ballots map[netip.Prefix][]*ballot // oldest first
 	reached []votes                    // for any slice of each layer; the dense ones come first
 	hot     []wire.Demand
@@ -87,7 +89,7 @@ func (x *Index) SetModels(layouts ...Layout) {
 	for i, layout := range layouts {
 		next[i] = x.model(layout.ID())
 		if next[i] == nil {
-			next[i] = newModel(layout)
+			next[i] = newModel(layout, &x.roll)
 		}
 	}
 	for _, m := range x.models {
@@ -98,11 +100,12 @@ func (x *Index) SetModels(layouts ...Layout) {
 	x.models = next
 }
 
-func newModel(layout Layout) *Model {
+func newModel(layout Layout, roll *roll) *Model {
 	m := &Model{
 		Layout:  layout,
 		Slices:  make([]Slice, layout.Len()),
 		id:      layout.ID(),
+		roll:    roll,
 		ballots: make(map[netip.Prefix][]*ballot),
 		reached: make([]votes, 1+layout.Layers()),
 	}
@@ -117,6 +120,12 @@ func (x *Index) withdraw(m *Model) {
 	for _, p := range x.peers {
 		p.inventories = slices.DeleteFunc(p.inventories, func(inv *inventory) bool { return inv.model == m })
 		x.endTasks(p, func(t *Task) bool { return t.Slice.model == m })
+	}
+	for i := range m.Slices {
+		for _, number := range m.Slices[i].chatters {
+			x.roll.release(number)
+		}
+		m.Slices[i].chatters = nil
 	}
 }
 

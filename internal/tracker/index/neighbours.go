@@ -27,6 +27,6 @@ func (x *Index) Neighbours(asker *Peer, id manifest.ModelID, n int, now time.Tim
 		d.enterHolders(s, networksPerSlice)
 		d.enterFetchers(s, now)
 	}
-	d.enterSample(x.volunteers, 2*n)
+	d.enterSample(peerList{peers: x.volunteers}, 2*n)
 	return d.winners(n, 0)
 }

@@ -24,6 +24,9 @@ type Peer struct {
 	drawn     uint64 // the last draw that it was a candidate in
 	place     int    // in the index's volunteers
 	named     int    // answers that it has been in
+	number    uint32 // on the roll, while it has listings
+	listings  int32  // slices that have it among their chatters
+	reported  time.Time
 
 	subnet      *subnet
 	inventories []*inventory
@@ -62,6 +65,9 @@ func (p *Peer) OnProbation() bool { return p.probation }
 
 // Delivered reports whether p says that it has carried out a trial order.
 func (p *Peer) Delivered() bool { return p.delivered }
+
+// Reported returns when p's last report came.
+func (p *Peer) Reported() time.Time { return p.reported }
 
 // Suspect reports whether p has failed an audit and not yet made up for it.
 func (p *Peer) Suspect() bool { return p.suspect }

@@ -14,7 +14,7 @@ func (x *Index) Report(p *Peer, r *wire.Report, now time.Time) {
 		return
 	}
 	x.setUplink(p, r.UpBytesPerS)
-	p.Vitals, p.quiet = r.Vitals, false
+	p.Vitals, p.quiet, p.reported = r.Vitals, false, now
 	x.recount(p)
 	for _, m := range x.models {
 		if i := slices.IndexFunc(r.News, func(n wire.News) bool { return n.Model == m.id }); i >= 0 {

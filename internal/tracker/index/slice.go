@@ -1,8 +1,6 @@
 package index
 
 import (
-	"slices"
-
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
@@ -34,7 +32,7 @@ type Slice struct {
 
 	// A slice in demand has thousands of chatters, and each of them hundreds of
 	// such slices, so those that leave are swept out in batches.
-	chatters []*Peer
+	chatters []uint32 // by their numbers on the roll
 	departed int
 
 	fetchers []fetcher
@@ -82,12 +80,12 @@ func (x *Index) Copies(s *Slice) int {
 
 // Volunteers returns how many donors and chatters could send s, up to most.
 func (s *Slice) Volunteers(most int) (n int) {
-	for _, holders := range [...][]*Peer{s.donors, s.chatters} {
-		for _, p := range holders {
+	for _, holders := range [...]peerList{{peers: s.donors}, s.chatterList()} {
+		for i := range holders.len() {
 			if n == most {
 				return n
 			}
-			if p.serves() {
+			if holders.at(i).serves() {
 				n++
 			}
 		}
@@ -98,7 +96,7 @@ func (s *Slice) Volunteers(most int) (n int) {
 func (s *Slice) addHolder(p *Peer) {
 	s.noteWhole(p, true)
 	if p.Role == wire.Chatter {
-		s.chatters = append(s.chatters, p)
+		s.chatters = append(s.chatters, s.model.roll.hold(p))
 	}
 	if p.Role == wire.Donor {
 		s.donors = append(s.donors, p)
@@ -117,14 +115,27 @@ func (s *Slice) removeHolder(p *Peer) {
 	case p.Role == wire.Donor:
 		s.donors = swapRemove(s.donors, p)
 	case p.Role == wire.Chatter && !p.gone:
-		s.chatters = swapRemove(s.chatters, p)
+		s.chatters = swapRemove(s.chatters, p.number)
+		s.model.roll.release(p.number)
 	case p.Role == wire.Chatter:
 		s.departed++
 		if 4*s.departed > len(s.chatters) {
-			s.chatters = slices.DeleteFunc(s.chatters, func(p *Peer) bool { return p.gone })
-			s.departed = 0
+			s.sweep()
 		}
 	}
+}
+
+// sweep takes the chatters that have left out of the list.
+func (s *Slice) sweep() {
+	roll, kept := s.model.roll, s.chatters[:0]
+	for _, number := range s.chatters {
+		if roll.peers[number].gone {
+			roll.release(number)
+		} else {
+			kept = append(kept, number)
+		}
+	}
+	s.chatters, s.departed = kept, 0
 }
 
 // count adds p's copy to the counts of s, or takes it off.
