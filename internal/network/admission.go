@@ -42,6 +42,7 @@ type admission struct {
 	tcpByHome        tally
 	homeHandshakes   *limiters
 	subnetHandshakes *limiters
+	subnetQuestions  *limiters
 	door             *door
 }
 
@@ -57,6 +58,7 @@ func newAdmission(maxConns, crowding int, share float64) *admission {
 		tcpByHome:        make(tally),
 		byHome:           make(tally),
 		homeHandshakes:   newLimiters(rate.Limit(perS), burst),
+		subnetQuestions:  newLimiters(rate.Limit(perS), burst),
 		subnetHandshakes: newLimiters(rate.Limit(addressesPerSubnet*perS), addressesPerSubnet*burst),
 	}
 }
@@ -77,7 +79,7 @@ func (a *admission) Admit(ip netip.Addr, needsDescriptor bool) (leave func(), ok
 	case !a.homeHandshakes.allow(home), !a.subnetHandshakes.allow(subnet):
 		return nil, false
 	}
-	if a.places.taken > manyConns && !a.door.admit(time.Now()) {
+	if a.places.taken > manyConns && !a.door.lets(a.door.admissions, time.Now()) {
 		return nil, false
 	}
 	a.count(ip, needsDescriptor, +1)
@@ -95,11 +97,11 @@ func (a *admission) hasDescriptorFor(home netip.Prefix) bool {
 	return a.descriptors < maxDescriptors
 }
 
-// HasRoom speaks only of CPU, and leaves the other limits to Admit.
-func (a *admission) HasRoom() bool {
+// HasRoom speaks only of CPU, and leaves the other limits to Admit. One subnet cannot take all the invitations.
+func (a *admission) HasRoom(ip netip.Addr) bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	return a.places.taken <= manyConns || a.door.invite(time.Now())
+	return (isLocalhost(ip) || a.subnetQuestions.allow(SubnetOf(ip))) && a.door.lets(a.door.invitations, time.Now())
 }
 
 // TakeShed returns how many newcomers the Host has turned away for want of CPU since the last call.

@@ -1,7 +1,6 @@
 package network
 
 import (
-	"math/rand/v2"
 	"runtime/metrics"
 	"time"
 
@@ -9,7 +8,7 @@ import (
 )
 
 const (
-	// manyConns is how many connections a Host has before it rations newcomers by its CPU.
+	// manyConns is how many connections a Host has before it refuses handshakes for want of CPU.
 	manyConns = 2000
 
 	// Most of what a newcomer costs comes after it is let in, so there is a pace even while cores are idle.
@@ -21,16 +20,18 @@ const (
 	// These are goroutines that wait for each core. Counting handshakes in progress instead would let a
 	// few addresses that stall theirs shut everybody out. One who was invited should seldom be refused.
 	mostRunnableToInvite = 8
-	mostRunnableToAdmit  = 50
+	mostRunnableToAdmit  = 25
 	runnableLasts        = time.Millisecond // counting them is not cheap
 )
 
 // A door lets newcomers in as fast as there is CPU to spare. Any faster, and their handshakes would
 // delay the heartbeats of those who are in, who would then redial too. Its owner's lock guards it.
+//
+// Invitations have a pace of their own. Those who get one take a while to arrive, and
+// meanwhile the Host looks idle to thousands of others.
 type door struct {
-	pace                        *rate.Limiter
-	leastAdmitted, leastInvited *rate.Limiter
-	shed                        int // newcomers who have been turned away, or told to wait
+	admissions, invitations pace
+	shed                    int // newcomers who have been turned away, or told to wait
 
 	countRunnable func() int // for each core
 	runnable      int
@@ -40,9 +41,8 @@ type door struct {
 func newDoor(cores int) *door {
 	perS := newcomersPerCoreS * cores
 	return &door{
-		pace:          rate.NewLimiter(rate.Limit(perS), perS/4),
-		leastAdmitted: rate.NewLimiter(leastNewcomersPerS, leastNewcomersPerS/4),
-		leastInvited:  rate.NewLimiter(leastNewcomersPerS, leastNewcomersPerS/4),
+		admissions:  newPace(perS, mostRunnableToAdmit),
+		invitations: newPace(perS, mostRunnableToInvite),
 		countRunnable: func() int {
 			sample := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
 			metrics.Read(sample)
@@ -51,28 +51,27 @@ func newDoor(cores int) *door {
 	}
 }
 
-// admit reports whether a newcomer may begin its handshake.
-func (d *door) admit(now time.Time) bool {
-	return d.note(d.leastAdmitted.AllowN(now, 1) || (d.load(now) <= mostRunnableToAdmit && d.pace.AllowN(now, 1)))
+// A pace is the rates at which newcomers may pass.
+type pace struct {
+	least, further *rate.Limiter
+	mostRunnable   int // for the further ones
 }
 
-// invite reports whether one who has asked should dial now. That takes nothing from
-// the pace, or forged questions could use it all up.
-func (d *door) invite(now time.Time) bool {
-	return d.note(d.leastInvited.AllowN(now, 1) || (d.load(now) <= mostRunnableToInvite && d.hasSpare(now)))
-}
-
-func (d *door) note(welcome bool) bool {
-	if !welcome {
-		d.shed++
+func newPace(furtherPerS, mostRunnable int) pace {
+	return pace{
+		least:        rate.NewLimiter(leastNewcomersPerS, leastNewcomersPerS/4),
+		further:      rate.NewLimiter(rate.Limit(furtherPerS), furtherPerS/10),
+		mostRunnable: mostRunnable,
 	}
-	return welcome
 }
 
-// hasSpare says yes ever less often as the second half of a burst is used up. Those who are
-// invited take a round trip to arrive, and a sharp limit would bring them in waves.
-func (d *door) hasSpare(now time.Time) bool {
-	return d.pace.TokensAt(now) > rand.Float64()*float64(d.pace.Burst())/2
+// lets reports whether one more newcomer may pass now, and counts it.
+func (d *door) lets(p pace, now time.Time) bool {
+	if p.least.AllowN(now, 1) || (d.load(now) <= p.mostRunnable && p.further.AllowN(now, 1)) {
+		return true
+	}
+	d.shed++
+	return false
 }
 
 func (d *door) load(now time.Time) (runnablePerCore int) {

@@ -3,6 +3,7 @@ package network
 import (
 	"cmp"
 	"errors"
+	"net"
 	"net/netip"
 	"testing"
 	"testing/synctest"
@@ -21,11 +22,12 @@ func TestACrowdIsLetInAsFastAsThereIsCPU(t *testing.T) {
 		ask             bool
 		want            int
 	}{
-		"a small host, however busy":   {manyConns, 10 * mostRunnableToAdmit, true, tries},
-		"idle":                         {manyConns + 1, mostRunnableToInvite, true, paced},
-		"busy":                         {manyConns + 1, mostRunnableToInvite + 1, true, leastNewcomersPerS},
-		"busy, and they do not ask":    {manyConns + 1, mostRunnableToAdmit, false, paced},
-		"swamped, and they do not ask": {manyConns + 1, mostRunnableToAdmit + 1, false, leastNewcomersPerS},
+		"a small host, however busy":         {manyConns, 10 * mostRunnableToAdmit, false, tries},
+		"a small host paces its invitations": {0, 0, true, paced},
+		"idle":                               {manyConns + 1, mostRunnableToInvite, true, paced},
+		"busy":                               {manyConns + 1, mostRunnableToInvite + 1, true, leastNewcomersPerS},
+		"busy, and they do not ask":          {manyConns + 1, mostRunnableToAdmit, false, paced},
+		"swamped, and they do not ask":       {manyConns + 1, mostRunnableToAdmit + 1, false, leastNewcomersPerS},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -37,7 +39,7 @@ func TestACrowdIsLetInAsFastAsThereIsCPU(t *testing.T) {
 					admitted, invitedInVain, a.door.shed = 0, 0, 0
 					for range tries {
 						time.Sleep(time.Second / tries)
-						if tt.ask && !a.HasRoom() {
+						if tt.ask && !a.HasRoom(localhost()) {
 							continue
 						}
 						if leave, ok := a.Admit(localhost(), false); ok {
@@ -60,13 +62,46 @@ func TestACrowdIsLetInAsFastAsThereIsCPU(t *testing.T) {
 	newDoor(cores).countRunnable() // it would panic if the runtime had no such metric
 }
 
-func TestQuestionsAloneDoNotShutTheDoor(t *testing.T) {
-	d, now := newDoor(4), time.Now()
-	d.countRunnable = func() int { return 0 }
-	for range 100_000 {
-		if !d.invite(now) {
-			t.Fatal("nobody has come in, and yet there is no room")
+func TestOneSubnetCannotTakeAllTheInvitations(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a := newAdmission(trackerConns, 1, trackerShare)
+		a.door = newDoor(4)
+		a.door.countRunnable = func() int { return 0 }
+		for i := range 100_000 {
+			time.Sleep(20 * time.Microsecond)
+			a.HasRoom(netip.AddrFrom4([4]byte{203, 0, 113, byte(i)}))
+			if i >= 50_000 && i%1000 == 0 && !a.HasRoom(netip.MustParseAddr("192.0.2.1")) {
+				t.Fatal("there is no room for anybody else")
+			}
 		}
+	})
+}
+
+func TestAPeerSeldomSendsAHandshakeToASilentTracker(t *testing.T) {
+	w := newWorld(t)
+	silent, err := net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer silent.Close()
+	w.trackers = []wire.Peer{{ID: wire.PeerID{1}, Role: wire.Tracker, Addrs: []string{silent.LocalAddr().String()}}}
+	w.start(dialable, Config{})
+
+	_ = silent.SetReadDeadline(time.Now().Add(2 * patience))
+	questions := 0
+	for packet := make([]byte, 2048); ; {
+		n, err := silent.Read(packet)
+		if err != nil {
+			t.Fatalf("after %d questions it has not dialled again: %v", questions, err)
+		}
+		if isHandshake := n >= 1200; !isHandshake {
+			questions++
+		} else if questions > 0 {
+			break
+		}
+	}
+	if questions <= mostSilences {
+		t.Errorf("it dialled again after %d questions", questions)
 	}
 }
 
@@ -85,8 +120,7 @@ func TestAPeerQueuesForAFullTrackerWithoutAHandshake(t *testing.T) {
 		a := tracker.admission
 		a.mu.Lock()
 		defer a.mu.Unlock()
-		a.places.taken += manyConns + 1
-		a.door.pace, a.door.leastInvited = rate.NewLimiter(0, 0), rate.NewLimiter(limit, 0)
+		a.door.invitations = pace{least: rate.NewLimiter(limit, 0), further: rate.NewLimiter(0, 0)}
 	}
 
 	setDoor(0)

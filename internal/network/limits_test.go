@@ -81,7 +81,7 @@ func TestAdmission(t *testing.T) {
 	for name, tt := range tests {
 		t.Run(name, func(t *testing.T) {
 			a := newAdmission(trackerConns, 1, trackerShare)
-			a.door.leastAdmitted.SetLimit(rate.Inf) // this is about how many, not how fast
+			a.door.admissions.least.SetLimit(rate.Inf) // this is about how many, not how fast
 			var leaves []func()
 			for i := range 50_000 {
 				if leave, ok := a.Admit(netip.MustParseAddr(tt.addr(i)), tt.descriptor); ok {
@@ -104,7 +104,7 @@ func TestAdmission(t *testing.T) {
 
 func TestPeersThatHaveUDPLeaveDescriptorsForThoseWithout(t *testing.T) {
 	a := newAdmission(trackerConns, 1, trackerShare)
-	a.door.leastAdmitted.SetLimit(rate.Inf)
+	a.door.admissions.least.SetLimit(rate.Inf)
 	for i := range maxDescriptors {
 		ip := netip.AddrFrom4([4]byte{11, byte(i >> 8), byte(i), 1})
 		a.Admit(ip, false)

@@ -33,14 +33,19 @@ func (h *Host) leanFirst(ctx context.Context, id wire.PeerID, addr netip.AddrPor
 	return h.either(ctx, id, addr, h.dialLean, h.dialTCP)
 }
 
-// leanIfRoom is leanFirst, unless the tracker says that it has no room.
-func (h *Host) leanIfRoom(ctx context.Context, id wire.PeerID, addr netip.AddrPort) (*transport.Stream, error) {
-	asking, cancel := context.WithTimeout(ctx, roomTimeout)
-	defer cancel()
-	if h.sockets.IsFull(asking, addr) {
-		return nil, final{ErrNoRoom}
+// leanIfRoom returns leanFirst, for once the tracker has said that it has room.
+func (h *Host) leanIfRoom(orIsSilent bool) dialer {
+	return func(ctx context.Context, id wire.PeerID, addr netip.AddrPort) (*transport.Stream, error) {
+		asking, cancel := context.WithTimeout(ctx, roomTimeout)
+		defer cancel()
+		switch full, err := h.sockets.IsFull(asking, addr); {
+		case full:
+			return nil, final{ErrNoRoom}
+		case err != nil && !orIsSilent:
+			return nil, errSilent
+		}
+		return h.leanFirst(ctx, id, addr)
 	}
-	return h.leanFirst(ctx, id, addr)
 }
 
 // tcpOrSecondStream is the dialer for the Tracker protocol. The rendezvous does the queueing for both.

@@ -23,8 +23,11 @@ const (
 	// stays short, and so they are let in first: a tracker that has restarted can do little without them.
 	leastRoomWait   = time.Second
 	holdersRoomWait = 2 * time.Second
-	// roomTimeout is how long a peer waits to hear whether there is room, before it dials anyway.
+	// roomTimeout is how long a peer waits to hear whether there is room.
 	roomTimeout = 500 * time.Millisecond
+	// A tracker that does not answer is dead or swamped, and a handshake is then the worst thing to
+	// send it. But UDP may have been blocked, so a peer dials anyway after so many silences in a row.
+	mostSilences = 4
 
 	// recheckEvery is how often a new verdict is asked for although nothing seems to
 	// have changed: somebody may have opened or shut a port on the router.
@@ -37,7 +40,10 @@ const (
 // ErrNoRoom reports a tracker that has asked this node to wait. [Host.Joined] says when it has been let in.
 var ErrNoRoom = errors.New("the tracker has no room just now")
 
-var errTurnedAway = errors.New("the tracker has turned this node away")
+var (
+	errTurnedAway = errors.New("the tracker has turned this node away")
+	errSilent     = errors.New("the tracker does not answer over UDP")
+)
 
 // A session keeps up a peer's rendezvous with one tracker.
 type session struct {
@@ -51,6 +57,7 @@ type session struct {
 	answered   signal         // the tracker has spoken
 	unjudged   *wire.Verdict  // the latest that waits for a mirror to be asked
 	consulting bool           // a goroutine is asking mirrors
+	overTCP    bool           // the last rendezvous was, so silence over UDP is to be expected
 	queueing   bool           // the tracker's last word was that it has no room
 	tested     netip.AddrPort // the address in its last verdict, which outlasts the rendezvous
 
@@ -71,14 +78,18 @@ func (h *Host) startSession(tracker wire.Peer) *session {
 
 func (s *session) run(ctx context.Context) {
 	h := s.host
-	by := dialer(h.leanFirst)
+	by, silences := dialer(h.leanFirst), 0
 	for wait := leastRedialWait; ctx.Err() == nil; wait = min(2*wait, mostRedialWait) {
 		began := time.Now()
 		err := s.meet(ctx, by)
-		by = h.leanIfRoom // whatever has happened to us may have happened to all its peers
+		silences++
+		if !errors.Is(err, errSilent) {
+			silences = 0
+		}
 		queueing := errors.Is(err, ErrNoRoom)
 		h.mu.Lock()
 		s.queueing = queueing
+		by = h.leanIfRoom(s.overTCP || silences == mostSilences) // whatever has happened to us may have happened to all its peers
 		h.mu.Unlock()
 		h.log.Debug("no rendezvous", "tracker", s.tracker.ID, "err", err)
 		if time.Since(began) > dialTimeout+mostRedialWait {
@@ -220,7 +231,7 @@ func (s *session) setChannel(ch *channel, beneath *transport.LeanConn) {
 	s.channel, s.link, s.seenAt, s.verdict = ch, beneath, netip.AddrPort{}, nil
 	if ch != nil {
 		register := h.registration()
-		register.Tested, s.queueing = s.tested, false
+		register.Tested, s.queueing, s.overTCP = s.tested, false, beneath == nil
 		ch.send(register)
 		h.joined.fire()
 	}

@@ -16,8 +16,8 @@ import (
 //	askMark, nonce (8)
 //	roomMark or fullMark, the same nonce
 //
-// The answer is only advice. It reserves nothing and is no longer than the question, so a forged question gains
-// nothing. Neither QUIC nor a lean link begins a packet with these marks.
+// The answer is only advice. It is no longer than the question, so a forged question is not
+// amplified. Neither QUIC nor a lean link begins a packet with these marks.
 const (
 	askMark  = 4
 	roomMark = 5
@@ -29,28 +29,28 @@ const (
 // roomQueries are both ends of that exchange. It is safe for concurrent use.
 type roomQueries struct {
 	socket  lean.Socket
-	hasRoom func() bool // nil if questions are not answered
+	hasRoom func(netip.Addr) bool // nil if questions are not answered
 
 	mu      sync.Mutex
 	waiting map[uint64]chan<- bool // by nonce; gets whether it is full
 }
 
-// IsFull asks the server at addr whether it would turn a handshake away. It reports false if ctx ends first.
-func (s *Sockets) IsFull(ctx context.Context, addr netip.AddrPort) bool {
+// IsFull asks the server at addr whether a handshake should wait. It fails if ctx ends before the answer.
+func (s *Sockets) IsFull(ctx context.Context, addr netip.AddrPort) (bool, error) {
 	q, nonce, answer := &s.room, rand.Uint64(), make(chan bool, 1)
 	q.mu.Lock()
 	q.waiting[nonce] = answer
 	q.mu.Unlock()
 	defer q.take(nonce)
 
-	if q.send(askMark, nonce, addr) != nil {
-		return false
+	if err := q.send(askMark, nonce, addr); err != nil {
+		return false, err
 	}
 	select {
 	case full := <-answer:
-		return full
+		return full, nil
 	case <-ctx.Done():
-		return false
+		return false, ctx.Err()
 	}
 }
 
@@ -65,7 +65,7 @@ func (q *roomQueries) receive(packet []byte, from netip.AddrPort) bool {
 			answer <- mark == fullMark
 		}
 	case q.hasRoom == nil:
-	case q.hasRoom():
+	case q.hasRoom(from.Addr()):
 		_ = q.send(roomMark, nonce, from) // or it is lost
 	default:
 		_ = q.send(fullMark, nonce, from)

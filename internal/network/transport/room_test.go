@@ -9,7 +9,7 @@ import (
 
 type noRoom struct{ admitAll }
 
-func (noRoom) HasRoom() bool { return false }
+func (noRoom) HasRoom(netip.Addr) bool { return false }
 
 func TestOnlyAServerWithNoRoomIsFull(t *testing.T) {
 	for name, tt := range map[string]struct {
@@ -30,8 +30,8 @@ func TestOnlyAServerWithNoRoomIsFull(t *testing.T) {
 			defer asked.Close()
 			ctx, cancel := context.WithTimeout(t.Context(), tt.timeout)
 			defer cancel()
-			full := listen(t, newKey()).IsFull(ctx, asked.addr)
-			if answered := ctx.Err() == nil; full != tt.full || answered != tt.cfg.Server {
+			full, err := listen(t, newKey()).IsFull(ctx, asked.addr)
+			if answered := err == nil; full != tt.full || answered != tt.cfg.Server {
 				t.Errorf("full is %v, and answered %v", full, answered)
 			}
 		})

@@ -42,8 +42,8 @@ type Config struct {
 type Admission interface {
 	// Admit takes a place for a connection from ip. Calling leave gives it back.
 	Admit(ip netip.Addr, needsDescriptor bool) (leave func(), ok bool)
-	// HasRoom reports whether one who asks should dial now. It must be quick.
-	HasRoom() bool
+	// HasRoom reports whether one who asks from ip should dial now. It must be quick.
+	HasRoom(ip netip.Addr) bool
 	// Crowded reports whether a QUIC dialler should first prove its address.
 	Crowded(ip netip.Addr) bool
 	// Paused reports whether there are to be no streams at all, in either direction.

@@ -15,7 +15,7 @@ type admitAll struct{}
 func (admitAll) Admit(netip.Addr, bool) (func(), bool) { return func() {}, true }
 func (admitAll) Crowded(netip.Addr) bool               { return false }
 func (admitAll) Paused() bool                          { return false }
-func (admitAll) HasRoom() bool                         { return true }
+func (admitAll) HasRoom(netip.Addr) bool               { return true }
 
 func newKey() ed25519.PrivateKey {
 	_, key, _ := ed25519.GenerateKey(nil)
