@@ -85,6 +85,7 @@ func TestAPeerSeldomSendsAHandshakeToASilentTracker(t *testing.T) {
 	}
 	defer silent.Close()
 	w.trackers = []wire.Peer{{ID: wire.PeerID{1}, Role: wire.Tracker, Addrs: []string{silent.LocalAddr().String()}}}
+	w.nats[w.trackers[0].ID] = dialable
 	w.start(dialable, Config{})
 
 	_ = silent.SetReadDeadline(time.Now().Add(2 * patience))

@@ -19,7 +19,7 @@ const (
 	leastRedialWait = 200 * time.Millisecond
 	mostRedialWait  = 8 * time.Second
 
-	// The wait for room begins at leastRoomWait, since thousands of others may be asking. For donors and seeds it
+	// A chatter's wait for room begins at leastRoomWait, since thousands of others may be asking. For donors and seeds it
 	// stays short, and so they are let in first: a tracker that has restarted can do little without them.
 	leastRoomWait   = time.Second
 	holdersRoomWait = 2 * time.Second
@@ -82,36 +82,47 @@ func (s *session) run(ctx context.Context) {
 	for wait := leastRedialWait; ctx.Err() == nil; wait = min(2*wait, mostRedialWait) {
 		began := time.Now()
 		err := s.meet(ctx, by)
-		silences++
-		if !errors.Is(err, errSilent) {
-			silences = 0
-		}
+		h.log.Debug("no rendezvous", "tracker", s.tracker.ID, "err", err)
 		queueing := errors.Is(err, ErrNoRoom)
 		h.mu.Lock()
 		s.queueing = queueing
-		by = h.leanIfRoom(s.overTCP || silences == mostSilences) // whatever has happened to us may have happened to all its peers
+		udpInDoubt := s.overTCP
 		h.mu.Unlock()
-		h.log.Debug("no rendezvous", "tracker", s.tracker.ID, "err", err)
-		if time.Since(began) > dialTimeout+mostRedialWait {
+
+		switch {
+		case time.Since(began) > dialTimeout+mostRedialWait:
 			wait = leastRedialWait
-		}
-		if queueing {
+		case queueing && h.role == wire.Chatter:
 			wait = max(wait, leastRoomWait)
+		case queueing:
+			wait = holdersRoomWait
 		}
-		if queueing && h.role != wire.Chatter {
-			wait = min(wait, holdersRoomWait)
+		alive := s.rest(ctx, wait, queueing || errors.Is(err, errTurnedAway))
+
+		if errors.Is(err, errSilent) {
+			silences++
+			udpInDoubt = udpInDoubt || alive || silences == mostSilences
+		} else {
+			silences = 0
 		}
-		nudge := s.nudge
-		if queueing || errors.Is(err, errTurnedAway) { // or the dials for our reports would double the tries
-			nudge = nil
-		}
-		select {
-		case <-ctx.Done():
-		case <-nudge:
-		case <-s.alive:
-		case <-time.After(wait/2 + rand.N(wait/2)):
-		}
+		by = h.leanIfRoom(udpInDoubt) // whatever has happened to us may have happened to all its peers
 	}
+}
+
+// rest waits before a redial, and reports whether it was cut short because the tracker has let us in for something else.
+func (s *session) rest(ctx context.Context, wait time.Duration, refused bool) (alive bool) {
+	nudge := s.nudge
+	if refused { // or the dials for our reports would double the tries
+		nudge = nil
+	}
+	select {
+	case <-s.alive:
+		return true
+	case <-ctx.Done():
+	case <-nudge:
+	case <-time.After(wait/2 + rand.N(wait/2)):
+	}
+	return false
 }
 
 // meet keeps a rendezvous, until it breaks.
@@ -285,8 +296,8 @@ func (h *Host) sawAlive(id wire.PeerID) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if s := h.sessions[id]; s != nil {
+		poke(s.alive) // first, so that a redial knows why it was woken
 		poke(s.nudge)
-		poke(s.alive)
 	}
 }
 

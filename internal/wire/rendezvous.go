@@ -41,9 +41,7 @@ func (*Register) Kind() Kind { return KindRegister }
 func (m *Register) fields(c *codec) {
 	bounded(c, &m.Role, Tracker)
 	number(c, &m.Port)
-	if !c.decoding || len(c.buf) > 0 { // version 3 ends here
-		c.addrPort(&m.Tested)
-	}
+	c.addrPort(&m.Tested)
 }
 
 // Observed tells a peer where its packets come from.
