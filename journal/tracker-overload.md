@@ -1,9 +1,11 @@
 # A tracker at 50,000 peers: why it stalled, and why it did not come back
 
 **The problem.** [Lean links](lean-links.md) fitted 50,000 peers into 1.4 GB, but the p99 of a lookup was 1 to 5 s, a restarted tracker had 3,600 peers back after 95 s, and
-six trackers collapsed at 120,000. That page blamed the work done under the index's lock, and proposed to answer lookups outside it. We profiled first, and the index is unchanged.
+six trackers collapsed at 120,000. That page blamed the work done under the index's lock, and proposed to answer lookups outside it. We profiled first, and its draws are unchanged.
 
-RESULTS
+## Results
+
+See below.
 
 ## The stalls were a queue for the lock that fed itself
 
@@ -56,4 +58,5 @@ The crowd had a fault of its own. Each new session asked about all 100,000 slice
 
 **A peer without UDP could not join a tracker of over 6,000,** because the first to come kept all its TCP connections. Half are now kept for addresses that have none over UDP.
 
-FUZZ
+**The fuzz failure in `lean`.** One had been seen and not recorded. We got one by starving the fuzzer of CPU: `fuzzing process hung or terminated unexpectedly`. Go kills
+a worker whose input takes 10 s. That input passed 200 replays, in 5 ms each, and 3.9 million more on idle machines found nothing. We cannot be sure that the first was the same.
