@@ -126,11 +126,12 @@ func (d *downloader) askUpTo(n *neighbour, w *want, room float64) float64 {
 		// Its few sources cannot fill the downlink, and must not idle because other wants' sources do.
 		linkRoom = max(linkRoom, w.chunkBytes)
 	}
-	if min(room, linkRoom) < w.chunkBytes/2 {
+	// Room comes free a chunk at a time. Handing it out so would cost a fast source a message for each, so it is rounded to a batch.
+	batchBytes := float64(d.batch(n)) * w.chunkBytes
+	if min(room, linkRoom) < w.chunkBytes/2 || (n.pending > 0 && linkRoom < batchBytes/2) {
 		return 0
 	}
-	// Room comes free a chunk at a time. Handing it out so would cost a fast source a message for each.
-	room = min(room, max(linkRoom, float64(d.batch(n))*w.chunkBytes))
+	room = min(room, max(linkRoom, batchBytes))
 	if w.awaited() {
 		spareS := max(d.due.since(d.now), slackS) - d.etaS(n, n.ahead(w.class), w.chunkBytes)
 		if spareS < 0 {
