@@ -9,6 +9,8 @@ of a lookup was 1.3 s. Every peer also reported to every tracker, so a second tr
 
 ## Results
 
+These are of the first version. [A later page](tracker-overload.md) found the causes, which were not those guessed here.
+
 **The memory goal is met. None of the three bars is.**
 
 On one machine that was busy with other work, with the real program, and the pace for newcomers at 200 a second for each core (`load run -peers 22500 -join 65s -for 30s -restart`, with the tracker held to 2 cores):

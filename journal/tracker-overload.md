@@ -5,7 +5,43 @@ six trackers collapsed at 120,000. That page blamed the work done under the inde
 
 ## Results
 
-See below.
+| bar | outcome |
+|---|---|
+| One tracker on 4 cores and 2 GB holds 50,000 peers, with a p99 under 50 ms | **Met** in two runs of three on a shared machine: 25 and 41 ms, in 1.5 and 1.7 GB. |
+| Six hold 150,000 at that p99 | **Narrowly missed:** 54 ms. |
+| Killing one fails no lookup | **Met:** none of 2.2 million. |
+| p99 is back within 30 s | **Missed:** 207 ms, from 30 to 60 s after the kill. |
+| A wiped tracker has caught up within a minute, and orders nothing before then | **Met on one machine:** 36 to 54 s, with every donor. **On virtual machines it did not come back.** We mended what we found, but have not run that again. |
+
+**On one machine,** with the real program pinned to 4 cores and the crowd to 10 (`load run -restart`, which is `make load-test` and then a restart). Builds, tests and simulations ran
+beside it, some on the same cores. In the calmest stretches, p99 over 5 s was 12 to 17 ms. No full-size run on one machine has the last two changes, 4d211e4 and ff38f76.
+
+| code | measured for | p50 | p99 | cores | peak memory | caught up after a restart |
+|---|---|---|---|---|---|---|
+| before (5f10466) | 35 s | 1 ms | 21 to 690 ms, by stretches of 5 s | 2.2 | 1,340 MB | |
+| asking for room, but no turns | 45 s | 1.1 ms | 556 ms | 2.4 | 1,602 MB | 36 s |
+| 32807a7 | 60 s | 1.3 ms | 41 ms | 2.6 | 1,684 MB | |
+| 32807a7; other work took a share of the tracker's cores | 120 s | 1.3 ms | 301 ms | 2.4 | 1,634 MB | 44 s |
+| ffbaa93 | 120 s | 1.1 ms | **25 ms** | 2.4 | **1,471 MB**, and 1,607 after the restart | **54 s** |
+
+Three more runs, two of older code, were spoilt because the crowd's own cores were full. At 32807a7 a few lookups failed in the first seconds (21 in the longer run), while the last
+to join were still waiting after one refusal. ffbaa93 has them ask again sooner, and none failed.
+
+**On 54 virtual machines** (4d211e4, once): six trackers, each pinned to 4 cores, and 48 machines of 4 cores for the crowd, 3 ms away through tunnels. The limits for one network were lifted. Their
+processors differ, and a collection took from one to three times as long as above.
+
+| 150,000 peers, 16,200 lookups a second | p50 | p99 | failed |
+|---|---|---|---|
+| for 60 s | 5.5 ms | 54 ms | 0 |
+| the first 15 s after the leading tracker was killed, while peers still asked it first | 7 ms | 252 ms | 0 |
+| the next 15 s | 6 ms | 110 ms | 0 |
+| the next 30 s, while chatters took spares | 7 ms | 207 ms | 0 |
+
+Each tracker used about 2 cores, and at most 1.75 GB. One tracker alone on those machines, with 50,000 peers, had a p99 of 191 ms in the 15 s that we measured.
+
+An earlier try gave the crowd 2 cores a machine. Three of those could not keep up; on most of the rest p99 was 41 to 59 ms once the three were stopped, and 1.3 s or more after the kill. In a trace, planning
+among 18,750 donors, with the queue behind it, ran for up to 75 ms. So 4d211e4 plans less often among many donors, and has chatters take their spares over 90 s rather than 20. It also lists chatters by number,
+to spare the collector. We saw no clear gain from that.
 
 ## The stalls were a queue for the lock that fed itself
 
@@ -43,7 +79,7 @@ nobody in while over 200 goroutines were runnable, and counted those afresh for 
 | Drop the first packet unanswered | The peer would take that for blocked UDP, and try TCP. |
 | Hand out appointments | One try each, but forged questions would book the tracker for ever. |
 | Resume a lean link from a ticket, with no handshake | The cheapest, but a key exchange of our own making. It proved not to be needed. |
-| **Ask first whether there is room** (`transport/room.go`, `network/door.go`) | Chosen. It is 9 bytes each way, and keeps no state. |
+| **Ask first whether there is room** (`transport/room.go`, `network/door.go`) | Chosen. It is 9 bytes each way. |
 
 With it came four smaller changes. They went in together, so we cannot say what each is worth.
 
@@ -51,6 +87,20 @@ With it came four smaller changes. They went in together, so we cannot say what 
 - Donors ask four times as often as chatters, so they are in first.
 - 100 newcomers a second get in however busy the tracker is, so a crowd always shrinks.
 - A large tracker does not dial back a peer that returns at the same address. That was a third of the cost of letting one in.
+
+**That was enough on one machine, and not on slower ones with a stronger crowd.** On the virtual machines the restarted tracker had 2,500 peers of 50,000 after 70 s, and one of the six did not catch up either.
+It was dropping 12,000 datagrams a second, and was busy with handshakes that never finished. Two of our choices were wrong:
+
+- An invitation reserved nothing, so that forged questions could not use them up. But those who are invited take a while to arrive, and meanwhile thousands more were invited.
+- A peer that got no answer dialled anyway, in case UDP was blocked. So the later the answers, the more handshakes.
+
+Invitations now have a pace of their own, of which one subnet gets only a little. A peer dials a silent tracker at every fifth try (ff38f76). Forged questions from many subnets can
+now take the invitations, as forged handshakes could already take the admissions. To come near that case on one machine, we restarted a tracker of 40,000 peers on only 2 cores, once each:
+
+| | lookups of those who were in timed out for | peers back after a minute | caught up |
+|---|---|---|---|
+| 4d211e4 | 30 s | 26,900 | not within 65 s, when the run ended |
+| 0d7ef7b | not at all | 38,500 | after 69 s, with every donor |
 
 The crowd had a fault of its own. Each new session asked about all 100,000 slices, with a lock and a map for each, which took 4 ms a peer: more than the tracker spent on it.
 

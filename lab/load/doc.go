@@ -9,7 +9,8 @@
 // Each peer has its own key, address, sockets and client of the trackers. Only its weights are make-believe.
 // member.go says what it does.
 //
-// The parts can also be started by hand, on several machines that have the same copy of DIR:
+// The parts can also be started by hand, on several machines that have the same copy of DIR. Give the
+// crowd at least 40 addresses, since a tracker draws holders by network, and a core for each 1,000 peers:
 //
 //	load prepare -dir DIR HOST:PORT...            once: a model, and a swarm with those trackers
 //	load tracker -dir DIR -nth N -crowding 1000   a tracker that lets many peers share an address
