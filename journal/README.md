@@ -16,6 +16,7 @@ commit that it was written for. [The design](../docs/design.md) describes the sy
 
 - [network-bare-connections](network-bare-connections.md): One connection for each purpose.
 - [one-governor](one-governor.md): One congestion controller for a node's whole link.
+- [what-real-links-still-lost](what-real-links-still-lost.md): Slow senders, shallow buffers, and TCP under loss.
 - [packet-loss](packet-loss.md): What 0.5% loss did to TCP.
 - [relays](relays.md): Circuits, or volunteers that fetch and pass on.
 
@@ -45,6 +46,7 @@ commit that it was written for. [The design](../docs/design.md) describes the sy
 - [owners-limits](owners-limits.md): Keeping to an owner's limits.
 - [model-versions](model-versions.md): Which version a model's name stands for.
 - [web-seed](web-seed.md): A web server as one more source, one bar to the first token, and files used in place.
+- [pacing-the-web](pacing-the-web.md): Keeping a download from a web server from spoiling a call.
 - [other-peoples-clients](other-peoples-clients.md): Working in the chat programs that people use.
 - [releases](releases.md): Windows, and one download.
 

@@ -48,6 +48,17 @@ bin/kestrel-lab run scenarios/home-links.yaml --seed 101 --links calibrated --ou
 The sums meet the bar. Four of the 24 single figures, in bold, do not; with 32 turns, each is one turn's stall.
 With the scheduler before this one, on seeds 101 and 102, p99 agreed within 5% and p50 within 20%.
 
+We checked it again at acc0c9a, on `true-size` only, with both kinds of link running at once on a machine that had other work.
+
+| stall, s | 101 | 103 | 104 | 105 | 106 | calibrated over kernel, in sum |
+|---|---|---|---|---|---|---|
+| p50, kernel | 39.0 | 47.7 | 47.9 | 36.4 | 45.9 | |
+| calibrated | 31.5 | 44.7 | 44.1 | **48.0** | 40.6 | 0.96 |
+| p99, kernel | 115.1 | 97.2 | 96.3 | 97.9 | 115.2 | |
+| calibrated | 118.0 | 102.5 | 101.7 | 103.9 | 104.5 | 1.02 |
+
+With the scheduler of 3dee18c there is only one sound pair, seed 103, where the ratios were 0.73 and 0.88. The pairs of seed 101, one of them on `home-links`, were void.
+
 ## Where it is still too kind
 
 - **Excess is a difference, so its error is larger.** Mean excess is 16 to 17% too low, and p99 excess 8 to 16%.

@@ -96,7 +96,7 @@ Single links, from `go run ./lab/household -program bin/kestrel -seconds 30`. Ea
 | | | bar |
 |---|---|---|
 | a 20 MB slice from one peer of 100 Mbit/s at 2% loss, dialled and punched | 2.6 and 2.9 s (3.2 and 3.6 on a busy machine, with an earlier scheduler) | 3 |
-| the same through a tracker, which relays 50 Mbit/s and is the last resort | 14 s, of which 10 pass before it is tried | |
+| the same through a tracker, which relays 50 Mbit/s and is the last resort | 14 s, of which 10 pass before it is tried; 8.8 s at 3dee18c | |
 | added to a call, p50 and p95: uploading, downloading, both | 12 and 18 ms; 11 and 18; 23 and 60 | 25 and 80 |
 | the same without UDP; when the link halves; when it triples | 12 and 18; 13 and 25; 13 and 19 | 25 and 80 |
 | the call's packets lost with a 10 ms buffer, uploading and downloading | 0.9 and 0.1% | 2 |
@@ -104,7 +104,7 @@ Single links, from `go run ./lab/household -program bin/kestrel -seconds 30`. Ea
 | a housemate's upload gets | 94%, but 9% with a 10 ms buffer | 80 |
 | on 300/10, down and up | 269 and 8.4 Mbit/s | 260 and 2 |
 | a gigabit, down and up | 948 and 939 Mbit/s, on 1.3 and 0.8 cores | 2 cores |
-| ten senders of 20 Mbit/s each | 152 Mbit/s, where the bare transport gets 192. We did not find why | 180, our own |
+| ten senders of 20 Mbit/s each | 152 Mbit/s, where the bare transport gets 192. The cause was [found later](what-real-links-still-lost.md), and it now gets 189 | 180, our own |
 
 **On 41 separate virtual machines:** one ran `kestrel host`, 16 `donate --disk 500MB` and 24 `serve`, with a new model of 67 slices of 20 MB. Chatters arrived over 30 s and took two turns each.
 Twelve machines were behind nftables cone NAT and four behind symmetric NAT. Links were 50/10, 100/25 and 200/200 Mbit/s with 250 ms buffers, a round trip of 60 ms and 0.5% loss each way.
@@ -120,7 +120,7 @@ Each line is one run, and the machines' tunnels and processors vary. These are s
 ## What it does not do
 
 - Where UDP is blocked, loss still cripples a connection, unless the sender is Linux with BBR.
-- With a 10 ms buffer a housemate's TCP upload gets only 1 or 2 Mbit/s of 20, as it did before: it never builds a queue that we could give way to.
+- With a 10 ms buffer a housemate's TCP upload got only 1 or 2 Mbit/s of 20. It now [gets 18, after 15 to 20 s](what-real-links-still-lost.md#a-housemates-upload-behind-a-shallow-buffer).
 - A policer, which drops packets without queueing them, is answered only at 10% loss.
 - A node's first transfer overshoots once, by about 100 ms for half a second.
 - A donor and its owner's chatter share one governor, but two programs in one home have one each. They aim at the same queue, and nothing makes them share it evenly.

@@ -15,7 +15,8 @@ A manifest has one hash a slice, which covers the hashes of its chunks. Peers se
 | count chunks as they come, and keep them in memory until a peer sends the hashes or the slice is whole | memory for the slices under way; they cannot be passed on until then |
 
 A whole slice yields its own chunk hashes, and the manifest confirms them. So a node needs nobody but the web server once it has the manifest. On a slow link a slice takes longer than a chat's
-60 s of patience, so unverified chunks count as progress until the server has been caught lying.
+60 s of patience, so at first unverified chunks counted as progress until the server had been caught lying. That broke a promise:
+a server that trickled wrong bytes could hold a chat for over an hour. Now they count for nothing, and below about 3 Mbit/s the error says to raise `--patience`.
 
 The first version dropped only the slice that failed. A test in which nginx lies for a moment then took 15 to 87 s and failed once: spoiled chunks were still waiting in other slices, and each was later
 taken for a new lie, which doubled the server's rest. Now a lie discards every waiting chunk, and the test takes 11 s.
@@ -44,7 +45,7 @@ on a full link no longer counts.
 
 Asks come a few chunks at a time, and an expert lies in three tensors. Asks are held for 20 ms, or 150 ms if no chat is waiting, but only while the link has twice as much on its way, and neighbouring ranges are then joined.
 A pull of 1 GB at 200 Mbit/s makes 500 to 700 requests, and follows a redirect once. They go over up to 16 HTTP/1.1 connections, which do not give way to the household. We thought of steering that
-number by each request's wait for its first byte, and did not: on a real content network that wait is mostly the server's.
+number by each request's wait for its first byte, and did not: on a real content network that wait is mostly the server's. Since then requests [have been paced](pacing-the-web.md), and the figures below are from before that.
 
 ## Results
 
