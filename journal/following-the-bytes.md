@@ -34,6 +34,21 @@ A short turn's lateness had been multiplied by 1.5. That cost p99 1 to 2%, and g
 
 That is on the small set with packet loss in every other swarm.
 
+## Fewer messages
+
+A chunk cost the lab's machine a third more than with the old scheduler. Counting showed why: the average message carried 1.75 chunks, although most bytes came from uplinks that could send eight.
+Room in the receiver's window comes free a chunk at a time, and was handed out so. TCP knows this as the silly window syndrome.
+
+| a source's share of the room | messages for each MB | p99 excess on three reduced named scenarios |
+|---|---|---|
+| whatever is free | 4.1 | |
+| at least a batch (d4766b4) | 3.0 | +3.5%, and 3 s more on `walled-in` |
+| **a batch once half of one is free, or at once if the source is idle** | 3.2 | +0.8% |
+| a batch once three quarters of one are free | 3.4 | +3.9% |
+
+In the lab, trackers carried 0.35% of `launch-small`. We think that chats which were only waiting their turn took ten seconds without a chunk for a dead end. They now hold out for 25 s if a neighbour has the slice.
+On drawn swarms that halved the trackers' share.
+
 ## What did not help
 
 Changes are in the small set's p99 ratio, unless they say otherwise.
@@ -57,7 +72,15 @@ a longer one gains 2 to 9% with loss and on `launch-small`, and loses 3% elsewhe
 
 ## Where that leaves it
 
-RESULTS
+| simulated | before (5f10466) | after (f4004fb) | bar |
+|---|---|---|---|
+| The 200 swarms that we studied: p99 ratio, mean ratio | 1.79, 1.68 | 1.61, 1.52 | |
+| Swarms 101 to 124, which we did not | 2.10, 1.92 | 1.95, 1.84 | 1.3, 1.4 |
+| The same with loss: p99 ratio | 2.64 | 2.58 | 1.6 |
+| Seconds that liars add to the others' p99, on a quarter of `launch-small` | 11 to 19 | 14 (2 to 32, on six seeds) | 10 |
+
+So the gain is real on unseen swarms, but smaller. [The benchmarks](../docs/benchmarks.md) have the lab's figures.
+We also noticed that a repair takes 200 s in swarms 11 and 300, with either scheduler. We have not found out why.
 
 The rest of the gap is not in the order of service. Told both links' true speeds, the scheduler's ratio on the small set was:
 

@@ -6,6 +6,8 @@ p99 excess was twice a perfect swarm's, and each rule had been added for one cas
 Unless they say otherwise, figures here are simulated (`kestrel-lab sweep`). A *ratio* is the sum of p99 excesses over the sum of the better ideal's. The *small set* is 70 of the
 cheapest drawn swarms among numbers 1 to 100 and 201 to 400. Its noise is about 0.04, and the old scheduler's ratio on it is 2.07. Numbers 101 to 124 were not used for any choice.
 
+[Following the bytes](following-the-bytes.md) carries the story on, and changed some of the rules and settings below.
+
 ## The design
 
 **The earliest deadline goes first, at both ends.** A chat's deadline is when its own downlink would have brought what it has so far. It tells its sources how far past that it is.
