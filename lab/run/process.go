@@ -58,6 +58,9 @@ func (p *process) spawn(spec member.Spec, logPath string, note func(member.Note)
 	if err := p.cmd.Start(); err != nil {
 		return errors.Join(err, p.line.Close())
 	}
+	if coresOf(spec.Role) > 1 {
+		_ = unix.Setpriority(unix.PRIO_PGRP, p.cmd.Process.Pid, serverNice) // it takes privilege, and matters only on a full machine
+	}
 	p.tell(spec)
 	go func() {
 		// Waiting on the line takes no thread, whereas Wait would take one a node.
@@ -87,6 +90,10 @@ func (p *process) tell(message any) {
 		_ = json.NewEncoder(p.line).Encode(message) // if it has gone, the loop will hear of that
 	}()
 }
+
+// serverNice is the priority of seeds and trackers. Among thousands of equals a tracker would get a
+// sliver of a core whenever the machine is full, lose its peers, and be buried by their redialling.
+const serverNice = -15
 
 // coresOf is the size of the machine that a role is taken to have.
 func coresOf(role scenario.Role) int {
