@@ -192,3 +192,18 @@ func TestTheTokenIsOnlyForTheHubsFiles(t *testing.T) {
 		}
 	}
 }
+
+func TestOpeningOutlastsASilence(t *testing.T) {
+	var requests atomic.Int32
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if requests.Add(1) == 1 {
+			<-r.Context().Done()
+			return
+		}
+		serveContents(w, r)
+	}))
+	defer server.Close()
+	if _, err := NewClient(Config{Silence: 500 * time.Millisecond}).Open(t.Context(), server.URL); err != nil {
+		t.Error(err)
+	}
+}

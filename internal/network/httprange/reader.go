@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"syscall"
 )
 
 // A Reader tries a read readTries times, waiting leastWait and then twice as long each time: about two minutes in all.
@@ -27,17 +28,38 @@ func (c *Client) Open(ctx context.Context, address string) (*Reader, error) {
 	if err != nil {
 		return nil, err
 	}
-	first, err := f.Get(ctx, 0, 1)
-	for tries := 1; errors.Is(err, ErrBusy) && tries < readTries; tries++ {
-		first, err = f.Get(ctx, 0, 1)
+	r := &Reader{ctx: ctx, file: f}
+	err = r.measure()
+	for failures := 1; mayPass(err) && failures < readTries; failures++ {
+		if err := r.rest(failures); err != nil {
+			return nil, err
+		}
+		err = r.measure()
 	}
 	if err != nil {
 		return nil, err
 	}
-	defer first.Close()
-	_, err = io.Copy(io.Discard, first)
-	return &Reader{ctx, f, first.FileBytes, first.Version}, err
+	return r, nil
 }
+
+// measure learns the file's length and version from its first byte.
+func (r *Reader) measure() error {
+	first, err := r.file.Get(r.ctx, 0, 1)
+	if err != nil {
+		return err
+	}
+	defer first.Close()
+	r.bytes, r.version = first.FileBytes, first.Version
+	_, err = io.Copy(io.Discard, first)
+	return err
+}
+
+// mayPass tells a busy server or a cut link from a mistaken address, which should be reported at once.
+func mayPass(err error) bool {
+	return errors.Is(err, ErrBusy) || errors.Is(err, errSilent) || errors.Is(err, syscall.EHOSTUNREACH)
+}
+
+func (r *Reader) rest(failures int) error { return sleep(r.ctx, leastWait<<(failures-1)) }
 
 // Name returns the file's address.
 func (r *Reader) Name() string { return r.file.address.String() }
@@ -64,7 +86,7 @@ func (r *Reader) ReadAt(p []byte, offset int64) (n int, err error) {
 		if failures == readTries || errors.Is(err, ErrRefused) || errors.Is(err, ErrChanged) {
 			return n, err
 		}
-		if err := sleep(r.ctx, leastWait<<(failures-1)); err != nil {
+		if err := r.rest(failures); err != nil {
 			return n, err
 		}
 	}
