@@ -83,12 +83,12 @@ func (s *swarm) holders(has func(*machine, *holding) bool) (n int) {
 	return n
 }
 
-// byCopies returns the number of slices that n donors have, for each n.
-func (s *swarm) byCopies(has func(m *machine, h *holding, slice string) bool) []int {
+// byCopies returns how many of the named slices n donors have, for each n.
+func (s *swarm) byCopies(names []string, has func(m *machine, h *holding, slice string) bool) []int {
 	s.census.mu.Lock()
 	defer s.census.mu.Unlock()
 	slices := make([]int, len(s.donors)+1)
-	for _, name := range s.main.slices {
+	for _, name := range names {
 		slices[s.holders(func(m *machine, h *holding) bool { return has(m, h, name) })]++
 	}
 	return slices

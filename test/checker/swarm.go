@@ -46,6 +46,7 @@ type swarm struct {
 	main, real *model            // real is nil if the storm has none
 	seedFile   string            // the seed's own copy of the main model, which may rot
 	genuine    map[string]string // the digests of both models, by slice
+	lasting    []string          // the names of those slices
 	census     census
 
 	web      *webServer
@@ -163,6 +164,7 @@ func (s *swarm) launch() {
 	s.genuine = map[string]string{}
 	for _, m := range s.models() {
 		s.learn(m)
+		s.lasting = append(s.lasting, m.slices...)
 	}
 }
 

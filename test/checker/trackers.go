@@ -50,7 +50,7 @@ func (s *swarm) watch(ctx context.Context) {
 			began, st := time.Now(), s.ask(i)
 			s.look()
 			if st.counted() != nil && m.calmFor(grace) {
-				s.record.add(event{Node: m.name, Began: began, Claim: &claim{Counted: st.counted(), AtMost: s.byCopies(credible)}})
+				s.record.add(event{Node: m.name, Began: began, Claim: &claim{Counted: st.counted(), AtMost: s.byCopies(s.main.slices, credible)}})
 			}
 		}
 		s.look()

@@ -28,7 +28,7 @@ func (s *swarm) await(p promise, what string, bound time.Duration, holds func() 
 
 func (s *swarm) atFloor() bool {
 	s.look()
-	return least(s.byCopies(onDisk)) >= copyFloor
+	return least(s.byCopies(s.lasting, onDisk)) >= copyFloor
 }
 
 // countsTruly reports whether a tracker counts every copy of an honest donor, and none that is not on a live donor's disk.
@@ -37,7 +37,7 @@ func (s *swarm) countsTruly(tracker int) bool {
 	st := s.ask(tracker)
 	s.look()
 	return st.Ready && (tracker > 0 || least(st.counted()) >= copyFloor) &&
-		!exceeds(s.byCopies(onHonestDisk), st.counted()) && !exceeds(st.counted(), s.byCopies(onDisk))
+		!exceeds(s.byCopies(s.main.slices, onHonestDisk), st.counted()) && !exceeds(st.counted(), s.byCopies(s.main.slices, onDisk))
 }
 
 // tryRecovery follows the storm: the floor returns, and every node learns of a model that was replaced meanwhile.
@@ -92,13 +92,13 @@ func (s *swarm) tryRepair() {
 		spared := func(m *machine, h *holding, slice string) bool {
 			return m != victim && onHonestDisk(m, h, slice)
 		}
-		if dead < s.donorCount/3 && victim.vice == "" && least(s.byCopies(spared)) > 0 {
+		if dead < s.donorCount/3 && victim.vice == "" && least(s.byCopies(s.lasting, spared)) > 0 {
 			victim.vanish()
 			dead++
 		}
 	}
 	short := 0
-	for _, n := range s.byCopies(onDisk)[:copyFloor] {
+	for _, n := range s.byCopies(s.lasting, onDisk)[:copyFloor] {
 		short += n
 	}
 	what := fmt.Sprintf("%d slices are on three disks again, after %d donors and the seed died", short, dead)
