@@ -38,7 +38,7 @@ In the last six, 24,546 of the turns were on llama.cpp. After the seed and a thi
 trained model had no source, and no donor had deleted it. The record does not say who held it, so we cannot prove that it had its three copies. The trial now covers both models, and so also
 requires three copies of the trained one at every stage, which it did not before. The same seed then passed, though a seed does not fix who holds what.
 
-That slice is needed by five of the seven prompts that we tried, and yet no chatter had it on its disk. It seems that an expert which the engine keeps in memory looks unused to the cache, and is evicted. We did not look further.
+That slice is needed by five of the seven prompts that we tried, and yet no chatter had it on its disk. That fits [a known limit](../docs/reference/engines.md): an expert which the engine keeps in memory looks unused to the cache, and is evicted.
 
 The attack with unfinished frames hardly ever left one standing: on links so narrow, it spends its time on frames that are too large and are refused. Only `test/hostile` tries it properly.
 
