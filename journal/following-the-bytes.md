@@ -82,7 +82,26 @@ a longer one gains 2 to 9% with loss and on `launch-small`, and loses 3% elsewhe
 So the gain is real on unseen swarms, but smaller. [The benchmarks](../docs/benchmarks.md) have the lab's figures.
 We also noticed that a repair takes 200 s in swarms 11 and 300, with either scheduler. We have not found out why.
 
-The rest of the gap is not in the order of service. Told both links' true speeds, the scheduler's ratio on the small set was:
+In the lab, the drawn swarms went from 2.24 to 2.06, and from 2.67 to 2.44 with loss. On kernel links `true-size` went from 78 to 75 s. `launch-small` did not move. Run alternately on a quiet machine, its p99 excess was:
+
+| seed | 101 | 102 | 103 | CPU for a chunk, µs |
+|---|---|---|---|---|
+| a123d0f | 30.5 | 28.7 | 34.6 | 413, 370, 417 |
+| f4004fb | 27.1 | 29.6 | 38.6 | 420, 414, 436 |
+
+**`walled-in` got worse.** Its margins in the lab went from 5.8 and 8.7 s to 12.1 and 17.2 s. We had tried it only at a quarter of its size, where it lost a second. At full size the simulation agrees with the lab: 5.8 to 10.0 s over four seeds.
+The slow chats are behind symmetric NAT, and queue at the few dialable uplinks. `SpreaderS=0` wins back 2.3 s, so part of the cause is that fast peers go ahead of them there. We have not found the rest.
+Counting only dialable askers as spreaders won 0.5 s, and a larger mesh, a larger stake and more eager hedging won nothing.
+
+**`launch-night` was void three times**, on a virtual machine of 32 cores.
+
+| run | what happened |
+|---|---|
+| on one disk | Lag passed 50 ms at 390 s, and stood at 66 ms when we stopped at 533 s, with 3,781 turns done and none failed. A fifth of the CPU was idle, and 900 threads waited for a disk that did 10,000 writes a second. |
+| half of the disks in memory | The host took up to 27% of the CPU. The trackers lost their peers and could not get them back, and 698 turns had failed by 600 s. The lab now gives seeds and trackers a higher priority. |
+| the same, with that priority | Lag was 47 ms at 512 s, at 120,000 chunks a second, with 3,576 turns done and none failed. Then the host took 30 to 50% of the CPU, lag rose to 5 s, and 21 turns had failed when we stopped. |
+
+The rest of the gap on drawn swarms is not in the order of service. Told both links' true speeds, the scheduler's ratio on the small set was:
 
 | | the model is spread | it is new |
 |---|---|---|
