@@ -10,8 +10,9 @@ PLATFORMS := linux/amd64 linux/arm64 darwin/arm64 windows/amd64
 build: ## Build kestrel and kestrel-lab into bin/.
 	CGO_ENABLED=0 go build -o bin/ ./cmd/...
 
+# Many packages start whole swarms, so only a few are tested at once.
 test: test-deps ## Install what the tests need, and run them with the race detector.
-	go test -race -count=1 -timeout 20m ./...
+	go test -race -count=1 -p 6 -timeout 20m ./...
 
 check: export KESTREL_LLAMA_DIR := $(CURDIR)/bin/check/llama
 check: ## Hold the program to its promises through 10,000 turns and 500 faults. Run it as root; it takes 9 minutes.

@@ -17,3 +17,12 @@ Reading found more that had yet to fail: trackers that restarted on a port which
 **Left as it is.** `TestLoad` still lost up to five peers to the 15 s limit on silence, in three runs so starved that joining took 28 to 51 s instead of 3.
 
 **A wrong guess.** We took the unheard witness for a slow one, and had peers ask four more times. All went unanswered. The router's `/proc/net/nf_conntrack` then showed a flow that expected its replies at a private address.
+
+## On a starved machine
+
+At 0203f11 the whole suite ran on a virtual machine whose host was taking 30 to 50% of the processors. Packages took several times as long as usual, and two tests failed that had passed half an hour before.
+
+- `TestASmallCrowdIsServedAndComesBack`: lookups took up to 18 s, audits' dials timed out, and two honest donors were still suspects at the end. A tracker that is itself starved should not hold a timeout against a peer. That is not mended.
+- `TestALargeTrackerDialsBackOnlyThoseThatHaveMoved` waited in vain for a new verdict. We think that a late verdict overwrote the address that the test had planted, but 288 further runs did not show it again.
+
+Neither test was changed. `make test` now tests six packages at a time, where it had tested one for each core.
