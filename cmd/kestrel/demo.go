@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"strings"
 	"time"
@@ -116,7 +117,11 @@ func (a *app) demoChat(ctx context.Context, swarm *demo.Swarm) error {
 	}
 	fmt.Fprintf(a.stdout, "\n>>> %s\n", demoPrompt)
 	var got strings.Builder
-	status, began := progress.NewLine(a.stderr), time.Now()
+	waiting := a.stderr
+	if !progress.IsTerminal(waiting) {
+		waiting = io.Discard // in a log, it would land in the middle of the reply
+	}
+	status, began := progress.NewLine(waiting), time.Now()
 	stop := status.Follow(ctx, chatter.Progress)
 	_, err = chatter.Chat(ctx, swarm.Model, req, func(piece engine.Piece) error {
 		got.WriteString(piece.Content)

@@ -38,7 +38,6 @@ type Line struct {
 	drawn    bool
 	column   int // characters printed on the terminal since it last began a row
 	loggedAt time.Time
-	midLine  bool // the last text printed did not end its line
 }
 
 // NewLine returns a Line on w, which need not be a terminal.
@@ -60,7 +59,7 @@ func (l *Line) Show(status string) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.width == nil {
-		if time.Since(l.loggedAt) >= quietEvery && !l.midLine { // the reply may be going to the same log
+		if time.Since(l.loggedAt) >= quietEvery {
 			l.loggedAt = time.Now()
 			fmt.Fprintln(l.w, status)
 		}
@@ -116,9 +115,6 @@ func (l *Line) Print(out io.Writer, text string) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.clear()
-	if text != "" {
-		l.midLine = !strings.HasSuffix(text, "\n")
-	}
 	if l.width != nil && IsTerminal(out) {
 		lastRow := strings.LastIndexByte(text, '\n') + 1
 		if lastRow > 0 {

@@ -47,20 +47,3 @@ func TestQuietWithoutATerminal(t *testing.T) {
 		}
 	})
 }
-
-func TestALoggedStatusWaitsForTheEndOfALine(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		var log strings.Builder
-		line := NewLine(&log)
-		for _, text := range []string{"And", " when\n"} {
-			if err := line.Print(&log, text); err != nil {
-				t.Fatal(err)
-			}
-			time.Sleep(quietEvery)
-			line.Show("need 1 slice")
-		}
-		if got, want := log.String(), "And when\nneed 1 slice\n"; got != want {
-			t.Errorf("the log has %q; want %q", got, want)
-		}
-	})
-}
