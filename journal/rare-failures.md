@@ -20,9 +20,12 @@ Reading found more that had yet to fail: trackers that restarted on a port which
 
 ## On a starved machine
 
-At 0203f11 the whole suite ran on a virtual machine whose host was taking 30 to 50% of the processors. Packages took several times as long as usual, and two tests failed that had passed half an hour before.
+At 0203f11 the whole suite ran on a virtual machine whose host was taking 30 to 50% of the processors. Packages took several times as long as usual, and four tests failed that had passed half an hour before.
 
 - `TestASmallCrowdIsServedAndComesBack`: lookups took up to 18 s, audits' dials timed out, and two honest donors were still suspects at the end. A tracker that is itself starved should not hold a timeout against a peer. That is not mended.
 - `TestALargeTrackerDialsBackOnlyThoseThatHaveMoved` waited in vain for a new verdict. We think that a late verdict overwrote the address that the test had planted, but 288 further runs did not show it again.
+- **`TestShortStorm` found promise 3 broken once.** A chatter that was cut off could not repeat a chat that it had had, for lack of one slice. No reply was wrong. The logs were not kept, so we do not know
+  whether the slice was lost, evicted, or had never become durable. Six long storms on nearly the same code had not shown it. **It is open.** Run the test with `-artifacts` on a starved machine to look for it.
+- `TestBehindNAT/port_mapping`: the seed had not become dialable in time. We have not looked into why.
 
-Neither test was changed. `make test` now tests six packages at a time, where it had tested one for each core.
+None of these tests was changed. `make test` now tests six packages at a time, where it had tested one for each core.
