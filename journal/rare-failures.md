@@ -18,6 +18,16 @@ Reading found more that had yet to fail: trackers that restarted on a port which
 
 **A wrong guess.** We took the unheard witness for a slow one, and had peers ask four more times. All went unanswered. The router's `/proc/net/nf_conntrack` then showed a flow that expected its replies at a private address.
 
+## A full disk that took minutes to report
+
+`TestChatterOnAFullDisk` once waited four minutes for a chat that should have said "no room" after 20 s. Two faults had met.
+
+1. A chat that finds no room tries again, since another chat may soon let go of some. Its 20 s were counted as a hundred tries, each taken to cost nothing.
+2. A chunk of one try could arrive during the next, after its hashes had been dropped for lack of room. That counted against its sender, which was rested for longer each time.
+   Only a stored chunk clears the count, and none could be stored. A rested seed is asked only after 3 s, so each try took that long.
+
+We saw the second in 5 of 1,200 tries on a starved machine, and got tries of 3.3 s by starting the seed at four let-downs. Patience is now counted in time, and a source is not blamed just after this node has run out of room. Each has a test.
+
 ## On a starved machine
 
 At 0203f11 the whole suite ran on a virtual machine whose host was taking 30 to 50% of the processors. Packages took several times as long as usual, and four tests failed that had passed half an hour before.

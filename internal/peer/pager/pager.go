@@ -19,9 +19,10 @@ import (
 
 const (
 	// When other chats hold all the room, an ask is tried this often, for this
-	// long in all.
+	// long in all. It gets a few tries however long each takes, since the machine may have slept.
 	crowdedPause    = 200 * time.Millisecond
 	crowdedPatience = 20 * time.Second
+	crowdedTries    = 4
 	// rereads is how often a slice may prove rotten in one Read before the
 	// disk is given up on.
 	rereads = 3
@@ -105,7 +106,8 @@ func (p *Pager) Acquire(ctx context.Context, indexes []int) (release func(), err
 	case <-ctx.Done():
 		return nil, context.Cause(ctx)
 	}
-	for range crowdedPatience / crowdedPause {
+	for waited := time.Duration(0); waited < crowdedPatience; {
+		began := time.Now()
 		release, err = p.acquire(ctx, indexes)
 		if !errors.Is(err, store.ErrFull) {
 			return release, err
@@ -115,6 +117,7 @@ func (p *Pager) Acquire(ctx context.Context, indexes []int) (release func(), err
 		case <-ctx.Done():
 			return nil, context.Cause(ctx)
 		}
+		waited += min(time.Since(began), crowdedPatience/crowdedTries)
 	}
 	return nil, err
 }

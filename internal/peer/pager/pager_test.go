@@ -9,6 +9,8 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/engine/synth"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
@@ -165,6 +167,29 @@ func TestChatsTakeTurnsOnASmallDisk(t *testing.T) {
 		})
 	}
 	chats.Wait()
+}
+
+// slowAndFull is a swarm whose every slice takes a while to come, and then finds no room.
+type slowAndFull struct{ *swarm }
+
+func (slowAndFull) Fetch(context.Context, wire.Class, ...manifest.Ref) error {
+	time.Sleep(3 * time.Second)
+	return store.ErrFull
+}
+
+func TestAFullDiskIsReportedSoonEvenIfSourcesAreSlow(t *testing.T) {
+	s := newSwarm(t, 9)
+	synctest.Test(t, func(t *testing.T) {
+		p, err := pager.New(pager.Config{Manifest: s.manifest, Store: s.store, Exchange: slowAndFull{s}, Trackers: s})
+		if err != nil {
+			t.Fatal(err)
+		}
+		began := time.Now() // by the bubble's clock
+		_, err = p.Acquire(t.Context(), []int{1})
+		if took := time.Since(began); !errors.Is(err, store.ErrFull) || took > 30*time.Second {
+			t.Errorf("after %v: %v", took, err)
+		}
+	})
 }
 
 func TestACapThatCannotRunTheModelIsRefused(t *testing.T) {

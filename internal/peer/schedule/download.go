@@ -22,7 +22,8 @@ type downloader struct {
 	offset float64
 	luck   uint32
 
-	fed [classes]instant // when a claimed want of each class last got a chunk, or a chat began to wait
+	fed    [classes]instant // when a claimed want of each class last got a chunk, or a chat began to wait
+	noRoom instant          // when a slice last could not be stored
 
 	planned, nextPlan instant
 	webTrial          webTrial

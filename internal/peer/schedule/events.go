@@ -106,6 +106,7 @@ func (s *Scheduler) Opened(ref manifest.Ref, have manifest.ChunkSet) {
 
 // NoRoom reports that a slice cannot be stored. Only those who claimed it are left to want it.
 func (s *Scheduler) NoRoom(ref manifest.Ref) {
+	s.download.noRoom = s.now
 	if w := s.download.wants.byRef[ref]; w != nil {
 		if w.favour == noFavour {
 			s.download.expect(w.model, nil)
@@ -267,7 +268,8 @@ func (s *Scheduler) Arrived(from wire.PeerID, ref manifest.Ref, chunks manifest.
 		case w != nil && kept:
 			n.letDowns = 0
 			n.carried(s.now, w.class, bytes)
-		case w != nil && !w.opened: // without their hashes, they could be anything
+		case w != nil && !w.opened && s.now.since(d.noRoom) > s.StalledS:
+			// Without their hashes they could be anything. But on a full disk, it is this node that has dropped those.
 			d.letDown(n)
 			d.stir(w)
 		}

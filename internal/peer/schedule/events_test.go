@@ -116,6 +116,22 @@ func TestAChatterWithIdleUplinkGoesBeforeThoseWhoWaitOnIt(t *testing.T) {
 	}
 }
 
+func TestChunksWithoutHashesTellAgainstTheirSourceUnlessTheDiskIsFull(t *testing.T) {
+	for _, full := range []bool{false, true} {
+		l, ref := newLone(), manifest.Ref{Index: 1}
+		l.Receive(other, &wire.Have{Whole: []uint32{ref.Index}})
+		if full {
+			l.NoRoom(ref)
+		}
+		l.Want(ref, wire.ClassDemand)
+		l.pass(time.Millisecond)
+		l.Arrived(other, ref, last[*wire.Request](l).Asks[0].Chunks, 0, false)
+		if rested := l.byID[other].letDowns > 0; rested == full {
+			t.Errorf("the disk is full: %v; the source is rested: %v", full, rested)
+		}
+	}
+}
+
 func TestChunksThatAnswerNoAskEndTheConnection(t *testing.T) {
 	wanted, unasked := manifest.Ref{Index: 1}, manifest.Ref{Index: 3}
 	for name, cancelled := range map[string]bool{"of another slice": false, "of a cancelled ask": true} {
