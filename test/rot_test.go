@@ -10,6 +10,7 @@ import (
 
 	"github.com/kestrel-commons/kestrel/internal/node"
 	"github.com/kestrel-commons/kestrel/internal/peer/exchange"
+	"github.com/kestrel-commons/kestrel/internal/store"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
@@ -52,6 +53,32 @@ func TestRottenSliceIsNeverUsed(t *testing.T) {
 	chat.fail("no reachable holder")
 	if got := chat.stdout.String(); got != "" {
 		t.Errorf("it replied %q with no sound weights", got)
+	}
+}
+
+// Promise 3: a chat that has been answered works offline after a restart, whatever the process had in memory.
+func TestAChatMendsWhatWasDamagedUnderARunningChatter(t *testing.T) {
+	t.Parallel()
+	for name, damage := range map[string]func(*testing.T, store.File){
+		"weights": func(t *testing.T, f store.File) { rot(t, f.Path, 0, 1) },
+		"hashes":  func(t *testing.T, f store.File) { rot(t, f.Path, int64(f.Slice.Bytes), int64(f.Slice.Bytes)+1) },
+		"deleted": func(t *testing.T, f store.File) { check(t, os.Remove(f.Path)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := newSwarm(t)
+			chatter := s.volunteer()
+			chatter.beginChat().wantReply(s.want) // which leaves every file finished
+			running := chatter.daemon("serve")
+			chatter.beginChat().wantReply(s.want)
+			for _, f := range chatter.slices(wire.Chatter) {
+				damage(t, f)
+			}
+			chatter.beginChat().wantReply(s.want)
+
+			running.kill()
+			chatter.beginChat("--offline").wantReply(s.want)
+		})
 	}
 }
 

@@ -106,6 +106,20 @@ func (s *Store) retireLocked(h *handle) (idle bool) {
 	return h.users == 0
 }
 
+// forgetHandle makes the next use of a slice open its file again, if that has its final name.
+func (s *Store) forgetHandle(hash manifest.Hash) {
+	var h *handle
+	s.mu.Lock()
+	if e := s.entries[hash]; e != nil && e.renamed {
+		h = e.handle
+	}
+	idle := s.retireLocked(h)
+	s.mu.Unlock()
+	if idle {
+		h.close()
+	}
+}
+
 // close ignores errors: whatever had to be durable was synced.
 func (h *handle) close() {
 	if h.file != nil {

@@ -28,8 +28,10 @@ func (s *Store) ReadChunks(slice manifest.Slice, first, count int, buf []byte) (
 	return data, err
 }
 
-// Read returns a whole, verified slice, in buf if it fits.
+// Read returns a whole, verified slice, in buf if it fits. It opens a finished file afresh,
+// as Verify does, so a slice that it returns could also be read after a restart.
 func (s *Store) Read(slice manifest.Slice, buf []byte) ([]byte, error) {
+	s.forgetHandle(slice.Hash)
 	return s.ReadChunks(slice, 0, slice.Chunks(), buf)
 }
 

@@ -24,7 +24,6 @@ type drive struct {
 	mu         sync.Mutex
 	tamperings int             // how often the checker has changed what it holds
 	rotten     map[string]bool // digests of the files that the checker has spoiled
-	spoiled    map[string]bool // the digests that they had before, for those spoiled since the node last started
 }
 
 // An image is a node's folder at some moment, by path.
@@ -34,7 +33,7 @@ func mountDrive(dir, role string) (*drive, error) {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return nil, err
 	}
-	d := &drive{dir: dir, nodeDir: filepath.Join(dir, role), rotten: map[string]bool{}, spoiled: map[string]bool{}}
+	d := &drive{dir: dir, nodeDir: filepath.Join(dir, role), rotten: map[string]bool{}}
 	return d, syscall.Mount("tmpfs", dir, "tmpfs", 0, "size=16m,mode=700")
 }
 
@@ -98,7 +97,6 @@ func (d *drive) rot(rng *rand.Rand, spare func(path string) bool) error {
 		if len(data) == 0 || filepath.Base(path) == identityFile || spare(path) || rng.IntN(3) > 0 {
 			continue
 		}
-		d.spoiled[digest(data)] = true
 		if at := rng.IntN(len(data)); rng.IntN(5) == 0 {
 			data = data[:at]
 		} else {
@@ -110,22 +108,6 @@ func (d *drive) rot(rng *rand.Rand, spare func(path string) bool) error {
 		}
 	}
 	return nil
-}
-
-// lostToRot reports whether a slice with one of these digests was spoiled under the node, and is still bad or gone.
-func (d *drive) lostToRot(digests []string) bool {
-	found, _ := d.survey()
-	sound := slices.Collect(maps.Values(found))
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	return slices.ContainsFunc(digests, func(digest string) bool { return d.spoiled[digest] && !slices.Contains(sound, digest) })
-}
-
-// forgetSpoiled is for a node that starts. It has nothing in memory, so its first reply must mend what it needs.
-func (d *drive) forgetSpoiled() {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	clear(d.spoiled)
 }
 
 // overwrite changes a file under those who have it open.

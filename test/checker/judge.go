@@ -154,8 +154,6 @@ func (v *verdict) turn(e event, faults []event, slack time.Duration) {
 		if t.Alone {
 			v.counts["turns right, with nobody in reach"]++
 		}
-	case t.Alone && t.Repeat && t.DenseRotted && says(noHolder):
-		v.counts["repeats refused, after a dense slice rotted"]++
 	case t.Alone && t.Repeat:
 		v.breaks(offline, e, "alone, it could not repeat %q: %s", t.Prompt, t.Error)
 	case t.Versions != nil && (says("replaced or withdrawn") || says("unknown model")):

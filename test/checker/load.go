@@ -98,7 +98,6 @@ func (m *machine) repeatAlone(rng *rand.Rand) {
 	m.unplug(func() {
 		m.take(running, m.model.full, m.api.ask)
 		m.stop(syscall.SIGKILL)
-		restarted.DenseRotted = m.lostToRot(m.model.dense)
 		m.start()
 		m.take(restarted, m.model.full, m.api.ask)
 	}, "deaf", "mute")

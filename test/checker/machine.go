@@ -145,7 +145,6 @@ func (m *machine) start(flags ...string) {
 	p := &process{Cmd: m.command(s.life, program, append(m.args, flags...)...), exited: make(chan struct{})}
 	p.Env = append(p.Env, fmt.Sprint("CLOCK_SKEW_S=", int(m.skew.Seconds())))
 	p.Stdout, p.Stderr = m.log, m.log
-	m.forgetSpoiled()
 	m.note("starting, with its clock off by %v", m.skew)
 	if err := m.host.Start(p.Cmd); err != nil {
 		s.abort(err)

@@ -3,7 +3,6 @@
 package main
 
 import (
-	"bytes"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -21,7 +20,6 @@ type model struct {
 	draw              func(*rand.Rand) *turn
 
 	slices []string // their names
-	dense  []string // the digests of those that hold no expert
 }
 
 // chooseModels describes the synthetic model and, if there is one, the model that llama.cpp runs.
@@ -70,28 +68,12 @@ func (s *swarm) learn(m *model) {
 		_, err := importer.run(s.life, "import", "--copy", m.name, m.full.file)
 		return err == nil
 	})
-	weights, err := os.ReadFile(m.full.file)
-	s.must(err)
-	dir := filepath.Join(importer.nodeDir, "slices")
-	for name, digest := range readSlices(dir) {
-		if s.genuine[name] != "" {
-			continue // it is the other model's
-		}
-		s.genuine[name], m.slices = digest, append(m.slices, name)
-		data, err := os.ReadFile(filepath.Join(dir, name))
-		s.must(err)
-		if isDense(weights, data[:min(weightBytes(name), len(data))]) {
-			m.dense = append(m.dense, digest)
+	for name, digest := range readSlices(filepath.Join(importer.nodeDir, "slices")) {
+		if s.genuine[name] == "" { // or it is the other model's
+			s.genuine[name], m.slices = digest, append(m.slices, name)
 		}
 	}
-	if m == s.main && (len(m.slices) != modelBytes/sliceBytes || len(m.dense) != denseBytes/sliceBytes) {
-		s.abort(fmt.Errorf("importing the model gave %d slices, and %d dense ones", len(m.slices), len(m.dense)))
+	if m == s.main && len(m.slices) != modelBytes/sliceBytes {
+		s.abort(fmt.Errorf("importing the model gave %d slices", len(m.slices)))
 	}
-}
-
-// isDense tells the kinds of slice apart by where their bytes lie in the file. An expert has a third from
-// each of three tensors, but at least half of a dense slice is in one piece.
-func isDense(file, slice []byte) bool {
-	half := len(slice) / 2
-	return bytes.Contains(file, slice[:half]) || bytes.Contains(file, slice[half:])
 }

@@ -53,9 +53,6 @@ type turn struct {
 	Alone    bool          `json:"alone,omitempty"`
 	Repeat   bool          `json:"repeat,omitempty"`
 	Patience time.Duration `json:"patience_ns,omitempty"`
-
-	// DenseRotted says that the chatter has restarted without a dense slice, which the checker spoiled while the engine had it in memory.
-	DenseRotted bool `json:"dense_rotted,omitempty"`
 }
 
 // A fault is something done to a node, and undone when the event ends.

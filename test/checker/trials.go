@@ -134,7 +134,7 @@ func (s *swarm) trySolitude() {
 	for i, m := range s.chatters {
 		users.Go(func() {
 			m.unplug(func() {
-				again[i].Patience, again[i].DenseRotted = s.patience, m.lostToRot(m.model.dense)
+				again[i].Patience = s.patience
 				m.take(again[i], m.model.full, m.askByCommand)
 				m.take(&turn{Model: m.model.name, Prompt: "is anybody there", Tokens: 100, Alone: true, Patience: s.patience}, m.model.full, m.askByCommand)
 			}, "deaf", "mute")

@@ -28,15 +28,22 @@ func (t *turn) load(ctx context.Context) (release func(), err error) {
 	if err != nil {
 		return nil, err
 	}
-	if t.model.Load() == nil {
-		m, err := readModel(&denseReader{read: func(i int) ([]byte, error) { return t.read(ctx, i) }, left: dense})
-		if err != nil {
-			release()
-			return nil, err
-		}
-		t.model.Store(m)
+	if err := t.studyDense(ctx, dense); err != nil {
+		release()
+		return nil, err
 	}
 	return release, nil
+}
+
+func (t *turn) studyDense(ctx context.Context, dense []int) error {
+	if t.model.Load() != nil {
+		return t.reread(ctx, dense...)
+	}
+	m, err := readModel(&denseReader{read: func(i int) ([]byte, error) { return t.read(ctx, i) }, left: dense})
+	if err == nil {
+		t.model.Store(m)
+	}
+	return err
 }
 
 func readModel(dense io.Reader) (*model, error) {

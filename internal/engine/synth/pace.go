@@ -33,3 +33,8 @@ func (p *pacer) pay(ctx context.Context) error {
 // stalled keeps the time since began, which went on waiting for weights, from
 // counting as compute.
 func (p *pacer) stalled(began time.Time) { p.owe(time.Since(began)) }
+
+// overlapped is like stalled for work that can be done beside the compute. Only what outlasted the debt counts.
+func (p *pacer) overlapped(began time.Time) {
+	p.owe(min(time.Since(began), max(time.Since(p.due), 0)))
+}

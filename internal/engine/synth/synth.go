@@ -53,7 +53,7 @@ type Engine struct {
 
 	model atomic.Pointer[model] // nil until the dense slices have been read
 	// digests holds, by slice, all that the arithmetic takes from it, or zero
-	// if it has not been read. Slices are acquired whether or not it has.
+	// if it has not been read. Each turn acquires and reads its slices all the same.
 	digests []atomic.Uint64
 }
 
@@ -73,7 +73,7 @@ func (e *Engine) Play(ctx context.Context, req engine.Request, script Script, em
 	if req.MustCall || req.Schema != nil {
 		return engine.Result{}, engine.Refuse("a synthetic model writes only made-up words, so it cannot call a tool or follow a schema")
 	}
-	t := &turn{Engine: e, script: script, pacer: pacer{due: time.Now()}}
+	t := &turn{Engine: e, script: script, pacer: pacer{due: time.Now()}, studied: make([]bool, e.layout.Len())}
 	release, err := t.load(ctx)
 	if err != nil {
 		return engine.Result{}, err

@@ -3,6 +3,7 @@ package synth
 import (
 	"context"
 	"errors"
+	"maps"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -252,6 +253,44 @@ func TestWaitingAndComputingAddUp(t *testing.T) {
 		}
 		if got, want := s.missed[5].Sub(began), 5*wait+2*pass+pass*3/4; got != want {
 			t.Errorf("the last miss was asked for at %v, want %v", got, want)
+		}
+	})
+}
+
+// slowReader takes a while over each read, and counts them.
+type slowReader struct {
+	*File
+	wait  time.Duration
+	reads map[int]int
+}
+
+func (r *slowReader) Read(ctx context.Context, slice int, buf []byte) ([]byte, error) {
+	r.reads[slice]++
+	time.Sleep(r.wait)
+	return r.File.Read(ctx, slice, buf)
+}
+
+func TestEachTurnReadsItsSlicesOnceAndALaterOneBesideItsComputing(t *testing.T) {
+	f := generate(t, smallSpec())
+	synctest.Test(t, func(t *testing.T) {
+		const pass, dense, layers = 400 * time.Millisecond, 3, 4
+		r := &slowReader{File: f}
+		e := New(f, r, Options{TokenTime: pass})
+		script := Script{Trace: func(int, int) []int { return []int{0} }}
+		for _, c := range []struct{ wait, stall time.Duration }{
+			{time.Millisecond, (dense + layers) * time.Millisecond},
+			{time.Millisecond, (dense + 1) * time.Millisecond}, // nothing is computed before the first layer
+			{time.Second, (dense+layers)*time.Second - pass*(layers-1)/layers},
+		} {
+			r.wait, r.reads = c.wait, map[int]int{}
+			began := time.Now()
+			_, err := e.Play(t.Context(), request("hello", 3), script, discard)
+			if stall := time.Since(began) - 4*pass; err != nil || stall != c.stall {
+				t.Errorf("reads of %v cost %v, want %v; error %v", c.wait, stall, c.stall, err)
+			}
+			if counts := slices.Collect(maps.Values(r.reads)); len(counts) != dense+layers || slices.Max(counts) != 1 {
+				t.Errorf("reads by slice: %v", r.reads)
+			}
 		}
 	})
 }

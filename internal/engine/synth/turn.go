@@ -20,6 +20,7 @@ type turn struct {
 	routers []router // by layer
 	passed  int      // tokens that have been through all the layers
 	outcome state    // of their final hidden states
+	studied []bool   // by slice: this turn has read it
 	buf     []byte
 }
 
@@ -118,7 +119,7 @@ func (t *turn) route(layer, position int, tok token) (experts []int) {
 	return t.routers[layer].route(tok)
 }
 
-// study holds slices for as long as it takes to know their digests.
+// study holds slices for as long as it takes to know their digests. It reads each once in a turn.
 func (t *turn) study(ctx context.Context, group []int) error {
 	release, err := t.acquire(ctx, group)
 	if err != nil {
@@ -126,7 +127,14 @@ func (t *turn) study(ctx context.Context, group []int) error {
 	}
 	defer release()
 	for _, slice := range group {
+		if t.studied[slice] {
+			continue
+		}
+		t.studied[slice] = true
 		if t.digests[slice].Load() != 0 {
+			if err := t.reread(ctx, slice); err != nil {
+				return err
+			}
 			continue
 		}
 		data, err := t.read(ctx, slice)
@@ -157,4 +165,17 @@ func (t *turn) read(ctx context.Context, slice int) (data []byte, err error) {
 	defer t.pacer.stalled(time.Now())
 	t.buf, err = t.weights.Read(ctx, slice, t.buf)
 	return t.buf, err
+}
+
+// reread reads slices that the engine already knows. That finds and mends damage on the disk while peers are
+// in reach, so that the same turn works without them after a restart. The computing need not wait for it.
+func (t *turn) reread(ctx context.Context, indexes ...int) (err error) {
+	defer t.pacer.overlapped(time.Now())
+	for _, slice := range indexes {
+		t.buf, err = t.weights.Read(ctx, slice, t.buf)
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
