@@ -77,6 +77,7 @@ commit that it was written for. [The design](../docs/design.md) describes the sy
 - [outside-check-3](outside-check-3.md): Attackers, llama.cpp and stolen keys in the storm; 64 machines; a year of churn; a bare Debian.
 - [last-reading](last-reading.md): What reading found that the faults had not.
 - [newcomer-trial](newcomer-trial.md): Finding code by its file names, and following the guides.
+- [rot-under-a-running-chatter](rot-under-a-running-chatter.md): Why a chat could not be repeated offline, and what it costs that it now can.
 - [rare-failures](rare-failures.md): Tests that fail once in a while.
 
 ## The first scheduler

@@ -34,8 +34,8 @@ At 0203f11 the whole suite ran on a virtual machine whose host was taking 30 to 
 
 - `TestASmallCrowdIsServedAndComesBack`: lookups took up to 18 s, audits' dials timed out, and two honest donors were still suspects at the end. A tracker that is itself starved should not hold a timeout against a peer. That is not mended.
 - `TestALargeTrackerDialsBackOnlyThoseThatHaveMoved` waited in vain for a new verdict. We think that a late verdict overwrote the address that the test had planted, but 288 further runs did not show it again.
-- **`TestShortStorm` found promise 3 broken once.** A chatter that was cut off could not repeat a chat that it had had, for lack of one slice. No reply was wrong. The logs were not kept, so we do not know
-  whether the slice was lost, evicted, or had never become durable. Six long storms on nearly the same code had not shown it. **It is open.** Run the test with `-artifacts` on a starved machine to look for it.
+- **`TestShortStorm` found promise 3 broken once.** A chatter that was cut off could not repeat a chat that it had had, for lack of one slice. No reply was wrong.
+  We reproduced it, and [mended it](rot-under-a-running-chatter.md): the slice had rotted under the running chatter, which had not noticed.
 - `TestBehindNAT/port_mapping`: the seed had not become dialable in time. We have not looked into why.
 
-None of these tests was changed. `make test` now tests six packages at a time, where it had tested one for each core.
+None of these tests was loosened. `make test` now tests six packages at a time, where it had tested one for each core.

@@ -5,7 +5,7 @@ any wrong byte changes, while leaving the CPU to the swarm. None of these choice
 
 **A digest of each slice is kept.** Reading every picked slice on every token would be 2.5 MB of hashing a token in the lab, and 2.5 GB at real size. The engine reads a
 slice once, through the verifying path, and keeps 64 bits that depend on all of it. It still acquires its slices on every pass, so eviction and paging are real.
-The price: it does not notice rot in a slice that it has already read, until it restarts. Its replies stay right.
+At first it never read a slice again, and so did not notice rot until it restarted. [Now each turn reads its slices once](rot-under-a-running-chatter.md).
 
 **Compute time is a debt.** A sleep in each of 60 layers is 600 wake-ups a second for each chatter. The swarm can tell the time only when it is asked for
 something that is missing, and the user only when a token comes, so the engine sleeps only then, until an absolute deadline. Time spent waiting for weights or reading them

@@ -78,7 +78,7 @@ func longPrompt(words int) string {
 }
 
 // The bar: within 5% of the full file. The synthetic engine computes next to nothing, so this is the worst case.
-// A new process must verify each slice that it reads, and a running one has done so already.
+// Each turn verifies the slices that it uses. A new process must also digest them.
 func BenchmarkWarmChat(b *testing.B) {
 	const tokens = 2000
 	s := newSwarm(b)
