@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"net"
 	"net/netip"
 	"time"
 
@@ -13,11 +14,15 @@ import (
 )
 
 const (
-	discoverEvery = 10 * time.Minute // while no router maps ports
-	renewEvery    = 30 * time.Second
+	// A router that has not answered may only have been busy, or restarting. So the
+	// wait before asking again begins short, and doubles while no port is mapped.
+	leastRetryWait = time.Second
+	mostRetryWait  = 10 * time.Minute
 
-	natpmpTimeout   = time.Second
-	mappingLifetime = 4 * renewEvery // so that a mapping lapses soon after we have gone
+	renewEvery = 30 * time.Second
+
+	natpmpTimeout   = 4 * time.Second // in which a request is sent five times
+	mappingLifetime = 4 * renewEvery  // so that a mapping lapses soon after we have gone
 )
 
 // A mapping has the router forward a TCP port to us, or go on doing so, and returns
@@ -28,21 +33,30 @@ type mapping func() (outer uint16, err error)
 // Keep has the router whose outer address is outer forward to port, until ctx ends. It calls
 // changed with each outer port that it is granted, and with port itself if it loses one.
 func Keep(ctx context.Context, outer netip.Addr, port uint16, changed func(uint16), log *slog.Logger) {
-	k := keeper{port, changed}
-	for ; ctx.Err() == nil; sleep(ctx, discoverEvery) {
-		err := k.keep(ctx, func() (uint16, error) { return mapByNATPMP(outer, port) })
+	k := &keeper{port: port, changed: changed}
+	k.persist(ctx, func() {
+		err := k.keep(ctx, func() (uint16, error) { return mapByNATPMP(ctx, outer, port) })
 		log.Debug("no port is mapped by NAT-PMP", "err", err)
 		log.Debug("no port is mapped by UPnP", "err", k.keepByUPnP(ctx))
-	}
+	})
 }
 
 type keeper struct {
-	port    uint16
-	changed func(uint16)
+	port      uint16
+	changed   func(uint16)
+	retryWait time.Duration
+}
+
+// persist calls try again whenever it gives up, until ctx ends.
+func (k *keeper) persist(ctx context.Context, try func()) {
+	for k.retryWait = leastRetryWait; ctx.Err() == nil; k.retryWait = min(2*k.retryWait, mostRetryWait) {
+		try()
+		sleep(ctx, k.retryWait)
+	}
 }
 
 // keep renews a mapping until that fails.
-func (k keeper) keep(ctx context.Context, renew mapping) error {
+func (k *keeper) keep(ctx context.Context, renew mapping) error {
 	var mapped uint16
 	for ; ctx.Err() == nil; sleep(ctx, renewEvery) {
 		outer, err := renew()
@@ -52,6 +66,7 @@ func (k keeper) keep(ctx context.Context, renew mapping) error {
 			}
 			return err
 		}
+		k.retryWait = leastRetryWait
 		if outer != mapped {
 			mapped = outer
 			k.changed(mapped)
@@ -61,7 +76,7 @@ func (k keeper) keep(ctx context.Context, renew mapping) error {
 }
 
 // mapByNATPMP asks the gateway on the way to outer. It may grant another port than ours.
-func mapByNATPMP(outer netip.Addr, port uint16) (uint16, error) {
+func mapByNATPMP(ctx context.Context, outer netip.Addr, port uint16) (uint16, error) {
 	routes, err := netroute.New()
 	if err != nil {
 		return 0, err
@@ -73,6 +88,26 @@ func mapByNATPMP(outer netip.Addr, port uint16) (uint16, error) {
 	if gateway == nil {
 		return 0, errors.New("there is no gateway")
 	}
+
+	// The client takes no context, and a silent router must not hold up the node's exit.
+	type result struct {
+		granted uint16
+		err     error
+	}
+	done := make(chan result, 1)
+	go func() {
+		granted, err := askGateway(gateway, port)
+		done <- result{granted, err}
+	}()
+	select {
+	case r := <-done:
+		return r.granted, r.err
+	case <-ctx.Done():
+		return 0, ctx.Err()
+	}
+}
+
+func askGateway(gateway net.IP, port uint16) (uint16, error) {
 	router, lifetimeS := natpmp.NewClientWithTimeout(gateway, natpmpTimeout), int(mappingLifetime.Seconds())
 	granted, err := router.AddPortMapping("tcp", int(port), int(port), lifetimeS)
 	if err != nil {
@@ -82,7 +117,7 @@ func mapByNATPMP(outer netip.Addr, port uint16) (uint16, error) {
 	return granted.MappedExternalPort, nil
 }
 
-func (k keeper) keepByUPnP(ctx context.Context) error {
+func (k *keeper) keepByUPnP(ctx context.Context) error {
 	router, err := discoverUPnP(ctx)
 	if err != nil {
 		return err
