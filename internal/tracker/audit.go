@@ -34,6 +34,7 @@ const (
 type challenge struct {
 	peer  *index.Peer
 	claim audit.Claim
+	began time.Time
 }
 
 // dueAudits returns the audits to begin now: those whose turn has come, the largest
@@ -43,7 +44,7 @@ func (t *Tracker) dueAudits(now time.Time) (audits []challenge) {
 		if claim, ok := randomClaim(p, thorough); ok {
 			t.auditor.begin(p.ID)
 			t.auditing[p.Network]++
-			audits = append(audits, challenge{p, claim})
+			audits = append(audits, challenge{p, claim, now})
 			return
 		}
 		t.auditor.excuse(p.ID, now)
@@ -100,8 +101,7 @@ func randomClaim(p *index.Peer, thorough bool) (claim audit.Claim, ok bool) {
 // audit carries an audit out, and acts on the result.
 func (t *Tracker) audit(ctx context.Context, a challenge) {
 	err := audit.Examine(ctx, t.cfg.Host, a.claim)
-	excuse, excused := errors.AsType[*audit.ExcusedError](err)
-	if excused {
+	if _, excused := errors.AsType[*audit.ExcusedError](err); excused {
 		select {
 		case <-ctx.Done():
 		case <-time.After(reportLag):
@@ -110,12 +110,20 @@ func (t *Tracker) audit(ctx context.Context, a challenge) {
 
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	t.judge(a, err, time.Now())
+}
+
+// judge acts on an audit that has ended with err.
+func (t *Tracker) judge(a challenge, err error, now time.Time) {
+	excuse, excused := errors.AsType[*audit.ExcusedError](err)
 	verdict := passed
 	switch {
 	case errors.Is(err, audit.ErrDisproved) && t.listsAll(a.claim):
 		verdict = failed
 	case excused && t.withdrew(a.peer, excuse.Ref):
-		verdict = crossed
+		verdict = void
+	case err != nil && !excused && !t.pulse.steadySince(a.began, now):
+		verdict = void
 	case err != nil:
 		verdict = unanswered
 	case len(a.claim.Samples) == auditSamples:
@@ -123,7 +131,7 @@ func (t *Tracker) audit(ctx context.Context, a challenge) {
 	}
 	id := a.peer.ID
 	s := t.sessions[id]
-	t.endAudit(a.peer, verdict, time.Now())
+	t.endAudit(a.peer, verdict, now)
 	if s == nil {
 		t.auditor.noteLeaving(id)
 		return
@@ -135,7 +143,7 @@ func (t *Tracker) audit(ctx context.Context, a challenge) {
 		t.atRest = false
 	}
 	if s.peer == a.peer {
-		t.noteAudit(s, verdict == passed, time.Now())
+		t.noteAudit(s, verdict == passed, now)
 	}
 	if verdict == failed && s.peer.Role == wire.Donor {
 		s.out.push(&wire.Orders{Recheck: true})

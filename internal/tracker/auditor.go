@@ -31,7 +31,7 @@ const (
 	maxWait     = time.Hour
 
 	maxUnanswered = 3 // in a row; as many right answers make up for it
-	maxCrossed    = 8 // in a row; any more count as unanswered
+	maxVoid       = 8 // in a row; any more count as unanswered
 	retryGap      = 5 * time.Second
 
 	maxRecords = 1 << 17 // beyond which absent suspects are forgotten
@@ -42,7 +42,7 @@ type verdict int
 const (
 	passed     verdict = iota
 	unanswered         // also if the peer hung up meanwhile, or hanging up would dodge every audit
-	crossed            // the peer withdrew a slice just as it was asked for it
+	void               // the peer withdrew a slice just as it was asked for it, or the tracker may have missed its answer
 	failed
 )
 
@@ -59,14 +59,14 @@ type record struct {
 	owed       int  // right answers, before it is no longer a suspect
 	failures   int  // wrong answers, ever
 	unanswered int  // audits in a row
-	crossed    int  // audits since the last that it passed
+	void       int  // audits since the last that it passed
 	thorough   int  // audits of auditSamples that it has passed
-	forfeited  bool // it shed suspicion by dropping its claims, so its voucher is void
+	forfeited  bool // it shed suspicion by dropping its claims, so its voucher is no good
 }
 
 // clean reports whether there is nothing against the peer.
 func (r *record) clean() bool {
-	return r.owed == 0 && r.failures == 0 && r.unanswered == 0 && r.crossed == 0 && !r.forfeited
+	return r.owed == 0 && r.failures == 0 && r.unanswered == 0 && r.void == 0 && !r.forfeited
 }
 
 func (a *auditor) suspects(id wire.PeerID) bool {
@@ -163,14 +163,14 @@ func (a *auditor) conclude(id wire.PeerID, donor bool, v verdict, now time.Time)
 	a.running--
 
 	wait := retryGap
-	if v == crossed && r.crossed >= maxCrossed {
+	if v == void && r.void >= maxVoid {
 		v = unanswered
 	}
 	switch v {
-	case crossed:
-		r.crossed++
+	case void:
+		r.void++
 	case passed:
-		r.crossed = 0
+		r.void = 0
 		r.owed, r.unanswered, wait = max(r.owed-1, 0), 0, clearingGap
 		if r.owed == 0 {
 			wait = auditPeriod

@@ -73,8 +73,8 @@ func TestRediallingDoesNotWipeTheRecord(t *testing.T) {
 
 func TestWithdrawingWhatIsAskedForGainsLittleTime(t *testing.T) {
 	a := newAudited()
-	for i := 1; i <= maxCrossed+maxUnanswered; i++ {
-		if suspect := a.next(crossed); suspect != (i == maxCrossed+maxUnanswered) {
+	for i := 1; i <= maxVoid+maxUnanswered; i++ {
+		if suspect := a.next(void); suspect != (i == maxVoid+maxUnanswered) {
 			t.Fatalf("after %d such audits, suspect is %v", i, suspect)
 		}
 	}

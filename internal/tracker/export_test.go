@@ -27,7 +27,7 @@ func (t *Tracker) Step() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for _, a := range audits {
-		t.endAudit(a.peer, unanswered, t.doubted)
+		t.endAudit(a.peer, unanswered, time.Now())
 	}
 }
 
@@ -37,6 +37,18 @@ func (t *Tracker) BeginAudits() (audited []wire.PeerID) {
 		audited = append(audited, a.peer.ID)
 	}
 	return audited
+}
+
+// TimeOutAudits does a tick's work, and returns how many audits that began. They time out when the next tick is due, after gap.
+func (t *Tracker) TimeOutAudits(gap time.Duration) int {
+	audits := t.step()
+	time.Sleep(gap)
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, a := range audits {
+		t.judge(a, context.DeadlineExceeded, time.Now())
+	}
+	return len(audits)
 }
 
 // Measure does the part of a tick that follows the models' shortfalls.

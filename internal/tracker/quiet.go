@@ -15,8 +15,7 @@ const quietAfter = wire.Heartbeat + 3*time.Second
 // doubtQuietDonors stops counting on donors that are late with a heartbeat,
 // unless the fault looks to be the tracker's own.
 func (t *Tracker) doubtQuietDonors(now time.Time) {
-	stalled := now.Sub(t.doubted) > 4*tick // their reports may be waiting to be read
-	t.doubted = now
+	stalled := t.pulse.beat(now, t.state.Ready) // their reports may be waiting to be read
 
 	var quiet []*index.Peer
 	established := 0 // newcomers could be anybody, and must not sway the judgement

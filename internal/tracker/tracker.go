@@ -63,6 +63,7 @@ type Tracker struct {
 	networks   map[netip.Prefix]*allowance
 	state      *wire.State // replaced, never changed
 	catchUp    catchUp
+	pulse      pulse
 	shortfalls map[manifest.ModelID]*shortfall
 	measured   time.Time // when shortfalls was last brought up to date
 	auditor    auditor
@@ -71,7 +72,6 @@ type Tracker struct {
 	usage      usage
 	atRest     bool      // the last plan had nothing left to do, and nothing has changed since
 	rested     int       // ticks since the last plan
-	doubted    time.Time // when it last looked for quiet donors
 	swept      time.Time // when it last forgot idle networks
 	sought     time.Time // when peers were last asked for missing manifests
 }

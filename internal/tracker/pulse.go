@@ -1,0 +1,29 @@
+package tracker
+
+import "time"
+
+// stallAfter is the gap between ticks at which a tracker counts as having been held up.
+const stallAfter = 4 * tick
+
+// A pulse tells whether a peer's silence may be the tracker's own fault. It may be while the tracker
+// is short of CPU, and while it is catching up, when thousands of handshakes come at once.
+type pulse struct {
+	last     time.Time // tick
+	unsteady time.Time // the last tick that was late, or that found it catching up
+}
+
+// beat notes a tick, and reports whether that is late.
+func (p *pulse) beat(now time.Time, caughtUp bool) (stalled bool) {
+	stalled, p.last = p.overdue(now), now
+	if stalled || !caughtUp {
+		p.unsteady = now
+	}
+	return stalled
+}
+
+// steadySince reports whether the tracker has been fit to hear an answer all the time from then until now.
+func (p *pulse) steadySince(then, now time.Time) bool {
+	return p.unsteady.Before(then) && !p.overdue(now)
+}
+
+func (p *pulse) overdue(now time.Time) bool { return now.Sub(p.last) > stallAfter }
