@@ -9,6 +9,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/engine/synth"
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
@@ -83,7 +84,18 @@ func beTracker(ctx context.Context, o options) error {
 		return err
 	}
 	defer host.Close()
-	return tracker.New(tracker.Config{
+	t := tracker.New(tracker.Config{
 		Host: host, Key: key, Metadata: meta, PeersPerNetwork: o.crowding * tracker.DefaultPeersPerNetwork, Log: slog.Default(),
-	}).Run(ctx)
+	})
+	go logCatchUp(ctx, t)
+	return t.Run(ctx)
+}
+
+// logCatchUp logs what a tracker knows and has ordered, until it has caught up. Later the counting would delay lookups.
+func logCatchUp(ctx context.Context, t *tracker.Tracker) {
+	for ready := false; !ready && ctx.Err() == nil; time.Sleep(2 * time.Second) {
+		status := t.Status()
+		ready = status.Ready
+		slog.Info("status", "ready", ready, "donors", status.Donors+status.Newcomers, "suspects", status.Suspects, "orders", status.Orders)
+	}
 }
