@@ -45,6 +45,9 @@ func (h *Host) noteVerdict(s *session, v *wire.Verdict) {
 	h.mu.Lock()
 	repeated := s.verdict != nil && s.verdict.Dialable == v.Dialable && s.verdict.Addr == v.Addr
 	s.verdict, s.tested = v, v.Addr
+	if !v.Dialable && s.overTCP { // the kind of NAT can be told only over UDP, so the next rendezvous needs a verdict of its own
+		s.tested = netip.AddrPort{}
+	}
 	sightings := h.sightings()
 	h.mu.Unlock()
 

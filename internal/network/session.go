@@ -59,7 +59,7 @@ type session struct {
 	consulting bool           // a goroutine is asking mirrors
 	overTCP    bool           // the last rendezvous was, so silence over UDP is to be expected
 	queueing   bool           // the tracker's last word was that it has no room
-	tested     netip.AddrPort // the address in its last verdict, which outlasts the rendezvous
+	tested     netip.AddrPort // the address in its last verdict, if that outlasts the rendezvous
 
 	// These are zero while there is no rendezvous.
 	channel *channel
