@@ -17,7 +17,9 @@ func (c *Client) FirstReport(begun, made []manifest.ModelID) *wire.Report {
 // PretendTracker returns a function that plays a tracker to a Client that is not running. It has the
 // Client read a State for each list of models, and returns all that the Client would then send.
 func (c *Client) PretendTracker() func(states ...[]manifest.ModelID) []wire.Message {
-	s := newSession(c, new(link), nil)
+	l := new(link)
+	s := newSession(c, l, nil)
+	l.session, c.links = s, []*link{l}
 	return func(states ...[]manifest.ModelID) []wire.Message {
 		for _, models := range states {
 			s.handle(&wire.State{Models: models}, time.Now())

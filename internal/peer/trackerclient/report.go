@@ -127,13 +127,13 @@ func (s *session) report(indexed []manifest.ModelID, beat bool, now time.Time) *
 	s.news = news{used: len(c.used)}
 	report := &wire.Report{Traffic: pending.traffic, Ping: beat && now.Sub(s.heard) > wire.Heartbeat/2}
 	report.Standing, report.Following = c.standing, c.role == wire.Donor && c.leader == s
-	load, space, current := c.load, c.space, slices.Equal(known, s.state.Models)
+	load, space, listed := c.load, c.space, s.state.Models
 	c.mu.Unlock()
 
 	// A donor that has yet to get a manifest cannot say what it has of that
 	// model, and must not be handed slices that it may have already.
-	report.Following = report.Following && current
-	report.News = c.tell(known, fresh, pending, used)
+	report.Following = report.Following && slices.Equal(known, listed)
+	report.News = c.tell(known, listed, fresh, pending, used)
 	if space != nil {
 		usedBytes, capBytes := space()
 		report.DiskBytes, report.FreeBytes = capBytes, max(capBytes-usedBytes, 0)
@@ -150,11 +150,12 @@ func (s *session) report(indexed []manifest.ModelID, beat bool, now time.Time) *
 }
 
 // tell turns what is pending, and all that is held of the fresh models, into wire.News.
-// It leaves out the models that are not known to both ends.
-func (c *Client) tell(known []manifest.ModelID, fresh []*manifest.Manifest, pending news, used []manifest.Ref) []wire.News {
+// It leaves out the models that are not known to both ends. But a failure is told of any model that the
+// tracker has listed: an order may come before the manifest, and the tracker would go on waiting for it.
+func (c *Client) tell(known, listed []manifest.ModelID, fresh []*manifest.Manifest, pending news, used []manifest.Ref) []wire.News {
 	var all []wire.News
-	note := func(ref manifest.Ref, field func(*wire.News) *[]uint32) {
-		if !slices.Contains(known, ref.Model) {
+	note := func(ref manifest.Ref, models []manifest.ModelID, field func(*wire.News) *[]uint32) {
+		if !slices.Contains(models, ref.Model) {
 			return
 		}
 		i := slices.IndexFunc(all, func(n wire.News) bool { return n.Model == ref.Model })
@@ -169,25 +170,25 @@ func (c *Client) tell(known []manifest.ModelID, fresh []*manifest.Manifest, pend
 	for _, m := range fresh {
 		for i := range m.Len() {
 			if c.holdings.Durable(m.Slice(i).Hash) {
-				note(m.Ref(i), held)
+				note(m.Ref(i), known, held)
 			}
 		}
 	}
 	for ref := range pending.touched {
 		if slice, ok := c.metadata.Slice(ref); ok && c.holdings.Durable(slice.Hash) {
-			note(ref, held)
+			note(ref, known, held)
 		} else {
-			note(ref, func(n *wire.News) *[]uint32 { return &n.Dropped })
+			note(ref, known, func(n *wire.News) *[]uint32 { return &n.Dropped })
 		}
 	}
 	for ref := range pending.taken {
-		note(ref, func(n *wire.News) *[]uint32 { return &n.Taken })
+		note(ref, known, func(n *wire.News) *[]uint32 { return &n.Taken })
 	}
 	for ref := range pending.failed {
-		note(ref, func(n *wire.News) *[]uint32 { return &n.Failed })
+		note(ref, listed, func(n *wire.News) *[]uint32 { return &n.Failed })
 	}
 	for _, ref := range used {
-		note(ref, func(n *wire.News) *[]uint32 { return &n.Used })
+		note(ref, known, func(n *wire.News) *[]uint32 { return &n.Used })
 	}
 	for _, n := range all {
 		for _, list := range [...][]uint32{n.Taken, n.Held, n.Dropped, n.Failed, n.Used} {

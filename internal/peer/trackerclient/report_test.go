@@ -1,6 +1,7 @@
 package trackerclient_test
 
 import (
+	"reflect"
 	"testing"
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
@@ -68,5 +69,27 @@ func TestAModelThatComesBackIsListedAgain(t *testing.T) {
 		if held != step.held {
 			t.Errorf("when %s, %d slices are listed; want %d", step.name, held, step.held)
 		}
+	}
+}
+
+// The tracker would wait ten minutes for an order that it has heard no more of, and give that donor no other for the slice.
+func TestAnOrderThatCameBeforeItsManifestIsReportedAsFailed(t *testing.T) {
+	t.Parallel()
+	donor := trackertest.New(t, 1).Donors(1, 50)[0]
+	client := trackerclient.New(trackerclient.Config{Host: donor.Host, Metadata: donor.Metadata, Holdings: donor.Store})
+	say := client.PretendTracker()
+	const listed, unlisted manifest.ModelID = 1, 2
+	say([]manifest.ModelID{listed})
+
+	client.Done(manifest.Ref{Model: listed, Index: 7}, false)
+	client.Done(manifest.Ref{Model: unlisted, Index: 8}, false)
+	var news []wire.News
+	for _, message := range say() {
+		if report, ok := message.(*wire.Report); ok {
+			news = append(news, report.News...)
+		}
+	}
+	if want := []wire.News{{Model: listed, Failed: []uint32{7}}}; !reflect.DeepEqual(news, want) {
+		t.Errorf("it reports %+v, want %+v", news, want)
 	}
 }
