@@ -8,10 +8,10 @@ six trackers collapsed at 120,000. That page blamed the work done under the inde
 | bar | outcome |
 |---|---|
 | One tracker on 4 cores and 2 GB holds 50,000 peers, with a p99 under 50 ms | **Met** in two runs of three on a shared machine: 25 and 41 ms, in 1.5 and 1.7 GB. |
-| Six hold 150,000 at that p99 | **Narrowly missed:** 54 ms. |
-| Killing one fails no lookup | **Met:** none of 2.2 million. |
+| Six hold 150,000 at that p99 | **Missed:** 54 ms in one run. In [a later one](#the-remedy-did-not-hold-on-separate-machines), with a faster crowd, one tracker collapsed. |
+| Killing one fails no lookup | **Met** in the first run: none of 2.2 million. **Not shown** in the later one, where lookups were failing before the kill. |
 | p99 is back within 30 s | **Missed:** 207 ms, from 30 to 60 s after the kill. |
-| A wiped tracker has caught up within a minute, and orders nothing before then | **Met on one machine:** 36 to 54 s, with every donor. **On virtual machines it did not come back.** We mended what we found, but have not run that again. |
+| A wiped tracker has caught up within a minute, and orders nothing before then | **Met on one machine:** 36 to 54 s, with every donor. **Missed on virtual machines,** before and after our remedy: it did not come back. It ordered nothing. |
 
 **On one machine,** with the real program pinned to 4 cores and the crowd to 10 (`load run -restart`, which is `make load-test` and then a restart). Builds, tests and simulations ran
 beside it, some on the same cores. In the calmest stretches, p99 over 5 s was 12 to 17 ms. No full-size run on one machine has the last two changes, 4d211e4 and ff38f76.
@@ -103,6 +103,43 @@ now take the invitations, as forged handshakes could already take the admissions
 | 0d7ef7b | not at all | 38,500 | after 69 s, with every donor |
 
 The crowd had a fault of its own. Each new session asked about all 100,000 slices, with a lock and a map for each, which took 4 ms a peer: more than the tracker spent on it.
+
+## The remedy did not hold on separate machines
+
+We ran the six trackers again, once, at 8825197 with the mends to audits and verdicts in [rare failures](rare-failures.md#on-a-starved-machine). Each was pinned to 4 of its machine's 5 cores.
+The crowd had 72 machines of 2 cores, which is a quarter less than before. To save machine time it joined in 75 s, where it had taken 110, and so this run is the harsher one.
+
+```
+load tracker -dir DIR -nth N -crowding 1000                               # the first is killed at 115 s, and started again at 155 s
+load crowd -dir DIR -peers 150000 -first N -count 2083 -ip IP -join 75s   # for 220 s
+```
+
+**The first tracker collapsed before it was killed.** It had 12,000 of the 18,750 donors after 70 s, began to drop datagrams, and was down to 2,300 when we killed it. The other five took in everybody,
+in at most 1.7 GB. So the run has no calm stretch, and the kill was of a tracker that was of little use already. One of the crowd's machines could not keep up either, with a median lookup of 6 s.
+
+| 16,200 lookups a second | p50 | p99 | failed | p99 without that machine | failed without it |
+|---|---|---|---|---|---|
+| the 25 s before the kill | 9 ms | 4,908 ms | 2,108 | 748 ms | 233 |
+| the 30 s after it | 9 ms | 3,647 ms | 2,619 | 307 ms | 0 |
+| the next 10 s | 9 ms | 1,047 ms | 675 | 534 ms | 0 |
+| the 65 s after the restart | 10 ms | 3,369 ms | 3,131 | 465 ms | 9 |
+
+**The restarted tracker had 700 donors after 6 s, and no more after 64 s.** It ordered nothing, and suspected nobody. It used 2.4 of its 4 cores and dropped about 5,000 datagrams a second.
+
+The tunnel that carried that machine's traffic was at one whole core throughout, as it had been in the earlier collapses, against 0.6 on the healthy trackers. We cannot tell how much of this a real
+network card would show. But it points to a flood of packets, so we counted what peers send to a tracker that answers nothing. These are 1,000 peers, in the minute that began 40 s after a firewall cut it off:
+
+| packets in a minute | from each peer | a second from 62,500, one tracker's share |
+|---|---|---|
+| questions about room | 11 | 12,000 |
+| QUIC handshakes and their repeats | 22 | 23,000 |
+| TCP SYNs and their repeats | 33 | 35,000 |
+
+So asking first protects a tracker only while its answers get through. Once they do not, the reports' stream goes back to dialling TCP, and every fifth try at a rendezvous is a handshake. That is
+more packets than a healthy tracker gets (40,000 a second), and so, we think, it stays silent. **This is not mended.** The next thing to try is that the reports wait for the rendezvous after silence too, and
+that a peer whose UDP works to another tracker never dials a silent one. Both change how every small swarm finds a restarted tracker, and we had no machines left to try them on.
+
+`make load-test` was not run again.
 
 ## Also
 
