@@ -29,6 +29,7 @@ Two more of the five lost a dense slice in the same way, which the checker [had 
 | **Each turn reads once all that it uses, from files opened afresh** | A reply then shows that the disk has what it needs. |
 
 The checker's excuse is gone: now any repeat that fails breaks promise 3. A short storm that fails prints the logs of the nodes that it blames, and keeps its record.
+Afterwards we ran 22 short storms with the race detector and one or two cores each, eight of them on seed 1. None broke a promise, in 10,396 turns.
 
 **The price** is that a later turn verifies its slices again. In `BenchmarkWarmChat`, a running process now takes 1.5 s over a chat that uses 2 GB of weights, on a shared machine, where it had taken 12 ms.
 The full file takes 0.5 s, since it is read again too. Reading may overlap the time that the engine pretends to compute, and whatever outlasts that counts as a stall. In one run each of `mishaps`,
