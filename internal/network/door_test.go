@@ -157,16 +157,36 @@ func TestAPeerQueuesForAFullTrackerWithoutAHandshake(t *testing.T) {
 	}
 }
 
-func TestALargeTrackerDialsBackOnlyThoseThatHaveMoved(t *testing.T) {
-	w := newWorld(t)
-	tracker := w.tracker(Config{})
-	peer := w.peers(dialable)[0]
+// enlarge has a tracker think that it has thousands of peers.
+func enlarge(tracker *Host) {
 	b := tracker.broker
 	b.mu.Lock()
+	defer b.mu.Unlock()
 	for i := range manyConns {
 		b.members[wire.PeerID{byte(i), byte(i >> 8)}] = new(member)
 	}
-	b.mu.Unlock()
+}
+
+func TestALargeTrackerJudgesAPeerAgainOnceItHasUDP(t *testing.T) {
+	w := newWorld(t)
+	w.noUDP = true
+	enlarge(w.tracker(Config{}))
+	h := w.start(cone, Config{})
+	awaitReach(t, h, symmetric)
+	w.mu.Lock()
+	w.noUDP = false
+	w.mu.Unlock()
+	awaitReach(t, h, cone)
+}
+
+func TestALargeTrackerDialsBackOnlyThoseThatHaveMoved(t *testing.T) {
+	w := newWorld(t)
+	tracker := w.tracker(Config{})
+	w.mu.Lock()
+	w.noTCPTo = tracker.id // or a slow handshake would make two rendezvous of one, the first over TCP
+	w.mu.Unlock()
+	peer := w.peers(dialable)[0]
+	enlarge(tracker)
 	rejoin := func(tested netip.AddrPort) (dialBacks int) {
 		w.mu.Lock()
 		before := w.dialled[peer.id]

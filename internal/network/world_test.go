@@ -25,6 +25,7 @@ type world struct {
 	nats     map[wire.PeerID]wire.Reach
 	noPunch  bool
 	noUDP    bool
+	noTCPTo  wire.PeerID
 	attempts map[Path]int
 	dialled  map[wire.PeerID]int
 }
@@ -168,6 +169,9 @@ func (n pretendNAT) Connect(ctx context.Context, a Attempt) error {
 	allowed := theirs == wire.ReachDialable || a.Path == Relayed ||
 		(a.Path == Punched && mine == wire.ReachCone && theirs == wire.ReachCone && !n.noPunch)
 	if overUDP := a.RoundTrips == 1 && a.Path != Relayed; overUDP && n.noUDP {
+		allowed = false
+	}
+	if overTCP := a.RoundTrips == 2; overTCP && a.Remote == n.noTCPTo {
 		allowed = false
 	}
 	n.mu.Unlock()
