@@ -4,7 +4,6 @@ package main
 
 import (
 	"bytes"
-	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
@@ -12,24 +11,18 @@ import (
 	"time"
 )
 
-// TestMain lets the test's own program be started as a crowd.
-func TestMain(m *testing.M) {
-	if len(os.Args) > 1 && os.Args[1] == "crowd" {
-		main()
-		return
-	}
-	os.Exit(m.Run())
-}
-
 // The run fails if a lookup finds no holder, a peer is dropped or suspected, or the restarted tracker orders too soon.
 func TestASmallCrowdIsServedAndComesBack(t *testing.T) {
-	program := filepath.Join(t.TempDir(), "kestrel")
-	if out, err := exec.Command("go", "build", "-o", program, "../../cmd/kestrel").CombinedOutput(); err != nil {
+	// The crowd is built without the race detector, under which 200 peers in one process are too slow
+	// to answer on a busy machine, and the tracker is then right to drop them.
+	bin := t.TempDir()
+	if out, err := exec.Command("go", "build", "-o", bin, "../../cmd/kestrel", ".").CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, out)
 	}
 	var out bytes.Buffer
 	err := run(t.Context(), options{
-		program: program, peers: 200, slices: 1000, joinWithin: time.Second / 4, busy: 10, measure: 2 * time.Second, restart: true,
+		program: filepath.Join(bin, "kestrel"), self: filepath.Join(bin, "load"),
+		peers: 200, slices: 1000, joinWithin: time.Second / 4, busy: 10, measure: 2 * time.Second, restart: true,
 	}, &out)
 	if err != nil || !regexp.MustCompile(`\np99 lookup: [0-9.]+ ms; memory: [1-9][0-9]* MB\n$`).Match(out.Bytes()) {
 		t.Fatalf("error %v, after:\n%s", err, &out)

@@ -24,6 +24,7 @@ type options struct {
 
 	// For run.
 	program string
+	self    string // this program, which is also the crowd
 	measure time.Duration
 	restart bool
 
@@ -68,6 +69,11 @@ func execute(ctx context.Context, args []string) error {
 
 	switch args[0] {
 	case "run":
+		self, err := os.Executable()
+		if err != nil {
+			return err
+		}
+		o.self = self
 		return run(ctx, o, os.Stdout)
 	case "prepare":
 		return prepare(ctx, o.dir, o.slices, flags.Args())

@@ -125,11 +125,7 @@ func (t *trial) startTracker(ctx context.Context) error {
 
 // runCrowd runs this program as a crowd, and says why that has ended.
 func (t *trial) runCrowd(ctx context.Context, first int) error {
-	self, err := os.Executable()
-	if err != nil {
-		return err
-	}
-	cmd := command(ctx, crowdCores, self, "crowd", "-dir", t.dir, "-join", t.joinWithin.String(), fmt.Sprint("-busy=", t.busy),
+	cmd := command(ctx, crowdCores, t.self, "crowd", "-dir", t.dir, "-join", t.joinWithin.String(), fmt.Sprint("-busy=", t.busy),
 		fmt.Sprint("-peers=", t.peers), fmt.Sprint("-first=", first), fmt.Sprint("-count=", min(peersPerProcess, t.peers-first)))
 	lines, err := cmd.StdoutPipe()
 	if err != nil {
