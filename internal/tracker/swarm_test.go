@@ -181,9 +181,9 @@ func TestWipedTrackerCatchesUpBeforeItActs(t *testing.T) {
 	donors[0].Stop() // it is slow to come back, and its slices look short meanwhile
 	spare := s.Donors(1, 50)
 	tracker.Start()
-	s.Await("the others are back", func() bool {
+	s.Await("the others are back, and the spare is on probation", func() bool {
 		status := tracker.Tracker.Status()
-		return status.Donors == 5 && len(status.Models) == 1 && status.Models[0].LeastCopies == 2
+		return status.Donors == 4 && status.Newcomers == 1 && len(status.Models) == 1 && status.Models[0].LeastCopies == 2
 	})
 	s.Await("it has caught up", func() bool {
 		fetched, status := stored(spare), tracker.Tracker.Status()
