@@ -32,10 +32,24 @@ We saw the second in 5 of 1,200 tries on a starved machine, and got tries of 3.3
 
 At 0203f11 the whole suite ran on a virtual machine whose host was taking 30 to 50% of the processors. Packages took several times as long as usual, and four tests failed that had passed half an hour before.
 
-- `TestASmallCrowdIsServedAndComesBack`: lookups took up to 18 s, audits' dials timed out, and two honest donors were still suspects at the end. A tracker that is itself starved should not hold a timeout against a peer. That is not mended.
-- `TestALargeTrackerDialsBackOnlyThoseThatHaveMoved` waited in vain for a new verdict. We think that a late verdict overwrote the address that the test had planted, but 288 further runs did not show it again.
 - **`TestShortStorm` found promise 3 broken once.** A chatter that was cut off could not repeat a chat that it had had, for lack of one slice. No reply was wrong.
   We reproduced it, and [mended it](rot-under-a-running-chatter.md): the slice had rotted under the running chatter, which had not noticed.
-- `TestBehindNAT/port_mapping`: the seed had not become dialable in time. We have not looked into why.
+
+Busy loops beside the tests reproduced only one of the others. What worked was to stop each of a test's processes at random, for up to 2 to 5 s at a time, as a host does when it takes a processor away.
+
+| what failed | how often, starved | cause | what changed |
+|---|---|---|---|
+| `TestBehindNAT/port_mapping` | 1 run of 4 | The router took over a second to answer, and the seed then did not ask again for 10 minutes. One lost renewal did the same. | It waits 4 s for an answer, and asks again after 1 s, 2 s, 4 s and so on. |
+| `TestALargeTrackerDialsBackOnlyThoseThatHaveMoved` | 6 of 35 | A slow handshake put the rendezvous on TCP, where it got its verdict. It then moved to UDP, where a large tracker gives no second one. | The test keeps its rendezvous off TCP. |
+| the same, in the product | | A peer behind a cone NAT that took that path stayed "symmetric" for up to 10 minutes. | It asks for a new verdict. A new test covers that path. |
+| `TestReturningDonorCountsOnlyWhatItHasChecked` | 3 of 44 | An order for a new model reached a donor before the manifest. The donor declined it, but its reports left out models that it did not know. The tracker waited 10 minutes, with the slice a copy short. | A failure is reported for any model that the tracker lists. |
+| `TestASmallCrowdIsServedAndComesBack` | 5 of 6, on half a core | The crowd was the test's own program, 200 peers under the race detector. It needed 1.5 cores to join, and on less it really was silent: on half a core it finished no lookup in the 2 s that are measured, and on a quarter its donors missed their audits. | The crowd is the built program. None of 8 runs failed, on a half and a quarter of a core. |
+| `TestWipedTrackerCatchesUpBeforeItActs` | once, in the whole suite | It waited for five established donors and a slice with two copies. The fifth is established only by an order, so that holds for a moment, and only *after* the tracker has caught up. | It waits for four and a newcomer, which holds all through the catching up. It still fails if the tracker orders too soon. |
+
+**A tracker that is behind no longer blames the silent.** Restarted trackers on virtual machines had suspected honest donors too. An audit that goes unanswered while the tracker is catching up, or while
+a tick is a second late, is now repeated. That shares the limit of eight with audits that cross an eviction, so a liar cannot hide behind it for long. We chose not to excuse silence whenever
+many donors are silent, because a few established liars in a small swarm could then cover for each other.
+
+**Wrong guesses.** We blamed the small crowd's failure on the tracker alone, but with only that mend the test still failed two runs of three. And no late verdict overwrote the address that the large tracker's test had planted.
 
 None of these tests was loosened. `make test` now tests six packages at a time, where it had tested one for each core.
