@@ -86,7 +86,7 @@ func (h *helper) uplink() float64 { return cmp.Or(h.link.estimate(), h.ordinary(
 // urgencyS returns what the node claims of its sources when its own chat is so late. A chunk that an idle uplink
 // will pass on several times is worth more to the crowd than the same chunk sent to the latest of its chats.
 func (h *helper) urgencyS(ownS float64) float64 {
-	if !h.active() {
+	if !h.active() || h.F > 0 {
 		return ownS
 	}
 	idle := h.uplink() - h.link.recent.rate(h.now)
@@ -122,10 +122,14 @@ func (h *helper) help() {
 	room := func() bool {
 		return openBytes < h.uplink()*h.WishS && h.debt/spreadCost+openBytes < h.uplink()*h.StakeS
 	}
-	if !room() || h.link.load() > h.BusyLoad {
+	busy := h.link.load() > h.BusyLoad
+	if !room() || (busy && h.R == 0) {
 		return
 	}
 	for _, ref := range h.worthFetching(wished) {
+		if busy && h.votes[ref].needed == 0 {
+			return
+		}
 		m, slice := h.modelOf(ref), h.Facts.Slice(ref)
 		transit := !m.wanted.has(ref.Index) && !h.Facts.Fits(int64(openBytes)+int64(slice.Bytes))
 		if !room() || (transit && !h.makeTransitRoom(slice.Chunks())) {
@@ -237,9 +241,12 @@ func (h *helper) suits(ref manifest.Ref, v votes) bool {
 
 // served reports whether a slice in memory has done its work.
 func (h *helper) served(w *want) bool {
-	patienceS := transitS
+	patienceS := cmp.Or(h.U, transitS)
 	if _, wished := h.votes[w.ref]; wished {
-		patienceS = wishedTransitS
+		patienceS = cmp.Or(h.T, wishedTransitS)
+	}
+	if h.S > 0 && w.relayed() && w.all.Minus(w.spare).Minus(w.passed).Empty() {
+		patienceS = h.S
 	}
 	return w.missing().Minus(w.spare).Empty() && h.now.since(w.lastUsed()) > patienceS
 }
@@ -258,8 +265,9 @@ func (h *helper) makeTransitRoom(chunks int) bool {
 				oldest = w
 			}
 		}
-		if held <= maxTransitChunks || oldest == nil {
-			return held <= maxTransitChunks
+		most := int(cmp.Or(h.Q, maxTransitChunks))
+		if held <= most || oldest == nil {
+			return held <= most
 		}
 		h.download.drop(oldest)
 	}

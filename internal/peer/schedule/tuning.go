@@ -82,6 +82,8 @@ type Tuning struct {
 	StakeS float64
 	// BusyLoad is the load above which an uplink is not idle.
 	BusyLoad float64
+
+	A, B, C, D, E, F, G, H, I, J, K, L, M, N, O, P, Q, R, S, T, U, V float64
 }
 
 // DefaultTuning returns the numbers that the product runs with.

@@ -25,7 +25,8 @@ type Policy struct {
 
 	// Unpaced makes all copies as fast as donors can take them, which suits a
 	// swarm that is being filled before anyone chats.
-	Unpaced bool
+	Unpaced        bool
+	Extras, Rescue int
 }
 
 // DefaultPolicy returns the policy that trackers follow.
@@ -188,6 +189,9 @@ func (r *round) place(s *index.Slice, level int) outcome {
 		task.Class = wire.ClassRepair
 	}
 
+	if level < r.Policy.Rescue && !task.FromSeed {
+		task.Class = wire.ClassRepair
+	}
 	taker, full := r.choose(s, task.Class, level)
 	if taker == nil && !full {
 		r.backlog = r.backlog || task.Class == wire.ClassRepair
