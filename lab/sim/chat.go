@@ -1,8 +1,6 @@
 package sim
 
 import (
-	"fmt"
-	"os"
 	"slices"
 	"time"
 
@@ -134,10 +132,6 @@ func (n *node) endTurn(ok bool) {
 	planned := n.Chat.Turns[c.turn.Turn]
 	if ok {
 		c.turn.Failed, c.turn.StallS = false, n.w.nowS()-c.turn.BeganS-planned.ComputeS(c.model.spec)
-	}
-	if n.w.dbg != nil && os.Getenv("KT") != "" {
-		st := n.sched.Stats()
-		fmt.Printf("turn %s/%d %s %s began %.0f floor %.0f excess %.0f urg %.0f down %.0f up %.0f nb %d\n", n.Name(), c.turn.Turn, n.Link, n.NAT, c.turn.BeganS, c.turn.FloorS, c.turn.ExcessS(), n.sched.Urgency(), float64(st.DownCapacityBytesPerS)*8e-6, float64(st.UpCapacityBytesPerS)*8e-6, st.Neighbours)
 	}
 	*c = chat{model: c.model, poller: c.poller}
 	n.turnEnded()

@@ -19,7 +19,7 @@ type scheduler struct {
 
 func (n *node) startScheduler() {
 	n.opened = map[manifest.Ref]bool{}
-	n.sched = schedule.New(schedule.Config{Effects: effects{n}, Facts: facts{n}, Rand: n.rng, TrueDown: n.down.nominalBytesPerS, TrueUp: n.up.nominalBytesPerS, Tuning: n.w.Settings.Schedule}, n.w.clock())
+	n.sched = schedule.New(schedule.Config{Effects: effects{n}, Facts: facts{n}, Rand: n.rng, Tuning: n.w.Settings.Schedule}, n.w.clock())
 }
 
 func (n *node) setTime()                                  { n.sched.At(n.w.clock()) }
@@ -53,9 +53,6 @@ func (n *node) receive(s *socket, payload any) {
 	from := s.far.owner.self.ID
 	switch m := payload.(type) {
 	case *frame:
-		if n.w.dbg != nil {
-			n.w.debugFrame(s.far, m)
-		}
 		n.w.countWeights(s.far, m.ref, m.chunks, m.bytes)
 		if n.spoilt(s, m.chunks.Len()) {
 			n.sched.Cheated(from)

@@ -67,7 +67,6 @@ type world struct {
 	repairs  []*repair
 	result   Result
 	scratch  []byte
-	dbg      *debug
 }
 
 // Run plays a plan whose turns have these needs, indexed by node and then by turn.
@@ -98,10 +97,6 @@ func Run(p *plan.Plan, needs [][]plan.Need, opts Options) (Result, error) {
 		w.links.calibrated = &calibrated{rng: w.rand("sim links"), hosts: w.hosts}
 	}
 	w.settle()
-	if debugging {
-		w.debugStart()
-		defer w.debugEnd()
-	}
 	w.play()
 	return w.conclude(), nil
 }

@@ -14,7 +14,6 @@ type ask struct {
 	class  wire.Class
 	chunks manifest.ChunkSet
 	at     instant
-	weight float64
 }
 
 // ask asks a source for chunks that nobody has been asked for.
@@ -23,7 +22,7 @@ func (d *downloader) ask(n *neighbour, w *want, chunks manifest.ChunkSet) {
 		n.paceBytes, n.paceS = d.rate(n)*priorS, priorS
 		n.owing = d.now.plus(n.rttS)
 	}
-	a := ask{w, w.class, chunks, d.now, d.weight(n, n.pending+w.bytes(chunks))}
+	a := ask{w, w.class, chunks, d.now}
 	n.asks = append(n.asks, a)
 	n.sortAsks()
 	n.pending += w.bytes(chunks)
@@ -34,14 +33,6 @@ func (d *downloader) ask(n *neighbour, w *want, chunks manifest.ChunkSet) {
 		Ref: w.ref, Chunks: chunks, Class: w.class, Hashes: !w.opened, ElsewhereBytesPerS: int64(d.elsewhere(n, w)),
 	})
 	d.touch(n)
-}
-
-func (d *downloader) weight(n *neighbour, pending float64) float64 {
-	if d.G == 0 || pending == 0 {
-		return 1
-	}
-	l := &d.link
-	return min(1, d.G*d.rate(n)*(l.rttS+l.DownlinkAheadS+l.heldS)/pending)
 }
 
 func (n *neighbour) sortAsks() {

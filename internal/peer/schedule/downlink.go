@@ -60,7 +60,7 @@ func (l *downlink) full() bool {
 // room returns how many more bytes may be asked for in a class. Less urgent asks do not count, so that they give
 // way. During a turn, the least urgent get only what will have come before the answer to a new ask could begin to.
 func (l *downlink) room(class wire.Class) float64 {
-	room := l.capacity()*((1+l.P)*l.rttS+l.DownlinkAheadS+l.heldS) + 2*l.chunkBytes
+	room := l.capacity()*(2*l.rttS+l.DownlinkAheadS+l.heldS) + 2*l.chunkBytes // the second trip is for a lost packet
 	if class == wire.ClassExtra && l.turn.inProgress() {
 		room = l.capacity() * (l.rttS + slackS)
 	}
@@ -73,7 +73,7 @@ func (l *downlink) room(class wire.Class) float64 {
 // book notes that an ask has grown or shrunk.
 func (l *downlink) book(a ask, bytes float64) {
 	if a.at > l.staleAt {
-		l.fresh[a.class] += bytes * a.weight
+		l.fresh[a.class] += bytes
 	}
 }
 

@@ -129,14 +129,7 @@ func (d *downloader) askUpTo(n *neighbour, w *want, room float64) float64 {
 	}
 	// Room comes free a chunk at a time. Handing it out so would cost a fast source a message for each, so it is rounded to a batch.
 	batchBytes := float64(d.batch(n)) * w.chunkBytes
-	least := batchBytes / 2
-	switch d.H {
-	case 1:
-		least = float64(d.batchFor(d.link.capacity(), w.chunkBytes)) * w.chunkBytes / 2
-	case 2:
-		least = 0
-	}
-	if min(room, linkRoom) < w.chunkBytes/2 || (n.pending > 0 && linkRoom < least) {
+	if min(room, linkRoom) < w.chunkBytes/2 || (n.pending > 0 && linkRoom < batchBytes/2) {
 		return 0
 	}
 	room = min(room, max(linkRoom, batchBytes))

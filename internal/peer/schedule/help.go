@@ -12,8 +12,8 @@ import (
 const (
 	// maxTransitChunks bounds what a node whose disk is full keeps in memory for others: 128 MiB of ordinary chunks.
 	maxTransitChunks = 512
-	// A slice in memory makes way for another when it has gone unasked for transitS, or for wishedTransitS if it is still wished for.
-	transitS, wishedTransitS = 1.0, 10.0
+	// A slice in memory makes way for another when it has gone unasked for transitS.
+	transitS = 1.5
 	// leastFanOut is how often a chatter must be able to pass each chunk on to count as a helper during its own turn.
 	leastFanOut = 1.5
 	// abandonS without a chunk either way ends a favour.
@@ -86,7 +86,7 @@ func (h *helper) uplink() float64 { return cmp.Or(h.link.estimate(), h.ordinary(
 // urgencyS returns what the node claims of its sources when its own chat is so late. A chunk that an idle uplink
 // will pass on several times is worth more to the crowd than the same chunk sent to the latest of its chats.
 func (h *helper) urgencyS(ownS float64) float64 {
-	if !h.active() || h.F > 0 {
+	if !h.active() {
 		return ownS
 	}
 	idle := h.uplink() - h.link.recent.rate(h.now)
@@ -122,14 +122,10 @@ func (h *helper) help() {
 	room := func() bool {
 		return openBytes < h.uplink()*h.WishS && h.debt/spreadCost+openBytes < h.uplink()*h.StakeS
 	}
-	busy := h.link.load() > h.BusyLoad
-	if !room() || (busy && h.R == 0) {
+	if !room() || h.link.load() > h.BusyLoad {
 		return
 	}
 	for _, ref := range h.worthFetching(wished) {
-		if busy && h.votes[ref].needed == 0 {
-			return
-		}
 		m, slice := h.modelOf(ref), h.Facts.Slice(ref)
 		transit := !m.wanted.has(ref.Index) && !h.Facts.Fits(int64(openBytes)+int64(slice.Bytes))
 		if !room() || (transit && !h.makeTransitRoom(slice.Chunks())) {
@@ -241,14 +237,7 @@ func (h *helper) suits(ref manifest.Ref, v votes) bool {
 
 // served reports whether a slice in memory has done its work.
 func (h *helper) served(w *want) bool {
-	patienceS := cmp.Or(h.U, transitS)
-	if _, wished := h.votes[w.ref]; wished {
-		patienceS = cmp.Or(h.T, wishedTransitS)
-	}
-	if h.S > 0 && w.relayed() && w.all.Minus(w.spare).Minus(w.passed).Empty() {
-		patienceS = h.S
-	}
-	return w.missing().Minus(w.spare).Empty() && h.now.since(w.lastUsed()) > patienceS
+	return w.missing().Minus(w.spare).Empty() && h.now.since(w.lastUsed()) > transitS
 }
 
 // makeTransitRoom drops the least lately used slices from memory until more chunks fit, and reports whether they do.
@@ -265,9 +254,8 @@ func (h *helper) makeTransitRoom(chunks int) bool {
 				oldest = w
 			}
 		}
-		most := int(cmp.Or(h.Q, maxTransitChunks))
-		if held <= most || oldest == nil {
-			return held <= most
+		if held <= maxTransitChunks || oldest == nil {
+			return held <= maxTransitChunks
 		}
 		h.download.drop(oldest)
 	}

@@ -60,11 +60,6 @@ func (d *downloader) stir(w *want) {
 // plan looks at all wants and sources together. Until the next one, each source is simply refilled as it delivers.
 func (d *downloader) plan() {
 	d.planned, d.nextPlan = d.now, d.now.plus(d.BeatS)
-	for _, n := range d.neighbours {
-		for i := range n.asks {
-			n.asks[i].weight = d.weight(n, n.pending)
-		}
-	}
 	d.link.age()
 	for _, m := range d.models {
 		if len(m.demand) > 0 && d.now.since(m.forecastAt) > resurveyS {

@@ -18,18 +18,16 @@ const (
 	lookahead = 128
 )
 
-var likelyDiv, doubtV = envI("LDIV", 2), float64(envI("DOUBT", 1)) / 10
-
 // Likely returns the slices that at least half of all chats have used, the likeliest first.
 func Likely(demand []wire.Demand) []wire.Demand {
-	likely := slices.DeleteFunc(slices.Clone(demand), func(d wire.Demand) bool { return likelyDiv*d.Asked < d.Of })
+	likely := slices.DeleteFunc(slices.Clone(demand), func(d wire.Demand) bool { return 2*d.Asked < d.Of })
 	slices.SortStableFunc(likely, func(a, b wire.Demand) int { return cmp.Compare(b.Asked*a.Of, a.Asked*b.Of) })
 	return likely
 }
 
 // unusedChance returns the chance that a typical chat does without a slice.
 func unusedChance(use wire.Demand) float64 {
-	return 1 - min(1, float64(use.Asked)/(float64(use.Of)+doubtV))
+	return 1 - min(1, float64(use.Asked)/(float64(use.Of)+doubt))
 }
 
 // expect takes the swarm's counts of how often chats use a model's slices.

@@ -81,10 +81,9 @@ type Facts interface {
 
 // Config sets a Scheduler up.
 type Config struct {
-	Effects          Effects
-	Facts            Facts
-	Rand             *rand.Rand
-	TrueDown, TrueUp float64
+	Effects Effects
+	Facts   Facts
+	Rand    *rand.Rand
 	Tuning
 	// SeedOnly makes the node act as the client or server of a plain
 	// download: peers are ignored, and the seed turns nobody away.
@@ -245,7 +244,7 @@ func (s *Scheduler) sendRequest(n *neighbour) {
 // sending hears of each batch just before it is uploaded.
 func (s *Scheduler) sending(n *neighbour, a wire.Ask, bytes float64) {
 	if w := s.download.wants.byRef[a.Ref]; w != nil {
-		w.served, w.passed = s.now, w.passed.Union(a.Chunks)
+		w.served = s.now
 	}
 	s.gossip.tellInPassing(n)
 	n.carried(s.now, a.Class, bytes)

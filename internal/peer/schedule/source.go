@@ -124,7 +124,7 @@ func (d *downloader) delivered(n *neighbour, w *want, chunks manifest.ChunkSet, 
 		began = max(began, served.plus(0.75*min(n.rttS, 2*d.mesh.leastRTTS)))
 		n.tripS += (max(0, d.now.since(served)) - n.tripS) / 4
 	}
-	d.link.add(min(began, d.now), bytes, heldS+d.M*n.load)
+	d.link.add(min(began, d.now), bytes, heldS)
 	if n.pending > 0 {
 		d.pace(n, bytes)
 	}

@@ -18,7 +18,7 @@ type Tuning struct {
 
 	// SourceAheadS of work beyond its round trip is kept waiting at each source, so that it can choose whom to serve.
 	SourceAheadS float64
-	// DownlinkAheadS of the downlink is asked for beyond the round trip. More would queue in the link, and hold up its senders.
+	// DownlinkAheadS of the downlink is asked for beyond two round trips. More would queue in the link, and hold up its senders.
 	DownlinkAheadS float64
 	// StaleAskS is the age at which an ask is taken to be waiting its turn, and no longer to be a claim on the downlink.
 	StaleAskS float64
@@ -64,7 +64,7 @@ type Tuning struct {
 	DialsPerS, BurstS float64
 	// MeshSize is how many neighbours a chat starts with.
 	MeshSize int
-	// Scouts is how many likely slices that no neighbour has are looked up at a time.
+	// Scouts is how many likely slices that no neighbour has are looked up at a time. Without any, a node that has no neighbours could not prefetch.
 	Scouts int
 	// NewsPerS bounds the messages that carry nothing but news of chunks.
 	NewsPerS float64
@@ -82,8 +82,6 @@ type Tuning struct {
 	StakeS float64
 	// BusyLoad is the load above which an uplink is not idle.
 	BusyLoad float64
-
-	A, B, C, D, E, F, G, H, I, J, K, L, M, N, O, P, Q, R, S, T, U, V float64
 }
 
 // DefaultTuning returns the numbers that the product runs with.
@@ -91,7 +89,7 @@ func DefaultTuning() Tuning {
 	return Tuning{
 		BeatS: 0.25, QuickBeatS: 0.06, OrdinaryChunksPerS: 24, StalledS: 3,
 
-		SourceAheadS: 0.18, DownlinkAheadS: 0.25, StaleAskS: 1.5, FullShare: 0.75, PaceSpanS: 2.5,
+		SourceAheadS: 0.18, DownlinkAheadS: 0.19, StaleAskS: 1.5, FullShare: 0.75, PaceSpanS: 2.5,
 		HedgeS: 0.2, LazyHedgeS: 1.5, CarriedShare: 0.4, SeedFactor: 8,
 
 		SureChance: 0.78, LikelyChance: 0.5, MostGuesses: 128,

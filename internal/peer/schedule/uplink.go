@@ -1,7 +1,6 @@
 package schedule
 
 import (
-	"cmp"
 	"math"
 	"slices"
 
@@ -16,8 +15,9 @@ const (
 	unackedS = 2.0
 	// receiptJitterS is how much receipts may bunch on their way back.
 	receiptJitterS = 0.2
-	// The clock runs at clockShare of the capacity. Were it the least bit fast, a queue would stand in the link.
-	clockShare = 0.9
+	// The clock runs slower than the capacity by clockSlack chunks a second, which is about the error in measuring
+	// that, but at leastClockShare of it or more. Were it the least bit fast, a queue would stand in the link.
+	clockSlack, leastClockShare = 1.5, 0.7
 	// firstWindow chunks may be in flight until the uplink has carried a few times that.
 	firstWindow = 16
 	// heldSpanS is for how long a network's use of the window counts against it.
@@ -46,7 +46,6 @@ type uplink struct {
 	busy     meter   // seconds for which chats' asks waited
 	held     meter   // as in share, for all networks
 	nextSend instant // by the clock
-	prompt   instant
 
 	flights  []*flight // oldest first; all that count are here
 	inFlight float64   // bytes in those that count
@@ -89,9 +88,6 @@ func (u *uplink) window() float64 {
 // admits reports whether a batch may be sent now. If not, it returns when one may be even if no receipt comes.
 func (u *uplink) admits() (ok bool, retry instant) {
 	u.pacedAt = u.Facts.PacedBytesPerS()
-	if u.O == 1 {
-		u.peak, u.proven = u.TrueUp*0.96, true
-	}
 	window, patienceS := u.window(), unackedS
 	if u.pacedAt > 0 { // a write that takes longer is held up by its receiver
 		patienceS = min(patienceS, 2*window/u.pacedAt)
@@ -142,14 +138,7 @@ func (u *uplink) launch(n *neighbour, chunks int, bytes float64) {
 	}
 	// The clock makes up for a late wake-up, and never runs more than a window ahead.
 	const lateS = 0.01
-	share := cmp.Or(u.K, clockShare)
-	if u.I > 0 && u.now.since(u.prompt) < cmp.Or(u.L, 0.25) {
-		share = u.I
-	}
-	if u.N > 0 {
-		share = max(0.7, share-u.N*u.chunkBytes/u.peak)
-	}
-	sendS := bytes / (share * u.peak)
+	sendS := bytes / max(u.peak-clockSlack*u.chunkBytes, leastClockShare*u.peak)
 	u.nextSend = min(max(u.nextSend, u.now.plus(-lateS)).plus(sendS), u.now.plus(max(sendS, u.window()/u.peak)))
 }
 
@@ -175,9 +164,6 @@ func (u *uplink) land(n *neighbour, full bool) {
 		u.discount(f)
 		u.add(u.now, max(n.landed, f.at.plus(n.rttS)), f.bytes)
 		n.landed = u.now
-		if u.now.since(f.at)-n.rttS-f.bytes/max(u.peak, 1) < u.J {
-			u.prompt = u.now
-		}
 		u.timeLag(f, u.now.since(f.at)-n.rttS)
 		u.revise(f, u.now.since(f.at)-n.rttS-u.lagS, full)
 	}

@@ -47,10 +47,9 @@ type uploader struct {
 	shares     shares
 	issues     issues       // nil unless this is a seed that rations
 	requesters []*neighbour // have asks queued here
-	crowdS     float64
-	heaviest   float64 // the largest share of the window that a waiting network has lately had
-	curbed     instant // when the heavy networks last had to give way
-	backlogged bool    // some of those are waiting for the uplink, and are not just extra copies
+	heaviest   float64      // the largest share of the window that a waiting network has lately had
+	curbed     instant      // when the heavy networks last had to give way
+	backlogged bool         // some of those are waiting for the uplink, and are not just extra copies
 	// sending hears of each batch just before it goes.
 	sending func(n *neighbour, a wire.Ask, bytes float64)
 }
@@ -218,7 +217,7 @@ func (u *uploader) rank(n *neighbour, q *queued) rank {
 // its sender could pass it on. Both are measured against the uplink that its chunks already have behind them.
 func (u *uploader) scarcityS(n *neighbour, q *queued) (bonusS float64) {
 	const mostSpreader = 16 // times this uplink; a claim to be faster still gains nothing
-	if q.Class == wire.ClassRepair || (u.B == 2 && q.issue == nil) {
+	if q.Class == wire.ClassRepair {
 		return 0
 	}
 	_, sent := u.scarcest(q.issue, q.Chunks)
@@ -227,24 +226,7 @@ func (u *uploader) scarcityS(n *neighbour, q *queued) (bonusS float64) {
 		bonusS = u.FirstCopyS
 	}
 	elsewhere += u.ordinary() / 3
-	scarce, spreader := u.ScarceS, u.SpreaderS
-	if u.A > 0 {
-		scarce += u.A * u.crowdS
-	}
-	if u.B > 0 && q.issue == nil {
-		spreader = 0
-	}
-	if u.C > 0 && q.issue == nil {
-		spreader = min(spreader, u.C*u.crowdS)
-	}
-	up := n.uplink
-	if u.D > 0 {
-		up *= 1.05 - n.load
-	}
-	if u.E > 0 && n.peer.Reach == wire.ReachSymmetric {
-		up *= u.E
-	}
-	return bonusS + scarce*math.Log2(1+own/elsewhere) + spreader*math.Log2(1+min(up, mostSpreader*own)/elsewhere)
+	return bonusS + u.ScarceS*math.Log2(1+own/elsewhere) + u.SpreaderS*math.Log2(1+min(n.uplink, mostSpreader*own)/elsewhere)
 }
 
 // cutoffS returns the urgency that an ask needs to be served soon.
@@ -297,7 +279,6 @@ func (u *uploader) pass(until instant) {
 func (u *uploader) tend() {
 	u.shares.tend(u.requesters)
 	u.heaviest = 0
-	u.crowdS = max(0, u.cutoffS())
 	for _, n := range u.requesters {
 		u.heaviest = max(u.heaviest, n.share.held.rate(u.now)/max(u.link.held.rate(u.now), 1e-9))
 	}

@@ -17,7 +17,6 @@ type want struct {
 	chunkBytes float64 // on average
 	all        manifest.ChunkSet
 	have       manifest.ChunkSet
-	passed     manifest.ChunkSet
 	asked      manifest.ChunkSet // each of exactly one source, and none in have
 	spare      manifest.ChunkSet // not to be asked for, since the neighbour that it is relayed for has them
 

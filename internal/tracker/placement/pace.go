@@ -15,7 +15,7 @@ func (p Policy) slots(pace int) [lanes]int {
 	if p.Unpaced {
 		return [lanes]int{min(unpaced+pace, most), min(unpaced+pace, most)}
 	}
-	return [lanes]int{min(repairs+pace, most), min(extras+p.Extras+pace, most)}
+	return [lanes]int{min(repairs+pace, most), min(extras+pace, most)}
 }
 
 // seedWindow returns how many slices that only the seed has may be on order.

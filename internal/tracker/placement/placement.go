@@ -25,8 +25,7 @@ type Policy struct {
 
 	// Unpaced makes all copies as fast as donors can take them, which suits a
 	// swarm that is being filled before anyone chats.
-	Unpaced        bool
-	Extras, Rescue int
+	Unpaced bool
 }
 
 // DefaultPolicy returns the policy that trackers follow.
@@ -189,9 +188,6 @@ func (r *round) place(s *index.Slice, level int) outcome {
 		task.Class = wire.ClassRepair
 	}
 
-	if level < r.Policy.Rescue && !task.FromSeed {
-		task.Class = wire.ClassRepair
-	}
 	taker, full := r.choose(s, task.Class, level)
 	if taker == nil && !full {
 		r.backlog = r.backlog || task.Class == wire.ClassRepair
