@@ -42,9 +42,10 @@ Busy loops beside the tests reproduced only one of the others. What worked was t
 | `TestBehindNAT/port_mapping` | 1 run of 4 | The router took over a second to answer, and the seed then did not ask again for 10 minutes. One lost renewal did the same. | It waits 4 s for an answer, and asks again after 1 s, 2 s, 4 s and so on. |
 | `TestALargeTrackerDialsBackOnlyThoseThatHaveMoved` | 6 of 35 | A slow handshake put the rendezvous on TCP, where it got its verdict. It then moved to UDP, where a large tracker gives no second one. | The test keeps its rendezvous off TCP. |
 | the same, in the product | | A peer behind a cone NAT that took that path stayed "symmetric" for up to 10 minutes. | It asks for a new verdict. A new test covers that path. |
-| `TestReturningDonorCountsOnlyWhatItHasChecked` | 3 of 44 | An order for a new model reached a donor before the manifest. The donor declined it, but its reports left out models that it did not know. The tracker waited 10 minutes, with the slice a copy short. | A failure is reported for any model that the tracker lists. |
+| `TestReturningDonorCountsOnlyWhatItHasChecked` | 3 of 44, and none of 228 since | An order for a new model reached a donor before the manifest. The donor declined it, but its reports left out models that it did not know. The tracker waited 10 minutes, with the slice a copy short. | A failure is reported for any model that the tracker lists. |
 | `TestASmallCrowdIsServedAndComesBack` | 5 of 6, on half a core | The crowd was the test's own program, 200 peers under the race detector. It needed 1.5 cores to join, and on less it really was silent: on half a core it finished no lookup in the 2 s that are measured, and on a quarter its donors missed their audits. | The crowd is the built program, so the race detector no longer watches its own code. None of 8 runs failed, on a half and a quarter of a core. |
 | `TestWipedTrackerCatchesUpBeforeItActs` | once, in the whole suite | It waited for five established donors and a slice with two copies. The fifth is established only by an order, so that holds for a moment, and only *after* the tracker has caught up. | It waits for four and a newcomer, which holds all through the catching up. It still fails if the tracker orders too soon. |
+| `TestSilentWitnessIsPassedOver` | 1 of 190 | It counted the stopped tracker's last audit, which was still on its way, as a second question from the donor. | It counts only the donor's. On a far more starved machine it once failed because the first had not arrived within 2 s. That is left as it is. |
 
 **A tracker that is behind no longer blames the silent.** Restarted trackers on virtual machines had suspected honest donors too. An audit that goes unanswered while the tracker is catching up, or while
 a tick is a second late, is now repeated. That shares the limit of eight with audits that cross an eviction, so a liar cannot hide behind it for long. We chose not to excuse silence whenever

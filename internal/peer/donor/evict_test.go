@@ -90,7 +90,9 @@ func TestSilentWitnessIsPassedOver(t *testing.T) {
 	var asked atomic.Int32
 	r[0].Host.Handle(network.Proof, func(conn network.Conn) {
 		defer conn.Close()
-		asked.Add(1)
+		if conn.Remote() == r[4].ID { // the tracker's last audit may still be on its way
+			asked.Add(1)
+		}
 		io.Copy(io.Discard, conn)
 	})
 
