@@ -7,7 +7,7 @@ six trackers collapsed at 120,000. That page blamed the work done under the inde
 
 | bar | outcome |
 |---|---|
-| One tracker on 4 cores and 2 GB holds 50,000 peers, with a p99 under 50 ms | **Met** in two runs of three on a shared machine: 25 and 41 ms, in 1.5 and 1.7 GB. |
+| One tracker on 4 cores and 2 GB holds 50,000 peers, with a p99 under 50 ms | **Met** in two runs of three on a shared machine: 25 and 41 ms, in 1.5 and 1.7 GB. A later run on a busier machine collapsed at 30,000. |
 | Six hold 150,000 at that p99 | **Missed:** 54 ms in one run. In [a later one](#the-remedy-did-not-hold-on-separate-machines), with a faster crowd, one tracker collapsed. |
 | Killing one fails no lookup | **Met** in the first run: none of 2.2 million. **Not shown** in the later one, where lookups were failing before the kill. |
 | p99 is back within 30 s | **Missed:** 207 ms, from 30 to 60 s after the kill. |
@@ -139,7 +139,16 @@ So asking first protects a tracker only while its answers get through. Once they
 more packets than a healthy tracker gets (40,000 a second), and so, we think, it stays silent. **This is not mended.** The next thing to try is that the reports wait for the rendezvous after silence too, and
 that a peer whose UDP works to another tracker never dials a silent one. Both change how every small swarm finds a restarted tracker, and we had no machines left to try them on.
 
-`make load-test` was not run again.
+**`make load-test` collapsed too,** once, at 8c278da, on 16 cores of a machine that was running other tests and simulations. The tracker had no cores to itself. It reached 30,000 peers, fell to 11,500, and was back at 33,000
+when we stopped the run after 5 minutes, so there is no p99. We do not know whether the tracker or the crowd ran short of CPU first. To see whether the mends were to blame, we ran
+`load run -peers 12000 -join 30s -for 20s -restart` on 8 cores, once each:
+
+| | p99 | caught up after a restart | orders before then |
+|---|---|---|---|
+| before them (8825197) | 38 ms | 29 s | 0 |
+| after them (db3c9fd) | 21 ms | 25 s | 0 |
+
+So they did no harm at that size. The full size still needs a run on a quiet machine.
 
 ## Also
 
