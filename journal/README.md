@@ -7,6 +7,7 @@ commit that it was written for. [The design](../docs/design.md) describes the sy
 
 - [scheduler-design](scheduler-design.md): The scheduler: two principles in place of many rules.
 - [following-the-bytes](following-the-bytes.md): Five faults that only the slowest swarms showed.
+- [clock-and-windows](clock-and-windows.md): Why `walled-in` got slower, what loss still costs, and what each mechanism is worth.
 - [fair-shares](fair-shares.md): What an uploader guarantees, whatever its askers claim.
 - [fetching-for-neighbours](fetching-for-neighbours.md): What a neighbour's wish may cost a volunteer.
 - [idle-link](idle-link.md): Using the link while the user types and reads.

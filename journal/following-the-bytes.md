@@ -80,7 +80,7 @@ a longer one gains 2 to 9% with loss and on `launch-small`, and loses 3% elsewhe
 | Seconds that liars add to the others' p99, on a quarter of `launch-small` | 11 to 19 | 14 (2 to 32, on six seeds) | 10 |
 
 So the gain is real on unseen swarms, but smaller. [The benchmarks](../docs/benchmarks.md) have the lab's figures.
-We also noticed that a repair takes 200 s in swarms 11 and 300, with either scheduler. We have not found out why.
+We also noticed that a repair takes 200 s in swarms 11 and 300, with either scheduler. [The next page](clock-and-windows.md#other-trials) says why.
 
 In the lab, the drawn swarms went from 2.24 to 2.06, and from 2.67 to 2.44 with loss. On kernel links `true-size` went from 78 to 75 s. `launch-small` did not move. Run alternately on a quiet machine, its p99 excess was:
 
@@ -90,7 +90,7 @@ In the lab, the drawn swarms went from 2.24 to 2.06, and from 2.67 to 2.44 with 
 | f4004fb | 27.1 | 29.6 | 38.6 | 420, 414, 436 |
 
 **`walled-in` got worse.** Its margins in the lab went from 5.8 and 8.7 s to 12.1 and 17.2 s. We had tried it only at a quarter of its size, where it lost a second. At full size the simulation agrees with the lab: 5.8 to 10.0 s over four seeds.
-The slow chats are behind symmetric NAT, and queue at the few dialable uplinks. `SpreaderS=0` wins back 2.3 s, so part of the cause is that fast peers go ahead of them there. We have not found the rest.
+The slow chats are behind symmetric NAT, and queue at the few dialable uplinks. `SpreaderS=0` wins back 2.3 s, so part of the cause is that fast peers go ahead of them there. [The rest](clock-and-windows.md) was found later.
 Counting only dialable askers as spreaders won 0.5 s, and a larger mesh, a larger stake and more eager hedging won nothing.
 
 **`launch-night` was void three times**, on a virtual machine of 32 cores.
