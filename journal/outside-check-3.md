@@ -52,6 +52,21 @@ The first three storms with these additions (seeds 71032 to 71034) failed, and e
   words, and the cache had evicted them. Promise 3 is about what is on the disk, and the checker had asked for more. Such a chatter is now restarted before the turn that it must repeat.
   That narrows the check, and it is [a limit of the product](../docs/reference/engines.md): with a full cache, a turn that has just worked may not work offline after a restart.
 
+### Again, after the last fixes
+
+The scheduler, the tracker and the store changed once more, and the checker [stopped excusing a repeat after rot](rot-under-a-running-chatter.md). These storms had 8 cores each, on a machine that was shared with other work.
+
+| seeds | code | right turns | faults | broken promises |
+|---|---|---|---|---|
+| 72911 | `20da5e4` | 26,730 | 620 | none |
+| 72912 | `fd0f756` | 24,915 | 797 | none |
+| **73001 to 73005** | **`3cb5149`** | **124,617** | **4,107** | **none** |
+| 73006 | `3cb5149` | 26,231 | 706 | none, but we stopped it in its last trial for lack of time, and do not count it |
+
+In the five, 17,777 of the turns were on llama.cpp, and 377 were answered with nobody in reach. Three copies were back 13 to 19 s after the seed and a third of the donors had died, of the 30 allowed.
+Other turns failed as the promises allow: 1,102 under `kestrel pause`, 687 when their own chatter or engine was killed, 120 new prompts with nobody in reach, 103 whose model was replaced or withdrawn, and 5 under a ban.
+The two checks below were not repeated.
+
 ## Sixty-four machines
 
 [sixty-machines](../scenarios/sixty-machines.yaml) is a flash crowd of 40 chatters, with 21 donors, two trackers, a seed and a new model of 75 slices of 20 MB. It ran at `f4004fb` on 64 virtual machines of two cores (four for the seed),
