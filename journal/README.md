@@ -76,6 +76,7 @@ commit that it was written for. [The design](../docs/design.md) describes the sy
 - [faults-and-separate-machines](faults-and-separate-machines.md): What random faults, and separate machines, found.
 - [outside-check-2](outside-check-2.md): The storm with bans, caps, loss and a lying web server, and a review of changed tests.
 - [outside-check-3](outside-check-3.md): Attackers, llama.cpp and stolen keys in the storm; 64 machines; a year of churn; a bare Debian.
+- [second-round-bars](second-round-bars.md): Every target of the second round, beside its figure.
 - [last-reading](last-reading.md): What reading found that the faults had not.
 - [newcomer-trial](newcomer-trial.md): Finding code by its file names, and following the guides.
 - [rot-under-a-running-chatter](rot-under-a-running-chatter.md): Why a chat could not be repeated offline, and what it costs that it now can.

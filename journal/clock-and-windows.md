@@ -57,6 +57,7 @@ A slice now makes way after 1.5 s unasked, wished for or not, which is one rule 
 | and no favours at volunteers either | +0.004 ± 0.024 | +0.017 ± 0.016 |
 
 We had already written the code without those two favours, since neither showed on the small set. The larger set brought them back.
+The gain is small, and [the lab did not confirm it](second-round-bars.md#the-scheduler).
 
 ## What each mechanism is worth now
 

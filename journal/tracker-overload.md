@@ -150,6 +150,12 @@ when we stopped the run after 5 minutes, so there is no p99. We do not know whet
 
 So they did no harm at that size. The full size still needs a run on a quiet machine.
 
+## One tracker is at the edge too
+
+At cc8566f, `load run -restart` had a virtual machine to itself, and gave a p99 of 262 ms in 1.5 GB. The tracker used 3.1 cores where it had used 2.4, and 30 of 646,642 lookups
+found no holder, so the run failed. After the restart it had caught up in 60 s, with every donor, and had ordered nothing. We suspected our later changes, and ran ffbaa93 straight afterwards: it collapsed at 21,000 peers.
+So we think that the machine was slower that day, and that the tracker has too little slack. It also means that the collapse can be studied on one machine.
+
 ## Also
 
 **A peer without UDP could not join a tracker of over 6,000,** because the first to come kept all its TCP connections. Half are now kept for addresses that have none over UDP.
