@@ -20,7 +20,7 @@ Times are seconds. Misses are in bold. No reply was wrong in any of these runs, 
 | Second turns' median excess there, and on `home-links` | 15 | 13.8, **15.1** | f4004fb | the same |
 | `launch-night`, and its shares | not void; 15 | **void** in all four runs, so it has no figures | cc8566f, f4004fb | `lab launch-night` |
 | Added to p99 by liars, simulated | 10 | **11** (4 to 27 on six seeds) | cc8566f | `kestrel-lab sweep scenarios/launch-small.yaml --fraction 0.25 --exaggerate 0.2` |
-| Repair in `tight-repair` and `donor-exodus` | 90, 300 | **not shown**: we stopped both runs before their reports | | `lab tight-repair` |
+| Repair in `tight-repair` and `donor-exodus` | 90, 300 | 26 to 39, and 55 to 61, but **only simulated**: we stopped both lab runs before their reports | cc8566f | `kestrel-lab sweep scenarios/tight-repair.yaml scenarios/donor-exodus.yaml --seed 101 --seeds 3` |
 | Tunable numbers | 40 | **41** | cc8566f | `internal/peer/schedule/tuning.go` |
 
 `launch-small` ran alternately with the old scheduler, on a quiet machine of 32 cores. Its p99 excess has not improved, and its mean has by 7%.
@@ -40,6 +40,8 @@ So we ran seed 2 on four machines at once. Its p99 excess followed the machine's
 | CPU for a chunk, µs | 907 | 546 | 526 | 423 |
 
 We kept the change on the strength of the paired simulation and of `launch-small`. `walled-in` needs a comparison on a quiet machine.
+
+In those simulations `donor-exodus` had a p99 excess of 118, 83 and 69 s. It has no target, but the old scheduler once gave 47, and we have not looked into it.
 
 The last run of `launch-night` passed 50 ms of lag at 210 s, and had filled all 32 cores when we stopped it at 546 s, with no turn failed. Its profile was flat, and the largest part was handshakes.
 
