@@ -70,13 +70,20 @@ func TestAMomentWithoutUDPDoesNotEndPunching(t *testing.T) {
 	w := newWorld(t)
 	w.noUDP = true
 	w.tracker(Config{})
+	h := regainUDP(t, w)
+	dial(t, w.peers(cone)[0], h.Self(), Punched)
+}
+
+// regainUDP starts a peer behind a cone NAT in a world without UDP, then lets UDP through, and waits for the verdict to follow.
+func regainUDP(t *testing.T, w *world) *Host {
+	t.Helper()
 	h := w.start(cone, Config{})
 	awaitReach(t, h, symmetric)
 	w.mu.Lock()
 	w.noUDP = false
 	w.mu.Unlock()
 	awaitReach(t, h, cone)
-	dial(t, w.peers(cone)[0], h.Self(), Punched)
+	return h
 }
 
 func TestARestartedPeerIsReachableAtOnce(t *testing.T) {

@@ -171,12 +171,7 @@ func TestALargeTrackerJudgesAPeerAgainOnceItHasUDP(t *testing.T) {
 	w := newWorld(t)
 	w.noUDP = true
 	enlarge(w.tracker(Config{}))
-	h := w.start(cone, Config{})
-	awaitReach(t, h, symmetric)
-	w.mu.Lock()
-	w.noUDP = false
-	w.mu.Unlock()
-	awaitReach(t, h, cone)
+	regainUDP(t, w)
 }
 
 func TestALargeTrackerDialsBackOnlyThoseThatHaveMoved(t *testing.T) {
