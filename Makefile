@@ -25,6 +25,7 @@ bench: ## Measure what a volunteer pays. Run it as root, on a quiet machine with
 
 hostile: ## Measure how much 250 hostile identities slow chats and repair, attack by attack. Linux only; it takes 7 minutes.
 	go test -run=^$$ -bench=. -benchtime=1x -timeout 30m ./test/hostile
+	go test -v -count=1 -timeout 30m ./test/strangers -slow
 
 load-test: ## Load one tracker on 4 cores with 50,000 peers. Linux only; it takes 5 minutes, and its crowd needs 18 GB and 10 more cores.
 	@CGO_ENABLED=0 go build -o bin/ ./cmd/kestrel ./lab/load
