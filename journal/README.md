@@ -36,6 +36,7 @@ commit that it was written for. [The design](../docs/design.md) describes the sy
 ## Trust and abuse
 
 - [manifest-and-catalogue](manifest-and-catalogue.md): The formats that the operator signs.
+- [signing-a-changing-file](signing-a-changing-file.md): How `publish` knows that it has hashed one version of a file.
 - [operator-remedies](operator-remedies.md): A root key, bans and invites.
 - [hostile-members](hostile-members.md): Attacks by members, and sharing among networks.
 - [networks-not-names](networks-not-names.md): Why a tracker counts networks, and not identities.

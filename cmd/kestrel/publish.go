@@ -43,6 +43,10 @@ For a gated model, set HF_TOKEN. It never goes to the swarm: each volunteer uses
 				Progress: func(done, total int64) {
 					status.Show(fmt.Sprintf("hashing · %s of %s", units.Bytes(done), units.Bytes(total)))
 				},
+				Rereading: func() {
+					status.Clear()
+					a.note("The server gives no strong ETag, so the model is read again to make sure that it has not changed meanwhile.")
+				},
 			})
 			status.Clear()
 			if err != nil {

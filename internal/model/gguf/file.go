@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"strings"
 )
@@ -20,6 +21,9 @@ type Source interface {
 	io.Closer
 	Name() string
 	Size() int64
+	// CheckUnchanged returns an error if the file under Name has changed since it was opened.
+	// Unless the check is conclusive, a change may have gone unnoticed.
+	CheckUnchanged() (conclusive bool, err error)
 }
 
 // File is an open GGUF file that is long enough for all of its tensors.
@@ -54,10 +58,23 @@ func openWith(name string, open func(string) (Source, error)) (*File, error) {
 
 type localFile struct {
 	*os.File
-	size int64
+	opened fs.FileInfo
 }
 
-func (f localFile) Size() int64 { return f.size }
+func (f localFile) Size() int64 { return f.opened.Size() }
+
+func (f localFile) CheckUnchanged() (conclusive bool, err error) {
+	now, err := os.Stat(f.Name())
+	if err != nil {
+		return false, err
+	}
+	replaced := !os.SameFile(now, f.opened)
+	written := now.Size() != f.opened.Size() || !now.ModTime().Equal(f.opened.ModTime())
+	if replaced || written {
+		return true, fmt.Errorf("%s changed while it was being read; is it still being written?", f.Name())
+	}
+	return true, nil
+}
 
 func openLocal(path string) (Source, error) {
 	f, err := os.Open(path)
@@ -72,7 +89,7 @@ func openLocal(path string) (Source, error) {
 		f.Close()
 		return nil, err
 	}
-	return localFile{f, info.Size()}, nil
+	return localFile{f, info}, nil
 }
 
 // Model is the files of one model, in order. The first holds its metadata.
@@ -111,6 +128,19 @@ func OpenModelWith(name string, open func(name string) (Source, error)) (Model, 
 		}
 	}
 	return model, nil
+}
+
+// CheckUnchanged is like Source.CheckUnchanged, for all of the model's files.
+func (m Model) CheckUnchanged() (conclusive bool, err error) {
+	conclusive = true
+	for _, f := range m {
+		fileConclusive, err := f.CheckUnchanged()
+		if err != nil {
+			return false, err
+		}
+		conclusive = conclusive && fileConclusive
+	}
+	return conclusive, nil
 }
 
 // Close closes the files. They were only read, so that cannot lose anything.

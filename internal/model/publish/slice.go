@@ -32,6 +32,8 @@ type Options struct {
 	ChunkBytes, DenseSliceBytes int
 	// Progress, if set, is called after each slice, never concurrently.
 	Progress func(doneBytes, totalBytes int64)
+	// Rereading, if set, is called before a model on a web server is read for a second time. Progress then starts again.
+	Rereading func()
 }
 
 // Publish slices a model and lists it, in place of any with its name.
@@ -68,6 +70,9 @@ func (f *Folder) Slice(ctx context.Context, path string, opts Options) (*manifes
 	opts.Name = cmp.Or(opts.Name, defaultName(filepath.Base(model[0].Name()), len(model)))
 	m, err := makeManifest(ctx, model, opts, reading{min(runtime.GOMAXPROCS(0), maxWorkers), manifest.DefaultChunkBytes}, chunks)
 	if err != nil {
+		return nil, err
+	}
+	if _, err := model.CheckUnchanged(); err != nil {
 		return nil, err
 	}
 	if err := f.saveModel(m, model, chunks); err != nil {

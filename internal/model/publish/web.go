@@ -3,6 +3,7 @@ package publish
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"net/url"
 	"path"
 
@@ -24,6 +25,9 @@ func (f *Folder) AddURL(m *manifest.Manifest, address string) error {
 
 // PublishURL is like Publish for a model on a web server, whose files open reads. It keeps none of the weights,
 // and signs the address of the first file into the catalogue.
+//
+// Hashing takes many requests, so a file that is replaced meanwhile would yield a mixture of two models. If the
+// server cannot rule that out, the model is read twice, and signed only if both readings agree.
 func (f *Folder) PublishURL(ctx context.Context, address string, open func(address string) (gguf.Source, error), opts Options) (catalog.Model, error) {
 	u, err := url.Parse(address)
 	if err != nil {
@@ -33,25 +37,57 @@ func (f *Folder) PublishURL(ctx context.Context, address string, open func(addre
 	if err := cmp.Or(err, catalog.CheckURL(u.String())); err != nil {
 		return catalog.Model{}, err
 	}
-	model, err := gguf.OpenModelWith(u.String(), open)
+	model, err := hashWebModel(ctx, u.String(), open, opts)
 	if err != nil {
 		return catalog.Model{}, err
+	}
+	if !model.knownUnchanged {
+		if opts.Rereading != nil {
+			opts.Rereading()
+		}
+		again, err := hashWebModel(ctx, u.String(), open, opts)
+		if err != nil {
+			return catalog.Model{}, err
+		}
+		if again.manifest.Hash() != model.manifest.Hash() {
+			return catalog.Model{}, fmt.Errorf("%s: the file changed on its server between two readings", u)
+		}
+	}
+	if err := durable.WriteFile(f.modelPath(model.manifest.Hash(), manifestSuffix), model.manifest.Raw(), 0o644); err != nil {
+		return catalog.Model{}, err
+	}
+	entry := catalog.Entry(model.manifest)
+	entry.URL = model.firstFileURL
+	return entry, f.add(entry, model.metadata)
+}
+
+// A webModel is the outcome of reading a model on a web server once.
+type webModel struct {
+	manifest     *manifest.Manifest
+	metadata     gguf.Metadata
+	firstFileURL string
+	// knownUnchanged means that the server vouched for every file's having had the same bytes throughout.
+	knownUnchanged bool
+}
+
+func hashWebModel(ctx context.Context, address string, open func(address string) (gguf.Source, error), opts Options) (webModel, error) {
+	model, err := gguf.OpenModelWith(address, open)
+	if err != nil {
+		return webModel{}, err
 	}
 	defer model.Close()
 	first, err := url.Parse(model[0].Name())
 	if err != nil {
-		return catalog.Model{}, err
+		return webModel{}, err
 	}
-
 	opts.Name = cmp.Or(opts.Name, defaultName(path.Base(first.Path), len(model)))
 	m, err := makeManifest(ctx, model, opts, reading{maxWorkers, webReadBytes}, nil)
 	if err != nil {
-		return catalog.Model{}, err
+		return webModel{}, err
 	}
-	if err := durable.WriteFile(f.modelPath(m.Hash(), manifestSuffix), m.Raw(), 0o644); err != nil {
-		return catalog.Model{}, err
+	conclusive, err := model.CheckUnchanged()
+	if err != nil {
+		return webModel{}, err
 	}
-	entry := catalog.Entry(m)
-	entry.URL = first.String()
-	return entry, f.add(entry, model[0].Metadata)
+	return webModel{manifest: m, metadata: model[0].Metadata, firstFileURL: first.String(), knownUnchanged: conclusive}, nil
 }

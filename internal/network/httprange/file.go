@@ -11,6 +11,7 @@ import (
 	"net/netip"
 	"net/url"
 	"strconv"
+	"strings"
 	"sync"
 	"time"
 )
@@ -63,8 +64,23 @@ type Range struct {
 	io.ReadCloser
 	Route
 	FileBytes int64
-	Version   string // the server's tag for the file's present contents, if it gives one
+	Version   Version
 }
+
+// Version is what a server says in order to tell a file's present contents from others. It is zero if it says nothing.
+type Version struct{ etag, lastModified string }
+
+func versionOf(h http.Header) Version {
+	v := Version{etag: h.Get("ETag")}
+	if !v.strong() { // the caches of one content network agree on a strong tag, but not always on the time
+		v.lastModified = h.Get("Last-Modified")
+	}
+	return v
+}
+
+// strong reports whether the server promises the same bytes for as long as it gives the same Version. A time is no
+// such promise: it counts whole seconds, and tools that copy or unpack files preserve it.
+func (v Version) strong() bool { return v.etag != "" && !strings.HasPrefix(v.etag, "W/") }
 
 // Route says where a request went in the end, and when it had its connection. It is zero with a Config.Transport.
 type Route struct {
@@ -97,7 +113,7 @@ func (f *File) Get(ctx context.Context, offset, length int64) (*Range, error) {
 		return nil, fmt.Errorf("%s: %w", f.address.Host, err)
 	}
 	b.from = resp.Body
-	r := &Range{ReadCloser: b, Route: route, Version: resp.Header.Get("ETag")}
+	r := &Range{ReadCloser: b, Route: route, Version: versionOf(resp.Header)}
 	var first, last int64
 	if resp.StatusCode == http.StatusOK {
 		r.FileBytes, last = resp.ContentLength, resp.ContentLength-1

@@ -14,12 +14,13 @@ const readTries = 9
 // ErrChanged reports a file that was replaced while it was being read.
 var ErrChanged = errors.New("the file changed on its server while it was being read")
 
-// Reader reads one version of a File as if it were on a disk, and outlasts a server's passing troubles.
+// Reader reads a File as if it were on a disk, and outlasts a server's passing troubles.
+// It fails with ErrChanged as soon as the server shows that the file is no longer the one that was opened.
 type Reader struct {
 	ctx     context.Context
 	file    *File
 	bytes   int64
-	version string
+	version Version
 }
 
 // Open returns a Reader of the file at an address, which works until ctx ends.
@@ -69,6 +70,13 @@ func (r *Reader) Size() int64 { return r.bytes }
 
 // Close does nothing, since connections belong to the Client.
 func (r *Reader) Close() error { return nil }
+
+// CheckUnchanged returns ErrChanged if the server now has another version than the one that was opened.
+// The check is conclusive only if the server gives a strong ETag.
+func (r *Reader) CheckUnchanged() (conclusive bool, err error) {
+	_, err = r.ReadAt(make([]byte, 1), 0)
+	return r.version.strong(), err
+}
 
 // ReadAt implements io.ReaderAt with one request, if all goes well. After a failure it asks only for the rest.
 func (r *Reader) ReadAt(p []byte, offset int64) (n int, err error) {
