@@ -18,7 +18,7 @@ import (
 type Access struct {
 	// Key, if there is one, must be on every request. It lets other machines in.
 	Key string
-	// Origins are the sites whose pages may use the chat APIs, such as https://chat.example. Each may have one *.
+	// Origins are the sites whose pages may list models and chat, such as https://chat.example. Each may have one *.
 	Origins []string
 }
 
@@ -36,7 +36,7 @@ func newGuard(access Access, next http.Handler) guard {
 	if len(access.Origins) > 0 {
 		g.origins = cors.New(cors.Options{
 			AllowedOrigins: access.Origins, AllowedHeaders: []string{"*"}, ExposedHeaders: []string{"X-Should-Retry"},
-			AllowedMethods: []string{http.MethodGet, http.MethodPost, http.MethodDelete}, AllowPrivateNetwork: true,
+			AllowedMethods: []string{http.MethodGet, http.MethodPost}, AllowPrivateNetwork: true,
 		})
 	}
 	return g
@@ -72,9 +72,15 @@ func refuse(w http.ResponseWriter, status int, code, format string, args ...any)
 	api.Dialect(openai.Error).Refuse(w, api.Fail(status, code, format, args...))
 }
 
+// isChatAPI reports whether a path only chats or lists models. It names each one, so that a path which changes what
+// the machine keeps, as Ollama's for pulling and deleting do, is never opened to other sites by being added.
 func isChatAPI(urlPath string) bool {
-	urlPath = path.Clean(urlPath)
-	return strings.HasPrefix(urlPath, "/v1/") || strings.HasPrefix(urlPath, "/api/")
+	switch urlPath = path.Clean(urlPath); urlPath {
+	case "/v1/models", "/v1/chat/completions", "/v1/completions", "/v1/responses", "/v1/messages",
+		"/api/version", "/api/tags", "/api/ps", "/api/show", "/api/chat", "/api/generate":
+		return true
+	}
+	return strings.HasPrefix(urlPath, "/v1/models/")
 }
 
 func namesLoopback(hostPort string) bool {
