@@ -87,10 +87,19 @@ func (a *app) checkRunning(ctx context.Context, running *control.Client) error {
 	return nil
 }
 
-// tellOfUploads says, once for each data folder, that chatting also gives.
+// tellOfUploads says, once for each data folder, that chatting also gives. If an earlier private chat
+// keeps it from giving, it says that instead, every time.
 func (a *app) tellOfUploads() {
+	if a.private || a.limits.Offline {
+		return
+	}
+	if dir := a.nodeDir(wire.Chatter); node.HoldsPrivateSlices(dir) {
+		a.note("Your chats stay private, and upload nothing, because weights that a private chat fetched are still here.\n"+
+			"To upload again, delete them with `kestrel rm MODEL`, or give up that secret by deleting %s.", filepath.Join(dir, node.PrivateFile))
+		return
+	}
 	path := filepath.Join(a.dataDir, toldFile)
-	if _, err := os.Stat(path); err == nil || a.private || a.limits.Offline {
+	if _, err := os.Stat(path); err == nil {
 		return
 	}
 	_ = os.WriteFile(path, nil, 0o600) // at worst it is said again

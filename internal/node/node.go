@@ -48,6 +48,7 @@ type Config struct {
 	WholeLink                  bool // do not give way to the link's other users
 
 	// Private keeps a chatter from telling anyone which slices it has or has used, and so from serving them.
+	// That outlasts the node: see HoldsPrivateSlices.
 	Private bool
 	// Paused starts the node as after SetPaused with this reason.
 	Paused string
@@ -148,6 +149,12 @@ func (n *Node) start() error {
 		return err
 	}
 	n.own(lock)
+	if n.cfg.Role == wire.Chatter {
+		n.cfg.Private, err = settlePrivacy(n.cfg.DataDir, n.cfg.Private)
+		if err != nil {
+			return err
+		}
+	}
 	key, err := keyFor(n.cfg.Role, n.cfg.DataDir)
 	if err != nil {
 		return err
