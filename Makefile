@@ -7,8 +7,9 @@ PLATFORMS := linux/amd64 linux/arm64 darwin/arm64 windows/amd64
 
 .PHONY: build test test-deps check bench hostile load-test household lint cross docs release clean
 
-build: ## Build kestrel and kestrel-lab into bin/.
-	CGO_ENABLED=0 go build -o bin/ ./cmd/...
+build: ## Build kestrel into bin/, and on Linux a kestrel-lab that needs no toolchain for --slow.
+	CGO_ENABLED=0 go build -o bin/ ./cmd/kestrel
+	[ "$$(go env GOOS)" != linux ] || go run ./lab/slowclock/build bin/kestrel-lab ./cmd/kestrel-lab
 
 # Many packages start whole swarms, so only a few are tested at once.
 test: test-deps ## Install what the tests need, and run them with the race detector.

@@ -145,6 +145,20 @@ func TestSeedOnlyTakesAllFromTheSeed(t *testing.T) {
 	}
 }
 
+func TestASwarmRunsOnASlowerClock(t *testing.T) {
+	r, _ := newLab(t, asItIs, "testdata/pair.yaml", "--slow", "3").finish()
+	if r.Slow != 3 || r.Wrong+r.Failed != 0 {
+		t.Errorf("slow %d, %d wrong, %d failed", r.Slow, r.Wrong, r.Failed)
+	}
+}
+
+func TestKernelLinksCannotBeSlowed(t *testing.T) {
+	l := newLab(t, asItIs, "testdata/pair.yaml", "--slow", "3", "--links", "kernel")
+	if err := l.Run(); err == nil || !strings.Contains(l.stderr.String(), "kernel's timers") {
+		t.Errorf("got %v: %s", err, &l.stderr)
+	}
+}
+
 func TestTurnsFailAtTheLimit(t *testing.T) {
 	r, turns := newLab(t, asItIs, "testdata/dead-seed.yaml").finish()
 	if r.Failed != 2 || r.ExcessS.P50 != report.Forever() || turns[0].Error != "unfinished" || turns[1].Error != "never started" {

@@ -15,12 +15,14 @@ import (
 	"github.com/kestrel-commons/kestrel/lab/plan"
 	"github.com/kestrel-commons/kestrel/lab/report"
 	"github.com/kestrel-commons/kestrel/lab/run"
+	"github.com/kestrel-commons/kestrel/lab/slowclock"
 )
 
 func newRun() *cobra.Command {
 	var (
 		opts run.Options
 		draw planFlags
+		slow int
 	)
 	cmd := &cobra.Command{
 		Use:   "run FILE --out DIR",
@@ -29,6 +31,9 @@ func newRun() *cobra.Command {
 		RunE: func(cmd *cobra.Command, args []string) error {
 			p, err := draw.plan(cmd, args[0])
 			if err != nil {
+				return err
+			}
+			if err := slowDown(cmd, slow, opts.Links); err != nil {
 				return err
 			}
 			return runPlan(cmd, p, opts)
@@ -40,12 +45,21 @@ func newRun() *cobra.Command {
 	flags.StringVar(&opts.SecondDisk, "second-disk", "", "a `folder` on another disk for half of the nodes' disks, if the first is too small")
 	flags.StringVar(&opts.System, "system", "kestrel", "what to run: kestrel, seed-only, or on kernel links packages or libtorrent")
 	flags.StringVar(&opts.Links, "links", "emulated", "how nodes are connected: emulated, calibrated or kernel")
+	flags.IntVar(&slow, "slow", 1, "make each second of the run last `N`, so that it needs N times fewer cores; not on kernel links")
 	flags.IntVar(&opts.ChunkKiB, "chunk-kib", 256, "the size of a chunk, at real size")
 	flags.BoolVar(&opts.Keep, "keep", false, "leave the nodes' disks in DIR/nodes")
 	flags.BoolVar(&opts.Debug, "debug", false, "have the nodes log in detail")
 	flags.IntVar(&opts.Profile, "profile", 0, "write CPU and heap profiles of `N` nodes of each group to DIR/profiles")
 	cobra.CheckErr(cmd.MarkFlagRequired("out"))
 	return cmd
+}
+
+// slowDown starts this program again, unless its clock is already slowed by the factor.
+func slowDown(cmd *cobra.Command, factor int, links string) error {
+	if factor > 1 && links == "kernel" {
+		return errors.New("--slow cannot slow the kernel's timers; use emulated or calibrated links")
+	}
+	return slowclock.Ensure(cmd.Context(), factor, "github.com/kestrel-commons/kestrel/cmd/kestrel-lab", cmd.ErrOrStderr())
 }
 
 func runPlan(cmd *cobra.Command, p *plan.Plan, opts run.Options) error {

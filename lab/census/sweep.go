@@ -10,6 +10,7 @@ import (
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/store"
+	"github.com/kestrel-commons/kestrel/lab/slowclock"
 )
 
 // sweepers is how many disks are read at once.
@@ -121,7 +122,7 @@ func (d *disk) look(c *catalog, doubted bool) []int {
 		return d.sound
 	}
 	// A folder's time is coarse: a change just now may not be its last one.
-	settled := time.Since(info.ModTime()) > time.Second
+	settled := slowclock.FileAge(info) > time.Second
 	names, err := list(d.dir)
 	var sound []int
 	for _, name := range names {

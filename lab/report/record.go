@@ -13,6 +13,7 @@ type Record struct {
 	Plan          *plan.Plan
 	System, Links string
 	ChunkKiB      int // at real size
+	Slow          int // Slow is how many of the machine's seconds one second of the run lasted.
 	SetupS, RunS  float64
 
 	Turns       []Turn

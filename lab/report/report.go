@@ -22,6 +22,8 @@ type Report struct {
 	System   string `json:"system"`
 	Links    string `json:"links"`
 	ChunkKiB int    `json:"chunk_kib"`
+	// Slow is how many of the machine's seconds one second of the run lasted. It is 0 in reports from before it was recorded.
+	Slow int `json:"slow"`
 
 	Nodes   int      `json:"nodes"` // the scenario's own, without churn's replacements
 	Wrong   int      `json:"wrong"`
@@ -81,6 +83,7 @@ func New(rec *Record) *Report {
 	turns := where(rec.Turns, func(t Turn) bool { return !t.Struck || t.wrong() })
 	r := &Report{
 		Scenario: rec.Plan.Scenario.Name, Seed: rec.Plan.Seed, System: rec.System, Links: rec.Links, ChunkKiB: rec.ChunkKiB,
+		Slow:    rec.Slow,
 		Wrong:   len(where(turns, Turn.wrong)),
 		Failed:  len(where(turns, Turn.failed)),
 		LeftOut: len(rec.Turns) - len(turns),

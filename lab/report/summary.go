@@ -51,6 +51,9 @@ func (r *Report) remarks() []string {
 		c := r.Host.ByRole[role]
 		lines = append(lines, fmt.Sprintf("a %s cost %v s of CPU, %.1f MB and %.1f threads", role, c.CPUS, c.PeakMB, c.Threads))
 	}
+	if r.Slow > 1 {
+		lines = append(lines, fmt.Sprintf("a second of this run lasted %d, so processors and disks seemed that many times faster; CPU times are the machine's own", r.Slow))
+	}
 	if r.Links == "kernel" {
 		lines = append(lines, fmt.Sprintf("delay added to a volunteer's link in use: p50 %.1f ms, p95 %.1f ms; %.2f%% of packets met a full queue",
 			r.AddedDelayMs.P50, r.AddedDelayMs.P95, 100*r.OverflowShare))
@@ -77,7 +80,7 @@ func (r *Report) remarks() []string {
 // Summary is the report for a terminal. Its last line gives the p99 excess.
 func (r *Report) Summary() string {
 	var b strings.Builder
-	fmt.Fprintf(&b, "%s, seed %d: %s on %s links, %d nodes\n", r.Scenario, r.Seed, r.System, r.Links, r.Nodes)
+	fmt.Fprintf(&b, "%s, seed %d: %s on %s links, %d nodes, --slow %d\n", r.Scenario, r.Seed, r.System, r.Links, r.Nodes, r.Slow)
 	fmt.Fprintf(&b, "%-26s %9s %9s %9s\n", "seconds", "p50", "p99", "max")
 	for _, row := range r.rows() {
 		fmt.Fprintf(&b, "%-26s %9v %9v %9v\n", row.Name, row.P50, row.P99, row.Max)

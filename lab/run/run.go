@@ -22,6 +22,7 @@ import (
 	"github.com/kestrel-commons/kestrel/lab/census"
 	"github.com/kestrel-commons/kestrel/lab/plan"
 	"github.com/kestrel-commons/kestrel/lab/report"
+	"github.com/kestrel-commons/kestrel/lab/slowclock"
 	"github.com/kestrel-commons/kestrel/lab/workload"
 )
 
@@ -114,7 +115,7 @@ func newSwarm(p *plan.Plan, opts Options) (s *swarm, err error) {
 	s = &swarm{
 		Options: opts, plan: p,
 		inbox: make(chan func(), len(p.Nodes)), over: make(chan struct{}),
-		record: report.Record{Plan: p, System: opts.System, Links: opts.Links, ChunkKiB: opts.ChunkKiB},
+		record: report.Record{Plan: p, System: opts.System, Links: opts.Links, ChunkKiB: opts.ChunkKiB, Slow: slowclock.Factor()},
 	}
 	disks := s.dataDirs()
 	for i := range p.Nodes {
