@@ -18,6 +18,17 @@ Reading found more that had yet to fail: trackers that restarted on a port which
 
 **A wrong guess.** We took the unheard witness for a slow one, and had peers ask four more times. All went unanswered. The router's `/proc/net/nf_conntrack` then showed a flow that expected its replies at a private address.
 
+## An order before catching up, which was the dead tracker's
+
+On a starved machine, `TestASmallCrowdIsServedAndComesBack` saw a restarted tracker order a copy before it had caught up. **The test was wrong.** It counted the orders that
+the crowd read from 2 s after the kill, and a crowd that is kept from running reads the *old* tracker's last orders later than that. Stopping the crowd for 5 to 7 s
+across the kill gave 1, 3 and 6 such orders in three runs of three. Nor could the check have caught a real fault, since a donor discards the orders of a tracker that does not call itself ready.
+
+The test now asks whether one and the same status has orders and is not ready, and whether any donor was told to *repair* a slice. Every slice there has eleven copies, so only a tracker with an incomplete
+index would do that. With the wait for donors taken out of the tracker, the new check fails.
+
+We also found a weakness in the tracker by reading. Its 25 s of waiting were by the clock, so three stalls of 9 s would have used them up while the reports lay unread. A stall now counts for one second at most.
+
 ## A full disk that took minutes to report
 
 `TestChatterOnAFullDisk` once waited four minutes for a chat that should have said "no room" after 20 s. Two faults had met.

@@ -78,9 +78,15 @@ func (c *catchUp) ready(now time.Time, presence int) bool {
 		}
 	}
 
+	// While the tracker stands still, the donors' reports lie unread, so that time does not count as waiting for them.
+	gap := now.Sub(c.looked)
+	if gap > stallAfter {
+		c.since = c.since.Add(gap - stallAfter)
+	}
+
 	// That half the donors have died together is less likely than that the
 	// tracker has been cut off from them.
-	stalled := now.Sub(c.looked) > wire.Silence-wire.Heartbeat
+	stalled := gap > wire.Silence-wire.Heartbeat
 	cutOff := most >= fewest && 2*presence < most && now.Sub(c.cutOff) >= cutOffGap
 	if cutOff {
 		c.cutOff = now

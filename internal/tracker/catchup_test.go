@@ -55,6 +55,13 @@ func TestCatchUp(t *testing.T) {
 			{what: "they are back", length: 20 * s, donors: 30, ready: true},
 			{what: "the second time", length: tick, donors: 5, ready: true},
 		}},
+		"the tracker is starved while it catches up": {phases: []phase{
+			{what: "the first are back", length: s, donors: 5},
+			{what: "it stands still", sleep: 9 * s, length: tick, donors: 5},
+			{what: "it stands still again", sleep: 9 * s, length: tick, donors: 5},
+			{what: "25 s have passed, but it has listened for few", sleep: 9 * s, length: tick, donors: 5},
+			{what: "it has listened for long enough", length: 22 * s, donors: 5, ready: true},
+		}},
 		"the tracker is paused": {newSwarm: true, phases: []phase{
 			{what: "before", length: 20 * s, donors: 5, ready: true},
 			{what: "just after", sleep: time.Minute, length: 20 * s, donors: 5},

@@ -66,9 +66,8 @@ func beCrowd(ctx context.Context, o options, out io.Writer) (err error) {
 	})
 
 	for running.Err() == nil {
-		end := time.Now().Truncate(time.Second).Add(time.Second)
-		time.Sleep(time.Until(end))
-		if err := json.NewEncoder(out).Encode(c.figures(end)); err != nil {
+		time.Sleep(time.Until(time.Now().Truncate(time.Second).Add(time.Second)))
+		if err := json.NewEncoder(out).Encode(c.figures()); err != nil {
 			return err
 		}
 	}
@@ -130,10 +129,11 @@ func (c *crowd) each(ctx context.Context, perS float64, do func(m *member, due t
 	}
 }
 
-// figures returns those of the second that has just ended.
-func (c *crowd) figures(end time.Time) figures {
+// figures returns those of the second that has just ended. They are dated when they are taken,
+// since a crowd that is short of CPU may wake many seconds later than it meant to.
+func (c *crowd) figures() figures {
 	f := c.tally.take()
-	f.UnixS = end.Unix()
+	f.UnixS = time.Now().Unix()
 	for i := range c.members {
 		if m := c.members[i].Load(); m != nil {
 			sessions := m.client.Connected()

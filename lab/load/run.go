@@ -157,19 +157,18 @@ func (t *trial) wait(ctx context.Context, d time.Duration) error {
 type catchUp struct {
 	everyone, ready time.Duration // until all the peers were in, and until it said that it had caught up
 	donorsAtReady   int
-	lastUnready     time.Time // it had not caught up until after this
+	earlyOrders     int // the most that it had outstanding while it had yet to catch up
 }
 
 func (t *trial) awaitCatchUp(ctx context.Context, extra time.Duration) (c catchUp, _ error) {
 	began := time.Now()
-	for c.lastUnready = began; c.everyone == 0 || c.ready == 0; {
+	for c.everyone == 0 || c.ready == 0 {
 		if time.Since(began) > catchUpLimit+extra {
 			return c, fmt.Errorf("the tracker has not caught up after %v", catchUpLimit+extra)
 		}
 		if err := t.wait(ctx, time.Second/2); err != nil {
 			return c, err
 		}
-		asked := time.Now()
 		status, err := trackerclient.Status(ctx, t.visitor, t.invite.Trackers)
 		if err != nil {
 			continue // it is starting, or is turning newcomers away
@@ -180,7 +179,7 @@ func (t *trial) awaitCatchUp(ctx context.Context, extra time.Duration) (c catchU
 		if c.ready == 0 && status.Ready {
 			c.ready, c.donorsAtReady = time.Since(began), status.Donors+status.Newcomers
 		} else if c.ready == 0 {
-			c.lastUnready = asked
+			c.earlyOrders = max(c.earlyOrders, status.Orders)
 		}
 	}
 	return c, nil
@@ -251,14 +250,17 @@ func (t *trial) measureRestart(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	early := t.timeline.between(killed.Add(crowdLag).Unix(), c.lastUnready.Unix()).Orders
+	seen := t.timeline.between(killed.Unix()-1, time.Now().Unix())
 	fmt.Fprintf(t.out, "%.1f%% of the peers were back after %.0f s; it had caught up after %.0f s, with %d donors of %d; orders before then: %d; memory: %d MB\n",
-		100*allShare, c.everyone.Seconds(), c.ready.Seconds(), c.donorsAtReady, (t.peers+donorEvery-1)/donorEvery, early, used.peakMB)
-	if drops := t.timeline.between(killed.Unix()-1, time.Now().Unix()).Drops; float64(drops) < allShare*float64(t.peers) {
-		return fmt.Errorf("the kill dropped all %d peers, but only %d drops were counted", t.peers, drops)
-	}
-	if early > 0 {
-		return fmt.Errorf("the tracker ordered %d copies before it had caught up", early)
+		100*allShare, c.everyone.Seconds(), c.ready.Seconds(), c.donorsAtReady, (t.peers+donorEvery-1)/donorEvery, c.earlyOrders, used.peakMB)
+	switch {
+	case float64(seen.Drops) < allShare*float64(t.peers):
+		return fmt.Errorf("the kill dropped all %d peers, but only %d drops were counted", t.peers, seen.Drops)
+	case c.earlyOrders > 0:
+		return fmt.Errorf("the tracker ordered %d copies before it had caught up", c.earlyOrders)
+	case seen.Repairs > 0:
+		// Every slice has far more copies than the floor, so only a tracker with an incomplete index would repair one.
+		return fmt.Errorf("the tracker ordered %d repairs of slices that needed none", seen.Repairs)
 	}
 	return nil
 }
