@@ -69,21 +69,27 @@ func Load(label string, folders ...string) (Set, error) {
 	return set, nil
 }
 
-func (s Set) sum(figure func(Run) report.Seconds) (sum float64) {
+// excess picks one of a run's figures of excess.
+type excess func(Run) report.Seconds
+
+func (s Set) sum(figure excess) (sum float64) {
 	for _, r := range s.Runs {
 		sum += float64(figure(r))
 	}
 	return sum
 }
 
-func p99Excess(r Run) report.Seconds { return r.ExcessS.P99 }
+func (s Set) average(figure excess) float64 { return s.sum(figure) / float64(len(s.Runs)) }
+
+func p99Excess(r Run) report.Seconds  { return r.ExcessS.P99 }
+func meanExcess(r Run) report.Seconds { return r.MeanExcessS }
 
 // P99Ratio is the sum of the runs' p99 excesses over the sum of the lower of their two ideals' p99s.
 func (s Set) P99Ratio() float64 { return s.sum(p99Excess) / s.sum(Run.YardstickS) }
 
 // MeanRatio is the sum of the runs' mean excesses over the sum of the ideal's.
 func (s Set) MeanRatio() float64 {
-	return s.sum(func(r Run) report.Seconds { return r.MeanExcessS }) / s.sum(func(r Run) report.Seconds { return r.IdealMeanExcessS })
+	return s.sum(meanExcess) / s.sum(func(r Run) report.Seconds { return r.IdealMeanExcessS })
 }
 
 // Flawed counts the runs that were void, or had a wrong or failed turn. With any, the ratios do not count.

@@ -128,7 +128,7 @@ func figures() []figure {
 		seconds("p50 excess", func(r Run) report.Seconds { return r.ExcessS.P50 }),
 		seconds("p99 excess", p99Excess),
 		seconds("margin", func(r Run) report.Seconds { return r.MarginS }),
-		seconds("mean excess", func(r Run) report.Seconds { return r.MeanExcessS }),
+		seconds("mean excess", meanExcess),
 		seconds("p50 stall", func(r Run) report.Seconds { return r.StallS.P50 }),
 		seconds("p99 stall", func(r Run) report.Seconds { return r.StallS.P99 }),
 		seconds("p50 lone miss", func(r Run) report.Seconds { return r.LoneMissS.P50 }),
