@@ -28,6 +28,7 @@ commit that it was written for. [The design](../docs/design.md) describes the sy
 - [repair-time](repair-time.md): Noticing a death sooner, and choosing who repairs it.
 - [stuck-repair](stuck-repair.md): Repair that stuck beside surplus copies.
 - [established-donors](established-donors.md): Which donors count.
+- [enrolled-donors](enrolled-donors.md): The operator vouches for the donors that keep the floor.
 - [cheap-audits](cheap-audits.md): Cheap audits, and finding rot.
 - [tracker-size](tracker-size.md): How many peers a tracker held with a QUIC connection for each.
 - [lean-links](lean-links.md): A tracker for 50,000 peers, and more trackers for more.

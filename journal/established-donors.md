@@ -1,5 +1,7 @@
 # Which donors count
 
+Probation still stands, but it does not stop a stranger who borrows its proofs. [Enrolment](enrolled-donors.md) does.
+
 **The problem.** A donor's copies counted from the moment that it reported them, and identities are free. Sixteen identities with no disk showed
 as 16 copies and none at risk, while five honest donors were given nothing to keep. They answered "busy" to audits and hung up every 5 s, which wiped their records.
 Twelve that passed each challenge on to a real holder were named as witnesses, and honest donors deleted copies until a fifth of the slices had none.

@@ -104,6 +104,9 @@ func (a *app) listInvites() error {
 			if in.Revoked {
 				state = "revoked"
 			}
+			if in.Enrolled {
+				state += ", enrolled"
+			}
 			fmt.Fprintf(w, "%s\t%s\n", in.Name, state)
 		}
 	})

@@ -65,7 +65,7 @@ KESTREL_MAX_UPLOAD) or saved (kestrel config max-upload 5Mbit).`,
 	group("Give:", a.donateCommand(), a.leaveCommand())
 	group("Set limits:", a.configCommand(), a.pauseCommand(), a.resumeCommand(), a.serviceCommand())
 	group("Run a swarm:", a.initCommand(), a.publishCommand(), a.describeCommand(), a.hostCommand(), a.withdrawCommand(),
-		a.inviteCommand(), a.peersCommand(), a.banCommand(), a.seedCommand(), a.trackerCommand(), a.trackersCommand(), a.rotateKeyCommand())
+		a.inviteCommand(), a.enrolCommand(), a.peersCommand(), a.banCommand(), a.seedCommand(), a.trackerCommand(), a.trackersCommand(), a.rotateKeyCommand())
 	group("Look around:", a.demoCommand(), a.statusCommand(), a.doctorCommand(), a.generateCommand())
 	return root
 }

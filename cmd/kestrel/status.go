@@ -61,7 +61,28 @@ func writeStatus(w io.Writer, s *wire.Status) {
 			wire.Floor, units.Bytes(lack.Bytes), english.Plural(lack.Donors, "more donor", ""), units.Bytes(lack.DonorBytes))
 	}
 	if s.Newcomers > 0 {
-		fmt.Fprintf(w, "New donors, which count once they have fetched a slice and passed audits: %d.\n", s.Newcomers)
+		fmt.Fprintf(w, "New donors, which must first fetch a slice and pass audits: %d.\n", s.Newcomers)
+	}
+	writeEnrolment(w, s)
+}
+
+// writeEnrolment says whose copies the figures count, and what that risks.
+func writeEnrolment(w io.Writer, s *wire.Status) {
+	if !s.Enrols {
+		fmt.Fprintln(w, "No donor is enrolled, so anyone with an invite counts as one. A stranger with no disk could be counted")
+		fmt.Fprintln(w, "many times, and have real copies deleted. If the invite is public, the operator should use `kestrel enrol`.")
+		return
+	}
+	fmt.Fprintf(w, "Only enrolled donors are counted above: %d of %d are present.\n", s.Donors, s.Enrolled)
+	if s.Enrolled < wire.Floor {
+		fmt.Fprintf(w, "The floor of %d copies cannot be met until the operator enrols %s.\n",
+			wire.Floor, english.Plural(wire.Floor-s.Enrolled, "more donor", ""))
+	}
+	if s.Uncounted > 0 {
+		fmt.Fprintf(w, "Other donors, which keep and serve copies that do not count: %d.\n", s.Uncounted)
+	}
+	if s.SharingInvites > 0 {
+		fmt.Fprintf(w, "Of those, %d use an enrolled invite that already counts for another machine. It may have leaked.\n", s.SharingInvites)
 	}
 }
 

@@ -58,6 +58,8 @@ type Conn interface {
 	SetWriteDeadline(time.Time) error
 
 	Remote() wire.PeerID
+	// Ticket is that of the named invite which the peer proved in the handshake.
+	Ticket() Ticket
 	Path() Path
 	// Subnet is SubnetOf the address that the peer connected from, and stays the same
 	// if QUIC later follows the peer elsewhere. The called end of a circuit gets the

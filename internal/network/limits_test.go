@@ -277,6 +277,7 @@ type fakeConn struct {
 
 func (c fakeConn) Remote() wire.PeerID { return c.id }
 func (fakeConn) Path() Path            { return Direct }
+func (fakeConn) Ticket() Ticket        { return Ticket{} }
 func (fakeConn) Subnet() netip.Prefix  { return SubnetOf(localhost()) }
 func (fakeConn) From() netip.AddrPort  { return netip.AddrPortFrom(localhost(), 1) }
 func (fakeConn) OverUDP() bool         { return false }

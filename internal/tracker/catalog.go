@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 	"github.com/kestrel-commons/kestrel/internal/model/metadata"
 	"github.com/kestrel-commons/kestrel/internal/tracker/index"
 	"github.com/kestrel-commons/kestrel/internal/wire"
@@ -29,6 +30,7 @@ func (t *Tracker) followMetadata() {
 		return
 	}
 	t.index.SetSeeds(catalog.Seeds)
+	t.index.SetEnrolment(enrolmentOf(catalog.Access))
 	t.index.SetModels(layouts...)
 	for _, m := range t.index.Models() {
 		entry, _ := catalog.Model(m.Layout.ID())
@@ -38,6 +40,14 @@ func (t *Tracker) followMetadata() {
 	t.atRest, t.sought = false, time.Time{}
 	t.announce(state)
 	t.seekManifests(time.Now())
+}
+
+func enrolmentOf(access catalog.Access) index.Enrolment {
+	enrolment := make(index.Enrolment)
+	for _, ticket := range access.Enrolled {
+		enrolment[index.Invite(ticket)] = access.Honours(ticket)
+	}
+	return enrolment
 }
 
 // brief queues the tracker's state for a peer, after the catalogue if it lacks that.

@@ -42,7 +42,10 @@ type count struct {
 // presence is how much of the swarm the tracker is in touch with. It counts the networks that have
 // an established donor, so that names which come and go cannot keep the tracker catching up. Any
 // donor at all makes it one, since a swarm may have none that is established yet.
-func (t *Tracker) presence() int { return max(t.index.Networks(), min(len(t.index.Donors()), 1)) }
+func (t *Tracker) presence() int {
+	networks := t.index.Counted().Networks() + t.index.Uncounted().Networks()
+	return max(networks, min(len(t.index.Donors()), 1))
+}
 
 func newCatchUp(newSwarm bool, now time.Time) catchUp {
 	return catchUp{since: now, done: newSwarm, looked: now}

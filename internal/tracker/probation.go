@@ -86,7 +86,7 @@ func (t *Tracker) checkVoucher(s *session) {
 	if s.peer.OnProbation() && !t.auditor.forfeited(s.peer.ID) && slices.ContainsFunc(t.cfg.Metadata.Trackers(), signedBy) {
 		t.establish(s)
 	}
-	if s.peer.Counted() && s.peer.Following && !s.vouched && s.vouchedBy != t.id {
+	if s.peer.Established() && s.peer.Following && !s.vouched && s.vouchedBy != t.id {
 		t.vouchFor(s)
 	}
 }

@@ -36,6 +36,7 @@ type stream struct {
 
 func (s *stream) Read(p []byte) (int, error)     { return s.Reader.Read(p) }
 func (s *stream) Remote() wire.PeerID            { return indextest.Peer(s.n, 0, 0).ID }
+func (*stream) Ticket() network.Ticket           { return network.Ticket{} }
 func (s *stream) Subnet() netip.Prefix           { return indextest.Network(s.n % sameNetwork) }
 func (*stream) Close() error                     { return nil }
 func (*stream) SetReadDeadline(time.Time) error  { return nil }

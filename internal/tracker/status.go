@@ -3,7 +3,6 @@ package tracker
 import (
 	"math"
 	"slices"
-	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
@@ -23,8 +22,10 @@ func (t *Tracker) Status() wire.Status {
 		Peers:          []wire.Census{},
 		Ready:          t.state.Ready,
 		CatalogVersion: t.state.CatalogVersion,
-		Networks:       t.index.Networks(),
-		Orders:         t.index.Work(time.Now()).Tasks,
+		Networks:       t.index.Counted().Networks(),
+		Orders:         t.index.Tasks(),
+		Enrols:         t.index.Enrols(),
+		Enrolled:       t.cfg.Metadata.Catalog().EnrolledInvites(),
 	}
 	var census [wire.Tracker + 1][wire.ReachSymmetric + 1]int
 	for p := range t.index.Peers() {
@@ -41,8 +42,15 @@ func (t *Tracker) Status() wire.Status {
 		if p.Counted() {
 			status.Donors++
 		}
+		if t.index.Uncounted().Has(p) {
+			status.Uncounted++
+			if p.Enrolled() {
+				status.SharingInvites++
+			}
+		}
 		// Until a model is published nobody can be tried, so every donor is taken at its word.
-		if p.Counted() || (p.Active() && len(status.Models) == 0) {
+		mayCount := p.Active() && (p.Enrolled() || !status.Enrols)
+		if p.Counted() || (mayCount && len(status.Models) == 0) {
 			status.DiskBytes += min(p.DiskBytes, maxBelievedBytes)
 			status.FreeBytes += min(p.FreeBytes, maxBelievedBytes)
 		}
@@ -55,7 +63,7 @@ func (t *Tracker) Status() wire.Status {
 		}
 	}
 	// Donors that are still fetching a manifest follow nobody.
-	status.AtRest = t.atRest && status.Followers == status.Donors+status.Newcomers && len(t.cfg.Metadata.Missing()) == 0
+	status.AtRest = t.atRest && status.Followers == status.Donors+status.Uncounted+status.Newcomers && len(t.cfg.Metadata.Missing()) == 0
 	return status
 }
 

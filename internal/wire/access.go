@@ -6,8 +6,8 @@ import "net/netip"
 // change, and OldestVersion with every change that an older peer could not live with.
 // Each end of a connection learns both of the other's in the handshake.
 const (
-	Version       = 5
-	OldestVersion = 5 // that this one can work with
+	Version       = 6
+	OldestVersion = 6 // that this one can work with
 )
 
 // Denial says why a peer may not be in the swarm.

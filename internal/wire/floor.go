@@ -17,6 +17,9 @@ const Floor = 3
 // once and by whom. That holds only if every node ranks alike, so the ranking
 // is part of the protocol. It differs for each slice, so that no donor is stuck
 // with everything.
+//
+// Where donors are enrolled, the witnesses must have Floor different enrolled invites.
+// A donor that is not enrolled is nobody's witness, so every enrolled one outranks it.
 func Outranks(slice manifest.Hash, a, b PeerID) bool {
 	rankA, rankB := rank(slice, a), rank(slice, b)
 	return bytes.Compare(rankA[:], rankB[:]) > 0

@@ -24,6 +24,8 @@ type Lookup struct {
 	Class    Class
 	Refs     []manifest.Ref
 	Unlisted bool // the sender is not to be named as a source of them
+	// Keepers asks for the holders that can witness the sender's deletion of the slices. It implies Unlisted.
+	Keepers bool
 }
 
 // Kind implements Message.
@@ -33,6 +35,7 @@ func (m *Lookup) fields(c *codec) {
 	c.class(&m.Class)
 	list(c, &m.Refs, MaxLookupRefs, (*codec).ref)
 	c.bool(&m.Unlisted)
+	c.bool(&m.Keepers)
 }
 
 // FindNeighbours asks for peers that have or are fetching the slices of a model

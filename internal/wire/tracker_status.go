@@ -32,12 +32,21 @@ type Status struct {
 
 	Donors    int   `json:"donors"`    // whose copies count
 	Newcomers int   `json:"newcomers"` // donors on probation, whose copies do not count yet
-	Followers int   `json:"followers"` // donors of either kind that take this tracker's orders
+	Followers int   `json:"followers"` // donors of any kind that take this tracker's orders
 	Suspects  int   `json:"suspects"`  // peers that failed an audit and have not made up for it
 	Networks  int   `json:"networks"`  // that the donors are in
 	DiskBytes int64 `json:"disk_bytes"`
 	FreeBytes int64 `json:"free_bytes"`
 	Lack      Lack  `json:"lack"` // zero until the tracker has caught up
+
+	// Enrols says that only enrolled donors count. Otherwise any member can become a donor that counts.
+	Enrols bool `json:"enrols"`
+	// Enrolled is how many enrolled invites there are. Each lets one donor count.
+	Enrolled int `json:"enrolled"`
+	// Uncounted is how many established donors keep copies that do not count.
+	Uncounted int `json:"uncounted"`
+	// SharingInvites is how many of the uncounted donors have an enrolled invite that another donor is using.
+	SharingInvites int `json:"sharing_invites"`
 
 	Orders int `json:"orders"` // being carried out
 	// AtRest says that the tracker has followers, and nothing more for them to do.
@@ -150,6 +159,10 @@ func (m *Status) fields(c *codec) {
 	number(c, &m.Lack.DonorBytes)
 	number(c, &m.Orders)
 	c.bool(&m.AtRest)
+	c.bool(&m.Enrols)
+	number(c, &m.Enrolled)
+	number(c, &m.Uncounted)
+	number(c, &m.SharingInvites)
 }
 
 func (c *codec) modelStatus(m *ModelStatus) {

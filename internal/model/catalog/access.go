@@ -29,6 +29,10 @@ type Access struct {
 	Revoked []Key `json:"revoked,omitempty"`
 	// Closed says that the public invite, which has no ticket, is revoked.
 	Closed bool `json:"closed,omitempty"`
+
+	// Enrolled lists the named invites whose donors the operator vouches for. A revoked invite stays
+	// on the list, so that revoking the last one does not make strangers' copies count again.
+	Enrolled []Key `json:"enrolled,omitempty"`
 }
 
 // bans reports whether a peer is banned, by its id or by its address.
@@ -44,6 +48,27 @@ func (a Access) Honours(ticket Key) bool {
 		return slices.Contains(a.Invites, ticket)
 	}
 	return !slices.Contains(a.Revoked, ticket)
+}
+
+// Enrols reports whether only enrolled donors count toward the floor and witness deletions.
+func (a Access) Enrols() bool { return len(a.Enrolled) > 0 }
+
+// IsEnrolled reports whether the invite with this ticket is enrolled, and has not been revoked.
+func (a Access) IsEnrolled(ticket Key) bool {
+	return slices.Contains(a.Enrolled, ticket) && a.Honours(ticket)
+}
+
+// MayWitness reports whether a donor with this ticket may witness another's deletion of a slice.
+func (a Access) MayWitness(ticket Key) bool { return !a.Enrols() || a.IsEnrolled(ticket) }
+
+// EnrolledInvites returns how many enrolled invites have not been revoked.
+func (a Access) EnrolledInvites() (n int) {
+	for _, ticket := range a.Enrolled {
+		if a.Honours(ticket) {
+			n++
+		}
+	}
+	return n
 }
 
 // Denies says why a peer may not be in the swarm, if it may not. The operator's own nodes, and
@@ -70,9 +95,9 @@ func (a Access) check() error {
 	switch {
 	case len(a.BannedPeers) > MaxBans || len(a.BannedNetworks) > MaxBans:
 		return fmt.Errorf("at most %d peers and as many networks can be banned; lift some bans, or ban a wider network", MaxBans)
-	case len(a.Invites)+len(a.Revoked) > MaxInvites:
+	case len(a.Invites)+len(a.Revoked) > MaxInvites || len(a.Enrolled) > MaxInvites:
 		return fmt.Errorf("a swarm has at most %d named invites", MaxInvites)
-	case slices.Contains(a.Invites, Key{}) || slices.Contains(a.Revoked, Key{}):
+	case slices.Contains(slices.Concat(a.Invites, a.Revoked, a.Enrolled), Key{}):
 		return errors.New("an invite has no ticket")
 	}
 	for _, n := range a.BannedNetworks {

@@ -145,6 +145,9 @@ func (l *Store) Catalog() catalog.Catalog { return l.current.Load().catalog }
 // Envelope returns the catalogue as it was signed, or nil, for passing on.
 func (l *Store) Envelope() []byte { return l.current.Load().envelope }
 
+// Ticket returns the public half of the node's own named invite, or zero for the public invite.
+func (l *Store) Ticket() catalog.Key { return l.invite.Ticket.Key() }
+
 // Trackers returns the catalogue's trackers, unless the invite's are newer. A node
 // that slept until every tracker that it knew was gone needs a new invite.
 func (l *Store) Trackers() []wire.Peer {

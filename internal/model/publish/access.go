@@ -106,6 +106,37 @@ func (f *Folder) NamedInvite(name string) (catalog.Invite, error) {
 	})
 }
 
+// Enrol returns the invite with a name, as NamedInvite does, and vouches for one donor that uses it.
+func (f *Folder) Enrol(name string) (catalog.Invite, error) {
+	if name == PublicInvite || name == OperatorInvite {
+		return catalog.Invite{}, fmt.Errorf("many machines use the %s invite, so it cannot be enrolled; give each donor an invite with a name of its own", name)
+	}
+	invite, err := f.NamedInvite(name)
+	if err != nil {
+		return catalog.Invite{}, err
+	}
+	return invite, f.update(func(c *catalog.Catalog) error {
+		c.Enrolled = union(c.Enrolled, []catalog.Key{invite.Ticket.Key()})
+		return nil
+	})
+}
+
+// Unenrol undoes Enrol. The invite's holder stays in the swarm, unless the invite is also revoked.
+func (f *Folder) Unenrol(name string) error {
+	ticket, err := loadKey(f.ticketPath(name))
+	if err != nil {
+		return fmt.Errorf("there is no invite named %q: %w", name, err)
+	}
+	return f.update(func(c *catalog.Catalog) error {
+		i := slices.Index(c.Enrolled, ticket.Key())
+		if i < 0 {
+			return fmt.Errorf("the invite named %q is not enrolled", name)
+		}
+		c.Enrolled = slices.Delete(c.Enrolled, i, i+1)
+		return nil
+	})
+}
+
 // Revoke shuts out everyone who uses the invite with a name, until they have another.
 func (f *Folder) Revoke(name string) error {
 	switch name {
@@ -147,10 +178,11 @@ func (f *Folder) replaceOperatorInvite() error {
 	return err
 }
 
-// InviteState says whether an invite still works.
+// InviteState says whether an invite still works, and whether it is enrolled.
 type InviteState struct {
-	Name    string `json:"name"`
-	Revoked bool   `json:"revoked"`
+	Name     string `json:"name"`
+	Revoked  bool   `json:"revoked"`
+	Enrolled bool   `json:"enrolled"`
 }
 
 // Invites lists the invites: the public one, and then the others by name.
@@ -159,7 +191,7 @@ func (f *Folder) Invites() ([]InviteState, error) {
 	if err != nil {
 		return nil, err
 	}
-	states := []InviteState{{PublicInvite, c.Closed}}
+	states := []InviteState{{Name: PublicInvite, Revoked: c.Closed}}
 	files, err := os.ReadDir(f.path(invitesDir))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
@@ -173,7 +205,11 @@ func (f *Folder) Invites() ([]InviteState, error) {
 		if err != nil {
 			return nil, fmt.Errorf("the invite named %q: %w", name, err)
 		}
-		states = append(states, InviteState{name, !c.Honours(ticket.Key())})
+		states = append(states, InviteState{
+			Name:     name,
+			Revoked:  !c.Honours(ticket.Key()),
+			Enrolled: slices.Contains(c.Enrolled, ticket.Key()),
+		})
 	}
 	return states, nil
 }

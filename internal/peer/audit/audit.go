@@ -17,6 +17,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/network"
 	"github.com/kestrel-commons/kestrel/internal/wire"
@@ -54,15 +55,24 @@ type Sample struct {
 
 // Examine returns nil if the peer proves the whole claim.
 func Examine(ctx context.Context, host *network.Host, claim Claim) error {
+	_, err := ExamineWitness(ctx, host, claim)
+	return err
+}
+
+// ExamineWitness is like Examine, and also returns the named invite that the peer proved in its handshake.
+func ExamineWitness(ctx context.Context, host *network.Host, claim Claim) (invite catalog.Key, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, Timeout)
 	defer cancel()
 	conn, err := host.Dial(ctx, claim.Peer, network.Proof, network.DialOptions{})
 	if err != nil {
-		return err
+		return catalog.Key{}, err
 	}
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
+	return catalog.Key(conn.Ticket()), examine(conn, claim)
+}
 
+func examine(conn network.Conn, claim Claim) error {
 	challenge := &wire.Challenge{Keeper: claim.Keeper}
 	for _, s := range claim.Samples {
 		challenge.Spots = append(challenge.Spots, wire.Spot{Ref: s.Ref, Offset: rand.IntN(s.Slice.Bytes)})

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 	"github.com/kestrel-commons/kestrel/internal/peer/audit"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
@@ -20,7 +21,8 @@ const (
 
 // evict deletes a slice if wire.Floor different donors that outrank this
 // one have just proved their copies, and reports whether it is gone. The
-// tracker's word counts for nothing: it only says whom to ask.
+// tracker's word counts for nothing: it only says whom to ask. Where donors are enrolled,
+// this donor itself checks each witness's invite against the signed catalogue.
 func (d *Donor) evict(ctx context.Context, e wire.Eviction) bool {
 	d.examine.Lock() // a home router has few connections to spare
 	yield := sync.OnceFunc(d.examine.Unlock)
@@ -31,15 +33,21 @@ func (d *Donor) evict(ctx context.Context, e wire.Eviction) bool {
 	}
 
 	self := d.cfg.Host.Self().ID
+	signed := d.cfg.Metadata.Catalog()
+	belowAll := !signed.MayWitness(d.cfg.Metadata.Ticket())
 	var claims []audit.Claim
 	for _, w := range e.Witnesses {
 		repeated := slices.ContainsFunc(claims, func(c audit.Claim) bool { return c.Peer.ID == w.ID })
-		if !repeated && wire.Outranks(slice.Hash, w.ID, self) && !d.silent.has(w.ID) {
+		above := belowAll || wire.Outranks(slice.Hash, w.ID, self)
+		if above && !repeated && !d.silent.has(w.ID) {
 			claims = append(claims, audit.Claim{Peer: w, Samples: []audit.Sample{{Ref: e.Ref, Slice: slice}}, Keeper: true})
 		}
 	}
-	if !d.vouchedFor(ctx, claims, yield) {
+	if !d.vouchedFor(ctx, signed.Access, claims, yield) {
 		return false
+	}
+	if d.cfg.Metadata.Catalog().Version != signed.Version {
+		return false // it may have been enrolled meanwhile, and have been a witness itself
 	}
 	d.cfg.Store.Remove(slice.Hash)
 	return true
@@ -47,16 +55,18 @@ func (d *Donor) evict(ctx context.Context, e wire.Eviction) bool {
 
 // vouchedFor reports whether wire.Floor of the claims are proved. It examines no
 // more than that at once, until one is late: then it calls yield, and turns to the rest.
-func (d *Donor) vouchedFor(ctx context.Context, claims []audit.Claim, yield func()) bool {
+func (d *Donor) vouchedFor(ctx context.Context, access catalog.Access, claims []audit.Claim, yield func()) bool {
 	// One deadline for all, so that the first proof is still fresh at the last.
 	ctx, cancel := context.WithTimeout(ctx, audit.Timeout)
 	defer cancel()
 	type verdict struct {
 		witness wire.PeerID
+		invite  catalog.Key
 		err     error
 	}
 	verdicts, late := make(chan verdict, len(claims)), time.After(lateProof)
 	pending := make(map[wire.PeerID]bool)
+	invites := make(map[catalog.Key]bool) // of the witnesses that have proved their copies
 	for proved, wanted := 0, wire.Floor; proved < wire.Floor; {
 		if proved+len(pending)+len(claims) < wire.Floor {
 			return false
@@ -64,7 +74,10 @@ func (d *Donor) vouchedFor(ctx context.Context, claims []audit.Claim, yield func
 		for ; proved+len(pending) < wanted && len(claims) > 0; claims = claims[1:] {
 			claim := claims[0]
 			pending[claim.Peer.ID] = true
-			go func() { verdicts <- verdict{claim.Peer.ID, audit.Examine(ctx, d.cfg.Host, claim)} }()
+			go func() {
+				invite, err := audit.ExamineWitness(ctx, d.cfg.Host, claim)
+				verdicts <- verdict{claim.Peer.ID, invite, err}
+			}()
 		}
 		select {
 		case <-late:
@@ -80,6 +93,11 @@ func (d *Donor) vouchedFor(ctx context.Context, claims []audit.Claim, yield func
 				continue
 			}
 			d.silent.remove(v.witness)
+			if access.Enrols() && (!access.IsEnrolled(v.invite) || invites[v.invite]) {
+				d.cfg.Log.Debug("a witness has no enrolled invite of its own", "witness", v.witness)
+				continue
+			}
+			invites[v.invite] = true
 			proved++
 		}
 	}

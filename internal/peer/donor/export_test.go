@@ -6,4 +6,6 @@ var (
 	Obey  = (*Donor).obey
 	Sweep = (*Donor).sweep
 	Shed  = (*Donor).shed
+
+	ExamineWitness = (*Donor).examineWitness
 )

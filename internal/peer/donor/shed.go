@@ -3,6 +3,7 @@ package donor
 import (
 	"cmp"
 	"context"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -20,6 +21,7 @@ import (
 // those. The donor deletes the slices with the most other copies first, and keeps only the swarm's last ones.
 //
 // It sheds in rounds. Each slice to be deleted has a witness: another donor or a seed that is listed as its holder.
+// Where donors are enrolled, a donor must be enrolled to be a witness.
 //
 //  1. The donor stops being a witness for others.
 //  2. Each witness proves a sample of its slices.
@@ -207,7 +209,7 @@ func (d *Donor) examineWitnesses(ctx context.Context, victims []holding) (failed
 		examining.Go(func() error {
 			ctx, cancel := context.WithTimeout(ctx, witnessTimeout)
 			defer cancel()
-			if err := audit.Examine(ctx, d.cfg.Host, *claim); err != nil {
+			if err := d.examineWitness(ctx, *claim); err != nil {
 				d.cfg.Log.Debug("a witness did not prove its copies", "witness", id, "error", err)
 				mu.Lock()
 				defer mu.Unlock()
@@ -218,6 +220,15 @@ func (d *Donor) examineWitnesses(ctx context.Context, victims []holding) (failed
 	}
 	_ = examining.Wait() // none returns an error
 	return failed
+}
+
+// examineWitness returns nil if a seed, or a donor that may be a witness, proves the claim.
+func (d *Donor) examineWitness(ctx context.Context, claim audit.Claim) error {
+	invite, err := audit.ExamineWitness(ctx, d.cfg.Host, claim)
+	if err == nil && claim.Keeper && !d.cfg.Metadata.Catalog().MayWitness(invite) {
+		return errors.New("the donor is not enrolled")
+	}
+	return err
 }
 
 // sleep reports whether d passed before ctx ended.

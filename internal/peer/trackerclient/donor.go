@@ -95,7 +95,9 @@ func (c *Client) checking() bool { return c.role == wire.Donor && c.Standing() =
 func (c *Client) keeper() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.standing == wire.Keeping && !c.shedding
+	// A donor that does not know that it is enrolled deletes copies without regard to rank.
+	mayWitness := c.metadata.Catalog().MayWitness(c.metadata.Ticket())
+	return c.standing == wire.Keeping && !c.shedding && mayWitness
 }
 
 // Taking tells all trackers that the node has begun to fetch slices to keep, so

@@ -53,7 +53,7 @@ func (c *Client) lookup(ctx context.Context, query *wire.Lookup) ([][]wire.Sourc
 // Holders returns, for each slice, some of the other donors and seeds that a tracker says have all of it.
 func (c *Client) Holders(ctx context.Context, refs []manifest.Ref) (lists [][]wire.Source, _ error) {
 	for batch := range slices.Chunk(refs, wire.MaxLookupRefs) {
-		query := &wire.Lookup{Class: wire.ClassExtra, Refs: slices.Clone(batch), Unlisted: true}
+		query := &wire.Lookup{Class: wire.ClassExtra, Refs: slices.Clone(batch), Unlisted: true, Keepers: true}
 		found, err := c.sources(ctx, about(batch[0].Model), query, len(batch))
 		if err != nil {
 			return nil, err

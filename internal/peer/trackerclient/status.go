@@ -36,7 +36,7 @@ func Status(ctx context.Context, host *network.Host, trackers []wire.Peer) (*wir
 		switch r := <-results; {
 		case r.err != nil:
 			lastErr = r.err
-		case r.status.Ready && 2*r.status.Followers >= r.status.Donors:
+		case r.status.Ready && 2*r.status.Followers >= r.status.Donors+r.status.Uncounted:
 			return r.status, nil
 		case best == nil:
 			best = r.status

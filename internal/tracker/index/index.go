@@ -28,15 +28,16 @@ type Index struct {
 	roll       roll
 
 	operatorSeeds []wire.PeerID
-	networks      map[netip.Prefix]int // counted donors in each
 	subnets       map[netip.Prefix]*subnet
 	uplinks       logMean // of the subnets' own means
 	typicalUplink float64 // zero while none is known
 
-	tasks    int
-	clearing int // fresh evictions and shifts
-	fromSeed int // fresh tasks for slices that only a seed had
-	seedPace meter
+	enrolment     Enrolment
+	inviteHolders map[Invite]*Peer // the donor that counts for each enrolled invite
+	counted       *Pool
+	uncounted     *Pool
+
+	tasks int
 
 	ballotsExpired time.Time
 
@@ -47,10 +48,12 @@ type Index struct {
 // New returns an empty index that makes its random choices with rng.
 func New(rng *rand.Rand) *Index {
 	return &Index{
-		rng:      rng,
-		peers:    make(map[wire.PeerID]*Peer),
-		networks: make(map[netip.Prefix]int),
-		subnets:  make(map[netip.Prefix]*subnet),
+		rng:           rng,
+		peers:         make(map[wire.PeerID]*Peer),
+		inviteHolders: make(map[Invite]*Peer),
+		counted:       newPool(countedPool),
+		uncounted:     newPool(uncountedPool),
+		subnets:       make(map[netip.Prefix]*subnet),
 	}
 }
 

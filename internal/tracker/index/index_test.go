@@ -152,7 +152,7 @@ func recount(t *testing.T, w *world) {
 		if len(networks) >= index.SpreadNetworks {
 			copies = spread
 		}
-		got, want := [...]int{w.Copies(s), s.Dialable(), s.Incoming(), s.Volunteers(100)}, [...]int{copies, dialable, incoming, volunteers}
+		got, want := [...]int{w.Copies(s), w.Counted().Dialable(s), w.Counted().Incoming(s), s.Volunteers(100)}, [...]int{copies, dialable, incoming, volunteers}
 		if got != want {
 			t.Fatalf("slice %d has copies, dialable, incoming, volunteers = %v; a recount gives %v", i, got, want)
 		}
@@ -164,7 +164,7 @@ func TestWithdrawnModelIsForgotten(t *testing.T) {
 	donor := w.add(wire.Donor, wire.ReachDialable, 1)
 	w.tell(donor, donor.Vitals, wire.News{Taken: []uint32{2}})
 	w.SetModels()
-	if donor.Claims() != 0 || w.Work(w.now).Tasks != 0 || w.lookup(donor, 1) != nil {
-		t.Errorf("the donor still has %d claims and %d tasks", donor.Claims(), w.Work(w.now).Tasks)
+	if donor.Claims() != 0 || w.Tasks() != 0 || w.lookup(donor, 1) != nil {
+		t.Errorf("the donor still has %d claims and %d tasks", donor.Claims(), w.Tasks())
 	}
 }

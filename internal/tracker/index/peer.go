@@ -15,7 +15,9 @@ type Peer struct {
 	wire.Vitals
 	Network netip.Prefix // as the tracker observed it
 
-	counted   bool // a donor whose copies count
+	pool      *Pool // nil unless the peer is an established, active donor
+	invite    Invite
+	enrolled  bool // the operator has enrolled its invite
 	probation bool
 	delivered bool // it has reported the slice of a trial order
 	suspect   bool
@@ -54,10 +56,16 @@ func (p *Peer) inventory(m *Model) *inventory {
 }
 
 // Counted reports whether p is a donor whose copies count toward the promise.
-func (p *Peer) Counted() bool { return p.counted }
+func (p *Peer) Counted() bool { return p.pool != nil && p.pool.id == countedPool }
+
+// Established reports whether p is an active donor that has passed probation, and so is in a [Pool].
+func (p *Peer) Established() bool { return p.pool != nil }
+
+// Enrolled reports whether p has an invite that the operator has enrolled.
+func (p *Peer) Enrolled() bool { return p.enrolled }
 
 // Active reports whether p is a donor that is keeping its copies and is not in
-// doubt. It is counted unless it is on probation.
+// doubt. It is established unless it is on probation.
 func (p *Peer) Active() bool { return p.Role == wire.Donor && p.Standing == wire.Keeping && p.serves() }
 
 // OnProbation reports whether p is a donor that is not yet established.
@@ -109,9 +117,6 @@ func (x *Index) Peers() iter.Seq[*Peer] { return maps.Values(x.peers) }
 // the list.
 func (x *Index) Donors() []*Peer { return x.donors }
 
-// Networks returns the number of networks that have a counted donor.
-func (x *Index) Networks() int { return len(x.networks) }
-
 // Join adds a peer that holds nothing, in place of any with the same id.
 func (x *Index) Join(self wire.Peer, network netip.Prefix) *Peer {
 	if old := x.peers[self.ID]; old != nil {
@@ -161,7 +166,7 @@ func (x *Index) Leave(p *Peer) {
 func (x *Index) Move(p *Peer, reach wire.Reach, addrs []string) {
 	p.Addrs = addrs
 	if p.Reach != reach {
-		x.setCounted(p, false)
+		x.setPool(p, nil)
 		p.Reach = reach
 		x.recount(p)
 	}
@@ -185,30 +190,4 @@ func (x *Index) SetProbation(p *Peer, probation bool) {
 func (x *Index) SetQuiet(p *Peer) {
 	p.quiet = true
 	x.recount(p)
-}
-
-func (x *Index) recount(p *Peer) {
-	x.setCounted(p, p.Active() && !p.probation)
-	if !p.Active() {
-		x.endTasks(p, func(*Task) bool { return true })
-	}
-}
-
-func (x *Index) setCounted(p *Peer, counted bool) {
-	if p.counted == counted {
-		return
-	}
-	p.counted = counted
-	change := int32(1)
-	if !counted {
-		change = -1
-		x.endTasks(p, func(*Task) bool { return true })
-	}
-	for s := range p.Holdings() {
-		s.count(p, change)
-	}
-	x.networks[p.Network] += int(change)
-	if x.networks[p.Network] == 0 {
-		delete(x.networks, p.Network)
-	}
 }

@@ -15,17 +15,13 @@ const (
 
 // Slice is what is known of one slice.
 type Slice struct {
-	copies   int32 // on counted donors
-	spread   int32 // the same, but at most PerNetwork in each network
-	dialable int32 // the same, on donors that can be dialled
-	incoming int32 // fresh tasks to fetch it
-	trials   int32 // fresh trial orders for it, which are not in incoming or tasks
-	asked    votes // of the chatters that have used it
-	layer    int32 // its place in Model.reached
-	index    uint32
-	most     int32 // copies that it has ever had at once
-	bytes    int64
-	model    *Model
+	sums   [pools]sums
+	trials int32 // fresh trial orders for it, which are in no pool
+	asked  votes // of the chatters that have used it
+	layer  int32 // its place in Model.reached
+	index  uint32
+	bytes  int64
+	model  *Model
 
 	donors []*Peer // counted or not
 	tasks  []*Task // fresh ones
@@ -54,29 +50,11 @@ func (s *Slice) Bytes() int64 { return s.bytes }
 // caller must not change the list.
 func (s *Slice) Donors() []*Peer { return s.donors }
 
-// Tasks returns the tasks for s that are not overdue. The caller must not
-// change the list.
-func (s *Slice) Tasks() []*Task { return s.tasks }
-
-// Incoming returns the number of copies on their way, and not overdue.
-func (s *Slice) Incoming() int { return int(s.incoming) }
-
 // Trials returns the number of donors on probation that are fetching s.
 func (s *Slice) Trials() int { return int(s.trials) }
 
-// Dialable returns the number of copies on counted donors that can be dialled.
-func (s *Slice) Dialable() int { return int(s.dialable) }
-
-// MostCopies returns the most copies of s that the index has counted at once.
-func (s *Slice) MostCopies() int { return int(s.most) }
-
 // Copies returns the number of copies of s that count toward the promise.
-func (x *Index) Copies(s *Slice) int {
-	if len(x.networks) >= SpreadNetworks {
-		return int(s.spread)
-	}
-	return int(s.copies)
-}
+func (x *Index) Copies(s *Slice) int { return x.counted.Copies(s) }
 
 // Volunteers returns how many donors and chatters could send s, up to most.
 func (s *Slice) Volunteers(most int) (n int) {
@@ -101,14 +79,14 @@ func (s *Slice) addHolder(p *Peer) {
 	if p.Role == wire.Donor {
 		s.donors = append(s.donors, p)
 	}
-	if p.counted {
+	if p.Established() {
 		s.count(p, 1)
 	}
 }
 
 func (s *Slice) removeHolder(p *Peer) {
 	s.noteWhole(p, false)
-	if p.counted {
+	if p.Established() {
 		s.count(p, -1)
 	}
 	switch {
@@ -136,23 +114,4 @@ func (s *Slice) sweep() {
 		}
 	}
 	s.chatters, s.departed = kept, 0
-}
-
-// count adds p's copy to the counts of s, or takes it off.
-func (s *Slice) count(p *Peer, change int32) {
-	s.copies += change
-	s.most = max(s.most, s.copies)
-	if p.Reach == wire.ReachDialable {
-		s.dialable += change
-	}
-	neighbours := 0
-	for _, other := range s.donors {
-		if other != p && other.counted && other.Network == p.Network {
-			neighbours++
-			if neighbours == PerNetwork {
-				return
-			}
-		}
-	}
-	s.spread += change
 }

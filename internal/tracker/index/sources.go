@@ -37,16 +37,36 @@ func (x *Index) Sources(asker *Peer, ref manifest.Ref, now time.Time) []wire.Sou
 	if s == nil {
 		return nil
 	}
-	var seeds []wire.Source
+	seeds := x.seedSources(asker, s)
+	d := x.newDraw(asker, x.spareUplink)
+	d.enterHolders(s, sampledHolders)
+	d.enterFetchers(s, now)
+	return append(d.winners(wire.MaxSources-len(seeds), len(seeds)), seeds...)
+}
+
+// Keepers is like Sources. But in a swarm that enrols its donors, it names only
+// the counted donors and the seeds, since no other peer can witness a deletion.
+func (x *Index) Keepers(asker *Peer, ref manifest.Ref, now time.Time) []wire.Source {
+	s := x.Slice(ref)
+	if s == nil || !x.Enrols() {
+		return x.Sources(asker, ref, now)
+	}
+	keepers := x.seedSources(asker, s)
+	for _, p := range s.donors {
+		if p != asker && p.Counted() && len(keepers) < wire.MaxSources {
+			keepers = append(keepers, p.source(true))
+		}
+	}
+	return keepers
+}
+
+func (x *Index) seedSources(asker *Peer, s *Slice) (seeds []wire.Source) {
 	for p := range x.seedsOf(s) {
 		if p != asker && len(seeds) < wire.MaxSources/4 {
 			seeds = append(seeds, p.source(true))
 		}
 	}
-	d := x.newDraw(asker, x.spareUplink)
-	d.enterHolders(s, sampledHolders)
-	d.enterFetchers(s, now)
-	return append(d.winners(wire.MaxSources-len(seeds), len(seeds)), seeds...)
+	return seeds
 }
 
 func (x *Index) addFetcher(s *Slice, p *Peer, now time.Time) {

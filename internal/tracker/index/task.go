@@ -51,21 +51,11 @@ func (p *Peer) FailedAt() time.Time { return p.failedAt }
 // Pace returns about how many tasks p finished in the last second.
 func (p *Peer) Pace(now time.Time) int { return int(p.pace.read(now)) }
 
-// Work sums up the tasks in hand.
-type Work struct {
-	Tasks    int // overdue ones too
-	Clearing int // evictions and shifts
-	FromSeed int
-	SeedPace int // tasks from the seed finished in about the last second
-}
+// Tasks returns how many tasks all donors have in hand, overdue ones included.
+func (x *Index) Tasks() int { return x.tasks }
 
-// Work returns the sums of all donors' tasks.
-func (x *Index) Work(now time.Time) Work {
-	return Work{Tasks: x.tasks, Clearing: x.clearing, FromSeed: x.fromSeed, SeedPace: int(x.seedPace.read(now))}
-}
-
-// Begin records a task. It ends when the donor reports on the slice, or stops
-// being active.
+// Begin records a task, which must be a trial unless its donor is in a pool. The task
+// ends when the donor reports on the slice, leaves its pool or stops being active.
 func (x *Index) Begin(task Task, now time.Time) {
 	t := &task
 	t.began = now
@@ -74,22 +64,23 @@ func (x *Index) Begin(task Task, now time.Time) {
 		t.Slice.tasks = append(t.Slice.tasks, t)
 	}
 	x.tasks++
-	x.tally(t, 1)
+	t.tally(1)
 }
 
-func (x *Index) tally(t *Task, change int) {
+func (t *Task) tally(change int) {
 	if t.Trial {
 		t.Slice.trials += int32(change)
 		return
 	}
+	pool := t.Donor.pool
 	if t.Evict || t.Shift {
-		x.clearing += change
+		pool.clearing += change
 	}
 	if !t.Evict {
-		t.Slice.incoming += int32(change)
+		t.Slice.sums[pool.id].incoming += int32(change)
 	}
 	if t.FromSeed {
-		x.fromSeed += change
+		pool.fromSeed += change
 	}
 }
 
@@ -98,14 +89,17 @@ func (x *Index) giveUpOn(t *Task) {
 	if !t.Overdue {
 		t.Overdue = true
 		t.Slice.tasks = swapRemove(t.Slice.tasks, t)
-		x.tally(t, -1)
+		t.tally(-1)
 	}
 }
 
-// AbandonExtras stops planning on the copies of s that were ordered as extras. They wait
+// AbandonExtras stops planning on the counted copies of s that were ordered as extras. They wait
 // behind every chat, and s can no longer afford that.
 func (x *Index) AbandonExtras(s *Slice) {
-	x.giveUpOnTasks(s, func(t *Task) bool { return t.Class == wire.ClassExtra && !t.Evict && !t.Foreign })
+	x.giveUpOnTasks(s, func(t *Task) bool {
+		extraCopy := t.Class == wire.ClassExtra && !t.Evict
+		return extraCopy && !t.Foreign && t.Donor.Counted()
+	})
 }
 
 // DistrustForeign stops planning on the copies of s that another tracker is said to have ordered.
@@ -145,7 +139,7 @@ func (x *Index) finish(p *Peer, s *Slice, now time.Time) {
 	p.pace.mark(now)
 	p.delivered = p.delivered || (t.Trial && p.probation && p.Holds(s))
 	if t.FromSeed {
-		x.seedPace.mark(now)
+		p.pool.seedPace.mark(now)
 	}
 }
 

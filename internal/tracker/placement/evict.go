@@ -33,12 +33,12 @@ func (r *round) makeRoom(s *index.Slice, class wire.Class, level int) bool {
 	switch {
 	case r.evictMostSurplus(s, class, level):
 		return true
-	case level >= max(wire.Floor, r.affordable):
+	case level >= max(r.floor, r.affordable):
 		return false
-	case level >= wire.Floor:
+	case level >= r.floor:
 		return r.shiftFor(s, class, level)
 	}
-	couldHold := func(t *taker) bool { return mayHold(r.x, t.Peer, s) }
+	couldHold := func(t *taker) bool { return mayHold(r.pool, t.Peer, s) }
 	return r.evictAnySurplus(class, couldHold) || r.shiftFor(s, class, level) || r.evictToShift(s, class)
 }
 
@@ -47,7 +47,7 @@ func (r *round) makeRoom(s *index.Slice, class wire.Class, level int) bool {
 func (r *round) evictMostSurplus(s *index.Slice, class wire.Class, level int) bool {
 	// The slice that gives way must end up no worse off than s will be, or the
 	// two would take turns for ever.
-	least := max(level+2, wire.Floor+1)
+	least := max(level+2, r.floor+1)
 	if r.surplus.mostCopies < least {
 		return false
 	}
@@ -59,7 +59,7 @@ func (r *round) evictMostSurplus(s *index.Slice, class wire.Class, level int) bo
 		}
 		victim := r.surplus.spares[0].slice
 		r.surplus.spares = r.surplus.spares[1:]
-		if victim != s && len(victim.Tasks()) == 0 && r.evict(victim, s, class) {
+		if victim != s && !r.pool.Busy(victim) && r.evict(victim, s, class) {
 			return true
 		}
 	}
@@ -70,7 +70,7 @@ func (r *round) evictMostSurplus(s *index.Slice, class wire.Class, level int) bo
 // donors that suit. A witness may need a punch, and in the last resort a
 // slice may lose its only copy that can be dialled.
 func (r *round) evictAnySurplus(class wire.Class, suits func(*taker) bool) bool {
-	if r.surplus.mostCopies <= wire.Floor {
+	if r.surplus.mostCopies <= r.floor {
 		return false
 	}
 	start := r.rng.IntN(len(r.takers.all))
@@ -103,8 +103,8 @@ const (
 func (r *round) evictFrom(t *taker, class wire.Class, how restriction) bool {
 	var spares []*index.Slice
 	for s := range t.Holdings() {
-		lastDialable := dialable(t.Peer) && s.Dialable() == 1
-		if r.x.Copies(s) > wire.Floor && len(s.Tasks()) == 0 && t.Task(s) == nil && (how == anyLegal || !lastDialable) {
+		lastDialable := dialable(t.Peer) && r.pool.Dialable(s) == 1
+		if r.pool.Copies(s) > r.floor && !r.pool.Busy(s) && t.Task(s) == nil && (how == anyLegal || !lastDialable) {
 			spares = append(spares, s)
 		}
 	}
@@ -121,7 +121,7 @@ func (r *round) evictFrom(t *taker, class wire.Class, how restriction) bool {
 // evictToShift is for when every disk is full, and only donors that cannot take s
 // have a surplus copy. It clears a place on one of those, for shiftFor to use.
 func (r *round) evictToShift(s *index.Slice, class wire.Class) bool {
-	couldHold := func(t taker) bool { return mayHold(r.x, t.Peer, s) }
+	couldHold := func(t taker) bool { return mayHold(r.pool, t.Peer, s) }
 	hasRoom := func(t taker) bool { return t.roomBytes >= s.Bytes() }
 	if slices.ContainsFunc(r.takers.all, hasRoom) || !slices.ContainsFunc(r.takers.all, couldHold) {
 		return false
@@ -137,7 +137,7 @@ func (r *round) listSurplus() {
 	for _, m := range r.x.Models() {
 		for i := range m.Slices {
 			s := &m.Slices[i]
-			if copies := r.x.Copies(s); copies > wire.Floor && len(s.Tasks()) == 0 {
+			if copies := r.pool.Copies(s); copies > r.floor && !r.pool.Busy(s) {
 				spares = append(spares, spare{s, r.Policy.level(s, copies)})
 			}
 		}
@@ -156,12 +156,12 @@ func (r *round) listSurplus() {
 // passes over holders that would have to punch through to a witness.
 func (r *round) evict(victim, s *index.Slice, class wire.Class) bool {
 	// A slice that has copies enough wants only one that can be dialled.
-	onlyDialable := r.x.Copies(s)+s.Incoming() >= r.Policy.Headroom && r.takers.anyDialable && !hasDialable(s)
+	onlyDialable := r.pool.Copies(s)+r.pool.Incoming(s) >= r.Policy.Headroom && r.takers.anyDialable && !r.hasDialable(s)
 	for _, p := range victim.Donors() {
 		t := r.surplus.takers[p]
 		switch {
-		case t == nil || t.slots[lane(class)] <= 0 || p.Task(victim) != nil || !mayHold(r.x, p, s):
-		case dialable(p) && victim.Dialable() == 1:
+		case t == nil || t.slots[lane(class)] <= 0 || p.Task(victim) != nil || !mayHold(r.pool, p, s):
+		case dialable(p) && r.pool.Dialable(victim) == 1:
 		case onlyDialable && !dialable(p):
 		default:
 			witnesses := witnessesFor(r.x, victim.Hash(), victim.Donors(), p)
@@ -181,7 +181,7 @@ func (r *round) evict(victim, s *index.Slice, class wire.Class) bool {
 // It has one of them copy a slice that a full donor can then give up.
 func (r *round) shiftFor(s *index.Slice, class wire.Class, level int) bool {
 	const maxTries = 256
-	v, copies := vacancy{inReserve: level < wire.Floor}, max(level+1, wire.Floor)
+	v, copies := vacancy{inReserve: level < r.floor}, max(level+1, r.floor)
 	if r.surplus.noRoom {
 		return false
 	}
@@ -192,7 +192,7 @@ func (r *round) shiftFor(s *index.Slice, class wire.Class, level int) bool {
 		case t.slots[lane(class)] <= 0:
 		case t.fits(s, v):
 			roomy = t
-		case mayHold(r.x, t.Peer, s):
+		case mayHold(r.pool, t.Peer, s):
 			full = t
 		}
 	}
@@ -202,7 +202,7 @@ func (r *round) shiftFor(s *index.Slice, class wire.Class, level int) bool {
 	}
 	tries := 0
 	for other := range full.Holdings() {
-		if r.x.Copies(other) < copies || len(other.Tasks()) > 0 || !roomy.fits(other, v) || !mayHold(r.x, roomy.Peer, other) {
+		if r.pool.Copies(other) < copies || r.pool.Busy(other) || !roomy.fits(other, v) || !mayHold(r.pool, roomy.Peer, other) {
 			continue
 		}
 		holders := append(slices.Clip(other.Donors()), roomy.Peer)
@@ -218,11 +218,15 @@ func (r *round) shiftFor(s *index.Slice, class wire.Class, level int) bool {
 	return false
 }
 
-// witnessesFor returns those of a slice's holders that p can reach and that
+// witnessesFor returns those of a slice's counted holders that p can reach and that
 // outrank it. Any Floor of them count as that many copies.
 func witnessesFor(x *index.Index, hash manifest.Hash, holders []*index.Peer, p *index.Peer) (found []*index.Peer) {
+	belowAll := x.Enrols() && !p.Enrolled()
 	for _, w := range holders {
-		if !w.Counted() || !p.Reach.Meets(w.Reach) || !wire.Outranks(hash, w.ID, p.ID) {
+		if !w.Counted() || !p.Reach.Meets(w.Reach) {
+			continue
+		}
+		if !belowAll && !wire.Outranks(hash, w.ID, p.ID) {
 			continue
 		}
 		neighbours := 0
@@ -231,7 +235,7 @@ func witnessesFor(x *index.Index, hash manifest.Hash, holders []*index.Peer, p *
 				neighbours++
 			}
 		}
-		if len(found) < wire.MaxWitnesses && (neighbours < index.PerNetwork || x.Networks() < index.SpreadNetworks) {
+		if len(found) < wire.MaxWitnesses && (neighbours < index.PerNetwork || x.Counted().Networks() < index.SpreadNetworks) {
 			found = append(found, w)
 		}
 	}

@@ -2,7 +2,6 @@ package placement
 
 import (
 	"maps"
-	"slices"
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/tracker/index"
@@ -24,8 +23,12 @@ type wait struct {
 
 // waitedTooLong adds this round to the wait of s, if it is waiting for such a copy, and
 // reports whether it has waited long enough.
-func (f *foreignWaits) waitedTooLong(s *index.Slice, now time.Time) bool {
-	if !slices.ContainsFunc(s.Tasks(), func(t *index.Task) bool { return t.Foreign }) {
+func (f *foreignWaits) waitedTooLong(pool *index.Pool, s *index.Slice, now time.Time) bool {
+	waiting := false
+	for t := range pool.Tasks(s) {
+		waiting = waiting || t.Foreign
+	}
+	if !waiting {
 		return false
 	}
 	w, ok := f.waits[s]

@@ -23,7 +23,7 @@ func Lack(x *index.Index, modelBytes int64) (lack wire.Lack) {
 	}
 	missing := wire.Floor * modelBytes
 	for _, bytes := range inNetwork {
-		if x.Networks() >= index.SpreadNetworks {
+		if x.Counted().Networks() >= index.SpreadNetworks {
 			bytes = min(bytes, index.PerNetwork*modelBytes)
 		}
 		missing -= bytes

@@ -2,7 +2,6 @@ package placement
 
 import (
 	"github.com/kestrel-commons/kestrel/internal/tracker/index"
-	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
 // A slice's level is its number of copies, made and on their way. Above the
@@ -19,7 +18,6 @@ func (r *round) survey() {
 	for i := range r.needs {
 		r.needs[i] = r.needs[i][:0]
 	}
-	r.foreign.forget(r.now)
 	var diskBytes int64
 	for _, m := range r.x.Models() {
 		for i := range m.Slices {
@@ -27,18 +25,17 @@ func (r *round) survey() {
 			if r.lostCopy(s) {
 				r.x.AbandonExtras(s)
 			}
-			if r.x.Copies(s) < wire.Floor && r.foreign.waitedTooLong(s, r.now) {
+			if r.pool.Copies(s) < r.floor && r.foreign.waitedTooLong(r.pool, s, r.now) {
 				r.x.DistrustForeign(s)
 			}
-			r.surplus.mostCopies = max(r.surplus.mostCopies, r.x.Copies(s))
+			r.surplus.mostCopies = max(r.surplus.mostCopies, r.pool.Copies(s))
 			if priority, wanted := r.priority(s); wanted {
 				r.needs[priority] = append(r.needs[priority], s)
 			}
 		}
 	}
-	r.foreign.surveyed = r.now
 	for _, p := range r.x.Donors() {
-		if p.Counted() {
+		if r.pool.Has(p) {
 			diskBytes += min(p.DiskBytes-reserveBytes(p), r.catalog.bytes)
 		}
 	}
@@ -47,18 +44,18 @@ func (r *round) survey() {
 
 // priority returns how soon s should get another copy, if at all; 0 is soonest.
 func (r *round) priority(s *index.Slice) (priority int, wanted bool) {
-	copies := r.x.Copies(s) + s.Incoming()
+	copies := r.pool.Copies(s) + r.pool.Incoming(s)
 	level := r.Policy.level(s, copies)
 	switch {
 	case r.lostCopy(s):
-		wanted = level < wire.Floor // extra copies would share the holders with the repair
-	case level >= r.Policy.Headroom && r.takers.anyDialable && !hasDialable(s):
+		wanted = level < r.floor // extra copies would share the holders with the repair
+	case level >= r.Policy.Headroom && r.takers.anyDialable && !r.hasDialable(s):
 		level = r.Policy.Headroom - 1
 		wanted = copies <= r.Policy.Hot
 	default:
 		wanted = level < r.Policy.Ample
 	}
-	return heats*level + heats - 1 - heat(s), wanted && copies < r.takers.counted
+	return heats*level + heats - 1 - heat(s), wanted && copies < r.takers.pooled
 }
 
 func (p Policy) level(s *index.Slice, copies int) int {

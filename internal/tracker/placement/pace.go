@@ -47,12 +47,12 @@ type budget struct {
 	at    time.Time
 }
 
-func (b *budget) refill(x *index.Index, now time.Time) {
+func (b *budget) refill(x *index.Index, pool *index.Pool, now time.Time) {
 	sliceBytes := float64(sizeOf(x).sliceBytes())
 	var bytesPerS float64
 	for _, p := range x.Donors() {
 		switch {
-		case !p.Counted():
+		case !pool.Has(p):
 		case p.UpBytesPerS == 0:
 			bytesPerS += uplinkShare * sliceBytes / unmeasuredSliceTime.Seconds()
 		default:

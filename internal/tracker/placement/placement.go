@@ -4,6 +4,9 @@
 // fast as the donors can, then to the headroom behind every chat, and from
 // there on slowly. When disks are full, surplus copies make way.
 //
+// Where the operator has enrolled donors, those keep the Floor. The others are
+// planned apart from them, by the same rules but with no floor.
+//
 // It is pure: a Planner reads an index, records tasks in it and returns them as
 // orders for the caller to send.
 package placement
@@ -41,9 +44,10 @@ type Order struct {
 type Planner struct {
 	Policy Policy
 
-	rng     *rand.Rand
-	budget  budget
-	foreign foreignWaits
+	rng             *rand.Rand
+	countedBudget   budget
+	uncountedBudget budget
+	foreign         foreignWaits
 
 	// These are kept between rounds only to spare the allocator.
 	needs  [][]*index.Slice // by priority
@@ -64,11 +68,15 @@ const (
 // fanOut is how many new copies a holder feeds at a time. The seed feeds only the first.
 const fanOut = 2
 
-// round is the state of one call of Plan.
+// round is the state of one call of Plan, for one pool of donors.
 type round struct {
 	*Planner
 	x   *index.Index
 	now time.Time
+
+	pool   *index.Pool
+	floor  int // copies of each slice that the pool must keep
+	budget *budget
 
 	catalog    size
 	takers     takers
@@ -88,24 +96,46 @@ type round struct {
 // times a second, and only on an index that has caught up with the swarm.
 // AtRest says that there are followers, and that it has nothing left for them.
 func (p *Planner) Plan(x *index.Index, now time.Time) (orders []Order, atRest bool) {
-	work := x.Work(now)
-	r := &round{
-		Planner: p, x: x, now: now, catalog: sizeOf(x),
+	idle := x.Tasks() == 0
+
+	p.foreign.forget(now)
+	counted := p.newRound(x, x.Counted(), now)
+	counted.floor = wire.Floor
+	counted.budget = &p.countedBudget
+	counted.orderCopies()
+	counted.orderTrials()
+	p.foreign.surveyed = now
+
+	// The uncounted donors have no floor to keep, so every copy of theirs is an extra.
+	// They go second, and have only as much of the seed as the counted donors leave.
+	uncounted := p.newRound(x, x.Uncounted(), now)
+	uncounted.budget = &p.uncountedBudget
+	uncounted.seedSlots -= x.Counted().Work(now).FromSeed
+	uncounted.orderCopies()
+
+	orders = append(counted.orders, uncounted.orders...)
+	followed := len(counted.takers.all)+len(uncounted.takers.all) > 0
+	waiting := counted.waiting || uncounted.waiting
+	return orders, followed && idle && !waiting && len(orders) == 0
+}
+
+func (p *Planner) newRound(x *index.Index, pool *index.Pool, now time.Time) *round {
+	work := pool.Work(now)
+	return &round{
+		Planner: p, x: x, pool: pool, now: now, catalog: sizeOf(x),
 		seedSlots: p.Policy.seedWindow(work.SeedPace) - work.FromSeed,
 		promised:  work.Clearing,
 		unmet:     p.Policy.Ample,
 	}
-	p.budget.refill(x, now)
-	r.enlist()
-	if len(r.takers.all) > 0 {
-		r.orderCopies()
-	}
-	r.orderTrials()
-	return r.orders, len(r.takers.all) > 0 && len(r.orders) == 0 && work.Tasks == 0 && !r.waiting
 }
 
-// orderCopies gives orders to the established donors, for the neediest slices first.
+// orderCopies gives orders to the pool's donors, for the neediest slices first.
 func (r *round) orderCopies() {
+	r.budget.refill(r.x, r.pool, r.now)
+	r.enlist()
+	if len(r.takers.all) == 0 {
+		return
+	}
 	r.survey()
 	for priority := range r.needs {
 		if level := priority / heats; len(r.needs[priority]) > 0 && r.mayGrow(level) {
@@ -119,7 +149,7 @@ func (r *round) orderCopies() {
 // not given to a slice if a needier one would have to take it back, nor links
 // while repairs are queueing for them.
 func (r *round) mayGrow(level int) bool {
-	if level >= wire.Floor && r.backlog {
+	if level >= r.floor && r.backlog {
 		return false
 	}
 	return level <= r.unmet || (level < r.affordable && !r.cramped)
@@ -170,21 +200,22 @@ const (
 
 // place orders one more copy of s, or makes room for one.
 func (r *round) place(s *index.Slice, level int) outcome {
-	volunteers := s.Volunteers(1 + s.Incoming()/fanOut)
+	underWay := r.underWay(s)
+	volunteers := s.Volunteers(1 + underWay/fanOut)
 	task := index.Task{Slice: s, Class: wire.ClassExtra, FromSeed: volunteers == 0}
 	switch {
 	case task.FromSeed && !r.x.Seeded(s):
 		return sourceless
-	case task.FromSeed && (s.Incoming() > 0 || r.seedSlots <= 0):
+	case task.FromSeed && (underWay > 0 || r.seedSlots <= 0):
 		return deferred
-	case !task.FromSeed && s.Incoming() >= fanOut*volunteers:
+	case !task.FromSeed && underWay >= fanOut*volunteers:
 		return deferred
 	}
 	// A copy below the Floor is a repair, which is sure of a share of any uplink.
 	// Two kinds are not, since the seed has the slice and chats need the uplinks:
 	// its very first copy, and while chats are using it, all of its first spread.
-	spreading := s.MostCopies() < wire.Floor && r.x.Seeded(s) && s.InUse(r.now)
-	if level < wire.Floor && !spreading && (!task.FromSeed || s.MostCopies() > 0) {
+	spreading := r.pool.MostCopies(s) < r.floor && r.x.Seeded(s) && s.InUse(r.now)
+	if level < r.floor && !spreading && (!task.FromSeed || r.pool.MostCopies(s) > 0) {
 		task.Class = wire.ClassRepair
 	}
 
@@ -212,6 +243,16 @@ func (r *round) place(s *index.Slice, level int) outcome {
 	return placed
 }
 
+// underWay returns how many copies of s are being made, of those that this round must leave
+// its sources to. Counted donors never wait for uncounted ones, which could stall on purpose.
+func (r *round) underWay(s *index.Slice) int {
+	n := r.x.Counted().Incoming(s)
+	if r.pool == r.x.Uncounted() {
+		n += r.pool.Incoming(s)
+	}
+	return n
+}
+
 // order records o, and charges it to t and to the budget.
 func (r *round) order(t *taker, o Order) {
 	t.slots[lane(o.Class)]--
@@ -230,7 +271,7 @@ func Needed(x *index.Index, p *index.Peer) bool {
 		return d.OnProbation() && (d.Delivered() || len(d.Tasks()) > 0)
 	})
 	for s := range p.Holdings() {
-		if x.Copies(s) < wire.Floor && (heir || s.Incoming() > 0) {
+		if x.Copies(s) < wire.Floor && (heir || x.Counted().Incoming(s) > 0) {
 			return true
 		}
 	}

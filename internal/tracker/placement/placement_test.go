@@ -221,8 +221,8 @@ func TestEverySliceGetsADialableCopy(t *testing.T) {
 		t.Helper()
 		w.settle()
 		for i := range m.Slices {
-			if s := w.Slice(m.Ref(i)); s.Dialable() == 0 || w.Copies(s) < 12 {
-				t.Fatalf("slice %d has %d copies, %d of them dialable", i, w.Copies(s), s.Dialable())
+			if s := w.Slice(m.Ref(i)); w.Counted().Dialable(s) == 0 || w.Copies(s) < 12 {
+				t.Fatalf("slice %d has %d copies, %d of them dialable", i, w.Copies(s), w.Counted().Dialable(s))
 			}
 		}
 	}
@@ -311,7 +311,7 @@ func TestRepairsGoToDonorsThatReachEveryHolder(t *testing.T) {
 					continue
 				}
 				repairs++
-				if o.Donor.Reach != dialable && o.Slice.Dialable() < w.Copies(o.Slice) {
+				if o.Donor.Reach != dialable && w.Counted().Dialable(o.Slice) < w.Copies(o.Slice) {
 					walled++
 				}
 			}

@@ -14,7 +14,7 @@ func reserveBytes(p *index.Peer) int64 { return p.DiskBytes / 20 }
 // those are kept ready with room for a slice.
 func (r *round) restoreReserves() {
 	const mostEvictions = 16 // in one round
-	if r.surplus.mostCopies <= wire.Floor {
+	if r.floor == 0 || r.surplus.mostCopies <= r.floor {
 		return
 	}
 	var spent []*taker
@@ -43,7 +43,7 @@ func (r *round) restoreReserves() {
 // fall within the reserve, or an extra copy would take it back.
 func (r *round) shed(t *taker) bool {
 	for s := range t.Holdings() {
-		if r.x.Copies(s) <= wire.Floor || s.Dialable() == 1 || len(s.Tasks()) > 0 || t.roomBytes+s.Bytes() > reserveBytes(t.Peer) {
+		if r.pool.Copies(s) <= r.floor || r.pool.Dialable(s) == 1 || r.pool.Busy(s) || t.roomBytes+s.Bytes() > reserveBytes(t.Peer) {
 			continue
 		}
 		if witnesses := witnessesFor(r.x, s.Hash(), s.Donors(), t.Peer); len(witnesses) >= wire.Floor {

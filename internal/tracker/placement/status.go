@@ -69,7 +69,7 @@ func causeOf(x *index.Index, s *index.Slice, donors []*index.Peer) wire.Cause {
 	switch {
 	case s.Volunteers(1) == 0 && !x.Seeded(s):
 		return wire.CauseNoSource
-	case s.Incoming() > 0:
+	case x.Counted().Incoming(s) > 0:
 		return wire.CauseCopying
 	case len(donors) <= x.Copies(s):
 		return wire.CauseFewDonors
@@ -78,7 +78,7 @@ func causeOf(x *index.Index, s *index.Slice, donors []*index.Peer) wire.Cause {
 		if p.FreeBytes < s.Bytes() {
 			break
 		}
-		if mayHold(x, p, s) {
+		if mayHold(x.Counted(), p, s) {
 			return wire.CauseQueued
 		}
 	}

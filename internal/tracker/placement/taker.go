@@ -36,7 +36,7 @@ type taker struct {
 type takers struct {
 	all         []taker
 	idle        [lanes][]*taker // likely to have a slot and room
-	counted     int             // donors, whomever they follow
+	pooled      int             // donors in the pool, whomever they follow
 	anyDialable bool
 }
 
@@ -46,10 +46,10 @@ func (r *round) enlist() {
 	r.roster = slices.Grow(r.roster[:0], len(r.x.Donors()))
 	r.takers.all = r.roster
 	for _, p := range r.x.Donors() {
-		if !p.Counted() {
+		if !r.pool.Has(p) {
 			continue
 		}
-		r.takers.counted++
+		r.takers.pooled++
 		if !p.Following {
 			continue
 		}
@@ -92,11 +92,11 @@ func (t *taker) fits(s *index.Slice, v vacancy) bool {
 // that it is for want of room, rather than of a free slot.
 func (r *round) choose(s *index.Slice, class wire.Class, level int) (chosen *taker, full bool) {
 	// Anyone can fetch from a donor that can be dialled, so that copy comes first.
-	needDialable := r.takers.anyDialable && !hasDialable(s)
+	needDialable := r.takers.anyDialable && !r.hasDialable(s)
 	// And such a donor can fetch from anyone, where another might be left with one slow holder.
-	if wantDialable := r.takers.anyDialable && r.lostCopy(s) && s.Dialable() < r.x.Copies(s); needDialable || wantDialable {
+	if wantDialable := r.takers.anyDialable && r.lostCopy(s) && r.pool.Dialable(s) < r.pool.Copies(s); needDialable || wantDialable {
 		chosen, full = r.chooseRoom(s, class, level, true)
-		if chosen != nil || (needDialable && (!full || r.x.Copies(s)+s.Incoming() >= r.Policy.Ample)) {
+		if chosen != nil || (needDialable && (!full || r.pool.Copies(s)+r.pool.Incoming(s) >= r.Policy.Ample)) {
 			return chosen, full
 		}
 	}
@@ -105,15 +105,15 @@ func (r *round) choose(s *index.Slice, class wire.Class, level int) (chosen *tak
 
 // lostCopy reports whether s has fallen below the Floor, rather than not yet reached it.
 func (r *round) lostCopy(s *index.Slice) bool {
-	return r.x.Copies(s) < wire.Floor && s.MostCopies() >= wire.Floor
+	return r.pool.Copies(s) < r.floor && r.pool.MostCopies(s) >= r.floor
 }
 
 // chooseRoom leaves the reserves to a model's first spread only as a last resort.
 // It would fill the best donors first, and those are the ones that repairs need.
 func (r *round) chooseRoom(s *index.Slice, class wire.Class, level int, onlyDialable bool) (chosen *taker, full bool) {
-	v := vacancy{onlyDialable: onlyDialable, inReserve: level < wire.Floor && s.MostCopies() >= wire.Floor}
+	v := vacancy{onlyDialable: onlyDialable, inReserve: level < r.floor && r.pool.MostCopies(s) >= r.floor}
 	chosen, full = r.chooseAmong(s, class, v)
-	if full && level < wire.Floor && !v.inReserve {
+	if full && level < r.floor && !v.inReserve {
 		v.inReserve = true
 		return r.chooseAmong(s, class, v)
 	}
@@ -129,7 +129,7 @@ func (r *round) chooseAmong(s *index.Slice, class wire.Class, v vacancy) (chosen
 			chosen, best = t, lot
 		}
 	}
-	suits := func(t *taker) bool { return (!v.onlyDialable || dialable(t.Peer)) && mayHold(r.x, t.Peer, s) }
+	suits := func(t *taker) bool { return (!v.onlyDialable || dialable(t.Peer)) && mayHold(r.pool, t.Peer, s) }
 
 	idle := &r.takers.idle[lane(class)]
 	for tries := 0; tries < sampledTakers && len(*idle) > 0; {
@@ -171,7 +171,7 @@ func (r *round) worth(t *taker, s *index.Slice) float64 {
 	if r.lostCopy(s) {
 		worth = 1 // or all would go to the few newcomers
 	}
-	if copies := r.x.Copies(s); copies > 0 && copies < wire.Floor {
+	if copies := r.pool.Copies(s); copies > 0 && copies < r.floor {
 		// A repair is as slow as its slowest copy: what counts is to reach all
 		// the holders, and to have little else to do.
 		worth *= math.Pow(r.reach(t, s), 6) / float64(1+len(t.Tasks())*len(t.Tasks()))
@@ -181,7 +181,7 @@ func (r *round) worth(t *taker, s *index.Slice) float64 {
 			worth *= 2
 		}
 	}
-	if inNetwork(s, t.Peer) > 0 {
+	if inNetwork(r.pool, s, t.Peer) > 0 {
 		worth /= 8
 	}
 	return max(worth, math.SmallestNonzeroFloat32)
@@ -207,20 +207,20 @@ func (r *round) reach(t *taker, s *index.Slice) float64 {
 	return reached / all
 }
 
-// mayHold reports whether a copy of s on p would add to its count.
-func mayHold(x *index.Index, p *index.Peer, s *index.Slice) bool {
+// mayHold reports whether a copy of s on p would add to the pool's count.
+func mayHold(pool *index.Pool, p *index.Peer, s *index.Slice) bool {
 	return !p.Holds(s) && p.Task(s) == nil &&
-		(x.Networks() < index.SpreadNetworks || inNetwork(s, p) < index.PerNetwork)
+		(pool.Networks() < index.SpreadNetworks || inNetwork(pool, s, p) < index.PerNetwork)
 }
 
-// inNetwork counts the copies of s, made and on their way, in p's network.
-func inNetwork(s *index.Slice, p *index.Peer) (n int) {
+// inNetwork counts the pool's copies of s, made and on their way, in p's network.
+func inNetwork(pool *index.Pool, s *index.Slice, p *index.Peer) (n int) {
 	for _, holder := range s.Donors() {
-		if holder.Network == p.Network && holder.Counted() {
+		if holder.Network == p.Network && pool.Has(holder) {
 			n++
 		}
 	}
-	for _, t := range s.Tasks() {
+	for t := range pool.Tasks(s) {
 		if t.Donor.Network == p.Network && !t.Evict {
 			n++
 		}
@@ -231,11 +231,11 @@ func inNetwork(s *index.Slice, p *index.Peer) (n int) {
 func dialable(p *index.Peer) bool { return p.Reach == wire.ReachDialable }
 
 // hasDialable reports whether a donor that can be dialled has s, or soon will.
-func hasDialable(s *index.Slice) bool {
-	if s.Dialable() > 0 {
+func (r *round) hasDialable(s *index.Slice) bool {
+	if r.pool.Dialable(s) > 0 {
 		return true
 	}
-	for _, t := range s.Tasks() {
+	for t := range r.pool.Tasks(s) {
 		if !t.Evict && dialable(t.Donor) {
 			return true
 		}

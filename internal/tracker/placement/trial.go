@@ -75,7 +75,7 @@ func (r *round) trialSlices(n int) (cheap, costly []*index.Slice) {
 		start := r.rng.IntN(max(len(m.Slices), 1))
 		for i := range m.Slices {
 			s := &m.Slices[(start+i)%len(m.Slices)]
-			underWay := s.Incoming() + s.Trials()
+			underWay := r.underWay(s) + s.Trials()
 			volunteers := s.Volunteers(1 + underWay/fanOut)
 			if volunteers == 0 && !r.x.Seeded(s) {
 				continue

@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"sync"
 
+	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/model/metadata"
 	"github.com/kestrel-commons/kestrel/internal/model/publish"
@@ -30,6 +31,7 @@ type Node struct {
 
 	// These take effect at the next Start.
 	Listen   string
+	Ticket   catalog.Signer // of its named invite, if it has one
 	NewSwarm bool
 	CutFrom  wire.PeerID                     // a node that it cannot dial
 	Disguise func(store.Reader) store.Reader // stands between the store and all who ask it
@@ -61,7 +63,9 @@ func (n *Node) SlicesDir() string { return filepath.Join(n.Dir, "slices") }
 func (n *Node) listen() {
 	var err error
 	n.edge = &edge{cutFrom: n.CutFrom}
-	n.Host, err = network.New(network.Config{Key: n.key, Role: n.role, Listen: n.Listen, Trackers: n.swarm.Invite.Trackers, Edge: n.edge})
+	n.Host, err = network.New(network.Config{
+		Key: n.key, Ticket: n.Ticket.Private(), Role: n.role, Listen: n.Listen, Trackers: n.swarm.Invite.Trackers, Edge: n.edge,
+	})
 	n.swarm.must(err)
 	host, _, _ := net.SplitHostPort(n.Listen)
 	n.Listen = net.JoinHostPort(host, strconv.Itoa(int(n.Host.Port())))
@@ -85,7 +89,9 @@ func (n *Node) Start() *Node {
 		})
 	}
 	var err error
-	n.Metadata, err = metadata.Open(filepath.Join(n.Dir, "library"), s.Invite)
+	invite := s.Invite
+	invite.Ticket = n.Ticket
+	n.Metadata, err = metadata.Open(filepath.Join(n.Dir, "library"), invite)
 	s.must(err)
 	if n.role == wire.Tracker {
 		n.Tracker = tracker.New(tracker.Config{Host: n.Host, Key: n.key, Metadata: n.Metadata, NewSwarm: n.NewSwarm})

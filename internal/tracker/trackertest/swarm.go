@@ -77,6 +77,15 @@ func (s *Swarm) Donors(n, slices int) (donors []*Node) {
 	return donors
 }
 
+// Enrolled starts a donor that has the enrolled invite of that name, and room for some slices.
+func (s *Swarm) Enrolled(name string, slices int) *Node {
+	invite, err := s.Folder.Enrol(name)
+	s.must(err)
+	n := s.Add(wire.Donor, slices)
+	n.Ticket = invite.Ticket
+	return n.Start()
+}
+
 // Publish adds a model of two layers, with one dense slice.
 func (s *Swarm) Publish(name string, expertsPerLayer int) *manifest.Manifest {
 	s.t.Helper()

@@ -55,7 +55,10 @@ function showTotals(status) {
   const chatters = sum(status.peers.filter((p) => p.role === "chatter"), "count");
   showFigure("peers", number(sum(status.peers, "count")), count(chatters, "chatter"));
   const suspects = status.suspects > 0 ? `; ${status.suspects} failed an audit` : "";
-  showFigure("donors", number(status.donors), `in ${count(status.networks, "network")}${suspects}`);
+  const enrolment = status.enrols
+    ? `${number(status.enrolled)} enrolled, and ${number(status.uncounted)} others do not count`
+    : "none is enrolled, so strangers count too";
+  showFigure("donors", number(status.donors), `in ${count(status.networks, "network")}${suspects}; ${enrolment}`);
   showFigure("disk", bytes(status.disk_bytes), `${bytes(status.free_bytes)} still free`);
   showFigure("risk", status.ready ? number(sum(status.models, "at_risk")) : "–", "with fewer than 3 copies");
   showFigure("orders", number(status.orders), status.at_rest ? "placement is at rest" : "to donors' disks");

@@ -1,0 +1,201 @@
+package index
+
+import (
+	"iter"
+	"net/netip"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// A Pool is a set of established donors whose copies are added up together. An index has two.
+// The counted pool keeps the floor. It has every established donor until the operator enrols
+// some, and from then on one donor for each enrolled invite. The rest are in the uncounted pool.
+//
+// Each pool has its own sums, so nothing that an uncounted donor claims can hide a slice's need.
+type Pool struct {
+	id       poolID
+	networks map[netip.Prefix]int // how many of the pool's donors are in each network
+	clearing int                  // fresh evictions and shifts
+	fromSeed int                  // fresh tasks for slices that only a seed had
+	seedPace meter
+}
+
+type poolID int
+
+const (
+	countedPool poolID = iota
+	uncountedPool
+	pools
+)
+
+func newPool(id poolID) *Pool { return &Pool{id: id, networks: make(map[netip.Prefix]int)} }
+
+// sums is what one pool has of one slice.
+type sums struct {
+	copies   int32
+	spread   int32 // copies, but at most PerNetwork in each network
+	dialable int32 // copies on donors that can be dialled
+	incoming int32 // fresh tasks to fetch the slice
+	most     int32 // the most copies that there have been at once
+}
+
+// Counted returns the pool whose copies count toward the floor.
+func (x *Index) Counted() *Pool { return x.counted }
+
+// Uncounted returns the pool of the established donors that the operator has not enrolled.
+// It is empty in a swarm that enrols nobody.
+func (x *Index) Uncounted() *Pool { return x.uncounted }
+
+// Has reports whether p is in the pool.
+func (pool *Pool) Has(p *Peer) bool { return p.pool == pool }
+
+// Networks returns the number of networks that the pool's donors are in.
+func (pool *Pool) Networks() int { return len(pool.networks) }
+
+// Copies returns the number of copies of s in the pool.
+func (pool *Pool) Copies(s *Slice) int {
+	if pool.Networks() >= SpreadNetworks {
+		return int(s.sums[pool.id].spread)
+	}
+	return int(s.sums[pool.id].copies)
+}
+
+// Incoming returns the number of copies of s that are on their way to the pool, and not overdue.
+func (pool *Pool) Incoming(s *Slice) int { return int(s.sums[pool.id].incoming) }
+
+// Dialable returns the number of the pool's copies of s that are on donors which can be dialled.
+func (pool *Pool) Dialable(s *Slice) int { return int(s.sums[pool.id].dialable) }
+
+// MostCopies returns the most copies of s that the pool has had at once.
+func (pool *Pool) MostCopies(s *Slice) int { return int(s.sums[pool.id].most) }
+
+// Tasks yields the pool's tasks for s that are not overdue.
+func (pool *Pool) Tasks(s *Slice) iter.Seq[*Task] {
+	return func(yield func(*Task) bool) {
+		for _, t := range s.tasks {
+			if pool.Has(t.Donor) && !yield(t) {
+				return
+			}
+		}
+	}
+}
+
+// Busy reports whether one of the pool's donors is fetching or evicting s.
+func (pool *Pool) Busy(s *Slice) bool {
+	for range pool.Tasks(s) {
+		return true
+	}
+	return false
+}
+
+// Work sums up the tasks that a pool has in hand.
+type Work struct {
+	Clearing int // evictions and shifts
+	FromSeed int // copies of slices that only a seed had
+	SeedPace int // tasks from the seed that were finished in about the last second
+}
+
+// Work returns the sums of the pool's tasks.
+func (pool *Pool) Work(now time.Time) Work {
+	return Work{Clearing: pool.clearing, FromSeed: pool.fromSeed, SeedPace: int(pool.seedPace.read(now))}
+}
+
+// Invite is the public key of a named invite. It is zero for the public invite.
+type Invite [32]byte
+
+// Enrolment has an entry for each invite that the operator has enrolled, which is false if the invite is revoked.
+type Enrolment map[Invite]bool
+
+// SetEnrolment says whose copies count from now on. If it is empty, every established donor's do.
+func (x *Index) SetEnrolment(enrolment Enrolment) {
+	x.enrolment = enrolment
+	clear(x.inviteHolders)
+	// Donors that count now go first, so that each keeps its invite's place.
+	for _, counted := range []bool{true, false} {
+		for _, p := range x.donors {
+			if p.Counted() == counted {
+				x.SetInvite(p, p.invite)
+			}
+		}
+	}
+}
+
+// SetInvite records the named invite that p proved in its handshake.
+func (x *Index) SetInvite(p *Peer, invite Invite) {
+	p.invite = invite
+	p.enrolled = x.enrolment[invite]
+	x.recount(p)
+}
+
+// Enrols reports whether the swarm counts only enrolled donors.
+func (x *Index) Enrols() bool { return len(x.enrolment) > 0 }
+
+// recount moves p to the pool where it now belongs.
+func (x *Index) recount(p *Peer) {
+	if x.inviteHolders[p.invite] == p {
+		delete(x.inviteHolders, p.invite)
+	}
+	switch {
+	case !p.Active():
+		x.setPool(p, nil)
+		x.endTasks(p, func(*Task) bool { return true })
+	case p.probation:
+		x.setPool(p, nil)
+	case !x.Enrols():
+		x.setPool(p, x.counted)
+	case p.enrolled && x.inviteHolders[p.invite] == nil:
+		// One invite counts once, however many identities show it. Another
+		// takes the place with its next report after this one has lost it.
+		x.inviteHolders[p.invite] = p
+		x.setPool(p, x.counted)
+	default:
+		x.setPool(p, x.uncounted)
+	}
+}
+
+// setPool moves p and its copies to a pool, or to none. Its tasks in the old pool end.
+func (x *Index) setPool(p *Peer, pool *Pool) {
+	if p.pool == pool {
+		return
+	}
+	if p.pool != nil {
+		x.endTasks(p, func(*Task) bool { return true })
+		p.countInPool(-1)
+	}
+	p.pool = pool
+	if p.pool != nil {
+		p.countInPool(+1)
+	}
+}
+
+// countInPool adds p and its copies to the sums of its pool, or takes them off.
+func (p *Peer) countInPool(change int32) {
+	for s := range p.Holdings() {
+		s.count(p, change)
+	}
+	p.pool.networks[p.Network] += int(change)
+	if p.pool.networks[p.Network] == 0 {
+		delete(p.pool.networks, p.Network)
+	}
+}
+
+// count adds p's copy to its pool's sums for s, or takes it off.
+func (s *Slice) count(p *Peer, change int32) {
+	sums := &s.sums[p.pool.id]
+	sums.copies += change
+	sums.most = max(sums.most, sums.copies)
+	if p.Reach == wire.ReachDialable {
+		sums.dialable += change
+	}
+	neighbours := 0
+	for _, other := range s.donors {
+		if other != p && other.pool == p.pool && other.Network == p.Network {
+			neighbours++
+			if neighbours == PerNetwork {
+				return
+			}
+		}
+	}
+	sums.spread += change
+}
