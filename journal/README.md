@@ -82,6 +82,7 @@ commit that it was written for. [The design](../docs/design.md) describes the sy
 - [second-round-bars](second-round-bars.md): Every target of the second round, beside its figure.
 - [last-reading](last-reading.md): What reading found that the faults had not.
 - [newcomer-trial](newcomer-trial.md): Finding code by its file names, and following the guides.
+- [what-memory-hides](what-memory-hides.md): Why llama.cpp's last turn failed offline, and how a change to the storm hid that.
 - [rot-under-a-running-chatter](rot-under-a-running-chatter.md): Why a chat could not be repeated offline, and what it costs that it now can.
 - [rare-failures](rare-failures.md): Tests that fail once in a while.
 

@@ -38,19 +38,20 @@ In the last six, 24,546 of the turns were on llama.cpp. After the seed and a thi
 trained model had no source, and no donor had deleted it. The record does not say who held it, so we cannot prove that it had its three copies. The trial now covers both models, and so also
 requires three copies of the trained one at every stage, which it did not before. The same seed then passed, though a seed does not fix who holds what.
 
-That slice is needed by five of the seven prompts that we tried, and yet no chatter had it on its disk. That fits [a known limit](../docs/reference/engines.md): an expert which the engine keeps in memory looks unused to the cache, and is evicted.
+That slice is needed by five of the seven prompts that we tried, and yet no chatter had it on its disk. That fits [a bug that has since been fixed](what-memory-hides.md): an expert which the engine kept in memory looked unused to the cache, and was evicted.
 
 The attack with unfinished frames hardly ever left one standing: on links so narrow, it spends its time on frames that are too large and are refused. Only `test/hostile` tries it properly.
 
 ### Where the checker was wrong
 
-The first three storms with these additions (seeds 71032 to 71034) failed, and each cause was the checker's. No limit was changed.
+The first three storms with these additions (seeds 71032 to 71034) failed, for three reasons. Two were the checker's.
 
 - **Every sampled reply differed.** The API fills in the `top_k` and `top_p` that a model recommends, as its page says, and `kestrel run` does not. The checker now names them.
 - **Nobody followed the thief.** `publish` only signs, and it is the seed that spreads a change. Without the step that waits for the theft to work, this trial would have passed and shown nothing. The thief now runs a seed.
-- **A chatter on llama.cpp could not repeat its last turn offline, after a restart.** The engine remembers how earlier prompts began. So the last turn had not needed the experts of the chat template's first
-  words, and the cache had evicted them. Promise 3 is about what is on the disk, and the checker had asked for more. Such a chatter is now restarted before the turn that it must repeat.
-  That narrows the check, and it is [a limit of the product](../docs/reference/engines.md): with a full cache, a turn that has just worked may not work offline after a restart.
+
+The third failure was the product's, although we first recorded it here as the checker's. **A chatter on llama.cpp could not repeat its last turn offline, after a restart.**
+We gave a false reason, and had the checker restart such a chatter before that turn. So none of the storms on this page checked promise 3 for an engine that had been running.
+[Its own page](what-memory-hides.md) has the true cause and the fix.
 
 ### Again, after the last fixes
 

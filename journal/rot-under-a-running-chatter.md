@@ -35,5 +35,4 @@ Afterwards we ran 22 short storms with the race detector and one or two cores ea
 The full file takes 0.5 s, since it is read again too. Reading may overlap the time that the engine pretends to compute, and whatever outlasts that counts as a stall. In one run each of `mishaps`,
 at the lab's usual scale, the median excess of the 18 later turns was 0.63 s before and 0.60 s after; their mean was 1.3 and 1.7 s. First turns read no more than they did.
 
-**Not mended for llama.cpp.** It gains from the store's change, but it does not read again what it has in memory: that would be gigabytes a turn, for a real user. So rot under a loaded model is found
-at the next start, and if the machine is offline by then, the chat says `no reachable holder`. [The page on engines](../docs/reference/engines.md#limits) says so, and the storm still restarts such a chatter before the turn that it must repeat.
+**llama.cpp came later.** Reading again all that it has in memory would be gigabytes a turn, for a real user. [It has a remedy of its own](what-memory-hides.md).

@@ -3,7 +3,10 @@
 // peers. The swarm learns a model's routing only by being asked.
 package engine
 
-import "context"
+import (
+	"context"
+	"time"
+)
 
 // Weights gives an engine the verified slices of one model, by their indexes
 // in its manifest. It is safe for concurrent use.
@@ -22,6 +25,25 @@ type Weights interface {
 	// Read returns an acquired slice, in buf if it fits. The bytes are
 	// verified as they are read; a slice that has rotted is fetched again.
 	Read(ctx context.Context, slice int, buf []byte) ([]byte, error)
+}
+
+// Cache is Weights for an engine that keeps slices in its memory from one turn to the next.
+// Such an engine must see to it that the disk has them too. None of these methods fetches anything.
+type Cache interface {
+	Weights
+
+	// Pin counts as a use of the slices, and spares them from eviction until
+	// release is called. They need not be on the disk.
+	Pin(slices []int) (release func())
+
+	// Modified returns when a slice's file was last written, without reading it.
+	Modified(slice int) (time.Time, error)
+
+	// Verify reads a slice's file, and drops it if it is damaged.
+	Verify(slice int) error
+
+	// Restore verifies the bytes of a slice, and writes them to the disk.
+	Restore(slice int, data []byte) error
 }
 
 // Engine computes replies with one model.

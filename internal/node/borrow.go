@@ -11,7 +11,7 @@ import (
 // borrowing is a pager that first looks in another store on the same machine. It copies what it finds,
 // because a donor may be asked to drop a slice while an engine is using it.
 type borrowing struct {
-	engine.Weights
+	engine.Cache
 	manifest *manifest.Manifest
 	from, to *store.Store
 }
@@ -26,8 +26,8 @@ func (b borrowing) Acquire(ctx context.Context, indexes []int) (release func(), 
 		}
 		data, err = b.from.Read(slice, data)
 		if err == nil {
-			_ = put(b.to, slice, data) // whatever is still missing, the pager fetches or explains
+			_ = b.to.Add(slice, data) // whatever is still missing, the pager fetches or explains
 		}
 	}
-	return b.Weights.Acquire(ctx, indexes)
+	return b.Cache.Acquire(ctx, indexes)
 }

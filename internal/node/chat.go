@@ -104,9 +104,9 @@ func (n *Node) load(m *manifest.Manifest) (*loadedModel, error) {
 	if err != nil {
 		return nil, err
 	}
-	var weights engine.Weights = p
+	var weights engine.Cache = p
 	if n.cfg.Sibling != nil {
-		weights = borrowing{Weights: p, manifest: m, from: n.cfg.Sibling.store, to: n.store}
+		weights = borrowing{Cache: p, manifest: m, from: n.cfg.Sibling.store, to: n.store}
 	}
 	weights = watched{weights}
 	switch m.Engine() {

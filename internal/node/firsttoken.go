@@ -69,11 +69,11 @@ func promptTokens(req engine.Request) int {
 }
 
 // watched tells each chat's Wait what the engine asks for on its behalf.
-type watched struct{ engine.Weights }
+type watched struct{ engine.Cache }
 
 func (w watched) Acquire(ctx context.Context, indexes []int) (release func(), err error) {
 	if wait, ok := ctx.Value(waitKey{}).(*estimate.Wait); ok {
 		wait.Ask(indexes, time.Now())
 	}
-	return w.Weights.Acquire(ctx, indexes)
+	return w.Cache.Acquire(ctx, indexes)
 }

@@ -54,7 +54,7 @@ func (n *Node) Copy(ctx context.Context, model, path string) (Model, error) {
 			if n.store.Linked(slice.Hash) {
 				n.store.Remove(slice.Hash)
 			}
-			return put(n.store, slice, data)
+			return n.store.Add(slice, data)
 		})
 	})
 }
@@ -158,27 +158,4 @@ func (r *denseReader) Read(p []byte) (int, error) {
 	n := copy(p, r.rest)
 	r.offset, r.rest = r.offset+int64(n), r.rest[n:]
 	return n, nil
-}
-
-// put stores a slice whose bytes are all at hand, if they are the right ones.
-func put(s *store.Store, slice manifest.Slice, data []byte) error {
-	hashes := manifest.Cut(data, slice.ChunkBytes)
-	if hashes.Slice() != slice {
-		return manifest.ErrMismatch
-	}
-	if s.Has(slice.Hash) {
-		return nil
-	}
-	run, err := hashes.Verify(0, data)
-	if err != nil {
-		return err
-	}
-	if _, err := s.Begin(hashes, true); err != nil {
-		return err
-	}
-	if _, err := s.Put(run); err != nil {
-		s.Abandon(slice.Hash)
-		return err
-	}
-	return nil
 }

@@ -75,28 +75,26 @@ func (s *Store) Scrub(ctx context.Context, period time.Duration) {
 	}
 }
 
-// Verify reads a durable slice, and drops it if it is damaged. It opens the file afresh,
+// Verify reads a whole slice, and drops it if it is damaged. It opens a finished file afresh,
 // since a cached handle would hide that the file has been replaced or
 // deleted, or that its hashes have rotted.
 func (s *Store) Verify(hash manifest.Hash) error {
 	s.mu.Lock()
 	e, err := s.findLocked(hash)
-	if err == nil && !e.durable {
-		err = ErrMissing
-	}
+	renamed := err == nil && e.renamed
 	s.mu.Unlock()
 	if err != nil {
 		return sliceError(hash, err)
+	}
+	if !renamed {
+		return s.use(hash, allChunks(e.slice), func(h *handle) error { return verify(h.file, h.hashes) })
 	}
 	f, err := s.openFile(e, fileName(e.slice, true), os.O_RDONLY)
 	if err == nil {
 		err = verifyFile(f, e.slice)
 		f.Close()
 	}
-	if err != nil {
-		return s.judge(e, err)
-	}
-	return nil
+	return s.judge(e, err)
 }
 
 // undecided reports whether a check failed without showing that the slice is gone.

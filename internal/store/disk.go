@@ -18,6 +18,7 @@ import (
 type disk interface {
 	// Open takes the flags of os.OpenFile.
 	Open(name string, flag int) (file, error)
+	Stat(name string) (fs.FileInfo, error)
 	Rename(from, to string) error
 	Remove(name string) error
 	List() ([]fs.DirEntry, error)

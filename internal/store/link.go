@@ -52,6 +52,16 @@ type linkedSlice struct {
 	hashesAt int64 // in the index
 }
 
+// paths returns the user's files in which the slice lies.
+func (l *linkedSlice) paths() (paths []string) {
+	for _, e := range l.Extents {
+		if e.File != Zeros {
+			paths = append(paths, l.table.Paths[e.File])
+		}
+	}
+	return slices.Compact(paths)
+}
+
 // Link adds slices without copying them. Paths are absolute, and numbered as in the links' extents.
 // The slices are durable when it returns. Those that the store has a whole copy of keep that copy.
 func (s *Store) Link(paths []string, links []Link) error {

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"errors"
 	"io/fs"
 	"maps"
 	"os"
@@ -89,6 +90,8 @@ func (d *memDisk) Open(name string, flag int) (f file, err error) {
 	})
 	return f, err
 }
+
+func (d *memDisk) Stat(string) (fs.FileInfo, error) { return nil, errors.ErrUnsupported }
 
 func (d *memDisk) Rename(from, to string) error {
 	return d.do("rename", func() error {

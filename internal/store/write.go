@@ -92,6 +92,29 @@ func (s *Store) Put(run manifest.Run) (isWhole bool, err error) {
 	return isWhole, err
 }
 
+// Add verifies the bytes of a whole slice and stores them, unless the slice is here already. It may evict others.
+func (s *Store) Add(slice manifest.Slice, data []byte) error {
+	hashes := manifest.Cut(data, slice.ChunkBytes)
+	if hashes.Slice() != slice {
+		return manifest.ErrMismatch
+	}
+	if s.Has(slice.Hash) {
+		return nil
+	}
+	run, err := hashes.Verify(0, data)
+	if err != nil {
+		return err
+	}
+	if _, err := s.Begin(hashes, true); err != nil {
+		return err
+	}
+	if _, err := s.Put(run); err != nil {
+		s.Abandon(slice.Hash)
+		return err
+	}
+	return nil
+}
+
 // record notes the outcome of writing chunks.
 func (s *Store) record(e *entry, chunks manifest.ChunkSet, writeErr error) (isWhole bool, err error) {
 	s.mu.Lock()

@@ -88,7 +88,6 @@ func (m *machine) takeSide(t *turn) {
 func (m *machine) repeatAlone(rng *rand.Rand) {
 	m.chatting.Lock()
 	defer m.chatting.Unlock()
-	m.forgetConversations()
 	t := m.model.draw(rng)
 	running, restarted := t.repeated(), t.repeated()
 	m.take(t, m.model.full, m.api.askMetered)
@@ -101,15 +100,6 @@ func (m *machine) repeatAlone(rng *rand.Rand) {
 		m.start()
 		m.take(restarted, m.model.full, m.api.ask)
 	}, "deaf", "mute")
-}
-
-// forgetConversations restarts a chatter that runs llama.cpp. That engine remembers how earlier prompts began, so a turn
-// may be answered without experts that have left the cache since, and that a repeat after a restart would need.
-func (m *machine) forgetConversations() {
-	if m.model == m.swarm.real {
-		m.stop(syscall.SIGKILL)
-		m.start()
-	}
 }
 
 func (t *turn) repeated() *turn {

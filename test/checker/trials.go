@@ -122,7 +122,6 @@ func (m *machine) vanish() {
 func (s *swarm) trySolitude() {
 	var again []*turn
 	for _, m := range s.chatters {
-		m.forgetConversations()
 		t := m.model.draw(s.rng("last turn", m.name))
 		m.take(t, m.model.full, m.api.askMetered)
 		again = append(again, t.repeated())

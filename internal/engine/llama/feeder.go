@@ -14,8 +14,9 @@ import (
 // A feeder answers the child's needs. The zero value is for a child that has the
 // whole file, and so has none.
 type feeder struct {
-	weights engine.Weights
+	weights engine.Cache
 	layout  *manifest.Layout
+	keeper  *keeper
 	buffers [ipc.Lanes][]byte
 }
 
@@ -28,6 +29,9 @@ func (f *feeder) holdDense(ctx context.Context) (release func(), err error) {
 	}
 	return engine.Hold(engine.Groups(f.weights, f.layout.DenseSlices()), func(group []int) (func(), error) { return f.weights.Acquire(ctx, group) })
 }
+
+// touch tells the disk that slices are in use, so that it evicts others first.
+func (f *feeder) touch(slices []int) { f.weights.Pin(slices)() }
 
 // localLayers returns the layers whose experts are all on the local disk.
 func (f *feeder) localLayers() (layers []int) {
@@ -75,11 +79,10 @@ func (f *feeder) feed(ctx context.Context, need []int, lanes [ipc.Lanes]*os.File
 		for lane, pipe := range lanes {
 			senders.Go(func() error {
 				for ; next[lane] < acquired && ctx.Err() == nil; next[lane] += ipc.Lanes {
-					data, err := f.weights.Read(ctx, need[next[lane]], f.buffers[lane])
+					data, err := f.read(ctx, need[next[lane]], lane)
 					if err != nil {
 						return err
 					}
-					f.buffers[lane] = data
 					_, _ = pipe.Write([]byte{ipc.SliceFollows})
 					_, _ = pipe.Write(data)
 				}
@@ -93,4 +96,13 @@ func (f *feeder) feed(ctx context.Context, need []int, lanes [ipc.Lanes]*os.File
 		}
 	}
 	return nil
+}
+
+// read returns a verified slice in a lane's buffer.
+func (f *feeder) read(ctx context.Context, slice, lane int) ([]byte, error) {
+	err := f.keeper.observe(slice, func() (err error) {
+		f.buffers[lane], err = f.weights.Read(ctx, slice, f.buffers[lane])
+		return err
+	})
+	return f.buffers[lane], err
 }

@@ -95,6 +95,16 @@ func TestLayersThatAreOnDiskGoToAGPUWhole(t *testing.T) {
 	}
 }
 
+func TestFilesDamagedUnderAModelOnAGPUAreWrittenBack(t *testing.T) {
+	cfg, _, _ := onAGPU(t)
+	c := newLoadedChatter(t, llamatest.Model{Arch: llamatest.Qwen3MoE, Layers: 2}.Write(t), 0, cfg)
+	req := engine.Request{Prompt: "a", MaxTokens: 2}
+	chat(t, c.engine, req)
+	c.endSwarm()
+	c.damageFiles(overwrite)
+	c.repeatAlone(req)
+}
+
 func TestNothingGoesOnAGPUWhenToldNotTo(t *testing.T) {
 	cfg, gpu, _ := onAGPU(t)
 	cfg.CPUOnly, cfg.GPULayers = true, 0

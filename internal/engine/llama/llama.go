@@ -10,7 +10,9 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/engine"
 	"github.com/kestrel-commons/kestrel/internal/engine/llama/ipc"
@@ -48,12 +50,18 @@ type Engine struct {
 	busy   chan struct{} // a lock on child that can be waited for with a context
 	child  *process      // nil until a chat needs it
 	device string
+
+	// scrubbing is the check of files that runs between turns, and stopScrub ends it. Both are guarded by busy.
+	scrubbing sync.WaitGroup
+	stopScrub context.CancelFunc
 }
 
 // New returns an engine that asks weights for each expert of m when the model's
 // router first picks it.
-func New(cfg Config, m *manifest.Manifest, weights engine.Weights) *Engine {
-	return newEngine(cfg, ipc.Load{Manifest: m.Raw()}, feeder{weights: weights, layout: m.Layout})
+func New(cfg Config, m *manifest.Manifest, weights engine.Cache) *Engine {
+	e := newEngine(cfg, ipc.Load{Manifest: m.Raw()}, feeder{weights: weights, layout: m.Layout})
+	e.feeder.keeper = newKeeper(weights, m.Layout, e.cfg.Log)
+	return e
 }
 
 // NewFile returns the reference: llama.cpp with the same settings on a whole
@@ -75,7 +83,7 @@ func newEngine(cfg Config, load ipc.Load, f feeder) *Engine {
 	}
 	load.Settings = cfg.Settings
 	load.Settings.HashLogits = cfg.HashLogits || cfg.Log.Enabled(context.Background(), slog.LevelDebug)
-	e := &Engine{cfg: cfg, load: load, feeder: f, busy: make(chan struct{}, 1)}
+	e := &Engine{cfg: cfg, load: load, feeder: f, busy: make(chan struct{}, 1), stopScrub: func() {}}
 	e.closed, e.close = context.WithCancel(context.Background())
 	return e
 }
@@ -89,14 +97,40 @@ func (e *Engine) Load(ctx context.Context) error {
 func (e *Engine) Chat(ctx context.Context, req engine.Request, emit func(engine.Piece) error) (engine.Result, error) {
 	var done ipc.Done
 	err := e.withChild(ctx, func(ctx context.Context) (err error) {
+		began := time.Now()
 		done, err = e.child.do(ctx, ipc.Command{Chat: &req, LocalLayers: e.feeder.localLayers()}, &e.feeder, emit)
-		if err == nil {
-			e.logits.Store(&done.Logits)
-			e.cfg.Log.Debug("llama.cpp finished a reply", "logits", done.Logits)
+		if err != nil {
+			return err
 		}
-		return err
+		e.logits.Store(new(done.Logits))
+		e.cfg.Log.Debug("llama.cpp finished a reply", "logits", done.Logits)
+		if keeper := e.feeder.keeper; keeper != nil {
+			e.startScrub(keeper.finishTurn(ctx, began, done.Used, e.recall))
+		}
+		return nil
 	})
 	return done.Result, err
+}
+
+// recall returns a slice from the child's memory.
+func (e *Engine) recall(ctx context.Context, slice int) ([]byte, error) {
+	if !e.child.alive() {
+		return nil, ErrCrashed
+	}
+	done, err := e.child.do(ctx, ipc.Command{Recall: engine.Given(slice)}, &e.feeder, nil)
+	return done.Recalled, err
+}
+
+// startScrub checks the files of some slices in the background. The child belongs to the scrub until endScrub is called.
+func (e *Engine) startScrub(slices []int) {
+	ctx, cancel := context.WithCancel(e.closed)
+	e.stopScrub = cancel
+	e.scrubbing.Go(func() { e.feeder.keeper.secure(ctx, slices, e.recall) })
+}
+
+func (e *Engine) endScrub() {
+	e.stopScrub()
+	e.scrubbing.Wait()
 }
 
 // Logits returns a hash over the logits of every token of the last finished
@@ -122,6 +156,7 @@ func (e *Engine) withChild(ctx context.Context, use func(context.Context) error)
 	if err := e.closed.Err(); err != nil {
 		return err
 	}
+	e.endScrub()
 	if e.child == nil {
 		// Find this out before fetching gigabytes of dense weights.
 		e.load.Settings.Libraries, err = libs.Find(e.cfg.Libraries)
@@ -174,6 +209,7 @@ func (e *Engine) Close() error {
 	e.close()
 	e.busy <- struct{}{}
 	defer func() { <-e.busy }()
+	e.endScrub()
 	e.stopChild()
 	return nil
 }

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/engine"
 	"github.com/kestrel-commons/kestrel/internal/engine/llama"
@@ -75,6 +76,11 @@ func openWeights(tb testing.TB, path string) *localWeights {
 
 func (w *localWeights) Ready([]int) bool { return w.local }
 func (w *localWeights) MaxAsk() int      { return w.maxAsk }
+
+func (w *localWeights) Pin([]int) func()                { return func() {} }
+func (w *localWeights) Modified(int) (time.Time, error) { return time.Time{}, nil }
+func (w *localWeights) Verify(int) error                { return nil }
+func (w *localWeights) Restore(int, []byte) error       { return nil }
 
 func (w *localWeights) Acquire(ctx context.Context, ask []int) (func(), error) {
 	w.mu.Lock()

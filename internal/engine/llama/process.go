@@ -131,6 +131,7 @@ func (p *process) do(ctx context.Context, cmd ipc.Command, f *feeder, emit func(
 			}
 			return *event.Done, err
 		case event.Need != nil:
+			f.touch(event.Used)
 			err = f.feed(ctx, event.Need, p.pipes.Lanes)
 		case ctx.Err() == nil:
 			p.spoke = true

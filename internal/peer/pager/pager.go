@@ -52,7 +52,7 @@ type Config struct {
 	Prefetcher *Prefetcher
 }
 
-// Pager implements engine.Weights.
+// Pager implements engine.Cache.
 type Pager struct {
 	cfg         Config
 	expertBytes int64 // of the largest expert
@@ -123,15 +123,10 @@ func (p *Pager) Acquire(ctx context.Context, indexes []int) (release func(), err
 }
 
 func (p *Pager) acquire(ctx context.Context, indexes []int) (release func(), err error) {
-	hashes := make([]manifest.Hash, len(indexes))
-	for k, i := range indexes {
-		hashes[k] = p.cfg.Manifest.Slice(i).Hash
-	}
-	release = p.cfg.Store.Pin(hashes...)
-
+	release = p.Pin(indexes)
 	var missing []manifest.Ref
-	for k, i := range indexes {
-		if !p.cfg.Store.Has(hashes[k]) {
+	for _, i := range indexes {
+		if !p.cfg.Store.Has(p.cfg.Manifest.Slice(i).Hash) {
 			missing = append(missing, p.cfg.Manifest.Ref(i))
 		}
 	}

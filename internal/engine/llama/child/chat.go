@@ -60,6 +60,10 @@ func (m *model) chat(cmd ipc.Command, p *parent) (done ipc.Done, err error) {
 	}
 	done.Logits, err = m.generate(r, sampler, limit)
 	done.Result = r.Result
+	if m.gpuGate != nil {
+		// The picks of a complete layer are not logged, so the turn may have used any of its experts.
+		m.used.add(m.gpuGate.resident.inCompleteLayers())
+	}
 	return done, err
 }
 

@@ -108,7 +108,7 @@ func TestGate(t *testing.T) {
 		return picks
 	}
 	e := &experts{
-		layout: a.layout, arena: a, mulMatID: mulMatID, stacks: map[*tensor]*stack{stacked: {tensor: stacked, inArena: new(tensor)}},
+		layout: a.layout, arena: a, used: new(usage), mulMatID: mulMatID, stacks: map[*tensor]*stack{stacked: {tensor: stacked, inArena: new(tensor)}},
 		lib: &library{tensorGet: func(t *tensor, to *byte, _, size int64) {
 			copy(unsafe.Slice((*int32)(unsafe.Pointer(to)), size/4), tables[t])
 		}},

@@ -22,11 +22,14 @@ type denseStream struct {
 	expected []expectation
 }
 
-// An expectation is a range of the stream that someone wants, piece by piece.
+// An expectation is a range of the stream that someone wants, piece by piece, and can give back.
 type expectation struct {
 	start, end int64
-	set        func(piece []byte, offset int64)
+	set, get   transfer
 }
+
+// A transfer copies a piece to or from the place where a range is kept. The offset is within the range.
+type transfer func(piece []byte, offset int64)
 
 // readHeaders returns the header that the model would have in one file, and where
 // each tensor really is.
@@ -34,13 +37,16 @@ func (d *denseStream) readHeaders() (*gguf.Header, map[string]manifest.Extent, e
 	var metadata gguf.Metadata
 	var tensors []gguf.Tensor
 	extents := make(map[string]manifest.Extent)
-	for file := range d.layout.FileBytes() {
+	for file, fileBytes := range d.layout.FileBytes() {
 		start, ok := d.layout.DenseOffset(manifest.Extent{File: file, Length: 1})
 		if !ok {
 			return nil, nil, gguf.ErrMalformed
 		}
 		h, err := gguf.Read(&streamReader{stream: d, offset: start})
 		if err != nil {
+			return nil, nil, err
+		}
+		if err := d.retain(manifest.Extent{File: file, Length: min(h.DataOffset, fileBytes)}); err != nil {
 			return nil, nil, err
 		}
 		if file == 0 {
@@ -55,13 +61,21 @@ func (d *denseStream) readHeaders() (*gguf.Header, map[string]manifest.Extent, e
 	return header, extents, err
 }
 
-// expect has deliver pass a range of a file to set.
-func (d *denseStream) expect(e manifest.Extent, set func(piece []byte, offset int64)) error {
+// retain keeps a copy of a range that llama.cpp does not, so that rebuild has it.
+func (d *denseStream) retain(e manifest.Extent) error {
+	kept := make([]byte, e.Length)
+	set := func(piece []byte, offset int64) { copy(kept[offset:], piece) }
+	get := func(piece []byte, offset int64) { copy(piece, kept[offset:]) }
+	return d.expect(e, set, get)
+}
+
+// expect has deliver pass a range of a file to set, and has rebuild take it from get.
+func (d *denseStream) expect(e manifest.Extent, set, get transfer) error {
 	start, ok := d.layout.DenseOffset(e)
 	if !ok {
 		return errNotPublished
 	}
-	d.expected = append(d.expected, expectation{start, start + e.Length, set})
+	d.expected = append(d.expected, expectation{start, start + e.Length, set, get})
 	return nil
 }
 
@@ -78,14 +92,29 @@ func (d *denseStream) deliver() error {
 		}
 		setting.Lock()
 		defer setting.Unlock()
-		start := int64(slice) * d.sliceBytes()
-		for _, e := range d.expected {
-			if from, to := max(start, e.start), min(start+int64(len(data)), e.end); from < to {
-				e.set(data[from-start:to-start], from-e.start)
-			}
-		}
+		d.eachPiece(slice, data, func(e expectation, piece []byte, offset int64) { e.set(piece, offset) })
 		return nil
 	})
+}
+
+// rebuild puts a slice together again from the tensors and the headers, with zeros for padding.
+// The result is wrong if the slice has a tensor that llama.cpp skipped, so it must be verified.
+func (d *denseStream) rebuild(slice int) []byte {
+	data := make([]byte, d.layout.SliceBytes(slice))
+	d.eachPiece(slice, data, func(e expectation, piece []byte, offset int64) { e.get(piece, offset) })
+	return data
+}
+
+// eachPiece visits the parts of a slice's data that are expected, with their offsets in the expected ranges.
+func (d *denseStream) eachPiece(slice int, data []byte, visit func(e expectation, piece []byte, offset int64)) {
+	start := int64(slice) * d.sliceBytes()
+	for _, e := range d.expected {
+		from := max(start, e.start)
+		to := min(start+int64(len(data)), e.end)
+		if from < to {
+			visit(e, data[from-start:to-start], from-e.start)
+		}
+	}
 }
 
 // sliceBytes returns the size of every dense slice but the last.

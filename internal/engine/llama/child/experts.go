@@ -32,6 +32,7 @@ type experts struct {
 	lib       *library
 	layout    *manifest.Layout
 	arena     *arena
+	used      *usage
 	stacks    map[*tensor]*stack
 	byAddress map[uintptr]*stack // those that are in RAM, by where llama.cpp believes them to be
 	mulMatID  int32              // the operation on experts, whose sources are a stack, activations and picks

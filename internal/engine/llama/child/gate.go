@@ -101,5 +101,6 @@ func (e *experts) admit(r routing) (wanted []int, err error) {
 	if err != nil {
 		return nil, err
 	}
+	e.used.add(wanted)
 	return wanted, e.arena.ensure(wanted)
 }

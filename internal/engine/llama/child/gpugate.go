@@ -124,6 +124,7 @@ func (g *gpuGate) audit(b *backend) error {
 		if g.resident.missing(used) != nil {
 			return errAbsentExpert
 		}
+		g.used.add(used)
 	}
 	return nil
 }

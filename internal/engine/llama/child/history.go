@@ -17,6 +17,8 @@ const mostCheckpoints = 6
 type evaluatedBatch struct {
 	tokens []token
 	end    int // in the prompt
+	// experts are the slices that this batch used and no earlier batch did.
+	experts []int
 	// checkpoint, if not nil, is the state of the recurrent layers after the batch.
 	checkpoint []byte
 }
@@ -26,14 +28,22 @@ func (m *model) read(prompt []token, cancelled func() bool) (cached int, err err
 	batches := cut(prompt, m.minBatchTokens(), m.words.isControl)
 	m.rewind(m.shared(batches))
 	cached = m.historyTokens()
+	for _, remembered := range m.history {
+		m.used.add(remembered.experts)
+	}
 	for _, tokens := range batches[len(m.history):] {
 		if cancelled() {
 			return cached, errCancelled
 		}
+		usedBefore := len(m.used.order)
 		if err := m.evaluate(tokens); err != nil {
 			return cached, err
 		}
-		m.history = append(m.history, evaluatedBatch{tokens: tokens, end: m.historyTokens() + len(tokens)})
+		m.history = append(m.history, evaluatedBatch{
+			tokens:  tokens,
+			end:     m.historyTokens() + len(tokens),
+			experts: slices.Clone(m.used.order[usedBefore:]),
+		})
 		if m.recurrent {
 			m.checkpoint()
 		}

@@ -29,7 +29,10 @@ type model struct {
 	plan
 	gpu *device // nil if none is used
 
-	// These are nil for a whole file, and the second is also without a GPU.
+	used *usage
+
+	// These are nil for a whole file, and gpuGate is also nil without a GPU.
+	dense   *denseStream
 	experts *experts
 	gpuGate *gpuGate
 
@@ -43,8 +46,8 @@ type model struct {
 	history   []evaluatedBatch
 }
 
-func load(cmd ipc.Load, fetch fetcher) (m *model, err error) {
-	m = &model{Load: cmd}
+func load(cmd ipc.Load, fetch fetcher, used *usage) (m *model, err error) {
+	m = &model{Load: cmd, used: used}
 	m.library, err = openLibrary(cmd.Settings.Libraries)
 	if err != nil {
 		return nil, err

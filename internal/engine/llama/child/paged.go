@@ -3,6 +3,7 @@
 package child
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"os"
@@ -19,8 +20,8 @@ func (m *model) loadPaged(raw []byte, fetch fetcher) error {
 	if err != nil {
 		return err
 	}
-	dense := &denseStream{layout: published.Layout, fetch: fetch}
-	header, extents, err := dense.readHeaders()
+	m.dense = &denseStream{layout: published.Layout, fetch: fetch}
+	header, extents, err := m.dense.readHeaders()
 	if err != nil {
 		return err
 	}
@@ -37,13 +38,27 @@ func (m *model) loadPaged(raw []byte, fetch fetcher) error {
 		if layer, ok := gguf.ExpertLayer(t.String()); ok {
 			err = m.adopt(t, layer, extent)
 		} else {
-			err = m.expect(t, dense, extent)
+			err = m.expect(t, extent)
 		}
 		if err != nil {
 			return fmt.Errorf("tensor %v: %w", t, err)
 		}
 	}
-	return dense.deliver()
+	return m.dense.deliver()
+}
+
+// recall returns a slice from memory, for the parent to write back to a disk that has lost it.
+func (m *model) recall(slice int) ([]byte, error) {
+	arena := m.experts.arena
+	switch {
+	case slice < arena.layout.Dense():
+		return m.dense.rebuild(slice), nil
+	case arena.resident[slice] != nil:
+		return bytes.Clone(arena.place(slice)[:arena.layout.SliceBytes(slice)]), nil
+	case m.gpuGate != nil && m.gpuGate.resident.present[slice]:
+		return m.gpuGate.resident.download(slice), nil
+	}
+	return nil, errors.New("the slice is not in memory")
 }
 
 func (m *model) installGates(layout *manifest.Layout, fetch fetcher) error {
@@ -52,7 +67,7 @@ func (m *model) installGates(layout *manifest.Layout, fetch fetcher) error {
 		return err
 	}
 	m.experts = &experts{
-		lib: m.library, layout: layout, arena: arena, mulMatID: m.op("MUL_MAT_ID"),
+		lib: m.library, layout: layout, arena: arena, used: m.used, mulMatID: m.op("MUL_MAT_ID"),
 		stacks: make(map[*tensor]*stack), byAddress: make(map[uintptr]*stack),
 	}
 	(&cpuGate{experts: m.experts}).install(m.deviceOfType(deviceCPU))
@@ -95,12 +110,14 @@ func (m *model) adopt(t *tensor, layer int, extent manifest.Extent) error {
 }
 
 // expect arranges for a dense tensor to be filled, wherever it lives.
-func (m *model) expect(t *tensor, dense *denseStream, extent manifest.Extent) error {
+func (m *model) expect(t *tensor, extent manifest.Extent) error {
 	if m.isHost(t.buffer) {
 		before := t.data % uintptr(os.Getpagesize())
 		preferHugePages(bytesAt(t.data-before, int64(before)+extent.Length))
 	}
-	return dense.expect(extent, func(p []byte, offset int64) { m.tensorSet(t, &p[0], offset, int64(len(p))) })
+	set := func(p []byte, offset int64) { m.tensorSet(t, &p[0], offset, int64(len(p))) }
+	get := func(p []byte, offset int64) { m.tensorGet(t, &p[0], offset, int64(len(p))) }
+	return m.dense.expect(extent, set, get)
 }
 
 // declare has llama.cpp build the model from its header, and returns the tensors,

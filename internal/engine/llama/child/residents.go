@@ -62,15 +62,38 @@ func (r *residents) completeLayers(layers []int) error {
 		if r.stacks[layer] == nil || r.complete(layer) {
 			continue
 		}
-		all := make([]int, r.layout.Experts())
-		for n := range all {
-			all[n] = r.stacks[layer][0].first + n
-		}
-		if err := r.ensure(all); err != nil {
+		if err := r.ensure(r.slicesOf(layer)); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// inCompleteLayers returns the experts of the layers that are on the GPU in full.
+func (r *residents) inCompleteLayers() (all []int) {
+	for layer := range r.layout.Layers() {
+		if r.complete(layer) {
+			all = append(all, r.slicesOf(layer)...)
+		}
+	}
+	return all
+}
+
+func (r *residents) slicesOf(layer int) []int {
+	all := make([]int, r.layout.Experts())
+	for n := range all {
+		all[n] = r.stacks[layer][0].first + n
+	}
+	return all
+}
+
+// download copies an expert that is present back from the GPU.
+func (r *residents) download(slice int) []byte {
+	data := make([]byte, r.layout.SliceBytes(slice))
+	for _, s := range r.stacks[r.layout.Layer(slice)] {
+		r.lib.tensorGet(s.tensor, &s.matrix(data)[0], int64(slice-s.first)*s.matrixBytes(), s.matrixBytes())
+	}
+	return data
 }
 
 func (r *residents) upload(slice int, from io.Reader) error {

@@ -67,6 +67,7 @@ type parent struct {
 	events      *gob.Encoder
 	lanes       [ipc.Lanes]*os.File
 	currentID   int64
+	used        usage // by the current command
 	cancelledID atomic.Int64
 }
 
@@ -83,10 +84,15 @@ func (p *parent) serve(commands <-chan ipc.Command) {
 			var done ipc.Done
 			var err error
 			p.currentID = cmd.ID
-			if cmd.Load == nil {
+			p.used.reset()
+			switch {
+			case cmd.Load != nil:
+				m, err = load(*cmd.Load, p.fetch, &p.used)
+			case cmd.Recall.Given:
+				done.Recalled, err = m.recall(cmd.Recall.Value)
+			default:
 				done, err = m.chat(cmd, p)
-			} else {
-				m, err = load(*cmd.Load, p.fetch)
+				done.Used = p.used.order
 			}
 			if err == nil {
 				done.Device, done.ContextTokens = m.device(), m.contextTokens
@@ -113,7 +119,7 @@ func (p *parent) cancelled() bool { return p.cancelledID.Load() >= p.currentID }
 type fetcher func(slices []int, take func(slice int, r io.Reader) error) error
 
 func (p *parent) fetch(slices []int, take func(slice int, r io.Reader) error) error {
-	p.send(ipc.Event{Need: slices})
+	p.send(ipc.Event{Need: slices, Used: p.used.unreported()})
 	var receivers errgroup.Group
 	for lane, pipe := range p.lanes {
 		receivers.Go(func() error {

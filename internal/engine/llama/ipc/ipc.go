@@ -38,13 +38,15 @@ const (
 	SliceFollows
 )
 
-// Command has one of Load, Chat and Cancel set.
+// Command has one of Load, Chat, Recall and Cancel set.
 type Command struct {
-	// ID rises with each Load and Chat. A Cancel carries that of its target,
-	// which may have finished by the time that it arrives.
-	ID     int64
-	Load   *Load
-	Chat   *engine.Request
+	// ID rises with each command. A Cancel instead carries that of its
+	// target, which may have finished by the time that it arrives.
+	ID   int64
+	Load *Load
+	Chat *engine.Request
+	// Recall asks for a slice back from the child's memory.
+	Recall engine.Optional[int]
 	Cancel bool
 	// LocalLayers, with a Chat, are those whose experts are all on the local disk.
 	LocalLayers []int
@@ -85,8 +87,10 @@ type Settings struct {
 	HashLogits bool
 }
 
-// Event has one field set.
+// Event has one of Need, Piece and Done set.
 type Event struct {
+	// Used, with a Need, lists the slices on which the turn has come to depend since the last Need.
+	Used  []int
 	Need  []int
 	Piece engine.Piece
 	Done  *Done
@@ -104,6 +108,11 @@ type Done struct {
 	Result        engine.Result
 	// Logits is a hash over the logits of every token of a Chat's reply.
 	Logits manifest.Hash
+	// Used lists the experts on which a Chat depended. It includes those of a beginning
+	// of the prompt that was remembered, since a new child would have to compute that.
+	Used []int
+	// Recalled answers a Recall.
+	Recalled []byte
 }
 
 // Failure carries an error between the processes, and keeps the types that callers

@@ -1,0 +1,137 @@
+package llama_test
+
+// These tests hold llama.cpp to promise 3: a turn that has just worked also works offline after a restart,
+// although it may have been computed from memory alone.
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/engine"
+	"github.com/kestrel-commons/kestrel/internal/engine/llama"
+	"github.com/kestrel-commons/kestrel/internal/engine/llama/llamatest"
+	"github.com/kestrel-commons/kestrel/internal/model/publish"
+	"github.com/kestrel-commons/kestrel/internal/node"
+	"github.com/kestrel-commons/kestrel/internal/node/nodetest"
+	"github.com/kestrel-commons/kestrel/internal/store"
+)
+
+const trainedModel = "../../../models/fledgling.gguf"
+
+// A loadedChatter is a chatter with a running engine, in a swarm of its own.
+type loadedChatter struct {
+	t      *testing.T
+	swarm  *nodetest.Swarm
+	member node.Config
+	cfg    llama.Config
+	node   *node.Node
+	engine *llama.Engine
+}
+
+func newLoadedChatter(t *testing.T, path string, diskBytes int64, cfg llama.Config) *loadedChatter {
+	c := &loadedChatter{
+		t:      t,
+		swarm:  nodetest.Publish(t, path, publish.Options{}),
+		member: node.Config{DataDir: t.TempDir(), DiskBytes: diskBytes},
+		cfg:    cfg,
+	}
+	c.node, c.engine = chatter(t, c.swarm, c.member, cfg)
+	return c
+}
+
+func (c *loadedChatter) endSwarm() {
+	c.swarm.Seed.Close()
+	c.swarm.Tracker.Close()
+}
+
+// repeatAlone answers a request, and expects the same reply after a restart with the swarm gone.
+func (c *loadedChatter) repeatAlone(req engine.Request) {
+	c.t.Helper()
+	want := chat(c.t, c.engine, req)
+	c.engine.Close()
+	c.node.Close()
+	c.endSwarm()
+	c.member.Patience = 3 * time.Second
+	_, restarted := chatter(c.t, c.swarm, c.member, c.cfg)
+	expect(c.t, restarted, req, want)
+}
+
+// damageFiles applies damage to the file of every slice.
+func (c *loadedChatter) damageFiles(damage func(path string)) {
+	c.node.Store().Sync(c.t.Context())
+	for _, file := range must(store.Survey(filepath.Join(c.member.DataDir, node.SlicesDir))) {
+		damage(file.Path)
+	}
+}
+
+func overwrite(path string) {
+	data := must(os.ReadFile(path))
+	data[0] ^= 1
+	os.WriteFile(path, data, 0o600)
+}
+
+// rotSilently damages a file as a failing disk does, which leaves its time of change alone.
+func rotSilently(path string) {
+	modified := must(os.Stat(path)).ModTime()
+	overwrite(path)
+	os.Chtimes(path, modified, modified)
+}
+
+// Each turn needs under half of the cache, and the experts that all turns share stay in the engine's memory.
+func TestTheLastTurnWorksOfflineAfterARestartWithAFullCache(t *testing.T) {
+	t.Parallel()
+	turn := func(n int) engine.Request {
+		req := ask(fmt.Sprint(n))
+		req.MaxTokens = 8
+		req.Sampling = engine.Sampling{Temperature: engine.Given(1.0), Seed: int64(n + 1)}
+		return req
+	}
+	for name, memoryBytes := range map[string]int64{"memory for all": 0, "less memory than disk": 2e6} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cfg := onCPU(t)
+			cfg.MemoryBytes = memoryBytes
+			c := newLoadedChatter(t, trainedModel, 4e6, cfg)
+			for n := range 29 {
+				chat(t, c.engine, turn(n))
+			}
+			c.repeatAlone(turn(29))
+		})
+	}
+}
+
+// The swarm is gone before the damage is found, so the engine's memory has the only sound copies.
+func TestFilesDamagedUnderALoadedModelAreWrittenBack(t *testing.T) {
+	t.Parallel()
+	for name, damage := range map[string]func(path string){
+		"overwritten": overwrite,
+		"rotten":      rotSilently,
+		"deleted":     func(path string) { os.Remove(path) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newLoadedChatter(t, trainedModel, 0, onCPU(t))
+			chat(t, c.engine, ask(question))
+			c.endSwarm()
+			c.damageFiles(damage)
+			c.repeatAlone(ask(question))
+		})
+	}
+}
+
+// A turn that continues a conversation does not compute its beginning, but a restarted engine has to.
+// The beginning's experts are not in memory here, so they have to be fetched again.
+func TestTheExpertsOfARememberedBeginningStayOnDisk(t *testing.T) {
+	t.Parallel()
+	cfg := onCPU(t)
+	cfg.MemoryBytes = 1
+	c := newLoadedChatter(t, llamatest.Model{Arch: llamatest.Qwen3MoE, Quantised: true, Layers: 2, Experts: 64}.Write(t), 0, cfg)
+	req := engine.Request{Prompt: question + strings.Repeat("a", 5000), MaxTokens: 1}
+	chat(t, c.engine, req)
+	c.damageFiles(overwrite)
+	c.repeatAlone(req)
+}

@@ -1,0 +1,31 @@
+package pager
+
+import (
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+)
+
+// Pin implements engine.Cache.
+func (p *Pager) Pin(indexes []int) (release func()) {
+	hashes := make([]manifest.Hash, len(indexes))
+	for k, i := range indexes {
+		hashes[k] = p.cfg.Manifest.Slice(i).Hash
+	}
+	return p.cfg.Store.Pin(hashes...)
+}
+
+// Modified implements engine.Cache.
+func (p *Pager) Modified(index int) (time.Time, error) {
+	return p.cfg.Store.Modified(p.cfg.Manifest.Slice(index).Hash)
+}
+
+// Verify implements engine.Cache.
+func (p *Pager) Verify(index int) error {
+	return p.cfg.Store.Verify(p.cfg.Manifest.Slice(index).Hash)
+}
+
+// Restore implements engine.Cache.
+func (p *Pager) Restore(index int, data []byte) error {
+	return p.cfg.Store.Add(p.cfg.Manifest.Slice(index), data)
+}
