@@ -17,7 +17,22 @@ a schema's grammar allows. Kimi K2, GLM 4.5 and DeepSeek V3.2 and V4.1 are teste
 - **Calls that the model chooses to make are not constrained.** A grammar that differs from a model's habits by one line break could make it worse, and we had no way to see that. A call that cannot be read comes back as content.
 - **Calls are read when the reply ends.** Nothing follows them in any family, and no client can use half of one.
 - **A schema that cannot be enforced is refused**, naming the keyword. Ignoring `multipleOf` would be a wrong answer that looks right.
-- **What a template cannot say about tools goes in the system message.** DeepSeek V3's templates never mention the tools, and Mixtral's has no notion of them. So every model can be offered tools.
+- **What a template cannot say about tools goes in the system message.** DeepSeek V3's templates never mention the tools, and Mixtral's has no notion of them.
+
+## Markup that is not in the table
+
+**Decision (stands): the table grows no further, and unknown markup is an error that points to `kestrel export` and llama.cpp's own server.**
+We used to teach every unknown model one way to call tools. Gemma 4, Mistral and LFM2 were trained on ways of their own, and whatever they wrote in those came back as content, with their reasoning.
+
+| option | |
+|---|---|
+| add each family | New ones appear faster than we can test them, and we have no trained model of any to test on |
+| list the families to refuse | It is the same race, and the next family's markup would still pass as content |
+| refuse every unknown model | Plain chat works with them |
+| **recognise markup by its shape** | A tag that names thinking, a channel or a tool counts if the template has it, or if it is a single token of the vocabulary. LFM2's template never shows its tags, so both are needed |
+
+A request is refused before any computing when the template shows that it invites such markup. Otherwise the reply fails at the first tag. Markup that is not shaped like a tag, such as bare JSON, still passes as content.
+So does reasoning whose opening tag is in the prompt, until its closing tag fails the reply.
 
 ## How much of a conversation is evaluated again
 

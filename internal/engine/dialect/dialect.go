@@ -37,6 +37,13 @@ type dialect struct {
 	// oneCall is set if a message can have only one call, and no content beside it.
 	oneCall bool
 
+	// unknown is set for a family that is not in the table: see unknown.go.
+	unknown bool
+	// foreignTags are the tags for reasoning and calls that an unknown family's template has.
+	foreignTags []string
+	// foreignCalls is set if an unknown family has its own way to call tools.
+	foreignCalls bool
+
 	// sampling is what the publisher recommends.
 	sampling engine.Sampling
 }
@@ -133,16 +140,16 @@ func dialects() []dialect {
 // hermesCall is the commonest way to write a call, and so the one that unknown models are taught.
 const hermesCall = "<tool_call>\n{\"name\": \"$NAME\", \"arguments\": $JSON}\n</tool_call>"
 
-// dialectOf returns a template's family, and whether it is a known one.
-func dialectOf(template string) (d dialect, known bool) {
+// dialectOf returns a template's family.
+func dialectOf(template string) dialect {
 	all := dialects()
 	at := slices.IndexFunc(all, func(d dialect) bool {
 		return strings.Contains(template, d.sign) && strings.Contains(template, d.versionSign)
 	})
 	if at < 0 {
-		return dialect{think: pair{"<think>", "</think>"}, call: hermesCall}, false
+		return unknownDialect(template)
 	}
-	return all[at], true
+	return all[at]
 }
 
 // dsml returns a version of DeepSeek's markup language. They differ in the names of the tags.
@@ -176,9 +183,13 @@ func (d dialect) allMarks() []mark {
 	if opener == "" {
 		opener = d.call.opening()
 	}
-	return []mark{
+	marks := []mark{
 		{d.think.open, atStart, inReasoning},
 		{d.think.end, atStart | inReasoning, inContent},
 		{opener, atStart | inContent, inCalls},
 	}
+	for _, tag := range d.foreignTags {
+		marks = append(marks, mark{tag, atStart | inReasoning | inContent, inForeignMarkup})
+	}
+	return marks
 }

@@ -70,7 +70,7 @@ func TestCallsSurviveEachRealTemplate(t *testing.T) {
 			}
 
 			want := calls
-			if d, _ := dialectOf(source); d.oneCall {
+			if dialectOf(source).oneCall {
 				want = calls[:1]
 			}
 			common := 0

@@ -16,7 +16,8 @@ const (
 	inHeader                     // markup that names the next section
 	inReasoning
 	inContent
-	inCalls // which last to the end of the reply
+	inCalls         // which last to the end of the reply
+	inForeignMarkup // which cannot be read, so the reply fails
 )
 
 // A mark is text that, in some sections, begins another.
@@ -61,8 +62,19 @@ func newParser(d dialect, prompt string, tools []engine.Tool) *Parser {
 // Reasoning reports whether the model is reasoning at present.
 func (p *Parser) Reasoning() bool { return p.section == inReasoning }
 
+// Err returns an error once the reply has markup that cannot be read. The parser then passes on nothing more.
+func (p *Parser) Err() error {
+	if p.section != inForeignMarkup {
+		return nil
+	}
+	return refuseMarkup("this model began to reason or to call a tool in a markup that Kestrel does not know. Ask in another way")
+}
+
 // Feed takes the text of the next token, and returns the pieces that are now certain.
 func (p *Parser) Feed(text string, control bool) []engine.Piece {
+	if p.section != inCalls && p.dialect.isForeignTag(text) {
+		p.enter(inForeignMarkup)
+	}
 	if control && text != "" && !slices.Contains(p.controls, text) {
 		p.controls = append(p.controls, text)
 	}
@@ -149,7 +161,7 @@ func (p *Parser) pass(text string) {
 	case text == "":
 	case p.section == inReasoning:
 		p.pieces = append(p.pieces, engine.Piece{Reasoning: text})
-	case p.section != inHeader:
+	case p.section&(inHeader|inForeignMarkup) == 0:
 		p.pieces = append(p.pieces, engine.Piece{Content: text})
 	}
 }

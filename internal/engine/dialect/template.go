@@ -31,7 +31,8 @@ func Compile(source, bos, eos string) (*Template, error) {
 	if err != nil {
 		return nil, fmt.Errorf("the model's chat template cannot be read: %w", err)
 	}
-	d, known := dialectOf(source)
+	d := dialectOf(source)
+	known := !d.unknown
 	hasCalls := known && strings.Contains(source, "tool_calls")
 	return &Template{
 		dialect: d, jinja: compiled, bos: bos, eos: eos,
@@ -65,6 +66,9 @@ func (t *Template) Begin(req engine.Request) (turn Turn, err error) {
 	}
 	if len(req.Messages) == 0 {
 		return Turn{Prompt: req.Prompt, Parser: &Parser{section: inContent, verbatim: true}}, nil
+	}
+	if err := t.checkMarkup(req); err != nil {
+		return turn, err
 	}
 	variables, err := t.variables(req)
 	if err != nil {

@@ -103,6 +103,14 @@ func TestThreeTurnsAndACallOnEachFamilysTemplate(t *testing.T) {
 	}
 }
 
+func TestAReplyInUnknownMarkupFailsAndSaysWhatToDo(t *testing.T) {
+	t.Parallel()
+	e := smallEngine(t, llamatest.Model{Template: llamatest.Template(t, llamatest.TemplateGemma4), Says: "<|tool_call>¦call:weather{}¦<tool_call|>"})
+	if got, err := try(t.Context(), e, ask("Hi")); err == nil || !strings.Contains(err.Error(), "kestrel export") || got.text != "" {
+		t.Errorf("got %q and %v", got.text, err)
+	}
+}
+
 // wild samples so hot that a random model says whatever its grammar allows.
 func wild(req engine.Request, seed int64) engine.Request {
 	req.MaxTokens, req.Effort = 2000, engine.EffortNone

@@ -116,6 +116,9 @@ func (m *model) generate(r *reply, sampler *sampler, limit int) (sum manifest.Ha
 		if r.stopped() {
 			break
 		}
+		if err := r.parser.Err(); err != nil {
+			return sum, err
+		}
 		if r.ReplyTokens == limit {
 			r.Finish = engine.FinishLength
 			break

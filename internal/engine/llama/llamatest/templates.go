@@ -26,6 +26,11 @@ const (
 	TemplateLlama3      = "Llama-3.2-1B-Instruct-GGUF"
 	TemplateLlama4      = "llama4:latest"
 	TemplateMixtral     = "mixtral:8x7b"
+
+	// The engine does not know the markup of these families.
+	TemplateGemma4        = "gemma-4-26B-A4B-it-UD-Q8_K_XL"
+	TemplateMistralMedium = "Mistral-Medium-3.5-128B-GGUF"
+	TemplateLFM2          = "LFM2.5-VL-1.6B-Q8_0"
 )
 
 // Template returns a real model's chat template.
