@@ -15,6 +15,7 @@ need git command -v git
 need iproute2 command -v ip
 need nftables command -v nft
 need python3-libtorrent /usr/bin/python3 -c "import libtorrent"
+need python3-yaml /usr/bin/python3 -c "import yaml"
 need nginx-light command -v nginx
 need npm command -v npm
 need tmux command -v tmux

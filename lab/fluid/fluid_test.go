@@ -95,7 +95,7 @@ groups:
 	}
 }
 
-// The figures wanted are medians over seeds 1 to 20 from a separate program,
+// The figures wanted are medians over seeds 1 to 20 from scripts/yardstick,
 // which draws its own nodes, and its picks from the routing law with no engine.
 // journal/lab-instrument.md tells what the comparison caught.
 func TestAgreesWithTheYardstick(t *testing.T) {
