@@ -4,8 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/model/metadata"
 	"github.com/kestrel-commons/kestrel/internal/network"
@@ -15,8 +13,8 @@ import (
 
 const maxChallengeBytes = 1024 // of the message's fields
 
-// Proofs bypass the upload queue and each reads a chunk, so volunteers may ask for only
-// a few. Trackers are exempt, or anyone could make a donor miss its audits.
+// Proofs bypass the upload queue and each reads a chunk, so the volunteers in one subnet
+// may ask for only a few. Trackers are exempt, or anyone could make a donor miss its audits.
 const (
 	samplesPerS = 4
 	sampleBurst = 64
@@ -29,14 +27,14 @@ type prover struct {
 	keeper   func() bool
 	checking func() bool
 	dropped  func(manifest.Hash) bool
-	limiter  *rate.Limiter
+	limiter  *network.SubnetLimiter
 }
 
 // Serve makes host answer challenges from holdings. Keeper reports whether the
 // node is a donor that means to keep what it has, checking whether it is one that has
 // yet to verify what it found on its disk, and dropped whether it has lately given a slice up.
 func Serve(host *network.Host, meta *metadata.Store, holdings store.Reader, keeper, checking func() bool, dropped func(manifest.Hash) bool) {
-	p := &prover{meta, holdings, keeper, checking, dropped, rate.NewLimiter(samplesPerS, sampleBurst)}
+	p := &prover{meta, holdings, keeper, checking, dropped, network.NewSubnetLimiter(samplesPerS, sampleBurst)}
 	host.Handle(network.Proof, p.serve)
 }
 
@@ -47,18 +45,18 @@ func (p *prover) serve(conn network.Conn) {
 	r.FieldLimit = maxChallengeBytes
 	r.Weights = wire.RefuseWeights
 	m, _ := r.Read()
-	if c, ok := m.(*wire.Challenge); ok && wire.Write(conn, p.answer(conn.Remote(), c)...) == nil {
+	if c, ok := m.(*wire.Challenge); ok && wire.Write(conn, p.answer(conn, c)...) == nil {
 		_, _ = r.Read() // closing before the examiner does could cut the answer short
 	}
 }
 
 // answer proves the spots in order, up to the first that it cannot.
-func (p *prover) answer(from wire.PeerID, c *wire.Challenge) (messages []wire.Message) {
-	fromTracker := slices.ContainsFunc(p.meta.Trackers(), func(t wire.Peer) bool { return t.ID == from })
+func (p *prover) answer(from network.Conn, c *wire.Challenge) (messages []wire.Message) {
+	fromTracker := slices.ContainsFunc(p.meta.Trackers(), func(t wire.Peer) bool { return t.ID == from.Remote() })
 	// A donor that is checking its disk has not vouched for it, so what it then finds missing was no lie.
 	unvouched := fromTracker && p.checking()
 	for _, spot := range c.Spots {
-		if !fromTracker && !p.limiter.Allow() {
+		if !fromTracker && !p.limiter.Allow(from.Subnet()) {
 			return append(messages, &wire.Refuse{Ref: spot.Ref, Busy: true})
 		}
 		slice, ok := p.meta.Slice(spot.Ref)
