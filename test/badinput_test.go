@@ -19,7 +19,7 @@ import (
 // Bad input gets one clear line and a non-zero exit, and changes nothing.
 func TestBadInput(t *testing.T) {
 	t.Parallel()
-	s := newSwarm(t)
+	s := newReadySwarm(t)
 	chatter, busy := s.volunteer(), s.volunteer()
 	chatter.beginChat().wantReply(s.want)
 	busy.daemon("serve")

@@ -135,7 +135,7 @@ func TestSecondTrackerCarriesOn(t *testing.T) {
 
 func TestEveryRoleStopsCleanly(t *testing.T) {
 	t.Parallel()
-	s := newSwarm(t)
+	s := newReadySwarm(t)
 	for _, d := range []*daemon{s.volunteer().daemon("serve"), s.donor(1), s.seed, s.tracker} {
 		d.signal(syscall.SIGTERM)
 		d.succeed()

@@ -139,7 +139,7 @@ func wiredSwarm(b *testing.B) (s *swarm, plugIn func() *machine) {
 		return m
 	}
 	operator := plugIn()
-	return emptySwarm(operator, operator.ip), plugIn
+	return emptySwarm(operator, operator.ip, "--new-swarm"), plugIn
 }
 
 // spending is what a process has used, in all or in each second.

@@ -38,7 +38,7 @@ func (s *swarm) reported() int {
 // Promise 4.
 func TestDeadDonorsSlicesAreCopiedAgain(t *testing.T) {
 	t.Parallel()
-	s := newSwarm(t)
+	s := newReadySwarm(t)
 	var donors []*daemon
 	for range 6 {
 		donors = append(donors, s.donor(0.63)) // under four copies in all, so that a death is sure to break the floor
@@ -57,7 +57,7 @@ func TestDeadDonorsSlicesAreCopiedAgain(t *testing.T) {
 // Promise 4: the seed's and the chatters' copies are not among the three.
 func TestOnlyLiveDonorsCopiesCount(t *testing.T) {
 	t.Parallel()
-	s := newSwarm(t)
+	s := newReadySwarm(t)
 	chatter := s.volunteer()
 	chatter.daemon("serve")
 	chatter.run("pull", "--all", model)
@@ -79,7 +79,7 @@ func TestOnlyLiveDonorsCopiesCount(t *testing.T) {
 // Promise 5: kill -9 in the midst of writing loses nothing that was reported, and leaves nothing half-written in use.
 func TestDonorKilledWhileWriting(t *testing.T) {
 	t.Parallel()
-	s := newSwarm(t)
+	s := newReadySwarm(t)
 	m := s.volunteer()
 	for round, kept := 0, 0; round < 6; round++ {
 		donor := m.donate(2, "--max-download", "60kB")
@@ -123,7 +123,7 @@ func TestChatterKilledWhileWriting(t *testing.T) {
 // Promise 5: a donor that comes back to a disk gone bad checks it before anything is counted.
 func TestReturningDonorVouchesOnlyForWhatItHas(t *testing.T) {
 	t.Parallel()
-	s := newSwarm(t)
+	s := newReadySwarm(t)
 	donor := s.donor(2)
 	s.awaitCopies(1, 1)
 	s.seed.kill()
@@ -144,7 +144,7 @@ func TestReturningDonorVouchesOnlyForWhatItHas(t *testing.T) {
 
 func TestDonorRestsAtItsMonthlyCap(t *testing.T) {
 	t.Parallel()
-	s := newSwarm(t)
+	s := newReadySwarm(t)
 	m := s.volunteer()
 	capped := []string{"--monthly-cap", strconv.Itoa(modelBytes / 10), "--max-download", "50kB"}
 	resting := func(p *process) {
@@ -167,7 +167,7 @@ func TestDonorRestsAtItsMonthlyCap(t *testing.T) {
 
 func TestRunUsesTheDonorOnItsFolder(t *testing.T) {
 	t.Parallel()
-	s := newSwarm(t)
+	s := newReadySwarm(t)
 	donor := s.donor(2)
 	s.awaitCopies(1, 1)
 	s.tracker.kill()

@@ -11,7 +11,7 @@ import (
 
 func TestOnlyEnrolledDonorsCount(t *testing.T) {
 	t.Parallel()
-	s := newSwarm(t)
+	s := newReadySwarm(t)
 	stranger := s.volunteer()
 	wantWords(t, stranger.run("status"), "No donor is enrolled")
 	stranger.donate(2)

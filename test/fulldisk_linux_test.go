@@ -33,7 +33,7 @@ func (m *machine) smallDisk() (fill func() (free func())) {
 func TestDonorOnAFullDisk(t *testing.T) {
 	t.Parallel()
 	// The slices are many pages long, so that the disk fills in the middle of one.
-	s := newSwarmOf(t, generate(t, 1, "--layers", "2", "--experts", "12", "--slice", "250kB"))
+	s := newSwarmOf(t, generate(t, 1, "--layers", "2", "--experts", "12", "--slice", "250kB"), "--new-swarm")
 	m := s.volunteer()
 	fill := m.smallDisk()
 	m.daemon("donate", "--disk", "16MB", "--max-download", "500kB")
@@ -104,7 +104,7 @@ func TestAVolunteerWithAFullDiskHelpsAndEvictsNothing(t *testing.T) {
 
 func TestADonorThatStartedOnAFullDiskObeysItsOwnerOnceThereIsRoom(t *testing.T) {
 	t.Parallel()
-	s := newSwarm(t)
+	s := newReadySwarm(t)
 	m := s.volunteer()
 	fill := m.smallDisk()
 	first := m.donate(1.1)

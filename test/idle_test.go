@@ -59,7 +59,7 @@ func TestAModelIsFinishedInTheBackgroundAcrossARestart(t *testing.T) {
 	for name, restart := range map[string][]string{"serve": {"serve"}, "donate": {"donate", "--disk", "50kB"}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			s := newSwarm(t)
+			s := newReadySwarm(t)
 			m := s.volunteer()
 			m.run("pull", "--background", model)
 			wantWords(t, m.run("list"), "waiting to fetch the rest", "kestrel serve")

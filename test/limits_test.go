@@ -78,7 +78,7 @@ func TestLimitsChangeWhileANodeRuns(t *testing.T) {
 
 func TestALoweredDiskBeatsTheFloorAndSurplusGoesFirst(t *testing.T) {
 	t.Parallel()
-	s := newSwarm(t)
+	s := newReadySwarm(t)
 	whole, half := s.donor(1.1), s.donor(0.5)
 	s.await("the donors are full", func(status wire.Status) bool { return status.AtRest && whole.on.heldBytes(wire.Donor) == modelBytes })
 	all := distinct(whole, half)
@@ -95,7 +95,7 @@ func TestALoweredDiskBeatsTheFloorAndSurplusGoesFirst(t *testing.T) {
 
 func TestTheSwarmsLastCopyIsKeptUntilItIsHandedOnOrForced(t *testing.T) {
 	t.Parallel()
-	s := newSwarm(t)
+	s := newReadySwarm(t)
 	a, b := s.donor(1.1), s.donor(1.1)
 	s.awaitCopies(2, 2)
 	all := distinct(a)
@@ -131,7 +131,7 @@ func TestTheSwarmsLastCopyIsKeptUntilItIsHandedOnOrForced(t *testing.T) {
 
 func TestPauseStopsTrafficUntilResume(t *testing.T) {
 	t.Parallel()
-	s := newSwarm(t)
+	s := newReadySwarm(t)
 	flags := []string{"--max-download", "100kB"}
 	d := s.donor(1.1, flags...)
 	m := d.on
@@ -173,7 +173,7 @@ func TestAChatterKeepsToItsMonthlyCap(t *testing.T) {
 
 func TestLeaveHandsCopiesOnAndGivesTheDiskBack(t *testing.T) {
 	t.Parallel()
-	s := newSwarm(t)
+	s := newReadySwarm(t)
 	leaver := s.donor(1.1)
 	s.awaitCopies(1, 1)
 	s.seed.kill()

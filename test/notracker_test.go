@@ -13,7 +13,7 @@ func TestARestartedChatterFindsHoldersWithNoTracker(t *testing.T) {
 	for name, fault := range map[string]syscall.Signal{"killed": syscall.SIGKILL, "frozen": syscall.SIGSTOP} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			s := newSwarm(t)
+			s := newReadySwarm(t)
 			var donors []*daemon
 			for range 6 {
 				donors = append(donors, s.donor(0.6))
@@ -40,7 +40,7 @@ func TestARestartedChatterFindsHoldersWithNoTracker(t *testing.T) {
 
 func TestARestartedDonorIsWhereOthersRememberIt(t *testing.T) {
 	t.Parallel()
-	s := newSwarm(t)
+	s := newReadySwarm(t)
 	const anyPort = "127.0.0.77:" // an address of its own, so that no other test takes its port meanwhile
 	if l, err := net.Listen("tcp", anyPort); err != nil {
 		t.Skipf("this system has only one loopback address: %v", err)

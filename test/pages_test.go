@@ -39,7 +39,7 @@ func TestEveryRoleHasAPageMetricsAndHealth(t *testing.T) {
 
 func TestThePublicPage(t *testing.T) {
 	t.Parallel()
-	s := newSwarm(t)
+	s := newReadySwarm(t)
 	addr, err := loopback.FreeAddr()
 	check(t, err)
 	s.tracker.kill()

@@ -73,7 +73,7 @@ func TestABannedChatterIsToldWhyAsItWaits(t *testing.T) {
 
 func TestTheOperatorFindsAndBansANetwork(t *testing.T) {
 	t.Parallel()
-	s := newSwarm(t)
+	s := newReadySwarm(t)
 	greedy, evil := s.volunteerAt("127.9.0.1"), netip.MustParsePrefix("127.9.0.0/24")
 	greedy.daemon("serve")
 	greedy.run("pull", "--all", model)
@@ -112,7 +112,7 @@ func TestTheOperatorFindsAndBansANetwork(t *testing.T) {
 
 func TestInvitesCanBeRevoked(t *testing.T) {
 	t.Parallel()
-	s := newSwarm(t)
+	s := newReadySwarm(t)
 	invites := map[string]catalog.Invite{"public": s.invite}
 	for _, name := range []string{"friends", "forum"} {
 		invite, err := catalog.ParseInvite(s.operator.run("invite", name))
@@ -158,7 +158,7 @@ func TestInvitesCanBeRevoked(t *testing.T) {
 // seed, and shuts everybody out.
 func TestTheRootKeyUndoesAStolenSigningKey(t *testing.T) {
 	t.Parallel()
-	s := newSwarm(t)
+	s := newReadySwarm(t)
 	folder, safe := filepath.Join(s.operator.data, "operator"), filepath.Join(t.TempDir(), "root.pem")
 	check(t, os.Rename(filepath.Join(folder, "root.pem"), safe))
 	s.publish(s.file) // everyday commands do without the root key
@@ -228,7 +228,7 @@ func TestATrackerThatIsTooOldIsNamedAsTheCause(t *testing.T) {
 
 // BenchmarkBan times a ban from the start of the command until the last node has hung up on the banned network.
 func BenchmarkBan(b *testing.B) {
-	s := newSwarm(b)
+	s := newReadySwarm(b)
 	nodes := []*daemon{s.seed}
 	for i := range 100 {
 		nodes = append(nodes, s.volunteerAt(fmt.Sprintf("127.8.%d.1", i)).donate(0.1))

@@ -106,7 +106,7 @@ func TestRottenSliceIsNeverServed(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			s := newSwarm(t)
+			s := newReadySwarm(t)
 			rotAll := holder(s)
 			spy := s.insider(node.Config{Patience: 10 * time.Second})
 			m, err := spy.TrackerClient().Model(t.Context(), model)

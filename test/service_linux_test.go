@@ -16,7 +16,7 @@ func TestAnInstalledServiceDonatesByItself(t *testing.T) {
 	if err := exec.Command("unshare", "--mount", "true").Run(); err != nil && os.Getenv("CI") == "" {
 		t.Skipf("a mount namespace takes root: %v", err)
 	}
-	s := newSwarm(t)
+	s := newReadySwarm(t)
 	m := s.volunteer()
 	units, bin := t.TempDir(), t.TempDir()
 	const systemctl = `#!/bin/sh

@@ -55,28 +55,35 @@ type swarm struct {
 	tracker, seed *daemon
 }
 
+// newSwarm starts its tracker as the guide does, so the tracker is not ready until it has had donors for a while.
 func newSwarm(t testing.TB) *swarm {
 	t.Helper()
 	return newSwarmOf(t, generate(t, 1))
 }
 
-func newSwarmOf(t testing.TB, file string) *swarm {
+// newReadySwarm spares a test that needs donors the wait for the tracker's first orders.
+func newReadySwarm(t testing.TB) *swarm {
+	t.Helper()
+	return newSwarmOf(t, generate(t, 1), "--new-swarm")
+}
+
+func newSwarmOf(t testing.TB, file string, trackerFlags ...string) *swarm {
 	t.Helper()
 	addr, err := loopback.FreeAddr()
 	check(t, err)
-	s := emptySwarm(newMachine(t), addr)
+	s := emptySwarm(newMachine(t), addr, trackerFlags...)
 	s.publish(file)
 	s.awaitCatalog()
 	return s
 }
 
 // emptySwarm has yet to publish anything.
-func emptySwarm(operator *machine, trackerAddr string) *swarm {
+func emptySwarm(operator *machine, trackerAddr string, trackerFlags ...string) *swarm {
 	operator.t.Helper()
 	invite, err := catalog.ParseInvite(operator.run("init", trackerAddr))
 	check(operator.t, err)
 	s := &swarm{t: operator.t, operator: operator, invite: invite}
-	s.startTracker("--new-swarm")
+	s.startTracker(trackerFlags...)
 	s.startSeed()
 	return s
 }

@@ -4,7 +4,9 @@ package test
 
 import (
 	"fmt"
+	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -30,6 +32,84 @@ func TestACachedPromptGetsTheReplacementsReply(t *testing.T) {
 	chat := chatter.beginChat()
 	chat.wantReply(s.want)
 	wantWords(t, chat.stderr.String(), s.version(), "No tracker")
+}
+
+func TestAReplacedModelDoesNotAnswerWhileTheTrackerCatchesUp(t *testing.T) {
+	t.Parallel()
+	s := newReadySwarm(t)
+	chatter := s.volunteer()
+	chatter.beginChat().wantReply(s.want)
+	s.tracker.kill()
+	s.startTracker()
+	s.publish(generate(t, 2))
+	s.awaitCatalog()
+	s.seed.kill() // so nothing can confirm the catalogue
+	s.tracker.kill()
+	s.startTracker()
+	chatter.beginChat("--patience", "2s").fail("no reachable holder")
+	s.startSeed()
+	chatter.beginChat().wantReply(s.want)
+}
+
+func TestASeedConfirmsTheCatalogueOfASwarmWithNoDonor(t *testing.T) {
+	t.Parallel()
+	s := newSwarm(t)
+	chatter := s.insider(node.Config{})
+	eventually(t, "the catalogue is confirmed", chatter.TrackerClient().Fresh)
+	s.seed.kill()
+	eventually(t, "the catalogue is in doubt", func() bool { return !chatter.TrackerClient().Fresh() })
+}
+
+func TestAThiefsModelNeverAnswersByItsBareName(t *testing.T) {
+	t.Parallel()
+	s := newSwarm(t)
+	genuineReply := s.want
+	folder := filepath.Join(s.operator.data, "operator")
+	backup := t.TempDir()
+	check(t, os.CopyFS(backup, os.DirFS(folder)))
+
+	// The thief is played by the operator's own machine, which then goes back to its folder as it was.
+	s.publish(generate(t, 2))
+	s.awaitCatalog()
+	forgedReply := s.want
+	forgedVersion := s.version()
+	chatter := s.volunteer()
+	chatter.run("pull", "--all", model)
+	talker := s.insider(node.Config{})
+	say(t, talker, prompt)
+	s.seed.kill()
+	check(t, os.RemoveAll(folder))
+	check(t, os.CopyFS(folder, os.DirFS(backup)))
+	s.operator.run("rotate-key", "--stolen")
+	s.operator.run("rotate-key") // a node may hear only of a later charter
+	s.startSeed()
+	s.awaitCatalog()
+
+	wantWords(t, chatter.run("list"), forgedVersion, node.Disowned)
+	chatter.beginChat("--offline").fail("no reachable holder")
+	outright := chatter.begin("run", "--offline", "--max-tokens", fmt.Sprint(tokens), forgedVersion, prompt)
+	outright.wantReply(forgedReply)
+	wantWords(t, outright.stderr.String(), "stolen key")
+	chatter.beginChat().wantReply(genuineReply)
+
+	newest := s.catalog().Version
+	eventually(t, "the talker has heard", func() bool { return talker.Metadata().Catalog().Version == newest })
+	if _, version := say(t, talker, prompt, forgedReply, "go on"); version.Ref != s.version() {
+		t.Errorf("a conversation with the thief's model went on with %+v", version)
+	}
+}
+
+// say continues a conversation, whose texts are the user's and the assistant's in turn.
+func say(t *testing.T, chatter *node.Node, texts ...string) (reply string, version node.Version) {
+	t.Helper()
+	req := engine.Request{MaxTokens: tokens}
+	for i, text := range texts {
+		req.Messages = append(req.Messages, engine.Message{Role: []string{"user", "assistant"}[i%2], Content: text})
+	}
+	ctx := node.WithVersionReport(t.Context(), func(v node.Version) { version = v })
+	_, err := chatter.Chat(ctx, model, req, func(piece engine.Piece) error { reply += piece.Content; return nil })
+	check(t, err)
+	return reply, version
 }
 
 // Promise 3.
@@ -77,27 +157,18 @@ func TestAConversationKeepsItsVersion(t *testing.T) {
 	chatter := s.insider(node.Config{})
 	_, err := chatter.Pull(t.Context(), model, true)
 	check(t, err)
-	say := func(texts ...string) string {
-		req := engine.Request{MaxTokens: tokens}
-		for i, text := range texts {
-			req.Messages = append(req.Messages, engine.Message{Role: []string{"user", "assistant"}[i%2], Content: text})
-		}
-		var reply engine.Message
-		_, err := chatter.Chat(t.Context(), model, req, func(piece engine.Piece) error { reply.Append(piece); return nil })
-		check(t, err)
-		return reply.Content
-	}
-	first := say(prompt)
-	want := say(prompt, first, "go on")
+	oldVersion := s.version()
+	first, _ := say(t, chatter, prompt)
+	want, _ := say(t, chatter, prompt, first, "go on")
 
 	s.publish(generate(t, 2))
-	version := s.catalog().Version
-	eventually(t, "the chatter has heard", func() bool { return chatter.Metadata().Catalog().Version == version })
-	if got := say(prompt); got != s.want {
-		t.Errorf("a new conversation got %q, want %q", got, s.want)
+	newest := s.catalog().Version
+	eventually(t, "the chatter has heard", func() bool { return chatter.Metadata().Catalog().Version == newest })
+	if got, version := say(t, chatter, prompt); got != s.want || version.Ref != s.version() || version.Retired != "" {
+		t.Errorf("a new conversation got %q from %+v, want %q", got, version, s.want)
 	}
-	if got := say(prompt, first, "go on"); got != want {
-		t.Errorf("the old conversation got %q, want %q", got, want)
+	if got, version := say(t, chatter, prompt, first, "go on"); got != want || version.Ref != oldVersion || version.Retired != node.Replaced {
+		t.Errorf("the old conversation got %q from %+v, want %q", got, version, want)
 	}
 }
 

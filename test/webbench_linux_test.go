@@ -62,7 +62,7 @@ func newShapedSwarm(b *testing.B, file string, homes ...plan.Link) *shapedSwarm 
 	}
 	operator := plugIn(0)
 	s := &shapedSwarm{links: links, web: &webServer{on: plugIn(0), addr: operator.ip + ":8080", root: filepath.Dir(file)}}
-	s.swarm = emptySwarm(operator, operator.ip)
+	s.swarm = emptySwarm(operator, operator.ip, "--new-swarm")
 	s.file = file
 	s.web.restart("")
 	s.operator.run("publish", s.web.url(filepath.Base(file)), "--name", model)

@@ -37,7 +37,7 @@ func TestAChatterWithNoRelayFetchesNothingForOthers(t *testing.T) {
 func TestADonorWithNoRelayFetchesNothingForOthers(t *testing.T) {
 	t.Parallel()
 	const room = 0.1
-	s := newSwarm(t)
+	s := newReadySwarm(t)
 	willing, unwilling := s.donor(room), s.donor(room, "--no-relay")
 	met, unmet := s.wishAt(willing, downloads), s.wishAt(unwilling, downloads)
 	watchUntil(t, "the willing one passes on more than it can hold", func() bool { return met.got() > experts/2 }, func() {

@@ -21,13 +21,16 @@ func (a *app) rotateKeyCommand() *cobra.Command {
 		Long: `The root key appoints a new signing key, and the old one is deleted. Use it when that key is old, lost or stolen.
 Earlier invites go on working.
 
-With --stolen, the swarm goes back to the catalogue in this data folder, whatever the thief has signed since.`,
+With --stolen, the swarm goes back to the catalogue in this data folder, whatever the thief has signed since.
+Any other version of a model that the old key listed then runs only for a user who asks for it as MODEL@VERSION.`,
 		Example: "  kestrel rotate-key --root /media/usb/root.pem\n  kestrel rotate-key --stolen --root /media/usb/root.pem",
 		Args:    takes(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			open := a.currentOperatorFolder
+			rotate := (*publish.Folder).RotateKey
 			if stolen {
 				open = a.operatorFolder
+				rotate = (*publish.Folder).RotateStolenKey
 			}
 			folder, err := open()
 			if err != nil {
@@ -38,7 +41,7 @@ With --stolen, the swarm goes back to the catalogue in this data folder, whateve
 				copied, _ := os.ReadFile(node.CatalogPath(a.nodeDir(role))) // that node may never have run here
 				copies = append(copies, copied)
 			}
-			if err := root.explain(root.of(folder).RotateKey(copies...)); err != nil {
+			if err := root.explain(rotate(root.of(folder), copies...)); err != nil {
 				return err
 			}
 			a.announce(cmd.Context(), folder)

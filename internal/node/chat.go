@@ -15,11 +15,14 @@ import (
 )
 
 // Chat computes one reply with the named model, fetching whatever weights it needs, and passes it to emit piece by piece.
-// It uses the version that choose returns, and sends a notice (see WithNotices) unless that is surely the newest.
+// It uses the version that choose returns, and reports it (see WithVersionReport and WithNotices).
 func (n *Node) Chat(ctx context.Context, model string, req engine.Request, emit func(engine.Piece) error) (engine.Result, error) {
 	ctx, cancel := n.within(ctx)
 	defer cancel()
 	m, continued := n.conversations.version(model, req.Messages)
+	if continued && !namesVersion(model) && n.metadata.Disowned(m.Hash()) {
+		continued = false // the conversation began with what may be a thief's model
+	}
 	if !continued {
 		var err error
 		m, err = n.choose(ctx, model)

@@ -17,13 +17,14 @@ const catalogTimeout = 8 * time.Second
 const (
 	Replaced  = "replaced"
 	Withdrawn = "withdrawn"
+	Disowned  = "disowned" // only a stolen key vouches for it, so its bare name never stands for it
 )
 
 // Model describes a published model, and how much of it is on this machine.
 type Model struct {
 	catalog.Model
 	Version     string `json:"version"`
-	Retired     string `json:"retired,omitzero"` // Replaced, Withdrawn, or empty for a listed model
+	Retired     string `json:"retired,omitzero"` // Replaced, Withdrawn, Disowned, or empty for a listed model
 	Layers      int    `json:"layers,omitzero"`  // this and Experts are known once the manifest has been fetched
 	Experts     int    `json:"experts,omitzero"`
 	LocalSlices int    `json:"local_slices"`

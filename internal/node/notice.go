@@ -24,3 +24,27 @@ func (n *Node) notify(ctx context.Context, notice string) {
 		n.log.Warn(notice)
 	}
 }
+
+// Version says which version of a model gave a reply.
+type Version struct {
+	// Ref is NAME@VERSION, which asks for this very version again.
+	Ref string `json:"version"`
+	// Retired is Replaced, Withdrawn or Disowned, or is empty if the node's catalogue lists the version.
+	Retired string `json:"retired,omitzero"`
+	// Confirmed means that a tracker vouched for that catalogue as the newest.
+	Confirmed bool `json:"confirmed"`
+}
+
+type versionKey struct{}
+
+// WithVersionReport returns a context under which a chat calls report once, just before the first piece of its reply.
+func WithVersionReport(ctx context.Context, report func(Version)) context.Context {
+	return context.WithValue(ctx, versionKey{}, report)
+}
+
+// ReportVersion passes a version to the function that WithVersionReport put in ctx, if there is one.
+func ReportVersion(ctx context.Context, version Version) {
+	if report, ok := ctx.Value(versionKey{}).(func(Version)); ok {
+		report(version)
+	}
+}

@@ -28,45 +28,51 @@ func fullName(m *manifest.Manifest) string { return m.Name() + "@" + versionOf(m
 // choose returns the version of a model that a new conversation gets, other than those tried:
 //
 //  1. the one that was asked for outright;
-//  2. the listed one, if a tracker confirms the catalogue within a moment;
-//  3. the newest that has been used on this machine;
+//  2. the listed one, if any tracker answers within a moment;
+//  3. the newest that has been used on this machine, unless it may be a thief's;
 //  4. the listed one, whenever a tracker answers.
 func (n *Node) choose(ctx context.Context, model string, tried ...*manifest.Manifest) (*manifest.Manifest, error) {
 	if n.cfg.Role != wire.Chatter {
 		return nil, errNotChatter
 	}
 	n.copySiblingManifest(model)
-	untried := func(m *manifest.Manifest) bool {
-		return !slices.ContainsFunc(tried, func(t *manifest.Manifest) bool { return t.Hash() == m.Hash() })
+	wasTried := func(m *manifest.Manifest) bool {
+		return slices.ContainsFunc(tried, func(t *manifest.Manifest) bool { return t.Hash() == m.Hash() })
 	}
 
-	if strings.Contains(model, "@") {
-		versions := n.versions(model)
-		if i := slices.IndexFunc(versions, untried); i >= 0 {
-			return versions[i], nil
+	if namesVersion(model) {
+		if versions := slices.DeleteFunc(n.versions(model), wasTried); len(versions) > 0 {
+			return versions[0], nil
 		}
 		return nil, fmt.Errorf("%w %q: this machine has no such version", trackerclient.ErrUnknownModel, model)
 	}
 
-	// With no manifest here, fetching one also brings the newest catalogue.
-	fresh := len(n.versions(model)) == 0 || n.freshen(ctx)
+	if len(n.versions(model)) > 0 { // otherwise, fetching the manifest brings the newest catalogue too
+		n.freshen(ctx)
+	}
+	unfit := func(m *manifest.Manifest) bool { return wasTried(m) || n.metadata.Disowned(m.Hash()) || !n.canStart(m) }
+	local := slices.DeleteFunc(n.versions(model), unfit)
 	_, listed := n.metadata.Catalog().Named(model)
-	if !fresh || !listed {
-		for _, m := range n.versions(model) {
-			if untried(m) && n.canStart(m) {
-				return m, nil
-			}
+	if len(local) > 0 {
+		replaced := listed && !n.listed(local[0])
+		// A replaced version is the last resort, so the trackers are dialled again even if they failed a moment ago.
+		replacementInReach := replaced && n.Paused() == nil && n.trackers.GetInTouch(ctx)
+		if !replacementInReach {
+			return local[0], nil
 		}
 	}
 	if !listed && len(tried) > 0 {
 		return nil, errNoOther
 	}
 	m, err := n.listedManifest(ctx, model)
-	if err == nil && !untried(m) {
+	if err == nil && wasTried(m) {
 		return nil, errNoOther
 	}
 	return m, err
 }
+
+// namesVersion reports whether a user has asked for NAME@VERSION, and not for a bare name.
+func namesVersion(model string) bool { return strings.Contains(model, "@") }
 
 // currentManifest returns the listed version of a model, for callers that will fetch its slices.
 func (n *Node) currentManifest(ctx context.Context, model string) (*manifest.Manifest, error) {
@@ -78,9 +84,11 @@ func (n *Node) currentManifest(ctx context.Context, model string) (*manifest.Man
 	return n.listedManifest(ctx, model)
 }
 
-// freshen reports whether a tracker confirms the catalogue within a moment.
-func (n *Node) freshen(ctx context.Context) bool {
-	return n.Paused() == nil && n.trackers.Freshen(ctx)
+// freshen gives the trackers a moment to send a newer catalogue, or to confirm this one.
+func (n *Node) freshen(ctx context.Context) {
+	if n.Paused() == nil {
+		n.trackers.Freshen(ctx)
+	}
 }
 
 // listedManifest returns the listed version of a model: at once if it is here, and otherwise from the swarm.
@@ -106,7 +114,10 @@ func (n *Node) copySiblingManifest(model string) {
 
 // versions returns the manifests at hand that NAME or NAME@VERSION may stand for, newest first.
 func (n *Node) versions(model string) []*manifest.Manifest {
-	name, version, _ := strings.Cut(model, "@")
+	name, version, outright := strings.Cut(model, "@")
+	if outright && version == "" {
+		return nil
+	}
 	return slices.DeleteFunc(n.metadata.Versions(name), func(m *manifest.Manifest) bool {
 		return !strings.HasPrefix(m.Hash().String(), version)
 	})
@@ -122,26 +133,38 @@ func (n *Node) canStart(m *manifest.Manifest) bool { return len(n.missing(m, m.D
 
 // fate says what the operator has done with a retired version.
 func (n *Node) fate(m *manifest.Manifest) string {
+	if n.metadata.Disowned(m.Hash()) {
+		return Disowned
+	}
 	if _, replaced := n.metadata.Catalog().Named(m.Name()); replaced {
 		return Replaced
 	}
 	return Withdrawn
 }
 
-// tellVersion says which version is answering, unless it is surely the newest.
+// tellVersion reports which version is answering, and sends a notice too unless it is surely the newest.
 func (n *Node) tellVersion(ctx context.Context, m *manifest.Manifest) {
+	// Confirmed is read first: a catalogue that arrives between the two must not confirm the version that it retires.
+	version := Version{Ref: fullName(m), Confirmed: n.trackers.Fresh()}
+	if !n.listed(m) {
+		version.Retired = n.fate(m)
+	}
+	ReportVersion(ctx, version)
 	switch {
-	case !n.listed(m):
-		n.notify(ctx, fmt.Sprintf("This reply is from version %s, which the operator has %s.", fullName(m), n.fate(m)))
-	case !n.trackers.Fresh():
-		n.notify(ctx, fmt.Sprintf("This reply is from version %s. No tracker could confirm that it is the newest.", fullName(m)))
+	case version.Retired == Disowned:
+		n.notify(ctx, fmt.Sprintf("This reply is from version %s, which the operator has disowned: a stolen key signed it.", version.Ref))
+	case version.Retired != "":
+		n.notify(ctx, fmt.Sprintf("This reply is from version %s, which the operator has %s.", version.Ref, version.Retired))
+	case !version.Confirmed:
+		n.notify(ctx, fmt.Sprintf("This reply is from version %s. No tracker could confirm that it is the newest.", version.Ref))
 	}
 }
 
 // suggestVersion adds to the failure of a chat with m that another version is wholly here, if one is.
 func (n *Node) suggestVersion(m *manifest.Manifest, err error) error {
 	for _, other := range n.metadata.Versions(m.Name()) {
-		if other.Hash() != m.Hash() && len(n.missing(other, allSlices(other))) == 0 {
+		eligible := other.Hash() != m.Hash() && !n.metadata.Disowned(other.Hash())
+		if eligible && len(n.missing(other, allSlices(other))) == 0 {
 			return fmt.Errorf("%w; another version is all here, and runs as %s", err, fullName(other))
 		}
 	}

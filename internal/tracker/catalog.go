@@ -20,7 +20,7 @@ func (t *Tracker) followMetadata() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	catalog := t.cfg.Metadata.Catalog()
-	state := &wire.State{Ready: t.state.Ready, CatalogVersion: catalog.Version}
+	state := &wire.State{Ready: t.state.Ready, CatalogVersion: catalog.Version, CatalogConfirmed: t.state.CatalogConfirmed}
 	var layouts []index.Layout
 	for _, m := range t.cfg.Metadata.Models() {
 		state.Models = append(state.Models, m.ID())
@@ -48,6 +48,20 @@ func enrolmentOf(access catalog.Access) index.Enrolment {
 		enrolment[index.Invite(ticket)] = access.Honours(ticket)
 	}
 	return enrolment
+}
+
+// confirmCatalog tells the peers when the tracker becomes sure that its catalogue is the newest, or stops being so.
+// A tracker may have come back with an old disk, so it needs the word of a seed, or else of the whole swarm.
+func (t *Tracker) confirmCatalog(time.Time) {
+	confirmed := t.state.Ready
+	for seed := range t.index.Seeds() {
+		confirmed = confirmed || t.sessions[seed.ID].version <= t.state.CatalogVersion
+	}
+	if confirmed != t.state.CatalogConfirmed {
+		state := *t.state
+		state.CatalogConfirmed = confirmed
+		t.announce(&state)
+	}
 }
 
 // brief queues the tracker's state for a peer, after the catalogue if it lacks that.

@@ -5,6 +5,7 @@ package main
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -29,6 +30,7 @@ type client struct {
 type completion struct {
 	Choices []struct{ Message, Delta struct{ Content string } }
 	Error   struct{ Message string }
+	Kestrel namedVersion
 }
 
 // ask sends a turn's request, and fills in what comes back.
@@ -92,6 +94,7 @@ func (t *turn) take(object []byte) error {
 	for _, choice := range c.Choices {
 		t.Reply += choice.Message.Content + choice.Delta.Content
 	}
+	t.Named = cmp.Or(c.Kestrel, t.Named)
 	t.Error = c.Error.Message
 	return nil
 }

@@ -37,6 +37,9 @@ const (
 	killEngine  = "llama.cpp killed"
 )
 
+// theNetwork is the node on which a record blames partitions.
+const theNetwork = "the network"
+
 // cutRules drops packets on the wire, where neither end is told. Its parameter is how many in 10,000 are always lost.
 const cutRules = `table bridge cuts {
 	set deaf { type ifname; }
@@ -236,7 +239,7 @@ func (s *swarm) split(ctx context.Context) {
 		}
 		began := time.Now()
 		f()
-		s.record.add(event{Node: "the network", Began: began, Fault: &fault{Kind: partition, Role: "network"}})
+		s.record.add(event{Node: theNetwork, Began: began, Fault: &fault{Kind: partition, Role: "network"}})
 		s.faults.Add(1)
 	}
 }

@@ -85,11 +85,15 @@ func judge(record []event, slack time.Duration) *verdict {
 			maps.Copy(genuine, e.Disk.Slices)
 		}
 	}
+	history := newHistory(record)
 	listed := map[string]*disk{}
 	for _, e := range record {
 		switch {
 		case e.Turn != nil:
 			v.turn(e, faults[e.Node], slack)
+			if err := history.check(e, slack); err != nil {
+				v.breaks(exact, e, "%q: %v", e.Turn.Prompt, err)
+			}
 		case e.Claim != nil:
 			v.claim(e)
 		case e.Exit != nil:

@@ -3,6 +3,7 @@
 package main
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"testing"
@@ -21,6 +22,15 @@ func TestJudge(t *testing.T) {
 	faultOf := func(fromS, toS int64, kind string) event { return span(fromS, toS, event{Fault: &fault{Kind: kind}}) }
 	refused := turn{Error: noHolder, Alone: true, Patience: time.Minute}
 	versions := []string{"a b", "c d"}
+	first := span(0, 1, event{Listing: &listing{Catalog: 1, Version: "m@1", Index: 0}})
+	forged := span(0, 1, event{Listing: &listing{Catalog: 1, Version: "m@1", Index: 0, Forged: true}})
+	second := span(2, 3, event{Listing: &listing{Catalog: 2, Version: "m@2", Index: 1}})
+	longAgo := span(-70, -69, second)
+	oldReply := func(catalog, trackers int64, named namedVersion) event {
+		named.Version = cmp.Or(named.Version, "m@1")
+		return turnOf(1, turn{Reply: "a b", Versions: versions, Named: named, Catalog: catalog, Trackers: trackers})
+	}
+	replaced := namedVersion{Retired: "replaced"}
 	genuine := event{Disk: &disk{Genuine: true, Slices: map[string]string{"x": "1", "y": "2"}}}
 	listed := event{Disk: &disk{Listed: true, Slices: map[string]string{"x": ""}}}
 
@@ -41,9 +51,17 @@ func TestJudge(t *testing.T) {
 		"an early refusal":             {[]event{turnOf(59, refused)}, []promise{exact}},
 		"a late refusal":               {[]event{turnOf(76, refused)}, []promise{exact}},
 		"a refusal to repeat":          {[]event{turnOf(61, turn{Error: noHolder, Alone: true, Repeat: true})}, []promise{offline}},
-		"an older version's reply":     {record: []event{turnOf(1, turn{Reply: "a b", Versions: versions})}},
+		"news that is on its way":      {record: []event{first, second, oldReply(1, 1, namedVersion{Confirmed: true})}},
+		"news that never came":         {[]event{first, longAgo, oldReply(1, 1, namedVersion{Confirmed: true})}, []promise{exact}},
+		"an unnamed version":           {[]event{first, turnOf(1, turn{Reply: "a b", Versions: versions})}, []promise{exact}},
+		"a misnamed version":           {[]event{first, second, oldReply(2, 1, namedVersion{Version: "m@2"})}, []promise{exact}},
+		"a replaced version, offline":  {record: []event{first, second, oldReply(2, 0, replaced)}},
+		"a replaced version, cut off":  {record: []event{first, second, faultOf(5, 9, cut), oldReply(2, 1, replaced)}},
+		"a replaced version, online":   {[]event{first, second, oldReply(2, 1, replaced)}, []promise{exact}},
+		"a replaced version, unmarked": {[]event{first, second, oldReply(2, 0, namedVersion{})}, []promise{exact}},
+		"a thief's version, offline":   {[]event{forged, second, oldReply(2, 0, replaced)}, []promise{exact}},
 		"a mix of two versions":        {[]event{turnOf(1, turn{Reply: "a d", Versions: versions})}, []promise{verified, exact}},
-		"a withdrawal in mid-reply":    {record: []event{turnOf(1, turn{Reply: "c", Error: "replaced or withdrawn", Versions: versions})}},
+		"a withdrawal in mid-reply":    {record: []event{second, turnOf(1, turn{Reply: "c", Error: "replaced or withdrawn", Versions: versions, Named: namedVersion{Version: "m@2"}})}},
 		"a lasting model is unknown":   {[]event{turnOf(1, turn{Error: "unknown model"})}, []promise{survives}},
 		"a refusal under a ban":        {record: []event{turnOf(1, turn{Error: "banned"}), faultOf(9, 12, ban)}},
 		"a refusal after a ban":        {[]event{turnOf(1, turn{Error: "banned"}), faultOf(1, 9, ban)}, []promise{survives}},

@@ -30,23 +30,20 @@ func (s *swarm) tryStolenKey() {
 	loot := filepath.Join(s.thief.dir, "operator")
 	s.must(os.CopyFS(loot, os.DirFS(filepath.Join(s.seed.dir, "operator"))))
 	s.must(os.Remove(filepath.Join(loot, "root.pem")))
-	forge := func(weights int) (*fullCopy, error) {
-		name := "forged" + strconv.Itoa(weights) + ".gguf"
-		full := &fullCopy{program: s.kestrel, file: s.generate(name, weights, 16)}
-		_, err := s.thief.run(s.life, "publish", full.file, "--name", sideModel, "--chunk", strconv.Itoa(sliceBytes/4))
-		return full, err
+	forge := func(weights int) *fullCopy {
+		return &fullCopy{program: s.kestrel, file: s.generate("forged"+strconv.Itoa(weights)+".gguf", weights, 16)}
 	}
 	s.thief.start()
 	defer s.thief.stop(syscall.SIGKILL)
-	theirs, err := forge(2001)
-	s.must(err)
+	theirs := forge(2001)
 	s.side.add(theirs)
+	s.relist(s.thief, theirs, publishArgs(sideModel, theirs.file)...)
 	s.awaitSideModel("every chatter has the thief's model", theirs) // or the rest would show nothing
 
-	s.operate("rotate-key", "--stolen")
+	s.relist(s.seed, ours, "rotate-key", "--stolen")
 	s.awaitSideModel("every chatter has the operator's model again", ours)
 	for weights := 2002; weights < 2006; weights++ {
-		forge(weights) //nolint:errcheck // the thief may well be refused
+		s.thief.run(s.life, publishArgs(sideModel, forge(weights).file)...) //nolint:errcheck // the thief may well be refused
 	}
 	forgetful := s.chatters[len(s.chatters)-1]
 	forgetful.suffer(emptyDisk, func() {
@@ -61,7 +58,7 @@ func (s *swarm) tryStolenKey() {
 	}
 }
 
-// awaitSideModel asks every chatter until it answers as one version does. Meanwhile any version's reply is right.
+// awaitSideModel asks every chatter until it answers as one version does. The turns meanwhile are judged like any others.
 func (s *swarm) awaitSideModel(what string, version *fullCopy) {
 	want := whichModel()
 	s.must(version.answer(s.life, want))

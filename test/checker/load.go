@@ -76,6 +76,8 @@ func (m *machine) takeSide(t *turn) {
 	ctx, cancel := context.WithTimeout(s.life, hang)
 	defer cancel()
 	began := time.Now()
+	t.Catalog, _ = m.api.metric(ctx, catalogMetric)
+	t.Trackers, _ = m.api.metric(ctx, "kestrel_trackers")
 	m.api.askMetered(ctx, t)
 	ended := time.Now()
 	s.must(s.side.answer(s.life, t))

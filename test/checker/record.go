@@ -26,6 +26,7 @@ type event struct {
 	Forgery  *forgery  `json:"forgery,omitempty"`
 	Wait     *wait     `json:"wait,omitempty"`
 	Disk     *disk     `json:"disk,omitempty"`
+	Listing  *listing  `json:"listing,omitempty"`
 }
 
 func (e event) took() time.Duration { return e.Ended.Sub(e.Began) }
@@ -48,11 +49,33 @@ type turn struct {
 
 	// Versions takes the place of Reference for a model that keeps changing. It has the reply of each version so far.
 	Versions []string `json:"versions,omitempty"`
+	// Named is the version that the answer said it was from.
+	Named namedVersion `json:"named,omitzero"`
+	// Catalog is the version of the chatter's catalogue just before the turn, and Trackers how many it was connected to.
+	Catalog  int64 `json:"catalog,omitempty"`
+	Trackers int64 `json:"trackers,omitempty"`
 
 	// Alone says that the chatter could reach nobody, and Repeat that it had just answered the same request.
 	Alone    bool          `json:"alone,omitempty"`
 	Repeat   bool          `json:"repeat,omitempty"`
 	Patience time.Duration `json:"patience_ns,omitempty"`
+}
+
+// A namedVersion is the field "kestrel" of an answer.
+type namedVersion struct {
+	Version   string `json:"version"`
+	Retired   string `json:"retired,omitempty"`
+	Confirmed bool   `json:"confirmed,omitempty"`
+}
+
+// A listing is a change of what the name of the side model stands for.
+type listing struct {
+	Catalog int64 `json:"catalog"` // the version of the catalogue that made the change
+	// Version is NAME@VERSION, or is empty if the model was withdrawn. Its reply is at Index in a turn's Versions.
+	Version string `json:"version,omitempty"`
+	Index   int    `json:"index"`
+	// Forged means that a thief signed the change. The next listing takes it back.
+	Forged bool `json:"forged,omitempty"`
 }
 
 // A fault is something done to a node, and undone when the event ends.

@@ -126,7 +126,8 @@ func (s *swarm) run() {
 	users.Go(func() { s.visitor.visit(load) })
 	s.await(copies, "every slice is on three disks at first", hang, s.atFloor)
 	stages := []func(){
-		s.injectFaults, s.tryRecovery, s.tryEmptyTracker, s.tryLyingWeb, s.tryStolenKey, s.tryBan, s.tryLowerCaps, s.tryRepair,
+		s.injectFaults, s.tryRecovery, s.tryRestartedTrackers, s.tryEmptyTracker, s.tryLyingWeb,
+		s.tryStolenKey, s.tryBan, s.tryLowerCaps, s.tryRepair,
 		endLoad, users.Wait, s.trySolitude,
 	}
 	for _, stage := range stages {

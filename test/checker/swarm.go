@@ -141,7 +141,7 @@ func (s *swarm) launch() {
 	founded := &drive{nodeDir: filepath.Join(s.seed.dir, tracker)}
 	s.must(first.restore(image{filepath.Join(first.nodeDir, identityFile): founded.snapshot()[filepath.Join(founded.nodeDir, identityFile)]}))
 	for _, m := range s.trackers {
-		m.start("--new-swarm", "--json")
+		m.start("--json")
 	}
 	for _, m := range s.trackers[1:] {
 		s.operate("trackers", "--add", m.id()+"@"+m.host.Addr.String())
@@ -192,6 +192,8 @@ func (s *swarm) generate(name string, weights, experts int) (path string) {
 	return path
 }
 
-func (s *swarm) publish(model, file string) {
-	s.operate("publish", file, "--name", model, "--chunk", strconv.Itoa(sliceBytes/4))
+func (s *swarm) publish(model, file string) { s.operate(publishArgs(model, file)...) }
+
+func publishArgs(model, file string) []string {
+	return []string{"publish", file, "--name", model, "--chunk", strconv.Itoa(sliceBytes / 4)}
 }

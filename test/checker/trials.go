@@ -5,7 +5,6 @@ package main
 import (
 	"context"
 	"fmt"
-	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -44,17 +43,7 @@ func (s *swarm) countsTruly(tracker int) bool {
 func (s *swarm) tryRecovery() {
 	side := s.replaceSideModel(0, false)
 	s.await(copies, "every slice is on three disks after the storm", catchUp+noticeDeath+2*s.slack, s.atFloor)
-	var newest int64
-	s.await(survives, "every node has the newest catalogue", catchUp+2*s.slack, func() bool {
-		return !slices.ContainsFunc(append([]*machine{s.seed}, s.nodes()...), func(m *machine) bool {
-			version, ok := m.api.metric(s.life, "kestrel_catalog_version")
-			newest = max(newest, version)
-			return m.vice == "" && (!ok || version < newest)
-		})
-	})
-	for _, m := range s.chatters {
-		m.take(whichModel(), side, m.api.ask)
-	}
+	s.demandSideModel("after the storm", side)
 }
 
 // tryEmptyTracker restarts a tracker that knows nothing. It must not say that it has caught up before it has.

@@ -4,12 +4,19 @@ package main
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"log"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"slices"
 	"sync"
+	"syscall"
+	"time"
 )
+
+const catalogMetric = "kestrel_catalog_version"
 
 // versions are the full copies of all that has been published as the side model. It is safe for concurrent use.
 type versions struct {
@@ -21,6 +28,12 @@ func (v *versions) add(full *fullCopy) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	v.copies = append(v.copies, full)
+}
+
+func (v *versions) index(full *fullCopy) int {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return slices.Index(v.copies, full)
 }
 
 // answer fills in what each version would reply.
@@ -54,7 +67,7 @@ func (s *swarm) changeModels(ctx context.Context) {
 	}
 	for weights := 2; sleep(ctx, s.rest); weights++ {
 		if weights%4 == 1 {
-			operate(func() { s.operate("withdraw", sideModel) })
+			operate(func() { s.relist(s.seed, nil, "withdraw", sideModel) })
 			sleep(ctx, s.rest/4)
 		}
 		if weights%3 == 0 {
@@ -71,10 +84,74 @@ func (s *swarm) replaceSideModel(weights int, onWeb bool) *fullCopy {
 	name := fmt.Sprintf("side%d.gguf", weights)
 	full := &fullCopy{program: s.kestrel, file: s.generate(name, weights, 16)}
 	s.side.add(full)
+	source := full.file
 	if onWeb {
-		s.publish(sideModel, s.web.url(name))
-	} else {
-		s.publish(sideModel, full.file)
+		source = s.web.url(name)
 	}
+	s.relist(s.seed, full, publishArgs(sideModel, source)...)
 	return full
+}
+
+// relist has the operator or the thief run a command, after which the side model is full, or is withdrawn if that is nil.
+func (s *swarm) relist(signer *machine, full *fullCopy, command ...string) {
+	began := time.Now()
+	signer.order(command...)
+	l, err := readListing(filepath.Join(signer.dir, "operator", "catalog.json"))
+	s.must(err)
+	l.Index = s.side.index(full)
+	l.Forged = signer == s.thief
+	s.record.add(event{Node: signer.name, Began: began, Listing: &l})
+}
+
+// readListing returns what a signed catalogue says of the side model.
+func readListing(path string) (listing, error) {
+	var envelope struct{ Payload []byte }
+	var catalog struct {
+		Version int64
+		Models  []struct{ Name, Manifest string }
+	}
+	raw, err := os.ReadFile(path)
+	if err != nil {
+		return listing{}, err
+	}
+	if err := json.Unmarshal(raw, &envelope); err != nil {
+		return listing{}, err
+	}
+	if err := json.Unmarshal(envelope.Payload, &catalog); err != nil {
+		return listing{}, err
+	}
+	l := listing{Catalog: catalog.Version}
+	for _, m := range catalog.Models {
+		if m.Name == sideModel {
+			l.Version = fmt.Sprintf("%s@%.12s", m.Name, m.Manifest)
+		}
+	}
+	return l, nil
+}
+
+// tryRestartedTrackers replaces the side model just after every tracker has restarted. While they catch up,
+// each chatter has the old version's weights, and must answer with the new one.
+func (s *swarm) tryRestartedTrackers() {
+	for _, m := range s.trackers {
+		m.suffer(kill, func() {
+			m.stop(syscall.SIGKILL)
+			m.start()
+		})
+	}
+	s.demandSideModel("after the trackers have restarted", s.replaceSideModel(1000, false))
+}
+
+// demandSideModel waits until every node has heard of the side model's last change. Then only its reply is right.
+func (s *swarm) demandSideModel(when string, side *fullCopy) {
+	newest, err := readListing(filepath.Join(s.seed.dir, "operator", "catalog.json"))
+	s.must(err)
+	s.await(survives, "every node has the newest catalogue "+when, catchUp+2*s.slack, func() bool {
+		return !slices.ContainsFunc(s.nodes(), func(m *machine) bool {
+			version, _ := m.api.metric(s.life, catalogMetric)
+			return m.vice == "" && version < newest.Catalog
+		})
+	})
+	for _, m := range s.chatters {
+		m.take(whichModel(), side, m.api.ask)
+	}
 }

@@ -33,12 +33,12 @@ type Chatter interface {
 	Progress(ctx context.Context) (node.Progress, error)
 }
 
-// Models returns one version of each model: the listed one, if there is one.
+// Models returns one version of each model: the listed one, if there is one, and never one that is disowned.
 func Models(ctx context.Context, backend Backend) ([]node.Model, error) {
 	versions, err := backend.List(ctx)
 	var models []node.Model
 	for _, v := range versions {
-		if !slices.ContainsFunc(models, func(m node.Model) bool { return m.Name == v.Name }) {
+		if v.Retired != node.Disowned && !slices.ContainsFunc(models, func(m node.Model) bool { return m.Name == v.Name }) {
 			models = append(models, v)
 		}
 	}

@@ -7,6 +7,8 @@ import (
 	"io"
 	"net/http"
 	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/node"
 )
 
 const (
@@ -54,6 +56,7 @@ type Conn struct {
 	w       http.ResponseWriter
 	started bool
 	wroteAt time.Time
+	version node.Version // zero until the first piece of a reply
 }
 
 // Context returns the request's context.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/engine"
+	"github.com/kestrel-commons/kestrel/internal/node"
 )
 
 // A first chat can wait an hour for weights, and clients give up on a silent server: Node's after 300 s.
@@ -76,9 +77,11 @@ func (c *Conn) chat(backend Backend, t Turn, piece func(engine.Piece), idle func
 	}
 	var result engine.Result
 	pieces, done := make(chan engine.Piece), make(chan error)
+	versions := make(chan node.Version)
+	ctx := node.WithVersionReport(c.Context(), func(version node.Version) { versions <- version })
 	go func() {
 		var err error
-		result, err = chatter.Chat(c.Context(), t.Model, req, func(p engine.Piece) error {
+		result, err = chatter.Chat(ctx, t.Model, req, func(p engine.Piece) error {
 			pieces <- p
 			return c.Context().Err()
 		})
@@ -89,6 +92,8 @@ func (c *Conn) chat(backend Backend, t Turn, piece func(engine.Piece), idle func
 	c.wroteAt = began
 	for {
 		select {
+		case version := <-versions:
+			c.setVersion(version)
 		case p := <-pieces:
 			if reply.PromptTime == 0 {
 				reply.PromptTime = time.Since(began)

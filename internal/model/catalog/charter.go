@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
@@ -23,6 +24,23 @@ type Charter struct {
 	Epoch    uint64      `json:"epoch"`
 	Key      Key         `json:"key"` // signs the catalogue
 	Trackers []wire.Peer `json:"trackers"`
+	// Thefts has every signing key that was stolen. Each charter repeats them, for the nodes that missed the one before.
+	Thefts []Theft `json:"thefts,omitzero"`
+}
+
+// Theft is the root key's word that a signing key was stolen. A thief can give a catalogue any version,
+// so nothing that the key has signed can be told from a forgery, except by Genuine.
+type Theft struct {
+	Key Key `json:"key"`
+	// Genuine has the manifests that the operator listed at the time when the key was replaced.
+	Genuine []manifest.Hash `json:"genuine,omitzero"`
+}
+
+// Disowns reports whether a manifest may be a thief's, if a catalogue signed by listedBy is all that vouches for it.
+func (c Charter) Disowns(h manifest.Hash, listedBy Key) bool {
+	return slices.ContainsFunc(c.Thefts, func(theft Theft) bool {
+		return theft.Key == listedBy && !slices.Contains(theft.Genuine, h)
+	})
 }
 
 // Adopt puts the catalogue under a new charter, which root signs. It moves

@@ -115,7 +115,7 @@ func (l *Store) Mend(m *manifest.Manifest) error {
 func (s *state) next(c catalog.Catalog, envelope []byte, added ...*manifest.Manifest) *state {
 	var all []Retired
 	for _, m := range slices.Concat(s.models, added) {
-		all = append(all, Retired{Manifest: m, Since: time.Now(), listedIn: s.catalog.Version, envelope: s.envelope})
+		all = append(all, Retired{Manifest: m, Since: time.Now(), envelope: s.envelope, listedIn: s.catalog.Version, listedBy: s.catalog.Key})
 	}
 	next := &state{catalog: c, envelope: envelope, retired: append(all, s.retired...)}
 	for _, entry := range c.Models {

@@ -15,9 +15,16 @@ type Retired struct {
 	*manifest.Manifest
 	Since time.Time // when this node heard
 
-	// The last catalogue that listed it, which proves it genuine, and that one's version.
+	// envelope is the last catalogue that listed the manifest, and is the proof that it was signed.
 	envelope []byte
-	listedIn uint64
+	listedIn uint64      // that catalogue's version
+	listedBy catalog.Key // the key that signed that catalogue
+}
+
+// Disowned reports whether a manifest is retired, and only a signing key that was stolen vouches for it.
+func (l *Store) Disowned(h manifest.Hash) bool {
+	s := l.current.Load()
+	return slices.ContainsFunc(s.retired, func(r Retired) bool { return r.Hash() == h && s.catalog.Disowns(h, r.listedBy) })
 }
 
 // Retired returns the retired manifests, the last to be listed first. The caller must not change the list.
@@ -77,7 +84,7 @@ func (f *folder) loadRetired(name string, s *state) (Retired, bool) {
 		return Retired{}, false
 	}
 	m, ok := f.loadManifest(record.Manifest)
-	return Retired{Manifest: m, Since: record.Since, envelope: record.Envelope, listedIn: then.Version}, ok
+	return Retired{Manifest: m, Since: record.Since, envelope: record.Envelope, listedIn: then.Version, listedBy: then.Key}, ok
 }
 
 func lists(c catalog.Catalog, h manifest.Hash) bool {

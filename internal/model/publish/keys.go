@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"slices"
 
 	"github.com/kestrel-commons/kestrel/internal/durable"
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
@@ -37,7 +38,10 @@ func (f *Folder) SetTrackers(trackers []wire.Peer) error {
 		if err != nil {
 			return err
 		}
-		if err := f.recharter(&c, catalog.Charter{Epoch: c.Epoch + 1, Key: c.Key, Trackers: asTrackers(trackers)}); err != nil {
+		charter := c.Charter
+		charter.Epoch++
+		charter.Trackers = asTrackers(trackers)
+		if err := f.recharter(&c, charter); err != nil {
 			return err
 		}
 		return f.write(c, signer)
@@ -55,19 +59,23 @@ func asTrackers(peers []wire.Peer) (trackers []wire.Peer) {
 // need not be at hand. The folder's catalogue then supersedes all that the old key has signed
 // or will sign, and also the copies given, which may be of later charters than the folder's.
 // Earlier invites go on working.
-func (f *Folder) RotateKey(copies ...[]byte) error {
+func (f *Folder) RotateKey(copies ...[]byte) error { return f.rotateKey(false, copies) }
+
+// RotateStolenKey is like RotateKey, and also disowns every model that the old key has listed, other than
+// those in the folder's catalogue. Nodes then run such a model only for a user who names its very version.
+func (f *Folder) RotateStolenKey(copies ...[]byte) error { return f.rotateKey(true, copies) }
+
+func (f *Folder) rotateKey(stolen bool, copies [][]byte) error {
 	return f.locked(func() error {
 		c, err := f.Catalog()
 		if err != nil {
 			return err
 		}
-		retired, next, epoch := c.Key, catalog.NewSigner(), c.Epoch
-		for _, copied := range copies {
-			if theirs, err := catalog.Verify(copied, c.Root); err == nil {
-				epoch = max(epoch, theirs.Epoch)
-			}
-		}
-		if err := f.recharter(&c, catalog.Charter{Epoch: epoch + 1, Key: next.Key(), Trackers: c.Trackers}); err != nil {
+		retired := c.Key
+		next := catalog.NewSigner()
+		charter := nextCharter(c, stolen, copies)
+		charter.Key = next.Key()
+		if err := f.recharter(&c, charter); err != nil {
 			return err
 		}
 		// Both keys are on disk until the catalogue has moved from one to the other.
@@ -82,6 +90,41 @@ func (f *Folder) RotateKey(copies ...[]byte) error {
 		}
 		return nil
 	})
+}
+
+// nextCharter returns a charter that supersedes c's and those of the copies, and forgets none of their thefts.
+// If stolen is set, it adds the keys of all those charters, since the folder may be older than the theft.
+func nextCharter(c catalog.Catalog, stolen bool, copies [][]byte) catalog.Charter {
+	superseded := []catalog.Charter{c.Charter}
+	for _, copied := range copies {
+		if theirs, err := catalog.Verify(copied, c.Root); err == nil && theirs.Epoch > c.Epoch {
+			superseded = append(superseded, theirs.Charter)
+		}
+	}
+
+	next := c.Charter
+	record := func(theft catalog.Theft) {
+		if !slices.ContainsFunc(next.Thefts, func(known catalog.Theft) bool { return known.Key == theft.Key }) {
+			next.Thefts = append(next.Thefts, theft)
+		}
+	}
+	for _, old := range superseded {
+		next.Epoch = max(next.Epoch, old.Epoch+1)
+		for _, theft := range old.Thefts {
+			record(theft)
+		}
+	}
+	if !stolen {
+		return next
+	}
+	for _, old := range superseded {
+		theft := catalog.Theft{Key: old.Key}
+		for _, m := range c.Models {
+			theft.Genuine = append(theft.Genuine, m.Manifest)
+		}
+		record(theft)
+	}
+	return next
 }
 
 // recharter puts c under a new charter.

@@ -18,12 +18,22 @@ const (
 )
 
 // Fresh reports whether the node's catalogue is known to be the newest: a tracker
-// that has caught up with the swarm has the same one, and is still talking.
+// that is sure of its own has the same one, and is still talking.
 func (c *Client) Fresh() bool {
+	version := c.metadata.Catalog().Version
+	return c.hears(func(state wire.State) bool { return state.CatalogConfirmed && state.CatalogVersion >= version })
+}
+
+// InTouch reports whether any tracker is talking to the node. One that is still catching up
+// cannot confirm the catalogue, but it can find the holders of what the catalogue lists.
+func (c *Client) InTouch() bool { return c.hears(func(wire.State) bool { return true }) }
+
+// hears reports whether a tracker that has spoken lately is in a state that matches.
+func (c *Client) hears(matches func(wire.State) bool) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for s := range c.sessions {
-		if s.state.Ready && s.state.CatalogVersion >= c.metadata.Catalog().Version && since(s.heard) < freshFor {
+		if s.greeted && since(s.heard) < freshFor && matches(s.state) {
 			return true
 		}
 	}
@@ -31,17 +41,28 @@ func (c *Client) Fresh() bool {
 }
 
 // Freshen gives a node that has been out of touch a moment to hear of a newer catalogue, and returns Fresh.
+// It does not wait again soon after it has waited in vain.
 func (c *Client) Freshen(ctx context.Context) bool {
 	c.mu.Lock()
 	gaveUp := since(c.gaveUp) < freshenGap
 	c.mu.Unlock()
-	if fresh := c.Fresh(); fresh || gaveUp {
-		return fresh
+	if gaveUp {
+		return c.Fresh()
 	}
+	return c.redialUntil(ctx, c.Fresh)
+}
 
+// GetInTouch gives the trackers a moment to answer, however lately they have failed to, and returns InTouch.
+func (c *Client) GetInTouch(ctx context.Context) bool { return c.redialUntil(ctx, c.InTouch) }
+
+// redialUntil dials every tracker that has no session, and reports whether done came true within a moment.
+func (c *Client) redialUntil(ctx context.Context, done func() bool) bool {
+	if done() {
+		return true
+	}
 	began := time.Now()
 	c.redialNow()
-	for polls := time.Tick(10 * time.Millisecond); !c.Fresh(); {
+	for polls := time.Tick(10 * time.Millisecond); !done(); {
 		if c.giveUp(began) {
 			return false
 		}
@@ -54,7 +75,7 @@ func (c *Client) Freshen(ctx context.Context) bool {
 	return true
 }
 
-// giveUp reports, and records, that a Freshen has run out of time, or has seen a dial to every tracker fail.
+// giveUp reports, and records, that a wait for the trackers has run out of time, or has seen a dial to every tracker fail.
 func (c *Client) giveUp(began time.Time) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()

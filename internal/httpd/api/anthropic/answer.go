@@ -34,10 +34,10 @@ func (a *answer) whole(reply api.Reply) api.Object {
 }
 
 func (a *answer) message(content []api.Object, reply api.Reply) api.Object {
-	return api.Object{
-		"id": a.id, "type": "message", "role": "assistant", "model": a.model,
+	return a.conn.WithModel(api.Object{
+		"id": a.id, "type": "message", "role": "assistant",
 		"content": content, "stop_reason": nil, "stop_sequence": nil, "usage": usage(reply),
-	}
+	}, a.model)
 }
 
 func (a *answer) Begin() {
@@ -73,7 +73,9 @@ func (a *answer) closeBlock() {
 func (a *answer) End(reply api.Reply) {
 	a.closeBlock()
 	reason, sequence := stop(reply)
-	a.send("message_delta", api.Object{"delta": api.Object{"stop_reason": reason, "stop_sequence": sequence}, "usage": usage(reply)})
+	delta := api.Object{"stop_reason": reason, "stop_sequence": sequence}
+	// After a long wait, the message began before its version was known.
+	a.send("message_delta", a.conn.WithVersion(api.Object{"delta": delta, "usage": usage(reply)}))
 	a.send("message_stop", api.Object{})
 }
 

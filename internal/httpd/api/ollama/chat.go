@@ -150,8 +150,9 @@ type answer struct {
 
 func (a answer) line(m engine.Message) api.Object {
 	line := a.word(m)
-	line["model"], line["created_at"], line["done"] = a.model, time.Now().UTC(), false
-	return line
+	line["created_at"] = time.Now().UTC()
+	line["done"] = false
+	return a.conn.WithModel(line, a.model)
 }
 
 func (a answer) whole(r api.Reply) api.Object {

@@ -48,7 +48,11 @@ func newCompletion(c *api.Conn, s settings, kind string) completion {
 }
 
 func (c completion) with(choices ...api.Object) api.Object {
-	return api.Object{"id": c.id, "object": c.kind, "created": c.created, "model": c.settings.Model, "choices": append([]api.Object{}, choices...)}
+	answer := api.Object{"id": c.id, "object": c.kind, "created": c.created, "choices": append([]api.Object{}, choices...)}
+	if version := c.conn.Version(); version != "" {
+		answer["system_fingerprint"] = version
+	}
+	return c.conn.WithModel(answer, c.settings.Model)
 }
 
 func choice(field string, value, finishReason any) api.Object {

@@ -142,10 +142,10 @@ func (r *response) object(status string) api.Object {
 	for _, it := range r.output {
 		output = append(output, it.object([]api.Object{it.part()}))
 	}
-	return api.Object{
-		"id": r.id, "object": "response", "created_at": r.created, "model": r.request.Model,
+	return r.conn.WithModel(api.Object{
+		"id": r.id, "object": "response", "created_at": r.created,
 		"status": status, "output": output, "error": nil, "incomplete_details": nil,
-	}
+	}, r.request.Model)
 }
 
 // sendAbout sends an event about the last item, which has just one part.

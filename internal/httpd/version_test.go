@@ -1,0 +1,64 @@
+package httpd
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/engine"
+	"github.com/kestrel-commons/kestrel/internal/node"
+)
+
+func TestEveryAnswerNamesItsVersion(t *testing.T) {
+	const messages = `"messages": [{"role": "user", "content": "hi"}]`
+	requests := map[string]string{
+		"/v1/chat/completions": messages,
+		"/v1/completions":      `"prompt": "hi"`,
+		"/v1/responses":        `"input": "hi"`,
+		"/v1/messages":         messages + `, "max_tokens": 9`,
+		"/api/chat":            messages,
+		"/api/generate":        `"prompt": "hi"`,
+	}
+	listed := node.Version{Ref: "big@12ab", Confirmed: true}
+	replaced := node.Version{Ref: "big@12ab", Retired: node.Replaced}
+	const saysReplaced = `"kestrel":{"version":"big@12ab","retired":"replaced","confirmed":false}`
+	cases := map[string]struct {
+		version node.Version
+		wait    time.Duration
+		header  string
+		words   []string
+	}{
+		"listed":            {listed, 0, "big@12ab", []string{`"model":"big"`, `"kestrel":{"version":"big@12ab","confirmed":true}`}},
+		"replaced":          {replaced, 0, "big@12ab", []string{`"model":"big@12ab"`, saysReplaced}},
+		"after a long wait": {replaced, time.Hour, "", []string{saysReplaced}},
+	}
+	for name, c := range cases {
+		backend := chatFunc(func(ctx context.Context, _ engine.Request, emit func(engine.Piece) error) error {
+			time.Sleep(c.wait)
+			node.ReportVersion(ctx, c.version)
+			return emit(engine.Piece{Content: "hello"})
+		})
+		for path, fields := range requests {
+			for _, stream := range []bool{false, true} {
+				synctest.Test(t, func(t *testing.T) {
+					body := fmt.Sprintf(`{"model": "big", "stream": %v, %s}`, stream, fields)
+					w := httptest.NewRecorder()
+					handler(backend).ServeHTTP(w, httptest.NewRequest(http.MethodPost, path, strings.NewReader(body)))
+					if got := w.Result().Header.Get("Kestrel-Version"); got != c.header {
+						t.Errorf("%s, %s %s: the header is %q", name, path, body, got)
+					}
+					for _, word := range c.words {
+						if !strings.Contains(w.Body.String(), word) {
+							t.Errorf("%s, %s %s: no %s in %.500s", name, path, body, word, w.Body)
+						}
+					}
+				})
+			}
+		}
+	}
+}
