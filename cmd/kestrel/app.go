@@ -15,6 +15,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/kestrel-commons/kestrel/internal/cli/joined"
 	"github.com/kestrel-commons/kestrel/internal/cli/settings"
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 	"github.com/kestrel-commons/kestrel/internal/model/publish"
@@ -27,7 +28,6 @@ import (
 
 // What the data folder holds, beside a folder for each role that has run in it.
 const (
-	inviteFile  = "invite"
 	operatorDir = "operator"
 	trafficFile = "traffic.json"
 	historyFile = "history"
@@ -124,13 +124,10 @@ func (a *app) nodeConfig(role wire.Role, invite catalog.Invite, log *slog.Logger
 // invite returns the swarm that was named, or joined, or is run from here.
 func (a *app) invite() (catalog.Invite, error) {
 	if a.join != "" {
-		return catalog.ParseInvite(a.join)
+		return joined.Resolve(a.dataDir, a.join)
 	}
-	saved, err := os.ReadFile(filepath.Join(a.dataDir, inviteFile))
-	if err == nil {
-		return catalog.ParseInvite(string(saved))
-	} else if !errors.Is(err, fs.ErrNotExist) {
-		return catalog.Invite{}, err
+	if saved, err := joined.Default(a.dataDir); !errors.Is(err, fs.ErrNotExist) {
+		return saved, err
 	}
 	folder, err := a.operatorFolder()
 	if errors.Is(err, publish.ErrNoSwarm) {

@@ -64,7 +64,7 @@ func (a *app) donate(ctx context.Context) (err error) {
 		return n, err
 	})
 	defer closeInto(&err, chatter)
-	if node.HasIdleGoals(a.nodeDir(wire.Chatter)) {
+	if node.HasIdleGoals(a.nodeDir(wire.Chatter), p.invite.Root) {
 		if _, err := chatter.Get(); err != nil {
 			p.log.Warn("cannot go on fetching in the background", "error", err)
 		}

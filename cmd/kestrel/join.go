@@ -1,23 +1,26 @@
 package main
 
 import (
-	"path/filepath"
-
 	"github.com/spf13/cobra"
 
-	"github.com/kestrel-commons/kestrel/internal/durable"
+	"github.com/kestrel-commons/kestrel/internal/cli/joined"
 	"github.com/kestrel-commons/kestrel/internal/httpd/control"
 )
 
 func (a *app) joinCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:     "join INVITE",
-		Short:   "Remember a swarm, and list its models",
-		Long:    "Join saves the invite, and any limits that are given with it, for every later command.",
+		Use:   "join INVITE",
+		Short: "Remember a swarm, and list its models",
+		Long: `Join saves the invite, and any limits that are given with it, for every later command.
+The swarms that you joined before keep their models: kestrel swarms lists them.`,
 		Example: "  kestrel join kestrel2…\n  kestrel join kestrel2… --cache 50GB --max-upload 2Mbit",
 		Args:    takes(1, 1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			a.join = args[0]
+			invite, err := a.invite()
+			if err != nil {
+				return err
+			}
 			// The limits come first, so that a kestrel that is running here takes them.
 			if err := a.saveTypedSettings(cmd.Context()); err != nil {
 				return err
@@ -28,7 +31,7 @@ func (a *app) joinCommand() *cobra.Command {
 				if err != nil {
 					return err
 				}
-				if err := durable.WriteFile(filepath.Join(a.dataDir, inviteFile), []byte(a.join+"\n"), 0o600); err != nil {
+				if err := joined.Join(a.dataDir, invite); err != nil {
 					return err
 				}
 				a.tellOfUploads()

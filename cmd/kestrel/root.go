@@ -47,7 +47,7 @@ KESTREL_MAX_UPLOAD) or saved (kestrel config max-upload 5Mbit).`,
 	flags := root.PersistentFlags()
 	flags.StringVar(&a.dataDir, "data", settings.DefaultDataDir(), "the `folder` for weights, keys and settings")
 	flags.StringVar(&a.configPath, "config", "", "the settings `file` (default config.toml in the data folder)")
-	flags.StringVar(&a.join, "join", "", "the swarm's `invite`, in place of the one saved by kestrel join")
+	flags.StringVar(&a.join, "join", "", "the swarm's `invite`, or its id from kestrel swarms, in place of the one that was joined last")
 	flags.BoolVarP(&a.verbose, "verbose", "v", false, "log what happens, in detail")
 	flags.BoolVar(&a.tethered, "tethered", false, "exit when standard input ends")
 	flags.Lookup("tethered").Hidden = true
@@ -60,7 +60,7 @@ KESTREL_MAX_UPLOAD) or saved (kestrel config max-upload 5Mbit).`,
 			root.AddCommand(cmd)
 		}
 	}
-	group("Chat:", a.joinCommand(), a.runCommand(), a.serveCommand(), a.listCommand(), a.showCommand(),
+	group("Chat:", a.joinCommand(), a.swarmsCommand(), a.runCommand(), a.serveCommand(), a.listCommand(), a.showCommand(),
 		a.pullCommand(), a.importCommand(), a.exportCommand(), a.rmCommand(), a.engineCommand())
 	group("Give:", a.donateCommand(), a.leaveCommand())
 	group("Set limits:", a.configCommand(), a.pauseCommand(), a.resumeCommand(), a.serviceCommand())

@@ -95,7 +95,7 @@ func (a *app) runFile(ctx context.Context, talk *conversation, path, prompt stri
 func (a *app) runModel(ctx context.Context, talk *conversation, c control.Chatter, model, prompt string) error {
 	forecast, err := c.Forecast(ctx, model)
 	if err != nil {
-		return err
+		return suggestSwarm(joinedSwarms(a), model, err)
 	}
 	if err := a.offerEngine(ctx, forecast.Model.Engine); err != nil {
 		return err

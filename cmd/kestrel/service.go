@@ -10,8 +10,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kestrel-commons/kestrel/internal/cli/autostart"
+	"github.com/kestrel-commons/kestrel/internal/cli/joined"
 	"github.com/kestrel-commons/kestrel/internal/cli/settings"
-	"github.com/kestrel-commons/kestrel/internal/durable"
 	"github.com/kestrel-commons/kestrel/internal/engine/llama/libs"
 	"github.com/kestrel-commons/kestrel/internal/httpd/control"
 	"github.com/kestrel-commons/kestrel/internal/node"
@@ -86,7 +86,11 @@ func (a *app) installService(cmd *cobra.Command, _ []string) error {
 		return err
 	}
 	if a.join != "" {
-		if err := durable.WriteFile(filepath.Join(a.dataDir, inviteFile), []byte(a.join+"\n"), 0o600); err != nil {
+		invite, err := a.invite()
+		if err != nil {
+			return err
+		}
+		if err := joined.Join(a.dataDir, invite); err != nil {
 			return err
 		}
 	}

@@ -16,19 +16,16 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/durable"
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 	"github.com/kestrel-commons/kestrel/internal/model/metadata"
+	"github.com/kestrel-commons/kestrel/internal/node/swarmdir"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// What a node keeps in its folder. All but the key can be fetched again.
+// What a node keeps in its folder, beside what package swarmdir describes. All but the key can be fetched again.
 const (
-	KeyFile     = "identity.key"
-	SlicesDir   = "slices"
-	metadataDir = "library"
-	voucherFile = "voucher"
-	idleFile    = "idle.json"
-	lockFile    = "lock"
-	peersFile   = "peers.json"
-	portFile    = "port"
+	KeyFile   = "identity.key"
+	SlicesDir = "slices"
+	lockFile  = "lock"
+	portFile  = "port"
 )
 
 // ErrInUse reports a folder that another process holds.
@@ -70,11 +67,22 @@ func Identity(dir string) (wire.PeerID, error) {
 
 // UpdateInvite returns invite with the newest trackers that a node in dir has heard of. It need not be running.
 func UpdateInvite(dir string, invite catalog.Invite) catalog.Invite {
-	return metadata.UpdateInvite(filepath.Join(dir, metadataDir), invite)
+	return metadata.UpdateInvite(filepath.Join(swarmdir.Find(dir, invite.Root), swarmdir.Library), invite)
 }
 
-// CatalogPath returns the file that has the newest catalogue that a node in dir has heard of.
-func CatalogPath(dir string) string { return metadata.CatalogPath(filepath.Join(dir, metadataDir)) }
+// CatalogPath returns the file that has the newest catalogue that the tracker or seed in dir has heard of.
+func CatalogPath(dir string) string {
+	return metadata.CatalogPath(filepath.Join(dir, swarmdir.Library))
+}
+
+// claimSwarmDir returns where a node keeps what it knows of its swarm. A volunteer may belong to
+// several. The catalogue names a tracker or a seed by its key, so its whole folder belongs to one.
+func claimSwarmDir(cfg Config) string {
+	if cfg.Role == wire.Tracker || cfg.Role == wire.Seed {
+		return cfg.DataDir
+	}
+	return swarmdir.Claim(cfg.DataDir, cfg.Invite.Root)
+}
 
 // readOrMakeKey must be called with dir locked.
 func readOrMakeKey(dir string) (ed25519.PrivateKey, error) {

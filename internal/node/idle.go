@@ -12,7 +12,9 @@ import (
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/durable"
+	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/node/swarmdir"
 	"github.com/kestrel-commons/kestrel/internal/units"
 )
 
@@ -62,14 +64,14 @@ type idler struct {
 }
 
 func startIdler(n *Node) *idler {
-	i := &idler{node: n, goals: readIdleGoals(n.cfg.DataDir), stop: func() {}, changed: make(chan struct{}, 1)}
+	i := &idler{node: n, goals: readIdleGoals(n.swarmDir), stop: func() {}, changed: make(chan struct{}, 1)}
 	saved := i.snapshot()
 	n.tasks.Go(func() { i.run(n.ctx, saved) })
 	return i
 }
 
 func readIdleGoals(dir string) (goals idleGoals) {
-	if raw, err := os.ReadFile(filepath.Join(dir, idleFile)); err == nil {
+	if raw, err := os.ReadFile(filepath.Join(dir, swarmdir.Idle)); err == nil {
 		_ = json.Unmarshal(raw, &goals) // a damaged file only means that nothing is fetched unasked
 	}
 	if goals.Whole == nil {
@@ -78,8 +80,10 @@ func readIdleGoals(dir string) (goals idleGoals) {
 	return goals
 }
 
-// HasIdleGoals reports whether the chatter in dir has something to go on with. It need not be running.
-func HasIdleGoals(dir string) bool { return !readIdleGoals(dir).equal(idleGoals{}) }
+// HasIdleGoals reports whether the chatter in dir has something to go on with in a swarm. It need not be running.
+func HasIdleGoals(dir string, swarm catalog.Key) bool {
+	return !readIdleGoals(swarmdir.Find(dir, swarm)).equal(idleGoals{})
+}
 
 // ResumeIdle has a chatter go on with the goals that it had when it last ran. It is for a process that stays up.
 func (n *Node) ResumeIdle() {
@@ -209,7 +213,7 @@ func (i *idler) run(ctx context.Context, saved idleGoals) {
 			continue
 		}
 		raw, _ := json.Marshal(goals) // it holds only numbers
-		if err := durable.WriteFile(filepath.Join(i.node.cfg.DataDir, idleFile), raw, 0o600); err != nil {
+		if err := durable.WriteFile(filepath.Join(i.node.swarmDir, swarmdir.Idle), raw, 0o600); err != nil {
 			i.node.log.Warn("what is being fetched in the background will be forgotten at a restart", "error", err)
 			continue
 		}

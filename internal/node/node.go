@@ -20,9 +20,11 @@ import (
 
 	"github.com/kestrel-commons/kestrel/internal/engine/llama"
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/model/metadata"
 	"github.com/kestrel-commons/kestrel/internal/model/publish"
 	"github.com/kestrel-commons/kestrel/internal/network"
+	"github.com/kestrel-commons/kestrel/internal/node/swarmdir"
 	"github.com/kestrel-commons/kestrel/internal/peer/donor"
 	"github.com/kestrel-commons/kestrel/internal/peer/exchange"
 	"github.com/kestrel-commons/kestrel/internal/peer/pager"
@@ -101,6 +103,10 @@ type Node struct {
 	cfg Config
 	log *slog.Logger
 
+	swarmDir string // has what the node knows of its swarm
+	// otherSwarms returns the manifests of the volunteer's other swarms, whose slices are in the same store.
+	otherSwarms func() []*manifest.Manifest
+
 	// A part is nil in the roles that do without it.
 	metadata   *metadata.Store
 	host       *network.Host
@@ -159,7 +165,9 @@ func (n *Node) start() error {
 	if err != nil {
 		return err
 	}
-	n.metadata, err = metadata.Open(filepath.Join(n.cfg.DataDir, metadataDir), n.cfg.Invite)
+	n.swarmDir = claimSwarmDir(n.cfg)
+	n.otherSwarms = sync.OnceValue(func() []*manifest.Manifest { return swarmdir.OtherManifests(n.cfg.DataDir, n.cfg.Invite.Root) })
+	n.metadata, err = metadata.Open(filepath.Join(n.swarmDir, swarmdir.Library), n.cfg.Invite)
 	if err != nil {
 		return err
 	}

@@ -8,7 +8,7 @@ import (
 )
 
 // Remove deletes from this machine the slices of every version of a model, or of NAME@VERSION alone.
-// It leaves those that another model or version shares.
+// It leaves those that another model or version shares, in any swarm.
 func (n *Node) Remove(ctx context.Context, model string) (freedBytes int64, err error) {
 	if len(n.versions(model)) == 0 {
 		if _, err := n.choose(ctx, model); err != nil {
@@ -17,7 +17,7 @@ func (n *Node) Remove(ctx context.Context, model string) (freedBytes int64, err 
 	}
 	doomed := n.versions(model)
 	// A model is in use here if its header is, which is the first thing that a chat fetches.
-	kept := slices.DeleteFunc(n.metadata.All(), func(m *manifest.Manifest) bool {
+	kept := slices.DeleteFunc(slices.Concat(n.metadata.All(), n.otherSwarms()), func(m *manifest.Manifest) bool {
 		return slices.Contains(doomed, m) || !n.store.Has(m.Slice(0).Hash)
 	})
 	err = n.models.whileUnloaded(func() {
@@ -25,8 +25,7 @@ func (n *Node) Remove(ctx context.Context, model string) (freedBytes int64, err 
 		for _, m := range doomed {
 			for i := range m.Len() {
 				slice := m.Slice(i)
-				shares := func(other *manifest.Manifest) bool { return len(other.Refs(slice.Hash)) > 0 }
-				if !n.store.Have(slice.Hash).Empty() && !slices.ContainsFunc(kept, shares) {
+				if !n.store.Have(slice.Hash).Empty() && !anyHas(kept, slice.Hash) {
 					n.store.Remove(slice.Hash)
 					freedBytes += int64(slice.Bytes)
 				}
@@ -37,7 +36,7 @@ func (n *Node) Remove(ctx context.Context, model string) (freedBytes int64, err 
 	return freedBytes, err
 }
 
-// Prune deletes the slices of models that the operator has since replaced or withdrawn.
+// Prune deletes the slices of models that the operator has since replaced or withdrawn. Those of other swarms stay.
 func (n *Node) Prune(ctx context.Context) (freedBytes int64, err error) {
 	models, err := n.List(ctx)
 	if err != nil {
@@ -54,7 +53,7 @@ func (n *Node) Prune(ctx context.Context) (freedBytes int64, err error) {
 	err = n.models.whileUnloaded(func() {
 		before, _ := n.store.Usage()
 		for _, hash := range n.store.List() {
-			if len(n.metadata.Refs(hash)) == 0 {
+			if len(n.metadata.Refs(hash)) == 0 && !anyHas(n.otherSwarms(), hash) {
 				n.store.Remove(hash)
 			}
 		}
@@ -65,4 +64,9 @@ func (n *Node) Prune(ctx context.Context) (freedBytes int64, err error) {
 		freedBytes = before - after
 	})
 	return freedBytes, err
+}
+
+// anyHas reports whether a slice is part of any of the models.
+func anyHas(models []*manifest.Manifest, slice manifest.Hash) bool {
+	return slices.ContainsFunc(models, func(m *manifest.Manifest) bool { return len(m.Refs(slice)) > 0 })
 }

@@ -5,7 +5,9 @@ import (
 	"errors"
 	"path/filepath"
 
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/network/httprange"
+	"github.com/kestrel-commons/kestrel/internal/node/swarmdir"
 	"github.com/kestrel-commons/kestrel/internal/peer/donor"
 	"github.com/kestrel-commons/kestrel/internal/peer/exchange"
 	"github.com/kestrel-commons/kestrel/internal/peer/pager"
@@ -31,6 +33,7 @@ func (n *Node) startDonor() error {
 	n.startPeer(n.store)
 	n.donor = donor.New(donor.Config{
 		Host: n.host, Trackers: n.trackers, Metadata: n.metadata, Store: n.store, Fetcher: n.exchange, Log: n.log,
+		OfOtherSwarm: func(h manifest.Hash) bool { return anyHas(n.otherSwarms(), h) },
 	})
 	n.run("donor", n.donor.Run)
 	return nil
@@ -66,8 +69,8 @@ func (n *Node) startPeer(holdings store.Reader) {
 	}
 	n.trackers = trackerclient.New(trackerclient.Config{
 		Host: n.host, Metadata: n.metadata, Holdings: holdings, Private: n.cfg.Private, Patience: n.cfg.Patience, Log: n.log,
-		PeersPath:   filepath.Join(n.cfg.DataDir, peersFile),
-		VoucherFile: filepath.Join(n.cfg.DataDir, voucherFile),
+		PeersPath:   filepath.Join(n.swarmDir, swarmdir.Peers),
+		VoucherFile: filepath.Join(n.swarmDir, swarmdir.Voucher),
 	})
 	n.exchange = exchange.New(exchange.Config{
 		Host: n.host, Trackers: n.trackers, Metadata: n.metadata, Reader: holdings, Store: n.store,

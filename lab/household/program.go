@@ -126,7 +126,7 @@ func (s *swarm) furnish(data, model string) error {
 		return err
 	}
 	from := filepath.Join(s.dir, model, "chatter")
-	return exec.Command("cp", "-al", filepath.Join(from, "slices"), filepath.Join(from, "library"), folder).Run()
+	return exec.Command("cp", "-al", filepath.Join(from, "slices"), filepath.Join(from, "swarms"), folder).Run()
 }
 
 // playProgram serves, and from Begin on pulls. What has been received is what the disk has gained.

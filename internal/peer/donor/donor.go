@@ -35,6 +35,10 @@ type Config struct {
 	Store    *store.Store
 	Fetcher  Fetcher
 	Log      *slog.Logger // may be nil
+
+	// OfOtherSwarm, if it is set, reports whether a slice was donated to another swarm.
+	// Such a slice gives way when its room is needed, but is never deleted for its age.
+	OfOtherSwarm func(manifest.Hash) bool
 }
 
 // Donor carries out a tracker's orders.

@@ -50,13 +50,17 @@ func (d *Donor) sweep(now time.Time) (done bool) {
 		case listed:
 			d.cfg.Store.SetObsolete(hash, false)
 		case !done:
-		case now.Sub(d.obsoleteSince(hash)) < KeepObsolete:
+		case now.Sub(d.obsoleteSince(hash)) < KeepObsolete || d.ofOtherSwarm(hash):
 			d.cfg.Store.SetObsolete(hash, true)
 		default:
 			d.cfg.Store.Remove(hash)
 		}
 	}
 	return done
+}
+
+func (d *Donor) ofOtherSwarm(hash manifest.Hash) bool {
+	return d.cfg.OfOtherSwarm != nil && d.cfg.OfOtherSwarm(hash)
 }
 
 // obsoleteSince returns when a slice's last model was retired. If its manifest has been lost, the days count from

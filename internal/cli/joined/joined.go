@@ -1,0 +1,82 @@
+// Package joined keeps the invites of the swarms that a data folder has joined.
+//
+// The file "invite" has the default swarm, which is the one that was joined last. The folder "joined" has one file for each.
+package joined
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/kestrel-commons/kestrel/internal/durable"
+	"github.com/kestrel-commons/kestrel/internal/model/catalog"
+)
+
+const (
+	defaultFile = "invite"
+	allDir      = "joined"
+)
+
+// Default returns the invite that was joined last. The error wraps fs.ErrNotExist if there has been none.
+func Default(dataDir string) (catalog.Invite, error) {
+	return read(filepath.Join(dataDir, defaultFile))
+}
+
+// All returns one invite for each swarm, the default first. It passes over files that are damaged.
+func All(dataDir string) (invites []catalog.Invite) {
+	paths := []string{filepath.Join(dataDir, defaultFile)}
+	entries, _ := os.ReadDir(filepath.Join(dataDir, allDir)) // earlier versions had no such folder
+	for _, entry := range entries {
+		paths = append(paths, filepath.Join(dataDir, allDir, entry.Name()))
+	}
+	for _, path := range paths {
+		invite, err := read(path)
+		sameSwarm := func(other catalog.Invite) bool { return other.Root == invite.Root }
+		if err == nil && !slices.ContainsFunc(invites, sameSwarm) {
+			invites = append(invites, invite)
+		}
+	}
+	return invites
+}
+
+// Resolve returns the invite that a user means by text, which is an invite or the id of a swarm that was joined.
+func Resolve(dataDir, text string) (catalog.Invite, error) {
+	for _, invite := range All(dataDir) {
+		if invite.Root.String() == text {
+			return invite, nil
+		}
+	}
+	return catalog.ParseInvite(text)
+}
+
+// Join makes a swarm the default, and remembers the one that was.
+func Join(dataDir string, invite catalog.Invite) error {
+	if err := os.Mkdir(filepath.Join(dataDir, allDir), 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	remembered := []catalog.Invite{invite}
+	if previous, err := Default(dataDir); err == nil && previous.Root != invite.Root {
+		remembered = append(remembered, previous)
+	}
+	for _, each := range remembered {
+		if err := write(filepath.Join(dataDir, allDir, each.Root.String()), each); err != nil {
+			return err
+		}
+	}
+	return write(filepath.Join(dataDir, defaultFile), invite)
+}
+
+func read(path string) (catalog.Invite, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return catalog.Invite{}, err
+	}
+	return catalog.ParseInvite(string(text))
+}
+
+func write(path string, invite catalog.Invite) error {
+	return durable.WriteFile(path, fmt.Appendln(nil, invite), 0o600)
+}
