@@ -1,8 +1,10 @@
 package tracker
 
 import (
+	"slices"
 	"time"
 
+	"github.com/kestrel-commons/kestrel/internal/tracker/index"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
@@ -44,7 +46,11 @@ type count struct {
 // donor at all makes it one, since a swarm may have none that is established yet.
 func (t *Tracker) presence() int {
 	networks := t.index.Counted().Networks() + t.index.Uncounted().Networks()
-	return max(networks, min(len(t.index.Donors()), 1))
+	inTouch := func(p *index.Peer) bool { return !p.Quiet() }
+	if networks == 0 && slices.ContainsFunc(t.index.Donors(), inTouch) {
+		return 1
+	}
+	return networks
 }
 
 func newCatchUp(newSwarm bool, now time.Time) catchUp {

@@ -64,3 +64,13 @@ func (t *Tracker) SpentBytes(network netip.Prefix) int {
 	defer t.mu.Unlock()
 	return (burstUnits - int(t.networks[network].work.Tokens())) * bytesPerUnit
 }
+
+// Indexed returns how many peers the index has, silent ones included.
+func (t *Tracker) Indexed() (peers int) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for range t.index.Peers() {
+		peers++
+	}
+	return peers
+}

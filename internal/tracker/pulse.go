@@ -9,12 +9,17 @@ const stallAfter = 4 * tick
 // is short of CPU, and while it is catching up, when thousands of handshakes come at once.
 type pulse struct {
 	last     time.Time // tick
+	stalled  time.Time // the last tick that was late
 	unsteady time.Time // the last tick that was late, or that found it catching up
 }
 
 // beat notes a tick, and reports whether that is late.
 func (p *pulse) beat(now time.Time, caughtUp bool) (stalled bool) {
-	stalled, p.last = p.overdue(now), now
+	stalled = p.overdue(now)
+	p.last = now
+	if stalled {
+		p.stalled = now
+	}
 	if stalled || !caughtUp {
 		p.unsteady = now
 	}

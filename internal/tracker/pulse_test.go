@@ -28,9 +28,11 @@ func TestATrackerThatIsBehindIsSlowToBlameASilentDonor(t *testing.T) {
 			tr.Step()
 			time.Sleep(tick)
 			news := wire.News{Model: m.ID(), Held: []uint32{0}}
-			join(t, tr, 2, vouched(2), &wire.Report{Vitals: wire.Vitals{Standing: wire.Keeping}, News: []wire.News{news}})
+			keeping := wire.Vitals{Standing: wire.Keeping}
+			donor := join(t, tr, 2, vouched(2), &wire.Report{Vitals: keeping, News: []wire.News{news}})
 			audits := 0
 			for tr.Status().Suspects == 0 && audits <= tt.audits {
+				wire.Write(donor, &wire.Report{Vitals: keeping}) // it is silent only when it is audited
 				audits += tr.TimeOutAudits(tt.gap)
 			}
 			if audits != tt.audits {

@@ -53,12 +53,14 @@ func (s *stream) Write(p []byte) (int, error) {
 }
 
 // join opens a stream that lasts until the test ends, and waits until the tracker has dealt with some messages on it.
-func join(t *testing.T, tr *tracker.Tracker, n int, messages ...wire.Message) {
+// It returns the peer's end.
+func join(t *testing.T, tr *tracker.Tracker, n int, messages ...wire.Message) io.Writer {
 	r, w := io.Pipe()
 	context.AfterFunc(t.Context(), func() { w.Close() })
 	s := &stream{n: n, Reader: io.MultiReader(bytes.NewReader(frames(messages...)), r)}
 	go tr.Serve(t.Context(), s)
 	synctest.Wait()
+	return w
 }
 
 func frames(messages ...wire.Message) (buf []byte) {
@@ -184,11 +186,7 @@ func FuzzSession(f *testing.F) {
 			}
 			tr.Serve(t.Context(), &stream{n: member, Reader: stepper{bytes.NewReader(sent[:min(len(sent), maxBytes)]), tr}})
 			tr.Step()
-			peers := 0
-			for _, census := range tr.Status().Peers {
-				peers += census.Count
-			}
-			if peers != 1+honest {
+			if peers := tr.Indexed(); peers != 1+honest {
 				t.Errorf("%d peers are left, want %d", peers, 1+honest)
 			}
 		})

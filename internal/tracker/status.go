@@ -29,6 +29,9 @@ func (t *Tracker) Status() wire.Status {
 	}
 	var census [wire.Tracker + 1][wire.ReachSymmetric + 1]int
 	for p := range t.index.Peers() {
+		if p.Quiet() {
+			continue
+		}
 		census[p.Role][p.Reach]++
 		if p.Suspect() {
 			status.Suspects++

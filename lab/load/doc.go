@@ -1,9 +1,10 @@
 // Load measures trackers under a crowd of peers.
 //
-//	go run ./lab/load run -program bin/kestrel [-peers N] [-for D] [-restart]
+//	go run ./lab/load run -program bin/kestrel [-peers N] [-for D] [-pause D] [-starve D] [-restart]
 //
 // runs the real program as one tracker on 4 cores, and the crowd in other processes on the same machine. Its
-// last line is the p99 of the lookups and the tracker's peak memory. With -restart it also kills the tracker,
+// last line is the p99 of the lookups, the tracker's peak memory, and the cores that it used. With -pause and -starve
+// it then keeps the tracker from running, and times its recovery. With -restart it also kills the tracker,
 // starts it with an empty disk, and times its catching up.
 //
 // Each peer has its own key, address, sockets and client of the trackers. Only its weights are make-believe.

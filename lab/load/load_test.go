@@ -13,18 +13,34 @@ import (
 
 // The run fails if a lookup finds no holder, a peer is dropped or suspected, or the restarted tracker orders too soon.
 func TestASmallCrowdIsServedAndComesBack(t *testing.T) {
+	runSmall(t, options{restart: true})
+}
+
+// The run also fails if a peer is dropped while the tracker is late, or if lookups go on failing afterwards.
+func TestAPausedAndStarvedTrackerKeepsItsPeers(t *testing.T) {
+	runSmall(t, options{pause: 20 * time.Second, starve: 10 * time.Second})
+}
+
+// runSmall runs a small crowd, with the faults that o names.
+func runSmall(t *testing.T, o options) {
+	t.Parallel()
 	// The crowd is built without the race detector, under which 200 peers in one process are too slow
-	// to answer on a busy machine, and the tracker is then right to drop them.
+	// to answer on a busy machine, and the tracker is then right to doubt them.
 	bin := t.TempDir()
 	if out, err := exec.Command("go", "build", "-o", bin, "../../cmd/kestrel", ".").CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, out)
 	}
+	o.program = filepath.Join(bin, "kestrel")
+	o.self = filepath.Join(bin, "load")
+	o.peers = 200
+	o.slices = 1000
+	o.joinWithin = time.Second / 4
+	o.busy = 10
+	o.measure = 2 * time.Second
+
 	var out bytes.Buffer
-	err := run(t.Context(), options{
-		program: filepath.Join(bin, "kestrel"), self: filepath.Join(bin, "load"),
-		peers: 200, slices: 1000, joinWithin: time.Second / 4, busy: 10, measure: 2 * time.Second, restart: true,
-	}, &out)
-	if err != nil || !regexp.MustCompile(`\np99 lookup: [0-9.]+ ms; memory: [1-9][0-9]* MB\n$`).Match(out.Bytes()) {
+	err := run(t.Context(), o, &out)
+	if err != nil || !regexp.MustCompile(`\np99 lookup: [0-9.]+ ms; memory: [1-9][0-9]* MB; cores: [0-9.]+\n$`).Match(out.Bytes()) {
 		t.Fatalf("error %v, after:\n%s", err, &out)
 	}
 }

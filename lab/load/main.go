@@ -23,10 +23,11 @@ type options struct {
 	busy       float64 // multiplies the rates of member.go
 
 	// For run.
-	program string
-	self    string // this program, which is also the crowd
-	measure time.Duration
-	restart bool
+	program       string
+	self          string // this program, which is also the crowd
+	measure       time.Duration
+	pause, starve time.Duration
+	restart       bool
 
 	// For crowd.
 	first, count int
@@ -59,6 +60,8 @@ func execute(ctx context.Context, args []string) error {
 	flags.Float64Var(&o.busy, "busy", 1, "multiplies the rates of queries and of churn")
 	flags.StringVar(&o.program, "program", "bin/kestrel", "run: the built `kestrel`")
 	flags.DurationVar(&o.measure, "for", 2*time.Minute, "run: how long to measure")
+	flags.DurationVar(&o.pause, "pause", 0, "run: then stop the tracker for so long")
+	flags.DurationVar(&o.starve, "starve", 0, "run: then let the tracker run for only a hundredth of the time, for so long")
 	flags.BoolVar(&o.restart, "restart", false, "run: also kill the tracker, and start it with an empty disk")
 	flags.IntVar(&o.first, "first", 0, "crowd: the number of its first peer")
 	flags.IntVar(&o.count, "count", peersPerProcess, "crowd: how many peers it has")

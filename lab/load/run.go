@@ -194,7 +194,7 @@ func (t *trial) hasEveryone(status *wire.Status) bool {
 }
 
 func (t *trial) measureAll(ctx context.Context) error {
-	seen, used, err := t.measureLookups(ctx)
+	seen, used, cores, err := t.measureLookups(ctx)
 	if err != nil {
 		return err
 	}
@@ -207,29 +207,32 @@ func (t *trial) measureAll(ctx context.Context) error {
 		wrong = fmt.Errorf("%d of %d lookups found no holder, %d peers were dropped, and %d honest ones are suspected",
 			seen.Failed, seen.Waits.count(), seen.Drops, status.Suspects)
 	}
+	if t.pause+t.starve > 0 {
+		wrong = errors.Join(wrong, t.measureStall(ctx))
+	}
 	if t.restart {
 		wrong = errors.Join(wrong, t.measureRestart(ctx))
 	}
-	fmt.Fprintf(t.out, "p99 lookup: %.1f ms; memory: %d MB\n", seen.Waits.quantileMs(0.99), used.peakMB)
+	fmt.Fprintf(t.out, "p99 lookup: %.1f ms; memory: %d MB; cores: %.2f\n", seen.Waits.quantileMs(0.99), used.peakMB, cores)
 	return wrong
 }
 
-func (t *trial) measureLookups(ctx context.Context) (seen figures, after usage, _ error) {
+func (t *trial) measureLookups(ctx context.Context) (seen figures, after usage, cores float64, _ error) {
 	before, err := usageOf(t.trackerPID)
 	if err != nil {
-		return seen, after, err
+		return seen, after, 0, err
 	}
 	from := before.at.Unix() + 1
 	fmt.Fprintf(t.out, "the tracker has caught up with the peers; measuring for %v\n", t.measure)
 	if err := t.wait(ctx, time.Second+t.measure+crowdLag); err != nil {
-		return seen, after, err
+		return seen, after, 0, err
 	}
 	after, err = usageOf(t.trackerPID)
 	seen = t.timeline.between(from, from+int64(t.measure.Seconds()))
-	fmt.Fprintf(t.out, "%d peers, %.0f lookups a second: p50 %.1f ms, p99.9 %.1f ms, max %.1f ms; the tracker used %.1f cores\n",
+	fmt.Fprintf(t.out, "%d peers, %.0f lookups a second: p50 %.1f ms, p99.9 %.1f ms, max %.1f ms\n",
 		seen.InTouch, float64(seen.Waits.count())/t.measure.Seconds(),
-		seen.Waits.quantileMs(0.5), seen.Waits.quantileMs(0.999), seen.Waits.quantileMs(1), after.coresSince(before))
-	return seen, after, err
+		seen.Waits.quantileMs(0.5), seen.Waits.quantileMs(0.999), seen.Waits.quantileMs(1))
+	return seen, after, after.coresSince(before), err
 }
 
 func (t *trial) measureRestart(ctx context.Context) error {

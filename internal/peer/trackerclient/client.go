@@ -198,7 +198,7 @@ func (c *Client) linksChanged() {
 	was := c.leader
 	c.leader = nil
 	for s := range c.sessions {
-		if s.state.Ready {
+		if s.state.Ready && !s.silent {
 			c.leader = s
 			break
 		}
@@ -214,8 +214,10 @@ func (c *Client) linksChanged() {
 func (c *Client) Connected() (n int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for range c.sessions {
-		n++
+	for s := range c.sessions {
+		if !s.silent {
+			n++
+		}
 	}
 	return n
 }
@@ -226,7 +228,7 @@ func (c *Client) Trouble() error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for s := range c.sessions {
-		if s.greeted && !s.late {
+		if s.greeted && !s.late && !s.silent {
 			return nil
 		}
 	}

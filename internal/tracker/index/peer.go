@@ -77,6 +77,9 @@ func (p *Peer) Delivered() bool { return p.delivered }
 // Reported returns when p's last report came.
 func (p *Peer) Reported() time.Time { return p.reported }
 
+// Quiet reports whether p is late with its heartbeat.
+func (p *Peer) Quiet() bool { return p.quiet }
+
 // Suspect reports whether p has failed an audit and not yet made up for it.
 func (p *Peer) Suspect() bool { return p.suspect }
 
