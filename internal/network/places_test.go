@@ -69,7 +69,7 @@ func TestAFloodOfCallsLeavesRoomForOthers(t *testing.T) {
 }
 
 func TestIdleCircuitsLeaveRoomForOthers(t *testing.T) {
-	r := newRelay(1)
+	r := newRelay(nil)
 	for i := range maxCircuits {
 		r.enter(inSubnet(i%4, 1))
 	}

@@ -34,11 +34,11 @@ type relay struct {
 	circuits *places
 }
 
-func newRelay(bytesPerS int64) *relay {
-	return &relay{
-		cap:      NewCap(rate.NewLimiter(rate.Limit(bytesPerS), 4*relayBytes)),
-		circuits: newPlaces(maxCircuits, usualShare),
+func newRelay(limit *Cap) *relay {
+	if limit == nil {
+		limit = NewCap(rate.NewLimiter(trackerRelayBytesPerS, 4*relayBytes))
 	}
+	return &relay{cap: limit, circuits: newPlaces(maxCircuits, usualShare)}
 }
 
 // RelayedBytes returns how much a tracker has passed on in circuits.

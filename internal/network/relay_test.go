@@ -10,6 +10,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/kestrel-commons/kestrel/internal/network/transport"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
@@ -86,7 +88,7 @@ func TestARelaysCapIsSharedBySubnet(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const bytesPerS, seconds = 1_000_000, 10
 		ctx, cancel := context.WithCancel(t.Context())
-		r := newRelay(bytesPerS)
+		r := newRelay(NewCap(rate.NewLimiter(bytesPerS, 4*relayBytes)))
 		var circuits sync.WaitGroup
 		defer circuits.Wait()
 		defer cancel()

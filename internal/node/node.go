@@ -172,10 +172,14 @@ func (n *Node) start() error {
 		return err
 	}
 	self := wire.Peer{ID: wire.PeerID(key.Public().(ed25519.PublicKey)), Role: n.cfg.Role}
+	var uplink *network.Cap // a tracker's circuits and manifests share it
+	if n.cfg.UpBytesPerS > 0 {
+		uplink = network.NewCap(newLimiter(n.cfg.UpBytesPerS))
+	}
 	n.host, err = n.listen(network.Config{
 		Key: key, Ticket: n.cfg.Invite.Ticket.Private(), Role: n.cfg.Role, Listen: n.cfg.Listen,
 		Trackers: trackerclient.FirstChoice(self, n.metadata.Trackers()),
-		MaxConns: n.cfg.MaxConns, NoRelay: n.cfg.NoRelay, RelayBytesPerS: n.cfg.UpBytesPerS,
+		MaxConns: n.cfg.MaxConns, NoRelay: n.cfg.NoRelay, RelayCap: uplink,
 		Paused: n.cfg.Paused != "", Pacing: n.cfg.pacing(), Sibling: n.cfg.siblingHost(), Edge: n.cfg.Edge, Log: n.log,
 	})
 	if err != nil {
@@ -184,17 +188,17 @@ func (n *Node) start() error {
 	n.own(n.host)
 	n.enforceAccess()
 
-	if err := n.startRole(key); err != nil {
+	if err := n.startRole(key, uplink); err != nil {
 		return err
 	}
 	n.run("metadata", n.forgetUnused)
 	return nil
 }
 
-func (n *Node) startRole(key ed25519.PrivateKey) error {
+func (n *Node) startRole(key ed25519.PrivateKey, uplink *network.Cap) error {
 	switch n.cfg.Role {
 	case wire.Tracker:
-		return n.startTracker(key)
+		return n.startTracker(key, uplink)
 	case wire.Seed:
 		return n.startSeed()
 	case wire.Donor:

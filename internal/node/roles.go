@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/network"
 	"github.com/kestrel-commons/kestrel/internal/network/httprange"
 	"github.com/kestrel-commons/kestrel/internal/node/swarmdir"
 	"github.com/kestrel-commons/kestrel/internal/peer/donor"
@@ -17,8 +18,8 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-func (n *Node) startTracker(key ed25519.PrivateKey) error {
-	n.tracker = tracker.New(tracker.Config{Host: n.host, Key: key, Metadata: n.metadata, NewSwarm: n.cfg.NewSwarm, Log: n.log})
+func (n *Node) startTracker(key ed25519.PrivateKey, uplink *network.Cap) error {
+	n.tracker = tracker.New(tracker.Config{Host: n.host, Key: key, Metadata: n.metadata, NewSwarm: n.cfg.NewSwarm, Uplink: uplink, Log: n.log})
 	n.run("tracker", n.tracker.Run)
 	return nil
 }

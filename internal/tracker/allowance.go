@@ -2,8 +2,10 @@ package tracker
 
 import (
 	"context"
+	"errors"
 	"io"
 	"net/netip"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -27,10 +29,23 @@ const (
 	slicesPerUnit  = 8    // reported, or counted afresh
 )
 
+// What a network may be sent, for each DefaultPeersPerNetwork. The burst lets all its peers fetch a manifest together.
+const (
+	sentBytesPerS  = 1_000_000
+	burstSentBytes = 128 << 20
+
+	// smallWriteBytes is more than the answer to a lookup of a few slices. Such answers do not
+	// wait for the operator's cap, where they would queue behind other networks' manifests.
+	smallWriteBytes = 4 << 10
+)
+
 // allowance is what one network is using of the tracker.
 type allowance struct {
 	sessions int // guarded by the tracker's lock
 	work     *rate.Limiter
+	sent     *rate.Limiter
+	// uncountedBytes have been sent to the network, and are yet to be added to the tracker's usage.
+	uncountedBytes atomic.Int64
 }
 
 // admit counts a new session, or returns nil if its network has too many.
@@ -40,7 +55,10 @@ func (t *Tracker) admit(network netip.Prefix) *allowance {
 	a := t.networks[network]
 	if a == nil {
 		scale := max(t.cfg.PeersPerNetwork/DefaultPeersPerNetwork, 1)
-		a = &allowance{work: rate.NewLimiter(rate.Limit(scale*unitsPerSecond), scale*burstUnits)}
+		a = &allowance{
+			work: rate.NewLimiter(rate.Limit(scale*unitsPerSecond), scale*burstUnits),
+			sent: rate.NewLimiter(rate.Limit(scale*sentBytesPerS), burstSentBytes),
+		}
 		t.networks[network] = a
 	}
 	if a.sessions >= t.cfg.PeersPerNetwork {
@@ -61,11 +79,26 @@ func (t *Tracker) forgetNetworks(now time.Time) {
 		return
 	}
 	t.swept = now
+	t.countSentBytes()
 	for network, a := range t.networks {
-		if a.sessions == 0 && a.work.Tokens() >= float64(a.work.Burst()) {
+		if a.sessions == 0 && isFull(a.work) && isFull(a.sent) {
 			delete(t.networks, network)
 		}
 	}
+}
+
+func isFull(l *rate.Limiter) bool { return l.Tokens() >= float64(l.Burst()) }
+
+// awaitUplink returns when so many bytes may be sent to a network, and charges it for them.
+func (t *Tracker) awaitUplink(ctx context.Context, network netip.Prefix, a *allowance, bytes int) error {
+	a.uncountedBytes.Add(int64(bytes))
+	if err := errors.Join(a.spend(ctx, bytes/bytesPerUnit), a.sent.WaitN(ctx, bytes)); err != nil {
+		return err
+	}
+	if bytes <= smallWriteBytes {
+		return nil
+	}
+	return t.cfg.Uplink.Wait(ctx, network, bytes, bytes)
 }
 
 // spend waits until the network may have units more work done.

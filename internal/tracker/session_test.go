@@ -140,6 +140,45 @@ func TestAnswersThatJoinABackgroundWriteAreCharged(t *testing.T) {
 	})
 }
 
+func TestANetworkIsSentOnlySoMuchWithoutACap(t *testing.T) {
+	meta, m := published(t)
+	synctest.Test(t, func(t *testing.T) {
+		const burstBytes, bytesPerS, seconds = 128 << 20, 1_000_000, 20
+		tr := tracker.New(tracker.Config{Key: trackerKey, Metadata: meta, NewSwarm: true})
+		answers := (burstBytes + seconds*bytesPerS) / len(m.Raw())
+		asks := append(frames(hello(2, wire.Chatter)), bytes.Repeat(frames(&wire.GetManifest{Name: m.Name()}), answers)...)
+		began := time.Now()
+		tr.Serve(t.Context(), &stream{n: 2, Reader: bytes.NewReader(asks)})
+		if took := time.Since(began); took < (seconds-1)*time.Second {
+			t.Errorf("%d manifests took only %v", answers, took)
+		}
+	})
+}
+
+func TestASilentPeerIsNeitherNamedNorForgotten(t *testing.T) {
+	meta, m := published(t)
+	synctest.Test(t, func(t *testing.T) {
+		tr := tracker.New(tracker.Config{Key: trackerKey, Metadata: meta, NewSwarm: true})
+		tr.Step()
+		r, w := io.Pipe()
+		defer w.Close()
+		go tr.Serve(t.Context(), &stream{n: 2, Reader: r})
+		wire.Write(w, vouched(2), &wire.Report{Vitals: wire.Vitals{Standing: wire.Keeping}, News: []wire.News{{Model: m.ID(), Held: []uint32{0}}}})
+		for range 4 * (wire.Silence/time.Second + 2) {
+			time.Sleep(time.Second / 4)
+			tr.Step()
+		}
+		if peers, copies := tr.Status().Peers, tr.Copies(m.ID())[0]; len(peers) > 0 || copies > 0 {
+			t.Errorf("while it is silent, the peers are %v and its slice has %d copies", peers, copies)
+		}
+		wire.Write(w, &wire.Report{Vitals: wire.Vitals{Standing: wire.Keeping}})
+		synctest.Wait()
+		if copies := tr.Copies(m.ID())[0]; copies != 1 {
+			t.Errorf("after a bare heartbeat its slice has %d copies", copies)
+		}
+	})
+}
+
 // stepper has the tracker do a second's work before each few bytes that it reads.
 type stepper struct {
 	io.Reader

@@ -93,9 +93,9 @@ type Peers struct {
 // are what the other end of each connection has reported.
 type NetworkUse struct {
 	Network             netip.Prefix `json:"network"`
-	Peers               int          `json:"peers"`    // in touch with the tracker now
-	Suspects            int          `json:"suspects"` // of those, the ones that have failed an audit
-	FromSeedsBytes      int64        `json:"from_seeds_bytes"`
+	Peers               int          `json:"peers"`            // in touch with the tracker now
+	Suspects            int          `json:"suspects"`         // of those, the ones that have failed an audit
+	FromSeedsBytes      int64        `json:"from_seeds_bytes"` // and from the tracker itself
 	FromVolunteersBytes int64        `json:"from_volunteers_bytes"`
 	GivenBytes          int64        `json:"given_bytes"`
 }
