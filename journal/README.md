@@ -37,6 +37,7 @@ commit that it was written for. [The design](../docs/design.md) describes the sy
 ## Trust and abuse
 
 - [manifest-and-catalogue](manifest-and-catalogue.md): The formats that the operator signs.
+- [header-slices](header-slices.md): A new chat template that costs no weights.
 - [signing-a-changing-file](signing-a-changing-file.md): How `publish` knows that it has hashed one version of a file.
 - [operator-remedies](operator-remedies.md): A root key, bans and invites.
 - [hostile-members](hostile-members.md): Attacks by members, and sharing among networks.

@@ -148,12 +148,12 @@ func (r *denseReader) Read(p []byte) (int, error) {
 		return 0, io.EOF
 	}
 	if len(r.rest) == 0 {
-		sliceBytes := int64(r.manifest.SliceBytes(0))
-		data, err := r.read(int(r.offset / sliceBytes))
+		slice := r.manifest.DenseSliceAt(r.offset)
+		data, err := r.read(slice)
 		if err != nil {
 			return 0, err
 		}
-		r.rest = data[r.offset%sliceBytes:]
+		r.rest = data[r.offset-r.manifest.DenseSliceOffset(slice):]
 	}
 	n := copy(p, r.rest)
 	r.offset, r.rest = r.offset+int64(n), r.rest[n:]

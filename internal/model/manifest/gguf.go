@@ -47,6 +47,10 @@ func LayOut(model gguf.Model, opts Options) (*Layout, error) {
 	var r rules
 	for i, file := range model {
 		r.FileBytes = append(r.FileBytes, file.Size)
+		// A synthetic model's header counts as dense weights: its replies depend on it, and a scenario states their size with it.
+		if EngineFor(model) != EngineSynth {
+			r.HeaderBytes = append(r.HeaderBytes, min(file.DataOffset, file.Size))
+		}
 		for _, t := range file.Tensors {
 			if err := r.addTensor(i, t); err != nil {
 				return nil, err

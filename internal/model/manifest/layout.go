@@ -31,7 +31,10 @@ type rules struct {
 	ChunkBytes      int     `json:"chunk_bytes"`
 	DenseSliceBytes int64   `json:"dense_slice_bytes"`
 	FileBytes       []int64 `json:"file_bytes"`
-	Experts         int     `json:"experts"`
+	// HeaderBytes holds the length of each file's header, which shares no slice with weights. So a new header, of
+	// any length, leaves the other slices as they were. If it is empty, the dense stream is cut as one run.
+	HeaderBytes []int64 `json:"header_bytes,omitempty"`
+	Experts     int     `json:"experts"`
 	// Layers holds the extents of each layer's first expert, one in each of
 	// its tensors; the other experts' follow them. A dense layer has none.
 	Layers [][]Extent `json:"layers"`
@@ -48,6 +51,7 @@ type Layout struct {
 
 	stream     []Extent // the dense stream
 	streamEnds []int64  // where each of its extents ends within it
+	denseCuts  []int64  // where each dense slice begins within the stream, and then where the last one ends
 	dense      int
 	routed     []routedLayer
 	firsts     []int // by layer: the slice of its first expert, or -1
@@ -84,11 +88,12 @@ func newLayout(r rules) (*Layout, error) {
 	if err := l.findStream(tensors); err != nil {
 		return nil, err
 	}
-	dense := (l.DenseBytes() + r.DenseSliceBytes - 1) / r.DenseSliceBytes
-	if n := dense + int64(len(l.routed)*r.Experts); n > MaxSlices {
-		return nil, fmt.Errorf("the model would have %d slices, and the limit is %d", n, MaxSlices)
+	if err := l.cutStream(); err != nil {
+		return nil, err
 	}
-	l.dense = int(dense)
+	if l.Len() > MaxSlices {
+		return nil, fmt.Errorf("the model would have %d slices, and the limit is %d", l.Len(), MaxSlices)
+	}
 	l.firsts = slices.Repeat([]int{-1}, len(r.Layers))
 	for i, routed := range l.routed {
 		l.firsts[routed.layer] = l.dense + i*r.Experts
@@ -112,6 +117,8 @@ func (r rules) checkRanges() error {
 		return fmt.Errorf("a model must have 1 to %d files, not %d", maxFiles, len(r.FileBytes))
 	case slices.Min(r.FileBytes) < 1 || slices.Max(r.FileBytes) > maxFileBytes:
 		return errors.New("a file has an impossible size")
+	case len(r.HeaderBytes) != 0 && len(r.HeaderBytes) != len(r.FileBytes):
+		return fmt.Errorf("%d files have %d headers", len(r.FileBytes), len(r.HeaderBytes))
 	}
 	return nil
 }
@@ -149,6 +156,29 @@ func (l *Layout) findStream(tensors []Extent) error {
 	}
 	if total == 0 {
 		return errors.New("the model has no header")
+	}
+	return nil
+}
+
+// cutStream cuts the dense stream into slices of DenseSliceBytes. A slice ends sooner where a header begins or ends.
+func (l *Layout) cutStream() error {
+	var boundaries []int64
+	for file, length := range l.rules.HeaderBytes {
+		start, ok := l.DenseOffset(Extent{File: file, Length: length})
+		if !ok || length < 0 || length > l.rules.FileBytes[file] {
+			return fmt.Errorf("the header of file %d has an impossible size", file+1)
+		}
+		boundaries = append(boundaries, start, start+length)
+	}
+	l.denseCuts = []int64{0}
+	for _, boundary := range append(boundaries, l.DenseBytes()) {
+		for l.denseCuts[l.dense] < boundary {
+			if l.dense == MaxSlices {
+				return fmt.Errorf("the model would have more than %d slices", MaxSlices)
+			}
+			l.denseCuts = append(l.denseCuts, min(l.denseCuts[l.dense]+l.rules.DenseSliceBytes, boundary))
+			l.dense++
+		}
 	}
 	return nil
 }
@@ -218,7 +248,7 @@ func (l *Layout) Describe(i int) string {
 // SliceBytes returns the size of slice i.
 func (l *Layout) SliceBytes(i int) int {
 	if i < l.dense {
-		return int(min(l.rules.DenseSliceBytes, l.DenseBytes()-int64(i)*l.rules.DenseSliceBytes))
+		return int(l.denseCuts[i+1] - l.denseCuts[i])
 	}
 	return int(l.routed[(i-l.dense)/l.rules.Experts].expertBytes)
 }
@@ -226,7 +256,7 @@ func (l *Layout) SliceBytes(i int) int {
 // Extents returns the ranges that, end to end, make up slice i.
 func (l *Layout) Extents(i int) []Extent {
 	if i < l.dense {
-		return l.denseExtents(int64(i)*l.rules.DenseSliceBytes, int64(l.SliceBytes(i)))
+		return l.denseExtents(l.denseCuts[i], int64(l.SliceBytes(i)))
 	}
 	expert := int64((i - l.dense) % l.rules.Experts)
 	extents := slices.Clone(l.rules.Layers[l.Layer(i)])
@@ -258,4 +288,13 @@ func (l *Layout) DenseOffset(e Extent) (offset int64, ok bool) {
 		}
 	}
 	return 0, false
+}
+
+// DenseSliceOffset returns where dense slice i begins in the dense stream.
+func (l *Layout) DenseSliceOffset(i int) int64 { return l.denseCuts[i] }
+
+// DenseSliceAt returns the dense slice that has the stream's byte at offset, which must be below DenseBytes.
+func (l *Layout) DenseSliceAt(offset int64) int {
+	next, _ := slices.BinarySearch(l.denseCuts, offset+1)
+	return next - 1
 }

@@ -52,6 +52,9 @@ func checkTiling(t *testing.T, l *Layout) {
 			if ok != (i < l.Dense()) || (ok && offset != dense) {
 				t.Fatalf("DenseOffset(%+v) = %d, %t in slice %d, after %d dense bytes", e, offset, ok, i, dense)
 			}
+			if ok && (l.DenseSliceAt(dense) != i || l.DenseSliceAt(dense+e.Length-1) != i) {
+				t.Fatalf("%+v is not found in slice %d", e, i)
+			}
 			dense += e.Length
 		}
 	}
@@ -90,16 +93,52 @@ func TestLayout(t *testing.T) {
 	}
 }
 
+func TestHeadersHaveSlicesOfTheirOwn(t *testing.T) {
+	r := twoFiles()
+	r.HeaderBytes = []int64{3, 7}
+	l, err := newLayout(r)
+	if err != nil {
+		t.Fatal(err)
+	}
+	checkTiling(t, l)
+	for file, length := range r.HeaderBytes {
+		header := Extent{File: file, Length: length}
+		offset, _ := l.DenseOffset(header)
+		if got := l.Extents(l.DenseSliceAt(offset)); !slices.Equal(got, []Extent{header}) {
+			t.Errorf("the header of file %d is in a slice of %v", file, got)
+		}
+	}
+}
+
+// These are the bytes of a manifest from before headers had slices of their own.
+func TestAManifestWithoutHeaderLengthsIsCutAsOneRun(t *testing.T) {
+	raw := []byte("kestrel manifest 1\n" + `{"name":"old","engine":"llama","chunk_bytes":4,"dense_slice_bytes":10,` +
+		`"file_bytes":[45],"experts":2,"layers":[[{"file":0,"offset":15,"length":10}]]}` + "\n")
+	raw = append(raw, make([]byte, 5*HashBytes)...)
+	m, err := Parse(raw, Sum(raw))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for i, want := range [][]Extent{{{0, 0, 10}}, {{0, 10, 5}, {0, 35, 5}}, {{0, 40, 5}}, {{0, 15, 10}}, {{0, 25, 10}}} {
+		if got := m.Extents(i); !slices.Equal(got, want) {
+			t.Errorf("slice %d is at %v, want %v", i, got, want)
+		}
+	}
+}
+
 func TestImpossibleLayoutsAreRefused(t *testing.T) {
 	for name, spoil := range map[string]func(*rules){
-		"overlap":         func(r *rules) { r.Layers[0][1].Offset = 29 },
-		"same tensor":     func(r *rules) { r.Layers[1] = r.Layers[0] },
-		"past the end":    func(r *rules) { r.Layers[2][0].Offset = 61 },
-		"no such file":    func(r *rules) { r.Layers[2][1].File = 2 },
-		"overflow":        func(r *rules) { r.Layers[0][0].Length = 1 << 62 },
-		"no chunks":       func(r *rules) { r.ChunkBytes = 0 },
-		"too many chunks": func(r *rules) { r.DenseSliceBytes = 3*MaxChunks + 1 },
-		"too many slices": func(r *rules) { r.FileBytes[1] = 1 << 40 },
+		"overlap":           func(r *rules) { r.Layers[0][1].Offset = 29 },
+		"same tensor":       func(r *rules) { r.Layers[1] = r.Layers[0] },
+		"past the end":      func(r *rules) { r.Layers[2][0].Offset = 61 },
+		"no such file":      func(r *rules) { r.Layers[2][1].File = 2 },
+		"overflow":          func(r *rules) { r.Layers[0][0].Length = 1 << 62 },
+		"a long header":     func(r *rules) { r.HeaderBytes = []int64{11, 7} },
+		"a negative header": func(r *rules) { r.HeaderBytes = []int64{3, -1} },
+		"too few headers":   func(r *rules) { r.HeaderBytes = []int64{3} },
+		"no chunks":         func(r *rules) { r.ChunkBytes = 0 },
+		"too many chunks":   func(r *rules) { r.DenseSliceBytes = 3*MaxChunks + 1 },
+		"too many slices":   func(r *rules) { r.FileBytes[1] = 1 << 40 },
 	} {
 		r := twoFiles()
 		spoil(&r)

@@ -57,7 +57,7 @@ func TestAFileReplacedOnItsServerIsNotSigned(t *testing.T) {
 			f := newFolder(t)
 
 			// A share of 1 replaces the file after its last slice has been read, which only the final check can see.
-			for _, share := range []float64{0, 1} {
+			for _, share := range []float64{0.5, 1} {
 				origin.current.Store(0)
 				replace := func(done, total int64) {
 					if float64(done) >= share*float64(total) {

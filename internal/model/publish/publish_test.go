@@ -79,6 +79,36 @@ func TestSlicesRebuildTheFilesBitForBit(t *testing.T) {
 	}
 }
 
+func TestANewChatTemplateKeepsEveryWeightSlice(t *testing.T) {
+	for _, parts := range []int{1, 3} {
+		f := newFolder(t)
+		model := tiny(1)
+		model.Parts = parts
+		old := must(f.Publish(t.Context(), model.Write(t), Options{Name: "m"}))
+		model.Template = strings.Repeat("{# a longer template #}", 50)
+		path := model.Write(t)
+		m := must(f.Publish(t.Context(), path, Options{Name: "m"}))
+		files := must(gguf.OpenModel(path))
+		defer files.Close()
+
+		var changed int
+		for i := range m.Len() {
+			if len(old.Refs(m.Slice(i).Hash)) > 0 {
+				continue
+			}
+			changed++
+			for _, e := range m.Extents(i) {
+				if e.Offset+e.Length > files[e.File].DataOffset {
+					t.Errorf("in %d parts, %s is new, and has weights", parts, m.Describe(i))
+				}
+			}
+		}
+		if changed == 0 {
+			t.Errorf("in %d parts, no slice is new", parts)
+		}
+	}
+}
+
 // expert reads one expert's matrices by the files' own headers.
 func expert(model gguf.Model, layer int, expert int64) (data []byte) {
 	for _, file := range model {

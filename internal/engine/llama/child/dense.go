@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"slices"
 	"sync"
 
 	"github.com/kestrel-commons/kestrel/internal/model/gguf"
@@ -81,11 +82,12 @@ func (d *denseStream) expect(e manifest.Extent, set, get transfer) error {
 
 // deliver reads the whole stream once.
 func (d *denseStream) deliver() error {
-	buffers := sync.Pool{New: func() any { return new(make([]byte, d.sliceBytes())) }}
+	buffers := sync.Pool{New: func() any { return new([]byte) }}
 	var setting sync.Mutex // a GPU's backend takes one call at a time
 	return d.fetch(d.layout.DenseSlices(), func(slice int, r io.Reader) error {
 		buf := buffers.Get().(*[]byte)
 		defer buffers.Put(buf)
+		*buf = slices.Grow((*buf)[:0], d.layout.SliceBytes(slice))
 		data := (*buf)[:d.layout.SliceBytes(slice)]
 		if _, err := io.ReadFull(r, data); err != nil {
 			return err
@@ -107,7 +109,7 @@ func (d *denseStream) rebuild(slice int) []byte {
 
 // eachPiece visits the parts of a slice's data that are expected, with their offsets in the expected ranges.
 func (d *denseStream) eachPiece(slice int, data []byte, visit func(e expectation, piece []byte, offset int64)) {
-	start := int64(slice) * d.sliceBytes()
+	start := d.layout.DenseSliceOffset(slice)
 	for _, e := range d.expected {
 		from := max(start, e.start)
 		to := min(start+int64(len(data)), e.end)
@@ -116,9 +118,6 @@ func (d *denseStream) eachPiece(slice int, data []byte, visit func(e expectation
 		}
 	}
 }
-
-// sliceBytes returns the size of every dense slice but the last.
-func (d *denseStream) sliceBytes() int64 { return int64(d.layout.SliceBytes(0)) }
 
 // A streamReader reads the stream onwards from an offset.
 type streamReader struct {
@@ -129,7 +128,7 @@ type streamReader struct {
 
 func (r *streamReader) Read(p []byte) (int, error) {
 	if d := r.stream; r.rest.Len() == 0 && r.offset < d.layout.DenseBytes() {
-		slice := int(r.offset / d.sliceBytes())
+		slice := d.layout.DenseSliceAt(r.offset)
 		buf := make([]byte, d.layout.SliceBytes(slice))
 		err := d.fetch([]int{slice}, func(_ int, from io.Reader) error {
 			_, err := io.ReadFull(from, buf)
@@ -138,7 +137,7 @@ func (r *streamReader) Read(p []byte) (int, error) {
 		if err != nil {
 			return 0, err
 		}
-		r.rest.Reset(buf[r.offset%d.sliceBytes():])
+		r.rest.Reset(buf[r.offset-d.layout.DenseSliceOffset(slice):])
 		r.offset += r.rest.Size()
 	}
 	return r.rest.Read(p)
