@@ -55,7 +55,7 @@ func (t *Tracker) dueAudits(now time.Time) (audits []challenge) {
 	}
 	var due []*index.Peer
 	for id := range t.auditor.due(now) {
-		if s := t.sessions[id]; s != nil {
+		if s := t.sessions[id]; s != nil && s.inTouch(now) {
 			due = append(due, s.peer)
 		}
 	}

@@ -142,7 +142,7 @@ func (t *Tracker) seekManifests(now time.Time) {
 	t.sought = now
 	asked := make(map[wire.Role]bool)
 	for _, s := range t.sessions {
-		if !asked[s.peer.Role] {
+		if !asked[s.peer.Role] && !s.peer.Quiet() {
 			asked[s.peer.Role] = true
 			s.out.push(&wire.GetManifest{Name: missing[rand.IntN(len(missing))].Name})
 		}

@@ -179,6 +179,23 @@ func TestASilentPeerIsNeitherNamedNorForgotten(t *testing.T) {
 	})
 }
 
+func TestASilentSeedIsNoSource(t *testing.T) {
+	meta, m := published(t)
+	synctest.Test(t, func(t *testing.T) {
+		tr := tracker.New(tracker.Config{Key: trackerKey, Metadata: meta, NewSwarm: true})
+		tr.Step()
+		all := wire.News{Model: m.ID(), Held: indextest.Model{Slices: m.Len()}.All()}
+		join(t, tr, 1, hello(1, wire.Seed), &wire.Report{News: []wire.News{all}})
+		for range 4 * (wire.Silence/time.Second + 2) {
+			time.Sleep(time.Second / 4)
+			tr.Step()
+		}
+		if unsourced := tr.Status().Models[0].ByCause[wire.CauseNoSource]; unsourced != m.Len() {
+			t.Errorf("%d slices of %d are said to have no source", unsourced, m.Len())
+		}
+	})
+}
+
 // stepper has the tracker do a second's work before each few bytes that it reads.
 type stepper struct {
 	io.Reader

@@ -20,10 +20,11 @@ func TestTrackerWarnsWhenSlicesStayBelowTheFloor(t *testing.T) {
 		var log bytes.Buffer
 		tr := tracker.New(tracker.Config{Key: trackerKey, Metadata: meta, NewSwarm: true, Log: slog.New(slog.NewTextHandler(&log, nil))})
 		tr.Step()
-		join(t, tr, 1, hello(1, wire.Seed), &wire.Report{News: []wire.News{{Model: m.ID(), Held: indextest.Model{Slices: m.Len()}.All()}}})
+		seed := join(t, tr, 1, hello(1, wire.Seed), &wire.Report{News: []wire.News{{Model: m.ID(), Held: indextest.Model{Slices: m.Len()}.All()}}})
 		for _, c := range []struct{ seconds, warnings int }{{50, 0}, {20, 1}, {200, 1}, {100, 2}} {
 			for range c.seconds {
 				time.Sleep(time.Second)
+				wire.Write(seed, new(wire.Report))
 				tr.Step()
 			}
 			if got := strings.Count(log.String(), "level=WARN"); got != c.warnings {

@@ -11,12 +11,12 @@ import (
 // call themselves seeds are ignored.
 func (x *Index) SetSeeds(ids []wire.PeerID) { x.operatorSeeds = ids }
 
-// Seeds yields the operator's live seeds.
+// Seeds yields the operator's seeds that are in touch.
 func (x *Index) Seeds() iter.Seq[*Peer] {
 	return func(yield func(*Peer) bool) {
 		for _, p := range x.seeds {
 			named := len(x.operatorSeeds) == 0 || slices.Contains(x.operatorSeeds, p.ID)
-			if named && !yield(p) {
+			if named && !p.quiet && !yield(p) {
 				return
 			}
 		}
