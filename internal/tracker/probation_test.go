@@ -2,6 +2,7 @@ package tracker_test
 
 import (
 	"crypto/ed25519"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -50,6 +51,43 @@ func TestBorrowedCopiesNeitherCountNorGetRealOnesDeleted(t *testing.T) {
 			t.Errorf("the rarest slice of %s has %d real copies, and status says %+v", m.Name(), least, status.Models[i])
 		}
 	}
+}
+
+// Audits cannot tell these liars from real donors. Only enrolment keeps them from having real copies deleted.
+func TestBorrowersThatPassedTheirTrialGetNoEnrolledCopyDeleted(t *testing.T) {
+	t.Parallel()
+	const honest, liars = 6, 12
+	s := trackertest.New(t, 1)
+	old := s.Publish("old", 10)
+	tr := s.Trackers[0].Tracker
+	borrowers := s.Donors(liars, 3)
+	s.Await("the liars have passed their trial", func() bool { return tr.Status().Donors == liars })
+	for _, liar := range borrowers {
+		liar.Stop()
+		if err := os.RemoveAll(liar.SlicesDir()); err != nil {
+			t.Fatal(err)
+		}
+		liar.Disguise = func(store.Reader) store.Reader { return s.Seed.Holdings }
+		liar.Start()
+	}
+	s.Await("the borrowed copies count", func() bool { return tr.Status().Models[0].LeastCopies == liars })
+
+	var donors []*trackertest.Node
+	for i := range honest {
+		donors = append(donors, s.Enrolled(fmt.Sprint("donor-", i), old.Len()+3)) // room for three copies of two such models
+	}
+	s.Await("the old model has its real copies", func() bool { return leastOnDisk(old, donors) >= wire.Floor })
+	fresh := s.Publish("fresh", 10)
+	s.Await("the new model has its real copies", func() bool {
+		if least := leastOnDisk(old, donors); least < wire.Floor {
+			t.Fatalf("a slice of the old model is down to %d real copies", least)
+		}
+		return leastOnDisk(fresh, donors) >= wire.Floor
+	})
+	s.Await("status counts the real copies, and no others", func() bool {
+		status := tr.Status()
+		return status.Donors == honest && status.Models[1].LeastCopies == leastOnDisk(old, donors)
+	})
 }
 
 func TestVoucherOutlastsRestartsOfDonorsAndTrackers(t *testing.T) {
