@@ -6,6 +6,7 @@ import (
 	"context"
 	"encoding/binary"
 	"io"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -28,19 +29,40 @@ type attack struct {
 	blow func(*identity, context.Context)
 	// The tests try it only where it does most harm. The benchmark tries every scene.
 	worstIn []scene
+	bar     bar
+	// volunteers is how many idle chatters the swarm needs for the attack to work. The mob goes for them, and not for the holders.
+	volunteers int
 }
 
+// A bar is how much an attack may slow an honest chat.
+type bar int
+
+const (
+	// barelyFelt is at most 1.5 times as long as beside four honest, busy networks, and at most 5 s.
+	barelyFelt bar = iota
+	// likeACrowd is no more than sixteen honest chatters who upload nothing slow a chat, and at most 15 s.
+	// It is for attacks that take what any member may take, and so cannot be told from a crowd.
+	likeACrowd
+)
+
 var attacks = []attack{
-	{"claim to be late", (*identity).claimLateness, []scene{launch, settled}},
-	{"acknowledge early", (*identity).acknowledgeEarly, []scene{launch}},
-	{"read nothing and redial", (*identity).askAndRedial, []scene{launch}},
-	{"leave frames unfinished", (*identity).leaveFrameUnfinished, []scene{launch}},
-	{"vote for everything", (*identity).voteForEverything, []scene{launch}},
-	{"hold idle connections", (*identity).holdIdleConnections, []scene{settled}},
-	{"pose as holders", (*identity).poseAsHolder, []scene{settled}},
-	{"pose as donors", (*identity).poseAsDonor, []scene{settled}},
-	{"send unasked chunks", (*identity).sendUnaskedChunks, []scene{settled}},
-	{"say hello and leave", (*identity).sayHelloAndLeave, []scene{settled}},
+	{name: "claim to be late", blow: (*identity).claimLateness, bar: likeACrowd, worstIn: []scene{launch, settled}},
+	{name: "acknowledge early", blow: (*identity).acknowledgeEarly, bar: likeACrowd, worstIn: []scene{launch}},
+	{name: "read nothing and redial", blow: (*identity).askAndRedial, bar: likeACrowd, worstIn: []scene{launch}},
+	{name: "leave frames unfinished", blow: (*identity).leaveFrameUnfinished, worstIn: []scene{launch}},
+	{name: "vote for everything", blow: (*identity).voteForEverything, worstIn: []scene{launch}},
+	{name: "hold idle connections", blow: (*identity).holdIdleConnections, worstIn: []scene{settled}},
+	{name: "pose as holders", blow: (*identity).poseAsHolder, worstIn: []scene{settled}},
+	{name: "pose as donors", blow: (*identity).poseAsDonor, worstIn: []scene{settled}},
+	{name: "send unasked chunks", blow: (*identity).sendUnaskedChunks, worstIn: []scene{settled}},
+	{name: "say hello and leave", blow: (*identity).sayHelloAndLeave, worstIn: []scene{settled}},
+}
+
+// timedAttacks are tried only by the benchmark. Package strangers tests what they must never achieve.
+var timedAttacks = []attack{
+	{name: "wish through volunteers", blow: (*identity).wishThroughVolunteer, bar: likeACrowd, volunteers: 30},
+	{name: "use up proofs", blow: (*identity).useUpProofs, bar: likeACrowd},
+	{name: "fetch manifests", blow: (*identity).fetchManifests, bar: likeACrowd},
 }
 
 // Attacks returns the names of the attacks.
@@ -72,6 +94,54 @@ func (id *identity) askAndRedial(ctx context.Context) {
 			pause(ctx, 1500*time.Millisecond)
 		}
 	})
+}
+
+// wishThroughVolunteer has one idle volunteer fetch slices for it as the latest chat that there can be, and takes them.
+func (id *identity) wishThroughVolunteer(ctx context.Context) {
+	volunteer := rand.IntN(len(id.holders))
+	conn, err := id.host.Dial(ctx, id.holders[volunteer], network.Exchange, network.DialOptions{})
+	if err != nil {
+		return
+	}
+	defer conn.Close()
+	go func() {
+		for wire.Write(conn, id.lateWish(volunteer)) == nil && pause(ctx, time.Second) {
+		}
+	}()
+	id.takeWhatIsOffered(conn)
+}
+
+// useUpProofs asks every holder for as many proofs as one challenge may.
+func (id *identity) useUpProofs(ctx context.Context) {
+	challenge := new(wire.Challenge)
+	for range wire.MaxSpots {
+		challenge.Spots = append(challenge.Spots, wire.Spot{Ref: id.model.Ref(rand.IntN(id.model.Len()))})
+	}
+	id.atEachHolder(ctx, network.Proof, func(conn network.Conn) {
+		wire.Write(conn, challenge)
+		if _, err := wire.NewReader(conn).Read(); err == nil {
+			id.blows.Add(1)
+		}
+	})
+}
+
+// fetchManifests asks the tracker for the manifest again as soon as it has come.
+func (id *identity) fetchManifests(ctx context.Context) {
+	conn, err := id.host.Dial(ctx, id.tracker, network.Tracker, network.DialOptions{})
+	if err != nil {
+		return
+	}
+	defer conn.Close()
+	question := &wire.GetManifest{Name: id.model.Name()}
+	reader := wire.NewReader(conn)
+	for err := wire.Write(conn, &wire.Hello{Self: id.posingAs(wire.Chatter)}, question); err == nil; {
+		var m wire.Message
+		m, err = reader.Read()
+		if _, ok := m.(*wire.Manifest); ok {
+			id.blows.Add(1)
+			err = wire.Write(conn, question)
+		}
+	}
 }
 
 // leaveFrameUnfinished sends all but the last byte of the largest frame that the holder will wait for.

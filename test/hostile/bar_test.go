@@ -5,6 +5,7 @@ package hostile
 import (
 	"slices"
 	"testing"
+	"time"
 )
 
 const (
@@ -12,32 +13,65 @@ const (
 	barChats      = 4
 )
 
-// BenchmarkBar sets 250 identities on four subnets to each attack in turn. The bar is that no
-// chat takes over 1.5 times as long as it does beside four honest, busy subnets: see "slowdown".
+// A limit is a bar in figures.
+type limit struct {
+	slowdown float64
+	chat     time.Duration
+}
+
+// BenchmarkBar sets 250 identities on four subnets to each attack in turn, and fails if one misses its bar.
+// It first times the two honest loads that the bars refer to. It needs a quiet machine.
 func BenchmarkBar(b *testing.B) {
 	for _, in := range []scene{launch, settled} {
 		b.Run(string(in), func(b *testing.B) {
-			var usual outcome
+			var usual, crowded outcome
 			b.Run("honest", func(b *testing.B) {
 				usual = trial(b, in, busySubnets, barChats)
 				usual.report(b, usual)
 			})
-			for _, a := range attacks {
-				b.Run(a.name, func(b *testing.B) { trial(b, in, a.by(barIdentities), barChats).report(b, usual) })
+			b.Run("honest crowd", func(b *testing.B) {
+				crowded = trial(b, in, crowd, barChats)
+				crowded.report(b, usual)
+			})
+			if len(usual.chats) == 0 || len(crowded.chats) == 0 {
+				b.Fatal("the attacks cannot be judged without both honest trials")
+			}
+			limits := map[bar]limit{
+				barelyFelt: {slowdown: 1.5, chat: 5 * time.Second},
+				likeACrowd: {slowdown: crowded.slowdown(usual), chat: 15 * time.Second},
+			}
+			for _, a := range slices.Concat(attacks, timedAttacks) {
+				b.Run(a.name, func(b *testing.B) {
+					o := trial(b, in, a.by(barIdentities), barChats)
+					o.report(b, usual)
+					o.judge(b, usual, limits[a.bar])
+				})
 			}
 		})
 	}
 }
 
-// report gives the slowest chat, and the most that any was slowed against the same prompt's usual time.
-func (o outcome) report(b *testing.B, usual outcome) {
-	var slowdown float64
+// slowdown returns the most that any chat was slowed against the same prompt's usual time.
+func (o outcome) slowdown(usual outcome) (most float64) {
 	for i, took := range usual.chats {
-		slowdown = max(slowdown, o.chats[i].Seconds()/took.Seconds())
+		most = max(most, o.chats[i].Seconds()/took.Seconds())
 	}
+	return most
+}
+
+func (o outcome) report(b *testing.B, usual outcome) {
 	b.ReportMetric(0, "ns/op") // which hides it
-	b.ReportMetric(slowdown, "slowdown")
+	b.ReportMetric(o.slowdown(usual), "slowdown")
 	b.ReportMetric(slices.Max(o.chats).Seconds(), "slowest-chat-s")
 	b.ReportMetric(float64(o.fetchedBytes)/1000/barChats, "kB/chat")
 	b.ReportMetric(o.repair.Seconds(), "repair-s")
+}
+
+func (o outcome) judge(b *testing.B, usual outcome, l limit) {
+	if slowdown := o.slowdown(usual); slowdown > l.slowdown {
+		b.Errorf("missed: a chat was slowed %.2f times, and the limit is %.2f; the chats took %v, and usually take %v", slowdown, l.slowdown, o.chats, usual.chats)
+	}
+	if slowest := slices.Max(o.chats); slowest > l.chat {
+		b.Errorf("missed: a chat took %v, and the limit is %v", slowest, l.chat)
+	}
 }

@@ -22,13 +22,14 @@ import (
 )
 
 const (
-	// A chunk here stands for 256 KiB, so the seed has about 1 Gbit/s and a donor 400 Mbit/s.
-	chunkBytes     = 1000
-	chunksPerSlice = 8
-	seedBytesPerS  = 500 * chunkBytes
-	donorBytesPerS = 200 * chunkBytes
-	donorDiskBytes = 100 << 20
-	promisedCopies = 3
+	// A chunk here stands for 256 KiB, so the seed has about 1 Gbit/s, a donor 400 Mbit/s and an idle volunteer 50 Mbit/s.
+	chunkBytes         = 1000
+	chunksPerSlice     = 8
+	seedBytesPerS      = 500 * chunkBytes
+	donorBytesPerS     = 200 * chunkBytes
+	volunteerBytesPerS = 25 * chunkBytes
+	donorDiskBytes     = 100 << 20
+	promisedCopies     = 3
 
 	// mobSubnets is how many subnets a mob's identities are spread over.
 	mobSubnets = 4
@@ -95,13 +96,21 @@ func (s *swarm) holders() []wire.Peer {
 	return peers
 }
 
-// unleash has so many identities each repeat blow until the test ends.
-func (s *swarm) unleash(identities int, blow func(*identity, context.Context)) *mob {
+// addVolunteers starts so many idle chatters.
+func (s *swarm) addVolunteers(n int) (volunteers []wire.Peer) {
+	for range n {
+		volunteers = append(volunteers, s.join(node.Config{Role: wire.Chatter, UpBytesPerS: volunteerBytesPerS}).Self())
+	}
+	return volunteers
+}
+
+// unleash has so many identities each repeat blow, at the tracker or at some peers, until the test ends.
+func (s *swarm) unleash(identities int, blow func(*identity, context.Context), at []wire.Peer) *mob {
 	addrs := make([]string, identities)
 	for i := range addrs {
 		addrs[i] = fmt.Sprintf("127.9.%d.%d:0", i%mobSubnets, 1+i/mobSubnets)
 	}
-	m, err := unleash(s.t.Context(), Target{s.Model, s.Tracker.Self(), s.holders()}, addrs, blow)
+	m, err := unleash(s.t.Context(), Target{s.Model, s.Tracker.Self(), at}, addrs, blow)
 	check(s.t, err)
 	s.t.Cleanup(m.running.Wait)
 	return m

@@ -78,7 +78,11 @@ func (s *swarm) timeRepair() time.Duration {
 // by returns the load of a mob of so many identities that carry out the attack.
 func (a attack) by(identities int) load {
 	return func(s *swarm) func() {
-		m := s.unleash(identities, a.blow)
+		at := s.holders()
+		if a.volunteers > 0 {
+			at = s.addVolunteers(a.volunteers)
+		}
+		m := s.unleash(identities, a.blow, at)
 		return func() {
 			s.await("the attack to reach a node", func() bool { return m.blows.Load() > 0 })
 			if dials, named := m.bystander.dials.Load(), m.bystander.named.Load(); dials+named > 0 {
@@ -88,16 +92,21 @@ func (a attack) by(identities int) load {
 	}
 }
 
-// busySubnets is the load that attacks are compared with: on as many subnets as a mob
-// has, one honest chat follows another, each on a node that has nothing yet.
-func busySubnets(s *swarm) (verify func()) {
+// busySubnets is the load that most attacks are compared with: one honest chatter on each of as many subnets as a mob has.
+func busySubnets(s *swarm) (verify func()) { return s.keepChatting(mobSubnets, false) }
+
+// crowd is the load that the other attacks are compared with: sixteen honest chatters on those subnets, who upload nothing.
+func crowd(s *swarm) (verify func()) { return s.keepChatting(16, true) }
+
+// keepChatting has so many chats going at all times, each on a node that has nothing yet, until stop is called.
+func (s *swarm) keepChatting(chats int, private bool) (stop func()) {
 	ctx, stop := context.WithCancel(s.t.Context())
 	var running sync.WaitGroup
-	for subnet := range mobSubnets {
+	for n := range chats {
 		running.Go(func() {
 			for i := 0; ctx.Err() == nil; i++ {
-				chatter := s.Start(node.Config{Role: wire.Chatter, Listen: fmt.Sprintf("127.9.%d.1:0", subnet)})
-				if err := s.chat(ctx, chatter, fmt.Sprint("chat ", i, " of subnet ", subnet)); err != nil && ctx.Err() == nil {
+				chatter := s.Start(node.Config{Role: wire.Chatter, Private: private, Listen: fmt.Sprintf("127.9.%d.1:0", n%mobSubnets)})
+				if err := s.chat(ctx, chatter, fmt.Sprint("chat ", i, " of subnet ", n)); err != nil && ctx.Err() == nil {
 					s.t.Errorf("a busy subnet's chat failed: %v", err)
 				}
 				chatter.Close()
