@@ -22,6 +22,7 @@ func (a *app) peersCommand() *cobra.Command {
 		Short: "Show which networks take and give the most",
 		Long: `Peers shows what each network has taken from your swarm and given to it in the last five to ten minutes.
 With a network, it lists the peers in that. Only the holder of the signing key can ask.
+"Fetched for it" is what volunteers downloaded because peers in that network wished for it.
 
 No peer is asked about itself: the figures come from the other end of each connection. Those of your own seed
 can be trusted. Volunteers could lie about each other, so look at both before you ban anyone.`,
@@ -54,12 +55,12 @@ can be trusted. Volunteers could lie about each other, so look at both before yo
 }
 
 func writePeers(w io.Writer, peers *wire.Peers, top int) {
-	fmt.Fprintln(w, "NETWORK\tPEERS\tFAILED AUDITS\tTOOK FROM SEEDS\tTOOK FROM VOLUNTEERS\tGAVE")
+	fmt.Fprintln(w, "NETWORK\tPEERS\tFAILED AUDITS\tTOOK FROM SEEDS\tTOOK FROM VOLUNTEERS\tFETCHED FOR IT\tGAVE")
 	shown := leaders(peers.Networks, top)
 	for _, u := range peers.Networks {
 		if shown[u.Network] {
-			fmt.Fprintf(w, "%v\t%d\t%d\t%s\t%s\t%s\n", u.Network, u.Peers, u.Suspects,
-				units.Bytes(u.FromSeedsBytes), units.Bytes(u.FromVolunteersBytes), units.Bytes(u.GivenBytes))
+			fmt.Fprintf(w, "%v\t%d\t%d\t%s\t%s\t%s\t%s\n", u.Network, u.Peers, u.Suspects,
+				units.Bytes(u.FromSeedsBytes), units.Bytes(u.FromVolunteersBytes), units.Bytes(u.WishedBytes), units.Bytes(u.GivenBytes))
 		}
 	}
 	if len(peers.Members) > 0 {
@@ -78,6 +79,7 @@ func leaders(uses []wire.NetworkUse, few int) map[netip.Prefix]bool {
 		func(u wire.NetworkUse) int64 { return u.FromSeedsBytes },
 		func(u wire.NetworkUse) int64 { return u.FromVolunteersBytes },
 		func(u wire.NetworkUse) int64 { return u.GivenBytes },
+		func(u wire.NetworkUse) int64 { return u.WishedBytes },
 		func(u wire.NetworkUse) int64 { return int64(u.Peers) },
 	} {
 		slices.SortStableFunc(uses, func(a, b wire.NetworkUse) int { return cmp.Compare(measure(b), measure(a)) })

@@ -25,6 +25,7 @@ type traffic struct {
 
 type byteCounts struct {
 	sent, received atomic.Int64
+	wished         atomic.Int64
 	conns          atomic.Int32
 }
 
@@ -44,6 +45,13 @@ func (t *traffic) open(protocol Protocol, subnet netip.Prefix) *byteCounts {
 	return counts
 }
 
+// CountWished notes bytes that were fetched from elsewhere on the wish of a neighbour in a subnet.
+func (h *Host) CountWished(subnet netip.Prefix, bytes int) {
+	counts := h.traffic.open(Exchange, subnet)
+	counts.wished.Add(int64(bytes))
+	counts.conns.Add(-1)
+}
+
 // TakeTraffic returns what has been exchanged with the few busiest subnets, and counts
 // those from zero again. The others keep their counts for a later call.
 func (h *Host) TakeTraffic(most int) (busiest []wire.Traffic) {
@@ -51,23 +59,26 @@ func (h *Host) TakeTraffic(most int) (busiest []wire.Traffic) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for subnet, counts := range t.bySubnet {
-		sent, received := counts.sent.Load(), counts.received.Load()
-		if sent+received >= notableBytes {
-			busiest = append(busiest, wire.Traffic{Network: subnet, SentBytes: sent, ReceivedBytes: received})
+		counted := wire.Traffic{Network: subnet, SentBytes: counts.sent.Load(), ReceivedBytes: counts.received.Load(), WishedBytes: counts.wished.Load()}
+		if totalBytes(counted) >= notableBytes {
+			busiest = append(busiest, counted)
 		} else if counts.conns.Load() == 0 {
 			delete(t.bySubnet, subnet)
 		}
 	}
 	slices.SortFunc(busiest, func(a, b wire.Traffic) int {
-		return cmp.Compare(b.SentBytes+b.ReceivedBytes, a.SentBytes+a.ReceivedBytes)
+		return cmp.Compare(totalBytes(b), totalBytes(a))
 	})
 	busiest = busiest[:min(len(busiest), most)]
 	for _, taken := range busiest {
 		t.bySubnet[taken.Network].sent.Add(-taken.SentBytes)
 		t.bySubnet[taken.Network].received.Add(-taken.ReceivedBytes)
+		t.bySubnet[taken.Network].wished.Add(-taken.WishedBytes)
 	}
 	return busiest
 }
+
+func totalBytes(t wire.Traffic) int64 { return t.SentBytes + t.ReceivedBytes + t.WishedBytes }
 
 func (c *conn) Read(b []byte) (int, error) {
 	n, err := c.Stream.Read(b)

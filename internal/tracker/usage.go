@@ -54,6 +54,7 @@ func (t *Tracker) noteTraffic(from wire.PeerID, report []wire.Traffic) {
 			use.FromVolunteersBytes += min(traffic.SentBytes, maxReportedBytes)
 		}
 		use.GivenBytes += min(traffic.ReceivedBytes, maxReportedBytes)
+		use.WishedBytes += min(traffic.WishedBytes, maxReportedBytes)
 		t.usage.current[traffic.Network] = use
 	}
 }
@@ -91,6 +92,7 @@ func (t *Tracker) peers(within netip.Prefix) wire.Peers {
 		use.FromSeedsBytes += before.FromSeedsBytes
 		use.FromVolunteersBytes += before.FromVolunteersBytes
 		use.GivenBytes += before.GivenBytes
+		use.WishedBytes += before.WishedBytes
 		uses[network] = use
 	}
 	for p := range t.index.Peers() {
@@ -134,6 +136,7 @@ func outstanding(uses []wire.NetworkUse) (kept []wire.NetworkUse) {
 		func(u wire.NetworkUse) int64 { return u.FromSeedsBytes },
 		func(u wire.NetworkUse) int64 { return u.FromVolunteersBytes },
 		func(u wire.NetworkUse) int64 { return u.GivenBytes },
+		func(u wire.NetworkUse) int64 { return u.WishedBytes },
 		func(u wire.NetworkUse) int64 { return int64(u.Peers) },
 	}
 	for _, measure := range measures {

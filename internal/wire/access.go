@@ -53,12 +53,15 @@ const (
 type Traffic struct {
 	Network                  netip.Prefix
 	SentBytes, ReceivedBytes int64
+	// WishedBytes were fetched from elsewhere on the wishes of peers in the network.
+	WishedBytes int64
 }
 
 func (c *codec) traffic(t *Traffic) {
 	c.prefix(&t.Network)
 	number(c, &t.SentBytes)
 	number(c, &t.ReceivedBytes)
+	number(c, &t.WishedBytes)
 }
 
 // prefix codes a network, or the zero Prefix.
@@ -98,10 +101,13 @@ type NetworkUse struct {
 	FromSeedsBytes      int64        `json:"from_seeds_bytes"` // and from the tracker itself
 	FromVolunteersBytes int64        `json:"from_volunteers_bytes"`
 	GivenBytes          int64        `json:"given_bytes"`
+	WishedBytes         int64        `json:"wished_bytes"` // that volunteers fetched on its wishes
 }
 
-// TakenBytes returns all that the network was sent.
-func (u NetworkUse) TakenBytes() int64 { return u.FromSeedsBytes + u.FromVolunteersBytes }
+// TakenBytes returns all that the network was sent, and all that others were sent for its sake.
+func (u NetworkUse) TakenBytes() int64 {
+	return u.FromSeedsBytes + u.FromVolunteersBytes + u.WishedBytes
+}
 
 // Member is a peer that is in touch with a tracker.
 type Member struct {
@@ -126,6 +132,7 @@ func (m *Peers) fields(c *codec) {
 		number(c, &u.FromSeedsBytes)
 		number(c, &u.FromVolunteersBytes)
 		number(c, &u.GivenBytes)
+		number(c, &u.WishedBytes)
 	})
 	list(c, &m.Members, MaxListed, func(c *codec, p *Member) {
 		c.fixed(p.ID[:])

@@ -19,14 +19,14 @@ func samples() []wire.Message {
 func exchangeMessages() []wire.Message {
 	peer := wire.Peer{ID: wire.PeerID{1}, Role: wire.Seed, Reach: wire.ReachDialable, Addrs: []string{"192.0.2.1:4100"}}
 	ref, chunks := manifest.Ref{Model: 1 << 63, Index: 7}, manifest.ChunkRange(60, 196)
-	ask := wire.Ask{Ref: ref, Chunks: chunks, Class: wire.ClassPrefetch, Hashes: true, ElsewhereBytesPerS: 2e6}
+	ask := wire.Ask{Ref: ref, Chunks: chunks, Class: wire.ClassPrefetch, Hashes: true, Relay: true, ElsewhereBytesPerS: 2e6}
 	return []wire.Message{
 		&wire.Greeting{Self: peer, UpBytesPerS: 9, Load: 0.5, NoHelp: true, Private: true},
 		&wire.Ping{Reply: true},
 		&wire.Follow{Model: 3, Stop: true, UrgencyMs: 4},
 		&wire.Wish{Model: 3, UrgencyMs: 4, Needed: []uint32{7}, Likely: []uint32{9, 2}},
 		&wire.Have{Model: 3, Whole: []uint32{5, 900, 2}, Parts: []wire.Part{{Index: 1, Chunks: chunks}}, UpBytesPerS: 9, Load: 0.25},
-		&wire.Request{Received: 1, UrgencyMs: 2, UpBytesPerS: 3, Load: 0.5, Batch: 4, Full: true, Cancels: []wire.Ask{ask}, Asks: []wire.Ask{ask, {}}},
+		&wire.Request{Received: 1, UrgencyMs: 2, UpBytesPerS: 3, Load: 0.5, Batch: 4, Full: true, Cancels: []wire.Ask{ask}, Asks: []wire.Ask{ask, {}}, Sponsor: 5, OwnUrgencyMs: 6},
 		&wire.Hashes{Ref: ref, Data: []byte("hashes")},
 		&wire.Chunks{Ref: ref, First: 250, Count: 6, HeldMs: 7, Data: []byte("weights")},
 		&wire.Refuse{Ref: ref, Chunks: chunks, Busy: true, Sent: chunks, Others: []wire.Peer{peer}},
@@ -48,7 +48,7 @@ func trackerMessages() []wire.Message {
 		&wire.Report{
 			Vitals:  wire.Vitals{UpBytesPerS: 1, Load: 0.25, Standing: wire.Leaving, Following: true, DiskBytes: 3, FreeBytes: 2},
 			Ping:    true,
-			Traffic: []wire.Traffic{{Network: network, SentBytes: 1, ReceivedBytes: 2}},
+			Traffic: []wire.Traffic{{Network: network, SentBytes: 1, ReceivedBytes: 2, WishedBytes: 3}},
 			News:    []wire.News{{Model: 1, Taken: []uint32{1}, Held: []uint32{2, 900}, Dropped: []uint32{3}, Failed: []uint32{4}, Used: []uint32{9, 5}}},
 		},
 		&wire.Orders{
@@ -61,7 +61,7 @@ func trackerMessages() []wire.Message {
 		&wire.GetPeers{Network: network},
 		&wire.Peers{
 			Seconds:  300,
-			Networks: []wire.NetworkUse{{Network: network, Peers: 1, Suspects: 2, FromSeedsBytes: 3, FromVolunteersBytes: 4, GivenBytes: 5}},
+			Networks: []wire.NetworkUse{{Network: network, Peers: 1, Suspects: 2, FromSeedsBytes: 3, FromVolunteersBytes: 4, GivenBytes: 5, WishedBytes: 6}},
 			Members:  []wire.Member{{ID: peer.ID, Network: network, Role: "donor", Reach: "cone", Slices: 6, Counted: true, Suspect: true}},
 		},
 		&wire.Lookup{Class: wire.ClassExtra, Refs: []manifest.Ref{ref}},

@@ -236,6 +236,9 @@ func (x *Exchange) book(m *wire.Chunks, in *incoming) (kept bool) {
 	if kept && !m.Set().Minus(in.have).Empty() {
 		in.have = in.have.Union(m.Set())
 		x.hearten(m.Ref, (*patience).chunkCame)
+		if subnet, ok := x.sched.FetchedFor(m.Ref); ok {
+			x.cfg.Host.CountWished(subnet, len(m.Data))
+		}
 	}
 	return kept
 }

@@ -3,6 +3,7 @@ package schedule
 import (
 	"cmp"
 	"math"
+	"net/netip"
 	"slices"
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
@@ -44,11 +45,11 @@ type helper struct {
 	download *downloader
 	link     *uplink
 
-	debt     float64 // bytes
-	fetched  float64 // bytes ever, for others alone
-	latestS  float64 // the most that a neighbour with a wish is late
-	hungry   int     // neighbours whose downlinks the swarm is not filling
-	wishedAt instant // when the last wish came
+	debt     float64    // bytes
+	fetched  float64    // bytes ever, for others alone
+	latest   wishOrigin // the latest of the neighbours that wish for something which this node is fetching
+	hungry   int        // neighbours whose downlinks the swarm is not filling
+	wishedAt instant    // when the last wish came
 	helped   instant
 	favours  int // as of then
 	votes    map[manifest.Ref]votes
@@ -58,6 +59,21 @@ type helper struct {
 type votes struct {
 	needed, likely int
 	had            manifest.ChunkSet // by all of them
+	latest         wishOrigin
+}
+
+// wishOrigin says where a wish came from, and how late its sender claims to be.
+type wishOrigin struct {
+	network  netip.Prefix
+	urgencyS float64
+}
+
+// later returns whichever of two origins claims to be later. The zero origin is before any other.
+func (o wishOrigin) later(other wishOrigin) wishOrigin {
+	if !o.network.IsValid() || other.urgencyS > o.urgencyS {
+		return other
+	}
+	return o
 }
 
 func (h *helper) wished(n *neighbour, wish *wire.Wish) {
@@ -83,18 +99,25 @@ func (h *helper) active() bool { return h.current(h.wishedAt) || h.favours > 0 }
 
 func (h *helper) uplink() float64 { return cmp.Or(h.link.estimate(), h.ordinary()) }
 
-// urgencyS returns what the node claims of its sources when its own chat is so late. A chunk that an idle uplink
+// claim returns what the node claims of its sources when its own chat is so late. A chunk that an idle uplink
 // will pass on several times is worth more to the crowd than the same chunk sent to the latest of its chats.
-func (h *helper) urgencyS(ownS float64) float64 {
+//
+// If the claim repeats a neighbour's, that neighbour's network is its sponsor. Uploaders hold the sponsor
+// to account, so a wish buys no more of an uplink than the same claim would if it were made there directly.
+func (h *helper) claim(ownS float64) (urgencyS float64, sponsor wire.Sponsor) {
 	if !h.active() {
-		return ownS
+		return ownS, 0
 	}
 	idle := h.uplink() - h.link.recent.rate(h.now)
 	fanOut := min(float64(h.hungry), idle/max(h.download.link.recent.rate(h.now), h.ordinary()))
 	if h.download.turn.inProgress() && fanOut < leastFanOut {
-		return ownS
+		return ownS, 0
 	}
-	return max(ownS, h.latestS) + h.SpreaderS*math.Log2(max(fanOut, 1))
+	bonusS := h.SpreaderS * math.Log2(max(fanOut, 1))
+	if h.latest.urgencyS <= ownS {
+		return ownS + bonusS, 0
+	}
+	return h.latest.urgencyS + bonusS, wire.SponsorOf(h.latest.network)
 }
 
 // earn books bytes that were sent to a chat.
@@ -107,7 +130,7 @@ func (h *helper) spend(w *want, bytes float64) {
 		cost = spreadCost
 	}
 	h.debt += cost * bytes
-	if !w.claimed() && !w.model.sure.has(w.ref.Index) {
+	if w.onlyForOthers() {
 		h.fetched += bytes
 	}
 }
@@ -132,7 +155,10 @@ func (h *helper) help() {
 			return
 		}
 		w := d.open(m, ref.Index)
-		w.favour, w.transit = spread, transit
+		w.favour = spread
+		w.transit = transit
+		w.fetchedFor = h.votes[ref].latest.network
+		h.latest = h.latest.later(h.votes[ref].latest)
 		if v := h.votes[ref]; v.needed == 1 && v.likely == 0 {
 			w.favour, w.spare = relay, v.had
 		}
@@ -146,7 +172,7 @@ func (h *helper) help() {
 // tally counts the neighbours' wishes, and returns the missing slices that they are for.
 func (h *helper) tally() (refs []manifest.Ref) {
 	clear(h.votes)
-	h.latestS, h.hungry = 0, 0
+	h.hungry = 0
 	count := func(v *view, indexes []uint32, vote votes) {
 		for _, index := range indexes {
 			if m := v.model; m.contains(index) && !m.held.has(index) && !v.holds.has(index) {
@@ -154,28 +180,36 @@ func (h *helper) tally() (refs []manifest.Ref) {
 				if !seen {
 					refs, sum.had = append(refs, m.ref(index)), v.parts[index]
 				}
-				h.votes[m.ref(index)] = votes{sum.needed + vote.needed, sum.likely + vote.likely, sum.had.Intersect(v.parts[index])}
+				h.votes[m.ref(index)] = votes{
+					needed: sum.needed + vote.needed,
+					likely: sum.likely + vote.likely,
+					had:    sum.had.Intersect(v.parts[index]),
+					latest: sum.latest.later(vote.latest),
+				}
 			}
 		}
 	}
 	for _, n := range h.neighbours {
 		for _, v := range n.views {
 			if v.wish != nil && h.current(v.wishedAt) {
-				h.latestS = max(h.latestS, float64(v.wish.UrgencyMs)/1000)
+				origin := wishOrigin{n.network, float64(v.wish.UrgencyMs) / 1000}
 				h.hungry += min(len(v.wish.Likely), 1)
-				count(v, v.wish.Needed, votes{needed: 1})
-				count(v, v.wish.Likely, votes{likely: 1})
+				count(v, v.wish.Needed, votes{needed: 1, latest: origin})
+				count(v, v.wish.Likely, votes{likely: 1, latest: origin})
 			}
 		}
 	}
 	return refs
 }
 
-// review ends the favours that have lapsed, and returns the bytes still to come of those that are moving.
+// review ends the favours that have lapsed, finds the latest neighbour that this node is fetching for,
+// and returns the bytes still to come of those that are moving.
 func (h *helper) review() (openBytes float64) {
 	h.favours = 0
+	h.latest = wishOrigin{}
 	for _, w := range slices.Backward(h.download.wants.order) {
 		v, wished := h.votes[w.ref]
+		h.latest = h.latest.later(v.latest)
 		if w.relayed() {
 			w.spare = v.had
 		}

@@ -51,6 +51,7 @@ type peerRecord struct {
 	gave, took                            int // chunks
 	lacked, askedToRelay                  bool
 	referredTo                            []wire.PeerID
+	lastSponsor                           wire.Sponsor // in a Request from the node
 }
 
 // link is one connection's state, at the peer's end.
@@ -62,6 +63,8 @@ type link struct {
 	wants     []int // slices, in order
 	class     wire.Class
 	urgencyMs int
+	sponsor   wire.Sponsor
+	relay     bool
 	pending   [modelSlices]manifest.ChunkSet
 	got       [modelSlices]manifest.ChunkSet
 	received  uint64
@@ -120,6 +123,7 @@ func (p *peer) hear(m wire.Message) {
 	case *wire.Wish:
 		p.grant(m)
 	case *wire.Request:
+		p.lastSponsor = m.Sponsor
 		p.enqueue(m)
 		p.serve()
 	case *wire.Refuse:
@@ -211,14 +215,14 @@ func (p *peer) serve() {
 // ask keeps the peer's first two unfinished slices asked for, and acknowledges what has come.
 func (p *peer) ask() {
 	l := p.link
-	r := &wire.Request{Received: l.received, UrgencyMs: l.urgencyMs, UpBytesPerS: p.upBytesPerS(), Batch: 2}
+	r := &wire.Request{Received: l.received, UrgencyMs: l.urgencyMs, UpBytesPerS: p.upBytesPerS(), Batch: 2, Sponsor: l.sponsor}
 	if p.manner == ungrateful {
 		r.Received = 0
 	}
 	l.wants = slices.DeleteFunc(l.wants, func(index int) bool { return l.got[index] == allChunks() })
 	for _, index := range l.wants[:min(len(l.wants), 2)] {
 		if chunks := allChunks().Minus(l.got[index]).Minus(l.pending[index]); !chunks.Empty() {
-			r.Asks = append(r.Asks, wire.Ask{Ref: ref(index), Chunks: chunks, Class: l.class, Hashes: true})
+			r.Asks = append(r.Asks, wire.Ask{Ref: ref(index), Chunks: chunks, Class: l.class, Hashes: true, Relay: l.relay})
 			l.pending[index] = l.pending[index].Union(chunks)
 		}
 	}

@@ -25,8 +25,8 @@ import (
 //	change NAME [is=] [rate=] [has=]    connect NAME    disconnect NAME
 //	want slices=SLICES [class=]    unwant slices=SLICES    likely slices=SLICES
 //	hurry slices=SLICES    lose slices=SLICES    gain slices=SLICES
-//	ask NAME slices=SLICES [class=] [waited=]             the peer asks the node
-//	wish NAME [needed=SLICES] [likely=SLICES] for=TIME
+//	ask NAME slices=SLICES [class=] [waited=] [sponsor=NUMBER] [relay]    the peer asks the node
+//	wish NAME [needed=SLICES] [likely=SLICES] [waited=] for=TIME
 //	run for=TIME
 //	await slices=SLICES within=TIME
 //	show WHAT...                                          see node.show
@@ -225,10 +225,14 @@ func (n *node) direct(c command) {
 			n.Disconnected(p.ID)
 		case "ask":
 			p.link.wants, p.link.class, p.link.urgencyMs = c.slices("slices"), c.class(), int(c.duration("waited").Milliseconds())
+			p.link.sponsor = wire.Sponsor(c.number("sponsor", 0))
+			p.link.relay = c.HasArg("relay")
 			p.say(&wire.Follow{Model: model})
 			p.ask()
 		case "wish":
-			p.wish(&wire.Wish{Model: model, Needed: indexes(c.slices("needed")), Likely: indexes(c.slices("likely"))}, n.now.Add(c.duration("for")))
+			wish := &wire.Wish{Model: model, Needed: indexes(c.slices("needed")), Likely: indexes(c.slices("likely"))}
+			wish.UrgencyMs = int(c.duration("waited").Milliseconds())
+			p.wish(wish, n.now.Add(c.duration("for")))
 		default:
 			c.Fatalf(c.t, "unknown command")
 		}

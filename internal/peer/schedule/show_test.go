@@ -40,6 +40,10 @@ func (n *node) show(c command, what string) string {
 		return n.who(func(p *peer) bool {
 			return slices.ContainsFunc(n.peers, func(q *peer) bool { return slices.Contains(q.referredTo, p.ID) })
 		})
+	case "sponsor": // of the node's last Request to some source
+		return n.who(func(p *peer) bool {
+			return slices.ContainsFunc(n.peers, func(q *peer) bool { return q.lastSponsor == wire.SponsorOf(p.network) })
+		})
 	case "main-source":
 		return n.mostly(func(p *peer) int { return p.gave })
 	case "mainly-served":

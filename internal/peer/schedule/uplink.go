@@ -62,6 +62,7 @@ type flight struct {
 	bytes   float64
 	alone   bool // it had the link nearly to itself
 	payer   *share
+	sponsor *share // pays as well, if it is not nil
 	written bool
 	counted bool // against the window
 }
@@ -114,6 +115,9 @@ func (u *uplink) discount(f *flight) {
 		u.inFlight = max(0, u.inFlight-f.bytes)
 		held := f.bytes * max(u.now.since(f.at), u.WindowS)
 		f.payer.held.add(u.now, held)
+		if f.sponsor != nil {
+			f.sponsor.held.add(u.now, held)
+		}
 		u.held.add(u.now, held)
 	}
 }
@@ -127,8 +131,8 @@ func (u *uplink) servesChat() {
 	u.chatted = u.now
 }
 
-func (u *uplink) launch(n *neighbour, chunks int, bytes float64) {
-	f := &flight{at: u.now, chunks: chunks, bytes: bytes, alone: u.inFlight < 2*bytes, payer: n.share, counted: true}
+func (u *uplink) launch(n *neighbour, chunks int, bytes float64, sponsor *share) {
+	f := &flight{at: u.now, chunks: chunks, bytes: bytes, alone: u.inFlight < 2*bytes, payer: n.share, sponsor: sponsor, counted: true}
 	u.flights, n.flights = append(u.flights, f), append(n.flights, f)
 	u.inFlight += bytes
 	u.rttS += (min(n.rttS, mostRTTS) - u.rttS) / 8
