@@ -95,6 +95,7 @@ It has been replaced, and these pages describe code that is gone. What they foun
 - [first-benchmarks](first-benchmarks.md): Its figures.
 - [volunteer-costs](volunteer-costs.md): What it cost a volunteer.
 - [three-trade-offs](three-trade-offs.md): Who picks sources, whether to prefetch, and how many neighbours.
+- [sponsors](sponsors.md): Who answers for the lateness that a helper repeats.
 - [standing-asks](standing-asks.md): Deadlines, and when to ask twice.
 - [latest-first](latest-first.md): Serving the chat that has waited longest.
 - [measuring-links](measuring-links.md): Knowing a link's speed without being told.
