@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/netip"
-	"slices"
 	"syscall"
 	"time"
 
@@ -82,13 +81,20 @@ func (h *Host) Reaches(to wire.Peer) bool { return !h.routeTo(to).hopeless() }
 
 // A route is the ways worth trying to one peer.
 type route struct {
-	direct  []string // addresses that should work
-	nearby  []string // addresses that might, although the peer is behind NAT
-	reverse bool
-	punch   bool
+	direct []string // addresses that should work
+	nearby []string // addresses on our own LAN, of a peer that shares our router
+	// unproven holds IPv6 addresses for which there is only the peer's word. They may be anybody's, so they get only UDP.
+	unproven []string
+	reverse  bool
+	punch    bool
 }
 
-func (r route) hopeless() bool { return len(r.direct)+len(r.nearby) == 0 && !r.reverse && !r.punch }
+// hasGuesses reports whether there are addresses that might work, although the peer is behind NAT.
+func (r route) hasGuesses() bool { return len(r.nearby)+len(r.unproven) > 0 }
+
+func (r route) hopeless() bool {
+	return len(r.direct) == 0 && !r.hasGuesses() && !r.reverse && !r.punch
+}
 
 func (h *Host) routeTo(to wire.Peer) route {
 	h.mu.Lock()
@@ -102,8 +108,8 @@ func (h *Host) routeTo(to wire.Peer) route {
 	if !brokered {
 		r.reverse, r.punch = false, false
 	}
-	if (r.punch || len(r.nearby) > 0) && h.calls.failedBefore(to.ID) {
-		r.punch, r.nearby = false, nil
+	if (r.punch || r.hasGuesses()) && h.calls.failedBefore(to.ID) {
+		r = route{direct: r.direct, reverse: r.reverse}
 	}
 	return r
 }
@@ -124,16 +130,39 @@ func planRoute(self wire.Peer, public netip.Addr, to wire.Peer) route {
 	}
 	// The first address is the one that the world sees. The others are the peer's own.
 	sameRouter := ipOf(to.Addrs[0]) == public
-	haveIPv6 := slices.ContainsFunc(self.Addrs, func(addr string) bool { return isPublic6(ipOf(addr)) })
+	// Where the first address will do, one that nobody has seen the peer use is not worth the risk.
+	firstWillDo := to.Reach == wire.ReachDialable && !public.Is6()
 	for _, addr := range to.Addrs[1:] {
-		if ip := ipOf(addr); (sameRouter && ip.Is4()) || (haveIPv6 && isPublic6(ip)) {
+		ip := ipOf(addr)
+		switch {
+		case sameRouter:
 			r.nearby = append(r.nearby, addr)
+		case !firstWillDo && isDistantIPv6(self, ip):
+			r.unproven = append(r.unproven, addr)
 		}
 	}
 	if to.Reach == wire.ReachDialable || to.Reach == wire.ReachUnknown {
-		r.direct, r.nearby = append(to.Addrs[:1:1], r.nearby...), nil
+		r.direct = append(to.Addrs[:1:1], r.nearby...)
+		r.nearby = nil
 	}
 	return r
+}
+
+// isDistantIPv6 reports whether self can reach ip over IPv6, and only by leaving its own network.
+// The machines of a home have public IPv6 addresses too, and its firewall does not guard them from each other.
+func isDistantIPv6(self wire.Peer, ip netip.Addr) bool {
+	haveIPv6 := false
+	for _, addr := range self.Addrs {
+		own := ipOf(addr)
+		if !isPublic6(own) {
+			continue
+		}
+		if SubnetOf(own).Contains(ip) {
+			return false
+		}
+		haveIPv6 = true
+	}
+	return haveIPv6 && isPublic6(ip.Unmap())
 }
 
 // ipOf returns the IP address in host:port, or the zero address if there is none.
@@ -161,8 +190,8 @@ func (h *Host) connect(ctx context.Context, to wire.Peer, protocol Protocol) (*t
 			wait = fallbackWait
 		}
 	}
-	if len(r.nearby) > 0 {
-		add(Direct, 0, func(ctx context.Context) (*transport.Stream, error) { return h.dialNearby(ctx, to.ID, r) })
+	if r.hasGuesses() {
+		add(Direct, 0, func(ctx context.Context) (*transport.Stream, error) { return h.dialGuesses(ctx, to.ID, r) })
 	}
 	if r.reverse {
 		add(Reverse, wait, func(ctx context.Context) (*transport.Stream, error) { return h.dialReverse(ctx, to.ID) })
@@ -177,10 +206,17 @@ func (h *Host) connect(ctx context.Context, to wire.Peer, protocol Protocol) (*t
 	return p, paths[winner], nil
 }
 
-func (h *Host) dialNearby(ctx context.Context, id wire.PeerID, r route) (*transport.Stream, error) {
+// dialGuesses tries a route's nearby addresses or its unproven ones. It never has both.
+func (h *Host) dialGuesses(ctx context.Context, id wire.PeerID, r route) (*transport.Stream, error) {
 	limited, cancel := context.WithTimeout(ctx, nearbyTimeout)
 	defer cancel()
-	p, err := h.dialAddrs(limited, id, r.nearby, h.dialForWeights)
+	addrs := r.nearby
+	dial := h.dialForWeights
+	if len(r.unproven) > 0 {
+		addrs = r.unproven
+		dial = h.dialQUIC
+	}
+	p, err := h.dialAddrs(limited, id, addrs, dial)
 	if err != nil && ctx.Err() == nil && !r.punch && !r.reverse {
 		h.calls.rememberFailure(id)
 	}

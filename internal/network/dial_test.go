@@ -212,6 +212,30 @@ func TestCloseDeliversLastWordsAndEndsReads(t *testing.T) {
 	}
 }
 
+// A stranger must not have a chatter dial the chatter's own LAN, or a third party. The one exception
+// is the IPv6 address of a peer that cannot be dialled otherwise, which nobody can check.
+func TestAVettedPeerIsDialledOnlyInItsOwnNetwork(t *testing.T) {
+	const thirdParty, ourLAN, ourIPv6LAN = "[2001:db8:dead::1]:443", "192.168.1.1:80", "[2001:db8:1::1]:80"
+	seen := netip.MustParsePrefix("198.51.100.0/24")
+	self := wire.Peer{Reach: dialable, Addrs: []string{"203.0.113.7:4000", "[2001:db8:1::7]:4000"}}
+	for _, role := range []wire.Role{wire.Chatter, wire.Seed, wire.Tracker} {
+		for _, reach := range []wire.Reach{dialable, unknown, cone, symmetric} {
+			claim := wire.Peer{Role: role, Reach: reach, Addrs: []string{"198.51.100.1:9", ourLAN, ourIPv6LAN, thirdParty}}
+			r := planRoute(self, ipOf(self.Addrs[0]), Vet(claim, seen))
+			for _, addr := range append(r.direct, r.nearby...) {
+				if !seen.Contains(ipOf(addr)) {
+					t.Errorf("a %v %v has a chatter dial %s", reach, role, addr)
+				}
+			}
+			for _, addr := range r.unproven {
+				if reach == dialable || addr != thirdParty {
+					t.Errorf("a %v %v has a chatter send UDP to %s", reach, role, addr)
+				}
+			}
+		}
+	}
+}
+
 func TestPlanRoute(t *testing.T) {
 	const outer, elsewhere, lan, v6 = "203.0.113.1:1", "203.0.113.2:1", "192.168.1.2:1", "[2001:db8::2]:1"
 	peer := func(reach wire.Reach, addrs ...string) wire.Peer { return wire.Peer{Reach: reach, Addrs: addrs} }
@@ -223,7 +247,7 @@ func TestPlanRoute(t *testing.T) {
 		"another's LAN":       {peer(cone), peer(symmetric, elsewhere, lan), route{}},
 		"our own LAN":         {peer(symmetric), peer(symmetric, outer, lan), route{nearby: []string{lan}}},
 		"mapped, on our LAN":  {peer(cone), peer(dialable, outer, lan), route{direct: []string{outer, lan}}},
-		"IPv6 at both ends":   {peer(cone, outer, "[2001:db8::1]:1"), peer(cone, elsewhere, lan, v6), route{nearby: []string{v6}, punch: true}},
+		"IPv6 at both ends":   {peer(cone, outer, "[2001:db8:1::1]:1"), peer(cone, elsewhere, lan, v6), route{unproven: []string{v6}, punch: true}},
 		"IPv6 only at theirs": {peer(symmetric), peer(cone, elsewhere, v6), route{}},
 	}
 	for name, tt := range tests {

@@ -28,6 +28,9 @@ func Vet(p wire.Peer, seen netip.Prefix) wire.Peer {
 		return p
 	}
 	p.Addrs = claimed[:1:1]
+	if p.Role == wire.Tracker {
+		return p // a tracker is dialled at all of its addresses, so only the operator may give it more
+	}
 	for _, addr := range claimed[1:] {
 		if ip := ipOf(addr).Unmap(); ip.IsGlobalUnicast() && (isPrivate(ip) || ip.Is6()) {
 			p.Addrs = append(p.Addrs, addr)
