@@ -106,7 +106,7 @@ linters:
           files: ["!$test", "**/internal/httpd/**"]
           deny: [*cli]
         quic:
-          files: ["!**/internal/network/transport/**"]
+          files: ["!**/internal/network/transport/**", "!**/test/strangers/**"] # an attacker brings its own
           deny:
             - {pkg: github.com/apernet/quic-go, desc: only package transport depends on this fork}
         product:

@@ -29,30 +29,16 @@ func quicAcceptors(server bool) int {
 	return 1
 }
 
-// The windows of flow control. A stranger can fill the first with bytes that are out of order,
-// so only a node that has few connections, and downloads, begins with a large one.
-const (
-	serverFirstWindow    = 128 << 10
-	volunteerFirstWindow = 2 << 20  // 100 Mbit/s while a lost packet is sent again
-	largestWindow        = 24 << 20 // the same for a gigabit
-)
-
-func quicConfig(server bool) *quic.Config {
-	first := uint64(volunteerFirstWindow)
-	if server {
-		first = serverFirstWindow
-	}
-	return &quic.Config{
-		Versions:                       []quic.Version{quic.Version1},
-		MaxIncomingStreams:             1,
-		MaxIncomingUniStreams:          -1,
-		InitialStreamReceiveWindow:     first,
-		InitialConnectionReceiveWindow: first,
-		MaxStreamReceiveWindow:         largestWindow,
-		MaxConnectionReceiveWindow:     largestWindow,
+func quicConfig(windows ReceiveWindows) *quic.Config {
+	config := &quic.Config{
+		Versions:              []quic.Version{quic.Version1},
+		MaxIncomingStreams:    1,
+		MaxIncomingUniStreams: -1,
 		// Shorter than a NAT's memory. Nothing is sent on a connection that is in use.
 		KeepAlivePeriod: 15 * time.Second,
 	}
+	windows.configure(config)
+	return config
 }
 
 func (s *Sockets) listenQUIC(key ed25519.PrivateKey) error {

@@ -33,9 +33,10 @@ type Config struct {
 	Key       ed25519.PrivateKey
 	Ticket    ed25519.PrivateKey // of a named invite; it may be nil
 	Addr      string             // host:port; either part may be empty
-	Server    bool               // it has many connections, and downloads little
+	Server    bool               // it has many connections
 	Prompt    bool               // packets are never left to gather: after each pause, a busy process would be slow to read again
 	Admission Admission
+	Windows   ReceiveWindows // the zero value leaves them to QUIC
 }
 
 // An Admission decides, before any handshake, whether to let a connection in.
@@ -79,7 +80,7 @@ func Listen(cfg Config) (*Sockets, error) {
 	if err != nil {
 		return nil, fmt.Errorf("cannot listen on %q: %w", addr, err)
 	}
-	s := &Sockets{admission: cfg.Admission, quicConfig: quicConfig(cfg.Server), streams: make(map[*Stream]struct{})}
+	s := &Sockets{admission: cfg.Admission, quicConfig: quicConfig(cfg.Windows), streams: make(map[*Stream]struct{})}
 	s.acceptors, s.prompt = quicAcceptors(cfg.Server), cfg.Prompt
 	s.room.waiting = make(map[uint64]chan<- bool)
 	if cfg.Server {
