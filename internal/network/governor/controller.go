@@ -63,8 +63,9 @@ type controller struct {
 	calm      time.Duration // of use without a queue
 	congested time.Duration // since the queue was last within the target
 
-	shallow shallowBuffer
-	rivals  rivalQueue
+	consensus consensus
+	shallow   shallowBuffer
+	rivals    rivalQueue
 
 	totals   []total   // of the last second or so
 	readings []reading // likewise, in order of time

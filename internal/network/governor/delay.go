@@ -24,12 +24,7 @@ const (
 type delayMeter struct {
 	known  bool
 	offset time.Duration // the peer's reading less ours, for a probe that does not wait on its way out
-
-	least, leastBefore time.Duration // round trips, in this baseMemory and the last
-	leastSince         time.Duration
-
-	low, high   time.Duration // round trips since steadySince
-	steadySince time.Duration
+	base   baseRoundTrip
 }
 
 // measure takes a probe's three times, of which the second is by the peer's clock.
@@ -39,27 +34,48 @@ func (d *delayMeter) measure(sent, reflected, now time.Duration) (out, back time
 	}
 	roundTrip := now - sent
 	if !d.known {
-		*d = delayMeter{known: true, offset: reflected - sent, least: roundTrip, leastBefore: roundTrip, leastSince: now}
+		d.known = true
+		d.offset = reflected - sent
 	}
-	waited := roundTrip - d.base(now, roundTrip)
+	waited := roundTrip - d.base.update(now, roundTrip)
 	out = clamp(reflected-sent-d.offset, 0, waited)
 	d.offset = reflected - sent - out
 	return out, waited - out, true
 }
 
-// base returns the round trip through empty queues.
-func (d *delayMeter) base(now, roundTrip time.Duration) time.Duration {
-	if now-d.leastSince > baseMemory {
-		d.least, d.leastBefore, d.leastSince = roundTrip, d.least, now
-	}
-	d.least = min(d.least, roundTrip)
+// A baseRoundTrip is the round trip to one peer through empty queues.
+type baseRoundTrip struct {
+	known       bool
+	least       time.Duration // of the round trips since leastSince
+	leastBefore time.Duration // of those in the baseMemory before that
+	leastSince  time.Duration
 
-	d.low, d.high = min(d.low, roundTrip), max(d.high, roundTrip)
-	switch {
-	case d.high-d.low > steadyBand:
-		d.low, d.high, d.steadySince = roundTrip, roundTrip, now
-	case now-d.steadySince > steadyTime && d.low > min(d.least, d.leastBefore)+newRoute:
-		d.least, d.leastBefore = d.low, d.low
+	low, high   time.Duration // of the round trips since steadySince
+	steadySince time.Duration
+}
+
+// update takes a new round trip, and returns the base.
+func (b *baseRoundTrip) update(now, roundTrip time.Duration) time.Duration {
+	if !b.known {
+		*b = baseRoundTrip{known: true, least: roundTrip, leastBefore: roundTrip, leastSince: now}
 	}
-	return min(d.least, d.leastBefore)
+	if now-b.leastSince > baseMemory {
+		b.leastBefore = b.least
+		b.least = roundTrip
+		b.leastSince = now
+	}
+	b.least = min(b.least, roundTrip)
+
+	b.low = min(b.low, roundTrip)
+	b.high = max(b.high, roundTrip)
+	switch {
+	case b.high-b.low > steadyBand:
+		b.low = roundTrip
+		b.high = roundTrip
+		b.steadySince = now
+	case now-b.steadySince > steadyTime && b.low > min(b.least, b.leastBefore)+newRoute:
+		b.least = b.low
+		b.leastBefore = b.low
+	}
+	return min(b.least, b.leastBefore)
 }

@@ -12,8 +12,11 @@
 //	the peer's allowance    the receiver's share-out of its downlink's rate  allowance.go
 //	the path's limit        for congestion that is at neither end            path.go
 //
-// All three outlast any pause in a connection, and the first two are known before it
-// has carried anything. So no connection has a slow start of its own.
+// A peer can lie in its replies, so every connection is also limited by the loss (path.go) and
+// the round trips (hidden.go) that the transport measures by itself.
+//
+// All three limits outlast any pause in a connection, and the first two are known before
+// it has carried anything. So no connection has a slow start of its own.
 //
 // Times are durations since any fixed moment. Peers' clocks need not agree.
 package governor
@@ -58,6 +61,8 @@ type Governor struct {
 	peers      []*Peer
 	reflectors reflectors
 	dips       dips
+	hidden     hiddenQueue
+	subnets    map[netip.Prefix]*subnetState
 
 	nextSend  time.Duration // when the uplink is free
 	allowance float64       // bytes a second that any one peer may send us
@@ -71,13 +76,17 @@ type Peer struct {
 	Owner any
 
 	subnet       netip.Prefix
+	shared       *subnetState
 	server       *server // nil for a peer with a governor
 	delay        delayMeter
+	hiddenLimit  hiddenLimit
+	acks         ackMeter
 	path         pathLimit
 	nextSend     time.Duration
-	controlUntil time.Duration // when its control messages will have been paid for
-	repliesUntil time.Duration // likewise, our replies to its probes
+	repliesUntil time.Duration // when our replies to its probes will have been paid for
 	probedAt     time.Duration
+	// unansweredSince is when the first probe since its last reply was sent, or zero.
+	unansweredSince time.Duration
 
 	allowed float64 // bytes a second that it lets us send
 	told    float64 // bytes a second that we last let it send
@@ -87,6 +96,12 @@ type Peer struct {
 	outLoss, inLoss Packets // of those, the ones that no lossMeter has seen
 }
 
+// A subnetState is what the peers of one subnet share, so that more connections win no more of it.
+type subnetState struct {
+	peers        int
+	controlUntil time.Duration // when the control messages to them will have been paid for
+}
+
 // New returns a Governor that knows nothing of its link yet.
 func New(manner Manner, random *rand.Rand) *Governor {
 	g := &Governor{
@@ -94,6 +109,7 @@ func New(manner Manner, random *rand.Rand) *Governor {
 		up:         newController(uplinkPolicy(manner)),
 		down:       newController(downlinkPolicy(manner)),
 		reflectors: reflectors{random: random},
+		subnets:    make(map[netip.Prefix]*subnetState),
 		lastBusy:   -restAfter,
 	}
 	g.allowance = g.down.rate
@@ -104,6 +120,11 @@ func New(manner Manner, random *rand.Rand) *Governor {
 func (g *Governor) Add(owner any, subnet netip.Prefix) *Peer {
 	p := &Peer{Owner: owner, subnet: subnet, allowed: firstDownRate * idleShare, path: newPathLimit()}
 	g.peers = append(g.peers, p)
+	if g.subnets[subnet] == nil {
+		g.subnets[subnet] = new(subnetState)
+	}
+	p.shared = g.subnets[subnet]
+	p.shared.peers++
 	return p
 }
 
@@ -111,6 +132,10 @@ func (g *Governor) Add(owner any, subnet netip.Prefix) *Peer {
 func (g *Governor) Remove(p *Peer) {
 	g.peers = without(g.peers, p)
 	g.reflectors.remove(p)
+	p.shared.peers--
+	if p.shared.peers == 0 {
+		delete(g.subnets, p.subnet)
+	}
 }
 
 func without(peers []*Peer, p *Peer) []*Peer {
@@ -126,6 +151,7 @@ func (g *Governor) SetPackets(now time.Duration, p *Peer, total Packets) {
 	change := total.since(p.packets)
 	p.packets = total
 	if change.Lost > 0 {
+		g.Wake(now)
 		g.charge(now, p, int(min(change.Lost, mostBurstBytes/packetBytes))*packetBytes)
 	}
 	p.outLoss.add(change)
@@ -151,6 +177,7 @@ func (g *Governor) Tick(now time.Duration) (due []*Peer) {
 	for _, p := range g.peers {
 		sent += p.out.tick(elapsed)
 		received += p.in.tick(elapsed)
+		p.acks.delivered.tick(elapsed)
 	}
 	g.up.carried(now, sent)
 	g.down.carried(now, received)
@@ -165,17 +192,15 @@ func (g *Governor) Tick(now time.Duration) (due []*Peer) {
 		g.down.overflow(now)
 	}
 	ups, downs := g.reflectors.readings(now)
-	if len(ups) > 0 {
-		up := common(ups)
-		drain := g.up.drainBefore(up)
-		if g.up.shallow.known(now) { // then what is lost may never have entered the queue
-			drain *= 1 - min(g.upLoss.share, 0.5)
-		}
-		g.up.steer(now, up, drain)
+	upQueue := g.steerUplink(now, ups)
+	g.hidden.tick(now, elapsed, g.peers, ups, upQueue)
+	for _, p := range g.peers {
+		p.hiddenLimit.steer(now, min(p.acks.queue(now), g.hidden.ours()), p.acks.delivered.rate, g.hidden.rivalFoundAt)
+		g.steerMutePath(now, p, upQueue)
 	}
 	if len(downs) > 0 {
 		g.down.target = g.downTarget()
-		g.down.steer(now, common(downs), g.down.rateUpTo(now))
+		g.down.steer(now, g.down.consensus.common(downs), g.down.rateUpTo(now))
 	}
 	g.allowance = shareOut(g.down.rate*g.dips.share(now), g.peers)
 
@@ -186,6 +211,20 @@ func (g *Governor) Tick(now time.Duration) (due []*Peer) {
 		}
 	}
 	return due
+}
+
+// steerUplink returns the queue that it has steered by, which is zero if there are no readings.
+func (g *Governor) steerUplink(now time.Duration, ups []reading) time.Duration {
+	if len(ups) == 0 {
+		return 0
+	}
+	up := g.up.consensus.common(ups)
+	drain := g.up.drainBefore(up)
+	if g.up.shallow.known(now) { // then what is lost may never have entered the queue
+		drain *= 1 - min(g.upLoss.share, 0.5)
+	}
+	g.up.steer(now, up, drain)
+	return up.queue
 }
 
 func (g *Governor) needsProbe(now time.Duration, p *Peer) bool {

@@ -6,7 +6,7 @@ const (
 	// ControlBytes is the longest write that is taken for a control message, and does not wait its turn.
 	ControlBytes = 4 << 10
 
-	// A connection's control messages go first only up to controlRate, with a store of controlStore of
+	// A subnet's control messages go first only up to controlRate, with a store of controlStore of
 	// that. Otherwise weights could pass for control messages, by being written in small pieces.
 	controlRate  = 32e3 // bytes a second
 	controlStore = 500 * time.Millisecond
@@ -23,10 +23,10 @@ const (
 
 // PassControl reports whether a short write may go at once. If so it has been counted.
 func (g *Governor) PassControl(now time.Duration, p *Peer, bytes int) bool {
-	if bytes > ControlBytes || p.controlUntil > now+controlStore {
+	if bytes > ControlBytes || p.shared.controlUntil > now+controlStore {
 		return false
 	}
-	p.controlUntil = max(p.controlUntil, now) + seconds(float64(bytes)/controlRate)
+	p.shared.controlUntil = max(p.shared.controlUntil, now) + seconds(float64(bytes)/controlRate)
 	g.charge(now, p, bytes)
 	return true
 }
@@ -51,7 +51,7 @@ func (g *Governor) charge(now time.Duration, p *Peer, bytes int) {
 	p.out.pending += bytes
 }
 
-func (p *Peer) limit() float64 { return min(p.allowed, p.path.rate) }
+func (p *Peer) limit() float64 { return min(p.allowed, p.path.rate, p.hiddenLimit.bytesPerS()) }
 
 // RateTo returns the most bytes a second that may go to p.
 func (g *Governor) RateTo(p *Peer) float64 { return min(g.up.rate, p.limit()) }

@@ -1,6 +1,7 @@
 package governor
 
 import (
+	"cmp"
 	"math"
 	"time"
 )
@@ -16,6 +17,9 @@ const (
 
 	// The limit grows faster the longer it has gone uncut. After pathRecovery it doubles at each step.
 	pathRecovery = 5 * time.Second
+
+	// A peer that has answered no probe for muteTime is judged by its acknowledgements alone.
+	muteTime = 3 * refreshEvery
 )
 
 // A pathLimit is one connection's own congestion control. It matters where the bottleneck
@@ -29,6 +33,20 @@ type pathLimit struct {
 }
 
 func newPathLimit() pathLimit { return pathLimit{rate: math.Inf(1), cutAt: -pathRecovery} }
+
+// steerPath steers p's limit by the queue between the two links. A peer could put
+// the next step off by delaying its reply, so the transport's round trip is preferred to the probe's.
+func (g *Governor) steerPath(now time.Duration, p *Peer, probeRoundTrip, queue time.Duration) {
+	p.path.steer(now, cmp.Or(p.acks.roundTrip, probeRoundTrip), queue, p.out.rate, g.RateTo(p))
+}
+
+// steerMutePath keeps a peer from escaping its limit by not replying.
+func (g *Governor) steerMutePath(now time.Duration, p *Peer, upQueue time.Duration) {
+	mute := p.unansweredSince != 0 && now-p.unansweredSince > muteTime
+	if mute && p.out.busy() {
+		g.steerPath(now, p, 0, p.acks.queue(now)-upQueue)
+	}
+}
 
 // steer takes a step, if the last one has had time to show. The connection has lately
 // been sending at one rate, in bursts that may go at another.

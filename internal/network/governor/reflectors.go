@@ -144,12 +144,36 @@ func (rs *reflectors) readings(now time.Duration) (ups, downs []reading) {
 // enough reports whether there are so many reflectors that what they have in common must be our link.
 func (rs *reflectors) enough() bool { return rs.fresh >= quorum-1 }
 
-// common returns the queue that the readings share.
-func common(readings []reading) reading {
-	// A distant reflector's news is old, and would hide a queue that is growing.
-	slices.SortFunc(readings, func(a, b reading) int { return cmp.Compare(a.roundTrip, b.roundTrip) })
-	near := 2*readings[min(1, len(readings)-1)].roundTrip + nearMargin
-	readings = slices.DeleteFunc(readings, func(r reading) bool { return r.roundTrip > near })
+// A consensus finds the queue that one direction's readings share.
+//
+// A distant reflector's news is old, and would hide a queue that is growing, so the near ones are preferred. But anybody can
+// rent a machine nearby. True news differs from old news only while a queue changes, so near ones that go on showing more are overruled.
+type consensus struct {
+	nearExcess time.Duration // how much longer a queue the near reflectors have lately shown than the rest
+}
+
+const (
+	maxNearExcess    = 5 * time.Millisecond
+	nearExcessMemory = 2 * time.Second
+)
+
+// common is called at each tick, with at least one reading.
+func (c *consensus) common(readings []reading) reading {
+	near := lowestOfNearest(readings, 2)
+	wide := lowestOfNearest(readings, maxLiars+1)
+	excess := max(0, near.queue-wide.queue)
+	c.nearExcess += (excess - c.nearExcess) / (nearExcessMemory / TickEvery)
+	if c.nearExcess > maxNearExcess {
+		return wide
+	}
+	return near
+}
+
+// lowestOfNearest returns the shortest credible queue among the nearest few readings, and those that are about as near.
+func lowestOfNearest(readings []reading, few int) reading {
+	readings = slices.SortedFunc(slices.Values(readings), byRoundTrip)
+	limit := 2*readings[min(few, len(readings))-1].roundTrip + nearMargin
+	readings = slices.DeleteFunc(readings, func(r reading) bool { return r.roundTrip > limit })
 
 	slices.SortFunc(readings, byQueue)
 	if len(readings) >= quorum {
@@ -157,5 +181,7 @@ func common(readings []reading) reading {
 	}
 	return readings[0]
 }
+
+func byRoundTrip(a, b reading) int { return cmp.Compare(a.roundTrip, b.roundTrip) }
 
 func byQueue(a, b reading) int { return cmp.Or(cmp.Compare(a.queue, b.queue), cmp.Compare(b.at, a.at)) }

@@ -172,8 +172,13 @@ func (w *world) advance(n *node) {
 func (w *world) sendPacket(e *end, bytes int) {
 	e.backlog -= bytes
 	e.node.SetPackets(w.clock(e.node), e.Peer, e.packets)
+	sent := w.now
 	w.carry(e, bytes, func() {
-		w.at(w.now+e.node.delay+e.other.node.delay, func() { e.packets.Sent++ })
+		queues := e.other.node.up.wait(w.now) + e.node.down.wait(w.now)
+		w.at(w.now+e.node.delay+e.other.node.delay+queues, func() {
+			e.packets.Sent++
+			e.node.Acknowledged(w.clock(e.node), e.Peer, bytes, w.now-sent)
+		})
 		e.other.got += bytes
 		e.other.node.Wake(w.clock(e.other.node))
 		e.other.node.Received(e.other.Peer, bytes)
@@ -231,6 +236,8 @@ func mbitTo(ends []*end, span time.Duration) float64 {
 	}
 	return float64(bytes) / mbit / span.Seconds()
 }
+
+func (q *queue) wait(now time.Duration) time.Duration { return max(0, q.busyUntil-now) }
 
 func (q *queue) waitMs(share float64) float64 {
 	return slices.Sorted(slices.Values(q.waits))[int(share*float64(len(q.waits)-1))].Seconds() * 1e3

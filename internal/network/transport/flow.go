@@ -11,6 +11,15 @@ import (
 // wakeBytes on one connection are taken for weights, and set the governor going.
 const wakeBytes = 32 << 10
 
+// maxSendTime is how long after a write its acknowledgements are looked for.
+const maxSendTime = 2 * time.Second
+
+// An ackSource tells what a connection's acknowledgements have shown, which the peer cannot easily falsify.
+type ackSource interface {
+	// takeAcks returns the bytes that have been acknowledged since the last call, and the round trip, or zero if none was timed.
+	takeAcks() (bytes int, roundTrip time.Duration)
+}
+
 // A flow is a connection under the governor. Its Write holds nothing back: it
 // returns once the last of the bytes have had their turn.
 type flow struct {
@@ -19,13 +28,15 @@ type flow struct {
 	peer      *governor.Peer
 	turn      *subnetTurn
 	quic      *QUICConn            // nil over TCP
+	acks      ackSource            // nil if the system has none
 	addr      probeAddr            // zero over TCP
 	sendProbe func(governor.Probe) // never blocks
 	ended     chan struct{}
 
-	read    atomic.Int64 // bytes
-	counted int64        // of those received, the ones that the governor knows of; under the pacer's lock
-	timer   *time.Timer  // the writer's
+	read    atomic.Int64  // bytes
+	counted int64         // of those received, the ones that the governor knows of; under the pacer's lock
+	wroteAt time.Duration // when it last booked a burst; under the pacer's lock
+	timer   *time.Timer   // the writer's
 }
 
 func (f *flow) Read(b []byte) (int, error) {
@@ -36,6 +47,33 @@ func (f *flow) Read(b []byte) (int, error) {
 		f.pacer.mu.Unlock()
 	}
 	return n, err
+}
+
+// report tells the governor what the transport has seen since the last tick. The pacer's lock must be held.
+func (f *flow) report(now time.Duration) {
+	g := f.pacer.governor
+	g.Received(f.peer, f.newlyReceived())
+	if f.quic != nil {
+		g.SetPackets(now, f.peer, f.quic.window.packets())
+	}
+	// Asking TCP costs a system call, which thousands of idle connections are not worth.
+	mayBeSending := f.quic != nil || now-f.wroteAt < maxSendTime
+	if f.acks != nil && mayBeSending {
+		bytes, roundTrip := f.acks.takeAcks()
+		g.Acknowledged(now, f.peer, bytes, roundTrip)
+	}
+}
+
+// updateWindow lets QUIC send lost packets again at the governor's rate, even while the writer is blocked.
+// A governor at rest would not see them, so then they get next to nothing. The pacer's lock must be held.
+func (f *flow) updateWindow(resting bool) {
+	switch {
+	case f.quic == nil:
+	case resting:
+		f.quic.window.bytesPerS.Store(0)
+	default:
+		f.quic.window.bytesPerS.Store(int64(f.pacer.governor.RateTo(f.peer)))
+	}
 }
 
 // newlyReceived returns the bytes that have come since it was last called. QUIC can
@@ -106,8 +144,8 @@ func (f *flow) reserve(bytes int) (burst int, wait time.Duration) {
 	defer pc.mu.Unlock()
 	now := pc.now()
 	pc.wake(now)
+	f.wroteAt = now
 	if f.quic != nil {
-		pc.governor.SetPackets(now, f.peer, f.quic.window.packets())
 		f.quic.follow(pc.governor.RateTo(f.peer))
 	}
 	burst, at := pc.governor.Reserve(now, f.peer, bytes)

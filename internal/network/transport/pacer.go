@@ -76,11 +76,24 @@ func (pc *Pacer) Pace(p *Stream, subnet netip.Prefix, probes bool) *Stream {
 		f.Conn, f.sendProbe = framed, framed.sendProbe
 	}
 
+	var handshake time.Duration // its round trip, which met no queue of this connection's making
+	switch {
+	case p.quic != nil:
+		f.acks = &p.quic.window
+		handshake = p.quic.raw.ConnectionStats().MinRTT
+	case p.tcp != nil:
+		f.acks = newTCPAcks(p.tcp)
+		if f.acks != nil {
+			_, handshake = f.acks.takeAcks()
+		}
+	}
+
 	pc.mu.Lock()
 	if pc.turns[subnet] == nil {
 		pc.turns[subnet] = &subnetTurn{subnet: subnet}
 	}
 	f.peer, f.turn = pc.governor.Add(f, subnet), pc.turns[subnet]
+	pc.governor.Acknowledged(pc.now(), f.peer, 0, handshake)
 	f.turn.flows++
 	pc.flows[f] = struct{}{}
 	if f.addr.sockets != nil {
@@ -120,12 +133,15 @@ func (pc *Pacer) wake(now time.Duration) {
 
 func (pc *Pacer) tick() {
 	pc.mu.Lock()
-	for f := range pc.flows {
-		pc.governor.Received(f.peer, f.newlyReceived())
-	}
 	now := pc.now()
+	for f := range pc.flows {
+		f.report(now)
+	}
 	due := pc.governor.Tick(now)
 	pc.ticking = !pc.governor.Resting(now)
+	for f := range pc.flows {
+		f.updateWindow(!pc.ticking)
+	}
 	if pc.ticking {
 		pc.timer.Reset(governor.TickEvery)
 	}
