@@ -18,6 +18,8 @@ commit that it was written for. [The design](../docs/design.md) describes the sy
 - [network-bare-connections](network-bare-connections.md): One connection for each purpose.
 - [one-governor](one-governor.md): One congestion controller for a node's whole link.
 - [what-real-links-still-lost](what-real-links-still-lost.md): Slow senders, shallow buffers, and TCP under loss.
+- [lying-to-the-governor](lying-to-the-governor.md): What limits a peer that hides a queue, or invents one.
+- [download-cap](download-cap.md): A cap on downloads is kept by when a node asks.
 - [packet-loss](packet-loss.md): What 0.5% loss did to TCP.
 - [relays](relays.md): Circuits, or volunteers that fetch and pass on.
 

@@ -124,18 +124,19 @@ func BenchmarkWarmChat(b *testing.B) {
 func median(samples []float64) float64 { return slices.Sorted(slices.Values(samples))[len(samples)/2] }
 
 // wiredSwarm puts each machine in a network namespace, whose device counts every byte, headers and all.
-func wiredSwarm(b *testing.B) (s *swarm, plugIn func() *machine) {
+func wiredSwarm(t testing.TB) (s *swarm, plugIn func() *machine) {
 	internet, err := netns.NewInternet()
-	if errors.Is(err, netns.ErrUnavailable) {
-		b.Skip(err)
+	if errors.Is(err, netns.ErrUnavailable) && os.Getenv("CI") == "" {
+		t.Skip(err)
 	}
-	check(b, err)
-	b.Cleanup(internet.Close)
+	check(t, err)
+	t.Cleanup(internet.Close)
 	plugIn = func() *machine {
 		host, err := internet.Host()
-		check(b, err)
-		m := newMachine(b)
-		m.ip, m.start = host.Addr.String(), host.Start
+		check(t, err)
+		m := newMachine(t)
+		m.ip = host.Addr.String()
+		m.start = host.Start
 		return m
 	}
 	operator := plugIn()

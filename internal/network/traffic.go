@@ -80,6 +80,9 @@ func (h *Host) TakeTraffic(most int) (busiest []wire.Traffic) {
 
 func totalBytes(t wire.Traffic) int64 { return t.SentBytes + t.ReceivedBytes + t.WishedBytes }
 
+// WireBytes returns all the bytes that the Host has sent and received, for every protocol and with their headers.
+func (h *Host) WireBytes() (sent, received int64) { return h.sockets.WireBytes() }
+
 func (c *conn) Read(b []byte) (int, error) {
 	n, err := c.Stream.Read(b)
 	c.counts.received.Add(int64(n))

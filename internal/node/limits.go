@@ -25,7 +25,7 @@ func (n *Node) SetLimits(l Limits) {
 		n.store.Trim()
 	}
 	setRate(n.up, l.UpBytesPerS)
-	setRate(n.down, l.DownBytesPerS)
+	n.down.Set(l.DownBytesPerS)
 	if n.idle != nil {
 		n.idle.halt(l.IdleHalted)
 	}
@@ -79,8 +79,10 @@ func (n *Node) Paused() error {
 	return nil
 }
 
-// Traffic returns the bytes of weights that the node has moved since it started.
+// Traffic returns the bytes that the node has sent and received since it started, as its owner's provider would count them.
 func (n *Node) Traffic() (sentBytes, receivedBytes int64) {
-	stats := n.Stats()
-	return stats.SentBytes, stats.ReceivedBytes
+	if n.exchange == nil {
+		return n.host.WireBytes()
+	}
+	return n.exchange.WireBytes()
 }

@@ -119,7 +119,8 @@ type Node struct {
 	donor      *donor.Donor
 	prefetcher *pager.Prefetcher
 	idle       *idler
-	up, down   *rate.Limiter
+	up         *rate.Limiter
+	down       *exchange.DownloadCap
 
 	models        loadedModels
 	conversations conversations

@@ -64,7 +64,9 @@ func (n *Node) openStore() (err error) {
 
 // startPeer starts what every role but the tracker has: a way to find peers, and to trade slices with them.
 func (n *Node) startPeer(holdings store.Reader) {
-	n.up, n.down = newLimiter(n.cfg.UpBytesPerS), newLimiter(n.cfg.DownBytesPerS)
+	n.up = newLimiter(n.cfg.UpBytesPerS)
+	n.down = new(exchange.DownloadCap)
+	n.down.Set(n.cfg.DownBytesPerS)
 	if sibling := n.cfg.Sibling; sibling != nil {
 		n.up, n.down = sibling.up, sibling.down
 	}

@@ -6,8 +6,6 @@ import (
 	"path/filepath"
 	"strconv"
 	"time"
-
-	"golang.org/x/time/rate"
 )
 
 const (
@@ -27,8 +25,8 @@ func (n *Node) expectedSpeed() (bytesPerS int64, known bool) {
 	if !known {
 		bytesPerS = assumedBytesPerS
 	}
-	if limit := n.down.Limit(); limit < rate.Limit(bytesPerS) {
-		return max(int64(limit), 1), true
+	if limit := n.down.BytesPerS(); limit > 0 && limit < bytesPerS {
+		return limit, true
 	}
 	return bytesPerS, known
 }

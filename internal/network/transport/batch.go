@@ -36,7 +36,8 @@ type batchingSocket struct {
 	*net.UDPConn
 	batches *ipv4.PacketConn
 	take    func(packet []byte, from netip.AddrPort) bool // reports whether it was one of those
-	prompt  bool                                          // it never pauses
+	meter   *wireMeter
+	prompt  bool // it never pauses
 
 	packets int // since counting began
 	since   time.Time
@@ -44,8 +45,8 @@ type batchingSocket struct {
 	run     int // packets since the socket was last empty
 }
 
-func newBatchingSocket(c *net.UDPConn, take func([]byte, netip.AddrPort) bool, prompt bool) *batchingSocket {
-	return &batchingSocket{UDPConn: c, batches: ipv4.NewPacketConn(c), take: take, prompt: prompt}
+func newBatchingSocket(c *net.UDPConn, meter *wireMeter, take func([]byte, netip.AddrPort) bool, prompt bool) *batchingSocket {
+	return &batchingSocket{UDPConn: c, batches: ipv4.NewPacketConn(c), meter: meter, take: take, prompt: prompt}
 }
 
 // ReadBatch is how QUIC reads, except on Windows.
@@ -59,7 +60,9 @@ func (s *batchingSocket) ReadBatch(messages []ipv4.Message, flags int) (kept int
 		s.gather(began, n)
 		for i := range messages[:n] {
 			m := &messages[i]
-			if s.take(m.Buffers[0][:m.N], addrPortOf(m.Addr)) {
+			from := addrPortOf(m.Addr)
+			s.meter.receivedUDP(m.N, from.Addr())
+			if s.take(m.Buffers[0][:m.N], from) {
 				continue
 			}
 			if to := &messages[kept]; to != m { // QUIC knows its buffers by their places, so they must stay there
@@ -77,10 +80,27 @@ func (s *batchingSocket) ReadFrom(b []byte) (int, net.Addr, error) {
 		began := time.Now()
 		n, from, err := s.UDPConn.ReadFrom(b)
 		s.gather(began, 1)
-		if err != nil || !s.take(b[:n], addrPortOf(from)) {
+		if err != nil {
 			return n, from, err
 		}
+		s.meter.receivedUDP(n, addrPortOf(from).Addr())
+		if !s.take(b[:n], addrPortOf(from)) {
+			return n, from, nil
+		}
 	}
+}
+
+// WriteMsgUDP is how QUIC writes, except on Windows.
+func (s *batchingSocket) WriteMsgUDP(b, oob []byte, to *net.UDPAddr) (n, oobn int, err error) {
+	n, oobn, err = s.UDPConn.WriteMsgUDP(b, oob, to)
+	s.meter.sentUDP(n, addrPortOf(to).Addr())
+	return n, oobn, err
+}
+
+func (s *batchingSocket) WriteTo(b []byte, to net.Addr) (int, error) {
+	n, err := s.UDPConn.WriteTo(b, to)
+	s.meter.sentUDP(n, addrPortOf(to).Addr())
+	return n, err
 }
 
 // gather follows each read.

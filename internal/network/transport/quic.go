@@ -52,14 +52,14 @@ func (s *Sockets) listenQUIC(key ed25519.PrivateKey) error {
 	if err != nil {
 		return err
 	}
-	s.room.socket = parallel(socket)
+	s.room.socket = meteredSender{parallel(socket), &s.meter}
 	s.lean = lean.NewEndpoint(s.room.socket, keys[64:])
 	take := func(packet []byte, from netip.AddrPort) bool {
 		return s.lean.Receive(packet, from) || s.room.receive(packet, from)
 	}
 	// Dials leave by the listening socket too, which a punch relies on.
 	s.udp = &quic.Transport{
-		Conn:                newBatchingSocket(socket, take, s.prompt),
+		Conn:                newBatchingSocket(socket, &s.meter, take, s.prompt),
 		ConnectionIDLength:  connIDBytes,
 		StatelessResetKey:   (*quic.StatelessResetKey)(keys[:32]),
 		TokenGeneratorKey:   (*quic.TokenGeneratorKey)(keys[32:64]),

@@ -63,6 +63,7 @@ type Sockets struct {
 	udp        *quic.Transport
 	quic       *quic.Listener
 	lean       *lean.Endpoint
+	meter      wireMeter
 	room       roomQueries
 
 	ctx    context.Context // ends at close
@@ -82,6 +83,7 @@ func Listen(cfg Config) (*Sockets, error) {
 	}
 	s := &Sockets{admission: cfg.Admission, quicConfig: quicConfig(cfg.Windows), streams: make(map[*Stream]struct{})}
 	s.acceptors, s.prompt = quicAcceptors(cfg.Server), cfg.Prompt
+	s.meter.paused = cfg.Admission.Paused
 	s.room.waiting = make(map[uint64]chan<- bool)
 	if cfg.Server {
 		s.room.hasRoom = cfg.Admission.HasRoom

@@ -44,7 +44,7 @@ func (s *Sockets) acceptTCP(serve func(*Stream)) {
 		}
 		go func() {
 			ctx, cancel := context.WithTimeout(s.ctx, HandshakeTimeout)
-			p, err := s.Secure(ctx, tcpStream(c, leave), nil)
+			p, err := s.Secure(ctx, s.tcpStream(c, leave), nil)
 			cancel()
 			if err == nil {
 				serve(p)
@@ -63,16 +63,16 @@ func (s *Sockets) DialTCP(ctx context.Context, id wire.PeerID, addr netip.AddrPo
 	if err != nil {
 		return nil, err
 	}
-	return s.Secure(ctx, tcpStream(c.(*net.TCPConn), func() {}), &id)
+	return s.Secure(ctx, s.tcpStream(c.(*net.TCPConn), func() {}), &id)
 }
 
 // tcpStream makes a stream that is not yet secure. It calls closed when the socket is.
-func tcpStream(c *net.TCPConn, closed func()) *Stream {
+func (s *Sockets) tcpStream(c *net.TCPConn, closed func()) *Stream {
 	_ = c.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: tcpKeepAlive}) // we can do without
 	limitUnsent(c)
 	tolerateLoss(c)
 	from := addrPortOf(c.RemoteAddr())
-	beneath := &valve{Conn: c}
+	beneath := &valve{Conn: meteredConn{c, &s.meter, from.Addr()}}
 	return &Stream{
 		Conn:    beneath,
 		beneath: beneath,

@@ -15,7 +15,7 @@ import (
 // the ledger is taken to have been written by a clock that was ahead.
 const believeClockAfter = 12 * time.Hour
 
-// Totals is all the traffic of a data folder, in bytes of weights.
+// Totals is all the traffic of a data folder, headers and messages included.
 type Totals struct {
 	Since         time.Time `json:"since"`
 	SentBytes     int64     `json:"sent_bytes"`

@@ -24,9 +24,8 @@ type assembly struct {
 // Arrived implements webseed.Receiver.
 func (l *webLink) Arrived(c webseed.Chunk) {
 	x := l.x
-	throttle(l.ctx, x.cfg.Down, len(c.Data))
-	x.receivedBytes.Add(int64(len(c.Data)))
 	x.webBytes.Add(int64(len(c.Data)))
+	x.countReceived(len(c.Data))
 	m := &wire.Chunks{Ref: l.model.Ref(c.Slice), First: c.Number, Count: 1, HeldMs: int(c.Held.Milliseconds()), Data: c.Data}
 	l.resume(m.Ref)
 	if l.assemble(m, c) {

@@ -48,8 +48,10 @@ type Config struct {
 	// Web fetches the models that were published from a web server. If it is nil, only peers supply them.
 	Web *httprange.Client
 
-	// Up and Down cap the bytes of weights a second. Nil or rate.Inf is no cap, and the limits may change.
-	Up, Down *rate.Limiter
+	// Up caps the bytes of weights that are sent a second. Nil or rate.Inf is no cap, and the limit may change.
+	Up *rate.Limiter
+	// Down caps what is received. Nil is no cap.
+	Down *DownloadCap
 	// Patience replaces DefaultPatience.
 	Patience time.Duration
 	// Private keeps the node from telling or serving what it holds.
@@ -72,6 +74,7 @@ type Exchange struct {
 	buffers sync.Pool // of *[]byte
 
 	sentBytes, receivedBytes, webBytes atomic.Int64
+	overhead                           overheadMeter
 
 	mu       sync.Mutex
 	sched    *schedule.Scheduler
@@ -99,6 +102,9 @@ func New(cfg Config) *Exchange {
 	}
 	if cfg.Patience == 0 {
 		cfg.Patience = DefaultPatience
+	}
+	if cfg.Down == nil {
+		cfg.Down = new(DownloadCap)
 	}
 	x := &Exchange{
 		cfg:      cfg,
@@ -164,7 +170,7 @@ func (x *Exchange) do(events func()) {
 		return
 	}
 	x.sched.At(time.Now())
-	x.sched.DownCapBytesPerS = capOf(x.cfg.Down)
+	x.sched.DownloadCap = x.cfg.Down.state(x.cfg.Patience / 3)
 	events()
 	if next := x.sched.Act(); x.alarmAt.IsZero() || next.Before(x.alarmAt) {
 		x.alarmAt = next

@@ -32,7 +32,6 @@ func (l *link) read() {
 		if !l.expects(m, n) {
 			return nil, errUnasked
 		}
-		throttle(l.x.ctx, l.x.cfg.Down, n)
 		buf = l.x.buffers.Get().(*[]byte)
 		*buf = slices.Grow(*buf, n)
 		return (*buf)[:n], nil
@@ -178,7 +177,7 @@ func (x *Exchange) openInStore(ref manifest.Ref, hashes manifest.ChunkHashes, ha
 
 func (l *link) receiveChunks(m *wire.Chunks) error {
 	x := l.x
-	x.receivedBytes.Add(int64(len(m.Data)))
+	x.countReceived(len(m.Data))
 	return x.keepChunks(m, func(kept bool) {
 		if x.links[l.id] == l {
 			x.sched.Arrived(l.id, m.Ref, m.Set(), m.HeldMs, kept)

@@ -46,8 +46,8 @@ func (l *downlink) add(began instant, bytes, heldS float64) {
 func (l *downlink) capacity() float64 {
 	assumed := firstSources * l.ordinary() * (1 - l.bytes/l.chunkBytes/firstChunks)
 	capacity := max(l.peak, assumed, l.chunkBytes)
-	if l.DownCapBytesPerS > 0 {
-		return min(capacity, l.DownCapBytesPerS)
+	if l.DownloadCap.BytesPerS > 0 {
+		return min(capacity, l.DownloadCap.BytesPerS)
 	}
 	return capacity
 }
@@ -67,7 +67,7 @@ func (l *downlink) room(class wire.Class) float64 {
 	for _, bytes := range l.fresh[:class+1] {
 		room -= bytes
 	}
-	return room
+	return min(room, l.roomUnderCap(class))
 }
 
 // book notes that an ask has grown or shrunk.

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
 // overdue is an ask that is expected to take etaS more.
@@ -17,6 +18,9 @@ type overdue struct {
 // hedge moves the chunks that would hold a want up to quicker sources. They may then come
 // twice, which is free only if the downlink is idle. Otherwise a move must gain much more.
 func (d *downloader) hedge() {
+	if d.link.overCap(wire.ClassDemand) {
+		return
+	}
 	awaitedGainS := d.HedgeS
 	if d.link.full() || d.hasOtherWork() {
 		awaitedGainS = d.LazyHedgeS

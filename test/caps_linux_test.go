@@ -1,0 +1,40 @@
+package test
+
+import (
+	"testing"
+	"time"
+)
+
+// What has been asked for crosses the link whether or not it is read, so only the device can say whether a cap holds.
+func TestTheDownloadCapHoldsOnTheWireAndEveryByteIsCounted(t *testing.T) {
+	t.Parallel()
+	const bytesPerS, chunkBytes = 75_000, 256 << 10
+	s, plugIn := wiredSwarm(t)
+	s.publishGenerated("--layers", "1", "--experts", "8", "--slice", "2MB", "--dense", "2MB")
+	for range 4 {
+		s.holder(plugIn())
+	}
+	m := s.join(plugIn())
+	serve := m.daemon("serve", "--max-download", "600kbit")
+	began := time.Now()
+	before := serve.spent()
+	countedBefore := m.config().Traffic.ReceivedBytes
+	m.begin("pull", "--all", model)
+
+	var onWire float64
+	eventually(t, "the pull has gone on for five chunks", func() bool {
+		onWire = serve.spent().downBytes - before.downBytes
+		if allowed := bytesPerS*time.Since(began).Seconds() + 3*chunkBytes; onWire > allowed {
+			t.Fatalf("the device has received %.0f kB, where the cap allows %.0f", onWire/1e3, allowed/1e3)
+		}
+		return onWire > 5*chunkBytes
+	})
+	m.run("pause")
+	onWire = serve.spent().downBytes - before.downBytes
+	time.Sleep(2 * time.Second) // for the totals to be brought up to date
+	counted := float64(m.config().Traffic.ReceivedBytes - countedBefore)
+	t.Logf("in %v the device received %.0f kB, and %.0f were counted", time.Since(began), onWire/1e3, counted/1e3)
+	if counted < 0.95*5*chunkBytes {
+		t.Error("the totals miss too much")
+	}
+}
