@@ -50,7 +50,16 @@ Control messages skip the queue, at 32 kB/s. That was for each connection, so tw
 
 ## Honest traffic
 
-HONEST
+From `make household` on virtual machines of 8 cores, one run each, before and after:
+
+| | before | after |
+|---|---|---|
+| a 20 MB slice at 2% loss, dialled and punched | 2.7 and 3.2 s | 2.7 and 3.0 s |
+| an uplink of 20 Mbit/s at 0.5% loss, and one of 500 | 18.8 and 456 Mbit/s | 19.0 and 456 |
+| a downlink of 300 Mbit/s at 0.5%, and ten slow senders | 284 and 188 | 284 and 189 |
+| an uplink of 20 with a buffer of 10 ms (five runs) | 18.0 to 18.3 | 17.6 to 18.1 |
+
+The last is slower in its first two seconds.
 
 ## What a liar can still do
 
