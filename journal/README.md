@@ -69,6 +69,7 @@ commit that it was written for. [The design](../docs/design.md) describes the sy
 
 - [lab-instrument](lab-instrument.md): A lab that does not flatter.
 - [lab-cost](lab-cost.md): Fitting thousands of nodes on one machine.
+- [slower-clock](slower-clock.md): Running a swarm that needs more cores than the machine has.
 - [links-fluid-arbiter](links-fluid-arbiter.md): Emulated links.
 - [packet-level-links](packet-level-links.md): Links that lose, queue and delay real packets.
 - [links-against-the-kernel](links-against-the-kernel.md): The emulation beside the kernel, and beside libtorrent.
