@@ -35,12 +35,20 @@ func (c Config) pacer() *transport.Pacer {
 // Rates are what the governor allows now, in bytes of payload a second. Each follows the
 // link's capacity while the link is full, and otherwise stays where it was or leads the
 // load. Both are zero until weights have crossed the link, and on a Host that is Unpaced.
-type Rates struct{ UpBytesPerS, DownBytesPerS int64 }
+type Rates struct {
+	UpBytesPerS, DownBytesPerS int64
+	// UpCapacityBytesPerS is the rate at which the uplink has been seen to be full, or zero if it has not been.
+	UpCapacityBytesPerS int64
+}
 
 // Rates returns the governor's present rates.
 func (h *Host) Rates() Rates {
 	state := h.pacer.State()
-	return Rates{UpBytesPerS: int64(state.UpBytesPerS), DownBytesPerS: int64(state.DownBytesPerS)}
+	return Rates{
+		UpBytesPerS:         int64(state.UpBytesPerS),
+		DownBytesPerS:       int64(state.DownBytesPerS),
+		UpCapacityBytesPerS: int64(state.UpCapacityBytesPerS),
+	}
 }
 
 // PaceDownload puts the traffic from a web server at ip under the governor. It reports false if that does not cross our link.

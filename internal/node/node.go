@@ -74,6 +74,8 @@ type Config struct {
 	// SeedOnly and Edge are for the lab: a baseline in which peers do not share, and emulated links.
 	SeedOnly bool
 	Edge     network.Edge
+	// Rates stands in for the governor's rates on emulated links.
+	Rates func() network.Rates
 	// WebEdge is to models' web servers what Edge is to peers.
 	WebEdge http.RoundTripper
 

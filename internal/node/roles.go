@@ -77,7 +77,7 @@ func (n *Node) startPeer(holdings store.Reader) {
 	})
 	n.exchange = exchange.New(exchange.Config{
 		Host: n.host, Trackers: n.trackers, Metadata: n.metadata, Reader: holdings, Store: n.store,
-		Web: n.newWebClient(), Up: n.up, Down: n.down, Patience: n.cfg.Patience, Log: n.log,
+		Web: n.newWebClient(), Up: n.up, Down: n.down, Rates: n.cfg.Rates, Patience: n.cfg.Patience, Log: n.log,
 		SeedOnly: n.cfg.SeedOnly, NoRelay: n.cfg.NoRelay, Private: n.cfg.Private,
 	})
 	n.trackers.SetLoad(n.exchange.Load)

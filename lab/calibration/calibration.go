@@ -21,6 +21,9 @@ const (
 	// SendBuffer is how much of a connection's time a write leaves queued when it returns.
 	SendBuffer = 20 * time.Millisecond
 
+	// EmulatedSendBuffer is the same on links that are not calibrated.
+	EmulatedSendBuffer = 100 * time.Millisecond
+
 	// ColdAfter is the pause after which a connection has to ramp up again.
 	ColdAfter = 2 * time.Second
 

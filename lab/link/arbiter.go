@@ -29,6 +29,8 @@ type arbiter struct {
 	owners []*flow // of claims
 	woken  []int32 // nodes whose bells should ring
 
+	governors governors
+
 	loads []load // by pipe
 	rng   *rand.Rand
 }
@@ -36,10 +38,11 @@ type arbiter struct {
 func newArbiter(s *shared, l ledger, now time.Duration) *arbiter {
 	return &arbiter{
 		shared: s, ledger: l, now: now,
-		flows:  make(map[flowID]*flow),
-		sharer: sharer{states: make([]pipeState, 2*len(s.nodes))},
-		loads:  make([]load, 2*len(s.nodes)),
-		rng:    rand.New(rand.NewPCG(uint64(s.seed), 0)),
+		governors: newGovernors(s),
+		flows:     make(map[flowID]*flow),
+		sharer:    sharer{states: make([]pipeState, 2*len(s.nodes))},
+		loads:     make([]load, 2*len(s.nodes)),
+		rng:       rand.New(rand.NewPCG(uint64(s.seed), 0)),
 	}
 }
 
@@ -50,6 +53,7 @@ func (a *arbiter) step(now time.Duration) (woken []int32) {
 		a.collect(id)
 	}
 	a.serve(now)
+	a.governors.step(a.now, now)
 	a.now, a.woken = now, a.woken[:0]
 
 	order := a.order[:0]
@@ -112,6 +116,7 @@ func (a *arbiter) serve(now time.Duration) {
 		case f.sent == len(f.parcels) || f.free >= now:
 		case !limited:
 			f.bytesPerS = math.Inf(1)
+			a.governors.count(f.from, f.queued, false)
 			f.send(f.queued, now, 0)
 		default:
 			a.claims, a.owners = append(a.claims, a.claim(f, now)), append(a.owners, f)
@@ -122,6 +127,9 @@ func (a *arbiter) serve(now time.Duration) {
 	for i, f := range a.owners {
 		c := &a.claims[i]
 		f.bytesPerS = max(min(c.level/seconds, c.topBytesPerS), c.got/(now-f.free).Seconds())
+		const crumbs = 1e-3 // the share of a full pipe that rounding may leave unused
+		uplink := c.pipes[0]
+		a.governors.count(f.from, c.got, a.sharer.states[uplink].room < crumbs*a.bytesPerS(uplink)*seconds)
 		if a.kind == Calibrated {
 			a.sendCalibrated(f, c, now)
 		} else {
@@ -209,6 +217,7 @@ func (a *arbiter) start(id int32) {
 	m.parcels.clear()
 	m.notices.clear()
 	m.rung.Store(false)
+	a.governors.reset(id)
 	a.nodes[id].paused.Store(false)
 	a.nodes[id].life.Add(1)
 }

@@ -24,7 +24,7 @@ func (k Kind) queueLimit() time.Duration {
 	if k == Calibrated {
 		return calibration.SendBuffer
 	}
-	return 100 * time.Millisecond
+	return calibration.EmulatedSendBuffer
 }
 
 // usableShare is the share of a link's nominal rate that carries frames.

@@ -50,12 +50,16 @@ type node struct {
 	loss            float64 // the share of packets, in each direction
 	cone, symmetric bool
 	isDonor         bool
+	isSeed          bool
 
 	life      atomic.Uint32 // goes up at each start and each death: odd while it runs
 	paused    atomic.Bool
 	side      atomic.Uint64   // nodes reach each other if theirs are equal
 	bytesPerS [2]atomic.Int64 // up and down
 	waiting   [2]atomic.Int32 // connections with bytes to send, up and down
+
+	// The rates of the node's calibration.Governor.
+	allowedBytesPerS, capacityBytesPerS atomic.Int64
 }
 
 // mailbox is the private line between a node and the arbiter.

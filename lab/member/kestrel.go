@@ -51,7 +51,7 @@ func Kestrel(seedOnly bool) System {
 		k.Node, err = node.Start(ctx, node.Config{
 			Role: spec.WireRole(), DataDir: spec.DataDir, Invite: invite, Listen: spec.Listen, DiskBytes: spec.DiskBytes,
 			OperatorDir: spec.OperatorDir, NewSwarm: spec.NewSwarm, SeedOnly: seedOnly,
-			Edge: edge, Log: log,
+			Edge: edge, Rates: k.rates, Log: log,
 			WebEdge: webserver.NewTransport(func() *network.Host { <-started; return k.Host() }),
 		})
 		if err != nil {
@@ -77,6 +77,7 @@ type kestrel struct {
 	log  *slog.Logger
 
 	closeEdge func() error
+	rates     func() network.Rates // nil on kernel links, where the real governor runs
 
 	// A chatter's model, from its first turn on.
 	pager     *pager.Pager
@@ -99,6 +100,7 @@ func (k *kestrel) openEdge(models func() []catalog.Model) (network.Edge, error) 
 		return nil, err
 	}
 	k.closeEdge = edge.Close
+	k.rates = edge.Rates
 	return liar.Wrap(edge, k.spec.Vice, models), nil
 }
 

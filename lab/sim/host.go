@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/wire"
+	"github.com/kestrel-commons/kestrel/lab/calibration"
 	"github.com/kestrel-commons/kestrel/lab/plan"
 	"github.com/kestrel-commons/kestrel/lab/scenario"
 )
@@ -69,6 +70,7 @@ func (h *host) start() {
 		h.disk.reopen()
 	}
 	h.lives++
+	h.up.governor = calibration.NewGovernor(h.Role == scenario.Seed)
 	p := &process{host: h, rng: h.w.rand("sim process", h.ID, h.lives)}
 	h.process = p
 	if h.Role == scenario.Tracker {

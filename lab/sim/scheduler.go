@@ -125,10 +125,17 @@ func (n effects) Upload(to wire.PeerID, a wire.Ask, heldMs int) {
 	}
 	// The runs of one ask are one write, and so arrive together.
 	f := &frame{ref: a.Ref, chunks: a.Chunks, bytes: spanBytes(slice, a.Chunks), hashes: a.Hashes, heldMs: heldMs}
+	bytes := f.bytes
 	if a.Hashes {
-		s.write(f, f.bytes+slice.Chunks()*manifest.HashBytes)
-	} else {
-		s.write(f, f.bytes)
+		bytes += slice.Chunks() * manifest.HashBytes
+	}
+	s.writeBatch(f, bytes)
+}
+
+// written tells the scheduler that the transport has taken a batch.
+func (n *node) written(s *socket) {
+	if id := s.far.owner.self.ID; n.peers[id] == s {
+		n.sched.Written(id)
 	}
 }
 
@@ -147,6 +154,9 @@ func (n facts) Self() wire.Peer                       { return n.self }
 func (n facts) Slices(id manifest.ModelID) int        { return n.w.models[id].Len() }
 func (n facts) Slice(ref manifest.Ref) manifest.Slice { return n.w.slice(ref) }
 func (n facts) Has(ref manifest.Ref) bool             { return n.disk.has(ref) }
-func (n facts) PacedBytesPerS() float64               { return 0 }
 func (n facts) IsSeed(id wire.PeerID) bool            { return n.w.host(id).Role == scenario.Seed }
 func (n facts) Reaches(p wire.Peer) bool              { return n.reaches(p) }
+
+func (n facts) Uplink() schedule.UplinkRates {
+	return schedule.UplinkRates{AllowedBytesPerS: n.up.governor.BytesPerS, CapacityBytesPerS: n.up.governor.CapacityBytesPerS}
+}

@@ -1,6 +1,10 @@
 package sim
 
-import "time"
+import (
+	"time"
+
+	"github.com/kestrel-commons/kestrel/lab/calibration"
+)
 
 // port is one direction of a host's link.
 type port struct {
@@ -11,6 +15,10 @@ type port struct {
 	load             load
 	queue            time.Duration
 
+	// The governor watches an uplink, and has been told of governedBytes of its usedBytes.
+	governor      calibration.Governor
+	governedBytes float64
+
 	// While a step's bytes are shared out:
 	room    float64 // that no settled claim has taken
 	claims  int32   // that are not settled
@@ -19,6 +27,14 @@ type port struct {
 }
 
 func (p *port) setRate(bytesPerS float64) { p.nominalBytesPerS, p.bytesPerS = bytesPerS, bytesPerS }
+
+// govern tells the governor what the port has carried in the step that ends now, unless it has been told.
+func (p *port) govern(now time.Duration) {
+	if bytes := p.usedBytes - p.governedBytes; bytes > 0 {
+		p.governor.Observe(now, step, bytes, p.room < 2*sameLevel*bytes)
+		p.governedBytes = p.usedBytes
+	}
+}
 
 // claim is what one connection asks of its two ports, for one step.
 type claim struct {

@@ -26,6 +26,8 @@ const (
 	// The start phase ends when each slice has enoughCopies, or none has been made for restTime.
 	enoughCopies = 12
 	restTime     = 5 * time.Second
+	// startPhaseBytesPerS is about the rate that a governor learns on the unlimited links of the lab's start phase.
+	startPhaseBytesPerS = 1e8
 	// checkPeriod is how often a phase is checked for its end.
 	checkPeriod = 250 * time.Millisecond
 )
@@ -129,6 +131,9 @@ func (w *world) settle() {
 	for _, h := range w.hosts {
 		if h.Early {
 			h.snapshot = h.disk.clone()
+		}
+		if h.Early && len(w.published) > 0 {
+			h.up.governor.BytesPerS = startPhaseBytesPerS
 		}
 	}
 }

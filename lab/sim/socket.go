@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
 	"github.com/kestrel-commons/kestrel/lab/calibration"
@@ -37,6 +38,9 @@ type socket struct {
 	free      time.Duration // nothing leaves before this
 	sending   bool          // it is in links.sending
 	warmBytes float64       // sent since it last had a long pause
+
+	// Batches are written one at a time. The writer is blocked until the first of these has nearly left.
+	batches []packet
 }
 
 type packet struct {
@@ -69,7 +73,7 @@ func (s *socket) write(payload any, bytes int) {
 	}
 	idle, cost := s.sent == len(s.packets), float64(bytes)*calibration.SentPerDelivered(s.loss)
 	s.packets = append(s.packets, packet{payload, cost, cost, w.now})
-	if idle && (bytes <= smallBytes || w.settling) {
+	if idle && bytes <= smallBytes && len(s.batches) == 0 || idle && w.settling {
 		s.up.debtBytes += cost
 		s.down.debtBytes += cost
 		s.depart(w.now, s.up.bytesPerS)
@@ -88,6 +92,28 @@ func (s *socket) write(payload any, bytes int) {
 	}
 }
 
+// writeBatch writes weights as soon as the batches before them have been taken. Messages that are written meanwhile go first.
+func (s *socket) writeBatch(f *frame, bytes int) {
+	s.batches = append(s.batches, packet{payload: f, bytes: float64(bytes), at: s.owner.w.now})
+	if len(s.batches) == 1 {
+		s.write(f, bytes)
+	}
+}
+
+// admit lets the blocked write of a batch return, if no more than limitBytes are still queued.
+func (s *socket) admit(limitBytes float64) {
+	for len(s.batches) > 0 && s.queued <= limitBytes {
+		s.batches = slices.Delete(s.batches, 0, 1)
+		s.owner.fire(func() { s.owner.node.written(s) })
+		if len(s.batches) > 0 {
+			next := s.batches[0]
+			f := next.payload.(*frame)
+			f.heldMs += int((s.owner.w.now - next.at).Milliseconds())
+			s.write(f, int(next.bytes))
+		}
+	}
+}
+
 // close drops what has not left, and tells the far end.
 func (s *socket) close() {
 	if !s.closed {
@@ -97,7 +123,11 @@ func (s *socket) close() {
 	}
 }
 
-func (s *socket) drop() { s.packets, s.queued = s.packets[:s.sent], 0 }
+func (s *socket) drop() {
+	s.packets = s.packets[:s.sent]
+	s.queued = 0
+	s.batches = nil
+}
 
 // depart sends the next packet across the delay. Its bytes have left at a rate.
 func (s *socket) depart(at time.Duration, bytesPerS float64) {
@@ -203,9 +233,16 @@ func (l *links) carry(now time.Duration) {
 	}
 	l.sending = sending
 	l.sharer.share(l.claims)
+	sendBuffer := calibration.EmulatedSendBuffer
+	if l.calibrated != nil {
+		sendBuffer = calibration.SendBuffer
+	}
 	for i, s := range l.owners {
 		c := &l.claims[i]
-		s.send(c.got, lower(c.level/step.Seconds(), c.topBytesPerS), now)
+		bytesPerS := lower(c.level/step.Seconds(), c.topBytesPerS)
+		s.send(c.got, bytesPerS, now)
+		s.admit(bytesPerS * sendBuffer.Seconds())
+		s.up.govern(now)
 	}
 }
 

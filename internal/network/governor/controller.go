@@ -59,6 +59,7 @@ type controller struct {
 	policy
 	rate      float64       // bytes a second
 	capacity  float64       // the rate that the link has lately been seen to bear
+	fullAt    float64       // the capacity when the link was last full
 	queue     time.Duration // the latest reading
 	calm      time.Duration // of use without a queue
 	congested time.Duration // since the queue was last within the target
@@ -115,6 +116,7 @@ func (c *controller) aimAt(target, now time.Duration, r reading, drain float64) 
 		c.calm = c.calm * 3 / 4
 		if inUse {
 			c.capacity += (drain - c.capacity) * TickEvery.Seconds() / c.capacityMemory(now).Seconds()
+			c.fullAt = c.capacity
 		}
 		c.rate = max(wanted, c.rate*steepestCut, c.leastRate)
 		return
@@ -131,6 +133,15 @@ func (c *controller) aimAt(target, now time.Duration, r reading, drain float64) 
 	calm := c.calm.Seconds() / fullCalm.Seconds()
 	room := min(1, 1.5*(target-queue).Seconds()/target.Seconds())
 	c.rate = max(c.rate, wanted+drain*mostHeadroom*calm*calm*room)
+}
+
+// measuredCapacity returns the link's capacity, or zero if the link has not been full at anything like that rate.
+func (c *controller) measuredCapacity() float64 {
+	const outgrown = 1.3
+	if c.capacity > outgrown*c.fullAt {
+		return 0
+	}
+	return c.capacity
 }
 
 // capacityMemory returns how slowly congestion is to change what we believe of the link.

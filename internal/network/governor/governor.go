@@ -238,11 +238,16 @@ func (g *Governor) needsProbe(now time.Duration, p *Peer) bool {
 type State struct {
 	UpBytesPerS, DownBytesPerS float64 // that it allows
 	UpQueue, DownQueue         time.Duration
+	// UpCapacityBytesPerS is the rate at which the uplink has been seen to be full, or zero if it has not been.
+	UpCapacityBytesPerS float64
 }
 
 // State returns the present figures.
 func (g *Governor) State() State {
-	return State{UpBytesPerS: g.up.rate, DownBytesPerS: g.down.rate, UpQueue: g.up.queue, DownQueue: g.down.queue}
+	return State{
+		UpBytesPerS: g.up.rate, DownBytesPerS: g.down.rate, UpQueue: g.up.queue, DownQueue: g.down.queue,
+		UpCapacityBytesPerS: g.up.measuredCapacity(),
+	}
 }
 
 // traffic is the rate of one direction of one connection.

@@ -2,11 +2,13 @@ package exchange
 
 import (
 	"context"
+	"math"
 	"slices"
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/network"
+	"github.com/kestrel-commons/kestrel/internal/peer/schedule"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
@@ -110,7 +112,18 @@ func (x facts) Self() wire.Peer           { return x.cfg.Host.Self() }
 func (x facts) Reaches(p wire.Peer) bool  { return x.isWebServer(p.ID) || x.cfg.Host.Reaches(p) }
 func (x facts) Has(ref manifest.Ref) bool { return x.cfg.Reader.Has(x.Slice(ref).Hash) }
 
-func (x facts) PacedBytesPerS() float64 { return float64(x.cfg.Host.Rates().UpBytesPerS) }
+// Uplink returns the governor's rates, within the owner's cap.
+func (x facts) Uplink() schedule.UplinkRates {
+	rates := x.cfg.Rates()
+	limit := math.Inf(1)
+	if x.cfg.Up != nil {
+		limit = float64(x.cfg.Up.Limit())
+	}
+	return schedule.UplinkRates{
+		AllowedBytesPerS:  min(float64(rates.UpBytesPerS), limit),
+		CapacityBytesPerS: min(float64(rates.UpCapacityBytesPerS), limit),
+	}
+}
 
 func (x facts) Slice(ref manifest.Ref) manifest.Slice {
 	return x.models[ref.Model].Slice(int(ref.Index))

@@ -52,6 +52,8 @@ type Config struct {
 	Up *rate.Limiter
 	// Down caps what is received. Nil is no cap.
 	Down *DownloadCap
+	// Rates replaces Host.Rates. The lab sets it on links that cannot run a governor.
+	Rates func() network.Rates
 	// Patience replaces DefaultPatience.
 	Patience time.Duration
 	// Private keeps the node from telling or serving what it holds.
@@ -99,6 +101,9 @@ type Exchange struct {
 func New(cfg Config) *Exchange {
 	if cfg.Log == nil {
 		cfg.Log = slog.New(slog.DiscardHandler)
+	}
+	if cfg.Rates == nil {
+		cfg.Rates = cfg.Host.Rates
 	}
 	if cfg.Patience == 0 {
 		cfg.Patience = DefaultPatience

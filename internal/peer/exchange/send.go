@@ -101,7 +101,7 @@ func (l *link) write() {
 			l.close() // the reader reports it
 			return
 		}
-		if b != nil && l.x.cfg.Host.Rates().UpBytesPerS > 0 {
+		if b != nil {
 			l.report(func() { l.x.sched.Written(l.id) })
 		}
 	}

@@ -31,7 +31,7 @@ type downlink struct {
 }
 
 func newDownlink(s *state, t *turn) downlink {
-	return downlink{state: s, turn: t, gauge: newGauge(0), moment: meter{spanS: momentS}, rttS: unknownRTTS}
+	return downlink{state: s, turn: t, gauge: newGauge(), moment: meter{spanS: momentS}, rttS: unknownRTTS}
 }
 
 // add takes bytes that waited heldS at their source, and began to arrive no sooner than began.

@@ -15,6 +15,7 @@ import (
 type lone struct {
 	*Scheduler
 	clock    time.Time
+	rates    UplinkRates
 	uploaded uint64
 	hungUp   bool
 	sent     []wire.Message
@@ -41,6 +42,7 @@ type loneWorld struct{ *lone }
 
 func (w loneWorld) Upload(_ wire.PeerID, a wire.Ask, _ int) { w.uploaded += uint64(a.Chunks.Len()) }
 func (w loneWorld) Send(_ wire.PeerID, m wire.Message)      { w.sent = append(w.sent, m) }
+func (w loneWorld) Uplink() UplinkRates                     { return w.rates }
 func (w loneWorld) HangUp(wire.PeerID)                      { w.hungUp = true }
 
 func (loneWorld) Dial(wire.Peer, bool)              {}
@@ -53,7 +55,6 @@ func (loneWorld) Has(ref manifest.Ref) bool         { return ref.Index%2 == 0 }
 func (loneWorld) Fits(int64) bool                   { return true }
 func (loneWorld) IsSeed(wire.PeerID) bool           { return false }
 func (loneWorld) Reaches(wire.Peer) bool            { return true }
-func (loneWorld) PacedBytesPerS() float64           { return 0 }
 
 func (loneWorld) Slice(manifest.Ref) manifest.Slice {
 	return manifest.Slice{Bytes: loneChunks * loneChunkBytes, ChunkBytes: loneChunkBytes}
@@ -99,8 +100,7 @@ func TestAChatterWithIdleUplinkGoesBeforeThoseWhoWaitOnIt(t *testing.T) {
 	const theirsMs = 40_000
 	for uplink, first := range map[float64]bool{20 * loneChunkBytes: false, 400 * loneChunkBytes: true} {
 		l := newLone()
-		l.upload.link.servesChat()
-		l.upload.link.peak, l.upload.link.proven = uplink, true
+		l.rates = UplinkRates{AllowedBytesPerS: uplink, CapacityBytesPerS: uplink}
 		l.BeginTurn()
 		for i := range byte(8) {
 			l.Connected(wire.PeerID{2, i}, netip.MustParsePrefix("192.0.2.0/24"))
@@ -163,7 +163,7 @@ func TestSpeedShownOnlyInCopyingIsNotPromisedToChats(t *testing.T) {
 		ask(wire.ClassExtra)
 	}
 	const most = 100 * loneChunkBytes
-	if measured := l.Stats().UpCapacityBytesPerS; measured < 10*most {
+	if measured := l.Stats().UpBytesPerS; measured < 10*most {
 		t.Fatalf("copying ran at only %d bytes a second", measured)
 	}
 	if promised, _ := l.Load(); promised > most {

@@ -24,7 +24,7 @@ func FuzzPeers(f *testing.F) {
 		in := &choices{input[:min(len(input), 4000)]}
 		self := wire.Peer{Role: pick(in, wire.Chatter, wire.Donor, wire.Seed), Reach: wire.ReachDialable}
 		n := newNode(t, self, 1, false)
-		n.noRoom, n.paced = in.flag(), in.flag()
+		n.noRoom, n.onLAN = in.flag(), in.flag()
 		n.gain(0)
 		holder, asker := n.addPeer("holder"), n.addPeer("asker")
 		var strangers []*peer
@@ -94,7 +94,7 @@ func (in *choices) message(p *peer) wire.Message {
 	case wire.KindRequest:
 		return &wire.Request{
 			Received: pick[uint64](in, 0, p.link.received, p.link.received+1, math.MaxUint64), UrgencyMs: in.amount(), UpBytesPerS: int64(in.amount()),
-			Load: in.load(), Batch: pick(in, 0, 1, manifest.MaxChunks), Full: in.flag(), Cancels: some(in, in.ask), Asks: some(in, in.ask),
+			Load: in.load(), Batch: pick(in, 0, 1, manifest.MaxChunks), Cancels: some(in, in.ask), Asks: some(in, in.ask),
 		}
 	case wire.KindHave:
 		parts := some(in, func() wire.Part { return wire.Part{Index: in.index(), Chunks: in.chunks()} })

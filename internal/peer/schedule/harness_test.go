@@ -40,7 +40,7 @@ type node struct {
 	agenda     map[time.Time][]func()
 	uplink     pipe
 	peers      []*peer
-	paced      bool // its transport knows the uplink's rate, and takes weights no faster
+	onLAN      bool // no governor knows the uplink's rate
 	noTracker  bool
 	noRoom     bool // for others' sake
 	chatting   bool
@@ -180,9 +180,7 @@ func (n *node) Upload(to wire.PeerID, a wire.Ask, _ int) {
 		n.t.Fatalf("an upload of chunks that are not here: %+v", a)
 	}
 	takes := n.uplink.carry(n.now, a.Chunks.Len()).Sub(n.now)
-	if n.paced {
-		p.later(takes, func() { n.Written(to) })
-	}
+	p.later(takes, func() { n.Written(to) })
 	p.later(takes+oneWay, func() { p.take(a) })
 }
 
@@ -260,11 +258,12 @@ func (n *node) Self() wire.Peer          { return n.self }
 func (n *node) Fits(int64) bool          { return !n.noRoom }
 func (n *node) Reaches(p wire.Peer) bool { return n.self.Reach.Meets(p.Reach) }
 
-func (n *node) PacedBytesPerS() float64 {
-	if n.paced {
-		return float64(n.uplink.chunksPerS * chunkBytes)
+func (n *node) Uplink() schedule.UplinkRates {
+	if n.onLAN {
+		return schedule.UplinkRates{}
 	}
-	return 0
+	rate := float64(n.uplink.chunksPerS * chunkBytes)
+	return schedule.UplinkRates{AllowedBytesPerS: rate, CapacityBytesPerS: rate}
 }
 
 func (n *node) Has(r manifest.Ref) bool {

@@ -53,10 +53,9 @@ type gauge struct {
 	recent meter
 	laps   [6]lap
 	peak   float64 // bytes a second
-	errorS float64 // added to every lap, for error in the times given
 }
 
-func newGauge(errorS float64) gauge { return gauge{recent: meter{spanS: 1}, errorS: errorS} }
+func newGauge() gauge { return gauge{recent: meter{spanS: 1}} }
 
 type lap struct {
 	start instant
@@ -90,8 +89,8 @@ func (g *gauge) add(now, began instant, bytes float64) {
 }
 
 // forget starts measuring afresh.
-func (g *gauge) forget() { *g = newGauge(g.errorS) }
+func (g *gauge) forget() { *g = newGauge() }
 
 func (g *gauge) observe(bytes, seconds float64) {
-	g.peak = max(g.peak, bytes/(max(seconds, shortLapS)+g.errorS))
+	g.peak = max(g.peak, bytes/max(seconds, shortLapS))
 }

@@ -15,7 +15,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// TestScripts plays the stories in testdata, each with several seeds and on both kinds of transport.
+// TestScripts plays the stories in testdata, each with several seeds and both with and without a governor.
 // They show what the scheduler decides, in words that no tuning should change. Slices have 40
 // chunks, and rates are chunks a second: 20 unless given. SLICES is a list such as (0, 3-5). The commands:
 //
@@ -41,7 +41,7 @@ func TestScripts(t *testing.T) {
 				c := command{t, d}
 				if d.Cmd == "node" {
 					n = c.newNode(seed)
-					n.paced = seed%2 == 1
+					n.onLAN = seed%2 == 0
 					return ""
 				}
 				n.t = t

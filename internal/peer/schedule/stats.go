@@ -24,7 +24,7 @@ func (s *Scheduler) Stats() Stats {
 		DownBytesPerS:         int64(down.recent.rate(s.now)),
 		UpBytesPerS:           int64(up.recent.rate(s.now)),
 		DownCapacityBytesPerS: int64(down.peak),
-		UpCapacityBytesPerS:   int64(up.peak),
+		UpCapacityBytesPerS:   int64(up.estimate()),
 		HelpedBytes:           int64(s.help.fetched),
 		Waits:                 s.download.turn.waits,
 	}

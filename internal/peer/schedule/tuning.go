@@ -44,10 +44,8 @@ type Tuning struct {
 
 	// BatchS of a link is sent in one message. Less costs processor time, and more holds up what is behind it.
 	BatchS float64
-	// The window holds WindowTrips round trips and WindowS of the uplink, and StartGain times that until the uplink has been full.
-	WindowTrips, WindowS, StartGain float64
-	// PacedWindows is how many windows may be in flight to slow receivers, sent by the clock.
-	PacedWindows float64
+	// The transport is handed WindowS of the uplink at a time, and at least MinWindowBatches.
+	WindowS, MinWindowBatches float64
 	// RepairShare of the uplink is guaranteed to repair. LeastShare is to extra copies, and again to the waiting networks together.
 	RepairShare, LeastShare float64
 	// Networks with HeavyShare of the window each, and HeavyTotal together, give way to a lighter one if they claim to be HeavyGapS later.
@@ -94,7 +92,7 @@ func DefaultTuning() Tuning {
 
 		SureChance: 0.78, LikelyChance: 0.5, MostGuesses: 128,
 
-		BatchS: 0.05, WindowTrips: 1.3, WindowS: 0.19, StartGain: 2, PacedWindows: 3,
+		BatchS: 0.05, WindowS: 0.2, MinWindowBatches: 2.5,
 		RepairShare: 0.25, LeastShare: 0.03, HeavyShare: 1.0 / 6, HeavyTotal: 0.6, HeavyGapS: 30,
 		ScarceS: 2, SpreaderS: 7, FirstCopyS: 10, ReferS: 1,
 

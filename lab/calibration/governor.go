@@ -1,0 +1,91 @@
+package calibration
+
+import (
+	"cmp"
+	"math"
+	"time"
+)
+
+// These restate what package governor does to an uplink, without its probes and its noise.
+const (
+	// A volunteer's governor starts at firstPoliteBytesPerS, and a server's at firstGreedyBytesPerS.
+	firstPoliteBytesPerS = 10e6 / 8
+	firstGreedyBytesPerS = 30e6 / 8
+
+	// The rate may lead what the link has lately carried by minHeadroom, and by maxHeadroom more
+	// once the link has been used for calmTime without a queue.
+	minHeadroom = 0.04
+	maxHeadroom = 0.75
+	calmTime    = 1200 * time.Millisecond
+
+	// While a queue stands, the rate falls towards what the link carries, by at most e-fold in each cutTime.
+	cutTime = 110 * time.Millisecond
+
+	// A queue is noticed once it has stood for noticeTime.
+	noticeTime = 50 * time.Millisecond
+
+	// A measured capacity is in doubt again once the link has carried outgrown times as much.
+	outgrown = 1.3
+)
+
+// Governor is a model of the rates that the product's governor finds for an uplink. Links without packets cannot run the
+// real one. The model is told only what a node can observe: how many bytes left, and whether they had to queue in its link.
+// It paces nothing.
+type Governor struct {
+	// BytesPerS is the rate that the governor allows.
+	BytesPerS float64
+	// CapacityBytesPerS is the rate at which the link has been seen to queue, or zero if it has not.
+	CapacityBytesPerS float64
+
+	carriedBytesPerS float64
+	queuedFor        time.Duration
+	calm             float64 // from 0 just after a queue, up to 1
+	steppedAt        time.Duration
+}
+
+// NewGovernor returns the model for a node that has sent nothing yet.
+func NewGovernor(server bool) Governor {
+	if server {
+		return Governor{BytesPerS: firstGreedyBytesPerS, calm: 1}
+	}
+	return Governor{BytesPerS: firstPoliteBytesPerS, calm: 1}
+}
+
+// Observe takes the bytes that left in the span that ends now, and whether the uplink was full.
+// It need not be called for spans in which nothing was sent.
+func (g *Governor) Observe(now, span time.Duration, bytes float64, full bool) {
+	if idle := now - span - g.steppedAt; idle > 0 {
+		g.carriedBytesPerS *= remaining(idle, LoadSpan)
+		g.queuedFor = 0
+	}
+	g.steppedAt = now
+
+	// The real governor would have let no more than its rate into the link, and so would have learnt no faster.
+	bytesPerS := bytes / span.Seconds()
+	allowed := min(bytesPerS, g.BytesPerS)
+	g.carriedBytesPerS = allowed + (g.carriedBytesPerS-allowed)*remaining(span, LoadSpan)
+
+	overran := full && bytesPerS <= g.BytesPerS*1.01
+	if !overran {
+		g.queuedFor = 0
+		if inUse := g.carriedBytesPerS > g.BytesPerS/2; inUse {
+			g.calm = min(1, g.calm+span.Seconds()/calmTime.Seconds())
+		}
+		g.BytesPerS = max(g.BytesPerS, g.carriedBytesPerS*(1+minHeadroom+maxHeadroom*g.calm*g.calm))
+		if g.carriedBytesPerS > outgrown*g.CapacityBytesPerS {
+			g.CapacityBytesPerS = 0
+		}
+		return
+	}
+	g.queuedFor += span
+	if g.queuedFor >= noticeTime {
+		g.BytesPerS = max(bytesPerS, g.BytesPerS*remaining(span, cutTime))
+		g.CapacityBytesPerS = bytesPerS + (cmp.Or(g.CapacityBytesPerS, bytesPerS)-bytesPerS)*remaining(span, cutTime)
+		g.calm *= remaining(span, cutTime)
+	}
+}
+
+// remaining returns how much is left after some time of a quantity that falls e-fold in each memory.
+func remaining(elapsed, memory time.Duration) float64 {
+	return math.Exp(-elapsed.Seconds() / memory.Seconds())
+}

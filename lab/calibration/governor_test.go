@@ -1,0 +1,51 @@
+package calibration_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/lab/calibration"
+)
+
+const mbit = 1e6 / 8
+
+// uplink feeds a model governor, in steps of 10 ms.
+type uplink struct {
+	calibration.Governor
+	now time.Duration
+}
+
+func (u *uplink) carry(bytesPerS float64, full bool, span time.Duration) {
+	const step = 10 * time.Millisecond
+	for range span / step {
+		u.now += step
+		u.Observe(u.now, step, bytesPerS*step.Seconds(), full)
+	}
+}
+
+func TestTheGovernorFindsAFullUplinksRate(t *testing.T) {
+	for _, rate := range []float64{5 * mbit, 25 * mbit, 600 * mbit} {
+		u := uplink{Governor: calibration.NewGovernor(false)}
+		u.carry(rate, true, 3*time.Second)
+		if u.CapacityBytesPerS != rate || u.BytesPerS < rate || u.BytesPerS > 1.1*rate {
+			t.Errorf("at %v bytes a second, it believes %+v", rate, u.Governor)
+		}
+	}
+}
+
+func TestTheGovernorLearnsNoFasterThanItMaySend(t *testing.T) {
+	u := uplink{Governor: calibration.NewGovernor(false)}
+	u.carry(600*mbit, true, 100*time.Millisecond)
+	if u.CapacityBytesPerS != 0 || u.BytesPerS > 50*mbit {
+		t.Errorf("after a tenth of a second, it believes %+v", u.Governor)
+	}
+}
+
+func TestAnUplinkThatNeverQueuedHasNoKnownCapacity(t *testing.T) {
+	u := uplink{Governor: calibration.NewGovernor(false)}
+	u.carry(25*mbit, true, 3*time.Second)
+	u.carry(200*mbit, false, 3*time.Second)
+	if u.CapacityBytesPerS != 0 || u.BytesPerS < 200*mbit {
+		t.Errorf("on a link that has become faster, it believes %+v", u.Governor)
+	}
+}
