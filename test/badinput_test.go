@@ -112,7 +112,8 @@ func denseModel(t *testing.T) []byte {
 func fingerprint(t *testing.T, dir string) map[string][sha256.Size]byte {
 	sums := map[string][sha256.Size]byte{}
 	check(t, filepath.WalkDir(dir, func(path string, entry fs.DirEntry, err error) error {
-		if err != nil || entry.IsDir() {
+		countsTraffic := err == nil && entry.Name() == "traffic.json" // even a command that fails has talked to a tracker
+		if err != nil || entry.IsDir() || countsTraffic {
 			return err
 		}
 		data, err := os.ReadFile(path)
