@@ -76,6 +76,7 @@ linters:
           allow:
             - github.com/kestrel-commons/kestrel/internal/model/gguf
             - github.com/kestrel-commons/kestrel/internal/model/manifest
+            - github.com/kestrel-commons/kestrel/internal/model/popularity
             - github.com/kestrel-commons/kestrel/internal/wire
             - github.com/kestrel-commons/kestrel/internal/tracker/index
             - github.com/kestrel-commons/kestrel/internal/tracker/placement

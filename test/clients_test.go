@@ -36,7 +36,7 @@ func TestRealClients(t *testing.T) {
 		{"answers", "\n\nIt is¦ sunny."},
 		{"calls", "<tool_call>¦\n{\"name\": \"weather\", \"arguments\": ¦{\"city\": \"Oslo\"}}\n¦</tool_call>"},
 	} {
-		s.operator.run("publish", "--name", m.name, llamatest.Model{
+		s.operator.run("publish", "--no-profile", "--name", m.name, llamatest.Model{
 			Arch: llamatest.Qwen3MoE, Layers: 1, Experts: 2, Template: llamatest.Template(t, llamatest.TemplateQwen3),
 			Says: "<think>¦\nLet me see.\n¦</think>¦" + m.says, Metadata: gguf.Metadata{{Key: "general.license", Value: "CC0-1.0"}},
 		}.Write(t))

@@ -31,7 +31,7 @@ func TestARealModel(t *testing.T) {
 	addr, err := loopback.FreeAddr()
 	check(t, err)
 	s := emptySwarm(newMachine(t), addr)
-	s.operator.run("publish", file, "--name", model)
+	s.operator.run("publish", file, "--no-profile", "--name", model)
 	s.awaitCatalog()
 
 	t.Run("under a cap smaller than the model", func(t *testing.T) {

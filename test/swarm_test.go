@@ -88,10 +88,10 @@ func emptySwarm(operator *machine, trackerAddr string, trackerFlags ...string) *
 	return s
 }
 
-// publish makes file the model.
+// publish makes file the model. It has no usage profile, so that all demand, and all prefetching, comes of a test's own chats.
 func (s *swarm) publish(file string) {
 	s.t.Helper()
-	s.operator.run("publish", file, "--name", model, "--chunk", strconv.Itoa(chunkBytes))
+	s.operator.run("publish", file, "--no-profile", "--name", model, "--chunk", strconv.Itoa(chunkBytes))
 	s.file, s.want = file, reference(s.t, file, prompt, tokens)
 }
 

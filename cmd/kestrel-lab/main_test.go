@@ -194,3 +194,14 @@ func TestATooSmallMachineIsRefused(t *testing.T) {
 		t.Errorf("got %v: %s", err, &l.stderr)
 	}
 }
+
+func TestTheReportSaysWhetherThereWasAProfile(t *testing.T) {
+	for flag, want := range map[string]bool{"--no-profile=false": true, "--no-profile": false} {
+		t.Run(flag, func(t *testing.T) {
+			r, _ := newLab(t, asItIs, "testdata/pair.yaml", flag).finish()
+			if r.Profile != want || r.Wrong+r.Failed > 0 {
+				t.Errorf("profile: %t; %d wrong and %d failed", r.Profile, r.Wrong, r.Failed)
+			}
+		})
+	}
+}

@@ -18,11 +18,14 @@ import (
 	"github.com/kestrel-commons/kestrel/lab/slowclock"
 )
 
+const noProfileHelp = "publish the models without a usage profile, as for the headline figure"
+
 func newRun() *cobra.Command {
 	var (
-		opts run.Options
-		draw planFlags
-		slow int
+		opts      run.Options
+		draw      planFlags
+		noProfile bool
+		slow      int
 	)
 	cmd := &cobra.Command{
 		Use:   "run FILE --out DIR",
@@ -36,6 +39,7 @@ func newRun() *cobra.Command {
 			if err := slowDown(cmd, slow, opts.Links); err != nil {
 				return err
 			}
+			opts.UsageProfile = !noProfile && opts.System != "libtorrent" // It has no use for one.
 			return runPlan(cmd, p, opts)
 		},
 	}
@@ -47,6 +51,7 @@ func newRun() *cobra.Command {
 	flags.StringVar(&opts.Links, "links", "emulated", "how nodes are connected: emulated, calibrated or kernel")
 	flags.IntVar(&slow, "slow", 1, "make each second of the run last `N`, so that it needs N times fewer cores; not on kernel links")
 	flags.IntVar(&opts.ChunkKiB, "chunk-kib", 256, "the size of a chunk, at real size")
+	flags.BoolVar(&noProfile, "no-profile", false, noProfileHelp)
 	flags.BoolVar(&opts.Keep, "keep", false, "leave the nodes' disks in DIR/nodes")
 	flags.BoolVar(&opts.Debug, "debug", false, "have the nodes log in detail")
 	flags.IntVar(&opts.Profile, "profile", 0, "write CPU and heap profiles of `N` nodes of each group to DIR/profiles")

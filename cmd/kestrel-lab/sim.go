@@ -42,7 +42,7 @@ func newSim() *cobra.Command {
 			}
 			opts.Explain = true
 			began := time.Now()
-			result, err := sim.Run(p, swarm.Needs, opts)
+			result, err := swarm.Simulate(cmd.Context(), opts)
 			if err != nil {
 				return err
 			}
@@ -64,6 +64,7 @@ type simFlags struct {
 	planFlags
 	sim.Options
 	links      string
+	noProfile  bool
 	settings   []string
 	exaggerate float64
 	cacheDir   string
@@ -79,6 +80,7 @@ func (f *simFlags) addTo(cmd *cobra.Command) {
 	flags := cmd.Flags()
 	flags.IntVar(&f.ChunkKiB, "chunk-kib", f.ChunkKiB, "the size of a chunk, at real size")
 	flags.StringVar(&f.links, "links", "emulated", "emulated or calibrated; a scenario with loss or buffers always has the latter")
+	flags.BoolVar(&f.noProfile, "no-profile", false, noProfileHelp)
 	flags.IntVar(&f.Luck, "luck", 0, "changes the nodes' own random choices, and nothing else")
 	flags.StringSliceVar(&f.settings, "set", nil, "change tunable numbers, as in placement.hot=24,placement.ample=8")
 	flags.Float64Var(&f.exaggerate, "exaggerate", 0, "have this share of chatters lie about their waits and links")
@@ -89,6 +91,7 @@ func (f *simFlags) addTo(cmd *cobra.Command) {
 // options returns what the flags say, with some more settings.
 func (f *simFlags) options(more ...string) (sim.Options, error) {
 	opts := f.Options
+	opts.Settings.Profile = !f.noProfile
 	opts.Calibrated = f.links == "calibrated"
 	if !opts.Calibrated && f.links != "emulated" {
 		return opts, fmt.Errorf("the simulation has emulated and calibrated links, and no %q ones", f.links)

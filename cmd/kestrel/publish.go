@@ -14,8 +14,9 @@ import (
 
 func (a *app) publishCommand() *cobra.Command {
 	var (
-		name  string
-		chunk units.Bytes
+		name    string
+		chunk   units.Bytes
+		profile profileFlags
 	)
 	cmd := &cobra.Command{
 		Use:   "publish FILE-or-URL",
@@ -23,6 +24,10 @@ func (a *app) publishCommand() *cobra.Command {
 		Long: `Publish cuts a model into slices and signs their hashes, replacing any model of the same name.
 A running swarm picks it up at once. The seed serves from FILE itself, so leave it where it is.
 For a model in several parts, name any one of them.
+
+It also signs a usage profile, from which the swarm knows the popular weights before anyone has chatted. For that
+it holds six short chats with FILE, for ten minutes at most, if this machine can run the model. --imatrix takes the
+profile from llama.cpp's importance matrix instead, which also works with a URL.
 
 Given a URL, it reads the model once from that web server, keeps none of it, and signs the address too.
 Volunteers then fetch from there whatever they cannot get from each other, and the seed uploads no weights.
@@ -38,8 +43,12 @@ For a gated model, set HF_TOKEN. It never goes to the swarm: each volunteer uses
 				return err
 			}
 			status := progress.NewLine(a.stderr)
+			profiler, err := profile.profiler(args[0], a.llamaConfig(a.quietLog()), status, a.note)
+			if err != nil {
+				return err
+			}
 			m, err := node.Publish(cmd.Context(), folder, args[0], publish.Options{
-				Name: name, ChunkBytes: int(chunk),
+				Name: name, ChunkBytes: int(chunk), Profiler: profiler,
 				Progress: func(done, total int64) {
 					status.Show(fmt.Sprintf("hashing · %s of %s", units.Bytes(done), units.Bytes(total)))
 				},
@@ -64,6 +73,8 @@ For a gated model, set HF_TOKEN. It never goes to the swarm: each volunteer uses
 	cmd.Flags().StringVar(&name, "name", "", "what users will call the model (default from the file's name)")
 	cmd.Flags().Var(&chunk, "chunk", "the size of the pieces that are verified alone (default 256KiB)")
 	hideZeroDefaults(cmd, "chunk")
+	profile.declare(cmd)
+	a.engine.declare(cmd)
 	a.jsonFlag(cmd)
 	return cmd
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 	"github.com/kestrel-commons/kestrel/internal/model/metadata"
+	"github.com/kestrel-commons/kestrel/internal/model/popularity"
 	"github.com/kestrel-commons/kestrel/internal/tracker/index"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
@@ -35,6 +36,11 @@ func (t *Tracker) followMetadata() {
 	for _, m := range t.index.Models() {
 		entry, _ := catalog.Model(m.Layout.ID())
 		m.OnWeb = entry.URL != ""
+		profile, err := popularity.Decode(catalog.Profiles[entry.Manifest], len(m.Slices))
+		if err != nil {
+			t.cfg.Log.Warn("ignoring a model's usage profile", "model", entry.Name, "error", err)
+		}
+		m.SetProfile(profile)
 	}
 	t.catchUp.noteModels(time.Now())
 	t.atRest, t.sought = false, time.Time{}

@@ -60,7 +60,7 @@ func (t trial) startSwarm(program, dir string, links *kernel.Net, span time.Dura
 	file := func(model string) string { return filepath.Join(dir, model+".gguf") }
 	for model, count := range slices {
 		do("generate", file(model), "--layers", "1", "--top-k", "1", "--slice", "20MB", "--experts", strconv.Itoa(count), "--seed", strconv.Itoa(len(model)))
-		do("publish", "--data", operator, file(model), "--name", model)
+		do("publish", "--no-profile", "--data", operator, file(model), "--name", model)
 	}
 	s.tracker = s.command("tracker", "--data", operator, "--new-swarm")
 	seed := s.command("seed", "--data", operator)

@@ -103,7 +103,7 @@ set-up)
 	shape lan "$down_mbit"
 	translate "${4:?}"
 	cp -r "$kit/data" "$data"
-	[ "$role" != seed ] || kestrel publish "${5:?}" --name "$model"
+	[ "$role" != seed ] || kestrel publish "${5:?}" --no-profile --name "$model"
 	sync
 	;;
 play) play "${4:?}" "${5:?}" ;;

@@ -12,8 +12,9 @@ import (
 type Record struct {
 	Plan          *plan.Plan
 	System, Links string
-	ChunkKiB      int // at real size
-	Slow          int // Slow is how many of the machine's seconds one second of the run lasted.
+	ChunkKiB      int  // at real size
+	Slow          int  // Slow is how many of the machine's seconds one second of the run lasted.
+	Profile       bool // Profile says that some model was published with a usage profile.
 	SetupS, RunS  float64
 
 	Turns       []Turn

@@ -24,6 +24,8 @@ type Report struct {
 	ChunkKiB int    `json:"chunk_kib"`
 	// Slow is how many of the machine's seconds one second of the run lasted. It is 0 in reports from before it was recorded.
 	Slow int `json:"slow"`
+	// Profile says that some model was published with a usage profile. The headline figure is that of a run without one.
+	Profile bool `json:"profile"`
 
 	Nodes   int      `json:"nodes"` // the scenario's own, without churn's replacements
 	Wrong   int      `json:"wrong"`
@@ -84,6 +86,7 @@ func New(rec *Record) *Report {
 	r := &Report{
 		Scenario: rec.Plan.Scenario.Name, Seed: rec.Plan.Seed, System: rec.System, Links: rec.Links, ChunkKiB: rec.ChunkKiB,
 		Slow:    rec.Slow,
+		Profile: rec.Profile,
 		Wrong:   len(where(turns, Turn.wrong)),
 		Failed:  len(where(turns, Turn.failed)),
 		LeftOut: len(rec.Turns) - len(turns),

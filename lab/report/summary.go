@@ -51,6 +51,11 @@ func (r *Report) remarks() []string {
 		c := r.Host.ByRole[role]
 		lines = append(lines, fmt.Sprintf("a %s cost %v s of CPU, %.1f MB and %.1f threads", role, c.CPUS, c.PeakMB, c.Threads))
 	}
+	if r.Profile {
+		lines = append(lines, "there was a usage profile; the headline figure is that of a run with --no-profile")
+	} else {
+		lines = append(lines, "there was no usage profile")
+	}
 	if r.Slow > 1 {
 		lines = append(lines, fmt.Sprintf("a second of this run lasted %d, so processors and disks seemed that many times faster; CPU times are the machine's own", r.Slow))
 	}

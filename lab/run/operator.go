@@ -14,6 +14,7 @@ import (
 
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/model/popularity"
 	"github.com/kestrel-commons/kestrel/internal/model/publish"
 	"github.com/kestrel-commons/kestrel/internal/node"
 	"github.com/kestrel-commons/kestrel/internal/wire"
@@ -28,6 +29,7 @@ import (
 type operator struct {
 	invite    catalog.Invite
 	manifests []*manifest.Manifest // by the scenario's models
+	profiles  []popularity.Profile // likewise; zero for a model that has none
 	urls      []string             // likewise, if they are on a web server
 	shared    *site
 	own       map[int]*site // for each seed whose files may rot
@@ -75,6 +77,14 @@ func (s *swarm) newOperator(ctx context.Context, shared *site) (*operator, error
 			}
 		}
 	}
+	o.profiles = make([]popularity.Profile, len(shared.files))
+	if s.UsageProfile {
+		o.profiles, err = workload.Profiles(ctx, s.plan, shared.files)
+		if err != nil {
+			return nil, err
+		}
+	}
+	s.record.Profile = slices.ContainsFunc(o.profiles, popularity.Profile.Exists)
 	o.manifests = make([]*manifest.Manifest, len(shared.files))
 	for i, m := range s.plan.Scenario.Models {
 		cut := publish.Options{ChunkBytes: plan.ChunkBytes(s.ChunkKiB, m.SliceMB, s.plan.Scenario.Scale)}
@@ -145,7 +155,7 @@ func (o *operator) publish(i int) (err error) {
 		if o.urls != nil {
 			err = errors.Join(err, site.folder.AddURL(o.manifests[i], o.urls[i]))
 		} else {
-			err = errors.Join(err, site.folder.Add(o.manifests[i]))
+			err = errors.Join(err, site.folder.Add(o.manifests[i], o.profiles[i]))
 		}
 	}
 	return err

@@ -45,6 +45,9 @@ type Options struct {
 	NodeCommand   []string
 	System, Links string
 
+	// UsageProfile has the operator hold the product's sample chats, and publish each model with their profile.
+	UsageProfile bool
+
 	ChunkKiB int       // at real size
 	Keep     bool      // leave the nodes' disks behind
 	Debug    bool      // have the nodes log in detail

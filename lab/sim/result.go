@@ -7,6 +7,9 @@ import (
 
 // Result is the outcome of a run.
 type Result struct {
+	// Profile says that some model was published with a usage profile.
+	Profile bool
+
 	Turns       []Turn
 	LoneMissesS []float64
 	RepairsS    []float64 // one for each donor lost; an unfinished repair counts until the run's end

@@ -16,11 +16,13 @@ type Settings struct {
 	Schedule  schedule.Tuning
 	// IdleFetch is the setting of that name: chatters go on prefetching between turns.
 	IdleFetch bool
+	// Profile has the models published with a usage profile. The caller of Run makes those: see Options.Profiles.
+	Profile bool
 }
 
 // DefaultSettings returns those that the product runs with.
 func DefaultSettings() Settings {
-	return Settings{Placement: placement.DefaultPolicy(), Schedule: schedule.DefaultTuning(), IdleFetch: true}
+	return Settings{Placement: placement.DefaultPolicy(), Schedule: schedule.DefaultTuning(), IdleFetch: true, Profile: true}
 }
 
 // Set changes the field that an assignment such as "placement.hot=24" names. Case does not matter.

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/model/popularity"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 	"github.com/kestrel-commons/kestrel/lab/plan"
 	"github.com/kestrel-commons/kestrel/lab/scenario"
@@ -36,6 +37,8 @@ const (
 type Options struct {
 	ChunkKiB int // the size of a chunk, at real size
 	Settings Settings
+	// Profiles holds the usage profile of each of the scenario's models, or is nil.
+	Profiles []popularity.Profile
 	// Calibrated adds what real links and the transport cost. A scenario with loss or buffers always has it.
 	Calibrated bool
 	// Luck changes the nodes' own random choices, and nothing of the plan.
@@ -100,6 +103,7 @@ func Run(p *plan.Plan, needs [][]plan.Need, opts Options) (Result, error) {
 	}
 	w.settle()
 	w.play()
+	w.result.Profile = slices.ContainsFunc(w.Profiles, popularity.Profile.Exists)
 	return w.conclude(), nil
 }
 

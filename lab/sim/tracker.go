@@ -157,6 +157,9 @@ func (t *tracker) updateState() {
 			layouts = append(layouts, m)
 		}
 		t.index.SetModels(layouts...)
+		for i, m := range t.index.Models() {
+			m.SetProfile(t.w.profileOf(t.w.published[i]))
+		}
 		t.planFrom = t.w.now + settleTime
 	}
 	t.ready, t.models = ready, t.w.published

@@ -22,10 +22,14 @@ func Summarise(w io.Writer, outcomes []Outcome, worst int) {
 	var rows []row
 	var all Totals
 	var tookS float64
+	var profiled int
 	for i := range outcomes {
 		o := &outcomes[i]
 		rows, tookS = append(rows, row{o, o.Totals()}), tookS+o.TookS
 		all.add(rows[i].Totals)
+		if o.Profile {
+			profiled++
+		}
 	}
 	slices.SortStableFunc(rows, func(a, b row) int { return cmp.Compare(b.MarginS(), a.MarginS()) })
 
@@ -43,6 +47,7 @@ func Summarise(w io.Writer, outcomes []Outcome, worst int) {
 		printCauses(w, outcomes)
 	}
 	fmt.Fprintf(w, "\nswarms: %d, turns: %d, simulated in %.0f s of one core\n", all.Swarms, all.Turns, tookS)
+	fmt.Fprintf(w, "swarms with a usage profile: %d\n", profiled)
 	for _, f := range figures() {
 		fmt.Fprintf(w, "%-30s %8.3f\n", f.name, f.of(all))
 	}

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 
 	"github.com/kestrel-commons/kestrel/internal/durable"
+	"github.com/kestrel-commons/kestrel/internal/model/popularity"
 	"github.com/kestrel-commons/kestrel/lab/fluid"
 	"github.com/kestrel-commons/kestrel/lab/plan"
 	"github.com/kestrel-commons/kestrel/lab/sim"
@@ -71,6 +72,30 @@ func (s *Swarm) work(ctx context.Context) error {
 	return nil
 }
 
+// Simulate runs the swarm. If the settings call for usage profiles, it first holds the operator's sample chats.
+func (s *Swarm) Simulate(ctx context.Context, opts sim.Options) (r sim.Result, err error) {
+	if opts.Settings.Profile {
+		opts.Profiles, err = s.profiles(ctx)
+		if err != nil {
+			return r, err
+		}
+	}
+	return sim.Run(s.Plan, s.Needs, opts)
+}
+
+func (s *Swarm) profiles(ctx context.Context) ([]popularity.Profile, error) {
+	dir, err := os.MkdirTemp("", "kestrel-sim")
+	if err != nil {
+		return nil, err
+	}
+	defer os.RemoveAll(dir)
+	paths, err := workload.Generate(s.Plan, dir)
+	if err != nil {
+		return nil, err
+	}
+	return workload.Profiles(ctx, s.Plan, paths)
+}
+
 // neededMB is a measure of how long the swarm takes to simulate.
 func (s *Swarm) neededMB() (mb float64) {
 	for id, needs := range s.Needs {
@@ -83,7 +108,7 @@ func (s *Swarm) neededMB() (mb float64) {
 
 // Outcome sets a run of the swarm beside the ideal ones.
 func (s *Swarm) Outcome(r sim.Result) Outcome {
-	o := Outcome{Name: s.Plan.Scenario.Name, Seed: s.Plan.Seed, Nodes: len(s.Plan.Nodes), RepairsS: r.RepairsS, Traffic: r.Traffic}
+	o := Outcome{Name: s.Plan.Scenario.Name, Seed: s.Plan.Seed, Nodes: len(s.Plan.Nodes), Profile: r.Profile, RepairsS: r.RepairsS, Traffic: r.Traffic}
 	limitS := s.Plan.Scenario.LimitS
 	for _, t := range r.Turns {
 		if !t.Struck {

@@ -24,7 +24,8 @@ type Outcome struct {
 	Name     string      `json:"name"`
 	Seed     int64       `json:"seed"`
 	Nodes    int         `json:"nodes"`
-	TookS    float64     `json:"took_s"` // on the machine's clock
+	Profile  bool        `json:"profile"` // some model had a usage profile
+	TookS    float64     `json:"took_s"`  // on the machine's clock
 	RepairsS []float64   `json:"repairs_s"`
 	Traffic  sim.Traffic `json:"traffic"`
 	Turns    []Turn      `json:"turns"`
@@ -70,7 +71,7 @@ func Run(ctx context.Context, swarms []*Swarm, opts sim.Options) ([]Outcome, err
 			if ctx.Err() != nil {
 				return ctx.Err()
 			}
-			outcomes[i], err = swarms[i].run(opts)
+			outcomes[i], err = swarms[i].run(ctx, opts)
 			return err
 		})
 	}
@@ -78,7 +79,7 @@ func Run(ctx context.Context, swarms []*Swarm, opts sim.Options) ([]Outcome, err
 }
 
 // run turns a policy's panic into an error that names the swarm, so that it can be run again alone.
-func (s *Swarm) run(opts sim.Options) (o Outcome, err error) {
+func (s *Swarm) run(ctx context.Context, opts sim.Options) (o Outcome, err error) {
 	defer func() {
 		if cause := recover(); cause != nil {
 			err = fmt.Errorf("panic: %v\n%s", cause, debug.Stack())
@@ -88,7 +89,7 @@ func (s *Swarm) run(opts sim.Options) (o Outcome, err error) {
 		}
 	}()
 	began := time.Now()
-	r, err := sim.Run(s.Plan, s.Needs, opts)
+	r, err := s.Simulate(ctx, opts)
 	o = s.Outcome(r)
 	o.TookS = time.Since(began).Seconds()
 	return o, err

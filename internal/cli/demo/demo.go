@@ -160,7 +160,8 @@ func (s *Swarm) publish(ctx context.Context, trackerAddr string) (model catalog.
 	if err := s.do(ctx, &made, "seed", "init", trackerAddr); err != nil {
 		return model, err
 	}
-	if err := s.do(ctx, &model, "seed", "publish", s.File); err != nil {
+	// Sample chats could hold up the demo of a large model for minutes.
+	if err := s.do(ctx, &model, "seed", "publish", "--no-profile", s.File); err != nil {
 		return model, err
 	}
 	s.Invite, s.Model = made.Invite, model.Name

@@ -32,6 +32,8 @@ const (
 	MaxTrackers = 16
 	MaxSeeds    = 64
 	MaxURLBytes = 2048
+	// MaxProfileBytes limits all usage profiles together, so that they always leave room for bans.
+	MaxProfileBytes = 128 << 10
 )
 
 const (
@@ -50,6 +52,10 @@ type Catalog struct {
 	Models  []Model       `json:"models"`
 	Seeds   []wire.PeerID `json:"seeds"`
 	Access  `json:"access,omitzero"`
+
+	// Profiles holds the usage profiles of the models that have one, by manifest, as package popularity encodes them.
+	// They are not in the manifests, so that a new profile makes no new version of a model.
+	Profiles map[manifest.Hash][]byte `json:"profiles,omitempty"`
 
 	// Charter is what SealedCharter says. Adopt sets both.
 	Charter       `json:"-"`
@@ -108,6 +114,14 @@ func (c Catalog) find(match func(Model) bool) (Model, bool) {
 		return c.Models[i], true
 	}
 	return Model{}, false
+}
+
+// ProfileBytes returns the size of all the usage profiles together.
+func (c Catalog) ProfileBytes() (n int) {
+	for _, profile := range c.Profiles {
+		n += len(profile)
+	}
+	return n
 }
 
 // Invite returns the public invite to the swarm as it is in this version.
@@ -180,6 +194,8 @@ func (c Catalog) check() error {
 		return fmt.Errorf("a catalogue holds at most %d models", MaxModels)
 	case len(c.Seeds) > MaxSeeds:
 		return fmt.Errorf("a catalogue holds at most %d seeds", MaxSeeds)
+	case c.ProfileBytes() > MaxProfileBytes:
+		return errors.New("the catalogue has no room for another usage profile; publish with --no-profile")
 	case c.Version/EpochVersions != c.Epoch:
 		return fmt.Errorf("%w: its charter does not allow version %d", ErrForged, c.Version)
 	}

@@ -32,6 +32,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 	"github.com/kestrel-commons/kestrel/internal/model/gguf"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/model/popularity"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
@@ -131,8 +132,8 @@ func (f *Folder) read() (envelope []byte, c catalog.Catalog, err error) {
 	return envelope, c, nil
 }
 
-// Add lists a model that Slice has prepared, in place of any with its name.
-func (f *Folder) Add(m *manifest.Manifest) error {
+// Add lists a model that Slice has prepared, in place of any with its name. The profile may be zero.
+func (f *Folder) Add(m *manifest.Manifest, profile popularity.Profile) error {
 	source, err := f.source(catalog.Entry(m))
 	if err != nil {
 		return err
@@ -142,17 +143,24 @@ func (f *Folder) Add(m *manifest.Manifest) error {
 		defer file.Close()
 		metadata = file.Metadata
 	}
-	return f.add(catalog.Entry(m), metadata)
+	return f.add(catalog.Entry(m), metadata, profile)
 }
 
-func (f *Folder) add(entry catalog.Model, metadata gguf.Metadata) error {
+func (f *Folder) add(entry catalog.Model, metadata gguf.Metadata, profile popularity.Profile) error {
 	return f.update(func(c *catalog.Catalog) error {
 		if _, err := f.source(entry); err != nil {
 			return err
 		}
 		replaced, _ := c.Named(entry.Name)
 		entry.About = about(replaced.About, metadata)
-		c.Models = append(without(c.Models, entry.Name), entry)
+		unlist(c, entry.Name)
+		c.Models = append(c.Models, entry)
+		if profile.Exists() {
+			if c.Profiles == nil {
+				c.Profiles = make(map[manifest.Hash][]byte)
+			}
+			c.Profiles[entry.Manifest] = profile.Encode()
+		}
 		return nil
 	})
 }
@@ -163,13 +171,17 @@ func (f *Folder) Withdraw(name string) error {
 		if _, ok := c.Named(name); !ok {
 			return fmt.Errorf("unknown model %q: it is not in the catalogue", name)
 		}
-		c.Models = without(c.Models, name)
+		unlist(c, name)
 		return nil
 	})
 }
 
-func without(models []catalog.Model, name string) []catalog.Model {
-	return slices.DeleteFunc(slices.Clone(models), func(m catalog.Model) bool { return m.Name == name })
+// unlist takes the model of that name off c, if there is one, with its usage profile.
+func unlist(c *catalog.Catalog, name string) {
+	if entry, ok := c.Named(name); ok {
+		delete(c.Profiles, entry.Manifest)
+	}
+	c.Models = slices.DeleteFunc(slices.Clone(c.Models), func(m catalog.Model) bool { return m.Name == name })
 }
 
 // SetSeeds replaces the list of nodes that are believed when they say that they

@@ -18,6 +18,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/durable"
 	"github.com/kestrel-commons/kestrel/internal/model/gguf"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/model/popularity"
 )
 
 // Each worker holds one chunk, so slicing takes at most 64 MiB of buffers
@@ -34,6 +35,18 @@ type Options struct {
 	Progress func(doneBytes, totalBytes int64)
 	// Rereading, if set, is called before a model on a web server is read for a second time. Progress then starts again.
 	Rereading func()
+	// Profiler, if set, is called when the model has been hashed. Slice ignores it.
+	Profiler Profiler
+}
+
+// A Profiler makes the usage profile of a model that is being published. It may return the zero value, for none.
+type Profiler func(context.Context, *manifest.Manifest) (popularity.Profile, error)
+
+func (o Options) profile(ctx context.Context, m *manifest.Manifest) (popularity.Profile, error) {
+	if o.Profiler == nil {
+		return popularity.Profile{}, nil
+	}
+	return o.Profiler(ctx, m)
 }
 
 // Publish slices a model and lists it, in place of any with its name.
@@ -46,7 +59,11 @@ func (f *Folder) Publish(ctx context.Context, path string, opts Options) (*manif
 	if err != nil {
 		return nil, err
 	}
-	return m, f.Add(m)
+	profile, err := opts.profile(ctx, m)
+	if err != nil {
+		return nil, err
+	}
+	return m, f.Add(m, profile)
 }
 
 // Slice hashes the model of which path is the file, or one of the parts, and

@@ -11,6 +11,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 	"github.com/kestrel-commons/kestrel/internal/model/gguf"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/model/popularity"
 )
 
 // webReadBytes is the most that one read takes from a web server. Each costs a round trip, so they are large.
@@ -20,7 +21,7 @@ const webReadBytes = 8 << 20
 func (f *Folder) AddURL(m *manifest.Manifest, address string) error {
 	entry := catalog.Entry(m)
 	entry.URL = address
-	return f.add(entry, nil)
+	return f.add(entry, nil, popularity.Profile{})
 }
 
 // PublishURL is like Publish for a model on a web server, whose files open reads. It keeps none of the weights,
@@ -53,12 +54,16 @@ func (f *Folder) PublishURL(ctx context.Context, address string, open func(addre
 			return catalog.Model{}, fmt.Errorf("%s: the file changed on its server between two readings", u)
 		}
 	}
+	profile, err := opts.profile(ctx, model.manifest)
+	if err != nil {
+		return catalog.Model{}, err
+	}
 	if err := durable.WriteFile(f.modelPath(model.manifest.Hash(), manifestSuffix), model.manifest.Raw(), 0o644); err != nil {
 		return catalog.Model{}, err
 	}
 	entry := catalog.Entry(model.manifest)
 	entry.URL = model.firstFileURL
-	return entry, f.add(entry, model.metadata)
+	return entry, f.add(entry, model.metadata, profile)
 }
 
 // A webModel is the outcome of reading a model on a web server once.

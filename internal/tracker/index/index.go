@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/model/popularity"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
@@ -77,6 +78,7 @@ type Model struct {
 	roll    *roll                      // the index's
 	ballots map[netip.Prefix][]*ballot // oldest first
 	reached []votes                    // for any slice of each layer; the dense ones come first
+	profile popularity.Profile         // counted in reached, and in each slice's votes
 	hot     []wire.Demand
 	hotAt   time.Time // when hot was worked out
 	usedAt  time.Time // when a chat last used a slice for the first time

@@ -1,0 +1,73 @@
+package sample
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/model/gguf"
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+)
+
+// Recorder gives an engine its slices straight from a model's files, and notes which of them it uses.
+// It implements engine.Cache. The files are the operator's own, so it verifies nothing.
+type Recorder struct {
+	layout *manifest.Layout
+	files  gguf.Model
+
+	mu   sync.Mutex
+	used map[int]bool
+}
+
+// NewRecorder returns a Recorder for files that have this layout.
+func NewRecorder(layout *manifest.Layout, files gguf.Model) *Recorder {
+	return &Recorder{layout: layout, files: files, used: make(map[int]bool)}
+}
+
+// TakeUsed returns, in order, the slices that have been acquired or pinned since the last call.
+func (r *Recorder) TakeUsed() []int {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	used := slices.Sorted(maps.Keys(r.used))
+	clear(r.used)
+	return used
+}
+
+// Pin notes a use. An engine pins what a turn took from its memory, and so never acquired.
+func (r *Recorder) Pin(used []int) (release func()) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, slice := range used {
+		r.used[slice] = true
+	}
+	return func() {}
+}
+
+// Acquire notes a use.
+func (r *Recorder) Acquire(_ context.Context, used []int) (release func(), err error) {
+	return r.Pin(used), nil
+}
+
+// Ready always says no, since an engine may load whole layers that are ready, whatever a chat picks.
+func (r *Recorder) Ready([]int) bool { return false }
+
+// MaxAsk allows the whole model.
+func (r *Recorder) MaxAsk() int { return r.layout.Len() }
+
+// Read reads a slice from the files.
+func (r *Recorder) Read(_ context.Context, slice int, buf []byte) ([]byte, error) {
+	size := r.layout.SliceBytes(slice)
+	buf = slices.Grow(buf[:0], size)[:size]
+	return buf, manifest.ReadExtents(r.files, r.layout.Extents(slice), 0, buf)
+}
+
+// Modified reports that no slice ever changes.
+func (r *Recorder) Modified(int) (time.Time, error) { return time.Time{}, nil }
+
+// Verify passes every slice.
+func (r *Recorder) Verify(int) error { return nil }
+
+// Restore has nothing to do, since no slice is ever lost.
+func (r *Recorder) Restore(int, []byte) error { return nil }

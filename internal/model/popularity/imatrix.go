@@ -1,0 +1,76 @@
+package popularity
+
+import (
+	"encoding/binary"
+	"fmt"
+	"io"
+	"math"
+	"strings"
+
+	"github.com/kestrel-commons/kestrel/internal/model/gguf"
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+)
+
+// independentTokens is how many unrelated tokens use as many experts as a sample chat does. A chat has more tokens
+// than that, but they keep to one topic. The number is fitted to recorded routing in journal/usage-profile.md.
+const independentTokens = 60
+
+// ImportanceMatrix is what llama.cpp's llama-imatrix counted of a model's routing, while it read some text.
+type ImportanceMatrix struct {
+	tokens float64
+	picks  map[int][]float32 // by layer, how many of the tokens picked each expert
+}
+
+// ReadImportanceMatrix reads an importance matrix in GGUF format. The older format has no counts for single experts.
+func ReadImportanceMatrix(path string) (*ImportanceMatrix, error) {
+	file, err := gguf.Open(path)
+	if err != nil {
+		return nil, fmt.Errorf("reading the importance matrix, which must be in GGUF format: %w", err)
+	}
+	defer file.Close()
+	chunks, _ := file.Metadata.Int("imatrix.chunk_count")
+	chunkTokens, _ := file.Metadata.Int("imatrix.chunk_size")
+	m := &ImportanceMatrix{tokens: float64(chunks) * float64(chunkTokens), picks: make(map[int][]float32)}
+	for _, t := range file.Tensors {
+		name, isCounts := strings.CutSuffix(t.Name, ".counts")
+		layer, isExperts := gguf.ExpertLayer(name)
+		if !isCounts || !isExperts {
+			continue
+		}
+		const countBytes = 4
+		if t.Type != gguf.F32 || t.Bytes() > countBytes*manifest.MaxSlices {
+			return nil, fmt.Errorf("%s: tensor %.80q is not a count for each expert", path, t.Name)
+		}
+		m.picks[layer] = make([]float32, t.Bytes()/countBytes) // All of a layer's tensors have the same counts.
+		if err := binary.Read(io.NewSectionReader(file, t.Offset, t.Bytes()), binary.LittleEndian, m.picks[layer]); err != nil {
+			return nil, fmt.Errorf("%s: %w", path, err)
+		}
+	}
+	if m.tokens <= 0 || len(m.picks) == 0 {
+		return nil, fmt.Errorf("%s is not the importance matrix of a model with experts", path)
+	}
+	return m, nil
+}
+
+// Profile returns the counts that MaxChats sample chats would be expected to give, for the model with this layout.
+// An expert that the matrix leaves out is taken to be unused.
+func (m *ImportanceMatrix) Profile(layout *manifest.Layout) (Profile, error) {
+	p := Profile{Chats: MaxChats, Uses: make([]uint8, layout.Len())}
+	for _, slice := range layout.DenseSlices() {
+		p.Uses[slice] = MaxChats
+	}
+	for layer, picks := range m.picks {
+		first, ok := layout.Expert(layer, 0)
+		if !ok || len(picks) != layout.Experts() {
+			return Profile{}, fmt.Errorf("the importance matrix is another model's: it has %d experts in layer %d", len(picks), layer)
+		}
+		for expert, count := range picks {
+			if count > 0 {
+				tokenChance := min(float64(count)/m.tokens, 1)
+				chatChance := 1 - math.Pow(1-tokenChance, independentTokens)
+				p.Uses[first+expert] = uint8(math.Round(MaxChats * chatChance))
+			}
+		}
+	}
+	return p, nil
+}

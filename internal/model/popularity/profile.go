@@ -1,0 +1,71 @@
+// Package popularity says which slices of a model chats are likely to use, before anyone has chatted.
+//
+// The operator makes a Profile when publishing, from sample chats or from an importance matrix, and signs it into
+// the catalogue. It is only advice: a wrong one costs time, and can never change a reply.
+package popularity
+
+import (
+	"bytes"
+	"compress/flate"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+)
+
+// MaxChats is the most chats that a Profile counts. Trackers take each for one network's vote,
+// so a few real chatters are enough to outweigh it.
+const MaxChats = 6
+
+// Profile counts the sample chats that used each slice of a model. The zero value stands for none.
+type Profile struct {
+	// Chats is how many chats there were.
+	Chats int
+	// Uses holds, for each slice, how many of the chats used it.
+	Uses []uint8
+}
+
+// NewProfile returns the profile of a model of so many slices, given the distinct slices that each chat used.
+func NewProfile(sliceCount int, chats [][]int) Profile {
+	if len(chats) == 0 {
+		return Profile{}
+	}
+	p := Profile{Chats: len(chats), Uses: make([]uint8, sliceCount)}
+	for _, used := range chats {
+		for _, slice := range used {
+			p.Uses[slice]++
+		}
+	}
+	return p
+}
+
+// Exists reports whether p counts any chat.
+func (p Profile) Exists() bool { return p.Chats > 0 }
+
+// Encode returns the profile as a catalogue carries it: one byte for Chats and one for each slice, compressed with DEFLATE.
+func (p Profile) Encode() []byte {
+	var encoded bytes.Buffer
+	w, _ := flate.NewWriter(&encoded, flate.BestCompression) // The level is valid, and a buffer takes every write.
+	_, _ = w.Write(append([]byte{byte(p.Chats)}, p.Uses...))
+	_ = w.Close()
+	return encoded.Bytes()
+}
+
+// Decode reads the profile of a model of so many slices. No bytes stand for no profile.
+func Decode(encoded []byte, sliceCount int) (Profile, error) {
+	if len(encoded) == 0 {
+		return Profile{}, nil
+	}
+	wantBytes := 1 + sliceCount
+	raw, err := io.ReadAll(io.LimitReader(flate.NewReader(bytes.NewReader(encoded)), int64(wantBytes)+1))
+	if err != nil {
+		return Profile{}, fmt.Errorf("reading a usage profile: %w", err)
+	}
+	if len(raw) != wantBytes {
+		return Profile{}, fmt.Errorf("the usage profile is not for a model of %d slices", sliceCount)
+	}
+	if chats := raw[0]; chats > MaxChats || slices.Max(raw) > chats {
+		return Profile{}, errors.New("the usage profile has impossible counts")
+	}
+	return Profile{Chats: int(raw[0]), Uses: raw[1:]}, nil
+}

@@ -1,0 +1,28 @@
+package index
+
+import (
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/model/popularity"
+)
+
+// SetProfile counts the operator's sample chats in the demand for a model's slices, in place of any that it counted
+// before. Each has the vote of one network, so real chatters soon outweigh them. They do not put the model in use.
+// The profile must be zero, or have a count for each slice.
+func (m *Model) SetProfile(p popularity.Profile) {
+	m.tallyProfile(-1)
+	m.profile = p
+	m.tallyProfile(+1)
+	m.hotAt = time.Time{}
+}
+
+// tallyProfile adds the profile's votes to the counts, or with a sign of -1 takes them off.
+func (m *Model) tallyProfile(sign int32) {
+	votesOf := func(chats int32) votes { return votes{ballots: sign * chats, weight: sign * chats * wholeVote} }
+	for i, uses := range m.profile.Uses {
+		m.Slices[i].asked.add(votesOf(int32(uses)))
+	}
+	for layer := range m.reached {
+		m.reached[layer].add(votesOf(int32(m.profile.Chats)))
+	}
+}
