@@ -138,7 +138,7 @@ func (s *swarm) tryRestartedTrackers() {
 			m.start()
 		})
 	}
-	s.demandSideModel("after the trackers have restarted", s.replaceSideModel(1000, false))
+	s.demandSideModel("after the trackers have restarted", s.replaceSideModel(1500, false))
 }
 
 // demandSideModel waits until every node has heard of the side model's last change. Then only its reply is right.
