@@ -24,9 +24,9 @@ check: ## Hold the program to its promises through 10,000 turns and 500 faults. 
 bench: ## Measure what a volunteer pays. Run it as root, on a quiet machine with 10 GB of free disk.
 	go test -run=^$$ -bench=. -benchtime=1x -timeout 30m ./test
 
-hostile: ## Measure how much 250 hostile identities slow chats and repair, attack by attack. Linux only; it takes 7 minutes.
-	go test -run=^$$ -bench=. -benchtime=1x -timeout 30m ./test/hostile
-	go test -v -count=1 -timeout 30m ./test/strangers -slow
+hostile: ## Attack real nodes, and fail if honest chats suffer more than they may. Linux only, on 8 quiet cores; it takes 25 minutes.
+	go test -run=^$$ -bench=. -benchtime=1x -timeout 40m ./test/hostile; bars=$$?; \
+	go test -v -count=1 -timeout 40m ./test/strangers -slow && exit $$bars
 
 load-test: ## Load one tracker on 4 cores with 50,000 peers. Linux only; it takes 5 minutes, and its crowd needs 18 GB and 10 more cores.
 	@CGO_ENABLED=0 go build -o bin/ ./cmd/kestrel ./lab/load

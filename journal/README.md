@@ -42,6 +42,7 @@ commit that it was written for. [The design](../docs/design.md) describes the sy
 - [header-slices](header-slices.md): A new chat template that costs no weights.
 - [signing-a-changing-file](signing-a-changing-file.md): How `publish` knows that it has hashed one version of a file.
 - [operator-remedies](operator-remedies.md): A root key, bans and invites.
+- [hostile-bars](hostile-bars.md): How much an attack may slow a chat.
 - [hostile-members](hostile-members.md): Attacks by members, and sharing among networks.
 - [networks-not-names](networks-not-names.md): Why a tracker counts networks, and not identities.
 

@@ -50,6 +50,8 @@ A seed's "busy" now counts as progress for 4 minutes without a chunk, so a starv
 
 ## Against the bar
 
+This section is history. [The bars have since changed](hostile-bars.md).
+
 The bar: with 250 identities on four networks, no chat fails, and none takes over 1.5 times as long as beside four honest, busy networks. **It is not met.**
 `make hostile` times four chats under each attack, on loopback with capped uplinks. These are the worst chat's time over its usual one, from one run at a858853 on a busy machine.
 Usually a chat takes 5.8 s when only the seed has the model, and 2 to 3 s from three donors, where repair takes 3 to 4 s.

@@ -3,7 +3,7 @@
 //
 // A trial (trial_test.go) sets a mob (mob.go) on a swarm (swarm_test.go), with one
 // of the attacks (attacks.go). The tests check what must never happen, whatever the
-// machine's speed. BenchmarkBar measures how much slower an attack makes things.
+// machine's speed. BenchmarkBar measures how much slower an attack makes things, and fails if that is over its bar.
 //
 // To add an attack, write what one identity does, and list it in attacks. All that the
 // attackers know of the exchange protocol is in exchange.go. The storm of test/checker
