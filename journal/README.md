@@ -53,6 +53,7 @@ commit that it was written for. [The design](../docs/design.md) describes the sy
 - [owners-limits](owners-limits.md): Keeping to an owner's limits.
 - [staying-private](staying-private.md): Why a chatter stays private after the command that asked for it.
 - [model-versions](model-versions.md): Which version a model's name stands for.
+- [filling-the-link](filling-the-link.md): Fetching the rest of a model while the engine is stopped.
 - [several-swarms](several-swarms.md): One machine in several swarms.
 - [web-seed](web-seed.md): A web server as one more source, one bar to the first token, and files used in place.
 - [pacing-the-web](pacing-the-web.md): Keeping a download from a web server from spoiling a call.

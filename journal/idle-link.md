@@ -1,5 +1,7 @@
 # Using the link while the user types and reads
 
+**Decision.** An idle link fetches what the next turn is likely to need, and a whole model if its user asks. This stands, and a model whose chats need most of it is now [fetched whole unasked](filling-the-link.md).
+
 **Problem.** A chatter fetched nothing between turns, and nothing before its first message, although its link was idle. There was also no way to end up with the
 whole model, short of waiting for `pull --all`.
 

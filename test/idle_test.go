@@ -125,3 +125,37 @@ func (m *machine) wantNoMoreSlices() {
 		m.t.Errorf("it went on from %d slices to %d", had, has)
 	}
 }
+
+func TestTheRestOfAModelIsFetchedOnlyIfChatsNeedMostOfIt(t *testing.T) {
+	t.Parallel()
+	skewed := []string{"--hot-share", "0.9999"}
+	for name, c := range map[string]struct {
+		shape, settings []string
+		filled          bool
+	}{
+		"flat":       {filled: true},
+		"skewed":     {shape: skewed},
+		"turned off": {settings: []string{"--no-fill"}},
+		"halted":     {settings: []string{"--no-idle-fetch"}},
+		"no room":    {settings: []string{"--cache", strconv.Itoa(modelBytes * 9 / 10)}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := newSwarmOf(t, generate(t, 1, c.shape...))
+			m := s.volunteer()
+			m.daemon(append([]string{"serve", "--no-fill=false", "--max-download", "200kB"}, c.settings...)...)
+			m.beginChat().wantReply(s.want)
+			if !c.filled {
+				m.wantNoMoreSlices()
+				if has := len(m.slices(wire.Chatter)); has > experts*2/3 {
+					t.Errorf("it has %d slices of %d", has, experts)
+				}
+				return
+			}
+			wantWords(t, m.run("list"), "your chats need most of it")
+			s.seed.kill()
+			s.startSeed()
+			eventually(t, "it has the whole model", func() bool { return len(m.slices(wire.Chatter)) == experts+2 })
+		})
+	}
+}

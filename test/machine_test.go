@@ -32,7 +32,8 @@ type machine struct {
 func newMachine(t testing.TB) *machine {
 	return &machine{
 		t: t, data: t.TempDir(), ip: "127.0.0.1", start: (*exec.Cmd).Start,
-		env: []string{"KESTREL_HTTP=127.0.0.1:0", "KESTREL_HEADROOM=0"},
+		// The tests' model is so small that a fill would bring all of it at once, and leave nothing missing to test with.
+		env: []string{"KESTREL_HTTP=127.0.0.1:0", "KESTREL_HEADROOM=0", "KESTREL_NO_FILL=true"},
 	}
 }
 

@@ -191,5 +191,6 @@ func (s *swarm) insider(cfg node.Config) *node.Node {
 	n, err := node.Start(s.t.Context(), cfg)
 	check(s.t, err)
 	s.t.Cleanup(func() { n.Close() })
+	n.SetLimits(node.Limits{DiskBytes: cfg.DiskBytes, NoFill: true}) // as for a machine
 	return n
 }

@@ -95,8 +95,9 @@ func (a *app) chatterFlags(cmd *cobra.Command) {
 	flags.Lookup("paused").Hidden = true
 	flags.BoolVar(&a.limits.Offline, "offline", false, "send no packet, and use only the weights on this machine")
 	flags.BoolVar(&a.limits.NoIdleFetch, "no-idle-fetch", false, "fetch weights only while a chat or a pull is waiting for them")
+	flags.BoolVar(&a.limits.NoFill, "no-fill", false, "do not fetch the rest of a model just because your chats need most of it")
 	flags.BoolVar(&a.private, "private", false, "tell nobody which weights your chats have used, and so upload none until those are deleted")
-	settings.Declare(flags, "cache", "headroom", "patience", "monthly-cap", "quiet-hours", "paused", "offline", "private", "no-idle-fetch")
+	settings.Declare(flags, "cache", "headroom", "patience", "monthly-cap", "quiet-hours", "paused", "offline", "private", "no-idle-fetch", "no-fill")
 	hideZeroDefaults(cmd, "cache", "monthly-cap")
 }
 

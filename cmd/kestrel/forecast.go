@@ -41,6 +41,10 @@ func (a *app) tellForecast(f node.Forecast) {
 			"The whole model is %s. Later chats reuse what is here.",
 			f.Model.Name, download(f, f.FirstTokenBytes), download(f, f.FirstReplyBytes), units.Bytes(f.Model.Bytes))
 	}
+	mayFill := !a.limits.NoFill && !a.limits.NoIdleFetch && f.Model.Bytes <= f.RoomBytes
+	if mayFill {
+		defer a.note("If the chat turns out to need most of the model, the rest is fetched while the link is idle; --no-fill turns that off.")
+	}
 	a.note("That is at %s. The disk has room for %s. The model needs at least %s of this machine's %s of memory.",
 		speed(f), units.Bytes(f.RoomBytes), units.Bytes(f.LeastMemoryBytes), units.Bytes(f.MemoryBytes))
 }

@@ -102,7 +102,7 @@ func (p *process) Change(_ context.Context, name, value string, force bool) (app
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	flag := p.app.cmd.Flags().Lookup(name)
-	live := []string{"disk", "cache", "headroom", "max-upload", "max-download", "monthly-cap", "quiet-hours", "paused", "no-idle-fetch"}
+	live := []string{"disk", "cache", "headroom", "max-upload", "max-download", "monthly-cap", "quiet-hours", "paused", "no-idle-fetch", "no-fill"}
 	switch {
 	case flag == nil || !slices.Contains(live, name):
 		return false, nil

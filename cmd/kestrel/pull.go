@@ -73,6 +73,8 @@ func idleWords(m node.Model) string {
 		return "waiting to fetch the rest (" + m.IdleHalted + ")"
 	case m.IdleGoal == node.GoalWhole:
 		return "fetching the rest while the link is idle"
+	case m.IdleGoal == node.GoalFill:
+		return "fetching the rest while the link is idle, since your chats need most of it"
 	default:
 		return "fetching what the next turn is likely to need"
 	}

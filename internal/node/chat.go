@@ -79,6 +79,7 @@ func (n *Node) chat(ctx context.Context, m *manifest.Manifest, req engine.Reques
 	defer endWait()
 	result, err := model.engine.Chat(ctx, req, func(piece engine.Piece) error {
 		endWait()
+		model.pager.Token()
 		return emit(piece)
 	})
 	if err := n.metadata.Mend(m); err != nil {
@@ -98,7 +99,7 @@ func (n *Node) Pager(ctx context.Context, model string) (*pager.Pager, error) {
 }
 
 func (n *Node) newPager(m *manifest.Manifest) (*pager.Pager, error) {
-	return pager.New(pager.Config{Manifest: m, Exchange: n.fetcher(), Store: n.store, Trackers: n.trackers, Prefetcher: n.prefetcher})
+	return pager.New(pager.Config{Manifest: m, Exchange: n.fetcher(), Store: n.store, Trackers: n.trackers, Prefetcher: n.prefetcher, Filler: n.filler})
 }
 
 // load prepares a model for chats. It fetches nothing.

@@ -28,7 +28,8 @@ type Goal string
 const (
 	GoalNone   Goal = ""
 	GoalLikely Goal = "likely" // what the next turn is more likely than not to need; only for the model last chosen
-	GoalWhole  Goal = "whole"  // all of it, which only its user can ask for
+	GoalFill   Goal = "fill"   // all of it, because its chats need most of it; GoalLikely turns into this by itself
+	GoalWhole  Goal = "whole"  // all of it, because its user has asked
 )
 
 // Why a goal is not being worked on, besides a pause or Limits.IdleHalted.
@@ -236,6 +237,9 @@ func (n *Node) IdleGoal(m *manifest.Manifest) (goal Goal, halted string) {
 	case i.goals.Whole[id]:
 		return GoalWhole, halted
 	case i.goals.Likely == id && i.active && halted == "":
+		if n.filler.Filling() {
+			return GoalFill, ""
+		}
 		return GoalLikely, ""
 	}
 	return GoalNone, ""

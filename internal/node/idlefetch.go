@@ -20,11 +20,13 @@ const (
 
 // fetchLikely fetches what a chat with a model is likely to need: the dense weights from anyone, and
 // the popular experts from volunteers, as the scheduler picks them from the swarm's counts.
+// If its chats show that they will need most of it, the filler fetches the rest too.
 func (i *idler) fetchLikely(ctx context.Context, id manifest.ModelID) {
 	n := i.node
 	m, listed := n.metadata.Model(id)
 	if listed && len(n.missing(m, allSlices(m))) > 0 {
 		defer n.prefetcher.Start(id)()
+		defer n.filler.Allow(m)()
 	}
 	lacked, gainedAt := 0, time.Now()
 	for listed && n.listed(m) {

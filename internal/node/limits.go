@@ -14,6 +14,8 @@ type Limits struct {
 	UpBytesPerS, DownBytesPerS int64
 	// IdleHalted, unless it is empty, says why a chatter is to fetch nothing while its link is idle.
 	IdleHalted string
+	// NoFill keeps a chatter from fetching the rest of a model unasked.
+	NoFill bool
 }
 
 // SetLimits changes the rates at once. A node that is over its new cap on disk comes down to it within a minute,
@@ -28,6 +30,7 @@ func (n *Node) SetLimits(l Limits) {
 	n.down.Set(l.DownBytesPerS)
 	if n.idle != nil {
 		n.idle.halt(l.IdleHalted)
+		n.filler.SetDisabled(l.NoFill)
 	}
 }
 

@@ -89,6 +89,13 @@ func (c Config) siblingHost() *network.Host {
 	return c.Sibling.host
 }
 
+func (c Config) siblingStore() *store.Store {
+	if c.Sibling == nil {
+		return nil
+	}
+	return c.Sibling.store
+}
+
 func (c Config) pacing() network.Pacing {
 	switch {
 	case c.Edge != nil: // the bytes on an emulated link do not say how full it is
@@ -120,6 +127,7 @@ type Node struct {
 	tracker    *tracker.Tracker
 	donor      *donor.Donor
 	prefetcher *pager.Prefetcher
+	filler     *pager.Filler
 	idle       *idler
 	up         *rate.Limiter
 	down       *exchange.DownloadCap

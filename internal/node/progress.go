@@ -13,6 +13,8 @@ type Progress struct {
 	Bytes         int64 // that those still lack
 	Peers         int
 	ReceivedBytes int64 // since the node started
+	// Filling means that the rest of a model is being fetched too, whenever the downlink is idle.
+	Filling bool
 	// FirstToken is set while a chat that has had to wait for weights has not begun its reply.
 	FirstToken *estimate.FirstToken
 	ShutOut    string // see Node.ShutOut
@@ -26,6 +28,7 @@ func (n *Node) Progress(context.Context) (Progress, error) {
 		Bytes:         stats.AwaitedBytes + n.pulling.bytes.Load(),
 		Peers:         stats.Sources,
 		ReceivedBytes: stats.ReceivedBytes,
+		Filling:       n.filler != nil && n.filler.Filling(),
 		FirstToken:    n.FirstToken(),
 		ShutOut:       n.ShutOut(),
 	}, nil

@@ -48,6 +48,7 @@ func (n *Node) startChatter() error {
 	n.run("cache", n.trimCache)
 	n.run("speed", n.recordSpeed)
 	n.prefetcher = pager.NewPrefetcher(n.fetcher(), n.trackers)
+	n.filler = pager.NewFiller(pager.FillerConfig{Exchange: n.fetcher(), Prefetcher: n.prefetcher, Store: n.store, Sibling: n.cfg.siblingStore()})
 	n.idle = startIdler(n)
 	return nil
 }

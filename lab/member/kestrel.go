@@ -134,7 +134,7 @@ func (k *kestrel) Chat(ctx context.Context, turn workload.Turn) (outcome Outcome
 	}
 	before := k.Stats().Waits
 	end := k.pager.Turn()
-	outcome.ReplySHA256, err = turn.Play(ctx, k.engine)
+	outcome.ReplySHA256, err = turn.Play(ctx, k.engine, k.pager.Token)
 	end()
 	for cause, w := range k.Stats().Waits {
 		outcome.addWait(schedule.Cause(cause).String(), Wait(before[cause]), Wait(w))

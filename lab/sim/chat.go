@@ -26,6 +26,7 @@ type chat struct {
 	asked   []manifest.Ref
 	waiting *fetch  // the latest
 	poller  *poller // nil unless it is prefetching
+	filler  *filler
 }
 
 // poller keeps the list of likely slices current.
@@ -55,6 +56,7 @@ func (h *host) chatting() bool {
 // startChat begins the next turn with the process.
 func (n *node) startChat() {
 	n.chat.model = n.w.model(n.Chat.Model)
+	n.chat.filler = newFiller(n.w.Settings.FillHorizonTokens, n.chat.model)
 	n.nextOrLeave(2 * joinTrips * (n.delay + n.w.trackers[0].delay))
 }
 
@@ -73,6 +75,7 @@ func (n *node) nextOrLeave(delay time.Duration) {
 	n.nextTurn++
 	n.after(delay, func() {
 		n.turnBegan()
+		c.filler.beginTurn()
 		n.compute()
 	})
 }
@@ -85,15 +88,20 @@ func (n *node) compute() {
 		until, then = c.misses[0].Pass*spec.Layers+max(0, c.misses[0].Layer), n.acquire
 	}
 	n.after(seconds(float64(until-c.layers)*spec.TokenMs/1000/float64(spec.Layers)), then)
+	if firstToken := spec.Layers; c.layers < firstToken && until >= firstToken {
+		c.turn.FirstTokenS = n.w.nowS() + float64(firstToken-c.layers)*spec.TokenMs/1000/float64(spec.Layers) - c.turn.BeganS
+	}
 	c.layers = until
 }
 
 // acquire waits for the slices of the next miss.
 func (n *node) acquire() {
 	c, asked := &n.chat, n.w.now
+	n.writeUpTo(c.misses[0].Pass)
 	c.asked, c.misses = c.model.refs(c.misses[0]), c.misses[1:]
 	n.use(c.asked)
 	n.sched.Used(c.asked...)
+	c.filler.use(c.asked)
 	var lone bool
 	c.waiting = n.fetch(wire.ClassDemand, c.asked, func(ok bool) {
 		if !ok {
@@ -119,6 +127,9 @@ func (n *node) poll(p *poller, pause time.Duration) {
 		return
 	}
 	n.getDemand(c.model.id, func(demand []wire.Demand) {
+		if demand != nil {
+			c.filler.demand = demand
+		}
 		if list := likely(demand); c.poller == p && demand != nil && !slices.Equal(list, p.listed) {
 			p.listed, pause = list, quickPoll
 			n.prefetch(c.model, list)
@@ -131,9 +142,10 @@ func (n *node) endTurn(ok bool) {
 	c := &n.chat
 	planned := n.Chat.Turns[c.turn.Turn]
 	if ok {
+		n.writeUpTo(planned.ReplyTokens)
 		c.turn.Failed, c.turn.StallS = false, n.w.nowS()-c.turn.BeganS-planned.ComputeS(c.model.spec)
 	}
-	*c = chat{model: c.model, poller: c.poller}
+	*c = chat{model: c.model, poller: c.poller, filler: c.filler}
 	n.turnEnded()
 	if !n.w.Settings.IdleFetch {
 		c.poller = nil

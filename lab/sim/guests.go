@@ -33,7 +33,7 @@ func (n facts) Fits(bytes int64) bool {
 func (n *node) chargeGuest(ref manifest.Ref, claimed bool) {
 	c := &n.chat
 	guessed := c.poller != nil && slices.ContainsFunc(c.poller.listed, func(d wire.Demand) bool { return c.model.ref(d.Index) == ref })
-	if !claimed && !guessed {
+	if !claimed && !guessed && !n.sched.Fills(ref) {
 		n.guests.paidOffAt = max(n.guests.paidOffAt, n.w.now) + guestSliceEvery
 	}
 }

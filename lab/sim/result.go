@@ -26,7 +26,9 @@ type Turn struct {
 	// StallS of a failed turn runs to the scenario's limit.
 	StallS float64 `json:"stall_s"`
 	FloorS float64 `json:"floor_s"`
-	Failed bool    `json:"failed,omitempty"`
+	// FirstTokenS is from the request to the end of the prompt's pass.
+	FirstTokenS float64 `json:"first_token_s"`
+	Failed      bool    `json:"failed,omitempty"`
 	// Struck says that a fault hit the chatter itself, which leaves the turn out of the figures.
 	Struck bool `json:"struck,omitempty"`
 	// LostS divides the excess among its causes, if the run was explained.

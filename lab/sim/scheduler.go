@@ -34,6 +34,7 @@ func (n *node) connected(id wire.PeerID) bool             { return n.sched.Conne
 func (n *node) disconnected(id wire.PeerID)               { n.sched.Disconnected(id) }
 func (n *node) dialFailed(id wire.PeerID)                 { n.sched.DialFailed(id) }
 func (n *node) prefetch(m *model, likely []wire.Demand)   { n.sched.Prefetch(m.id, n.fitting(m, likely)) }
+func (n *node) fill(m *model, order [][]uint32)           { n.sched.Fill(m.id, order) }
 func (n *node) turnEnded()                                { n.sched.EndTurn() }
 
 // likely returns the slices that a chatter prefetches, given the swarm's counts.

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/kestrel-commons/kestrel/internal/peer/fill"
 	"github.com/kestrel-commons/kestrel/internal/peer/schedule"
 	"github.com/kestrel-commons/kestrel/internal/tracker/placement"
 )
@@ -18,11 +19,16 @@ type Settings struct {
 	IdleFetch bool
 	// Profile has the models published with a usage profile. The caller of Run makes those: see Options.Profiles.
 	Profile bool
+	// FillHorizonTokens is described at fill.DefaultHorizonTokens. Zero turns the fill off.
+	FillHorizonTokens float64
 }
 
 // DefaultSettings returns those that the product runs with.
 func DefaultSettings() Settings {
-	return Settings{Placement: placement.DefaultPolicy(), Schedule: schedule.DefaultTuning(), IdleFetch: true, Profile: true}
+	return Settings{
+		Placement: placement.DefaultPolicy(), Schedule: schedule.DefaultTuning(),
+		IdleFetch: true, Profile: true, FillHorizonTokens: fill.DefaultHorizonTokens,
+	}
 }
 
 // Set changes the field that an assignment such as "placement.hot=24" names. Case does not matter.

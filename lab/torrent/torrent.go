@@ -178,7 +178,7 @@ func (p *peer) Chat(ctx context.Context, turn workload.Turn) (outcome member.Out
 			return outcome, err
 		}
 	}
-	outcome.ReplySHA256, err = turn.Play(ctx, p.engine)
+	outcome.ReplySHA256, err = turn.Play(ctx, p.engine, nil)
 	outcome.Misses = p.stopwatch.Lap()
 	return outcome, err
 }

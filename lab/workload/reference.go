@@ -62,7 +62,7 @@ func (ref *Reference) play(ctx context.Context, p *plan.Plan, id int, e *synth.E
 	r.asked = make([]bool, r.Len())
 	for i, turn := range Turns(p.Scenario, chat) {
 		r.asks, r.need = 0, nil
-		reply, err := turn.Play(ctx, e)
+		reply, err := turn.Play(ctx, e, nil)
 		if err != nil {
 			return err
 		}

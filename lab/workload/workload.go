@@ -58,8 +58,8 @@ func prompt(t plan.Turn, topic, topics int) []engine.Message {
 	}
 }
 
-// Play runs the turn on an engine, and returns the digest of its reply.
-func (t Turn) Play(ctx context.Context, e *synth.Engine) (replySHA256 string, err error) {
+// Play runs the turn on an engine, and returns the digest of its reply. It calls wrote for each token, unless that is nil.
+func (t Turn) Play(ctx context.Context, e *synth.Engine, wrote func()) (replySHA256 string, err error) {
 	script := synth.Script{Topic: synth.TopicOf(t.Request.Messages)}
 	if t.Trace != nil {
 		script.Trace = func(token, layer int) []int { return t.Trace[token][layer] }
@@ -67,6 +67,9 @@ func (t Turn) Play(ctx context.Context, e *synth.Engine) (replySHA256 string, er
 	var reply strings.Builder
 	_, err = e.Play(ctx, t.Request, script, func(piece engine.Piece) error {
 		reply.WriteString(piece.Content)
+		if wrote != nil {
+			wrote()
+		}
 		return nil
 	})
 	return Digest(reply.String()), err

@@ -62,6 +62,9 @@ func (d *download) String() string {
 	first, last := d.recent[0], d.recent[len(d.recent)-1]
 	head := fmt.Sprintf("need %s (%s)", english.Plural(last.Slices, "slice", ""), units.Bytes(last.Bytes))
 	tail := units.Bytes(last.ReceivedBytes-d.startBytes).String() + " so far"
+	if last.Filling {
+		tail += " · fetching the rest meanwhile"
+	}
 	if f := last.FirstToken; f != nil {
 		head, tail = "first token "+bar(f.Share), units.Bytes(f.LeftBytes).String()+" to go"
 	}

@@ -31,7 +31,7 @@ type Limits struct {
 	MonthlyCap             units.Bytes // sent and received together, in a calendar month of local time
 	QuietHours             Hours
 	Paused, Offline        bool
-	NoIdleFetch            bool
+	NoIdleFetch, NoFill    bool
 }
 
 // For returns the limits of the node in a role, after so much traffic this month.
@@ -43,7 +43,7 @@ func (l Limits) For(role wire.Role, monthBytes int64) node.Limits {
 	return node.Limits{
 		DiskBytes: int64(disk), HeadroomBytes: int64(l.Headroom),
 		UpBytesPerS: int64(l.MaxUpload), DownBytesPerS: int64(l.MaxDownload),
-		IdleHalted: l.idleHaltReason(monthBytes),
+		IdleHalted: l.idleHaltReason(monthBytes), NoFill: l.NoFill,
 	}
 }
 

@@ -224,6 +224,12 @@ func (x *Exchange) Prefetch(model manifest.ModelID, likely []wire.Demand) {
 	})
 }
 
+// Fill replaces the rest of a model that is fetched when there is nothing else to fetch, and only
+// from sources with uplink to spare. An earlier group of slices goes first. They never displace a stored slice.
+func (x *Exchange) Fill(model manifest.ModelID, groups [][]uint32) {
+	x.do(func() { x.sched.Fill(model, groups) })
+}
+
 // Discover connects to some peers that have a model's popular slices, unless there are enough
 // neighbours already. Between turns, slices are prefetched only from neighbours.
 func (x *Exchange) Discover(model manifest.ModelID) {

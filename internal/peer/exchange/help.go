@@ -49,7 +49,7 @@ func (x facts) Fits(bytes int64) bool {
 func (x *Exchange) chargeGuest(ref manifest.Ref) {
 	_, claimed := x.sched.Wanted(ref)
 	likely := slices.ContainsFunc(x.likely[ref.Model], func(use wire.Demand) bool { return use.Index == ref.Index })
-	if !claimed && !likely {
+	if !claimed && !likely && !x.sched.Fills(ref) {
 		x.guestBudget.Reserve() // it may go into debt, for the slices that were already on their way
 	}
 }

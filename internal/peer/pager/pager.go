@@ -32,6 +32,7 @@ const (
 type Exchange interface {
 	Fetch(ctx context.Context, class wire.Class, refs ...manifest.Ref) error
 	Prefetch(model manifest.ModelID, likely []wire.Demand)
+	Fill(model manifest.ModelID, groups [][]uint32)
 	Used(refs ...manifest.Ref)
 	BeginTurn()
 	EndTurn()
@@ -50,6 +51,7 @@ type Config struct {
 	Exchange   Exchange
 	Trackers   Trackers
 	Prefetcher *Prefetcher
+	Filler     *Filler
 }
 
 // Pager implements engine.Cache.
@@ -155,6 +157,7 @@ func (p *Pager) noteUse(indexes []int) {
 	if len(first) > 0 {
 		p.cfg.Exchange.Used(first...)
 		p.cfg.Trackers.Used(first...)
+		p.cfg.Filler.used(p.cfg.Manifest, first)
 	}
 }
 

@@ -65,12 +65,16 @@ func newSwarm(t *testing.T, room int) *swarm {
 
 func (s *swarm) pager(t *testing.T) *pager.Pager {
 	t.Helper()
-	p, err := pager.New(pager.Config{Manifest: s.manifest, Store: s.store, Exchange: s, Trackers: s, Prefetcher: pager.NewPrefetcher(s, s)})
+	prefetcher := pager.NewPrefetcher(s, s)
+	filler := pager.NewFiller(pager.FillerConfig{Exchange: s, Prefetcher: prefetcher, Store: s.store})
+	p, err := pager.New(pager.Config{Manifest: s.manifest, Store: s.store, Exchange: s, Trackers: s, Prefetcher: prefetcher, Filler: filler})
 	if err != nil {
 		t.Fatal(err)
 	}
 	return p
 }
+
+func (s *swarm) Fill(manifest.ModelID, [][]uint32) {}
 
 func (s *swarm) Fetch(ctx context.Context, _ wire.Class, refs ...manifest.Ref) error {
 	s.mu.Lock()
@@ -180,7 +184,7 @@ func (slowAndFull) Fetch(context.Context, wire.Class, ...manifest.Ref) error {
 func TestAFullDiskIsReportedSoonEvenIfSourcesAreSlow(t *testing.T) {
 	s := newSwarm(t, 9)
 	synctest.Test(t, func(t *testing.T) {
-		p, err := pager.New(pager.Config{Manifest: s.manifest, Store: s.store, Exchange: slowAndFull{s}, Trackers: s})
+		p, err := pager.New(pager.Config{Manifest: s.manifest, Store: s.store, Exchange: slowAndFull{s}, Trackers: s, Filler: pager.NewFiller(pager.FillerConfig{})})
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
@@ -30,8 +31,9 @@ type Prefetcher struct {
 
 // poll is the goroutine that reads one model's counts.
 type poll struct {
-	users int
-	stop  func()
+	users  int
+	stop   func()
+	latest atomic.Pointer[[]wire.Demand] // nil until a tracker has answered
 }
 
 // NewPrefetcher returns a Prefetcher that is doing nothing yet.
@@ -47,8 +49,8 @@ func (p *Prefetcher) Start(model manifest.ModelID) (stop func()) {
 	if running == nil {
 		ctx, cancel := context.WithCancel(context.Background())
 		var done sync.WaitGroup
-		done.Go(func() { p.poll(ctx, model) })
 		running = &poll{stop: func() { cancel(); done.Wait() }}
+		done.Go(func() { p.poll(ctx, model, running) })
 		p.polls[model] = running
 	}
 	running.users++
@@ -63,13 +65,24 @@ func (p *Prefetcher) Start(model manifest.ModelID) (stop func()) {
 	}
 }
 
+// counts returns the swarm's latest counts for a model that is being prefetched.
+func (p *Prefetcher) counts(model manifest.ModelID) []wire.Demand {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if running := p.polls[model]; running != nil && running.latest.Load() != nil {
+		return *running.latest.Load()
+	}
+	return nil
+}
+
 // poll keeps the exchange's list of likely slices current until ctx ends.
-func (p *Prefetcher) poll(ctx context.Context, model manifest.ModelID) {
+func (p *Prefetcher) poll(ctx context.Context, model manifest.ModelID, running *poll) {
 	defer p.exchange.Prefetch(model, nil)
 
 	var listed []wire.Demand
 	for pause := quickPoll; ; pause = min(2*pause, slowPoll) {
 		if demand, err := p.trackers.Demand(ctx, model); err == nil {
+			running.latest.Store(&demand)
 			if likely := schedule.Likely(demand); !slices.Equal(likely, listed) {
 				p.exchange.Prefetch(model, likely)
 				listed, pause = likely, quickPoll

@@ -4,6 +4,7 @@ package pager
 // then the model is prefetched, so that the downlink is not idle between one layer's ask and the next.
 func (p *Pager) Turn() (end func()) {
 	p.cfg.Exchange.BeginTurn()
+	p.cfg.Filler.beginTurn(p.cfg.Manifest)
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.turns++
@@ -18,6 +19,9 @@ func (p *Pager) Turn() (end func()) {
 		}
 	}
 }
+
+// Token reports that a chat has written a token of its reply.
+func (p *Pager) Token() { p.cfg.Filler.token(p.cfg.Manifest) }
 
 func (p *Pager) startPrefetch() {
 	p.mu.Lock()

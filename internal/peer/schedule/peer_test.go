@@ -38,6 +38,7 @@ type peer struct {
 	helps    bool // it gains the slices that it is told are needed
 
 	lateReceipts  time.Duration // how long it takes to acknowledge a chunk
+	load          float64       // of its uplink, by its own word
 	slowHandshake time.Duration // how much longer than usual it takes to answer a dial
 
 	link    *link // nil unless it is connected
@@ -86,7 +87,7 @@ func network(number int) netip.Prefix {
 func (p *peer) upBytesPerS() int64 { return int64(p.uplink.chunksPerS) * chunkBytes }
 
 func (p *peer) source() wire.Source {
-	return wire.Source{Peer: p.Peer, Whole: slices.Contains(p.has[:], true), UpBytesPerS: p.upBytesPerS()}
+	return wire.Source{Peer: p.Peer, Whole: slices.Contains(p.has[:], true), UpBytesPerS: p.upBytesPerS(), Load: p.load}
 }
 
 func (p *peer) connect() {
@@ -95,7 +96,7 @@ func (p *peer) connect() {
 		p.link = nil
 		return
 	}
-	p.say(&wire.Greeting{Self: p.Peer, UpBytesPerS: p.upBytesPerS(), Private: p.private})
+	p.say(&wire.Greeting{Self: p.Peer, UpBytesPerS: p.upBytesPerS(), Load: p.load, Private: p.private})
 }
 
 // later does something after a while, if the connection lasts and the peer is alive.
@@ -132,7 +133,7 @@ func (p *peer) hear(m wire.Message) {
 }
 
 func (p *peer) announce() {
-	have := &wire.Have{Model: model, UpBytesPerS: p.upBytesPerS()}
+	have := &wire.Have{Model: model, UpBytesPerS: p.upBytesPerS(), Load: p.load}
 	for index, held := range p.has {
 		if held {
 			have.Whole = append(have.Whole, uint32(index))

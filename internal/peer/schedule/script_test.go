@@ -21,9 +21,9 @@ import (
 //
 //	node [role=] [nat=] [has=SLICES] [rate=] [no-tracker] [no-room] [no-help]    begins a story
 //	peer NAME [count=] [role=] [nat=] [network=] [has=SLICES] [rate=] [is=MANNER] [connected] [unlisted] [private] [helps]
-//	          [late-receipts=TIME] [slow-handshake=TIME]
+//	          [load=PERCENT] [late-receipts=TIME] [slow-handshake=TIME]
 //	change NAME [is=] [rate=] [has=]    connect NAME    disconnect NAME
-//	want slices=SLICES [class=]    unwant slices=SLICES    likely slices=SLICES
+//	want slices=SLICES [class=]    unwant slices=SLICES    likely slices=SLICES    fill slices=SLICES
 //	hurry slices=SLICES    lose slices=SLICES    gain slices=SLICES
 //	ask NAME slices=SLICES [class=] [waited=] [sponsor=NUMBER] [relay]    the peer asks the node
 //	wish NAME [needed=SLICES] [likely=SLICES] [waited=] for=TIME
@@ -123,7 +123,7 @@ func (n *node) obey(c command) string {
 		for range c.number("count", 1) {
 			c.describe(n.addPeer(c.CmdArgs[0].Key))
 		}
-	case "want", "unwant", "hurry", "likely", "lose", "gain":
+	case "want", "unwant", "hurry", "likely", "fill", "lose", "gain":
 		n.chat(c)
 	case "run":
 		n.run(c.duration("for"), never)
@@ -158,6 +158,7 @@ func (c command) describe(p *peer) {
 	c.change(p)
 	p.unlisted, p.private, p.helps = c.HasArg("unlisted"), c.HasArg("private"), c.HasArg("helps")
 	p.lateReceipts, p.slowHandshake = c.duration("late-receipts"), c.duration("slow-handshake")
+	p.load = float64(c.number("load", 0)) / 100
 	if c.HasArg("network") {
 		p.network = network(1000 + c.number("network", 0))
 	}
@@ -196,6 +197,9 @@ func (n *node) chat(c command) {
 		case "likely":
 			likely = append(likely, wire.Demand{Index: uint32(index), Asked: 100, Of: 100})
 		}
+	}
+	if c.Cmd == "fill" {
+		n.Fill(model, [][]uint32{indexes(c.slices("slices"))})
 	}
 	if c.Cmd == "likely" {
 		n.Prefetch(model, likely)

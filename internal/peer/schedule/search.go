@@ -122,6 +122,9 @@ func (f *finder) scout() {
 				places--
 			}
 		}
+		if class == wire.ClassExtra {
+			d.scoutFill(m, places)
+		}
 	}
 }
 

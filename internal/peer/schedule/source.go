@@ -31,6 +31,7 @@ type source struct {
 	paceBytes, paceS float64
 	owing            instant // when its next chunk could first have come
 	delivered        instant // when its last chunk came
+	yieldedS         float64 // how long asks have lately waited at it, while it sent to others
 	tripS            float64 // from an ask to its chunks, less the time that the source held it
 
 	letDowns int     // since its last chunk
@@ -122,6 +123,7 @@ func (d *downloader) delivered(n *neighbour, w *want, chunks manifest.ChunkSet, 
 		// have been timed under load, and believing it would make the downlink seem faster than it is.
 		served := n.asks[i].at.plus(heldS)
 		began = max(began, served.plus(0.75*min(n.rttS, 2*d.mesh.leastRTTS)))
+		n.yieldedS += (max(0, served.since(max(n.asks[i].at, n.delivered))) - n.yieldedS) / 4
 		n.tripS += (max(0, d.now.since(served)) - n.tripS) / 4
 	}
 	d.link.add(min(began, d.now), bytes, heldS)

@@ -39,6 +39,8 @@ type Tuning struct {
 	SureChance, LikelyChance float64
 	// MostGuesses bounds the likely slices that are unfinished at once. Every beat looks at each.
 	MostGuesses int
+	// The rest of a model is fetched only from a source whose load is at most SpareLoad, and at which asks wait for others at most SpareHeldS.
+	SpareLoad, SpareHeldS float64
 
 	// Uploading.
 
@@ -90,7 +92,7 @@ func DefaultTuning() Tuning {
 		SourceAheadS: 0.18, DownlinkAheadS: 0.19, StaleAskS: 1.5, FullShare: 0.75, PaceSpanS: 2.5,
 		HedgeS: 0.2, LazyHedgeS: 1.5, CarriedShare: 0.4, SeedFactor: 8,
 
-		SureChance: 0.78, LikelyChance: 0.5, MostGuesses: 128,
+		SureChance: 0.78, LikelyChance: 0.5, MostGuesses: 128, SpareLoad: 0.3, SpareHeldS: 0.1,
 
 		BatchS: 0.05, WindowS: 0.2, MinWindowBatches: 2.5,
 		RepairShare: 0.25, LeastShare: 0.03, HeavyShare: 1.0 / 6, HeavyTotal: 0.6, HeavyGapS: 30,

@@ -95,6 +95,7 @@ function showIdle(model, grid) {
   const whole = grid.idle_goal === "whole";
   const doing = {
     likely: "Fetching what your next message is likely to need.",
+    fill: "Your chats need most of this model, so the rest is fetched while the link is idle.",
     whole: grid.idle_halted ? `Waiting to fetch the rest: ${grid.idle_halted}.` : "Fetching the rest while the link is idle.",
   };
   $("#idle").hidden = grid.local_slices === model.slices;

@@ -1,0 +1,80 @@
+package fill
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// chat plays a prompt and a reply in which each layer picks two experts for a token, and
+// returns how many tokens of the reply it took for the fill to begin, or -1.
+func chat(p *Policy, promptTokens, replyTokens int, pick func(layer int) int) (beganAt int) {
+	pass := func(tokens int) {
+		for layer := range p.shape.Layers {
+			for range 2 * tokens {
+				p.Used(p.shape.Dense + layer*p.shape.Experts + pick(layer))
+			}
+		}
+	}
+	beganAt = -1
+	p.BeginTurn()
+	pass(promptTokens)
+	for token := range replyTokens {
+		if p.Token() && beganAt < 0 {
+			beganAt = token
+		}
+		pass(1)
+	}
+	return beganAt
+}
+
+func TestOnlyAFlatlyRoutedModelIsFilled(t *testing.T) {
+	for name, c := range map[string]struct {
+		experts, hot int
+		hotShare     float64
+		want         bool
+	}{
+		"flat":                          {experts: 256, want: true},
+		"a few hot experts":             {experts: 250, hot: 5, hotShare: 0.999},
+		"a quarter of the model is hot": {experts: 16, hot: 4, hotShare: 0.9995},
+	} {
+		t.Run(name, func(t *testing.T) {
+			rng := rand.New(rand.NewPCG(1, 2))
+			p := New(Shape{Dense: 10, Layers: 60, Experts: c.experts}, DefaultHorizonTokens)
+			pick := func(int) int {
+				if rng.Float64() < c.hotShare {
+					return rng.IntN(c.hot)
+				}
+				return rng.IntN(c.experts)
+			}
+			beganAt := chat(p, 30, 200, pick)
+			if c.want && beganAt != 1 || !c.want && beganAt >= 0 {
+				t.Errorf("the fill began at token %d", beganAt)
+			}
+			if filled := p.Order(nil) != nil; filled != c.want {
+				t.Errorf("filled: %v", filled)
+			}
+		})
+	}
+}
+
+func TestPopularExpertsGoFirstAndThenTheFlattestLayers(t *testing.T) {
+	const dense, experts, flatLayer = 3, 64, 2
+	rng := rand.New(rand.NewPCG(1, 2))
+	p := New(Shape{Dense: dense, Layers: 4, Experts: experts}, DefaultHorizonTokens)
+	chat(p, 1, 20, func(layer int) int {
+		if layer == flatLayer {
+			return rng.IntN(experts)
+		}
+		return rng.IntN(8)
+	})
+	groups := p.Order([]wire.Demand{{Index: 1}, {Index: 40}, {Index: 9999}})
+	if !slices.Equal(groups[0], []uint32{40}) || groups[1][0] != dense+flatLayer*experts {
+		t.Errorf("the order begins %v, %v", groups[0], groups[1])
+	}
+	if all := slices.Concat(groups...); len(all) != 4*experts || slices.Min(all) != dense {
+		t.Errorf("the order has %d slices, from %d", len(all), slices.Min(all))
+	}
+}

@@ -1,0 +1,153 @@
+package pager
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/peer/fill"
+	"github.com/kestrel-commons/kestrel/internal/store"
+)
+
+// FillerConfig describes a Filler.
+type FillerConfig struct {
+	Exchange   Exchange
+	Prefetcher *Prefetcher
+	Store      *store.Store
+	// Sibling, if it is set, is a donor's store on the same machine. What that has is not fetched again.
+	Sibling *store.Store
+}
+
+// A Filler has the exchange fetch the rest of a model whenever the downlink is idle, as long as package fill finds
+// that worthwhile, the owner allows it, and all of it fits without an eviction. All of a node's Pagers share one.
+type Filler struct {
+	cfg FillerConfig
+
+	mu       sync.Mutex
+	models   map[manifest.ModelID]*filling
+	disabled bool
+}
+
+// filling is the state of one model's fill.
+type filling struct {
+	manifest *manifest.Manifest
+	policy   *fill.Policy
+	allowed  bool
+	active   bool // the exchange has been given slices to fetch
+}
+
+// NewFiller returns a Filler that is allowed nothing yet.
+func NewFiller(cfg FillerConfig) *Filler {
+	return &Filler{cfg: cfg, models: map[manifest.ModelID]*filling{}}
+}
+
+// Allow lets a model be filled until forbid is called.
+func (f *Filler) Allow(m *manifest.Manifest) (forbid func()) {
+	set := func(allowed bool) {
+		f.update(m, func(state *filling) bool {
+			state.allowed = allowed
+			return true
+		})
+	}
+	set(true)
+	return func() { set(false) }
+}
+
+// SetDisabled stops every fill, whatever has been allowed, or lets them go on.
+func (f *Filler) SetDisabled(disabled bool) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.disabled = disabled
+	for _, state := range f.models {
+		f.review(state)
+	}
+}
+
+// Filling reports whether the rest of any model is being fetched.
+func (f *Filler) Filling() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, state := range f.models {
+		if state.active {
+			return true
+		}
+	}
+	return false
+}
+
+func (f *Filler) beginTurn(m *manifest.Manifest) {
+	f.update(m, func(state *filling) bool {
+		state.policy.BeginTurn()
+		return state.active
+	})
+}
+
+func (f *Filler) used(m *manifest.Manifest, refs []manifest.Ref) {
+	f.update(m, func(state *filling) bool {
+		for _, ref := range refs {
+			state.policy.Used(int(ref.Index))
+		}
+		return false
+	})
+}
+
+func (f *Filler) token(m *manifest.Manifest) {
+	f.update(m, func(state *filling) bool { return state.policy.Token() })
+}
+
+// update changes a model's state, and then reviews it if change returned true.
+func (f *Filler) update(m *manifest.Manifest, change func(*filling) (review bool)) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	state := f.models[m.ID()]
+	if state == nil {
+		state = &filling{manifest: m, policy: fill.New(shapeOf(m), fill.DefaultHorizonTokens)}
+		f.models[m.ID()] = state
+	}
+	if change(state) {
+		f.review(state)
+	}
+}
+
+// review tells the exchange what to fetch of a model now.
+func (f *Filler) review(state *filling) {
+	order := f.order(state)
+	if order != nil || state.active {
+		f.cfg.Exchange.Fill(state.manifest.ID(), order)
+	}
+	state.active = order != nil
+}
+
+// order returns the missing slices that are to be fetched, in the policy's groups, or nil if none are.
+func (f *Filler) order(state *filling) [][]uint32 {
+	if f.disabled || !state.allowed {
+		return nil
+	}
+	m := state.manifest
+	groups := state.policy.Order(f.cfg.Prefetcher.counts(m.ID()))
+	var missingBytes int64
+	for i, group := range groups {
+		groups[i] = slices.DeleteFunc(group, func(index uint32) bool { return f.has(m.Slice(int(index)).Hash) })
+		for _, index := range groups[i] {
+			missingBytes += int64(m.SliceBytes(int(index)))
+		}
+	}
+	if missingBytes == 0 || !f.cfg.Store.Fits(missingBytes) {
+		return nil
+	}
+	return groups
+}
+
+func (f *Filler) has(slice manifest.Hash) bool {
+	return f.cfg.Store.Has(slice) || (f.cfg.Sibling != nil && f.cfg.Sibling.Has(slice))
+}
+
+func shapeOf(m *manifest.Manifest) fill.Shape {
+	shape := fill.Shape{Dense: m.Dense(), Experts: m.Experts()}
+	for layer := range m.Layers() {
+		if _, routed := m.Expert(layer, 0); routed {
+			shape.Layers++
+		}
+	}
+	return shape
+}

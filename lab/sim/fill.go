@@ -1,0 +1,58 @@
+package sim
+
+import (
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/peer/fill"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// filler does for a chatter what pager.Filler does in a real node.
+type filler struct {
+	policy *fill.Policy
+	demand []wire.Demand // the swarm's latest counts
+	tokens int           // written in this turn
+}
+
+func newFiller(horizonTokens float64, m *model) *filler {
+	shape := fill.Shape{Dense: m.dense, Layers: m.spec.Layers, Experts: m.spec.Experts}
+	return &filler{policy: fill.New(shape, horizonTokens)}
+}
+
+func (f *filler) beginTurn() {
+	f.policy.BeginTurn()
+	f.tokens = 0
+}
+
+func (f *filler) use(refs []manifest.Ref) {
+	for _, ref := range refs {
+		f.policy.Used(int(ref.Index))
+	}
+}
+
+// writeUpTo has the engine write the turn's tokens, until there are so many. Each pass ends in one.
+func (n *node) writeUpTo(tokens int) {
+	f := n.chat.filler
+	review := false
+	for ; f.tokens < tokens; f.tokens++ {
+		review = f.policy.Token() || review
+	}
+	if !review || !n.w.Settings.IdleFetch {
+		return
+	}
+	var order [][]uint32
+	if n.hasRoomForAll(n.chat.model) {
+		order = f.policy.Order(f.demand)
+	}
+	n.fill(n.chat.model, order)
+}
+
+// hasRoomForAll reports whether the rest of a model fits on the disk without an eviction.
+func (n *node) hasRoomForAll(m *model) bool {
+	var missingBytes int64
+	for i := range uint32(m.Len()) {
+		if ref := m.ref(i); !n.disk.has(ref) {
+			missingBytes += int64(n.w.slice(ref).Bytes)
+		}
+	}
+	return missingBytes <= n.disk.freeBytes()
+}
