@@ -45,6 +45,16 @@ type shapedSwarm struct {
 
 // newShapedSwarm publishes a file from the web server. The links are unlimited until links.StartClock.
 func newShapedSwarm(b *testing.B, file string, homes ...plan.Link) *shapedSwarm {
+	s := newShapedHomes(b, homes...)
+	s.file = file
+	s.web.root = filepath.Dir(file)
+	s.web.restart("")
+	s.operator.run("publish", s.web.url(filepath.Base(file)), "--name", model)
+	return s
+}
+
+// newShapedHomes has yet to publish anything, or to start its web server.
+func newShapedHomes(b *testing.B, homes ...plan.Link) *shapedSwarm {
 	netnstest.Require(b)
 	p := &plan.Plan{Scenario: &scenario.Scenario{Scale: 1}}
 	for id, link := range append([]plan.Link{{DownMbit: 10_000, UpMbit: 10_000, DelayMs: 10, BufferMs: 100}}, homes...) {
@@ -61,11 +71,8 @@ func newShapedSwarm(b *testing.B, file string, homes ...plan.Link) *shapedSwarm 
 		return m
 	}
 	operator := plugIn(0)
-	s := &shapedSwarm{links: links, web: &webServer{on: plugIn(0), addr: operator.ip + ":8080", root: filepath.Dir(file)}}
+	s := &shapedSwarm{links: links, web: &webServer{on: plugIn(0), addr: operator.ip + ":8080"}}
 	s.swarm = emptySwarm(operator, operator.ip, "--new-swarm")
-	s.file = file
-	s.web.restart("")
-	s.operator.run("publish", s.web.url(filepath.Base(file)), "--name", model)
 	for id := range homes {
 		s.homes = append(s.homes, s.join(plugIn(1+id)))
 	}
@@ -189,12 +196,9 @@ type timedTurn struct {
 
 // converse holds five turns in one home, with no pause between them.
 func (s *shapedSwarm) converse(b *testing.B, home int) (turns []timedTurn) {
-	serve := s.homes[home].daemon("serve")
+	serve := s.homes[home].daemon("serve", "--no-fill=false")
 	defer serve.kill()
-	browser := &http.Client{Transport: &http.Transport{DialContext: func(_ context.Context, network, addr string) (conn net.Conn, err error) {
-		err = s.links.Do(1+home, func() error { conn, err = net.Dial(network, addr); return err })
-		return conn, err
-	}}}
+	browser := s.browser(home)
 	api := openai.NewClient(option.WithBaseURL(serve.URL+"/v1"), option.WithAPIKey("unused"), option.WithHTTPClient(browser))
 	params := openai.ChatCompletionNewParams{
 		Model: model, MaxTokens: openai.Int(120), Temperature: openai.Float(1), TopP: openai.Float(0.1), Seed: openai.Int(1),
