@@ -3,6 +3,7 @@ package test
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -16,6 +17,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/engine"
 	"github.com/kestrel-commons/kestrel/internal/engine/synth"
 	"github.com/kestrel-commons/kestrel/internal/node"
+	"github.com/kestrel-commons/kestrel/internal/wire"
 	"github.com/kestrel-commons/kestrel/lab/netns"
 )
 
@@ -144,7 +146,7 @@ func wiredSwarm(t testing.TB) (s *swarm, plugIn func() *machine) {
 }
 
 // spending is what a process has used, in all or in each second.
-type spending struct{ cpuS, downBytes, upBytes float64 }
+type spending struct{ cpuS, switches, downBytes, upBytes float64 }
 
 func (p *process) spent() (s spending) {
 	fields := func(file, after string) func(int) float64 {
@@ -159,7 +161,7 @@ func (p *process) spent() (s spending) {
 	}
 	const ticksPerS = 100
 	stat, device := fields("stat", ")"), fields("net/dev", "eth0:")
-	return spending{cpuS: (stat(11) + stat(12)) / ticksPerS, downBytes: device(0), upBytes: device(8)}
+	return spending{cpuS: (stat(11) + stat(12)) / ticksPerS, switches: p.contextSwitches(), downBytes: device(0), upBytes: device(8)}
 }
 
 // watch returns what each process spends a second, over a window.
@@ -172,7 +174,12 @@ func watch(window time.Duration, processes ...*process) []spending {
 	seconds := time.Since(began).Seconds()
 	for i, p := range processes {
 		from, to := rates[i], p.spent()
-		rates[i] = spending{(to.cpuS - from.cpuS) / seconds, (to.downBytes - from.downBytes) / seconds, (to.upBytes - from.upBytes) / seconds}
+		rates[i] = spending{
+			cpuS:      (to.cpuS - from.cpuS) / seconds,
+			switches:  (to.switches - from.switches) / seconds,
+			downBytes: (to.downBytes - from.downBytes) / seconds,
+			upBytes:   (to.upBytes - from.upBytes) / seconds,
+		}
 	}
 	return rates
 }
@@ -229,4 +236,72 @@ func BenchmarkCaps(b *testing.B) {
 			}
 		})
 	}
+}
+
+// The bar: 12 s of CPU for a gigabyte that is fetched, and 20 s for one that is served. A chatter pulls from four
+// holders, each behind an uplink of 25 Mbit/s, over QUIC and under the governor. A gigabyte is one of stored weights.
+func BenchmarkCPUForAGigabyte(b *testing.B) {
+	const window = 30 * time.Second
+	s, plugIn := wiredSwarm(b)
+	s.publishGenerated("--layers", "1", "--experts", "24", "--slice", "21.3MB", "--dense", "21.3MB")
+	var holders []*process
+	for range 4 {
+		m := plugIn()
+		holders = append(holders, s.holder(m).process)
+		m.spawn(exec.Command("tc", strings.Fields("qdisc add dev eth0 root tbf rate 25mbit burst 10k latency 250ms")...)).succeed()
+	}
+	s.seed.kill()
+	syscall.Sync()
+	m := s.join(plugIn())
+	chatter := m.begin("pull", "--all", model)
+	time.Sleep(5 * time.Second)
+	for b.Loop() {
+		began := time.Now()
+		before := m.storedBytes()
+		rates := watch(window, append(holders, chatter)...)
+		gigabytesPerS := (m.storedBytes() - before) / 1e9 / time.Since(began).Seconds()
+
+		var up spending
+		for _, holder := range rates[:len(holders)] {
+			up.cpuS += holder.cpuS
+			up.switches += holder.switches
+		}
+		down := rates[len(holders)]
+		b.ReportMetric(gigabytesPerS*8e3, "Mbit/s")
+		b.ReportMetric(down.cpuS/gigabytesPerS, "down-CPU-s/GB")
+		b.ReportMetric(up.cpuS/gigabytesPerS, "up-CPU-s/GB")
+		b.ReportMetric(down.switches/gigabytesPerS, "down-switches/GB")
+		b.ReportMetric(up.switches/gigabytesPerS, "up-switches/GB")
+	}
+}
+
+// storedBytes returns the disk that a chatter's slices take, finished or not.
+func (m *machine) storedBytes() (bytes float64) {
+	const blockBytes = 512
+	folder := filepath.Join(m.data, wire.Chatter.String(), node.SlicesDir)
+	_ = filepath.WalkDir(folder, func(path string, _ fs.DirEntry, _ error) error { // files are renamed meanwhile
+		var info syscall.Stat_t
+		if syscall.Stat(path, &info) == nil {
+			bytes += float64(info.Blocks * blockBytes)
+		}
+		return nil
+	})
+	return bytes
+}
+
+// contextSwitches returns how often the process's threads have left a processor.
+func (p *process) contextSwitches() (switches float64) {
+	threads, err := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/status", p.cmd.Process.Pid))
+	check(p.t, err)
+	for _, path := range threads {
+		text, _ := os.ReadFile(path) // the thread may have ended
+		for line := range strings.Lines(string(text)) {
+			if _, count, ok := strings.Cut(line, "voluntary_ctxt_switches:"); ok {
+				n, err := strconv.ParseFloat(strings.TrimSpace(count), 64)
+				check(p.t, err)
+				switches += n
+			}
+		}
+	}
+	return switches
 }
