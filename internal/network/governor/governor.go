@@ -28,8 +28,12 @@ import (
 	"time"
 )
 
-// TickEvery is how often Tick is to be called.
-const TickEvery = 25 * time.Millisecond
+const (
+	// Beat is the step in which a busy node works. If it sends, reads and ticks at the multiples of Beat, it wakes once for all three.
+	Beat = 5 * time.Millisecond
+	// TickEvery is how often Tick is to be called.
+	TickEvery = 5 * Beat
+)
 
 const (
 	// After restAfter without weights in either direction, a governor sends no more probes.
@@ -88,8 +92,9 @@ type Peer struct {
 	// unansweredSince is when the first probe since its last reply was sent, or zero.
 	unansweredSince time.Duration
 
-	allowed float64 // bytes a second that it lets us send
-	told    float64 // bytes a second that we last let it send
+	allowed         float64 // bytes a second that it lets us send
+	shallowDownlink bool    // it has said that its buffer has room only for short bursts
+	told            float64 // bytes a second that we last let it send
 
 	out, in         traffic
 	packets, theirs Packets // that we have sent it, and that it says it has sent us

@@ -11,8 +11,8 @@ const (
 	controlRate  = 32e3 // bytes a second
 	controlStore = 500 * time.Millisecond
 
-	// A burst is the bytes that go at once: burstTime of the uplink, and at most twice that of the peer's rate.
-	burstTime       = 2 * time.Millisecond
+	// A burst is the bytes that go at once. A short one is shortBurstTime of the uplink, and at most twice that of the peer's rate.
+	shortBurstTime  = 2 * time.Millisecond
 	leastBurstBytes = 2 * packetBytes
 	mostBurstBytes  = 46 * packetBytes
 	packetBytes     = 1400 // of payload, in a full one
@@ -35,14 +35,28 @@ func (g *Governor) PassControl(now time.Duration, p *Peer, bytes int) bool {
 // when. If that is none, the caller is to ask again at that time. A caller that books one
 // burst at a time takes turns with the others.
 func (g *Governor) Reserve(now time.Duration, p *Peer, bytes int) (burst int, at time.Duration) {
-	if p.nextSend > now {
-		return 0, p.nextSend
+	burst, step := g.burstTo(now, p)
+	if peerFree := p.nextSend.Round(step); peerFree > now {
+		return 0, peerFree
 	}
-	burst = int(min(g.up.rate, 2*p.limit())*burstTime.Seconds()) / packetBytes * packetBytes
-	burst = min(clamp(burst, leastBurstBytes, mostBurstBytes), bytes)
-	at = g.nextSend
+	burst = min(burst, bytes)
+	at = g.nextSend.Round(step)
 	g.charge(now, p, burst)
 	return burst, at
+}
+
+// burstTo returns the size of a burst to p, and the step to which its time is rounded, or zero.
+//
+// Waking up costs more than a burst does, so a connection sends a whole beat's bytes on the beat. Shorter
+// bursts are for a buffer that has no room for that, and for a rate at which even those are large.
+func (g *Governor) burstTo(now time.Duration, p *Peer) (bytes int, step time.Duration) {
+	beatBytes := int(g.RateTo(p) * Beat.Seconds())
+	shallow := g.up.shallow.known(now) || p.shallowDownlink
+	if !shallow && beatBytes <= mostBurstBytes {
+		return max(beatBytes, leastBurstBytes), Beat
+	}
+	packets := int(min(g.up.rate, 2*p.limit())*shortBurstTime.Seconds()) / packetBytes
+	return clamp(packets*packetBytes, leastBurstBytes, mostBurstBytes), 0
 }
 
 func (g *Governor) charge(now time.Duration, p *Peer, bytes int) {

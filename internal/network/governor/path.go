@@ -42,7 +42,7 @@ func (g *Governor) steerPath(now time.Duration, p *Peer, probeRoundTrip, queue t
 
 // steerMutePath keeps a peer from escaping its limit by not replying.
 func (g *Governor) steerMutePath(now time.Duration, p *Peer, upQueue time.Duration) {
-	mute := p.unansweredSince != 0 && now-p.unansweredSince > muteTime
+	mute := p.unansweredSince != 0 && p.probedAt-p.unansweredSince > muteTime
 	if mute && p.out.busy() {
 		g.steerPath(now, p, 0, p.acks.queue(now)-upQueue)
 	}

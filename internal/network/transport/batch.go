@@ -6,19 +6,18 @@ import (
 	"time"
 
 	"golang.org/x/net/ipv4"
+
+	"github.com/kestrel-commons/kestrel/internal/network/governor"
 )
 
 const (
-	// A pause is made if it should gather leastBatch packets. It ends before mostBatch have come,
-	// which even a small socket buffer holds.
-	longestPause = 2 * time.Millisecond
-	leastBatch   = 4
-	mostBatch    = 96
+	// A pause ends at the next beat, or before maxBatch packets have come, which even a small socket buffer holds.
+	maxBatch = 96
 
 	// QUIC drops packets when 256 wait for one connection. So a backlog in the socket, as
-	// after the process has been kept from running, is handed over longestRun at a time.
-	longestRun = 160
-	runPause   = 200 * time.Microsecond
+	// after the process has been kept from running, is handed over maxRun at a time.
+	maxRun   = 160
+	runPause = 200 * time.Microsecond
 
 	// A read that takes longer than waitedFor has found the socket empty.
 	waitedFor = 40 * time.Microsecond
@@ -33,41 +32,38 @@ const (
 //
 // It also takes out the packets that are not QUIC's. QUIC would pass them on, but through a queue of only 32.
 type batchingSocket struct {
-	*net.UDPConn
-	batches *ipv4.PacketConn
-	take    func(packet []byte, from netip.AddrPort) bool // reports whether it was one of those
-	meter   *wireMeter
-	prompt  bool // it never pauses
+	udpSocket
+	meter  *wireMeter
+	take   func(packet []byte, from netip.AddrPort) bool // reports whether it was one of those
+	probed func(packet []byte, held time.Duration)
+	prompt bool // it never pauses
 
-	packets int // since counting began
-	since   time.Time
-	pause   time.Duration
-	run     int // packets since the socket was last empty
-}
-
-func newBatchingSocket(c *net.UDPConn, meter *wireMeter, take func([]byte, netip.AddrPort) bool, prompt bool) *batchingSocket {
-	return &batchingSocket{UDPConn: c, batches: ipv4.NewPacketConn(c), meter: meter, take: take, prompt: prompt}
+	packets     int // since countedFrom
+	countedFrom time.Time
+	gatherTime  time.Duration // the longest pause for the present rate of packets, or zero
+	run         int           // packets since the socket was last empty
+	emptied     bool          // the last read left the socket empty
 }
 
 // ReadBatch is how QUIC reads, except on Windows.
 func (s *batchingSocket) ReadBatch(messages []ipv4.Message, flags int) (kept int, _ error) {
 	for kept == 0 {
-		began := time.Now()
-		n, err := s.batches.ReadBatch(messages, flags)
+		began := s.gather()
+		n, err := s.udpSocket.ReadBatch(messages, flags)
 		if err != nil {
 			return 0, err
 		}
-		s.gather(began, n)
+		s.count(began, n, len(messages))
 		for i := range messages[:n] {
 			m := &messages[i]
-			from := addrPortOf(m.Addr)
-			s.meter.receivedUDP(m.N, from.Addr())
-			if s.take(m.Buffers[0][:m.N], from) {
+			if s.divert(m.Buffers[0][:m.N], m.Addr, i) {
 				continue
 			}
 			if to := &messages[kept]; to != m { // QUIC knows its buffers by their places, so they must stay there
-				to.N, to.NN = copy(to.Buffers[0], m.Buffers[0][:m.N]), copy(to.OOB, m.OOB[:m.NN])
-				to.Addr, to.Flags = m.Addr, m.Flags
+				to.N = copy(to.Buffers[0], m.Buffers[0][:m.N])
+				to.NN = copy(to.OOB, m.OOB[:m.NN])
+				to.Addr = m.Addr
+				to.Flags = m.Flags
 			}
 			kept++
 		}
@@ -77,53 +73,84 @@ func (s *batchingSocket) ReadBatch(messages []ipv4.Message, flags int) (kept int
 
 func (s *batchingSocket) ReadFrom(b []byte) (int, net.Addr, error) {
 	for {
-		began := time.Now()
-		n, from, err := s.UDPConn.ReadFrom(b)
-		s.gather(began, 1)
+		began := s.gather()
+		n, from, err := s.udpSocket.ReadFrom(b)
 		if err != nil {
-			return n, from, err
+			return 0, nil, err
 		}
-		s.meter.receivedUDP(n, addrPortOf(from).Addr())
-		if !s.take(b[:n], addrPortOf(from)) {
+		s.count(began, 1, 1)
+		if !s.divert(b[:n], from, 0) {
 			return n, from, nil
 		}
 	}
 }
 
-// WriteMsgUDP is how QUIC writes, except on Windows.
-func (s *batchingSocket) WriteMsgUDP(b, oob []byte, to *net.UDPAddr) (n, oobn int, err error) {
-	n, oobn, err = s.UDPConn.WriteMsgUDP(b, oob, to)
-	s.meter.sentUDP(n, addrPortOf(to).Addr())
-	return n, oobn, err
+// divert meters the packet at an index of the last read, and reports whether it has been taken from QUIC.
+func (s *batchingSocket) divert(packet []byte, sender net.Addr, index int) bool {
+	from := addrPortOf(sender)
+	s.meter.receivedUDP(len(packet), from.Addr())
+	if isProbe(packet) {
+		s.probed(packet, s.heldFor(index))
+		return true
+	}
+	return s.take(packet, from)
 }
 
-func (s *batchingSocket) WriteTo(b []byte, to net.Addr) (int, error) {
-	n, err := s.UDPConn.WriteTo(b, to)
-	s.meter.sentUDP(n, addrPortOf(to).Addr())
-	return n, err
+// gather makes any pause that is due before a read, and returns the time at which that read begins.
+func (s *batchingSocket) gather() time.Time {
+	switch {
+	case s.prompt:
+		return time.Time{}
+	case s.emptied && s.gatherTime > 0:
+		s.pause(min(s.gatherTime, untilNext(governor.Beat)))
+	case s.run > maxRun:
+		s.run = 0
+		s.pause(runPause)
+	}
+	return time.Now()
 }
 
-// gather follows each read.
-func (s *batchingSocket) gather(began time.Time, packets int) {
+// count follows a read that had room for so many packets.
+func (s *batchingSocket) count(began time.Time, packets, room int) {
 	if s.prompt {
 		return
 	}
 	now := time.Now()
-	s.packets += packets
-	if span := now.Sub(s.since); span > countSpan {
-		gap := span / time.Duration(max(s.packets, 1))
-		s.packets, s.since, s.pause = 0, now, 0
-		if leastBatch*gap < longestPause {
-			s.pause = min(longestPause, mostBatch*gap)
-		}
-	}
+	s.emptied = packets < room || (room == 1 && now.Sub(began) > waitedFor)
 	s.run += packets
-	switch {
-	case now.Sub(began) > waitedFor:
+	if s.emptied {
 		s.run = 0
-		time.Sleep(s.pause)
-	case s.run > longestRun:
-		s.run = 0
-		time.Sleep(runPause)
 	}
+
+	s.packets += packets
+	span := now.Sub(s.countedFrom)
+	if span < countSpan {
+		return
+	}
+	gap := span / time.Duration(max(s.packets, 1))
+	s.packets = 0
+	s.countedFrom = now
+	s.gatherTime = 0
+	if gap < governor.Beat { // or else the beats would be more wake-ups than the packets are
+		s.gatherTime = min(maxPause, maxBatch*gap)
+	}
+}
+
+// WriteMsgUDP is how QUIC writes, except on Windows.
+func (s *batchingSocket) WriteMsgUDP(b, oob []byte, to *net.UDPAddr) (n, oobn int, err error) {
+	n, oobn, err = s.udpSocket.WriteMsgUDP(b, oob, to)
+	s.meter.sentUDP(n, addrPortOf(to).Addr())
+	return n, oobn, err
+}
+
+func (s *batchingSocket) WriteMsgUDPAddrPort(b, oob []byte, to netip.AddrPort) (n, oobn int, err error) {
+	n, oobn, err = s.udpSocket.WriteMsgUDPAddrPort(b, oob, to)
+	s.meter.sentUDP(n, to.Addr())
+	return n, oobn, err
+}
+
+func (s *batchingSocket) WriteTo(b []byte, to net.Addr) (int, error) {
+	n, err := s.udpSocket.WriteTo(b, to)
+	s.meter.sentUDP(n, addrPortOf(to).Addr())
+	return n, err
 }

@@ -146,6 +146,7 @@ func (f *flow) reserve(bytes int) (burst int, wait time.Duration) {
 	pc.wake(now)
 	f.wroteAt = now
 	if f.quic != nil {
+		pc.governor.SetPackets(now, f.peer, f.quic.window.packets()) // sooner than the next tick would
 		f.quic.follow(pc.governor.RateTo(f.peer))
 	}
 	burst, at := pc.governor.Reserve(now, f.peer, bytes)

@@ -84,17 +84,3 @@ func (c meteredConn) Write(b []byte) (int, error) {
 	c.meter.sentTCP(n, c.peer)
 	return n, err
 }
-
-// A meteredSender is a way to send datagrams beside QUIC's, whose bytes are counted.
-type meteredSender struct {
-	socket interface {
-		WriteMsgUDPAddrPort(b, oob []byte, to netip.AddrPort) (n, oobn int, err error)
-	}
-	meter *wireMeter
-}
-
-func (s meteredSender) WriteMsgUDPAddrPort(b, oob []byte, to netip.AddrPort) (n, oobn int, err error) {
-	n, oobn, err = s.socket.WriteMsgUDPAddrPort(b, oob, to)
-	s.meter.sentUDP(n, to.Addr())
-	return n, oobn, err
-}

@@ -6,12 +6,14 @@ import (
 	"sync"
 	"time"
 
+	"github.com/apernet/quic-go/monotime"
+
 	"github.com/kestrel-commons/kestrel/internal/network/governor"
 )
 
 // A Pacer runs a node's governor: it gives it the time, and carries its probes.
 type Pacer struct {
-	epoch time.Time
+	epoch time.Time // on a beat, so that the governor's beats are the sockets'
 
 	mu       sync.Mutex
 	governor *governor.Governor
@@ -39,7 +41,7 @@ type probeAddr struct {
 // NewPacer returns a Pacer. It runs only while weights are moving, and needs no closing.
 func NewPacer(manner governor.Manner) *Pacer {
 	return &Pacer{
-		epoch:    time.Now(),
+		epoch:    time.Now().Add(untilNext(governor.TickEvery) - governor.TickEvery),
 		governor: governor.New(manner, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))),
 		flows:    make(map[*flow]struct{}),
 		turns:    make(map[netip.Prefix]*subnetTurn),
@@ -48,7 +50,7 @@ func NewPacer(manner governor.Manner) *Pacer {
 }
 
 // Attach lets the Pacer pace the streams of s. All Sockets on one link should have the same Pacer.
-func (pc *Pacer) Attach(s *Sockets) { s.loops.Go(func() { pc.listen(s) }) }
+func (pc *Pacer) Attach(s *Sockets) { s.pacer.Store(pc) }
 
 // State returns what the governor believes of the link. It is zero until weights have been paced.
 func (pc *Pacer) State() governor.State {
@@ -143,7 +145,7 @@ func (pc *Pacer) tick() {
 		f.updateWindow(!pc.ticking)
 	}
 	if pc.ticking {
-		pc.timer.Reset(governor.TickEvery)
+		pc.timer.Reset((now + governor.TickEvery).Round(governor.Beat) - pc.now())
 	}
 	pc.mu.Unlock()
 	for _, p := range due {
@@ -172,18 +174,14 @@ func (pc *Pacer) hear(f *flow, m governor.Probe) {
 	}
 }
 
-// listen takes the probes that come over UDP, until the sockets close.
-func (pc *Pacer) listen(s *Sockets) {
-	for {
-		token, m, err := s.readProbe()
-		if err != nil {
-			return
-		}
-		pc.mu.Lock()
-		f := pc.byAddr[probeAddr{s, token}]
-		pc.mu.Unlock()
-		if f != nil {
-			pc.hear(f, m)
-		}
+func (pc *Pacer) hearOverUDP(addr probeAddr, m governor.Probe) {
+	pc.mu.Lock()
+	f := pc.byAddr[addr]
+	pc.mu.Unlock()
+	if f != nil {
+		pc.hear(f, m)
 	}
 }
+
+// untilNext returns the time until the next multiple of a step, on a clock that the whole process shares.
+func untilNext(step time.Duration) time.Duration { return step - time.Duration(monotime.Now())%step }

@@ -1,9 +1,9 @@
 package transport
 
 import (
-	"net"
 	"net/netip"
 	"slices"
+	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/network/governor"
 )
@@ -29,19 +29,17 @@ func (c *QUICConn) probeToken() (token probeToken) {
 
 func (s *Sockets) sendProbe(to netip.AddrPort, token probeToken, m governor.Probe) {
 	body := m.Encode()
-	_, _ = s.udp.WriteTo(slices.Concat([]byte{probeMark}, token[:], body[:]), net.UDPAddrFromAddrPort(to)) // or it is lost
+	_, _, _ = s.socket.WriteMsgUDPAddrPort(slices.Concat([]byte{probeMark}, token[:], body[:]), nil, to) // or it is lost
 }
 
-// readProbe waits for the next probe.
-func (s *Sockets) readProbe() (probeToken, governor.Probe, error) {
-	var packet [probePacketBytes]byte
-	for {
-		n, _, err := s.udp.ReadNonQUICPacket(s.ctx, packet[:])
-		if err != nil {
-			return probeToken{}, governor.Probe{}, err
-		}
-		if n == len(packet) && packet[0] == probeMark {
-			return probeToken(packet[1:]), governor.DecodeProbe([governor.ProbeBytes]byte(packet[1+probeTokenBytes:])), nil
-		}
+func isProbe(packet []byte) bool { return len(packet) == probePacketBytes && packet[0] == probeMark }
+
+// receiveProbe hands a probe to the Pacer, if there is one yet. It has waited in the socket for held.
+func (s *Sockets) receiveProbe(packet []byte, held time.Duration) {
+	pacer := s.pacer.Load()
+	if pacer == nil {
+		return
 	}
+	m := governor.DecodeProbe([governor.ProbeBytes]byte(packet[1+probeTokenBytes:]))
+	pacer.hearOverUDP(probeAddr{s, probeToken(packet[1:])}, m.Held(held))
 }

@@ -48,18 +48,24 @@ func (s *Sockets) listenQUIC(key ed25519.PrivateKey) error {
 	if err != nil {
 		return err
 	}
-	socket, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(s.addr))
+	conn, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(s.addr))
 	if err != nil {
 		return err
 	}
-	s.room.socket = meteredSender{parallel(socket), &s.meter}
+	system, err := newUDPSocket(conn)
+	if err != nil {
+		return err
+	}
+	socket := &batchingSocket{udpSocket: system, meter: &s.meter, probed: s.receiveProbe, prompt: s.prompt}
+	s.socket = socket
+	s.room.socket = socket
 	s.lean = lean.NewEndpoint(s.room.socket, keys[64:])
-	take := func(packet []byte, from netip.AddrPort) bool {
+	socket.take = func(packet []byte, from netip.AddrPort) bool {
 		return s.lean.Receive(packet, from) || s.room.receive(packet, from)
 	}
 	// Dials leave by the listening socket too, which a punch relies on.
 	s.udp = &quic.Transport{
-		Conn:                newBatchingSocket(socket, &s.meter, take, s.prompt),
+		Conn:                socket,
 		ConnectionIDLength:  connIDBytes,
 		StatelessResetKey:   (*quic.StatelessResetKey)(keys[:32]),
 		TokenGeneratorKey:   (*quic.TokenGeneratorKey)(keys[32:64]),

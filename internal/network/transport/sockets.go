@@ -17,6 +17,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/apernet/quic-go"
@@ -60,6 +61,8 @@ type Sockets struct {
 	acceptors  int
 	prompt     bool
 	tcp        *net.TCPListener
+	socket     *batchingSocket
+	pacer      atomic.Pointer[Pacer]
 	udp        *quic.Transport
 	quic       *quic.Listener
 	lean       *lean.Endpoint

@@ -1,0 +1,54 @@
+package governor
+
+import (
+	"net/netip"
+	"testing"
+	"time"
+)
+
+// wakeUps returns at how many moments in a second a writer has to act, and the largest burst that it is given.
+func wakeUps(g *Governor, p *Peer) (count, maxBurst int) {
+	for now := time.Duration(0); now < s; {
+		burst, at := g.Reserve(now, p, endless)
+		maxBurst = max(maxBurst, burst)
+		if at > now {
+			now = at
+			count++
+		}
+	}
+	return count, maxBurst
+}
+
+func TestAWriterWakesOnlyOnTheBeatUnlessThePeersBufferIsShallow(t *testing.T) {
+	const beats = int(s / Beat)
+	for _, shallow := range []bool{false, true} {
+		g := New(Greedy, nil)
+		p := g.Add(nil, netip.Prefix{})
+		g.Hear(0, p, DecodeProbe(Probe{Allowance: 100 * mbit, ShallowDownlink: shallow}.Encode()))
+		count, maxBurst := wakeUps(g, p)
+		if !shallow && count > beats {
+			t.Errorf("it woke %d times in %d beats", count, beats)
+		}
+		if burstTime := seconds(float64(maxBurst) / g.RateTo(p)); shallow && burstTime > shortBurstTime {
+			t.Errorf("a shallow buffer was sent a burst of %v", burstTime)
+		}
+	}
+}
+
+func TestTheTimeThatAProbeIsHeldIsNoQueue(t *testing.T) {
+	const oneWay = 20 * ms
+	g := New(Polite, nil)
+	far := New(Polite, nil)
+	p := g.Add(nil, netip.Prefix{})
+	farPeer := far.Add(nil, netip.Prefix{})
+	for i, held := range []time.Duration{0, 4 * ms, 30 * ms} {
+		sent := time.Duration(i+1) * s
+		answered := sent + oneWay + held
+		reply, _ := far.Hear(answered, farPeer, g.Probe(sent, p).Held(held))
+		reply = reply.Held(held)
+		out, back, ok := p.delay.measure(reply.Echo, reply.SentAt, answered+oneWay+held)
+		if !ok || out != 0 || back != 0 {
+			t.Errorf("held for %v at each end, it showed queues of %v and %v", held, out, back)
+		}
+	}
+}
