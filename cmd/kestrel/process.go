@@ -10,6 +10,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/kestrel-commons/kestrel/internal/cli/maxprocs"
 	"github.com/kestrel-commons/kestrel/internal/cli/settings"
 	"github.com/kestrel-commons/kestrel/internal/httpd/control"
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
@@ -47,6 +48,7 @@ func (a *app) newProcess(ctx context.Context, log *slog.Logger) (*process, conte
 		return nil, nil, errors.Join(err, lock.Close())
 	}
 	ctx, stop := context.WithCancel(ctx)
+	go maxprocs.Adapt(ctx)
 	return &process{app: a, invite: invite, log: log, enforcer: enforcer, lock: lock, stop: stop}, ctx, nil
 }
 
