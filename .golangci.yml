@@ -95,7 +95,7 @@ linters:
             - github.com/kestrel-commons/kestrel/internal/store
             - github.com/kestrel-commons/kestrel/internal/peer
         trackers:
-          files: ["!$test", "**/internal/tracker/**"]
+          files: ["!$test", "**/internal/tracker/**", "**/internal/standin/**"]
           deny:
             - {pkg: github.com/kestrel-commons/kestrel/internal/node, desc: node wires this layer together}
             - &httpd {pkg: github.com/kestrel-commons/kestrel/internal/httpd, desc: the HTTP servers are built on this layer}

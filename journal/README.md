@@ -12,6 +12,7 @@ commit that it was written for. [The design](../docs/design.md) describes the sy
 - [fetching-for-neighbours](fetching-for-neighbours.md): What a neighbour's wish may cost a volunteer.
 - [idle-link](idle-link.md): Using the link while the user types and reads.
 - [remembered-peers](remembered-peers.md): Chatting with no tracker, after a restart.
+- [stand-ins](stand-ins.md): Seeds and donors do a tracker's lookups and introductions while none answers.
 
 ## The network
 

@@ -1,5 +1,7 @@
 # Chatting with no tracker, after a restart
 
+The remembered peers are still the last resort, but [stand-ins](stand-ins.md) now come first.
+
 **Problem.** With every tracker gone, chatters that were restarted failed 14 of 19 turns although every holder was alive. A running node asks its neighbours, but a restarted one had none.
 Its error then blamed the holders.
 

@@ -14,6 +14,7 @@ import (
 
 func (a *app) hostCommand() *cobra.Command {
 	var opts trackerOptions
+	var advertise string
 	cmd := &cobra.Command{
 		Use:   "host",
 		Short: "Run your swarm's tracker and seed together",
@@ -21,15 +22,16 @@ func (a *app) hostCommand() *cobra.Command {
 and the seed on the next one.`,
 		Example: "  kestrel host\n  kestrel host --public-http :8080",
 		Args:    takes(0, 0),
-		RunE:    func(cmd *cobra.Command, _ []string) error { return a.host(cmd.Context(), opts) },
+		RunE:    func(cmd *cobra.Command, _ []string) error { return a.host(cmd.Context(), opts, advertise) },
 	}
 	opts.flags(cmd)
+	advertiseFlag(cmd, &advertise)
 	a.networkFlags(cmd)
 	a.daemonFlags(cmd, trackerHTTP)
 	return cmd
 }
 
-func (a *app) host(ctx context.Context, opts trackerOptions) (err error) {
+func (a *app) host(ctx context.Context, opts trackerOptions, advertise string) (err error) {
 	folder, err := a.operatorFolder()
 	if err != nil {
 		return err
@@ -44,7 +46,7 @@ func (a *app) host(ctx context.Context, opts trackerOptions) (err error) {
 	}
 	defer closeInto(&err, tracker)
 	ip, _, _ := net.SplitHostPort(a.listen) // none is any
-	seed, err := a.startSeed(ctx, folder, net.JoinHostPort(ip, strconv.Itoa(int(tracker.Host().Port())+1)))
+	seed, err := a.startSeed(ctx, folder, net.JoinHostPort(ip, strconv.Itoa(int(tracker.Host().Port())+1)), advertise)
 	if err != nil {
 		return err
 	}

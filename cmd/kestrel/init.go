@@ -42,7 +42,7 @@ trackers --add or --remove need it, so back it up and then take it off the serve
 			if err != nil {
 				return err
 			}
-			folder, err := publish.Init(filepath.Join(a.dataDir, operatorDir), []wire.Peer{trackerAt(trackerID, addr)}, []wire.PeerID{seedID})
+			folder, err := publish.Init(filepath.Join(a.dataDir, operatorDir), []wire.Peer{trackerAt(trackerID, addr)}, []wire.PeerID{seedID}, nextPort(addr))
 			if err != nil {
 				return err
 			}
@@ -58,6 +58,13 @@ trackers --add or --remove need it, so back it up and then take it off the serve
 
 func trackerAt(id wire.PeerID, addrs ...string) wire.Peer {
 	return wire.Peer{ID: id, Role: wire.Tracker, Reach: wire.ReachDialable, Addrs: addrs}
+}
+
+// nextPort returns the address of the seed that runs beside a tracker, given what withPort has returned.
+func nextPort(addr string) string {
+	host, port, _ := net.SplitHostPort(addr)
+	n, _ := strconv.Atoi(port)
+	return net.JoinHostPort(host, strconv.Itoa(n+1))
 }
 
 // withPort checks a tracker's address, and gives it the default port if it has none.

@@ -17,7 +17,7 @@ func (a *app) inviteCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "invite [NAME]",
 		Short: "Print an invite to your swarm, or revoke one",
-		Long: `An invite carries the swarm's public key and its trackers' addresses. Every swarm starts with one named "public".
+		Long: `An invite carries the swarm's public key and the addresses of its trackers and seed. Every swarm starts with one named "public".
 Give each person or group an invite with a name of its own, and you can revoke that one alone.
 
 Revoking an invite shuts out everyone who uses it, until they join with another; they keep their data.

@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"net"
 	"net/http"
 	"slices"
+	"strconv"
 
 	"github.com/spf13/cobra"
 
@@ -16,11 +18,13 @@ import (
 )
 
 func (a *app) seedCommand() *cobra.Command {
+	var advertise string
 	cmd := &cobra.Command{
 		Use:   "seed",
 		Short: "Run the seed alone",
-		Long: `The seed serves the published GGUF files, and passes each new catalogue on. It listens on port 4101.
-Once donors hold every slice, the swarm works without it.`,
+		Long: `The seed serves the published GGUF files, and passes each new catalogue on. It listens on the port that
+the invite names, which is usually 4101. Once donors hold every slice, the swarm works without it.
+While no tracker answers, the seed stands in for them, and newcomers start from it.`,
 		Example: "  kestrel seed --max-upload 500Mbit",
 		Args:    takes(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
@@ -28,7 +32,7 @@ Once donors hold every slice, the swarm works without it.`,
 			if err != nil {
 				return err
 			}
-			n, err := a.startSeed(cmd.Context(), folder, cmp.Or(a.listen, fmt.Sprint(":", defaultTrackerPort+1)))
+			n, err := a.startSeed(cmd.Context(), folder, a.listen, advertise)
 			if err != nil {
 				return err
 			}
@@ -42,12 +46,18 @@ Once donors hold every slice, the swarm works without it.`,
 			return a.stayUp(cmd.Context(), n, server, "Ctrl-C stops it.")
 		},
 	}
+	advertiseFlag(cmd, &advertise)
 	a.networkFlags(cmd)
 	a.daemonFlags(cmd, seedHTTP)
 	return cmd
 }
 
-func (a *app) startSeed(ctx context.Context, folder *publish.Folder, listen string) (*node.Node, error) {
+func advertiseFlag(cmd *cobra.Command, addr *string) {
+	cmd.Flags().StringVar(addr, "advertise", "", "sign into the catalogue, and so into new invites, that volunteers reach this seed at `host:port`")
+}
+
+// startSeed starts the seed. If listen has no port, the seed takes the one that the catalogue gives for it.
+func (a *app) startSeed(ctx context.Context, folder *publish.Folder, listen, advertise string) (*node.Node, error) {
 	c, err := folder.Catalog()
 	if err != nil {
 		return nil, err
@@ -63,6 +73,32 @@ func (a *app) startSeed(ctx context.Context, folder *publish.Folder, listen stri
 			return nil, fmt.Errorf("naming this seed in the catalogue: %w", err)
 		}
 	}
-	cfg.Listen = listen
+	if advertise != "" && advertise != c.SeedAddrs[id] {
+		if err := a.advertiseSeed(id, advertise); err != nil {
+			return nil, err
+		}
+	}
+	cfg.Listen = withSeedPort(listen, cmp.Or(advertise, c.SeedAddrs[id]))
 	return node.Start(ctx, cfg)
+}
+
+func (a *app) advertiseSeed(id wire.PeerID, addr string) error {
+	if checked, err := withPort(addr); err != nil || checked != addr {
+		return fmt.Errorf("--advertise needs a host and a port, such as swarm.example.org:4101, and not %q", addr)
+	}
+	folder, err := a.currentOperatorFolder()
+	if err != nil {
+		return err
+	}
+	return folder.SetSeedAddress(id, addr)
+}
+
+// withSeedPort gives listen the port of the seed's advertised address, or the usual one, unless it has a port.
+func withSeedPort(listen, advertised string) string {
+	ip, port, err := net.SplitHostPort(listen)
+	if port != "" || (err != nil && listen != "") {
+		return listen
+	}
+	_, port, _ = net.SplitHostPort(advertised) // it is empty if there is none
+	return net.JoinHostPort(ip, cmp.Or(port, strconv.Itoa(defaultTrackerPort+1)))
 }

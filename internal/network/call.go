@@ -29,13 +29,7 @@ var (
 // or its acceptance. The call goes through one tracker, and through the others too
 // if that one declines or is late.
 func (h *Host) call(ctx context.Context, to wire.PeerID, way wire.Way) (*transport.Stream, reply, error) {
-	var channels []*channel
-	var err error
-	if h.broker != nil {
-		channels, err = h.broker.channelTo(to)
-	} else {
-		channels, err = h.channels(ctx)
-	}
+	channels, err := h.channelsTo(ctx, to)
 	if err != nil {
 		return nil, reply{}, err
 	}
@@ -73,6 +67,26 @@ func (h *Host) call(ctx context.Context, to wire.PeerID, way wire.Way) (*transpo
 		}
 	}
 	return nil, reply{}, errDeclined
+}
+
+// A sender passes a call or a reply to whoever puts it through. It does not block.
+type sender interface{ send(wire.Message) }
+
+// channelsTo returns the ways to call a peer, best first. There are introducers only while no tracker answers.
+func (h *Host) channelsTo(ctx context.Context, to wire.PeerID) (senders []sender, err error) {
+	if senders := h.introducers.sendersTo(to); len(senders) > 0 {
+		return senders, nil
+	}
+	var channels []*channel
+	if h.broker != nil {
+		channels, err = h.broker.channelTo(to)
+	} else {
+		channels, err = h.channels(ctx)
+	}
+	for _, ch := range channels {
+		senders = append(senders, ch)
+	}
+	return senders, err
 }
 
 // dialReverse has a peer dial us.
@@ -117,7 +131,7 @@ func (h *Host) punch(ctx context.Context, to wire.PeerID) (*transport.Stream, er
 }
 
 // answer takes up a call that came through a tracker. It does not block.
-func (h *Host) answer(tracker wire.Peer, ch *channel, m *wire.Call) {
+func (h *Host) answer(tracker wire.Peer, ch sender, m *wire.Call) {
 	isNew, room := true, false
 	if !h.isFull(m.Peer, m.Addr.Addr()) {
 		isNew, room = h.calls.takeUp(m.Token, m.Addr.Addr())

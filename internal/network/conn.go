@@ -65,6 +65,9 @@ type Conn interface {
 	// if QUIC later follows the peer elsewhere. The called end of a circuit gets the
 	// caller's subnet, which the relay has seen. The caller gets the relay's.
 	Subnet() netip.Prefix
+	// From is the address that the peer's packets come from now. In a circuit it says no more than Subnet does.
+	From() netip.AddrPort
+	OverUDP() bool
 }
 
 // conn is a stream that has been put to use, and counts against the Host's limit.
@@ -80,6 +83,7 @@ func (h *Host) newConn(p *transport.Stream, o opening, caller bool) Conn {
 	from := p.From().Addr()
 	h.countConn(from, +1)
 	c := &conn{Stream: p, path: o.Path, subnet: SubnetOf(from)}
+	h.introducers.noteConn(p.Remote(), c.subnet)
 	c.counts = h.traffic.open(o.Protocol, c.subnet)
 	c.release = sync.OnceFunc(func() {
 		h.countConn(from, -1)

@@ -50,7 +50,7 @@ func (h *Host) Dial(ctx context.Context, to wire.Peer, protocol Protocol, opts D
 	defer cancel()
 	defer context.AfterFunc(h.ctx, cancel)()
 
-	p, path, err := h.connect(ctx, to, protocol)
+	p, path, err := h.connect(ctx, h.introducers.address(to), protocol)
 	if err != nil && opts.AllowRelay && ctx.Err() == nil {
 		path = Relayed
 		p, err = h.dialCircuit(ctx, to.ID)
@@ -77,7 +77,10 @@ func (h *Host) open(p *transport.Stream, protocol Protocol, path Path) (Conn, er
 }
 
 // Reaches reports whether Dial has any hope of getting to a peer without a relay.
-func (h *Host) Reaches(to wire.Peer) bool { return !h.routeTo(to).hopeless() }
+func (h *Host) Reaches(to wire.Peer) bool {
+	to, _ = h.introducers.locate(to)
+	return !h.routeTo(to).hopeless()
+}
 
 // A route is the ways worth trying to one peer.
 type route struct {
@@ -253,6 +256,8 @@ func (h *Host) dialerFor(protocol Protocol) dialer {
 	switch protocol {
 	case Exchange:
 		return h.dialForWeights
+	case StandIn: // it must see our UDP port, to arrange punches
+		return h.quicFirst
 	case Tracker:
 		return h.tcpOrSecondStream
 	default:

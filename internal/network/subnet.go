@@ -65,7 +65,10 @@ func newLimiters(limit rate.Limit, burst int) *limiters {
 }
 
 // allow reports whether prefix may have one more event now, and counts it if so.
-func (l *limiters) allow(prefix netip.Prefix) bool {
+func (l *limiters) allow(prefix netip.Prefix) bool { return l.of(prefix).Allow() }
+
+// of returns the limiter of a prefix.
+func (l *limiters) of(prefix netip.Prefix) *rate.Limiter {
 	if time.Since(l.swept) >= sweepEvery {
 		l.swept = time.Now()
 		maps.DeleteFunc(l.byPrefix, func(_ netip.Prefix, limiter *rate.Limiter) bool {
@@ -75,5 +78,5 @@ func (l *limiters) allow(prefix netip.Prefix) bool {
 	if l.byPrefix[prefix] == nil {
 		l.byPrefix[prefix] = rate.NewLimiter(l.limit, l.burst)
 	}
-	return l.byPrefix[prefix].Allow()
+	return l.byPrefix[prefix]
 }

@@ -29,6 +29,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/peer/exchange"
 	"github.com/kestrel-commons/kestrel/internal/peer/pager"
 	"github.com/kestrel-commons/kestrel/internal/peer/trackerclient"
+	"github.com/kestrel-commons/kestrel/internal/standin"
 	"github.com/kestrel-commons/kestrel/internal/store"
 	"github.com/kestrel-commons/kestrel/internal/tracker"
 	"github.com/kestrel-commons/kestrel/internal/wire"
@@ -122,7 +123,7 @@ type Node struct {
 	store      *store.Store
 	origin     *store.Origin
 	operator   *publish.Folder
-	trackers   *trackerclient.Client
+	trackers   *standin.Client
 	exchange   *exchange.Exchange
 	tracker    *tracker.Tracker
 	donor      *donor.Donor
@@ -235,7 +236,15 @@ func (n *Node) Store() *store.Store { return n.store }
 func (n *Node) Origin() *store.Origin { return n.origin }
 
 // TrackerClient returns the node's client of the trackers, unless it is one.
-func (n *Node) TrackerClient() *trackerclient.Client { return n.trackers }
+func (n *Node) TrackerClient() *trackerclient.Client {
+	if n.trackers == nil {
+		return nil
+	}
+	return n.trackers.Client
+}
+
+// StandIns returns how many peers are standing in for the trackers, which none do while a tracker answers.
+func (n *Node) StandIns() int { return n.trackers.StandIns() }
 
 // Exchange returns what moves the node's weights, unless it is a tracker.
 func (n *Node) Exchange() *exchange.Exchange { return n.exchange }

@@ -13,6 +13,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/peer/exchange"
 	"github.com/kestrel-commons/kestrel/internal/peer/pager"
 	"github.com/kestrel-commons/kestrel/internal/peer/trackerclient"
+	"github.com/kestrel-commons/kestrel/internal/standin"
 	"github.com/kestrel-commons/kestrel/internal/store"
 	"github.com/kestrel-commons/kestrel/internal/tracker"
 	"github.com/kestrel-commons/kestrel/internal/wire"
@@ -33,7 +34,7 @@ func (n *Node) startDonor() error {
 	}
 	n.startPeer(n.store)
 	n.donor = donor.New(donor.Config{
-		Host: n.host, Trackers: n.trackers, Metadata: n.metadata, Store: n.store, Fetcher: n.exchange, Log: n.log,
+		Host: n.host, Trackers: n.trackers.Client, Metadata: n.metadata, Store: n.store, Fetcher: n.exchange, Log: n.log,
 		OfOtherSwarm: func(h manifest.Hash) bool { return anyHas(n.otherSwarms(), h) },
 	})
 	n.run("donor", n.donor.Run)
@@ -71,18 +72,29 @@ func (n *Node) startPeer(holdings store.Reader) {
 	if sibling := n.cfg.Sibling; sibling != nil {
 		n.up, n.down = sibling.up, sibling.down
 	}
-	n.trackers = trackerclient.New(trackerclient.Config{
+	trackers := trackerclient.New(trackerclient.Config{
 		Host: n.host, Metadata: n.metadata, Holdings: holdings, Private: n.cfg.Private, Patience: n.cfg.Patience, Log: n.log,
 		PeersPath:   filepath.Join(n.swarmDir, swarmdir.Peers),
 		VoucherFile: filepath.Join(n.swarmDir, swarmdir.Voucher),
 	})
+	standIns := standin.Config{
+		Host: n.host, Metadata: n.metadata, Holdings: holdings, Trackers: trackers, Private: n.cfg.Private, Log: n.log,
+		Load: func() (int64, float64) { return n.exchange.Load() },
+	}
+	n.trackers = standin.NewClient(standIns)
 	n.exchange = exchange.New(exchange.Config{
 		Host: n.host, Trackers: n.trackers, Metadata: n.metadata, Reader: holdings, Store: n.store,
 		Web: n.newWebClient(), Up: n.up, Down: n.down, Rates: n.cfg.Rates, Patience: n.cfg.Patience, Log: n.log,
 		SeedOnly: n.cfg.SeedOnly, NoRelay: n.cfg.NoRelay, Private: n.cfg.Private,
 	})
-	n.trackers.SetLoad(n.exchange.Load)
-	n.run("tracker client", n.trackers.Run)
+	trackers.SetLoad(n.exchange.Load)
+	n.run("tracker client", trackers.Run)
+	if n.cfg.Role != wire.Seed {
+		n.run("stand-in client", n.trackers.Run)
+	}
+	if n.cfg.Role != wire.Chatter {
+		n.run("stand-in server", standin.NewServer(standIns).Run)
+	}
 	n.run("exchange", n.exchange.Run)
 }
 

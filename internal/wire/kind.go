@@ -41,6 +41,9 @@ const (
 // KindVoucher is from a tracker to a donor.
 const KindVoucher Kind = 56
 
+// KindAttach is from a peer to a stand-in.
+const KindAttach Kind = 96
+
 // Between a peer and a tracker, to arrange connections.
 const (
 	KindRegister Kind = 64 + iota
@@ -110,6 +113,8 @@ func (k Kind) message() Message {
 		return new(GetPeers)
 	case KindPeers:
 		return new(Peers)
+	case KindAttach:
+		return new(Attach)
 	case KindRegister:
 		return new(Register)
 	case KindObserved:

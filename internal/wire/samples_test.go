@@ -87,6 +87,7 @@ func trackerMessages() []wire.Message {
 func rendezvousMessages() []wire.Message {
 	v4, v6 := netip.MustParseAddrPort("192.0.2.1:4100"), netip.MustParseAddrPort("[2001:db8::1]:4100")
 	return []wire.Message{
+		&wire.Attach{Role: wire.Donor, Reach: wire.ReachCone, Port: 4100, CatalogVersion: 7},
 		&wire.Register{Role: wire.Donor, Port: 4100},
 		&wire.Observed{Addr: v4},
 		&wire.Verdict{Dialable: true, Addr: v6, Mirrors: []wire.Peer{{ID: wire.PeerID{1}}}},

@@ -61,7 +61,7 @@ func (s *swarm) newOperator(ctx context.Context, shared *site) (*operator, error
 		return nil, err
 	}
 	o := &operator{shared: shared, own: map[int]*site{}}
-	shared.folder, err = publish.Init(shared.folderDir(), trackers, seeds)
+	shared.folder, err = publish.Init(shared.folderDir(), trackers, seeds, s.seedAddrs()...)
 	if err != nil {
 		return nil, err
 	}
@@ -125,6 +125,16 @@ func (s *swarm) catalogNodes() (trackers []wire.Peer, seeds []wire.PeerID, err e
 		trackers = append(trackers, wire.Peer{ID: id, Role: wire.Tracker, Reach: wire.ReachDialable, Addrs: addrs})
 	}
 	return trackers, seeds, nil
+}
+
+// seedAddrs returns where the seeds listen, in the order of the catalogue.
+func (s *swarm) seedAddrs() (addrs []string) {
+	for _, h := range s.nodes {
+		if h.Role == scenario.Seed {
+			addrs = append(addrs, s.fabric.Listen(h.ID).String())
+		}
+	}
+	return addrs
 }
 
 // mayHit reports whether any event does that to the host's group.

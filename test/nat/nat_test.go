@@ -15,20 +15,22 @@ import (
 func TestBehindNAT(t *testing.T) {
 	r := newRig(t)
 	for name, test := range map[string]func(*swarm){
-		"direct":          direct,
-		"reverse dial":    reverseDial,
-		"punch":           punch,
-		"volunteer relay": volunteerRelay,
-		"full volunteer":  fullVolunteerRelay,
-		"tracker relay":   trackerRelay,
-		"UDP blocked":     udpBlocked,
-		"same router":     sameRouter,
-		"LAN swarm":       lanSwarm,
-		"IPv6 only":       ipv6Only,
-		"port mapping":    portMapping,
-		"network change":  networkChange,
-		"new outer IP":    newOuterAddress,
-		"fifty at a home": fiftyBehindOneAddress,
+		"direct":           direct,
+		"reverse dial":     reverseDial,
+		"punch":            punch,
+		"volunteer relay":  volunteerRelay,
+		"full volunteer":   fullVolunteerRelay,
+		"tracker relay":    trackerRelay,
+		"UDP blocked":      udpBlocked,
+		"same router":      sameRouter,
+		"LAN swarm":        lanSwarm,
+		"IPv6 only":        ipv6Only,
+		"port mapping":     portMapping,
+		"network change":   networkChange,
+		"new outer IP":     newOuterAddress,
+		"fifty at a home":  fiftyBehindOneAddress,
+		"stand-in punch":   func(s *swarm) { throughADonor(s, s.cone(), s.cone(), "punched") },
+		"stand-in reverse": func(s *swarm) { throughADonor(s, s.open(), s.symmetric(), "reverse") },
 	} {
 		t.Run(name, func(t *testing.T) { test(r.newSwarm(t)) })
 	}

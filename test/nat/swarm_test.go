@@ -11,6 +11,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
@@ -154,6 +155,7 @@ type node struct {
 	at        *netns.Host
 	data, url string
 	client    *http.Client // from inside its namespace
+	process   *os.Process
 }
 
 func (s *swarm) start(at *netns.Host, verb, data string, args ...string) *node {
@@ -182,7 +184,7 @@ func (s *swarm) start(at *netns.Host, verb, data string, args ...string) *node {
 		return c, err
 	}
 	client := &http.Client{Transport: &http.Transport{DialContext: dial}, Timeout: patience}
-	return &node{s, at, data, strings.TrimSuffix(started.URL, "/"), client}
+	return &node{s, at, data, strings.TrimSuffix(started.URL, "/"), client, cmd.Process}
 }
 
 // metric returns the sum of a metric's samples that have all the given labels.

@@ -126,7 +126,7 @@ func (s *Swarm) start(ctx context.Context) (err error) {
 	if err := s.spawn(ctx, wire.Tracker, "tracker", "tracker", "--listen", addr, "--new-swarm", "--unpaced"); err != nil {
 		return err
 	}
-	if err := s.spawn(ctx, wire.Seed, "seed", "seed", "--listen", anyPort); err != nil {
+	if err := s.spawn(ctx, wire.Seed, "seed", "seed", "--listen", "127.0.0.1:"); err != nil {
 		return err
 	}
 	volunteer := []string{"--listen", anyPort, "--headroom", "0"}

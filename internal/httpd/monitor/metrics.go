@@ -34,6 +34,7 @@ func (s scrape) node(n *node.Node) {
 		return
 	}
 	s.add("trackers", "Trackers that this node is connected to.", float64(n.TrackerClient().Connected()))
+	s.add("stand_ins", "Seeds and donors that this node is using in place of the trackers.", float64(n.StandIns()))
 	s.traffic(n.Stats())
 	if origin := n.Origin(); origin != nil {
 		s.add("damaged_slices", "Slices that the seed withholds because its files have changed or are missing.", float64(origin.Damaged()))

@@ -34,6 +34,9 @@ const (
 	MaxURLBytes = 2048
 	// MaxProfileBytes limits all usage profiles together, so that they always leave room for bans.
 	MaxProfileBytes = 128 << 10
+
+	// MaxDialableSeeds is how many seeds an invite names, and a node turns to when no tracker answers.
+	MaxDialableSeeds = 4
 )
 
 const (
@@ -56,6 +59,9 @@ type Catalog struct {
 	// Profiles holds the usage profiles of the models that have one, by manifest, as package popularity encodes them.
 	// They are not in the manifests, so that a new profile makes no new version of a model.
 	Profiles map[manifest.Hash][]byte `json:"profiles,omitempty"`
+
+	// SeedAddrs says where some of the seeds can be dialled, for when no tracker answers.
+	SeedAddrs map[wire.PeerID]string `json:"seed_addrs,omitempty"`
 
 	// Charter is what SealedCharter says. Adopt sets both.
 	Charter       `json:"-"`
@@ -125,7 +131,19 @@ func (c Catalog) ProfileBytes() (n int) {
 }
 
 // Invite returns the public invite to the swarm as it is in this version.
-func (c Catalog) Invite() Invite { return Invite{Root: c.Root, Epoch: c.Epoch, Trackers: c.Trackers} }
+func (c Catalog) Invite() Invite {
+	return Invite{Root: c.Root, Epoch: c.Epoch, Trackers: c.Trackers, Seeds: c.DialableSeeds()}
+}
+
+// DialableSeeds returns the first few seeds that have an address.
+func (c Catalog) DialableSeeds() (seeds []wire.Peer) {
+	for _, id := range c.Seeds {
+		if addr := c.SeedAddrs[id]; addr != "" && len(seeds) < MaxDialableSeeds {
+			seeds = append(seeds, wire.Peer{ID: id, Role: wire.Seed, Reach: wire.ReachDialable, Addrs: []string{addr}})
+		}
+	}
+	return seeds
+}
 
 // Sign returns the catalogue in a DSSE envelope. The signer must hold c.Key.
 func (c Catalog) Sign(s Signer) ([]byte, error) {
@@ -210,5 +228,5 @@ func (c Catalog) check() error {
 			return fmt.Errorf("the catalogue lists model %s twice", m.Name)
 		}
 	}
-	return errors.Join(c.Charter.check(), c.Access.check())
+	return errors.Join(c.Charter.check(), c.Access.check(), checkAddrs(c.DialableSeeds()))
 }

@@ -175,3 +175,16 @@ func FuzzParseInvite(f *testing.F) {
 		}
 	})
 }
+
+func TestInviteCarriesSeedsAndAnOlderOneStillParses(t *testing.T) {
+	tracker := wire.Peer{ID: wire.PeerID{1}, Role: wire.Tracker, Reach: wire.ReachDialable, Addrs: []string{"example.org:4100"}}
+	seed := wire.Peer{ID: wire.PeerID{2}, Role: wire.Seed, Reach: wire.ReachDialable, Addrs: []string{"example.org:4101"}}
+	const olderText = "kestrel2AwAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAABAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAASABBleGFtcGxlLm9yZzo0MTAwalOxcg"
+	older := Invite{Root: Key{3}, Trackers: []wire.Peer{tracker}}
+	newer := Invite{Root: Key{3}, Trackers: []wire.Peer{tracker}, Seeds: []wire.Peer{seed}}
+	for text, want := range map[string]Invite{olderText: older, newer.String(): newer} {
+		if got, err := ParseInvite(text); err != nil || !reflect.DeepEqual(got, want) {
+			t.Errorf("%s gave %+v, %v", text, got, err)
+		}
+	}
+}

@@ -70,14 +70,20 @@ func checkTrackers(trackers []wire.Peer) error {
 		return fmt.Errorf("a swarm has at most %d trackers", MaxTrackers)
 	}
 	for _, t := range trackers {
-		if len(t.Addrs) > wire.MaxAddrs {
-			return fmt.Errorf("tracker %v has more than %d addresses", t.ID, wire.MaxAddrs)
-		}
-		if slices.ContainsFunc(t.Addrs, func(a string) bool { return a == "" || len(a) > wire.MaxAddrBytes }) {
-			return fmt.Errorf("tracker %v has an address that is empty or over %d bytes", t.ID, wire.MaxAddrBytes)
-		}
 		if t.Role > wire.Tracker || t.Reach > wire.ReachSymmetric {
 			return fmt.Errorf("tracker %v has an unknown role or reach", t.ID)
+		}
+	}
+	return checkAddrs(trackers)
+}
+
+func checkAddrs(peers []wire.Peer) error {
+	for _, p := range peers {
+		if len(p.Addrs) > wire.MaxAddrs {
+			return fmt.Errorf("%v %v has more than %d addresses", p.Role, p.ID, wire.MaxAddrs)
+		}
+		if slices.ContainsFunc(p.Addrs, func(a string) bool { return a == "" || len(a) > wire.MaxAddrBytes }) {
+			return fmt.Errorf("%v %v has an address that is empty or over %d bytes", p.Role, p.ID, wire.MaxAddrBytes)
 		}
 	}
 	return nil

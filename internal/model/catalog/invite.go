@@ -20,6 +20,9 @@ const (
 
 	// The checksum tells a slip of the clipboard from a swarm that is down.
 	checksumBytes = 4
+
+	// seedFlag, in the length of a peer's addresses, tells a seed from a tracker.
+	seedFlag = 1 << 15
 )
 
 // ErrBadInvite is wrapped by every error of ParseInvite.
@@ -29,6 +32,8 @@ var ErrBadInvite = errors.New("bad invite")
 type Invite struct {
 	Root     Key
 	Trackers []wire.Peer
+	// Seeds let a newcomer start while no tracker answers.
+	Seeds []wire.Peer
 	// Epoch is that of the charter which named the trackers. It tells a node whether its
 	// catalogue or the invite is the newer, and a newcomer which signing keys are retired.
 	Epoch uint64
@@ -37,7 +42,7 @@ type Invite struct {
 }
 
 // String returns the invite as one word, for a chat message or a command line.
-// It keeps only the trackers' ids and addresses.
+// It keeps only the trackers' and seeds' ids and addresses.
 func (in Invite) String() string {
 	var b cryptobyte.Builder
 	b.AddBytes(in.Root[:])
@@ -47,16 +52,27 @@ func (in Invite) String() string {
 			b.AddBytes(in.Ticket.private.Seed())
 		}
 	})
-	for _, t := range in.Trackers {
-		b.AddBytes(t.ID[:])
-		b.AddUint16LengthPrefixed(func(b *cryptobyte.Builder) {
-			for _, addr := range t.Addrs {
-				b.AddUint16LengthPrefixed(func(b *cryptobyte.Builder) { b.AddBytes([]byte(addr)) })
-			}
-		})
-	}
+	addPeers(&b, in.Trackers, 0)
+	addPeers(&b, in.Seeds, seedFlag)
 	body, _ := b.Bytes() // nil only for addresses that no catalogue admits; ParseInvite refuses the result
 	return invitePrefix + base64.RawURLEncoding.EncodeToString(append(body, checksum(body)...))
+}
+
+// addPeers writes each peer's id, the length of its addresses with flag added, and those addresses.
+func addPeers(b *cryptobyte.Builder, peers []wire.Peer, flag uint16) {
+	for _, p := range peers {
+		var list cryptobyte.Builder
+		for _, addr := range p.Addrs {
+			list.AddUint16LengthPrefixed(func(b *cryptobyte.Builder) { b.AddBytes([]byte(addr)) })
+		}
+		addrs, err := list.Bytes()
+		if err != nil || len(addrs) >= seedFlag {
+			b.SetError(ErrBadInvite)
+		}
+		b.AddBytes(p.ID[:])
+		b.AddUint16(uint16(len(addrs)) | flag)
+		b.AddBytes(addrs)
+	}
 }
 
 func checksum(body []byte) []byte {
@@ -83,7 +99,7 @@ func ParseInvite(text string) (Invite, error) {
 	if !ok {
 		return Invite{}, fmt.Errorf("%w: its contents are malformed", ErrBadInvite)
 	}
-	if err := checkTrackers(in.Trackers); err != nil {
+	if err := errors.Join(checkTrackers(in.Trackers), checkAddrs(in.Seeds)); err != nil {
 		return Invite{}, fmt.Errorf("%w: %w", ErrBadInvite, err)
 	}
 	return in, nil
@@ -102,15 +118,21 @@ func decodeInvite(s cryptobyte.String) (in Invite, ok bool) {
 		return Invite{}, false
 	}
 	for !s.Empty() {
-		t := wire.Peer{Role: wire.Tracker, Reach: wire.ReachDialable}
+		p := wire.Peer{Role: wire.Tracker, Reach: wire.ReachDialable}
+		var length uint16
 		var addrs, addr cryptobyte.String
-		if !s.CopyBytes(t.ID[:]) || !s.ReadUint16LengthPrefixed(&addrs) {
+		if !s.CopyBytes(p.ID[:]) || !s.ReadUint16(&length) || !s.ReadBytes((*[]byte)(&addrs), int(length&^seedFlag)) {
 			return Invite{}, false
 		}
 		for addrs.ReadUint16LengthPrefixed(&addr) {
-			t.Addrs = append(t.Addrs, string(addr))
+			p.Addrs = append(p.Addrs, string(addr))
 		}
-		in.Trackers = append(in.Trackers, t)
+		if length&seedFlag == 0 {
+			in.Trackers = append(in.Trackers, p)
+			continue
+		}
+		p.Role = wire.Seed
+		in.Seeds = append(in.Seeds, p)
 	}
-	return in, true
+	return in, len(in.Seeds) <= MaxDialableSeeds
 }

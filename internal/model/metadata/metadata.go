@@ -158,6 +158,15 @@ func (l *Store) Trackers() []wire.Peer {
 	return c.Trackers
 }
 
+// Seeds returns the seeds whose addresses the catalogue gives, or the invite's if it gives none or is the older.
+func (l *Store) Seeds() []wire.Peer {
+	c := l.Catalog()
+	if len(c.SeedAddrs) == 0 || l.invite.Epoch > c.Epoch {
+		return l.invite.Seeds
+	}
+	return c.DialableSeeds()
+}
+
 // UpdateInvite returns invite with the trackers of the catalogue that is saved in dir, if those are newer. It
 // writes nothing, so another process may be using the folder.
 func UpdateInvite(dir string, invite catalog.Invite) catalog.Invite {

@@ -55,9 +55,13 @@ type Folder struct{ dir, rootPath string }
 func folderAt(dir string) *Folder { return &Folder{dir: dir, rootPath: filepath.Join(dir, rootFile)} }
 
 // Init starts a swarm in dir: a root key, a signing key, and a catalogue without models.
-func Init(dir string, trackers []wire.Peer, seeds []wire.PeerID) (*Folder, error) {
+// SeedAddrs, if there are any, say where each of the seeds can be dialled.
+func Init(dir string, trackers []wire.Peer, seeds []wire.PeerID, seedAddrs ...string) (*Folder, error) {
 	root, signer := catalog.NewSigner(), catalog.NewSigner()
-	first := catalog.Catalog{Seeds: seeds}
+	first := catalog.Catalog{Seeds: seeds, SeedAddrs: make(map[wire.PeerID]string)}
+	for i, addr := range seedAddrs {
+		first.SeedAddrs[seeds[i]] = addr
+	}
 	if err := first.Adopt(catalog.Charter{Key: signer.Key(), Trackers: asTrackers(trackers)}, root); err != nil {
 		return nil, err
 	}
@@ -189,6 +193,18 @@ func unlist(c *catalog.Catalog, name string) {
 func (f *Folder) SetSeeds(seeds []wire.PeerID) error {
 	return f.update(func(c *catalog.Catalog) error {
 		c.Seeds = seeds
+		return nil
+	})
+}
+
+// SetSeedAddress says where a seed can be dialled. Invites then carry that, so that a newcomer can start with no tracker.
+func (f *Folder) SetSeedAddress(seed wire.PeerID, addr string) error {
+	return f.update(func(c *catalog.Catalog) error {
+		c.Seeds = union(c.Seeds, []wire.PeerID{seed})
+		if c.SeedAddrs == nil {
+			c.SeedAddrs = make(map[wire.PeerID]string)
+		}
+		c.SeedAddrs[seed] = addr
 		return nil
 	})
 }

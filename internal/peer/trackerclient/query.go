@@ -78,6 +78,12 @@ func (c *Client) Neighbours(ctx context.Context, model manifest.ModelID, n int) 
 	return found[0], nil
 }
 
+// Remembered returns the peers that trackers have named, in the form of a tracker's answer and with the seeds last.
+func (c *Client) Remembered() []wire.Source { return c.book.sources() }
+
+// Remember adds the peers that a seed has named to those that trackers have.
+func (c *Client) Remember(lists [][]wire.Source) { c.book.note(lists, time.Now()) }
+
 // fallBack answers a query that has failed from the address book, or returns its error if it cannot.
 func (c *Client) fallBack(err error) ([]wire.Source, error) {
 	if remembered := c.book.sources(); len(remembered) > 0 && !errors.Is(err, context.Canceled) {

@@ -1,0 +1,291 @@
+package network
+
+import (
+	"context"
+	"net/netip"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// StandIn is the protocol by which a seed or a donor stands in for the trackers.
+const StandIn Protocol = 16
+
+// maxReferrals bounds the peers that are remembered on one introducer's word.
+const maxReferrals = 2048
+
+// An Introducer is a peer that names other peers and puts calls through to them, while no tracker
+// does. It may be any stranger, so the Host keeps the addresses that it names, and decides
+// whether each may be dialled. It is safe for concurrent use.
+type Introducer struct {
+	host     *Host
+	id       wire.PeerID
+	addr     netip.AddrPort
+	overUDP  bool
+	trusted  bool
+	transmit func(wire.Message)
+
+	// The lock of the Host's introducers guards the rest.
+	referrals map[wire.PeerID]netip.AddrPort // the address is zero for a peer that cannot be dialled
+	sighting  netip.AddrPort                 // our UDP address, as the introducer sees it
+	judged    bool                           // the Host's reach rests on this introducer's verdict
+}
+
+// introducers is a Host's set of Introducers. Its lock may be held while the Host's is taken.
+type introducers struct {
+	mu       sync.Mutex
+	all      []*Introducer // the trusted ones first
+	unproven unprovenDials
+}
+
+// AddIntroducer has the Host make its calls through the peer at the other end of conn, in place
+// of the trackers, until the Introducer is closed. Only the operator's seeds are to be trusted.
+// Send must put a message on conn, or drop it, without blocking.
+func (h *Host) AddIntroducer(conn Conn, trusted bool, send func(wire.Message)) *Introducer {
+	i := &Introducer{
+		host:      h,
+		id:        conn.Remote(),
+		addr:      unmapped(conn.From()),
+		overUDP:   conn.OverUDP(),
+		trusted:   trusted,
+		transmit:  send,
+		referrals: make(map[wire.PeerID]netip.AddrPort),
+	}
+	set := &h.introducers
+	set.mu.Lock()
+	defer set.mu.Unlock()
+	if trusted {
+		set.all = slices.Insert(set.all, 0, i)
+	} else {
+		set.all = append(set.all, i)
+	}
+	return i
+}
+
+// Close makes the Host forget the Introducer, and the peers that it has named.
+func (i *Introducer) Close() {
+	set := &i.host.introducers
+	set.mu.Lock()
+	defer set.mu.Unlock()
+	set.all = slices.DeleteFunc(set.all, func(other *Introducer) bool { return other == i })
+}
+
+// send implements sender.
+func (i *Introducer) send(m wire.Message) { i.transmit(m) }
+
+// Refer takes a peer that the introducer has named, and returns it without its addresses.
+// [Host.Dial] reaches such a peer by the introducer's word, for as long as that is open.
+func (i *Introducer) Refer(p wire.Peer) wire.Peer {
+	var addr netip.AddrPort
+	switch {
+	case p.ID == i.id:
+		addr = i.addr
+	case p.Reach == wire.ReachDialable && len(p.Addrs) > 0:
+		named, _ := netip.ParseAddrPort(p.Addrs[0]) // a host name is no address
+		if i.mayName(named) {
+			addr = unmapped(named)
+		}
+	}
+
+	set := &i.host.introducers
+	set.mu.Lock()
+	defer set.mu.Unlock()
+	if len(i.referrals) >= maxReferrals {
+		clear(i.referrals) // the next lookups name those that matter again
+	}
+	i.referrals[p.ID] = addr
+	return wire.Peer{ID: p.ID, Role: min(p.Role, wire.Seed), Reach: p.Reach}
+}
+
+// mayName reports whether an address is one that the introducer could dial itself. One on the
+// Internet must not have us dial our own LAN, and one on our LAN must not have us dial our own machine.
+func (i *Introducer) mayName(addr netip.AddrPort) bool {
+	ip, own := addr.Addr().Unmap(), i.addr.Addr()
+	switch {
+	case addr.Port() == 0:
+		return false
+	case ip.IsLoopback():
+		return own.IsLoopback()
+	case !ip.IsGlobalUnicast():
+		return false
+	case isPrivate(ip):
+		return isPrivate(own)
+	case ip.Is4():
+		return true
+	}
+	// The machines of a home have public IPv6 addresses too.
+	atHome := slices.ContainsFunc(i.host.ownIPv6Subnets(), func(subnet netip.Prefix) bool { return subnet.Contains(ip) })
+	return !atHome || SubnetOf(own).Contains(ip)
+}
+
+// ownIPv6Subnets returns the public IPv6 subnets that this machine is in.
+func (h *Host) ownIPv6Subnets() (subnets []netip.Prefix) {
+	for _, ip := range h.localIPs() {
+		if isPublic6(ip) {
+			subnets = append(subnets, SubnetOf(ip))
+		}
+	}
+	return subnets
+}
+
+// permitDial reports whether a peer may be dialled at an address on the introducer's word, and counts the dial if so.
+func (i *Introducer) permitDial(id wire.PeerID, addr netip.AddrPort) bool {
+	if !i.mayName(addr) {
+		return false
+	}
+	set := &i.host.introducers
+	set.mu.Lock()
+	defer set.mu.Unlock()
+	return i.trusted || set.unproven.add(SubnetOf(i.addr.Addr()), id, SubnetOf(addr.Addr()), time.Now())
+}
+
+// Hear takes a message from the introducer, and reports whether it was one for the Host.
+func (i *Introducer) Hear(message wire.Message) bool {
+	switch m := message.(type) {
+	case *wire.Call:
+		i.takeCall(m)
+	case *wire.Reply:
+		m.Accepted = m.Accepted && i.permitDial(m.Peer, m.Addr)
+		i.host.calls.replied(i.id, m)
+	case *wire.Observed:
+		i.noteSighting(m.Addr)
+	case *wire.Verdict:
+		i.noteVerdict(m)
+	default:
+		return false
+	}
+	return true
+}
+
+func (i *Introducer) takeCall(m *wire.Call) {
+	if m.Peer == i.id || !i.permitDial(m.Peer, m.Addr) {
+		i.send(&wire.Reply{Token: m.Token, Peer: m.Peer})
+		return
+	}
+	i.host.answer(wire.Peer{ID: i.id}, i, m)
+}
+
+// noteVerdict gives a reach to a Host that no tracker has judged.
+func (i *Introducer) noteVerdict(v *wire.Verdict) {
+	h := i.host
+	h.introducers.mu.Lock()
+	defer h.introducers.mu.Unlock()
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if !i.trusted || h.self.Reach != wire.ReachUnknown {
+		return
+	}
+	i.judged = true
+	h.public = v.Addr.Addr()
+	h.self = wire.Peer{ID: h.id, Role: h.role, Reach: h.introducers.kindOfNAT()}
+	if v.Dialable {
+		h.self.Reach = wire.ReachDialable
+		h.self.Addrs = []string{v.Addr.String()}
+	}
+	h.changed.fire()
+}
+
+// noteSighting records where the introducer sees our packets come from. It takes two
+// sightings to tell one kind of NAT from the other, so this may correct a seed's verdict.
+func (i *Introducer) noteSighting(addr netip.AddrPort) {
+	h := i.host
+	h.introducers.mu.Lock()
+	defer h.introducers.mu.Unlock()
+	if i.overUDP {
+		i.sighting = addr
+	}
+	judgedHere := slices.ContainsFunc(h.introducers.all, func(i *Introducer) bool { return i.judged })
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if judgedHere && h.self.Reach == wire.ReachCone && h.introducers.kindOfNAT() == wire.ReachSymmetric {
+		h.self.Reach = wire.ReachSymmetric
+		h.changed.fire()
+	}
+}
+
+// kindOfNAT judges by the introducers' sightings. The lock must be held.
+func (set *introducers) kindOfNAT() wire.Reach {
+	var sightings []netip.AddrPort
+	for _, i := range set.all {
+		if i.sighting.IsValid() {
+			sightings = append(sightings, i.sighting)
+		}
+	}
+	return kindOfNAT(sightings, netip.AddrPort{})
+}
+
+// locate returns a peer with the address at which an introducer has named it, and that introducer.
+// It leaves alone a peer that has addresses already, or that no introducer has an address for.
+func (set *introducers) locate(p wire.Peer) (wire.Peer, *Introducer) {
+	set.mu.Lock()
+	defer set.mu.Unlock()
+	for _, i := range set.all {
+		if addr := i.referrals[p.ID]; addr.IsValid() && len(p.Addrs) == 0 {
+			p.Reach = wire.ReachDialable
+			p.Addrs = []string{addr.String()}
+			return p, i
+		}
+	}
+	return p, nil
+}
+
+// address is like locate for a peer that is about to be dialled. It adds no address if the dial is not permitted.
+func (set *introducers) address(p wire.Peer) wire.Peer {
+	located, by := set.locate(p)
+	if by == nil || !by.permitDial(p.ID, netip.MustParseAddrPort(located.Addrs[0])) {
+		return p
+	}
+	return located
+}
+
+// sendersTo returns the introducers that may be able to put a call through to a peer. If none
+// has named the peer, any of them may still know it.
+func (set *introducers) sendersTo(id wire.PeerID) []sender {
+	set.mu.Lock()
+	defer set.mu.Unlock()
+	var named, others []sender
+	for _, i := range set.all {
+		if _, ok := i.referrals[id]; ok {
+			named = append(named, i)
+		} else {
+			others = append(others, i)
+		}
+	}
+	if len(named) > 0 {
+		return named
+	}
+	return others
+}
+
+// noteConn takes a new connection as proof that its peer is in that subnet.
+func (set *introducers) noteConn(id wire.PeerID, subnet netip.Prefix) {
+	set.mu.Lock()
+	defer set.mu.Unlock()
+	set.unproven.prove(id, subnet)
+}
+
+// Observe returns the address that a Conn's packets come from.
+func (h *Host) Observe(conn Conn) netip.AddrPort { return unmapped(h.observe(conn)) }
+
+// CanDial reports whether a peer answers at an address. It tries TCP from a fresh
+// port, since UDP would slip in through the mapping that the peer's own Conn holds open.
+func (h *Host) CanDial(ctx context.Context, id wire.PeerID, addr netip.AddrPort) bool {
+	p, err := h.dialTCP(ctx, id, addr)
+	if err == nil {
+		p.Abort()
+	}
+	return err == nil
+}
+
+// PublicPort returns the port at which the Host hopes to be dialled: its own, or one that its router maps to that.
+func (h *Host) PublicPort() uint16 {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.port
+}
+
+func unmapped(addr netip.AddrPort) netip.AddrPort {
+	return netip.AddrPortFrom(addr.Addr().Unmap(), addr.Port())
+}

@@ -1,0 +1,86 @@
+package standin
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// This file has a Server's answers to its members. The Server's lock is held throughout.
+
+// maxCandidates is the most donors that one stand-in names as others to attach to.
+const maxCandidates = 16
+
+// lookup names the members that have or are fetching each slice, and the stand-in itself if it has the slice.
+func (s *Server) lookup(m *member, query *wire.Lookup, now time.Time) *wire.Sources {
+	self := wire.Source{Peer: s.self, Whole: true}
+	self.UpBytesPerS, self.Load = s.cfg.Load()
+	find := s.index.Lookup
+	if query.Unlisted {
+		find = s.index.Sources
+	}
+	answer := &wire.Sources{Lists: make([][]wire.Source, len(query.Refs))}
+	for i, ref := range query.Refs {
+		sources := find(m.peer, ref, now)
+		if slice, ok := s.cfg.Metadata.Slice(ref); ok && s.cfg.Holdings.Durable(slice.Hash) {
+			sources = append(sources[:min(len(sources), wire.MaxSources-1)], self)
+		}
+		answer.Lists[i] = sources
+	}
+	return answer
+}
+
+func (s *Server) neighbours(m *member, query *wire.FindNeighbours, now time.Time) *wire.Sources {
+	if query.Model == 0 {
+		return &wire.Sources{Lists: [][]wire.Source{s.otherStandIns(m)}}
+	}
+	return &wire.Sources{Lists: [][]wire.Source{s.index.Neighbours(m.peer, query.Model, query.Count, now)}}
+}
+
+// otherStandIns draws donors that can be dialled: first from the members, and then from those that trackers have named.
+func (s *Server) otherStandIns(asker *member) (found []wire.Source) {
+	donors := s.index.Donors()
+	for _, i := range rand.Perm(len(donors)) {
+		if p := donors[i]; p != asker.peer && canStandIn(p.Peer) && len(found) < maxCandidates {
+			found = append(found, wire.Source{Peer: p.Peer})
+		}
+	}
+	for _, source := range s.cfg.Trackers.Remembered() {
+		if s.members[source.ID] == nil && canStandIn(source.Peer) && len(found) < maxCandidates {
+			found = append(found, source)
+		}
+	}
+	return found
+}
+
+func (s *Server) manifest(name string) *wire.Manifest {
+	if m, ok := s.cfg.Metadata.Named(name); ok {
+		return &wire.Manifest{Raw: m.Raw()}
+	}
+	return new(wire.Manifest)
+}
+
+// passCall hands a call to the member that it is for, with the caller's address as the stand-in has seen it.
+func (s *Server) passCall(from *member, call *wire.Call) {
+	to := s.members[call.Peer]
+	passed := &wire.Call{Token: call.Token, Peer: from.conn.Remote(), Way: call.Way}
+	switch {
+	case to == nil || to == from:
+	case call.Way == wire.WayReverse:
+		passed.Addr = from.dialAddr()
+	case from.conn.OverUDP() && to.conn.OverUDP(): // only then are both NATs' ports known
+		passed.Addr = s.cfg.Host.Observe(from.conn)
+	}
+	if !passed.Addr.IsValid() {
+		from.signal(&wire.Reply{Token: call.Token, Peer: call.Peer})
+		return
+	}
+	to.signal(passed)
+}
+
+func (s *Server) passReply(from *member, reply *wire.Reply) {
+	if to := s.members[reply.Peer]; to != nil {
+		to.signal(&wire.Reply{Token: reply.Token, Peer: from.conn.Remote(), Accepted: reply.Accepted, Addr: s.cfg.Host.Observe(from.conn)})
+	}
+}

@@ -1,0 +1,317 @@
+package standin
+
+import (
+	"context"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/peer/trackerclient"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+const (
+	// A node turns to stand-ins when it has been out of touch with the trackers for this long. A chatter's user is
+	// waiting. Donors wait longer, so that a tracker's restart does not send them all to the seed.
+	chatterGrace = time.Second
+	donorGrace   = 5 * time.Second
+
+	// chatterIdleAfter is how long a chatter stays attached after its last question.
+	chatterIdleAfter = 5 * time.Minute
+
+	// tendEvery is how often a node that is out of touch looks after its links.
+	tendEvery = 250 * time.Millisecond
+
+	// A node keeps anchorLinks to donors, through which others can find and call it.
+	// It has up to searchLinks in all while it searches for a slice's holder.
+	anchorLinks = 2
+	searchLinks = 6
+	// searchFor is how long a search goes on after the last lookup that found no holder.
+	// A link that has named a holder is kept for as long. Both outlast the pause between two lookups of a slice.
+	searchFor = 12 * time.Second
+	// newLinkTime is what a search's new link is given to name a holder.
+	newLinkTime = time.Second
+
+	// The pause before a stand-in is dialled again doubles from the least to the most.
+	minSeedRedialWait  = time.Second
+	minDonorRedialWait = 20 * time.Second
+	maxRedialWait      = 2 * time.Minute
+)
+
+// Client is a volunteer's client of the trackers, which turns to stand-ins while no tracker is
+// in touch. The methods that it does not replace concern the trackers alone. It is safe for concurrent use.
+type Client struct {
+	*trackerclient.Client
+	cfg  Config
+	role wire.Role
+	wake chan struct{}
+
+	mu       sync.Mutex
+	lostAt   time.Time                  // since when no tracker has been in touch; zero while one is
+	askedAt  time.Time                  // when the node last had a question
+	links    []*link                    // those being dialled included, oldest first
+	backoffs map[wire.PeerID]backoff    // of the stand-ins whose links have ended
+	sought   map[manifest.Ref]time.Time // slices for which no stand-in knew a holder, and when
+	used     []manifest.Ref             // by this node's engine, in order
+	isUsed   map[manifest.Ref]bool
+
+	// seenByDonor says that a donor has told the node its address since it was judged to be behind a NAT.
+	seenByDonor    bool
+	endedSeedLinks int
+}
+
+type backoff struct {
+	wait  time.Duration
+	until time.Time
+}
+
+// NewClient returns a Client. It leaves running cfg.Trackers to the caller.
+func NewClient(cfg Config) *Client {
+	return &Client{
+		Client:   cfg.Trackers,
+		cfg:      cfg,
+		role:     cfg.Host.Self().Role,
+		wake:     make(chan struct{}, 1),
+		lostAt:   time.Now(),
+		backoffs: make(map[wire.PeerID]backoff),
+		sought:   make(map[manifest.Ref]time.Time),
+		isUsed:   make(map[manifest.Ref]bool),
+	}
+}
+
+// Run attaches to stand-ins whenever the node needs them, until ctx ends.
+func (c *Client) Run(ctx context.Context) error {
+	var running sync.WaitGroup
+	defer running.Wait()
+	defer c.cfg.Holdings.Watch(c.noteChange)()
+	for {
+		var next <-chan time.Time
+		if pause := c.tend(ctx, &running); pause > 0 {
+			next = time.After(pause)
+		}
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-c.wake:
+		case <-next:
+		}
+	}
+}
+
+// tend opens and closes links, and returns when it is next due, or zero if only a question can make it so.
+func (c *Client) tend(ctx context.Context, running *sync.WaitGroup) time.Duration {
+	inTouch := c.InTouch()
+	now := time.Now()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	idle := c.role == wire.Chatter && now.Sub(c.askedAt) >= chatterIdleAfter
+	outage := c.noteContact(inTouch, now)
+	if outage && !idle && !c.cfg.Host.Paused() {
+		for _, p := range c.chooseLinks(now) {
+			l := c.newLink(ctx, p, now)
+			running.Go(l.run)
+		}
+		return tendEvery
+	}
+
+	for _, l := range c.links {
+		l.stop()
+	}
+	if inTouch {
+		clear(c.backoffs)
+	}
+	switch {
+	case idle:
+		return 0
+	case inTouch || c.cfg.Host.Paused():
+		return wire.Heartbeat
+	}
+	return tendEvery
+}
+
+// noteContact records whether a tracker is in touch, and reports whether the node should be using stand-ins.
+func (c *Client) noteContact(inTouch bool, now time.Time) (outage bool) {
+	switch {
+	case inTouch:
+		c.lostAt = time.Time{}
+		return false
+	case c.lostAt.IsZero():
+		c.lostAt = now
+	}
+	if c.role == wire.Donor {
+		return now.Sub(c.lostAt) >= donorGrace
+	}
+	return now.Sub(c.lostAt) >= chatterGrace
+}
+
+// noteQuestion records that the node needs an answer, and reports whether the stand-ins must give it.
+func (c *Client) noteQuestion() (outage bool) {
+	inTouch := c.InTouch()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.askedAt = time.Now()
+	if inTouch == (len(c.links) > 0) { // the links are yet to be opened, or to be closed
+		c.tendSoon()
+	}
+	return c.noteContact(inTouch, c.askedAt)
+}
+
+func (c *Client) tendSoon() {
+	select {
+	case c.wake <- struct{}{}:
+	default:
+	}
+}
+
+// chooseLinks closes the links to donors that have done their work, and returns the stand-ins to dial now.
+func (c *Client) chooseLinks(now time.Time) (chosen []wire.Peer) {
+	maps.DeleteFunc(c.backoffs, func(_ wire.PeerID, b backoff) bool { return now.Sub(b.until) > maxRedialWait })
+	maps.DeleteFunc(c.sought, func(_ manifest.Ref, at time.Time) bool { return now.Sub(at) > searchFor })
+	available := func(p wire.Peer) bool {
+		isLinked := slices.ContainsFunc(c.links, func(l *link) bool { return l.peer.ID == p.ID })
+		isChosen := slices.ContainsFunc(chosen, func(other wire.Peer) bool { return other.ID == p.ID })
+		return !isLinked && !isChosen && p.ID != c.cfg.Host.Self().ID && now.After(c.backoffs[p.ID].until)
+	}
+	for _, seed := range c.seeds() {
+		if available(seed) {
+			chosen = append(chosen, seed)
+		}
+	}
+
+	wanted := c.wantedDonorLinks()
+	kept := 0
+	for _, l := range c.links {
+		switch {
+		case l.seed:
+		case kept >= min(wanted, anchorLinks) && l.isSpent(now):
+			l.stop()
+		default:
+			kept++
+		}
+	}
+	// Each list has the same chance, so that one liar's long list does not crowd the others out.
+	var lists [][]wire.Source
+	if kept < wanted {
+		lists = append(lists, c.Remembered())
+		for _, l := range c.links {
+			lists = append(lists, l.candidates)
+		}
+	}
+	for len(lists) > 0 && kept < wanted {
+		i := rand.IntN(len(lists))
+		j := slices.IndexFunc(lists[i], func(s wire.Source) bool { return canStandIn(s.Peer) && available(s.Peer) })
+		if j < 0 {
+			lists = slices.Delete(lists, i, i+1)
+			continue
+		}
+		chosen = append(chosen, lists[i][j].Peer)
+		kept++
+	}
+	return chosen
+}
+
+// wantedDonorLinks returns how many donors the node should be attached to. They have
+// few places, so a chatter that a seed is serving leaves those to others.
+func (c *Client) wantedDonorLinks() int {
+	// A seed that was restored from a backup may lack some of the models.
+	listed := len(c.cfg.Metadata.Catalog().Models)
+	hasSeed := slices.ContainsFunc(c.links, func(l *link) bool { return l.seed && l.attached && len(l.state.Models) >= listed })
+	switch {
+	case len(c.sought) > 0:
+		return searchLinks
+	case c.role == wire.Donor || !hasSeed:
+		return anchorLinks
+	case !c.seenByDonor && c.cfg.Host.Self().Reach == wire.ReachCone:
+		return 1 // it takes a second sighting to tell a symmetric NAT
+	}
+	return 0
+}
+
+// seeds returns the seeds as the operator has described them, and as trackers have. Either
+// description may be out of date, so they take turns to come first. The lock must be held.
+func (c *Client) seeds() []wire.Peer {
+	seeds := slices.Clone(c.cfg.Metadata.Seeds())
+	for _, source := range c.Remembered() {
+		if c.isSeed(source.ID) {
+			seeds = append(seeds, source.Peer)
+		}
+	}
+	if c.endedSeedLinks%2 == 1 {
+		slices.Reverse(seeds)
+	}
+	return slices.DeleteFunc(seeds, func(p wire.Peer) bool { return !c.isSeed(p.ID) })
+}
+
+// isSeed goes by the catalogue, or by the invite while there is none.
+func (c *Client) isSeed(id wire.PeerID) bool {
+	if signed := c.cfg.Metadata.Catalog(); signed.Version > 0 {
+		return slices.Contains(signed.Seeds, id)
+	}
+	return slices.ContainsFunc(c.cfg.Metadata.Seeds(), func(p wire.Peer) bool { return p.ID == id })
+}
+
+// forget takes a link that has ended off the list, and puts off the next dial to its stand-in.
+func (c *Client) forget(l *link) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.links = slices.DeleteFunc(c.links, func(other *link) bool { return other == l })
+
+	now := time.Now()
+	wait := minDonorRedialWait
+	if l.seed {
+		wait = minSeedRedialWait
+		c.endedSeedLinks++
+	}
+	if now.Sub(l.began) < maxRedialWait {
+		wait = min(max(wait, 2*c.backoffs[l.peer.ID].wait), maxRedialWait)
+	}
+	c.backoffs[l.peer.ID] = backoff{wait: wait, until: now.Add(wait/2 + rand.N(wait/2))}
+}
+
+// StandIns returns how many stand-ins the node is attached to.
+func (c *Client) StandIns() (n int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, l := range c.links {
+		if l.attached {
+			n++
+		}
+	}
+	return n
+}
+
+// advisers returns the links to ask about a model. A seed that has the model knows so much more than a donor does
+// that it is asked without them, but for any that has lately named a holder which the seed could not.
+func (c *Client) advisers(model manifest.ModelID) (links []*link) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	answering := slices.DeleteFunc(slices.Clone(c.links), func(l *link) bool {
+		return !l.attached || l.late || !slices.Contains(l.state.Models, model)
+	})
+	seed := slices.IndexFunc(answering, func(l *link) bool { return l.seed })
+	if seed < 0 {
+		return answering
+	}
+	links = append(links, answering[seed])
+	for _, l := range answering {
+		if !l.seed && time.Since(l.usefulAt) < searchFor {
+			links = append(links, l)
+		}
+	}
+	return links
+}
+
+// seedLink returns a link to a seed that is answering, or nil.
+func (c *Client) seedLink() *link {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, l := range c.links {
+		if l.seed && l.attached && !l.late {
+			return l
+		}
+	}
+	return nil
+}

@@ -1,0 +1,245 @@
+package standin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/network"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+const (
+	// maxUnanswered bounds the queries that wait for one stand-in.
+	maxUnanswered = 64
+	// maxDonorFieldBytes bounds a message from a donor. It allows for a catalogue, or the manifest of some 50,000 slices.
+	maxDonorFieldBytes = 2 * wire.MaxCatalogBytes
+	// candidatesLast is how long a stand-in's list of other stand-ins is used before it is asked for another.
+	candidatesLast = 10 * time.Second
+)
+
+var errUnanswered = errors.New("the stand-in did not answer")
+
+// A link is a Client's connection to one stand-in.
+type link struct {
+	client *Client
+	peer   wire.Peer
+	seed   bool
+	began  time.Time
+	ctx    context.Context
+	stop   context.CancelFunc
+
+	// These are set before attached is.
+	stream     *stream
+	introducer *network.Introducer
+
+	// The Client's lock guards the rest.
+	attached   bool      // the stand-in has sent its state
+	attachedAt time.Time // when it first did
+	late       bool      // it has let a query time out, and has said nothing since
+	usefulAt   time.Time // when it last named a holder that a search was for
+	state      wire.State
+	unanswered []query       // oldest first
+	candidates []wire.Source // other stand-ins that it has named
+	changed    map[manifest.Ref]bool
+}
+
+// A query waits for the next answer, which must be of one kind.
+type query struct {
+	kind   wire.Kind
+	answer chan<- wire.Message
+}
+
+// newLink adds a link that has yet to be run. The lock must be held.
+func (c *Client) newLink(ctx context.Context, p wire.Peer, now time.Time) *link {
+	l := &link{client: c, peer: p, seed: c.isSeed(p.ID), began: now, changed: make(map[manifest.Ref]bool)}
+	l.ctx, l.stop = context.WithCancel(ctx)
+	c.links = append(c.links, l)
+	return l
+}
+
+// isSpent reports whether a search's link has had its chance, and has named no holder lately. The lock must be held.
+func (l *link) isSpent(now time.Time) bool {
+	return l.attached && now.Sub(l.attachedAt) > newLinkTime && now.Sub(l.usefulAt) > searchFor
+}
+
+func (l *link) run() {
+	defer l.client.forget(l)
+	err := l.dialAndServe()
+	l.client.cfg.Log.Debug("no link to a stand-in", "peer", l.peer.ID, "seed", l.seed, "error", err)
+}
+
+func (l *link) dialAndServe() error {
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	defer l.stop()
+	host := l.client.cfg.Host
+	conn, err := host.Dial(l.ctx, l.peer, network.StandIn, network.DialOptions{})
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	if conn.Path() != network.Direct {
+		return errors.New("it cannot be dialled")
+	}
+	l.stream = newStream(conn)
+	l.introducer = host.AddIntroducer(conn, l.seed, l.stream.signal)
+	defer l.introducer.Close()
+
+	reporter := &reporter{link: l}
+	l.stream.write(reporter.attachment()...)
+	tasks.Go(reporter.run)
+	tasks.Go(l.explore)
+
+	r := wire.NewReader(conn)
+	if !l.seed {
+		r.FieldLimit = maxDonorFieldBytes
+	}
+	return l.stream.serve(l.ctx, r, l.handle)
+}
+
+func (l *link) handle(message wire.Message) error {
+	c := l.client
+	if l.introducer.Hear(message) {
+		return nil
+	}
+	if m, ok := message.(*wire.Catalog); ok {
+		return takeCatalog(c.cfg.Metadata, m)
+	}
+
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	l.late = false
+	if state, ok := message.(*wire.State); ok {
+		if !l.attached {
+			l.attached = true
+			l.attachedAt = time.Now()
+			c.seenByDonor = c.seenByDonor || (!l.seed && c.cfg.Host.Self().Reach == wire.ReachCone)
+		}
+		l.state = *state
+		return nil
+	}
+	if len(l.unanswered) == 0 || l.unanswered[0].kind != message.Kind() {
+		return fmt.Errorf("%w: kind %d answers no query", wire.ErrMalformed, message.Kind())
+	}
+	l.unanswered[0].answer <- message
+	l.unanswered = l.unanswered[1:]
+	return nil
+}
+
+// explore asks a new link about the slices that are being searched for, and keeps its list of other stand-ins fresh.
+func (l *link) explore() {
+	c := l.client
+	if refs := c.soughtRefs(); len(refs) > 0 {
+		l.lookup(l.ctx, &wire.Lookup{Class: wire.ClassExtra, Refs: refs, Unlisted: true})
+	}
+	for {
+		if lists, err := l.sources(l.ctx, &wire.FindNeighbours{Count: maxCandidates}, 1); err == nil {
+			c.mu.Lock()
+			l.candidates = lists[0][:min(len(lists[0]), maxCandidates)]
+			c.mu.Unlock()
+		}
+		if !sleep(l.ctx, candidatesLast) {
+			return
+		}
+	}
+}
+
+// ask returns the stand-in's answer to a message.
+func ask[A wire.Message](ctx context.Context, l *link, message wire.Message) (none A, _ error) {
+	c := l.client
+	answer := make(chan wire.Message, 1)
+	// A stand-in that does not read must not hold the caller up.
+	go func() {
+		l.stream.writing.Lock() // so that queries are listed in the order in which they are sent
+		defer l.stream.writing.Unlock()
+		c.mu.Lock()
+		room := len(l.unanswered) < maxUnanswered
+		if room {
+			l.unanswered = append(l.unanswered, query{kind: none.Kind(), answer: answer})
+		}
+		c.mu.Unlock()
+		if room {
+			l.stream.writeLocked(message)
+		} else {
+			answer <- nil
+		}
+	}()
+
+	select {
+	case m := <-answer:
+		if m, ok := m.(A); ok {
+			return m, nil
+		}
+	case <-l.ctx.Done():
+	case <-ctx.Done():
+		if errors.Is(ctx.Err(), context.DeadlineExceeded) {
+			c.mu.Lock()
+			l.late = len(l.unanswered) > 0
+			c.mu.Unlock()
+		}
+	}
+	return none, errUnanswered
+}
+
+// sources asks a question whose answer is some lists of peers, and hands the peers' addresses to the Host.
+func (l *link) sources(ctx context.Context, message wire.Message, lists int) ([][]wire.Source, error) {
+	answer, err := ask[*wire.Sources](ctx, l, message)
+	if err != nil {
+		return nil, err
+	}
+	if len(answer.Lists) != lists {
+		l.stop()
+		return nil, fmt.Errorf("%w: a stand-in sent %d lists of sources, not %d", wire.ErrMalformed, len(answer.Lists), lists)
+	}
+	self := l.client.cfg.Host.Self().ID
+	for i, list := range answer.Lists {
+		// The scheduler remembers how a seed is reached, so it must not learn that from a donor.
+		list = slices.DeleteFunc(list, func(s wire.Source) bool { return s.ID == self || (!l.seed && l.client.isSeed(s.ID)) })
+		answer.Lists[i] = list
+	}
+	if l.seed {
+		l.takeSeedsWord(answer.Lists)
+	}
+	for _, list := range answer.Lists {
+		for i := range list {
+			if !l.client.isSeed(list[i].ID) {
+				list[i].Peer = l.introducer.Refer(list[i].Peer)
+			}
+		}
+	}
+	return answer.Lists, nil
+}
+
+// takeSeedsWord gives a seed its own address in an answer, and remembers the peers in it, in case the seed goes too.
+func (l *link) takeSeedsWord(lists [][]wire.Source) {
+	for _, list := range lists {
+		if i := slices.IndexFunc(list, func(s wire.Source) bool { return s.ID == l.peer.ID }); i >= 0 {
+			list[i].Peer = l.peer
+		}
+	}
+	l.client.Remember(lists)
+}
+
+// lookup returns the stand-in's sources of each slice, or nil. A holder among them ends any search for that slice.
+func (l *link) lookup(ctx context.Context, query *wire.Lookup) [][]wire.Source {
+	lists, err := l.sources(ctx, query, len(query.Refs))
+	if err != nil {
+		return nil
+	}
+	c := l.client
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for i, ref := range query.Refs {
+		lists[i] = lists[i][:min(len(lists[i]), wire.MaxSources)]
+		if c.hasHolder(lists[i]) {
+			l.usefulAt = time.Now()
+			delete(c.sought, ref)
+		}
+	}
+	return lists
+}

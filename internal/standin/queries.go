@@ -1,0 +1,262 @@
+package standin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/model/metadata"
+	"github.com/kestrel-commons/kestrel/internal/peer/trackerclient"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+const (
+	// A seed is waited for longer than donors are, since it is asked alone and is worth it.
+	seedQueryTimeout  = 2500 * time.Millisecond
+	donorQueryTimeout = time.Second
+	manifestTimeout   = wire.Silence
+	// unlistedGrace is how long a model that was published a moment ago may take to reach the seed, and then this node.
+	unlistedGrace = wire.Heartbeat + 2*time.Second
+	// seedPatience is how long a chat that could start without a newer catalogue waits for the seed's.
+	seedPatience = 2 * time.Second
+)
+
+// Lookup returns the sources of each slice, as the trackers' client does. Where the
+// stand-ins know no holder, it adds the peers that the node remembers, and searches on.
+func (c *Client) Lookup(ctx context.Context, refs []manifest.Ref, class wire.Class) ([][]wire.Source, error) {
+	if !c.noteQuestion() {
+		return c.Client.Lookup(ctx, refs, class)
+	}
+	var all [][]wire.Source
+	for batch := range slices.Chunk(refs, wire.MaxStandInRefs) {
+		query := &wire.Lookup{Class: class, Refs: batch, Unlisted: c.cfg.Private}
+		all = append(all, c.askAdvisers(ctx, batch[0].Model, len(batch), func(ctx context.Context, l *link) [][]wire.Source { return l.lookup(ctx, query) })...)
+	}
+	var lastResorts []wire.Source
+	for i, list := range all {
+		if c.hasHolder(list) {
+			continue
+		}
+		c.seek(refs[i])
+		if lastResorts == nil {
+			lastResorts = c.lastResorts()
+		}
+		all[i] = merge(list, lastResorts)
+	}
+	return all, nil
+}
+
+// hasHolder reports whether some source that this node can reach has the whole slice.
+func (c *Client) hasHolder(sources []wire.Source) bool {
+	return slices.ContainsFunc(sources, func(s wire.Source) bool { return s.Whole && c.cfg.Host.Reaches(s.Peer) })
+}
+
+// lastResorts returns the remembered peers, and then any seed that is not among them.
+func (c *Client) lastResorts() []wire.Source {
+	var seeds []wire.Source
+	for _, seed := range c.cfg.Metadata.Seeds() {
+		seeds = append(seeds, wire.Source{Peer: seed, Whole: true})
+	}
+	return merge(c.Remembered(), seeds)
+}
+
+// seek starts a search for a slice's holder, or prolongs it.
+func (c *Client) seek(ref manifest.Ref) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if _, known := c.sought[ref]; known || len(c.sought) < wire.MaxStandInRefs {
+		c.sought[ref] = time.Now()
+	}
+}
+
+func (c *Client) soughtRefs() []manifest.Ref {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return slices.Collect(maps.Keys(c.sought))
+}
+
+// Neighbours returns up to n peers that can serve a chat with a model, as the trackers' client does.
+func (c *Client) Neighbours(ctx context.Context, model manifest.ModelID, n int) ([]wire.Source, error) {
+	if !c.noteQuestion() {
+		return c.Client.Neighbours(ctx, model, n)
+	}
+	query := &wire.FindNeighbours{Model: model, Count: min(n, wire.MaxNeighbours)}
+	found := c.askAdvisers(ctx, model, 1, func(ctx context.Context, l *link) [][]wire.Source {
+		lists, _ := l.sources(ctx, query, 1) // the other stand-ins, or the remembered peers, make up for it
+		return lists
+	})[0]
+	if c.seedLink() == nil {
+		found = merge(found, c.Remembered())
+	}
+	return found[:min(len(found), n)], nil
+}
+
+// askAdvisers puts a question to each adviser on a model at once, and merges their answers into so many lists.
+func (c *Client) askAdvisers(ctx context.Context, model manifest.ModelID, lists int, question func(context.Context, *link) [][]wire.Source) [][]wire.Source {
+	var (
+		asking sync.WaitGroup
+		mu     sync.Mutex
+		merged = make([][]wire.Source, lists)
+	)
+	for _, l := range c.advisers(model) {
+		asking.Go(func() {
+			ctx, cancel := context.WithTimeout(ctx, l.queryTimeout())
+			defer cancel()
+			answer := question(ctx, l)
+			mu.Lock()
+			defer mu.Unlock()
+			for i, list := range answer {
+				merged[i] = merge(merged[i], list)
+			}
+		})
+	}
+	asking.Wait()
+	return merged
+}
+
+func (l *link) queryTimeout() time.Duration {
+	if l.seed {
+		return seedQueryTimeout
+	}
+	return donorQueryTimeout
+}
+
+// merge returns list, and after it those of more that it does not name.
+func merge(list, more []wire.Source) []wire.Source {
+	merged := slices.Clone(list)
+	for _, source := range more {
+		if !slices.ContainsFunc(list, func(s wire.Source) bool { return s.ID == source.ID }) {
+			merged = append(merged, source)
+		}
+	}
+	return merged
+}
+
+// Demand returns the slices of a model that chats often use, as the trackers' client does.
+// Among stand-ins only a seed is asked, since a donor knows too few chats and might lie.
+func (c *Client) Demand(ctx context.Context, model manifest.ModelID) ([]wire.Demand, error) {
+	if !c.noteQuestion() {
+		return c.Client.Demand(ctx, model)
+	}
+	seed := c.seedLink()
+	m, known := c.cfg.Metadata.Model(model)
+	if seed == nil || !known {
+		return nil, trackerclient.ErrNoTracker
+	}
+	ctx, cancel := context.WithTimeout(ctx, seedQueryTimeout)
+	defer cancel()
+	answer, err := ask[*wire.Demands](ctx, seed, &wire.GetDemand{Model: model})
+	if err != nil {
+		return nil, err
+	}
+	return slices.DeleteFunc(answer.Slices, func(d wire.Demand) bool {
+		return int64(d.Index) >= int64(m.Len()) || d.Asked == 0 || d.Asked > d.Of
+	}), nil
+}
+
+// Model returns the manifest of a model, from the metadata or from whichever tracker or stand-in sends it first.
+func (c *Client) Model(ctx context.Context, name string) (*manifest.Manifest, error) {
+	var fetching sync.WaitGroup
+	defer fetching.Wait()
+	race, finish := context.WithCancelCause(ctx)
+	defer finish(nil)
+	fetching.Go(func() { finish(c.fetchManifest(race, name)) })
+
+	m, err := c.Client.Model(race, name)
+	if err == nil {
+		return m, nil
+	}
+	if m, ok := c.cfg.Metadata.Named(name); ok {
+		return m, nil
+	}
+	if cause := context.Cause(race); errors.Is(cause, trackerclient.ErrUnknownModel) {
+		return nil, cause
+	}
+	return nil, err
+}
+
+// fetchManifest returns once the metadata has a model's manifest, the seed has denied that there is one, or ctx ends.
+func (c *Client) fetchManifest(ctx context.Context, name string) error {
+	const retry = 50 * time.Millisecond
+	var unlistedSince time.Time
+	for {
+		if _, ok := c.cfg.Metadata.Named(name); ok {
+			return nil
+		}
+		pause := retry
+		outage := c.noteQuestion()
+		entry, listed := c.cfg.Metadata.Catalog().Named(name)
+		advisers := c.advisers(entry.ID())
+		switch {
+		case outage && listed && len(advisers) > 0:
+			if advisers[rand.IntN(len(advisers))].fetchManifest(ctx, name) {
+				return nil
+			}
+			pause = tendEvery
+		case !outage || listed || c.seedLink() == nil:
+			unlistedSince = time.Time{}
+		case unlistedSince.IsZero():
+			unlistedSince = time.Now()
+		case time.Since(unlistedSince) > unlistedGrace:
+			return fmt.Errorf("%w %.100q", trackerclient.ErrUnknownModel, name)
+		}
+		if !sleep(ctx, pause) {
+			return ctx.Err()
+		}
+	}
+}
+
+// fetchManifest reports whether the stand-in has sent a manifest that the catalogue lists.
+func (l *link) fetchManifest(ctx context.Context, name string) bool {
+	ctx, cancel := context.WithTimeout(ctx, manifestTimeout)
+	defer cancel()
+	answer, err := ask[*wire.Manifest](ctx, l, &wire.GetManifest{Name: name})
+	if err != nil || len(answer.Raw) == 0 {
+		return false
+	}
+	m, err := l.client.cfg.Metadata.Add(answer.Raw)
+	kept := err == nil || errors.Is(err, metadata.ErrNotSaved)
+	return kept && m.Name() == name
+}
+
+// Freshen gives the trackers a moment to send a newer catalogue, or else a seed. It reports whether a tracker has confirmed it.
+func (c *Client) Freshen(ctx context.Context) bool {
+	c.noteQuestion()
+	fresh := c.Client.Freshen(ctx)
+	if !fresh {
+		c.awaitSeed(ctx)
+	}
+	return fresh
+}
+
+// GetInTouch reports whether a tracker, or else a seed, answers within a moment.
+func (c *Client) GetInTouch(ctx context.Context) bool {
+	c.noteQuestion()
+	return c.Client.GetInTouch(ctx) || c.awaitSeed(ctx)
+}
+
+// awaitSeed reports whether a seed is standing in. It waits only while there is hope of that.
+func (c *Client) awaitSeed(ctx context.Context) bool {
+	const poll = 10 * time.Millisecond
+	ctx, cancel := context.WithTimeout(ctx, seedPatience)
+	defer cancel()
+	for c.seedLink() == nil {
+		if c.InTouch() || !c.hasUntriedSeed() || !sleep(ctx, poll) {
+			return false
+		}
+	}
+	return true
+}
+
+// hasUntriedSeed reports whether there is a seed that has not failed this node lately.
+func (c *Client) hasUntriedSeed() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return slices.ContainsFunc(c.seeds(), func(seed wire.Peer) bool { return c.backoffs[seed.ID].wait == 0 })
+}

@@ -1,0 +1,178 @@
+package standin
+
+import (
+	"slices"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/store"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+const (
+	// reportEvery is how long news may wait.
+	reportEvery = 500 * time.Millisecond
+	// maxReportedIndexes in one list keep a Report well within maxMemberFieldBytes.
+	maxReportedIndexes = wire.MaxWhole
+)
+
+// Used tells the trackers that this node's engine has used some slices, and a seed if that is standing in.
+func (c *Client) Used(refs ...manifest.Ref) {
+	c.Client.Used(refs...)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, ref := range refs {
+		if !c.isUsed[ref] {
+			c.isUsed[ref] = true
+			c.used = append(c.used, ref)
+		}
+	}
+}
+
+// noteChange has every link report on a slice that has been stored or dropped.
+func (c *Client) noteChange(e store.Event) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, l := range c.links {
+		for _, ref := range c.cfg.Metadata.Refs(e.Hash) {
+			l.changed[ref] = true
+		}
+	}
+}
+
+// A reporter keeps one stand-in told of this node.
+type reporter struct {
+	*link
+	attach   wire.Attach        // the last that was sent
+	offered  uint64             // the version of the last catalogue that was sent
+	reported []manifest.ModelID // whose holdings the stand-in has had in full
+	usedSent int                // how much of the Client's used has been sent
+}
+
+func (r *reporter) run() {
+	for pinged := time.Now(); sleep(r.ctx, reportEvery); {
+		news := r.news()
+		messages := append(r.attachment(), r.newerCatalog()...)
+		var vitals wire.Vitals
+		vitals.UpBytesPerS, vitals.Load = r.client.cfg.Load()
+		for _, n := range news {
+			messages = append(messages, &wire.Report{Vitals: vitals, News: []wire.News{n}})
+		}
+		if time.Since(pinged) >= wire.Heartbeat {
+			pinged = time.Now()
+			messages = append(messages, &wire.Report{Vitals: vitals, Ping: true})
+		}
+		if len(messages) > 0 {
+			r.stream.write(messages...)
+		}
+	}
+}
+
+// attachment returns an Attach if the stand-in has had none that is still true.
+func (r *reporter) attachment() []wire.Message {
+	cfg := r.client.cfg
+	self := cfg.Host.Self()
+	attach := wire.Attach{Role: self.Role, Reach: self.Reach, Port: cfg.Host.PublicPort(), CatalogVersion: cfg.Metadata.Catalog().Version}
+	if attach == r.attach {
+		return nil
+	}
+	r.attach = attach
+	return []wire.Message{&attach}
+}
+
+// newerCatalog returns the node's catalogue if the stand-in's is older, as a seed's is after a restore from a backup.
+func (r *reporter) newerCatalog() []wire.Message {
+	const maxEnvelopeBytes = maxMemberFieldBytes - 16 // which leaves room for its length
+	c := r.client
+	c.mu.Lock()
+	attached, theirs := r.attached, r.state.CatalogVersion
+	c.mu.Unlock()
+	version, envelope := c.cfg.Metadata.Catalog().Version, c.cfg.Metadata.Envelope()
+	if !attached || version <= max(theirs, r.offered) || len(envelope) > maxEnvelopeBytes {
+		return nil
+	}
+	r.offered = version
+	return []wire.Message{&wire.Catalog{Envelope: envelope}}
+}
+
+// news returns what the stand-in has yet to hear, in pieces that each fit in a Report.
+func (r *reporter) news() (pieces []wire.News) {
+	c := r.client
+	c.mu.Lock()
+	indexed, changed, used := r.state.Models, r.changed, c.used
+	r.changed = make(map[manifest.Ref]bool)
+	c.mu.Unlock()
+	if c.cfg.Private {
+		return nil
+	}
+
+	var reported []manifest.ModelID
+	for _, m := range c.cfg.Metadata.Models() {
+		if !slices.Contains(indexed, m.ID()) {
+			continue
+		}
+		reported = append(reported, m.ID())
+		var news wire.News
+		if slices.Contains(r.reported, m.ID()) {
+			news = r.changes(m, changed)
+			news.Used = indexesOf(m, used[r.usedSent:])
+		} else {
+			news = r.holdings(m)
+			news.Used = indexesOf(m, used)
+		}
+		if !r.seed {
+			news.Used = nil // only a seed is asked what chats use
+		}
+		pieces = append(pieces, split(news)...)
+	}
+	r.reported = reported
+	r.usedSent = len(used)
+	return pieces
+}
+
+func (r *reporter) holdings(m *manifest.Manifest) wire.News {
+	news := wire.News{Model: m.ID()}
+	for i := range m.Len() {
+		if r.client.cfg.Holdings.Durable(m.Slice(i).Hash) {
+			news.Held = append(news.Held, uint32(i))
+		}
+	}
+	return news
+}
+
+func (r *reporter) changes(m *manifest.Manifest, changed map[manifest.Ref]bool) wire.News {
+	news := wire.News{Model: m.ID()}
+	for ref := range changed {
+		switch {
+		case ref.Model != m.ID():
+		case r.client.cfg.Holdings.Durable(m.Slice(int(ref.Index)).Hash):
+			news.Held = append(news.Held, ref.Index)
+		default:
+			news.Dropped = append(news.Dropped, ref.Index)
+		}
+	}
+	return news
+}
+
+func indexesOf(m *manifest.Manifest, refs []manifest.Ref) (indexes []uint32) {
+	for _, ref := range refs {
+		if ref.Model == m.ID() {
+			indexes = append(indexes, ref.Index)
+		}
+	}
+	return indexes
+}
+
+// split cuts news into pieces of one short list each.
+func split(news wire.News) (pieces []wire.News) {
+	for held := range slices.Chunk(news.Held, maxReportedIndexes) {
+		pieces = append(pieces, wire.News{Model: news.Model, Held: held})
+	}
+	for dropped := range slices.Chunk(news.Dropped, maxReportedIndexes) {
+		pieces = append(pieces, wire.News{Model: news.Model, Dropped: dropped})
+	}
+	for used := range slices.Chunk(news.Used, maxReportedIndexes) {
+		pieces = append(pieces, wire.News{Model: news.Model, Used: used})
+	}
+	return pieces
+}

@@ -1,0 +1,296 @@
+package standin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/netip"
+	"sync"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/network"
+	"github.com/kestrel-commons/kestrel/internal/tracker/index"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+const (
+	// visitTime is how long a peer may stay at a stand-in that is full. It is enough to get
+	// a manifest, find some holders, and hear of other stand-ins.
+	visitTime = 10 * time.Second
+	// dialBackTimeout allows for one lost SYN.
+	dialBackTimeout = 2 * time.Second
+	// messageCostBytes is charged for every message on top of its size, for the work of handling it.
+	messageCostBytes = 128
+)
+
+// capacity is what a stand-in gives to its members.
+type capacity struct {
+	// members may stay for as long as they like. Half as many again may visit.
+	members int
+	// perSubnet bounds the members and visitors from one subnet.
+	perSubnet int
+	// traffic rations the bytes that each subnet sends and is sent.
+	traffic *network.SubnetLimiter
+}
+
+// capacityOf leaves a seed a quarter of its connections, and a donor its 84 neighbours.
+func capacityOf(role wire.Role) capacity {
+	if role == wire.Seed {
+		return capacity{members: 2000, perSubnet: 256, traffic: network.NewSubnetLimiterFor(64, 256<<10, 4<<20)}
+	}
+	return capacity{members: 8, perSubnet: 3, traffic: network.NewSubnetLimiter(8<<10, 1<<20)}
+}
+
+// Server is a seed's or a donor's side of the protocol. It is safe for concurrent use.
+type Server struct {
+	cfg      Config
+	self     wire.Peer
+	capacity capacity
+
+	mu       sync.Mutex
+	members  map[wire.PeerID]*member // visitors included
+	staying  int                     // members that are not visitors
+	index    *index.Index            // nil while there are no members
+	outdated <-chan struct{}         // closed when the index's models may have changed
+	ticked   time.Time               // when the index last was
+}
+
+// A member is a peer that is attached to the Server.
+type member struct {
+	*stream
+	// sentVersion is that of the newest catalogue that the member has. Only its own goroutine uses it.
+	sentVersion uint64
+
+	// The Server's lock guards the rest.
+	peer    *index.Peer // nil until it has attached
+	port    uint16
+	visitor bool
+}
+
+// NewServer returns a Server, which does nothing until it is Run.
+func NewServer(cfg Config) *Server {
+	self := cfg.Host.Self()
+	return &Server{
+		cfg:      cfg,
+		self:     wire.Peer{ID: self.ID, Role: self.Role, Reach: wire.ReachDialable},
+		capacity: capacityOf(self.Role),
+		members:  make(map[wire.PeerID]*member),
+	}
+}
+
+// Run serves whoever attaches, until ctx ends.
+func (s *Server) Run(ctx context.Context) error {
+	s.cfg.Host.Handle(network.StandIn, func(conn network.Conn) { s.serve(ctx, conn) })
+	<-ctx.Done()
+	return nil
+}
+
+func (s *Server) serve(ctx context.Context, conn network.Conn) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	m := &member{stream: newStream(conn)}
+	defer s.dismiss(m)
+
+	received := &countingReader{Reader: conn}
+	r := wire.NewReader(received)
+	r.FieldLimit = maxMemberFieldBytes
+	err := m.serve(ctx, r, func(message wire.Message) error {
+		wait := s.capacity.traffic.Charge(conn.Subnet(), messageCostBytes+received.take())
+		if wait > wire.Silence || (wait > 0 && !sleep(ctx, wait)) {
+			return errors.New("its subnet has had its share of the traffic")
+		}
+		if catalog, ok := message.(*wire.Catalog); ok {
+			return takeCatalog(s.cfg.Metadata, catalog) // it writes to the disk, so it is not done under the lock
+		}
+		answers, err := s.handle(ctx, m, message)
+		if len(answers) > 0 {
+			s.capacity.traffic.Charge(conn.Subnet(), m.write(answers...))
+		}
+		return err
+	})
+	s.cfg.Log.Debug("a member has left this stand-in", "peer", conn.Remote(), "error", err)
+}
+
+// handle applies a member's message, and returns what to send it.
+func (s *Server) handle(ctx context.Context, m *member, message wire.Message) (answers []wire.Message, _ error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if attach, ok := message.(*wire.Attach); ok && m.peer == nil {
+		return s.admit(ctx, m, attach)
+	}
+	if s.members[m.conn.Remote()] != m {
+		return nil, errors.New("it has not attached, or has a newer stream")
+	}
+	now := time.Now()
+	s.tendIndex(now)
+
+	switch message := message.(type) {
+	case *wire.Attach:
+		m.port = message.Port
+		m.sentVersion = max(m.sentVersion, message.CatalogVersion)
+		s.index.Move(m.peer, message.Reach, m.addrs(message.Reach))
+	case *wire.Report:
+		message.Standing = wire.Checking // so that the index counts no copies
+		s.index.Report(m.peer, message, now)
+		if message.Ping {
+			return s.briefing(m), nil
+		}
+	case *wire.Lookup:
+		if len(message.Refs) > wire.MaxStandInRefs {
+			return nil, fmt.Errorf("%w: a lookup of %d slices", wire.ErrMalformed, len(message.Refs))
+		}
+		answers = append(answers, s.lookup(m, message, now))
+	case *wire.FindNeighbours:
+		answers = append(answers, s.neighbours(m, message, now))
+	case *wire.GetDemand:
+		answers = append(answers, &wire.Demands{Slices: s.index.Demand(message.Model, now)})
+	case *wire.GetManifest:
+		answers = append(answers, s.manifest(message.Name))
+	case *wire.Call:
+		s.passCall(m, message)
+	case *wire.Reply:
+		s.passReply(m, message)
+	default:
+		return nil, fmt.Errorf("%w: kind %d is not for a stand-in", wire.ErrMalformed, message.Kind())
+	}
+	return answers, nil
+}
+
+// admit makes a member of a peer, or a visitor if the stand-in is full.
+func (s *Server) admit(ctx context.Context, m *member, attach *wire.Attach) ([]wire.Message, error) {
+	id := m.conn.Remote()
+	if old := s.members[id]; old != nil {
+		s.remove(old) // the peer has restarted, or given up on that stream
+		_ = old.conn.Close()
+	}
+	if !s.hasRoomFor(m.conn.Subnet()) {
+		return nil, errors.New("there is no room for it")
+	}
+	places := s.capacity.members
+	if attach.Role != wire.Donor {
+		places -= places / 4 // the donors hold the rare slices, so they must all be found
+	}
+	m.visitor = s.staying >= places
+	if m.visitor {
+		time.AfterFunc(visitTime, func() { _ = m.conn.Close() })
+	} else {
+		s.staying++
+	}
+
+	s.members[id] = m
+	s.tendIndex(time.Now())
+	m.port = attach.Port
+	m.sentVersion = attach.CatalogVersion
+	m.peer = s.index.Join(wire.Peer{ID: id, Role: attach.Role, Reach: attach.Reach, Addrs: m.addrs(attach.Reach)}, m.conn.Subnet())
+	if s.self.Role == wire.Seed && attach.Reach == wire.ReachUnknown {
+		go s.dialBack(ctx, m, m.dialAddr())
+	}
+	return append(s.briefing(m), &wire.Observed{Addr: s.cfg.Host.Observe(m.conn)}), nil
+}
+
+func (s *Server) hasRoomFor(subnet netip.Prefix) bool {
+	inSubnet := 0
+	for _, m := range s.members {
+		if m.conn.Subnet() == subnet {
+			inSubnet++
+		}
+	}
+	return inSubnet < s.capacity.perSubnet && len(s.members) < s.capacity.members+s.capacity.members/2
+}
+
+// dialBack tells a member whether it can be dialled.
+func (s *Server) dialBack(ctx context.Context, m *member, addr netip.AddrPort) {
+	ctx, cancel := context.WithTimeout(ctx, dialBackTimeout)
+	defer cancel()
+	m.signal(&wire.Verdict{Dialable: s.cfg.Host.CanDial(ctx, m.conn.Remote(), addr), Addr: addr})
+}
+
+func (s *Server) dismiss(m *member) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.members[m.conn.Remote()] == m {
+		s.remove(m)
+	}
+}
+
+func (s *Server) remove(m *member) {
+	delete(s.members, m.conn.Remote())
+	s.index.Leave(m.peer)
+	if !m.visitor {
+		s.staying--
+	}
+	if len(s.members) == 0 {
+		s.index = nil
+	}
+}
+
+// tendIndex makes the index if there is none, and keeps it up to date with the metadata and the time.
+func (s *Server) tendIndex(now time.Time) {
+	stale := s.index == nil
+	if stale {
+		s.index = index.New(rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))
+	}
+	select {
+	case <-s.outdated:
+		stale = true
+	default:
+	}
+	if stale {
+		s.outdated = s.cfg.Metadata.Changed()
+		var layouts []index.Layout
+		for _, m := range s.cfg.Metadata.Models() {
+			layouts = append(layouts, m)
+		}
+		s.index.SetModels(layouts...)
+	}
+	if now.Sub(s.ticked) >= time.Second {
+		s.ticked = now
+		s.index.Tick(now)
+	}
+}
+
+// briefing returns the stand-in's state, after the catalogue if the member lacks that.
+func (s *Server) briefing(m *member) (messages []wire.Message) {
+	state := &wire.State{CatalogVersion: s.cfg.Metadata.Catalog().Version}
+	if m.sentVersion < state.CatalogVersion {
+		m.sentVersion = state.CatalogVersion
+		messages = append(messages, &wire.Catalog{Envelope: s.cfg.Metadata.Envelope()})
+	}
+	for _, model := range s.index.Models() {
+		state.Models = append(state.Models, model.Layout.ID())
+	}
+	return append(messages, state)
+}
+
+// dialAddr returns where the member hopes to be dialled. The port is its own word, but the IP address is not.
+func (m *member) dialAddr() netip.AddrPort {
+	return netip.AddrPortFrom(m.conn.From().Addr().Unmap(), m.port)
+}
+
+func (m *member) addrs(reach wire.Reach) []string {
+	if reach != wire.ReachDialable {
+		return nil
+	}
+	return []string{m.dialAddr().String()}
+}
+
+// countingReader counts the bytes that are read through it.
+type countingReader struct {
+	io.Reader
+	bytes int
+}
+
+func (r *countingReader) Read(b []byte) (int, error) {
+	n, err := r.Reader.Read(b)
+	r.bytes += n
+	return n, err
+}
+
+// take returns the count, and starts it again.
+func (r *countingReader) take() int {
+	bytes := r.bytes
+	r.bytes = 0
+	return bytes
+}

@@ -1,0 +1,136 @@
+// Package standin keeps a swarm's chats going while no tracker answers.
+//
+// A stand-in is a seed, or a donor that can be dialled, which does a tracker's work for the peers
+// that attach to it: it passes on the catalogue and manifests, says which of them holds what, and puts
+// their calls through NAT. It gives no orders and counts no copies, so repair waits for a tracker.
+//
+// While any tracker is in touch, nobody attaches, and all this costs nothing. When none is, donors and busy
+// chatters attach to the seeds, which have room for thousands. Donors also attach to two other donors, and so does a chatter
+// that has no seed. If those know no holder of a slice, it moves from donor to donor until one does.
+//
+// [Server] is the stand-in's side and [Client] the member's. The protocol is in wire/standin.go.
+// A donor may be any stranger, so [network.Introducer] decides which of the addresses that it names are dialled.
+package standin
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/model/metadata"
+	"github.com/kestrel-commons/kestrel/internal/network"
+	"github.com/kestrel-commons/kestrel/internal/peer/trackerclient"
+	"github.com/kestrel-commons/kestrel/internal/store"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// Config is what a Server or a Client works with.
+type Config struct {
+	Host     *network.Host
+	Metadata *metadata.Store
+	Holdings store.Reader
+	Trackers *trackerclient.Client
+	// Load returns the node's measured uplink, and the share of that in use.
+	Load func() (upBytesPerS int64, load float64)
+	// Private keeps a Client from telling what the node holds or uses.
+	Private bool
+	Log     *slog.Logger
+}
+
+// maxMemberFieldBytes bounds a message from a member. It allows for a catalogue with its usage profiles.
+const maxMemberFieldBytes = 256 << 10
+
+// maxQueuedSignals bounds the calls and replies that wait for a slow reader. Further ones are dropped, and time out.
+const maxQueuedSignals = 64
+
+// A stream is either end of the connection between a member and a stand-in.
+type stream struct {
+	conn    network.Conn
+	signals chan wire.Message
+	writing sync.Mutex
+}
+
+func newStream(conn network.Conn) *stream {
+	return &stream{conn: conn, signals: make(chan wire.Message, maxQueuedSignals)}
+}
+
+// write sends messages and returns their size. If that fails it closes the stream, which ends its reader.
+func (s *stream) write(messages ...wire.Message) (bytes int) {
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	return s.writeLocked(messages...)
+}
+
+func (s *stream) writeLocked(messages ...wire.Message) (bytes int) {
+	var frames []byte
+	for _, m := range messages {
+		frames = wire.Append(frames, m)
+	}
+	_ = s.conn.SetWriteDeadline(time.Now().Add(wire.Silence)) // if this fails, so does the write
+	if _, err := s.conn.Write(frames); err != nil {
+		_ = s.conn.Close()
+	}
+	return len(frames)
+}
+
+// signal queues a short message without blocking.
+func (s *stream) signal(m wire.Message) {
+	select {
+	case s.signals <- m:
+	default:
+	}
+}
+
+// serve hands each message to handle, and sends the signals, until the stream fails or ctx ends.
+func (s *stream) serve(ctx context.Context, r *wire.Reader, handle func(wire.Message) error) error {
+	var signalling sync.WaitGroup
+	defer signalling.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	context.AfterFunc(ctx, func() { _ = s.conn.Close() })
+	signalling.Go(func() {
+		for {
+			select {
+			case m := <-s.signals:
+				s.write(m)
+			case <-ctx.Done():
+				return
+			}
+		}
+	})
+
+	r.Weights = wire.RefuseWeights
+	for {
+		_ = s.conn.SetReadDeadline(time.Now().Add(wire.Silence)) // if this fails, so does the read
+		m, err := r.Read()
+		if err != nil {
+			return err
+		}
+		if err := handle(m); err != nil {
+			return err
+		}
+	}
+}
+
+// takeCatalog returns an error only if the catalogue is forged.
+func takeCatalog(meta *metadata.Store, m *wire.Catalog) error {
+	if _, err := meta.Offer(m.Envelope); !errors.Is(err, metadata.ErrNotSaved) {
+		return err
+	}
+	return nil
+}
+
+// canStandIn reports whether a volunteer is one that others may attach to.
+func canStandIn(p wire.Peer) bool { return p.Role == wire.Donor && p.Reach == wire.ReachDialable }
+
+// sleep reports whether d passed before ctx ended.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
