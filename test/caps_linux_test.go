@@ -1,6 +1,7 @@
 package test
 
 import (
+	"strconv"
 	"testing"
 	"time"
 )
@@ -36,5 +37,20 @@ func TestTheDownloadCapHoldsOnTheWireAndEveryByteIsCounted(t *testing.T) {
 	t.Logf("in %v the device received %.0f kB, and %.0f were counted", time.Since(began), onWire/1e3, counted/1e3)
 	if counted < 0.95*5*chunkBytes {
 		t.Error("the totals miss too much")
+	}
+}
+
+// A chat asks a seed for more than it asks of anybody else, once the cap allows a chunk in each round trip.
+func TestTheDownloadCapHoldsForAChatThatOnlyTheSeedServes(t *testing.T) {
+	t.Parallel()
+	const bytesPerS, burstBytes = 2_500_000, 2 << 20
+	s := newSwarm(t)
+	s.publishGenerated("--layers", "2", "--experts", "4", "--top-k", "4", "--slice", "2MB", "--dense", "2MB")
+	m := s.volunteer()
+	began := time.Now()
+	m.beginChat("--max-download", strconv.Itoa(bytesPerS)).wantReply(reference(t, s.file, prompt, tokens))
+	allowed := bytesPerS*time.Since(began).Seconds() + burstBytes
+	if received := float64(m.config().Traffic.ReceivedBytes); received > allowed {
+		t.Errorf("it received %.0f kB, where the cap allows %.0f", received/1e3, allowed/1e3)
 	}
 }
