@@ -38,6 +38,7 @@ type Governor struct {
 	CapacityBytesPerS float64
 
 	carriedBytesPerS float64
+	full bool
 	queuedFor        time.Duration
 	calm             float64 // from 0 just after a queue, up to 1
 	steppedAt        time.Duration
@@ -59,6 +60,7 @@ func (g *Governor) Observe(now, span time.Duration, bytes float64, full bool) {
 		g.queuedFor = 0
 	}
 	g.steppedAt = now
+	g.full = full
 
 	// The real governor would have let no more than its rate into the link, and so would have learnt no faster.
 	bytesPerS := bytes / span.Seconds()
@@ -88,4 +90,9 @@ func (g *Governor) Observe(now, span time.Duration, bytes float64, full bool) {
 // remaining returns how much is left after some time of a quantity that falls e-fold in each memory.
 func remaining(elapsed, memory time.Duration) float64 {
 	return math.Exp(-elapsed.Seconds() / memory.Seconds())
+}
+
+// Full reports whether the uplink was full in the latest span, if that has only just ended.
+func (g *Governor) Full(now time.Duration) bool {
+	return g.full && now-g.steppedAt <= 10*time.Millisecond
 }

@@ -70,6 +70,7 @@ func (h *host) start() {
 		h.disk.reopen()
 	}
 	h.lives++
+	h.down.governor = calibration.NewGovernor(true)
 	h.up.governor = calibration.NewGovernor(h.Role == scenario.Seed)
 	p := &process{host: h, rng: h.w.rand("sim process", h.ID, h.lives)}
 	h.process = p

@@ -154,10 +154,22 @@ type facts struct{ *node }
 func (n facts) Self() wire.Peer                       { return n.self }
 func (n facts) Slices(id manifest.ModelID) int        { return n.w.models[id].Len() }
 func (n facts) Slice(ref manifest.Ref) manifest.Slice { return n.w.slice(ref) }
+func (n facts) Layer(ref manifest.Ref) int            { return n.w.models[ref.Model].Layer(int(ref.Index)) }
 func (n facts) Has(ref manifest.Ref) bool             { return n.disk.has(ref) }
 func (n facts) IsSeed(id wire.PeerID) bool            { return n.w.host(id).Role == scenario.Seed }
 func (n facts) Reaches(p wire.Peer) bool              { return n.reaches(p) }
 
 func (n facts) Uplink() schedule.UplinkRates {
-	return schedule.UplinkRates{AllowedBytesPerS: n.up.governor.BytesPerS, CapacityBytesPerS: n.up.governor.CapacityBytesPerS}
+	r := schedule.UplinkRates{AllowedBytesPerS: n.up.governor.BytesPerS, CapacityBytesPerS: n.up.governor.CapacityBytesPerS}
+	if O.Up && !n.w.settling {
+		r.AllowedBytesPerS, r.CapacityBytesPerS = n.up.bytesPerS, n.up.bytesPerS
+	}
+	r.Full = n.up.governor.Full(n.w.now)
+	if !O.Gov {
+		r.DownBytesPerS = n.down.governor.CapacityBytesPerS
+	}
+	if O.Down {
+		r.DownBytesPerS = n.down.bytesPerS
+	}
+	return r
 }

@@ -234,6 +234,9 @@ func (l *links) carry(now time.Duration) {
 	l.sending = sending
 	l.sharer.share(l.claims)
 	sendBuffer := calibration.EmulatedSendBuffer
+	if O.Buf {
+		sendBuffer = 5 * time.Millisecond
+	}
 	if l.calibrated != nil {
 		sendBuffer = calibration.SendBuffer
 	}
@@ -243,6 +246,7 @@ func (l *links) carry(now time.Duration) {
 		s.send(c.got, bytesPerS, now)
 		s.admit(bytesPerS * sendBuffer.Seconds())
 		s.up.govern(now)
+		s.down.govern(now)
 	}
 }
 

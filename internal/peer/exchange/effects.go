@@ -129,6 +129,8 @@ func (x facts) Slice(ref manifest.Ref) manifest.Slice {
 	return x.models[ref.Model].Slice(int(ref.Index))
 }
 
+func (x facts) Layer(ref manifest.Ref) int { return x.models[ref.Model].Layer(int(ref.Index)) }
+
 func (x facts) Slices(id manifest.ModelID) int {
 	if x.models[id] == nil {
 		m, ok := x.cfg.Metadata.Model(id)

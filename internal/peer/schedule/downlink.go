@@ -20,11 +20,12 @@ const (
 type downlink struct {
 	*state
 	gauge
-	turn   *turn
-	moment meter
-	bytes  float64 // ever
-	rttS   float64 // typical of the sources
-	heldS  float64 // how long asks have lately waited at them
+	turn     *turn
+	moment   meter
+	measured float64
+	bytes    float64 // ever
+	rttS     float64 // typical of the sources
+	heldS    float64 // how long asks have lately waited at them
 
 	fresh   [classes]float64 // bytes asked for since staleAt
 	staleAt instant
@@ -37,15 +38,23 @@ func newDownlink(s *state, t *turn) downlink {
 // add takes bytes that waited heldS at their source, and began to arrive no sooner than began.
 func (l *downlink) add(began instant, bytes, heldS float64) {
 	l.bytes += bytes
-	l.heldS += (min(heldS, mostHeldS) - l.heldS) * min(1, bytes/l.capacity())
+	l.heldS += (min(heldS, mostHeldS+X.Hold) - l.heldS) * min(1, bytes/l.capacity())
 	l.moment.add(l.now, bytes)
 	l.peak *= 1 - bytes/max(l.recent.rate(l.now), bytes)/capacityMemoryS
+	if X.NoGauge > 0 {
+		l.recent.add(l.now, bytes)
+		l.peak = max(l.peak, l.moment.rate(l.now))
+		return
+	}
 	l.gauge.add(l.now, began, bytes)
 }
 
 func (l *downlink) capacity() float64 {
 	assumed := firstSources * l.ordinary() * (1 - l.bytes/l.chunkBytes/firstChunks)
 	capacity := max(l.peak, assumed, l.chunkBytes)
+	if X.NoGauge > 0 && l.measured > 0 {
+		capacity = max(l.measured, l.chunkBytes)
+	}
 	if l.DownloadCap.BytesPerS > 0 {
 		return min(capacity, l.DownloadCap.BytesPerS)
 	}
@@ -61,6 +70,8 @@ func (l *downlink) full() bool {
 // way. During a turn, the least urgent get only what will have come before the answer to a new ask could begin to.
 func (l *downlink) room(class wire.Class) float64 {
 	room := l.capacity()*(2*l.rttS+l.DownlinkAheadS+l.heldS) + 2*l.chunkBytes // the second trip is for a lost packet
+	room += l.capacity() * X.I * min(1, l.turn.lateS()/10)
+	room += X.Hungry * max(0, l.capacity()-max(l.recent.rate(l.now), l.moment.rate(l.now)))
 	if class == wire.ClassExtra && l.turn.inProgress() {
 		room = l.capacity() * (l.rttS + slackS)
 	}

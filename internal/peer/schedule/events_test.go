@@ -52,6 +52,7 @@ func (loneWorld) Discover(manifest.ModelID, int)    {}
 func (loneWorld) Self() wire.Peer                   { return wire.Peer{Role: wire.Donor} }
 func (loneWorld) Slices(manifest.ModelID) int       { return 64 }
 func (loneWorld) Has(ref manifest.Ref) bool         { return ref.Index%2 == 0 }
+func (loneWorld) Layer(manifest.Ref) int            { return 0 }
 func (loneWorld) Fits(int64) bool                   { return true }
 func (loneWorld) IsSeed(wire.PeerID) bool           { return false }
 func (loneWorld) Reaches(wire.Peer) bool            { return true }

@@ -255,6 +255,7 @@ func (n *node) Discover(_ manifest.ModelID, most int) {
 // The methods of schedule.Facts.
 
 func (n *node) Self() wire.Peer          { return n.self }
+func (n *node) Layer(manifest.Ref) int   { return 0 }
 func (n *node) Fits(int64) bool          { return !n.noRoom }
 func (n *node) Reaches(p wire.Peer) bool { return n.self.Reach.Meets(p.Reach) }
 

@@ -113,7 +113,11 @@ func (h *helper) claim(ownS float64) (urgencyS float64, sponsor wire.Sponsor) {
 	if h.download.turn.inProgress() && fanOut < leastFanOut {
 		return ownS, 0
 	}
+	if X.J > 0 && fanOut < X.J {
+		return ownS, 0
+	}
 	bonusS := h.SpreaderS * math.Log2(max(fanOut, 1))
+	bonusS *= 1 - X.NoBonus
 	if h.latest.urgencyS <= ownS {
 		return ownS + bonusS, 0
 	}
@@ -127,7 +131,7 @@ func (h *helper) earn(bytes float64) { h.debt = max(0, h.debt-bytes) }
 func (h *helper) spend(w *want, bytes float64) {
 	cost := relayCost
 	if w.favour == spread {
-		cost = spreadCost
+		cost = spreadCost - X.F
 	}
 	h.debt += cost * bytes
 	if w.onlyForOthers() {
@@ -151,7 +155,14 @@ func (h *helper) help() {
 	for _, ref := range h.worthFetching(wished) {
 		m, slice := h.modelOf(ref), h.Facts.Slice(ref)
 		transit := !m.wanted.has(ref.Index) && !h.Facts.Fits(int64(openBytes)+int64(slice.Bytes))
-		if !room() || (transit && !h.makeTransitRoom(slice.Chunks())) {
+		v := h.votes[ref]
+		chunks := slice.Chunks()
+		stripe := int(max(2, h.uplink()*X.L/float64(v.needed+v.likely)/meanChunkBytes(slice)))
+		striped := X.L > 0 && v.needed == 0 && 2*stripe < chunks && !m.wanted.has(ref.Index) && !m.likely.has(ref.Index)
+		if striped {
+			transit, chunks = true, stripe
+		}
+		if !room() || (transit && !h.makeTransitRoom(chunks)) {
 			return
 		}
 		w := d.open(m, ref.Index)
@@ -162,9 +173,15 @@ func (h *helper) help() {
 		if v := h.votes[ref]; v.needed == 1 && v.likely == 0 {
 			w.favour, w.spare = relay, v.had
 		}
+		if striped {
+			w.spare = w.all.Minus(take(w.all, h.Rand.IntN(w.all.Len()), chunks))
+		}
 		d.classify(w)
 		d.nextPlan, w.surveyed = h.now, 0
-		openBytes += w.bytes(w.missing())
+		openBytes += w.bytes(w.missing().Minus(w.spare))
+		if striped {
+			openBytes += w.bytes(w.missing().Minus(w.spare)) * float64(v.likely-1) * X.M
+		}
 		h.favours++
 	}
 }
@@ -222,6 +239,9 @@ func (h *helper) review() (openBytes float64) {
 			h.favours++
 			if idleS < h.StalledS {
 				openBytes += w.bytes(w.missing().Minus(w.spare))
+				if w.favour == spread && !w.spare.Empty() {
+					openBytes += w.bytes(w.missing().Minus(w.spare)) * float64(max(v.likely-1, 0)) * X.M
+				}
 			}
 		}
 	}
@@ -283,7 +303,7 @@ func (h *helper) makeTransitRoom(chunks int) bool {
 			if !w.transit {
 				continue
 			}
-			held += w.all.Len()
+			held += w.all.Minus(w.spare).Union(w.have).Len()
 			if h.served(w) && (oldest == nil || w.lastUsed() < oldest.lastUsed()) {
 				oldest = w
 			}

@@ -48,7 +48,7 @@ func (d *downloader) promise(uplink, load float64) float64 {
 	if uplink == 0 {
 		return d.ordinary()
 	}
-	return min(max(uplink*(0.8-0.5*load), d.chunkBytes), d.link.capacity())
+	return min(max(uplink*(1-X.Flat*0.2)*(0.8-0.5*load*(1-X.Flat)), d.chunkBytes), d.link.capacity())
 }
 
 // rate returns how fast a source is expected to deliver. While it is idle its
@@ -63,7 +63,7 @@ func (d *downloader) rate(n *neighbour) float64 {
 		return promised
 	}
 	trust := 1.0
-	if n.pending == 0 {
+	if n.pending == 0 && X.NoTrust == 0 {
 		age := max(0, d.now.since(n.owing)) / (8 * d.PaceSpanS)
 		trust = 1 / (1 + age + age*age)
 	}

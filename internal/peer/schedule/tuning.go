@@ -94,9 +94,9 @@ func DefaultTuning() Tuning {
 
 		SureChance: 0.78, LikelyChance: 0.5, MostGuesses: 128, SpareLoad: 0.3, SpareHeldS: 0.1,
 
-		BatchS: 0.05, WindowS: 0.2, MinWindowBatches: 2.5,
+		BatchS: 0.05, WindowS: 0.02, MinWindowBatches: 0.5,
 		RepairShare: 0.25, LeastShare: 0.03, HeavyShare: 1.0 / 6, HeavyTotal: 0.6, HeavyGapS: 30,
-		ScarceS: 2, SpreaderS: 7, FirstCopyS: 10, ReferS: 1,
+		ScarceS: 2, SpreaderS: 7, FirstCopyS: 0, ReferS: 1,
 
 		DialsPerS: 0.6, BurstS: 50, MeshSize: 20, Scouts: 4, NewsPerS: 12,
 

@@ -42,6 +42,7 @@ type turn struct {
 	earlierS float64 // how late the one before ended
 	capacity float64 // the most that the downlink has shown in it
 
+	leads bool
 	cause Cause
 	waits [Causes]Wait // since the node started
 }
@@ -66,9 +67,19 @@ func (d *downloader) urgencyS() float64 {
 		return 0
 	}
 	t.capacity = max(t.capacity, d.link.peak)
+	if X.Unknown > 0 {
+		if m := d.Facts.Uplink().DownBytesPerS; m > 0 {
+			t.capacity = m
+		} else {
+			t.capacity = d.link.peak * X.Unknown
+		}
+	}
 	urgencyS := t.lateS() + d.CarriedShare*t.earlierS
 	if overS := d.now.since(d.fed[wire.ClassDemand]) - starvedS; overS > 0 && d.wants.awaited > 0 {
 		urgencyS += overS * overS
+	}
+	if t.leads {
+		urgencyS += X.Lead * (1 + X.Tie*d.offset)
 	}
 	return urgencyS
 }

@@ -1,6 +1,7 @@
 package schedule
 
 import (
+	"cmp"
 	"slices"
 )
 
@@ -20,6 +21,8 @@ type UplinkRates struct {
 	AllowedBytesPerS float64
 	// CapacityBytesPerS is the rate at which the uplink has been seen to be full, or zero if it has not been.
 	CapacityBytesPerS float64
+	Full              bool
+	DownBytesPerS     float64
 }
 
 // uplink hands the transport just enough to fill this node's link, so that the queue forms in the scheduler,
@@ -35,8 +38,9 @@ type uplink struct {
 	toChats  meter
 	chatPeak float64
 
-	flights  []*flight // oldest first; every flight in the window is here
-	inFlight float64   // bytes in the window
+	flights           []*flight // oldest first; every flight in the window is here
+	nextSend, drained instant
+	inFlight          float64 // bytes in the window
 }
 
 func newUplink(s *state) uplink {
@@ -58,7 +62,7 @@ type flight struct {
 // batchFor returns how many chunks to send at once at a rate. A message costs far
 // more than a chunk in it, but a batch must not hold the link for long.
 func (s *state) batchFor(rate, chunkBytes float64) int {
-	return int(max(1, min(1+rate*s.BatchS/chunkBytes, mostBatch, maxBatchBytes/chunkBytes)))
+	return int(max(1, min(1-X.Floor+rate*s.BatchS/chunkBytes, mostBatch, maxBatchBytes/chunkBytes)))
 }
 
 // rate returns the bytes a second that the uplink may be given. Traffic within a LAN is not governed, and sets its own pace.
@@ -74,17 +78,17 @@ func (u *uplink) window() float64 {
 
 // admits reports whether a batch may be sent now. If not, it returns when one may be even if nothing more is written.
 func (u *uplink) admits() (ok bool, retry instant) {
-	// A write that takes longer than this is held up by its receiver, and not by the uplink.
-	window := u.window()
-	patienceS := min(unackedS, 2*window/u.rate())
-	for len(u.flights) > 0 && (!u.flights[0].inWindow || u.now.since(u.flights[0].at) >= patienceS) {
+	for len(u.flights) > 0 && (!u.flights[0].inWindow || u.now.since(u.flights[0].at) >= unackedS) {
 		u.release(u.flights[0])
 		u.flights = u.flights[1:]
 	}
-	if u.inFlight < window || len(u.flights) == 0 {
+	if X.K > 0 && u.rates.Full && u.inFlight >= u.window() {
+		return false, max(u.nextSend, u.now.plus(X.K))
+	}
+	if u.inFlight < u.window() || u.now >= u.nextSend {
 		return true, u.now
 	}
-	return false, u.flights[0].at.plus(patienceS)
+	return false, u.nextSend
 }
 
 // release takes a flight out of the window, and charges its network for the room that it took.
@@ -95,7 +99,7 @@ func (u *uplink) release(f *flight) {
 	}
 	f.inWindow = false
 	u.inFlight = max(0, u.inFlight-f.bytes)
-	held := f.bytes * max(u.now.since(f.at), u.WindowS)
+	held := f.bytes * max(u.now.since(f.at), 0.2)
 	f.payer.held.add(u.now, held)
 	if f.sponsor != nil {
 		f.sponsor.held.add(u.now, held)
@@ -109,7 +113,11 @@ func (u *uplink) launch(n *neighbour, f *flight) {
 	f.inWindow = true
 	u.flights = append(u.flights, f)
 	n.flights = append(n.flights, f)
-	u.inFlight += f.bytes
+	bytes := f.bytes
+	u.inFlight += bytes
+	u.drained = max(u.drained, u.now).plus(bytes / u.rate())
+	sendS := bytes / (X.Clock * max(cmp.Or(u.rates.CapacityBytesPerS, u.rate()), u.chunkBytes))
+	u.nextSend = min(max(u.nextSend, u.now.plus(-0.01)).plus(sendS), u.now.plus(sendS+X.Ahead))
 }
 
 // written notes that the transport has taken the next of a neighbour's flights.
