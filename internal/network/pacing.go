@@ -37,17 +37,18 @@ func (c Config) pacer() *transport.Pacer {
 // load. Both are zero until weights have crossed the link, and on a Host that is Unpaced.
 type Rates struct {
 	UpBytesPerS, DownBytesPerS int64
-	// UpCapacityBytesPerS is the rate at which the uplink has been seen to be full, or zero if it has not been.
-	UpCapacityBytesPerS int64
+	// The capacities are the rates at which each direction has been seen to be full, or zero if it has not been.
+	UpCapacityBytesPerS, DownCapacityBytesPerS int64
 }
 
 // Rates returns the governor's present rates.
 func (h *Host) Rates() Rates {
 	state := h.pacer.State()
 	return Rates{
-		UpBytesPerS:         int64(state.UpBytesPerS),
-		DownBytesPerS:       int64(state.DownBytesPerS),
-		UpCapacityBytesPerS: int64(state.UpCapacityBytesPerS),
+		UpBytesPerS:           int64(state.UpBytesPerS),
+		DownBytesPerS:         int64(state.DownBytesPerS),
+		UpCapacityBytesPerS:   int64(state.UpCapacityBytesPerS),
+		DownCapacityBytesPerS: int64(state.DownCapacityBytesPerS),
 	}
 }
 

@@ -6,11 +6,12 @@ import (
 	"time"
 )
 
-// These restate what package governor does to an uplink, without its probes and its noise.
+// These restate what package governor does to a link, without its probes and its noise.
 const (
-	// A volunteer's governor starts at firstPoliteBytesPerS, and a server's at firstGreedyBytesPerS.
+	// A volunteer's uplink starts at firstPoliteBytesPerS, a server's at firstGreedyBytesPerS, and any downlink at firstDownBytesPerS.
 	firstPoliteBytesPerS = 10e6 / 8
 	firstGreedyBytesPerS = 30e6 / 8
+	firstDownBytesPerS   = 50e6 / 8
 
 	// The rate may lead what the link has lately carried by minHeadroom, and by maxHeadroom more
 	// once the link has been used for calmTime without a queue.
@@ -28,8 +29,8 @@ const (
 	outgrown = 1.3
 )
 
-// Governor is a model of the rates that the product's governor finds for an uplink. Links without packets cannot run the
-// real one. The model is told only what a node can observe: how many bytes left, and whether they had to queue in its link.
+// Governor is a model of the rates that the product's governor finds for one direction of a link. Links without packets cannot run the
+// real one. The model is told only what a node can observe: how many bytes passed, and whether they had to queue in its link.
 // It paces nothing.
 type Governor struct {
 	// BytesPerS is the rate that the governor allows.
@@ -38,29 +39,30 @@ type Governor struct {
 	CapacityBytesPerS float64
 
 	carriedBytesPerS float64
-	full bool
 	queuedFor        time.Duration
 	calm             float64 // from 0 just after a queue, up to 1
 	steppedAt        time.Duration
 }
 
-// NewGovernor returns the model for a node that has sent nothing yet.
-func NewGovernor(server bool) Governor {
+// NewDownGovernor returns the model for a downlink that has carried nothing yet.
+func NewDownGovernor() Governor { return Governor{BytesPerS: firstDownBytesPerS, calm: 1} }
+
+// NewUpGovernor returns the model for an uplink that has carried nothing yet.
+func NewUpGovernor(server bool) Governor {
 	if server {
 		return Governor{BytesPerS: firstGreedyBytesPerS, calm: 1}
 	}
 	return Governor{BytesPerS: firstPoliteBytesPerS, calm: 1}
 }
 
-// Observe takes the bytes that left in the span that ends now, and whether the uplink was full.
-// It need not be called for spans in which nothing was sent.
+// Observe takes the bytes that passed in the span that ends now, and whether the link was full.
+// It need not be called for spans in which nothing passed.
 func (g *Governor) Observe(now, span time.Duration, bytes float64, full bool) {
 	if idle := now - span - g.steppedAt; idle > 0 {
 		g.carriedBytesPerS *= remaining(idle, LoadSpan)
 		g.queuedFor = 0
 	}
 	g.steppedAt = now
-	g.full = full
 
 	// The real governor would have let no more than its rate into the link, and so would have learnt no faster.
 	bytesPerS := bytes / span.Seconds()
@@ -90,9 +92,4 @@ func (g *Governor) Observe(now, span time.Duration, bytes float64, full bool) {
 // remaining returns how much is left after some time of a quantity that falls e-fold in each memory.
 func remaining(elapsed, memory time.Duration) float64 {
 	return math.Exp(-elapsed.Seconds() / memory.Seconds())
-}
-
-// Full reports whether the uplink was full in the latest span, if that has only just ended.
-func (g *Governor) Full(now time.Duration) bool {
-	return g.full && now-g.steppedAt <= 10*time.Millisecond
 }

@@ -25,7 +25,7 @@ func (u *uplink) carry(bytesPerS float64, full bool, span time.Duration) {
 
 func TestTheGovernorFindsAFullUplinksRate(t *testing.T) {
 	for _, rate := range []float64{5 * mbit, 25 * mbit, 600 * mbit} {
-		u := uplink{Governor: calibration.NewGovernor(false)}
+		u := uplink{Governor: calibration.NewUpGovernor(false)}
 		u.carry(rate, true, 3*time.Second)
 		if u.CapacityBytesPerS != rate || u.BytesPerS < rate || u.BytesPerS > 1.1*rate {
 			t.Errorf("at %v bytes a second, it believes %+v", rate, u.Governor)
@@ -34,7 +34,7 @@ func TestTheGovernorFindsAFullUplinksRate(t *testing.T) {
 }
 
 func TestTheGovernorLearnsNoFasterThanItMaySend(t *testing.T) {
-	u := uplink{Governor: calibration.NewGovernor(false)}
+	u := uplink{Governor: calibration.NewUpGovernor(false)}
 	u.carry(600*mbit, true, 100*time.Millisecond)
 	if u.CapacityBytesPerS != 0 || u.BytesPerS > 50*mbit {
 		t.Errorf("after a tenth of a second, it believes %+v", u.Governor)
@@ -42,7 +42,7 @@ func TestTheGovernorLearnsNoFasterThanItMaySend(t *testing.T) {
 }
 
 func TestAnUplinkThatNeverQueuedHasNoKnownCapacity(t *testing.T) {
-	u := uplink{Governor: calibration.NewGovernor(false)}
+	u := uplink{Governor: calibration.NewUpGovernor(false)}
 	u.carry(25*mbit, true, 3*time.Second)
 	u.carry(200*mbit, false, 3*time.Second)
 	if u.CapacityBytesPerS != 0 || u.BytesPerS < 200*mbit {

@@ -116,7 +116,9 @@ func (a *arbiter) serve(now time.Duration) {
 		case f.sent == len(f.parcels) || f.free >= now:
 		case !limited:
 			f.bytesPerS = math.Inf(1)
-			a.governors.count(f.from, f.queued, false)
+			for _, p := range f.route.pipes(make([]pipe, 0, 4)) {
+				a.governors.count(p, f.queued, false)
+			}
 			f.send(f.queued, now, 0)
 		default:
 			a.claims, a.owners = append(a.claims, a.claim(f, now)), append(a.owners, f)
@@ -128,8 +130,9 @@ func (a *arbiter) serve(now time.Duration) {
 		c := &a.claims[i]
 		f.bytesPerS = max(min(c.level/seconds, c.topBytesPerS), c.got/(now-f.free).Seconds())
 		const crumbs = 1e-3 // the share of a full pipe that rounding may leave unused
-		uplink := c.pipes[0]
-		a.governors.count(f.from, c.got, a.sharer.states[uplink].room < crumbs*a.bytesPerS(uplink)*seconds)
+		for _, p := range c.pipes[:c.hops] {
+			a.governors.count(p, c.got, a.sharer.states[p].room < crumbs*a.bytesPerS(p)*seconds)
+		}
 		if a.kind == Calibrated {
 			a.sendCalibrated(f, c, now)
 		} else {

@@ -58,8 +58,8 @@ type node struct {
 	bytesPerS [2]atomic.Int64 // up and down
 	waiting   [2]atomic.Int32 // connections with bytes to send, up and down
 
-	// The rates of the node's calibration.Governor.
-	allowedBytesPerS, capacityBytesPerS atomic.Int64
+	// These are the rates of the node's calibration.Governors, up and down.
+	allowedBytesPerS, capacityBytesPerS [2]atomic.Int64
 }
 
 // mailbox is the private line between a node and the arbiter.

@@ -1,8 +1,6 @@
 package sim
 
 import (
-	"fmt"
-	"os"
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
@@ -79,14 +77,8 @@ func (w *world) explain() {
 func (e *explainer) look() {
 	w := e.w
 	w.after(lookPeriod, e.look)
-	if O.For > 0 && w.nowS() > O.From+O.For {
-		os.Exit(0)
-	}
 	if second := int((w.now - w.zero - tick) / time.Second); second == len(w.result.Timeline) {
 		w.result.Timeline = append(w.result.Timeline, Sample{})
-		if O.Idle && second%8 == 0 && second < 130 {
-			e.idle()
-		}
 	}
 	s, t := &w.result.Timeline[len(w.result.Timeline)-1], w.result.Traffic
 	s.ChatterBytes += t.ChatterBytes - e.traffic.ChatterBytes
@@ -132,9 +124,6 @@ func (e *explainer) lookAtDownlink(h *host, s *Sample) {
 		return
 	}
 	n := h.process.node
-	if (h.ID == O.Watch || O.Watch < 0 && h.self.ID == e.w.hosts[0].process.node.sched.Scout()) && e.w.nowS() > O.From && e.w.nowS() < O.From+O.For {
-		fmt.Printf("%.1f %d %v %4.0f %s SEED %s\n", e.w.nowS(), h.ID, h.Link, used*8e-5, n.sched.Debug(), e.w.hosts[0].process.node.sched.SeedDebug())
-	}
 	if n.chat.turn == nil || (n.chat.waiting != nil && len(n.chat.waiting.missing) == 0) {
 		return
 	}

@@ -70,8 +70,8 @@ func (h *host) start() {
 		h.disk.reopen()
 	}
 	h.lives++
-	h.down.governor = calibration.NewGovernor(true)
-	h.up.governor = calibration.NewGovernor(h.Role == scenario.Seed)
+	h.up.governor = calibration.NewUpGovernor(h.Role == scenario.Seed)
+	h.down.governor = calibration.NewDownGovernor()
 	p := &process{host: h, rng: h.w.rand("sim process", h.ID, h.lives)}
 	h.process = p
 	if h.Role == scenario.Tracker {

@@ -109,20 +109,6 @@ func (w *world) conclude() Result {
 			} else {
 				t.Struck = h.process != nil && (!h.live() || h.process.pauses > 0)
 			}
-			if sc := w.plan.Scenario; t.Failed && len(sc.Name) == 6 && sc.Name[:5] == "night" && sc.Name[5] >= 'c' {
-				t.Failed, t.Struck = false, i >= h.nextTurn || !h.live()
-				if !t.Struck {
-					m, c := w.model(h.Chat.Model), &h.process.node.chat
-					t.StallS = w.nowS() - t.BeganS - float64(c.layers)*m.spec.TokenMs/1000/float64(m.spec.Layers)
-					for _, miss := range h.needs[i] {
-						for _, ref := range m.refs(miss) {
-							if !h.disk.has(ref) {
-								t.StallS += float64(w.slice(ref).Bytes-spanBytes(w.slice(ref), h.disk.chunks(ref))) / h.down.nominalBytesPerS
-							}
-						}
-					}
-				}
-			}
 			if t.Failed {
 				t.StallS = max(w.plan.Scenario.LimitS-t.BeganS, t.FloorS)
 			}

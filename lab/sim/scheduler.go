@@ -120,6 +120,7 @@ func (n effects) Upload(to wire.PeerID, a wire.Ask, heldMs int) {
 		n.after(0, func() {
 			if n.peers[to] == s {
 				n.sched.Unsent(to, a.Ref, a.Chunks)
+				n.sched.Written(to)
 			}
 		})
 		return
@@ -154,22 +155,16 @@ type facts struct{ *node }
 func (n facts) Self() wire.Peer                       { return n.self }
 func (n facts) Slices(id manifest.ModelID) int        { return n.w.models[id].Len() }
 func (n facts) Slice(ref manifest.Ref) manifest.Slice { return n.w.slice(ref) }
-func (n facts) Layer(ref manifest.Ref) int            { return n.w.models[ref.Model].Layer(int(ref.Index)) }
 func (n facts) Has(ref manifest.Ref) bool             { return n.disk.has(ref) }
 func (n facts) IsSeed(id wire.PeerID) bool            { return n.w.host(id).Role == scenario.Seed }
 func (n facts) Reaches(p wire.Peer) bool              { return n.reaches(p) }
 
-func (n facts) Uplink() schedule.UplinkRates {
-	r := schedule.UplinkRates{AllowedBytesPerS: n.up.governor.BytesPerS, CapacityBytesPerS: n.up.governor.CapacityBytesPerS}
-	if O.Up && !n.w.settling {
-		r.AllowedBytesPerS, r.CapacityBytesPerS = n.up.bytesPerS, n.up.bytesPerS
+func (n facts) Layer(ref manifest.Ref) int { return n.w.models[ref.Model].Layer(int(ref.Index)) }
+
+func (n facts) Rates() schedule.LinkRates {
+	return schedule.LinkRates{
+		UpAllowedBytesPerS:    n.up.governor.BytesPerS,
+		UpCapacityBytesPerS:   n.up.governor.CapacityBytesPerS,
+		DownCapacityBytesPerS: n.down.governor.CapacityBytesPerS,
 	}
-	r.Full = n.up.governor.Full(n.w.now)
-	if !O.Gov {
-		r.DownBytesPerS = n.down.governor.CapacityBytesPerS
-	}
-	if O.Down {
-		r.DownBytesPerS = n.down.bytesPerS
-	}
-	return r
 }

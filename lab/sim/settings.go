@@ -21,15 +21,13 @@ type Settings struct {
 	Profile bool
 	// FillHorizonTokens is described at fill.DefaultHorizonTokens. Zero turns the fill off.
 	FillHorizonTokens float64
-	// X and O are the switches of trials.
-	X, O any
 }
 
 // DefaultSettings returns those that the product runs with.
 func DefaultSettings() Settings {
 	return Settings{
 		Placement: placement.DefaultPolicy(), Schedule: schedule.DefaultTuning(),
-		IdleFetch: true, Profile: true, FillHorizonTokens: fill.DefaultHorizonTokens, X: &schedule.X, O: &O,
+		IdleFetch: true, Profile: true, FillHorizonTokens: fill.DefaultHorizonTokens,
 	}
 }
 

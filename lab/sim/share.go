@@ -15,7 +15,7 @@ type port struct {
 	load             load
 	queue            time.Duration
 
-	// The governor watches an uplink, and has been told of governedBytes of its usedBytes.
+	// The governor has been told of governedBytes of its usedBytes.
 	governor      calibration.Governor
 	governedBytes float64
 

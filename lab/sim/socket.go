@@ -234,9 +234,6 @@ func (l *links) carry(now time.Duration) {
 	l.sending = sending
 	l.sharer.share(l.claims)
 	sendBuffer := calibration.EmulatedSendBuffer
-	if O.Buf {
-		sendBuffer = 5 * time.Millisecond
-	}
 	if l.calibrated != nil {
 		sendBuffer = calibration.SendBuffer
 	}

@@ -243,15 +243,15 @@ func (g *Governor) needsProbe(now time.Duration, p *Peer) bool {
 type State struct {
 	UpBytesPerS, DownBytesPerS float64 // that it allows
 	UpQueue, DownQueue         time.Duration
-	// UpCapacityBytesPerS is the rate at which the uplink has been seen to be full, or zero if it has not been.
-	UpCapacityBytesPerS float64
+	// The capacities are the rates at which each direction has been seen to be full, or zero if it has not been.
+	UpCapacityBytesPerS, DownCapacityBytesPerS float64
 }
 
 // State returns the present figures.
 func (g *Governor) State() State {
 	return State{
 		UpBytesPerS: g.up.rate, DownBytesPerS: g.down.rate, UpQueue: g.up.queue, DownQueue: g.down.queue,
-		UpCapacityBytesPerS: g.up.measuredCapacity(),
+		UpCapacityBytesPerS: g.up.measuredCapacity(), DownCapacityBytesPerS: g.down.measuredCapacity(),
 	}
 }
 

@@ -1,10 +1,12 @@
 package exchange
 
 import (
+	"cmp"
 	"context"
-	"math"
 	"slices"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/network"
@@ -112,24 +114,30 @@ func (x facts) Self() wire.Peer           { return x.cfg.Host.Self() }
 func (x facts) Reaches(p wire.Peer) bool  { return x.isWebServer(p.ID) || x.cfg.Host.Reaches(p) }
 func (x facts) Has(ref manifest.Ref) bool { return x.cfg.Reader.Has(x.Slice(ref).Hash) }
 
-// Uplink returns the governor's rates, within the owner's cap.
-func (x facts) Uplink() schedule.UplinkRates {
-	rates := x.cfg.Rates()
-	limit := math.Inf(1)
-	if x.cfg.Up != nil {
-		limit = float64(x.cfg.Up.Limit())
+// Rates returns the governor's rates. Where the owner's cap on uploads is what holds the node back, the cap is the uplink.
+func (x facts) Rates() schedule.LinkRates {
+	governed := x.cfg.Rates()
+	rates := schedule.LinkRates{
+		UpAllowedBytesPerS:    float64(governed.UpBytesPerS),
+		UpCapacityBytesPerS:   float64(governed.UpCapacityBytesPerS),
+		DownCapacityBytesPerS: float64(governed.DownCapacityBytesPerS),
 	}
-	return schedule.UplinkRates{
-		AllowedBytesPerS:  min(float64(rates.UpBytesPerS), limit),
-		CapacityBytesPerS: min(float64(rates.UpCapacityBytesPerS), limit),
+	if x.cfg.Up == nil || x.cfg.Up.Limit() == rate.Inf {
+		return rates
 	}
+	limit := float64(x.cfg.Up.Limit())
+	if uplink := cmp.Or(rates.UpCapacityBytesPerS, rates.UpAllowedBytesPerS, limit); limit <= uplink {
+		rates.UpAllowedBytesPerS = limit
+		rates.UpCapacityBytesPerS = limit
+	}
+	return rates
 }
+
+func (x facts) Layer(ref manifest.Ref) int { return x.models[ref.Model].Layer(int(ref.Index)) }
 
 func (x facts) Slice(ref manifest.Ref) manifest.Slice {
 	return x.models[ref.Model].Slice(int(ref.Index))
 }
-
-func (x facts) Layer(ref manifest.Ref) int { return x.models[ref.Model].Layer(int(ref.Index)) }
 
 func (x facts) Slices(id manifest.ModelID) int {
 	if x.models[id] == nil {

@@ -93,13 +93,12 @@ func (l *link) write() {
 		if b != nil {
 			*buf = l.appendBatch(*buf, *b)
 		}
-		if len(*buf) == 0 {
-			continue
-		}
-		_ = l.conn.SetWriteDeadline(time.Now().Add(writeTimeout))
-		if _, err := l.conn.Write(*buf); err != nil {
-			l.close() // the reader reports it
-			return
+		if len(*buf) > 0 {
+			_ = l.conn.SetWriteDeadline(time.Now().Add(writeTimeout))
+			if _, err := l.conn.Write(*buf); err != nil {
+				l.close() // the reader reports it
+				return
+			}
 		}
 		if b != nil {
 			l.report(func() { l.x.sched.Written(l.id) })

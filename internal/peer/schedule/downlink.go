@@ -1,16 +1,15 @@
 package schedule
 
-import "github.com/kestrel-commons/kestrel/internal/wire"
+import (
+	"cmp"
+
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
 
 const (
 	// Until firstChunks have crossed it, a downlink is taken to be as fast as up to firstSources ordinary sources.
 	firstChunks  = 160
 	firstSources = 5
-	// capacityMemoryS is how many seconds of traffic it takes to forget a downlink's capacity.
-	// Forgetting by traffic, not by time, keeps it through idle spells.
-	capacityMemoryS = 300.0
-	// momentS is the span of a downlink's rate at this moment.
-	momentS = 0.15
 	// mostHeldS bounds the allowance for asks that wait at their sources.
 	mostHeldS = 0.5
 )
@@ -19,46 +18,47 @@ const (
 // Too much would queue in it, ahead of whatever is urgent next, and fill its senders' windows.
 type downlink struct {
 	*state
-	gauge
-	turn     *turn
-	moment   meter
-	measured float64
-	bytes    float64 // ever
-	rttS     float64 // typical of the sources
-	heldS    float64 // how long asks have lately waited at them
+	turn           *turn
+	recent, moment meter   // the bytes that arrive
+	peak           float64 // the highest rate of any moment
+	bytes          float64 // all that have ever arrived
+	rttS           float64 // the typical round trip to the sources
+	heldS          float64 // how long asks have lately waited at the sources
 
 	fresh   [classes]float64 // bytes asked for since staleAt
 	staleAt instant
 }
 
 func newDownlink(s *state, t *turn) downlink {
-	return downlink{state: s, turn: t, gauge: newGauge(), moment: meter{spanS: momentS}, rttS: unknownRTTS}
+	return downlink{state: s, turn: t, recent: meter{spanS: recentS}, moment: meter{spanS: momentS}, rttS: unknownRTTS}
 }
 
-// add takes bytes that waited heldS at their source, and began to arrive no sooner than began.
-func (l *downlink) add(began instant, bytes, heldS float64) {
+// add takes bytes that waited heldS at their source.
+func (l *downlink) add(bytes, heldS float64) {
 	l.bytes += bytes
-	l.heldS += (min(heldS, mostHeldS+X.Hold) - l.heldS) * min(1, bytes/l.capacity())
+	l.heldS += (min(heldS, mostHeldS) - l.heldS) * min(1, bytes/l.capacity())
+	l.recent.add(l.now, bytes)
 	l.moment.add(l.now, bytes)
-	l.peak *= 1 - bytes/max(l.recent.rate(l.now), bytes)/capacityMemoryS
-	if X.NoGauge > 0 {
-		l.recent.add(l.now, bytes)
-		l.peak = max(l.peak, l.moment.rate(l.now))
-		return
-	}
-	l.gauge.add(l.now, began, bytes)
+	l.peak = max(l.peak, l.moment.rate(l.now))
 }
 
+// capacity returns the bytes a second that the downlink is known or expected to carry.
 func (l *downlink) capacity() float64 {
 	assumed := firstSources * l.ordinary() * (1 - l.bytes/l.chunkBytes/firstChunks)
-	capacity := max(l.peak, assumed, l.chunkBytes)
-	if X.NoGauge > 0 && l.measured > 0 {
-		capacity = max(l.measured, l.chunkBytes)
-	}
+	return l.measuredOr(max(l.peak, assumed))
+}
+
+// potential returns the bytes a second that the downlink might carry. In a crowd a fast link is never filled.
+// If it were judged by what it gets, its chat would not know that it is late, and would go on getting little.
+func (l *downlink) potential() float64 { return l.measuredOr(l.UnmeasuredGain * l.peak) }
+
+// measuredOr returns the rate at which the downlink has been full, or else a guess, within the owner's cap.
+func (l *downlink) measuredOr(guess float64) float64 {
+	rate := max(cmp.Or(l.rates.DownCapacityBytesPerS, guess), l.chunkBytes)
 	if l.DownloadCap.BytesPerS > 0 {
-		return min(capacity, l.DownloadCap.BytesPerS)
+		return min(rate, l.DownloadCap.BytesPerS)
 	}
-	return capacity
+	return rate
 }
 
 // full reports whether the downlink, and not the sources, sets the pace.
@@ -70,8 +70,6 @@ func (l *downlink) full() bool {
 // way. During a turn, the least urgent get only what will have come before the answer to a new ask could begin to.
 func (l *downlink) room(class wire.Class) float64 {
 	room := l.capacity()*(2*l.rttS+l.DownlinkAheadS+l.heldS) + 2*l.chunkBytes // the second trip is for a lost packet
-	room += l.capacity() * X.I * min(1, l.turn.lateS()/10)
-	room += X.Hungry * max(0, l.capacity()-max(l.recent.rate(l.now), l.moment.rate(l.now)))
 	if class == wire.ClassExtra && l.turn.inProgress() {
 		room = l.capacity() * (l.rttS + slackS)
 	}

@@ -15,7 +15,7 @@ import (
 type lone struct {
 	*Scheduler
 	clock    time.Time
-	rates    UplinkRates
+	governed LinkRates
 	uploaded uint64
 	hungUp   bool
 	sent     []wire.Message
@@ -42,7 +42,7 @@ type loneWorld struct{ *lone }
 
 func (w loneWorld) Upload(_ wire.PeerID, a wire.Ask, _ int) { w.uploaded += uint64(a.Chunks.Len()) }
 func (w loneWorld) Send(_ wire.PeerID, m wire.Message)      { w.sent = append(w.sent, m) }
-func (w loneWorld) Uplink() UplinkRates                     { return w.rates }
+func (w loneWorld) Rates() LinkRates                        { return w.governed }
 func (w loneWorld) HangUp(wire.PeerID)                      { w.hungUp = true }
 
 func (loneWorld) Dial(wire.Peer, bool)              {}
@@ -52,7 +52,7 @@ func (loneWorld) Discover(manifest.ModelID, int)    {}
 func (loneWorld) Self() wire.Peer                   { return wire.Peer{Role: wire.Donor} }
 func (loneWorld) Slices(manifest.ModelID) int       { return 64 }
 func (loneWorld) Has(ref manifest.Ref) bool         { return ref.Index%2 == 0 }
-func (loneWorld) Layer(manifest.Ref) int            { return 0 }
+func (loneWorld) Layer(ref manifest.Ref) int        { return int(ref.Index / 8) }
 func (loneWorld) Fits(int64) bool                   { return true }
 func (loneWorld) IsSeed(wire.PeerID) bool           { return false }
 func (loneWorld) Reaches(wire.Peer) bool            { return true }
@@ -101,7 +101,7 @@ func TestAChatterWithIdleUplinkGoesBeforeThoseWhoWaitOnIt(t *testing.T) {
 	const theirsMs = 40_000
 	for uplink, first := range map[float64]bool{20 * loneChunkBytes: false, 400 * loneChunkBytes: true} {
 		l := newLone()
-		l.rates = UplinkRates{AllowedBytesPerS: uplink, CapacityBytesPerS: uplink}
+		l.governed = LinkRates{UpAllowedBytesPerS: uplink, UpCapacityBytesPerS: uplink}
 		l.BeginTurn()
 		for i := range byte(8) {
 			l.Connected(wire.PeerID{2, i}, netip.MustParsePrefix("192.0.2.0/24"))
@@ -159,6 +159,7 @@ func TestSpeedShownOnlyInCopyingIsNotPromisedToChats(t *testing.T) {
 	ask := func(class wire.Class) {
 		l.Receive(other, &wire.Request{Received: l.uploaded, Batch: mostBatch, Asks: []wire.Ask{{Chunks: manifest.ChunkRange(0, loneChunks), Class: class}}})
 		l.pass(time.Millisecond)
+		l.Written(other)
 	}
 	for range 3000 {
 		ask(wire.ClassExtra)
@@ -173,5 +174,40 @@ func TestSpeedShownOnlyInCopyingIsNotPromisedToChats(t *testing.T) {
 	ask(wire.ClassDemand)
 	if promised, _ := l.Load(); promised > most {
 		t.Errorf("when a chat first asks, it promises %d bytes a second", promised)
+	}
+}
+
+func TestAChatAtALayerThatNoOtherHasReachedGoesFirst(t *testing.T) {
+	const firstOfLayer0, firstOfLayer1 = 1, 9
+	for index, leads := range map[uint32]bool{firstOfLayer0: false, firstOfLayer1: true} {
+		l := newLone()
+		l.Prefetch(0, []wire.Demand{{Index: 2, Asked: 1, Of: 100}})
+		l.BeginTurn()
+		l.Receive(other, &wire.Have{Whole: []uint32{index}})
+		l.Want(manifest.Ref{Index: index}, wire.ClassDemand)
+		l.pass(time.Millisecond)
+		claimedS := float64(last[*wire.Request](l).UrgencyMs) / 1000
+		if (claimedS >= l.LeaderS) != leads {
+			t.Errorf("waiting for slice %d, it claims to be %v s late", index, claimedS)
+		}
+	}
+}
+
+func TestAChatIsNotExcusedByADownlinkThatItsSourcesNeverFilled(t *testing.T) {
+	const chunksPerS = 10
+	for capacity, late := range map[float64]bool{0: true, chunksPerS * loneChunkBytes: false} {
+		l, ref := newLone(), manifest.Ref{Index: 1}
+		l.governed = LinkRates{DownCapacityBytesPerS: capacity}
+		l.BeginTurn()
+		l.Receive(other, &wire.Have{Whole: []uint32{ref.Index}})
+		l.Want(ref, wire.ClassDemand)
+		l.Opened(ref, manifest.ChunkSet{})
+		for range loneChunks - 1 {
+			l.pass(time.Second / chunksPerS)
+			l.Arrived(other, ref, take(l.byID[other].asks[0].chunks, 0, 1), 0, true)
+		}
+		if lateS := l.download.turn.lateS(); (lateS > 1) != late {
+			t.Errorf("with a known capacity of %v, it is %v s late", capacity, lateS)
+		}
 	}
 }

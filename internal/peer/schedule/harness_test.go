@@ -17,6 +17,7 @@ import (
 const (
 	model       manifest.ModelID = 1
 	modelSlices                  = 64
+	layerSlices                  = 8
 	sliceChunks                  = 40
 	chunkBytes                   = manifest.DefaultChunkBytes
 
@@ -179,6 +180,9 @@ func (n *node) Upload(to wire.PeerID, a wire.Ask, _ int) {
 	if a.Ref.Model != model || a.Ref.Index >= modelSlices || a.Chunks.Empty() || !a.Chunks.Minus(n.chunks[a.Ref.Index]).Empty() {
 		n.t.Fatalf("an upload of chunks that are not here: %+v", a)
 	}
+	if p.manner == blocked {
+		return
+	}
 	takes := n.uplink.carry(n.now, a.Chunks.Len()).Sub(n.now)
 	p.later(takes, func() { n.Written(to) })
 	p.later(takes+oneWay, func() { p.take(a) })
@@ -255,16 +259,16 @@ func (n *node) Discover(_ manifest.ModelID, most int) {
 // The methods of schedule.Facts.
 
 func (n *node) Self() wire.Peer          { return n.self }
-func (n *node) Layer(manifest.Ref) int   { return 0 }
+func (n *node) Layer(r manifest.Ref) int { return int(r.Index / layerSlices) }
 func (n *node) Fits(int64) bool          { return !n.noRoom }
 func (n *node) Reaches(p wire.Peer) bool { return n.self.Reach.Meets(p.Reach) }
 
-func (n *node) Uplink() schedule.UplinkRates {
+func (n *node) Rates() schedule.LinkRates {
 	if n.onLAN {
-		return schedule.UplinkRates{}
+		return schedule.LinkRates{}
 	}
 	rate := float64(n.uplink.chunksPerS * chunkBytes)
-	return schedule.UplinkRates{AllowedBytesPerS: rate, CapacityBytesPerS: rate}
+	return schedule.LinkRates{UpAllowedBytesPerS: rate, UpCapacityBytesPerS: rate}
 }
 
 func (n *node) Has(r manifest.Ref) bool {

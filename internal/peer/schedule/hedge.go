@@ -22,7 +22,7 @@ func (d *downloader) hedge() {
 		return
 	}
 	awaitedGainS := d.HedgeS
-	if d.link.full() || d.hasOtherWork() {
+	if d.link.full() {
 		awaitedGainS = d.LazyHedgeS
 	}
 	gainS := func(w *want) float64 {

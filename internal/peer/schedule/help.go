@@ -81,10 +81,6 @@ func (h *helper) wished(n *neighbour, wish *wire.Wish) {
 	if m == nil || h.role == wire.Seed || h.NoHelp {
 		return
 	}
-	if h.role == wire.Donor && h.now.since(h.wishedAt) > afreshS {
-		h.download.link.forget()
-		h.download.link.bytes = 0
-	}
 	v := n.viewOrNew(m)
 	v.wish, v.wishedAt, h.wishedAt = wish, h.now, h.now
 	if len(wish.Needed) > 0 || h.now.since(h.helped) > h.QuickBeatS {
@@ -113,11 +109,7 @@ func (h *helper) claim(ownS float64) (urgencyS float64, sponsor wire.Sponsor) {
 	if h.download.turn.inProgress() && fanOut < leastFanOut {
 		return ownS, 0
 	}
-	if X.J > 0 && fanOut < X.J {
-		return ownS, 0
-	}
 	bonusS := h.SpreaderS * math.Log2(max(fanOut, 1))
-	bonusS *= 1 - X.NoBonus
 	if h.latest.urgencyS <= ownS {
 		return ownS + bonusS, 0
 	}
@@ -131,7 +123,7 @@ func (h *helper) earn(bytes float64) { h.debt = max(0, h.debt-bytes) }
 func (h *helper) spend(w *want, bytes float64) {
 	cost := relayCost
 	if w.favour == spread {
-		cost = spreadCost - X.F
+		cost = spreadCost
 	}
 	h.debt += cost * bytes
 	if w.onlyForOthers() {
@@ -155,14 +147,7 @@ func (h *helper) help() {
 	for _, ref := range h.worthFetching(wished) {
 		m, slice := h.modelOf(ref), h.Facts.Slice(ref)
 		transit := !m.wanted.has(ref.Index) && !h.Facts.Fits(int64(openBytes)+int64(slice.Bytes))
-		v := h.votes[ref]
-		chunks := slice.Chunks()
-		stripe := int(max(2, h.uplink()*X.L/float64(v.needed+v.likely)/meanChunkBytes(slice)))
-		striped := X.L > 0 && v.needed == 0 && 2*stripe < chunks && !m.wanted.has(ref.Index) && !m.likely.has(ref.Index)
-		if striped {
-			transit, chunks = true, stripe
-		}
-		if !room() || (transit && !h.makeTransitRoom(chunks)) {
+		if !room() || (transit && !h.makeTransitRoom(slice.Chunks())) {
 			return
 		}
 		w := d.open(m, ref.Index)
@@ -173,15 +158,9 @@ func (h *helper) help() {
 		if v := h.votes[ref]; v.needed == 1 && v.likely == 0 {
 			w.favour, w.spare = relay, v.had
 		}
-		if striped {
-			w.spare = w.all.Minus(take(w.all, h.Rand.IntN(w.all.Len()), chunks))
-		}
 		d.classify(w)
 		d.nextPlan, w.surveyed = h.now, 0
-		openBytes += w.bytes(w.missing().Minus(w.spare))
-		if striped {
-			openBytes += w.bytes(w.missing().Minus(w.spare)) * float64(v.likely-1) * X.M
-		}
+		openBytes += w.bytes(w.missing())
 		h.favours++
 	}
 }
@@ -239,9 +218,6 @@ func (h *helper) review() (openBytes float64) {
 			h.favours++
 			if idleS < h.StalledS {
 				openBytes += w.bytes(w.missing().Minus(w.spare))
-				if w.favour == spread && !w.spare.Empty() {
-					openBytes += w.bytes(w.missing().Minus(w.spare)) * float64(max(v.likely-1, 0)) * X.M
-				}
 			}
 		}
 	}
@@ -303,7 +279,7 @@ func (h *helper) makeTransitRoom(chunks int) bool {
 			if !w.transit {
 				continue
 			}
-			held += w.all.Minus(w.spare).Union(w.have).Len()
+			held += w.all.Len()
 			if h.served(w) && (oldest == nil || w.lastUsed() < oldest.lastUsed()) {
 				oldest = w
 			}

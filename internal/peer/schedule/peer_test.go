@@ -22,6 +22,7 @@ const (
 	corrupt    manner = "corrupt"    // sends chunks that fail their check
 	hashless   manner = "hashless"   // sends chunks without the hashes to check them by
 	ungrateful manner = "ungrateful" // never acknowledges what it is sent
+	blocked    manner = "blocked"    // reads nothing, so that what it is sent stays in the transport
 )
 
 // peer is a made-up neighbour, which speaks just enough of the exchange protocol.

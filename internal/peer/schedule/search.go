@@ -57,7 +57,7 @@ func (f *finder) seek() {
 	for _, w := range d.wants.order {
 		h := &w.search
 		lacking := f.lacking(w, hungry)
-		if lacking <= 0 || w.missing().Minus(w.spare).Empty() {
+		if lacking <= 0 || w.missing().Empty() {
 			continue
 		}
 		starved := w.supply < w.chunkBytes && !w.guessed()
@@ -83,8 +83,6 @@ func (f *finder) seek() {
 func (f *finder) lacking(w *want, hungry bool) float64 {
 	d := f.download
 	switch {
-	case w.awaited() && X.D > 0 && (hungry || w.finishS > d.downlinkS+slackS):
-		return max(X.D*d.link.capacity()-w.supply, w.chunkBytes)
 	case w.awaited() && (w.finishS > d.downlinkS+slackS || d.supply < d.link.capacity()) && hungry:
 		return max(1.5*d.link.capacity()-w.supply, w.chunkBytes)
 	case w.awaited() && w.finishS > 2*d.downlinkS+f.LazyHedgeS:
@@ -93,8 +91,6 @@ func (f *finder) lacking(w *want, hungry bool) float64 {
 		return d.link.capacity() - w.supply
 	case w.class == wire.ClassRepair, w.favour != noFavour:
 		return f.ordinary() - w.supply
-	case hungry && X.E > 0 && w.class == wire.ClassPrefetch:
-		return X.E*f.ordinary() - w.supply
 	case w.claimed(), hungry && (w.class == wire.ClassPrefetch || !d.turn.inProgress()):
 		return f.ordinary()/3 - w.supply
 	}
@@ -197,18 +193,14 @@ func (f *finder) needsCircuit(w *want) bool {
 
 // isIdleHolder reports whether a prospect is sure to repay a chat's dial. In a crowd there are none, and dials are rationed.
 func (f *finder) isIdleHolder(w *want, p wire.Source) bool {
-	return X.NoIdle == 0 && p.Whole && p.Load < f.BusyLoad/2+X.C && (w.awaited() || w.class == wire.ClassPrefetch)
+	return p.Whole && p.Load < f.BusyLoad/2 && (w.awaited() || w.class == wire.ClassPrefetch)
 }
 
-// worth returns the rate to hope for from a prospect. One that is still fetching
-// the slice itself, or is behind a NAT, may well come to nothing.
+// worth returns the rate to hope for from a prospect. One that is still fetching the slice itself may well come to nothing.
 func (f *finder) worth(source wire.Source) float64 {
 	worth := f.download.promise(float64(source.UpBytesPerS), source.Load)
 	if !source.Whole {
 		worth /= 3
-	}
-	if source.Reach != wire.ReachDialable && X.NoWorth == 0 {
-		worth *= 0.7
 	}
 	return worth
 }

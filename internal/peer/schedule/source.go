@@ -48,7 +48,7 @@ func (d *downloader) promise(uplink, load float64) float64 {
 	if uplink == 0 {
 		return d.ordinary()
 	}
-	return min(max(uplink*(1-X.Flat*0.2)*(0.8-0.5*load*(1-X.Flat)), d.chunkBytes), d.link.capacity())
+	return min(max(uplink*(0.8-0.5*load), d.chunkBytes), d.link.capacity())
 }
 
 // rate returns how fast a source is expected to deliver. While it is idle its
@@ -63,7 +63,7 @@ func (d *downloader) rate(n *neighbour) float64 {
 		return promised
 	}
 	trust := 1.0
-	if n.pending == 0 && X.NoTrust == 0 {
+	if n.pending == 0 {
 		age := max(0, d.now.since(n.owing)) / (8 * d.PaceSpanS)
 		trust = 1 / (1 + age + age*age)
 	}
@@ -117,16 +117,11 @@ func (d *downloader) touch(n *neighbour) {
 // delivered times and books chunks from a source. If nobody wants them, w is nil.
 // It returns false if some cannot be the answer to any ask, standing or cancelled.
 func (d *downloader) delivered(n *neighbour, w *want, chunks manifest.ChunkSet, bytes, heldS float64) bool {
-	began := n.delivered
 	if i := slices.IndexFunc(n.asks, func(a ask) bool { return a.want == w && !a.chunks.Intersect(chunks).Empty() }); i >= 0 {
-		// They did not begin to arrive before their ask had got there and had its turn. A round trip may
-		// have been timed under load, and believing it would make the downlink seem faster than it is.
 		served := n.asks[i].at.plus(heldS)
-		began = max(began, served.plus(0.75*min(n.rttS, 2*d.mesh.leastRTTS)))
-		n.yieldedS += (max(0, served.since(max(n.asks[i].at, n.delivered))) - n.yieldedS) / 4
 		n.tripS += (max(0, d.now.since(served)) - n.tripS) / 4
 	}
-	d.link.add(min(began, d.now), bytes, heldS)
+	d.link.add(bytes, heldS)
 	if n.pending > 0 {
 		d.pace(n, bytes)
 	}

@@ -1,5 +1,7 @@
 package schedule
 
+import "cmp"
+
 // Stats describes a Scheduler's work.
 type Stats struct {
 	Neighbours    int
@@ -23,7 +25,7 @@ func (s *Scheduler) Stats() Stats {
 		AwaitedSlices:         s.download.wants.awaited,
 		DownBytesPerS:         int64(down.recent.rate(s.now)),
 		UpBytesPerS:           int64(up.recent.rate(s.now)),
-		DownCapacityBytesPerS: int64(down.peak),
+		DownCapacityBytesPerS: int64(cmp.Or(s.rates.DownCapacityBytesPerS, down.peak)),
 		UpCapacityBytesPerS:   int64(up.estimate()),
 		HelpedBytes:           int64(s.help.fetched),
 		Waits:                 s.download.turn.waits,

@@ -26,10 +26,14 @@ type Tuning struct {
 	FullShare float64
 	// PaceSpanS is how far back a source's pace is measured.
 	PaceSpanS float64
-	// A chunk is moved to another source if that gains HedgeS, or LazyHedgeS while the downlink has other work.
+	// A chunk is moved to another source if that gains HedgeS, or LazyHedgeS while the downlink is full.
 	HedgeS, LazyHedgeS float64
 	// CarriedShare of the lateness that a turn ended with counts for the next.
 	CarriedShare float64
+	// A downlink that has never been full is taken to be UnmeasuredGain times as fast as it has been, in reckoning how late its chat is.
+	UnmeasuredGain float64
+	// LeaderS is how much later a chat claims to be while no other is known to have reached its layer.
+	LeaderS float64
 	// SeedFactor times the seed's uplink is how much a slice's other holders must have for the seed to be spared.
 	SeedFactor float64
 
@@ -46,11 +50,15 @@ type Tuning struct {
 
 	// BatchS of a link is sent in one message. Less costs processor time, and more holds up what is behind it.
 	BatchS float64
-	// The transport is handed WindowS of the uplink at a time, and at least MinWindowBatches.
-	WindowS, MinWindowBatches float64
+	// ClockShare of the uplink's rate is sent by the clock while slow receivers hold batches up. More would let a queue stand in the link.
+	ClockShare float64
+	// ProbeShare of what the governor allows beyond the uplink's known capacity is taken to be there.
+	ProbeShare float64
+	// PrefetchSlackS is how much less urgent a chat's likely slices are than those that it waits for.
+	PrefetchSlackS float64
 	// RepairShare of the uplink is guaranteed to repair. LeastShare is to extra copies, and again to the waiting networks together.
 	RepairShare, LeastShare float64
-	// Networks with HeavyShare of the window each, and HeavyTotal together, give way to a lighter one if they claim to be HeavyGapS later.
+	// Networks with HeavyShare of the uplink each, and HeavyTotal together, give way to a lighter one if they claim to be HeavyGapS later.
 	HeavyShare, HeavyTotal, HeavyGapS float64
 	// A chunk counts as ScarceS more urgent for each doubling of its supply that is owed to this uplink, and SpreaderS
 	// more for each that the asker's would add. One that has never left the seed counts as FirstCopyS more again.
@@ -90,13 +98,13 @@ func DefaultTuning() Tuning {
 		BeatS: 0.25, QuickBeatS: 0.06, OrdinaryChunksPerS: 24, StalledS: 3,
 
 		SourceAheadS: 0.18, DownlinkAheadS: 0.19, StaleAskS: 1.5, FullShare: 0.75, PaceSpanS: 2.5,
-		HedgeS: 0.2, LazyHedgeS: 1.5, CarriedShare: 0.4, SeedFactor: 8,
+		HedgeS: 0.2, LazyHedgeS: 1.5, CarriedShare: 0.4, UnmeasuredGain: 2.5, LeaderS: 25, SeedFactor: 8,
 
 		SureChance: 0.78, LikelyChance: 0.5, MostGuesses: 128, SpareLoad: 0.3, SpareHeldS: 0.1,
 
-		BatchS: 0.05, WindowS: 0.02, MinWindowBatches: 0.5,
+		BatchS: 0.05, ClockShare: 0.95, ProbeShare: 0.1, PrefetchSlackS: 5,
 		RepairShare: 0.25, LeastShare: 0.03, HeavyShare: 1.0 / 6, HeavyTotal: 0.6, HeavyGapS: 30,
-		ScarceS: 2, SpreaderS: 7, FirstCopyS: 0, ReferS: 1,
+		ScarceS: 2, SpreaderS: 7, FirstCopyS: 10, ReferS: 1,
 
 		DialsPerS: 0.6, BurstS: 50, MeshSize: 20, Scouts: 4, NewsPerS: 12,
 

@@ -40,9 +40,9 @@ type turn struct {
 	waitedS  float64 // in this one
 	bytes    float64 // that it has fetched and needs
 	earlierS float64 // how late the one before ended
-	capacity float64 // the most that the downlink has shown in it
+	capacity float64 // the bytes a second that the downlink might carry
+	leads    bool    // no other chat was known to have reached the layer that this one last waited in
 
-	leads bool
 	cause Cause
 	waits [Causes]Wait // since the node started
 }
@@ -61,25 +61,21 @@ func (t *turn) wait(seconds float64) {
 
 // urgencyS returns what the chat claims of its sources. A later turn does not start at the back
 // of the queue: it needs far less than a first one, so serving it sooner delays the others by little.
+//
+// The chat at the front of a model goes first too. Nobody can prefetch a layer until one chat has learnt what it needs. Chats that
+// move together all wait on the same few holders, whereas those behind a leader draw on the holders of many layers at once.
 func (d *downloader) urgencyS() float64 {
 	t := &d.turn
 	if !t.inProgress() {
 		return 0
 	}
-	t.capacity = max(t.capacity, d.link.peak)
-	if X.Unknown > 0 {
-		if m := d.Facts.Uplink().DownBytesPerS; m > 0 {
-			t.capacity = m
-		} else {
-			t.capacity = d.link.peak * X.Unknown
-		}
-	}
+	t.capacity = d.link.potential()
 	urgencyS := t.lateS() + d.CarriedShare*t.earlierS
+	if t.leads {
+		urgencyS += d.LeaderS
+	}
 	if overS := d.now.since(d.fed[wire.ClassDemand]) - starvedS; overS > 0 && d.wants.awaited > 0 {
 		urgencyS += overS * overS
-	}
-	if t.leads {
-		urgencyS += X.Lead * (1 + X.Tie*d.offset)
 	}
 	return urgencyS
 }

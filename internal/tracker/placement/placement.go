@@ -28,9 +28,7 @@ type Policy struct {
 
 	// Unpaced makes all copies as fast as donors can take them, which suits a
 	// swarm that is being filled before anyone chats.
-	Unpaced             bool
-	Rush                int
-	RushLoad, RushBelow float64
+	Unpaced bool
 }
 
 // DefaultPolicy returns the policy that trackers follow.
@@ -138,7 +136,6 @@ func (r *round) orderCopies() {
 	if len(r.takers.all) == 0 {
 		return
 	}
-	r.rush()
 	r.survey()
 	for priority := range r.needs {
 		if level := priority / heats; len(r.needs[priority]) > 0 && r.mayGrow(level) {
