@@ -19,6 +19,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/model/publish"
 	"github.com/kestrel-commons/kestrel/internal/node"
 	"github.com/kestrel-commons/kestrel/internal/node/nodetest"
+	"github.com/kestrel-commons/kestrel/internal/units"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
@@ -223,16 +224,41 @@ func BenchmarkModelOfMostOfTheRAM(b *testing.B) {
 	}
 }
 
-// BenchmarkShortOfMemory is the other extreme: every expert is on disk, and is
-// read and verified anew for every token that picks it.
+// BenchmarkShortOfMemory is the other extreme: every expert is in the page cache, and is read and verified
+// anew for every token that picks it. The rate is over the tokens' whole time, computing included.
 func BenchmarkShortOfMemory(b *testing.B) {
-	cfg, req := automatic(b), varied(32)
-	cfg.MemoryBytes = 1
-	_, e := chatter(b, nodetest.Publish(b, fourGB().Write(b), publish.Options{}), node.Config{}, cfg)
-	chat(b, e, req)
-	for b.Loop() {
-		b.ReportMetric(1/median(tokenGaps(b, e, req, func() {})), "tokens/s")
+	small := fourGB()
+	small.Layers = 4
+	large := llamatest.Model{Arch: llamatest.Qwen3MoE, Quantised: true, Layers: 3, Experts: 24, TopK: 8, Width: 5376, ExpertWidth: 2048}
+	for _, model := range []llamatest.Model{small, large} {
+		s := nodetest.Publish(b, model.Write(b), publish.Options{})
+		expertBytes := int64(s.Model.SliceBytes(s.Model.Dense()))
+		b.Run(units.Bytes(expertBytes).String(), func(b *testing.B) {
+			cfg, log, req := automatic(b), new(childLog), varied(32)
+			cfg.MemoryBytes = 1
+			cfg.Log = slog.New(log)
+			n, e := chatter(b, s, node.Config{}, cfg)
+			chat(b, e, req)
+			n.Store().Sync(b.Context())
+			tokenGB := float64(model.Layers*model.TopK*expertBytes) / 1e9
+			for b.Loop() {
+				var cpuAtFirst float64
+				gaps := tokenGaps(b, e, req, func() { cpuAtFirst = cpuSeconds(os.Getpid(), log.pids[0]) })
+				b.ReportMetric(1/median(gaps), "tokens/s")
+				b.ReportMetric(tokenGB/median(gaps), "GB/s")
+				b.ReportMetric((cpuSeconds(os.Getpid(), log.pids[0])-cpuAtFirst)/(tokenGB*float64(len(gaps))), "core-s/GB")
+			}
+		})
 	}
+}
+
+// cpuSeconds returns the processor time that some processes have used between them.
+func cpuSeconds(pids ...int) (seconds float64) {
+	for _, pid := range pids {
+		times := must(must(process.NewProcess(int32(pid))).Times())
+		seconds += times.User + times.System
+	}
+	return seconds
 }
 
 func median(values []float64) float64 { return slices.Sorted(slices.Values(values))[len(values)/2] }
