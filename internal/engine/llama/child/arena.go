@@ -3,10 +3,12 @@
 package child
 
 import (
-	"container/list"
+	"cmp"
 	"fmt"
 	"io"
+	"math"
 	"os"
+	"slices"
 	"sync"
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
@@ -17,11 +19,16 @@ const (
 
 	// Each resident slice may split a mapping in three, and Linux allows 65,530.
 	maxResident = 30_000
+
+	// halfLifePasses is how many passes through the model it takes for a use of an expert to count half.
+	// On recorded routing, anything from 8 to 32 does about equally well.
+	halfLifePasses = 16
 )
 
 // An arena has a place for every expert, in address space that is neither backed
 // nor readable. It fills the places that are asked for, and empties the least
-// recently used to stay within its budget.
+// used of late to stay within its budget. Going by recency alone would hit nothing
+// once one token's picks exceed the budget, since every token visits the layers in order.
 //
 // It holds copies, and does not map the store's files: a mapping shows whatever
 // the disk holds when a page is read, not what was verified.
@@ -34,16 +41,28 @@ type arena struct {
 	space  []byte
 	starts []int // by slice, and one more for the end
 
-	filling     sync.Mutex      // orders concurrent fills; all else is on one goroutine
-	recency     list.List       // of the resident slices, the latest first
-	resident    []*list.Element // by slice
+	// passes is the clock by which uses fade. The model advances it.
+	passes int
+	uses   []use // by slice, resident or not
+
+	filling     sync.Mutex // orders concurrent fills; all else is on one goroutine
+	residents   []int      // in the order of their arrival
 	filledBytes int64
+}
+
+// A use records how much an expert has been picked.
+type use struct {
+	// score is the binary logarithm of a sum, to which a pick adds 2^(passes/halfLifePasses).
+	// So later picks count for more, and scores can be compared without being updated.
+	score    float64
+	resident bool
+	held     bool // by the ask in progress
 }
 
 func newArena(layout *manifest.Layout, fetch fetcher, budgetBytes int64) (*arena, error) {
 	a := &arena{
 		layout: layout, fetch: fetch, budgetBytes: budgetBytes, spareBytes: spareRAMBytes,
-		starts: make([]int, layout.Len()+1), resident: make([]*list.Element, layout.Len()),
+		starts: make([]int, layout.Len()+1), uses: slices.Repeat([]use{{score: math.Inf(-1)}}, layout.Len()),
 	}
 	for i := layout.Dense(); i < layout.Len(); i++ {
 		a.starts[i+1] = a.starts[i] + a.stride(i)
@@ -73,37 +92,67 @@ func (a *arena) place(slice int) []byte {
 
 func roundUp(n, unit int) int { return (n + unit - 1) / unit * unit }
 
+func (a *arena) lacks(slice int) bool { return !a.uses[slice].resident }
+
 // ensure makes distinct slices readable until the next call. They may exceed the
 // budget, since a layer cannot be computed with less.
-func (a *arena) ensure(slices []int) error {
+func (a *arena) ensure(wanted []int) error {
 	var missing []int
 	var missingBytes int64
-	for _, slice := range slices {
-		if at := a.resident[slice]; at != nil {
-			a.recency.MoveToFront(at)
-		} else {
-			missing, missingBytes = append(missing, slice), missingBytes+int64(len(a.place(slice)))
+	now := float64(a.passes) / halfLifePasses
+	for _, slice := range wanted {
+		u := &a.uses[slice]
+		u.score = now + math.Log2(1+math.Exp2(u.score-now))
+		u.held = true
+		if !u.resident {
+			missing = append(missing, slice)
+			missingBytes += int64(len(a.place(slice)))
 		}
 	}
+	defer func() {
+		for _, slice := range wanted {
+			a.uses[slice].held = false
+		}
+	}()
 	if len(missing) == 0 {
 		return nil
 	}
-	if err := a.makeRoom(len(missing), missingBytes, len(slices)-len(missing)); err != nil {
+	if err := a.makeRoom(len(missing), missingBytes); err != nil {
 		return err
 	}
 	return a.fetch(missing, a.fill)
 }
 
-// makeRoom empties places, but not the most recently used few, until some more slices fit.
+// giveWay empties places if other programs are short of memory.
+func (a *arena) giveWay() error { return a.makeRoom(0, 0) }
+
+// makeRoom empties places that are not held, until some more slices fit.
 // The arena gives way to other programs, even if it is within its budget.
-func (a *arena) makeRoom(slices int, bytes int64, keep int) error {
+func (a *arena) makeRoom(count int, bytes int64) error {
 	limit := min(a.budgetBytes, a.filledBytes+a.spareBytes())
-	for a.recency.Len() > keep && (a.filledBytes+bytes > limit || a.recency.Len()+slices > maxResident) {
-		if err := a.empty(a.recency.Back().Value.(int)); err != nil {
+	for a.filledBytes+bytes > limit || len(a.residents)+count > maxResident {
+		victim, ok := a.leastUsed()
+		if !ok {
+			break
+		}
+		if err := a.empty(victim); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// leastUsed returns the resident slice with the lowest score, of those that are not held.
+// Searching them all costs far less than reading the one that will take its place.
+func (a *arena) leastUsed() (least int, ok bool) {
+	for _, slice := range a.residents {
+		u := &a.uses[slice]
+		if !u.held && (!ok || u.score < a.uses[least].score) {
+			least = slice
+			ok = true
+		}
+	}
+	return least, ok
 }
 
 func (a *arena) fill(slice int, r io.Reader) error {
@@ -114,14 +163,15 @@ func (a *arena) fill(slice int, r io.Reader) error {
 	preferHugePages(place)
 	prefault(place)
 	if _, err := io.ReadFull(r, place[:a.layout.SliceBytes(slice)]); err != nil {
-		return err
+		return cmp.Or(decommit(place), err) // A part of an expert must not stay readable.
 	}
 	if err := seal(place); err != nil {
 		return err
 	}
 	a.filling.Lock()
 	defer a.filling.Unlock()
-	a.resident[slice] = a.recency.PushFront(slice)
+	a.uses[slice].resident = true
+	a.residents = append(a.residents, slice)
 	a.filledBytes += int64(len(place))
 	return nil
 }
@@ -129,8 +179,9 @@ func (a *arena) fill(slice int, r io.Reader) error {
 // empty frees a slice's memory, and makes its place unreadable, in one step.
 func (a *arena) empty(slice int) error {
 	place := a.place(slice)
-	a.recency.Remove(a.resident[slice])
-	a.resident[slice] = nil
+	at := slices.Index(a.residents, slice)
+	a.residents = slices.Delete(a.residents, at, at+1)
+	a.uses[slice].resident = false
 	a.filledBytes -= int64(len(place))
 	return decommit(place)
 }

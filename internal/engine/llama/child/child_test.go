@@ -66,15 +66,39 @@ func TestAbsentExpertsAreUnreadableNotZero(t *testing.T) {
 		{nil, nil},
 		{[]int{1, 2}, []byte{1, 2}},
 		{[]int{1}, []byte{1, 2}},
-		{[]int{3}, []byte{1, 3}},          // the least recently used goes
+		{[]int{3}, []byte{1, 3}},          // the least used goes
 		{[]int{1, 2, 4}, []byte{1, 2, 4}}, // an ask may exceed the budget
-		{[]int{3}, []byte{3, 4}},
+		{[]int{3}, []byte{1, 3}},
 	} {
 		if err := a.ensure(step.ensure); err != nil {
 			t.Fatal(err)
 		}
 		if got := readable(a); !bytes.Equal(got, step.want) {
 			t.Fatalf("after %v, experts %v are readable; want %v", step.ensure, got, step.want)
+		}
+	}
+}
+
+// The least recently used expert is then always the one that is needed next.
+func TestAnArenaTooSmallForOneTokenKeepsTheFavourite(t *testing.T) {
+	var asks [][]int
+	a := testArena(t, &asks)
+	pass := func(picks ...int) {
+		a.passes++
+		for _, slice := range picks {
+			a.ensure([]int{slice})
+		}
+	}
+	for _, favourite := range []int{1, 4} { // The topic changes halfway.
+		other := 5 - favourite
+		for range 2 * halfLifePasses {
+			asks = nil
+			pass(favourite, 2, 3)
+			pass(favourite, other, 2)
+			pass(favourite, 3, other)
+		}
+		if fetched := slices.Concat(asks...); slices.Contains(fetched, favourite) {
+			t.Errorf("expert %d is in every pass, but the last three fetched %v", favourite, fetched)
 		}
 	}
 }
@@ -89,7 +113,7 @@ func TestTheArenaGivesWayToOtherPrograms(t *testing.T) {
 		t.Errorf("with no memory to spare, experts %v are readable", readable(a))
 	}
 	a.spareBytes = func() int64 { return -1 }
-	a.makeRoom(0, 0, 0)
+	a.giveWay()
 	if !bytes.Equal(readable(a), []byte{3, 4}) {
 		t.Errorf("with memory short, experts %v are readable", readable(a))
 	}

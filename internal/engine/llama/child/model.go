@@ -163,6 +163,9 @@ func (m *model) openContext() (err error) {
 
 // evaluate appends tokens to the conversation, and computes the logits of the last.
 func (m *model) evaluate(tokens []token) error {
+	if m.experts != nil {
+		m.experts.arena.passes++
+	}
 	var err error
 	if m.gpuGate == nil {
 		err = m.decodeOnce(tokens)

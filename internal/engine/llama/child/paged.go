@@ -53,7 +53,7 @@ func (m *model) recall(slice int) ([]byte, error) {
 	switch {
 	case slice < arena.layout.Dense():
 		return m.dense.rebuild(slice), nil
-	case arena.resident[slice] != nil:
+	case !arena.lacks(slice):
 		return bytes.Clone(arena.place(slice)[:arena.layout.SliceBytes(slice)]), nil
 	case m.gpuGate != nil && m.gpuGate.resident.present[slice]:
 		return m.gpuGate.resident.download(slice), nil

@@ -78,7 +78,7 @@ func (p *parent) serve(commands <-chan ipc.Command) {
 		select {
 		case <-idle:
 			if m != nil && m.experts != nil {
-				_ = m.experts.arena.makeRoom(0, 0, 0) // the next chat meets any error again
+				_ = m.experts.arena.giveWay() // the next chat meets any error again
 			}
 		case cmd := <-commands:
 			var done ipc.Done
