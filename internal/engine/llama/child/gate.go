@@ -4,6 +4,7 @@ package child
 
 import (
 	"errors"
+	"slices"
 	"unsafe"
 
 	"github.com/ebitengine/purego"
@@ -20,6 +21,8 @@ var errBackend = errors.New("llama.cpp could not compute a graph")
 type cpuGate struct {
 	*experts
 	compute computer
+	// freeCores stops the backend's threads from spinning, so that their cores can verify and copy slices.
+	freeCores func(*backend)
 }
 
 // A computer is a backend's own function for computing a graph.
@@ -88,7 +91,7 @@ func (g *cpuGate) pass(b *backend, whole *graph) error {
 			continue
 		}
 		computed, admitted = i, next
-		if _, err := g.admit(next); err != nil {
+		if _, err := g.admit(next, func() { g.freeCores(b) }); err != nil {
 			return err
 		}
 	}
@@ -96,11 +99,15 @@ func (g *cpuGate) pass(b *backend, whole *graph) error {
 }
 
 // admit brings into the arena all the experts that a batch's tokens picked, in one ask.
-func (e *experts) admit(r routing) (wanted []int, err error) {
+// If any are absent, it first calls beforeFetch.
+func (e *experts) admit(r routing, beforeFetch func()) (wanted []int, err error) {
 	wanted, err = e.picked(r.layer, r.picks)
 	if err != nil {
 		return nil, err
 	}
 	e.used.add(wanted)
+	if slices.ContainsFunc(wanted, e.arena.lacks) {
+		beforeFetch()
+	}
 	return wanted, e.arena.ensure(wanted)
 }

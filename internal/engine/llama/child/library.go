@@ -83,6 +83,10 @@ type library struct {
 	accept                             func(samplerHandle, token)
 	freeSampler                        func(samplerHandle)
 
+	// These belong to the CPU's backend, which is loaded later than the rest.
+	createPool func(*threadPoolParams) uintptr
+	setPool    func(cpu *backend, pool uintptr)
+
 	find func(symbol string) (uintptr, error)
 
 	// kept holds what C keeps pointers to. Nothing is ever freed: the process
@@ -196,6 +200,9 @@ func openLibrary(dir string) (*library, error) {
 	if l.deviceOfType(deviceCPU) == nil {
 		return nil, l.failure("find a backend for this CPU")
 	}
+	cpu := l.deviceRegistry(l.deviceOfType(deviceCPU))
+	purego.RegisterFunc(&l.createPool, l.procAddress(cpu, "ggml_threadpool_new"))
+	purego.RegisterFunc(&l.setPool, l.procAddress(cpu, "ggml_backend_cpu_set_threadpool"))
 	return l, nil
 }
 
@@ -240,11 +247,16 @@ func (l *library) op(name string) (op int32) {
 // newThreadPool returns threads that stay up between graphs. Without them ggml
 // starts and joins its threads at each of the gate's stops.
 func (l *library) newThreadPool(threads int) uintptr {
-	var create func(*threadPoolParams) uintptr
-	purego.RegisterFunc(&create, l.procAddress(l.deviceRegistry(l.deviceOfType(deviceCPU)), "ggml_threadpool_new"))
 	params := new(threadPoolParams)
 	l.initPoolParams(params, int32(threads))
-	return create(params)
+	return l.createPool(params)
+}
+
+// pausePool puts a pool's threads to sleep until their next graph. Otherwise they spin for milliseconds
+// after each one. ggml offers no call for that, but pauses a pool that is taken from its backend.
+func (l *library) pausePool(cpu *backend, pool uintptr) {
+	l.setPool(cpu, 0)
+	l.setPool(cpu, pool)
 }
 
 // pinnedBytes returns RAM to and from which a GPU copies fastest, or nil.

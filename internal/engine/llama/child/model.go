@@ -38,6 +38,7 @@ type model struct {
 
 	handle      modelHandle
 	context     contextHandle
+	pool        uintptr // of threads
 	words       vocabulary
 	template    *dialect.Template
 	recommended engine.Sampling
@@ -145,8 +146,8 @@ func (m *model) openContext() (err error) {
 	if m.context == 0 {
 		return m.loadFailure(fmt.Sprintf("make a context of %d tokens", m.contextTokens))
 	}
-	pool := m.newThreadPool(m.threads)
-	m.attachPool(m.context, pool, pool)
+	m.pool = m.newThreadPool(m.threads)
+	m.attachPool(m.context, m.pool, m.pool)
 
 	// DeepSeek V4's attention compresses old tokens, and so cannot drop them either.
 	arch, _ := m.metadata.String(gguf.KeyArchitecture)

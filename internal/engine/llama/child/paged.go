@@ -70,7 +70,8 @@ func (m *model) installGates(layout *manifest.Layout, fetch fetcher) error {
 		lib: m.library, layout: layout, arena: arena, used: m.used, mulMatID: m.op("MUL_MAT_ID"),
 		stacks: make(map[*tensor]*stack), byAddress: make(map[uintptr]*stack),
 	}
-	(&cpuGate{experts: m.experts}).install(m.deviceOfType(deviceCPU))
+	cpu := &cpuGate{experts: m.experts, freeCores: func(b *backend) { m.pausePool(b, m.pool) }}
+	cpu.install(m.deviceOfType(deviceCPU))
 	if m.gpu == nil {
 		return nil
 	}

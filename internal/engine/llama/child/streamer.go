@@ -50,7 +50,7 @@ func (st *streamer) reset() { clear(st.awaited) }
 func (st *streamer) fill(b *backend, scratch, picks *tensor) error {
 	s := st.awaited[scratch]
 	delete(st.awaited, scratch)
-	wanted, err := st.admit(routing{s.layer, picks})
+	wanted, err := st.admit(routing{s.layer, picks}, func() {})
 	if err != nil {
 		return err
 	}
