@@ -28,9 +28,13 @@ type Weights interface {
 }
 
 // Cache is Weights for an engine that keeps slices in its memory from one turn to the next.
-// Such an engine must see to it that the disk has them too. None of these methods fetches anything.
+// Such an engine must see to it that the disk has them too.
 type Cache interface {
 	Weights
+
+	// Stream is like Read, but passes the slice to take in verified pieces, each of which is valid
+	// only during that call. It fails only if some of the slice has not been passed on.
+	Stream(ctx context.Context, slice int, take func(piece []byte)) error
 
 	// Pin counts as a use of the slices, and spares them from eviction until
 	// release is called. They need not be on the disk.
@@ -39,7 +43,7 @@ type Cache interface {
 	// Modified returns when a slice's file was last written, without reading it.
 	Modified(slice int) (time.Time, error)
 
-	// Verify reads a slice's file, and drops it if it is damaged.
+	// Verify reads a slice's file, and drops it if it is damaged. It fetches nothing.
 	Verify(slice int) error
 
 	// Restore verifies the bytes of a slice, and writes them to the disk.

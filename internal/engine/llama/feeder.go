@@ -2,6 +2,7 @@ package llama
 
 import (
 	"context"
+	"io"
 	"os"
 
 	"golang.org/x/sync/errgroup"
@@ -17,7 +18,6 @@ type feeder struct {
 	weights engine.Cache
 	layout  *manifest.Layout
 	keeper  *keeper
-	buffers [ipc.Lanes][]byte
 }
 
 // holdDense keeps the dense slices on disk during a chat. The child reads them
@@ -52,9 +52,6 @@ func (f *feeder) localLayers() (layers []int) {
 
 // feed asks for all the slices together, or for as many as the disk can hold.
 // The child copies each into memory, so the disk is then free to evict it.
-//
-// It ignores errors in writing. They mean that the child is dead, which its
-// events show.
 func (f *feeder) feed(ctx context.Context, need []int, lanes [ipc.Lanes]*os.File) error {
 	var next [ipc.Lanes]int // for each lane, the place in need of its next slice
 	for lane := range next {
@@ -63,7 +60,7 @@ func (f *feeder) feed(ctx context.Context, need []int, lanes [ipc.Lanes]*os.File
 	defer func() {
 		for lane, pipe := range lanes {
 			if next[lane] < len(need) {
-				_, _ = pipe.Write([]byte{ipc.SlicesFailed})
+				ipc.SendFailure(pipe)
 			}
 		}
 	}()
@@ -79,12 +76,9 @@ func (f *feeder) feed(ctx context.Context, need []int, lanes [ipc.Lanes]*os.File
 		for lane, pipe := range lanes {
 			senders.Go(func() error {
 				for ; next[lane] < acquired && ctx.Err() == nil; next[lane] += ipc.Lanes {
-					data, err := f.read(ctx, need[next[lane]], lane)
-					if err != nil {
+					if err := f.send(ctx, need[next[lane]], pipe); err != nil {
 						return err
 					}
-					_, _ = pipe.Write([]byte{ipc.SliceFollows})
-					_, _ = pipe.Write(data)
 				}
 				return ctx.Err()
 			})
@@ -98,11 +92,9 @@ func (f *feeder) feed(ctx context.Context, need []int, lanes [ipc.Lanes]*os.File
 	return nil
 }
 
-// read returns a verified slice in a lane's buffer.
-func (f *feeder) read(ctx context.Context, slice, lane int) ([]byte, error) {
-	err := f.keeper.observe(slice, func() (err error) {
-		f.buffers[lane], err = f.weights.Read(ctx, slice, f.buffers[lane])
-		return err
+// send writes a slice to a lane.
+func (f *feeder) send(ctx context.Context, slice int, lane io.Writer) error {
+	return f.keeper.observe(slice, func() error {
+		return f.weights.Stream(ctx, slice, func(piece []byte) { ipc.SendPiece(lane, piece) })
 	})
-	return f.buffers[lane], err
 }

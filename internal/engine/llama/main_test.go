@@ -101,11 +101,22 @@ func (w *localWeights) Acquire(ctx context.Context, ask []int) (func(), error) {
 }
 
 func (w *localWeights) Read(_ context.Context, i int, buf []byte) ([]byte, error) {
-	if i != 0 && i == w.unreadable {
-		return nil, os.ErrPermission
-	}
 	buf = slices.Grow(buf[:0], w.SliceBytes(i))[:w.SliceBytes(i)]
 	return buf, manifest.ReadExtents(w.files, w.Extents(i), 0, buf)
+}
+
+// Stream fails halfway through a slice that is unreadable.
+func (w *localWeights) Stream(ctx context.Context, i int, take func([]byte)) error {
+	data, err := w.Read(ctx, i, nil)
+	if err != nil {
+		return err
+	}
+	take(data[:len(data)/2])
+	if i != 0 && i == w.unreadable {
+		return os.ErrPermission
+	}
+	take(data[len(data)/2:])
+	return nil
 }
 
 func (w *localWeights) engine(tb testing.TB, cfg llama.Config) *llama.Engine {

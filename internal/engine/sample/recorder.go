@@ -63,6 +63,15 @@ func (r *Recorder) Read(_ context.Context, slice int, buf []byte) ([]byte, error
 	return buf, manifest.ReadExtents(r.files, r.layout.Extents(slice), 0, buf)
 }
 
+// Stream passes a slice on in one piece.
+func (r *Recorder) Stream(ctx context.Context, slice int, take func(piece []byte)) error {
+	data, err := r.Read(ctx, slice, nil)
+	if err == nil {
+		take(data)
+	}
+	return err
+}
+
 // Modified reports that no slice ever changes.
 func (r *Recorder) Modified(int) (time.Time, error) { return time.Time{}, nil }
 

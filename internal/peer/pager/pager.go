@@ -162,18 +162,37 @@ func (p *Pager) noteUse(indexes []int) {
 }
 
 // Read implements engine.Weights.
-func (p *Pager) Read(ctx context.Context, index int, buf []byte) ([]byte, error) {
+func (p *Pager) Read(ctx context.Context, index int, buf []byte) (data []byte, err error) {
+	err = p.refetching(ctx, index, func(slice manifest.Slice) (err error) {
+		data, err = p.cfg.Store.Read(slice, buf)
+		return err
+	})
+	return data, err
+}
+
+// Stream implements engine.Cache. After fetching a rotten slice again, it resumes where the damage was.
+func (p *Pager) Stream(ctx context.Context, index int, take func(piece []byte)) error {
+	nextChunk := 0
+	return p.refetching(ctx, index, func(slice manifest.Slice) (err error) {
+		nextChunk, err = p.cfg.Store.Stream(slice, nextChunk, take)
+		return err
+	})
+}
+
+// refetching calls read, and again after fetching the slice if that proves damaged or gone.
+func (p *Pager) refetching(ctx context.Context, index int, read func(manifest.Slice) error) error {
 	m := p.cfg.Manifest
 	for try := 0; ; try++ {
-		data, err := p.cfg.Store.Read(m.Slice(index), buf)
+		err := read(m.Slice(index))
 		if err == nil {
-			return data, nil
+			return nil
 		}
-		if try == rereads || !(errors.Is(err, store.ErrRotten) || errors.Is(err, store.ErrMissing)) {
-			return nil, fmt.Errorf("reading %s of model %q: %w", m.Describe(index), m.Name(), err)
+		lost := errors.Is(err, store.ErrRotten) || errors.Is(err, store.ErrMissing)
+		if try == rereads || !lost {
+			return fmt.Errorf("reading %s of model %q: %w", m.Describe(index), m.Name(), err)
 		}
 		if err := p.cfg.Exchange.Fetch(ctx, wire.ClassDemand, m.Ref(index)); err != nil {
-			return nil, err
+			return err
 		}
 	}
 }

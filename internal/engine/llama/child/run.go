@@ -20,10 +20,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/engine/llama/ipc"
 )
 
-var (
-	errCancelled = errors.New("the chat was cancelled")
-	errNoSlices  = errors.New("the slices could not be had") // the parent knows why
-)
+var errCancelled = errors.New("the chat was cancelled")
 
 // Run serves the parent, and returns when that has gone. llama.cpp may still be
 // computing then, so the caller must exit.
@@ -115,7 +112,7 @@ func (p *parent) emit(piece engine.Piece) {
 func (p *parent) cancelled() bool { return p.cancelledID.Load() >= p.currentID }
 
 // A fetcher gets verified slices, and calls take for each, several at a time.
-// take must read all of its slice and no more.
+// take must read all of its slice and no more, or else return the error from reading.
 type fetcher func(slices []int, take func(slice int, r io.Reader) error) error
 
 func (p *parent) fetch(slices []int, take func(slice int, r io.Reader) error) error {
@@ -123,12 +120,13 @@ func (p *parent) fetch(slices []int, take func(slice int, r io.Reader) error) er
 	var receivers errgroup.Group
 	for lane, pipe := range p.lanes {
 		receivers.Go(func() error {
+			r := &ipc.LaneReader{Lane: pipe}
 			for n := lane; n < len(slices); n += ipc.Lanes {
-				var mark [1]byte
-				if _, err := io.ReadFull(pipe, mark[:]); err != nil || mark[0] != ipc.SliceFollows {
-					return errNoSlices
+				err := take(slices[n], r)
+				if errors.Is(err, ipc.ErrNoSlices) {
+					return err
 				}
-				if err := take(slices[n], pipe); err != nil {
+				if err != nil {
 					// What is left in the pipe would pass for the next slice.
 					panic("cannot take a slice: " + err.Error())
 				}

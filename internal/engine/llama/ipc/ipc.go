@@ -7,8 +7,7 @@
 // a number, since gob delivers a pointer to zero as nil.
 //
 // The parent answers a Need on several more pipes, the lanes: its nth slice goes
-// on lane n % Lanes, as SliceFollows and then the verified bytes. SlicesFailed
-// stands for all that a lane has yet to carry of that Need.
+// on lane n % Lanes, in pieces that are sent as soon as they are verified.
 //
 // On one more pipe the child writes a byte every PulseEvery, whatever else it is
 // doing. That tells a long computation from a process that is frozen.
@@ -27,16 +26,6 @@ import (
 
 // PulseEvery is how often the child shows that it runs.
 const PulseEvery = time.Second
-
-// Lanes is how many slices are verified and copied at once. One core does that
-// more slowly than a disk reads.
-const Lanes = 4
-
-// The marks on a lane.
-const (
-	SlicesFailed byte = iota
-	SliceFollows
-)
 
 // Command has one of Load, Chat, Recall and Cancel set.
 type Command struct {

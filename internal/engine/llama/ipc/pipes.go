@@ -7,11 +7,8 @@ import (
 	"os/exec"
 )
 
-const (
-	// pipesEnv tells the child the numbers of the pipes that it has inherited.
-	pipesEnv  = "KESTREL_ENGINE_PIPES"
-	pipeBytes = 1 << 20
-)
+// pipesEnv tells the child the numbers of the pipes that it has inherited.
+const pipesEnv = "KESTREL_ENGINE_PIPES"
 
 // Pipes are one process's ends of the pipes between the two.
 type Pipes struct {
@@ -37,7 +34,7 @@ func Start(cmd *exec.Cmd) (ours Pipes, err error) {
 		return ours, err
 	}
 	for lane := range Lanes {
-		theirs.Lanes[lane], ours.Lanes[lane], err = newPipe()
+		theirs.Lanes[lane], ours.Lanes[lane], err = newLane()
 		if err != nil {
 			return ours, err
 		}
