@@ -68,5 +68,5 @@ func (n *Node) Prune(ctx context.Context) (freedBytes int64, err error) {
 
 // anyHas reports whether a slice is part of any of the models.
 func anyHas(models []*manifest.Manifest, slice manifest.Hash) bool {
-	return slices.ContainsFunc(models, func(m *manifest.Manifest) bool { return len(m.Refs(slice)) > 0 })
+	return slices.ContainsFunc(models, func(m *manifest.Manifest) bool { return m.Contains(slice) })
 }

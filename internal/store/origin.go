@@ -109,7 +109,7 @@ func (o *Origin) Close() error {
 func (o *Origin) Has(h manifest.Hash) bool {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	return !o.rotten[h] && slices.ContainsFunc(o.sources, func(s *openSource) bool { return len(s.Manifest.Refs(h)) > 0 })
+	return !o.rotten[h] && slices.ContainsFunc(o.sources, func(s *openSource) bool { return s.Manifest.Contains(h) })
 }
 
 // Durable implements Reader.
@@ -194,7 +194,7 @@ func (o *Origin) serve(h manifest.Hash, read func(io.ReaderAt, manifest.ChunkHas
 func (o *Origin) tryEach(h manifest.Hash, read func(io.ReaderAt, manifest.ChunkHashes) error) error {
 	err := ErrMissing
 	for _, s := range o.sources {
-		for _, ref := range s.Manifest.Refs(h) {
+		for ref := range s.Manifest.Places(h) {
 			var hashes manifest.ChunkHashes
 			hashes, err = o.chunkHashes(s, int(ref.Index))
 			if err == nil {

@@ -144,3 +144,25 @@ func TestOriginFallsBackOnAnEqualSlice(t *testing.T) {
 	want(t, os.Truncate(source.Paths[0], 10), nil)
 	wantReadable(t, o, samples[4])
 }
+
+// A lookup table of zeros has tens of thousands of equal slices, and the seed is asked about each.
+func TestOriginDoesNotListEveryPlaceOfASlice(t *testing.T) {
+	source, samples := newSource(t, 1)
+	allocations := func(names []manifest.Hash) float64 {
+		var err error
+		source.Manifest, err = manifest.New("model", manifest.EngineSynth, source.Manifest.Layout, names)
+		want(t, err, nil)
+		o := NewOrigin()
+		defer o.Close()
+		want(t, o.Set(source), nil)
+		return testing.AllocsPerRun(100, func() { o.Has(samples[0].Hash) })
+	}
+	var distinct, equal []manifest.Hash
+	for _, x := range samples {
+		distinct = append(distinct, x.Hash)
+		equal = append(equal, samples[0].Hash)
+	}
+	if one, many := allocations(distinct), allocations(equal); many > one {
+		t.Errorf("a slice in one place takes %g allocations, and one in %d places %g", one, len(equal), many)
+	}
+}

@@ -15,6 +15,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 	"strings"
 	"sync"
@@ -140,14 +141,26 @@ func (m *Manifest) Slice(i int) Slice {
 // Ref returns the name of slice i on the wire.
 func (m *Manifest) Ref(i int) Ref { return Ref{Model: m.ID(), Index: uint32(i)} }
 
-// Refs returns the places of the slice named h. Equal experts give several.
-func (m *Manifest) Refs(h Hash) (refs []Ref) {
-	order := m.byHash()
-	at, _ := slices.BinarySearchFunc(order, h[:], func(i uint32, h []byte) int { return bytes.Compare(m.hashOf(i), h) })
-	for ; at < len(order) && Hash(m.hashOf(order[at])) == h; at++ {
-		refs = append(refs, m.Ref(int(order[at])))
+// Refs returns the places of the slice named h. Equal slices give several.
+func (m *Manifest) Refs(h Hash) []Ref { return slices.Collect(m.Places(h)) }
+
+// Places is like Refs, for a caller that may not need them all. A table of zeros has tens of thousands.
+func (m *Manifest) Places(h Hash) iter.Seq[Ref] {
+	return func(yield func(Ref) bool) {
+		order := m.byHash()
+		at, _ := slices.BinarySearchFunc(order, h[:], func(i uint32, h []byte) int { return bytes.Compare(m.hashOf(i), h) })
+		for at < len(order) && Hash(m.hashOf(order[at])) == h && yield(m.Ref(int(order[at]))) {
+			at++
+		}
 	}
-	return refs
+}
+
+// Contains reports whether any of the model's slices is named h.
+func (m *Manifest) Contains(h Hash) bool {
+	for range m.Places(h) {
+		return true
+	}
+	return false
 }
 
 func (m *Manifest) hashOf(i uint32) []byte { return m.hashes[i*HashBytes:][:HashBytes] }
