@@ -64,6 +64,7 @@ commit that it was written for. [The design](../docs/design.md) describes the sy
 ## Engines
 
 - [llama-engine](llama-engine.md): Making llama.cpp wait for its experts.
+- [lookup-tables](lookup-tables.md): Paging tables of tens of gigabytes, of which a token reads a few rows.
 - [gpu-experts](gpu-experts.md): Experts on the GPU.
 - [replies](replies.md): Reasoning and tool calls in real models' replies.
 - [synthetic-engine](synthetic-engine.md): An engine that needs weights as a real one does, and costs almost nothing.

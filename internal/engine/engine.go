@@ -36,6 +36,9 @@ type Cache interface {
 	// only during that call. It fails only if some of the slice has not been passed on.
 	Stream(ctx context.Context, slice int, take func(piece []byte)) error
 
+	// Fits reports whether the disk could hold all the slices at once, beside the dense ones.
+	Fits(slices []int) bool
+
 	// Pin counts as a use of the slices, and spares them from eviction until
 	// release is called. They need not be on the disk.
 	Pin(slices []int) (release func())

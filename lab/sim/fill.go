@@ -14,7 +14,7 @@ type filler struct {
 }
 
 func newFiller(horizonTokens float64, m *model) *filler {
-	shape := fill.Shape{Dense: m.dense, Layers: m.spec.Layers, Experts: m.spec.Experts}
+	shape := fill.Shape{FirstExpert: m.dense, Layers: m.spec.Layers, Experts: m.spec.Experts}
 	return &filler{policy: fill.New(shape, horizonTokens)}
 }
 

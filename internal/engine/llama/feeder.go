@@ -38,7 +38,7 @@ func (f *feeder) localLayers() (layers []int) {
 	if f.weights == nil {
 		return nil
 	}
-	for first := f.layout.Dense(); first < f.layout.Len(); first += f.layout.Experts() {
+	for first := f.layout.FirstExpert(); first < f.layout.Len(); first += f.layout.Experts() {
 		all := make([]int, f.layout.Experts())
 		for n := range all {
 			all[n] = first + n

@@ -66,15 +66,15 @@ func (k *keeper) lastCheck(slice int) check {
 	return k.checks[slice]
 }
 
-// finishTurn secures the dense slices, and the experts on which a turn depended. Reading them all could
+// finishTurn secures the dense slices, and the others on which a turn depended. Reading them all could
 // take minutes, so it reads those that look changed and a share of the others. It returns the slices
 // that are due to be read but were left, for the caller to pass to secure in the background.
-func (k *keeper) finishTurn(ctx context.Context, began time.Time, experts []int, recall recaller) (left []int) {
-	if len(experts) > k.cache.MaxAsk() {
-		// The turn is larger than the cache, so writing one of its experts back would only evict another.
-		experts = slices.DeleteFunc(slices.Clone(experts), func(slice int) bool { return !k.cache.Ready([]int{slice}) })
+func (k *keeper) finishTurn(ctx context.Context, began time.Time, used []int, recall recaller) (left []int) {
+	if !k.cache.Fits(used) {
+		// Writing back one of the turn's slices would only evict another.
+		used = slices.DeleteFunc(slices.Clone(used), func(slice int) bool { return !k.cache.Ready([]int{slice}) })
 	}
-	needed := slices.Concat(k.layout.DenseSlices(), experts)
+	needed := slices.Concat(k.layout.DenseSlices(), used)
 	defer k.cache.Pin(needed)()
 	slices.SortStableFunc(needed, func(a, b int) int { return k.lastCheck(a).at.Compare(k.lastCheck(b).at) })
 

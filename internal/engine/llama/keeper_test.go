@@ -19,7 +19,8 @@ type soundDisk struct {
 	read     []int
 }
 
-func (d *soundDisk) MaxAsk() int                           { return manifest.MaxSlices }
+func (d *soundDisk) MaxAsk() int                           { return 1 }
+func (d *soundDisk) Fits([]int) bool                       { return true }
 func (d *soundDisk) Pin([]int) func()                      { return func() {} }
 func (d *soundDisk) Modified(slice int) (time.Time, error) { return d.modified[slice], nil }
 

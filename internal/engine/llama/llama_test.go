@@ -64,7 +64,8 @@ func TestOneWrongByteOfAnExpertChangesTheLogits(t *testing.T) {
 			if len(want.text) != 16 || strings.Trim(want.text, "abcdefghijklmnopqrstuvwxyz") != "" {
 				t.Errorf("the reply %q is not of finite logits", want.text)
 			}
-			extent := w.Extents(w.asks[0][0])[0]
+			asked := slices.Concat(w.asks...)
+			extent := w.Extents(asked[slices.IndexFunc(asked, func(i int) bool { return !w.IsPage(i) })])[0]
 			file := must(os.OpenFile(w.files[extent.File].Name(), os.O_RDWR, 0))
 			defer file.Close()
 			var b [1]byte

@@ -77,6 +77,7 @@ func openWeights(tb testing.TB, path string) *localWeights {
 func (w *localWeights) Ready([]int) bool { return w.local }
 func (w *localWeights) MaxAsk() int      { return w.maxAsk }
 
+func (w *localWeights) Fits([]int) bool                 { return true }
 func (w *localWeights) Pin([]int) func()                { return func() {} }
 func (w *localWeights) Modified(int) (time.Time, error) { return time.Time{}, nil }
 func (w *localWeights) Verify(int) error                { return nil }

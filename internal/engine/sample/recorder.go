@@ -72,6 +72,9 @@ func (r *Recorder) Stream(ctx context.Context, slice int, take func(piece []byte
 	return err
 }
 
+// Fits allows the whole model.
+func (r *Recorder) Fits([]int) bool { return true }
+
 // Modified reports that no slice ever changes.
 func (r *Recorder) Modified(int) (time.Time, error) { return time.Time{}, nil }
 

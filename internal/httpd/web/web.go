@@ -56,14 +56,15 @@ func (h jsonHandler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 type grid struct {
 	ID      string `json:"id"`
 	Dense   int    `json:"dense"`
+	Pages   int    `json:"pages"`  // of lookup tables
 	Layers  []int  `json:"layers"` // those that have experts
 	Experts int    `json:"experts"`
 	Cells   []byte `json:"cells"`
 }
 
 func newGrid(m *manifest.Manifest, cells []byte) grid {
-	g := grid{ID: m.ID().String(), Dense: m.Dense(), Experts: m.Experts(), Cells: cells}
-	for i := m.Dense(); i < m.Len(); i += m.Experts() {
+	g := grid{ID: m.ID().String(), Dense: m.Dense(), Pages: m.FirstExpert() - m.Dense(), Experts: m.Experts(), Cells: cells}
+	for i := m.FirstExpert(); i < m.Len(); i += m.Experts() {
 		g.Layers = append(g.Layers, m.Layer(i))
 	}
 	return g

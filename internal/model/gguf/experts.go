@@ -19,3 +19,12 @@ func ExpertLayer(tensor string) (layer int, ok bool) {
 	n, err := strconv.ParseUint(number, 10, 16)
 	return int(n), err == nil
 }
+
+// LookupTable is the name under which llama.cpp keeps embeddings for n-grams or for each layer.
+// That tensor can have tens of gigabytes, of which a token reads a few rows.
+const LookupTable = "per_layer_token_embd.weight"
+
+// IsLookupTable reports whether the tensor is a matrix that is only ever read by rows.
+func (t Tensor) IsLookupTable() bool {
+	return t.Name == LookupTable && len(t.Dims) == 2 && t.Bytes() > 0
+}

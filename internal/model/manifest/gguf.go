@@ -65,6 +65,9 @@ func LayOut(model gguf.Model, opts Options) (*Layout, error) {
 		largest = max(largest, totalLength(extents))
 	}
 	r.DenseSliceBytes = cmp.Or(int64(opts.DenseSliceBytes), largest)
+	for _, t := range r.Tables {
+		largest = max(largest, t.PageBytes)
+	}
 	r.ChunkBytes = cmp.Or(opts.ChunkBytes, DefaultChunkBytes)
 	for opts.ChunkBytes == 0 && r.ChunkBytes < MaxChunkBytes && r.maxSliceBytes() < max(largest, r.DenseSliceBytes) {
 		r.ChunkBytes *= 2
@@ -73,6 +76,10 @@ func LayOut(model gguf.Model, opts Options) (*Layout, error) {
 }
 
 func (r *rules) addTensor(file int, t gguf.Tensor) error {
+	if t.IsLookupTable() {
+		r.Tables = append(r.Tables, newTable(file, t))
+		return nil
+	}
 	layer, ok := gguf.ExpertLayer(t.Name)
 	switch {
 	case !ok:

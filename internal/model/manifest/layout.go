@@ -17,6 +17,7 @@ const (
 	maxFiles     = 1 << 10
 	maxFileBytes = 1 << 46
 	maxLayers    = 1 << 10
+	maxTables    = 1 << 4
 )
 
 // Extent is a range of bytes in one of a model's files.
@@ -38,23 +39,27 @@ type rules struct {
 	// Layers holds the extents of each layer's first expert, one in each of
 	// its tensors; the other experts' follow them. A dense layer has none.
 	Layers [][]Extent `json:"layers"`
+	Tables []Table    `json:"tables,omitempty"`
 }
 
 // Layout maps slices to the bytes of a model's files. Every byte of every file
 // is in exactly one slice, so the slices rebuild the files bit for bit.
 //
 // Slices 0 to Dense()-1 are cut from the dense stream: all that is not an
-// expert's, in the files' order, which begins with the header. One slice for
-// each expert follows, layer by layer. A Layout is immutable.
+// expert's or a lookup table's, in the files' order, which begins with the header.
+// The pages of any lookup tables follow, and then one slice for each expert,
+// layer by layer. A Layout is immutable.
 type Layout struct {
 	rules rules
 
-	stream     []Extent // the dense stream
-	streamEnds []int64  // where each of its extents ends within it
-	denseCuts  []int64  // where each dense slice begins within the stream, and then where the last one ends
-	dense      int
-	routed     []routedLayer
-	firsts     []int // by layer: the slice of its first expert, or -1
+	stream      []Extent // the dense stream
+	streamEnds  []int64  // where each of its extents ends within it
+	denseCuts   []int64  // where each dense slice begins within the stream, and then where the last one ends
+	dense       int
+	tables      []Table // with their pages numbered
+	firstExpert int
+	routed      []routedLayer
+	firsts      []int // by layer: the slice of its first expert, or -1
 }
 
 // A routedLayer is a layer that has experts.
@@ -85,18 +90,25 @@ func newLayout(r rules) (*Layout, error) {
 			l.routed = append(l.routed, routedLayer{layer, expertBytes})
 		}
 	}
+	for _, t := range r.Tables {
+		if err := t.check(r); err != nil {
+			return nil, err
+		}
+		tensors = append(tensors, t.Extent)
+	}
 	if err := l.findStream(tensors); err != nil {
 		return nil, err
 	}
 	if err := l.cutStream(); err != nil {
 		return nil, err
 	}
+	l.numberPages()
 	if l.Len() > MaxSlices {
 		return nil, fmt.Errorf("the model would have %d slices, and the limit is %d", l.Len(), MaxSlices)
 	}
 	l.firsts = slices.Repeat([]int{-1}, len(r.Layers))
 	for i, routed := range l.routed {
-		l.firsts[routed.layer] = l.dense + i*r.Experts
+		l.firsts[routed.layer] = l.firstExpert + i*r.Experts
 	}
 	return l, nil
 }
@@ -113,6 +125,8 @@ func (r rules) checkRanges() error {
 		return fmt.Errorf("a layer must have 1 to %d experts, not %d", MaxSlices, r.Experts)
 	case len(r.Layers) < 1 || len(r.Layers) > maxLayers:
 		return fmt.Errorf("a model must have 1 to %d layers, not %d", maxLayers, len(r.Layers))
+	case len(r.Tables) > maxTables:
+		return fmt.Errorf("a model may have %d lookup tables, not %d", maxTables, len(r.Tables))
 	case len(r.FileBytes) < 1 || len(r.FileBytes) > maxFiles:
 		return fmt.Errorf("a model must have 1 to %d files, not %d", maxFiles, len(r.FileBytes))
 	case slices.Min(r.FileBytes) < 1 || slices.Max(r.FileBytes) > maxFileBytes:
@@ -129,7 +143,7 @@ func (r rules) holds(e Extent) bool {
 		e.Length <= (r.FileBytes[e.File]-e.Offset)/int64(r.Experts)
 }
 
-// findStream makes the dense stream from the gaps between the experts' tensors.
+// findStream makes the dense stream from the gaps between the tensors that are paged.
 func (l *Layout) findStream(tensors []Extent) error {
 	// An empty tensor at the end of each file closes the file's last gap.
 	for file, size := range l.rules.FileBytes {
@@ -184,7 +198,10 @@ func (l *Layout) cutStream() error {
 }
 
 // Len returns the number of slices.
-func (l *Layout) Len() int { return l.dense + len(l.routed)*l.rules.Experts }
+func (l *Layout) Len() int { return l.firstExpert + len(l.routed)*l.rules.Experts }
+
+// FirstExpert returns the slice of the first expert. All the later slices are experts too.
+func (l *Layout) FirstExpert() int { return l.firstExpert }
 
 // Dense returns the number of slices that every token needs. They come first.
 func (l *Layout) Dense() int { return l.dense }
@@ -229,12 +246,12 @@ func (l *Layout) Expert(layer, expert int) (i int, ok bool) {
 	return l.firsts[layer] + expert, true
 }
 
-// Layer returns the layer of the expert in slice i, or -1 for a dense slice.
+// Layer returns the layer of the expert in slice i, or -1 for a slice that is not an expert.
 func (l *Layout) Layer(i int) int {
-	if i < l.dense {
+	if i < l.firstExpert {
 		return -1
 	}
-	return l.routed[(i-l.dense)/l.rules.Experts].layer
+	return l.routed[(i-l.firstExpert)/l.rules.Experts].layer
 }
 
 // Describe names slice i for a person.
@@ -242,7 +259,10 @@ func (l *Layout) Describe(i int) string {
 	if i < l.dense {
 		return fmt.Sprintf("slice %d (dense weights)", i)
 	}
-	return fmt.Sprintf("slice %d (layer %d, expert %d)", i, l.Layer(i), (i-l.dense)%l.rules.Experts)
+	if l.IsPage(i) {
+		return fmt.Sprintf("slice %d (a page of a lookup table)", i)
+	}
+	return fmt.Sprintf("slice %d (layer %d, expert %d)", i, l.Layer(i), (i-l.firstExpert)%l.rules.Experts)
 }
 
 // SliceBytes returns the size of slice i.
@@ -250,7 +270,10 @@ func (l *Layout) SliceBytes(i int) int {
 	if i < l.dense {
 		return int(l.denseCuts[i+1] - l.denseCuts[i])
 	}
-	return int(l.routed[(i-l.dense)/l.rules.Experts].expertBytes)
+	if l.IsPage(i) {
+		return int(l.pageExtent(i).Length)
+	}
+	return int(l.routed[(i-l.firstExpert)/l.rules.Experts].expertBytes)
 }
 
 // Extents returns the ranges that, end to end, make up slice i.
@@ -258,7 +281,10 @@ func (l *Layout) Extents(i int) []Extent {
 	if i < l.dense {
 		return l.denseExtents(l.denseCuts[i], int64(l.SliceBytes(i)))
 	}
-	expert := int64((i - l.dense) % l.rules.Experts)
+	if l.IsPage(i) {
+		return []Extent{l.pageExtent(i)}
+	}
+	expert := int64((i - l.firstExpert) % l.rules.Experts)
 	extents := slices.Clone(l.rules.Layers[l.Layer(i)])
 	for j := range extents {
 		extents[j].Offset += expert * extents[j].Length

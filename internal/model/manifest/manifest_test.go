@@ -110,6 +110,24 @@ func TestHeadersHaveSlicesOfTheirOwn(t *testing.T) {
 	}
 }
 
+func TestLookupTablesAreCutIntoPages(t *testing.T) {
+	r := twoFiles()
+	r.Tables = []Table{{Extent: Extent{0, 40, 14}, PageBytes: 4}, {Extent: Extent{1, 20, 10}, PageBytes: 5}}
+	l, err := newLayout(r)
+	if err != nil {
+		t.Fatal(err)
+	}
+	checkTiling(t, l)
+	first, _ := l.Expert(0, 0)
+	if first != l.Dense()+6 || l.TableBytes() != 24 || l.Layer(first-1) != -1 {
+		t.Errorf("%d dense slices and %d bytes of tables come before slice %d", l.Dense(), l.TableBytes(), first)
+	}
+	table, _ := l.Table(r.Tables[1].Extent)
+	if slice, within := table.Locate(7); !slices.Equal(l.Extents(slice), []Extent{{1, 25, 5}}) || within != 2 {
+		t.Errorf("byte 7 of the second table is at %d in %v", within, l.Extents(slice))
+	}
+}
+
 // These are the bytes of a manifest from before headers had slices of their own.
 func TestAManifestWithoutHeaderLengthsIsCutAsOneRun(t *testing.T) {
 	raw := []byte("kestrel manifest 1\n" + `{"name":"old","engine":"llama","chunk_bytes":4,"dense_slice_bytes":10,` +
@@ -128,17 +146,20 @@ func TestAManifestWithoutHeaderLengthsIsCutAsOneRun(t *testing.T) {
 
 func TestImpossibleLayoutsAreRefused(t *testing.T) {
 	for name, spoil := range map[string]func(*rules){
-		"overlap":           func(r *rules) { r.Layers[0][1].Offset = 29 },
-		"same tensor":       func(r *rules) { r.Layers[1] = r.Layers[0] },
-		"past the end":      func(r *rules) { r.Layers[2][0].Offset = 61 },
-		"no such file":      func(r *rules) { r.Layers[2][1].File = 2 },
-		"overflow":          func(r *rules) { r.Layers[0][0].Length = 1 << 62 },
-		"a long header":     func(r *rules) { r.HeaderBytes = []int64{11, 7} },
-		"a negative header": func(r *rules) { r.HeaderBytes = []int64{3, -1} },
-		"too few headers":   func(r *rules) { r.HeaderBytes = []int64{3} },
-		"no chunks":         func(r *rules) { r.ChunkBytes = 0 },
-		"too many chunks":   func(r *rules) { r.DenseSliceBytes = 3*MaxChunks + 1 },
-		"too many slices":   func(r *rules) { r.FileBytes[1] = 1 << 40 },
+		"overlap":            func(r *rules) { r.Layers[0][1].Offset = 29 },
+		"same tensor":        func(r *rules) { r.Layers[1] = r.Layers[0] },
+		"past the end":       func(r *rules) { r.Layers[2][0].Offset = 61 },
+		"no such file":       func(r *rules) { r.Layers[2][1].File = 2 },
+		"overflow":           func(r *rules) { r.Layers[0][0].Length = 1 << 62 },
+		"a long header":      func(r *rules) { r.HeaderBytes = []int64{11, 7} },
+		"a negative header":  func(r *rules) { r.HeaderBytes = []int64{3, -1} },
+		"too few headers":    func(r *rules) { r.HeaderBytes = []int64{3} },
+		"a table on experts": func(r *rules) { r.Tables = []Table{{Extent: Extent{0, 35, 8}, PageBytes: 4}} },
+		"a long table":       func(r *rules) { r.Tables = []Table{{Extent: Extent{1, 40, 11}, PageBytes: 4}} },
+		"empty pages":        func(r *rules) { r.Tables = []Table{{Extent: Extent{1, 40, 8}}} },
+		"no chunks":          func(r *rules) { r.ChunkBytes = 0 },
+		"too many chunks":    func(r *rules) { r.DenseSliceBytes = 3*MaxChunks + 1 },
+		"too many slices":    func(r *rules) { r.FileBytes[1] = 1 << 40 },
 	} {
 		r := twoFiles()
 		spoil(&r)

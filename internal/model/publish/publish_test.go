@@ -60,7 +60,7 @@ func TestSlicesRebuildTheFilesBitForBit(t *testing.T) {
 					t.Fatal(err)
 				}
 				data = must(must(source.ChunkHashes(i)).Verify(0, data)).Bytes()
-				if i >= m.Dense() && !bytes.Equal(data, expert(model, m.Layer(i), int64((i-m.Dense())%3))) {
+				if i >= m.FirstExpert() && !bytes.Equal(data, expert(model, m.Layer(i), int64((i-m.FirstExpert())%3))) {
 					t.Fatalf("%s does not hold that expert's matrices", m.Describe(i))
 				}
 				for _, e := range m.Extents(i) {

@@ -115,7 +115,8 @@ func (w *Wait) bytes() (done, left float64) {
 func (w *Wait) tallies() []tally {
 	tallies := make([]tally, 1+w.layout.Layers())
 	for i, lacked := range w.lacked {
-		if lacked == 0 {
+		// A chat needs so few of a lookup table's pages that they count only once they are asked for.
+		if lacked == 0 || (w.layout.IsPage(i) && !w.asked[i]) {
 			continue
 		}
 		t, arrived := &tallies[1+w.layout.Layer(i)], max(lacked-w.lacking(i), 0)

@@ -27,11 +27,12 @@ const (
 	layerGroups = 4
 )
 
-// Shape says where a model's experts are among its slices: they follow the dense slices, layer after layer.
+// Shape says where a model's experts are among its slices: they come last, layer after layer.
+// The pages of a lookup table are left out of the fill, since a chat reads very few of them.
 type Shape struct {
-	Dense   int // slices
-	Layers  int // that have experts
-	Experts int // in each of those
+	FirstExpert int // as a slice
+	Layers      int // that have experts
+	Experts     int // in each of those
 }
 
 // Policy follows the chats with one model. It is not safe for concurrent use.
@@ -67,7 +68,7 @@ func (p *Policy) BeginTurn() { p.replying = false }
 
 // Used reports a slice that the engine has asked for, whether it was on the disk or not.
 func (p *Policy) Used(slice int) {
-	expert := slice - p.shape.Dense
+	expert := slice - p.shape.FirstExpert
 	if expert < 0 || expert >= len(p.used) || p.used[expert] {
 		return
 	}
@@ -111,7 +112,7 @@ func (p *Policy) Order(popular []wire.Demand) [][]uint32 {
 	}
 	for rank, layer := range p.flattestFirst() {
 		for expert := range p.shape.Experts {
-			slice := uint32(p.shape.Dense + layer*p.shape.Experts + expert)
+			slice := uint32(p.shape.FirstExpert + layer*p.shape.Experts + expert)
 			group := 1 + rank*layerGroups/p.shape.Layers
 			if isPopular[slice] {
 				group = 0

@@ -14,7 +14,7 @@ func chat(p *Policy, promptTokens, replyTokens int, pick func(layer int) int) (b
 	pass := func(tokens int) {
 		for layer := range p.shape.Layers {
 			for range 2 * tokens {
-				p.Used(p.shape.Dense + layer*p.shape.Experts + pick(layer))
+				p.Used(p.shape.FirstExpert + layer*p.shape.Experts + pick(layer))
 			}
 		}
 	}
@@ -42,7 +42,7 @@ func TestOnlyAFlatlyRoutedModelIsFilled(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			rng := rand.New(rand.NewPCG(1, 2))
-			p := New(Shape{Dense: 10, Layers: 60, Experts: c.experts}, DefaultHorizonTokens)
+			p := New(Shape{FirstExpert: 10, Layers: 60, Experts: c.experts}, DefaultHorizonTokens)
 			pick := func(int) int {
 				if rng.Float64() < c.hotShare {
 					return rng.IntN(c.hot)
@@ -63,7 +63,7 @@ func TestOnlyAFlatlyRoutedModelIsFilled(t *testing.T) {
 func TestPopularExpertsGoFirstAndThenTheFlattestLayers(t *testing.T) {
 	const dense, experts, flatLayer = 3, 64, 2
 	rng := rand.New(rand.NewPCG(1, 2))
-	p := New(Shape{Dense: dense, Layers: 4, Experts: experts}, DefaultHorizonTokens)
+	p := New(Shape{FirstExpert: dense, Layers: 4, Experts: experts}, DefaultHorizonTokens)
 	chat(p, 1, 20, func(layer int) int {
 		if layer == flatLayer {
 			return rng.IntN(experts)

@@ -6,6 +6,16 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 )
 
+// Fits implements engine.Cache.
+func (p *Pager) Fits(indexes []int) bool {
+	bytes := p.cfg.Manifest.DenseBytes()
+	for _, i := range indexes {
+		bytes += int64(p.cfg.Manifest.SliceBytes(i))
+	}
+	_, capBytes := p.cfg.Store.Usage()
+	return bytes <= capBytes
+}
+
 // Pin implements engine.Cache.
 func (p *Pager) Pin(indexes []int) (release func()) {
 	hashes := make([]manifest.Hash, len(indexes))

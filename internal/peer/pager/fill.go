@@ -143,7 +143,7 @@ func (f *Filler) has(slice manifest.Hash) bool {
 }
 
 func shapeOf(m *manifest.Manifest) fill.Shape {
-	shape := fill.Shape{Dense: m.Dense(), Experts: m.Experts()}
+	shape := fill.Shape{FirstExpert: m.FirstExpert(), Experts: m.Experts()}
 	for layer := range m.Layers() {
 		if _, routed := m.Expert(layer, 0); routed {
 			shape.Layers++

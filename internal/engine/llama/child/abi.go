@@ -55,6 +55,14 @@ func (t *tensor) reshape(columns, rows int64) {
 	t.strides = [4]int64{4, 4 * columns, 4 * columns * rows, 4 * columns * rows}
 }
 
+// zero clears a contiguous tensor that is in RAM.
+func (t *tensor) zero() { clear(bytesAt(t.data, t.dims[3]*t.strides[3])) }
+
+// isList reports whether t is one row of four-byte integers, with no gaps.
+func (t *tensor) isList() bool {
+	return t.kind == typeI32 && t.strides[0] == 4 && t.dims[0] > 0 && [3]int64(t.dims[1:]) == [3]int64{1, 1, 1}
+}
+
 // bytesAt returns memory that is not Go's.
 func bytesAt(address uintptr, size int64) []byte {
 	return unsafe.Slice(*(**byte)(unsafe.Pointer(&address)), size)

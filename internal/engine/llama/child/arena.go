@@ -64,7 +64,7 @@ func newArena(layout *manifest.Layout, fetch fetcher, budgetBytes int64) (*arena
 		layout: layout, fetch: fetch, budgetBytes: budgetBytes, spareBytes: spareRAMBytes,
 		starts: make([]int, layout.Len()+1), uses: slices.Repeat([]use{{score: math.Inf(-1)}}, layout.Len()),
 	}
-	for i := layout.Dense(); i < layout.Len(); i++ {
+	for i := layout.FirstExpert(); i < layout.Len(); i++ {
 		a.starts[i+1] = a.starts[i] + a.stride(i)
 	}
 	space, err := reserve(a.starts[layout.Len()] + hugePageBytes)

@@ -37,7 +37,10 @@ type experts struct {
 	byAddress map[uintptr]*stack // those that are in RAM, by where llama.cpp believes them to be
 	mulMatID  int32              // the operation on experts, whose sources are a stack, activations and picks
 
-	// While rehearsing, every expert gives zeros and nothing is fetched.
+	tables  []*table
+	getRows int32 // the operation on a table, whose sources are the table and a list of rows
+
+	// While rehearsing, every expert and every table gives zeros and nothing is fetched.
 	rehearsing bool
 	// err says why the last graph failed, which a status cannot.
 	err error
@@ -79,6 +82,16 @@ func (e *experts) usedBy(node *tensor) (used *stack, err error) {
 		}
 	}
 	return used, nil
+}
+
+// tableReadBy returns the table in which a node looks up rows, or nil.
+func (e *experts) tableReadBy(node *tensor) (*table, error) {
+	for _, t := range e.tables {
+		if isRead, err := t.isReadBy(node, e.getRows); isRead || err != nil {
+			return t, err
+		}
+	}
+	return nil, nil
 }
 
 // picked reads a computed tensor of picks, and returns the distinct slices that it names.

@@ -12,8 +12,8 @@ import (
 
 var errBackend = errors.New("llama.cpp could not compute a graph")
 
-// A cpuGate stands in front of the CPU backend, and brings experts into the arena just
-// before they are used.
+// A cpuGate stands in front of the CPU backend, and brings in experts and the rows of
+// lookup tables just before they are used.
 //
 // It reads the router's picks from the very operation that uses them, at a
 // moment when all earlier nodes have been computed. So it needs to know nothing
@@ -65,6 +65,17 @@ func (g *cpuGate) pass(b *backend, whole *graph) error {
 		admitted routing
 	)
 	for i, node := range nodes {
+		t, err := g.tableReadBy(node)
+		if err != nil {
+			return err
+		}
+		if t != nil {
+			if err := g.lookUp(b, whole, nodes[computed:i+1], t); err != nil {
+				return err
+			}
+			computed = i + 1
+			continue
+		}
 		s, err := g.usedBy(node)
 		if err != nil {
 			return err
@@ -86,7 +97,7 @@ func (g *cpuGate) pass(b *backend, whole *graph) error {
 			return err
 		}
 		if g.rehearsing {
-			clear(bytesAt(node.data, node.dims[3]*node.strides[3]))
+			node.zero()
 			computed = i + 1
 			continue
 		}
@@ -96,6 +107,28 @@ func (g *cpuGate) pass(b *backend, whole *graph) error {
 		}
 	}
 	return g.compute.run(b, whole, nodes[computed:])
+}
+
+// lookUp computes some nodes, of which the last looks up rows in a table.
+func (g *cpuGate) lookUp(b *backend, whole *graph, nodes []*tensor, t *table) error {
+	last := len(nodes) - 1
+	if err := g.compute.run(b, whole, nodes[:last]); err != nil {
+		return err
+	}
+	lookup := nodes[last]
+	if g.rehearsing {
+		lookup.zero()
+		return nil
+	}
+	g.freeCores(b)
+	if err := t.gather(lookup.sources[1]); err != nil {
+		return err
+	}
+	original := lookup.sources
+	defer func() { lookup.sources = original }()
+	lookup.sources[0] = t.gathered
+	lookup.sources[1] = t.ordinals
+	return g.compute.run(b, whole, nodes[last:])
 }
 
 // admit brings into the arena all the experts that a batch's tokens picked, in one ask.

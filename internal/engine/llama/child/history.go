@@ -17,8 +17,8 @@ const mostCheckpoints = 6
 type evaluatedBatch struct {
 	tokens []token
 	end    int // in the prompt
-	// experts are the slices that this batch used and no earlier batch did.
-	experts []int
+	// used lists the slices that this batch used and no earlier batch did.
+	used []int
 	// checkpoint, if not nil, is the state of the recurrent layers after the batch.
 	checkpoint []byte
 }
@@ -29,7 +29,7 @@ func (m *model) read(prompt []token, cancelled func() bool) (cached int, err err
 	m.rewind(m.shared(batches))
 	cached = m.historyTokens()
 	for _, remembered := range m.history {
-		m.used.add(remembered.experts)
+		m.used.add(remembered.used)
 	}
 	for _, tokens := range batches[len(m.history):] {
 		if cancelled() {
@@ -40,9 +40,9 @@ func (m *model) read(prompt []token, cancelled func() bool) (cached int, err err
 			return cached, err
 		}
 		m.history = append(m.history, evaluatedBatch{
-			tokens:  tokens,
-			end:     m.historyTokens() + len(tokens),
-			experts: slices.Clone(m.used.order[usedBefore:]),
+			tokens: tokens,
+			end:    m.historyTokens() + len(tokens),
+			used:   slices.Clone(m.used.order[usedBefore:]),
 		})
 		if m.recurrent {
 			m.checkpoint()

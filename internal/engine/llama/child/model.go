@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"regexp"
 	"strings"
 
 	"github.com/kestrel-commons/kestrel/internal/engine"
@@ -126,10 +127,14 @@ func (m *model) loadFailure(what string) error {
 func (m *model) params(inRAM *bufferType) modelParams {
 	p := m.modelDefaults()
 	p.devices, p.gpuLayers = keep(m.library, m.gpu, nil), int32(m.gpuLayers)
-	p.overrides = keep(m.library,
-		override{pattern: m.cString(m.inRAM() + expertsPattern), to: inRAM},
-		override{pattern: m.cString(m.inRAM() + companionsPattern), to: m.cpuBufferType()},
-		override{})
+	overrides := []override{
+		{pattern: m.cString(m.inRAM() + expertsPattern), to: inRAM},
+		{pattern: m.cString(m.inRAM() + companionsPattern), to: m.cpuBufferType()},
+	}
+	if m.experts != nil && m.experts.layout.TableBytes() > 0 {
+		overrides = append(overrides, override{pattern: m.cString("^" + regexp.QuoteMeta(gguf.LookupTable) + "$"), to: inRAM})
+	}
+	p.overrides = keep(m.library, append(overrides, override{})...)
 	if !m.Stock {
 		// Both would move weights to other buffers as they load, reading every expert.
 		p.repack, p.noHost = false, true

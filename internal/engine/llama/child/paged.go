@@ -37,6 +37,8 @@ func (m *model) loadPaged(raw []byte, fetch fetcher) error {
 		extent := extents[t.String()]
 		if layer, ok := gguf.ExpertLayer(t.String()); ok {
 			err = m.adopt(t, layer, extent)
+		} else if pages, ok := published.Table(extent); ok {
+			err = m.adoptTable(t, pages, fetch)
 		} else {
 			err = m.expect(t, extent)
 		}
@@ -67,7 +69,7 @@ func (m *model) installGates(layout *manifest.Layout, fetch fetcher) error {
 		return err
 	}
 	m.experts = &experts{
-		lib: m.library, layout: layout, arena: arena, used: m.used, mulMatID: m.op("MUL_MAT_ID"),
+		lib: m.library, layout: layout, arena: arena, used: m.used, mulMatID: m.op("MUL_MAT_ID"), getRows: m.op("GET_ROWS"),
 		stacks: make(map[*tensor]*stack), byAddress: make(map[uintptr]*stack),
 	}
 	cpu := &cpuGate{experts: m.experts, freeCores: func(b *backend) { m.pausePool(b, m.pool) }}
@@ -110,8 +112,18 @@ func (m *model) adopt(t *tensor, layer int, extent manifest.Extent) error {
 	return nil
 }
 
+func (m *model) adoptTable(t *tensor, pages manifest.Table, fetch fetcher) error {
+	adopted, err := newTable(m.library, t, pages, fetch, m.used)
+	if err != nil {
+		return err
+	}
+	m.experts.tables = append(m.experts.tables, adopted)
+	return nil
+}
+
 // expect arranges for a dense tensor to be filled, wherever it lives.
 func (m *model) expect(t *tensor, extent manifest.Extent) error {
+	extent.Length = m.tensorBytes(t) // An older manifest has a lookup table here, which may be padded.
 	if m.isHost(t.buffer) {
 		before := t.data % uintptr(os.Getpagesize())
 		preferHugePages(bytesAt(t.data-before, int64(before)+extent.Length))
@@ -147,11 +159,23 @@ func (m *model) declare(header *gguf.Header) (tensors []*tensor, err error) {
 		if !ok {
 			return nil, fmt.Errorf("the model lacks tensor %v, which its architecture needs", t)
 		}
-		if described.Bytes() != m.tensorBytes(t) || described.Type != gguf.Type(t.kind) {
+		if !m.matches(t, described) {
 			return nil, fmt.Errorf("tensor %v has the shape %v, but its architecture needs %v", t, described.Dims, t.dims)
 		}
 	}
 	return tensors, nil
+}
+
+// matches reports whether a tensor of the model's files can fill one that llama.cpp has declared.
+// Converters pad a lookup table with rows that nothing reads, and llama.cpp then declares fewer.
+func (l *library) matches(t *tensor, described gguf.Tensor) bool {
+	if described.Type != gguf.Type(t.kind) {
+		return false
+	}
+	if described.IsLookupTable() {
+		return described.Dims[0] == t.dims[0] && described.Bytes() >= l.tensorBytes(t)
+	}
+	return described.Bytes() == l.tensorBytes(t)
 }
 
 // unreadableBuffers returns a buffer type that is like the CPU's, but has only address space.

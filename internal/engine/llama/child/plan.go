@@ -31,7 +31,7 @@ const scratchBytes = 384 << 20
 type shape struct {
 	trainedTokens int
 	tokenBytes    int64   // for each token of context
-	denseBytes    int64   // all weights but the experts
+	denseBytes    int64   // all weights but the experts and the lookup tables
 	expertBytes   []int64 // by block
 }
 
@@ -68,7 +68,7 @@ func shapeOf(metadata gguf.Metadata, tensors []gguf.Tensor) shape {
 	for _, t := range tensors {
 		if block, ok := gguf.ExpertLayer(t.Name); ok && block < len(s.expertBytes) {
 			s.expertBytes[block] += t.Bytes()
-		} else {
+		} else if !t.IsLookupTable() { // which is read from the disk, a few rows at a time
 			s.denseBytes += t.Bytes()
 		}
 		if strings.HasSuffix(t.Name, ".ssm_out.weight") {

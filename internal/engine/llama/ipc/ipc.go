@@ -97,7 +97,7 @@ type Done struct {
 	Result        engine.Result
 	// Logits is a hash over the logits of every token of a Chat's reply.
 	Logits manifest.Hash
-	// Used lists the experts on which a Chat depended. It includes those of a beginning
+	// Used lists the experts and pages on which a Chat depended. It includes those of a beginning
 	// of the prompt that was remembered, since a new child would have to compute that.
 	Used []int
 	// Recalled answers a Recall.

@@ -35,6 +35,11 @@ func (m Model) describe() (gguf.Metadata, []gguf.Tensor) {
 	b.tokenizer()
 	vocabulary := int64(plainTokens + len(m.extraTokens()))
 	b.matrix("token_embd", m.Width, vocabulary)
+	if m.Arch == Qwen4 {
+		b.plain("output.weight", m.Width, vocabulary)
+		b.qwen4()
+		return append(b.metadata, m.Metadata...), b.tensors
+	}
 	b.plain("output_norm.weight", m.Width)
 	b.plain("output.weight", m.Width, vocabulary)
 	for layer := range m.Layers {
@@ -72,7 +77,7 @@ func (b *builder) hyperparameters() {
 	switch b.Arch {
 	case GPTOSS:
 		b.count("attention.sliding_window", 16)
-	case Qwen3Next:
+	case Qwen3Next, Qwen4:
 		b.count("full_attention_interval", b.attentionInterval())
 		b.count("expert_shared_feed_forward_length", b.ExpertWidth)
 		b.count("rope.dimension_count", headWidth/4)
@@ -130,7 +135,12 @@ func (b *builder) tokenizer() {
 func (b *builder) recurrence() {
 	b.matrix("attn_qkv", b.Width, 2*b.Width)
 	b.matrix("attn_gate", b.Width, b.Width)
-	b.matrix("ssm_ba", b.Width, 2*b.heads())
+	if b.Arch == Qwen4 {
+		b.matrix("ssm_beta", b.Width, b.heads())
+		b.matrix("ssm_alpha", b.Width, b.heads())
+	} else {
+		b.matrix("ssm_ba", b.Width, 2*b.heads())
+	}
 	b.matrix("ssm_out", b.Width, b.Width)
 	b.plain("ssm_conv1d.weight", 4, 2*b.Width)
 	b.plain("ssm_dt.bias", b.heads())
@@ -151,14 +161,14 @@ func (b *builder) attention() {
 		return
 	}
 	queries := b.Width
-	if b.Arch == Qwen3Next {
+	if b.Arch == Qwen3Next || b.Arch == Qwen4 {
 		queries *= 2 // with a gate
 	}
 	b.matrix("attn_q", b.Width, queries)
 	b.matrix("attn_k", b.Width, b.Width/4)
 	b.matrix("attn_v", b.Width, b.Width/4)
 	switch b.Arch {
-	case Qwen3MoE, Qwen3Next:
+	case Qwen3MoE, Qwen3Next, Qwen4:
 		b.plain("attn_q_norm.weight", headWidth)
 		b.plain("attn_k_norm.weight", headWidth)
 	case GPTOSS:

@@ -22,6 +22,7 @@ const (
 	DeepSeek2 = "deepseek2" // with a leading dense layer, a shared expert and latent attention
 	GPTOSS    = "gpt-oss"   // with experts' biases and sliding-window attention
 	Qwen3Next = "qwen3next" // a hybrid: only every fourth layer has attention, and the others are recurrent
+	Qwen4     = "qwen4exp"  // a hybrid with a lookup table, of which each token reads TableRowsPerToken rows
 )
 
 // Model describes what to generate. Sizes that are zero get small defaults.
@@ -48,13 +49,18 @@ type Model struct {
 	Layers, Experts, TopK int64
 	Width, ExpertWidth    int64 // multiples of 256
 	Seed                  uint64
+	// TableBytes is about the size of the lookup table; for Qwen4.
+	TableBytes int64
 }
 
 // Write generates the model in a temporary folder, and returns its first file.
 func (m Model) Write(tb testing.TB) string {
 	tb.Helper()
-	if m.Arch == Qwen3Next {
+	if m.Arch == Qwen3Next || m.Arch == Qwen4 {
 		m.Layers = cmp.Or(m.Layers, 4)
+	}
+	if m.Arch == Qwen4 {
+		m.Width = cmp.Or(m.Width, 512) // A row of its table must fill a quantised block.
 	}
 	m.Layers, m.Experts, m.TopK = cmp.Or(m.Layers, 3), cmp.Or(m.Experts, 16), cmp.Or(m.TopK, 2)
 	m.Width, m.ExpertWidth, m.Parts = cmp.Or(m.Width, 256), cmp.Or(m.ExpertWidth, 256), cmp.Or(m.Parts, 1)
@@ -102,6 +108,9 @@ func (m Model) writeFile(path string, metadata gguf.Metadata, tensors []gguf.Ten
 		planes := int64(1)
 		if expert {
 			planes = t.Dims[2]
+		}
+		if t.IsLookupTable() {
+			planes = tableBlocks
 		}
 		buf = slices.Grow(buf[:0], int(t.Bytes()/planes))[:t.Bytes()/planes]
 		for range planes {
@@ -159,6 +168,7 @@ func Variants() (models []Model) {
 	return append(models,
 		Model{Arch: Mixtral, Quantised: true, Parts: 2, Layers: 2, Experts: 4, ExpertWidth: 4352}, // over a huge page each
 		Model{Arch: DeepSeek2, Quantised: true, FusedGateUp: true},
+		Model{Arch: Qwen4, Quantised: true},
 		Model{Arch: Qwen3MoE, Quantised: true, Parts: 5})
 }
 

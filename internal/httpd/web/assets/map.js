@@ -1,5 +1,5 @@
-// A model drawn as a grid: the dense slices on top, then a row for each layer
-// and a column for each expert.
+// A model drawn as a grid: the dense slices on top, the pages of any lookup table
+// in a thin line under them, and then a row for each layer and a column for each expert.
 
 import { element } from "./page.js";
 
@@ -53,9 +53,11 @@ export class SliceMap {
 
   // name says in words which slice i is.
   name(i) {
-    const { dense, experts, layers } = this.#grid;
+    const { dense, pages, experts, layers } = this.#grid;
     if (i < dense) return `dense slice ${i}`;
-    return `layer ${layers[Math.floor((i - dense) / experts)]}, expert ${(i - dense) % experts}`;
+    if (i < dense + pages) return `lookup table, page ${i - dense}`;
+    const expert = i - dense - pages;
+    return `layer ${layers[Math.floor(expert / experts)]}, expert ${expert % experts}`;
   }
 
   #shade(cell) {
@@ -64,9 +66,12 @@ export class SliceMap {
 
   // box returns the left, top, right and bottom of slice i.
   #box(i, width, height, denseHeight) {
-    const { dense, experts, layers } = this.#grid;
+    const { dense, pages, experts, layers } = this.#grid;
     if (i < dense) return [(width * i) / dense, 0, (width * (i + 1)) / dense, denseHeight * 0.6];
-    const [row, column] = [Math.floor((i - dense) / experts), (i - dense) % experts];
+    const page = i - dense;
+    if (page < pages) return [(width * page) / pages, denseHeight * 0.7, (width * (page + 1)) / pages, denseHeight * 0.9];
+    const expert = page - pages;
+    const [row, column] = [Math.floor(expert / experts), expert % experts];
     const [w, h] = [width / experts, (height - denseHeight) / layers.length];
     return [column * w, denseHeight + row * h, (column + 1) * w, denseHeight + (row + 1) * h];
   }

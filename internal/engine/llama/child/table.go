@@ -1,0 +1,97 @@
+//go:build (linux || darwin || windows) && (amd64 || arm64)
+
+package child
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"unsafe"
+
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+)
+
+// A table is a lookup table of which none is kept in memory. The tensor that llama.cpp knows points
+// to nothing readable. For each lookup, the gate gathers the rows that it names into a small tensor,
+// and has the lookup read that instead.
+type table struct {
+	*tensor
+	lib   *library
+	pages manifest.Table
+	fetch fetcher
+	used  *usage
+
+	// gathered stands in for the table, and ordinals for the numbers of the rows.
+	gathered, ordinals *tensor
+	// These are the memory of those two tensors.
+	gatheredBytes []byte
+	counting      []int32
+}
+
+func newTable(l *library, t *tensor, pages manifest.Table, fetch fetcher, used *usage) (*table, error) {
+	if pages.PageBytes%t.strides[1] != 0 || l.tensorBytes(t) > pages.Length {
+		return nil, errNotPublished
+	}
+	return &table{tensor: t, lib: l, pages: pages, fetch: fetch, used: used, gathered: keep(l, tensor{}), ordinals: keep(l, tensor{})}, nil
+}
+
+// isReadBy reports whether a node looks up a list of the table's rows. To do anything else with
+// the table is an error, since there is no telling which rows that would read.
+func (t *table) isReadBy(node *tensor, getRows int32) (bool, error) {
+	if !slices.Contains(node.sources[:], t.tensor) {
+		return false, nil
+	}
+	if node.op != getRows || node.sources[0] != t.tensor || !node.sources[1].isList() {
+		return false, fmt.Errorf("this architecture's lookups cannot be followed: %v uses %v without naming rows", node, t.tensor)
+	}
+	return node.flags&flagCompute != 0, nil
+}
+
+// gather fetches the rows that a computed list names. It leaves them in order in t.gathered,
+// where t.ordinals selects each in turn.
+func (t *table) gather(list *tensor) error {
+	rows := make([]int32, list.dims[0])
+	t.lib.tensorGet(list, (*byte)(unsafe.Pointer(&rows[0])), 0, 4*int64(len(rows)))
+
+	type piece struct{ from, to int64 } // a row's offsets in its page and in gatheredBytes
+	rowBytes := t.strides[1]
+	bySlice := make(map[int][]piece)
+	for n, row := range rows {
+		if row < 0 || int64(row) >= t.dims[1] {
+			return fmt.Errorf("the model looked up row %d of %v, which does not exist", row, t.tensor)
+		}
+		slice, offset := t.pages.Locate(int64(row) * rowBytes)
+		bySlice[slice] = append(bySlice[slice], piece{from: offset, to: int64(n) * rowBytes})
+	}
+	t.prepare(list)
+	wanted := slices.Sorted(maps.Keys(bySlice))
+	t.used.add(wanted)
+	return t.fetch(wanted, func(slice int, r io.Reader) error {
+		page := make([]byte, t.pages.SliceExtent(slice).Length)
+		if _, err := io.ReadFull(r, page); err != nil {
+			return err
+		}
+		for _, p := range bySlice[slice] {
+			copy(t.gatheredBytes[p.to:], page[p.from:][:rowBytes])
+		}
+		return nil
+	})
+}
+
+// prepare shapes the two stand-ins for a list of rows.
+func (t *table) prepare(list *tensor) {
+	count := list.dims[0]
+	t.gatheredBytes = make([]byte, count*t.strides[1])
+	*t.gathered = *t.tensor
+	t.gathered.data = addressOf(t.gatheredBytes)
+	t.gathered.dims[1] = count
+	t.gathered.strides[2] = count * t.strides[1]
+	t.gathered.strides[3] = t.gathered.strides[2]
+
+	for n := len(t.counting); n < int(count); n++ {
+		t.counting = append(t.counting, int32(n))
+	}
+	*t.ordinals = *list
+	t.ordinals.data = uintptr(unsafe.Pointer(&t.counting[0]))
+}
