@@ -264,14 +264,15 @@ func TestAHybridResumesFromACheckpoint(t *testing.T) {
 	t.Parallel()
 	path, cfg := llamatest.Model{Arch: llamatest.Qwen3Next, Quantised: true}.Write(t), onCPU(t)
 	e := openWeights(t, path).engine(t, cfg)
-	long := strings.Repeat(question, 62)
-	first, before := reply(t, e, ask(long))
+	long := strings.Repeat(question, 20)
+	earlier := []string{long, "Yes.", long, "No.", long}
+	first, before := reply(t, e, ask(earlier...))
 	for _, next := range []struct {
 		engine.Request
 		mostTokens int // to be evaluated
 	}{
-		{ask(long, first.Content, "Why?"), before.PromptTokens * 15 / 100},
-		{ask(long[:2000]), 1024},
+		{ask(append(earlier, first.Content, "Why?")...), before.PromptTokens * 15 / 100},
+		{ask(long, "Yes.", "An edited question."), 100},
 	} {
 		_, result := reply(t, e, next.Request)
 		if result.PromptTokens-result.CachedTokens > next.mostTokens {

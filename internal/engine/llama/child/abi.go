@@ -152,7 +152,9 @@ type contextParams struct {
 	contextTokens    uint32
 	batchTokens      uint32
 	microBatchTokens uint32
-	sequences        [4]uint32
+	sequences        [2]uint32
+	maxOutputs       uint32 // for which a batch may ask for logits
+	maxOutputsEach   uint32
 	threads          int32
 	batchThreads     int32
 	attention        [13]int32
@@ -172,8 +174,11 @@ type batch struct {
 	rest   [5]uintptr
 }
 
-// recurrentOnly is LLAMA_STATE_SEQ_FLAGS_PARTIAL_ONLY: the part of a state that cannot drop tokens.
-const recurrentOnly = 1
+// The values of llama_state_seq_flags.
+const (
+	// recurrentOnly is LLAMA_STATE_SEQ_FLAGS_PARTIAL_ONLY: the part of a state that cannot drop tokens.
+	recurrentOnly = 1
+)
 
 // candidate is struct llama_token_data.
 type candidate struct {

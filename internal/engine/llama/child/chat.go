@@ -54,7 +54,7 @@ func (m *model) chat(cmd ipc.Command, p *parent) (done ipc.Done, err error) {
 
 	r := &reply{parent: p, parser: turn.Parser, stopper: engine.NewStopper(req.Stop)}
 	r.PromptTokens = len(prompt)
-	r.CachedTokens, err = m.read(prompt, p.cancelled)
+	r.CachedTokens, err = m.read(prompt)
 	if err != nil {
 		return done, err
 	}

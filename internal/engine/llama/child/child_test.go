@@ -4,8 +4,8 @@ package child
 
 import (
 	"bytes"
+	"errors"
 	"io"
-	"math"
 	"reflect"
 	"runtime/debug"
 	"slices"
@@ -132,7 +132,8 @@ func TestGate(t *testing.T) {
 		return picks
 	}
 	e := &experts{
-		layout: a.layout, arena: a, used: new(usage), mulMatID: mulMatID, stacks: map[*tensor]*stack{stacked: {tensor: stacked, inArena: new(tensor)}},
+		layout: a.layout, arena: a, used: new(usage), cancelled: func() bool { return false },
+		mulMatID: mulMatID, stacks: map[*tensor]*stack{stacked: {tensor: stacked, inArena: new(tensor)}},
 		lib: &library{tensorGet: func(t *tensor, to *byte, _, size int64) {
 			copy(unsafe.Slice((*int32)(unsafe.Pointer(to)), size/4), tables[t])
 		}},
@@ -170,6 +171,21 @@ func TestGate(t *testing.T) {
 	}
 }
 
+func TestOnlyALargeBatchIsCancelledAtAGate(t *testing.T) {
+	a := testArena(t, new([][]int))
+	e := &experts{
+		layout: a.layout, arena: a, used: new(usage), cancelled: func() bool { return true },
+		lib: &library{tensorGet: func(*tensor, *byte, int64, int64) {}},
+	}
+	for tokens, want := range map[int64]error{smallBatchTokens: nil, largeBatchTokens: errCancelled} {
+		picks := new(tensor)
+		picks.reshape(2, tokens)
+		if _, err := e.admit(routing{picks: picks}, func() {}); !errors.Is(err, want) {
+			t.Errorf("a batch of %d tokens gave %v, want %v", tokens, err, want)
+		}
+	}
+}
+
 func TestCut(t *testing.T) {
 	for name, test := range map[string]struct {
 		messages  []int // their lengths
@@ -179,14 +195,13 @@ func TestCut(t *testing.T) {
 		"short messages are joined": {[]int{6, 34, 11, 600, 49}, 32, []int{40, 512, 99, 49}},
 		"a long one ends its batch": {[]int{600, 10, 10}, 384, []int{512, 88, 20}},
 		"a short one need not":      {[]int{300, 300, 10}, 384, []int{512, 98}},
-		"on a GPU":                  {[]int{600, 10, 10}, math.MaxInt, []int{512, 108}},
 	} {
 		var prompt []token
 		for _, length := range test.messages {
 			prompt = append(append(prompt, make([]token, length-1)...), 1)
 		}
 		var sizes []int
-		for _, b := range cut(prompt, test.minTokens, func(t token) bool { return t == 1 }) {
+		for _, b := range cut(prompt, test.minTokens, 512, func(t token) bool { return t == 1 }) {
 			sizes = append(sizes, len(b))
 		}
 		if !slices.Equal(sizes, test.want) {

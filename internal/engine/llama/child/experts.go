@@ -33,6 +33,7 @@ type experts struct {
 	layout    *manifest.Layout
 	arena     *arena
 	used      *usage
+	cancelled func() bool
 	stacks    map[*tensor]*stack
 	byAddress map[uintptr]*stack // those that are in RAM, by where llama.cpp believes them to be
 	mulMatID  int32              // the operation on experts, whose sources are a stack, activations and picks

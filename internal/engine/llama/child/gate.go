@@ -134,6 +134,10 @@ func (g *cpuGate) lookUp(b *backend, whole *graph, nodes []*tensor, t *table) er
 // admit brings into the arena all the experts that a batch's tokens picked, in one ask.
 // If any are absent, it first calls beforeFetch.
 func (e *experts) admit(r routing, beforeFetch func()) (wanted []int, err error) {
+	// Stopping in the middle of a pass loses the conversation, but finishing a large batch can take minutes.
+	if r.picks.dims[1] > smallBatchTokens && e.cancelled() {
+		return nil, errCancelled
+	}
 	wanted, err = e.picked(r.layer, r.picks)
 	if err != nil {
 		return nil, err

@@ -2,13 +2,7 @@
 
 package child
 
-import (
-	"math"
-	"slices"
-)
-
-// maxBatchTokens is how much of a prompt is evaluated at once.
-const maxBatchTokens = 512
+import "slices"
 
 // mostCheckpoints limits the copies of a recurrent state, which has up to 200 MB.
 const mostCheckpoints = 6
@@ -24,15 +18,15 @@ type evaluatedBatch struct {
 }
 
 // read evaluates a prompt, and returns how many of its tokens were there from the last one.
-func (m *model) read(prompt []token, cancelled func() bool) (cached int, err error) {
-	batches := cut(prompt, m.minBatchTokens(), m.words.isControl)
-	m.rewind(m.shared(batches))
-	cached = m.historyTokens()
+func (m *model) read(prompt []token) (cached int, err error) {
+	batches := cut(prompt, m.minBatchTokens(), m.batchTokens, m.words.isControl)
+	m.rewind(shared(m.history, batches))
+	cached = tokensIn(m.history)
 	for _, remembered := range m.history {
 		m.used.add(remembered.used)
 	}
 	for _, tokens := range batches[len(m.history):] {
-		if cancelled() {
+		if m.cancelled() {
 			return cached, errCancelled
 		}
 		usedBefore := len(m.used.order)
@@ -41,7 +35,7 @@ func (m *model) read(prompt []token, cancelled func() bool) (cached int, err err
 		}
 		m.history = append(m.history, evaluatedBatch{
 			tokens: tokens,
-			end:    m.historyTokens() + len(tokens),
+			end:    tokensIn(m.history) + len(tokens),
 			used:   slices.Clone(m.used.order[usedBefore:]),
 		})
 		if m.recurrent {
@@ -55,18 +49,18 @@ func (m *model) read(prompt []token, cancelled func() bool) (cached int, err err
 // batches, against how much of it the next turn has to evaluate again.
 func (m *model) minBatchTokens() int {
 	if m.gpu != nil {
-		return math.MaxInt // no batch ends early, since it takes nearly as long there whatever its size
+		return 512 // A batch takes nearly as long there whatever its size.
 	}
 	return 384
 }
 
-// cut divides a prompt into batches. One that is not full ends after a control token, which
+// cut divides a prompt into batches. One that has fewer than maxTokens ends after a control token, which
 // is where messages end, if either the batch or the message has minTokens.
 //
 // The last bits of a logit depend on how the tokens before it were batched. Each
 // cut depends only on the tokens before it, and only whole batches are ever
 // reused, so a reply depends on its conversation and not on earlier chats.
-func cut(prompt []token, minTokens int, isControl func(token) bool) (batches [][]token) {
+func cut(prompt []token, minTokens, maxTokens int, isControl func(token) bool) (batches [][]token) {
 	var batchStart, messageStart int
 	for i, t := range prompt {
 		end, early := i+1, false
@@ -74,27 +68,27 @@ func cut(prompt []token, minTokens int, isControl func(token) bool) (batches [][
 			early = end-min(batchStart, messageStart) >= minTokens
 			messageStart = end
 		}
-		if early || end-batchStart == maxBatchTokens || end == len(prompt) {
+		if early || end-batchStart == maxTokens || end == len(prompt) {
 			batches, batchStart = append(batches, prompt[batchStart:end]), end
 		}
 	}
 	return batches
 }
 
-// shared counts the batches with which both a prompt and the history begin. The prompt's
+// shared counts the batches with which both a prompt and a history begin. The prompt's
 // last never counts, since its logits are needed.
-func (m *model) shared(batches [][]token) (n int) {
-	for n < min(len(m.history), len(batches)-1) && slices.Equal(m.history[n].tokens, batches[n]) {
+func shared(history []evaluatedBatch, batches [][]token) (n int) {
+	for n < min(len(history), len(batches)-1) && slices.Equal(history[n].tokens, batches[n]) {
 		n++
 	}
 	return n
 }
 
-func (m *model) historyTokens() int {
-	if len(m.history) == 0 {
+func tokensIn(history []evaluatedBatch) int {
+	if len(history) == 0 {
 		return 0
 	}
-	return m.history[len(m.history)-1].end
+	return history[len(history)-1].end
 }
 
 // rewind takes the context back to the end of its first n batches, or further if it must.
@@ -104,7 +98,7 @@ func (m *model) rewind(n int) {
 		n--
 	}
 	m.history = slices.Delete(m.history, n, len(m.history))
-	if n == 0 || !m.restore(m.history[n-1].checkpoint) || !m.dropFrom(m.historyTokens()) {
+	if n == 0 || !m.restore(m.history[n-1].checkpoint) || !m.dropFrom(tokensIn(m.history)) {
 		m.forget()
 	}
 }
@@ -128,16 +122,17 @@ func (m *model) forget() {
 // checkpoint saves the state after the latest batch.
 func (m *model) checkpoint() {
 	size := m.stateBytes(m.context, 0, recurrentOnly)
-	state := slices.Grow(thin(m.history)[:0], int(size))[:size]
+	thin(m.history)
+	state := make([]byte, size)
 	if size > 0 && m.getState(m.context, state, size, 0, recurrentOnly) == size {
 		m.history[len(m.history)-1].checkpoint = state
 	}
 }
 
-// thin makes room for a checkpoint, if need be, and returns the one that it removed. The next
+// thin makes room for a checkpoint, if need be. The next
 // turn usually resumes from one of the latest, which stay. The others are kept spread out,
 // for a conversation that is edited, or that shares only its system message.
-func thin(history []evaluatedBatch) (removed []byte) {
+func thin(history []evaluatedBatch) {
 	saved := []*evaluatedBatch{{}} // the empty conversation needs no checkpoint
 	for i := range history {
 		if history[i].checkpoint != nil {
@@ -145,7 +140,7 @@ func thin(history []evaluatedBatch) (removed []byte) {
 		}
 	}
 	if len(saved) <= mostCheckpoints {
-		return nil
+		return
 	}
 	gapWithout := func(i int) int { return saved[i+1].end - saved[i-1].end }
 	victim := 1
@@ -154,6 +149,5 @@ func thin(history []evaluatedBatch) (removed []byte) {
 			victim = i
 		}
 	}
-	removed, saved[victim].checkpoint = saved[victim].checkpoint, nil
-	return removed
+	saved[victim].checkpoint = nil
 }

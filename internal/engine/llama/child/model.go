@@ -30,7 +30,8 @@ type model struct {
 	plan
 	gpu *device // nil if none is used
 
-	used *usage
+	used      *usage
+	cancelled func() bool // reports whether the current command has been
 
 	// These are nil for a whole file, and gpuGate is also nil without a GPU.
 	dense   *denseStream
@@ -48,8 +49,8 @@ type model struct {
 	history   []evaluatedBatch
 }
 
-func load(cmd ipc.Load, fetch fetcher, used *usage) (m *model, err error) {
-	m = &model{Load: cmd, used: used}
+func load(cmd ipc.Load, p *parent) (m *model, err error) {
+	m = &model{Load: cmd, used: &p.used, cancelled: p.cancelled}
 	m.library, err = openLibrary(cmd.Settings.Libraries)
 	if err != nil {
 		return nil, err
@@ -63,7 +64,7 @@ func load(cmd ipc.Load, fetch fetcher, used *usage) (m *model, err error) {
 	case cmd.File != "":
 		err = m.loadWhole(cmd.File)
 	case cmd.Manifest != nil:
-		err = m.loadPaged(cmd.Manifest, fetch)
+		err = m.loadPaged(cmd.Manifest, p.fetch)
 	default:
 		return m, nil
 	}
@@ -144,7 +145,10 @@ func (m *model) params(inRAM *bufferType) modelParams {
 
 func (m *model) openContext() (err error) {
 	p := m.contextDefaults()
-	p.contextTokens, p.batchTokens, p.microBatchTokens = uint32(m.contextTokens), maxBatchTokens, maxBatchTokens
+	p.contextTokens = uint32(m.contextTokens)
+	p.batchTokens = uint32(m.batchTokens)
+	p.microBatchTokens = p.batchTokens
+	p.maxOutputs = 1 // Otherwise room is set aside for the logits of every token of a batch, which is gigabytes.
 	p.threads, p.batchThreads = int32(m.threads), int32(m.threads)
 	p.opOffload = m.gpu != nil // only the GPU has a gate that can supply it with experts from RAM
 	m.context = m.newContext(m.handle, p)
@@ -156,7 +160,8 @@ func (m *model) openContext() (err error) {
 
 	// DeepSeek V4's attention compresses old tokens, and so cannot drop them either.
 	arch, _ := m.metadata.String(gguf.KeyArchitecture)
-	m.recurrent = m.isHybrid(m.handle) || m.isRecurrent(m.handle) || strings.HasPrefix(arch, "deepseek4")
+	compresses := strings.HasPrefix(arch, "deepseek4")
+	m.recurrent = m.isHybrid(m.handle) || m.isRecurrent(m.handle) || compresses
 	m.words = newVocabulary(m.library, m.handle)
 	bos, eos := m.words.text(m.bos(m.words.handle)), m.words.text(m.eos(m.words.handle))
 	m.template, err = dialect.Compile(m.chatTemplate(m.handle, nil), bos, eos)

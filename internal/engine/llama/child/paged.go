@@ -69,7 +69,8 @@ func (m *model) installGates(layout *manifest.Layout, fetch fetcher) error {
 		return err
 	}
 	m.experts = &experts{
-		lib: m.library, layout: layout, arena: arena, used: m.used, mulMatID: m.op("MUL_MAT_ID"), getRows: m.op("GET_ROWS"),
+		lib: m.library, layout: layout, arena: arena, used: m.used, cancelled: m.cancelled,
+		mulMatID: m.op("MUL_MAT_ID"), getRows: m.op("GET_ROWS"),
 		stacks: make(map[*tensor]*stack), byAddress: make(map[uintptr]*stack),
 	}
 	cpu := &cpuGate{experts: m.experts, freeCores: func(b *backend) { m.pausePool(b, m.pool) }}
@@ -79,7 +80,7 @@ func (m *model) installGates(layout *manifest.Layout, fetch fetcher) error {
 	}
 	arch, _ := m.metadata.String(gguf.KeyArchitecture)
 	picksEach, _ := m.metadata.Int(arch + ".expert_used_count")
-	log, err := newPickLog(m.library, m.gpu, m.layers-1-m.firstGPUExperts, min(picksEach, int64(layout.Experts())))
+	log, err := newPickLog(m.library, m.gpu, m.layers-1-m.firstGPUExperts, min(picksEach, int64(layout.Experts())), m.batchTokens)
 	if err != nil {
 		return err
 	}

@@ -67,30 +67,36 @@ func TestChooseGPU(t *testing.T) {
 func TestPlan(t *testing.T) {
 	const gb = 1 << 30
 	// Qwen3-30B-A3B at four bits has 17.3 GiB.
-	qwen := shape{trainedTokens: 262144, tokenBytes: 99 << 10, denseBytes: gb, expertBytes: slices.Repeat([]int64{348 << 20}, 48)}
+	qwen := shape{trainedTokens: 262144, tokenBytes: 99 << 10, activationBytes: 192 << 10, denseBytes: gb, expertBytes: slices.Repeat([]int64{348 << 20}, 48)}
 	for _, test := range []struct {
 		name                           string
 		machine                        machine
 		settings                       ipc.Settings
 		context, gpuLayers, gpuExperts int
+		batch                          int
 		fits                           bool // all the other experts do, in the arena
 	}{
-		{name: "plenty of RAM", machine: machine{ramBytes: 128 * gb}, context: 131072, fits: true},
-		{name: "80% of the RAM", machine: machine{ramBytes: 21.625 * gb}, context: 18432, fits: true},
-		{name: "more than the RAM", machine: machine{ramBytes: 16 * gb}, context: 20480},
-		{name: "a small GPU", machine: machine{ramBytes: 32 * gb, gpuBytes: 8 * gb}, context: 16384, gpuLayers: 49, gpuExperts: 11, fits: true},
-		{name: "a GPU that it just fits", machine: machine{ramBytes: 8 * gb, gpuBytes: 24 * gb}, context: 32768, gpuLayers: 49, gpuExperts: 48, fits: true},
-		{name: "a tiny GPU", machine: machine{ramBytes: 32 * gb, gpuBytes: 2 * gb}, context: 8192, gpuLayers: 33, fits: true},
-		{name: "unified memory", machine: machine{ramBytes: 16 * gb, gpuBytes: 12 * gb, unified: true}, context: 25600, gpuLayers: 49, gpuExperts: 19},
+		{name: "plenty of RAM", machine: machine{ramBytes: 128 * gb}, context: 131072, batch: 4096, fits: true},
+		{name: "80% of the RAM", machine: machine{ramBytes: 21.625 * gb}, context: 18432, batch: 512, fits: true},
+		{name: "more than the RAM", machine: machine{ramBytes: 16 * gb}, context: 20480, batch: 4096},
+		{name: "a small GPU", machine: machine{ramBytes: 32 * gb, gpuBytes: 8 * gb}, context: 16384, batch: 2048, gpuLayers: 49, gpuExperts: 10, fits: true},
+		{name: "a GPU that it just fits", machine: machine{ramBytes: 8 * gb, gpuBytes: 24 * gb}, context: 32768, batch: 512, gpuLayers: 49, gpuExperts: 48, fits: true},
+		{name: "a tiny GPU", machine: machine{ramBytes: 32 * gb, gpuBytes: 2 * gb}, context: 8192, batch: 512, gpuLayers: 33, fits: true},
+		{name: "unified memory", machine: machine{ramBytes: 16 * gb, gpuBytes: 12 * gb, unified: true}, context: 25600, batch: 4096, gpuLayers: 49, gpuExperts: 15},
 		{
 			name: "as asked", machine: machine{ramBytes: 32 * gb, gpuBytes: 80 * gb},
-			settings: ipc.Settings{ContextTokens: 100, GPULayers: 9, GPUExperts: engine.Given(3), MemoryBytes: 1}, context: 100, gpuLayers: 9, gpuExperts: 3,
+			settings: ipc.Settings{ContextTokens: 100, GPULayers: 9, GPUExperts: engine.Given(3), MemoryBytes: 1}, context: 100, batch: 4096, gpuLayers: 9, gpuExperts: 3,
 		},
 	} {
 		p := newPlan(qwen, test.machine, test.settings)
 		fits := p.arenaBytes >= int64(p.firstGPUExperts)*qwen.expertBytes[0]
-		if p.contextTokens != test.context || p.gpuLayers != test.gpuLayers || 48-p.firstGPUExperts != test.gpuExperts || fits != test.fits {
+		if p.contextTokens != test.context || p.batchTokens != test.batch || p.gpuLayers != test.gpuLayers || 48-p.firstGPUExperts != test.gpuExperts || fits != test.fits {
 			t.Errorf("%s: got %+v", test.name, p)
 		}
+	}
+
+	deepSeek := shape{trainedTokens: 163840, tokenBytes: 72 << 10, activationBytes: 672 << 10, denseBytes: 9 * gb, expertBytes: slices.Repeat([]int64{6 * gb}, 61)}
+	if p := newPlan(deepSeek, machine{ramBytes: 32 * gb}, ipc.Settings{}); p.batchTokens != largeBatchTokens {
+		t.Errorf("a model of twelve times the RAM: got %+v", p)
 	}
 }

@@ -84,7 +84,7 @@ func (p *parent) serve(commands <-chan ipc.Command) {
 			p.used.reset()
 			switch {
 			case cmd.Load != nil:
-				m, err = load(*cmd.Load, p.fetch, &p.used)
+				m, err = load(*cmd.Load, p)
 			case cmd.Recall.Given:
 				done.Recalled, err = m.recall(cmd.Recall.Value)
 			default:
