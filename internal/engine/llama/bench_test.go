@@ -138,9 +138,15 @@ func gibberish(messages, tokens int) engine.Request {
 
 // promptRate returns the tokens a second at which a prompt is read from nothing.
 func promptRate(b *testing.B, e *llama.Engine, req engine.Request) float64 {
-	chat(b, e, engine.Request{Prompt: "x", MaxTokens: 1})
 	began := time.Now()
-	return float64(chat(b, e, req).result.PromptTokens) / time.Since(began).Seconds()
+	return float64(chat(b, e, unseen(req)).result.PromptTokens) / time.Since(began).Seconds()
+}
+
+// unseen changes the beginning of a request, so that no engine has any of it from before.
+func unseen(req engine.Request) engine.Request {
+	req.Messages = slices.Clone(req.Messages)
+	req.Messages[0].Content = strconv.Itoa(rand.Int()) + req.Messages[0].Content
+	return req
 }
 
 // BenchmarkManyMessages compares a prompt of 21 messages with one of a single message.
@@ -177,8 +183,7 @@ func BenchmarkHybridsSecondTurn(b *testing.B) {
 			var shares []float64
 			for b.Loop() {
 				for tokens := 2800; tokens <= 3300; tokens += 100 {
-					req := gibberish(messages, tokens)
-					seconds(engine.Request{Prompt: "x", MaxTokens: 1}) // so that nothing is reused
+					req := unseen(gibberish(messages, tokens))
 					first := seconds(req)
 					req.Messages = append(req.Messages, ask("", "Because they can.", "Why?").Messages[1:]...)
 					shares = append(shares, 100*seconds(req)/first)

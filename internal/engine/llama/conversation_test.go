@@ -2,6 +2,7 @@ package llama_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/kestrel-commons/kestrel/internal/engine"
@@ -20,5 +21,50 @@ func TestFourThousandTokensReadEachExpertOnce(t *testing.T) {
 	reads := slices.Sorted(slices.Values(slices.Concat(w.asks...)))
 	if distinct := len(slices.Compact(slices.Clone(reads))); len(reads) != distinct || want.result.PromptTokens < 3900 {
 		t.Errorf("%d tokens read %d experts %d times", want.result.PromptTokens, distinct, len(reads))
+	}
+}
+
+// keepsConversation holds a conversation that other requests interrupt. Each of its
+// turns must reuse the earlier ones, and still give the logits of a fresh start on the whole file.
+func keepsConversation(t *testing.T, cfg llama.Config, path string) {
+	e := openWeights(t, path).engine(t, cfg)
+	long := strings.Repeat(question, 9)
+	messages := []string{long, "Yes.", long}
+	earlierTokens := chat(t, e, brief(messages...)).result.PromptTokens
+
+	nextTurn := func(after string) {
+		t.Helper()
+		messages = append(messages, "No.", "Why?")
+		_, result := reply(t, e, brief(messages...))
+		if result.CachedTokens < earlierTokens*9/10 {
+			t.Errorf("after %s, %d of %d tokens were reused", after, result.CachedTokens, earlierTokens)
+		}
+		whole := llama.NewFile(cfg, path)
+		defer whole.Close()
+		if e.Logits() != chat(t, whole, brief(messages...)).logits {
+			t.Errorf("after %s, the logits differ from those of a fresh start", after)
+		}
+	}
+
+	chat(t, e, brief("Give this chat a title."))
+	chat(t, e, brief("Suggest tags: "+long))
+	chat(t, e, brief(long, "Yes.", "A new chat with the same beginning."))
+	nextTurn("requests on the side")
+	nextTurn("the turn before")
+}
+
+func brief(messages ...string) engine.Request {
+	req := ask(messages...)
+	req.MaxTokens = 3
+	return req
+}
+
+func TestAConversationOutlastsSideRequests(t *testing.T) {
+	t.Parallel()
+	for _, arch := range []string{llamatest.Qwen3MoE, llamatest.DeepSeek2, llamatest.DeepSeek4, llamatest.GPTOSS, llamatest.Qwen3Next, llamatest.Qwen4} {
+		t.Run(arch, func(t *testing.T) {
+			t.Parallel()
+			keepsConversation(t, onCPU(t), llamatest.Model{Arch: arch, Quantised: true, Experts: 4}.Write(t))
+		})
 	}
 }

@@ -107,12 +107,13 @@ func TestAReplyDependsOnlyOnItsConversation(t *testing.T) {
 			w.asks = nil
 			expect(t, e, second, want)
 			resumed := len(w.asks)
-			chat(t, e, ask("Something else"))
-			w.asks = nil
-			expect(t, e, second, want)
-			if resumed >= len(w.asks) {
-				t.Errorf("the next turn made %d asks, and from nothing %d", resumed, len(w.asks))
+			fresh := openWeights(t, path)
+			expect(t, fresh.engine(t, cfg), second, want)
+			if resumed >= len(fresh.asks) {
+				t.Errorf("the next turn made %d asks, and from nothing %d", resumed, len(fresh.asks))
 			}
+			chat(t, e, ask("Something else"))
+			expect(t, e, second, want)
 			expect(t, e, ask(long), first)
 		})
 	}

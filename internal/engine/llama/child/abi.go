@@ -176,6 +176,7 @@ type batch struct {
 
 // The values of llama_state_seq_flags.
 const (
+	wholeState = 0
 	// recurrentOnly is LLAMA_STATE_SEQ_FLAGS_PARTIAL_ONLY: the part of a state that cannot drop tokens.
 	recurrentOnly = 1
 )

@@ -20,6 +20,7 @@ type evaluatedBatch struct {
 // read evaluates a prompt, and returns how many of its tokens were there from the last one.
 func (m *model) read(prompt []token) (cached int, err error) {
 	batches := cut(prompt, m.minBatchTokens(), m.batchTokens, m.words.isControl)
+	m.switchTo(batches)
 	m.rewind(shared(m.history, batches))
 	cached = tokensIn(m.history)
 	for _, remembered := range m.history {
@@ -28,6 +29,9 @@ func (m *model) read(prompt []token) (cached int, err error) {
 	for _, tokens := range batches[len(m.history):] {
 		if m.cancelled() {
 			return cached, errCancelled
+		}
+		if err := m.settleWindow(); err != nil {
+			return cached, err
 		}
 		usedBefore := len(m.used.order)
 		if err := m.evaluate(tokens); err != nil {
@@ -43,6 +47,20 @@ func (m *model) read(prompt []token) (cached int, err error) {
 		}
 	}
 	return cached, nil
+}
+
+// settleWindow returns to the latest checkpoint, if that includes a sliding window. Restoring one moves the
+// window's tokens to other places, and so changes the order in which attention adds them up. A prompt that
+// is evaluated afresh must therefore do before each batch what one that resumes there would.
+func (m *model) settleWindow() error {
+	if !m.recurrent || !m.windowed || len(m.history) == 0 {
+		return nil
+	}
+	batches := len(m.history)
+	if m.rewind(batches); len(m.history) != batches {
+		return m.failure("return to a checkpoint")
+	}
+	return nil
 }
 
 // minBatchTokens trades the speed of a prompt that has many messages, which is best in full

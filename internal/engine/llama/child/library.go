@@ -47,6 +47,7 @@ type library struct {
 	loadFile                           func(path string, _ modelParams) modelHandle
 	loadFromUser                       func(metadata, setTensor, _ uintptr, _ modelParams) modelHandle
 	isHybrid, isRecurrent              func(modelHandle) bool
+	slidingWindow                      func(modelHandle) int32
 	chatTemplate                       func(_ modelHandle, name *byte) string
 	vocab                              func(modelHandle) vocabHandle
 	vocabSize                          func(vocabHandle) int32
@@ -132,6 +133,7 @@ func (l *library) symbols() map[string]any {
 		"llama_model_init_from_user":        &l.loadFromUser,
 		"llama_model_is_hybrid":             &l.isHybrid,
 		"llama_model_is_recurrent":          &l.isRecurrent,
+		"llama_model_n_swa":                 &l.slidingWindow,
 		"llama_model_chat_template":         &l.chatTemplate,
 		"llama_model_get_vocab":             &l.vocab,
 		"llama_vocab_n_tokens":              &l.vocabSize,

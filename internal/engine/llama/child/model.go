@@ -22,7 +22,7 @@ const (
 	companionsPattern = `.*_exps\.(bias|scale)$`
 )
 
-// A model is a loaded model and its one conversation.
+// A model is a loaded model and its conversations.
 type model struct {
 	*library
 	ipc.Load
@@ -46,7 +46,9 @@ type model struct {
 	recommended engine.Sampling
 
 	recurrent bool // some layers are
+	windowed  bool // some layers attend only to a sliding window
 	history   []evaluatedBatch
+	parked    []parkedConversation // the oldest first
 }
 
 func load(cmd ipc.Load, p *parent) (m *model, err error) {
@@ -162,6 +164,7 @@ func (m *model) openContext() (err error) {
 	arch, _ := m.metadata.String(gguf.KeyArchitecture)
 	compresses := strings.HasPrefix(arch, "deepseek4")
 	m.recurrent = m.isHybrid(m.handle) || m.isRecurrent(m.handle) || compresses
+	m.windowed = m.slidingWindow(m.handle) > 0 || compresses
 	m.words = newVocabulary(m.library, m.handle)
 	bos, eos := m.words.text(m.bos(m.words.handle)), m.words.text(m.eos(m.words.handle))
 	m.template, err = dialect.Compile(m.chatTemplate(m.handle, nil), bos, eos)

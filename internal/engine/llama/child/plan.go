@@ -68,7 +68,9 @@ type plan struct {
 	firstGPUExperts int
 	// arenaBytes limits the experts that are in RAM at once.
 	arenaBytes int64
-	threads    int
+	// parkedBytes limits the conversations that are saved outside the context.
+	parkedBytes int64
+	threads     int
 }
 
 func shapeOf(metadata gguf.Metadata, tensors []gguf.Tensor) shape {
@@ -105,7 +107,7 @@ func shapeOf(metadata gguf.Metadata, tensors []gguf.Tensor) shape {
 
 func newPlan(s shape, m machine, settings ipc.Settings) plan {
 	blocks := len(s.expertBytes)
-	p := plan{layers: blocks + 1, firstGPUExperts: blocks}
+	p := plan{layers: blocks + 1, firstGPUExperts: blocks, parkedBytes: m.ramBytes / 8}
 	p.threads = cmp.Or(settings.Threads, max(min(m.cpus/2, mostThreads, int(s.denseBytes/bytesForAThread)), 1))
 	ramRoom := m.ramBytes*9/10 - scratchBytes // the rest is the system's
 	if m.gpuBytes == 0 {

@@ -35,24 +35,33 @@ func (m Model) describe() (gguf.Metadata, []gguf.Tensor) {
 	b.tokenizer()
 	vocabulary := int64(plainTokens + len(m.extraTokens()))
 	b.matrix("token_embd", m.Width, vocabulary)
-	if m.Arch == Qwen4 {
-		b.plain("output.weight", m.Width, vocabulary)
-		b.qwen4()
-		return append(b.metadata, m.Metadata...), b.tensors
+	if m.Arch != Qwen4 {
+		b.plain("output_norm.weight", m.Width)
 	}
-	b.plain("output_norm.weight", m.Width)
 	b.plain("output.weight", m.Width, vocabulary)
-	for layer := range m.Layers {
+	switch m.Arch {
+	case Qwen4:
+		b.qwen4()
+	case DeepSeek4:
+		b.deepSeek4()
+	default:
+		b.layers()
+	}
+	return append(b.metadata, m.Metadata...), b.tensors
+}
+
+// layers adds those of the architectures that carry one stream from layer to layer.
+func (b *builder) layers() {
+	for layer := range b.Layers {
 		b.prefix = fmt.Sprintf("blk.%d.", layer)
 		b.plain("attn_norm.weight", b.Width)
-		if m.Arch == Qwen3Next && (layer+1)%b.attentionInterval() != 0 {
+		if b.Arch == Qwen3Next && (layer+1)%b.attentionInterval() != 0 {
 			b.recurrence()
 		} else {
 			b.attention()
 		}
 		b.feedForward(layer)
 	}
-	return append(b.metadata, m.Metadata...), b.tensors
 }
 
 func (b *builder) heads() int64 { return b.Width / headWidth }
@@ -69,7 +78,7 @@ func (b *builder) hyperparameters() {
 	b.count("expert_used_count", b.TopK)
 	b.count("attention.head_count", b.heads())
 	b.put(b.Arch+".attention.layer_norm_rms_epsilon", float32(1e-6))
-	if b.Arch != DeepSeek2 {
+	if b.Arch != DeepSeek2 && b.Arch != DeepSeek4 {
 		b.count("attention.head_count_kv", b.heads()/4)
 		b.count("attention.key_length", headWidth)
 		b.count("attention.value_length", headWidth)

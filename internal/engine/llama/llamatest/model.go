@@ -20,6 +20,7 @@ const (
 	Qwen3MoE  = "qwen3moe"
 	Mixtral   = "llama"
 	DeepSeek2 = "deepseek2" // with a leading dense layer, a shared expert and latent attention
+	DeepSeek4 = "deepseek4" // with a sliding window, and attention that compresses the tokens before it
 	GPTOSS    = "gpt-oss"   // with experts' biases and sliding-window attention
 	Qwen3Next = "qwen3next" // a hybrid: only every fourth layer has attention, and the others are recurrent
 	Qwen4     = "qwen4exp"  // a hybrid with a lookup table, of which each token reads TableRowsPerToken rows

@@ -15,7 +15,7 @@ const (
 	tableBlocks = 1024
 	tableLayer  = 0
 
-	// Qwen4 carries several streams from layer to layer, and mixes them through a narrow matrix.
+	// Qwen4 and DeepSeek4 carry several streams from layer to layer. Qwen4 mixes them through a narrow matrix.
 	streams    = 4
 	mixingRank = 32
 )
