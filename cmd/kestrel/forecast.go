@@ -12,6 +12,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/cli/progress"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/node"
+	"github.com/kestrel-commons/kestrel/internal/node/estimate"
 	"github.com/kestrel-commons/kestrel/internal/units"
 )
 
@@ -25,6 +26,9 @@ func printForecast(w io.Writer, f node.Forecast) {
 	}
 	fmt.Fprintf(w, "disk\t%s after a reply, of %s available\n", units.Bytes(f.DiskBytes), units.Bytes(f.RoomBytes))
 	fmt.Fprintf(w, "memory\tat least %s, of %s\n", units.Bytes(f.LeastMemoryBytes), units.Bytes(f.MemoryBytes))
+	if f.TokensPerS > 0 {
+		fmt.Fprintf(w, "a reply comes at\t%s on the processor, once the weights are here; a GPU may be faster\n", pace(f))
+	}
 	for _, warning := range misfits(f) {
 		fmt.Fprintf(w, "warning\t%s\n", warning)
 	}
@@ -71,6 +75,16 @@ func (a *app) confirmFit(ctx context.Context, f node.Forecast) error {
 }
 
 func misfits(f node.Forecast) (warnings []string) {
+	if f.Unsupported != "" {
+		return []string{f.Unsupported}
+	}
+	if f.Hopeless {
+		const paragraphTokens = 150
+		warnings = append(warnings, fmt.Sprintf("chatting with this model is hopeless on this machine: expect %s, or %s for a paragraph, because %s",
+			pace(f), progress.Roughly(paragraphTokens/f.TokensPerS), bottleneck(f.Pace)))
+	} else if f.Pace.DownloadS > 0 && f.FitsDisk() {
+		warnings = append(warnings, "the model is larger than the room on the disk, so chats will never stop downloading")
+	}
 	if !f.FitsDisk() {
 		warnings = append(warnings, fmt.Sprintf("a chat needs about %s of disk but there is room for %s, so weights will be fetched again and again",
 			units.Bytes(f.DiskBytes), units.Bytes(f.RoomBytes)))
@@ -80,6 +94,29 @@ func misfits(f node.Forecast) (warnings []string) {
 			units.Bytes(f.LeastMemoryBytes), units.Bytes(f.MemoryBytes)))
 	}
 	return warnings
+}
+
+func pace(f node.Forecast) string {
+	switch {
+	case f.TokensPerS >= 10:
+		return fmt.Sprintf("about %.0f tokens a second", f.TokensPerS)
+	case f.TokensPerS >= 1:
+		return fmt.Sprintf("about %.1f tokens a second", f.TokensPerS)
+	default:
+		return fmt.Sprintf("about %.2g tokens a second (%s a token)", f.TokensPerS, progress.Roughly(1/f.TokensPerS))
+	}
+}
+
+// bottleneck says where most of a token's time goes.
+func bottleneck(p estimate.Pace) string {
+	switch max(p.ComputeS, p.DiskS, p.DownloadS) {
+	case p.DownloadS:
+		return "the disk has no room for it, and every token downloads weights again"
+	case p.DiskS:
+		return "the memory has no room for it, and every token reads weights from the disk"
+	default:
+		return "the processor is too slow for it"
+	}
 }
 
 func download(f node.Forecast, bytes int64) string {

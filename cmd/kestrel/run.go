@@ -97,6 +97,9 @@ func (a *app) runModel(ctx context.Context, talk *conversation, c control.Chatte
 	if err != nil {
 		return suggestSwarm(joinedSwarms(a), model, err)
 	}
+	if forecast.Unsupported != "" {
+		return errors.New(forecast.Unsupported)
+	}
 	if err := a.offerEngine(ctx, forecast.Model.Engine); err != nil {
 		return err
 	}

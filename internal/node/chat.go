@@ -104,6 +104,9 @@ func (n *Node) newPager(m *manifest.Manifest) (*pager.Pager, error) {
 
 // load prepares a model for chats. It fetches nothing.
 func (n *Node) load(m *manifest.Manifest) (*loadedModel, error) {
+	if err := checkRunnable(m); err != nil {
+		return nil, err
+	}
 	p, err := n.newPager(m)
 	if err != nil {
 		return nil, err

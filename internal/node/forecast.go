@@ -2,11 +2,15 @@ package node
 
 import (
 	"context"
+	"runtime"
 	"time"
 
 	"github.com/shirou/gopsutil/v4/mem"
 
+	"github.com/kestrel-commons/kestrel/internal/engine/llama/ipc"
+	"github.com/kestrel-commons/kestrel/internal/engine/llama/libs"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/node/estimate"
 	"github.com/kestrel-commons/kestrel/internal/store"
 )
 
@@ -38,6 +42,14 @@ type Forecast struct {
 	// LeastMemoryBytes holds the dense weights and one layer's experts. The engine is faster with more.
 	LeastMemoryBytes int64 `json:"least_memory_bytes"`
 	MemoryBytes      int64 `json:"memory_bytes"` // that the machine has; zero if unknown
+
+	// Pace is that of a real model's reply on this machine's processor, with no GPU. It is zero if unknown.
+	Pace estimate.Pace `json:"pace,omitzero"`
+	// TokensPerS and Hopeless sum up the Pace.
+	TokensPerS float64 `json:"tokens_per_s,omitzero"`
+	Hopeless   bool    `json:"hopeless"`
+	// Unsupported, if not empty, says why this program cannot run the model at all.
+	Unsupported string `json:"unsupported,omitzero"`
 }
 
 // FitsDisk reports whether a first chat can keep all that it downloads.
@@ -54,16 +66,21 @@ func (n *Node) Forecast(ctx context.Context, model string) (Forecast, error) {
 	}
 	f := Forecast{Model: n.describe(m), RoomBytes: n.roomBytes()}
 	if memory, err := mem.VirtualMemoryWithContext(ctx); err == nil {
-		f.MemoryBytes = int64(memory.Total)
+		f.MemoryBytes = ipc.UsableRAM(int64(memory.Total))
 	}
 	f.First = f.Model.LocalSlices <= m.Dense()
 	speed, known := n.expectedSpeed()
 	f.BytesPerS, f.SpeedAssumed = speed, !known
 
 	f.LeastBytes = bytesOf(m, n.missing(m, m.DenseSlices()))
-	missingExperts := float64(m.Bytes() - f.Model.LocalBytes - f.LeastBytes)
-	f.FirstTokenBytes = f.LeastBytes + int64(expertShare(m, typicalPromptTokens)*missingExperts)
-	f.FirstReplyBytes = f.LeastBytes + int64(expertShare(m, typicalChatTokens)*missingExperts)
+	all := allSlices(m)
+	missingPages := float64(bytesOf(m, n.missing(m, all[m.Dense():m.FirstExpert()])))
+	missingExperts := float64(bytesOf(m, n.missing(m, all[m.FirstExpert():])))
+	downloadFor := func(tokens int) int64 {
+		return f.LeastBytes + int64(estimate.PageShare(m.Layout, tokens)*missingPages+expertShare(m, tokens)*missingExperts)
+	}
+	f.FirstTokenBytes = downloadFor(typicalPromptTokens)
+	f.FirstReplyBytes = downloadFor(typicalChatTokens)
 	if f.First {
 		ctx, cancel := context.WithTimeout(ctx, forecastTimeout)
 		defer cancel()
@@ -72,8 +89,12 @@ func (n *Node) Forecast(ctx context.Context, model string) (Forecast, error) {
 	}
 
 	f.DiskBytes = f.FirstReplyBytes
+	var importedBytes int64 // which take no room in the cache
 	for i := range m.Len() {
-		if slice := m.Slice(i); n.store.Has(slice.Hash) && !n.store.Linked(slice.Hash) {
+		switch slice := m.Slice(i); {
+		case n.store.Linked(slice.Hash):
+			importedBytes += int64(slice.Bytes)
+		case n.store.Has(slice.Hash):
 			f.DiskBytes += int64(slice.Bytes)
 		}
 	}
@@ -81,7 +102,33 @@ func (n *Node) Forecast(ctx context.Context, model string) (Forecast, error) {
 	if m.Engine() == manifest.EngineSynth { // it reads one slice at a time
 		f.LeastMemoryBytes = int64(m.SliceBytes(0))
 	}
+	if err := checkRunnable(m); err != nil {
+		f.Unsupported = err.Error()
+	} else if m.Engine() == manifest.EngineLlama && f.MemoryBytes > 0 {
+		f.Pace = n.forecastPace(m, f, importedBytes)
+		f.TokensPerS = 1 / f.Pace.TokenS()
+		f.Hopeless = f.Pace.Hopeless()
+	}
 	return f, nil
+}
+
+// forecastPace measures this machine, which takes a fraction of a second.
+func (n *Node) forecastPace(m *manifest.Manifest, f Forecast, importedBytes int64) estimate.Pace {
+	settings := n.cfg.Llama.Settings
+	return estimate.PaceOf(m.Layout, estimate.Machine{
+		MemoryBytes:       f.MemoryBytes,
+		ExpertMemoryBytes: settings.MemoryBytes,
+		RoomBytes:         min(f.RoomBytes, m.Bytes()) + importedBytes,
+		ComputeBytesPerS:  estimate.MeasureCompute(settings.ThreadsFor(m.DenseBytes(), runtime.NumCPU()), m.Bytes()),
+		HashBytesPerS:     estimate.MeasureHashing(),
+		DiskBytesPerS:     func() float64 { return estimate.MeasureDisk(n.cfg.DataDir) },
+		DownloadBytesPerS: float64(f.BytesPerS),
+	})
+}
+
+// checkRunnable returns an error if no engine of this program could load a model.
+func checkRunnable(m *manifest.Manifest) error {
+	return libs.CheckArchitecture(m.Traits().Architecture)
 }
 
 // roomBytes returns how many bytes of weights the node could hold, if it dropped those that it has.

@@ -102,6 +102,9 @@ func (n *Node) FetchWhenIdle(ctx context.Context, model string, goal Goal) (Mode
 	case GoalNone:
 		n.idle.forget(n.versions(model)...)
 	case GoalLikely:
+		if err := checkRunnable(m); err != nil {
+			return Model{}, err
+		}
 		n.idle.choose(m)
 	case GoalWhole:
 		if err := n.canFinish(m); err != nil {

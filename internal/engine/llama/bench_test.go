@@ -2,6 +2,7 @@ package llama_test
 
 import (
 	"cmp"
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"os"
@@ -197,15 +198,11 @@ func BenchmarkHybridsSecondTurn(b *testing.B) {
 }
 
 // BenchmarkModelOfMostOfTheRAM plans for a machine of which the model takes 80%, and for comparison
-// gives the experts half of it. Each reply is new, and is drawn from every printable character.
+// gives the experts half of it. Each reply is new.
 func BenchmarkModelOfMostOfTheRAM(b *testing.B) {
 	s := nodetest.Publish(b, fourGB().Write(b), publish.Options{})
 	ramBytes := s.Model.Bytes() * 10 / 8
-	req := varied(64)
-	req.Sampling = engine.Sampling{Temperature: engine.Given(50.0), LogitBias: make(map[int]float64)}
-	for c := '!'; c <= '~'; c++ {
-		req.Sampling.LogitBias[3+int(c)] = 1e4
-	}
+	req := anyCharacters(64)
 	for name, memoryBytes := range map[string]int64{"planned": 0, "half": ramBytes / 2} {
 		b.Run(name, func(b *testing.B) {
 			cfg, log := automatic(b), new(childLog)
@@ -255,6 +252,47 @@ func BenchmarkShortOfMemory(b *testing.B) {
 			}
 		})
 	}
+}
+
+// BenchmarkForecast compares the pace that a node forecasts with that of its replies, for several numbers of
+// threads and amounts of memory. Random weights route far more evenly than trained ones, and so miss more often.
+func BenchmarkForecast(b *testing.B) {
+	for name, path := range map[string]string{"4.8GB": fourGB().Write(b), "trained": trainedModel} {
+		s := nodetest.Publish(b, path, publish.Options{})
+		dir := b.TempDir()
+		for _, threads := range []int{1, 2, 4} {
+			for _, memoryPercent := range []int64{100, 25, 1} {
+				b.Run(fmt.Sprintf("%s/threads=%d/memory=%d%%", name, threads, memoryPercent), func(b *testing.B) {
+					cfg := onCPU(b)
+					cfg.Threads = threads
+					cfg.MemoryBytes = s.Model.Bytes() * memoryPercent / 100
+					cfg.HashLogits = false
+					n, e := chatter(b, s, node.Config{DataDir: dir, Llama: cfg}, cfg)
+					defer n.Close() // The next case has the same folder.
+					req := anyCharacters(64)
+					chat(b, e, req)
+					n.Store().Sync(b.Context())
+					for b.Loop() {
+						forecast := must(n.Forecast(b.Context(), s.Model.Name())).TokensPerS
+						measured := 1 / median(tokenGaps(b, e, req, func() {}))
+						b.ReportMetric(forecast, "forecast-tokens/s")
+						b.ReportMetric(measured, "tokens/s")
+						b.ReportMetric(forecast/measured, "ratio")
+					}
+				})
+			}
+		}
+	}
+}
+
+// anyCharacters asks for a reply that is drawn from every printable character.
+func anyCharacters(tokens int) engine.Request {
+	req := varied(tokens)
+	req.Sampling = engine.Sampling{Temperature: engine.Given(50.0), LogitBias: make(map[int]float64)}
+	for c := '!'; c <= '~'; c++ {
+		req.Sampling.LogitBias[3+int(c)] = 1e4
+	}
+	return req
 }
 
 // cpuSeconds returns the processor time that some processes have used between them.

@@ -39,10 +39,11 @@ type Config struct {
 
 // Engine implements engine.Engine. It computes one chat at a time; others wait.
 type Engine struct {
-	cfg    Config
-	load   ipc.Load
-	feeder feeder
-	logits atomic.Pointer[manifest.Hash]
+	cfg          Config
+	load         ipc.Load
+	feeder       feeder
+	architecture string // as the manifest states it
+	logits       atomic.Pointer[manifest.Hash]
 
 	closed context.Context
 	close  context.CancelFunc
@@ -60,6 +61,7 @@ type Engine struct {
 // router first picks it.
 func New(cfg Config, m *manifest.Manifest, weights engine.Cache) *Engine {
 	e := newEngine(cfg, ipc.Load{Manifest: m.Raw()}, feeder{weights: weights, layout: m.Layout})
+	e.architecture = m.Traits().Architecture
 	e.feeder.keeper = newKeeper(weights, m.Layout, e.cfg.Log)
 	return e
 }
@@ -158,7 +160,10 @@ func (e *Engine) withChild(ctx context.Context, use func(context.Context) error)
 	}
 	e.endScrub()
 	if e.child == nil {
-		// Find this out before fetching gigabytes of dense weights.
+		// Find these out before fetching gigabytes of dense weights.
+		if err := libs.CheckArchitecture(e.architecture); err != nil {
+			return err
+		}
 		e.load.Settings.Libraries, err = libs.Find(e.cfg.Libraries)
 		if err != nil {
 			return err

@@ -1,6 +1,8 @@
 package llama_test
 
 import (
+	"bytes"
+	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -55,6 +57,25 @@ func checkIdentity(t *testing.T, cfg llama.Config, device string, variants []lla
 func TestLogitsEqualTheWholeFilesOnTheCPU(t *testing.T) {
 	t.Parallel()
 	checkIdentity(t, onCPU(t), theCPU, llamatest.Variants())
+}
+
+func TestAnUnknownArchitectureFailsBeforeAnyWeightsMove(t *testing.T) {
+	t.Parallel()
+	path := smallModel(t)
+	os.WriteFile(path, bytes.ReplaceAll(must(os.ReadFile(path)), []byte("qwen3moe"), []byte("qwen9moe")), 0o644)
+	s := nodetest.Publish(t, path, publish.Options{})
+	n := s.Start(node.Config{Role: wire.Chatter, Llama: onCPU(t)})
+	_, chatErr := n.Chat(t.Context(), s.Model.Name(), ask("Hi"), func(engine.Piece) error { return nil })
+	_, idleErr := n.FetchWhenIdle(t.Context(), s.Model.Name(), node.GoalLikely)
+	forecast := must(n.Forecast(t.Context(), s.Model.Name()))
+	for _, said := range []string{fmt.Sprint(chatErr), fmt.Sprint(idleErr), forecast.Unsupported} {
+		if !strings.Contains(said, `unknown model architecture "qwen9moe"`) {
+			t.Errorf("got %q", said)
+		}
+	}
+	if usedBytes, _ := n.Store().Usage(); usedBytes > 0 {
+		t.Errorf("%d bytes were fetched", usedBytes)
+	}
 }
 
 func TestADiskCapBelowOneLayerHolds(t *testing.T) {

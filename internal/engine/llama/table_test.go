@@ -54,13 +54,7 @@ func BenchmarkLookupTable(b *testing.B) {
 	model := llamatest.Model{Arch: llamatest.Qwen4, Quantised: true, TableBytes: 5e9}
 	s := nodetest.Publish(b, model.Write(b), publish.Options{})
 	tableBytes := float64(s.Model.TableBytes())
-	req := varied(100)
-	req.Sampling.TopP = engine.Given(0.9)
-	req.Sampling.Temperature = engine.Given(50.0) // Every n-gram is then a new one.
-	req.Sampling.LogitBias = make(map[int]float64)
-	for c := '!'; c <= '~'; c++ {
-		req.Sampling.LogitBias[3+int(c)] = 1e4
-	}
+	req := anyCharacters(100) // Nearly every n-gram is then a new one.
 	for b.Loop() {
 		cfg, log := automatic(b), new(childLog)
 		cfg.Log = slog.New(log)

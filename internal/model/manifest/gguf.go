@@ -60,6 +60,9 @@ func LayOut(model gguf.Model, opts Options) (*Layout, error) {
 	if r.Experts == 0 {
 		return nil, ErrNoExperts
 	}
+	if EngineFor(model) != EngineSynth {
+		r.Traits = traitsOf(model)
+	}
 	var largest int64
 	for _, extents := range r.Layers {
 		largest = max(largest, totalLength(extents))
@@ -73,6 +76,25 @@ func LayOut(model gguf.Model, opts Options) (*Layout, error) {
 		r.ChunkBytes *= 2
 	}
 	return newLayout(r)
+}
+
+func traitsOf(model gguf.Model) Traits {
+	architecture, _ := model[0].Metadata.String(gguf.KeyArchitecture)
+	used, _ := model[0].Metadata.Int(architecture + ".expert_used_count")
+	traits := Traits{Architecture: architecture, ExpertsUsed: int(used)}
+	hasOutput := false
+	for _, file := range model {
+		if embedding, ok := file.Tensor("token_embd.weight"); ok {
+			traits.EmbeddingBytes = embedding.Bytes()
+		}
+		if _, ok := file.Tensor("output.weight"); ok {
+			hasOutput = true
+		}
+	}
+	if !hasOutput {
+		traits.EmbeddingBytes = 0 // The embeddings serve as the output matrix too, which every token reads whole.
+	}
+	return traits
 }
 
 func (r *rules) addTensor(file int, t gguf.Tensor) error {

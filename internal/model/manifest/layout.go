@@ -40,6 +40,18 @@ type rules struct {
 	// its tensors; the other experts' follow them. A dense layer has none.
 	Layers [][]Extent `json:"layers"`
 	Tables []Table    `json:"tables,omitempty"`
+	Traits
+}
+
+// Traits are facts from a real model's header that a node needs before it fetches any of the model.
+// They are zero for synthetic models, and in older manifests.
+type Traits struct {
+	// Architecture is the header's general.architecture.
+	Architecture string `json:"architecture,omitempty"`
+	// ExpertsUsed is how many of a layer's experts a token picks.
+	ExpertsUsed int `json:"experts_used,omitempty"`
+	// EmbeddingBytes is the part of the dense weights of which a token reads only one row.
+	EmbeddingBytes int64 `json:"embedding_bytes,omitempty"`
 }
 
 // Layout maps slices to the bytes of a model's files. Every byte of every file
@@ -220,6 +232,9 @@ func (l *Layout) Layers() int { return len(l.firsts) }
 
 // Experts returns the number of experts in each layer that has any.
 func (l *Layout) Experts() int { return l.rules.Experts }
+
+// Traits returns what the manifest repeats from the model's header.
+func (l *Layout) Traits() Traits { return l.rules.Traits }
 
 // ChunkBytes returns the size of every chunk but a slice's last.
 func (l *Layout) ChunkBytes() int { return l.rules.ChunkBytes }

@@ -1,4 +1,4 @@
-// Package estimate works out how far a chat is from its first token.
+// Package estimate works out how far a chat is from its first token, and how fast its reply will then come.
 //
 // An engine asks for weights one layer at a time, so what it awaits at any moment is a small part of the wait.
 // But a prompt costs about the same in every layer. The layers that have been asked for therefore foretell the
@@ -27,6 +27,13 @@ type FirstToken struct {
 // ExpertShare guesses how much of a trained model's experts so many tokens use. By public routing traces,
 // 30 tokens use a third, and 150 most.
 func ExpertShare(tokens int) float64 { return 1 - math.Exp(-0.4*math.Pow(float64(tokens)/30, 0.6)) }
+
+// PageShare guesses how much of a model's lookup tables so many tokens use. Each reads some 16 rows at random.
+func PageShare(model *manifest.Layout, tokens int) float64 {
+	const rowsPerToken = 16
+	pages := max(model.FirstExpert()-model.Dense(), 1)
+	return 1 - math.Exp(-float64(rowsPerToken*tokens)/float64(pages))
+}
 
 // Wait follows one chat until its first token. It is safe for concurrent use.
 type Wait struct {

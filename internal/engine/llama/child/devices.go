@@ -6,7 +6,6 @@ import (
 	"errors"
 	"runtime"
 
-	"github.com/KimMachineGun/automemlimit/memlimit"
 	"github.com/shirou/gopsutil/v4/mem"
 
 	"github.com/kestrel-commons/kestrel/internal/engine/llama/ipc"
@@ -54,10 +53,7 @@ func (l *library) totalMemory(d *device) int64 {
 
 // machineWith describes this machine, or this container, with a GPU that may be nil.
 func (l *library) machineWith(gpu *device) machine {
-	m := machine{cpus: runtime.GOMAXPROCS(0), ramBytes: l.totalMemory(l.deviceOfType(deviceCPU))}
-	if limit, err := memlimit.FromCgroup(); err == nil {
-		m.ramBytes = int64(min(limit, uint64(m.ramBytes)))
-	}
+	m := machine{cpus: runtime.GOMAXPROCS(0), ramBytes: ipc.UsableRAM(l.totalMemory(l.deviceOfType(deviceCPU)))}
 	if gpu != nil {
 		m.gpuBytes = l.totalMemory(gpu)
 		m.unified = l.deviceType(gpu) == deviceIntegratedGPU || runtime.GOOS == "darwin"

@@ -18,12 +18,6 @@ const (
 	mostContextTokens  = 131072
 )
 
-// Generating is bound by memory, so more threads than these only wait for each other.
-const (
-	mostThreads     = 16
-	bytesForAThread = 4 << 20 // of dense weights
-)
-
 // A full batch of a prompt is within these bounds. Each batch reads nearly every expert, and that may
 // be from the disk or over the bus to a GPU, so it is made as large as memory allows.
 const (
@@ -108,7 +102,7 @@ func shapeOf(metadata gguf.Metadata, tensors []gguf.Tensor) shape {
 func newPlan(s shape, m machine, settings ipc.Settings) plan {
 	blocks := len(s.expertBytes)
 	p := plan{layers: blocks + 1, firstGPUExperts: blocks, parkedBytes: m.ramBytes / 8}
-	p.threads = cmp.Or(settings.Threads, max(min(m.cpus/2, mostThreads, int(s.denseBytes/bytesForAThread)), 1))
+	p.threads = settings.ThreadsFor(s.denseBytes, m.cpus)
 	ramRoom := m.ramBytes*9/10 - scratchBytes // the rest is the system's
 	if m.gpuBytes == 0 {
 		p.contextTokens = cmp.Or(settings.ContextTokens, s.contextFor(m.ramBytes/8, ramRoom))

@@ -77,6 +77,10 @@ async function showForecast(model) {
   if (f?.memory_bytes > 0 && f.least_memory_bytes > f.memory_bytes) {
     notes.push(`It needs ${bytes(f.least_memory_bytes)} of memory, and this machine has ${bytes(f.memory_bytes)}.`);
   }
+  if (f?.hopeless) {
+    notes.push(`Chatting with it is hopeless on this machine: each token would take about ${duration(1 / f.tokens_per_s)}.`);
+  }
+  if (f?.unsupported) notes.splice(0, notes.length, `This model cannot run here: ${f.unsupported}.`);
   $("#caution").textContent = notes.join(" ");
 }
 

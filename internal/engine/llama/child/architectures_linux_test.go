@@ -1,0 +1,38 @@
+//go:build amd64 || arm64
+
+package child
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/ebitengine/purego"
+
+	"github.com/kestrel-commons/kestrel/internal/engine/llama/libs"
+)
+
+// This fails when the pinned version is changed, and prints what architectures.txt should then hold.
+func TestOurListOfArchitecturesIsTheLibrarys(t *testing.T) {
+	dir, err := libs.Find("")
+	if err != nil {
+		t.Fatal(err)
+	}
+	l, err := openLibrary(dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	address, err := l.find("_Z13llm_arch_name8llm_arch") // Only the C++ interface names them.
+	if err != nil {
+		t.Fatal(err)
+	}
+	var nameOf func(int32) string
+	purego.RegisterFunc(&nameOf, address)
+	var known []string
+	for n := int32(0); nameOf(n) != "(unknown)"; n++ {
+		known = append(known, nameOf(n))
+	}
+	if slices.Sort(known); !slices.Equal(known, libs.Architectures()) {
+		t.Errorf("llama.cpp knows:\n%s", strings.Join(known, "\n"))
+	}
+}

@@ -1,0 +1,7 @@
+//go:build !linux
+
+package estimate
+
+import "os"
+
+func dropPages(*os.File) bool { return false }
