@@ -48,6 +48,8 @@ type arena struct {
 	filling     sync.Mutex // orders concurrent fills; all else is on one goroutine
 	residents   []int      // in the order of their arrival
 	filledBytes int64
+	// vacated lists places whose experts have been evicted, and whose memory awaits those being fetched.
+	vacated [][]byte
 }
 
 // A use records how much an expert has been picked.
@@ -94,11 +96,10 @@ func roundUp(n, unit int) int { return (n + unit - 1) / unit * unit }
 
 func (a *arena) lacks(slice int) bool { return !a.uses[slice].resident }
 
-// ensure makes distinct slices readable until the next call. They may exceed the
+// ensure makes distinct experts of one layer readable until the next call. They may exceed the
 // budget, since a layer cannot be computed with less.
 func (a *arena) ensure(wanted []int) error {
 	var missing []int
-	var missingBytes int64
 	now := float64(a.passes) / halfLifePasses
 	for _, slice := range wanted {
 		u := &a.uses[slice]
@@ -106,7 +107,6 @@ func (a *arena) ensure(wanted []int) error {
 		u.held = true
 		if !u.resident {
 			missing = append(missing, slice)
-			missingBytes += int64(len(a.place(slice)))
 		}
 	}
 	defer func() {
@@ -117,25 +117,37 @@ func (a *arena) ensure(wanted []int) error {
 	if len(missing) == 0 {
 		return nil
 	}
-	if err := a.makeRoom(len(missing), missingBytes); err != nil {
-		return err
+	err := a.makeRoom(missing)
+	if err == nil {
+		err = a.fetch(missing, a.fill)
 	}
-	return a.fetch(missing, a.fill)
+	for _, place := range a.vacated {
+		err = cmp.Or(err, decommit(place))
+	}
+	a.vacated = nil
+	return err
 }
 
 // giveWay empties places if other programs are short of memory.
-func (a *arena) giveWay() error { return a.makeRoom(0, 0) }
+func (a *arena) giveWay() error { return a.makeRoom(nil) }
 
-// makeRoom empties places that are not held, until some more slices fit.
+// makeRoom evicts experts that are not held, until some more of one size fit.
 // The arena gives way to other programs, even if it is within its budget.
-func (a *arena) makeRoom(count int, bytes int64) error {
-	limit := min(a.budgetBytes, a.filledBytes+a.spareBytes())
-	for a.filledBytes+bytes > limit || len(a.residents)+count > maxResident {
+func (a *arena) makeRoom(incoming []int) error {
+	placeBytes := 0
+	if len(incoming) > 0 {
+		placeBytes = len(a.place(incoming[0]))
+	}
+	limit := min(a.budgetBytes, a.filledBytes+a.spareBytes()) - int64(len(incoming)*placeBytes)
+	for a.filledBytes > limit || len(a.residents)+len(incoming) > maxResident {
 		victim, ok := a.leastUsed()
 		if !ok {
 			break
 		}
-		if err := a.empty(victim); err != nil {
+		place := a.evict(victim)
+		if len(place) == placeBytes && len(a.vacated) < len(incoming) {
+			a.vacated = append(a.vacated, place)
+		} else if err := decommit(place); err != nil {
 			return err
 		}
 	}
@@ -157,11 +169,9 @@ func (a *arena) leastUsed() (least int, ok bool) {
 
 func (a *arena) fill(slice int, r io.Reader) error {
 	place := a.place(slice)
-	if err := commit(place); err != nil {
+	if err := a.back(place); err != nil {
 		return err
 	}
-	preferHugePages(place)
-	prefault(place)
 	if _, err := io.ReadFull(r, place[:a.layout.SliceBytes(slice)]); err != nil {
 		return cmp.Or(decommit(place), err) // A part of an expert must not stay readable.
 	}
@@ -176,12 +186,38 @@ func (a *arena) fill(slice int, r io.Reader) error {
 	return nil
 }
 
-// empty frees a slice's memory, and makes its place unreadable, in one step.
-func (a *arena) empty(slice int) error {
-	place := a.place(slice)
+// back makes a place writable, with the memory of a vacated one if there is any.
+func (a *arena) back(place []byte) error {
+	if vacated := a.takeVacated(); vacated != nil {
+		movePages(vacated, place)
+		if err := decommit(vacated); err != nil {
+			return err
+		}
+	}
+	if err := commit(place); err != nil {
+		return err
+	}
+	preferHugePages(place)
+	prefault(place)
+	return nil
+}
+
+func (a *arena) takeVacated() (place []byte) {
+	a.filling.Lock()
+	defer a.filling.Unlock()
+	if last := len(a.vacated) - 1; last >= 0 {
+		place = a.vacated[last]
+		a.vacated = a.vacated[:last]
+	}
+	return place
+}
+
+// evict forgets a resident slice, and returns its place for the caller to decommit.
+func (a *arena) evict(slice int) (place []byte) {
+	place = a.place(slice)
 	at := slices.Index(a.residents, slice)
 	a.residents = slices.Delete(a.residents, at, at+1)
 	a.uses[slice].resident = false
 	a.filledBytes -= int64(len(place))
-	return decommit(place)
+	return place
 }

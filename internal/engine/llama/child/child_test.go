@@ -103,6 +103,17 @@ func TestAnArenaTooSmallForOneTokenKeepsTheFavourite(t *testing.T) {
 	}
 }
 
+func TestAFetchThatFailsLeavesNothingUnverifiedReadable(t *testing.T) {
+	a := testArena(t, new([][]int))
+	a.ensure([]int{1, 2})
+	a.fetch = func(ask []int, take func(int, io.Reader) error) error {
+		return take(ask[0], bytes.NewReader(make([]byte, 50))) // half of the first, and none of the second
+	}
+	if err := a.ensure([]int{3, 4}); err == nil || readable(a) != nil {
+		t.Errorf("after %v, experts beginning with %v are readable", err, readable(a))
+	}
+}
+
 func TestTheArenaGivesWayToOtherPrograms(t *testing.T) {
 	a := testArena(t, new([][]int))
 	a.budgetBytes = 1 << 30

@@ -7,3 +7,5 @@ package child
 func preferHugePages([]byte) {}
 
 func prefault([]byte) {}
+
+func movePages(_, _ []byte) {}
