@@ -73,7 +73,7 @@ func TestTheWindowsReleaseUnderWine(t *testing.T) {
 
 	// The engine's own tests find llama.cpp beside themselves, as the program does.
 	for pkg, tests := range map[string]string{
-		"llama":       "LogitsEqualTheWholeFilesOnTheCPU|LeastDiskAndMemory|EachSettingOfTheSampler|SchemasGrammar|HybridResumes|FailedRead",
+		"llama":       "LogitsEqualTheWholeFilesOnTheCPU|LeastDiskAndMemory|EachSettingOfTheSampler|SchemasGrammar|HybridResumes|StaysDamaged",
 		"llama/child": "Unreadable|OurMirrors",
 	} {
 		program := filepath.Join(w.release, "test.exe")

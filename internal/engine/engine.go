@@ -6,6 +6,8 @@ package engine
 import (
 	"context"
 	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 )
 
 // Weights gives an engine the verified slices of one model, by their indexes
@@ -32,9 +34,9 @@ type Weights interface {
 type Cache interface {
 	Weights
 
-	// Stream is like Read, but passes the slice to take in verified pieces, each of which is valid
-	// only during that call. It fails only if some of the slice has not been passed on.
-	Stream(ctx context.Context, slice int, take func(piece []byte)) error
+	// Locate is like Read, for an engine that computes in another process and reads the slice there.
+	// If that read fails, the engine calls Verify and acquires the slice again.
+	Locate(ctx context.Context, slice int) (manifest.Location, error)
 
 	// Fits reports whether the disk could hold all the slices at once, beside the dense ones.
 	Fits(slices []int) bool

@@ -16,6 +16,8 @@ import (
 // disk is all that a Store asks of its folder. Tests put one in its place that
 // fills up, fails, and forgets whatever was not synced.
 type disk interface {
+	// Name returns the folder's absolute path.
+	Name() string
 	// Open takes the flags of os.OpenFile.
 	Open(name string, flag int) (file, error)
 	Stat(name string) (fs.FileInfo, error)

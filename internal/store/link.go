@@ -27,7 +27,7 @@ const (
 )
 
 // Zeros, as the File of a Link's extent, stands for padding that is in no file.
-const Zeros = -1
+const Zeros = manifest.Zeros
 
 // Link says where a slice lies in some files outside the store.
 type Link struct {

@@ -91,6 +91,8 @@ func (d *memDisk) Open(name string, flag int) (f file, err error) {
 	return f, err
 }
 
+func (d *memDisk) Name() string { return "" }
+
 func (d *memDisk) Stat(string) (fs.FileInfo, error) { return nil, errors.ErrUnsupported }
 
 func (d *memDisk) Rename(from, to string) error {

@@ -35,31 +35,6 @@ func (s *Store) Read(slice manifest.Slice, buf []byte) ([]byte, error) {
 	return s.ReadChunks(slice, 0, slice.Chunks(), buf)
 }
 
-// streamBytes is about how much Stream reads at once. A piece of that size stays in the processor's
-// own cache while it is read, hashed and passed on.
-const streamBytes = 256 << 10
-
-// Stream is like Read, but passes the chunks from first on to take, a few at a time, in a buffer
-// that it then reuses. It returns the first chunk that it has not passed on.
-func (s *Store) Stream(slice manifest.Slice, first int, take func(piece []byte)) (next int, err error) {
-	s.forgetHandle(slice.Hash)
-	buf, _ := s.streamBuffers.Get().(*[]byte)
-	if buf == nil {
-		buf = new([]byte)
-	}
-	defer s.streamBuffers.Put(buf)
-	for next = first; next < slice.Chunks(); {
-		count := min(max(streamBytes/slice.ChunkBytes, 1), slice.Chunks()-next)
-		*buf, err = s.ReadChunks(slice, next, count, *buf)
-		if err != nil {
-			return next, err
-		}
-		take(*buf)
-		next += count
-	}
-	return next, nil
-}
-
 // use calls f with the loaded handle of a slice, if it has the chunks needed.
 func (s *Store) use(hash manifest.Hash, need manifest.ChunkSet, f func(*handle) error) error {
 	s.mu.Lock()

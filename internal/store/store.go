@@ -86,8 +86,6 @@ type Store struct {
 	commits committer
 	rot     chan struct{} // see Rot
 
-	streamBuffers sync.Pool // of *[]byte
-
 	// naming is held while files are created, renamed or deleted, so that
 	// entries and the folder change in step. It is taken before mu. Reads and
 	// Put do not take it, and nobody holds it across a sync.

@@ -2,10 +2,6 @@ package llama
 
 import (
 	"context"
-	"io"
-	"os"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/kestrel-commons/kestrel/internal/engine"
 	"github.com/kestrel-commons/kestrel/internal/engine/llama/ipc"
@@ -30,9 +26,6 @@ func (f *feeder) holdDense(ctx context.Context) (release func(), err error) {
 	return engine.Hold(engine.Groups(f.weights, f.layout.DenseSlices()), func(group []int) (func(), error) { return f.weights.Acquire(ctx, group) })
 }
 
-// touch tells the disk that slices are in use, so that it evicts others first.
-func (f *feeder) touch(slices []int) { f.weights.Pin(slices)() }
-
 // localLayers returns the layers whose experts are all on the local disk.
 func (f *feeder) localLayers() (layers []int) {
 	if f.weights == nil {
@@ -50,51 +43,29 @@ func (f *feeder) localLayers() (layers []int) {
 	return layers
 }
 
-// feed asks for all the slices together, or for as many as the disk can hold.
-// The child copies each into memory, so the disk is then free to evict it.
-func (f *feeder) feed(ctx context.Context, need []int, lanes [ipc.Lanes]*os.File) error {
-	var next [ipc.Lanes]int // for each lane, the place in need of its next slice
-	for lane := range next {
-		next[lane] = lane
+// supply answers a Need with the locations of its first slices: all of them, or as many as the disk can hold.
+// They stay there until release is called. The child copies each into memory, so the disk is then free to evict it.
+func (f *feeder) supply(ctx context.Context, need ipc.Need) (located []manifest.Location, release func(), err error) {
+	f.weights.Pin(need.Used)() // The disk then evicts others first.
+	for _, slice := range need.Unreadable {
+		_ = f.weights.Verify(slice) // This drops a damaged file, and Acquire then fetches it again.
 	}
-	defer func() {
-		for lane, pipe := range lanes {
-			if next[lane] < len(need) {
-				ipc.SendFailure(pipe)
-			}
-		}
-	}()
-
-	acquired := 0
-	for group := range engine.Groups(f.weights, need) {
-		release, err := f.weights.Acquire(ctx, group)
-		if err != nil {
+	group := need.Slices[:min(len(need.Slices), max(f.weights.MaxAsk(), 1))]
+	release, err = f.weights.Acquire(ctx, group)
+	if err != nil {
+		return nil, func() {}, err
+	}
+	located = make([]manifest.Location, len(group))
+	for n, slice := range group {
+		// The child's read counts as a check of the file. If that fails, the slice comes back as unreadable.
+		err := f.keeper.observe(slice, func() (err error) {
+			located[n], err = f.weights.Locate(ctx, slice)
 			return err
-		}
-		acquired += len(group)
-		senders, ctx := errgroup.WithContext(ctx)
-		for lane, pipe := range lanes {
-			senders.Go(func() error {
-				for ; next[lane] < acquired && ctx.Err() == nil; next[lane] += ipc.Lanes {
-					if err := f.send(ctx, need[next[lane]], pipe); err != nil {
-						return err
-					}
-				}
-				return ctx.Err()
-			})
-		}
-		err = senders.Wait()
-		release()
+		})
 		if err != nil {
-			return err
+			release()
+			return nil, func() {}, err
 		}
 	}
-	return nil
-}
-
-// send writes a slice to a lane.
-func (f *feeder) send(ctx context.Context, slice int, lane io.Writer) error {
-	return f.keeper.observe(slice, func() error {
-		return f.weights.Stream(ctx, slice, func(piece []byte) { ipc.SendPiece(lane, piece) })
-	})
+	return located, release, nil
 }

@@ -3,6 +3,7 @@ package llama_test
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"os"
 	"slices"
 	"strings"
@@ -12,6 +13,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/engine"
 	"github.com/kestrel-commons/kestrel/internal/engine/llama"
 	"github.com/kestrel-commons/kestrel/internal/engine/llama/llamatest"
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 )
 
 const question = "Which way does the wind blow on a kestrel's hill?"
@@ -162,18 +164,18 @@ func TestSamplingAndStopping(t *testing.T) {
 	}
 }
 
-func TestAFailedReadLeavesNothingInTheLanes(t *testing.T) {
+func TestASliceThatStaysDamagedFailsOnlyThatChat(t *testing.T) {
 	t.Parallel()
 	cfg, w := onCPU(t), openWeights(t, smallModel(t))
 	cfg.MemoryBytes, w.maxAsk = 1, 7
 	e, req := w.engine(t, cfg), ask("Hi") // one batch, so each chat repeats all of it
 	want := chat(t, e, req)
 	for _, slice := range slices.Concat(w.asks[:2]...) {
-		w.unreadable = slice
-		if _, err := try(t.Context(), e, req); !errors.Is(err, os.ErrPermission) {
+		w.damaged = slice
+		if _, err := try(t.Context(), e, req); !strings.Contains(fmt.Sprint(err), manifest.ErrMismatch.Error()) {
 			t.Fatalf("without slice %d: %v", slice, err)
 		}
-		w.unreadable = 0
+		w.damaged = 0
 		expect(t, e, req, want)
 	}
 }

@@ -59,11 +59,11 @@ type localWeights struct {
 	maxAsk int
 	local  bool // whether the slices count as being on the disk already
 
-	mu         sync.Mutex
-	asks       [][]int // of experts
-	held       int
-	onAcquire  func(ctx context.Context) error // before each ask of experts
-	unreadable int                             // a slice, unless zero
+	mu        sync.Mutex
+	asks      [][]int // of experts
+	held      int
+	onAcquire func(ctx context.Context) error // before each ask of experts
+	damaged   int                             // a slice, unless zero
 }
 
 func openWeights(tb testing.TB, path string) *localWeights {
@@ -106,18 +106,12 @@ func (w *localWeights) Read(_ context.Context, i int, buf []byte) ([]byte, error
 	return buf, manifest.ReadExtents(w.files, w.Extents(i), 0, buf)
 }
 
-// Stream fails halfway through a slice that is unreadable.
-func (w *localWeights) Stream(ctx context.Context, i int, take func([]byte)) error {
-	data, err := w.Read(ctx, i, nil)
-	if err != nil {
-		return err
+func (w *localWeights) Locate(_ context.Context, i int) (manifest.Location, error) {
+	location, err := w.LocateIn(w.files, i)
+	if i != 0 && i == w.damaged {
+		location.Extents[len(location.Extents)-1].Offset--
 	}
-	take(data[:len(data)/2])
-	if i != 0 && i == w.unreadable {
-		return os.ErrPermission
-	}
-	take(data[len(data)/2:])
-	return nil
+	return location, err
 }
 
 func (w *localWeights) engine(tb testing.TB, cfg llama.Config) *llama.Engine {

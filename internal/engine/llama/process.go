@@ -116,12 +116,16 @@ func (p *process) do(ctx context.Context, cmd ipc.Command, f *feeder, emit func(
 		}
 	}()
 
+	// The child has finished reading the slices that were last supplied when it sends its next event.
+	releaseSupplied := func() {}
 	for {
 		var event ipc.Event
-		if err := p.decoder.Decode(&event); err != nil {
+		err := p.decoder.Decode(&event)
+		releaseSupplied()
+		releaseSupplied = func() {}
+		if err != nil {
 			return ipc.Done{}, cmp.Or(context.Cause(ctx), p.lost())
 		}
-		var err error
 		switch {
 		case event.Done != nil:
 			// The first cause is the one that can be acted on: a missing slice, say.
@@ -131,8 +135,9 @@ func (p *process) do(ctx context.Context, cmd ipc.Command, f *feeder, emit func(
 			}
 			return *event.Done, err
 		case event.Need != nil:
-			f.touch(event.Used)
-			err = f.feed(ctx, event.Need, p.pipes.Lanes)
+			var supply ipc.Supply
+			supply.Located, releaseSupplied, err = f.supply(ctx, *event.Need)
+			p.send(ipc.Command{Supply: &supply})
 		case ctx.Err() == nil:
 			p.spoke = true
 			err = emit(event.Piece)

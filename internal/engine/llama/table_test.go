@@ -31,11 +31,11 @@ func TestOnlyThePagesOfALookupTableThatAreReadAreFetched(t *testing.T) {
 		t.Fatalf("at most %d rows took %d pages, and %d bytes are dense", rows, len(pages), w.DenseBytes())
 	}
 
-	w.unreadable = pages[len(pages)-1]
+	w.damaged = pages[len(pages)-1]
 	if _, err := try(t.Context(), e, req); err == nil {
 		t.Error("a chat worked without one of its pages")
 	}
-	w.unreadable = 0
+	w.damaged = 0
 	expect(t, e, req, want)
 
 	// Without this, equal logits would prove nothing.

@@ -63,13 +63,9 @@ func (r *Recorder) Read(_ context.Context, slice int, buf []byte) ([]byte, error
 	return buf, manifest.ReadExtents(r.files, r.layout.Extents(slice), 0, buf)
 }
 
-// Stream passes a slice on in one piece.
-func (r *Recorder) Stream(ctx context.Context, slice int, take func(piece []byte)) error {
-	data, err := r.Read(ctx, slice, nil)
-	if err == nil {
-		take(data)
-	}
-	return err
+// Locate says where a slice is in the files.
+func (r *Recorder) Locate(_ context.Context, slice int) (manifest.Location, error) {
+	return r.layout.LocateIn(r.files, slice)
 }
 
 // Fits allows the whole model.

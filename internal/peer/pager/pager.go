@@ -170,13 +170,13 @@ func (p *Pager) Read(ctx context.Context, index int, buf []byte) (data []byte, e
 	return data, err
 }
 
-// Stream implements engine.Cache. After fetching a rotten slice again, it resumes where the damage was.
-func (p *Pager) Stream(ctx context.Context, index int, take func(piece []byte)) error {
-	nextChunk := 0
-	return p.refetching(ctx, index, func(slice manifest.Slice) (err error) {
-		nextChunk, err = p.cfg.Store.Stream(slice, nextChunk, take)
+// Locate implements engine.Cache.
+func (p *Pager) Locate(ctx context.Context, index int) (location manifest.Location, err error) {
+	err = p.refetching(ctx, index, func(slice manifest.Slice) (err error) {
+		location, err = p.cfg.Store.Locate(slice)
 		return err
 	})
+	return location, err
 }
 
 // refetching calls read, and again after fetching the slice if that proves damaged or gone.

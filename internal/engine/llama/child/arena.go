@@ -5,7 +5,6 @@ package child
 import (
 	"cmp"
 	"fmt"
-	"io"
 	"math"
 	"os"
 	"slices"
@@ -167,16 +166,16 @@ func (a *arena) leastUsed() (least int, ok bool) {
 	return least, ok
 }
 
-func (a *arena) fill(slice int, r io.Reader) error {
+func (a *arena) fill(slice int, read reader) error {
 	place := a.place(slice)
 	if err := a.back(place); err != nil {
 		return err
 	}
-	if _, err := io.ReadFull(r, place[:a.layout.SliceBytes(slice)]); err != nil {
-		return cmp.Or(decommit(place), err) // A part of an expert must not stay readable.
+	if err := read(place[:a.layout.SliceBytes(slice)]); err != nil {
+		return cmp.Or(decommit(place), err) // Bytes that are not verified must not stay readable.
 	}
 	if err := seal(place); err != nil {
-		return err
+		return cmp.Or(decommit(place), err)
 	}
 	a.filling.Lock()
 	defer a.filling.Unlock()

@@ -5,7 +5,6 @@ package child
 import (
 	"bytes"
 	"errors"
-	"io"
 	"reflect"
 	"runtime/debug"
 	"slices"
@@ -27,10 +26,14 @@ func testArena(t *testing.T, asks *[][]int) *arena {
 	if err != nil {
 		t.Fatal(err)
 	}
-	a, err := newArena(layout, func(ask []int, take func(int, io.Reader) error) error {
+	a, err := newArena(layout, func(ask []int, take func(int, reader) error) error {
 		*asks = append(*asks, ask)
 		for _, slice := range ask {
-			if err := take(slice, bytes.NewReader(bytes.Repeat([]byte{byte(slice)}, 100))); err != nil {
+			read := func(buf []byte) error {
+				copy(buf, bytes.Repeat([]byte{byte(slice)}, len(buf)))
+				return nil
+			}
+			if err := take(slice, read); err != nil {
 				return err
 			}
 		}
@@ -106,8 +109,8 @@ func TestAnArenaTooSmallForOneTokenKeepsTheFavourite(t *testing.T) {
 func TestAFetchThatFailsLeavesNothingUnverifiedReadable(t *testing.T) {
 	a := testArena(t, new([][]int))
 	a.ensure([]int{1, 2})
-	a.fetch = func(ask []int, take func(int, io.Reader) error) error {
-		return take(ask[0], bytes.NewReader(make([]byte, 50))) // half of the first, and none of the second
+	a.fetch = func(ask []int, take func(int, reader) error) error {
+		return take(ask[0], func([]byte) error { return manifest.ErrMismatch }) // and the second never comes
 	}
 	if err := a.ensure([]int{3, 4}); err == nil || readable(a) != nil {
 		t.Errorf("after %v, experts beginning with %v are readable", err, readable(a))

@@ -5,7 +5,6 @@ package child
 import (
 	"bytes"
 	"errors"
-	"io"
 	"slices"
 	"sync"
 
@@ -84,12 +83,12 @@ func (d *denseStream) expect(e manifest.Extent, set, get transfer) error {
 func (d *denseStream) deliver() error {
 	buffers := sync.Pool{New: func() any { return new([]byte) }}
 	var setting sync.Mutex // a GPU's backend takes one call at a time
-	return d.fetch(d.layout.DenseSlices(), func(slice int, r io.Reader) error {
+	return d.fetch(d.layout.DenseSlices(), func(slice int, read reader) error {
 		buf := buffers.Get().(*[]byte)
 		defer buffers.Put(buf)
 		*buf = slices.Grow((*buf)[:0], d.layout.SliceBytes(slice))
 		data := (*buf)[:d.layout.SliceBytes(slice)]
-		if _, err := io.ReadFull(r, data); err != nil {
+		if err := read(data); err != nil {
 			return err
 		}
 		setting.Lock()
@@ -130,10 +129,7 @@ func (r *streamReader) Read(p []byte) (int, error) {
 	if d := r.stream; r.rest.Len() == 0 && r.offset < d.layout.DenseBytes() {
 		slice := d.layout.DenseSliceAt(r.offset)
 		buf := make([]byte, d.layout.SliceBytes(slice))
-		err := d.fetch([]int{slice}, func(_ int, from io.Reader) error {
-			_, err := io.ReadFull(from, buf)
-			return err
-		})
+		err := d.fetch([]int{slice}, func(_ int, read reader) error { return read(buf) })
 		if err != nil {
 			return 0, err
 		}

@@ -3,7 +3,6 @@
 package child
 
 import (
-	"io"
 	"sync"
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
@@ -96,14 +95,14 @@ func (r *residents) download(slice int) []byte {
 	return data
 }
 
-func (r *residents) upload(slice int, from io.Reader) error {
+func (r *residents) upload(slice int, read reader) error {
 	size, layer := r.layout.SliceBytes(slice), r.layout.Layer(slice)
 	buf, _ := r.buffers.Get().(*[]byte)
 	if buf == nil || len(*buf) < size {
 		buf = new(make([]byte, size))
 	}
 	defer r.buffers.Put(buf)
-	if _, err := io.ReadFull(from, (*buf)[:size]); err != nil {
+	if err := read((*buf)[:size]); err != nil {
 		return err
 	}
 	r.mu.Lock()

@@ -14,10 +14,9 @@ import (
 	"syscall"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/kestrel-commons/kestrel/internal/engine"
 	"github.com/kestrel-commons/kestrel/internal/engine/llama/ipc"
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 )
 
 var errCancelled = errors.New("the chat was cancelled")
@@ -32,7 +31,7 @@ func Run() error {
 	if err != nil {
 		return err
 	}
-	p := &parent{events: gob.NewEncoder(pipes.Events), lanes: pipes.Lanes}
+	p := &parent{events: gob.NewEncoder(pipes.Events), supplies: make(chan []manifest.Location, 1)}
 	commands := make(chan ipc.Command, 1)
 	go p.serve(commands)
 	go pulse(pipes.Pulse)
@@ -45,6 +44,8 @@ func Run() error {
 			return err
 		case cmd.Cancel:
 			p.cancelledID.Store(max(cmd.ID, p.cancelledID.Load()))
+		case cmd.Supply != nil:
+			p.supplies <- cmd.Supply.Located
 		default:
 			commands <- cmd
 		}
@@ -62,7 +63,7 @@ func pulse(pipe io.Writer) {
 // parent is the child's view of its parent.
 type parent struct {
 	events      *gob.Encoder
-	lanes       [ipc.Lanes]*os.File
+	supplies    chan []manifest.Location
 	currentID   int64
 	used        usage // by the current command
 	cancelledID atomic.Int64
@@ -110,29 +111,3 @@ func (p *parent) emit(piece engine.Piece) {
 }
 
 func (p *parent) cancelled() bool { return p.cancelledID.Load() >= p.currentID }
-
-// A fetcher gets verified slices, and calls take for each, several at a time.
-// take must read all of its slice and no more, or else return the error from reading.
-type fetcher func(slices []int, take func(slice int, r io.Reader) error) error
-
-func (p *parent) fetch(slices []int, take func(slice int, r io.Reader) error) error {
-	p.send(ipc.Event{Need: slices, Used: p.used.unreported()})
-	var receivers errgroup.Group
-	for lane, pipe := range p.lanes {
-		receivers.Go(func() error {
-			r := &ipc.LaneReader{Lane: pipe}
-			for n := lane; n < len(slices); n += ipc.Lanes {
-				err := take(slices[n], r)
-				if errors.Is(err, ipc.ErrNoSlices) {
-					return err
-				}
-				if err != nil {
-					// What is left in the pipe would pass for the next slice.
-					panic("cannot take a slice: " + err.Error())
-				}
-			}
-			return nil
-		})
-	}
-	return receivers.Wait()
-}

@@ -4,7 +4,6 @@ package child
 
 import (
 	"fmt"
-	"io"
 	"maps"
 	"slices"
 	"unsafe"
@@ -67,9 +66,9 @@ func (t *table) gather(list *tensor) error {
 	t.prepare(list)
 	wanted := slices.Sorted(maps.Keys(bySlice))
 	t.used.add(wanted)
-	return t.fetch(wanted, func(slice int, r io.Reader) error {
+	return t.fetch(wanted, func(slice int, read reader) error {
 		page := make([]byte, t.pages.SliceExtent(slice).Length)
-		if _, err := io.ReadFull(r, page); err != nil {
+		if err := read(page); err != nil {
 			return err
 		}
 		for _, p := range bySlice[slice] {

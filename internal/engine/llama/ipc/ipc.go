@@ -6,8 +6,8 @@
 // any number of Needs and Pieces, and then one Done. No field may be a pointer to
 // a number, since gob delivers a pointer to zero as nil.
 //
-// The parent answers a Need on several more pipes, the lanes: its nth slice goes
-// on lane n % Lanes, in pieces that are sent as soon as they are verified.
+// The parent answers a Need with a Supply, which says where the slices lie on the
+// disk. The child reads and verifies them itself, so no weights pass between the two.
 //
 // On one more pipe the child writes a byte every PulseEvery, whatever else it is
 // doing. That tells a long computation from a process that is frozen.
@@ -27,15 +27,16 @@ import (
 // PulseEvery is how often the child shows that it runs.
 const PulseEvery = time.Second
 
-// Command has one of Load, Chat, Recall and Cancel set.
+// Command has one of Load, Chat, Recall, Supply and Cancel set.
 type Command struct {
-	// ID rises with each command. A Cancel instead carries that of its
-	// target, which may have finished by the time that it arrives.
+	// ID rises with each Load, Chat and Recall. A Cancel carries that of
+	// its target, which may have finished by the time that it arrives.
 	ID   int64
 	Load *Load
 	Chat *engine.Request
 	// Recall asks for a slice back from the child's memory.
 	Recall engine.Optional[int]
+	Supply *Supply
 	Cancel bool
 	// LocalLayers, with a Chat, are those whose experts are all on the local disk.
 	LocalLayers []int
@@ -76,13 +77,27 @@ type Settings struct {
 	HashLogits bool
 }
 
-// Event has one of Need, Piece and Done set.
+// Event has one field set.
 type Event struct {
-	// Used, with a Need, lists the slices on which the turn has come to depend since the last Need.
-	Used  []int
-	Need  []int
+	Need  *Need
 	Piece engine.Piece
 	Done  *Done
+}
+
+// Need asks for slices.
+type Need struct {
+	Slices []int
+	// Unreadable lists those of the Slices that have just been supplied, but were missing or damaged.
+	Unreadable []int
+	// Used lists the slices on which the turn has come to depend since the last Need.
+	Used []int
+}
+
+// Supply answers a Need.
+type Supply struct {
+	// Located is for the first slices of the Need, and the child asks again for any others.
+	// It is empty if they cannot be had.
+	Located []manifest.Location
 }
 
 // Done ends a command.

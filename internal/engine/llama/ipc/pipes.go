@@ -12,8 +12,7 @@ const pipesEnv = "KESTREL_ENGINE_PIPES"
 
 // Pipes are one process's ends of the pipes between the two.
 type Pipes struct {
-	Events, Pulse *os.File        // from the child
-	Lanes         [Lanes]*os.File // to the child
+	Events, Pulse *os.File // from the child
 }
 
 // Start starts the child, and returns the parent's ends.
@@ -33,12 +32,6 @@ func Start(cmd *exec.Cmd) (ours Pipes, err error) {
 	if err != nil {
 		return ours, err
 	}
-	for lane := range Lanes {
-		theirs.Lanes[lane], ours.Lanes[lane], err = newLane()
-		if err != nil {
-			return ours, err
-		}
-	}
 	numbers, err := bequeath(cmd, theirs.all())
 	if err != nil {
 		return ours, err
@@ -50,14 +43,11 @@ func Start(cmd *exec.Cmd) (ours Pipes, err error) {
 
 // Inherit returns the child's ends.
 func Inherit() (p Pipes, err error) {
-	var numbers [2 + Lanes]uintptr
+	var numbers [2]uintptr
 	if json.Unmarshal([]byte(os.Getenv(pipesEnv)), &numbers) != nil {
 		return p, errors.New("this is a part of kestrel that it starts by itself")
 	}
 	p.Events, p.Pulse = os.NewFile(numbers[0], "events"), os.NewFile(numbers[1], "pulse")
-	for lane := range Lanes {
-		p.Lanes[lane] = os.NewFile(numbers[2+lane], "lane")
-	}
 	return p, nil
 }
 
@@ -68,4 +58,4 @@ func (p Pipes) Close() {
 	}
 }
 
-func (p Pipes) all() []*os.File { return append([]*os.File{p.Events, p.Pulse}, p.Lanes[:]...) }
+func (p Pipes) all() []*os.File { return []*os.File{p.Events, p.Pulse} }

@@ -8,14 +8,6 @@ import (
 	"golang.org/x/sys/windows"
 )
 
-func newPipe() (r, w *os.File, err error) {
-	var read, write windows.Handle
-	if err := windows.CreatePipe(&read, &write, nil, pipeBytes); err != nil {
-		return nil, nil, err
-	}
-	return os.NewFile(uintptr(read), "pipe"), os.NewFile(uintptr(write), "pipe"), nil
-}
-
 // bequeath has a command inherit files, and returns the numbers by which it will know them.
 func bequeath(cmd *exec.Cmd, files []*os.File) (numbers []uintptr, err error) {
 	cmd.SysProcAttr = new(syscall.SysProcAttr)
