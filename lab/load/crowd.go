@@ -8,6 +8,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"math"
 	"math/rand/v2"
 	"os"
 	"sync/atomic"
@@ -33,12 +34,15 @@ type crowd struct {
 	scratch    string
 
 	members []atomic.Pointer[member] // nil until it has joined
-	tally   tally
-	fail    context.CancelCauseFunc
+	// lookupRate holds the bits of a float64: how many lookups each member makes in a second.
+	lookupRate atomic.Uint64
+	tally      tally
+	fail       context.CancelCauseFunc
 }
 
-// beCrowd writes a line of figures every second, until ctx ends.
-func beCrowd(ctx context.Context, o options, out io.Writer) (err error) {
+// beCrowd writes a line of figures every second, until ctx ends. Each number that it reads
+// is how many lookups the whole swarm is to make in a second from then on.
+func beCrowd(ctx context.Context, o options, in io.Reader, out io.Writer) (err error) {
 	c := &crowd{options: o, members: make([]atomic.Pointer[member], o.count)}
 	c.scratch, err = os.MkdirTemp(o.dir, "crowd-")
 	if err != nil {
@@ -55,10 +59,13 @@ func beCrowd(ctx context.Context, o options, out io.Writer) (err error) {
 	for slot := range c.members {
 		time.AfterFunc(rand.N(o.joinWithin), func() { c.join(running, slot, true) })
 	}
-	go c.each(running, lookupsPerS, (*member).lookUp)
-	go c.each(running, demandsPerS, (*member).askDemand)
-	go c.each(running, neighboursPerS, (*member).askNeighbours)
-	go c.each(running, departuresPerS, func(m *member, _ time.Time) {
+	c.setLookups(lookupsPerS * o.busy)
+	go c.followLookups(in)
+	go c.each(running, c.lookups, (*member).lookUp)
+	go c.each(running, c.steadily(demandsPerS), (*member).askDemand)
+	go c.each(running, c.steadily(neighboursPerS), (*member).askNeighbours)
+	go c.each(running, c.steadily(callsPerS), (*member).call)
+	go c.each(running, c.steadily(departuresPerS), func(m *member, _ time.Time) {
 		if c.members[m.slot].CompareAndSwap(m, nil) {
 			m.leave()
 			c.join(running, m.slot, false)
@@ -116,11 +123,28 @@ func (c *crowd) join(ctx context.Context, slot int, founder bool) {
 	c.members[slot].Store(m)
 }
 
+func (c *crowd) lookups() float64        { return math.Float64frombits(c.lookupRate.Load()) }
+func (c *crowd) setLookups(perS float64) { c.lookupRate.Store(math.Float64bits(perS)) }
+
+func (c *crowd) followLookups(in io.Reader) {
+	for {
+		var swarmPerS float64
+		if _, err := fmt.Fscan(in, &swarmPerS); err != nil {
+			return
+		}
+		c.setLookups(swarmPerS / float64(c.peers))
+	}
+}
+
+func (c *crowd) steadily(perS float64) func() float64 {
+	return func() float64 { return perS * c.busy }
+}
+
 // each has every member do something at random moments, at a mean rate. It keeps
 // to those moments however long the earlier calls take.
-func (c *crowd) each(ctx context.Context, perS float64, do func(m *member, due time.Time)) {
-	meanGap := float64(time.Second) / (perS * c.busy * float64(c.count))
+func (c *crowd) each(ctx context.Context, perS func() float64, do func(m *member, due time.Time)) {
 	for due := time.Now(); ctx.Err() == nil; {
+		meanGap := float64(time.Second) / (perS() * float64(c.count))
 		due = due.Add(time.Duration(rand.ExpFloat64() * meanGap))
 		time.Sleep(time.Until(due))
 		if m := c.members[rand.IntN(c.count)].Load(); m != nil {

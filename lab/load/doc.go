@@ -1,11 +1,12 @@
 // Load measures trackers under a crowd of peers.
 //
-//	go run ./lab/load run -program bin/kestrel [-peers N] [-for D] [-pause D] [-starve D] [-restart]
+//	go run ./lab/load run -program bin/kestrel [-peers N] [-for D] [-pause D] [-starve D] [-restarts N] [-overload]
 //
 // runs the real program as one tracker on 4 cores, and the crowd in other processes on the same machine. Its
 // last line is the p99 of the lookups, the tracker's peak memory, and the cores that it used. With -pause and -starve
-// it then keeps the tracker from running, and times its recovery. With -restart it also kills the tracker,
-// starts it with an empty disk, and times its catching up.
+// it then keeps the tracker from running, and times its recovery. With -restarts it also kills the tracker,
+// starts it with an empty disk, and times its catching up. With -overload it ends by holding the tracker to one core,
+// and offering it up to one lookup a second from each peer.
 //
 // Each peer has its own key, address, sockets and client of the trackers. Only its weights are make-believe.
 // member.go says what it does.
@@ -15,6 +16,6 @@
 //
 //	load prepare -dir DIR HOST:PORT...            once: a model, and a swarm with those trackers
 //	load tracker -dir DIR -nth N -crowding 1000   a tracker that lets many peers share an address
-//	load crowd -dir DIR -peers N -first N -count N -ip IP > FILE
+//	load crowd -dir DIR -peers N -first N -count N -ip IP > FILE   it reads new rates of lookups from standard input
 //	load report FILE...                           the crowds' figures, over time
 package main

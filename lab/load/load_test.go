@@ -13,7 +13,7 @@ import (
 
 // The run fails if a lookup finds no holder, a peer is dropped or suspected, or the restarted tracker orders too soon.
 func TestASmallCrowdIsServedAndComesBack(t *testing.T) {
-	runSmall(t, options{restart: true})
+	runSmall(t, options{restarts: 1})
 }
 
 // The run also fails if a peer is dropped while the tracker is late, or if lookups go on failing afterwards.

@@ -27,7 +27,8 @@ type options struct {
 	self          string // this program, which is also the crowd
 	measure       time.Duration
 	pause, starve time.Duration
-	restart       bool
+	restarts      int
+	overload      bool
 
 	// For crowd.
 	first, count int
@@ -62,7 +63,8 @@ func execute(ctx context.Context, args []string) error {
 	flags.DurationVar(&o.measure, "for", 2*time.Minute, "run: how long to measure")
 	flags.DurationVar(&o.pause, "pause", 0, "run: then stop the tracker for so long")
 	flags.DurationVar(&o.starve, "starve", 0, "run: then let the tracker run for only a hundredth of the time, for so long")
-	flags.BoolVar(&o.restart, "restart", false, "run: also kill the tracker, and start it with an empty disk")
+	flags.IntVar(&o.restarts, "restarts", 0, "run: then kill the tracker so many times, and start it with an empty disk")
+	flags.BoolVar(&o.overload, "overload", false, "run: last of all, hold the tracker to one core and offer it ever more lookups")
 	flags.IntVar(&o.first, "first", 0, "crowd: the number of its first peer")
 	flags.IntVar(&o.count, "count", peersPerProcess, "crowd: how many peers it has")
 	flags.StringVar(&o.ip, "ip", "", "crowd: the address that they share (default: each has a network of its own on loopback)")
@@ -83,7 +85,7 @@ func execute(ctx context.Context, args []string) error {
 	case "tracker":
 		return beTracker(ctx, o)
 	case "crowd":
-		return beCrowd(ctx, o, os.Stdout)
+		return beCrowd(ctx, o, os.Stdin, os.Stdout)
 	case "report":
 		return report(flags.Args(), os.Stdout)
 	}

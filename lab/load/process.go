@@ -7,18 +7,53 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"strconv"
 	"strings"
 	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
-// command returns a process that may use so many cores, and that does not outlive this one.
-func command(ctx context.Context, cores int, program string, args ...string) *exec.Cmd {
+// command returns a process that does not outlive this one.
+func command(ctx context.Context, program string, args ...string) *exec.Cmd {
 	cmd := exec.CommandContext(ctx, program, args...)
-	cmd.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", cores))
 	cmd.Stderr = os.Stderr
 	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	return cmd
+}
+
+func setCores(cmd *exec.Cmd, cores int) {
+	cmd.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", cores))
+}
+
+// pin keeps every thread of a process to the first few of the cores that this one may use.
+func pin(pid, cores int) error {
+	var allowed, chosen unix.CPUSet
+	if err := unix.SchedGetaffinity(0, &allowed); err != nil {
+		return err
+	}
+	for cpu := 0; chosen.Count() < min(cores, allowed.Count()); cpu++ {
+		if allowed.IsSet(cpu) {
+			chosen.Set(cpu)
+		}
+	}
+	return eachThread(pid, func(tid int) error { return unix.SchedSetaffinity(tid, &chosen) })
+}
+
+// lower has a process give way to others, if the system lets it.
+func lower(pid int) {
+	const niceness = 10
+	_ = eachThread(pid, func(tid int) error { return unix.Setpriority(unix.PRIO_PROCESS, tid, niceness) })
+}
+
+func eachThread(pid int, change func(tid int) error) error {
+	threads, err := os.ReadDir(fmt.Sprintf("/proc/%d/task", pid))
+	for _, thread := range threads {
+		tid, _ := strconv.Atoi(thread.Name())
+		_ = change(tid) // the thread may have ended
+	}
+	return err
 }
 
 // usage is what a process has used so far.

@@ -29,6 +29,8 @@ const (
 	catchUpLimit = 5 * time.Minute
 	// allShare of the peers count as all of them, since some are always being replaced.
 	allShare = 0.995
+	// settleTime is how long the last to join may take to get in, if the tracker has told them to wait.
+	settleTime = 15 * time.Second
 	// crowdLag is how long the crowds may take to report a second.
 	crowdLag = 2 * time.Second
 )
@@ -42,6 +44,7 @@ type trial struct {
 	fail        context.CancelCauseFunc
 	trackerPID  int
 	killTracker func()
+	lookupRates []io.Writer // one for each crowd
 	timeline    *timeline
 	printed     int64 // the end of the last row of the timeline that has been printed
 }
@@ -68,10 +71,21 @@ func run(ctx context.Context, o options, out io.Writer) (err error) {
 	}
 	defer func() { t.killTracker() }()
 	for first := 0; first < o.peers; first += peersPerProcess {
-		crowds.Go(func() { fail(t.runCrowd(ctx, first)) })
+		rates, w, err := os.Pipe()
+		if err != nil {
+			return err
+		}
+		defer rates.Close()
+		defer w.Close()
+		t.lookupRates = append(t.lookupRates, w)
+		crowds.Go(func() { fail(t.runCrowd(ctx, first, rates)) })
 	}
 	printHeading(out)
+	began := time.Now()
 	if _, err := t.awaitCatchUp(ctx, o.joinWithin); err != nil {
+		return err
+	}
+	if err := t.wait(ctx, time.Until(began.Add(o.joinWithin+settleTime))); err != nil {
 		return err
 	}
 	return t.measureAll(ctx)
@@ -108,7 +122,10 @@ func (t *trial) startTracker(ctx context.Context) error {
 		return err
 	}
 	life, kill := context.WithCancel(ctx)
-	cmd := command(life, trackerCores, t.program, "tracker", "--data", data, "--join", t.invite.String(), "--http", "127.0.0.1:0")
+	cmd := command(life, t.program, "tracker", "--data", data, "--join", t.invite.String(), "--http", "127.0.0.1:0")
+	if !t.overload { // Go would then not follow the change to one core
+		setCores(cmd, trackerCores)
+	}
 	if err := cmd.Start(); err != nil {
 		kill()
 		return err
@@ -120,13 +137,18 @@ func (t *trial) startTracker(ctx context.Context) error {
 		}
 	})
 	t.trackerPID, t.killTracker = cmd.Process.Pid, func() { kill(); waiting.Wait() }
+	if t.overload {
+		return pin(t.trackerPID, trackerCores)
+	}
 	return nil
 }
 
 // runCrowd runs this program as a crowd, and says why that has ended.
-func (t *trial) runCrowd(ctx context.Context, first int) error {
-	cmd := command(ctx, crowdCores, t.self, "crowd", "-dir", t.dir, "-join", t.joinWithin.String(), fmt.Sprint("-busy=", t.busy),
+func (t *trial) runCrowd(ctx context.Context, first int, lookupRates *os.File) error {
+	cmd := command(ctx, t.self, "crowd", "-dir", t.dir, "-join", t.joinWithin.String(), fmt.Sprint("-busy=", t.busy),
 		fmt.Sprint("-peers=", t.peers), fmt.Sprint("-first=", first), fmt.Sprint("-count=", min(peersPerProcess, t.peers-first)))
+	setCores(cmd, crowdCores)
+	cmd.Stdin = lookupRates
 	lines, err := cmd.StdoutPipe()
 	if err != nil {
 		return err
@@ -134,6 +156,8 @@ func (t *trial) runCrowd(ctx context.Context, first int) error {
 	if err := cmd.Start(); err != nil {
 		return err
 	}
+	// On a machine that is short of cores, the crowd must not take the tracker's. Its own delays still count in the waits.
+	lower(cmd.Process.Pid)
 	return errors.Join(errors.New("a crowd has stopped"), t.timeline.read(lines), cmd.Wait())
 }
 
@@ -210,8 +234,11 @@ func (t *trial) measureAll(ctx context.Context) error {
 	if t.pause+t.starve > 0 {
 		wrong = errors.Join(wrong, t.measureStall(ctx))
 	}
-	if t.restart {
+	for range t.restarts {
 		wrong = errors.Join(wrong, t.measureRestart(ctx))
+	}
+	if t.overload {
+		wrong = errors.Join(wrong, t.measureOverload(ctx))
 	}
 	fmt.Fprintf(t.out, "p99 lookup: %.1f ms; memory: %d MB; cores: %.2f\n", seen.Waits.quantileMs(0.99), used.peakMB, cores)
 	return wrong
@@ -229,8 +256,8 @@ func (t *trial) measureLookups(ctx context.Context) (seen figures, after usage, 
 	}
 	after, err = usageOf(t.trackerPID)
 	seen = t.timeline.between(from, from+int64(t.measure.Seconds()))
-	fmt.Fprintf(t.out, "%d peers, %.0f lookups a second: p50 %.1f ms, p99.9 %.1f ms, max %.1f ms\n",
-		seen.InTouch, float64(seen.Waits.count())/t.measure.Seconds(),
+	fmt.Fprintf(t.out, "%d peers, %.0f lookups and %.0f calls a second: p50 %.1f ms, p99.9 %.1f ms, max %.1f ms\n",
+		seen.InTouch, float64(seen.Waits.count())/t.measure.Seconds(), float64(seen.Calls)/t.measure.Seconds(),
 		seen.Waits.quantileMs(0.5), seen.Waits.quantileMs(0.999), seen.Waits.quantileMs(1))
 	return seen, after, after.coresSince(before), err
 }

@@ -53,7 +53,7 @@ func (t *trial) suspend(ctx context.Context, d time.Duration) error {
 }
 
 // awaitRecovery returns the starts of the first row of the timeline in which all the peers were served, and of the
-// first in which that was also quick. The second is zero if there is none soon after the first.
+// first in which p99 was good. The second is zero if there is none soon after the first.
 func (t *trial) awaitRecovery(ctx context.Context) (served, quick time.Time, _ error) {
 	const graceForSpeed = 15 * time.Second
 	began := time.Now()
@@ -67,10 +67,11 @@ func (t *trial) awaitRecovery(ctx context.Context) (served, quick time.Time, _ e
 		if allServed && served.IsZero() {
 			served = start
 		}
+		if row.p99Ms() < goodP99Ms && quick.IsZero() {
+			quick = start
+		}
 		switch {
-		case allServed && row.Waits.quantileMs(0.99) < goodP99Ms:
-			return served, start, nil
-		case !served.IsZero() && start.Sub(served) > graceForSpeed:
+		case !served.IsZero() && (!quick.IsZero() || start.Sub(served) > graceForSpeed):
 			return served, quick, nil
 		case served.IsZero() && start.Sub(began) > recoveryLimit:
 			return served, quick, fmt.Errorf("lookups were still failing after %v", recoveryLimit)

@@ -34,23 +34,27 @@ type Config struct {
 	Patience  time.Duration // for a manifest; 0 is a minute
 	Log       *slog.Logger  // may be nil
 
+	// Forgetful is for a load test, which has thousands of Clients in a process. They remember none of the peers that trackers name.
+	Forgetful bool
+
 	// VoucherFile is where a donor keeps its wire.Voucher. If it is empty, the voucher is not saved.
 	VoucherFile string
 }
 
 // Client is safe for concurrent use, and may be used before Run is called.
 type Client struct {
-	host     *network.Host
-	metadata *metadata.Store
-	holdings store.Reader
-	log      *slog.Logger
-	role     wire.Role
-	private  bool
-	patience time.Duration
-	started  time.Time
-	orders   chan *wire.Orders
-	book     *addressBook
-	rechoose chan struct{} // other trackers may be needed
+	host      *network.Host
+	metadata  *metadata.Store
+	holdings  store.Reader
+	log       *slog.Logger
+	role      wire.Role
+	private   bool
+	forgetful bool
+	patience  time.Duration
+	started   time.Time
+	orders    chan *wire.Orders
+	book      *addressBook
+	rechoose  chan struct{} // other trackers may be needed
 
 	voucherFile string
 
@@ -85,15 +89,16 @@ func New(cfg Config) *Client {
 	isSeed := func(id wire.PeerID) bool { return slices.Contains(cfg.Metadata.Catalog().Seeds, id) }
 	return &Client{
 		host: cfg.Host, metadata: cfg.Metadata, holdings: cfg.Holdings, log: cfg.Log,
-		role:     cfg.Host.Self().Role,
-		private:  cfg.Private,
-		patience: cmp.Or(cfg.Patience, defaultPatience),
-		started:  time.Now(),
-		orders:   make(chan *wire.Orders, maxWaitingOrders),
-		book:     openAddressBook(cfg.PeersPath, isSeed),
-		changed:  make(chan struct{}),
-		rechoose: make(chan struct{}, 1),
-		searches: searches{byRef: make(map[manifest.Ref]search)},
+		role:      cfg.Host.Self().Role,
+		private:   cfg.Private,
+		forgetful: cfg.Forgetful,
+		patience:  cmp.Or(cfg.Patience, defaultPatience),
+		started:   time.Now(),
+		orders:    make(chan *wire.Orders, maxWaitingOrders),
+		book:      openAddressBook(cfg.PeersPath, isSeed),
+		changed:   make(chan struct{}),
+		rechoose:  make(chan struct{}, 1),
+		searches:  searches{byRef: make(map[manifest.Ref]search)},
 
 		voucherFile: cfg.VoucherFile,
 		voucher:     loadVoucher(cfg.VoucherFile),

@@ -104,7 +104,9 @@ func (c *Client) sources(ctx context.Context, subj subject, query wire.Message, 
 	for i, list := range answer.Lists {
 		answer.Lists[i] = slices.DeleteFunc(list, func(s wire.Source) bool { return s.ID == self })
 	}
-	c.book.note(answer.Lists, time.Now())
+	if !c.forgetful {
+		c.book.note(answer.Lists, time.Now())
+	}
 	return answer.Lists, nil
 }
 
