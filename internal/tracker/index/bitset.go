@@ -26,7 +26,7 @@ func (b *bitset) add(i uint32, size int) bool {
 	if b.words == nil && len(b.few) < size/64 {
 		at, found := slices.BinarySearch(b.few, i)
 		if !found {
-			b.few = slices.Insert(b.few, at, i)
+			b.few = slices.Insert(withRoom(b.few), at, i)
 		}
 		return !found
 	}
@@ -40,6 +40,15 @@ func (b *bitset) add(i uint32, size int) bool {
 	found := b.has(i)
 	b.words[i/64] |= 1 << (i % 64)
 	return !found
+}
+
+// withRoom returns list, or a copy with room for an eighth more. Such lists are a quarter
+// of a large tracker's memory, and append would leave a third of that unused.
+func withRoom(list []uint32) []uint32 {
+	if len(list) < cap(list) {
+		return list
+	}
+	return append(make([]uint32, 0, len(list)+len(list)/8+8), list...)
 }
 
 // remove takes i out of the set, and reports whether it was there.

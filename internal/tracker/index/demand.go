@@ -14,7 +14,9 @@ import (
 const (
 	hotShare   = 0.25 // of chatters, for a slice to be listed as in demand
 	hotRefresh = 100 * time.Millisecond
-	inUseTime  = 10 * time.Second // after a chat last needed a slice that was new to it
+	// hotRefreshPerSlice keeps the time that refreshing takes under a hundredth, for the largest models.
+	hotRefreshPerSlice = 5 * time.Microsecond
+	inUseTime          = 10 * time.Second // after a chat last needed a slice that was new to it
 )
 
 // Demand returns how often chats use s. Of is the number of ballots that reached
@@ -38,7 +40,7 @@ func (x *Index) Demand(id manifest.ModelID, now time.Time) []wire.Demand {
 	if m == nil {
 		return nil
 	}
-	if now.Sub(m.hotAt) >= hotRefresh {
+	if now.Sub(m.hotAt) >= max(hotRefresh, time.Duration(len(m.Slices))*hotRefreshPerSlice) {
 		m.hot, m.hotAt = make([]wire.Demand, 0, len(m.hot)), now
 		for i := range m.Slices {
 			if d := m.Slices[i].Demand(); d.Asked > 0 && float64(d.Asked) >= hotShare*float64(d.Of) {

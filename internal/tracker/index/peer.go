@@ -11,26 +11,28 @@ import (
 
 // Peer is a live peer. Its exported fields are for reading only.
 type Peer struct {
-	wire.Peer
+	// A lookup weighs some 70 peers, and each is a miss in the processor's cache. So what it reads comes first, in two cache lines.
+	subnet  *subnet
+	drawn   uint64 // the last draw that it was a candidate in
+	named   int    // answers that it has been in
+	suspect bool
+	quiet   bool
+	gone    bool
 	wire.Vitals
+	wire.Peer
+
 	Network netip.Prefix // as the tracker observed it
 
 	pool      *Pool // nil unless the peer is an established, active donor
 	invite    Invite
 	enrolled  bool // the operator has enrolled its invite
 	probation bool
-	delivered bool // it has reported the slice of a trial order
-	suspect   bool
-	quiet     bool
-	gone      bool
-	drawn     uint64 // the last draw that it was a candidate in
+	delivered bool   // it has reported the slice of a trial order
 	place     int    // in the index's volunteers
-	named     int    // answers that it has been in
 	number    uint32 // on the roll, while it has listings
 	listings  int32  // slices that have it among their chatters
 	reported  time.Time
 
-	subnet      *subnet
 	inventories []*inventory
 
 	tasks    []*Task
