@@ -36,6 +36,7 @@ commit that it was written for. [The design](../docs/design.md) describes the sy
 - [tracker-size](tracker-size.md): How many peers a tracker held with a QUIC connection for each.
 - [lean-links](lean-links.md): A tracker for 50,000 peers, and more trackers for more.
 - [tracker-overload](tracker-overload.md): Why that tracker stalled, and did not come back after a restart.
+- [datagram-sessions](datagram-sessions.md): Trackers that hold no connections, and slow down without stopping.
 
 ## Trust and abuse
 

@@ -5,6 +5,8 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"os"
+	"runtime/debug"
 	"slices"
 	"strconv"
 
@@ -16,6 +18,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/httpd/web"
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 	"github.com/kestrel-commons/kestrel/internal/node"
+	"github.com/kestrel-commons/kestrel/internal/tracker"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
@@ -34,11 +37,11 @@ func (o *trackerOptions) flags(cmd *cobra.Command) {
 }
 
 // servePublicPage does so until stop is called, if it was asked for.
-func (a *app) servePublicPage(tracker *node.Node, opts trackerOptions) (stop func(), err error) {
+func (a *app) servePublicPage(n *node.Node, opts trackerOptions) (stop func(), err error) {
 	if opts.publicAddr == "" {
 		return func() {}, nil
 	}
-	server, err := endpoint.ListenPublic(opts.publicAddr, web.Public(tracker))
+	server, err := endpoint.ListenPublic(opts.publicAddr, web.Public(n))
 	if err != nil {
 		return nil, fmt.Errorf("--public-http: %w", err)
 	}
@@ -59,6 +62,9 @@ It must be reachable from outside. It keeps nothing of value on disk but its ide
 			invite, err := a.invite()
 			if err != nil {
 				return err
+			}
+			if os.Getenv("GOGC") == "" {
+				debug.SetGCPercent(tracker.GCPercent)
 			}
 			n, err := a.startTracker(cmd.Context(), invite, opts)
 			if err != nil {

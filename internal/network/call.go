@@ -25,6 +25,12 @@ var (
 	errDeclined  = errors.New("the peer is full, or the trackers do not know it")
 )
 
+// A channel is a way to somebody who passes calls on.
+type channel interface {
+	// send does not block, and may drop the message.
+	send(wire.Message)
+}
+
 // call asks a peer for a connection, and returns either the stream that it dials back
 // or its acceptance. The call goes through one tracker, and through the others too
 // if that one declines or is late.
@@ -36,7 +42,7 @@ func (h *Host) call(ctx context.Context, to wire.PeerID, way wire.Way) (*transpo
 	c := h.calls.place(to, len(channels))
 	defer h.calls.hangUp(c)
 	m := &wire.Call{Token: c.token, Peer: to, Way: way}
-	if h.broker != nil {
+	if h.switchboard != nil {
 		m.Peer = h.id // as if it had passed the call on
 	}
 	channels[0].send(m)
@@ -69,24 +75,15 @@ func (h *Host) call(ctx context.Context, to wire.PeerID, way wire.Way) (*transpo
 	return nil, reply{}, errDeclined
 }
 
-// A sender passes a call or a reply to whoever puts it through. It does not block.
-type sender interface{ send(wire.Message) }
-
 // channelsTo returns the ways to call a peer, best first. There are introducers only while no tracker answers.
-func (h *Host) channelsTo(ctx context.Context, to wire.PeerID) (senders []sender, err error) {
-	if senders := h.introducers.sendersTo(to); len(senders) > 0 {
-		return senders, nil
+func (h *Host) channelsTo(ctx context.Context, to wire.PeerID) ([]channel, error) {
+	if h.switchboard != nil {
+		return h.switchboard.channelsTo(to)
 	}
-	var channels []*channel
-	if h.broker != nil {
-		channels, err = h.broker.channelTo(to)
-	} else {
-		channels, err = h.channels(ctx)
+	if channels := h.introducers.channelsTo(to); len(channels) > 0 {
+		return channels, nil
 	}
-	for _, ch := range channels {
-		senders = append(senders, ch)
-	}
-	return senders, err
+	return h.channels(ctx)
 }
 
 // dialReverse has a peer dial us.
@@ -131,7 +128,7 @@ func (h *Host) punch(ctx context.Context, to wire.PeerID) (*transport.Stream, er
 }
 
 // answer takes up a call that came through a tracker. It does not block.
-func (h *Host) answer(tracker wire.Peer, ch sender, m *wire.Call) {
+func (h *Host) answer(tracker wire.Peer, ch channel, m *wire.Call) {
 	isNew, room := true, false
 	if !h.isFull(m.Peer, m.Addr.Addr()) {
 		isNew, room = h.calls.takeUp(m.Token, m.Addr.Addr())

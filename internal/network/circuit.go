@@ -25,16 +25,16 @@ const (
 	circuitTimeout = relayWait + 2*dialTimeout
 )
 
-// dialCircuit gets a stream to a peer through any tracker that we have a rendezvous with.
+// dialCircuit gets a stream to a peer through any tracker that we have a session with.
 func (h *Host) dialCircuit(ctx context.Context, to wire.PeerID) (*transport.Stream, error) {
 	ctx, cancel := context.WithTimeout(ctx, circuitTimeout)
 	defer cancel()
 	var tries []try
 	h.mu.Lock()
-	for _, s := range h.sessions { // in no fixed order, which spreads the load
-		if s.channel != nil {
+	for _, l := range h.links { // in no fixed order, which spreads the load
+		if relay := l.tracker; l.session != nil && l.session.silentFor() < wire.Silence {
 			tries = append(tries, try{relayWait, func(ctx context.Context) (*transport.Stream, error) {
-				return h.dialThrough(ctx, s.tracker, to)
+				return h.dialThrough(ctx, relay, to)
 			}})
 		}
 	}

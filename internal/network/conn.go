@@ -16,17 +16,18 @@ type Protocol uint8
 // The protocols. A number is never reused.
 const (
 	Exchange Protocol = 1 + iota // slices, between neighbours
-	Tracker                      // a peer's reports and questions
+	Tracker                      // a peer's reports, questions and calls
 	Proof                        // audits, and proofs before an eviction
 	_
-	Rendezvous // this package's own signalling
-	mirror     // asks where the caller's packets come from
+	_
+	mirror // asks where the caller's packets come from
 
 	// These are streams that never become a Conn.
 	callBack    // the answer to a reverse call; the caller then says what it is for
 	circuitHop  // from a circuit's caller to the relay
 	circuitStop // from the relay to the circuit's other end
-	becomeLean  // asks a tracker to exchange this QUIC connection for a lean link
+	_
+	ticketRequest // asks a tracker for a session ticket
 )
 
 // Path says how a Conn came about.
@@ -67,12 +68,15 @@ type Conn interface {
 	Subnet() netip.Prefix
 	// From is the address that the peer's packets come from now. In a circuit it says no more than Subnet does.
 	From() netip.AddrPort
+	// Observed is From as the peer's NAT shows it, which a test bench may make believe.
+	Observed() netip.AddrPort
 	OverUDP() bool
 }
 
 // conn is a stream that has been put to use, and counts against the Host's limit.
 type conn struct {
 	*transport.Stream
+	edge    Edge
 	path    Path
 	subnet  netip.Prefix
 	counts  *byteCounts
@@ -82,7 +86,7 @@ type conn struct {
 func (h *Host) newConn(p *transport.Stream, o opening, caller bool) Conn {
 	from := p.From().Addr()
 	h.countConn(from, +1)
-	c := &conn{Stream: p, path: o.Path, subnet: SubnetOf(from)}
+	c := &conn{Stream: p, edge: h.edge, path: o.Path, subnet: SubnetOf(from)}
 	h.introducers.noteConn(p.Remote(), c.subnet)
 	c.counts = h.traffic.open(o.Protocol, c.subnet)
 	c.release = sync.OnceFunc(func() {
@@ -100,6 +104,20 @@ func (h *Host) countConn(from netip.Addr, change int) {
 
 func (c *conn) Path() Path           { return c.path }
 func (c *conn) Subnet() netip.Prefix { return c.subnet }
+
+func (c *conn) Observed() netip.AddrPort {
+	if !c.OverUDP() {
+		return unmapped(c.From())
+	}
+	return unmapped(c.edge.Observe(c.Remote(), c.From()))
+}
+
+// Park lets the reader of a datagram session wait without a goroutine, as [datagram.Conn.Park] describes.
+// It reports false for any other Conn, and for one that an Edge has wrapped.
+func Park(c Conn, respond func(request []byte) (used int, ok bool), resume func()) bool {
+	plain, ok := c.(*conn)
+	return ok && plain.Datagrams() != nil && plain.Datagrams().Park(respond, resume)
+}
 
 func (c *conn) Close() error {
 	c.release()

@@ -58,7 +58,6 @@ func (h *Host) Dial(ctx context.Context, to wire.Peer, protocol Protocol, opts D
 	if err != nil {
 		return nil, fmt.Errorf("dial %s %s: %w", to.Role, to.ID, err)
 	}
-	h.sawAlive(to.ID)
 	return h.open(p, protocol, path)
 }
 
@@ -102,11 +101,12 @@ func (r route) hopeless() bool {
 func (h *Host) routeTo(to wire.Peer) route {
 	h.mu.Lock()
 	self, public := h.self, h.public
-	s, brokered := h.sessions[to.ID], len(h.sessions) > 0 || h.broker != nil
-	h.mu.Unlock()
-	if s != nil {
-		return route{direct: s.tracker.Addrs}
+	brokered := len(h.links) > 0 || h.switchboard != nil
+	if l := h.links[to.ID]; l != nil {
+		defer h.mu.Unlock()
+		return route{direct: l.tracker.Addrs}
 	}
+	h.mu.Unlock()
 	r := planRoute(self, public, to)
 	if !brokered {
 		r.reverse, r.punch = false, false
@@ -258,8 +258,6 @@ func (h *Host) dialerFor(protocol Protocol) dialer {
 		return h.dialForWeights
 	case StandIn: // it must see our UDP port, to arrange punches
 		return h.quicFirst
-	case Tracker:
-		return h.tcpOrSecondStream
 	default:
 		return h.tcpFirst
 	}
@@ -273,15 +271,15 @@ func (h *Host) dialForWeights(ctx context.Context, id wire.PeerID, addr netip.Ad
 	return h.tcpFirst(ctx, id, addr)
 }
 
-// udpIsBlocked reports whether every rendezvous has had to do without UDP.
+// udpIsBlocked reports whether every session with a tracker has had to do without UDP.
 func (h *Host) udpIsBlocked() (blocked bool) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	for _, s := range h.sessions {
-		if s.link != nil {
+	for _, l := range h.links {
+		if l.session != nil && l.session.overUDP {
 			return false
 		}
-		blocked = blocked || s.channel != nil
+		blocked = blocked || l.session != nil
 	}
 	return blocked
 }
@@ -300,7 +298,7 @@ func (h *Host) either(ctx context.Context, id wire.PeerID, addr netip.AddrPort, 
 		return func(ctx context.Context, id wire.PeerID, addr netip.AddrPort) (*transport.Stream, error) {
 			p, err := dial(ctx, id, addr)
 			// Either nothing listens there, which UDP would take seconds to find, or it
-			// has no room for anybody, and a rendezvous over TCP would pass for blocked UDP.
+			// has no room for anybody, and a session over TCP would pass for blocked UDP.
 			// Nor does another transport help with a protocol that is too old.
 			_, mismatch := errors.AsType[*VersionError](err)
 			if errors.Is(err, syscall.ECONNREFUSED) || transport.IsTurnedAway(err) || mismatch {

@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/netip"
 	"reflect"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -117,9 +118,7 @@ func TestCallsOutliveATracker(t *testing.T) {
 	second.Close()
 	back := w.start(dialable, Config{Key: key, Role: wire.Tracker, Listen: addr})
 	eventually(t, "both peers to register again", func() bool {
-		back.broker.mu.Lock()
-		defer back.broker.mu.Unlock()
-		return len(back.broker.members) == 2 && len(back.broker.dialable) == 1
+		return hasMember(back, hosts[0]) && hasMember(back, hosts[1])
 	})
 	dial(t, hosts[0], hosts[1].Self(), Reverse)
 }
@@ -127,17 +126,31 @@ func TestCallsOutliveATracker(t *testing.T) {
 func TestACallPassesOverATrackerThatSaysNothing(t *testing.T) {
 	w := newWorld(t)
 	mute, other := w.tracker(Config{}), w.tracker(Config{})
+	muted := new(atomic.Bool)
+	muteBroker := w.brokers[mute]
+	mute.Handle(Tracker, func(c Conn) { muteBroker.Serve(mutableConn{c, muted}) })
 	hosts := w.peers(dialable, symmetric)
 	eventually(t, "the caller to meet both trackers, and the callee the other", func() bool {
 		from, _ := hosts[0].channels(t.Context())
-		_, err := other.broker.channelTo(hosts[1].id)
-		return len(from) == 2 && err == nil
+		return len(from) == 2 && hasMember(other, hosts[1])
 	})
-	mute.broker.mu.Lock()
-	defer mute.broker.mu.Unlock()
+	muted.Store(true)
 	for range 8 {
 		dial(t, hosts[0], hosts[1].Self(), Reverse)
 	}
+}
+
+// A mutableConn drops what is written to it while it is muted.
+type mutableConn struct {
+	Conn
+	muted *atomic.Bool
+}
+
+func (c mutableConn) Write(p []byte) (int, error) {
+	if c.muted.Load() {
+		return len(p), nil
+	}
+	return c.Conn.Write(p)
 }
 
 func TestAnImpostorIsRefused(t *testing.T) {

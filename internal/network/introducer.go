@@ -72,7 +72,7 @@ func (i *Introducer) Close() {
 	set.all = slices.DeleteFunc(set.all, func(other *Introducer) bool { return other == i })
 }
 
-// send implements sender.
+// send implements channel.
 func (i *Introducer) send(m wire.Message) { i.transmit(m) }
 
 // Refer takes a peer that the introducer has named, and returns it without its addresses.
@@ -240,12 +240,12 @@ func (set *introducers) address(p wire.Peer) wire.Peer {
 	return located
 }
 
-// sendersTo returns the introducers that may be able to put a call through to a peer. If none
+// channelsTo returns the introducers that may be able to put a call through to a peer. If none
 // has named the peer, any of them may still know it.
-func (set *introducers) sendersTo(id wire.PeerID) []sender {
+func (set *introducers) channelsTo(id wire.PeerID) []channel {
 	set.mu.Lock()
 	defer set.mu.Unlock()
-	var named, others []sender
+	var named, others []channel
 	for _, i := range set.all {
 		if _, ok := i.referrals[id]; ok {
 			named = append(named, i)
@@ -265,9 +265,6 @@ func (set *introducers) noteConn(id wire.PeerID, subnet netip.Prefix) {
 	defer set.mu.Unlock()
 	set.unproven.prove(id, subnet)
 }
-
-// Observe returns the address that a Conn's packets come from.
-func (h *Host) Observe(conn Conn) netip.AddrPort { return unmapped(h.observe(conn)) }
 
 // CanDial reports whether a peer answers at an address. It tries TCP from a fresh
 // port, since UDP would slip in through the mapping that the peer's own Conn holds open.

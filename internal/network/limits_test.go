@@ -2,14 +2,10 @@ package network
 
 import (
 	"bytes"
-	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
-	"net"
 	"net/netip"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -26,9 +22,9 @@ func TestOneMachineCannotExhaustATracker(t *testing.T) {
 	w := newWorld(t)
 	tracker := w.tracker(Config{MaxConns: 600})
 
-	// The attacker is the bare sockets: it has no use for a rendezvous.
+	// The attacker is the bare sockets: it has no use for a session.
 	var admitted, closed atomic.Int64
-	tracker.Handle(Tracker, func(c Conn) {
+	tracker.Handle(Proof, func(c Conn) {
 		admitted.Add(1)
 		echo(c)
 		closed.Add(1)
@@ -43,7 +39,7 @@ func TestOneMachineCannotExhaustATracker(t *testing.T) {
 			dial = s.DialQUIC
 		}
 		p, err := dial(t.Context(), tracker.id, tracker.sockets.Addr())
-		if err != nil || (opening{Protocol: Tracker}).send(p) != nil {
+		if err != nil || (opening{Protocol: Proof}).send(p) != nil {
 			s.Close()
 			continue
 		}
@@ -81,7 +77,7 @@ func TestAdmission(t *testing.T) {
 	for name, tt := range tests {
 		t.Run(name, func(t *testing.T) {
 			a := newAdmission(trackerConns, 1, trackerShare)
-			a.door.admissions.least.SetLimit(rate.Inf) // this is about how many, not how fast
+			a.shedder.assured.SetLimit(rate.Inf) // this is about how many, not how fast
 			var leaves []func()
 			for i := range 50_000 {
 				if leave, ok := a.Admit(netip.MustParseAddr(tt.addr(i)), tt.descriptor); ok {
@@ -95,25 +91,10 @@ func TestAdmission(t *testing.T) {
 				leave()
 				leave()
 			}
-			if a.places.taken != 0 || a.descriptors != 0 || len(a.byHome)+len(a.tcpByHome)+len(a.places.bySubnet) != 0 {
+			if a.places.taken != 0 || a.descriptors != 0 || len(a.byHome)+len(a.places.bySubnet) != 0 {
 				t.Errorf("left over: %d places, %d descriptors, %d prefixes", a.places.taken, a.descriptors, len(a.byHome)+len(a.places.bySubnet))
 			}
 		})
-	}
-}
-
-func TestPeersThatHaveUDPLeaveDescriptorsForThoseWithout(t *testing.T) {
-	a := newAdmission(trackerConns, 1, trackerShare)
-	a.door.admissions.least.SetLimit(rate.Inf)
-	for i := range maxDescriptors {
-		ip := netip.AddrFrom4([4]byte{11, byte(i >> 8), byte(i), 1})
-		a.Admit(ip, false)
-		a.Admit(ip, true)
-	}
-	for _, purpose := range []string{"rendezvous", "reports"} {
-		if _, ok := a.Admit(netip.MustParseAddr("203.0.113.1"), true); !ok {
-			t.Errorf("a peer without UDP got no connection for its %s", purpose)
-		}
 	}
 }
 
@@ -140,7 +121,7 @@ func TestHandshakesAreRationed(t *testing.T) {
 func TestAFullHostTurnsAwayAllButTrackers(t *testing.T) {
 	w := newWorld(t)
 	tracker := w.tracker(Config{})
-	full := w.start(dialable, Config{MaxConns: 2}) // its rendezvous, and one more
+	full := w.start(dialable, Config{MaxConns: 2}) // its session with the tracker, and one more
 	caller := w.peers(dialable)[0]
 	awaitReach(t, full, dialable)
 	works := func() bool {
@@ -157,53 +138,17 @@ func TestAFullHostTurnsAwayAllButTrackers(t *testing.T) {
 	eventually(t, "room", works)
 }
 
-// The tracker fills in addresses itself, so a member cannot aim anybody at a victim.
-func TestACallCarriesOnlyTheObservedAddress(t *testing.T) {
-	w := newWorld(t)
-	tracker := w.tracker(Config{})
-	w.trackers = nil
-	member := func() (*Host, *channel) {
-		h := w.start(symmetric, Config{})
-		c, err := h.Dial(t.Context(), tracker.Self(), Rendezvous, DialOptions{})
-		if err != nil {
-			t.Fatal(err)
-		}
-		l := newChannel(c)
-		t.Cleanup(l.cut)
-		l.send(&wire.Register{Port: 7})
-		if _, err := l.read(patience); err != nil {
-			t.Fatal(err)
-		}
-		return h, l
-	}
-	liar, fromLiar := member()
-	target, toTarget := member()
-	fromLiar.send(&wire.Call{Token: 1, Peer: target.id, Addr: netip.MustParseAddrPort("127.9.9.9:9")})
-	for {
-		m, err := toTarget.read(patience)
-		if err != nil {
-			t.Fatal(err)
-		}
-		if call, ok := m.(*wire.Call); ok {
-			if want := (wire.Call{Token: 1, Peer: liar.id, Addr: netip.AddrPortFrom(localhost(), 7)}); *call != want {
-				t.Errorf("got %+v, want %+v", *call, want)
-			}
-			return
-		}
-	}
-}
-
 // Each verdict may name peers to dial, and a tracker may send any number of verdicts.
 func TestAFloodOfVerdictsStartsFewDials(t *testing.T) {
 	w := newWorld(t)
 	tracker := w.tracker(Config{})
 	h := w.peers(cone)[0]
-	channels, err := tracker.broker.channelTo(h.id)
+	channels, err := tracker.switchboard.channelsTo(h.id)
 	if err != nil {
 		t.Fatal(err)
 	}
 	victim := wire.Peer{ID: wire.PeerID{1}, Addrs: []string{"127.0.0.1:9"}}
-	for port := range uint16(channelBacklog / 2) {
+	for port := range uint16(32) {
 		channels[0].send(&wire.Verdict{Addr: netip.AddrPortFrom(localhost(), port), Mirrors: []wire.Peer{victim}})
 	}
 	channels[0].send(&wire.Verdict{Addr: netip.MustParseAddrPort("127.0.0.2:1"), Dialable: true})
@@ -231,53 +176,3 @@ func FuzzOpening(f *testing.F) {
 		}
 	})
 }
-
-// Whatever a member sends, the tracker survives it, and forgets the member after it.
-func FuzzBroker(f *testing.F) {
-	tracker, err := New(Config{Key: newKey(), Role: wire.Tracker, Listen: "127.0.0.1:0"})
-	if err != nil {
-		f.Fatal(err)
-	}
-	defer tracker.Close()
-	id := wire.PeerID{1}
-	for _, m := range []wire.Message{
-		&wire.Register{Port: 1}, &wire.KeepAlive{}, &wire.Chunks{Count: 1, Data: []byte{1}},
-		&wire.Call{Peer: id, Way: wire.WayPunch}, &wire.Reply{Peer: tracker.id}, &wire.Reply{Peer: id},
-	} {
-		f.Add(wire.Append(nil, m))
-	}
-	tracker.edge = nowhere{}
-	f.Fuzz(func(t *testing.T, data []byte) {
-		ours, theirs := net.Pipe()
-		c := fakeConn{theirs, id}
-		var peer sync.WaitGroup
-		peer.Go(func() { _, _ = io.Copy(io.Discard, ours) })
-		peer.Go(func() {
-			_, _ = ours.Write(data)
-			ours.Close()
-		})
-		tracker.broker.serve(c, c)
-		peer.Wait()
-		if _, err := tracker.broker.channelTo(id); err == nil {
-			t.Error("the member is still there")
-		}
-	})
-}
-
-// nowhere is an Edge that lets no dial out.
-type nowhere struct{ noEdge }
-
-func (nowhere) Connect(context.Context, Attempt) error { return ErrNoPath }
-
-// fakeConn is a Conn, and its own source, on any net.Conn.
-type fakeConn struct {
-	net.Conn
-	id wire.PeerID
-}
-
-func (c fakeConn) Remote() wire.PeerID { return c.id }
-func (fakeConn) Path() Path            { return Direct }
-func (fakeConn) Ticket() Ticket        { return Ticket{} }
-func (fakeConn) Subnet() netip.Prefix  { return SubnetOf(localhost()) }
-func (fakeConn) From() netip.AddrPort  { return netip.AddrPortFrom(localhost(), 1) }
-func (fakeConn) OverUDP() bool         { return false }

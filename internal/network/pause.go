@@ -6,13 +6,12 @@ import "errors"
 var ErrPaused = errors.New("this node is paused")
 
 // SetPaused takes the Host off the network, or puts it back. While it is paused it keeps its port, but has no
-// connection, makes none and accepts none. The rendezvous return at the next SetTrackers.
+// connection, makes none and accepts none.
 func (h *Host) SetPaused(paused bool) {
 	h.admission.paused.Store(paused)
 	if !paused {
 		return
 	}
-	h.SetTrackers(nil)
 	for _, p := range h.sockets.Streams() {
 		p.Abort()
 	}

@@ -41,12 +41,13 @@ func (h *Host) firstSelf(hasTrackers bool) wire.Peer {
 }
 
 // noteVerdict takes in what one tracker found.
-func (h *Host) noteVerdict(s *session, v *wire.Verdict) {
+func (h *Host) noteVerdict(l *TrackerLink, v *wire.Verdict, overUDP bool) {
 	h.mu.Lock()
-	repeated := s.verdict != nil && s.verdict.Dialable == v.Dialable && s.verdict.Addr == v.Addr
-	s.verdict, s.tested = v, v.Addr
-	if !v.Dialable && s.overTCP { // the kind of NAT can be told only over UDP, so the next rendezvous needs a verdict of its own
-		s.tested = netip.AddrPort{}
+	repeated := l.verdict != nil && l.verdict.Dialable == v.Dialable && l.verdict.Addr == v.Addr
+	l.verdict = v
+	l.tested = v.Addr
+	if !v.Dialable && !overUDP { // the kind of NAT can be told only over UDP, so the next session needs a verdict of its own
+		l.tested = netip.AddrPort{}
 	}
 	sightings := h.sightings()
 	h.mu.Unlock()
@@ -56,7 +57,7 @@ func (h *Host) noteVerdict(s *session, v *wire.Verdict) {
 	case v.Dialable || len(sightings) != 1:
 		h.judge(netip.AddrPort{})
 	default: // it takes two sightings to tell one kind of NAT from the other
-		h.consult(s, v)
+		h.consult(l, v)
 	}
 	if ip := v.Addr.Addr(); !v.Dialable && ip.Is4() && !ip.IsLoopback() && !slices.Contains(h.localIPs(), ip) {
 		h.mapOnce.Do(func() { h.spawn(func() { h.mapPort(ip) }) })
@@ -66,9 +67,9 @@ func (h *Host) noteVerdict(s *session, v *wire.Verdict) {
 // sightings returns our UDP address as each tracker sees it. The lock must be held.
 func (h *Host) sightings() []netip.AddrPort {
 	var addrs []netip.AddrPort
-	for _, s := range h.sessions {
-		if s.seenAt.IsValid() {
-			addrs = append(addrs, s.seenAt)
+	for _, l := range h.links {
+		if l.seenAt.IsValid() {
+			addrs = append(addrs, l.seenAt)
 		}
 	}
 	return addrs
@@ -81,9 +82,9 @@ func (h *Host) judge(mirrored netip.AddrPort) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	var best *wire.Verdict
-	for _, s := range h.sessions {
-		if s.verdict != nil && (best == nil || outranks(s.verdict, best)) {
-			best = s.verdict
+	for _, l := range h.links {
+		if l.verdict != nil && (best == nil || outranks(l.verdict, best)) {
+			best = l.verdict
 		}
 	}
 	if best == nil {
@@ -138,16 +139,19 @@ func kindOfNAT(sightings []netip.AddrPort, mirrored netip.AddrPort) wire.Reach {
 
 // consult judges v with the help of a mirror, in the background. A tracker's verdicts
 // take turns, and only the latest waits, so that a flood of them starts no flood of dials.
-func (h *Host) consult(s *session, v *wire.Verdict) {
+func (h *Host) consult(l *TrackerLink, v *wire.Verdict) {
 	next := func() (v *wire.Verdict) {
 		h.mu.Lock()
 		defer h.mu.Unlock()
-		v, s.unjudged, s.consulting = s.unjudged, nil, s.unjudged != nil
+		v = l.unjudged
+		l.unjudged = nil
+		l.consulting = v != nil
 		return v
 	}
 	h.mu.Lock()
-	busy := s.consulting
-	s.unjudged, s.consulting = v, true
+	busy := l.consulting
+	l.unjudged = v
+	l.consulting = true
 	h.mu.Unlock()
 	if !busy {
 		h.spawn(func() {
@@ -188,36 +192,21 @@ func (h *Host) askMirror(mirrors []wire.Peer, timeout time.Duration) netip.AddrP
 	if err != nil {
 		return netip.AddrPort{}
 	}
-	ch := newChannel(c)
-	defer ch.cut()
-	defer context.AfterFunc(ctx, ch.cut)()
-	m, err := ch.read(timeout)
-	if observed, ok := m.(*wire.Observed); ok {
-		return observed.Addr
+	defer c.Close()
+	defer context.AfterFunc(ctx, func() { _ = c.Close() })()
+	observed, err := wire.ReadOne[*wire.Observed](c, wire.MaxRendezvousBytes)
+	if err != nil {
+		h.log.Debug("a mirror did not answer", "err", err)
+		return netip.AddrPort{}
 	}
-	h.log.Debug("a mirror did not answer", "err", err)
-	return netip.AddrPort{}
+	return observed.Addr
 }
 
 // serveMirror is the mirror's side of askMirror.
-func (h *Host) serveMirror(c Conn, p *transport.Stream) {
+func serveMirror(c Conn) {
 	defer c.Close()
-	_ = wire.Write(c, &wire.Observed{Addr: h.observe(p)}) // too short to block; and the asker can do without
-}
-
-// A source is a stream, as far as where it comes from.
-type source interface {
-	Remote() wire.PeerID
-	From() netip.AddrPort
-	OverUDP() bool
-}
-
-// observe returns the address that a stream's packets come from.
-func (h *Host) observe(p source) netip.AddrPort {
-	if !p.OverUDP() {
-		return p.From()
-	}
-	return h.edge.Observe(p.Remote(), p.From())
+	addr := c.Observed()
+	_ = wire.Write(c, &wire.Observed{Addr: addr}) // too short to block; and the asker can do without
 }
 
 // watchInterfaces starts afresh when the machine moves to another network.
@@ -232,11 +221,8 @@ func (h *Host) watchInterfaces() {
 		known = now
 		h.calls.forgetFailures()
 		h.mu.Lock()
-		for id, s := range h.sessions {
-			s.stop()
-			if h.ctx.Err() == nil {
-				h.sessions[id] = h.startSession(s.tracker)
-			}
+		for _, l := range h.links {
+			l.startAfresh()
 		}
 		h.mu.Unlock()
 	}
@@ -251,9 +237,9 @@ func (h *Host) setPort(port uint16) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.port = port
-	for _, s := range h.sessions {
-		if s.channel != nil {
-			s.channel.send(h.registration())
+	for _, l := range h.links {
+		if l.session != nil {
+			l.session.send(h.registration())
 		}
 	}
 }

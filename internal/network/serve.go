@@ -15,27 +15,26 @@ func (h *Host) serve(p *transport.Stream) {
 		return
 	}
 	inCircuit := p.Relay() != wire.PeerID{}
-	if inCircuit != (o.Path == Relayed) || (inCircuit && o.Protocol >= Rendezvous) {
+	if inCircuit != (o.Path == Relayed) || (inCircuit && o.Protocol >= mirror) {
 		p.Abort() // circuits do not nest, and say nothing about anybody's address
 		return
 	}
-	if p.Lean() != nil && o.Protocol != Rendezvous && o.Protocol != Tracker {
+	if p.Datagrams() != nil && o.Protocol != Tracker {
 		p.Abort()
 		return
 	}
 	switch why := h.denial(p); {
+	case o.Protocol == ticketRequest: // a peer that is denied is told why in its session
+		_ = h.sockets.GrantTicket(p) // or the peer tries again
+		_ = p.Close()
 	case why != wire.Admitted:
 		h.serveDenied(p, o, why)
 	case o.Protocol == callBack:
 		h.calls.connected(o.Token, p)
 	case o.Protocol == mirror && p.OverUDP():
-		h.serveMirror(h.newConn(p, o, false), p)
+		serveMirror(h.newConn(p, o, false))
 	case h.isFull(p.Remote(), p.From().Addr()):
 		p.Abort()
-	case o.Protocol == becomeLean && h.broker != nil:
-		_ = h.sockets.AcceptLean(p, h.serve) // the peer will dial again
-	case o.Protocol == Rendezvous && h.broker != nil:
-		h.broker.serve(h.newConn(p, o, false), p)
 	case o.Protocol == circuitHop && h.relay != nil:
 		h.serveHop(h.pace(p, o), o.Target)
 	case o.Protocol == circuitStop && h.isTracker(p.Remote()):
@@ -59,12 +58,12 @@ func (h *Host) handle(p *transport.Stream, o opening) {
 func (h *Host) isTracker(id wire.PeerID) bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	return h.sessions[id] != nil
+	return h.links[id] != nil
 }
 
 // isFull reports whether the Host has no room for a caller. It always has for a tracker.
 func (h *Host) isFull(caller wire.PeerID, from netip.Addr) bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	return !h.conns.hasRoomFor(from) && h.sessions[caller] == nil
+	return !h.conns.hasRoomFor(from) && h.links[caller] == nil
 }

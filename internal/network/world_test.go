@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kestrel-commons/kestrel/internal/tracker/broker"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
@@ -20,6 +21,7 @@ const patience = 30 * time.Second
 type world struct {
 	t        *testing.T
 	trackers []wire.Peer
+	brokers  map[*Host]*broker.Broker
 
 	mu       sync.Mutex
 	nats     map[wire.PeerID]wire.Reach
@@ -32,7 +34,10 @@ type world struct {
 
 func newWorld(t *testing.T) *world {
 	t.Parallel()
-	return &world{t: t, nats: make(map[wire.PeerID]wire.Reach), attempts: make(map[Path]int), dialled: make(map[wire.PeerID]int)}
+	return &world{
+		t: t, brokers: make(map[*Host]*broker.Broker),
+		nats: make(map[wire.PeerID]wire.Reach), attempts: make(map[Path]int), dialled: make(map[wire.PeerID]int),
+	}
 }
 
 func newKey() ed25519.PrivateKey {
@@ -67,6 +72,11 @@ func (w *world) start(nat wire.Reach, cfg Config) *Host {
 	h.paceLoopback = true
 	h.mu.Unlock()
 	h.Handle(Exchange, echo)
+	if cfg.Role == wire.Tracker {
+		b := broker.New(h.Switchboard())
+		w.brokers[h] = b
+		h.Handle(Tracker, func(c Conn) { b.Serve(c) })
+	}
 	return h
 }
 
@@ -98,6 +108,19 @@ func (w *world) peers(nats ...wire.Reach) []*Host {
 		awaitReach(w.t, h, nats[i])
 	}
 	return hosts
+}
+
+// hasMember reports whether a tracker's broker can put a call through to a peer.
+func hasMember(tracker, peer *Host) bool {
+	_, err := tracker.switchboard.channelsTo(peer.id)
+	return err == nil
+}
+
+// sessionWith returns nil if a peer has no session with a tracker.
+func sessionWith(peer, tracker *Host) *TrackerSession {
+	peer.mu.Lock()
+	defer peer.mu.Unlock()
+	return peer.links[tracker.id].session
 }
 
 func awaitReach(t *testing.T, h *Host, want wire.Reach) {

@@ -183,14 +183,12 @@ func (n *Node) start() error {
 	if err != nil {
 		return err
 	}
-	self := wire.Peer{ID: wire.PeerID(key.Public().(ed25519.PublicKey)), Role: n.cfg.Role}
 	var uplink *network.Cap // a tracker's circuits and manifests share it
 	if n.cfg.UpBytesPerS > 0 {
 		uplink = network.NewCap(newLimiter(n.cfg.UpBytesPerS))
 	}
 	n.host, err = n.listen(network.Config{
 		Key: key, Ticket: n.cfg.Invite.Ticket.Private(), Role: n.cfg.Role, Listen: n.cfg.Listen,
-		Trackers: trackerclient.FirstChoice(self, n.metadata.Trackers()),
 		MaxConns: n.cfg.MaxConns, NoRelay: n.cfg.NoRelay, RelayCap: uplink,
 		Paused: n.cfg.Paused != "", Pacing: n.cfg.pacing(), Sibling: n.cfg.siblingHost(), Edge: n.cfg.Edge, Log: n.log,
 	})

@@ -70,7 +70,7 @@ func (s *Server) passCall(from *member, call *wire.Call) {
 	case call.Way == wire.WayReverse:
 		passed.Addr = from.dialAddr()
 	case from.conn.OverUDP() && to.conn.OverUDP(): // only then are both NATs' ports known
-		passed.Addr = s.cfg.Host.Observe(from.conn)
+		passed.Addr = from.conn.Observed()
 	}
 	if !passed.Addr.IsValid() {
 		from.signal(&wire.Reply{Token: call.Token, Peer: call.Peer})
@@ -81,6 +81,6 @@ func (s *Server) passCall(from *member, call *wire.Call) {
 
 func (s *Server) passReply(from *member, reply *wire.Reply) {
 	if to := s.members[reply.Peer]; to != nil {
-		to.signal(&wire.Reply{Token: reply.Token, Peer: from.conn.Remote(), Accepted: reply.Accepted, Addr: s.cfg.Host.Observe(from.conn)})
+		to.signal(&wire.Reply{Token: reply.Token, Peer: from.conn.Remote(), Accepted: reply.Accepted, Addr: from.conn.Observed()})
 	}
 }

@@ -187,7 +187,7 @@ func (s *Server) admit(ctx context.Context, m *member, attach *wire.Attach) ([]w
 	if s.self.Role == wire.Seed && attach.Reach == wire.ReachUnknown {
 		go s.dialBack(ctx, m, m.dialAddr())
 	}
-	return append(s.briefing(m), &wire.Observed{Addr: s.cfg.Host.Observe(m.conn)}), nil
+	return append(s.briefing(m), &wire.Observed{Addr: m.conn.Observed()}), nil
 }
 
 func (s *Server) hasRoomFor(subnet netip.Prefix) bool {

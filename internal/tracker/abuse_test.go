@@ -13,7 +13,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// stranger dials a tracker under a new identity.
+// stranger dials a tracker under a new identity. It tries again if it is turned away, as it is while the tracker is short of CPU.
 func stranger(t testing.TB, tracker wire.Peer) (network.Conn, wire.Peer) {
 	_, key, _ := ed25519.GenerateKey(nil)
 	host, err := network.New(network.Config{Key: key, Listen: "127.0.0.1:0"})
@@ -21,11 +21,15 @@ func stranger(t testing.TB, tracker wire.Peer) (network.Conn, wire.Peer) {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { host.Close() })
-	conn, err := host.Dial(t.Context(), tracker, network.Tracker, network.DialOptions{})
-	if err != nil {
-		t.Fatal(err)
+	for began := time.Now(); ; time.Sleep(100 * time.Millisecond) {
+		conn, err := host.Dial(t.Context(), tracker, network.Tracker, network.DialOptions{})
+		if err == nil {
+			return conn, host.Self()
+		}
+		if time.Since(began) > wire.Silence {
+			t.Fatal(err)
+		}
 	}
-	return conn, host.Self()
 }
 
 func TestOneMachineWithManyNamesCannotCrowdOthersOut(t *testing.T) {

@@ -101,6 +101,23 @@ func (t *Tracker) awaitUplink(ctx context.Context, network netip.Prefix, a *allo
 	return t.cfg.Uplink.Wait(ctx, network, bytes, bytes)
 }
 
+// trySend charges for a small write and reports true, unless it would have to wait.
+func (a *allowance) trySend(now time.Time, bytes int) bool {
+	if bytes > smallWriteBytes || !a.sent.AllowN(now, bytes) {
+		return false
+	}
+	a.uncountedBytes.Add(int64(bytes))
+	a.owe(now, bytes/bytesPerUnit)
+	return true
+}
+
+// owe charges for work that has been done. The network's next messages wait until that is paid for.
+func (a *allowance) owe(now time.Time, units int) {
+	for ; units > 0; units -= burstUnits {
+		a.work.ReserveN(now, min(units, burstUnits))
+	}
+}
+
 // spend waits until the network may have units more work done.
 func (a *allowance) spend(ctx context.Context, units int) (err error) {
 	for ; units > 0 && err == nil; units -= burstUnits {

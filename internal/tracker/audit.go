@@ -61,6 +61,9 @@ func (t *Tracker) dueAudits(now time.Time) (audits []challenge) {
 	}
 	slices.SortFunc(due, func(a, b *index.Peer) int { return cmp.Compare(b.Claims(), a.Claims()) })
 	most := min(auditsPerTick+len(t.index.Donors())/int(auditPeriod/tick), maxAudits-t.auditor.running)
+	if t.overloaded {
+		most = min(most, 1)
+	}
 	for _, p := range due {
 		if len(audits) < most && t.auditing[p.Network] < auditsPerNetwork {
 			begin(p, t.auditor.suspects(p.ID))
@@ -68,7 +71,7 @@ func (t *Tracker) dueAudits(now time.Time) (audits []challenge) {
 	}
 
 	for _, p := range t.index.Donors() {
-		if t.auditor.running >= maxVetting {
+		if t.auditor.running >= maxVetting || t.overloaded {
 			break
 		}
 		if p.Following && p.Load < idleLoad && p.Claims() > 0 && t.auditing[p.Network] < auditsPerNetwork && t.auditor.unvetted(p.ID) {

@@ -39,6 +39,8 @@ func (t *Tracker) serveDenied(ctx context.Context, conn network.Conn, why wire.D
 		case *wire.Catalog:
 			_ = t.takeCatalog(m) // the stream ends either way
 			return
+		case *wire.Register: // it comes before the Hello
+			continue
 		case *wire.Hello:
 			awaited = m.CatalogVersion > version
 		}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/network"
+	"github.com/kestrel-commons/kestrel/internal/tracker/broker"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
@@ -18,7 +19,22 @@ func (p *Probation) NoteAudit(passed, delivered bool, now time.Time) bool {
 }
 
 // Serve runs a session on a Tracker that is not running.
-func (t *Tracker) Serve(ctx context.Context, conn network.Conn) { t.serve(ctx, conn) }
+func (t *Tracker) Serve(ctx context.Context, conn network.Conn) {
+	t.mu.Lock()
+	if t.broker == nil {
+		t.broker = broker.New(noNetwork{})
+	}
+	t.mu.Unlock()
+	t.serve(ctx, conn)
+}
+
+// noNetwork is a broker.Host that can dial nobody.
+type noNetwork struct{}
+
+func (noNetwork) ID() wire.PeerID                                           { return wire.PeerID{} }
+func (noNetwork) CanDial(context.Context, wire.PeerID, netip.AddrPort) bool { return false }
+func (noNetwork) SetRoute(func(wire.PeerID) func(wire.Message))             {}
+func (noNetwork) TakeReply(*wire.Reply)                                     {}
 
 // Step does a tick's work, but sends no challenge: every audit that is due goes unanswered.
 func (t *Tracker) Step() {

@@ -69,13 +69,12 @@ func (t *Tracker) demote(s *session) {
 	t.index.SetProbation(s.peer, true)
 }
 
-// withGoodVoucher returns hello, without its voucher if that is forged. It is
+// dropForgedVoucher takes the voucher out of hello if it is forged. It is
 // called outside the tracker's lock, since a signature takes time to check.
-func withGoodVoucher(hello *wire.Hello) *wire.Hello {
+func dropForgedVoucher(hello *wire.Hello) {
 	if !hello.Voucher.IsFor(hello.Self.ID) {
 		hello.Voucher = wire.Voucher{}
 	}
-	return hello
 }
 
 // checkVoucher establishes a donor that has shown a good voucher. The tracker

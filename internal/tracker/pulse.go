@@ -9,13 +9,13 @@ const stallAfter = 4 * tick
 // is short of CPU, and while it is catching up, when thousands of handshakes come at once.
 type pulse struct {
 	last     time.Time // tick
-	stalled  time.Time // the last tick that was late
-	unsteady time.Time // the last tick that was late, or that found it catching up
+	stalled  time.Time // the last tick that was late, or that found it overloaded
+	unsteady time.Time // the last tick that was stalled, or that found it catching up
 }
 
-// beat notes a tick, and reports whether that is late.
-func (p *pulse) beat(now time.Time, caughtUp bool) (stalled bool) {
-	stalled = p.overdue(now)
+// beat notes a tick, and reports whether that is late or finds the tracker overloaded.
+func (p *pulse) beat(now time.Time, caughtUp, overloaded bool) (stalled bool) {
+	stalled = overloaded || p.overdue(now)
 	p.last = now
 	if stalled {
 		p.stalled = now

@@ -42,6 +42,12 @@ func (*stream) Close() error                     { return nil }
 func (*stream) SetReadDeadline(time.Time) error  { return nil }
 func (*stream) SetWriteDeadline(time.Time) error { return nil }
 
+func (s *stream) Observed() netip.AddrPort {
+	return netip.AddrPortFrom(s.Subnet().Addr(), 1)
+}
+
+func (*stream) OverUDP() bool { return true }
+
 func (s *stream) Write(p []byte) (int, error) {
 	if s.stall != nil {
 		<-s.stall
@@ -230,6 +236,7 @@ func FuzzSession(f *testing.F) {
 		))
 	}
 	f.Add(frames(vouched(member), report(wire.Keeping, wire.News{Taken: some}), report(wire.Keeping, wire.News{Held: some})))
+	f.Add(frames(&wire.Register{Port: 1}, &wire.KeepAlive{}, &wire.Call{Way: wire.WayPunch}, &wire.Reply{}))
 	f.Add(frames(&wire.Catalog{Envelope: meta.Envelope()}))
 
 	f.Fuzz(func(t *testing.T, sent []byte) {

@@ -5,9 +5,11 @@ import "net/netip"
 // Version numbers the protocols in this package, all together. It rises with every
 // change, and OldestVersion with every change that an older peer could not live with.
 // Each end of a connection learns both of the other's in the handshake.
+//
+// Version 7 has one session with each tracker, made of datagrams, in place of a rendezvous and a stream for reports.
 const (
-	Version       = 6
-	OldestVersion = 6 // that this one can work with
+	Version       = 7
+	OldestVersion = 7 // that this one can work with
 )
 
 // Denial says why a peer may not be in the swarm.

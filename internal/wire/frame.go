@@ -17,6 +17,7 @@ package wire
 
 import (
 	"bufio"
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -170,6 +171,27 @@ func (r *Reader) Read() (Message, error) {
 		}
 		return m, nil
 	}
+}
+
+// Decode returns the message in the frame at the start of b, and the frame's size. The size is zero if b
+// does not begin with a whole, well-formed frame of a known kind without weights, which a Reader must then deal with.
+func Decode(b []byte) (m Message, size int) {
+	r := bytes.NewReader(b)
+	h, err := ReadHeader(r)
+	if err != nil || h.FieldBytes > r.Len() || h.Kind == KindChunks {
+		return nil, 0
+	}
+	m = h.Kind.message()
+	if m == nil {
+		return nil, 0
+	}
+	start := len(b) - r.Len()
+	c := codec{buf: slices.Clone(b[start : start+h.FieldBytes]), decoding: true} // the message may keep parts of it
+	m.fields(&c)
+	if c.failed {
+		return nil, 0
+	}
+	return m, start + h.FieldBytes
 }
 
 // Buffered returns how many bytes the Reader has taken from the stream and has yet to decode.

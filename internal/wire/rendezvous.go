@@ -2,8 +2,8 @@ package wire
 
 import "net/netip"
 
-// The rendezvous protocol runs on one long-lived stream from a peer to each of its
-// trackers. On it a peer learns how it can be reached, and is put through to peers
+// The rendezvous messages share a peer's session with each of its trackers (tracker.go).
+// By them a peer learns how it can be reached, and is put through to peers
 // that it cannot dial.
 //
 //	peer               tracker                 other peer
@@ -25,12 +25,12 @@ const (
 	MaxMirrors         = 2        // in one Verdict
 )
 
-// Register opens a rendezvous. Sent again, it asks for a new Verdict.
+// Register asks for a Verdict, and to be sent calls.
 type Register struct {
 	Role Role
 	Port uint16 // where the peer hopes that it can be dialled
 
-	// Tested is the address in the Verdict of an earlier rendezvous. If that is
+	// Tested is the address in the Verdict of an earlier session. If that is
 	// still the one to try, a busy tracker may send no new Verdict.
 	Tested netip.AddrPort
 }
@@ -118,7 +118,7 @@ func (m *Reply) fields(c *codec) {
 	c.addrPort(&m.Addr)
 }
 
-// KeepAlive shows that a rendezvous is alive, and keeps a NAT's mapping open.
+// KeepAlive is the heartbeat of a peer that sends no reports. The tracker echoes it.
 type KeepAlive struct{}
 
 // Kind implements Message.

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kestrel-commons/kestrel/internal/network"
+	"github.com/kestrel-commons/kestrel/internal/tracker/broker"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
@@ -39,6 +40,10 @@ func playNode(ctx context.Context, p part, r *recorder) error {
 	}
 	defer host.Close()
 	host.Handle(network.Exchange, serve)
+	if p.Role == wire.Tracker {
+		calls := broker.New(host.Switchboard())
+		host.Handle(network.Tracker, func(c network.Conn) { calls.Serve(c) })
+	}
 	time.Sleep(time.Until(p.Begin))
 
 	joined, finished := make(chan network.Conn), make(chan network.Conn, 1<<16)

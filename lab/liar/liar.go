@@ -30,9 +30,6 @@ type liar struct {
 // for what is really sent.
 func (l *liar) Wrap(socket network.Conn, info network.Info) network.Conn {
 	inner := l.Edge.Wrap(socket, info)
-	if info.Protocol == network.Rendezvous {
-		return inner
-	}
 	c := newConn(inner, info.Protocol)
 	switch l.vice {
 	case scenario.Corrupt:

@@ -85,7 +85,10 @@ func (e *Edge) Wrap(socket network.Conn, info network.Info) network.Conn {
 	if info.Protocol == network.Tracker {
 		c.tap = e.tapFor(r)
 	}
-	if info.TCP == nil && !r.relayed() {
+	switch {
+	case info.Protocol == network.Tracker:
+		c.patience = wire.Lease
+	case info.TCP == nil && !r.relayed():
 		c.patience = quicSilence
 	}
 	// The real handshake has taken no time, and Connect has charged only the end

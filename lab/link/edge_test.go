@@ -15,6 +15,7 @@ import (
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/network"
+	"github.com/kestrel-commons/kestrel/internal/tracker/broker"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 	"github.com/kestrel-commons/kestrel/lab/plan"
 	"github.com/kestrel-commons/kestrel/lab/scenario"
@@ -61,6 +62,10 @@ func newSwarm(t *testing.T, scale int, nodes ...plan.Node) *swarm {
 		}
 		host, calls := must(network.New(cfg)), make(chan network.Conn, 1)
 		host.Handle(network.Exchange, func(c network.Conn) { calls <- c })
+		if id == 0 {
+			introductions := broker.New(host.Switchboard())
+			host.Handle(network.Tracker, func(c network.Conn) { introductions.Serve(c) })
+		}
 		t.Cleanup(func() { host.Close(); edge.Close() })
 		s.edges, s.hosts, s.calls = append(s.edges, edge), append(s.hosts, host), append(s.calls, calls)
 	}

@@ -9,6 +9,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"runtime/debug"
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/engine/synth"
@@ -61,6 +62,7 @@ func readInvite(dir string) (catalog.Invite, error) {
 // beTracker is for a crowd that has few addresses, which the real program would turn away.
 // It starts with an empty disk every time.
 func beTracker(ctx context.Context, o options) error {
+	debug.SetGCPercent(tracker.GCPercent)
 	invite, err := readInvite(o.dir)
 	if err != nil {
 		return err

@@ -33,10 +33,11 @@ const (
 // It also takes out the packets that are not QUIC's. QUIC would pass them on, but through a queue of only 32.
 type batchingSocket struct {
 	udpSocket
-	meter  *wireMeter
-	take   func(packet []byte, from netip.AddrPort) bool // reports whether it was one of those
-	probed func(packet []byte, held time.Duration)
-	prompt bool // it never pauses
+	meter   *wireMeter
+	take    func(packet, control []byte, from netip.AddrPort) bool // reports whether it was one of those
+	probed  func(packet []byte, held time.Duration)
+	prompt  bool // it never pauses, as suits a tracker
+	backlog backlogClock
 
 	packets     int // since countedFrom
 	countedFrom time.Time
@@ -54,9 +55,10 @@ func (s *batchingSocket) ReadBatch(messages []ipv4.Message, flags int) (kept int
 			return 0, err
 		}
 		s.count(began, n, len(messages))
+		s.backlog.noteRead(n < len(messages))
 		for i := range messages[:n] {
 			m := &messages[i]
-			if s.divert(m.Buffers[0][:m.N], m.Addr, i) {
+			if s.divert(m.Buffers[0][:m.N], m.OOB[:m.NN], m.Addr, i) {
 				continue
 			}
 			if to := &messages[kept]; to != m { // QUIC knows its buffers by their places, so they must stay there
@@ -79,21 +81,21 @@ func (s *batchingSocket) ReadFrom(b []byte) (int, net.Addr, error) {
 			return 0, nil, err
 		}
 		s.count(began, 1, 1)
-		if !s.divert(b[:n], from, 0) {
+		if !s.divert(b[:n], nil, from, 0) {
 			return n, from, nil
 		}
 	}
 }
 
 // divert meters the packet at an index of the last read, and reports whether it has been taken from QUIC.
-func (s *batchingSocket) divert(packet []byte, sender net.Addr, index int) bool {
+func (s *batchingSocket) divert(packet, control []byte, sender net.Addr, index int) bool {
 	from := addrPortOf(sender)
 	s.meter.receivedUDP(len(packet), from.Addr())
 	if isProbe(packet) {
 		s.probed(packet, s.heldFor(index))
 		return true
 	}
-	return s.take(packet, from)
+	return s.take(packet, control, from)
 }
 
 // gather makes any pause that is due before a read, and returns the time at which that read begins.

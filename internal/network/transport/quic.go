@@ -12,7 +12,7 @@ import (
 
 	"github.com/apernet/quic-go"
 
-	"github.com/kestrel-commons/kestrel/internal/network/lean"
+	"github.com/kestrel-commons/kestrel/internal/network/datagram"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
@@ -43,7 +43,7 @@ func quicConfig(windows ReceiveWindows) *quic.Config {
 
 func (s *Sockets) listenQUIC(key ed25519.PrivateKey) error {
 	// Keys that survive a restart let a node reset its former connections at their
-	// next packet, instead of leaving them to time out.
+	// next packet, instead of leaving them to time out. A tracker's session tickets stay good too.
 	keys, err := hkdf.Key(sha256.New, key, nil, "kestrel quic keys", 96)
 	if err != nil {
 		return err
@@ -56,13 +56,10 @@ func (s *Sockets) listenQUIC(key ed25519.PrivateKey) error {
 	if err != nil {
 		return err
 	}
-	socket := &batchingSocket{udpSocket: system, meter: &s.meter, probed: s.receiveProbe, prompt: s.prompt}
+	socket := &batchingSocket{udpSocket: system, meter: &s.meter, take: s.takeDatagram, probed: s.receiveProbe, prompt: s.tracker}
 	s.socket = socket
-	s.room.socket = socket
-	s.lean = lean.NewEndpoint(s.room.socket, keys[64:])
-	socket.take = func(packet []byte, from netip.AddrPort) bool {
-		return s.lean.Receive(packet, from) || s.room.receive(packet, from)
-	}
+	s.ticketKey = keys[64:]
+	s.datagramClient = datagram.NewClient(socket, s.addr)
 	// Dials leave by the listening socket too, which a punch relies on.
 	s.udp = &quic.Transport{
 		Conn:                socket,
@@ -76,6 +73,9 @@ func (s *Sockets) listenQUIC(key ed25519.PrivateKey) error {
 	if err != nil {
 		return errors.Join(err, s.closeQUIC())
 	}
+	if s.tracker { // QUIC has just made the buffer as large as it could
+		_ = socket.SetReadBuffer(trackerBufferBytes) // any size works, only less well under overload
+	}
 	return nil
 }
 
@@ -87,23 +87,8 @@ func (s *Sockets) admitQUIC(ctx context.Context, client *quic.ClientInfo) (conte
 	if !ok {
 		return nil, errors.New("too many connections")
 	}
-	return context.WithValue(ctx, placeKey{}, place{leave, context.AfterFunc(ctx, leave)}), nil
-}
-
-// A place is what an Admission has given a connection.
-type place struct {
-	leave func()
-	keep  func() bool // stops the connection's end from calling leave
-}
-
-type placeKey struct{}
-
-// takePlace has the connection's place outlast it, until leave is called. It returns nil if there is none.
-func (c *QUICConn) takePlace() (leave func()) {
-	if p, ok := c.raw.Context().Value(placeKey{}).(place); ok && p.keep() {
-		return p.leave
-	}
-	return nil
+	context.AfterFunc(ctx, leave)
+	return ctx, nil
 }
 
 // IsTurnedAway reports whether a QUIC dial failed because it was not admitted.
@@ -161,7 +146,7 @@ func (s *Sockets) firstStream(ctx context.Context, raw *quic.Conn, next streamSo
 		Conn:   quicStream{stream, raw},
 		remote: remote.id,
 		ticket: remote.ticket,
-		quic:   &QUICConn{raw: raw, sockets: s, remote: remote},
+		quic:   &QUICConn{raw: raw, sockets: s},
 		from:   func() netip.AddrPort { return addrPortOf(raw.RemoteAddr()) },
 		finish: stream.Close,
 		abort:  func() { _ = raw.CloseWithError(0, "") }, // it may be closed already
@@ -172,7 +157,6 @@ func (s *Sockets) firstStream(ctx context.Context, raw *quic.Conn, next streamSo
 type QUICConn struct {
 	raw     *quic.Conn
 	sockets *Sockets
-	remote  credentials
 
 	window     governedWindow
 	governedAt netip.AddrPort // where the peer was when the window took over

@@ -1,4 +1,4 @@
-// Package transport makes encrypted streams between proven peers, over TCP, QUIC or a lean link, and
+// Package transport makes encrypted streams between proven peers, over TCP, QUIC or a datagram session, and
 // paces those that carry weights as package governor decides.
 //
 // It is the only package that knows of QUIC. It uses a fork of quic-go, because the
@@ -22,7 +22,7 @@ import (
 
 	"github.com/apernet/quic-go"
 
-	"github.com/kestrel-commons/kestrel/internal/network/lean"
+	"github.com/kestrel-commons/kestrel/internal/network/datagram"
 )
 
 // HandshakeTimeout is how long a stranger may take to prove who it is, and then
@@ -35,7 +35,7 @@ type Config struct {
 	Ticket    ed25519.PrivateKey // of a named invite; it may be nil
 	Addr      string             // host:port; either part may be empty
 	Server    bool               // it has many connections
-	Prompt    bool               // packets are never left to gather: after each pause, a busy process would be slow to read again
+	Tracker   bool               // it grants session tickets, and answers each packet as it comes
 	Admission Admission
 	Windows   ReceiveWindows // the zero value leaves them to QUIC
 }
@@ -44,8 +44,8 @@ type Config struct {
 type Admission interface {
 	// Admit takes a place for a connection from ip. Calling leave gives it back.
 	Admit(ip netip.Addr, needsDescriptor bool) (leave func(), ok bool)
-	// HasRoom reports whether one who asks from ip should dial now. It must be quick.
-	HasRoom(ip netip.Addr) bool
+	// AdmitSession is Admit for a datagram session, which takes no handshake.
+	AdmitSession(ip netip.Addr) (leave func(), ok bool)
 	// Crowded reports whether a QUIC dialler should first prove its address.
 	Crowded(ip netip.Addr) bool
 	// Paused reports whether there are to be no streams at all, in either direction.
@@ -59,15 +59,18 @@ type Sockets struct {
 	tls        *tls.Config
 	quicConfig *quic.Config
 	acceptors  int
-	prompt     bool
+	tracker    bool
 	tcp        *net.TCPListener
 	socket     *batchingSocket
 	pacer      atomic.Pointer[Pacer]
 	udp        *quic.Transport
 	quic       *quic.Listener
-	lean       *lean.Endpoint
 	meter      wireMeter
-	room       roomQueries
+
+	ticketKey      []byte
+	datagramClient *datagram.Client
+	// datagramServer is set by a tracker's Accept.
+	datagramServer atomic.Pointer[datagram.Server]
 
 	ctx    context.Context // ends at close
 	cancel context.CancelFunc
@@ -85,12 +88,9 @@ func Listen(cfg Config) (*Sockets, error) {
 		return nil, fmt.Errorf("cannot listen on %q: %w", addr, err)
 	}
 	s := &Sockets{admission: cfg.Admission, quicConfig: quicConfig(cfg.Windows), streams: make(map[*Stream]struct{})}
-	s.acceptors, s.prompt = quicAcceptors(cfg.Server), cfg.Prompt
+	s.acceptors = quicAcceptors(cfg.Server)
+	s.tracker = cfg.Tracker
 	s.meter.paused = cfg.Admission.Paused
-	s.room.waiting = make(map[uint64]chan<- bool)
-	if cfg.Server {
-		s.room.hasRoom = cfg.Admission.HasRoom
-	}
 	s.tls, err = newTLSConfig(key, cfg.Ticket)
 	if err != nil {
 		return nil, err
@@ -121,6 +121,9 @@ func (s *Sockets) bind(key ed25519.PrivateKey, addr *net.TCPAddr) error {
 
 // Accept hands each stream that a peer makes to serve, in a goroutine of its own.
 func (s *Sockets) Accept(serve func(*Stream)) {
+	if s.tracker {
+		s.acceptSessions(serve)
+	}
 	s.loops.Go(func() { s.acceptTCP(serve) })
 	for range s.acceptors {
 		s.loops.Go(func() { s.acceptQUIC(serve) })
@@ -173,7 +176,6 @@ func (s *Sockets) Close() error {
 	for _, p := range s.Streams() {
 		p.abort()
 	}
-	s.lean.Close()
 	err = errors.Join(err, s.closeQUIC())
 	s.loops.Wait()
 	return err

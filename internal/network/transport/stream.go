@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/kestrel-commons/kestrel/internal/network/datagram"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
@@ -18,21 +19,17 @@ const (
 	lingerBytes = 1 << 20
 )
 
-// A Stream is an encrypted byte stream to a proven peer, over TCP, QUIC, a lean link or a circuit.
+// A Stream is an encrypted byte stream to a proven peer, over TCP, QUIC, a datagram session or a circuit.
 type Stream struct {
 	net.Conn
 	remote wire.PeerID
 	ticket Ticket
 	quic   *QUICConn
-	lean   *LeanConn
 	tcp    *net.TCPConn
 	relay  wire.PeerID
 	from   func() netip.AddrPort
 	finish func() error // tells the other end that no more will come
 	abort  func()
-
-	beneath *valve    // under TLS, if that is over TCP
-	ahead   lookahead // above it
 
 	reading  sync.Mutex // so that linger waits for a Read in progress
 	deadline sync.Mutex // so that no deadline undoes the one that Close sets
@@ -54,11 +51,14 @@ func (p *Stream) Relay() wire.PeerID { return p.relay }
 // TCP returns the socket, if the stream has one of its own.
 func (p *Stream) TCP() *net.TCPConn { return p.tcp }
 
-// Lean returns the lean link, if the stream is part of one.
-func (p *Stream) Lean() *LeanConn { return p.lean }
+// Datagrams returns the datagram session that the stream is, or nil.
+func (p *Stream) Datagrams() *datagram.Conn {
+	c, _ := p.Conn.(*datagram.Conn)
+	return c
+}
 
-// OverUDP reports whether the stream is part of a QUIC connection or a lean link.
-func (p *Stream) OverUDP() bool { return p.quic != nil || p.lean != nil }
+// OverUDP reports whether the stream is a QUIC connection or a datagram session.
+func (p *Stream) OverUDP() bool { return p.quic != nil || p.Datagrams() != nil }
 
 // Abort frees everything at once. Unlike Close, it may discard what has been written.
 func (p *Stream) Abort() { p.abort() }
@@ -69,7 +69,7 @@ func (p *Stream) Read(b []byte) (int, error) {
 	if p.closed.Load() {
 		return 0, net.ErrClosed
 	}
-	n, err := p.ahead.read(p.Conn, b)
+	n, err := p.Conn.Read(b)
 	return n, p.explain(err)
 }
 

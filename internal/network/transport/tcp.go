@@ -72,13 +72,11 @@ func (s *Sockets) tcpStream(c *net.TCPConn, closed func()) *Stream {
 	limitUnsent(c)
 	tolerateLoss(c)
 	from := addrPortOf(c.RemoteAddr())
-	beneath := &valve{Conn: meteredConn{c, &s.meter, from.Addr()}}
 	return &Stream{
-		Conn:    beneath,
-		beneath: beneath,
-		tcp:     c,
-		from:    func() netip.AddrPort { return from },
-		finish:  c.CloseWrite,
+		Conn:   meteredConn{c, &s.meter, from.Addr()},
+		tcp:    c,
+		from:   func() netip.AddrPort { return from },
+		finish: c.CloseWrite,
 		abort: func() {
 			_ = c.Close()
 			closed()

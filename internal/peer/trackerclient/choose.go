@@ -47,14 +47,6 @@ func preferred(self wire.Peer, trackers []wire.Peer) []wire.Peer {
 	return slices.SortedFunc(slices.Values(trackers), func(a, b wire.Peer) int { return bytes.Compare(rank(a), rank(b)) })
 }
 
-// FirstChoice returns the trackers that a node's Host should start with.
-func FirstChoice(self wire.Peer, trackers []wire.Peer) []wire.Peer {
-	if !keepsToFew(self.Role, len(trackers)) {
-		return trackers
-	}
-	return preferred(self, trackers)[:keptTrackers]
-}
-
 // chosen returns the trackers to keep in touch with. It includes those that have
 // been replaced, so that the node goes back to them.
 func (c *Client) chosen() []wire.Peer {

@@ -1,6 +1,6 @@
 // Package trackerclient is a peer's client of the trackers.
 //
-// It keeps a stream open to each (or to two of many: choose.go), tells them what the node holds, passes
+// It keeps a session with each (or to two of many: choose.go), tells them what the node holds, passes
 // the catalogue both ways, and puts each question to one tracker, turning to
 // another when that one is late. Trackers are only advisers: what they send is
 // checked against the operator's signature, or is merely a place to try. When
@@ -133,7 +133,6 @@ func (c *Client) Run(ctx context.Context) error {
 // Reconnect is for when the Host's pause ends. The trackers are dialled at once.
 func (c *Client) Reconnect() {
 	c.mu.Lock()
-	c.host.SetTrackers(c.chosen())
 	c.gaveUp = time.Time{}
 	c.mu.Unlock()
 	c.redialNow()
@@ -148,17 +147,17 @@ func (c *Client) followTrackers(ctx context.Context, running *sync.WaitGroup) {
 	defer c.mu.Unlock()
 	c.trackers = all
 	trackers := c.chosen()
-	c.host.SetTrackers(trackers)
 	links := make([]*link, len(trackers))
 	for i, tracker := range trackers {
 		if known := c.linkTo(tracker.ID); known != nil {
 			links[i] = known
-			links[i].tracker = tracker // a new address matters only at the next dial
+			known.network.SetAddrs(tracker.Addrs)
 			continue
 		}
-		ctx, stop := context.WithCancel(ctx)
-		links[i] = &link{tracker: tracker, stop: stop, hurry: make(chan struct{}, 1)}
-		running.Go(func() { c.keep(ctx, links[i]) })
+		l := &link{client: c, tracker: tracker.ID, network: c.host.LinkTo(tracker)}
+		l.ctx, l.stop = context.WithCancel(ctx)
+		links[i] = l
+		running.Go(func() { l.network.Run(l.ctx, l) })
 	}
 	for s := range c.sessions {
 		s.sendWithin(0)
@@ -177,7 +176,7 @@ func (c *Client) followTrackers(ctx context.Context, running *sync.WaitGroup) {
 // linkTo returns nil if the node does not keep in touch with that tracker.
 func (c *Client) linkTo(id wire.PeerID) *link {
 	for _, l := range c.links {
-		if l.tracker.ID == id {
+		if l.tracker == id {
 			return l
 		}
 	}

@@ -32,7 +32,7 @@ func (c *Client) shutOut() (err error) {
 // noteRefusal records why a tracker will not have this node, or nil once it will.
 func (c *Client) noteRefusal(l *link, refusal error) {
 	if refusal != nil && l.refusal == nil {
-		c.log.Warn("a tracker will not have this machine", "tracker", l.tracker.ID, "reason", refusal)
+		c.log.Warn("a tracker will not have this machine", "tracker", l.tracker, "reason", refusal)
 	}
 	l.refusal = refusal
 }

@@ -27,3 +27,9 @@ func (c *Client) PretendTracker() func(states ...[]manifest.ModelID) []wire.Mess
 		return s.outgoing(time.Now())
 	}
 }
+
+// FirstChoice returns the trackers that a node begins with.
+func FirstChoice(self wire.Peer, trackers []wire.Peer) []wire.Peer {
+	c := &Client{role: self.Role, trackers: preferred(self, trackers)}
+	return c.chosen()
+}

@@ -87,14 +87,18 @@ func (c *Client) giveUp(began time.Time) bool {
 	return true
 }
 
-// redialNow cuts short the links' pauses between dials.
+// redialNow cuts short the links' pauses between dials, and pings the trackers that have sessions.
+// A tracker may have restarted, or have forgotten a node that was asleep, and only its answer would tell.
 func (c *Client) redialNow() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, l := range c.links {
 		if l.session == nil {
-			poke(l.hurry)
+			l.network.Hurry()
+			continue
 		}
+		l.session.pingNow = true
+		l.session.sendWithin(0)
 	}
 }
 

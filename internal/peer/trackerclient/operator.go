@@ -7,6 +7,7 @@ import (
 	"net/netip"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/network"
 	"github.com/kestrel-commons/kestrel/internal/wire"
@@ -43,11 +44,11 @@ func Announce(ctx context.Context, host *network.Host, trackers []wire.Peer, env
 
 func announce(ctx context.Context, host *network.Host, tracker wire.Peer, envelope []byte, version uint64) error {
 	// A tracker that has yet to hear of a new signing key may deny its holder, but still takes the catalogue.
-	const tries = 5
+	const tries, pause = 5, 250 * time.Millisecond
 	for try := 1; ; try++ {
 		status, err := visit[*wire.Status](ctx, host, tracker, &wire.Catalog{Envelope: envelope}, &wire.GetStatus{})
 		if _, denied := errors.AsType[*wire.Denied](err); denied && try < tries {
-			sleep(ctx, firstRedial)
+			sleep(ctx, pause)
 			continue
 		}
 		if err == nil && status.CatalogVersion != version {

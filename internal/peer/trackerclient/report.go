@@ -125,7 +125,7 @@ func (s *session) report(indexed []manifest.ModelID, beat bool, now time.Time) *
 	}
 	pending, used := s.news, c.used[s.news.used:]
 	s.news = news{used: len(c.used)}
-	report := &wire.Report{Traffic: pending.traffic, Ping: beat && now.Sub(s.heard) > wire.Heartbeat/2}
+	report := &wire.Report{Traffic: pending.traffic, Ping: beat && since(s.heard) > wire.Heartbeat/2}
 	report.Standing, report.Following = c.standing, c.role == wire.Donor && c.leader == s
 	load, space, listed := c.load, c.space, s.state.Models
 	c.mu.Unlock()

@@ -10,12 +10,15 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
+// visitTimeout allows for a dial and an answer.
+const visitTimeout = 5*time.Second + queryTimeout
+
 // Status asks the trackers how the swarm is doing, without joining it. It
 // returns the view of the tracker that donors follow if that comes promptly,
 // and otherwise that of one that has caught up, if any has.
 func Status(ctx context.Context, host *network.Host, trackers []wire.Peer) (*wire.Status, error) {
 	const grace = time.Second // for a better answer than the first
-	ctx, cancel := context.WithTimeout(ctx, dialTimeout+queryTimeout)
+	ctx, cancel := context.WithTimeout(ctx, visitTimeout)
 	defer cancel()
 
 	type result struct {
@@ -56,9 +59,10 @@ func Status(ctx context.Context, host *network.Host, trackers []wire.Peer) (*wir
 
 // visit says something to a tracker without joining the swarm, and returns its one answer.
 func visit[A wire.Message](ctx context.Context, host *network.Host, tracker wire.Peer, messages ...wire.Message) (none A, _ error) {
-	ctx, cancel := context.WithTimeout(ctx, dialTimeout+queryTimeout)
+	ctx, cancel := context.WithTimeout(ctx, visitTimeout)
 	defer cancel()
-	conn, err := dial(ctx, host, tracker)
+	tracker.Role = wire.Tracker
+	conn, err := host.Dial(ctx, tracker, network.Tracker, network.DialOptions{})
 	if err != nil {
 		return none, err
 	}

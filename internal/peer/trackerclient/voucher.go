@@ -22,7 +22,7 @@ func loadVoucher(path string) wire.Voucher {
 // takeVoucher saves a voucher from the session's tracker, and shows it to all the trackers.
 func (s *session) takeVoucher(v *wire.Voucher) {
 	d := s.client
-	if v.Tracker != s.conn.Remote() || !v.IsFor(d.host.Self().ID) || !d.setVoucher(*v) || d.voucherFile == "" {
+	if v.Tracker != s.link.tracker || !v.IsFor(d.host.Self().ID) || !d.setVoucher(*v) || d.voucherFile == "" {
 		return
 	}
 	if err := durable.WriteFile(d.voucherFile, wire.Append(nil, v), 0o600); err != nil {

@@ -64,7 +64,7 @@ func (n *Node) listen() {
 	var err error
 	n.edge = &edge{cutFrom: n.CutFrom}
 	n.Host, err = network.New(network.Config{
-		Key: n.key, Ticket: n.Ticket.Private(), Role: n.role, Listen: n.Listen, Trackers: n.swarm.Invite.Trackers, Edge: n.edge,
+		Key: n.key, Ticket: n.Ticket.Private(), Role: n.role, Listen: n.Listen, Edge: n.edge,
 	})
 	n.swarm.must(err)
 	host, _, _ := net.SplitHostPort(n.Listen)

@@ -1,11 +1,10 @@
-package network
+package broker
 
 import (
 	"context"
 	"net/netip"
 	"time"
 
-	"github.com/kestrel-commons/kestrel/internal/network/transport"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
@@ -16,29 +15,37 @@ const (
 
 	// maxDialBacks bounds the descriptors spent on dial-backs. Further ones wait.
 	maxDialBacks = 4000
+
+	// ManyMembers is how many a Broker has before it spares itself the dial-backs that it can do without.
+	ManyMembers = 2000
 )
 
-// register starts a test of whether m can be dialled, in place of any earlier one. A test costs as much as
+// register starts a test of whether m can be dialled, in place of any earlier one. A test costs far more than
 // the rest of letting a peer in. So a large tracker leaves one that has not moved to its next recheck.
-func (b *broker) register(m *member, r *wire.Register) {
+func (b *Broker) register(m *Member, r *wire.Register) {
 	m.send(&wire.Observed{Addr: m.from})
 	b.mu.Lock()
+	defer b.mu.Unlock()
 	m.registered = *r
-	addr, large := m.dialAddr(), len(b.members) > manyConns
-	b.mu.Unlock()
-	if large && r.Tested == addr {
+	addr := m.dialAddr()
+	if len(b.members) > ManyMembers && r.Tested == addr {
 		return
 	}
-
 	m.stopTest()
-	ctx, stop := context.WithCancel(b.host.ctx)
+	ctx, stop := context.WithCancel(context.Background())
 	m.stopTest = stop
-	go b.dialBack(ctx, m, addr)
+	go func() {
+		b.dialBack(ctx, m, addr)
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		if ctx.Err() == nil { // no newer test has begun, and m need not keep this one's context for the next ten minutes
+			stop()
+			m.stopTest = func() {}
+		}
+	}()
 }
 
-// dialBack uses TCP, from a fresh port: QUIC would slip in through the mapping
-// that the rendezvous itself holds open.
-func (b *broker) dialBack(ctx context.Context, m *member, addr netip.AddrPort) {
+func (b *Broker) dialBack(ctx context.Context, m *Member, addr netip.AddrPort) {
 	select {
 	case b.dialBacks <- struct{}{}:
 		defer func() { <-b.dialBacks }()
@@ -46,27 +53,19 @@ func (b *broker) dialBack(ctx context.Context, m *member, addr netip.AddrPort) {
 		return
 	}
 	result := make(chan bool, 1)
-	go func() {
-		ctx, cancel := context.WithTimeout(ctx, transport.HandshakeTimeout)
-		defer cancel()
-		p, err := b.host.dialTCP(ctx, m.id, addr)
-		if err == nil {
-			p.Abort()
-		}
-		result <- err == nil
-	}()
+	go func() { result <- b.host.CanDial(ctx, m.id, addr) }()
 	select {
 	case dialable := <-result:
-		b.pronounce(ctx, m, addr, dialable)
+		b.sendVerdict(ctx, m, addr, dialable)
 	case <-time.After(verdictWait):
-		b.pronounce(ctx, m, addr, false)
+		b.sendVerdict(ctx, m, addr, false)
 		if <-result {
-			b.pronounce(ctx, m, addr, true)
+			b.sendVerdict(ctx, m, addr, true)
 		}
 	}
 }
 
-func (b *broker) pronounce(ctx context.Context, m *member, addr netip.AddrPort, dialable bool) {
+func (b *Broker) sendVerdict(ctx context.Context, m *Member, addr netip.AddrPort, dialable bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if ctx.Err() != nil {

@@ -1,0 +1,142 @@
+package datagram
+
+import (
+	"context"
+	"crypto/hmac"
+	"encoding/binary"
+	"errors"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"sync"
+)
+
+// ErrTicketExpired reports a tracker that wants another handshake.
+var ErrTicketExpired = errors.New("the tracker no longer takes this node's ticket")
+
+// A Client has a peer's sessions on one socket. It is safe for concurrent use.
+type Client struct {
+	socket  Socket
+	local   netip.AddrPort
+	buffers *sync.Pool
+
+	mu sync.Mutex
+	// holders has the latest use of each ticket that is in use.
+	holders map[ticketID]*holder
+}
+
+// A holder is one use of a ticket: either a probe or a session.
+type holder struct {
+	secret secret
+
+	probeNumber uint64
+	// cookies gets the answer to the probe.
+	cookies chan cookie
+
+	cookie cookie
+	conn   *Conn
+}
+
+// NewClient returns a Client that sends on a socket at local. The caller reads the socket, and calls Receive.
+func NewClient(socket Socket, local netip.AddrPort) *Client {
+	return &Client{socket: socket, local: local, buffers: newBuffers(), holders: make(map[ticketID]*holder)}
+}
+
+// Dial begins a session with the tracker at addr, which learns of it at the first Write. Unless the ticket
+// is new, Dial first sends one probe, and waits for the answer until ctx ends. A ticket serves one session at a time.
+func (c *Client) Dial(ctx context.Context, t *Ticket, addr netip.AddrPort) (*Conn, error) {
+	fresh := t.Cookie
+	if fresh != (cookie{}) {
+		t.Cookie = cookie{} // a second session with the same keys would use the same nonces
+	} else {
+		var err error
+		if fresh, err = c.probe(ctx, t, addr); err != nil {
+			return nil, err
+		}
+	}
+	p := path{socket: c.socket, buffers: c.buffers, local: c.local, remote: addr, prefix: requestPrefix(t, fresh)}
+	conn := newConn(p, true, t.Secret, fresh)
+	conn.closed = c.hold(t, &holder{secret: t.Secret, cookie: fresh, conn: conn})
+	return conn, nil
+}
+
+func requestPrefix(t *Ticket, c cookie) []byte {
+	return slices.Concat([]byte{requestMark}, t.Sealed[:], c[:])
+}
+
+func (c *Client) probe(ctx context.Context, t *Ticket, addr netip.AddrPort) (cookie, error) {
+	h := &holder{secret: t.Secret, probeNumber: rand.Uint64(), cookies: make(chan cookie, 1)}
+	defer c.hold(t, h)()
+	packet := binary.BigEndian.AppendUint64(requestPrefix(t, cookie{}), h.probeNumber)
+	if _, _, err := c.socket.WriteMsgUDPAddrPort(packet, nil, addr); err != nil {
+		return cookie{}, err
+	}
+	select {
+	case fresh := <-h.cookies:
+		if fresh == (cookie{}) {
+			return fresh, ErrTicketExpired
+		}
+		return fresh, nil
+	case <-ctx.Done():
+		return cookie{}, ctx.Err()
+	}
+}
+
+// hold has h get the packets for a ticket, until release is called.
+func (c *Client) hold(t *Ticket, h *holder) (release func()) {
+	id := ticketID(t.Sealed[:])
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.holders[id] = h
+	return func() {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		if c.holders[id] == h {
+			delete(c.holders, id)
+		}
+	}
+}
+
+// Receive takes a datagram, and reports whether it was a reply or a retry. If so, it may have overwritten it.
+// It does not block.
+func (c *Client) Receive(packet []byte) bool {
+	if len(packet) < replyHeaderBytes || (packet[0] != replyMark && packet[0] != retryMark) {
+		return false
+	}
+	c.mu.Lock()
+	h := c.holders[ticketID(packet[1:])]
+	c.mu.Unlock()
+	switch {
+	case h == nil:
+	case packet[0] == retryMark:
+		h.receiveRetry(packet)
+	case h.conn != nil:
+		h.conn.receive(packet, replyHeaderBytes)
+	}
+	return true
+}
+
+func (h *holder) receiveRetry(packet []byte) {
+	if len(packet) != retryBytes || !hmac.Equal(packet[retryBytes-macBytes:], retryMAC(h.secret, h.cookie, packet)) {
+		return
+	}
+	number := numberOf(packet[:replyHeaderBytes])
+	if h.conn != nil {
+		h.conn.forgotten(number)
+	} else if number == h.probeNumber {
+		select {
+		case h.cookies <- cookie(packet[replyHeaderBytes:]):
+		default: // the packet was duplicated
+		}
+	}
+}
+
+// forgotten takes the tracker's word that it had no session for a request. If the request was
+// answered after all, then that word was about a copy, which somebody sent from another address.
+func (c *Conn) forgotten(request uint64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if request > c.echoed && request <= c.sent {
+		c.end(errForgotten)
+	}
+}

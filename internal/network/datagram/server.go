@@ -1,0 +1,157 @@
+package datagram
+
+import (
+	"maps"
+	"net"
+	"net/netip"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/net/ipv4"
+	"golang.org/x/net/ipv6"
+
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// A Server has a tracker's sessions on one socket. It is safe for concurrent use.
+type Server struct {
+	socket  Socket
+	local   netip.AddrPort
+	accept  func(*Conn, Identity) bool
+	issuer  *issuer
+	buffers *sync.Pool
+
+	mu sync.Mutex
+	// sessions includes those that have ended while their cookies are still good.
+	sessions map[cookie]*Conn
+}
+
+// NewServer returns a Server that sends on a socket at local. The caller reads the socket, calls Receive, and
+// calls Sweep every few seconds. Tickets stay good for as long as key stays the same.
+//
+// Each new session is offered to accept, which must not block. If that refuses the session, it must not use it.
+func NewServer(socket Socket, local netip.AddrPort, key []byte, accept func(*Conn, Identity) bool) *Server {
+	return &Server{
+		socket: socket, local: local, accept: accept,
+		issuer: newIssuer(key), buffers: newBuffers(), sessions: make(map[cookie]*Conn),
+	}
+}
+
+// Grant returns a ticket for a peer that has proved who it is, and that it receives datagrams at an address.
+func (s *Server) Grant(who Identity, at netip.AddrPort) *Ticket { return s.issuer.newTicket(who, at) }
+
+// A request is a packet that begins with requestMark, and where it came from.
+type request struct {
+	packet []byte
+	from   netip.AddrPort
+	// control holds the packet's control messages, which may say what address it was sent to.
+	control []byte
+}
+
+func (r request) ticket() []byte { return r.packet[1 : 1+sealedTicketBytes] }
+func (r request) cookie() cookie { return cookie(r.packet[1+sealedTicketBytes:]) }
+
+// Receive takes a datagram, and reports whether it was a request. If so, it may have overwritten it.
+// Only one goroutine may call it.
+func (s *Server) Receive(packet, control []byte, from netip.AddrPort) bool {
+	if len(packet) < requestHeaderBytes || packet[0] != requestMark {
+		return false
+	}
+	r := request{packet, from, control}
+	s.mu.Lock()
+	conn := s.sessions[r.cookie()]
+	s.mu.Unlock()
+	if conn != nil && conn.Remote() == from && conn.lasts() {
+		conn.receive(packet, requestHeaderBytes)
+		return true
+	}
+
+	claims, ok := s.issuer.openTicket(r.ticket())
+	switch {
+	case !ok:
+	case !claims.current(time.Now()):
+		s.retry(r, claims.Secret, cookie{})
+	case conn == nil && s.issuer.accepts(r.cookie(), r.ticket(), from) && s.begin(r, claims):
+	default:
+		s.retry(r, claims.Secret, s.issuer.newCookie(r.ticket(), from))
+	}
+	return true
+}
+
+// begin starts a session with its first request, unless that is forged or the session is refused.
+func (s *Server) begin(r request, claims claims) bool {
+	p := path{
+		socket: s.socket, buffers: s.buffers, local: s.local, remote: r.from,
+		control: replyControl(r.control), prefix: append([]byte{replyMark}, r.ticket()[:len(ticketID{})]...),
+	}
+	conn := newConn(p, false, claims.Secret, r.cookie())
+	f, ok := conn.open.open(r.packet, requestHeaderBytes)
+	if !ok || !s.accept(conn, claims.Identity) {
+		return false
+	}
+	s.mu.Lock()
+	s.sessions[r.cookie()] = conn
+	s.mu.Unlock()
+
+	conn.mu.Lock()
+	defer conn.mu.Unlock()
+	conn.handle(&f, numberOf(r.packet[:requestHeaderBytes]))
+	return true
+}
+
+// retry tells a peer that it has no session, and gives it the cookie for a new one.
+func (s *Server) retry(r request, secret secret, fresh cookie) {
+	number := r.packet[requestHeaderBytes-numberBytes : requestHeaderBytes]
+	packet := slices.Concat([]byte{retryMark}, r.ticket()[:len(ticketID{})], number, fresh[:])
+	packet = append(packet, retryMAC(secret, r.cookie(), packet)...)
+	_, _, _ = s.socket.WriteMsgUDPAddrPort(packet, replyControl(r.control), r.from) // or it is lost
+}
+
+// replyControl returns the control message that has a reply leave from the address that its request was
+// sent to, if the request's own says which that was. From any other, the peer's NAT would drop the reply.
+func replyControl(request []byte) []byte {
+	var v4 ipv4.ControlMessage
+	if v4.Parse(request) == nil && v4.Dst != nil {
+		return (&ipv4.ControlMessage{Src: v4.Dst}).Marshal()
+	}
+	var v6 ipv6.ControlMessage
+	switch {
+	case v6.Parse(request) != nil || v6.Dst == nil:
+		return nil
+	case len(v6.Dst.To4()) == net.IPv4len:
+		return (&ipv4.ControlMessage{Src: v6.Dst}).Marshal()
+	default:
+		return (&ipv6.ControlMessage{Src: v6.Dst}).Marshal()
+	}
+}
+
+// Sweep ends the sessions whose leases have run out, and forgets those that can no longer be replayed.
+func (s *Server) Sweep() {
+	s.mu.Lock()
+	sessions := maps.Clone(s.sessions) // which is quick, whereas visiting them all would hold up requests
+	s.mu.Unlock()
+	now := time.Now()
+	for cookie, conn := range sessions {
+		conn.expire(now)
+		if !conn.lasts() && s.issuer.expired(cookie) {
+			s.mu.Lock()
+			delete(s.sessions, cookie)
+			s.mu.Unlock()
+		}
+	}
+}
+
+func (c *Conn) expire(now time.Time) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if now.Sub(c.heard) > wire.Lease {
+		c.end(errLeaseOver)
+	}
+}
+
+func (c *Conn) lasts() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.err == nil
+}

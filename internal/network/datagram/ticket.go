@@ -1,0 +1,132 @@
+package datagram
+
+import (
+	"crypto/cipher"
+	"crypto/hmac"
+	"crypto/rand"
+	"encoding/binary"
+	"net/netip"
+	"sync"
+	"time"
+
+	"golang.org/x/crypto/chacha20poly1305"
+
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+const (
+	// ticketLife is how long a ticket can begin sessions. A session that has begun outlasts it.
+	ticketLife = 7 * 24 * time.Hour
+	// cookieLife is how long a cookie can begin its session.
+	cookieLife = 30 * time.Second
+
+	claimsBytes       = 2 + 8 + 32 + 32 + len(secret{})
+	sealedTicketBytes = chacha20poly1305.NonceSizeX + claimsBytes + chacha20poly1305.Overhead
+	cookieBytes       = 8 + macBytes
+)
+
+// Identity is what a peer proved in the handshake that earned its ticket.
+type Identity struct {
+	Peer wire.PeerID
+	// Invite is the public key of the peer's named invite, or zero for the public invite.
+	Invite [32]byte
+}
+
+// A Ticket lets a peer begin sessions with the tracker that granted it. It has a fixed size, for
+// package binary to code, and must travel only inside the connection whose handshake earned it.
+type Ticket struct {
+	Sealed sealedTicket
+	Secret secret
+	// Cookie spares the first session its probe. It is zero once it has been used.
+	Cookie cookie
+}
+
+type (
+	// A secret is known only to one peer, and to whoever can open its ticket.
+	secret [32]byte
+	// A sealedTicket is a random nonce, and claims that are sealed with XChaCha20-Poly1305.
+	sealedTicket [sealedTicketBytes]byte
+	// A ticketID is the start of a sealedTicket. It tells a peer which session a reply is for.
+	ticketID [8]byte
+	// A cookie is the time at which it was issued, and a MAC of that, a ticket and an address.
+	// It proves that the peer receives at the address, and it names one session.
+	cookie [cookieBytes]byte
+)
+
+// claims are the content of a sealedTicket.
+type claims struct {
+	Version     uint16
+	ExpiryUnixS int64
+	Identity    Identity
+	Secret      secret
+}
+
+// current reports whether the peer may still do without a handshake. One that earned its
+// ticket before the tracker was upgraded must find out whether they still speak the same protocol.
+func (c *claims) current(now time.Time) bool {
+	return c.Version == wire.Version && now.Unix() < c.ExpiryUnixS
+}
+
+// An issuer makes and checks tickets and cookies. It is safe for concurrent use.
+type issuer struct {
+	tickets cipher.AEAD
+	// cookieKey is drawn at each start, so that nothing which was recorded before a restart can be replayed after it.
+	cookieKey [32]byte
+	started   time.Time
+
+	mu sync.Mutex
+	// lastIssued keeps cookies distinct where the clock is coarse.
+	lastIssued time.Duration
+}
+
+func newIssuer(key []byte) *issuer {
+	i := &issuer{started: time.Now()}
+	i.tickets, _ = chacha20poly1305.NewX(deriveKey(key, nil, "kestrel datagram tickets", chacha20poly1305.KeySize)) // its size is right
+	rand.Read(i.cookieKey[:])
+	return i
+}
+
+func (i *issuer) newTicket(who Identity, at netip.AddrPort) *Ticket {
+	t := new(Ticket)
+	rand.Read(t.Secret[:])
+	c := claims{Version: wire.Version, ExpiryUnixS: time.Now().Add(ticketLife).Unix(), Identity: who, Secret: t.Secret}
+	plain, _ := binary.Append(nil, binary.BigEndian, c) // its size is fixed
+	nonce := t.Sealed[:chacha20poly1305.NonceSizeX]
+	rand.Read(nonce)
+	i.tickets.Seal(nonce, nonce, plain, nil)
+	t.Cookie = i.newCookie(t.Sealed[:], at)
+	return t
+}
+
+func (i *issuer) openTicket(sealed []byte) (c claims, ok bool) {
+	nonce := sealed[:chacha20poly1305.NonceSizeX]
+	plain, err := i.tickets.Open(nil, nonce, sealed[len(nonce):], nil)
+	if err == nil {
+		_, err = binary.Decode(plain, binary.BigEndian, &c)
+	}
+	return c, err == nil
+}
+
+func (i *issuer) newCookie(ticket []byte, at netip.AddrPort) cookie {
+	i.mu.Lock()
+	issued := max(time.Since(i.started), i.lastIssued+1)
+	i.lastIssued = issued
+	i.mu.Unlock()
+	return i.cookieFor(issued, ticket, at)
+}
+
+func (i *issuer) cookieFor(issued time.Duration, ticket []byte, at netip.AddrPort) cookie {
+	stamp := binary.BigEndian.AppendUint64(nil, uint64(issued))
+	addr, _ := at.MarshalBinary() // it never fails
+	return cookie(append(stamp, mac(i.cookieKey[:], stamp, ticket, addr)...))
+}
+
+// accepts reports whether c may begin a session for a ticket at an address.
+func (i *issuer) accepts(c cookie, ticket []byte, at netip.AddrPort) bool {
+	want := i.cookieFor(c.issued(), ticket, at)
+	return hmac.Equal(c[:], want[:]) && !i.expired(c)
+}
+
+func (i *issuer) expired(c cookie) bool { return time.Since(i.started)-c.issued() > cookieLife }
+
+func (c cookie) issued() time.Duration { return time.Duration(binary.BigEndian.Uint64(c[:])) }

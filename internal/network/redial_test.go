@@ -1,0 +1,58 @@
+package network
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+func TestWhenAPeerTriesAgain(t *testing.T) {
+	const span = 10 * time.Minute
+	for name, tt := range map[string]struct {
+		standing                     standing
+		longestWait                  time.Duration
+		minHandshakes, maxHandshakes int
+		noHandshakeFor               time.Duration
+		never                        ways
+	}{
+		"without a ticket": {noTicket, 8 * time.Second, 75, 155, 0, byTicket},
+		"with one":         {hasTicket, 8 * time.Second, 6, 13, 8 * time.Second, 0},
+		"over TCP":         {overTCP, recheckEvery, 8, 10, time.Second, byTicket | byTCP},
+		"gone silent":      {silentOverUDP, 2 * time.Minute, 7, 13, 8 * time.Second, byTicket | byQUIC},
+	} {
+		for seed := range uint64(100) {
+			p := redialPolicy{rng: rand.New(rand.NewPCG(seed, 0))}
+			handshakes := 0
+			for at := time.Duration(0); at < span; {
+				wait, use := p.next(tt.standing)
+				at += wait
+				if use&^byTicket != 0 {
+					handshakes++
+				}
+				if wait > tt.longestWait || use&tt.never != 0 || (handshakes > 0 && at < tt.noHandshakeFor) {
+					t.Fatalf("%s: at %v, after a wait of %v, it tries the ways %03b", name, at, wait, use)
+				}
+			}
+			if handshakes < tt.minHandshakes || handshakes > tt.maxHandshakes {
+				t.Fatalf("%s: %d handshakes in %v", name, handshakes, span)
+			}
+		}
+	}
+}
+
+func TestOnlyASessionThatLastedResetsTheWait(t *testing.T) {
+	p := redialPolicy{rng: rand.New(rand.NewPCG(1, 0))}
+	for range 8 {
+		p.noteSession(time.Second)
+		p.next(hasTicket)
+	}
+	if wait, _ := p.next(hasTicket); wait < 4*time.Second {
+		t.Errorf("a peer that is turned away each time waits only %v", wait)
+	}
+	p.noteSession(2 * wire.Heartbeat)
+	if wait, use := p.next(hasTicket); wait > time.Second/4 || use != byTicket {
+		t.Errorf("after a good session it waits %v, and tries the ways %03b", wait, use)
+	}
+}

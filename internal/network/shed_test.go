@@ -1,0 +1,58 @@
+package network
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestACrowdIsLetInAsFastAsThereIsCPU(t *testing.T) {
+	const tries, cores = 50_000, 4
+	const paced = handshakesPerCoreS*cores + minHandshakesPerS
+	for name, tt := range map[string]struct {
+		conns, runnable  int
+		tracker, session bool
+		backlog          time.Duration
+		want             int
+	}{
+		"a small host, however busy": {conns: manyConns, runnable: 10 * maxRunnable, want: tries},
+		"a small tracker":            {tracker: true, want: paced},
+		"busy":                       {conns: manyConns + 1, runnable: maxRunnable, want: paced},
+		"swamped":                    {conns: manyConns + 1, runnable: maxRunnable + 1, want: minHandshakesPerS},
+		"behind with its requests":   {tracker: true, backlog: 2 * maxBacklog, want: minHandshakesPerS},
+		"swamped, but with tickets":  {tracker: true, runnable: maxRunnable + 1, session: true, want: tries},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				a := newAdmission(trackerConns, 1, trackerShare)
+				a.places.taken = tt.conns
+				a.alwaysPaced = tt.tracker
+				a.shedder = newLoadShedder(cores)
+				a.shedder.countRunnablePerCore = func() int { return tt.runnable }
+				a.setBacklog(func() time.Duration { return tt.backlog })
+				admit := func() (func(), bool) {
+					if tt.session {
+						return a.AdmitSession(localhost())
+					}
+					return a.Admit(localhost(), false)
+				}
+				var admitted int
+				for range 2 { // the first second uses up the burst
+					admitted = 0
+					a.shedder.shed = 0
+					for range tries {
+						time.Sleep(time.Second / tries)
+						if leave, ok := admit(); ok {
+							admitted++
+							leave()
+						}
+					}
+				}
+				if 20*admitted < 19*tt.want || 20*admitted > 21*tt.want || admitted+a.shedder.shed != tries {
+					t.Errorf("%d were let in within a second and %d shed, want %d of %d", admitted, a.shedder.shed, tt.want, tries)
+				}
+			})
+		})
+	}
+	newLoadShedder(cores).countRunnablePerCore() // it would panic if the runtime had no such metric
+}

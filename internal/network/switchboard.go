@@ -1,0 +1,52 @@
+package network
+
+import (
+	"context"
+	"net/netip"
+	"sync/atomic"
+
+	"github.com/kestrel-commons/kestrel/internal/network/transport"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// A Switchboard is what a tracker's broker needs of the tracker's Host. It is safe for concurrent use.
+type Switchboard struct {
+	host  *Host
+	route atomic.Pointer[func(wire.PeerID) func(wire.Message)]
+}
+
+// Switchboard returns nil unless the Host is a tracker's.
+func (h *Host) Switchboard() *Switchboard { return h.switchboard }
+
+// ID returns the tracker's own.
+func (b *Switchboard) ID() wire.PeerID { return b.host.id }
+
+// SetRoute says how the tracker's own calls, for audits and circuits, get to a peer. Route returns
+// a function that sends the peer a message without blocking, or nil if the peer is not in touch.
+func (b *Switchboard) SetRoute(route func(to wire.PeerID) (send func(wire.Message))) {
+	b.route.Store(&route)
+}
+
+// TakeReply takes a peer's reply to one of the tracker's own calls.
+func (b *Switchboard) TakeReply(r *wire.Reply) { b.host.calls.replied(b.host.id, r) }
+
+// CanDial is [Host.CanDial], for as long as a handshake may take.
+func (b *Switchboard) CanDial(ctx context.Context, id wire.PeerID, addr netip.AddrPort) bool {
+	ctx, cancel := context.WithTimeout(ctx, transport.HandshakeTimeout)
+	defer cancel()
+	return b.host.CanDial(ctx, id, addr)
+}
+
+// channelsTo returns the one channel that a call from the tracker to id can take.
+func (b *Switchboard) channelsTo(id wire.PeerID) ([]channel, error) {
+	if route := b.route.Load(); route != nil {
+		if send := (*route)(id); send != nil {
+			return []channel{sendFunc(send)}, nil
+		}
+	}
+	return nil, errDeclined
+}
+
+type sendFunc func(wire.Message)
+
+func (f sendFunc) send(m wire.Message) { f(m) }

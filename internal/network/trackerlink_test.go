@@ -1,0 +1,192 @@
+package network
+
+import (
+	"cmp"
+	"net"
+	"net/netip"
+	"runtime"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/network/loopback"
+	"github.com/kestrel-commons/kestrel/internal/tracker/broker"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+func refuseHandshakes(tracker *Host) {
+	a := tracker.admission
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.shedder.assured.SetBurst(0)
+	a.shedder.further.SetBurst(0)
+}
+
+func TestAPeerRejoinsARestartedTrackerWithoutAHandshake(t *testing.T) {
+	w := newWorld(t)
+	addr, err := loopback.FreeAddr() // which is still free at the restart
+	if err != nil {
+		t.Fatal(err)
+	}
+	cfg := Config{Key: newKey(), Listen: addr, Role: wire.Tracker}
+	tracker := w.tracker(cfg)
+	w.forbidTCPTo(tracker) // or a slow handshake could leave the peer without a ticket
+	peer := w.peers(cone)[0]
+	tracker.Close()
+
+	cfg.Paused = true
+	back := w.start(dialable, cfg)
+	refuseHandshakes(back)
+	back.SetPaused(false)
+	eventually(t, "the peer to be back", func() bool { return hasMember(back, peer) })
+}
+
+func (w *world) forbidTCPTo(h *Host) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.noTCPTo = h.id
+}
+
+// A firewall passes UDP to a tracker, from a port of its own.
+type firewall struct {
+	addr     string
+	blockUDP atomic.Bool
+}
+
+// newFirewall takes UDP only from where it has sent, as a NAT does. It serves one peer.
+func newFirewall(t *testing.T, tracker netip.AddrPort) *firewall {
+	check := func(err error) {
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	addr, err := loopback.FreeAddr()
+	check(err)
+	f := &firewall{addr: addr}
+	inner, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(netip.MustParseAddrPort(addr)))
+	check(err)
+	outer, err := net.DialUDP("udp", nil, net.UDPAddrFromAddrPort(tracker))
+	check(err)
+	t.Cleanup(func() { inner.Close(); outer.Close() })
+	var peer atomic.Pointer[net.UDPAddr]
+	forward := func(from *net.UDPConn, write func([]byte, *net.UDPAddr)) {
+		buf := make([]byte, 2048)
+		for n, source, err := from.ReadFromUDP(buf); err == nil; n, source, err = from.ReadFromUDP(buf) {
+			if !f.blockUDP.Load() {
+				write(buf[:n], source)
+			}
+		}
+	}
+	go forward(inner, func(b []byte, source *net.UDPAddr) { peer.Store(source); outer.Write(b) })
+	go forward(outer, func(b []byte, _ *net.UDPAddr) { inner.WriteToUDP(b, peer.Load()) })
+	return f
+}
+
+// behindFirewall starts a peer whose UDP goes to a tracker through a firewall, and waits until it has a session that way.
+func (w *world) behindFirewall(tracker *Host, at netip.AddrPort) (*Host, *firewall) {
+	f := newFirewall(w.t, at)
+	w.trackers = []wire.Peer{{ID: tracker.id, Role: wire.Tracker, Addrs: []string{f.addr}}}
+	w.forbidTCPTo(tracker)
+	return w.peers(cone)[0], f
+}
+
+// The system would answer from 127.0.0.1, and a NAT would drop that.
+func TestATrackerAnswersFromTheAddressThatWasDialled(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("needs a second loopback address")
+	}
+	w := newWorld(t)
+	tracker := w.start(dialable, Config{Role: wire.Tracker, Listen: ":0"})
+	w.behindFirewall(tracker, netip.AddrPortFrom(netip.MustParseAddr("127.0.9.9"), tracker.Port()))
+}
+
+func TestAPeerWhoseUDPBecomesBlockedMovesToTCP(t *testing.T) {
+	w := newWorld(t)
+	tracker := w.start(dialable, Config{Role: wire.Tracker})
+	peer, f := w.behindFirewall(tracker, tracker.sockets.Addr())
+	peer.mu.Lock()
+	peer.links[tracker.id].tracker.Addrs = tracker.Self().Addrs // for TCP, which the firewall does not carry
+	peer.mu.Unlock()
+	w.mu.Lock()
+	w.noTCPTo = wire.PeerID{}
+	w.noUDP = true
+	w.mu.Unlock()
+	f.blockUDP.Store(true)
+
+	time.Sleep(wire.Silence + firstHandshakeWait/2)
+	eventually(t, "a session over TCP", func() bool {
+		s := sessionWith(peer, tracker)
+		return s != nil && !s.overUDP && hasMember(tracker, peer)
+	})
+	dial(t, tracker, peer.Self(), Reverse)
+}
+
+func TestADatagramSessionCarriesNoWeights(t *testing.T) {
+	w := newWorld(t)
+	tracker := w.tracker(Config{})
+	w.trackers = nil
+	peer := w.start(cone, Config{})
+	p, err := peer.LinkTo(tracker.Self()).earnTicket(t.Context(), tracker.id, tracker.sockets.Addr())
+	if err != nil {
+		t.Fatal(err)
+	}
+	c, err := peer.open(p, Exchange, Direct)
+	if err == nil && roundTrip(c, 1) == nil {
+		t.Error("it was served")
+	}
+}
+
+// absentee is a broker.Source for a member that only makes up the numbers.
+type absentee int
+
+func (a absentee) Remote() wire.PeerID    { return wire.PeerID{byte(a), byte(a >> 8)} }
+func (absentee) Observed() netip.AddrPort { return netip.AddrPort{} }
+func (absentee) OverUDP() bool            { return false }
+
+// enlarge has a tracker think that it has thousands of peers.
+func (w *world) enlarge(tracker *Host) {
+	for i := range broker.ManyMembers {
+		w.brokers[tracker].Join(absentee(i), func(wire.Message) {})
+	}
+}
+
+func TestALargeTrackerJudgesAPeerAgainOnceItHasUDP(t *testing.T) {
+	w := newWorld(t)
+	w.noUDP = true
+	w.enlarge(w.tracker(Config{}))
+	regainUDP(t, w)
+}
+
+func TestALargeTrackerDialsBackOnlyThoseThatHaveMoved(t *testing.T) {
+	w := newWorld(t)
+	tracker := w.tracker(Config{})
+	w.forbidTCPTo(tracker) // or a slow handshake would make two sessions of one, the first over TCP
+	peer := w.peers(dialable)[0]
+	w.enlarge(tracker)
+	rejoin := func(tested netip.AddrPort) (dialBacks int) {
+		w.mu.Lock()
+		before := w.dialled[peer.id]
+		w.mu.Unlock()
+		peer.mu.Lock()
+		l := peer.links[tracker.id]
+		old := l.session
+		l.tested = cmp.Or(tested, l.tested)
+		peer.mu.Unlock()
+		old.Close()
+		eventually(t, "a new session", func() bool {
+			peer.mu.Lock()
+			defer peer.mu.Unlock()
+			return l.session != old && l.seenAt.IsValid() && (l.verdict != nil || !tested.IsValid())
+		})
+		time.Sleep(200 * time.Millisecond) // for a dial-back that should not come
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		return w.dialled[peer.id] - before
+	}
+	if n := rejoin(netip.AddrPort{}); n != 0 || peer.Self().Reach != dialable {
+		t.Errorf("in the same place it was dialled %d times, and is %v", n, peer.Self().Reach)
+	}
+	if n := rejoin(netip.MustParseAddrPort("192.0.2.1:1")); n != 1 {
+		t.Errorf("after a move it was dialled %d times", n)
+	}
+}

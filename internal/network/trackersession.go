@@ -1,0 +1,254 @@
+package network
+
+import (
+	"context"
+	"errors"
+	"net/netip"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+const (
+	// maxQueuedSignals is the most of the Host's own messages that wait for a slow tracker.
+	// Further ones are dropped, and the calls that they belong to time out.
+	maxQueuedSignals = 64
+
+	// A tracker speaks at least once in a heartbeat and a half. Calls avoid one that has been silent for callableFor.
+	callableFor = 2*wire.Heartbeat - 2*time.Second
+)
+
+// ErrMovedToUDP ends a session over TCP, when another is about to begin over UDP.
+var ErrMovedToUDP = errors.New("the session has moved to UDP")
+
+// A TrackerSession is a peer's conversation with a tracker. The Host's own messages, about reachability and calls,
+// share it with those of its user, who never sees them. One goroutine may read while others write.
+type TrackerSession struct {
+	link    *TrackerLink
+	conn    Conn
+	overUDP bool
+	reader  *wire.Reader
+	// recheck asks for a new verdict. The Host's lock guards it.
+	recheck *time.Timer
+
+	// moved means that the session is being closed in favour of one over UDP.
+	moved atomic.Bool
+
+	// writing is held for the whole of a write.
+	writing sync.Mutex
+
+	mu    sync.Mutex
+	heard time.Time
+	// queue holds the Host's own messages, and flushing means that a goroutine is on its way to write them.
+	queue    []wire.Message
+	flushing bool
+}
+
+func newTrackerSession(l *TrackerLink, c Conn, overUDP bool) *TrackerSession {
+	s := &TrackerSession{link: l, conn: c, overUDP: overUDP, heard: time.Now()}
+	s.reader = wire.NewReader(readerFunc(s.readBytes))
+	s.reader.Weights = wire.RefuseWeights
+	return s
+}
+
+type readerFunc func([]byte) (int, error)
+
+func (f readerFunc) Read(p []byte) (int, error) { return f(p) }
+
+// readBytes takes any byte for a sign of life, since a manifest may take long to arrive whole.
+func (s *TrackerSession) readBytes(p []byte) (int, error) {
+	if err := s.conn.SetReadDeadline(time.Now().Add(wire.Lease)); err != nil {
+		return 0, err
+	}
+	n, err := s.conn.Read(p)
+	if n > 0 {
+		s.noteHeard(time.Now())
+	}
+	return n, err
+}
+
+func (s *TrackerSession) noteHeard(now time.Time) {
+	s.mu.Lock()
+	wasSilent := now.Sub(s.heard) >= wire.Silence
+	s.heard = now
+	s.mu.Unlock()
+	if h := s.link.host; wasSilent {
+		h.mu.Lock()
+		defer h.mu.Unlock()
+		h.joined.fire()
+	}
+}
+
+// Tracker returns the tracker's id.
+func (s *TrackerSession) Tracker() wire.PeerID { return s.conn.Remote() }
+
+// Heard returns when something last came from the tracker, or else when the session began.
+func (s *TrackerSession) Heard() time.Time {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.heard
+}
+
+func (s *TrackerSession) silentFor() time.Duration { return time.Since(s.Heard()) }
+
+// awaitSilence returns when nothing has come for wire.Silence, or ctx ends.
+func (s *TrackerSession) awaitSilence(ctx context.Context) {
+	for ctx.Err() == nil && s.silentFor() < wire.Silence {
+		sleep(ctx, wire.Silence-s.silentFor())
+	}
+}
+
+// Read returns the tracker's next message for the user. It fails if nothing comes for wire.Lease.
+func (s *TrackerSession) Read() (wire.Message, error) {
+	l := s.link
+	h := l.host
+	for {
+		m, err := s.reader.Read()
+		switch m := m.(type) {
+		case *wire.Observed:
+			s.noteSighting(m.Addr)
+		case *wire.Verdict:
+			h.noteVerdict(l, m, s.overUDP)
+		case *wire.Call:
+			tracker, _ := l.target()
+			h.answer(tracker, s, m)
+		case *wire.Reply:
+			h.calls.replied(s.Tracker(), m)
+		case nil:
+			return nil, s.explain(err)
+		default:
+			return m, nil
+		}
+	}
+}
+
+func (s *TrackerSession) explain(err error) error {
+	if err != nil && s.moved.Load() {
+		return ErrMovedToUDP
+	}
+	return err
+}
+
+func (s *TrackerSession) noteSighting(addr netip.AddrPort) {
+	if !s.overUDP {
+		return
+	}
+	h := s.link.host
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	s.link.seenAt = addr
+}
+
+// Write sends messages, after any of the Host's own that are waiting.
+func (s *TrackerSession) Write(messages ...wire.Message) error {
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	s.mu.Lock()
+	messages = slices.Concat(s.queue, messages)
+	s.queue = nil
+	s.flushing = false
+	s.mu.Unlock()
+	if len(messages) == 0 {
+		return nil
+	}
+	if err := s.conn.SetWriteDeadline(time.Now().Add(wire.Lease)); err != nil {
+		return s.explain(err)
+	}
+	return s.explain(wire.Write(s.conn, messages...))
+}
+
+// send implements channel.
+func (s *TrackerSession) send(m wire.Message) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(s.queue) < maxQueuedSignals {
+		s.queue = append(s.queue, m)
+	}
+	if !s.flushing {
+		s.flushing = true
+		go func() {
+			if s.Write() != nil {
+				s.Close()
+			}
+		}()
+	}
+}
+
+// Close ends the session, and makes Read fail. Anybody may call it.
+func (s *TrackerSession) Close() { _ = s.conn.Close() }
+
+func (s *TrackerSession) askForVerdict() {
+	h := s.link.host
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if s.link.session == s {
+		s.link.verdict = nil // so that the same one again is judged afresh
+		s.send(h.registration())
+		s.recheck.Reset(recheckEvery)
+	}
+}
+
+// registration is called with the Host's lock held.
+func (h *Host) registration() *wire.Register {
+	return &wire.Register{Role: h.role, Port: h.port}
+}
+
+// channels returns the sessions that calls can go through, once there is at least one. They are in no
+// fixed order, except that those come last whose trackers are late. Those that are silent are left out.
+func (h *Host) channels(ctx context.Context) ([]channel, error) {
+	for {
+		var prompt, late []channel
+		h.mu.Lock()
+		for _, l := range h.links {
+			switch s := l.session; {
+			case s == nil || s.silentFor() >= wire.Silence:
+			case s.silentFor() >= callableFor:
+				late = append(late, s)
+			default:
+				prompt = append(prompt, s)
+			}
+		}
+		joined := h.joined.next()
+		hopeless := len(h.links) == 0
+		h.mu.Unlock()
+		switch {
+		case len(prompt)+len(late) > 0:
+			return append(prompt, late...), nil
+		case hopeless:
+			return nil, errNoTracker
+		}
+		select {
+		case <-joined:
+		case <-ctx.Done():
+			return nil, errNoTracker
+		}
+	}
+}
+
+// signalsOnly is the TrackerUser of a Host that has nothing to report, and needs its trackers only to be reached.
+type signalsOnly struct{}
+
+func (signalsOnly) Unreachable(time.Time, error) {}
+
+func (signalsOnly) Converse(s *TrackerSession) error {
+	done := make(chan struct{})
+	defer close(done)
+	go func() {
+		for beats := time.Tick(wire.Heartbeat); ; {
+			s.send(new(wire.KeepAlive))
+			select {
+			case <-beats:
+			case <-done:
+				return
+			}
+		}
+	}()
+	for {
+		if _, err := s.Read(); err != nil {
+			return err
+		}
+	}
+}

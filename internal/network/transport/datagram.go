@@ -1,0 +1,112 @@
+package transport
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"net"
+	"net/netip"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/network/datagram"
+)
+
+const (
+	// trackerBufferBytes is a tracker's only queue of requests. It holds about a tenth of a second's worth, so the
+	// answer to a request that gets in is still awaited. The kernel drops the others, at no cost to the tracker.
+	trackerBufferBytes = 1 << 20
+
+	sweepEvery = 10 * time.Second
+)
+
+// A SessionTicket is what a handshake with a tracker has earned. Package datagram says what it is good for.
+type SessionTicket struct {
+	ticket  datagram.Ticket
+	tracker credentials
+	addr    netip.AddrPort
+}
+
+// GrantTicket sends a session ticket on p, which must be over QUIC, since that has proved the peer's UDP address.
+func (s *Sockets) GrantTicket(p *Stream) error {
+	server := s.datagramServer.Load()
+	if server == nil || p.quic == nil {
+		return errors.New("only a tracker grants session tickets, and only over QUIC")
+	}
+	who := datagram.Identity{Peer: p.remote, Invite: p.ticket}
+	return binary.Write(p, binary.BigEndian, server.Grant(who, p.From()))
+}
+
+// RedeemTicket reads what GrantTicket has sent on p, closes p, and begins the ticket's first session.
+func (s *Sockets) RedeemTicket(ctx context.Context, p *Stream) (*SessionTicket, *Stream, error) {
+	defer p.Abort()
+	defer context.AfterFunc(ctx, p.Abort)()
+	t := &SessionTicket{tracker: credentials{id: p.remote, ticket: p.ticket}, addr: p.From()}
+	if err := binary.Read(p, binary.BigEndian, &t.ticket); err != nil {
+		return nil, nil, err
+	}
+	first, err := s.DialSession(ctx, t)
+	return t, first, err
+}
+
+// DialSession begins a session with the tracker that granted a ticket. It takes no handshake.
+func (s *Sockets) DialSession(ctx context.Context, t *SessionTicket) (*Stream, error) {
+	c, err := s.datagramClient.Dial(ctx, &t.ticket, t.addr)
+	if err != nil {
+		return nil, err
+	}
+	return s.adopt(datagramStream(c, t.tracker, func() {}))
+}
+
+// acceptSessions hands each session that a peer begins to serve, in a goroutine of its own.
+func (s *Sockets) acceptSessions(serve func(*Stream)) {
+	accept := func(c *datagram.Conn, who datagram.Identity) bool {
+		leave, ok := s.admission.AdmitSession(c.Remote().Addr())
+		if !ok {
+			return false
+		}
+		if p, err := s.adopt(datagramStream(c, credentials{id: who.Peer, ticket: who.Invite}, leave)); err == nil {
+			go serve(p)
+		}
+		return true
+	}
+	sender := newReliefSender(s.socket, &s.socket.backlog)
+	s.loops.Go(func() { sender.run(s.ctx.Done()) })
+	server := datagram.NewServer(sender, s.addr, s.ticketKey, accept)
+	s.datagramServer.Store(server)
+	s.loops.Go(func() {
+		for sweeps := time.Tick(sweepEvery); ; {
+			select {
+			case <-sweeps:
+				server.Sweep()
+			case <-s.ctx.Done():
+				return
+			}
+		}
+	})
+}
+
+// takeDatagram reports whether a packet belongs to a session with a tracker, and if so deals with it.
+func (s *Sockets) takeDatagram(packet, control []byte, from netip.AddrPort) bool {
+	if server := s.datagramServer.Load(); server != nil {
+		return server.Receive(packet, control, from)
+	}
+	return s.datagramClient.Receive(packet)
+}
+
+// datagramStream makes a stream of a session. It calls closed when the session is.
+func datagramStream(c *datagram.Conn, remote credentials, closed func()) *Stream {
+	return &Stream{
+		Conn:   c,
+		remote: remote.id,
+		ticket: remote.ticket,
+		from:   c.Remote,
+		finish: func() error {
+			_ = c.Flush(time.Now().Add(lingerTime)) // however it ends, we are done
+			return net.ErrClosed                    // a session has no half-close to linger for
+		},
+		abort: func() {
+			_ = c.Close() // it never fails
+			closed()
+		},
+	}
+}

@@ -1,0 +1,212 @@
+// Package broker is a tracker's part in getting through NAT.
+//
+// It tells each peer whether it can be dialled, and passes calls from one peer to another. It remembers nothing about
+// a call, and puts into it only addresses that the tracker has observed. Package wire has the messages, in rendezvous.go.
+package broker
+
+import (
+	"context"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// These limit what one peer may send. A chat that opens all its neighbours at once stays within them.
+const (
+	messagesPerS  = 50
+	messagesBurst = 400
+)
+
+// Host is the tracker's presence on the network. A *network.Switchboard is one.
+type Host interface {
+	ID() wire.PeerID
+	CanDial(ctx context.Context, id wire.PeerID, addr netip.AddrPort) bool
+	SetRoute(route func(to wire.PeerID) (send func(wire.Message)))
+	TakeReply(*wire.Reply)
+}
+
+// A Source is a peer's session, as far as where it comes from. A network.Conn is one.
+type Source interface {
+	Remote() wire.PeerID
+	Observed() netip.AddrPort
+	OverUDP() bool
+}
+
+// A Broker is safe for concurrent use.
+type Broker struct {
+	host      Host
+	dialBacks chan struct{}
+
+	mu       sync.Mutex
+	members  map[wire.PeerID]*Member
+	dialable []*Member
+}
+
+// A Member is a peer that has a session with the tracker.
+type Member struct {
+	broker  *Broker
+	id      wire.PeerID
+	from    netip.AddrPort
+	overUDP bool
+	send    func(wire.Message)
+
+	allowance *rate.Limiter
+	heardNs   atomic.Int64 // since joined
+	joined    time.Time
+
+	// The broker's lock guards the rest.
+	registered wire.Register
+	stopTest   context.CancelFunc
+	// slot is the member's place in the broker's list of those that can be dialled, or -1.
+	slot int
+}
+
+// New returns a Broker, which also puts through the host's own calls.
+func New(host Host) *Broker {
+	b := &Broker{host: host, dialBacks: make(chan struct{}, maxDialBacks), members: make(map[wire.PeerID]*Member)}
+	host.SetRoute(func(to wire.PeerID) func(wire.Message) {
+		if m := b.find(to); m != nil {
+			return m.send
+		}
+		return nil
+	})
+	return b
+}
+
+// Takes reports whether a message from a peer is for the broker.
+func Takes(m wire.Message) bool {
+	switch m.(type) {
+	case *wire.Register, *wire.Call, *wire.Reply, *wire.KeepAlive:
+		return true
+	}
+	return false
+}
+
+// Join adds a member, in place of any with the same id. Send must not block, and may drop messages.
+func (b *Broker) Join(source Source, send func(wire.Message)) *Member {
+	m := &Member{
+		broker: b, id: source.Remote(), from: source.Observed(), overUDP: source.OverUDP(), send: send, joined: time.Now(),
+		allowance: rate.NewLimiter(messagesPerS, messagesBurst), stopTest: func() {}, slot: -1,
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if old := b.members[m.id]; old != nil {
+		b.setDialable(old, false)
+	}
+	b.members[m.id] = m
+	return m
+}
+
+// Leave ends the membership.
+func (m *Member) Leave() {
+	b := m.broker
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	m.stopTest()
+	b.setDialable(m, false)
+	if b.members[m.id] == m {
+		delete(b.members, m.id)
+	}
+}
+
+// NoteAlive says that the member has spoken, about anything. A call to one that is silent is declined at once.
+func (m *Member) NoteAlive(now time.Time) { m.heardNs.Store(int64(now.Sub(m.joined))) }
+
+func (m *Member) inTouch() bool {
+	return time.Since(m.joined)-time.Duration(m.heardNs.Load()) < wire.Silence
+}
+
+// Hear takes a message for which Takes is true. It does not block.
+func (m *Member) Hear(message wire.Message) {
+	if _, isPing := message.(*wire.KeepAlive); !m.allowance.Allow() && !isPing {
+		return
+	}
+	switch message := message.(type) {
+	case *wire.KeepAlive:
+		m.send(message)
+	case *wire.Register:
+		m.broker.register(m, message)
+	case *wire.Call:
+		m.broker.passCall(m, message)
+	case *wire.Reply:
+		m.broker.passReply(m, message)
+	}
+}
+
+// find returns nil unless the peer is a member, and in touch.
+func (b *Broker) find(id wire.PeerID) *Member {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if m := b.members[id]; m != nil && m.inTouch() {
+		return m
+	}
+	return nil
+}
+
+// setDialable is called with the lock held.
+func (b *Broker) setDialable(m *Member, dialable bool) {
+	switch {
+	case dialable && m.slot < 0 && b.members[m.id] == m:
+		m.slot = len(b.dialable)
+		b.dialable = append(b.dialable, m)
+	case !dialable && m.slot >= 0:
+		end := len(b.dialable) - 1
+		last := b.dialable[end]
+		last.slot = m.slot
+		b.dialable[m.slot] = last
+		b.dialable = slices.Delete(b.dialable, end, end+1)
+		m.slot = -1
+	}
+}
+
+// dialAddr is where m hopes to be dialled. The lock must be held.
+func (m *Member) dialAddr() netip.AddrPort {
+	return netip.AddrPortFrom(m.from.Addr(), m.registered.Port)
+}
+
+func (b *Broker) passCall(from *Member, call *wire.Call) {
+	to := b.find(call.Peer)
+	punch := call.Way == wire.WayPunch
+	if to == nil || to == from || (punch && !(from.overUDP && to.overUDP)) {
+		from.send(&wire.Reply{Token: call.Token, Peer: call.Peer})
+		return
+	}
+	addr := from.from
+	if !punch {
+		b.mu.Lock()
+		addr = from.dialAddr()
+		b.mu.Unlock()
+	}
+	to.send(&wire.Call{Token: call.Token, Peer: from.id, Way: call.Way, Addr: addr})
+}
+
+func (b *Broker) passReply(from *Member, r *wire.Reply) {
+	passed := &wire.Reply{Token: r.Token, Peer: from.id, Accepted: r.Accepted, Addr: from.from}
+	if r.Peer == b.host.ID() {
+		b.host.TakeReply(passed)
+	} else if to := b.find(r.Peer); to != nil {
+		to.send(passed)
+	}
+}
+
+// mirrors draws a few members that can be dialled over UDP. The lock must be held.
+func (b *Broker) mirrors() []wire.Peer {
+	const maxLooks = 32
+	var peers []wire.Peer
+	n := len(b.dialable)
+	start := rand.IntN(max(n, 1))
+	for i := 0; i < min(n, maxLooks) && len(peers) < wire.MaxMirrors; i++ {
+		if m := b.dialable[(start+i)%n]; m.overUDP && m.inTouch() {
+			addrs := []string{m.dialAddr().String()}
+			peers = append(peers, wire.Peer{ID: m.id, Role: m.registered.Role, Reach: wire.ReachDialable, Addrs: addrs})
+		}
+	}
+	return peers
+}

@@ -1,0 +1,119 @@
+package tracker
+
+import (
+	"errors"
+	"io"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/network"
+	"github.com/kestrel-commons/kestrel/internal/tracker/broker"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// A session's messages are handled one at a time, in one of two places.
+//
+// Nearly all are short, come in a datagram and need no waiting. The goroutine that reads the socket answers those
+// itself, in respond, so they queue nowhere but in the socket. Anything else gives the session a goroutine of its own, in
+// listen, which may wait: for the rest of a message, for its network's allowance, or for the disk. A session over TCP always has one.
+
+// listen handles messages until the session ends, or can wait for its next datagram without a goroutine.
+func (s *session) listen() {
+	const bufferBytes = 256
+	r := wire.NewReaderSize(&meteredReader{ctx: s.ctx, r: s.conn, allowance: s.allowance}, bufferBytes)
+	r.Weights = wire.RefuseWeights
+	err := s.failure
+	for err == nil {
+		s.out.flush()
+		if r.Buffered() == 0 && network.Park(s.conn, s.respond, s.listen) {
+			return
+		}
+		err = s.handleNext(r)
+	}
+	s.end(err)
+}
+
+func (s *session) handleNext(r *wire.Reader) error {
+	_ = s.conn.SetReadDeadline(time.Now().Add(wire.Lease)) // if this fails, so does the read
+	m, err := r.Read()
+	if err != nil {
+		return err
+	}
+	if err := s.allowance.spend(s.ctx, cost(m)); err != nil {
+		return err
+	}
+	return s.handle(m, time.Now(), (*priorityMutex).Lock)
+}
+
+// respond handles the messages at the start of a request that need no waiting. It is not ok if listen must take over.
+func (s *session) respond(request []byte) (used int, ok bool) {
+	now := time.Now()
+	for used < len(request) {
+		m, size := wire.Decode(request[used:])
+		if size == 0 || !isQuick(m) || !s.allowance.work.AllowN(now, cost(m)+size/bytesInPerUnit) {
+			return used, false
+		}
+		used += size
+		s.failure = s.handle(m, now, (*priorityMutex).LockFirst)
+		if s.failure != nil || !s.out.flushIfSmall(now) {
+			return used, false
+		}
+	}
+	return used, true
+}
+
+// isQuick reports whether m can be handled from memory, without going over every peer or slice.
+func isQuick(m wire.Message) bool {
+	switch m.(type) {
+	case *wire.Hello, *wire.Report, *wire.Lookup, *wire.FindNeighbours, *wire.GetDemand:
+		return true
+	}
+	return broker.Takes(m)
+}
+
+// handle acts on one message, and queues the answer.
+func (s *session) handle(m wire.Message, now time.Time, lock func(*priorityMutex)) error {
+	t := s.tracker
+	if s.member == nil && broker.Takes(m) {
+		s.member = t.broker.Join(s.conn, s.out.offer)
+	}
+	if s.member != nil {
+		s.member.NoteAlive(now)
+	}
+	if broker.Takes(m) {
+		s.member.Hear(m)
+		return nil
+	}
+
+	switch m := m.(type) {
+	case *wire.Catalog:
+		return t.takeCatalog(m)
+	case *wire.Manifest:
+		t.takeManifest(s, m)
+		return nil
+	case *wire.GetPeers:
+		return t.answerPeers(s, m)
+	case *wire.GetStatus:
+		status := t.Status()
+		s.out.add(&status)
+		return nil
+	case *wire.Hello:
+		dropForgedVoucher(m)
+	}
+	lock(&t.mu)
+	recounted, err := t.handle(s, m)
+	t.mu.Unlock()
+	s.allowance.owe(now, recounted/slicesPerUnit)
+	return err
+}
+
+func (s *session) end(err error) {
+	if !errors.Is(err, io.EOF) && s.ctx.Err() == nil {
+		s.tracker.cfg.Log.Debug("a peer is gone", "peer", s.conn.Remote(), "error", err)
+	}
+	s.unwatch()
+	if s.member != nil {
+		s.member.Leave()
+	}
+	s.tracker.dismiss(s)
+	_ = s.conn.Close()
+}
