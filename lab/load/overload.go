@@ -4,6 +4,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 )
@@ -16,7 +17,7 @@ const (
 
 // measureOverload holds the tracker to one core, and offers it ever more lookups, up to one a second from each peer.
 func (t *trial) measureOverload(ctx context.Context) error {
-	if err := pin(t.trackerPID, 1); err != nil {
+	if err := t.giveTrackerOneCore(); err != nil {
 		return err
 	}
 	began := time.Now()
@@ -40,4 +41,13 @@ func (t *trial) measureOverload(ctx context.Context) error {
 	fmt.Fprintf(t.out, "at the most that it was offered, it served %.0f%% of its best; peers dropped: %d\n",
 		100*foundPerS/bestPerS, t.timeline.between(began.Unix(), time.Now().Unix()).Drops)
 	return nil
+}
+
+// giveTrackerOneCore also keeps the crowds off that core. The kernel would otherwise run them there whenever the tracker wakes them.
+func (t *trial) giveTrackerOneCore() error {
+	one, others, err := splitCores(1)
+	for range t.lookupRates {
+		err = errors.Join(err, pin(<-t.crowdPIDs, others))
+	}
+	return errors.Join(err, pin(t.trackerPID, one))
 }

@@ -27,18 +27,26 @@ func setCores(cmd *exec.Cmd, cores int) {
 	cmd.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", cores))
 }
 
-// pin keeps every thread of a process to the first few of the cores that this one may use.
-func pin(pid, cores int) error {
-	var allowed, chosen unix.CPUSet
-	if err := unix.SchedGetaffinity(0, &allowed); err != nil {
-		return err
+// splitCores divides the cores that this process may use into the first few and the others. If there are no others, both are all.
+func splitCores(few int) (first, others unix.CPUSet, _ error) {
+	if err := unix.SchedGetaffinity(0, &others); err != nil {
+		return first, others, err
 	}
-	for cpu := 0; chosen.Count() < min(cores, allowed.Count()); cpu++ {
-		if allowed.IsSet(cpu) {
-			chosen.Set(cpu)
+	if others.Count() <= few {
+		return others, others, nil
+	}
+	for cpu := 0; first.Count() < few; cpu++ {
+		if others.IsSet(cpu) {
+			first.Set(cpu)
+			others.Clear(cpu)
 		}
 	}
-	return eachThread(pid, func(tid int) error { return unix.SchedSetaffinity(tid, &chosen) })
+	return first, others, nil
+}
+
+// pin keeps every thread of a process to some cores.
+func pin(pid int, cores unix.CPUSet) error {
+	return eachThread(pid, func(tid int) error { return unix.SchedSetaffinity(tid, &cores) })
 }
 
 // lower has a process give way to others, if the system lets it.

@@ -45,6 +45,7 @@ type trial struct {
 	trackerPID  int
 	killTracker func()
 	lookupRates []io.Writer // one for each crowd
+	crowdPIDs   chan int    // has room for every crowd
 	timeline    *timeline
 	printed     int64 // the end of the last row of the timeline that has been printed
 }
@@ -70,6 +71,7 @@ func run(ctx context.Context, o options, out io.Writer) (err error) {
 		return err
 	}
 	defer func() { t.killTracker() }()
+	t.crowdPIDs = make(chan int, 1+o.peers/peersPerProcess)
 	for first := 0; first < o.peers; first += peersPerProcess {
 		rates, w, err := os.Pipe()
 		if err != nil {
@@ -137,10 +139,11 @@ func (t *trial) startTracker(ctx context.Context) error {
 		}
 	})
 	t.trackerPID, t.killTracker = cmd.Process.Pid, func() { kill(); waiting.Wait() }
-	if t.overload {
-		return pin(t.trackerPID, trackerCores)
+	if !t.overload {
+		return nil
 	}
-	return nil
+	cores, _, err := splitCores(trackerCores)
+	return errors.Join(err, pin(t.trackerPID, cores))
 }
 
 // runCrowd runs this program as a crowd, and says why that has ended.
@@ -158,6 +161,7 @@ func (t *trial) runCrowd(ctx context.Context, first int, lookupRates *os.File) e
 	}
 	// On a machine that is short of cores, the crowd must not take the tracker's. Its own delays still count in the waits.
 	lower(cmd.Process.Pid)
+	t.crowdPIDs <- cmd.Process.Pid
 	return errors.Join(errors.New("a crowd has stopped"), t.timeline.read(lines), cmd.Wait())
 }
 
