@@ -52,6 +52,7 @@ commit that it was written for. [The design](../docs/design.md) describes the sy
 
 - [store-design](store-design.md): One self-checking file for each slice.
 - [one-folder-two-nodes](one-folder-two-nodes.md): A donor who also chats.
+- [each-slice-once](each-slice-once.md): How that donor stores a slice once.
 - [owners-limits](owners-limits.md): Keeping to an owner's limits.
 - [staying-private](staying-private.md): Why a chatter stays private after the command that asked for it.
 - [model-versions](model-versions.md): Which version a model's name stands for.

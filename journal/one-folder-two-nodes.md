@@ -12,6 +12,7 @@ the steady state, while a chatter's must evict to make room at once. This was se
 
 So each role has a subfolder and an identity. `donate` starts its chatter at the first chat, since most donors never chat and an idle chatter costs each tracker two connections.
 The two share their rate limiters, and the chatter copies from the donor's store before it asks anyone, so a donor that holds a whole model can chat offline.
+The copy has since become [a hard link](each-slice-once.md).
 
 **How a command finds the running process.** The OpenAI API would have served for `run`, but has no place for progress, `pull` or `rm`, and it may need a key that the command does not
 know. A Unix socket in the data folder fails when the path is over about 100 bytes. So there is a private loopback port, with its address and a secret in a file that only the owner

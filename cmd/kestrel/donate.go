@@ -23,7 +23,7 @@ func (a *app) donateCommand() *cobra.Command {
 		Long: `Donate stores the slices that the swarm has fewest copies of, and sends them to chatters.
 It works behind a home router, and may be stopped at any time.
 
-It also does all that serve does. Your own chats keep their weights apart from the donated disk, under --cache.
+It also does all that serve does. Your own chats have their own cap, --cache. A slice that both they and the donor hold is stored once.
 While it runs, kestrel config changes its limits, kestrel pause stops its traffic, and kestrel leave ends it for good.`,
 		Example: "  kestrel donate --disk 20GB\n  kestrel donate --disk 200GB --max-upload 10Mbit --monthly-cap 500GB",
 		Args:    takes(0, 0),
@@ -106,9 +106,22 @@ func (a *app) checkDisk(size units.Bytes) error {
 
 // donatedBytes returns the size of the slices that this data folder keeps as a donor.
 func (a *app) donatedBytes() (total units.Bytes) {
-	files, _ := store.Survey(filepath.Join(a.nodeDir(wire.Donor), node.SlicesDir)) // it may never have been one
+	files, _ := store.Survey(a.slicesDir(wire.Donor)) // it may never have been one
 	for _, f := range files {
 		total += units.Bytes(f.Slice.Bytes)
 	}
 	return total
 }
+
+// sharedBytes returns the size of the donated slices whose files the owner's chats have too.
+func (a *app) sharedBytes() (total units.Bytes) {
+	files, _ := store.Survey(a.slicesDir(wire.Donor)) // it may never have been one
+	for _, f := range files {
+		if f.SharedWith(a.slicesDir(wire.Chatter)) {
+			total += units.Bytes(f.Slice.Bytes)
+		}
+	}
+	return total
+}
+
+func (a *app) slicesDir(role wire.Role) string { return filepath.Join(a.nodeDir(role), node.SlicesDir) }

@@ -44,6 +44,7 @@ func (a *app) leave(ctx context.Context, force bool) error {
 		return err
 	}
 	heldBytes := a.donatedBytes()
+	freedBytes := heldBytes - a.sharedBytes()
 	if !force && heldBytes > 0 {
 		if err := a.handOn(ctx); err != nil {
 			return err
@@ -57,7 +58,7 @@ func (a *app) leave(ctx context.Context, force bool) error {
 	if err := errors.Join(os.RemoveAll(dir), settings.Save(a.configPath, map[string]string{"disk": ""})); err != nil {
 		return err
 	}
-	a.note("This machine is no longer a donor, and has %s back. Thank you.", heldBytes)
+	a.note("This machine is no longer a donor, and has %s back. Thank you.", freedBytes)
 	return nil
 }
 

@@ -64,6 +64,10 @@ func (p *process) Close() error {
 func (p *process) start(ctx context.Context, role wire.Role) (*node.Node, error) {
 	p.mu.Lock()
 	cfg := p.app.nodeConfig(role, p.invite, p.log)
+	cfg.SiblingDir = p.app.nodeDir(wire.Donor)
+	if role == wire.Donor {
+		cfg.SiblingDir = p.app.nodeDir(wire.Chatter)
+	}
 	if p.donor != nil {
 		cfg.Sibling, cfg.Listen = p.donor, ""
 	}

@@ -16,7 +16,7 @@ func (a *app) rmCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "rm MODEL | --withdrawn",
 		Short:   "Delete the weights that your chats with a model have fetched",
-		Long:    "Rm deletes a model's weights from your cache. Copies that you keep as a donor stay.",
+		Long:    "Rm deletes a model's weights from your cache. Copies that you keep as a donor stay, and so does a file that you imported.",
 		Example: "  kestrel rm synth\n  kestrel rm --withdrawn",
 		Args: func(cmd *cobra.Command, args []string) error {
 			if withdrawn {
@@ -37,6 +37,9 @@ func (a *app) rmCommand() *cobra.Command {
 				}
 				return a.report(map[string]int64{"freed_bytes": freed}, func(w io.Writer) {
 					fmt.Fprintf(w, "Freed %s.\n", units.Bytes(freed))
+					if freed == 0 {
+						fmt.Fprintln(w, "Files that you imported, and copies that you keep as a donor, are never deleted by rm.")
+					}
 				})
 			})
 		},

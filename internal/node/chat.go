@@ -111,11 +111,7 @@ func (n *Node) load(m *manifest.Manifest) (*loadedModel, error) {
 	if err != nil {
 		return nil, err
 	}
-	var weights engine.Cache = p
-	if n.cfg.Sibling != nil {
-		weights = borrowing{Cache: p, manifest: m, from: n.cfg.Sibling.store, to: n.store}
-	}
-	weights = watched{weights}
+	weights := watched{p}
 	switch m.Engine() {
 	case manifest.EngineSynth:
 		return &loadedModel{pager: p, engine: synth.New(m, weights, synth.Options{TokenTime: n.cfg.TokenTime})}, nil

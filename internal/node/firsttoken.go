@@ -23,6 +23,9 @@ type waitKey struct{}
 func (n *Node) watchWait(ctx context.Context, m *manifest.Manifest, req engine.Request) (_ context.Context, end func()) {
 	w := estimate.NewWait(m.Layout, func(i int) int64 {
 		slice := m.Slice(i)
+		if n.store.SiblingHas(slice.Hash) {
+			return 0
+		}
 		return int64(max(slice.Bytes-n.store.Have(slice.Hash).Len()*slice.ChunkBytes, 0))
 	}, expertShare(m, promptTokens(req)))
 

@@ -64,7 +64,7 @@ func (n *Node) Forecast(ctx context.Context, model string) (Forecast, error) {
 	if err != nil {
 		return Forecast{}, err
 	}
-	f := Forecast{Model: n.describe(m), RoomBytes: n.roomBytes()}
+	f := Forecast{Model: n.describe(m), RoomBytes: n.roomFor(m, allSlices(m))}
 	if memory, err := mem.VirtualMemoryWithContext(ctx); err == nil {
 		f.MemoryBytes = ipc.UsableRAM(int64(memory.Total))
 	}
@@ -72,10 +72,10 @@ func (n *Node) Forecast(ctx context.Context, model string) (Forecast, error) {
 	speed, known := n.expectedSpeed()
 	f.BytesPerS, f.SpeedAssumed = speed, !known
 
-	f.LeastBytes = bytesOf(m, n.missing(m, m.DenseSlices()))
+	f.LeastBytes = bytesOf(m, n.toDownload(m, m.DenseSlices()))
 	all := allSlices(m)
-	missingPages := float64(bytesOf(m, n.missing(m, all[m.Dense():m.FirstExpert()])))
-	missingExperts := float64(bytesOf(m, n.missing(m, all[m.FirstExpert():])))
+	missingPages := float64(bytesOf(m, n.toDownload(m, all[m.Dense():m.FirstExpert()])))
+	missingExperts := float64(bytesOf(m, n.toDownload(m, all[m.FirstExpert():])))
 	downloadFor := func(tokens int) int64 {
 		return f.LeastBytes + int64(estimate.PageShare(m.Layout, tokens)*missingPages+expertShare(m, tokens)*missingExperts)
 	}
@@ -85,7 +85,7 @@ func (n *Node) Forecast(ctx context.Context, model string) (Forecast, error) {
 		ctx, cancel := context.WithTimeout(ctx, forecastTimeout)
 		defer cancel()
 		hot, _ := n.hotSet(ctx, m) // without the trackers' counts, the guess is only rougher
-		f.FirstReplyBytes = max(f.FirstReplyBytes, bytesOf(m, n.missing(m, hot)))
+		f.FirstReplyBytes = max(f.FirstReplyBytes, bytesOf(m, n.toDownload(m, hot)))
 	}
 
 	f.DiskBytes = f.FirstReplyBytes

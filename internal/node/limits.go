@@ -52,7 +52,7 @@ func setRate(limiter *rate.Limiter, bytesPerS int64) {
 
 // trimCache holds a chatter to its cap until ctx ends: it may have started above it, or chats may have pinned
 // slices when it was lowered. It does not begin at once, so that a command which fails because its cap was
-// mistyped deletes nothing.
+// mistyped deletes nothing. It also gives back the room of slices that the donor has a copy of.
 func (n *Node) trimCache(ctx context.Context) error {
 	for ticks := time.Tick(30 * time.Second); ; {
 		select {
@@ -60,6 +60,7 @@ func (n *Node) trimCache(ctx context.Context) error {
 			return nil
 		case <-ticks:
 			n.store.Trim()
+			n.store.Deduplicate(ctx)
 		}
 	}
 }

@@ -68,9 +68,11 @@ type Config struct {
 	OperatorDir string
 	// NewSwarm tells a tracker that nobody holds anything yet, so that it has nothing to catch up on.
 	NewSwarm bool
-	// Sibling is a donor in the same process. A chatter takes from its disk before it asks the swarm,
-	// and shares its caps on rates.
+	// Sibling is a donor in the same process. A chatter shares its caps on rates.
 	Sibling *Node
+	// SiblingDir is the folder of the same volunteer's other node, whether or not that is running: the donor's for
+	// a chatter, and the chatter's for a donor. A slice that is there is neither downloaded nor stored again.
+	SiblingDir string
 
 	// SeedOnly and Edge are for the lab: a baseline in which peers do not share, and emulated links.
 	SeedOnly bool
@@ -90,11 +92,11 @@ func (c Config) siblingHost() *network.Host {
 	return c.Sibling.host
 }
 
-func (c Config) siblingStore() *store.Store {
-	if c.Sibling == nil {
-		return nil
+func (c Config) siblingSlicesDir() string {
+	if c.SiblingDir == "" {
+		return ""
 	}
-	return c.Sibling.store
+	return filepath.Join(c.SiblingDir, SlicesDir)
 }
 
 func (c Config) pacing() network.Pacing {

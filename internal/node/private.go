@@ -35,6 +35,12 @@ func HoldsPrivateSlices(dir string) bool {
 	return err != nil || slices.ContainsFunc(files, func(f store.File) bool { return !public[f.Slice.Hash.String()] })
 }
 
+// mayBePrivate reports whether the chatter in dir is private, or was when it last ran.
+func mayBePrivate(dir string) bool {
+	_, err := os.Stat(filepath.Join(dir, PrivateFile))
+	return !errors.Is(err, fs.ErrNotExist)
+}
+
 // settlePrivacy reports whether the chatter in dir must be private, and records that before it can fetch anything.
 // The caller holds the folder's lock.
 func settlePrivacy(dir string, asked bool) (private bool, err error) {

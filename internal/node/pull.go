@@ -119,7 +119,7 @@ func (n *Node) hotSet(ctx context.Context, m *manifest.Manifest) ([]int, error) 
 // makeRoom checks that the slices fit on this machine together, and keeps them from evicting each other until release.
 func (n *Node) makeRoom(m *manifest.Manifest, indexes []int) (release func(), err error) {
 	copied := slices.DeleteFunc(slices.Clone(indexes), func(i int) bool { return n.store.Linked(m.Slice(i).Hash) })
-	if need, room := bytesOf(m, copied), n.roomBytes(); need > room {
+	if need, room := bytesOf(m, copied), n.roomFor(m, copied); need > room {
 		return nil, fmt.Errorf("that much of %s takes %s, but the disk and its cap leave room for %s",
 			m.Name(), units.Bytes(need), units.Bytes(room))
 	}

@@ -26,8 +26,8 @@ func (n *Node) Remove(ctx context.Context, model string) (freedBytes int64, err 
 			for i := range m.Len() {
 				slice := m.Slice(i)
 				if !n.store.Have(slice.Hash).Empty() && !anyHas(kept, slice.Hash) {
+					freedBytes += n.store.FreeableBytes(slice.Hash)
 					n.store.Remove(slice.Hash)
-					freedBytes += int64(slice.Bytes)
 				}
 			}
 			n.metadata.Forget(m.ID())
@@ -51,17 +51,15 @@ func (n *Node) Prune(ctx context.Context) (freedBytes int64, err error) {
 		}
 	}
 	err = n.models.whileUnloaded(func() {
-		before, _ := n.store.Usage()
 		for _, hash := range n.store.List() {
 			if len(n.metadata.Refs(hash)) == 0 && !anyHas(n.otherSwarms(), hash) {
+				freedBytes += n.store.FreeableBytes(hash)
 				n.store.Remove(hash)
 			}
 		}
 		for _, r := range n.metadata.Retired() {
 			n.metadata.Forget(r.ID())
 		}
-		after, _ := n.store.Usage()
-		freedBytes = before - after
 	})
 	return freedBytes, err
 }

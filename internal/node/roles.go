@@ -34,7 +34,7 @@ func (n *Node) startDonor() error {
 	}
 	n.startPeer(n.store)
 	n.donor = donor.New(donor.Config{
-		Host: n.host, Trackers: n.trackers.Client, Metadata: n.metadata, Store: n.store, Fetcher: n.exchange, Log: n.log,
+		Host: n.host, Trackers: n.trackers.Client, Metadata: n.metadata, Store: n.store, Fetcher: donorFetcher{n}, Log: n.log,
 		OfOtherSwarm: func(h manifest.Hash) bool { return anyHas(n.otherSwarms(), h) },
 	})
 	n.run("donor", n.donor.Run)
@@ -49,14 +49,15 @@ func (n *Node) startChatter() error {
 	n.run("cache", n.trimCache)
 	n.run("speed", n.recordSpeed)
 	n.prefetcher = pager.NewPrefetcher(n.fetcher(), n.trackers)
-	n.filler = pager.NewFiller(pager.FillerConfig{Exchange: n.fetcher(), Prefetcher: n.prefetcher, Store: n.store, Sibling: n.cfg.siblingStore()})
+	n.filler = pager.NewFiller(pager.FillerConfig{Exchange: n.fetcher(), Prefetcher: n.prefetcher, Store: n.store})
 	n.idle = startIdler(n)
 	return nil
 }
 
 func (n *Node) openStore() (err error) {
 	n.store, err = store.Open(filepath.Join(n.cfg.DataDir, SlicesDir), store.Options{
-		CapBytes: n.cfg.DiskBytes, HeadroomBytes: n.cfg.HeadroomBytes, Evict: n.cfg.Role == wire.Chatter, Log: n.log,
+		CapBytes: n.cfg.DiskBytes, HeadroomBytes: n.cfg.HeadroomBytes, Evict: n.cfg.Role == wire.Chatter,
+		SiblingDir: n.cfg.siblingSlicesDir(), Log: n.log,
 	})
 	if err == nil {
 		n.own(n.store)

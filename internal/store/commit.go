@@ -110,9 +110,10 @@ func (s *Store) commit() (err error) {
 }
 
 // seal syncs e's file and gives it its final name, unless e is dropped first.
+// A file that was adopted from the sibling has had both done already.
 func (s *Store) seal(e *entry) error {
 	s.mu.Lock()
-	if e.dropped() {
+	if e.dropped() || e.renamed {
 		s.mu.Unlock()
 		return nil
 	}

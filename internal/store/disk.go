@@ -22,6 +22,8 @@ type disk interface {
 	Open(name string, flag int) (file, error)
 	Stat(name string) (fs.FileInfo, error)
 	Rename(from, to string) error
+	// Link makes name a hard link to a file outside the folder.
+	Link(path, name string) error
 	Remove(name string) error
 	List() ([]fs.DirEntry, error)
 	// Sync makes the folder's names durable.
@@ -68,6 +70,8 @@ func (d *folder) Open(name string, flag int) (file, error) {
 	}
 	return gatedFile{f, d.gate}, nil
 }
+
+func (d *folder) Link(path, name string) error { return os.Link(path, filepath.Join(d.Name(), name)) }
 
 func (d *folder) List() ([]fs.DirEntry, error) { return os.ReadDir(d.Name()) }
 

@@ -95,6 +95,8 @@ func (d *memDisk) Name() string { return "" }
 
 func (d *memDisk) Stat(string) (fs.FileInfo, error) { return nil, errors.ErrUnsupported }
 
+func (d *memDisk) Link(string, string) error { return errors.ErrUnsupported }
+
 func (d *memDisk) Rename(from, to string) error {
 	return d.do("rename", func() error {
 		if d.names[from] == nil {

@@ -34,8 +34,11 @@ func (s *Store) restore() error {
 		}
 	}
 	for _, item := range listing {
-		if strings.HasSuffix(item.Name(), indexSuffix) {
-			s.restoreLinks(item.Name())
+		switch name := item.Name(); {
+		case strings.HasSuffix(name, indexSuffix):
+			s.restoreLinks(name)
+		case strings.HasSuffix(name, sharingSuffix):
+			s.unlink(name)
 		}
 	}
 	if len(s.entries) > 0 {

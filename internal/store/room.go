@@ -142,20 +142,36 @@ func (s *Store) evictableLocked(alsoWhole bool) iter.Seq[*entry] {
 	}
 }
 
-// makeRoom frees enough for a new slice, or else frees nothing. The caller
-// holds naming.
-func (s *Store) makeRoom(needBytes int64, evict bool) error {
+// room is what a new slice takes. A hard link counts against the cap, but takes none of the disk.
+type room struct{ capBytes, diskBytes int64 }
+
+// makeRoom frees enough for a new slice, or else frees nothing that the sibling lacks. The caller holds naming.
+func (s *Store) makeRoom(need room, evict bool) error {
+	for {
+		victims, err := s.evictFor(need, evict)
+		// A file that the sibling shares gives none of the disk back, so the disk must be measured again.
+		if !slices.ContainsFunc(victims, func(e *entry) bool { return s.SiblingHas(e.slice.Hash) }) {
+			return err
+		}
+	}
+}
+
+// evictFor drops, and returns, enough entries to make room if each gives its bytes back. If there are too few, it drops none.
+func (s *Store) evictFor(need room, evict bool) (victims []*entry, err error) {
 	freeBytes, err := s.disk.FreeBytes()
 	if err != nil {
-		return err
+		return nil, err
 	}
-	s.drop(func() (victims []*entry) {
+	s.drop(func() []*entry {
 		var owedBytes int64
 		for e := range s.byState[filling].all() {
 			owedBytes += int64(e.slice.Bytes) - e.writtenBytes()
 		}
-		overCap := s.heldBytesLocked() + needBytes - s.opts.CapBytes
-		overDisk := owedBytes + needBytes + s.opts.HeadroomBytes - freeBytes
+		overCap := s.heldBytesLocked() + need.capBytes - s.opts.CapBytes
+		overDisk := owedBytes + need.diskBytes + s.opts.HeadroomBytes - freeBytes
+		if need.diskBytes == 0 {
+			overDisk = 0
+		}
 
 		for e := range s.evictableLocked(evict) {
 			if overCap <= 0 && overDisk <= 0 {
@@ -170,12 +186,13 @@ func (s *Store) makeRoom(needBytes int64, evict bool) error {
 			err = fmt.Errorf("%w: the cap of %d bytes is taken", ErrFull, s.opts.CapBytes)
 		case overDisk > 0:
 			err = fmt.Errorf("%w: %d bytes are free, and %d must stay so", ErrFull, freeBytes, s.opts.HeadroomBytes)
-		default:
-			return victims
 		}
-		return nil
+		if err != nil {
+			victims = nil
+		}
+		return victims
 	})
-	return err
+	return victims, err
 }
 
 // writtenBytes is about how much of the disk a slice's sparse file takes.

@@ -12,6 +12,7 @@
 // cannot pass off a wrong byte.
 //
 // A slice can also stay in a file that the user already has: see Link.
+// And two stores on one disk can share a slice's file: see Adopt.
 //
 // An Origin serves the same slices straight from the operator's GGUF files.
 package store
@@ -73,6 +74,8 @@ type Options struct {
 	// Evict lets Begin make room by dropping the unpinned slices that were used
 	// longest ago. A donor's copies are promised to others, so it leaves this off.
 	Evict bool
+	// SiblingDir, if it is set, is the folder of the same volunteer's other store. It need not exist.
+	SiblingDir string
 	// Log may be nil.
 	Log *slog.Logger
 }
@@ -85,6 +88,7 @@ type Store struct {
 	disk    disk
 	commits committer
 	rot     chan struct{} // see Rot
+	sibling siblingListing
 
 	// naming is held while files are created, renamed or deleted, so that
 	// entries and the folder change in step. It is taken before mu. Reads and

@@ -22,7 +22,7 @@ func (s *Store) Begin(hashes manifest.ChunkHashes, evict bool) (have manifest.Ch
 	defer s.naming.Unlock()
 	have, err = s.resume(slice.Hash)
 	if errors.Is(err, ErrMissing) {
-		err = s.makeRoom(int64(slice.Bytes), evict && s.opts.Evict)
+		err = s.makeRoom(room{capBytes: int64(slice.Bytes), diskBytes: int64(slice.Bytes)}, evict && s.opts.Evict)
 		if err == nil {
 			err = s.create(hashes)
 		}
@@ -93,7 +93,9 @@ func (s *Store) Put(run manifest.Run) (isWhole bool, err error) {
 }
 
 // Add verifies the bytes of a whole slice and stores them, unless the slice is here already. It may evict others.
-func (s *Store) Add(slice manifest.Slice, data []byte) error {
+func (s *Store) Add(slice manifest.Slice, data []byte) error { return s.add(slice, data, true) }
+
+func (s *Store) add(slice manifest.Slice, data []byte, evict bool) error {
 	hashes := manifest.Cut(data, slice.ChunkBytes)
 	if hashes.Slice() != slice {
 		return manifest.ErrMismatch
@@ -105,7 +107,7 @@ func (s *Store) Add(slice manifest.Slice, data []byte) error {
 	if err != nil {
 		return err
 	}
-	if _, err := s.Begin(hashes, true); err != nil {
+	if _, err := s.Begin(hashes, evict); err != nil {
 		return err
 	}
 	if _, err := s.Put(run); err != nil {

@@ -14,8 +14,6 @@ type FillerConfig struct {
 	Exchange   Exchange
 	Prefetcher *Prefetcher
 	Store      *store.Store
-	// Sibling, if it is set, is a donor's store on the same machine. What that has is not fetched again.
-	Sibling *store.Store
 }
 
 // A Filler has the exchange fetch the rest of a model whenever the downlink is idle, as long as package fill finds
@@ -139,7 +137,7 @@ func (f *Filler) order(state *filling) [][]uint32 {
 }
 
 func (f *Filler) has(slice manifest.Hash) bool {
-	return f.cfg.Store.Has(slice) || (f.cfg.Sibling != nil && f.cfg.Sibling.Has(slice))
+	return f.cfg.Store.Has(slice) || f.cfg.Store.SiblingHas(slice)
 }
 
 func shapeOf(m *manifest.Manifest) fill.Shape {
