@@ -59,6 +59,7 @@ func TestManagingModels(t *testing.T) {
 			wantLocal("importing the right one", modelBytes)
 			m.beginChat().wantReply(s.want)
 			wantWords(t, m.run("__complete", "run", ""), model)
+			wantWords(t, m.run("rm", model), "Freed 0 B", "imported")
 		})
 	}
 }

@@ -153,6 +153,7 @@ func TestAnOfflineChatterSendsNoPacket(t *testing.T) {
 	m.begin("run", "--offline", "other", prompt).fail("offline")
 	m.daemon("serve", "--offline")
 	m.run("list")
+	wantWords(t, m.run("doctor", "--offline"), "not tested")
 	time.Sleep(time.Second)
 	if packets.Load() > 0 {
 		t.Error("it called the tracker")

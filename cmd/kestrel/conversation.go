@@ -76,9 +76,10 @@ func (c *conversation) notice(text string) {
 	}
 }
 
-const conversationHelp = `/clear  start a new conversation
-/retry  ask again for the last reply
-/bye    leave, as Ctrl-D does
+const conversationHelp = `/clear        start a new conversation
+/retry        ask again for the last reply
+/set nothink  have a model that can reason answer at once; /set think undoes that
+/bye          leave, as Ctrl-D does
 Ctrl-C stops a reply. Up and Ctrl-R find earlier messages. To send several lines, paste them or put them between """.`
 
 func (c *conversation) interact(ctx context.Context, typed editor.Editor) error {
@@ -108,7 +109,15 @@ func (c *conversation) interact(ctx context.Context, typed editor.Editor) error 
 		case text == "/retry" && last.prompt != "":
 			c.request.Messages = last.before
 			c.request.Sampling.Seed++
-		case text[0] == '/' && !strings.ContainsAny(text[1:], "/ \n"):
+		case text == "/set nothink":
+			c.request.Effort = engine.EffortNone
+			fmt.Fprintln(c.notes, "The model will answer without reasoning first.")
+			continue
+		case text == "/set think":
+			c.request.Effort = engine.EffortMedium
+			fmt.Fprintln(c.notes, "The model will reason first, if it can.")
+			continue
+		case looksLikeCommand(text):
 			fmt.Fprintln(c.notes, conversationHelp)
 			continue
 		default:
@@ -118,6 +127,14 @@ func (c *conversation) interact(ctx context.Context, typed editor.Editor) error 
 			return err
 		}
 	}
+}
+
+// looksLikeCommand reports whether a message is a lone word after a slash, or begins as one of Ollama's commands does.
+// A path, or a model's own marker before a question, is a prompt.
+func looksLikeCommand(text string) bool {
+	words := strings.Fields(text)
+	loneWord := len(words) == 1 && strings.LastIndex(text, "/") == 0
+	return loneWord || slices.Contains([]string{"/set", "/show", "/load", "/save", "/help", "/?"}, words[0])
 }
 
 // stoppableTurn is a turn that Ctrl-C ends. It returns an error only if the conversation cannot go on.

@@ -40,3 +40,21 @@ func TestConversationKeepsOnlyFinishedTurns(t *testing.T) {
 		t.Errorf("asked %q, want %q", asked, want)
 	}
 }
+
+func TestCommandsAreNeverSentAsPrompts(t *testing.T) {
+	var asked []string
+	talk := conversation{
+		out: io.Discard, notes: io.Discard, status: progress.NewLine(io.Discard),
+		chat: func(_ context.Context, req engine.Request, _ func(engine.Piece) error) (engine.Result, error) {
+			asked = append(asked, req.Messages[len(req.Messages)-1].Content+":"+string(req.Effort))
+			return engine.Result{}, nil
+		},
+	}
+	typed := strings.NewReader("a\n/set nothink\nb\n/set parameter top_k 1\n/show info\n/set think\n/etc is what\n")
+	if err := talk.interact(t.Context(), editor.Plain(typed, io.Discard)); err != nil {
+		t.Fatal(err)
+	}
+	if want := []string{"a:", "b:none", "/etc is what:medium"}; !slices.Equal(asked, want) {
+		t.Errorf("asked %q, want %q", asked, want)
+	}
+}

@@ -19,7 +19,8 @@ func (a *app) doctorCommand() *cobra.Command {
 		Args:    takes(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			findings := doctor.Examine(cmd.Context(), doctor.Config{
-				Invite: a.updatedInvite, Listen: a.listen, DataDir: a.dataDir, HeadroomBytes: int64(a.limits.Headroom), Llama: a.llamaConfig(a.quietLog()),
+				Invite: a.updatedInvite, Offline: a.limits.Offline, Listen: a.listen,
+				DataDir: a.dataDir, HeadroomBytes: int64(a.limits.Headroom), Llama: a.llamaConfig(a.quietLog()),
 			})
 			err := a.report(map[string]any{"findings": findings}, func(w io.Writer) {
 				for _, f := range findings {

@@ -263,13 +263,21 @@ func TestSettingsReachTheEngine(t *testing.T) {
 	}
 }
 
+func TestANegativeLimitOnTokensIsNone(t *testing.T) {
+	got := engine.Request{MaxTokens: 1}
+	w := post(chatFunc(func(_ context.Context, req engine.Request, _ func(engine.Piece) error) error { got = req; return nil }),
+		`{"model": "big", "max_tokens": -1, "messages": [{"role": "user", "content": "hello"}]}`)
+	if w.Code/100 != 2 || got.MaxTokens != 0 {
+		t.Errorf("got %d %s, and the engine a limit of %d", w.Code, w.Body, got.MaxTokens)
+	}
+}
+
 func TestBadRequestsSayWhatIsWrong(t *testing.T) {
 	const start = `{"model": "big", "messages": [{"role": "user", "content": "hello"}], `
 	for body, want := range map[string]string{
 		``:                           "not a JSON object",
 		`{"model": "big"}`:           "messages",
 		start + `"model": ""}`:       "model is required",
-		start + `"max_tokens": -1}`:  "negative",
 		start + `"temperature": -1}`: "temperature",
 		start + `"n": 2}`:            "n is not supported",
 		start + `"stop": 7}`:         "cannot use",

@@ -4,6 +4,7 @@ package units
 import (
 	"fmt"
 	"math"
+	"strconv"
 	"strings"
 
 	"github.com/dustin/go-humanize"
@@ -44,6 +45,11 @@ func (*BytesPerS) Type() string { return "rate" }
 
 // Set parses s into r.
 func (r *BytesPerS) Set(s string) error {
+	// A number below this has surely lost its unit: links are sold as 5, 100 or 2500.
+	const minBareNumber = 10_000
+	if n, err := strconv.ParseFloat(strings.TrimSpace(s), 64); err == nil && n > 0 && n < minBareNumber {
+		return fmt.Errorf("%q has no unit; write %[1]sMbit or %[1]sMB/s", s)
+	}
 	amount, perByte := strings.TrimSuffix(s, "/s"), Bytes(1)
 	for _, bits := range []string{"bit", "bps"} {
 		if number, ok := strings.CutSuffix(amount, bits); ok {

@@ -18,7 +18,7 @@ func TestBytes(t *testing.T) {
 
 func TestBytesPerS(t *testing.T) {
 	for text, want := range map[string]BytesPerS{
-		"0": 0, "2MB": 2e6, "2MB/s": 2e6, "20Mbit": 2.5e6, "20Mbit/s": 2.5e6, "1Gbps": 125e6, "1bit": 1,
+		"0": 0, "500000": 5e5, "2MB": 2e6, "2MB/s": 2e6, "20Mbit": 2.5e6, "20Mbit/s": 2.5e6, "1Gbps": 125e6, "1bit": 1,
 	} {
 		var got BytesPerS
 		if err := got.Set(text); err != nil || got != want {
@@ -26,7 +26,7 @@ func TestBytesPerS(t *testing.T) {
 		}
 	}
 	// Some write bits as 5Mb/s, and others bytes. Guessing wrongly would let through eight times the cap.
-	for _, text := range []string{"fast", "5Mb/s", "5mb"} {
+	for _, text := range []string{"fast", "5Mb/s", "5mb", "5", "0.5", "1000"} {
 		if err := new(BytesPerS).Set(text); err == nil {
 			t.Errorf("Set(%q) succeeded", text)
 		}

@@ -31,6 +31,7 @@ type Finding struct {
 // Config is the set-up to examine.
 type Config struct {
 	Invite        func() (catalog.Invite, error)
+	Offline       bool // Offline leaves out the checks that send packets.
 	Listen        string
 	DataDir       string
 	HeadroomBytes int64

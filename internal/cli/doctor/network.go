@@ -26,6 +26,9 @@ func checkSwarm(ctx context.Context, cfg Config) []Finding {
 	if err != nil {
 		return []Finding{found("invite", Failed, "%v", err)}
 	}
+	if cfg.Offline {
+		return []Finding{found("swarm", Warning, "not tested, because this machine is set to be offline")}
+	}
 	findings := make([]Finding, len(invite.Trackers))
 	var checks sync.WaitGroup
 	for i, tracker := range invite.Trackers {

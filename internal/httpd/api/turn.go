@@ -59,13 +59,12 @@ func (t *Turn) Choose(mode, name string) error {
 // request checks the turn, and fills in what a client may leave out.
 func (t Turn) request() (engine.Request, error) {
 	req := t.Request
+	req.MaxTokens = max(req.MaxTokens, 0) // clients of llama.cpp and Ollama write no limit as -1 or -2
 	switch {
 	case t.Model == "":
 		return req, engine.Refuse("model is required; GET /v1/models lists them")
 	case len(req.Messages) == 0 && req.Prompt == "":
 		return req, engine.Refuse("there are no messages and no prompt")
-	case req.MaxTokens < 0:
-		return req, engine.Refuse("a limit on tokens must not be negative")
 	case len(req.Stop) > maxStops || slices.ContainsFunc(req.Stop, func(s string) bool { return len(s) > maxStopBytes }):
 		return req, engine.Refuse("stop takes up to %d strings of up to %d bytes", maxStops, maxStopBytes)
 	}

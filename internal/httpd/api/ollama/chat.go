@@ -33,7 +33,7 @@ func (o *options) UnmarshalJSON(raw []byte) error {
 
 func (s settings) turn() api.Turn {
 	t := api.Turn{Seed: s.Options.Seed, Request: engine.Request{
-		Sampling: s.Options.Sampling, Stop: s.Options.Stop, MaxTokens: max(0, s.Options.MaxTokens), Effort: engine.Effort(s.Think),
+		Sampling: s.Options.Sampling, Stop: s.Options.Stop, MaxTokens: s.Options.MaxTokens, Effort: engine.Effort(s.Think),
 	}}
 	switch string(s.Format) {
 	case "", `""`, "null":
