@@ -1,19 +1,29 @@
 # Tools are pinned, built from source by the Go toolchain, and kept in bin/.
 GOLANGCI_LINT_VERSION := v2.16.0
 GOLANGCI_LINT := bin/golangci-lint-$(GOLANGCI_LINT_VERSION)
+GOTESTSUM_VERSION := v1.13.0
+GOTESTSUM := bin/gotestsum-$(GOTESTSUM_VERSION)
+
+# This is `go test`, but it ends by naming each test that was skipped or failed, and why.
+GO_TEST := $(GOTESTSUM) --format standard-quiet --
 
 SEED := 1
 PLATFORMS := linux/amd64 linux/arm64 darwin/arm64 windows/amd64
 
-.PHONY: build test test-deps check bench hostile load-test household lint cross docs release clean
+.PHONY: build quick test test-deps check bench hostile load-test household lint cross docs release clean
 
 build: ## Build kestrel into bin/, and on Linux a kestrel-lab that needs no toolchain for --slow.
 	CGO_ENABLED=0 go build -o bin/ ./cmd/kestrel
 	[ "$$(go env GOOS)" != linux ] || go run ./lab/slowclock/build bin/kestrel-lab ./cmd/kestrel-lab
 
+# It leaves out llama.cpp, the lab, the releases, and the tests that drive the built program.
+quick: export CGO_ENABLED := 0
+quick: $(GOTESTSUM) ## Run the product's own tests. It needs only Go, and takes about a minute.
+	$(GO_TEST) $$(go list ./cmd/kestrel ./internal/... ./test/docs | grep -v /engine/llama)
+
 # Many packages start whole swarms, so only a few are tested at once.
-test: test-deps ## Install what the tests need, and run them with the race detector.
-	go test -race -count=1 -p 6 -timeout 20m ./...
+test: test-deps $(GOTESTSUM) ## Install what the tests need, and run them with the race detector.
+	$(GO_TEST) -race -count=1 -p 6 -timeout 20m ./...
 
 check: export KESTREL_LLAMA_DIR := $(CURDIR)/bin/check/llama
 check: ## Hold the program to its promises through 10,000 turns and 500 faults. Run it as root; it takes 9 minutes.
@@ -65,3 +75,7 @@ clean:
 $(GOLANGCI_LINT):
 	GOBIN=$(CURDIR)/bin go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(GOLANGCI_LINT_VERSION)
 	mv bin/golangci-lint $@
+
+$(GOTESTSUM):
+	GOBIN=$(CURDIR)/bin go install gotest.tools/gotestsum@$(GOTESTSUM_VERSION)
+	mv bin/gotestsum $@

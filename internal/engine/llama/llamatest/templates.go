@@ -2,6 +2,8 @@ package llamatest
 
 import (
 	"encoding/json"
+	"errors"
+	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -41,6 +43,9 @@ func Template(tb testing.TB, name string) string {
 		read = templateFromPackage
 	}
 	source, err := read(name)
+	if errors.Is(err, fs.ErrNotExist) && os.Getenv("CI") == "" {
+		tb.Skip("the chat templates are not installed; make test installs them")
+	}
 	if err != nil {
 		tb.Fatalf("the template of %s is missing (try: make test-deps): %v", name, err)
 	}
