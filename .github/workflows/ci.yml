@@ -1,0 +1,45 @@
+# Runs .ci/run on every change, and then builds the release. It publishes nothing: the archives are kept with the run.
+name: ci
+
+on:
+  push:
+  pull_request:
+
+permissions:
+  contents: read
+
+jobs:
+  test:
+    runs-on: ubuntu-latest
+    timeout-minutes: 120
+    container:
+      image: golang:1.26-bookworm # scripts/install-test-deps.sh names Debian's packages
+      options: --privileged --shm-size 1g # some tests make network namespaces, and mount small disks
+    steps:
+      - uses: actions/checkout@v4
+      - run: git config --global --add safe.directory "$PWD"
+      - run: .ci/run
+
+  release:
+    needs: test
+    if: github.event_name == 'push'
+    runs-on: ubuntu-latest
+    timeout-minutes: 60
+    steps:
+      - uses: actions/checkout@v4
+        with:
+          fetch-depth: 0 # a release is named after the last tag
+      - uses: actions/setup-go@v5
+        with:
+          go-version-file: go.mod
+      - run: make release
+      - uses: actions/upload-artifact@v4
+        with:
+          name: kestrel
+          if-no-files-found: error
+          path: |
+            dist/*.tar.gz
+            dist/*.zip
+            dist/*.deb
+            dist/*.rpm
+            dist/checksums.txt
