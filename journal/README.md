@@ -61,6 +61,7 @@ commit that it was written for. [The design](../docs/design.md) describes the sy
 - [web-seed](web-seed.md): A web server as one more source, one bar to the first token, and files used in place.
 - [pacing-the-web](pacing-the-web.md): Keeping a download from a web server from spoiling a call.
 - [other-peoples-clients](other-peoples-clients.md): Working in the chat programs that people use.
+- [upgrades](upgrades.md): How messages and folders change without shutting anybody out.
 - [releases](releases.md): Windows, and one download.
 
 ## Engines

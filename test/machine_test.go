@@ -22,16 +22,17 @@ import (
 
 // A machine is one user's data folder and environment.
 type machine struct {
-	t     testing.TB
-	data  string
-	env   []string
-	ip    string
-	start func(*exec.Cmd) error
+	t       testing.TB
+	program string // the build of kestrel that it has
+	data    string
+	env     []string
+	ip      string
+	start   func(*exec.Cmd) error
 }
 
 func newMachine(t testing.TB) *machine {
 	return &machine{
-		t: t, data: t.TempDir(), ip: "127.0.0.1", start: (*exec.Cmd).Start,
+		t: t, program: kestrel, data: t.TempDir(), ip: "127.0.0.1", start: (*exec.Cmd).Start,
 		// The tests' model is so small that a fill would bring all of it at once, and leave nothing missing to test with.
 		env: []string{"KESTREL_HTTP=127.0.0.1:0", "KESTREL_HEADROOM=0", "KESTREL_NO_FILL=true"},
 	}
@@ -64,7 +65,7 @@ func (m *machine) spawn(cmd *exec.Cmd) *process {
 // begin starts a kestrel command.
 func (m *machine) begin(args ...string) *process {
 	m.t.Helper()
-	return m.spawn(exec.Command(kestrel, args...))
+	return m.spawn(exec.Command(m.program, args...))
 }
 
 // run returns the output of a command that must succeed.
@@ -90,7 +91,7 @@ type daemon struct {
 
 func (m *machine) daemon(args ...string) *daemon {
 	m.t.Helper()
-	cmd := exec.Command(kestrel, append(args, "--json", "--tethered")...)
+	cmd := exec.Command(m.program, append(args, "--json", "--tethered")...)
 	_, err := cmd.StdinPipe() // which ends it even if the test binary crashes
 	check(m.t, err)
 	d := &daemon{process: m.spawn(cmd), on: m}

@@ -113,7 +113,7 @@ func (a *app) nodeDir(role wire.Role) string { return filepath.Join(a.dataDir, r
 // nodeConfig describes a node. A volunteer's limits are added by process.start.
 func (a *app) nodeConfig(role wire.Role, invite catalog.Invite, log *slog.Logger) node.Config {
 	return node.Config{
-		Role: role, DataDir: a.nodeDir(role), Invite: invite, Listen: a.listen,
+		Role: role, DataDir: a.nodeDir(role), Invite: invite, Listen: a.listen, Build: buildVersion(),
 		UpBytesPerS: int64(a.limits.MaxUpload), DownBytesPerS: int64(a.limits.MaxDownload),
 		Private:  a.private && role == wire.Chatter,
 		MaxConns: a.maxConnections, NoRelay: a.noRelay, WholeLink: a.wholeLink, Patience: a.patience, TokenTime: a.tokenTime,

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -9,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kestrel-commons/kestrel/internal/cli/doctor"
+	"github.com/kestrel-commons/kestrel/internal/httpd/control"
 )
 
 func (a *app) doctorCommand() *cobra.Command {
@@ -19,6 +21,7 @@ func (a *app) doctorCommand() *cobra.Command {
 		Args:    takes(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			findings := doctor.Examine(cmd.Context(), doctor.Config{
+				Build: buildVersion(), Running: a.runningStatus(cmd.Context()),
 				Invite: a.updatedInvite, Offline: a.limits.Offline, Listen: a.listen,
 				DataDir: a.dataDir, HeadroomBytes: int64(a.limits.Headroom), Llama: a.llamaConfig(a.quietLog()),
 			})
@@ -39,4 +42,17 @@ func (a *app) doctorCommand() *cobra.Command {
 	a.chatterFlags(cmd)
 	a.jsonFlag(cmd)
 	return cmd
+}
+
+// runningStatus describes the kestrel that is running on the data folder, or is nil if none answers.
+func (a *app) runningStatus(ctx context.Context) *control.Status {
+	running, found := control.FindProcess(ctx, a.dataDir)
+	if !found {
+		return nil
+	}
+	status, err := running.Status(ctx)
+	if err != nil {
+		return nil
+	}
+	return &status
 }

@@ -96,8 +96,10 @@ func (p *process) Status(context.Context) (control.Status, error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	status := control.Status{Command: p.app.cmd.Name(), Settings: settings.Given(p.app.cmd.Flags()), Traffic: p.enforcer.Status()}
+	status.Build = buildVersion()
 	if p.donor != nil {
 		status.DonatedBytes, _ = p.donor.Store().Usage()
+		status.ShutOut = p.donor.ShutOut()
 		status.ExcessBytes = p.donor.Donor().ExcessBytes()
 	}
 	return status, nil

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -22,7 +23,8 @@ func (a *app) statusCommand() *cobra.Command {
 		Short: "Show how well the swarm keeps each model",
 		Long: `Status asks a tracker how many copies donors hold of each model's rarest slice.
 With three, a model survives the loss of the seed and any two donors, and is ready to announce.
-Until then it says how long that will take, or how much more disk the swarm needs.`,
+Until then it says how long that will take, or how much more disk the swarm needs.
+It also counts the peers, and the versions of kestrel that they run.`,
 		Example: "  kestrel status\n  kestrel status --join INVITE --json",
 		Args:    takes(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -55,6 +57,7 @@ func writeStatus(w io.Writer, s *wire.Status) {
 	for _, c := range s.Peers {
 		fmt.Fprintf(w, "%ss\t%s\t%d\n", c.Role, c.Reach, c.Count)
 	}
+	writeVersions(w, s.Versions)
 	fmt.Fprintf(w, "\nDonors give %s, of which %s is free.\n", units.Bytes(s.DiskBytes), units.Bytes(s.FreeBytes))
 	if lack := s.Lack; lack.Bytes > 0 {
 		fmt.Fprintf(w, "For %d copies of everything, the swarm needs at least %s more: %s of %s each would do.\n",
@@ -64,6 +67,14 @@ func writeStatus(w io.Writer, s *wire.Status) {
 		fmt.Fprintf(w, "New donors, which must first fetch a slice and pass audits: %d.\n", s.Newcomers)
 	}
 	writeEnrolment(w, s)
+}
+
+// writeVersions shows an operator whom an upgrade would leave behind.
+func writeVersions(w io.Writer, versions []wire.VersionCount) {
+	fmt.Fprintln(w, "\nVERSION\tPROTOCOL\tRUN BY")
+	for _, v := range versions {
+		fmt.Fprintf(w, "%s\t%d\t%s\n", cmp.Or(v.Build, "unknown"), v.Protocol, english.Plural(v.Count, v.Role, ""))
+	}
 }
 
 // writeEnrolment says whose copies the figures count, and what that risks.

@@ -41,6 +41,7 @@ type Config struct {
 	DataDir string
 	Invite  catalog.Invite
 	Listen  string // host:port; either part may be empty
+	Build   string // the name of this program's release, for `kestrel status`
 
 	DiskBytes     int64 // caps the weights on disk; a donor needs one, and a chatter's 0 is none
 	HeadroomBytes int64 // of the disk, left free whatever the cap
@@ -169,6 +170,9 @@ func (n *Node) start() error {
 		return err
 	}
 	n.own(lock)
+	if err := markFormat(n.cfg.DataDir); err != nil {
+		return err
+	}
 	if n.cfg.Role == wire.Chatter {
 		n.cfg.Private, err = settlePrivacy(n.cfg.DataDir, n.cfg.Private)
 		if err != nil {

@@ -20,7 +20,9 @@ import (
 )
 
 func (n *Node) startTracker(key ed25519.PrivateKey, uplink *network.Cap) error {
-	n.tracker = tracker.New(tracker.Config{Host: n.host, Key: key, Metadata: n.metadata, NewSwarm: n.cfg.NewSwarm, Uplink: uplink, Log: n.log})
+	n.tracker = tracker.New(tracker.Config{
+		Build: n.cfg.Build, Host: n.host, Key: key, Metadata: n.metadata, NewSwarm: n.cfg.NewSwarm, Uplink: uplink, Log: n.log,
+	})
 	n.run("tracker", n.tracker.Run)
 	return nil
 }
@@ -75,6 +77,7 @@ func (n *Node) startPeer(holdings store.Reader) {
 	}
 	trackers := trackerclient.New(trackerclient.Config{
 		Host: n.host, Metadata: n.metadata, Holdings: holdings, Private: n.cfg.Private, Patience: n.cfg.Patience, Log: n.log,
+		Build:       n.cfg.Build,
 		PeersPath:   filepath.Join(n.swarmDir, swarmdir.Peers),
 		VoucherFile: filepath.Join(n.swarmDir, swarmdir.Voucher),
 	})

@@ -24,6 +24,7 @@ func (t *Tracker) Status() wire.Status {
 		CatalogVersion: t.state.CatalogVersion,
 		Networks:       t.index.Counted().Networks(),
 		Orders:         t.index.Tasks(),
+		Versions:       t.versions(),
 		Enrols:         t.index.Enrols(),
 		Enrolled:       t.cfg.Metadata.Catalog().EnrolledInvites(),
 	}

@@ -17,6 +17,9 @@ type codec struct {
 
 func (c *codec) fail() { c.buf, c.failed = nil, true }
 
+// ended reports whether a message from an older peer has no more fields. Those that are left keep their zero values.
+func (c *codec) ended() bool { return c.decoding && len(c.buf) == 0 }
+
 type integer interface {
 	~int | ~int64 | ~uint8 | ~uint16 | ~uint32 | ~uint64
 }

@@ -9,8 +9,15 @@
 //	weights  model weights; only a Chunks message has any
 //
 // Weights are set apart so that they need not be copied, and so that a link can
-// be metered without understanding the messages. A later version may add fields
-// at the end of a message, and new kinds: readers skip both.
+// be metered without understanding the messages.
+//
+// The bytes of every message are pinned in testdata, so a message changes only by growing:
+//
+//   - A new field goes at the end, after "if c.ended() { return }". An older reader skips it, and a newer reader
+//     leaves it zero when an older peer has not sent it. So zero must mean what the message meant before.
+//   - A new field of a list's items goes at the end of the message too, as one value for each item.
+//   - A new value of an enumeration would be refused by older readers. Say it in a new field instead.
+//   - A new kind is skipped by older readers, so nothing may wait for an answer to it.
 //
 // Decoding checks form and size only. Nothing read here is yet known to be true.
 package wire

@@ -51,6 +51,9 @@ type Status struct {
 	Orders int `json:"orders"` // being carried out
 	// AtRest says that the tracker has followers, and nothing more for them to do.
 	AtRest bool `json:"at_rest"`
+
+	// Versions says what the tracker runs, and then what most of its peers do.
+	Versions []VersionCount `json:"versions"`
 }
 
 // Lack is what donors must add, at the least, for every model to reach the Floor.
@@ -163,6 +166,10 @@ func (m *Status) fields(c *codec) {
 	number(c, &m.Enrolled)
 	number(c, &m.Uncounted)
 	number(c, &m.SharingInvites)
+	if c.ended() {
+		return
+	}
+	list(c, &m.Versions, MaxVersionCounts, (*codec).versionCount)
 }
 
 func (c *codec) modelStatus(m *ModelStatus) {

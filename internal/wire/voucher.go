@@ -32,7 +32,10 @@ func vouchedText(donor PeerID) []byte {
 // Kind implements Message.
 func (*Voucher) Kind() Kind { return KindVoucher }
 
-func (v *Voucher) fields(c *codec) {
+func (v *Voucher) fields(c *codec) { c.voucher(v) }
+
+// voucher codes the fields that a Hello repeats. It must not grow, since other fields follow it there.
+func (c *codec) voucher(v *Voucher) {
 	c.fixed(v.Tracker[:])
 	c.fixed(v.Signature[:])
 }

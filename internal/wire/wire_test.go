@@ -64,6 +64,7 @@ func TestBadFramesAreRefused(t *testing.T) {
 		{"fields missing", []byte{byte(wire.KindRequest), 1, 0, 0}, wire.ErrMalformed},
 		{"chunks past the last", wire.Append(nil, &wire.Chunks{First: 255, Count: 2}), wire.ErrMalformed},
 		{"too many asks", wire.Append(nil, &wire.Request{Asks: slices.Repeat([]wire.Ask{{}}, wire.MaxAsks+1)}), wire.ErrMalformed},
+		{"an escape in a build's name", wire.Append(nil, &wire.Hello{Software: wire.Software{Build: "\x1b[2J"}}), wire.ErrMalformed},
 		{"no such class", wire.Append(nil, &wire.Request{Asks: []wire.Ask{{Class: 9}}}), wire.ErrMalformed},
 	} {
 		if _, err := readOne(c.frame); !errors.Is(err, c.want) {

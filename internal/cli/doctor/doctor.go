@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/kestrel-commons/kestrel/internal/engine/llama"
+	"github.com/kestrel-commons/kestrel/internal/httpd/control"
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 )
 
@@ -36,11 +37,36 @@ type Config struct {
 	DataDir       string
 	HeadroomBytes int64
 	Llama         llama.Config
+	// Build names this program's release.
+	Build string
+	// Running describes the kestrel that is running on the data folder, if one is.
+	Running *control.Status
 }
 
 // Examine runs every check. It changes nothing, and works beside a running node.
 func Examine(ctx context.Context, cfg Config) []Finding {
-	return slices.Concat(checkSwarm(ctx, cfg), []Finding{checkDisk(cfg), checkSynth(ctx), checkLlama(ctx, cfg.Llama)})
+	return slices.Concat(checkSwarm(ctx, cfg), checkRunning(cfg), []Finding{checkDisk(cfg), checkSynth(ctx), checkLlama(ctx, cfg.Llama)})
+}
+
+// checkRunning looks at the process that is running, which an upgrade of the program on the disk does not replace.
+func checkRunning(cfg Config) []Finding {
+	if cfg.Running == nil {
+		return nil
+	}
+	var finding Finding
+	outdated := cfg.Running.Build != cfg.Build
+	switch {
+	case cfg.Running.ShutOut != "":
+		finding = found("donor", Failed, "the donor that is running is shut out: %s", cfg.Running.ShutOut)
+	case outdated:
+		finding = found("version", Warning, "`kestrel %s` is running another version than this one", cfg.Running.Command)
+	default:
+		return nil
+	}
+	if outdated {
+		finding.Advice = fmt.Sprintf("Restart it, to have it run version %s.", cfg.Build)
+	}
+	return []Finding{finding}
 }
 
 func found(subject string, verdict Verdict, format string, args ...any) Finding {

@@ -1,6 +1,7 @@
 package doctor
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -30,34 +31,39 @@ func checkSwarm(ctx context.Context, cfg Config) []Finding {
 		return []Finding{found("swarm", Warning, "not tested, because this machine is set to be offline")}
 	}
 	findings := make([]Finding, len(invite.Trackers))
+	refusals := make([]error, len(invite.Trackers))
 	var checks sync.WaitGroup
 	for i, tracker := range invite.Trackers {
-		checks.Go(func() { findings[i] = checkTracker(ctx, invite, tracker) })
+		checks.Go(func() { findings[i], refusals[i] = checkTracker(ctx, invite, tracker) })
 	}
 	checks.Wait()
-	if !slices.ContainsFunc(findings, func(f Finding) bool { return f.Verdict == OK }) {
-		return append(findings, found("swarm", Failed, "no tracker answers, so only weights that are already here can be used").
-			advise("Check this machine's connection and firewall, and ask the operator for a current invite."))
+	if slices.ContainsFunc(findings, func(f Finding) bool { return f.Verdict == OK }) {
+		return append(findings, checkReach(ctx, cfg.Listen, invite))
 	}
-	return append(findings, checkReach(ctx, cfg.Listen, invite))
+	if refusal := cmp.Or(refusals...); refusal != nil {
+		return append(findings, found("swarm", Failed, "this machine is shut out: %v", refusal).advise("Its weights stay on the disk meanwhile."))
+	}
+	return append(findings, found("swarm", Failed, "no tracker answers, so only weights that are already here can be used").
+		advise("Check this machine's connection and firewall, and ask the operator for a current invite."))
 }
 
-func checkTracker(ctx context.Context, invite catalog.Invite, tracker wire.Peer) Finding {
+// checkTracker also returns the reason if the tracker answers, but will not have this machine.
+func checkTracker(ctx context.Context, invite catalog.Invite, tracker wire.Peer) (_ Finding, refusal error) {
 	ctx, cancel := context.WithTimeout(ctx, trackerTimeout)
 	defer cancel()
 	where := strings.Join(tracker.Addrs, ", ")
 	invite.Trackers = []wire.Peer{tracker}
 	status, err := node.Status(ctx, invite)
 	if denied, ok := errors.AsType[*wire.Denied](err); ok {
-		return found("tracker", Warning, "%s: %v", where, denied)
+		return found("tracker", Warning, "%s: %v", where, denied), denied
 	}
 	if mismatch, ok := errors.AsType[*network.VersionError](err); ok {
-		return found("tracker", Warning, "%s: %v", where, mismatch)
+		return found("tracker", Warning, "%s: %v", where, mismatch), mismatch
 	}
 	if err != nil {
-		return found("tracker", Warning, "%s does not answer", where)
+		return found("tracker", Warning, "%s does not answer", where), nil
 	}
-	return found("tracker", OK, "%s answers; models: %d, donors: %d", where, len(status.Models), status.Donors)
+	return found("tracker", OK, "%s answers; models: %d, donors: %d", where, len(status.Models), status.Donors), nil
 }
 
 func checkReach(ctx context.Context, listen string, invite catalog.Invite) Finding {

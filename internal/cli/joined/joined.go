@@ -22,7 +22,13 @@ const (
 
 // Default returns the invite that was joined last. The error wraps fs.ErrNotExist if there has been none.
 func Default(dataDir string) (catalog.Invite, error) {
-	return read(filepath.Join(dataDir, defaultFile))
+	invite, err := read(filepath.Join(dataDir, defaultFile))
+	if errors.Is(err, catalog.ErrFirstInvite) {
+		err = fmt.Errorf("%s belongs to a swarm of an older kestrel, which this one cannot use. Get a new invite from the operator, "+
+			"and run `kestrel join INVITE`: the weights that are here will be used again. "+
+			"If that swarm has ended, the older kestrel can still run the models that you pulled", dataDir)
+	}
+	return invite, err
 }
 
 // All returns one invite for each swarm, the default first. It passes over files that are damaged.

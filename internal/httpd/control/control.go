@@ -48,6 +48,10 @@ type Status struct {
 	// DonatedBytes are on a donor's disk, and ExcessBytes of them are over its cap.
 	DonatedBytes int64 `json:"donated_bytes"`
 	ExcessBytes  int64 `json:"excess_bytes"`
+	// Build names the release that the process runs.
+	Build string `json:"build,omitzero"`
+	// ShutOut says why the trackers will not have a donor, if they will not.
+	ShutOut string `json:"shut_out,omitzero"`
 }
 
 // fileName is where, in the data folder, the holder leaves its endpoint.

@@ -30,6 +30,7 @@ type volunteer struct {
 type volunteerState struct {
 	Models        []catalog.Model `json:"models"`
 	Trackers      int             `json:"trackers"`
+	ShutOut       string          `json:"shut_out"` // why the trackers will not have this machine, if they will not
 	SentBytes     int64           `json:"sent_bytes"`
 	ReceivedBytes int64           `json:"received_bytes"`
 	Traffic       limits.Status   `json:"traffic"` // unlike the two above, across restarts
@@ -59,6 +60,7 @@ func (v volunteer) state(*http.Request) (any, error) {
 	s := volunteerState{
 		Models:   append([]catalog.Model{}, nodes[0].Metadata().Catalog().Models...),
 		Trackers: nodes[0].TrackerClient().Connected(),
+		ShutOut:  nodes[0].ShutOut(),
 		Traffic:  v.traffic(),
 		Paths:    make(map[string]int),
 	}

@@ -119,6 +119,18 @@ func TestADonorSeesWhatItKeeps(t *testing.T) {
 	page.await("#caution", "textContent", "not language")
 }
 
+func TestADonorSeesThatItIsShutOut(t *testing.T) {
+	t.Parallel()
+	swarm := nodetest.New(t)
+	donor := swarm.Start(node.Config{Role: wire.Donor, DiskBytes: 1e6})
+	page := browse(t, serve(t, "", volunteerSite(donor)))
+	page.await("#link", "textContent", "Connected")
+	if err := swarm.Operator.Ban([]wire.PeerID{donor.Self().ID}, nil); err != nil {
+		t.Fatal(err)
+	}
+	page.await("#link", "textContent", "Shut out: the swarm's operator has banned")
+}
+
 func TestTheTrackersPageFollowsTheCopies(t *testing.T) {
 	t.Parallel()
 	swarm := nodetest.New(t)

@@ -49,6 +49,12 @@ const (
 // ErrForged reports a catalogue that the operator did not sign as it stands.
 var ErrForged = errors.New("the catalogue is not signed by this swarm's operator")
 
+// Errors for a catalogue that may be sound, but that this build cannot use.
+var (
+	ErrFirstFormat = errors.New("the catalogue is from an older kestrel, whose swarms had no root key")
+	ErrNewerFormat = errors.New("the catalogue was written by a newer kestrel; upgrade kestrel on this machine")
+)
+
 // Catalog is the content of one version. Version zero stands for none yet.
 type Catalog struct {
 	Version uint64        `json:"version"`
@@ -191,7 +197,7 @@ func Inspect(envelope []byte) (Catalog, error) {
 		return Catalog{}, fmt.Errorf("%w: %w", ErrForged, err)
 	}
 	if e.PayloadType == firstCatalogType {
-		return Catalog{}, errors.New("the catalogue is from an older kestrel, whose swarms had no root key; start the swarm again with `kestrel init`")
+		return Catalog{}, ErrFirstFormat
 	}
 	var c Catalog
 	if !decode(e, catalogType, &c) || !decode(c.SealedCharter, charterType, &c.Charter) ||
@@ -202,6 +208,17 @@ func Inspect(envelope []byte) (Catalog, error) {
 		return Catalog{}, err
 	}
 	return c, nil
+}
+
+// CheckRewritable returns ErrNewerFormat if a sound envelope has fields that this build does not know. Readers
+// ignore those, but signing the catalogue again would drop them, and one might be a ban.
+func CheckRewritable(envelope []byte) error {
+	var e dsse.Envelope
+	var c Catalog
+	if json.Unmarshal(envelope, &e) != nil || !decodeStrictly(e, &c) || !decodeStrictly(c.SealedCharter, &c.Charter) {
+		return ErrNewerFormat
+	}
+	return nil
 }
 
 func (c Catalog) check() error {

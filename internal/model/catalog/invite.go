@@ -17,6 +17,7 @@ import (
 const (
 	invitePrefix = "kestrel2"
 	olderPrefix  = "kestrel1"
+	newerPrefix  = "kestrel3"
 
 	// The checksum tells a slip of the clipboard from a swarm that is down.
 	checksumBytes = 4
@@ -27,6 +28,9 @@ const (
 
 // ErrBadInvite is wrapped by every error of ParseInvite.
 var ErrBadInvite = errors.New("bad invite")
+
+// ErrFirstInvite reports an invite to one of the first swarms, which had no root key.
+var ErrFirstInvite = fmt.Errorf("%w: it is for an older kestrel; ask the operator for a new one", ErrBadInvite)
 
 // Invite is all that a newcomer needs: whose signature to trust, and where to ask first.
 type Invite struct {
@@ -84,7 +88,10 @@ func checksum(body []byte) []byte {
 func ParseInvite(text string) (Invite, error) {
 	text = strings.TrimSpace(text)
 	if strings.HasPrefix(text, olderPrefix) {
-		return Invite{}, fmt.Errorf("%w: it is for an older kestrel; ask the operator for a new one", ErrBadInvite)
+		return Invite{}, ErrFirstInvite
+	}
+	if strings.HasPrefix(text, newerPrefix) {
+		return Invite{}, fmt.Errorf("%w: it is for a newer kestrel; upgrade kestrel on this machine", ErrBadInvite)
 	}
 	encoded, ok := strings.CutPrefix(text, invitePrefix)
 	if !ok {

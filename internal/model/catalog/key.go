@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"bytes"
 	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/x509"
@@ -96,6 +97,14 @@ func (s Signer) seal(payloadType string, statement any) (dsse.Envelope, error) {
 func decode(e dsse.Envelope, payloadType string, statement any) bool {
 	payload, err := e.DecodeB64Payload()
 	return e.PayloadType == payloadType && err == nil && json.Unmarshal(payload, statement) == nil
+}
+
+// decodeStrictly reports whether statement has a place for every field of the payload.
+func decodeStrictly(e dsse.Envelope, statement any) bool {
+	payload, err := e.DecodeB64Payload()
+	decoder := json.NewDecoder(bytes.NewReader(payload))
+	decoder.DisallowUnknownFields()
+	return err == nil && decoder.Decode(statement) == nil
 }
 
 func signedBy(e dsse.Envelope, key Key) bool {

@@ -71,7 +71,10 @@ func Init(dir string, trackers []wire.Peer, seeds []wire.PeerID, seedAddrs ...st
 		return nil, err
 	}
 	err := f.locked(func() error {
-		if _, err := os.Stat(f.path(catalogFile)); !errors.Is(err, fs.ErrNotExist) {
+		switch _, err := f.Catalog(); {
+		case errors.Is(err, catalog.ErrFirstFormat):
+			return err
+		case !errors.Is(err, ErrNoSwarm):
 			return fmt.Errorf("%s already holds a swarm", dir)
 		}
 		if err := errors.Join(saveKey(f.rootPath, root), saveKey(f.signerPath(signer.Key()), signer)); err != nil {
@@ -130,6 +133,10 @@ func (f *Folder) read() (envelope []byte, c catalog.Catalog, err error) {
 		return nil, c, err
 	}
 	c, err = catalog.Inspect(envelope)
+	if errors.Is(err, catalog.ErrFirstFormat) {
+		return nil, c, fmt.Errorf("%w, so this swarm cannot be carried over. Rename the folder %s, start a new swarm with `kestrel init HOST`, "+
+			"publish the same files again, and send out the new invite. Volunteers keep the experts that they have", err, f.dir)
+	}
 	if err != nil {
 		return nil, c, fmt.Errorf("%s is damaged; any node's library has a copy: %w", f.path(catalogFile), err)
 	}
@@ -212,7 +219,7 @@ func (f *Folder) SetSeedAddress(seed wire.PeerID, addr string) error {
 // update signs the next version of the catalogue, as change leaves it.
 func (f *Folder) update(change func(*catalog.Catalog) error) error {
 	return f.locked(func() error {
-		c, err := f.Catalog()
+		c, err := f.catalogToChange()
 		if err != nil {
 			return err
 		}
@@ -238,6 +245,15 @@ func (f *Folder) update(change func(*catalog.Catalog) error) error {
 		}
 		return nil
 	})
+}
+
+// catalogToChange returns the current catalogue, unless signing it again would lose some of it.
+func (f *Folder) catalogToChange() (catalog.Catalog, error) {
+	envelope, c, err := f.read()
+	if err != nil {
+		return c, err
+	}
+	return c, catalog.CheckRewritable(envelope)
 }
 
 // write signs c, and makes it the folder's catalogue.

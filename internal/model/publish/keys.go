@@ -30,7 +30,7 @@ func (f *Folder) SetTrackers(trackers []wire.Peer) error {
 		return errors.New("a swarm needs at least one tracker")
 	}
 	return f.locked(func() error {
-		c, err := f.Catalog()
+		c, err := f.catalogToChange()
 		if err != nil {
 			return err
 		}
@@ -67,7 +67,11 @@ func (f *Folder) RotateStolenKey(copies ...[]byte) error { return f.rotateKey(tr
 
 func (f *Folder) rotateKey(stolen bool, copies [][]byte) error {
 	return f.locked(func() error {
-		c, err := f.Catalog()
+		read := f.catalogToChange
+		if stolen { // a thief must not be able to block the remedy with a field of its own invention
+			read = f.Catalog
+		}
+		c, err := read()
 		if err != nil {
 			return err
 		}

@@ -19,6 +19,7 @@ import (
 // Swarm is a tracker and a seed with one model.
 type Swarm struct {
 	Tracker, Seed *node.Node
+	Operator      *publish.Folder
 	Model         *manifest.Manifest
 	File          string // the model's full copy
 
@@ -48,6 +49,7 @@ func Publish(t testing.TB, file string, opts publish.Options, adjustSeed ...func
 	tracker := wire.Peer{ID: s.identity(trackerDir), Role: wire.Tracker, Reach: wire.ReachDialable, Addrs: []string{addr}}
 	folder, err := publish.Init(operatorDir, []wire.Peer{tracker}, []wire.PeerID{s.identity(seedDir)})
 	s.must(err)
+	s.Operator = folder
 	s.invite, err = folder.Invite()
 	s.must(err)
 	s.Model, err = folder.Publish(t.Context(), s.File, opts)

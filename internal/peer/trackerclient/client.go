@@ -26,6 +26,9 @@ import (
 
 // Config is what a Client works with.
 type Config struct {
+	// Build names this program's release, which the trackers count.
+	Build string
+
 	Host      *network.Host
 	Metadata  *metadata.Store
 	Holdings  store.Reader
@@ -48,6 +51,7 @@ type Client struct {
 	holdings  store.Reader
 	log       *slog.Logger
 	role      wire.Role
+	software  wire.Software
 	private   bool
 	forgetful bool
 	patience  time.Duration
@@ -90,6 +94,7 @@ func New(cfg Config) *Client {
 	return &Client{
 		host: cfg.Host, metadata: cfg.Metadata, holdings: cfg.Holdings, log: cfg.Log,
 		role:      cfg.Host.Self().Role,
+		software:  wire.Running(cfg.Build),
 		private:   cfg.Private,
 		forgetful: cfg.Forgetful,
 		patience:  cmp.Or(cfg.Patience, defaultPatience),

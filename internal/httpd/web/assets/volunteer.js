@@ -38,6 +38,7 @@ async function refresh() {
   showWaiting(state);
   last = { state, at: performance.now() };
   if (state.traffic.paused) showLink(state.traffic.paused.replaceAll("`", ""), false);
+  else if (state.shut_out) showLink(`Shut out: ${state.shut_out.replaceAll("`", "")}`, false);
   else if (state.trackers > 0) showLink(`Connected to ${count(state.trackers, "tracker")}`, true);
   else showLink("No tracker answers; what is on this machine still works", false);
 

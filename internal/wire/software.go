@@ -1,0 +1,52 @@
+package wire
+
+import "strings"
+
+// Limits on what nodes say of their versions.
+const (
+	MaxBuildBytes    = 64
+	MaxVersionCounts = 64 // in one Status
+)
+
+// Software is what a node says that it runs. It is for people to read, and decides nothing.
+type Software struct {
+	// Protocol is the node's Version, or zero if it did not say.
+	Protocol int `json:"protocol"`
+	// Build is the name of its release, as `kestrel --version` prints it.
+	Build string `json:"build"`
+}
+
+// Running returns the Software of this program, given the name of its release.
+func Running(build string) Software {
+	build = strings.Map(func(r rune) rune {
+		if unfitForBuild(r) {
+			return '_'
+		}
+		return r
+	}, build)
+	return Software{Protocol: Version, Build: build[:min(len(build), MaxBuildBytes)]}
+}
+
+// unfitForBuild keeps out of a build's name whatever could move a terminal's cursor, or spell a sentence.
+func unfitForBuild(r rune) bool { return r <= ' ' || r > '~' }
+
+func (c *codec) software(s *Software) {
+	number(c, &s.Protocol)
+	c.string(&s.Build, MaxBuildBytes)
+	if c.decoding && strings.ContainsFunc(s.Build, unfitForBuild) {
+		c.fail()
+	}
+}
+
+// VersionCount counts the live nodes of one role that run the same Software.
+type VersionCount struct {
+	Software
+	Role  string `json:"role"`
+	Count int    `json:"count"`
+}
+
+func (c *codec) versionCount(v *VersionCount) {
+	c.software(&v.Software)
+	c.string(&v.Role, MaxNameBytes)
+	number(c, &v.Count)
+}
