@@ -33,4 +33,4 @@ The file system does the counting of owners, and does it safely across a crash. 
 ## The result
 
 In `TestADonorsOwnerPullsWithoutDownloadingOrStoringAnything`, all 194 slices are one file each, and the pull succeeds with no other holder in the swarm and the donor stopped.
-Before, none was shared, and that pull failed. A slice that a node fetches on a neighbour's wish may still be downloaded a second time.
+The donor of 53 MB above, pulling in a network namespace of its own, now receives under 1 MB. A slice that a node fetches on a neighbour's wish may still be downloaded a second time.

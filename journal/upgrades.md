@@ -29,6 +29,10 @@ Our first thought was to pin the hand-written sample of each message. But a samp
 So the test walks each message's type, and pins one frame for each field, in which only that field is set. A new field is covered without anyone remembering it.
 Each older version's file is read in both directions: we must decode its frames to the same values, and our frames must begin with its bytes.
 
+What lies beneath the frames has a fixed size, and is pinned beside its code: a stream's opening, the certificate's extension, the governors' probes, and the datagrams of a tracker's session.
+Those cannot grow. A change to one shuts older peers out, though the extension still lets each end say which is too old.
+Datagrams carry no version of their own. A session ticket holds the tracker's version, so an upgraded tracker sends every peer back to one handshake, where the two are compared.
+
 ## Folders
 
 A node's folder is marked by an empty file named after its format. We chose a name over a file's contents, because a flipped bit in a number could lock a volunteer out of sound weights.

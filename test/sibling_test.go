@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/node"
 	"github.com/kestrel-commons/kestrel/internal/wire"
@@ -60,4 +61,33 @@ func TestANewDonorTakesFromItsOwnersCacheUnlessThatIsPrivate(t *testing.T) {
 	if open.sharedSlices() != all || private.sharedSlices() != 0 {
 		t.Errorf("of %d slices, the donors took %d from an open cache and %d from a private one", all, open.sharedSlices(), private.sharedSlices())
 	}
+}
+
+// Promises 4 and 5: the cache is so small that chats adopt and evict without a pause.
+func TestChatsThatAreKilledWhileTheyChurnTheCacheHarmNoDonatedCopy(t *testing.T) {
+	t.Parallel()
+	s := newReadySwarm(t)
+	m := s.volunteer()
+	smallCache := []string{"--cache", share(0.15)}
+	donor := m.donate(2, smallCache...)
+	s.awaitCopies(1, 1)
+	s.seed.kill()
+	donated := m.sliceFiles(wire.Donor)
+
+	for round := range 4 {
+		chats := []*process{m.beginChat(), m.beginChat(), m.beginChat()}
+		eventually(t, "a reply has begun", func() bool { return chats[0].stdout.String() != "" || chats[0].hasExited() })
+		time.Sleep(time.Duration(round) * 17 * time.Millisecond) // to land at different points of a slice
+		donor.kill()
+		for _, chat := range chats {
+			chat.kill()
+		}
+		m.wantSameFiles(wire.Donor, donated)
+		if sound := len(m.soundSlices(wire.Donor)); sound != len(donated) {
+			t.Fatalf("round %d: %d of %d donated slices are sound", round, sound, len(donated))
+		}
+		donor = m.donate(2, smallCache...)
+	}
+	m.beginChat().wantReply(s.want)
+	s.awaitCopies(1, 1)
 }

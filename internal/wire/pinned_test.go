@@ -2,6 +2,7 @@ package wire_test
 
 import (
 	"bytes"
+	"crypto/ed25519"
 	"encoding/binary"
 	"encoding/hex"
 	"flag"
@@ -207,5 +208,14 @@ func wantNumberedFromZero[E ~uint8](t *testing.T, values ...E) {
 		if int(value) != i {
 			t.Errorf("value %d of %T has become %d", i, value, uint8(value))
 		}
+	}
+}
+
+// Nodes compute these separately, and must agree.
+func TestVouchersAndSponsorsArePinned(t *testing.T) {
+	voucher := wire.NewVoucher(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), wire.PeerID{1})
+	got := fmt.Sprintf("%x %d", voucher.Signature[:8], wire.SponsorOf(netip.MustParsePrefix("198.51.100.0/24")))
+	if want := "b9bb551c476a1303 6696"; got != want {
+		t.Errorf("got %s, want %s", got, want)
 	}
 }

@@ -139,3 +139,11 @@ func BenchmarkJudge(b *testing.B) {
 		}
 	}
 }
+
+// A donor whose proofs had another form would fail every audit by an older tracker.
+func TestAProofsBytesArePinned(t *testing.T) {
+	p := newWeights(1, 100_000, 8192).prove(50_000)
+	if got, want := manifest.Sum(slices.Concat(p.path, p.leaf)).String()[:16], "9e972e0012c39a78"; got != want {
+		t.Errorf("a proof hashes to %s, and no longer to %s", got, want)
+	}
+}
