@@ -13,7 +13,7 @@ import (
 	"strings"
 )
 
-// HubPrefix begins the name of a file on the Hub: hf:OWNER/REPO/FILE, or hf:OWNER/REPO@REVISION/FILE.
+// HubPrefix begins the name of a model on the Hub: hf:OWNER/REPO:QUANTISATION or hf:OWNER/REPO/FILE. REPO may end in @REVISION.
 const HubPrefix = "hf:"
 
 const defaultEndpoint = "https://huggingface.co"
@@ -55,20 +55,15 @@ func IsRemote(name string) bool {
 	return strings.HasPrefix(name, HubPrefix) || strings.HasPrefix(name, "http://") || strings.HasPrefix(name, "https://")
 }
 
-// Locate returns the lasting address of a file. One on the hub is pinned to the commit that its revision names now,
-// so that a later upload cannot change it. Any other address is returned as it is.
+// Locate returns the lasting address of a file, which on the hub may be named by its page. One there is pinned to the commit
+// that its revision names now, so that a later upload cannot change it. Any other address is returned as it is.
 func (c *Client) Locate(ctx context.Context, name string) (address string, err error) {
 	hub := c.cfg.Hub
 	address = name
-	if rest, ok := strings.CutPrefix(name, HubPrefix); ok {
-		parts := strings.SplitN(strings.TrimPrefix(rest, "//"), "/", 3)
-		if len(parts) < 3 {
-			return "", fmt.Errorf("%s does not name a file; write %sOWNER/REPO/FILE.gguf", name, HubPrefix)
-		}
-		repo, revision, _ := strings.Cut(parts[1], "@")
-		address, err = url.JoinPath(hub.endpoint(), parts[0], repo, "resolve", cmp.Or(revision, "main"), parts[2])
+	if onHub, ok := hub.parseName(name); ok {
+		address, err = c.fileAddress(ctx, onHub)
 		if err != nil {
-			return "", err
+			return "", fmt.Errorf("%s: %w", name, err)
 		}
 	}
 	u, err := url.Parse(address)

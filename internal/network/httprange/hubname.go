@@ -1,0 +1,151 @@
+package httprange
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"path"
+	"regexp"
+	"slices"
+	"strings"
+)
+
+const (
+	// usualQuantisation is taken from a repository that has several, if none is named.
+	usualQuantisation = "Q4_K_M"
+
+	maxListingBytes = 16 << 20
+)
+
+// A hubName is a model on the hub, as a user has written or pasted it.
+type hubName struct {
+	repo     string // OWNER/REPO
+	revision string
+	// path is a file in the repository, or a folder to choose one from. It may be empty.
+	path         string
+	quantisation string
+}
+
+// parseName reports false for an address that is not on the hub, or that downloads a file already.
+func (h Hub) parseName(text string) (n hubName, ok bool) {
+	rest, ok := strings.CutPrefix(text, HubPrefix)
+	if !ok {
+		return h.parsePage(text)
+	}
+	parts := append(strings.SplitN(strings.TrimPrefix(rest, "//"), "/", 3), "", "")
+	repo, quantisation, _ := strings.Cut(parts[1], ":")
+	repo, revision, _ := strings.Cut(repo, "@")
+	return hubName{repo: path.Join(parts[0], repo), revision: cmp.Or(revision, "main"), path: parts[2], quantisation: quantisation}, true
+}
+
+// parsePage reads the address of a repository's page, or of the page of one of its folders or files.
+func (h Hub) parsePage(address string) (n hubName, ok bool) {
+	u, err := url.Parse(address)
+	if err != nil || h.serves(u) {
+		return n, false
+	}
+	rest, ok := strings.CutPrefix(u.Scheme+"://"+u.Host+u.Path, h.endpoint()+"/")
+	if !ok && !slices.Contains([]string{"huggingface.co", "hf.co"}, strings.TrimPrefix(u.Host, "www.")) {
+		return n, false
+	}
+	if !ok {
+		rest = u.Path // the user has a mirror, which stands for the hub
+	}
+	parts := append(strings.SplitN(strings.Trim(rest, "/"), "/", 5), "", "", "", "")
+	if parts[0] == "datasets" || parts[0] == "spaces" {
+		return n, false
+	}
+	repo, quantisation, _ := strings.Cut(parts[1], ":")
+	n = hubName{repo: path.Join(parts[0], repo), revision: "main", path: u.Query().Get("show_file_info"), quantisation: quantisation}
+	if slices.Contains([]string{"tree", "blob", "resolve"}, parts[2]) {
+		n.revision = cmp.Or(parts[3], n.revision)
+		n.path = cmp.Or(n.path, parts[4])
+	}
+	return n, true
+}
+
+// fileAddress returns the address that downloads the model, and asks the hub for its files if the name leaves a choice.
+func (c *Client) fileAddress(ctx context.Context, n hubName) (string, error) {
+	if !strings.Contains(n.repo, "/") {
+		return "", fmt.Errorf("that names no model; write %sOWNER/REPO:%s, or %[1]sOWNER/REPO/FILE.gguf", HubPrefix, usualQuantisation)
+	}
+	if path.Ext(n.path) != ".gguf" {
+		files, err := c.listFiles(ctx, n)
+		if err != nil {
+			return "", err
+		}
+		n.path, err = n.choose(files)
+		if err != nil {
+			return "", err
+		}
+	}
+	return url.JoinPath(c.cfg.Hub.endpoint(), n.repo, "resolve", n.revision, n.path)
+}
+
+// listFiles asks the hub's API for the files of a repository.
+func (c *Client) listFiles(ctx context.Context, n hubName) (files []string, _ error) {
+	ctx, cancel := context.WithTimeoutCause(ctx, c.cfg.Silence, errSilent)
+	defer cancel()
+	address, err := url.JoinPath(c.cfg.Hub.endpoint(), "api/models", n.repo, "revision", n.revision)
+	if err != nil {
+		return nil, err
+	}
+	req, err := http.NewRequestWithContext(ctx, http.MethodGet, address, nil)
+	if err != nil {
+		return nil, err
+	}
+	if token := c.cfg.Hub.Token; token != "" { // a redirect to another site drops it
+		req.Header.Set("Authorization", "Bearer "+token)
+	}
+	resp, err := (&http.Client{Transport: c.cfg.Transport}).Do(req)
+	if err != nil {
+		return nil, err
+	}
+	defer resp.Body.Close()
+	if resp.StatusCode != http.StatusOK {
+		return nil, fmt.Errorf("%w to list its files (%s); check the name, and for a private model set HF_TOKEN", ErrRefused, status(resp.StatusCode))
+	}
+	var listing struct{ Siblings []struct{ Rfilename string } }
+	if err := json.NewDecoder(io.LimitReader(resp.Body, maxListingBytes)).Decode(&listing); err != nil {
+		return nil, fmt.Errorf("reading its list of files: %w", err)
+	}
+	for _, file := range listing.Siblings {
+		files = append(files, file.Rfilename)
+	}
+	return files, nil
+}
+
+// choose returns the first file of the one model that n means.
+func (n hubName) choose(files []string) (string, error) {
+	laterPart := regexp.MustCompile(`-0*([2-9]|[1-9]\d+)-of-\d{5}\.gguf$`)
+	notAModel := regexp.MustCompile(`(?i)mmproj|imatrix[^-_]*\.gguf$|^imatrix`)
+	models := slices.DeleteFunc(files, func(file string) bool {
+		inFolder := n.path == "" || strings.HasPrefix(file, n.path+"/")
+		return !inFolder || path.Ext(file) != ".gguf" || laterPart.MatchString(file) || notAModel.MatchString(path.Base(file))
+	})
+	if len(models) == 0 {
+		return "", fmt.Errorf("it has no model in GGUF format; look for a repository with a name like %s-GGUF", path.Base(n.repo))
+	}
+	if len(models) == 1 && n.quantisation == "" {
+		return models[0], nil
+	}
+
+	quantisation := cmp.Or(n.quantisation, usualQuantisation)
+	ending := regexp.MustCompile(`(?i)(^|[-._/])` + regexp.QuoteMeta(quantisation) + `(-\d{5}-of-\d{5})?\.gguf$`)
+	matches := slices.DeleteFunc(slices.Clone(models), func(file string) bool { return !ending.MatchString(file) })
+	if len(matches) == 1 {
+		return matches[0], nil
+	}
+	if len(matches) > 0 {
+		models = matches
+	}
+	choices := ""
+	for _, file := range models {
+		choices += fmt.Sprintf("\n  %q", HubPrefix+n.repo+strings.TrimSuffix("@"+n.revision, "@main")+"/"+file)
+	}
+	return "", fmt.Errorf("%d of its models are %s; choose one of these:%s", len(matches), quantisation, choices)
+}
