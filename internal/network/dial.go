@@ -235,6 +235,9 @@ func (d dialer) try(wait time.Duration, id wire.PeerID, addr netip.AddrPort) try
 
 // dialAddrs races a peer's addresses.
 func (h *Host) dialAddrs(ctx context.Context, id wire.PeerID, addrs []string, dial dialer) (*transport.Stream, error) {
+	if h.hosting.TrackerMayBeLocal && h.isTracker(id) {
+		addrs = WithLocalAddr(addrs, h.sockets.Addr().Addr())
+	}
 	tries := make([]try, len(addrs))
 	for i, addr := range addrs {
 		tries[i] = try{addrWait, func(ctx context.Context) (*transport.Stream, error) {

@@ -12,7 +12,7 @@ import (
 type Pacing uint8
 
 const (
-	// PaceByRole is Greedy for a seed or a tracker, and otherwise polite: the Host keeps
+	// PaceByRole is Greedy for a seed or a tracker that is not at home, and otherwise polite: the Host keeps
 	// its router's queue short, and leaves the uplink to anybody else who wants it.
 	PaceByRole Pacing = iota
 	// Greedy takes the whole link, as suits a rented server.
@@ -22,14 +22,18 @@ const (
 )
 
 func (c Config) pacer() *transport.Pacer {
-	switch {
-	case c.Sibling != nil:
+	if c.Sibling != nil {
 		return c.Sibling.pacer
-	case c.Pacing == Greedy || isServer(c.Role):
-		return transport.NewPacer(governor.Greedy)
-	default:
-		return transport.NewPacer(governor.Polite)
 	}
+	return transport.NewPacer(c.manner())
+}
+
+func (c Config) manner() governor.Manner {
+	onAServer := isServer(c.Role) && !c.Hosting.AtHome
+	if c.Pacing == Greedy || onAServer {
+		return governor.Greedy
+	}
+	return governor.Polite
 }
 
 // Rates are what the governor allows now, in bytes of payload a second. Each follows the

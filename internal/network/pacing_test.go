@@ -4,6 +4,7 @@ import (
 	"net/netip"
 	"testing"
 
+	"github.com/kestrel-commons/kestrel/internal/network/governor"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
@@ -93,5 +94,15 @@ func TestACallerCannotOptOutOfPacing(t *testing.T) {
 	}
 	if callee.Rates() == (Rates{}) {
 		t.Error("the callee's governor has not run")
+	}
+}
+
+func TestASeedAtHomeGivesWayUnlessToldNotTo(t *testing.T) {
+	atHome := Hosting{AtHome: true}
+	onServer := Config{Role: wire.Seed}.manner()
+	polite := Config{Role: wire.Seed, Hosting: atHome}.manner()
+	told := Config{Role: wire.Seed, Hosting: atHome, Pacing: Greedy}.manner()
+	if onServer != governor.Greedy || polite != governor.Polite || told != governor.Greedy {
+		t.Errorf("on a server: %v; at home: %v; at home with --whole-link: %v", onServer, polite, told)
 	}
 }

@@ -1,6 +1,7 @@
 package network
 
 import (
+	"cmp"
 	"context"
 	"net/netip"
 	"slices"
@@ -42,7 +43,12 @@ func (h *Host) firstSelf(hasTrackers bool) wire.Peer {
 
 // noteVerdict takes in what one tracker found.
 func (h *Host) noteVerdict(l *TrackerLink, v *wire.Verdict, overUDP bool) {
+	tracker, _ := l.target()
+	outer := h.outerVerdict(v, tracker)
 	h.mu.Lock()
+	if isInside(v.Addr.Addr()) {
+		h.outer = outer
+	}
 	repeated := l.verdict != nil && l.verdict.Dialable == v.Dialable && l.verdict.Addr == v.Addr
 	l.verdict = v
 	l.tested = v.Addr
@@ -90,12 +96,17 @@ func (h *Host) judge(mirrored netip.AddrPort) {
 	if best == nil {
 		return
 	}
+	sightings := h.sightings()
+	if h.outer != nil && isInside(best.Addr.Addr()) {
+		best = h.outer
+		sightings = nil // no tracker has seen the outer port, so none can arrange a punch
+	}
 	self := wire.Peer{ID: h.id, Role: h.role, Reach: wire.ReachDialable, Addrs: []string{best.Addr.String()}}
 	if !best.Addr.Addr().IsLoopback() { // or else the swarm is confined to this machine
 		self.Addrs = append(self.Addrs, slices.DeleteFunc(locals, func(a string) bool { return a == self.Addrs[0] })...)
 	}
 	if !best.Dialable {
-		self.Reach = kindOfNAT(h.sightings(), mirrored)
+		self.Reach = kindOfNAT(sightings, mirrored)
 		if len(self.Addrs) == 1 {
 			self.Addrs = nil // by itself the outer address is of no use to anybody
 		}
@@ -232,11 +243,11 @@ func (h *Host) watchInterfaces() {
 // found a NAT in the way, which has that outer address.
 func (h *Host) mapPort(outer netip.Addr) { portmap.Keep(h.ctx, outer, h.Port(), h.setPort, h.log) }
 
-// setPort asks the trackers for a new verdict, now that the router has changed.
+// setPort asks the trackers for a new verdict, now that the router has granted a port, or taken it back.
 func (h *Host) setPort(port uint16) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.port = port
+	h.port = cmp.Or(port, h.Port())
 	for _, l := range h.links {
 		if l.session != nil {
 			l.session.send(h.registration())

@@ -23,6 +23,10 @@ func (h *Host) serve(p *transport.Stream) {
 		p.Abort()
 		return
 	}
+	cameUnasked := o.Protocol != callBack && (o.Path == Direct || o.Path == Relayed)
+	if h.hosting.OnCaller != nil && cameUnasked {
+		h.hosting.OnCaller(p.From().Addr(), o.Path)
+	}
 	switch why := h.denial(p); {
 	case o.Protocol == ticketRequest: // a peer that is denied is told why in its session
 		_ = h.sockets.GrantTicket(p) // or the peer tries again

@@ -69,6 +69,8 @@ type Config struct {
 	OperatorDir string
 	// NewSwarm tells a tracker that nobody holds anything yet, so that it has nothing to catch up on.
 	NewSwarm bool
+	// Hosting is for the nodes on an operator's machine.
+	Hosting network.Hosting
 	// Sibling is a donor in the same process. A chatter shares its caps on rates.
 	Sibling *Node
 	// SiblingDir is the folder of the same volunteer's other node, whether or not that is running: the donor's for
@@ -197,6 +199,7 @@ func (n *Node) start() error {
 		Key: key, Ticket: n.cfg.Invite.Ticket.Private(), Role: n.cfg.Role, Listen: n.cfg.Listen,
 		MaxConns: n.cfg.MaxConns, NoRelay: n.cfg.NoRelay, RelayCap: uplink,
 		Paused: n.cfg.Paused != "", Pacing: n.cfg.pacing(), Sibling: n.cfg.siblingHost(), Edge: n.cfg.Edge, Log: n.log,
+		Hosting: n.cfg.Hosting,
 	})
 	if err != nil {
 		return fmt.Errorf("listening for peers: %w", err)

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"net"
 	"net/netip"
 	"time"
 
@@ -31,7 +30,7 @@ const (
 type mapping func() (outer uint16, err error)
 
 // Keep has the router whose outer address is outer forward to port, until ctx ends. It calls
-// changed with each outer port that it is granted, and with port itself if it loses one.
+// changed with each outer port that it is granted, and with zero if it loses one.
 func Keep(ctx context.Context, outer netip.Addr, port uint16, changed func(uint16), log *slog.Logger) {
 	k := &keeper{port: port, changed: changed}
 	k.persist(ctx, func() {
@@ -62,7 +61,7 @@ func (k *keeper) keep(ctx context.Context, renew mapping) error {
 		outer, err := renew()
 		if err != nil {
 			if mapped != 0 {
-				k.changed(k.port)
+				k.changed(0)
 			}
 			return err
 		}
@@ -75,46 +74,68 @@ func (k *keeper) keep(ctx context.Context, renew mapping) error {
 	return ctx.Err()
 }
 
+// OuterAddress asks the router on the way to a public address for its own address on that side.
+func OuterAddress(ctx context.Context, toward netip.Addr) (netip.Addr, error) {
+	told, err := askGateway(ctx, toward, (*natpmp.Client).GetExternalAddress)
+	if err == nil {
+		return netip.AddrFrom4(told.ExternalIPAddress), nil
+	}
+	router, err := discoverUPnP(ctx)
+	if err != nil {
+		return netip.Addr{}, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, upnpRequestTimeout)
+	defer cancel()
+	text, err := router.GetExternalIPAddressCtx(ctx)
+	if err != nil {
+		return netip.Addr{}, err
+	}
+	return netip.ParseAddr(text)
+}
+
 // mapByNATPMP asks the gateway on the way to outer. It may grant another port than ours.
 func mapByNATPMP(ctx context.Context, outer netip.Addr, port uint16) (uint16, error) {
+	return askGateway(ctx, outer, func(router *natpmp.Client) (uint16, error) {
+		lifetimeS := int(mappingLifetime.Seconds())
+		granted, err := router.AddPortMapping("tcp", int(port), int(port), lifetimeS)
+		if err != nil {
+			return 0, err
+		}
+		_, _ = router.AddPortMapping("udp", int(port), int(granted.MappedExternalPort), lifetimeS) // see mapping
+		return granted.MappedExternalPort, nil
+	})
+}
+
+// askGateway calls ask with a NAT-PMP client of the gateway on the way to an address.
+func askGateway[T any](ctx context.Context, toward netip.Addr, ask func(*natpmp.Client) (T, error)) (none T, _ error) {
 	routes, err := netroute.New()
 	if err != nil {
-		return 0, err
+		return none, err
 	}
-	_, gateway, _, err := routes.Route(outer.AsSlice())
+	_, gateway, _, err := routes.Route(toward.AsSlice())
 	if err != nil {
-		return 0, err
+		return none, err
 	}
 	if gateway == nil {
-		return 0, errors.New("there is no gateway")
+		return none, errors.New("there is no gateway")
 	}
 
 	// The client takes no context, and a silent router must not hold up the node's exit.
 	type result struct {
-		granted uint16
-		err     error
+		answer T
+		err    error
 	}
 	done := make(chan result, 1)
 	go func() {
-		granted, err := askGateway(gateway, port)
-		done <- result{granted, err}
+		answer, err := ask(natpmp.NewClientWithTimeout(gateway, natpmpTimeout))
+		done <- result{answer, err}
 	}()
 	select {
 	case r := <-done:
-		return r.granted, r.err
+		return r.answer, r.err
 	case <-ctx.Done():
-		return 0, ctx.Err()
+		return none, ctx.Err()
 	}
-}
-
-func askGateway(gateway net.IP, port uint16) (uint16, error) {
-	router, lifetimeS := natpmp.NewClientWithTimeout(gateway, natpmpTimeout), int(mappingLifetime.Seconds())
-	granted, err := router.AddPortMapping("tcp", int(port), int(port), lifetimeS)
-	if err != nil {
-		return 0, err
-	}
-	_, _ = router.AddPortMapping("udp", int(port), int(granted.MappedExternalPort), lifetimeS) // see mapping
-	return granted.MappedExternalPort, nil
 }
 
 func (k *keeper) keepByUPnP(ctx context.Context) error {

@@ -28,6 +28,7 @@ type upnpRouter interface {
 	AddPortMappingCtx(ctx context.Context, remoteHost string, outer uint16, protocol string,
 		inner uint16, client string, enabled bool, description string, leaseS uint32) error
 	DeletePortMappingCtx(ctx context.Context, remoteHost string, outer uint16, protocol string) error
+	GetExternalIPAddressCtx(ctx context.Context) (string, error)
 	LocalAddr() net.IP // ours, on the router's LAN
 }
 

@@ -10,6 +10,7 @@ import (
 
 // pickyRouter is a upnpRouter that refuses what real ones are known to.
 type pickyRouter struct {
+	upnpRouter
 	onlyPermanent bool
 	clients       map[outerPort]string
 }
@@ -49,7 +50,7 @@ func (*pickyRouter) LocalAddr() net.IP { return net.IPv4(192, 168, 1, 2) }
 func TestUPnPMapsAFreePortKeepsItAndGivesItBack(t *testing.T) {
 	const port, self, neighbour = 4100, "192.168.1.2", "192.168.1.3"
 	for _, onlyPermanent := range []bool{false, true} {
-		router := &pickyRouter{onlyPermanent, map[outerPort]string{{"TCP", port}: neighbour}}
+		router := &pickyRouter{onlyPermanent: onlyPermanent, clients: map[outerPort]string{{"TCP", port}: neighbour}}
 		m := &upnpMapping{router: router, inner: port}
 		outer, err := m.renew(t.Context())
 		if err != nil || router.clients[outerPort{"TCP", outer}] != self || router.clients[outerPort{"UDP", outer}] != self {

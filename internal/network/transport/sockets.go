@@ -38,6 +38,8 @@ type Config struct {
 	Tracker   bool               // it grants session tickets, and answers each packet as it comes
 	Admission Admission
 	Windows   ReceiveWindows // the zero value leaves them to QUIC
+	// OnHTTP, if set, takes each TCP connection that does not begin with TLS.
+	OnHTTP func(net.Conn)
 }
 
 // An Admission decides, before any handshake, whether to let a connection in.
@@ -66,6 +68,7 @@ type Sockets struct {
 	udp        *quic.Transport
 	quic       *quic.Listener
 	meter      wireMeter
+	onHTTP     func(net.Conn)
 
 	ticketKey      []byte
 	datagramClient *datagram.Client
@@ -91,6 +94,7 @@ func Listen(cfg Config) (*Sockets, error) {
 	s.acceptors = quicAcceptors(cfg.Server)
 	s.tracker = cfg.Tracker
 	s.meter.paused = cfg.Admission.Paused
+	s.onHTTP = cfg.OnHTTP
 	s.tls, err = newTLSConfig(key, cfg.Ticket)
 	if err != nil {
 		return nil, err

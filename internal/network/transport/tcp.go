@@ -43,8 +43,12 @@ func (s *Sockets) acceptTCP(serve func(*Stream)) {
 			continue
 		}
 		go func() {
+			plain := s.tcpStream(c, leave)
+			if s.divertHTTP(plain) {
+				return
+			}
 			ctx, cancel := context.WithTimeout(s.ctx, HandshakeTimeout)
-			p, err := s.Secure(ctx, s.tcpStream(c, leave), nil)
+			p, err := s.Secure(ctx, plain, nil)
 			cancel()
 			if err == nil {
 				serve(p)

@@ -1,0 +1,57 @@
+package transport
+
+import (
+	"io"
+	"net"
+	"sync"
+	"time"
+)
+
+// tlsHandshake is the first byte that any TLS client sends.
+const tlsHandshake = 0x16
+
+// divertHTTP hands a new TCP stream to the Sockets' OnHTTP unless it begins with TLS, and reports whether the stream is gone.
+func (s *Sockets) divertHTTP(p *Stream) (gone bool) {
+	if s.onHTTP == nil {
+		return false
+	}
+	c := &replayConn{Conn: p.Conn, first: make([]byte, 1)}
+	_ = c.SetReadDeadline(time.Now().Add(HandshakeTimeout)) // if this fails, so does the read
+	if _, err := io.ReadFull(p.Conn, c.first); err != nil {
+		p.Abort()
+		return true
+	}
+	_ = c.SetReadDeadline(time.Time{})
+	if c.first[0] == tlsHandshake {
+		p.Conn = c
+		return false
+	}
+	s.onHTTP(webConn{c, sync.OnceFunc(p.Abort)})
+	return true
+}
+
+// A replayConn begins with the bytes that were read from it to see what it is.
+type replayConn struct {
+	net.Conn
+	first []byte
+}
+
+func (c *replayConn) Read(b []byte) (int, error) {
+	if len(c.first) == 0 {
+		return c.Conn.Read(b)
+	}
+	n := copy(b, c.first)
+	c.first = c.first[n:]
+	return n, nil
+}
+
+// A webConn gives its place back to the Admission when it is closed.
+type webConn struct {
+	net.Conn
+	abort func()
+}
+
+func (c webConn) Close() error {
+	c.abort()
+	return nil
+}
