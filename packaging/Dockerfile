@@ -1,7 +1,7 @@
 # The Linux release as a container image. After packaging/archive.sh linux/amd64 dist:
 #
 #   docker build -f packaging/Dockerfile -t kestrel dist
-#   docker run --rm kestrel demo --file /opt/kestrel/models/fledgling.gguf
+#   docker run --rm kestrel demo
 #   docker run -v kestrel:/data --network host kestrel donate --join INVITE --disk 50GB
 ARG BASE=debian:bookworm-slim
 FROM ${BASE}

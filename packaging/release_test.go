@@ -46,7 +46,7 @@ func TestTheLinuxArchiveRunsInACleanRoot(t *testing.T) {
 		touch dev/null
 		mount --bind /dev/null dev/null
 		mount -t proc proc proc
-		exec env -i HOME=/tmp "$(command -v chroot)" . /kestrel-linux-amd64/kestrel demo --file /kestrel-linux-amd64/models/fledgling.gguf`)
+		exec env -i HOME=/tmp "$(command -v chroot)" . /kestrel-linux-amd64/kestrel demo`)
 	enter.Dir, enter.SysProcAttr = root, &syscall.SysProcAttr{Unshareflags: syscall.CLONE_NEWNS}
 	wantEnglishDemo(t, run(t, enter))
 }

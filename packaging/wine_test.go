@@ -69,7 +69,7 @@ func (w *wine) run(program string, args ...string) string {
 func TestTheWindowsReleaseUnderWine(t *testing.T) {
 	t.Parallel()
 	w := newWine(t)
-	wantEnglishDemo(t, w.run("wine", filepath.Join(w.release, "kestrel.exe"), "demo", "--file", filepath.Join(w.release, "models", "fledgling.gguf")))
+	wantEnglishDemo(t, w.run("wine", filepath.Join(w.release, "kestrel.exe"), "demo"))
 
 	// The engine's own tests find llama.cpp beside themselves, as the program does.
 	for pkg, tests := range map[string]string{

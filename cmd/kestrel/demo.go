@@ -15,6 +15,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/cli/progress"
 	"github.com/kestrel-commons/kestrel/internal/cli/settings"
 	"github.com/kestrel-commons/kestrel/internal/engine"
+	"github.com/kestrel-commons/kestrel/internal/engine/llama/libs"
 	"github.com/kestrel-commons/kestrel/internal/engine/reference"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/units"
@@ -34,15 +35,19 @@ func (a *app) demoCommand() *cobra.Command {
 		Use:   "demo",
 		Short: "Start a whole swarm on this machine, and chat with it",
 		Long: `Demo publishes a model to a tracker, a seed and six donors, each a process of its own. A chatter with an
-empty disk then answers a prompt, and the reply is compared with that of the full file. It takes about 2 GB of disk.
+empty disk then answers a prompt, and the reply is compared with that of the full file.
+A release uses the tiny trained model that comes with it. Any other build uses a synthetic one, and about 2 GB of disk.
 
-With --json it does not chat. It prints one line that describes the swarm, and stays up until interrupted.`,
+With --json it does not chat. It prints one line that describes the swarm, whose model is then the synthetic one, and stays up until interrupted.`,
 		Example: "  kestrel demo\n  kestrel demo --stay --file models/fledgling.gguf",
 		Args:    takes(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
 			cfg.Program, err = os.Executable()
 			if err != nil {
 				return err
+			}
+			if _, missing := libs.Find(""); cfg.File == "" && !a.json && missing == nil {
+				cfg.File = demo.BundledModel(cfg.Program)
 			}
 			if cfg.Dir == "" {
 				cfg.Dir, err = os.MkdirTemp("", "kestrel-demo-")
@@ -59,7 +64,7 @@ With --json it does not chat. It prints one line that describes the swarm, and s
 		},
 	}
 	cmd.Flags().StringVar(&cfg.Dir, "dir", "", "keep the nodes' data and logs in this `folder` (default a temporary one)")
-	cmd.Flags().StringVar(&cfg.File, "file", "", "publish this `GGUF` file instead of a synthetic model")
+	cmd.Flags().StringVar(&cfg.File, "file", "", "publish this `GGUF` file instead")
 	cmd.Flags().BoolVar(&stay, "stay", false, "after the chat, stay up until interrupted")
 	a.jsonFlag(cmd)
 	return cmd

@@ -66,6 +66,21 @@ type Node struct {
 	URL  string `json:"url"`
 }
 
+// BundledModel returns the trained model that a release has beside its program, or "" if the program is not a release's.
+func BundledModel(program string) string {
+	program, _ = filepath.EvalSymlinks(program)
+	dir := filepath.Dir(program)
+	// The source tree has the model too, but no engine in it.
+	_, err := os.Stat(filepath.Join(dir, "engine"))
+	for _, models := range []string{"models", "../../share/kestrel/models"} { // in an archive, and from a package
+		path := filepath.Join(dir, models, "fledgling.gguf")
+		if _, missing := os.Stat(path); err == nil && missing == nil {
+			return path
+		}
+	}
+	return ""
+}
+
 // Start publishes a model and starts a tracker, a seed, the donors and a chatter.
 // It returns once the chatter lists the model, which donors may still be copying.
 func Start(ctx context.Context, cfg Config) (_ *Swarm, err error) {
