@@ -59,14 +59,24 @@ func (a *app) serve(ctx context.Context) (err error) {
 // volunteer keeps n up, and meanwhile offers a chatter through the API and to other commands.
 func (p *process) volunteer(ctx context.Context, n *node.Node, chatter func() (*node.Node, error), running monitor.Nodes) error {
 	mux := site(web.Volunteer(running, p.enforcer.Status), running)
-	mux.Handle(web.IdlePattern, web.Idle(chatter))
+	web.Controls{
+		API: mux, Chatter: chatter,
+		Settings: func(ctx context.Context) (map[string]string, error) {
+			status, err := p.Status(ctx)
+			return status.Settings, err
+		},
+		Change: func(ctx context.Context, name, value string) error {
+			return p.app.changeSetting(ctx, name, value, false)
+		},
+	}.Mount(mux)
 	httpd.MountAPIs(mux, backend{running, chatter, p.log})
+	// This comes first, since the page changes a setting as any other command would.
+	defer p.offer(func() (control.Chatter, error) { return chatter() }).Close()
 	server, err := p.app.listenHTTP(volunteerHTTP, mux)
 	if err != nil {
 		return err
 	}
 	defer server.Close()
-	defer p.offer(func() (control.Chatter, error) { return chatter() }).Close()
 	return p.app.stayUp(ctx, n, server, fmt.Sprintf("Point chat programs at %s/v1. Ctrl-C stops it.", server.URL()))
 }
 

@@ -14,12 +14,8 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/store"
 )
 
-const (
-	// forecastTimeout bounds what a guess may add to a first chat.
-	forecastTimeout = 2 * time.Second
-	// A forecast is for a chat with a short question and a paragraph in reply.
-	typicalPromptTokens, typicalChatTokens = 30, 150
-)
+// forecastTimeout bounds what a guess may add to a first chat.
+const forecastTimeout = 2 * time.Second
 
 // Forecast says what a first chat with a model is likely to take on this machine.
 type Forecast struct {
@@ -79,9 +75,9 @@ func (n *Node) Forecast(ctx context.Context, model string) (Forecast, error) {
 	downloadFor := func(tokens int) int64 {
 		return f.LeastBytes + int64(estimate.PageShare(m.Layout, tokens)*missingPages+expertShare(m, tokens)*missingExperts)
 	}
-	f.FirstTokenBytes = downloadFor(typicalPromptTokens)
-	f.FirstReplyBytes = downloadFor(typicalChatTokens)
-	if f.First {
+	f.FirstTokenBytes = downloadFor(estimate.PromptTokens)
+	f.FirstReplyBytes = downloadFor(estimate.ChatTokens)
+	if f.First && m.Engine() == manifest.EngineSynth { // its routing is known only from the chats that others have had
 		ctx, cancel := context.WithTimeout(ctx, forecastTimeout)
 		defer cancel()
 		hot, _ := n.hotSet(ctx, m) // without the trackers' counts, the guess is only rougher

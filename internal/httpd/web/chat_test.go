@@ -5,9 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/chromedp/chromedp"
 
@@ -31,6 +34,8 @@ const (
 type scripted struct {
 	api.Chatter
 	chats atomic.Int32
+	// goOn lets the reply to "wait" finish.
+	goOn chan struct{}
 }
 
 func (s *scripted) Chat(ctx context.Context, _ string, req engine.Request, emit func(engine.Piece) error) (engine.Result, error) {
@@ -42,6 +47,15 @@ func (s *scripted) Chat(ctx context.Context, _ string, req engine.Request, emit 
 		emit(engine.Piece{Content: "so far"})
 		<-ctx.Done()
 		return result, ctx.Err()
+	case "wait":
+		emit(engine.Piece{Content: fmt.Sprintf("chat %d began", s.chats.Add(1))})
+		select {
+		case <-s.goOn:
+			return result, emit(engine.Piece{Content: " and ended"})
+		case <-ctx.Done():
+			close(s.goOn)
+			return result, ctx.Err()
+		}
 	case "markdown":
 		emit(engine.Piece{Reasoning: "Let me see."})
 		return result, emit(engine.Piece{Content: markdown})
@@ -57,11 +71,10 @@ func (s *scripted) Chat(ctx context.Context, _ string, req engine.Request, emit 
 	return result, emit(engine.Piece{Content: fmt.Sprintf("chat %d (%s)", s.chats.Add(1), strings.Join(said, ", "))})
 }
 
-func scriptedPage(t *testing.T) tab {
-	mux := http.NewServeMux()
-	mux.Handle("/", volunteerSite(nodetest.New(t).Start(node.Config{Role: wire.Chatter})))
-	httpd.MountAPIs(mux, backend{new(scripted)})
-	return browse(t, serve(t, "", mux))
+func scriptedPage(t *testing.T) tab { return pageWith(t, new(scripted)) }
+
+func pageWith(t *testing.T, chatter *scripted) tab {
+	return browse(t, serve(t, "", siteWith(nodetest.New(t).Start(node.Config{Role: wire.Chatter}), chatter)))
 }
 
 // click waits for the last element that selector finds, and clicks it.
@@ -106,7 +119,7 @@ func TestOnlyAnsweredTurnsGoOn(t *testing.T) {
 	page := scriptedPage(t)
 	page.say("fail")
 	page.await(".assistant", "textContent", "half a")
-	page.await(".error", "textContent", "broken off")
+	page.await("#messages .error", "textContent", "broken off")
 	page.say("hang")
 	page.await(".assistant", "textContent", "so far")
 	page.click("#send")
@@ -116,6 +129,60 @@ func TestOnlyAnsweredTurnsGoOn(t *testing.T) {
 	page.click(".retry")
 	page.await(".assistant", "textContent", "chat 2 (hang, so far, again)")
 	page.want(`document.querySelectorAll("#messages > li").length`, "3")
+}
+
+func TestAReplySurvivesAReloadAndCanStillBeStopped(t *testing.T) {
+	t.Parallel()
+	chatter := &scripted{goOn: make(chan struct{})}
+	page := pageWith(t, chatter)
+	reloadWhileWaiting := func(reply string) {
+		page.say("wait")
+		page.await(".assistant", "textContent", reply)
+		page.do(chromedp.Reload())
+		page.await("#send", "textContent", "Stop")
+	}
+	reloadWhileWaiting("chat 1 began")
+	chatter.goOn <- struct{}{}
+	page.await("footer", "textContent", "7 tokens")
+	page.want(`document.querySelector(".assistant").textContent.trim()`, "chat 1 began and ended")
+	page.want(`document.querySelector("#messages .error").textContent`, "")
+
+	reloadWhileWaiting("chat 2 began")
+	page.await(".assistant", "textContent", "chat 2 began")
+	page.click("#send")
+	select {
+	case <-chatter.goOn:
+	case <-time.After(unwatchedLife / 2):
+		t.Error("Stop did not end the chat")
+	}
+}
+
+func TestAReplyThatNobodyFollowsIsEnded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var ended atomic.Bool
+		mux := http.NewServeMux()
+		Controls{API: http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+			<-r.Context().Done()
+			ended.Store(true)
+		})}.Mount(mux)
+		followFor := func(method string, d time.Duration) (status int) {
+			ctx, cancel := context.WithTimeout(t.Context(), d)
+			defer cancel()
+			w := httptest.NewRecorder()
+			mux.ServeHTTP(w, httptest.NewRequestWithContext(ctx, method, "/ui/replies/1", nil))
+			return w.Code
+		}
+		followFor(http.MethodPut, time.Hour)
+		time.Sleep(unwatchedLife / 2)
+		followFor(http.MethodGet, time.Hour)
+		if ended.Load() {
+			t.Fatal("the reply was ended while a page followed it")
+		}
+		time.Sleep(2 * unwatchedLife)
+		if status := followFor(http.MethodGet, time.Second); !ended.Load() || status != http.StatusNotFound {
+			t.Errorf("ended: %v; status: %d", ended.Load(), status)
+		}
+	})
 }
 
 func TestConversationsAndTheirSettingsAreSaved(t *testing.T) {

@@ -13,8 +13,7 @@ import (
 )
 
 // Volunteer returns the page of a process that runs a chatter, a donor or both:
-// nodes returns those that have started, and at least one. The page chats through
-// the OpenAI API, which it expects under v1/.
+// nodes returns those that have started, and at least one. The page needs Controls beside it.
 func Volunteer(nodes func() []*node.Node, traffic func() limits.Status) http.Handler {
 	v := volunteer{nodes, traffic}
 	mux := newSite("volunteer.html", v.state, v.grid)
@@ -109,6 +108,8 @@ type volunteerGrid struct {
 	LocalBytes  int64     `json:"local_bytes"`
 	IdleGoal    node.Goal `json:"idle_goal"`
 	IdleHalted  string    `json:"idle_halted"`
+	// FirstReplyBytes is for a donor's page, which has no chatter's forecast.
+	FirstReplyBytes int64 `json:"first_reply_bytes"`
 }
 
 func (v volunteer) grid(r *http.Request) (any, error) {
@@ -118,6 +119,7 @@ func (v volunteer) grid(r *http.Request) (any, error) {
 		return nil, fmt.Errorf("drawing the map: %w", err)
 	}
 	g := volunteerGrid{grid: newGrid(m, make([]byte, m.Len()))}
+	_, g.FirstReplyBytes = estimate.FirstChat(m.Layout)
 	for _, n := range nodes {
 		if n.Donor() == nil {
 			g.IdleGoal, g.IdleHalted = n.IdleGoal(m)

@@ -2,10 +2,12 @@ package web
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -29,7 +31,10 @@ type backend struct{ chatter api.Chatter }
 func (backend) List(context.Context) ([]node.Model, error) { return nil, nil }
 func (b backend) Chatter() (api.Chatter, error)            { return b.chatter, nil }
 
-func volunteerSite(n *node.Node) http.Handler {
+func volunteerSite(n *node.Node) http.Handler { return siteWith(n, n) }
+
+// siteWith shows n, and has chatter answer the chats.
+func siteWith(n *node.Node, chatter api.Chatter) http.Handler {
 	traffic := func() limits.Status {
 		const sentInEarlierRuns = 7e9
 		sentBytes, receivedBytes := n.Traffic()
@@ -37,8 +42,11 @@ func volunteerSite(n *node.Node) http.Handler {
 	}
 	mux := http.NewServeMux()
 	mux.Handle("/", Volunteer(func() []*node.Node { return []*node.Node{n} }, traffic))
-	mux.Handle(IdlePattern, Idle(func() (*node.Node, error) { return n, nil }))
-	httpd.MountAPIs(mux, backend{n})
+	Controls{
+		API: mux, Chatter: func() (*node.Node, error) { return n, nil },
+		Settings: func(context.Context) (map[string]string, error) { return nil, nil },
+	}.Mount(mux)
+	httpd.MountAPIs(mux, backend{chatter})
 	return mux
 }
 
@@ -105,7 +113,7 @@ func TestAChatSaysWhyItWaitsAndWhyItFails(t *testing.T) {
 	swarm.Seed.Close()
 	page.say("anyone there?")
 	page.await("#waiting", "textContent", "First token: 0%")
-	page.await(".error", "textContent", "no reachable holder")
+	page.await("#messages .error", "textContent", "no reachable holder")
 }
 
 func TestADonorSeesWhatItKeeps(t *testing.T) {
@@ -181,4 +189,46 @@ func TestHistoryKeepsAnHourOfRates(t *testing.T) {
 			t.Errorf("%d samples, from %v to %v", len(got), got[0], got[len(got)-1])
 		}
 	})
+}
+
+func TestThePagePausesAndSetsLimits(t *testing.T) {
+	t.Parallel()
+	n := nodetest.New(t).Start(node.Config{Role: wire.Chatter})
+	var settings sync.Map
+	mux := http.NewServeMux()
+	mux.Handle("/", Volunteer(func() []*node.Node { return []*node.Node{n} }, func() limits.Status { return limits.Status{} }))
+	Controls{
+		Settings: func(context.Context) (map[string]string, error) {
+			given := map[string]string{"api-key": "secret"}
+			for name, value := range settings.Range {
+				given[name.(string)] = value.(string)
+			}
+			return given, nil
+		},
+		Change: func(_ context.Context, name, value string) error {
+			if value == "fast" {
+				return errors.New("that is no rate")
+			}
+			settings.Store(name, value)
+			return nil
+		},
+	}.Mount(mux)
+	page := browse(t, serve(t, "", mux))
+	page.await("#local", "textContent", "0 of 66 slices")
+	page.click("#pause")
+	page.await("#pause", "textContent", "Resume")
+
+	page.click("#limits summary")
+	page.do(chromedp.SendKeys("[name=max-download]", "fast\t"))
+	page.await("#refusal", "textContent", "no rate")
+	page.do(chromedp.SendKeys("[name=max-upload]", "2Mbit\r"))
+	page.await("#saved", "textContent", "Saved")
+	page.do(chromedp.Reload())
+	page.await("[name=max-upload]", "value", "2Mbit")
+	page.click("#pause")
+	page.await("#pause", "textContent", "Pause")
+	page.want(`document.querySelector("[name=max-download]").value`, "")
+	if shown := page.text(`fetch("ui/limits").then((r) => r.text())`); strings.Contains(shown, "secret") {
+		t.Errorf("the page is told %s", shown)
+	}
 }

@@ -35,6 +35,26 @@ func PageShare(model *manifest.Layout, tokens int) float64 {
 	return 1 - math.Exp(-float64(rowsPerToken*tokens)/float64(pages))
 }
 
+// A typical first chat has a short question, and a paragraph in reply.
+const PromptTokens, ChatTokens = 30, 150
+
+// FirstChat guesses what a typical first chat with a trained model downloads to an empty disk, before its first
+// token and by the end of its reply. A chatter's forecast is the same, less what it already has.
+func FirstChat(model *manifest.Layout) (firstTokenBytes, firstReplyBytes int64) {
+	bytesOf := func(from, to int) (total float64) {
+		for i := from; i < to; i++ {
+			total += float64(model.SliceBytes(i))
+		}
+		return total
+	}
+	pages := bytesOf(model.Dense(), model.FirstExpert())
+	experts := bytesOf(model.FirstExpert(), model.Len())
+	after := func(tokens int) int64 {
+		return model.DenseBytes() + int64(PageShare(model, tokens)*pages+ExpertShare(tokens)*experts)
+	}
+	return after(PromptTokens), after(ChatTokens)
+}
+
 // Wait follows one chat until its first token. It is safe for concurrent use.
 type Wait struct {
 	layout     *manifest.Layout

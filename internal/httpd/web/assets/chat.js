@@ -126,23 +126,40 @@ function absorb(turn, { choices: [choice], timings }) {
   if (timings) [turn.tokens, turn.tokensPerS] = [timings.predicted_n, timings.predicted_per_second];
 }
 
-async function converse(prompt) {
-  const [conversation, turn, controller] = [current, { prompt, content: "", reasoning: "", cutShort: true }, new AbortController()];
-  conversation.turns.push(turn);
+function converse(prompt) {
+  current.turns.push({ prompt, content: "", reasoning: "", cutShort: true, replyId: conversations.newId() });
+  follow(current, { method: "PUT", body: JSON.stringify(conversations.request(current)) });
+}
+
+// follow shows the reply to a conversation's last turn, from its start. Kestrel goes on with that reply while the page
+// is reloaded, so the request may be one that begins it, or one that takes it up again.
+async function follow(conversation, request) {
+  const turn = conversation.turns.at(-1);
+  const controller = new AbortController();
+  const path = `ui/replies/${turn.replyId}`;
   replying = { conversation, turn, controller };
+  sessionStorage.setItem("replying", conversation.id);
+  delete turn.error;
   save(conversation);
   showConversation();
   changed();
   let frame = 0;
+  let mayGoOn = false;
   try {
-    const body = JSON.stringify(conversations.request(conversation));
-    for await (const chunk of chunks(await ask("v1/chat/completions", { method: "POST", body, signal: controller.signal }))) {
+    const response = await ask(path, { ...request, signal: controller.signal });
+    Object.assign(turn, { content: "", reasoning: "", cutShort: true });
+    for await (const chunk of chunks(response)) {
       absorb(turn, chunk);
       cancelAnimationFrame(frame);
       if (conversation === current) frame = requestAnimationFrame(showLastTurn);
     }
   } catch (error) {
     if (!controller.signal.aborted) Object.assign(turn, { error: error.message, cutShort: false });
+    mayGoOn = error instanceof TypeError; // the connection has broken, as it does when a reload begins
+  }
+  if (!mayGoOn) {
+    delete turn.replyId;
+    ask(path, { method: "DELETE", keepalive: true }).catch(() => {}); // or else it lapses by itself
   }
   cancelAnimationFrame(frame);
   replying = null;
@@ -198,3 +215,6 @@ addEventListener("storage", () => {
 const reopened = conversations.load(sessionStorage.getItem("open"));
 if (reopened) open(reopened);
 else openNew();
+
+const unfinished = conversations.load(sessionStorage.getItem("replying"));
+if (unfinished?.turns.at(-1).replyId) follow(unfinished.id === current.id ? current : unfinished, { method: "GET" });

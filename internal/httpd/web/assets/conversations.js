@@ -1,11 +1,13 @@
 // Conversations, kept in this browser and nowhere else. Each has a key of its own, so that two tabs do not undo each other.
 //
 // A conversation is { id, model, settings, turns, savedAt }, and a turn is
-// { prompt, content, reasoning, tokens, tokensPerS, cutShort, error }.
+// { prompt, content, reasoning, tokens, tokensPerS, cutShort, error, replyId }. A turn has a replyId until its reply has ended.
 
 const prefix = "conversation ";
 
-export const create = (model, settings) => ({ id: crypto.getRandomValues(new Uint32Array(2)).join("-"), model, settings, turns: [] });
+export const newId = () => crypto.getRandomValues(new Uint32Array(2)).join("-");
+
+export const create = (model, settings) => ({ id: newId(), model, settings, turns: [] });
 
 export const load = (id) => JSON.parse(localStorage.getItem(prefix + id));
 

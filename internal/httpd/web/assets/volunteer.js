@@ -1,6 +1,7 @@
 // The volunteer's page: a chat, beside the slices that it brings to this machine.
 
 import * as chat from "./chat.js";
+import * as limits from "./limits.js";
 import { SliceMap } from "./map.js";
 import { $, ask, bytes, count, duration, get, number, poll, showFigure, showLink } from "./page.js";
 
@@ -23,6 +24,7 @@ chat.events.addEventListener("change", () => {
   typing = false;
   refreshNow();
 });
+limits.events.addEventListener("change", () => refreshNow());
 // Beginning to type chooses the model. Merely looking at one fetches nothing.
 $("#prompt").addEventListener("input", () => {
   if (typing || !$("#model").value) return;
@@ -41,13 +43,15 @@ async function refresh() {
   else if (state.shut_out) showLink(`Shut out: ${state.shut_out.replaceAll("`", "")}`, false);
   else if (state.trackers > 0) showLink(`Connected to ${count(state.trackers, "tracker")}`, true);
   else showLink("No tracker answers; what is on this machine still works", false);
+  await limits.refresh(Boolean(state.donor));
 
   chat.offer(state.models.map((m) => m.name));
   const model = state.models.find((m) => m.name === $("#model").value);
   if (!model) return;
-  showModel(model, await get(`ui/map?model=${encodeURIComponent(model.name)}`));
+  const grid = await get(`ui/map?model=${encodeURIComponent(model.name)}`);
+  showModel(model, grid);
   if (forecastFor !== model.name && !chat.isReplying()) {
-    await showForecast(model);
+    await showForecast(model, grid);
     forecastFor = model.name;
   }
 }
@@ -62,14 +66,14 @@ function showModel(model, grid) {
 }
 
 // showForecast says what a first chat will cost, which users must know before they wait for it.
-async function showForecast(model) {
+async function showForecast(model, grid) {
   const f = await get(`ui/forecast?model=${encodeURIComponent(model.name)}`);
   const download = (n) => `${bytes(n)} (about ${duration(n / f.bytes_per_s)})`;
   const notes = [];
   if (model.engine === "synth") {
     notes.push("This model is synthetic: its replies are exact, but they are not language.");
   } else if (!f) {
-    notes.push(`A first chat can download 40% of a model or more, which here is ${bytes(0.4 * model.bytes)}.`);
+    notes.push(`A first chat is likely to need ${bytes(grid.first_reply_bytes)} of this model by the end of its reply.`);
   } else if (f.first) {
     notes.push(`A first chat is likely to download ${download(f.first_token_bytes)} before its first token,`,
       `and ${download(f.first_reply_bytes)} by the end of its reply. Later chats reuse that.`);

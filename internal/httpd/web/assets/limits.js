@@ -1,0 +1,40 @@
+// The owner's limits, and the button that pauses. A change applies at once and is saved, as with kestrel config.
+
+import { $, ask, get } from "./page.js";
+
+// events says "change" when a limit has been changed here.
+export const events = new EventTarget();
+
+const form = $("#limits form");
+
+// refresh shows the limits in force, except in a field that is being edited or was refused.
+export async function refresh(isDonor) {
+  const limits = await get("ui/limits");
+  const paused = limits.paused === "true";
+  $("#pause").textContent = paused ? "Resume" : "Pause";
+  $("#pause").onclick = () => change("paused", paused ? "" : "true");
+  form.elements.disk.parentElement.hidden = !isDonor;
+  for (const field of form.elements) {
+    if (field !== document.activeElement && !field.ariaInvalid) field.value = limits[field.name];
+  }
+}
+
+// change returns whether the value was taken.
+async function change(name, value) {
+  let refusal = "";
+  try {
+    await ask("ui/limits", { method: "POST", body: new URLSearchParams({ name, value }) });
+  } catch (error) {
+    refusal = error.message.replaceAll("`", "");
+  }
+  $("#refusal").textContent = refusal;
+  events.dispatchEvent(new Event("change"));
+  return !refusal;
+}
+
+form.onchange = async ({ target: field }) => {
+  $("#saved").textContent = "";
+  const taken = await change(field.name, field.value.trim());
+  field.ariaInvalid = taken ? null : "true";
+  if (taken) $("#saved").textContent = "Saved, and in force now.";
+};

@@ -1,0 +1,183 @@
+package web
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"net/http"
+	"sync"
+	"time"
+)
+
+const (
+	// replyPattern names a reply by an id that the page has drawn.
+	replyPattern = "/ui/replies/{id}"
+
+	// unwatchedLife is how long a reply goes on, or is kept, while no page follows it.
+	unwatchedLife = 2 * time.Minute
+
+	maxReplies      = 32
+	maxRequestBytes = 32 << 20
+	maxReplyBytes   = 64 << 20
+)
+
+// replies runs the page's chats apart from its requests, so that a reply survives a reload. They are kept only in memory.
+//
+// PUT begins a reply with the body of a chat completion, and follows it. GET follows it again from its start, and DELETE ends it.
+type replies struct {
+	api http.Handler
+
+	mu   sync.Mutex
+	byID map[string]*reply
+}
+
+// A reply records what the API answers. It is the API's http.ResponseWriter.
+type reply struct {
+	header http.Header
+	stop   context.CancelFunc
+
+	mu     sync.Mutex
+	status int
+	// contentType is a copy of the header's, which the API may go on using.
+	contentType string
+	body        []byte
+	done        bool
+	changed     chan struct{}
+	followers   int
+	// expiry runs while there are no followers.
+	expiry *time.Timer
+}
+
+func (s *replies) mount(mux *http.ServeMux) {
+	s.byID = make(map[string]*reply)
+	mux.HandleFunc("PUT "+replyPattern, s.begin)
+	mux.HandleFunc("GET "+replyPattern, s.follow)
+	mux.HandleFunc("DELETE "+replyPattern, func(_ http.ResponseWriter, r *http.Request) { s.forget(r.PathValue("id")) })
+}
+
+func (s *replies) begin(w http.ResponseWriter, r *http.Request) {
+	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxRequestBytes))
+	if err != nil {
+		http.Error(w, err.Error(), http.StatusBadRequest)
+		return
+	}
+	ctx, stop := context.WithCancel(context.WithoutCancel(r.Context()))
+	id := r.PathValue("id")
+	begun := &reply{header: make(http.Header), stop: stop, changed: make(chan struct{})}
+	if !s.add(id, begun) {
+		stop()
+		http.Error(w, "Too many replies are under way. Try again in two minutes.", http.StatusServiceUnavailable)
+		return
+	}
+	chat, _ := http.NewRequestWithContext(ctx, http.MethodPost, "/v1/chat/completions", bytes.NewReader(body)) // its parts are constants
+	go func() {
+		defer begun.update(func() { begun.done = true })
+		s.api.ServeHTTP(begun, chat)
+	}()
+	begun.copyTo(r.Context(), w)
+}
+
+func (s *replies) add(id string, r *reply) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(s.byID) >= maxReplies || s.byID[id] != nil {
+		return false
+	}
+	s.byID[id] = r
+	r.expiry = time.AfterFunc(unwatchedLife, func() { s.forget(id) })
+	return true
+}
+
+func (s *replies) follow(w http.ResponseWriter, r *http.Request) {
+	s.mu.Lock()
+	found := s.byID[r.PathValue("id")]
+	s.mu.Unlock()
+	if found == nil {
+		http.Error(w, "The reply was cut off, because Kestrel was restarted or this page was away for too long.", http.StatusNotFound)
+		return
+	}
+	found.copyTo(r.Context(), w)
+}
+
+func (s *replies) forget(id string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if r := s.byID[id]; r != nil {
+		r.stop()
+		r.expiry.Stop()
+		delete(s.byID, id)
+	}
+}
+
+func (r *reply) Header() http.Header { return r.header }
+
+func (r *reply) WriteHeader(status int) {
+	r.update(func() {
+		if r.status == 0 {
+			r.status = status
+			r.contentType = r.header.Get("Content-Type")
+		}
+	})
+}
+
+func (r *reply) Write(b []byte) (int, error) {
+	r.WriteHeader(http.StatusOK)
+	r.update(func() {
+		r.body = append(r.body, b...)
+		if len(r.body) > maxReplyBytes {
+			r.stop()
+		}
+	})
+	return len(b), nil
+}
+
+// update makes a change, and wakes the followers.
+func (r *reply) update(change func()) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	change()
+	close(r.changed)
+	r.changed = make(chan struct{})
+}
+
+func (r *reply) addFollowers(n int) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.followers += n
+	if r.followers == 0 {
+		r.expiry.Reset(unwatchedLife)
+	} else {
+		r.expiry.Stop()
+	}
+}
+
+// copyTo sends all of the reply, as it comes, until ctx ends.
+func (r *reply) copyTo(ctx context.Context, w http.ResponseWriter) {
+	r.addFollowers(1)
+	defer r.addFollowers(-1)
+	for sent := 0; ; {
+		r.mu.Lock()
+		fresh := r.body[sent:]
+		done := r.done
+		changed := r.changed
+		if sent == 0 && len(fresh) > 0 {
+			w.Header().Set("Content-Type", r.contentType)
+			w.WriteHeader(r.status)
+		}
+		r.mu.Unlock()
+
+		if len(fresh) > 0 {
+			_, _ = w.Write(fresh) // if the page has gone, ctx ends
+			_ = http.NewResponseController(w).Flush()
+			sent += len(fresh)
+		}
+		if done {
+			return
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
