@@ -22,6 +22,7 @@ commit that it was written for. [The design](../docs/design.md) describes the sy
 - [lying-to-the-governor](lying-to-the-governor.md): What limits a peer that hides a queue, or invents one.
 - [download-cap](download-cap.md): A cap on downloads is kept by when a node asks.
 - [packet-loss](packet-loss.md): What 0.5% loss did to TCP.
+- [sharing-from-home](sharing-from-home.md): One command and one link, behind a router with no hairpin NAT.
 - [relays](relays.md): Circuits, or volunteers that fetch and pass on.
 
 ## Keeping copies
@@ -54,6 +55,7 @@ commit that it was written for. [The design](../docs/design.md) describes the sy
 - [one-folder-two-nodes](one-folder-two-nodes.md): A donor who also chats.
 - [each-slice-once](each-slice-once.md): How that donor stores a slice once.
 - [owners-limits](owners-limits.md): Keeping to an owner's limits.
+- [replies-that-outlive-the-page](replies-that-outlive-the-page.md): Where a reply lives while its page is reloaded.
 - [staying-private](staying-private.md): Why a chatter stays private after the command that asked for it.
 - [model-versions](model-versions.md): Which version a model's name stands for.
 - [filling-the-link](filling-the-link.md): Fetching the rest of a model while the engine is stopped.

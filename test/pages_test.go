@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -42,15 +44,13 @@ func TestThePublicPage(t *testing.T) {
 	s := newReadySwarm(t)
 	addr, err := loopback.FreeAddr()
 	check(t, err)
+	releases := t.TempDir()
+	check(t, os.WriteFile(filepath.Join(releases, "kestrel-windows-amd64.zip"), []byte("an archive"), 0o600))
 	s.tracker.kill()
-	s.startTracker("--new-swarm", "--public-http", addr)
+	s.startTracker("--new-swarm", "--public-http", addr, "--releases", releases)
 	get := func(path string) string {
 		response, err := http.Get("http://" + addr + path)
-		check(t, err)
-		defer response.Body.Close()
-		body, err := io.ReadAll(response.Body)
-		check(t, err)
-		return response.Status + string(body)
+		return fetch(t, response, err)
 	}
 	await := func(text string) {
 		t.Helper()
@@ -62,8 +62,10 @@ func TestThePublicPage(t *testing.T) {
 	s.publish(s.file)
 	await("Good at &lt;code&gt;.")
 	await("Some models have too few copies")
-	wantWords(t, get("/"), "licence: MIT", "kestrel join "+s.invite.String(), "kestrel run "+model, "for 3 copies of everything")
+	wantWords(t, get("/"), "licence: MIT", "kestrel run "+s.invite.String(), "for 3 copies of everything")
 	wantWords(t, s.volunteer().run("show", model), "Good at <code>.", "MIT")
+	wantWords(t, get("/"), `href="download/kestrel-windows-amd64.zip"`, "Whom you are trusting")
+	wantWords(t, get("/download/kestrel-windows-amd64.zip"), "an archive")
 	for _, private := range []string{"/ui/state", "/metrics", "/assets/"} {
 		wantWords(t, get(private), "404")
 	}

@@ -42,7 +42,9 @@ func TestReadme(t *testing.T) {
 	check(t, err)
 	addr, err := loopback.FreeAddr()
 	check(t, err)
-	bin, invite := t.TempDir(), ""
+	homeAddr, err := loopback.FreeAddr()
+	check(t, err)
+	bin, invite, link := t.TempDir(), "", ""
 	staysUp := regexp.MustCompile(`^kestrel (host|serve|donate)\b`)
 
 	section := func(heading, dir string) (printed string) {
@@ -55,11 +57,15 @@ func TestReadme(t *testing.T) {
 			if line == "make test" {
 				continue // that is how this test came to be running
 			}
-			cmd := exec.Command("sh", "-c", strings.NewReplacer("INVITE", invite, "swarm.example.org", addr).Replace(line))
+			// Given an address on loopback, share leaves this machine's real router alone.
+			blanks := strings.NewReplacer("INVITE", invite, "LINK", link, "swarm.example.org", addr, "kestrel share", "kestrel share --address "+homeAddr)
+			cmd := exec.Command("sh", "-c", blanks.Replace(line))
 			cmd.Dir = dir
 			switch p := m.spawn(cmd); {
 			case staysUp.MatchString(line):
 				printed += p.firstLine()
+			case strings.HasPrefix(line, "kestrel share"):
+				link = strings.TrimSpace(p.firstLine())
 			case strings.HasPrefix(line, "kestrel init"):
 				invite = strings.TrimSpace(p.succeed())
 			default:
@@ -75,6 +81,7 @@ func TestReadme(t *testing.T) {
 	operator := t.TempDir()
 	wantWords(t, section("Run a swarm", operator), "Published synth", "This tracker takes peers", "LEAST COPIES")
 	want := newMachine(t).run("run", "--file", filepath.Join(operator, "synth.gguf"), "Why do kestrels hover?")
+	wantWords(t, section("Share a model with friends", t.TempDir()), want)
 	wantWords(t, section("Chat", t.TempDir()), want, "Freed", "This chatter takes peers")
 	wantWords(t, section("Donate", t.TempDir()), "This donor takes peers")
 	if len(commands) > 0 {

@@ -19,6 +19,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/cli/settings"
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 	"github.com/kestrel-commons/kestrel/internal/model/publish"
+	"github.com/kestrel-commons/kestrel/internal/network"
 	"github.com/kestrel-commons/kestrel/internal/node"
 	"github.com/kestrel-commons/kestrel/internal/node/limits"
 	"github.com/kestrel-commons/kestrel/internal/peer/exchange"
@@ -73,7 +74,7 @@ func (a *app) networkFlags(cmd *cobra.Command) {
 	flags.Var(&a.limits.MaxDownload, "max-download", "cap downloads")
 	flags.IntVar(&a.maxConnections, "max-connections", 0, "cap connections (default 100 for volunteers)")
 	flags.BoolVar(&a.noRelay, "no-relay", false, "do not fetch weights in order to pass them on to other peers")
-	flags.BoolVar(&a.wholeLink, "whole-link", false, "take the whole link, as on a rented server, instead of giving way to its other users (a seed always does)")
+	flags.BoolVar(&a.wholeLink, "whole-link", false, "take the whole link, as on a rented server, instead of giving way to its other users (the seed of host or seed always does)")
 	settings.Declare(flags, "listen", "max-upload", "max-download", "max-connections", "no-relay", "whole-link")
 	hideZeroDefaults(cmd, "max-upload", "max-download")
 }
@@ -119,7 +120,14 @@ func (a *app) nodeConfig(role wire.Role, invite catalog.Invite, log *slog.Logger
 		MaxConns: a.maxConnections, NoRelay: a.noRelay, WholeLink: a.wholeLink, Patience: a.patience, TokenTime: a.tokenTime,
 		Llama:       a.llamaConfig(log),
 		OperatorDir: filepath.Join(a.dataDir, operatorDir), Log: log.With("role", role),
+		Hosting: network.Hosting{TrackerMayBeLocal: isOperators(a.dataDir)},
 	}
+}
+
+// isOperators reports whether a swarm is run from a data folder.
+func isOperators(dataDir string) bool {
+	_, err := os.Stat(filepath.Join(dataDir, operatorDir))
+	return err == nil
 }
 
 // invite returns the swarm that was named, or joined, or is run from here.
@@ -148,6 +156,9 @@ func (a *app) updatedInvite() (catalog.Invite, error) {
 	}
 	for _, role := range []wire.Role{wire.Chatter, wire.Donor, wire.Tracker} {
 		invite = node.UpdateInvite(a.nodeDir(role), invite)
+	}
+	if isOperators(a.dataDir) {
+		invite.Trackers = node.WithLocalAddrs(invite.Trackers)
 	}
 	return invite, nil
 }

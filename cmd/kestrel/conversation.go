@@ -31,10 +31,10 @@ type conversation struct {
 	historyPath string // of what was typed; empty to keep none
 }
 
-// readPrompt returns the typed prompt, followed by whatever is piped in. It is empty only in a terminal.
-func (c *conversation) readPrompt(ctx context.Context, typed string) (string, error) {
+// readPiped returns whatever is piped in.
+func (c *conversation) readPiped(ctx context.Context) (string, error) {
 	if progress.IsTerminal(c.in) {
-		return typed, nil
+		return "", nil
 	}
 	const quietFor = 3 * time.Second
 	hint := time.AfterFunc(quietFor, func() {
@@ -48,8 +48,13 @@ func (c *conversation) readPrompt(ctx context.Context, typed string) (string, er
 	if err != nil {
 		return "", fmt.Errorf("reading standard input: %w", err)
 	}
-	switch piped := strings.TrimSpace(string(text)); {
-	case typed == "" && piped == "":
+	return strings.TrimSpace(string(text)), nil
+}
+
+// prompt returns the typed words, followed by the piped text. It is empty only in a terminal.
+func (c *conversation) prompt(words []string, piped string) (string, error) {
+	switch typed := strings.Join(words, " "); {
+	case typed == "" && piped == "" && !progress.IsTerminal(c.in):
 		return "", errors.New("no prompt: give one as an argument, or on standard input")
 	case typed == "" || piped == "":
 		return typed + piped, nil

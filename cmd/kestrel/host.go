@@ -2,36 +2,71 @@ package main
 
 import (
 	"context"
+	"errors"
+	"log/slog"
 	"net"
+	"net/http"
+	"net/netip"
 	"strconv"
+	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/kestrel-commons/kestrel/internal/cli/outside"
+	"github.com/kestrel-commons/kestrel/internal/httpd/endpoint"
 	"github.com/kestrel-commons/kestrel/internal/httpd/monitor"
+	"github.com/kestrel-commons/kestrel/internal/httpd/release"
 	"github.com/kestrel-commons/kestrel/internal/httpd/web"
 	"github.com/kestrel-commons/kestrel/internal/model/publish"
+	"github.com/kestrel-commons/kestrel/internal/network"
+	"github.com/kestrel-commons/kestrel/internal/node"
 )
 
+// hostOptions say how a tracker and a seed run together.
+type hostOptions struct {
+	trackerOptions
+	advertise string
+	// shared is for kestrel share. The nodes give way to a home's other users, and the tracker's port also serves the link's page.
+	shared bool
+	// offer returns the archives for that page, if --releases has named none.
+	offer func() (release.Offer, error)
+}
+
+// hosted is a tracker and a seed that are running, and their owner's page.
+type hosted struct {
+	tracker, seed *node.Node
+	page          *endpoint.Server
+}
+
 func (a *app) hostCommand() *cobra.Command {
-	var opts trackerOptions
-	var advertise string
+	var opts hostOptions
 	cmd := &cobra.Command{
 		Use:   "host",
 		Short: "Run your swarm's tracker and seed together",
 		Long: `Host is all that a swarm needs of its operator. The tracker listens on the port that the invite names,
-and the seed on the next one.`,
-		Example: "  kestrel host\n  kestrel host --public-http :8080",
+and the seed on the next one. Behind a router, forward both ports to this machine, for TCP and UDP.`,
+		Example: "  kestrel host\n  kestrel host --public-http :8080 --releases dist",
 		Args:    takes(0, 0),
-		RunE:    func(cmd *cobra.Command, _ []string) error { return a.host(cmd.Context(), opts, advertise) },
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			return runHost(cmd.Context(), a, opts, func(ctx context.Context, h *hosted) error {
+				folder, err := a.operatorFolder()
+				if err != nil {
+					return err
+				}
+				go h.tellOutlook(ctx, a.note)
+				return a.stayUp(ctx, h.tracker, h.page, "Its seed takes peers on port "+strconv.Itoa(int(h.seed.Host().Port()))+". "+howToJoin(folder))
+			})
+		},
 	}
 	opts.flags(cmd)
-	advertiseFlag(cmd, &advertise)
+	advertiseFlag(cmd, &opts.advertise)
 	a.networkFlags(cmd)
 	a.daemonFlags(cmd, trackerHTTP)
 	return cmd
 }
 
-func (a *app) host(ctx context.Context, opts trackerOptions, advertise string) (err error) {
+// runHost runs a tracker and a seed for as long as use does. The context of use ends if either breaks.
+func runHost(ctx context.Context, a *app, opts hostOptions, use func(context.Context, *hosted) error) (err error) {
 	folder, err := a.operatorFolder()
 	if err != nil {
 		return err
@@ -40,32 +75,89 @@ func (a *app) host(ctx context.Context, opts trackerOptions, advertise string) (
 	if err != nil {
 		return err
 	}
-	tracker, err := a.startTracker(ctx, invite, opts)
-	if err != nil {
-		return err
+	offer := opts.openReleases(ctx, a.note, opts.offer)
+	witness := outside.NewWitness(ctx, invite.Trackers, a.note)
+	handoff := endpoint.NewHandoff()
+	log := a.daemonLog()
+	opts.hosting = network.Hosting{AtHome: opts.shared, OnCaller: witness.AtTracker}
+	if opts.shared {
+		opts.hosting.OnHTTP = handoff.Take
 	}
-	defer closeInto(&err, tracker)
-	ip, _, _ := net.SplitHostPort(a.listen) // none is any
-	seed, err := a.startSeed(ctx, folder, net.JoinHostPort(ip, strconv.Itoa(int(tracker.Host().Port())+1)), advertise)
-	if err != nil {
-		return err
+	if opts.shared && !a.verbose { // whoever shares reads the terminal, where a log would bury the link
+		log = slog.New(slog.NewTextHandler(a.stderr, &slog.HandlerOptions{Level: slog.LevelWarn}))
 	}
-	defer closeInto(&err, seed)
 
-	server, err := a.listenHTTP(trackerHTTP, site(web.Tracker(ctx, tracker), monitor.Always(tracker, seed)))
+	h := new(hosted)
+	h.tracker, err = a.startTracker(ctx, invite, opts.trackerOptions, log)
 	if err != nil {
 		return err
 	}
-	defer server.Close()
-	stop, err := a.servePublicPage(tracker, opts)
+	defer closeInto(&err, h.tracker)
+	ip, _, _ := net.SplitHostPort(a.listen) // none is any
+	h.seed, err = a.startSeed(ctx, folder, seedOptions{
+		listen: net.JoinHostPort(ip, strconv.Itoa(int(h.tracker.Host().Port())+1)), advertise: opts.advertise,
+		hosting: network.Hosting{AtHome: opts.shared, OnCaller: witness.AtSeed}, log: log,
+	})
+	if err != nil {
+		return err
+	}
+	defer closeInto(&err, h.seed)
+
+	h.page, err = a.listenHTTP(trackerHTTP, site(web.Tracker(ctx, h.tracker), monitor.Always(h.tracker, h.seed)))
+	if err != nil {
+		return err
+	}
+	defer h.page.Close()
+	defer handoff.Serve(witnessed(witness, web.Linked(h.tracker, offer))).Close()
+	stop, err := a.servePublicPage(h.tracker, opts.publicAddr, offer)
 	if err != nil {
 		return err
 	}
 	defer stop()
+
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	go func() { <-seed.Done(); cancel() }()
-	return a.stayUp(ctx, tracker, server, "The seed takes them on the next port. "+howToJoin(folder))
+	for _, n := range []*node.Node{h.tracker, h.seed} {
+		go func() { <-n.Done(); cancel() }()
+	}
+	return use(ctx, h)
+}
+
+// witnessed tells a witness of each visitor to a page on the tracker's port.
+func witnessed(witness *outside.Witness, page http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		from, _ := netip.ParseAddrPort(r.RemoteAddr) // it is that of a TCP socket
+		witness.AtTracker(from.Addr(), network.Direct)
+		page.ServeHTTP(w, r)
+	})
+}
+
+// tellOutlook says whether people on the Internet can reach the tracker, if the swarm's list of trackers has it.
+func (h *hosted) tellOutlook(ctx context.Context, note func(string, ...any)) {
+	for _, t := range h.tracker.Metadata().Trackers() {
+		if t.ID == h.tracker.Self().ID {
+			note("%s", outside.Locate(ctx, t.Addrs[0], h.tracker.Host().Port(), nil).Outlook)
+		}
+	}
+}
+
+// awaitCatalog waits until the seed has passed the folder's catalogue to the tracker, which is where newcomers get it.
+func (h *hosted) awaitCatalog(ctx context.Context, folder *publish.Folder) error {
+	c, err := folder.Catalog()
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeoutCause(ctx, time.Minute, errors.New("the seed cannot get to the tracker beside it; --verbose may tell why"))
+	defer cancel()
+	library := h.tracker.Metadata()
+	for changed := library.Changed(); library.Catalog().Version < c.Version; changed = library.Changed() {
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+	return nil
 }
 
 // howToJoin goes into logs, so it never has a named invite, which is a secret.

@@ -34,15 +34,7 @@ trackers --add or --remove need it, so back it up and then take it off the serve
 			if err != nil {
 				return err
 			}
-			trackerID, err := node.Identity(a.nodeDir(wire.Tracker))
-			if err != nil {
-				return err
-			}
-			seedID, err := node.Identity(a.nodeDir(wire.Seed))
-			if err != nil {
-				return err
-			}
-			folder, err := publish.Init(filepath.Join(a.dataDir, operatorDir), []wire.Peer{trackerAt(trackerID, addr)}, []wire.PeerID{seedID}, nextPort(addr))
+			folder, err := initSwarm(a, []string{addr}, nextPort(addr))
 			if err != nil {
 				return err
 			}
@@ -54,6 +46,19 @@ trackers --add or --remove need it, so back it up and then take it off the serve
 	}
 	a.jsonFlag(cmd)
 	return cmd
+}
+
+// initSwarm makes the operator's folder, with this machine as the swarm's tracker and seed.
+func initSwarm(a *app, trackerAddrs []string, seedAddr string) (*publish.Folder, error) {
+	trackerID, err := node.Identity(a.nodeDir(wire.Tracker))
+	if err != nil {
+		return nil, err
+	}
+	seedID, err := node.Identity(a.nodeDir(wire.Seed))
+	if err != nil {
+		return nil, err
+	}
+	return publish.Init(filepath.Join(a.dataDir, operatorDir), []wire.Peer{trackerAt(trackerID, trackerAddrs...)}, []wire.PeerID{seedID}, seedAddr)
 }
 
 func trackerAt(id wire.PeerID, addrs ...string) wire.Peer {

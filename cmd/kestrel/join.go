@@ -1,15 +1,22 @@
 package main
 
 import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+
 	"github.com/spf13/cobra"
 
 	"github.com/kestrel-commons/kestrel/internal/cli/joined"
 	"github.com/kestrel-commons/kestrel/internal/httpd/control"
+	"github.com/kestrel-commons/kestrel/internal/node"
 )
 
 func (a *app) joinCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "join INVITE",
+		Use:   "join INVITE-or-LINK",
 		Short: "Remember a swarm, and list its models",
 		Long: `Join saves the invite, and any limits that are given with it, for every later command.
 The swarms that you joined before keep their models: kestrel swarms lists them.`,
@@ -17,30 +24,76 @@ The swarms that you joined before keep their models: kestrel swarms lists them.`
 		Args:    takes(1, 1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			a.join = args[0]
-			invite, err := a.invite()
-			if err != nil {
+			if _, err := a.invite(); err != nil {
 				return err
 			}
 			// The limits come first, so that a kestrel that is running here takes them.
 			if err := a.saveTypedSettings(cmd.Context()); err != nil {
 				return err
 			}
-			return a.withChatter(cmd.Context(), func(c control.Chatter) error {
-				// An invite is saved only once it has worked, so that a stale one cannot displace a good one.
-				models, err := c.List(cmd.Context())
-				if err != nil {
-					return err
-				}
-				if err := joined.Join(a.dataDir, invite); err != nil {
-					return err
-				}
-				a.tellOfUploads()
-				a.note("Joined. Chat with `kestrel run MODEL`.\n")
-				return a.reportModels(models)
-			})
+			models, err := joinSwarm(cmd.Context(), a)
+			if err != nil {
+				return err
+			}
+			a.tellOfUploads()
+			a.note("Joined. Chat with `kestrel run MODEL`.\n")
+			return a.reportModels(models)
 		},
 	}
 	a.chatterFlags(cmd)
 	a.jsonFlag(cmd)
 	return cmd
+}
+
+// joinSwarm makes the swarm that a.join names the default, and returns its models.
+func joinSwarm(ctx context.Context, a *app) (models []node.Model, _ error) {
+	invite, err := a.invite()
+	if err != nil {
+		return nil, err
+	}
+	// An invite is saved only once it has worked, so that a stale one cannot displace a good one.
+	err = a.withChatter(ctx, func(c control.Chatter) error {
+		models, err = c.List(ctx)
+		if err != nil {
+			return err
+		}
+		return joined.Join(a.dataDir, invite)
+	})
+	return models, err
+}
+
+// followLink joins a swarm for kestrel run, and returns the words that came after its link, with a model's name first.
+func followLink(ctx context.Context, a *app, link string, words []string) ([]string, error) {
+	a.join = link
+	models, err := joinSwarm(ctx, a)
+	if err != nil {
+		return nil, err
+	}
+	words, err = withModel(models, words)
+	if err == nil {
+		a.note("Joined. Next time, `%s run %s` is enough.", os.Args[0], words[0]) // a new download is not on the PATH
+	}
+	return words, err
+}
+
+// withModel puts the swarm's only model before words that do not begin with one.
+func withModel(models []node.Model, words []string) ([]string, error) {
+	var listed []string
+	for _, m := range models {
+		if len(words) > 0 && (words[0] == m.Name || strings.HasPrefix(words[0], m.Name+"@")) {
+			return words, nil
+		}
+		if m.Retired == "" {
+			listed = append(listed, m.Name)
+		}
+	}
+	// One word before a quoted sentence is a model's name, mistyped. It must not pass for part of the prompt.
+	mistyped := len(words) == 2 && !strings.Contains(words[0], " ") && strings.Contains(words[1], " ")
+	switch {
+	case len(listed) == 0:
+		return nil, errors.New("this swarm has no model yet; try again when its operator has published one")
+	case len(listed) > 1 || mistyped:
+		return nil, fmt.Errorf("name one of this swarm's models after the link: %s", strings.Join(listed, ", "))
+	}
+	return append(listed, words...), nil
 }

@@ -1,23 +1,21 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"io"
 
 	"github.com/spf13/cobra"
 
 	"github.com/kestrel-commons/kestrel/internal/cli/progress"
+	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 	"github.com/kestrel-commons/kestrel/internal/model/publish"
 	"github.com/kestrel-commons/kestrel/internal/node"
 	"github.com/kestrel-commons/kestrel/internal/units"
 )
 
 func (a *app) publishCommand() *cobra.Command {
-	var (
-		name    string
-		chunk   units.Bytes
-		profile profileFlags
-	)
+	var p publisher
 	cmd := &cobra.Command{
 		Use:   "publish FILE-or-URL",
 		Short: "Sign a GGUF model into the catalogue",
@@ -31,10 +29,11 @@ profile from llama.cpp's importance matrix instead, which also works with a URL.
 
 Given a URL, it reads the model once from that web server, keeps none of it, and signs the address too.
 Volunteers then fetch from there whatever they cannot get from each other, and the seed uploads no weights.
-hf:OWNER/REPO/FILE is a file on Hugging Face, pinned to the present commit; write REPO@REVISION for another.
+hf:OWNER/REPO:QUANTISATION or hf:OWNER/REPO/FILE is a model on Hugging Face, and so is the address of its page there.
+With no quantisation it takes Q4_K_M. The model is pinned to the present commit; write REPO@REVISION for another.
 For a gated model, set HF_TOKEN. It never goes to the swarm: each volunteer uses their own.`,
 		Example: `  kestrel publish Qwen3-30B-A3B-Q4_K_M.gguf --name qwen3
-  kestrel publish hf:Qwen/Qwen3-30B-A3B-GGUF/Qwen3-30B-A3B-Q4_K_M.gguf --name qwen3
+  kestrel publish hf:Qwen/Qwen3-30B-A3B-GGUF:Q4_K_M --name qwen3
   kestrel publish https://example.org/models/qwen3.gguf`,
 		Args: takes(1, 1),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -42,22 +41,7 @@ For a gated model, set HF_TOKEN. It never goes to the swarm: each volunteer uses
 			if err != nil {
 				return err
 			}
-			status := progress.NewLine(a.stderr)
-			profiler, err := profile.profiler(args[0], a.llamaConfig(a.quietLog()), status, a.note)
-			if err != nil {
-				return err
-			}
-			m, err := node.Publish(cmd.Context(), folder, args[0], publish.Options{
-				Name: name, ChunkBytes: int(chunk), Profiler: profiler,
-				Progress: func(done, total int64) {
-					status.Show(fmt.Sprintf("hashing · %s of %s", units.Bytes(done), units.Bytes(total)))
-				},
-				Rereading: func() {
-					status.Clear()
-					a.note("The server gives no strong ETag, so the model is read again to make sure that it has not changed meanwhile.")
-				},
-			})
-			status.Clear()
+			m, err := p.publish(cmd.Context(), folder, args[0])
 			if err != nil {
 				return err
 			}
@@ -70,11 +54,45 @@ For a gated model, set HF_TOKEN. It never goes to the swarm: each volunteer uses
 			})
 		},
 	}
-	cmd.Flags().StringVar(&name, "name", "", "what users will call the model (default from the file's name)")
-	cmd.Flags().Var(&chunk, "chunk", "the size of the pieces that are verified alone (default 256KiB)")
-	hideZeroDefaults(cmd, "chunk")
-	profile.declare(cmd)
-	a.engine.declare(cmd)
+	p.declare(a, cmd)
 	a.jsonFlag(cmd)
 	return cmd
+}
+
+// A publisher holds the flags that say how a model is published.
+type publisher struct {
+	app     *app
+	name    string
+	chunk   units.Bytes
+	profile profileFlags
+}
+
+func (p *publisher) declare(a *app, cmd *cobra.Command) {
+	p.app = a
+	cmd.Flags().StringVar(&p.name, "name", "", "what users will call the model (default from the file's name)")
+	cmd.Flags().Var(&p.chunk, "chunk", "the size of the pieces that are verified alone (default 256KiB)")
+	hideZeroDefaults(cmd, "chunk")
+	p.profile.declare(cmd)
+	a.engine.declare(cmd)
+}
+
+// publish signs the model at a path or an address into the catalogue, and shows its progress.
+func (p *publisher) publish(ctx context.Context, folder *publish.Folder, where string) (catalog.Model, error) {
+	a := p.app
+	status := progress.NewLine(a.stderr)
+	defer status.Clear()
+	profiler, err := p.profile.profiler(where, a.llamaConfig(a.quietLog()), status, a.note)
+	if err != nil {
+		return catalog.Model{}, err
+	}
+	return node.Publish(ctx, folder, where, publish.Options{
+		Name: p.name, ChunkBytes: int(p.chunk), Profiler: profiler,
+		Progress: func(done, total int64) {
+			status.Show(fmt.Sprintf("hashing · %s of %s", units.Bytes(done), units.Bytes(total)))
+		},
+		Rereading: func() {
+			status.Clear()
+			a.note("The server gives no strong ETag, so the model is read again to make sure that it has not changed meanwhile.")
+		},
+	})
 }

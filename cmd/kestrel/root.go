@@ -32,8 +32,8 @@ against the operator's signature, and keeps it. Your prompts never leave the mac
 Flags that describe this machine can also be set in the environment (--max-upload is
 KESTREL_MAX_UPLOAD) or saved (kestrel config max-upload 5Mbit).`,
 		Example: `  kestrel demo
-  kestrel join INVITE
-  kestrel run MODEL "Why do kestrels hover?"
+  kestrel share hf:Qwen/Qwen3-30B-A3B-GGUF:Q4_K_M
+  kestrel run LINK "Why do kestrels hover?"
   kestrel donate --disk 20GB`,
 		Version:           buildVersion(),
 		SilenceErrors:     true,
@@ -47,7 +47,7 @@ KESTREL_MAX_UPLOAD) or saved (kestrel config max-upload 5Mbit).`,
 	flags := root.PersistentFlags()
 	flags.StringVar(&a.dataDir, "data", settings.DefaultDataDir(), "the `folder` for weights, keys and settings")
 	flags.StringVar(&a.configPath, "config", "", "the settings `file` (default config.toml in the data folder)")
-	flags.StringVar(&a.join, "join", "", "the swarm's `invite`, or its id from kestrel swarms, in place of the one that was joined last")
+	flags.StringVar(&a.join, "join", "", "the swarm's `invite` or link, or its id from kestrel swarms, in place of the one that was joined last")
 	flags.BoolVarP(&a.verbose, "verbose", "v", false, "log what happens, in detail")
 	flags.BoolVar(&a.tethered, "tethered", false, "exit when standard input ends")
 	flags.Lookup("tethered").Hidden = true
@@ -64,7 +64,7 @@ KESTREL_MAX_UPLOAD) or saved (kestrel config max-upload 5Mbit).`,
 		a.pullCommand(), a.importCommand(), a.exportCommand(), a.rmCommand(), a.engineCommand())
 	group("Give:", a.donateCommand(), a.leaveCommand())
 	group("Set limits:", a.configCommand(), a.pauseCommand(), a.resumeCommand(), a.serviceCommand())
-	group("Run a swarm:", a.initCommand(), a.publishCommand(), a.describeCommand(), a.hostCommand(), a.withdrawCommand(),
+	group("Run a swarm:", shareCommand(a), a.initCommand(), a.publishCommand(), a.describeCommand(), a.hostCommand(), a.withdrawCommand(),
 		a.inviteCommand(), a.enrolCommand(), a.peersCommand(), a.banCommand(), a.seedCommand(), a.trackerCommand(), a.trackersCommand(), a.rotateKeyCommand())
 	group("Look around:", a.demoCommand(), a.statusCommand(), a.doctorCommand(), a.generateCommand())
 	return root

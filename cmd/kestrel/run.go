@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"math"
-	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -12,6 +11,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/engine"
 	"github.com/kestrel-commons/kestrel/internal/engine/reference"
 	"github.com/kestrel-commons/kestrel/internal/httpd/control"
+	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 	"github.com/kestrel-commons/kestrel/internal/node"
 )
 
@@ -21,17 +21,20 @@ func (a *app) runCommand() *cobra.Command {
 		talk         conversation
 	)
 	cmd := &cobra.Command{
-		Use:   "run MODEL [PROMPT]",
+		Use:   "run [LINK] MODEL [PROMPT]",
 		Short: "Chat with a model",
 		Long: `Run writes the model's reply, and nothing else, to standard output. Text that is piped in is added after
 the prompt. With neither, in a terminal, it holds a conversation. What you type there is kept in
 the file "history" in the data folder, unless the chat is --private.
+
+Given a swarm's link or invite, it first joins that swarm, as kestrel join does. MODEL may then be left out if there is only one.
 
 A new conversation gets the newest version of the model. MODEL@VERSION asks for another; kestrel list shows them.
 
 With --file it runs a full local copy instead, and takes no MODEL. The reply is the same, byte for byte.`,
 		Example: `  kestrel run synth "Why do kestrels hover?"
   kestrel run synth
+  kestrel run http://203.0.113.5:4100/kestrel2…/
   kestrel run synth "Summarise:" < notes.txt
   kestrel run --file synth.gguf "Why do kestrels hover?"`,
 		ValidArgsFunction: a.completeModel,
@@ -45,15 +48,22 @@ With --file it runs a full local copy instead, and takes no MODEL. The reply is 
 			if system != "" {
 				talk.request.Messages = []engine.Message{{Role: "system", Content: system}}
 			}
-			words := args
-			if file == "" {
-				if err := takes(1, math.MaxInt)(cmd, args); err != nil {
-					return err
-				}
-				words = args[1:]
+			if err := takes(1, math.MaxInt)(cmd, args); err != nil && file == "" {
+				return err
 			}
 			// The input comes first, since it may be the output of another run on this data folder.
-			prompt, err := talk.readPrompt(cmd.Context(), strings.Join(words, " "))
+			piped, err := talk.readPiped(cmd.Context())
+			if err == nil && file == "" && catalog.IsInvite(args[0]) {
+				args, err = followLink(cmd.Context(), a, args[0], args[1:])
+			}
+			if err != nil {
+				return err
+			}
+			words := args
+			if file == "" {
+				words = args[1:]
+			}
+			prompt, err := talk.prompt(words, piped)
 			if err != nil {
 				return err
 			}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"log/slog"
 	"net"
 	"net/http"
 	"slices"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/kestrel-commons/kestrel/internal/httpd/monitor"
 	"github.com/kestrel-commons/kestrel/internal/model/publish"
+	"github.com/kestrel-commons/kestrel/internal/network"
 	"github.com/kestrel-commons/kestrel/internal/node"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
@@ -32,7 +34,7 @@ While no tracker answers, the seed stands in for them, and newcomers start from 
 			if err != nil {
 				return err
 			}
-			n, err := a.startSeed(cmd.Context(), folder, a.listen, advertise)
+			n, err := a.startSeed(cmd.Context(), folder, seedOptions{listen: a.listen, advertise: advertise, log: a.daemonLog()})
 			if err != nil {
 				return err
 			}
@@ -56,13 +58,20 @@ func advertiseFlag(cmd *cobra.Command, addr *string) {
 	cmd.Flags().StringVar(addr, "advertise", "", "sign into the catalogue, and so into new invites, that volunteers reach this seed at `host:port`")
 }
 
-// startSeed starts the seed. If listen has no port, the seed takes the one that the catalogue gives for it.
-func (a *app) startSeed(ctx context.Context, folder *publish.Folder, listen, advertise string) (*node.Node, error) {
+type seedOptions struct {
+	// listen may lack a port. The seed then takes the one that the catalogue gives for it.
+	listen    string
+	advertise string
+	hosting   network.Hosting
+	log       *slog.Logger
+}
+
+func (a *app) startSeed(ctx context.Context, folder *publish.Folder, opts seedOptions) (*node.Node, error) {
 	c, err := folder.Catalog()
 	if err != nil {
 		return nil, err
 	}
-	cfg := a.nodeConfig(wire.Seed, c.Invite(), a.daemonLog())
+	cfg := a.nodeConfig(wire.Seed, c.Invite(), opts.log)
 	id, err := node.Identity(cfg.DataDir)
 	if err != nil {
 		return nil, err
@@ -73,12 +82,15 @@ func (a *app) startSeed(ctx context.Context, folder *publish.Folder, listen, adv
 			return nil, fmt.Errorf("naming this seed in the catalogue: %w", err)
 		}
 	}
-	if advertise != "" && advertise != c.SeedAddrs[id] {
-		if err := a.advertiseSeed(id, advertise); err != nil {
+	if opts.advertise != "" && opts.advertise != c.SeedAddrs[id] {
+		if err := a.advertiseSeed(id, opts.advertise); err != nil {
 			return nil, err
 		}
 	}
-	cfg.Listen = withSeedPort(listen, cmp.Or(advertise, c.SeedAddrs[id]))
+	cfg.Hosting = opts.hosting
+	cfg.Hosting.TrackerMayBeLocal = true
+	cfg.Hosting.Advertised = cmp.Or(opts.advertise, c.SeedAddrs[id])
+	cfg.Listen = withSeedPort(opts.listen, cfg.Hosting.Advertised)
 	return node.Start(ctx, cfg)
 }
 

@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"log/slog"
 	"net"
+	"net/http"
 	"os"
 	"runtime/debug"
 	"slices"
@@ -15,8 +17,10 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/cli/settings"
 	"github.com/kestrel-commons/kestrel/internal/httpd/endpoint"
 	"github.com/kestrel-commons/kestrel/internal/httpd/monitor"
+	"github.com/kestrel-commons/kestrel/internal/httpd/release"
 	"github.com/kestrel-commons/kestrel/internal/httpd/web"
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
+	"github.com/kestrel-commons/kestrel/internal/network"
 	"github.com/kestrel-commons/kestrel/internal/node"
 	"github.com/kestrel-commons/kestrel/internal/tracker"
 	"github.com/kestrel-commons/kestrel/internal/wire"
@@ -26,6 +30,8 @@ import (
 type trackerOptions struct {
 	newSwarm, unpaced bool
 	publicAddr        string
+	releases          string
+	hosting           network.Hosting
 }
 
 func (o *trackerOptions) flags(cmd *cobra.Command) {
@@ -34,14 +40,36 @@ func (o *trackerOptions) flags(cmd *cobra.Command) {
 	flags.BoolVar(&o.unpaced, "unpaced", false, "have extra copies made as fast as links allow, as suits a LAN")
 	flags.StringVar(&o.publicAddr, "public-http", "", "show anyone the models, the swarm's health and how to join at this `host:port`, such as :8080")
 	settings.Declare(flags, "unpaced", "public-http")
+	releasesFlag(cmd, &o.releases)
+}
+
+func releasesFlag(cmd *cobra.Command, where *string) {
+	cmd.Flags().StringVar(where, "releases", "", "have the swarm's page offer Kestrel from this `folder` of archives, or this HTTPS address")
+	settings.Declare(cmd.Flags(), "releases")
+}
+
+// openReleases returns the archives that --releases names, or else those of fallback unless that is nil.
+// A swarm is worth running without them, so a failure is only noted.
+func (o *trackerOptions) openReleases(ctx context.Context, note func(string, ...any), fallback func() (release.Offer, error)) release.Offer {
+	var offer release.Offer
+	var err error
+	if o.releases != "" {
+		offer, err = release.Open(ctx, http.DefaultClient, o.releases)
+	} else if fallback != nil {
+		offer, err = fallback()
+	}
+	if err != nil {
+		note("The swarm's page will offer no download: %v", err)
+	}
+	return offer
 }
 
 // servePublicPage does so until stop is called, if it was asked for.
-func (a *app) servePublicPage(n *node.Node, opts trackerOptions) (stop func(), err error) {
-	if opts.publicAddr == "" {
+func (a *app) servePublicPage(n *node.Node, addr string, offer release.Offer) (stop func(), err error) {
+	if addr == "" {
 		return func() {}, nil
 	}
-	server, err := endpoint.ListenPublic(opts.publicAddr, web.Public(n))
+	server, err := endpoint.ListenPublic(addr, web.Public(n, offer))
 	if err != nil {
 		return nil, fmt.Errorf("--public-http: %w", err)
 	}
@@ -66,7 +94,7 @@ It must be reachable from outside. It keeps nothing of value on disk but its ide
 			if os.Getenv("GOGC") == "" {
 				debug.SetGCPercent(tracker.GCPercent)
 			}
-			n, err := a.startTracker(cmd.Context(), invite, opts)
+			n, err := a.startTracker(cmd.Context(), invite, opts, a.daemonLog())
 			if err != nil {
 				return err
 			}
@@ -76,7 +104,7 @@ It must be reachable from outside. It keeps nothing of value on disk but its ide
 				return err
 			}
 			defer server.Close()
-			stop, err := a.servePublicPage(n, opts)
+			stop, err := a.servePublicPage(n, opts.publicAddr, opts.openReleases(cmd.Context(), a.note, nil))
 			if err != nil {
 				return err
 			}
@@ -94,8 +122,9 @@ It must be reachable from outside. It keeps nothing of value on disk but its ide
 	return cmd
 }
 
-func (a *app) startTracker(ctx context.Context, invite catalog.Invite, opts trackerOptions) (*node.Node, error) {
-	cfg := a.nodeConfig(wire.Tracker, invite, a.daemonLog())
+func (a *app) startTracker(ctx context.Context, invite catalog.Invite, opts trackerOptions, log *slog.Logger) (*node.Node, error) {
+	cfg := a.nodeConfig(wire.Tracker, invite, log)
+	cfg.Hosting = opts.hosting
 	id, err := node.Identity(cfg.DataDir)
 	if err != nil {
 		return nil, err

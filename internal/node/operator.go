@@ -13,6 +13,21 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
+// LocateModel checks that there is a model at a path, an address or an `hf:` name. It returns the path, or the lasting address.
+func LocateModel(ctx context.Context, where string) (string, error) {
+	if httprange.IsRemote(where) {
+		client := httprange.NewClient(httprange.Config{Hub: httprange.HubFromEnvironment()})
+		defer client.Close()
+		return client.Locate(ctx, where)
+	}
+	model, err := gguf.OpenModel(where)
+	if err != nil {
+		return "", err
+	}
+	model.Close()
+	return where, nil
+}
+
 // Publish lists the model at a path, an address or an `hf:` name in the folder's catalogue, and returns its entry.
 func Publish(ctx context.Context, folder *publish.Folder, where string, opts publish.Options) (catalog.Model, error) {
 	if !httprange.IsRemote(where) {
@@ -68,6 +83,16 @@ func operatorHost(folder *publish.Folder) (*network.Host, catalog.Catalog, error
 	if err != nil {
 		return nil, c, err
 	}
+	c.Trackers = WithLocalAddrs(c.Trackers)
 	host, err := network.New(network.Config{Key: signer.Private(), NoRelay: true})
 	return host, c, err
+}
+
+// WithLocalAddrs returns trackers as the operator's own machine may have to dial them, if its router has no hairpin NAT.
+func WithLocalAddrs(trackers []wire.Peer) (local []wire.Peer) {
+	for _, t := range trackers {
+		t.Addrs = network.WithLocalAddr(t.Addrs, netip.Addr{})
+		local = append(local, t)
+	}
+	return local
 }

@@ -59,9 +59,13 @@ func ListenPublic(addr string, handler http.Handler) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
+	return servePublic(listener, handler), nil
+}
+
+func servePublic(listener net.Listener, handler http.Handler) *Server {
 	return serve(netutil.LimitListener(listener, maxPublicConns), &http.Server{
 		Handler: handler, ReadTimeout: readTimeout, WriteTimeout: readTimeout, MaxHeaderBytes: 16 << 10,
-	}), nil
+	})
 }
 
 func serve(listener net.Listener, server *http.Server) *Server {

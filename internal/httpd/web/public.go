@@ -1,7 +1,6 @@
 package web
 
 import (
-	"bytes"
 	_ "embed"
 	"fmt"
 	"html/template"
@@ -10,8 +9,12 @@ import (
 	"sync"
 	"time"
 
+	"github.com/kestrel-commons/kestrel/internal/httpd/release"
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/model/metadata"
 	"github.com/kestrel-commons/kestrel/internal/node"
+	"github.com/kestrel-commons/kestrel/internal/node/estimate"
 	"github.com/kestrel-commons/kestrel/internal/units"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
@@ -19,50 +22,81 @@ import (
 //go:embed public.html
 var publicHTML string
 
-// publicLifetime is how long one rendering of the public page is served, so that no crowd of readers can load the tracker.
+// publicLifetime is how long one summary of the swarm is served, so that no crowd of readers can load the tracker.
 const publicLifetime = 2 * time.Second
 
-// Public returns the page that a tracker shows to anyone: the models, the swarm's health and how to join.
+// Public returns the page that a tracker shows to anyone: the models, the swarm's health, and how to get Kestrel and join.
 // It has no script, no volunteer's address or id, and no invite but the public one.
-func Public(n *node.Node) http.Handler {
+func Public(n *node.Node, offer release.Offer) http.Handler {
+	return (&publicPage{node: n, offer: offer}).site()
+}
+
+func (p *publicPage) site() http.Handler {
+	p.template = template.Must(template.New("").Parse(publicHTML))
 	mux := http.NewServeMux()
-	mux.Handle("GET /{$}", &publicPage{node: n, template: template.Must(template.New("").Parse(publicHTML))})
+	mux.Handle("GET /{$}", p)
 	mux.Handle("GET /assets/style.css", http.FileServerFS(assets))
 	mux.Handle("GET /assets/icon.svg", http.FileServerFS(assets))
+	mux.Handle("GET /"+release.Path, p.offer)
 	return selfContained(mux)
+}
+
+// Linked is like Public, but only for those who have the swarm's link. Whoever merely finds the port learns nothing.
+func Linked(n *node.Node, offer release.Offer) http.Handler {
+	page := (&publicPage{node: n, offer: offer, amongFriends: true}).site()
+	mux := http.NewServeMux()
+	mux.HandleFunc("/{invite}/", func(w http.ResponseWriter, r *http.Request) {
+		invite, err := catalog.ParseInvite(r.PathValue("invite"))
+		if c := n.Metadata().Catalog(); err != nil || invite.Root != c.Root || c.Closed {
+			http.Error(w, "This link is cut short, or no longer works. Ask for it again.", http.StatusNotFound)
+			return
+		}
+		w.Header().Set("Referrer-Policy", "no-referrer") // a download from another site must not tell it the link
+		http.StripPrefix("/"+r.PathValue("invite"), page).ServeHTTP(w, r)
+	})
+	return mux
 }
 
 type publicPage struct {
 	node     *node.Node
+	offer    release.Offer
 	template *template.Template
+	// amongFriends means that a swarm with no donors is working as it was meant to.
+	amongFriends bool
 
-	mu         sync.Mutex
-	html       []byte
-	renderedAt time.Time
+	mu           sync.Mutex
+	summary      swarmSummary
+	summarisedAt time.Time
 }
 
-func (p *publicPage) ServeHTTP(w http.ResponseWriter, _ *http.Request) {
-	html, err := p.render()
-	if err != nil {
-		http.Error(w, err.Error(), http.StatusInternalServerError)
-		return
-	}
+// A visit is the public page as one visitor sees it.
+type visit struct {
+	swarmSummary
+	// Archive is the release for the visitor's system, or nil if there is none.
+	Archive *release.Archive
+	Others  []release.Archive
+	Site    string
+	// ShowsCopies is false where a count of zero would only alarm.
+	ShowsCopies bool
+}
+
+func (p *publicPage) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	v := visit{swarmSummary: p.recentSummary(), Site: p.offer.Site}
+	v.ShowsCopies = !p.amongFriends || v.Donors > 0
+	v.Archive, v.Others = p.offer.For(r.UserAgent())
 	w.Header().Set("Content-Type", "text/html; charset=utf-8")
-	_, _ = w.Write(html) // a reader who has gone needs no answer
+	_ = p.template.Execute(w, v) // a reader who has gone needs no answer
 }
 
-func (p *publicPage) render() ([]byte, error) {
+func (p *publicPage) recentSummary() swarmSummary {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if time.Since(p.renderedAt) < publicLifetime {
-		return p.html, nil
+	library := p.node.Metadata()
+	if time.Since(p.summarisedAt) >= publicLifetime || library.Catalog().Version != p.summary.catalogVersion {
+		p.summary = summarise(library, p.node.Tracker().Status())
+		p.summarisedAt = time.Now()
 	}
-	var html bytes.Buffer
-	if err := p.template.Execute(&html, summarise(p.node.Metadata().Catalog(), p.node.Tracker().Status())); err != nil {
-		return nil, err
-	}
-	p.html, p.renderedAt = html.Bytes(), time.Now()
-	return p.html, nil
+	return p.summary
 }
 
 type swarmSummary struct {
@@ -72,6 +106,8 @@ type swarmSummary struct {
 	Disk, Lack       units.Bytes
 	Models           []modelSummary
 	Invite           string // empty unless anyone may join
+
+	catalogVersion uint64
 }
 
 type modelSummary struct {
@@ -80,10 +116,14 @@ type modelSummary struct {
 	Safe       bool
 	SafeSlices int
 	Verdict    string
+	Synthetic  bool
+	// FirstToken and FirstReply are what a first chat downloads by then. They are zero if that is not known.
+	FirstToken, FirstReply units.Bytes
 }
 
-func summarise(c catalog.Catalog, status wire.Status) swarmSummary {
-	s := swarmSummary{Donors: status.Donors, Disk: units.Bytes(status.DiskBytes), Lack: units.Bytes(status.Lack.Bytes)}
+func summarise(library *metadata.Store, status wire.Status) swarmSummary {
+	c := library.Catalog()
+	s := swarmSummary{Donors: status.Donors, Disk: units.Bytes(status.DiskBytes), Lack: units.Bytes(status.Lack.Bytes), catalogVersion: c.Version}
 	if c.Version > 0 && !c.Closed {
 		s.Invite = c.Invite().String()
 	}
@@ -93,7 +133,7 @@ func summarise(c catalog.Catalog, status wire.Status) swarmSummary {
 		}
 	}
 	for _, m := range c.Models {
-		s.Models = append(s.Models, summariseModel(m, status))
+		s.Models = append(s.Models, summariseModel(m, library, status))
 	}
 	switch {
 	case !status.Ready:
@@ -106,8 +146,14 @@ func summarise(c catalog.Catalog, status wire.Status) swarmSummary {
 	return s
 }
 
-func summariseModel(m catalog.Model, status wire.Status) modelSummary {
+func summariseModel(m catalog.Model, library *metadata.Store, status wire.Status) modelSummary {
 	s := modelSummary{Model: m, Size: units.Bytes(m.Bytes), Verdict: "counting"}
+	s.Synthetic = m.Engine == manifest.EngineSynth
+	if known, ok := library.Model(m.ID()); ok && !s.Synthetic {
+		firstToken, firstReply := estimate.FirstChat(known.Layout)
+		s.FirstToken = units.Bytes(firstToken)
+		s.FirstReply = units.Bytes(firstReply)
+	}
 	i := slices.IndexFunc(status.Models, func(kept wire.ModelStatus) bool { return kept.Name == m.Name })
 	if i < 0 {
 		return s

@@ -84,9 +84,9 @@ func checksum(body []byte) []byte {
 	return sum[:checksumBytes]
 }
 
-// ParseInvite reads what String wrote, with or without white space around it.
+// ParseInvite reads what String or Link wrote, with or without white space around it.
 func ParseInvite(text string) (Invite, error) {
-	text = strings.TrimSpace(text)
+	text, isLink := cutLink(strings.TrimSpace(text))
 	if strings.HasPrefix(text, olderPrefix) {
 		return Invite{}, ErrFirstInvite
 	}
@@ -94,6 +94,9 @@ func ParseInvite(text string) (Invite, error) {
 		return Invite{}, fmt.Errorf("%w: it is for a newer kestrel; upgrade kestrel on this machine", ErrBadInvite)
 	}
 	encoded, ok := strings.CutPrefix(text, invitePrefix)
+	if !ok && isLink {
+		return Invite{}, fmt.Errorf("%w: that link has no invite in it; copy all of it again, or copy the command on its page", ErrBadInvite)
+	}
 	if !ok {
 		return Invite{}, fmt.Errorf("%w: it must begin with %q", ErrBadInvite, invitePrefix)
 	}
