@@ -29,11 +29,15 @@ import (
 )
 
 const (
-	// Beat is the step in which a busy node works. If it sends, reads and ticks at the multiples of Beat, it wakes once for all three.
+	// Beat is the step in which a busy node works. If it sends and reads at the multiples of Beat, it wakes once for both.
 	Beat = 5 * time.Millisecond
 	// TickEvery is how often Tick is to be called.
 	TickEvery = 5 * Beat
 )
+
+// NextTick returns when Tick is due after one at now. Ticks fall between the beats, because a
+// probe that left on a beat would always be just ahead of a burst, and would see too short a queue.
+func NextTick(now time.Duration) time.Duration { return (now + TickEvery).Truncate(Beat) + Beat/2 }
 
 const (
 	// After restAfter without weights in either direction, a governor sends no more probes.
@@ -225,11 +229,16 @@ func (g *Governor) steerUplink(now time.Duration, ups []reading) time.Duration {
 	}
 	up := g.up.consensus.common(ups)
 	drain := g.up.drainBefore(up)
-	if g.up.shallow.known(now) { // then what is lost may never have entered the queue
+	if g.uplinkMayBeShallow(now) { // then what is lost may never have entered the queue
 		drain *= 1 - min(g.upLoss.share, 0.5)
 	}
 	g.up.steer(now, up, drain)
 	return up.queue
+}
+
+// uplinkMayBeShallow does not wait for a queue to be seen, since long bursts can overflow a buffer and leave it empty between them.
+func (g *Governor) uplinkMayBeShallow(now time.Duration) bool {
+	return g.up.shallow.known(now) || g.upLoss.heavy(now)
 }
 
 func (g *Governor) needsProbe(now time.Duration, p *Peer) bool {

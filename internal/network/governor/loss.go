@@ -23,7 +23,8 @@ func (p Packets) lostMoreThan(share float64) bool {
 }
 
 const (
-	lossSpan = 150 * time.Millisecond
+	lossSpan   = 150 * time.Millisecond
+	lossMemory = 2 * time.Second
 	// randomLoss is the most that two poor links lose between them without being full.
 	randomLoss = 0.05
 )
@@ -32,7 +33,11 @@ const (
 type lossMeter struct {
 	share  float64 // of the packets in the last lossSpan
 	nextAt time.Duration
+	// heavyUntil is lossMemory after the last span in which more was lost than a poor link explains.
+	heavyUntil time.Duration
 }
+
+func (m *lossMeter) heavy(now time.Duration) bool { return now < m.heavyUntil }
 
 // overflowed empties the peers' counts, every lossSpan. Unless it is alone, the peer that has
 // lost most is left out, since the trouble may be its own.
@@ -55,5 +60,9 @@ func (m *lossMeter) overflowed(now time.Duration, peers []*Peer, counts func(*Pe
 		all = others
 	}
 	m.share = all.lossShare()
-	return all.lostMoreThan(randomLoss)
+	if !all.lostMoreThan(randomLoss) {
+		return false
+	}
+	m.heavyUntil = now + lossMemory
+	return true
 }

@@ -51,7 +51,7 @@ func (g *Governor) Reserve(now time.Duration, p *Peer, bytes int) (burst int, at
 // bursts are for a buffer that has no room for that, and for a rate at which even those are large.
 func (g *Governor) burstTo(now time.Duration, p *Peer) (bytes int, step time.Duration) {
 	beatBytes := int(g.RateTo(p) * Beat.Seconds())
-	shallow := g.up.shallow.known(now) || p.shallowDownlink
+	shallow := g.uplinkMayBeShallow(now) || p.shallowDownlink
 	if !shallow && beatBytes <= mostBurstBytes {
 		return max(beatBytes, leastBurstBytes), Beat
 	}

@@ -1,6 +1,7 @@
 package governor
 
 import (
+	"math/rand/v2"
 	"net/netip"
 	"testing"
 	"time"
@@ -50,5 +51,32 @@ func TestTheTimeThatAProbeIsHeldIsNoQueue(t *testing.T) {
 		if !ok || out != 0 || back != 0 {
 			t.Errorf("held for %v at each end, it showed queues of %v and %v", held, out, back)
 		}
+	}
+}
+
+func TestHeavyLossShortensBurstsThoughNoQueueIsSeen(t *testing.T) {
+	g := New(Greedy, rand.New(rand.NewPCG(1, 2)))
+	p := g.Add(nil, netip.Prefix{})
+	g.Hear(0, p, Probe{Allowance: 100 * mbit})
+	g.Wake(0)
+	g.SetPackets(0, p, Packets{Sent: 200, Lost: 40})
+	g.Tick(TickEvery)
+	if _, step := g.burstTo(TickEvery, p); step != 0 {
+		t.Error("it still sends whole beats after a fifth of its packets were lost")
+	}
+	if _, step := g.burstTo(TickEvery+lossMemory, p); step != Beat {
+		t.Error("it does not return to the beat")
+	}
+}
+
+func TestProbesSeeTheQueueThatBurstsMake(t *testing.T) {
+	w := newWorld(t)
+	home := w.node(Polite, 300, 20)
+	home.phase = NextTick(0) % TickEvery
+	upload(w.peers(home, 1, 500, 100))
+	w.run(5 * s)
+	w.run(10 * s)
+	if queueMs := home.up.waitMs(0.5); queueMs > 11.5 {
+		t.Errorf("the queue is %.1f ms, and its target is 10", queueMs)
 	}
 }

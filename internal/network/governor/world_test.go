@@ -25,13 +25,14 @@ type world struct {
 
 type node struct {
 	*Governor
-	up, down *queue
-	delay    time.Duration // one way, to the middle of the network
-	drift    float64       // of its clock
-	lie      func(*Probe)  // changes what it sends
-	ends     []*end
-	subnet   netip.Prefix
-	phase    time.Duration // of its ticks
+	up, down  *queue
+	delay     time.Duration // one way, to the middle of the network
+	drift     float64       // of its clock
+	dropsAcks float64       // the share of the packets that it gets, and says that it has not
+	lie       func(*Probe)  // changes what it sends
+	ends      []*end
+	subnet    netip.Prefix
+	phase     time.Duration // of its ticks
 }
 
 // An end is one side of a connection.
@@ -173,7 +174,19 @@ func (w *world) sendPacket(e *end, bytes int) {
 	e.backlog -= bytes
 	e.node.SetPackets(w.clock(e.node), e.Peer, e.packets)
 	sent := w.now
+	lose := func() {
+		w.at(w.now+2*(e.node.delay+e.other.node.delay), func() {
+			e.packets.Sent++
+			e.packets.Lost++
+			e.backlog += bytes
+			w.sendPacket(e, bytes)
+		})
+	}
 	w.carry(e, bytes, func() {
+		if share := e.other.node.dropsAcks; share > 0 && w.random.Float64() < share {
+			lose()
+			return
+		}
 		queues := e.other.node.up.wait(w.now) + e.node.down.wait(w.now)
 		w.at(w.now+e.node.delay+e.other.node.delay+queues, func() {
 			e.packets.Sent++
@@ -182,14 +195,7 @@ func (w *world) sendPacket(e *end, bytes int) {
 		e.other.got += bytes
 		e.other.node.Wake(w.clock(e.other.node))
 		e.other.node.Received(e.other.Peer, bytes)
-	}, func() {
-		w.at(w.now+2*(e.node.delay+e.other.node.delay), func() {
-			e.packets.Sent++
-			e.packets.Lost++
-			e.backlog += bytes
-			w.sendPacket(e, bytes)
-		})
-	})
+	}, lose)
 }
 
 func (w *world) sendProbe(e *end, m Probe) {

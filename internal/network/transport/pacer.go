@@ -145,7 +145,7 @@ func (pc *Pacer) tick() {
 		f.updateWindow(!pc.ticking)
 	}
 	if pc.ticking {
-		pc.timer.Reset((now + governor.TickEvery).Round(governor.Beat) - pc.now())
+		pc.timer.Reset(governor.NextTick(now) - pc.now())
 	}
 	pc.mu.Unlock()
 	for _, p := range due {
