@@ -28,6 +28,7 @@ It changes no byte of an existing frame. `Hello` and `Status` gained the version
 Our first thought was to pin the hand-written sample of each message. But a sample whose neighbouring fields are both zero, or both true, still passes when they are swapped, and samples lag behind new fields.
 So the test walks each message's type, and pins one frame for each field, in which only that field is set. A new field is covered without anyone remembering it.
 Each older version's file is read in both directions: we must decode its frames to the same values, and our frames must begin with its bytes.
+Swapping two fields of `Request` now fails two tests.
 
 What lies beneath the frames has a fixed size, and is pinned beside its code: a stream's opening, the certificate's extension, the governors' probes, and the datagrams of a tracker's session.
 Those cannot grow. A change to one shuts older peers out, though the extension still lets each end say which is too old.
@@ -49,6 +50,7 @@ For the list of enrolled donors, that would have let strangers count again. It n
 A second copy of the source would go stale, and a switch in the product would ship. So `TestASwarmIsUpgradedNodeByNodeUnderLoad` builds this source with a few edits, through `go build -overlay`.
 In that build every message has one more field, a frame of an unknown kind precedes every other, the catalogue has one more field, and the slices move to another folder.
 The test upgrades four donors, the tracker, the seed and a chatter, with two new chats fetching at each of the first six steps. All twelve replies must be right, and every donor must end with the very files that it had.
+It takes about 45 s. With the codec's one new rule taken out, it fails at its first step: the newer donor never counts.
 
 What it cannot show is a change of meaning that keeps the bytes. Only running an earlier release against the new one would, and there is none yet that can talk to this one.
 
