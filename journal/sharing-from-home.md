@@ -12,7 +12,7 @@ That hid a second fault. Once the seed does get to the tracker from inside, the 
 
 ## What each change gains by itself
 
-`go test ./test/nat -run Sharing` has seven homes behind nftables NAT. Each row takes one change out, and was run once. Times are those of a whole case, on a busy machine.
+`go test ./test/nat -run Sharing` puts the sharer behind nftables NAT. Each row takes one change out of its first seven cases, and was run once, before trackers had datagram sessions. Times are those of a whole case, on a busy machine.
 
 | without | what happens |
 |---|---|
@@ -23,6 +23,9 @@ That hid a second fault. Once the seed does get to the tracker from inside, the 
 | the witness ignoring the home's public address | Behind a router with hairpin NAT, the sharer is told that somebody on the Internet has come, when it was its own seed. |
 
 The fourth change has a cost. With only the first port forwarded, the seed is wrongly taken to be dialable, and that case takes 26 s instead of 18. The sharer is then told to open the second port.
+
+An eighth case has thirty friends, half of them behind symmetric NAT. `share` is killed while all wait for weights, and started again. All thirty replies were exact in each of six runs,
+which took 10 to 25 s, and 21 and 45 s on two cores that the other cases shared.
 
 ## Options
 
@@ -48,6 +51,7 @@ That serves only friends with the same system.
 
 A Linux release shared `models/fledgling.gguf` behind miniupnpd 2.3.1, once by UPnP and once by NAT-PMP. The link came after 6.7 s with sample chats, and 2.0 s without.
 A friend behind a symmetric NAT, with an empty home folder, ran the page's command and had the full file's reply on llama.cpp in 3.9 and 2.6 s.
+Under Wine, the Windows release packed itself, and the unpacked copy joined by the link and chatted.
 
 ## Wrong guesses
 
@@ -57,6 +61,6 @@ A friend behind a symmetric NAT, with an empty home folder, ran the page's comma
 
 ## Not done
 
-- Hugging Face was only imitated by a local server. No real router, macOS or Windows has been tried, nor a browser's warning about downloads over plain HTTP.
+- Hugging Face was only imitated by a local server. No real router, Mac or Windows machine has been tried, nor a browser's warning about downloads over plain HTTP.
 - A tracker at home names its seed as a mirror by the private address, which is of no use outside. Until another peer can be dialled, a friend behind a symmetric NAT counts as cone, and finds out when a punch fails.
 - No punch can be arranged to the home's other volunteers, since the tracker never sees their outer ports.

@@ -160,12 +160,16 @@ func newOuterAddress(s *swarm) {
 	chatter.chatsOver("reverse")
 }
 
-func fiftyBehindOneAddress(s *swarm) {
-	small := *s.rig // fifty copies of the usual model would take 2 GB
+// useSmallModel is for crowds: fifty copies of the usual model would take 2 GB.
+func (s *swarm) useSmallModel() {
+	small := *s.rig
 	small.model = filepath.Join(s.t.TempDir(), "small.gguf")
 	small.generate(s.t, sliceBytes/20)
 	s.rig = &small
+}
 
+func fiftyBehindOneAddress(s *swarm) {
+	s.useSmallModel()
 	s.usual().seed(s.open())
 	s.awaitPeers("seed", "dialable", 1)
 	router := s.router(netns.Symmetric)

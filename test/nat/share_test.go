@@ -31,6 +31,7 @@ func TestSharingFromHome(t *testing.T) {
 		"one port forwarded":  onePortForwarded,
 		"hairpin NAT":         hairpin,
 		"host, by hand":       hostByHand,
+		"thirty friends":      thirtyFriends,
 		"a new outer address": sharingAgain,
 	} {
 		t.Run(name, func(t *testing.T) { test(r.newSwarm(t)) })
@@ -63,6 +64,34 @@ func oneCommandEach(s *swarm) {
 	home.chats("kestrel run " + link)
 	if strings.Contains(sharing.notes(), "relay") {
 		s.t.Errorf("somebody needed the relay:\n%s", sharing.notes())
+	}
+}
+
+// The sharer's machine crashes while all are waiting for weights, which its capped uplink cannot yet have sent.
+func thirtyFriends(s *swarm) {
+	s.useSmallModel()
+	router := s.router(netns.Cone)
+	offerNATPMP(s.t, router)
+	home := s.terminal(s.behind(router))
+	sharing := home.begin("kestrel share --max-upload 100kbit " + s.model)
+	link := sharing.link()
+	var friends []*terminal
+	for range 15 {
+		friends = append(friends, s.terminal(s.cone()), s.terminal(s.symmetric()))
+	}
+	var chats []*job
+	for _, friend := range friends {
+		chats = append(chats, friend.beginChat("kestrel run "+link))
+	}
+	for _, chat := range chats {
+		chat.awaitNote("A first chat")
+	}
+	sharing.awaitNote("has reached the seed")
+	check(s.t, sharing.cmd.Process.Kill())
+	sharing.cmd.Wait()
+	home.begin("kestrel share")
+	for _, chat := range chats {
+		chat.wantReply()
 	}
 }
 
@@ -222,11 +251,22 @@ func (t *terminal) run(line string) string {
 	return strings.TrimSpace(j.output())
 }
 
-// chats adds a prompt to a command line, and checks the reply against the full file's.
+// beginChat adds a prompt to a command line.
+func (t *terminal) beginChat(line string) *job {
+	return t.begin(fmt.Sprintf("%s --max-tokens=4 %q", line, prompt))
+}
+
 func (t *terminal) chats(line string) {
 	t.t.Helper()
-	if got := t.run(fmt.Sprintf("%s --max-tokens=4 %q", line, prompt)); got != strings.TrimSpace(t.reply) {
-		t.t.Errorf("got %q, want %q", got, t.reply)
+	t.beginChat(line).wantReply()
+}
+
+// wantReply waits for a chat, and checks its reply against the full file's.
+func (j *job) wantReply() {
+	j.t.Helper()
+	check(j.t, j.cmd.Wait())
+	if got := j.output(); got != j.reply {
+		j.t.Errorf("got %q, want %q", got, j.reply)
 	}
 }
 
