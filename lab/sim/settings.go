@@ -21,6 +21,8 @@ type Settings struct {
 	Profile bool
 	// FillHorizonTokens is described at fill.DefaultHorizonTokens. Zero turns the fill off.
 	FillHorizonTokens float64
+	// TrialReplyTokens, if set, is the length of the sample chats' replies.
+	TrialReplyTokens int
 }
 
 // DefaultSettings returns those that the product runs with.
