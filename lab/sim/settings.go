@@ -17,6 +17,8 @@ type Settings struct {
 	Schedule  schedule.Tuning
 	// IdleFetch is the setting of that name: chatters go on prefetching between turns.
 	IdleFetch bool
+	// Draft is a trial of an engine that looks ahead.
+	Draft Draft
 	// Profile has the models published with a usage profile. The caller of Run makes those: see Options.Profiles.
 	Profile bool
 	// FillHorizonTokens is described at fill.DefaultHorizonTokens. Zero turns the fill off.
