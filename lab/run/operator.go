@@ -79,7 +79,7 @@ func (s *swarm) newOperator(ctx context.Context, shared *site) (*operator, error
 	}
 	o.profiles = make([]popularity.Profile, len(shared.files))
 	if s.UsageProfile {
-		o.profiles, err = workload.Profiles(ctx, s.plan, shared.files, 0)
+		o.profiles, err = workload.Profiles(ctx, s.plan, shared.files)
 		if err != nil {
 			return nil, err
 		}

@@ -27,8 +27,6 @@ type chat struct {
 	waiting *fetch  // the latest
 	poller  *poller // nil unless it is prefetching
 	filler  *filler
-	used    map[manifest.Ref]bool // in any turn
-	drafter
 }
 
 // poller keeps the list of likely slices current.
@@ -58,7 +56,6 @@ func (h *host) chatting() bool {
 // startChat begins the next turn with the process.
 func (n *node) startChat() {
 	n.chat.model = n.w.model(n.Chat.Model)
-	n.chat.used = make(map[manifest.Ref]bool)
 	n.chat.filler = newFiller(n.w.Settings.FillHorizonTokens, n.chat.model)
 	n.nextOrLeave(2 * joinTrips * (n.delay + n.w.trackers[0].delay))
 }
@@ -101,7 +98,6 @@ func (n *node) compute() {
 func (n *node) acquire() {
 	c, asked := &n.chat, n.w.now
 	n.writeUpTo(c.misses[0].Pass)
-	stalled := c.misses[0]
 	c.asked, c.misses = c.model.refs(c.misses[0]), c.misses[1:]
 	n.use(c.asked)
 	n.sched.Used(c.asked...)
@@ -118,7 +114,6 @@ func (n *node) acquire() {
 		n.compute()
 	})
 	lone = len(c.waiting.missing) == 1
-	n.startDraft(stalled)
 	if len(c.waiting.missing) > 0 && c.poller == nil {
 		c.poller = &poller{}
 		n.poll(c.poller, quickPoll)
@@ -150,8 +145,7 @@ func (n *node) endTurn(ok bool) {
 		n.writeUpTo(planned.ReplyTokens)
 		c.turn.Failed, c.turn.StallS = false, n.w.nowS()-c.turn.BeganS-planned.ComputeS(c.model.spec)
 	}
-	n.claimOnly(nil)
-	*c = chat{model: c.model, poller: c.poller, filler: c.filler, used: c.used}
+	*c = chat{model: c.model, poller: c.poller, filler: c.filler}
 	n.turnEnded()
 	if !n.w.Settings.IdleFetch {
 		c.poller = nil

@@ -17,14 +17,10 @@ type Settings struct {
 	Schedule  schedule.Tuning
 	// IdleFetch is the setting of that name: chatters go on prefetching between turns.
 	IdleFetch bool
-	// Draft is a trial of an engine that looks ahead.
-	Draft Draft
 	// Profile has the models published with a usage profile. The caller of Run makes those: see Options.Profiles.
 	Profile bool
 	// FillHorizonTokens is described at fill.DefaultHorizonTokens. Zero turns the fill off.
 	FillHorizonTokens float64
-	// TrialReplyTokens, if set, is the length of the sample chats' replies.
-	TrialReplyTokens int
 }
 
 // DefaultSettings returns those that the product runs with.

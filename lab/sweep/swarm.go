@@ -75,7 +75,7 @@ func (s *Swarm) work(ctx context.Context) error {
 // Simulate runs the swarm. If the settings call for usage profiles, it first holds the operator's sample chats.
 func (s *Swarm) Simulate(ctx context.Context, opts sim.Options) (r sim.Result, err error) {
 	if opts.Settings.Profile {
-		opts.Profiles, err = s.profiles(ctx, opts.Settings.TrialReplyTokens)
+		opts.Profiles, err = s.profiles(ctx)
 		if err != nil {
 			return r, err
 		}
@@ -83,7 +83,7 @@ func (s *Swarm) Simulate(ctx context.Context, opts sim.Options) (r sim.Result, e
 	return sim.Run(s.Plan, s.Needs, opts)
 }
 
-func (s *Swarm) profiles(ctx context.Context, replyTokens int) ([]popularity.Profile, error) {
+func (s *Swarm) profiles(ctx context.Context) ([]popularity.Profile, error) {
 	dir, err := os.MkdirTemp("", "kestrel-sim")
 	if err != nil {
 		return nil, err
@@ -93,7 +93,7 @@ func (s *Swarm) profiles(ctx context.Context, replyTokens int) ([]popularity.Pro
 	if err != nil {
 		return nil, err
 	}
-	return workload.Profiles(ctx, s.Plan, paths, replyTokens)
+	return workload.Profiles(ctx, s.Plan, paths)
 }
 
 // neededMB is a measure of how long the swarm takes to simulate.

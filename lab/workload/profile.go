@@ -16,14 +16,14 @@ import (
 
 // Profiles holds the product's sample chats with each of a plan's models, as its operator would before publishing.
 // paths holds their files, as Generate returns them. A model's profile is zero if it can have none.
-func Profiles(ctx context.Context, p *plan.Plan, paths []string, replyTokens int) ([]popularity.Profile, error) {
+func Profiles(ctx context.Context, p *plan.Plan, paths []string) ([]popularity.Profile, error) {
 	profiles := make([]popularity.Profile, len(paths))
 	if p.Scenario.Web { // The operator has no copy to run.
 		return profiles, nil
 	}
 	for i, path := range paths {
 		var err error
-		profiles[i], err = profile(ctx, path, sampleScripts(p, i), replyTokens)
+		profiles[i], err = profile(ctx, path, sampleScripts(p, i))
 		if err != nil {
 			return nil, fmt.Errorf("the usage profile of model %q: %w", p.Scenario.Models[i].Name, err)
 		}
@@ -53,7 +53,7 @@ func sampleScripts(p *plan.Plan, i int) (scripts []synth.Script) {
 	return scripts
 }
 
-func profile(ctx context.Context, path string, scripts []synth.Script, replyTokens int) (popularity.Profile, error) {
+func profile(ctx context.Context, path string, scripts []synth.Script) (popularity.Profile, error) {
 	files, err := gguf.OpenModel(path)
 	if err != nil {
 		return popularity.Profile{}, err
@@ -67,9 +67,6 @@ func profile(ctx context.Context, path string, scripts []synth.Script, replyToke
 	e := synth.New(layout, recorder, synth.Options{})
 	var chats [][]int
 	for i, req := range sample.Requests()[:len(scripts)] {
-		if replyTokens > 0 {
-			req.MaxTokens = replyTokens
-		}
 		if _, err := e.Play(ctx, req, scripts[i], func(engine.Piece) error { return nil }); err != nil {
 			return popularity.Profile{}, err
 		}

@@ -29,7 +29,7 @@ func TestAProfileComesOnlyFromConversationsThatNoChatterReplays(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		profiles, err := Profiles(t.Context(), p, paths, 0)
+		profiles, err := Profiles(t.Context(), p, paths)
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -211,7 +211,7 @@ func (h *helper) review() (openBytes float64) {
 		}
 		switch idleS := h.now.since(w.lastUsed()); {
 		case w.favour == noFavour:
-		case idleS > abandonS || (!wished && !w.missing().Empty() && w.root == nil):
+		case idleS > abandonS || (!wished && !w.missing().Empty()):
 			w.favour = noFavour
 			h.download.classify(w)
 		default:
@@ -280,9 +280,6 @@ func (h *helper) makeTransitRoom(chunks int) bool {
 				continue
 			}
 			held += w.all.Len()
-			if w.root != nil {
-				held -= w.spare.Len()
-			}
 			if h.served(w) && (oldest == nil || w.lastUsed() < oldest.lastUsed()) {
 				oldest = w
 			}

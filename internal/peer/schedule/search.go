@@ -57,7 +57,7 @@ func (f *finder) seek() {
 	for _, w := range d.wants.order {
 		h := &w.search
 		lacking := f.lacking(w, hungry)
-		if lacking <= 0 || w.missing().Empty() || w.root != nil {
+		if lacking <= 0 || w.missing().Empty() {
 			continue
 		}
 		starved := w.supply < w.chunkBytes && !w.guessed()
@@ -145,10 +145,6 @@ func (f *finder) discover() {
 
 func (f *finder) discovered(sources []wire.Source) {
 	for _, source := range sources {
-		seeksBranches := f.Tree.Askers > 0 && !f.download.turn.inProgress() && len(f.download.wants.order) == 0
-		if seeksBranches && (source.Role != wire.Donor || source.Load > idleLoad) {
-			continue
-		}
 		if f.mesh.mayDial(source.Peer) && f.mesh.promising(source.Peer) && f.dials.take(f.now) {
 			f.mesh.dial(source.Peer, false)
 		}

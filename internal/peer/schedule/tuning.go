@@ -90,9 +90,6 @@ type Tuning struct {
 	StakeS float64
 	// BusyLoad is the load above which an uplink is not idle.
 	BusyLoad float64
-
-	// Tree is a trial, which is off.
-	Tree TreeTuning
 }
 
 // DefaultTuning returns the numbers that the product runs with.
@@ -112,7 +109,5 @@ func DefaultTuning() Tuning {
 		DialsPerS: 0.6, BurstS: 50, MeshSize: 20, Scouts: 4, NewsPerS: 12,
 
 		Helpers: 6, WishS: 1.2, RelayS: 1, SpreadWishes: 3, StakeS: 1.5, BusyLoad: 0.7,
-
-		Tree: TreeTuning{Elsewhere: 8, Branches: 3, Cover: 1, BonusS: 10},
 	}
 }

@@ -59,11 +59,7 @@ func (r *round) priority(s *index.Slice) (priority int, wanted bool) {
 }
 
 func (p Policy) level(s *index.Slice, copies int) int {
-	if p.TrialEarly && copies > 3 && heat(s) == 3 {
-		target := p.Ample + int(share(s)*float64(p.Hot-p.Ample))
-		return 3 + (copies-3)*(p.Ample-3)/(target-3)
-	}
-	if p.TrialBlind || copies <= p.Headroom || p.Hot <= p.Ample || !s.Asked() {
+	if copies <= p.Headroom || p.Hot <= p.Ample || !s.Asked() {
 		return copies
 	}
 	target := p.Ample + int(share(s)*float64(p.Hot-p.Ample))

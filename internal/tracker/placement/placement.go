@@ -26,11 +26,6 @@ type Policy struct {
 	Ample    int // so that many uplinks can serve a chat; made at a measured pace
 	Hot      int // in place of Ample, for a slice that every chat uses
 
-	// Trials, with a usage profile in mind. The zero value of each changes nothing.
-	TrialBlind    bool    // placement ignores demand, so that only prefetching gains
-	TrialHotPower float64 // hot slices prefer fast and dialable donors by this further power
-	TrialEarly    bool    // hot slices get their extra copies from the Floor on, and not from the headroom
-
 	// Unpaced makes all copies as fast as donors can take them, which suits a
 	// swarm that is being filled before anyone chats.
 	Unpaced bool

@@ -180,12 +180,6 @@ func (r *round) worth(t *taker, s *index.Slice) float64 {
 		if dialable(t.Peer) {
 			worth *= 2
 		}
-		if heat(s) == 3 {
-			worth *= math.Pow(r.x.Uplink(t.Peer), r.Policy.TrialHotPower)
-			if dialable(t.Peer) {
-				worth *= math.Pow(2, r.Policy.TrialHotPower)
-			}
-		}
 	}
 	if inNetwork(r.pool, s, t.Peer) > 0 {
 		worth /= 8
