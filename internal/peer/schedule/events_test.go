@@ -211,3 +211,35 @@ func TestAChatIsNotExcusedByADownlinkThatItsSourcesNeverFilled(t *testing.T) {
 		}
 	}
 }
+
+// runLate lets a time pass, in which every wake-up is so late.
+func (l *lone) runLate(d, late time.Duration) {
+	for end := l.clock.Add(d); l.clock.Before(end); {
+		l.clock = l.Act().Add(late)
+		l.At(l.clock)
+	}
+	l.Act()
+}
+
+// newAwaiting returns a node whose chat awaits the last chunks of a slice from its one neighbour.
+func newAwaiting(late time.Duration) (*lone, manifest.Ref) {
+	l := newLone()
+	ref := manifest.Ref{Index: 1}
+	l.Want(ref, wire.ClassDemand)
+	l.Opened(ref, manifest.ChunkRange(2, loneChunks-2))
+	l.runLate(time.Second, late)
+	l.Receive(other, &wire.Have{Whole: []uint32{ref.Index}})
+	l.runLate(time.Millisecond, late)
+	return l, ref
+}
+
+func TestAReceiptGoesAloneOnlyWhileAsksStand(t *testing.T) {
+	for arrived, want := range map[int]uint64{1: 1, 2: 0} {
+		l, ref := newAwaiting(0)
+		l.Arrived(other, ref, manifest.ChunkRange(0, arrived), 0, true)
+		l.runLate(time.Second, 0)
+		if got := last[*wire.Request](l).Received; got != want {
+			t.Errorf("after %d of the 2 chunks asked for, %d were acknowledged; want %d", arrived, got, want)
+		}
+	}
+}

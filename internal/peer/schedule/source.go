@@ -1,6 +1,7 @@
 package schedule
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -15,6 +16,8 @@ const (
 	mostLetDowns = 5
 	// priorS is the length of measurement that a source's own word counts as.
 	priorS = 0.05
+	// receiptDelayS is how long a receipt may wait for a Request to carry it. That leaves time for a beat and a slow round trip within unackedS.
+	receiptDelayS = unackedS / 3
 )
 
 // source is a neighbour as one to download from.
@@ -24,7 +27,7 @@ type source struct {
 	ordered, received uint64  // chunks, ever
 	cancelled         int     // chunks that were taken back, and may yet come
 	request           wire.Request
-	owedReceipt       bool
+	unacknowledged    instant // when the first chunk came that no Request has acknowledged, or zero
 	touched           bool
 
 	// Its pace is paceBytes/paceS, counting only time when it had asks.
@@ -131,9 +134,17 @@ func (d *downloader) delivered(n *neighbour, w *want, chunks manifest.ChunkSet, 
 	}
 	n.cancelled -= stray
 	n.received += uint64(chunks.Len())
-	n.heard, n.delivered, n.owedReceipt = d.now, d.now, true
+	n.heard = d.now
+	n.delivered = d.now
+	n.unacknowledged = cmp.Or(n.unacknowledged, d.now)
 	d.touch(n)
 	return n.cancelled >= 0 || n.seed
+}
+
+// receiptDue reports whether a source must be sent a Request only to acknowledge its chunks. Every Request does that,
+// so one is needed for nothing else only if the source has more to send, and would soon stop for want of it.
+func (d *downloader) receiptDue(n *neighbour) bool {
+	return n.unacknowledged != 0 && n.pending > 0 && d.now.since(n.unacknowledged) >= receiptDelayS
 }
 
 // letDown rests a source that has refused, stayed silent, or sent what could not be checked.
