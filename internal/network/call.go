@@ -46,7 +46,7 @@ func (h *Host) call(ctx context.Context, to wire.PeerID, way wire.Way) (*transpo
 		m.Peer = h.id // as if it had passed the call on
 	}
 	channels[0].send(m)
-	spare, late := channels[1:], time.After(callWait)
+	spare, late := channels[1:], time.After(h.withGrace(callWait))
 	widen := func() {
 		for ; len(spare) > 0; spare = spare[1:] {
 			spare[0].send(m)
@@ -112,7 +112,7 @@ func (h *Host) punch(ctx context.Context, to wire.PeerID) (*transport.Stream, er
 	if err != nil {
 		return nil, err
 	}
-	limited, cancel := context.WithTimeout(ctx, punchTimeout)
+	limited, cancel := context.WithTimeout(ctx, h.withGrace(punchTimeout))
 	defer cancel()
 	var p *transport.Stream
 	err = h.edge.Connect(limited, Attempt{Remote: to, Path: Punched, Via: r.via, RoundTrips: 1})
@@ -148,7 +148,7 @@ func (h *Host) answer(tracker wire.Peer, ch channel, m *wire.Call) {
 }
 
 func (h *Host) answerReverse(m *wire.Call, addrs []string) {
-	ctx, cancel := context.WithTimeout(h.ctx, dialTimeout)
+	ctx, cancel := context.WithTimeout(h.ctx, h.withGrace(dialTimeout))
 	p, err := h.dialAddrs(ctx, m.Peer, addrs, h.dialForWeights) // most calls are for weights
 	cancel()
 	if err == nil && (opening{Protocol: callBack, Token: m.Token}).send(p) == nil {

@@ -176,14 +176,14 @@ func ipOf(addr string) netip.Addr {
 
 // connect gets a stream to a peer by the best path without a relay.
 func (h *Host) connect(ctx context.Context, to wire.Peer, protocol Protocol) (*transport.Stream, Path, error) {
-	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	ctx, cancel := context.WithTimeout(ctx, h.withGrace(dialTimeout))
 	defer cancel()
 
 	r := h.routeTo(to)
 	var tries []try
 	var paths []Path
 	add := func(path Path, wait time.Duration, run func(context.Context) (*transport.Stream, error)) {
-		tries, paths = append(tries, try{wait, run}), append(paths, path)
+		tries, paths = append(tries, try{h.withGrace(wait), run}), append(paths, path)
 	}
 	wait := addrWait
 	if len(r.direct) > 0 {
@@ -310,7 +310,7 @@ func (h *Host) either(ctx context.Context, id wire.PeerID, addr netip.AddrPort, 
 			return p, err
 		}
 	}
-	return first(ctx, refusalIsFinal(a).try(0, id, addr), refusalIsFinal(b).try(fallbackWait, id, addr))
+	return first(ctx, refusalIsFinal(a).try(0, id, addr), refusalIsFinal(b).try(h.withGrace(fallbackWait), id, addr))
 }
 
 func (h *Host) dialTCP(ctx context.Context, id wire.PeerID, addr netip.AddrPort) (*transport.Stream, error) {

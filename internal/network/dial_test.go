@@ -67,6 +67,20 @@ func TestAFailedPunchIsRemembered(t *testing.T) {
 	}
 }
 
+func TestALateNodeSeesOneSlowHandshakeThrough(t *testing.T) {
+	w := newWorld(t)
+	w.slowness = dialTimeout + fallbackWait
+	late := w.start(wire.ReachDialable, Config{})
+	far := w.start(wire.ReachDialable, Config{})
+	late.SetGrace(patience)
+	dial(t, late, wire.Peer{ID: far.id, Reach: wire.ReachDialable, Addrs: []string{far.sockets.Addr().String()}}, Direct)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if n := w.dialled[far.id]; n != 1 {
+		t.Errorf("it began %d handshakes", n)
+	}
+}
+
 func TestAMomentWithoutUDPDoesNotEndPunching(t *testing.T) {
 	w := newWorld(t)
 	w.noUDP = true

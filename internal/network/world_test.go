@@ -27,6 +27,7 @@ type world struct {
 	nats     map[wire.PeerID]wire.Reach
 	noPunch  bool
 	noUDP    bool
+	slowness time.Duration // of every handshake
 	noTCPTo  wire.PeerID
 	attempts map[Path]int
 	dialled  map[wire.PeerID]int
@@ -197,7 +198,11 @@ func (n pretendNAT) Connect(ctx context.Context, a Attempt) error {
 	if overTCP := a.RoundTrips == 2; overTCP && a.Remote == n.noTCPTo {
 		allowed = false
 	}
+	slowness := n.slowness
 	n.mu.Unlock()
+	if slowness > 0 {
+		sleep(ctx, slowness)
+	}
 	if !allowed {
 		<-ctx.Done()
 	}

@@ -100,6 +100,7 @@ func (x effects) Discover(model manifest.ModelID, n int) {
 }
 
 func (x effects) background(timeout time.Duration, f func(context.Context)) {
+	timeout += x.grace
 	x.work.Go(func() {
 		ctx, cancel := context.WithTimeout(x.ctx, timeout)
 		defer cancel()

@@ -86,6 +86,7 @@ type Exchange struct {
 	incoming map[manifest.Ref]*incoming
 	waiting  map[manifest.Ref][]*fetch
 	queued   map[*fetch]bool // the fetches that no chat awaits
+	grace    time.Duration   // what the scheduler allows for a shortage of CPU
 	alarm    *time.Timer
 	alarmAt  time.Time // zero if the alarm is not set
 
@@ -175,6 +176,8 @@ func (x *Exchange) do(events func()) {
 		return
 	}
 	x.sched.At(time.Now())
+	x.grace = x.sched.Grace()
+	x.cfg.Host.SetGrace(x.grace)
 	x.sched.DownloadCap = x.cfg.Down.state(x.cfg.Patience / 3)
 	events()
 	if next := x.sched.Act(); x.alarmAt.IsZero() || next.Before(x.alarmAt) {

@@ -61,9 +61,9 @@ func (l *downlink) measuredOr(guess float64) float64 {
 	return rate
 }
 
-// full reports whether the downlink, and not the sources, sets the pace.
+// full reports whether the downlink or the CPU behind it, and not the sources, sets the pace.
 func (l *downlink) full() bool {
-	return max(l.recent.rate(l.now), l.moment.rate(l.now)) > l.FullShare*l.capacity()
+	return l.cpu.overloaded() || max(l.recent.rate(l.now), l.moment.rate(l.now)) > l.FullShare*l.capacity()
 }
 
 // room returns how many more bytes may be asked for in a class. Less urgent asks do not count, so that they give

@@ -18,6 +18,7 @@ type lone struct {
 	governed LinkRates
 	uploaded uint64
 	hungUp   bool
+	dialled  []wire.PeerID
 	sent     []wire.Message
 }
 
@@ -43,9 +44,9 @@ type loneWorld struct{ *lone }
 func (w loneWorld) Upload(_ wire.PeerID, a wire.Ask, _ int) { w.uploaded += uint64(a.Chunks.Len()) }
 func (w loneWorld) Send(_ wire.PeerID, m wire.Message)      { w.sent = append(w.sent, m) }
 func (w loneWorld) Rates() LinkRates                        { return w.governed }
+func (w loneWorld) Dial(p wire.Peer, _ bool)                { w.dialled = append(w.dialled, p.ID) }
 func (w loneWorld) HangUp(wire.PeerID)                      { w.hungUp = true }
 
-func (loneWorld) Dial(wire.Peer, bool)              {}
 func (loneWorld) Lookup([]manifest.Ref, wire.Class) {}
 func (loneWorld) Forget(manifest.Ref)               {}
 func (loneWorld) Discover(manifest.ModelID, int)    {}

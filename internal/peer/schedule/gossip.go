@@ -100,7 +100,7 @@ func (g *gossip) announce() instant {
 		return g.next
 	}
 
-	g.next = g.now.plus(newsTogether / g.NewsPerS)
+	g.next = g.now.plus(newsTogether/g.NewsPerS + g.cpu.graceS())
 	cutoffS := g.upload.cutoffS()
 	for sent := 0; sent < newsTogether; {
 		n, v, urgencyS := g.mostUrgent()
@@ -142,7 +142,7 @@ func (v *view) stale() bool { return v.followed && v.model.changed > v.toldAt }
 // tellInPassing adds news to a message that is going to a neighbour anyway, at most every other beat.
 func (g *gossip) tellInPassing(n *neighbour) {
 	for _, v := range n.views {
-		if v.stale() && g.now.since(v.toldAt) > 2*g.BeatS {
+		if v.stale() && g.now.since(v.toldAt) > 2*(g.BeatS+g.cpu.graceS()) {
 			g.tell(n, v)
 		}
 	}

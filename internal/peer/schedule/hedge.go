@@ -17,6 +17,8 @@ type overdue struct {
 
 // hedge moves the chunks that would hold a want up to quicker sources. They may then come
 // twice, which is free only if the downlink is idle. Otherwise a move must gain much more.
+//
+// To an overloaded node every source seems slow, and its cancels come too late. It moves chunks only as a last resort.
 func (d *downloader) hedge() {
 	if d.link.overCap(wire.ClassDemand) {
 		return
@@ -38,6 +40,9 @@ func (d *downloader) hedge() {
 			position += a.want.bytes(a.chunks)
 			etaS := position/d.rate(n) + d.silenceS(n)
 			holdsUp := a.want.unasked().Empty() || (a.want.awaited() && etaS > d.due.since(d.now)) || d.silenceS(n) > d.StalledS
+			if d.cpu.overloaded() {
+				holdsUp = a.want.lastResort && d.silenceS(n) > d.StalledS+d.cpu.graceS()
+			}
 			if holdsUp && etaS > gainS(a.want) && d.now.since(a.at) > n.rttS+slackS {
 				late = append(late, overdue{a, n, etaS})
 			}

@@ -57,7 +57,7 @@ func (f *finder) seek() {
 	for _, w := range d.wants.order {
 		h := &w.search
 		lacking := f.lacking(w, hungry)
-		if lacking <= 0 || w.missing().Empty() {
+		if lacking <= 0 || w.missing().Empty() || f.makesDo(w) {
 			continue
 		}
 		starved := w.supply < w.chunkBytes && !w.guessed()
@@ -76,6 +76,11 @@ func (f *finder) seek() {
 	if hungry {
 		f.discover()
 	}
+}
+
+// makesDo reports whether an overloaded node is to keep to the sources that a want has. More would cost it CPU, and bring no more.
+func (f *finder) makesDo(w *want) bool {
+	return f.cpu.overloaded() && !w.lastResort && w.missing().Minus(w.nearby).Empty()
 }
 
 // lacking returns how many more bytes a second a want could do with. A chat or a pull is to fill the downlink,
@@ -166,7 +171,11 @@ func (f *finder) dialSeeds(w *want) {
 // dialProspects dials a want's best prospects, until they should make up what it lacks. As a last resort it
 // dials them all: the best may be dead or lying, and every lookup would name them again.
 func (f *finder) dialProspects(w *want, lacking float64, starved bool) {
-	for _, p := range w.search.prospects {
+	prospects := w.search.prospects
+	if w.lastResort && f.cpu.overloaded() { // it dials one at a time, which must not always be the same
+		f.Rand.Shuffle(len(prospects), func(i, j int) { prospects[i], prospects[j] = prospects[j], prospects[i] })
+	}
+	for _, p := range prospects {
 		switch {
 		case f.mesh.dialling[p.ID]:
 		case !f.mesh.mayDial(p.Peer):

@@ -58,7 +58,7 @@ type flight struct {
 // batchFor returns how many chunks to send at once at a rate. A message costs far
 // more than a chunk in it, but a batch must not hold the link for long.
 func (s *state) batchFor(rate, chunkBytes float64) int {
-	return int(max(1, min(rate*s.BatchS/chunkBytes, mostBatch, maxBatchBytes/chunkBytes)))
+	return int(max(1, min(rate*(s.BatchS+2*s.cpu.graceS())/chunkBytes, mostBatch, maxBatchBytes/chunkBytes)))
 }
 
 // rate returns the bytes a second that the uplink is thought to carry.
@@ -97,7 +97,7 @@ func (u *uplink) launch(n *neighbour, f flight) {
 	// The clock makes up for a late wake-up, and is never left far behind by batches that went without it.
 	const lateWakeS = 0.01
 	sendS := f.bytes / (u.ClockShare * u.rate())
-	from := min(max(u.nextSend, u.now.plus(-lateWakeS)), u.now.plus(momentS))
+	from := min(max(u.nextSend, u.now.plus(-lateWakeS-u.cpu.graceS())), u.now.plus(momentS))
 	u.nextSend = from.plus(sendS)
 }
 
@@ -142,4 +142,10 @@ func (u *uplink) estimate() float64 {
 	}
 }
 
-func (u *uplink) report() (upBytesPerS int64, load float64) { return int64(u.estimate()), u.load() }
+// report returns what others are told of the uplink. A node with no CPU to spare has no uplink to spare.
+func (u *uplink) report() (upBytesPerS int64, load float64) {
+	if u.cpu.overloaded() {
+		return int64(u.estimate()), 1
+	}
+	return int64(u.estimate()), u.load()
+}

@@ -1,0 +1,63 @@
+package schedule
+
+import (
+	"math"
+	"time"
+)
+
+// A node that is short of CPU sees what it would see if its sources were slow. If it answered that by moving its asks and dialling
+// others, its work would grow just when it has no time for it. So it measures how late its own wake-ups are, and while it is overloaded:
+//
+//   - it waits longer for everything, and plans and gossips less often (graceS);
+//   - it sends and asks for larger batches, which cost less for each chunk;
+//   - it keeps to the sources that it has, unless they bring nothing at all, and tells others that it is busy.
+//
+// A node that is not overloaded is not affected. journal/late-work.md has the measurements.
+
+const (
+	// overloadedLagS is the lag from which the CPU, and not the links, is taken to set the node's pace. With CPU to spare, the lag is a few milliseconds.
+	overloadedLagS = 0.04
+	// maxLagS bounds the lag, so that every last resort is still tried in time.
+	maxLagS = 1.0
+	// lagMemoryS is the time constant with which a late wake-up is forgotten.
+	lagMemoryS = 10.0
+)
+
+// lagMeter measures how long the node may have to wait for a CPU.
+type lagMeter struct {
+	// lagS follows the longest that wake-ups have lately been overdue, because lag comes in bursts.
+	lagS float64
+	// due is when the scheduler has asked to be woken, or zero if that has passed.
+	due instant
+	// measured is when lagS was last brought up to date.
+	measured instant
+}
+
+// wake notes that the scheduler is running.
+func (m *lagMeter) wake(now instant) {
+	if m.due == 0 || now < m.due {
+		return
+	}
+	remembered := m.lagS * math.Exp(-now.since(m.measured)/lagMemoryS)
+	// One late wake-up may be only a pause, which says nothing of the next.
+	believable := min(2*remembered+overloadedLagS/2, maxLagS)
+	m.lagS = max(remembered, min(now.since(m.due), believable))
+	m.measured = now
+	m.due = 0
+}
+
+// overloaded reports whether the node is so short of CPU that more sources or more requesters would be of no use to it.
+func (m *lagMeter) overloaded() bool { return m.lagS > overloadedLagS }
+
+// graceS returns how much longer a round trip may take, since a message and its answer may each wait for the CPU.
+func (m *lagMeter) graceS() float64 {
+	if !m.overloaded() {
+		return 0
+	}
+	return 2 * m.lagS
+}
+
+// Grace returns how much longer a round trip may take because the node is short of CPU. It is zero if the node is not.
+func (s *Scheduler) Grace() time.Duration {
+	return time.Duration(s.cpu.graceS() * float64(time.Second))
+}
