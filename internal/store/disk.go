@@ -106,6 +106,9 @@ type gatedFile struct {
 }
 
 func (f gatedFile) ReadAt(p []byte, offset int64) (int, error) {
+	if readCached(f.File, p, offset) {
+		return len(p), nil
+	}
 	defer f.gate.enter().leave()
 	return f.File.ReadAt(p, offset)
 }

@@ -77,7 +77,7 @@ func (s *Sockets) tcpStream(c *net.TCPConn, closed func()) *Stream {
 	tolerateLoss(c)
 	from := addrPortOf(c.RemoteAddr())
 	return &Stream{
-		Conn:   meteredConn{c, &s.meter, from.Addr()},
+		Conn:   meteredConn{quietTCP(c), &s.meter, from.Addr()},
 		tcp:    c,
 		from:   func() netip.AddrPort { return from },
 		finish: c.CloseWrite,
