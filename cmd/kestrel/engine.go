@@ -31,6 +31,7 @@ type engineFlags struct {
 	threads       uint16
 	contextTokens uint32
 	memory        units.Bytes
+	noDraft       bool
 }
 
 func (e *engineFlags) declare(cmd *cobra.Command) {
@@ -40,7 +41,8 @@ func (e *engineFlags) declare(cmd *cobra.Command) {
 	flags.Uint16Var(&e.threads, "threads", 0, "compute on this many threads (default half the CPUs, up to 16)")
 	flags.Uint32Var(&e.contextTokens, "context", 0, "the longest conversation, in `tokens` (default what the model and the memory allow)")
 	flags.Var(&e.memory, "memory", "cap the experts kept in RAM (default what other programs leave free)")
-	settings.Declare(flags, "gpu-layers", "gpu-experts", "threads", "context", "memory")
+	flags.BoolVar(&e.noDraft, "no-draft", false, "do not run ahead while waiting for an expert, to guess which to fetch next")
+	settings.Declare(flags, "gpu-layers", "gpu-experts", "threads", "context", "memory", "no-draft")
 	hideZeroDefaults(cmd, "memory")
 	e.declareDir(cmd)
 }
@@ -56,7 +58,7 @@ func (a *app) llamaConfig(log *slog.Logger) llama.Config {
 		Settings: llama.Settings{
 			Libraries: e.dir, CPUOnly: e.gpuLayers == 0, GPULayers: max(e.gpuLayers, 0),
 			GPUExperts: engine.Optional[int]{Value: e.gpuExperts, Given: e.gpuExperts >= 0},
-			Threads:    int(e.threads), ContextTokens: int(e.contextTokens), MemoryBytes: int64(e.memory),
+			Threads:    int(e.threads), ContextTokens: int(e.contextTokens), MemoryBytes: int64(e.memory), NoDraft: e.noDraft,
 		},
 	}
 }

@@ -38,6 +38,11 @@ type Cache interface {
 	// If that read fails, the engine calls Verify and acquires the slice again.
 	Locate(ctx context.Context, slice int) (manifest.Location, error)
 
+	// Expect starts to fetch slices that the engine is about to acquire, and others that it guesses it will, the
+	// soonest first. They replace those of the last call, and are given up when ctx ends. It does not wait,
+	// and returns those of both lists that have yet to come. On a disk that would have to evict for them, it does nothing.
+	Expect(ctx context.Context, needed, guessed []int) (absent []int)
+
 	// Fits reports whether the disk could hold all the slices at once, beside the dense ones.
 	Fits(slices []int) bool
 

@@ -57,6 +57,19 @@ func TestLogitsEqualTheWholeFilesWithSomeExpertsOnAGPU(t *testing.T) {
 	checkIdentity(t, cfg, device, variants)
 }
 
+func TestADraftLeavesNoTraceOnAGPUWhoseExpertsAreInRAM(t *testing.T) {
+	cfg, _, _ := onAGPU(t)
+	cfg.GPUExperts = engine.Given(0)
+	path := llamatest.Model{Arch: llamatest.Qwen3MoE, Quantised: true, Experts: 96}.Write(t)
+	req := sampled("Hi")
+	req.MaxTokens = 8
+	w := newDistantWeights(t, path, 5)
+	expect(t, closing(t, llama.New(cfg, w.Manifest, w)), req, chat(t, closing(t, llama.NewFile(cfg, path)), req))
+	if len(w.guessed) == 0 {
+		t.Error("no draft was made")
+	}
+}
+
 // After a pass that finds all its experts in place, the next does not stop to look. Only the
 // log of its picks then keeps it from answering with zeros for an absent expert.
 func TestAnAbsentExpertOnAGPUIsNeverUsed(t *testing.T) {

@@ -77,6 +77,8 @@ func openWeights(tb testing.TB, path string) *localWeights {
 func (w *localWeights) Ready([]int) bool { return w.local }
 func (w *localWeights) MaxAsk() int      { return w.maxAsk }
 
+func (w *localWeights) Expect(context.Context, []int, []int) []int { return nil }
+
 func (w *localWeights) Fits([]int) bool                 { return true }
 func (w *localWeights) Pin([]int) func()                { return func() {} }
 func (w *localWeights) Modified(int) (time.Time, error) { return time.Time{}, nil }

@@ -138,6 +138,9 @@ func (p *process) do(ctx context.Context, cmd ipc.Command, f *feeder, emit func(
 			var supply ipc.Supply
 			supply.Located, releaseSupplied, err = f.supply(ctx, *event.Need)
 			p.send(ipc.Command{Supply: &supply})
+		case event.Expect != nil:
+			absent := f.weights.Expect(ctx, event.Expect.Needed, event.Expect.Guessed)
+			p.send(ipc.Command{Supply: &ipc.Supply{Absent: absent}})
 		case ctx.Err() == nil:
 			p.spoke = true
 			err = emit(event.Piece)

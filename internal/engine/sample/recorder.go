@@ -79,3 +79,6 @@ func (r *Recorder) Verify(int) error { return nil }
 
 // Restore has nothing to do, since no slice is ever lost.
 func (r *Recorder) Restore(int, []byte) error { return nil }
+
+// Expect implements engine.Cache. Every slice is here, so the engine makes no drafts.
+func (r *Recorder) Expect(context.Context, []int, []int) []int { return nil }

@@ -61,6 +61,8 @@ type Pager struct {
 	maxAsk      int
 	crowded     chan struct{} // held by the one ask that may retry for room
 
+	expected expectations
+
 	mu           sync.Mutex
 	used         []bool // by slice: an engine has asked for it
 	turns        int    // in progress

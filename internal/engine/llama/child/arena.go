@@ -127,6 +127,24 @@ func (a *arena) ensure(wanted []int) error {
 	return err
 }
 
+// blank makes the places of absent experts readable, for a draft. They hold zeros, so those experts give zeros.
+func (a *arena) blank(absent []int) error {
+	for _, slice := range absent {
+		if err := commit(a.place(slice)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// unblank undoes blank.
+func (a *arena) unblank(absent []int) (err error) {
+	for _, slice := range absent {
+		err = cmp.Or(err, decommit(a.place(slice)))
+	}
+	return err
+}
+
 // giveWay empties places if other programs are short of memory.
 func (a *arena) giveWay() error { return a.makeRoom(nil) }
 

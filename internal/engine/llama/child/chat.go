@@ -99,6 +99,7 @@ func heapBytes() uint64 {
 // generate adds up to limit tokens to the conversation. It returns a hash of their logits,
 // if the settings ask for one.
 func (m *model) generate(r *reply, sampler *sampler, limit int) (sum manifest.Hash, err error) {
+	drafts := &drafter{model: m, expect: r.parent.expect}
 	digest := blake3.New(manifest.HashBytes, nil)
 	for {
 		logits := unsafe.Slice(m.logits(m.context, -1), m.words.size)
@@ -126,7 +127,12 @@ func (m *model) generate(r *reply, sampler *sampler, limit int) (sum manifest.Ha
 		if r.parent.cancelled() {
 			return sum, errCancelled
 		}
-		if err := m.evaluate([]token{next}); err != nil {
+		if m.canDraft() {
+			err = drafts.evaluate(next, sampler, limit-r.ReplyTokens-1)
+		} else {
+			err = m.evaluate([]token{next})
+		}
+		if err != nil {
 			return sum, err
 		}
 	}

@@ -41,6 +41,9 @@ type experts struct {
 	tables  []*table
 	getRows int32 // the operation on a table, whose sources are the table and a list of rows
 
+	// drafter is set during a pass that is a draft, or may turn into one.
+	drafter *drafter
+
 	// While rehearsing, every expert and every table gives zeros and nothing is fetched.
 	rehearsing bool
 	// err says why the last graph failed, which a status cannot.

@@ -35,7 +35,7 @@ func (p *parent) fetch(wanted []int, take func(slice int, read reader) error) er
 	var unreadable []int
 	for len(wanted) > 0 {
 		p.send(ipc.Event{Need: &ipc.Need{Slices: wanted, Unreadable: unreadable, Used: p.used.unreported()}})
-		located := <-p.supplies
+		located := (<-p.supplies).Located
 		if len(located) == 0 {
 			return errNoSlices
 		}
@@ -67,4 +67,10 @@ func takeAll(wanted []int, located []manifest.Location, take func(slice int, rea
 	}
 	_ = readers.Wait() // The errors are in errs.
 	return errs
+}
+
+// expect is an expecter.
+func (p *parent) expect(needed, guessed []int) (absent []int) {
+	p.send(ipc.Event{Expect: &ipc.Expect{Needed: needed, Guessed: guessed}})
+	return (<-p.supplies).Absent
 }

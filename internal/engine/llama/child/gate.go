@@ -116,7 +116,7 @@ func (g *cpuGate) lookUp(b *backend, whole *graph, nodes []*tensor, t *table) er
 		return err
 	}
 	lookup := nodes[last]
-	if g.rehearsing {
+	if g.rehearsing || g.drafter.active() {
 		lookup.zero()
 		return nil
 	}
@@ -141,6 +141,11 @@ func (e *experts) admit(r routing, beforeFetch func()) (wanted []int, err error)
 	wanted, err = e.picked(r.layer, r.picks)
 	if err != nil {
 		return nil, err
+	}
+	if e.drafter != nil {
+		if isDraft, err := e.drafter.admit(wanted); isDraft || err != nil {
+			return wanted, err
+		}
 	}
 	e.used.add(wanted)
 	if slices.ContainsFunc(wanted, e.arena.lacks) {

@@ -139,12 +139,18 @@ func (m *model) forget() {
 
 // checkpoint saves the state after the latest batch.
 func (m *model) checkpoint() {
-	size := m.stateBytes(m.context, 0, recurrentOnly)
 	thin(m.history)
+	m.history[len(m.history)-1].checkpoint = m.recurrentState()
+}
+
+// recurrentState returns a copy of the state of the recurrent layers, or nil if none can be made.
+func (m *model) recurrentState() []byte {
+	size := m.stateBytes(m.context, 0, recurrentOnly)
 	state := make([]byte, size)
-	if size > 0 && m.getState(m.context, state, size, 0, recurrentOnly) == size {
-		m.history[len(m.history)-1].checkpoint = state
+	if size == 0 || m.getState(m.context, state, size, 0, recurrentOnly) != size {
+		return nil
 	}
+	return state
 }
 
 // thin makes room for a checkpoint, if need be. The next

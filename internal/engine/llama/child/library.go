@@ -82,6 +82,7 @@ type library struct {
 	newGrammar                         func(_ vocabHandle, rules, root string) samplerHandle
 	apply                              func(samplerHandle, *candidateList)
 	accept                             func(samplerHandle, token)
+	cloneSampler                       func(samplerHandle) samplerHandle
 	freeSampler                        func(samplerHandle)
 
 	// These belong to the CPU's backend, which is loaded later than the rest.
@@ -170,6 +171,7 @@ func (l *library) symbols() map[string]any {
 		"llama_sampler_init_grammar":        &l.newGrammar,
 		"llama_sampler_apply":               &l.apply,
 		"llama_sampler_accept":              &l.accept,
+		"llama_sampler_clone":               &l.cloneSampler,
 		"llama_sampler_free":                &l.freeSampler,
 	}
 }

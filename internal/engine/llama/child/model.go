@@ -176,20 +176,24 @@ func (m *model) openContext() (err error) {
 }
 
 // evaluate appends tokens to the conversation, and computes the logits of the last.
-func (m *model) evaluate(tokens []token) error {
+func (m *model) evaluate(tokens []token) error { return m.forgetAfter(m.compute(tokens)) }
+
+// forgetAfter empties the conversation if a pass has failed, since some layers have then seen its tokens and some have not.
+func (m *model) forgetAfter(err error) error {
+	if err != nil {
+		m.forget()
+	}
+	return err
+}
+
+func (m *model) compute(tokens []token) error {
 	if m.experts != nil {
 		m.experts.arena.passes++
 	}
-	var err error
 	if m.gpuGate == nil {
-		err = m.decodeOnce(tokens)
-	} else {
-		err = m.decodeOnGPU(tokens)
+		return m.decodeOnce(tokens)
 	}
-	if err != nil {
-		m.forget() // some layers have seen the tokens, and some have not
-	}
-	return err
+	return m.decodeOnGPU(tokens)
 }
 
 // decodeOnGPU repeats an optimistic pass that has met an absent expert: see gpuGate.

@@ -16,7 +16,6 @@ import (
 
 	"github.com/kestrel-commons/kestrel/internal/engine"
 	"github.com/kestrel-commons/kestrel/internal/engine/llama/ipc"
-	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 )
 
 var errCancelled = errors.New("the chat was cancelled")
@@ -31,7 +30,7 @@ func Run() error {
 	if err != nil {
 		return err
 	}
-	p := &parent{events: gob.NewEncoder(pipes.Events), supplies: make(chan []manifest.Location, 1)}
+	p := &parent{events: gob.NewEncoder(pipes.Events), supplies: make(chan ipc.Supply, 1)}
 	commands := make(chan ipc.Command, 1)
 	go p.serve(commands)
 	go pulse(pipes.Pulse)
@@ -45,7 +44,7 @@ func Run() error {
 		case cmd.Cancel:
 			p.cancelledID.Store(max(cmd.ID, p.cancelledID.Load()))
 		case cmd.Supply != nil:
-			p.supplies <- cmd.Supply.Located
+			p.supplies <- *cmd.Supply
 		default:
 			commands <- cmd
 		}
@@ -63,7 +62,7 @@ func pulse(pipe io.Writer) {
 // parent is the child's view of its parent.
 type parent struct {
 	events      *gob.Encoder
-	supplies    chan []manifest.Location
+	supplies    chan ipc.Supply
 	currentID   int64
 	used        usage // by the current command
 	cancelledID atomic.Int64

@@ -109,6 +109,11 @@ func (s *sampler) fits(t token) bool {
 	return s.candidates[0].logit == 0
 }
 
+// clone returns a sampler that will draw the same random numbers. It leaves out any grammar, which is slow to copy.
+func (s *sampler) clone() *sampler {
+	return &sampler{lib: s.lib, chain: s.lib.cloneSampler(s.chain), candidates: s.candidates}
+}
+
 func (s *sampler) free() {
 	s.lib.freeSampler(s.chain)
 	if s.grammar != 0 {

@@ -3,11 +3,12 @@
 // The parent writes Commands to the child's standard input, and the child writes
 // Events to a pipe of its own, since C libraries print where they please. Both
 // are in gob: the two ends are the same program. A Load or a Chat is answered by
-// any number of Needs and Pieces, and then one Done. No field may be a pointer to
+// any number of Needs, Expects and Pieces, and then one Done. No field may be a pointer to
 // a number, since gob delivers a pointer to zero as nil.
 //
 // The parent answers a Need with a Supply, which says where the slices lie on the
 // disk. The child reads and verifies them itself, so no weights pass between the two.
+// An Expect is answered by a Supply too, but at once: it only starts fetches.
 //
 // On one more pipe the child writes a byte every PulseEvery, whatever else it is
 // doing. That tells a long computation from a process that is frozen.
@@ -58,7 +59,7 @@ type Load struct {
 }
 
 // Settings tune llama.cpp. The zero value of each chooses by itself. Two runs
-// give identical logits if they agree on all but MemoryBytes, on one machine.
+// give identical logits if they agree on all but MemoryBytes and NoDraft, on one machine.
 type Settings struct {
 	// Libraries is the folder that holds llama.cpp, if not the usual one.
 	Libraries string
@@ -73,15 +74,18 @@ type Settings struct {
 	ContextTokens int
 	// MemoryBytes limits the experts that are kept in RAM.
 	MemoryBytes int64
+	// NoDraft has the engine simply wait for an expert, and not run ahead to guess the next ones.
+	NoDraft bool
 	// HashLogits fills in Done.Logits, which takes a little time for each token.
 	HashLogits bool
 }
 
 // Event has one field set.
 type Event struct {
-	Need  *Need
-	Piece engine.Piece
-	Done  *Done
+	Need   *Need
+	Expect *Expect
+	Piece  engine.Piece
+	Done   *Done
 }
 
 // Need asks for slices.
@@ -93,11 +97,18 @@ type Need struct {
 	Used []int
 }
 
-// Supply answers a Need.
+// Expect asks for slices to be fetched in the background, as engine.Cache's method of that name does.
+type Expect struct {
+	Needed, Guessed []int
+}
+
+// Supply answers a Need or an Expect.
 type Supply struct {
 	// Located is for the first slices of the Need, and the child asks again for any others.
 	// It is empty if they cannot be had.
 	Located []manifest.Location
+	// Absent lists those slices of an Expect that are not on the disk.
+	Absent []int
 }
 
 // Done ends a command.

@@ -1,0 +1,120 @@
+package llama_test
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/kestrel-commons/kestrel/internal/engine"
+	"github.com/kestrel-commons/kestrel/internal/engine/llama"
+	"github.com/kestrel-commons/kestrel/internal/engine/llama/llamatest"
+)
+
+// distantWeights is a swarm whose slices come only when they are acquired, or after some calls of Expect.
+type distantWeights struct {
+	*localWeights
+	// patience is how many calls of Expect a needed slice takes to come. With zero, it never does.
+	patience int
+
+	calls    map[int]int // by needed slice
+	acquired map[int]bool
+	guessed  map[int]bool
+	foreseen int // acquired slices that had been guessed
+}
+
+func newDistantWeights(t *testing.T, path string, patience int) *distantWeights {
+	return &distantWeights{
+		localWeights: openWeights(t, path), patience: patience,
+		calls: map[int]int{}, acquired: map[int]bool{}, guessed: map[int]bool{},
+	}
+}
+
+func (w *distantWeights) Expect(_ context.Context, needed, guessed []int) (absent []int) {
+	for _, slice := range needed {
+		w.calls[slice]++
+	}
+	for _, slice := range guessed {
+		w.guessed[slice] = true
+	}
+	return slices.DeleteFunc(slices.Concat(needed, guessed), func(slice int) bool {
+		return w.acquired[slice] || (w.patience > 0 && w.calls[slice] > w.patience)
+	})
+}
+
+func (w *distantWeights) Acquire(ctx context.Context, ask []int) (func(), error) {
+	for _, slice := range ask {
+		if w.guessed[slice] && !w.acquired[slice] {
+			w.foreseen++
+		}
+		w.acquired[slice] = true
+	}
+	return w.localWeights.Acquire(ctx, ask)
+}
+
+func distinct(asks [][]int) []int {
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(asks...))))
+}
+
+func sampled(messages ...string) engine.Request {
+	req := ask(messages...)
+	req.MaxTokens = 40
+	req.Sampling = engine.Sampling{Temperature: engine.Given(1.0), TopP: engine.Given(0.1), Seed: 1}
+	return req
+}
+
+// Drafts are cut short in their first pass, in a later one, or not at all. The second turn is longer than a sliding window.
+func TestADraftLeavesNoTrace(t *testing.T) {
+	t.Parallel()
+	for _, variant := range llamatest.Variants() {
+		if variant.Experts != 0 {
+			continue // It has so few that the prompt uses them all.
+		}
+		t.Run(variant.String(), func(t *testing.T) {
+			t.Parallel()
+			variant.Experts = 96
+			path, cfg := variant.Write(t), onCPU(t)
+			whole := closing(t, llama.NewFile(cfg, path))
+			first := sampled("Hi")
+			wantFirst := chat(t, whole, first)
+			second := sampled("Hi", wantFirst.text, strings.Repeat("o", 400))
+			wantSecond := chat(t, whole, second)
+
+			plain := openWeights(t, path)
+			chat(t, plain.engine(t, cfg), first)
+			for _, test := range []struct {
+				patience    int
+				memoryBytes int64
+			}{{patience: 1}, {patience: 7}, {memoryBytes: 1}} {
+				cfg.MemoryBytes = test.memoryBytes
+				w := newDistantWeights(t, path, test.patience)
+				e := closing(t, llama.New(cfg, w.Manifest, w))
+				expect(t, e, first, wantFirst)
+				if got, want := distinct(w.asks), distinct(plain.asks); !slices.Equal(got, want) {
+					t.Errorf("with drafts the chat acquired %v, and without them %v", got, want)
+				}
+				if len(w.guessed) == 0 {
+					t.Error("no draft was made")
+				}
+				clear(w.guessed)
+				clear(w.acquired)
+				expect(t, e, second, wantSecond)
+				if test.memoryBytes == 1 && len(w.guessed) == 0 { // With more memory, it may have needed nothing new.
+					t.Error("no draft was made in the second turn")
+				}
+			}
+		})
+	}
+}
+
+func TestDraftsOfATrainedModelForeseeItsPicks(t *testing.T) {
+	t.Parallel()
+	for _, noDraft := range []bool{false, true} {
+		cfg, w := onCPU(t), newDistantWeights(t, "../../../models/fledgling.gguf", 0)
+		cfg.NoDraft = noDraft
+		chat(t, closing(t, llama.New(cfg, w.Manifest, w)), sampled("Hi"))
+		if foresees := 4*w.foreseen > len(w.guessed); foresees == noDraft {
+			t.Errorf("with NoDraft %v, %d of %d guesses were right", noDraft, w.foreseen, len(w.guessed))
+		}
+	}
+}

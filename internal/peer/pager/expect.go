@@ -1,0 +1,113 @@
+package pager
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// The guesses that are being fetched at once are the next maxGuessBytes, within these counts. That
+// keeps many sources busy, and still has them work on what the engine will come to first.
+const (
+	maxGuessBytes = 200_000_000
+	minGuesses    = 8
+	maxGuesses    = 64
+)
+
+// expectations are the slices that are being fetched before an engine acquires them.
+type expectations struct {
+	mu              sync.Mutex
+	chat            context.Context // in which the claims were made
+	needed, guessed []int           // as the engine last listed them
+	claims          map[claim]context.CancelFunc
+}
+
+// A claim is one fetch of one slice.
+type claim struct {
+	index int
+	class wire.Class
+}
+
+// Expect implements engine.Cache.
+func (p *Pager) Expect(ctx context.Context, needed, guessed []int) (absent []int) {
+	if !p.hasRoomToExpect(needed) {
+		return nil
+	}
+	needed = p.absent(needed)
+	guessed = p.absent(guessed)
+	p.expected.mu.Lock()
+	defer p.expected.mu.Unlock()
+	if p.expected.chat != ctx { // The claims of an earlier chat have ended with it.
+		p.expected.chat = ctx
+		p.expected.claims = nil
+	}
+	p.expected.needed = needed
+	p.expected.guessed = guessed
+	p.claimNext(ctx)
+	return slices.Concat(needed, guessed)
+}
+
+// hasRoomToExpect reports whether some slices and a full set of guesses would fit without an eviction.
+func (p *Pager) hasRoomToExpect(needed []int) bool {
+	return p.cfg.Store.Fits(int64(len(needed)+p.guessesAtOnce()) * p.expertBytes)
+}
+
+func (p *Pager) guessesAtOnce() int {
+	return min(max(int(maxGuessBytes/p.expertBytes), minGuesses), maxGuesses)
+}
+
+func (p *Pager) absent(indexes []int) (absent []int) {
+	for _, i := range indexes {
+		if !p.cfg.Store.Has(p.cfg.Manifest.Slice(i).Hash) {
+			absent = append(absent, i)
+		}
+	}
+	return absent
+}
+
+// claimNext fetches the needed slices and the next few guesses, as far as they fit without an eviction, and gives up all other claims.
+func (p *Pager) claimNext(ctx context.Context) {
+	e := &p.expected
+	hasRoom := p.hasRoomToExpect(e.needed)
+	kept := make(map[claim]context.CancelFunc)
+	keep := func(indexes []int, class wire.Class) {
+		for _, index := range indexes {
+			c := claim{index, class}
+			if cancel := e.claims[c]; cancel != nil {
+				kept[c] = cancel
+			} else if hasRoom {
+				kept[c] = p.claim(ctx, c)
+			}
+		}
+	}
+	keep(e.needed, wire.ClassDemand)
+	keep(e.guessed[:min(len(e.guessed), p.guessesAtOnce())], wire.ClassPrefetch)
+	for c, cancel := range e.claims {
+		if kept[c] == nil {
+			cancel()
+		}
+	}
+	e.claims = kept
+}
+
+// claim starts a fetch, and makes way for the next guess when that is over. It reports no failure: if the slice is really needed, Acquire will.
+func (p *Pager) claim(chat context.Context, c claim) context.CancelFunc {
+	ctx, cancel := context.WithCancel(chat)
+	go func() {
+		defer cancel()
+		_ = p.cfg.Exchange.Fetch(ctx, c.class, p.cfg.Manifest.Ref(c.index))
+		e := &p.expected
+		e.mu.Lock()
+		defer e.mu.Unlock()
+		if ctx.Err() != nil {
+			return
+		}
+		isThis := func(index int) bool { return index == c.index }
+		e.needed = slices.DeleteFunc(e.needed, isThis)
+		e.guessed = slices.DeleteFunc(e.guessed, isThis)
+		p.claimNext(chat)
+	}()
+	return cancel
+}
