@@ -5,7 +5,6 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"os"
 	"path/filepath"
 	"strconv"
 	"testing"
@@ -21,6 +20,9 @@ import (
 // The bar: the reply ends no later than the download's. It needs root; run it with -benchtime 1x.
 func BenchmarkAFirstReply(b *testing.B) {
 	file := llamatest.Model{Arch: llamatest.Qwen3MoE, Quantised: true, Layers: 12, Experts: 128, TopK: 8, Width: 2048, ExpertWidth: 768}.Write(b)
+	reference := newMachine(b)
+	reference.env = append(reference.env, shapedThreads)
+	want := timeReply(reference, "--file", file).reply
 	for _, test := range []struct {
 		name  string
 		link  plan.Link
@@ -31,41 +33,50 @@ func BenchmarkAFirstReply(b *testing.B) {
 		{"300Mbit-peers", home(300, 50), 4},
 		{"1000Mbit-seed", home(1000, 50), 0},
 	} {
-		b.Run(test.name, func(b *testing.B) {
-			homes := []plan.Link{test.link}
-			for range test.peers {
-				homes = append(homes, home(300, 2*test.link.DownMbit/float64(test.peers)))
-			}
-			s := newShapedHomes(b, homes...)
-			s.file = file
-			s.operator.run("publish", file, "--name", model)
-			for _, peer := range s.homes[1:] {
-				peer.run("import", model, file)
-				peer.daemon("serve")
-			}
-			if test.peers > 0 {
-				s.seed.kill()
-			}
-			s.links.StartClock()
-			m := s.homes[0]
-
-			downloadS := s.downloadSeconds(b)
-			whole := timeReply(m, "--file", file)
-			b.ReportMetric(downloadS+whole.firstTokenS, "download-first-token-s")
-			b.ReportMetric(downloadS+whole.doneS, "download-done-s")
-			for name, args := range map[string][]string{"unfilled": {"--no-fill", model}, "kestrel": {"--no-fill=false", model}} {
-				paged := timeReply(m, args...)
-				if paged.reply != whole.reply {
-					b.Errorf("%s: the reply was %q, want %q", name, paged.reply, whole.reply)
+		for _, way := range []string{"download", "unfilled", "kestrel"} {
+			b.Run(test.name+"/"+way, func(b *testing.B) {
+				// Each way has a swarm of its own, or the trackers would tell the later ones what the same chat has used.
+				s := newFirstReplySwarm(b, file, test.link, test.peers)
+				m := s.homes[0]
+				var turn timedTurn
+				if way == "download" {
+					downloadS := s.downloadSeconds(b)
+					turn = timeReply(m, "--file", file)
+					turn.firstTokenS += downloadS
+					turn.doneS += downloadS
+				} else {
+					turn = timeReply(m, "--no-fill="+strconv.FormatBool(way == "unfilled"), model)
+					b.ReportMetric(float64(len(m.slices(wire.Chatter))), "slices")
 				}
-				b.ReportMetric(paged.firstTokenS, name+"-first-token-s")
-				b.ReportMetric(paged.doneS, name+"-done-s")
-				b.ReportMetric(float64(len(m.slices(wire.Chatter))), name+"-slices")
-				check(b, os.RemoveAll(m.data))
-			}
-			b.ReportMetric(float64(s.links.Lag().Milliseconds()), "lag-ms")
-		})
+				if turn.reply != want {
+					b.Errorf("the reply was %q, want %q", turn.reply, want)
+				}
+				b.ReportMetric(turn.firstTokenS, "first-token-s")
+				b.ReportMetric(turn.doneS, "done-s")
+				b.ReportMetric(float64(s.links.Lag().Milliseconds()), "lag-ms")
+			})
+		}
 	}
+}
+
+// newFirstReplySwarm publishes a file with no usage profile. The first home is empty. If there are peers, the seed leaves.
+func newFirstReplySwarm(b *testing.B, file string, link plan.Link, peers int) *shapedSwarm {
+	homes := []plan.Link{link}
+	for range peers {
+		homes = append(homes, home(300, 2*link.DownMbit/float64(peers)))
+	}
+	s := newShapedHomes(b, homes...)
+	s.file = file
+	s.operator.run("publish", file, "--name", model, "--no-profile")
+	for _, peer := range s.homes[1:] {
+		peer.run("import", model, file)
+		peer.daemon("serve")
+	}
+	if peers > 0 {
+		s.seed.kill()
+	}
+	s.links.StartClock()
+	return s
 }
 
 // timeReply times `kestrel run` from its start. It samples, because random weights repeat one token if they are run greedily.

@@ -31,6 +31,9 @@ import (
 // These benchmarks set Kestrel beside a plain download from nginx, with real packets on shaped links.
 // They need root. Run them with -benchtime 1x.
 
+// shapedThreads leaves most cores to the links.
+const shapedThreads = "KESTREL_THREADS=3"
+
 func home(downMbit, upMbit float64) plan.Link {
 	return plan.Link{DownMbit: downMbit, UpMbit: upMbit, DelayMs: 15, BufferMs: 100}
 }
@@ -66,7 +69,7 @@ func newShapedHomes(b *testing.B, homes ...plan.Link) *shapedSwarm {
 	plugIn := func(id int) *machine {
 		m := newMachine(b)
 		m.ip, m.start = links.Public(id).String(), func(cmd *exec.Cmd) error { return links.Do(id, cmd.Start) }
-		m.env = append(m.env, "no_proxy=*", "KESTREL_THREADS=3")
+		m.env = append(m.env, "no_proxy=*", shapedThreads)
 		links.Start(id)
 		return m
 	}
