@@ -33,19 +33,22 @@ func BenchmarkAFirstReply(b *testing.B) {
 		{"300Mbit-peers", home(300, 50), 4},
 		{"1000Mbit-seed", home(1000, 50), 0},
 	} {
-		for _, way := range []string{"download", "unfilled", "kestrel"} {
-			b.Run(test.name+"/"+way, func(b *testing.B) {
+		for _, way := range []struct {
+			name        string
+			fill, draft bool
+		}{{name: "download"}, {name: "neither"}, {name: "fill", fill: true}, {name: "draft", draft: true}, {name: "both", fill: true, draft: true}} {
+			b.Run(test.name+"/"+way.name, func(b *testing.B) {
 				// Each way has a swarm of its own, or the trackers would tell the later ones what the same chat has used.
 				s := newFirstReplySwarm(b, file, test.link, test.peers)
 				m := s.homes[0]
 				var turn timedTurn
-				if way == "download" {
+				if way.name == "download" {
 					downloadS := s.downloadSeconds(b)
 					turn = timeReply(m, "--file", file)
 					turn.firstTokenS += downloadS
 					turn.doneS += downloadS
 				} else {
-					turn = timeReply(m, "--no-fill="+strconv.FormatBool(way == "unfilled"), model)
+					turn = timeReply(m, "--no-fill="+strconv.FormatBool(!way.fill), "--no-draft="+strconv.FormatBool(!way.draft), model)
 					b.ReportMetric(float64(len(m.slices(wire.Chatter))), "slices")
 				}
 				if turn.reply != want {
