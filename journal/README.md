@@ -71,6 +71,7 @@ commit that it was written for. [The design](../docs/design.md) describes the sy
 - [llama-engine](llama-engine.md): Making llama.cpp wait for its experts.
 - [lookup-tables](lookup-tables.md): Paging tables of tens of gigabytes, of which a token reads a few rows.
 - [gpu-experts](gpu-experts.md): Experts on the GPU.
+- [drafting-ahead](drafting-ahead.md): Running on without an expert, to guess the next ones.
 - [replies](replies.md): Reasoning and tool calls in real models' replies.
 - [synthetic-engine](synthetic-engine.md): An engine that needs weights as a real one does, and costs almost nothing.
 

@@ -55,3 +55,7 @@ fill from a slow, idle seed, so only the wait for others counts now.
 
 We did not claim the slices outright, as `pull --background` does. A claim costs a lookup for each slice that lacks supply, and turns to the seed when it stalls.
 As guesses, they are picked from what each neighbour already has.
+
+## On llama.cpp, from end to end
+
+`BenchmarkAFirstReply` in `test` times it with real packets, with and without the fill and [drafts](drafting-ahead.md).
