@@ -7,6 +7,7 @@ import (
 	"errors"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/kestrel-commons/kestrel/internal/engine"
@@ -94,6 +95,35 @@ func TestAnAbsentExpertOnAGPUIsNeverUsed(t *testing.T) {
 	w.onAcquire = func(context.Context) error { return errNoHolder }
 	if got, err := try(t.Context(), e, engine.Request{Prompt: "c", MaxTokens: 2}); !errors.Is(err, errNoHolder) || got.text != "" {
 		t.Errorf("without its experts, a chat gave %q and %v", got.text, err)
+	}
+}
+
+// A recurrent layer cannot drop a token. So a wrong guess goes back to a saved state, and repeats the tokens since.
+func TestAHybridOnAGPUUndoesAWrongGuess(t *testing.T) {
+	cfg, _, _ := onAGPU(t)
+	path := llamatest.Model{Arch: llamatest.Qwen3Next, Layers: 2, Experts: 128}.Write(t)
+	w := openWeights(t, path)
+	e := w.engine(t, cfg)
+	// The second reply begins as the first, and so meets its first absent expert some way past a saved state.
+	req := anyCharacters(60)
+	req.Messages = nil
+	req.Prompt = "a"
+	chat(t, e, req)
+	asks := len(w.asks)
+	req.MaxTokens += 8
+	expect(t, e, req, chat(t, closing(t, llama.NewFile(cfg, path)), req))
+	if len(w.asks) == asks {
+		t.Error("the longer reply fetched no other experts")
+	}
+}
+
+func TestAConversationOnAGPUOutlastsSideRequests(t *testing.T) {
+	cfg, device, _ := onAGPU(t)
+	if strings.Contains(device, "llvmpipe") {
+		t.Skip("its thousands of tokens would take minutes on the software device")
+	}
+	for _, arch := range []string{llamatest.Qwen3MoE, llamatest.GPTOSS, llamatest.Qwen3Next} {
+		keepsConversation(t, cfg, llamatest.Model{Arch: arch, Quantised: true, Experts: 4}.Write(t))
 	}
 }
 

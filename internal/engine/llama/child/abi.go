@@ -179,6 +179,8 @@ const (
 	wholeState = 0
 	// recurrentOnly is LLAMA_STATE_SEQ_FLAGS_PARTIAL_ONLY: the part of a state that cannot drop tokens.
 	recurrentOnly = 1
+	// onDevice leaves the saved tensors on the GPU, in place of those that were last saved this way.
+	onDevice = 2
 )
 
 // candidate is struct llama_token_data.

@@ -65,7 +65,7 @@ func (d *drafter) evaluate(next token, chooser *sampler, room int) error {
 	d.stalled = false
 	var checkpoint []byte
 	if d.canUndo && m.recurrent {
-		checkpoint = m.recurrentState()
+		checkpoint = m.saveState(0, recurrentOnly)
 		d.canUndo = checkpoint != nil
 	}
 	err := m.compute([]token{next})
@@ -109,7 +109,7 @@ func (d *drafter) undo(position int, checkpoint []byte) error {
 	if err := d.removeBlanks(); err != nil {
 		return err
 	}
-	if !m.restore(checkpoint) || !m.dropFrom(position) {
+	if !m.restore(checkpoint, recurrentOnly) || !m.dropFrom(position) {
 		return fmt.Errorf("%w; try --no-draft", m.failure("take back a draft"))
 	}
 	return nil

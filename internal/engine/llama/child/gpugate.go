@@ -19,8 +19,8 @@ var errAbsentExpert = errors.New("an expert was used before it had reached the G
 // the guard against a wrong answer, whatever else the gate does.
 //
 // A careful pass stops at each incomplete layer to bring in what it picked. The stops cost
-// more than computing does, so once a pass has found everything in place, the next is
-// optimistic and makes none. If that fails, the caller undoes it and tries again, carefully.
+// half as much as computing does, so an optimistic pass makes none. If that fails, the caller
+// undoes it and tries again, carefully: see decodeOnGPU.
 type gpuGate struct {
 	*experts
 	resident *residents

@@ -112,17 +112,29 @@ func tokensIn(history []evaluatedBatch) int {
 // rewind takes the context back to the end of its first n batches, or further if it must.
 // Attention layers can drop any tokens, but recurrent ones can only return to a checkpoint.
 func (m *model) rewind(n int) {
+	m.undo = nil
 	for m.recurrent && n > 0 && m.history[n-1].checkpoint == nil {
 		n--
 	}
 	m.history = slices.Delete(m.history, n, len(m.history))
-	if n == 0 || !m.restore(m.history[n-1].checkpoint) || !m.dropFrom(tokensIn(m.history)) {
+	if n == 0 || !m.restore(m.history[n-1].checkpoint, recurrentOnly) || !m.dropFrom(tokensIn(m.history)) {
 		m.forget()
 	}
 }
 
-func (m *model) restore(checkpoint []byte) bool {
-	return checkpoint == nil || m.setState(m.context, checkpoint, uint64(len(checkpoint)), 0, recurrentOnly) > 0
+// saveState returns a copy of the part of the context that the flags name, or nil.
+func (m *model) saveState(sequence int32, flags uint32) []byte {
+	size := m.stateBytes(m.context, sequence, flags)
+	state := make([]byte, size)
+	if size == 0 || m.getState(m.context, state, size, sequence, flags) != size {
+		return nil
+	}
+	return state
+}
+
+// restore takes back what saveState returned with the same flags, if anything, and reports whether it could.
+func (m *model) restore(state []byte, flags uint32) bool {
+	return state == nil || m.setState(m.context, state, uint64(len(state)), 0, flags) > 0
 }
 
 // dropFrom removes the tokens from a position on, and reports whether it could.
@@ -135,22 +147,13 @@ func (m *model) dropFrom(position int) bool {
 func (m *model) forget() {
 	m.clearMemory(m.memory(m.context), true)
 	m.history = nil
+	m.undo = nil
 }
 
 // checkpoint saves the state after the latest batch.
 func (m *model) checkpoint() {
 	thin(m.history)
-	m.history[len(m.history)-1].checkpoint = m.recurrentState()
-}
-
-// recurrentState returns a copy of the state of the recurrent layers, or nil if none can be made.
-func (m *model) recurrentState() []byte {
-	size := m.stateBytes(m.context, 0, recurrentOnly)
-	state := make([]byte, size)
-	if size == 0 || m.getState(m.context, state, size, 0, recurrentOnly) != size {
-		return nil
-	}
-	return state
+	m.history[len(m.history)-1].checkpoint = m.saveState(0, recurrentOnly)
 }
 
 // thin makes room for a checkpoint, if need be. The next

@@ -4,7 +4,6 @@ package child
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"regexp"
 	"strings"
@@ -37,6 +36,13 @@ type model struct {
 	dense   *denseStream
 	experts *experts
 	gpuGate *gpuGate
+
+	// cleanPasses counts the latest passes that found all their experts on the GPU.
+	cleanPasses int
+	// undo, if not nil, is where an optimistic pass that fails goes back to.
+	undo *undoPoint
+	// cannotUndo is set once going back has failed, after which no pass is optimistic.
+	cannotUndo bool
 
 	handle      modelHandle
 	context     contextHandle
@@ -194,24 +200,6 @@ func (m *model) compute(tokens []token) error {
 		return m.decodeOnce(tokens)
 	}
 	return m.decodeOnGPU(tokens)
-}
-
-// decodeOnGPU repeats an optimistic pass that has met an absent expert: see gpuGate.
-func (m *model) decodeOnGPU(tokens []token) error {
-	g := m.gpuGate
-	position, uploads := int(m.lastPosition(m.memory(m.context), 0))+1, g.resident.uploads
-	err := m.decodeOnce(tokens)
-	if errors.Is(err, errAbsentExpert) && g.optimistic {
-		g.optimistic = false
-		if !m.dropFrom(position) {
-			m.recurrent = true // in effect, so the next chat will be careful throughout
-			return err
-		}
-		err = m.decodeOnce(tokens)
-	}
-	// A recurrent layer cannot undo a pass.
-	g.optimistic = !m.recurrent && err == nil && !g.rehearsing && g.resident.uploads == uploads
-	return err
 }
 
 func (m *model) decodeOnce(tokens []token) error {

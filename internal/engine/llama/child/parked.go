@@ -65,12 +65,11 @@ func sharedTokens(history []evaluatedBatch, batches [][]token) int {
 // park saves the current conversation, in place of the oldest ones if need be. It leaves the context as it is.
 func (m *model) park() {
 	sequence := m.sequenceToSave()
-	size := m.stateBytes(m.context, sequence, wholeState)
-	if size == 0 || int64(size) > m.parkedBytes {
+	if int64(m.stateBytes(m.context, sequence, wholeState)) > m.parkedBytes {
 		return
 	}
-	c := parkedConversation{history: slices.Clone(m.history), state: make([]byte, size)}
-	if m.getState(m.context, c.state, size, sequence, wholeState) != size {
+	c := parkedConversation{history: slices.Clone(m.history), state: m.saveState(sequence, wholeState)}
+	if c.state == nil {
 		return
 	}
 	m.parked = append(m.parked, c)
@@ -99,7 +98,7 @@ func (m *model) sequenceToSave() int32 {
 
 func (m *model) resume(c parkedConversation) {
 	m.forget()
-	if m.setState(m.context, c.state, uint64(len(c.state)), 0, wholeState) == 0 {
+	if !m.restore(c.state, wholeState) {
 		m.forget()
 		return
 	}

@@ -38,6 +38,9 @@ func (r *residents) adopt(s *stack) {
 
 func (r *residents) complete(layer int) bool { return r.counts[layer] == r.layout.Experts() }
 
+// allComplete reports whether every expert that belongs on the GPU is there.
+func (r *residents) allComplete() bool { return r.uploads == len(r.stacks)*r.layout.Experts() }
+
 func (r *residents) missing(slices []int) (missing []int) {
 	for _, slice := range slices {
 		if !r.present[slice] {
