@@ -9,13 +9,13 @@ import (
 	"github.com/ebitengine/purego"
 )
 
-// errAbsentExpert fails a graph that used an expert that was not on the GPU.
+// errAbsentExpert fails a batch that used an expert that was not on the GPU.
 var errAbsentExpert = errors.New("an expert was used before it had reached the GPU")
 
 // A gpuGate stands in front of the GPU's backend.
 //
 // A GPU has no unreadable pages: an absent expert is zeros there. So the GPU copies every
-// pick into a log as it goes, and a graph fails if the log names an absent expert. That is
+// pick into a log as it goes, and a batch fails if the log names an absent expert. That is
 // the guard against a wrong answer, whatever else the gate does.
 //
 // A careful pass stops at each incomplete layer to bring in what it picked. The stops cost
@@ -44,7 +44,6 @@ func (g *gpuGate) install(gpu *device) {
 
 func (g *gpuGate) pass(b *backend, whole *graph) error {
 	g.nodes = g.nodes[:0]
-	g.log.reset()
 	defer g.streamer.reset()
 	var (
 		last    routing
@@ -73,10 +72,8 @@ func (g *gpuGate) pass(b *backend, whole *graph) error {
 	case !changed:
 		return nil
 	}
-	if err := g.compute.run(b, whole, g.nodes); err != nil {
-		return err
-	}
-	return g.audit(b)
+	defer g.log.download(b)
+	return g.compute.run(b, whole, g.nodes)
 }
 
 // catchUp computes the nodes so far, and waits for them.
@@ -114,9 +111,11 @@ func (g *gpuGate) watch(b *backend, whole *graph, r routing) error {
 	return err
 }
 
-// audit fails unless every expert in the log is on the GPU.
-func (g *gpuGate) audit(b *backend) error {
-	for layer, picks := range g.log.read(b) {
+// audit empties the log, and fails unless every expert in it is on the GPU. It must follow each batch, before
+// the logits are used. Waiting here and not in pass lets the log and the logits leave the GPU together.
+func (g *gpuGate) audit() error {
+	defer g.log.reset()
+	for layer, picks := range g.log.read() {
 		used, err := g.slicesOf(layer, picks)
 		if err != nil {
 			return err

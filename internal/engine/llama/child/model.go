@@ -203,8 +203,13 @@ func (m *model) compute(tokens []token) error {
 }
 
 func (m *model) decodeOnce(tokens []token) error {
-	if m.decode(m.context, batch{count: int32(len(tokens)), tokens: &tokens[0]}) == 0 {
-		return nil
+	status := m.decode(m.context, batch{count: int32(len(tokens)), tokens: &tokens[0]})
+	var absent error
+	if m.gpuGate != nil {
+		absent = m.gpuGate.audit()
+	}
+	if status == 0 {
+		return absent
 	}
 	err := m.failure("compute a token")
 	if m.experts != nil && m.experts.err != nil {

@@ -22,6 +22,7 @@ type pickLog struct {
 	copiers   []*tensor // reused by each graph
 	layers    []int     // for each copier in use
 	usedBytes int64
+	source    *backend // from which a download is under way, or nil
 }
 
 // newPickLog has room for so many routers, each with picksEach for every token of a batch.
@@ -36,7 +37,11 @@ func newPickLog(l *library, gpu *device, routers int, picksEach int64, batchToke
 	return &pickLog{lib: l, whole: whole, mirror: mirror, cont: l.op("CONT")}, nil
 }
 
-func (p *pickLog) reset() { p.layers, p.usedBytes = p.layers[:0], 0 }
+func (p *pickLog) reset() {
+	p.layers = p.layers[:0]
+	p.usedBytes = 0
+	p.source = nil
+}
 
 // add returns a node that logs some picks.
 func (p *pickLog) add(r routing) (*tensor, error) {
@@ -56,11 +61,18 @@ func (p *pickLog) add(r routing) (*tensor, error) {
 	return copier, nil
 }
 
-// read waits for the graph, and returns each layer with its picks.
-func (p *pickLog) read(b *backend) iter.Seq2[int, []int32] {
+// download has the log copied to RAM once the graph has been computed.
+func (p *pickLog) download(b *backend) {
 	if p.usedBytes > 0 {
 		p.lib.tensorGetAsync(b, p.whole, &p.mirror[0], 0, p.usedBytes)
-		p.lib.synchronize(b)
+		p.source = b
+	}
+}
+
+// read waits for the download, and returns each layer with its picks.
+func (p *pickLog) read() iter.Seq2[int, []int32] {
+	if p.source != nil {
+		p.lib.synchronize(p.source)
 	}
 	return func(yield func(int, []int32) bool) {
 		for i, layer := range p.layers {
