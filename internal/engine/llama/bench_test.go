@@ -115,8 +115,9 @@ func compare(b *testing.B, paged, stock *llama.Engine, sameLogits bool) {
 	for b.Loop() {
 		short := varied(96)
 		warm(short)
-		report("reply", func(e *llama.Engine) float64 { return 1 / median(tokenGaps(b, e, short, func() {})) })
-		long := gibberish(1, 2000)
+		report("reply", func(e *llama.Engine) float64 { return 1 / mean(tokenGaps(b, e, short, func() {})) })
+		// A bare prompt is one batch, so it is evaluated anew each time, and picks the same experts.
+		long := engine.Request{Prompt: gibberish(1, 2000).Messages[0].Content, MaxTokens: 1}
 		warm(long)
 		report("prompt", func(e *llama.Engine) float64 { return promptRate(b, e, long) })
 	}
@@ -137,10 +138,11 @@ func gibberish(messages, tokens int) engine.Request {
 	return req
 }
 
-// promptRate returns the tokens a second at which a prompt is read from nothing.
+// promptRate returns the tokens a second at which a prompt is read.
 func promptRate(b *testing.B, e *llama.Engine, req engine.Request) float64 {
 	began := time.Now()
-	return float64(chat(b, e, unseen(req)).result.PromptTokens) / time.Since(began).Seconds()
+	result := must(e.Chat(b.Context(), req, func(engine.Piece) error { return nil }))
+	return float64(result.PromptTokens-result.CachedTokens) / time.Since(began).Seconds()
 }
 
 // unseen changes the beginning of a request, so that no engine has any of it from before.
@@ -161,7 +163,7 @@ func BenchmarkManyMessages(b *testing.B) {
 	for b.Loop() {
 		var ratios []float64
 		for range 5 {
-			ratios = append(ratios, promptRate(b, e, many)/promptRate(b, e, one))
+			ratios = append(ratios, promptRate(b, e, unseen(many))/promptRate(b, e, unseen(one)))
 		}
 		b.ReportMetric(100*median(ratios), "%-of-one-message")
 	}
@@ -274,7 +276,7 @@ func BenchmarkForecast(b *testing.B) {
 					n.Store().Sync(b.Context())
 					for b.Loop() {
 						forecast := must(n.Forecast(b.Context(), s.Model.Name())).TokensPerS
-						measured := 1 / median(tokenGaps(b, e, req, func() {}))
+						measured := 1 / mean(tokenGaps(b, e, req, func() {}))
 						b.ReportMetric(forecast, "forecast-tokens/s")
 						b.ReportMetric(measured, "tokens/s")
 						b.ReportMetric(forecast/measured, "ratio")
@@ -302,6 +304,14 @@ func cpuSeconds(pids ...int) (seconds float64) {
 		seconds += times.User + times.System
 	}
 	return seconds
+}
+
+func mean(values []float64) float64 {
+	var sum float64
+	for _, v := range values {
+		sum += v
+	}
+	return sum / float64(len(values))
 }
 
 func median(values []float64) float64 { return slices.Sorted(slices.Values(values))[len(values)/2] }
