@@ -76,39 +76,40 @@ func (g *gpuGate) pass(b *backend, whole *graph) error {
 	return g.compute.run(b, whole, g.nodes)
 }
 
-// catchUp computes the nodes so far, and waits for them.
-func (g *gpuGate) catchUp(b *backend, whole *graph) error {
+// submit has the nodes so far computed, without waiting for them.
+func (g *gpuGate) submit(b *backend, whole *graph) error {
 	err := g.compute.run(b, whole, g.nodes)
-	g.lib.synchronize(b)
 	g.nodes = g.nodes[:0]
 	return err
 }
 
 // stream copies from RAM the experts that a node is about to use.
 func (g *gpuGate) stream(b *backend, whole *graph, node *tensor) error {
-	if err := g.catchUp(b, whole); err != nil {
+	if err := g.submit(b, whole); err != nil {
 		return err
 	}
+	g.lib.synchronize(b)
 	return g.streamer.fill(b, node.sources[0], node.sources[2])
 }
 
 // watch has a layer's picks logged and, in a careful pass, brings them in first.
 func (g *gpuGate) watch(b *backend, whole *graph, r routing) error {
-	if !g.optimistic {
-		if err := g.catchUp(b, whole); err != nil {
-			return err
-		}
-		wanted, err := g.picked(r.layer, r.picks)
-		if err != nil {
-			return err
-		}
-		if err := g.resident.ensure(wanted); err != nil {
-			return err
-		}
-	}
 	copier, err := g.log.add(r)
+	if err != nil {
+		return err
+	}
 	g.nodes = append(g.nodes, copier)
-	return err
+	if g.optimistic {
+		return nil
+	}
+	if err := g.submit(b, whole); err != nil {
+		return err
+	}
+	wanted, err := g.slicesOf(r.layer, g.log.readLast(b))
+	if err != nil {
+		return err
+	}
+	return g.resident.ensure(wanted)
 }
 
 // audit empties the log, and fails unless every expert in it is on the GPU. It must follow each batch, before

@@ -76,10 +76,23 @@ func (p *pickLog) read() iter.Seq2[int, []int32] {
 	}
 	return func(yield func(int, []int32) bool) {
 		for i, layer := range p.layers {
-			c := p.copiers[i]
-			if !yield(layer, unsafe.Slice((*int32)(unsafe.Pointer(&p.mirror[c.data-p.whole.data])), c.dims[0]*c.dims[1])) {
+			if !yield(layer, p.mirrored(p.copiers[i])) {
 				return
 			}
 		}
 	}
+}
+
+// readLast waits for the graph so far, and returns the picks that were added last. That is one round trip
+// to the GPU. Reading the router's own tensor would be a second, and for all of its scores' ranks.
+func (p *pickLog) readLast(b *backend) []int32 {
+	copier := p.copiers[len(p.layers)-1]
+	offset := int64(copier.data - p.whole.data)
+	p.lib.tensorGetAsync(b, p.whole, &p.mirror[offset], offset, copier.strides[2])
+	p.lib.synchronize(b)
+	return p.mirrored(copier)
+}
+
+func (p *pickLog) mirrored(copier *tensor) []int32 {
+	return unsafe.Slice((*int32)(unsafe.Pointer(&p.mirror[copier.data-p.whole.data])), copier.dims[0]*copier.dims[1])
 }
