@@ -171,12 +171,13 @@ func (a *arena) makeRoom(incoming []int) error {
 	return nil
 }
 
-// leastUsed returns the resident slice with the lowest score, of those that are not held.
+// leastUsed returns the resident slice with the lowest score, of those that are not held. Among equals it takes
+// the latest to arrive, since that one's layer is the last to come round again.
 // Searching them all costs far less than reading the one that will take its place.
 func (a *arena) leastUsed() (least int, ok bool) {
 	for _, slice := range a.residents {
 		u := &a.uses[slice]
-		if !u.held && (!ok || u.score < a.uses[least].score) {
+		if !u.held && (!ok || u.score <= a.uses[least].score) {
 			least = slice
 			ok = true
 		}

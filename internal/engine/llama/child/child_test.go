@@ -106,6 +106,21 @@ func TestAnArenaTooSmallForOneTokenKeepsTheFavourite(t *testing.T) {
 	}
 }
 
+func TestABatchOfAPromptFindsWhatTheLastOneLeft(t *testing.T) {
+	var asks [][]int
+	a := testArena(t, &asks)
+	for range 3 {
+		asks = nil
+		a.passes++
+		for slice := 1; slice <= 4; slice++ {
+			a.ensure([]int{slice})
+		}
+	}
+	if len(asks) == 4 {
+		t.Errorf("with room for two experts of four, a batch fetched %v", asks)
+	}
+}
+
 func TestAFetchThatFailsLeavesNothingUnverifiedReadable(t *testing.T) {
 	a := testArena(t, new([][]int))
 	a.ensure([]int{1, 2})
@@ -123,12 +138,12 @@ func TestTheArenaGivesWayToOtherPrograms(t *testing.T) {
 	a.ensure([]int{1, 2, 3})
 	a.spareBytes = func() int64 { return 0 }
 	a.ensure([]int{4})
-	if !bytes.Equal(readable(a), []byte{2, 3, 4}) {
+	if !bytes.Equal(readable(a), []byte{1, 2, 4}) {
 		t.Errorf("with no memory to spare, experts %v are readable", readable(a))
 	}
 	a.spareBytes = func() int64 { return -1 }
 	a.giveWay()
-	if !bytes.Equal(readable(a), []byte{3, 4}) {
+	if !bytes.Equal(readable(a), []byte{1, 2}) {
 		t.Errorf("with memory short, experts %v are readable", readable(a))
 	}
 }
