@@ -8,7 +8,6 @@ import (
 	"math"
 	"os"
 	"slices"
-	"sync"
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 )
@@ -44,11 +43,8 @@ type arena struct {
 	passes int
 	uses   []use // by slice, resident or not
 
-	filling     sync.Mutex // orders concurrent fills; all else is on one goroutine
-	residents   []int      // in the order of their arrival
+	residents   []int // in the order of their arrival
 	filledBytes int64
-	// vacated lists places whose experts have been evicted, and whose memory awaits those being fetched.
-	vacated [][]byte
 }
 
 // A use records how much an expert has been picked.
@@ -116,15 +112,48 @@ func (a *arena) ensure(wanted []int) error {
 	if len(missing) == 0 {
 		return nil
 	}
-	err := a.makeRoom(missing)
+	return a.bringIn(missing)
+}
+
+// bringIn fetches experts of one size. Only the reading is done in parallel: threads that change mappings
+// wait for each other in the kernel, and each change interrupts every core that is running one.
+func (a *arena) bringIn(missing []int) error {
+	vacated, err := a.makeRoom(missing)
+	for n, slice := range missing {
+		if n < len(vacated) {
+			movePages(vacated[n], a.place(slice))
+			err = cmp.Or(err, decommit(vacated[n]))
+		}
+		err = cmp.Or(err, commit(a.place(slice)))
+		preferHugePages(a.place(slice))
+	}
 	if err == nil {
 		err = a.fetch(missing, a.fill)
 	}
-	for _, place := range a.vacated {
-		err = cmp.Or(err, decommit(place))
+	for _, slice := range missing {
+		err = cmp.Or(err, a.settle(slice))
 	}
-	a.vacated = nil
 	return err
+}
+
+// fill reads a slice into its place, which is writable. Several may be filled at once.
+func (a *arena) fill(slice int, read reader) error {
+	place := a.place(slice)
+	prefault(place)
+	err := read(place[:a.layout.SliceBytes(slice)])
+	a.uses[slice].resident = err == nil
+	return err
+}
+
+// settle makes a place read-only if it has been filled. Bytes that are not verified must not stay readable.
+func (a *arena) settle(slice int) error {
+	place := a.place(slice)
+	if a.lacks(slice) {
+		return decommit(place)
+	}
+	a.residents = append(a.residents, slice)
+	a.filledBytes += int64(len(place))
+	return seal(place)
 }
 
 // blank makes the places of absent experts readable, for a draft. They hold zeros, so those experts give zeros.
@@ -146,11 +175,15 @@ func (a *arena) unblank(absent []int) (err error) {
 }
 
 // giveWay empties places if other programs are short of memory.
-func (a *arena) giveWay() error { return a.makeRoom(nil) }
+func (a *arena) giveWay() error {
+	_, err := a.makeRoom(nil)
+	return err
+}
 
 // makeRoom evicts experts that are not held, until some more of one size fit.
 // The arena gives way to other programs, even if it is within its budget.
-func (a *arena) makeRoom(incoming []int) error {
+// It returns up to one vacated place for each that is incoming, which the caller must decommit.
+func (a *arena) makeRoom(incoming []int) (vacated [][]byte, err error) {
 	placeBytes := 0
 	if len(incoming) > 0 {
 		placeBytes = len(a.place(incoming[0]))
@@ -162,13 +195,13 @@ func (a *arena) makeRoom(incoming []int) error {
 			break
 		}
 		place := a.evict(victim)
-		if len(place) == placeBytes && len(a.vacated) < len(incoming) {
-			a.vacated = append(a.vacated, place)
+		if len(place) == placeBytes && len(vacated) < len(incoming) {
+			vacated = append(vacated, place)
 		} else if err := decommit(place); err != nil {
-			return err
+			return vacated, err
 		}
 	}
-	return nil
+	return vacated, nil
 }
 
 // leastUsed returns the resident slice with the lowest score, of those that are not held. Among equals it takes
@@ -183,51 +216,6 @@ func (a *arena) leastUsed() (least int, ok bool) {
 		}
 	}
 	return least, ok
-}
-
-func (a *arena) fill(slice int, read reader) error {
-	place := a.place(slice)
-	if err := a.back(place); err != nil {
-		return err
-	}
-	if err := read(place[:a.layout.SliceBytes(slice)]); err != nil {
-		return cmp.Or(decommit(place), err) // Bytes that are not verified must not stay readable.
-	}
-	if err := seal(place); err != nil {
-		return cmp.Or(decommit(place), err)
-	}
-	a.filling.Lock()
-	defer a.filling.Unlock()
-	a.uses[slice].resident = true
-	a.residents = append(a.residents, slice)
-	a.filledBytes += int64(len(place))
-	return nil
-}
-
-// back makes a place writable, with the memory of a vacated one if there is any.
-func (a *arena) back(place []byte) error {
-	if vacated := a.takeVacated(); vacated != nil {
-		movePages(vacated, place)
-		if err := decommit(vacated); err != nil {
-			return err
-		}
-	}
-	if err := commit(place); err != nil {
-		return err
-	}
-	preferHugePages(place)
-	prefault(place)
-	return nil
-}
-
-func (a *arena) takeVacated() (place []byte) {
-	a.filling.Lock()
-	defer a.filling.Unlock()
-	if last := len(a.vacated) - 1; last >= 0 {
-		place = a.vacated[last]
-		a.vacated = a.vacated[:last]
-	}
-	return place
 }
 
 // evict forgets a resident slice, and returns its place for the caller to decommit.
