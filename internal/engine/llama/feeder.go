@@ -43,6 +43,18 @@ func (f *feeder) localLayers() (layers []int) {
 	return layers
 }
 
+// fitsDisk reports whether the disk has room for the whole model.
+func (f *feeder) fitsDisk() bool {
+	if f.weights == nil {
+		return false
+	}
+	var paged []int
+	for slice := f.layout.Dense(); slice < f.layout.Len(); slice++ {
+		paged = append(paged, slice)
+	}
+	return f.weights.Fits(paged)
+}
+
 // supply answers a Need with the locations of its first slices: all of them, or as many as the disk can hold.
 // They stay there until release is called. The child copies each into memory, so the disk is then free to evict it.
 func (f *feeder) supply(ctx context.Context, need ipc.Need) (located []manifest.Location, release func(), err error) {

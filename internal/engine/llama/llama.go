@@ -192,6 +192,7 @@ func (e *Engine) startChild(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
+	e.load.FitsDisk = e.feeder.fitsDisk()
 	done, err := e.child.do(ctx, ipc.Command{Load: &e.load}, &e.feeder, nil)
 	if err != nil {
 		e.stopChild()

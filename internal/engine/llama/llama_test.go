@@ -164,6 +164,21 @@ func TestSamplingAndStopping(t *testing.T) {
 	}
 }
 
+func TestExpertsThatStayOnDiskAreReadAgainWithoutAsking(t *testing.T) {
+	t.Parallel()
+	cfg, w := onCPU(t), openWeights(t, smallModel(t))
+	cfg.MemoryBytes = 1
+	w.fits = true
+	e, req := w.engine(t, cfg), ask("Hi")
+	want := chat(t, e, req)
+	w.asks = nil
+	w.expects = 0
+	expect(t, e, req, want)
+	if len(w.asks) > 0 || w.expects > 0 {
+		t.Errorf("the same chat again asked for %v, and %d times what is absent", w.asks, w.expects)
+	}
+}
+
 func TestASliceThatStaysDamagedFailsOnlyThatChat(t *testing.T) {
 	t.Parallel()
 	cfg, w := onCPU(t), openWeights(t, smallModel(t))

@@ -58,9 +58,11 @@ type localWeights struct {
 	files  gguf.Model
 	maxAsk int
 	local  bool // whether the slices count as being on the disk already
+	fits   bool // whether the disk has room for all. If not, every read is an ask
 
 	mu        sync.Mutex
 	asks      [][]int // of experts
+	expects   int
 	held      int
 	onAcquire func(ctx context.Context) error // before each ask of experts
 	damaged   int                             // a slice, unless zero
@@ -77,9 +79,14 @@ func openWeights(tb testing.TB, path string) *localWeights {
 func (w *localWeights) Ready([]int) bool { return w.local }
 func (w *localWeights) MaxAsk() int      { return w.maxAsk }
 
-func (w *localWeights) Expect(context.Context, []int, []int) []int { return nil }
+func (w *localWeights) Expect(context.Context, []int, []int) []int {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.expects++
+	return nil
+}
 
-func (w *localWeights) Fits([]int) bool                 { return true }
+func (w *localWeights) Fits([]int) bool                 { return w.fits }
 func (w *localWeights) Pin([]int) func()                { return func() {} }
 func (w *localWeights) Modified(int) (time.Time, error) { return time.Time{}, nil }
 func (w *localWeights) Verify(int) error                { return nil }

@@ -123,6 +123,26 @@ func TestFilesDamagedUnderALoadedModelAreWrittenBack(t *testing.T) {
 	}
 }
 
+// With no memory for experts, the child goes back to files that it has found sound before.
+func TestFilesDamagedBetweenTwoReadsAreFetchedAgain(t *testing.T) {
+	t.Parallel()
+	for name, damage := range map[string]func(path string){
+		"rotten":  rotSilently,
+		"deleted": func(path string) { os.Remove(path) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cfg := onCPU(t)
+			cfg.MemoryBytes = 1
+			c := newLoadedChatter(t, trainedModel, 0, cfg)
+			want := chat(t, c.engine, ask(question))
+			c.damageFiles(damage)
+			expect(t, c.engine, ask(question), want)
+			c.repeatAlone(ask(question))
+		})
+	}
+}
+
 // A turn that continues a conversation does not compute its beginning, but a restarted engine has to.
 // The beginning's experts are not in memory here, so they have to be fetched again.
 func TestTheExpertsOfARememberedBeginningStayOnDisk(t *testing.T) {

@@ -34,8 +34,10 @@ func (p *parent) fetch(wanted []int, take func(slice int, read reader) error) er
 	failures := make(map[int]int) // by slice
 	var unreadable []int
 	for len(wanted) > 0 {
-		p.send(ipc.Event{Need: &ipc.Need{Slices: wanted, Unreadable: unreadable, Used: p.used.unreported()}})
-		located := (<-p.supplies).Located
+		located := p.remembered(wanted)
+		if located == nil || unreadable != nil {
+			located = p.ask(wanted, unreadable)
+		}
 		if len(located) == 0 {
 			return errNoSlices
 		}
@@ -52,6 +54,31 @@ func (p *parent) fetch(wanted []int, take func(slice int, read reader) error) er
 		wanted = slices.Concat(unreadable, wanted[len(located):])
 	}
 	return nil
+}
+
+// remembered returns where some slices were last found, or nil unless it knows that of all. A place
+// that is out of date costs only a failed read, since whatever is read there is verified.
+func (p *parent) remembered(wanted []int) (located []manifest.Location) {
+	for _, slice := range wanted {
+		location, ok := p.locations[slice]
+		if !ok {
+			return nil
+		}
+		located = append(located, location)
+	}
+	return located
+}
+
+// ask has the parent fetch some slices, and returns the locations of the first ones.
+func (p *parent) ask(wanted, unreadable []int) []manifest.Location {
+	p.send(ipc.Event{Need: &ipc.Need{Slices: wanted, Unreadable: unreadable, Used: p.used.unreported()}})
+	located := (<-p.supplies).Located
+	if p.locations != nil {
+		for n, location := range located {
+			p.locations[wanted[n]] = location
+		}
+	}
+	return located
 }
 
 // takeAll calls take for the first slices, which are those that have been located, and returns each one's error.
@@ -71,6 +98,12 @@ func takeAll(wanted []int, located []manifest.Location, take func(slice int, rea
 
 // expect is an expecter.
 func (p *parent) expect(needed, guessed []int) (absent []int) {
+	nothingToFetch := len(guessed) == 0 && p.remembered(needed) != nil
+	if nothingToFetch && !p.expecting {
+		return nil
+	}
 	p.send(ipc.Event{Expect: &ipc.Expect{Needed: needed, Guessed: guessed}})
-	return (<-p.supplies).Absent
+	absent = (<-p.supplies).Absent
+	p.expecting = len(absent) > 0
+	return absent
 }

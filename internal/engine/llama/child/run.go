@@ -16,6 +16,7 @@ import (
 
 	"github.com/kestrel-commons/kestrel/internal/engine"
 	"github.com/kestrel-commons/kestrel/internal/engine/llama/ipc"
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 )
 
 var errCancelled = errors.New("the chat was cancelled")
@@ -66,6 +67,10 @@ type parent struct {
 	currentID   int64
 	used        usage // by the current command
 	cancelledID atomic.Int64
+	// locations has the last one that was given for each slice. It is nil unless the model fits the disk.
+	locations map[int]manifest.Location
+	// expecting is set if the parent may still be fetching what expect last named.
+	expecting bool
 }
 
 func (p *parent) serve(commands <-chan ipc.Command) {
@@ -84,6 +89,9 @@ func (p *parent) serve(commands <-chan ipc.Command) {
 			p.used.reset()
 			switch {
 			case cmd.Load != nil:
+				if cmd.Load.FitsDisk {
+					p.locations = make(map[int]manifest.Location)
+				}
 				m, err = load(*cmd.Load, p)
 			case cmd.Recall.Given:
 				done.Recalled, err = m.recall(cmd.Recall.Value)

@@ -49,6 +49,9 @@ type Load struct {
 	Settings Settings
 	// Manifest is that of a model whose slices the parent supplies.
 	Manifest []byte
+	// FitsDisk says that the disk has room for the whole model. Slices then stay where they are, and the disk
+	// need not hear of each use, so the child may read one again without asking where it is.
+	FitsDisk bool
 	// File is a whole model, for llama.cpp to load in its ordinary way.
 	File string
 
