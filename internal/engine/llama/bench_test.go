@@ -258,12 +258,13 @@ func BenchmarkShortOfMemory(b *testing.B) {
 
 // BenchmarkForecast compares the pace that a node forecasts with that of its replies, for several numbers of
 // threads and amounts of memory. Random weights route far more evenly than trained ones, and so miss more often.
+// A memory of 0% is the default. In a control group with less RAM than the model, experts then come from the disk itself.
 func BenchmarkForecast(b *testing.B) {
 	for name, path := range map[string]string{"4.8GB": fourGB().Write(b), "trained": trainedModel} {
 		s := nodetest.Publish(b, path, publish.Options{})
 		dir := b.TempDir()
 		for _, threads := range []int{1, 2, 4} {
-			for _, memoryPercent := range []int64{100, 25, 1} {
+			for _, memoryPercent := range []int64{0, 25, 1} {
 				b.Run(fmt.Sprintf("%s/threads=%d/memory=%d%%", name, threads, memoryPercent), func(b *testing.B) {
 					cfg := onCPU(b)
 					cfg.Threads = threads
