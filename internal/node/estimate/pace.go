@@ -84,7 +84,7 @@ func PaceOf(model *manifest.Layout, machine Machine) (pace Pace) {
 	pace.DiskS = allPicksS*missed + stops(missed)*stopS
 	inPageCache := forExperts - inEngine
 	if coldBytes := pickedBytes * missRate(max(inEngine, inPageCache)/expertBytes); coldBytes > 0 {
-		pace.DiskS = max(pace.DiskS, coldBytes/machine.DiskBytesPerS()) // The disk works while the cores do.
+		pace.DiskS += coldBytes / machine.DiskBytesPerS()
 	}
 
 	onDisk := float64(machine.RoomBytes) - denseBytes
