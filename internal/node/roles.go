@@ -8,6 +8,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/network"
 	"github.com/kestrel-commons/kestrel/internal/network/httprange"
+	"github.com/kestrel-commons/kestrel/internal/node/linkspeed"
 	"github.com/kestrel-commons/kestrel/internal/node/swarmdir"
 	"github.com/kestrel-commons/kestrel/internal/peer/donor"
 	"github.com/kestrel-commons/kestrel/internal/peer/exchange"
@@ -88,7 +89,7 @@ func (n *Node) startPeer(holdings store.Reader) {
 	n.trackers = standin.NewClient(standIns)
 	n.exchange = exchange.New(exchange.Config{
 		Host: n.host, Trackers: n.trackers, Metadata: n.metadata, Reader: holdings, Store: n.store,
-		Web: n.newWebClient(), Up: n.up, Down: n.down, Rates: n.cfg.Rates, Patience: n.cfg.Patience, Log: n.log,
+		Web: n.newWebClient(), Up: n.up, Down: n.down, Rates: n.startLinkMemory().Rates, Patience: n.cfg.Patience, Log: n.log,
 		SeedOnly: n.cfg.SeedOnly, NoRelay: n.cfg.NoRelay, Private: n.cfg.Private,
 	})
 	trackers.SetLoad(n.exchange.Load)
@@ -100,6 +101,19 @@ func (n *Node) startPeer(holdings store.Reader) {
 		n.run("stand-in server", standin.NewServer(standIns).Run)
 	}
 	n.run("exchange", n.exchange.Run)
+}
+
+// linkSpeedFile is where, in its folder, a node remembers how fast its link is.
+const linkSpeedFile = "link.json"
+
+func (n *Node) startLinkMemory() *linkspeed.Memory {
+	governed := n.cfg.Rates
+	if governed == nil {
+		governed = n.host.Rates
+	}
+	memory := linkspeed.Open(filepath.Join(n.cfg.DataDir, linkSpeedFile), governed, n.log)
+	n.run("link memory", memory.Run)
+	return memory
 }
 
 // newWebClient returns the client of models' web servers. It trusts the invite, which the user chose, and not

@@ -52,7 +52,7 @@ type Config struct {
 	Up *rate.Limiter
 	// Down caps what is received. Nil is no cap.
 	Down *DownloadCap
-	// Rates replaces Host.Rates. The lab sets it on links that cannot run a governor.
+	// Rates says how fast the link is. If it is nil, Host.Rates does.
 	Rates func() network.Rates
 	// Patience replaces DefaultPatience.
 	Patience time.Duration

@@ -67,12 +67,12 @@ func (s *state) batchFor(rate, chunkBytes float64) int {
 func (u *uplink) rate() float64 {
 	allowed, capacity := u.rates.UpAllowedBytesPerS, u.rates.UpCapacityBytesPerS
 	switch {
-	case capacity > 0:
-		return capacity + u.ProbeShare*(allowed-capacity)
-	case allowed > 0:
+	case allowed == 0:
+		return max(u.lanRate(), u.chunkBytes)
+	case capacity == 0:
 		return max(allowed, unmeasuredHeadroom*u.recent.rate(u.now), u.chunkBytes)
 	default:
-		return max(u.lanRate(), u.chunkBytes)
+		return min(allowed, capacity+u.ProbeShare*(allowed-capacity))
 	}
 }
 
