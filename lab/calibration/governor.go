@@ -27,6 +27,9 @@ const (
 
 	// A measured capacity is in doubt again once the link has carried outgrown times as much.
 	outgrown = 1.3
+
+	// tick is the step of the real governor.
+	tick = 25 * time.Millisecond
 )
 
 // Governor is a model of the rates that the product's governor finds for one direction of a link. Links without packets cannot run the
@@ -42,6 +45,9 @@ type Governor struct {
 	queuedFor        time.Duration
 	calm             float64 // from 0 just after a queue, up to 1
 	steppedAt        time.Duration
+
+	// heldBytes have crossed the link already, but the real governor would still be pacing them. They crossed at linkBytesPerS.
+	heldBytes, linkBytesPerS float64
 }
 
 // NewDownGovernor returns the model for a downlink that has carried nothing yet.
@@ -59,33 +65,56 @@ func NewUpGovernor(server bool) Governor {
 // It need not be called for spans in which nothing passed.
 func (g *Governor) Observe(now, span time.Duration, bytes float64, full bool) {
 	if idle := now - span - g.steppedAt; idle > 0 {
-		g.carriedBytesPerS *= remaining(idle, LoadSpan)
-		g.queuedFor = 0
+		g.rest(idle)
 	}
 	g.steppedAt = now
 
 	// The real governor would have let no more than its rate into the link, and so would have learnt no faster.
 	bytesPerS := bytes / span.Seconds()
-	allowed := min(bytesPerS, g.BytesPerS)
-	g.carriedBytesPerS = allowed + (g.carriedBytesPerS-allowed)*remaining(span, LoadSpan)
+	g.heldBytes += bytes
+	g.linkBytesPerS = bytesPerS
+	g.carry(span)
 
-	overran := full && bytesPerS <= g.BytesPerS*1.01
-	if !overran {
-		g.queuedFor = 0
-		if inUse := g.carriedBytesPerS > g.BytesPerS/2; inUse {
-			g.calm = min(1, g.calm+span.Seconds()/calmTime.Seconds())
-		}
-		g.BytesPerS = max(g.BytesPerS, g.carriedBytesPerS*(1+minHeadroom+maxHeadroom*g.calm*g.calm))
-		if g.carriedBytesPerS > outgrown*g.CapacityBytesPerS {
-			g.CapacityBytesPerS = 0
-		}
+	if overran := full && bytesPerS <= g.BytesPerS*1.01; !overran {
+		g.grow(span)
 		return
 	}
+	g.heldBytes = 0
 	g.queuedFor += span
 	if g.queuedFor >= noticeTime {
 		g.BytesPerS = max(bytesPerS, g.BytesPerS*remaining(span, cutTime))
 		g.CapacityBytesPerS = bytesPerS + (cmp.Or(g.CapacityBytesPerS, bytesPerS)-bytesPerS)*remaining(span, cutTime)
 		g.calm *= remaining(span, cutTime)
+	}
+}
+
+// rest passes a time in which the link carried nothing. The real governor would have spent it on the bytes that it had held back.
+func (g *Governor) rest(idle time.Duration) {
+	for ; idle >= tick && g.heldBytes > 0; idle -= tick {
+		g.carry(tick)
+		g.grow(tick)
+	}
+	g.carriedBytesPerS *= remaining(idle, LoadSpan)
+	g.queuedFor = 0
+}
+
+// carry lets through as many of the held bytes as the governor and the link allow in a span.
+func (g *Governor) carry(span time.Duration) {
+	bytes := min(g.heldBytes, min(g.BytesPerS, g.linkBytesPerS)*span.Seconds())
+	g.heldBytes -= bytes
+	bytesPerS := bytes / span.Seconds()
+	g.carriedBytesPerS = bytesPerS + (g.carriedBytesPerS-bytesPerS)*remaining(span, LoadSpan)
+}
+
+// grow raises the rate after a span without a queue.
+func (g *Governor) grow(span time.Duration) {
+	g.queuedFor = 0
+	if inUse := g.carriedBytesPerS > g.BytesPerS/2; inUse {
+		g.calm = min(1, g.calm+span.Seconds()/calmTime.Seconds())
+	}
+	g.BytesPerS = max(g.BytesPerS, g.carriedBytesPerS*(1+minHeadroom+maxHeadroom*g.calm*g.calm))
+	if g.carriedBytesPerS > outgrown*g.CapacityBytesPerS {
+		g.CapacityBytesPerS = 0
 	}
 }
 

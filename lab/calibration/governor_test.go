@@ -49,3 +49,14 @@ func TestAnUplinkThatNeverQueuedHasNoKnownCapacity(t *testing.T) {
 		t.Errorf("on a link that has become faster, it believes %+v", u.Governor)
 	}
 }
+
+func TestTheGovernorLearnsFromBurstsThatItWouldHavePaced(t *testing.T) {
+	const linkRate, burst = 500 * mbit, 4 * time.Millisecond
+	g := calibration.NewUpGovernor(false)
+	for now := burst; now < time.Second; now += 200 * time.Millisecond {
+		g.Observe(now, burst, linkRate*burst.Seconds(), true)
+	}
+	if g.BytesPerS < 15*mbit || g.BytesPerS > linkRate/5 {
+		t.Errorf("after a second of short bursts at its first rate, it believes %+v", g)
+	}
+}
