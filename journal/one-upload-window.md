@@ -1,0 +1,57 @@
+# One upload window, and a model of the governor in the lab
+
+**Decision.** An uploader hands the transport one batch at a time, and a clock admits more while a slow receiver holds a batch up (f6eb299). Users, the lab and the simulation
+all run that one policy. Where links have no packets, a model of the governor supplies its rates (d8e8e84). Both stand.
+
+## The problem
+
+The scheduler had two upload windows. One counted bytes until their receipts came, and was tuned in every sweep. The other counted them until the transport had taken them, and ran
+whenever a governor paced the node, which is everywhere but on a LAN. The simulation and the emulated links had no governor. So we had tuned a window that users did not get.
+
+## The change of instrument, by itself
+
+d8e8e84 deletes the tuned window and keeps the one that shipped, with its numbers unchanged. `calibration.Governor` gives the rates. It is told how many bytes passed and whether
+they had to queue in the node's own link, which a real node can observe, and it never sees the scenario's rates. A change of instrument is no gain, so here are its figures alone.
+They are sums of p99 excess over those of 55b2be3, in the simulation.
+
+| large swarms with uplink to spare | small swarms | `walled-in` |
+|--:|--:|--:|
+| 1.00 | 1.19 | 1.27 |
+
+So users' small swarms were a fifth slower than we had reported.
+
+## Why the lab was twice as slow as the simulation
+
+A lone chatter agreed: 7.0 s in the lab and 6.7 s simulated. The gap came with crowds on swarms that have a start phase, and logs of each node's beliefs showed two causes.
+
+- The start phase runs on unlimited links. Donors measured gigabits there, and went on claiming them. A chat then gave a donor of 25 Mbit/s most of a slice, and waited for it. The old rule
+  measured an uplink afresh at its first chat after a pause, but what donors relayed to each other counted as a chat. The simulation's copies take no time, so its donors claimed nothing.
+- Donors kept the same false peaks for their downlinks, and asked for far too much at once.
+
+This is a real fault, and not only the lab's: a laptop that moves from an office to a home has the same false beliefs. Now a node claims only the rate at which its governor has seen
+the link full, or else half as much again as it has sent to chatters. The governor forgets a capacity within a third of a second of a queue.
+
+| p99 excess, s | large 209 | large 216 | large 219 | large 240 |
+|---|--:|--:|--:|--:|
+| 55b2be3, in the lab | 59 | 56 | 41 | 91 |
+| 55b2be3, simulated | 26 | 27 | 26 | 38 |
+| a draft of d8e8e84, in the lab | 32 | 34 | | 62 |
+
+## The windows that we tried
+
+A link is shared equally by the connections that have bytes waiting. If six neighbours each have a batch in the transport, the latest chat gets a sixth of the uplink, however the scheduler ranks it.
+On a donor of 25 Mbit/s one chunk takes 84 ms, so even the window of 0.2 s undid the order. The figures are simulated, over those of the instrument's commit.
+
+| the transport may hold | result |
+|---|---|
+| 0.1 s, and at least 1.5 batches | 0.87 to 0.90 |
+| 0.05 s, and at least one batch | 0.87 on small swarms, but 2.4 on `walled-in`, where one slow receiver idles the link |
+| whatever a clock admits, at the rate that the governor allows | 1.4 to 7. The governor allows more than the link carries, so a queue stands in it. |
+| **one batch, and more by a clock at 95% of the known capacity** | 0.77 to 0.83 of 55b2be3 on large swarms, 0.95 to 0.97 on small ones, 0.7 on `walled-in` |
+| the same, with a signal from the governor that the link is full | no change |
+
+Reporting a batch as written only when its last byte has been taken, and not when the transport has accepted it, was worth 20% by itself on the large swarms with the slowest donors.
+
+*A wrong guess:* that a LAN needs no care, since its uplink is seldom the limit. With a clock at 1.5 times the recent rate, every neighbour soon had two batches waiting, and two of the scheduler's stories
+failed: the latest chat was not preferred, and a sponsor was not curbed. Any clock that runs ahead of the link does that in the end. On a LAN the clock now runs at the peak rate, and ahead of it only
+while the peak grows and for one second in twenty.
