@@ -47,6 +47,7 @@ func (w loneWorld) Rates() LinkRates                        { return w.governed 
 func (w loneWorld) Dial(p wire.Peer, _ bool)                { w.dialled = append(w.dialled, p.ID) }
 func (w loneWorld) HangUp(wire.PeerID)                      { w.hungUp = true }
 
+func (loneWorld) SendFiller(wire.PeerID, int)       {}
 func (loneWorld) Lookup([]manifest.Ref, wire.Class) {}
 func (loneWorld) Forget(manifest.Ref)               {}
 func (loneWorld) Discover(manifest.ModelID, int)    {}
@@ -242,5 +243,32 @@ func TestAReceiptGoesAloneOnlyWhileAsksStand(t *testing.T) {
 		if got := last[*wire.Request](l).Received; got != want {
 			t.Errorf("after %d of the 2 chunks asked for, %d were acknowledged; want %d", arrived, got, want)
 		}
+	}
+}
+
+func TestTheLastChunksAreAskedOfTwoSourcesUntilOneAnswers(t *testing.T) {
+	l, ref, idle := newLone(), manifest.Ref{Index: 1}, wire.PeerID{2}
+	l.governed = LinkRates{DownCapacityBytesPerS: 1000 * loneChunkBytes}
+	l.Connected(idle, netip.MustParsePrefix("198.51.100.0/24"))
+	l.Receive(other, &wire.Have{Whole: []uint32{ref.Index}, UpBytesPerS: 20 * loneChunkBytes})
+	l.Want(ref, wire.ClassDemand)
+	l.Opened(ref, manifest.ChunkRange(0, loneChunks-3))
+	l.pass(10 * time.Millisecond)
+	l.Receive(idle, &wire.Have{Whole: []uint32{ref.Index}, UpBytesPerS: 200 * loneChunkBytes})
+	l.pass(60 * time.Millisecond)
+	l.pass(time.Millisecond)
+
+	w := l.download.wants.byRef[ref]
+	both := l.byID[other].owes(w).Intersect(l.byID[idle].owes(w))
+	if both.Empty() {
+		t.Fatal("no chunk was asked of both sources")
+	}
+	l.Arrived(idle, ref, both, 0, true)
+	if still := l.byID[other].owes(w).Intersect(both); !still.Empty() {
+		t.Errorf("the slower source is still asked for %v", still)
+	}
+	l.Arrived(other, ref, both, 0, true)
+	if l.hungUp {
+		t.Error("the slower source was dropped for an answer that was already on its way")
 	}
 }

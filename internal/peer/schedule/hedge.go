@@ -50,41 +50,69 @@ func (d *downloader) hedge() {
 	}
 	slices.SortStableFunc(late, func(a, b overdue) int { return cmp.Compare(b.etaS, a.etaS) })
 	for _, o := range late {
+		if covered := o.chunks.Intersect(o.want.askedTwice); !covered.Empty() && d.isOverdue(o.from, o.want) {
+			d.judgeSilence(o.from, o.want)
+			d.takeBack(o.from, o.want, covered)
+			continue
+		}
 		to, chunks := d.relief(o, o.etaS-gainS(o.want))
 		if to == nil {
 			continue
 		}
-		if d.silenceS(o.from) > o.want.chunkBytes/d.rate(o.from)+d.HedgeS {
-			if !o.from.seed && o.from.received == 0 {
-				d.letDown(o.from)
-			}
-			d.pace(o.from, o.want.chunkBytes/2) // the silence tells against it, though nothing came
-		}
+		d.judgeSilence(o.from, o.want)
 		d.takeBack(o.from, o.want, chunks)
 		d.ask(to, o.want, chunks)
 	}
 }
 
+// isOverdue reports whether a source's next chunk should have come by now.
+func (d *downloader) isOverdue(n *neighbour, w *want) bool {
+	return d.silenceS(n) > w.chunkBytes/d.rate(n)+d.HedgeS
+}
+
+// judgeSilence lowers what is expected of a source that is losing an ask, if its next chunk is overdue.
+func (d *downloader) judgeSilence(n *neighbour, w *want) {
+	if !d.isOverdue(n, w) {
+		return
+	}
+	if !n.seed && n.received == 0 {
+		d.letDown(n)
+	}
+	n.lostAsk = d.now
+	d.pace(n, w.chunkBytes/2) // the silence tells against it, though nothing came
+}
+
 // relief finds the source that could soonest take over a late ask, within byS,
 // and as much of the ask as leaves both sources finishing together.
 func (d *downloader) relief(o overdue, byS float64) (to *neighbour, chunks manifest.ChunkSet) {
-	w, soonestS := o.want, byS
-	for _, n := range d.neighbours {
-		if n == o.from || n.nextS >= soonestS || len(n.asks) >= maxQueue {
-			continue
-		}
-		offer := d.offer(n, w).Intersect(o.chunks)
-		if offer.Empty() {
-			continue
-		}
-		if etaS := d.etaS(n, n.ahead(w.class), w.chunkBytes); etaS < soonestS {
-			to, chunks, soonestS = n, offer, etaS
-		}
-	}
+	w := o.want
+	to, soonestS := d.soonest(w, o.chunks, byS)
 	if to == nil {
 		return nil, chunks
 	}
+	chunks = d.couldTakeOver(to, w, o.chunks)
 	count := min(chunks.Len(), 1+int((byS-soonestS)/w.chunkBytes/(1/d.rate(to)+1/d.rate(o.from))))
 	// Sources send an ask from its lowest chunk up, so the highest are the least likely to be on their way.
 	return to, chunks.Minus(take(chunks, 0, chunks.Len()-count))
+}
+
+// soonest returns the source that could first deliver one of some chunks that another owes, and how soon. It returns nil if none could within byS.
+func (d *downloader) soonest(w *want, chunks manifest.ChunkSet, byS float64) (best *neighbour, bestS float64) {
+	bestS = byS
+	for _, n := range d.neighbours {
+		stillSilent := n.lostAsk > n.delivered && d.now.since(n.lostAsk) < d.StalledS
+		if stillSilent || n.nextS >= bestS || len(n.asks) >= maxQueue || d.couldTakeOver(n, w, chunks).Empty() {
+			continue
+		}
+		if etaS := d.etaS(n, n.ahead(w.class), w.chunkBytes); etaS < bestS {
+			best = n
+			bestS = etaS
+		}
+	}
+	return best, bestS
+}
+
+// couldTakeOver returns those of some chunks that a source offers and does not owe already.
+func (d *downloader) couldTakeOver(n *neighbour, w *want, chunks manifest.ChunkSet) manifest.ChunkSet {
+	return d.offer(n, w).Intersect(chunks).Minus(n.owes(w))
 }

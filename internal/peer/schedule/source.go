@@ -34,6 +34,7 @@ type source struct {
 	paceBytes, paceS float64
 	owing            instant // when its next chunk could first have come
 	delivered        instant // when its last chunk came
+	lostAsk          instant // when an ask was last taken from it for its silence
 	yieldedS         float64 // how long asks have lately waited at it, while it sent to others
 	tripS            float64 // from an ask to its chunks, less the time that the source held it
 

@@ -14,6 +14,18 @@ type Tuning struct {
 	// StalledS without a chunk, and without a source worth the name, makes a want try every last resort.
 	StalledS float64
 
+	// These switch trials, whose figures are in journal/endgame.md and journal/knowing-link-speeds.md.
+
+	// X6 is 1 for no speed tests, and 2 for none by donors. Tests by chatters gain 1%, and those by donors nothing.
+	X6 float64
+	// X7 is 2 to count filler as traffic to chats. It is off because it gains nothing, and is only for repeating that trial.
+	X7 float64
+	// X8 is 1 for a clock that leaves a slow link more slack. With a ClockShare of 0.985 it gains 5% at a launch, and the next commit turns it on.
+	X8 float64
+	// X9 gives simulated nodes their links' true rates: 1 for donors' uplinks, 2 for chatters', and 4 for downlinks.
+	// That gains up to 14%, but no real node could know them. It is only for measuring what knowledge is worth.
+	X9 float64
+
 	// Downloading.
 
 	// SourceAheadS of work beyond its round trip is kept waiting at each source, so that it can choose whom to serve.
@@ -28,6 +40,8 @@ type Tuning struct {
 	PaceSpanS float64
 	// A chunk is moved to another source if that gains HedgeS, or LazyHedgeS while the downlink is full.
 	HedgeS, LazyHedgeS float64
+	// EndgameS is how little work must be left for the downlink before a chat's last chunks are asked of two sources.
+	EndgameS float64
 	// CarriedShare of the lateness that a turn ended with counts for the next.
 	CarriedShare float64
 	// A downlink that has never been full is taken to be UnmeasuredGain times as fast as it has been, in reckoning how late its chat is.
@@ -98,7 +112,7 @@ func DefaultTuning() Tuning {
 		BeatS: 0.25, QuickBeatS: 0.06, OrdinaryChunksPerS: 24, StalledS: 3,
 
 		SourceAheadS: 0.18, DownlinkAheadS: 0.19, StaleAskS: 1.5, FullShare: 0.75, PaceSpanS: 2.5,
-		HedgeS: 0.2, LazyHedgeS: 1.5, CarriedShare: 0.4, UnmeasuredGain: 2.5, LeaderS: 25, SeedFactor: 8,
+		HedgeS: 0.2, LazyHedgeS: 1.5, EndgameS: 0.15, CarriedShare: 0.4, UnmeasuredGain: 2.5, LeaderS: 25, SeedFactor: 8,
 
 		SureChance: 0.78, LikelyChance: 0.5, MostGuesses: 128, SpareLoad: 0.3, SpareHeldS: 0.1,
 

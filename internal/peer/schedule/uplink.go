@@ -39,6 +39,7 @@ type uplink struct {
 	toChats  meter
 	chatPeak float64
 
+	ub, lastB float64
 	unwritten int     // the flights that the transport has yet to take
 	nextSend  instant // when the clock admits the next batch
 }
@@ -85,18 +86,27 @@ func (u *uplink) lanRate() float64 {
 }
 
 // admits reports whether a batch may be sent now.
-func (u *uplink) admits() bool { return u.unwritten == 0 || u.now >= u.nextSend }
+func (u *uplink) admits() bool {
+	return u.unwritten == 0 || u.now >= u.nextSend
+}
 
 // launch books a flight to a neighbour.
 func (u *uplink) launch(n *neighbour, f flight) {
 	f.at = u.now
 	n.flights = append(n.flights, f)
+	u.hand(n, f)
+}
+
+// hand books bytes that are handed to the transport.
+func (u *uplink) hand(n *neighbour, f flight) {
 	n.unwritten = append(n.unwritten, f)
 	u.unwritten++
+	u.ub += f.bytes
+	u.lastB = f.bytes
 
 	// The clock makes up for a late wake-up, and is never left far behind by batches that went without it.
 	const lateWakeS = 0.01
-	sendS := f.bytes / (u.ClockShare * u.rate())
+	sendS := f.bytes / (u.ClockShare * u.rate()) * (1 + u.X8*min(u.chunkBytes/u.rate(), 0.15))
 	from := min(max(u.nextSend, u.now.plus(-lateWakeS-u.cpu.graceS())), u.now.plus(momentS))
 	u.nextSend = from.plus(sendS)
 }
@@ -109,6 +119,7 @@ func (u *uplink) written(n *neighbour) {
 	f := n.unwritten[0]
 	n.unwritten = slices.Delete(n.unwritten, 0, 1)
 	u.unwritten--
+	u.ub -= f.bytes
 	u.recent.add(u.now, f.bytes)
 	if rate := u.recent.rate(u.now); rate > noticeableGrowth*u.peak {
 		u.peak = rate
@@ -123,6 +134,9 @@ func (u *uplink) written(n *neighbour) {
 // forget drops the flights to a neighbour that has gone.
 func (u *uplink) forget(n *neighbour) {
 	u.unwritten -= len(n.unwritten)
+	for _, f := range n.unwritten {
+		u.ub -= f.bytes
+	}
 	n.unwritten = nil
 }
 

@@ -1,0 +1,88 @@
+package schedule
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// A chat cannot go on until the last chunk of a layer has come. By then a few sources still owe several chunks each,
+// and nobody can tell which of them will be held up. So once too little is asked for to fill the downlink, the
+// endgame asks a second source for the chunks that are expected last. The first answer cancels the other ask.
+
+// straggler is an awaited chunk that only one source has been asked for.
+type straggler struct {
+	want  *want
+	chunk manifest.ChunkSet
+	from  *neighbour
+	etaS  float64 // how much longer it is expected to take
+}
+
+// endgame asks for as many stragglers twice as the downlink has idle time for.
+func (d *downloader) endgame() {
+	if d.wants.awaited == 0 || d.cpu.overloaded() {
+		return
+	}
+	room := d.endgameRoom()
+	if beginsWithinABeat := room > -d.link.capacity()*d.BeatS; beginsWithinABeat {
+		d.nextPlan = min(d.nextPlan, d.now.plus(d.QuickBeatS))
+	}
+	room = min(room, d.link.roomUnderCap(wire.ClassDemand))
+	if room <= 0 {
+		return
+	}
+	for _, s := range d.stragglers() {
+		if to, _ := d.soonest(s.want, s.chunk, s.etaS); to != nil && room > 0 {
+			d.ask(to, s.want, s.chunk)
+			room -= s.want.chunkBytes
+		}
+	}
+}
+
+// endgameRoom returns how many bytes the downlink could carry in the next EndgameS, beyond all that it is going to be sent.
+func (d *downloader) endgameRoom() float64 {
+	room := d.link.capacity() * d.EndgameS
+	for _, n := range d.neighbours {
+		room -= n.pending
+	}
+	for _, w := range d.wants.order {
+		if w.awaited() {
+			room -= w.bytes(w.unasked())
+		}
+	}
+	return room
+}
+
+// stragglers returns all stragglers, the latest first.
+func (d *downloader) stragglers() (stragglers []straggler) {
+	for _, n := range d.neighbours {
+		etaS := d.silenceS(n) + max(0, n.owing.since(d.now))
+		for _, a := range n.asks {
+			for chunks := a.chunks; a.want.awaited() && !chunks.Empty(); {
+				chunk := take(chunks, 0, 1)
+				chunks = chunks.Minus(chunk)
+				etaS += a.want.chunkBytes / d.rate(n)
+				if a.want.askedTwice.Intersect(chunk).Empty() {
+					stragglers = append(stragglers, straggler{a.want, chunk, n, etaS})
+				}
+			}
+		}
+	}
+	slices.SortStableFunc(stragglers, func(a, b straggler) int { return cmp.Compare(b.etaS, a.etaS) })
+	return stragglers
+}
+
+// judgeLosers holds their silence against the sources that still owe chunks which have just come from another.
+// Otherwise the endgame would hide a source that never answers, and it would be asked again for every layer.
+func (d *downloader) judgeLosers(w *want, arrived manifest.ChunkSet) {
+	if w.asked.Intersect(arrived).Empty() {
+		return
+	}
+	for _, n := range d.neighbours {
+		if !n.owes(w).Intersect(arrived).Empty() {
+			d.judgeSilence(n, w)
+		}
+	}
+}
