@@ -7,9 +7,8 @@ import "net/netip"
 // Each end of a connection learns both of the other's in the handshake.
 //
 // Version 7 has one session with each tracker, made of datagrams, in place of a rendezvous and a stream for reports.
-// Version 8 adds Filler, and Greeting.TakesFiller.
 const (
-	Version       = 8
+	Version       = 7
 	OldestVersion = 7 // that this one can work with
 )
 

@@ -6,7 +6,7 @@
 //	uvarint  length of the fields, at most MaxFieldBytes
 //	uvarint  length of the weights, at most MaxWeightBytes
 //	fields   the message's fields, in order, without tags
-//	weights  model weights; only a Chunks message has any, and a Filler has zeros in their place
+//	weights  model weights; only a Chunks message has any
 //
 // Weights are set apart so that they need not be copied, and so that a link can
 // be metered without understanding the messages.
@@ -77,7 +77,7 @@ func ReadHeader(r io.ByteReader) (Header, error) {
 			return Header{}, cutShort(err)
 		}
 	}
-	if lengths[0] > MaxFieldBytes || lengths[1] > MaxWeightBytes || (lengths[1] > 0 && !Kind(kind).hasWeights()) {
+	if lengths[0] > MaxFieldBytes || lengths[1] > MaxWeightBytes || (lengths[1] > 0 && Kind(kind) != KindChunks) {
 		return Header{}, fmt.Errorf("%w: kind %d with %d bytes of fields and %d of weights",
 			ErrMalformed, kind, lengths[0], lengths[1])
 	}
@@ -94,11 +94,8 @@ func cutShort(err error) error {
 // Append appends m's frame to buf.
 func Append(buf []byte, m Message) []byte {
 	var weights []byte
-	switch m := m.(type) {
-	case *Chunks:
-		weights = m.Data
-	case *Filler:
-		weights = make([]byte, m.Bytes)
+	if chunks, ok := m.(*Chunks); ok {
+		weights = chunks.Data
 	}
 	start := len(buf)
 	c := codec{buf: buf}
@@ -173,22 +170,14 @@ func (r *Reader) Read() (Message, error) {
 		if c.failed {
 			return nil, fmt.Errorf("%w: fields of kind %d", ErrMalformed, h.Kind)
 		}
-		if err := r.readWeights(m, h.WeightBytes); err != nil {
-			return nil, err
+		if chunks, ok := m.(*Chunks); ok {
+			chunks.Data, err = r.weights(chunks, h.WeightBytes)
+			if err != nil {
+				return nil, err
+			}
 		}
 		return m, nil
 	}
-}
-
-// readWeights reads the n bytes that follow a message's fields.
-func (r *Reader) readWeights(m Message, n int) (err error) {
-	switch m := m.(type) {
-	case *Chunks:
-		m.Data, err = r.weights(m, n)
-	case *Filler:
-		m.Bytes, err = r.r.Discard(n)
-	}
-	return cutShort(err)
 }
 
 // Decode returns the message in the frame at the start of b, and the frame's size. The size is zero if b
@@ -196,7 +185,7 @@ func (r *Reader) readWeights(m Message, n int) (err error) {
 func Decode(b []byte) (m Message, size int) {
 	r := bytes.NewReader(b)
 	h, err := ReadHeader(r)
-	if err != nil || h.FieldBytes > r.Len() || h.Kind.hasWeights() {
+	if err != nil || h.FieldBytes > r.Len() || h.Kind == KindChunks {
 		return nil, 0
 	}
 	m = h.Kind.message()

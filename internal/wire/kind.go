@@ -14,7 +14,6 @@ const (
 	KindChunks
 	KindRefuse
 	KindPing
-	KindFiller
 )
 
 // Between a peer and a tracker, and in proofs.
@@ -55,9 +54,6 @@ const (
 	KindKeepAlive
 )
 
-// hasWeights reports whether a frame of kind k may carry weights.
-func (k Kind) hasWeights() bool { return k == KindChunks || k == KindFiller }
-
 // message returns an empty message of kind k, or nil if k is unknown.
 func (k Kind) message() Message {
 	switch k {
@@ -79,8 +75,6 @@ func (k Kind) message() Message {
 		return new(Refuse)
 	case KindPing:
 		return new(Ping)
-	case KindFiller:
-		return new(Filler)
 	case KindHello:
 		return new(Hello)
 	case KindState:

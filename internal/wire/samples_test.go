@@ -21,8 +21,7 @@ func exchangeMessages() []wire.Message {
 	ref, chunks := manifest.Ref{Model: 1 << 63, Index: 7}, manifest.ChunkRange(60, 196)
 	ask := wire.Ask{Ref: ref, Chunks: chunks, Class: wire.ClassPrefetch, Hashes: true, Relay: true, ElsewhereBytesPerS: 2e6}
 	return []wire.Message{
-		&wire.Greeting{Self: peer, UpBytesPerS: 9, Load: 0.5, NoHelp: true, Private: true, TakesFiller: true},
-		&wire.Filler{Bytes: 5},
+		&wire.Greeting{Self: peer, UpBytesPerS: 9, Load: 0.5, NoHelp: true, Private: true},
 		&wire.Ping{Reply: true},
 		&wire.Follow{Model: 3, Stop: true, UrgencyMs: 4},
 		&wire.Wish{Model: 3, UrgencyMs: 4, Needed: []uint32{7}, Likely: []uint32{9, 2}},

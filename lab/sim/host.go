@@ -72,14 +72,6 @@ func (h *host) start() {
 	h.lives++
 	h.up.governor = calibration.NewUpGovernor(h.Role == scenario.Seed)
 	h.down.governor = calibration.NewDownGovernor()
-	if x := int(h.w.Settings.Schedule.X9); x != 0 {
-		if (x&1 != 0 && h.Role != scenario.Chatter) || (x&2 != 0 && h.Role == scenario.Chatter) {
-			h.up.governor.BytesPerS, h.up.governor.CapacityBytesPerS = h.up.bytesPerS, h.up.bytesPerS
-		}
-		if x&4 != 0 {
-			h.down.governor.BytesPerS, h.down.governor.CapacityBytesPerS = h.down.bytesPerS, h.down.bytesPerS
-		}
-	}
 	p := &process{host: h, rng: h.w.rand("sim process", h.ID, h.lives)}
 	h.process = p
 	if h.Role == scenario.Tracker {

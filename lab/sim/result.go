@@ -47,7 +47,6 @@ type Traffic struct {
 	SeedBytes          int64 `json:"seed_bytes"`    // weights that seeds sent
 	SeedDistinctBytes  int64 `json:"seed_distinct_bytes"`
 	SeedToChatterBytes int64 `json:"seed_to_chatter_bytes"`
-	FillerBytes        int64 `json:"filler_bytes"` // sent in speed tests
 	ControlBytes       int64 `json:"control_bytes"`
 	Messages           int64 `json:"messages"` // between peers, other than weights
 	Lookups            int64 `json:"lookups"`  // slices looked up

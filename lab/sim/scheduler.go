@@ -40,7 +40,7 @@ func (n *node) turnEnded()                                { n.sched.EndTurn() }
 // likely returns the slices that a chatter prefetches, given the swarm's counts.
 func likely(demand []wire.Demand) []wire.Demand { return schedule.Likely(demand) }
 
-// frame is the payload that stands for a run of chunks, or for filler if it has none.
+// frame is the payload that stands for a run of chunks.
 type frame struct {
 	ref    manifest.Ref
 	chunks manifest.ChunkSet
@@ -54,9 +54,6 @@ func (n *node) receive(s *socket, payload any) {
 	from := s.far.owner.self.ID
 	switch m := payload.(type) {
 	case *frame:
-		if isFiller := m.chunks.Empty(); isFiller {
-			return
-		}
 		n.w.countWeights(s.far, m.ref, m.chunks, m.bytes)
 		if n.spoilt(s, m.chunks.Len()) {
 			n.sched.Cheated(from)
@@ -135,11 +132,6 @@ func (n effects) Upload(to wire.PeerID, a wire.Ask, heldMs int) {
 		bytes += slice.Chunks() * manifest.HashBytes
 	}
 	s.writeBatch(f, bytes)
-}
-
-func (n effects) SendFiller(to wire.PeerID, bytes int) {
-	n.w.result.FillerBytes += int64(bytes)
-	n.peers[to].writeBatch(&frame{}, bytes)
 }
 
 // written tells the scheduler that the transport has taken a batch.

@@ -46,8 +46,6 @@ func (x effects) Upload(to wire.PeerID, a wire.Ask, heldMs int) {
 	x.links[to].upload(b)
 }
 
-func (x effects) SendFiller(to wire.PeerID, bytes int) { x.links[to].upload(batch{fillerBytes: bytes}) }
-
 func (x effects) HangUp(id wire.PeerID) {
 	if s := x.web[id]; s != nil && s.link != nil {
 		s.link.close()

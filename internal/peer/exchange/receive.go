@@ -76,7 +76,6 @@ func (l *link) receiveControl(m wire.Message) {
 	switch m := m.(type) {
 	case *wire.Greeting:
 		m.Self = network.Vet(m.Self, l.conn.Subnet())
-		m.TakesFiller = m.TakesFiller && l.conn.Path() != network.Relayed
 	case *wire.Follow:
 		if (facts{x}).Slices(m.Model) == 0 {
 			l.early = m

@@ -26,8 +26,6 @@ type batch struct {
 	asked time.Time
 	slice manifest.Slice
 	from  chunkReader
-	// fillerBytes is set in a batch that answers no ask, and is only part of a speed test.
-	fillerBytes int
 }
 
 // send queues a control message. It runs under the Exchange's lock.
@@ -111,9 +109,6 @@ func (l *link) write() {
 // appendBatch appends the frames that answer an ask. The store verifies what
 // it reads, so rot here is never passed on.
 func (l *link) appendBatch(frames []byte, b batch) []byte {
-	if b.fillerBytes > 0 {
-		return l.appendFiller(frames, b.fillerBytes)
-	}
 	a := b.ask
 	fail := func(err error) []byte {
 		l.x.cfg.Log.Debug("cannot serve", "slice", a.Ref, "err", err)
@@ -145,12 +140,4 @@ func (l *link) appendBatch(frames []byte, b batch) []byte {
 		frames, *buf, a.Chunks = wire.Append(frames, &m), data, a.Chunks.Minus(m.Set())
 	}
 	return frames
-}
-
-// appendFiller appends filler, which is subject to the owner's cap as chunks are.
-func (l *link) appendFiller(frames []byte, bytes int) []byte {
-	if l.x.up.Wait(l.ctx, l.conn.Subnet(), bytes, bytes) != nil {
-		return frames
-	}
-	return wire.Append(frames, &wire.Filler{Bytes: bytes})
 }

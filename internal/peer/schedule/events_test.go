@@ -47,7 +47,6 @@ func (w loneWorld) Rates() LinkRates                        { return w.governed 
 func (w loneWorld) Dial(p wire.Peer, _ bool)                { w.dialled = append(w.dialled, p.ID) }
 func (w loneWorld) HangUp(wire.PeerID)                      { w.hungUp = true }
 
-func (loneWorld) SendFiller(wire.PeerID, int)       {}
 func (loneWorld) Lookup([]manifest.Ref, wire.Class) {}
 func (loneWorld) Forget(manifest.Ref)               {}
 func (loneWorld) Discover(manifest.ModelID, int)    {}

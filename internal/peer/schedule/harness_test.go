@@ -41,8 +41,7 @@ type node struct {
 	agenda     map[time.Time][]func()
 	uplink     pipe
 	peers      []*peer
-	onLAN      bool      // no governor knows the uplink's rate
-	measuredAt time.Time // when the governor finds that rate
+	onLAN      bool // no governor knows the uplink's rate
 	noTracker  bool
 	noRoom     bool // for others' sake
 	chatting   bool
@@ -189,15 +188,6 @@ func (n *node) Upload(to wire.PeerID, a wire.Ask, _ int) {
 	p.later(takes+oneWay, func() { p.take(a) })
 }
 
-func (n *node) SendFiller(to wire.PeerID, bytes int) {
-	p := n.neighbour(to, "filler")
-	if !p.takesFiller {
-		n.t.Fatalf("%s is sent filler, which it did not allow", p.name)
-	}
-	p.filled = true
-	p.later(n.uplink.carry(n.now, bytes/chunkBytes).Sub(n.now), func() { n.Written(to) })
-}
-
 func (n *node) Dial(to wire.Peer, allowRelay bool) {
 	p := n.find(to.ID)
 	if p != nil && (p.link != nil || p.ringing) {
@@ -278,9 +268,6 @@ func (n *node) Rates() schedule.LinkRates {
 		return schedule.LinkRates{}
 	}
 	rate := float64(n.uplink.chunksPerS * chunkBytes)
-	if n.now.Before(n.measuredAt) {
-		return schedule.LinkRates{UpAllowedBytesPerS: rate}
-	}
 	return schedule.LinkRates{UpAllowedBytesPerS: rate, UpCapacityBytesPerS: rate}
 }
 

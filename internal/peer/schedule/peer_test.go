@@ -38,8 +38,6 @@ type peer struct {
 	private  bool
 	helps    bool // it gains the slices that it is told are needed
 
-	takesFiller bool
-
 	lateReceipts  time.Duration // how long it takes to acknowledge a chunk
 	load          float64       // of its uplink, by its own word
 	slowHandshake time.Duration // how much longer than usual it takes to answer a dial
@@ -53,7 +51,7 @@ type peer struct {
 type peerRecord struct {
 	dialled, dropped, asked, wished, told bool
 	gave, took                            int // chunks
-	lacked, askedToRelay, filled          bool
+	lacked, askedToRelay                  bool
 	referredTo                            []wire.PeerID
 	lastSponsor                           wire.Sponsor // in a Request from the node
 }
@@ -99,7 +97,7 @@ func (p *peer) connect() {
 		p.link = nil
 		return
 	}
-	p.say(&wire.Greeting{Self: p.Peer, UpBytesPerS: p.upBytesPerS(), Load: p.load, Private: p.private, TakesFiller: p.takesFiller})
+	p.say(&wire.Greeting{Self: p.Peer, UpBytesPerS: p.upBytesPerS(), Load: p.load, Private: p.private})
 }
 
 // later does something after a while, if the connection lasts and the peer is alive.

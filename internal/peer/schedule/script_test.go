@@ -19,9 +19,9 @@ import (
 // They show what the scheduler decides, in words that no tuning should change. Slices have 40
 // chunks, and rates are chunks a second: 20 unless given. SLICES is a list such as (0, 3-5). The commands:
 //
-//	node [role=] [nat=] [has=SLICES] [rate=] [no-tracker] [no-room] [no-help] [measured-after=TIME]    begins a story
+//	node [role=] [nat=] [has=SLICES] [rate=] [no-tracker] [no-room] [no-help]    begins a story
 //	peer NAME [count=] [role=] [nat=] [network=] [has=SLICES] [rate=] [is=MANNER] [connected] [unlisted] [private] [helps]
-//	          [takes-filler] [load=PERCENT] [late-receipts=TIME] [slow-handshake=TIME]
+//	          [load=PERCENT] [late-receipts=TIME] [slow-handshake=TIME]
 //	change NAME [is=] [rate=] [has=]    connect NAME    disconnect NAME
 //	want slices=SLICES [class=]    unwant slices=SLICES    likely slices=SLICES    fill slices=SLICES
 //	hurry slices=SLICES    lose slices=SLICES    gain slices=SLICES
@@ -111,7 +111,6 @@ func (c command) newNode(seed uint64) *node {
 	c.identify(&self)
 	n := newNode(c.t, self, seed, c.HasArg("no-help"))
 	n.noTracker, n.noRoom, n.uplink.chunksPerS = c.HasArg("no-tracker"), c.HasArg("no-room"), c.number("rate", n.uplink.chunksPerS)
-	n.measuredAt = n.now.Add(c.duration("measured-after"))
 	for _, index := range c.slices("has") {
 		n.gain(index)
 	}
@@ -159,7 +158,6 @@ func (c command) describe(p *peer) {
 	c.change(p)
 	p.unlisted, p.private, p.helps = c.HasArg("unlisted"), c.HasArg("private"), c.HasArg("helps")
 	p.lateReceipts, p.slowHandshake = c.duration("late-receipts"), c.duration("slow-handshake")
-	p.takesFiller = c.HasArg("takes-filler")
 	p.load = float64(c.number("load", 0)) / 100
 	if c.HasArg("network") {
 		p.network = network(1000 + c.number("network", 0))

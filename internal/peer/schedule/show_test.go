@@ -28,8 +28,6 @@ func (n *node) show(c command, what string) string {
 		return n.who(func(p *peer) bool { return p.wished })
 	case "relays": // it has been asked to be one
 		return n.who(func(p *peer) bool { return p.askedToRelay })
-	case "filled": // it has been sent filler
-		return n.who(func(p *peer) bool { return p.filled })
 	case "sources":
 		return n.who(func(p *peer) bool { return p.gave > 0 })
 	case "served":

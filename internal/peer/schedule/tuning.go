@@ -14,18 +14,6 @@ type Tuning struct {
 	// StalledS without a chunk, and without a source worth the name, makes a want try every last resort.
 	StalledS float64
 
-	// These switch trials, whose figures are in journal/endgame.md and journal/knowing-link-speeds.md.
-
-	// X6 is 1 for no speed tests, and 2 for none by donors. Tests by chatters gain 1%, and those by donors nothing.
-	X6 float64
-	// X7 is 2 to count filler as traffic to chats. It is off because it gains nothing, and is only for repeating that trial.
-	X7 float64
-	// X8 is 1 for a clock that leaves a slow link more slack. With a ClockShare of 0.985 it gains 5% at a launch, and the next commit turns it on.
-	X8 float64
-	// X9 gives simulated nodes their links' true rates: 1 for donors' uplinks, 2 for chatters', and 4 for downlinks.
-	// That gains up to 14%, but no real node could know them. It is only for measuring what knowledge is worth.
-	X9 float64
-
 	// Downloading.
 
 	// SourceAheadS of work beyond its round trip is kept waiting at each source, so that it can choose whom to serve.
@@ -64,7 +52,7 @@ type Tuning struct {
 
 	// BatchS of a link is sent in one message. Less costs processor time, and more holds up what is behind it.
 	BatchS float64
-	// ClockShare of the uplink's rate is sent by the clock while slow receivers hold batches up. More would let a queue stand in the link.
+	// ClockShare of a fast uplink's rate is sent by the clock while slow receivers hold batches up. More would let a queue stand in the link.
 	ClockShare float64
 	// ProbeShare of what the governor allows beyond the uplink's known capacity is taken to be there.
 	ProbeShare float64
@@ -116,7 +104,7 @@ func DefaultTuning() Tuning {
 
 		SureChance: 0.78, LikelyChance: 0.5, MostGuesses: 128, SpareLoad: 0.3, SpareHeldS: 0.1,
 
-		BatchS: 0.05, ClockShare: 0.95, ProbeShare: 0.1, PrefetchSlackS: 5,
+		BatchS: 0.05, ClockShare: 0.985, ProbeShare: 0.1, PrefetchSlackS: 5,
 		RepairShare: 0.25, LeastShare: 0.03, HeavyShare: 1.0 / 6, HeavyTotal: 0.6, HeavyGapS: 30,
 		ScarceS: 2, SpreaderS: 7, FirstCopyS: 10, ReferS: 1,
 

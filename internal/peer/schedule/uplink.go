@@ -17,8 +17,8 @@ const (
 	unmeasuredHeadroom = 1.5
 	// On a LAN, the uplink is tried at a higher rate for one second in every lanProbeS.
 	lanProbeS = 20.0
-	// A rate is a new peak only if it is noticeableGrowth times the old one.
-	noticeableGrowth = 1.05
+	// Batches make a measured rate swing, so a peak may be peakNoise times the true rate.
+	peakNoise = 1.05
 )
 
 // uplink hands the transport just enough to fill this node's link, so that the queue forms in the scheduler, where it can be ordered.
@@ -39,7 +39,6 @@ type uplink struct {
 	toChats  meter
 	chatPeak float64
 
-	ub, lastB float64
 	unwritten int     // the flights that the transport has yet to take
 	nextSend  instant // when the clock admits the next batch
 }
@@ -82,31 +81,30 @@ func (u *uplink) lanRate() float64 {
 	if math.Mod(u.now.since(u.peakAt), lanProbeS) < recentS {
 		return unmeasuredHeadroom * u.peak
 	}
-	return u.peak
+	return u.peak / peakNoise
+}
+
+// clockRate returns the bytes a second that the clock admits. It is furthest below the rate on a slow link, which one
+// batch fills, and where a second holds the first up for long. A fast link needs several batches at once to be full.
+func (u *uplink) clockRate() float64 {
+	rate := u.rate()
+	chunkS := min(u.chunkBytes/rate, momentS)
+	return u.ClockShare * rate / (1 + chunkS/recentS)
 }
 
 // admits reports whether a batch may be sent now.
-func (u *uplink) admits() bool {
-	return u.unwritten == 0 || u.now >= u.nextSend
-}
+func (u *uplink) admits() bool { return u.unwritten == 0 || u.now >= u.nextSend }
 
 // launch books a flight to a neighbour.
 func (u *uplink) launch(n *neighbour, f flight) {
 	f.at = u.now
 	n.flights = append(n.flights, f)
-	u.hand(n, f)
-}
-
-// hand books bytes that are handed to the transport.
-func (u *uplink) hand(n *neighbour, f flight) {
 	n.unwritten = append(n.unwritten, f)
 	u.unwritten++
-	u.ub += f.bytes
-	u.lastB = f.bytes
 
 	// The clock makes up for a late wake-up, and is never left far behind by batches that went without it.
 	const lateWakeS = 0.01
-	sendS := f.bytes / (u.ClockShare * u.rate()) * (1 + u.X8*min(u.chunkBytes/u.rate(), 0.15))
+	sendS := f.bytes / u.clockRate()
 	from := min(max(u.nextSend, u.now.plus(-lateWakeS-u.cpu.graceS())), u.now.plus(momentS))
 	u.nextSend = from.plus(sendS)
 }
@@ -119,9 +117,8 @@ func (u *uplink) written(n *neighbour) {
 	f := n.unwritten[0]
 	n.unwritten = slices.Delete(n.unwritten, 0, 1)
 	u.unwritten--
-	u.ub -= f.bytes
 	u.recent.add(u.now, f.bytes)
-	if rate := u.recent.rate(u.now); rate > noticeableGrowth*u.peak {
+	if rate := u.recent.rate(u.now); rate > peakNoise*u.peak {
 		u.peak = rate
 		u.peakAt = u.now
 	}
@@ -134,9 +131,6 @@ func (u *uplink) written(n *neighbour) {
 // forget drops the flights to a neighbour that has gone.
 func (u *uplink) forget(n *neighbour) {
 	u.unwritten -= len(n.unwritten)
-	for _, f := range n.unwritten {
-		u.ub -= f.bytes
-	}
 	n.unwritten = nil
 }
 
