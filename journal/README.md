@@ -8,6 +8,10 @@ commit that it was written for. [The design](../docs/design.md) describes the sy
 - [scheduler-design](scheduler-design.md): The scheduler: two principles in place of many rules.
 - [following-the-bytes](following-the-bytes.md): Five faults that only the slowest swarms showed.
 - [clock-and-windows](clock-and-windows.md): Why `walled-in` got slower, what loss still costs, and what each mechanism is worth.
+- [one-upload-window](one-upload-window.md): The lab now runs the upload policy that users get, and why it was slower than the simulation.
+- [large-swarms](large-swarms.md): Being fast where copies are spread thin.
+- [endgame](endgame.md): Asking twice for a layer's last chunks.
+- [knowing-link-speeds](knowing-link-speeds.md): Remembering a link's speed, and why an idle link is not tested.
 - [fair-shares](fair-shares.md): What an uploader guarantees, whatever its askers claim.
 - [fetching-for-neighbours](fetching-for-neighbours.md): What a neighbour's wish may cost a volunteer.
 - [idle-link](idle-link.md): Using the link while the user types and reads.
@@ -95,6 +99,7 @@ commit that it was written for. [The design](../docs/design.md) describes the sy
 - [outside-check-2](outside-check-2.md): The storm with bans, caps, loss and a lying web server, and a review of changed tests.
 - [outside-check-3](outside-check-3.md): Attackers, llama.cpp and stolen keys in the storm; 64 machines; a year of churn; a bare Debian.
 - [second-round-bars](second-round-bars.md): Every target of the second round, beside its figure.
+- [third-round-bars](third-round-bars.md): The targets of the third round for large swarms, beside their figures.
 - [last-reading](last-reading.md): What reading found that the faults had not.
 - [newcomer-trial](newcomer-trial.md): Finding code by its file names, and following the guides.
 - [what-memory-hides](what-memory-hides.md): Why llama.cpp's last turn failed offline, and how a change to the storm hid that.

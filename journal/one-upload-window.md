@@ -36,6 +36,15 @@ the link full, or else half as much again as it has sent to chatters. The govern
 | 55b2be3, in the lab | 59 | 56 | 41 | 91 |
 | 55b2be3, simulated | 26 | 27 | 26 | 38 |
 | a draft of d8e8e84, in the lab | 32 | 34 | | 62 |
+| f6eb299, in the lab | 13.6 | 16.4 | 14.9 | |
+| f6eb299, simulated | 16.9 | 17.4 | 16.3 | |
+
+The two now agree on named scenarios too. These are single runs of f6eb299 with seed 201, and of the seven swarms in both tables only large 209 differs by a fifth.
+
+| p99 excess, s | `donor-exodus` | `cold-tail` | `walled-in` | `real-routing` |
+|---|--:|--:|--:|--:|
+| in the lab | 14.2 | 8.8 | 34.1 | 75.4 |
+| simulated | 12.2 | 7.8 | 35.3 | 74.5 |
 
 ## The windows that we tried
 
@@ -52,6 +61,22 @@ On a donor of 25 Mbit/s one chunk takes 84 ms, so even the window of 0.2 s undid
 
 Reporting a batch as written only when its last byte has been taken, and not when the transport has accepted it, was worth 20% by itself on the large swarms with the slowest donors.
 
+## How full the clock keeps the link
+
+At 95%, every fast uplink at a launch idled for a twentieth of the time, because it always has a batch waiting and so goes by the clock. These are sums of p99 excess over those at 95%, simulated.
+
+| the clock | large | small | `launch-small` | `walled-in` |
+|---|--:|--:|--:|--:|
+| 98% | 1.03 | 1.02 | 0.96 | 0.85 |
+| 100%, on a few swarms | 2.2 | 1.5 | 1.05 | |
+| 95%, and also whatever fits in a window of 0.1 s, on about half of them | 1.26 | 1.04 | | |
+| **98.5%, less as many percent as a chunk takes hundredths of a second** | **1.01** | **0.99** | **0.95** | **0.88** |
+| 99.5%, less twice that | 1.08 | 0.99 | 0.96 | 0.85 |
+
+A slow link needs the slack, since a second batch holds the first up for long. It loses nothing by that, because one batch fills it.
+
+## On a LAN
+
 *A wrong guess:* that a LAN needs no care, since its uplink is seldom the limit. With a clock at 1.5 times the recent rate, every neighbour soon had two batches waiting, and two of the scheduler's stories
-failed: the latest chat was not preferred, and a sponsor was not curbed. Any clock that runs ahead of the link does that in the end. On a LAN the clock now runs at the peak rate, and ahead of it only
+failed: the latest chat was not preferred, and a sponsor was not curbed. Any clock that runs ahead of the link does that in the end. On a LAN the clock now runs just below the peak rate, and ahead of it only
 while the peak grows and for one second in twenty.
