@@ -31,7 +31,7 @@ func (d *downloader) hedge() {
 		if w.awaited() {
 			return awaitedGainS
 		}
-		return 2 * d.LazyHedgeS
+		return d.unless(9, 2*d.LazyHedgeS, d.StalledS)
 	}
 	var late []overdue
 	for _, n := range d.neighbours {

@@ -14,6 +14,9 @@ type Tuning struct {
 	// StalledS without a chunk, and without a source worth the name, makes a want try every last resort.
 	StalledS float64
 
+	// Without has a bit for each rule that is left out. It is only for the sweep in journal/fewer-rules.md, which says what each is worth.
+	Without int
+
 	// Downloading.
 
 	// SourceAheadS of work beyond its round trip is kept waiting at each source, so that it can choose whom to serve.
@@ -112,4 +115,13 @@ func DefaultTuning() Tuning {
 
 		Helpers: 6, WishS: 1.2, RelayS: 1, SpreadWishes: 3, StakeS: 1.5, BusyLoad: 0.7,
 	}
+}
+
+func (t *Tuning) without(bit int) bool { return t.Without&(1<<bit) != 0 }
+
+func (t *Tuning) unless(bit int, usual, instead float64) float64 {
+	if t.without(bit) {
+		return instead
+	}
+	return usual
 }
