@@ -12,6 +12,7 @@ commit that it was written for. [The design](../docs/design.md) describes the sy
 - [large-swarms](large-swarms.md): Being fast where copies are spread thin.
 - [endgame](endgame.md): Asking twice for a layer's last chunks.
 - [knowing-link-speeds](knowing-link-speeds.md): Remembering a link's speed, and why an idle link is not tested.
+- [fewer-rules](fewer-rules.md): What each of 22 small rules is worth.
 - [fair-shares](fair-shares.md): What an uploader guarantees, whatever its askers claim.
 - [fetching-for-neighbours](fetching-for-neighbours.md): What a neighbour's wish may cost a volunteer.
 - [idle-link](idle-link.md): Using the link while the user types and reads.

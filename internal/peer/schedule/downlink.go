@@ -36,7 +36,7 @@ func newDownlink(s *state, t *turn) downlink {
 // add takes bytes that waited heldS at their source.
 func (l *downlink) add(bytes, heldS float64) {
 	l.bytes += bytes
-	l.heldS += (min(heldS, l.unless(11, mostHeldS, 0)) - l.heldS) * min(1, bytes/l.capacity())
+	l.heldS += (min(heldS, mostHeldS) - l.heldS) * min(1, bytes/l.capacity())
 	l.recent.add(l.now, bytes)
 	l.moment.add(l.now, bytes)
 	l.peak = max(l.peak, l.moment.rate(l.now))
@@ -44,7 +44,7 @@ func (l *downlink) add(bytes, heldS float64) {
 
 // capacity returns the bytes a second that the downlink is known or expected to carry.
 func (l *downlink) capacity() float64 {
-	assumed := firstSources * l.ordinary() * l.unless(10, 1-l.bytes/l.chunkBytes/firstChunks, 1)
+	assumed := firstSources * l.ordinary() * (1 - l.bytes/l.chunkBytes/firstChunks)
 	return l.measuredOr(max(l.peak, assumed))
 }
 

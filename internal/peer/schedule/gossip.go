@@ -125,7 +125,7 @@ func (g *gossip) mostUrgent() (best *neighbour, bestView *view, bestS float64) {
 			if !v.stale() {
 				continue
 			}
-			urgencyS := n.urgencyS + g.now.since(max(n.urgencyAt, v.toldAt))*g.unless(12, newsAgeing, 1)
+			urgencyS := n.urgencyS + g.now.since(max(n.urgencyAt, v.toldAt))*newsAgeing
 			if len(n.queue) > 0 { // it will hear in passing
 				urgencyS = -math.MaxFloat64
 			}

@@ -31,7 +31,7 @@ func (d *downloader) hedge() {
 		if w.awaited() {
 			return awaitedGainS
 		}
-		return d.unless(9, 2*d.LazyHedgeS, d.StalledS)
+		return d.StalledS
 	}
 	var late []overdue
 	for _, n := range d.neighbours {

@@ -122,7 +122,7 @@ func (h *helper) earn(bytes float64) { h.debt = max(0, h.debt-bytes) }
 // spend books bytes that were fetched as a favour.
 func (h *helper) spend(w *want, bytes float64) {
 	cost := relayCost
-	if w.favour == spread || h.without(21) {
+	if w.favour == spread {
 		cost = spreadCost
 	}
 	h.debt += cost * bytes

@@ -83,21 +83,21 @@ func (f *finder) makesDo(w *want) bool {
 	return f.cpu.overloaded() && !w.lastResort && w.missing().Minus(w.nearby).Empty()
 }
 
-// lacking returns how many more bytes a second a want could do with. A chat or a pull is to fill the downlink,
-// with some to spare. Copying has many slices in hand at once, and is not worth many connections.
+// lacking returns how many more bytes a second a want could do with. A chat or a pull is to fill the downlink.
+// Copying has many slices in hand at once, and is not worth many connections.
 func (f *finder) lacking(w *want, hungry bool) float64 {
 	d := f.download
 	switch {
 	case w.awaited() && (w.finishS > d.downlinkS+slackS || d.supply < d.link.capacity()) && hungry:
-		return max(f.unless(6, 1.5, 1)*d.link.capacity()-w.supply, w.chunkBytes)
-	case !f.without(7) && w.awaited() && w.finishS > 2*d.downlinkS+f.LazyHedgeS:
+		return max(d.link.capacity()-w.supply, w.chunkBytes)
+	case w.awaited() && w.finishS > 2*d.downlinkS+f.LazyHedgeS:
 		return d.link.capacity() - w.supply
 	case w.class == wire.ClassPrefetch && w.claimed() && hungry:
 		return d.link.capacity() - w.supply
 	case w.class == wire.ClassRepair, w.favour != noFavour:
 		return f.ordinary() - w.supply
 	case w.claimed(), hungry && (w.class == wire.ClassPrefetch || !d.turn.inProgress()):
-		return f.ordinary()/f.unless(16, 3, 1) - w.supply
+		return f.ordinary()/3 - w.supply
 	}
 	return 0
 }
@@ -202,16 +202,12 @@ func (f *finder) needsCircuit(w *want) bool {
 
 // isIdleHolder reports whether a prospect is sure to repay a chat's dial. In a crowd there are none, and dials are rationed.
 func (f *finder) isIdleHolder(w *want, p wire.Source) bool {
-	return p.Whole && p.Load < f.unless(20, f.BusyLoad/2, f.SpareLoad) && (w.awaited() || w.class == wire.ClassPrefetch)
+	return p.Whole && p.Load < f.SpareLoad && (w.awaited() || w.class == wire.ClassPrefetch)
 }
 
-// worth returns the rate to hope for from a prospect. One that is still fetching the slice itself may well come to nothing.
+// worth returns the rate to hope for from a prospect.
 func (f *finder) worth(source wire.Source) float64 {
-	worth := f.download.promise(float64(source.UpBytesPerS), source.Load)
-	if !source.Whole && !f.without(3) {
-		worth /= 3
-	}
-	return worth
+	return f.download.promise(float64(source.UpBytesPerS), source.Load)
 }
 
 // found takes a tracker's answer for one want.

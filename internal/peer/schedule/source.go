@@ -52,7 +52,7 @@ func (d *downloader) promise(uplink, load float64) float64 {
 	if uplink == 0 {
 		return d.ordinary()
 	}
-	return min(max(uplink*d.unless(4, 0.8-0.5*load, 1/(1+load)), d.chunkBytes), d.link.capacity())
+	return min(max(uplink*(0.8-0.5*load), d.chunkBytes), d.link.capacity())
 }
 
 // rate returns how fast a source is expected to deliver. While it is idle its
@@ -67,7 +67,7 @@ func (d *downloader) rate(n *neighbour) float64 {
 		return promised
 	}
 	trust := 1.0
-	if n.pending == 0 && !d.without(15) {
+	if n.pending == 0 {
 		age := max(0, d.now.since(n.owing)) / (8 * d.PaceSpanS)
 		trust = 1 / (1 + age + age*age)
 	}
@@ -105,7 +105,7 @@ func (d *downloader) pace(n *neighbour, bytes float64) {
 	keep := math.Exp(-elapsedS / d.PaceSpanS)
 	n.paceBytes, n.paceS = n.paceBytes*keep+bytes, n.paceS*keep+elapsedS
 	n.owing = d.now
-	if n.paceS > d.PaceSpanS/4 && !d.without(19) { // its word may be from before it had measured anything
+	if n.paceS > d.PaceSpanS/4 { // its word may be from before it had measured anything
 		n.uplink = max(n.uplink, n.paceBytes/n.paceS)
 	}
 }

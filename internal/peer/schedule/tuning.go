@@ -14,9 +14,6 @@ type Tuning struct {
 	// StalledS without a chunk, and without a source worth the name, makes a want try every last resort.
 	StalledS float64
 
-	// Without has a bit for each rule that is left out. It is only for the sweep in journal/fewer-rules.md, which says what each is worth.
-	Without int
-
 	// Downloading.
 
 	// SourceAheadS of work beyond its round trip is kept waiting at each source, so that it can choose whom to serve.
@@ -48,7 +45,7 @@ type Tuning struct {
 	SureChance, LikelyChance float64
 	// MostGuesses bounds the likely slices that are unfinished at once. Every beat looks at each.
 	MostGuesses int
-	// The rest of a model is fetched only from a source whose load is at most SpareLoad, and at which asks wait for others at most SpareHeldS.
+	// A source has uplink to spare if its load is at most SpareLoad, and asks wait there for others at most SpareHeldS.
 	SpareLoad, SpareHeldS float64
 
 	// Uploading.
@@ -115,13 +112,4 @@ func DefaultTuning() Tuning {
 
 		Helpers: 6, WishS: 1.2, RelayS: 1, SpreadWishes: 3, StakeS: 1.5, BusyLoad: 0.7,
 	}
-}
-
-func (t *Tuning) without(bit int) bool { return t.Without&(1<<bit) != 0 }
-
-func (t *Tuning) unless(bit int, usual, instead float64) float64 {
-	if t.without(bit) {
-		return instead
-	}
-	return usual
 }

@@ -70,7 +70,7 @@ func (d *downloader) urgencyS() float64 {
 		return 0
 	}
 	t.capacity = d.link.potential()
-	urgencyS := t.lateS() + d.unless(17, d.CarriedShare, 0)*t.earlierS
+	urgencyS := t.lateS() + d.CarriedShare*t.earlierS
 	if t.leads {
 		urgencyS += d.LeaderS
 	}

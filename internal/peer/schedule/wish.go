@@ -108,7 +108,7 @@ func (x *wisher) idle(n *neighbour) float64 { return x.uplinkOf(n) * (1.05 - n.l
 // relays chooses which helpers are to relay a want. Every one more loads its holders, so there are few until it has stalled.
 func (x *wisher) relays(w *want, helpers []*neighbour) (chosen []int) {
 	most := 1 + int(w.idleS(x.now)/x.StalledS)
-	if !x.without(2) && w.supply == 0 && w.search.beyond > 0 {
+	if w.supply == 0 && w.search.beyond > 0 {
 		most += cutOffRelays - 1
 	}
 	lacking, supply := x.download.link.capacity()-w.supply, w.bytes(w.missing())/max(w.finishS, slackS)
