@@ -15,6 +15,8 @@ commit that it was written for. [The design](../docs/design.md) describes the sy
 - [fewer-rules](fewer-rules.md): What each of 22 small rules is worth.
 - [fair-shares](fair-shares.md): What an uploader guarantees, whatever its askers claim.
 - [fetching-for-neighbours](fetching-for-neighbours.md): What a neighbour's wish may cost a volunteer.
+- [usage-profile](usage-profile.md): Knowing which slices are hot before anybody has chatted.
+- [push-trees](push-trees.md): Pushing a scarce slice down a tree, which gains nothing.
 - [idle-link](idle-link.md): Using the link while the user types and reads.
 - [remembered-peers](remembered-peers.md): Chatting with no tracker, after a restart.
 - [stand-ins](stand-ins.md): Seeds and donors do a tracker's lookups and introductions while none answers.
