@@ -135,7 +135,7 @@ func New(cfg Config) *Exchange {
 		Tuning: schedule.DefaultTuning(),
 		Rand:   rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 	}, time.Now())
-	x.alarm = time.AfterFunc(time.Hour, func() { x.do(func() { x.alarmAt = time.Time{} }) })
+	x.alarm = time.AfterFunc(time.Hour, x.ring)
 	if !cfg.Private {
 		cfg.Host.Handle(network.Exchange, func(conn network.Conn) { x.join(conn, false) })
 	}
@@ -180,11 +180,23 @@ func (x *Exchange) do(events func()) {
 	x.cfg.Host.SetGrace(x.grace)
 	x.sched.DownloadCap = x.cfg.Down.state(x.cfg.Patience / 3)
 	events()
-	if next := x.sched.Act(); x.alarmAt.IsZero() || next.Before(x.alarmAt) {
-		x.alarmAt = next
-		x.alarm.Reset(time.Until(next))
-	}
+	x.setAlarm(x.sched.Act())
 }
+
+// setAlarm has the scheduler woken at a time, and no sooner. It runs under the lock.
+func (x *Exchange) setAlarm(at time.Time) {
+	switch {
+	case x.alarmAt.IsZero() || at.Before(x.alarmAt):
+		x.alarm.Reset(time.Until(at))
+	case at.After(x.alarmAt):
+		// A timer that is merely reset to later still wakes the runtime at its old time. Making a new one clears the old one away.
+		x.alarm.Stop()
+		x.alarm = time.AfterFunc(time.Until(at), x.ring)
+	}
+	x.alarmAt = at
+}
+
+func (x *Exchange) ring() { x.do(func() { x.alarmAt = time.Time{} }) }
 
 // recheck tells the scheduler, and those who wait, whether a slice is here.
 // It asks the store, because the store's events trail its changes.
