@@ -76,9 +76,13 @@ commit that it was written for. [The design](../docs/design.md) describes the sy
 ## Engines
 
 - [llama-engine](llama-engine.md): Making llama.cpp wait for its experts.
+- [disk-to-engine](disk-to-engine.md): How fast experts come from the disk, and which to keep in RAM.
+- [long-prompts](long-prompts.md): Reading the model once for a long prompt, and keeping a conversation past a request for its title.
+- [forecasting-speed](forecasting-speed.md): Telling users beforehand that a model is hopeless on their machine.
 - [lookup-tables](lookup-tables.md): Paging tables of tens of gigabytes, of which a token reads a few rows.
 - [gpu-experts](gpu-experts.md): Experts on the GPU.
 - [drafting-ahead](drafting-ahead.md): Running on without an expert, to guess the next ones.
+- [gpu-speed](gpu-speed.md): How close to stock llama.cpp a real GPU comes, and when a pass guesses.
 - [replies](replies.md): Reasoning and tool calls in real models' replies.
 - [synthetic-engine](synthetic-engine.md): An engine that needs weights as a real one does, and costs almost nothing.
 

@@ -2,9 +2,7 @@
 
 Experts always stayed on the CPU, in half of the RAM. A model that fitted a GPU ran at the CPU's speed, and one that just fitted the RAM kept reading experts from the disk.
 
-**No real GPU could be had for this work, so none of it has run on one.** The logits were compared on Vulkan's software device, and no speed on a GPU has been measured. The choices below that concern speed there are reasoned.
-`KESTREL_BENCH_LAYERS=48 go test -run '^$' -bench AgainstStock -benchtime 1x ./internal/engine/llama` measures them, and `go test -run GPU ./internal/engine/llama` uses a real GPU if there is one.
-Expect the worst figure from a hybrid that is not all on the local disk, since it stops at every layer.
+The logits were first compared on Vulkan's software device, and the choices below were reasoned. They have since [been measured on a real GPU](gpu-speed.md), which changed when a pass guesses.
 
 ## The guard
 
@@ -30,7 +28,7 @@ In RAM an absent expert is an unreadable page. A GPU has none, so something else
 Reading a layer's picks means waiting for the GPU, once for each layer of each token. A complete layer needs no stop, but a swarm's models are seldom complete. The log makes it safe to guess: after a pass that found everything
 in place, the next runs straight through. If the log shows an absent expert, its tokens are dropped and it runs again with the stops. A wrong guess costs one pass, which is little beside fetching an expert.
 
-A recurrent layer cannot drop tokens, and saving its state for every token would cost more than the stops. So hybrids always stop at incomplete layers. To help them, a layer that is all on the local disk is uploaded whole.
+A recurrent layer cannot drop tokens, and saving its state for every token would cost more than the stops. So hybrids at first always stopped at incomplete layers. To help them, a layer that is all on the local disk is uploaded whole.
 
 ## Prompts, with experts in RAM
 

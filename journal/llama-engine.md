@@ -18,6 +18,8 @@ The first two rates are means and the others medians, each from one run. The fir
 child holds copies, within a budget of its own. The price is the second column, which a model far larger than memory pays, and that the kernel cannot take the memory back. Memory shared with the parent would save
 two copies there; it was not tried, because shared memory seldom gets huge pages (see below).
 
+The pipes have since [given way to reading in the child](disk-to-engine.md), which still makes and verifies a copy.
+
 Copying also freed the disk from the layer. A prompt may pick every expert of a layer, and a mapped scheme needs room for all of them at once. Now a cap of three slices gives the same logits.
 
 ## A gate on the backend, instead of `cb_eval`

@@ -30,13 +30,13 @@ Instead the gate stops at the lookup, reads and verifies the pages, copies the r
 
 ## The result
 
-`go test -run '^$' -bench LookupTable -benchtime 1x ./internal/engine/llama`, one run: a first chat of 145 tokens through a swarm, with a random table of 5 GB and logits equal to the whole file's.
+`go test -run '^$' -bench LookupTable -benchtime 1x ./internal/engine/llama`, six runs on three machines: a first chat of 145 tokens through a swarm, with a random table of 5 GB and logits equal to the whole file's.
 
 | | share of the table's size | bar |
 |---|---|---|
 | pages fetched | 3.4% | 5% |
 | all bytes received, with the rest of the small model | 4.0% | |
-| the whole process's RAM | 1.9% | 5% |
+| the RAM of llama.cpp's whole process, with its experts and its context | 4.4 to 4.5% | 5% |
 
 **The download keeps growing with use.** It passes 5% at about 210 tokens that are all new, and half at 2,800. Real text repeats itself, so it will be somewhat less; we have no trained model to measure that on.
 Until its pages are here, each token also waits one round trip for them.
