@@ -8,6 +8,7 @@ GOTESTSUM := bin/gotestsum-$(GOTESTSUM_VERSION)
 GO_TEST := $(GOTESTSUM) --format standard-quiet --
 
 SEED := 1
+ENROL := false
 PLATFORMS := linux/amd64 linux/arm64 darwin/arm64 windows/amd64
 
 .PHONY: build quick test test-deps check bench hostile load-test household lint cross docs release clean
@@ -29,7 +30,7 @@ check: export KESTREL_LLAMA_DIR := $(CURDIR)/bin/check/llama
 check: ## Hold the program to its promises through 10,000 turns and 500 faults. Run it as root; it takes 9 minutes.
 	scripts/build-checker.sh bin/check
 	bin/check/kestrel engine install --if-missing
-	bin/check/checker storm --kestrel bin/check/kestrel --skewed bin/check/kestrel-skewed --liar bin/check/liar --real models/fledgling.gguf --out out/check --seed $(SEED)
+	bin/check/checker storm --kestrel bin/check/kestrel --skewed bin/check/kestrel-skewed --liar bin/check/liar --real models/fledgling.gguf --out out/check --seed $(SEED) --enrol=$(ENROL)
 
 bench: ## Measure what a volunteer pays. Run it as root, on a quiet machine with 10 GB of free disk.
 	go test -run=^$$ -bench=. -benchtime=1x -timeout 30m ./test

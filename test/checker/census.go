@@ -73,10 +73,11 @@ func (h *holding) hadLately(slice string, within time.Duration) bool {
 	return time.Since(h.lastSeen[slice]) < within
 }
 
-// holders counts donors. The caller holds the census's lock.
+// holders counts donors, and only the enrolled ones if there are any. The caller holds the census's lock.
 func (s *swarm) holders(has func(*machine, *holding) bool) (n int) {
 	for _, m := range s.donors {
-		if has(m, s.census.holdings[m]) {
+		mayCount := !s.enrol || m.invite != ""
+		if mayCount && has(m, s.census.holdings[m]) {
 			n++
 		}
 	}

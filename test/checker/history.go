@@ -31,6 +31,9 @@ func newHistory(record []event) history {
 // check returns an error if a turn had the wrong version of the side model, or did not say truly which it had.
 func (h history) check(e event, slack time.Duration) error {
 	t := e.Turn
+	if t.blamesTheOperator() && h.undisturbed(e) {
+		return fmt.Errorf("the model was listed and did not change, but the chatter said: %s", t.Error)
+	}
 	if t.Versions == nil || t.Reply == "" {
 		return nil
 	}
@@ -62,6 +65,16 @@ func (h history) check(e event, slack time.Duration) error {
 		return fmt.Errorf("%s answered, although the chatter knew of its replacement and had a tracker", t.Named.Version)
 	}
 	return nil
+}
+
+// undisturbed reports whether the side model was listed throughout a turn, in a version that the chatter knew of beforehand.
+func (h history) undisturbed(e event) bool {
+	for _, l := range slices.Backward(h.listings) {
+		if l.Began.Before(e.Ended) {
+			return l.Listing.Version != "" && e.Turn.Catalog >= l.Listing.Catalog && !h.troubled(e.Node, e.Began, e.Ended)
+		}
+	}
+	return false
 }
 
 // lastListing returns the index of the last listing of a version that began before a time, or -1.

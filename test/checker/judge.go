@@ -160,7 +160,7 @@ func (v *verdict) turn(e event, faults []event, slack time.Duration) {
 		}
 	case t.Alone && t.Repeat:
 		v.breaks(offline, e, "alone, it could not repeat %q: %s", t.Prompt, t.Error)
-	case t.Versions != nil && (says("replaced or withdrawn") || says("unknown model")):
+	case t.blamesTheOperator(): // history.check says whether that was true
 		v.counts["turns refused, since their model was replaced or withdrawn"]++
 	case says("banned") && during(ban):
 		v.counts["turns refused, under a ban"]++
@@ -182,6 +182,11 @@ func (v *verdict) turn(e event, faults []event, slack time.Duration) {
 		// No fault lasts half as long as a chat's patience, and every slice keeps a holder.
 		v.breaks(survives, e, "%q failed after %v: %s", t.Prompt, e.took().Round(time.Millisecond), t.Error)
 	}
+}
+
+// blamesTheOperator reports whether a turn with the side model failed, and said that the model had been replaced or withdrawn.
+func (t *turn) blamesTheOperator() bool {
+	return t.Versions != nil && (strings.Contains(t.Error, "replaced or withdrawn") || strings.Contains(t.Error, "unknown model"))
 }
 
 // agreesWith reports whether the reply is the reference, or the start of it if the turn failed.

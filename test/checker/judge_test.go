@@ -62,6 +62,7 @@ func TestJudge(t *testing.T) {
 		"a thief's version, offline":   {[]event{forged, second, oldReply(2, 0, replaced)}, []promise{exact}},
 		"a mix of two versions":        {[]event{turnOf(1, turn{Reply: "a d", Versions: versions})}, []promise{verified, exact}},
 		"a withdrawal in mid-reply":    {record: []event{second, turnOf(1, turn{Reply: "c", Error: "replaced or withdrawn", Versions: versions, Named: namedVersion{Version: "m@2"}})}},
+		"a listed model is unknown":    {[]event{first, second, turnOf(1, turn{Error: "unknown model", Versions: versions, Catalog: 2})}, []promise{exact}},
 		"a lasting model is unknown":   {[]event{turnOf(1, turn{Error: "unknown model"})}, []promise{survives}},
 		"a refusal under a ban":        {record: []event{turnOf(1, turn{Error: "banned"}), faultOf(9, 12, ban)}},
 		"a refusal after a ban":        {[]event{turnOf(1, turn{Error: "banned"}), faultOf(1, 9, ban)}, []promise{survives}},

@@ -4,6 +4,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"net"
@@ -36,6 +37,7 @@ type machine struct {
 	swarm      *swarm
 	name, role string
 	vice       string // empty if it is honest
+	invite     string // empty if it uses the public one
 	host       *netns.Host
 	plug       string // on the internet's bridge
 	api        client
@@ -99,7 +101,7 @@ func (m *machine) dial(_ context.Context, network, addr string) (conn net.Conn, 
 func (m *machine) command(ctx context.Context, program string, args ...string) *exec.Cmd {
 	cmd := exec.CommandContext(ctx, program, args...)
 	cmd.Env = []string{
-		"HOME=" + m.dir, "KESTREL_DATA=" + m.dir, "KESTREL_JOIN=" + m.swarm.invite, "KESTREL_HEADROOM=0",
+		"HOME=" + m.dir, "KESTREL_DATA=" + m.dir, "KESTREL_JOIN=" + cmp.Or(m.invite, m.swarm.invite), "KESTREL_HEADROOM=0",
 		"GOMAXPROCS=2", "GORACE=halt_on_error=1 atexit_sleep_ms=0",
 		"KESTREL_THREADS=1", "KESTREL_LLAMA_DIR=" + os.Getenv("KESTREL_LLAMA_DIR"),
 	}

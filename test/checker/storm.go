@@ -32,6 +32,7 @@ type options struct {
 	lossPercent              float64
 	rest, think              time.Duration
 	limit, slack, patience   time.Duration
+	enrol                    bool
 }
 
 func stormVerb(ctx context.Context, args []string) error {
@@ -53,6 +54,7 @@ func stormVerb(ctx context.Context, args []string) error {
 	flags.DurationVar(&o.limit, "limit", 15*time.Minute, "give up on a storm that lasts longer")
 	flags.DurationVar(&o.slack, "slack", 15*time.Second, "allowed on top of each stated bound, for copying and for a busy machine")
 	flags.DurationVar(&o.patience, "patience", defaultPatience, "of the last chats, which are meant to fail")
+	flags.BoolVar(&o.enrol, "enrol", false, "enrol the honest donors, so that the liars may neither count nor witness a deletion")
 	flags.Parse(args) //nolint:errcheck // it exits
 	if o.kestrel == "" || o.liar == "" || o.dir == "" {
 		return errors.New("a storm needs --kestrel, --liar and --out")

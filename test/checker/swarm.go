@@ -147,6 +147,11 @@ func (s *swarm) launch() {
 		s.operate("trackers", "--add", m.id()+"@"+m.host.Addr.String())
 	}
 	s.invite = strings.TrimSpace(s.operate("invite"))
+	for _, m := range s.donors {
+		if s.enrol && m.vice == "" {
+			m.invite = strings.TrimSpace(s.operate("enrol", m.name))
+		}
+	}
 
 	s.main.full.file = s.generate("main.gguf", 1, 128)
 	s.seedFile = s.generate("seed.gguf", 1, 128)
