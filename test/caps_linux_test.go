@@ -35,7 +35,7 @@ func TestTheDownloadCapHoldsOnTheWireAndEveryByteIsCounted(t *testing.T) {
 	time.Sleep(2 * time.Second) // for the totals to be brought up to date
 	counted := float64(m.config().Traffic.ReceivedBytes - countedBefore)
 	t.Logf("in %v the device received %.0f kB, and %.0f were counted", time.Since(began), onWire/1e3, counted/1e3)
-	if counted < 0.95*5*chunkBytes {
+	if counted < 0.97*onWire { // the weights alone are 95% of it
 		t.Error("the totals miss too much")
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/peer/donor"
 	"github.com/kestrel-commons/kestrel/internal/tracker/trackertest"
 )
@@ -63,5 +64,24 @@ func TestObsoleteSlicesGoWhenRoomIsNeededOrTheirDaysAreUp(t *testing.T) {
 		if held := len(d.Store.List()); held != c.want {
 			t.Errorf("after %v it holds %d slices, want %d", c.after, held, c.want)
 		}
+	}
+}
+
+func TestWhatWasDonatedToAnotherSwarmIsNotDeletedForItsAge(t *testing.T) {
+	t.Parallel()
+	s := trackertest.New(t, 1)
+	d := s.Donors(1, 50)[0]
+	old := s.Publish("old", 5)
+	s.AwaitRest(s.Trackers[0], 1, 1)
+	withdraw(t, s, d, "old")
+
+	shared := old.Slice(old.Len() - 1).Hash
+	sweeper := donor.New(donor.Config{
+		Host: d.Host, Trackers: d.TrackerClient, Metadata: d.Metadata, Store: d.Store,
+		OfOtherSwarm: func(h manifest.Hash) bool { return h == shared },
+	})
+	s.Await("it has swept", func() bool { return donor.Sweep(sweeper, time.Now().Add(2*donor.KeepObsolete)) })
+	if held := d.Store.List(); len(held) != 1 || held[0] != shared {
+		t.Errorf("it holds %v, want only %v", held, shared)
 	}
 }

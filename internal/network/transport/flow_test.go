@@ -1,0 +1,85 @@
+package transport
+
+import (
+	"context"
+	"io"
+	"net/netip"
+	"runtime"
+	"testing"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/network/governor"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// The governor's own tests are given the acknowledgements. These check that a real connection supplies them.
+
+func TestAConnectionTimesItsOwnAcknowledgements(t *testing.T) {
+	const sentBytes = 100_000
+	key := newKey()
+	receiver := listen(t, key)
+	receiver.Accept(func(s *Stream) { go io.Copy(io.Discard, s) })
+	sender := listen(t, newKey())
+	dialers := map[string]func(context.Context, wire.PeerID, netip.AddrPort) (*Stream, error){"QUIC": sender.DialQUIC}
+	if runtime.GOOS == "linux" {
+		dialers["TCP"] = sender.DialTCP
+	}
+	for name, dial := range dialers {
+		t.Run(name, func(t *testing.T) {
+			stream, err := dial(t.Context(), idOf(key), receiver.Addr())
+			if err != nil {
+				t.Fatal(err)
+			}
+			var acks ackSource
+			if stream.quic != nil {
+				stream.quic.follow(10 * sentBytes)
+				acks = &stream.quic.window
+			} else {
+				acks = newTCPAcks(stream.tcp)
+			}
+			var ackedBytes int
+			var timed bool
+			for deadline := time.Now().Add(patience); ackedBytes < sentBytes || !timed; time.Sleep(10 * time.Millisecond) {
+				if _, err := stream.Write(make([]byte, sentBytes/10)); err != nil || time.Now().After(deadline) {
+					t.Fatalf("%d bytes were acknowledged; a round trip was timed: %t; error: %v", ackedBytes, timed, err)
+				}
+				bytes, roundTrip := acks.takeAcks()
+				ackedBytes += bytes
+				timed = timed || roundTrip > 0
+			}
+		})
+	}
+}
+
+// steadyAcks is an ackSource that always says the same.
+type steadyAcks struct {
+	bytes     int
+	roundTrip time.Duration
+}
+
+func (a *steadyAcks) takeAcks() (int, time.Duration) { return a.bytes, a.roundTrip }
+
+func TestAQueueThatOnlyAcknowledgementsShowSlowsAFlow(t *testing.T) {
+	const deliveredBytesPerS = 200_000
+	pacer := NewPacer(governor.Polite)
+	g := pacer.governor
+	acks := &steadyAcks{bytes: int(deliveredBytesPerS * governor.TickEvery.Seconds())}
+	f := &flow{pacer: pacer, peer: g.Add(nil, netip.MustParsePrefix("192.0.2.0/24")), acks: acks}
+	var now time.Duration
+	rateWith := func(roundTrip time.Duration) float64 {
+		acks.roundTrip = roundTrip
+		for end := now + time.Second/2; now < end; now += governor.TickEvery {
+			g.Wake(now)
+			g.Reserve(now, f.peer, acks.bytes)
+			f.wroteAt = now
+			f.report(now)
+			g.Tick(now)
+		}
+		return g.RateTo(f.peer)
+	}
+	calm := rateWith(20 * time.Millisecond)
+	queued := rateWith(300 * time.Millisecond)
+	if calm <= deliveredBytesPerS || queued > deliveredBytesPerS {
+		t.Errorf("it may send %.0f bytes a second with no queue and %.0f with one, while %d get through", calm, queued, deliveredBytesPerS)
+	}
+}
