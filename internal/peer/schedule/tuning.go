@@ -60,8 +60,9 @@ type Tuning struct {
 	PrefetchSlackS float64
 	// RepairShare of the uplink is guaranteed to repair. LeastShare is to extra copies, and again to the waiting networks together.
 	RepairShare, LeastShare float64
-	// Networks with HeavyShare of the uplink each, and HeavyTotal together, give way to a lighter one if they claim to be HeavyGapS later.
-	HeavyShare, HeavyTotal, HeavyGapS float64
+	// Up to HeavyNetworks that have HeavyTotal of the uplink together give way to a waiting chat, if they claim to be HeavyGapS later than it.
+	HeavyNetworks         int
+	HeavyTotal, HeavyGapS float64
 	// A chunk counts as ScarceS more urgent for each doubling of its supply that is owed to this uplink, and SpreaderS
 	// more for each that the asker's would add. One that has never left the seed counts as FirstCopyS more again.
 	ScarceS, SpreaderS, FirstCopyS float64
@@ -105,7 +106,7 @@ func DefaultTuning() Tuning {
 		SureChance: 0.78, LikelyChance: 0.5, MostGuesses: 128, SpareLoad: 0.3, SpareHeldS: 0.1,
 
 		BatchS: 0.05, ClockShare: 0.985, ProbeShare: 0.1, PrefetchSlackS: 5,
-		RepairShare: 0.25, LeastShare: 0.03, HeavyShare: 1.0 / 6, HeavyTotal: 0.6, HeavyGapS: 30,
+		RepairShare: 0.25, LeastShare: 0.03, HeavyNetworks: 4, HeavyTotal: 0.6, HeavyGapS: 30,
 		ScarceS: 2, SpreaderS: 7, FirstCopyS: 10, ReferS: 1,
 
 		DialsPerS: 0.6, BurstS: 50, MeshSize: 20, Scouts: 4, NewsPerS: 12,
