@@ -1,6 +1,7 @@
 package network
 
 import (
+	"net/netip"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -55,4 +56,27 @@ func TestACrowdIsLetInAsFastAsThereIsCPU(t *testing.T) {
 		})
 	}
 	newLoadShedder(cores).countRunnablePerCore() // it would panic if the runtime had no such metric
+}
+
+func TestOneSubnetCannotTakeAllTheHandshakes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a := newAdmission(trackerConns, 1, trackerShare)
+		a.alwaysPaced = true
+		a.shedder = newLoadShedder(4)
+		a.shedder.countRunnablePerCore = func() int { return 0 }
+		admits := func(ip netip.Addr) bool {
+			leave, ok := a.Admit(ip, false)
+			if ok {
+				leave()
+			}
+			return ok
+		}
+		for i := range 100_000 {
+			time.Sleep(20 * time.Microsecond)
+			admits(netip.AddrFrom4([4]byte{203, 0, 113, byte(i)}))
+			if i >= 50_000 && i%1000 == 0 && !admits(netip.MustParseAddr("192.0.2.1")) {
+				t.Fatal("there is no room for anybody else")
+			}
+		}
+	})
 }

@@ -87,7 +87,8 @@ func run(ctx context.Context, o options, out io.Writer) (err error) {
 	if _, err := t.awaitCatchUp(ctx, o.joinWithin); err != nil {
 		return err
 	}
-	if err := t.wait(ctx, time.Until(began.Add(o.joinWithin+settleTime))); err != nil {
+	settle := min(settleTime, o.joinWithin) // so that a small crowd is checked from the moment that the tracker is ready
+	if err := t.wait(ctx, time.Until(began.Add(o.joinWithin+settle))); err != nil {
 		return err
 	}
 	return t.measureAll(ctx)
