@@ -67,9 +67,12 @@ type link struct {
 	urgencyMs int
 	sponsor   wire.Sponsor
 	relay     bool
-	pending   [modelSlices]manifest.ChunkSet
-	got       [modelSlices]manifest.ChunkSet
-	received  uint64
+
+	ownUrgencyMs int // without the sponsor
+
+	pending  [modelSlices]manifest.ChunkSet
+	got      [modelSlices]manifest.ChunkSet
+	received uint64
 }
 
 func (n *node) addPeer(name string) *peer {
@@ -218,6 +221,7 @@ func (p *peer) serve() {
 func (p *peer) ask() {
 	l := p.link
 	r := &wire.Request{Received: l.received, UrgencyMs: l.urgencyMs, UpBytesPerS: p.upBytesPerS(), Batch: 2, Sponsor: l.sponsor}
+	r.OwnUrgencyMs = l.ownUrgencyMs
 	if p.manner == ungrateful {
 		r.Received = 0
 	}

@@ -25,7 +25,7 @@ import (
 //	change NAME [is=] [rate=] [has=]    connect NAME    disconnect NAME
 //	want slices=SLICES [class=]    unwant slices=SLICES    likely slices=SLICES    fill slices=SLICES
 //	hurry slices=SLICES    lose slices=SLICES    gain slices=SLICES
-//	ask NAME slices=SLICES [class=] [waited=] [sponsor=NUMBER] [relay]    the peer asks the node
+//	ask NAME slices=SLICES [class=] [waited=] [sponsor=NUMBER] [own-wait=] [relay]    the peer asks the node
 //	wish NAME [needed=SLICES] [likely=SLICES] [waited=] for=TIME
 //	run for=TIME
 //	await slices=SLICES within=TIME
@@ -230,6 +230,7 @@ func (n *node) direct(c command) {
 		case "ask":
 			p.link.wants, p.link.class, p.link.urgencyMs = c.slices("slices"), c.class(), int(c.duration("waited").Milliseconds())
 			p.link.sponsor = wire.Sponsor(c.number("sponsor", 0))
+			p.link.ownUrgencyMs = int(c.duration("own-wait").Milliseconds())
 			p.link.relay = c.HasArg("relay")
 			p.say(&wire.Follow{Model: model})
 			p.ask()
