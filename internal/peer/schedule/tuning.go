@@ -106,7 +106,7 @@ func DefaultTuning() Tuning {
 		SureChance: 0.78, LikelyChance: 0.5, MostGuesses: 128, SpareLoad: 0.3, SpareHeldS: 0.1,
 
 		BatchS: 0.05, ClockShare: 0.985, ProbeShare: 0.1, PrefetchSlackS: 5,
-		RepairShare: 0.25, LeastShare: 0.03, HeavyNetworks: 5, HeavyTotal: 0.6, HeavyGapS: 30,
+		RepairShare: 0.25, LeastShare: 0.03, HeavyNetworks: 5, HeavyTotal: 2.0 / 3, HeavyGapS: 30,
 		ScarceS: 2, SpreaderS: 7, FirstCopyS: 10, ReferS: 1,
 
 		DialsPerS: 0.6, BurstS: 50, MeshSize: 20, Scouts: 4, NewsPerS: 12,
