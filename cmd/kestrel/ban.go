@@ -11,7 +11,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-func (a *app) banCommand() *cobra.Command {
+func newBanCommand(env *environment) *cobra.Command {
 	var lift bool
 	cmd := &cobra.Command{
 		Use:   "ban [ID | NETWORK]...",
@@ -28,7 +28,7 @@ for it; write ADDRESS/32 for that one address. Your own trackers and seeds are n
 			if err != nil {
 				return err
 			}
-			folder, err := a.currentOperatorFolder()
+			folder, err := env.dir.OpenOperatorToSign()
 			if err != nil {
 				return err
 			}
@@ -40,25 +40,25 @@ for it; write ADDRESS/32 for that one address. Your own trackers and seeds are n
 				if err := change(peers, networks); err != nil {
 					return err
 				}
-				a.announce(cmd.Context(), folder)
+				announceCatalog(cmd.Context(), env, folder)
 			}
 			c, err := folder.Catalog()
 			if err != nil {
 				return err
 			}
-			return a.reportBans(c.BannedPeers, c.BannedNetworks)
+			return reportBans(env, c.BannedPeers, c.BannedNetworks)
 		},
 	}
 	cmd.Flags().BoolVar(&lift, "lift", false, "let them in again")
-	a.jsonFlag(cmd)
+	env.declareJSON(cmd)
 	return cmd
 }
 
-func (a *app) reportBans(peers []wire.PeerID, networks []netip.Prefix) error {
+func reportBans(env *environment, peers []wire.PeerID, networks []netip.Prefix) error {
 	bans := map[string]any{"peers": append([]wire.PeerID{}, peers...), "networks": append([]netip.Prefix{}, networks...)}
-	return a.report(bans, func(w io.Writer) {
+	return env.report(bans, func(w io.Writer) {
 		if len(peers)+len(networks) == 0 {
-			a.note("Nobody is banned.")
+			env.note("Nobody is banned.")
 		}
 		for _, n := range networks {
 			fmt.Fprintln(w, n)

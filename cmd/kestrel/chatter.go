@@ -19,69 +19,72 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// toldFile records that this data folder's user has been told that chatters upload.
-const toldFile = "told-of-uploads"
-
 // withChatter calls use with the chatter that is running on the data folder, or else with one of its own.
-func (a *app) withChatter(ctx context.Context, use func(control.Chatter) error) (err error) {
-	if running, ok := control.Find(ctx, a.dataDir); ok {
-		if err := a.checkRunning(ctx, running); err != nil {
+func withChatter(ctx context.Context, env *environment, use func(control.Chatter) error) error {
+	return useChatter(ctx, env, false, use)
+}
+
+// useChatter is like withChatter. If shareable is true, other commands may use the chatter that this one starts.
+// That suits a command that stays open, such as a conversation.
+func useChatter(ctx context.Context, env *environment, shareable bool, use func(control.Chatter) error) (err error) {
+	if running, ok := control.Find(ctx, string(env.dir)); ok {
+		if err := checkRunning(ctx, env, running); err != nil {
 			return err
 		}
 		return use(running)
 	}
-	p, _, err := a.newProcess(ctx, a.quietLog())
+	p, _, err := env.openVolunteer(ctx, env.quietLog())
 	if err != nil {
 		return err
 	}
 	defer closeInto(&err, p)
-	n, err := p.start(ctx, wire.Chatter)
+	n, err := p.Start(ctx, wire.Chatter)
 	if err != nil {
 		return err
 	}
 	defer closeInto(&err, n)
 	var shared func() (control.Chatter, error)
-	if a.staysOpen {
+	if shareable {
 		shared = func() (control.Chatter, error) { return n, nil }
 	}
-	offer := p.offer(shared)
+	offer := p.OfferControl(shared)
 	defer offer.Close()
-	defer offer.Drain(ctx, func() { a.note("Waiting for another command that is using this chatter. Ctrl-C ends it.") })
+	defer offer.Drain(ctx, func() { env.note("Waiting for another command that is using this chatter. Ctrl-C ends it.") })
 	return use(n)
 }
 
 // historyPath returns the file for what is typed in conversations, or "" if none is to be kept.
-func (a *app) historyPath() string {
-	if a.private || os.MkdirAll(a.dataDir, 0o700) != nil {
+func historyPath(env *environment) string {
+	if env.node.private || env.dir.Create() != nil {
 		return ""
 	}
-	return filepath.Join(a.dataDir, historyFile)
+	return env.dir.HistoryFile()
 }
 
 // checkRunning returns an error if the chatter of another process would not do for this command.
-func (a *app) checkRunning(ctx context.Context, running *control.Client) error {
-	if a.join != "" {
-		invite, err := a.invite()
+func checkRunning(ctx context.Context, env *environment, running *control.Client) error {
+	if env.join != "" {
+		invite, err := env.invite()
 		if err != nil {
 			return err
 		}
 		if !bytes.Equal(running.Swarm(), invite.Root[:]) {
-			return fmt.Errorf("the data folder %s is %w, which has another invite", a.dataDir, node.ErrInUse)
+			return fmt.Errorf("the data folder %s is %w, which has another invite", env.dir, node.ErrInUse)
 		}
 	}
 	status, err := running.Status(ctx)
 	if err != nil {
 		return err
 	}
-	for name, wanted := range map[string]bool{"private": a.private, "offline": a.limits.Offline} {
+	for name, wanted := range map[string]bool{"private": env.node.private, "offline": env.node.limits.Offline} {
 		if given, _ := strconv.ParseBool(status.Settings[name]); wanted && !given {
 			return fmt.Errorf("the kestrel that is running on this data folder is not %s; stop it, or restart it with --%[1]s", name)
 		}
 	}
-	mine := settings.Given(a.cmd.Flags())
-	ignored := slices.DeleteFunc(slices.Clone(a.typedSettings), func(name string) bool { return mine[name] == status.Settings[name] })
+	mine := settings.Given(env.cmd.Flags())
+	ignored := slices.DeleteFunc(slices.Clone(env.typedSettings), func(name string) bool { return mine[name] == status.Settings[name] })
 	if len(ignored) > 0 {
-		a.note("Ignoring --%s: the kestrel that is running on this data folder has its own settings. `kestrel config` changes them.",
+		env.note("Ignoring --%s: the kestrel that is running on this data folder has its own settings. `kestrel config` changes them.",
 			strings.Join(ignored, ", --"))
 	}
 	return nil
@@ -89,40 +92,42 @@ func (a *app) checkRunning(ctx context.Context, running *control.Client) error {
 
 // tellOfUploads says, once for each data folder, that chatting also gives. If an earlier private chat
 // keeps it from giving, it says that instead, every time.
-func (a *app) tellOfUploads() {
-	if a.private || a.limits.Offline {
+func tellOfUploads(env *environment) {
+	if env.node.private || env.node.limits.Offline {
 		return
 	}
-	if dir := a.nodeDir(wire.Chatter); node.HoldsPrivateSlices(dir) {
-		a.note("Your chats stay private, and upload nothing, because weights that a private chat fetched are still here.\n"+
+	if dir := env.dir.Node(wire.Chatter); node.HoldsPrivateSlices(dir) {
+		env.note("Your chats stay private, and upload nothing, because weights that a private chat fetched are still here.\n"+
 			"To upload again, delete them with `kestrel rm MODEL`, or give up that secret by deleting %s.", filepath.Join(dir, node.PrivateFile))
 		return
 	}
-	path := filepath.Join(a.dataDir, toldFile)
+	path := env.dir.UploadNoticeFile()
 	if _, err := os.Stat(path); err == nil {
 		return
 	}
 	_ = os.WriteFile(path, nil, 0o600) // at worst it is said again
-	a.note("While Kestrel runs, it also uploads the weights that it has to other volunteers.\n" +
+	env.note("While Kestrel runs, it also uploads the weights that it has to other volunteers.\n" +
 		"Limit that with --max-upload 2Mbit, or for good with `kestrel config max-upload 2Mbit`.")
 }
 
 // completeModel offers the catalogue's models for a command's first argument, and files for the rest.
-func (a *app) completeModel(cmd *cobra.Command, args []string, _ string) (names []string, _ cobra.ShellCompDirective) {
-	if len(args) > 0 {
-		return nil, cobra.ShellCompDirectiveDefault
+func completeModel(env *environment) cobra.CompletionFunc {
+	return func(cmd *cobra.Command, args []string, _ string) (names []string, _ cobra.ShellCompDirective) {
+		if len(args) > 0 {
+			return nil, cobra.ShellCompDirectiveDefault
+		}
+		if env.configure(cmd) == nil {
+			_ = withChatter(cmd.Context(), env, func(c control.Chatter) error { // no list is no completions
+				models, err := c.List(cmd.Context())
+				for _, model := range models {
+					names = append(names, model.Ref())
+				}
+				return err
+			})
+		}
+		slices.Sort(names)
+		return names, cobra.ShellCompDirectiveNoFileComp
 	}
-	if a.configure(cmd) == nil {
-		_ = a.withChatter(cmd.Context(), func(c control.Chatter) error { // no list is no completions
-			models, err := c.List(cmd.Context())
-			for _, model := range models {
-				names = append(names, model.Ref())
-			}
-			return err
-		})
-	}
-	slices.Sort(names)
-	return names, cobra.ShellCompDirectiveNoFileComp
 }
 
 // localShare says how much of a model is on this machine.

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"path/filepath"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -18,7 +17,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/units"
 )
 
-func (a *app) configCommand() *cobra.Command {
+func newConfigCommand(env *environment) *cobra.Command {
 	var unset, force bool
 	cmd := &cobra.Command{
 		Use:   "config [NAME [VALUE]]",
@@ -37,26 +36,26 @@ of which no other copy can be found until that has been handed on, unless you ad
 			case unset && len(args) != 1:
 				return errors.New("usage: kestrel config --unset NAME")
 			case unset:
-				return a.changeSetting(cmd.Context(), args[0], "", false)
+				return changeSetting(cmd.Context(), env, args[0], "", false)
 			case len(args) == 2:
-				return a.changeSetting(cmd.Context(), args[0], args[1], force)
+				return changeSetting(cmd.Context(), env, args[0], args[1], force)
 			case len(args) == 1:
-				return a.showSetting(cmd.Context(), args[0])
+				return showSetting(cmd.Context(), env, args[0])
 			}
-			return a.showSettings(cmd.Context())
+			return showSettings(cmd.Context(), env)
 		},
 	}
 	cmd.Flags().BoolVar(&unset, "unset", false, "put the setting back to its default")
 	cmd.Flags().BoolVar(&force, "force", false, "come within a lower disk even by deleting the swarm's last copies")
-	a.jsonFlag(cmd)
+	env.declareJSON(cmd)
 	return cmd
 }
 
 // blankSettings returns a volunteer's flags, apart from this command's, and the app that they fill in.
-func blankSettings() (*pflag.FlagSet, *app) {
-	a, cmd := new(app), new(cobra.Command)
-	a.donorFlags(cmd)
-	return cmd.Flags(), a
+func blankSettings() (*pflag.FlagSet, *environment) {
+	env, cmd := new(environment), new(cobra.Command)
+	declareDonorFlags(env, cmd)
+	return cmd.Flags(), env
 }
 
 func lookUpSetting(flags *pflag.FlagSet, name string) (*pflag.Flag, error) {
@@ -67,21 +66,21 @@ func lookUpSetting(flags *pflag.FlagSet, name string) (*pflag.Flag, error) {
 }
 
 // changeSetting saves a setting, and passes it to the kestrel that is running, if one is. An empty value is the default.
-func (a *app) changeSetting(ctx context.Context, name, value string, force bool) error {
+func changeSetting(ctx context.Context, env *environment, name, value string, force bool) error {
 	flags, checked := blankSettings()
 	flag, err := lookUpSetting(flags, name)
 	if err == nil && value != "" {
 		err = flag.Value.Set(value)
 	}
 	if err == nil && name == "disk" && value != "" {
-		err = a.checkDisk(checked.limits.Disk)
+		err = checkDisk(env, checked.node.limits.Disk)
 	}
 	if err != nil {
 		return err
 	}
 
 	// The running process comes first, so that it can be paused even when the file cannot be written.
-	running, found := control.FindProcess(ctx, a.dataDir)
+	running, found := env.findRunning(ctx)
 	if force && !found {
 		return errors.New("--force needs a donor that is running")
 	}
@@ -91,57 +90,57 @@ func (a *app) changeSetting(ctx context.Context, name, value string, force bool)
 			return err
 		}
 		if !applied {
-			a.note("The kestrel that is running on this data folder keeps its old %s until it is restarted.", name)
+			env.note("The kestrel that is running on this data folder keeps its old %s until it is restarted.", name)
 		}
 	}
-	if err := settings.Save(a.configPath, map[string]string{name: value}); err != nil {
+	if err := settings.Save(env.configPath, map[string]string{name: value}); err != nil {
 		return fmt.Errorf("saving %s for the next start: %w", name, err)
 	}
 	return nil
 }
 
 // saveTypedSettings makes the settings on the command line those of every later command.
-func (a *app) saveTypedSettings(ctx context.Context) error {
-	given := settings.Given(a.cmd.Flags())
-	for _, name := range a.typedSettings {
-		if err := a.changeSetting(ctx, name, given[name], false); err != nil {
+func saveTypedSettings(ctx context.Context, env *environment) error {
+	given := settings.Given(env.cmd.Flags())
+	for _, name := range env.typedSettings {
+		if err := changeSetting(ctx, env, name, given[name], false); err != nil {
 			return err
 		}
-		a.note("Saved %s in %s.", name, a.configPath)
+		env.note("Saved %s in %s.", name, env.configPath)
 	}
 	return nil
 }
 
 // volunteerStatus describes the kestrel that is running on the data folder, or else one that would start now.
-func (a *app) volunteerStatus(ctx context.Context) (control.Status, error) {
-	if running, ok := control.FindProcess(ctx, a.dataDir); ok {
+func volunteerStatus(ctx context.Context, env *environment) (control.Status, error) {
+	if running, ok := env.findRunning(ctx); ok {
 		return running.Status(ctx)
 	}
 	flags, next := blankSettings()
 	anyKey := func(string) bool { return true } // configure has checked them
-	if err := errors.Join(settings.FromEnvironment(flags), settings.FromFile(flags, a.configPath, anyKey)); err != nil {
+	if err := errors.Join(settings.FromEnvironment(flags), settings.FromFile(flags, env.configPath, anyKey)); err != nil {
 		return control.Status{}, err
 	}
-	traffic, err := limits.ReadStatus(filepath.Join(a.dataDir, trafficFile), next.limits)
-	return control.Status{Settings: settings.Given(flags), Traffic: traffic, DonatedBytes: int64(a.donatedBytes())}, err
+	traffic, err := limits.ReadStatus(env.dir.TrafficFile(), next.node.limits)
+	return control.Status{Settings: settings.Given(flags), Traffic: traffic, DonatedBytes: int64(env.dir.DonatedBytes())}, err
 }
 
-func (a *app) showSetting(ctx context.Context, name string) error {
+func showSetting(ctx context.Context, env *environment, name string) error {
 	flags, _ := blankSettings()
 	flag, err := lookUpSetting(flags, name)
 	if err != nil {
 		return err
 	}
-	status, err := a.volunteerStatus(ctx)
+	status, err := volunteerStatus(ctx, env)
 	if err != nil {
 		return err
 	}
 	value := cmp.Or(status.Settings[name], flag.DefValue)
-	return a.report(value, func(w io.Writer) { fmt.Fprintln(w, value) })
+	return env.report(value, func(w io.Writer) { fmt.Fprintln(w, value) })
 }
 
-func (a *app) showSettings(ctx context.Context) error {
-	status, err := a.volunteerStatus(ctx)
+func showSettings(ctx context.Context, env *environment) error {
+	status, err := volunteerStatus(ctx, env)
 	if err != nil {
 		return err
 	}
@@ -151,7 +150,7 @@ func (a *app) showSettings(ctx context.Context) error {
 		}
 	}
 	flags, _ := blankSettings()
-	return a.report(status, func(w io.Writer) {
+	return env.report(status, func(w io.Writer) {
 		flags.VisitAll(func(flag *pflag.Flag) {
 			if settings.IsSetting(flag) && !flag.Hidden {
 				fmt.Fprintf(w, "%s\t%s\n", flag.Name, cmp.Or(status.Settings[flag.Name], "("+cmp.Or(flag.DefValue, "not set")+")"))

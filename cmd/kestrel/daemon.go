@@ -25,30 +25,38 @@ const (
 	anyPortHTTP   = "127.0.0.1:0"
 )
 
-// daemonFlags are those of every command that stays up.
-func (a *app) daemonFlags(cmd *cobra.Command, usualHTTP string) {
-	flags := cmd.Flags()
-	flags.StringVar(&a.httpAddr, "http", "", "the `host:port` for your own use (default "+usualHTTP+", or any free port)")
-	flags.StringVar(&a.apiKey, "api-key", "", "require this `key` there, as is needed beyond loopback")
-	settings.Declare(flags, "http", "api-key")
-	a.jsonFlag(cmd)
-	cmd.PreRunE = func(*cobra.Command, []string) error { return a.checkHTTP() }
+// httpOptions holds the flags for the HTTP endpoint at which a process serves its owner.
+type httpOptions struct {
+	addr   string
+	apiKey string
+	// origins lists, with commas, the web sites whose pages may use the chat APIs.
+	origins string
 }
 
-// checkHTTP refuses a bad --http before a node has started and written to the data folder.
-func (a *app) checkHTTP() error {
-	if a.httpAddr == "" {
+// declareDaemonFlags declares the flags of every command that stays up.
+func declareDaemonFlags(env *environment, cmd *cobra.Command, usualHTTP string) {
+	flags := cmd.Flags()
+	flags.StringVar(&env.http.addr, "http", "", "the `host:port` for your own use (default "+usualHTTP+", or any free port)")
+	flags.StringVar(&env.http.apiKey, "api-key", "", "require this `key` there, as is needed beyond loopback")
+	settings.Declare(flags, "http", "api-key")
+	env.declareJSON(cmd)
+	cmd.PreRunE = func(*cobra.Command, []string) error { return env.http.check() }
+}
+
+// check refuses a bad --http before a node has started and written to the data folder.
+func (o *httpOptions) check() error {
+	if o.addr == "" {
 		return nil
 	}
-	_, err := endpoint.Resolve(a.httpAddr, a.access())
+	_, err := endpoint.Resolve(o.addr, o.access())
 	if errors.Is(err, endpoint.ErrNeedsKey) {
 		return fmt.Errorf("%w; give one with --api-key", err)
 	}
 	return err
 }
 
-func (a *app) access() endpoint.Access {
-	return endpoint.Access{Key: a.apiKey, Origins: strings.Fields(strings.ReplaceAll(a.origins, ",", " "))}
+func (o *httpOptions) access() endpoint.Access {
+	return endpoint.Access{Key: o.apiKey, Origins: strings.Fields(strings.ReplaceAll(o.origins, ",", " "))}
 }
 
 // site is what every process that stays up shows its owner: a page, metrics and health.
@@ -59,11 +67,11 @@ func site(page http.Handler, nodes monitor.Nodes) *http.ServeMux {
 	return mux
 }
 
-// listenHTTP opens a process's endpoint for its owner.
-func (a *app) listenHTTP(usual string, handler http.Handler) (*endpoint.Server, error) {
-	access := a.access()
-	if a.httpAddr != "" {
-		return endpoint.Listen(a.httpAddr, access, handler)
+// listen opens a process's endpoint for its owner.
+func (o *httpOptions) listen(usual string, handler http.Handler) (*endpoint.Server, error) {
+	access := o.access()
+	if o.addr != "" {
+		return endpoint.Listen(o.addr, access, handler)
 	}
 	if server, err := endpoint.Listen(usual, access, handler); err == nil {
 		return server, nil
@@ -80,9 +88,9 @@ type started struct {
 }
 
 // stayUp says that n has started, followed by advice, and returns when it is time to close it.
-func (a *app) stayUp(ctx context.Context, n *node.Node, server *endpoint.Server, advice string) error {
+func stayUp(ctx context.Context, env *environment, n *node.Node, server *endpoint.Server, advice string) error {
 	s := started{Role: n.Self().Role.String(), ID: n.Self().ID, Port: n.Host().Port(), URL: server.URL()}
-	err := a.report(s, func(w io.Writer) {
+	err := env.report(s, func(w io.Writer) {
 		fmt.Fprintf(w, "This %s takes peers on port %d. Its page is at %s.\n%s\n", s.Role, s.Port, s.URL, advice)
 	})
 	if err != nil {

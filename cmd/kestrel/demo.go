@@ -26,7 +26,7 @@ const (
 	demoTokens = 32
 )
 
-func (a *app) demoCommand() *cobra.Command {
+func newDemoCommand(env *environment) *cobra.Command {
 	var (
 		cfg  demo.Config
 		stay bool
@@ -46,7 +46,7 @@ With --json it does not chat. It prints one line that describes the swarm, whose
 			if err != nil {
 				return err
 			}
-			if _, missing := libs.Find(""); cfg.File == "" && !a.json && missing == nil {
+			if _, missing := libs.Find(""); cfg.File == "" && !env.json && missing == nil {
 				cfg.File = demo.BundledModel(cfg.Program)
 			}
 			if cfg.Dir == "" {
@@ -60,24 +60,24 @@ With --json it does not chat. It prints one line that describes the swarm, whose
 				variable, _, _ := strings.Cut(entry, "=")
 				return isSetting(cmd.Root(), settings.NameOf(variable))
 			}
-			return a.demo(cmd.Context(), cfg, stay)
+			return runDemo(cmd.Context(), env, cfg, stay)
 		},
 	}
 	cmd.Flags().StringVar(&cfg.Dir, "dir", "", "keep the nodes' data and logs in this `folder` (default a temporary one)")
 	cmd.Flags().StringVar(&cfg.File, "file", "", "publish this `GGUF` file instead")
 	cmd.Flags().BoolVar(&stay, "stay", false, "after the chat, stay up until interrupted")
-	a.jsonFlag(cmd)
+	env.declareJSON(cmd)
 	return cmd
 }
 
-func (a *app) demo(ctx context.Context, cfg demo.Config, stay bool) error {
+func runDemo(ctx context.Context, env *environment, cfg demo.Config, stay bool) error {
 	cfg.Step = func(step string) {
-		if !a.json {
-			fmt.Fprintln(a.stdout, step+"…")
+		if !env.json {
+			fmt.Fprintln(env.stdout, step+"…")
 		}
 	}
 	if cfg.File != "" {
-		if err := a.offerEngineFor(ctx, cfg.File); err != nil {
+		if err := offerEngineFor(ctx, env, cfg.File); err != nil {
 			return err
 		}
 	}
@@ -87,20 +87,20 @@ func (a *app) demo(ctx context.Context, cfg demo.Config, stay bool) error {
 	}
 	defer swarm.Close()
 
-	if a.json {
-		err = a.report(swarm, nil)
+	if env.json {
+		err = env.report(swarm, nil)
 	} else {
-		err = a.demoChat(ctx, swarm)
+		err = demoChat(ctx, env, swarm)
 	}
 	switch {
 	case err != nil:
 		return err
-	case a.json:
+	case env.json:
 	case stay:
-		fmt.Fprintf(a.stdout, "\nChat at %s, and watch the swarm at %s. Or, in another terminal:\n\n  kestrel run --data %s %s\n\nCtrl-C stops it all.\n",
+		fmt.Fprintf(env.stdout, "\nChat at %s, and watch the swarm at %s. Or, in another terminal:\n\n  kestrel run --data %s %s\n\nCtrl-C stops it all.\n",
 			swarm.Chatter().URL, swarm.Tracker().URL, swarm.Chatter().Data, swarm.Model)
 	default:
-		fmt.Fprintln(a.stdout, "\nTo chat with it yourself and watch the swarm, run the demo with --stay.")
+		fmt.Fprintln(env.stdout, "\nTo chat with it yourself and watch the swarm, run the demo with --stay.")
 		return nil
 	}
 	<-ctx.Done()
@@ -108,7 +108,7 @@ func (a *app) demo(ctx context.Context, cfg demo.Config, stay bool) error {
 }
 
 // demoChat has the swarm's chatter answer a prompt, and checks its reply against the full file's.
-func (a *app) demoChat(ctx context.Context, swarm *demo.Swarm) error {
+func demoChat(ctx context.Context, env *environment, swarm *demo.Swarm) error {
 	chatter, err := swarm.Client(ctx)
 	if err != nil {
 		return err
@@ -116,13 +116,13 @@ func (a *app) demoChat(ctx context.Context, swarm *demo.Swarm) error {
 	req := engine.Request{Messages: []engine.Message{{Role: "user", Content: demoPrompt}}, MaxTokens: demoTokens}
 	req.Sampling.Recommended = true // with the same seed on both sides
 	// The full file goes first, since a GPU may not have room for both.
-	want, err := reference.Reply(ctx, swarm.File, a.llamaConfig(a.quietLog()), req)
+	want, err := reference.Reply(ctx, swarm.File, env.node.engine.llamaConfig(env.quietLog()), req)
 	if err != nil {
 		return err
 	}
-	fmt.Fprintf(a.stdout, "\n>>> %s\n", demoPrompt)
+	fmt.Fprintf(env.stdout, "\n>>> %s\n", demoPrompt)
 	var got strings.Builder
-	waiting := a.stderr
+	waiting := env.stderr
 	if !progress.IsTerminal(waiting) {
 		waiting = io.Discard // in a log, it would land in the middle of the reply
 	}
@@ -130,11 +130,11 @@ func (a *app) demoChat(ctx context.Context, swarm *demo.Swarm) error {
 	stop := status.Follow(ctx, chatter.Progress)
 	_, err = chatter.Chat(ctx, swarm.Model, req, func(piece engine.Piece) error {
 		got.WriteString(piece.Content)
-		return status.Print(a.stdout, piece.Content)
+		return status.Print(env.stdout, piece.Content)
 	})
 	stop()
 	took := time.Since(began)
-	fmt.Fprint(a.stdout, "\n\n")
+	fmt.Fprint(env.stdout, "\n\n")
 	if err != nil {
 		return err
 	}
@@ -146,10 +146,10 @@ func (a *app) demoChat(ctx context.Context, swarm *demo.Swarm) error {
 	if err != nil {
 		return err
 	}
-	fmt.Fprintf(a.stdout, "The reply equals the full file's, byte for byte.\nIn %.1f s the chatter fetched %d of %d slices: %s of %s.\n",
+	fmt.Fprintf(env.stdout, "The reply equals the full file's, byte for byte.\nIn %.1f s the chatter fetched %d of %d slices: %s of %s.\n",
 		took.Seconds(), m.LocalSlices, m.Slices, localShare(m), units.Bytes(m.Bytes))
 	if m.Engine == manifest.EngineSynth {
-		fmt.Fprintln(a.stdout, "The model is synthetic: its replies are words, but not language.")
+		fmt.Fprintln(env.stdout, "The model is synthetic: its replies are words, but not language.")
 	}
 	return nil
 }

@@ -8,7 +8,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 )
 
-func (a *app) describeCommand() *cobra.Command {
+func newDescribeCommand(env *environment) *cobra.Command {
 	var given catalog.About
 	cmd := &cobra.Command{
 		Use:   "describe MODEL",
@@ -22,7 +22,7 @@ Until then they are whatever the GGUF file says. They carry over when the model 
 			if !changed("description") && !changed("license") {
 				return errors.New("give --description, --license or both")
 			}
-			folder, err := a.currentOperatorFolder()
+			folder, err := env.dir.OpenOperatorToSign()
 			if err != nil {
 				return err
 			}

@@ -11,9 +11,10 @@ import (
 
 	"github.com/kestrel-commons/kestrel/internal/cli/doctor"
 	"github.com/kestrel-commons/kestrel/internal/httpd/control"
+	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 )
 
-func (a *app) doctorCommand() *cobra.Command {
+func newDoctorCommand(env *environment) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "doctor",
 		Short:   "Check the trackers, your router, the disk and the engines",
@@ -21,11 +22,12 @@ func (a *app) doctorCommand() *cobra.Command {
 		Args:    takes(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			findings := doctor.Examine(cmd.Context(), doctor.Config{
-				Build: buildVersion(), Running: a.runningStatus(cmd.Context()),
-				Invite: a.updatedInvite, Offline: a.limits.Offline, Listen: a.listen,
-				DataDir: a.dataDir, HeadroomBytes: int64(a.limits.Headroom), Llama: a.llamaConfig(a.quietLog()),
+				Build: buildVersion(), Running: runningStatus(cmd.Context(), env),
+				Invite:  func() (catalog.Invite, error) { return env.dir.UpdatedInvite(env.join) },
+				Offline: env.node.limits.Offline, Listen: env.node.listen,
+				DataDir: string(env.dir), HeadroomBytes: int64(env.node.limits.Headroom), Llama: env.node.engine.llamaConfig(env.quietLog()),
 			})
-			err := a.report(map[string]any{"findings": findings}, func(w io.Writer) {
+			err := env.report(map[string]any{"findings": findings}, func(w io.Writer) {
 				for _, f := range findings {
 					fmt.Fprintf(w, "%s\t%s\t%s\n", f.Verdict, f.Subject, f.Found)
 					if f.Advice != "" {
@@ -39,14 +41,14 @@ func (a *app) doctorCommand() *cobra.Command {
 			return err
 		},
 	}
-	a.chatterFlags(cmd)
-	a.jsonFlag(cmd)
+	env.node.declareChatter(cmd)
+	env.declareJSON(cmd)
 	return cmd
 }
 
 // runningStatus describes the kestrel that is running on the data folder, or is nil if none answers.
-func (a *app) runningStatus(ctx context.Context) *control.Status {
-	running, found := control.FindProcess(ctx, a.dataDir)
+func runningStatus(ctx context.Context, env *environment) *control.Status {
+	running, found := env.findRunning(ctx)
 	if !found {
 		return nil
 	}

@@ -1,18 +1,14 @@
 package main
 
 import (
-	"bufio"
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
-	"os"
 	"strings"
 
 	"github.com/spf13/cobra"
 
-	"github.com/kestrel-commons/kestrel/internal/cli/progress"
 	"github.com/kestrel-commons/kestrel/internal/cli/settings"
 	"github.com/kestrel-commons/kestrel/internal/engine"
 	"github.com/kestrel-commons/kestrel/internal/engine/llama"
@@ -51,8 +47,7 @@ func (e *engineFlags) declareDir(cmd *cobra.Command) {
 	cmd.Flags().StringVar(&e.dir, "llama-dir", "", "the `folder` of llama.cpp's libraries (default $"+libs.EnvDir+", or one in your cache)")
 }
 
-func (a *app) llamaConfig(log *slog.Logger) llama.Config {
-	e := a.engine
+func (e *engineFlags) llamaConfig(log *slog.Logger) llama.Config {
 	return llama.Config{
 		ChildArgs: []string{"engine", "child"}, Log: log,
 		Settings: llama.Settings{
@@ -63,7 +58,7 @@ func (a *app) llamaConfig(log *slog.Logger) llama.Config {
 	}
 }
 
-func (a *app) engineCommand() *cobra.Command {
+func newEngineCommand(env *environment) *cobra.Command {
 	var (
 		what      engineInstall
 		ifMissing bool
@@ -79,17 +74,17 @@ Toolkit (up to 200 MB), which you install yourself.`,
 		Example: "  kestrel engine install\n  kestrel engine install --from archive.tgz\n  kestrel engine install --cuda 13",
 		Args:    takes(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			if _, err := libs.Find(a.engine.dir); err == nil && ifMissing && what.cuda == 0 {
+			if _, err := libs.Find(env.node.engine.dir); err == nil && ifMissing && what.cuda == 0 {
 				return nil
 			}
-			return a.installEngine(cmd.Context(), what)
+			return installEngine(cmd.Context(), env, what)
 		},
 	}
 	install.Flags().StringVar(&what.archive, "from", "", "install from this `archive`, made by npm pack, instead of downloading it")
 	install.Flags().IntVar(&what.cuda, "cuda", 0, "add the backend for this `version` of CUDA, 12 or 13")
 	install.Flags().StringVar(&what.platform, "platform", "", "install for this `os/arch`, to take to another machine")
 	install.Flags().BoolVar(&ifMissing, "if-missing", false, "do nothing if it is installed already")
-	a.engine.declareDir(install)
+	env.node.engine.declareDir(install)
 
 	cmd := &cobra.Command{
 		Use:     "engine",
@@ -114,13 +109,13 @@ type engineInstall struct {
 	archive  string // of the CUDA backend, if that is asked for, and otherwise of the build
 }
 
-func (a *app) installEngine(ctx context.Context, what engineInstall) error {
+func installEngine(ctx context.Context, env *environment, what engineInstall) error {
 	platform := cmp.Or(what.platform, libs.ThisPlatform)
 	build, err := libs.For(platform)
 	if err != nil {
 		return err
 	}
-	dir, err := libs.Dir(a.engine.dir)
+	dir, err := libs.Dir(env.node.engine.dir)
 	if err != nil {
 		return err
 	}
@@ -142,37 +137,38 @@ func (a *app) installEngine(ctx context.Context, what engineInstall) error {
 	if err != nil {
 		return err
 	}
-	a.note("Installed llama.cpp %s (%s) in %s.", libs.Release, build.Name, dir)
+	env.note("Installed llama.cpp %s (%s) in %s.", libs.Release, build.Name, dir)
 	if !build.Tested && what.platform == "" {
-		a.note("Kestrel has not been tested with it on real hardware. Please tell us how it goes.")
+		env.note("Kestrel has not been tested with it on real hardware. Please tell us how it goes.")
 	}
 	return nil
 }
 
 // offerEngine offers to install the named engine if it is missing, and there is someone to ask.
 // Otherwise the first chat says what to run.
-func (a *app) offerEngine(ctx context.Context, name string) error {
-	_, missing := libs.Find(a.engine.dir)
-	if a.limits.Offline || name != manifest.EngineLlama || !errors.Is(missing, libs.ErrNotInstalled) || !progress.IsTerminal(os.Stdin) || !progress.IsTerminal(a.stderr) {
+func offerEngine(ctx context.Context, env *environment, name string) error {
+	_, missing := libs.Find(env.node.engine.dir)
+	needed := name == manifest.EngineLlama && errors.Is(missing, libs.ErrNotInstalled)
+	canOffer := !env.node.limits.Offline && env.canAsk()
+	if !needed || !canOffer {
 		return nil
 	}
-	fmt.Fprintf(a.stderr, "This model runs on llama.cpp %s. Download it now (up to 25 MB)? [Y/n] ", libs.Release)
-	answer, err := interruptibly(ctx, func() (string, error) { return bufio.NewReader(os.Stdin).ReadString('\n') })
+	answer, err := env.ask(ctx, "This model runs on llama.cpp "+libs.Release+". Download it now (up to 25 MB)? [Y/n] ")
 	switch {
 	case ctx.Err() != nil:
 		return ctx.Err()
-	case err != nil || !strings.HasPrefix("yes", strings.ToLower(strings.TrimSpace(answer))):
+	case err != nil || !strings.HasPrefix("yes", answer):
 		return missing
 	}
-	return a.installEngine(ctx, engineInstall{})
+	return installEngine(ctx, env, engineInstall{})
 }
 
 // offerEngineFor is like offerEngine, for whichever engine runs a file.
-func (a *app) offerEngineFor(ctx context.Context, path string) error {
+func offerEngineFor(ctx context.Context, env *environment, path string) error {
 	model, err := gguf.OpenModel(path)
 	if err != nil {
 		return err
 	}
 	defer model.Close()
-	return a.offerEngine(ctx, manifest.EngineFor(model))
+	return offerEngine(ctx, env, manifest.EngineFor(model))
 }

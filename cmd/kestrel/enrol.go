@@ -10,7 +10,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-func (a *app) enrolCommand() *cobra.Command {
+func newEnrolCommand(env *environment) *cobra.Command {
 	var remove bool
 	cmd := &cobra.Command{
 		Use:     "enrol NAME",
@@ -28,7 +28,7 @@ use kestrel invite --revoke NAME. Kestrel invite --list shows which invites are 
 		Example: "  kestrel enrol alice\n  kestrel enrol --remove alice",
 		Args:    takes(1, 1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			folder, err := a.currentOperatorFolder()
+			folder, err := env.dir.OpenOperatorToSign()
 			if err != nil {
 				return err
 			}
@@ -36,35 +36,35 @@ use kestrel invite --revoke NAME. Kestrel invite --list shows which invites are 
 				if err := folder.Unenrol(args[0]); err != nil {
 					return err
 				}
-				return a.announceEnrolment(cmd.Context(), folder)
+				return announceEnrolment(cmd.Context(), env, folder)
 			}
 			invite, err := folder.Enrol(args[0])
 			if err != nil {
 				return err
 			}
-			if err := a.announceEnrolment(cmd.Context(), folder); err != nil {
+			if err := announceEnrolment(cmd.Context(), env, folder); err != nil {
 				return err
 			}
-			return a.reportInvite(invite)
+			return reportInvite(env, invite)
 		},
 	}
 	cmd.Flags().BoolVar(&remove, "remove", false, "stop counting this invite's donor, but let it stay in the swarm")
-	a.jsonFlag(cmd)
+	env.declareJSON(cmd)
 	return cmd
 }
 
 // announceEnrolment hands the catalogue to the trackers, and warns if the enrolled donors cannot keep the floor.
-func (a *app) announceEnrolment(ctx context.Context, folder *publish.Folder) error {
-	a.announce(ctx, folder)
+func announceEnrolment(ctx context.Context, env *environment, folder *publish.Folder) error {
+	announceCatalog(ctx, env, folder)
 	c, err := folder.Catalog()
 	if err != nil {
 		return err
 	}
 	switch missing := wire.Floor - c.EnrolledInvites(); {
 	case !c.Enrols():
-		a.note("Nobody is enrolled now, so every donor counts again.")
+		env.note("Nobody is enrolled now, so every donor counts again.")
 	case missing > 0:
-		a.note("Only enrolled donors count now. Enrol at least %s for %d copies.", english.Plural(missing, "more donor", ""), wire.Floor)
+		env.note("Only enrolled donors count now. Enrol at least %s for %d copies.", english.Plural(missing, "more donor", ""), wire.Floor)
 	}
 	return nil
 }

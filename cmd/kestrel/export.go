@@ -12,7 +12,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/units"
 )
 
-func (a *app) exportCommand() *cobra.Command {
+func newExportCommand(env *environment) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "export MODEL FILE",
 		Short: "Write a model's GGUF file, for use with other programs",
@@ -22,23 +22,23 @@ A model that was published in several parts is written as FILE-00001-of-0000N.gg
 To keep the weights on disk only once, follow it with kestrel rm MODEL and kestrel import MODEL FILE.`,
 		Example:           "  kestrel export synth synth.gguf",
 		Args:              takes(2, 2),
-		ValidArgsFunction: a.completeModel,
+		ValidArgsFunction: completeModel(env),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			ctx := cmd.Context()
-			return a.withChatter(ctx, func(c control.Chatter) error {
-				stop := progress.NewLine(a.stderr).Work(ctx, "exporting", c.Progress)
+			return withChatter(ctx, env, func(c control.Chatter) error {
+				stop := progress.NewLine(env.stderr).Work(ctx, "exporting", c.Progress)
 				exported, err := c.Export(ctx, args[0], args[1])
 				stop()
 				if err != nil {
 					return err
 				}
-				return a.report(exported, func(w io.Writer) {
+				return env.report(exported, func(w io.Writer) {
 					fmt.Fprintf(w, "Wrote %s (%s) to %s.\n", exported.Model.Name, units.Bytes(exported.Model.Bytes), strings.Join(exported.Paths, ", "))
 				})
 			})
 		},
 	}
-	a.chatterFlags(cmd)
-	a.jsonFlag(cmd)
+	env.node.declareChatter(cmd)
+	env.declareJSON(cmd)
 	return cmd
 }

@@ -1,12 +1,10 @@
 package main
 
 import (
-	"bufio"
 	"context"
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"strings"
 
 	"github.com/kestrel-commons/kestrel/internal/cli/progress"
@@ -35,40 +33,39 @@ func printForecast(w io.Writer, f node.Forecast) {
 }
 
 // tellForecast says the same in a few sentences, before a first chat.
-func (a *app) tellForecast(f node.Forecast) {
+func tellForecast(env *environment, f node.Forecast) {
 	if f.Model.Engine == manifest.EngineSynth {
-		a.note("A first chat with %s downloads %s of its %s, or more. Later chats reuse that.",
+		env.note("A first chat with %s downloads %s of its %s, or more. Later chats reuse that.",
 			f.Model.Name, download(f, f.FirstReplyBytes), units.Bytes(f.Model.Bytes))
-		defer a.note("This model is synthetic: its replies are words, but not language.")
+		defer env.note("This model is synthetic: its replies are words, but not language.")
 	} else {
-		a.note("A first chat with %s is likely to download %s before its first token, and %s by the end of its reply.\n"+
+		env.note("A first chat with %s is likely to download %s before its first token, and %s by the end of its reply.\n"+
 			"The whole model is %s. Later chats reuse what is here.",
 			f.Model.Name, download(f, f.FirstTokenBytes), download(f, f.FirstReplyBytes), units.Bytes(f.Model.Bytes))
 	}
-	mayFill := !a.limits.NoFill && !a.limits.NoIdleFetch && f.Model.Bytes <= f.RoomBytes
+	mayFill := !env.node.limits.NoFill && !env.node.limits.NoIdleFetch && f.Model.Bytes <= f.RoomBytes
 	if mayFill {
-		defer a.note("If the chat turns out to need most of the model, the rest is fetched while the link is idle; --no-fill turns that off.")
+		defer env.note("If the chat turns out to need most of the model, the rest is fetched while the link is idle; --no-fill turns that off.")
 	}
-	a.note("That is at %s. The disk has room for %s. The model needs at least %s of this machine's %s of memory.",
+	env.note("That is at %s. The disk has room for %s. The model needs at least %s of this machine's %s of memory.",
 		speed(f), units.Bytes(f.RoomBytes), units.Bytes(f.LeastMemoryBytes), units.Bytes(f.MemoryBytes))
 }
 
 // confirmFit warns of a model that is too big for this machine, and on a terminal asks whether to go on.
 // It does so only before a first chat: after that the user has chosen.
-func (a *app) confirmFit(ctx context.Context, f node.Forecast) error {
+func confirmFit(ctx context.Context, env *environment, f node.Forecast) error {
 	warnings := misfits(f)
 	if !f.First || len(warnings) == 0 {
 		return nil
 	}
 	for _, warning := range warnings {
-		a.note("Warning: %s.", warning)
+		env.note("Warning: %s.", warning)
 	}
-	if !progress.IsTerminal(os.Stdin) || !progress.IsTerminal(a.stderr) {
+	if !env.canAsk() {
 		return nil
 	}
-	fmt.Fprint(a.stderr, "Go on anyway? [y/N] ")
-	answer, _ := interruptibly(ctx, func() (string, error) { return bufio.NewReader(os.Stdin).ReadString('\n') })
-	if !strings.HasPrefix(strings.ToLower(strings.TrimSpace(answer)), "y") {
+	answer, _ := env.ask(ctx, "Go on anyway? [y/N] ")
+	if !strings.HasPrefix(answer, "y") {
 		return errors.Join(ctx.Err(), errors.New("stopped before downloading anything"))
 	}
 	return nil

@@ -7,7 +7,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/units"
 )
 
-func (a *app) generateCommand() *cobra.Command {
+func newGenerateCommand(env *environment) *cobra.Command {
 	spec := synth.DefaultSpec()
 	sliceBytes, denseBytes := units.Bytes(spec.SliceBytes), units.Bytes(spec.DenseBytes)
 	cmd := &cobra.Command{

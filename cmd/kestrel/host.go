@@ -2,16 +2,15 @@ package main
 
 import (
 	"context"
-	"errors"
 	"log/slog"
 	"net"
 	"net/http"
 	"net/netip"
 	"strconv"
-	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/kestrel-commons/kestrel/internal/cli/hosting"
 	"github.com/kestrel-commons/kestrel/internal/cli/outside"
 	"github.com/kestrel-commons/kestrel/internal/httpd/endpoint"
 	"github.com/kestrel-commons/kestrel/internal/httpd/monitor"
@@ -20,6 +19,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/model/publish"
 	"github.com/kestrel-commons/kestrel/internal/network"
 	"github.com/kestrel-commons/kestrel/internal/node"
+	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
 // hostOptions say how a tracker and a seed run together.
@@ -38,7 +38,7 @@ type hosted struct {
 	page          *endpoint.Server
 }
 
-func (a *app) hostCommand() *cobra.Command {
+func newHostCommand(env *environment) *cobra.Command {
 	var opts hostOptions
 	cmd := &cobra.Command{
 		Use:   "host",
@@ -48,26 +48,26 @@ and the seed on the next one. Behind a router, forward both ports to this machin
 		Example: "  kestrel host\n  kestrel host --public-http :8080 --releases dist",
 		Args:    takes(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			return runHost(cmd.Context(), a, opts, func(ctx context.Context, h *hosted) error {
-				folder, err := a.operatorFolder()
+			return runHost(cmd.Context(), env, opts, func(ctx context.Context, h *hosted) error {
+				folder, err := env.dir.OpenOperator()
 				if err != nil {
 					return err
 				}
-				go h.tellOutlook(ctx, a.note)
-				return a.stayUp(ctx, h.tracker, h.page, "Its seed takes peers on port "+strconv.Itoa(int(h.seed.Host().Port()))+". "+howToJoin(folder))
+				go h.tellOutlook(ctx, env.note)
+				return stayUp(ctx, env, h.tracker, h.page, "Its seed takes peers on port "+strconv.Itoa(int(h.seed.Host().Port()))+". "+howToJoin(folder))
 			})
 		},
 	}
 	opts.flags(cmd)
 	advertiseFlag(cmd, &opts.advertise)
-	a.networkFlags(cmd)
-	a.daemonFlags(cmd, trackerHTTP)
+	env.node.declareNetwork(cmd)
+	declareDaemonFlags(env, cmd, trackerHTTP)
 	return cmd
 }
 
 // runHost runs a tracker and a seed for as long as use does. The context of use ends if either breaks.
-func runHost(ctx context.Context, a *app, opts hostOptions, use func(context.Context, *hosted) error) (err error) {
-	folder, err := a.operatorFolder()
+func runHost(ctx context.Context, env *environment, opts hostOptions, use func(context.Context, *hosted) error) (err error) {
+	folder, err := env.dir.OpenOperator()
 	if err != nil {
 		return err
 	}
@@ -75,41 +75,41 @@ func runHost(ctx context.Context, a *app, opts hostOptions, use func(context.Con
 	if err != nil {
 		return err
 	}
-	offer := opts.openReleases(ctx, a.note, opts.offer)
-	witness := outside.NewWitness(ctx, invite.Trackers, a.note)
+	offer := opts.openReleases(ctx, env.note, opts.offer)
+	witness := outside.NewWitness(ctx, invite.Trackers, env.note)
 	handoff := endpoint.NewHandoff()
-	log := a.daemonLog()
+	log := env.daemonLog()
 	opts.hosting = network.Hosting{AtHome: opts.shared, OnCaller: witness.AtTracker}
 	if opts.shared {
 		opts.hosting.OnHTTP = handoff.Take
 	}
-	if opts.shared && !a.verbose { // whoever shares reads the terminal, where a log would bury the link
-		log = slog.New(slog.NewTextHandler(a.stderr, &slog.HandlerOptions{Level: slog.LevelWarn}))
+	if opts.shared && !env.verbose { // whoever shares reads the terminal, where a log would bury the link
+		log = slog.New(slog.NewTextHandler(env.stderr, &slog.HandlerOptions{Level: slog.LevelWarn}))
 	}
 
 	h := new(hosted)
-	h.tracker, err = a.startTracker(ctx, invite, opts.trackerOptions, log)
+	h.tracker, err = opts.start(ctx, env.nodeConfig(wire.Tracker, invite, log))
 	if err != nil {
 		return err
 	}
 	defer closeInto(&err, h.tracker)
-	ip, _, _ := net.SplitHostPort(a.listen) // none is any
-	h.seed, err = a.startSeed(ctx, folder, seedOptions{
-		listen: net.JoinHostPort(ip, strconv.Itoa(int(h.tracker.Host().Port())+1)), advertise: opts.advertise,
-		hosting: network.Hosting{AtHome: opts.shared, OnCaller: witness.AtSeed}, log: log,
-	})
+	ip, _, _ := net.SplitHostPort(env.node.listen) // none is any
+	seedCfg := env.nodeConfig(wire.Seed, invite, log)
+	seedCfg.Listen = net.JoinHostPort(ip, strconv.Itoa(int(h.tracker.Host().Port())+1))
+	seedCfg.Hosting = network.Hosting{AtHome: opts.shared, OnCaller: witness.AtSeed}
+	h.seed, err = hosting.StartSeed(ctx, env.dir, seedCfg, opts.advertise)
 	if err != nil {
 		return err
 	}
 	defer closeInto(&err, h.seed)
 
-	h.page, err = a.listenHTTP(trackerHTTP, site(web.Tracker(ctx, h.tracker), monitor.Always(h.tracker, h.seed)))
+	h.page, err = env.http.listen(trackerHTTP, site(web.Tracker(ctx, h.tracker), monitor.Always(h.tracker, h.seed)))
 	if err != nil {
 		return err
 	}
 	defer h.page.Close()
 	defer handoff.Serve(witnessed(witness, web.Linked(h.tracker, offer))).Close()
-	stop, err := a.servePublicPage(h.tracker, opts.publicAddr, offer)
+	stop, err := servePublicPage(env, h.tracker, opts.publicAddr, offer)
 	if err != nil {
 		return err
 	}
@@ -139,25 +139,6 @@ func (h *hosted) tellOutlook(ctx context.Context, note func(string, ...any)) {
 			note("%s", outside.Locate(ctx, t.Addrs[0], h.tracker.Host().Port(), nil).Outlook)
 		}
 	}
-}
-
-// awaitCatalog waits until the seed has passed the folder's catalogue to the tracker, which is where newcomers get it.
-func (h *hosted) awaitCatalog(ctx context.Context, folder *publish.Folder) error {
-	c, err := folder.Catalog()
-	if err != nil {
-		return err
-	}
-	ctx, cancel := context.WithTimeoutCause(ctx, time.Minute, errors.New("the seed cannot get to the tracker beside it; --verbose may tell why"))
-	defer cancel()
-	library := h.tracker.Metadata()
-	for changed := library.Changed(); library.Catalog().Version < c.Version; changed = library.Changed() {
-		select {
-		case <-changed:
-		case <-ctx.Done():
-			return context.Cause(ctx)
-		}
-	}
-	return nil
 }
 
 // howToJoin goes into logs, so it never has a named invite, which is a secret.

@@ -7,7 +7,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/httpd/control"
 )
 
-func (a *app) importCommand() *cobra.Command {
+func newImportCommand(env *environment) *cobra.Command {
 	var copies bool
 	cmd := &cobra.Command{
 		Use:   "import MODEL FILE",
@@ -19,29 +19,29 @@ The file's header may differ from the published one. For a model in several part
 While kestrel serve runs, others can fetch the model from this machine.`,
 		Example:           "  kestrel import synth ~/Downloads/synth.gguf",
 		Args:              takes(2, 2),
-		ValidArgsFunction: a.completeModel,
+		ValidArgsFunction: completeModel(env),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			ctx := cmd.Context()
-			return a.withChatter(ctx, func(c control.Chatter) error {
+			return withChatter(ctx, env, func(c control.Chatter) error {
 				take := c.Import
 				if copies {
 					take = c.Copy
 				}
-				stop := progress.NewLine(a.stderr).Work(ctx, "importing", c.Progress)
+				stop := progress.NewLine(env.stderr).Work(ctx, "importing", c.Progress)
 				m, err := take(ctx, args[0], args[1])
 				stop()
 				if err != nil {
 					return err
 				}
 				if !copies {
-					a.note("Kestrel now reads from %s, so leave it in place.", args[1])
+					env.note("Kestrel now reads from %s, so leave it in place.", args[1])
 				}
-				return a.reportHolding(m)
+				return reportHolding(env, m)
 			})
 		},
 	}
 	cmd.Flags().BoolVar(&copies, "copy", false, "copy the weights, so that the file is not needed afterwards")
-	a.chatterFlags(cmd)
-	a.jsonFlag(cmd)
+	env.node.declareChatter(cmd)
+	env.declareJSON(cmd)
 	return cmd
 }

@@ -10,9 +10,10 @@ import (
 
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 	"github.com/kestrel-commons/kestrel/internal/model/publish"
+	"github.com/kestrel-commons/kestrel/internal/node"
 )
 
-func (a *app) inviteCommand() *cobra.Command {
+func newInviteCommand(env *environment) *cobra.Command {
 	var revoke, list bool
 	cmd := &cobra.Command{
 		Use:   "invite [NAME]",
@@ -27,26 +28,26 @@ Any invite reveals the public one, so revoke that too if the swarm is to be for 
 		RunE: func(cmd *cobra.Command, args []string) error {
 			switch {
 			case list:
-				return a.listInvites()
+				return listInvites(env)
 			case revoke && len(args) == 0:
 				return errors.New("say which invite to revoke; `kestrel invite --list` names them")
 			case revoke:
-				return a.revokeInvite(cmd.Context(), args[0])
+				return revokeInvite(cmd.Context(), env, args[0])
 			case len(args) == 0:
-				return a.printPublicInvite()
+				return printPublicInvite(env)
 			}
-			return a.makeInvite(cmd.Context(), args[0])
+			return makeInvite(cmd.Context(), env, args[0])
 		},
 	}
 	cmd.Flags().BoolVar(&revoke, "revoke", false, "revoke the invite with this name")
 	cmd.Flags().BoolVar(&list, "list", false, "list the invites' names")
 	cmd.MarkFlagsMutuallyExclusive("revoke", "list")
-	a.jsonFlag(cmd)
+	env.declareJSON(cmd)
 	return cmd
 }
 
-func (a *app) printPublicInvite() error {
-	folder, err := a.operatorFolder()
+func printPublicInvite(env *environment) error {
+	folder, err := env.dir.OpenOperator()
 	if err != nil {
 		return err
 	}
@@ -56,11 +57,11 @@ func (a *app) printPublicInvite() error {
 	} else if err != nil {
 		return err
 	}
-	return a.reportInvite(invite)
+	return reportInvite(env, invite)
 }
 
-func (a *app) makeInvite(ctx context.Context, name string) error {
-	folder, err := a.currentOperatorFolder()
+func makeInvite(ctx context.Context, env *environment, name string) error {
+	folder, err := env.dir.OpenOperatorToSign()
 	if err != nil {
 		return err
 	}
@@ -68,28 +69,28 @@ func (a *app) makeInvite(ctx context.Context, name string) error {
 	if err != nil {
 		return err
 	}
-	a.announce(ctx, folder)
-	return a.reportInvite(invite)
+	announceCatalog(ctx, env, folder)
+	return reportInvite(env, invite)
 }
 
-func (a *app) revokeInvite(ctx context.Context, name string) error {
-	folder, err := a.currentOperatorFolder()
+func revokeInvite(ctx context.Context, env *environment, name string) error {
+	folder, err := env.dir.OpenOperatorToSign()
 	if err != nil {
 		return err
 	}
 	if err := folder.Revoke(name); err != nil {
 		return err
 	}
-	a.announce(ctx, folder)
+	announceCatalog(ctx, env, folder)
 	c, err := folder.Catalog()
 	if err == nil && !c.Closed {
-		a.note("Revoked. Its holders can still get in by the public invite, unless you run `kestrel invite --revoke public`.")
+		env.note("Revoked. Its holders can still get in by the public invite, unless you run `kestrel invite --revoke public`.")
 	}
 	return err
 }
 
-func (a *app) listInvites() error {
-	folder, err := a.operatorFolder()
+func listInvites(env *environment) error {
+	folder, err := env.dir.OpenOperator()
 	if err != nil {
 		return err
 	}
@@ -97,7 +98,7 @@ func (a *app) listInvites() error {
 	if err != nil {
 		return err
 	}
-	return a.report(map[string]any{"invites": invites}, func(w io.Writer) {
+	return env.report(map[string]any{"invites": invites}, func(w io.Writer) {
 		fmt.Fprintln(w, "NAME\tSTATE")
 		for _, in := range invites {
 			state := "good"
@@ -113,14 +114,21 @@ func (a *app) listInvites() error {
 }
 
 // reportOwnInvite prints the invite that the operator's own machines use.
-func (a *app) reportOwnInvite(folder *publish.Folder) error {
+func reportOwnInvite(env *environment, folder *publish.Folder) error {
 	invite, err := folder.Invite()
 	if err != nil {
 		return err
 	}
-	return a.reportInvite(invite)
+	return reportInvite(env, invite)
 }
 
-func (a *app) reportInvite(invite catalog.Invite) error {
-	return a.report(map[string]string{"invite": invite.String()}, func(w io.Writer) { fmt.Fprintln(w, invite) })
+func reportInvite(env *environment, invite catalog.Invite) error {
+	return env.report(map[string]string{"invite": invite.String()}, func(w io.Writer) { fmt.Fprintln(w, invite) })
+}
+
+// announceCatalog hands the trackers a change that should not wait. If that fails, the change still stands.
+func announceCatalog(ctx context.Context, env *environment, folder *publish.Folder) {
+	if err := node.Announce(ctx, folder); err != nil {
+		env.note("The change is signed, but has not reached every tracker. A running seed passes it on when it can.\n%v", err)
+	}
 }

@@ -14,7 +14,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/node"
 )
 
-func (a *app) joinCommand() *cobra.Command {
+func newJoinCommand(env *environment) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "join INVITE-or-LINK",
 		Short: "Remember a swarm, and list its models",
@@ -23,55 +23,55 @@ The swarms that you joined before keep their models: kestrel swarms lists them.`
 		Example: "  kestrel join kestrel2…\n  kestrel join kestrel2… --cache 50GB --max-upload 2Mbit",
 		Args:    takes(1, 1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			a.join = args[0]
-			if _, err := a.invite(); err != nil {
+			env.join = args[0]
+			if _, err := env.invite(); err != nil {
 				return err
 			}
 			// The limits come first, so that a kestrel that is running here takes them.
-			if err := a.saveTypedSettings(cmd.Context()); err != nil {
+			if err := saveTypedSettings(cmd.Context(), env); err != nil {
 				return err
 			}
-			models, err := joinSwarm(cmd.Context(), a)
+			models, err := joinSwarm(cmd.Context(), env)
 			if err != nil {
 				return err
 			}
-			a.tellOfUploads()
-			a.note("Joined. Chat with `kestrel run MODEL`.\n")
-			return a.reportModels(models)
+			tellOfUploads(env)
+			env.note("Joined. Chat with `kestrel run MODEL`.\n")
+			return reportModels(env, models)
 		},
 	}
-	a.chatterFlags(cmd)
-	a.jsonFlag(cmd)
+	env.node.declareChatter(cmd)
+	env.declareJSON(cmd)
 	return cmd
 }
 
 // joinSwarm makes the swarm that a.join names the default, and returns its models.
-func joinSwarm(ctx context.Context, a *app) (models []node.Model, _ error) {
-	invite, err := a.invite()
+func joinSwarm(ctx context.Context, env *environment) (models []node.Model, _ error) {
+	invite, err := env.invite()
 	if err != nil {
 		return nil, err
 	}
 	// An invite is saved only once it has worked, so that a stale one cannot displace a good one.
-	err = a.withChatter(ctx, func(c control.Chatter) error {
+	err = withChatter(ctx, env, func(c control.Chatter) error {
 		models, err = c.List(ctx)
 		if err != nil {
 			return err
 		}
-		return joined.Join(a.dataDir, invite)
+		return joined.Join(string(env.dir), invite)
 	})
 	return models, err
 }
 
 // followLink joins a swarm for kestrel run, and returns the words that came after its link, with a model's name first.
-func followLink(ctx context.Context, a *app, link string, words []string) ([]string, error) {
-	a.join = link
-	models, err := joinSwarm(ctx, a)
+func followLink(ctx context.Context, env *environment, link string, words []string) ([]string, error) {
+	env.join = link
+	models, err := joinSwarm(ctx, env)
 	if err != nil {
 		return nil, err
 	}
 	words, err = withModel(models, words)
 	if err == nil {
-		a.note("Joined. Next time, `%s run %s` is enough.", os.Args[0], words[0]) // a new download is not on the PATH
+		env.note("Joined. Next time, `%s run %s` is enough.", os.Args[0], words[0]) // a new download is not on the PATH
 	}
 	return words, err
 }

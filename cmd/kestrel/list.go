@@ -12,7 +12,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/units"
 )
 
-func (a *app) listCommand() *cobra.Command {
+func newListCommand(env *environment) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "list",
 		Aliases: []string{"ls"},
@@ -20,23 +20,23 @@ func (a *app) listCommand() *cobra.Command {
 		Example: "  kestrel list --json",
 		Args:    takes(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			return a.withChatter(cmd.Context(), func(c control.Chatter) error {
+			return withChatter(cmd.Context(), env, func(c control.Chatter) error {
 				models, err := c.List(cmd.Context())
 				if err != nil {
 					return err
 				}
-				return a.reportModels(models)
+				return reportModels(env, models)
 			})
 		},
 	}
-	a.chatterFlags(cmd)
-	a.jsonFlag(cmd)
+	env.node.declareChatter(cmd)
+	env.declareJSON(cmd)
 	return cmd
 }
 
-func (a *app) reportModels(models []node.Model) error {
+func reportModels(env *environment, models []node.Model) error {
 	listed := slices.DeleteFunc(slices.Clone(models), func(m node.Model) bool { return m.Retired != "" })
-	return a.report(map[string]any{"models": listed, "retired": models[len(listed):]}, func(w io.Writer) {
+	return env.report(map[string]any{"models": listed, "retired": models[len(listed):]}, func(w io.Writer) {
 		fmt.Fprintln(w, "NAME\tENGINE\tSIZE\tON THIS MACHINE")
 		for _, m := range models {
 			fmt.Fprintf(w, "%s\t%s\t%s\t%s", m.Ref(), m.Engine, units.Bytes(m.Bytes), localShare(m))

@@ -1,7 +1,8 @@
 // Kestrel chats with mixture-of-experts models that nobody has downloaded, by fetching each expert from a swarm
 // when it is first needed. The same program donates disk to a swarm, and runs one.
 //
-// This package holds flags and printing only, one file to a verb.
+// This package holds flags and printing only. Each verb has a file, and is given an environment (see environment.go).
+// The packages under internal/cli do the work.
 package main
 
 import (

@@ -4,7 +4,7 @@ import (
 	"github.com/spf13/cobra"
 )
 
-func (a *app) pauseCommand() *cobra.Command {
+func newPauseCommand(env *environment) *cobra.Command {
 	return &cobra.Command{
 		Use:   "pause",
 		Short: "Stop all traffic until resume",
@@ -13,33 +13,33 @@ Chats still work with the weights that are here. To pause at the same time every
 		Example: "  kestrel pause\n  kestrel config quiet-hours 18:00-23:00",
 		Args:    takes(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			if err := a.changeSetting(cmd.Context(), "paused", "true", false); err != nil {
+			if err := changeSetting(cmd.Context(), env, "paused", "true", false); err != nil {
 				return err
 			}
-			a.note("Paused. Nothing is sent or fetched until `kestrel resume`.")
+			env.note("Paused. Nothing is sent or fetched until `kestrel resume`.")
 			return nil
 		},
 	}
 }
 
-func (a *app) resumeCommand() *cobra.Command {
+func newResumeCommand(env *environment) *cobra.Command {
 	return &cobra.Command{
 		Use:     "resume",
 		Short:   "End a pause",
 		Example: "  kestrel resume",
 		Args:    takes(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			if err := a.changeSetting(cmd.Context(), "paused", "", false); err != nil {
+			if err := changeSetting(cmd.Context(), env, "paused", "", false); err != nil {
 				return err
 			}
-			status, err := a.volunteerStatus(cmd.Context())
+			status, err := volunteerStatus(cmd.Context(), env)
 			switch {
 			case err != nil:
 				return err
 			case status.Traffic.Paused != "":
-				a.note("The pause is over, but %s.", status.Traffic.Paused)
+				env.note("The pause is over, but %s.", status.Traffic.Paused)
 			default:
-				a.note("Resumed.")
+				env.note("Resumed.")
 			}
 			return nil
 		},

@@ -15,7 +15,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-func (a *app) peersCommand() *cobra.Command {
+func newPeersCommand(env *environment) *cobra.Command {
 	var top int
 	cmd := &cobra.Command{
 		Use:   "peers [NETWORK]",
@@ -37,7 +37,7 @@ can be trusted. Volunteers could lie about each other, so look at both before yo
 					return fmt.Errorf("%q is not a network such as 198.51.100.0/24", args[0])
 				}
 			}
-			folder, err := a.operatorFolder()
+			folder, err := env.dir.OpenOperator()
 			if err != nil {
 				return err
 			}
@@ -46,11 +46,11 @@ can be trusted. Volunteers could lie about each other, so look at both before yo
 				return err
 			}
 			peers.Networks = append([]wire.NetworkUse{}, peers.Networks...) // a list in JSON, even if empty
-			return a.report(peers, func(w io.Writer) { writePeers(w, peers, max(top, 1)) })
+			return env.report(peers, func(w io.Writer) { writePeers(w, peers, max(top, 1)) })
 		},
 	}
 	cmd.Flags().IntVar(&top, "top", 10, "show the networks that are among this `many` by any column")
-	a.jsonFlag(cmd)
+	env.declareJSON(cmd)
 	return cmd
 }
 

@@ -14,7 +14,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/units"
 )
 
-func (a *app) publishCommand() *cobra.Command {
+func newPublishCommand(env *environment) *cobra.Command {
 	var p publisher
 	cmd := &cobra.Command{
 		Use:   "publish FILE-or-URL",
@@ -37,7 +37,7 @@ For a gated model, set HF_TOKEN. It never goes to the swarm: each volunteer uses
   kestrel publish https://example.org/models/qwen3.gguf`,
 		Args: takes(1, 1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			folder, err := a.currentOperatorFolder()
+			folder, err := env.dir.OpenOperatorToSign()
 			if err != nil {
 				return err
 			}
@@ -45,7 +45,7 @@ For a gated model, set HF_TOKEN. It never goes to the swarm: each volunteer uses
 			if err != nil {
 				return err
 			}
-			return a.report(m, func(w io.Writer) {
+			return env.report(m, func(w io.Writer) {
 				fmt.Fprintf(w, "Published %s: %s in %d slices. `kestrel status` tells when it is ready to announce.\n",
 					m.Name, units.Bytes(m.Bytes), m.Slices)
 				if m.URL != "" {
@@ -54,34 +54,34 @@ For a gated model, set HF_TOKEN. It never goes to the swarm: each volunteer uses
 			})
 		},
 	}
-	p.declare(a, cmd)
-	a.jsonFlag(cmd)
+	p.declare(env, cmd)
+	env.declareJSON(cmd)
 	return cmd
 }
 
 // A publisher holds the flags that say how a model is published.
 type publisher struct {
-	app     *app
+	env     *environment
 	name    string
 	chunk   units.Bytes
 	profile profileFlags
 }
 
-func (p *publisher) declare(a *app, cmd *cobra.Command) {
-	p.app = a
+func (p *publisher) declare(env *environment, cmd *cobra.Command) {
+	p.env = env
 	cmd.Flags().StringVar(&p.name, "name", "", "what users will call the model (default from the file's name)")
 	cmd.Flags().Var(&p.chunk, "chunk", "the size of the pieces that are verified alone (default 256KiB)")
 	hideZeroDefaults(cmd, "chunk")
 	p.profile.declare(cmd)
-	a.engine.declare(cmd)
+	env.node.engine.declare(cmd)
 }
 
 // publish signs the model at a path or an address into the catalogue, and shows its progress.
 func (p *publisher) publish(ctx context.Context, folder *publish.Folder, where string) (catalog.Model, error) {
-	a := p.app
-	status := progress.NewLine(a.stderr)
+	env := p.env
+	status := progress.NewLine(env.stderr)
 	defer status.Clear()
-	profiler, err := p.profile.profiler(where, a.llamaConfig(a.quietLog()), status, a.note)
+	profiler, err := p.profile.profiler(where, env.node.engine.llamaConfig(env.quietLog()), status, env.note)
 	if err != nil {
 		return catalog.Model{}, err
 	}
@@ -92,7 +92,7 @@ func (p *publisher) publish(ctx context.Context, folder *publish.Folder, where s
 		},
 		Rereading: func() {
 			status.Clear()
-			a.note("The server gives no strong ETag, so the model is read again to make sure that it has not changed meanwhile.")
+			env.note("The server gives no strong ETag, so the model is read again to make sure that it has not changed meanwhile.")
 		},
 	})
 }

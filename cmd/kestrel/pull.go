@@ -12,7 +12,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/node"
 )
 
-func (a *app) pullCommand() *cobra.Command {
+func newPullCommand(env *environment) *cobra.Command {
 	var all, background, cancel bool
 	cmd := &cobra.Command{
 		Use:   "pull MODEL",
@@ -24,21 +24,21 @@ With --background it returns at once, and kestrel serve or kestrel donate fetche
 is idle, behind every chat in the swarm, and after a restart too. kestrel list shows how far it is.`,
 		Example:           "  kestrel pull synth\n  kestrel pull --all synth\n  kestrel pull --background synth",
 		Args:              takes(1, 1),
-		ValidArgsFunction: a.completeModel,
+		ValidArgsFunction: completeModel(env),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			ctx := cmd.Context()
-			return a.withChatter(ctx, func(c control.Chatter) error {
+			return withChatter(ctx, env, func(c control.Chatter) error {
 				if background || cancel {
-					return a.pullWhenIdle(ctx, c, args[0], background)
+					return pullWhenIdle(ctx, env, c, args[0], background)
 				}
-				stop := progress.NewLine(a.stderr).Follow(ctx, c.Progress)
+				stop := progress.NewLine(env.stderr).Follow(ctx, c.Progress)
 				m, err := c.Pull(ctx, args[0], all)
 				stop()
 				if err != nil {
 					return err
 				}
-				a.tellOfUploads()
-				return a.reportHolding(m)
+				tellOfUploads(env)
+				return reportHolding(env, m)
 			})
 		},
 	}
@@ -46,12 +46,12 @@ is idle, behind every chat in the swarm, and after a restart too. kestrel list s
 	cmd.Flags().BoolVar(&background, "background", false, "fetch the whole model while the link is idle, and do not wait for it")
 	cmd.Flags().BoolVar(&cancel, "cancel", false, "stop fetching the model in the background")
 	cmd.MarkFlagsMutuallyExclusive("background", "cancel")
-	a.chatterFlags(cmd)
-	a.jsonFlag(cmd)
+	env.node.declareChatter(cmd)
+	env.declareJSON(cmd)
 	return cmd
 }
 
-func (a *app) pullWhenIdle(ctx context.Context, c control.Chatter, model string, whole bool) error {
+func pullWhenIdle(ctx context.Context, env *environment, c control.Chatter, model string, whole bool) error {
 	goal := node.GoalNone
 	if whole {
 		goal = node.GoalWhole
@@ -61,9 +61,9 @@ func (a *app) pullWhenIdle(ctx context.Context, c control.Chatter, model string,
 		return err
 	}
 	if m.IdleGoal != node.GoalNone {
-		a.note("%s: %s.", m.Name, idleWords(m))
+		env.note("%s: %s.", m.Name, idleWords(m))
 	}
-	return a.reportHolding(m)
+	return reportHolding(env, m)
 }
 
 // idleWords says what is being fetched of a model that has a goal.
@@ -80,8 +80,8 @@ func idleWords(m node.Model) string {
 	}
 }
 
-func (a *app) reportHolding(m node.Model) error {
-	return a.report(m, func(w io.Writer) {
+func reportHolding(env *environment, m node.Model) error {
+	return env.report(m, func(w io.Writer) {
 		fmt.Fprintf(w, "This machine has %s of %s: %d of its %d slices.\n", localShare(m), m.Name, m.LocalSlices, m.Slices)
 	})
 }

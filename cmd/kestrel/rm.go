@@ -11,7 +11,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/units"
 )
 
-func (a *app) rmCommand() *cobra.Command {
+func newRmCommand(env *environment) *cobra.Command {
 	var withdrawn bool
 	cmd := &cobra.Command{
 		Use:     "rm MODEL | --withdrawn",
@@ -24,9 +24,9 @@ func (a *app) rmCommand() *cobra.Command {
 			}
 			return takes(1, 1)(cmd, args)
 		},
-		ValidArgsFunction: a.completeModel,
+		ValidArgsFunction: completeModel(env),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			return a.withChatter(cmd.Context(), func(c control.Chatter) error {
+			return withChatter(cmd.Context(), env, func(c control.Chatter) error {
 				remove := c.Prune
 				if !withdrawn {
 					remove = func(ctx context.Context) (int64, error) { return c.Remove(ctx, args[0]) }
@@ -35,7 +35,7 @@ func (a *app) rmCommand() *cobra.Command {
 				if err != nil {
 					return err
 				}
-				return a.report(map[string]int64{"freed_bytes": freed}, func(w io.Writer) {
+				return env.report(map[string]int64{"freed_bytes": freed}, func(w io.Writer) {
 					fmt.Fprintf(w, "Freed %s.\n", units.Bytes(freed))
 					if freed == 0 {
 						fmt.Fprintln(w, "Files that you imported, and copies that you keep as a donor, are never deleted by rm.")
@@ -45,7 +45,7 @@ func (a *app) rmCommand() *cobra.Command {
 		},
 	}
 	cmd.Flags().BoolVar(&withdrawn, "withdrawn", false, "delete what is left of models that the operator has replaced or withdrawn")
-	a.chatterFlags(cmd)
-	a.jsonFlag(cmd)
+	env.node.declareChatter(cmd)
+	env.declareJSON(cmd)
 	return cmd
 }

@@ -1,17 +1,11 @@
 package main
 
 import (
-	"errors"
 	"fmt"
-	"io"
-	"os"
-	"path/filepath"
 	"runtime/debug"
 	"slices"
-	"time"
 
 	"github.com/spf13/cobra"
-	"github.com/spf13/pflag"
 
 	"github.com/kestrel-commons/kestrel/internal/cli/settings"
 )
@@ -21,7 +15,7 @@ var version string
 
 func newRoot() *cobra.Command {
 	cobra.EnableCommandSorting = false
-	a := new(app)
+	env := new(environment)
 	root := &cobra.Command{
 		Use:   "kestrel",
 		Short: "Chat with models that nobody has downloaded",
@@ -38,18 +32,18 @@ KESTREL_MAX_UPLOAD) or saved (kestrel config max-upload 5Mbit).`,
 		Version:           buildVersion(),
 		SilenceErrors:     true,
 		SilenceUsage:      true,
-		PersistentPreRunE: func(cmd *cobra.Command, _ []string) error { return a.configure(cmd) },
+		PersistentPreRunE: func(cmd *cobra.Command, _ []string) error { return env.configure(cmd) },
 	}
 	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {
 		return fmt.Errorf("%w; see `%s --help`", err, cmd.CommandPath())
 	})
 
 	flags := root.PersistentFlags()
-	flags.StringVar(&a.dataDir, "data", settings.DefaultDataDir(), "the `folder` for weights, keys and settings")
-	flags.StringVar(&a.configPath, "config", "", "the settings `file` (default config.toml in the data folder)")
-	flags.StringVar(&a.join, "join", "", "the swarm's `invite` or link, or its id from kestrel swarms, in place of the one that was joined last")
-	flags.BoolVarP(&a.verbose, "verbose", "v", false, "log what happens, in detail")
-	flags.BoolVar(&a.tethered, "tethered", false, "exit when standard input ends")
+	flags.StringVar((*string)(&env.dir), "data", settings.DefaultDataDir(), "the `folder` for weights, keys and settings")
+	flags.StringVar(&env.configPath, "config", "", "the settings `file` (default config.toml in the data folder)")
+	flags.StringVar(&env.join, "join", "", "the swarm's `invite` or link, or its id from kestrel swarms, in place of the one that was joined last")
+	flags.BoolVarP(&env.verbose, "verbose", "v", false, "log what happens, in detail")
+	flags.BoolVar(&env.tethered, "tethered", false, "exit when standard input ends")
 	flags.Lookup("tethered").Hidden = true
 	settings.Declare(flags, "data", "config", "join", "verbose")
 
@@ -60,49 +54,14 @@ KESTREL_MAX_UPLOAD) or saved (kestrel config max-upload 5Mbit).`,
 			root.AddCommand(cmd)
 		}
 	}
-	group("Chat:", a.joinCommand(), a.swarmsCommand(), a.runCommand(), a.serveCommand(), a.listCommand(), a.showCommand(),
-		a.pullCommand(), a.importCommand(), a.exportCommand(), a.rmCommand(), a.engineCommand())
-	group("Give:", a.donateCommand(), a.leaveCommand())
-	group("Set limits:", a.configCommand(), a.pauseCommand(), a.resumeCommand(), a.serviceCommand())
-	group("Run a swarm:", shareCommand(a), a.initCommand(), a.publishCommand(), a.describeCommand(), a.hostCommand(), a.withdrawCommand(),
-		a.inviteCommand(), a.enrolCommand(), a.peersCommand(), a.banCommand(), a.seedCommand(), a.trackerCommand(), a.trackersCommand(), a.rotateKeyCommand())
-	group("Look around:", a.demoCommand(), a.statusCommand(), a.doctorCommand(), a.generateCommand())
+	group("Chat:", newJoinCommand(env), newSwarmsCommand(env), newRunCommand(env), newServeCommand(env), newListCommand(env), newShowCommand(env),
+		newPullCommand(env), newImportCommand(env), newExportCommand(env), newRmCommand(env), newEngineCommand(env))
+	group("Give:", newDonateCommand(env), newLeaveCommand(env))
+	group("Set limits:", newConfigCommand(env), newPauseCommand(env), newResumeCommand(env), newServiceCommand(env))
+	group("Run a swarm:", newShareCommand(env), newInitCommand(env), newPublishCommand(env), newDescribeCommand(env), newHostCommand(env), newWithdrawCommand(env),
+		newInviteCommand(env), newEnrolCommand(env), newPeersCommand(env), newBanCommand(env), newSeedCommand(env), newTrackerCommand(env), newTrackersCommand(env), newRotateKeyCommand(env))
+	group("Look around:", newDemoCommand(env), newStatusCommand(env), newDoctorCommand(env), newGenerateCommand(env))
 	return root
-}
-
-// configure fills in the flags that the command line left out.
-func (a *app) configure(cmd *cobra.Command) error {
-	a.cmd, a.stdout, a.stderr = cmd, cmd.OutOrStdout(), cmd.ErrOrStderr()
-	cmd.LocalNonPersistentFlags().VisitAll(func(flag *pflag.Flag) {
-		if flag.Changed && settings.IsSetting(flag) {
-			a.typedSettings = append(a.typedSettings, flag.Name)
-		}
-	})
-	if err := settings.FromEnvironment(cmd.Flags()); err != nil {
-		return err
-	}
-	if a.dataDir == "" {
-		return errors.New("this user has no home, so say where to keep data with --data")
-	}
-	if !cmd.Flags().Changed("config") {
-		a.configPath = filepath.Join(a.dataDir, settings.FileName)
-	} else if _, err := os.Stat(a.configPath); err != nil {
-		return err
-	}
-	if a.tethered {
-		// The demo holds the other end, so its nodes go with it even if it is killed.
-		go func() {
-			_, _ = io.Copy(io.Discard, cmd.InOrStdin())
-			os.Exit(1)
-		}()
-	}
-	if err := settings.FromFile(cmd.Flags(), a.configPath, func(key string) bool { return isSetting(cmd.Root(), key) }); err != nil {
-		return err
-	}
-	if a.patience < time.Second || a.maxConnections < 0 {
-		return errors.New("--patience must be at least 1s, and --max-connections cannot be negative")
-	}
-	return nil
 }
 
 // isSetting reports whether any command takes a setting of this name.

@@ -3,16 +3,14 @@ package main
 import (
 	"errors"
 	"fmt"
-	"os"
 
 	"github.com/spf13/cobra"
 
 	"github.com/kestrel-commons/kestrel/internal/model/publish"
-	"github.com/kestrel-commons/kestrel/internal/node"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-func (a *app) rotateKeyCommand() *cobra.Command {
+func newRotateKeyCommand(env *environment) *cobra.Command {
 	var stolen bool
 	var root rootFlag
 	cmd := &cobra.Command{
@@ -26,34 +24,30 @@ Any other version of a model that the old key listed then runs only for a user w
 		Example: "  kestrel rotate-key --root /media/usb/root.pem\n  kestrel rotate-key --stolen --root /media/usb/root.pem",
 		Args:    takes(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			open := a.currentOperatorFolder
+			open := env.dir.OpenOperatorToSign
 			rotate := (*publish.Folder).RotateKey
 			if stolen {
-				open = a.operatorFolder
+				open = env.dir.OpenOperator
 				rotate = (*publish.Folder).RotateStolenKey
 			}
 			folder, err := open()
 			if err != nil {
 				return err
 			}
-			var copies [][]byte
-			for _, role := range []wire.Role{wire.Tracker, wire.Seed} {
-				copied, _ := os.ReadFile(node.CatalogPath(a.nodeDir(role))) // that node may never have run here
-				copies = append(copies, copied)
-			}
+			copies := [][]byte{env.dir.CatalogCopy(wire.Tracker), env.dir.CatalogCopy(wire.Seed)}
 			if err := root.explain(rotate(root.of(folder), copies...)); err != nil {
 				return err
 			}
-			a.announce(cmd.Context(), folder)
+			announceCatalog(cmd.Context(), env, folder)
 			if stolen {
-				a.note("The thief's changes are undone. If the thief could also write to this machine, check `kestrel list`, `kestrel ban` and `kestrel invite --list`.")
+				env.note("The thief's changes are undone. If the thief could also write to this machine, check `kestrel list`, `kestrel ban` and `kestrel invite --list`.")
 			}
-			return a.reportOwnInvite(folder)
+			return reportOwnInvite(env, folder)
 		},
 	}
 	cmd.Flags().BoolVar(&stolen, "stolen", false, "undo all that the old key has signed elsewhere")
 	root.declare(cmd)
-	a.jsonFlag(cmd)
+	env.declareJSON(cmd)
 	return cmd
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/kestrel-commons/kestrel/internal/cli/conversation"
 	"github.com/kestrel-commons/kestrel/internal/cli/progress"
 	"github.com/kestrel-commons/kestrel/internal/engine"
 	"github.com/kestrel-commons/kestrel/internal/engine/reference"
@@ -15,10 +16,10 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/node"
 )
 
-func (a *app) runCommand() *cobra.Command {
+func newRunCommand(env *environment) *cobra.Command {
 	var (
 		file, system string
-		talk         conversation
+		talk         conversation.Conversation
 	)
 	cmd := &cobra.Command{
 		Use:   "run [LINK] MODEL [PROMPT]",
@@ -37,24 +38,27 @@ With --file it runs a full local copy instead, and takes no MODEL. The reply is 
   kestrel run http://203.0.113.5:4100/kestrel2…/
   kestrel run synth "Summarise:" < notes.txt
   kestrel run --file synth.gguf "Why do kestrels hover?"`,
-		ValidArgsFunction: a.completeModel,
+		ValidArgsFunction: completeModel(env),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			sampling := &talk.request.Sampling
+			sampling := &talk.Request.Sampling
 			sampling.Temperature.Given, sampling.TopP.Given = cmd.Flags().Changed("temperature"), cmd.Flags().Changed("top-p")
-			if talk.request.MaxTokens < 0 || sampling.Check() != nil {
+			if talk.Request.MaxTokens < 0 || sampling.Check() != nil {
 				return errors.New("--max-tokens and --temperature cannot be negative, and --top-p is from 0 to 1")
 			}
-			talk.in, talk.out, talk.notes, talk.status = cmd.InOrStdin(), a.stdout, a.stderr, progress.NewLine(a.stderr)
+			talk.In = cmd.InOrStdin()
+			talk.Out = env.stdout
+			talk.Notes = env.stderr
+			talk.Status = progress.NewLine(env.stderr)
 			if system != "" {
-				talk.request.Messages = []engine.Message{{Role: "system", Content: system}}
+				talk.Request.Messages = []engine.Message{{Role: "system", Content: system}}
 			}
 			if err := takes(1, math.MaxInt)(cmd, args); err != nil && file == "" {
 				return err
 			}
 			// The input comes first, since it may be the output of another run on this data folder.
-			piped, err := talk.readPiped(cmd.Context())
+			piped, err := talk.ReadPiped(cmd.Context())
 			if err == nil && file == "" && catalog.IsInvite(args[0]) {
-				args, err = followLink(cmd.Context(), a, args[0], args[1:])
+				args, err = followLink(cmd.Context(), env, args[0], args[1:])
 			}
 			if err != nil {
 				return err
@@ -63,79 +67,80 @@ With --file it runs a full local copy instead, and takes no MODEL. The reply is 
 			if file == "" {
 				words = args[1:]
 			}
-			prompt, err := talk.prompt(words, piped)
+			prompt, err := talk.Prompt(words, piped)
 			if err != nil {
 				return err
 			}
-			if prompt == "" {
-				a.staysOpen, talk.historyPath = true, a.historyPath()
+			interactive := prompt == ""
+			if interactive {
+				talk.HistoryPath = historyPath(env)
 			}
 			if file != "" {
-				return a.runFile(cmd.Context(), &talk, file, prompt)
+				return runFile(cmd.Context(), env, &talk, file, prompt)
 			}
-			return a.withChatter(cmd.Context(), func(c control.Chatter) error {
-				return a.runModel(cmd.Context(), &talk, c, args[0], prompt)
+			return useChatter(cmd.Context(), env, interactive, func(c control.Chatter) error {
+				return runModel(cmd.Context(), env, &talk, c, args[0], prompt)
 			})
 		},
 	}
 	flags := cmd.Flags()
 	flags.StringVar(&file, "file", "", "run this full local `GGUF` file, without any swarm")
 	flags.StringVar(&system, "system", "", "the system `message`")
-	flags.IntVar(&talk.request.MaxTokens, "max-tokens", 0, "end each reply after this many tokens")
-	flags.Float64Var(&talk.request.Sampling.Temperature.Value, "temperature", 0, "sample at this temperature (default 0, or in a conversation what the model recommends)")
-	flags.Float64Var(&talk.request.Sampling.TopP.Value, "top-p", 0, "sample only from this share of the probability")
-	flags.Int64Var(&talk.request.Sampling.Seed, "seed", 0, "the seed for sampling")
-	a.chatterFlags(cmd)
+	flags.IntVar(&talk.Request.MaxTokens, "max-tokens", 0, "end each reply after this many tokens")
+	flags.Float64Var(&talk.Request.Sampling.Temperature.Value, "temperature", 0, "sample at this temperature (default 0, or in a conversation what the model recommends)")
+	flags.Float64Var(&talk.Request.Sampling.TopP.Value, "top-p", 0, "sample only from this share of the probability")
+	flags.Int64Var(&talk.Request.Sampling.Seed, "seed", 0, "the seed for sampling")
+	env.node.declareChatter(cmd)
 	return cmd
 }
 
-func (a *app) runFile(ctx context.Context, talk *conversation, path, prompt string) error {
-	if err := a.offerEngineFor(ctx, path); err != nil {
+func runFile(ctx context.Context, env *environment, talk *conversation.Conversation, path, prompt string) error {
+	if err := offerEngineFor(ctx, env, path); err != nil {
 		return err
 	}
-	e, err := reference.Open(path, a.llamaConfig(a.quietLog()))
+	e, err := reference.Open(path, env.node.engine.llamaConfig(env.quietLog()))
 	if err != nil {
 		return err
 	}
-	talk.chat = e.Chat
-	err = talk.hold(ctx, prompt)
+	talk.Chat = e.Chat
+	err = talk.Hold(ctx, prompt)
 	return errors.Join(err, e.Close())
 }
 
-func (a *app) runModel(ctx context.Context, talk *conversation, c control.Chatter, model, prompt string) error {
+func runModel(ctx context.Context, env *environment, talk *conversation.Conversation, c control.Chatter, model, prompt string) error {
 	forecast, err := c.Forecast(ctx, model)
 	if err != nil {
-		return suggestSwarm(joinedSwarms(a), model, err)
+		return suggestSwarm(env.dir.Swarms(env.join), model, err)
 	}
 	if forecast.Unsupported != "" {
 		return errors.New(forecast.Unsupported)
 	}
-	if err := a.offerEngine(ctx, forecast.Model.Engine); err != nil {
+	if err := offerEngine(ctx, env, forecast.Model.Engine); err != nil {
 		return err
 	}
-	a.tellOfUploads()
+	tellOfUploads(env)
 	if forecast.First {
-		a.tellForecast(forecast)
+		tellForecast(env, forecast)
 	}
-	if err := a.confirmFit(ctx, forecast); err != nil {
+	if err := confirmFit(ctx, env, forecast); err != nil {
 		return err
 	}
 	if prompt == "" {
-		a.fetchWhileTyping(ctx, c, model)
+		fetchWhileTyping(ctx, env, c, model)
 	}
-	ctx = node.WithNotices(ctx, talk.notice)
-	talk.chat = func(ctx context.Context, req engine.Request, emit func(engine.Piece) error) (engine.Result, error) {
-		defer talk.status.Follow(ctx, c.Progress)()
+	ctx = node.WithNotices(ctx, talk.Notice)
+	talk.Chat = func(ctx context.Context, req engine.Request, emit func(engine.Piece) error) (engine.Result, error) {
+		defer talk.Status.Follow(ctx, c.Progress)()
 		return c.Chat(ctx, model, req, emit)
 	}
-	return talk.hold(ctx, prompt)
+	return talk.Hold(ctx, prompt)
 }
 
 // fetchWhileTyping starts on a model's weights before the first message, and says so.
-func (a *app) fetchWhileTyping(ctx context.Context, c control.Chatter, model string) {
+func fetchWhileTyping(ctx context.Context, env *environment, c control.Chatter, model string) {
 	m, err := c.FetchWhenIdle(ctx, model, node.GoalLikely) // if it fails, so will the first turn, and say why
 	if err == nil && m.IdleGoal == node.GoalLikely {
-		a.note("While you type and read, Kestrel fetches what the next turn is likely to need; --no-idle-fetch turns that off.\n"+
+		env.note("While you type and read, Kestrel fetches what the next turn is likely to need; --no-idle-fetch turns that off.\n"+
 			"To have it finish the whole model, run `kestrel pull --background %s`.", m.Name)
 	}
 }

@@ -13,11 +13,10 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/cli/joined"
 	"github.com/kestrel-commons/kestrel/internal/cli/settings"
 	"github.com/kestrel-commons/kestrel/internal/engine/llama/libs"
-	"github.com/kestrel-commons/kestrel/internal/httpd/control"
 	"github.com/kestrel-commons/kestrel/internal/node"
 )
 
-func (a *app) serviceCommand() *cobra.Command {
+func newServiceCommand(env *environment) *cobra.Command {
 	install := &cobra.Command{
 		Use:   "install",
 		Short: "Start Kestrel now, and whenever this machine starts",
@@ -26,9 +25,9 @@ or kestrel serve if no disk is given. It uses systemd, launchd or Windows's serv
 administrator. On macOS it starts at login, or at boot if root installs it.`,
 		Example: "  kestrel service install --disk 20GB",
 		Args:    takes(0, 0),
-		RunE:    a.installService,
+		RunE:    func(cmd *cobra.Command, _ []string) error { return installService(env, cmd) },
 	}
-	a.donorFlags(install)
+	declareDonorFlags(env, install)
 
 	cmd := &cobra.Command{
 		Use:     "service",
@@ -42,74 +41,74 @@ administrator. On macOS it starts at login, or at boot if root installs it.`,
 		Short:   "Stop Kestrel, and no longer start it. Its data stays",
 		Example: "  kestrel service uninstall",
 		Args:    takes(0, 0),
-		RunE:    func(*cobra.Command, []string) error { return a.uninstallService() },
+		RunE:    func(*cobra.Command, []string) error { return uninstallService(env) },
 	})
 	return cmd
 }
 
-// service describes the service that runs a command on this data folder.
-func (a *app) service(command string) autostart.Service {
-	dataDir, _ := filepath.Abs(a.dataDir) // which fails only if the working folder is gone
+// serviceFor describes the service that runs a command on this data folder.
+func serviceFor(env *environment, command string) autostart.Service {
+	dataDir, _ := filepath.Abs(string(env.dir)) // which fails only if the working folder is gone
 	args := []string{command, "--data", dataDir}
-	if a.cmd.Flags().Changed("config") {
-		configPath, _ := filepath.Abs(a.configPath)
+	if env.cmd.Flags().Changed("config") {
+		configPath, _ := filepath.Abs(env.configPath)
 		args = append(args, "--config", configPath)
 	}
-	if chosen := cmp.Or(a.engine.dir, os.Getenv(libs.EnvDir)); chosen != "" {
+	if chosen := cmp.Or(env.node.engine.dir, os.Getenv(libs.EnvDir)); chosen != "" {
 		engineDir, _ := filepath.Abs(chosen)
 		args = append(args, "--llama-dir", engineDir)
 	}
 	return autostart.Service{Name: autostart.NameFor(command, dataDir), Args: args}
 }
 
-func (a *app) installService(cmd *cobra.Command, _ []string) error {
+func installService(env *environment, cmd *cobra.Command) error {
 	command := "serve"
-	if a.limits.Disk > 0 {
+	if env.node.limits.Disk > 0 {
 		command = "donate"
-		if err := a.checkDisk(a.limits.Disk); err != nil {
+		if err := checkDisk(env, env.node.limits.Disk); err != nil {
 			return err
 		}
 	}
-	if _, err := a.invite(); err != nil {
+	if _, err := env.invite(); err != nil {
 		return err
 	}
-	if err := a.uninstallService(); err != nil && !errors.Is(err, autostart.ErrNotInstalled) {
+	if err := uninstallService(env); err != nil && !errors.Is(err, autostart.ErrNotInstalled) {
 		return err
 	}
-	if _, running := control.FindProcess(cmd.Context(), a.dataDir); running {
-		return fmt.Errorf("the data folder %s is %w; stop that one first", a.dataDir, node.ErrInUse)
+	if _, running := env.findRunning(cmd.Context()); running {
+		return fmt.Errorf("the data folder %s is %w; stop that one first", env.dir, node.ErrInUse)
 	}
 
 	// The service will have neither this command line nor this environment.
 	given := settings.Given(cmd.LocalNonPersistentFlags())
-	if err := settings.Save(a.configPath, given); err != nil {
+	if err := settings.Save(env.configPath, given); err != nil {
 		return err
 	}
-	if a.join != "" {
-		invite, err := a.invite()
+	if env.join != "" {
+		invite, err := env.invite()
 		if err != nil {
 			return err
 		}
-		if err := joined.Join(a.dataDir, invite); err != nil {
+		if err := joined.Join(string(env.dir), invite); err != nil {
 			return err
 		}
 	}
-	service := a.service(command)
+	service := serviceFor(env, command)
 	caveat, err := service.Install()
 	if err != nil {
 		return fmt.Errorf("installing the service: %w", err)
 	}
-	a.note("The service %s now runs `kestrel %s`. `kestrel config` shows how it is doing.", service.Name, command)
+	env.note("The service %s now runs `kestrel %s`. `kestrel config` shows how it is doing.", service.Name, command)
 	if caveat != "" {
-		a.note("%s", caveat)
+		env.note("%s", caveat)
 	}
 	return nil
 }
 
-func (a *app) uninstallService() error {
-	err := a.service("donate").Uninstall()
+func uninstallService(env *environment) error {
+	err := serviceFor(env, "donate").Uninstall()
 	if errors.Is(err, autostart.ErrNotInstalled) {
-		err = a.service("serve").Uninstall()
+		err = serviceFor(env, "serve").Uninstall()
 	}
 	return err
 }

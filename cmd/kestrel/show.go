@@ -18,15 +18,15 @@ type shownModel struct {
 	Forecast node.Forecast `json:"forecast"`
 }
 
-func (a *app) showCommand() *cobra.Command {
+func newShowCommand(env *environment) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:               "show MODEL",
 		Short:             "Describe a model, and what it will take on this machine",
 		Example:           "  kestrel show synth",
 		Args:              takes(1, 1),
-		ValidArgsFunction: a.completeModel,
+		ValidArgsFunction: completeModel(env),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			return a.withChatter(cmd.Context(), func(c control.Chatter) error {
+			return withChatter(cmd.Context(), env, func(c control.Chatter) error {
 				f, err := c.Forecast(cmd.Context(), args[0])
 				if err != nil {
 					return err
@@ -34,7 +34,7 @@ func (a *app) showCommand() *cobra.Command {
 				m := f.Model
 				shown := shownModel{m, f}
 				shown.Forecast.Model = node.Model{} // it is there once already
-				return a.report(shown, func(w io.Writer) {
+				return env.report(shown, func(w io.Writer) {
 					fmt.Fprintf(w, "name\t%s\nversion\t%s\nengine\t%s\n", m.Name, strings.TrimSpace(m.Version+" "+m.Retired), m.Engine)
 					if m.Description != "" {
 						fmt.Fprintf(w, "description\t%s\n", m.Description)
@@ -53,7 +53,7 @@ func (a *app) showCommand() *cobra.Command {
 			})
 		},
 	}
-	a.chatterFlags(cmd)
-	a.jsonFlag(cmd)
+	env.node.declareChatter(cmd)
+	env.declareJSON(cmd)
 	return cmd
 }

@@ -17,7 +17,7 @@ import (
 
 const statusTimeout = 10 * time.Second
 
-func (a *app) statusCommand() *cobra.Command {
+func newStatusCommand(env *environment) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "status",
 		Short: "Show how well the swarm keeps each model",
@@ -28,7 +28,7 @@ It also counts the peers, and the versions of kestrel that they run.`,
 		Example: "  kestrel status\n  kestrel status --join INVITE --json",
 		Args:    takes(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			invite, err := a.updatedInvite()
+			invite, err := env.dir.UpdatedInvite(env.join)
 			if err != nil {
 				return err
 			}
@@ -41,10 +41,10 @@ It also counts the peers, and the versions of kestrel that they run.`,
 			if status.Models == nil {
 				status.Models = []wire.ModelStatus{}
 			}
-			return a.report(status, func(w io.Writer) { writeStatus(w, status) })
+			return env.report(status, func(w io.Writer) { writeStatus(w, status) })
 		},
 	}
-	a.jsonFlag(cmd)
+	env.declareJSON(cmd)
 	return cmd
 }
 

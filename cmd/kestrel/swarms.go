@@ -8,20 +8,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/kestrel-commons/kestrel/internal/cli/joined"
-	"github.com/kestrel-commons/kestrel/internal/node/swarmdir"
-	"github.com/kestrel-commons/kestrel/internal/wire"
+	"github.com/kestrel-commons/kestrel/internal/cli/datadir"
 )
 
-// joinedSwarm describes a swarm from what is on this machine.
-type joinedSwarm struct {
-	ID      string   `json:"id"`
-	Address string   `json:"address"` // of its first tracker
-	Current bool     `json:"current"`
-	Models  []string `json:"models"` // those that have been used here
-}
-
-func (a *app) swarmsCommand() *cobra.Command {
+func newSwarmsCommand(env *environment) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "swarms",
 		Short: "List the swarms that this machine has joined",
@@ -30,8 +20,8 @@ Each swarm keeps its models, within the one --cache. A data folder is in one swa
 		Example: "  kestrel swarms\n  kestrel run --join 5c1e0a7b93d2f486 MODEL",
 		Args:    takes(0, 0),
 		RunE: func(*cobra.Command, []string) error {
-			swarms := joinedSwarms(a)
-			return a.report(map[string]any{"swarms": swarms}, func(w io.Writer) {
+			swarms := env.dir.Swarms(env.join)
+			return env.report(map[string]any{"swarms": swarms}, func(w io.Writer) {
 				fmt.Fprintln(w, "ID\tADDRESS\tMODELS USED HERE")
 				for _, s := range swarms {
 					if s.Current {
@@ -42,31 +32,13 @@ Each swarm keeps its models, within the one --cache. A data folder is in one swa
 			})
 		},
 	}
-	a.jsonFlag(cmd)
+	env.declareJSON(cmd)
 	return cmd
-}
-
-func joinedSwarms(a *app) []joinedSwarm {
-	current, _ := a.invite() // without one, no swarm is current
-	swarms := []joinedSwarm{}
-	for _, invite := range joined.All(a.dataDir) {
-		s := joinedSwarm{ID: invite.Root.String(), Current: invite.Root == current.Root, Models: []string{}}
-		if len(invite.Trackers) > 0 {
-			s.Address = strings.Join(invite.Trackers[0].Addrs, " ")
-		}
-		for _, m := range swarmdir.Manifests(a.nodeDir(wire.Chatter), invite.Root) {
-			if !slices.Contains(s.Models, m.Name()) {
-				s.Models = append(s.Models, m.Name())
-			}
-		}
-		swarms = append(swarms, s)
-	}
-	return swarms
 }
 
 // suggestSwarm adds to the failure to find a model that another swarm has one of that name, if one has.
 // That model is never used unasked, since two operators may mean different weights by one name.
-func suggestSwarm(swarms []joinedSwarm, model string, err error) error {
+func suggestSwarm(swarms []datadir.Swarm, model string, err error) error {
 	for _, s := range swarms {
 		if !s.Current && slices.Contains(s.Models, model) {
 			return fmt.Errorf("%w; another swarm that you have joined has a model of that name, which runs with --join %s", err, s.ID)

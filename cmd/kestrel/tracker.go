@@ -1,25 +1,21 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"fmt"
-	"log/slog"
-	"net"
 	"net/http"
 	"os"
 	"runtime/debug"
 	"slices"
-	"strconv"
 
 	"github.com/spf13/cobra"
 
+	"github.com/kestrel-commons/kestrel/internal/cli/hosting"
 	"github.com/kestrel-commons/kestrel/internal/cli/settings"
 	"github.com/kestrel-commons/kestrel/internal/httpd/endpoint"
 	"github.com/kestrel-commons/kestrel/internal/httpd/monitor"
 	"github.com/kestrel-commons/kestrel/internal/httpd/release"
 	"github.com/kestrel-commons/kestrel/internal/httpd/web"
-	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 	"github.com/kestrel-commons/kestrel/internal/network"
 	"github.com/kestrel-commons/kestrel/internal/node"
 	"github.com/kestrel-commons/kestrel/internal/tracker"
@@ -41,6 +37,13 @@ func (o *trackerOptions) flags(cmd *cobra.Command) {
 	flags.StringVar(&o.publicAddr, "public-http", "", "show anyone the models, the swarm's health and how to join at this `host:port`, such as :8080")
 	settings.Declare(flags, "unpaced", "public-http")
 	releasesFlag(cmd, &o.releases)
+}
+
+// start starts the tracker that cfg describes, with these options.
+func (o *trackerOptions) start(ctx context.Context, cfg node.Config) (*node.Node, error) {
+	cfg.Hosting = o.hosting
+	cfg.NewSwarm = o.newSwarm
+	return hosting.StartTracker(ctx, cfg, o.unpaced)
 }
 
 func releasesFlag(cmd *cobra.Command, where *string) {
@@ -65,7 +68,7 @@ func (o *trackerOptions) openReleases(ctx context.Context, note func(string, ...
 }
 
 // servePublicPage does so until stop is called, if it was asked for.
-func (a *app) servePublicPage(n *node.Node, addr string, offer release.Offer) (stop func(), err error) {
+func servePublicPage(env *environment, n *node.Node, addr string, offer release.Offer) (stop func(), err error) {
 	if addr == "" {
 		return func() {}, nil
 	}
@@ -73,11 +76,11 @@ func (a *app) servePublicPage(n *node.Node, addr string, offer release.Offer) (s
 	if err != nil {
 		return nil, fmt.Errorf("--public-http: %w", err)
 	}
-	a.note("The public page is at %s.", server.URL())
+	env.note("The public page is at %s.", server.URL())
 	return func() { _ = server.Close() }, nil
 }
 
-func (a *app) trackerCommand() *cobra.Command {
+func newTrackerCommand(env *environment) *cobra.Command {
 	var opts trackerOptions
 	cmd := &cobra.Command{
 		Use:   "tracker",
@@ -87,24 +90,24 @@ It must be reachable from outside. It keeps nothing of value on disk but its ide
 		Example: "  kestrel tracker --join INVITE",
 		Args:    takes(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
-			invite, err := a.invite()
+			invite, err := env.invite()
 			if err != nil {
 				return err
 			}
 			if os.Getenv("GOGC") == "" {
 				debug.SetGCPercent(tracker.GCPercent)
 			}
-			n, err := a.startTracker(cmd.Context(), invite, opts, a.daemonLog())
+			n, err := opts.start(cmd.Context(), env.nodeConfig(wire.Tracker, invite, env.daemonLog()))
 			if err != nil {
 				return err
 			}
 			defer closeInto(&err, n)
-			server, err := a.listenHTTP(trackerHTTP, site(web.Tracker(cmd.Context(), n), monitor.Always(n)))
+			server, err := env.http.listen(trackerHTTP, site(web.Tracker(cmd.Context(), n), monitor.Always(n)))
 			if err != nil {
 				return err
 			}
 			defer server.Close()
-			stop, err := a.servePublicPage(n, opts.publicAddr, opts.openReleases(cmd.Context(), a.note, nil))
+			stop, err := servePublicPage(env, n, opts.publicAddr, opts.openReleases(cmd.Context(), env.note, nil))
 			if err != nil {
 				return err
 			}
@@ -113,32 +116,11 @@ It must be reachable from outside. It keeps nothing of value on disk but its ide
 			if id := n.Self().ID; !slices.ContainsFunc(n.Metadata().Trackers(), func(t wire.Peer) bool { return t.ID == id }) {
 				advice = fmt.Sprintf("If it is new, the operator must run: kestrel trackers --add %x@HOST:%d", id[:], n.Host().Port())
 			}
-			return a.stayUp(cmd.Context(), n, server, advice)
+			return stayUp(cmd.Context(), env, n, server, advice)
 		},
 	}
 	opts.flags(cmd)
-	a.networkFlags(cmd)
-	a.daemonFlags(cmd, trackerHTTP)
+	env.node.declareNetwork(cmd)
+	declareDaemonFlags(env, cmd, trackerHTTP)
 	return cmd
-}
-
-func (a *app) startTracker(ctx context.Context, invite catalog.Invite, opts trackerOptions, log *slog.Logger) (*node.Node, error) {
-	cfg := a.nodeConfig(wire.Tracker, invite, log)
-	cfg.Hosting = opts.hosting
-	id, err := node.Identity(cfg.DataDir)
-	if err != nil {
-		return nil, err
-	}
-	port := strconv.Itoa(defaultTrackerPort)
-	for _, t := range invite.Trackers {
-		if t.ID == id && len(t.Addrs) > 0 {
-			_, port, _ = net.SplitHostPort(t.Addrs[0])
-		}
-	}
-	cfg.Listen, cfg.NewSwarm = cmp.Or(cfg.Listen, ":"+port), opts.newSwarm
-	n, err := node.Start(ctx, cfg)
-	if err == nil {
-		n.Tracker().SetUnpaced(opts.unpaced)
-	}
-	return n, err
 }

@@ -1,18 +1,16 @@
 package main
 
 import (
-	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
 
-	"github.com/kestrel-commons/kestrel/internal/wire"
+	"github.com/kestrel-commons/kestrel/internal/cli/hosting"
 )
 
-func (a *app) trackersCommand() *cobra.Command {
+func newTrackersCommand(env *environment) *cobra.Command {
 	var add, remove string
 	var root rootFlag
 	cmd := &cobra.Command{
@@ -25,7 +23,7 @@ A change needs the root key.`,
 		Example: "  kestrel trackers --add ID@second.example.org\n  kestrel trackers --remove ID",
 		Args:    takes(0, 0),
 		RunE: func(*cobra.Command, []string) error {
-			folder, err := a.currentOperatorFolder()
+			folder, err := env.dir.OpenOperatorToSign()
 			if err != nil {
 				return err
 			}
@@ -35,7 +33,7 @@ A change needs the root key.`,
 			}
 			trackers := c.Trackers
 			if add != "" || remove != "" {
-				trackers, err = changeTrackers(trackers, add, remove)
+				trackers, err = hosting.ChangeTrackers(trackers, add, remove)
 				if err != nil {
 					return err
 				}
@@ -43,7 +41,7 @@ A change needs the root key.`,
 					return err
 				}
 			}
-			return a.report(map[string]any{"trackers": trackers}, func(w io.Writer) {
+			return env.report(map[string]any{"trackers": trackers}, func(w io.Writer) {
 				for _, t := range trackers {
 					fmt.Fprintf(w, "%x\t%s\n", t.ID[:], strings.Join(t.Addrs, " "))
 				}
@@ -54,25 +52,6 @@ A change needs the root key.`,
 	cmd.Flags().StringVar(&remove, "remove", "", "remove the tracker with this `ID`")
 	root.declare(cmd)
 	cmd.MarkFlagsMutuallyExclusive("add", "remove")
-	a.jsonFlag(cmd)
+	env.declareJSON(cmd)
 	return cmd
-}
-
-func changeTrackers(trackers []wire.Peer, add, remove string) ([]wire.Peer, error) {
-	idText, addr, _ := strings.Cut(add+remove, "@")
-	var id wire.PeerID
-	if err := id.UnmarshalText([]byte(idText)); err != nil {
-		return nil, err
-	}
-	others := slices.DeleteFunc(slices.Clone(trackers), func(t wire.Peer) bool { return t.ID == id })
-	switch {
-	case add != "":
-		addr, err := withPort(addr)
-		return append(others, trackerAt(id, addr)), err
-	case len(others) == len(trackers):
-		return nil, errors.New("the swarm has no tracker with that id")
-	case len(others) == 0:
-		return nil, errors.New("that is the swarm's only tracker; add another first")
-	}
-	return others, nil
 }

@@ -1,8 +1,10 @@
 package main
 
-import "github.com/spf13/cobra"
+import (
+	"github.com/spf13/cobra"
+)
 
-func (a *app) withdrawCommand() *cobra.Command {
+func newWithdrawCommand(env *environment) *cobra.Command {
 	return &cobra.Command{
 		Use:   "withdraw MODEL",
 		Short: "Take a model off the catalogue",
@@ -11,7 +13,7 @@ Donors keep their copies for a week unless they need the room, so publishing the
 		Example: "  kestrel withdraw qwen3",
 		Args:    takes(1, 1),
 		RunE: func(_ *cobra.Command, args []string) error {
-			folder, err := a.currentOperatorFolder()
+			folder, err := env.dir.OpenOperatorToSign()
 			if err != nil {
 				return err
 			}

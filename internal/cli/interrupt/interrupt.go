@@ -48,3 +48,22 @@ func Catch(parent context.Context) (_ context.Context, release func()) {
 		cancel()
 	}
 }
+
+// Read returns what read does, or gives up on it when ctx ends. Nothing can cancel a read of standard input.
+func Read[T any](ctx context.Context, read func() (T, error)) (T, error) {
+	var (
+		value, none T
+		done        = make(chan error, 1)
+	)
+	go func() {
+		var err error
+		value, err = read()
+		done <- err
+	}()
+	select {
+	case err := <-done:
+		return value, err
+	case <-ctx.Done():
+		return none, context.Cause(ctx)
+	}
+}

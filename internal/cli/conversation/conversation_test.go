@@ -1,4 +1,4 @@
-package main
+package conversation
 
 import (
 	"context"
@@ -15,10 +15,10 @@ import (
 
 func TestConversationKeepsOnlyFinishedTurns(t *testing.T) {
 	var asked []string
-	talk := conversation{
-		request: engine.Request{Messages: []engine.Message{{Role: "system", Content: "sys"}}},
-		out:     io.Discard, notes: io.Discard, status: progress.NewLine(io.Discard),
-		chat: func(_ context.Context, req engine.Request, emit func(engine.Piece) error) (engine.Result, error) {
+	talk := Conversation{
+		Request: engine.Request{Messages: []engine.Message{{Role: "system", Content: "sys"}}},
+		Out:     io.Discard, Notes: io.Discard, Status: progress.NewLine(io.Discard),
+		Chat: func(_ context.Context, req engine.Request, emit func(engine.Piece) error) (engine.Result, error) {
 			var contents []string
 			for _, m := range req.Messages {
 				contents = append(contents, m.Content)
@@ -43,9 +43,9 @@ func TestConversationKeepsOnlyFinishedTurns(t *testing.T) {
 
 func TestCommandsAreNeverSentAsPrompts(t *testing.T) {
 	var asked []string
-	talk := conversation{
-		out: io.Discard, notes: io.Discard, status: progress.NewLine(io.Discard),
-		chat: func(_ context.Context, req engine.Request, _ func(engine.Piece) error) (engine.Result, error) {
+	talk := Conversation{
+		Out: io.Discard, Notes: io.Discard, Status: progress.NewLine(io.Discard),
+		Chat: func(_ context.Context, req engine.Request, _ func(engine.Piece) error) (engine.Result, error) {
 			asked = append(asked, req.Messages[len(req.Messages)-1].Content+":"+string(req.Effort))
 			return engine.Result{}, nil
 		},

@@ -1,4 +1,5 @@
-package main
+// Package conversation holds a chat in the terminal: it reads prompts and commands, and prints replies.
+package conversation
 
 import (
 	"cmp"
@@ -19,29 +20,37 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/engine"
 )
 
-// conversation is the terminal's side of a chat, whoever computes the replies.
-type conversation struct {
-	chat    func(context.Context, engine.Request, func(engine.Piece) error) (engine.Result, error)
-	request engine.Request // the settings, and the messages so far
+// Conversation is the terminal's side of a chat, whoever computes the replies.
+type Conversation struct {
+	// Chat computes one reply, and emits its pieces as they come.
+	Chat func(context.Context, engine.Request, func(engine.Piece) error) (engine.Result, error)
+	// Request has the sampling settings, and the messages so far.
+	Request engine.Request
 
-	in          io.Reader
-	out, notes  io.Writer
-	status      *progress.Line
-	lastNotice  string
-	historyPath string // of what was typed; empty to keep none
+	In io.Reader
+	// Out gets the replies, and nothing else.
+	Out io.Writer
+	// Notes gets hints, errors and the model's reasoning.
+	Notes io.Writer
+	// Status is the line that shows a download's progress.
+	Status *progress.Line
+	// HistoryPath names the file that keeps what the user types. If it is empty, nothing is kept.
+	HistoryPath string
+
+	lastNotice string
 }
 
-// readPiped returns whatever is piped in.
-func (c *conversation) readPiped(ctx context.Context) (string, error) {
-	if progress.IsTerminal(c.in) {
+// ReadPiped returns whatever is piped in.
+func (c *Conversation) ReadPiped(ctx context.Context) (string, error) {
+	if progress.IsTerminal(c.In) {
 		return "", nil
 	}
 	const quietFor = 3 * time.Second
 	hint := time.AfterFunc(quietFor, func() {
-		fmt.Fprintln(c.notes, "Reading standard input to its end. If there is none to read, redirect it from", os.DevNull+".")
+		fmt.Fprintln(c.Notes, "Reading standard input to its end. If there is none to read, redirect it from", os.DevNull+".")
 	})
 	defer hint.Stop()
-	text, err := interruptibly(ctx, func() ([]byte, error) { return io.ReadAll(c.in) })
+	text, err := interrupt.Read(ctx, func() ([]byte, error) { return io.ReadAll(c.In) })
 	if errors.Is(err, syscall.EBADF) { // nohup leaves it open for writing only
 		err = nil
 	}
@@ -51,10 +60,10 @@ func (c *conversation) readPiped(ctx context.Context) (string, error) {
 	return strings.TrimSpace(string(text)), nil
 }
 
-// prompt returns the typed words, followed by the piped text. It is empty only in a terminal.
-func (c *conversation) prompt(words []string, piped string) (string, error) {
+// Prompt returns the typed words, followed by the piped text. It is empty only in a terminal.
+func (c *Conversation) Prompt(words []string, piped string) (string, error) {
 	switch typed := strings.Join(words, " "); {
-	case typed == "" && piped == "" && !progress.IsTerminal(c.in):
+	case typed == "" && piped == "" && !progress.IsTerminal(c.In):
 		return "", errors.New("no prompt: give one as an argument, or on standard input")
 	case typed == "" || piped == "":
 		return typed + piped, nil
@@ -63,21 +72,21 @@ func (c *conversation) prompt(words []string, piped string) (string, error) {
 	}
 }
 
-// hold answers the prompt or, if that is empty, each message that is typed.
-func (c *conversation) hold(ctx context.Context, prompt string) error {
+// Hold answers the prompt or, if that is empty, each message that is typed.
+func (c *Conversation) Hold(ctx context.Context, prompt string) error {
 	if prompt == "" {
-		typed := editor.New(c.historyPath)
+		typed := editor.New(c.HistoryPath)
 		defer typed.Close()
 		return c.interact(ctx, typed)
 	}
 	return c.turn(ctx, prompt)
 }
 
-// notice tells the user something about a reply, unless it was just said.
-func (c *conversation) notice(text string) {
+// Notice tells the user something about a reply, unless it was just said.
+func (c *Conversation) Notice(text string) {
 	if text != c.lastNotice {
 		c.lastNotice = text
-		_ = c.status.Print(c.notes, text+"\n") // the reply matters more
+		_ = c.Status.Print(c.Notes, text+"\n") // the reply matters more
 	}
 }
 
@@ -87,18 +96,18 @@ const conversationHelp = `/clear        start a new conversation
 /bye          leave, as Ctrl-D does
 Ctrl-C stops a reply. Up and Ctrl-R find earlier messages. To send several lines, paste them or put them between """.`
 
-func (c *conversation) interact(ctx context.Context, typed editor.Editor) error {
+func (c *Conversation) interact(ctx context.Context, typed editor.Editor) error {
 	// Greedy sampling makes some models repeat themselves for ever.
-	c.request.Sampling.Recommended, c.request.Sampling.Seed = true, cmp.Or(c.request.Sampling.Seed, rand.Int64())
-	opening := c.request.Messages
+	c.Request.Sampling.Recommended, c.Request.Sampling.Seed = true, cmp.Or(c.Request.Sampling.Seed, rand.Int64())
+	opening := c.Request.Messages
 	var last struct { // the turn that /retry repeats
 		before []engine.Message
 		prompt string
 	}
-	fmt.Fprintln(c.notes, "Send a message. /help says more, and Ctrl-D leaves.")
+	fmt.Fprintln(c.Notes, "Send a message. /help says more, and Ctrl-D leaves.")
 	for {
-		fmt.Fprintln(c.notes)
-		text, err := interruptibly(ctx, typed.Read)
+		fmt.Fprintln(c.Notes)
+		text, err := interrupt.Read(ctx, typed.Read)
 		if err != nil {
 			return nil
 		}
@@ -109,24 +118,24 @@ func (c *conversation) interact(ctx context.Context, typed editor.Editor) error 
 		case text == "/bye":
 			return nil
 		case text == "/clear":
-			c.request.Messages, last.prompt = opening, ""
+			c.Request.Messages, last.prompt = opening, ""
 			continue
 		case text == "/retry" && last.prompt != "":
-			c.request.Messages = last.before
-			c.request.Sampling.Seed++
+			c.Request.Messages = last.before
+			c.Request.Sampling.Seed++
 		case text == "/set nothink":
-			c.request.Effort = engine.EffortNone
-			fmt.Fprintln(c.notes, "The model will answer without reasoning first.")
+			c.Request.Effort = engine.EffortNone
+			fmt.Fprintln(c.Notes, "The model will answer without reasoning first.")
 			continue
 		case text == "/set think":
-			c.request.Effort = engine.EffortMedium
-			fmt.Fprintln(c.notes, "The model will reason first, if it can.")
+			c.Request.Effort = engine.EffortMedium
+			fmt.Fprintln(c.Notes, "The model will reason first, if it can.")
 			continue
 		case looksLikeCommand(text):
-			fmt.Fprintln(c.notes, conversationHelp)
+			fmt.Fprintln(c.Notes, conversationHelp)
 			continue
 		default:
-			last.before, last.prompt = c.request.Messages, text
+			last.before, last.prompt = c.Request.Messages, text
 		}
 		if err := c.stoppableTurn(ctx, last.prompt); err != nil {
 			return err
@@ -143,7 +152,7 @@ func looksLikeCommand(text string) bool {
 }
 
 // stoppableTurn is a turn that Ctrl-C ends. It returns an error only if the conversation cannot go on.
-func (c *conversation) stoppableTurn(ctx context.Context, prompt string) error {
+func (c *Conversation) stoppableTurn(ctx context.Context, prompt string) error {
 	turnCtx, release := interrupt.Catch(ctx)
 	defer release()
 	err := c.turn(turnCtx, prompt)
@@ -151,62 +160,43 @@ func (c *conversation) stoppableTurn(ctx context.Context, prompt string) error {
 	case err == nil || ctx.Err() != nil:
 		return err
 	case turnCtx.Err() != nil:
-		fmt.Fprintln(c.notes, "Stopped.")
+		fmt.Fprintln(c.Notes, "Stopped.")
 	default:
-		fmt.Fprintln(c.notes, "kestrel:", err)
+		fmt.Fprintln(c.Notes, "kestrel:", err)
 	}
 	return nil
 }
 
 // turn writes one reply. A turn that fails leaves the conversation as it was, but one that is stopped keeps what was said.
-func (c *conversation) turn(ctx context.Context, prompt string) error {
-	req := c.request
+func (c *Conversation) turn(ctx context.Context, prompt string) error {
+	req := c.Request
 	req.Messages = append(slices.Clone(req.Messages), engine.Message{Role: "user", Content: prompt})
 	reply := engine.Message{Role: "assistant"}
-	_, err := c.chat(ctx, req, func(piece engine.Piece) error {
+	_, err := c.Chat(ctx, req, func(piece engine.Piece) error {
 		defer reply.Append(piece)
 		return c.show(reply, piece)
 	})
 	if err == nil || ctx.Err() != nil && reply.Content != "" {
-		c.request.Messages = append(req.Messages, reply)
+		c.Request.Messages = append(req.Messages, reply)
 	}
 	// A pipe gets exactly the reply, as the API would give it.
-	if progress.IsTerminal(c.out) && (err == nil || reply.Content+reply.Reasoning != "") {
-		return cmp.Or(err, c.status.Print(c.out, "\n"))
+	if progress.IsTerminal(c.Out) && (err == nil || reply.Content+reply.Reasoning != "") {
+		return cmp.Or(err, c.Status.Print(c.Out, "\n"))
 	}
 	return err
 }
 
 // show writes the next piece of a reply. Reasoning is for someone who is watching.
-func (c *conversation) show(soFar engine.Message, piece engine.Piece) error {
-	if progress.IsTerminal(c.notes) {
+func (c *Conversation) show(soFar engine.Message, piece engine.Piece) error {
+	if progress.IsTerminal(c.Notes) {
 		switch {
 		case piece.Reasoning != "" && soFar.Reasoning == "":
-			return c.status.Print(c.notes, "Thinking...\n"+piece.Reasoning)
+			return c.Status.Print(c.Notes, "Thinking...\n"+piece.Reasoning)
 		case piece.Reasoning != "":
-			return c.status.Print(c.notes, piece.Reasoning)
+			return c.Status.Print(c.Notes, piece.Reasoning)
 		case soFar.Reasoning != "" && soFar.Content == "":
-			_ = c.status.Print(c.notes, "\n...done thinking.\n\n") // the reply matters more
+			_ = c.Status.Print(c.Notes, "\n...done thinking.\n\n") // the reply matters more
 		}
 	}
-	return c.status.Print(c.out, piece.Content)
-}
-
-// interruptibly returns what read does, or gives up on it when ctx ends. Nothing can cancel a read of standard input.
-func interruptibly[T any](ctx context.Context, read func() (T, error)) (T, error) {
-	var (
-		value, none T
-		done        = make(chan error, 1)
-	)
-	go func() {
-		var err error
-		value, err = read()
-		done <- err
-	}()
-	select {
-	case err := <-done:
-		return value, err
-	case <-ctx.Done():
-		return none, context.Cause(ctx)
-	}
+	return c.Status.Print(c.Out, piece.Content)
 }

@@ -1,0 +1,184 @@
+package main
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/kestrel-commons/kestrel/internal/cli/datadir"
+	"github.com/kestrel-commons/kestrel/internal/cli/interrupt"
+	"github.com/kestrel-commons/kestrel/internal/cli/progress"
+	"github.com/kestrel-commons/kestrel/internal/cli/settings"
+	"github.com/kestrel-commons/kestrel/internal/cli/volunteer"
+	"github.com/kestrel-commons/kestrel/internal/httpd/control"
+	"github.com/kestrel-commons/kestrel/internal/model/catalog"
+	"github.com/kestrel-commons/kestrel/internal/network"
+	"github.com/kestrel-commons/kestrel/internal/node"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// environment is what every command is given: the flags that commands share, and where to print.
+type environment struct {
+	dir        datadir.Dir
+	configPath string
+	// join is the value of --join. It is empty if the command should use the swarm that was joined last.
+	join    string
+	verbose bool
+	json    bool
+	// tethered has the process exit when its standard input ends.
+	tethered bool
+
+	node nodeOptions
+	http httpOptions
+
+	// cmd is the command that is running.
+	cmd *cobra.Command
+	// typedSettings names the settings that are on the command line, and not from the environment or the file.
+	typedSettings []string
+
+	stdout, stderr io.Writer
+}
+
+// invite returns the invite of the swarm that this command is to use.
+func (env *environment) invite() (catalog.Invite, error) { return env.dir.Invite(env.join) }
+
+// nodeConfig describes a node as the flags ask for it. A volunteer's limits are added later, by volunteer.Process.
+func (env *environment) nodeConfig(role wire.Role, invite catalog.Invite, log *slog.Logger) node.Config {
+	return node.Config{
+		Role:          role,
+		DataDir:       env.dir.Node(role),
+		OperatorDir:   env.dir.Operator(),
+		Invite:        invite,
+		Build:         buildVersion(),
+		Log:           log.With("role", role),
+		Listen:        env.node.listen,
+		UpBytesPerS:   int64(env.node.limits.MaxUpload),
+		DownBytesPerS: int64(env.node.limits.MaxDownload),
+		MaxConns:      env.node.maxConnections,
+		NoRelay:       env.node.noRelay,
+		WholeLink:     env.node.wholeLink,
+		Private:       env.node.private && role == wire.Chatter,
+		Patience:      env.node.patience,
+		TokenTime:     env.node.tokenTime,
+		Llama:         env.node.engine.llamaConfig(log),
+		Hosting:       network.Hosting{TrackerMayBeLocal: env.dir.RunsSwarm()},
+	}
+}
+
+// openVolunteer locks the data folder for a command that runs a donor or a chatter.
+func (env *environment) openVolunteer(ctx context.Context, log *slog.Logger) (*volunteer.Process, context.Context, error) {
+	invite, err := env.invite()
+	if err != nil {
+		return nil, nil, err
+	}
+	return volunteer.Open(ctx, volunteer.Config{
+		Dir:        env.dir,
+		Invite:     invite,
+		Log:        log,
+		Command:    env.cmd.Name(),
+		Build:      buildVersion(),
+		Flags:      env.cmd.Flags(),
+		Limits:     &env.node.limits,
+		NodeConfig: func(role wire.Role) node.Config { return env.nodeConfig(role, invite, log) },
+	})
+}
+
+// findRunning returns a client for the other kestrel that is running on the data folder, if there is one.
+func (env *environment) findRunning(ctx context.Context) (*control.Client, bool) {
+	return control.FindProcess(ctx, string(env.dir))
+}
+
+// canAsk reports whether there is a user at a terminal who can answer a question.
+func (env *environment) canAsk() bool {
+	return progress.IsTerminal(os.Stdin) && progress.IsTerminal(env.stderr)
+}
+
+// ask prints a question, and returns the line that the user types, trimmed and in lower case.
+func (env *environment) ask(ctx context.Context, question string) (string, error) {
+	fmt.Fprint(env.stderr, question)
+	answer, err := interrupt.Read(ctx, func() (string, error) { return bufio.NewReader(os.Stdin).ReadString('\n') })
+	return strings.ToLower(strings.TrimSpace(answer)), err
+}
+
+func (env *environment) declareJSON(cmd *cobra.Command) {
+	cmd.Flags().BoolVar(&env.json, "json", false, "print JSON")
+}
+
+// daemonLog is for commands that stay up.
+func (env *environment) daemonLog() *slog.Logger {
+	level := slog.LevelInfo
+	if env.verbose {
+		level = slog.LevelDebug
+	}
+	return slog.New(slog.NewTextHandler(env.stderr, &slog.HandlerOptions{Level: level}))
+}
+
+// quietLog is for commands that do one thing, and say so themselves if it fails.
+func (env *environment) quietLog() *slog.Logger {
+	if env.verbose {
+		return env.daemonLog()
+	}
+	return slog.New(slog.DiscardHandler)
+}
+
+// report prints a command's result: as JSON if that was asked for, and otherwise by text, with tabs aligned.
+func (env *environment) report(result any, text func(w io.Writer)) error {
+	if env.json {
+		return json.NewEncoder(env.stdout).Encode(result)
+	}
+	table := tabwriter.NewWriter(env.stdout, 0, 0, 3, ' ', 0)
+	text(table)
+	return table.Flush()
+}
+
+// note tells the user something that is not the command's result.
+func (env *environment) note(format string, args ...any) {
+	fmt.Fprintf(env.stderr, format+"\n", args...)
+}
+
+// configure fills in the flags that the command line left out.
+func (env *environment) configure(cmd *cobra.Command) error {
+	env.cmd, env.stdout, env.stderr = cmd, cmd.OutOrStdout(), cmd.ErrOrStderr()
+	cmd.LocalNonPersistentFlags().VisitAll(func(flag *pflag.Flag) {
+		if flag.Changed && settings.IsSetting(flag) {
+			env.typedSettings = append(env.typedSettings, flag.Name)
+		}
+	})
+	if err := settings.FromEnvironment(cmd.Flags()); err != nil {
+		return err
+	}
+	if env.dir == "" {
+		return errors.New("this user has no home, so say where to keep data with --data")
+	}
+	if !cmd.Flags().Changed("config") {
+		env.configPath = filepath.Join(string(env.dir), settings.FileName)
+	} else if _, err := os.Stat(env.configPath); err != nil {
+		return err
+	}
+	if env.tethered {
+		// The demo holds the other end, so its nodes go with it even if it is killed.
+		go func() {
+			_, _ = io.Copy(io.Discard, cmd.InOrStdin())
+			os.Exit(1)
+		}()
+	}
+	if err := settings.FromFile(cmd.Flags(), env.configPath, func(key string) bool { return isSetting(cmd.Root(), key) }); err != nil {
+		return err
+	}
+	if env.node.patience < time.Second || env.node.maxConnections < 0 {
+		return errors.New("--patience must be at least 1s, and --max-connections cannot be negative")
+	}
+	return nil
+}

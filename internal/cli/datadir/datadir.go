@@ -1,0 +1,43 @@
+// Package datadir knows the layout of the data folder, and answers questions about it without starting a node.
+//
+// The data folder has a subfolder for each role that has run in it. It also has the operator's folder, if a swarm is
+// run from it.
+package datadir
+
+import (
+	"io"
+	"os"
+	"path/filepath"
+
+	"github.com/kestrel-commons/kestrel/internal/node"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// Dir is the path of a data folder.
+type Dir string
+
+// Node returns the folder of the node that has the given role.
+func (d Dir) Node(role wire.Role) string { return d.path(role.String()) }
+
+// Operator returns the folder that has a swarm's keys and its catalogue.
+func (d Dir) Operator() string { return d.path("operator") }
+
+// TrafficFile returns the file that counts the bytes that this machine has sent and received.
+func (d Dir) TrafficFile() string { return d.path("traffic.json") }
+
+// HistoryFile returns the file that keeps what the user has typed in conversations.
+func (d Dir) HistoryFile() string { return d.path("history") }
+
+// UploadNoticeFile returns the file whose existence records that the user has been told that chatters upload.
+func (d Dir) UploadNoticeFile() string { return d.path("told-of-uploads") }
+
+// PackedRelease returns the folder for the copy of this program that a shared swarm's page offers for download.
+func (d Dir) PackedRelease() string { return d.path("release") }
+
+func (d Dir) path(name string) string { return filepath.Join(string(d), name) }
+
+// Create makes the data folder if it does not exist.
+func (d Dir) Create() error { return os.MkdirAll(string(d), 0o700) }
+
+// Lock takes the data folder for this process, or fails if another process has it.
+func (d Dir) Lock() (io.Closer, error) { return node.Lock(string(d)) }

@@ -1,0 +1,60 @@
+package datadir
+
+import (
+	"errors"
+	"fmt"
+	"path/filepath"
+
+	"github.com/kestrel-commons/kestrel/internal/node"
+	"github.com/kestrel-commons/kestrel/internal/store"
+	"github.com/kestrel-commons/kestrel/internal/units"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// CheckDonation checks a size that the owner offers to donate, and makes the data folder. It returns an error if the
+// size must be a mistake. Otherwise it returns how much of that size the disk has room for now, with headroom left free.
+func (d Dir) CheckDonation(size, headroom units.Bytes) (available units.Bytes, _ error) {
+	const minSize = 50 * units.KB // A smaller number has surely been typed without its unit.
+	switch {
+	case size == 0:
+		return 0, errors.New("say how much disk to give, such as --disk 20GB")
+	case size < minSize:
+		return 0, fmt.Errorf("--disk is only %d bytes; give it a unit, such as 20GB or 500MB", size)
+	}
+	if err := d.Create(); err != nil {
+		return 0, fmt.Errorf("making the data folder: %w", err)
+	}
+	freeBytes, totalBytes, err := store.DiskBytes(string(d))
+	if err != nil || totalBytes == 0 {
+		return size, nil // Some network disks do not report their size, and the store copes with a full disk.
+	}
+	room := max(units.Bytes(freeBytes)+d.DonatedBytes()-headroom, 0)
+	if int64(size) > totalBytes {
+		return 0, fmt.Errorf("--disk %s is more than the whole disk under %s, which is %s and has room for %s; give less, or choose another disk with --data",
+			size, d, units.Bytes(totalBytes), room)
+	}
+	return min(size, room), nil
+}
+
+// DonatedBytes returns the size of the slices that this data folder keeps as a donor.
+func (d Dir) DonatedBytes() (total units.Bytes) {
+	files, _ := store.Survey(d.slices(wire.Donor)) // A folder that was never a donor's has no such slices.
+	for _, f := range files {
+		total += units.Bytes(f.Slice.Bytes)
+	}
+	return total
+}
+
+// SharedBytes returns the size of the donated slices whose files the owner's chats use too. Deleting the donor's
+// copies of those frees no disk.
+func (d Dir) SharedBytes() (total units.Bytes) {
+	files, _ := store.Survey(d.slices(wire.Donor)) // A folder that was never a donor's has no such slices.
+	for _, f := range files {
+		if f.SharedWith(d.slices(wire.Chatter)) {
+			total += units.Bytes(f.Slice.Bytes)
+		}
+	}
+	return total
+}
+
+func (d Dir) slices(role wire.Role) string { return filepath.Join(d.Node(role), node.SlicesDir) }

@@ -1,0 +1,80 @@
+package datadir
+
+import (
+	"errors"
+	"io/fs"
+	"slices"
+	"strings"
+
+	"github.com/kestrel-commons/kestrel/internal/cli/joined"
+	"github.com/kestrel-commons/kestrel/internal/model/catalog"
+	"github.com/kestrel-commons/kestrel/internal/model/publish"
+	"github.com/kestrel-commons/kestrel/internal/node"
+	"github.com/kestrel-commons/kestrel/internal/node/swarmdir"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// Invite returns the invite of the swarm that a command should use. That is the swarm that named stands for, which is
+// an invite, a link or a swarm's id. If named is empty, it is the swarm that was joined last, or else the one that is
+// run from this folder.
+func (d Dir) Invite(named string) (catalog.Invite, error) {
+	if named != "" {
+		return joined.Resolve(string(d), named)
+	}
+	if saved, err := joined.Default(string(d)); !errors.Is(err, fs.ErrNotExist) {
+		return saved, err
+	}
+	folder, err := d.OpenOperator()
+	if errors.Is(err, publish.ErrNoSwarm) {
+		return catalog.Invite{}, errors.New("no swarm to ask: get an invite from an operator, and run `kestrel join INVITE`")
+	} else if err != nil {
+		return catalog.Invite{}, err
+	}
+	return folder.Invite()
+}
+
+// UpdatedInvite is like Invite, but adds any trackers that this machine's nodes have heard of since the invite was made.
+// It is for the commands that query trackers without starting a node.
+func (d Dir) UpdatedInvite(named string) (catalog.Invite, error) {
+	invite, err := d.Invite(named)
+	if err != nil {
+		return invite, err
+	}
+	for _, role := range []wire.Role{wire.Chatter, wire.Donor, wire.Tracker} {
+		invite = node.UpdateInvite(d.Node(role), invite)
+	}
+	if d.RunsSwarm() {
+		invite.Trackers = node.WithLocalAddrs(invite.Trackers)
+	}
+	return invite, nil
+}
+
+// Swarm describes a swarm that has been joined, using only what is on this machine.
+type Swarm struct {
+	ID string `json:"id"`
+	// Address is the address of the swarm's first tracker.
+	Address string `json:"address"`
+	// Current is true of the swarm that commands use.
+	Current bool `json:"current"`
+	// Models names the swarm's models that have been used on this machine.
+	Models []string `json:"models"`
+}
+
+// Swarms describes every swarm that has been joined. The current one is the one that Invite returns for named.
+func (d Dir) Swarms(named string) []Swarm {
+	current, _ := d.Invite(named) // If there is no invite, no swarm is current.
+	swarms := []Swarm{}
+	for _, invite := range joined.All(string(d)) {
+		s := Swarm{ID: invite.Root.String(), Current: invite.Root == current.Root, Models: []string{}}
+		if len(invite.Trackers) > 0 {
+			s.Address = strings.Join(invite.Trackers[0].Addrs, " ")
+		}
+		for _, m := range swarmdir.Manifests(d.Node(wire.Chatter), invite.Root) {
+			if !slices.Contains(s.Models, m.Name()) {
+				s.Models = append(s.Models, m.Name())
+			}
+		}
+		swarms = append(swarms, s)
+	}
+	return swarms
+}

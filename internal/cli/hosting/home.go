@@ -1,0 +1,118 @@
+package hosting
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+
+	"github.com/kestrel-commons/kestrel/internal/cli/datadir"
+	"github.com/kestrel-commons/kestrel/internal/cli/outside"
+	"github.com/kestrel-commons/kestrel/internal/model/publish"
+	"github.com/kestrel-commons/kestrel/internal/node"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// autoAddress is the value of --address that has the machine's address discovered at each start.
+const autoAddress = "auto"
+
+// Home keeps the address of a swarm that kestrel share runs. At a home, that address can change between one run and the next.
+type Home struct {
+	Dir datadir.Dir
+	// Note prints a message for the operator.
+	Note func(format string, args ...any)
+}
+
+// autoAddressPath returns the file whose existence records that the swarm's address was discovered, and not given by
+// the operator. Only a discovered address may be replaced without asking.
+func (h Home) autoAddressPath() string { return filepath.Join(h.Dir.Operator(), "auto-address") }
+
+// GivenAddress returns the tracker's address as the operator has given it: now, in flag, or at an earlier run.
+// It returns "" if the address must be discovered. The folder is nil if there is no swarm yet.
+func (h Home) GivenAddress(folder *publish.Folder, flag string) (string, error) {
+	if flag != "" && flag != autoAddress {
+		return WithPort(flag)
+	}
+	_, err := os.Stat(h.autoAddressPath())
+	wasDiscovered := err == nil
+	mustDiscover := wasDiscovered || folder == nil || flag == autoAddress
+	if mustDiscover {
+		return "", nil
+	}
+	trackers, own, err := h.trackers(folder)
+	if err != nil {
+		return "", err
+	}
+	return trackers[own].Addrs[0], nil
+}
+
+// trackers returns the swarm's trackers, and the index of the one on this machine.
+func (h Home) trackers(folder *publish.Folder) (trackers []wire.Peer, own int, _ error) {
+	c, err := folder.Catalog()
+	if err != nil {
+		return nil, 0, err
+	}
+	id, err := node.Identity(h.Dir.Node(wire.Tracker))
+	own = slices.IndexFunc(c.Trackers, func(t wire.Peer) bool { return t.ID == id })
+	if err == nil && own < 0 {
+		err = errors.New("this data folder's swarm has its trackers on other machines; run `kestrel seed`, or share with another --data")
+	}
+	return c.Trackers, own, err
+}
+
+// FixedListen returns the address on which a shared swarm's tracker listens, and its port. The port is that of the
+// --listen flag, or else that of the given address, or else the default one.
+func FixedListen(flag, given string) (listen string, port uint16, _ error) {
+	ip, flagPort, err := net.SplitHostPort(cmp.Or(flag, ":"))
+	_, givenPort, _ := net.SplitHostPort(given) // The port is empty if no address was given.
+	text := cmp.Or(flagPort, givenPort, strconv.Itoa(defaultTrackerPort))
+	n, _ := strconv.ParseUint(text, 10, 16)
+	if err != nil || n == 0 {
+		return "", 0, fmt.Errorf("--listen needs a port that stays the same, such as :4100, and not %q", flag)
+	}
+	return net.JoinHostPort(ip, text), uint16(n), nil
+}
+
+// SignAddress signs the site's addresses into the catalogue, and records whether they were discovered.
+// If folder is nil, it creates the swarm first. It returns the operator's folder.
+func (h Home) SignAddress(ctx context.Context, folder *publish.Folder, site outside.Site, discovered bool) (_ *publish.Folder, err error) {
+	switch {
+	case ctx.Err() != nil: // The router had no time to answer, so the site may be wrong.
+		return nil, ctx.Err()
+	case folder == nil:
+		folder, err = InitSwarm(h.Dir, site.TrackerAddrs(), site.Seed)
+	default:
+		err = h.moveTracker(folder, site)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if discovered {
+		return folder, os.WriteFile(h.autoAddressPath(), nil, 0o600)
+	}
+	return folder, os.RemoveAll(h.autoAddressPath())
+}
+
+func (h Home) moveTracker(folder *publish.Folder, site outside.Site) error {
+	trackers, own, err := h.trackers(folder)
+	if err != nil || slices.Equal(trackers[own].Addrs, site.TrackerAddrs()) {
+		return err
+	}
+	was := trackers[own].Addrs[0]
+	trackers[own].Addrs = site.TrackerAddrs()
+	err = folder.SetTrackers(trackers)
+	switch {
+	case was == site.Tracker && errors.Is(err, publish.ErrNoRoot):
+		return nil // Only the address on the local network has changed, and the swarm works without that one.
+	case err != nil:
+		return fmt.Errorf("moving the swarm from %s to %s: %w", was, site.Tracker, err)
+	case was != site.Tracker:
+		h.Note("The swarm has moved from %s to %s, so send your friends the new link. They keep what they have fetched.", was, site.Tracker)
+	}
+	return nil
+}

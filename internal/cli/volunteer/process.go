@@ -1,0 +1,191 @@
+// Package volunteer runs a volunteer's nodes, which are a chatter, a donor or both, in one process.
+package volunteer
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/spf13/pflag"
+
+	"github.com/kestrel-commons/kestrel/internal/cli/datadir"
+	"github.com/kestrel-commons/kestrel/internal/cli/maxprocs"
+	"github.com/kestrel-commons/kestrel/internal/cli/settings"
+	"github.com/kestrel-commons/kestrel/internal/httpd/control"
+	"github.com/kestrel-commons/kestrel/internal/model/catalog"
+	"github.com/kestrel-commons/kestrel/internal/node"
+	"github.com/kestrel-commons/kestrel/internal/node/limits"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// Config describes the command that runs a volunteer's nodes.
+type Config struct {
+	Dir    datadir.Dir
+	Invite catalog.Invite
+	Log    *slog.Logger
+	// Command is the command's name, such as "serve".
+	Command string
+	// Build is the version of this program.
+	Build string
+	// Flags are the command's flags. The process sets them when another command changes a setting.
+	Flags *pflag.FlagSet
+	// Limits points to the owner's limits, which Flags fill in.
+	Limits *limits.Limits
+	// NodeConfig describes the node that has a role, as Flags stand at the time of the call.
+	NodeConfig func(wire.Role) node.Config
+}
+
+// Process holds the data folder's lock, and keeps a volunteer's nodes within their owner's limits.
+// It implements control.Process, so that other commands can change those limits.
+type Process struct {
+	cfg      Config
+	enforcer *limits.Enforcer
+	lock     io.Closer
+	stop     context.CancelFunc
+
+	// mu guards donor, and the values behind cfg.Flags and cfg.Limits.
+	mu sync.Mutex
+	// donor is nil until a donor has started.
+	donor *node.Node
+}
+
+// Open locks the data folder. The context that it returns also ends when another command asks this one to stop.
+func Open(ctx context.Context, cfg Config) (*Process, context.Context, error) {
+	lock, err := cfg.Dir.Lock()
+	if err != nil {
+		return nil, nil, err
+	}
+	enforcer, err := limits.Open(cfg.Dir.TrafficFile(), *cfg.Limits, cfg.Log)
+	if err != nil {
+		return nil, nil, errors.Join(err, lock.Close())
+	}
+	ctx, stop := context.WithCancel(ctx)
+	go maxprocs.Adapt(ctx)
+	return &Process{cfg: cfg, enforcer: enforcer, lock: lock, stop: stop}, ctx, nil
+}
+
+// Close unlocks the data folder. The caller must have closed the nodes first.
+func (p *Process) Close() error {
+	p.stop()
+	p.enforcer.Close()
+	return p.lock.Close()
+}
+
+// Start starts a donor or a chatter. A donor's copies are promised to the swarm, while a chatter's may be deleted at
+// any time, so a process that has both roles runs a node for each.
+func (p *Process) Start(ctx context.Context, role wire.Role) (*node.Node, error) {
+	p.mu.Lock()
+	cfg := p.cfg.NodeConfig(role)
+	cfg.SiblingDir = p.cfg.Dir.Node(wire.Donor)
+	if role == wire.Donor {
+		cfg.SiblingDir = p.cfg.Dir.Node(wire.Chatter)
+	}
+	if p.donor != nil {
+		cfg.Sibling = p.donor
+		cfg.Listen = ""
+	}
+	p.mu.Unlock()
+
+	n, err := p.enforcer.Start(ctx, cfg)
+	if role == wire.Donor {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.donor = n
+	}
+	return n, err
+}
+
+// LazyChatter returns a chatter that starts when it is first used, so that a donor whose owner never chats pays nothing
+// for it. It starts at once if an earlier run left a background download unfinished.
+func (p *Process) LazyChatter(ctx context.Context) *node.Lazy {
+	chatter := node.NewLazy(func() (*node.Node, error) {
+		n, err := p.Start(ctx, wire.Chatter)
+		if err == nil {
+			n.ResumeIdle()
+		}
+		return n, err
+	})
+	if node.HasIdleGoals(p.cfg.Dir.Node(wire.Chatter), p.cfg.Invite.Root) {
+		if _, err := chatter.Get(); err != nil {
+			p.cfg.Log.Warn("cannot go on fetching in the background", "error", err)
+		}
+	}
+	return chatter
+}
+
+// OfferControl lets other commands reach this process until the server is closed. They can use its chatter too, unless
+// chatter is nil. If the socket cannot be opened, the process is still useful, so OfferControl logs that and returns nil.
+func (p *Process) OfferControl(chatter func() (control.Chatter, error)) *control.Server {
+	server, err := control.Offer(string(p.cfg.Dir), p.cfg.Invite.Root[:], p, chatter)
+	if err != nil {
+		p.cfg.Log.Warn("other commands cannot use this data folder until Kestrel is restarted", "error", err)
+	}
+	return server
+}
+
+// Traffic says how much this machine has sent and received, and whether its traffic is paused.
+func (p *Process) Traffic() limits.Status { return p.enforcer.Status() }
+
+// Status describes the process to another command.
+func (p *Process) Status(context.Context) (control.Status, error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	status := control.Status{Command: p.cfg.Command, Build: p.cfg.Build, Settings: settings.Given(p.cfg.Flags), Traffic: p.Traffic()}
+	if p.donor != nil {
+		status.DonatedBytes, _ = p.donor.Store().Usage()
+		status.ShutOut = p.donor.ShutOut()
+		status.ExcessBytes = p.donor.Donor().ExcessBytes()
+	}
+	return status, nil
+}
+
+// Change applies a setting at once, or returns false if the setting needs a restart. An empty value means the default.
+func (p *Process) Change(_ context.Context, name, value string, force bool) (applied bool, _ error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	flag := p.cfg.Flags.Lookup(name)
+	live := []string{"disk", "cache", "headroom", "max-upload", "max-download", "monthly-cap", "quiet-hours", "paused", "no-idle-fetch", "no-fill"}
+	switch {
+	case flag == nil || !slices.Contains(live, name):
+		return false, nil
+	case name == "disk" && value == "":
+		return false, errors.New("a donor is running; `kestrel leave` ends that, and gives the disk back")
+	}
+	flag.Changed = value != ""
+	if value == "" && name != "quiet-hours" {
+		value = cmp.Or(flag.DefValue, "0")
+	}
+	if err := flag.Value.Set(value); err != nil {
+		return false, err
+	}
+	p.enforcer.Set(*p.cfg.Limits)
+	if force && p.donor != nil {
+		p.donor.Donor().Force()
+	}
+	return true, nil
+}
+
+// Stop ends the context that Open returned.
+func (p *Process) Stop(context.Context) error {
+	p.stop()
+	return nil
+}
+
+// StopOther asks another process that has the data folder to stop, and waits up to a minute for it to unlock the folder.
+func StopOther(ctx context.Context, dir datadir.Dir, other *control.Client) error {
+	_ = other.Stop(ctx) // The process may exit before it answers, so only the lock tells whether it has stopped.
+	for deadline := time.Now().Add(time.Minute); ; time.Sleep(100 * time.Millisecond) {
+		lock, err := dir.Lock()
+		if err == nil {
+			return lock.Close()
+		}
+		if ctx.Err() != nil || time.Now().After(deadline) {
+			return errors.Join(ctx.Err(), err)
+		}
+	}
+}
