@@ -45,16 +45,19 @@ func Commit(temp *os.File, path string) error {
 	return SyncDir(filepath.Dir(path))
 }
 
-// Discard closes and removes a temporary file. Failing to costs only space.
+// Discard closes and removes a temporary file. It ignores errors, because a file that is left
+// behind only wastes space.
 func Discard(temp *os.File) {
 	_ = temp.Close()
 	_ = os.Remove(temp.Name())
 }
 
-// SyncDir makes the names in a folder durable.
+// SyncDir flushes a folder to disk, so that files created, renamed or deleted in it stay so after a
+// power cut.
 func SyncDir(dir string) error {
 	if runtime.GOOS == "windows" {
-		return nil // it cannot sync a folder, and NTFS journals renames
+		// Windows cannot sync a folder, and need not, because NTFS journals renames.
+		return nil
 	}
 	d, err := os.Open(dir)
 	if err != nil {

@@ -110,7 +110,8 @@ func BenchmarkCrowdedDisk(b *testing.B) {
 	for b.Loop() {
 		var wg sync.WaitGroup
 		for range stores {
-			s, wholeAt := openDir(b, b.TempDir(), Options{}), new(sync.Map)
+			s := openDir(b, b.TempDir(), Options{})
+			wholeAt := new(sync.Map)
 			s.Watch(func(e Event) {
 				if at, ok := wholeAt.Load(e.Hash); ok {
 					note(&committing, at.(time.Time))

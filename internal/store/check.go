@@ -11,12 +11,13 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 )
 
-// Check reads every durable slice, and drops the damaged ones. A donor does this
-// before it reports what an old disk holds, so the watchers have heard of each drop
-// by the time it returns. An error means that ctx ended, or that some slice could
-// not be read for a reason that may pass, such as too many open files.
+// Check reads every durable slice, and drops the damaged ones. It returns only after every function
+// given to Watch has been told of those drops, so a donor calls it before reporting what an old
+// disk holds. An error means that ctx ended, or that some slice could not be read for a temporary
+// reason, such as too many open files.
 func (s *Store) Check(ctx context.Context) error {
-	// Damage found meanwhile is no cause for another round.
+	// Clear the signal on the Rot channel at the end, so that damage found by this check does not
+	// trigger another check.
 	defer func() {
 		select {
 		case <-s.rot:
@@ -28,42 +29,38 @@ func (s *Store) Check(ctx context.Context) error {
 		if ctx.Err() != nil {
 			return context.Cause(ctx)
 		}
-		if err := s.Verify(hash); first == nil && undecided(err) {
+		if err := s.Verify(hash); first == nil && inconclusive(err) {
 			first = err
 		}
 	}
-	return cmp.Or(s.awaitDelivery(ctx), first)
+	return cmp.Or(s.watchers.awaitDelivery(ctx), first)
 }
 
-// Rot returns a channel that gets a value when a durable slice has been found
+// Rot returns a channel that signals bit rot. It gets a value when a durable slice has been found
 // damaged since the last Check.
 func (s *Store) Rot() <-chan struct{} { return s.rot }
 
-func (s *Store) noteRot() {
-	select {
-	case s.rot <- struct{}{}:
-	default:
-	}
-}
-
-// scrubBytesPerS is the fastest that Scrub reads, so a large store takes longer than the period.
+// scrubBytesPerS is the fastest that Scrub reads. In a large store, this limit makes one pass take
+// longer than the period asked for.
 const scrubBytesPerS = 500_000
 
-// Scrub checks every slice about once a period, at an even pace, until ctx ends.
-// Without it, rot in a slice that nobody asks for would count as a copy for ever.
+// Scrub verifies every slice about once in each period, at an even pace, until ctx ends. Without
+// scrubbing, a damaged slice that nobody asks for would count as a good copy for ever.
 func (s *Store) Scrub(ctx context.Context, period time.Duration) {
-	// A store that is nearly empty now may be full soon, so its round is short.
-	const leastSteps = 100
+	// Pace the pass as if the store held at least minSteps slices. A nearly empty store then
+	// finishes its pass early, and soon gets to the slices that have arrived meanwhile.
+	const minSteps = 100
 	for {
 		hashes := s.List()
 		usedBytes, _ := s.Usage()
 		meanBytes := usedBytes / int64(max(len(hashes), 1))
-		pause := max(period/time.Duration(max(len(hashes), leastSteps)), time.Duration(meanBytes)*(time.Second/scrubBytesPerS))
-		// In a fixed order, a machine that is never up for a whole period would never reach the last ones.
+		pause := max(period/time.Duration(max(len(hashes), minSteps)), time.Duration(meanBytes)*(time.Second/scrubBytesPerS))
+		// Shuffle the slices. In a fixed order, a machine that never stays up for a whole period
+		// would never check the last ones.
 		rand.Shuffle(len(hashes), func(i, j int) { hashes[i], hashes[j] = hashes[j], hashes[i] })
 		for _, hash := range hashes {
-			if err := s.Verify(hash); undecided(err) {
-				s.opts.Log.Warn("cannot check a slice", "err", err)
+			if err := s.Verify(hash); inconclusive(err) {
+				s.opts.Log.Warn("a stored slice could not be read for its routine check; it will be checked again later", "err", err)
 			}
 			if !sleep(ctx, pause) {
 				return
@@ -75,12 +72,12 @@ func (s *Store) Scrub(ctx context.Context, period time.Duration) {
 	}
 }
 
-// Verify reads a whole slice, and drops it if it is damaged. It opens a finished file afresh,
-// since a cached handle would hide that the file has been replaced or
-// deleted, or that its hashes have rotted.
+// Verify reads a whole slice, and drops it if it is damaged. It opens a finished file again,
+// because a file that is already open would hide that it has been replaced or deleted, or that the
+// hashes in it are damaged.
 func (s *Store) Verify(hash manifest.Hash) error {
 	s.mu.Lock()
-	e, err := s.findLocked(hash)
+	e, err := s.index.find(hash)
 	renamed := err == nil && e.renamed
 	s.mu.Unlock()
 	if err != nil {
@@ -89,20 +86,21 @@ func (s *Store) Verify(hash manifest.Hash) error {
 	if !renamed {
 		return s.use(hash, allChunks(e.slice), func(h *handle) error { return verify(h.file, h.hashes) })
 	}
-	f, err := s.openFile(e, fileName(e.slice, true), os.O_RDONLY)
+	f, err := e.open(s.disk, fileName(e.slice, true), os.O_RDONLY)
 	if err == nil {
 		err = verifyFile(f, e.slice)
 		f.Close()
 	}
-	return s.judge(e, err)
+	return s.handleError(e, err)
 }
 
-// undecided reports whether a check failed without showing that the slice is gone.
-func undecided(err error) bool {
+// inconclusive reports whether err means that a slice could not be checked, as opposed to being
+// found damaged or missing.
+func inconclusive(err error) bool {
 	return err != nil && !errors.Is(err, ErrRotten) && !errors.Is(err, ErrMissing)
 }
 
-// sleep reports whether d passed before ctx ended.
+// sleep waits for d, and returns false if ctx ends first.
 func sleep(ctx context.Context, d time.Duration) bool {
 	select {
 	case <-time.After(d):

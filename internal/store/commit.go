@@ -6,17 +6,21 @@ import (
 	"fmt"
 )
 
-// committer is the state of the one goroutine that syncs.
+// A committer makes a store's completed slices durable. Its goroutine is the only one that syncs
+// their files, so nobody who writes a chunk waits for a sync.
 type committer struct {
-	queue   []*entry // whole and not durable; guarded by Store.mu
+	store *Store
+	// queue holds the slices that are whole but not yet durable. Store.mu guards it.
+	queue   []*entry
 	wake    chan struct{}
 	flush   chan chan error
 	stop    chan struct{}
 	stopped chan struct{}
 }
 
-func newCommitter() committer {
-	return committer{
+func newCommitter(s *Store) *committer {
+	return &committer{
+		store:   s,
 		wake:    make(chan struct{}, 1),
 		flush:   make(chan chan error),
 		stop:    make(chan struct{}),
@@ -24,8 +28,8 @@ func newCommitter() committer {
 	}
 }
 
-// Sync waits until every slice that is now whole is durable. It returns an error
-// if any slice since the last Sync was dropped because it could not be made so.
+// Sync waits until every slice that is now whole is durable. It returns an error if, since the last
+// Sync, any slice was dropped because it could not be saved to disk.
 func (s *Store) Sync(ctx context.Context) error {
 	done := make(chan error, 1)
 	select {
@@ -43,43 +47,45 @@ func (s *Store) Sync(ctx context.Context) error {
 	}
 }
 
-// finishLocked makes whole an entry that has all of its chunks.
-func (s *Store) finishLocked(e *entry) {
-	s.shelveLocked(e, whole)
-	s.commits.queue = append(s.commits.queue, e)
+// enqueueLocked marks as whole an entry that has all of its chunks, and queues it to be made durable.
+func (c *committer) enqueueLocked(e *entry) {
+	c.store.index.setState(e, whole)
+	c.queue = append(c.queue, e)
 	select {
-	case s.commits.wake <- struct{}{}:
+	case c.wake <- struct{}{}:
 	default:
 	}
 }
 
-// commitLoop needs no timer to make batches: the slower the disk, the more
-// slices become whole during one commit.
-func (s *Store) commitLoop() {
-	c := &s.commits
+// run commits queued slices until the store closes. It needs no timer to form batches: the slower
+// the disk is, the more slices become whole during one commit.
+func (c *committer) run() {
 	defer close(c.stopped)
-	var failure error // since the last Sync
+	// failure is the latest error since the last call of Sync.
+	var failure error
 	for {
 		select {
 		case <-c.wake:
-			failure = cmp.Or(s.commit(), failure)
+			failure = cmp.Or(c.commit(), failure)
 		case done := <-c.flush:
-			done <- cmp.Or(s.commit(), failure)
+			done <- cmp.Or(c.commit(), failure)
 			failure = nil
 		case <-c.stop:
-			_ = s.commit() // each failure is logged
+			// The error can be ignored, because commit has logged each failure.
+			_ = c.commit()
 			return
 		}
 	}
 }
 
-// commit makes the queued slices durable, with one sync of the folder for all.
-// A slice that fails is dropped: after a failed sync the kernel may have
-// forgotten which pages were unwritten, so trying again would prove nothing.
-func (s *Store) commit() (err error) {
+// commit makes the queued slices durable, and syncs the folder once for all of them. A slice that
+// cannot be synced is dropped. After a failed sync the kernel may have forgotten which pages were
+// unwritten, so a second sync that succeeded would prove nothing.
+func (c *committer) commit() (err error) {
+	s := c.store
 	s.mu.Lock()
-	batch := s.commits.queue
-	s.commits.queue = nil
+	batch := c.queue
+	c.queue = nil
 	s.mu.Unlock()
 	if len(batch) == 0 {
 		return nil
@@ -91,7 +97,7 @@ func (s *Store) commit() (err error) {
 		}
 	}
 	for _, e := range batch {
-		if err := s.seal(e); err != nil {
+		if err := c.syncAndRename(e); err != nil {
 			fail(err, e)
 		}
 	}
@@ -103,30 +109,32 @@ func (s *Store) commit() (err error) {
 	for _, e := range batch {
 		if !e.dropped() {
 			e.durable = true
-			s.announce(Event{e.slice.Hash, Stored})
+			s.watchers.announce(Event{e.slice.Hash, Stored})
 		}
 	}
 	return err
 }
 
-// seal syncs e's file and gives it its final name, unless e is dropped first.
-// A file that was adopted from the sibling has had both done already.
-func (s *Store) seal(e *entry) error {
+// syncAndRename syncs e's file and gives it its final name, unless e is dropped first. It has
+// nothing to do for a file that was adopted from the sibling store, which has its final name
+// already.
+func (c *committer) syncAndRename(e *entry) error {
+	s := c.store
 	s.mu.Lock()
 	if e.dropped() || e.renamed {
 		s.mu.Unlock()
 		return nil
 	}
-	h := s.borrowLocked(e)
+	h := s.handles.borrowLocked(e)
 	s.mu.Unlock()
-	defer s.giveBack(h)
-	err := s.load(h)
+	defer s.handles.release(h)
+	err := s.handles.load(h)
 	if err == nil {
 		err = h.file.Sync()
 	}
 
-	s.naming.Lock()
-	defer s.naming.Unlock()
+	s.namesMu.Lock()
+	defer s.namesMu.Unlock()
 	s.mu.Lock()
 	dropped := e.dropped()
 	s.mu.Unlock()

@@ -69,7 +69,8 @@ func TestPowerCutAtEveryStep(t *testing.T) {
 }
 
 func TestAWholeSliceSurvivesAKillBeforeItsCommit(t *testing.T) {
-	d, x := newMemDisk(), newSample(1)
+	d := newMemDisk()
+	x := newSample(1)
 	killed := make(chan *memDisk, 1)
 	d.intercept(func(op string) error {
 		if op == "sync" {
@@ -85,7 +86,9 @@ func TestFullDisk(t *testing.T) {
 	for _, op := range []string{"open", "write", "sync", "rename", "sync folder"} {
 		t.Run(op, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				d, old, x := newMemDisk(), newSample(1), newSample(2)
+				d := newMemDisk()
+				old := newSample(1)
+				x := newSample(2)
 				s := openMem(t, d, Options{})
 				mustAdd(t, s, old)
 				synctest.Wait()
@@ -113,7 +116,8 @@ func TestFullDisk(t *testing.T) {
 }
 
 func TestDiskFillsInTheMiddleOfASlice(t *testing.T) {
-	d, x := newMemDisk(), newSample(1)
+	d := newMemDisk()
+	x := newSample(1)
 	s := openMem(t, d, Options{})
 	want(t, add(s, x, 2), nil)
 	d.fail("write", syscall.ENOSPC)
@@ -125,7 +129,8 @@ func TestDiskFillsInTheMiddleOfASlice(t *testing.T) {
 }
 
 func TestRunningOutOfDescriptorsLosesNothing(t *testing.T) {
-	d, x := newMemDisk(), newSample(1)
+	d := newMemDisk()
+	x := newSample(1)
 	mustAdd(t, openMem(t, d, Options{}), x)
 	d = d.crash(false, false)
 	s := openMem(t, d, Options{})
@@ -144,7 +149,9 @@ func TestAFileThatCannotBeReadIsGivenUp(t *testing.T) {
 		syscall.EIO: false, syscall.EBADMSG: false,
 		syscall.EACCES: true, syscall.EISDIR: true, unclean: true, errors.New("unheard of"): true,
 	} {
-		d, x, y := newMemDisk(), newSample(1), newSample(2)
+		d := newMemDisk()
+		x := newSample(1)
+		y := newSample(2)
 		mustAdd(t, openMem(t, d, Options{}), x, y)
 		d = d.crash(false, false)
 		s := openMem(t, d, Options{})

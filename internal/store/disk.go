@@ -13,12 +13,12 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/durable"
 )
 
-// disk is all that a Store asks of its folder. Tests put one in its place that
-// fills up, fails, and forgets whatever was not synced.
+// disk is the set of file operations that a Store needs from its folder. Tests substitute a disk
+// that fills up, fails, and forgets whatever was not synced.
 type disk interface {
 	// Name returns the folder's absolute path.
 	Name() string
-	// Open takes the flags of os.OpenFile.
+	// Open opens a file in the folder. It takes the same flags as os.OpenFile.
 	Open(name string, flag int) (file, error)
 	Stat(name string) (fs.FileInfo, error)
 	Rename(from, to string) error
@@ -26,7 +26,7 @@ type disk interface {
 	Link(path, name string) error
 	Remove(name string) error
 	List() ([]fs.DirEntry, error)
-	// Sync makes the folder's names durable.
+	// Sync flushes the folder itself, so that changes to the names in it survive a power cut.
 	Sync() error
 	FreeBytes() (int64, error)
 	Close() error
@@ -39,11 +39,11 @@ type file interface {
 	Sync() error
 }
 
-// folder is the real disk. It goes through os.Root because, on Windows, files
+// folder implements disk on a real folder. It goes through os.Root because, on Windows, files
 // opened that way can be renamed and deleted while they are being read.
 type folder struct {
 	*os.Root
-	gate         gate
+	limiter      ioLimiter
 	parentSynced atomic.Bool
 }
 
@@ -59,24 +59,25 @@ func openFolder(dir string) (*folder, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &folder{Root: root, gate: newGate()}, nil
+	return &folder{Root: root, limiter: newIOLimiter()}, nil
 }
 
 func (d *folder) Open(name string, flag int) (file, error) {
-	defer d.gate.enter().leave()
+	defer d.limiter.acquire().release()
 	f, err := d.OpenFile(name, flag, 0o600)
 	if err != nil {
 		return nil, err
 	}
-	return gatedFile{f, d.gate}, nil
+	return limitedFile{f, d.limiter}, nil
 }
 
 func (d *folder) Link(path, name string) error { return os.Link(path, filepath.Join(d.Name(), name)) }
 
 func (d *folder) List() ([]fs.DirEntry, error) { return os.ReadDir(d.Name()) }
 
-// Sync also syncs the folder's own name, the first time,
-// so that starting with an empty disk waits for no sync.
+// Sync flushes the folder. The first call also flushes the parent, which holds the folder's own
+// name. Doing that here instead of in Open lets a node with an empty disk start without waiting for
+// a sync.
 func (d *folder) Sync() error {
 	if !d.parentSynced.Load() {
 		if err := durable.SyncDir(filepath.Dir(d.Name())); err != nil {
@@ -89,45 +90,46 @@ func (d *folder) Sync() error {
 
 func (d *folder) FreeBytes() (int64, error) { return FreeBytes(d.Name()) }
 
-// A gate bounds the reads and writes in progress. Each one that blocks takes a
-// thread, and a slow disk is no faster for being asked by a hundred peers at once.
-type gate chan struct{}
+// An ioLimiter is a semaphore that limits the disk reads and writes in progress. Each one that
+// blocks occupies a thread, and a slow disk is no faster when a hundred peers ask it at once.
+type ioLimiter chan struct{}
 
-func newGate() gate { return make(gate, 2) }
+func newIOLimiter() ioLimiter { return make(ioLimiter, 2) }
 
-func (g gate) enter() gate { g <- struct{}{}; return g }
+func (l ioLimiter) acquire() ioLimiter { l <- struct{}{}; return l }
 
-func (g gate) leave() { <-g }
+func (l ioLimiter) release() { <-l }
 
-// gatedFile leaves Sync outside the gate, so that no read waits for one.
-type gatedFile struct {
+// A limitedFile is a file whose reads and writes go through an ioLimiter. Sync bypasses the
+// limiter, so that a slow sync never holds up a read.
+type limitedFile struct {
 	*os.File
-	gate gate
+	limiter ioLimiter
 }
 
-func (f gatedFile) ReadAt(p []byte, offset int64) (int, error) {
+func (f limitedFile) ReadAt(p []byte, offset int64) (int, error) {
 	if readCached(f.File, p, offset) {
 		return len(p), nil
 	}
-	defer f.gate.enter().leave()
+	defer f.limiter.acquire().release()
 	return f.File.ReadAt(p, offset)
 }
 
-func (f gatedFile) WriteAt(p []byte, offset int64) (int, error) {
-	defer f.gate.enter().leave()
+func (f limitedFile) WriteAt(p []byte, offset int64) (int, error) {
+	defer f.limiter.acquire().release()
 	return f.File.WriteAt(p, offset)
 }
 
-// lost reports whether err shows that a file's bytes are gone, or that this user
-// may not read them, as after a run under sudo. Waiting cures neither.
-func lost(err error) bool {
-	return isAny(err, io.EOF, io.ErrUnexpectedEOF, fs.ErrNotExist, fs.ErrPermission,
-		syscall.EIO, syscall.EBADMSG) // the last is a failed checksum in the file system
+// unreadable reports whether err shows that a file's bytes are gone, or that this user may not
+// read them, as happens after a run under sudo. Trying again later helps in neither case.
+func unreadable(err error) bool {
+	// A file system returns EBADMSG when one of its own checksums fails.
+	return isAny(err, io.EOF, io.ErrUnexpectedEOF, fs.ErrNotExist, fs.ErrPermission, syscall.EIO, syscall.EBADMSG)
 }
 
-// passing reports whether err is the machine's trouble and not the file's, such as
-// having too many files open. That is no reason to give up a good copy.
-func passing(err error) bool {
+// transient reports whether err comes from a temporary problem of the machine, such as too many
+// open files, and not from the file. Such an error is no reason to drop a slice.
+func transient(err error) bool {
 	return errors.Is(err, fs.ErrClosed) || overloaded(err) || diskFull(err)
 }
 

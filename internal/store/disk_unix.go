@@ -11,7 +11,7 @@ import (
 func diskBytes(dir string) (free, total int64, err error) {
 	var fs unix.Statfs_t
 	err = unix.Statfs(dir, &fs)
-	return int64(fs.Bavail) * int64(fs.Bsize), int64(fs.Blocks) * int64(fs.Bsize), err //nolint:unconvert // the types vary by system
+	return int64(fs.Bavail) * int64(fs.Bsize), int64(fs.Blocks) * int64(fs.Bsize), err //nolint:unconvert // The fields have different types on different systems.
 }
 
 func diskFull(err error) bool {

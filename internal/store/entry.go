@@ -4,79 +4,66 @@ import (
 	"container/list"
 	"errors"
 	"io/fs"
-	"iter"
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 )
 
-// A state decides what can take a slice's room.
+// A state is the stage that a stored slice is in. It decides when the slice may be deleted to make
+// room for another.
 type state uint8
 
 const (
-	filling   state = iota // begun: its room is reserved
-	abandoned              // unfinished and unwanted: it gives way to anything
-	whole                  // gives way to eviction, unless it is pinned
-	obsolete               // whole, but of no listed model: it gives way to anything, unless it is pinned
-	linked                 // whole, in a file outside the store: it takes no room
+	// filling means that the slice is being written, and that room is reserved for all of it.
+	filling state = iota
+	// abandoned means that the slice is unfinished and no longer wanted. It is the first to be
+	// deleted when room is needed.
+	abandoned
+	// whole means that the slice has all of its chunks. It can be evicted, unless it is pinned.
+	whole
+	// obsolete means that the slice is whole, but belongs to no model in the catalogue. Unless it
+	// is pinned, it is deleted when room is needed, even in a store that never evicts.
+	obsolete
+	// linked means that the slice is whole and lies in a user's file outside the store, so it takes
+	// none of the store's room.
+	linked
 	states
 )
 
-// An entry is the store's record of one file. A slice that is dropped and
-// begun again gets a new entry, so work in flight on the old one is harmless.
+// An entry is the store's record of one slice's file. A slice that is dropped and begun again gets
+// a new entry, so reads and writes still in progress on the old entry do no harm.
 type entry struct {
-	slice manifest.Slice // never changes
-	link  *linkedSlice   // nor does this; nil for a slice with a file of its own
+	// slice identifies the slice. It never changes.
+	slice manifest.Slice
+	// link says where an imported slice lies in the user's files. It is nil for a slice that has a
+	// file of its own, and it never changes.
+	link *linkedSlice
 
-	// These are guarded by Store.mu.
-	have    manifest.ChunkSet
-	state   state
-	renamed bool // the file has its final name; changed only under naming too
+	// Store.mu guards all of the fields below.
+
+	have  manifest.ChunkSet
+	state state
+	// renamed means that the file has its final name. Changing it requires Store.namesMu as well as
+	// Store.mu.
+	renamed bool
 	durable bool
-	spared  bool          // dropping it leaves its file in place
-	place   *list.Element // on its state's shelf; nil once dropped
-	handle  *handle       // nil unless the file is open
+	// keepFile means that dropping the entry must not delete its file.
+	keepFile bool
+	// element is the entry's position in the list for its state. It is nil once the entry has been
+	// dropped.
+	element *list.Element
+	// handle is the slice's open file, or nil if the file is not open.
+	handle *handle
 }
 
 func (e *entry) name() string { return fileName(e.slice, e.renamed) }
 
 func (e *entry) isWhole() bool { return e.state == whole || e.state == obsolete || e.state == linked }
 
-func (e *entry) dropped() bool { return e.place == nil }
+func (e *entry) dropped() bool { return e.element == nil }
 
-// A shelf holds the entries in one state, least recently used first.
-type shelf struct {
-	order list.List
-	bytes int64
-}
-
-func (sh *shelf) all() iter.Seq[*entry] {
-	return func(yield func(*entry) bool) {
-		for el := sh.order.Front(); el != nil && yield(el.Value.(*entry)); el = el.Next() {
-		}
-	}
-}
-
-// shelveLocked records e as the most recently used entry in a state.
-func (s *Store) shelveLocked(e *entry, to state) {
-	s.unshelveLocked(e)
-	sh := &s.byState[to]
-	e.state, e.place = to, sh.order.PushBack(e)
-	sh.bytes += int64(e.slice.Bytes)
-	s.entries[e.slice.Hash] = e
-}
-
-func (s *Store) unshelveLocked(e *entry) {
-	if e.place != nil {
-		sh := &s.byState[e.state]
-		sh.order.Remove(e.place)
-		sh.bytes -= int64(e.slice.Bytes)
-		e.place = nil
-	}
-}
-
-// drop deletes the entries that choose returns. It calls choose under mu, so
-// that nothing can be pinned or begun between the choice and its effect. The
-// caller holds naming.
+// drop deletes the entries that choose returns, and their files. It calls choose while holding
+// s.mu, so that no slice can be pinned or begun between being chosen and being deleted. The caller
+// must hold s.namesMu.
 func (s *Store) drop(choose func() []*entry) {
 	var names []string
 	var idle []*handle
@@ -88,16 +75,15 @@ func (s *Store) drop(choose func() []*entry) {
 		switch {
 		case e.link != nil:
 			e.link.table.live--
-			if e.link.table.live == 0 && !e.spared {
+			if e.link.table.live == 0 && !e.keepFile {
 				names = append(names, e.link.table.name)
 			}
-		case !e.spared:
+		case !e.keepFile:
 			names = append(names, e.name())
 		}
-		s.unshelveLocked(e)
-		delete(s.entries, e.slice.Hash)
-		s.announce(Event{e.slice.Hash, Dropped})
-		if h := e.handle; s.retireLocked(h) {
+		s.index.remove(e)
+		s.watchers.announce(Event{e.slice.Hash, Dropped})
+		if h := e.handle; s.handles.retireLocked(h) {
 			idle = append(idle, h)
 		}
 	}
@@ -112,27 +98,26 @@ func (s *Store) drop(choose func() []*entry) {
 
 func (s *Store) unlink(name string) {
 	if err := s.disk.Remove(name); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		s.opts.Log.Warn("cannot delete a slice", "err", err)
+		s.opts.Log.Warn("a slice's file could not be deleted, so it still takes up disk space", "err", err)
 	}
 }
 
-// discard drops an entry whose file is damaged, or could not be saved. A
-// finished file that this user may not read, or that fails for an unknown reason,
-// may be sound, so it is left for its owner to put right; fetching the slice again
-// replaces it.
+// discard drops an entry whose file is damaged, or could not be saved. It does not delete a
+// finished file that this user may not read, or that failed for an unknown reason. Such a file may
+// be intact, so it is left for its owner to fix. Fetching the slice again replaces it.
 func (s *Store) discard(e *entry, cause error) {
-	s.opts.Log.Warn("dropping a slice", "slice", e.slice.Hash, "err", cause)
-	s.naming.Lock()
-	defer s.naming.Unlock()
+	s.opts.Log.Warn("a slice is damaged or could not be saved, so it is dropped; it will be fetched again if it is needed", "slice", e.slice.Hash, "err", cause)
+	s.namesMu.Lock()
+	defer s.namesMu.Unlock()
 	s.drop(func() []*entry {
-		e.spared = e.durable && (errors.Is(cause, fs.ErrPermission) || !damaged(cause))
+		e.keepFile = e.durable && (errors.Is(cause, fs.ErrPermission) || !damaged(cause))
 		return []*entry{e}
 	})
 }
 
-// Remove deletes a slice, whole or not, and pinned or not.
+// Remove deletes a slice from the store, even if the slice is unfinished or pinned.
 func (s *Store) Remove(h manifest.Hash) {
-	s.naming.Lock()
-	defer s.naming.Unlock()
-	s.drop(func() []*entry { return []*entry{s.entries[h]} })
+	s.namesMu.Lock()
+	defer s.namesMu.Unlock()
+	s.drop(func() []*entry { return []*entry{s.index.entries[h]} })
 }

@@ -12,9 +12,10 @@ import (
 type Kind uint8
 
 const (
-	// Stored means that the slice has become durable.
+	// Stored means that the slice is whole and safely on disk.
 	Stored Kind = iota + 1
-	// Dropped means that it is gone, whether or not it was ever whole.
+	// Dropped means that the slice has left the store. It is also sent for a slice that was never
+	// whole.
 	Dropped
 )
 
@@ -24,19 +25,21 @@ type Event struct {
 	Kind Kind
 }
 
-// watchers delivers events in order, on a goroutine that lives only while
-// there are some.
+// watchers delivers a store's events, in order, to the functions that watch it. The goroutine that
+// delivers them runs only while events are waiting.
 type watchers struct {
-	mu        sync.Mutex
-	funcs     []*func(Event) // replaced, never changed in place
-	queue     []Event
-	delivered chan struct{} // closed when the queue runs dry; nil while it is
+	mu sync.Mutex
+	// funcs are the watching functions. The slice is replaced and never changed in place, so
+	// deliver can use it without the lock.
+	funcs []*func(Event)
+	queue []Event
+	// delivered is closed when every queued event has been delivered. It is nil while there is
+	// nothing to deliver.
+	delivered chan struct{}
 }
 
-// Watch calls f for each later event, in order and with no lock held, so f may
-// call the store. It must not block for long, as other events wait behind it.
-// Events trail the changes that they tell of, and some may follow stop.
-func (w *watchers) Watch(f func(Event)) (stop func()) {
+// add calls f for each later event, as Reader.Watch describes.
+func (w *watchers) add(f func(Event)) (stop func()) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.funcs = append(slices.Clone(w.funcs), &f)
@@ -47,8 +50,8 @@ func (w *watchers) Watch(f func(Event)) (stop func()) {
 	}
 }
 
-// announce never blocks. Call it under the lock that guards the change, which
-// is what keeps events in order.
+// announce queues an event for the watchers, and never blocks. Call it while holding the lock that
+// guards the change, so that events are queued in the order in which the changes happened.
 func (w *watchers) announce(e Event) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -62,7 +65,8 @@ func (w *watchers) announce(e Event) {
 	}
 }
 
-// awaitDelivery returns once the watchers have heard every event so far, or ctx ends.
+// awaitDelivery returns once every event so far has been delivered to the watchers, or when ctx
+// ends.
 func (w *watchers) awaitDelivery(ctx context.Context) error {
 	w.mu.Lock()
 	delivered := w.delivered
@@ -81,7 +85,8 @@ func (w *watchers) awaitDelivery(ctx context.Context) error {
 func (w *watchers) deliver() {
 	for {
 		w.mu.Lock()
-		events, funcs := w.queue, w.funcs
+		events := w.queue
+		funcs := w.funcs
 		w.queue = nil
 		if len(events) == 0 {
 			close(w.delivered)

@@ -13,12 +13,12 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 )
 
-// A slice's file holds its weights from offset 0, and then its chunks' hashes.
-// Its name is HASH-BYTES-CHUNKBYTES, so that a listing of the folder is the
-// whole index.
+// A slice's file holds its weights from offset 0, and then its chunks' hashes. Its name is
+// HASH-BYTES-CHUNKBYTES, so a listing of the folder is enough to rebuild the store's index. The
+// name ends in unfinishedSuffix until the file is whole and synced.
 const unfinishedSuffix = ".part"
 
-// scanBytes is about how much of a file is in memory while it is checked.
+// scanBytes is roughly how many bytes are read at a time when a whole slice is verified.
 const scanBytes = 1 << 20
 
 func fileName(s manifest.Slice, final bool) string {
@@ -29,7 +29,8 @@ func fileName(s manifest.Slice, final bool) string {
 	return name
 }
 
-// parseName accepts only what fileName can have made.
+// parseName recovers a slice from its file's name. It rejects any name that fileName would not have
+// produced.
 func parseName(name string) (s manifest.Slice, final, ok bool) {
 	stem, unfinished := strings.CutSuffix(name, unfinishedSuffix)
 	fields := strings.Split(stem, "-")
@@ -39,8 +40,10 @@ func parseName(name string) (s manifest.Slice, final, ok bool) {
 	hashErr := s.Hash.UnmarshalText([]byte(fields[0]))
 	bytes, bytesErr := strconv.ParseUint(fields[1], 10, 31)
 	chunkBytes, chunkErr := strconv.ParseUint(fields[2], 10, 31)
-	s.Bytes, s.ChunkBytes = int(bytes), int(chunkBytes)
-	ok = errors.Join(hashErr, bytesErr, chunkErr) == nil && plausible(s) && name == fileName(s, !unfinished)
+	s.Bytes = int(bytes)
+	s.ChunkBytes = int(chunkBytes)
+	parsed := errors.Join(hashErr, bytesErr, chunkErr) == nil
+	ok = parsed && plausible(s) && name == fileName(s, !unfinished)
 	return s, !unfinished, ok
 }
 
@@ -54,8 +57,9 @@ func inRange(s manifest.Slice, first, count int) bool {
 	return first >= 0 && count > 0 && count <= s.Chunks()-first
 }
 
-// damaged reports whether an error from reading a slice shows that the copy is of no use.
-func damaged(err error) bool { return errors.Is(err, manifest.ErrMismatch) || lost(err) }
+// damaged reports whether an error from reading a slice shows that the stored copy is corrupt or
+// cannot be read.
+func damaged(err error) bool { return errors.Is(err, manifest.ErrMismatch) || unreadable(err) }
 
 func readHashes(r io.ReaderAt, s manifest.Slice) (manifest.ChunkHashes, error) {
 	raw := make([]byte, s.Chunks()*manifest.HashBytes)
@@ -65,7 +69,8 @@ func readHashes(r io.ReaderAt, s manifest.Slice) (manifest.ChunkHashes, error) {
 	return s.VerifyHashes(raw)
 }
 
-// readChunks is the only way by which weights leave a disk.
+// readChunks reads count chunks, starting at chunk first, and verifies them against their hashes.
+// Every read of weights in this package goes through it.
 func readChunks(r io.ReaderAt, hashes manifest.ChunkHashes, first, count int, buf []byte) ([]byte, error) {
 	offset, length := hashes.Slice().Span(first, count)
 	if cap(buf) < length {
@@ -101,7 +106,7 @@ func verifyFile(r io.ReaderAt, s manifest.Slice) error {
 	return verify(r, hashes)
 }
 
-// File is a slice's file, as seen from outside its store.
+// File describes a slice's file, for code that looks at a store's folder without opening the store.
 type File struct {
 	Slice manifest.Slice
 	Path  string

@@ -10,23 +10,27 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"log/slog"
 	"os"
 	"slices"
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 )
 
-// A linked slice stays in a file of the user's, which the store reads and never writes. It takes none of
-// the cap and is never evicted. Like any other, it is checked at every read, and dropped if it has changed.
+// A linked slice stays in one of the user's own files, which the store reads and never writes. It
+// does not count against the store's cap, and is never evicted. Like any other slice, it is
+// verified at every read, and dropped if it has changed.
 //
-// Each call of Link saves one index, NAME.links: the length of a table, the table in JSON, and
-// then the chunk hashes of its slices. The index is deleted when the last of them is dropped.
+// Each call of Link saves one index file, NAME.links. It holds the length of a table, the table in
+// JSON, and then the chunk hashes of the table's slices. The index file is deleted when the last of
+// those slices is dropped.
 const (
 	indexSuffix   = ".links"
 	maxTableBytes = 1 << 28
 )
 
-// Zeros, as the File of a Link's extent, stands for padding that is in no file.
+// Zeros is the file number of an extent that is only padding. Such an extent lies in no file, and
+// reads as zeros.
 const Zeros = manifest.Zeros
 
 // Link says where a slice lies in some files outside the store.
@@ -35,35 +39,40 @@ type Link struct {
 	Extents []manifest.Extent
 }
 
-// linkTable is the part of an index that is kept in memory.
+// linkTable is the part of an index file that is kept in memory: the user's files, and where each
+// slice lies in them.
 type linkTable struct {
 	Paths  []string
 	Slices []linkedSlice
 
-	name string // of the index
-	live int    // entries that use it; guarded by Store.mu
+	// name is the name of the index file.
+	name string
+	// live counts the store's entries that use this table. Store.mu guards it.
+	live int
 }
 
 type linkedSlice struct {
 	manifest.Slice
 	Extents []manifest.Extent
 
-	table    *linkTable
-	hashesAt int64 // in the index
+	table *linkTable
+	// hashesAt is the offset of the slice's chunk hashes in the index file.
+	hashesAt int64
 }
 
 // paths returns the user's files in which the slice lies.
-func (l *linkedSlice) paths() (paths []string) {
-	for _, e := range l.Extents {
+func (link *linkedSlice) paths() (paths []string) {
+	for _, e := range link.Extents {
 		if e.File != Zeros {
-			paths = append(paths, l.table.Paths[e.File])
+			paths = append(paths, link.table.Paths[e.File])
 		}
 	}
 	return slices.Compact(paths)
 }
 
-// Link adds slices without copying them. Paths are absolute, and numbered as in the links' extents.
-// The slices are durable when it returns. Those that the store has a whole copy of keep that copy.
+// Link adds slices that lie in the user's files, without copying them. The paths must be absolute,
+// and each extent's File is an index into them. The slices are durable when Link returns. If the
+// store already has a whole copy of a slice, it keeps using that copy.
 func (s *Store) Link(paths []string, links []Link) error {
 	table := &linkTable{Paths: paths}
 	var hashes []byte
@@ -77,22 +86,24 @@ func (s *Store) Link(paths []string, links []Link) error {
 	}
 	name := rand.Text() + indexSuffix
 	index := slices.Concat(binary.BigEndian.AppendUint64(nil, uint64(len(encoded))), encoded, hashes)
-	if err := cmp.Or(table.locate(name, int64(len(encoded))), s.writeIndex(name, index)); err != nil {
+	if err := cmp.Or(table.locate(name, int64(len(encoded))), writeIndex(s.disk, name, index)); err != nil {
 		s.unlink(name)
 		return fmt.Errorf("saving the list of imported slices: %w", err)
 	}
 
-	s.naming.Lock()
-	defer s.naming.Unlock()
+	s.namesMu.Lock()
+	defer s.namesMu.Unlock()
 	s.drop(func() (replaced []*entry) {
 		for _, slice := range table.Slices {
-			if e := s.entries[slice.Hash]; e != nil && (e.link != nil || !e.isWhole()) {
+			e := s.index.entries[slice.Hash]
+			hasOwnCopy := e != nil && e.link == nil && e.isWhole()
+			if e != nil && !hasOwnCopy {
 				replaced = append(replaced, e)
 			}
 		}
 		return replaced
 	})
-	s.adopt(table)
+	s.addLinkedEntries(table)
 	return nil
 }
 
@@ -100,28 +111,29 @@ func (s *Store) Link(paths []string, links []Link) error {
 func (s *Store) Linked(h manifest.Hash) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	e := s.entries[h]
+	e := s.index.entries[h]
 	return e != nil && e.link != nil
 }
 
-func (s *Store) writeIndex(name string, index []byte) error {
-	f, err := s.disk.Open(name, os.O_RDWR|os.O_CREATE|os.O_EXCL)
+func writeIndex(d disk, name string, index []byte) error {
+	f, err := d.Open(name, os.O_RDWR|os.O_CREATE|os.O_EXCL)
 	if err != nil {
 		return err
 	}
 	_, err = f.WriteAt(index, 0)
-	return errors.Join(err, f.Sync(), f.Close(), s.disk.Sync())
+	return errors.Join(err, f.Sync(), f.Close(), d.Sync())
 }
 
-// adopt makes an entry for each of a table's slices that has none, and deletes its index if that leaves it unused.
-func (s *Store) adopt(table *linkTable) {
+// addLinkedEntries makes an entry for each slice in a table that the store does not hold yet. If
+// there is no such slice, it deletes the table's index file.
+func (s *Store) addLinkedEntries(table *linkTable) {
 	s.mu.Lock()
 	for i := range table.Slices {
 		link := &table.Slices[i]
-		if s.entries[link.Hash] == nil {
+		if s.index.entries[link.Hash] == nil {
 			table.live++
-			s.shelveLocked(&entry{slice: link.Slice, have: allChunks(link.Slice), link: link, renamed: true, durable: true}, linked)
-			s.announce(Event{link.Hash, Stored})
+			s.index.setState(&entry{slice: link.Slice, have: allChunks(link.Slice), link: link, renamed: true, durable: true}, linked)
+			s.watchers.announce(Event{link.Hash, Stored})
 		}
 	}
 	unused := table.live == 0
@@ -131,24 +143,26 @@ func (s *Store) adopt(table *linkTable) {
 	}
 }
 
-// restoreLinks adopts a saved index. One whose files are away, as on a drive that is unplugged, is left for a later start.
-func (s *Store) restoreLinks(name string) {
-	table, err := s.readTable(name)
+// loadLinks reads an index file that an earlier run saved, and reports whether it can be used. If
+// any of the user's files is missing, as when a drive is unplugged, the index file is kept for a
+// later start.
+func loadLinks(d disk, name string, log *slog.Logger) (*linkTable, bool) {
+	table, err := readTable(d, name)
 	if err != nil {
-		s.opts.Log.Warn("cannot read a list of imported slices; import the model again", "file", name, "err", err)
-		return
+		log.Warn("cannot read a list of imported slices; import the model again", "file", name, "err", err)
+		return nil, false
 	}
 	for _, path := range table.Paths {
 		if _, err := os.Stat(path); err != nil {
-			s.opts.Log.Warn("an imported file is missing, so its weights will be fetched instead", "err", err)
-			return
+			log.Warn("an imported file is missing, so its weights will be fetched instead", "err", err)
+			return nil, false
 		}
 	}
-	s.adopt(table)
+	return table, true
 }
 
-func (s *Store) readTable(name string) (*linkTable, error) {
-	f, err := s.disk.Open(name, os.O_RDONLY)
+func readTable(d disk, name string) (*linkTable, error) {
+	f, err := d.Open(name, os.O_RDONLY)
 	if err != nil {
 		return nil, err
 	}
@@ -165,7 +179,8 @@ func (s *Store) readTable(name string) (*linkTable, error) {
 	return table, table.locate(name, tableBytes)
 }
 
-// locate checks a table, and works out where each slice's hashes are in its index.
+// locate validates a table, and works out the offset of each slice's chunk hashes in the index
+// file.
 func (t *linkTable) locate(name string, tableBytes int64) error {
 	t.name = name
 	at := int64(binary.Size(tableBytes)) + tableBytes
@@ -175,22 +190,24 @@ func (t *linkTable) locate(name string, tableBytes int64) error {
 	for i := range t.Slices {
 		link := &t.Slices[i]
 		if !plausible(link.Slice) || slices.ContainsFunc(link.Extents, impossible) {
-			return sliceError(link.Hash, errors.New("its size or place is impossible"))
+			return sliceError(link.Hash, errors.New("its recorded size or position in the imported files is invalid"))
 		}
-		link.table, link.hashesAt = t, at
+		link.table = t
+		link.hashesAt = at
 		at += int64(link.Chunks()) * manifest.HashBytes
 	}
 	return nil
 }
 
-// linkedFile looks like a slice's own file: its weights, and then its chunks' hashes.
+// A linkedFile presents a linked slice as if it had a file of its own, with the weights first and
+// then the chunks' hashes.
 type linkedFile struct {
 	extentReader[io.ReaderAt]
 	opened []io.Closer
 }
 
-func (s *Store) openLinked(link *linkedSlice) (file, error) {
-	index, err := s.disk.Open(link.table.name, os.O_RDONLY)
+func (link *linkedSlice) open(d disk) (file, error) {
+	index, err := d.Open(link.table.name, os.O_RDONLY)
 	if err != nil {
 		return nil, err
 	}
@@ -211,7 +228,8 @@ func (s *Store) openLinked(link *linkedSlice) (file, error) {
 				f.Close()
 				return nil, err
 			}
-			parts[e.File], f.opened = part, append(f.opened, part)
+			parts[e.File] = part
+			f.opened = append(f.opened, part)
 		}
 		add(parts[e.File], e.Offset, e.Length)
 	}
@@ -222,7 +240,7 @@ func (s *Store) openLinked(link *linkedSlice) (file, error) {
 func (f *linkedFile) WriteAt([]byte, int64) (int, error) { return 0, fs.ErrPermission }
 func (f *linkedFile) Sync() error                        { return nil }
 
-// Close cannot lose anything, since the files were only read.
+// Close closes the underlying files. It ignores their errors, because the files were only read.
 func (f *linkedFile) Close() error {
 	for _, opened := range f.opened {
 		opened.Close()

@@ -2,8 +2,9 @@ package store
 
 import "github.com/kestrel-commons/kestrel/internal/model/manifest"
 
-// Locate returns where a whole slice lies, for another process to read. It opens the file afresh for
-// the chunks' hashes, so a slice that can be read from there could also be read after a restart.
+// Locate returns where a whole slice lies on disk, so that another process can read it. Locate
+// opens the file again to read the chunks' hashes, which proves that the file still exists under
+// its name.
 func (s *Store) Locate(slice manifest.Slice) (manifest.Location, error) {
 	s.forgetHandle(slice.Hash)
 	l := manifest.Location{Slice: slice}

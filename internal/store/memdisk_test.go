@@ -62,7 +62,8 @@ func (d *memDisk) fail(op string, err error) {
 func (d *memDisk) crash(keepNames, keepBytes bool) *memDisk {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	after, names := newMemDisk(), d.syncedNames
+	after := newMemDisk()
+	names := d.syncedNames
 	if keepNames {
 		names = d.names
 	}

@@ -11,10 +11,11 @@ import (
 // Modified returns when the file of a whole slice was last written. It reads no weights, so it is a cheap
 // way to notice that a file has been deleted, truncated or overwritten. It cannot notice a failing disk.
 func (s *Store) Modified(hash manifest.Hash) (time.Time, error) {
-	s.naming.Lock() // The file must not be renamed between choosing its name and looking at it.
-	defer s.naming.Unlock()
+	// The file must not be renamed between choosing its name and looking at it.
+	s.namesMu.Lock()
+	defer s.namesMu.Unlock()
 	s.mu.Lock()
-	e, err := s.findLocked(hash)
+	e, err := s.index.find(hash)
 	if err == nil && !e.isWhole() {
 		err = ErrMissing
 	}

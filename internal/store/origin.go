@@ -16,54 +16,59 @@ import (
 const (
 	// maxOriginHashes bounds the slices whose chunk hashes are kept in memory.
 	maxOriginHashes = 1024
-	// healInterval is how often a damaged slice is tried again. A seed has
-	// nowhere to fetch it from, but its operator may restore the file.
-	healInterval = 30 * time.Second
+	// recheckInterval is how often a seed reads a damaged slice again. A seed has nowhere to fetch
+	// the slice from, but its operator may restore the file.
+	recheckInterval = 30 * time.Second
 )
 
-// Source is a published model in its own files.
+// Source is a published model, and the original GGUF files that hold it.
 type Source struct {
 	Manifest *manifest.Manifest
-	// Paths are the GGUF files, as manifest.Extent numbers them.
+	// Paths are the model's GGUF files. The File of a manifest.Extent is an index into them.
 	Paths []string
-	// ChunkHashes returns the hashes of a slice, given its index.
+	// ChunkHashes returns the chunk hashes of a slice, given the slice's index in the manifest.
 	ChunkHashes func(slice int) (manifest.ChunkHashes, error)
 }
 
 // Origin is the seed's Reader. It serves slices straight from the models' files,
 // which it never writes, and verifies them as a Store does.
 type Origin struct {
-	watchers
-	gate gate
+	watchers watchers
+	limiter  ioLimiter
 
-	// using is held shared while files are read, and alone to replace them.
-	using sync.RWMutex
+	// filesMu is held for reading while the models' files are read, and for writing while they are
+	// replaced.
+	filesMu sync.RWMutex
 
-	mu       sync.Mutex
-	sources  []*openSource // changed only under using too
-	rotten   map[manifest.Hash]bool
-	unopened int // slices of the models whose files the last Set could not open
+	mu sync.Mutex
+	// sources are the models being served. Changing them requires filesMu as well as mu.
+	sources []*openSource
+	rotten  map[manifest.Hash]bool
+	// unopened counts the slices of the models whose files could not be opened by the last call of
+	// Set.
+	unopened int
 	hashes   map[manifest.Hash]manifest.ChunkHashes
-	healer   *time.Timer // nil unless a try is due
+	// recheckTimer runs recheckDamaged. It is nil while no recheck is scheduled.
+	recheckTimer *time.Timer
 }
 
 // NewOrigin returns an Origin that holds nothing yet.
 func NewOrigin() *Origin {
 	return &Origin{
-		gate:   newGate(),
-		rotten: make(map[manifest.Hash]bool),
-		hashes: make(map[manifest.Hash]manifest.ChunkHashes),
+		limiter: newIOLimiter(),
+		rotten:  make(map[manifest.Hash]bool),
+		hashes:  make(map[manifest.Hash]manifest.ChunkHashes),
 	}
 }
 
-// Set replaces the models that are served, and announces the difference. If some
-// cannot be opened it serves the others, and returns an error as well.
+// Set replaces the models that are served, and tells the watchers which slices came and went. If
+// some models cannot be opened, it serves the others and also returns an error.
 func (o *Origin) Set(sources ...Source) (err error) {
 	var opened []*openSource
 	unopened := 0
 	for _, source := range sources {
 		s := &openSource{Source: source}
-		if openErr := s.open(o.gate); openErr != nil {
+		if openErr := s.open(o.limiter); openErr != nil {
 			err = errors.Join(err, fmt.Errorf("serving model %s: %w", source.Manifest.Name(), openErr))
 			unopened += source.Manifest.Len()
 			continue
@@ -71,24 +76,26 @@ func (o *Origin) Set(sources ...Source) (err error) {
 		opened = append(opened, s)
 	}
 
-	o.using.Lock()
-	defer o.using.Unlock()
+	o.filesMu.Lock()
+	defer o.filesMu.Unlock()
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	before := o.heldLocked()
 	for _, s := range o.sources {
 		s.close()
 	}
-	o.sources, o.unopened = opened, unopened
-	clear(o.rotten) // the files may be new ones
+	o.sources = opened
+	o.unopened = unopened
+	// Forget which slices were damaged, because the files may have been replaced.
+	clear(o.rotten)
 	for h := range o.heldLocked() {
 		if !before[h] {
-			o.announce(Event{h, Stored})
+			o.watchers.announce(Event{h, Stored})
 		}
 		delete(before, h)
 	}
 	for h := range before {
-		o.announce(Event{h, Dropped})
+		o.watchers.announce(Event{h, Dropped})
 	}
 	return err
 }
@@ -98,12 +105,15 @@ func (o *Origin) Close() error {
 	err := o.Set()
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if o.healer != nil {
-		o.healer.Stop()
-		o.healer = nil
+	if o.recheckTimer != nil {
+		o.recheckTimer.Stop()
+		o.recheckTimer = nil
 	}
 	return err
 }
+
+// Watch implements Reader.
+func (o *Origin) Watch(f func(Event)) (stop func()) { return o.watchers.add(f) }
 
 // Has implements Reader. A slice is taken to be sound until a read shows otherwise.
 func (o *Origin) Has(h manifest.Hash) bool {
@@ -165,8 +175,8 @@ func (o *Origin) ReadChunks(slice manifest.Slice, first, count int, buf []byte) 
 
 // serve calls read for a slice, and withdraws the slice if it is damaged.
 func (o *Origin) serve(h manifest.Hash, read func(io.ReaderAt, manifest.ChunkHashes) error) error {
-	o.using.RLock()
-	defer o.using.RUnlock()
+	o.filesMu.RLock()
+	defer o.filesMu.RUnlock()
 	if !o.Has(h) {
 		return sliceError(h, ErrMissing)
 	}
@@ -174,23 +184,23 @@ func (o *Origin) serve(h manifest.Hash, read func(io.ReaderAt, manifest.ChunkHas
 	if err == nil {
 		return nil
 	}
-	if passing(err) {
+	if transient(err) {
 		return sliceError(h, err)
 	}
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if !o.rotten[h] {
 		o.rotten[h] = true
-		o.announce(Event{h, Dropped})
+		o.watchers.announce(Event{h, Dropped})
 	}
-	if o.healer == nil {
-		o.healer = time.AfterFunc(healInterval, o.heal)
+	if o.recheckTimer == nil {
+		o.recheckTimer = time.AfterFunc(recheckInterval, o.recheckDamaged)
 	}
 	return sliceError(h, fmt.Errorf("%w (%s)", ErrRotten, err.Error()))
 }
 
-// tryEach calls read for each place where a slice lies, until one is sound. The
-// caller holds using.
+// tryEach calls read for each place where a slice lies in the models' files, until a call succeeds.
+// The caller must hold o.filesMu.
 func (o *Origin) tryEach(h manifest.Hash, read func(io.ReaderAt, manifest.ChunkHashes) error) error {
 	err := ErrMissing
 	for _, s := range o.sources {
@@ -198,7 +208,7 @@ func (o *Origin) tryEach(h manifest.Hash, read func(io.ReaderAt, manifest.ChunkH
 			var hashes manifest.ChunkHashes
 			hashes, err = o.chunkHashes(s, int(ref.Index))
 			if err == nil {
-				err = read(extentReader[gatedFile]{s.files, s.Manifest.Extents(int(ref.Index))}, hashes)
+				err = read(extentReader[limitedFile]{s.files, s.Manifest.Extents(int(ref.Index))}, hashes)
 			}
 			if err == nil {
 				return nil
@@ -217,60 +227,63 @@ func (o *Origin) chunkHashes(s *openSource, slice int) (manifest.ChunkHashes, er
 	if ok {
 		return hashes, nil
 	}
-	o.gate.enter()
+	o.limiter.acquire()
 	hashes, err := s.ChunkHashes(slice)
-	o.gate.leave()
+	o.limiter.release()
 	if err != nil {
 		return hashes, err
 	}
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if len(o.hashes) >= maxOriginHashes {
-		clear(o.hashes) // a seed sends each slice about once, so little is lost
+		// Emptying the whole cache costs little, because a seed sends each slice about once.
+		clear(o.hashes)
 	}
 	o.hashes[h] = hashes
 	return hashes, nil
 }
 
-// heal offers again the damaged slices that have become sound.
-func (o *Origin) heal() {
-	// A restored file may be a new one under the old name.
-	o.using.Lock()
+// recheckDamaged reads each damaged slice again, and resumes serving those that are now intact.
+func (o *Origin) recheckDamaged() {
+	// Open the files again, because a restored file may be a new file under the old name.
+	o.filesMu.Lock()
 	for _, s := range o.sources {
-		_ = s.open(o.gate) // the old files serve on, and the next try may do better
+		// If opening fails, the old files stay in use until the next recheck.
+		_ = s.open(o.limiter)
 	}
-	o.using.Unlock()
+	o.filesMu.Unlock()
 
 	o.mu.Lock()
 	rotten := slices.Collect(maps.Keys(o.rotten))
 	o.mu.Unlock()
 	for _, h := range rotten {
-		o.using.RLock()
+		o.filesMu.RLock()
 		err := o.tryEach(h, verify)
 		o.mu.Lock()
 		if err == nil && o.rotten[h] {
 			delete(o.rotten, h)
-			o.announce(Event{h, Stored})
+			o.watchers.announce(Event{h, Stored})
 		}
 		o.mu.Unlock()
-		o.using.RUnlock()
+		o.filesMu.RUnlock()
 	}
 
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	o.healer = nil
+	o.recheckTimer = nil
 	if len(o.rotten) > 0 {
-		o.healer = time.AfterFunc(healInterval, o.heal)
+		o.recheckTimer = time.AfterFunc(recheckInterval, o.recheckDamaged)
 	}
 }
 
 type openSource struct {
 	Source
-	files []gatedFile
+	files []limitedFile
 }
 
-// open replaces all of the files, or none.
-func (s *openSource) open(g gate) error {
+// open opens the model's files and closes those that were open before. If any file cannot be
+// opened, it changes nothing.
+func (s *openSource) open(l ioLimiter) error {
 	var fresh openSource
 	defer fresh.close()
 	for _, path := range s.Paths {
@@ -278,7 +291,7 @@ func (s *openSource) open(g gate) error {
 		if err != nil {
 			return err
 		}
-		fresh.files = append(fresh.files, gatedFile{f, g})
+		fresh.files = append(fresh.files, limitedFile{f, l})
 	}
 	s.files, fresh.files = fresh.files, s.files
 	return nil

@@ -31,7 +31,8 @@ func newSource(t *testing.T, seed uint64) (source Source, samples []sample) {
 		data, err := f.Read(t.Context(), i, nil)
 		want(t, err, nil)
 		hashes := manifest.Cut(data, 262)
-		samples, names = append(samples, sample{hashes.Slice(), hashes, data}), append(names, hashes.Slice().Hash)
+		samples = append(samples, sample{hashes.Slice(), hashes, data})
+		names = append(names, hashes.Slice().Hash)
 	}
 	m, err := manifest.New("model", manifest.EngineSynth, layout, names)
 	want(t, err, nil)
@@ -90,7 +91,7 @@ func TestOriginWithdrawsRotUntilTheFileIsRestored(t *testing.T) {
 		flipByte(t, source.Paths[0], source.Manifest.Extents(4)[2].Offset)
 		_, err := o.ReadChunks(x.Slice, 0, x.Chunks(), nil)
 		want(t, err, ErrRotten)
-		time.Sleep(3 * healInterval)
+		time.Sleep(3 * recheckInterval)
 		events(Event{x.Hash, Dropped})
 		if o.Has(x.Hash) || o.Damaged() != 1 {
 			t.Error("the slice is still offered")
@@ -98,7 +99,7 @@ func TestOriginWithdrawsRotUntilTheFileIsRestored(t *testing.T) {
 		wantReadable(t, o, samples[5])
 
 		want(t, os.Rename(backup.Paths[0], source.Paths[0]), nil)
-		time.Sleep(healInterval)
+		time.Sleep(recheckInterval)
 		events(Event{x.Hash, Stored})
 		wantReadable(t, o, x)
 	})
@@ -107,7 +108,8 @@ func TestOriginWithdrawsRotUntilTheFileIsRestored(t *testing.T) {
 // A seed's health check reads this count.
 func TestOriginCountsAModelWithoutItsFileAsDamaged(t *testing.T) {
 	source, samples := newSource(t, 1)
-	path, moved := source.Paths[0], source.Paths[0]+".moved"
+	path := source.Paths[0]
+	moved := source.Paths[0] + ".moved"
 	want(t, os.Rename(path, moved), nil)
 	o := NewOrigin()
 	defer o.Close()

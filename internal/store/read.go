@@ -15,8 +15,8 @@ func (s *Store) Hashes(slice manifest.Slice) (hashes manifest.ChunkHashes, err e
 	return hashes, err
 }
 
-// ReadChunks implements Reader. Serving a peer does not count as use: it is the
-// owner's chats that decide what a full store keeps.
+// ReadChunks implements Reader. It does not mark the slice as recently used, so that the owner's
+// chats, and not the requests of peers, decide what a full store keeps.
 func (s *Store) ReadChunks(slice manifest.Slice, first, count int, buf []byte) (data []byte, err error) {
 	if !inRange(slice, first, count) {
 		return nil, sliceError(slice.Hash, ErrMissing)
@@ -28,17 +28,19 @@ func (s *Store) ReadChunks(slice manifest.Slice, first, count int, buf []byte) (
 	return data, err
 }
 
-// Read returns a whole, verified slice, in buf if it fits. It opens a finished file afresh,
-// as Verify does, so a slice that it returns could also be read after a restart.
+// Read returns a whole, verified slice, using buf if it is large enough. Like Verify, it opens a
+// finished file again, so it fails for a file that has been deleted or replaced since it was last
+// opened.
 func (s *Store) Read(slice manifest.Slice, buf []byte) ([]byte, error) {
 	s.forgetHandle(slice.Hash)
 	return s.ReadChunks(slice, 0, slice.Chunks(), buf)
 }
 
-// use calls f with the loaded handle of a slice, if it has the chunks needed.
+// use calls f with a slice's open file and chunk hashes. It returns ErrMissing if the store lacks
+// the slice or any of the chunks in need.
 func (s *Store) use(hash manifest.Hash, need manifest.ChunkSet, f func(*handle) error) error {
 	s.mu.Lock()
-	e, err := s.findLocked(hash)
+	e, err := s.index.find(hash)
 	if err == nil && !need.Minus(e.have).Empty() {
 		err = ErrMissing
 	}
@@ -46,43 +48,39 @@ func (s *Store) use(hash manifest.Hash, need manifest.ChunkSet, f func(*handle) 
 		s.mu.Unlock()
 		return sliceError(hash, err)
 	}
-	h := s.borrowLocked(e)
+	h := s.handles.borrowLocked(e)
 	s.mu.Unlock()
 
-	err = s.load(h)
+	err = s.handles.load(h)
 	if err == nil {
 		err = f(h)
 	}
-	s.giveBack(h)
-	return s.judge(e, err)
+	s.handles.release(h)
+	return s.handleError(e, err)
 }
 
-func (s *Store) findLocked(hash manifest.Hash) (*entry, error) {
-	if s.closed {
-		return nil, ErrClosed
-	}
-	if e := s.entries[hash]; e != nil {
-		return e, nil
-	}
-	return nil, ErrMissing
-}
-
-// judge turns the outcome of using e's file into one of the package's errors,
-// and drops the slice if the file is at fault.
-func (s *Store) judge(e *entry, err error) error {
+// handleError turns an error from using e's file into one of this package's errors, and drops the
+// slice if the file is at fault.
+func (s *Store) handleError(e *entry, err error) error {
 	if err == nil {
 		return nil
 	}
 	s.mu.Lock()
-	dropped, durable := e.dropped(), e.durable
+	dropped := e.dropped()
+	durable := e.durable
 	s.mu.Unlock()
+	// A durable file is only ever read, so any lasting error is the file's fault.
+	fileAtFault := damaged(err) || (durable && !transient(err))
 	switch {
 	case dropped:
 		err = ErrMissing
-	case damaged(err), durable && !passing(err): // a durable file is only ever read
+	case fileAtFault:
 		s.discard(e, err)
 		if durable {
-			s.noteRot()
+			select {
+			case s.rot <- struct{}{}:
+			default:
+			}
 		}
 		err = fmt.Errorf("%w (%s)", ErrRotten, err.Error())
 	case diskFull(err):

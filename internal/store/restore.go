@@ -10,8 +10,8 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 )
 
-// restore rebuilds the entries from the folder, before the store is shared.
-// Files that are not ours are left alone.
+// restore rebuilds the store's entries from its folder. It takes no locks, so it must run before
+// other goroutines can use the store. It ignores files whose names the store did not make.
 func (s *Store) restore() error {
 	listing, err := s.disk.List()
 	if err != nil {
@@ -27,21 +27,24 @@ func (s *Store) restore() error {
 		case !ok:
 		case !final:
 			unfinished = append(unfinished, slice)
-		case s.entries[slice.Hash] != nil: // only the sizes in the name differ
+		case s.index.entries[slice.Hash] != nil:
+			// Another file has the same hash in its name, but other sizes. Keep only the first.
 			s.unlink(item.Name())
 		default:
-			s.shelveLocked(&entry{slice: slice, have: allChunks(slice), renamed: true, durable: true}, whole)
+			s.index.setState(&entry{slice: slice, have: allChunks(slice), renamed: true, durable: true}, whole)
 		}
 	}
 	for _, item := range listing {
 		switch name := item.Name(); {
 		case strings.HasSuffix(name, indexSuffix):
-			s.restoreLinks(name)
+			if table, ok := loadLinks(s.disk, name, s.opts.Log); ok {
+				s.addLinkedEntries(table)
+			}
 		case strings.HasSuffix(name, sharingSuffix):
 			s.unlink(name)
 		}
 	}
-	if len(s.entries) > 0 {
+	if len(s.index.entries) > 0 {
 		// The last process may have died between a rename and the folder's sync.
 		if err := s.disk.Sync(); err != nil {
 			return err
@@ -49,24 +52,24 @@ func (s *Store) restore() error {
 	}
 	for _, slice := range unfinished {
 		e := &entry{slice: slice}
-		if s.entries[slice.Hash] == nil {
-			e.have = s.salvage(slice)
+		if s.index.entries[slice.Hash] == nil {
+			e.have = intactChunks(s.disk, slice)
 		}
 		switch {
 		case e.have.Empty():
 			s.unlink(e.name())
 		case e.have == allChunks(slice):
-			s.finishLocked(e)
+			s.commits.enqueueLocked(e)
 		default:
-			s.shelveLocked(e, abandoned)
+			s.index.setState(e, abandoned)
 		}
 	}
 	return nil
 }
 
-// salvage returns the chunks of an unfinished slice that are intact.
-func (s *Store) salvage(slice manifest.Slice) (have manifest.ChunkSet) {
-	f, err := s.disk.Open(fileName(slice, false), os.O_RDONLY)
+// intactChunks returns the chunks in an unfinished slice's file that match their hashes.
+func intactChunks(d disk, slice manifest.Slice) (have manifest.ChunkSet) {
+	f, err := d.Open(fileName(slice, false), os.O_RDONLY)
 	if err != nil {
 		return have
 	}
@@ -84,8 +87,8 @@ func (s *Store) salvage(slice manifest.Slice) (have manifest.ChunkSet) {
 	return have
 }
 
-// sortByAge puts the oldest file first. The order of use is not saved, so after
-// a restart the order of arrival stands in for it.
+// sortByAge sorts a folder's listing with the oldest file first. The store does not save when each
+// slice was last used, so after a restart it evicts in the order in which slices arrived.
 func sortByAge(listing []fs.DirEntry) {
 	written := make(map[string]time.Time, len(listing))
 	for _, item := range listing {

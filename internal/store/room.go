@@ -3,7 +3,6 @@ package store
 import (
 	"cmp"
 	"fmt"
-	"iter"
 	"math"
 	"slices"
 	"sync"
@@ -11,29 +10,29 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 )
 
-// maxAbandoned bounds the unfinished slices that are kept in case they are
-// wanted again. Open has to read them all.
+// maxAbandoned is how many unfinished slices are kept in case they are wanted again. It is small
+// because Open has to read them all.
 const maxAbandoned = 64
 
-// Pin spares slices from eviction until release is called, and counts as a use
-// of them. They need not be here yet.
+// Pin protects slices from eviction until release is called, and marks them as recently used. A
+// slice can be pinned before it is in the store.
 func (s *Store) Pin(hashes ...manifest.Hash) (release func()) {
 	hashes = slices.Clone(hashes)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, h := range hashes {
-		s.pins[h]++
-		if e := s.entries[h]; e != nil {
-			s.byState[e.state].order.MoveToBack(e.place)
+		s.index.pins[h]++
+		if e := s.index.entries[h]; e != nil {
+			s.index.byState[e.state].order.MoveToBack(e.element)
 		}
 	}
 	return sync.OnceFunc(func() {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		for _, h := range hashes {
-			s.pins[h]--
-			if s.pins[h] == 0 {
-				delete(s.pins, h)
+			s.index.pins[h]--
+			if s.index.pins[h] == 0 {
+				delete(s.index.pins, h)
 			}
 		}
 	})
@@ -42,26 +41,26 @@ func (s *Store) Pin(hashes ...manifest.Hash) (release func()) {
 // Abandon gives up the room reserved for an unfinished slice. Its chunks stay,
 // for a later Begin to resume from, until something else needs the room.
 func (s *Store) Abandon(h manifest.Hash) {
-	s.naming.Lock()
-	defer s.naming.Unlock()
+	s.namesMu.Lock()
+	defer s.namesMu.Unlock()
 	s.drop(func() []*entry {
-		e := s.entries[h]
+		e := s.index.entries[h]
 		if e == nil || e.state != filling {
 			return nil
 		}
 		if e.have.Empty() {
 			return []*entry{e}
 		}
-		s.shelveLocked(e, abandoned)
-		if kept := &s.byState[abandoned].order; kept.Len() > maxAbandoned {
+		s.index.setState(e, abandoned)
+		if kept := &s.index.byState[abandoned].order; kept.Len() > maxAbandoned {
 			return []*entry{kept.Front().Value.(*entry)}
 		}
 		return nil
 	})
 }
 
-// SetObsolete says whether a whole slice is the first to go when room is needed.
-// Until then it can be read as before, but its room counts as free.
+// SetObsolete marks or unmarks a whole slice as obsolete. An obsolete slice can still be read, but
+// its room counts as free, and it is deleted before any other whole slice when room is needed.
 func (s *Store) SetObsolete(h manifest.Hash, isObsolete bool) {
 	to := whole
 	if isObsolete {
@@ -69,12 +68,15 @@ func (s *Store) SetObsolete(h manifest.Hash, isObsolete bool) {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if e := s.entries[h]; e != nil && e.isWhole() && e.link == nil && e.state != to {
-		s.shelveLocked(e, to)
+	e := s.index.entries[h]
+	hasOwnCopy := e != nil && e.link == nil && e.isWhole()
+	if hasOwnCopy && e.state != to {
+		s.index.setState(e, to)
 	}
 }
 
-// Fits reports whether that many more bytes could be stored without an eviction.
+// Fits reports whether the given number of bytes could be added to the store without evicting a
+// slice.
 func (s *Store) Fits(bytes int64) bool { return bytes <= s.SpareBytes() }
 
 // SpareBytes returns how many more bytes could be stored without an eviction. It may be negative.
@@ -98,16 +100,18 @@ func (s *Store) HeadroomBytes() int64 {
 func (s *Store) SetLimits(capBytes, headroomBytes int64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.opts.CapBytes, s.opts.HeadroomBytes = cmp.Or(capBytes, math.MaxInt64), headroomBytes
+	s.opts.CapBytes = cmp.Or(capBytes, math.MaxInt64)
+	s.opts.HeadroomBytes = headroomBytes
 }
 
-// Trim deletes what Begin would, until the store is within its cap or has no more of that.
+// Trim deletes slices, in the order in which Begin would evict them, until the store is within its
+// cap or nothing more may be deleted.
 func (s *Store) Trim() {
-	s.naming.Lock()
-	defer s.naming.Unlock()
+	s.namesMu.Lock()
+	defer s.namesMu.Unlock()
 	s.drop(func() (victims []*entry) {
-		overCap := s.heldBytesLocked() - s.opts.CapBytes
-		for e := range s.evictableLocked(s.opts.Evict) {
+		overCap := s.index.heldBytes() - s.opts.CapBytes
+		for e := range s.index.evictable(s.opts.Evict) {
 			if overCap <= 0 {
 				break
 			}
@@ -118,45 +122,25 @@ func (s *Store) Trim() {
 	})
 }
 
-func (s *Store) heldBytesLocked() (bytes int64) {
-	for i := range s.byState {
-		bytes += s.byState[i].bytes
-	}
-	return bytes - s.byState[linked].bytes
-}
-
-// evictableLocked yields the entries that may be dropped for room, in the order in which they should be.
-func (s *Store) evictableLocked(alsoWhole bool) iter.Seq[*entry] {
-	order := []state{abandoned, obsolete}
-	if alsoWhole {
-		order = append(order, whole)
-	}
-	return func(yield func(*entry) bool) {
-		for _, from := range order {
-			for e := range s.byState[from].all() {
-				if (from == abandoned || s.pins[e.slice.Hash] == 0) && !yield(e) {
-					return
-				}
-			}
-		}
-	}
-}
-
-// room is what a new slice takes. A hard link counts against the cap, but takes none of the disk.
+// room is the space that a new slice needs, under the store's cap and on the disk. The two differ
+// for a hard link, which counts against the cap but takes no disk space.
 type room struct{ capBytes, diskBytes int64 }
 
-// makeRoom frees enough for a new slice, or else frees nothing that the sibling lacks. The caller holds naming.
+// makeRoom deletes slices until a new one fits. If it fails, the only slices that it has deleted
+// are some of those that the sibling store still holds. The caller must hold s.namesMu.
 func (s *Store) makeRoom(need room, evict bool) error {
 	for {
 		victims, err := s.evictFor(need, evict)
-		// A file that the sibling shares gives none of the disk back, so the disk must be measured again.
+		// Deleting a file that the sibling store shares frees no disk space, so in that case
+		// measure the disk and try again.
 		if !slices.ContainsFunc(victims, func(e *entry) bool { return s.SiblingHas(e.slice.Hash) }) {
 			return err
 		}
 	}
 }
 
-// evictFor drops, and returns, enough entries to make room if each gives its bytes back. If there are too few, it drops none.
+// evictFor drops and returns enough entries to make the room needed, assuming that each frees its
+// own size. If that many cannot be dropped, it drops none and returns ErrFull.
 func (s *Store) evictFor(need room, evict bool) (victims []*entry, err error) {
 	freeBytes, err := s.disk.FreeBytes()
 	if err != nil {
@@ -164,16 +148,16 @@ func (s *Store) evictFor(need room, evict bool) (victims []*entry, err error) {
 	}
 	s.drop(func() []*entry {
 		var owedBytes int64
-		for e := range s.byState[filling].all() {
+		for e := range s.index.byState[filling].all() {
 			owedBytes += int64(e.slice.Bytes) - e.writtenBytes()
 		}
-		overCap := s.heldBytesLocked() + need.capBytes - s.opts.CapBytes
+		overCap := s.index.heldBytes() + need.capBytes - s.opts.CapBytes
 		overDisk := owedBytes + need.diskBytes + s.opts.HeadroomBytes - freeBytes
 		if need.diskBytes == 0 {
 			overDisk = 0
 		}
 
-		for e := range s.evictableLocked(evict) {
+		for e := range s.index.evictable(evict) {
 			if overCap <= 0 && overDisk <= 0 {
 				break
 			}
@@ -183,9 +167,9 @@ func (s *Store) evictFor(need room, evict bool) (victims []*entry, err error) {
 		}
 		switch {
 		case overCap > 0:
-			err = fmt.Errorf("%w: the cap of %d bytes is taken", ErrFull, s.opts.CapBytes)
+			err = fmt.Errorf("%w: the store has reached its size limit of %d bytes", ErrFull, s.opts.CapBytes)
 		case overDisk > 0:
-			err = fmt.Errorf("%w: %d bytes are free, and %d must stay so", ErrFull, freeBytes, s.opts.HeadroomBytes)
+			err = fmt.Errorf("%w: the disk has only %d bytes free, and %d bytes must be left for other programs", ErrFull, freeBytes, s.opts.HeadroomBytes)
 		}
 		if err != nil {
 			victims = nil
@@ -195,7 +179,8 @@ func (s *Store) evictFor(need room, evict bool) (victims []*entry, err error) {
 	return victims, err
 }
 
-// writtenBytes is about how much of the disk a slice's sparse file takes.
+// writtenBytes estimates the disk space that a slice's file takes. The file is sparse, so only the
+// chunks written so far count.
 func (e *entry) writtenBytes() int64 {
 	return min(int64(e.have.Len())*int64(e.slice.ChunkBytes), int64(e.slice.Bytes))
 }

@@ -7,7 +7,9 @@ import (
 )
 
 func TestWhatGivesWayToANewSlice(t *testing.T) {
-	a, b, c := newSample(1), newSample(2), newSample(3)
+	a := newSample(1)
+	b := newSample(2)
+	c := newSample(3)
 	unfinish := func(s *Store, x sample) { s.Remove(x.Hash); add(s, x, 1) }
 	for _, tc := range []struct {
 		name           string
@@ -60,8 +62,8 @@ func TestWhatGivesWayToANewSlice(t *testing.T) {
 				t.Errorf("left %q, want %q", left, tc.left)
 			}
 			s.Close()
-			if used, capBytes := s.Usage(); used > capBytes || len(d.names) != len(s.entries) {
-				t.Errorf("%d of %d bytes are used, by %d entries in %d files", used, capBytes, len(s.entries), len(d.names))
+			if used, capBytes := s.Usage(); used > capBytes || len(d.names) != len(s.index.entries) {
+				t.Errorf("%d of %d bytes are used, by %d entries in %d files", used, capBytes, len(s.index.entries), len(d.names))
 			}
 		})
 	}

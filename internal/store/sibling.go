@@ -9,48 +9,58 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 )
 
-// A volunteer that both donates and chats has two stores, which are each other's sibling. A slice that both hold is
-// one file with a hard link in each folder. A finished file is never written again, and a store only ever removes
-// its own names, so nothing that one store does can cost the other a copy. Each counts the slice against its own
-// cap, because either may become the file's only owner.
+// A volunteer that both donates and chats has two stores, and each is called the other's sibling. A
+// slice that both hold is one file, with a hard link in each folder. A finished file is never
+// written again, and a store removes only its own links, so neither store can destroy the other's
+// copy. Each store counts the slice against its own cap, because either may become the file's only
+// owner.
 
 const (
 	// sharingSuffix marks a new hard link that is about to replace a duplicate.
 	sharingSuffix = ".sharing"
-	// siblingListingAge is how old the listing behind SiblingHas may be.
+	// siblingListingAge is how long SiblingHas relies on one listing of the sibling store's folder
+	// before it lists the folder again.
 	siblingListingAge = time.Second
 )
 
-// siblingListing remembers which finished slices the sibling's folder had a moment ago.
-type siblingListing struct {
-	mu     sync.Mutex
-	readAt time.Time
-	slices map[manifest.Hash]bool
+// A sibling is a store's view of the same volunteer's other store.
+type sibling struct {
+	// dir is the other store's folder. It is empty if there is no other store.
+	dir string
+
+	mu sync.Mutex
+	// finished is the set of finished slices that the folder held at the time listedAt.
+	finished map[manifest.Hash]bool
+	listedAt time.Time
 }
 
-// SiblingHas reports whether Adopt is likely to find a slice. It is only a hint, and may list the sibling's folder.
-func (s *Store) SiblingHas(h manifest.Hash) bool {
-	if s.opts.SiblingDir == "" {
+// SiblingHas reports whether the sibling store recently held a slice, so that Adopt is likely to
+// succeed. The answer is only a hint, and finding it may mean listing the sibling's folder.
+func (s *Store) SiblingHas(h manifest.Hash) bool { return s.sibling.has(h) }
+
+func (sib *sibling) has(h manifest.Hash) bool {
+	if sib.dir == "" {
 		return false
 	}
-	listing := &s.sibling
-	listing.mu.Lock()
-	defer listing.mu.Unlock()
-	if time.Since(listing.readAt) > siblingListingAge {
-		files, _ := Survey(s.opts.SiblingDir) // a folder that cannot be read has nothing to give
-		listing.slices = make(map[manifest.Hash]bool, len(files))
+	sib.mu.Lock()
+	defer sib.mu.Unlock()
+	if time.Since(sib.listedAt) > siblingListingAge {
+		// A folder that cannot be read is treated as empty.
+		files, _ := Survey(sib.dir)
+		sib.finished = make(map[manifest.Hash]bool, len(files))
 		for _, f := range files {
 			if f.Final {
-				listing.slices[f.Slice.Hash] = true
+				sib.finished[f.Slice.Hash] = true
 			}
 		}
-		listing.readAt = time.Now()
+		sib.listedAt = time.Now()
 	}
-	return listing.slices[h]
+	return sib.finished[h]
 }
 
-// Adopt takes a slice from the sibling, after checking every byte of it, and reports whether the slice is now whole here.
-// It may evict as Begin does. Where the disk has no hard links, it makes a copy.
+// Adopt adds a slice to this store by making a hard link to the sibling store's file, after
+// verifying every byte of it. On a disk without hard links, it copies the file. It reports whether
+// the slice is now whole in this store. It may evict other slices, as Begin does.
 func (s *Store) Adopt(slice manifest.Slice, evict bool) bool {
 	if s.Has(slice.Hash) {
 		return true
@@ -63,14 +73,18 @@ func (s *Store) Adopt(slice manifest.Slice, evict bool) bool {
 		return true
 	}
 	data, err := os.ReadFile(theirs.Path)
-	return err == nil && len(data) > slice.Bytes && s.add(slice, data[:slice.Bytes], evict) == nil
+	if err != nil || len(data) <= slice.Bytes {
+		return false
+	}
+	return s.add(slice, data[:slice.Bytes], evict) == nil
 }
 
-// addHardLink gives the sibling's file its final name here at once. Under an unfinished name, it might be written to.
+// addHardLink links the sibling store's file into this store's folder. The link gets its final name
+// at once, because a file with an unfinished name might be written to.
 func (s *Store) addHardLink(theirs File, evict bool) error {
 	slice := theirs.Slice
-	s.naming.Lock()
-	defer s.naming.Unlock()
+	s.namesMu.Lock()
+	defer s.namesMu.Unlock()
 	if s.Has(slice.Hash) {
 		return nil
 	}
@@ -78,19 +92,22 @@ func (s *Store) addHardLink(theirs File, evict bool) error {
 	if err := s.disk.Link(theirs.Path, name); err != nil {
 		return err
 	}
-	s.drop(func() []*entry { return []*entry{s.entries[slice.Hash]} }) // it may have been begun
+	// Drop any unfinished copy of the slice that this store had begun.
+	s.drop(func() []*entry { return []*entry{s.index.entries[slice.Hash]} })
 	if err := s.makeRoom(room{capBytes: int64(slice.Bytes)}, evict && s.opts.Evict); err != nil {
 		s.unlink(name)
 		return err
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.finishLocked(&entry{slice: slice, have: allChunks(slice), renamed: true})
+	s.commits.enqueueLocked(&entry{slice: slice, have: allChunks(slice), renamed: true})
 	return nil
 }
 
-// Deduplicate replaces each of this store's files of which the sibling has a sound copy with a hard link to that.
-// Two copies arise when both stores fetch a slice at once. Only a cache should call it, so that a donated file is never replaced.
+// Deduplicate frees disk space: wherever both stores have their own copy of a slice, it replaces
+// this store's file with a hard link to the sibling's, after verifying that. Two copies arise when
+// both stores fetch a slice at once. Only a chatter's cache should call it, so that a donated file
+// is never replaced.
 func (s *Store) Deduplicate(ctx context.Context) {
 	for _, hash := range s.List() {
 		if ctx.Err() != nil {
@@ -104,57 +121,61 @@ func (s *Store) Deduplicate(ctx context.Context) {
 
 func (s *Store) deduplicate(hash manifest.Hash) {
 	s.mu.Lock()
-	e := s.entries[hash]
+	e := s.index.entries[hash]
 	ownFile := e != nil && e.durable && e.link == nil
 	s.mu.Unlock()
-	if !ownFile || s.shares(e.slice) {
+	if !ownFile || s.sibling.sharesFile(s.disk, e.slice) {
 		return
 	}
-	// The link comes first, so that a disk without hard links is not read for nothing.
+	// Make the link before verifying the file, so that nothing is read on a disk that has no hard
+	// links.
 	theirs := FileOf(s.opts.SiblingDir, e.slice)
 	name := fileName(e.slice, true)
 	defer s.unlink(name + sharingSuffix)
 	if s.disk.Link(theirs.Path, name+sharingSuffix) != nil || theirs.Verify() != nil {
 		return
 	}
-	s.naming.Lock()
-	defer s.naming.Unlock()
+	s.namesMu.Lock()
+	defer s.namesMu.Unlock()
 	if s.Durable(hash) && s.disk.Rename(name+sharingSuffix, name) == nil {
-		s.forgetHandle(hash) // an open file would keep the duplicate's room taken
+		// Close the old file, because its disk space is not freed while it is open.
+		s.forgetHandle(hash)
 	}
 }
 
-// shares reports whether this store's file of a slice is also the sibling's.
-func (s *Store) shares(slice manifest.Slice) bool {
-	if s.opts.SiblingDir == "" {
+// sharesFile reports whether a slice's file on d and its file in the sibling store are hard links
+// to the same file.
+func (sib *sibling) sharesFile(d disk, slice manifest.Slice) bool {
+	if sib.dir == "" {
 		return false
 	}
-	ours, err := s.disk.Stat(fileName(slice, true))
+	ours, err := d.Stat(fileName(slice, true))
 	if err != nil {
 		return false
 	}
-	theirs, err := os.Stat(FileOf(s.opts.SiblingDir, slice).Path)
+	theirs, err := os.Stat(FileOf(sib.dir, slice).Path)
 	return err == nil && os.SameFile(ours, theirs)
 }
 
-// FreeableBytes returns how much of the disk Remove would give back.
-// That is nothing for a slice that lies in an imported file, or that the sibling shares.
+// FreeableBytes returns how much disk space removing a slice would free. It returns zero for a
+// slice that lies in an imported file, or whose file the sibling store shares.
 func (s *Store) FreeableBytes(h manifest.Hash) int64 {
 	s.mu.Lock()
-	e := s.entries[h]
+	e := s.index.entries[h]
 	if e == nil || e.link != nil {
 		s.mu.Unlock()
 		return 0
 	}
 	bytes := e.writtenBytes()
 	s.mu.Unlock()
-	if s.shares(e.slice) {
+	if s.sibling.sharesFile(s.disk, e.slice) {
 		return 0
 	}
 	return bytes
 }
 
-// SharedWith reports whether the store in siblingDir has this very file, so that deleting it would free nothing.
+// SharedWith reports whether the store in siblingDir has a hard link to this file, in which case
+// deleting the file would free no disk space.
 func (f File) SharedWith(siblingDir string) bool {
 	ours, err := os.Stat(f.Path)
 	if err != nil {

@@ -24,7 +24,9 @@ func flipFirstByte(t *testing.T, f File) {
 
 func TestAnAdoptedSliceIsOneFileThatEitherStoreMayDrop(t *testing.T) {
 	donor, cache, donorDir, cacheDir := siblings(t, 1)
-	x, y, z := newSample(1), newSample(2), newSample(3)
+	x := newSample(1)
+	y := newSample(2)
+	z := newSample(3)
 	mustAdd(t, donor, x, y, z)
 
 	want(t, add(cache, x, 2), nil) // a download that has begun gives way
@@ -100,7 +102,8 @@ func (fullDisk) FreeBytes() (int64, error) { return 0, nil }
 
 func TestEvictingSharedFilesIsNotTakenForFreeRoom(t *testing.T) {
 	donor, _, donorDir, _ := siblings(t, 9)
-	x, y := newSample(1), newSample(2)
+	x := newSample(1)
+	y := newSample(2)
 	mustAdd(t, donor, x, y)
 	folder, err := openFolder(t.TempDir())
 	want(t, err, nil)

@@ -1,6 +1,6 @@
 // Package store keeps verified slices on disk, and reads them back verified.
 //
-// A Store is a folder with one file a slice. There is one way in:
+// A Store is a folder with one file for each slice. A slice is stored in four steps:
 //
 //	Begin   reserves room, and creates NAME.part with the chunks' hashes
 //	Put     writes verified chunks into it; they can be served at once
@@ -12,14 +12,13 @@
 // cannot pass off a wrong byte.
 //
 // A slice can also stay in a file that the user already has: see Link.
-// And two stores on one disk can share a slice's file: see Adopt.
+// Two stores on one disk can share a slice's file: see Adopt.
 //
 // An Origin serves the same slices straight from the operator's GGUF files.
 package store
 
 import (
 	"cmp"
-	"container/list"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -31,17 +30,19 @@ import (
 )
 
 var (
-	// ErrMissing reports a slice, or a chunk of one, that is not here.
+	// ErrMissing means that the store does not hold the slice, or the chunk, that was asked for.
 	ErrMissing = errors.New("not on this disk")
-	// ErrRotten reports a slice that failed its check, and has been dropped.
+	// ErrRotten means that a stored slice did not match its hash or could not be read, and has been
+	// dropped.
 	ErrRotten = errors.New("damaged on this disk")
-	// ErrFull reports that the cap, or the disk itself, leaves no room.
+	// ErrFull means that there is no room for a slice, either under the store's cap or on the disk.
 	ErrFull = errors.New("no room on this disk")
-	// ErrClosed reports use after Close.
+	// ErrClosed means that the store was used after Close.
 	ErrClosed = errors.New("the store is closed")
 )
 
-// Reader is what a node can serve. It is safe for concurrent use.
+// Reader gives access to the slices that a node can serve to its peers. It is safe for concurrent
+// use.
 type Reader interface {
 	// Has reports whether the whole slice can be read. It does no I/O.
 	Has(manifest.Hash) bool
@@ -53,54 +54,57 @@ type Reader interface {
 	// List returns the durable slices, in no order.
 	List() []manifest.Hash
 
-	// Hashes returns the chunk hashes of a slice, whole or not.
+	// Hashes returns the chunk hashes of a slice, which need not be whole.
 	Hashes(manifest.Slice) (manifest.ChunkHashes, error)
 
-	// ReadChunks returns count verified chunks from first on, in buf if they
-	// fit. The slice need not be whole.
+	// ReadChunks returns count verified chunks, starting at chunk first. It uses buf if that is
+	// large enough. The slice need not be whole.
 	ReadChunks(s manifest.Slice, first, count int, buf []byte) ([]byte, error)
 
-	// Watch calls f for each later event, until stop is called.
+	// Watch calls f for each later event, in order, until stop is called. No lock is held during
+	// the call, so f may use the Reader. It must not block for long, because other events wait
+	// behind it. An event arrives some time after the change that it reports, and a few may arrive
+	// after stop.
 	Watch(f func(Event)) (stop func())
 }
 
 // Options are a Store's limits.
 type Options struct {
-	// CapBytes bounds the weights held, unfinished slices included at their
-	// full size. Zero means no cap.
+	// CapBytes limits the total size of the slices in the store. An unfinished slice counts at its
+	// full size. Zero means no limit.
 	CapBytes int64
-	// HeadroomBytes is how much of the disk to leave free for others.
+	// HeadroomBytes is how much disk space the store must leave free for other programs.
 	HeadroomBytes int64
 	// Evict lets Begin make room by dropping the unpinned slices that were used
 	// longest ago. A donor's copies are promised to others, so it leaves this off.
 	Evict bool
 	// SiblingDir, if it is set, is the folder of the same volunteer's other store. It need not exist.
 	SiblingDir string
-	// Log may be nil.
+	// Log receives warnings about damaged or undeletable files. If it is nil, they are discarded.
 	Log *slog.Logger
 }
 
 // Store is a folder of slices. It is safe for concurrent use, but only one
 // Store may use a folder at a time.
 type Store struct {
-	watchers
-	opts    Options // mu guards its limits
-	disk    disk
-	commits committer
-	rot     chan struct{} // see Rot
-	sibling siblingListing
+	// opts holds the store's options. Its CapBytes and HeadroomBytes can change, and mu guards them.
+	opts     Options
+	disk     disk
+	watchers watchers
+	commits  *committer
+	sibling  sibling
+	// rot is the channel that Rot returns.
+	rot chan struct{}
 
-	// naming is held while files are created, renamed or deleted, so that
-	// entries and the folder change in step. It is taken before mu. Reads and
-	// Put do not take it, and nobody holds it across a sync.
-	naming sync.Mutex
+	// namesMu is held while files are created, renamed or deleted, so that the index and the folder
+	// change together. It is taken before mu. Reads and Put do not take it, and nobody holds it
+	// during a sync.
+	namesMu sync.Mutex
 
-	mu      sync.Mutex // never held across I/O
-	closed  bool
-	entries map[manifest.Hash]*entry
-	byState [states]shelf
-	pins    map[manifest.Hash]int
-	handles list.List // of *handle, least recently used first
+	// mu guards the index and the open files. It is never held during I/O.
+	mu      sync.Mutex
+	index   index
+	handles handleCache
 }
 
 // Open opens or creates the store in dir, and recovers the chunks of slices
@@ -120,39 +124,43 @@ func open(d disk, opts Options) (*Store, error) {
 	s := &Store{
 		opts:    opts,
 		disk:    d,
-		commits: newCommitter(),
 		rot:     make(chan struct{}, 1),
-		entries: make(map[manifest.Hash]*entry),
-		pins:    make(map[manifest.Hash]int),
+		sibling: sibling{dir: opts.SiblingDir},
+		index:   newIndex(),
 	}
+	s.commits = newCommitter(s)
+	s.handles = handleCache{disk: d, mu: &s.mu}
 	if err := s.restore(); err != nil {
 		d.Close()
 		return nil, fmt.Errorf("opening the store: %w", err)
 	}
-	go s.commitLoop()
+	go s.commits.run()
 	return s, nil
 }
 
 // Close makes the whole slices durable, and leaves the others to be resumed.
 func (s *Store) Close() error {
 	s.mu.Lock()
-	again := s.closed
-	s.closed = true
+	again := s.index.closed
+	s.index.closed = true
 	s.mu.Unlock()
 	if again {
 		return nil
 	}
 	close(s.commits.stop)
 	<-s.commits.stopped
-	s.closeHandles()
+	s.handles.closeAll()
 	return s.disk.Close()
 }
+
+// Watch implements Reader.
+func (s *Store) Watch(f func(Event)) (stop func()) { return s.watchers.add(f) }
 
 // Has implements Reader.
 func (s *Store) Has(h manifest.Hash) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	e := s.entries[h]
+	e := s.index.entries[h]
 	return e != nil && e.isWhole()
 }
 
@@ -160,7 +168,7 @@ func (s *Store) Has(h manifest.Hash) bool {
 func (s *Store) Durable(h manifest.Hash) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	e := s.entries[h]
+	e := s.index.entries[h]
 	return e != nil && e.durable
 }
 
@@ -168,7 +176,7 @@ func (s *Store) Durable(h manifest.Hash) bool {
 func (s *Store) Have(h manifest.Hash) manifest.ChunkSet {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if e := s.entries[h]; e != nil {
+	if e := s.index.entries[h]; e != nil {
 		return e.have
 	}
 	return manifest.ChunkSet{}
@@ -178,8 +186,8 @@ func (s *Store) Have(h manifest.Hash) manifest.ChunkSet {
 func (s *Store) List() []manifest.Hash {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	hashes := make([]manifest.Hash, 0, len(s.entries))
-	for h, e := range s.entries {
+	hashes := make([]manifest.Hash, 0, len(s.index.entries))
+	for h, e := range s.index.entries {
 		if e.durable {
 			hashes = append(hashes, h)
 		}
@@ -187,13 +195,13 @@ func (s *Store) List() []manifest.Hash {
 	return hashes
 }
 
-// Usage returns the bytes that are taken, and the cap, which is math.MaxInt64
-// if there is none. Abandoned and obsolete slices are left out, since they give
-// way to any Begin.
+// Usage returns the size of the slices in the store, and the store's cap, which is math.MaxInt64 if
+// there is none. Abandoned and obsolete slices are not counted, because they are deleted whenever
+// their room is needed.
 func (s *Store) Usage() (usedBytes, capBytes int64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.byState[whole].bytes + s.byState[filling].bytes, s.opts.CapBytes
+	return s.index.byState[whole].bytes + s.index.byState[filling].bytes, s.opts.CapBytes
 }
 
 // FreeBytes returns how much more this user may write to the disk that holds

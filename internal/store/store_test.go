@@ -124,7 +124,9 @@ func flipByte(t testing.TB, path string, offset int64) {
 
 func TestChunksServeAtOnceButStoredWaitsForTheSync(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		d, x, slow := newMemDisk(), newSample(1), make(chan struct{})
+		d := newMemDisk()
+		x := newSample(1)
+		slow := make(chan struct{})
 		d.intercept(func(op string) error {
 			if op == "sync" || op == "sync folder" {
 				<-slow
@@ -165,7 +167,9 @@ func TestChunksServeAtOnceButStoredWaitsForTheSync(t *testing.T) {
 }
 
 func TestRestartKeepsSlicesAndChunks(t *testing.T) {
-	dir, done, half := t.TempDir(), newSample(1), newSample(2)
+	dir := t.TempDir()
+	done := newSample(1)
+	half := newSample(2)
 	stranger := filepath.Join(dir, "notes.txt")
 	want(t, os.WriteFile(stranger, nil, 0o600), nil)
 	s := openDir(t, dir, Options{})
@@ -237,7 +241,8 @@ func TestRotIsNeverServed(t *testing.T) {
 		for finderName, find := range finders {
 			t.Run(damageName+"/"+finderName, func(t *testing.T) {
 				synctest.Test(t, func(t *testing.T) {
-					dir, sound := t.TempDir(), newSample(3)
+					dir := t.TempDir()
+					sound := newSample(3)
 					s := openDir(t, dir, Options{})
 					mustAdd(t, s, x, sound)
 					s.Close()
@@ -320,8 +325,8 @@ func TestConcurrentUse(t *testing.T) {
 	wg.Wait()
 	s.Close()
 	files, _ := Survey(dir)
-	if len(files) != len(s.entries) || len(files)*sampleBytes > capBytes {
-		t.Errorf("%d files for %d entries", len(files), len(s.entries))
+	if len(files) != len(s.index.entries) || len(files)*sampleBytes > capBytes {
+		t.Errorf("%d files for %d entries", len(files), len(s.index.entries))
 	}
 	for _, f := range files {
 		if f.Final {
@@ -344,7 +349,8 @@ func FuzzParseName(f *testing.F) {
 // A donor says that its copies count as soon as Check returns, so its news must be complete by then.
 func TestCheckWaitsUntilItsDropsAreHeard(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		dir, x := t.TempDir(), newSample(1)
+		dir := t.TempDir()
+		x := newSample(1)
 		s := openDir(t, dir, Options{})
 		mustAdd(t, s, x)
 		heard := false

@@ -16,11 +16,13 @@ import (
 func (s *Store) Begin(hashes manifest.ChunkHashes, evict bool) (have manifest.ChunkSet, err error) {
 	slice := hashes.Slice()
 	if !plausible(slice) {
-		return have, sliceError(slice.Hash, errors.New("its size is impossible"))
+		return have, sliceError(slice.Hash, errors.New("its size or its number of chunks is invalid"))
 	}
-	s.naming.Lock()
-	defer s.naming.Unlock()
-	have, err = s.resume(slice.Hash)
+	s.namesMu.Lock()
+	defer s.namesMu.Unlock()
+	s.mu.Lock()
+	have, err = s.index.resume(slice.Hash)
+	s.mu.Unlock()
 	if errors.Is(err, ErrMissing) {
 		err = s.makeRoom(room{capBytes: int64(slice.Bytes), diskBytes: int64(slice.Bytes)}, evict && s.opts.Evict)
 		if err == nil {
@@ -34,19 +36,6 @@ func (s *Store) Begin(hashes manifest.ChunkHashes, evict bool) (have manifest.Ch
 		return have, sliceError(slice.Hash, err)
 	}
 	return have, nil
-}
-
-func (s *Store) resume(hash manifest.Hash) (manifest.ChunkSet, error) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	e, err := s.findLocked(hash)
-	if err != nil {
-		return manifest.ChunkSet{}, err
-	}
-	if e.state == abandoned {
-		s.shelveLocked(e, filling)
-	}
-	return e.have, nil
 }
 
 // create makes a slice's file. The hashes go in first, so that after a crash
@@ -64,23 +53,28 @@ func (s *Store) create(hashes manifest.ChunkHashes) error {
 		return err
 	}
 	s.mu.Lock()
-	s.shelveLocked(e, filling)
-	h := s.borrowLocked(e)
-	h.once.Do(func() { h.file, h.hashes = f, hashes })
+	s.index.setState(e, filling)
+	h := s.handles.borrowLocked(e)
+	h.once.Do(func() {
+		h.file = f
+		h.hashes = hashes
+	})
 	s.mu.Unlock()
-	s.giveBack(h)
+	s.handles.release(h)
 	return nil
 }
 
-// Put writes chunks of a slice that was begun, and reports whether the slice is
-// now whole. They can be read as soon as it returns. It waits for no sync: a
-// whole slice becomes durable shortly after, and Stored then says so.
+// Put writes chunks of a slice that was begun, and reports whether the slice is now whole. The
+// chunks can be read as soon as Put returns. Put does not wait for a sync: a whole slice becomes
+// durable shortly afterwards, and the watchers then get a Stored event.
 //
-// After ErrMissing or ErrRotten the slice must be begun again. After ErrFull
-// the chunks put before are still there.
+// After ErrMissing or ErrRotten, the slice must be begun again. After ErrFull, the chunks that were
+// written earlier are still there.
 func (s *Store) Put(run manifest.Run) (isWhole bool, err error) {
 	slice := run.Slice()
-	if have := s.Have(slice.Hash); !have.Empty() && run.Chunks().Minus(have).Empty() {
+	have := s.Have(slice.Hash)
+	alreadyStored := !have.Empty() && run.Chunks().Minus(have).Empty()
+	if alreadyStored {
 		return have == allChunks(slice), nil
 	}
 	err = s.use(slice.Hash, manifest.ChunkSet{}, func(h *handle) error {
@@ -117,14 +111,17 @@ func (s *Store) add(slice manifest.Slice, data []byte, evict bool) error {
 	return nil
 }
 
-// record notes the outcome of writing chunks.
+// record updates an entry after an attempt to write some of its chunks, and reports whether the
+// slice is now whole.
 func (s *Store) record(e *entry, chunks manifest.ChunkSet, writeErr error) (isWhole bool, err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	switch {
 	case e.dropped():
 		return false, ErrMissing
-	case e.isWhole(): // another Put finished it, so it does not matter how ours went
+	case e.isWhole():
+		// Another call of Put finished the slice, so it does not matter whether this write
+		// succeeded.
 		return true, nil
 	case writeErr != nil:
 		return false, writeErr
@@ -133,6 +130,6 @@ func (s *Store) record(e *entry, chunks manifest.ChunkSet, writeErr error) (isWh
 	if e.have != allChunks(e.slice) {
 		return false, nil
 	}
-	s.finishLocked(e)
+	s.commits.enqueueLocked(e)
 	return true, nil
 }

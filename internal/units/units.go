@@ -13,7 +13,7 @@ import (
 // Bytes is an amount of data, written like 20GB or 1.5TiB.
 type Bytes int64
 
-// Decimal multiples, as disks and data plans are sold.
+// KB, MB and GB are powers of 1000, the units in which disks and data plans are sold.
 const (
 	KB Bytes = 1000
 	MB       = 1000 * KB
@@ -35,7 +35,7 @@ func (b *Bytes) Set(s string) error {
 	return nil
 }
 
-// BytesPerS is a rate, written in bytes like 2MB/s, or in bits like 20Mbit as links are sold.
+// BytesPerS is a data rate. It can be written in bytes, like 2MB/s, or in bits, like 20Mbit.
 type BytesPerS int64
 
 func (r BytesPerS) String() string { return Bytes(r).String() + "/s" }
@@ -45,23 +45,27 @@ func (*BytesPerS) Type() string { return "rate" }
 
 // Set parses s into r.
 func (r *BytesPerS) Set(s string) error {
-	// A number below this has surely lost its unit: links are sold as 5, 100 or 2500.
+	// A plain number below minBareNumber is rejected, because the user has probably left out the
+	// unit: 100 is more likely to mean 100 Mbit/s than 100 bytes a second.
 	const minBareNumber = 10_000
 	if n, err := strconv.ParseFloat(strings.TrimSpace(s), 64); err == nil && n > 0 && n < minBareNumber {
 		return fmt.Errorf("%q has no unit; write %[1]sMbit or %[1]sMB/s", s)
 	}
-	amount, perByte := strings.TrimSuffix(s, "/s"), Bytes(1)
+	amount := strings.TrimSuffix(s, "/s")
+	perByte := Bytes(1)
 	for _, bits := range []string{"bit", "bps"} {
 		if number, ok := strings.CutSuffix(amount, bits); ok {
-			amount, perByte = number, 8
+			amount = number
+			perByte = 8
 		}
 	}
 	var b Bytes
-	ambiguous := perByte == 1 && strings.HasSuffix(amount, "b") // 5Mb is bits to some, and bytes to others
+	// A rate such as 5Mb is rejected, because some people mean bits by it and others bytes.
+	ambiguous := perByte == 1 && strings.HasSuffix(amount, "b")
 	if err := b.Set(amount); err != nil || ambiguous {
 		return fmt.Errorf("%q is not a rate such as 2MB/s or 20Mbit", s)
 	}
-	// Rounding up keeps a tiny cap from becoming zero, which means none.
+	// Round up, so that a tiny limit does not become zero, which means no limit.
 	*r = BytesPerS((b + perByte - 1) / perByte)
 	return nil
 }

@@ -1,0 +1,111 @@
+package store
+
+import (
+	"container/list"
+	"iter"
+
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+)
+
+// An index is a store's record, in memory, of which slices it holds and in which order they may be
+// evicted. It does no I/O. Store.mu must be held for every use of it.
+type index struct {
+	entries map[manifest.Hash]*entry
+	byState [states]lruList
+	// pins counts, for each slice, the calls of Pin that have not been released.
+	pins map[manifest.Hash]int
+	// closed means that the store has been closed, so find fails.
+	closed bool
+}
+
+func newIndex() index {
+	return index{
+		entries: make(map[manifest.Hash]*entry),
+		pins:    make(map[manifest.Hash]int),
+	}
+}
+
+// An lruList holds the entries that are in one state, least recently used first.
+type lruList struct {
+	order list.List
+	// bytes is the total size of the listed slices, counting unfinished ones at their full size.
+	bytes int64
+}
+
+func (l *lruList) all() iter.Seq[*entry] {
+	return func(yield func(*entry) bool) {
+		for el := l.order.Front(); el != nil && yield(el.Value.(*entry)); el = el.Next() {
+		}
+	}
+}
+
+// find returns a slice's entry, or else ErrMissing or ErrClosed.
+func (x *index) find(hash manifest.Hash) (*entry, error) {
+	if x.closed {
+		return nil, ErrClosed
+	}
+	if e := x.entries[hash]; e != nil {
+		return e, nil
+	}
+	return nil, ErrMissing
+}
+
+// resume returns the chunks that a slice already has. If the slice was abandoned, its room is reserved again.
+func (x *index) resume(hash manifest.Hash) (manifest.ChunkSet, error) {
+	e, err := x.find(hash)
+	if err != nil {
+		return manifest.ChunkSet{}, err
+	}
+	if e.state == abandoned {
+		x.setState(e, filling)
+	}
+	return e.have, nil
+}
+
+// setState adds e to the index if it is new, and makes it the most recently used entry in a state.
+func (x *index) setState(e *entry, to state) {
+	x.remove(e)
+	l := &x.byState[to]
+	e.state = to
+	e.element = l.order.PushBack(e)
+	l.bytes += int64(e.slice.Bytes)
+	x.entries[e.slice.Hash] = e
+}
+
+// remove takes e out of the index, if it is there.
+func (x *index) remove(e *entry) {
+	if e.element == nil {
+		return
+	}
+	l := &x.byState[e.state]
+	l.order.Remove(e.element)
+	l.bytes -= int64(e.slice.Bytes)
+	e.element = nil
+	delete(x.entries, e.slice.Hash)
+}
+
+// heldBytes returns the total size of the slices that have files in the store's folder.
+func (x *index) heldBytes() (bytes int64) {
+	for i := range x.byState {
+		bytes += x.byState[i].bytes
+	}
+	return bytes - x.byState[linked].bytes
+}
+
+// evictable yields the entries that may be dropped to make room, starting with the one to drop first.
+func (x *index) evictable(alsoWhole bool) iter.Seq[*entry] {
+	order := []state{abandoned, obsolete}
+	if alsoWhole {
+		order = append(order, whole)
+	}
+	return func(yield func(*entry) bool) {
+		for _, from := range order {
+			for e := range x.byState[from].all() {
+				protected := from != abandoned && x.pins[e.slice.Hash] > 0
+				if !protected && !yield(e) {
+					return
+				}
+			}
+		}
+	}
+}
