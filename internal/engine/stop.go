@@ -24,11 +24,14 @@ func NewStopper(stops []string) *Stopper {
 // Feed takes the reply's next piece. It returns the text that is now safe to
 // emit, which may be none, and whether the reply has ended.
 func (s *Stopper) Feed(piece string) (text string, stopped bool) {
-	text, s.held = s.held+piece, ""
+	text = s.held + piece
+	s.held = ""
 	end := len(text)
 	for _, stop := range s.stops {
 		if i := strings.Index(text, stop); i >= 0 && i < end {
-			end, s.found, stopped = i, stop, true
+			end = i
+			s.found = stop
+			stopped = true
 		}
 	}
 	if stopped {

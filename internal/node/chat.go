@@ -82,7 +82,7 @@ func (n *Node) chat(ctx context.Context, m *manifest.Manifest, req engine.Reques
 		model.pager.Token()
 		return emit(piece)
 	})
-	if err := n.metadata.Mend(m); err != nil {
+	if err := n.metadata.RewriteIfDamaged(m); err != nil {
 		n.log.Warn("after a restart, this model will need a tracker", "model", m.Name(), "error", err)
 	}
 	return result, err

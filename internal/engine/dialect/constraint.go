@@ -65,16 +65,19 @@ func (d dialect) callGrammar(b *grammar.Builder, tool engine.Tool) (grammar.Expr
 
 func (d dialect) argumentGrammar(b *grammar.Builder, p grammar.Property) grammar.Expr {
 	before, after, _ := strings.Cut(string(d.argument), "$VALUE")
-	kind, value := d.isOther, grammar.Sequence(p.JSON, grammar.Literal(after))
+	kind := d.isOther
+	value := grammar.Sequence(p.JSON, grammar.Literal(after))
 	switch {
 	case p.Choices != nil:
 		var choices []grammar.Expr
 		for _, choice := range p.Choices {
 			choices = append(choices, grammar.Literal(choice+after))
 		}
-		kind, value = d.isString, grammar.OneOf(choices...)
+		kind = d.isString
+		value = grammar.OneOf(choices...)
 	case p.IsString:
-		kind, value = d.isString, b.Through(after)
+		kind = d.isString
+		value = b.Through(after)
 	}
 	slots := map[string]grammar.Expr{"$KEY": grammar.Literal(p.Name), "$TYPE": grammar.Literal(kind)}
 	// Between arguments, some of a family's models put a line break and some do not.

@@ -64,7 +64,8 @@ func TestCallsSurviveEachRealTemplate(t *testing.T) {
 			second := first
 			second.Messages = append(second.Messages, engine.Message{Role: "assistant", Calls: calls},
 				engine.Message{Role: "tool", Content: "written"}, engine.Message{Role: "tool", Content: "noon"})
-			prompt, whole := begin(t, source, first).Prompt, begin(t, source, second).Prompt
+			prompt := begin(t, source, first).Prompt
+			whole := begin(t, source, second).Prompt
 			if !strings.Contains(prompt, "What to write.") || !strings.Contains(whole, "written") || !strings.Contains(whole, "noon") {
 				t.Fatalf("the tools or their results are not in:\n%s", whole)
 			}
@@ -147,7 +148,8 @@ func FuzzParser(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, family uint8, reply string) {
 		d := dialects()[int(family)%len(dialects())]
-		got, atOnce := parse(newParser(d, "", tools), reply, 1), parse(newParser(d, "", tools), reply, len(reply)+1)
+		got := parse(newParser(d, "", tools), reply, 1)
+		atOnce := parse(newParser(d, "", tools), reply, len(reply)+1)
 		if !reflect.DeepEqual(got, atOnce) || !utf8.ValidString(got.Content) || !utf8.ValidString(got.Reasoning) {
 			t.Errorf("a byte at a time gave %+q, and at once %+q", got, atOnce)
 		}

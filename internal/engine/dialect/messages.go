@@ -48,7 +48,8 @@ func (t *Template) instructions(req engine.Request) (paragraphs []string) {
 func withInstructions(messages []engine.Message, instructions []string) []engine.Message {
 	var system []string
 	for len(messages) > 0 && messages[0].Role == "system" {
-		system, messages = append(system, messages[0].Content), messages[1:]
+		system = append(system, messages[0].Content)
+		messages = messages[1:]
 	}
 	if len(system)+len(instructions) == 0 {
 		return slices.Clone(messages)
@@ -76,7 +77,8 @@ func pairCalls(messages []engine.Message) ([]engine.Message, error) {
 		slices.SortStableFunc(results, func(a, b engine.Message) int { return place(a) - place(b) })
 		for n := range calls {
 			call := &calls[n]
-			call.ID, call.Arguments = fmt.Sprintf("functions.%s:%d", call.Name, numbered+n), cmp.Or(strings.TrimSpace(call.Arguments), "{}")
+			call.ID = fmt.Sprintf("functions.%s:%d", call.Name, numbered+n)
+			call.Arguments = cmp.Or(strings.TrimSpace(call.Arguments), "{}")
 			if !json.Valid([]byte(call.Arguments)) || call.Arguments[0] != '{' {
 				return nil, engine.Refuse("the arguments in a call of %s are not a JSON object", call.Name)
 			}
@@ -84,7 +86,9 @@ func pairCalls(messages []engine.Message) ([]engine.Message, error) {
 				results[n].CallID = call.ID
 			}
 		}
-		messages[i].Calls, numbered, i = calls, numbered+len(calls), i+len(results)
+		messages[i].Calls = calls
+		numbered = numbered + len(calls)
+		i = i + len(results)
 	}
 	return messages, nil
 }
@@ -98,9 +102,11 @@ func oneCallEach(messages []engine.Message) (split []engine.Message) {
 		}
 		reasoning := strings.TrimSpace(m.Reasoning + "\n\n" + m.Content)
 		for _, call := range m.Calls {
-			split, reasoning = append(split, engine.Message{Role: m.Role, Reasoning: reasoning, Calls: []engine.Call{call}}), ""
+			split = append(split, engine.Message{Role: m.Role, Reasoning: reasoning, Calls: []engine.Call{call}})
+			reasoning = ""
 			if i+1 < len(messages) && messages[i+1].Role == "tool" {
-				split, i = append(split, messages[i+1]), i+1
+				split = append(split, messages[i+1])
+				i = i + 1
 			}
 		}
 	}
@@ -125,7 +131,8 @@ func resultsFromUser(messages []engine.Message) (changed []engine.Message) {
 
 func (t *Template) message(m engine.Message) jinja.Value {
 	if len(m.Calls) > 0 && !t.rendersCalls {
-		m.Content, m.Calls = m.Content+t.writeCalls(m.Calls), nil
+		m.Content = m.Content + t.writeCalls(m.Calls)
+		m.Calls = nil
 	}
 	fields := []any{"role", m.Role, "content", m.Content}
 	if m.Reasoning != "" {

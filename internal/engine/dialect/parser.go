@@ -145,7 +145,9 @@ func (p *Parser) firstMark() (at int, found *mark) {
 }
 
 func (p *Parser) enter(next section) {
-	p.section, p.begun, p.space = next, false, ""
+	p.section = next
+	p.begun = false
+	p.space = ""
 }
 
 // pass adds text to the current section, without the white space around the section.
@@ -179,11 +181,14 @@ func (p *Parser) trim(text string) string {
 	if !p.begun && p.spoke&p.section != 0 {
 		lead = "\n\n" // the reply has returned to this section
 	}
-	p.begun, p.space, p.spoke = true, text[len(body):], p.spoke|p.section
+	p.begun = true
+	p.space = text[len(body):]
+	p.spoke = p.spoke | p.section
 	return lead + body
 }
 
 func (p *Parser) take() (pieces []engine.Piece) {
-	pieces, p.pieces = p.pieces, nil
+	pieces = p.pieces
+	p.pieces = nil
 	return pieces
 }

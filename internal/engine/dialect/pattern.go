@@ -61,7 +61,8 @@ func (d dialect) findPattern(p pattern, text string, tools []engine.Tool) (calls
 		}
 		r := &reader{dialect: d, tools: tools, rest: text[at:], slots: make(map[string]string)}
 		if r.match(p) {
-			calls, text = append(calls, engine.Call{Name: r.slots["$NAME"], Arguments: r.slots["$JSON"]}), r.rest
+			calls = append(calls, engine.Call{Name: r.slots["$NAME"], Arguments: r.slots["$JSON"]})
+			text = r.rest
 		} else {
 			text = text[at+1:]
 		}
@@ -88,7 +89,8 @@ func findJSONCalls(text string, tools []engine.Tool) (calls []engine.Call) {
 		if arguments[0] != '{' {
 			return calls
 		}
-		calls, text = append(calls, engine.Call{Name: call.Name, Arguments: arguments}), text[at+int(d.InputOffset()):]
+		calls = append(calls, engine.Call{Name: call.Name, Arguments: arguments})
+		text = text[at+int(d.InputOffset()):]
 	}
 }
 
@@ -157,7 +159,8 @@ func (r *reader) word(slot, others string) bool {
 func (r *reader) until(slot, end string) bool {
 	at := strings.Index(r.rest, end)
 	if at >= 0 {
-		r.slots[slot], r.rest = r.rest[:at], r.rest[at:]
+		r.slots[slot] = r.rest[:at]
+		r.rest = r.rest[at:]
 	}
 	return at >= 0
 }
@@ -168,7 +171,8 @@ func (r *reader) object() bool {
 	if d.Decode(&raw) != nil || raw[0] != '{' {
 		return false
 	}
-	r.slots["$JSON"], r.rest = string(raw), r.rest[d.InputOffset():]
+	r.slots["$JSON"] = string(raw)
+	r.rest = r.rest[d.InputOffset():]
 	return true
 }
 
@@ -179,7 +183,8 @@ func (r *reader) arguments() bool {
 		if !r.match(r.argument) {
 			return false
 		}
-		key, value := r.slots["$KEY"], r.slots["$VALUE"]
+		key := r.slots["$KEY"]
+		value := r.slots["$VALUE"]
 		if strings.Contains(string(r.argument), "\n$VALUE\n") {
 			value = strings.TrimSuffix(strings.TrimPrefix(value, "\n"), "\n")
 		}
@@ -192,10 +197,12 @@ func (r *reader) arguments() bool {
 // typed returns a value in JSON. Whether 42 is a number or a string is said by $TYPE, if the
 // dialect has it, and otherwise by the tool's schema.
 func (r *reader) typed(key, value string) string {
-	mayBeString, mayBeNull := r.slots["$TYPE"] == r.isString, false
+	mayBeString := r.slots["$TYPE"] == r.isString
+	mayBeNull := false
 	if r.isString == "" {
 		kinds := kindsOf(toolNamed(r.tools, r.slots["$NAME"]), key)
-		mayBeString, mayBeNull = strings.Contains(kinds, `"string"`), strings.Contains(kinds, `"null"`)
+		mayBeString = strings.Contains(kinds, `"string"`)
+		mayBeNull = strings.Contains(kinds, `"null"`)
 	}
 	// Some templates show values as Python prints them, and their models learn that.
 	trimmed := strings.TrimSpace(value)

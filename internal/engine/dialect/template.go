@@ -121,11 +121,13 @@ func (t *Template) variables(req engine.Request) (map[string]jinja.Value, error)
 		variables["tools"] = jinja.NewList(tools)
 	}
 	if req.Effort != "" {
-		thinking, effort := jinja.NewBool(req.Effort != engine.EffortNone), req.Effort
+		thinking := jinja.NewBool(req.Effort != engine.EffortNone)
+		effort := req.Effort
 		if effort == engine.EffortNone {
 			effort = engine.EffortLow // for the models that always reason
 		}
-		variables["enable_thinking"], variables["thinking"] = thinking, thinking
+		variables["enable_thinking"] = thinking
+		variables["thinking"] = thinking
 		variables["reasoning_effort"] = jinja.NewString(string(effort))
 	}
 	return variables, err

@@ -105,14 +105,16 @@ func (b *Builder) repeat(e Expr, least, most int) Expr {
 // Through matches any text up to and including the first occurrence of end.
 func (b *Builder) Through(end string) Expr {
 	// There is a rule for each number of end's characters that have just been seen.
-	runes, first := []rune(end), len(b.rules)
+	runes := []rune(end)
+	first := len(b.rules)
 	alphabet := slices.Compact(slices.Sorted(slices.Values(runes)))
 	for seen := range runes {
 		var choices []Expr
 		others := "[^"
 		for _, r := range alphabet {
 			if next := overlap(string(runes[:seen])+string(r), runes); next > 0 {
-				choices, others = append(choices, Sequence(Literal(string(r)), ruleName(first+next))), others+escape(r)
+				choices = append(choices, Sequence(Literal(string(r)), ruleName(first+next)))
+				others = others + escape(r)
 			}
 		}
 		b.name(OneOf(append(choices, Sequence(Expr(others+"]"), ruleName(first)))...))

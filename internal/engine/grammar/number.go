@@ -43,7 +43,8 @@ func (s schema) steps(scale float64) (low, high int64) {
 		}
 		return n
 	}
-	from, to := -limit, limit
+	from := -limit
+	to := limit
 	if s.Minimum != nil {
 		from = max(from, least(*s.Minimum, false))
 	}
@@ -64,9 +65,11 @@ func (s schema) steps(scale float64) (low, high int64) {
 // digit has a range, those before it are fixed, and those after it are free.
 func magnitudes(low, high int64, decimals int) (runs []Expr) {
 	for low <= high {
-		step, free := int64(1), 0
+		step := int64(1)
+		free := 0
 		for low%(step*10) == 0 && low+step*10-1 <= high && (low > 0 || free < decimals) {
-			step, free = step*10, free+1
+			step = step * 10
+			free = free + 1
 		}
 		digits := fmt.Sprintf("%0*d", decimals+1, low)
 		ranged := len(digits) - free - 1
@@ -86,7 +89,8 @@ func magnitudes(low, high int64, decimals int) (runs []Expr) {
 				run.WriteString("[0-9] ")
 			}
 		}
-		runs, low = append(runs, Expr("("+run.String()+")")), low+width*step
+		runs = append(runs, Expr("("+run.String()+")"))
+		low = low + width*step
 	}
 	return runs
 }

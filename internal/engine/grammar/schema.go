@@ -223,7 +223,8 @@ func (c *compiler) reference(ref string) Expr {
 }
 
 func (c *compiler) resolve(ref string) json.RawMessage {
-	path, at := strings.Split(ref, "/"), c.root
+	path := strings.Split(ref, "/")
+	at := c.root
 	for _, step := range path[1:] {
 		var object map[string]json.RawMessage
 		_ = json.Unmarshal(at, &object) // anything else has no such member
@@ -268,15 +269,19 @@ func (c *compiler) object(s schema) Expr {
 	}
 	// Working backwards: opening matches the properties from here on if none has been
 	// written yet, and following matches them if one has, so that each needs a comma.
-	opening, following := Empty, Empty
+	opening := Empty
+	following := Empty
 	for _, m := range slices.Backward(s.Properties) {
 		key, _ := json.Marshal(m.name) // a string always can be
 		pair := c.name(Sequence(jsonLiteral(key), `":" ws`, c.value(m.value)))
-		first, later := Sequence(pair, following), Sequence(`"," ws`, pair)
+		first := Sequence(pair, following)
+		later := Sequence(`"," ws`, pair)
 		if !slices.Contains(s.Required, m.name) {
-			first, later = OneOf(first, opening), Optional(later)
+			first = OneOf(first, opening)
+			later = Optional(later)
 		}
-		opening, following = c.name(first), c.name(Sequence(later, following))
+		opening = c.name(first)
+		following = c.name(Sequence(later, following))
 	}
 	return Sequence(`"{" ws`, opening, `ws "}"`)
 }

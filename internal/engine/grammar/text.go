@@ -48,7 +48,8 @@ func (c *compiler) pattern(expression string) Expr {
 	if re.Op != syntax.OpConcat {
 		return c.regexp(re)
 	}
-	before, after := Expr("char*"), Expr("char*")
+	before := Expr("char*")
+	after := Expr("char*")
 	if hasAnchor(re, syntax.OpBeginText) {
 		before = Empty
 	}

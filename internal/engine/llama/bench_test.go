@@ -34,7 +34,8 @@ func fourGB() llamatest.Model {
 // automatic uses a GPU if there is one.
 func automatic(b *testing.B) llama.Config {
 	cfg := onCPU(b)
-	cfg.Threads, cfg.CPUOnly = min(runtime.GOMAXPROCS(0), 8), false
+	cfg.Threads = min(runtime.GOMAXPROCS(0), 8)
+	cfg.CPUOnly = false
 	b.Log("on", must(llama.Probe(b.Context(), cfg)))
 	return cfg
 }
@@ -42,7 +43,8 @@ func automatic(b *testing.B) llama.Config {
 // varied samples, since a random model's greedy reply soon repeats a few experts.
 func varied(tokens int) engine.Request {
 	req := ask("Why do kestrels hover?")
-	req.MaxTokens, req.Sampling = tokens, engine.Sampling{Temperature: engine.Given(1.0), TopP: engine.Given(0.1)}
+	req.MaxTokens = tokens
+	req.Sampling = engine.Sampling{Temperature: engine.Given(1.0), TopP: engine.Given(0.1)}
 	return req
 }
 
@@ -74,7 +76,8 @@ func BenchmarkAgainstStock(b *testing.B) {
 	hybrid.Arch = llamatest.Qwen3Next
 	for _, model := range []llamatest.Model{plain, hybrid} {
 		b.Run(model.Arch, func(b *testing.B) {
-			path, cfg := model.Write(b), automatic(b)
+			path := model.Write(b)
+			cfg := automatic(b)
 			for _, place := range []struct {
 				name       string
 				gpuExperts int64 // in layers, or -1 for no GPU
@@ -84,8 +87,11 @@ func BenchmarkAgainstStock(b *testing.B) {
 				{"gpu-half", model.Layers / 2, false}, {"gpu-dense", 0, false},
 			} {
 				b.Run(place.name, func(b *testing.B) {
-					cfg, w := cfg, openWeights(b, path)
-					cfg.CPUOnly, cfg.GPUExperts, w.local = place.gpuExperts < 0, engine.Given(int(place.gpuExperts)), place.pulled
+					cfg := cfg
+					w := openWeights(b, path)
+					cfg.CPUOnly = place.gpuExperts < 0
+					cfg.GPUExperts = engine.Given(int(place.gpuExperts))
+					w.local = place.pulled
 					if !cfg.CPUOnly && must(llama.Probe(b.Context(), cfg)) == theCPU {
 						b.Skip("there is no GPU")
 					}
@@ -107,7 +113,8 @@ func compare(b *testing.B, paged, stock *llama.Engine, sameLogits bool) {
 	report := func(what string, rate func(*llama.Engine) float64) {
 		var ours, theirs []float64
 		for range 5 {
-			ours, theirs = append(ours, rate(paged)), append(theirs, rate(stock))
+			ours = append(ours, rate(paged))
+			theirs = append(theirs, rate(stock))
 		}
 		b.ReportMetric(median(ours), what+"-tokens/s")
 		b.ReportMetric(100*median(ours)/median(theirs), what+"-%-of-stock")
@@ -126,7 +133,8 @@ func compare(b *testing.B, paged, stock *llama.Engine, sameLogits bool) {
 // gibberish asks for one token after some messages that have so many tokens in all.
 func gibberish(messages, tokens int) engine.Request {
 	const markupTokens = 12
-	random, texts := rand.New(rand.NewPCG(1, uint64(messages))), make([]string, messages)
+	random := rand.New(rand.NewPCG(1, uint64(messages)))
+	texts := make([]string, messages)
 	for i := range texts {
 		for range (tokens/messages - markupTokens) * (messages + 2*i + 1) / (2 * messages) { // of uneven lengths
 			texts[i] += string(rune('!' + random.IntN(90)))
@@ -157,7 +165,8 @@ func BenchmarkManyMessages(b *testing.B) {
 	model := fourGB()
 	model.Layers = 4
 	e := openWeights(b, model.Write(b)).engine(b, automatic(b))
-	one, many := gibberish(1, 2000), gibberish(21, 2000)
+	one := gibberish(1, 2000)
+	many := gibberish(21, 2000)
 	chat(b, e, one)
 	chat(b, e, many)
 	for b.Loop() {
@@ -173,7 +182,8 @@ func BenchmarkManyMessages(b *testing.B) {
 // many. Where the first ends within a batch matters, so it tries several lengths and reports the worst too.
 func BenchmarkHybridsSecondTurn(b *testing.B) {
 	model := fourGB()
-	model.Arch, model.Layers = llamatest.Qwen3Next, 4
+	model.Arch = llamatest.Qwen3Next
+	model.Layers = 4
 	e := openWeights(b, model.Write(b)).engine(b, automatic(b))
 	chat(b, e, gibberish(1, 3500))
 	seconds := func(req engine.Request) float64 {
@@ -207,8 +217,11 @@ func BenchmarkModelOfMostOfTheRAM(b *testing.B) {
 	req := anyCharacters(64)
 	for name, memoryBytes := range map[string]int64{"planned": 0, "half": ramBytes / 2} {
 		b.Run(name, func(b *testing.B) {
-			cfg, log := automatic(b), new(childLog)
-			cfg.CPUOnly, cfg.MemoryBytes, cfg.Log = true, memoryBytes, slog.New(log)
+			cfg := automatic(b)
+			log := new(childLog)
+			cfg.CPUOnly = true
+			cfg.MemoryBytes = memoryBytes
+			cfg.Log = slog.New(log)
 			_, paged := chatter(b, s, node.Config{}, cfg)
 			paged.PlanFor(ramBytes)
 			stock := closing(b, llama.NewStock(cfg, s.File))
@@ -238,7 +251,9 @@ func BenchmarkShortOfMemory(b *testing.B) {
 		s := nodetest.Publish(b, model.Write(b), publish.Options{})
 		expertBytes := int64(s.Model.SliceBytes(s.Model.Dense()))
 		b.Run(units.Bytes(expertBytes).String(), func(b *testing.B) {
-			cfg, log, req := automatic(b), new(childLog), varied(32)
+			cfg := automatic(b)
+			log := new(childLog)
+			req := varied(32)
 			cfg.MemoryBytes = 1
 			cfg.Log = slog.New(log)
 			n, e := chatter(b, s, node.Config{}, cfg)
@@ -320,7 +335,8 @@ func median(values []float64) float64 { return slices.Sorted(slices.Values(value
 // BenchmarkLoad starts the child on a model of 15,000 experts and over 320 GB
 // whose dense slices are in the store.
 func BenchmarkLoad(b *testing.B) {
-	cfg, s := automatic(b), nodetest.Publish(b, llamatest.Target().Write(b), publish.Options{})
+	cfg := automatic(b)
+	s := nodetest.Publish(b, llamatest.Target().Write(b), publish.Options{})
 	n, first := chatter(b, s, node.Config{}, cfg)
 	if err := first.Load(b.Context()); err != nil {
 		b.Fatal(err)
@@ -341,7 +357,8 @@ func BenchmarkLoad(b *testing.B) {
 // BenchmarkFirstChat runs a chat from an empty disk at 200 Mbit/s, and the same
 // after fetching the whole model at that rate.
 func BenchmarkFirstChat(b *testing.B) {
-	cfg, req := automatic(b), varied(64)
+	cfg := automatic(b)
+	req := varied(64)
 	s := nodetest.Publish(b, fourGB().Write(b), publish.Options{})
 	for _, how := range []string{"paged", "whole"} {
 		b.Run(how, func(b *testing.B) {

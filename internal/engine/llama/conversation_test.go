@@ -13,7 +13,8 @@ import (
 func TestFourThousandTokensReadEachExpertOnce(t *testing.T) {
 	t.Parallel()
 	path := llamatest.Model{Arch: llamatest.Qwen3MoE, Quantised: true, Layers: 2}.Write(t)
-	cfg, w := onCPU(t), openWeights(t, path)
+	cfg := onCPU(t)
+	w := openWeights(t, path)
 	req := engine.Request{Prompt: gibberish(1, 4000).Messages[0].Content, MaxTokens: 1}
 	want := chat(t, closing(t, llama.NewFile(cfg, path)), req)
 	cfg.MemoryBytes = 1

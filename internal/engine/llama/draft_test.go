@@ -73,7 +73,8 @@ func TestADraftLeavesNoTrace(t *testing.T) {
 		t.Run(variant.String(), func(t *testing.T) {
 			t.Parallel()
 			variant.Experts = 96
-			path, cfg := variant.Write(t), onCPU(t)
+			path := variant.Write(t)
+			cfg := onCPU(t)
 			whole := closing(t, llama.NewFile(cfg, path))
 			first := sampled("Hi")
 			wantFirst := chat(t, whole, first)
@@ -110,7 +111,8 @@ func TestADraftLeavesNoTrace(t *testing.T) {
 func TestDraftsOfATrainedModelForeseeItsPicks(t *testing.T) {
 	t.Parallel()
 	for _, noDraft := range []bool{false, true} {
-		cfg, w := onCPU(t), newDistantWeights(t, "../../../models/fledgling.gguf", 0)
+		cfg := onCPU(t)
+		w := newDistantWeights(t, "../../../models/fledgling.gguf", 0)
 		cfg.NoDraft = noDraft
 		chat(t, closing(t, llama.New(cfg, w.Manifest, w)), sampled("Hi"))
 		if foresees := 4*w.foreseen > len(w.guessed); foresees == noDraft {

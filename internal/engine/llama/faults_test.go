@@ -35,8 +35,11 @@ func TestTheNextChatWorksAfterAFailure(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			cfg, log, w := onCPU(t), new(childLog), openWeights(t, path)
-			cfg.Log, cfg.MemoryBytes = slog.New(log), 1
+			cfg := onCPU(t)
+			log := new(childLog)
+			w := openWeights(t, path)
+			cfg.Log = slog.New(log)
+			cfg.MemoryBytes = 1
 			e := w.engine(t, cfg)
 			ctx, cancel := context.WithCancel(t.Context())
 			defer cancel()
@@ -73,7 +76,8 @@ func TestAChildLostBetweenChatsIsReplaced(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			cfg, log := onCPU(t), new(childLog)
+			cfg := onCPU(t)
+			log := new(childLog)
 			cfg.Log = slog.New(log)
 			e := openWeights(t, path).engine(t, cfg)
 			want := chat(t, e, ask(question))

@@ -18,7 +18,8 @@ import (
 // onAGPU uses a real GPU if there is one, and otherwise Vulkan's software device.
 // It returns the device, and the models that are worth running there.
 func onAGPU(t *testing.T) (cfg llama.Config, device string, variants []llamatest.Model) {
-	cfg, variants = onCPU(t), llamatest.Variants()
+	cfg = onCPU(t)
+	variants = llamatest.Variants()
 	cfg.CPUOnly = false
 	device = must(llama.Probe(t.Context(), cfg))
 	if device != theCPU {
@@ -47,7 +48,8 @@ func TestLogitsEqualTheWholeFilesOnAGPU(t *testing.T) {
 // A GPU that is too small for all the dense weights takes only the last layers.
 func TestLogitsEqualTheWholeFilesPartlyOnAGPU(t *testing.T) {
 	cfg, device, variants := onAGPU(t)
-	cfg.GPULayers, cfg.MemoryBytes = 2, 1
+	cfg.GPULayers = 2
+	cfg.MemoryBytes = 1
 	checkIdentity(t, cfg, device, variants)
 }
 
@@ -76,15 +78,18 @@ func TestADraftLeavesNoTraceOnAGPUWhoseExpertsAreInRAM(t *testing.T) {
 func TestAnAbsentExpertOnAGPUIsNeverUsed(t *testing.T) {
 	cfg, _, _ := onAGPU(t)
 	path := llamatest.Model{Arch: llamatest.Qwen3MoE, Layers: 2, Experts: 64}.Write(t)
-	w, whole := openWeights(t, path), closing(t, llama.NewFile(cfg, path))
-	e, known := w.engine(t, cfg), engine.Request{Prompt: "a", MaxTokens: 2}
+	w := openWeights(t, path)
+	whole := closing(t, llama.NewFile(cfg, path))
+	e := w.engine(t, cfg)
+	known := engine.Request{Prompt: "a", MaxTokens: 2}
 	warmUp := func() {
 		chat(t, e, known)
 		chat(t, e, known)
 	}
 
 	warmUp()
-	asks, other := len(w.asks), engine.Request{Prompt: "b", MaxTokens: 2}
+	asks := len(w.asks)
+	other := engine.Request{Prompt: "b", MaxTokens: 2}
 	expect(t, e, other, chat(t, whole, other))
 	if len(w.asks) == asks {
 		t.Error("the chat fetched no other experts")
@@ -130,8 +135,10 @@ func TestAConversationOnAGPUOutlastsSideRequests(t *testing.T) {
 func TestLayersThatAreOnDiskGoToAGPUWhole(t *testing.T) {
 	cfg, _, _ := onAGPU(t)
 	path := llamatest.Model{Arch: llamatest.Qwen3MoE, Layers: 2}.Write(t)
-	w, req := openWeights(t, path), engine.Request{Prompt: "a", MaxTokens: 2}
-	w.local, cfg.GPUExperts = true, engine.Given(1)
+	w := openWeights(t, path)
+	req := engine.Request{Prompt: "a", MaxTokens: 2}
+	w.local = true
+	cfg.GPUExperts = engine.Given(1)
 	expect(t, w.engine(t, cfg), req, chat(t, closing(t, llama.NewFile(cfg, path)), req))
 	if len(w.asks[0]) != w.Experts() || w.Layer(w.asks[0][0]) != 1 || len(w.asks[1]) == w.Experts() {
 		t.Errorf("it asked for %v", w.asks)
@@ -150,7 +157,8 @@ func TestFilesDamagedUnderAModelOnAGPUAreWrittenBack(t *testing.T) {
 
 func TestNothingGoesOnAGPUWhenToldNotTo(t *testing.T) {
 	cfg, gpu, _ := onAGPU(t)
-	cfg.CPUOnly, cfg.GPULayers = true, 0
+	cfg.CPUOnly = true
+	cfg.GPULayers = 0
 	if device := must(llama.Probe(t.Context(), cfg)); device != theCPU || gpu == theCPU {
 		t.Errorf("beside %s, it would use %s", gpu, device)
 	}

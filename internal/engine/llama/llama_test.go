@@ -60,7 +60,8 @@ func TestOneWrongByteOfAnExpertChangesTheLogits(t *testing.T) {
 	for _, variant := range llamatest.Variants() {
 		t.Run(variant.String(), func(t *testing.T) {
 			t.Parallel()
-			variant.Layers, variant.Experts = 2, 4
+			variant.Layers = 2
+			variant.Experts = 4
 			w := openWeights(t, variant.Write(t))
 			want := chat(t, w.engine(t, onCPU(t)), ask("Hi"))
 			if len(want.text) != 16 || strings.Trim(want.text, "abcdefghijklmnopqrstuvwxyz") != "" {
@@ -82,10 +83,12 @@ func TestOneWrongByteOfAnExpertChangesTheLogits(t *testing.T) {
 
 func TestTheLeastDiskAndMemoryChangeNothing(t *testing.T) {
 	t.Parallel()
-	path, cfg := smallModel(t), onCPU(t)
+	path := smallModel(t)
+	cfg := onCPU(t)
 	want := chat(t, closing(t, llama.NewFile(cfg, path)), ask(question))
 	w := openWeights(t, path)
-	w.maxAsk, cfg.MemoryBytes = 1, 1
+	w.maxAsk = 1
+	cfg.MemoryBytes = 1
 	expect(t, w.engine(t, cfg), ask(question), want)
 	if asked := slices.Concat(w.asks...); len(slices.Compact(slices.Sorted(slices.Values(asked)))) == len(asked) {
 		t.Error("no expert was ever dropped from memory")
@@ -98,7 +101,8 @@ func TestAReplyDependsOnlyOnItsConversation(t *testing.T) {
 	for _, arch := range []string{llamatest.Qwen3MoE, llamatest.DeepSeek2, llamatest.GPTOSS} {
 		t.Run(arch, func(t *testing.T) {
 			t.Parallel()
-			path, cfg := llamatest.Model{Arch: arch, Quantised: true}.Write(t), onCPU(t)
+			path := llamatest.Model{Arch: arch, Quantised: true}.Write(t)
+			cfg := onCPU(t)
 			cfg.MemoryBytes = 1 // so that every pass shows in the asks
 			w := openWeights(t, path)
 			e := w.engine(t, cfg)
@@ -166,10 +170,12 @@ func TestSamplingAndStopping(t *testing.T) {
 
 func TestExpertsThatStayOnDiskAreReadAgainWithoutAsking(t *testing.T) {
 	t.Parallel()
-	cfg, w := onCPU(t), openWeights(t, smallModel(t))
+	cfg := onCPU(t)
+	w := openWeights(t, smallModel(t))
 	cfg.MemoryBytes = 1
 	w.fits = true
-	e, req := w.engine(t, cfg), ask("Hi")
+	e := w.engine(t, cfg)
+	req := ask("Hi")
 	want := chat(t, e, req)
 	w.asks = nil
 	w.expects = 0
@@ -181,9 +187,13 @@ func TestExpertsThatStayOnDiskAreReadAgainWithoutAsking(t *testing.T) {
 
 func TestASliceThatStaysDamagedFailsOnlyThatChat(t *testing.T) {
 	t.Parallel()
-	cfg, w := onCPU(t), openWeights(t, smallModel(t))
-	cfg.MemoryBytes, w.maxAsk = 1, 7
-	e, req := w.engine(t, cfg), ask("Hi") // one batch, so each chat repeats all of it
+	cfg := onCPU(t)
+	w := openWeights(t, smallModel(t))
+	cfg.MemoryBytes = 1
+	w.maxAsk = 7
+	// one batch, so each chat repeats all of it
+	e := w.engine(t, cfg)
+	req := ask("Hi")
 	want := chat(t, e, req)
 	for _, slice := range slices.Concat(w.asks[:2]...) {
 		w.damaged = slice

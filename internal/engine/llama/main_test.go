@@ -106,7 +106,8 @@ func (w *localWeights) Acquire(ctx context.Context, ask []int) (func(), error) {
 			return nil, err
 		}
 	}
-	w.asks, w.held = append(w.asks, ask), w.held+len(ask)
+	w.asks = append(w.asks, ask)
+	w.held = w.held + len(ask)
 	return func() { w.held -= len(ask) }, nil
 }
 

@@ -65,9 +65,11 @@ func (p *process) launch() error {
 		return err
 	}
 	// Another process may have inherited the child's standard error, and keep it open.
-	p.cmd.Stderr, p.cmd.WaitDelay = &p.stderr, time.Second
+	p.cmd.Stderr = &p.stderr
+	p.cmd.WaitDelay = time.Second
 	p.pipes, err = ipc.Start(p.cmd)
-	p.encoder, p.decoder = gob.NewEncoder(commands), gob.NewDecoder(p.pipes.Events)
+	p.encoder = gob.NewEncoder(commands)
+	p.decoder = gob.NewDecoder(p.pipes.Events)
 	return err
 }
 
@@ -98,7 +100,8 @@ func (p *process) watch() {
 // it leaves the child either ready for another command or dead.
 func (p *process) do(ctx context.Context, cmd ipc.Command, f *feeder, emit func(engine.Piece) error) (ipc.Done, error) {
 	p.lastID++
-	cmd.ID, p.spoke = p.lastID, false
+	cmd.ID = p.lastID
+	p.spoke = false
 	p.stderr.reset()
 	p.send(cmd)
 

@@ -33,7 +33,9 @@ func reply(tb testing.TB, e *llama.Engine, req engine.Request) (engine.Message, 
 }
 
 func smallEngine(tb testing.TB, m llamatest.Model) *llama.Engine {
-	m.Arch, m.Layers, m.Experts = llamatest.Qwen3MoE, 1, 2
+	m.Arch = llamatest.Qwen3MoE
+	m.Layers = 1
+	m.Experts = 2
 	return openWeights(tb, m.Write(tb)).engine(tb, onCPU(tb))
 }
 
@@ -74,7 +76,8 @@ func TestThreeTurnsAndACallOnEachFamilysTemplate(t *testing.T) {
 			answer := engine.Message{Role: "assistant", Content: "It is sunny."}
 			call := engine.Message{Role: "assistant", Calls: []engine.Call{{Name: "weather", Arguments: `{"city": "42", "days": 3}`}}}
 			if family.reasoning != "" {
-				answer.Reasoning, call.Reasoning = "Let me see.", "Let me see."
+				answer.Reasoning = "Let me see."
+				call.Reasoning = "Let me see."
 			}
 
 			req := engine.Request{Tools: []engine.Tool{weather}, Effort: engine.EffortHigh}
@@ -91,7 +94,8 @@ func TestThreeTurnsAndACallOnEachFamilysTemplate(t *testing.T) {
 				req.Messages = append(req.Messages, turn.ask)
 				if family.template == llamatest.TemplateDeepSeekV31 && turn.ask.Role == "tool" {
 					// This family does not reason between a tool's result and its answer.
-					turn.model, turn.want.Reasoning = smallEngine(t, llamatest.Model{Template: template, Says: family.answer}), ""
+					turn.model = smallEngine(t, llamatest.Model{Template: template, Says: family.answer})
+					turn.want.Reasoning = ""
 				}
 				got, result := reply(t, turn.model, req)
 				if !reflect.DeepEqual(got, turn.want) || result.Finish != turn.finish || (result.ReasoningTokens > 0) != (got.Reasoning != "") {
@@ -113,7 +117,8 @@ func TestAReplyInUnknownMarkupFailsAndSaysWhatToDo(t *testing.T) {
 
 // wild samples so hot that a random model says whatever its grammar allows.
 func wild(req engine.Request, seed int64) engine.Request {
-	req.MaxTokens, req.Effort = 2000, engine.EffortNone
+	req.MaxTokens = 2000
+	req.Effort = engine.EffortNone
 	// Bytes from 128 on come only where nothing else may, since at random they make characters that do not exist.
 	req.Sampling = engine.Sampling{Temperature: engine.Given(50.0), Seed: seed, LogitBias: make(map[int]float64)}
 	for token := range 262 {
@@ -148,14 +153,17 @@ func TestEvenARandomModelMakesTheCallThatItMust(t *testing.T) {
 			e := smallEngine(t, llamatest.Model{Template: llamatest.Template(t, name)})
 			req := wild(ask("Hi"), 1)
 			req.Sampling.LogitBias[3+'a'] = -1000 // or gpt-oss would begin an "analysis" and never end it
-			req.Tools, req.MustCall = []engine.Tool{weather}, true
+			req.Tools = []engine.Tool{weather}
+			req.MustCall = true
 			got, result := reply(t, e, req)
 			if result.Finish != engine.FinishCalls || len(got.Calls) != 1 || got.Calls[0].Name != "weather" || got.Content != "" {
 				t.Fatalf("got %+v, %+v", got, result)
 			}
 			validate(t, weather.Parameters, got.Calls[0].Arguments)
 
-			req.Tools, req.MustCall, req.Schema = nil, false, weather.Parameters
+			req.Tools = nil
+			req.MustCall = false
+			req.Schema = weather.Parameters
 			got, _ = reply(t, e, req)
 			validate(t, req.Schema, got.Content)
 		})
@@ -225,7 +233,8 @@ func TestEachSettingOfTheSamplerHasItsEffect(t *testing.T) {
 		req.Sampling = s
 		return chat(t, e, req).text
 	}
-	greedy, hot := with(engine.Sampling{}), engine.Given(3.0)
+	greedy := with(engine.Sampling{})
+	hot := engine.Given(3.0)
 	for name, test := range map[string]struct {
 		engine.Sampling
 		isGreedy bool
@@ -262,7 +271,8 @@ func TestABarePromptIsContinuedAsItIs(t *testing.T) {
 
 func TestAHybridResumesFromACheckpoint(t *testing.T) {
 	t.Parallel()
-	path, cfg := llamatest.Model{Arch: llamatest.Qwen3Next, Quantised: true}.Write(t), onCPU(t)
+	path := llamatest.Model{Arch: llamatest.Qwen3Next, Quantised: true}.Write(t)
+	cfg := onCPU(t)
 	e := openWeights(t, path).engine(t, cfg)
 	long := strings.Repeat(question, 20)
 	earlier := []string{long, "Yes.", long, "No.", long}

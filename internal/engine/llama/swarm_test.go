@@ -35,7 +35,8 @@ func checkIdentity(t *testing.T, cfg llama.Config, device string, variants []lla
 	for _, variant := range variants {
 		t.Run(variant.String(), func(t *testing.T) {
 			t.Parallel()
-			cfg, log := cfg, new(childLog)
+			cfg := cfg
+			log := new(childLog)
 			cfg.Log = slog.New(log)
 			s := nodetest.Publish(t, variant.Write(t), publish.Options{ChunkBytes: 16 << 10})
 			_, paged := chatter(t, s, node.Config{}, cfg)
@@ -97,7 +98,8 @@ func TestSlicesThatRotUnderALoadedModelAreNeverUsed(t *testing.T) {
 	s := nodetest.Publish(t, smallModel(t), publish.Options{})
 	for name, memoryBytes := range map[string]int64{"held in memory": 0, "read again": 1} {
 		t.Run(name, func(t *testing.T) {
-			cfg, dir := onCPU(t), t.TempDir()
+			cfg := onCPU(t)
+			dir := t.TempDir()
 			cfg.MemoryBytes = memoryBytes
 			n, e := chatter(t, s, node.Config{DataDir: dir}, cfg)
 			want := chat(t, e, ask(question))
@@ -115,7 +117,8 @@ func TestSlicesThatRotUnderALoadedModelAreNeverUsed(t *testing.T) {
 
 func TestWithTheSwarmGoneOldChatsWorkAndNewOnesSayWhatIsMissing(t *testing.T) {
 	t.Parallel()
-	cfg, member := onCPU(t), node.Config{DataDir: t.TempDir(), Patience: 3 * time.Second}
+	cfg := onCPU(t)
+	member := node.Config{DataDir: t.TempDir(), Patience: 3 * time.Second}
 	s := nodetest.Publish(t, llamatest.Model{Arch: llamatest.Qwen3MoE, Quantised: true, Experts: 64}.Write(t), publish.Options{})
 	n, e := chatter(t, s, node.Config{DataDir: member.DataDir}, cfg)
 	want := chat(t, e, ask("Hi"))

@@ -19,7 +19,8 @@ import (
 func TestOnlyThePagesOfALookupTableThatAreReadAreFetched(t *testing.T) {
 	t.Parallel()
 	path := llamatest.Model{Arch: llamatest.Qwen4, Quantised: true, Layers: 2, Experts: 4, TableBytes: 32 << 20}.Write(t)
-	cfg, w := onCPU(t), openWeights(t, path)
+	cfg := onCPU(t)
+	w := openWeights(t, path)
 	req := engine.Request{Prompt: "Hi", MaxTokens: 3}
 	want := chat(t, closing(t, llama.NewFile(cfg, path)), req)
 	e := w.engine(t, cfg)
@@ -56,7 +57,8 @@ func BenchmarkLookupTable(b *testing.B) {
 	tableBytes := float64(s.Model.TableBytes())
 	req := anyCharacters(100) // Nearly every n-gram is then a new one.
 	for b.Loop() {
-		cfg, log := automatic(b), new(childLog)
+		cfg := automatic(b)
+		log := new(childLog)
 		cfg.Log = slog.New(log)
 		want := chat(b, closing(b, llama.NewFile(cfg, s.File)), req)
 		n, e := chatter(b, s, node.Config{}, cfg)

@@ -64,11 +64,13 @@ func (a fixed) times(b fixed) fixed {
 // logarithm, and so brings one more bit of that in front of the point.
 func log2(n uint64) fixed {
 	whole := bits.Len64(n) - 1
-	log, mantissa := fixed(whole)<<point, fixed(n<<(63-whole)>>(63-point))
+	log := fixed(whole) << point
+	mantissa := fixed(n << (63 - whole) >> (63 - point))
 	for bit := fixed(one / 2); bit > 0; bit /= 2 {
 		mantissa = mantissa.times(mantissa)
 		if mantissa >= 2*one {
-			log, mantissa = log|bit, mantissa/2
+			log = log | bit
+			mantissa = mantissa / 2
 		}
 	}
 	return log
@@ -78,7 +80,8 @@ func log2(n uint64) fixed {
 // rank^-exponent. None is zero.
 func zipfTotals(n int, exponent fixed) []uint64 {
 	const firstBits = 30 // the first weight is 2^firstBits
-	totals, total := make([]uint64, n), uint64(0)
+	totals := make([]uint64, n)
+	total := uint64(0)
 	for i := range totals {
 		fall := exponent.times(log2(uint64(i + 1)))
 		total += 1 + uint64(sort.Search(1<<firstBits, func(w int) bool {

@@ -89,7 +89,8 @@ func (f *File) Read(_ context.Context, slice int, buf []byte) (data []byte, err 
 		return f.appendAt(buf[:0], int64(offset), min(f.spec.SliceBytes, f.spec.DenseBytes-offset))
 	}
 	slice -= f.Dense()
-	layer, expert := slice/f.spec.Experts, slice%f.spec.Experts
+	layer := slice / f.spec.Experts
+	expert := slice % f.spec.Experts
 	data = buf[:0]
 	for _, t := range f.tensors[layer] {
 		each := t.Bytes() / int64(f.spec.Experts)

@@ -15,10 +15,13 @@ import (
 // The reference and the slicer are written apart, and must agree on every slice.
 func TestGeneratedFilesHaveTheirSpecAndSliceExactly(t *testing.T) {
 	for name, change := range map[string]func(*Spec){
-		"usual":                  func(*Spec) {},
-		"an awkward slice size":  func(s *Spec) { s.SliceBytes = 1001 },
-		"slices of two bytes":    func(s *Spec) { s.SliceBytes = 2 },
-		"no room for the header": func(s *Spec) { s.Layers, s.DenseBytes = 60, 6000 },
+		"usual":                 func(*Spec) {},
+		"an awkward slice size": func(s *Spec) { s.SliceBytes = 1001 },
+		"slices of two bytes":   func(s *Spec) { s.SliceBytes = 2 },
+		"no room for the header": func(s *Spec) {
+			s.Layers = 60
+			s.DenseBytes = 6000
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			spec := smallSpec()
@@ -62,7 +65,8 @@ func TestGenerateRefusesABadSpecAndLeavesNothing(t *testing.T) {
 		"too many hot":   func(s *Spec) { s.Routing.Hot = s.Experts + 1 },
 		"not a chance":   func(s *Spec) { s.Routing.Reuse = math.NaN() },
 	} {
-		spec, dir := smallSpec(), t.TempDir()
+		spec := smallSpec()
+		dir := t.TempDir()
 		change(&spec)
 		err := Generate(filepath.Join(dir, "model.gguf"), spec)
 		if left, _ := os.ReadDir(dir); err == nil || len(left) > 0 {

@@ -22,7 +22,9 @@ func TestPicksFollowTheLaw(t *testing.T) {
 	const tokens = 400_000
 	routing := Routing{Reuse: 0.35, Hot: 4, HotShare: 0.7, Zipf: 0.8, Topics: 8}
 	r := newLaw(Spec{Experts: 24, TopK: 1, Routing: routing}).router(3, 5)
-	counts, repeats, last := make([]float64, 24), 0.0, -1
+	counts := make([]float64, 24)
+	repeats := 0.0
+	last := -1
 	for i := range tokens {
 		pick := r.route(token{hidden: state(i)})[0]
 		counts[slices.Index(r.ranking, uint16(pick))]++
@@ -53,7 +55,9 @@ func TestPicksFollowTheLaw(t *testing.T) {
 
 func TestTopicsShareOnlyTheHotExperts(t *testing.T) {
 	l := newLaw(DefaultSpec())
-	a, b, otherLayer := l.router(0, 7).ranking, l.router(1, 7).ranking, l.router(0, 8).ranking
+	a := l.router(0, 7).ranking
+	b := l.router(1, 7).ranking
+	otherLayer := l.router(0, 8).ranking
 	if !slices.Equal(a[:l.hot], b[:l.hot]) || slices.Equal(a, b) || slices.Equal(a[:l.hot], otherLayer[:l.hot]) {
 		t.Errorf("rankings begin %v and %v, and %v in another layer", a[:8], b[:8], otherLayer[:8])
 	}
@@ -61,7 +65,9 @@ func TestTopicsShareOnlyTheHotExperts(t *testing.T) {
 
 func TestATurnsFirstTokenReusesNothing(t *testing.T) {
 	r := newLaw(Spec{Experts: 1000, TopK: 2, Routing: Routing{Reuse: 1}}).router(0, 0)
-	first, second, third := r.route(token{hidden: 1}), r.route(token{hidden: 2}), r.route(token{hidden: 3, opensTurn: true})
+	first := r.route(token{hidden: 1})
+	second := r.route(token{hidden: 2})
+	third := r.route(token{hidden: 3, opensTurn: true})
 	if !slices.Equal(first, second) || slices.Equal(second, third) {
 		t.Errorf("picked %v, %v and %v", first, second, third)
 	}

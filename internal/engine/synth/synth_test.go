@@ -135,7 +135,8 @@ func TestTheReplyIsTheSameEverywhere(t *testing.T) {
 }
 
 func TestEverySliceAskedForAffectsTheReply(t *testing.T) {
-	f, req := generate(t, smallSpec()), request("one two three", 2)
+	f := generate(t, smallSpec())
+	req := request("one two three", 2)
 	honest := newSpy(f)
 	want := chat(t, New(f, honest, Options{}), req)
 	if len(honest.here) > f.Len()/3 {
@@ -188,10 +189,14 @@ func TestAsksFollowATrace(t *testing.T) {
 
 func TestEarlierTurnsNeedNoNewSlices(t *testing.T) {
 	f := generate(t, smallSpec())
-	s, req := newSpy(f), request("tell me of falcons", 5)
+	s := newSpy(f)
+	req := request("tell me of falcons", 5)
 	e := New(f, s, Options{})
 	req.Messages = append(req.Messages, engine.Message{Role: "assistant", Content: chat(t, e, req)})
-	s.asks, s.missed, s.failAsk = nil, nil, 1+4+1 // stop after the dense slices and the prompt's pass
+	// stop after the dense slices and the prompt's pass
+	s.asks = nil
+	s.missed = nil
+	s.failAsk = 1 + 4 + 1
 	if _, err := e.Chat(t.Context(), req, discard); !errors.Is(err, errNoHolder) || len(s.missed) > 0 {
 		t.Errorf("%d misses, error %v", len(s.missed), err)
 	}
@@ -210,7 +215,8 @@ func TestSettings(t *testing.T) {
 	if got := chat(t, e, req); got != words[0]+" "+words[1]+" " {
 		t.Errorf("stopped with %q", got)
 	}
-	req.Stop, req.Sampling.Seed = nil, 1
+	req.Stop = nil
+	req.Sampling.Seed = 1
 	seeded := chat(t, e, req)
 	req.Sampling.Temperature = engine.Given(1.0)
 	if sampled := chat(t, e, req); seeded != greedy || sampled == greedy {
@@ -222,7 +228,8 @@ func TestAFailedTurnHoldsNothing(t *testing.T) {
 	f := generate(t, smallSpec())
 	for failAsk := 1; failAsk < 12; failAsk++ {
 		s := newSpy(f)
-		s.maxAsk, s.failAsk = 2, failAsk
+		s.maxAsk = 2
+		s.failAsk = failAsk
 		if _, err := New(f, s, Options{}).Chat(t.Context(), request("a b", 3), discard); !errors.Is(err, errNoHolder) || len(s.held) > 0 {
 			t.Errorf("ask %d: error %v, holding %v", failAsk, err, s.held)
 		}
@@ -282,7 +289,8 @@ func TestEachTurnReadsItsSlicesOnceAndALaterOneBesideItsComputing(t *testing.T) 
 			{time.Millisecond, (dense + 1) * time.Millisecond}, // nothing is computed before the first layer
 			{time.Second, (dense+layers)*time.Second - pass*(layers-1)/layers},
 		} {
-			r.wait, r.reads = c.wait, map[int]int{}
+			r.wait = c.wait
+			r.reads = map[int]int{}
 			began := time.Now()
 			_, err := e.Play(t.Context(), request("hello", 3), script, discard)
 			if stall := time.Since(began) - 4*pass; err != nil || stall != c.stall {

@@ -57,7 +57,8 @@ func (t *turn) reply(ctx context.Context, req engine.Request, emit func(engine.P
 
 		piece, ended := stopper.Feed(space + w)
 		if !ended && result.ReplyTokens == limit {
-			piece, ended = piece+stopper.Rest(), true
+			piece = piece + stopper.Rest()
+			ended = true
 			if req.MaxTokens > 0 {
 				result.Finish = engine.FinishLength
 			}
@@ -102,7 +103,8 @@ func (t *turn) pass(ctx context.Context, tokens []token) error {
 				tokens[i].hidden = tokens[i].hidden.mix(state(t.digests[slice].Load()))
 			}
 		}
-		layers, done := time.Duration(len(t.routers)), time.Duration(layer)
+		layers := time.Duration(len(t.routers))
+		done := time.Duration(layer)
 		t.pacer.owe(t.opts.TokenTime*(done+1)/layers - t.opts.TokenTime*done/layers) // nothing is lost to rounding
 	}
 	for _, tok := range tokens {

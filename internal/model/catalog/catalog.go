@@ -69,7 +69,7 @@ type Catalog struct {
 	// SeedAddrs says where some of the seeds can be dialled, for when no tracker answers.
 	SeedAddrs map[wire.PeerID]string `json:"seed_addrs,omitempty"`
 
-	// Charter is what SealedCharter says. Adopt sets both.
+	// Charter is what SealedCharter says. SetCharter sets both.
 	Charter       `json:"-"`
 	SealedCharter dsse.Envelope `json:"charter"`
 }

@@ -20,7 +20,7 @@ func sample(root, signer Signer) Catalog {
 		Models: []Model{{Name: "big", Manifest: manifest.Hash{1}, Slices: 15000}},
 		Access: Access{BannedPeers: []wire.PeerID{{5}}, BannedNetworks: []netip.Prefix{netip.MustParsePrefix("198.51.100.0/24")}},
 	}
-	c.Adopt(Charter{Epoch: 3, Key: signer.Key(), Trackers: []wire.Peer{
+	c.SetCharter(Charter{Epoch: 3, Key: signer.Key(), Trackers: []wire.Peer{
 		{ID: wire.PeerID{1}, Role: wire.Tracker, Reach: wire.ReachDialable, Addrs: []string{"one.example:4100", "[2001:db8::1]:4100"}},
 		{ID: wire.PeerID{2}, Role: wire.Tracker, Reach: wire.ReachDialable, Addrs: []string{"192.0.2.2:4100"}},
 	}}, root)
@@ -38,7 +38,8 @@ func sign(tb testing.TB, c Catalog, s Signer) []byte {
 }
 
 func TestNoChangeToAnEnvelopeChangesWhatItSays(t *testing.T) {
-	root, signer := NewSigner(), NewSigner()
+	root := NewSigner()
+	signer := NewSigner()
 	want := sample(root, signer)
 	envelope := sign(t, want, signer)
 	if got, err := Verify(envelope, root.Key()); err != nil || !reflect.DeepEqual(got, want) {
@@ -54,7 +55,9 @@ func TestNoChangeToAnEnvelopeChangesWhatItSays(t *testing.T) {
 }
 
 func TestForgeriesAreRefused(t *testing.T) {
-	root, signer, forger := NewSigner(), NewSigner(), NewSigner()
+	root := NewSigner()
+	signer := NewSigner()
+	forger := NewSigner()
 	sealed := func(payloadType string, c Catalog, s Signer) []byte {
 		e, _ := s.seal(payloadType, c)
 		raw, _ := json.Marshal(e)
@@ -90,7 +93,8 @@ func TestForgeriesAreRefused(t *testing.T) {
 }
 
 func TestTheSigningKeyCannotMoveTheTrackers(t *testing.T) {
-	root, signer := NewSigner(), NewSigner()
+	root := NewSigner()
+	signer := NewSigner()
 	c := sample(root, signer)
 	want := c.Trackers
 	c.Trackers = []wire.Peer{{ID: wire.PeerID{66}}}
@@ -101,10 +105,12 @@ func TestTheSigningKeyCannotMoveTheTrackers(t *testing.T) {
 
 func TestWhoIsAdmitted(t *testing.T) {
 	open := sample(NewSigner(), NewSigner())
-	open.Invites, open.Revoked = []Key{{1}}, []Key{{2}}
+	open.Invites = []Key{{1}}
+	open.Revoked = []Key{{2}}
 	closed := open
 	closed.Closed = true
-	home, banned := netip.MustParseAddr("192.0.2.7"), netip.MustParseAddr("198.51.100.7")
+	home := netip.MustParseAddr("192.0.2.7")
+	banned := netip.MustParseAddr("198.51.100.7")
 	for name, c := range map[string]struct {
 		id           wire.PeerID
 		addr         netip.Addr
@@ -121,7 +127,8 @@ func TestWhoIsAdmitted(t *testing.T) {
 		"a tracker in that network": {wire.PeerID{2}, banned, Key{}, true, true},
 		"the operator":              {wire.PeerID(open.Key), banned, Key{}, true, true},
 	} {
-		a, b := open.Denies(c.id, c.addr, c.ticket) == wire.Admitted, closed.Denies(c.id, c.addr, c.ticket) == wire.Admitted
+		a := open.Denies(c.id, c.addr, c.ticket) == wire.Admitted
+		b := closed.Denies(c.id, c.addr, c.ticket) == wire.Admitted
 		if a != c.open || b != c.closed {
 			t.Errorf("%s: admitted to an open swarm: %t, to a closed one: %t", name, a, b)
 		}

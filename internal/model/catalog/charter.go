@@ -43,9 +43,9 @@ func (c Charter) Disowns(h manifest.Hash, listedBy Key) bool {
 	})
 }
 
-// Adopt puts the catalogue under a new charter, which root signs. It moves
+// SetCharter puts the catalogue under a new charter, which root signs. It moves
 // the catalogue to the first version of that epoch.
-func (c *Catalog) Adopt(charter Charter, root Signer) error {
+func (c *Catalog) SetCharter(charter Charter, root Signer) error {
 	charter.Root = root.Key()
 	if err := charter.check(); err != nil {
 		return err
@@ -54,7 +54,9 @@ func (c *Catalog) Adopt(charter Charter, root Signer) error {
 	if err != nil {
 		return err
 	}
-	c.Charter, c.SealedCharter, c.Version = charter, sealed, charter.Epoch*EpochVersions
+	c.Charter = charter
+	c.SealedCharter = sealed
+	c.Version = charter.Epoch * EpochVersions
 	return nil
 }
 

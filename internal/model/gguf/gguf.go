@@ -131,7 +131,8 @@ func (h *Header) checkDistinct() error {
 		if t.Offset < end {
 			return malformed("tensor %.80q overlaps another", t.Name)
 		}
-		seen[t.Name], end = true, t.Offset+t.Bytes()
+		seen[t.Name] = true
+		end = t.Offset + t.Bytes()
 	}
 	return nil
 }

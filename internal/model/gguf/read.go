@@ -19,7 +19,8 @@ func Read(r io.Reader) (*Header, error) {
 	if v := d.uint32(); v != 2 && v != version {
 		d.fail(malformed("version %d is not supported", v))
 	}
-	tensors, keys := d.uint64(), d.uint64()
+	tensors := d.uint64()
+	keys := d.uint64()
 	if tensors > maxEntries || keys > maxEntries {
 		d.fail(malformed("it claims %d tensors and %d keys", tensors, keys))
 	}

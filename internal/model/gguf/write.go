@@ -122,9 +122,11 @@ func appendString(b []byte, s string) []byte {
 
 func appendValue(b []byte, value any) ([]byte, error) {
 	le := binary.LittleEndian
-	v, element := reflect.ValueOf(value), reflect.TypeOf(value)
+	v := reflect.ValueOf(value)
+	element := reflect.TypeOf(value)
 	if v.Kind() == reflect.Slice {
-		b, element = le.AppendUint32(b, uint32(tagArray)), element.Elem()
+		b = le.AppendUint32(b, uint32(tagArray))
+		element = element.Elem()
 	}
 	t := slices.Index(valueTypes[:], element)
 	if t < 0 || element == nil {

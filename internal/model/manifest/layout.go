@@ -176,7 +176,8 @@ func (l *Layout) findStream(tensors []Extent) error {
 		}
 		if gap.Length > 0 {
 			total += gap.Length
-			l.stream, l.streamEnds = append(l.stream, gap), append(l.streamEnds, total)
+			l.stream = append(l.stream, gap)
+			l.streamEnds = append(l.streamEnds, total)
 		}
 		gap.Offset = t.Offset + t.Length
 	}
@@ -313,9 +314,11 @@ func (l *Layout) denseExtents(offset, length int64) (extents []Extent) {
 	for ; length > 0; j++ {
 		e := l.stream[j]
 		left := l.streamEnds[j] - offset
-		e.Offset, e.Length = e.Offset+e.Length-left, min(left, length)
+		e.Offset = e.Offset + e.Length - left
+		e.Length = min(left, length)
 		extents = append(extents, e)
-		offset, length = offset+e.Length, length-e.Length
+		offset = offset + e.Length
+		length = length - e.Length
 	}
 	return extents
 }

@@ -100,7 +100,9 @@ func (m *Manifest) parse() (err error) {
 	if len(hashes) != m.Len()*HashBytes {
 		return fmt.Errorf("it has %d bytes of hashes for %d slices", len(hashes), m.Len())
 	}
-	m.name, m.engine, m.hashes = p.Name, p.Engine, hashes
+	m.name = p.Name
+	m.engine = p.Engine
+	m.hashes = hashes
 	return nil
 }
 

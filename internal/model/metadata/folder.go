@@ -42,7 +42,9 @@ func (f *folder) load(root catalog.Key) (*state, error) {
 	s := &state{catalog: catalog.Catalog{Charter: catalog.Charter{Root: root}}}
 	envelope := f.read(catalogFile)
 	if c, err := catalog.Verify(envelope, root); err == nil {
-		s.catalog, s.envelope, f.version = c, envelope, c.Version
+		s.catalog = c
+		s.envelope = envelope
+		f.version = c.Version
 	}
 	for _, entry := range s.catalog.Models {
 		if m, ok := f.loadManifest(entry.Manifest); ok {
@@ -56,7 +58,8 @@ func (f *folder) load(root catalog.Key) (*state, error) {
 			continue
 		}
 		if r, ok := f.loadRetired(file.Name(), s); ok {
-			s.retired, f.saved[file.Name()] = append(s.retired, r), true
+			s.retired = append(s.retired, r)
+			f.saved[file.Name()] = true
 		}
 	}
 	slices.SortFunc(s.retired, func(a, b Retired) int { return cmp.Compare(b.listedIn, a.listedIn) })
@@ -140,7 +143,8 @@ func (f *folder) prune(s *state) {
 		keep[manifestFile(entry.Manifest)] = true
 	}
 	for _, r := range s.retired {
-		keep[manifestFile(r.Hash())], keep[retiredFile(r.Hash())] = true, true
+		keep[manifestFile(r.Hash())] = true
+		keep[retiredFile(r.Hash())] = true
 	}
 	files, _ := os.ReadDir(f.dir)
 	for _, file := range files {

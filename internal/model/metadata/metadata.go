@@ -100,9 +100,9 @@ func (l *Store) Add(raw []byte) (*manifest.Manifest, error) {
 	return m, l.replace(old.next(old.catalog, old.envelope, m))
 }
 
-// Mend writes the catalogue and m again if the disk has spoiled them, or has never taken them.
+// RewriteIfDamaged writes the catalogue and m again if the disk has spoiled them, or has never taken them.
 // Slices are of no use without those two, and a restart may find nobody to ask for them.
-func (l *Store) Mend(m *manifest.Manifest) error {
+func (l *Store) RewriteIfDamaged(m *manifest.Manifest) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	s := l.current.Load()
@@ -172,7 +172,8 @@ func (l *Store) Seeds() []wire.Peer {
 func UpdateInvite(dir string, invite catalog.Invite) catalog.Invite {
 	f := folder{dir: dir}
 	if c, err := catalog.Verify(f.read(catalogFile), invite.Root); err == nil && c.Epoch > invite.Epoch {
-		invite.Trackers, invite.Epoch = c.Trackers, c.Epoch
+		invite.Trackers = c.Trackers
+		invite.Epoch = c.Epoch
 	}
 	return invite
 }

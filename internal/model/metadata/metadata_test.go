@@ -63,7 +63,7 @@ func (f *fixture) rotate() {
 
 func (f *fixture) charter(epoch uint64, trackers ...wire.Peer) {
 	f.t.Helper()
-	if err := f.next.Adopt(catalog.Charter{Epoch: epoch, Key: f.signer.Key(), Trackers: trackers}, f.root); err != nil {
+	if err := f.next.SetCharter(catalog.Charter{Epoch: epoch, Key: f.signer.Key(), Trackers: trackers}, f.root); err != nil {
 		f.t.Fatal(err)
 	}
 }
@@ -108,7 +108,9 @@ func model(t *testing.T, name string) *manifest.Manifest {
 }
 
 func TestModelsComeAndGo(t *testing.T) {
-	f, a, b := newFixture(t), model(t, "a"), model(t, "b")
+	f := newFixture(t)
+	a := model(t, "a")
+	b := model(t, "b")
 	f.add(a, ErrUnlisted)
 	changed := f.Changed()
 	f.offer(f.sign(a, b), true, nil)
@@ -137,13 +139,14 @@ func TestModelsComeAndGo(t *testing.T) {
 }
 
 func TestAWithdrawnManifestIsKeptUntilItIsListedAgain(t *testing.T) {
-	f, a := newFixture(t), model(t, "a")
+	f := newFixture(t)
+	a := model(t, "a")
 	f.offer(f.sign(a), true, nil)
 	f.add(a, nil)
 	f.rotate()
 	f.offer(f.sign(), true, nil)
 	os.WriteFile(filepath.Join(f.dir, retiredFile(a.Hash())), []byte("rot"), 0o644)
-	if err := f.Mend(f.Retired()[0].Manifest); err != nil {
+	if err := f.RewriteIfDamaged(f.Retired()[0].Manifest); err != nil {
 		t.Fatal(err)
 	}
 	f.invite = f.next.Invite() // which is of the new epoch
@@ -170,7 +173,8 @@ func TestAWithdrawnManifestIsKeptUntilItIsListedAgain(t *testing.T) {
 
 func TestOlderAndForeignCataloguesAreRefused(t *testing.T) {
 	f := newFixture(t)
-	older, newer := f.sign(), f.sign()
+	older := f.sign()
+	newer := f.sign()
 	f.offer(newer, true, nil)
 	f.restart()
 	f.offer(older, false, nil)
@@ -226,7 +230,8 @@ func TestANewerInviteRescuesANodeWhoseTrackersAreAllGone(t *testing.T) {
 }
 
 func TestRottenFilesCountAsAbsent(t *testing.T) {
-	f, a := newFixture(t), model(t, "a")
+	f := newFixture(t)
+	a := model(t, "a")
 	envelope := f.sign(a)
 	for name, version := range map[string]uint64{manifestFile(a.Hash()): 1, catalogFile: 0} {
 		f.Offer(envelope)
@@ -240,12 +245,13 @@ func TestRottenFilesCountAsAbsent(t *testing.T) {
 }
 
 func TestMendRestoresWhatARestartNeeds(t *testing.T) {
-	f, a := newFixture(t), model(t, "a")
+	f := newFixture(t)
+	a := model(t, "a")
 	f.Offer(f.sign(a))
 	f.add(a, nil)
 	for _, name := range []string{manifestFile(a.Hash()), catalogFile} {
 		os.WriteFile(filepath.Join(f.dir, name), []byte("rot"), 0o644)
-		if err := f.Mend(a); err != nil {
+		if err := f.RewriteIfDamaged(a); err != nil {
 			t.Fatal(err)
 		}
 		f.restart()
@@ -254,7 +260,8 @@ func TestMendRestoresWhatARestartNeeds(t *testing.T) {
 }
 
 func TestAFailingDiskOnlyDelaysSaving(t *testing.T) {
-	f, a := newFixture(t), model(t, "a")
+	f := newFixture(t)
+	a := model(t, "a")
 	envelope := f.sign(a)
 	os.Remove(f.dir)
 	f.offer(envelope, true, ErrNotSaved)

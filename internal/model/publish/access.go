@@ -37,7 +37,8 @@ func (f *Folder) Ban(peers []wire.PeerID, networks []netip.Prefix) error {
 		if i := slices.IndexFunc(peers, c.IsOperator); i >= 0 {
 			return fmt.Errorf("%v is one of your own trackers or seeds, which cannot be banned", peers[i])
 		}
-		c.BannedPeers, c.BannedNetworks = union(c.BannedPeers, peers), union(c.BannedNetworks, networks)
+		c.BannedPeers = union(c.BannedPeers, peers)
+		c.BannedNetworks = union(c.BannedNetworks, networks)
 		return nil
 	})
 }

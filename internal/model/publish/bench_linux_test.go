@@ -10,7 +10,8 @@ import (
 // BenchmarkSlice hashes a model of the target's size. Its experts are holes, so
 // this measures us and not a disk. Run it alone, with -run '^$' -benchtime 1x.
 func BenchmarkSlice(b *testing.B) {
-	path, f := llamatest.Target().Write(b), newFolder(b)
+	path := llamatest.Target().Write(b)
+	f := newFolder(b)
 	for b.Loop() {
 		b.SetBytes(must(f.Slice(b.Context(), path, Options{})).Bytes())
 	}

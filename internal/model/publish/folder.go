@@ -57,12 +57,13 @@ func folderAt(dir string) *Folder { return &Folder{dir: dir, rootPath: filepath.
 // Init starts a swarm in dir: a root key, a signing key, and a catalogue without models.
 // SeedAddrs, if there are any, say where each of the seeds can be dialled.
 func Init(dir string, trackers []wire.Peer, seeds []wire.PeerID, seedAddrs ...string) (*Folder, error) {
-	root, signer := catalog.NewSigner(), catalog.NewSigner()
+	root := catalog.NewSigner()
+	signer := catalog.NewSigner()
 	first := catalog.Catalog{Seeds: seeds, SeedAddrs: make(map[wire.PeerID]string)}
 	for i, addr := range seedAddrs {
 		first.SeedAddrs[seeds[i]] = addr
 	}
-	if err := first.Adopt(catalog.Charter{Key: signer.Key(), Trackers: asTrackers(trackers)}, root); err != nil {
+	if err := first.SetCharter(catalog.Charter{Key: signer.Key(), Trackers: asTrackers(trackers)}, root); err != nil {
 		return nil, err
 	}
 	first.Version++ // zero stands for no catalogue

@@ -140,7 +140,7 @@ func (f *Folder) recharter(c *catalog.Catalog, charter catalog.Charter) error {
 	if root.Key() != c.Root {
 		return fmt.Errorf("%w, and %s is another key", ErrNoRoot, f.rootPath)
 	}
-	return c.Adopt(charter, root)
+	return c.SetCharter(charter, root)
 }
 
 // Signer returns the signing key. Trackers know the operator by it.

@@ -43,7 +43,8 @@ func TestSlicesRebuildTheFilesBitForBit(t *testing.T) {
 	for i, variant := range llamatest.Variants() {
 		t.Run(variant.String(), func(t *testing.T) {
 			t.Parallel()
-			variant.Layers, variant.Experts = 2, 3
+			variant.Layers = 2
+			variant.Experts = 3
 			f := newFolder(t)
 			m := must(f.Publish(t.Context(), variant.Write(t), Options{ChunkBytes: []int{0, 10007, 65536}[i%3]}))
 			source := must(f.Snapshot()).Sources[0]
@@ -146,7 +147,8 @@ func contents(dir string) map[string]string {
 }
 
 func TestBadInputChangesNothing(t *testing.T) {
-	f, good := newFolder(t), tiny(0).Write(t)
+	f := newFolder(t)
+	good := tiny(0).Write(t)
 	must(f.Publish(t.Context(), good, Options{Name: "kept"}))
 	file := func(data []byte) string {
 		path := filepath.Join(t.TempDir(), "kept.gguf")
@@ -275,7 +277,8 @@ func TestAFolderKnowsWhenItIsBehind(t *testing.T) {
 }
 
 func TestPublishersAtOnceLoseNothing(t *testing.T) {
-	f, path := newFolder(t), tiny(0).Write(t)
+	f := newFolder(t)
+	path := tiny(0).Write(t)
 	var publishers sync.WaitGroup
 	for i := range 8 {
 		publishers.Go(func() { must(f.Publish(t.Context(), path, Options{Name: fmt.Sprint("model", i)})) })

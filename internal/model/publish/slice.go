@@ -188,7 +188,8 @@ func hashSlices(ctx context.Context, model gguf.Model, layout *manifest.Layout, 
 // hashChunks returns the hashes of slice i's chunks, end to end. The length of
 // buf is a whole number of chunks.
 func hashChunks(model gguf.Model, layout *manifest.Layout, i int, buf []byte) (sums []byte, err error) {
-	extents, size := layout.Extents(i), layout.SliceBytes(i)
+	extents := layout.Extents(i)
+	size := layout.SliceBytes(i)
 	for offset := 0; offset < size; offset += len(buf) {
 		data := buf[:min(len(buf), size-offset)]
 		if err := manifest.ReadExtents(model, extents, int64(offset), data); err != nil {

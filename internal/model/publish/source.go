@@ -123,7 +123,8 @@ func (f *Folder) Follow(ctx context.Context, log *slog.Logger, apply func(Snapsh
 			if s.Envelope != nil {
 				err = errors.Join(err, apply(s))
 			}
-			version, retryAt = s.Catalog.Version, time.Time{}
+			version = s.Catalog.Version
+			retryAt = time.Time{}
 			if err != nil {
 				log.Error("cannot serve all that is published", "error", err)
 				retryAt = time.Now().Add(retryInterval)

@@ -83,8 +83,11 @@ type graph struct {
 // part returns a graph of some of g's nodes, as ggml_graph_view does.
 func (g *graph) part(nodes []*tensor) *graph {
 	view := *g
-	view.capacity, view.nodeCount, view.leafCount = 0, int32(len(nodes)), 0
-	view.nodes, view.uid = unsafe.SliceData(nodes), 0
+	view.capacity = 0
+	view.nodeCount = int32(len(nodes))
+	view.leafCount = 0
+	view.nodes = unsafe.SliceData(nodes)
+	view.uid = 0
 	return &view
 }
 

@@ -79,7 +79,8 @@ func (m *model) begin(req engine.Request) (dialect.Turn, error) {
 	}()
 	// Time is counted in ticks, which do not add up while the machine sleeps.
 	const tick = 10 * time.Millisecond
-	ticks, mostBytes := time.Tick(tick), heapBytes()+templateBytes
+	ticks := time.Tick(tick)
+	mostBytes := heapBytes() + templateBytes
 	for spent := time.Duration(0); spent < templateTime && heapBytes() < mostBytes; spent += tick {
 		select {
 		case err := <-rendered:
@@ -168,7 +169,8 @@ func (r *reply) finish() {
 		}
 	}
 	if r.stopped() {
-		r.Finish, r.Stop = engine.FinishStop, r.stopper.Found()
+		r.Finish = engine.FinishStop
+		r.Stop = r.stopper.Found()
 		return
 	}
 	r.parent.emit(engine.Piece{Content: r.stopper.Rest()})

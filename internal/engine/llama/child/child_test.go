@@ -172,7 +172,8 @@ func TestGate(t *testing.T) {
 		copy(n.sources[:], sources)
 		return n
 	}
-	picks, plain := picked(2, 0, 3, 0, -1, 3), node(other)
+	picks := picked(2, 0, 3, 0, -1, 3)
+	plain := node(other)
 	multiply := func() *tensor { return node(mulMatID, stacked, plain, picks) }
 
 	for _, test := range []struct {

@@ -101,7 +101,8 @@ func (g *cpuGate) pass(b *backend, whole *graph) error {
 			computed = i + 1
 			continue
 		}
-		computed, admitted = i, next
+		computed = i
+		admitted = next
 		if _, err := g.admit(next, func() { g.freeCores(b) }); err != nil {
 			return err
 		}

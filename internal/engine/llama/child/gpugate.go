@@ -38,7 +38,8 @@ func (g *gpuGate) install(gpu *device) {
 	onNewBackend(gpu, func(b *backend) {
 		purego.RegisterFunc(&g.compute, b.graphCompute)
 		purego.RegisterFunc(&g.streamer.upload, b.setTensorAsync)
-		b.graphCompute, b.setTensorAsync = pass, upload
+		b.graphCompute = pass
+		b.setTensorAsync = upload
 	})
 }
 
@@ -54,10 +55,12 @@ func (g *gpuGate) pass(b *backend, whole *graph) error {
 		switch {
 		case err != nil:
 		case node.op == g.mulMatID && g.streamer.awaits(node.sources[0]):
-			changed, err = true, g.stream(b, whole, node)
+			changed = true
+			err = g.stream(b, whole, node)
 		case s != nil && !g.rehearsing && !g.resident.complete(s.layer) && last != routing{s.layer, node.sources[2]}:
 			last = routing{s.layer, node.sources[2]}
-			changed, err = true, g.watch(b, whole, last)
+			changed = true
+			err = g.watch(b, whole, last)
 		}
 		if err != nil {
 			return err

@@ -81,13 +81,15 @@ func (m *model) minBatchTokens() int {
 func cut(prompt []token, minTokens, maxTokens int, isControl func(token) bool) (batches [][]token) {
 	var batchStart, messageStart int
 	for i, t := range prompt {
-		end, early := i+1, false
+		end := i + 1
+		early := false
 		if isControl(t) {
 			early = end-min(batchStart, messageStart) >= minTokens
 			messageStart = end
 		}
 		if early || end-batchStart == maxTokens || end == len(prompt) {
-			batches, batchStart = append(batches, prompt[batchStart:end]), end
+			batches = append(batches, prompt[batchStart:end])
+			batchStart = end
 		}
 	}
 	return batches

@@ -224,7 +224,8 @@ func (l *library) log(level int32, text *byte, _ uintptr) uintptr {
 func (l *library) takeError() (text string) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	text, l.firstError = l.firstError, ""
+	text = l.firstError
+	l.firstError = ""
 	return text
 }
 

@@ -104,12 +104,15 @@ func (m *model) loadWhole(path string) error {
 }
 
 func (m *model) makePlan(metadata gguf.Metadata, tensors []gguf.Tensor) {
-	needs, here := shapeOf(metadata, tensors), m.machineWith(m.gpu)
+	needs := shapeOf(metadata, tensors)
+	here := m.machineWith(m.gpu)
 	here.ramBytes = cmp.Or(m.RAMBytes, here.ramBytes)
-	m.metadata, m.plan = metadata, newPlan(needs, here, m.Settings)
+	m.metadata = metadata
+	m.plan = newPlan(needs, here, m.Settings)
 	if m.gpuLayers == 0 {
 		here.gpuBytes = 0
-		m.gpu, m.plan = nil, newPlan(needs, here, m.Settings)
+		m.gpu = nil
+		m.plan = newPlan(needs, here, m.Settings)
 	}
 }
 
@@ -135,7 +138,8 @@ func (m *model) loadFailure(what string) error {
 // params are the same for a whole file and a paged model, but for the buffers of the experts in RAM.
 func (m *model) params(inRAM *bufferType) modelParams {
 	p := m.modelDefaults()
-	p.devices, p.gpuLayers = keep(m.library, m.gpu, nil), int32(m.gpuLayers)
+	p.devices = keep(m.library, m.gpu, nil)
+	p.gpuLayers = int32(m.gpuLayers)
 	overrides := []override{
 		{pattern: m.cString(m.inRAM() + expertsPattern), to: inRAM},
 		{pattern: m.cString(m.inRAM() + companionsPattern), to: m.cpuBufferType()},
@@ -146,7 +150,8 @@ func (m *model) params(inRAM *bufferType) modelParams {
 	p.overrides = keep(m.library, append(overrides, override{})...)
 	if !m.Stock {
 		// Both would move weights to other buffers as they load, reading every expert.
-		p.repack, p.noHost = false, true
+		p.repack = false
+		p.noHost = true
 	}
 	return p
 }
@@ -157,7 +162,8 @@ func (m *model) openContext() (err error) {
 	p.batchTokens = uint32(m.batchTokens)
 	p.microBatchTokens = p.batchTokens
 	p.maxOutputs = 1 // Otherwise room is set aside for the logits of every token of a batch, which is gigabytes.
-	p.threads, p.batchThreads = int32(m.threads), int32(m.threads)
+	p.threads = int32(m.threads)
+	p.batchThreads = int32(m.threads)
 	p.opOffload = m.gpu != nil // only the GPU has a gate that can supply it with experts from RAM
 	m.context = m.newContext(m.handle, p)
 	if m.context == 0 {
@@ -172,7 +178,8 @@ func (m *model) openContext() (err error) {
 	m.recurrent = m.isHybrid(m.handle) || m.isRecurrent(m.handle) || compresses
 	m.windowed = m.slidingWindow(m.handle) > 0 || compresses
 	m.words = newVocabulary(m.library, m.handle)
-	bos, eos := m.words.text(m.bos(m.words.handle)), m.words.text(m.eos(m.words.handle))
+	bos := m.words.text(m.bos(m.words.handle))
+	eos := m.words.text(m.eos(m.words.handle))
 	m.template, err = dialect.Compile(m.chatTemplate(m.handle, nil), bos, eos)
 	if err != nil {
 		return err
@@ -213,7 +220,8 @@ func (m *model) decodeOnce(tokens []token) error {
 	}
 	err := m.failure("compute a token")
 	if m.experts != nil && m.experts.err != nil {
-		err, m.experts.err = m.experts.err, nil
+		err = m.experts.err
+		m.experts.err = nil
 	}
 	return err
 }

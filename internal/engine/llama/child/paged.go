@@ -182,7 +182,8 @@ func (l *library) matches(t *tensor, described gguf.Tensor) bool {
 // unreadableBuffers returns a buffer type that is like the CPU's, but has only address space.
 // It needs a name of its own, which is how llama.cpp tells buffer types apart.
 func (l *library) unreadableBuffers() *bufferType {
-	kind, name := keep(l, *l.cpuBufferType()), l.cString("Kestrel")
+	kind := keep(l, *l.cpuBufferType())
+	name := l.cString("Kestrel")
 	kind.getName = purego.NewCallback(func(uintptr) *byte { return name })
 	kind.allocBuffer = purego.NewCallback(func(_, size uintptr) uintptr {
 		space, err := reserve(int(size))

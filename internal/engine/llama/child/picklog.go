@@ -28,7 +28,8 @@ type pickLog struct {
 // newPickLog has room for so many routers, each with picksEach for every token of a batch.
 func newPickLog(l *library, gpu *device, routers int, picksEach int64, batchTokens int) (*pickLog, error) {
 	size := max(int64(routers)*(4*picksEach*int64(batchTokens)+logAlignment), logAlignment)
-	buffer, mirror := l.allocate(l.deviceBufferType(gpu), size), l.pinnedBytes(gpu, size)
+	buffer := l.allocate(l.deviceBufferType(gpu), size)
+	mirror := l.pinnedBytes(gpu, size)
 	if buffer == 0 || mirror == nil {
 		return nil, l.failure("allocate memory for the GPU")
 	}

@@ -99,7 +99,8 @@ func (r *residents) download(slice int) []byte {
 }
 
 func (r *residents) upload(slice int, read reader) error {
-	size, layer := r.layout.SliceBytes(slice), r.layout.Layer(slice)
+	size := r.layout.SliceBytes(slice)
+	layer := r.layout.Layer(slice)
 	buf, _ := r.buffers.Get().(*[]byte)
 	if buf == nil || len(*buf) < size {
 		buf = new(make([]byte, size))

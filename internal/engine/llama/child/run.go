@@ -100,9 +100,11 @@ func (p *parent) serve(commands <-chan ipc.Command) {
 				done.Used = p.used.order
 			}
 			if err == nil {
-				done.Device, done.ContextTokens = m.device(), m.contextTokens
+				done.Device = m.device()
+				done.ContextTokens = m.contextTokens
 			}
-			done.Failure, done.Spent = ipc.FailureOf(err), errors.Is(err, errRunawayTemplate)
+			done.Failure = ipc.FailureOf(err)
+			done.Spent = errors.Is(err, errRunawayTemplate)
 			p.send(ipc.Event{Done: &done})
 		}
 	}

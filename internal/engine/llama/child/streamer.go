@@ -81,11 +81,14 @@ func (st *streamer) send(b *backend, s *stack, scratch *tensor, group []int) {
 			runs = append(runs, run{staged: staged, offset: int64(slice-s.first) * size})
 		}
 		last := &runs[len(runs)-1]
-		places[i], staged, last.size = st.staging[staged:][:size], staged+size, last.size+size
+		places[i] = st.staging[staged:][:size]
+		staged = staged + size
+		last.size = last.size + size
 		if i == len(group)-1 || group[i+1] != slice+1 {
 			padding := min(overreadBytes, size, scratch.dims[2]*size-last.offset-last.size)
 			clear(st.staging[staged:][:padding])
-			staged, last.size = staged+padding, last.size+padding
+			staged = staged + padding
+			last.size = last.size + padding
 		}
 	}
 

@@ -47,7 +47,8 @@ func Inherit() (p Pipes, err error) {
 	if json.Unmarshal([]byte(os.Getenv(pipesEnv)), &numbers) != nil {
 		return p, errors.New("this is a part of kestrel that it starts by itself")
 	}
-	p.Events, p.Pulse = os.NewFile(numbers[0], "events"), os.NewFile(numbers[1], "pulse")
+	p.Events = os.NewFile(numbers[0], "events")
+	p.Pulse = os.NewFile(numbers[1], "pulse")
 	return p, nil
 }
 

@@ -92,15 +92,19 @@ func CUDA(platform string, major int) (Package, error) {
 	p := Package{alone: true, main: "libggml-cuda.so"}
 	switch fmt.Sprint(platform, " ", major) {
 	case "linux/amd64 13":
-		p.Name, p.sha512 = "linux-x64-cuda", "GiI9a0r8EMUdhRWlyf4G+DD2ZOs9KXQnEe3fQyJVxlLLoK7VmZie3p98rewQNivG3w+NX9HiQxA+Yd77vS00/Q=="
+		p.Name = "linux-x64-cuda"
+		p.sha512 = "GiI9a0r8EMUdhRWlyf4G+DD2ZOs9KXQnEe3fQyJVxlLLoK7VmZie3p98rewQNivG3w+NX9HiQxA+Yd77vS00/Q=="
 	case "linux/amd64 12":
-		p.Name, p.sha512 = "linux-x64-cuda-ext", "CoIZK0klNNwLwEJHd2ajsJYXa5gxVm+mB60W7ZyRH2TavetTHz4eRuJot669CgamjG99BOwKS2mTD5Zq78jq5g=="
+		p.Name = "linux-x64-cuda-ext"
+		p.sha512 = "CoIZK0klNNwLwEJHd2ajsJYXa5gxVm+mB60W7ZyRH2TavetTHz4eRuJot669CgamjG99BOwKS2mTD5Zq78jq5g=="
 	case "windows/amd64 13":
 		p.main = "ggml-cuda.dll"
-		p.Name, p.sha512 = "win-x64-cuda", "8VRVjg+EPp22a0oMgPum4pp+7IN4N8JztjIlWbS2yWU5DBJPw2q3/e72rUUXLHRbBKoG119zHwlFZ0KCOnMoiw=="
+		p.Name = "win-x64-cuda"
+		p.sha512 = "8VRVjg+EPp22a0oMgPum4pp+7IN4N8JztjIlWbS2yWU5DBJPw2q3/e72rUUXLHRbBKoG119zHwlFZ0KCOnMoiw=="
 	case "windows/amd64 12":
 		p.main = "ggml-cuda.dll"
-		p.Name, p.sha512 = "win-x64-cuda-ext", "AFKsAz7zwuDry2Xh5TpXgvvUvRE7qo/3KcorOThbyPvYeim6syGihZDXPbEMDzgP1VlA50ar6ZB2snDpUFAOpg=="
+		p.Name = "win-x64-cuda-ext"
+		p.sha512 = "AFKsAz7zwuDry2Xh5TpXgvvUvRE7qo/3KcorOThbyPvYeim6syGihZDXPbEMDzgP1VlA50ar6ZB2snDpUFAOpg=="
 	default:
 		return Package{}, errors.New("llama.cpp is built for CUDA 12 and 13, on Linux and Windows with x86-64")
 	}

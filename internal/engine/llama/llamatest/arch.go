@@ -119,19 +119,25 @@ const (
 
 func (b *builder) tokenizer() {
 	const normal, unknown, control, userDefined, byteToken = 1, 2, 3, 4, 6
-	tokens, types := []string{"<unk>", "<s>", "</s>"}, []int32{unknown, control, control}
+	tokens := []string{"<unk>", "<s>", "</s>"}
+	types := []int32{unknown, control, control}
 	for i := range 256 {
-		tokens, types = append(tokens, fmt.Sprintf("<0x%02X>", i)), append(types, byteToken)
+		tokens = append(tokens, fmt.Sprintf("<0x%02X>", i))
+		types = append(types, byteToken)
 	}
-	tokens, types = append(tokens, "▁", "<|im_start|>", "<|im_end|>"), append(types, normal, control, control)
+	tokens = append(tokens, "▁", "<|im_start|>", "<|im_end|>")
+	types = append(types, normal, control, control)
 	for _, text := range b.extraTokens() {
 		switch {
 		case regexp.MustCompile(`^<[|｜][^<>]*>$`).MatchString(text):
-			tokens, types = append(tokens, text), append(types, control)
+			tokens = append(tokens, text)
+			types = append(types, control)
 		case regexp.MustCompile(`^<[^<>]*>$`).MatchString(text):
-			tokens, types = append(tokens, text), append(types, userDefined)
+			tokens = append(tokens, text)
+			types = append(types, userDefined)
 		default:
-			tokens, types = append(tokens, strings.ReplaceAll(text, " ", "▁")), append(types, normal)
+			tokens = append(tokens, strings.ReplaceAll(text, " ", "▁"))
+			types = append(types, normal)
 		}
 	}
 	b.put("tokenizer.ggml.model", "llama")

@@ -63,8 +63,12 @@ func (m Model) Write(tb testing.TB) string {
 	if m.Arch == Qwen4 {
 		m.Width = cmp.Or(m.Width, 512) // A row of its table must fill a quantised block.
 	}
-	m.Layers, m.Experts, m.TopK = cmp.Or(m.Layers, 3), cmp.Or(m.Experts, 16), cmp.Or(m.TopK, 2)
-	m.Width, m.ExpertWidth, m.Parts = cmp.Or(m.Width, 256), cmp.Or(m.ExpertWidth, 256), cmp.Or(m.Parts, 1)
+	m.Layers = cmp.Or(m.Layers, 3)
+	m.Experts = cmp.Or(m.Experts, 16)
+	m.TopK = cmp.Or(m.TopK, 2)
+	m.Width = cmp.Or(m.Width, 256)
+	m.ExpertWidth = cmp.Or(m.ExpertWidth, 256)
+	m.Parts = cmp.Or(m.Parts, 1)
 
 	prefix := filepath.Join(tb.TempDir(), m.Arch)
 	path := func(part int) string {
