@@ -19,7 +19,8 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// withChatter calls use with the chatter that is running on the data folder, or else with one of its own.
+// withChatter calls use with a chatter. That is the chatter of another kestrel that is running on the data folder, if there
+// is one. Otherwise withChatter starts a chatter, and closes it afterwards.
 func withChatter(ctx context.Context, env *environment, use func(control.Chatter) error) error {
 	return useChatter(ctx, env, false, use)
 }
@@ -53,7 +54,7 @@ func useChatter(ctx context.Context, env *environment, shareable bool, use func(
 	return use(n)
 }
 
-// historyPath returns the file for what is typed in conversations, or "" if none is to be kept.
+// historyPath returns the file that keeps what the user types in conversations, or "" if nothing should be kept.
 func historyPath(env *environment) string {
 	if env.node.private || env.dir.Create() != nil {
 		return ""
@@ -61,7 +62,8 @@ func historyPath(env *environment) string {
 	return env.dir.HistoryFile()
 }
 
-// checkRunning returns an error if the chatter of another process would not do for this command.
+// checkRunning returns an error if another process's chatter does not suit this command: it is in another swarm, or it lacks
+// the --private or --offline that this command was given.
 func checkRunning(ctx context.Context, env *environment, running *control.Client) error {
 	if env.join != "" {
 		invite, err := env.invite()
@@ -77,7 +79,8 @@ func checkRunning(ctx context.Context, env *environment, running *control.Client
 		return err
 	}
 	for name, wanted := range map[string]bool{"private": env.node.private, "offline": env.node.limits.Offline} {
-		if given, _ := strconv.ParseBool(status.Settings[name]); wanted && !given {
+		given, _ := strconv.ParseBool(status.Settings[name])
+		if wanted && !given {
 			return fmt.Errorf("the kestrel that is running on this data folder is not %s; stop it, or restart it with --%[1]s", name)
 		}
 	}
@@ -90,8 +93,8 @@ func checkRunning(ctx context.Context, env *environment, running *control.Client
 	return nil
 }
 
-// tellOfUploads says, once for each data folder, that chatting also gives. If an earlier private chat
-// keeps it from giving, it says that instead, every time.
+// tellOfUploads tells the user, once for each data folder, that a chatter also uploads. If weights from a private chat
+// prevent uploading, it says that instead, every time.
 func tellOfUploads(env *environment) {
 	if env.node.private || env.node.limits.Offline {
 		return
@@ -105,19 +108,20 @@ func tellOfUploads(env *environment) {
 	if _, err := os.Stat(path); err == nil {
 		return
 	}
-	_ = os.WriteFile(path, nil, 0o600) // at worst it is said again
+	_ = os.WriteFile(path, nil, 0o600) // If this fails, the notice is only repeated next time.
 	env.note("While Kestrel runs, it also uploads the weights that it has to other volunteers.\n" +
 		"Limit that with --max-upload 2Mbit, or for good with `kestrel config max-upload 2Mbit`.")
 }
 
-// completeModel offers the catalogue's models for a command's first argument, and files for the rest.
+// completeModel returns a shell completion that offers model names for a command's first argument, and files for the rest.
 func completeModel(env *environment) cobra.CompletionFunc {
 	return func(cmd *cobra.Command, args []string, _ string) (names []string, _ cobra.ShellCompDirective) {
 		if len(args) > 0 {
 			return nil, cobra.ShellCompDirectiveDefault
 		}
 		if env.configure(cmd) == nil {
-			_ = withChatter(cmd.Context(), env, func(c control.Chatter) error { // no list is no completions
+			// If the models cannot be listed, there is nothing to offer.
+			_ = withChatter(cmd.Context(), env, func(c control.Chatter) error {
 				models, err := c.List(cmd.Context())
 				for _, model := range models {
 					names = append(names, model.Ref())

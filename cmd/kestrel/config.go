@@ -30,8 +30,9 @@ of which no other copy can be found until that has been handed on, unless you ad
 		Example: "  kestrel config\n  kestrel config max-upload 5Mbit\n  kestrel config quiet-hours 18:00-23:00\n  kestrel config --unset max-upload",
 		Args:    takes(0, 2),
 		RunE: func(cmd *cobra.Command, args []string) error {
+			setsDisk := len(args) == 2 && args[0] == "disk"
 			switch {
-			case force && (len(args) != 2 || args[0] != "disk"):
+			case force && !setsDisk:
 				return errors.New("--force goes with a new size for disk")
 			case unset && len(args) != 1:
 				return errors.New("usage: kestrel config --unset NAME")
@@ -51,9 +52,11 @@ of which no other copy can be found until that has been handed on, unless you ad
 	return cmd
 }
 
-// blankSettings returns a volunteer's flags, apart from this command's, and the app that they fill in.
+// blankSettings returns a fresh set of all of a volunteer's flags, and the environment that they fill in. Setting them
+// checks a value without changing the running command.
 func blankSettings() (*pflag.FlagSet, *environment) {
-	env, cmd := new(environment), new(cobra.Command)
+	env := new(environment)
+	cmd := new(cobra.Command)
 	declareDonorFlags(env, cmd)
 	return cmd.Flags(), env
 }
@@ -65,21 +68,23 @@ func lookUpSetting(flags *pflag.FlagSet, name string) (*pflag.Flag, error) {
 	return nil, fmt.Errorf("there is no setting %q; `kestrel config` lists them", name)
 }
 
-// changeSetting saves a setting, and passes it to the kestrel that is running, if one is. An empty value is the default.
+// changeSetting saves a setting, and applies it to the kestrel that is running on the data folder, if there is one. An empty
+// value restores the default.
 func changeSetting(ctx context.Context, env *environment, name, value string, force bool) error {
 	flags, checked := blankSettings()
 	flag, err := lookUpSetting(flags, name)
 	if err == nil && value != "" {
 		err = flag.Value.Set(value)
 	}
-	if err == nil && name == "disk" && value != "" {
+	setsDisk := name == "disk" && value != ""
+	if err == nil && setsDisk {
 		err = checkDisk(env, checked.node.limits.Disk)
 	}
 	if err != nil {
 		return err
 	}
 
-	// The running process comes first, so that it can be paused even when the file cannot be written.
+	// The running process is told before the file is saved, so that it can be paused even when the file cannot be written.
 	running, found := env.findRunning(ctx)
 	if force && !found {
 		return errors.New("--force needs a donor that is running")
@@ -99,7 +104,7 @@ func changeSetting(ctx context.Context, env *environment, name, value string, fo
 	return nil
 }
 
-// saveTypedSettings makes the settings on the command line those of every later command.
+// saveTypedSettings saves the settings that are on the command line, so that every later command uses them.
 func saveTypedSettings(ctx context.Context, env *environment) error {
 	given := settings.Given(env.cmd.Flags())
 	for _, name := range env.typedSettings {
@@ -111,13 +116,14 @@ func saveTypedSettings(ctx context.Context, env *environment) error {
 	return nil
 }
 
-// volunteerStatus describes the kestrel that is running on the data folder, or else one that would start now.
+// volunteerStatus describes the kestrel that is running on the data folder. If none is, it describes the settings that one
+// would start with.
 func volunteerStatus(ctx context.Context, env *environment) (control.Status, error) {
 	if running, ok := env.findRunning(ctx); ok {
 		return running.Status(ctx)
 	}
 	flags, next := blankSettings()
-	anyKey := func(string) bool { return true } // configure has checked them
+	anyKey := func(string) bool { return true } // The file's keys were checked when this command started.
 	if err := errors.Join(settings.FromEnvironment(flags), settings.FromFile(flags, env.configPath, anyKey)); err != nil {
 		return control.Status{}, err
 	}

@@ -17,7 +17,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// Where each kind of process answers its owner, unless --http says otherwise.
+// These are the addresses at which each kind of process serves its owner's page, unless --http gives another.
 const (
 	volunteerHTTP = "127.0.0.1:4180"
 	trackerHTTP   = "127.0.0.1:4181"
@@ -33,7 +33,8 @@ type httpOptions struct {
 	origins string
 }
 
-// declareDaemonFlags declares the flags of every command that stays up.
+// declareDaemonFlags declares the flags of every command that keeps running. The command serves its owner at usualHTTP by
+// default.
 func declareDaemonFlags(env *environment, cmd *cobra.Command, usualHTTP string) {
 	flags := cmd.Flags()
 	flags.StringVar(&env.http.addr, "http", "", "the `host:port` for your own use (default "+usualHTTP+", or any free port)")
@@ -43,7 +44,7 @@ func declareDaemonFlags(env *environment, cmd *cobra.Command, usualHTTP string) 
 	cmd.PreRunE = func(*cobra.Command, []string) error { return env.http.check() }
 }
 
-// check refuses a bad --http before a node has started and written to the data folder.
+// check refuses a bad --http. It runs early, before any node has started and written to the data folder.
 func (o *httpOptions) check() error {
 	if o.addr == "" {
 		return nil
@@ -59,7 +60,7 @@ func (o *httpOptions) access() endpoint.Access {
 	return endpoint.Access{Key: o.apiKey, Origins: strings.Fields(strings.ReplaceAll(o.origins, ",", " "))}
 }
 
-// site is what every process that stays up shows its owner: a page, metrics and health.
+// site returns the handler that every long-running process offers its owner: a page, metrics and a health check.
 func site(page http.Handler, nodes monitor.Nodes) *http.ServeMux {
 	mux := http.NewServeMux()
 	mux.Handle("/", page)
@@ -67,7 +68,7 @@ func site(page http.Handler, nodes monitor.Nodes) *http.ServeMux {
 	return mux
 }
 
-// listen opens a process's endpoint for its owner.
+// listen serves handler at --http. Without that flag it uses the usual address, or any free port if that one is taken.
 func (o *httpOptions) listen(usual string, handler http.Handler) (*endpoint.Server, error) {
 	access := o.access()
 	if o.addr != "" {
@@ -79,7 +80,7 @@ func (o *httpOptions) listen(usual string, handler http.Handler) (*endpoint.Serv
 	return endpoint.Listen(anyPortHTTP, access, handler)
 }
 
-// started is what a process that stays up prints once it is working.
+// started is what a long-running process prints, with --json, once it is ready.
 type started struct {
 	Role string      `json:"role"`
 	ID   wire.PeerID `json:"id"`
@@ -87,7 +88,7 @@ type started struct {
 	URL  string      `json:"url"`
 }
 
-// stayUp says that n has started, followed by advice, and returns when it is time to close it.
+// stayUp prints that node n has started, followed by advice. It returns when the user stops the command, or the node fails.
 func stayUp(ctx context.Context, env *environment, n *node.Node, server *endpoint.Server, advice string) error {
 	s := started{Role: n.Self().Role.String(), ID: n.Self().ID, Port: n.Host().Port(), URL: server.URL()}
 	err := env.report(s, func(w io.Writer) {
@@ -103,5 +104,6 @@ func stayUp(ctx context.Context, env *environment, n *node.Node, server *endpoin
 	return nil
 }
 
-// closeInto closes c, and adds any failure to *err. A node that has broken says why only when it is closed.
+// closeInto closes c, and adds any failure to *err. That error matters, because a node that has failed reports why only from
+// Close.
 func closeInto(err *error, c io.Closer) { *err = errors.Join(*err, c.Close()) }

@@ -46,7 +46,9 @@ With --json it does not chat. It prints one line that describes the swarm, whose
 			if err != nil {
 				return err
 			}
-			if _, missing := libs.Find(""); cfg.File == "" && !env.json && missing == nil {
+			_, err = libs.Find("")
+			canRunBundled := err == nil && !env.json
+			if cfg.File == "" && canRunBundled {
 				cfg.File = demo.BundledModel(cfg.Program)
 			}
 			if cfg.Dir == "" {
@@ -114,8 +116,8 @@ func demoChat(ctx context.Context, env *environment, swarm *demo.Swarm) error {
 		return err
 	}
 	req := engine.Request{Messages: []engine.Message{{Role: "user", Content: demoPrompt}}, MaxTokens: demoTokens}
-	req.Sampling.Recommended = true // with the same seed on both sides
-	// The full file goes first, since a GPU may not have room for both.
+	req.Sampling.Recommended = true // The swarm and the full file sample alike, because both use this request's seed.
+	// The full file's reply is computed before the swarm's, since a GPU may not have room for both at once.
 	want, err := reference.Reply(ctx, swarm.File, env.node.engine.llamaConfig(env.quietLog()), req)
 	if err != nil {
 		return err
@@ -124,9 +126,10 @@ func demoChat(ctx context.Context, env *environment, swarm *demo.Swarm) error {
 	var got strings.Builder
 	waiting := env.stderr
 	if !progress.IsTerminal(waiting) {
-		waiting = io.Discard // in a log, it would land in the middle of the reply
+		waiting = io.Discard // In a log file, a progress line would land in the middle of the reply.
 	}
-	status, began := progress.NewLine(waiting), time.Now()
+	status := progress.NewLine(waiting)
+	began := time.Now()
 	stop := status.Follow(ctx, chatter.Progress)
 	_, err = chatter.Chat(ctx, swarm.Model, req, func(piece engine.Piece) error {
 		got.WriteString(piece.Content)

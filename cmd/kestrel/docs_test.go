@@ -16,7 +16,8 @@ var update = flag.Bool("update", false, "write the reference page, instead of ch
 func TestReferenceIsCurrent(t *testing.T) {
 	const path = "../../docs/reference/commands.md"
 	root := newRoot()
-	root.PersistentFlags().Lookup("data").DefValue = "~/.local/share/kestrel" // whoever runs the test
+	// The page must not depend on the home folder of whoever runs the test.
+	root.PersistentFlags().Lookup("data").DefValue = "~/.local/share/kestrel"
 	want := manual.Page(root)
 	if *update {
 		if err := os.WriteFile(path, []byte(want), 0o644); err != nil {

@@ -46,7 +46,7 @@ func newDoctorCommand(env *environment) *cobra.Command {
 	return cmd
 }
 
-// runningStatus describes the kestrel that is running on the data folder, or is nil if none answers.
+// runningStatus returns the status of the kestrel that is running on the data folder, or nil if none answers.
 func runningStatus(ctx context.Context, env *environment) *control.Status {
 	running, found := env.findRunning(ctx)
 	if !found {

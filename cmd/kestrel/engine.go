@@ -19,11 +19,13 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/units"
 )
 
-// engineFlags say how real models run.
+// engineFlags holds the flags that say how llama.cpp runs a trained model.
 type engineFlags struct {
-	dir           string
-	gpuLayers     int // negative for as many as fit
-	gpuExperts    int // the same
+	dir string
+	// gpuLayers is how many layers have their dense weights on the GPU. A negative number means as many as fit.
+	gpuLayers int
+	// gpuExperts is how many layers have their experts on the GPU. A negative number means as many as fit.
+	gpuExperts    int
 	threads       uint16
 	contextTokens uint32
 	memory        units.Bytes
@@ -74,7 +76,9 @@ Toolkit (up to 200 MB), which you install yourself.`,
 		Example: "  kestrel engine install\n  kestrel engine install --from archive.tgz\n  kestrel engine install --cuda 13",
 		Args:    takes(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			if _, err := libs.Find(env.node.engine.dir); err == nil && ifMissing && what.cuda == 0 {
+			_, err := libs.Find(env.node.engine.dir)
+			nothingMissing := err == nil && what.cuda == 0
+			if ifMissing && nothingMissing {
 				return nil
 			}
 			return installEngine(cmd.Context(), env, what)
@@ -96,7 +100,7 @@ Toolkit (up to 200 MB), which you install yourself.`,
 	cmd.AddCommand(install, &cobra.Command{
 		Use:              "child",
 		Hidden:           true,
-		PersistentPreRun: func(*cobra.Command, []string) {}, // its parent has read the settings
+		PersistentPreRun: func(*cobra.Command, []string) {}, // The parent process has already read the settings.
 		RunE:             func(*cobra.Command, []string) error { return child.Run() },
 	})
 	return cmd
@@ -106,7 +110,8 @@ Toolkit (up to 200 MB), which you install yourself.`,
 type engineInstall struct {
 	platform string
 	cuda     int
-	archive  string // of the CUDA backend, if that is asked for, and otherwise of the build
+	// archive is a file to unpack instead of downloading. It holds the CUDA backend if cuda is set, and otherwise the build.
+	archive string
 }
 
 func installEngine(ctx context.Context, env *environment, what engineInstall) error {
@@ -144,8 +149,8 @@ func installEngine(ctx context.Context, env *environment, what engineInstall) er
 	return nil
 }
 
-// offerEngine offers to install the named engine if it is missing, and there is someone to ask.
-// Otherwise the first chat says what to run.
+// offerEngine asks whether to install the named engine, if that is missing and a user is at the terminal. When it cannot
+// ask, it does nothing, and the first chat's error says how to install the engine.
 func offerEngine(ctx context.Context, env *environment, name string) error {
 	_, missing := libs.Find(env.node.engine.dir)
 	needed := name == manifest.EngineLlama && errors.Is(missing, libs.ErrNotInstalled)

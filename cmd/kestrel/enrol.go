@@ -53,7 +53,7 @@ use kestrel invite --revoke NAME. Kestrel invite --list shows which invites are 
 	return cmd
 }
 
-// announceEnrolment hands the catalogue to the trackers, and warns if the enrolled donors cannot keep the floor.
+// announceEnrolment sends the catalogue to the trackers, and warns if too few donors are enrolled to keep three copies.
 func announceEnrolment(ctx context.Context, env *environment, folder *publish.Folder) error {
 	announceCatalog(ctx, env, folder)
 	c, err := folder.Catalog()

@@ -37,7 +37,7 @@ type environment struct {
 	join    string
 	verbose bool
 	json    bool
-	// tethered has the process exit when its standard input ends.
+	// tethered makes the process exit when its standard input ends. The demo sets it for the nodes that it starts.
 	tethered bool
 
 	node nodeOptions
@@ -45,7 +45,8 @@ type environment struct {
 
 	// cmd is the command that is running.
 	cmd *cobra.Command
-	// typedSettings names the settings that are on the command line, and not from the environment or the file.
+	// typedSettings names the settings that were typed on the command line, as opposed to those from environment variables
+	// or the settings file.
 	typedSettings []string
 
 	stdout, stderr io.Writer
@@ -116,7 +117,7 @@ func (env *environment) declareJSON(cmd *cobra.Command) {
 	cmd.Flags().BoolVar(&env.json, "json", false, "print JSON")
 }
 
-// daemonLog is for commands that stay up.
+// daemonLog returns the logger for a command that keeps running. It logs to standard error.
 func (env *environment) daemonLog() *slog.Logger {
 	level := slog.LevelInfo
 	if env.verbose {
@@ -125,7 +126,8 @@ func (env *environment) daemonLog() *slog.Logger {
 	return slog.New(slog.NewTextHandler(env.stderr, &slog.HandlerOptions{Level: level}))
 }
 
-// quietLog is for commands that do one thing, and say so themselves if it fails.
+// quietLog returns the logger for a short command, which reports its own errors. It discards everything unless --verbose is
+// given.
 func (env *environment) quietLog() *slog.Logger {
 	if env.verbose {
 		return env.daemonLog()
@@ -133,7 +135,8 @@ func (env *environment) quietLog() *slog.Logger {
 	return slog.New(slog.DiscardHandler)
 }
 
-// report prints a command's result: as JSON if that was asked for, and otherwise by text, with tabs aligned.
+// report prints a command's result to standard output. With --json it encodes result. Otherwise it calls text, and aligns
+// the tab-separated columns that text writes.
 func (env *environment) report(result any, text func(w io.Writer)) error {
 	if env.json {
 		return json.NewEncoder(env.stdout).Encode(result)
@@ -143,14 +146,17 @@ func (env *environment) report(result any, text func(w io.Writer)) error {
 	return table.Flush()
 }
 
-// note tells the user something that is not the command's result.
+// note prints a line for the user to standard error, so that it does not mix with the command's result.
 func (env *environment) note(format string, args ...any) {
 	fmt.Fprintf(env.stderr, format+"\n", args...)
 }
 
-// configure fills in the flags that the command line left out.
+// configure runs before every command. It fills in the settings that the command line left out, from environment variables
+// and then from the settings file.
 func (env *environment) configure(cmd *cobra.Command) error {
-	env.cmd, env.stdout, env.stderr = cmd, cmd.OutOrStdout(), cmd.ErrOrStderr()
+	env.cmd = cmd
+	env.stdout = cmd.OutOrStdout()
+	env.stderr = cmd.ErrOrStderr()
 	cmd.LocalNonPersistentFlags().VisitAll(func(flag *pflag.Flag) {
 		if flag.Changed && settings.IsSetting(flag) {
 			env.typedSettings = append(env.typedSettings, flag.Name)
@@ -168,7 +174,7 @@ func (env *environment) configure(cmd *cobra.Command) error {
 		return err
 	}
 	if env.tethered {
-		// The demo holds the other end, so its nodes go with it even if it is killed.
+		// The demo holds the other end of standard input, so its nodes exit even if the demo is killed.
 		go func() {
 			_, _ = io.Copy(io.Discard, cmd.InOrStdin())
 			os.Exit(1)

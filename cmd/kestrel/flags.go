@@ -64,7 +64,7 @@ func (o *nodeOptions) declareChatter(cmd *cobra.Command) {
 	hideZeroDefaults(cmd, "cache", "monthly-cap")
 }
 
-// hideZeroDefaults keeps the help from showing "no cap" as a cap of 0 B.
+// hideZeroDefaults hides the named flags' defaults from the help, which would show "no limit" as a limit of 0 B.
 func hideZeroDefaults(cmd *cobra.Command, names ...string) {
 	for _, name := range names {
 		cmd.Flags().Lookup(name).DefValue = ""

@@ -14,7 +14,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/units"
 )
 
-// printForecast writes the rows of kestrel show that say what a model will take.
+// printForecast writes the rows of kestrel show that estimate a model's downloads, disk, memory and speed on this machine.
 func printForecast(w io.Writer, f node.Forecast) {
 	if missing := f.Model.Bytes - f.Model.LocalBytes; missing > 0 {
 		fmt.Fprintf(w, "to the first token\t%s\n", download(f, f.FirstTokenBytes))
@@ -32,7 +32,7 @@ func printForecast(w io.Writer, f node.Forecast) {
 	}
 }
 
-// tellForecast says the same in a few sentences, before a first chat.
+// tellForecast tells the user, before a first chat, how much that chat will download and how long it will take.
 func tellForecast(env *environment, f node.Forecast) {
 	if f.Model.Engine == manifest.EngineSynth {
 		env.note("A first chat with %s downloads %s of its %s, or more. Later chats reuse that.",
@@ -51,8 +51,8 @@ func tellForecast(env *environment, f node.Forecast) {
 		speed(f), units.Bytes(f.RoomBytes), units.Bytes(f.LeastMemoryBytes), units.Bytes(f.MemoryBytes))
 }
 
-// confirmFit warns of a model that is too big for this machine, and on a terminal asks whether to go on.
-// It does so only before a first chat: after that the user has chosen.
+// confirmFit warns of a model that is too big for this machine, and on a terminal asks whether to go on. It does so only
+// before the first chat with that model, since by later chats the user has already decided.
 func confirmFit(ctx context.Context, env *environment, f node.Forecast) error {
 	warnings := misfits(f)
 	if !f.First || len(warnings) == 0 {
@@ -71,6 +71,7 @@ func confirmFit(ctx context.Context, env *environment, f node.Forecast) error {
 	return nil
 }
 
+// misfits returns a warning for each way in which a model is too much for this machine.
 func misfits(f node.Forecast) (warnings []string) {
 	if f.Unsupported != "" {
 		return []string{f.Unsupported}

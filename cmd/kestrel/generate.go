@@ -9,7 +9,8 @@ import (
 
 func newGenerateCommand(env *environment) *cobra.Command {
 	spec := synth.DefaultSpec()
-	sliceBytes, denseBytes := units.Bytes(spec.SliceBytes), units.Bytes(spec.DenseBytes)
+	sliceBytes := units.Bytes(spec.SliceBytes)
+	denseBytes := units.Bytes(spec.DenseBytes)
 	cmd := &cobra.Command{
 		Use:   "generate FILE",
 		Short: "Write a synthetic model, for trying a swarm out",
@@ -18,7 +19,8 @@ Its replies depend on every byte that they use, and are the same on any machine.
 		Example: "  kestrel generate synth.gguf\n  kestrel generate --layers 4 --experts 16 --slice 21MB small.gguf",
 		Args:    takes(1, 1),
 		RunE: func(_ *cobra.Command, args []string) error {
-			spec.SliceBytes, spec.DenseBytes = int(sliceBytes), int(denseBytes)
+			spec.SliceBytes = int(sliceBytes)
+			spec.DenseBytes = int(denseBytes)
 			spec.Routing.Hot = min(spec.Routing.Hot, spec.Experts)
 			return synth.Generate(args[0], spec)
 		},

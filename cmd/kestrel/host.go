@@ -25,10 +25,13 @@ import (
 // hostOptions say how a tracker and a seed run together.
 type hostOptions struct {
 	trackerOptions
+	// advertise is the seed's public address, or empty to keep the one in the catalogue.
 	advertise string
-	// shared is for kestrel share. The nodes give way to a home's other users, and the tracker's port also serves the link's page.
+	// shared is true for kestrel share. The nodes then yield bandwidth to the home's other users, and the tracker's port
+	// also serves the page that the shared link opens.
 	shared bool
-	// offer returns the archives for that page, if --releases has named none.
+	// offer returns the archives of Kestrel that the swarm's page offers for download. It is used only if --releases is not
+	// given.
 	offer func() (release.Offer, error)
 }
 
@@ -65,7 +68,8 @@ and the seed on the next one. Behind a router, forward both ports to this machin
 	return cmd
 }
 
-// runHost runs a tracker and a seed for as long as use does. The context of use ends if either breaks.
+// runHost starts a tracker and a seed, calls use, and stops them when use returns. The context that use gets ends if either
+// node fails.
 func runHost(ctx context.Context, env *environment, opts hostOptions, use func(context.Context, *hosted) error) (err error) {
 	folder, err := env.dir.OpenOperator()
 	if err != nil {
@@ -83,7 +87,7 @@ func runHost(ctx context.Context, env *environment, opts hostOptions, use func(c
 	if opts.shared {
 		opts.hosting.OnHTTP = handoff.Take
 	}
-	if opts.shared && !env.verbose { // whoever shares reads the terminal, where a log would bury the link
+	if opts.shared && !env.verbose { // The user of kestrel share reads the terminal, where routine log lines would bury the link.
 		log = slog.New(slog.NewTextHandler(env.stderr, &slog.HandlerOptions{Level: slog.LevelWarn}))
 	}
 
@@ -93,7 +97,7 @@ func runHost(ctx context.Context, env *environment, opts hostOptions, use func(c
 		return err
 	}
 	defer closeInto(&err, h.tracker)
-	ip, _, _ := net.SplitHostPort(env.node.listen) // none is any
+	ip, _, _ := net.SplitHostPort(env.node.listen) // An empty IP listens on every interface.
 	seedCfg := env.nodeConfig(wire.Seed, invite, log)
 	seedCfg.Listen = net.JoinHostPort(ip, strconv.Itoa(int(h.tracker.Host().Port())+1))
 	seedCfg.Hosting = network.Hosting{AtHome: opts.shared, OnCaller: witness.AtSeed}
@@ -123,16 +127,18 @@ func runHost(ctx context.Context, env *environment, opts hostOptions, use func(c
 	return use(ctx, h)
 }
 
-// witnessed tells a witness of each visitor to a page on the tracker's port.
+// witnessed wraps the page on the tracker's port, so that each visitor is reported to the witness as proof that the port is
+// reachable.
 func witnessed(witness *outside.Witness, page http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		from, _ := netip.ParseAddrPort(r.RemoteAddr) // it is that of a TCP socket
+		from, _ := netip.ParseAddrPort(r.RemoteAddr) // A TCP socket's address always parses.
 		witness.AtTracker(from.Addr(), network.Direct)
 		page.ServeHTTP(w, r)
 	})
 }
 
-// tellOutlook says whether people on the Internet can reach the tracker, if the swarm's list of trackers has it.
+// tellOutlook tells the operator whether people on the Internet can reach this tracker. It says nothing if the catalogue
+// does not list the tracker.
 func (h *hosted) tellOutlook(ctx context.Context, note func(string, ...any)) {
 	for _, t := range h.tracker.Metadata().Trackers() {
 		if t.ID == h.tracker.Self().ID {
@@ -141,7 +147,8 @@ func (h *hosted) tellOutlook(ctx context.Context, note func(string, ...any)) {
 	}
 }
 
-// howToJoin goes into logs, so it never has a named invite, which is a secret.
+// howToJoin says how volunteers can join. The text ends up in logs, so it gives only the public invite, and never a named
+// one, which is a secret.
 func howToJoin(folder *publish.Folder) string {
 	invite, err := folder.NamedInvite(publish.PublicInvite)
 	if err != nil {

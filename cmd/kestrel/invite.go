@@ -126,7 +126,8 @@ func reportInvite(env *environment, invite catalog.Invite) error {
 	return env.report(map[string]string{"invite": invite.String()}, func(w io.Writer) { fmt.Fprintln(w, invite) })
 }
 
-// announceCatalog hands the trackers a change that should not wait. If that fails, the change still stands.
+// announceCatalog sends the signed catalogue to the trackers at once, for a change that is urgent. If that fails, the change
+// still stands, and the seed passes it on later.
 func announceCatalog(ctx context.Context, env *environment, folder *publish.Folder) {
 	if err := node.Announce(ctx, folder); err != nil {
 		env.note("The change is signed, but has not reached every tracker. A running seed passes it on when it can.\n%v", err)

@@ -27,7 +27,7 @@ The swarms that you joined before keep their models: kestrel swarms lists them.`
 			if _, err := env.invite(); err != nil {
 				return err
 			}
-			// The limits come first, so that a kestrel that is running here takes them.
+			// The settings are saved before joining, so that a kestrel that is already running here applies them.
 			if err := saveTypedSettings(cmd.Context(), env); err != nil {
 				return err
 			}
@@ -45,7 +45,7 @@ The swarms that you joined before keep their models: kestrel swarms lists them.`
 	return cmd
 }
 
-// joinSwarm makes the swarm that a.join names the default, and returns its models.
+// joinSwarm makes the swarm that env.join names the default for later commands, and returns its models.
 func joinSwarm(ctx context.Context, env *environment) (models []node.Model, _ error) {
 	invite, err := env.invite()
 	if err != nil {
@@ -62,7 +62,8 @@ func joinSwarm(ctx context.Context, env *environment) (models []node.Model, _ er
 	return models, err
 }
 
-// followLink joins a swarm for kestrel run, and returns the words that came after its link, with a model's name first.
+// followLink joins the swarm of a link that was given to kestrel run. It takes the arguments after the link, and returns
+// them with a model's name first.
 func followLink(ctx context.Context, env *environment, link string, words []string) ([]string, error) {
 	env.join = link
 	models, err := joinSwarm(ctx, env)
@@ -71,23 +72,26 @@ func followLink(ctx context.Context, env *environment, link string, words []stri
 	}
 	words, err = withModel(models, words)
 	if err == nil {
-		env.note("Joined. Next time, `%s run %s` is enough.", os.Args[0], words[0]) // a new download is not on the PATH
+		// The message uses the program's own path, because a program that was just downloaded is not on the PATH.
+		env.note("Joined. Next time, `%s run %s` is enough.", os.Args[0], words[0])
 	}
 	return words, err
 }
 
-// withModel puts the swarm's only model before words that do not begin with one.
+// withModel returns the arguments with a model's name first. If they do not begin with one and the swarm has only one model,
+// it adds that model's name.
 func withModel(models []node.Model, words []string) ([]string, error) {
 	var listed []string
 	for _, m := range models {
-		if len(words) > 0 && (words[0] == m.Name || strings.HasPrefix(words[0], m.Name+"@")) {
+		namesModel := len(words) > 0 && (words[0] == m.Name || strings.HasPrefix(words[0], m.Name+"@"))
+		if namesModel {
 			return words, nil
 		}
 		if m.Retired == "" {
 			listed = append(listed, m.Name)
 		}
 	}
-	// One word before a quoted sentence is a model's name, mistyped. It must not pass for part of the prompt.
+	// One word followed by a quoted sentence is most likely a mistyped model name, which must not become part of the prompt.
 	mistyped := len(words) == 2 && !strings.Contains(words[0], " ") && strings.Contains(words[1], " ")
 	switch {
 	case len(listed) == 0:

@@ -45,7 +45,7 @@ func runLeave(ctx context.Context, env *environment, force bool) error {
 	heldBytes := env.dir.DonatedBytes()
 	freedBytes := heldBytes - env.dir.SharedBytes()
 	if !force && heldBytes > 0 {
-		if err := handOn(ctx, env); err != nil {
+		if err := handOver(ctx, env); err != nil {
 			return err
 		}
 	}
@@ -61,7 +61,7 @@ func runLeave(ctx context.Context, env *environment, force bool) error {
 	return nil
 }
 
-// stopDonor returns once no donor is running on the data folder, and none will start by itself.
+// stopDonor stops the donor that is running on the data folder, and uninstalls the service that would start it again.
 func stopDonor(ctx context.Context, env *environment) error {
 	running, found := env.findRunning(ctx)
 	if found {
@@ -82,9 +82,10 @@ func stopDonor(ctx context.Context, env *environment) error {
 	return volunteer.StopOther(ctx, env.dir, running)
 }
 
-// handOn runs the donor until it has deleted all its slices, or can delete no more.
-func handOn(ctx context.Context, env *environment) (err error) {
-	env.node.limits.Disk = math.MaxInt64 // nothing is deleted until the hand-over is done
+// handOver runs the donor so that others can copy its slices. It returns when the donor has deleted them all, or can safely
+// delete no more.
+func handOver(ctx context.Context, env *environment) (err error) {
+	env.node.limits.Disk = math.MaxInt64 // With no cap, the donor deletes nothing merely to make room.
 	p, ctx, err := env.openVolunteer(ctx, env.quietLog())
 	if err != nil {
 		return err

@@ -16,18 +16,20 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/cli/interrupt"
 )
 
-// exitInterrupted is what shells report for a process that Ctrl-C killed.
+// exitInterrupted is the exit status that shells report for a process that Ctrl-C has killed.
 const exitInterrupted = 130
 
 func main() {
-	// Only root can raise the buffer that this is about, and home links do not need it.
+	// This silences quic-go's warning about a small UDP buffer. Only root can enlarge that buffer, and home links do not
+	// need it.
 	_ = os.Setenv("QUIC_GO_DISABLE_RECEIVE_BUFFER_WARNING", "true")
 
 	ctx := interrupt.Context()
 	err := autostart.Run(ctx, newRoot().ExecuteContext)
+	interrupted := ctx.Err() != nil && (errors.Is(err, context.Canceled) || errors.Is(err, context.Cause(ctx)))
 	switch {
 	case err == nil:
-	case ctx.Err() != nil && (errors.Is(err, context.Canceled) || errors.Is(err, context.Cause(ctx))):
+	case interrupted:
 		fmt.Fprintln(os.Stderr, "kestrel: interrupted")
 		os.Exit(exitInterrupted)
 	default:

@@ -45,7 +45,7 @@ can be trusted. Volunteers could lie about each other, so look at both before yo
 			if err != nil {
 				return err
 			}
-			peers.Networks = append([]wire.NetworkUse{}, peers.Networks...) // a list in JSON, even if empty
+			peers.Networks = append([]wire.NetworkUse{}, peers.Networks...) // An empty list must be [] in JSON, and not null.
 			return env.report(peers, func(w io.Writer) { writePeers(w, peers, max(top, 1)) })
 		},
 	}
@@ -72,9 +72,10 @@ func writePeers(w io.Writer, peers *wire.Peers, top int) {
 	fmt.Fprintf(w, "\nBytes are for the last %v.\n", time.Duration(peers.Seconds)*time.Second)
 }
 
-// leaders returns the networks that are among the first few by some measure.
+// leaders returns the networks that rank among the top few in at least one column of the table.
 func leaders(uses []wire.NetworkUse, few int) map[netip.Prefix]bool {
-	uses, leading := slices.Clone(uses), make(map[netip.Prefix]bool)
+	uses = slices.Clone(uses)
+	leading := make(map[netip.Prefix]bool)
 	for _, measure := range []func(wire.NetworkUse) int64{
 		func(u wire.NetworkUse) int64 { return u.FromSeedsBytes },
 		func(u wire.NetworkUse) int64 { return u.FromVolunteersBytes },

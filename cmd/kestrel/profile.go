@@ -28,7 +28,8 @@ func (f *profileFlags) declare(cmd *cobra.Command) {
 	cmd.MarkFlagsMutuallyExclusive("no-profile", "imatrix")
 }
 
-// profiler returns what makes the usage profile of the model at where, or nil if it is to have none.
+// profiler returns the function that makes a usage profile for the model at the path or URL where. It returns nil if the
+// model is to be published without one.
 func (f *profileFlags) profiler(where string, cfg llama.Config, status *progress.Line, note func(string, ...any)) (publish.Profiler, error) {
 	if f.imatrixPath != "" {
 		matrix, err := popularity.ReadImportanceMatrix(f.imatrixPath)

@@ -66,7 +66,7 @@ func pullWhenIdle(ctx context.Context, env *environment, c control.Chatter, mode
 	return reportHolding(env, m)
 }
 
-// idleWords says what is being fetched of a model that has a goal.
+// idleWords describes what is being downloaded of a model in the background.
 func idleWords(m node.Model) string {
 	switch {
 	case m.IdleHalted != "":

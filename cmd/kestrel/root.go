@@ -10,7 +10,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/cli/settings"
 )
 
-// version is set by the release build.
+// version is the program's version. The release build sets it with -ldflags, and it is otherwise empty.
 var version string
 
 func newRoot() *cobra.Command {
@@ -76,10 +76,10 @@ func buildVersion() string {
 	return version
 }
 
-// takes checks the number of a command's arguments, and shows what they are if it is wrong.
-func takes(least, most int) cobra.PositionalArgs {
+// takes returns a check that a command has from minArgs to maxArgs arguments. Its error is the command's usage line.
+func takes(minArgs, maxArgs int) cobra.PositionalArgs {
 	return func(cmd *cobra.Command, args []string) error {
-		if len(args) < least || len(args) > most {
+		if len(args) < minArgs || len(args) > maxArgs {
 			return fmt.Errorf("usage: %s", cmd.UseLine())
 		}
 		return nil

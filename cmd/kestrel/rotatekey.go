@@ -51,13 +51,14 @@ Any other version of a model that the old key listed then runs only for a user w
 	return cmd
 }
 
-// rootFlag is for the commands that need the root key.
+// rootFlag is the --root flag, which says where the swarm's root key is.
 type rootFlag struct{ path string }
 
 func (r *rootFlag) declare(cmd *cobra.Command) {
 	cmd.Flags().StringVar(&r.path, "root", "", "the `file` with the root key (default operator/root.pem in the data folder)")
 }
 
+// of returns the operator's folder, set to read the root key from the flag's file if one was given.
 func (r *rootFlag) of(folder *publish.Folder) *publish.Folder {
 	if r.path == "" {
 		return folder
@@ -65,6 +66,7 @@ func (r *rootFlag) of(folder *publish.Folder) *publish.Folder {
 	return folder.WithRoot(r.path)
 }
 
+// explain adds advice to an error that says that the root key is missing.
 func (r *rootFlag) explain(err error) error {
 	if errors.Is(err, publish.ErrNoRoot) && r.path == "" {
 		return fmt.Errorf("%w; say where it is with --root FILE", err)

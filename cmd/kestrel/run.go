@@ -41,7 +41,8 @@ With --file it runs a full local copy instead, and takes no MODEL. The reply is 
 		ValidArgsFunction: completeModel(env),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			sampling := &talk.Request.Sampling
-			sampling.Temperature.Given, sampling.TopP.Given = cmd.Flags().Changed("temperature"), cmd.Flags().Changed("top-p")
+			sampling.Temperature.Given = cmd.Flags().Changed("temperature")
+			sampling.TopP.Given = cmd.Flags().Changed("top-p")
 			if talk.Request.MaxTokens < 0 || sampling.Check() != nil {
 				return errors.New("--max-tokens and --temperature cannot be negative, and --top-p is from 0 to 1")
 			}
@@ -55,9 +56,11 @@ With --file it runs a full local copy instead, and takes no MODEL. The reply is 
 			if err := takes(1, math.MaxInt)(cmd, args); err != nil && file == "" {
 				return err
 			}
-			// The input comes first, since it may be the output of another run on this data folder.
+			// Standard input is read before the data folder is locked, since it may be piped from another kestrel run that
+			// uses the same folder.
 			piped, err := talk.ReadPiped(cmd.Context())
-			if err == nil && file == "" && catalog.IsInvite(args[0]) {
+			givenLink := file == "" && catalog.IsInvite(args[0])
+			if err == nil && givenLink {
 				args, err = followLink(cmd.Context(), env, args[0], args[1:])
 			}
 			if err != nil {
@@ -136,9 +139,9 @@ func runModel(ctx context.Context, env *environment, talk *conversation.Conversa
 	return talk.Hold(ctx, prompt)
 }
 
-// fetchWhileTyping starts on a model's weights before the first message, and says so.
+// fetchWhileTyping starts downloading a model's weights before the first message is sent, and tells the user so.
 func fetchWhileTyping(ctx context.Context, env *environment, c control.Chatter, model string) {
-	m, err := c.FetchWhenIdle(ctx, model, node.GoalLikely) // if it fails, so will the first turn, and say why
+	m, err := c.FetchWhenIdle(ctx, model, node.GoalLikely) // An error here would recur in the first reply, which reports it.
 	if err == nil && m.IdleGoal == node.GoalLikely {
 		env.note("While you type and read, Kestrel fetches what the next turn is likely to need; --no-idle-fetch turns that off.\n"+
 			"To have it finish the whole model, run `kestrel pull --background %s`.", m.Name)

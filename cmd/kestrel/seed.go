@@ -28,7 +28,8 @@ While no tracker answers, the seed stands in for them, and newcomers start from 
 				return err
 			}
 			defer closeInto(&err, n)
-			page := http.RedirectHandler("/healthz", http.StatusFound) // the tracker's page shows the rest
+			// A seed has no page of its own; the tracker's page shows the swarm.
+			page := http.RedirectHandler("/healthz", http.StatusFound)
 			server, err := env.http.listen(seedHTTP, site(page, monitor.Always(n)))
 			if err != nil {
 				return err

@@ -54,7 +54,8 @@ func runServe(ctx context.Context, env *environment) (err error) {
 	return serveVolunteer(ctx, env, p, n, func() (*node.Node, error) { return n, nil }, monitor.Always(n))
 }
 
-// serveVolunteer keeps n up, and meanwhile offers a chatter through the API and to other commands.
+// serveVolunteer serves the volunteer's page, the chat APIs and the control socket until node n fails or the command is
+// stopped.
 func serveVolunteer(ctx context.Context, env *environment, p *volunteer.Process, n *node.Node, chatter func() (*node.Node, error), running monitor.Nodes) error {
 	mux := site(web.Volunteer(running, p.Traffic), running)
 	web.Controls{
@@ -68,7 +69,7 @@ func serveVolunteer(ctx context.Context, env *environment, p *volunteer.Process,
 		},
 	}.Mount(mux)
 	httpd.MountAPIs(mux, p.Backend(running, chatter))
-	// This comes first, since the page changes a setting as any other command would.
+	// The control socket must open before the page does, because the page changes settings through it, as other commands do.
 	defer p.OfferControl(func() (control.Chatter, error) { return chatter() }).Close()
 	server, err := env.http.listen(volunteerHTTP, mux)
 	if err != nil {

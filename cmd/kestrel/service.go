@@ -46,9 +46,9 @@ administrator. On macOS it starts at login, or at boot if root installs it.`,
 	return cmd
 }
 
-// serviceFor describes the service that runs a command on this data folder.
+// serviceFor describes the system service that runs a kestrel command, such as donate, on this data folder.
 func serviceFor(env *environment, command string) autostart.Service {
-	dataDir, _ := filepath.Abs(string(env.dir)) // which fails only if the working folder is gone
+	dataDir, _ := filepath.Abs(string(env.dir)) // Abs fails only if the working folder has been deleted.
 	args := []string{command, "--data", dataDir}
 	if env.cmd.Flags().Changed("config") {
 		configPath, _ := filepath.Abs(env.configPath)
@@ -79,7 +79,8 @@ func installService(env *environment, cmd *cobra.Command) error {
 		return fmt.Errorf("the data folder %s is %w; stop that one first", env.dir, node.ErrInUse)
 	}
 
-	// The service will have neither this command line nor this environment.
+	// The settings are saved in the file, because the service will see neither this command line nor these environment
+	// variables.
 	given := settings.Given(cmd.LocalNonPersistentFlags())
 	if err := settings.Save(env.configPath, given); err != nil {
 		return err

@@ -56,7 +56,7 @@ The page offers a copy of this very program, unless --releases gives it archives
 
 func (s *sharer) share(ctx context.Context, model string) (err error) {
 	env := s.env
-	// Whatever can fail at once comes before any change to the swarm or the router.
+	// Every quick check is made before anything changes in the swarm or the router.
 	if model != "" {
 		model, err = node.LocateModel(ctx, model)
 		if err != nil {
@@ -108,13 +108,13 @@ func (s *sharer) share(ctx context.Context, model string) (err error) {
 	})
 }
 
-// pack offers a copy of this program, and of its engine if it has one.
+// pack makes an archive of this program, and of llama.cpp if that is installed, for the swarm's page to offer.
 func (s *sharer) pack() (release.Offer, error) {
 	program, err := os.Executable()
 	if err != nil {
 		return release.Offer{}, err
 	}
-	engineDir, _ := libs.Find(s.env.node.engine.dir) // without it, a friend's first chat says how to get it
+	engineDir, _ := libs.Find(s.env.node.engine.dir) // If llama.cpp is missing, a friend's first chat says how to install it.
 	return release.Pack(s.env.dir.PackedRelease(), program, engineDir)
 }
 

@@ -33,7 +33,7 @@ func newShowCommand(env *environment) *cobra.Command {
 				}
 				m := f.Model
 				shown := shownModel{m, f}
-				shown.Forecast.Model = node.Model{} // it is there once already
+				shown.Forecast.Model = node.Model{} // The JSON already has the model at its top level.
 				return env.report(shown, func(w io.Writer) {
 					fmt.Fprintf(w, "name\t%s\nversion\t%s\nengine\t%s\n", m.Name, strings.TrimSpace(m.Version+" "+m.Retired), m.Engine)
 					if m.Description != "" {

@@ -69,7 +69,8 @@ func writeStatus(w io.Writer, s *wire.Status) {
 	writeEnrolment(w, s)
 }
 
-// writeVersions shows an operator whom an upgrade would leave behind.
+// writeVersions lists the versions of Kestrel that peers run, so that an operator can see whom an incompatible upgrade would
+// lock out.
 func writeVersions(w io.Writer, versions []wire.VersionCount) {
 	fmt.Fprintln(w, "\nVERSION\tPROTOCOL\tRUN BY")
 	for _, v := range versions {
@@ -77,7 +78,7 @@ func writeVersions(w io.Writer, versions []wire.VersionCount) {
 	}
 }
 
-// writeEnrolment says whose copies the figures count, and what that risks.
+// writeEnrolment explains which donors' copies are counted, and warns if that puts the models at risk.
 func writeEnrolment(w io.Writer, s *wire.Status) {
 	if !s.Enrols {
 		fmt.Fprintln(w, "No donor is enrolled, so anyone with an invite counts as one. A stranger with no disk could be counted")
@@ -115,17 +116,21 @@ func modelState(s *wire.Status, m wire.ModelStatus) string {
 	return state
 }
 
-// roughly puts an estimate into words, in the largest unit of which it has at least two.
+// roughly writes a duration in the largest unit of which it has at least two, such as "90 minutes" or "3 hours".
 func roughly(d time.Duration) string {
 	const day = 24 * time.Hour
-	unit, name := time.Second, "second"
+	unit := time.Second
+	name := "second"
 	switch {
 	case d >= 2*day:
-		unit, name = day, "day"
+		unit = day
+		name = "day"
 	case d >= 2*time.Hour:
-		unit, name = time.Hour, "hour"
+		unit = time.Hour
+		name = "hour"
 	case d >= 2*time.Minute:
-		unit, name = time.Minute, "minute"
+		unit = time.Minute
+		name = "minute"
 	}
 	return english.Plural(int(d.Round(unit)/unit), name, "")
 }

@@ -36,8 +36,8 @@ Each swarm keeps its models, within the one --cache. A data folder is in one swa
 	return cmd
 }
 
-// suggestSwarm adds to the failure to find a model that another swarm has one of that name, if one has.
-// That model is never used unasked, since two operators may mean different weights by one name.
+// suggestSwarm adds a hint to the error for an unknown model, if another joined swarm has a model of that name. Kestrel
+// never uses that model without being asked, since two operators may give one name to different weights.
 func suggestSwarm(swarms []datadir.Swarm, model string, err error) error {
 	for _, s := range swarms {
 		if !s.Current && slices.Contains(s.Models, model) {

@@ -51,8 +51,8 @@ func releasesFlag(cmd *cobra.Command, where *string) {
 	settings.Declare(cmd.Flags(), "releases")
 }
 
-// openReleases returns the archives that --releases names, or else those of fallback unless that is nil.
-// A swarm is worth running without them, so a failure is only noted.
+// openReleases returns the archives of Kestrel that --releases names. Without that flag it calls fallback, unless that is
+// nil. The swarm works without any archives, so a failure is only reported to the operator.
 func (o *trackerOptions) openReleases(ctx context.Context, note func(string, ...any), fallback func() (release.Offer, error)) release.Offer {
 	var offer release.Offer
 	var err error
@@ -67,7 +67,7 @@ func (o *trackerOptions) openReleases(ctx context.Context, note func(string, ...
 	return offer
 }
 
-// servePublicPage does so until stop is called, if it was asked for.
+// servePublicPage serves the swarm's public page at addr until stop is called. It does nothing if addr is empty.
 func servePublicPage(env *environment, n *node.Node, addr string, offer release.Offer) (stop func(), err error) {
 	if addr == "" {
 		return func() {}, nil

@@ -1,4 +1,4 @@
-// Package httpd joins the chat APIs. The packages below it are a node's HTTP servers.
+// Package httpd mounts the three chat APIs together. The packages below it are the HTTP servers and pages of a node.
 package httpd
 
 import (

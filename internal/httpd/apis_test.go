@@ -57,7 +57,7 @@ func (c chatter) Chat(ctx context.Context, model string, req engine.Request, emi
 
 var errNoHolder = errors.New("model big: no reachable holder for slice 7")
 
-// says emits the pieces, and then returns err.
+// says returns a chatter that emits the pieces, and then returns err.
 func says(err error, pieces ...string) chatFunc {
 	return func(_ context.Context, _ engine.Request, emit func(engine.Piece) error) error {
 		for _, piece := range pieces {
@@ -197,7 +197,7 @@ func TestAQuietStreamIsKeptAlive(t *testing.T) {
 		t.Fatalf("got %s", body)
 	}
 
-	// The official client must see through the comments.
+	// The official client must ignore the keep-alive comments in the stream.
 	replay := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		w.Header().Set("Content-Type", recorded.Header().Get("Content-Type"))
 		w.Write([]byte(body))
@@ -213,7 +213,7 @@ func TestAnAnswerThatIsNotStreamedIsKeptAlive(t *testing.T) {
 	const body = `{"model": "big", "stream": false, "messages": [{"role": "user", "content": "hello"}]}`
 	after := func(wait time.Duration, err error) chatFunc {
 		return func(ctx context.Context, req engine.Request, emit func(engine.Piece) error) error {
-			for range wait / time.Second { // pieces that are held back must not pass for signs of life
+			for range wait / time.Second { // The server drops these pieces, so it must still send keep-alives while they come.
 				time.Sleep(time.Second)
 				emit(engine.Piece{Content: "x"})
 			}

@@ -13,10 +13,11 @@ import (
 	"github.com/kardianos/service"
 )
 
-// ErrNotInstalled reports a service that the system does not have.
+// ErrNotInstalled means that the system has no service of the given name.
 var ErrNotInstalled = errors.New("no service is installed for this data folder")
 
-// Service is this program with some arguments. It runs as the user who installs it, except on Windows.
+// Service is a system service that runs this program with the given arguments. It runs as the user who installs it, except
+// on Windows.
 type Service struct {
 	Name string
 	Args []string
@@ -27,7 +28,8 @@ func NameFor(command, dataDir string) string {
 	return fmt.Sprintf("kestrel-%s-%.3x", command, sha256.Sum256([]byte(dataDir)))
 }
 
-// The library's own unit is wanted by a target that a user's systemd does not have, so it would never start.
+// systemdUnit replaces the service library's default unit. That one is wanted by a target that a user's own systemd lacks,
+// so it would never start.
 const systemdUnit = `[Unit]
 Description={{Description}}
 
@@ -48,7 +50,7 @@ func perUser() bool { return runtime.GOOS != "windows" && os.Geteuid() != 0 }
 func (s Service) open(program service.Interface) (service.Service, error) {
 	var user string
 	if os.Geteuid() == 0 {
-		user = "root" // without which it would have no $HOME, and not find the engine there
+		user = "root" // Without a user name, the service would have no $HOME, and so would not find llama.cpp.
 	}
 	return service.New(program, &service.Config{
 		Name: s.Name, DisplayName: "Kestrel Commons (" + s.Name + ")", Description: "Kestrel Commons", Arguments: s.Args,
@@ -56,13 +58,13 @@ func (s Service) open(program service.Interface) (service.Service, error) {
 		Option: service.KeyValue{
 			"UserService":   perUser(),
 			"SystemdScript": systemdUnit,
-			"RunAtLoad":     true,      // launchd
-			"OnFailure":     "restart", // Windows
+			"RunAtLoad":     true,      // This option is for launchd.
+			"OnFailure":     "restart", // This option is for Windows.
 		},
 	})
 }
 
-// Install registers the service and starts it. The caveat, if any, is what its user should know about when it runs.
+// Install registers the service and starts it. It returns a caveat for the user if the service will not start at boot.
 func (s Service) Install() (caveat string, _ error) {
 	system, err := s.open(nil)
 	if err != nil {
@@ -88,17 +90,17 @@ func (s Service) Install() (caveat string, _ error) {
 func (s Service) Uninstall() error {
 	system, err := s.open(nil)
 	if err != nil {
-		return ErrNotInstalled // this system has no services at all
+		return ErrNotInstalled // This system has no service manager at all.
 	}
 	if !isInstalled(system) {
 		return ErrNotInstalled
 	}
-	_ = system.Stop() // it may not be running
+	_ = system.Stop() // Stop fails if the service is not running, which is fine.
 	return system.Uninstall()
 }
 
-// isInstalled overlooks the library's errors, except its report of a unit that has failed: where no service manager
-// answers, there is no service.
+// isInstalled reports whether the system has the service. A unit in a failed state counts as installed. Any other error
+// counts as not installed, since it usually means that no service manager is running.
 func isInstalled(system service.Service) bool {
 	_, err := system.Status()
 	return err == nil || strings.Contains(err.Error(), "failed state")

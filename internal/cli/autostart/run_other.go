@@ -4,5 +4,5 @@ package autostart
 
 import "context"
 
-// Run calls program. Here a service is stopped by a signal, as any other process is.
+// Run calls program. Outside Windows, a service needs nothing more, since it is stopped by a signal like any other process.
 func Run(ctx context.Context, program func(context.Context) error) error { return program(ctx) }

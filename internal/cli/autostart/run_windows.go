@@ -7,8 +7,8 @@ import (
 	"github.com/kardianos/service"
 )
 
-// Run calls program. If Windows has started this process as a service, it also answers the service manager, which
-// would otherwise kill it, and ends program's context when that asks for a stop.
+// Run calls program. If Windows has started this process as a service, Run also answers the service manager, which would
+// otherwise kill the process. It cancels program's context when the manager asks for a stop.
 func Run(ctx context.Context, program func(context.Context) error) error {
 	if service.Interactive() {
 		return program(ctx)
@@ -16,7 +16,7 @@ func Run(ctx context.Context, program func(context.Context) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	r := &runner{ctx: ctx, cancel: cancel, program: program, done: make(chan error, 1)}
-	system, err := Service{Name: "kestrel"}.open(r) // the name is ignored for a service that has its process to itself
+	system, err := Service{Name: "kestrel"}.open(r) // Windows ignores the name of a service that has its process to itself.
 	if err != nil {
 		return err
 	}
@@ -34,7 +34,7 @@ func (r *runner) Start(service.Service) error {
 	go func() {
 		err := r.program(r.ctx)
 		if r.ctx.Err() == nil {
-			os.Exit(1) // nobody asked for a stop, so the manager should start it again
+			os.Exit(1) // The program ended unasked. Exiting with a failure makes the service manager restart it.
 		}
 		r.done <- err
 	}()

@@ -20,7 +20,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/engine"
 )
 
-// Conversation is the terminal's side of a chat, whoever computes the replies.
+// Conversation is the terminal's side of a chat. The replies may come from the swarm or from a local file.
 type Conversation struct {
 	// Chat computes one reply, and emits its pieces as they come.
 	Chat func(context.Context, engine.Request, func(engine.Piece) error) (engine.Result, error)
@@ -40,7 +40,7 @@ type Conversation struct {
 	lastNotice string
 }
 
-// ReadPiped returns whatever is piped in.
+// ReadPiped returns all the text that is piped to standard input, or "" if standard input is a terminal.
 func (c *Conversation) ReadPiped(ctx context.Context) (string, error) {
 	if progress.IsTerminal(c.In) {
 		return "", nil
@@ -51,7 +51,7 @@ func (c *Conversation) ReadPiped(ctx context.Context) (string, error) {
 	})
 	defer hint.Stop()
 	text, err := interrupt.Read(ctx, func() ([]byte, error) { return io.ReadAll(c.In) })
-	if errors.Is(err, syscall.EBADF) { // nohup leaves it open for writing only
+	if errors.Is(err, syscall.EBADF) { // Under nohup, standard input is open for writing only, which means no input.
 		err = nil
 	}
 	if err != nil {
@@ -60,10 +60,13 @@ func (c *Conversation) ReadPiped(ctx context.Context) (string, error) {
 	return strings.TrimSpace(string(text)), nil
 }
 
-// Prompt returns the typed words, followed by the piped text. It is empty only in a terminal.
+// Prompt joins the words from the command line and the piped text into one prompt. It returns "" only in a terminal, where
+// the user can type messages instead.
 func (c *Conversation) Prompt(words []string, piped string) (string, error) {
-	switch typed := strings.Join(words, " "); {
-	case typed == "" && piped == "" && !progress.IsTerminal(c.In):
+	typed := strings.Join(words, " ")
+	noPrompt := typed == "" && piped == ""
+	switch {
+	case noPrompt && !progress.IsTerminal(c.In):
 		return "", errors.New("no prompt: give one as an argument, or on standard input")
 	case typed == "" || piped == "":
 		return typed + piped, nil
@@ -72,7 +75,7 @@ func (c *Conversation) Prompt(words []string, piped string) (string, error) {
 	}
 }
 
-// Hold answers the prompt or, if that is empty, each message that is typed.
+// Hold prints the reply to prompt. If prompt is empty, it answers each message that the user types, until the user leaves.
 func (c *Conversation) Hold(ctx context.Context, prompt string) error {
 	if prompt == "" {
 		typed := editor.New(c.HistoryPath)
@@ -82,11 +85,11 @@ func (c *Conversation) Hold(ctx context.Context, prompt string) error {
 	return c.turn(ctx, prompt)
 }
 
-// Notice tells the user something about a reply, unless it was just said.
+// Notice prints a remark about a reply, unless it is the same as the previous remark.
 func (c *Conversation) Notice(text string) {
 	if text != c.lastNotice {
 		c.lastNotice = text
-		_ = c.Status.Print(c.Notes, text+"\n") // the reply matters more
+		_ = c.Status.Print(c.Notes, text+"\n") // A remark that cannot be printed must not end the reply.
 	}
 }
 
@@ -97,10 +100,13 @@ const conversationHelp = `/clear        start a new conversation
 Ctrl-C stops a reply. Up and Ctrl-R find earlier messages. To send several lines, paste them or put them between """.`
 
 func (c *Conversation) interact(ctx context.Context, typed editor.Editor) error {
-	// Greedy sampling makes some models repeat themselves for ever.
-	c.Request.Sampling.Recommended, c.Request.Sampling.Seed = true, cmp.Or(c.Request.Sampling.Seed, rand.Int64())
+	// A conversation uses the model's recommended sampling, because greedy sampling makes some models repeat themselves for
+	// ever.
+	c.Request.Sampling.Recommended = true
+	c.Request.Sampling.Seed = cmp.Or(c.Request.Sampling.Seed, rand.Int64())
 	opening := c.Request.Messages
-	var last struct { // the turn that /retry repeats
+	// last is the latest turn, which /retry repeats.
+	var last struct {
 		before []engine.Message
 		prompt string
 	}
@@ -118,7 +124,8 @@ func (c *Conversation) interact(ctx context.Context, typed editor.Editor) error 
 		case text == "/bye":
 			return nil
 		case text == "/clear":
-			c.Request.Messages, last.prompt = opening, ""
+			c.Request.Messages = opening
+			last.prompt = ""
 			continue
 		case text == "/retry" && last.prompt != "":
 			c.Request.Messages = last.before
@@ -135,7 +142,8 @@ func (c *Conversation) interact(ctx context.Context, typed editor.Editor) error 
 			fmt.Fprintln(c.Notes, conversationHelp)
 			continue
 		default:
-			last.before, last.prompt = c.Request.Messages, text
+			last.before = c.Request.Messages
+			last.prompt = text
 		}
 		if err := c.stoppableTurn(ctx, last.prompt); err != nil {
 			return err
@@ -143,15 +151,16 @@ func (c *Conversation) interact(ctx context.Context, typed editor.Editor) error 
 	}
 }
 
-// looksLikeCommand reports whether a message is a lone word after a slash, or begins as one of Ollama's commands does.
-// A path, or a model's own marker before a question, is a prompt.
+// looksLikeCommand reports whether a message is meant as a command: a single word that starts with a slash, or anything that
+// starts with one of Ollama's commands. Other text that starts with a slash, such as a file path, is a prompt.
 func looksLikeCommand(text string) bool {
 	words := strings.Fields(text)
 	loneWord := len(words) == 1 && strings.LastIndex(text, "/") == 0
 	return loneWord || slices.Contains([]string{"/set", "/show", "/load", "/save", "/help", "/?"}, words[0])
 }
 
-// stoppableTurn is a turn that Ctrl-C ends. It returns an error only if the conversation cannot go on.
+// stoppableTurn prints one reply, which Ctrl-C can stop without ending the program. It returns an error only if the
+// conversation cannot go on.
 func (c *Conversation) stoppableTurn(ctx context.Context, prompt string) error {
 	turnCtx, release := interrupt.Catch(ctx)
 	defer release()
@@ -167,7 +176,8 @@ func (c *Conversation) stoppableTurn(ctx context.Context, prompt string) error {
 	return nil
 }
 
-// turn writes one reply. A turn that fails leaves the conversation as it was, but one that is stopped keeps what was said.
+// turn prints the reply to one prompt, and adds both to the conversation. If the reply fails, nothing is added. If the user
+// stops it, the part that was printed is added.
 func (c *Conversation) turn(ctx context.Context, prompt string) error {
 	req := c.Request
 	req.Messages = append(slices.Clone(req.Messages), engine.Message{Role: "user", Content: prompt})
@@ -176,17 +186,19 @@ func (c *Conversation) turn(ctx context.Context, prompt string) error {
 		defer reply.Append(piece)
 		return c.show(reply, piece)
 	})
-	if err == nil || ctx.Err() != nil && reply.Content != "" {
+	stoppedMidway := ctx.Err() != nil && reply.Content != ""
+	if err == nil || stoppedMidway {
 		c.Request.Messages = append(req.Messages, reply)
 	}
-	// A pipe gets exactly the reply, as the API would give it.
-	if progress.IsTerminal(c.Out) && (err == nil || reply.Content+reply.Reasoning != "") {
+	needsNewline := err == nil || reply.Content+reply.Reasoning != ""
+	// Only a terminal gets a final newline. A pipe gets exactly the reply, as the API would give it.
+	if progress.IsTerminal(c.Out) && needsNewline {
 		return cmp.Or(err, c.Status.Print(c.Out, "\n"))
 	}
 	return err
 }
 
-// show writes the next piece of a reply. Reasoning is for someone who is watching.
+// show prints the next piece of a reply. The model's reasoning is printed only to a terminal.
 func (c *Conversation) show(soFar engine.Message, piece engine.Piece) error {
 	if progress.IsTerminal(c.Notes) {
 		switch {
@@ -195,7 +207,7 @@ func (c *Conversation) show(soFar engine.Message, piece engine.Piece) error {
 		case piece.Reasoning != "":
 			return c.Status.Print(c.Notes, piece.Reasoning)
 		case soFar.Reasoning != "" && soFar.Content == "":
-			_ = c.Status.Print(c.Notes, "\n...done thinking.\n\n") // the reply matters more
+			_ = c.Status.Print(c.Notes, "\n...done thinking.\n\n") // A marker that cannot be printed must not end the reply.
 		}
 	}
 	return c.Status.Print(c.Out, piece.Content)

@@ -20,25 +20,30 @@ import (
 )
 
 const (
-	// Donors is how many donors there are.
+	// Donors is the number of donors in the demo's swarm.
 	Donors = 6
-	// copies is how many times over they can hold the model: enough for three after any two have died.
+	// copies is how many whole copies of the model fit on the donors' disks together. That leaves room for three after any
+	// two donors have died.
 	copies = 5
 
-	// modelFolder holds a generated model, so that it cannot replace a file of the user's.
+	// modelFolder is the subfolder for a generated model, which therefore cannot overwrite a file of the user's.
 	modelFolder = "model"
 
 	anyPort = "127.0.0.1:0"
 )
 
-// Config says where to run a swarm, and on what.
+// Config says where a demo keeps its files, and which model it publishes.
 type Config struct {
-	Program string // the kestrel executable
-	Dir     string // for every node's data and log
-	File    string // the GGUF to publish; a synthetic model is generated if it is empty
-	// IsSetting picks out the entries of the environment that would change how a node behaves.
+	// Program is the path of the kestrel executable.
+	Program string
+	// Dir is the folder for every node's data and log.
+	Dir string
+	// File is the GGUF file to publish. If it is empty, a synthetic model is generated.
+	File string
+	// IsSetting reports whether an environment entry (NAME=value) is a Kestrel setting. The demo's nodes do not inherit
+	// those.
 	IsSetting func(entry string) bool
-	// Step is told of each thing that takes a moment, before it is done.
+	// Step is called with a description of each slow step, before that step begins.
 	Step func(string)
 }
 
@@ -47,12 +52,14 @@ type Swarm struct {
 	Invite string `json:"invite"`
 	Model  string `json:"model"`
 	File   string `json:"file"`
-	API    string `json:"api"` // the chatter's
-	Nodes  []Node `json:"nodes"`
+	// API is the URL of the chatter's OpenAI-compatible API.
+	API   string `json:"api"`
+	Nodes []Node `json:"nodes"`
 
-	cfg       Config
-	lock      io.Closer
-	tether    *os.File // each node's standard input
+	cfg  Config
+	lock io.Closer
+	// tether and tetherEnd are the two ends of a pipe that is every node's standard input. The nodes exit when it closes.
+	tether    *os.File
 	tetherEnd *os.File
 	processes []*os.Process
 	exits     sync.WaitGroup
@@ -70,9 +77,10 @@ type Node struct {
 func BundledModel(program string) string {
 	program, _ = filepath.EvalSymlinks(program)
 	dir := filepath.Dir(program)
-	// The source tree has the model too, but no engine in it.
+	// Only a release has an engine folder. The source tree has the model too, but nothing that can run it.
 	_, err := os.Stat(filepath.Join(dir, "engine"))
-	for _, models := range []string{"models", "../../share/kestrel/models"} { // in an archive, and from a package
+	// The first path is that in a release archive, and the second that in a Linux package.
+	for _, models := range []string{"models", "../../share/kestrel/models"} {
 		path := filepath.Join(dir, models, "fledgling.gguf")
 		if _, missing := os.Stat(path); err == nil && missing == nil {
 			return path
@@ -112,7 +120,7 @@ func Start(ctx context.Context, cfg Config) (_ *Swarm, err error) {
 }
 
 func (s *Swarm) start(ctx context.Context) (err error) {
-	// The model and the keys are new each time, so nothing of an earlier demo is of use.
+	// Each demo makes a new model and new keys, so it deletes what an earlier demo left.
 	for _, name := range nodeNames() {
 		if err := s.forget(name); err != nil {
 			return err
@@ -169,18 +177,20 @@ func (s *Swarm) generate() error {
 	return synth.Generate(s.File, synth.DefaultSpec())
 }
 
-// publish sets up the operator in the seed's folder, by the commands that an operator would use.
+// publish runs kestrel init and kestrel publish in the seed's data folder, as an operator would.
 func (s *Swarm) publish(ctx context.Context, trackerAddr string) (model catalog.Model, err error) {
 	var made struct{ Invite string }
 	if err := s.do(ctx, &made, "seed", "init", trackerAddr); err != nil {
 		return model, err
 	}
-	// Sample chats could hold up the demo of a large model for minutes.
+	// The demo publishes without a usage profile, because making one for a large model can take minutes.
 	if err := s.do(ctx, &model, "seed", "publish", "--no-profile", s.File); err != nil {
 		return model, err
 	}
-	s.Invite, s.Model = made.Invite, model.Name
-	// Init takes the tracker to be on the operator's machine. Here it gets a folder of its own, as the others do.
+	s.Invite = made.Invite
+	s.Model = model.Name
+	// Init puts the tracker's key in the operator's data folder. The demo moves it, so that every node has a data folder of
+	// its own.
 	role := wire.Tracker.String()
 	if err := s.claim("tracker"); err != nil {
 		return model, err
@@ -188,7 +198,8 @@ func (s *Swarm) publish(ctx context.Context, trackerAddr string) (model catalog.
 	return model, os.Rename(filepath.Join(s.dir("seed"), role), filepath.Join(s.dir("tracker"), role))
 }
 
-// donorBytes is a donor's share of the copies, and a little for the slices that do not divide evenly.
+// donorBytes returns the disk that each donor gives: its share of the copies, plus two slices because slices do not divide
+// evenly.
 func donorBytes(m catalog.Model) int64 { return m.Bytes*copies/Donors + 2*m.Bytes/int64(m.Slices) }
 
 func donorName(i int) string { return fmt.Sprint("donor-", i+1) }
@@ -207,11 +218,11 @@ func (s *Swarm) Tracker() Node { return s.Nodes[0] }
 // Chatter returns the chatter's process.
 func (s *Swarm) Chatter() Node { return s.Nodes[len(s.Nodes)-1] }
 
-// Close ends every node, and waits until they are gone. They are killed, since a donor that is asked to leave
-// waits for others to take over, and since the swarm must lose nothing that way either.
+// Close kills every node, and waits until they have exited. Killing is quicker than a clean stop, and a swarm must survive
+// it anyway.
 func (s *Swarm) Close() {
 	for _, p := range s.processes {
-		_ = p.Kill() // it may have died already
+		_ = p.Kill() // Kill fails if the process has already died, which is fine.
 	}
 	s.exits.Wait()
 	s.tether.Close()

@@ -19,7 +19,8 @@ import (
 )
 
 const (
-	// markFile tells a folder that a demo made, and may delete, from one of the user's with the same name.
+	// markFile marks a folder as made by a demo. A later demo deletes only folders that have it, and never one of the
+	// user's.
 	markFile = "made-by-demo"
 
 	modelTimeout = time.Minute
@@ -36,7 +37,7 @@ func (s *Swarm) claim(name string) error {
 	return os.WriteFile(filepath.Join(s.dir(name), markFile), nil, 0o600)
 }
 
-// forget deletes a folder that an earlier demo made. It refuses any other.
+// forget deletes a folder that an earlier demo made. It returns an error if the folder exists but was not made by a demo.
 func (s *Swarm) forget(name string) error {
 	if _, err := os.Lstat(s.dir(name)); errors.Is(err, fs.ErrNotExist) {
 		return nil
@@ -54,7 +55,7 @@ func (s *Swarm) command(ctx context.Context, name string, args []string) (*exec.
 	return cmd, s.claim(name)
 }
 
-// do runs a command to its end, and reads what it printed into result.
+// do runs a kestrel command until it exits, and decodes the JSON that it printed into result.
 func (s *Swarm) do(ctx context.Context, result any, name string, args ...string) error {
 	cmd, err := s.command(ctx, name, args)
 	if err != nil {
@@ -80,7 +81,8 @@ func (s *Swarm) spawn(ctx context.Context, role wire.Role, name string, args ...
 		return err
 	}
 	defer log.Close()
-	cmd.Stdin, cmd.Stderr = s.tether, log
+	cmd.Stdin = s.tether
+	cmd.Stderr = log
 	stdout, err := cmd.StdoutPipe()
 	if err != nil {
 		return err
@@ -91,7 +93,7 @@ func (s *Swarm) spawn(ctx context.Context, role wire.Role, name string, args ...
 	s.processes = append(s.processes, cmd.Process)
 	n := Node{Role: role.String(), PID: cmd.Process.Pid, Data: s.dir(name)}
 	err = json.NewDecoder(stdout).Decode(&n)
-	s.exits.Go(func() { _ = cmd.Wait() }) // its log says how it ended
+	s.exits.Go(func() { _ = cmd.Wait() }) // The node's log says why it exited.
 	if err != nil {
 		said, _ := os.ReadFile(log.Name())
 		return fmt.Errorf("the %s did not start: %s", role, lastWords(said))
@@ -100,12 +102,13 @@ func (s *Swarm) spawn(ctx context.Context, role wire.Role, name string, args ...
 	return nil
 }
 
+// lastWords returns the last line that a process wrote to standard error, which is its error message.
 func lastWords(stderr []byte) string {
 	stderr = bytes.TrimSpace(stderr)
 	return strings.TrimPrefix(string(stderr[bytes.LastIndexByte(stderr, '\n')+1:]), "kestrel: ")
 }
 
-// Client returns the chatter, as other commands on its data folder find it.
+// Client returns a client for the demo's chatter, through the same control socket that other commands use.
 func (s *Swarm) Client(ctx context.Context) (control.Chatter, error) {
 	client, ok := control.Find(ctx, s.Chatter().Data)
 	if !ok {

@@ -1,4 +1,5 @@
-// Package doctor tries out what a volunteer depends on, and says what to do about whatever is wrong.
+// Package doctor tests the things that a volunteer depends on, such as the trackers and the disk, and says how to fix what
+// is wrong.
 package doctor
 
 import (
@@ -11,13 +12,13 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 )
 
-// Verdict is how much a finding matters.
+// Verdict says whether a check passed.
 type Verdict string
 
-// The verdicts.
+// A check ends in OK, in Warning if chats work but could work better, or in Failed if chats will not work.
 const (
 	OK      Verdict = "ok"
-	Warning Verdict = "warn" // chats work, but could work better
+	Warning Verdict = "warn"
 	Failed  Verdict = "FAIL"
 )
 
@@ -29,10 +30,11 @@ type Finding struct {
 	Advice  string  `json:"advice,omitzero"`
 }
 
-// Config is the set-up to examine.
+// Config describes the installation that Examine checks.
 type Config struct {
-	Invite        func() (catalog.Invite, error)
-	Offline       bool // Offline leaves out the checks that send packets.
+	Invite func() (catalog.Invite, error)
+	// Offline skips the checks that send packets.
+	Offline       bool
 	Listen        string
 	DataDir       string
 	HeadroomBytes int64
@@ -48,7 +50,8 @@ func Examine(ctx context.Context, cfg Config) []Finding {
 	return slices.Concat(checkSwarm(ctx, cfg), checkRunning(cfg), []Finding{checkDisk(cfg), checkSynth(ctx), checkLlama(ctx, cfg.Llama)})
 }
 
-// checkRunning looks at the process that is running, which an upgrade of the program on the disk does not replace.
+// checkRunning checks the kestrel that is running on the data folder. It may be an older version than this program, since an
+// upgrade does not restart it.
 func checkRunning(cfg Config) []Finding {
 	if cfg.Running == nil {
 		return nil

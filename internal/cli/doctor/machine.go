@@ -16,8 +16,8 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/units"
 )
 
-// comfortable is about what a first chat with a small trained model takes.
-const comfortable = 10 * units.GB
+// ampleRoom is the free disk below which the doctor warns. A first chat with a small trained model needs about this much.
+const ampleRoom = 10 * units.GB
 
 func checkDisk(cfg Config) Finding {
 	const elsewhere = "Free some space, or choose another folder with --data."
@@ -35,7 +35,7 @@ func checkDisk(cfg Config) Finding {
 		return found("disk", Warning, "cannot tell how much is free in %s: %v", dir, err)
 	case room <= 0:
 		return found("disk", Failed, "%s has %s free, less than the headroom", cfg.DataDir, units.Bytes(free)).advise(elsewhere)
-	case room < comfortable:
+	case room < ampleRoom:
 		return found("disk", Warning, "%s has room for only %s", cfg.DataDir, room).advise(elsewhere)
 	default:
 		return found("disk", OK, "%s has room for %s", cfg.DataDir, room)
@@ -58,7 +58,8 @@ func checkSynth(ctx context.Context) Finding {
 	return found("engine", OK, "synthetic models run")
 }
 
-// checkLlama only warns, because a volunteer can do everything else without it.
+// checkLlama checks that llama.cpp loads. A failure is only a warning, because a volunteer can donate and run synthetic
+// models without it.
 func checkLlama(ctx context.Context, cfg llama.Config) Finding {
 	build, err := libs.Current()
 	if err != nil {
@@ -83,8 +84,10 @@ func trySynth(ctx context.Context) error {
 		return err
 	}
 	defer os.RemoveAll(dir)
-	path, spec := filepath.Join(dir, "tiny.gguf"), synth.DefaultSpec()
-	spec.Layers, spec.Experts = 2, 8
+	path := filepath.Join(dir, "tiny.gguf")
+	spec := synth.DefaultSpec()
+	spec.Layers = 2
+	spec.Experts = 8
 	if err := synth.Generate(path, spec); err != nil {
 		return err
 	}

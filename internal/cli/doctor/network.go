@@ -47,7 +47,8 @@ func checkSwarm(ctx context.Context, cfg Config) []Finding {
 		advise("Check this machine's connection and firewall, and ask the operator for a current invite."))
 }
 
-// checkTracker also returns the reason if the tracker answers, but will not have this machine.
+// checkTracker checks that one tracker answers. If the tracker answers but rejects this machine, checkTracker also returns
+// the reason.
 func checkTracker(ctx context.Context, invite catalog.Invite, tracker wire.Peer) (_ Finding, refusal error) {
 	ctx, cancel := context.WithTimeout(ctx, trackerTimeout)
 	defer cancel()

@@ -16,17 +16,17 @@ import (
 
 const (
 	prompt = ">>> "
-	// quotes open and close a message of several lines, as in Ollama.
+	// quotes is the marker that opens and closes a message of several lines, as in Ollama.
 	quotes = `"""`
-	// stopBracketing undoes what the editor asks of the terminal so that it can tell pasting from typing.
+	// stopBracketing turns off the terminal's bracketed paste mode, which the editor turns on to tell pasting from typing.
 	stopBracketing = "\x1b[?2004l"
 )
 
-// Editor reads messages.
+// Editor reads the messages that a user types.
 type Editor struct {
-	// Read returns the next message, or io.EOF. Ctrl-C drops the message, and gives an empty one.
+	// Read returns the next message, or io.EOF. If the user presses Ctrl-C, Read discards what was typed and returns "".
 	Read func() (string, error)
-	// Close leaves the terminal as it was found, even while a Read is waiting.
+	// Close restores the terminal's settings. It may be called while a Read is waiting.
 	Close func()
 }
 
@@ -52,7 +52,7 @@ func New(historyPath string) Editor {
 		},
 		Close: func() {
 			fmt.Print(stopBracketing)
-			_ = term.Restore(in, found) // it fails only if the terminal has gone
+			_ = term.Restore(in, found) // Restore fails only if the terminal has been closed.
 		},
 	}
 }
@@ -67,13 +67,13 @@ func newShell(historyPath string) *readline.Shell {
 	}
 	for name, value := range map[string]bool{
 		"enable-bracketed-paste": true,
-		"convert-meta":           false, // or letters beyond ASCII are taken for commands
-		"cursor-position-probe":  false, // it waits for ever on a terminal that does not answer
+		"convert-meta":           false, // With this on, letters outside ASCII are taken for editing commands.
+		"cursor-position-probe":  false, // The probe would wait for ever on a terminal that does not answer it.
 	} {
-		_ = shell.Config.Set(name, value) // it only fills a map
+		_ = shell.Config.Set(name, value) // Set only writes to a map, and cannot fail.
 	}
 	if historyPath != "" {
-		history, _ := readline.NewHistoryFromFile(historyPath) // a file that is not there yet is an empty history
+		history, _ := readline.NewHistoryFromFile(historyPath) // If the file does not exist yet, the history is empty.
 		shell.History.Add("messages", history)
 	}
 	return shell
@@ -87,7 +87,7 @@ func unquote(text string) string {
 	return strings.TrimSuffix(strings.TrimSpace(rest), quotes)
 }
 
-// Plain returns an editor that takes each line of in for a message, and writes its prompts to out.
+// Plain returns an editor without line editing. It reads one message from each line of in, and writes its prompts to out.
 func Plain(in io.Reader, out io.Writer) Editor {
 	lines := bufio.NewReader(in)
 	return Editor{

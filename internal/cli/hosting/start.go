@@ -50,9 +50,9 @@ func StartTracker(ctx context.Context, cfg node.Config, unpaced bool) (*node.Nod
 	return n, err
 }
 
-// StartSeed starts the seed of the swarm that is run from dir, which supplies cfg.Invite. It first signs the seed's id
-// into the catalogue if that lacks it, and likewise the address advertise, if one is given.
-// If cfg.Listen has no port, the seed takes the one that the catalogue gives for it.
+// StartSeed starts the seed of the swarm that is run from dir, and ignores cfg.Invite. It first signs the seed's id into the
+// catalogue if that lacks it. If advertise is not empty, it signs that in as the seed's address. If cfg.Listen has no port,
+// the seed takes the one that the catalogue gives for it.
 func StartSeed(ctx context.Context, dir datadir.Dir, cfg node.Config, advertise string) (*node.Node, error) {
 	folder, err := dir.OpenOperator()
 	if err != nil {

@@ -1,4 +1,4 @@
-// Package interrupt decides what Ctrl-C ends: the program, or just what it is doing.
+// Package interrupt decides whether Ctrl-C ends the whole program, or only its current task, such as one reply.
 package interrupt
 
 import (
@@ -11,11 +11,11 @@ import (
 
 type catcherKey struct{}
 
-// A catcher holds the function that takes the next Ctrl-C, if there is one.
+// A catcher holds the cancel function that the next Ctrl-C calls. It holds nil when Ctrl-C should end the program.
 type catcher = atomic.Pointer[context.CancelFunc]
 
-// Context returns a context that ends on SIGTERM, or on a Ctrl-C that nothing catches.
-// A second signal then kills the program at once.
+// Context returns a context that ends on SIGTERM, or on a Ctrl-C that no call of Catch has claimed. A second signal then
+// kills the program at once.
 func Context() context.Context {
 	next := new(catcher)
 	ctx, cancel := context.WithCancel(context.WithValue(context.Background(), catcherKey{}, next))
@@ -35,7 +35,7 @@ func Context() context.Context {
 	return ctx
 }
 
-// Catch returns a context that the next Ctrl-C ends in place of its parent, until release is called.
+// Catch claims the next Ctrl-C until release is called. That Ctrl-C ends only the returned context, and the program goes on.
 func Catch(parent context.Context) (_ context.Context, release func()) {
 	ctx, cancel := context.WithCancel(parent)
 	next, ok := parent.Value(catcherKey{}).(*catcher)
@@ -49,7 +49,8 @@ func Catch(parent context.Context) (_ context.Context, release func()) {
 	}
 }
 
-// Read returns what read does, or gives up on it when ctx ends. Nothing can cancel a read of standard input.
+// Read calls read and returns its result, or returns early when ctx ends. In that case read is left blocked, because a read
+// of standard input cannot be cancelled.
 func Read[T any](ctx context.Context, read func() (T, error)) (T, error) {
 	var (
 		value, none T

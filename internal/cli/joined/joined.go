@@ -1,6 +1,7 @@
 // Package joined keeps the invites of the swarms that a data folder has joined.
 //
-// The file "invite" has the default swarm, which is the one that was joined last. The folder "joined" has one file for each.
+// The file "invite" has the default swarm, which is the one that was joined last. The folder "joined" has one file for each
+// swarm.
 package joined
 
 import (
@@ -31,10 +32,10 @@ func Default(dataDir string) (catalog.Invite, error) {
 	return invite, err
 }
 
-// All returns one invite for each swarm, the default first. It passes over files that are damaged.
+// All returns one invite for each swarm that has been joined, with the default swarm first. It skips damaged files.
 func All(dataDir string) (invites []catalog.Invite) {
 	paths := []string{filepath.Join(dataDir, defaultFile)}
-	entries, _ := os.ReadDir(filepath.Join(dataDir, allDir)) // earlier versions had no such folder
+	entries, _ := os.ReadDir(filepath.Join(dataDir, allDir)) // A data folder from an earlier version has no such folder.
 	for _, entry := range entries {
 		paths = append(paths, filepath.Join(dataDir, allDir, entry.Name()))
 	}
@@ -48,7 +49,7 @@ func All(dataDir string) (invites []catalog.Invite) {
 	return invites
 }
 
-// Resolve returns the invite that a user means by text, which is an invite or the id of a swarm that was joined.
+// Resolve returns the invite that text stands for. The text is an invite, a link, or the id of a swarm that has been joined.
 func Resolve(dataDir, text string) (catalog.Invite, error) {
 	for _, invite := range All(dataDir) {
 		if invite.Root.String() == text {
@@ -58,7 +59,7 @@ func Resolve(dataDir, text string) (catalog.Invite, error) {
 	return catalog.ParseInvite(text)
 }
 
-// Join makes a swarm the default, and remembers the one that was.
+// Join makes a swarm the default. The previous default stays on the list of joined swarms.
 func Join(dataDir string, invite catalog.Invite) error {
 	if err := os.Mkdir(filepath.Join(dataDir, allDir), 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
 		return err

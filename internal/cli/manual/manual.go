@@ -48,17 +48,18 @@ func commandsBelow(parent *cobra.Command) (all []*cobra.Command) {
 	return all
 }
 
-// help returns one command's help, and adds the settings that it takes to shared.
-// A setting that has a different meaning or default here stays with the command.
+// help returns one command's help, and adds the settings that the command takes to shared. A setting whose description or
+// default differs from the one in shared is listed under the command instead.
 func help(cmd *cobra.Command, shared *pflag.FlagSet) string {
 	own := pflag.NewFlagSet(cmd.Name(), pflag.ContinueOnError)
 	var names []string
 	cmd.LocalFlags().VisitAll(func(flag *pflag.Flag) {
 		known := shared.Lookup(flag.Name)
+		differs := known != nil && (known.Usage != flag.Usage || known.DefValue != flag.DefValue)
 		switch {
 		case flag.Hidden:
 			return
-		case !settings.IsSetting(flag) || (known != nil && (known.Usage != flag.Usage || known.DefValue != flag.DefValue)):
+		case !settings.IsSetting(flag) || differs:
 			own.AddFlag(flag)
 			return
 		case known == nil:

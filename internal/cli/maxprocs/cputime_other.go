@@ -4,5 +4,5 @@ package maxprocs
 
 import "time"
 
-// cpuTime fails on Windows, which counts CPU time in steps that are too coarse for quickCheck.
+// cpuTime reports nothing on Windows, which counts CPU time in steps too coarse to measure the load every 50 ms.
 func cpuTime() (used time.Duration, ok bool) { return 0, false }

@@ -53,31 +53,34 @@ func Adapt(ctx context.Context) {
 	}
 }
 
-// The loads are in cores.
+// A load is CPU time divided by elapsed time, so a load of 1 is one busy core.
 const (
-	// A load between idleLoad and lightLoad that lasts for steadyTime needs only one processor.
-	// An idle program gains nothing by that, and is better left ready.
+	// The program moves to one processor once its load has stayed between idleLoad and lightLoad for steadyTime. An idle
+	// program would gain nothing, so it keeps every processor ready.
 	idleLoad   = 0.01
 	lightLoad  = 0.6
 	steadyTime = 2 * time.Second
-	slowCheck  = time.Second
+	// slowCheck is how often the load is measured while the program has all its processors.
+	slowCheck = time.Second
 
-	// On one processor, the load is looked at every quickCheck. So work that could use more waits no longer than
-	// that, and at most once in steadyTime.
+	// quickCheck is how often the load is measured on one processor. Work that needs more processors waits at most this long
+	// for them.
 	quickCheck = 50 * time.Millisecond
-	heavyLoad  = 0.75
-	// A check that comes stallTime late shows that the processor was held up, by a slow disk or by other programs.
+	// heavyLoad is the load on one processor above which the program takes back all of them.
+	heavyLoad = 0.75
+	// stallTime is how late a measurement may be. A later one shows that a slow disk or another program held the processor
+	// up, and the program takes back all its processors.
 	stallTime = 25 * time.Millisecond
 )
 
 // A policy decides whether one processor is enough.
 type policy struct {
 	single bool
-	// elapsed and used are the time and the CPU time since the present steadyTime began.
+	// elapsed and used are the time and the CPU time since the current period of steadyTime began.
 	elapsed, used time.Duration
 }
 
-// interval returns how soon observe is to be called.
+// interval returns how long the caller should wait before it next calls observe.
 func (p *policy) interval() time.Duration {
 	if p.single {
 		return quickCheck
@@ -85,7 +88,7 @@ func (p *policy) interval() time.Duration {
 	return slowCheck
 }
 
-// observe takes the time since the last call, and the CPU time that was used in it.
+// observe updates the decision, given the time since the last call and the CPU time that the process used in it.
 func (p *policy) observe(elapsed, used time.Duration) {
 	load := used.Seconds() / elapsed.Seconds()
 	stalled := elapsed > p.interval()+stallTime

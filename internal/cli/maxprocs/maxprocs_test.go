@@ -8,10 +8,11 @@ import (
 func TestOneProcessorIsUsedOnlyUnderALightAndSteadyLoad(t *testing.T) {
 	var p policy
 	for _, step := range []struct {
-		what       string
-		load       float64
-		lasts      time.Duration
-		late       time.Duration // each check
+		what  string
+		load  float64
+		lasts time.Duration
+		// late is how late each measurement of the load comes.
+		late       time.Duration
 		wantSingle bool
 	}{
 		{what: "an idle node", load: 0.001, lasts: time.Minute},

@@ -1,7 +1,7 @@
-// Package outside works out how people outside can get to a swarm that runs on this machine, and tells its operator.
+// Package outside works out how people on the Internet can reach a swarm that runs on this machine, and tells its operator.
 //
-// No third party is asked. So from here it can be known that a swarm cannot be reached, but that it can is known
-// only when somebody comes. Locate says the first, or that it cannot tell. A Witness says the second.
+// It asks no outside service. So Locate can sometimes prove that a swarm is unreachable, but never that it is reachable.
+// That is known only when somebody connects, which a Witness reports.
 package outside
 
 import (
@@ -21,17 +21,18 @@ const lookupTimeout = 5 * time.Second
 // anyPublicIP stands for the Internet when looking up a route. No packet is sent to it.
 func anyPublicIP() netip.Addr { return netip.AddrFrom4([4]byte{198, 51, 100, 1}) }
 
-// A Site is where a tracker and the seed beside it are to be found.
+// A Site holds the addresses at which a tracker and the seed beside it can be reached.
 type Site struct {
 	// Tracker and Seed are each a host:port.
 	Tracker, Seed string
-	// Local is the tracker's address on the home's own network, if Tracker is a router's. Without hairpin NAT, only this one works there.
+	// Local is the tracker's address on the home network, and is set only if Tracker is the router's public address. If the
+	// router lacks hairpin NAT, machines in the home can use only Local.
 	Local string
-	// Outlook says who can get to the site, as far as is known, and what to do about it.
+	// Outlook is a message for the operator. It says who can reach the swarm, as far as is known, and how to fix that.
 	Outlook string
 }
 
-// TrackerAddrs returns the addresses to sign for the tracker.
+// TrackerAddrs returns the tracker's addresses, as they should be signed into the catalogue.
 func (s Site) TrackerAddrs() []string {
 	if s.Local == "" {
 		return []string{s.Tracker}
@@ -39,19 +40,21 @@ func (s Site) TrackerAddrs() []string {
 	return []string{s.Tracker, s.Local}
 }
 
-// facts are what this machine can find out by itself.
+// facts holds what this machine can find out about its own addresses, without any outside service.
 type facts struct {
 	// given is the host:port that the operator gave for the tracker, if any, and givenIP is what that resolves to.
 	given   string
 	givenIP netip.Addr
-	// listen is this machine's address toward the Internet, and the tracker's port. The seed has the next port.
+	// listen is the address from which this machine reaches the Internet, with the tracker's port. The seed listens on the
+	// port after it.
 	listen netip.AddrPort
 	ownIPs []netip.Addr
 	router routerAnswer
 }
 
-// Locate returns the site of a tracker that listens on port. Given is its public host:port, or empty if that is to be
-// found out. If this machine is behind a router, Locate has the ports forwarded, unless router is nil.
+// Locate returns the site of a tracker that listens on port. The argument given is the tracker's public host:port, or empty
+// if Locate should discover it. If this machine is behind a router, Locate asks it to forward the ports, unless router is
+// nil.
 func Locate(ctx context.Context, given string, port uint16, router *Router) Site {
 	f := facts{given: given, ownIPs: ownIPs()}
 	f.listen = netip.AddrPortFrom(mainIP(f.ownIPs), port)
@@ -71,7 +74,7 @@ func (f facts) needsRouter() bool {
 	return network.IsPublic(f.givenIP) && !slices.Contains(f.ownIPs, f.givenIP)
 }
 
-// site decides on the addresses, and puts the outlook into words.
+// site chooses the tracker's and the seed's addresses from the facts, and writes the message for the operator.
 func (f facts) site() Site {
 	s := Site{Tracker: f.given}
 	routerIsPublic := network.IsPublic(f.router.outer)
@@ -106,6 +109,7 @@ func (f facts) outlook(host, ports string, forwarded bool) string {
 	)
 	outer := f.router.outer
 	forward := fmt.Sprintf("forward %s, for TCP and UDP, to %s (%d and %d)", ports, f.listen.Addr(), f.listen.Port(), f.listen.Port()+1)
+	routerHasOtherAddress := network.IsPublic(outer) && f.given != "" && outer != f.givenIP
 	switch {
 	case f.given != "" && !f.givenIP.IsValid():
 		return cannot + "the name " + host + " has no address, as far as this machine can find."
@@ -121,7 +125,7 @@ func (f facts) outlook(host, ports string, forwarded bool) string {
 	case f.given == "" && !network.IsPublic(outer):
 		return cannot + "the link works only on your own network, since your router's address, " + outer.String() + ", is behind another NAT.\n" +
 			"Ask your provider for a public address. Or put your friends on a VPN, and give this machine's address there to --address."
-	case network.IsPublic(outer) && f.given != "" && outer != f.givenIP:
+	case routerHasOtherAddress:
 		return cannotTell + "Probably it cannot: your router's address is " + outer.String() + ", and " + host + " is not that."
 	case forwarded && network.IsPublic(outer):
 		return cannotTell + "Probably it can: your router has agreed to forward " + ports + "."
@@ -129,12 +133,13 @@ func (f facts) outlook(host, ports string, forwarded bool) string {
 	return cannotTell + "Your router must " + forward + "."
 }
 
-// lookUp returns the address of a host:port, over IPv4 if it has one, or none.
+// lookUp resolves the host of a host:port, preferring IPv4. It returns the zero Addr if the host has no address.
 func lookUp(ctx context.Context, addr string) (ip netip.Addr) {
 	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
 	defer cancel()
 	host, _, _ := net.SplitHostPort(addr)
-	ips, _ := net.DefaultResolver.LookupNetIP(ctx, "ip", host) // the outlook says so if there is none
+	// A failed lookup gives no addresses, and the message for the operator says so.
+	ips, _ := net.DefaultResolver.LookupNetIP(ctx, "ip", host)
 	for _, each := range ips {
 		if !ip.Is4() {
 			ip = each.Unmap()
@@ -144,7 +149,7 @@ func lookUp(ctx context.Context, addr string) (ip netip.Addr) {
 }
 
 func ownIPs() (ips []netip.Addr) {
-	addrs, _ := net.InterfaceAddrs() // if the system will not say, we know of none
+	addrs, _ := net.InterfaceAddrs() // If the system cannot list its addresses, the result is empty.
 	for _, addr := range addrs {
 		if prefix, err := netip.ParsePrefix(addr.String()); err == nil && prefix.Addr().IsGlobalUnicast() {
 			ips = append(ips, prefix.Addr())
@@ -153,7 +158,8 @@ func ownIPs() (ips []netip.Addr) {
 	return ips
 }
 
-// mainIP returns the address that this machine sends to the Internet from, or else any that it has.
+// mainIP returns the source address of this machine's route to the Internet. Without such a route, it returns any of the
+// machine's addresses.
 func mainIP(own []netip.Addr) netip.Addr {
 	c, err := net.DialUDP("udp4", nil, net.UDPAddrFromAddrPort(netip.AddrPortFrom(anyPublicIP(), 1)))
 	switch {

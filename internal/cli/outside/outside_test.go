@@ -51,7 +51,7 @@ func TestANewAddressIsToldOnce(t *testing.T) {
 		defer cancel()
 		var notes []string
 		r := &Router{Note: func(format string, args ...any) { notes = append(notes, fmt.Sprintf(format, args...)) }}
-		answers := []string{"203.0.113.5", "0.0.0.0", "203.0.113.6"} // the second is that of a router whose line is down
+		answers := []string{"203.0.113.5", "0.0.0.0", "203.0.113.6"} // A router whose Internet connection is down answers 0.0.0.0.
 		r.watchAddress(ctx, netip.MustParseAddr(answers[0]), func(context.Context, netip.Addr) (netip.Addr, error) {
 			answer := answers[0]
 			answers = answers[min(1, len(answers)-1):]

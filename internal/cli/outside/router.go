@@ -12,13 +12,13 @@ import (
 )
 
 const (
-	// grantTimeout is how long a router that has told its address may take to forward the ports.
+	// grantTimeout is how long to wait for a router to forward the ports, after it has reported its public address.
 	grantTimeout = 8 * time.Second
 	// recheckEvery is how often the router is asked whether its address has changed.
 	recheckEvery = 5 * time.Minute
 )
 
-// A Router is the home's, which forwards the ports that Locate asks for until Close.
+// A Router is the home's NAT router. It keeps forwarding the ports that Locate has asked for, until Close is called.
 type Router struct {
 	// Note tells the operator of a change to the router's address, or to what it forwards.
 	Note func(format string, args ...any)
@@ -28,7 +28,8 @@ type Router struct {
 	keepers sync.WaitGroup
 }
 
-// A routerAnswer has zero for whatever the router has not told or granted.
+// A routerAnswer holds a router's public address, and the public ports that it forwards. A field is zero if the router has
+// not supplied it.
 type routerAnswer struct {
 	outer                 netip.Addr
 	trackerPort, seedPort uint16
@@ -58,7 +59,8 @@ func (r *Router) ask(ctx context.Context, port uint16) (answer routerAnswer) {
 	return answer
 }
 
-// keep has a port forwarded. It sends the first outer port that it is granted, and tells the operator of any change.
+// keep asks the router to forward a port, and renews that until ctx ends. The channel gets the first public port that the
+// router grants. Later changes are reported to the operator.
 func (r *Router) keep(ctx context.Context, port uint16) <-chan uint16 {
 	granted := make(chan uint16, 1)
 	var first uint16
@@ -88,14 +90,16 @@ func (r *Router) watchAddress(ctx context.Context, known netip.Addr, ask func(co
 		case <-ctx.Done():
 			return
 		}
-		if now, err := ask(ctx, anyPublicIP()); err == nil && network.IsPublic(now) && now != known {
+		now, err := ask(ctx, anyPublicIP())
+		online := err == nil && network.IsPublic(now)
+		if online && now != known {
 			r.Note("Your home's address has changed from %s to %s. If the link has the old one, start `kestrel share` again, and send out its new link.", known, now)
 			known = now
 		}
 	}
 }
 
-// Close gives the ports back.
+// Close asks the router to stop forwarding the ports.
 func (r *Router) Close() {
 	if r.stop != nil {
 		r.stop()

@@ -10,28 +10,31 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// A Witness tells the operator what the first callers from the Internet prove. It says each thing once.
+// A Witness tells the operator when a connection from the Internet first proves that the tracker or the seed is reachable.
+// It prints each message only once.
 type Witness struct {
 	note func(format string, args ...any)
 	own  []netip.Addr
 	said sync.Map
 }
 
-// NewWitness returns a Witness for a swarm with those trackers, which speaks through note.
+// NewWitness returns a Witness for a swarm that has the given trackers. It prints its messages with note.
 func NewWitness(ctx context.Context, trackers []wire.Peer, note func(format string, args ...any)) *Witness {
 	w := &Witness{note: note, own: ownIPs()}
-	for _, t := range trackers { // a router with hairpin NAT may make the home's own callers come from its public address
+	// With hairpin NAT, connections from inside the home seem to come from its public address, so that address proves
+	// nothing.
+	for _, t := range trackers {
 		w.own = append(w.own, lookUp(ctx, t.Addrs[0]))
 	}
 	return w
 }
 
-// AtTracker hears of a caller at the tracker's port.
+// AtTracker records an incoming connection on the tracker's port.
 func (w *Witness) AtTracker(from netip.Addr, _ network.Path) {
 	w.say(from, "Somebody on the Internet has reached this swarm.")
 }
 
-// AtSeed hears of a caller at the seed.
+// AtSeed records an incoming connection to the seed.
 func (w *Witness) AtSeed(from netip.Addr, path network.Path) {
 	if path == network.Relayed {
 		w.say(from, "Somebody could get to the seed only through the tracker's relay, which is slow. Is the second port open, for TCP and UDP?")
@@ -45,6 +48,6 @@ func (w *Witness) say(from netip.Addr, text string) {
 		return
 	}
 	if _, said := w.said.LoadOrStore(text, true); !said {
-		go w.note("%s", text) // a terminal that is held up must not hold up the caller
+		go w.note("%s", text) // A terminal that blocks must not delay the incoming connection.
 	}
 }

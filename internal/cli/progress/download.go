@@ -12,16 +12,17 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/units"
 )
 
-// rateWindow is long enough to smooth over the pauses between an engine's asks.
+// rateWindow is the period over which the download speed is averaged. It is long enough to hide the pauses between an
+// engine's requests for slices.
 const rateWindow = 4 * time.Second
 
-// Follow keeps the line up to date with what poll says, until stop is called.
+// Follow shows a download's progress on the line, calling poll for the figures, until stop is called.
 func (l *Line) Follow(ctx context.Context, poll func(context.Context) (node.Progress, error)) (stop func()) {
 	var d download
 	status := func(ctx context.Context) string {
 		p, err := poll(ctx)
 		if err != nil {
-			return "" // the work itself will report the same
+			return "" // The download itself will fail with this error, and report it.
 		}
 		d.observe(time.Now(), p)
 		if p.Slices == 0 && p.FirstToken == nil {
@@ -29,15 +30,17 @@ func (l *Line) Follow(ctx context.Context, poll func(context.Context) (node.Prog
 		}
 		return d.String()
 	}
-	status(ctx) // to count from here
+	status(ctx) // This first reading is the zero from which downloaded bytes are counted.
 	return l.Keep(ctx, status)
 }
 
-// download turns a series of readings into a sentence.
+// download turns a series of progress readings into one line of text.
 type download struct {
 	startBytes int64
-	stirredAt  time.Time // when something last arrived, or nothing was awaited
-	recent     []reading // oldest first, spanning rateWindow
+	// lastProgressAt is the last time at which data arrived, or at which no slice was awaited.
+	lastProgressAt time.Time
+	// recent holds the readings of the last rateWindow, oldest first.
+	recent []reading
 }
 
 type reading struct {
@@ -49,8 +52,9 @@ func (d *download) observe(now time.Time, p node.Progress) {
 	if len(d.recent) == 0 {
 		d.startBytes = p.ReceivedBytes
 	}
-	if len(d.recent) == 0 || p.Slices == 0 || p.ReceivedBytes > d.recent[len(d.recent)-1].ReceivedBytes {
-		d.stirredAt = now
+	stalled := len(d.recent) > 0 && p.Slices != 0 && p.ReceivedBytes <= d.recent[len(d.recent)-1].ReceivedBytes
+	if !stalled {
+		d.lastProgressAt = now
 	}
 	d.recent = append(d.recent, reading{now, p})
 	for now.Sub(d.recent[0].at) > rateWindow {
@@ -59,14 +63,16 @@ func (d *download) observe(now time.Time, p node.Progress) {
 }
 
 func (d *download) String() string {
-	first, last := d.recent[0], d.recent[len(d.recent)-1]
+	first := d.recent[0]
+	last := d.recent[len(d.recent)-1]
 	head := fmt.Sprintf("need %s (%s)", english.Plural(last.Slices, "slice", ""), units.Bytes(last.Bytes))
 	tail := units.Bytes(last.ReceivedBytes-d.startBytes).String() + " so far"
 	if last.Filling {
 		tail += " · fetching the rest meanwhile"
 	}
 	if f := last.FirstToken; f != nil {
-		head, tail = "first token "+bar(f.Share), units.Bytes(f.LeftBytes).String()+" to go"
+		head = "first token " + bar(f.Share)
+		tail = units.Bytes(f.LeftBytes).String() + " to go"
 	}
 	if last.ReceivedBytes == first.ReceivedBytes {
 		if last.Slices == 0 {
@@ -75,11 +81,12 @@ func (d *download) String() string {
 		if last.ShutOut != "" {
 			return last.ShutOut + " · still trying"
 		}
-		return fmt.Sprintf("%s · looking for a holder for %s · %s", head, Roughly(last.at.Sub(d.stirredAt).Seconds()), tail)
+		return fmt.Sprintf("%s · looking for a holder for %s · %s", head, Roughly(last.at.Sub(d.lastProgressAt).Seconds()), tail)
 	}
 
 	rate := float64(last.ReceivedBytes-first.ReceivedBytes) / last.at.Sub(first.at).Seconds()
-	parts, leftS := []string{head}, float64(last.Bytes)/rate
+	parts := []string{head}
+	leftS := float64(last.Bytes) / rate
 	if last.FirstToken != nil {
 		leftS = last.FirstToken.LeftS
 	}
@@ -96,7 +103,7 @@ func bar(share float64) string {
 	return fmt.Sprintf("%s%s %d%%", strings.Repeat("█", full), strings.Repeat("░", cells-full), int(100*share))
 }
 
-// Roughly writes a time no more exactly than an estimate deserves.
+// Roughly writes an estimated time, rounded to seconds, minutes or tenths of an hour.
 func Roughly(seconds float64) string {
 	switch {
 	case seconds < 100:
@@ -108,12 +115,12 @@ func Roughly(seconds float64) string {
 	}
 }
 
-// Work keeps the line up to date with how much a long job has left, until stop is called.
+// Work shows how many bytes a long job, such as an export, has left, until stop is called.
 func (l *Line) Work(ctx context.Context, doing string, poll func(context.Context) (node.Progress, error)) (stop func()) {
 	return l.Keep(ctx, func(ctx context.Context) string {
 		p, err := poll(ctx)
 		if err != nil || p.Bytes == 0 {
-			return "" // the work itself will report any error
+			return "" // The job itself reports any error.
 		}
 		return fmt.Sprintf("%s · %s to go", doing, units.Bytes(p.Bytes))
 	})

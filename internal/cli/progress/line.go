@@ -1,4 +1,5 @@
-// Package progress tells a waiting person why, on standard error, without disturbing a reply on standard output.
+// Package progress shows a waiting user what Kestrel is doing. It writes to standard error, and does not disturb a reply on
+// standard output.
 package progress
 
 import (
@@ -20,23 +21,33 @@ const (
 	quietEvery = 15 * time.Second
 )
 
-// Terminal controls. The status is drawn under the cursor, which stays at the end of the reply so far.
+// These are ANSI escape sequences. The status is drawn on the row below the cursor, and the cursor stays at the end of the
+// reply so far.
 const (
-	down, up      = "\x1bD", "\x1b[A" // down scrolls at the bottom, and neither changes the column
-	save, restore = "\x1b7", "\x1b8"
-	eraseOnward   = "\x1b[J" // from the cursor, which typing ahead may have moved into the status
-	wrap          = " \b"    // leaves a full row, where the cursor cannot be saved or erased from
-	dim, plain    = "\x1b[2m", "\x1b[0m"
+	// down and up move the cursor one row, in the same column. At the bottom of the screen, down scrolls.
+	down, up = "\x1bD", "\x1b[A"
+	save     = "\x1b7"
+	restore  = "\x1b8"
+	// eraseOnward erases from the cursor to the end of the screen. That works even if typing ahead has moved the cursor into
+	// the status.
+	eraseOnward = "\x1b[J"
+	// wrap moves the cursor from the end of a full row to the next row. Terminals cannot save or erase from the end of a
+	// full row.
+	wrap  = " \b"
+	dim   = "\x1b[2m"
+	plain = "\x1b[0m"
 )
 
 // Line is one line of status that is redrawn in place. It is safe for concurrent use.
 type Line struct {
-	w     io.Writer
-	width func() int // of the terminal; nil if there is none
+	w io.Writer
+	// width returns the terminal's width in columns. It is nil if w is not a terminal.
+	width func() int
 
-	mu       sync.Mutex
-	drawn    bool
-	column   int // characters printed on the terminal since it last began a row
+	mu    sync.Mutex
+	drawn bool
+	// column counts the characters that have been printed on the terminal since the last newline.
+	column   int
 	loggedAt time.Time
 }
 
@@ -54,7 +65,7 @@ func NewLine(w io.Writer) *Line {
 	return l
 }
 
-// Show replaces the status.
+// Show replaces the status that is on the line. Without a terminal, it prints at most one status in each quietEvery.
 func (l *Line) Show(status string) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -74,7 +85,7 @@ func (l *Line) Show(status string) {
 	l.drawn = true
 }
 
-// Keep shows whatever status returns, or nothing while that is empty, until stop is called.
+// Keep calls status regularly and shows its result, until stop is called. An empty result clears the line.
 func (l *Line) Keep(ctx context.Context, status func(context.Context) string) (stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
 	var keeping sync.WaitGroup
@@ -110,7 +121,7 @@ func (l *Line) clear() {
 	}
 }
 
-// Print writes text to out, which may be the same terminal, with the status out of its way.
+// Print erases the status, and then writes text to out, which may be the same terminal.
 func (l *Line) Print(out io.Writer, text string) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()

@@ -23,10 +23,11 @@ import (
 // FileName is the configuration file's name in the data folder.
 const FileName = "config.toml"
 
-// annotation marks the flags that are settings. Others, such as a model's name, belong to one invocation.
+// annotation marks the flags that are settings, which can be saved. Other flags, such as --json, apply only to one run of a
+// command.
 const annotation = "setting"
 
-// Declare makes the named flags settings.
+// Declare marks the named flags as settings, so that environment variables and the configuration file can set them.
 func Declare(flags *pflag.FlagSet, names ...string) {
 	for _, name := range names {
 		flag := flags.Lookup(name)
@@ -35,7 +36,7 @@ func Declare(flags *pflag.FlagSet, names ...string) {
 	}
 }
 
-// written is a flag's value that remembers the text that it was set to. Printing a size would round it.
+// written wraps a flag's value, and remembers the exact text that it was set to. The value's own String would round a size.
 type written struct {
 	pflag.Value
 	text string
@@ -71,7 +72,8 @@ func IsSetting(flag *pflag.Flag) bool {
 
 const variablePrefix = "KESTREL_"
 
-// NameOf returns the setting that an environment variable would stand for, or "" if it is not Kestrel's.
+// NameOf returns the name of the setting that an environment variable stands for, or "" if the variable does not start with
+// KESTREL_.
 func NameOf(variable string) string {
 	name, ours := strings.CutPrefix(variable, variablePrefix)
 	if !ours {
@@ -85,17 +87,18 @@ func FromEnvironment(flags *pflag.FlagSet) error {
 	var errs []error
 	flags.VisitAll(func(flag *pflag.Flag) {
 		variable := variablePrefix + strings.ToUpper(strings.ReplaceAll(flag.Name, "-", "_"))
-		if value := os.Getenv(variable); value != "" && IsSetting(flag) && !flag.Changed {
+		unset := IsSetting(flag) && !flag.Changed
+		if value := os.Getenv(variable); value != "" && unset {
 			if err := flags.Set(flag.Name, value); err != nil {
 				errs = append(errs, fmt.Errorf("%s: %w", variable, err))
 			}
 		}
 	})
-	return cmp.Or(errs...) // the first
+	return cmp.Or(errs...) // Only the first error is returned.
 }
 
-// FromFile gives each setting that is still unset its value in the file at path, if there is one.
-// The file serves all commands, so known says which keys any of them takes; others are mistakes.
+// FromFile gives each setting that is still unset its value in the file at path, if that file exists. All commands share the
+// file, so it may have keys that flags lacks. A key is an error only if known returns false for it.
 func FromFile(flags *pflag.FlagSet, path string, known func(key string) bool) error {
 	var values map[string]any
 	if _, err := toml.DecodeFile(path, &values); errors.Is(err, fs.ErrNotExist) {

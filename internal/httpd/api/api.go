@@ -1,7 +1,7 @@
 // Package api is what the chat APIs have in common: the chatter behind them, strict reading of requests, and
 // keeping a client waiting through a long download. Packages openai, anthropic and ollama only translate.
 //
-// They answer whoever asks: package endpoint decides who may.
+// The APIs do no access control. Package endpoint does that.
 package api
 
 import (
@@ -18,9 +18,9 @@ import (
 
 // Backend is the volunteer behind the APIs.
 type Backend interface {
-	// List is node.Node's.
+	// List returns every version of every model that the volunteer knows of.
 	List(ctx context.Context) ([]node.Model, error)
-	// Chatter may have to start one.
+	// Chatter returns the volunteer's chatter, and starts it if it is not running yet.
 	Chatter() (Chatter, error)
 }
 
@@ -33,7 +33,8 @@ type Chatter interface {
 	Progress(ctx context.Context) (node.Progress, error)
 }
 
-// Models returns one version of each model: the listed one, if there is one, and never one that is disowned.
+// Models returns one version of each model, preferring the one in the current catalogue. It leaves out versions that were
+// signed with a stolen key.
 func Models(ctx context.Context, backend Backend) ([]node.Model, error) {
 	versions, err := backend.List(ctx)
 	var models []node.Model
@@ -45,7 +46,7 @@ func Models(ctx context.Context, backend Backend) ([]node.Model, error) {
 	return models, err
 }
 
-// Find returns one of the Models by name.
+// Find returns the model of that name, from among those that Models returns.
 func Find(ctx context.Context, backend Backend, name string) (node.Model, error) {
 	models, err := Models(ctx, backend)
 	if err != nil {
@@ -59,21 +60,22 @@ func Find(ctx context.Context, backend Backend, name string) (node.Model, error)
 	return node.Model{}, fmt.Errorf("%w: %.100q", trackerclient.ErrUnknownModel, name)
 }
 
-// Failure is an error, with the status and the code that a client is told.
+// Failure is an error together with the HTTP status and the error code that the client is sent.
 type Failure struct {
 	Status int
-	Code   string // as OpenAI names it
-	Err    error
+	// Code is the error's code in OpenAI's API, such as "model_not_found".
+	Code string
+	Err  error
 }
 
 func (f *Failure) Error() string { return f.Err.Error() }
 
-// Fail returns a Failure with a message.
+// Fail returns a Failure whose message is formatted as by fmt.Errorf.
 func Fail(status int, code, format string, args ...any) *Failure {
 	return &Failure{status, code, fmt.Errorf(format, args...)}
 }
 
-// failureOf blames the request where that is at fault, and otherwise the swarm.
+// failureOf chooses the HTTP status for an error: 4xx if the request is at fault, and otherwise 503.
 func failureOf(err error) *Failure {
 	if f, ok := errors.AsType[*Failure](err); ok {
 		return f

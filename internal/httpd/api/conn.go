@@ -13,14 +13,14 @@ import (
 
 const (
 	maxRequestBytes = 16 << 20
-	// writeTimeout frees the slices of a chat whose client has stopped reading.
+	// writeTimeout ends a chat whose client has stopped reading, which releases the slices that the chat holds.
 	writeTimeout = time.Minute
 )
 
-// Dialect is how an API words a failure.
+// Dialect turns a failure into the JSON error body of one API.
 type Dialect func(*Failure) any
 
-// Handler returns an HTTP handler that calls serve, and reports its error in the dialect.
+// Handler returns an HTTP handler that calls serve. If serve fails, the handler sends the error in this API's format.
 func (d Dialect) Handler(serve func(*Conn) error) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		c := &Conn{Request: r, w: w}
@@ -30,8 +30,8 @@ func (d Dialect) Handler(serve func(*Conn) error) http.Handler {
 		case !c.started:
 			d.Refuse(w, failureOf(err))
 		default:
-			// Status 200 has been sent, and clients would take any JSON for an empty reply.
-			// So the body says why, and the connection is cut before the body's end.
+			// Status 200 has already been sent, and clients would take any complete JSON body for an empty reply. So the
+			// handler writes the error, and then aborts the connection before the body ends.
 			c.JSON(d(failureOf(err)))
 			panic(http.ErrAbortHandler)
 		}
@@ -40,23 +40,24 @@ func (d Dialect) Handler(serve func(*Conn) error) http.Handler {
 
 // Refuse answers a request with a failure.
 func (d Dialect) Refuse(w http.ResponseWriter, f *Failure) {
-	// The node has already tried for as long as is useful. The official clients
-	// would silently make their user wait that long twice more.
+	// This header turns off the official clients' two automatic retries. The node has already waited as long as is useful,
+	// and each retry would make the user wait that long again.
 	w.Header().Set("X-Should-Retry", "false")
 	w.Header().Set("Content-Type", "application/json")
 	w.WriteHeader(f.Status)
-	_ = json.NewEncoder(w).Encode(d(f)) // a client that has gone needs no answer
+	_ = json.NewEncoder(w).Encode(d(f)) // The write fails only if the client has disconnected.
 }
 
-// Conn is one request and its answer. It sends no header before it has to, so that an early failure gets its status.
-// Writes return no error: one that fails ends the request's context.
+// Conn is one HTTP request and its response. It delays the response's header until the first write, so that an early failure
+// can still set the status. Its writes return no error, because a failed write cancels the request's context.
 type Conn struct {
 	Request *http.Request
 
 	w       http.ResponseWriter
 	started bool
 	wroteAt time.Time
-	version node.Version // zero until the first piece of a reply
+	// version is the version of the model that is replying. It is zero until the reply's first piece.
+	version node.Version
 }
 
 // Context returns the request's context.
@@ -64,7 +65,7 @@ func (c *Conn) Context() context.Context { return c.Request.Context() }
 
 // Read decodes the request's body as Unmarshal does.
 func (c *Conn) Read(v any, harmless ...string) error {
-	// The server notices that a client has gone only once the body has been read to its end.
+	// The whole body is read first, because Go's HTTP server notices that a client has disconnected only after that.
 	body, err := io.ReadAll(http.MaxBytesReader(c.w, c.Request.Body, maxRequestBytes))
 	if _, tooLarge := errors.AsType[*http.MaxBytesError](err); tooLarge {
 		return Fail(http.StatusRequestEntityTooLarge, "too_large", "a request may have up to %d bytes", maxRequestBytes)
@@ -81,10 +82,10 @@ func (c *Conn) Read(v any, harmless ...string) error {
 // JSON sends the whole answer.
 func (c *Conn) JSON(v any) { c.write("application/json", encode(v)+"\n") }
 
-// Line sends one line of a stream of JSON.
+// Line sends one value in a stream of newline-delimited JSON.
 func (c *Conn) Line(v any) { c.write("application/x-ndjson", encode(v)+"\n") }
 
-// Event sends a server-sent event, which need not have a name.
+// Event sends a server-sent event with JSON data. The name may be empty.
 func (c *Conn) Event(name string, data any) {
 	if name != "" {
 		name = "event: " + name + "\n"
@@ -92,7 +93,7 @@ func (c *Conn) Event(name string, data any) {
 	c.RawEvent(name + "data: " + encode(data))
 }
 
-// RawEvent sends lines of an event stream as they are.
+// RawEvent sends one server-sent event whose lines the caller has already formatted.
 func (c *Conn) RawEvent(lines string) { c.write("text/event-stream", lines+"\n\n") }
 
 func (c *Conn) write(contentType, text string) {
@@ -100,11 +101,11 @@ func (c *Conn) write(contentType, text string) {
 		c.started = true
 		c.w.Header().Set("Content-Type", contentType)
 		c.w.Header().Set("Cache-Control", "no-store")
-		c.w.Header().Set("X-Accel-Buffering", "no") // for nginx
+		c.w.Header().Set("X-Accel-Buffering", "no") // This stops an nginx proxy from buffering the stream.
 	}
 	c.wroteAt = time.Now()
 	control := http.NewResponseController(c.w)
-	_ = control.SetWriteDeadline(time.Now().Add(writeTimeout)) // not every writer has deadlines
+	_ = control.SetWriteDeadline(time.Now().Add(writeTimeout)) // A ResponseWriter that has no deadlines is written to without one.
 	_, _ = io.WriteString(c.w, text)
 	_ = control.Flush()
 }
@@ -115,7 +116,7 @@ type Object = map[string]any
 func encode(v any) string {
 	text, err := json.Marshal(v)
 	if err != nil {
-		panic(err) // answers hold only plain values, and JSON that has been checked
+		panic(err) // Marshal cannot fail, since responses hold only plain values and JSON that has been validated.
 	}
 	return string(text)
 }

@@ -11,8 +11,9 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/engine"
 )
 
-// Unmarshal decodes a JSON object into the struct that v points at. So that no setting is silently ignored, it refuses
-// a field that the struct lacks, unless it is named as harmless or its value asks for nothing.
+// Unmarshal decodes a JSON object into the struct that v points at. It rejects a field that the struct lacks, so that no
+// setting is silently ignored. It allows such a field if the field is named in harmless, or if its value turns the feature
+// off.
 func Unmarshal(raw []byte, v any, harmless ...string) error {
 	var fields map[string]any
 	if err := json.Unmarshal(raw, &fields); err != nil {
@@ -30,8 +31,8 @@ func Unmarshal(raw []byte, v any, harmless ...string) error {
 	return json.Unmarshal(raw, v)
 }
 
-// asksForNothing reports whether a field that is not supported has a value, in JSON, that turns it off.
-// Many clients send those as a matter of course.
+// asksForNothing reports whether an unsupported field has a JSON value that turns its feature off. Many clients send such
+// values in every request.
 func asksForNothing(field, value string) bool {
 	off := map[string]string{
 		"n": "1", "best_of": "1", "repetition_penalty": "1", "tfs_z": "1",
@@ -42,7 +43,7 @@ func asksForNothing(field, value string) bool {
 	return value == off[field] || slices.Contains([]string{"null", "[]", "{}", `""`}, value)
 }
 
-// Text is a string, or a list of parts that are all text.
+// Text is a message's text. In JSON it is either a string, or a list of parts that must all be text.
 type Text string
 
 func (t *Text) UnmarshalJSON(raw []byte) error {
@@ -55,7 +56,7 @@ func (t *Text) UnmarshalJSON(raw []byte) error {
 	}
 	texts := make([]string, len(parts))
 	for i, part := range parts {
-		if !strings.HasSuffix(part.Type, "text") { // such as input_text
+		if !strings.HasSuffix(part.Type, "text") { // The APIs call text parts "text", "input_text" or "output_text".
 			return fmt.Errorf("only text is supported, not %.20q", part.Type)
 		}
 		texts[i] = part.Text
@@ -64,7 +65,7 @@ func (t *Text) UnmarshalJSON(raw []byte) error {
 	return nil
 }
 
-// Strings is a list of strings, or just one.
+// Strings is a list of strings. In JSON, a single string stands for a list of one.
 type Strings []string
 
 func (s *Strings) UnmarshalJSON(raw []byte) error {
@@ -75,7 +76,7 @@ func (s *Strings) UnmarshalJSON(raw []byte) error {
 	return json.Unmarshal(raw, &(*s)[0])
 }
 
-// Effort is a level of reasoning, in any of the APIs' words, or true or false.
+// Effort is how much a model should reason. In JSON it is any of the APIs' names for a level, or true or false.
 type Effort engine.Effort
 
 func (e *Effort) UnmarshalJSON(raw []byte) error {
@@ -95,5 +96,5 @@ func (e *Effort) UnmarshalJSON(raw []byte) error {
 	return nil
 }
 
-// AnyObject is the schema of every JSON object.
+// AnyObject is the JSON schema that every JSON object matches.
 const AnyObject = `{"type": "object"}`

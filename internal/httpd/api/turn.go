@@ -15,29 +15,31 @@ const (
 	maxStopBytes = 256
 )
 
-// Turn is a request for one reply, in no API's words.
+// Turn is a request for one reply, in a form that all the APIs are translated into.
 type Turn struct {
 	Model string
 	engine.Request
-	// Seed is drawn at random if it is missing or negative, so that asking again gives another reply.
+	// Seed is the seed for sampling. If it is nil or negative, a random one is used, so that asking again gives another
+	// reply.
 	Seed *int64
-	// OneCall keeps only the first of the reply's calls.
+	// OneCall means that the client allows one tool call in a reply, so any after the first are dropped.
 	OneCall bool
 }
 
-// Reply is a finished reply. Each of its calls has an ID.
+// Reply is a finished reply. Each of its tool calls has been given an ID.
 type Reply struct {
 	engine.Message
 	engine.Result
-	// PromptTime is the wait for the first piece, and ReplyTime the rest. Both include downloads.
+	// PromptTime is the wait for the reply's first piece, and ReplyTime is the time from then to its end. Both include
+	// downloads.
 	PromptTime, ReplyTime time.Duration
 }
 
-// NewID returns a name for something in an answer, such as a message or a call.
+// NewID returns a random id for a part of a response, such as a message or a tool call.
 func NewID(prefix string) string { return prefix + rand.Text() }
 
-// Choose applies a client's choice among the tools: "auto" or none given, "none", or "required".
-// A name, if there is one, is that of the tool that must be called.
+// Choose applies a request's tool_choice. The mode is "auto" (or empty), "none" or "required". If name is not empty, the
+// model must call the tool of that name.
 func (t *Turn) Choose(mode, name string) error {
 	switch {
 	case name != "":
@@ -59,7 +61,7 @@ func (t *Turn) Choose(mode, name string) error {
 // request checks the turn, and fills in what a client may leave out.
 func (t Turn) request() (engine.Request, error) {
 	req := t.Request
-	req.MaxTokens = max(req.MaxTokens, 0) // clients of llama.cpp and Ollama write no limit as -1 or -2
+	req.MaxTokens = max(req.MaxTokens, 0) // Clients of llama.cpp and Ollama send -1 or -2 for no limit.
 	switch {
 	case t.Model == "":
 		return req, engine.Refuse("model is required; GET /v1/models lists them")
@@ -74,21 +76,22 @@ func (t Turn) request() (engine.Request, error) {
 		return req, err
 	}
 	sampling := &req.Sampling
-	sampling.Recommended, sampling.Seed = true, mathrand.Int64()
+	sampling.Recommended = true
+	sampling.Seed = mathrand.Int64()
 	if t.Seed != nil && *t.Seed >= 0 {
 		sampling.Seed = *t.Seed
 	}
-	if sampling.TopP == engine.Given(0.0) { // which leaves only the likeliest token
+	if sampling.TopP == engine.Given(0.0) { // A top_p of 0 leaves only the likeliest token, as a temperature of 0 does.
 		sampling.Temperature = engine.Given(0.0)
 	}
-	if sampling.TopK.Value == -1 { // vLLM's word for no limit
+	if sampling.TopK.Value == -1 { // Clients of vLLM send a top_k of -1 for no limit.
 		sampling.TopK.Value = 0
 	}
 	return req, sampling.Check()
 }
 
-// plainRoles returns the messages in the roles that chat templates know. It also joins the
-// system messages at the start: agents send several, and some templates allow only one.
+// plainRoles returns the messages with only the roles that chat templates know. It also joins the system messages at the
+// start into one, because some clients send several and some templates allow only one.
 func plainRoles(messages []engine.Message) (plain []engine.Message, _ error) {
 	var opening []string
 	for _, m := range messages {

@@ -2,7 +2,8 @@ package api
 
 import "github.com/kestrel-commons/kestrel/internal/node"
 
-// versionHeader names the version that answered, unless the answer had to begin before one was chosen.
+// versionHeader is the response header that names the version of the model that replied. It is missing if the response had
+// to begin before a version was chosen.
 const versionHeader = "Kestrel-Version"
 
 // setVersion notes which version of the model is answering.
@@ -21,8 +22,8 @@ func (c *Conn) WithVersion(part Object) Object {
 	return part
 }
 
-// WithModel is like WithVersion, and also adds the field "model". That repeats what the client asked for, unless a
-// retired version is answering. It then has NAME@VERSION, so that even a client that knows nothing of Kestrel shows it.
+// WithModel is like WithVersion, and also adds the field "model". That field normally repeats the name that the client asked
+// for. If a replaced or withdrawn version is replying, it has NAME@VERSION instead, so that any client shows the difference.
 func (c *Conn) WithModel(part Object, asked string) Object {
 	part["model"] = asked
 	if c.version.Retired != "" {

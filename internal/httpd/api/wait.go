@@ -8,28 +8,31 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/node"
 )
 
-// A first chat can wait an hour for weights, and clients give up on a silent server: Node's after 300 s.
+// A first chat can wait an hour for weights, but clients give up on a silent server. Node.js, for example, does so after 300
+// s.
 const (
-	// KeepAliveInterval is the longest silence once an answer has begun.
+	// KeepAliveInterval is the longest time for which the server sends nothing, once a response has begun.
 	KeepAliveInterval = 10 * time.Second
-	// StatusHold is how long an answer that is not streamed stays silent, so that a failure can still have
-	// its status. It outlasts the usual wait for a slice that nobody has.
+	// StatusHold is how long a response that is not streamed holds back its header, so that a failure can still set the HTTP
+	// status. It is longer than a chat usually waits before it fails for lack of a slice.
 	StatusHold = 90 * time.Second
 )
 
-// Stream words a reply as it comes. Its methods are called one at a time.
+// Stream sends a reply to the client piece by piece, in one API's format. Its methods are called one at a time.
 type Stream interface {
-	// Begin comes first, just before there is something to send.
+	// Begin is called once, just before the first thing is sent.
 	Begin()
 	Piece(engine.Piece)
-	// Idle sends something that clients pass over.
+	// Idle sends a keep-alive that clients ignore.
 	Idle()
-	// End or Fail comes last.
+	// End is the last call after a reply that succeeded.
 	End(Reply)
+	// Fail is the last call after a reply that failed midway.
 	Fail(*Failure)
 }
 
-// Stream computes a reply and passes it to s. It returns an error only if s has not begun.
+// Stream computes a reply and passes it to s. It returns an error only if nothing has been sent yet; a later error goes to
+// s.Fail.
 func (c *Conn) Stream(backend Backend, t Turn, s Stream) error {
 	begin := sync.OnceFunc(s.Begin)
 	reply, err := c.chat(backend, t, func(p engine.Piece) { begin(); s.Piece(p) }, func() { begin(); s.Idle() })
@@ -45,17 +48,17 @@ func (c *Conn) Stream(backend Backend, t Turn, s Stream) error {
 	return nil
 }
 
-// Answer computes a reply and sends whatever word makes of it.
-func (c *Conn) Answer(backend Backend, t Turn, word func(Reply) Object) error {
+// Answer computes a whole reply, and sends the JSON object that format makes of it.
+func (c *Conn) Answer(backend Backend, t Turn, format func(Reply) Object) error {
 	reply, err := c.chat(backend, t, func(engine.Piece) {}, c.Padding())
 	if err == nil {
-		c.JSON(word(reply))
+		c.JSON(format(reply))
 	}
 	return err
 }
 
-// Padding returns a function that keeps a client waiting for JSON, to be called regularly.
-// After StatusHold it sends white space, with which JSON may begin.
+// Padding returns a keep-alive function for a response that is not streamed, which the caller should call regularly. Once
+// StatusHold has passed, each call sends a space, which JSON allows before a value.
 func (c *Conn) Padding() func() {
 	began := time.Now()
 	return func() {
@@ -65,7 +68,8 @@ func (c *Conn) Padding() func() {
 	}
 }
 
-// chat computes a reply, and calls idle after each KeepAliveInterval in which piece has sent nothing.
+// chat computes a reply, and calls piece with each piece of it. It calls idle whenever KeepAliveInterval passes with nothing
+// written to the client.
 func (c *Conn) chat(backend Backend, t Turn, piece func(engine.Piece), idle func()) (Reply, error) {
 	req, err := t.request()
 	if err != nil {
@@ -76,7 +80,8 @@ func (c *Conn) chat(backend Backend, t Turn, piece func(engine.Piece), idle func
 		return Reply{}, err
 	}
 	var result engine.Result
-	pieces, done := make(chan engine.Piece), make(chan error)
+	pieces := make(chan engine.Piece)
+	done := make(chan error)
 	versions := make(chan node.Version)
 	ctx := node.WithVersionReport(c.Context(), func(version node.Version) { versions <- version })
 	go func() {
@@ -88,7 +93,8 @@ func (c *Conn) chat(backend Backend, t Turn, piece func(engine.Piece), idle func
 		done <- err
 	}()
 
-	reply, began := Reply{Message: engine.Message{Role: "assistant"}}, time.Now()
+	reply := Reply{Message: engine.Message{Role: "assistant"}}
+	began := time.Now()
 	c.wroteAt = began
 	for {
 		select {
@@ -110,7 +116,8 @@ func (c *Conn) chat(backend Backend, t Turn, piece func(engine.Piece), idle func
 			c.wroteAt = time.Now()
 			idle()
 		case err := <-done:
-			reply.Result, reply.ReplyTime = result, time.Since(began)-reply.PromptTime
+			reply.Result = result
+			reply.ReplyTime = time.Since(began) - reply.PromptTime
 			return reply, err
 		}
 	}

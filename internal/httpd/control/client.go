@@ -16,13 +16,13 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/node"
 )
 
-// pingTimeout keeps a paused holder from hanging a command.
+// pingTimeout keeps a command from hanging when the other process is suspended.
 const pingTimeout = 3 * time.Second
 
-// Client is another Process, and its Chatter.
+// Client calls another kestrel process on the same data folder. It implements Process and Chatter.
 type Client struct{ at endpoint }
 
-// Find returns the chatter that is on offer in dataDir, if there is one and it answers.
+// Find returns a client for the process that is running on dataDir, if there is one, it answers, and it offers a chatter.
 func Find(ctx context.Context, dataDir string) (*Client, bool) {
 	c, ok := FindProcess(ctx, dataDir)
 	return c, ok && !c.at.NoChatter
@@ -106,7 +106,7 @@ func (c *Client) Stop(ctx context.Context) error {
 }
 
 func callWithPath[T any](ctx context.Context, c *Client, method, model, path string) (result T, err error) {
-	path, err = filepath.Abs(path) // the holder has its own working folder
+	path, err = filepath.Abs(path) // The other process has a different working folder.
 	if err != nil {
 		return result, err
 	}

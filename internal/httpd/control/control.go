@@ -1,8 +1,9 @@
 // Package control lets a command use the chatter of another process that holds the same data folder, and change its settings.
 //
-// The holder listens on loopback, and leaves the address and a secret in a file that only its user can read.
-// After a crash anyone may take that port, so the file also has the certificate that the holder must show.
-// A call is one HTTPS request. The answer is a JSON line for each piece of a reply, and then one with the outcome.
+// The process that holds the data folder listens on loopback, and leaves its address and a secret in a file that only its
+// user can read. After a crash any program may take that port, so the file also has the certificate that the server must
+// present. A call is one HTTPS request. The response has a line of JSON for each piece of a reply, and a last line with the
+// result or the error.
 package control
 
 import (
@@ -33,8 +34,8 @@ type Chatter interface {
 // Process is what an owner's commands ask of whichever process holds the data folder.
 type Process interface {
 	Status(ctx context.Context) (Status, error)
-	// Change gives a setting a new value, and reports whether that works without a restart.
-	// Force lets a donor delete the swarm's last copies to come within its cap.
+	// Change gives a setting a new value, and reports whether it has taken effect without a restart. With force, a donor
+	// comes within its disk cap even if that deletes the swarm's last copy of a slice.
 	Change(ctx context.Context, name, value string, force bool) (applied bool, err error)
 	// Stop asks the process to exit, and does not wait for it.
 	Stop(ctx context.Context) error
@@ -42,19 +43,21 @@ type Process interface {
 
 // Status describes a Process.
 type Status struct {
-	Command  string            `json:"command"`
-	Settings map[string]string `json:"settings"` // those that were given a value, as it was written
+	Command string `json:"command"`
+	// Settings has each setting that was given a value, with the value as it was written.
+	Settings map[string]string `json:"settings"`
 	Traffic  limits.Status     `json:"traffic"`
-	// DonatedBytes are on a donor's disk, and ExcessBytes of them are over its cap.
+	// DonatedBytes is the size of the slices that a donor keeps.
 	DonatedBytes int64 `json:"donated_bytes"`
-	ExcessBytes  int64 `json:"excess_bytes"`
+	// ExcessBytes is how far DonatedBytes is over the donor's disk cap.
+	ExcessBytes int64 `json:"excess_bytes"`
 	// Build names the release that the process runs.
 	Build string `json:"build,omitzero"`
-	// ShutOut says why the trackers will not have a donor, if they will not.
+	// ShutOut is the reason why the trackers reject this donor. It is empty if they accept it.
 	ShutOut string `json:"shut_out,omitzero"`
 }
 
-// fileName is where, in the data folder, the holder leaves its endpoint.
+// fileName is the file in the data folder that tells other commands how to reach the running process.
 const fileName = "control.json"
 
 type endpoint struct {
@@ -63,12 +66,12 @@ type endpoint struct {
 	Secret      string `json:"secret"`
 	// Swarm is the operator's key, so that a command given another swarm's invite is not answered from this one.
 	Swarm []byte `json:"swarm"`
-	// NoChatter says that the holder will exit when its own work is done, so no other command should depend on it.
+	// NoChatter means that the process will exit when its own work is done, so other commands must not use its chatter.
 	NoChatter bool `json:"no_chatter,omitzero"`
 }
 
-// arguments are those of every method together. They are sent as a gob, because JSON replaces any bytes that are
-// not UTF-8, and a changed prompt gets a different reply.
+// arguments holds the arguments of any call; each method uses a few of its fields. It is sent as a gob, because JSON
+// replaces bytes that are not UTF-8, and a changed prompt would get a different reply.
 type arguments struct {
 	Model   string
 	Request engine.Request
@@ -80,10 +83,12 @@ type arguments struct {
 	Force       bool
 }
 
-// line is one line of an answer. The last has a result or an error.
+// line is one line of a response. The last line has Result or Error.
 type line struct {
-	Piece  []byte          `json:"piece,omitzero"`  // an engine.Piece in gob, for the same reason as the arguments
-	Notice string          `json:"notice,omitzero"` // see node.WithNotices
+	// Piece is an engine.Piece encoded as a gob, which unlike JSON keeps bytes that are not UTF-8.
+	Piece []byte `json:"piece,omitzero"`
+	// Notice is a remark for the user about the reply.
+	Notice string          `json:"notice,omitzero"`
 	Result json.RawMessage `json:"result,omitzero"`
 	Error  string          `json:"error,omitzero"`
 }

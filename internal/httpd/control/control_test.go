@@ -80,7 +80,7 @@ func TestCallsNeedTheSecret(t *testing.T) {
 	}
 }
 
-// A holder that crashes leaves its file behind, and anyone may then listen on the port that the file names.
+// A process that crashes leaves its control file behind, and any program may then listen on the port that the file names.
 func TestAStrangerOnTheHoldersPortIsToldNothing(t *testing.T) {
 	for name, start := range map[string]func(*httptest.Server){
 		"plain": (*httptest.Server).Start,

@@ -9,7 +9,8 @@ import (
 	"errors"
 )
 
-// newCertificate makes a holder's identity. Its key is never saved, so it dies with the process.
+// newCertificate makes the server's self-signed certificate. Its key is never saved, so no later process can pose as this
+// one.
 func newCertificate() (tls.Certificate, error) {
 	public, private, err := ed25519.GenerateKey(nil)
 	if err != nil {
@@ -20,11 +21,11 @@ func newCertificate() (tls.Certificate, error) {
 	return tls.Certificate{Certificate: [][]byte{der}, PrivateKey: private}, err
 }
 
-// trustOnly accepts the owner of one certificate, whatever the clock says.
+// trustOnly returns a TLS configuration that accepts only a server with exactly this certificate. It ignores expiry dates.
 func trustOnly(certificate []byte) *tls.Config {
 	return &tls.Config{
 		MinVersion:         tls.VersionTLS13,
-		InsecureSkipVerify: true, // VerifyConnection takes the place of names and authorities
+		InsecureSkipVerify: true, // VerifyConnection pins the certificate, which replaces the usual checks.
 		VerifyConnection: func(state tls.ConnectionState) error {
 			if !bytes.Equal(state.PeerCertificates[0].Raw, certificate) {
 				return errors.New("another program has taken its port")

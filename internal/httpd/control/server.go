@@ -29,19 +29,21 @@ const (
 	rewritePause    = 250 * time.Millisecond
 )
 
-// Server answers other processes' calls. A nil one answers none, and may be closed.
+// Server answers calls from other processes. A nil Server does nothing, and its methods are safe to call.
 type Server struct {
-	http  *http.Server
-	path  string
-	calls atomic.Int32 // in progress
+	http *http.Server
+	path string
+	// calls counts the calls that are in progress.
+	calls atomic.Int32
 
-	stop    func() // ends the writing
+	// stop ends keepWriting.
+	stop    func()
 	writing sync.WaitGroup
 }
 
-// Offer makes a process and its chatter available to other processes until Close. The caller must hold dataDir.
-// The swarm is named by its operator's key. Each call gets its chatter from open, which may start it only then;
-// a nil open offers none. On a full disk, other processes find the offer only once there is room for its file.
+// Offer lets other processes call process and its chatter, until the server is closed. The caller must hold dataDir's lock,
+// and swarm is the operator's public key. Each call that needs a chatter gets it from open, which may start one; if open is
+// nil, such calls fail. On a full disk, other processes find the server only once there is room to write its address.
 func Offer(dataDir string, swarm []byte, process Process, open func() (Chatter, error)) (*Server, error) {
 	certificate, err := newCertificate()
 	if err != nil {
@@ -55,7 +57,7 @@ func Offer(dataDir string, swarm []byte, process Process, open func() (Chatter, 
 	s := &Server{
 		http: &http.Server{
 			ReadHeaderTimeout: 10 * time.Second,
-			ErrorLog:          log.New(io.Discard, "", 0), // a handshake that fails is the caller's to report
+			ErrorLog:          log.New(io.Discard, "", 0), // The client reports a failed TLS handshake, so the server need not log it.
 		},
 		path: filepath.Join(dataDir, fileName),
 	}
@@ -74,11 +76,11 @@ func Offer(dataDir string, swarm []byte, process Process, open func() (Chatter, 
 	if durable.WriteFile(s.path, raw, 0o600) != nil {
 		s.writing.Go(func() { s.keepWriting(ctx, raw) })
 	}
-	go s.http.Serve(listener) //nolint:errcheck // It ends only on Close, or callers see that it has.
+	go s.http.Serve(listener) //nolint:errcheck // Serve normally returns only on Close. If it fails, callers get an error.
 	return s, nil
 }
 
-// keepWriting tries to write the offer's file until that works, or ctx ends.
+// keepWriting retries writing the file with the server's address, until that works or ctx ends.
 func (s *Server) keepWriting(ctx context.Context, raw []byte) {
 	for {
 		select {
@@ -92,7 +94,7 @@ func (s *Server) keepWriting(ctx context.Context, raw []byte) {
 	}
 }
 
-// Drain returns once no call is in progress, or ctx has ended. It calls slow if that takes a while.
+// Drain returns once no call is in progress, or ctx has ended. It calls slow if that takes more than a second.
 func (s *Server) Drain(ctx context.Context, slow func()) {
 	defer time.AfterFunc(time.Second, slow).Stop()
 	for s != nil && s.calls.Load() > 0 && ctx.Err() == nil {
@@ -100,7 +102,7 @@ func (s *Server) Drain(ctx context.Context, slow func()) {
 	}
 }
 
-// Close withdraws the offer, and cancels the calls in progress.
+// Close deletes the file with the server's address, stops the server, and cancels the calls in progress.
 func (s *Server) Close() error {
 	if s == nil {
 		return nil
@@ -121,7 +123,7 @@ func (h handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "wrong secret", http.StatusForbidden)
 		return
 	}
-	// The server notices that a caller has gone only once the body has been read to its end.
+	// The whole body is read first, because Go's HTTP server notices that a caller has disconnected only after that.
 	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxRequestBytes))
 	var args arguments
 	if err != nil || gob.NewDecoder(bytes.NewReader(body)).Decode(&args) != nil {
@@ -149,7 +151,7 @@ func (h handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if err != nil {
 		last.Error = err.Error()
 	}
-	_ = send(last) // A caller that has gone needs no answer.
+	_ = send(last) // The write fails only if the caller has disconnected.
 }
 
 func (h handler) call(ctx context.Context, method string, args arguments, emit func(engine.Piece) error) (any, error) {

@@ -17,7 +17,7 @@ const (
 	maxPublicConns = 256
 )
 
-// ErrNeedsKey reports an address that other machines can reach, with no key.
+// ErrNeedsKey means that an address is reachable from other machines, but no API key was given.
 var ErrNeedsKey = errors.New("other machines can reach it, so it needs a key")
 
 // Server is an HTTP endpoint.
@@ -38,7 +38,8 @@ func Resolve(addr string, access Access) (*net.TCPAddr, error) {
 	return resolved, nil
 }
 
-// Listen serves handler at addr until Close, to those whom access lets in. It refuses what Resolve refuses.
+// Listen serves handler at addr until Close, to the clients that access allows. Like Resolve, it fails if addr is beyond
+// loopback and there is no key.
 func Listen(addr string, access Access, handler http.Handler) (*Server, error) {
 	resolved, err := Resolve(addr, access)
 	if err != nil {
@@ -48,7 +49,7 @@ func Listen(addr string, access Access, handler http.Handler) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
-	// There is no limit on a whole request: a chat can take hours.
+	// The server sets no timeout on a whole request, because a chat can take hours.
 	return serve(listener, &http.Server{Handler: newGuard(access, handler), ReadHeaderTimeout: readTimeout, IdleTimeout: 2 * time.Minute}), nil
 }
 
@@ -73,11 +74,11 @@ func serve(listener net.Listener, server *http.Server) *Server {
 	if bound.IP.IsUnspecified() {
 		bound.IP = net.IPv4(127, 0, 0, 1)
 	}
-	go server.Serve(listener) //nolint:errcheck // It retries what is temporary, and so ends only on Close.
+	go server.Serve(listener) //nolint:errcheck // Serve retries temporary errors, so it returns only on Close.
 	return &Server{http: server, url: "http://" + bound.String()}
 }
 
-// URL returns where this machine finds the server, without a final slash.
+// URL returns the address at which programs on this machine reach the server, without a final slash.
 func (s *Server) URL() string { return s.url }
 
 // Close stops the server, and cancels the requests in progress.

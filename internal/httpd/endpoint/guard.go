@@ -16,18 +16,20 @@ import (
 
 // Access says who may use an endpoint, besides programs on this machine and the endpoint's own pages.
 type Access struct {
-	// Key, if there is one, must be on every request. It lets other machines in.
+	// Key is the API key. If it is set, every request must have it, and other machines may connect.
 	Key string
-	// Origins are the sites whose pages may list models and chat, such as https://chat.example. Each may have one *.
+	// Origins are the web sites whose pages may list models and chat, such as https://chat.example. Each may contain one *
+	// as a wildcard.
 	Origins []string
 }
 
-// A guard keeps out what loopback does not: the owner's own browser, driven by
-// somebody else's page. Such a page could otherwise spend the owner's bandwidth
-// on chats, or learn from the map of slices what the chats were about.
+// A guard checks the API key, and blocks requests that another site's page makes through the owner's browser. Listening on
+// loopback does not stop those. Such a page could spend the owner's bandwidth on chats, or learn from the map of slices what
+// the owner's chats were about.
 type guard struct {
-	key     string
-	origins *cors.Cors // nil if none is allowed
+	key string
+	// origins answers CORS requests from the allowed sites. It is nil if no other site is allowed.
+	origins *cors.Cors
 	next    http.Handler
 }
 
@@ -46,13 +48,14 @@ func (g guard) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("X-Content-Type-Options", "nosniff")
 	switch {
 	case g.key == "" && !namesLoopback(r.Host):
-		// A site that points its own name at loopback is its own origin. Only
-		// this header gives it away, or else its not having the key.
+		// This blocks DNS rebinding: a site that points its own name at loopback counts as same-origin, and only the Host
+		// header reveals it. If there is a key, the site is stopped by not knowing it.
 		refuse(w, http.StatusForbidden, "foreign_host", "without a key this server answers only as localhost, not as %.100q", r.Host)
 	case !fromAnotherSite(r):
 		g.checkKey(w, r)
 	case g.origins != nil && g.origins.OriginAllowed(r) && isChatAPI(r.URL.Path):
-		g.origins.ServeHTTP(w, r, g.checkKey) // it answers a browser's preflight, which carries no key
+		// The CORS handler answers a browser's preflight request itself, since that carries no key.
+		g.origins.ServeHTTP(w, r, g.checkKey)
 	default:
 		refuse(w, http.StatusForbidden, "foreign_origin", "this server answers other sites' pages only with --allow-origin, and only for chats")
 	}
@@ -67,13 +70,14 @@ func (g guard) checkKey(w http.ResponseWriter, r *http.Request) {
 	g.next.ServeHTTP(w, r)
 }
 
-// refuse words a refusal in the form that most chat programs show to their users.
+// refuse sends an error in OpenAI's format, which most chat programs show to their users.
 func refuse(w http.ResponseWriter, status int, code, format string, args ...any) {
 	api.Dialect(openai.Error).Refuse(w, api.Fail(status, code, format, args...))
 }
 
-// isChatAPI reports whether a path only chats or lists models. It names each one, so that a path which changes what
-// the machine keeps, as Ollama's for pulling and deleting do, is never opened to other sites by being added.
+// isChatAPI reports whether a path only chats or lists models, and so may be opened to other sites. It lists the paths one
+// by one, so that a new path is closed by default. Paths that change what is on disk, such as Ollama's pull and delete, must
+// stay closed.
 func isChatAPI(urlPath string) bool {
 	switch urlPath = path.Clean(urlPath); urlPath {
 	case "/v1/models", "/v1/chat/completions", "/v1/completions", "/v1/responses", "/v1/messages",
@@ -86,10 +90,12 @@ func isChatAPI(urlPath string) bool {
 func namesLoopback(hostPort string) bool {
 	host := (&url.URL{Host: hostPort}).Hostname()
 	addr, err := netip.ParseAddr(host)
-	return strings.EqualFold(host, "localhost") || err == nil && addr.IsLoopback()
+	isLoopbackIP := err == nil && addr.IsLoopback()
+	return strings.EqualFold(host, "localhost") || isLoopbackIP
 }
 
-// fromAnotherSite goes by headers that a page cannot forge. Programs send neither.
+// fromAnotherSite reports whether a request was made by another site's page. It checks Origin and Sec-Fetch-Site, which a
+// page cannot forge, and which programs other than browsers do not send.
 func fromAnotherSite(r *http.Request) bool {
 	if origin := r.Header.Get("Origin"); origin != "" {
 		u, err := url.Parse(origin)
@@ -110,5 +116,5 @@ func keyOf(r *http.Request) string {
 	if scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " "); strings.EqualFold(scheme, "Bearer") {
 		return token
 	}
-	return r.Header.Get("X-Api-Key") // as Anthropic's clients send it
+	return r.Header.Get("X-Api-Key") // Anthropic's clients send the key in this header.
 }

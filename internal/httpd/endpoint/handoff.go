@@ -20,7 +20,7 @@ func NewHandoff() *Handoff { return &Handoff{conns: make(chan net.Conn), closed:
 // Serve serves handler as ListenPublic does, until the result is closed.
 func (h *Handoff) Serve(handler http.Handler) *Server { return servePublic(h, handler) }
 
-// Take has c served, or closes it if the server stays full.
+// Take passes connection c to the server. It closes c if the server has no room for it within readTimeout.
 func (h *Handoff) Take(c net.Conn) {
 	select {
 	case h.conns <- c:
@@ -28,7 +28,7 @@ func (h *Handoff) Take(c net.Conn) {
 	case <-h.closed:
 	case <-time.After(readTimeout):
 	}
-	_ = c.Close() // the browser will say so
+	_ = c.Close() // The visitor's browser reports the closed connection.
 }
 
 // Accept implements net.Listener.

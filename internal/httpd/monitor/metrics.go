@@ -16,7 +16,7 @@ import (
 
 type collector Nodes
 
-// Describe sends nothing, since which metrics there are depends on the role.
+// Describe sends no descriptions, since the set of metrics depends on the node's role.
 func (collector) Describe(chan<- *prometheus.Desc) {}
 
 func (c collector) Collect(out chan<- prometheus.Metric) {
@@ -26,9 +26,9 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 }
 
 func (s scrape) node(n *node.Node) {
-	s.add("healthy", "Whether /healthz finds no problem.", oneIf(problemOf(n) == ""))
+	s.add("healthy", "1 if /healthz finds no problem, and otherwise 0.", oneIf(problemOf(n) == ""))
 	s.add("catalog_version", "The version of the catalogue in use.", float64(n.Metadata().Catalog().Version))
-	s.add("relayed_bytes_total", "Bytes fetched, or carried in circuits, for peers that have no direct path.", float64(n.RelayedBytes()))
+	s.add("relayed_bytes_total", "Bytes that this node has relayed for peers that cannot connect to each other directly.", float64(n.RelayedBytes()))
 	if t := n.Tracker(); t != nil {
 		s.swarm(t)
 		return
@@ -41,17 +41,17 @@ func (s scrape) node(n *node.Node) {
 	}
 	if store := n.Store(); store != nil {
 		used, capBytes := store.Usage()
-		s.add("store_slices", "Slices that are verified and durable.", float64(len(store.List())))
-		s.add("store_bytes", "Weights on disk, and room reserved for those arriving.", float64(used))
+		s.add("store_slices", "Slices that have been verified and synced to disk.", float64(len(store.List())))
+		s.add("store_bytes", "Bytes of weights on disk, plus the room reserved for weights that are arriving.", float64(used))
 		if capBytes < math.MaxInt64 {
-			s.add("store_cap_bytes", "The cap on weights.", float64(capBytes))
+			s.add("store_cap_bytes", "The limit on the bytes of weights that this node keeps.", float64(capBytes))
 		}
 	}
 	if donor := n.Donor(); donor != nil {
 		stats := donor.Stats()
-		s.add("donor_orders", "Orders in hand.", float64(stats.Orders))
+		s.add("donor_orders", "Orders from the trackers that this donor has accepted and not yet finished.", float64(stats.Orders))
 		for outcome, count := range map[string]int64{"stored": stats.Stored, "evicted": stats.Evicted, "failed": stats.Failed} {
-			s.add("donor_slices_total", "Orders finished.", float64(count), label{"outcome", outcome})
+			s.add("donor_slices_total", "Slices that this donor has stored, evicted or failed to fetch on the trackers' orders.", float64(count), label{"outcome", outcome})
 		}
 	}
 }
@@ -64,7 +64,7 @@ type scrape struct {
 
 type label struct{ name, value string }
 
-// add sends a counter if the name ends in _total, and otherwise a gauge.
+// add sends one metric. It is a counter if the name ends in _total, and otherwise a gauge.
 func (s scrape) add(name, help string, value float64, labels ...label) {
 	kind := prometheus.GaugeValue
 	if strings.HasSuffix(name, "_total") {
@@ -72,49 +72,50 @@ func (s scrape) add(name, help string, value float64, labels ...label) {
 	}
 	var names, values []string
 	for _, l := range labels {
-		names, values = append(names, l.name), append(values, l.value)
+		names = append(names, l.name)
+		values = append(values, l.value)
 	}
 	s.out <- prometheus.MustNewConstMetric(prometheus.NewDesc("kestrel_"+name, help, names, s.role), kind, value, values...)
 }
 
 func (s scrape) traffic(stats exchange.Stats) {
-	s.add("sent_bytes_total", "Weights sent.", float64(stats.SentBytes))
-	s.add("received_bytes_total", "Weights received.", float64(stats.ReceivedBytes))
+	s.add("sent_bytes_total", "Bytes of weights sent to peers.", float64(stats.SentBytes))
+	s.add("received_bytes_total", "Bytes of weights received.", float64(stats.ReceivedBytes))
 	s.add("awaited_slices", "Slices that chats are waiting for.", float64(stats.AwaitedSlices))
-	s.add("awaited_bytes", "What those slices still lack.", float64(stats.AwaitedBytes))
+	s.add("awaited_bytes", "Bytes still missing from the slices that chats are waiting for.", float64(stats.AwaitedBytes))
 	for path, count := range stats.Paths {
-		s.add("neighbours", "Peers connected to.", float64(count), label{"path", network.Path(path).String()})
+		s.add("neighbours", "Peers that this node is connected to.", float64(count), label{"path", network.Path(path).String()})
 	}
 	for cause, wait := range stats.Waits {
 		why := label{"cause", schedule.Cause(cause).String()}
 		s.add("wait_seconds_total", "Time that chats have waited for weights.", wait.Time.Seconds(), why)
-		s.add("wait_bytes_total", "Weights that arrived during those waits.", float64(wait.Bytes), why)
+		s.add("wait_bytes_total", "Bytes of weights that arrived while chats were waiting.", float64(wait.Bytes), why)
 	}
 }
 
 func (s scrape) swarm(t *tracker.Tracker) {
 	status := t.Status()
 	for _, c := range status.Peers {
-		s.add("swarm_peers", "Live peers.", float64(c.Count), label{"peer_role", c.Role}, label{"reach", c.Reach})
+		s.add("swarm_peers", "Peers that are connected to this tracker.", float64(c.Count), label{"peer_role", c.Role}, label{"reach", c.Reach})
 	}
-	s.add("swarm_donors", "Donors whose copies count.", float64(status.Donors))
+	s.add("swarm_donors", "Donors whose copies count toward the three that each slice needs.", float64(status.Donors))
 	s.add("swarm_newcomers", "Donors on probation, whose copies do not count yet.", float64(status.Newcomers))
 	s.add("swarm_uncounted_donors", "Established donors whose copies do not count, because they are not enrolled.", float64(status.Uncounted))
 	s.add("swarm_suspects", "Peers that have failed an audit.", float64(status.Suspects))
 	s.add("swarm_disk_bytes", "Disk given by donors.", float64(status.DiskBytes))
 	s.add("swarm_free_bytes", "Disk given by donors and not yet used.", float64(status.FreeBytes))
-	s.add("swarm_orders", "Copies being made.", float64(status.Orders))
-	s.add("swarm_seed_bytes_per_second", "What the seeds say that they are sending.", float64(t.SeedBytesPerS()))
+	s.add("swarm_orders", "Copies of slices that donors have been told to fetch, and have not finished.", float64(status.Orders))
+	s.add("swarm_seed_bytes_per_second", "The upload rate that the seeds report.", float64(t.SeedBytesPerS()))
 	if !status.Ready {
-		return // counts of copies are still too low, and would set off alerts
+		return // The tracker's counts of copies are too low until donors have reported, and would set off false alerts.
 	}
 	s.add("swarm_lacking_bytes", "Disk that donors must add for every model to have its copies.", float64(status.Lack.Bytes))
 	for _, m := range status.Models {
 		model := label{"model", m.Name}
 		s.add("model_slices", "Slices in a model.", float64(m.Slices), model)
-		s.add("model_least_copies", "Donors' copies of a model's rarest slice.", float64(m.LeastCopies), model)
+		s.add("model_least_copies", "The number of copies that donors hold of a model's rarest slice.", float64(m.LeastCopies), model)
 		for cause, count := range m.ByCause {
-			s.add("model_slices_at_risk", "Slices with fewer copies than promised.", float64(count),
+			s.add("model_slices_at_risk", "Slices of which donors hold fewer than three copies.", float64(count),
 				model, label{"cause", wire.Cause(cause).String()})
 		}
 	}

@@ -1,6 +1,5 @@
-// Package monitor tells machines how a node is doing: Prometheus metrics, and a
-// health check. It only reads what nodes keep anyway, when it is asked,
-// so a node that nobody monitors pays nothing.
+// Package monitor serves a node's Prometheus metrics and its health check. It reads only figures that nodes keep anyway, and
+// only on request, so it costs nothing unless it is used.
 package monitor
 
 import (
@@ -17,10 +16,10 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// Nodes returns the nodes that a process is running now, each in another role.
+// Nodes returns the nodes that a process is running now. No two of them have the same role.
 type Nodes func() []*node.Node
 
-// Always is the Nodes of a process that starts no others later.
+// Always returns a Nodes for a process whose set of nodes never changes.
 func Always(nodes ...*node.Node) Nodes { return func() []*node.Node { return nodes } }
 
 // Mount adds /metrics and /healthz to mux.
@@ -35,8 +34,8 @@ func Mount(mux *http.ServeMux, nodes Nodes) {
 	mux.Handle("GET /healthz", health(nodes))
 }
 
-// health answers 200 if every node can do its whole job, and otherwise 503 and
-// why. A restart cures none of these problems.
+// health serves /healthz. It answers 200 if every node can do its whole job, and otherwise 503 with a list of problems.
+// Restarting the node fixes none of those problems.
 type health Nodes
 
 func (h health) ServeHTTP(w http.ResponseWriter, _ *http.Request) {
@@ -73,7 +72,8 @@ func problemOf(n *node.Node) string {
 	return ""
 }
 
-// problemOfSeed leaves the files' names to the log, since the health check may be public.
+// problemOfSeed returns what is wrong with a seed, or "". It names no files, since the health check may be public; the log
+// names them.
 func problemOfSeed(n *node.Node) string {
 	switch err := n.CheckOperator(); {
 	case errors.Is(err, publish.ErrBehind):

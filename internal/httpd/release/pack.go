@@ -13,11 +13,12 @@ import (
 	"runtime"
 )
 
-// Pack makes an archive in dir of a program for this system, and offers it. The archive also has the licences that
-// lie beside the program, and the libraries in engineDir unless that is empty. It takes nothing else from either folder.
+// Pack writes a release archive for this system into dir, and returns an Offer of it. The archive has the program, the
+// licences beside it, and the libraries in engineDir unless that is empty. It takes nothing else from either folder.
 func Pack(dir, program, engineDir string) (Offer, error) {
 	archive := Archive{OS: runtime.GOOS, Arch: runtime.GOARCH}
-	write, suffix := writeTar, ".tar.gz"
+	write := writeTar
+	suffix := ".tar.gz"
 	files := []packedFile{{"kestrel", program}}
 	if archive.OS == "windows" {
 		write = writeZip
@@ -43,10 +44,11 @@ func Pack(dir, program, engineDir string) (Offer, error) {
 // A packedFile has a name in the archive, and a path on this machine.
 type packedFile struct{ name, path string }
 
-// filesIn returns those of a folder whose names match a pattern, with a prefix to each name.
+// filesIn returns the files in dir whose names match pattern. Each one's name in the archive is its own with prefix before
+// it.
 func filesIn(dir, pattern, prefix string) (files []packedFile) {
 	wanted := regexp.MustCompile(pattern)
-	entries, _ := os.ReadDir(dir) // there may be no such folder
+	entries, _ := os.ReadDir(dir) // A folder that does not exist has no files to pack.
 	for _, entry := range entries {
 		if !entry.IsDir() && wanted.MatchString(entry.Name()) {
 			files = append(files, packedFile{prefix + entry.Name(), filepath.Join(dir, entry.Name())})
@@ -74,7 +76,7 @@ func copyFiles(files []packedFile, begin func(name string, info fs.FileInfo) (io
 }
 
 func writeTar(out io.Writer, folder string, files []packedFile) error {
-	compressed, _ := gzip.NewWriterLevel(out, gzip.BestSpeed) // that level exists
+	compressed, _ := gzip.NewWriterLevel(out, gzip.BestSpeed) // NewWriterLevel fails only for an invalid level.
 	w := tar.NewWriter(compressed)
 	err := copyFiles(files, func(name string, info fs.FileInfo) (io.Writer, error) {
 		return w, w.WriteHeader(&tar.Header{Name: folder + name, Size: info.Size(), Mode: 0o755, ModTime: info.ModTime()})

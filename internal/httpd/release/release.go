@@ -1,7 +1,7 @@
 // Package release finds the archives of Kestrel that a swarm's page offers to its visitors.
 //
-// They are named as `make release` names them. They lie in a folder, which the page then serves, or at an HTTPS
-// address beside a checksums.txt. An operator who has neither can offer a copy of the running program.
+// The archives have the names that `make release` gives them. They are either in a local folder, which the page then serves,
+// or at an HTTPS address beside a checksums.txt. An operator who has neither can offer a copy of the running program.
 package release
 
 import (
@@ -21,25 +21,28 @@ import (
 )
 
 const (
-	// Path is where a page serves the archives of a folder, relative to itself.
+	// Path is the URL path, relative to the swarm's page, under which archives in a local folder are served.
 	Path = "download/"
 
 	checksumsFile     = "checksums.txt"
 	maxChecksumsBytes = 64 << 10
 	fetchTimeout      = 20 * time.Second
-	// stallTimeout is how long a download may go without taking a piece.
+	// stallTimeout is how long a download may go without progress before the server ends it.
 	stallTimeout = 30 * time.Second
 )
 
 // An Archive is the release for one system.
 type Archive struct {
-	Name     string
-	OS, Arch string // as Go names them
-	SHA256   string // in hexadecimal
-	URL      string // it may be relative to the page
+	Name string
+	// OS and Arch are the archive's system, as GOOS and GOARCH name it.
+	OS, Arch string
+	// SHA256 is the archive's checksum, in hexadecimal.
+	SHA256 string
+	// URL is where to download the archive. It may be relative to the swarm's page.
+	URL string
 }
 
-// An Offer is a set of archives. The zero value has none.
+// An Offer is the set of archives that a swarm's page offers for download. The zero value has none.
 type Offer struct {
 	Archives []Archive
 	// Site is the host name of the web server that has the archives. It is empty if the page serves them.
@@ -64,7 +67,7 @@ func Open(ctx context.Context, client *http.Client, where string) (offer Offer, 
 	return offer, err
 }
 
-// named returns the archive that a file's name stands for, if it is a release's.
+// named returns the Archive that a file name describes, or false if that is not the name of a release archive.
 func named(name string) (Archive, bool) {
 	parts := regexp.MustCompile(`^kestrel-(linux|darwin|windows)-(amd64|arm64)\.(tar\.gz|zip)$`).FindStringSubmatch(name)
 	if parts == nil {
@@ -148,10 +151,12 @@ func (o Offer) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	http.ServeFile(steadyWriter{w}, r, filepath.Join(o.dir, o.Archives[i].Name))
 }
 
-// A steadyWriter lets a download outlast its server's limit on a whole answer, for as long as it keeps moving.
+// A steadyWriter extends the write deadline at each write. So a slow download can outlast the server's timeout, as long as
+// it makes progress.
 type steadyWriter struct{ http.ResponseWriter }
 
 func (w steadyWriter) Write(b []byte) (int, error) {
-	_ = http.NewResponseController(w.ResponseWriter).SetWriteDeadline(time.Now().Add(stallTimeout)) // or the server's own stands
+	// If the deadline cannot be set, the server's own timeout applies.
+	_ = http.NewResponseController(w.ResponseWriter).SetWriteDeadline(time.Now().Add(stallTimeout))
 	return w.ResponseWriter.Write(b)
 }

@@ -2,11 +2,13 @@ package release
 
 import "strings"
 
-// For divides the archives into the likeliest for a browser with that User-Agent, which is nil if none fits, and the others.
+// For returns the archive that best fits a browser with the given User-Agent, or nil if none fits, and all the other
+// archives.
 func (o Offer) For(userAgent string) (likeliest *Archive, others []Archive) {
 	os, arch := systemOf(userAgent)
 	for _, archive := range o.Archives {
-		if likeliest == nil && archive.OS == os && archive.Arch == arch {
+		fits := archive.OS == os && archive.Arch == arch
+		if likeliest == nil && fits {
 			likeliest = &archive
 		} else {
 			others = append(others, archive)
@@ -15,7 +17,8 @@ func (o Offer) For(userAgent string) (likeliest *Archive, others []Archive) {
 	return likeliest, others
 }
 
-// systemOf returns no system for a telephone. Every Mac's browser claims to be on Intel, which few still are.
+// systemOf guesses a visitor's system from its User-Agent. It returns empty strings for a phone. It takes every Mac for
+// Apple silicon, since Mac browsers claim to be on Intel whatever they run on.
 func systemOf(userAgent string) (os, arch string) {
 	has := func(word string) bool { return strings.Contains(strings.ToLower(userAgent), word) }
 	arch = "amd64"
@@ -35,7 +38,7 @@ func systemOf(userAgent string) (os, arch string) {
 	return "", ""
 }
 
-// System returns what people call the machines that the archive is for.
+// System returns the everyday name of the archive's system, such as "Linux on ARM".
 func (a Archive) System() string {
 	return map[string]string{
 		"linux/amd64": "Linux", "linux/arm64": "Linux on ARM",
@@ -44,7 +47,7 @@ func (a Archive) System() string {
 	}[a.OS+"/"+a.Arch]
 }
 
-// Command returns what unpacks the archive and starts its program, in the system's usual shell.
+// Command returns the shell command that unpacks the archive and starts its program, on the archive's system.
 func (a Archive) Command() string {
 	if a.OS == "windows" {
 		return "tar xf " + a.Name + `; .\` + a.folder() + `\kestrel`
@@ -52,10 +55,10 @@ func (a Archive) Command() string {
 	return "tar xf " + a.Name + " && " + a.folder() + "/kestrel"
 }
 
-// ChecksumCommand returns what prints the archive's SHA-256 on its system.
+// ChecksumCommand returns the shell command that prints the archive's SHA-256, on the archive's system.
 func (a Archive) ChecksumCommand() string {
 	return map[string]string{"linux": "sha256sum ", "darwin": "shasum -a 256 ", "windows": "Get-FileHash "}[a.OS] + a.Name
 }
 
-// folder is the one that the archive unpacks to.
+// folder returns the name of the folder that the archive unpacks to.
 func (a Archive) folder() string { return "kestrel-" + a.OS + "-" + a.Arch }

@@ -30,7 +30,7 @@ const (
 ![a picture](https://evil.example/b) [a link](javascript:document.title='run') <div id="send" style="position:fixed">the end</div>`
 )
 
-// scripted is a chatter that does what the prompt says. To anything else it replies with what it was sent.
+// scripted is a chatter for which a few prompts are commands. It answers any other prompt by echoing the request.
 type scripted struct {
 	api.Chatter
 	chats atomic.Int32

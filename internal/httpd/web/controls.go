@@ -9,19 +9,19 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/node"
 )
 
-// Controls are what the volunteer's page can do, beyond looking.
+// Controls serves the actions on the volunteer's page: chatting, starting a background download, and changing limits.
 type Controls struct {
 	// API answers OpenAI's chat completions.
 	API http.Handler
-	// Chatter starts the volunteer's chatter, if need be.
+	// Chatter returns the volunteer's chatter, and starts it if it is not running yet.
 	Chatter func() (*node.Node, error)
-	// Settings returns those that have been given a value, as it was written.
+	// Settings returns each setting that has been given a value, with the value as it was written.
 	Settings func(context.Context) (map[string]string, error)
 	// Change applies a setting and saves it, as kestrel config does. An empty value is the default.
 	Change func(ctx context.Context, name, value string) error
 }
 
-// pageSettings are those that the page may see and change. The others include secrets.
+// pageSettings returns the settings that the page may see and change. The rest are withheld, since some of them are secrets.
 func pageSettings() []string {
 	return []string{"paused", "max-upload", "max-download", "monthly-cap", "quiet-hours", "cache", "disk"}
 }
@@ -34,7 +34,7 @@ func (c Controls) Mount(mux *http.ServeMux) {
 	mux.Handle("POST /ui/limits", jsonHandler(c.setLimit))
 }
 
-// setIdleGoal says what is to be fetched of a model while the link is idle.
+// setIdleGoal sets how much of a model the chatter downloads in the background, while the link is idle.
 func (c Controls) setIdleGoal(r *http.Request) (any, error) {
 	n, err := c.Chatter()
 	if err != nil {

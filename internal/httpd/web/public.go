@@ -22,7 +22,7 @@ import (
 //go:embed public.html
 var publicHTML string
 
-// publicLifetime is how long one summary of the swarm is served, so that no crowd of readers can load the tracker.
+// publicLifetime is how long a summary of the swarm is cached, so that many visitors cannot overload the tracker.
 const publicLifetime = 2 * time.Second
 
 // Public returns the page that a tracker shows to anyone: the models, the swarm's health, and how to get Kestrel and join.
@@ -41,17 +41,21 @@ func (p *publicPage) site() http.Handler {
 	return selfContained(mux)
 }
 
-// Linked is like Public, but only for those who have the swarm's link. Whoever merely finds the port learns nothing.
+// Linked is like Public, but serves the page only under a path that has a valid invite, as the link from kestrel share does.
+// Someone who merely finds the port learns nothing.
 func Linked(n *node.Node, offer release.Offer) http.Handler {
 	page := (&publicPage{node: n, offer: offer, amongFriends: true}).site()
 	mux := http.NewServeMux()
 	mux.HandleFunc("/{invite}/", func(w http.ResponseWriter, r *http.Request) {
 		invite, err := catalog.ParseInvite(r.PathValue("invite"))
-		if c := n.Metadata().Catalog(); err != nil || invite.Root != c.Root || c.Closed {
+		c := n.Metadata().Catalog()
+		ofThisSwarm := err == nil && invite.Root == c.Root
+		if !ofThisSwarm || c.Closed {
 			http.Error(w, "This link is cut short, or no longer works. Ask for it again.", http.StatusNotFound)
 			return
 		}
-		w.Header().Set("Referrer-Policy", "no-referrer") // a download from another site must not tell it the link
+		// The link is a secret, so the browser must not send it to a site that hosts the downloads.
+		w.Header().Set("Referrer-Policy", "no-referrer")
 		http.StripPrefix("/"+r.PathValue("invite"), page).ServeHTTP(w, r)
 	})
 	return mux
@@ -61,7 +65,8 @@ type publicPage struct {
 	node     *node.Node
 	offer    release.Offer
 	template *template.Template
-	// amongFriends means that a swarm with no donors is working as it was meant to.
+	// amongFriends is true for the page of kestrel share. Such a swarm is expected to have no donors, so the page does not
+	// warn of that.
 	amongFriends bool
 
 	mu           sync.Mutex
@@ -69,14 +74,15 @@ type publicPage struct {
 	summarisedAt time.Time
 }
 
-// A visit is the public page as one visitor sees it.
+// A visit holds what the public page's template shows to one visitor.
 type visit struct {
 	swarmSummary
 	// Archive is the release for the visitor's system, or nil if there is none.
 	Archive *release.Archive
 	Others  []release.Archive
 	Site    string
-	// ShowsCopies is false where a count of zero would only alarm.
+	// ShowsCopies says whether the page shows counts of donors and copies. It is false for a swarm among friends that has no
+	// donors.
 	ShowsCopies bool
 }
 
@@ -85,7 +91,7 @@ func (p *publicPage) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	v.ShowsCopies = !p.amongFriends || v.Donors > 0
 	v.Archive, v.Others = p.offer.For(r.UserAgent())
 	w.Header().Set("Content-Type", "text/html; charset=utf-8")
-	_ = p.template.Execute(w, v) // a reader who has gone needs no answer
+	_ = p.template.Execute(w, v) // The write fails only if the visitor has disconnected.
 }
 
 func (p *publicPage) recentSummary() swarmSummary {
@@ -105,7 +111,8 @@ type swarmSummary struct {
 	Chatters, Donors int
 	Disk, Lack       units.Bytes
 	Models           []modelSummary
-	Invite           string // empty unless anyone may join
+	// Invite is the swarm's public invite. It is empty if the swarm is by invitation only.
+	Invite string
 
 	catalogVersion uint64
 }
@@ -117,7 +124,8 @@ type modelSummary struct {
 	SafeSlices int
 	Verdict    string
 	Synthetic  bool
-	// FirstToken and FirstReply are what a first chat downloads by then. They are zero if that is not known.
+	// FirstToken and FirstReply are how much a first chat downloads before its first token, and by the end of its reply.
+	// They are zero if that is not known.
 	FirstToken, FirstReply units.Bytes
 }
 
@@ -141,7 +149,8 @@ func summarise(library *metadata.Store, status wire.Status) swarmSummary {
 	case slices.ContainsFunc(s.Models, func(m modelSummary) bool { return !m.Safe }):
 		s.Health = "Some models have too few copies"
 	default:
-		s.Healthy, s.Health = true, "The swarm is healthy"
+		s.Healthy = true
+		s.Health = "The swarm is healthy"
 	}
 	return s
 }
@@ -164,7 +173,8 @@ func summariseModel(m catalog.Model, library *metadata.Store, status wire.Status
 	}
 	switch {
 	case kept.LeastCopies >= wire.Floor:
-		s.Safe, s.Verdict = true, "ready"
+		s.Safe = true
+		s.Verdict = "ready"
 	case kept.ReadyInS > 0:
 		s.Verdict = fmt.Sprintf("ready in about %d min", (kept.ReadyInS+59)/60)
 	case status.Ready:

@@ -10,10 +10,10 @@ import (
 )
 
 const (
-	// replyPattern names a reply by an id that the page has drawn.
+	// replyPattern is the URL of one reply. The page chooses the id at random.
 	replyPattern = "/ui/replies/{id}"
 
-	// unwatchedLife is how long a reply goes on, or is kept, while no page follows it.
+	// unwatchedLife is how long a reply keeps running, or is kept once finished, while no page is reading it.
 	unwatchedLife = 2 * time.Minute
 
 	maxReplies      = 32
@@ -21,9 +21,11 @@ const (
 	maxReplyBytes   = 64 << 20
 )
 
-// replies runs the page's chats apart from its requests, so that a reply survives a reload. They are kept only in memory.
+// replies runs the page's chats independently of its HTTP requests, so that a reply survives a reload of the page. Replies
+// are kept only in memory.
 //
-// PUT begins a reply with the body of a chat completion, and follows it. GET follows it again from its start, and DELETE ends it.
+// PUT starts a reply from the body of a chat completion, and streams it. GET streams it again from its start, and DELETE
+// ends it.
 type replies struct {
 	api http.Handler
 
@@ -31,20 +33,23 @@ type replies struct {
 	byID map[string]*reply
 }
 
-// A reply records what the API answers. It is the API's http.ResponseWriter.
+// A reply records the chat API's response to one request. It implements http.ResponseWriter, so that the API can write to
+// it.
 type reply struct {
 	header http.Header
 	stop   context.CancelFunc
 
 	mu     sync.Mutex
 	status int
-	// contentType is a copy of the header's, which the API may go on using.
+	// contentType is a copy of the Content-Type header. Readers cannot use header itself, since the API may still be
+	// changing it.
 	contentType string
 	body        []byte
 	done        bool
 	changed     chan struct{}
-	followers   int
-	// expiry runs while there are no followers.
+	// followers counts the requests that are streaming this reply to a page.
+	followers int
+	// expiry deletes the reply after unwatchedLife. It runs only while no page is reading the reply.
 	expiry *time.Timer
 }
 
@@ -69,7 +74,8 @@ func (s *replies) begin(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "Too many replies are under way. Try again in two minutes.", http.StatusServiceUnavailable)
 		return
 	}
-	chat, _ := http.NewRequestWithContext(ctx, http.MethodPost, "/v1/chat/completions", bytes.NewReader(body)) // its parts are constants
+	// This cannot fail, since the method and the URL are constants.
+	chat, _ := http.NewRequestWithContext(ctx, http.MethodPost, "/v1/chat/completions", bytes.NewReader(body))
 	go func() {
 		defer begun.update(func() { begun.done = true })
 		s.api.ServeHTTP(begun, chat)
@@ -131,7 +137,7 @@ func (r *reply) Write(b []byte) (int, error) {
 	return len(b), nil
 }
 
-// update makes a change, and wakes the followers.
+// update calls change under the lock, and wakes the requests that are streaming the reply.
 func (r *reply) update(change func()) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -151,7 +157,7 @@ func (r *reply) addFollowers(n int) {
 	}
 }
 
-// copyTo sends all of the reply, as it comes, until ctx ends.
+// copyTo streams the reply to w from its start, until the reply is finished or ctx ends.
 func (r *reply) copyTo(ctx context.Context, w http.ResponseWriter) {
 	r.addFollowers(1)
 	defer r.addFollowers(-1)
@@ -167,7 +173,7 @@ func (r *reply) copyTo(ctx context.Context, w http.ResponseWriter) {
 		r.mu.Unlock()
 
 		if len(fresh) > 0 {
-			_, _ = w.Write(fresh) // if the page has gone, ctx ends
+			_, _ = w.Write(fresh) // If the write fails, the page has disconnected, and ctx ends.
 			_ = http.NewResponseController(w).Flush()
 			sent += len(fresh)
 		}

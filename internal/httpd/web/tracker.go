@@ -12,7 +12,8 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// The charts show the last hour, as often as a seed reports.
+// The tracker's charts show the last hour. They have one sample for each loadInterval, which is how often a seed reports its
+// upload rate.
 const (
 	loadInterval = 5 * time.Second
 	loadSamples  = int(time.Hour / loadInterval)

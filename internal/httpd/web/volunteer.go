@@ -12,8 +12,8 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/node/limits"
 )
 
-// Volunteer returns the page of a process that runs a chatter, a donor or both:
-// nodes returns those that have started, and at least one. The page needs Controls beside it.
+// Volunteer returns the page of a process that runs a chatter, a donor or both. The function nodes returns the nodes that
+// have started, of which there must be at least one. The caller must also mount Controls, which the page's buttons use.
 func Volunteer(nodes func() []*node.Node, traffic func() limits.Status) http.Handler {
 	v := volunteer{nodes, traffic}
 	mux := newSite("volunteer.html", v.state, v.grid)
@@ -27,15 +27,18 @@ type volunteer struct {
 }
 
 type volunteerState struct {
-	Models        []catalog.Model `json:"models"`
-	Trackers      int             `json:"trackers"`
-	ShutOut       string          `json:"shut_out"` // why the trackers will not have this machine, if they will not
-	SentBytes     int64           `json:"sent_bytes"`
-	ReceivedBytes int64           `json:"received_bytes"`
-	Traffic       limits.Status   `json:"traffic"` // unlike the two above, across restarts
-	Paths         map[string]int  `json:"paths"`
-	Waiting       waiting         `json:"waiting"`
-	Donor         *donation       `json:"donor"`
+	Models   []catalog.Model `json:"models"`
+	Trackers int             `json:"trackers"`
+	// ShutOut is the reason why the trackers reject this machine. It is empty if they accept it.
+	ShutOut       string `json:"shut_out"`
+	SentBytes     int64  `json:"sent_bytes"`
+	ReceivedBytes int64  `json:"received_bytes"`
+	// Traffic has the totals that are kept across restarts. SentBytes and ReceivedBytes count only since this process
+	// started.
+	Traffic limits.Status  `json:"traffic"`
+	Paths   map[string]int `json:"paths"`
+	Waiting waiting        `json:"waiting"`
+	Donor   *donation      `json:"donor"`
 }
 
 type waiting struct {
@@ -84,7 +87,8 @@ func (s *volunteerState) add(n *node.Node) {
 	}
 }
 
-// forecast is null for a donor whose owner has not chatted: looking at the page should start no chatter.
+// forecast estimates what a first chat with a model will download. It returns null if no chatter is running, as on a donor
+// whose owner has not chatted, because opening the page should not start one.
 func (v volunteer) forecast(r *http.Request) (any, error) {
 	for _, n := range v.nodes() {
 		if n.Donor() == nil {
@@ -94,7 +98,7 @@ func (v volunteer) forecast(r *http.Request) (any, error) {
 	return nil, nil
 }
 
-// Where a slice is, in the order of the shades in volunteer.js.
+// These values say where a slice is. They are in the same order as the map's colours in volunteer.js.
 const (
 	elsewhere byte = iota
 	arriving
@@ -108,7 +112,8 @@ type volunteerGrid struct {
 	LocalBytes  int64     `json:"local_bytes"`
 	IdleGoal    node.Goal `json:"idle_goal"`
 	IdleHalted  string    `json:"idle_halted"`
-	// FirstReplyBytes is for a donor's page, which has no chatter's forecast.
+	// FirstReplyBytes is how much a first chat needs by the end of its reply. The page shows it when no chatter is running
+	// to make a full forecast.
 	FirstReplyBytes int64 `json:"first_reply_bytes"`
 }
 

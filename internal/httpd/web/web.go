@@ -1,11 +1,10 @@
 // Package web serves the volunteer's page, the tracker's, and the swarm's public one.
 //
-// The first two are plain files in assets/, embedded in the binary, with no build step
-// and nothing loaded from elsewhere. Each polls two JSON endpoints: ui/state for
-// its figures, and ui/map for one byte a slice of a model. Those are private to
-// the pages, and may change with them.
+// The volunteer's page and the tracker's are plain files in assets/, embedded in the binary, with no build step and nothing
+// loaded from elsewhere. Each polls two JSON endpoints: ui/state for its figures, and ui/map for one byte for each slice of
+// a model. Those endpoints are private to the pages, and may change with them.
 //
-// The handlers answer whoever asks: package endpoint decides who may.
+// The handlers do no access control. Package endpoint does that.
 package web
 
 import (
@@ -19,7 +18,7 @@ import (
 //go:embed assets
 var assets embed.FS
 
-// newSite serves a page, its assets and its two endpoints.
+// newSite returns a mux that serves a page, its assets, and the endpoints ui/state and ui/map.
 func newSite(page string, state, grid func(*http.Request) (any, error)) *http.ServeMux {
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /{$}", func(w http.ResponseWriter, r *http.Request) {
@@ -31,7 +30,7 @@ func newSite(page string, state, grid func(*http.Request) (any, error)) *http.Se
 	return mux
 }
 
-// selfContained has the browser refuse to load anything from elsewhere.
+// selfContained sets a content security policy, so that the browser loads nothing from other sites for the page.
 func selfContained(site http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Content-Security-Policy", "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'")
@@ -49,15 +48,17 @@ func (h jsonHandler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	w.Header().Set("Content-Type", "application/json")
-	_ = json.NewEncoder(w).Encode(answer) // a page that has gone needs no answer
+	_ = json.NewEncoder(w).Encode(answer) // The write fails only if the page has disconnected.
 }
 
-// A grid is a model's shape, and a number for each slice.
+// A grid is what a page needs to draw a model's map: the model's shape, and one cell for each slice.
 type grid struct {
-	ID      string `json:"id"`
-	Dense   int    `json:"dense"`
-	Pages   int    `json:"pages"`  // of lookup tables
-	Layers  []int  `json:"layers"` // those that have experts
+	ID    string `json:"id"`
+	Dense int    `json:"dense"`
+	// Pages is the number of slices that are pages of lookup tables.
+	Pages int `json:"pages"`
+	// Layers lists the numbers of the layers that have experts.
+	Layers  []int  `json:"layers"`
 	Experts int    `json:"experts"`
 	Cells   []byte `json:"cells"`
 }

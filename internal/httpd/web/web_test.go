@@ -25,7 +25,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// backend is a chatter as the API wants it. The page lists models by other means.
+// backend adapts a chatter to api.Backend. It lists no models, since the page gets those from ui/state.
 type backend struct{ chatter api.Chatter }
 
 func (backend) List(context.Context) ([]node.Model, error) { return nil, nil }
@@ -33,7 +33,7 @@ func (b backend) Chatter() (api.Chatter, error)            { return b.chatter, n
 
 func volunteerSite(n *node.Node) http.Handler { return siteWith(n, n) }
 
-// siteWith shows n, and has chatter answer the chats.
+// siteWith returns the volunteer's page for node n, with chatter answering its chats.
 func siteWith(n *node.Node, chatter api.Chatter) http.Handler {
 	traffic := func() limits.Status {
 		const sentInEarlierRuns = 7e9
@@ -170,7 +170,7 @@ func TestAnotherSiteGetsNothing(t *testing.T) {
 	victim := serve(t, "", http.HandlerFunc(func(http.ResponseWriter, *http.Request) { reached.Add(1) }))
 	attacker := serve(t, "", http.FileServerFS(os.DirFS(t.TempDir())))
 	page := browse(t, attacker)
-	// Such requests need no permission from the server, and so are really sent.
+	// A browser sends such requests without a CORS preflight, so they really reach the server.
 	sent := page.text(fmt.Sprintf(`Promise.all(["GET", "POST"].map((method) => fetch(%q, {method, mode: "no-cors"})))
 		.then((responses) => responses.map((r) => r.type).join())`, victim))
 	if sent != "opaque,opaque" || reached.Load() > 0 {

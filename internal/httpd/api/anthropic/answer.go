@@ -7,13 +7,14 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/httpd/api"
 )
 
-// An answer words a reply as a message, whose content is a list of blocks.
+// An answer formats a reply as an Anthropic message, whose content is a list of blocks.
 type answer struct {
 	conn      *api.Conn
 	id, model string
 
-	// In a stream, only the last block can still grow.
-	blocks   int
+	// blocks counts the content blocks that have been streamed. Only the last of them can still grow.
+	blocks int
+	// lastType is the type of the last block, such as "text".
 	lastType string
 }
 
@@ -50,16 +51,20 @@ func (a *answer) Piece(p engine.Piece) {
 	var empty, delta api.Object
 	switch {
 	case p.Call != nil:
-		empty, delta = toolUse(*p.Call, "{}"), api.Object{"type": "input_json_delta", "partial_json": p.Call.Arguments}
+		empty = toolUse(*p.Call, "{}")
+		delta = api.Object{"type": "input_json_delta", "partial_json": p.Call.Arguments}
 	case p.Reasoning != "":
-		empty, delta = thinking(""), api.Object{"type": "thinking_delta", "thinking": p.Reasoning}
+		empty = thinking("")
+		delta = api.Object{"type": "thinking_delta", "thinking": p.Reasoning}
 	default:
-		empty, delta = text(""), api.Object{"type": "text_delta", "text": p.Content}
+		empty = text("")
+		delta = api.Object{"type": "text_delta", "text": p.Content}
 	}
 	if p.Call != nil || empty["type"] != a.lastType {
 		a.closeBlock()
 		a.send("content_block_start", api.Object{"index": a.blocks, "content_block": empty})
-		a.blocks, a.lastType = a.blocks+1, empty["type"].(string)
+		a.blocks = a.blocks + 1
+		a.lastType = empty["type"].(string)
 	}
 	a.send("content_block_delta", api.Object{"index": a.blocks - 1, "delta": delta})
 }
@@ -74,12 +79,12 @@ func (a *answer) End(reply api.Reply) {
 	a.closeBlock()
 	reason, sequence := stop(reply)
 	delta := api.Object{"stop_reason": reason, "stop_sequence": sequence}
-	// After a long wait, the message began before its version was known.
+	// The model's version is sent again here, because after a long wait the message begins before the version is known.
 	a.send("message_delta", a.conn.WithVersion(api.Object{"delta": delta, "usage": usage(reply)}))
 	a.send("message_stop", api.Object{})
 }
 
-func (a *answer) Fail(f *api.Failure) { a.conn.Event("error", wordError(f)) }
+func (a *answer) Fail(f *api.Failure) { a.conn.Event("error", formatError(f)) }
 
 func (a *answer) send(kind string, fields api.Object) {
 	fields["type"] = kind
@@ -88,7 +93,7 @@ func (a *answer) send(kind string, fields api.Object) {
 
 func text(s string) api.Object { return api.Object{"type": "text", "text": s} }
 
-// thinking has a signature, because clients drop the blocks that have none. Nothing checks it.
+// thinking returns a block of reasoning. It has a dummy signature, because clients drop blocks that have none.
 func thinking(s string) api.Object {
 	return api.Object{"type": "thinking", "thinking": s, "signature": "unsigned"}
 }

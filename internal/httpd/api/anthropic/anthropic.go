@@ -14,7 +14,7 @@ import (
 
 // Mount adds /v1/messages to mux.
 func Mount(mux *http.ServeMux, backend api.Backend) {
-	mux.Handle("POST /v1/messages", api.Dialect(wordError).Handler(func(c *api.Conn) error {
+	mux.Handle("POST /v1/messages", api.Dialect(formatError).Handler(func(c *api.Conn) error {
 		var r request
 		if err := c.Read(&r, "metadata", "service_tier", "cache_control", "context_management"); err != nil {
 			return err
@@ -31,8 +31,9 @@ func Mount(mux *http.ServeMux, backend api.Backend) {
 	}))
 }
 
-func wordError(f *api.Failure) any {
-	kind, message := "api_error", f.Error()
+func formatError(f *api.Failure) any {
+	kind := "api_error"
+	message := f.Error()
 	switch f.Status {
 	case http.StatusBadRequest:
 		kind = "invalid_request_error"
@@ -42,7 +43,7 @@ func wordError(f *api.Failure) any {
 		kind = "request_too_large"
 	}
 	if long, ok := errors.AsType[*engine.TooLongError](f.Err); ok {
-		// Agents look for these words, and then shorten the conversation by themselves.
+		// Some clients look for exactly these words, and then shorten the conversation by themselves.
 		message = fmt.Sprintf("prompt is too long: %d tokens > %d maximum; %s", long.PromptTokens, long.ContextTokens, message)
 	}
 	return api.Object{"type": "error", "error": api.Object{"type": kind, "message": message}}
@@ -75,7 +76,7 @@ type request struct {
 	} `json:"output_config"`
 }
 
-// blocks is a message's content: a list, or just its text.
+// blocks is a message's content. In JSON it is a list of blocks, or a string that stands for one block of text.
 type blocks []struct {
 	Type, Text, Thinking string
 	ID, Name             string
@@ -129,7 +130,7 @@ func (r request) turn() (api.Turn, error) {
 	return t, err
 }
 
-// messages returns a message for each tool's result among the blocks, and then one for all the rest.
+// messages converts content blocks into messages: one for each tool result, and then one for all the other blocks.
 func (b blocks) messages(role string) ([]engine.Message, error) {
 	var results []engine.Message
 	rest := engine.Message{Role: role}
@@ -142,7 +143,7 @@ func (b blocks) messages(role string) ([]engine.Message, error) {
 			rest.Content += block.Text
 		case "thinking":
 			rest.Reasoning += block.Thinking
-		case "redacted_thinking": // only Anthropic can read it
+		case "redacted_thinking": // Such a block is encrypted for Anthropic's servers, so it is skipped.
 		case "tool_use":
 			rest.Calls = append(rest.Calls, engine.Call{ID: block.ID, Name: block.Name, Arguments: string(block.Input)})
 		case "tool_result":

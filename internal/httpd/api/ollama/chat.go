@@ -8,7 +8,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/httpd/api"
 )
 
-// settings are the fields of both requests for a reply.
+// settings holds the fields that /api/chat and /api/generate share.
 type settings struct {
 	target
 	Format  json.RawMessage `json:"format"`
@@ -18,13 +18,14 @@ type settings struct {
 
 type options struct {
 	engine.Sampling
-	Seed      *int64      `json:"seed"`
-	Stop      api.Strings `json:"stop"`
-	MaxTokens int         `json:"num_predict"` // negative for no limit
+	Seed *int64      `json:"seed"`
+	Stop api.Strings `json:"stop"`
+	// MaxTokens limits the reply's length. A negative number means no limit.
+	MaxTokens int `json:"num_predict"`
 }
 
-// UnmarshalJSON passes over the options that size Ollama's engine. Kestrel's has its own settings,
-// and refuses a conversation that is too long where Ollama would cut it short.
+// UnmarshalJSON ignores the options that tune Ollama's engine, such as num_ctx, since Kestrel's engine has its own settings.
+// Kestrel refuses a conversation that is too long, where Ollama would cut it short.
 func (o *options) UnmarshalJSON(raw []byte) error {
 	type plain options
 	return api.Unmarshal(raw, (*plain)(o), "num_ctx", "num_keep", "num_batch", "num_gpu", "main_gpu", "num_thread",
@@ -121,12 +122,13 @@ func (s server) generate(c *api.Conn) error {
 	})
 }
 
-func (s server) reply(c *api.Conn, to target, t api.Turn, word func(engine.Message) api.Object) error {
+func (s server) reply(c *api.Conn, to target, t api.Turn, format func(engine.Message) api.Object) error {
 	t.Model = s.resolve(c.Context(), to)
-	a := answer{c, to.Model, word}
+	a := answer{c, to.Model, format}
 	switch {
 	case len(t.Messages) == 0 && t.Prompt == "":
-		// This asks Ollama to load the model. Kestrel does that when a chat needs it.
+		// An empty request asks Ollama to load the model. Kestrel loads a model only when a chat needs it, so it just checks
+		// the name.
 		if _, err := api.Find(c.Context(), s.backend, t.Model); err != nil {
 			return err
 		}
@@ -141,15 +143,15 @@ func (s server) reply(c *api.Conn, to target, t api.Turn, word func(engine.Messa
 	}
 }
 
-// An answer words a reply. Each line of a stream has the form of a whole answer.
+// An answer formats a reply as Ollama does. Each line of a stream has the same form as a whole response.
 type answer struct {
-	conn  *api.Conn
-	model string
-	word  func(engine.Message) api.Object
+	conn   *api.Conn
+	model  string
+	format func(engine.Message) api.Object
 }
 
 func (a answer) line(m engine.Message) api.Object {
-	line := a.word(m)
+	line := a.format(m)
 	line["created_at"] = time.Now().UTC()
 	line["done"] = false
 	return a.conn.WithModel(line, a.model)
@@ -157,13 +159,17 @@ func (a answer) line(m engine.Message) api.Object {
 
 func (a answer) whole(r api.Reply) api.Object {
 	line := a.line(r.Message)
-	line["done"], line["done_reason"] = true, "stop"
+	line["done"] = true
+	line["done_reason"] = "stop"
 	if r.Finish == engine.FinishLength {
 		line["done_reason"] = "length"
 	}
-	line["prompt_eval_count"], line["prompt_eval_duration"] = r.PromptTokens, r.PromptTime
-	line["eval_count"], line["eval_duration"] = r.ReplyTokens, r.ReplyTime
-	line["total_duration"], line["load_duration"] = r.PromptTime+r.ReplyTime, 0
+	line["prompt_eval_count"] = r.PromptTokens
+	line["prompt_eval_duration"] = r.PromptTime
+	line["eval_count"] = r.ReplyTokens
+	line["eval_duration"] = r.ReplyTime
+	line["total_duration"] = r.PromptTime + r.ReplyTime
+	line["load_duration"] = 0
 	return line
 }
 
@@ -175,12 +181,12 @@ func (a answer) Piece(p engine.Piece) {
 	a.conn.Line(a.line(m))
 }
 
-// Idle sends an empty piece, since clients cannot parse an empty line.
+// Idle sends an empty piece as a keep-alive, since Ollama's clients cannot parse an empty line.
 func (a answer) Idle() { a.Piece(engine.Piece{}) }
 
 func (a answer) End(r api.Reply) {
-	r.Message = engine.Message{} // it has been sent
+	r.Message = engine.Message{} // The message has already been streamed, so the last line has only the totals.
 	a.conn.Line(a.whole(r))
 }
 
-func (a answer) Fail(f *api.Failure) { a.conn.Line(wordError(f)) }
+func (a answer) Fail(f *api.Failure) { a.conn.Line(formatError(f)) }

@@ -14,7 +14,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/node"
 )
 
-// version is that of the Ollama whose API this follows. Clients choose their features by it.
+// version is the version of Ollama whose API this package follows. Clients choose which features to use by it.
 const version = "0.15.0"
 
 const progressInterval = 500 * time.Millisecond
@@ -33,11 +33,11 @@ func Mount(mux *http.ServeMux, backend api.Backend) {
 		"POST /api/generate": s.generate,
 		"/api/":              unknown,
 	} {
-		mux.Handle(pattern, api.Dialect(wordError).Handler(serve))
+		mux.Handle(pattern, api.Dialect(formatError).Handler(serve))
 	}
 }
 
-func wordError(f *api.Failure) any { return api.Object{"error": f.Error()} }
+func formatError(f *api.Failure) any { return api.Object{"error": f.Error()} }
 
 func unknown(c *api.Conn) error {
 	return api.Fail(http.StatusNotFound, "unknown_url",
@@ -46,14 +46,16 @@ func unknown(c *api.Conn) error {
 
 type server struct{ backend api.Backend }
 
-// target is the fields that every request has.
+// target holds the fields that every Ollama request has.
 type target struct {
-	Model  string                `json:"model"`
-	Name   string                `json:"name"` // what older clients call the model
+	Model string `json:"model"`
+	// Name is the field that older clients send instead of Model.
+	Name   string                `json:"name"`
 	Stream engine.Optional[bool] `json:"stream"`
 }
 
-// resolve drops the tag that Ollama's clients add to a name that has none.
+// resolve returns the name of the model that a request means. It drops the suffix ":latest" that Ollama's clients add,
+// unless a model really has that name.
 func (s server) resolve(ctx context.Context, t target) string {
 	name := cmp.Or(t.Model, t.Name)
 	if bare, tagged := strings.CutSuffix(name, ":latest"); tagged {
@@ -88,7 +90,7 @@ func describe(m node.Model) api.Object {
 	}
 	return api.Object{
 		"name": m.Name, "model": m.Name, "size": m.Bytes, "digest": m.Manifest, "capabilities": capabilities,
-		"modified_at": time.Unix(0, 0).UTC(), // clients require it, but a catalogue has no dates
+		"modified_at": time.Unix(0, 0).UTC(), // Clients require a date, but a catalogue has none.
 		"details":     api.Object{"format": "gguf", "family": "", "families": []string{}, "parameter_size": "", "quantization_level": ""},
 	}
 }
@@ -103,7 +105,8 @@ func (s server) show(c *api.Conn) error {
 		return err
 	}
 	described := describe(m)
-	described["license"], described["model_info"] = m.License, api.Object{"general.description": m.Description}
+	described["license"] = m.License
+	described["model_info"] = api.Object{"general.description": m.Description}
 	c.JSON(described)
 	return nil
 }
@@ -121,7 +124,7 @@ func (s server) remove(c *api.Conn) error {
 	return err
 }
 
-// pull does what the command of that name does: it fetches the dense weights and the popular experts.
+// pull does what kestrel pull does: it downloads a model's dense weights and its popular experts.
 func (s server) pull(c *api.Conn) error {
 	var t target
 	if err := c.Read(&t, "insecure"); err != nil {
@@ -168,11 +171,11 @@ func (s server) pull(c *api.Conn) error {
 	}
 }
 
-// progress returns a function that tells the client how far a pull has got. That never goes backwards.
+// progress returns a function that sends the client a pull's progress. The count of completed bytes never goes down.
 func progress(c *api.Conn, chatter api.Chatter, before node.Model) func() {
 	var completed, total int64
 	return func() {
-		now, _ := chatter.Show(c.Context(), before.Name) // if these fail, so does the pull
+		now, _ := chatter.Show(c.Context(), before.Name) // If Show or Progress fails, the pull fails too, and reports the error.
 		awaited, _ := chatter.Progress(c.Context())
 		completed = max(completed, now.LocalBytes-before.LocalBytes)
 		total = max(total, completed, awaited.Bytes)

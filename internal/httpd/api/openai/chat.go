@@ -34,7 +34,7 @@ func (m *message) UnmarshalJSON(raw []byte) error {
 	return api.Unmarshal(raw, (*plain)(m), "id", "name", "refusal", "annotations", "parsed", "cache_control")
 }
 
-// template is how llama-server's and vLLM's clients turn reasoning on and off.
+// template is the field chat_template_kwargs, with which clients of llama-server and vLLM turn reasoning on and off.
 type template struct {
 	EnableThinking api.Effort `json:"enable_thinking"`
 	Thinking       api.Effort `json:"thinking"`

@@ -7,7 +7,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/httpd/api"
 )
 
-// complete continues a text, without any chat template.
+// complete serves /v1/completions, which continues a text without any chat template.
 func (s *server) complete(c *api.Conn) error {
 	var r struct {
 		settings
@@ -34,8 +34,8 @@ func (s textStream) Begin()               {}
 func (s textStream) Piece(p engine.Piece) { s.send("text", p.Content) }
 func (s textStream) End(reply api.Reply)  { s.end("text", "", reply) }
 
-// A completion words the answer to a chat or to a text. They differ in one field of the choice, whose name
-// and value the methods take.
+// A completion formats the response of /v1/chat/completions or /v1/completions. The two differ in only one field of each
+// choice, so the methods take that field's name and value.
 type completion struct {
 	conn     *api.Conn
 	settings settings
@@ -77,7 +77,8 @@ func (c completion) end(field string, value any, reply api.Reply) {
 
 func (c completion) Idle() { c.conn.RawEvent(": working") }
 
-// Fail sends no [DONE], so even a client that skips the event sees no clean end.
+// Fail sends an error event. It sends no [DONE], so that even a client that ignores the error sees that the reply is
+// incomplete.
 func (c completion) Fail(f *api.Failure) { c.conn.Event("", Error(f)) }
 
 func finishReason(reply api.Reply) string {

@@ -23,7 +23,7 @@ func Mount(mux *http.ServeMux, backend api.Backend) {
 	}
 }
 
-// Error words a failure as OpenAI's clients expect it.
+// Error formats a failure as OpenAI's clients expect it.
 func Error(f *api.Failure) any {
 	kind := "invalid_request_error"
 	if f.Status >= http.StatusInternalServerError {
@@ -63,7 +63,8 @@ func (s *server) model(c *api.Conn) error {
 	return err
 }
 
-// describe also suits Anthropic's clients, which ask at the same path. Both require a date, which a catalogue lacks.
+// describe returns a model's entry in /v1/models. It has Anthropic's fields too, since those clients use the same path. Both
+// kinds of client require a date, which a catalogue lacks, so the date is 1970.
 func describe(m node.Model) api.Object {
 	return api.Object{
 		"id": m.Name, "object": "model", "owned_by": "kestrel", "created": 0,

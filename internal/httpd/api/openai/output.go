@@ -8,7 +8,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/httpd/api"
 )
 
-// A response words the answer at /v1/responses: a list of items, of which only the last can still grow.
+// A response formats a reply for /v1/responses. Its output is a list of items, of which only the last can still grow.
 type response struct {
 	conn    *api.Conn
 	request responseRequest
@@ -41,7 +41,7 @@ func (r *response) Begin() {
 	r.send("response.created", api.Object{"response": r.object("in_progress")})
 }
 
-// Idle sends an event and not a comment, since some clients time the gap between events.
+// Idle sends a real event as a keep-alive. A comment line would not do, since some clients time the gap between events.
 func (r *response) Idle() {
 	r.send("response.in_progress", api.Object{"response": r.object("in_progress")})
 }
@@ -73,17 +73,18 @@ func (r *response) End(reply api.Reply) {
 	r.send("response."+answer["status"].(string), api.Object{"response": answer})
 }
 
-// Fail sends both of the events by which clients learn of a failure.
+// Fail sends both "error" and "response.failed", since clients differ in which of the two they look for.
 func (r *response) Fail(f *api.Failure) {
 	event := Error(f).(api.Object)
-	event["code"], event["message"] = f.Code, f.Error()
+	event["code"] = f.Code
+	event["message"] = f.Error()
 	r.send("error", event)
 	answer := r.object("failed")
 	answer["error"] = event["error"]
 	r.send("response.failed", api.Object{"response": answer})
 }
 
-// last returns the item that is open, or a blank one.
+// last returns the output item that is still growing, or a blank item if there is no output yet.
 func (r *response) last() *item {
 	if len(r.output) == 0 {
 		return &item{}
@@ -127,7 +128,8 @@ func (r *response) finish(reply api.Reply) api.Object {
 	r.keep(r.id, r.output)
 	answer := r.object("completed")
 	if reply.Finish == engine.FinishLength {
-		answer["status"], answer["incomplete_details"] = "incomplete", api.Object{"reason": "max_output_tokens"}
+		answer["status"] = "incomplete"
+		answer["incomplete_details"] = api.Object{"reason": "max_output_tokens"}
 	}
 	answer["usage"] = api.Object{
 		"input_tokens": reply.PromptTokens, "output_tokens": reply.ReplyTokens, "total_tokens": reply.PromptTokens + reply.ReplyTokens,
@@ -148,7 +150,7 @@ func (r *response) object(status string) api.Object {
 	}, r.request.Model)
 }
 
-// sendAbout sends an event about the last item, which has just one part.
+// sendAbout sends an event about the last output item. Every item has one part, so the part's index is always 0.
 func (r *response) sendAbout(kind string, fields api.Object) {
 	maps.Copy(fields, api.Object{"item_id": r.last().ID, "output_index": len(r.output) - 1, "content_index": 0, "summary_index": 0})
 	r.send(kind, fields)
@@ -158,7 +160,8 @@ func (r *response) send(kind string, fields api.Object) {
 	if !r.request.Stream {
 		return
 	}
-	fields["type"], fields["sequence_number"] = kind, r.events
+	fields["type"] = kind
+	fields["sequence_number"] = r.events
 	r.events++
 	r.conn.Event(kind, fields)
 }
@@ -169,9 +172,12 @@ func (it item) object(parts []api.Object) api.Object {
 	case itemReasoning:
 		o["summary"] = parts
 	case itemMessage:
-		o["role"], o["content"] = it.Role, parts
+		o["role"] = it.Role
+		o["content"] = parts
 	case itemCall:
-		o["call_id"], o["name"], o["arguments"] = it.CallID, it.Name, it.Arguments
+		o["call_id"] = it.CallID
+		o["name"] = it.Name
+		o["arguments"] = it.Arguments
 		if it.Namespace != "" {
 			o["namespace"] = it.Namespace
 		}
@@ -179,7 +185,7 @@ func (it item) object(parts []api.Object) api.Object {
 	return o
 }
 
-// part returns an item's text. Reasoning goes as a summary, since that is what every client shows.
+// part returns an item's text as a content part. Reasoning is sent as a summary, since that is what every client shows.
 func (it item) part() api.Object {
 	if it.Type == itemReasoning {
 		return api.Object{"type": "summary_text", "text": it.Summary}

@@ -7,7 +7,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/httpd/api"
 )
 
-// harmless returns the fields of any request that cannot change a reply, and those given.
+// harmless returns the request fields that can be ignored because they cannot change a reply, together with more.
 func harmless(more ...string) []string {
 	return append(more, "user", "metadata", "store", "service_tier", "safety_identifier", "prediction",
 		"prompt_cache_key", "prompt_cache_retention", "keep_alive", "cache_prompt", "timings_per_token")
@@ -30,7 +30,7 @@ func (s settings) turn() api.Turn {
 	return api.Turn{Model: s.Model, Seed: s.Seed, Request: engine.Request{Sampling: s.Sampling, Stop: s.Stop, MaxTokens: s.MaxTokens}}
 }
 
-// toolbox is the fields that offer tools.
+// toolbox holds the request fields that offer tools to the model.
 type toolbox struct {
 	Tools      []tool                `json:"tools"`
 	ToolChoice toolChoice            `json:"tool_choice"`
@@ -39,9 +39,11 @@ type toolbox struct {
 
 func (b toolbox) offer(t *api.Turn) error {
 	for _, outer := range b.Tools {
-		namespace, members := "", []tool{outer}
+		namespace := ""
+		members := []tool{outer}
 		if outer.Type == "namespace" {
-			namespace, members = outer.Name, outer.Tools
+			namespace = outer.Name
+			members = outer.Tools
 		}
 		for _, member := range members {
 			f := member.function()
@@ -64,7 +66,7 @@ func qualify(namespace, name string) string {
 	return namespace + "__" + name
 }
 
-// unqualify undoes qualify.
+// unqualify splits a name that qualify has made back into its namespace and its function's name.
 func (b toolbox) unqualify(qualified string) (namespace, name string) {
 	for _, outer := range b.Tools {
 		for _, member := range outer.Tools {
@@ -76,12 +78,14 @@ func (b toolbox) unqualify(qualified string) (namespace, name string) {
 	return "", qualified
 }
 
-// A tool has its function in a field in a chat, and beside its type in a response.
+// A tool is one entry in a request's tools. Chat completions nest the function's definition under "function", while
+// /v1/responses puts it at the top level.
 type tool struct {
 	Type     string
 	Function *engine.Tool
 	engine.Tool
-	Tools []tool // of a namespace
+	// Tools lists the members of a tool whose type is "namespace".
+	Tools []tool
 }
 
 func (t tool) function() engine.Tool {
@@ -91,7 +95,7 @@ func (t tool) function() engine.Tool {
 	return t.Tool
 }
 
-// toolChoice is a tool, or just a word in place of its type.
+// toolChoice is a request's tool_choice. In JSON it is a tool, or a string such as "auto", which is stored as the type.
 type toolChoice struct{ tool }
 
 func (c *toolChoice) UnmarshalJSON(raw []byte) error {
@@ -101,7 +105,8 @@ func (c *toolChoice) UnmarshalJSON(raw []byte) error {
 	return json.Unmarshal(raw, &c.Type)
 }
 
-// A format has its schema in a field in a chat, and beside its type in a response.
+// A format is the form that a reply must take. Chat completions nest its schema under "json_schema", while /v1/responses
+// puts it at the top level.
 type format struct {
 	Type       string
 	Schema     json.RawMessage

@@ -23,7 +23,7 @@ type responseRequest struct {
 	Reasoning       struct{ Effort api.Effort } `json:"reasoning"`
 }
 
-// input is a list of items, or just what the user says.
+// input is a request's input. In JSON it is a list of items, or a string that stands for one message from the user.
 type input []item
 
 func (in *input) UnmarshalJSON(raw []byte) error {
@@ -34,7 +34,7 @@ func (in *input) UnmarshalJSON(raw []byte) error {
 	return json.Unmarshal(raw, &(*in)[0].Content)
 }
 
-// An item is a part of a conversation: a message, reasoning, a call, or a call's result.
+// An item is one part of a conversation: a message, reasoning, a tool call, or a tool call's result.
 type item struct {
 	Type, ID, Role             string
 	Content, Summary, Output   api.Text
@@ -42,7 +42,7 @@ type item struct {
 	Namespace, Name, Arguments string
 }
 
-// The types of item that a reply has.
+// These are the types of item that a reply can contain.
 const (
 	itemMessage   = "message"
 	itemReasoning = "reasoning"
@@ -75,7 +75,8 @@ func (s *server) respond(c *api.Conn) error {
 
 func (r responseRequest) turn(items []item) (t api.Turn, err error) {
 	t = r.settings.turn()
-	t.MaxTokens, t.Effort = r.MaxOutputTokens, engine.Effort(r.Reasoning.Effort)
+	t.MaxTokens = r.MaxOutputTokens
+	t.Effort = engine.Effort(r.Reasoning.Effort)
 	t.Messages, err = messagesOf(items)
 	if err != nil {
 		return t, err
@@ -91,7 +92,7 @@ func (r responseRequest) turn(items []item) (t api.Turn, err error) {
 	return t, err
 }
 
-// messagesOf joins the items of each of the assistant's turns into one message.
+// messagesOf converts items into chat messages. It joins the items of each of the assistant's turns into one message.
 func messagesOf(items []item) (messages []engine.Message, _ error) {
 	assistant := func(p engine.Piece) {
 		if len(messages) == 0 || messages[len(messages)-1].Role != "assistant" {
@@ -120,15 +121,18 @@ func messagesOf(items []item) (messages []engine.Message, _ error) {
 
 const storedResponses = 64
 
-// A store keeps the latest responses in memory, since clients refer to them instead of sending them back.
+// A store keeps the latest responses in memory, since clients refer to earlier responses by id instead of sending them
+// again.
 type store struct {
-	mu     sync.Mutex
-	recent []stored // oldest first
+	mu sync.Mutex
+	// recent holds up to storedResponses responses, oldest first.
+	recent []stored
 }
 
 type stored struct {
-	id    string
-	items []item // the whole conversation, with the response
+	id string
+	// items is the whole conversation, up to and including this response.
+	items []item
 }
 
 func (s *store) add(id string, items []item) {
@@ -137,7 +141,8 @@ func (s *store) add(id string, items []item) {
 	s.recent = append(s.recent[max(0, len(s.recent)+1-storedResponses):], stored{id, items})
 }
 
-// expand returns the conversation of the previous response, if any, and then the input with its references resolved.
+// expand returns a request's whole conversation: that of the previous response, if one is named, followed by the input. It
+// replaces each item_reference with the stored item.
 func (s *store) expand(previous string, in input) (items []item, _ error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()

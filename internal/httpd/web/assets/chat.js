@@ -1,15 +1,17 @@
-// The chat: the list of conversations, the one that is open, and the reply under way.
+// This module runs the chat: the list of conversations, the one that is open, and the reply that is in progress.
 
 import * as conversations from "./conversations.js";
 import { render } from "./markdown.js";
 import { $, ask, button, copyButton, count, element } from "./page.js";
 
-// events says "change" when the model changes, and when a reply begins or ends.
+// events dispatches "change" when the model changes, and when a reply begins or ends.
 export const events = new EventTarget();
 export const isReplying = () => replying !== null;
 
-let replying = null; // { conversation, turn, controller }
-let current = null; // the conversation that is open
+// replying is { conversation, turn, controller } while a reply is in progress, and otherwise null.
+let replying = null;
+// current is the conversation that is open.
+let current = null;
 
 const readSettings = () => Object.fromEntries(new FormData($("#settings form")));
 const changed = () => events.dispatchEvent(new Event("change"));
@@ -49,7 +51,8 @@ function save(conversation) {
 function remove({ id }) {
   if (!confirm("Delete this conversation?")) return;
   if (id === replying?.conversation.id) {
-    replying.conversation.turns = []; // so that the end of the reply does not save it again
+    // An empty conversation is never saved, so the end of the reply cannot bring it back.
+    replying.conversation.turns = [];
     replying.controller.abort();
   }
   conversations.remove(id);
@@ -60,7 +63,8 @@ function remove({ id }) {
 function showList() {
   $("#conversations").replaceChildren(...conversations.all().map((saved) => {
     const item = element("li");
-    const [title, cross] = [button(saved.turns[0].prompt.slice(0, 100), () => open(conversations.load(saved.id))), button("×", () => remove(saved))];
+    const title = button(saved.turns[0].prompt.slice(0, 100), () => open(conversations.load(saved.id)));
+    const cross = button("×", () => remove(saved));
     title.ariaCurrent = saved.id === current.id;
     cross.ariaLabel = cross.title = "Delete";
     item.append(title, cross);
@@ -94,7 +98,7 @@ function showTurn(turn, item) {
   return item;
 }
 
-// showLastTurn redraws it in place, and follows it down unless the reader has scrolled up.
+// showLastTurn redraws the last turn in place, and scrolls down with it unless the reader has scrolled up.
 function showLastTurn() {
   const list = $("#messages");
   const following = list.scrollHeight - list.scrollTop - list.clientHeight < 40;
@@ -102,7 +106,7 @@ function showLastTurn() {
   if (following) list.scrollTop = list.scrollHeight;
 }
 
-// chunks yields the events of a streamed reply, and throws unless it ends as it should.
+// chunks yields the events of a streamed reply. It throws if the stream has an error, or ends without [DONE].
 async function* chunks(response) {
   const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
   for (let rest = ""; ; ) {
@@ -123,7 +127,10 @@ function absorb(turn, { choices: [choice], timings }) {
   turn.content += choice?.delta.content ?? "";
   turn.reasoning += choice?.delta.reasoning_content ?? "";
   if (choice?.finish_reason) turn.cutShort = choice.finish_reason === "length";
-  if (timings) [turn.tokens, turn.tokensPerS] = [timings.predicted_n, timings.predicted_per_second];
+  if (timings) {
+    turn.tokens = timings.predicted_n;
+    turn.tokensPerS = timings.predicted_per_second;
+  }
 }
 
 function converse(prompt) {
@@ -131,8 +138,8 @@ function converse(prompt) {
   follow(current, { method: "PUT", body: JSON.stringify(conversations.request(current)) });
 }
 
-// follow shows the reply to a conversation's last turn, from its start. Kestrel goes on with that reply while the page
-// is reloaded, so the request may be one that begins it, or one that takes it up again.
+// follow streams the reply to a conversation's last turn, from its start. The node keeps computing a reply while the page
+// reloads, so request is either a PUT that starts the reply, or a GET that resumes it.
 async function follow(conversation, request) {
   const turn = conversation.turns.at(-1);
   const controller = new AbortController();
@@ -155,11 +162,13 @@ async function follow(conversation, request) {
     }
   } catch (error) {
     if (!controller.signal.aborted) Object.assign(turn, { error: error.message, cutShort: false });
-    mayGoOn = error instanceof TypeError; // the connection has broken, as it does when a reload begins
+    // A TypeError means that the connection has broken, as it does when the page reloads.
+    mayGoOn = error instanceof TypeError;
   }
   if (!mayGoOn) {
     delete turn.replyId;
-    ask(path, { method: "DELETE", keepalive: true }).catch(() => {}); // or else it lapses by itself
+    // If this fails, the node deletes the reply after two minutes.
+    ask(path, { method: "DELETE", keepalive: true }).catch(() => {});
   }
   cancelAnimationFrame(frame);
   replying = null;

@@ -1,4 +1,5 @@
-// Conversations, kept in this browser and nowhere else. Each has a key of its own, so that two tabs do not undo each other.
+// This module keeps conversations in this browser's localStorage, and nowhere else. Each has its own key, so that two tabs
+// do not overwrite each other's changes.
 //
 // A conversation is { id, model, settings, turns, savedAt }, and a turn is
 // { prompt, content, reasoning, tokens, tokensPerS, cutShort, error, replyId }. A turn has a replyId until its reply has ended.
@@ -13,19 +14,20 @@ export const load = (id) => JSON.parse(localStorage.getItem(prefix + id));
 
 export const remove = (id) => localStorage.removeItem(prefix + id);
 
-// save throws if the browser has no more room.
+// save stores a conversation. It throws if the browser's storage is full.
 export function save(conversation) {
   conversation.savedAt = Date.now();
   localStorage.setItem(prefix + conversation.id, JSON.stringify(conversation));
 }
 
-// all returns the newest first.
+// all returns every saved conversation, newest first.
 export function all() {
   const ids = Object.keys(localStorage).filter((key) => key.startsWith(prefix)).map((key) => key.slice(prefix.length));
   return ids.map(load).sort((a, b) => b.savedAt - a.savedAt);
 }
 
-// request returns what asks the API for the last turn's reply. It leaves out the turns that got no answer.
+// request returns the body of the chat completion that asks for the last turn's reply. It leaves out earlier turns that got
+// no answer.
 export function request({ model, settings, turns }) {
   const { system, reasoning_effort, ...numbers } = settings;
   const messages = system ? [{ role: "system", content: system }] : [];

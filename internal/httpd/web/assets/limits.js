@@ -1,8 +1,9 @@
-// The owner's limits, and the button that pauses. A change applies at once and is saved, as with kestrel config.
+// This module runs the form for the owner's limits, and the Pause button. A change applies at once and is saved, as with
+// kestrel config.
 
 import { $, ask, get } from "./page.js";
 
-// events says "change" when a limit has been changed here.
+// events dispatches "change" when the user has changed a limit on this page.
 export const events = new EventTarget();
 
 const form = $("#limits form");
@@ -19,7 +20,7 @@ export async function refresh(isDonor) {
   }
 }
 
-// change returns whether the value was taken.
+// change sends a setting's new value to the node, and returns whether the node accepted it.
 async function change(name, value) {
   let refusal = "";
   try {

@@ -1,5 +1,5 @@
-// A model drawn as a grid: the dense slices on top, the pages of any lookup table
-// in a thin line under them, and then a row for each layer and a column for each expert.
+// This module draws a model as a grid. The dense slices are on top, and the pages of any lookup table in a thin line under
+// them. Below those is a row for each layer, with a column for each expert.
 
 import { element } from "./page.js";
 
@@ -12,11 +12,12 @@ export class SliceMap {
   #shades;
   #grid = null;
   #cells = [];
-  #flashes = new Map(); // when each slice that is still glowing rose
+  // #flashes maps each slice that is still highlighted to the time at which it arrived.
+  #flashes = new Map();
   #frame = 0;
 
-  // Each shade is { from, colour, label, glows }, in rising order of from. A cell
-  // takes the last one whose from it has reached.
+  // Each shade is { from, colour, label, glows }, and they are in rising order of from. A cell is drawn in the last
+  // shade whose from is at most the cell's value.
   constructor(figure, legend, shades) {
     this.#shades = shades.map((shade) => ({ ...shade, swatch: element("i") }));
     for (const shade of this.#shades) {
@@ -35,7 +36,7 @@ export class SliceMap {
     document.addEventListener("theme", () => this.#draw());
   }
 
-  // show takes a grid as the node sends it.
+  // show draws a grid, as ui/map returns it.
   show(grid) {
     const cells = Uint8Array.from(atob(grid.cells), (c) => c.charCodeAt(0));
     if (grid.id !== this.#grid?.id) {
@@ -45,13 +46,14 @@ export class SliceMap {
         if (cell > this.#cells[i] && this.#shade(cell).glows) this.#flashes.set(i, performance.now());
       });
     }
-    [this.#grid, this.#cells] = [grid, cells];
+    this.#grid = grid;
+    this.#cells = cells;
     const tally = (shade) => cells.filter((cell) => this.#shade(cell) === shade).length;
     this.#canvas.ariaLabel = this.#shades.map((shade) => `${shade.label}: ${tally(shade)}`).join(", ");
     this.#draw();
   }
 
-  // name says in words which slice i is.
+  // name returns a description of slice i, such as "layer 3, expert 7".
   name(i) {
     const { dense, pages, experts, layers } = this.#grid;
     if (i < dense) return `dense slice ${i}`;
@@ -71,8 +73,10 @@ export class SliceMap {
     const page = i - dense;
     if (page < pages) return [(width * page) / pages, denseHeight * 0.7, (width * (page + 1)) / pages, denseHeight * 0.9];
     const expert = page - pages;
-    const [row, column] = [Math.floor(expert / experts), expert % experts];
-    const [w, h] = [width / experts, (height - denseHeight) / layers.length];
+    const row = Math.floor(expert / experts);
+    const column = expert % experts;
+    const w = width / experts;
+    const h = (height - denseHeight) / layers.length;
     return [column * w, denseHeight + row * h, (column + 1) * w, denseHeight + (row + 1) * h];
   }
 
@@ -95,7 +99,7 @@ export class SliceMap {
     const fill = (i) => {
       const box = this.#box(i, canvas.width, canvas.height, denseRowPx * devicePixelRatio);
       const [left, top, right, bottom] = box.map(Math.round);
-      // Cells too small to spare a pixel for a gap run together.
+      // Cells are separated by a gap of one pixel, unless they are under 5 pixels across.
       const side = (from, to, exact) => Math.max(1, to - from - (exact >= 5 ? 1 : 0));
       pen.fillRect(left, top, side(left, right, box[2] - box[0]), side(top, bottom, box[3] - box[1]));
     };

@@ -1,4 +1,5 @@
-// A model's words as elements. They are not to be trusted: a prompt can make a model write anything.
+// This module renders a model's Markdown as HTML elements. The text is untrusted, since a prompt can make a model write
+// anything.
 
 import highlighter from "./lib/highlight.js";
 import { Marked } from "./lib/marked.js";
@@ -11,7 +12,7 @@ const markdown = new Marked({
   breaks: true,
   renderer: {
     html: ({ text }) => asText(text),
-    // Loading a picture would tell its server something of the conversation.
+    // An image is shown as a link, because loading it could leak the conversation to the image's server.
     image(token) { return this.link({ ...token, tokens: [{ type: "text", text: token.text || token.href }] }); },
     checkbox: ({ checked }) => (checked ? "☑ " : "☐ "),
   },
@@ -32,7 +33,8 @@ export function render(text) {
 
 function decorate(code) {
   const language = code.className.replace("language-", "");
-  const [source, pre] = [code.textContent, code.parentElement];
+  const source = code.textContent;
+  const pre = code.parentElement;
   if (highlighter.getLanguage(language)) code.innerHTML = highlighter.highlight(source, { language }).value;
   const caption = element("figcaption", language);
   caption.append(copyButton(source));

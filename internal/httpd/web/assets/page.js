@@ -1,4 +1,4 @@
-// What both pages need: asking the node, and writing numbers for people.
+// This module has what the volunteer's page and the tracker's share: requests to the node, and the formatting of numbers.
 
 export const $ = (selector, root = document) => root.querySelector(selector);
 
@@ -12,7 +12,7 @@ export function copyButton(text) {
   return button("Copy", async ({ target }) => {
     if (navigator.clipboard) {
       await navigator.clipboard.writeText(text);
-    } else { // as on another machine, without TLS
+    } else { // Browsers withhold the clipboard API from a page that is served from another machine without TLS.
       document.addEventListener("copy", (event) => {
         event.clipboardData.setData("text/plain", text);
         event.preventDefault();
@@ -40,9 +40,10 @@ $("#theme").onclick = () => {
   showTheme();
 };
 
-// ask is fetch, but rejects with the node's own words when it refuses.
+// ask is like fetch, but throws an Error with the node's message if the response is not a success.
 export async function ask(path, options) {
-  // The origin leaves out a password in the page's address, which fetch forbids.
+  // The URL is built from location.origin, which omits any password in the page's address. Fetch rejects a URL that
+  // has one.
   const response = await fetch(new URL(path, location.origin + location.pathname), options);
   if (response.ok) return response;
   const body = await response.text();
@@ -52,8 +53,8 @@ export async function ask(path, options) {
 
 export const get = async (path) => (await ask(path)).json();
 
-// poll calls refresh for ever, resting for restMs() between calls and while the
-// page is hidden. It returns a function that cuts a rest short.
+// poll calls refresh repeatedly, except while the page is hidden, and waits restMs() between calls. It returns a function
+// that ends the current wait at once.
 export function poll(refresh, restMs) {
   let wake = () => {};
   document.addEventListener("visibilitychange", () => wake());

@@ -1,4 +1,5 @@
-// The operator's page: how well each model is kept, and what that costs.
+// This script draws the tracker's page, which shows how many copies of each model donors keep, and the load on the seeds and
+// the relay.
 
 import { SliceMap } from "./map.js";
 import { $, bytes, count, duration, element, get, number, poll, showFigure, showLink } from "./page.js";
@@ -20,7 +21,8 @@ const paths = {
 };
 
 const risksShown = 10;
-const cards = new Map(); // by model's name
+// cards holds each model's part of the page, by the model's name.
+const cards = new Map();
 
 for (const figure of document.querySelectorAll(".chart")) figure.append($("#chart").content.cloneNode(true));
 poll(refresh, () => 2000);

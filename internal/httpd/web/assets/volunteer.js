@@ -1,4 +1,4 @@
-// The volunteer's page: a chat, beside the slices that it brings to this machine.
+// This script draws the volunteer's page: a chat, beside a map of the slices that are on this machine.
 
 import * as chat from "./chat.js";
 import * as limits from "./limits.js";
@@ -12,10 +12,14 @@ const map = new SliceMap($(".map"), $(".legend"), [
   { from: 3, colour: "--accent", label: "fetched for your chats", glows: true },
 ]);
 
-let forecastFor = null; // the model whose forecast is shown, unless that is out of date
-let idleRefusal = ""; // why the last goal for the idle link was refused
-let typing = false; // a message has been begun since the last change to the chat
-let last = null; // the previous state, and when it came
+// forecastFor names the model whose forecast is shown. It is null if the forecast must be fetched again.
+let forecastFor = null;
+// idleRefusal is the error from the last request for a background download, or "".
+let idleRefusal = "";
+// typing is true if the user has begun a message since the model changed, or a reply began or ended.
+let typing = false;
+// last holds the previous answer from ui/state, and the time at which it came.
+let last = null;
 
 const refreshNow = poll(refresh, () => (chat.isReplying() ? 300 : 1500));
 chat.events.addEventListener("change", () => {
@@ -25,7 +29,7 @@ chat.events.addEventListener("change", () => {
   refreshNow();
 });
 limits.events.addEventListener("change", () => refreshNow());
-// Beginning to type chooses the model. Merely looking at one fetches nothing.
+// Weights are prefetched once the user begins to type. Merely selecting a model downloads nothing.
 $("#prompt").addEventListener("input", () => {
   if (typing || !$("#model").value) return;
   typing = true;
@@ -89,7 +93,7 @@ async function showForecast(model, grid) {
   $("#caution").textContent = notes.join(" ");
 }
 
-// setIdleGoal says what is to be fetched of the chosen model while the link is idle.
+// setIdleGoal sets how much of the selected model is downloaded in the background, while the link is idle.
 async function setIdleGoal(goal) {
   idleRefusal = "";
   try {
@@ -127,7 +131,8 @@ function showGiving(state, upRate, downRate) {
   showFigure("neighbours", number(total), paths.map(([path, n]) => `${n} ${path}`).join(", ") || "none needed yet");
 }
 
-// showWaiting shows the whole wait for the first token and, once the reply has begun, each pause in it.
+// showWaiting shows the progress toward the first token. Once the reply has begun, it shows what any pause in the reply is
+// waiting for.
 function showWaiting({ waiting }) {
   const first = waiting.first_token;
   const flowing = waiting.peers > 0 && waiting.bytes_per_s > 0;
