@@ -9,10 +9,12 @@ import (
 // MaxAboutBytes limits each field of an About.
 const MaxAboutBytes = 1000
 
-// About is what the operator tells people of a model. Changing it makes no new version of the model.
+// About is the operator's description of a model, for people to read. It is not part of the
+// manifest, so changing it does not make a new version of the model.
 type About struct {
 	Description string `json:"description,omitzero"`
-	License     string `json:"license,omitzero"` // its name, or where to read it
+	// License is the name of the model's licence, or the address at which to read it.
+	License string `json:"license,omitzero"`
 }
 
 // Check refuses text that is too long, or not safe to print in a terminal.

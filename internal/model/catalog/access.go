@@ -9,12 +9,14 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// Limits on an Access.
 const (
-	MaxBans    = 1024 // of peers, and again of networks
-	MaxInvites = 1024 // good and revoked together
+	// MaxBans limits the number of banned peers, and separately the number of banned networks.
+	MaxBans = 1024
+	// MaxInvites limits the number of named invites, including those that have been revoked.
+	MaxInvites = 1024
 
-	// No one attacker has a wider network, and a slip could shut out the world.
+	// widestBanIPv4 and widestBanIPv6 are the shortest prefixes that can be banned. No single
+	// attacker has a larger network, and a mistyped prefix could otherwise ban most of the internet.
 	widestBanIPv4 = 8
 	widestBanIPv6 = 16
 )
@@ -24,14 +26,16 @@ type Access struct {
 	BannedPeers    []wire.PeerID  `json:"banned_peers,omitempty"`
 	BannedNetworks []netip.Prefix `json:"banned_networks,omitempty"`
 
-	// Invites and Revoked are the public halves of the tickets in named invites.
+	// Invites holds the public keys of the tickets of the named invites that are valid.
 	Invites []Key `json:"invites,omitempty"`
+	// Revoked holds the public keys of the tickets of the named invites that have been revoked.
 	Revoked []Key `json:"revoked,omitempty"`
-	// Closed says that the public invite, which has no ticket, is revoked.
+	// Closed means that the public invite has been revoked, so only holders of named invites may
+	// join.
 	Closed bool `json:"closed,omitempty"`
 
-	// Enrolled lists the named invites whose donors the operator vouches for. A revoked invite stays
-	// on the list, so that revoking the last one does not make strangers' copies count again.
+	// Enrolled lists the named invites whose donors the operator trusts. A revoked invite stays on
+	// the list, because an empty list would make the copies of untrusted donors count again.
 	Enrolled []Key `json:"enrolled,omitempty"`
 }
 
@@ -41,8 +45,8 @@ func (a Access) bans(id wire.PeerID, addr netip.Addr) bool {
 		slices.ContainsFunc(a.BannedNetworks, func(n netip.Prefix) bool { return n.Contains(addr) })
 }
 
-// Honours reports whether an invite is good, given the public half of its
-// ticket, or zero for the public invite.
+// Honours reports whether an invite is still valid, given the public key of its ticket. The zero
+// key stands for the public invite, which has no ticket.
 func (a Access) Honours(ticket Key) bool {
 	if a.Closed {
 		return slices.Contains(a.Invites, ticket)
@@ -50,7 +54,8 @@ func (a Access) Honours(ticket Key) bool {
 	return !slices.Contains(a.Revoked, ticket)
 }
 
-// Enrols reports whether only enrolled donors count toward the floor and witness deletions.
+// Enrols reports whether the swarm uses enrolment. If it does, only enrolled donors count toward a
+// slice's minimum number of copies, and only they can confirm that a copy is safe to delete.
 func (a Access) Enrols() bool { return len(a.Enrolled) > 0 }
 
 // IsEnrolled reports whether the invite with this ticket is enrolled, and has not been revoked.
@@ -58,7 +63,8 @@ func (a Access) IsEnrolled(ticket Key) bool {
 	return slices.Contains(a.Enrolled, ticket) && a.Honours(ticket)
 }
 
-// MayWitness reports whether a donor with this ticket may witness another's deletion of a slice.
+// MayWitness reports whether a donor with this ticket may act as a witness: one whose own copy of a
+// slice lets another donor delete theirs.
 func (a Access) MayWitness(ticket Key) bool { return !a.Enrols() || a.IsEnrolled(ticket) }
 
 // EnrolledInvites returns how many enrolled invites have not been revoked.
@@ -71,8 +77,9 @@ func (a Access) EnrolledInvites() (n int) {
 	return n
 }
 
-// Denies says why a peer may not be in the swarm, if it may not. The operator's own nodes, and
-// the holder of its signing key, always may, so that no ban can cut the operator off.
+// Denies returns the reason why a peer may not be in the swarm, or wire.Admitted if there is none.
+// The operator's own nodes and the holder of the signing key are always admitted, so that no ban
+// can lock the operator out.
 func (c Catalog) Denies(id wire.PeerID, addr netip.Addr, ticket Key) wire.Denial {
 	switch {
 	case c.IsOperator(id):
@@ -85,7 +92,8 @@ func (c Catalog) Denies(id wire.PeerID, addr netip.Addr, ticket Key) wire.Denial
 	return wire.Admitted
 }
 
-// IsOperator reports whether id is a tracker's, a seed's, or the signing key.
+// IsOperator reports whether id belongs to the operator: whether it is one of the swarm's trackers
+// or seeds, or the signing key itself.
 func (c Catalog) IsOperator(id wire.PeerID) bool {
 	return Key(id) == c.Key || slices.Contains(c.Seeds, id) ||
 		slices.ContainsFunc(c.Trackers, func(t wire.Peer) bool { return t.ID == id })
@@ -98,7 +106,7 @@ func (a Access) check() error {
 	case len(a.Invites)+len(a.Revoked) > MaxInvites || len(a.Enrolled) > MaxInvites:
 		return fmt.Errorf("a swarm has at most %d named invites", MaxInvites)
 	case slices.Contains(slices.Concat(a.Invites, a.Revoked, a.Enrolled), Key{}):
-		return errors.New("an invite has no ticket")
+		return errors.New("the catalogue lists a named invite whose key is empty")
 	}
 	for _, n := range a.BannedNetworks {
 		widest := widestBanIPv6
@@ -106,7 +114,7 @@ func (a Access) check() error {
 			widest = widestBanIPv4
 		}
 		if n.Bits() < widest {
-			return fmt.Errorf("%v is too wide to ban: the limit is a /%d", n, widest)
+			return fmt.Errorf("the network %v is too large to ban; give a prefix of /%d or longer", n, widest)
 		}
 	}
 	return nil

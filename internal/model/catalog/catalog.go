@@ -1,14 +1,13 @@
-// Package catalog is the operator's signed word on what a swarm holds, and the
-// invite that tells a newcomer whose word to take.
+// Package catalog defines the catalogue, which is the operator's signed list of what a swarm holds,
+// and the invite, which tells a newcomer whose signature to trust.
 //
-// A catalogue lists manifests, seeds, bans and invites. Its version only rises, and it
-// never expires, so checking one needs neither a clock nor a network, and
-// anyone may pass it on.
+// A catalogue lists manifests, seeds, bans and invites. Its version only rises, and it never
+// expires, so checking one needs neither a clock nor a network, and anyone may pass it on.
 //
-// There are two keys. The root key names the swarm, and can be kept offline. It signs
-// only charters, each of which appoints the trackers and a signing key. The signing key
-// signs the catalogue, which carries its charter. A charter allows only a range of
-// versions, below those of the next, so the root key can always overrule a stolen signing key.
+// There are two keys. The root key identifies the swarm, and can be kept offline. It signs only
+// charters, each of which appoints the trackers and a signing key. The signing key signs the
+// catalogue, which carries its charter. Each charter allows a range of catalogue versions that lies
+// below the next charter's range, so the root key can always overrule a stolen signing key.
 package catalog
 
 import (
@@ -25,9 +24,10 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// Limits on a catalogue.
+// These constants limit the size of a catalogue.
 const (
-	MaxBytes    = 1 << 20 // of its envelope
+	// MaxBytes limits the size of a signed catalogue, including its envelope.
+	MaxBytes    = 1 << 20
 	MaxModels   = 256
 	MaxTrackers = 16
 	MaxSeeds    = 64
@@ -35,7 +35,8 @@ const (
 	// MaxProfileBytes limits all usage profiles together, so that they always leave room for bans.
 	MaxProfileBytes = 128 << 10
 
-	// MaxDialableSeeds is how many seeds an invite names, and a node turns to when no tracker answers.
+	// MaxDialableSeeds is the most seeds that an invite gives addresses for. A node dials them when
+	// no tracker answers.
 	MaxDialableSeeds = 4
 )
 
@@ -43,19 +44,23 @@ const (
 	catalogType = "application/vnd.kestrel.catalog.v2+json"
 	charterType = "application/vnd.kestrel.charter.v1+json"
 
-	firstCatalogType = "application/vnd.kestrel.catalog.v1+json" // it had no root key
+	// firstCatalogType marks the first format of the catalogue, which had no root key and is no
+	// longer supported.
+	firstCatalogType = "application/vnd.kestrel.catalog.v1+json"
 )
 
-// ErrForged reports a catalogue that the operator did not sign as it stands.
+// ErrForged means that a catalogue was not signed by the operator, or was changed after it was
+// signed.
 var ErrForged = errors.New("the catalogue is not signed by this swarm's operator")
 
-// Errors for a catalogue that may be sound, but that this build cannot use.
+// These errors mean that a catalogue may be genuine, but is in a format that this build cannot use.
 var (
 	ErrFirstFormat = errors.New("the catalogue is from an older kestrel, whose swarms had no root key")
 	ErrNewerFormat = errors.New("the catalogue was written by a newer kestrel; upgrade kestrel on this machine")
 )
 
-// Catalog is the content of one version. Version zero stands for none yet.
+// Catalog is the content of one version of a swarm's catalogue. A Version of zero means that no
+// catalogue has been received yet.
 type Catalog struct {
 	Version uint64        `json:"version"`
 	Models  []Model       `json:"models"`
@@ -66,10 +71,12 @@ type Catalog struct {
 	// They are not in the manifests, so that a new profile makes no new version of a model.
 	Profiles map[manifest.Hash][]byte `json:"profiles,omitempty"`
 
-	// SeedAddrs says where some of the seeds can be dialled, for when no tracker answers.
+	// SeedAddrs gives the addresses of some of the seeds, so that a node can dial them when no
+	// tracker answers.
 	SeedAddrs map[wire.PeerID]string `json:"seed_addrs,omitempty"`
 
-	// Charter is what SealedCharter says. SetCharter sets both.
+	// Charter is the decoded content of SealedCharter, which is the charter as the root key signed
+	// it. SetCharter sets both.
 	Charter       `json:"-"`
 	SealedCharter dsse.Envelope `json:"charter"`
 }
@@ -83,7 +90,8 @@ type Model struct {
 	Slices     int           `json:"slices"`
 	Bytes      int64         `json:"bytes"`
 	DenseBytes int64         `json:"dense_bytes"`
-	// URL is the address of the model's first file, if it was published from a web server. No seed then has its weights.
+	// URL is the address of the model's first file, if the model was published from a web server.
+	// In that case the seeds do not hold its weights.
 	URL string `json:"url,omitzero"`
 	About
 }
@@ -93,22 +101,25 @@ func Entry(m *manifest.Manifest) Model {
 	return Model{Name: m.Name(), Manifest: m.Hash(), Engine: m.Engine(), Slices: m.Len(), Bytes: m.Bytes(), DenseBytes: m.DenseBytes()}
 }
 
-// CheckURL refuses an address that a catalogue must not carry.
+// CheckURL returns an error unless address is a plain http or https address that is safe to publish
+// in a catalogue.
 func CheckURL(address string) error {
 	u, err := url.Parse(address)
 	unprintable := func(r rune) bool { return r <= ' ' || r > '~' }
+	isWeb := err == nil && (u.Scheme == "http" || u.Scheme == "https") && u.Host != ""
 	switch {
-	case err != nil || (u.Scheme != "http" && u.Scheme != "https") || u.Host == "" || strings.ContainsFunc(address, unprintable):
+	case !isWeb || strings.ContainsFunc(address, unprintable):
 		return fmt.Errorf("%.200q is not an http or https address", address)
 	case len(address) > MaxURLBytes:
-		return fmt.Errorf("an address has at most %d characters", MaxURLBytes)
+		return fmt.Errorf("the address is too long; the limit is %d characters", MaxURLBytes)
 	case u.User != nil:
 		return errors.New("the address has a user name or a password in it, which everyone in the swarm would see")
 	}
 	return nil
 }
 
-// ID returns the short name of the model's manifest.
+// ID returns the short identifier of the model's manifest, which is how messages refer to the
+// model.
 func (m Model) ID() manifest.ModelID { return m.Manifest.ModelID() }
 
 // Named finds a model by name.
@@ -116,7 +127,7 @@ func (c Catalog) Named(name string) (Model, bool) {
 	return c.find(func(m Model) bool { return m.Name == name })
 }
 
-// Model finds a model by the short name of its manifest.
+// Model finds a model by the short identifier of its manifest.
 func (c Catalog) Model(id manifest.ModelID) (Model, bool) {
 	return c.find(func(m Model) bool { return m.ID() == id })
 }
@@ -136,12 +147,13 @@ func (c Catalog) ProfileBytes() (n int) {
 	return n
 }
 
-// Invite returns the public invite to the swarm as it is in this version.
+// Invite returns the swarm's public invite, with the trackers and seeds that this catalogue lists.
 func (c Catalog) Invite() Invite {
 	return Invite{Root: c.Root, Epoch: c.Epoch, Trackers: c.Trackers, Seeds: c.DialableSeeds()}
 }
 
-// DialableSeeds returns the first few seeds that have an address.
+// DialableSeeds returns the seeds that have an address in the catalogue, up to MaxDialableSeeds of
+// them.
 func (c Catalog) DialableSeeds() (seeds []wire.Peer) {
 	for _, id := range c.Seeds {
 		if addr := c.SeedAddrs[id]; addr != "" && len(seeds) < MaxDialableSeeds {
@@ -151,13 +163,14 @@ func (c Catalog) DialableSeeds() (seeds []wire.Peer) {
 	return seeds
 }
 
-// Sign returns the catalogue in a DSSE envelope. The signer must hold c.Key.
+// Sign returns the catalogue in a signed DSSE envelope. The signer must be the private half of
+// c.Key.
 func (c Catalog) Sign(s Signer) ([]byte, error) {
 	if err := c.check(); err != nil {
 		return nil, err
 	}
 	if s.Key() != c.Key {
-		return nil, fmt.Errorf("the catalogue is for key %v, not %v", c.Key, s.Key())
+		return nil, fmt.Errorf("the catalogue must be signed with key %v, but the key given is %v", c.Key, s.Key())
 	}
 	envelope, err := s.seal(catalogType, c)
 	if err != nil {
@@ -172,8 +185,8 @@ func (c Catalog) Sign(s Signer) ([]byte, error) {
 
 var errTooLong = fmt.Errorf("the catalogue is longer than %d bytes", MaxBytes)
 
-// Verify opens an envelope that was signed under a charter from root. The
-// caller must still refuse a version that is no newer than its own.
+// Verify decodes a signed catalogue, and checks that it was signed by a key that root has
+// appointed. The caller must still refuse a version that is no newer than its own.
 func Verify(envelope []byte, root Key) (Catalog, error) {
 	c, err := Inspect(envelope)
 	if err != nil {
@@ -185,9 +198,9 @@ func Verify(envelope []byte, root Key) (Catalog, error) {
 	return c, nil
 }
 
-// Inspect opens an envelope and checks it against the root key that it names itself.
-// That shows it to be undamaged, but not who made it: it is for the operator's
-// own copy.
+// Inspect decodes a signed catalogue, and checks it against the root key that the catalogue itself
+// names. That shows that it is undamaged, but not who made it, so use Inspect only on the
+// operator's own copy.
 func Inspect(envelope []byte) (Catalog, error) {
 	if len(envelope) > MaxBytes {
 		return Catalog{}, errTooLong
@@ -200,8 +213,9 @@ func Inspect(envelope []byte) (Catalog, error) {
 		return Catalog{}, ErrFirstFormat
 	}
 	var c Catalog
-	if !decode(e, catalogType, &c) || !decode(c.SealedCharter, charterType, &c.Charter) ||
-		!signedBy(c.SealedCharter, c.Root) || !signedBy(e, c.Key) {
+	decoded := decode(e, catalogType, &c) && decode(c.SealedCharter, charterType, &c.Charter)
+	genuine := decoded && signedBy(c.SealedCharter, c.Root) && signedBy(e, c.Key)
+	if !genuine {
 		return Catalog{}, ErrForged
 	}
 	if err := c.check(); err != nil {
@@ -210,12 +224,14 @@ func Inspect(envelope []byte) (Catalog, error) {
 	return c, nil
 }
 
-// CheckRewritable returns ErrNewerFormat if a sound envelope has fields that this build does not know. Readers
-// ignore those, but signing the catalogue again would drop them, and one might be a ban.
+// CheckRewritable returns ErrNewerFormat if a valid signed catalogue has fields that this build
+// does not know. Readers ignore such fields, but signing the catalogue again would drop them, and
+// one of them might be a ban.
 func CheckRewritable(envelope []byte) error {
 	var e dsse.Envelope
 	var c Catalog
-	if json.Unmarshal(envelope, &e) != nil || !decodeStrictly(e, &c) || !decodeStrictly(c.SealedCharter, &c.Charter) {
+	allFieldsKnown := json.Unmarshal(envelope, &e) == nil && decodeStrictly(e, &c) && decodeStrictly(c.SealedCharter, &c.Charter)
+	if !allFieldsKnown {
 		return ErrNewerFormat
 	}
 	return nil

@@ -8,43 +8,50 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// EpochVersions is how many versions of the catalogue each charter allows: those
-// from Epoch × EpochVersions up. So version 2000003 is the third change under the
-// charter of epoch 2, and it supersedes whatever was signed under epoch 1.
+// EpochVersions is how many versions of the catalogue each charter allows, starting at its Epoch ×
+// EpochVersions. For example, version 2000003 is the third change under the charter of epoch 2, and
+// it supersedes whatever was signed under epoch 1.
 const EpochVersions = 1_000_000
 
-const maxEpoch = 1 << 32 // which keeps versions exact in JSON's numbers
+// maxEpoch keeps catalogue versions small enough for any JSON parser to represent them exactly.
+const maxEpoch = 1 << 32
 
-// Charter is the root key's word on who runs the swarm from day to day.
+// A Charter is a statement, signed by the root key, of which signing key and which trackers run the
+// swarm.
 //
-// It names the trackers as well as the signing key. Otherwise a thief of that key
-// could lead every node away to its own trackers, where no remedy would reach them.
+// The trackers are in the charter so that only the root key can change them. Otherwise someone who
+// stole the signing key could send every node to other trackers, where the operator could no longer
+// reach them.
 type Charter struct {
-	Root     Key         `json:"root"`
-	Epoch    uint64      `json:"epoch"`
-	Key      Key         `json:"key"` // signs the catalogue
+	Root  Key    `json:"root"`
+	Epoch uint64 `json:"epoch"`
+	// Key is the signing key, which signs the catalogue.
+	Key      Key         `json:"key"`
 	Trackers []wire.Peer `json:"trackers"`
-	// Thefts has every signing key that was stolen. Each charter repeats them, for the nodes that missed the one before.
+	// Thefts lists every signing key that has been stolen. Each charter repeats the whole list, for
+	// the nodes that missed earlier charters.
 	Thefts []Theft `json:"thefts,omitzero"`
 }
 
-// Theft is the root key's word that a signing key was stolen. A thief can give a catalogue any version,
-// so nothing that the key has signed can be told from a forgery, except by Genuine.
+// A Theft records that a signing key was stolen. A thief can give a catalogue any version, so
+// everything that the key has signed is suspect, except for the manifests in Genuine.
 type Theft struct {
 	Key Key `json:"key"`
-	// Genuine has the manifests that the operator listed at the time when the key was replaced.
+	// Genuine holds the hashes of the manifests that the operator's own catalogue listed when the
+	// key was replaced.
 	Genuine []manifest.Hash `json:"genuine,omitzero"`
 }
 
-// Disowns reports whether a manifest may be a thief's, if a catalogue signed by listedBy is all that vouches for it.
+// Disowns reports whether a manifest may have been published by a thief, given the key that signed
+// the last catalogue to list it.
 func (c Charter) Disowns(h manifest.Hash, listedBy Key) bool {
 	return slices.ContainsFunc(c.Thefts, func(theft Theft) bool {
 		return theft.Key == listedBy && !slices.Contains(theft.Genuine, h)
 	})
 }
 
-// SetCharter puts the catalogue under a new charter, which root signs. It moves
-// the catalogue to the first version of that epoch.
+// SetCharter signs a new charter with the root key, and puts it in the catalogue. It also sets the
+// catalogue's version to the first one of the charter's epoch.
 func (c *Catalog) SetCharter(charter Charter, root Signer) error {
 	charter.Root = root.Key()
 	if err := charter.check(); err != nil {
@@ -73,7 +80,7 @@ func checkTrackers(trackers []wire.Peer) error {
 	}
 	for _, t := range trackers {
 		if t.Role > wire.Tracker || t.Reach > wire.ReachSymmetric {
-			return fmt.Errorf("tracker %v has an unknown role or reach", t.ID)
+			return fmt.Errorf("tracker %v is listed with a role or a kind of reachability that this kestrel does not know", t.ID)
 		}
 	}
 	return checkAddrs(trackers)

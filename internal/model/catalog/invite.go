@@ -19,29 +19,34 @@ const (
 	olderPrefix  = "kestrel1"
 	newerPrefix  = "kestrel3"
 
-	// The checksum tells a slip of the clipboard from a swarm that is down.
+	// checksumBytes is the length of an invite's checksum. With it, a badly copied invite gets a
+	// clear error, instead of looking like a swarm that is down.
 	checksumBytes = 4
 
-	// seedFlag, in the length of a peer's addresses, tells a seed from a tracker.
+	// seedFlag is a bit in the length field of each peer's address list in an invite. It is set for
+	// a seed, and clear for a tracker.
 	seedFlag = 1 << 15
 )
 
 // ErrBadInvite is wrapped by every error of ParseInvite.
 var ErrBadInvite = errors.New("bad invite")
 
-// ErrFirstInvite reports an invite to one of the first swarms, which had no root key.
+// ErrFirstInvite means that an invite is in the first format, which had no root key and is no
+// longer supported.
 var ErrFirstInvite = fmt.Errorf("%w: it is for an older kestrel; ask the operator for a new one", ErrBadInvite)
 
 // Invite is all that a newcomer needs: whose signature to trust, and where to ask first.
 type Invite struct {
 	Root     Key
 	Trackers []wire.Peer
-	// Seeds let a newcomer start while no tracker answers.
+	// Seeds are nodes that a newcomer can fetch from while no tracker answers.
 	Seeds []wire.Peer
-	// Epoch is that of the charter which named the trackers. It tells a node whether its
-	// catalogue or the invite is the newer, and a newcomer which signing keys are retired.
+	// Epoch is the epoch of the charter that named the invite's trackers. A node uses it to tell
+	// whether its catalogue or the invite is newer, and to refuse catalogues signed with older
+	// keys.
 	Epoch uint64
-	// Ticket is the secret of a named invite, which can be revoked by itself. The public invite has none.
+	// Ticket is the private key that proves possession of a named invite, which the operator can
+	// revoke without affecting other invites. The public invite has no ticket.
 	Ticket Signer
 }
 
@@ -58,11 +63,14 @@ func (in Invite) String() string {
 	})
 	addPeers(&b, in.Trackers, 0)
 	addPeers(&b, in.Seeds, seedFlag)
-	body, _ := b.Bytes() // nil only for addresses that no catalogue admits; ParseInvite refuses the result
+	// Encoding fails only for addresses that no valid catalogue has. The body is then empty, and
+	// ParseInvite refuses the result.
+	body, _ := b.Bytes()
 	return invitePrefix + base64.RawURLEncoding.EncodeToString(append(body, checksum(body)...))
 }
 
-// addPeers writes each peer's id, the length of its addresses with flag added, and those addresses.
+// addPeers encodes a list of peers. For each one it writes the id, the length of the address list
+// with the bits of flag set, and the addresses.
 func addPeers(b *cryptobyte.Builder, peers []wire.Peer, flag uint16) {
 	for _, p := range peers {
 		var list cryptobyte.Builder
@@ -84,7 +92,8 @@ func checksum(body []byte) []byte {
 	return sum[:checksumBytes]
 }
 
-// ParseInvite reads what String or Link wrote, with or without white space around it.
+// ParseInvite parses an invite in either of the forms that Invite.String and Invite.Link produce.
+// It ignores white space around the invite.
 func ParseInvite(text string) (Invite, error) {
 	text, isLink := cutLink(strings.TrimSpace(text))
 	if strings.HasPrefix(text, olderPrefix) {
@@ -102,7 +111,8 @@ func ParseInvite(text string) (Invite, error) {
 	}
 	raw, err := base64.RawURLEncoding.Strict().DecodeString(encoded)
 	end := len(raw) - checksumBytes
-	if err != nil || end < 0 || !bytes.Equal(raw[end:], checksum(raw[:end])) {
+	checksumMatches := err == nil && end >= 0 && bytes.Equal(raw[end:], checksum(raw[:end]))
+	if !checksumMatches {
 		return Invite{}, fmt.Errorf("%w: it is cut short or mistyped; copy all of it again", ErrBadInvite)
 	}
 	in, ok := decodeInvite(raw[:end])
@@ -117,7 +127,8 @@ func ParseInvite(text string) (Invite, error) {
 
 func decodeInvite(s cryptobyte.String) (in Invite, ok bool) {
 	var ticket cryptobyte.String
-	if !s.CopyBytes(in.Root[:]) || !s.ReadUint64(&in.Epoch) || !s.ReadUint8LengthPrefixed(&ticket) {
+	hasHeader := s.CopyBytes(in.Root[:]) && s.ReadUint64(&in.Epoch) && s.ReadUint8LengthPrefixed(&ticket)
+	if !hasHeader {
 		return Invite{}, false
 	}
 	switch len(ticket) {
@@ -131,7 +142,8 @@ func decodeInvite(s cryptobyte.String) (in Invite, ok bool) {
 		p := wire.Peer{Role: wire.Tracker, Reach: wire.ReachDialable}
 		var length uint16
 		var addrs, addr cryptobyte.String
-		if !s.CopyBytes(p.ID[:]) || !s.ReadUint16(&length) || !s.ReadBytes((*[]byte)(&addrs), int(length&^seedFlag)) {
+		hasPeer := s.CopyBytes(p.ID[:]) && s.ReadUint16(&length) && s.ReadBytes((*[]byte)(&addrs), int(length&^seedFlag))
+		if !hasPeer {
 			return Invite{}, false
 		}
 		for addrs.ReadUint16LengthPrefixed(&addr) {

@@ -24,7 +24,7 @@ func (k Key) String() string { return hex.EncodeToString(k[:8]) }
 // MarshalText writes the whole key in hexadecimal.
 func (k Key) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, k[:]), nil }
 
-// UnmarshalText reads what MarshalText wrote.
+// UnmarshalText parses a key that is written in hexadecimal.
 func (k *Key) UnmarshalText(text []byte) error {
 	if len(text) != hex.EncodedLen(len(k)) {
 		return fmt.Errorf("a key has %d hexadecimal digits, not %d", hex.EncodedLen(len(k)), len(text))
@@ -33,7 +33,7 @@ func (k *Key) UnmarshalText(text []byte) error {
 	return err
 }
 
-// Signer is the private half of a Key. The zero value stands for none.
+// Signer is the private half of a Key. The zero value means that there is no key.
 type Signer struct{ private ed25519.PrivateKey }
 
 // NewSigner makes a random key.
@@ -43,7 +43,7 @@ func NewSigner() Signer {
 	return Signer{ed25519.NewKeyFromSeed(seed[:])}
 }
 
-// ParseSigner reads what PEM wrote.
+// ParseSigner parses a private key in the form that Signer.PEM produces.
 func ParseSigner(text []byte) (Signer, error) {
 	block, _ := pem.Decode(text)
 	if block == nil {
@@ -60,7 +60,7 @@ func ParseSigner(text []byte) (Signer, error) {
 	return Signer{private}, nil
 }
 
-// PEM returns the private key in PKCS #8, which ordinary tools read.
+// PEM returns the private key as PKCS #8 in PEM form, which tools such as OpenSSL can read.
 func (s Signer) PEM() ([]byte, error) {
 	der, err := x509.MarshalPKCS8PrivateKey(s.private)
 	if err != nil {
@@ -93,13 +93,15 @@ func (s Signer) seal(payloadType string, statement any) (dsse.Envelope, error) {
 	}, nil
 }
 
-// decode reads the statement in e, which is not yet known to be genuine.
+// decode parses the payload of e into statement, and reports whether that worked. It does not check
+// the signature.
 func decode(e dsse.Envelope, payloadType string, statement any) bool {
 	payload, err := e.DecodeB64Payload()
 	return e.PayloadType == payloadType && err == nil && json.Unmarshal(payload, statement) == nil
 }
 
-// decodeStrictly reports whether statement has a place for every field of the payload.
+// decodeStrictly parses the payload of e into statement, and returns false if the payload has a
+// field that statement lacks.
 func decodeStrictly(e dsse.Envelope, statement any) bool {
 	payload, err := e.DecodeB64Payload()
 	decoder := json.NewDecoder(bytes.NewReader(payload))

@@ -5,20 +5,24 @@ import (
 	"strings"
 )
 
-// Link returns the invite as the address of the swarm's page at a host:port. Since the whole invite
-// is in it, joining by a link trusts no web server, and works while the page is down.
+// Link returns the invite as a link to the swarm's web page at addr, which is a host:port. The link
+// contains the whole invite, so joining by it does not trust the web server, and works even while
+// the page is down.
 //
-// The final slash keeps chat programs from taking an invite's last "-" or "_" for punctuation.
+// The link ends in a slash so that chat programs do not mistake a final "-" or "_" for punctuation.
 func (in Invite) Link(addr string) string { return "http://" + addr + "/" + in.String() + "/" }
 
 // IsInvite reports whether text is meant as an invite or a link, even a damaged one, rather than as a model's name.
 func IsInvite(text string) bool {
-	const minInviteLength = 64 // the root key and one tracker's id take more
+	// Every real invite is longer than this, because it holds at least the root key and one
+	// tracker's id.
+	const minInviteLength = 64
 	_, isLink := cutLink(text)
 	return isLink || (strings.HasPrefix(text, "kestrel") && len(text) > minInviteLength)
 }
 
-// cutLink returns the invite in a link, or text itself if that is no link.
+// cutLink returns the invite that a link contains. If text is not a link, it returns text
+// unchanged.
 func cutLink(text string) (invite string, isLink bool) {
 	u, err := url.Parse(text)
 	if err != nil || (u.Scheme != "http" && u.Scheme != "https") {

@@ -9,20 +9,22 @@ import (
 	"strings"
 )
 
-// Keys that every part of a model split over several files carries.
+// When a model is split over several files, each file's metadata has these keys.
 const (
-	KeySplitIndex = "split.no" // from zero
+	// KeySplitIndex is the key for the file's position among the model's files, counting from zero.
+	KeySplitIndex = "split.no"
 	KeySplitCount = "split.count"
 )
 
-// Source is a file's bytes, on a disk or elsewhere.
+// Source gives access to the bytes of a file, which may be on a disk or on a web server.
 type Source interface {
 	io.ReaderAt
 	io.Closer
 	Name() string
 	Size() int64
-	// CheckUnchanged returns an error if the file under Name has changed since it was opened.
-	// Unless the check is conclusive, a change may have gone unnoticed.
+	// CheckUnchanged returns an error if the file has been modified or replaced since it was
+	// opened. If conclusive is false, the source could not tell for sure, so a change may have gone
+	// unnoticed.
 	CheckUnchanged() (conclusive bool, err error)
 }
 
@@ -33,7 +35,8 @@ type File struct {
 	Size int64
 }
 
-// headerReadBytes is how much of a header is read at once. A Source may be a round trip away.
+// headerReadBytes is the most of a header that is read at once. It is large because each read from
+// a web server costs a round trip.
 const headerReadBytes = 1 << 20
 
 // Open opens one file and reads its header.
@@ -92,13 +95,14 @@ func openLocal(path string) (Source, error) {
 	return localFile{f, info}, nil
 }
 
-// Model is the files of one model, in order. The first holds its metadata.
+// Model holds the open files of one model, in order. The first file has the model's metadata.
 type Model []*File
 
-// OpenModel opens the model of which path is the only file, or any one part.
+// OpenModel opens all of a model's files, given the path of any one of them.
 func OpenModel(path string) (Model, error) { return OpenModelWith(path, openLocal) }
 
-// OpenModelWith is like OpenModel, for files that open finds by their names.
+// OpenModelWith is like OpenModel, but calls open to open each file, so the files need not be on a
+// local disk.
 func OpenModelWith(name string, open func(name string) (Source, error)) (Model, error) {
 	given, err := openWith(name, open)
 	if err != nil {
@@ -143,19 +147,21 @@ func (m Model) CheckUnchanged() (conclusive bool, err error) {
 	return conclusive, nil
 }
 
-// Close closes the files. They were only read, so that cannot lose anything.
+// Close closes the model's files. It ignores errors, because the files were only read.
 func (m Model) Close() {
 	for _, f := range m {
 		f.Close()
 	}
 }
 
-// PartName returns the conventional name of a part, whose index is from zero.
+// PartName returns the name that llama.cpp gives to one file of a split model. The index counts
+// from zero.
 func PartName(prefix string, index, count int) string {
 	return fmt.Sprintf("%s-%05d-of-%05d.gguf", prefix, index+1, count)
 }
 
-// PartNames returns the names of all of a model's count files, given that of the one with this index.
+// PartNames returns the names of all count files of a split model, given the name and the index of
+// one of them.
 func PartNames(name string, index, count int) ([]string, error) {
 	if count == 1 {
 		return []string{name}, nil

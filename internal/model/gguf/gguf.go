@@ -1,9 +1,8 @@
 // Package gguf reads and writes GGUF, the file format of llama.cpp.
 //
-// A file is a header (metadata, then a table of tensors) followed by the
-// tensors' bytes. Only the header is ever held in memory. It may be hostile:
-// the reader allocates in proportion to the bytes that it has really read,
-// never to the lengths that they claim.
+// A file is a header (metadata, then a table of tensors) followed by the tensors' bytes. Only the
+// header is ever held in memory. A header may come from an attacker, so the reader allocates memory
+// only for bytes that it has really read, and never for the lengths that the header claims.
 package gguf
 
 import (
@@ -17,23 +16,27 @@ const (
 	magic   = "GGUF"
 	version = 3
 
-	// KeyArchitecture names the model's architecture, which in turn prefixes
-	// the keys of its hyperparameters.
+	// KeyArchitecture is the metadata key for the name of the model's architecture. That name is
+	// also the prefix of the keys for the model's hyperparameters.
 	KeyArchitecture = "general.architecture"
-	// KeyAlignment sets the power of two of which tensors' offsets are multiples.
+	// KeyAlignment is the metadata key for the alignment of tensors in the file. Its value is a
+	// power of two.
 	KeyAlignment = "general.alignment"
 
 	defaultAlignment = 32
 	maxAlignment     = 1 << 20
 
-	// The limits are several times what the largest real models need.
+	// maxHeaderBytes, like the limits below, is several times what the largest real models need.
 	maxHeaderBytes = 64 << 20
-	maxEntries     = 1 << 16 // keys, and tensors
-	maxDims        = 4
-	maxTensorBytes = 1 << 46 // so that maxEntries of them cannot overflow
+	// maxEntries limits the number of metadata keys, and separately the number of tensors.
+	maxEntries = 1 << 16
+	maxDims    = 4
+	// maxTensorBytes is small enough that the total size of maxEntries tensors cannot overflow.
+	maxTensorBytes = 1 << 46
 )
 
-// ErrMalformed is wrapped by every error that blames a file's contents.
+// ErrMalformed is wrapped by every error that is caused by a file's contents, as opposed to a
+// failure to read it.
 var ErrMalformed = errors.New("not a valid GGUF file")
 
 func malformed(format string, args ...any) error {
@@ -48,13 +51,14 @@ type Header struct {
 	DataOffset int64
 }
 
-// Tensor is an entry in a header's table.
+// Tensor describes one tensor in a GGUF file: its name, type, shape and position.
 type Tensor struct {
 	Name string
 	Type Type
-	// Dims counts elements, the fastest-varying dimension first.
+	// Dims holds the number of elements in each dimension, the fastest-varying dimension first.
 	Dims []int64
-	// Offset is from the start of the file. Read and NewHeader set it.
+	// Offset is the position of the tensor's bytes, from the start of the file. Read and NewHeader
+	// set it.
 	Offset int64
 }
 
@@ -68,16 +72,16 @@ func (t Tensor) Bytes() int64 {
 	return n
 }
 
-// check establishes what Bytes assumes.
+// check returns an error unless the tensor's type and shape are valid, which Bytes relies on.
 func (t Tensor) check() error {
 	block := t.Type.block()
 	switch {
 	case block.elements == 0:
-		return malformed("tensor %.80q has unknown %v", t.Name, t.Type)
+		return malformed("tensor %.80q has %v, which is unknown; a newer kestrel may support it", t.Name, t.Type)
 	case len(t.Dims) == 0 || len(t.Dims) > maxDims:
 		return malformed("tensor %.80q has %d dimensions", t.Name, len(t.Dims))
 	case t.Dims[0]%block.elements != 0:
-		return malformed("tensor %.80q has rows that are not whole %v blocks", t.Name, t.Type)
+		return malformed("tensor %.80q has a row length that is not a multiple of the block size of its type, %v", t.Name, t.Type)
 	}
 	n := block.bytes
 	for i, d := range t.Dims {
@@ -102,8 +106,8 @@ func (h *Header) Tensor(name string) (Tensor, bool) {
 	return Tensor{}, false
 }
 
-// End returns the offset at which the last tensor ends: the least size that
-// the file can have. It is zero if there are no tensors.
+// End returns the offset at which the last tensor ends, which is the minimum size of the file. It
+// is zero if there are no tensors.
 func (h *Header) End() int64 {
 	var end int64
 	for _, t := range h.Tensors {
@@ -112,8 +116,8 @@ func (h *Header) End() int64 {
 	return end
 }
 
-// checkDistinct refuses repeated names, on which two readers could disagree,
-// and tensors that share bytes.
+// checkDistinct returns an error if two tensors overlap, or if a key or a tensor's name appears
+// twice. Two programs could read a file with repeated names differently.
 func (h *Header) checkDistinct() error {
 	seen := make(map[string]bool)
 	for _, kv := range h.Metadata {

@@ -31,8 +31,8 @@ func (m Metadata) String(key string) (string, bool) {
 	return s, ok
 }
 
-// Int returns the value of key, if it is an integer of any size that fits.
-// Converters do not agree on which size a key has.
+// Int returns the value of key, if it is an integer that fits in an int64. It accepts every size of
+// integer, because the tools that write GGUF files do not agree on which size a key has.
 func (m Metadata) Int(key string) (int64, bool) {
 	switch v := reflect.ValueOf(m.Value(key)); {
 	case v.CanInt():
@@ -57,7 +57,8 @@ func (m Metadata) alignment() (int64, error) {
 		return defaultAlignment, nil
 	}
 	n, _ := value.(uint32)
-	if n == 0 || n&(n-1) != 0 || n > maxAlignment {
+	isPowerOfTwo := n != 0 && n&(n-1) == 0
+	if !isPowerOfTwo || n > maxAlignment {
 		return 0, malformed("%s is not a uint32 that holds a small power of two", KeyAlignment)
 	}
 	return int64(n), nil
@@ -71,8 +72,8 @@ const (
 	tagArray  tag = 9
 )
 
-// valueTypes is indexed by tag. Arrays have no entry: llama.cpp refuses nested
-// ones, and so do we.
+// valueTypes gives the Go type for each tag. It has no entry for tagArray, so arrays of arrays are
+// refused, as they are by llama.cpp.
 var valueTypes = [...]reflect.Type{
 	0:         reflect.TypeFor[uint8](),
 	1:         reflect.TypeFor[int8](),

@@ -15,14 +15,15 @@ func Read(r io.Reader) (*Header, error) {
 	if got := d.bytes(uint64(len(magic))); string(got) != magic {
 		d.fail(malformed("it does not begin with %q", magic))
 	}
-	// Version 2 differs from 3 only in having no big-endian form.
+	// Version 2 is also accepted. Version 3 only added big-endian files, which this package does
+	// not read.
 	if v := d.uint32(); v != 2 && v != version {
 		d.fail(malformed("version %d is not supported", v))
 	}
 	tensors := d.uint64()
 	keys := d.uint64()
 	if tensors > maxEntries || keys > maxEntries {
-		d.fail(malformed("it claims %d tensors and %d keys", tensors, keys))
+		d.fail(malformed("its header claims %d tensors and %d metadata keys, which is too many", tensors, keys))
 	}
 	h := new(Header)
 	for ; keys > 0 && d.err == nil; keys-- {
@@ -40,7 +41,8 @@ func Read(r io.Reader) (*Header, error) {
 	return h, nil
 }
 
-// locate checks the tensors just read, and makes their offsets absolute.
+// locate validates the tensors that were just read, and converts their offsets to count from the
+// start of the file.
 func (h *Header) locate(headerBytes int64) error {
 	alignment, err := h.Metadata.alignment()
 	if err != nil {
@@ -52,7 +54,8 @@ func (h *Header) locate(headerBytes int64) error {
 		if err := t.check(); err != nil {
 			return err
 		}
-		if t.Offset < 0 || t.Offset > maxEntries*maxTensorBytes || t.Offset%alignment != 0 {
+		inRange := t.Offset >= 0 && t.Offset <= maxEntries*maxTensorBytes
+		if !inRange || t.Offset%alignment != 0 {
 			return malformed("tensor %.80q has the impossible offset %d", t.Name, t.Offset)
 		}
 		t.Offset += h.DataOffset
@@ -60,7 +63,8 @@ func (h *Header) locate(headerBytes int64) error {
 	return h.checkDistinct()
 }
 
-// A decoder keeps its first error, and returns zero values from then on.
+// A decoder reads the values in a header. After its first error it keeps that error and returns
+// only zero values, so callers need to check just once.
 type decoder struct {
 	r      io.Reader
 	offset int64
@@ -74,14 +78,15 @@ func (d *decoder) fail(err error) {
 	}
 }
 
-// bytes returns the next n bytes, valid until the next call, or nil.
+// bytes returns the next n bytes, or nil after an error. The result is valid until the next call.
 func (d *decoder) bytes(n uint64) []byte {
 	if n > uint64(maxHeaderBytes-d.offset) {
-		d.fail(malformed("its header claims more than %d MiB", maxHeaderBytes>>20))
+		d.fail(malformed("its header claims to be longer than the limit of %d MiB", maxHeaderBytes>>20))
 	}
 	d.buf = d.buf[:0]
 	for d.err == nil && uint64(len(d.buf)) < n {
-		// Grow only as fast as bytes arrive, because n may be a lie.
+		// Grow the buffer only as fast as bytes arrive, because a malicious header could make n
+		// huge.
 		have := len(d.buf)
 		step := min(int(n)-have, max(have, 4096))
 		d.buf = slices.Grow(d.buf, step)[:have+step]
@@ -127,13 +132,14 @@ func (d *decoder) value() any {
 
 // values returns a slice of n values of one type.
 func (d *decoder) values(t tag, n uint64) any {
-	const maxValues = 1 << 22 // vocabularies, the longest arrays, have about 1<<18
+	// The longest real arrays are vocabularies, which have about 1<<18 values.
+	const maxValues = 1 << 22
 	switch {
 	case t >= tag(len(valueTypes)) || valueTypes[t] == nil:
 		d.fail(malformed("a value has the unknown type %d", t))
 		return nil
 	case n > maxValues:
-		d.fail(malformed("an array claims %d values", n))
+		d.fail(malformed("an array in its header claims to have %d values, which is too many", n))
 		return nil
 	case t == tagString:
 		strings := []string{}

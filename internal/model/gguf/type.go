@@ -5,8 +5,8 @@ import "fmt"
 // Type is how a tensor's elements are encoded, in ggml's numbering.
 type Type uint32
 
-// The types that generators write. The others are only ever copied, so all that
-// matters of them is their size.
+// These are the tensor types that this project's model generators write. Tensors of other types are
+// only ever copied, so they need no names here.
 const (
 	F32   Type = 0
 	F16   Type = 1
@@ -25,7 +25,7 @@ type block struct {
 	bytes    int64
 }
 
-// The gaps are types that ggml has withdrawn.
+// blocks describes each tensor type. The missing numbers are types that ggml has withdrawn.
 var blocks = [...]block{
 	0:  {"F32", 1, 4},
 	1:  {"F16", 1, 2},
@@ -65,7 +65,7 @@ var blocks = [...]block{
 	43: {"F8_E4M3", 1, 1},
 }
 
-// block returns the zero block for an unknown type.
+// block describes how the type encodes elements. It returns the zero value for an unknown type.
 func (t Type) block() block {
 	if t >= Type(len(blocks)) {
 		return block{}

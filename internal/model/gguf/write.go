@@ -8,15 +8,16 @@ import (
 	"slices"
 )
 
-// NewHeader lays out a file that holds the tensors in the order given. The
-// result tells every size and offset before anything is written.
+// NewHeader lays out a file that holds the tensors in the order given. The result has every size
+// and offset, so they are known before anything is written.
 func NewHeader(metadata Metadata, tensors []Tensor) (*Header, error) {
 	alignment, err := metadata.alignment()
 	if err != nil {
 		return nil, err
 	}
 	h := &Header{Metadata: metadata, Tensors: slices.Clone(tensors)}
-	// Offsets have a fixed width, so their values do not change the length.
+	// Encode the header once to learn its length. Offsets have a fixed width, so filling them in
+	// later does not change that.
 	raw, err := h.encode()
 	if err != nil {
 		return nil, err
@@ -66,7 +67,7 @@ func Write(w io.Writer, h *Header, fill func(Tensor, io.Writer) error) error {
 	return out.pad(alignment)
 }
 
-// A counter knows how far its writer has come.
+// A counter is a writer that counts the bytes written through it.
 type counter struct {
 	w io.Writer
 	n int64
@@ -83,7 +84,8 @@ func (c *counter) pad(alignment int64) error {
 	return err
 }
 
-// MarshalBinary returns the file's first DataOffset bytes.
+// MarshalBinary returns the encoded header with its padding, which is the first DataOffset bytes of
+// the file.
 func (h *Header) MarshalBinary() ([]byte, error) {
 	raw, err := h.encode()
 	if err != nil {

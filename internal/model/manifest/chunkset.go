@@ -8,18 +8,19 @@ const MaxChunks = 256
 
 // ChunkSet is a set of one slice's chunks.
 type ChunkSet struct {
-	// The compiler keeps a struct of four words in registers, and an array of them
-	// in memory. The scheduler's inner loops are mostly arithmetic on these sets.
+	// The set is four separate words because the compiler keeps a small struct in registers, but an
+	// array in memory. That matters because the scheduler's inner loops are mostly arithmetic on
+	// these sets.
 	a, b, c, d uint64
 }
 
-// ChunkWords is a ChunkSet as bits, from the lowest bit of the first word on.
+// ChunkWords is a ChunkSet as a bitmap. Chunk 0 is the lowest bit of the first word.
 type ChunkWords [MaxChunks / 64]uint64
 
 // Set returns the chunks whose bits are set.
 func (w ChunkWords) Set() ChunkSet { return ChunkSet{w[0], w[1], w[2], w[3]} }
 
-// Words returns the set as bits.
+// Words returns the set as a bitmap.
 func (s ChunkSet) Words() ChunkWords { return ChunkWords{s.a, s.b, s.c, s.d} }
 
 // ChunkRange returns the set of count chunks that starts at first.
@@ -59,10 +60,10 @@ func (s ChunkSet) Minus(t ChunkSet) ChunkSet {
 	return ChunkSet{s.a &^ t.a, s.b &^ t.b, s.c &^ t.c, s.d &^ t.d}
 }
 
-// NextRun finds the set's first chunk at or after from, wrapping round if
-// there is none, and counts how many follow it without a gap, itself included,
-// up to most. The count is zero only for an empty set.
-func (s ChunkSet) NextRun(from, most int) (first, count int) {
+// NextRun returns a run of consecutive chunks in the set, at most maxCount long. The run starts at
+// the set's first chunk at or after from. If there is no such chunk, it starts at the set's lowest
+// chunk. The count is zero only for an empty set.
+func (s ChunkSet) NextRun(from, maxCount int) (first, count int) {
 	rest := s.Minus(below(from))
 	if rest.Empty() {
 		rest = s
@@ -73,7 +74,7 @@ func (s ChunkSet) NextRun(from, most int) (first, count int) {
 			break
 		}
 	}
-	for count < most && first+count < MaxChunks && s.Has(first+count) {
+	for count < maxCount && first+count < MaxChunks && s.Has(first+count) {
 		count++
 	}
 	return first, count

@@ -9,11 +9,12 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/model/gguf"
 )
 
-// DefaultChunkBytes is small enough that a home uplink sends a chunk in a tenth
-// of a second, and large enough that the chunk's hash and framing are noise.
+// DefaultChunkBytes is small enough that a home uplink sends a chunk in a tenth of a second, and
+// large enough that the chunk's hash and framing add very little.
 const DefaultChunkBytes = 256 << 10
 
-// The engines that a manifest can name.
+// These are the engines that a manifest can name: the synthetic one, for tests and demonstrations,
+// and llama.cpp.
 const (
 	EngineSynth = "synth"
 	EngineLlama = "llama"
@@ -22,7 +23,8 @@ const (
 // SynthArchitecture marks a GGUF file as a synthetic model.
 const SynthArchitecture = "kestrel-synth"
 
-// ErrNoExperts reports a model that gains nothing from being paged.
+// ErrNoExperts means that a model is not a mixture of experts. Every token would need all of its
+// weights, so there is no point in fetching them on demand.
 var ErrNoExperts = errors.New("the model has no experts; only mixture-of-experts models can be published")
 
 // EngineFor returns the engine that runs a model.
@@ -42,12 +44,15 @@ type Options struct {
 	DenseSliceBytes int
 }
 
-// LayOut decides how a model is cut into slices. It reads no weights.
+// LayOut decides how a model is cut into slices. It looks only at the files' headers, and reads no
+// weights.
 func LayOut(model gguf.Model, opts Options) (*Layout, error) {
 	var r rules
 	for i, file := range model {
 		r.FileBytes = append(r.FileBytes, file.Size)
-		// A synthetic model's header counts as dense weights: its replies depend on it, and a scenario states their size with it.
+		// Only real models keep their headers in separate slices. A synthetic model's header counts
+		// as dense weights, because its replies depend on the header, and scenarios include the
+		// header in the size of the dense weights.
 		if EngineFor(model) != EngineSynth {
 			r.HeaderBytes = append(r.HeaderBytes, min(file.DataOffset, file.Size))
 		}
@@ -72,7 +77,8 @@ func LayOut(model gguf.Model, opts Options) (*Layout, error) {
 		largest = max(largest, t.PageBytes)
 	}
 	r.ChunkBytes = cmp.Or(opts.ChunkBytes, DefaultChunkBytes)
-	for opts.ChunkBytes == 0 && r.ChunkBytes < MaxChunkBytes && r.maxSliceBytes() < max(largest, r.DenseSliceBytes) {
+	needsLargerChunks := func() bool { return r.maxSliceBytes() < max(largest, r.DenseSliceBytes) }
+	for opts.ChunkBytes == 0 && r.ChunkBytes < MaxChunkBytes && needsLargerChunks() {
 		r.ChunkBytes *= 2
 	}
 	return newLayout(r)
@@ -92,7 +98,9 @@ func traitsOf(model gguf.Model) Traits {
 		}
 	}
 	if !hasOutput {
-		traits.EmbeddingBytes = 0 // The embeddings serve as the output matrix too, which every token reads whole.
+		// A model with no output matrix uses its embeddings for that, so every token reads all of
+		// them.
+		traits.EmbeddingBytes = 0
 	}
 	return traits
 }
@@ -107,7 +115,7 @@ func (r *rules) addTensor(file int, t gguf.Tensor) error {
 	case !ok:
 		return nil
 	case len(t.Dims) != 3 || t.Bytes() == 0:
-		return fmt.Errorf("tensor %.80q has the shape %v, which is not a stack of experts", t.Name, t.Dims)
+		return fmt.Errorf("tensor %.80q has the shape %v, but a tensor of experts must have three dimensions and cannot be empty", t.Name, t.Dims)
 	case r.Experts != 0 && t.Dims[2] != int64(r.Experts):
 		return fmt.Errorf("tensor %.80q has %d experts, but earlier ones have %d", t.Name, t.Dims[2], r.Experts)
 	}
@@ -126,8 +134,8 @@ func totalLength(extents []Extent) (n int64) {
 	return n
 }
 
-// ReadExtents fills p from offset within the extents, taken end to end. The
-// bytes are not verified.
+// ReadExtents treats the extents as one continuous range of bytes, and fills p from the given
+// offset in that range. It does not verify the bytes.
 func ReadExtents[F io.ReaderAt](files []F, extents []Extent, offset int64, p []byte) error {
 	for _, e := range extents {
 		if n := min(e.Length-offset, int64(len(p))); n > 0 {

@@ -8,7 +8,7 @@ import (
 	"sort"
 )
 
-// Limits on a layout. They are far above any real model's needs, and keep all
+// These constants limit a layout. They are far above any real model's needs, and keep all
 // arithmetic on offsets from overflowing.
 const (
 	MaxSlices     = 1 << 18
@@ -27,17 +27,20 @@ type Extent struct {
 	Length int64 `json:"length"`
 }
 
-// rules say how a model's files are cut, in a few numbers a layer.
+// rules describe how a model's files are cut into slices. They take only a few numbers for each
+// layer, so a manifest need not list where every slice lies.
 type rules struct {
 	ChunkBytes      int     `json:"chunk_bytes"`
 	DenseSliceBytes int64   `json:"dense_slice_bytes"`
 	FileBytes       []int64 `json:"file_bytes"`
-	// HeaderBytes holds the length of each file's header, which shares no slice with weights. So a new header, of
-	// any length, leaves the other slices as they were. If it is empty, the dense stream is cut as one run.
+	// HeaderBytes holds the length of each file's header. A header never shares a slice with
+	// weights, so editing it leaves all the other slices unchanged. If HeaderBytes is empty, the
+	// headers are cut together with the dense weights.
 	HeaderBytes []int64 `json:"header_bytes,omitempty"`
 	Experts     int     `json:"experts"`
-	// Layers holds the extents of each layer's first expert, one in each of
-	// its tensors; the other experts' follow them. A dense layer has none.
+	// Layers holds, for each layer, the extents of its first expert: one in each of the layer's
+	// expert tensors. The other experts follow the first in each tensor. A layer without experts
+	// has no extents.
 	Layers [][]Extent `json:"layers"`
 	Tables []Table    `json:"tables,omitempty"`
 	Traits
@@ -48,30 +51,38 @@ type rules struct {
 type Traits struct {
 	// Architecture is the header's general.architecture.
 	Architecture string `json:"architecture,omitempty"`
-	// ExpertsUsed is how many of a layer's experts a token picks.
+	// ExpertsUsed is how many of a layer's experts are used for each token.
 	ExpertsUsed int `json:"experts_used,omitempty"`
-	// EmbeddingBytes is the part of the dense weights of which a token reads only one row.
+	// EmbeddingBytes is the size of the token embeddings. They are part of the dense weights, but
+	// each token reads only one row of them.
 	EmbeddingBytes int64 `json:"embedding_bytes,omitempty"`
 }
 
-// Layout maps slices to the bytes of a model's files. Every byte of every file
-// is in exactly one slice, so the slices rebuild the files bit for bit.
+// Layout maps slices to the bytes of a model's files. Every byte of every file is in exactly one
+// slice, so the slices rebuild the files bit for bit.
 //
-// Slices 0 to Dense()-1 are cut from the dense stream: all that is not an
-// expert's or a lookup table's, in the files' order, which begins with the header.
-// The pages of any lookup tables follow, and then one slice for each expert,
-// layer by layer. A Layout is immutable.
+// Slices 0 to Dense()-1 are cut from the dense stream. That is every byte that belongs neither to
+// an expert nor to a lookup table, in the order of the files, so it begins with the header. The
+// pages of any lookup tables come next, and then one slice for each expert, layer by layer. A
+// Layout is immutable.
 type Layout struct {
 	rules rules
 
-	stream      []Extent // the dense stream
-	streamEnds  []int64  // where each of its extents ends within it
-	denseCuts   []int64  // where each dense slice begins within the stream, and then where the last one ends
-	dense       int
-	tables      []Table // with their pages numbered
+	// stream lists the extents that make up the dense stream, in order.
+	stream []Extent
+	// streamEnds holds, for each extent in stream, the offset in the dense stream at which it ends.
+	streamEnds []int64
+	// denseCuts holds the offset in the dense stream at which each dense slice begins, followed by
+	// the stream's length.
+	denseCuts []int64
+	dense     int
+	// tables are the model's lookup tables, each with the index of its first slice filled in.
+	tables      []Table
 	firstExpert int
 	routed      []routedLayer
-	firsts      []int // by layer: the slice of its first expert, or -1
+	// firsts holds, for each layer, the index of its first expert's slice, or -1 if the layer has
+	// no experts.
+	firsts []int
 }
 
 // A routedLayer is a layer that has experts.
@@ -94,7 +105,7 @@ func newLayout(r rules) (*Layout, error) {
 			}
 			expertBytes += e.Length
 			if expertBytes > r.maxSliceBytes() {
-				return nil, fmt.Errorf("an expert of layer %d is over %d chunks of %d bytes", layer, MaxChunks, r.ChunkBytes)
+				return nil, fmt.Errorf("an expert of layer %d is too large for a slice, which has at most %d chunks of %d bytes", layer, MaxChunks, r.ChunkBytes)
 			}
 			tensors = append(tensors, Extent{e.File, e.Offset, e.Length * int64(r.Experts)})
 		}
@@ -132,32 +143,35 @@ func (r rules) checkRanges() error {
 	case r.ChunkBytes < 1 || r.ChunkBytes > MaxChunkBytes:
 		return fmt.Errorf("a chunk must have 1 to %d bytes, not %d", MaxChunkBytes, r.ChunkBytes)
 	case r.DenseSliceBytes < 1 || r.DenseSliceBytes > r.maxSliceBytes():
-		return fmt.Errorf("a slice of %d bytes is not 1 to %d chunks of %d bytes", r.DenseSliceBytes, MaxChunks, r.ChunkBytes)
+		return fmt.Errorf("a slice cannot have %d bytes: it must have 1 to %d chunks of %d bytes", r.DenseSliceBytes, MaxChunks, r.ChunkBytes)
 	case r.Experts < 1 || r.Experts > MaxSlices:
 		return fmt.Errorf("a layer must have 1 to %d experts, not %d", MaxSlices, r.Experts)
 	case len(r.Layers) < 1 || len(r.Layers) > maxLayers:
 		return fmt.Errorf("a model must have 1 to %d layers, not %d", maxLayers, len(r.Layers))
 	case len(r.Tables) > maxTables:
-		return fmt.Errorf("a model may have %d lookup tables, not %d", maxTables, len(r.Tables))
+		return fmt.Errorf("a model may have at most %d lookup tables, not %d", maxTables, len(r.Tables))
 	case len(r.FileBytes) < 1 || len(r.FileBytes) > maxFiles:
 		return fmt.Errorf("a model must have 1 to %d files, not %d", maxFiles, len(r.FileBytes))
 	case slices.Min(r.FileBytes) < 1 || slices.Max(r.FileBytes) > maxFileBytes:
-		return errors.New("a file has an impossible size")
+		return errors.New("one of the model's files is listed as empty or impossibly large")
 	case len(r.HeaderBytes) != 0 && len(r.HeaderBytes) != len(r.FileBytes):
-		return fmt.Errorf("%d files have %d headers", len(r.FileBytes), len(r.HeaderBytes))
+		return fmt.Errorf("the model has %d files, but its layout lists %d headers", len(r.FileBytes), len(r.HeaderBytes))
 	}
 	return nil
 }
 
-// holds reports whether a file has room for all the experts of which e is the first.
+// holds reports whether all of a tensor's experts lie inside their file, given the extent e of the
+// first expert.
 func (r rules) holds(e Extent) bool {
 	return e.File >= 0 && e.File < len(r.FileBytes) && e.Offset >= 0 && e.Length > 0 &&
 		e.Length <= (r.FileBytes[e.File]-e.Offset)/int64(r.Experts)
 }
 
-// findStream makes the dense stream from the gaps between the tensors that are paged.
+// findStream builds the dense stream from the parts of the files that lie outside the given
+// tensors, which are those of the experts and the lookup tables.
 func (l *Layout) findStream(tensors []Extent) error {
-	// An empty tensor at the end of each file closes the file's last gap.
+	// Add an empty tensor at the end of each file, so that the loop below also finds the bytes
+	// after the file's last real tensor.
 	for file, size := range l.rules.FileBytes {
 		tensors = append(tensors, Extent{File: file, Offset: size})
 	}
@@ -192,7 +206,8 @@ func (l *Layout) cutStream() error {
 	var boundaries []int64
 	for file, length := range l.rules.HeaderBytes {
 		start, ok := l.DenseOffset(Extent{File: file, Length: length})
-		if !ok || length < 0 || length > l.rules.FileBytes[file] {
+		inFile := ok && length >= 0 && length <= l.rules.FileBytes[file]
+		if !inFile {
 			return fmt.Errorf("the header of file %d has an impossible size", file+1)
 		}
 		boundaries = append(boundaries, start, start+length)
@@ -213,10 +228,11 @@ func (l *Layout) cutStream() error {
 // Len returns the number of slices.
 func (l *Layout) Len() int { return l.firstExpert + len(l.routed)*l.rules.Experts }
 
-// FirstExpert returns the slice of the first expert. All the later slices are experts too.
+// FirstExpert returns the index of the first expert's slice. All the later slices are experts too.
 func (l *Layout) FirstExpert() int { return l.firstExpert }
 
-// Dense returns the number of slices that every token needs. They come first.
+// Dense returns the number of dense slices, which are those that every token needs. They come first
+// in the model.
 func (l *Layout) Dense() int { return l.dense }
 
 // DenseSlices returns the indexes of the dense slices.
@@ -228,16 +244,16 @@ func (l *Layout) DenseSlices() []int {
 	return indexes
 }
 
-// Layers returns the number of layers up to the last that has experts.
+// Layers returns the number of layers, counting up to and including the last one that has experts.
 func (l *Layout) Layers() int { return len(l.firsts) }
 
 // Experts returns the number of experts in each layer that has any.
 func (l *Layout) Experts() int { return l.rules.Experts }
 
-// Traits returns what the manifest repeats from the model's header.
+// Traits returns the facts from the model's header that the manifest keeps a copy of.
 func (l *Layout) Traits() Traits { return l.rules.Traits }
 
-// ChunkBytes returns the size of every chunk but a slice's last.
+// ChunkBytes returns the size of a chunk. The last chunk of a slice may be shorter.
 func (l *Layout) ChunkBytes() int { return l.rules.ChunkBytes }
 
 // FileBytes returns the size of each of the model's files.
@@ -256,7 +272,8 @@ func (l *Layout) DenseBytes() int64 { return l.streamEnds[len(l.streamEnds)-1] }
 
 // Expert returns the index of an expert's slice, if there is such an expert.
 func (l *Layout) Expert(layer, expert int) (i int, ok bool) {
-	if layer < 0 || layer >= len(l.firsts) || l.firsts[layer] < 0 || expert < 0 || expert >= l.rules.Experts {
+	layerHasExperts := layer >= 0 && layer < len(l.firsts) && l.firsts[layer] >= 0
+	if !layerHasExperts || expert < 0 || expert >= l.rules.Experts {
 		return 0, false
 	}
 	return l.firsts[layer] + expert, true
@@ -270,7 +287,7 @@ func (l *Layout) Layer(i int) int {
 	return l.routed[(i-l.firstExpert)/l.rules.Experts].layer
 }
 
-// Describe names slice i for a person.
+// Describe returns a short description of slice i, for use in messages.
 func (l *Layout) Describe(i int) string {
 	if i < l.dense {
 		return fmt.Sprintf("slice %d (dense weights)", i)
@@ -292,7 +309,7 @@ func (l *Layout) SliceBytes(i int) int {
 	return int(l.routed[(i-l.firstExpert)/l.rules.Experts].expertBytes)
 }
 
-// Extents returns the ranges that, end to end, make up slice i.
+// Extents returns the ranges of the model's files that, joined in order, make up slice i.
 func (l *Layout) Extents(i int) []Extent {
 	if i < l.dense {
 		return l.denseExtents(l.denseCuts[i], int64(l.SliceBytes(i)))
@@ -308,26 +325,28 @@ func (l *Layout) Extents(i int) []Extent {
 	return extents
 }
 
-// denseExtents maps a range of the dense stream to the files.
+// denseExtents returns the ranges of the model's files that hold a given range of the dense stream.
 func (l *Layout) denseExtents(offset, length int64) (extents []Extent) {
 	j := sort.Search(len(l.stream), func(j int) bool { return l.streamEnds[j] > offset })
 	for ; length > 0; j++ {
 		e := l.stream[j]
 		left := l.streamEnds[j] - offset
-		e.Offset = e.Offset + e.Length - left
+		e.Offset += e.Length - left
 		e.Length = min(left, length)
 		extents = append(extents, e)
-		offset = offset + e.Length
-		length = length - e.Length
+		offset += e.Length
+		length -= e.Length
 	}
 	return extents
 }
 
-// DenseOffset returns where a range of a file begins in the dense stream, if all
-// of it is there.
+// DenseOffset returns the offset in the dense stream at which a range of a file begins. It returns
+// false unless the whole range is in the dense stream.
 func (l *Layout) DenseOffset(e Extent) (offset int64, ok bool) {
 	for j, gap := range l.stream {
-		if end := gap.Offset + gap.Length; gap.File == e.File && gap.Offset <= e.Offset && e.Offset+e.Length <= end {
+		end := gap.Offset + gap.Length
+		inGap := gap.File == e.File && gap.Offset <= e.Offset && e.Offset+e.Length <= end
+		if inGap {
 			return l.streamEnds[j] - (end - e.Offset), true
 		}
 	}
@@ -337,7 +356,8 @@ func (l *Layout) DenseOffset(e Extent) (offset int64, ok bool) {
 // DenseSliceOffset returns where dense slice i begins in the dense stream.
 func (l *Layout) DenseSliceOffset(i int) int64 { return l.denseCuts[i] }
 
-// DenseSliceAt returns the dense slice that has the stream's byte at offset, which must be below DenseBytes.
+// DenseSliceAt returns the index of the slice that holds a given offset of the dense stream. The
+// offset must be below DenseBytes.
 func (l *Layout) DenseSliceAt(offset int64) int {
 	next, _ := slices.BinarySearch(l.denseCuts, offset+1)
 	return next - 1

@@ -12,27 +12,32 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/model/gguf"
 )
 
-// Zeros, as the File of an extent in a Location, stands for padding that is in no file.
+// Zeros is the file number of an extent that is only padding. Such an extent lies in no file, and
+// reads as zeros.
 const Zeros = -1
 
-// readStepBytes is about how much Location.Read takes at once. That much is still
-// in the processor's own cache when it is hashed.
+// readStepBytes is roughly how many bytes Location.Read reads before it hashes them. It is small
+// enough that they are still in the processor's cache by then.
 const readStepBytes = 256 << 10
 
-// Location lets a process read a slice straight into the memory where it will be used, and verify it there.
-// Nothing about the files is trusted: they may be gone or damaged by then, and Read says so.
+// A Location says where a slice lies on disk, so that another process can read it straight into the
+// memory where it will be used, and verify it there. The files are not trusted. If they are gone or
+// damaged by then, Read returns an error.
 type Location struct {
 	Slice Slice
-	// ChunkHashes are the hashes of the slice's chunks, end to end.
+	// ChunkHashes holds the hashes of the slice's chunks, concatenated.
 	ChunkHashes []byte
-	// Extents make up the slice. Each one's File is an index into Paths, or Zeros.
+	// Extents are the ranges of files that make up the slice. Each one's File is an index into
+	// Paths, or Zeros.
 	Extents []Extent
 	Paths   []string
-	// FormerPath, for a slice in one file, is a name that the file is about to lose.
+	// FormerPath is the temporary name of a slice's file that is about to be renamed to Paths[0].
+	// It is empty if no rename is pending.
 	FormerPath string
 }
 
-// LocateIn returns where slice i lies in a model's own files, taking whatever they now hold to be right.
+// LocateIn returns where slice i lies in a model's original files. It computes the hashes from what
+// the files hold now, so it does not check them against any manifest.
 func (l *Layout) LocateIn(model gguf.Model, i int) (Location, error) {
 	data := make([]byte, l.SliceBytes(i))
 	if err := ReadExtents(model, l.Extents(i), 0, data); err != nil {
@@ -46,7 +51,8 @@ func (l *Layout) LocateIn(model gguf.Model, i int) (Location, error) {
 	return location, nil
 }
 
-// Read fills buf, which must have the slice's size. Unless it returns nil, buf may hold anything.
+// Read reads the slice into buf, which must have the slice's size, and verifies it. After an error,
+// the contents of buf must not be used.
 func (l Location) Read(buf []byte) error {
 	hashes, err := l.Slice.VerifyHashes(l.ChunkHashes)
 	if err != nil {
@@ -55,10 +61,12 @@ func (l Location) Read(buf []byte) error {
 	if len(buf) != l.Slice.Bytes {
 		return fmt.Errorf("slice %.12s has %d bytes, not %d", l.Slice.Hash, l.Slice.Bytes, len(buf))
 	}
-	// The hash function reads ahead into spare capacity, which here may be memory that cannot be read.
+	// Remove buf's spare capacity. The hash function reads ahead into it, and here it may be memory
+	// that is not mapped.
 	buf = slices.Clip(buf)
 
-	// Each extent gets a file of its own. There are few.
+	// Open a file for each extent, even if two are in the same file. That is simpler, and a slice
+	// has few extents.
 	files := make([]io.ReaderAt, len(l.Extents))
 	extents := make([]Extent, len(l.Extents))
 	for n, e := range l.Extents {
@@ -88,7 +96,8 @@ func (l Location) Read(buf []byte) error {
 	return nil
 }
 
-// open tries a file's names in the order in which it has them, so that a rename cannot hide it.
+// open opens one of the slice's files. It tries the old name before the new one, so that it finds a
+// file that is renamed between the two attempts.
 func (l Location) open(file int) (*os.File, error) {
 	if l.FormerPath != "" {
 		if f, err := openShared(l.FormerPath); !errors.Is(err, fs.ErrNotExist) {
@@ -98,8 +107,9 @@ func (l Location) open(file int) (*os.File, error) {
 	return openShared(l.Paths[file])
 }
 
-// openShared opens a file in a way that, on Windows too, lets its owner rename or delete it meanwhile.
-// That way cannot follow a link to another folder, which a user's own file may be.
+// openShared opens a file so that its owner can still rename or delete it, even on Windows. That
+// way of opening cannot follow a symbolic link to another folder, which an imported file may be, so
+// it falls back to os.Open.
 func openShared(path string) (*os.File, error) {
 	f, err := os.OpenInRoot(filepath.Dir(path), filepath.Base(path))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -108,7 +118,7 @@ func openShared(path string) (*os.File, error) {
 	return f, err
 }
 
-// A zeroFile has zeros at every offset.
+// A zeroFile is an endless file that reads as zeros.
 type zeroFile struct{}
 
 func (zeroFile) ReadAt(p []byte, _ int64) (int, error) {

@@ -1,12 +1,12 @@
-// Package manifest names the slices of a model, says where in the model's files
-// each belongs, and checks bytes against those names.
+// Package manifest lists the slices of a model by their hashes, says where each lies in the model's
+// files, and verifies bytes against those hashes.
 //
-// Trust runs down a chain of hashes: the signed catalogue names a manifest, the
-// manifest names its slices, a slice's name covers its chunks' hashes, and each
-// of those covers a chunk. Every link can therefore come from anyone.
+// Trust follows a chain of hashes. The signed catalogue has the hash of a manifest, the manifest
+// has the hash of each slice, a slice's hash covers its chunks' hashes, and each of those covers a
+// chunk. Every part of the chain can therefore be fetched from anyone.
 //
-// A manifest is a line of magic, a line of JSON with the rules of the layout,
-// and then each slice's hash: 32 bytes a slice, on the wire and in memory.
+// A manifest consists of a fixed first line, a line of JSON with the rules of the layout, and then
+// each slice's hash. It takes 32 bytes for each slice, on the wire and in memory.
 package manifest
 
 import (
@@ -29,7 +29,7 @@ const (
 	// MaxBytes is the size of the largest manifest.
 	MaxBytes = len(magic) + maxPreambleBytes + MaxSlices*HashBytes
 
-	// MaxNameBytes is the length of a model's longest name.
+	// MaxNameBytes is the greatest length that a model's name may have.
 	MaxNameBytes = 100
 )
 
@@ -45,8 +45,11 @@ type Manifest struct {
 	name, engine string
 	hash         Hash
 	raw          []byte
-	hashes       []byte          // the tail of raw
-	byHash       func() []uint32 // slices in the order of their hashes; made on first use
+	// hashes is the last part of raw, which holds each slice's hash.
+	hashes []byte
+	// byHash returns the slices' indexes, sorted by their hashes. It sorts them when it is first
+	// called.
+	byHash func() []uint32
 }
 
 // New makes the manifest of a model whose slices have the given hashes.
@@ -63,8 +66,8 @@ func New(name, engine string, layout *Layout, hashes []Hash) (*Manifest, error) 
 	return Parse(raw, Sum(raw))
 }
 
-// Parse reads the manifest that want names. The result keeps raw, which the
-// caller must not change.
+// Parse checks that raw has the hash want, and parses it as a manifest. The result keeps raw, which
+// the caller must not change.
 func Parse(raw []byte, want Hash) (*Manifest, error) {
 	if len(raw) > MaxBytes || Sum(raw) != want {
 		return nil, fmt.Errorf("manifest %.12s: %w", want, ErrMismatch)
@@ -84,7 +87,7 @@ func (m *Manifest) parse() (err error) {
 	}
 	line, hashes, _ := bytes.Cut(body, []byte("\n"))
 	if len(line) >= maxPreambleBytes {
-		return errors.New("its layout is too long")
+		return errors.New("its description of the model's layout is too long")
 	}
 	var p preamble
 	if err := json.Unmarshal(line, &p); err != nil {
@@ -106,14 +109,17 @@ func (m *Manifest) parse() (err error) {
 	return nil
 }
 
-// CheckName refuses a model's name that is not safe to type, print and put in
-// a URL's query.
+// CheckName returns an error unless a model's name is safe to type, to print and to put in a URL's
+// query.
 func CheckName(name string) error {
 	const punctuation = "._-:/"
-	foreign := func(r rune) bool {
-		return (r < 'a' || r > 'z') && (r < 'A' || r > 'Z') && (r < '0' || r > '9') && !strings.ContainsRune(punctuation, r)
+	forbidden := func(r rune) bool {
+		isLetter := (r >= 'a' && r <= 'z') || (r >= 'A' && r <= 'Z')
+		isDigit := r >= '0' && r <= '9'
+		return !isLetter && !isDigit && !strings.ContainsRune(punctuation, r)
 	}
-	if name == "" || len(name) > MaxNameBytes || strings.ContainsFunc(name, foreign) || strings.ContainsAny(name[:1], punctuation) {
+	badLength := name == "" || len(name) > MaxNameBytes
+	if badLength || strings.ContainsFunc(name, forbidden) || strings.ContainsAny(name[:1], punctuation) {
 		return fmt.Errorf("%.120q cannot name a model: use up to %d letters, digits and %q, starting with a letter or digit",
 			name, MaxNameBytes, punctuation)
 	}
@@ -129,7 +135,7 @@ func (m *Manifest) Engine() string { return m.engine }
 // Hash returns the hash by which the catalogue names the manifest.
 func (m *Manifest) Hash() Hash { return m.hash }
 
-// ID returns the manifest's short name.
+// ID returns the manifest's short identifier, which is how messages refer to the model.
 func (m *Manifest) ID() ModelID { return m.hash.ModelID() }
 
 // Raw returns the manifest as it is stored and sent. The caller must not change it.
@@ -140,13 +146,15 @@ func (m *Manifest) Slice(i int) Slice {
 	return Slice{Hash: Hash(m.hashOf(uint32(i))), Bytes: m.SliceBytes(i), ChunkBytes: m.rules.ChunkBytes}
 }
 
-// Ref returns the name of slice i on the wire.
+// Ref returns the reference by which messages between nodes identify slice i.
 func (m *Manifest) Ref(i int) Ref { return Ref{Model: m.ID(), Index: uint32(i)} }
 
-// Refs returns the places of the slice named h. Equal slices give several.
+// Refs returns a reference to each of the model's slices that has the hash h. There are several if
+// some slices have identical contents.
 func (m *Manifest) Refs(h Hash) []Ref { return slices.Collect(m.Places(h)) }
 
-// Places is like Refs, for a caller that may not need them all. A table of zeros has tens of thousands.
+// Places yields the same references as Refs, one at a time. Use it if you may not need them all,
+// because a lookup table full of zeros has tens of thousands of identical slices.
 func (m *Manifest) Places(h Hash) iter.Seq[Ref] {
 	return func(yield func(Ref) bool) {
 		order := m.byHash()
@@ -157,7 +165,7 @@ func (m *Manifest) Places(h Hash) iter.Seq[Ref] {
 	}
 }
 
-// Contains reports whether any of the model's slices is named h.
+// Contains reports whether any of the model's slices has the hash h.
 func (m *Manifest) Contains(h Hash) bool {
 	for range m.Places(h) {
 		return true
@@ -167,7 +175,8 @@ func (m *Manifest) Contains(h Hash) bool {
 
 func (m *Manifest) hashOf(i uint32) []byte { return m.hashes[i*HashBytes:][:HashBytes] }
 
-// sortByHash makes an index of 4 bytes a slice, where a map would take about 80.
+// sortByHash returns the slices' indexes in the order of their hashes, for binary search. That
+// takes 4 bytes for each slice, where a map would take about 80.
 func (m *Manifest) sortByHash() []uint32 {
 	order := make([]uint32, m.Len())
 	for i := range order {

@@ -12,10 +12,10 @@ import (
 // HashBytes is the length of a Hash.
 const HashBytes = 32
 
-// ErrMismatch reports bytes that are not the ones that the manifest names.
+// ErrMismatch means that some bytes do not have the hash that the manifest gives for them.
 var ErrMismatch = errors.New("bytes do not match the manifest")
 
-// Hash is a BLAKE3 digest. It names a chunk, a slice or a manifest.
+// Hash is a BLAKE3 digest. It identifies a chunk, a slice or a manifest.
 type Hash [HashBytes]byte
 
 // Sum returns the hash of data.
@@ -26,7 +26,7 @@ func (h Hash) String() string { return hex.EncodeToString(h[:]) }
 // MarshalText writes the hash in hexadecimal.
 func (h Hash) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, h[:]), nil }
 
-// UnmarshalText reads what MarshalText wrote.
+// UnmarshalText parses a hash that is written in hexadecimal.
 func (h *Hash) UnmarshalText(text []byte) error {
 	if len(text) != hex.EncodedLen(HashBytes) {
 		return fmt.Errorf("a hash has %d hexadecimal digits, not %d", hex.EncodedLen(HashBytes), len(text))
@@ -35,17 +35,17 @@ func (h *Hash) UnmarshalText(text []byte) error {
 	return err
 }
 
-// ModelID is the short name of a manifest on the wire. It only ever selects
-// among manifests that the signed catalogue names in full, so it need not
+// ModelID is the first eight bytes of a manifest's hash, and identifies the model in messages. It
+// only ever selects among manifests whose full hashes are in the signed catalogue, so it need not
 // resist collisions.
 type ModelID uint64
 
-// ModelID returns the short name of the manifest whose hash is h.
+// ModelID returns the short identifier of the manifest whose hash is h.
 func (h Hash) ModelID() ModelID { return ModelID(binary.BigEndian.Uint64(h[:])) }
 
 func (id ModelID) String() string { return fmt.Sprintf("%016x", uint64(id)) }
 
-// Ref names a slice by its place in a model.
+// Ref identifies a slice by its model and its index in that model.
 type Ref struct {
 	Model ModelID
 	Index uint32
@@ -53,11 +53,13 @@ type Ref struct {
 
 func (r Ref) String() string { return fmt.Sprintf("%v/%d", r.Model, r.Index) }
 
-// Slice is all that is needed to check a slice, whatever model it belongs to.
+// Slice holds all that is needed to verify a slice's bytes, whichever model it belongs to.
 type Slice struct {
-	Hash       Hash // of its chunks' hashes, end to end
-	Bytes      int
-	ChunkBytes int // of every chunk but the last
+	// Hash is the hash of the concatenated hashes of the slice's chunks.
+	Hash  Hash
+	Bytes int
+	// ChunkBytes is the size of each chunk. The last chunk may be shorter.
+	ChunkBytes int
 }
 
 // Chunks returns the number of chunks in the slice.
@@ -78,7 +80,8 @@ func (s Slice) VerifyHashes(raw []byte) (ChunkHashes, error) {
 	return ChunkHashes{slice: s, raw: raw}, nil
 }
 
-// Cut names data as a slice with chunks of chunkBytes.
+// Cut divides data into chunks of chunkBytes, and returns their hashes and the slice that they make
+// up.
 func Cut(data []byte, chunkBytes int) ChunkHashes {
 	s := Slice{Bytes: len(data), ChunkBytes: chunkBytes}
 	raw := make([]byte, 0, s.Chunks()*HashBytes)
@@ -91,8 +94,8 @@ func Cut(data []byte, chunkBytes int) ChunkHashes {
 	return ChunkHashes{slice: s, raw: raw}
 }
 
-// ChunkHashes are the hashes of one slice's chunks, known to match its name.
-// The zero value verifies nothing.
+// ChunkHashes holds the hashes of one slice's chunks, which have been checked against the slice's
+// own hash. The zero value rejects all data.
 type ChunkHashes struct {
 	slice Slice
 	raw   []byte
@@ -101,7 +104,7 @@ type ChunkHashes struct {
 // Slice returns the slice that the hashes belong to.
 func (h ChunkHashes) Slice() Slice { return h.slice }
 
-// Bytes returns the hashes end to end. The caller must not change them.
+// Bytes returns the hashes, concatenated. The caller must not change them.
 func (h ChunkHashes) Bytes() []byte { return h.raw }
 
 // Verify checks that data is exactly one or more consecutive chunks, starting
@@ -137,11 +140,11 @@ type Run struct {
 // Slice returns the slice that the chunks belong to.
 func (r Run) Slice() Slice { return r.slice }
 
-// First returns the number of the first chunk.
+// First returns the index of the run's first chunk within its slice.
 func (r Run) First() int { return r.first }
 
-// Chunks returns which chunks these are.
+// Chunks returns the set of chunks that the run holds.
 func (r Run) Chunks() ChunkSet { return ChunkRange(r.first, r.count) }
 
-// Bytes returns the chunks end to end. The caller must not change them.
+// Bytes returns the chunks' bytes, concatenated. The caller must not change them.
 func (r Run) Bytes() []byte { return r.data }

@@ -7,9 +7,10 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/model/gguf"
 )
 
-// A token reads a few rows of a lookup table, at places that a hash scatters. So the share of a table
-// that a chat fetches depends only on the number of its pages. More pages cost every tracker and donor
-// more slices, and this many keep the largest models within the 100,000 that trackers are planned for.
+// These constants decide the size of a lookup table's pages. Each token reads a few rows at
+// effectively random positions, so the more pages a table has, the smaller the part of it that a
+// chat fetches. But each page is a slice that trackers and donors must keep track of. The limit of
+// maxTablePages keeps the largest models within the 100,000 slices that trackers are designed for.
 const (
 	maxTablePages = 1 << 16
 	minPageBytes  = 32 << 10
@@ -18,13 +19,13 @@ const (
 // Table is a lookup table, which is cut into pages of whole rows. Each page is a slice.
 type Table struct {
 	Extent
-	// PageBytes is the size of every page but the last.
+	// PageBytes is the size of each page. The last page may be shorter.
 	PageBytes int64 `json:"page_bytes"`
 
 	firstSlice int
 }
 
-// newTable cuts a tensor into pages.
+// newTable chooses the page size for a tensor that is a lookup table.
 func newTable(file int, t gguf.Tensor) Table {
 	rows := t.Dims[1]
 	rowBytes := t.Bytes() / rows
@@ -34,15 +35,17 @@ func newTable(file int, t gguf.Tensor) Table {
 
 func divideUp(n, unit int64) int64 { return (n + unit - 1) / unit }
 
-// check refuses a table that does not lie in its file, or whose pages could not be slices.
+// check returns an error if the table does not lie inside its file, or if its pages are too large
+// or too many to be slices.
 func (t Table) check(r rules) error {
 	inFile := t.File >= 0 && t.File < len(r.FileBytes) && t.Offset >= 0 && t.Offset <= r.FileBytes[t.File] &&
 		t.Length > 0 && t.Length <= r.FileBytes[t.File]-t.Offset
 	if !inFile {
 		return errors.New("a lookup table lies outside its file")
 	}
-	if t.PageBytes < 1 || t.PageBytes > r.maxSliceBytes() || divideUp(t.Length, t.PageBytes) > MaxSlices {
-		return fmt.Errorf("a lookup table of %d bytes cannot have pages of %d", t.Length, t.PageBytes)
+	pageFitsSlice := t.PageBytes >= 1 && t.PageBytes <= r.maxSliceBytes()
+	if !pageFitsSlice || divideUp(t.Length, t.PageBytes) > MaxSlices {
+		return fmt.Errorf("a lookup table of %d bytes cannot have pages of %d bytes", t.Length, t.PageBytes)
 	}
 	return nil
 }
@@ -54,13 +57,15 @@ func (t Table) Locate(offset int64) (slice int, within int64) {
 	return t.firstSlice + int(offset/t.PageBytes), offset % t.PageBytes
 }
 
-// SliceExtent returns where a slice lies, which must be one of the table's pages.
+// SliceExtent returns where a slice lies in the model's files. The slice must be one of this
+// table's pages.
 func (t Table) SliceExtent(slice int) Extent {
 	start := int64(slice-t.firstSlice) * t.PageBytes
 	return Extent{File: t.File, Offset: t.Offset + start, Length: min(t.PageBytes, t.Length-start)}
 }
 
-// numberPages gives the tables' pages their slices, which follow the dense ones.
+// numberPages assigns slice indexes to the pages of the lookup tables, starting just after the
+// dense slices.
 func (l *Layout) numberPages() {
 	l.firstExpert = l.dense
 	for _, t := range l.rules.Tables {
@@ -81,7 +86,7 @@ func (l *Layout) TableBytes() (n int64) {
 	return n
 }
 
-// Table returns the lookup table that fills a range of a file, if that range is paged.
+// Table returns the lookup table that occupies exactly the given range of a file, if there is one.
 func (l *Layout) Table(e Extent) (Table, bool) {
 	for _, t := range l.tables {
 		if t.Extent == e {
@@ -91,7 +96,8 @@ func (l *Layout) Table(e Extent) (Table, bool) {
 	return Table{}, false
 }
 
-// pageExtent returns where slice i lies, which must be a page.
+// pageExtent returns where slice i lies in the model's files. The slice must be a page of a lookup
+// table.
 func (l *Layout) pageExtent(i int) Extent {
 	t := l.tables[0]
 	for _, later := range l.tables {

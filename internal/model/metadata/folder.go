@@ -20,11 +20,13 @@ const (
 	retiredSuffix  = ".retired"
 )
 
-// A folder holds a state on disk, and remembers how much of it is there.
+// A folder saves a Store's state on disk. It remembers which files it has written, so that it
+// writes each only once.
 type folder struct {
 	dir     string
 	version uint64
-	saved   map[string]bool // the files other than the catalogue, by name
+	// saved holds the names of the files, other than the catalogue, that are known to be on disk.
+	saved map[string]bool
 }
 
 // CatalogPath returns the file in which the Store in dir saves its catalogue.
@@ -52,7 +54,8 @@ func (f *folder) load(root catalog.Key) (*state, error) {
 		}
 	}
 
-	files, _ := os.ReadDir(f.dir) // what cannot be read counts as absent
+	// A folder that cannot be listed is treated as having no retired manifests.
+	files, _ := os.ReadDir(f.dir)
 	for _, file := range files {
 		if !strings.HasSuffix(file.Name(), retiredSuffix) {
 			continue
@@ -75,14 +78,16 @@ func (f *folder) loadManifest(h manifest.Hash) (*manifest.Manifest, bool) {
 	return m, true
 }
 
-// read ignores errors: whatever went wrong, the bytes will fail to verify.
+// read returns a file's contents. It ignores errors, because the caller verifies the bytes, and
+// that fails for a file that could not be read.
 func (f *folder) read(name string) []byte {
 	data, _ := os.ReadFile(filepath.Join(f.dir, name))
 	return data
 }
 
-// inspect forgets having saved whatever a restart needs to find m, if its file says otherwise.
-func (f *folder) inspect(s *state, m *manifest.Manifest) {
+// markDamaged compares the files that a restart needs to find m with what they should hold. It
+// marks any that differ as unsaved, so that the next save writes them again.
+func (f *folder) markDamaged(s *state, m *manifest.Manifest) {
 	if !bytes.Equal(f.read(catalogFile), s.envelope) {
 		f.version = 0
 	}
@@ -96,8 +101,9 @@ func (f *folder) inspect(s *state, m *manifest.Manifest) {
 	}
 }
 
-// save writes whatever of s is not on disk yet. A manifest's retirement is saved before
-// the catalogue that retires it, so that at every moment one of the two vouches for it.
+// save writes the parts of s that are not on disk yet. It saves a manifest's retirement record
+// before the catalogue that no longer lists the manifest. So whenever a crash comes, some file on
+// disk proves that the operator signed the manifest.
 func (f *folder) save(s *state) error {
 	for _, r := range s.retired {
 		if err := f.writeOnce(retiredFile(r.Hash()), r.record); err != nil {
@@ -135,8 +141,8 @@ func (f *folder) write(name string, data []byte) error {
 	return nil
 }
 
-// prune removes the files that s has no use for, and the remains of writes
-// that a crash cut short. Failing to costs only space.
+// prune removes the files that s no longer needs, and any temporary files that a crash left behind.
+// It ignores errors, because a file that stays only wastes space.
 func (f *folder) prune(s *state) {
 	keep := make(map[string]bool)
 	for _, entry := range s.catalog.Models {

@@ -1,10 +1,10 @@
 // Package metadata keeps a node's catalogue and manifests, on disk and in memory.
 //
-// It is the gate through which both enter a node: whatever it returns has been
-// traced to the operator's key, whether it came from a peer or from the node's
-// own disk. It never touches the network, so a node that has once had a model
-// can run it with everyone else gone. That holds after the operator has replaced
-// or withdrawn the model too: its manifest is then retired, and kept until Forget.
+// Catalogues and manifests enter a node only through this package. Whatever it returns has been
+// verified against the operator's key, whether it came from a peer or from the node's own disk. The
+// package never uses the network, so a node that has once had a model can run it when every other
+// node is gone. That stays true after the operator has replaced or withdrawn the model: its
+// manifest is then called retired, and is kept until Store.Forget is called.
 package metadata
 
 import (
@@ -21,48 +21,53 @@ import (
 )
 
 var (
-	// ErrUnlisted reports a manifest that the current catalogue does not name.
+	// ErrUnlisted means that a manifest was refused because the current catalogue does not list it.
 	ErrUnlisted = errors.New("the catalogue does not list this manifest")
 
-	// ErrNotSaved reports that something genuine was taken into use but could
-	// not be written to disk. The results beside it are valid, and every later
-	// Offer or Add tries the write again.
-	ErrNotSaved = errors.New("the library could not be saved")
+	// ErrNotSaved means that a genuine catalogue or manifest was accepted, but could not be written
+	// to disk. The other results of the call are valid, and every later Offer or Add tries the
+	// write again.
+	ErrNotSaved = errors.New("the swarm's list of models could not be saved to disk")
 )
 
-// Store is safe for concurrent use. Reading it takes no lock.
+// Store holds a node's verified catalogue and manifests. It is safe for concurrent use, and reading
+// it takes no lock.
 type Store struct {
 	invite  catalog.Invite
 	current atomic.Pointer[state]
 
-	mu     sync.Mutex // held while making and saving a new state
+	// mu is held while a new state is built and saved.
+	mu     sync.Mutex
 	folder folder
 }
 
-// A state is never changed once it is current.
+// A state is a snapshot of everything in a Store. It is never changed once it is current, so
+// readers need no lock.
 type state struct {
 	catalog  catalog.Catalog
 	envelope []byte
-	models   []*manifest.Manifest // those at hand, in the catalogue's order
-	retired  []Retired            // the last to be listed comes first
+	// models holds the listed manifests that this node has, in the catalogue's order.
+	models []*manifest.Manifest
+	// retired holds the manifests that the catalogue no longer lists, most recently listed first.
+	retired  []Retired
 	replaced chan struct{}
 }
 
-// Open loads the Store in dir, creating it if need be. Files that are damaged,
-// or are another swarm's, count as absent: all of them can be fetched again.
+// Open loads the Store in dir, creating it if need be. It ignores files that are damaged or belong
+// to another swarm, because all of them can be fetched again.
 func Open(dir string, invite catalog.Invite) (*Store, error) {
 	l := &Store{invite: invite, folder: folder{dir: dir}}
 	s, err := l.folder.load(invite.Root)
 	if err != nil {
-		return nil, fmt.Errorf("opening the library: %w", err)
+		return nil, fmt.Errorf("opening the folder that holds the swarm's list of models: %w", err)
 	}
 	s.replaced = make(chan struct{})
 	l.current.Store(s)
 	return l, nil
 }
 
-// Offer takes a catalogue if it is genuine and newer than the current one. A
-// genuine one that is not newer is no error, since peers lag.
+// Offer accepts a signed catalogue if it is genuine and newer than the current one. A genuine
+// catalogue that is not newer is ignored without an error, since peers often have old ones.
 func (l *Store) Offer(envelope []byte) (changed bool, err error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -74,14 +79,15 @@ func (l *Store) Offer(envelope []byte) (changed bool, err error) {
 	if c.Version <= old.catalog.Version {
 		return false, l.folder.save(old)
 	}
-	// A charter older than the invite may name a key that was retired because it was stolen.
+	// Ignore a catalogue whose charter is older than the invite. Its signing key may have been
+	// replaced because it was stolen.
 	if c.Epoch < l.invite.Epoch {
 		return false, l.folder.save(old)
 	}
 	return true, l.replace(old.next(c, slices.Clone(envelope)))
 }
 
-// Add takes a manifest that the current catalogue lists. It keeps a copy of raw.
+// Add accepts a manifest, provided that the current catalogue lists it. It keeps a copy of raw.
 func (l *Store) Add(raw []byte) (*manifest.Manifest, error) {
 	hash := manifest.Sum(raw)
 	l.mu.Lock()
@@ -100,18 +106,19 @@ func (l *Store) Add(raw []byte) (*manifest.Manifest, error) {
 	return m, l.replace(old.next(old.catalog, old.envelope, m))
 }
 
-// RewriteIfDamaged writes the catalogue and m again if the disk has spoiled them, or has never taken them.
-// Slices are of no use without those two, and a restart may find nobody to ask for them.
+// RewriteIfDamaged writes the catalogue and the manifest m to disk again if their files are damaged
+// or missing. A model's slices are useless without those two files, and after a restart there may
+// be no peer to fetch them from.
 func (l *Store) RewriteIfDamaged(m *manifest.Manifest) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	s := l.current.Load()
-	l.folder.inspect(s, m)
+	l.folder.markDamaged(s, m)
 	return l.folder.save(s)
 }
 
-// next returns the state that follows s when c is the catalogue. Of the manifests
-// at hand and those added, the ones that c does not list are retired.
+// next returns the state that follows s when c is the catalogue, with the added manifests included.
+// Every manifest that c does not list becomes retired.
 func (s *state) next(c catalog.Catalog, envelope []byte, added ...*manifest.Manifest) *state {
 	var all []Retired
 	for _, m := range slices.Concat(s.models, added) {
@@ -134,22 +141,25 @@ func (l *Store) replace(s *state) error {
 	return l.folder.save(s)
 }
 
-// Changed returns a channel that is closed at the next change of the catalogue
-// or the manifests. Take it before reading them, so as to miss nothing.
+// Changed returns a channel that is closed at the next change of the catalogue or the manifests.
+// Call it before reading them, so that no change in between is missed.
 func (l *Store) Changed() <-chan struct{} { return l.current.Load().replaced }
 
 // Catalog returns the newest catalogue seen, whose Version is zero if there has
 // been none. The caller must not change its lists.
 func (l *Store) Catalog() catalog.Catalog { return l.current.Load().catalog }
 
-// Envelope returns the catalogue as it was signed, or nil, for passing on.
+// Envelope returns the catalogue as it was signed, for sending to peers. It returns nil if there is
+// no catalogue yet.
 func (l *Store) Envelope() []byte { return l.current.Load().envelope }
 
-// Ticket returns the public half of the node's own named invite, or zero for the public invite.
+// Ticket returns the public key of the ticket in this node's invite. It returns zero for the public
+// invite, which has no ticket.
 func (l *Store) Ticket() catalog.Key { return l.invite.Ticket.Key() }
 
-// Trackers returns the catalogue's trackers, unless the invite's are newer. A node
-// that slept until every tracker that it knew was gone needs a new invite.
+// Trackers returns the trackers that the catalogue lists, or those in the invite if the invite is
+// newer. So a node that was offline while all of its trackers were replaced can rejoin with a new
+// invite.
 func (l *Store) Trackers() []wire.Peer {
 	c := l.Catalog()
 	if len(c.Trackers) == 0 || l.invite.Epoch > c.Epoch {
@@ -158,7 +168,8 @@ func (l *Store) Trackers() []wire.Peer {
 	return c.Trackers
 }
 
-// Seeds returns the seeds whose addresses the catalogue gives, or the invite's if it gives none or is the older.
+// Seeds returns the seeds whose addresses are in the catalogue. If it has no addresses, or is older
+// than the invite, Seeds returns the invite's seeds.
 func (l *Store) Seeds() []wire.Peer {
 	c := l.Catalog()
 	if len(c.SeedAddrs) == 0 || l.invite.Epoch > c.Epoch {
@@ -178,10 +189,11 @@ func UpdateInvite(dir string, invite catalog.Invite) catalog.Invite {
 	return invite
 }
 
-// Models returns the listed manifests that are at hand. The caller must not change the list.
+// Models returns the manifests that the catalogue lists and this node has. The caller must not
+// change the list.
 func (l *Store) Models() []*manifest.Manifest { return l.current.Load().models }
 
-// Missing returns the catalogue's models whose manifests are not at hand.
+// Missing returns the catalogue's models whose manifests this node has not fetched yet.
 func (l *Store) Missing() (missing []catalog.Model) {
 	s := l.current.Load()
 	for _, entry := range s.catalog.Models {
@@ -192,7 +204,7 @@ func (l *Store) Missing() (missing []catalog.Model) {
 	return missing
 }
 
-// Model returns a manifest, if it is listed and at hand.
+// Model returns a manifest, if the catalogue lists it and this node has it.
 func (l *Store) Model(id manifest.ModelID) (*manifest.Manifest, bool) {
 	return l.current.Load().model(id)
 }
@@ -206,7 +218,8 @@ func (s *state) model(id manifest.ModelID) (*manifest.Manifest, bool) {
 	return nil, false
 }
 
-// Named is like Model, by the model's name.
+// Named returns the manifest of the model with a given name, if the catalogue lists it and this
+// node has it.
 func (l *Store) Named(name string) (*manifest.Manifest, bool) {
 	s := l.current.Load()
 	entry, ok := s.catalog.Named(name)
@@ -216,7 +229,7 @@ func (l *Store) Named(name string) (*manifest.Manifest, bool) {
 	return s.model(entry.ID())
 }
 
-// Raw returns a manifest's bytes, for passing on.
+// Raw returns a manifest's bytes, for sending to a peer.
 func (l *Store) Raw(id manifest.ModelID) ([]byte, bool) {
 	m, ok := l.Model(id)
 	if !ok {
@@ -225,7 +238,8 @@ func (l *Store) Raw(id manifest.ModelID) ([]byte, bool) {
 	return m.Raw(), true
 }
 
-// Slice resolves a reference, which may come from anyone.
+// Slice returns the slice that ref refers to, or false if there is none. It is safe to call with a
+// reference from an untrusted peer.
 func (l *Store) Slice(ref manifest.Ref) (manifest.Slice, bool) {
 	m, ok := l.Model(ref.Model)
 	if !ok || ref.Index >= uint32(m.Len()) {
@@ -234,7 +248,8 @@ func (l *Store) Slice(ref manifest.Ref) (manifest.Slice, bool) {
 	return m.Slice(int(ref.Index)), true
 }
 
-// Refs returns every place that the slice named h has in the listed manifests at hand.
+// Refs returns a reference to every slice with the hash h, in all the manifests that Models
+// returns.
 func (l *Store) Refs(h manifest.Hash) (refs []manifest.Ref) {
 	for _, m := range l.Models() {
 		refs = append(refs, m.Refs(h)...)

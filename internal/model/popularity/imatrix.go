@@ -11,14 +11,18 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 )
 
-// independentTokens is how many unrelated tokens use as many experts as a sample chat does. A chat has more tokens
-// than that, but they keep to one topic. The number is fitted to recorded routing in journal/usage-profile.md.
+// independentTokens converts an expert's chance of being used by one token into its chance of being
+// used by a sample chat: the chat is treated as this many unrelated tokens. A real chat has more
+// tokens, but they keep to one topic, and so use similar experts. The number is fitted to recorded
+// chats in journal/usage-profile.md.
 const independentTokens = 60
 
-// ImportanceMatrix is what llama.cpp's llama-imatrix counted of a model's routing, while it read some text.
+// ImportanceMatrix holds how often a model used each expert while llama.cpp's llama-imatrix tool
+// ran it on some text.
 type ImportanceMatrix struct {
 	tokens float64
-	picks  map[int][]float32 // by layer, how many of the tokens picked each expert
+	// picks holds, for each layer, the number of tokens that used each expert.
+	picks map[int][]float32
 }
 
 // ReadImportanceMatrix reads an importance matrix in GGUF format. The older format has no counts for single experts.
@@ -39,9 +43,10 @@ func ReadImportanceMatrix(path string) (*ImportanceMatrix, error) {
 		}
 		const countBytes = 4
 		if t.Type != gguf.F32 || t.Bytes() > countBytes*manifest.MaxSlices {
-			return nil, fmt.Errorf("%s: tensor %.80q is not a count for each expert", path, t.Name)
+			return nil, fmt.Errorf("%s: tensor %.80q should hold one count for each expert, but has the wrong type or size", path, t.Name)
 		}
-		m.picks[layer] = make([]float32, t.Bytes()/countBytes) // All of a layer's tensors have the same counts.
+		// All of a layer's tensors have the same counts, so it does not matter which one is kept.
+		m.picks[layer] = make([]float32, t.Bytes()/countBytes)
 		if err := binary.Read(io.NewSectionReader(file, t.Offset, t.Bytes()), binary.LittleEndian, m.picks[layer]); err != nil {
 			return nil, fmt.Errorf("%s: %w", path, err)
 		}
@@ -62,7 +67,7 @@ func (m *ImportanceMatrix) Profile(layout *manifest.Layout) (Profile, error) {
 	for layer, picks := range m.picks {
 		first, ok := layout.Expert(layer, 0)
 		if !ok || len(picks) != layout.Experts() {
-			return Profile{}, fmt.Errorf("the importance matrix is another model's: it has %d experts in layer %d", len(picks), layer)
+			return Profile{}, fmt.Errorf("the importance matrix was made for another model: it has %d experts in layer %d", len(picks), layer)
 		}
 		for expert, count := range picks {
 			if count > 0 {

@@ -1,7 +1,9 @@
-// Package popularity says which slices of a model chats are likely to use, before anyone has chatted.
+// Package popularity predicts which slices of a model chats are likely to use, before anyone has
+// chatted.
 //
-// The operator makes a Profile when publishing, from sample chats or from an importance matrix, and signs it into
-// the catalogue. It is only advice: a wrong one costs time, and can never change a reply.
+// The operator makes a Profile when publishing, from sample chats or from an importance matrix, and
+// includes it in the signed catalogue. A profile is only advice: a wrong one costs time, but can
+// never change a reply.
 package popularity
 
 import (
@@ -13,19 +15,21 @@ import (
 	"slices"
 )
 
-// MaxChats is the most chats that a Profile counts. Trackers take each for one network's vote,
-// so a few real chatters are enough to outweigh it.
+// MaxChats is the most chats that a Profile counts. A tracker gives each of them the same weight as
+// the chats from one real network, so a few real users are enough to outweigh the profile.
 const MaxChats = 6
 
-// Profile counts the sample chats that used each slice of a model. The zero value stands for none.
+// Profile counts the sample chats that used each slice of a model. The zero value means that there
+// is no profile.
 type Profile struct {
-	// Chats is how many chats there were.
+	// Chats is the number of sample chats.
 	Chats int
 	// Uses holds, for each slice, how many of the chats used it.
 	Uses []uint8
 }
 
-// NewProfile returns the profile of a model of so many slices, given the distinct slices that each chat used.
+// NewProfile returns the profile of a model with sliceCount slices, given the distinct slices that
+// each chat used.
 func NewProfile(sliceCount int, chats [][]int) Profile {
 	if len(chats) == 0 {
 		return Profile{}
@@ -45,13 +49,16 @@ func (p Profile) Exists() bool { return p.Chats > 0 }
 // Encode returns the profile as a catalogue carries it: one byte for Chats and one for each slice, compressed with DEFLATE.
 func (p Profile) Encode() []byte {
 	var encoded bytes.Buffer
-	w, _ := flate.NewWriter(&encoded, flate.BestCompression) // The level is valid, and a buffer takes every write.
+	// Errors can be ignored here, because the compression level is valid and writing to a buffer
+	// cannot fail.
+	w, _ := flate.NewWriter(&encoded, flate.BestCompression)
 	_, _ = w.Write(append([]byte{byte(p.Chats)}, p.Uses...))
 	_ = w.Close()
 	return encoded.Bytes()
 }
 
-// Decode reads the profile of a model of so many slices. No bytes stand for no profile.
+// Decode parses the encoded profile of a model with sliceCount slices. Empty input gives the zero
+// Profile.
 func Decode(encoded []byte, sliceCount int) (Profile, error) {
 	if len(encoded) == 0 {
 		return Profile{}, nil
@@ -65,7 +72,7 @@ func Decode(encoded []byte, sliceCount int) (Profile, error) {
 		return Profile{}, fmt.Errorf("the usage profile is not for a model of %d slices", sliceCount)
 	}
 	if chats := raw[0]; chats > MaxChats || slices.Max(raw) > chats {
-		return Profile{}, errors.New("the usage profile has impossible counts")
+		return Profile{}, errors.New("the usage profile is invalid: it counts more chats than are possible")
 	}
 	return Profile{Chats: int(raw[0]), Uses: raw[1:]}, nil
 }

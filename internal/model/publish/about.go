@@ -9,7 +9,8 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/model/gguf"
 )
 
-// Describe lets change rewrite what the catalogue says of a model.
+// Describe edits the description and licence that the catalogue gives for a model, by calling
+// change on them.
 func (f *Folder) Describe(name string, change func(*catalog.About)) error {
 	return f.update(func(c *catalog.Catalog) error {
 		i := slices.IndexFunc(c.Models, func(m catalog.Model) bool { return m.Name == name })
@@ -21,7 +22,8 @@ func (f *Folder) Describe(name string, change func(*catalog.About)) error {
 	})
 }
 
-// about returns what was said of the version that a model replaces, with any gaps filled from its own metadata.
+// about returns the description and licence for a newly published model. It keeps those of the
+// version being replaced, and fills any that are empty from the model's own metadata.
 func about(said catalog.About, metadata gguf.Metadata) catalog.About {
 	description, _ := metadata.String("general.description")
 	license, _ := metadata.String("general.license")

@@ -15,11 +15,12 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// Two invites have fixed names.
+// These are the names of the two invites that the operator does not name.
 const (
-	// PublicInvite has no ticket, and every swarm starts with it.
+	// PublicInvite is the name of the invite that every swarm starts with. It has no ticket.
 	PublicInvite = "public"
-	// OperatorInvite is made when the public one is revoked, for the operator's own chats and donors.
+	// OperatorInvite is the name of the invite that the operator's own chatters and donors use. It
+	// is created when the public invite is revoked.
 	OperatorInvite = "operator"
 )
 
@@ -43,7 +44,7 @@ func (f *Folder) Ban(peers []wire.PeerID, networks []netip.Prefix) error {
 	})
 }
 
-// Lift undoes Ban.
+// Lift removes the bans on some peers and networks.
 func (f *Folder) Lift(peers []wire.PeerID, networks []netip.Prefix) error {
 	return f.update(func(c *catalog.Catalog) error {
 		return errors.Join(lift(&c.BannedPeers, peers), lift(&c.BannedNetworks, networks))
@@ -75,7 +76,8 @@ func (f *Folder) Invite() (catalog.Invite, error) {
 	c, err := f.Catalog()
 	invite := c.Invite()
 	if c.Closed {
-		// Seeds and trackers need no ticket, so they must start even if it is lost.
+		// Ignore a missing ticket. Seeds and trackers do not need one, and must be able to start
+		// without it.
 		invite.Ticket, _ = loadKey(f.ticketPath(OperatorInvite))
 	}
 	return invite, err
@@ -107,7 +109,8 @@ func (f *Folder) NamedInvite(name string) (catalog.Invite, error) {
 	})
 }
 
-// Enrol returns the invite with a name, as NamedInvite does, and vouches for one donor that uses it.
+// Enrol returns the invite with a name, as NamedInvite does, and marks the one donor that uses it
+// as trusted by the operator.
 func (f *Folder) Enrol(name string) (catalog.Invite, error) {
 	if name == PublicInvite || name == OperatorInvite {
 		return catalog.Invite{}, fmt.Errorf("many machines use the %s invite, so it cannot be enrolled; give each donor an invite with a name of its own", name)
@@ -122,7 +125,8 @@ func (f *Folder) Enrol(name string) (catalog.Invite, error) {
 	})
 }
 
-// Unenrol undoes Enrol. The invite's holder stays in the swarm, unless the invite is also revoked.
+// Unenrol stops trusting the donor that uses an enrolled invite. That donor stays in the swarm,
+// unless the invite is also revoked.
 func (f *Folder) Unenrol(name string) error {
 	ticket, err := loadKey(f.ticketPath(name))
 	if err != nil {
@@ -138,7 +142,8 @@ func (f *Folder) Unenrol(name string) error {
 	})
 }
 
-// Revoke shuts out everyone who uses the invite with a name, until they have another.
+// Revoke revokes the invite with a name. Everyone who uses it is shut out of the swarm until they
+// get another invite.
 func (f *Folder) Revoke(name string) error {
 	switch name {
 	case OperatorInvite:
@@ -167,7 +172,8 @@ func (f *Folder) revokeTicket(name string) error {
 	})
 }
 
-// replaceOperatorInvite revokes the operator's invite and makes another, since a closed swarm needs one.
+// replaceOperatorInvite revokes the operator's invite and makes a new one, because the operator
+// needs one once the public invite has been revoked.
 func (f *Folder) replaceOperatorInvite() error {
 	if err := f.revokeTicket(OperatorInvite); err != nil {
 		return err
@@ -215,11 +221,12 @@ func (f *Folder) Invites() ([]InviteState, error) {
 	return states, nil
 }
 
-// ticket returns the secret of the invite with a name, and makes one if there is none yet.
+// ticket returns the private key of the invite with a name, and creates one if there is none yet.
 func (f *Folder) ticket(name string) (ticket catalog.Signer, err error) {
-	// Lower case only, because some file systems would take two names for one.
+	// Allow only lower case, because the name becomes a file name, and some file systems ignore
+	// case.
 	if ok, _ := regexp.MatchString(`^[a-z0-9][a-z0-9._-]{0,63}$`, name); !ok {
-		return ticket, fmt.Errorf("%.80q cannot name an invite: use up to 64 small letters, digits and \"._-\"", name)
+		return ticket, fmt.Errorf("%.80q cannot name an invite: use up to 64 lower-case letters, digits and \"._-\"", name)
 	}
 	if err := os.MkdirAll(f.path(invitesDir), 0o700); err != nil {
 		return ticket, err

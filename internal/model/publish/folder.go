@@ -9,12 +9,12 @@
 //	invites/NAME.pem         the ticket of each named invite
 //	models/HASH.manifest     a model's manifest
 //	models/HASH.chunks       the hashes of all its chunks, slice after slice
-//	models/HASH.files        where its GGUF files are; they are never copied
+//	models/HASH.files        where its GGUF files are; the files themselves are never copied
 //
 // A model that is published from a web server has only its manifest here.
 //
-// Slicing a model is slow and changes nothing that others see. Changing the
-// catalogue is one atomic write, which a running seed notices (see Follow).
+// Slicing a model is slow, but nobody else sees any effect until the catalogue
+// changes. That is one atomic write, which a running seed notices (see Follow).
 package publish
 
 import (
@@ -42,14 +42,15 @@ const (
 	modelsDir   = "models"
 )
 
-// ErrNoSwarm reports a folder in which Init has not been run.
+// ErrNoSwarm means that a folder holds no swarm, because Init has not been run in it.
 var ErrNoSwarm = errors.New("no swarm has been set up")
 
-// ErrBehind reports a folder that lacks changes which the swarm has, as after a restore from a backup,
-// or when somebody else has used the signing key.
+// ErrBehind means that the swarm has a newer catalogue than the operator's folder. That happens
+// when the folder was restored from a backup, or when somebody else has used the signing key.
 var ErrBehind = errors.New("the operator's folder is behind the swarm")
 
-// Folder is an operator's folder. Several processes may use it at once.
+// Folder is the folder in which an operator keeps a swarm's keys, catalogue and manifests. Several
+// processes may use it at once.
 type Folder struct{ dir, rootPath string }
 
 func folderAt(dir string) *Folder { return &Folder{dir: dir, rootPath: filepath.Join(dir, rootFile)} }
@@ -66,7 +67,8 @@ func Init(dir string, trackers []wire.Peer, seeds []wire.PeerID, seedAddrs ...st
 	if err := first.SetCharter(catalog.Charter{Key: signer.Key(), Trackers: asTrackers(trackers)}, root); err != nil {
 		return nil, err
 	}
-	first.Version++ // zero stands for no catalogue
+	// Start at version 1, because version 0 means that there is no catalogue.
+	first.Version++
 	f := folderAt(dir)
 	if err := os.MkdirAll(f.path(modelsDir), 0o755); err != nil {
 		return nil, err
@@ -110,16 +112,20 @@ func (f *Folder) Envelope() ([]byte, error) {
 	return envelope, err
 }
 
-// CheckAgainst returns ErrBehind if copied, a node's copy of the catalogue, is newer than the
-// folder's, or is another of the same version. Nodes would ignore what such a folder signs, until its version
-// passed theirs and undid their changes. A copy that is missing, damaged or another swarm's shows nothing.
+// CheckAgainst compares the folder's catalogue with copied, which is some node's copy. It returns
+// ErrBehind if the copy is newer, or has the same version but other contents. Nodes would ignore
+// what such a folder signs until its version passed theirs, and it would then undo their changes. A
+// copy that is missing, damaged or from another swarm is ignored.
 func (f *Folder) CheckAgainst(copied []byte) error {
 	ours, err := f.Catalog()
 	if err != nil {
 		return err
 	}
-	// Only contents are signed, so anybody can make another envelope for the same catalogue.
-	if theirs, err := catalog.Verify(copied, ours.Root); err == nil && theirs.Version >= ours.Version && !reflect.DeepEqual(theirs, ours) {
+	// Compare the decoded catalogues, and not their bytes. Only the contents are signed, so anybody
+	// can make a different envelope for the same catalogue.
+	theirs, err := catalog.Verify(copied, ours.Root)
+	notOlder := err == nil && theirs.Version >= ours.Version
+	if notOlder && !reflect.DeepEqual(theirs, ours) {
 		return fmt.Errorf("%w, whose catalogue has version %d", ErrBehind, theirs.Version)
 	}
 	return nil
@@ -139,19 +145,21 @@ func (f *Folder) read() (envelope []byte, c catalog.Catalog, err error) {
 			"publish the same files again, and send out the new invite. Volunteers keep the experts that they have", err, f.dir)
 	}
 	if err != nil {
-		return nil, c, fmt.Errorf("%s is damaged; any node's library has a copy: %w", f.path(catalogFile), err)
+		return nil, c, fmt.Errorf("%s is damaged; restore it from the file of the same name in any node's library folder: %w", f.path(catalogFile), err)
 	}
 	return envelope, c, nil
 }
 
-// Add lists a model that Slice has prepared, in place of any with its name. The profile may be zero.
+// Add lists in the catalogue a model that Slice has prepared, replacing any model with the same
+// name. The profile may be the zero value.
 func (f *Folder) Add(m *manifest.Manifest, profile popularity.Profile) error {
 	source, err := f.source(catalog.Entry(m))
 	if err != nil {
 		return err
 	}
 	var metadata gguf.Metadata
-	if file, err := gguf.Open(source.Paths[0]); err == nil { // it only supplies a description
+	// A file that cannot be opened is no error here, because it only supplies a description.
+	if file, err := gguf.Open(source.Paths[0]); err == nil {
 		defer file.Close()
 		metadata = file.Metadata
 	}
@@ -188,7 +196,8 @@ func (f *Folder) Withdraw(name string) error {
 	})
 }
 
-// unlist takes the model of that name off c, if there is one, with its usage profile.
+// unlist removes the model with a given name from c, along with its usage profile. It does nothing
+// if there is no such model.
 func unlist(c *catalog.Catalog, name string) {
 	if entry, ok := c.Named(name); ok {
 		delete(c.Profiles, entry.Manifest)
@@ -196,8 +205,8 @@ func unlist(c *catalog.Catalog, name string) {
 	c.Models = slices.DeleteFunc(slices.Clone(c.Models), func(m catalog.Model) bool { return m.Name == name })
 }
 
-// SetSeeds replaces the list of nodes that are believed when they say that they
-// are the operator's seeds.
+// SetSeeds replaces the catalogue's list of seeds. A node that claims to be a seed is believed only
+// if it is on that list.
 func (f *Folder) SetSeeds(seeds []wire.PeerID) error {
 	return f.update(func(c *catalog.Catalog) error {
 		c.Seeds = seeds
@@ -205,7 +214,8 @@ func (f *Folder) SetSeeds(seeds []wire.PeerID) error {
 	})
 }
 
-// SetSeedAddress says where a seed can be dialled. Invites then carry that, so that a newcomer can start with no tracker.
+// SetSeedAddress records the address at which a seed can be dialled. Invites then include that
+// address, so that a newcomer can start while no tracker answers.
 func (f *Folder) SetSeedAddress(seed wire.PeerID, addr string) error {
 	return f.update(func(c *catalog.Catalog) error {
 		c.Seeds = union(c.Seeds, []wire.PeerID{seed})
@@ -217,7 +227,7 @@ func (f *Folder) SetSeedAddress(seed wire.PeerID, addr string) error {
 	})
 }
 
-// update signs the next version of the catalogue, as change leaves it.
+// update applies change to the catalogue, and signs and saves the result as the next version.
 func (f *Folder) update(change func(*catalog.Catalog) error) error {
 	return f.locked(func() error {
 		c, err := f.catalogToChange()
@@ -231,7 +241,7 @@ func (f *Folder) update(change func(*catalog.Catalog) error) error {
 		listed := c.Models
 		c.Version++
 		if c.Version%catalog.EpochVersions == 0 {
-			return errors.New("this signing key has no versions left; run `kestrel rotate-key`")
+			return errors.New("this signing key has signed as many changes of the catalogue as one key may; run `kestrel rotate-key` to get a new one")
 		}
 		if err := change(&c); err != nil {
 			return err
@@ -248,7 +258,8 @@ func (f *Folder) update(change func(*catalog.Catalog) error) error {
 	})
 }
 
-// catalogToChange returns the current catalogue, unless signing it again would lose some of it.
+// catalogToChange returns the current catalogue. It returns an error if the catalogue has fields
+// that this build does not know, because signing it again would lose them.
 func (f *Folder) catalogToChange() (catalog.Catalog, error) {
 	envelope, c, err := f.read()
 	if err != nil {
@@ -266,7 +277,8 @@ func (f *Folder) write(c catalog.Catalog, signer catalog.Signer) error {
 	return durable.WriteFile(f.path(catalogFile), envelope, 0o644)
 }
 
-// locked keeps two publishers from signing different catalogues with one version.
+// locked calls do while holding the folder's lock file, so that two processes cannot sign different
+// catalogues with the same version.
 func (f *Folder) locked(do func() error) error {
 	lock := flock.New(f.path(lockFile))
 	if err := lock.Lock(); err != nil {

@@ -14,17 +14,18 @@ import (
 
 const rootFile = "root.pem"
 
-// ErrNoRoot reports that the root key is not at hand.
+// ErrNoRoot means that an operation needs the root key, and the key's file is missing or holds
+// another key.
 var ErrNoRoot = errors.New("this needs the root key")
 
 // RootPath returns where the folder looks for the root key.
 func (f *Folder) RootPath() string { return f.rootPath }
 
-// WithRoot returns the same folder, with its root key in another file.
+// WithRoot returns a Folder for the same swarm that reads the root key from the given path.
 func (f *Folder) WithRoot(path string) *Folder { return &Folder{dir: f.dir, rootPath: path} }
 
-// SetTrackers replaces the swarm's trackers, which takes the root key. Nodes hear of
-// it through one that they already know, so keep an old one running until they have.
+// SetTrackers replaces the swarm's trackers. It needs the root key. Nodes learn of the change from
+// a tracker that they already know, so keep an old tracker running until they have.
 func (f *Folder) SetTrackers(trackers []wire.Peer) error {
 	if len(trackers) == 0 {
 		return errors.New("a swarm needs at least one tracker")
@@ -55,20 +56,23 @@ func asTrackers(peers []wire.Peer) (trackers []wire.Peer) {
 	return trackers
 }
 
-// RotateKey has the root key appoint a new signing key, and deletes the old one, which
-// need not be at hand. The folder's catalogue then supersedes all that the old key has signed
-// or will sign, and also the copies given, which may be of later charters than the folder's.
-// Earlier invites go on working.
+// RotateKey uses the root key to appoint a new signing key, and deletes the old one. It works even
+// if the old key is lost. The new catalogue supersedes everything that the old key has signed or
+// will sign. It also supersedes copies, which are catalogues collected from nodes, and may have
+// later charters than the folder's. Existing invites go on working.
 func (f *Folder) RotateKey(copies ...[]byte) error { return f.rotateKey(false, copies) }
 
-// RotateStolenKey is like RotateKey, and also disowns every model that the old key has listed, other than
-// those in the folder's catalogue. Nodes then run such a model only for a user who names its very version.
+// RotateStolenKey is like RotateKey, and also marks as untrusted every model that the old key has
+// listed, other than those in the folder's catalogue. Nodes then run such a model only for a user
+// who asks for that exact version.
 func (f *Folder) RotateStolenKey(copies ...[]byte) error { return f.rotateKey(true, copies) }
 
 func (f *Folder) rotateKey(stolen bool, copies [][]byte) error {
 	return f.locked(func() error {
 		read := f.catalogToChange
-		if stolen { // a thief must not be able to block the remedy with a field of its own invention
+		if stolen {
+			// Skip the check for unknown fields. Otherwise a thief could prevent the rotation by
+			// adding one.
 			read = f.Catalog
 		}
 		c, err := read()
@@ -82,7 +86,8 @@ func (f *Folder) rotateKey(stolen bool, copies [][]byte) error {
 		if err := f.recharter(&c, charter); err != nil {
 			return err
 		}
-		// Both keys are on disk until the catalogue has moved from one to the other.
+		// Save the new key before the catalogue, and delete the old key afterwards, so that a crash
+		// cannot leave a catalogue without its key.
 		if err := saveKey(f.signerPath(next.Key()), next); err != nil {
 			return err
 		}
@@ -96,8 +101,9 @@ func (f *Folder) rotateKey(stolen bool, copies [][]byte) error {
 	})
 }
 
-// nextCharter returns a charter that supersedes c's and those of the copies, and forgets none of their thefts.
-// If stolen is set, it adds the keys of all those charters, since the folder may be older than the theft.
+// nextCharter returns a charter that supersedes the charters of c and of the copies, and lists
+// every stolen key that any of them lists. If stolen is set, it also lists the signing keys of all
+// those charters as stolen, since the folder may be older than the theft.
 func nextCharter(c catalog.Catalog, stolen bool, copies [][]byte) catalog.Charter {
 	superseded := []catalog.Charter{c.Charter}
 	for _, copied := range copies {
@@ -131,19 +137,20 @@ func nextCharter(c catalog.Catalog, stolen bool, copies [][]byte) catalog.Charte
 	return next
 }
 
-// recharter puts c under a new charter.
+// recharter signs a charter with the root key, and makes it the charter of c.
 func (f *Folder) recharter(c *catalog.Catalog, charter catalog.Charter) error {
 	root, err := loadKey(f.rootPath)
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrNoRoot, err)
 	}
 	if root.Key() != c.Root {
-		return fmt.Errorf("%w, and %s is another key", ErrNoRoot, f.rootPath)
+		return fmt.Errorf("%w, but %s holds a different key", ErrNoRoot, f.rootPath)
 	}
 	return c.SetCharter(charter, root)
 }
 
-// Signer returns the signing key. Trackers know the operator by it.
+// Signer returns the swarm's signing key. The operator also uses it to prove their identity to
+// trackers.
 func (f *Folder) Signer() (catalog.Signer, error) {
 	c, err := f.Catalog()
 	if err != nil {

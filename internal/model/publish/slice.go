@@ -21,25 +21,29 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/model/popularity"
 )
 
-// Each worker holds one chunk, so slicing takes at most 64 MiB of buffers
-// whatever the model. More workers than this outrun any disk.
+// maxWorkers limits the goroutines that hash a model. This many can hash faster than any disk can
+// read. Each one buffers a single chunk of a local file, so slicing takes at most 64 MiB of
+// buffers, whatever the size of the model.
 const maxWorkers = 16
 
 // Options say how to publish a model. Zero values mean the defaults.
 type Options struct {
 	// Name defaults to the file's name, in lower case and without its suffixes.
 	Name string
-	// ChunkBytes and DenseSliceBytes are as in manifest.Options.
+	// ChunkBytes and DenseSliceBytes set the sizes of chunks and of dense slices, as
+	// manifest.Options describes.
 	ChunkBytes, DenseSliceBytes int
 	// Progress, if set, is called after each slice, never concurrently.
 	Progress func(doneBytes, totalBytes int64)
 	// Rereading, if set, is called before a model on a web server is read for a second time. Progress then starts again.
 	Rereading func()
-	// Profiler, if set, is called when the model has been hashed. Slice ignores it.
+	// Profiler, if set, makes the model's usage profile once the model has been hashed. Publish and
+	// PublishURL call it, but Slice does not.
 	Profiler Profiler
 }
 
-// A Profiler makes the usage profile of a model that is being published. It may return the zero value, for none.
+// A Profiler makes the usage profile of a model that is being published. It may return the zero
+// Profile, to publish the model without one.
 type Profiler func(context.Context, *manifest.Manifest) (popularity.Profile, error)
 
 func (o Options) profile(ctx context.Context, m *manifest.Manifest) (popularity.Profile, error) {
@@ -49,9 +53,10 @@ func (o Options) profile(ctx context.Context, m *manifest.Manifest) (popularity.
 	return o.Profiler(ctx, m)
 }
 
-// Publish slices a model and lists it, in place of any with its name.
+// Publish slices a model and lists it in the catalogue, replacing any model with the same name.
 func (f *Folder) Publish(ctx context.Context, path string, opts Options) (*manifest.Manifest, error) {
-	// A missing key is better found before an hour of slicing than after.
+	// Check for the signing key first, so that a missing key is not discovered after an hour of
+	// slicing.
 	if _, err := f.Signer(); err != nil {
 		return nil, err
 	}
@@ -66,9 +71,8 @@ func (f *Folder) Publish(ctx context.Context, path string, opts Options) (*manif
 	return m, f.Add(m, profile)
 }
 
-// Slice hashes the model of which path is the file, or one of the parts, and
-// prepares it for Add. The files must then stay where they are, unchanged, since
-// the seed serves from them.
+// Slice hashes a model, given the path of any one of its files, and prepares it for Add. The files
+// must then stay where they are, unchanged, since the seed serves from them.
 func (f *Folder) Slice(ctx context.Context, path string, opts Options) (*manifest.Manifest, error) {
 	path, err := filepath.Abs(path)
 	if err != nil {
@@ -98,10 +102,11 @@ func (f *Folder) Slice(ctx context.Context, path string, opts Options) (*manifes
 	return m, nil
 }
 
-// reading says how a model's files are best read.
+// reading says how many goroutines read a model's files, and how many bytes each reads at once.
 type reading struct{ workers, bytesAtOnce int }
 
-// makeManifest reads a whole model, and writes its chunks' hashes to chunks unless that is nil.
+// makeManifest reads and hashes a whole model, and returns its manifest. If chunks is not nil, it
+// also writes the hash of every chunk there.
 func makeManifest(ctx context.Context, model gguf.Model, opts Options, how reading, chunks io.WriterAt) (*manifest.Manifest, error) {
 	layout, err := manifest.LayOut(model, manifest.Options{ChunkBytes: opts.ChunkBytes, DenseSliceBytes: opts.DenseSliceBytes})
 	if err != nil {
@@ -132,7 +137,8 @@ func (f *Folder) saveModel(m *manifest.Manifest, model gguf.Model, chunks *os.Fi
 	if err != nil {
 		return err
 	}
-	if err := chunks.Chmod(0o644); err != nil { // the seed may run as a user who cannot read the key
+	// Let everyone read the file, because the seed may run as another user than the operator.
+	if err := chunks.Chmod(0o644); err != nil {
 		return err
 	}
 	if err := durable.Commit(chunks, f.modelPath(m.Hash(), chunksSuffix)); err != nil {
@@ -185,8 +191,8 @@ func hashSlices(ctx context.Context, model gguf.Model, layout *manifest.Layout, 
 	return hashes, group.Wait()
 }
 
-// hashChunks returns the hashes of slice i's chunks, end to end. The length of
-// buf is a whole number of chunks.
+// hashChunks returns the concatenated hashes of slice i's chunks. The length of buf must be a
+// multiple of the chunk size.
 func hashChunks(model gguf.Model, layout *manifest.Layout, i int, buf []byte) (sums []byte, err error) {
 	extents := layout.Extents(i)
 	size := layout.SliceBytes(i)

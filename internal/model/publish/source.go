@@ -19,7 +19,8 @@ const (
 	chunksSuffix   = ".chunks"
 	filesSuffix    = ".files"
 
-	// Polling works on every system and across mounts, and only a seed does it.
+	// pollInterval is how often a seed checks the catalogue's file for changes. Polling works on
+	// every system and on network file systems, and it costs little, because only seeds do it.
 	pollInterval  = 250 * time.Millisecond
 	retryInterval = 10 * time.Second
 )
@@ -27,7 +28,8 @@ const (
 // Source is what a seed needs in order to serve one model. It holds no open files.
 type Source struct {
 	Manifest *manifest.Manifest
-	// Paths are the model's GGUF files, as Extent.File numbers them. A model on a web server has none.
+	// Paths are the model's GGUF files. The File of a manifest.Extent is an index into them. A
+	// model on a web server has no paths.
 	Paths []string
 
 	chunksPath string
@@ -73,7 +75,8 @@ func (f *Folder) source(entry catalog.Model) (*Source, error) {
 	return s, nil
 }
 
-// forget removes a withdrawn model's records. Failing to costs only space.
+// forget deletes the folder's files about a withdrawn model. It ignores errors, because a file that
+// stays only wastes space.
 func (f *Folder) forget(h manifest.Hash) {
 	for _, suffix := range []string{manifestSuffix, chunksSuffix, filesSuffix} {
 		_ = os.Remove(f.modelPath(h, suffix))
@@ -84,7 +87,8 @@ func (f *Folder) modelPath(h manifest.Hash, suffix string) string {
 	return filepath.Join(f.dir, modelsDir, h.String()+suffix)
 }
 
-// Snapshot is the folder at one version of its catalogue.
+// Snapshot holds one version of the folder's catalogue, and what a seed needs in order to serve its
+// models.
 type Snapshot struct {
 	Envelope []byte
 	Catalog  catalog.Catalog
@@ -107,18 +111,23 @@ func (f *Folder) Snapshot() (Snapshot, error) {
 	return s, err
 }
 
-// Follow calls apply with the folder's snapshot, at once and after every change
-// of the catalogue, until ctx ends. What fails is logged and tried again.
+// Follow calls apply with the folder's snapshot, at once and after every change of the catalogue,
+// until ctx ends. If reading the snapshot or applying it fails, Follow logs the error and tries
+// again later.
 func (f *Folder) Follow(ctx context.Context, log *slog.Logger, apply func(Snapshot) error) {
 	var (
 		version uint64
-		retryAt time.Time // zero unless the last attempt failed
+		// retryAt is when to try again after a failure. It is zero if the last attempt succeeded.
+		retryAt time.Time
 	)
 	ticker := time.NewTicker(pollInterval)
 	defer ticker.Stop()
 	for {
-		c, _ := f.Catalog() // if this fails, so will Snapshot, and say why
-		if c.Version != version || (!retryAt.IsZero() && time.Now().After(retryAt)) {
+		// If reading the catalogue fails here, it will also fail in Snapshot, which reports the
+		// error.
+		c, _ := f.Catalog()
+		retryDue := !retryAt.IsZero() && time.Now().After(retryAt)
+		if c.Version != version || retryDue {
 			s, err := f.Snapshot()
 			if s.Envelope != nil {
 				err = errors.Join(err, apply(s))
@@ -126,7 +135,7 @@ func (f *Folder) Follow(ctx context.Context, log *slog.Logger, apply func(Snapsh
 			version = s.Catalog.Version
 			retryAt = time.Time{}
 			if err != nil {
-				log.Error("cannot serve all that is published", "error", err)
+				log.Error("some published models cannot be served; the seed will keep trying", "error", err)
 				retryAt = time.Now().Add(retryInterval)
 			}
 		}

@@ -14,21 +14,25 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/model/popularity"
 )
 
-// webReadBytes is the most that one read takes from a web server. Each costs a round trip, so they are large.
+// webReadBytes is the most that is asked of a web server in one request. It is large because each
+// request costs a round trip.
 const webReadBytes = 8 << 20
 
-// AddURL is like Add, for a model whose files are also on a web server. The seed leaves the weights to that server.
+// AddURL is like Add, for a model whose files are also on a web server at address. Nodes then fetch
+// the weights from that server, and not from the seed.
 func (f *Folder) AddURL(m *manifest.Manifest, address string) error {
 	entry := catalog.Entry(m)
 	entry.URL = address
 	return f.add(entry, nil, popularity.Profile{})
 }
 
-// PublishURL is like Publish for a model on a web server, whose files open reads. It keeps none of the weights,
-// and signs the address of the first file into the catalogue.
+// PublishURL is like Publish, for a model on a web server. It calls open to read each of the
+// model's files. It keeps none of the weights, and records the address of the first file in the
+// catalogue.
 //
-// Hashing takes many requests, so a file that is replaced meanwhile would yield a mixture of two models. If the
-// server cannot rule that out, the model is read twice, and signed only if both readings agree.
+// Hashing takes many requests, so a file that is replaced meanwhile would yield a mixture of two
+// models. If the server cannot rule that out, the model is read twice, and signed only if both
+// readings agree.
 func (f *Folder) PublishURL(ctx context.Context, address string, open func(address string) (gguf.Source, error), opts Options) (catalog.Model, error) {
 	u, err := url.Parse(address)
 	if err != nil {
@@ -71,7 +75,8 @@ type webModel struct {
 	manifest     *manifest.Manifest
 	metadata     gguf.Metadata
 	firstFileURL string
-	// knownUnchanged means that the server vouched for every file's having had the same bytes throughout.
+	// knownUnchanged means that the server confirmed that none of the files changed while they were
+	// being read.
 	knownUnchanged bool
 }
 
