@@ -114,7 +114,7 @@ func (a Access) check() error {
 			widest = widestBanIPv4
 		}
 		if n.Bits() < widest {
-			return fmt.Errorf("the network %v is too large to ban; give a prefix of /%d or longer", n, widest)
+			return fmt.Errorf("the network %v is too wide to ban; give a prefix of /%d or longer", n, widest)
 		}
 	}
 	return nil
