@@ -75,7 +75,7 @@ This is the change on the small set at 87e5b72, where the ratios are 1.77 and 1.
 | without | setting | p99 ratio | mean ratio | failed turns |
 |---|---|---|---|---|
 | helpers | `Helpers=0` | +0.18 ± 0.15 | +0.18 ± 0.12 | 0 |
-| prefetching | `MostGuesses=0` | +0.14 ± 0.10 | +0.24 ± 0.07 | 0 |
+| prefetching | `MaxGuesses=0` | +0.14 ± 0.10 | +0.24 ± 0.07 | 0 |
 | moving late asks | `HedgeS=1000, LazyHedgeS=1000` | +1.87 ± 1.92 | +1.12 ± 1.02 | 23 |
 | a seed's answering "busy" within a second, with referrals | `ReferS=1000` | +2.91 ± 2.28 | +1.16 ± 0.88 | 8 |
 | the sender's window | `WindowS=10` | +1.35 ± 0.31 | +1.15 ± 0.31 | 0 |
@@ -89,7 +89,7 @@ This is the change on the small set at 87e5b72, where the ratios are 1.77 and 1.
 | relaying for slow supply | `RelayS=1000` | −0.02 ± 0.03 | −0.01 ± 0.02 | 0 |
 | sending by the clock | `PacedWindows=1` | −0.07 ± 0.05 | −0.03 ± 0.02 | 0 |
 | the curb on heavy networks | `HeavyGapS=100000` | −0.06 ± 0.04 | −0.03 ± 0.02 | 0 |
-| each network's floor | `LeastShare=0.0001` | −0.03 ± 0.04 | −0.03 ± 0.02 | 0 |
+| each network's floor | `MinShare=0.0001` | −0.03 ± 0.04 | −0.03 ± 0.02 | 0 |
 
 Only the first five clearly matter here. Most of the rest were kept for a named scenario in the table above, or against liars. `SeedFactor` and `RelayS` are in neither table's favour, and are the first to try without.
 

@@ -43,7 +43,8 @@ func (l *webLink) Arrived(c webseed.Chunk) {
 
 // resume opens a slice whose hashes an earlier attempt left in the store.
 func (l *webLink) resume(ref manifest.Ref) {
-	x, slice := l.x, l.model.Slice(int(ref.Index))
+	x := l.x
+	slice := l.model.Slice(int(ref.Index))
 	if x.cfg.Store.Have(slice.Hash).Empty() {
 		return
 	}
@@ -55,7 +56,8 @@ func (l *webLink) resume(ref manifest.Ref) {
 // assemble adds a chunk to its slice's assembly, and stores the slice if that makes it whole.
 // It reports false if the slice's hashes are known, or it is not wanted.
 func (l *webLink) assemble(m *wire.Chunks, c webseed.Chunk) (taken bool) {
-	x, sum := l.x, manifest.Sum(c.Data)
+	x := l.x
+	sum := manifest.Sum(c.Data)
 	var hashes manifest.ChunkHashes
 	whole := false
 	l.report(func() {
@@ -71,7 +73,8 @@ func (l *webLink) assemble(m *wire.Chunks, c webseed.Chunk) (taken bool) {
 			x.assemblies[m.Ref] = a
 		}
 		x.hearten(m.Ref, (*patience).unverifiedCame)
-		a.from, a.have = l, a.have.Union(m.Set())
+		a.from = l
+		a.have = a.have.Union(m.Set())
 		x.sched.Arrived(l.id(), m.Ref, m.Set(), m.HeldMs, true)
 		if !a.Add(c, sum) {
 			return

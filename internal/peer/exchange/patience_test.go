@@ -47,7 +47,9 @@ func TestWhoseChunksKeepAFetchWaiting(t *testing.T) {
 		"a pull waits behind a chat":               {wire.ClassPrefetch, wire.ClassDemand, true},
 		"a pull does not wait behind idle work":    {wire.ClassPrefetch, wire.ClassExtra, false},
 	} {
-		stuck, moving, ref := &fetch{class: tc.stuck}, &fetch{class: tc.moving}, manifest.Ref{Index: 1}
+		stuck := &fetch{class: tc.stuck}
+		moving := &fetch{class: tc.moving}
+		ref := manifest.Ref{Index: 1}
 		x := &Exchange{waiting: map[manifest.Ref][]*fetch{{}: {stuck}, ref: {moving}}, queued: map[*fetch]bool{}}
 		if queues(tc.stuck) {
 			x.queued[stuck] = true

@@ -66,7 +66,8 @@ func (l *link) wakeWriter() bool {
 func (l *link) next(paced bool) (messages []wire.Message, b *batch, ok bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	messages, l.messages = l.messages, nil
+	messages = l.messages
+	l.messages = nil
 	urgent := slices.ContainsFunc(messages, func(m wire.Message) bool { return paced || m.Kind() != wire.KindHave })
 	if len(l.batches) > 0 && !urgent {
 		b = new(l.batches[0])
@@ -137,7 +138,9 @@ func (l *link) appendBatch(frames []byte, b batch) []byte {
 		// The wait behind earlier batches counts as held. The asker would otherwise take it for a long path,
 		// and ask for more here, at the cost of its other sources.
 		m := wire.Chunks{Ref: a.Ref, First: first, Count: count, HeldMs: int(time.Since(b.asked).Milliseconds()), Data: data}
-		frames, *buf, a.Chunks = wire.Append(frames, &m), data, a.Chunks.Minus(m.Set())
+		frames = wire.Append(frames, &m)
+		*buf = data
+		a.Chunks = a.Chunks.Minus(m.Set())
 	}
 	return frames
 }

@@ -92,7 +92,8 @@ func (x *Exchange) withWeb(refs []manifest.Ref, sources [][]wire.Source) [][]wir
 
 // dialWeb ends in a call of the scheduler's Connected or DialFailed. It runs under the lock.
 func (x *Exchange) dialWeb(entry catalog.Model) {
-	id, m := webID(entry.Manifest), x.models[entry.ID()]
+	id := webID(entry.Manifest)
+	m := x.models[entry.ID()]
 	s, err := x.webServer(m, entry.URL)
 	rest := time.Until(s.resting)
 	effects{x}.background(dialTimeout, func(ctx context.Context) {
@@ -142,7 +143,8 @@ func (x *Exchange) joinWeb(s *webServer, m *manifest.Manifest, ping httprange.Ro
 		pacer = download
 		context.AfterFunc(l.ctx, download.Close)
 	}
-	l.seed, s.link = webseed.NewSeed(s.Server, l, pacer), l
+	l.seed = webseed.NewSeed(s.Server, l, pacer)
+	s.link = l
 	if !x.sched.Connected(l.id(), netip.Prefix{}) {
 		l.close()
 		return
@@ -234,7 +236,8 @@ func (l *webLink) lied(err error) {
 		return
 	}
 	s.failed(l.x, err)
-	s.resting, s.lies = time.Now().Add(time.Second<<s.lies), min(s.lies+1, maxLies)
+	s.resting = time.Now().Add(time.Second << s.lies)
+	s.lies = min(s.lies+1, maxLies)
 	l.drop()
 }
 

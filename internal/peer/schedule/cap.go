@@ -20,7 +20,7 @@ type DownloadCap struct {
 func (l *downlink) creditBytes(class wire.Class) float64 {
 	aheadS := 2*l.rttS + l.DownlinkAheadS + l.heldS
 	if class == wire.ClassDemand {
-		aheadS += l.BeatS
+		aheadS += l.TickS
 	}
 	return l.DownloadCap.BytesPerS * aheadS
 }

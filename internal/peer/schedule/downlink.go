@@ -10,8 +10,8 @@ const (
 	// Until firstChunks have crossed it, a downlink is taken to be as fast as up to firstSources ordinary sources.
 	firstChunks  = 160
 	firstSources = 5
-	// mostHeldS bounds the allowance for asks that wait at their sources.
-	mostHeldS = 0.5
+	// maxHeldS bounds the allowance for asks that wait at their sources.
+	maxHeldS = 0.5
 )
 
 // downlink bounds what all sources together are asked for. Too little would idle the link.
@@ -19,24 +19,24 @@ const (
 type downlink struct {
 	*state
 	turn           *turn
-	recent, moment meter   // the bytes that arrive
-	peak           float64 // the highest rate of any moment
-	bytes          float64 // all that have ever arrived
-	rttS           float64 // the typical round trip to the sources
-	heldS          float64 // how long asks have lately waited at the sources
+	recent, moment rateMeter // the bytes that arrive
+	peak           float64   // the highest rate of any moment
+	bytes          float64   // all that have ever arrived
+	rttS           float64   // the typical round trip to the sources
+	heldS          float64   // how long asks have lately waited at the sources
 
 	fresh   [classes]float64 // bytes asked for since staleAt
 	staleAt instant
 }
 
 func newDownlink(s *state, t *turn) downlink {
-	return downlink{state: s, turn: t, recent: meter{spanS: recentS}, moment: meter{spanS: momentS}, rttS: unknownRTTS}
+	return downlink{state: s, turn: t, recent: rateMeter{spanS: recentS}, moment: rateMeter{spanS: momentS}, rttS: unknownRTTS}
 }
 
 // add takes bytes that waited heldS at their source.
 func (l *downlink) add(bytes, heldS float64) {
 	l.bytes += bytes
-	l.heldS += (min(heldS, mostHeldS) - l.heldS) * min(1, bytes/l.capacity())
+	l.heldS += (min(heldS, maxHeldS) - l.heldS) * min(1, bytes/l.capacity())
 	l.recent.add(l.now, bytes)
 	l.moment.add(l.now, bytes)
 	l.peak = max(l.peak, l.moment.rate(l.now))
@@ -44,7 +44,7 @@ func (l *downlink) add(bytes, heldS float64) {
 
 // capacity returns the bytes a second that the downlink is known or expected to carry.
 func (l *downlink) capacity() float64 {
-	assumed := firstSources * l.ordinary() * (1 - l.bytes/l.chunkBytes/firstChunks)
+	assumed := firstSources * l.typicalRate() * (1 - l.bytes/l.chunkBytes/firstChunks)
 	return l.measuredOr(max(l.peak, assumed))
 }
 
@@ -79,22 +79,23 @@ func (l *downlink) room(class wire.Class) float64 {
 	return min(room, l.roomUnderCap(class))
 }
 
-// book notes that an ask has grown or shrunk.
-func (l *downlink) book(a ask, bytes float64) {
+// countAsk notes that an ask has grown or shrunk.
+func (l *downlink) countAsk(a ask, bytes float64) {
 	if a.at > l.staleAt {
 		l.fresh[a.class] += bytes
 	}
 }
 
-// age works out which asks are still fresh.
-func (l *downlink) age() {
-	l.staleAt, l.fresh = l.now.plus(-l.StaleAskS-l.rttS), [classes]float64{}
+// expireAsks works out which asks are still fresh.
+func (l *downlink) expireAsks() {
+	l.staleAt = l.now.plus(-l.StaleAskS - l.rttS)
+	l.fresh = [classes]float64{}
 	for _, n := range l.neighbours {
 		for _, a := range n.asks {
-			l.book(a, a.want.bytes(a.chunks))
+			l.countAsk(a, a.want.bytes(a.chunks))
 		}
-		if n.pending > 0 {
-			l.rttS += (min(n.rttS, mostRTTS) - l.rttS) / 8
+		if n.pendingBytes > 0 {
+			l.rttS += (min(n.rttS, maxRTTS) - l.rttS) / 8
 		}
 	}
 }

@@ -26,8 +26,8 @@ func (d *downloader) endgame() {
 		return
 	}
 	room := d.endgameRoom()
-	if beginsWithinABeat := room > -d.link.capacity()*d.BeatS; beginsWithinABeat {
-		d.nextPlan = min(d.nextPlan, d.now.plus(d.QuickBeatS))
+	if beginsWithinABeat := room > -d.link.capacity()*d.TickS; beginsWithinABeat {
+		d.nextPlan = min(d.nextPlan, d.now.plus(d.QuickTickS))
 	}
 	room = min(room, d.link.roomUnderCap(wire.ClassDemand))
 	if room <= 0 {
@@ -45,7 +45,7 @@ func (d *downloader) endgame() {
 func (d *downloader) endgameRoom() float64 {
 	room := d.link.capacity() * d.EndgameS
 	for _, n := range d.neighbours {
-		room -= n.pending
+		room -= n.pendingBytes
 	}
 	for _, w := range d.wants.order {
 		if w.awaited() {
@@ -58,10 +58,10 @@ func (d *downloader) endgameRoom() float64 {
 // stragglers returns all stragglers, the latest first.
 func (d *downloader) stragglers() (stragglers []straggler) {
 	for _, n := range d.neighbours {
-		etaS := d.silenceS(n) + max(0, n.owing.since(d.now))
+		etaS := d.silenceS(n) + max(0, n.owedSince.since(d.now))
 		for _, a := range n.asks {
 			for chunks := a.chunks; a.want.awaited() && !chunks.Empty(); {
-				chunk := take(chunks, 0, 1)
+				chunk := takeChunks(chunks, 0, 1)
 				chunks = chunks.Minus(chunk)
 				etaS += a.want.chunkBytes / d.rate(n)
 				if a.want.askedTwice.Intersect(chunk).Empty() {
@@ -74,15 +74,15 @@ func (d *downloader) stragglers() (stragglers []straggler) {
 	return stragglers
 }
 
-// judgeLosers holds their silence against the sources that still owe chunks which have just come from another.
+// penalizeOvertaken holds their silence against the sources that still owe chunks which have just come from another.
 // Otherwise the endgame would hide a source that never answers, and it would be asked again for every layer.
-func (d *downloader) judgeLosers(w *want, arrived manifest.ChunkSet) {
+func (d *downloader) penalizeOvertaken(w *want, arrived manifest.ChunkSet) {
 	if w.asked.Intersect(arrived).Empty() {
 		return
 	}
 	for _, n := range d.neighbours {
 		if !n.owes(w).Intersect(arrived).Empty() {
-			d.judgeSilence(n, w)
+			d.penalizeSilence(n, w)
 		}
 	}
 }

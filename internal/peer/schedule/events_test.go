@@ -73,7 +73,9 @@ func last[M wire.Message](l *lone) (m M) {
 }
 
 func TestNeighboursHearOfASliceThatIsGivenUp(t *testing.T) {
-	l, ref, first := newLone(), manifest.Ref{Index: 1}, manifest.ChunkRange(0, 1)
+	l := newLone()
+	ref := manifest.Ref{Index: 1}
+	first := manifest.ChunkRange(0, 1)
 	l.Receive(other, &wire.Follow{})
 	l.Want(ref, wire.ClassDemand)
 	l.pass(time.Second)
@@ -120,7 +122,8 @@ func TestAChatterWithIdleUplinkGoesBeforeThoseWhoWaitOnIt(t *testing.T) {
 
 func TestChunksWithoutHashesTellAgainstTheirSourceUnlessTheDiskIsFull(t *testing.T) {
 	for _, full := range []bool{false, true} {
-		l, ref := newLone(), manifest.Ref{Index: 1}
+		l := newLone()
+		ref := manifest.Ref{Index: 1}
 		l.Receive(other, &wire.Have{Whole: []uint32{ref.Index}})
 		if full {
 			l.NoRoom(ref)
@@ -128,14 +131,15 @@ func TestChunksWithoutHashesTellAgainstTheirSourceUnlessTheDiskIsFull(t *testing
 		l.Want(ref, wire.ClassDemand)
 		l.pass(time.Millisecond)
 		l.Arrived(other, ref, last[*wire.Request](l).Asks[0].Chunks, 0, false)
-		if rested := l.byID[other].letDowns > 0; rested == full {
+		if rested := l.byID[other].penalties > 0; rested == full {
 			t.Errorf("the disk is full: %v; the source is rested: %v", full, rested)
 		}
 	}
 }
 
 func TestChunksThatAnswerNoAskEndTheConnection(t *testing.T) {
-	wanted, unasked := manifest.Ref{Index: 1}, manifest.Ref{Index: 3}
+	wanted := manifest.Ref{Index: 1}
+	unasked := manifest.Ref{Index: 3}
 	for name, cancelled := range map[string]bool{"of another slice": false, "of a cancelled ask": true} {
 		t.Run(name, func(t *testing.T) {
 			l := newLone()
@@ -158,7 +162,7 @@ func TestChunksThatAnswerNoAskEndTheConnection(t *testing.T) {
 func TestSpeedShownOnlyInCopyingIsNotPromisedToChats(t *testing.T) {
 	l := newLone()
 	ask := func(class wire.Class) {
-		l.Receive(other, &wire.Request{Received: l.uploaded, Batch: mostBatch, Asks: []wire.Ask{{Chunks: manifest.ChunkRange(0, loneChunks), Class: class}}})
+		l.Receive(other, &wire.Request{Received: l.uploaded, Batch: maxBatchChunks, Asks: []wire.Ask{{Chunks: manifest.ChunkRange(0, loneChunks), Class: class}}})
 		l.pass(time.Millisecond)
 		l.Written(other)
 	}
@@ -197,7 +201,8 @@ func TestAChatAtALayerThatNoOtherHasReachedGoesFirst(t *testing.T) {
 func TestAChatIsNotExcusedByADownlinkThatItsSourcesNeverFilled(t *testing.T) {
 	const chunksPerS = 10
 	for capacity, late := range map[float64]bool{0: true, chunksPerS * loneChunkBytes: false} {
-		l, ref := newLone(), manifest.Ref{Index: 1}
+		l := newLone()
+		ref := manifest.Ref{Index: 1}
 		l.governed = LinkRates{DownCapacityBytesPerS: capacity}
 		l.BeginTurn()
 		l.Receive(other, &wire.Have{Whole: []uint32{ref.Index}})
@@ -205,7 +210,7 @@ func TestAChatIsNotExcusedByADownlinkThatItsSourcesNeverFilled(t *testing.T) {
 		l.Opened(ref, manifest.ChunkSet{})
 		for range loneChunks - 1 {
 			l.pass(time.Second / chunksPerS)
-			l.Arrived(other, ref, take(l.byID[other].asks[0].chunks, 0, 1), 0, true)
+			l.Arrived(other, ref, takeChunks(l.byID[other].asks[0].chunks, 0, 1), 0, true)
 		}
 		if lateS := l.download.turn.lateS(); (lateS > 1) != late {
 			t.Errorf("with a known capacity of %v, it is %v s late", capacity, lateS)
@@ -246,7 +251,9 @@ func TestAReceiptGoesAloneOnlyWhileAsksStand(t *testing.T) {
 }
 
 func TestTheLastChunksAreAskedOfTwoSourcesUntilOneAnswers(t *testing.T) {
-	l, ref, idle := newLone(), manifest.Ref{Index: 1}, wire.PeerID{2}
+	l := newLone()
+	ref := manifest.Ref{Index: 1}
+	idle := wire.PeerID{2}
 	l.governed = LinkRates{DownCapacityBytesPerS: 1000 * loneChunkBytes}
 	l.Connected(idle, netip.MustParsePrefix("198.51.100.0/24"))
 	l.Receive(other, &wire.Have{Whole: []uint32{ref.Index}, UpBytesPerS: 20 * loneChunkBytes})

@@ -25,7 +25,7 @@ func (s *Scheduler) Fill(id manifest.ModelID, groups [][]uint32) {
 		}
 		m.fill = append(m.fill, set)
 	}
-	s.download.expect(m, m.demand)
+	s.download.setDemand(m, m.demand)
 }
 
 // Fills reports whether a slice is part of its model's fill.
@@ -71,14 +71,14 @@ func (m *model) unwanted(group bitset, from uint32, v *view) iter.Seq[uint32] {
 // that is not asked, so its load counts only while this node's chat is fetching, and a wait only for a while.
 func (d *downloader) isSpare(n *neighbour) bool {
 	const evidenceS = 30
-	loaded := n.load > d.SpareLoad && d.now.since(d.fed[wire.ClassDemand]) < evidenceS
-	contended := n.yieldedS > d.SpareHeldS && d.now.since(n.delivered) < evidenceS
+	loaded := n.load > d.SpareLoad && d.now.since(d.progressAt[wire.ClassDemand]) < evidenceS
+	contended := n.yieldedS > d.SpareHeldS && d.now.since(n.deliveredAt) < evidenceS
 	return !loaded && !contended
 }
 
 // guessFill makes a want of the slice of a fill that is best fetched from a source, if the source has uplink to spare.
 func (d *downloader) guessFill(n *neighbour) *want {
-	if !d.isSpare(n) || d.wants.guesses >= d.MostGuesses/2 { // the other half is kept for likely slices
+	if !d.isSpare(n) || d.wants.guesses >= d.MaxGuesses/2 { // the other half is kept for likely slices
 		return nil
 	}
 	for _, m := range d.models {
@@ -87,7 +87,7 @@ func (d *downloader) guessFill(n *neighbour) *want {
 			continue
 		}
 		for _, group := range m.fill {
-			if index, ok := d.rarest(m, m.unwanted(group, d.luck%uint32(m.slices), v)); ok {
+			if index, ok := d.rarest(m, m.unwanted(group, d.shuffleSeed%uint32(m.slices), v)); ok {
 				return d.guessAt(n, m, index)
 			}
 		}
@@ -98,7 +98,7 @@ func (d *downloader) guessFill(n *neighbour) *want {
 // scoutFill makes wants of a few slices of a fill that no neighbour has, so that their holders are looked up.
 func (d *downloader) scoutFill(m *model, places int) {
 	for _, group := range m.fill {
-		for index := range m.unwanted(group, d.luck%uint32(m.slices), nil) {
+		for index := range m.unwanted(group, d.shuffleSeed%uint32(m.slices), nil) {
 			if places <= 0 {
 				return
 			}

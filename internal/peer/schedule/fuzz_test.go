@@ -14,7 +14,8 @@ import (
 // keep the contract of its Effects throughout, and afterwards still fetch from honest peers and serve them.
 func FuzzPeers(f *testing.F) {
 	for seed := range uint64(48) {
-		rng, input := rand.New(rand.NewPCG(seed, 1)), make([]byte, 2000)
+		rng := rand.New(rand.NewPCG(seed, 1))
+		input := make([]byte, 2000)
 		for i := range input {
 			input[i] = byte(rng.Uint32())
 		}
@@ -24,13 +25,17 @@ func FuzzPeers(f *testing.F) {
 		in := &choices{input[:min(len(input), 4000)]}
 		self := wire.Peer{Role: pick(in, wire.Chatter, wire.Donor, wire.Seed), Reach: wire.ReachDialable}
 		n := newNode(t, self, 1, false)
-		n.noRoom, n.onLAN = in.flag(), in.flag()
+		n.noRoom = in.flag()
+		n.onLAN = in.flag()
 		n.gain(0)
-		holder, asker := n.addPeer("holder"), n.addPeer("asker")
+		holder := n.addPeer("holder")
+		asker := n.addPeer("asker")
 		var strangers []*peer
 		for range 4 {
 			p := n.addPeer("stranger")
-			p.manner, p.has[1], p.has[2] = pick(in, honest, silent, boastful, ungrateful), true, true
+			p.manner = pick(in, honest, silent, boastful, ungrateful)
+			p.has[1] = true
+			p.has[2] = true
 			strangers = append(strangers, p)
 		}
 		if self.Role != wire.Seed {

@@ -8,10 +8,10 @@ import (
 )
 
 const (
-	// newsTogether messages are sent for one wake-up.
-	newsTogether = 3
-	// newsAgeing is the urgency that a follower gains for each second without news, so that all are told in the end.
-	newsAgeing = 8
+	// havesPerWakeUp messages are sent for one wake-up.
+	havesPerWakeUp = 3
+	// haveAgeing is the urgency that a follower gains for each second without news, so that all are told in the end.
+	haveAgeing = 8
 )
 
 // gossip keeps neighbours told of what this node has, and has them do the same.
@@ -21,19 +21,19 @@ const (
 // everyone everything would cost more messages than the chunks do.
 type gossip struct {
 	*state
-	wants  *wantList
-	upload *uploader
-	next   instant // when news may next be sent by itself
-	told   instant // when there last was nobody left to tell
+	wants     *wantList
+	upload    *uploader
+	nextSend  instant // when news may next be sent by itself
+	allToldAt instant // when there last was nobody left to tell
 }
 
 // follow has every neighbour report on the models that are wanted, and on no others.
 func (g *gossip) follow(urgencyS float64) {
 	for _, w := range g.wants.order {
-		w.model.needed = g.now
+		w.model.neededAt = g.now
 	}
 	for _, m := range g.models {
-		following := !g.SeedOnly && (m.guessing || g.now.since(m.needed) < g.StalledS)
+		following := !g.SeedOnly && (m.guessing || g.now.since(m.neededAt) < g.StalledS)
 		if following == m.following {
 			continue
 		}
@@ -51,7 +51,7 @@ func (g *gossip) followAt(n *neighbour, m *model, urgencyS float64) {
 	}
 }
 
-func (g *gossip) followed(n *neighbour, f *wire.Follow) {
+func (g *gossip) receiveFollow(n *neighbour, f *wire.Follow) {
 	m := g.model(f.Model)
 	if m == nil {
 		return
@@ -63,8 +63,8 @@ func (g *gossip) followed(n *neighbour, f *wire.Follow) {
 	}
 }
 
-// heard takes a neighbour's news.
-func (g *gossip) heard(n *neighbour, news *wire.Have) {
+// receiveHave takes a neighbour's news.
+func (g *gossip) receiveHave(n *neighbour, news *wire.Have) {
 	m := g.model(news.Model)
 	if m == nil || n.seed || g.role == wire.Seed {
 		return
@@ -93,19 +93,19 @@ func (g *gossip) retract(m *model, index uint32) {
 
 // announce sends news by itself, and returns when it next has some to send.
 func (g *gossip) announce() instant {
-	if !slices.ContainsFunc(g.models, func(m *model) bool { return m.changed > g.told }) {
+	if !slices.ContainsFunc(g.models, func(m *model) bool { return m.changedAt > g.allToldAt }) {
 		return never
 	}
-	if g.now < g.next {
-		return g.next
+	if g.now < g.nextSend {
+		return g.nextSend
 	}
 
-	g.next = g.now.plus(newsTogether/g.NewsPerS + g.cpu.graceS())
+	g.nextSend = g.now.plus(havesPerWakeUp/g.HavesPerS + g.cpu.graceS())
 	cutoffS := g.upload.cutoffS()
-	for sent := 0; sent < newsTogether; {
+	for sent := 0; sent < havesPerWakeUp; {
 		n, v, urgencyS := g.mostUrgent()
 		if n == nil {
-			g.told = g.now
+			g.allToldAt = g.now
 			return never
 		}
 		if urgencyS < cutoffS {
@@ -115,7 +115,7 @@ func (g *gossip) announce() instant {
 			sent++
 		}
 	}
-	return g.next
+	return g.nextSend
 }
 
 // mostUrgent returns the follower that most needs news.
@@ -125,24 +125,26 @@ func (g *gossip) mostUrgent() (best *neighbour, bestView *view, bestS float64) {
 			if !v.stale() {
 				continue
 			}
-			urgencyS := n.urgencyS + g.now.since(max(n.urgencyAt, v.toldAt))*newsAgeing
+			urgencyS := n.urgencyS + g.now.since(max(n.urgencyAt, v.toldAt))*haveAgeing
 			if len(n.queue) > 0 { // it will hear in passing
 				urgencyS = -math.MaxFloat64
 			}
 			if best == nil || urgencyS > bestS {
-				best, bestView, bestS = n, v, urgencyS
+				best = n
+				bestView = v
+				bestS = urgencyS
 			}
 		}
 	}
 	return best, bestView, bestS
 }
 
-func (v *view) stale() bool { return v.followed && v.model.changed > v.toldAt }
+func (v *view) stale() bool { return v.followed && v.model.changedAt > v.toldAt }
 
-// tellInPassing adds news to a message that is going to a neighbour anyway, at most every other beat.
-func (g *gossip) tellInPassing(n *neighbour) {
+// piggyback adds news to a message that is going to a neighbour anyway, at most every other beat.
+func (g *gossip) piggyback(n *neighbour) {
 	for _, v := range n.views {
-		if v.stale() && g.now.since(v.toldAt) > 2*(g.BeatS+g.cpu.graceS()) {
+		if v.stale() && g.now.since(v.toldAt) > 2*(g.TickS+g.cpu.graceS()) {
 			g.tell(n, v)
 		}
 	}
@@ -179,7 +181,7 @@ func (g *gossip) newParts(v *view) (parts []wire.Part) {
 		}
 	}
 	for _, w := range g.wants.order {
-		if w.model == m && w.opened && w.gained > v.toldAt && !v.holds.has(w.ref.Index) {
+		if w.model == m && w.opened && w.gainedAt > v.toldAt && !v.holds.has(w.ref.Index) {
 			v.toldPart.add(w.ref.Index)
 			parts = append(parts, wire.Part{Index: w.ref.Index, Chunks: w.have})
 		}

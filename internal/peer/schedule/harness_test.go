@@ -91,7 +91,8 @@ func (n *node) after(d time.Duration, do func()) {
 func (n *node) run(d time.Duration, done func() bool) {
 	n.alarm = n.now // the caller may have reported events
 	for end := n.now.Add(d); n.now.Before(end) && !done(); {
-		n.now, n.ran = n.now.Add(tick), n.ran+tick
+		n.now = n.now.Add(tick)
+		n.ran = n.ran + tick
 		due := n.agenda[n.now]
 		delete(n.agenda, n.now)
 		if len(due) == 0 && n.now.Before(n.alarm) {
@@ -149,12 +150,15 @@ func (n *node) store(from *peer, a wire.Ask) {
 		n.opened[i] = true
 		n.Opened(a.Ref, n.chunks[i])
 	}
-	kept, fresh := n.opened[i], 0
+	kept := n.opened[i]
+	fresh := 0
 	if kept {
 		fresh = a.Chunks.Minus(n.chunks[i]).Len()
 		n.chunks[i] = n.chunks[i].Union(a.Chunks)
 	}
-	n.kept, n.wasted, from.gave = n.kept+fresh, n.wasted+a.Chunks.Len()-fresh, from.gave+fresh
+	n.kept = n.kept + fresh
+	n.wasted = n.wasted + a.Chunks.Len() - fresh
+	from.gave = from.gave + fresh
 	n.Arrived(from.ID, a.Ref, a.Chunks, 0, kept)
 	if fresh > 0 && n.chunks[i] == allChunks() && !n.InTransit(a.Ref) {
 		n.completed = append(n.completed, i)
@@ -163,7 +167,8 @@ func (n *node) store(from *peer, a wire.Ask) {
 }
 
 func (n *node) gain(index int) {
-	n.chunks[index], n.whole[index] = allChunks(), true
+	n.chunks[index] = allChunks()
+	n.whole[index] = true
 	n.Gained(ref(index))
 }
 
@@ -197,8 +202,10 @@ func (n *node) Dial(to wire.Peer, allowRelay bool) {
 		n.after(dialTimeout, func() { n.DialFailed(to.ID) })
 		return
 	}
-	p.dialled, p.ringing = true, true
-	wait, answers := 4*oneWay+p.slowHandshake, p.manner != dead && (n.Reaches(p.Peer) || allowRelay)
+	p.dialled = true
+	p.ringing = true
+	wait := 4*oneWay + p.slowHandshake
+	answers := p.manner != dead && (n.Reaches(p.Peer) || allowRelay)
 	if !answers {
 		wait = dialTimeout
 	}
@@ -214,7 +221,8 @@ func (n *node) Dial(to wire.Peer, allowRelay bool) {
 
 func (n *node) HangUp(id wire.PeerID) {
 	p := n.neighbour(id, "a hang-up")
-	p.link, p.dropped = nil, true
+	p.link = nil
+	p.dropped = true
 }
 
 // Lookup names the holders that are listed, in the order in which they were made, and then the seeds.

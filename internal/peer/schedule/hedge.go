@@ -51,16 +51,16 @@ func (d *downloader) hedge() {
 	slices.SortStableFunc(late, func(a, b overdue) int { return cmp.Compare(b.etaS, a.etaS) })
 	for _, o := range late {
 		if covered := o.chunks.Intersect(o.want.askedTwice); !covered.Empty() && d.isOverdue(o.from, o.want) {
-			d.judgeSilence(o.from, o.want)
-			d.takeBack(o.from, o.want, covered)
+			d.penalizeSilence(o.from, o.want)
+			d.cancelAt(o.from, o.want, covered)
 			continue
 		}
-		to, chunks := d.relief(o, o.etaS-gainS(o.want))
+		to, chunks := d.findTakeover(o, o.etaS-gainS(o.want))
 		if to == nil {
 			continue
 		}
-		d.judgeSilence(o.from, o.want)
-		d.takeBack(o.from, o.want, chunks)
+		d.penalizeSilence(o.from, o.want)
+		d.cancelAt(o.from, o.want, chunks)
 		d.ask(to, o.want, chunks)
 	}
 }
@@ -70,21 +70,21 @@ func (d *downloader) isOverdue(n *neighbour, w *want) bool {
 	return d.silenceS(n) > w.chunkBytes/d.rate(n)+d.HedgeS
 }
 
-// judgeSilence lowers what is expected of a source that is losing an ask, if its next chunk is overdue.
-func (d *downloader) judgeSilence(n *neighbour, w *want) {
+// penalizeSilence lowers what is expected of a source that is losing an ask, if its next chunk is overdue.
+func (d *downloader) penalizeSilence(n *neighbour, w *want) {
 	if !d.isOverdue(n, w) {
 		return
 	}
-	if !n.seed && n.received == 0 {
-		d.letDown(n)
+	if !n.seed && n.receivedChunks == 0 {
+		d.penalize(n)
 	}
-	n.lostAsk = d.now
-	d.pace(n, w.chunkBytes/2) // the silence tells against it, though nothing came
+	n.lostAskAt = d.now
+	d.measureRate(n, w.chunkBytes/2) // the silence tells against it, though nothing came
 }
 
-// relief finds the source that could soonest take over a late ask, within byS,
+// findTakeover finds the source that could soonest take over a late ask, within byS,
 // and as much of the ask as leaves both sources finishing together.
-func (d *downloader) relief(o overdue, byS float64) (to *neighbour, chunks manifest.ChunkSet) {
+func (d *downloader) findTakeover(o overdue, byS float64) (to *neighbour, chunks manifest.ChunkSet) {
 	w := o.want
 	to, soonestS := d.soonest(w, o.chunks, byS)
 	if to == nil {
@@ -93,14 +93,14 @@ func (d *downloader) relief(o overdue, byS float64) (to *neighbour, chunks manif
 	chunks = d.couldTakeOver(to, w, o.chunks)
 	count := min(chunks.Len(), 1+int((byS-soonestS)/w.chunkBytes/(1/d.rate(to)+1/d.rate(o.from))))
 	// Sources send an ask from its lowest chunk up, so the highest are the least likely to be on their way.
-	return to, chunks.Minus(take(chunks, 0, chunks.Len()-count))
+	return to, chunks.Minus(takeChunks(chunks, 0, chunks.Len()-count))
 }
 
 // soonest returns the source that could first deliver one of some chunks that another owes, and how soon. It returns nil if none could within byS.
 func (d *downloader) soonest(w *want, chunks manifest.ChunkSet, byS float64) (best *neighbour, bestS float64) {
 	bestS = byS
 	for _, n := range d.neighbours {
-		stillSilent := n.lostAsk > n.delivered && d.now.since(n.lostAsk) < d.StalledS
+		stillSilent := n.lostAskAt > n.deliveredAt && d.now.since(n.lostAskAt) < d.StalledS
 		if stillSilent || n.nextS >= bestS || len(n.asks) >= maxQueue || d.couldTakeOver(n, w, chunks).Empty() {
 			continue
 		}

@@ -29,8 +29,8 @@ type lagMeter struct {
 	lagS float64
 	// due is when the scheduler has asked to be woken, or zero if that has passed.
 	due instant
-	// measured is when lagS was last brought up to date.
-	measured instant
+	// measuredAt is when lagS was last brought up to date.
+	measuredAt instant
 }
 
 // wake notes that the scheduler is running.
@@ -38,11 +38,11 @@ func (m *lagMeter) wake(now instant) {
 	if m.due == 0 || now < m.due {
 		return
 	}
-	remembered := m.lagS * math.Exp(-now.since(m.measured)/lagMemoryS)
+	remembered := m.lagS * math.Exp(-now.since(m.measuredAt)/lagMemoryS)
 	// One late wake-up may be only a pause, which says nothing of the next.
 	believable := min(2*remembered+overloadedLagS/2, maxLagS)
 	m.lagS = max(remembered, min(now.since(m.due), believable))
-	m.measured = now
+	m.measuredAt = now
 	m.due = 0
 }
 

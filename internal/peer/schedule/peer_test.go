@@ -78,7 +78,8 @@ type link struct {
 func (n *node) addPeer(name string) *peer {
 	number := len(n.peers) + 1
 	p := &peer{n: n, name: name, manner: honest, uplink: pipe{chunksPerS: 20}, network: network(number)}
-	p.Role, p.Reach = wire.Chatter, wire.ReachDialable
+	p.Role = wire.Chatter
+	p.Reach = wire.ReachDialable
 	binary.BigEndian.PutUint32(p.ID[:], uint32(number))
 	n.peers = append(n.peers, p)
 	return p
@@ -147,7 +148,8 @@ func (p *peer) announce() {
 }
 
 func (p *peer) grant(wish *wire.Wish) {
-	p.wished, p.askedToRelay = true, p.askedToRelay || len(wish.Needed) > 0
+	p.wished = true
+	p.askedToRelay = p.askedToRelay || len(wish.Needed) > 0
 	if p.helps {
 		p.later(time.Second/2, func() {
 			for _, index := range wish.Needed {
@@ -237,8 +239,10 @@ func (p *peer) ask() {
 
 // take receives chunks from the node.
 func (p *peer) take(a wire.Ask) {
-	l, index := p.link, a.Ref.Index
-	l.got[index], l.pending[index] = l.got[index].Union(a.Chunks), l.pending[index].Minus(a.Chunks)
+	l := p.link
+	index := a.Ref.Index
+	l.got[index] = l.got[index].Union(a.Chunks)
+	l.pending[index] = l.pending[index].Minus(a.Chunks)
 	p.took += a.Chunks.Len()
 	acknowledge := func() {
 		l.received += uint64(a.Chunks.Len())

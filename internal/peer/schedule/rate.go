@@ -17,34 +17,34 @@ const (
 	momentS = 0.15
 )
 
-// meter measures a rate over about the last spanS seconds.
-type meter struct {
+// rateMeter measures a rate over about the last spanS seconds.
+type rateMeter struct {
 	spanS float64
 	at    instant
 	sum   float64
 }
 
-func (m *meter) add(now instant, amount float64) { m.sum, m.at = m.rate(now)*m.spanS+amount, now }
+func (m *rateMeter) add(now instant, amount float64) { m.sum, m.at = m.rate(now)*m.spanS+amount, now }
 
-func (m *meter) rate(now instant) float64 {
+func (m *rateMeter) rate(now instant) float64 {
 	if m.sum == 0 {
 		return 0
 	}
 	return m.sum * math.Exp(-now.since(m.at)/m.spanS) / m.spanS
 }
 
-// budget is a token bucket. It starts full.
-type budget struct {
+// tokenBucket is a token bucket. It starts full.
+type tokenBucket struct {
 	perS, burstS float64
-	empty        instant // when it would have been empty, had nothing been added since
+	emptyAt      instant // when it would have been empty, had nothing been added since
 }
 
 // take spends one token, if there is one.
-func (b *budget) take(now instant) bool {
-	next := max(b.empty, now.plus(-b.burstS)).plus(1 / b.perS)
+func (b *tokenBucket) take(now instant) bool {
+	next := max(b.emptyAt, now.plus(-b.burstS)).plus(1 / b.perS)
 	if next > now {
 		return false
 	}
-	b.empty = next
+	b.emptyAt = next
 	return true
 }

@@ -110,7 +110,9 @@ func (c command) newNode(seed uint64) *node {
 	var self wire.Peer
 	c.identify(&self)
 	n := newNode(c.t, self, seed, c.HasArg("no-help"))
-	n.noTracker, n.noRoom, n.uplink.chunksPerS = c.HasArg("no-tracker"), c.HasArg("no-room"), c.number("rate", n.uplink.chunksPerS)
+	n.noTracker = c.HasArg("no-tracker")
+	n.noRoom = c.HasArg("no-room")
+	n.uplink.chunksPerS = c.number("rate", n.uplink.chunksPerS)
 	for _, index := range c.slices("has") {
 		n.gain(index)
 	}
@@ -156,8 +158,11 @@ func (n *node) obey(c command) string {
 func (c command) describe(p *peer) {
 	c.identify(&p.Peer)
 	c.change(p)
-	p.unlisted, p.private, p.helps = c.HasArg("unlisted"), c.HasArg("private"), c.HasArg("helps")
-	p.lateReceipts, p.slowHandshake = c.duration("late-receipts"), c.duration("slow-handshake")
+	p.unlisted = c.HasArg("unlisted")
+	p.private = c.HasArg("private")
+	p.helps = c.HasArg("helps")
+	p.lateReceipts = c.duration("late-receipts")
+	p.slowHandshake = c.duration("slow-handshake")
 	p.load = float64(c.number("load", 0)) / 100
 	if c.HasArg("network") {
 		p.network = network(1000 + c.number("network", 0))
@@ -190,7 +195,8 @@ func (n *node) chat(c command) {
 		case "hurry":
 			n.Hurry(ref(index))
 		case "lose":
-			n.whole[index], n.chunks[index] = false, manifest.ChunkSet{}
+			n.whole[index] = false
+			n.chunks[index] = manifest.ChunkSet{}
 			n.Lost(ref(index), manifest.ChunkSet{})
 		case "gain":
 			n.gain(index)
@@ -228,7 +234,9 @@ func (n *node) direct(c command) {
 			p.link = nil
 			n.Disconnected(p.ID)
 		case "ask":
-			p.link.wants, p.link.class, p.link.urgencyMs = c.slices("slices"), c.class(), int(c.duration("waited").Milliseconds())
+			p.link.wants = c.slices("slices")
+			p.link.class = c.class()
+			p.link.urgencyMs = int(c.duration("waited").Milliseconds())
 			p.link.sponsor = wire.Sponsor(c.number("sponsor", 0))
 			p.link.ownUrgencyMs = int(c.duration("own-wait").Milliseconds())
 			p.link.relay = c.HasArg("relay")

@@ -19,15 +19,15 @@ const (
 
 // search is what is known of a want's sources beyond the neighbours.
 type search struct {
-	looking   bool
-	lookups   int // that have ended
-	retry     instant
-	prospects []wire.Source // not yet connected, best first
+	inFlight   bool
+	lookups    int // that have ended
+	retryAt    instant
+	candidates []wire.Source // not yet connected, best first
 	// The last answer's holders of the whole: promising volunteers, and any that are out of reach.
-	listed, beyond int
+	reachable, unreachable int
 
-	issued   manifest.ChunkSet // chunks that a seed has said it has sent to others
-	referred instant           // when it last did
+	sentBySeed manifest.ChunkSet // chunks that a seed has said it has sent to others
+	referredAt instant           // when it last did
 }
 
 // finder finds more sources while those at hand leave the downlink idle.
@@ -35,19 +35,19 @@ type finder struct {
 	*state
 	mesh           *mesh
 	download       *downloader
-	dials, lookups budget
+	dials, lookups tokenBucket
 	seedSources    []wire.Source // as last heard of
 }
 
 func newFinder(s *state, m *mesh, d *downloader) *finder {
 	return &finder{
 		state: s, mesh: m, download: d,
-		dials: budget{perS: s.DialsPerS, burstS: s.BurstS}, lookups: budget{perS: lookupsPerDial * s.DialsPerS, burstS: s.BurstS},
+		dials: tokenBucket{perS: s.DialsPerS, burstS: s.BurstS}, lookups: tokenBucket{perS: lookupsPerDial * s.DialsPerS, burstS: s.BurstS},
 	}
 }
 
-// seek looks up and dials holders of the wants that lack supply. One that has next to none need not wait for the budgets.
-func (f *finder) seek() {
+// findSources looks up and dials holders of the wants that lack supply. One that has next to none need not wait for the budgets.
+func (f *finder) findSources() {
 	d := f.download
 	hungry := !d.link.full()
 	if hungry {
@@ -56,15 +56,15 @@ func (f *finder) seek() {
 	var lookups [classes][]manifest.Ref
 	for _, w := range d.wants.order {
 		h := &w.search
-		lacking := f.lacking(w, hungry)
-		if lacking <= 0 || w.missing().Empty() || f.makesDo(w) {
+		lacking := f.shortfall(w, hungry)
+		if lacking <= 0 || w.missing().Empty() || f.keepsToItsSources(w) {
 			continue
 		}
 		starved := w.supply < w.chunkBytes && !w.guessed()
 		f.dialSeeds(w)
-		f.dialProspects(w, lacking, starved)
-		if !h.looking && f.now >= h.retry && (starved || (h.lookups == 0 && f.lookups.take(f.now))) {
-			h.looking = true
+		f.dialCandidates(w, lacking, starved)
+		if !h.inFlight && f.now >= h.retryAt && (starved || (h.lookups == 0 && f.lookups.take(f.now))) {
+			h.inFlight = true
 			lookups[w.class] = append(lookups[w.class], w.ref)
 		}
 	}
@@ -78,26 +78,26 @@ func (f *finder) seek() {
 	}
 }
 
-// makesDo reports whether an overloaded node is to keep to the sources that a want has. More would cost it CPU, and bring no more.
-func (f *finder) makesDo(w *want) bool {
+// keepsToItsSources reports whether an overloaded node is to keep to the sources that a want has. More would cost it CPU, and bring no more.
+func (f *finder) keepsToItsSources(w *want) bool {
 	return f.cpu.overloaded() && !w.lastResort && w.missing().Minus(w.nearby).Empty()
 }
 
-// lacking returns how many more bytes a second a want could do with. A chat or a pull is to fill the downlink.
+// shortfall returns how many more bytes a second a want could do with. A chat or a pull is to fill the downlink.
 // Copying has many slices in hand at once, and is not worth many connections.
-func (f *finder) lacking(w *want, hungry bool) float64 {
+func (f *finder) shortfall(w *want, hungry bool) float64 {
 	d := f.download
 	switch {
 	case w.awaited() && (w.finishS > d.downlinkS+slackS || d.supply < d.link.capacity()) && hungry:
 		return max(d.link.capacity()-w.supply, w.chunkBytes)
 	case w.awaited() && w.finishS > 2*d.downlinkS+f.LazyHedgeS:
 		return d.link.capacity() - w.supply
-	case w.class == wire.ClassPrefetch && w.claimed() && hungry:
+	case w.class == wire.ClassPrefetch && w.hasCaller() && hungry:
 		return d.link.capacity() - w.supply
-	case w.class == wire.ClassRepair, w.favour != noFavour:
-		return f.ordinary() - w.supply
-	case w.claimed(), hungry && (w.class == wire.ClassPrefetch || !d.turn.inProgress()):
-		return f.ordinary()/3 - w.supply
+	case w.class == wire.ClassRepair, w.relayReason != notRelayed:
+		return f.typicalRate() - w.supply
+	case w.hasCaller(), hungry && (w.class == wire.ClassPrefetch || !d.turn.inProgress()):
+		return f.typicalRate()/3 - w.supply
 	}
 	return 0
 }
@@ -105,7 +105,8 @@ func (f *finder) lacking(w *want, hungry bool) float64 {
 // scout makes wants of the next few likely slices that no neighbour has, so that their holders are looked up and dialled in good time.
 func (f *finder) scout() {
 	d := f.download
-	class, places := wire.ClassExtra, f.Scouts
+	class := wire.ClassExtra
+	places := f.Scouts
 	if d.turn.inProgress() {
 		class = wire.ClassPrefetch
 	}
@@ -118,7 +119,7 @@ func (f *finder) scout() {
 		if !m.guessing {
 			continue
 		}
-		for index := range d.candidates(m, class, nil) {
+		for index := range d.unwantedLikely(m, class, nil) {
 			if places <= 0 {
 				return
 			}
@@ -141,9 +142,9 @@ func (f *finder) discover() {
 	}
 	w := d.wants.order[0]
 	m := w.model
-	bulk := w.awaited() || (f.role == wire.Chatter && w.favour == noFavour && len(f.neighbours) < f.MeshSize) || (w.claimed() && w.class == wire.ClassPrefetch)
-	if bulk && f.now.since(m.discovered) > f.StalledS {
-		m.discovered = f.now
+	bulk := w.awaited() || (f.role == wire.Chatter && w.relayReason == notRelayed && len(f.neighbours) < f.MeshSize) || (w.hasCaller() && w.class == wire.ClassPrefetch)
+	if bulk && f.now.since(m.discoveredAt) > f.StalledS {
+		m.discoveredAt = f.now
 		f.Effects.Discover(m.id, max(f.MeshSize-len(f.neighbours)-len(f.mesh.dialling), f.MeshSize/4))
 	}
 }
@@ -161,17 +162,17 @@ func (f *finder) dialSeeds(w *want) {
 		if f.byID[seed.ID] != nil || w.search.lookups == 0 && !w.lastResort {
 			continue
 		}
-		retry := w.lastResort && f.now >= w.search.retry
+		retry := w.lastResort && f.now >= w.search.retryAt
 		if f.download.usesOrigin(w, seed.ID, float64(seed.UpBytesPerS)) && (f.mesh.promising(seed.Peer) || retry) {
 			f.mesh.dial(seed.Peer, f.download.stuck(w))
 		}
 	}
 }
 
-// dialProspects dials a want's best prospects, until they should make up what it lacks. As a last resort it
+// dialCandidates dials a want's best prospects, until they should make up what it lacks. As a last resort it
 // dials them all: the best may be dead or lying, and every lookup would name them again.
-func (f *finder) dialProspects(w *want, lacking float64, starved bool) {
-	prospects := w.search.prospects
+func (f *finder) dialCandidates(w *want, lacking float64, starved bool) {
+	prospects := w.search.candidates
 	if w.lastResort && f.cpu.overloaded() { // it dials one at a time, which must not always be the same
 		f.Rand.Shuffle(len(prospects), func(i, j int) { prospects[i], prospects[j] = prospects[j], prospects[i] })
 	}
@@ -184,12 +185,12 @@ func (f *finder) dialProspects(w *want, lacking float64, starved bool) {
 			f.mesh.dial(p.Peer, true)
 		case w.lastResort && w.class != wire.ClassExtra && f.Facts.Reaches(p.Peer):
 			f.mesh.dial(p.Peer, false)
-		case lacking > 0 && f.mesh.promising(p.Peer) && (f.isIdleHolder(w, p) || f.dials.take(f.now) || (starved && w.claimed())):
+		case lacking > 0 && f.mesh.promising(p.Peer) && (f.isIdleHolder(w, p) || f.dials.take(f.now) || (starved && w.hasCaller())):
 			f.mesh.dial(p.Peer, false)
 		default:
 			continue
 		}
-		lacking -= f.worth(p)
+		lacking -= f.expectedRate(p)
 		starved = false
 	}
 }
@@ -205,56 +206,61 @@ func (f *finder) isIdleHolder(w *want, p wire.Source) bool {
 	return p.Whole && p.Load < f.SpareLoad && (w.awaited() || w.class == wire.ClassPrefetch)
 }
 
-// worth returns the rate to hope for from a prospect.
-func (f *finder) worth(source wire.Source) float64 {
-	return f.download.promise(float64(source.UpBytesPerS), source.Load)
+// expectedRate returns the rate to hope for from a prospect.
+func (f *finder) expectedRate(source wire.Source) float64 {
+	return f.download.advertisedRate(float64(source.UpBytesPerS), source.Load)
 }
 
 // found takes a tracker's answer for one want.
 func (f *finder) found(w *want, sources []wire.Source) {
 	h := &w.search
-	h.retry = f.now.plus(min(math.Ldexp(firstRetryS, min(h.lookups, 8)), lastRetryS))
-	h.looking, h.lookups, h.listed, h.beyond, h.prospects = false, h.lookups+1, 0, 0, nil
+	h.retryAt = f.now.plus(min(math.Ldexp(firstRetryS, min(h.lookups, 8)), lastRetryS))
+	h.inFlight = false
+	h.lookups = h.lookups + 1
+	h.reachable = 0
+	h.unreachable = 0
+	h.candidates = nil
 	for _, source := range sources {
 		if f.Facts.IsSeed(source.ID) {
 			f.seedSources = append(slices.DeleteFunc(f.seedSources, func(s wire.Source) bool { return s.ID == source.ID }), source)
 			if !f.Facts.Reaches(source.Peer) {
-				h.beyond++
+				h.unreachable++
 			}
 			continue
 		}
 		if source.Whole && f.mesh.promising(source.Peer) {
-			h.listed++
+			h.reachable++
 		} else if source.Whole && f.byID[source.ID] == nil {
-			h.beyond++
+			h.unreachable++
 		}
-		f.hearOf(w, source)
+		f.addCandidate(w, source)
 	}
-	slices.SortStableFunc(h.prospects, func(a, b wire.Source) int { return cmp.Compare(f.worth(b), f.worth(a)) })
-	f.download.stir(w)
+	slices.SortStableFunc(h.candidates, func(a, b wire.Source) int { return cmp.Compare(f.expectedRate(b), f.expectedRate(a)) })
+	f.download.replanSoon(w)
 }
 
-// hearOf notes that a peer is said to have some of a want.
-func (f *finder) hearOf(w *want, source wire.Source) {
+// addCandidate notes that a peer is said to have some of a want.
+func (f *finder) addCandidate(w *want, source wire.Source) {
 	h := &w.search
 	switch n := f.byID[source.ID]; {
 	case f.SeedOnly:
 	case n != nil:
-		f.use(n, w, source)
-	case len(h.prospects) < wire.MaxNeighbours && !slices.ContainsFunc(h.prospects, func(p wire.Source) bool { return p.ID == source.ID }):
-		h.prospects = append(h.prospects, source)
+		f.useAsSource(n, w, source)
+	case len(h.candidates) < wire.MaxNeighbours && !slices.ContainsFunc(h.candidates, func(p wire.Source) bool { return p.ID == source.ID }):
+		h.candidates = append(h.candidates, source)
 	}
 }
 
-// use makes a neighbour a source of a want on another's word, which saves waiting for its own.
-func (f *finder) use(n *neighbour, w *want, source wire.Source) {
+// useAsSource makes a neighbour a source of a want on another's word, which saves waiting for its own.
+func (f *finder) useAsSource(n *neighbour, w *want, source wire.Source) {
 	if source.UpBytesPerS > 0 {
-		n.uplink, n.load = float64(source.UpBytesPerS), source.Load
+		n.uplink = float64(source.UpBytesPerS)
+		n.load = source.Load
 	}
 	if source.Whole {
 		n.viewOrNew(w.model).gain(w.ref.Index)
-		f.download.touch(n)
-		f.download.stir(w)
+		f.download.markDirty(n)
+		f.download.replanSoon(w)
 	}
 }
 
@@ -262,14 +268,14 @@ func (f *finder) use(n *neighbour, w *want, source wire.Source) {
 func (f *finder) dialEnded(id wire.PeerID) {
 	for _, w := range f.download.wants.order {
 		h := &w.search
-		i := slices.IndexFunc(h.prospects, func(p wire.Source) bool { return p.ID == id })
+		i := slices.IndexFunc(h.candidates, func(p wire.Source) bool { return p.ID == id })
 		if i < 0 {
 			continue
 		}
 		if n := f.byID[id]; n != nil {
-			f.use(n, w, h.prospects[i])
+			f.useAsSource(n, w, h.candidates[i])
 		}
-		h.prospects = slices.Delete(h.prospects, i, i+1)
-		f.download.stir(w)
+		h.candidates = slices.Delete(h.candidates, i, i+1)
+		f.download.replanSoon(w)
 	}
 }

@@ -112,7 +112,8 @@ func (n *node) who(fits func(*peer) bool) string {
 
 // mostly names the peer, or the peers of one name, that account for two thirds of some chunks.
 func (n *node) mostly(chunks func(*peer) int) string {
-	all, byName := 0, map[string]int{}
+	all := 0
+	byName := map[string]int{}
 	for _, p := range n.peers {
 		all += chunks(p)
 		byName[p.name] += chunks(p)

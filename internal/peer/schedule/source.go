@@ -11,9 +11,9 @@ import (
 
 const (
 	// A source that lets this node down is rested for firstRestS, and four times as long for each
-	// further let-down in a row, up to mostLetDowns.
-	firstRestS   = 0.2
-	mostLetDowns = 5
+	// further let-down in a row, up to maxPenalties.
+	firstBackoffS = 0.2
+	maxPenalties  = 5
 	// priorS is the length of measurement that a source's own word counts as.
 	priorS = 0.05
 	// receiptDelayS is how long a receipt may wait for a Request to carry it. That leaves time for a beat and a slow round trip within unackedS.
@@ -22,35 +22,35 @@ const (
 
 // source is a neighbour as one to download from.
 type source struct {
-	asks              []ask   // standing, in the order that it will serve them
-	pending           float64 // bytes in asks
-	ordered, received uint64  // chunks, ever
-	cancelled         int     // chunks that were taken back, and may yet come
-	request           wire.Request
-	unacknowledged    instant // when the first chunk came that no Request has acknowledged, or zero
-	touched           bool
+	asks                        []ask   // standing, in the order that it will serve them
+	pendingBytes                float64 // bytes in asks
+	askedChunks, receivedChunks uint64  // chunks, ever
+	cancelledChunks             int     // chunks that were taken back, and may yet come
+	request                     wire.Request
+	unackedSince                instant // when the first chunk came that no Request has acknowledged, or zero
+	dirty                       bool
 
 	// Its pace is paceBytes/paceS, counting only time when it had asks.
-	paceBytes, paceS float64
-	owing            instant // when its next chunk could first have come
-	delivered        instant // when its last chunk came
-	lostAsk          instant // when an ask was last taken from it for its silence
-	yieldedS         float64 // how long asks have lately waited at it, while it sent to others
-	tripS            float64 // from an ask to its chunks, less the time that the source held it
+	measuredBytes, measuredS float64
+	owedSince                instant // when its next chunk could first have come
+	deliveredAt              instant // when its last chunk came
+	lostAskAt                instant // when an ask was last taken from it for its silence
+	yieldedS                 float64 // how long asks have lately waited at it, while it sent to others
+	tripS                    float64 // from an ask to its chunks, less the time that the source held it
 
-	letDowns int     // since its last chunk
-	failed   instant // when the last of those was
-	resting  instant // until then it is asked only as a last resort
+	penalties    int     // since its last chunk
+	penalizedAt  instant // when the last of those was
+	backoffUntil instant // until then it is asked only as a last resort
 
 	supply   float64 // by the last plan: its rate, allowing for silence
 	supplies bool    // by the last plan: it has something that the chat awaits
 	nextS    float64 // by the last plan: how soon one more chunk would come
 }
 
-// promise turns a peer's word on its uplink into the rate to expect of it: most of an idle one, and a third of a busy one.
-func (d *downloader) promise(uplink, load float64) float64 {
+// advertisedRate turns a peer's word on its uplink into the rate to expect of it: most of an idle one, and a third of a busy one.
+func (d *downloader) advertisedRate(uplink, load float64) float64 {
 	if uplink == 0 {
-		return d.ordinary()
+		return d.typicalRate()
 	}
 	return min(max(uplink*(0.8-0.5*load), d.chunkBytes), d.link.capacity())
 }
@@ -58,28 +58,28 @@ func (d *downloader) promise(uplink, load float64) float64 {
 // rate returns how fast a source is expected to deliver. While it is idle its
 // pace grows out of date, and gives way to its own word.
 func (d *downloader) rate(n *neighbour) float64 {
-	promised := d.promise(n.uplink, n.load)
+	promised := d.advertisedRate(n.uplink, n.load)
 	if n.seed && n.uplink == 0 {
 		promised = d.link.capacity()
 	}
-	promised /= float64(int(1) << (2 * n.letDowns))
-	if n.paceS == 0 {
+	promised /= float64(int(1) << (2 * n.penalties))
+	if n.measuredS == 0 {
 		return promised
 	}
 	trust := 1.0
-	if n.pending == 0 {
-		age := max(0, d.now.since(n.owing)) / (8 * d.PaceSpanS)
+	if n.pendingBytes == 0 {
+		age := max(0, d.now.since(n.owedSince)) / (8 * d.RateSpanS)
 		trust = 1 / (1 + age + age*age)
 	}
-	return trust*n.paceBytes/n.paceS + (1-trust)*promised
+	return trust*n.measuredBytes/n.measuredS + (1-trust)*promised
 }
 
 // silenceS returns for how long a source has owed a chunk.
 func (d *downloader) silenceS(n *neighbour) float64 {
-	if n.pending == 0 {
+	if n.pendingBytes == 0 {
 		return 0
 	}
-	return max(0, d.now.since(n.owing))
+	return max(0, d.now.since(n.owedSince))
 }
 
 // etaS returns how long a source should take to deliver bytes that are asked for now, behind so
@@ -99,22 +99,23 @@ func (n *neighbour) ahead(class wire.Class) (bytes float64) {
 	return bytes
 }
 
-// pace folds the time since the last delivery, and what it brought, into a source's pace.
-func (d *downloader) pace(n *neighbour, bytes float64) {
+// measureRate folds the time since the last delivery, and what it brought, into a source's pace.
+func (d *downloader) measureRate(n *neighbour, bytes float64) {
 	elapsedS := d.silenceS(n)
-	keep := math.Exp(-elapsedS / d.PaceSpanS)
-	n.paceBytes, n.paceS = n.paceBytes*keep+bytes, n.paceS*keep+elapsedS
-	n.owing = d.now
-	if n.paceS > d.PaceSpanS/4 { // its word may be from before it had measured anything
-		n.uplink = max(n.uplink, n.paceBytes/n.paceS)
+	keep := math.Exp(-elapsedS / d.RateSpanS)
+	n.measuredBytes = n.measuredBytes*keep + bytes
+	n.measuredS = n.measuredS*keep + elapsedS
+	n.owedSince = d.now
+	if n.measuredS > d.RateSpanS/4 { // its word may be from before it had measured anything
+		n.uplink = max(n.uplink, n.measuredBytes/n.measuredS)
 	}
 }
 
-// touch notes that a source may have room for asks, or a Request to be sent.
-func (d *downloader) touch(n *neighbour) {
-	if !n.touched {
-		n.touched = true
-		d.touched = append(d.touched, n)
+// markDirty notes that a source may have room for asks, or a Request to be sent.
+func (d *downloader) markDirty(n *neighbour) {
+	if !n.dirty {
+		n.dirty = true
+		d.dirty = append(d.dirty, n)
 	}
 }
 
@@ -126,74 +127,77 @@ func (d *downloader) delivered(n *neighbour, w *want, chunks manifest.ChunkSet, 
 		n.tripS += (max(0, d.now.since(served)) - n.tripS) / 4
 	}
 	d.link.add(bytes, heldS)
-	if n.pending > 0 {
-		d.pace(n, bytes)
+	if n.pendingBytes > 0 {
+		d.measureRate(n, bytes)
 	}
 	stray := chunks.Len()
 	if w != nil {
-		stray -= d.settle(n, w, chunks).Len()
+		stray -= d.removeAsks(n, w, chunks).Len()
 	}
-	n.cancelled -= stray
-	n.received += uint64(chunks.Len())
-	n.heard = d.now
-	n.delivered = d.now
-	n.unacknowledged = cmp.Or(n.unacknowledged, d.now)
-	d.touch(n)
-	return n.cancelled >= 0 || n.seed
+	n.cancelledChunks -= stray
+	n.receivedChunks += uint64(chunks.Len())
+	n.heardAt = d.now
+	n.deliveredAt = d.now
+	n.unackedSince = cmp.Or(n.unackedSince, d.now)
+	d.markDirty(n)
+	return n.cancelledChunks >= 0 || n.seed
 }
 
 // receiptDue reports whether a source must be sent a Request only to acknowledge its chunks. Every Request does that,
 // so one is needed for nothing else only if the source has more to send, and would soon stop for want of it.
 func (d *downloader) receiptDue(n *neighbour) bool {
-	return n.unacknowledged != 0 && n.pending > 0 && d.now.since(n.unacknowledged) >= receiptDelayS
+	return n.unackedSince != 0 && n.pendingBytes > 0 && d.now.since(n.unackedSince) >= receiptDelayS
 }
 
-// letDown rests a source that has refused, stayed silent, or sent what could not be checked.
-func (d *downloader) letDown(n *neighbour) {
-	n.failed = d.now
-	if d.now >= n.resting {
-		n.resting = d.now.plus(math.Ldexp(firstRestS, 2*min(n.letDowns, mostLetDowns-1)))
-		n.letDowns = min(n.letDowns+1, mostLetDowns)
+// penalize rests a source that has refused, stayed silent, or sent what could not be checked.
+func (d *downloader) penalize(n *neighbour) {
+	n.penalizedAt = d.now
+	if d.now >= n.backoffUntil {
+		n.backoffUntil = d.now.plus(math.Ldexp(firstBackoffS, 2*min(n.penalties, maxPenalties-1)))
+		n.penalties = min(n.penalties+1, maxPenalties)
 	}
 }
 
-// rests reports whether a source is not to be asked for a want just now. Even as a last resort it is left
+// inBackoff reports whether a source is not to be asked for a want just now. Even as a last resort it is left
 // alone for a moment, or one that refuses at once would be asked again before any other had a chance.
-func (d *downloader) rests(n *neighbour, w *want) bool {
-	return d.now < n.resting && (!w.lastResort || d.now.since(n.failed) < d.StalledS)
+func (d *downloader) inBackoff(n *neighbour, w *want) bool {
+	return d.now < n.backoffUntil && (!w.lastResort || d.now.since(n.penalizedAt) < d.StalledS)
 }
 
 // refused takes a source's word that some chunks will not come.
 func (d *downloader) refused(n *neighbour, w *want, r *wire.Refuse) {
 	if n.seed && r.Busy {
-		d.pace(n, w.chunkBytes/2) // the wait tells against it, though nothing came
+		d.measureRate(n, w.chunkBytes/2) // the wait tells against it, though nothing came
 	}
-	if d.settle(n, w, r.Chunks).Empty() {
+	if d.removeAsks(n, w, r.Chunks).Empty() {
 		return
 	}
-	d.touch(n)
+	d.markDirty(n)
 	d.wants.queue(w)
 	if n.seed && r.Busy {
-		w.search.issued, w.search.referred = r.Sent, d.now
+		w.search.sentBySeed = r.Sent
+		w.search.referredAt = d.now
 		return
 	}
 	if v := n.view(w.model); v != nil && !r.Busy {
 		v.lose(w.ref.Index)
 	}
-	if n.received == 0 {
-		n.letDowns = max(n.letDowns, 2) // one that has delivered before may only have had stale news
-		n.paceBytes, n.paceS = 0, 0     // this was only its own word
+	if n.receivedChunks == 0 {
+		n.penalties = max(n.penalties, 2) // one that has delivered before may only have had stale news
+		// The rate so far was only what the source had advertised.
+		n.measuredBytes = 0
+		n.measuredS = 0
 	}
-	d.letDown(n)
-	d.stir(w)
+	d.penalize(n)
+	d.replanSoon(w)
 }
 
 // forget takes back what a neighbour that has gone was asked for.
 func (d *downloader) forget(n *neighbour) {
 	for len(n.asks) > 0 {
 		w := n.asks[0].want
-		d.settle(n, w, w.all)
+		d.removeAsks(n, w, w.all)
 		w.retried = true
-		d.stir(w)
+		d.replanSoon(w)
 	}
 }

@@ -19,7 +19,8 @@ type Stats struct {
 
 // Stats returns the current figures.
 func (s *Scheduler) Stats() Stats {
-	down, up := &s.download.link, &s.upload.link
+	down := &s.download.link
+	up := &s.upload.link
 	stats := Stats{
 		Neighbours:            len(s.neighbours),
 		AwaitedSlices:         s.download.wants.awaited,

@@ -6,11 +6,11 @@ package schedule
 //
 // None is in bytes or depends on a link's speed. Times are seconds.
 type Tuning struct {
-	// BeatS is how often all wants and sources are looked at together, and QuickBeatS how
+	// TickS is how often all wants and sources are looked at together, and QuickTickS how
 	// often at most, when a chat's last chunks are near. Each beat costs a wake-up.
-	BeatS, QuickBeatS float64
-	// OrdinaryChunksPerS is expected of a peer that has not measured its uplink: about 50 Mbit/s.
-	OrdinaryChunksPerS float64
+	TickS, QuickTickS float64
+	// TypicalChunksPerS is expected of a peer that has not measured its uplink: about 50 Mbit/s.
+	TypicalChunksPerS float64
 	// StalledS without a chunk, and without a source worth the name, makes a want try every last resort.
 	StalledS float64
 
@@ -24,8 +24,8 @@ type Tuning struct {
 	StaleAskS float64
 	// FullShare of its capacity in use makes a downlink full.
 	FullShare float64
-	// PaceSpanS is how far back a source's pace is measured.
-	PaceSpanS float64
+	// RateSpanS is how far back a source's pace is measured.
+	RateSpanS float64
 	// A chunk is moved to another source if that gains HedgeS, or LazyHedgeS while the downlink is full.
 	HedgeS, LazyHedgeS float64
 	// EndgameS is how little work must be left for the downlink before a chat's last chunks are asked of two sources.
@@ -43,8 +43,8 @@ type Tuning struct {
 
 	// A slice with SureChance of being used is fetched at the chat's own priority. One with LikelyChance gets only idle links.
 	SureChance, LikelyChance float64
-	// MostGuesses bounds the likely slices that are unfinished at once. Every beat looks at each.
-	MostGuesses int
+	// MaxGuesses bounds the likely slices that are unfinished at once. Every beat looks at each.
+	MaxGuesses int
 	// A source has uplink to spare if its load is at most SpareLoad, and asks wait there for others at most SpareHeldS.
 	SpareLoad, SpareHeldS float64
 
@@ -58,8 +58,8 @@ type Tuning struct {
 	ProbeShare float64
 	// PrefetchSlackS is how much less urgent a chat's likely slices are than those that it waits for.
 	PrefetchSlackS float64
-	// RepairShare of the uplink is guaranteed to repair. LeastShare is to extra copies, and again to the waiting networks together.
-	RepairShare, LeastShare float64
+	// RepairShare of the uplink is guaranteed to repair. MinShare is to extra copies, and again to the waiting networks together.
+	RepairShare, MinShare float64
 	// Up to HeavyNetworks that have HeavyTotal of the uplink together give way to a waiting chat, if they claim to be HeavyGapS later than it.
 	HeavyNetworks         int
 	HeavyTotal, HeavyGapS float64
@@ -77,8 +77,8 @@ type Tuning struct {
 	MeshSize int
 	// Scouts is how many likely slices that no neighbour has are looked up at a time. Without any, a node that has no neighbours could not prefetch.
 	Scouts int
-	// NewsPerS bounds the messages that carry nothing but news of chunks.
-	NewsPerS float64
+	// HavesPerS bounds the messages that carry nothing but news of chunks.
+	HavesPerS float64
 
 	// Helping.
 
@@ -89,8 +89,8 @@ type Tuning struct {
 	RelayS float64
 	// SpreadWishes is how many neighbours must wish for a slice for it to be fetched and passed on.
 	SpreadWishes int
-	// StakeS of its uplink is how far a helper's fetching may run ahead of its sending.
-	StakeS float64
+	// RelayCreditS of its uplink is how far a helper's fetching may run ahead of its sending.
+	RelayCreditS float64
 	// BusyLoad is the load above which an uplink is not idle.
 	BusyLoad float64
 }
@@ -98,19 +98,19 @@ type Tuning struct {
 // DefaultTuning returns the numbers that the product runs with.
 func DefaultTuning() Tuning {
 	return Tuning{
-		BeatS: 0.25, QuickBeatS: 0.06, OrdinaryChunksPerS: 24, StalledS: 3,
+		TickS: 0.25, QuickTickS: 0.06, TypicalChunksPerS: 24, StalledS: 3,
 
-		SourceAheadS: 0.18, DownlinkAheadS: 0.19, StaleAskS: 1.5, FullShare: 0.75, PaceSpanS: 2.5,
+		SourceAheadS: 0.18, DownlinkAheadS: 0.19, StaleAskS: 1.5, FullShare: 0.75, RateSpanS: 2.5,
 		HedgeS: 0.2, LazyHedgeS: 1.5, EndgameS: 0.15, CarriedShare: 0.4, UnmeasuredGain: 2.5, LeaderS: 25, SeedFactor: 8,
 
-		SureChance: 0.78, LikelyChance: 0.5, MostGuesses: 128, SpareLoad: 0.3, SpareHeldS: 0.1,
+		SureChance: 0.78, LikelyChance: 0.5, MaxGuesses: 128, SpareLoad: 0.3, SpareHeldS: 0.1,
 
 		BatchS: 0.05, ClockShare: 0.985, ProbeShare: 0.1, PrefetchSlackS: 5,
-		RepairShare: 0.25, LeastShare: 0.03, HeavyNetworks: 5, HeavyTotal: 2.0 / 3, HeavyGapS: 30,
+		RepairShare: 0.25, MinShare: 0.03, HeavyNetworks: 5, HeavyTotal: 2.0 / 3, HeavyGapS: 30,
 		ScarceS: 2, SpreaderS: 7, FirstCopyS: 10, ReferS: 1,
 
-		DialsPerS: 0.6, BurstS: 50, MeshSize: 20, Scouts: 4, NewsPerS: 12,
+		DialsPerS: 0.6, BurstS: 50, MeshSize: 20, Scouts: 4, HavesPerS: 12,
 
-		Helpers: 6, WishS: 1.2, RelayS: 1, SpreadWishes: 3, StakeS: 1.5, BusyLoad: 0.7,
+		Helpers: 6, WishS: 1.2, RelayS: 1, SpreadWishes: 3, RelayCreditS: 1.5, BusyLoad: 0.7,
 	}
 }

@@ -74,7 +74,7 @@ func (d *downloader) urgencyS() float64 {
 	if t.leads {
 		urgencyS += d.LeaderS
 	}
-	if overS := d.now.since(d.fed[wire.ClassDemand]) - starvedS; overS > 0 && d.wants.awaited > 0 {
+	if overS := d.now.since(d.progressAt[wire.ClassDemand]) - starvedS; overS > 0 && d.wants.awaited > 0 {
 		urgencyS += overS * overS
 	}
 	return urgencyS

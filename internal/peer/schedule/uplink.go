@@ -6,9 +6,9 @@ import (
 )
 
 const (
-	// mostBatch is the most chunks that are sent at once, and maxBatchBytes bounds the memory that they take.
-	mostBatch     = 8
-	maxBatchBytes = 2 << 20
+	// maxBatchChunks is the most chunks that are sent at once, and maxBatchBytes bounds the memory that they take.
+	maxBatchChunks = 8
+	maxBatchBytes  = 2 << 20
 	// unackedS is how long a neighbour may leave a flight unacknowledged before it gets no more.
 	unackedS = 2.0
 	// maxUnwritten flights may wait in the transport for one neighbour: one that is leaving, and the next.
@@ -28,15 +28,15 @@ const (
 // A slow receiver would then idle the link, so a clock also admits batches, a little slower than the link carries them.
 type uplink struct {
 	*state
-	recent meter // the bytes that the transport has taken
-	busy   meter // the seconds for which chats' asks had to wait
+	recent rateMeter // the bytes that the transport has taken
+	busy   rateMeter // the seconds for which chats' asks had to wait
 
 	// peak is the highest rate that recent has had, and peakAt is when it had it.
 	peak   float64
 	peakAt instant
 
 	// toChats is the traffic to chats, and chatPeak is the highest rate that it has had.
-	toChats  meter
+	toChats  rateMeter
 	chatPeak float64
 
 	unwritten int     // the flights that the transport has yet to take
@@ -44,11 +44,11 @@ type uplink struct {
 }
 
 func newUplink(s *state) uplink {
-	return uplink{state: s, recent: meter{spanS: recentS}, busy: meter{spanS: recentS}, toChats: meter{spanS: momentS}}
+	return uplink{state: s, recent: rateMeter{spanS: recentS}, busy: rateMeter{spanS: recentS}, toChats: rateMeter{spanS: momentS}}
 }
 
-// flight is one batch of chunks that has been sent and not acknowledged.
-type flight struct {
+// sentBatch is one batch of chunks that has been sent and not acknowledged.
+type sentBatch struct {
 	at      instant
 	chunks  int
 	bytes   float64
@@ -58,14 +58,15 @@ type flight struct {
 // batchFor returns how many chunks to send at once at a rate. A message costs far
 // more than a chunk in it, but a batch must not hold the link for long.
 func (s *state) batchFor(rate, chunkBytes float64) int {
-	return int(max(1, min(rate*(s.BatchS+2*s.cpu.graceS())/chunkBytes, mostBatch, maxBatchBytes/chunkBytes)))
+	return int(max(1, min(rate*(s.BatchS+2*s.cpu.graceS())/chunkBytes, maxBatchChunks, maxBatchBytes/chunkBytes)))
 }
 
 // rate returns the bytes a second that the uplink is thought to carry.
 //
 // While the governor sees no queue it allows more than the capacity. A little of that is taken up, or a link that has become faster would never be found out.
 func (u *uplink) rate() float64 {
-	allowed, capacity := u.rates.UpAllowedBytesPerS, u.rates.UpCapacityBytesPerS
+	allowed := u.rates.UpAllowedBytesPerS
+	capacity := u.rates.UpCapacityBytesPerS
 	switch {
 	case allowed == 0:
 		return max(u.lanRate(), u.chunkBytes)
@@ -95,10 +96,10 @@ func (u *uplink) clockRate() float64 {
 // admits reports whether a batch may be sent now.
 func (u *uplink) admits() bool { return u.unwritten == 0 || u.now >= u.nextSend }
 
-// launch books a flight to a neighbour.
-func (u *uplink) launch(n *neighbour, f flight) {
+// add books a flight to a neighbour.
+func (u *uplink) add(n *neighbour, f sentBatch) {
 	f.at = u.now
-	n.flights = append(n.flights, f)
+	n.unacked = append(n.unacked, f)
 	n.unwritten = append(n.unwritten, f)
 	u.unwritten++
 
@@ -144,7 +145,7 @@ func (u *uplink) estimate() float64 {
 	case u.rates.UpCapacityBytesPerS > 0:
 		return u.rates.UpCapacityBytesPerS
 	case u.chatPeak > 0:
-		return max(unmeasuredHeadroom*u.chatPeak, u.ordinary())
+		return max(unmeasuredHeadroom*u.chatPeak, u.typicalRate())
 	default:
 		return 0
 	}

@@ -36,19 +36,19 @@ func (d *downloader) usesWeb(w *want) bool {
 	// A pull wants many slices at once, and the last of them wait a long time without being stuck.
 	queued := !w.awaited() && w.supply >= w.chunkBytes && d.link.full()
 	switch h := &w.search; {
-	case w.transit:
+	case w.inTransit:
 		return false // whoever wished for it can ask the server itself
 	case d.SeedOnly || (w.lastResort && !queued):
 		return true
-	case w.favour != noFavour && !w.claimed():
+	case w.relayReason != notRelayed && !w.hasCaller():
 		return false // likewise
 	case w.class == wire.ClassRepair || (w.class == wire.ClassExtra && d.role == wire.Donor):
 		// Donors take only the first copy from it.
 		return h.lookups > 0 && w.holders() == 0
 	case w.nearby.Empty():
 		// No neighbour has any of it. A lookup and a dial get a moment to find a volunteer who does.
-		mayBeHeld := h.listed > 0 || (h.lookups == 0 && len(d.neighbours) > len(d.seeds))
-		return !(w.claimed() && unstarted && mayBeHeld)
+		mayBeHeld := h.reachable > 0 || (h.lookups == 0 && len(d.neighbours) > len(d.origins))
+		return !(w.hasCaller() && unstarted && mayBeHeld)
 	case !w.missing().Minus(w.nearby).Empty():
 		return true // neighbours have only a part of it
 	case w.awaited() && w.bytes(w.missing()) > w.uplinks*(d.downlinkS+slackS):
@@ -77,22 +77,26 @@ const (
 	trialStepS = 1.5
 	// trialShare is how much of the speed volunteers must reach alone for the server to be spared.
 	// While a chat waits, they must reach more.
-	trialShare, waitingTrialShare = 0.8, 0.92
+	trialShare        = 0.8
+	waitingTrialShare = 0.92
 	// Trials are spaced so that those which fail cost this share of the time,
 	trialCost = 0.02
 	// and a spared server is tried again after this many steps, in case the link has become faster.
-	mostSparedSteps = 60
+	maxSparedSteps = 60
 )
 
 // allows reports whether the server is in use now, given the bytes that have ever arrived from anywhere.
 func (t *webTrial) allows(now instant, arrivedBytes float64, chatWaits bool) bool {
 	if elapsedS := now.since(t.at); elapsedS < trialStepS/3 {
-		t.bytes, t.timeS = t.bytes+arrivedBytes-t.arrivedBytes, t.timeS+elapsedS
+		t.bytes = t.bytes + arrivedBytes - t.arrivedBytes
+		t.timeS = t.timeS + elapsedS
 	}
-	t.at, t.arrivedBytes = now, arrivedBytes
+	t.at = now
+	t.arrivedBytes = arrivedBytes
 	if t.timeS >= trialStepS {
 		t.endStep(t.bytes/t.timeS, chatWaits)
-		t.bytes, t.timeS = 0, 0
+		t.bytes = 0
+		t.timeS = 0
 	}
 	return !t.sparing
 }
@@ -108,13 +112,18 @@ func (t *webTrial) endStep(rate float64, chatWaits bool) {
 	case !t.sparing:
 		t.withWeb = rate
 		if t.steps >= 2+t.holdSteps {
-			t.sparing, t.steps = true, 0
+			t.sparing = true
+			t.steps = 0
 		}
 	case rate < enough:
 		// After a long success, one slow step is more likely a passing trouble, so the next trial comes sooner.
 		lostSteps := 2 * (1 - rate/t.withWeb)
-		t.sparing, t.holdSteps, t.steps = false, int(lostSteps/trialCost)/(t.steps-1), 0
-	case t.steps >= mostSparedSteps:
-		t.sparing, t.holdSteps, t.steps = false, 0, 0
+		t.sparing = false
+		t.holdSteps = int(lostSteps/trialCost) / (t.steps - 1)
+		t.steps = 0
+	case t.steps >= maxSparedSteps:
+		t.sparing = false
+		t.holdSteps = 0
+		t.steps = 0
 	}
 }

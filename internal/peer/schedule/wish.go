@@ -32,17 +32,19 @@ func (x *wisher) wish() {
 	news := false
 	for _, w := range d.wants.order {
 		if w.model == m && len(needed) < wire.MaxAsks && x.needsRelay(w) {
-			needed, news, w.wished = append(needed, w), news || !w.wished, true
+			needed = append(needed, w)
+			news = news || !w.relayRequested
+			w.relayRequested = true
 		}
 	}
-	if !news && x.now.since(m.wished) < x.WishS {
+	if !news && x.now.since(m.wishedAt) < x.WishS {
 		return
 	}
 	likely := x.likely(m)
 	if len(needed)+len(likely) == 0 {
 		return
 	}
-	m.wished = x.now
+	m.wishedAt = x.now
 
 	helpers := x.helpers()
 	wishes := make([]wire.Wish, len(helpers))
@@ -53,7 +55,8 @@ func (x *wisher) wish() {
 	}
 	for i, n := range helpers {
 		wish := &wishes[i]
-		wish.Model, wish.UrgencyMs = m.id, int(1000*d.urgencyS())
+		wish.Model = m.id
+		wish.UrgencyMs = int(1000 * d.urgencyS())
 		if n.load < x.BusyLoad {
 			wish.Likely = likely
 		}
@@ -66,12 +69,12 @@ func (x *wisher) wish() {
 // needsRelay reports whether a want has stalled, or holds a chat up while some of its holders are out of reach.
 func (x *wisher) needsRelay(w *want) bool {
 	switch h := &w.search; {
-	case h.beyond == 0 && x.now.since(h.referred) < x.StalledS:
+	case h.unreachable == 0 && x.now.since(h.referredAt) < x.StalledS:
 		return false // it is waiting its turn at a seed, where a relay would only join the queue
 	case w.lastResort:
 		return w.class != wire.ClassExtra
 	default:
-		return w.awaited() && h.beyond > 0 && w.finishS > x.download.downlinkS+x.RelayS
+		return w.awaited() && h.unreachable > 0 && w.finishS > x.download.downlinkS+x.RelayS
 	}
 }
 
@@ -82,7 +85,7 @@ func (x *wisher) likely(m *model) (indexes []uint32) {
 		return nil
 	}
 	for _, w := range d.wants.order {
-		if w.model == m && w.awaited() && !w.wished && !m.sure.has(w.ref.Index) && len(indexes) < wire.MaxAsks {
+		if w.model == m && w.awaited() && !w.relayRequested && !m.sure.has(w.ref.Index) && len(indexes) < wire.MaxAsks {
 			indexes = append(indexes, w.ref.Index)
 		}
 	}
@@ -97,7 +100,7 @@ func (x *wisher) likely(m *model) (indexes []uint32) {
 
 // helpers returns the neighbours with the most idle uplink, in order.
 func (x *wisher) helpers() []*neighbour {
-	helpers := slices.DeleteFunc(slices.Clone(x.neighbours), func(n *neighbour) bool { return n.seed || n.noHelp || x.now < n.resting })
+	helpers := slices.DeleteFunc(slices.Clone(x.neighbours), func(n *neighbour) bool { return n.seed || n.noHelp || x.now < n.backoffUntil })
 	slices.SortStableFunc(helpers, func(a, b *neighbour) int { return cmp.Compare(x.idle(b), x.idle(a)) })
 	return helpers[:min(len(helpers), x.Helpers)]
 }
@@ -108,18 +111,20 @@ func (x *wisher) idle(n *neighbour) float64 { return x.uplinkOf(n) * (1.05 - n.l
 // relays chooses which helpers are to relay a want. Every one more loads its holders, so there are few until it has stalled.
 func (x *wisher) relays(w *want, helpers []*neighbour) (chosen []int) {
 	most := 1 + int(w.idleS(x.now)/x.StalledS)
-	if w.supply == 0 && w.search.beyond > 0 {
+	if w.supply == 0 && w.search.unreachable > 0 {
 		most += cutOffRelays - 1
 	}
-	lacking, supply := x.download.link.capacity()-w.supply, w.bytes(w.missing())/max(w.finishS, slackS)
+	lacking := x.download.link.capacity() - w.supply
+	supply := w.bytes(w.missing()) / max(w.finishS, slackS)
 	for i, n := range helpers {
 		v := n.view(w.model)
 		switch {
 		case len(chosen) == most || lacking <= 0:
 			return chosen
-		case v != nil && v.holds.has(w.ref.Index), w.search.beyond > 0 && n.peer.Reach != wire.ReachDialable:
+		case v != nil && v.holds.has(w.ref.Index), w.search.unreachable > 0 && n.peer.Reach != wire.ReachDialable:
 		case w.lastResort || v.hasSome(w.ref.Index) || x.idle(n) > relayGain*supply:
-			chosen, lacking = append(chosen, i), lacking-x.idle(n)
+			chosen = append(chosen, i)
+			lacking = lacking - x.idle(n)
 		}
 	}
 	return chosen
