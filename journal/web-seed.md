@@ -23,7 +23,7 @@ taken for a new lie, which doubled the server's rest. Now a lie discards every w
 
 ## Sparing the server
 
-The scheduler takes the server for a seed that has one model. It is always used for what no volunteer has. The hard case is a slice that volunteers do have. The figures are for `pull --all` of 1 GB
+To the scheduler the server is a kind of source of its own, known by the model that it serves. (At first it was a seed with a made-up id and uplink; the decisions are the same.) It is always used for what no volunteer has. The hard case is a slice that volunteers do have. The figures are for `pull --all` of 1 GB
 at 200 Mbit/s, with real packets and a real nginx, one run each. `curl` takes 40.4 s.
 
 | rule | peers have twice the uplink needed | peers have half |

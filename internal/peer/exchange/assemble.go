@@ -33,11 +33,11 @@ func (l *webLink) Arrived(c webseed.Chunk) {
 	}
 	err := x.keepChunks(m, func(kept bool) {
 		if l.server.link == l {
-			x.sched.Arrived(l.id(), m.Ref, m.Set(), m.HeldMs, kept)
+			x.sched.WebArrived(m.Ref, m.Set(), m.HeldMs, kept)
 		}
 	})
 	if err != nil {
-		x.do(func() { l.lied(err) })
+		x.do(func() { l.sentWrongBytes(err) })
 	}
 }
 
@@ -75,7 +75,7 @@ func (l *webLink) assemble(m *wire.Chunks, c webseed.Chunk) (taken bool) {
 		x.hearten(m.Ref, (*patience).unverifiedCame)
 		a.from = l
 		a.have = a.have.Union(m.Set())
-		x.sched.Arrived(l.id(), m.Ref, m.Set(), m.HeldMs, true)
+		x.sched.WebArrived(m.Ref, m.Set(), m.HeldMs, true)
 		if !a.Add(c, sum) {
 			return
 		}
@@ -83,9 +83,9 @@ func (l *webLink) assemble(m *wire.Chunks, c webseed.Chunk) (taken bool) {
 		hashes, err = a.Hashes()
 		whole = err == nil
 		if whole {
-			l.server.proved()
+			l.server.sliceVerified()
 		} else {
-			l.lied(err)
+			l.sentWrongBytes(err)
 		}
 	})
 	if whole {
@@ -119,7 +119,7 @@ func (x *Exchange) storeAssembly(ref manifest.Ref) {
 		}
 		x.recheck(x.models[ref.Model].Slice(int(ref.Index)).Hash)
 		if lie != nil {
-			a.from.lied(lie)
+			a.from.sentWrongBytes(lie)
 		}
 	})
 }

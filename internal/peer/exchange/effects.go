@@ -25,10 +25,6 @@ const (
 type effects struct{ *Exchange }
 
 func (x effects) Send(to wire.PeerID, m wire.Message) {
-	if s := x.web[to]; s != nil && s.link != nil {
-		s.link.send(m)
-		return
-	}
 	if x.cfg.Private {
 		m = conceal(m)
 	}
@@ -47,10 +43,6 @@ func (x effects) Upload(to wire.PeerID, a wire.Ask, heldMs int) {
 }
 
 func (x effects) HangUp(id wire.PeerID) {
-	if s := x.web[id]; s != nil && s.link != nil {
-		s.link.close()
-		return
-	}
 	x.links[id].close()
 	delete(x.links, id)
 }
@@ -64,10 +56,6 @@ func (x effects) Forget(ref manifest.Ref) {
 }
 
 func (x effects) Dial(p wire.Peer, allowRelay bool) {
-	if entry, ok := x.onWeb(p.ID); ok && x.cfg.Web != nil && facts(x).Slices(entry.ID()) > 0 {
-		x.dialWeb(entry)
-		return
-	}
 	x.background(dialTimeout, func(ctx context.Context) {
 		conn, err := x.cfg.Host.Dial(ctx, p, network.Exchange, network.DialOptions{AllowRelay: allowRelay})
 		if err != nil {
@@ -86,7 +74,7 @@ func (x effects) Lookup(refs []manifest.Ref, class wire.Class) {
 			if err != nil {
 				x.cfg.Log.Debug("lookup failed", "err", err)
 			}
-			x.do(func() { x.sched.Found(refs, x.withWeb(refs, sources)) })
+			x.do(func() { x.sched.Found(refs, sources) })
 		})
 	}
 }
@@ -112,7 +100,7 @@ func (x effects) background(timeout time.Duration, f func(context.Context)) {
 type facts struct{ *Exchange }
 
 func (x facts) Self() wire.Peer           { return x.cfg.Host.Self() }
-func (x facts) Reaches(p wire.Peer) bool  { return x.isWebServer(p.ID) || x.cfg.Host.Reaches(p) }
+func (x facts) Reaches(p wire.Peer) bool  { return x.cfg.Host.Reaches(p) }
 func (x facts) Has(ref manifest.Ref) bool { return x.cfg.Reader.Has(x.Slice(ref).Hash) }
 
 // Rates returns the governor's rates. Where the owner's cap on uploads is what holds the node back, the cap is the uplink.
@@ -152,5 +140,5 @@ func (x facts) Slices(id manifest.ModelID) int {
 }
 
 func (x facts) IsSeed(id wire.PeerID) bool {
-	return x.isWebServer(id) || slices.Contains(x.cfg.Metadata.Catalog().Seeds, id)
+	return slices.Contains(x.cfg.Metadata.Catalog().Seeds, id)
 }

@@ -90,7 +90,7 @@ type Exchange struct {
 	alarm    *time.Timer
 	alarmAt  time.Time // zero if the alarm is not set
 
-	web        map[wire.PeerID]*webServer
+	web        map[manifest.ModelID]*webServer
 	assemblies map[manifest.Ref]*assembly
 
 	guestBudget *rate.Limiter // slices that a chatter may yet store for others
@@ -124,14 +124,14 @@ func New(cfg Config) *Exchange {
 		waiting:  map[manifest.Ref][]*fetch{},
 		queued:   map[*fetch]bool{},
 
-		web:        map[wire.PeerID]*webServer{},
+		web:        map[manifest.ModelID]*webServer{},
 		assemblies: map[manifest.Ref]*assembly{},
 
 		guestBudget: newGuestBudget(),
 	}
 	x.ctx, x.stop = context.WithCancel(context.Background())
 	x.sched = schedule.New(schedule.Config{
-		Effects: effects{x}, Facts: facts{x}, Origin: x.origin, SeedOnly: cfg.SeedOnly, NoHelp: !x.helps(),
+		Effects: effects{x}, Facts: facts{x}, Web: webServers{x}, SeedOnly: cfg.SeedOnly, NoHelp: !x.helps(),
 		Tuning: schedule.DefaultTuning(),
 		Rand:   rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 	}, time.Now())
@@ -148,7 +148,7 @@ func (x *Exchange) Run(ctx context.Context) error {
 	for ctx.Err() == nil {
 		changed := x.cfg.Metadata.Changed()
 		x.do(x.replayFollows)
-		x.do(x.closeMovedWeb)
+		x.do(webServers{x}.dropMoved)
 		select {
 		case <-changed:
 		case <-ctx.Done():

@@ -86,7 +86,7 @@ func (x *Exchange) tick(f *fetch) {
 		f.end(withdrawn(f.missing[i]))
 	} else if exhausted && len(f.missing) > 0 {
 		ref := f.missing[0]
-		f.end(x.withWebTrouble(ref.Model, &NoHolderError{ref, describe(x.models[ref.Model], ref), x.cfg.Patience}))
+		f.end(webServers{x}.explain(ref.Model, &NoHolderError{ref, describe(x.models[ref.Model], ref), x.cfg.Patience}))
 	} else if waited := f.patience.sinceBytes; waited >= hurryTicks && f.class == wire.ClassDemand && len(f.missing) > 0 {
 		x.sched.Hurry(f.missing[waited%len(f.missing)]) // each in turn, since some may have no source just now
 	}

@@ -21,11 +21,12 @@ type straggler struct {
 }
 
 // endgame asks for as many stragglers twice as the downlink has idle time for.
-func (d *downloader) endgame() {
+func (h *hedger) endgame() {
+	d := h.download
 	if d.wants.awaited == 0 || d.cpu.overloaded() {
 		return
 	}
-	room := d.endgameRoom()
+	room := h.endgameRoom()
 	if beginsWithinABeat := room > -d.link.capacity()*d.TickS; beginsWithinABeat {
 		d.nextPlan = min(d.nextPlan, d.now.plus(d.QuickTickS))
 	}
@@ -33,8 +34,8 @@ func (d *downloader) endgame() {
 	if room <= 0 {
 		return
 	}
-	for _, s := range d.stragglers() {
-		if to, _ := d.soonest(s.want, s.chunk, s.etaS); to != nil && room > 0 {
+	for _, s := range h.stragglers() {
+		if to, _ := h.soonest(s.want, s.chunk, s.etaS); to != nil && room > 0 {
 			d.ask(to, s.want, s.chunk)
 			room -= s.want.chunkBytes
 		}
@@ -42,7 +43,8 @@ func (d *downloader) endgame() {
 }
 
 // endgameRoom returns how many bytes the downlink could carry in the next EndgameS, beyond all that it is going to be sent.
-func (d *downloader) endgameRoom() float64 {
+func (h *hedger) endgameRoom() float64 {
+	d := h.download
 	room := d.link.capacity() * d.EndgameS
 	for _, n := range d.neighbours {
 		room -= n.pendingBytes
@@ -56,7 +58,8 @@ func (d *downloader) endgameRoom() float64 {
 }
 
 // stragglers returns all stragglers, the latest first.
-func (d *downloader) stragglers() (stragglers []straggler) {
+func (h *hedger) stragglers() (stragglers []straggler) {
+	d := h.download
 	for _, n := range d.neighbours {
 		etaS := d.silenceS(n) + max(0, n.owedSince.since(d.now))
 		for _, a := range n.asks {

@@ -25,7 +25,7 @@ func (s *Scheduler) Fill(id manifest.ModelID, groups [][]uint32) {
 		}
 		m.fill = append(m.fill, set)
 	}
-	s.download.setDemand(m, m.demand)
+	s.download.prefetch.setDemand(m, m.demand)
 }
 
 // Fills reports whether a slice is part of its model's fill.
@@ -69,7 +69,8 @@ func (m *model) unwanted(group bitset, from uint32, v *view) iter.Seq[uint32] {
 
 // isSpare reports whether no other chat seems to want a source's uplink. Little is heard of a source
 // that is not asked, so its load counts only while this node's chat is fetching, and a wait only for a while.
-func (d *downloader) isSpare(n *neighbour) bool {
+func (p *prefetcher) isSpare(n *neighbour) bool {
+	d := p.download
 	const evidenceS = 30
 	loaded := n.load > d.SpareLoad && d.now.since(d.progressAt[wire.ClassDemand]) < evidenceS
 	contended := n.yieldedS > d.SpareHeldS && d.now.since(n.deliveredAt) < evidenceS
@@ -77,18 +78,19 @@ func (d *downloader) isSpare(n *neighbour) bool {
 }
 
 // guessFill makes a want of the slice of a fill that is best fetched from a source, if the source has uplink to spare.
-func (d *downloader) guessFill(n *neighbour) *want {
-	if !d.isSpare(n) || d.wants.guesses >= d.MaxGuesses/2 { // the other half is kept for likely slices
+func (p *prefetcher) guessFill(n *neighbour) *want {
+	d := p.download
+	if !p.isSpare(n) || d.wants.guesses >= d.MaxGuesses/2 { // the other half is kept for likely slices
 		return nil
 	}
 	for _, m := range d.models {
 		v := n.view(m)
-		if !m.guessing || (v == nil && !n.seed) {
+		if !m.guessing || (v == nil && !n.isOrigin()) {
 			continue
 		}
 		for _, group := range m.fill {
-			if index, ok := d.rarest(m, m.unwanted(group, d.shuffleSeed%uint32(m.slices), v)); ok {
-				return d.guessAt(n, m, index)
+			if index, ok := p.rarest(m, m.unwanted(group, d.shuffleSeed%uint32(m.slices), v)); ok {
+				return p.guessAt(n, m, index)
 			}
 		}
 	}
@@ -96,14 +98,14 @@ func (d *downloader) guessFill(n *neighbour) *want {
 }
 
 // scoutFill makes wants of a few slices of a fill that no neighbour has, so that their holders are looked up.
-func (d *downloader) scoutFill(m *model, places int) {
+func (p *prefetcher) scoutFill(m *model, places int) {
 	for _, group := range m.fill {
-		for index := range m.unwanted(group, d.shuffleSeed%uint32(m.slices), nil) {
+		for index := range m.unwanted(group, p.download.shuffleSeed%uint32(m.slices), nil) {
 			if places <= 0 {
 				return
 			}
 			if m.copies[index] == 0 {
-				d.openGuess(m, index)
+				p.openGuess(m, index)
 				places--
 			}
 		}

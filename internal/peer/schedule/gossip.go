@@ -45,7 +45,7 @@ func (g *gossip) follow(urgencyS float64) {
 }
 
 func (g *gossip) followAt(n *neighbour, m *model, urgencyS float64) {
-	if v := n.view(m); !n.seed && m.following != (v != nil && v.following) {
+	if v := n.view(m); !n.isOrigin() && m.following != (v != nil && v.following) {
 		n.viewOrNew(m).following = m.following
 		g.Effects.Send(n.peer.ID, &wire.Follow{Model: m.id, Stop: !m.following, UrgencyMs: int(1000 * urgencyS)})
 	}
@@ -66,7 +66,7 @@ func (g *gossip) receiveFollow(n *neighbour, f *wire.Follow) {
 // receiveHave takes a neighbour's news.
 func (g *gossip) receiveHave(n *neighbour, news *wire.Have) {
 	m := g.model(news.Model)
-	if m == nil || n.seed || g.role == wire.Seed {
+	if m == nil || n.isOrigin() || g.role == wire.Seed {
 		return
 	}
 	v := n.viewOrNew(m)

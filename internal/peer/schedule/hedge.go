@@ -8,6 +8,13 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
+// hedger keeps a slow source from holding a slice up. It moves late asks to quicker sources,
+// and in the endgame asks two sources for the same chunk.
+type hedger struct {
+	*state
+	download *downloader
+}
+
 // overdue is an ask that is expected to take etaS more.
 type overdue struct {
 	ask
@@ -19,7 +26,8 @@ type overdue struct {
 // twice, which is free only if the downlink is idle. Otherwise a move must gain much more.
 //
 // To an overloaded node every source seems slow, and its cancels come too late. It moves chunks only as a last resort.
-func (d *downloader) hedge() {
+func (h *hedger) hedge() {
+	d := h.download
 	if d.link.overCap(wire.ClassDemand) {
 		return
 	}
@@ -55,7 +63,7 @@ func (d *downloader) hedge() {
 			d.cancelAt(o.from, o.want, covered)
 			continue
 		}
-		to, chunks := d.findTakeover(o, o.etaS-gainS(o.want))
+		to, chunks := h.findTakeover(o, o.etaS-gainS(o.want))
 		if to == nil {
 			continue
 		}
@@ -75,7 +83,7 @@ func (d *downloader) penalizeSilence(n *neighbour, w *want) {
 	if !d.isOverdue(n, w) {
 		return
 	}
-	if !n.seed && n.receivedChunks == 0 {
+	if !n.isOrigin() && n.receivedChunks == 0 {
 		d.penalize(n)
 	}
 	n.lostAskAt = d.now
@@ -84,24 +92,26 @@ func (d *downloader) penalizeSilence(n *neighbour, w *want) {
 
 // findTakeover finds the source that could soonest take over a late ask, within byS,
 // and as much of the ask as leaves both sources finishing together.
-func (d *downloader) findTakeover(o overdue, byS float64) (to *neighbour, chunks manifest.ChunkSet) {
+func (h *hedger) findTakeover(o overdue, byS float64) (to *neighbour, chunks manifest.ChunkSet) {
+	d := h.download
 	w := o.want
-	to, soonestS := d.soonest(w, o.chunks, byS)
+	to, soonestS := h.soonest(w, o.chunks, byS)
 	if to == nil {
 		return nil, chunks
 	}
-	chunks = d.couldTakeOver(to, w, o.chunks)
+	chunks = h.couldTakeOver(to, w, o.chunks)
 	count := min(chunks.Len(), 1+int((byS-soonestS)/w.chunkBytes/(1/d.rate(to)+1/d.rate(o.from))))
 	// Sources send an ask from its lowest chunk up, so the highest are the least likely to be on their way.
 	return to, chunks.Minus(takeChunks(chunks, 0, chunks.Len()-count))
 }
 
 // soonest returns the source that could first deliver one of some chunks that another owes, and how soon. It returns nil if none could within byS.
-func (d *downloader) soonest(w *want, chunks manifest.ChunkSet, byS float64) (best *neighbour, bestS float64) {
+func (h *hedger) soonest(w *want, chunks manifest.ChunkSet, byS float64) (best *neighbour, bestS float64) {
+	d := h.download
 	bestS = byS
 	for _, n := range d.neighbours {
 		stillSilent := n.lostAskAt > n.deliveredAt && d.now.since(n.lostAskAt) < d.StalledS
-		if stillSilent || n.nextS >= bestS || len(n.asks) >= maxQueue || d.couldTakeOver(n, w, chunks).Empty() {
+		if stillSilent || n.nextS >= bestS || len(n.asks) >= maxQueue || h.couldTakeOver(n, w, chunks).Empty() {
 			continue
 		}
 		if etaS := d.etaS(n, n.ahead(w.class), w.chunkBytes); etaS < bestS {
@@ -113,6 +123,6 @@ func (d *downloader) soonest(w *want, chunks manifest.ChunkSet, byS float64) (be
 }
 
 // couldTakeOver returns those of some chunks that a source offers and does not owe already.
-func (d *downloader) couldTakeOver(n *neighbour, w *want, chunks manifest.ChunkSet) manifest.ChunkSet {
-	return d.offer(n, w).Intersect(chunks).Minus(n.owes(w))
+func (h *hedger) couldTakeOver(n *neighbour, w *want, chunks manifest.ChunkSet) manifest.ChunkSet {
+	return h.download.offer(n, w).Intersect(chunks).Minus(n.owes(w))
 }

@@ -61,7 +61,7 @@ func (f *finder) findSources() {
 			continue
 		}
 		starved := w.supply < w.chunkBytes && !w.guessed()
-		f.dialSeeds(w)
+		f.dialOrigin(w)
 		f.dialCandidates(w, lacking, starved)
 		if !h.inFlight && f.now >= h.retryAt && (starved || (h.lookups == 0 && f.lookups.take(f.now))) {
 			h.inFlight = true
@@ -119,17 +119,17 @@ func (f *finder) scout() {
 		if !m.guessing {
 			continue
 		}
-		for index := range d.unwantedLikely(m, class, nil) {
+		for index := range d.prefetch.unwantedLikely(m, class, nil) {
 			if places <= 0 {
 				return
 			}
 			if m.copies[index] == 0 {
-				d.openGuess(m, index)
+				d.prefetch.openGuess(m, index)
 				places--
 			}
 		}
 		if class == wire.ClassExtra {
-			d.scoutFill(m, places)
+			d.prefetch.scoutFill(m, places)
 		}
 	}
 }
@@ -145,7 +145,7 @@ func (f *finder) discover() {
 	bulk := w.awaited() || (f.role == wire.Chatter && w.relayReason == notRelayed && len(f.neighbours) < f.MeshSize) || (w.hasCaller() && w.class == wire.ClassPrefetch)
 	if bulk && f.now.since(m.discoveredAt) > f.StalledS {
 		m.discoveredAt = f.now
-		f.Effects.Discover(m.id, max(f.MeshSize-len(f.neighbours)-len(f.mesh.dialling), f.MeshSize/4))
+		f.Effects.Discover(m.id, max(f.MeshSize-len(f.neighbours)-f.mesh.dialsInProgress(), f.MeshSize/4))
 	}
 }
 
@@ -157,13 +157,22 @@ func (f *finder) discovered(sources []wire.Source) {
 	}
 }
 
-func (f *finder) dialSeeds(w *want) {
+// dialOrigin dials the seeds or the web server of a want's model, if they may be asked for it. It first gives a lookup the chance to find volunteers.
+func (f *finder) dialOrigin(w *want) {
+	if w.search.lookups == 0 && !w.lastResort {
+		return
+	}
+	retry := w.lastResort && f.now >= w.search.retryAt
+	if web := &w.model.web; web.source == nil && f.download.usesWeb(w) {
+		if f.now >= web.avoidedUntil || retry {
+			f.mesh.dialWeb(w.model)
+		}
+	}
 	for _, seed := range f.seedSources {
-		if f.byID[seed.ID] != nil || w.search.lookups == 0 && !w.lastResort {
+		if f.byID[seed.ID] != nil || !f.download.usesSeed(w, float64(seed.UpBytesPerS)) {
 			continue
 		}
-		retry := w.lastResort && f.now >= w.search.retryAt
-		if f.download.usesOrigin(w, seed.ID, float64(seed.UpBytesPerS)) && (f.mesh.promising(seed.Peer) || retry) {
+		if f.mesh.promising(seed.Peer) || retry {
 			f.mesh.dial(seed.Peer, f.download.stuck(w))
 		}
 	}

@@ -59,7 +59,7 @@ func (d *downloader) advertisedRate(uplink, load float64) float64 {
 // pace grows out of date, and gives way to its own word.
 func (d *downloader) rate(n *neighbour) float64 {
 	promised := d.advertisedRate(n.uplink, n.load)
-	if n.seed && n.uplink == 0 {
+	if n.isOrigin() && n.uplink == 0 {
 		promised = d.link.capacity()
 	}
 	promised /= float64(int(1) << (2 * n.penalties))
@@ -106,7 +106,8 @@ func (d *downloader) measureRate(n *neighbour, bytes float64) {
 	n.measuredBytes = n.measuredBytes*keep + bytes
 	n.measuredS = n.measuredS*keep + elapsedS
 	n.owedSince = d.now
-	if n.measuredS > d.RateSpanS/4 { // its word may be from before it had measured anything
+	// A peer may have advertised its uplink before it had measured anything.
+	if n.kind != webSource && n.measuredS > d.RateSpanS/4 {
 		n.uplink = max(n.uplink, n.measuredBytes/n.measuredS)
 	}
 }
@@ -140,7 +141,7 @@ func (d *downloader) delivered(n *neighbour, w *want, chunks manifest.ChunkSet, 
 	n.deliveredAt = d.now
 	n.unackedSince = cmp.Or(n.unackedSince, d.now)
 	d.markDirty(n)
-	return n.cancelledChunks >= 0 || n.seed
+	return n.cancelledChunks >= 0 || n.isOrigin()
 }
 
 // receiptDue reports whether a source must be sent a Request only to acknowledge its chunks. Every Request does that,
@@ -166,7 +167,7 @@ func (d *downloader) inBackoff(n *neighbour, w *want) bool {
 
 // refused takes a source's word that some chunks will not come.
 func (d *downloader) refused(n *neighbour, w *want, r *wire.Refuse) {
-	if n.seed && r.Busy {
+	if n.isOrigin() && r.Busy {
 		d.measureRate(n, w.chunkBytes/2) // the wait tells against it, though nothing came
 	}
 	if d.removeAsks(n, w, r.Chunks).Empty() {
@@ -174,7 +175,7 @@ func (d *downloader) refused(n *neighbour, w *want, r *wire.Refuse) {
 	}
 	d.markDirty(n)
 	d.wants.queue(w)
-	if n.seed && r.Busy {
+	if n.isOrigin() && r.Busy {
 		w.search.sentBySeed = r.Sent
 		w.search.referredAt = d.now
 		return

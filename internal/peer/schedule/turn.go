@@ -87,7 +87,7 @@ func (d *downloader) cause() Cause {
 		return CauseSeed
 	case w.supply == 0 && w.search.lookups == 0:
 		return CauseLookup
-	case w.supply == 0 && len(d.mesh.dialling) > 0:
+	case w.supply == 0 && d.mesh.dialsInProgress() > 0:
 		return CauseDial
 	case w.supply == 0 || (w.retried && d.wants.awaited == 1):
 		return CauseRetry

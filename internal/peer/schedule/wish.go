@@ -100,7 +100,7 @@ func (x *wisher) likely(m *model) (indexes []uint32) {
 
 // helpers returns the neighbours with the most idle uplink, in order.
 func (x *wisher) helpers() []*neighbour {
-	helpers := slices.DeleteFunc(slices.Clone(x.neighbours), func(n *neighbour) bool { return n.seed || n.noHelp || x.now < n.backoffUntil })
+	helpers := slices.DeleteFunc(slices.Clone(x.neighbours), func(n *neighbour) bool { return n.isOrigin() || n.noHelp || x.now < n.backoffUntil })
 	slices.SortStableFunc(helpers, func(a, b *neighbour) int { return cmp.Compare(x.idle(b), x.idle(a)) })
 	return helpers[:min(len(helpers), x.Helpers)]
 }

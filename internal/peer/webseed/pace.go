@@ -16,7 +16,7 @@ const (
 	probeDelay = grainTime * 3 / 4
 )
 
-// A Pacer is the node's governor, as a Seed sees it. transport.Download describes the methods.
+// A Pacer is the node's governor, as a Session sees it. transport.Download describes the methods.
 type Pacer interface {
 	BytesPerS() float64
 	Received(bytes int)
@@ -57,7 +57,7 @@ func (p *pace) charge(bytes int64) {
 
 // rate returns how fast to ask, or zero for no limit. A server that has said that it is busy
 // probably counts requests, and would be slower with many small ones than a plain download is.
-func (s *Seed) rate() float64 {
+func (s *Session) rate() float64 {
 	if s.pacer == nil || s.server.countsRequests.Load() {
 		return 0
 	}
@@ -65,7 +65,7 @@ func (s *Seed) rate() float64 {
 }
 
 // probe times a request for the governor. It asks for the same byte each time, which any cache on the way then has at hand.
-func (s *Seed) probe(ctx context.Context) {
+func (s *Session) probe(ctx context.Context) {
 	defer s.probing.Store(false)
 	time.Sleep(probeDelay)
 	if answer, err := s.server.Ping(ctx); err == nil {

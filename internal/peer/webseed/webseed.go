@@ -1,6 +1,6 @@
 // Package webseed fetches a model's chunks from the web server at which it was published.
 //
-// A Seed takes asks as a neighbour does, and turns them into requests for ranges, as few as will keep the link full
+// A Session takes asks as a neighbour does, and turns them into requests for ranges, as few as will keep the link full
 // and its queue short. It is trusted no more than a neighbour: it hands over bytes, and its caller verifies them.
 //
 // A web server has no chunk hashes to send. Until a peer supplies them, a slice's chunks wait in an Assembly;
@@ -38,7 +38,7 @@ type Receiver interface {
 	Failed(slice int, chunks manifest.ChunkSet, err error)
 }
 
-// Server is where one model's files are. It remembers redirects and pleas to slow down from one Seed to the next.
+// Server is where one model's files are. It remembers redirects and pleas to slow down from one Session to the next.
 type Server struct {
 	manifest       *manifest.Manifest
 	files          []*httprange.File
@@ -87,8 +87,8 @@ func (s *Server) get(ctx context.Context, e manifest.Extent) (*httprange.Range, 
 	return r, nil
 }
 
-// Seed is a session with a Server. It is safe for concurrent use, and only Run blocks.
-type Seed struct {
+// Session is a session with a Server. It is safe for concurrent use, and only Run blocks.
+type Session struct {
 	server   *Server
 	receiver Receiver
 	pacer    Pacer
@@ -99,13 +99,13 @@ type Seed struct {
 	queue queue
 }
 
-// NewSeed returns a Seed that takes asks at once, and acts on them while Run runs. The pacer may be nil.
-func NewSeed(server *Server, receiver Receiver, pacer Pacer) *Seed {
-	return &Seed{server: server, receiver: receiver, pacer: pacer, wake: make(chan struct{}, 1), queue: newQueue(server.manifest.Layout)}
+// NewSession returns a Session that takes asks at once, and acts on them while Run runs. The pacer may be nil.
+func NewSession(server *Server, receiver Receiver, pacer Pacer) *Session {
+	return &Session{server: server, receiver: receiver, pacer: pacer, wake: make(chan struct{}, 1), queue: newQueue(server.manifest.Layout)}
 }
 
 // Request applies a request's cancels and asks. A chunk that is already on its way cannot be cancelled.
-func (s *Seed) Request(r *wire.Request) {
+func (s *Session) Request(r *wire.Request) {
 	s.change(func() {
 		for _, a := range r.Cancels {
 			s.queue.cancel(int(a.Ref.Index), a.Chunks)
@@ -117,7 +117,7 @@ func (s *Seed) Request(r *wire.Request) {
 }
 
 // change changes the queue, and has Run look at it again.
-func (s *Seed) change(f func()) {
+func (s *Session) change(f func()) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	f()
@@ -128,7 +128,7 @@ func (s *Seed) change(f func()) {
 }
 
 // Run makes requests until ctx ends, and returns when the last of them has.
-func (s *Seed) Run(ctx context.Context) {
+func (s *Session) Run(ctx context.Context) {
 	var requests sync.WaitGroup
 	defer requests.Wait()
 	alarm := time.NewTimer(time.Hour)
@@ -156,7 +156,7 @@ func (s *Seed) Run(ctx context.Context) {
 }
 
 // fetch makes one request, and reports each chunk that it completes or fails.
-func (s *Seed) fetch(ctx context.Context, r request) {
+func (s *Session) fetch(ctx context.Context, r request) {
 	rest, err := s.read(ctx, r)
 	if err != nil {
 		select {
@@ -172,7 +172,7 @@ func (s *Seed) fetch(ctx context.Context, r request) {
 }
 
 // read returns the pieces that did not come, and why.
-func (s *Seed) read(ctx context.Context, r request) (rest request, err error) {
+func (s *Session) read(ctx context.Context, r request) (rest request, err error) {
 	body, err := s.server.get(ctx, r.extent())
 	if err != nil {
 		return r, err

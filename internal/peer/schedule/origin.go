@@ -1,0 +1,102 @@
+package schedule
+
+import (
+	"cmp"
+
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// A model's origin is where its weights enter the swarm: the operator's seeds, or a web server. Origins are spared
+// wherever volunteers can do the work. This file says for which wants they may be asked.
+
+// Origin says where a model was published.
+type Origin int
+
+// The kinds of Origin.
+const (
+	// SeedOrigin means that the operator's seeds have the model.
+	SeedOrigin Origin = iota
+	// WebOrigin means that a web server has the model, and the seeds do not.
+	WebOrigin
+	// NoOrigin means that the model is on a web server which this node may not use, so only volunteers can supply it.
+	NoOrigin
+)
+
+// extraPatience is how many times StalledS an extra copy waits for volunteers before it turns to a seed.
+const extraPatience = 10
+
+func (s *state) originOf(id manifest.ModelID) Origin {
+	if s.Web == nil {
+		return SeedOrigin
+	}
+	return s.Web.Origin(id)
+}
+
+// usesOrigin reports whether a connected seed or web server may be asked for a want.
+func (d *downloader) usesOrigin(n *neighbour, w *want) bool {
+	if n.kind == webSource {
+		return n.webModel == w.model && d.usesWeb(w)
+	}
+	return d.usesSeed(w, n.uplink)
+}
+
+// copiesForDonor reports whether a want is a repair or a donor's extra copy. An origin supplies only the swarm's first copy of those.
+func (s *state) copiesForDonor(w *want) bool {
+	return w.class == wire.ClassRepair || (w.class == wire.ClassExtra && s.role == wire.Donor)
+}
+
+// usesSeed reports whether a seed with the given uplink may be asked for a want. A seed is the only way in
+// for a new model, so it is spared wherever it would add little to the volunteers' uplinks.
+func (d *downloader) usesSeed(w *want, uplink float64) bool {
+	idleS := w.idleS(d.now)
+	waitedEnough := w.class != wire.ClassExtra || idleS > extraPatience*d.StalledS
+	inBackground := w.hasCaller() && !w.awaited()
+	awaitsFirstLookup := w.search.lookups == 0 && idleS < firstRetryS
+	switch {
+	case d.originOf(w.ref.Model) != SeedOrigin:
+		return false
+	case d.SeedOnly, w.lastResort && waitedEnough:
+		return true
+	case w.relayedForOne(): // The chat that wished for the slice can ask the seed itself.
+		return w.onlyAtOrigin() && w.nearby.Empty()
+	case inBackground && awaitsFirstLookup && w.model.copies[w.ref.Index] > 0:
+		return false // A neighbour has the slice, and a tracker is about to name more holders.
+	case d.copiesForDonor(w):
+		return w.onlyAtOrigin()
+	case w.class == wire.ClassExtra && d.turn.inProgress() && !w.onlyFills():
+		return false
+	default:
+		return w.uplinks < d.SeedFactor*cmp.Or(uplink, d.link.capacity())
+	}
+}
+
+// usesWeb reports whether the web server of a want's model may be asked for it.
+func (d *downloader) usesWeb(w *want) bool {
+	// A pull wants many slices at once, and the last of them wait a long time without being stuck.
+	queued := !w.awaited() && w.supply >= w.chunkBytes && d.link.full()
+	switch {
+	case d.originOf(w.ref.Model) != WebOrigin:
+		return false
+	case w.inTransit:
+		return false // The neighbour that wished for the slice can ask the server itself.
+	case d.SeedOnly || (w.lastResort && !queued):
+		return true
+	case w.relayReason != notRelayed && !w.hasCaller():
+		return false // The neighbours that wished for the slice can ask the server themselves.
+	case d.copiesForDonor(w):
+		return w.onlyAtOrigin()
+	case w.nearby.Empty():
+		// No neighbour has any of the slice. A lookup and a dial get a moment to find a volunteer who does.
+		unstarted := w.have.Empty() && w.asked.Empty() && w.idleS(d.now) < firstRetryS
+		knowsVolunteers := len(d.neighbours) > len(d.origins)
+		mayBeHeld := w.search.reachable > 0 || (w.search.lookups == 0 && knowsVolunteers)
+		return !(w.hasCaller() && unstarted && mayBeHeld)
+	case !w.missing().Minus(w.nearby).Empty():
+		return true // The neighbours have only a part of the slice.
+	case w.awaited() && w.bytes(w.missing()) > w.uplinks*(d.downlinkS+slackS):
+		return true // The uplinks of the slice's holders would hold the chat up.
+	default:
+		return d.webTrial.allows(d.now, d.link.bytes, d.wants.awaited > 0)
+	}
+}
