@@ -14,8 +14,8 @@ func (b bitset) has(i uint32) bool { return b[i/64]&(1<<(i%64)) != 0 }
 func (b bitset) add(i uint32)      { b[i/64] |= 1 << (i % 64) }
 func (b bitset) remove(i uint32)   { b[i/64] &^= 1 << (i % 64) }
 
-// members yields the members of a set that is computed a word at a time. It starts at
-// the word that holds slice from, and wraps round.
+// members yields the slices in a set whose words are computed on demand by the function word.
+// It starts at the word that holds the slice numbered from, and wraps round.
 func members(words int, from uint32, word func(w int) uint64) iter.Seq[uint32] {
 	return func(yield func(uint32) bool) {
 		for k := range words {

@@ -6,17 +6,17 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// DownloadCap is the state of an owner's cap on downloads. The scheduler keeps the cap by when it asks,
-// because nothing that has been asked for can be kept from crossing the link.
+// DownloadCap is the state of an owner's cap on downloads. The scheduler enforces the cap by delaying its asks,
+// because once a chunk has been asked for, nothing can keep it from crossing the link.
 type DownloadCap struct {
 	// BytesPerS is the cap, or zero if there is none.
 	BytesPerS float64
-	// DebtBytes is how far the bytes that have come are ahead of the cap.
+	// DebtBytes is how many more bytes have been received than the cap has allowed so far.
 	DebtBytes float64
 }
 
-// creditBytes returns the debt up to which a class may ask: what will have been repaid when the answers come.
-// A chat may ask a beat sooner than the others, so that at a low cap the next chunk is always the chat's.
+// creditBytes returns the debt up to which a class may still ask. That much will have been paid off when the chunks arrive.
+// A chat may ask one tick sooner than the other classes, so that under a low cap the next chunk is always the chat's.
 func (l *downlink) creditBytes(class wire.Class) float64 {
 	aheadS := 2*l.rttS + l.DownlinkAheadS + l.heldS
 	if class == wire.ClassDemand {
@@ -25,7 +25,7 @@ func (l *downlink) creditBytes(class wire.Class) float64 {
 	return l.DownloadCap.BytesPerS * aheadS
 }
 
-// overCap reports whether a class must wait for the cap to catch up.
+// overCap reports whether so much has been received beyond the cap that a class must not ask for more yet.
 func (l *downlink) overCap(class wire.Class) bool {
 	return l.DownloadCap.DebtBytes > l.creditBytes(class)
 }

@@ -7,25 +7,32 @@ import (
 )
 
 const (
-	// Until firstChunks have crossed it, a downlink is taken to be as fast as up to firstSources ordinary sources.
+	// A new downlink is assumed to be as fast as firstSources typical sources. That assumption fades over its first firstChunks chunks.
 	firstChunks  = 160
 	firstSources = 5
-	// maxHeldS bounds the allowance for asks that wait at their sources.
+	// maxHeldS bounds how much more is asked for because asks spend time queued at their sources.
 	maxHeldS = 0.5
 )
 
-// downlink bounds what all sources together are asked for. Too little would idle the link.
-// Too much would queue in it, ahead of whatever is urgent next, and fill its senders' windows.
+// downlink bounds what all sources together are asked for. Too little would leave the link idle.
+// Too much would queue in the link, ahead of whatever is urgent next, and fill the senders' congestion windows.
 type downlink struct {
 	*state
-	turn           *turn
-	recent, moment rateMeter // the bytes that arrive
-	peak           float64   // the highest rate of any moment
-	bytes          float64   // all that have ever arrived
-	rttS           float64   // the typical round trip to the sources
-	heldS          float64   // how long asks have lately waited at the sources
+	turn *turn
+	// recent and moment measure the rate of arriving chunks, over recentS and over momentS.
+	recent, moment rateMeter
+	// peak is the highest rate that the downlink has ever carried for momentS.
+	peak float64
+	// bytes counts all the bytes of chunks that have ever arrived.
+	bytes float64
+	// rttS is the average round trip to the sources that are in use.
+	rttS float64
+	// heldS is the recent average of how long asks were queued at their sources.
+	heldS float64
 
-	fresh   [classes]float64 // bytes asked for since staleAt
+	// fresh counts, for each class, the unanswered bytes that were asked for after staleAt.
+	fresh [classes]float64
+	// staleAt is the time up to which asks are too old to count against the downlink.
 	staleAt instant
 }
 
@@ -33,7 +40,7 @@ func newDownlink(s *state, t *turn) downlink {
 	return downlink{state: s, turn: t, recent: rateMeter{spanS: recentS}, moment: rateMeter{spanS: momentS}, rttS: unknownRTTS}
 }
 
-// add takes bytes that waited heldS at their source.
+// add records arriving bytes, whose ask was queued for heldS at its source.
 func (l *downlink) add(bytes, heldS float64) {
 	l.bytes += bytes
 	l.heldS += (min(heldS, maxHeldS) - l.heldS) * min(1, bytes/l.capacity())
@@ -48,11 +55,11 @@ func (l *downlink) capacity() float64 {
 	return l.measuredOr(max(l.peak, assumed))
 }
 
-// potential returns the bytes a second that the downlink might carry. In a crowd a fast link is never filled.
-// If it were judged by what it gets, its chat would not know that it is late, and would go on getting little.
+// potential returns an optimistic estimate of the downlink's rate, by which a chat's lateness is reckoned. In a crowd a fast link
+// is never filled. If it were judged by what it gets, its chat would never seem late, and would go on getting little.
 func (l *downlink) potential() float64 { return l.measuredOr(l.UnmeasuredGain * l.peak) }
 
-// measuredOr returns the rate at which the downlink has been full, or else a guess, within the owner's cap.
+// measuredOr returns the rate at which the downlink was seen to be saturated, or the guess if it never was. The owner's cap bounds both.
 func (l *downlink) measuredOr(guess float64) float64 {
 	rate := max(cmp.Or(l.rates.DownCapacityBytesPerS, guess), l.chunkBytes)
 	if l.DownloadCap.BytesPerS > 0 {
@@ -61,15 +68,16 @@ func (l *downlink) measuredOr(guess float64) float64 {
 	return rate
 }
 
-// full reports whether the downlink or the CPU behind it, and not the sources, sets the pace.
+// full reports whether this node's downlink or CPU limits its download rate, and not its sources.
 func (l *downlink) full() bool {
 	return l.cpu.overloaded() || max(l.recent.rate(l.now), l.moment.rate(l.now)) > l.FullShare*l.capacity()
 }
 
-// room returns how many more bytes may be asked for in a class. Less urgent asks do not count, so that they give
-// way. During a turn, the least urgent get only what will have come before the answer to a new ask could begin to.
+// room returns how many more bytes may be asked for in a class. Asks of less urgent classes are not counted, so they cannot crowd it out.
+// During a turn, extra copies get only about one round trip's worth, so that they have arrived before the chat's next chunks can.
 func (l *downlink) room(class wire.Class) float64 {
-	room := l.capacity()*(2*l.rttS+l.DownlinkAheadS+l.heldS) + 2*l.chunkBytes // the second trip is for a lost packet
+	// The second round trip allows for a lost packet.
+	room := l.capacity()*(2*l.rttS+l.DownlinkAheadS+l.heldS) + 2*l.chunkBytes
 	if class == wire.ClassExtra && l.turn.inProgress() {
 		room = l.capacity() * (l.rttS + slackS)
 	}
@@ -79,14 +87,14 @@ func (l *downlink) room(class wire.Class) float64 {
 	return min(room, l.roomUnderCap(class))
 }
 
-// countAsk notes that an ask has grown or shrunk.
+// countAsk adds bytes to what is counted against the downlink for an ask, unless the ask is stale. The bytes are negative if the ask has shrunk.
 func (l *downlink) countAsk(a ask, bytes float64) {
 	if a.at > l.staleAt {
 		l.fresh[a.class] += bytes
 	}
 }
 
-// expireAsks works out which asks are still fresh.
+// expireAsks stops counting stale asks against the downlink, and updates the average round trip.
 func (l *downlink) expireAsks() {
 	l.staleAt = l.now.plus(-l.StaleAskS - l.rttS)
 	l.fresh = [classes]float64{}

@@ -17,17 +17,18 @@ type straggler struct {
 	want  *want
 	chunk manifest.ChunkSet
 	from  *neighbour
-	etaS  float64 // how much longer it is expected to take
+	// etaS is how much longer the source is expected to take to deliver the chunk.
+	etaS float64
 }
 
-// endgame asks for as many stragglers twice as the downlink has idle time for.
+// endgame asks a second source for the latest stragglers, as many of them as the downlink has idle time for.
 func (h *hedger) endgame() {
 	d := h.download
 	if d.wants.awaited == 0 || d.cpu.overloaded() {
 		return
 	}
 	room := h.endgameRoom()
-	if beginsWithinABeat := room > -d.link.capacity()*d.TickS; beginsWithinABeat {
+	if beginsWithinATick := room > -d.link.capacity()*d.TickS; beginsWithinATick {
 		d.nextPlan = min(d.nextPlan, d.now.plus(d.QuickTickS))
 	}
 	room = min(room, d.link.roomUnderCap(wire.ClassDemand))
@@ -42,7 +43,7 @@ func (h *hedger) endgame() {
 	}
 }
 
-// endgameRoom returns how many bytes the downlink could carry in the next EndgameS, beyond all that it is going to be sent.
+// endgameRoom returns how many bytes the downlink could carry in the next EndgameS, beyond those that are asked for or awaited already.
 func (h *hedger) endgameRoom() float64 {
 	d := h.download
 	room := d.link.capacity() * d.EndgameS
@@ -57,7 +58,7 @@ func (h *hedger) endgameRoom() float64 {
 	return room
 }
 
-// stragglers returns all stragglers, the latest first.
+// stragglers returns the awaited chunks that only one source has been asked for. The one that is expected last comes first.
 func (h *hedger) stragglers() (stragglers []straggler) {
 	d := h.download
 	for _, n := range d.neighbours {
@@ -77,8 +78,8 @@ func (h *hedger) stragglers() (stragglers []straggler) {
 	return stragglers
 }
 
-// penalizeOvertaken holds their silence against the sources that still owe chunks which have just come from another.
-// Otherwise the endgame would hide a source that never answers, and it would be asked again for every layer.
+// penalizeOvertaken lowers the expected rate of silent sources that still owe chunks which have just arrived from another source.
+// Otherwise the endgame would hide a source that never answers, and that source would be asked again for every layer.
 func (d *downloader) penalizeOvertaken(w *want, arrived manifest.ChunkSet) {
 	if w.asked.Intersect(arrived).Empty() {
 		return

@@ -8,8 +8,8 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// A fill is the rest of a model, which a chatter fetches with what its downlink and its neighbours' uplinks have
-// to spare. Package fill says whether to, and in what order. Its slices are guesses of the lowest class.
+// A model's fill is all the rest of it, beyond the likely slices. A chatter fetches it with whatever its downlink and its neighbours'
+// uplinks have to spare. Package fill decides whether to, and in what order. Here its slices are guesses of the lowest class.
 
 // Fill replaces the slices of a model that are fetched when there is nothing else to fetch. An earlier group goes first.
 func (s *Scheduler) Fill(id manifest.ModelID, groups [][]uint32) {
@@ -39,7 +39,7 @@ func (m *model) fills(index uint32) bool {
 	return slices.ContainsFunc(m.fill, func(group bitset) bool { return group.has(index) })
 }
 
-// onlyFills reports whether a want has no reason but its model's fill.
+// onlyFills reports whether a slice is wanted only because it is part of its model's fill.
 func (w *want) onlyFills() bool {
 	return w.model.fill != nil && w.guessed() && !w.model.likely.has(w.ref.Index)
 }
@@ -56,7 +56,7 @@ func (m *model) lacksFill() bool {
 	return false
 }
 
-// unwanted yields the slices of a group that are missing and not yet wanted. If v is not nil, they are only those which that neighbour has.
+// unwanted yields the slices of a group that are missing and not being fetched yet. If v is not nil, it yields only those that v's neighbour has.
 func (m *model) unwanted(group bitset, from uint32, v *view) iter.Seq[uint32] {
 	return members(len(group), from, func(w int) uint64 {
 		word := group[w] &^ m.held[w] &^ m.wanted[w]
@@ -67,8 +67,8 @@ func (m *model) unwanted(group bitset, from uint32, v *view) iter.Seq[uint32] {
 	})
 }
 
-// isSpare reports whether no other chat seems to want a source's uplink. Little is heard of a source
-// that is not asked, so its load counts only while this node's chat is fetching, and a wait only for a while.
+// isSpare reports whether no other chat seems to need a source's uplink. A source that is not asked sends no updates, so the
+// evidence expires: its load counts only if this node's chat has fetched lately, and its queueing only if it has delivered lately.
 func (p *prefetcher) isSpare(n *neighbour) bool {
 	d := p.download
 	const evidenceS = 30
@@ -77,15 +77,16 @@ func (p *prefetcher) isSpare(n *neighbour) bool {
 	return !loaded && !contended
 }
 
-// guessFill makes a want of the slice of a fill that is best fetched from a source, if the source has uplink to spare.
+// guessFill starts to fetch the rarest slice of a fill that a source has, if the source has uplink to spare. It returns nil if it starts none.
 func (p *prefetcher) guessFill(n *neighbour) *want {
 	d := p.download
-	if !p.isSpare(n) || d.wants.guesses >= d.MaxGuesses/2 { // the other half is kept for likely slices
+	if !p.isSpare(n) || d.wants.guesses >= d.MaxGuesses/2 { // The other half of MaxGuesses is kept for likely slices.
 		return nil
 	}
 	for _, m := range d.models {
 		v := n.view(m)
-		if !m.guessing || (v == nil && !n.isOrigin()) {
+		mayHaveSome := v != nil || n.isOrigin()
+		if !m.guessing || !mayHaveSome {
 			continue
 		}
 		for _, group := range m.fill {
@@ -97,16 +98,16 @@ func (p *prefetcher) guessFill(n *neighbour) *want {
 	return nil
 }
 
-// scoutFill makes wants of a few slices of a fill that no neighbour has, so that their holders are looked up.
-func (p *prefetcher) scoutFill(m *model, places int) {
+// scoutFill starts to fetch up to limit slices of a fill that no neighbour has, so that their holders are looked up.
+func (p *prefetcher) scoutFill(m *model, limit int) {
 	for _, group := range m.fill {
 		for index := range m.unwanted(group, p.download.shuffleSeed%uint32(m.slices), nil) {
-			if places <= 0 {
+			if limit <= 0 {
 				return
 			}
 			if m.copies[index] == 0 {
 				p.openGuess(m, index)
-				places--
+				limit--
 			}
 		}
 	}

@@ -8,32 +8,34 @@ import (
 )
 
 const (
-	// havesPerWakeUp messages are sent for one wake-up.
+	// havesPerWakeUp is how many neighbours are sent a Have message in one wake-up.
 	havesPerWakeUp = 3
-	// haveAgeing is the urgency that a follower gains for each second without news, so that all are told in the end.
+	// haveAgeing is the urgency that a neighbour gains for each second that it waits for a Have message, so that all are told in the end.
 	haveAgeing = 8
 )
 
-// gossip keeps neighbours told of what this node has, and has them do the same.
+// gossip tells neighbours which slices this node has, in Have messages, and asks them to do the same. A neighbour that has asked is a follower.
 //
-// News is an invitation to ask. It rides along with other messages, and is sent by itself only
-// to those who would be served if they took it up, the most urgent first. In a crowd, telling
-// everyone everything would cost more messages than the chunks do.
+// A Have message invites asks. It is piggybacked on other traffic where possible. By itself it is sent only to followers that
+// would be served if they asked, the most urgent first. In a crowd, telling everyone everything would cost more messages than the chunks do.
 type gossip struct {
 	*state
-	wants     *wantList
-	upload    *uploader
-	nextSend  instant // when news may next be sent by itself
-	allToldAt instant // when there last was nobody left to tell
+	wants  *wantList
+	upload *uploader
+	// nextSend is when Have messages may next be sent by themselves.
+	nextSend instant
+	// allToldAt is when every follower was last found to be up to date.
+	allToldAt instant
 }
 
-// follow has every neighbour report on the models that are wanted, and on no others.
+// follow asks every neighbour to announce its slices of the models that this node is fetching, and to stop for all other models.
 func (g *gossip) follow(urgencyS float64) {
 	for _, w := range g.wants.order {
 		w.model.neededAt = g.now
 	}
 	for _, m := range g.models {
-		following := !g.SeedOnly && (m.guessing || g.now.since(m.neededAt) < g.StalledS)
+		fetching := m.guessing || g.now.since(m.neededAt) < g.StalledS
+		following := fetching && !g.SeedOnly
 		if following == m.following {
 			continue
 		}
@@ -44,8 +46,11 @@ func (g *gossip) follow(urgencyS float64) {
 	}
 }
 
+// followAt sends one volunteer a Follow message, unless it already knows whether this node is following the model.
 func (g *gossip) followAt(n *neighbour, m *model, urgencyS float64) {
-	if v := n.view(m); !n.isOrigin() && m.following != (v != nil && v.following) {
+	v := n.view(m)
+	wasFollowing := v != nil && v.following
+	if !n.isOrigin() && m.following != wasFollowing {
 		n.viewOrNew(m).following = m.following
 		g.Effects.Send(n.peer.ID, &wire.Follow{Model: m.id, Stop: !m.following, UrgencyMs: int(1000 * urgencyS)})
 	}
@@ -63,26 +68,27 @@ func (g *gossip) receiveFollow(n *neighbour, f *wire.Follow) {
 	}
 }
 
-// receiveHave takes a neighbour's news.
-func (g *gossip) receiveHave(n *neighbour, news *wire.Have) {
-	m := g.model(news.Model)
-	if m == nil || n.isOrigin() || g.role == wire.Seed {
+// receiveHave records which slices and chunks a neighbour says that it has.
+func (g *gossip) receiveHave(n *neighbour, have *wire.Have) {
+	m := g.model(have.Model)
+	involvesOrigin := n.isOrigin() || g.role == wire.Seed
+	if m == nil || involvesOrigin {
 		return
 	}
 	v := n.viewOrNew(m)
-	for _, index := range news.Whole {
+	for _, index := range have.Whole {
 		if m.contains(index) {
 			v.gain(index)
 		}
 	}
-	for _, part := range news.Parts {
+	for _, part := range have.Parts {
 		if m.contains(part.Index) {
 			v.gainPart(part)
 		}
 	}
 }
 
-// retract notes that a slice is lost, so that it is news again if it comes back.
+// retract notes that this node has lost a slice, so that the slice is announced again if it comes back.
 func (g *gossip) retract(m *model, index uint32) {
 	for _, n := range g.neighbours {
 		if v := n.view(m); v != nil {
@@ -91,7 +97,7 @@ func (g *gossip) retract(m *model, index uint32) {
 	}
 }
 
-// announce sends news by itself, and returns when it next has some to send.
+// announce sends Have messages by themselves, within the rate limit. It returns when it should be called again.
 func (g *gossip) announce() instant {
 	if !slices.ContainsFunc(g.models, func(m *model) bool { return m.changedAt > g.allToldAt }) {
 		return never
@@ -118,7 +124,7 @@ func (g *gossip) announce() instant {
 	return g.nextSend
 }
 
-// mostUrgent returns the follower that most needs news.
+// mostUrgent returns the most urgent of the followers that are not up to date, or nil if all are.
 func (g *gossip) mostUrgent() (best *neighbour, bestView *view, bestS float64) {
 	for _, n := range g.neighbours {
 		for _, v := range n.views {
@@ -126,7 +132,7 @@ func (g *gossip) mostUrgent() (best *neighbour, bestView *view, bestS float64) {
 				continue
 			}
 			urgencyS := n.urgencyS + g.now.since(max(n.urgencyAt, v.toldAt))*haveAgeing
-			if len(n.queue) > 0 { // it will hear in passing
+			if len(n.queue) > 0 { // This follower's Have message can be piggybacked on its next upload.
 				urgencyS = -math.MaxFloat64
 			}
 			if best == nil || urgencyS > bestS {
@@ -139,9 +145,10 @@ func (g *gossip) mostUrgent() (best *neighbour, bestView *view, bestS float64) {
 	return best, bestView, bestS
 }
 
+// stale reports whether the neighbour follows the model, and has not been told of this node's latest chunks.
 func (v *view) stale() bool { return v.followed && v.model.changedAt > v.toldAt }
 
-// piggyback adds news to a message that is going to a neighbour anyway, at most every other beat.
+// piggyback sends Have messages along with other traffic that is going to a neighbour, at most once in two ticks.
 func (g *gossip) piggyback(n *neighbour) {
 	for _, v := range n.views {
 		if v.stale() && g.now.since(v.toldAt) > 2*(g.TickS+g.cpu.graceS()) {
@@ -150,7 +157,7 @@ func (g *gossip) piggyback(n *neighbour) {
 	}
 }
 
-// tell sends a neighbour what it has not heard of the slices that it lacks, and reports whether there was any.
+// tell sends a neighbour Have messages for the slices that it lacks and has not been told of. It reports whether there were any.
 func (g *gossip) tell(n *neighbour, v *view) bool {
 	m := v.model
 	whole := slices.Collect(members(len(m.held), 0, func(w int) uint64 { return m.held[w] &^ v.told[w] &^ v.holds[w] }))
@@ -161,17 +168,17 @@ func (g *gossip) tell(n *neighbour, v *view) bool {
 	v.toldAt = g.now
 	some := len(whole)+len(parts) > 0
 	for len(whole)+len(parts) > 0 {
-		news := &wire.Have{Model: m.id}
-		news.Parts, parts = split(parts, wire.MaxAsks)
-		news.Whole, whole = split(whole, wire.MaxWhole)
-		news.UpBytesPerS, news.Load = g.upload.link.report()
-		g.Effects.Send(n.peer.ID, news)
+		have := &wire.Have{Model: m.id}
+		have.Parts, parts = split(parts, wire.MaxAsks)
+		have.Whole, whole = split(whole, wire.MaxWhole)
+		have.UpBytesPerS, have.Load = g.upload.link.report()
+		g.Effects.Send(n.peer.ID, have)
 	}
 	return some
 }
 
-// newParts returns the unfinished slices that have grown since a neighbour was last told, and those that have been given up.
-// A slice that is passed on from memory never becomes whole, so without the latter the neighbour's view would fill with them.
+// newParts returns the unfinished slices that have grown since a neighbour was last told, and, with no chunks, those that were given up.
+// A slice that is relayed from memory never becomes whole, so if it were not withdrawn, the neighbour would remember it for ever.
 func (g *gossip) newParts(v *view) (parts []wire.Part) {
 	m := v.model
 	for index := range members(len(m.held), 0, func(w int) uint64 { return v.toldPart[w] &^ m.wanted[w] }) {
@@ -181,7 +188,8 @@ func (g *gossip) newParts(v *view) (parts []wire.Part) {
 		}
 	}
 	for _, w := range g.wants.order {
-		if w.model == m && w.opened && w.gainedAt > v.toldAt && !v.holds.has(w.ref.Index) {
+		hasGrown := w.opened && w.gainedAt > v.toldAt
+		if w.model == m && hasGrown && !v.holds.has(w.ref.Index) {
 			v.toldPart.add(w.ref.Index)
 			parts = append(parts, wire.Part{Index: w.ref.Index, Chunks: w.have})
 		}
@@ -189,7 +197,7 @@ func (g *gossip) newParts(v *view) (parts []wire.Part) {
 	return parts
 }
 
-func split[T any](list []T, most int) (head, rest []T) {
-	most = min(most, len(list))
-	return list[:most], list[most:]
+func split[T any](list []T, limit int) (head, rest []T) {
+	limit = min(limit, len(list))
+	return list[:limit], list[limit:]
 }

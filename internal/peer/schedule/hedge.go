@@ -15,55 +15,30 @@ type hedger struct {
 	download *downloader
 }
 
-// overdue is an ask that is expected to take etaS more.
+// overdue is an ask that is holding its want up.
 type overdue struct {
 	ask
 	from *neighbour
+	// etaS is how much longer the source is expected to take over the ask.
 	etaS float64
+	// minGainS is how much sooner another source must be able to deliver for the ask to be moved there.
+	minGainS float64
 }
 
-// hedge moves the chunks that would hold a want up to quicker sources. They may then come
-// twice, which is free only if the downlink is idle. Otherwise a move must gain much more.
-//
-// To an overloaded node every source seems slow, and its cancels come too late. It moves chunks only as a last resort.
+// hedge moves the chunks that would hold a want up to quicker sources. A moved chunk may arrive twice,
+// which costs nothing only while the downlink is idle. On a full downlink, a move must therefore gain much more.
 func (h *hedger) hedge() {
 	d := h.download
 	if d.link.overCap(wire.ClassDemand) {
 		return
 	}
-	awaitedGainS := d.HedgeS
-	if d.link.full() {
-		awaitedGainS = d.LazyHedgeS
-	}
-	gainS := func(w *want) float64 {
-		if w.awaited() {
-			return awaitedGainS
-		}
-		return d.StalledS
-	}
-	var late []overdue
-	for _, n := range d.neighbours {
-		position := 0.0
-		for _, a := range n.asks {
-			position += a.want.bytes(a.chunks)
-			etaS := position/d.rate(n) + d.silenceS(n)
-			holdsUp := a.want.unasked().Empty() || (a.want.awaited() && etaS > d.due.since(d.now)) || d.silenceS(n) > d.StalledS
-			if d.cpu.overloaded() {
-				holdsUp = a.want.lastResort && d.silenceS(n) > d.StalledS+d.cpu.graceS()
-			}
-			if holdsUp && etaS > gainS(a.want) && d.now.since(a.at) > n.rttS+slackS {
-				late = append(late, overdue{a, n, etaS})
-			}
-		}
-	}
-	slices.SortStableFunc(late, func(a, b overdue) int { return cmp.Compare(b.etaS, a.etaS) })
-	for _, o := range late {
+	for _, o := range h.overdueAsks() {
 		if covered := o.chunks.Intersect(o.want.askedTwice); !covered.Empty() && d.isOverdue(o.from, o.want) {
 			d.penalizeSilence(o.from, o.want)
 			d.cancelAt(o.from, o.want, covered)
 			continue
 		}
-		to, chunks := h.findTakeover(o, o.etaS-gainS(o.want))
+		to, chunks := h.findTakeover(o, o.etaS-o.minGainS)
 		if to == nil {
 			continue
 		}
@@ -73,12 +48,49 @@ func (h *hedger) hedge() {
 	}
 }
 
-// isOverdue reports whether a source's next chunk should have come by now.
+// overdueAsks returns the asks that may be worth moving to another source, the latest first.
+func (h *hedger) overdueAsks() (late []overdue) {
+	d := h.download
+	awaitedGainS := h.HedgeS
+	if d.link.full() {
+		awaitedGainS = h.LazyHedgeS
+	}
+	for _, n := range h.neighbours {
+		queuedBytes := 0.0
+		for _, a := range n.asks {
+			queuedBytes += a.want.bytes(a.chunks)
+			o := overdue{ask: a, from: n, etaS: queuedBytes/d.rate(n) + d.silenceS(n), minGainS: h.StalledS}
+			if a.want.awaited() {
+				o.minGainS = awaitedGainS
+			}
+			couldGain := o.etaS > o.minGainS && h.now.since(a.at) > n.rttS+slackS
+			if couldGain && h.holdsUp(o) {
+				late = append(late, o)
+			}
+		}
+	}
+	slices.SortStableFunc(late, func(a, b overdue) int { return cmp.Compare(b.etaS, a.etaS) })
+	return late
+}
+
+// holdsUp reports whether an ask is delaying its want. To an overloaded node every source
+// seems slow, and its cancels come too late, so there only a last resort counts.
+func (h *hedger) holdsUp(o overdue) bool {
+	silenceS := h.download.silenceS(o.from)
+	if h.cpu.overloaded() {
+		return o.want.lastResort && silenceS > h.StalledS+h.cpu.graceS()
+	}
+	nothingElseToAsk := o.want.unasked().Empty()
+	missesDeadline := o.want.awaited() && o.etaS > h.download.due.since(h.now)
+	return nothingElseToAsk || missesDeadline || silenceS > h.StalledS
+}
+
+// isOverdue reports whether a source's next chunk should have arrived by now.
 func (d *downloader) isOverdue(n *neighbour, w *want) bool {
 	return d.silenceS(n) > w.chunkBytes/d.rate(n)+d.HedgeS
 }
 
-// penalizeSilence lowers what is expected of a source that is losing an ask, if its next chunk is overdue.
+// penalizeSilence lowers the rate that is expected of a source which is losing an ask to another, if its next chunk is overdue.
 func (d *downloader) penalizeSilence(n *neighbour, w *want) {
 	if !d.isOverdue(n, w) {
 		return
@@ -87,11 +99,11 @@ func (d *downloader) penalizeSilence(n *neighbour, w *want) {
 		d.penalize(n)
 	}
 	n.lostAskAt = d.now
-	d.measureRate(n, w.chunkBytes/2) // the silence tells against it, though nothing came
+	d.measureRate(n, w.chunkBytes/2) // Counting the silence as half a chunk lowers the measured rate, but not to zero.
 }
 
-// findTakeover finds the source that could soonest take over a late ask, within byS,
-// and as much of the ask as leaves both sources finishing together.
+// findTakeover returns the source that could soonest take over a late ask, or nil if none could deliver within byS.
+// It also returns the chunks to move, which are as many as let both sources finish at the same time.
 func (h *hedger) findTakeover(o overdue, byS float64) (to *neighbour, chunks manifest.ChunkSet) {
 	d := h.download
 	w := o.want
@@ -105,13 +117,14 @@ func (h *hedger) findTakeover(o overdue, byS float64) (to *neighbour, chunks man
 	return to, chunks.Minus(takeChunks(chunks, 0, chunks.Len()-count))
 }
 
-// soonest returns the source that could first deliver one of some chunks that another owes, and how soon. It returns nil if none could within byS.
+// soonest returns the source that could first deliver one of the given chunks, and how soon. It returns nil if none could within byS.
 func (h *hedger) soonest(w *want, chunks manifest.ChunkSet, byS float64) (best *neighbour, bestS float64) {
 	d := h.download
 	bestS = byS
 	for _, n := range d.neighbours {
 		stillSilent := n.lostAskAt > n.deliveredAt && d.now.since(n.lostAskAt) < d.StalledS
-		if stillSilent || n.nextS >= bestS || len(n.asks) >= maxQueue || h.couldTakeOver(n, w, chunks).Empty() {
+		unavailable := stillSilent || len(n.asks) >= maxQueue
+		if unavailable || n.nextS >= bestS || h.couldTakeOver(n, w, chunks).Empty() {
 			continue
 		}
 		if etaS := d.etaS(n, n.ahead(w.class), w.chunkBytes); etaS < bestS {
@@ -122,7 +135,7 @@ func (h *hedger) soonest(w *want, chunks manifest.ChunkSet, byS float64) (best *
 	return best, bestS
 }
 
-// couldTakeOver returns those of some chunks that a source offers and does not owe already.
+// couldTakeOver returns those of the given chunks that a source has, and has not been asked for already.
 func (h *hedger) couldTakeOver(n *neighbour, w *want, chunks manifest.ChunkSet) manifest.ChunkSet {
 	return h.download.offer(n, w).Intersect(chunks).Minus(n.owes(w))
 }

@@ -11,21 +11,22 @@ import (
 )
 
 const (
-	// maxTransitChunks bounds what a node whose disk is full keeps in memory for others: 128 MiB of ordinary chunks.
+	// maxTransitChunks bounds the chunks that a node whose disk is full keeps in memory for others. It is 128 MiB at the usual chunk size.
 	maxTransitChunks = 512
-	// A slice in memory makes way for another when it has gone unasked for transitS.
+	// transitS is how long a slice in memory must have gone without being asked for before another may replace it.
 	transitS = 1.5
-	// minFanOut is how often a chatter must be able to pass each chunk on to count as a helper during its own turn.
+	// minFanOut is how many times a chatter must be able to pass each chunk on to repeat its neighbours' urgency during its own turn.
 	minFanOut = 1.5
-	// abandonS without a chunk either way ends a favour.
+	// abandonS is how long a relayed slice may go without a chunk coming in or going out before it is given up.
 	abandonS = 30.0
-	// forgivenShare of its uplink is written off a helper's debt, or one that was unlucky would never help again.
-	// Strangers who take nothing can so make it download twice that share, and no more.
+	// forgivenShare is the rate at which a helper's debt is written off, as a share of its uplink. Without it, an unlucky helper would
+	// never help again. Strangers who wish for slices and never take them can make a helper download at most twice this share.
 	forgivenShare = 0.03
-	// A helper owes this many bytes sent for each that it fetches. A relay is often overtaken by the chat's own sources.
-	relayCost  = 0.5
+	// relayCost is the debt for each byte that is fetched for one neighbour. It is low because that neighbour's own sources often deliver first.
+	relayCost = 0.5
+	// spreadCost is the debt for each byte that is fetched for several neighbours. Each such byte should be sent on twice.
 	spreadCost = 2.0
-	// wishLifetimes is how many times WishS a wish stands.
+	// wishLifetimes is how many times WishS a neighbour's wish stays valid.
 	wishLifetimes = 3
 )
 
@@ -33,43 +34,58 @@ const (
 type relayReason uint8
 
 const (
-	notRelayed   relayReason = iota
-	relayForOne              // one neighbour cannot get it fast enough by itself
-	relayForMany             // several want it, so each chunk fetched is sent on more than once
+	// notRelayed means that the slice is not fetched for any neighbour.
+	notRelayed relayReason = iota
+	// relayForOne means that one neighbour cannot get the slice fast enough by itself.
+	relayForOne
+	// relayForMany means that several neighbours want the slice, so each fetched chunk is sent on more than once.
+	relayForMany
 )
 
-// helper puts an idle uplink to use. It fetches what neighbours wish for, and serves it as it comes.
+// helper puts an idle uplink to use. It fetches the slices that neighbours wish for, and serves their chunks as they arrive.
 //
-// Whatever it fetches comes out of the crowd's share, so it keeps an account of that against what it sends.
+// Whatever it fetches takes uplink away from other chats. So fetching runs up a debt, which sending to chats repays.
 type helper struct {
 	*state
 	download *downloader
 	link     *uplink
 
-	debt          float64    // bytes
-	fetched       float64    // bytes ever, for others alone
-	mostUrgent    wishSender // the latest of the neighbours that wish for something which this node is fetching
-	underSupplied int        // neighbours whose downlinks the swarm is not filling
-	wishedAt      instant    // when the last wish came
-	updatedAt     instant
-	relays        int // as of then
-	votes         map[manifest.Ref]votes
+	// debt is how many bytes the helper must still send to chats to make up for what it has fetched.
+	debt float64
+	// fetched counts all the bytes that were ever fetched only for neighbours.
+	fetched float64
+	// mostUrgent is the most urgent of the neighbours that wish for a slice which this node is fetching.
+	mostUrgent wishSender
+	// underSupplied counts the neighbours whose wishes show that the swarm is not filling their downlinks.
+	underSupplied int
+	// wishedAt is when the last wish arrived.
+	wishedAt instant
+	// updatedAt is when updateRelays last ran.
+	updatedAt instant
+	// relays counts the slices that were being fetched for neighbours when updateRelays last ran.
+	relays int
+	votes  map[manifest.Ref]votes
 }
 
 // votes counts the neighbours that wish for a slice.
 type votes struct {
-	needed, likely int
-	had            manifest.ChunkSet // by all of them
-	mostUrgent     wishSender
+	// needed counts the neighbours that need the slice to be relayed to them.
+	needed int
+	// likely counts the neighbours that are going to use the slice, and would welcome another source.
+	likely int
+	// had holds the chunks that all of the wishing neighbours have already.
+	had manifest.ChunkSet
+	// mostUrgent is the most urgent of the wishing neighbours.
+	mostUrgent wishSender
 }
 
-// wishSender says where a wish came from, and how late its sender claims to be.
+// wishSender says which network a wish came from, and what urgency its sender stated.
 type wishSender struct {
 	network  netip.Prefix
 	urgencyS float64
 }
 
-// moreUrgent returns whichever of two origins claims to be later. The zero origin is before any other.
+// moreUrgent returns whichever of two senders stated the higher urgency. The zero sender loses to any other.
 func (o wishSender) moreUrgent(other wishSender) wishSender {
 	if !o.network.IsValid() || other.urgencyS > o.urgencyS {
 		return other
@@ -79,7 +95,8 @@ func (o wishSender) moreUrgent(other wishSender) wishSender {
 
 func (h *helper) receiveWish(n *neighbour, wish *wire.Wish) {
 	m := h.model(wish.Model)
-	if m == nil || h.role == wire.Seed || h.NoHelp {
+	helps := h.role != wire.Seed && !h.NoHelp
+	if m == nil || !helps {
 		return
 	}
 	v := n.viewOrNew(m)
@@ -95,16 +112,16 @@ func (h *helper) isCurrent(wishedAt instant) bool {
 	return h.now.since(wishedAt) < wishLifetimes*h.WishS
 }
 
-// active reports whether there are wishes to look at, or favours to end.
+// active reports whether any wish is still valid, or any slice is still being relayed.
 func (h *helper) active() bool { return h.isCurrent(h.wishedAt) || h.relays > 0 }
 
 func (h *helper) uplink() float64 { return cmp.Or(h.link.estimate(), h.typicalRate()) }
 
-// claim returns what the node claims of its sources when its own chat is so late. A chunk that an idle uplink
-// will pass on several times is worth more to the crowd than the same chunk sent to the latest of its chats.
+// claim returns the urgency that this node states to its sources, given that of its own chat. A helper may state more,
+// because a chunk that an idle uplink passes on several times does more good than the same chunk sent to one late chat.
 //
-// If the claim repeats a neighbour's, that neighbour's network is its sponsor. Uploaders hold the sponsor
-// to account, so a wish buys no more of an uplink than the same claim would if it were made there directly.
+// If the urgency is a neighbour's, claim also returns that neighbour's network as the sponsor. Uploaders charge the sponsor,
+// so a wish gets a network no more of their uplink than it would get by stating the same urgency to them directly.
 func (h *helper) claim(ownS float64) (urgencyS float64, sponsor wire.Sponsor) {
 	if !h.active() {
 		return ownS, 0
@@ -121,10 +138,10 @@ func (h *helper) claim(ownS float64) (urgencyS float64, sponsor wire.Sponsor) {
 	return h.mostUrgent.urgencyS + bonusS, wire.SponsorOf(h.mostUrgent.network)
 }
 
-// repay books bytes that were sent to a chat.
+// repay lowers the helper's debt by bytes that were sent to a chat.
 func (h *helper) repay(bytes float64) { h.debt = max(0, h.debt-bytes) }
 
-// borrow books bytes that were fetched as a favour.
+// borrow adds to the helper's debt for bytes that were fetched for neighbours.
 func (h *helper) borrow(w *want, bytes float64) {
 	cost := relayCost
 	if w.relayReason == relayForMany {
@@ -136,24 +153,27 @@ func (h *helper) borrow(w *want, bytes float64) {
 	}
 }
 
-// updateRelays ends the favours that nobody needs any more, and begins as many as the uplink can put to use.
+// updateRelays stops relaying the slices that nobody wishes for any more, and starts on as many new ones as the uplink can pass on.
 func (h *helper) updateRelays() {
 	d := h.download
 	h.repay(forgivenShare * h.uplink() * h.now.since(h.updatedAt))
 	h.updatedAt = h.now
 	wished := h.countVotes()
 	openBytes := h.reviewRelays()
-	room := func() bool {
+	hasCredit := func() bool {
 		return openBytes < h.uplink()*h.WishS && h.debt/spreadCost+openBytes < h.uplink()*h.RelayCreditS
 	}
-	if !room() || h.link.load() > h.BusyLoad {
+	if !hasCredit() || h.link.load() > h.BusyLoad {
 		return
 	}
 	for _, ref := range h.worthFetching(wished) {
 		m := h.modelOf(ref)
 		slice := h.Facts.Slice(ref)
 		transit := !m.wanted.has(ref.Index) && !h.Facts.Fits(int64(openBytes)+int64(slice.Bytes))
-		if !room() || (transit && !h.makeTransitRoom(slice.Chunks())) {
+		if !hasCredit() {
+			return
+		}
+		if transit && !h.makeTransitRoom(slice.Chunks()) {
 			return
 		}
 		w := d.open(m, ref.Index)
@@ -173,42 +193,45 @@ func (h *helper) updateRelays() {
 	}
 }
 
-// countVotes counts the neighbours' wishes, and returns the missing slices that they are for.
+// countVotes counts the neighbours' wishes for each slice, and returns the wished slices that this node lacks.
 func (h *helper) countVotes() (refs []manifest.Ref) {
 	clear(h.votes)
 	h.underSupplied = 0
 	count := func(v *view, indexes []uint32, vote votes) {
+		m := v.model
 		for _, index := range indexes {
-			if m := v.model; m.contains(index) && !m.held.has(index) && !v.holds.has(index) {
-				sum, seen := h.votes[m.ref(index)]
-				if !seen {
-					refs = append(refs, m.ref(index))
-					sum.had = v.parts[index]
-				}
-				h.votes[m.ref(index)] = votes{
-					needed:     sum.needed + vote.needed,
-					likely:     sum.likely + vote.likely,
-					had:        sum.had.Intersect(v.parts[index]),
-					mostUrgent: sum.mostUrgent.moreUrgent(vote.mostUrgent),
-				}
+			bothLack := m.contains(index) && !m.held.has(index) && !v.holds.has(index)
+			if !bothLack {
+				continue
+			}
+			sum, seen := h.votes[m.ref(index)]
+			if !seen {
+				refs = append(refs, m.ref(index))
+				sum.had = v.parts[index]
+			}
+			h.votes[m.ref(index)] = votes{
+				needed:     sum.needed + vote.needed,
+				likely:     sum.likely + vote.likely,
+				had:        sum.had.Intersect(v.parts[index]),
+				mostUrgent: sum.mostUrgent.moreUrgent(vote.mostUrgent),
 			}
 		}
 	}
 	for _, n := range h.neighbours {
 		for _, v := range n.views {
 			if v.wish != nil && h.isCurrent(v.wishedAt) {
-				origin := wishSender{n.network, float64(v.wish.UrgencyMs) / 1000}
+				sender := wishSender{n.network, float64(v.wish.UrgencyMs) / 1000}
 				h.underSupplied += min(len(v.wish.Likely), 1)
-				count(v, v.wish.Needed, votes{needed: 1, mostUrgent: origin})
-				count(v, v.wish.Likely, votes{likely: 1, mostUrgent: origin})
+				count(v, v.wish.Needed, votes{needed: 1, mostUrgent: sender})
+				count(v, v.wish.Likely, votes{likely: 1, mostUrgent: sender})
 			}
 		}
 	}
 	return refs
 }
 
-// reviewRelays ends the favours that have lapsed, finds the latest neighbour that this node is fetching for,
-// and returns the bytes still to come of those that are moving.
+// reviewRelays stops relaying slices that are abandoned or no longer wished for, and finds the most urgent neighbour that this node is fetching for.
+// It returns how many bytes are still missing of the relayed slices that have not stalled.
 func (h *helper) reviewRelays() (openBytes float64) {
 	h.relays = 0
 	h.mostUrgent = wishSender{}
@@ -218,9 +241,10 @@ func (h *helper) reviewRelays() (openBytes float64) {
 		if w.relayedForOne() {
 			w.skipped = v.had
 		}
+		wishLapsed := !wished && !w.missing().Empty()
 		switch idleS := h.now.since(w.lastUsed()); {
 		case w.relayReason == notRelayed:
-		case idleS > abandonS || (!wished && !w.missing().Empty()):
+		case idleS > abandonS || wishLapsed:
 			w.relayReason = notRelayed
 			h.download.classify(w)
 		default:
@@ -235,8 +259,8 @@ func (h *helper) reviewRelays() (openBytes float64) {
 
 func (w *want) lastUsed() instant { return max(w.beganAt, w.gainedAt, w.servedAt) }
 
-// worthFetching returns the wished slices that this node should take on: those that are needed
-// first, and then those that the most neighbours want and the fewest have.
+// worthFetching returns the wished slices that this node should fetch, the best first. Slices that a neighbour
+// needs relayed come first, and then those that the most neighbours wish for and the fewest have.
 func (h *helper) worthFetching(wished []manifest.Ref) []manifest.Ref {
 	type choice struct {
 		ref  manifest.Ref
@@ -259,7 +283,7 @@ func (h *helper) worthFetching(wished []manifest.Ref) []manifest.Ref {
 	return refs
 }
 
-// isWorthFetching reports whether a slice has the votes, and would not get in the way of this node's own chat.
+// isWorthFetching reports whether enough neighbours wish for a slice, and fetching it would not get in the way of this node's own chat.
 func (h *helper) isWorthFetching(ref manifest.Ref, v votes) bool {
 	d := h.download
 	m := h.modelOf(ref)
@@ -271,16 +295,17 @@ func (h *helper) isWorthFetching(ref manifest.Ref, v votes) bool {
 	case !d.turn.inProgress() || m.sure.has(ref.Index):
 		return true
 	default:
-		return !d.link.full() && (v.needed > 0 || m.likely.has(ref.Index))
+		usefulToSomeone := v.needed > 0 || m.likely.has(ref.Index)
+		return usefulToSomeone && !d.link.full()
 	}
 }
 
-// isFinished reports whether a slice in memory has done its work.
+// isFinished reports whether a slice in memory has arrived, and nobody has asked for it for transitS.
 func (h *helper) isFinished(w *want) bool {
 	return w.missing().Minus(w.skipped).Empty() && h.now.since(w.lastUsed()) > transitS
 }
 
-// makeTransitRoom drops the least lately used slices from memory until more chunks fit, and reports whether they do.
+// makeTransitRoom drops finished slices from memory, the least recently used first, until this many more chunks fit. It reports whether they do.
 func (h *helper) makeTransitRoom(chunks int) bool {
 	for {
 		held := chunks
@@ -290,7 +315,8 @@ func (h *helper) makeTransitRoom(chunks int) bool {
 				continue
 			}
 			held += w.all.Len()
-			if h.isFinished(w) && (oldest == nil || w.lastUsed() < oldest.lastUsed()) {
+			isOldest := oldest == nil || w.lastUsed() < oldest.lastUsed()
+			if isOldest && h.isFinished(w) {
 				oldest = w
 			}
 		}

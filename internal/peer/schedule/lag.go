@@ -5,19 +5,19 @@ import (
 	"time"
 )
 
-// A node that is short of CPU sees what it would see if its sources were slow. If it answered that by moving its asks and dialling
-// others, its work would grow just when it has no time for it. So it measures how late its own wake-ups are, and while it is overloaded:
+// To a node that is short of CPU, all its sources seem slow. If it reacted by moving its asks and dialling other peers, its work
+// would grow just when it has no time for it. So it measures how late its own wake-ups are, and while it is overloaded:
 //
 //   - it waits longer for everything, and plans and gossips less often (graceS);
-//   - it sends and asks for larger batches, which cost less for each chunk;
-//   - it keeps to the sources that it has, unless they bring nothing at all, and tells others that it is busy.
+//   - it sends and asks for larger batches, which cost less CPU for each chunk;
+//   - it keeps to the sources that it has, unless they deliver nothing at all, and tells others that it is busy.
 //
 // A node that is not overloaded is not affected. journal/late-work.md has the measurements.
 
 const (
-	// overloadedLagS is the lag from which the CPU, and not the links, is taken to set the node's pace. With CPU to spare, the lag is a few milliseconds.
+	// overloadedLagS is the lateness of wake-ups above which a node counts as short of CPU. With CPU to spare, they are a few milliseconds late.
 	overloadedLagS = 0.04
-	// maxLagS bounds the lag, so that every last resort is still tried in time.
+	// maxLagS bounds the measured lag, so that even an overloaded node tries every last resort before a chat gives up.
 	maxLagS = 1.0
 	// lagMemoryS is the time constant with which a late wake-up is forgotten.
 	lagMemoryS = 10.0
@@ -25,7 +25,7 @@ const (
 
 // lagMeter measures how long the node may have to wait for a CPU.
 type lagMeter struct {
-	// lagS follows the longest that wake-ups have lately been overdue, because lag comes in bursts.
+	// lagS is a slowly decaying maximum of how late wake-ups have been. An average would miss lag that comes in bursts.
 	lagS float64
 	// due is when the scheduler has asked to be woken, or zero if that has passed.
 	due instant
@@ -33,13 +33,13 @@ type lagMeter struct {
 	measuredAt instant
 }
 
-// wake notes that the scheduler is running.
+// wake notes that the scheduler is running, and measures the lag if a wake-up was due.
 func (m *lagMeter) wake(now instant) {
 	if m.due == 0 || now < m.due {
 		return
 	}
 	remembered := m.lagS * math.Exp(-now.since(m.measuredAt)/lagMemoryS)
-	// One late wake-up may be only a pause, which says nothing of the next.
+	// A single late wake-up may only mean that the process was paused, so each one can at most double the lag.
 	believable := min(2*remembered+overloadedLagS/2, maxLagS)
 	m.lagS = max(remembered, min(now.since(m.due), believable))
 	m.measuredAt = now

@@ -2,8 +2,7 @@ package schedule
 
 import "math"
 
-// instant is a time in seconds. The policy is all arithmetic on times and
-// rates, which this keeps short and cheap. The zero instant is long ago.
+// instant is a point in time, in seconds. A float keeps the policy's arithmetic on times and rates short and cheap. The zero instant is long ago.
 type instant float64
 
 var never = instant(math.Inf(1))
@@ -17,7 +16,7 @@ const (
 	momentS = 0.15
 )
 
-// rateMeter measures a rate over about the last spanS seconds.
+// rateMeter measures a rate as an exponential moving average, with the time constant spanS.
 type rateMeter struct {
 	spanS float64
 	at    instant
@@ -36,7 +35,8 @@ func (m *rateMeter) rate(now instant) float64 {
 // tokenBucket is a token bucket. It starts full.
 type tokenBucket struct {
 	perS, burstS float64
-	emptyAt      instant // when it would have been empty, had nothing been added since
+	// emptyAt is when the bucket would have been empty, given the tokens that it has now and the rate at which it fills.
+	emptyAt instant
 }
 
 // take spends one token, if there is one.

@@ -9,34 +9,43 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// Lookups for one want come firstRetryS apart, and twice as far each time, up to lastRetryS.
 const (
+	// firstRetryS is the pause after a want's first lookup. It doubles after each further lookup, up to lastRetryS.
 	firstRetryS = 0.5
 	lastRetryS  = 8.0
-	// lookupsPerDial is how many lookups are allowed for each dial. They cost far less.
+	// lookupsPerDial is how many times higher the rate limit on lookups is than that on dials. A lookup costs far less than a dial.
 	lookupsPerDial = 7
 )
 
-// search is what is known of a want's sources beyond the neighbours.
+// search is what trackers and seeds have said about who holds a want.
 type search struct {
-	inFlight   bool
-	lookups    int // that have ended
-	retryAt    instant
-	candidates []wire.Source // not yet connected, best first
-	// The last answer's holders of the whole: promising volunteers, and any that are out of reach.
-	reachable, unreachable int
+	// inFlight means that a lookup has been sent and has not ended yet.
+	inFlight bool
+	// lookups counts the lookups that have ended, with or without an answer.
+	lookups int
+	// retryAt is the earliest time for the next lookup.
+	retryAt instant
+	// candidates lists the holders that are not neighbours yet, the best first.
+	candidates []wire.Source
+	// reachable counts the volunteers in the last answer that have the whole slice and are worth trying.
+	reachable int
+	// unreachable counts the holders of the whole slice in the last answer that this node cannot dial just now.
+	unreachable int
 
-	sentBySeed manifest.ChunkSet // chunks that a seed has said it has sent to others
-	referredAt instant           // when it last did
+	// sentBySeed holds the chunks that a seed has said it sent to other peers.
+	sentBySeed manifest.ChunkSet
+	// referredAt is when a busy origin last refused an ask for the slice.
+	referredAt instant
 }
 
-// finder finds more sources while those at hand leave the downlink idle.
+// finder looks for more sources while those that are connected cannot fill the downlink.
 type finder struct {
 	*state
 	mesh           *mesh
 	download       *downloader
 	dials, lookups tokenBucket
-	seedSources    []wire.Source // as last heard of
+	// seedSources lists the seeds, as trackers last described them.
+	seedSources []wire.Source
 }
 
 func newFinder(s *state, m *mesh, d *downloader) *finder {
@@ -46,25 +55,24 @@ func newFinder(s *state, m *mesh, d *downloader) *finder {
 	}
 }
 
-// findSources looks up and dials holders of the wants that lack supply. One that has next to none need not wait for the budgets.
+// findSources looks up and dials holders of the wants that lack supply. A want that has almost no supply is exempt from the rate limits.
 func (f *finder) findSources() {
 	d := f.download
-	hungry := !d.link.full()
-	if hungry {
+	linkHasRoom := !d.link.full()
+	if linkHasRoom {
 		f.scout()
 	}
 	var lookups [classes][]manifest.Ref
 	for _, w := range d.wants.order {
-		h := &w.search
-		lacking := f.shortfall(w, hungry)
-		if lacking <= 0 || w.missing().Empty() || f.keepsToItsSources(w) {
+		shortfall := f.shortfall(w, linkHasRoom)
+		if shortfall <= 0 || w.missing().Empty() || f.keepsToItsSources(w) {
 			continue
 		}
 		starved := w.supply < w.chunkBytes && !w.guessed()
 		f.dialOrigin(w)
-		f.dialCandidates(w, lacking, starved)
-		if !h.inFlight && f.now >= h.retryAt && (starved || (h.lookups == 0 && f.lookups.take(f.now))) {
-			h.inFlight = true
+		f.dialCandidates(w, shortfall, starved)
+		if f.admitLookup(w, starved) {
+			w.search.inFlight = true
 			lookups[w.class] = append(lookups[w.class], w.ref)
 		}
 	}
@@ -73,46 +81,60 @@ func (f *finder) findSources() {
 			f.Effects.Lookup(refs, wire.Class(class))
 		}
 	}
-	if hungry {
+	if linkHasRoom {
 		f.discover()
 	}
 }
 
-// keepsToItsSources reports whether an overloaded node is to keep to the sources that a want has. More would cost it CPU, and bring no more.
+// admitLookup reports whether a want may be looked up now. One that is not starved is looked up only once, and spends a token.
+func (f *finder) admitLookup(w *want, starved bool) bool {
+	switch {
+	case w.search.inFlight || f.now < w.search.retryAt:
+		return false
+	case starved:
+		return true
+	default:
+		return w.search.lookups == 0 && f.lookups.take(f.now)
+	}
+}
+
+// keepsToItsSources reports whether this node is too short of CPU to seek more sources for a want that its neighbours can supply.
 func (f *finder) keepsToItsSources(w *want) bool {
 	return f.cpu.overloaded() && !w.lastResort && w.missing().Minus(w.nearby).Empty()
 }
 
-// shortfall returns how many more bytes a second a want could do with. A chat or a pull is to fill the downlink.
-// Copying has many slices in hand at once, and is not worth many connections.
-func (f *finder) shortfall(w *want, hungry bool) float64 {
+// shortfall returns how much more supply is worth seeking for a want, in bytes a second. A chat or a pull aims to fill the downlink.
+// Background copying aims lower, because it fetches many slices at once and is not worth many connections.
+func (f *finder) shortfall(w *want, linkHasRoom bool) float64 {
 	d := f.download
+	sourceLimited := w.finishS > d.downlinkS+slackS || d.supply < d.link.capacity()
+	farBehind := w.finishS > 2*d.downlinkS+f.LazyHedgeS
+	pulled := w.class == wire.ClassPrefetch && w.hasCaller()
+	guessWorthSeeking := w.class == wire.ClassPrefetch || !d.turn.inProgress()
 	switch {
-	case w.awaited() && (w.finishS > d.downlinkS+slackS || d.supply < d.link.capacity()) && hungry:
+	case w.awaited() && sourceLimited && linkHasRoom:
 		return max(d.link.capacity()-w.supply, w.chunkBytes)
-	case w.awaited() && w.finishS > 2*d.downlinkS+f.LazyHedgeS:
-		return d.link.capacity() - w.supply
-	case w.class == wire.ClassPrefetch && w.hasCaller() && hungry:
+	case w.awaited() && farBehind, pulled && linkHasRoom:
 		return d.link.capacity() - w.supply
 	case w.class == wire.ClassRepair, w.relayReason != notRelayed:
 		return f.typicalRate() - w.supply
-	case w.hasCaller(), hungry && (w.class == wire.ClassPrefetch || !d.turn.inProgress()):
+	case w.hasCaller(), guessWorthSeeking && linkHasRoom:
 		return f.typicalRate()/3 - w.supply
 	}
 	return 0
 }
 
-// scout makes wants of the next few likely slices that no neighbour has, so that their holders are looked up and dialled in good time.
+// scout starts to fetch the next few likely slices that no neighbour has, so that their holders are looked up and dialled before the chat needs them.
 func (f *finder) scout() {
 	d := f.download
 	class := wire.ClassExtra
-	places := f.Scouts
+	limit := f.Scouts
 	if d.turn.inProgress() {
 		class = wire.ClassPrefetch
 	}
 	for _, w := range d.wants.unasked[class] {
 		if w.class == class && w.nearby.Empty() {
-			places--
+			limit--
 		}
 	}
 	for _, m := range f.models {
@@ -120,21 +142,21 @@ func (f *finder) scout() {
 			continue
 		}
 		for index := range d.prefetch.unwantedLikely(m, class, nil) {
-			if places <= 0 {
+			if limit <= 0 {
 				return
 			}
 			if m.copies[index] == 0 {
 				d.prefetch.openGuess(m, index)
-				places--
+				limit--
 			}
 		}
 		if class == wire.ClassExtra {
-			d.prefetch.scoutFill(m, places)
+			d.prefetch.scoutFill(m, limit)
 		}
 	}
 }
 
-// discover asks a tracker for peers with uplink to spare, whatever they hold.
+// discover asks a tracker for peers with uplink to spare, whatever they hold, if this node is going to fetch a lot.
 func (f *finder) discover() {
 	d := f.download
 	if f.SeedOnly || len(d.wants.order) == 0 {
@@ -142,16 +164,20 @@ func (f *finder) discover() {
 	}
 	w := d.wants.order[0]
 	m := w.model
-	bulk := w.awaited() || (f.role == wire.Chatter && w.relayReason == notRelayed && len(f.neighbours) < f.MeshSize) || (w.hasCaller() && w.class == wire.ClassPrefetch)
-	if bulk && f.now.since(m.discoveredAt) > f.StalledS {
+	chatterLacksNeighbours := f.role == wire.Chatter && w.relayReason == notRelayed && len(f.neighbours) < f.MeshSize
+	pulled := w.class == wire.ClassPrefetch && w.hasCaller()
+	fetchesALot := w.awaited() || chatterLacksNeighbours || pulled
+	if fetchesALot && f.now.since(m.discoveredAt) > f.StalledS {
 		m.discoveredAt = f.now
 		f.Effects.Discover(m.id, max(f.MeshSize-len(f.neighbours)-f.mesh.dialsInProgress(), f.MeshSize/4))
 	}
 }
 
+// discovered dials the peers that a tracker has suggested, as far as the rate limit on dials allows.
 func (f *finder) discovered(sources []wire.Source) {
 	for _, source := range sources {
-		if f.mesh.mayDial(source.Peer) && f.mesh.promising(source.Peer) && f.dials.take(f.now) {
+		worthDialling := f.mesh.mayDial(source.Peer) && f.mesh.promising(source.Peer)
+		if worthDialling && f.dials.take(f.now) {
 			f.mesh.dial(source.Peer, false)
 		}
 	}
@@ -178,89 +204,103 @@ func (f *finder) dialOrigin(w *want) {
 	}
 }
 
-// dialCandidates dials a want's best prospects, until they should make up what it lacks. As a last resort it
-// dials them all: the best may be dead or lying, and every lookup would name them again.
-func (f *finder) dialCandidates(w *want, lacking float64, starved bool) {
-	prospects := w.search.candidates
-	if w.lastResort && f.cpu.overloaded() { // it dials one at a time, which must not always be the same
-		f.Rand.Shuffle(len(prospects), func(i, j int) { prospects[i], prospects[j] = prospects[j], prospects[i] })
+// dialCandidates dials a want's best candidates, until their expected rates make up its shortfall. As a last resort it
+// dials them all, because the best may be dead or lying, and every lookup would name the same ones again.
+func (f *finder) dialCandidates(w *want, shortfall float64, starved bool) {
+	candidates := w.search.candidates
+	if w.lastResort && f.cpu.overloaded() {
+		// An overloaded node dials one peer at a time, which must not always be the same one.
+		f.Rand.Shuffle(len(candidates), func(i, j int) { candidates[i], candidates[j] = candidates[j], candidates[i] })
 	}
-	for _, p := range prospects {
+	dialsAll := w.lastResort && w.class != wire.ClassExtra
+	for _, p := range candidates {
 		switch {
 		case f.mesh.dialling[p.ID]:
 		case !f.mesh.mayDial(p.Peer):
 			continue
-		case w.lastResort && w.class != wire.ClassExtra && f.needsCircuit(w):
+		case dialsAll && f.needsCircuit(w):
 			f.mesh.dial(p.Peer, true)
-		case w.lastResort && w.class != wire.ClassExtra && f.Facts.Reaches(p.Peer):
+		case dialsAll && f.Facts.Reaches(p.Peer):
 			f.mesh.dial(p.Peer, false)
-		case lacking > 0 && f.mesh.promising(p.Peer) && (f.isIdleHolder(w, p) || f.dials.take(f.now) || (starved && w.hasCaller())):
+		case shortfall > 0 && f.admitDial(w, p, starved):
 			f.mesh.dial(p.Peer, false)
 		default:
 			continue
 		}
-		lacking -= f.expectedRate(p)
+		shortfall -= f.expectedRate(p)
 		starved = false
 	}
 }
 
-// needsCircuit reports whether a want may be fetched through a tracker. If a neighbour has it, the chat may only
-// be waiting its turn in a crowd, so it holds out until its starving has made it the most urgent there.
+// admitDial reports whether a candidate may be dialled for a want. The dial spends a token, unless the candidate
+// is an idle holder. A starved want that has a caller may dial even when no token is left.
+func (f *finder) admitDial(w *want, p wire.Source, starved bool) bool {
+	if !f.mesh.promising(p.Peer) {
+		return false
+	}
+	exempt := starved && w.hasCaller()
+	return f.isIdleHolder(w, p) || f.dials.take(f.now) || exempt
+}
+
+// needsCircuit reports whether a want may be relayed through a tracker. If a neighbour has the slice, the chat may only be
+// queued there behind a crowd. It then waits starvedS longer, by which time its growing urgency has put it first in that queue.
 func (f *finder) needsCircuit(w *want) bool {
 	return f.download.stuck(w) && (w.nearby.Empty() || w.idleS(f.now) > stuckS+starvedS)
 }
 
-// isIdleHolder reports whether a prospect is sure to repay a chat's dial. In a crowd there are none, and dials are rationed.
+// isIdleHolder reports whether a candidate has a whole slice that a chat needs, and uplink to spare, so that a dial is sure to pay off.
+// In a crowd no holder is idle, so there every dial counts against the rate limit.
 func (f *finder) isIdleHolder(w *want, p wire.Source) bool {
-	return p.Whole && p.Load < f.SpareLoad && (w.awaited() || w.class == wire.ClassPrefetch)
+	forChat := w.awaited() || w.class == wire.ClassPrefetch
+	return forChat && p.Whole && p.Load < f.SpareLoad
 }
 
-// expectedRate returns the rate to hope for from a prospect.
+// expectedRate returns the rate to expect from a candidate, by what it told the tracker.
 func (f *finder) expectedRate(source wire.Source) float64 {
 	return f.download.advertisedRate(float64(source.UpBytesPerS), source.Load)
 }
 
 // found takes a tracker's answer for one want.
 func (f *finder) found(w *want, sources []wire.Source) {
-	h := &w.search
-	h.retryAt = f.now.plus(min(math.Ldexp(firstRetryS, min(h.lookups, 8)), lastRetryS))
-	h.inFlight = false
-	h.lookups = h.lookups + 1
-	h.reachable = 0
-	h.unreachable = 0
-	h.candidates = nil
+	search := &w.search
+	search.retryAt = f.now.plus(min(math.Ldexp(firstRetryS, min(search.lookups, 8)), lastRetryS))
+	search.inFlight = false
+	search.lookups = search.lookups + 1
+	search.reachable = 0
+	search.unreachable = 0
+	search.candidates = nil
 	for _, source := range sources {
 		if f.Facts.IsSeed(source.ID) {
 			f.seedSources = append(slices.DeleteFunc(f.seedSources, func(s wire.Source) bool { return s.ID == source.ID }), source)
 			if !f.Facts.Reaches(source.Peer) {
-				h.unreachable++
+				search.unreachable++
 			}
 			continue
 		}
 		if source.Whole && f.mesh.promising(source.Peer) {
-			h.reachable++
+			search.reachable++
 		} else if source.Whole && f.byID[source.ID] == nil {
-			h.unreachable++
+			search.unreachable++
 		}
 		f.addCandidate(w, source)
 	}
-	slices.SortStableFunc(h.candidates, func(a, b wire.Source) int { return cmp.Compare(f.expectedRate(b), f.expectedRate(a)) })
+	slices.SortStableFunc(search.candidates, func(a, b wire.Source) int { return cmp.Compare(f.expectedRate(b), f.expectedRate(a)) })
 	f.download.replanSoon(w)
 }
 
-// addCandidate notes that a peer is said to have some of a want.
+// addCandidate notes that a tracker or a seed has named a peer as a holder of a want.
 func (f *finder) addCandidate(w *want, source wire.Source) {
-	h := &w.search
+	search := &w.search
 	switch n := f.byID[source.ID]; {
 	case f.SeedOnly:
 	case n != nil:
 		f.useAsSource(n, w, source)
-	case len(h.candidates) < wire.MaxNeighbours && !slices.ContainsFunc(h.candidates, func(p wire.Source) bool { return p.ID == source.ID }):
-		h.candidates = append(h.candidates, source)
+	case len(search.candidates) < wire.MaxNeighbours && !slices.ContainsFunc(search.candidates, func(p wire.Source) bool { return p.ID == source.ID }):
+		search.candidates = append(search.candidates, source)
 	}
 }
 
-// useAsSource makes a neighbour a source of a want on another's word, which saves waiting for its own.
+// useAsSource makes a neighbour a source of a want because a tracker named it as a holder. That saves waiting for the neighbour's own Have message.
 func (f *finder) useAsSource(n *neighbour, w *want, source wire.Source) {
 	if source.UpBytesPerS > 0 {
 		n.uplink = float64(source.UpBytesPerS)
@@ -273,18 +313,18 @@ func (f *finder) useAsSource(n *neighbour, w *want, source wire.Source) {
 	}
 }
 
-// dialEnded takes a peer off every want's prospects. If it is now a neighbour, it becomes their source.
+// dialEnded removes a peer from the candidates of every want. If the peer is now a neighbour, it becomes a source of those wants.
 func (f *finder) dialEnded(id wire.PeerID) {
 	for _, w := range f.download.wants.order {
-		h := &w.search
-		i := slices.IndexFunc(h.candidates, func(p wire.Source) bool { return p.ID == id })
+		search := &w.search
+		i := slices.IndexFunc(search.candidates, func(p wire.Source) bool { return p.ID == id })
 		if i < 0 {
 			continue
 		}
 		if n := f.byID[id]; n != nil {
-			f.useAsSource(n, w, h.candidates[i])
+			f.useAsSource(n, w, search.candidates[i])
 		}
-		h.candidates = slices.Delete(h.candidates, i, i+1)
+		search.candidates = slices.Delete(search.candidates, i, i+1)
 		f.download.replanSoon(w)
 	}
 }

@@ -10,44 +10,62 @@ import (
 )
 
 const (
-	// A source that lets this node down is rested for firstRestS, and four times as long for each
-	// further let-down in a row, up to maxPenalties.
+	// firstBackoffS is how long a source is not asked after it first fails this node. Each further failure in a row makes that four times as long.
 	firstBackoffS = 0.2
-	maxPenalties  = 5
-	// priorS is the length of measurement that a source's own word counts as.
+	// maxPenalties bounds how many failures in a row are counted against a source.
+	maxPenalties = 5
+	// priorS is the weight of a source's expected rate when measuring begins, as if that rate had been seen for so many seconds.
 	priorS = 0.05
-	// receiptDelayS is how long a receipt may wait for a Request to carry it. That leaves time for a beat and a slow round trip within unackedS.
+	// receiptDelayS is how long a receipt may wait for a Request to carry it. That leaves time for a tick and a slow round trip within unackedS.
 	receiptDelayS = unackedS / 3
 )
 
-// source is a neighbour as one to download from.
+// source is the state that this node keeps about downloading from one neighbour.
 type source struct {
-	asks                        []ask   // standing, in the order that it will serve them
-	pendingBytes                float64 // bytes in asks
-	askedChunks, receivedChunks uint64  // chunks, ever
-	cancelledChunks             int     // chunks that were taken back, and may yet come
-	request                     wire.Request
-	unackedSince                instant // when the first chunk came that no Request has acknowledged, or zero
-	dirty                       bool
+	// asks lists the unanswered asks, in the order in which the source will serve them.
+	asks []ask
+	// pendingBytes is the total size of the unanswered asks.
+	pendingBytes float64
+	// askedChunks and receivedChunks count all the chunks that were ever asked of the source, and received from it.
+	askedChunks, receivedChunks uint64
+	// cancelledChunks counts the chunks whose asks were cancelled, and which may still arrive.
+	cancelledChunks int
+	// request gathers the asks and cancels that have not been sent yet.
+	request wire.Request
+	// unackedSince is when the oldest chunk arrived that no Request has acknowledged yet, or zero if there is none.
+	unackedSince instant
+	// dirty means that the source is listed in downloader.dirty.
+	dirty bool
 
-	// Its pace is paceBytes/paceS, counting only time when it had asks.
+	// measuredBytes divided by measuredS is the source's measured rate. Only time in which it owed chunks is counted.
 	measuredBytes, measuredS float64
-	owedSince                instant // when its next chunk could first have come
-	deliveredAt              instant // when its last chunk came
-	lostAskAt                instant // when an ask was last taken from it for its silence
-	yieldedS                 float64 // how long asks have lately waited at it, while it sent to others
-	tripS                    float64 // from an ask to its chunks, less the time that the source held it
+	// owedSince is the earliest time at which the source's next chunk could have arrived.
+	owedSince instant
+	// deliveredAt is when the source's last chunk arrived.
+	deliveredAt instant
+	// lostAskAt is when an ask was last taken away from the source because it was silent.
+	lostAskAt instant
+	// yieldedS is the recent average of how long asks have waited at the source while it served other peers.
+	yieldedS float64
+	// tripS is the average time from an ask to its chunks, without the time that the ask spent queued at the source.
+	tripS float64
 
-	penalties    int     // since its last chunk
-	penalizedAt  instant // when the last of those was
-	backoffUntil instant // until then it is asked only as a last resort
+	// penalties counts the source's failures since its last good chunk.
+	penalties int
+	// penalizedAt is when the source last failed.
+	penalizedAt instant
+	// backoffUntil is the time before which the source is asked only as a last resort.
+	backoffUntil instant
 
-	supply   float64 // by the last plan: its rate, allowing for silence
-	supplies bool    // by the last plan: it has something that the chat awaits
-	nextS    float64 // by the last plan: how soon one more chunk would come
+	// supply is the rate that the last plan expected of the source. It falls while the source is silent.
+	supply float64
+	// supplies means that the source had part of an awaited slice at the last plan.
+	supplies bool
+	// nextS is how soon the source could have delivered one more chunk, as of the last plan.
+	nextS float64
 }
 
-// advertisedRate turns a peer's word on its uplink into the rate to expect of it: most of an idle one, and a third of a busy one.
+// advertisedRate returns the rate to expect of a peer that advertises an uplink and a load: most of an idle uplink, and a third of a busy one.
 func (d *downloader) advertisedRate(uplink, load float64) float64 {
 	if uplink == 0 {
 		return d.typicalRate()
@@ -55,8 +73,8 @@ func (d *downloader) advertisedRate(uplink, load float64) float64 {
 	return min(max(uplink*(0.8-0.5*load), d.chunkBytes), d.link.capacity())
 }
 
-// rate returns how fast a source is expected to deliver. While it is idle its
-// pace grows out of date, and gives way to its own word.
+// rate returns how fast a source is expected to deliver. That is its measured rate while it is in use.
+// The longer it has been idle, the more its advertised rate counts instead.
 func (d *downloader) rate(n *neighbour) float64 {
 	promised := d.advertisedRate(n.uplink, n.load)
 	if n.isOrigin() && n.uplink == 0 {
@@ -74,7 +92,7 @@ func (d *downloader) rate(n *neighbour) float64 {
 	return trust*n.measuredBytes/n.measuredS + (1-trust)*promised
 }
 
-// silenceS returns for how long a source has owed a chunk.
+// silenceS returns how long a source has owed a chunk without sending one.
 func (d *downloader) silenceS(n *neighbour) float64 {
 	if n.pendingBytes == 0 {
 		return 0
@@ -82,14 +100,14 @@ func (d *downloader) silenceS(n *neighbour) float64 {
 	return max(0, d.now.since(n.owedSince))
 }
 
-// etaS returns how long a source should take to deliver bytes that are asked for now, behind so
-// many others. One that has been silent is expected to stay so as long again.
+// etaS returns how long a source should take to deliver bytes that are asked for now, when it must first send
+// the bytes in behind. A source that has been silent is expected to stay silent for as long again.
 func (d *downloader) etaS(n *neighbour, behind, bytes float64) float64 {
 	rate := d.rate(n)
 	return max(n.rttS, behind/rate+d.silenceS(n)) + bytes/rate
 }
 
-// ahead returns the bytes that a source will send before a new ask of a class.
+// ahead returns how many bytes a source must send before it gets to a new ask of the given class.
 func (n *neighbour) ahead(class wire.Class) (bytes float64) {
 	for _, a := range n.asks {
 		if a.class <= class {
@@ -99,7 +117,7 @@ func (n *neighbour) ahead(class wire.Class) (bytes float64) {
 	return bytes
 }
 
-// measureRate folds the time since the last delivery, and what it brought, into a source's pace.
+// measureRate updates a source's measured rate with bytes that took all the time since its last delivery.
 func (d *downloader) measureRate(n *neighbour, bytes float64) {
 	elapsedS := d.silenceS(n)
 	keep := math.Exp(-elapsedS / d.RateSpanS)
@@ -112,7 +130,7 @@ func (d *downloader) measureRate(n *neighbour, bytes float64) {
 	}
 }
 
-// markDirty notes that a source may have room for asks, or a Request to be sent.
+// markDirty notes that a source may have room for more asks, or a Request waiting to be sent.
 func (d *downloader) markDirty(n *neighbour) {
 	if !n.dirty {
 		n.dirty = true
@@ -120,8 +138,8 @@ func (d *downloader) markDirty(n *neighbour) {
 	}
 }
 
-// delivered times and books chunks from a source. If nobody wants them, w is nil.
-// It returns false if some cannot be the answer to any ask, standing or cancelled.
+// delivered records chunks from a source, and updates its rate and round trip. If the slice is no longer wanted, w is nil.
+// It returns false if a volunteer has sent more chunks than its asks, standing or cancelled, can account for.
 func (d *downloader) delivered(n *neighbour, w *want, chunks manifest.ChunkSet, bytes, heldS float64) bool {
 	if i := slices.IndexFunc(n.asks, func(a ask) bool { return a.want == w && !a.chunks.Intersect(chunks).Empty() }); i >= 0 {
 		served := n.asks[i].at.plus(heldS)
@@ -144,13 +162,14 @@ func (d *downloader) delivered(n *neighbour, w *want, chunks manifest.ChunkSet, 
 	return n.cancelledChunks >= 0 || n.isOrigin()
 }
 
-// receiptDue reports whether a source must be sent a Request only to acknowledge its chunks. Every Request does that,
-// so one is needed for nothing else only if the source has more to send, and would soon stop for want of it.
+// receiptDue reports whether a source must be sent a Request only to acknowledge its chunks. Every Request acknowledges them,
+// so an empty one is needed only if the source has more to send, and would soon stop for lack of an acknowledgement.
 func (d *downloader) receiptDue(n *neighbour) bool {
-	return n.unackedSince != 0 && n.pendingBytes > 0 && d.now.since(n.unackedSince) >= receiptDelayS
+	waitedLong := n.unackedSince != 0 && d.now.since(n.unackedSince) >= receiptDelayS
+	return waitedLong && n.pendingBytes > 0
 }
 
-// penalize rests a source that has refused, stayed silent, or sent what could not be checked.
+// penalize puts a source in exponential backoff, because it refused an ask, stayed silent, or sent chunks that could not be verified.
 func (d *downloader) penalize(n *neighbour) {
 	n.penalizedAt = d.now
 	if d.now >= n.backoffUntil {
@@ -159,16 +178,19 @@ func (d *downloader) penalize(n *neighbour) {
 	}
 }
 
-// inBackoff reports whether a source is not to be asked for a want just now. Even as a last resort it is left
-// alone for a moment, or one that refuses at once would be asked again before any other had a chance.
+// inBackoff reports whether a source must not be asked for a want just now. Even a last resort waits StalledS after
+// the source's latest failure. Otherwise a source that refuses at once would be asked again before any other had a chance.
 func (d *downloader) inBackoff(n *neighbour, w *want) bool {
-	return d.now < n.backoffUntil && (!w.lastResort || d.now.since(n.penalizedAt) < d.StalledS)
+	if d.now >= n.backoffUntil {
+		return false
+	}
+	return !w.lastResort || d.now.since(n.penalizedAt) < d.StalledS
 }
 
-// refused takes a source's word that some chunks will not come.
+// refused handles a source's answer that some chunks will not come. A busy origin is only slowed down, and any other source is penalized.
 func (d *downloader) refused(n *neighbour, w *want, r *wire.Refuse) {
 	if n.isOrigin() && r.Busy {
-		d.measureRate(n, w.chunkBytes/2) // the wait tells against it, though nothing came
+		d.measureRate(n, w.chunkBytes/2) // Counting the wait as half a chunk lowers the measured rate, but not to zero.
 	}
 	if d.removeAsks(n, w, r.Chunks).Empty() {
 		return
@@ -184,7 +206,8 @@ func (d *downloader) refused(n *neighbour, w *want, r *wire.Refuse) {
 		v.lose(w.ref.Index)
 	}
 	if n.receivedChunks == 0 {
-		n.penalties = max(n.penalties, 2) // one that has delivered before may only have had stale news
+		// A source that has never delivered backs off for longer. With one that has, this node's view may only have been out of date.
+		n.penalties = max(n.penalties, 2)
 		// The rate so far was only what the source had advertised.
 		n.measuredBytes = 0
 		n.measuredS = 0
@@ -193,7 +216,7 @@ func (d *downloader) refused(n *neighbour, w *want, r *wire.Refuse) {
 	d.replanSoon(w)
 }
 
-// forget takes back what a neighbour that has gone was asked for.
+// forget removes all asks from a neighbour that has disconnected, so that other sources can be given them.
 func (d *downloader) forget(n *neighbour) {
 	for len(n.asks) > 0 {
 		w := n.asks[0].want

@@ -4,17 +4,21 @@ import "cmp"
 
 // Stats describes a Scheduler's work.
 type Stats struct {
-	Neighbours    int
-	Sources       int // neighbours with standing asks
-	AwaitedSlices int // by chats
+	Neighbours int
+	// Sources counts the neighbours that owe this node chunks.
+	Sources int
+	// AwaitedSlices counts the slices that chats are waiting for, and AwaitedBytes is how much of them is still missing.
+	AwaitedSlices int
 	AwaitedBytes  int64
 	DownBytesPerS int64
 	UpBytesPerS   int64
-	// The capacities are as measured so far.
+	// DownCapacityBytesPerS and UpCapacityBytesPerS are the best estimates so far of the link's speed.
 	DownCapacityBytesPerS int64
 	UpCapacityBytesPerS   int64
-	HelpedBytes           int64 // fetched only to be passed on
-	Waits                 [Causes]Wait
+	// HelpedBytes counts the bytes that were fetched only to be passed on to neighbours.
+	HelpedBytes int64
+	// Waits says, for each cause, how long chats have waited since the node started.
+	Waits [Causes]Wait
 }
 
 // Stats returns the current figures.

@@ -1,97 +1,119 @@
 package schedule
 
-// Tuning holds the numbers that the policy can be tuned by. `kestrel-lab sweep --set schedule.NAME=VALUE` tries another,
-// and journal/scheduler-design.md says what each is worth. Protocol limits, timeouts and the spans of meters are
-// constants beside the code that they bound.
+// Tuning holds the numbers that the policy can be tuned by. `kestrel-lab sweep --set schedule.NAME=VALUE` tries another value,
+// and journal/scheduler-design.md says what each is worth. Protocol limits, timeouts and the time constants of rate meters are
+// constants beside the code that uses them.
 //
-// None is in bytes or depends on a link's speed. Times are seconds.
+// No field is in bytes or depends on a link's speed. A name that ends in S is a time in seconds.
 type Tuning struct {
-	// TickS is how often all wants and sources are looked at together, and QuickTickS how
-	// often at most, when a chat's last chunks are near. Each beat costs a wake-up.
-	TickS, QuickTickS float64
-	// TypicalChunksPerS is expected of a peer that has not measured its uplink: about 50 Mbit/s.
+	// TickS is the time between two plans, each of which reviews all wants and sources and costs a wake-up.
+	TickS float64
+	// QuickTickS is the shorter time between two plans when a chat's last chunks are near.
+	QuickTickS float64
+	// TypicalChunksPerS is the rate that is expected of a peer which has not measured its uplink. It is about 50 Mbit/s.
 	TypicalChunksPerS float64
-	// StalledS without a chunk, and without a source worth the name, makes a want try every last resort.
+	// StalledS is how long a want may go without a chunk before it counts as stalled.
+	// A stalled want that has no useful source may then ask origins, and sources that are in backoff.
 	StalledS float64
 
 	// Downloading.
 
-	// SourceAheadS of work beyond its round trip is kept waiting at each source, so that it can choose whom to serve.
+	// SourceAheadS is how much work, beyond its round trip, is kept queued at each source, so that the source can choose whom to serve.
 	SourceAheadS float64
-	// DownlinkAheadS of the downlink is asked for beyond two round trips. More would queue in the link, and hold up its senders.
+	// DownlinkAheadS is how much of the downlink's time, beyond two round trips, may be asked for at once.
+	// More would queue in the link, and hold up its senders.
 	DownlinkAheadS float64
-	// StaleAskS is the age at which an ask is taken to be waiting its turn, and no longer to be a claim on the downlink.
+	// StaleAskS is the age at which an unanswered ask is assumed to be queued at its source, and stops counting against the downlink.
 	StaleAskS float64
-	// FullShare of its capacity in use makes a downlink full.
+	// FullShare is the share of the downlink's capacity that must be in use for it to count as full.
 	FullShare float64
-	// RateSpanS is how far back a source's pace is measured.
+	// RateSpanS is the time over which a source's delivery rate is averaged.
 	RateSpanS float64
-	// A chunk is moved to another source if that gains HedgeS, or LazyHedgeS while the downlink is full.
-	HedgeS, LazyHedgeS float64
+	// HedgeS is how much time must be gained for an awaited chunk to be moved to another source.
+	HedgeS float64
+	// LazyHedgeS replaces HedgeS while the downlink is full, when a chunk that comes twice delays others.
+	LazyHedgeS float64
 	// EndgameS is how little work must be left for the downlink before a chat's last chunks are asked of two sources.
 	EndgameS float64
-	// CarriedShare of the lateness that a turn ended with counts for the next.
+	// CarriedShare is the share of one turn's final lateness that is added to the urgency of the next turn.
 	CarriedShare float64
-	// A downlink that has never been full is taken to be UnmeasuredGain times as fast as it has been, in reckoning how late its chat is.
+	// UnmeasuredGain is how many times its peak rate a downlink is assumed to carry if it has never been saturated.
+	// It is used only to work out how late a chat is.
 	UnmeasuredGain float64
-	// LeaderS is how much later a chat claims to be while no other is known to have reached its layer.
+	// LeaderS is added to a chat's urgency while no other chat is known to have reached its layer.
 	LeaderS float64
-	// SeedFactor times the seed's uplink is how much a slice's other holders must have for the seed to be spared.
+	// SeedFactor spares the seed. It is not asked for a slice whose other holders together have SeedFactor times its uplink.
 	SeedFactor float64
 
 	// Prefetching.
 
-	// A slice with SureChance of being used is fetched at the chat's own priority. One with LikelyChance gets only idle links.
-	SureChance, LikelyChance float64
-	// MaxGuesses bounds the likely slices that are unfinished at once. Every beat looks at each.
+	// SureChance is the chance of being used above which a slice is prefetched during a turn, at almost the chat's own priority.
+	SureChance float64
+	// LikelyChance is the chance of being used above which a slice is prefetched over links that would otherwise be idle.
+	LikelyChance float64
+	// MaxGuesses bounds how many slices are prefetched at once, because every plan looks at each of them.
 	MaxGuesses int
-	// A source has uplink to spare if its load is at most SpareLoad, and asks wait there for others at most SpareHeldS.
-	SpareLoad, SpareHeldS float64
+	// SpareLoad is the highest load at which a source counts as having uplink to spare.
+	SpareLoad float64
+	// SpareHeldS is the longest that asks may wait at a source, behind other peers' asks, for it to count as having uplink to spare.
+	SpareHeldS float64
 
 	// Uploading.
 
-	// BatchS of a link is sent in one message. Less costs processor time, and more holds up what is behind it.
+	// BatchS is how much of a link's time one message of chunks may take. Less costs more CPU, and more delays what is queued behind it.
 	BatchS float64
-	// ClockShare of a fast uplink's rate is sent by the clock while slow receivers hold batches up. More would let a queue stand in the link.
+	// ClockShare is the share of a fast uplink's rate at which batches are released by timer, while slow receivers hold earlier ones up.
+	// More would build a standing queue in the link.
 	ClockShare float64
-	// ProbeShare of what the governor allows beyond the uplink's known capacity is taken to be there.
+	// ProbeShare probes for a faster uplink. When the governor allows more than the known capacity, this share of the excess is used.
 	ProbeShare float64
-	// PrefetchSlackS is how much less urgent a chat's likely slices are than those that it waits for.
+	// PrefetchSlackS is how much less urgent a chat's prefetches are than the slices that it waits for.
 	PrefetchSlackS float64
-	// RepairShare of the uplink is guaranteed to repair. MinShare is to extra copies, and again to the waiting networks together.
-	RepairShare, MinShare float64
-	// Up to HeavyNetworks that have HeavyTotal of the uplink together give way to a waiting chat, if they claim to be HeavyGapS later than it.
-	HeavyNetworks         int
-	HeavyTotal, HeavyGapS float64
-	// A chunk counts as ScarceS more urgent for each doubling of its supply that is owed to this uplink, and SpreaderS
-	// more for each that the asker's would add. One that has never left the seed counts as FirstCopyS more again.
-	ScarceS, SpreaderS, FirstCopyS float64
-	// ReferS is how long an ask may wait at a seed before it is referred to those who were served.
+	// RepairShare is the share of the uplink that is guaranteed to repairs.
+	RepairShare float64
+	// MinShare is the share of the uplink that is guaranteed to extra copies. The same share again is divided among the waiting networks.
+	MinShare float64
+	// HeavyNetworks is how many of the busiest networks can be throttled at once for overstating their urgency.
+	HeavyNetworks int
+	// HeavyTotal is the share of the uplink that those busiest networks must have together before they are throttled.
+	HeavyTotal float64
+	// HeavyGapS is how far a network's stated urgency must exceed that of a waiting chat before the network can be throttled.
+	HeavyGapS float64
+	// ScarceS is added to an ask's urgency for each time that this node's uplink doubles the supply of its chunks.
+	ScarceS float64
+	// SpreaderS is added to an ask's urgency for each time that the requester's uplink would double the supply of its chunks.
+	SpreaderS float64
+	// FirstCopyS is added to the urgency of an ask for chunks that have never left the seed.
+	FirstCopyS float64
+	// ReferS is how long an ask may wait at a seed before its sender is referred to the peers that already got the slice.
 	ReferS float64
 
 	// Finding sources.
 
-	// DialsPerS is the rate of dials and of lookups that only add speed, and BurstS how much of it may be saved up.
-	DialsPerS, BurstS float64
-	// MeshSize is how many neighbours a chat starts with.
+	// DialsPerS limits the dials and lookups that would only add speed to a want which already has a source.
+	DialsPerS float64
+	// BurstS is how many seconds' worth of DialsPerS may be saved up and spent at once.
+	BurstS float64
+	// MeshSize is how many neighbours a chatter connects to when it starts to fetch.
 	MeshSize int
-	// Scouts is how many likely slices that no neighbour has are looked up at a time. Without any, a node that has no neighbours could not prefetch.
+	// Scouts is how many likely slices that no neighbour has are looked up at a time. At zero, a node without neighbours could not prefetch.
 	Scouts int
-	// HavesPerS bounds the messages that carry nothing but news of chunks.
+	// HavesPerS limits the Have messages that are sent by themselves, and not along with other traffic.
 	HavesPerS float64
 
 	// Helping.
 
-	// A chat tells its Helpers most idle neighbours what it wishes for, every WishS.
+	// Helpers is how many of its most idle neighbours a chat sends its wishes to.
 	Helpers int
-	WishS   float64
-	// RelayS is how long a slice must hold a chat up for a neighbour to be asked to relay it.
+	// WishS is the time between two wishes of one chat.
+	WishS float64
+	// RelayS is how long a slice must be expected to hold a chat up before a neighbour is asked to relay it.
 	RelayS float64
-	// SpreadWishes is how many neighbours must wish for a slice for it to be fetched and passed on.
+	// SpreadWishes is how many neighbours must wish for a slice before a helper fetches it to pass it on.
 	SpreadWishes int
-	// RelayCreditS of its uplink is how far a helper's fetching may run ahead of its sending.
+	// RelayCreditS is how far a helper's fetching for others may run ahead of its sending, in seconds of its uplink.
 	RelayCreditS float64
-	// BusyLoad is the load above which an uplink is not idle.
+	// BusyLoad is the load above which an uplink is too busy to take on work for others.
 	BusyLoad float64
 }
 

@@ -9,49 +9,57 @@ import (
 // Cause is what a waiting chat is waiting for.
 type Cause uint8
 
-// The causes.
+// The things that a chat can be waiting for.
 const (
-	CauseLookup Cause = iota // a tracker's answer
-	CauseDial                // a connection to a holder
-	CauseSeed                // the seed, the only holder
-	CauseQueue               // its turn at the sources, or its own downlink
-	CauseTail                // the last chunks, all of which are asked for
-	CauseRetry               // another source, after one failed or none was found
-	Causes                   // the number of causes
+	CauseLookup Cause = iota // The chat is waiting for a tracker to name holders.
+	CauseDial                // The chat is waiting for a connection to a holder.
+	CauseSeed                // The chat is waiting for an origin, which is the only source.
+	CauseQueue               // The chat is queued at its sources, or its own downlink is full.
+	CauseTail                // The chat is waiting for its last chunks, which have all been asked for.
+	CauseRetry               // The chat is looking for another source, after one failed or none was found.
+	Causes                   // Causes is the number of causes.
 )
 
 func (c Cause) String() string {
 	return [...]string{"lookup", "dial", "seed", "queue", "tail", "retry"}[c]
 }
 
-// Wait totals the time that chats spent waiting for one cause, and the wanted
-// bytes that arrived meanwhile. Time beyond what those bytes cost is the swarm's.
+// Wait totals the time that chats spent waiting for one cause, and the wanted bytes that arrived meanwhile.
+// Any time beyond what the downlink needed for those bytes was lost in the swarm.
 type Wait struct {
 	Time  time.Duration
 	Bytes int64
 }
 
-// A chat that has had no chunk at all for starvedS claims more and more, so that it is served long before it would give up.
+// After starvedS without any chunk, a chat's urgency grows quadratically, so that it is served long before it would give up.
 const starvedS = 15.0
 
-// turn keeps account of how long the swarm has kept the current chat waiting.
+// turn keeps track of how long the swarm has kept the current reply of a chat waiting.
 type turn struct {
-	open     int     // turns in progress
-	waitedS  float64 // in this one
-	bytes    float64 // that it has fetched and needs
-	earlierS float64 // how late the one before ended
-	capacity float64 // the bytes a second that the downlink might carry
-	leads    bool    // no other chat was known to have reached the layer that this one last waited in
+	// open counts the turns that are in progress.
+	open int
+	// waitedS is how long the current turn has waited for slices.
+	waitedS float64
+	// bytes counts what the current turn has fetched of slices that it awaited or is sure to need.
+	bytes float64
+	// earlierS is how late the previous turn was when it ended.
+	earlierS float64
+	// capacity is the downlink rate against which the turn's lateness is measured.
+	capacity float64
+	// leads means that no other chat was known to have reached the layer in which this chat last waited.
+	leads bool
 
+	// cause is what the chat was waiting for at the last plan.
 	cause Cause
-	waits [Causes]Wait // since the node started
+	// waits totals the waiting of all turns since the node started.
+	waits [Causes]Wait
 }
 
 func (t *turn) begin() { *t = turn{open: t.open + 1, earlierS: t.lateS(), waits: t.waits} }
 
 func (t *turn) inProgress() bool { return t.open > 0 }
 
-// lateS returns how far the chat is past its deadline, which is when its own downlink alone would have brought what it has.
+// lateS returns how much longer the turn has waited than its own downlink needed for the bytes that it has fetched.
 func (t *turn) lateS() float64 { return max(0, t.waitedS-t.bytes/max(t.capacity, 1)) }
 
 func (t *turn) wait(seconds float64) {
@@ -59,11 +67,13 @@ func (t *turn) wait(seconds float64) {
 	t.waits[t.cause].Time += time.Duration(seconds * float64(time.Second))
 }
 
-// urgencyS returns what the chat claims of its sources. A later turn does not start at the back
-// of the queue: it needs far less than a first one, so serving it sooner delays the others by little.
+// urgencyS returns the urgency of this node's own chat, by which its sources rank it. It is mostly how late the turn is.
 //
-// The chat at the front of a model goes first too. Nobody can prefetch a layer until one chat has learnt what it needs. Chats that
-// move together all wait on the same few holders, whereas those behind a leader draw on the holders of many layers at once.
+// A later turn inherits some lateness, so it does not start at the back of the queue. It needs far less than a first turn,
+// so serving it sooner delays the others by little.
+//
+// The chat that is furthest into a new model gets a bonus too, because nobody can prefetch a layer until one chat has learnt what it needs.
+// Chats that move together all wait on the same few holders, whereas those behind a leader draw on the holders of many layers at once.
 func (d *downloader) urgencyS() float64 {
 	t := &d.turn
 	if !t.inProgress() {
@@ -80,16 +90,18 @@ func (d *downloader) urgencyS() float64 {
 	return urgencyS
 }
 
-// cause judges by the most urgent want.
+// cause returns what the chat is waiting for, judging by its most urgent want.
 func (d *downloader) cause() Cause {
-	switch w := d.wants.order[0]; {
+	w := d.wants.order[0]
+	retriesLastSlice := w.retried && d.wants.awaited == 1
+	switch {
 	case w.supply == 0 && !w.asked.Empty():
 		return CauseSeed
 	case w.supply == 0 && w.search.lookups == 0:
 		return CauseLookup
 	case w.supply == 0 && d.mesh.dialsInProgress() > 0:
 		return CauseDial
-	case w.supply == 0 || (w.retried && d.wants.awaited == 1):
+	case w.supply == 0 || retriesLastSlice:
 		return CauseRetry
 	case d.wants.awaited == 1 && w.unasked().Empty():
 		return CauseTail

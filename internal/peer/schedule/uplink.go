@@ -6,41 +6,46 @@ import (
 )
 
 const (
-	// maxBatchChunks is the most chunks that are sent at once, and maxBatchBytes bounds the memory that they take.
+	// maxBatchChunks is the most chunks that are sent in one message.
 	maxBatchChunks = 8
-	maxBatchBytes  = 2 << 20
-	// unackedS is how long a neighbour may leave a flight unacknowledged before it gets no more.
+	// maxBatchBytes bounds the memory that one message of chunks takes.
+	maxBatchBytes = 2 << 20
+	// unackedS is how long a neighbour may leave a batch unacknowledged before it is sent no more.
 	unackedS = 2.0
-	// maxUnwritten flights may wait in the transport for one neighbour: one that is leaving, and the next.
+	// maxUnwritten is how many batches for one neighbour may wait in the transport: the one that is being sent, and the next.
 	maxUnwritten = 2
-	// An uplink that has never been full is taken to have unmeasuredHeadroom times the rate that it has carried.
+	// unmeasuredHeadroom is how many times its observed rate an uplink is assumed to carry if it has never been saturated.
 	unmeasuredHeadroom = 1.5
-	// On a LAN, the uplink is tried at a higher rate for one second in every lanProbeS.
+	// lanProbeS is how often an uplink on a LAN is tried at a higher rate, for one second each time.
 	lanProbeS = 20.0
-	// Batches make a measured rate swing, so a peak may be peakNoise times the true rate.
+	// peakNoise is how many times the true rate a measured peak may be, because sending in batches makes the measurement swing.
 	peakNoise = 1.05
 )
 
 // uplink hands the transport just enough to fill this node's link, so that the queue forms in the scheduler, where it can be ordered.
 //
 // The link is shared equally by the connections that have something to send, so a chat that ranks first gains nothing
-// unless few others are sent to beside it. A batch is therefore admitted when the transport has taken all earlier ones.
-// A slow receiver would then idle the link, so a clock also admits batches, a little slower than the link carries them.
+// unless few others are served at the same time. A batch is therefore admitted when the transport has taken all earlier ones.
+// A slow receiver could then leave the link idle, so a clock also admits batches, a little slower than the link carries them.
 type uplink struct {
 	*state
-	recent rateMeter // the bytes that the transport has taken
-	busy   rateMeter // the seconds for which chats' asks had to wait
+	// recent measures the rate at which the transport takes chunks.
+	recent rateMeter
+	// busy measures the share of the time for which asks, other than extra copies, were waiting for the uplink.
+	busy rateMeter
 
-	// peak is the highest rate that recent has had, and peakAt is when it had it.
+	// peak is the highest rate at which the transport has taken chunks, and peakAt is when that was.
 	peak   float64
 	peakAt instant
 
-	// toChats is the traffic to chats, and chatPeak is the highest rate that it has had.
+	// toChats measures the traffic to chats, and chatPeak is the highest rate that this traffic has had.
 	toChats  rateMeter
 	chatPeak float64
 
-	unwritten int     // the flights that the transport has yet to take
-	nextSend  instant // when the clock admits the next batch
+	// unwritten counts the batches, for all neighbours together, that the transport has not taken yet.
+	unwritten int
+	// nextSend is when the next batch may be sent even if earlier ones are still unwritten.
+	nextSend instant
 }
 
 func newUplink(s *state) uplink {
@@ -55,15 +60,16 @@ type sentBatch struct {
 	forChat bool
 }
 
-// batchFor returns how many chunks to send at once at a rate. A message costs far
-// more than a chunk in it, but a batch must not hold the link for long.
+// batchFor returns how many chunks to send in one message at a given rate. Each message costs far more
+// CPU than each chunk in it does, but one message must not occupy the link for long.
 func (s *state) batchFor(rate, chunkBytes float64) int {
 	return int(max(1, min(rate*(s.BatchS+2*s.cpu.graceS())/chunkBytes, maxBatchChunks, maxBatchBytes/chunkBytes)))
 }
 
 // rate returns the bytes a second that the uplink is thought to carry.
 //
-// While the governor sees no queue it allows more than the capacity. A little of that is taken up, or a link that has become faster would never be found out.
+// While the governor sees no queue, it allows more than the known capacity. ProbeShare of that excess
+// is used, because otherwise a link that has become faster would never be noticed.
 func (u *uplink) rate() float64 {
 	allowed := u.rates.UpAllowedBytesPerS
 	capacity := u.rates.UpCapacityBytesPerS
@@ -77,7 +83,7 @@ func (u *uplink) rate() float64 {
 	}
 }
 
-// lanRate returns the rate of an uplink that no governor watches. More than its peak is tried for as long as the peak grows, and then now and again.
+// lanRate returns the rate of an uplink that the governor does not pace. It probes above the peak for as long as the peak grows, and then once every lanProbeS.
 func (u *uplink) lanRate() float64 {
 	if math.Mod(u.now.since(u.peakAt), lanProbeS) < recentS {
 		return unmeasuredHeadroom * u.peak
@@ -85,8 +91,8 @@ func (u *uplink) lanRate() float64 {
 	return u.peak / peakNoise
 }
 
-// clockRate returns the bytes a second that the clock admits. It is furthest below the rate on a slow link, which one
-// batch fills, and where a second holds the first up for long. A fast link needs several batches at once to be full.
+// clockRate returns the rate at which the clock admits batches, which is a little below the uplink's. The gap is widest on a slow link,
+// which one batch fills, and where a second batch would delay the first for long. A fast link needs several batches at once to be full.
 func (u *uplink) clockRate() float64 {
 	rate := u.rate()
 	chunkS := min(u.chunkBytes/rate, momentS)
@@ -96,21 +102,22 @@ func (u *uplink) clockRate() float64 {
 // admits reports whether a batch may be sent now.
 func (u *uplink) admits() bool { return u.unwritten == 0 || u.now >= u.nextSend }
 
-// add books a flight to a neighbour.
+// add records a batch that is being handed to the transport for a neighbour, and advances the clock.
 func (u *uplink) add(n *neighbour, f sentBatch) {
 	f.at = u.now
 	n.unacked = append(n.unacked, f)
 	n.unwritten = append(n.unwritten, f)
 	u.unwritten++
 
-	// The clock makes up for a late wake-up, and is never left far behind by batches that went without it.
+	// The clock catches up after a late wake-up, by at most lateWakeS. Batches that
+	// were admitted without the clock move its starting point at most momentS into the future.
 	const lateWakeS = 0.01
 	sendS := f.bytes / u.clockRate()
 	from := min(max(u.nextSend, u.now.plus(-lateWakeS-u.cpu.graceS())), u.now.plus(momentS))
 	u.nextSend = from.plus(sendS)
 }
 
-// written notes that the transport has taken the next of a neighbour's flights.
+// written notes that the transport has taken the oldest unwritten batch for a neighbour.
 func (u *uplink) written(n *neighbour) {
 	if len(n.unwritten) == 0 {
 		return
@@ -129,7 +136,7 @@ func (u *uplink) written(n *neighbour) {
 	}
 }
 
-// forget drops the flights to a neighbour that has gone.
+// forget drops the unwritten batches of a neighbour that has disconnected.
 func (u *uplink) forget(n *neighbour) {
 	u.unwritten -= len(n.unwritten)
 	n.unwritten = nil
@@ -138,8 +145,8 @@ func (u *uplink) forget(n *neighbour) {
 // load returns the share of the last second or so for which chats' asks had to wait.
 func (u *uplink) load() float64 { return min(1, u.busy.rate(u.now)) }
 
-// estimate returns the capacity to tell others of, or zero if nothing is known. Until the uplink has been full the
-// estimate errs on the high side, so that it is put to the test. It leaves out copying, which may have gone over another link.
+// estimate returns the uplink capacity to advertise, or zero if nothing is known. Until the uplink has been saturated, the estimate errs on the
+// high side, so that peers ask for enough to test it. It ignores background copies, which may have gone over a faster link such as a LAN.
 func (u *uplink) estimate() float64 {
 	switch {
 	case u.rates.UpCapacityBytesPerS > 0:
@@ -151,7 +158,7 @@ func (u *uplink) estimate() float64 {
 	}
 }
 
-// report returns what others are told of the uplink. A node with no CPU to spare has no uplink to spare.
+// report returns the uplink and the load that this node advertises. A node that is short of CPU advertises a full load.
 func (u *uplink) report() (upBytesPerS int64, load float64) {
 	if u.cpu.overloaded() {
 		return int64(u.estimate()), 1

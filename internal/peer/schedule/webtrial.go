@@ -1,33 +1,39 @@
 package schedule
 
-// webTrial finds out whether volunteers alone are as fast as volunteers and the web server together, by trying both.
-// Nothing less will do: while the server is in use it fills the link, and volunteers give way to it.
+// webTrial finds out whether volunteers alone are as fast as volunteers and the web server together, by alternating between the two.
+// No passive measurement could tell, because the server fills the link while it is in use, and volunteers' congestion control yields to it.
 //
-// It counts in steps of trialStepS, and only time in which some want could come from either.
+// It measures in steps of trialStepS, and counts only time in which some want could come from either kind of source.
 type webTrial struct {
-	sparing   bool
-	steps     int     // since the last switch. The first is not measured, because the sources are still adjusting.
-	holdSteps int     // for how many more than two the server is used before the next trial
-	withWeb   float64 // bytes a second
+	// sparing means that the server is not being used, so that volunteers are measured alone.
+	sparing bool
+	// steps counts the steps since sparing last changed. The first of them is not measured, because the sources are still adjusting.
+	steps int
+	// holdSteps is how many steps beyond the usual two the server stays in use before it is spared again.
+	holdSteps int
+	// withWeb is the download rate in the last step in which the server was used.
+	withWeb float64
 
+	// at is the time of the last call of allows, and arrivedBytes is how many bytes had arrived in all by then.
 	at           instant
-	arrivedBytes float64 // in all, at the last look
-	bytes, timeS float64 // of this step
+	arrivedBytes float64
+	// bytes and timeS are what has arrived in the current step, and how long that step has lasted.
+	bytes, timeS float64
 }
 
 const (
 	trialStepS = 1.5
-	// trialShare is how much of the speed volunteers must reach alone for the server to be spared.
-	// While a chat waits, they must reach more.
-	trialShare        = 0.8
+	// trialShare is the share of the rate with the web server that volunteers must reach alone for the server to stay spared.
+	trialShare = 0.8
+	// waitingTrialShare replaces trialShare while a chat is waiting.
 	waitingTrialShare = 0.92
-	// Trials are spaced so that those which fail cost this share of the time,
+	// trialCost is the share of the time that may be lost to failed trials. It sets how far apart they are.
 	trialCost = 0.02
-	// and a spared server is tried again after this many steps, in case the link has become faster.
+	// maxSparedSteps is how long a web server is spared before it is tried again, in case the link has become faster.
 	maxSparedSteps = 60
 )
 
-// allows reports whether the server is in use now, given the bytes that have ever arrived from anywhere.
+// allows reports whether the web server may be used now. It takes the total of the bytes that have ever arrived from any source.
 func (t *webTrial) allows(now instant, arrivedBytes float64, chatWaits bool) bool {
 	if elapsedS := now.since(t.at); elapsedS < trialStepS/3 {
 		t.bytes = t.bytes + arrivedBytes - t.arrivedBytes
@@ -43,6 +49,7 @@ func (t *webTrial) allows(now instant, arrivedBytes float64, chatWaits bool) boo
 	return !t.sparing
 }
 
+// endStep takes the download rate of a finished step, and decides whether the web server is used in the next one.
 func (t *webTrial) endStep(rate float64, chatWaits bool) {
 	enough := trialShare * t.withWeb
 	if chatWaits {
@@ -58,7 +65,7 @@ func (t *webTrial) endStep(rate float64, chatWaits bool) {
 			t.steps = 0
 		}
 	case rate < enough:
-		// After a long success, one slow step is more likely a passing trouble, so the next trial comes sooner.
+		// If volunteers had kept up for many steps, one slow step is probably a passing trouble, so the next trial comes sooner.
 		lostSteps := 2 * (1 - rate/t.withWeb)
 		t.sparing = false
 		t.holdSteps = int(lostSteps/trialCost) / (t.steps - 1)

@@ -8,14 +8,14 @@ import (
 )
 
 const (
-	// relayGain times what a want's sources deliver is what a neighbour must have idle to be worth asking to relay it.
+	// relayGain is how many times a want's present supply a neighbour must have in idle uplink to be asked to relay it.
 	relayGain = 3
-	// cutOffRelays fetch a slice at once if no holder is within reach. They trade chunks, so it comes at the sum of their uplinks.
+	// cutOffRelays is how many neighbours are asked to relay a slice when none of its holders can be reached.
+	// They trade chunks among themselves, so the slice arrives at the sum of their uplinks.
 	cutOffRelays = 3
 )
 
-// wisher is the chat's half of making supply follow demand: it tells its most idle neighbours what it is short of.
-// The other half is their helper.
+// wisher tells a chat's most idle neighbours which slices the chat is short of, so that their helpers fetch those slices and pass them on.
 type wisher struct {
 	*state
 	download *downloader
@@ -29,15 +29,16 @@ func (x *wisher) wish() {
 	}
 	m := d.wants.order[0].model
 	var needed []*want
-	news := false
+	newlyNeeded := false
 	for _, w := range d.wants.order {
-		if w.model == m && len(needed) < wire.MaxAsks && x.needsRelay(w) {
+		fitsInWish := w.model == m && len(needed) < wire.MaxAsks
+		if fitsInWish && x.needsRelay(w) {
 			needed = append(needed, w)
-			news = news || !w.relayRequested
+			newlyNeeded = newlyNeeded || !w.relayRequested
 			w.relayRequested = true
 		}
 	}
-	if !news && x.now.since(m.wishedAt) < x.WishS {
+	if !newlyNeeded && x.now.since(m.wishedAt) < x.WishS {
 		return
 	}
 	likely := x.likely(m)
@@ -68,13 +69,14 @@ func (x *wisher) wish() {
 
 // needsRelay reports whether a want has stalled, or holds a chat up while some of its holders are out of reach.
 func (x *wisher) needsRelay(w *want) bool {
-	switch h := &w.search; {
-	case h.unreachable == 0 && x.now.since(h.referredAt) < x.StalledS:
-		return false // it is waiting its turn at a seed, where a relay would only join the queue
+	switch search := &w.search; {
+	case search.unreachable == 0 && x.now.since(search.referredAt) < x.StalledS:
+		return false // The want is queued at a busy seed, where a relay would only join the same queue.
 	case w.lastResort:
 		return w.class != wire.ClassExtra
 	default:
-		return w.awaited() && h.unreachable > 0 && w.finishS > x.download.downlinkS+x.RelayS
+		holdsChatUp := w.awaited() && w.finishS > x.download.downlinkS+x.RelayS
+		return holdsChatUp && search.unreachable > 0
 	}
 }
 
@@ -85,7 +87,8 @@ func (x *wisher) likely(m *model) (indexes []uint32) {
 		return nil
 	}
 	for _, w := range d.wants.order {
-		if w.model == m && w.awaited() && !w.relayRequested && !m.sure.has(w.ref.Index) && len(indexes) < wire.MaxAsks {
+		listedElsewhere := w.model != m || w.relayRequested || m.sure.has(w.ref.Index)
+		if w.awaited() && !listedElsewhere && len(indexes) < wire.MaxAsks {
 			indexes = append(indexes, w.ref.Index)
 		}
 	}
@@ -98,33 +101,40 @@ func (x *wisher) likely(m *model) (indexes []uint32) {
 	return indexes
 }
 
-// helpers returns the neighbours with the most idle uplink, in order.
+// helpers returns the neighbours to send wishes to, which are the volunteers with the most idle uplink. The most idle comes first.
 func (x *wisher) helpers() []*neighbour {
-	helpers := slices.DeleteFunc(slices.Clone(x.neighbours), func(n *neighbour) bool { return n.isOrigin() || n.noHelp || x.now < n.backoffUntil })
+	cannotHelp := func(n *neighbour) bool { return n.isOrigin() || n.noHelp || x.now < n.backoffUntil }
+	helpers := slices.DeleteFunc(slices.Clone(x.neighbours), cannotHelp)
 	slices.SortStableFunc(helpers, func(a, b *neighbour) int { return cmp.Compare(x.idle(b), x.idle(a)) })
 	return helpers[:min(len(helpers), x.Helpers)]
 }
 
-// idle returns how much of its uplink a neighbour is not using, by its own word. A full one is still better than none.
+// idle returns how much of its advertised uplink a neighbour is not using. A fully loaded uplink still counts for a little, so that faster ones rank higher.
 func (x *wisher) idle(n *neighbour) float64 { return x.uplinkOf(n) * (1.05 - n.load) }
 
-// relays chooses which helpers are to relay a want. Every one more loads its holders, so there are few until it has stalled.
+// relays chooses the helpers that are asked to relay a want, and returns their positions in the list.
+// Each further relay loads the slice's holders, so their number grows only as the want stays stalled.
 func (x *wisher) relays(w *want, helpers []*neighbour) (chosen []int) {
-	most := 1 + int(w.idleS(x.now)/x.StalledS)
+	limit := 1 + int(w.idleS(x.now)/x.StalledS)
 	if w.supply == 0 && w.search.unreachable > 0 {
-		most += cutOffRelays - 1
+		limit += cutOffRelays - 1
 	}
-	lacking := x.download.link.capacity() - w.supply
+	shortfall := x.download.link.capacity() - w.supply
 	supply := w.bytes(w.missing()) / max(w.finishS, slackS)
 	for i, n := range helpers {
+		if len(chosen) == limit || shortfall <= 0 {
+			break
+		}
 		v := n.view(w.model)
-		switch {
-		case len(chosen) == most || lacking <= 0:
-			return chosen
-		case v != nil && v.holds.has(w.ref.Index), w.search.unreachable > 0 && n.peer.Reach != wire.ReachDialable:
-		case w.lastResort || v.hasSome(w.ref.Index) || x.idle(n) > relayGain*supply:
+		holdsItAlready := v != nil && v.holds.has(w.ref.Index)
+		alsoCutOff := w.search.unreachable > 0 && n.peer.Reach != wire.ReachDialable
+		if holdsItAlready || alsoCutOff {
+			continue
+		}
+		muchFaster := x.idle(n) > relayGain*supply
+		if w.lastResort || v.hasSome(w.ref.Index) || muchFaster {
 			chosen = append(chosen, i)
-			lacking = lacking - x.idle(n)
+			shortfall -= x.idle(n)
 		}
 	}
 	return chosen
