@@ -80,3 +80,27 @@ func TestOneSubnetCannotTakeAllTheHandshakes(t *testing.T) {
 		}
 	})
 }
+
+func TestASwampedTrackerKeepsItsHandshakesForNewcomers(t *testing.T) {
+	member := netip.MustParseAddr("203.0.113.1")
+	newcomer := netip.MustParseAddr("198.51.100.1")
+	backlog := 2 * swampedBacklog
+	a := newAdmission(trackerConns, 1, trackerShare)
+	a.alwaysPaced = true
+	a.setBacklog(func() time.Duration { return backlog })
+	if _, ok := a.AdmitSession(member); !ok {
+		t.Fatal("a session was refused")
+	}
+	for range 10 * minHandshakesBurst {
+		if _, ok := a.Admit(member, true); ok {
+			t.Fatal("a peer that has a session was let in over TCP too")
+		}
+	}
+	if _, ok := a.Admit(newcomer, true); !ok {
+		t.Error("a newcomer without UDP was turned away")
+	}
+	backlog = 0
+	if _, ok := a.Admit(member, true); !ok {
+		t.Error("a peer could not move to TCP once the tracker had caught up")
+	}
+}
