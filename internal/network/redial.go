@@ -13,6 +13,8 @@ type standing uint8
 const (
 	// noTicket means that there is no session, and that one will take a handshake.
 	noTicket standing = iota
+	// turnedAway is noTicket after the tracker has refused a handshake, so it is alive and has enough to do.
+	turnedAway
 	// hasTicket means that there is no session, but that one datagram can begin one.
 	hasTicket
 	// overTCP means that there is a session, but not over UDP, so nobody can punch to this node.
@@ -37,6 +39,8 @@ func (s standing) backoff() (_ ways, first, longest time.Duration) {
 	switch s {
 	case noTicket:
 		return byQUIC | byTCP, firstSessionWait, longestSessionWait
+	case turnedAway:
+		return byQUIC | byTCP, time.Second, longestRefusedWait
 	case hasTicket:
 		return byTicket, firstSessionWait, longestSessionWait
 	case overTCP:
@@ -53,6 +57,10 @@ const (
 	longestHandshakeWait = 2 * time.Minute
 )
 
+// longestRefusedWait keeps the handshakes of a peer that waits to get in to about as many packets as a member sends.
+// With more, a crowd that is kept out by overload would keep that overload going.
+const longestRefusedWait = 30 * time.Second
+
 // A redialPolicy decides when a peer next tries to reach a tracker, and in which ways. It does no I/O, and reads no clock.
 type redialPolicy struct {
 	rng *rand.Rand
@@ -67,6 +75,9 @@ type redialPolicy struct {
 
 // next returns the next try. Its wait is drawn at random, since whatever has happened to this peer may have happened to all.
 func (p *redialPolicy) next(now standing) (wait time.Duration, _ ways) {
+	if now == noTicket && p.standing == turnedAway { // a tracker that is swamped drops handshakes as well as refusing them
+		now = turnedAway
+	}
 	if now != p.standing {
 		*p = redialPolicy{rng: p.rng, standing: now}
 	}
@@ -92,7 +103,7 @@ func (p *redialPolicy) next(now standing) (wait time.Duration, _ ways) {
 // since the tracker is turning this peer away.
 func (p *redialPolicy) noteSession(lasted time.Duration) {
 	if lasted > wire.Heartbeat {
-		*p = redialPolicy{rng: p.rng, standing: p.standing}
+		*p = redialPolicy{rng: p.rng}
 	}
 }
 

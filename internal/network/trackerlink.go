@@ -3,8 +3,10 @@ package network
 import (
 	"context"
 	"errors"
+	"io"
 	"math/rand/v2"
 	"net/netip"
+	"syscall"
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/network/datagram"
@@ -94,7 +96,7 @@ func (l *TrackerLink) Run(ctx context.Context, user TrackerUser) {
 	defer context.AfterFunc(h.ctx, cancel)()
 	defer l.unlink()
 
-	for use := byQUIC | byTCP; ctx.Err() == nil; use = l.rest(ctx) {
+	for use := byQUIC | byTCP; ctx.Err() == nil; {
 		began := time.Now()
 		p, err := l.dial(ctx, use)
 		for p != nil {
@@ -103,6 +105,7 @@ func (l *TrackerLink) Run(ctx context.Context, user TrackerUser) {
 		if err != nil {
 			user.Unreachable(began, err)
 		}
+		use = l.rest(ctx, err)
 	}
 }
 
@@ -115,11 +118,13 @@ func (l *TrackerLink) unlink() {
 	}
 }
 
-// rest waits until it is time to try for a session again, and returns the ways to try.
-func (l *TrackerLink) rest(ctx context.Context) ways {
+// rest waits until it is time to try for a session again, and returns the ways to try. The last try ended with failure, which may be nil.
+func (l *TrackerLink) rest(ctx context.Context, failure error) ways {
 	now := noTicket
 	if _, ticket := l.target(); ticket != nil {
 		now = hasTicket
+	} else if isRefusal(failure) {
+		now = turnedAway
 	}
 	wait, use := l.policy.next(now)
 	select {
@@ -129,6 +134,11 @@ func (l *TrackerLink) rest(ctx context.Context) ways {
 		use |= byQUIC | byTCP // whoever is in a hurry wants to know, one way or the other
 	}
 	return use
+}
+
+// isRefusal reports whether a dial reached a node that would not admit it. Over TCP, such a node hangs up.
+func isRefusal(err error) bool {
+	return transport.IsTurnedAway(err) || errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET)
 }
 
 func (l *TrackerLink) target() (wire.Peer, *transport.SessionTicket) {
