@@ -1,7 +1,6 @@
 package index
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -136,20 +135,7 @@ func (d *draw) winners(n, spare int) []wire.Source {
 // take turns, so that none can push the others back by having many names or by
 // claiming to be fast. Where there are enough networks, each has only PerNetwork turns.
 func (d *draw) rank() []candidate {
-	all := d.x.candidates
-	order := func(a, b candidate) int {
-		switch {
-		case a.unreachable && !b.unreachable:
-			return 1
-		case b.unreachable && !a.unreachable:
-			return -1
-		case a.turn != b.turn:
-			return a.turn - b.turn
-		}
-		return cmp.Compare(a.time, b.time)
-	}
-	slices.SortFunc(all, order)
-
+	all := d.x.sorter.sort(d.x.candidates)
 	pass, networks := d.x.newPass(), 0
 	for i := range all {
 		all[i].turn = all[i].peer.subnet.meet(pass)
@@ -163,8 +149,7 @@ func (d *draw) rank() []candidate {
 	if networks >= SpreadNetworks {
 		all = slices.DeleteFunc(all, func(c candidate) bool { return c.turn >= PerNetwork })
 	}
-	slices.SortFunc(all, order)
-	return all
+	return d.x.sorter.sort(all)
 }
 
 // spareDialable handicaps dialable candidates where they are scarce, if the asker

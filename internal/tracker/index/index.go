@@ -43,7 +43,8 @@ type Index struct {
 	ballotsExpired time.Time
 
 	candidates []candidate // scratch space of a draw
-	passes     uint64      // see newPass
+	sorter     sorter
+	passes     uint64 // see newPass
 }
 
 // New returns an empty index that makes its random choices with rng.
