@@ -100,5 +100,8 @@ func (r *reliefSender) run(done <-chan struct{}) {
 		case <-done:
 			return
 		}
+		if len(r.queue) == 0 && r.backlog.since.Load() != nil {
+			time.Sleep(trackerPause) // more is coming, and waking for each packet would cost the reader what sending it does
+		}
 	}
 }

@@ -19,6 +19,9 @@ const (
 	maxRun   = 160
 	runPause = 200 * time.Microsecond
 
+	// trackerPause is how long a busy tracker lets packets gather. A wake-up costs it more than most requests do.
+	trackerPause = time.Millisecond
+
 	// A read that takes longer than waitedFor has found the socket empty.
 	waitedFor = 40 * time.Microsecond
 	countSpan = 50 * time.Millisecond
@@ -36,7 +39,7 @@ type batchingSocket struct {
 	meter   *wireMeter
 	take    func(packet, control []byte, from netip.AddrPort) bool // reports whether it was one of those
 	probed  func(packet []byte, held time.Duration)
-	prompt  bool // it never pauses, as suits a tracker
+	tracker bool
 	backlog backlogClock
 
 	packets     int // since countedFrom
@@ -101,11 +104,9 @@ func (s *batchingSocket) divert(packet, control []byte, sender net.Addr, index i
 // gather makes any pause that is due before a read, and returns the time at which that read begins.
 func (s *batchingSocket) gather() time.Time {
 	switch {
-	case s.prompt:
-		return time.Time{}
 	case s.emptied && s.gatherTime > 0:
 		s.pause(min(s.gatherTime, untilNext(governor.Beat)))
-	case s.run > maxRun:
+	case s.run > maxRun && !s.tracker:
 		s.run = 0
 		s.pause(runPause)
 	}
@@ -114,9 +115,6 @@ func (s *batchingSocket) gather() time.Time {
 
 // count follows a read that had room for so many packets.
 func (s *batchingSocket) count(began time.Time, packets, room int) {
-	if s.prompt {
-		return
-	}
 	now := time.Now()
 	s.emptied = packets < room || (room == 1 && now.Sub(began) > waitedFor)
 	s.run += packets
@@ -133,7 +131,10 @@ func (s *batchingSocket) count(began time.Time, packets, room int) {
 	s.packets = 0
 	s.countedFrom = now
 	s.gatherTime = 0
-	if gap < governor.Beat { // or else the beats would be more wake-ups than the packets are
+	switch {
+	case s.tracker && gap < trackerPause/4:
+		s.gatherTime = trackerPause
+	case !s.tracker && gap < governor.Beat: // or else the beats would be more wake-ups than the packets are
 		s.gatherTime = min(maxPause, maxBatch*gap)
 	}
 }
