@@ -335,6 +335,22 @@ func TestARetryForACopyEndsNoSession(t *testing.T) {
 	})
 }
 
+// Whoever has seen a request knows all of a retry but its MAC.
+func TestAForgedRetryEndsNoSession(t *testing.T) {
+	inWorld(t, func(w *world) {
+		peer, tracker := w.connect()
+		w.takeSent(trackerAddr)
+		w.setLoss(1) // so that the request is still unanswered
+		peer.Write([]byte("first"))
+		w.setLoss(0)
+		seen := request{packet: w.takeSent(trackerAddr)[0], from: peerAddr}
+		w.server.retry(seen, secret{}, cookie{1})
+		time.Sleep(time.Second)
+		peer.Write([]byte("second"))
+		w.expect(tracker, "firstsecond")
+	})
+}
+
 func TestAnAlteredPacketDoesNothing(t *testing.T) {
 	inWorld(t, func(w *world) {
 		w.setLoss(1)
