@@ -39,7 +39,7 @@ hostile: ## Attack real nodes, and fail if honest chats suffer more than they ma
 	go test -run=^$$ -bench=. -benchtime=1x -timeout 40m ./test/hostile; bars=$$?; \
 	go test -v -count=1 -timeout 40m ./test/strangers -slow && exit $$bars
 
-load-test: ## Load one tracker on 4 cores with 50,000 peers. Linux only; it takes 5 minutes, and its crowd needs 18 GB and 10 more cores.
+load-test: ## Load one tracker on 4 cores with 50,000 peers. Linux only; it takes 5 minutes, and its crowd needs 18 GB and 4 more cores.
 	@CGO_ENABLED=0 go build -o bin/ ./cmd/kestrel ./lab/load
 	@bin/load run -program bin/kestrel
 

@@ -1,5 +1,7 @@
 # A tracker at 50,000 peers: why it stalled, and why it did not come back
 
+**These remedies no longer stand.** [Sessions of datagrams](datagram-sessions.md) replaced the question about room and the queue for the lock. They are last seen at 147818d.
+
 **The problem.** [Lean links](lean-links.md) fitted 50,000 peers into 1.4 GB, but the p99 of a lookup was 1 to 5 s, a restarted tracker had 3,600 peers back after 95 s, and
 six trackers collapsed at 120,000. That page blamed the work done under the index's lock, and proposed to answer lookups outside it. We profiled first, and its draws are unchanged.
 
