@@ -29,8 +29,9 @@ const (
 	catchUpLimit = 5 * time.Minute
 	// allShare of the peers count as all of them, since some are always being replaced.
 	allShare = 0.995
-	// settleTime is how long the last to join may take to get in, if the tracker has told them to wait.
-	settleTime = 15 * time.Second
+	// settleTime lets the tracker get over the joining, and stragglerTime is how much longer a peer that it has turned away may wait.
+	settleTime    = 15 * time.Second
+	stragglerTime = 45 * time.Second
 	// crowdLag is how long the crowds may take to report a second.
 	crowdLag = 2 * time.Second
 )
@@ -91,7 +92,21 @@ func run(ctx context.Context, o options, out io.Writer) (err error) {
 	if err := t.wait(ctx, time.Until(began.Add(o.joinWithin+settle))); err != nil {
 		return err
 	}
+	if err := t.awaitStragglers(ctx); err != nil {
+		return err
+	}
 	return t.measureAll(ctx)
+}
+
+// awaitStragglers waits for every peer to be in. Any that are still out when it gives up will have their lookups counted as failed.
+func (t *trial) awaitStragglers(ctx context.Context) (err error) {
+	for end := time.Now().Add(min(stragglerTime, t.joinWithin)); err == nil && time.Now().Before(end); err = t.wait(ctx, time.Second) {
+		reported := time.Now().Add(-crowdLag).Unix()
+		if t.timeline.between(reported-1, reported).InTouch >= t.peers {
+			break
+		}
+	}
+	return err
 }
 
 func (t *trial) prepare(ctx context.Context) error {
