@@ -22,9 +22,9 @@ const (
 	// probeTimeout is how long a peer waits for a tracker to answer its ticket.
 	probeTimeout = 2 * time.Second
 
-	// udpGrace is longer than the gap between a silent session's repeats. A tracker that has just come back
-	// from a pause may answer over TCP first, which must not be taken for a sign that UDP is blocked.
-	udpGrace = wire.Heartbeat + time.Second
+	// udpGrace allows a silent session five repeats. A tracker that has just come back from a pause drops many
+	// datagrams, and may answer over TCP first, which must not be taken for a sign that UDP is blocked.
+	udpGrace = wire.Silence
 )
 
 // A TrackerUser is what a TrackerLink's sessions are for. Its methods are called one at a time.
@@ -271,13 +271,16 @@ func (l *TrackerLink) seek(ctx context.Context, now standing, wanted func() bool
 	policy := redialPolicy{rng: l.policy.rng} // of its own, so that it does not reset the waits between sessions
 	for wait, use := policy.next(now); wantedAfter(wait); wait, use = policy.next(now) {
 		p, err := l.dial(ctx, use)
-		if err != nil {
-			continue
+		if err == nil && !p.OverUDP() {
+			p.Abort() // the tracker would not keep it unused for so long
+			if !wantedAfter(udpGrace) {
+				return nil
+			}
+			p, err = l.dial(ctx, use)
 		}
-		if p.OverUDP() || wantedAfter(udpGrace) {
+		if err == nil {
 			return p
 		}
-		p.Abort()
 	}
 	return nil
 }

@@ -100,9 +100,8 @@ func TestATrackerAnswersFromTheAddressThatWasDialled(t *testing.T) {
 	w.behindFirewall(tracker, netip.AddrPortFrom(netip.MustParseAddr("127.0.9.9"), tracker.Port()))
 }
 
-func TestAPeerWhoseUDPBecomesBlockedMovesToTCP(t *testing.T) {
-	w := newWorld(t)
-	tracker := w.start(dialable, Config{Role: wire.Tracker})
+// losingUDP returns a peer whose session's datagrams have just begun to be lost, though TCP still works.
+func (w *world) losingUDP(tracker *Host) (*Host, *firewall) {
 	peer, f := w.behindFirewall(tracker, tracker.sockets.Addr())
 	peer.mu.Lock()
 	peer.links[tracker.id].tracker.Addrs = tracker.Self().Addrs // for TCP, which the firewall does not carry
@@ -112,6 +111,13 @@ func TestAPeerWhoseUDPBecomesBlockedMovesToTCP(t *testing.T) {
 	w.noUDP = true
 	w.mu.Unlock()
 	f.blockUDP.Store(true)
+	return peer, f
+}
+
+func TestAPeerWhoseUDPBecomesBlockedMovesToTCP(t *testing.T) {
+	w := newWorld(t)
+	tracker := w.start(dialable, Config{Role: wire.Tracker})
+	peer, _ := w.losingUDP(tracker)
 
 	time.Sleep(wire.Silence + firstHandshakeWait/2)
 	eventually(t, "a session over TCP", func() bool {
@@ -119,6 +125,29 @@ func TestAPeerWhoseUDPBecomesBlockedMovesToTCP(t *testing.T) {
 		return s != nil && !s.overUDP && hasMember(tracker, peer)
 	})
 	dial(t, tracker, peer.Self(), Reverse)
+}
+
+// That is what a peer sees when a large tracker comes back from a pause.
+func TestASessionOutlastsLossesThatGoOnAfterTCPHasWorked(t *testing.T) {
+	w := newWorld(t)
+	tracker := w.start(dialable, Config{Role: wire.Tracker})
+	peer, f := w.losingUDP(tracker)
+	session := sessionWith(peer, tracker)
+	dials := func() int {
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		return w.dialled[tracker.id]
+	}
+	before := dials()
+
+	time.Sleep(wire.Silence)
+	eventually(t, "a try over TCP", func() bool { return dials() > before })
+	time.Sleep(7 * time.Second)
+	f.blockUDP.Store(false)
+	eventually(t, "the tracker to be heard", func() bool { return sessionWith(peer, tracker) != session || session.silentFor() < wire.Heartbeat })
+	if sessionWith(peer, tracker) != session {
+		t.Error("the peer gave its session up")
+	}
 }
 
 func TestADatagramSessionCarriesNoWeights(t *testing.T) {
