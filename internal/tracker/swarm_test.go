@@ -236,17 +236,12 @@ func TestAnAuditThatCrossesAnEvictionDisprovesNothing(t *testing.T) {
 	})
 }
 
-// boaster claims to have everything.
-type boaster struct{ store.Reader }
-
-func (boaster) Durable(manifest.Hash) bool { return true }
-
 func TestBoasterStopsCounting(t *testing.T) {
 	t.Parallel()
 	s := trackertest.New(t, 1)
 	m := s.Publish("m", 150)
 	liar := s.Add(wire.Donor, 400)
-	liar.Disguise = func(r store.Reader) store.Reader { return boaster{r} }
+	liar.Disguise = trackertest.Boast(m)
 	liar.Start()
 	tracker := s.Trackers[0].Tracker
 	s.Await("it is caught", func() bool { return tracker.Status().Suspects == 1 })

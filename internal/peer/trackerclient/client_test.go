@@ -9,7 +9,6 @@ import (
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/peer/trackerclient"
-	"github.com/kestrel-commons/kestrel/internal/store"
 	"github.com/kestrel-commons/kestrel/internal/tracker/trackertest"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
@@ -130,11 +129,6 @@ func TestASeedThatOnlyOneTrackerKnowsIsFound(t *testing.T) {
 	}
 }
 
-// boaster claims to have everything.
-type boaster struct{ store.Reader }
-
-func (boaster) Durable(manifest.Hash) bool { return true }
-
 func TestATrackerThatNamesOnlyFalseHoldersIsPassedOver(t *testing.T) {
 	t.Parallel()
 	s := trackertest.New(t, 2)
@@ -149,7 +143,7 @@ func TestATrackerThatNamesOnlyFalseHoldersIsPassedOver(t *testing.T) {
 	s.Seed.CutFrom = usual.ID
 	s.Seed.Start()
 	liar := s.Add(wire.Chatter, 1)
-	liar.CutFrom, liar.Disguise = other.ID, func(r store.Reader) store.Reader { return boaster{r} }
+	liar.CutFrom, liar.Disguise = other.ID, trackertest.Boast(m)
 	if _, err := liar.Start().TrackerClient.Model(t.Context(), "m"); err != nil {
 		t.Fatal(err)
 	}

@@ -168,9 +168,9 @@ func (c *Client) tell(known, listed []manifest.ModelID, fresh []*manifest.Manife
 	held := func(n *wire.News) *[]uint32 { return &n.Held }
 
 	for _, m := range fresh {
-		for i := range m.Len() {
-			if c.holdings.Durable(m.Slice(i).Hash) {
-				note(m.Ref(i), known, held)
+		for _, hash := range c.holdings.List() { // most peers hold a sliver of a model
+			for ref := range m.Places(hash) {
+				note(ref, known, held)
 			}
 		}
 	}
