@@ -125,7 +125,8 @@ type Reader struct {
 	// data is read into. By returning an error it refuses the frame.
 	Weights func(m *Chunks, n int) ([]byte, error)
 
-	r *bufio.Reader
+	r     *bufio.Reader
+	codec codec
 }
 
 // NewReader returns a Reader with the widest limits.
@@ -165,8 +166,9 @@ func (r *Reader) Read() (Message, error) {
 		if err != nil {
 			return nil, err
 		}
-		c := codec{buf: fields, decoding: true}
-		m.fields(&c)
+		c := &r.codec
+		*c = codec{buf: fields, decoding: true}
+		m.fields(c)
 		if c.failed {
 			return nil, fmt.Errorf("%w: fields of kind %d", ErrMalformed, h.Kind)
 		}

@@ -76,6 +76,8 @@ type Exchange struct {
 	buffers sync.Pool // of *[]byte
 
 	sentBytes, receivedBytes, webBytes atomic.Int64
+	idleWriters                        chan *link
+	nIdle                              atomic.Int32
 	overhead                           overheadMeter
 
 	mu       sync.Mutex
@@ -135,6 +137,7 @@ func New(cfg Config) *Exchange {
 		Tuning: schedule.DefaultTuning(),
 		Rand:   rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 	}, time.Now())
+	x.idleWriters = make(chan *link)
 	x.alarm = time.AfterFunc(time.Hour, x.ring)
 	if !cfg.Private {
 		cfg.Host.Handle(network.Exchange, func(conn network.Conn) { x.join(conn, false) })
@@ -196,6 +199,21 @@ func (x *Exchange) setAlarm(at time.Time) {
 	x.alarmAt = at
 }
 
+func (x *Exchange) writer(l *link) {
+	for {
+		l.write()
+		if x.nIdle.Add(1) > 4 {
+			x.nIdle.Add(-1)
+			return
+		}
+		select {
+		case l = <-x.idleWriters:
+			x.nIdle.Add(-1)
+		case <-x.ctx.Done():
+			return
+		}
+	}
+}
 func (x *Exchange) ring() { x.do(func() { x.alarmAt = time.Time{} }) }
 
 // recheck tells the scheduler, and those who wait, whether a slice is here.

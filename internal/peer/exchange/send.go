@@ -54,7 +54,11 @@ func (l *link) wakeWriter() bool {
 	}
 	if !l.writing {
 		l.writing = true
-		l.x.work.Go(l.write)
+		select {
+		case l.x.idleWriters <- l:
+		default:
+			l.x.work.Go(func() { l.x.writer(l) })
+		}
 	}
 	return true
 }
@@ -95,7 +99,10 @@ func (l *link) write() {
 			*buf = l.appendBatch(*buf, *b)
 		}
 		if len(*buf) > 0 {
-			_ = l.conn.SetWriteDeadline(time.Now().Add(writeTimeout))
+			if now := time.Now(); l.deadline.Sub(now) < writeTimeout {
+				l.deadline = now.Add(writeTimeout * 3 / 2)
+				_ = l.conn.SetWriteDeadline(l.deadline)
+			}
 			if _, err := l.conn.Write(*buf); err != nil {
 				l.close() // the reader reports it
 				return
