@@ -51,9 +51,6 @@ func bounded[T integer](c *codec, v *T, most T) {
 func list[T any](c *codec, items *[]T, most int, item func(*codec, *T)) {
 	n := len(*items)
 	bounded(c, &n, min(most, len(c.buf)))
-	if c.decoding && n > 0 {
-		*items = make([]T, 0, min(n, 32))
-	}
 	for i := 0; i < n && !c.failed; i++ {
 		if c.decoding {
 			*items = append(*items, *new(T))

@@ -125,8 +125,7 @@ type Reader struct {
 	// data is read into. By returning an error it refuses the frame.
 	Weights func(m *Chunks, n int) ([]byte, error)
 
-	r     *bufio.Reader
-	codec codec
+	r *bufio.Reader
 }
 
 // NewReader returns a Reader with the widest limits.
@@ -166,9 +165,8 @@ func (r *Reader) Read() (Message, error) {
 		if err != nil {
 			return nil, err
 		}
-		c := &r.codec
-		*c = codec{buf: fields, decoding: true}
-		m.fields(c)
+		c := codec{buf: fields, decoding: true}
+		m.fields(&c)
 		if c.failed {
 			return nil, fmt.Errorf("%w: fields of kind %d", ErrMalformed, h.Kind)
 		}

@@ -50,7 +50,6 @@ type Peer interface {
 
 // Main runs a node until it is told to leave. pick chooses what it runs.
 func Main(logs io.Writer, pick func(Spec) (System, error)) error {
-	slackenMonitor()
 	syscall.CloseOnExec(lineFD)
 	if err := syscall.SetNonblock(lineFD, true); err != nil {
 		return fmt.Errorf("a node can be started only by a run: %w", err)
@@ -163,14 +162,4 @@ func (m *member) note(n Note) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	_ = m.notes.Encode(n) // fails only if the runner has gone, and takes this process with it
-}
-
-// slackenMonitor lets the runtime's monitor, which is the process's second thread, wake up to 10 ms late. It needs root.
-func slackenMonitor() {
-	if tasks, err := os.Open("/proc/self/task"); err == nil {
-		defer tasks.Close()
-		if threads, _ := tasks.Readdirnames(2); len(threads) == 2 {
-			_ = os.WriteFile("/proc/"+threads[1]+"/timerslack_ns", []byte("10000000"), 0) // it only saves CPU
-		}
-	}
 }

@@ -6,7 +6,6 @@ import (
 	"io"
 	"net"
 	"os"
-	"sync"
 	"syscall"
 	"unsafe"
 
@@ -19,16 +18,7 @@ import (
 // Builds with the race detector do without it, since the detector learns from ordinary calls that a write comes before its read.
 type quietTCPConn struct {
 	*net.TCPConn
-	raw              syscall.RawConn
-	reading, writing tcpCall
-}
-
-// A tcpCall is a read or a write in progress. It is kept so that neither allocates.
-type tcpCall struct {
-	mu    sync.Mutex
-	try   func(fd uintptr) (done bool)
-	rest  []byte
-	errno syscall.Errno
+	raw syscall.RawConn
 }
 
 func quietTCP(c *net.TCPConn) net.Conn {
@@ -36,57 +26,47 @@ func quietTCP(c *net.TCPConn) net.Conn {
 	if err != nil {
 		return c
 	}
-	q := &quietTCPConn{TCPConn: c, raw: raw}
-	q.reading.try = func(fd uintptr) bool { return q.reading.step(unix.SYS_READ, fd) != unix.EAGAIN }
-	q.writing.try = func(fd uintptr) bool {
-		for len(q.writing.rest) > 0 && q.writing.step(unix.SYS_WRITE, fd) == 0 {
-		}
-		return q.writing.errno != unix.EAGAIN
-	}
-	return q
+	return quietTCPConn{c, raw}
 }
 
-func (c *tcpCall) step(call, fd uintptr) syscall.Errno {
-	var n int
-	n, c.errno = transfer(call, fd, c.rest)
-	c.rest = c.rest[n:]
-	return c.errno
-}
-
-func (c *quietTCPConn) Read(b []byte) (n int, err error) {
+func (c quietTCPConn) Read(b []byte) (n int, err error) {
 	if len(b) == 0 {
 		return 0, nil
 	}
-	c.reading.mu.Lock()
-	defer c.reading.mu.Unlock()
-	c.reading.rest = b
-	err = c.raw.Read(c.reading.try)
-	n = len(b) - len(c.reading.rest)
+	var errno syscall.Errno
+	err = c.raw.Read(func(fd uintptr) (done bool) {
+		n, errno = transfer(unix.SYS_READ, fd, b)
+		return errno != unix.EAGAIN
+	})
 	switch {
 	case err != nil:
 		return 0, err
-	case c.reading.errno != 0:
-		return 0, c.failure("read", c.reading.errno)
+	case errno != 0:
+		return 0, c.failure("read", errno)
 	case n == 0:
 		return 0, io.EOF
 	}
 	return n, nil
 }
 
-func (c *quietTCPConn) Write(b []byte) (written int, err error) {
-	c.writing.mu.Lock()
-	defer c.writing.mu.Unlock()
-	c.writing.rest = b
-	c.writing.errno = 0
-	err = c.raw.Write(c.writing.try)
-	if err == nil && c.writing.errno != 0 {
-		err = c.failure("write", c.writing.errno)
+func (c quietTCPConn) Write(b []byte) (written int, err error) {
+	var errno syscall.Errno
+	err = c.raw.Write(func(fd uintptr) (done bool) {
+		for errno = 0; written < len(b) && errno == 0; {
+			var n int
+			n, errno = transfer(unix.SYS_WRITE, fd, b[written:])
+			written += n
+		}
+		return errno != unix.EAGAIN
+	})
+	if err == nil && errno != 0 {
+		err = c.failure("write", errno)
 	}
-	return len(b) - len(c.writing.rest), err
+	return written, err
 }
 
 // failure returns the error that package net would.
-func (c *quietTCPConn) failure(call string, errno syscall.Errno) error {
+func (c quietTCPConn) failure(call string, errno syscall.Errno) error {
 	return &net.OpError{Op: call, Net: "tcp", Source: c.LocalAddr(), Addr: c.RemoteAddr(), Err: os.NewSyscallError(call, errno)}
 }
 

@@ -5,7 +5,6 @@ import (
 	"net"
 	"net/netip"
 	"os"
-	"sync"
 	"syscall"
 	"time"
 	"unsafe"
@@ -40,10 +39,6 @@ type quietSocket struct {
 	doorbell *os.File
 	rings    syscall.RawConn // of the doorbell
 
-	closing        sync.RWMutex
-	closed         bool
-	fd, doorbellFD int
-
 	// Only the reader uses these.
 	armed    bool // the doorbell rings for a packet
 	received receiveBatch
@@ -63,8 +58,6 @@ func newUDPSocket(c *net.UDPConn) (udpSocket, error) {
 	s := &quietSocket{file: file, local: c.LocalAddr(), ipv6: isIPv6Socket(file), doorbell: doorbell}
 	s.socket, _ = file.SyscallConn() // it fails only for a nil file
 	s.rings, _ = doorbell.SyscallConn()
-	s.fd = int(file.Fd())
-	_ = control(s.rings, func(fd int) error { s.doorbellFD = fd; return nil })
 	_ = s.setOption(unix.SO_TIMESTAMPNS, 1) // without it, pauses look like queues
 	return s, nil
 }
@@ -125,19 +118,12 @@ func (s *quietSocket) arm(on bool) error {
 	if on {
 		event.Events = unix.EPOLLIN
 	}
-	doorbell := s.doorbellFD
-	return s.use(func(socket int) error {
-		_, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_CTL, uintptr(doorbell), unix.EPOLL_CTL_MOD, uintptr(socket), uintptr(unsafe.Pointer(&event)), 0, 0)
-		return errorOf("epoll_ctl", errno)
+	return control(s.rings, func(doorbell int) error {
+		return control(s.socket, func(socket int) error {
+			_, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_CTL, uintptr(doorbell), unix.EPOLL_CTL_MOD, uintptr(socket), uintptr(unsafe.Pointer(&event)), 0, 0)
+			return errorOf("epoll_ctl", errno)
+		})
 	})
-}
-func (s *quietSocket) use(f func(fd int) error) error {
-	s.closing.RLock()
-	defer s.closing.RUnlock()
-	if s.closed {
-		return net.ErrClosed
-	}
-	return f(s.fd)
 }
 
 func (s *quietSocket) pause(d time.Duration) {
@@ -171,7 +157,7 @@ func (s *quietSocket) ReadBatch(messages []ipv4.Message, _ int) (n int, err erro
 // readOrArm does not wait. If it fails with EAGAIN, the doorbell will ring for the next packet.
 func (s *quietSocket) readOrArm(messages []ipv4.Message) (n int, err error) {
 	for {
-		err = s.use(func(fd int) (err error) {
+		err = control(s.socket, func(fd int) (err error) {
 			n, err = s.received.read(fd, messages)
 			return err
 		})
@@ -221,7 +207,7 @@ func (s *quietSocket) send(b, oob []byte, to netip.AddrPort, flags int) (n, oobn
 	if err != nil {
 		return 0, 0, err
 	}
-	err = s.use(func(fd int) error { return sendmsg(fd, b, oob, &name, flags) })
+	err = control(s.socket, func(fd int) error { return sendmsg(fd, b, oob, &name, flags) })
 	if err != nil {
 		return 0, 0, err
 	}
@@ -232,7 +218,7 @@ func (s *quietSocket) SetReadBuffer(bytes int) error  { return s.setOption(unix.
 func (s *quietSocket) SetWriteBuffer(bytes int) error { return s.setOption(unix.SO_SNDBUF, bytes) }
 
 func (s *quietSocket) setOption(option, value int) error {
-	return s.use(func(fd int) error { return unix.SetsockoptInt(fd, unix.SOL_SOCKET, option, value) })
+	return control(s.socket, func(fd int) error { return unix.SetsockoptInt(fd, unix.SOL_SOCKET, option, value) })
 }
 
 func (s *quietSocket) SetDeadline(t time.Time) error     { return s.SetReadDeadline(t) }
@@ -243,9 +229,4 @@ func (*quietSocket) SetWriteDeadline(time.Time) error { return nil }
 
 func (s *quietSocket) SyscallConn() (syscall.RawConn, error) { return s.socket, nil }
 func (s *quietSocket) LocalAddr() net.Addr                   { return s.local }
-func (s *quietSocket) Close() error {
-	s.closing.Lock()
-	s.closed = true
-	s.closing.Unlock()
-	return errors.Join(s.doorbell.Close(), s.file.Close())
-}
+func (s *quietSocket) Close() error                          { return errors.Join(s.doorbell.Close(), s.file.Close()) }

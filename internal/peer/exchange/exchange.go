@@ -76,8 +76,6 @@ type Exchange struct {
 	buffers sync.Pool // of *[]byte
 
 	sentBytes, receivedBytes, webBytes atomic.Int64
-	idleWriters                        chan *link
-	nIdle                              atomic.Int32
 	overhead                           overheadMeter
 
 	mu       sync.Mutex
@@ -137,7 +135,6 @@ func New(cfg Config) *Exchange {
 		Tuning: schedule.DefaultTuning(),
 		Rand:   rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 	}, time.Now())
-	x.idleWriters = make(chan *link)
 	x.alarm = time.AfterFunc(time.Hour, x.ring)
 	if !cfg.Private {
 		cfg.Host.Handle(network.Exchange, func(conn network.Conn) { x.join(conn, false) })
@@ -199,21 +196,6 @@ func (x *Exchange) setAlarm(at time.Time) {
 	x.alarmAt = at
 }
 
-func (x *Exchange) writer(l *link) {
-	for {
-		l.write()
-		if x.nIdle.Add(1) > 4 {
-			x.nIdle.Add(-1)
-			return
-		}
-		select {
-		case l = <-x.idleWriters:
-			x.nIdle.Add(-1)
-		case <-x.ctx.Done():
-			return
-		}
-	}
-}
 func (x *Exchange) ring() { x.do(func() { x.alarmAt = time.Time{} }) }
 
 // recheck tells the scheduler, and those who wait, whether a slice is here.

@@ -16,14 +16,13 @@ const crossingTime = 3 * time.Second
 
 // link is the connection to one neighbour.
 type link struct {
-	x        *Exchange
-	conn     network.Conn
-	ctx      context.Context // ends at close
-	cancel   context.CancelFunc
-	id       wire.PeerID
-	caller   bool // this end dialled
-	made     time.Time
-	deadline time.Time
+	x      *Exchange
+	conn   network.Conn
+	ctx    context.Context // ends at close
+	cancel context.CancelFunc
+	id     wire.PeerID
+	caller bool // this end dialled
+	made   time.Time
 	// early is its last Follow, if that came before the model's manifest. The Exchange's lock guards it.
 	early *wire.Follow
 

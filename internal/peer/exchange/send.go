@@ -54,11 +54,7 @@ func (l *link) wakeWriter() bool {
 	}
 	if !l.writing {
 		l.writing = true
-		select {
-		case l.x.idleWriters <- l:
-		default:
-			l.x.work.Go(func() { l.x.writer(l) })
-		}
+		l.x.work.Go(l.write)
 	}
 	return true
 }
@@ -99,10 +95,7 @@ func (l *link) write() {
 			*buf = l.appendBatch(*buf, *b)
 		}
 		if len(*buf) > 0 {
-			if now := time.Now(); l.deadline.Sub(now) < writeTimeout {
-				l.deadline = now.Add(writeTimeout * 3 / 2)
-				_ = l.conn.SetWriteDeadline(l.deadline)
-			}
+			_ = l.conn.SetWriteDeadline(time.Now().Add(writeTimeout))
 			if _, err := l.conn.Write(*buf); err != nil {
 				l.close() // the reader reports it
 				return

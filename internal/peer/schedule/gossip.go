@@ -191,9 +191,6 @@ func (g *gossip) newParts(v *view) (parts []wire.Part) {
 		hasGrown := w.opened && w.gainedAt > v.toldAt
 		if w.model == m && hasGrown && !v.holds.has(w.ref.Index) {
 			v.toldPart.add(w.ref.Index)
-			if parts == nil {
-				parts = make([]wire.Part, 0, 8)
-			}
 			parts = append(parts, wire.Part{Index: w.ref.Index, Chunks: w.have})
 		}
 	}
