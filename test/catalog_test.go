@@ -19,6 +19,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/network"
 	"github.com/kestrel-commons/kestrel/internal/node"
+	"github.com/kestrel-commons/kestrel/internal/node/inventory"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
@@ -155,7 +156,7 @@ func TestOperatorChangesModelsInARunningSwarm(t *testing.T) {
 	s.publish(generate(t, 4))
 	s.operator.run("withdraw", "second")
 	eventually(t, "the chatter has heard", func() bool {
-		var list struct{ Models []node.Model }
+		var list struct{ Models []inventory.Model }
 		serving.query(&list, "list")
 		return len(list.Models) == 2
 	})
@@ -164,7 +165,7 @@ func TestOperatorChangesModelsInARunningSwarm(t *testing.T) {
 	s.volunteer().begin("run", "second", prompt).fail("unknown model")
 	serving.run("rm", "--withdrawn")
 	serving.begin("run", "second", prompt).fail("unknown model")
-	var list struct{ Models []node.Model }
+	var list struct{ Models []inventory.Model }
 	serving.query(&list, "list")
 	eventually(t, "only the listed models' slices are left", func() bool {
 		return len(serving.slices(wire.Chatter)) == list.Models[0].LocalSlices+list.Models[1].LocalSlices

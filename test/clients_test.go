@@ -19,7 +19,8 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/httpd/api"
 	"github.com/kestrel-commons/kestrel/internal/model/gguf"
 	"github.com/kestrel-commons/kestrel/internal/network/loopback"
-	"github.com/kestrel-commons/kestrel/internal/node"
+	"github.com/kestrel-commons/kestrel/internal/node/chatter"
+	"github.com/kestrel-commons/kestrel/internal/node/inventory"
 )
 
 // TestRealClients runs the packages of OpenAI, Anthropic, Ollama, Vercel and LangChain against a chatter in a
@@ -58,30 +59,33 @@ func TestRealClients(t *testing.T) {
 }
 
 // scripted is a chatter whose models do what their names say.
-type scripted struct{ *node.Node }
+type scripted struct{ unusedMethods }
 
-func (scripted) List(context.Context) ([]node.Model, error) { return nil, nil }
-func (s scripted) Chatter() (api.Chatter, error)            { return s, nil }
+// unusedMethods stands for the methods of a chatter that the test never calls.
+type unusedMethods interface{ api.Chatter }
 
-func (scripted) Chat(_ context.Context, model string, req engine.Request, emit func(engine.Piece) error) (engine.Result, error) {
+func (scripted) List(context.Context) ([]inventory.Model, error) { return nil, nil }
+func (s scripted) Chatter() (api.Chatter, error)                 { return s, nil }
+
+func (scripted) Chat(_ context.Context, model string, req engine.Request, out chatter.Callbacks) (engine.Result, error) {
 	result := engine.Result{PromptTokens: 1, ReplyTokens: 1}
 	switch model {
 	case "calls", "calls-twice":
 		call := engine.Piece{Call: &engine.Call{Name: "weather", Arguments: `{"city": "Oslo"}`}}
-		emit(engine.Piece{Reasoning: "Let me see."})
-		emit(engine.Piece{Content: "I will look."})
+		out.Piece(engine.Piece{Reasoning: "Let me see."})
+		out.Piece(engine.Piece{Content: "I will look."})
 		if model == "calls-twice" {
-			emit(call)
+			out.Piece(call)
 		}
 		result.Finish = engine.FinishCalls
-		return result, emit(call)
+		return result, out.Piece(call)
 	case "breaks":
-		emit(engine.Piece{Content: "It is"})
+		out.Piece(engine.Piece{Content: "It is"})
 		return result, errors.New("no reachable holder")
 	case "pauses":
-		emit(engine.Piece{Content: "It is"})
+		out.Piece(engine.Piece{Content: "It is"})
 		time.Sleep(api.KeepAliveInterval + time.Second)
-		return result, emit(engine.Piece{Content: " sunny."})
+		return result, out.Piece(engine.Piece{Content: " sunny."})
 	}
 	// The model "echoes" says what it was asked, with the fields that a message leaves out of its JSON.
 	type message struct {
@@ -97,5 +101,5 @@ func (scripted) Chat(_ context.Context, model string, req engine.Request, emit f
 		seen.Messages = append(seen.Messages, message(m))
 	}
 	text, _ := json.Marshal(seen)
-	return result, emit(engine.Piece{Content: string(text)})
+	return result, out.Piece(engine.Piece{Content: string(text)})
 }

@@ -11,7 +11,7 @@ import (
 	"testing"
 
 	"github.com/kestrel-commons/kestrel/internal/network/loopback"
-	"github.com/kestrel-commons/kestrel/internal/node"
+	"github.com/kestrel-commons/kestrel/internal/node/inventory"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
@@ -31,7 +31,7 @@ func TestManagingModels(t *testing.T) {
 			}
 			wantLocal := func(after string, want int64) {
 				t.Helper()
-				var shown node.Model
+				var shown inventory.Model
 				m.query(&shown, "show", model)
 				if shown.LocalBytes != want {
 					t.Errorf("after %s it has %d bytes, want %d", after, shown.LocalBytes, want)

@@ -17,6 +17,8 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/engine"
 	"github.com/kestrel-commons/kestrel/internal/engine/synth"
 	"github.com/kestrel-commons/kestrel/internal/node"
+	"github.com/kestrel-commons/kestrel/internal/node/chatter"
+	"github.com/kestrel-commons/kestrel/internal/node/inventory"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 	"github.com/kestrel-commons/kestrel/lab/netns"
 )
@@ -47,23 +49,23 @@ func BenchmarkFetchAtRealSize(b *testing.B) {
 	s.holder(newMachine(b))
 	s.holder(newMachine(b))
 	syscall.Sync() // so that the set-up's writes are not charged to the chatter
-	chatter := s.volunteer()
+	n := s.volunteer()
 
 	for name, args := range map[string][]string{
 		"pull": {"pull", "--all", model},
 		"chat": {"run", "--max-tokens", "1", model, longPrompt(100)}, // its time includes the engine's
 	} {
 		b.Run(name, func(b *testing.B) {
-			var fetched node.Model
+			var fetched inventory.Model
 			for b.Loop() {
-				p := chatter.spawn(exec.Command("taskset", slices.Concat([]string{"-c", "0,1", kestrel}, args)...))
+				p := n.spawn(exec.Command("taskset", slices.Concat([]string{"-c", "0,1", kestrel}, args)...))
 				p.succeed()
 				b.StopTimer()
 				usage := p.cmd.ProcessState
 				b.ReportMetric(float64(usage.SysUsage().(*syscall.Rusage).Maxrss)*1024/1e6, "peak-MB")
 				b.ReportMetric((usage.UserTime() + usage.SystemTime()).Seconds(), "CPU-s")
-				chatter.query(&fetched, "show", model)
-				chatter.run("rm", model)
+				n.query(&fetched, "show", model)
+				n.run("rm", model)
 				b.StartTimer()
 			}
 			b.SetBytes(fetched.LocalBytes)
@@ -106,12 +108,12 @@ func BenchmarkWarmChat(b *testing.B) {
 	}
 
 	b.Run("new-process", func(b *testing.B) {
-		chatter := s.join(newMachine(b))
+		n := s.join(newMachine(b))
 		run := []string{"run", "--max-tokens", strconv.Itoa(tokens)}
-		compare(b, func() { chatter.run(append(run, model, prompt)...) }, func() { chatter.run(append(run, "--file", s.file, prompt)...) })
+		compare(b, func() { n.run(append(run, model, prompt)...) }, func() { n.run(append(run, "--file", s.file, prompt)...) })
 	})
 	b.Run("running", func(b *testing.B) {
-		chatter := s.insider(node.Config{})
+		n := s.insider(node.Config{})
 		file, err := synth.OpenFile(s.file)
 		check(b, err)
 		defer file.Close()
@@ -119,7 +121,7 @@ func BenchmarkWarmChat(b *testing.B) {
 		req := engine.Request{Messages: []engine.Message{{Role: "user", Content: prompt}}, MaxTokens: tokens}
 		discard := func(engine.Piece) error { return nil }
 		finish := func(_ engine.Result, err error) { check(b, err) }
-		compare(b, func() { finish(chatter.Chat(b.Context(), model, req, discard)) }, func() { finish(full.Chat(b.Context(), req, discard)) })
+		compare(b, func() { finish(n.Chat(b.Context(), model, req, chatter.Callbacks{Piece: discard})) }, func() { finish(full.Chat(b.Context(), req, discard)) })
 	})
 }
 
@@ -193,11 +195,11 @@ func BenchmarkIdleVolunteer(b *testing.B) {
 		donor = s.join(plugIn()).daemon("donate", "--disk", "400MB")
 	}
 	s.awaitCopies(3, 3)
-	chatter := s.join(plugIn()).daemon("serve")
-	chatter.on.beginChat().succeed()
+	n := s.join(plugIn()).daemon("serve")
+	n.on.beginChat().succeed()
 	time.Sleep(2 * time.Second)
 	for b.Loop() {
-		for i, rate := range watch(time.Minute, donor.process, chatter.process) {
+		for i, rate := range watch(time.Minute, donor.process, n.process) {
 			role := []string{"donor", "chatter"}[i]
 			b.ReportMetric(100*rate.cpuS, role+"-%core")
 			b.ReportMetric(rate.downBytes+rate.upBytes, role+"-B/s")
@@ -253,12 +255,12 @@ func BenchmarkCPUForAGigabyte(b *testing.B) {
 	s.seed.kill()
 	syscall.Sync()
 	m := s.join(plugIn())
-	chatter := m.begin("pull", "--all", model)
+	n := m.begin("pull", "--all", model)
 	time.Sleep(5 * time.Second)
 	for b.Loop() {
 		began := time.Now()
 		before := m.storedBytes()
-		rates := watch(window, append(holders, chatter)...)
+		rates := watch(window, append(holders, n)...)
 		gigabytesPerS := (m.storedBytes() - before) / 1e9 / time.Since(began).Seconds()
 
 		var up spending

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/node"
+	"github.com/kestrel-commons/kestrel/internal/node/inventory"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
@@ -22,8 +23,8 @@ func TestAChosenModelIsFetchedBeforeTheFirstMessage(t *testing.T) {
 
 	eager, halted := s.insider(node.Config{}), s.insider(node.Config{})
 	halted.SetLimits(node.Limits{IdleHalted: "it is turned off"})
-	for _, n := range []*node.Node{eager, halted} {
-		_, err := n.FetchWhenIdle(t.Context(), model, node.GoalLikely)
+	for _, n := range []*node.Chatter{eager, halted} {
+		_, err := n.FetchWhenIdle(t.Context(), model, inventory.GoalLikely)
 		check(t, err)
 	}
 	watchUntil(t, "it has what the other chat used", func() bool { return len(eager.Store().List()) >= used }, func() {
@@ -102,7 +103,7 @@ func TestBackgroundFetchingLeavesTheLastOfTheMonthlyCapToChats(t *testing.T) {
 	m.daemon("serve", "--max-download", "30kB", "--monthly-cap", "400kB")
 	m.run("pull", "--background", model)
 	eventually(t, "it stops for the cap", func() bool {
-		var list struct{ Models []node.Model }
+		var list struct{ Models []inventory.Model }
 		m.query(&list, "list")
 		return list.Models[0].IdleHalted != ""
 	})

@@ -75,7 +75,7 @@ func TestBadChunksCostARetry(t *testing.T) {
 // forgery is a network.Edge that spoils every expert that an otherwise honest node sends to a peer.
 // The dense slices pass, since a bad header would fail a chat whether or not anything was verified.
 type forgery struct {
-	node        *node.Node
+	node        *node.Chatter
 	spoil       func(*wire.Chunks, *forgery) (frame []byte)
 	forgeHashes bool
 	lies        atomic.Int64

@@ -14,6 +14,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/network"
 	"github.com/kestrel-commons/kestrel/internal/node"
+	"github.com/kestrel-commons/kestrel/internal/node/chatter"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
@@ -28,7 +29,7 @@ func TestAPrivateChatterShowsNobodyWhatItHas(t *testing.T) {
 			victim, spy := s.insider(node.Config{Private: private}), s.insider(node.Config{})
 			req := engine.Request{Messages: []engine.Message{{Role: "user", Content: prompt}}, MaxTokens: tokens}
 			var reply engine.Message
-			_, err := victim.Chat(t.Context(), model, req, func(piece engine.Piece) error { reply.Append(piece); return nil })
+			_, err := victim.Chat(t.Context(), model, req, chatter.Callbacks{Piece: func(piece engine.Piece) error { reply.Append(piece); return nil }})
 			if err != nil || reply.Content != s.want {
 				t.Fatalf("it said %q, %v", reply.Content, err)
 			}
@@ -104,7 +105,7 @@ func TestAPrivateChatterShowsItsSourcesNothingElse(t *testing.T) {
 }
 
 // answers reports whether some messages, on a new connection, draw one of type M.
-func answers[M wire.Message](t *testing.T, from, to *node.Node, protocol network.Protocol, messages ...wire.Message) bool {
+func answers[M wire.Message](t *testing.T, from, to *node.Chatter, protocol network.Protocol, messages ...wire.Message) bool {
 	conn, err := from.Host().Dial(t.Context(), to.Self(), protocol, network.DialOptions{})
 	return err == nil && draws[M](conn, messages...)
 }

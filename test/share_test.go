@@ -11,7 +11,7 @@ import (
 	"testing"
 
 	"github.com/kestrel-commons/kestrel/internal/network/loopback"
-	"github.com/kestrel-commons/kestrel/internal/node"
+	"github.com/kestrel-commons/kestrel/internal/node/chatter"
 	"github.com/kestrel-commons/kestrel/internal/units"
 )
 
@@ -71,7 +71,7 @@ func TestThePageAndShowGiveOneCostForAFirstChat(t *testing.T) {
 	addr, err := loopback.FreeAddr()
 	check(t, err)
 	link := strings.TrimSpace(newMachine(t).begin("share", "../models/fledgling.gguf", "--address", addr).firstLine())
-	var shown struct{ Forecast node.Forecast }
+	var shown struct{ Forecast chatter.Forecast }
 	newMachine(t).query(&shown, "show", "--join", link, "fledgling")
 	want := fmt.Sprintf("%s before its reply begins, and %s by", units.Bytes(shown.Forecast.FirstTokenBytes), units.Bytes(shown.Forecast.FirstReplyBytes))
 	eventually(t, "the page says "+want, func() bool {

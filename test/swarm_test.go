@@ -185,10 +185,12 @@ func (p *process) wantReply(want string) {
 }
 
 // insider starts a chatter within the test, to lie or to spy.
-func (s *swarm) insider(cfg node.Config) *node.Node {
+func (s *swarm) insider(cfg node.Config) *node.Chatter {
 	s.t.Helper()
-	cfg.Role, cfg.DataDir, cfg.Invite, cfg.Listen = wire.Chatter, s.t.TempDir(), s.invite, "127.0.0.1:0"
-	n, err := node.Start(s.t.Context(), cfg)
+	cfg.DataDir = s.t.TempDir()
+	cfg.Invite = s.invite
+	cfg.Listen = "127.0.0.1:0"
+	n, err := node.StartChatter(s.t.Context(), cfg)
 	check(s.t, err)
 	s.t.Cleanup(func() { n.Close() })
 	n.SetLimits(node.Limits{DiskBytes: cfg.DiskBytes, NoFill: true}) // as for a machine

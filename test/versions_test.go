@@ -12,6 +12,8 @@ import (
 
 	"github.com/kestrel-commons/kestrel/internal/engine"
 	"github.com/kestrel-commons/kestrel/internal/node"
+	"github.com/kestrel-commons/kestrel/internal/node/chatter"
+	"github.com/kestrel-commons/kestrel/internal/node/inventory"
 )
 
 // version returns the model's name, with its listed version.
@@ -85,7 +87,7 @@ func TestAThiefsModelNeverAnswersByItsBareName(t *testing.T) {
 	s.startSeed()
 	s.awaitCatalog()
 
-	wantWords(t, chatter.run("list"), forgedVersion, node.Disowned)
+	wantWords(t, chatter.run("list"), forgedVersion, inventory.Disowned)
 	chatter.beginChat("--offline").fail("no reachable holder")
 	outright := chatter.begin("run", "--offline", "--max-tokens", fmt.Sprint(tokens), forgedVersion, prompt)
 	outright.wantReply(forgedReply)
@@ -100,14 +102,16 @@ func TestAThiefsModelNeverAnswersByItsBareName(t *testing.T) {
 }
 
 // say continues a conversation, whose texts are the user's and the assistant's in turn.
-func say(t *testing.T, chatter *node.Node, texts ...string) (reply string, version node.Version) {
+func say(t *testing.T, n *node.Chatter, texts ...string) (reply string, version chatter.Version) {
 	t.Helper()
 	req := engine.Request{MaxTokens: tokens}
 	for i, text := range texts {
 		req.Messages = append(req.Messages, engine.Message{Role: []string{"user", "assistant"}[i%2], Content: text})
 	}
-	ctx := node.WithVersionReport(t.Context(), func(v node.Version) { version = v })
-	_, err := chatter.Chat(ctx, model, req, func(piece engine.Piece) error { reply += piece.Content; return nil })
+	_, err := n.Chat(t.Context(), model, req, chatter.Callbacks{
+		Version: func(v chatter.Version) { version = v },
+		Piece:   func(piece engine.Piece) error { reply += piece.Content; return nil },
+	})
 	check(t, err)
 	return reply, version
 }
@@ -123,12 +127,12 @@ func TestAPulledModelOutlivesTheCatalogue(t *testing.T) {
 		change func(*swarm, *machine)
 		fate   string
 	}{
-		"withdrawn": {func(s *swarm, _ *machine) { s.operator.run("withdraw", model); s.awaitCatalog() }, node.Withdrawn},
-		"replaced":  {func(s *swarm, _ *machine) { replace(s) }, node.Replaced},
+		"withdrawn": {func(s *swarm, _ *machine) { s.operator.run("withdraw", model); s.awaitCatalog() }, inventory.Withdrawn},
+		"replaced":  {func(s *swarm, _ *machine) { replace(s) }, inventory.Replaced},
 		"replaced by one that is partly here": {func(s *swarm, chatter *machine) {
 			replace(s)
 			chatter.run("run", "--max-tokens", "1", model, "hello")
-		}, node.Replaced},
+		}, inventory.Replaced},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -167,7 +171,7 @@ func TestAConversationKeepsItsVersion(t *testing.T) {
 	if got, version := say(t, chatter, prompt); got != s.want || version.Ref != s.version() || version.Retired != "" {
 		t.Errorf("a new conversation got %q from %+v, want %q", got, version, s.want)
 	}
-	if got, version := say(t, chatter, prompt, first, "go on"); got != want || version.Ref != oldVersion || version.Retired != node.Replaced {
+	if got, version := say(t, chatter, prompt, first, "go on"); got != want || version.Ref != oldVersion || version.Retired != inventory.Replaced {
 		t.Errorf("the old conversation got %q from %+v, want %q", got, version, want)
 	}
 }

@@ -20,8 +20,8 @@ import (
 	"github.com/openai/openai-go/v3/option"
 
 	"github.com/kestrel-commons/kestrel/internal/engine/llama/llamatest"
-	"github.com/kestrel-commons/kestrel/internal/node"
 	"github.com/kestrel-commons/kestrel/internal/node/estimate"
+	"github.com/kestrel-commons/kestrel/internal/node/inventory"
 	"github.com/kestrel-commons/kestrel/lab/kernel"
 	"github.com/kestrel-commons/kestrel/lab/netns/netnstest"
 	"github.com/kestrel-commons/kestrel/lab/plan"
@@ -155,7 +155,7 @@ func BenchmarkPullFromTheWeb(b *testing.B) {
 			added := slices.Sorted(slices.Values(s.links.Queues(1).AddedDelays[before:]))
 			b.ReportMetric(float64(added[len(added)/2].Milliseconds()), "added-ms-p50")
 			b.ReportMetric(float64(added[len(added)*95/100].Milliseconds()), "added-ms-p95")
-			var held node.Model
+			var held inventory.Model
 			m.query(&held, "show", model)
 			b.ReportMetric(curlS, "curl-s")
 			b.ReportMetric(pullS, "pull-s")

@@ -15,6 +15,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/cli/settings"
 	"github.com/kestrel-commons/kestrel/internal/httpd/control"
 	"github.com/kestrel-commons/kestrel/internal/node"
+	"github.com/kestrel-commons/kestrel/internal/node/inventory"
 	"github.com/kestrel-commons/kestrel/internal/units"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
@@ -39,7 +40,7 @@ func useChatter(ctx context.Context, env *environment, shareable bool, use func(
 		return err
 	}
 	defer closeInto(&err, p)
-	n, err := p.Start(ctx, wire.Chatter)
+	n, err := p.StartChatter(ctx)
 	if err != nil {
 		return err
 	}
@@ -135,6 +136,6 @@ func completeModel(env *environment) cobra.CompletionFunc {
 }
 
 // localShare says how much of a model is on this machine.
-func localShare(m node.Model) string {
+func localShare(m inventory.Model) string {
 	return fmt.Sprintf("%s (%.1f%%)", units.Bytes(m.LocalBytes), 100*float64(m.LocalBytes)/float64(m.Bytes))
 }

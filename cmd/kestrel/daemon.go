@@ -89,7 +89,7 @@ type started struct {
 }
 
 // stayUp prints that node n has started, followed by advice. It returns when the user stops the command, or the node fails.
-func stayUp(ctx context.Context, env *environment, n *node.Node, server *endpoint.Server, advice string) error {
+func stayUp(ctx context.Context, env *environment, n node.Member, server *endpoint.Server, advice string) error {
 	s := started{Role: n.Self().Role.String(), ID: n.Self().ID, Port: n.Host().Port(), URL: server.URL()}
 	err := env.report(s, func(w io.Writer) {
 		fmt.Fprintf(w, "This %s takes peers on port %d. Its page is at %s.\n%s\n", s.Role, s.Port, s.URL, advice)

@@ -18,6 +18,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/engine/llama/libs"
 	"github.com/kestrel-commons/kestrel/internal/engine/reference"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/node/chatter"
 	"github.com/kestrel-commons/kestrel/internal/units"
 )
 
@@ -111,7 +112,7 @@ func runDemo(ctx context.Context, env *environment, cfg demo.Config, stay bool) 
 
 // demoChat has the swarm's chatter answer a prompt, and checks its reply against the full file's.
 func demoChat(ctx context.Context, env *environment, swarm *demo.Swarm) error {
-	chatter, err := swarm.Client(ctx)
+	c, err := swarm.Client(ctx)
 	if err != nil {
 		return err
 	}
@@ -130,11 +131,11 @@ func demoChat(ctx context.Context, env *environment, swarm *demo.Swarm) error {
 	}
 	status := progress.NewLine(waiting)
 	began := time.Now()
-	stop := status.Follow(ctx, chatter.Progress)
-	_, err = chatter.Chat(ctx, swarm.Model, req, func(piece engine.Piece) error {
+	stop := status.Follow(ctx, c.Progress)
+	_, err = c.Chat(ctx, swarm.Model, req, chatter.Callbacks{Piece: func(piece engine.Piece) error {
 		got.WriteString(piece.Content)
 		return status.Print(env.stdout, piece.Content)
-	})
+	}})
 	stop()
 	took := time.Since(began)
 	fmt.Fprint(env.stdout, "\n\n")
@@ -145,7 +146,7 @@ func demoChat(ctx context.Context, env *environment, swarm *demo.Swarm) error {
 	if got.String() != want {
 		return errors.New("the reply differs from the full file's; please report this as a bug")
 	}
-	m, err := chatter.Show(ctx, swarm.Model)
+	m, err := c.Show(ctx, swarm.Model)
 	if err != nil {
 		return err
 	}

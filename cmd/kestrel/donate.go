@@ -8,7 +8,6 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/cli/settings"
 	"github.com/kestrel-commons/kestrel/internal/node"
 	"github.com/kestrel-commons/kestrel/internal/units"
-	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
 func newDonateCommand(env *environment) *cobra.Command {
@@ -46,18 +45,18 @@ func runDonate(ctx context.Context, env *environment) (err error) {
 		return err
 	}
 	defer closeInto(&err, p)
-	donor, err := p.Start(ctx, wire.Donor)
+	donor, err := p.StartDonor(ctx)
 	if err != nil {
 		return err
 	}
 	defer closeInto(&err, donor)
 	chatter := p.LazyChatter(ctx)
 	defer closeInto(&err, chatter)
-	return serveVolunteer(ctx, env, p, donor, chatter.Get, func() []*node.Node {
+	return serveVolunteer(ctx, env, p, donor, chatter.Get, func() []node.Member {
 		if started := chatter.Started(); started != nil {
-			return []*node.Node{donor, started}
+			return []node.Member{donor, started}
 		}
-		return []*node.Node{donor}
+		return []node.Member{donor}
 	})
 }
 

@@ -58,7 +58,6 @@ func (env *environment) invite() (catalog.Invite, error) { return env.dir.Invite
 // nodeConfig describes a node as the flags ask for it. A volunteer's limits are added later, by volunteer.Process.
 func (env *environment) nodeConfig(role wire.Role, invite catalog.Invite, log *slog.Logger) node.Config {
 	return node.Config{
-		Role:          role,
 		DataDir:       env.dir.Node(role),
 		OperatorDir:   env.dir.Operator(),
 		Invite:        invite,

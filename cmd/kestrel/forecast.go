@@ -9,13 +9,13 @@ import (
 
 	"github.com/kestrel-commons/kestrel/internal/cli/progress"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
-	"github.com/kestrel-commons/kestrel/internal/node"
+	"github.com/kestrel-commons/kestrel/internal/node/chatter"
 	"github.com/kestrel-commons/kestrel/internal/node/estimate"
 	"github.com/kestrel-commons/kestrel/internal/units"
 )
 
 // printForecast writes the rows of kestrel show that estimate a model's downloads, disk, memory and speed on this machine.
-func printForecast(w io.Writer, f node.Forecast) {
+func printForecast(w io.Writer, f chatter.Forecast) {
 	if missing := f.Model.Bytes - f.Model.LocalBytes; missing > 0 {
 		fmt.Fprintf(w, "to the first token\t%s\n", download(f, f.FirstTokenBytes))
 		fmt.Fprintf(w, "to the end of a reply\t%s\n", download(f, f.FirstReplyBytes))
@@ -33,7 +33,7 @@ func printForecast(w io.Writer, f node.Forecast) {
 }
 
 // tellForecast tells the user, before a first chat, how much that chat will download and how long it will take.
-func tellForecast(env *environment, f node.Forecast) {
+func tellForecast(env *environment, f chatter.Forecast) {
 	if f.Model.Engine == manifest.EngineSynth {
 		env.note("A first chat with %s downloads %s of its %s, or more. Later chats reuse that.",
 			f.Model.Name, download(f, f.FirstReplyBytes), units.Bytes(f.Model.Bytes))
@@ -53,7 +53,7 @@ func tellForecast(env *environment, f node.Forecast) {
 
 // confirmFit warns of a model that is too big for this machine, and on a terminal asks whether to go on. It does so only
 // before the first chat with that model, since by later chats the user has already decided.
-func confirmFit(ctx context.Context, env *environment, f node.Forecast) error {
+func confirmFit(ctx context.Context, env *environment, f chatter.Forecast) error {
 	warnings := misfits(f)
 	if !f.First || len(warnings) == 0 {
 		return nil
@@ -72,7 +72,7 @@ func confirmFit(ctx context.Context, env *environment, f node.Forecast) error {
 }
 
 // misfits returns a warning for each way in which a model is too much for this machine.
-func misfits(f node.Forecast) (warnings []string) {
+func misfits(f chatter.Forecast) (warnings []string) {
 	if f.Unsupported != "" {
 		return []string{f.Unsupported}
 	}
@@ -94,7 +94,7 @@ func misfits(f node.Forecast) (warnings []string) {
 	return warnings
 }
 
-func pace(f node.Forecast) string {
+func pace(f chatter.Forecast) string {
 	switch {
 	case f.TokensPerS >= 10:
 		return fmt.Sprintf("about %.0f tokens a second", f.TokensPerS)
@@ -117,11 +117,11 @@ func bottleneck(p estimate.Pace) string {
 	}
 }
 
-func download(f node.Forecast, bytes int64) string {
+func download(f chatter.Forecast, bytes int64) string {
 	return fmt.Sprintf("%s (about %s)", units.Bytes(bytes), progress.Roughly(float64(bytes)/float64(f.BytesPerS)))
 }
 
-func speed(f node.Forecast) string {
+func speed(f chatter.Forecast) string {
 	text := fmt.Sprintf("%.3g Mbit/s", float64(f.BytesPerS)*8/1e6)
 	if f.BytesPerS >= 100e6/8 {
 		text = fmt.Sprintf("%d Mbit/s", f.BytesPerS*8/1e6)

@@ -4,7 +4,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/kestrel-commons/kestrel/internal/node"
+	"github.com/kestrel-commons/kestrel/internal/node/chatter"
 	"github.com/kestrel-commons/kestrel/internal/node/estimate"
 )
 
@@ -18,7 +18,7 @@ func TestShowSaysPlainlyWhenAModelIsHopeless(t *testing.T) {
 		{estimate.Pace{ComputeS: 0.5, DiskS: 4.5, DownloadS: 29}, []string{"hopeless", "85 min for a paragraph", "the disk has no room"}},
 	} {
 		var shown strings.Builder
-		printForecast(&shown, node.Forecast{Pace: test.pace, TokensPerS: 1 / test.pace.TokenS(), Hopeless: test.pace.Hopeless()})
+		printForecast(&shown, chatter.Forecast{Pace: test.pace, TokensPerS: 1 / test.pace.TokenS(), Hopeless: test.pace.Hopeless()})
 		for _, want := range test.want {
 			if !strings.Contains(shown.String(), want) {
 				t.Errorf("no %q in:\n%s", want, &shown)

@@ -37,8 +37,9 @@ type hostOptions struct {
 
 // hosted is a tracker and a seed that are running, and their owner's page.
 type hosted struct {
-	tracker, seed *node.Node
-	page          *endpoint.Server
+	tracker *node.Tracker
+	seed    *node.Seed
+	page    *endpoint.Server
 }
 
 func newHostCommand(env *environment) *cobra.Command {
@@ -121,7 +122,7 @@ func runHost(ctx context.Context, env *environment, opts hostOptions, use func(c
 
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	for _, n := range []*node.Node{h.tracker, h.seed} {
+	for _, n := range []node.Member{h.tracker, h.seed} {
 		go func() { <-n.Done(); cancel() }()
 	}
 	return use(ctx, h)

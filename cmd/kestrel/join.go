@@ -11,7 +11,7 @@ import (
 
 	"github.com/kestrel-commons/kestrel/internal/cli/joined"
 	"github.com/kestrel-commons/kestrel/internal/httpd/control"
-	"github.com/kestrel-commons/kestrel/internal/node"
+	"github.com/kestrel-commons/kestrel/internal/node/inventory"
 )
 
 func newJoinCommand(env *environment) *cobra.Command {
@@ -46,7 +46,7 @@ The swarms that you joined before keep their models: kestrel swarms lists them.`
 }
 
 // joinSwarm makes the swarm that env.join names the default for later commands, and returns its models.
-func joinSwarm(ctx context.Context, env *environment) (models []node.Model, _ error) {
+func joinSwarm(ctx context.Context, env *environment) (models []inventory.Model, _ error) {
 	invite, err := env.invite()
 	if err != nil {
 		return nil, err
@@ -80,7 +80,7 @@ func followLink(ctx context.Context, env *environment, link string, words []stri
 
 // withModel returns the arguments with a model's name first. If they do not begin with one and the swarm has only one model,
 // it adds that model's name.
-func withModel(models []node.Model, words []string) ([]string, error) {
+func withModel(models []inventory.Model, words []string) ([]string, error) {
 	var listed []string
 	for _, m := range models {
 		namesModel := len(words) > 0 && (words[0] == m.Name || strings.HasPrefix(words[0], m.Name+"@"))

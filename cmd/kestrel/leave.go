@@ -94,7 +94,7 @@ func handOver(ctx context.Context, env *environment) (err error) {
 	if paused := p.Traffic().Paused; paused != "" {
 		return fmt.Errorf("nothing can be handed on while %s; `kestrel leave --force` deletes the copies anyway", paused)
 	}
-	donor, err := p.Start(ctx, wire.Donor)
+	donor, err := p.StartDonor(ctx)
 	if err != nil {
 		return err
 	}

@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kestrel-commons/kestrel/internal/httpd/control"
-	"github.com/kestrel-commons/kestrel/internal/node"
+	"github.com/kestrel-commons/kestrel/internal/node/inventory"
 	"github.com/kestrel-commons/kestrel/internal/units"
 )
 
@@ -34,8 +34,8 @@ func newListCommand(env *environment) *cobra.Command {
 	return cmd
 }
 
-func reportModels(env *environment, models []node.Model) error {
-	listed := slices.DeleteFunc(slices.Clone(models), func(m node.Model) bool { return m.Retired != "" })
+func reportModels(env *environment, models []inventory.Model) error {
+	listed := slices.DeleteFunc(slices.Clone(models), func(m inventory.Model) bool { return m.Retired != "" })
 	return env.report(map[string]any{"models": listed, "retired": models[len(listed):]}, func(w io.Writer) {
 		fmt.Fprintln(w, "NAME\tENGINE\tSIZE\tON THIS MACHINE")
 		for _, m := range models {
@@ -43,7 +43,7 @@ func reportModels(env *environment, models []node.Model) error {
 			if m.Retired != "" {
 				fmt.Fprintf(w, ", %s by the operator", m.Retired)
 			}
-			if m.IdleGoal != node.GoalNone {
+			if m.IdleGoal != inventory.GoalNone {
 				fmt.Fprint(w, "; ", idleWords(m))
 			}
 			fmt.Fprintln(w)

@@ -9,7 +9,7 @@ import (
 
 	"github.com/kestrel-commons/kestrel/internal/cli/progress"
 	"github.com/kestrel-commons/kestrel/internal/httpd/control"
-	"github.com/kestrel-commons/kestrel/internal/node"
+	"github.com/kestrel-commons/kestrel/internal/node/inventory"
 )
 
 func newPullCommand(env *environment) *cobra.Command {
@@ -52,35 +52,35 @@ is idle, behind every chat in the swarm, and after a restart too. kestrel list s
 }
 
 func pullWhenIdle(ctx context.Context, env *environment, c control.Chatter, model string, whole bool) error {
-	goal := node.GoalNone
+	goal := inventory.GoalNone
 	if whole {
-		goal = node.GoalWhole
+		goal = inventory.GoalWhole
 	}
 	m, err := c.FetchWhenIdle(ctx, model, goal)
 	if err != nil {
 		return err
 	}
-	if m.IdleGoal != node.GoalNone {
+	if m.IdleGoal != inventory.GoalNone {
 		env.note("%s: %s.", m.Name, idleWords(m))
 	}
 	return reportHolding(env, m)
 }
 
 // idleWords describes what is being downloaded of a model in the background.
-func idleWords(m node.Model) string {
+func idleWords(m inventory.Model) string {
 	switch {
 	case m.IdleHalted != "":
 		return "waiting to fetch the rest (" + m.IdleHalted + ")"
-	case m.IdleGoal == node.GoalWhole:
+	case m.IdleGoal == inventory.GoalWhole:
 		return "fetching the rest while the link is idle"
-	case m.IdleGoal == node.GoalFill:
+	case m.IdleGoal == inventory.GoalFill:
 		return "fetching the rest while the link is idle, since your chats need most of it"
 	default:
 		return "fetching what the next turn is likely to need"
 	}
 }
 
-func reportHolding(env *environment, m node.Model) error {
+func reportHolding(env *environment, m inventory.Model) error {
 	return env.report(m, func(w io.Writer) {
 		fmt.Fprintf(w, "This machine has %s of %s: %d of its %d slices.\n", localShare(m), m.Name, m.LocalSlices, m.Slices)
 	})

@@ -13,7 +13,8 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/engine/reference"
 	"github.com/kestrel-commons/kestrel/internal/httpd/control"
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
-	"github.com/kestrel-commons/kestrel/internal/node"
+	"github.com/kestrel-commons/kestrel/internal/node/chatter"
+	"github.com/kestrel-commons/kestrel/internal/node/inventory"
 )
 
 func newRunCommand(env *environment) *cobra.Command {
@@ -131,18 +132,17 @@ func runModel(ctx context.Context, env *environment, talk *conversation.Conversa
 	if prompt == "" {
 		fetchWhileTyping(ctx, env, c, model)
 	}
-	ctx = node.WithNotices(ctx, talk.Notice)
 	talk.Chat = func(ctx context.Context, req engine.Request, emit func(engine.Piece) error) (engine.Result, error) {
 		defer talk.Status.Follow(ctx, c.Progress)()
-		return c.Chat(ctx, model, req, emit)
+		return c.Chat(ctx, model, req, chatter.Callbacks{Piece: emit, Notice: talk.Notice})
 	}
 	return talk.Hold(ctx, prompt)
 }
 
 // fetchWhileTyping starts downloading a model's weights before the first message is sent, and tells the user so.
 func fetchWhileTyping(ctx context.Context, env *environment, c control.Chatter, model string) {
-	m, err := c.FetchWhenIdle(ctx, model, node.GoalLikely) // An error here would recur in the first reply, which reports it.
-	if err == nil && m.IdleGoal == node.GoalLikely {
+	m, err := c.FetchWhenIdle(ctx, model, inventory.GoalLikely) // An error here would recur in the first reply, which reports it.
+	if err == nil && m.IdleGoal == inventory.GoalLikely {
 		env.note("While you type and read, Kestrel fetches what the next turn is likely to need; --no-idle-fetch turns that off.\n"+
 			"To have it finish the whole model, run `kestrel pull --background %s`.", m.Name)
 	}

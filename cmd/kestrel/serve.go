@@ -13,7 +13,6 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/httpd/monitor"
 	"github.com/kestrel-commons/kestrel/internal/httpd/web"
 	"github.com/kestrel-commons/kestrel/internal/node"
-	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
 func newServeCommand(env *environment) *cobra.Command {
@@ -44,19 +43,19 @@ func runServe(ctx context.Context, env *environment) (err error) {
 		return err
 	}
 	defer closeInto(&err, p)
-	n, err := p.Start(ctx, wire.Chatter)
+	n, err := p.StartChatter(ctx)
 	if err != nil {
 		return err
 	}
 	defer closeInto(&err, n)
 	n.ResumeIdle()
 	tellOfUploads(env)
-	return serveVolunteer(ctx, env, p, n, func() (*node.Node, error) { return n, nil }, monitor.Always(n))
+	return serveVolunteer(ctx, env, p, n, func() (*node.Chatter, error) { return n, nil }, monitor.Always(n))
 }
 
 // serveVolunteer serves the volunteer's page, the chat APIs and the control socket until node n fails or the command is
 // stopped.
-func serveVolunteer(ctx context.Context, env *environment, p *volunteer.Process, n *node.Node, chatter func() (*node.Node, error), running monitor.Nodes) error {
+func serveVolunteer(ctx context.Context, env *environment, p *volunteer.Process, n node.Member, chatter func() (*node.Chatter, error), running monitor.Nodes) error {
 	mux := site(web.Volunteer(running, p.Traffic), running)
 	web.Controls{
 		API: mux, Chatter: chatter,

@@ -9,13 +9,14 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kestrel-commons/kestrel/internal/httpd/control"
-	"github.com/kestrel-commons/kestrel/internal/node"
+	"github.com/kestrel-commons/kestrel/internal/node/chatter"
+	"github.com/kestrel-commons/kestrel/internal/node/inventory"
 	"github.com/kestrel-commons/kestrel/internal/units"
 )
 
 type shownModel struct {
-	node.Model
-	Forecast node.Forecast `json:"forecast"`
+	inventory.Model
+	Forecast chatter.Forecast `json:"forecast"`
 }
 
 func newShowCommand(env *environment) *cobra.Command {
@@ -33,7 +34,7 @@ func newShowCommand(env *environment) *cobra.Command {
 				}
 				m := f.Model
 				shown := shownModel{m, f}
-				shown.Forecast.Model = node.Model{} // The JSON already has the model at its top level.
+				shown.Forecast.Model = inventory.Model{} // The JSON already has the model at its top level.
 				return env.report(shown, func(w io.Writer) {
 					fmt.Fprintf(w, "name\t%s\nversion\t%s\nengine\t%s\n", m.Name, strings.TrimSpace(m.Version+" "+m.Retired), m.Engine)
 					if m.Description != "" {

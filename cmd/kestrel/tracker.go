@@ -40,7 +40,7 @@ func (o *trackerOptions) flags(cmd *cobra.Command) {
 }
 
 // start starts the tracker that cfg describes, with these options.
-func (o *trackerOptions) start(ctx context.Context, cfg node.Config) (*node.Node, error) {
+func (o *trackerOptions) start(ctx context.Context, cfg node.Config) (*node.Tracker, error) {
 	cfg.Hosting = o.hosting
 	cfg.NewSwarm = o.newSwarm
 	return hosting.StartTracker(ctx, cfg, o.unpaced)
@@ -68,7 +68,7 @@ func (o *trackerOptions) openReleases(ctx context.Context, note func(string, ...
 }
 
 // servePublicPage serves the swarm's public page at addr until stop is called. It does nothing if addr is empty.
-func servePublicPage(env *environment, n *node.Node, addr string, offer release.Offer) (stop func(), err error) {
+func servePublicPage(env *environment, n *node.Tracker, addr string, offer release.Offer) (stop func(), err error) {
 	if addr == "" {
 		return func() {}, nil
 	}

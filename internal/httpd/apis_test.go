@@ -19,21 +19,22 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/engine"
 	"github.com/kestrel-commons/kestrel/internal/httpd/api"
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
-	"github.com/kestrel-commons/kestrel/internal/node"
+	"github.com/kestrel-commons/kestrel/internal/node/chatter"
+	"github.com/kestrel-commons/kestrel/internal/node/inventory"
 	"github.com/kestrel-commons/kestrel/internal/peer/trackerclient"
 )
 
 // chatFunc is a Backend with two models.
-type chatFunc func(ctx context.Context, req engine.Request, emit func(engine.Piece) error) error
+type chatFunc func(ctx context.Context, req engine.Request, out chatter.Callbacks) error
 
-func (chatFunc) List(context.Context) ([]node.Model, error) {
-	big := node.Model{Model: catalog.Model{Name: "big"}}
-	return []node.Model{big, {Model: catalog.Model{Name: "org/small"}}, big}, nil
+func (chatFunc) List(context.Context) ([]inventory.Model, error) {
+	big := inventory.Model{Model: catalog.Model{Name: "big"}}
+	return []inventory.Model{big, {Model: catalog.Model{Name: "org/small"}}, big}, nil
 }
 
-func (f chatFunc) Chatter() (api.Chatter, error) { return chatter{chat: f}, nil }
+func (f chatFunc) Chatter() (api.Chatter, error) { return fakeChatter{chat: f}, nil }
 
-type chatter struct {
+type fakeChatter struct {
 	api.Chatter
 	chat chatFunc
 }
@@ -44,7 +45,7 @@ func handler(backend api.Backend) http.Handler {
 	return mux
 }
 
-func (c chatter) Chat(ctx context.Context, model string, req engine.Request, emit func(engine.Piece) error) (engine.Result, error) {
+func (c fakeChatter) Chat(ctx context.Context, model string, req engine.Request, out chatter.Callbacks) (engine.Result, error) {
 	if model != "big" {
 		return engine.Result{}, fmt.Errorf("%w %q", trackerclient.ErrUnknownModel, model)
 	}
@@ -52,16 +53,16 @@ func (c chatter) Chat(ctx context.Context, model string, req engine.Request, emi
 	if req.MaxTokens > 0 {
 		result.Finish = engine.FinishLength
 	}
-	return result, c.chat(ctx, req, emit)
+	return result, c.chat(ctx, req, out)
 }
 
 var errNoHolder = errors.New("model big: no reachable holder for slice 7")
 
 // says returns a chatter that emits the pieces, and then returns err.
 func says(err error, pieces ...string) chatFunc {
-	return func(_ context.Context, _ engine.Request, emit func(engine.Piece) error) error {
+	return func(_ context.Context, _ engine.Request, out chatter.Callbacks) error {
 		for _, piece := range pieces {
-			if err := emit(engine.Piece{Content: piece}); err != nil {
+			if err := out.Piece(engine.Piece{Content: piece}); err != nil {
 				return err
 			}
 		}
@@ -139,9 +140,9 @@ func TestFailuresReachTheClientOnce(t *testing.T) {
 	bothWays(t, func(t *testing.T, call caller) {
 		for _, pieces := range [][]string{nil, {"half a", " reply"}} {
 			calls := make(chan struct{}, 10)
-			client := officialClient(t, chatFunc(func(ctx context.Context, req engine.Request, emit func(engine.Piece) error) error {
+			client := officialClient(t, chatFunc(func(ctx context.Context, req engine.Request, out chatter.Callbacks) error {
 				calls <- struct{}{}
-				return says(errNoHolder, pieces...)(ctx, req, emit)
+				return says(errNoHolder, pieces...)(ctx, req, out)
 			}))
 			_, err := call(t, client, hello("big"))
 			if err == nil || !strings.Contains(detail(err), errNoHolder.Error()) || len(calls) != 1 {
@@ -165,7 +166,7 @@ func detail(err error) string {
 func TestAClientThatLeavesEndsItsChat(t *testing.T) {
 	ctx, leave := context.WithCancel(t.Context())
 	ended := make(chan struct{})
-	client := officialClient(t, chatFunc(func(ctx context.Context, _ engine.Request, _ func(engine.Piece) error) error {
+	client := officialClient(t, chatFunc(func(ctx context.Context, _ engine.Request, _ chatter.Callbacks) error {
 		leave()
 		<-ctx.Done()
 		close(ended)
@@ -184,9 +185,9 @@ func post(backend api.Backend, body string) *httptest.ResponseRecorder {
 func TestAQuietStreamIsKeptAlive(t *testing.T) {
 	var recorded *httptest.ResponseRecorder
 	synctest.Test(t, func(*testing.T) {
-		recorded = post(chatFunc(func(_ context.Context, _ engine.Request, emit func(engine.Piece) error) error {
+		recorded = post(chatFunc(func(_ context.Context, _ engine.Request, out chatter.Callbacks) error {
 			time.Sleep(2*api.KeepAliveInterval + time.Second)
-			emit(engine.Piece{Content: "late"})
+			out.Piece(engine.Piece{Content: "late"})
 			time.Sleep(3*api.KeepAliveInterval + time.Second)
 			return errNoHolder
 		}), `{"model": "big", "stream": true, "messages": [{"role": "user", "content": "hello"}]}`)
@@ -212,10 +213,10 @@ func TestAQuietStreamIsKeptAlive(t *testing.T) {
 func TestAnAnswerThatIsNotStreamedIsKeptAlive(t *testing.T) {
 	const body = `{"model": "big", "stream": false, "messages": [{"role": "user", "content": "hello"}]}`
 	after := func(wait time.Duration, err error) chatFunc {
-		return func(ctx context.Context, req engine.Request, emit func(engine.Piece) error) error {
+		return func(ctx context.Context, req engine.Request, out chatter.Callbacks) error {
 			for range wait / time.Second { // The server drops these pieces, so it must still send keep-alives while they come.
 				time.Sleep(time.Second)
-				emit(engine.Piece{Content: "x"})
+				out.Piece(engine.Piece{Content: "x"})
 			}
 			return err
 		}
@@ -245,7 +246,7 @@ func TestAnAnswerThatIsNotStreamedIsKeptAlive(t *testing.T) {
 
 func TestSettingsReachTheEngine(t *testing.T) {
 	var got engine.Request
-	post(chatFunc(func(_ context.Context, req engine.Request, _ func(engine.Piece) error) error { got = req; return nil }),
+	post(chatFunc(func(_ context.Context, req engine.Request, _ chatter.Callbacks) error { got = req; return nil }),
 		`{"model": "big", "max_tokens": 9, "temperature": 0.5, "top_p": 0.9, "seed": 4, "frequency_penalty": 1, "logit_bias": {"7": -100},
 		"stop": "END", "user": "ignored", "chat_template_kwargs": {"enable_thinking": false},
 		"messages": [{"role": "developer", "content": "be brief"}, {"role": "assistant", "content": null},
@@ -265,7 +266,7 @@ func TestSettingsReachTheEngine(t *testing.T) {
 
 func TestANegativeLimitOnTokensIsNone(t *testing.T) {
 	got := engine.Request{MaxTokens: 1}
-	w := post(chatFunc(func(_ context.Context, req engine.Request, _ func(engine.Piece) error) error { got = req; return nil }),
+	w := post(chatFunc(func(_ context.Context, req engine.Request, _ chatter.Callbacks) error { got = req; return nil }),
 		`{"model": "big", "max_tokens": -1, "messages": [{"role": "user", "content": "hello"}]}`)
 	if w.Code/100 != 2 || got.MaxTokens != 0 {
 		t.Errorf("got %d %s, and the engine a limit of %d", w.Code, w.Body, got.MaxTokens)
@@ -317,11 +318,11 @@ func FuzzRequests(f *testing.F) {
 	f.Add(`{"model": "big", "stream": true, "input": [{"type": "function_call"}], "tool_choice": {"name": "a"}}`)
 	f.Add(`{"model": "big", "prompt": "a", "format": "json", "options": {"num_predict": -1}}`)
 	f.Fuzz(func(t *testing.T, body string) {
-		h := handler(chatFunc(func(_ context.Context, req engine.Request, emit func(engine.Piece) error) error {
+		h := handler(chatFunc(func(_ context.Context, req engine.Request, out chatter.Callbacks) error {
 			if len(req.Messages) == 0 && req.Prompt == "" || req.MaxTokens < 0 {
 				t.Errorf("accepted %+v", req)
 			}
-			return emit(engine.Piece{Content: "a"})
+			return out.Piece(engine.Piece{Content: "a"})
 		}))
 		for _, path := range strings.Fields("/v1/chat/completions /v1/completions /v1/responses /v1/messages /api/chat /api/generate") {
 			h.ServeHTTP(httptest.NewRecorder(), httptest.NewRequest(http.MethodPost, path, strings.NewReader(body)))

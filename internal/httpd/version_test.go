@@ -11,7 +11,8 @@ import (
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/engine"
-	"github.com/kestrel-commons/kestrel/internal/node"
+	"github.com/kestrel-commons/kestrel/internal/node/chatter"
+	"github.com/kestrel-commons/kestrel/internal/node/inventory"
 )
 
 func TestEveryAnswerNamesItsVersion(t *testing.T) {
@@ -24,11 +25,11 @@ func TestEveryAnswerNamesItsVersion(t *testing.T) {
 		"/api/chat":            messages,
 		"/api/generate":        `"prompt": "hi"`,
 	}
-	listed := node.Version{Ref: "big@12ab", Confirmed: true}
-	replaced := node.Version{Ref: "big@12ab", Retired: node.Replaced}
+	listed := chatter.Version{Ref: "big@12ab", Confirmed: true}
+	replaced := chatter.Version{Ref: "big@12ab", Retired: inventory.Replaced}
 	const saysReplaced = `"kestrel":{"version":"big@12ab","retired":"replaced","confirmed":false}`
 	cases := map[string]struct {
-		version node.Version
+		version chatter.Version
 		wait    time.Duration
 		header  string
 		words   []string
@@ -38,10 +39,10 @@ func TestEveryAnswerNamesItsVersion(t *testing.T) {
 		"after a long wait": {replaced, time.Hour, "", []string{saysReplaced}},
 	}
 	for name, c := range cases {
-		backend := chatFunc(func(ctx context.Context, _ engine.Request, emit func(engine.Piece) error) error {
+		backend := chatFunc(func(_ context.Context, _ engine.Request, out chatter.Callbacks) error {
 			time.Sleep(c.wait)
-			node.ReportVersion(ctx, c.version)
-			return emit(engine.Piece{Content: "hello"})
+			out.Version(c.version)
+			return out.Piece(engine.Piece{Content: "hello"})
 		})
 		for path, fields := range requests {
 			for _, stream := range []bool{false, true} {

@@ -77,8 +77,8 @@ func CatalogPath(dir string) string {
 
 // claimSwarmDir returns where a node keeps what it knows of its swarm. A volunteer may belong to
 // several. The catalogue names a tracker or a seed by its key, so its whole folder belongs to one.
-func claimSwarmDir(cfg Config) string {
-	if cfg.Role == wire.Tracker || cfg.Role == wire.Seed {
+func claimSwarmDir(role wire.Role, cfg Config) string {
+	if role == wire.Tracker || role == wire.Seed {
 		return cfg.DataDir
 	}
 	return swarmdir.Claim(cfg.DataDir, cfg.Invite.Root)

@@ -6,11 +6,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"time"
 )
-
-// handOverTimeout leaves a donor time to exit before the ten seconds that service managers commonly allow.
-const handOverTimeout = 8 * time.Second
 
 // errClosed is why a node stops when nothing is wrong.
 var errClosed = errors.New("this node is shutting down")
@@ -30,17 +26,9 @@ func (n *Node) run(name string, part func(context.Context) error) {
 // Done is closed when the node has stopped working, whether by Close or by a failure, which Close then returns.
 func (n *Node) Done() <-chan struct{} { return n.ctx.Done() }
 
-// Close leaves the swarm, and makes every whole slice durable. A donor first gives others a few seconds to copy
-// what would be at risk without it.
+// Close leaves the swarm, and makes sure that every complete slice is written to the disk.
 func (n *Node) Close() error {
-	n.closeOnce.Do(func() {
-		if n.donor != nil {
-			ctx, cancel := context.WithTimeout(n.ctx, handOverTimeout)
-			n.donor.HandOver(ctx)
-			cancel()
-		}
-		n.closeErr = n.stop()
-	})
+	n.closeOnce.Do(func() { n.closeErr = n.stop() })
 	return n.closeErr
 }
 
@@ -49,17 +37,9 @@ func (n *Node) stop() (err error) {
 	if cause := context.Cause(n.ctx); !errors.Is(cause, errClosed) {
 		err = cause
 	}
-	err = errors.Join(err, n.models.close())
 	n.tasks.Wait()
 	for _, resource := range slices.Backward(n.resources) {
 		err = errors.Join(err, resource.Close())
 	}
 	return err
-}
-
-// within returns a context that ends with ctx or with the node.
-func (n *Node) within(ctx context.Context) (context.Context, context.CancelFunc) {
-	ctx, cancel := context.WithCancelCause(ctx)
-	stop := context.AfterFunc(n.ctx, func() { cancel(context.Cause(n.ctx)) })
-	return ctx, func() { stop(); cancel(nil) }
 }

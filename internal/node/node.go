@@ -1,6 +1,17 @@
-// Package node wires the parts into a running tracker, seed, donor or chatter.
+// Package node starts and stops the members of a swarm. Each role is a type, and embeds what it shares with others:
 //
-// It serves no HTTP, and has no flags and no terminal, so that the lab runs exactly what users do, at the least cost.
+//	Node                    a data folder, an identity, sockets and the catalogue
+//	├── Tracker             adds package tracker
+//	└── Peer                adds a client of the trackers, and the exchange of slices
+//	    ├── Seed            adds the operator's model files
+//	    └── Volunteer       adds a store of slices, and its owner's limits
+//	        ├── Donor       adds package donor
+//	        └── Chatter     adds package chatter
+//
+// A node runs until it is closed, and not only for as long as the context that started it, because leaving the
+// swarm gracefully takes a working node. No function that starts a node waits for the network.
+//
+// The package serves no HTTP, and has no flags and no terminal, so that the lab can run the same code as users do.
 package node
 
 import (
@@ -10,163 +21,72 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"net/http"
 	"path/filepath"
 	"sync"
-	"sync/atomic"
-	"time"
 
-	"golang.org/x/time/rate"
-
-	"github.com/kestrel-commons/kestrel/internal/engine/llama"
-	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/model/metadata"
-	"github.com/kestrel-commons/kestrel/internal/model/publish"
 	"github.com/kestrel-commons/kestrel/internal/network"
 	"github.com/kestrel-commons/kestrel/internal/node/swarmdir"
-	"github.com/kestrel-commons/kestrel/internal/peer/donor"
-	"github.com/kestrel-commons/kestrel/internal/peer/exchange"
-	"github.com/kestrel-commons/kestrel/internal/peer/pager"
-	"github.com/kestrel-commons/kestrel/internal/peer/trackerclient"
-	"github.com/kestrel-commons/kestrel/internal/standin"
-	"github.com/kestrel-commons/kestrel/internal/store"
-	"github.com/kestrel-commons/kestrel/internal/tracker"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// Config describes a node. Role, DataDir and Invite are required.
-type Config struct {
-	Role    wire.Role
-	DataDir string
-	Invite  catalog.Invite
-	Listen  string // host:port; either part may be empty
-	Build   string // the name of this program's release, for `kestrel status`
-
-	DiskBytes     int64 // caps the weights on disk; a donor needs one, and a chatter's 0 is none
-	HeadroomBytes int64 // of the disk, left free whatever the cap
-
-	UpBytesPerS, DownBytesPerS int64 // caps; 0 is none
-	MaxConns                   int   // 0 suits the role
-	NoRelay                    bool
-	WholeLink                  bool // do not give way to the link's other users
-
-	// Private keeps a chatter from telling anyone which slices it has or has used, and so from serving them.
-	// That outlasts the node: see HoldsPrivateSlices.
-	Private bool
-	// Paused starts the node as after SetPaused with this reason.
-	Paused string
-
-	// Patience is how long a chat waits without any progress before it fails; 0 is exchange.DefaultPatience.
-	Patience time.Duration
-	// TokenTime is how long the synthetic engine takes over a token, so that it can stand in for a real one.
-	TokenTime time.Duration
-
-	// Llama says how a chatter runs real models.
-	Llama llama.Config
-
-	// OperatorDir is the folder, in package publish's form, whose models a seed serves.
-	OperatorDir string
-	// NewSwarm tells a tracker that nobody holds anything yet, so that it has nothing to catch up on.
-	NewSwarm bool
-	// Hosting is for the nodes on an operator's machine.
-	Hosting network.Hosting
-	// Sibling is a donor in the same process. A chatter shares its caps on rates.
-	Sibling *Node
-	// SiblingDir is the folder of the same volunteer's other node, whether or not that is running: the donor's for
-	// a chatter, and the chatter's for a donor. A slice that is there is neither downloaded nor stored again.
-	SiblingDir string
-
-	// SeedOnly and Edge are for the lab: a baseline in which peers do not share, and emulated links.
-	SeedOnly bool
-	Edge     network.Edge
-	// Rates stands in for the governor's rates on emulated links.
-	Rates func() network.Rates
-	// WebEdge is to models' web servers what Edge is to peers.
-	WebEdge http.RoundTripper
-
-	Log *slog.Logger
+// Member is a running node in any role: a *Tracker, *Seed, *Donor or *Chatter.
+type Member interface {
+	// Self returns what others need to know to contact the node.
+	Self() wire.Peer
+	// Metadata returns the node's catalogue and manifests.
+	Metadata() *metadata.Store
+	// Host returns the node's sockets and connections.
+	Host() *network.Host
+	// RelayedBytes returns how many bytes the node has relayed for peers that have no direct path to each other.
+	RelayedBytes() int64
+	// Done returns a channel that is closed when the node has stopped working.
+	Done() <-chan struct{}
+	// Close stops the node.
+	Close() error
 }
 
-func (c Config) siblingHost() *network.Host {
-	if c.Sibling == nil {
-		return nil
-	}
-	return c.Sibling.host
-}
-
-func (c Config) siblingSlicesDir() string {
-	if c.SiblingDir == "" {
-		return ""
-	}
-	return filepath.Join(c.SiblingDir, SlicesDir)
-}
-
-func (c Config) pacing() network.Pacing {
-	switch {
-	case c.Edge != nil: // the bytes on an emulated link do not say how full it is
-		return network.Unpaced
-	case c.WholeLink:
-		return network.Greedy
-	default:
-		return network.PaceByRole
-	}
-}
-
-// Node is one member of a swarm. It is safe for concurrent use.
+// Node is the part that every role has. It and the types that embed it are safe for concurrent use.
 type Node struct {
-	cfg Config
-	log *slog.Logger
+	cfg  Config
+	role wire.Role
+	log  *slog.Logger
+	key  ed25519.PrivateKey
 
-	swarmDir string // has what the node knows of its swarm
-	// otherSwarms returns the manifests of the volunteer's other swarms, whose slices are in the same store.
-	otherSwarms func() []*manifest.Manifest
+	// swarmDir is the folder in which the node keeps what it knows of its swarm.
+	swarmDir string
+	metadata *metadata.Store
+	host     *network.Host
+	// relayCap limits the rate of a tracker's relayed connections and manifests together. It is nil if there is no limit.
+	relayCap *network.Cap
 
-	// A part is nil in the roles that do without it.
-	metadata   *metadata.Store
-	host       *network.Host
-	store      *store.Store
-	origin     *store.Origin
-	operator   *publish.Folder
-	trackers   *standin.Client
-	exchange   *exchange.Exchange
-	tracker    *tracker.Tracker
-	donor      *donor.Donor
-	prefetcher *pager.Prefetcher
-	filler     *pager.Filler
-	idle       *idler
-	up         *rate.Limiter
-	down       *exchange.DownloadCap
-
-	models        loadedModels
-	conversations conversations
-	waits         waits
-	pulling       backlog
-	paused        atomic.Pointer[string] // the reason, or empty
-	lacksRecords  atomic.Bool
-
-	ctx       context.Context // the life of the tasks; its cause says why that ended
-	cancel    context.CancelCauseFunc
-	tasks     sync.WaitGroup
-	resources []io.Closer // in the order of opening
+	// ctx ends when the node stops, and its cause says why.
+	ctx    context.Context
+	cancel context.CancelCauseFunc
+	tasks  sync.WaitGroup
+	// resources lists what must be closed when the node stops, in the order in which it was opened.
+	resources []io.Closer
 	closeOnce sync.Once
 	closeErr  error
 }
 
-// Start starts a node, without waiting for the network. It runs until Close, and not only for as long as ctx,
-// because leaving gracefully takes a working node.
-func Start(ctx context.Context, cfg Config) (*Node, error) {
-	n := &Node{cfg: cfg, log: cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))}
-	n.paused.Store(&cfg.Paused)
+// start opens what every role has, and then calls startRole to add the rest. If either step fails, nothing is left running.
+func start[R Member](ctx context.Context, role wire.Role, cfg Config, startRole func(*Node) (R, error)) (member R, err error) {
+	n := &Node{cfg: cfg, role: role, log: cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))}
 	n.ctx, n.cancel = context.WithCancelCause(context.WithoutCancel(ctx))
-	if err := n.start(); err != nil {
-		_ = n.stop() // the first error is the one to tell
-		return nil, err
+	err = n.open()
+	if err == nil {
+		member, err = startRole(n)
 	}
-	return n, nil
+	if err != nil {
+		_ = n.stop() // The error that prevented the start is the one to report.
+	}
+	return member, err
 }
 
-func (n *Node) start() error {
+// open locks the data folder, reads the node's key and catalogue, and opens its sockets.
+func (n *Node) open() error {
 	lock, err := Lock(n.cfg.DataDir)
 	if err != nil {
 		return err
@@ -175,29 +95,27 @@ func (n *Node) start() error {
 	if err := markFormat(n.cfg.DataDir); err != nil {
 		return err
 	}
-	if n.cfg.Role == wire.Chatter {
+	if n.role == wire.Chatter {
 		n.cfg.Private, err = settlePrivacy(n.cfg.DataDir, n.cfg.Private)
 		if err != nil {
 			return err
 		}
 	}
-	key, err := keyFor(n.cfg.Role, n.cfg.DataDir)
+	n.key, err = keyFor(n.role, n.cfg.DataDir)
 	if err != nil {
 		return err
 	}
-	n.swarmDir = claimSwarmDir(n.cfg)
-	n.otherSwarms = sync.OnceValue(func() []*manifest.Manifest { return swarmdir.OtherManifests(n.cfg.DataDir, n.cfg.Invite.Root) })
+	n.swarmDir = claimSwarmDir(n.role, n.cfg)
 	n.metadata, err = metadata.Open(filepath.Join(n.swarmDir, swarmdir.Library), n.cfg.Invite)
 	if err != nil {
 		return err
 	}
-	var uplink *network.Cap // a tracker's circuits and manifests share it
 	if n.cfg.UpBytesPerS > 0 {
-		uplink = network.NewCap(newLimiter(n.cfg.UpBytesPerS))
+		n.relayCap = network.NewCap(newLimiter(n.cfg.UpBytesPerS))
 	}
 	n.host, err = n.listen(network.Config{
-		Key: key, Ticket: n.cfg.Invite.Ticket.Private(), Role: n.cfg.Role, Listen: n.cfg.Listen,
-		MaxConns: n.cfg.MaxConns, NoRelay: n.cfg.NoRelay, RelayCap: uplink,
+		Key: n.key, Ticket: n.cfg.Invite.Ticket.Private(), Role: n.role, Listen: n.cfg.Listen,
+		MaxConns: n.cfg.MaxConns, NoRelay: n.cfg.NoRelay, RelayCap: n.relayCap,
 		Paused: n.cfg.Paused != "", Pacing: n.cfg.pacing(), Sibling: n.cfg.siblingHost(), Edge: n.cfg.Edge, Log: n.log,
 		Hosting: n.cfg.Hosting,
 	})
@@ -206,26 +124,31 @@ func (n *Node) start() error {
 	}
 	n.own(n.host)
 	n.enforceAccess()
-
-	if err := n.startRole(key, uplink); err != nil {
-		return err
-	}
-	n.run("metadata", n.forgetUnused)
 	return nil
 }
 
-func (n *Node) startRole(key ed25519.PrivateKey, uplink *network.Cap) error {
-	switch n.cfg.Role {
-	case wire.Tracker:
-		return n.startTracker(key, uplink)
-	case wire.Seed:
-		return n.startSeed()
-	case wire.Donor:
-		return n.startDonor()
-	default:
-		return n.startChatter()
-	}
+// forgetRetired deletes the manifest of each version that the catalogue no longer lists, unless keep returns true
+// for it. It does so again after every change of the catalogue, until the node stops.
+func (n *Node) forgetRetired(keep func(*manifest.Manifest) bool) {
+	n.tasks.Go(func() {
+		for {
+			changed := n.metadata.Changed()
+			for _, retired := range n.metadata.Retired() {
+				if !keep(retired.Manifest) {
+					n.metadata.Forget(retired.ID())
+				}
+			}
+			select {
+			case <-n.ctx.Done():
+				return
+			case <-changed:
+			}
+		}
+	})
 }
+
+// keepNone is what a role without a store of slices passes to forgetRetired.
+func keepNone(*manifest.Manifest) bool { return false }
 
 // Self returns what others need to know to contact the node.
 func (n *Node) Self() wire.Peer { return n.host.Self() }
@@ -233,47 +156,5 @@ func (n *Node) Self() wire.Peer { return n.host.Self() }
 // Metadata returns the node's catalogue and manifests.
 func (n *Node) Metadata() *metadata.Store { return n.metadata }
 
-// Host returns the node's presence on the network.
+// Host returns the node's sockets and connections.
 func (n *Node) Host() *network.Host { return n.host }
-
-// Store returns a chatter's or a donor's slices.
-func (n *Node) Store() *store.Store { return n.store }
-
-// Origin returns a seed's slices.
-func (n *Node) Origin() *store.Origin { return n.origin }
-
-// TrackerClient returns the node's client of the trackers, unless it is one.
-func (n *Node) TrackerClient() *trackerclient.Client {
-	if n.trackers == nil {
-		return nil
-	}
-	return n.trackers.Client
-}
-
-// StandIns returns how many peers are standing in for the trackers, which none do while a tracker answers.
-func (n *Node) StandIns() int { return n.trackers.StandIns() }
-
-// Exchange returns what moves the node's weights, unless it is a tracker.
-func (n *Node) Exchange() *exchange.Exchange { return n.exchange }
-
-// Tracker returns a tracker's own part.
-func (n *Node) Tracker() *tracker.Tracker { return n.tracker }
-
-// Donor returns a donor's own part.
-func (n *Node) Donor() *donor.Donor { return n.donor }
-
-// Stats returns what the node has moved since it started.
-func (n *Node) Stats() exchange.Stats {
-	if n.exchange == nil {
-		return exchange.Stats{}
-	}
-	return n.exchange.Stats()
-}
-
-// RelayedBytes returns what the node has handled on others' behalf: in a tracker's circuits, or for a volunteer's neighbours.
-func (n *Node) RelayedBytes() int64 {
-	if n.exchange != nil {
-		return n.exchange.Stats().HelpedBytes
-	}
-	return n.host.RelayedBytes()
-}

@@ -1,63 +1,82 @@
 package node
 
 import (
+	"context"
 	"errors"
+	"sync/atomic"
 
 	"github.com/kestrel-commons/kestrel/internal/model/publish"
 	"github.com/kestrel-commons/kestrel/internal/store"
+	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-func (n *Node) startSeed() (err error) {
-	n.operator, err = publish.Open(n.cfg.OperatorDir)
-	if err != nil {
-		return err
-	}
-	n.origin = store.NewOrigin()
-	n.own(n.origin)
-	n.startPeer(n.origin)
-	n.tasks.Go(func() { n.operator.Follow(n.ctx, n.log, n.serve) })
-	n.tasks.Go(n.watchOperator)
-	return nil
+// Seed is a node that serves the operator's own copies of the models.
+type Seed struct {
+	*Peer
+	operator *publish.Folder
+	origin   *store.Origin
+	// lacksRecords is true while a listed model cannot be served because its records are damaged or missing.
+	lacksRecords atomic.Bool
 }
+
+// StartSeed starts a seed that serves the models in cfg.OperatorDir.
+func StartSeed(ctx context.Context, cfg Config) (*Seed, error) {
+	return start(ctx, wire.Seed, cfg, func(n *Node) (*Seed, error) {
+		operator, err := publish.Open(cfg.OperatorDir)
+		if err != nil {
+			return nil, err
+		}
+		origin := store.NewOrigin()
+		n.own(origin)
+		s := &Seed{Peer: startPeer(n, origin, nil), operator: operator, origin: origin}
+		n.tasks.Go(func() { operator.Follow(n.ctx, n.log, s.serve) })
+		n.tasks.Go(s.watchOperator)
+		n.forgetRetired(keepNone)
+		return s, nil
+	})
+}
+
+// Origin returns the slices that the seed serves.
+func (s *Seed) Origin() *store.Origin { return s.origin }
 
 // serve makes a seed offer what the operator has published. The files come first, so that the swarm never
 // hears of a model whose seed cannot yet send it.
-func (n *Node) serve(s publish.Snapshot) error {
-	n.lacksRecords.Store(len(s.Sources) < len(s.Catalog.Models))
+func (s *Seed) serve(snapshot publish.Snapshot) error {
+	s.lacksRecords.Store(len(snapshot.Sources) < len(snapshot.Catalog.Models))
 	var sources []store.Source
-	for _, source := range s.Sources {
+	for _, source := range snapshot.Sources {
 		if len(source.Paths) > 0 {
 			sources = append(sources, store.Source{Manifest: source.Manifest, Paths: source.Paths, ChunkHashes: source.ChunkHashes})
 		}
 	}
-	errs := []error{n.origin.Set(sources...)}
-	_, err := n.metadata.Offer(s.Envelope)
+	errs := []error{s.origin.Set(sources...)}
+	_, err := s.metadata.Offer(snapshot.Envelope)
 	errs = append(errs, err)
-	for _, source := range s.Sources {
-		_, err := n.metadata.Add(source.Manifest.Raw())
+	for _, source := range snapshot.Sources {
+		_, err := s.metadata.Add(source.Manifest.Raw())
 		errs = append(errs, err)
 	}
-	n.log.Info("serving the catalogue", "version", s.Catalog.Version, "models", len(s.Sources))
+	s.log.Info("serving the catalogue", "version", snapshot.Catalog.Version, "models", len(snapshot.Sources))
 	return errors.Join(errs...)
 }
 
 // watchOperator tells the log when the swarm turns out to know more than the operator's folder.
-func (n *Node) watchOperator() {
+func (s *Seed) watchOperator() {
 	for {
-		changed := n.metadata.Changed()
-		if err := n.CheckOperator(); errors.Is(err, publish.ErrBehind) {
-			n.log.Error("changes to the catalogue will not reach the swarm", "error", err)
+		changed := s.metadata.Changed()
+		if err := s.CheckOperator(); errors.Is(err, publish.ErrBehind) {
+			s.log.Error("changes to the catalogue will not reach the swarm", "error", err)
 		}
 		select {
 		case <-changed:
-		case <-n.ctx.Done():
+		case <-s.ctx.Done():
 			return
 		}
 	}
 }
 
 // CheckOperator returns an error if a seed's operator's folder has no sound catalogue, or is behind the swarm.
-func (n *Node) CheckOperator() error { return n.operator.CheckAgainst(n.metadata.Envelope()) }
+func (s *Seed) CheckOperator() error { return s.operator.CheckAgainst(s.metadata.Envelope()) }
 
 // LacksRecords reports whether a seed leaves out a listed model, because its records are damaged or missing.
-func (n *Node) LacksRecords() bool { return n.lacksRecords.Load() }
+func (s *Seed) LacksRecords() bool { return s.lacksRecords.Load() }

@@ -16,7 +16,6 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/httpd/monitor"
 	"github.com/kestrel-commons/kestrel/internal/node"
 	"github.com/kestrel-commons/kestrel/internal/node/nodetest"
-	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
 // totals is an errandCounter that gives each of its answers in turn.
@@ -46,7 +45,7 @@ func TestEachErrandIsToldOnce(t *testing.T) {
 }
 
 func TestTheProgramsMetricsCountErrands(t *testing.T) {
-	donor := nodetest.New(t).Start(node.Config{Role: wire.Donor, DiskBytes: 1 << 20})
+	donor := nodetest.New(t).StartDonor(node.Config{DiskBytes: 1 << 20})
 	mux := http.NewServeMux()
 	monitor.Mount(mux, monitor.Always(donor))
 	server := httptest.NewServer(mux)

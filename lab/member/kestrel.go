@@ -12,6 +12,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 	"github.com/kestrel-commons/kestrel/internal/network"
 	"github.com/kestrel-commons/kestrel/internal/node"
+	"github.com/kestrel-commons/kestrel/internal/peer/exchange"
 	"github.com/kestrel-commons/kestrel/internal/peer/pager"
 	"github.com/kestrel-commons/kestrel/internal/peer/schedule"
 	"github.com/kestrel-commons/kestrel/internal/store"
@@ -39,7 +40,7 @@ func Kestrel(seedOnly bool) System {
 		defer close(started)
 		models := func() []catalog.Model {
 			<-started
-			if k.Node == nil {
+			if k.Member == nil {
 				return nil
 			}
 			return k.Metadata().Catalog().Models
@@ -48,8 +49,8 @@ func Kestrel(seedOnly bool) System {
 		if err != nil {
 			return nil, err
 		}
-		k.Node, err = node.Start(ctx, node.Config{
-			Role: spec.WireRole(), DataDir: spec.DataDir, Invite: invite, Listen: spec.Listen, DiskBytes: spec.DiskBytes,
+		err = k.start(ctx, node.Config{
+			DataDir: spec.DataDir, Invite: invite, Listen: spec.Listen, DiskBytes: spec.DiskBytes,
 			OperatorDir: spec.OperatorDir, NewSwarm: spec.NewSwarm, SeedOnly: seedOnly,
 			Edge: edge, Rates: k.rates, Log: log,
 			WebEdge: webserver.NewTransport(func() *network.Host { <-started; return k.Host() }),
@@ -72,7 +73,12 @@ func (s Spec) WireRole() wire.Role {
 }
 
 type kestrel struct {
-	*node.Node
+	node.Member
+	// peer is the node unless it is a tracker, and tracker and chatter are the node if it has that role.
+	peer    *node.Peer
+	tracker *node.Tracker
+	chatter *node.Chatter
+
 	spec Spec
 	log  *slog.Logger
 
@@ -83,6 +89,48 @@ type kestrel struct {
 	pager     *pager.Pager
 	stopwatch *Stopwatch
 	engine    *synth.Engine
+}
+
+// start starts the node in the role that its spec gives.
+func (k *kestrel) start(ctx context.Context, cfg node.Config) error {
+	member, err := startAs(ctx, k.spec.Role, cfg)
+	if err != nil {
+		return err
+	}
+	k.Member = member
+	switch n := member.(type) {
+	case *node.Tracker:
+		k.tracker = n
+	case *node.Seed:
+		k.peer = n.Peer
+	case *node.Donor:
+		k.peer = n.Peer
+	case *node.Chatter:
+		k.peer = n.Peer
+		k.chatter = n
+	}
+	return nil
+}
+
+func startAs(ctx context.Context, role scenario.Role, cfg node.Config) (node.Member, error) {
+	switch role {
+	case scenario.Tracker:
+		return node.StartTracker(ctx, cfg)
+	case scenario.Seed:
+		return node.StartSeed(ctx, cfg)
+	case scenario.Donor:
+		return node.StartDonor(ctx, cfg)
+	default:
+		return node.StartChatter(ctx, cfg)
+	}
+}
+
+// Stats returns how much the node has uploaded and downloaded. A tracker moves no slices.
+func (k *kestrel) Stats() exchange.Stats {
+	if k.peer == nil {
+		return exchange.Stats{}
+	}
+	return k.peer.Stats()
 }
 
 // openEdge returns the node's emulated link, with its vice. On kernel links it has none.
@@ -110,7 +158,7 @@ func (k *kestrel) Join(ctx context.Context) error {
 	if k.spec.Role == scenario.Tracker || k.spec.Role == scenario.Chatter {
 		return nil
 	}
-	for k.Self().Reach == wire.ReachUnknown || k.TrackerClient().Connected() == 0 {
+	for k.Self().Reach == wire.ReachUnknown || k.peer.TrackerClient().Connected() == 0 {
 		select {
 		case <-ctx.Done():
 			return context.Cause(ctx)
@@ -120,7 +168,7 @@ func (k *kestrel) Join(ctx context.Context) error {
 	return nil
 }
 
-func (k *kestrel) Hurry(on bool) { k.Tracker().SetUnpaced(on) }
+func (k *kestrel) Hurry(on bool) { k.tracker.Tracker().SetUnpaced(on) }
 
 func (k *kestrel) errandBytes() (int64, error) { return k.RelayedBytes(), nil }
 
@@ -145,7 +193,7 @@ func (k *kestrel) Chat(ctx context.Context, turn workload.Turn) (outcome Outcome
 
 // load puts the synthetic engine on the node's pager, with a stopwatch between them.
 func (k *kestrel) load(ctx context.Context) (err error) {
-	k.pager, err = k.Pager(ctx, k.spec.Model)
+	k.pager, err = k.chatter.Pager(ctx, k.spec.Model)
 	if err != nil {
 		return err
 	}
@@ -155,7 +203,7 @@ func (k *kestrel) load(ctx context.Context) (err error) {
 	}
 	k.stopwatch = &Stopwatch{Weights: k.pager}
 	k.engine = synth.New(m, k.stopwatch, synth.Options{TokenTime: k.spec.TokenTime})
-	k.Store().Watch(func(e store.Event) { // for as long as the store is open
+	k.chatter.Store().Watch(func(e store.Event) { // for as long as the store is open
 		if e.Kind == store.Stored {
 			for _, ref := range m.Refs(e.Hash) {
 				k.stopwatch.Arrived(int(ref.Index))
@@ -167,5 +215,5 @@ func (k *kestrel) load(ctx context.Context) (err error) {
 
 func (k *kestrel) Close() error {
 	k.log.Info("final figures", "self", k.Self().ID, "reach", k.Self().Reach, "stats", k.Stats())
-	return errors.Join(k.Node.Close(), k.closeEdge())
+	return errors.Join(k.Member.Close(), k.closeEdge())
 }

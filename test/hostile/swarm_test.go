@@ -17,6 +17,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/engine/synth"
 	"github.com/kestrel-commons/kestrel/internal/model/publish"
 	"github.com/kestrel-commons/kestrel/internal/node"
+	"github.com/kestrel-commons/kestrel/internal/node/chatter"
 	"github.com/kestrel-commons/kestrel/internal/node/nodetest"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
@@ -42,8 +43,8 @@ const (
 type swarm struct {
 	*nodetest.Swarm
 	t       testing.TB
-	donors  []*node.Node // those that are alive
-	subnets atomic.Int32 // given to honest nodes so far
+	donors  []*node.Donor // those that are alive
+	subnets atomic.Int32  // given to honest nodes so far
 }
 
 // newLaunch starts a swarm in which only the seed has the model. A chat needs about
@@ -74,14 +75,11 @@ func newSwarm(t testing.TB, experts int, seedBytesPerS int64) *swarm {
 	return &swarm{Swarm: s, t: t}
 }
 
-// join starts an honest node in a subnet of its own.
-func (s *swarm) join(cfg node.Config) *node.Node {
-	cfg.Listen = fmt.Sprintf("127.1.%d.1:0", s.subnets.Add(1))
-	return s.Start(cfg)
-}
+// newAddr returns an address for an honest node, in a subnet of its own.
+func (s *swarm) newAddr() string { return fmt.Sprintf("127.1.%d.1:0", s.subnets.Add(1)) }
 
 func (s *swarm) addDonor() {
-	s.donors = append(s.donors, s.join(node.Config{Role: wire.Donor, DiskBytes: donorDiskBytes, UpBytesPerS: donorBytesPerS}))
+	s.donors = append(s.donors, s.StartDonor(node.Config{Listen: s.newAddr(), DiskBytes: donorDiskBytes, UpBytesPerS: donorBytesPerS}))
 }
 
 // holders returns the honest nodes that chats depend on.
@@ -99,7 +97,7 @@ func (s *swarm) holders() []wire.Peer {
 // addVolunteers starts so many idle chatters.
 func (s *swarm) addVolunteers(n int) (volunteers []wire.Peer) {
 	for range n {
-		volunteers = append(volunteers, s.join(node.Config{Role: wire.Chatter, UpBytesPerS: volunteerBytesPerS}).Self())
+		volunteers = append(volunteers, s.StartChatter(node.Config{Listen: s.newAddr(), UpBytesPerS: volunteerBytesPerS}).Self())
 	}
 	return volunteers
 }
@@ -141,13 +139,13 @@ func (s *swarm) realCopies() int {
 }
 
 // chat has a chatter reply to a prompt, and checks the reply against the full file's.
-func (s *swarm) chat(ctx context.Context, chatter *node.Node, prompt string) error {
+func (s *swarm) chat(ctx context.Context, n *node.Chatter, prompt string) error {
 	request := engine.Request{Messages: []engine.Message{{Role: "user", Content: prompt}}, MaxTokens: 8}
 	var reply strings.Builder
-	_, err := chatter.Chat(ctx, s.Model.Name(), request, func(p engine.Piece) error {
+	_, err := n.Chat(ctx, s.Model.Name(), request, chatter.Callbacks{Piece: func(p engine.Piece) error {
 		reply.WriteString(p.Content)
 		return nil
-	})
+	}})
 	if err != nil {
 		return err
 	}

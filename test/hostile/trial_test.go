@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/node"
-	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
 // headStart lets a load build up before the first chat.
@@ -50,7 +49,7 @@ func (s *swarm) timeChat(prompt string) (took time.Duration, fetchedBytes int64)
 	ctx, cancel := context.WithTimeout(s.t.Context(), patience)
 	defer cancel()
 	// Time between tokens is what lets false votes cause prefetching.
-	chatter := s.join(node.Config{Role: wire.Chatter, TokenTime: 50 * time.Millisecond})
+	chatter := s.StartChatter(node.Config{Listen: s.newAddr(), TokenTime: 50 * time.Millisecond})
 	defer chatter.Close()
 	began := time.Now()
 	if err := s.chat(ctx, chatter, prompt); err != nil {
@@ -105,7 +104,7 @@ func (s *swarm) keepChatting(chats int, private bool) (stop func()) {
 	for n := range chats {
 		running.Go(func() {
 			for i := 0; ctx.Err() == nil; i++ {
-				chatter := s.Start(node.Config{Role: wire.Chatter, Private: private, Listen: fmt.Sprintf("127.9.%d.1:0", n%mobSubnets)})
+				chatter := s.StartChatter(node.Config{Private: private, Listen: fmt.Sprintf("127.9.%d.1:0", n%mobSubnets)})
 				if err := s.chat(ctx, chatter, fmt.Sprint("chat ", i, " of subnet ", n)); err != nil && ctx.Err() == nil {
 					s.t.Errorf("a busy subnet's chat failed: %v", err)
 				}

@@ -32,12 +32,12 @@ func TestStrangersUseUpOnlyTheirOwnProofs(t *testing.T) {
 }
 
 // drainProofs has one name ask each holder for proofs, 25 times a second, until the test ends.
-func (s *swarm) drainProofs(m *manifest.Manifest, holders []*node.Node) {
+func (s *swarm) drainProofs(m *manifest.Manifest, holders []node.Member) {
 	h := s.stranger("127.9.0.1")
 	for _, holder := range holders {
 		challenge := new(wire.Challenge)
 		for i := 0; len(challenge.Spots) < wire.MaxSpots; i++ {
-			if holder.Store() == nil || holder.Store().Durable(m.Slice(i).Hash) {
+			if donor, isDonor := holder.(*node.Donor); !isDonor || donor.Store().Durable(m.Slice(i).Hash) {
 				challenge.Spots = append(challenge.Spots, wire.Spot{Ref: m.Ref(i)})
 			}
 		}
@@ -65,7 +65,7 @@ func TestOneStrangerCannotKeepADonorOverItsCap(t *testing.T) {
 			donors := s.donors(5, 100<<20)
 			s.awaitCopies(m, donors, 5)
 			if hostile {
-				s.drainProofs(m, append([]*node.Node{s.seed}, donors[1:]...))
+				s.drainProofs(m, append([]node.Member{s.seed}, members(donors[1:])...))
 			}
 			time.Sleep(20 * time.Second)
 			began := time.Now()
@@ -91,7 +91,7 @@ func TestOneStrangerCannotStopEvictions(t *testing.T) {
 			donors := s.donors(6, int64(old.Len()+8)*small.sliceBytes())
 			s.awaitCopies(old, donors, 5)
 			if hostile {
-				s.drainProofs(old, donors)
+				s.drainProofs(old, members(donors))
 			}
 			time.Sleep(20 * time.Second)
 			fresh, began := s.publish("new", 2, small), time.Now()

@@ -16,7 +16,7 @@ import (
 )
 
 // attach has a stranger attach to a stand-in, and returns nil if it is turned away.
-func (s *swarm) attach(h *network.Host, standIn *node.Node, attach *wire.Attach) network.Conn {
+func (s *swarm) attach(h *network.Host, standIn node.Member, attach *wire.Attach) network.Conn {
 	s.await("the stand-in can be dialled", func() bool { return standIn.Self().Reach == wire.ReachDialable })
 	conn := must(h.Dial(s.Context(), standIn.Self(), network.StandIn, network.DialOptions{}))
 	s.Cleanup(func() { conn.Close() })
@@ -50,7 +50,7 @@ func TestALyingStandInAimsFewDialsAtAVictim(t *testing.T) {
 	s := newSwarm(t)
 	m := s.publish("m", 1, small)
 	victim, dials := s.victim("127.8.0.1:0")
-	chatter := s.start(node.Config{Role: wire.Chatter})
+	chatter := s.startChatter(node.Config{})
 	must(chatter.TrackerClient().Model(s.Context(), "m"))
 	s.tracker.Close()
 	s.seed.Close()

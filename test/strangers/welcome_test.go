@@ -30,7 +30,7 @@ func TestWithoutStrangersDonorsTakeOverFromTheSeed(t *testing.T) {
 	m := s.publish("m", 1, small)
 	s.awaitCopies(m, s.donors(wire.Floor, 100<<20), wire.Floor)
 	s.seed.Close()
-	got, _, err := chat(s.start(node.Config{Role: wire.Chatter}), "m", "hello")
+	got, _, err := chat(s.startChatter(node.Config{}), "m", "hello")
 	if want := s.want("hello"); err != nil || got != want {
 		t.Errorf("the reply is %q (error %v), want %q", got, err, want)
 	}

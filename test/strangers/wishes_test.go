@@ -33,13 +33,13 @@ func TestOneNameCannotTakeTheSeedThroughVolunteers(t *testing.T) {
 			m := s.publish("m", 1, shape{4, 1500, 8, 1000})
 			h := s.stranger("127.9.0.1")
 			for range volunteers {
-				if v := s.start(node.Config{Role: wire.Chatter}); style != nil {
+				if v := s.startChatter(node.Config{}); style != nil {
 					s.wishAt(h, v.Self(), m, *style)
 				}
 			}
 			time.Sleep(time.Minute) // for the volunteers to use up what they had saved
 
-			c := s.start(node.Config{Role: wire.Chatter})
+			c := s.startChatter(node.Config{})
 			before := s.seed.Stats().SentBytes
 			_, took, err := chat(c, "m", "hello")
 			got := c.Stats().ReceivedBytes

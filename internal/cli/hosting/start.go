@@ -31,7 +31,7 @@ func InitSwarm(dir datadir.Dir, trackerAddrs []string, seedAddr string) (*publis
 
 // StartTracker starts a tracker. Unless cfg says where to listen, the tracker takes the port that the invite gives for it.
 // An unpaced tracker has donors make extra copies as fast as their links allow.
-func StartTracker(ctx context.Context, cfg node.Config, unpaced bool) (*node.Node, error) {
+func StartTracker(ctx context.Context, cfg node.Config, unpaced bool) (*node.Tracker, error) {
 	id, err := node.Identity(cfg.DataDir)
 	if err != nil {
 		return nil, err
@@ -43,7 +43,7 @@ func StartTracker(ctx context.Context, cfg node.Config, unpaced bool) (*node.Nod
 		}
 	}
 	cfg.Listen = cmp.Or(cfg.Listen, ":"+port)
-	n, err := node.Start(ctx, cfg)
+	n, err := node.StartTracker(ctx, cfg)
 	if err == nil {
 		n.Tracker().SetUnpaced(unpaced)
 	}
@@ -53,7 +53,7 @@ func StartTracker(ctx context.Context, cfg node.Config, unpaced bool) (*node.Nod
 // StartSeed starts the seed of the swarm that is run from dir, and ignores cfg.Invite. It first signs the seed's id into the
 // catalogue if that lacks it. If advertise is not empty, it signs that in as the seed's address. If cfg.Listen has no port,
 // the seed takes the one that the catalogue gives for it.
-func StartSeed(ctx context.Context, dir datadir.Dir, cfg node.Config, advertise string) (*node.Node, error) {
+func StartSeed(ctx context.Context, dir datadir.Dir, cfg node.Config, advertise string) (*node.Seed, error) {
 	folder, err := dir.OpenOperator()
 	if err != nil {
 		return nil, err
@@ -81,7 +81,7 @@ func StartSeed(ctx context.Context, dir datadir.Dir, cfg node.Config, advertise 
 	cfg.Hosting.TrackerMayBeLocal = true
 	cfg.Hosting.Advertised = cmp.Or(advertise, c.SeedAddrs[id])
 	cfg.Listen = withSeedPort(cfg.Listen, cfg.Hosting.Advertised)
-	return node.Start(ctx, cfg)
+	return node.StartSeed(ctx, cfg)
 }
 
 func advertiseSeed(dir datadir.Dir, id wire.PeerID, addr string) error {
@@ -96,7 +96,7 @@ func advertiseSeed(dir datadir.Dir, id wire.PeerID, addr string) error {
 }
 
 // AwaitCatalog waits until the seed has passed the folder's catalogue to the tracker, which is where newcomers get it.
-func AwaitCatalog(ctx context.Context, tracker *node.Node, folder *publish.Folder) error {
+func AwaitCatalog(ctx context.Context, tracker *node.Tracker, folder *publish.Folder) error {
 	c, err := folder.Catalog()
 	if err != nil {
 		return err

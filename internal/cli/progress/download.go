@@ -8,7 +8,7 @@ import (
 
 	"github.com/dustin/go-humanize/english"
 
-	"github.com/kestrel-commons/kestrel/internal/node"
+	"github.com/kestrel-commons/kestrel/internal/node/chatter"
 	"github.com/kestrel-commons/kestrel/internal/units"
 )
 
@@ -17,7 +17,7 @@ import (
 const rateWindow = 4 * time.Second
 
 // Follow shows a download's progress on the line, calling poll for the figures, until stop is called.
-func (l *Line) Follow(ctx context.Context, poll func(context.Context) (node.Progress, error)) (stop func()) {
+func (l *Line) Follow(ctx context.Context, poll func(context.Context) (chatter.Progress, error)) (stop func()) {
 	var d download
 	status := func(ctx context.Context) string {
 		p, err := poll(ctx)
@@ -45,10 +45,10 @@ type download struct {
 
 type reading struct {
 	at time.Time
-	node.Progress
+	chatter.Progress
 }
 
-func (d *download) observe(now time.Time, p node.Progress) {
+func (d *download) observe(now time.Time, p chatter.Progress) {
 	if len(d.recent) == 0 {
 		d.startBytes = p.ReceivedBytes
 	}
@@ -116,7 +116,7 @@ func Roughly(seconds float64) string {
 }
 
 // Work shows how many bytes a long job, such as an export, has left, until stop is called.
-func (l *Line) Work(ctx context.Context, doing string, poll func(context.Context) (node.Progress, error)) (stop func()) {
+func (l *Line) Work(ctx context.Context, doing string, poll func(context.Context) (chatter.Progress, error)) (stop func()) {
 	return l.Keep(ctx, func(ctx context.Context) string {
 		p, err := poll(ctx)
 		if err != nil || p.Bytes == 0 {

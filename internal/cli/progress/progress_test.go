@@ -7,7 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/kestrel-commons/kestrel/internal/node"
+	"github.com/kestrel-commons/kestrel/internal/node/chatter"
 	"github.com/kestrel-commons/kestrel/internal/node/estimate"
 )
 
@@ -25,7 +25,7 @@ func TestDownloadSaysWhy(t *testing.T) {
 	} {
 		d, start := download{}, time.Now()
 		for s := range int64(11) {
-			p := node.Progress{Slices: 3, Bytes: 60e6, Peers: 5, ReceivedBytes: 1e9 + s*test.bytesPerS, FirstToken: test.firstToken}
+			p := chatter.Progress{Slices: 3, Bytes: 60e6, Peers: 5, ReceivedBytes: 1e9 + s*test.bytesPerS, FirstToken: test.firstToken}
 			d.observe(start.Add(time.Duration(s)*time.Second), p)
 		}
 		if got := d.String(); got != test.want {
@@ -37,8 +37,8 @@ func TestDownloadSaysWhy(t *testing.T) {
 func TestQuietWithoutATerminal(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var log strings.Builder
-		stop := NewLine(&log).Follow(t.Context(), func(context.Context) (node.Progress, error) {
-			return node.Progress{Slices: 1}, nil
+		stop := NewLine(&log).Follow(t.Context(), func(context.Context) (chatter.Progress, error) {
+			return chatter.Progress{Slices: 1}, nil
 		})
 		time.Sleep(2*quietEvery + time.Second)
 		stop()

@@ -8,23 +8,30 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/httpd/api"
 	"github.com/kestrel-commons/kestrel/internal/httpd/monitor"
 	"github.com/kestrel-commons/kestrel/internal/node"
+	"github.com/kestrel-commons/kestrel/internal/node/chatter"
+	"github.com/kestrel-commons/kestrel/internal/node/inventory"
 )
 
 // Backend returns what the chat APIs need of this process. Listing the models uses a node that is already running.
 // Any other request calls chatter, which a donor answers by starting its chatter.
-func (p *Process) Backend(running monitor.Nodes, chatter func() (*node.Node, error)) api.Backend {
+func (p *Process) Backend(running monitor.Nodes, chatter func() (*node.Chatter, error)) api.Backend {
 	return backend{running, chatter, p.cfg.Log}
 }
 
 type backend struct {
 	running monitor.Nodes
-	chatter func() (*node.Node, error)
+	chatter func() (*node.Chatter, error)
 	log     *slog.Logger
 }
 
-func (b backend) List(ctx context.Context) ([]node.Model, error) {
+// lister is a donor or a chatter.
+type lister interface {
+	List(ctx context.Context) ([]inventory.Model, error)
+}
+
+func (b backend) List(ctx context.Context) ([]inventory.Model, error) {
 	nodes := b.running()
-	return nodes[len(nodes)-1].List(ctx) // The last node is the chatter, if one has started.
+	return nodes[len(nodes)-1].(lister).List(ctx) // The last node is the chatter, if one has started.
 }
 
 func (b backend) Chatter() (api.Chatter, error) {
@@ -34,12 +41,12 @@ func (b backend) Chatter() (api.Chatter, error) {
 
 // loggingChatter logs why a chat failed, since a client that has waited long may say only that it was cut off.
 type loggingChatter struct {
-	*node.Node
+	*node.Chatter
 	log *slog.Logger
 }
 
-func (c loggingChatter) Chat(ctx context.Context, model string, req engine.Request, emit func(engine.Piece) error) (engine.Result, error) {
-	result, err := c.Node.Chat(ctx, model, req, emit)
+func (c loggingChatter) Chat(ctx context.Context, model string, req engine.Request, out chatter.Callbacks) (engine.Result, error) {
+	result, err := c.Chatter.Chat(ctx, model, req, out)
 	if err != nil && ctx.Err() == nil {
 		c.log.Warn("a chat failed", "model", model, "error", err)
 	}

@@ -19,6 +19,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/httpd/control"
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 	"github.com/kestrel-commons/kestrel/internal/node"
+	"github.com/kestrel-commons/kestrel/internal/node/chatter"
 	"github.com/kestrel-commons/kestrel/internal/node/limits"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
@@ -51,7 +52,7 @@ type Process struct {
 	// mu guards donor, and the values behind cfg.Flags and cfg.Limits.
 	mu sync.Mutex
 	// donor is nil until a donor has started.
-	donor *node.Node
+	donor *node.Donor
 }
 
 // Open locks the data folder. The context that it returns also ends when another command asks this one to stop.
@@ -76,46 +77,50 @@ func (p *Process) Close() error {
 	return p.lock.Close()
 }
 
-// Start starts a donor or a chatter. A donor's copies are promised to the swarm, while a chatter's may be deleted at
+// StartDonor starts a donor. A donor's copies are promised to the swarm, while a chatter's may be deleted at
 // any time, so a process that has both roles runs a node for each.
-func (p *Process) Start(ctx context.Context, role wire.Role) (*node.Node, error) {
+func (p *Process) StartDonor(ctx context.Context) (*node.Donor, error) {
 	p.mu.Lock()
-	cfg := p.cfg.NodeConfig(role)
+	cfg := p.cfg.NodeConfig(wire.Donor)
+	cfg.SiblingDir = p.cfg.Dir.Node(wire.Chatter)
+	p.mu.Unlock()
+
+	donor, err := p.enforcer.StartDonor(ctx, cfg)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.donor = donor
+	return donor, err
+}
+
+// StartChatter starts a chatter. If the process runs a donor, the two share their caps on upload and download.
+func (p *Process) StartChatter(ctx context.Context) (*node.Chatter, error) {
+	p.mu.Lock()
+	cfg := p.cfg.NodeConfig(wire.Chatter)
 	cfg.SiblingDir = p.cfg.Dir.Node(wire.Donor)
-	if role == wire.Donor {
-		cfg.SiblingDir = p.cfg.Dir.Node(wire.Chatter)
-	}
 	if p.donor != nil {
 		cfg.Sibling = p.donor
 		cfg.Listen = ""
 	}
 	p.mu.Unlock()
-
-	n, err := p.enforcer.Start(ctx, cfg)
-	if role == wire.Donor {
-		p.mu.Lock()
-		defer p.mu.Unlock()
-		p.donor = n
-	}
-	return n, err
+	return p.enforcer.StartChatter(ctx, cfg)
 }
 
 // LazyChatter returns a chatter that starts when it is first used, so that a donor whose owner never chats pays nothing
 // for it. It starts at once if an earlier run left a background download unfinished.
-func (p *Process) LazyChatter(ctx context.Context) *node.Lazy {
-	chatter := node.NewLazy(func() (*node.Node, error) {
-		n, err := p.Start(ctx, wire.Chatter)
+func (p *Process) LazyChatter(ctx context.Context) *node.LazyChatter {
+	lazy := node.NewLazyChatter(func() (*node.Chatter, error) {
+		n, err := p.StartChatter(ctx)
 		if err == nil {
 			n.ResumeIdle()
 		}
 		return n, err
 	})
-	if node.HasIdleGoals(p.cfg.Dir.Node(wire.Chatter), p.cfg.Invite.Root) {
-		if _, err := chatter.Get(); err != nil {
+	if chatter.HasIdleGoals(p.cfg.Dir.Node(wire.Chatter), p.cfg.Invite.Root) {
+		if _, err := lazy.Get(); err != nil {
 			p.cfg.Log.Warn("cannot go on fetching in the background", "error", err)
 		}
 	}
-	return chatter
+	return lazy
 }
 
 // OfferControl lets other commands reach this process until the server is closed. They can use its chatter too, unless

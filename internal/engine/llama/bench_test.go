@@ -21,7 +21,6 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/node"
 	"github.com/kestrel-commons/kestrel/internal/node/nodetest"
 	"github.com/kestrel-commons/kestrel/internal/units"
-	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
 // These take minutes and gigabytes. Run them with -benchtime 1x.
@@ -222,7 +221,7 @@ func BenchmarkModelOfMostOfTheRAM(b *testing.B) {
 			cfg.CPUOnly = true
 			cfg.MemoryBytes = memoryBytes
 			cfg.Log = slog.New(log)
-			_, paged := chatter(b, s, node.Config{}, cfg)
+			_, paged := joinAsChatter(b, s, node.Config{}, cfg)
 			paged.PlanFor(ramBytes)
 			stock := closing(b, llama.NewStock(cfg, s.File))
 			chat(b, paged, gibberish(1, 2000))
@@ -256,7 +255,7 @@ func BenchmarkShortOfMemory(b *testing.B) {
 			req := varied(32)
 			cfg.MemoryBytes = 1
 			cfg.Log = slog.New(log)
-			n, e := chatter(b, s, node.Config{}, cfg)
+			n, e := joinAsChatter(b, s, node.Config{}, cfg)
 			chat(b, e, req)
 			n.Store().Sync(b.Context())
 			tokenGB := float64(model.Layers*model.TopK*expertBytes) / 1e9
@@ -285,7 +284,7 @@ func BenchmarkForecast(b *testing.B) {
 					cfg.Threads = threads
 					cfg.MemoryBytes = s.Model.Bytes() * memoryPercent / 100
 					cfg.HashLogits = false
-					n, e := chatter(b, s, node.Config{DataDir: dir, Llama: cfg}, cfg)
+					n, e := joinAsChatter(b, s, node.Config{DataDir: dir, Llama: cfg}, cfg)
 					defer n.Close() // The next case has the same folder.
 					req := anyCharacters(64)
 					chat(b, e, req)
@@ -337,7 +336,7 @@ func median(values []float64) float64 { return slices.Sorted(slices.Values(value
 func BenchmarkLoad(b *testing.B) {
 	cfg := automatic(b)
 	s := nodetest.Publish(b, llamatest.Target().Write(b), publish.Options{})
-	n, first := chatter(b, s, node.Config{}, cfg)
+	n, first := joinAsChatter(b, s, node.Config{}, cfg)
 	if err := first.Load(b.Context()); err != nil {
 		b.Fatal(err)
 	}
@@ -364,7 +363,7 @@ func BenchmarkFirstChat(b *testing.B) {
 		b.Run(how, func(b *testing.B) {
 			for b.Loop() {
 				began := time.Now()
-				n := s.Start(node.Config{Role: wire.Chatter, DownBytesPerS: 200e6 / 8})
+				n := s.StartChatter(node.Config{DownBytesPerS: 200e6 / 8})
 				p := must(n.Pager(b.Context(), s.Model.Name()))
 				endTurn := p.Turn()
 				if how == "whole" {

@@ -28,7 +28,7 @@ type loadedChatter struct {
 	swarm  *nodetest.Swarm
 	member node.Config
 	cfg    llama.Config
-	node   *node.Node
+	node   *node.Chatter
 	engine *llama.Engine
 }
 
@@ -39,7 +39,7 @@ func newLoadedChatter(t *testing.T, path string, diskBytes int64, cfg llama.Conf
 		member: node.Config{DataDir: t.TempDir(), DiskBytes: diskBytes},
 		cfg:    cfg,
 	}
-	c.node, c.engine = chatter(t, c.swarm, c.member, cfg)
+	c.node, c.engine = joinAsChatter(t, c.swarm, c.member, cfg)
 	return c
 }
 
@@ -56,7 +56,7 @@ func (c *loadedChatter) repeatAlone(req engine.Request) {
 	c.node.Close()
 	c.endSwarm()
 	c.member.Patience = 3 * time.Second
-	_, restarted := chatter(c.t, c.swarm, c.member, c.cfg)
+	_, restarted := joinAsChatter(c.t, c.swarm, c.member, c.cfg)
 	expect(c.t, restarted, req, want)
 }
 

@@ -15,15 +15,15 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/engine/llama/llamatest"
 	"github.com/kestrel-commons/kestrel/internal/model/publish"
 	"github.com/kestrel-commons/kestrel/internal/node"
+	"github.com/kestrel-commons/kestrel/internal/node/chatter"
+	"github.com/kestrel-commons/kestrel/internal/node/inventory"
 	"github.com/kestrel-commons/kestrel/internal/node/nodetest"
 	"github.com/kestrel-commons/kestrel/internal/store"
-	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// chatter joins a swarm, and returns an engine on the new node's pager.
-func chatter(tb testing.TB, s *nodetest.Swarm, member node.Config, cfg llama.Config) (*node.Node, *llama.Engine) {
-	member.Role = wire.Chatter
-	n := s.Start(member)
+// joinAsChatter joins a swarm, and returns an engine on the new node's pager.
+func joinAsChatter(tb testing.TB, s *nodetest.Swarm, member node.Config, cfg llama.Config) (*node.Chatter, *llama.Engine) {
+	n := s.StartChatter(member)
 	p := must(n.Pager(tb.Context(), s.Model.Name()))
 	tb.Cleanup(p.Turn())
 	return n, closing(tb, llama.New(cfg, s.Model, p))
@@ -39,7 +39,7 @@ func checkIdentity(t *testing.T, cfg llama.Config, device string, variants []lla
 			log := new(childLog)
 			cfg.Log = slog.New(log)
 			s := nodetest.Publish(t, variant.Write(t), publish.Options{ChunkBytes: 16 << 10})
-			_, paged := chatter(t, s, node.Config{}, cfg)
+			_, paged := joinAsChatter(t, s, node.Config{}, cfg)
 			whole := closing(t, llama.NewFile(cfg, s.File))
 
 			first := chat(t, whole, ask(question))
@@ -65,9 +65,9 @@ func TestAnUnknownArchitectureFailsBeforeAnyWeightsMove(t *testing.T) {
 	path := smallModel(t)
 	os.WriteFile(path, bytes.ReplaceAll(must(os.ReadFile(path)), []byte("qwen3moe"), []byte("qwen9moe")), 0o644)
 	s := nodetest.Publish(t, path, publish.Options{})
-	n := s.Start(node.Config{Role: wire.Chatter, Llama: onCPU(t)})
-	_, chatErr := n.Chat(t.Context(), s.Model.Name(), ask("Hi"), func(engine.Piece) error { return nil })
-	_, idleErr := n.FetchWhenIdle(t.Context(), s.Model.Name(), node.GoalLikely)
+	n := s.StartChatter(node.Config{Llama: onCPU(t)})
+	_, chatErr := n.Chat(t.Context(), s.Model.Name(), ask("Hi"), chatter.Callbacks{Piece: func(engine.Piece) error { return nil }})
+	_, idleErr := n.FetchWhenIdle(t.Context(), s.Model.Name(), inventory.GoalLikely)
 	forecast := must(n.Forecast(t.Context(), s.Model.Name()))
 	for _, said := range []string{fmt.Sprint(chatErr), fmt.Sprint(idleErr), forecast.Unsupported} {
 		if !strings.Contains(said, `unknown model architecture "qwen9moe"`) {
@@ -86,7 +86,7 @@ func TestADiskCapBelowOneLayerHolds(t *testing.T) {
 	want := chat(t, closing(t, llama.NewFile(cfg, s.File)), ask(question))
 	capBytes := s.Model.DenseBytes() + 3*int64(s.Model.SliceBytes(s.Model.Dense()))
 	cfg.MemoryBytes = 1
-	n, e := chatter(t, s, node.Config{DiskBytes: capBytes}, cfg)
+	n, e := joinAsChatter(t, s, node.Config{DiskBytes: capBytes}, cfg)
 	expect(t, e, ask(question), want)
 	if used, _ := n.Store().Usage(); used > capBytes {
 		t.Errorf("%d bytes are on a disk capped at %d", used, capBytes)
@@ -101,7 +101,7 @@ func TestSlicesThatRotUnderALoadedModelAreNeverUsed(t *testing.T) {
 			cfg := onCPU(t)
 			dir := t.TempDir()
 			cfg.MemoryBytes = memoryBytes
-			n, e := chatter(t, s, node.Config{DataDir: dir}, cfg)
+			n, e := joinAsChatter(t, s, node.Config{DataDir: dir}, cfg)
 			want := chat(t, e, ask(question))
 			n.Store().Sync(t.Context())
 			for _, slice := range must(store.Survey(filepath.Join(dir, node.SlicesDir))) {
@@ -120,14 +120,14 @@ func TestWithTheSwarmGoneOldChatsWorkAndNewOnesSayWhatIsMissing(t *testing.T) {
 	cfg := onCPU(t)
 	member := node.Config{DataDir: t.TempDir(), Patience: 3 * time.Second}
 	s := nodetest.Publish(t, llamatest.Model{Arch: llamatest.Qwen3MoE, Quantised: true, Experts: 64}.Write(t), publish.Options{})
-	n, e := chatter(t, s, node.Config{DataDir: member.DataDir}, cfg)
+	n, e := joinAsChatter(t, s, node.Config{DataDir: member.DataDir}, cfg)
 	want := chat(t, e, ask("Hi"))
 	e.Close()
 	n.Close()
 	s.Seed.Close()
 	s.Tracker.Close()
 
-	_, e = chatter(t, s, member, cfg)
+	_, e = joinAsChatter(t, s, member, cfg)
 	if _, err := try(t.Context(), e, ask(question)); err == nil || !strings.Contains(err.Error(), "no reachable holder") {
 		t.Errorf("a chat that needs other experts: %v", err)
 	}

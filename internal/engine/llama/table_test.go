@@ -61,7 +61,7 @@ func BenchmarkLookupTable(b *testing.B) {
 		log := new(childLog)
 		cfg.Log = slog.New(log)
 		want := chat(b, closing(b, llama.NewFile(cfg, s.File)), req)
-		n, e := chatter(b, s, node.Config{}, cfg)
+		n, e := joinAsChatter(b, s, node.Config{}, cfg)
 		expect(b, e, req, want)
 
 		var fetchedBytes int

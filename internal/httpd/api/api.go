@@ -12,34 +12,35 @@ import (
 	"slices"
 
 	"github.com/kestrel-commons/kestrel/internal/engine"
-	"github.com/kestrel-commons/kestrel/internal/node"
+	"github.com/kestrel-commons/kestrel/internal/node/chatter"
+	"github.com/kestrel-commons/kestrel/internal/node/inventory"
 	"github.com/kestrel-commons/kestrel/internal/peer/trackerclient"
 )
 
 // Backend is the volunteer behind the APIs.
 type Backend interface {
 	// List returns every version of every model that the volunteer knows of.
-	List(ctx context.Context) ([]node.Model, error)
+	List(ctx context.Context) ([]inventory.Model, error)
 	// Chatter returns the volunteer's chatter, and starts it if it is not running yet.
 	Chatter() (Chatter, error)
 }
 
-// Chatter is what the APIs ask of a node.Node.
+// Chatter is what the APIs ask of a node.Chatter.
 type Chatter interface {
-	Show(ctx context.Context, model string) (node.Model, error)
-	Chat(ctx context.Context, model string, req engine.Request, emit func(engine.Piece) error) (engine.Result, error)
-	Pull(ctx context.Context, model string, all bool) (node.Model, error)
+	Show(ctx context.Context, model string) (inventory.Model, error)
+	Chat(ctx context.Context, model string, req engine.Request, out chatter.Callbacks) (engine.Result, error)
+	Pull(ctx context.Context, model string, all bool) (inventory.Model, error)
 	Remove(ctx context.Context, model string) (freedBytes int64, err error)
-	Progress(ctx context.Context) (node.Progress, error)
+	Progress(ctx context.Context) (chatter.Progress, error)
 }
 
 // Models returns one version of each model, preferring the one in the current catalogue. It leaves out versions that were
 // signed with a stolen key.
-func Models(ctx context.Context, backend Backend) ([]node.Model, error) {
+func Models(ctx context.Context, backend Backend) ([]inventory.Model, error) {
 	versions, err := backend.List(ctx)
-	var models []node.Model
+	var models []inventory.Model
 	for _, v := range versions {
-		if v.Retired != node.Disowned && !slices.ContainsFunc(models, func(m node.Model) bool { return m.Name == v.Name }) {
+		if v.Retired != inventory.Disowned && !slices.ContainsFunc(models, func(m inventory.Model) bool { return m.Name == v.Name }) {
 			models = append(models, v)
 		}
 	}
@@ -47,17 +48,17 @@ func Models(ctx context.Context, backend Backend) ([]node.Model, error) {
 }
 
 // Find returns the model of that name, from among those that Models returns.
-func Find(ctx context.Context, backend Backend, name string) (node.Model, error) {
+func Find(ctx context.Context, backend Backend, name string) (inventory.Model, error) {
 	models, err := Models(ctx, backend)
 	if err != nil {
-		return node.Model{}, err
+		return inventory.Model{}, err
 	}
 	for _, m := range models {
 		if m.Name == name {
 			return m, nil
 		}
 	}
-	return node.Model{}, fmt.Errorf("%w: %.100q", trackerclient.ErrUnknownModel, name)
+	return inventory.Model{}, fmt.Errorf("%w: %.100q", trackerclient.ErrUnknownModel, name)
 }
 
 // Failure is an error together with the HTTP status and the error code that the client is sent.

@@ -8,7 +8,7 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/kestrel-commons/kestrel/internal/node"
+	"github.com/kestrel-commons/kestrel/internal/node/chatter"
 )
 
 const (
@@ -57,7 +57,7 @@ type Conn struct {
 	started bool
 	wroteAt time.Time
 	// version is the version of the model that is replying. It is zero until the reply's first piece.
-	version node.Version
+	version chatter.Version
 }
 
 // Context returns the request's context.

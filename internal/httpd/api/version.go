@@ -1,13 +1,13 @@
 package api
 
-import "github.com/kestrel-commons/kestrel/internal/node"
+import "github.com/kestrel-commons/kestrel/internal/node/chatter"
 
 // versionHeader is the response header that names the version of the model that replied. It is missing if the response had
 // to begin before a version was chosen.
 const versionHeader = "Kestrel-Version"
 
 // setVersion notes which version of the model is answering.
-func (c *Conn) setVersion(version node.Version) {
+func (c *Conn) setVersion(version chatter.Version) {
 	c.version = version
 	if !c.started {
 		c.w.Header().Set(versionHeader, version.Ref)

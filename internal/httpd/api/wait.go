@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/engine"
-	"github.com/kestrel-commons/kestrel/internal/node"
+	"github.com/kestrel-commons/kestrel/internal/node/chatter"
 )
 
 // A first chat can wait an hour for weights, but clients give up on a silent server. Node.js, for example, does so after 300
@@ -75,20 +75,22 @@ func (c *Conn) chat(backend Backend, t Turn, piece func(engine.Piece), idle func
 	if err != nil {
 		return Reply{}, err
 	}
-	chatter, err := backend.Chatter()
+	talker, err := backend.Chatter()
 	if err != nil {
 		return Reply{}, err
 	}
 	var result engine.Result
 	pieces := make(chan engine.Piece)
 	done := make(chan error)
-	versions := make(chan node.Version)
-	ctx := node.WithVersionReport(c.Context(), func(version node.Version) { versions <- version })
+	versions := make(chan chatter.Version)
 	go func() {
 		var err error
-		result, err = chatter.Chat(ctx, t.Model, req, func(p engine.Piece) error {
-			pieces <- p
-			return c.Context().Err()
+		result, err = talker.Chat(c.Context(), t.Model, req, chatter.Callbacks{
+			Version: func(version chatter.Version) { versions <- version },
+			Piece: func(p engine.Piece) error {
+				pieces <- p
+				return c.Context().Err()
+			},
 		})
 		done <- err
 	}()

@@ -13,7 +13,8 @@ import (
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/engine"
-	"github.com/kestrel-commons/kestrel/internal/node"
+	"github.com/kestrel-commons/kestrel/internal/node/chatter"
+	"github.com/kestrel-commons/kestrel/internal/node/inventory"
 )
 
 // pingTimeout keeps a command from hanging when the other process is suspended.
@@ -37,71 +38,71 @@ func FindProcess(ctx context.Context, dataDir string) (*Client, bool) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, pingTimeout)
 	defer cancel()
-	alive, err := call[bool](ctx, c, "/ping", arguments{}, nil)
+	alive, err := call[bool](ctx, c, "/ping", arguments{}, chatter.Callbacks{})
 	return c, alive && err == nil
 }
 
 // Swarm returns the key of the operator whose swarm the chatter is in.
 func (c *Client) Swarm() []byte { return c.at.Swarm }
 
-func (c *Client) Chat(ctx context.Context, model string, req engine.Request, emit func(engine.Piece) error) (engine.Result, error) {
-	return call[engine.Result](ctx, c, "/chat", arguments{Model: model, Request: req}, emit)
+func (c *Client) Chat(ctx context.Context, model string, req engine.Request, out chatter.Callbacks) (engine.Result, error) {
+	return call[engine.Result](ctx, c, "/chat", arguments{Model: model, Request: req}, out)
 }
 
-func (c *Client) List(ctx context.Context) ([]node.Model, error) {
-	return call[[]node.Model](ctx, c, "/list", arguments{}, nil)
+func (c *Client) List(ctx context.Context) ([]inventory.Model, error) {
+	return call[[]inventory.Model](ctx, c, "/list", arguments{}, chatter.Callbacks{})
 }
 
-func (c *Client) Show(ctx context.Context, model string) (node.Model, error) {
-	return call[node.Model](ctx, c, "/show", arguments{Model: model}, nil)
+func (c *Client) Show(ctx context.Context, model string) (inventory.Model, error) {
+	return call[inventory.Model](ctx, c, "/show", arguments{Model: model}, chatter.Callbacks{})
 }
 
-func (c *Client) Forecast(ctx context.Context, model string) (node.Forecast, error) {
-	return call[node.Forecast](ctx, c, "/forecast", arguments{Model: model}, nil)
+func (c *Client) Forecast(ctx context.Context, model string) (chatter.Forecast, error) {
+	return call[chatter.Forecast](ctx, c, "/forecast", arguments{Model: model}, chatter.Callbacks{})
 }
 
-func (c *Client) Pull(ctx context.Context, model string, all bool) (node.Model, error) {
-	return call[node.Model](ctx, c, "/pull", arguments{Model: model, All: all}, nil)
+func (c *Client) Pull(ctx context.Context, model string, all bool) (inventory.Model, error) {
+	return call[inventory.Model](ctx, c, "/pull", arguments{Model: model, All: all}, chatter.Callbacks{})
 }
 
-func (c *Client) FetchWhenIdle(ctx context.Context, model string, goal node.Goal) (node.Model, error) {
-	return call[node.Model](ctx, c, "/idle", arguments{Model: model, Goal: goal}, nil)
+func (c *Client) FetchWhenIdle(ctx context.Context, model string, goal inventory.Goal) (inventory.Model, error) {
+	return call[inventory.Model](ctx, c, "/idle", arguments{Model: model, Goal: goal}, chatter.Callbacks{})
 }
 
-func (c *Client) Import(ctx context.Context, model, path string) (node.Model, error) {
-	return callWithPath[node.Model](ctx, c, "/import", model, path)
+func (c *Client) Import(ctx context.Context, model, path string) (inventory.Model, error) {
+	return callWithPath[inventory.Model](ctx, c, "/import", model, path)
 }
 
-func (c *Client) Copy(ctx context.Context, model, path string) (node.Model, error) {
-	return callWithPath[node.Model](ctx, c, "/copy", model, path)
+func (c *Client) Copy(ctx context.Context, model, path string) (inventory.Model, error) {
+	return callWithPath[inventory.Model](ctx, c, "/copy", model, path)
 }
 
-func (c *Client) Export(ctx context.Context, model, path string) (node.Exported, error) {
-	return callWithPath[node.Exported](ctx, c, "/export", model, path)
+func (c *Client) Export(ctx context.Context, model, path string) (chatter.Exported, error) {
+	return callWithPath[chatter.Exported](ctx, c, "/export", model, path)
 }
 
 func (c *Client) Remove(ctx context.Context, model string) (int64, error) {
-	return call[int64](ctx, c, "/remove", arguments{Model: model}, nil)
+	return call[int64](ctx, c, "/remove", arguments{Model: model}, chatter.Callbacks{})
 }
 
 func (c *Client) Prune(ctx context.Context) (int64, error) {
-	return call[int64](ctx, c, "/prune", arguments{}, nil)
+	return call[int64](ctx, c, "/prune", arguments{}, chatter.Callbacks{})
 }
 
-func (c *Client) Progress(ctx context.Context) (node.Progress, error) {
-	return call[node.Progress](ctx, c, "/progress", arguments{}, nil)
+func (c *Client) Progress(ctx context.Context) (chatter.Progress, error) {
+	return call[chatter.Progress](ctx, c, "/progress", arguments{}, chatter.Callbacks{})
 }
 
 func (c *Client) Status(ctx context.Context) (Status, error) {
-	return call[Status](ctx, c, "/status", arguments{}, nil)
+	return call[Status](ctx, c, "/status", arguments{}, chatter.Callbacks{})
 }
 
 func (c *Client) Change(ctx context.Context, name, value string, force bool) (bool, error) {
-	return call[bool](ctx, c, "/change", arguments{Name: name, Value: value, Force: force}, nil)
+	return call[bool](ctx, c, "/change", arguments{Name: name, Value: value, Force: force}, chatter.Callbacks{})
 }
 
 func (c *Client) Stop(ctx context.Context) error {
-	_, err := call[bool](ctx, c, "/stop", arguments{}, nil)
+	_, err := call[bool](ctx, c, "/stop", arguments{}, chatter.Callbacks{})
 	return err
 }
 
@@ -110,10 +111,10 @@ func callWithPath[T any](ctx context.Context, c *Client, method, model, path str
 	if err != nil {
 		return result, err
 	}
-	return call[T](ctx, c, method, arguments{Model: model, Path: path}, nil)
+	return call[T](ctx, c, method, arguments{Model: model, Path: path}, chatter.Callbacks{})
 }
 
-func call[T any](ctx context.Context, c *Client, method string, args arguments, emit func(engine.Piece) error) (result T, err error) {
+func call[T any](ctx context.Context, c *Client, method string, args arguments, out chatter.Callbacks) (result T, err error) {
 	var body bytes.Buffer
 	if err := gob.NewEncoder(&body).Encode(args); err != nil {
 		return result, err
@@ -143,13 +144,15 @@ func call[T any](ctx context.Context, c *Client, method string, args arguments, 
 			err := json.Unmarshal(l.Result, &result)
 			return result, err
 		case l.Notice != "":
-			node.Notify(ctx, l.Notice)
-		case emit != nil:
+			if out.Notice != nil {
+				out.Notice(l.Notice)
+			}
+		case out.Piece != nil:
 			var piece engine.Piece
 			if err := gob.NewDecoder(bytes.NewReader(l.Piece)).Decode(&piece); err != nil {
 				return result, lost(err)
 			}
-			if err := emit(piece); err != nil {
+			if err := out.Piece(piece); err != nil {
 				return result, err
 			}
 		}

@@ -11,24 +11,25 @@ import (
 	"encoding/json"
 
 	"github.com/kestrel-commons/kestrel/internal/engine"
-	"github.com/kestrel-commons/kestrel/internal/node"
+	"github.com/kestrel-commons/kestrel/internal/node/chatter"
+	"github.com/kestrel-commons/kestrel/internal/node/inventory"
 	"github.com/kestrel-commons/kestrel/internal/node/limits"
 )
 
-// Chatter is what the commands ask of a chatter, in this process or another. See node.Node for each method.
+// Chatter is what the commands ask of a chatter, in this process or another. See chatter.Chatter for each method.
 type Chatter interface {
-	Chat(ctx context.Context, model string, req engine.Request, emit func(engine.Piece) error) (engine.Result, error)
-	List(ctx context.Context) ([]node.Model, error)
-	Show(ctx context.Context, model string) (node.Model, error)
-	Forecast(ctx context.Context, model string) (node.Forecast, error)
-	Pull(ctx context.Context, model string, all bool) (node.Model, error)
-	FetchWhenIdle(ctx context.Context, model string, goal node.Goal) (node.Model, error)
-	Import(ctx context.Context, model, path string) (node.Model, error)
-	Copy(ctx context.Context, model, path string) (node.Model, error)
-	Export(ctx context.Context, model, path string) (node.Exported, error)
+	Chat(ctx context.Context, model string, req engine.Request, out chatter.Callbacks) (engine.Result, error)
+	List(ctx context.Context) ([]inventory.Model, error)
+	Show(ctx context.Context, model string) (inventory.Model, error)
+	Forecast(ctx context.Context, model string) (chatter.Forecast, error)
+	Pull(ctx context.Context, model string, all bool) (inventory.Model, error)
+	FetchWhenIdle(ctx context.Context, model string, goal inventory.Goal) (inventory.Model, error)
+	Import(ctx context.Context, model, path string) (inventory.Model, error)
+	Copy(ctx context.Context, model, path string) (inventory.Model, error)
+	Export(ctx context.Context, model, path string) (chatter.Exported, error)
 	Remove(ctx context.Context, model string) (freedBytes int64, err error)
 	Prune(ctx context.Context) (freedBytes int64, err error)
-	Progress(ctx context.Context) (node.Progress, error)
+	Progress(ctx context.Context) (chatter.Progress, error)
 }
 
 // Process is what an owner's commands ask of whichever process holds the data folder.
@@ -76,7 +77,7 @@ type arguments struct {
 	Model   string
 	Request engine.Request
 	All     bool
-	Goal    node.Goal
+	Goal    inventory.Goal
 	Path    string
 
 	Name, Value string

@@ -14,6 +14,7 @@ import (
 	"testing"
 
 	"github.com/kestrel-commons/kestrel/internal/engine"
+	"github.com/kestrel-commons/kestrel/internal/node/chatter"
 )
 
 // talker is a Chatter that can only chat.
@@ -22,8 +23,8 @@ type talker struct {
 	chat func(ctx context.Context, emit func(engine.Piece) error) error
 }
 
-func (c talker) Chat(ctx context.Context, _ string, _ engine.Request, emit func(engine.Piece) error) (engine.Result, error) {
-	return engine.Result{}, c.chat(ctx, emit)
+func (c talker) Chat(ctx context.Context, _ string, _ engine.Request, out chatter.Callbacks) (engine.Result, error) {
+	return engine.Result{}, c.chat(ctx, out.Piece)
 }
 
 func connect(t *testing.T, chat func(context.Context, func(engine.Piece) error) error) (*Server, *Client) {
@@ -47,7 +48,7 @@ func TestPiecesKeepTheirBytesAndErrorsTheirWords(t *testing.T) {
 		return errors.Join(emit(engine.Piece{Content: text[:1]}), emit(engine.Piece{Content: text[1:]}), errors.New("no reachable holder"))
 	})
 	var got strings.Builder
-	_, err := client.Chat(t.Context(), "m", engine.Request{}, func(piece engine.Piece) error { got.WriteString(piece.Content); return nil })
+	_, err := client.Chat(t.Context(), "m", engine.Request{}, chatter.Callbacks{Piece: func(piece engine.Piece) error { got.WriteString(piece.Content); return nil }})
 	if got.String() != text || err == nil || err.Error() != "no reachable holder" {
 		t.Errorf("got %q, %v", got.String(), err)
 	}
@@ -65,7 +66,7 @@ func TestEitherEndLeavingEndsTheChat(t *testing.T) {
 			<-ctx.Done()
 			return ctx.Err()
 		})
-		if _, err := client.Chat(t.Context(), "m", engine.Request{}, func(engine.Piece) error { return leave(server) }); err == nil {
+		if _, err := client.Chat(t.Context(), "m", engine.Request{}, chatter.Callbacks{Piece: func(engine.Piece) error { return leave(server) }}); err == nil {
 			t.Errorf("%s left, and half a reply passed for a whole one", name)
 		}
 		<-ended
@@ -75,7 +76,7 @@ func TestEitherEndLeavingEndsTheChat(t *testing.T) {
 func TestCallsNeedTheSecret(t *testing.T) {
 	_, client := connect(t, func(context.Context, func(engine.Piece) error) error { return nil })
 	client.at.Secret = "a guess"
-	if _, err := client.Chat(t.Context(), "m", engine.Request{}, nil); err == nil {
+	if _, err := client.Chat(t.Context(), "m", engine.Request{}, chatter.Callbacks{}); err == nil {
 		t.Error("a stranger was served")
 	}
 }
@@ -101,7 +102,7 @@ func TestAStrangerOnTheHoldersPortIsToldNothing(t *testing.T) {
 			t.Fatal(err)
 		}
 		_, found := Find(t.Context(), filepath.Dir(server.path))
-		_, err := client.Chat(t.Context(), "m", engine.Request{}, nil)
+		_, err := client.Chat(t.Context(), "m", engine.Request{}, chatter.Callbacks{})
 		if found || err == nil || heard.Load() > 0 {
 			t.Errorf("%s: taken for the holder: %v; the chat ended with %v; it heard %d calls", name, found, err, heard.Load())
 		}

@@ -21,7 +21,7 @@ import (
 
 	"github.com/kestrel-commons/kestrel/internal/durable"
 	"github.com/kestrel-commons/kestrel/internal/engine"
-	"github.com/kestrel-commons/kestrel/internal/node"
+	"github.com/kestrel-commons/kestrel/internal/node/chatter"
 )
 
 const (
@@ -136,13 +136,15 @@ func (h handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		}
 		return http.NewResponseController(w).Flush()
 	}
-	ctx := node.WithNotices(r.Context(), func(notice string) { _ = send(line{Notice: notice}) })
-	result, err := h.call(ctx, r.URL.Path, args, func(piece engine.Piece) error {
-		var encoded bytes.Buffer
-		if err := gob.NewEncoder(&encoded).Encode(piece); err != nil {
-			return err
-		}
-		return send(line{Piece: encoded.Bytes()})
+	result, err := h.call(r.Context(), r.URL.Path, args, chatter.Callbacks{
+		Notice: func(notice string) { _ = send(line{Notice: notice}) },
+		Piece: func(piece engine.Piece) error {
+			var encoded bytes.Buffer
+			if err := gob.NewEncoder(&encoded).Encode(piece); err != nil {
+				return err
+			}
+			return send(line{Piece: encoded.Bytes()})
+		},
 	})
 	var last line
 	if err == nil {
@@ -154,7 +156,7 @@ func (h handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	_ = send(last) // The write fails only if the caller has disconnected.
 }
 
-func (h handler) call(ctx context.Context, method string, args arguments, emit func(engine.Piece) error) (any, error) {
+func (h handler) call(ctx context.Context, method string, args arguments, out chatter.Callbacks) (any, error) {
 	switch method {
 	case "/ping":
 		return true, nil
@@ -168,35 +170,35 @@ func (h handler) call(ctx context.Context, method string, args arguments, emit f
 	if h.open == nil {
 		return nil, errors.New("the running kestrel offers no chatter")
 	}
-	chatter, err := h.open()
+	c, err := h.open()
 	if err != nil {
 		return nil, err
 	}
 	switch method {
 	case "/chat":
-		return chatter.Chat(ctx, args.Model, args.Request, emit)
+		return c.Chat(ctx, args.Model, args.Request, out)
 	case "/list":
-		return chatter.List(ctx)
+		return c.List(ctx)
 	case "/show":
-		return chatter.Show(ctx, args.Model)
+		return c.Show(ctx, args.Model)
 	case "/forecast":
-		return chatter.Forecast(ctx, args.Model)
+		return c.Forecast(ctx, args.Model)
 	case "/pull":
-		return chatter.Pull(ctx, args.Model, args.All)
+		return c.Pull(ctx, args.Model, args.All)
 	case "/idle":
-		return chatter.FetchWhenIdle(ctx, args.Model, args.Goal)
+		return c.FetchWhenIdle(ctx, args.Model, args.Goal)
 	case "/import":
-		return chatter.Import(ctx, args.Model, args.Path)
+		return c.Import(ctx, args.Model, args.Path)
 	case "/copy":
-		return chatter.Copy(ctx, args.Model, args.Path)
+		return c.Copy(ctx, args.Model, args.Path)
 	case "/export":
-		return chatter.Export(ctx, args.Model, args.Path)
+		return c.Export(ctx, args.Model, args.Path)
 	case "/remove":
-		return chatter.Remove(ctx, args.Model)
+		return c.Remove(ctx, args.Model)
 	case "/prune":
-		return chatter.Prune(ctx)
+		return c.Prune(ctx)
 	case "/progress":
-		return chatter.Progress(ctx)
+		return c.Progress(ctx)
 	}
 	return nil, fmt.Errorf("the running kestrel does not know %s; restart it with this version", method)
 }

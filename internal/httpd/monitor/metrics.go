@@ -10,6 +10,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/node"
 	"github.com/kestrel-commons/kestrel/internal/peer/exchange"
 	"github.com/kestrel-commons/kestrel/internal/peer/schedule"
+	"github.com/kestrel-commons/kestrel/internal/store"
 	"github.com/kestrel-commons/kestrel/internal/tracker"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
@@ -25,34 +26,46 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	}
 }
 
-func (s scrape) node(n *node.Node) {
+func (s scrape) node(n node.Member) {
 	s.add("healthy", "1 if /healthz finds no problem, and otherwise 0.", oneIf(problemOf(n) == ""))
 	s.add("catalog_version", "The version of the catalogue in use.", float64(n.Metadata().Catalog().Version))
 	s.add("relayed_bytes_total", "Bytes that this node has relayed for peers that cannot connect to each other directly.", float64(n.RelayedBytes()))
-	if t := n.Tracker(); t != nil {
-		s.swarm(t)
-		return
+	switch n := n.(type) {
+	case *node.Tracker:
+		s.swarm(n.Tracker())
+	case *node.Seed:
+		s.peer(n.Peer)
+		s.add("damaged_slices", "Slices that the seed withholds because its files have changed or are missing.", float64(n.Origin().Damaged()))
+	case *node.Donor:
+		s.peer(n.Peer)
+		s.store(n.Store())
+		s.donor(n)
+	case *node.Chatter:
+		s.peer(n.Peer)
+		s.store(n.Store())
 	}
+}
+
+func (s scrape) peer(n *node.Peer) {
 	s.add("trackers", "Trackers that this node is connected to.", float64(n.TrackerClient().Connected()))
 	s.add("stand_ins", "Seeds and donors that this node is using in place of the trackers.", float64(n.StandIns()))
 	s.traffic(n.Stats())
-	if origin := n.Origin(); origin != nil {
-		s.add("damaged_slices", "Slices that the seed withholds because its files have changed or are missing.", float64(origin.Damaged()))
+}
+
+func (s scrape) store(store *store.Store) {
+	used, capBytes := store.Usage()
+	s.add("store_slices", "Slices that have been verified and synced to disk.", float64(len(store.List())))
+	s.add("store_bytes", "Bytes of weights on disk, plus the room reserved for weights that are arriving.", float64(used))
+	if capBytes < math.MaxInt64 {
+		s.add("store_cap_bytes", "The limit on the bytes of weights that this node keeps.", float64(capBytes))
 	}
-	if store := n.Store(); store != nil {
-		used, capBytes := store.Usage()
-		s.add("store_slices", "Slices that have been verified and synced to disk.", float64(len(store.List())))
-		s.add("store_bytes", "Bytes of weights on disk, plus the room reserved for weights that are arriving.", float64(used))
-		if capBytes < math.MaxInt64 {
-			s.add("store_cap_bytes", "The limit on the bytes of weights that this node keeps.", float64(capBytes))
-		}
-	}
-	if donor := n.Donor(); donor != nil {
-		stats := donor.Stats()
-		s.add("donor_orders", "Orders from the trackers that this donor has accepted and not yet finished.", float64(stats.Orders))
-		for outcome, count := range map[string]int64{"stored": stats.Stored, "evicted": stats.Evicted, "failed": stats.Failed} {
-			s.add("donor_slices_total", "Slices that this donor has stored, evicted or failed to fetch on the trackers' orders.", float64(count), label{"outcome", outcome})
-		}
+}
+
+func (s scrape) donor(n *node.Donor) {
+	stats := n.Donor().Stats()
+	s.add("donor_orders", "Orders from the trackers that this donor has accepted and not yet finished.", float64(stats.Orders))
+	for outcome, count := range map[string]int64{"stored": stats.Stored, "evicted": stats.Evicted, "failed": stats.Failed} {
+		s.add("donor_slices_total", "Slices that this donor has stored, evicted or failed to fetch on the trackers' orders.", float64(count), label{"outcome", outcome})
 	}
 }
 

@@ -3,6 +3,7 @@
 package monitor
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"net/http"
@@ -17,10 +18,10 @@ import (
 )
 
 // Nodes returns the nodes that a process is running now. No two of them have the same role.
-type Nodes func() []*node.Node
+type Nodes func() []node.Member
 
 // Always returns a Nodes for a process whose set of nodes never changes.
-func Always(nodes ...*node.Node) Nodes { return func() []*node.Node { return nodes } }
+func Always(nodes ...node.Member) Nodes { return func() []node.Member { return nodes } }
 
 // Mount adds /metrics and /healthz to mux.
 func Mount(mux *http.ServeMux, nodes Nodes) {
@@ -52,29 +53,43 @@ func (h health) ServeHTTP(w http.ResponseWriter, _ *http.Request) {
 	_ = json.NewEncoder(w).Encode(map[string]any{"ok": len(problems) == 0, "problems": problems})
 }
 
-func problemOf(n *node.Node) string {
-	if t := n.Tracker(); t != nil {
-		if !t.Status().Ready {
+// problemOf says why a node cannot do its whole job, or returns "" if it can.
+func problemOf(member node.Member) string {
+	switch n := member.(type) {
+	case *node.Tracker:
+		if !n.Tracker().Status().Ready {
 			return "catching up with the swarm"
 		}
-		return ""
+	case *node.Seed:
+		return cmp.Or(problemOfPeer(n.Peer), problemOfSeed(n))
+	case *node.Donor:
+		return cmp.Or(problemOfPeer(n.Peer), problemOfDonor(n))
+	case *node.Chatter:
+		return problemOfPeer(n.Peer)
 	}
+	return ""
+}
+
+func problemOfPeer(n *node.Peer) string {
 	switch {
 	case n.Paused() != nil:
 		return "paused by its owner's settings"
 	case n.TrackerClient().Connected() == 0:
 		return "no tracker answers"
-	case n.Donor() != nil && n.Donor().Stats().Standing != wire.Keeping:
-		return n.Donor().Stats().Standing.String() + ", so its copies do not count"
-	case n.Origin() != nil:
-		return problemOfSeed(n)
+	}
+	return ""
+}
+
+func problemOfDonor(n *node.Donor) string {
+	if standing := n.Donor().Stats().Standing; standing != wire.Keeping {
+		return standing.String() + ", so its copies do not count"
 	}
 	return ""
 }
 
 // problemOfSeed returns what is wrong with a seed, or "". It names no files, since the health check may be public; the log
 // names them.
-func problemOfSeed(n *node.Node) string {
+func problemOfSeed(n *node.Seed) string {
 	switch err := n.CheckOperator(); {
 	case errors.Is(err, publish.ErrBehind):
 		return publish.ErrBehind.Error()

@@ -11,10 +11,9 @@ import (
 
 	"github.com/kestrel-commons/kestrel/internal/node"
 	"github.com/kestrel-commons/kestrel/internal/node/nodetest"
-	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-func get(path string, nodes ...*node.Node) (status int, body string) {
+func get(path string, nodes ...node.Member) (status int, body string) {
 	mux, w := http.NewServeMux(), httptest.NewRecorder()
 	Mount(mux, Always(nodes...))
 	mux.ServeHTTP(w, httptest.NewRequest(http.MethodGet, path, nil))
@@ -23,16 +22,16 @@ func get(path string, nodes ...*node.Node) (status int, body string) {
 
 func TestEveryRoleIsMonitored(t *testing.T) {
 	swarm := nodetest.New(t)
-	donor := swarm.Start(node.Config{Role: wire.Donor, DiskBytes: 1 << 20})
-	chatter := swarm.Start(node.Config{Role: wire.Chatter})
-	await := func(path string, wantStatus int, want string, nodes ...*node.Node) {
+	donor := swarm.StartDonor(node.Config{DiskBytes: 1 << 20})
+	chatter := swarm.StartChatter(node.Config{})
+	await := func(path string, wantStatus int, want string, nodes ...node.Member) {
 		t.Helper()
 		swarm.Await(path+" to say "+want, func() bool {
 			status, body := get(path, nodes...)
 			return status == wantStatus && strings.Contains(body, want)
 		})
 	}
-	all := []*node.Node{swarm.Tracker, swarm.Seed, donor, chatter}
+	all := []node.Member{swarm.Tracker, swarm.Seed, donor, chatter}
 
 	await("/healthz", http.StatusOK, `"ok":true`, all...)
 	for _, line := range []string{
@@ -58,6 +57,6 @@ func TestEveryRoleIsMonitored(t *testing.T) {
 
 	swarm.Tracker.Close()
 	await("/healthz", http.StatusServiceUnavailable, "chatter: no tracker answers", chatter)
-	restarted := swarm.Start(node.Config{Role: wire.Tracker})
+	restarted := swarm.StartTracker(node.Config{})
 	await("/healthz", http.StatusServiceUnavailable, "tracker: catching up", restarted)
 }

@@ -19,8 +19,8 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/httpd/api"
 	"github.com/kestrel-commons/kestrel/internal/httpd/endpoint"
 	"github.com/kestrel-commons/kestrel/internal/node"
+	"github.com/kestrel-commons/kestrel/internal/node/chatter"
 	"github.com/kestrel-commons/kestrel/internal/node/nodetest"
-	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
 const (
@@ -38,43 +38,43 @@ type scripted struct {
 	goOn chan struct{}
 }
 
-func (s *scripted) Chat(ctx context.Context, _ string, req engine.Request, emit func(engine.Piece) error) (engine.Result, error) {
+func (s *scripted) Chat(ctx context.Context, _ string, req engine.Request, out chatter.Callbacks) (engine.Result, error) {
 	result := engine.Result{ReplyTokens: 7}
 	switch req.Messages[len(req.Messages)-1].Content {
 	case "fail":
-		return result, errors.Join(emit(engine.Piece{Content: "half a"}), errors.New("broken off"))
+		return result, errors.Join(out.Piece(engine.Piece{Content: "half a"}), errors.New("broken off"))
 	case "hang":
-		emit(engine.Piece{Content: "so far"})
+		out.Piece(engine.Piece{Content: "so far"})
 		<-ctx.Done()
 		return result, ctx.Err()
 	case "wait":
-		emit(engine.Piece{Content: fmt.Sprintf("chat %d began", s.chats.Add(1))})
+		out.Piece(engine.Piece{Content: fmt.Sprintf("chat %d began", s.chats.Add(1))})
 		select {
 		case <-s.goOn:
-			return result, emit(engine.Piece{Content: " and ended"})
+			return result, out.Piece(engine.Piece{Content: " and ended"})
 		case <-ctx.Done():
 			close(s.goOn)
 			return result, ctx.Err()
 		}
 	case "markdown":
-		emit(engine.Piece{Reasoning: "Let me see."})
-		return result, emit(engine.Piece{Content: markdown})
+		out.Piece(engine.Piece{Reasoning: "Let me see."})
+		return result, out.Piece(engine.Piece{Content: markdown})
 	case "hostile":
-		return result, emit(engine.Piece{Content: hostile})
+		return result, out.Piece(engine.Piece{Content: hostile})
 	case "settings":
-		return result, emit(engine.Piece{Content: fmt.Sprint(req.Messages[0].Content, req.Sampling.Temperature, req.Sampling.TopP, req.MaxTokens, req.Effort)})
+		return result, out.Piece(engine.Piece{Content: fmt.Sprint(req.Messages[0].Content, req.Sampling.Temperature, req.Sampling.TopP, req.MaxTokens, req.Effort)})
 	}
 	var said []string
 	for _, m := range req.Messages {
 		said = append(said, m.Content)
 	}
-	return result, emit(engine.Piece{Content: fmt.Sprintf("chat %d (%s)", s.chats.Add(1), strings.Join(said, ", "))})
+	return result, out.Piece(engine.Piece{Content: fmt.Sprintf("chat %d (%s)", s.chats.Add(1), strings.Join(said, ", "))})
 }
 
 func scriptedPage(t *testing.T) tab { return pageWith(t, new(scripted)) }
 
 func pageWith(t *testing.T, chatter *scripted) tab {
-	return browse(t, serve(t, "", siteWith(nodetest.New(t).Start(node.Config{Role: wire.Chatter}), chatter)))
+	return browse(t, serve(t, "", siteWith(nodetest.New(t).StartChatter(node.Config{}), chatter)))
 }
 
 // click waits for the last element that selector finds, and clicks it.

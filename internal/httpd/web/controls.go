@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/kestrel-commons/kestrel/internal/node"
+	"github.com/kestrel-commons/kestrel/internal/node/inventory"
 )
 
 // Controls serves the actions on the volunteer's page: chatting, starting a background download, and changing limits.
@@ -14,7 +15,7 @@ type Controls struct {
 	// API answers OpenAI's chat completions.
 	API http.Handler
 	// Chatter returns the volunteer's chatter, and starts it if it is not running yet.
-	Chatter func() (*node.Node, error)
+	Chatter func() (*node.Chatter, error)
 	// Settings returns each setting that has been given a value, with the value as it was written.
 	Settings func(context.Context) (map[string]string, error)
 	// Change applies a setting and saves it, as kestrel config does. An empty value is the default.
@@ -40,7 +41,7 @@ func (c Controls) setIdleGoal(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return n.FetchWhenIdle(r.Context(), r.FormValue("model"), node.Goal(r.FormValue("goal")))
+	return n.FetchWhenIdle(r.Context(), r.FormValue("model"), inventory.Goal(r.FormValue("goal")))
 }
 
 func (c Controls) limits(r *http.Request) (any, error) {

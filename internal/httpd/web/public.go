@@ -27,7 +27,7 @@ const publicLifetime = 2 * time.Second
 
 // Public returns the page that a tracker shows to anyone: the models, the swarm's health, and how to get Kestrel and join.
 // It has no script, no volunteer's address or id, and no invite but the public one.
-func Public(n *node.Node, offer release.Offer) http.Handler {
+func Public(n *node.Tracker, offer release.Offer) http.Handler {
 	return (&publicPage{node: n, offer: offer}).site()
 }
 
@@ -43,7 +43,7 @@ func (p *publicPage) site() http.Handler {
 
 // Linked is like Public, but serves the page only under a path that has a valid invite, as the link from kestrel share does.
 // Someone who merely finds the port learns nothing.
-func Linked(n *node.Node, offer release.Offer) http.Handler {
+func Linked(n *node.Tracker, offer release.Offer) http.Handler {
 	page := (&publicPage{node: n, offer: offer, amongFriends: true}).site()
 	mux := http.NewServeMux()
 	mux.HandleFunc("/{invite}/", func(w http.ResponseWriter, r *http.Request) {
@@ -62,7 +62,7 @@ func Linked(n *node.Node, offer release.Offer) http.Handler {
 }
 
 type publicPage struct {
-	node     *node.Node
+	node     *node.Tracker
 	offer    release.Offer
 	template *template.Template
 	// amongFriends is true for the page of kestrel share. Such a swarm is expected to have no donors, so the page does not

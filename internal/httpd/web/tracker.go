@@ -21,14 +21,14 @@ const (
 
 // Tracker returns the page of a tracker, whose load it records until ctx ends.
 // The page has only counts: no volunteer's address or id reaches this package.
-func Tracker(ctx context.Context, n *node.Node) http.Handler {
+func Tracker(ctx context.Context, n *node.Tracker) http.Handler {
 	t := &trackerPage{node: n}
 	go t.load.record(ctx, n.Tracker().SeedBytesPerS, n.Host().RelayedBytes)
 	return selfContained(newSite("tracker.html", t.state, t.grid))
 }
 
 type trackerPage struct {
-	node *node.Node
+	node *node.Tracker
 	load history
 }
 

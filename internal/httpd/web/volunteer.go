@@ -9,12 +9,13 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/network"
 	"github.com/kestrel-commons/kestrel/internal/node"
 	"github.com/kestrel-commons/kestrel/internal/node/estimate"
+	"github.com/kestrel-commons/kestrel/internal/node/inventory"
 	"github.com/kestrel-commons/kestrel/internal/node/limits"
 )
 
 // Volunteer returns the page of a process that runs a chatter, a donor or both. The function nodes returns the nodes that
 // have started, of which there must be at least one. The caller must also mount Controls, which the page's buttons use.
-func Volunteer(nodes func() []*node.Node, traffic func() limits.Status) http.Handler {
+func Volunteer(nodes func() []node.Member, traffic func() limits.Status) http.Handler {
 	v := volunteer{nodes, traffic}
 	mux := newSite("volunteer.html", v.state, v.grid)
 	mux.Handle("GET /ui/forecast", jsonHandler(v.forecast))
@@ -22,7 +23,7 @@ func Volunteer(nodes func() []*node.Node, traffic func() limits.Status) http.Han
 }
 
 type volunteer struct {
-	nodes   func() []*node.Node
+	nodes   func() []node.Member
 	traffic func() limits.Status
 }
 
@@ -59,10 +60,11 @@ type donation struct {
 
 func (v volunteer) state(*http.Request) (any, error) {
 	nodes := v.nodes()
+	first := volunteerOf(nodes[0])
 	s := volunteerState{
-		Models:   append([]catalog.Model{}, nodes[0].Metadata().Catalog().Models...),
-		Trackers: nodes[0].TrackerClient().Connected(),
-		ShutOut:  nodes[0].ShutOut(),
+		Models:   append([]catalog.Model{}, first.Metadata().Catalog().Models...),
+		Trackers: first.TrackerClient().Connected(),
+		ShutOut:  first.ShutOut(),
 		Traffic:  v.traffic(),
 		Paths:    make(map[string]int),
 	}
@@ -72,17 +74,26 @@ func (v volunteer) state(*http.Request) (any, error) {
 	return s, nil
 }
 
-func (s *volunteerState) add(n *node.Node) {
-	stats := n.Stats()
+// volunteerOf returns the part that donors and chatters have in common.
+func volunteerOf(n node.Member) *node.Volunteer {
+	if donor, ok := n.(*node.Donor); ok {
+		return donor.Volunteer
+	}
+	return n.(*node.Chatter).Volunteer
+}
+
+func (s *volunteerState) add(n node.Member) {
+	stats := volunteerOf(n).Stats()
 	s.SentBytes += stats.SentBytes
 	s.ReceivedBytes += stats.ReceivedBytes
 	for path, neighbours := range stats.Paths {
 		s.Paths[network.Path(path).String()] += neighbours
 	}
-	if n.Donor() != nil {
+	switch n := n.(type) {
+	case *node.Donor:
 		used, capBytes := n.Store().Usage()
 		s.Donor = &donation{len(n.Store().List()), used, capBytes}
-	} else {
+	case *node.Chatter:
 		s.Waiting = waiting{stats.AwaitedSlices, stats.AwaitedBytes, stats.Sources, stats.DownBytesPerS, n.FirstToken(), n.ShutOut()}
 	}
 }
@@ -91,7 +102,7 @@ func (s *volunteerState) add(n *node.Node) {
 // whose owner has not chatted, because opening the page should not start one.
 func (v volunteer) forecast(r *http.Request) (any, error) {
 	for _, n := range v.nodes() {
-		if n.Donor() == nil {
+		if n, ok := n.(*node.Chatter); ok {
 			return n.Forecast(r.Context(), r.FormValue("model"))
 		}
 	}
@@ -108,10 +119,10 @@ const (
 
 type volunteerGrid struct {
 	grid
-	LocalSlices int       `json:"local_slices"`
-	LocalBytes  int64     `json:"local_bytes"`
-	IdleGoal    node.Goal `json:"idle_goal"`
-	IdleHalted  string    `json:"idle_halted"`
+	LocalSlices int            `json:"local_slices"`
+	LocalBytes  int64          `json:"local_bytes"`
+	IdleGoal    inventory.Goal `json:"idle_goal"`
+	IdleHalted  string         `json:"idle_halted"`
 	// FirstReplyBytes is how much a first chat needs by the end of its reply. The page shows it when no chatter is running
 	// to make a full forecast.
 	FirstReplyBytes int64 `json:"first_reply_bytes"`
@@ -119,14 +130,14 @@ type volunteerGrid struct {
 
 func (v volunteer) grid(r *http.Request) (any, error) {
 	nodes := v.nodes()
-	m, err := nodes[0].TrackerClient().Model(r.Context(), r.FormValue("model"))
+	m, err := volunteerOf(nodes[0]).TrackerClient().Model(r.Context(), r.FormValue("model"))
 	if err != nil {
 		return nil, fmt.Errorf("drawing the map: %w", err)
 	}
 	g := volunteerGrid{grid: newGrid(m, make([]byte, m.Len()))}
 	_, g.FirstReplyBytes = estimate.FirstChat(m.Layout)
 	for _, n := range nodes {
-		if n.Donor() == nil {
+		if n, ok := n.(*node.Chatter); ok {
 			g.IdleGoal, g.IdleHalted = n.IdleGoal(m)
 		}
 	}
@@ -143,13 +154,14 @@ func (v volunteer) grid(r *http.Request) (any, error) {
 	return g, nil
 }
 
-func whereIs(n *node.Node, slice manifest.Slice) byte {
-	switch chunks := n.Store().Have(slice.Hash).Len(); {
+func whereIs(n node.Member, slice manifest.Slice) byte {
+	_, isDonor := n.(*node.Donor)
+	switch chunks := volunteerOf(n).Store().Have(slice.Hash).Len(); {
 	case chunks == 0:
 		return elsewhere
 	case chunks < slice.Chunks():
 		return arriving
-	case n.Donor() != nil:
+	case isDonor:
 		return donated
 	}
 	return fetched

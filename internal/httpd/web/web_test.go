@@ -20,6 +20,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/httpd"
 	"github.com/kestrel-commons/kestrel/internal/httpd/api"
 	"github.com/kestrel-commons/kestrel/internal/node"
+	"github.com/kestrel-commons/kestrel/internal/node/inventory"
 	"github.com/kestrel-commons/kestrel/internal/node/limits"
 	"github.com/kestrel-commons/kestrel/internal/node/nodetest"
 	"github.com/kestrel-commons/kestrel/internal/wire"
@@ -28,22 +29,27 @@ import (
 // backend adapts a chatter to api.Backend. It lists no models, since the page gets those from ui/state.
 type backend struct{ chatter api.Chatter }
 
-func (backend) List(context.Context) ([]node.Model, error) { return nil, nil }
-func (b backend) Chatter() (api.Chatter, error)            { return b.chatter, nil }
+func (backend) List(context.Context) ([]inventory.Model, error) { return nil, nil }
+func (b backend) Chatter() (api.Chatter, error)                 { return b.chatter, nil }
 
-func volunteerSite(n *node.Node) http.Handler { return siteWith(n, n) }
+func volunteerSite(n *node.Chatter) http.Handler { return siteWith(n, n) }
 
 // siteWith returns the volunteer's page for node n, with chatter answering its chats.
-func siteWith(n *node.Node, chatter api.Chatter) http.Handler {
+func siteWith(n node.Member, chatter api.Chatter) http.Handler {
 	traffic := func() limits.Status {
 		const sentInEarlierRuns = 7e9
-		sentBytes, receivedBytes := n.Traffic()
+		sentBytes, receivedBytes := volunteerOf(n).Traffic()
 		return limits.Status{Totals: limits.Totals{SentBytes: sentInEarlierRuns + sentBytes, ReceivedBytes: receivedBytes}}
 	}
 	mux := http.NewServeMux()
-	mux.Handle("/", Volunteer(func() []*node.Node { return []*node.Node{n} }, traffic))
+	mux.Handle("/", Volunteer(func() []node.Member { return []node.Member{n} }, traffic))
 	Controls{
-		API: mux, Chatter: func() (*node.Node, error) { return n, nil },
+		API: mux, Chatter: func() (*node.Chatter, error) {
+			if chatter, ok := n.(*node.Chatter); ok {
+				return chatter, nil
+			}
+			return nil, errors.New("this test has no chatter")
+		},
 		Settings: func(context.Context) (map[string]string, error) { return nil, nil },
 	}.Mount(mux)
 	httpd.MountAPIs(mux, backend{chatter})
@@ -72,7 +78,7 @@ func (p tab) say(prompt string) {
 func TestAChatLightsUpTheMap(t *testing.T) {
 	t.Parallel()
 	swarm := nodetest.New(t)
-	chatter := swarm.Start(node.Config{Role: wire.Chatter})
+	chatter := swarm.StartChatter(node.Config{})
 	url := serve(t, "secret", volunteerSite(chatter))
 	page := browse(t, strings.Replace(url, "://", "://me:secret@", 1))
 	page.await("#local", "textContent", "0 of 66 slices")
@@ -95,7 +101,7 @@ func TestAChatLightsUpTheMap(t *testing.T) {
 
 func TestThePageFetchesWhileYouTypeAndOffersTheRest(t *testing.T) {
 	t.Parallel()
-	page := browse(t, serve(t, "", volunteerSite(nodetest.New(t).Start(node.Config{Role: wire.Chatter}))))
+	page := browse(t, serve(t, "", volunteerSite(nodetest.New(t).StartChatter(node.Config{}))))
 	page.await("#local", "textContent", "0 of 66 slices")
 	page.do(chromedp.SendKeys("#prompt", "how"))
 	page.await("#idle", "textContent", "likely to need")
@@ -107,7 +113,7 @@ func TestThePageFetchesWhileYouTypeAndOffersTheRest(t *testing.T) {
 func TestAChatSaysWhyItWaitsAndWhyItFails(t *testing.T) {
 	t.Parallel()
 	swarm := nodetest.New(t)
-	chatter := swarm.Start(node.Config{Role: wire.Chatter, Patience: 10 * time.Second})
+	chatter := swarm.StartChatter(node.Config{Patience: 10 * time.Second})
 	page := browse(t, serve(t, "", volunteerSite(chatter)))
 	page.await("#local", "textContent", "0 of 66 slices")
 	swarm.Seed.Close()
@@ -119,8 +125,8 @@ func TestAChatSaysWhyItWaitsAndWhyItFails(t *testing.T) {
 func TestADonorSeesWhatItKeeps(t *testing.T) {
 	t.Parallel()
 	swarm := nodetest.New(t)
-	donor := swarm.Start(node.Config{Role: wire.Donor, DiskBytes: 1e6})
-	page := browse(t, serve(t, "", volunteerSite(donor)))
+	donor := swarm.StartDonor(node.Config{DiskBytes: 1e6})
+	page := browse(t, serve(t, "", siteWith(donor, nil)))
 	page.await("#sent", "textContent", "7.0 GB")
 	page.await("#kept", "textContent", "66 slices in 1.0 MB")
 	page.await("canvas", "ariaLabel", "kept for others: 66")
@@ -130,8 +136,8 @@ func TestADonorSeesWhatItKeeps(t *testing.T) {
 func TestADonorSeesThatItIsShutOut(t *testing.T) {
 	t.Parallel()
 	swarm := nodetest.New(t)
-	donor := swarm.Start(node.Config{Role: wire.Donor, DiskBytes: 1e6})
-	page := browse(t, serve(t, "", volunteerSite(donor)))
+	donor := swarm.StartDonor(node.Config{DiskBytes: 1e6})
+	page := browse(t, serve(t, "", siteWith(donor, nil)))
 	page.await("#link", "textContent", "Connected")
 	if err := swarm.Operator.Ban([]wire.PeerID{donor.Self().ID}, nil); err != nil {
 		t.Fatal(err)
@@ -149,7 +155,7 @@ func TestTheTrackersPageFollowsTheCopies(t *testing.T) {
 
 	var secrets []string
 	for range 3 {
-		donor := swarm.Start(node.Config{Role: wire.Donor, DiskBytes: 1e6})
+		donor := swarm.StartDonor(node.Config{DiskBytes: 1e6})
 		secrets = append(secrets, "127.0.0.1", donor.Self().ID.String())
 	}
 	page.await(".verdict", "textContent", "ready to announce")
@@ -193,10 +199,10 @@ func TestHistoryKeepsAnHourOfRates(t *testing.T) {
 
 func TestThePagePausesAndSetsLimits(t *testing.T) {
 	t.Parallel()
-	n := nodetest.New(t).Start(node.Config{Role: wire.Chatter})
+	n := nodetest.New(t).StartChatter(node.Config{})
 	var settings sync.Map
 	mux := http.NewServeMux()
-	mux.Handle("/", Volunteer(func() []*node.Node { return []*node.Node{n} }, func() limits.Status { return limits.Status{} }))
+	mux.Handle("/", Volunteer(func() []node.Member { return []node.Member{n} }, func() limits.Status { return limits.Status{} }))
 	Controls{
 		Settings: func(context.Context) (map[string]string, error) {
 			given := map[string]string{"api-key": "secret"}

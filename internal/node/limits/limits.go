@@ -73,7 +73,7 @@ func (l Limits) pauseReason(now time.Time, monthBytes int64) string {
 	return ""
 }
 
-// subject is the part of a node.Node that an Enforcer uses.
+// subject is the part of a node.Donor or node.Chatter that an Enforcer uses.
 type subject interface {
 	SetLimits(node.Limits)
 	SetPaused(reason string)
@@ -139,22 +139,38 @@ func (e *Enforcer) run(ctx context.Context) {
 	}
 }
 
-// Start starts a chatter or a donor under the limits, which replace those in cfg.
-func (e *Enforcer) Start(ctx context.Context, cfg node.Config) (*node.Node, error) {
+// StartDonor starts a donor under the limits, which replace those in cfg.
+func (e *Enforcer) StartDonor(ctx context.Context, cfg node.Config) (*node.Donor, error) {
+	donor, err := node.StartDonor(ctx, e.limit(cfg, wire.Donor))
+	if err == nil {
+		e.add(donor, wire.Donor)
+	}
+	return donor, err
+}
+
+// StartChatter starts a chatter under the limits, which replace those in cfg.
+func (e *Enforcer) StartChatter(ctx context.Context, cfg node.Config) (*node.Chatter, error) {
+	chatter, err := node.StartChatter(ctx, e.limit(cfg, wire.Chatter))
+	if err == nil {
+		e.add(chatter, wire.Chatter)
+	}
+	return chatter, err
+}
+
+// limit returns cfg with the limits that now apply to a node in the given role.
+func (e *Enforcer) limit(cfg node.Config, role wire.Role) node.Config {
 	e.mu.Lock()
-	l := e.limits.For(cfg.Role, e.ledger.Bytes)
-	cfg.DiskBytes, cfg.HeadroomBytes, cfg.UpBytesPerS, cfg.DownBytesPerS = l.DiskBytes, l.HeadroomBytes, l.UpBytesPerS, l.DownBytesPerS
+	defer e.mu.Unlock()
+	l := e.limits.For(role, e.ledger.Bytes)
+	cfg.DiskBytes = l.DiskBytes
+	cfg.HeadroomBytes = l.HeadroomBytes
+	cfg.UpBytesPerS = l.UpBytesPerS
+	cfg.DownBytesPerS = l.DownBytesPerS
 	cfg.Paused = e.reason
 	if e.limits.Offline {
-		cfg.Listen = "127.0.0.1:0" // so that it does not even refuse a caller
+		cfg.Listen = "127.0.0.1:0" // An offline node must not even send a refusal to another machine.
 	}
-	e.mu.Unlock()
-
-	n, err := node.Start(ctx, cfg)
-	if err == nil {
-		e.add(n, cfg.Role)
-	}
-	return n, err
+	return cfg
 }
 
 func (e *Enforcer) add(s subject, role wire.Role) {
@@ -165,7 +181,7 @@ func (e *Enforcer) add(s subject, role wire.Role) {
 	s.SetPaused(e.reason)
 }
 
-// Set replaces the limits. They are in force when it returns, except as node.Node.SetLimits says.
+// Set replaces the limits. They are in force when it returns, except as node.Volunteer.SetLimits says.
 func (e *Enforcer) Set(l Limits) {
 	e.mu.Lock()
 	e.limits = l

@@ -3,6 +3,7 @@
 package nodetest
 
 import (
+	"context"
 	"path/filepath"
 	"testing"
 	"time"
@@ -18,10 +19,11 @@ import (
 
 // Swarm is a tracker and a seed with one model.
 type Swarm struct {
-	Tracker, Seed *node.Node
-	Operator      *publish.Folder
-	Model         *manifest.Manifest
-	File          string // the model's full copy
+	Tracker  *node.Tracker
+	Seed     *node.Seed
+	Operator *publish.Folder
+	Model    *manifest.Manifest
+	File     string // the model's full copy
 
 	t      testing.TB
 	invite catalog.Invite
@@ -55,17 +57,34 @@ func Publish(t testing.TB, file string, opts publish.Options, adjustSeed ...func
 	s.Model, err = folder.Publish(t.Context(), s.File, opts)
 	s.must(err)
 
-	s.Tracker = s.Start(node.Config{Role: wire.Tracker, DataDir: trackerDir, Listen: tracker.Addrs[0], NewSwarm: true})
-	seed := node.Config{Role: wire.Seed, DataDir: seedDir, OperatorDir: operatorDir}
+	s.Tracker = s.StartTracker(node.Config{DataDir: trackerDir, Listen: tracker.Addrs[0], NewSwarm: true})
+	seed := node.Config{DataDir: seedDir, OperatorDir: operatorDir}
 	for _, adjust := range adjustSeed {
 		adjust(&seed)
 	}
-	s.Seed = s.Start(seed)
+	s.Seed = start(s, node.StartSeed, seed)
 	return s
 }
 
-// Start adds a node. Its invite, and unless given its folder and address, are filled in.
-func (s *Swarm) Start(cfg node.Config) *node.Node {
+// StartTracker adds a tracker. It fills in the invite, and the folder and the address unless cfg has them.
+func (s *Swarm) StartTracker(cfg node.Config) *node.Tracker {
+	s.t.Helper()
+	return start(s, node.StartTracker, cfg)
+}
+
+// StartDonor adds a donor. It fills in the invite, and the folder and the address unless cfg has them.
+func (s *Swarm) StartDonor(cfg node.Config) *node.Donor {
+	s.t.Helper()
+	return start(s, node.StartDonor, cfg)
+}
+
+// StartChatter adds a chatter. It fills in the invite, and the folder and the address unless cfg has them.
+func (s *Swarm) StartChatter(cfg node.Config) *node.Chatter {
+	s.t.Helper()
+	return start(s, node.StartChatter, cfg)
+}
+
+func start[R node.Member](s *Swarm, startRole func(context.Context, node.Config) (R, error), cfg node.Config) R {
 	s.t.Helper()
 	cfg.Invite = s.invite
 	if cfg.DataDir == "" {
@@ -74,7 +93,7 @@ func (s *Swarm) Start(cfg node.Config) *node.Node {
 	if cfg.Listen == "" {
 		cfg.Listen = "127.0.0.1:0"
 	}
-	n, err := node.Start(s.t.Context(), cfg)
+	n, err := startRole(s.t.Context(), cfg)
 	s.must(err)
 	s.t.Cleanup(func() { n.Close() })
 	return n

@@ -45,15 +45,15 @@ func main() {
 		return
 	}
 
-	var started atomic.Pointer[node.Node]
+	var started atomic.Pointer[node.Donor]
 	models := func() []catalog.Model {
 		if n := started.Load(); n != nil {
 			return n.Metadata().Catalog().Models
 		}
 		return nil
 	}
-	n, err := node.Start(context.Background(), node.Config{
-		Role: wire.Donor, DataDir: filepath.Join(os.Getenv("KESTREL_DATA"), "donor"), Invite: invite, DiskBytes: *diskBytes,
+	n, err := node.StartDonor(context.Background(), node.Config{
+		DataDir: filepath.Join(os.Getenv("KESTREL_DATA"), "donor"), Invite: invite, DiskBytes: *diskBytes,
 		Edge: liar.Wrap(bare{}, scenario.Vice(*vice), models), Log: slog.Default(),
 	})
 	if err != nil {

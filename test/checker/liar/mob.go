@@ -13,7 +13,6 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/node"
-	"github.com/kestrel-commons/kestrel/internal/wire"
 	"github.com/kestrel-commons/kestrel/test/hostile"
 )
 
@@ -24,7 +23,7 @@ const identities = 6
 func besiege(invite catalog.Invite, attack, model string, length time.Duration) (blows int64, err error) {
 	ctx, cancel := context.WithTimeout(context.Background(), length)
 	defer cancel()
-	scout, err := node.Start(ctx, node.Config{Role: wire.Chatter, DataDir: filepath.Join(os.Getenv("KESTREL_DATA"), "chatter"), Invite: invite})
+	scout, err := node.StartChatter(ctx, node.Config{DataDir: filepath.Join(os.Getenv("KESTREL_DATA"), "chatter"), Invite: invite})
 	if err != nil {
 		return 0, err
 	}
@@ -37,7 +36,7 @@ func besiege(invite catalog.Invite, attack, model string, length time.Duration) 
 }
 
 // findTarget picks the holders of the model's first slice, which every chat needs. The seed is among them.
-func findTarget(ctx context.Context, scout *node.Node, model string) (target hostile.Target, ok bool) {
+func findTarget(ctx context.Context, scout *node.Chatter, model string) (target hostile.Target, ok bool) {
 	m, err := scout.TrackerClient().Model(ctx, model)
 	if err != nil {
 		return target, false

@@ -11,7 +11,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/engine"
 	"github.com/kestrel-commons/kestrel/internal/httpd/api"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
-	"github.com/kestrel-commons/kestrel/internal/node"
+	"github.com/kestrel-commons/kestrel/internal/node/inventory"
 )
 
 // version is the version of Ollama whose API this package follows. Clients choose which features to use by it.
@@ -24,8 +24,8 @@ func Mount(mux *http.ServeMux, backend api.Backend) {
 	s := server{backend}
 	for pattern, serve := range map[string]func(*api.Conn) error{
 		"GET /api/version":   func(c *api.Conn) error { c.JSON(api.Object{"version": version}); return nil },
-		"GET /api/tags":      s.list(func(node.Model) bool { return true }),
-		"GET /api/ps":        s.list(func(m node.Model) bool { return m.Loaded }),
+		"GET /api/tags":      s.list(func(inventory.Model) bool { return true }),
+		"GET /api/ps":        s.list(func(m inventory.Model) bool { return m.Loaded }),
 		"POST /api/show":     s.show,
 		"POST /api/pull":     s.pull,
 		"DELETE /api/delete": s.remove,
@@ -66,7 +66,7 @@ func (s server) resolve(ctx context.Context, t target) string {
 	return name
 }
 
-func (s server) list(wanted func(node.Model) bool) func(*api.Conn) error {
+func (s server) list(wanted func(inventory.Model) bool) func(*api.Conn) error {
 	return func(c *api.Conn) error {
 		models, err := api.Models(c.Context(), s.backend)
 		if err != nil {
@@ -83,7 +83,7 @@ func (s server) list(wanted func(node.Model) bool) func(*api.Conn) error {
 	}
 }
 
-func describe(m node.Model) api.Object {
+func describe(m inventory.Model) api.Object {
 	capabilities := []string{"completion"}
 	if m.Engine == manifest.EngineLlama {
 		capabilities = append(capabilities, "tools", "thinking")
@@ -172,7 +172,7 @@ func (s server) pull(c *api.Conn) error {
 }
 
 // progress returns a function that sends the client a pull's progress. The count of completed bytes never goes down.
-func progress(c *api.Conn, chatter api.Chatter, before node.Model) func() {
+func progress(c *api.Conn, chatter api.Chatter, before inventory.Model) func() {
 	var completed, total int64
 	return func() {
 		now, _ := chatter.Show(c.Context(), before.Name) // If Show or Progress fails, the pull fails too, and reports the error.

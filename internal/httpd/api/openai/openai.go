@@ -5,7 +5,7 @@ import (
 	"net/http"
 
 	"github.com/kestrel-commons/kestrel/internal/httpd/api"
-	"github.com/kestrel-commons/kestrel/internal/node"
+	"github.com/kestrel-commons/kestrel/internal/node/inventory"
 )
 
 // Mount adds the paths under /v1/ to mux.
@@ -65,7 +65,7 @@ func (s *server) model(c *api.Conn) error {
 
 // describe returns a model's entry in /v1/models. It has Anthropic's fields too, since those clients use the same path. Both
 // kinds of client require a date, which a catalogue lacks, so the date is 1970.
-func describe(m node.Model) api.Object {
+func describe(m inventory.Model) api.Object {
 	return api.Object{
 		"id": m.Name, "object": "model", "owned_by": "kestrel", "created": 0,
 		"type": "model", "display_name": m.Name, "created_at": "1970-01-01T00:00:00Z",

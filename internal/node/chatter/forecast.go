@@ -1,4 +1,4 @@
-package node
+package chatter
 
 import (
 	"context"
@@ -11,7 +11,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/engine/llama/libs"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/node/estimate"
-	"github.com/kestrel-commons/kestrel/internal/store"
+	"github.com/kestrel-commons/kestrel/internal/node/inventory"
 )
 
 // forecastTimeout bounds what a guess may add to a first chat.
@@ -19,7 +19,7 @@ const forecastTimeout = 2 * time.Second
 
 // Forecast says what a first chat with a model is likely to take on this machine.
 type Forecast struct {
-	Model Model `json:"model,omitzero"`
+	Model inventory.Model `json:"model,omitzero"`
 	// First says that no chat has got as far as an expert on this machine.
 	First bool `json:"first"`
 
@@ -55,23 +55,23 @@ func (f Forecast) FitsDisk() bool { return f.DiskBytes <= f.RoomBytes }
 func (f Forecast) FitsMemory() bool { return f.MemoryBytes == 0 || f.LeastMemoryBytes <= f.MemoryBytes }
 
 // Forecast fetches the model's manifest if need be, but no weights.
-func (n *Node) Forecast(ctx context.Context, model string) (Forecast, error) {
-	m, err := n.choose(ctx, model)
+func (c *Chatter) Forecast(ctx context.Context, model string) (Forecast, error) {
+	m, err := c.resolver.choose(ctx, model)
 	if err != nil {
 		return Forecast{}, err
 	}
-	f := Forecast{Model: n.describe(m), RoomBytes: n.roomFor(m, allSlices(m))}
+	f := Forecast{Model: c.describe(m), RoomBytes: c.disk.roomFor(m, allSlices(m))}
 	if memory, err := mem.VirtualMemoryWithContext(ctx); err == nil {
 		f.MemoryBytes = ipc.UsableRAM(int64(memory.Total))
 	}
 	f.First = f.Model.LocalSlices <= m.Dense()
-	speed, known := n.expectedSpeed()
+	speed, known := c.expectedSpeed()
 	f.BytesPerS, f.SpeedAssumed = speed, !known
 
-	f.LeastBytes = bytesOf(m, n.toDownload(m, m.DenseSlices()))
+	f.LeastBytes = bytesOf(m, c.disk.toDownload(m, m.DenseSlices()))
 	all := allSlices(m)
-	missingPages := float64(bytesOf(m, n.toDownload(m, all[m.Dense():m.FirstExpert()])))
-	missingExperts := float64(bytesOf(m, n.toDownload(m, all[m.FirstExpert():])))
+	missingPages := float64(bytesOf(m, c.disk.toDownload(m, all[m.Dense():m.FirstExpert()])))
+	missingExperts := float64(bytesOf(m, c.disk.toDownload(m, all[m.FirstExpert():])))
 	downloadFor := func(tokens int) int64 {
 		return f.LeastBytes + int64(estimate.PageShare(m.Layout, tokens)*missingPages+expertShare(m, tokens)*missingExperts)
 	}
@@ -80,17 +80,17 @@ func (n *Node) Forecast(ctx context.Context, model string) (Forecast, error) {
 	if f.First && m.Engine() == manifest.EngineSynth { // its routing is known only from the chats that others have had
 		ctx, cancel := context.WithTimeout(ctx, forecastTimeout)
 		defer cancel()
-		hot, _ := n.hotSet(ctx, m) // without the trackers' counts, the guess is only rougher
-		f.FirstReplyBytes = max(f.FirstReplyBytes, bytesOf(m, n.toDownload(m, hot)))
+		hot, _ := c.fetcher.hotSet(ctx, m) // without the trackers' counts, the guess is only rougher
+		f.FirstReplyBytes = max(f.FirstReplyBytes, bytesOf(m, c.disk.toDownload(m, hot)))
 	}
 
 	f.DiskBytes = f.FirstReplyBytes
 	var importedBytes int64 // which take no room in the cache
 	for i := range m.Len() {
 		switch slice := m.Slice(i); {
-		case n.store.Linked(slice.Hash):
+		case c.cfg.Store.Linked(slice.Hash):
 			importedBytes += int64(slice.Bytes)
-		case n.store.Has(slice.Hash):
+		case c.cfg.Store.Has(slice.Hash):
 			f.DiskBytes += int64(slice.Bytes)
 		}
 	}
@@ -101,7 +101,7 @@ func (n *Node) Forecast(ctx context.Context, model string) (Forecast, error) {
 	if err := checkRunnable(m); err != nil {
 		f.Unsupported = err.Error()
 	} else if m.Engine() == manifest.EngineLlama && f.MemoryBytes > 0 {
-		f.Pace = n.forecastPace(m, f, importedBytes)
+		f.Pace = c.forecastPace(m, f, importedBytes)
 		f.TokensPerS = 1 / f.Pace.TokenS()
 		f.Hopeless = f.Pace.Hopeless()
 	}
@@ -109,15 +109,15 @@ func (n *Node) Forecast(ctx context.Context, model string) (Forecast, error) {
 }
 
 // forecastPace measures this machine, which takes a fraction of a second.
-func (n *Node) forecastPace(m *manifest.Manifest, f Forecast, importedBytes int64) estimate.Pace {
-	settings := n.cfg.Llama.Settings
+func (c *Chatter) forecastPace(m *manifest.Manifest, f Forecast, importedBytes int64) estimate.Pace {
+	settings := c.cfg.Llama.Settings
 	return estimate.PaceOf(m.Layout, estimate.Machine{
 		MemoryBytes:       f.MemoryBytes,
 		ExpertMemoryBytes: settings.MemoryBytes,
 		RoomBytes:         min(f.RoomBytes, m.Bytes()) + importedBytes,
 		ComputeBytesPerS:  estimate.MeasureCompute(settings.ThreadsFor(m.DenseBytes(), runtime.NumCPU()), m.Bytes()),
 		HashBytesPerS:     estimate.MeasureHashing(),
-		DiskBytesPerS:     func() float64 { return estimate.MeasureDisk(n.cfg.DataDir) },
+		DiskBytesPerS:     func() float64 { return estimate.MeasureDisk(c.cfg.DataDir) },
 		DownloadBytesPerS: float64(f.BytesPerS),
 	})
 }
@@ -125,14 +125,4 @@ func (n *Node) forecastPace(m *manifest.Manifest, f Forecast, importedBytes int6
 // checkRunnable returns an error if no engine of this program could load a model.
 func checkRunnable(m *manifest.Manifest) error {
 	return libs.CheckArchitecture(m.Traits().Architecture)
-}
-
-// roomBytes returns how many bytes of weights the node could hold, if it dropped those that it has.
-func (n *Node) roomBytes() int64 {
-	used, capBytes := n.store.Usage()
-	free, err := store.FreeBytes(n.cfg.DataDir)
-	if err != nil {
-		return capBytes // the store will say so if the disk turns out to be full
-	}
-	return min(capBytes, used+max(0, free-n.store.HeadroomBytes()))
 }

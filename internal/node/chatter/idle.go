@@ -1,4 +1,4 @@
-package node
+package chatter
 
 import (
 	"cmp"
@@ -14,23 +14,13 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/durable"
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/node/inventory"
 	"github.com/kestrel-commons/kestrel/internal/node/swarmdir"
 	"github.com/kestrel-commons/kestrel/internal/units"
 )
 
 // A chatter uses its link while no chat is waiting. This file keeps the list of what it fetches then, and
 // idlefetch.go does the fetching.
-
-// Goal says how much of a model a chatter fetches while its link is idle.
-type Goal string
-
-// The goals.
-const (
-	GoalNone   Goal = ""
-	GoalLikely Goal = "likely" // what the next turn is more likely than not to need; only for the model last chosen
-	GoalFill   Goal = "fill"   // all of it, because its chats need most of it; GoalLikely turns into this by itself
-	GoalWhole  Goal = "whole"  // all of it, because its user has asked
-)
 
 // Why a goal is not being worked on, besides a pause or Limits.IdleHalted.
 const (
@@ -50,7 +40,9 @@ func (g idleGoals) equal(other idleGoals) bool {
 
 // idler holds a chatter's goals, and runs a goroutine for each.
 type idler struct {
-	node *Node
+	chatter *Chatter
+	// saved is what the file of goals holds. Only run uses it.
+	saved idleGoals
 
 	// changing is held while workers are stopped and started. They never take it.
 	changing sync.Mutex
@@ -64,10 +56,9 @@ type idler struct {
 	changed  chan struct{}
 }
 
-func startIdler(n *Node) *idler {
-	i := &idler{node: n, goals: readIdleGoals(n.swarmDir), stop: func() {}, changed: make(chan struct{}, 1)}
-	saved := i.snapshot()
-	n.tasks.Go(func() { i.run(n.ctx, saved) })
+func newIdler(c *Chatter) *idler {
+	i := &idler{chatter: c, goals: readIdleGoals(c.cfg.SwarmDir), stop: func() {}, changed: make(chan struct{}, 1)}
+	i.saved = i.snapshot()
 	return i
 }
 
@@ -87,43 +78,50 @@ func HasIdleGoals(dir string, swarm catalog.Key) bool {
 }
 
 // ResumeIdle has a chatter go on with the goals that it had when it last ran. It is for a process that stays up.
-func (n *Node) ResumeIdle() {
-	n.idle.change(func(i *idler) { i.active, i.chosenAt = true, time.Now() })
+func (c *Chatter) ResumeIdle() {
+	c.idle.change(func(i *idler) { i.active, i.chosenAt = true, time.Now() })
+}
+
+// LimitIdleFetching stops all fetching in idle time if haltReason is not empty, and otherwise lets it go on.
+// If noFill is true, the chatter never fetches the rest of a model unless its user asks for that.
+func (c *Chatter) LimitIdleFetching(haltReason string, noFill bool) {
+	c.idle.halt(haltReason)
+	c.filler.SetDisabled(noFill)
 }
 
 // FetchWhenIdle sets the goal for a model, and returns at once. Choosing a model with GoalLikely does not
 // cancel GoalWhole. The fetching goes behind every chat in the swarm, and evicts nothing.
-func (n *Node) FetchWhenIdle(ctx context.Context, model string, goal Goal) (Model, error) {
-	m, err := n.choose(ctx, model)
+func (c *Chatter) FetchWhenIdle(ctx context.Context, model string, goal inventory.Goal) (inventory.Model, error) {
+	m, err := c.resolver.choose(ctx, model)
 	if err != nil {
-		return Model{}, err
+		return inventory.Model{}, err
 	}
 	switch goal {
-	case GoalNone:
-		n.idle.forget(n.versions(model)...)
-	case GoalLikely:
+	case inventory.GoalNone:
+		c.idle.forget(c.resolver.versions(model)...)
+	case inventory.GoalLikely:
 		if err := checkRunnable(m); err != nil {
-			return Model{}, err
+			return inventory.Model{}, err
 		}
-		n.idle.choose(m)
-	case GoalWhole:
-		if err := n.canFinish(m); err != nil {
-			return Model{}, err
+		c.idle.choose(m)
+	case inventory.GoalWhole:
+		if err := c.canFinish(m); err != nil {
+			return inventory.Model{}, err
 		}
-		n.idle.change(func(i *idler) { i.goals.Whole[m.ID()] = true })
+		c.idle.change(func(i *idler) { i.goals.Whole[m.ID()] = true })
 	default:
-		return Model{}, fmt.Errorf("%.40q is not a goal", goal)
+		return inventory.Model{}, fmt.Errorf("%.40q is not a goal", goal)
 	}
-	return n.describe(m), nil
+	return c.describe(m), nil
 }
 
-func (n *Node) canFinish(m *manifest.Manifest) error {
-	switch need := bytesOf(m, n.missing(m, allSlices(m))); {
+func (c *Chatter) canFinish(m *manifest.Manifest) error {
+	switch need := bytesOf(m, c.disk.missing(m, allSlices(m))); {
 	case need == 0:
 		return nil
-	case !n.listed(m):
-		return fmt.Errorf("no reachable holder of the rest of %s, which the operator has %s", fullName(m), n.fate(m))
-	case !n.store.Fits(need):
+	case !c.cfg.Inventory.Listed(m):
+		return fmt.Errorf("no reachable holder of the rest of %s, which the operator has %s", inventory.FullName(m), c.cfg.Inventory.Fate(m))
+	case !c.cfg.Store.Fits(need):
 		return fmt.Errorf("the rest of %s takes %s, which the disk and its cap have no free room for; `kestrel rm` makes some",
 			m.Name(), units.Bytes(need))
 	}
@@ -172,7 +170,7 @@ func (i *idler) change(edit func(*idler)) {
 
 	i.mu.Lock()
 	defer i.mu.Unlock()
-	ctx, cancel := context.WithCancel(i.node.ctx)
+	ctx, cancel := context.WithCancel(i.chatter.ctx)
 	var workers sync.WaitGroup
 	i.stop = func() { cancel(); workers.Wait() }
 	if !i.active || i.halted != "" || ctx.Err() != nil {
@@ -204,7 +202,7 @@ func (i *idler) snapshot() idleGoals {
 }
 
 // run saves the goals whenever they change, so that no chat waits for the disk. When ctx ends it stops the workers.
-func (i *idler) run(ctx context.Context, saved idleGoals) {
+func (i *idler) run(ctx context.Context) {
 	for last := false; !last; {
 		select {
 		case <-i.changed:
@@ -213,37 +211,40 @@ func (i *idler) run(ctx context.Context, saved idleGoals) {
 			last = true
 		}
 		goals := i.snapshot()
-		if goals.equal(saved) {
+		if goals.equal(i.saved) {
 			continue
 		}
 		raw, _ := json.Marshal(goals) // it holds only numbers
-		if err := durable.WriteFile(filepath.Join(i.node.swarmDir, swarmdir.Idle), raw, 0o600); err != nil {
-			i.node.log.Warn("what is being fetched in the background will be forgotten at a restart", "error", err)
+		if err := durable.WriteFile(filepath.Join(i.chatter.cfg.SwarmDir, swarmdir.Idle), raw, 0o600); err != nil {
+			i.chatter.cfg.Log.Warn("what is being fetched in the background will be forgotten at a restart", "error", err)
 			continue
 		}
-		saved = goals
+		i.saved = goals
 	}
 }
 
 // IdleGoal returns a chatter's goal for a model, and why that is not being worked on, if it is not.
-func (n *Node) IdleGoal(m *manifest.Manifest) (goal Goal, halted string) {
-	i, id, missingBytes := n.idle, m.ID(), bytesOf(m, n.missing(m, allSlices(m)))
+func (c *Chatter) IdleGoal(m *manifest.Manifest) (goal inventory.Goal, halted string) {
+	i, id, missingBytes := c.idle, m.ID(), bytesOf(m, c.disk.missing(m, allSlices(m)))
 	i.mu.Lock()
 	defer i.mu.Unlock()
-	halted = cmp.Or(i.halted, *n.paused.Load())
+	halted = i.halted
+	if paused := c.cfg.Paused(); halted == "" && paused != nil {
+		halted = paused.Error()
+	}
 	switch {
 	case missingBytes == 0:
 	case i.goals.Whole[id] && !i.active:
-		return GoalWhole, cmp.Or(halted, notRunning)
-	case i.goals.Whole[id] && !n.store.Fits(missingBytes):
-		return GoalWhole, cmp.Or(halted, noRoom)
+		return inventory.GoalWhole, cmp.Or(halted, notRunning)
+	case i.goals.Whole[id] && !c.cfg.Store.Fits(missingBytes):
+		return inventory.GoalWhole, cmp.Or(halted, noRoom)
 	case i.goals.Whole[id]:
-		return GoalWhole, halted
+		return inventory.GoalWhole, halted
 	case i.goals.Likely == id && i.active && halted == "":
-		if n.filler.Filling() {
-			return GoalFill, ""
+		if c.filler.Filling() {
+			return inventory.GoalFill, ""
 		}
-		return GoalLikely, ""
+		return inventory.GoalLikely, ""
 	}
-	return GoalNone, ""
+	return inventory.GoalNone, ""
 }

@@ -1,4 +1,4 @@
-package node_test
+package chatter_test
 
 import (
 	"bytes"
@@ -12,7 +12,6 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/model/publish"
 	"github.com/kestrel-commons/kestrel/internal/node"
 	"github.com/kestrel-commons/kestrel/internal/node/nodetest"
-	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
 func must[T any](v T, err error) func(*testing.T) T {
@@ -26,7 +25,7 @@ func must[T any](v T, err error) func(*testing.T) T {
 }
 
 // wantExport has n export a model, and compares the result with the published files.
-func wantExport(t *testing.T, n *node.Node, model string, published ...string) {
+func wantExport(t *testing.T, n *node.Chatter, model string, published ...string) {
 	t.Helper()
 	dir := t.TempDir()
 	exported := must(n.Export(t.Context(), model, filepath.Join(dir, "out.gguf")))(t)
@@ -68,13 +67,13 @@ func TestExportWritesEveryPartThroughASmallCache(t *testing.T) {
 	t.Parallel()
 	parts := split(t, nodetest.New(t).File)
 	s := nodetest.Publish(t, parts[0], publish.Options{ChunkBytes: 500})
-	wantExport(t, s.Start(node.Config{Role: wire.Chatter, DiskBytes: s.Model.Bytes() / 8}), s.Model.Name(), parts...)
+	wantExport(t, s.StartChatter(node.Config{DiskBytes: s.Model.Bytes() / 8}), s.Model.Name(), parts...)
 }
 
 func TestAFailedExportLeavesNoFile(t *testing.T) {
 	t.Parallel()
 	s := nodetest.New(t)
-	n := s.Start(node.Config{Role: wire.Chatter})
+	n := s.StartChatter(node.Config{})
 	must(n.Pull(t.Context(), s.Model.Name(), false))(t)
 	n.SetPaused("paused")
 	dir := t.TempDir()
@@ -89,8 +88,8 @@ func TestAnImportedFileIsServedInPlaceAfterARestart(t *testing.T) {
 	s := nodetest.New(t)
 	for name, path := range map[string]string{"the same file": s.File, "another header": split(t, s.File)[1]} {
 		t.Run(name, func(t *testing.T) {
-			cfg := node.Config{Role: wire.Chatter, DataDir: t.TempDir(), DiskBytes: s.Model.Bytes() / 8}
-			n := s.Start(cfg)
+			cfg := node.Config{DataDir: t.TempDir(), DiskBytes: s.Model.Bytes() / 8}
+			n := s.StartChatter(cfg)
 			if m := must(n.Import(t.Context(), s.Model.Name(), path))(t); m.LocalSlices != m.Slices {
 				t.Fatalf("it has %d of %d slices", m.LocalSlices, m.Slices)
 			}
@@ -99,13 +98,13 @@ func TestAnImportedFileIsServedInPlaceAfterARestart(t *testing.T) {
 			}
 			n.Close()
 			cfg.Paused = "offline"
-			wantExport(t, s.Start(cfg), s.Model.Name(), s.File)
+			wantExport(t, s.StartChatter(cfg), s.Model.Name(), s.File)
 		})
 	}
 
-	must(s.Start(node.Config{Role: wire.Chatter}).Import(t.Context(), s.Model.Name(), s.File))(t)
+	must(s.StartChatter(node.Config{}).Import(t.Context(), s.Model.Name(), s.File))(t)
 	s.Seed.Close()
-	wantExport(t, s.Start(node.Config{Role: wire.Chatter}), s.Model.Name(), s.File)
+	wantExport(t, s.StartChatter(node.Config{}), s.Model.Name(), s.File)
 }
 
 func TestWhatChangesInAnImportedFileIsFetchedInstead(t *testing.T) {
@@ -113,8 +112,8 @@ func TestWhatChangesInAnImportedFileIsFetchedInstead(t *testing.T) {
 	s := nodetest.New(t)
 	mine, data := filepath.Join(t.TempDir(), "mine.gguf"), must(os.ReadFile(s.File))(t)
 	must(0, os.WriteFile(mine, data, 0o600))(t)
-	cfg := node.Config{Role: wire.Chatter, DataDir: t.TempDir()}
-	n := s.Start(cfg)
+	cfg := node.Config{DataDir: t.TempDir()}
+	n := s.StartChatter(cfg)
 	must(n.Import(t.Context(), s.Model.Name(), mine))(t)
 
 	data[len(data)/2] ^= 1
@@ -123,7 +122,7 @@ func TestWhatChangesInAnImportedFileIsFetchedInstead(t *testing.T) {
 
 	must(n.Remove(t.Context(), s.Model.Name()))(t)
 	n.Close()
-	if m := must(s.Start(cfg).Show(t.Context(), s.Model.Name()))(t); m.LocalSlices > 0 {
+	if m := must(s.StartChatter(cfg).Show(t.Context(), s.Model.Name()))(t); m.LocalSlices > 0 {
 		t.Errorf("%d slices came back after rm", m.LocalSlices)
 	}
 	must(os.Stat(mine))(t)

@@ -1,4 +1,4 @@
-package node
+package chatter
 
 import (
 	"context"
@@ -18,38 +18,38 @@ const (
 )
 
 // expectedSpeed returns how fast weights are likely to come, and whether that is more than an assumption.
-func (n *Node) expectedSpeed() (bytesPerS int64, known bool) {
-	text, _ := os.ReadFile(filepath.Join(n.cfg.DataDir, speedFile))
+func (c *Chatter) expectedSpeed() (bytesPerS int64, known bool) {
+	text, _ := os.ReadFile(filepath.Join(c.cfg.DataDir, speedFile))
 	bytesPerS, _ = strconv.ParseInt(string(text), 10, 64)
 	known = bytesPerS > 0
 	if !known {
 		bytesPerS = assumedBytesPerS
 	}
-	if limit := n.down.BytesPerS(); limit > 0 && limit < bytesPerS {
+	if limit := c.cfg.DownloadCap.BytesPerS(); limit > 0 && limit < bytesPerS {
 		return limit, true
 	}
 	return bytesPerS, known
 }
 
 // recordSpeed keeps speedFile up to date until ctx ends.
-func (n *Node) recordSpeed(ctx context.Context) error {
+func (c *Chatter) recordSpeed(ctx context.Context) {
 	var last, bytes, seconds int64
 	for ticks := time.Tick(time.Second); ; {
 		select {
 		case <-ctx.Done():
-			return nil
+			return
 		case <-ticks:
 		}
-		stats := n.Stats()
+		stats := c.cfg.Exchange.Stats()
 		arrived := stats.ReceivedBytes - last
 		last = stats.ReceivedBytes
-		if arrived == 0 || (stats.AwaitedSlices == 0 && n.pulling.slices.Load() == 0) {
+		if arrived == 0 || (stats.AwaitedSlices == 0 && c.fetcher.pulling.slices.Load() == 0) {
 			bytes, seconds = 0, 0
 			continue
 		}
 		bytes, seconds = bytes+arrived, seconds+1
 		if seconds%speedSeconds == 0 { // a write that fails, or is torn, only spoils a guess
-			_ = os.WriteFile(filepath.Join(n.cfg.DataDir, speedFile), strconv.AppendInt(nil, bytes/seconds, 10), 0o600)
+			_ = os.WriteFile(filepath.Join(c.cfg.DataDir, speedFile), strconv.AppendInt(nil, bytes/seconds, 10), 0o600)
 		}
 	}
 }

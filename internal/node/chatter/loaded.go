@@ -1,4 +1,4 @@
-package node
+package chatter
 
 import (
 	"errors"
@@ -31,7 +31,7 @@ func (l *loadedModels) acquire(m *manifest.Manifest, load func(*manifest.Manifes
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.closed {
-		return nil, nil, errClosed
+		return nil, nil, errors.New("this node is shutting down")
 	}
 	model = l.byID[m.ID()]
 	if model == nil {

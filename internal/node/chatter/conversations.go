@@ -1,4 +1,4 @@
-package node
+package chatter
 
 import (
 	"crypto/sha256"

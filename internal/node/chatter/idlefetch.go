@@ -1,4 +1,4 @@
-package node
+package chatter
 
 import (
 	"context"
@@ -22,15 +22,15 @@ const (
 // the popular experts from volunteers, as the scheduler picks them from the swarm's counts.
 // If its chats show that they will need most of it, the filler fetches the rest too.
 func (i *idler) fetchLikely(ctx context.Context, id manifest.ModelID) {
-	n := i.node
-	m, listed := n.metadata.Model(id)
-	if listed && len(n.missing(m, allSlices(m))) > 0 {
-		defer n.prefetcher.Start(id)()
-		defer n.filler.Allow(m)()
+	c := i.chatter
+	m, listed := c.cfg.Metadata.Model(id)
+	if listed && len(c.disk.missing(m, allSlices(m))) > 0 {
+		defer c.prefetcher.Start(id)()
+		defer c.filler.Allow(m)()
 	}
 	lacked, gainedAt := 0, time.Now()
-	for listed && n.listed(m) {
-		lacks := len(n.missing(m, allSlices(m)))
+	for listed && c.cfg.Inventory.Listed(m) {
+		lacks := len(c.disk.missing(m, allSlices(m)))
 		if lacks < lacked {
 			gainedAt = time.Now()
 		}
@@ -38,8 +38,8 @@ func (i *idler) fetchLikely(ctx context.Context, id manifest.ModelID) {
 		if lacks == 0 || (time.Since(gainedAt) > idleTimeout && i.sinceChosen() > idleTimeout) {
 			break
 		}
-		n.exchange.Discover(id)
-		n.fetchIdly(ctx, m, m.DenseSlices())
+		c.cfg.Exchange.Discover(id)
+		c.fetchIdly(ctx, m, m.DenseSlices())
 		if !sleep(ctx, idleRetry) {
 			return
 		}
@@ -55,11 +55,11 @@ func (i *idler) sinceChosen() time.Duration {
 
 // fetchWhole fetches all of a model, however long that takes. It does not follow the model to a new version.
 func (i *idler) fetchWhole(ctx context.Context, id manifest.ModelID) {
-	n := i.node
-	for m, listed := n.metadata.Model(id); listed; listed = n.listed(m) {
-		n.fetchIdly(ctx, m, n.byPopularity(ctx, m))
-		if len(n.missing(m, allSlices(m))) == 0 && n.store.Sync(ctx) == nil {
-			n.log.Info("the whole model is on this machine", "model", m.Name())
+	c := i.chatter
+	for m, listed := c.cfg.Metadata.Model(id); listed; listed = c.cfg.Inventory.Listed(m) {
+		c.fetchIdly(ctx, m, c.byPopularity(ctx, m))
+		if len(c.disk.missing(m, allSlices(m))) == 0 && c.cfg.Store.Sync(ctx) == nil {
+			c.cfg.Log.Info("the whole model is on this machine", "model", m.Name())
 			break
 		}
 		if !sleep(ctx, idleRetry) {
@@ -70,10 +70,10 @@ func (i *idler) fetchWhole(ctx context.Context, id manifest.ModelID) {
 }
 
 // byPopularity returns all of a model's slices, first those that chats commonly use.
-func (n *Node) byPopularity(ctx context.Context, m *manifest.Manifest) []int {
+func (c *Chatter) byPopularity(ctx context.Context, m *manifest.Manifest) []int {
 	ctx, cancel := context.WithTimeout(ctx, idleRetry)
 	defer cancel()
-	hot, _ := n.hotSet(ctx, m) // without a tracker, any order will do
+	hot, _ := c.fetcher.hotSet(ctx, m) // without a tracker, any order will do
 	return append(hot, slices.DeleteFunc(allSlices(m), func(i int) bool {
 		_, found := slices.BinarySearch(hot, i)
 		return found
@@ -82,24 +82,24 @@ func (n *Node) byPopularity(ctx context.Context, m *manifest.Manifest) []int {
 
 // fetchIdly makes one attempt at each missing slice, at the lowest class. It goes on only while
 // there is free room for all of them, so that it evicts nothing.
-func (n *Node) fetchIdly(ctx context.Context, m *manifest.Manifest, indexes []int) {
+func (c *Chatter) fetchIdly(ctx context.Context, m *manifest.Manifest, indexes []int) {
 	var group errgroup.Group
 	group.SetLimit(pullBatches)
-	indexes = n.missing(m, indexes)
+	indexes = c.disk.missing(m, indexes)
 	for batch := range slices.Chunk(indexes, pullBatchSlices) {
 		group.Go(func() error {
-			if ctx.Err() != nil || !n.store.Fits(bytesOf(m, n.missing(m, indexes))) {
+			if ctx.Err() != nil || !c.cfg.Store.Fits(bytesOf(m, c.disk.missing(m, indexes))) {
 				return nil
 			}
 			refs := make([]manifest.Ref, len(batch))
 			for k, i := range batch {
 				refs[k] = m.Ref(i)
 			}
-			return n.fetcher().Fetch(ctx, wire.ClassExtra, refs...)
+			return c.fetcher.Fetch(ctx, wire.ClassExtra, refs...)
 		})
 	}
 	if err := group.Wait(); err != nil && ctx.Err() == nil {
-		n.log.Debug("fetching in the background", "model", m.Name(), "error", err)
+		c.cfg.Log.Debug("fetching in the background", "model", m.Name(), "error", err)
 	}
 }
 

@@ -1,4 +1,4 @@
-package node
+package chatter
 
 import (
 	"context"
@@ -20,30 +20,30 @@ type waits struct {
 type waitKey struct{}
 
 // watchWait follows a chat that runs in the context returned, until end is first called.
-func (n *Node) watchWait(ctx context.Context, m *manifest.Manifest, req engine.Request) (_ context.Context, end func()) {
+func (c *Chatter) watchWait(ctx context.Context, m *manifest.Manifest, req engine.Request) (_ context.Context, end func()) {
 	w := estimate.NewWait(m.Layout, func(i int) int64 {
 		slice := m.Slice(i)
-		if n.store.SiblingHas(slice.Hash) {
+		if c.cfg.Store.SiblingHas(slice.Hash) {
 			return 0
 		}
-		return int64(max(slice.Bytes-n.store.Have(slice.Hash).Len()*slice.ChunkBytes, 0))
+		return int64(max(slice.Bytes-c.cfg.Store.Have(slice.Hash).Len()*slice.ChunkBytes, 0))
 	}, expertShare(m, promptTokens(req)))
 
-	n.waits.mu.Lock()
-	defer n.waits.mu.Unlock()
-	n.waits.list = append(n.waits.list, w)
+	c.waits.mu.Lock()
+	defer c.waits.mu.Unlock()
+	c.waits.list = append(c.waits.list, w)
 	return context.WithValue(ctx, waitKey{}, w), sync.OnceFunc(func() {
-		n.waits.mu.Lock()
-		defer n.waits.mu.Unlock()
-		n.waits.list = slices.DeleteFunc(n.waits.list, func(other *estimate.Wait) bool { return other == w })
+		c.waits.mu.Lock()
+		defer c.waits.mu.Unlock()
+		c.waits.list = slices.DeleteFunc(c.waits.list, func(other *estimate.Wait) bool { return other == w })
 	})
 }
 
 // FirstToken returns the estimate for the oldest chat that waits for weights before its first token, or nil.
-func (n *Node) FirstToken() *estimate.FirstToken {
-	n.waits.mu.Lock()
-	list := slices.Clone(n.waits.list)
-	n.waits.mu.Unlock()
+func (c *Chatter) FirstToken() *estimate.FirstToken {
+	c.waits.mu.Lock()
+	list := slices.Clone(c.waits.list)
+	c.waits.mu.Unlock()
 	for _, w := range list {
 		if f := w.Estimate(time.Now()); f != nil {
 			return f

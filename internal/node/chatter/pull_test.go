@@ -1,4 +1,4 @@
-package node_test
+package chatter_test
 
 import (
 	"errors"
@@ -16,7 +16,7 @@ import (
 
 // slowChatter returns a chatter whose patience is worth 30 slices of its downlink, as a minute is of 21 MB slices at 85 Mbit/s.
 // It has the dense slices of a model of 160 experts.
-func slowChatter(t *testing.T) (n *node.Node, model string) {
+func slowChatter(t *testing.T) (n *node.Chatter, model string) {
 	const sliceBytes, patience = 20_000, 3 * time.Second
 	file := filepath.Join(t.TempDir(), "model.gguf")
 	spec := synth.DefaultSpec()
@@ -25,7 +25,7 @@ func slowChatter(t *testing.T) (n *node.Node, model string) {
 		t.Fatal(err)
 	}
 	s := nodetest.Publish(t, file, publish.Options{Name: spec.Name, ChunkBytes: 500})
-	n = s.Start(node.Config{Role: wire.Chatter, DownBytesPerS: 10 * sliceBytes, Patience: patience})
+	n = s.StartChatter(node.Config{DownBytesPerS: 10 * sliceBytes, Patience: patience})
 	s.Await("the model", func() bool {
 		_, err := n.Pull(t.Context(), spec.Name, false)
 		return err == nil

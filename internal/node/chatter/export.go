@@ -1,4 +1,4 @@
-package node
+package chatter
 
 import (
 	"context"
@@ -10,23 +10,24 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/durable"
 	"github.com/kestrel-commons/kestrel/internal/model/gguf"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/node/inventory"
 	"github.com/kestrel-commons/kestrel/internal/store"
 	"github.com/kestrel-commons/kestrel/internal/units"
 )
 
 // Exported says what Export wrote.
 type Exported struct {
-	Model Model    `json:"model"`
-	Paths []string `json:"paths"`
+	Model inventory.Model `json:"model"`
+	Paths []string        `json:"paths"`
 }
 
 // Export writes a model exactly as it was published, fetching whatever this machine lacks. The cache need not
 // have room for all of it. A model in several parts gets the numbered names that llama.cpp looks for.
 // No file appears under its final name until all are whole.
-func (n *Node) Export(ctx context.Context, model, path string) (Exported, error) {
-	ctx, cancel := n.within(ctx)
+func (c *Chatter) Export(ctx context.Context, model, path string) (Exported, error) {
+	ctx, cancel := c.within(ctx)
 	defer cancel()
-	m, err := n.choose(ctx, model)
+	m, err := c.resolver.choose(ctx, model)
 	if err != nil {
 		return Exported{}, err
 	}
@@ -45,8 +46,8 @@ func (n *Node) Export(ctx context.Context, model, path string) (Exported, error)
 		_ = f.Chmod(0o644) // some file systems have no modes
 		files = append(files, f)
 	}
-	err = n.inBatches(ctx, m, allSlices(m), func(ctx context.Context, batch []int) error {
-		return n.exportBatch(ctx, m, batch, files)
+	err = c.fetcher.inBatches(ctx, m, allSlices(m), func(ctx context.Context, batch []int) error {
+		return c.exportBatch(ctx, m, batch, files)
 	})
 	if err != nil {
 		return Exported{}, err
@@ -56,7 +57,7 @@ func (n *Node) Export(ctx context.Context, model, path string) (Exported, error)
 			return Exported{}, err
 		}
 	}
-	return Exported{n.describe(m), paths}, nil
+	return Exported{c.describe(m), paths}, nil
 }
 
 // checkDestination finds before a long download what would otherwise be found after it.
@@ -83,14 +84,14 @@ func partPaths(path string, parts int) []string {
 	return paths
 }
 
-func (n *Node) exportBatch(ctx context.Context, m *manifest.Manifest, batch []int, files []*os.File) (err error) {
-	defer n.store.Pin(hashesOf(m, batch)...)()
-	if err := n.fetchMissing(ctx, m, batch); err != nil {
+func (c *Chatter) exportBatch(ctx context.Context, m *manifest.Manifest, batch []int, files []*os.File) (err error) {
+	defer c.cfg.Store.Pin(hashesOf(m, batch)...)()
+	if err := c.fetcher.fetchMissing(ctx, m, batch); err != nil {
 		return err
 	}
 	var data []byte
 	for _, i := range batch {
-		data, err = n.readSlice(ctx, m, i, data)
+		data, err = c.fetcher.readSlice(ctx, m, i, data)
 		if err != nil {
 			return err
 		}

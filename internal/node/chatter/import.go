@@ -1,4 +1,4 @@
-package node
+package chatter
 
 import (
 	"context"
@@ -11,6 +11,7 @@ import (
 
 	"github.com/kestrel-commons/kestrel/internal/model/gguf"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/node/inventory"
 	"github.com/kestrel-commons/kestrel/internal/store"
 )
 
@@ -20,11 +21,11 @@ import (
 // It takes only the slices that match the manifest, so a file that is damaged in places still spares most of the
 // download. The file's header may differ from the published one, as after a mended chat template or another
 // split into parts: tensors are then matched by name, and the published header is fetched.
-func (n *Node) Import(ctx context.Context, model, path string) (Model, error) {
-	return n.importing(ctx, model, path, func(ctx context.Context, from *foreignModel) error {
+func (c *Chatter) Import(ctx context.Context, model, path string) (inventory.Model, error) {
+	return c.importing(ctx, model, path, func(ctx context.Context, from *foreignModel) error {
 		var mu sync.Mutex
 		var links []store.Link
-		err := n.eachMatch(ctx, from, func(link store.Link, _ []byte) error {
+		err := c.eachMatch(ctx, from, func(link store.Link, _ []byte) error {
 			mu.Lock()
 			defer mu.Unlock()
 			links = append(links, link)
@@ -37,65 +38,65 @@ func (n *Node) Import(ctx context.Context, model, path string) (Model, error) {
 		for _, f := range from.files {
 			paths = append(paths, f.Name())
 		}
-		return n.store.Link(paths, links)
+		return c.cfg.Store.Link(paths, links)
 	})
 }
 
 // Copy is like Import, but copies the slices, so that the file is not needed afterwards.
-func (n *Node) Copy(ctx context.Context, model, path string) (Model, error) {
-	return n.importing(ctx, model, path, func(ctx context.Context, from *foreignModel) error {
-		release, err := n.makeRoom(from.manifest, allSlices(from.manifest))
+func (c *Chatter) Copy(ctx context.Context, model, path string) (inventory.Model, error) {
+	return c.importing(ctx, model, path, func(ctx context.Context, from *foreignModel) error {
+		release, err := c.disk.makeRoom(from.manifest, allSlices(from.manifest))
 		if err != nil {
 			return err
 		}
 		defer release()
-		return n.eachMatch(ctx, from, func(link store.Link, data []byte) error {
+		return c.eachMatch(ctx, from, func(link store.Link, data []byte) error {
 			slice := link.Hashes.Slice()
-			if n.store.Linked(slice.Hash) {
-				n.store.Remove(slice.Hash)
+			if c.cfg.Store.Linked(slice.Hash) {
+				c.cfg.Store.Remove(slice.Hash)
 			}
-			return n.store.Add(slice, data)
+			return c.cfg.Store.Add(slice, data)
 		})
 	})
 }
 
-func (n *Node) importing(ctx context.Context, model, path string, take func(context.Context, *foreignModel) error) (Model, error) {
-	ctx, cancel := n.within(ctx)
+func (c *Chatter) importing(ctx context.Context, model, path string, take func(context.Context, *foreignModel) error) (inventory.Model, error) {
+	ctx, cancel := c.within(ctx)
 	defer cancel()
 	path, err := filepath.Abs(path)
 	if err != nil {
-		return Model{}, err
+		return inventory.Model{}, err
 	}
 	files, err := gguf.OpenModel(path)
 	if err != nil {
-		return Model{}, err
+		return inventory.Model{}, err
 	}
 	defer files.Close()
-	m, err := n.currentManifest(ctx, model)
+	m, err := c.resolver.currentManifest(ctx, model)
 	if err != nil {
-		return Model{}, err
+		return inventory.Model{}, err
 	}
 	from := &foreignModel{manifest: m, files: files}
 	if !from.hasPublishedHeader() {
-		published, err := n.publishedHeaders(ctx, m)
+		published, err := c.publishedHeaders(ctx, m)
 		switch {
 		case err == nil:
 			from.matchTensors(published)
 		case !from.hasPublishedSizes():
-			return Model{}, fmt.Errorf("%s has another header than %s, so the published one is needed: %w", path, model, err)
+			return inventory.Model{}, fmt.Errorf("%s has another header than %s, so the published one is needed: %w", path, model, err)
 		}
 	}
 	if err := take(ctx, from); err != nil {
-		return Model{}, err
+		return inventory.Model{}, err
 	}
-	return n.describe(m), n.store.Sync(ctx)
+	return c.describe(m), c.cfg.Store.Sync(ctx)
 }
 
 // eachMatch calls take, concurrently, for every slice that the files hold. The data is valid only during the call.
-func (n *Node) eachMatch(ctx context.Context, from *foreignModel, take func(link store.Link, data []byte) error) error {
+func (c *Chatter) eachMatch(ctx context.Context, from *foreignModel, take func(link store.Link, data []byte) error) error {
 	m := from.manifest
 	matched := make([]bool, m.Len())
-	err := n.inBatches(ctx, m, allSlices(m), func(_ context.Context, batch []int) error {
+	err := c.fetcher.inBatches(ctx, m, allSlices(m), func(_ context.Context, batch []int) error {
 		var data []byte
 		for _, i := range batch {
 			data = slices.Grow(data[:0], m.SliceBytes(i))[:m.SliceBytes(i)]
@@ -120,12 +121,12 @@ func (n *Node) eachMatch(ctx context.Context, from *foreignModel, take func(link
 }
 
 // publishedHeaders returns the header of each of a model's files, fetching the slices that hold them.
-func (n *Node) publishedHeaders(ctx context.Context, m *manifest.Manifest) ([]*gguf.Header, error) {
+func (c *Chatter) publishedHeaders(ctx context.Context, m *manifest.Manifest) ([]*gguf.Header, error) {
 	var headers []*gguf.Header
 	for file := range m.FileBytes() {
 		offset, _ := m.DenseOffset(manifest.Extent{File: file, Length: 1})
 		header, err := gguf.Read(&denseReader{offset: offset, manifest: m, read: func(i int) ([]byte, error) {
-			return n.readSlice(ctx, m, i, nil)
+			return c.fetcher.readSlice(ctx, m, i, nil)
 		}})
 		if err != nil {
 			return nil, err

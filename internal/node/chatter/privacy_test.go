@@ -1,4 +1,4 @@
-package node_test
+package chatter_test
 
 import (
 	"context"
@@ -10,25 +10,26 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/engine"
 	"github.com/kestrel-commons/kestrel/internal/network"
 	"github.com/kestrel-commons/kestrel/internal/node"
+	"github.com/kestrel-commons/kestrel/internal/node/chatter"
 	"github.com/kestrel-commons/kestrel/internal/node/nodetest"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
 func TestNoWordOfAChatLeavesTheMachine(t *testing.T) {
 	s, tap := nodetest.New(t), new(wiretap)
-	chatter := s.Start(node.Config{Role: wire.Chatter, Edge: tap})
+	n := s.StartChatter(node.Config{Edge: tap})
 	const prompt = "unmistakable confidential question"
 	var reply strings.Builder
 	request := engine.Request{Messages: []engine.Message{{Role: "user", Content: prompt}}, MaxTokens: 40}
-	_, err := chatter.Chat(t.Context(), s.Model.Name(), request, func(p engine.Piece) error {
+	_, err := n.Chat(t.Context(), s.Model.Name(), request, chatter.Callbacks{Piece: func(p engine.Piece) error {
 		reply.WriteString(p.Content)
 		return nil
-	})
+	}})
 	if err != nil {
 		t.Fatal(err)
 	}
-	self := chatter.Self()
-	chatter.Close()
+	self := n.Self()
+	n.Close()
 
 	if !tap.heard(string(self.ID[:])) {
 		t.Fatal("the tap did not even hear the chatter introduce itself")

@@ -1,0 +1,132 @@
+package chatter
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/kestrel-commons/kestrel/internal/engine"
+	"github.com/kestrel-commons/kestrel/internal/engine/llama"
+	"github.com/kestrel-commons/kestrel/internal/engine/synth"
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/peer/exchange"
+	"github.com/kestrel-commons/kestrel/internal/peer/pager"
+)
+
+// Chat computes one reply with the named model, fetching whatever weights it needs, and passes the reply to out.
+// A conversation keeps the version of the model that it began with, and resolver.choose picks one for a new conversation.
+func (c *Chatter) Chat(ctx context.Context, model string, req engine.Request, out Callbacks) (engine.Result, error) {
+	ctx, cancel := c.within(ctx)
+	defer cancel()
+	m, continued := c.conversations.version(model, req.Messages)
+	if continued && !namesVersion(model) && c.cfg.Metadata.Disowned(m.Hash()) {
+		continued = false // the conversation began with what may be a thief's model
+	}
+	if !continued {
+		var err error
+		m, err = c.resolver.choose(ctx, model)
+		if err != nil {
+			return engine.Result{}, err
+		}
+	}
+	for tried := []*manifest.Manifest{m}; ; tried = append(tried, m) {
+		reply, err := c.compute(ctx, m, req, out)
+		switch {
+		case err == nil:
+			c.conversations.remember(model, req.Messages, reply.message.Content, m)
+			return reply.result, nil
+		case ctx.Err() != nil || !c.lacksWeights(m, err):
+			return reply.result, err
+		case continued && !c.cfg.Inventory.Listed(m):
+			return reply.result, fmt.Errorf("%w; a conversation keeps its version, so start a new one", err)
+		case continued || reply.begun:
+			return reply.result, err
+		}
+		// The user has seen nothing of the reply yet, so another version may answer instead.
+		other, chooseErr := c.resolver.choose(ctx, model, tried...)
+		if chooseErr != nil {
+			return reply.result, c.resolver.suggestVersion(m, err)
+		}
+		m = other
+	}
+}
+
+// attempt is what came of asking one version of a model for a reply.
+type attempt struct {
+	message engine.Message
+	result  engine.Result
+	// begun means that some of the reply has been passed to the caller.
+	begun bool
+}
+
+// compute has one version of a model compute the reply.
+func (c *Chatter) compute(ctx context.Context, m *manifest.Manifest, req engine.Request, out Callbacks) (reply attempt, err error) {
+	model, release, err := c.models.acquire(m, c.load)
+	if err != nil {
+		return reply, err
+	}
+	defer release()
+	c.idle.choose(m)
+	endTurn := model.pager.Turn()
+	defer endTurn()
+	ctx, endWait := c.watchWait(ctx, m, req)
+	defer endWait()
+
+	reply.result, err = model.engine.Chat(ctx, req, func(piece engine.Piece) error {
+		model.pager.Token()
+		if !reply.begun {
+			reply.begun = true
+			endWait()
+			c.reportVersion(m, out)
+		}
+		reply.message.Append(piece)
+		return out.Piece(piece)
+	})
+	if err == nil && !reply.begun {
+		c.reportVersion(m, out) // The reply is empty, so no piece has reported it.
+	}
+	if err := c.cfg.Metadata.RewriteIfDamaged(m); err != nil {
+		c.cfg.Log.Warn("after a restart, this model will need a tracker", "model", m.Name(), "error", err)
+	}
+	return reply, err
+}
+
+// lacksWeights reports whether a chat with m may have failed for want of a slice.
+func (c *Chatter) lacksWeights(m *manifest.Manifest, err error) bool {
+	_, noHolder := errors.AsType[*exchange.NoHolderError](err)
+	return noHolder || !c.cfg.Inventory.Listed(m) || c.cfg.Paused() != nil
+}
+
+// Pager returns a new pager of the named model, for a caller that brings its own engine.
+func (c *Chatter) Pager(ctx context.Context, model string) (*pager.Pager, error) {
+	m, err := c.resolver.choose(ctx, model)
+	if err != nil {
+		return nil, err
+	}
+	c.idle.choose(m)
+	return c.newPager(m)
+}
+
+func (c *Chatter) newPager(m *manifest.Manifest) (*pager.Pager, error) {
+	return pager.New(pager.Config{Manifest: m, Exchange: c.fetcher, Store: c.cfg.Store, Trackers: c.cfg.Trackers, Prefetcher: c.prefetcher, Filler: c.filler})
+}
+
+// load prepares a model for chats. It fetches nothing.
+func (c *Chatter) load(m *manifest.Manifest) (*loadedModel, error) {
+	if err := checkRunnable(m); err != nil {
+		return nil, err
+	}
+	p, err := c.newPager(m)
+	if err != nil {
+		return nil, err
+	}
+	weights := watched{p}
+	switch m.Engine() {
+	case manifest.EngineSynth:
+		return &loadedModel{pager: p, engine: synth.New(m, weights, synth.Options{TokenTime: c.cfg.TokenTime})}, nil
+	case manifest.EngineLlama:
+		return &loadedModel{pager: p, engine: llama.New(c.cfg.Llama, m, weights)}, nil
+	default:
+		return nil, fmt.Errorf("model %s needs the %s engine, which this version of kestrel lacks", m.Name(), m.Engine())
+	}
+}

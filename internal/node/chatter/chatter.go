@@ -1,0 +1,134 @@
+// Package chatter runs models on a volunteer's machine, and fetches their weights from the swarm as they are needed.
+// It also manages the models that are on the disk: it pulls, imports, exports and removes them.
+//
+// A chat begins in chat.go. Package node starts the parts that a Chatter works with, and stops them.
+package chatter
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/engine/llama"
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/model/metadata"
+	"github.com/kestrel-commons/kestrel/internal/node/inventory"
+	"github.com/kestrel-commons/kestrel/internal/peer/exchange"
+	"github.com/kestrel-commons/kestrel/internal/peer/pager"
+	"github.com/kestrel-commons/kestrel/internal/standin"
+	"github.com/kestrel-commons/kestrel/internal/store"
+)
+
+// Config holds the running parts of a node that a Chatter works with, and its settings.
+type Config struct {
+	// DataDir is the chatter's data folder.
+	DataDir string
+	// SwarmDir is the folder in which the chatter keeps what it knows of this swarm.
+	SwarmDir string
+
+	Metadata    *metadata.Store
+	Store       *store.Store
+	Inventory   *inventory.Inventory
+	Trackers    *standin.Client
+	Exchange    *exchange.Exchange
+	DownloadCap *exchange.DownloadCap
+	// SiblingMetadata has the catalogue and manifests of a donor in the same process. It is nil if there is no such donor.
+	SiblingMetadata *metadata.Store
+	// Paused returns the reason why the chatter may not use the network, or nil if it may.
+	Paused func() error
+
+	// TokenTime is how long the synthetic engine takes for each token, so that it can imitate a real model's speed.
+	TokenTime time.Duration
+	// Llama holds the settings of the engine that runs real models.
+	Llama llama.Config
+
+	Log *slog.Logger
+}
+
+// Chatter runs models. It is safe for concurrent use.
+type Chatter struct {
+	cfg Config
+	// ctx ends when the node stops, and its cause says why.
+	ctx context.Context
+
+	disk       disk
+	resolver   resolver
+	fetcher    *fetcher
+	prefetcher *pager.Prefetcher
+	filler     *pager.Filler
+	idle       *idler
+
+	models        loadedModels
+	conversations conversations
+	waits         waits
+}
+
+// New returns a Chatter whose chats and downloads all end when ctx does.
+// The caller must run RunHousekeeping, and call CloseEngines after ctx has ended.
+func New(ctx context.Context, cfg Config) *Chatter {
+	c := &Chatter{cfg: cfg, ctx: ctx, disk: disk{cfg.Store, cfg.DataDir}}
+	c.resolver = resolver{&c.cfg, c.disk}
+	c.fetcher = &fetcher{Exchange: cfg.Exchange, cfg: &c.cfg, disk: c.disk}
+	c.prefetcher = pager.NewPrefetcher(c.fetcher, cfg.Trackers)
+	c.filler = pager.NewFiller(pager.FillerConfig{Exchange: c.fetcher, Prefetcher: c.prefetcher, Store: cfg.Store})
+	c.idle = newIdler(c)
+	return c
+}
+
+// RunHousekeeping keeps the cache within its cap, records the speed of downloads, and saves the goals for idle time.
+// It returns when the context given to New has ended, and nothing more is being fetched in the background.
+func (c *Chatter) RunHousekeeping() {
+	var tasks sync.WaitGroup
+	tasks.Go(func() { c.trimCache(c.ctx) })
+	tasks.Go(func() { c.recordSpeed(c.ctx) })
+	tasks.Go(func() { c.idle.run(c.ctx) })
+	tasks.Wait()
+}
+
+// CloseEngines waits until every chat has returned, and frees the memory of the loaded models. No chat can start afterwards.
+func (c *Chatter) CloseEngines() error { return c.models.close() }
+
+// within returns a context that ends with ctx or with the node.
+func (c *Chatter) within(ctx context.Context) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	stop := context.AfterFunc(c.ctx, func() { cancel(context.Cause(c.ctx)) })
+	return ctx, func() { stop(); cancel(nil) }
+}
+
+// trimCache holds a chatter to its cap until ctx ends: it may have started above it, or chats may have pinned
+// slices when it was lowered. It does not begin at once, so that a command which fails because its cap was
+// mistyped deletes nothing. It also gives back the room of slices that the donor has a copy of.
+func (c *Chatter) trimCache(ctx context.Context) {
+	for ticks := time.Tick(30 * time.Second); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticks:
+			c.cfg.Store.Trim()
+			c.cfg.Store.Deduplicate(ctx)
+		}
+	}
+}
+
+// List returns the swarm's models, and how much of each the chatter has.
+func (c *Chatter) List(ctx context.Context) ([]inventory.Model, error) {
+	return c.cfg.Inventory.List(ctx, c.describe)
+}
+
+// Show describes one model, fetching its manifest if need be.
+func (c *Chatter) Show(ctx context.Context, model string) (inventory.Model, error) {
+	m, err := c.resolver.choose(ctx, model)
+	if err != nil {
+		return inventory.Model{}, err
+	}
+	return c.describe(m), nil
+}
+
+// describe adds what only a chatter knows to the inventory's description of a model.
+func (c *Chatter) describe(m *manifest.Manifest) inventory.Model {
+	model := c.cfg.Inventory.Describe(m)
+	model.Loaded = c.models.has(m.ID())
+	model.IdleGoal, model.IdleHalted = c.IdleGoal(m)
+	return model
+}

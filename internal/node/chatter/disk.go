@@ -1,0 +1,78 @@
+package chatter
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/store"
+	"github.com/kestrel-commons/kestrel/internal/units"
+)
+
+// disk says which of a model's slices the chatter has, and whether it has room for more.
+type disk struct {
+	store *store.Store
+	// dir is the chatter's data folder, which is on the same disk as the store.
+	dir string
+}
+
+func (d disk) missing(m *manifest.Manifest, indexes []int) []int {
+	return slices.DeleteFunc(slices.Clone(indexes), func(i int) bool { return d.store.Has(m.Slice(i).Hash) })
+}
+
+// toDownload returns those of the slices that neither the chatter nor the same owner's donor has.
+func (d disk) toDownload(m *manifest.Manifest, indexes []int) []int {
+	return slices.DeleteFunc(d.missing(m, indexes), func(i int) bool { return d.store.SiblingHas(m.Slice(i).Hash) })
+}
+
+// roomBytes returns how many bytes of weights the node could hold, if it dropped those that it has.
+func (d disk) roomBytes() int64 {
+	used, capBytes := d.store.Usage()
+	free, err := store.FreeBytes(d.dir)
+	if err != nil {
+		return capBytes // the store will say so if the disk turns out to be full
+	}
+	return min(capBytes, used+max(0, free-d.store.HeadroomBytes()))
+}
+
+// roomFor returns how many bytes of the given slices the chatter could hold. The slices that it can share with
+// the same owner's donor count towards its cap, but need no free space on the disk.
+func (d disk) roomFor(m *manifest.Manifest, indexes []int) int64 {
+	adoptableBytes := bytesOf(m, d.missing(m, indexes)) - bytesOf(m, d.toDownload(m, indexes))
+	_, capBytes := d.store.Usage()
+	roomBytes := d.roomBytes()
+	return roomBytes + min(adoptableBytes, capBytes-roomBytes)
+}
+
+// makeRoom checks that the slices fit on this machine together, and keeps them from evicting each other until release.
+func (d disk) makeRoom(m *manifest.Manifest, indexes []int) (release func(), err error) {
+	copied := slices.DeleteFunc(slices.Clone(indexes), func(i int) bool { return d.store.Linked(m.Slice(i).Hash) })
+	if need, room := bytesOf(m, copied), d.roomFor(m, copied); need > room {
+		return nil, fmt.Errorf("that much of %s takes %s, but the disk and its cap leave room for %s",
+			m.Name(), units.Bytes(need), units.Bytes(room))
+	}
+	return d.store.Pin(hashesOf(m, indexes)...), nil
+}
+
+func allSlices(m *manifest.Manifest) []int {
+	indexes := make([]int, m.Len())
+	for i := range indexes {
+		indexes[i] = i
+	}
+	return indexes
+}
+
+func bytesOf(m *manifest.Manifest, indexes []int) (total int64) {
+	for _, i := range indexes {
+		total += int64(m.SliceBytes(i))
+	}
+	return total
+}
+
+func hashesOf(m *manifest.Manifest, indexes []int) []manifest.Hash {
+	hashes := make([]manifest.Hash, len(indexes))
+	for j, i := range indexes {
+		hashes[j] = m.Slice(i).Hash
+	}
+	return hashes
+}

@@ -1,0 +1,134 @@
+package chatter
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/peer/exchange"
+	"github.com/kestrel-commons/kestrel/internal/store"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// A pull keeps several batches under way, so that the downlink stays full while each one's last slice arrives.
+const (
+	pullBatchSlices = 32
+	pullBatches     = 4
+)
+
+// fetcher is the exchange as chats and pulls use it. It looks on the donated disk first.
+// The exchange sees only that nobody sent a slice; this says why.
+type fetcher struct {
+	*exchange.Exchange
+	cfg  *Config
+	disk disk
+	// pulling counts what pulls, imports and exports have yet to get.
+	pulling backlog
+}
+
+func (f *fetcher) Fetch(ctx context.Context, class wire.Class, refs ...manifest.Ref) error {
+	evict := class != wire.ClassExtra // what is fetched in idle time displaces nothing
+	refs = f.cfg.Inventory.Adopt(ctx, refs, evict)
+	if len(refs) == 0 {
+		return nil
+	}
+	if paused := f.cfg.Paused(); paused != nil {
+		return fmt.Errorf("no reachable holder of the weights that this machine lacks: %w", paused)
+	}
+	err := f.Exchange.Fetch(ctx, class, refs...)
+	if _, noHolder := errors.AsType[*exchange.NoHolderError](err); !noHolder {
+		return err
+	}
+	if trouble := cmp.Or(f.cfg.Paused(), f.cfg.Trackers.Trouble()); trouble != nil {
+		return fmt.Errorf("%w: %w", trouble, err)
+	}
+	return err
+}
+
+// Prefetch leaves out what the donor has, which a chat can adopt when it needs it.
+func (f *fetcher) Prefetch(model manifest.ModelID, likely []wire.Demand) {
+	f.Exchange.Prefetch(model, slices.DeleteFunc(slices.Clone(likely), func(d wire.Demand) bool {
+		slice, known := f.cfg.Metadata.Slice(manifest.Ref{Model: model, Index: d.Index})
+		return known && !f.cfg.Store.Has(slice.Hash) && f.cfg.Store.SiblingHas(slice.Hash)
+	}))
+}
+
+// inBatches calls do for several batches of the slices at once, and counts the rest as awaited meanwhile.
+// The batches under way always fit in the store together.
+func (f *fetcher) inBatches(ctx context.Context, m *manifest.Manifest, indexes []int, do func(context.Context, []int) error) error {
+	largest := 1
+	for _, i := range indexes {
+		largest = max(largest, m.SliceBytes(i))
+	}
+	fit := int(min(f.disk.roomBytes()/int64(largest), pullBatches*pullBatchSlices))
+
+	f.pulling.add(len(indexes), bytesOf(m, indexes))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(min(max(fit, 1), pullBatches))
+	for batch := range slices.Chunk(indexes, max(fit/pullBatches, 1)) {
+		group.Go(func() error {
+			defer f.pulling.add(-len(batch), -bytesOf(m, batch))
+			if ctx.Err() != nil {
+				return context.Cause(ctx)
+			}
+			return do(ctx, batch)
+		})
+	}
+	return group.Wait()
+}
+
+// fetchMissing fetches those of the slices that are not here. Others' chats go first, since nobody is waiting
+// on these for the next word.
+func (f *fetcher) fetchMissing(ctx context.Context, m *manifest.Manifest, indexes []int) error {
+	var refs []manifest.Ref
+	for _, i := range f.disk.missing(m, indexes) {
+		refs = append(refs, m.Ref(i))
+	}
+	if len(refs) == 0 {
+		return nil
+	}
+	return f.Fetch(ctx, wire.ClassPrefetch, refs...)
+}
+
+// readSlice returns a verified slice, in buf if it fits. It fetches one that is missing, or turns out to be damaged.
+func (f *fetcher) readSlice(ctx context.Context, m *manifest.Manifest, i int, buf []byte) (data []byte, err error) {
+	const tries = 3
+	defer f.cfg.Store.Pin(m.Slice(i).Hash)()
+	for range tries {
+		if err := f.fetchMissing(ctx, m, []int{i}); err != nil {
+			return nil, err
+		}
+		data, err = f.cfg.Store.Read(m.Slice(i), buf)
+		if !errors.Is(err, store.ErrRotten) && !errors.Is(err, store.ErrMissing) {
+			break
+		}
+	}
+	return data, err
+}
+
+// hotSet returns the dense slices, and the experts that the swarm's chatters commonly use.
+func (f *fetcher) hotSet(ctx context.Context, m *manifest.Manifest) ([]int, error) {
+	hot := m.DenseSlices()
+	demand, err := f.cfg.Trackers.Demand(ctx, m.ID())
+	for _, d := range demand {
+		if i := int(d.Index); m.Dense() <= i && i < m.Len() {
+			hot = append(hot, i)
+		}
+	}
+	slices.Sort(hot)
+	return slices.Compact(hot), err
+}
+
+// backlog counts what pulls still want. The exchange counts only what chats do.
+type backlog struct{ slices, bytes atomic.Int64 }
+
+func (b *backlog) add(slices int, bytes int64) {
+	b.slices.Add(int64(slices))
+	b.bytes.Add(bytes)
+}

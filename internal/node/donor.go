@@ -1,0 +1,117 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/node/inventory"
+	"github.com/kestrel-commons/kestrel/internal/peer/donor"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// handOverTimeout leaves a donor time to exit within the ten seconds that service managers commonly allow.
+const handOverTimeout = 8 * time.Second
+
+// Donor is a node that keeps the slices that the trackers ask it to keep, and serves them to chatters.
+type Donor struct {
+	*Volunteer
+	donor *donor.Donor
+}
+
+// StartDonor starts a donor that keeps up to cfg.DiskBytes of slices.
+func StartDonor(ctx context.Context, cfg Config) (*Donor, error) {
+	return start(ctx, wire.Donor, cfg, func(n *Node) (*Donor, error) {
+		if cfg.DiskBytes <= 0 {
+			return nil, errors.New("a donor must be told how much disk to give")
+		}
+		v, err := startVolunteer(n)
+		if err != nil {
+			return nil, err
+		}
+		d := &Donor{Volunteer: v}
+		d.donor = donor.New(donor.Config{
+			Host: n.host, Trackers: v.trackers.Client, Metadata: n.metadata, Store: v.store, Fetcher: donorFetcher{v}, Log: n.log,
+			OfOtherSwarm: func(slice manifest.Hash) bool { return inventory.AnyContains(v.inventory.OtherSwarms(), slice) },
+		})
+		n.run("donor", d.donor.Run)
+		return d, nil
+	})
+}
+
+// donorFetcher fetches slices for a donor. It looks in the cache of the same owner's chatter before it downloads.
+type donorFetcher struct{ *Volunteer }
+
+// Fetch takes nothing from a private chatter's cache, because a tracker that saw a slice appear without a download
+// would learn that the owner's chats have used it.
+func (f donorFetcher) Fetch(ctx context.Context, class wire.Class, refs ...manifest.Ref) error {
+	if f.cfg.SiblingDir != "" && !mayBePrivate(f.cfg.SiblingDir) {
+		refs = f.inventory.Adopt(ctx, refs, false)
+	}
+	return f.exchange.Fetch(ctx, class, refs...)
+}
+
+// Donor returns the part that carries out the trackers' orders.
+func (d *Donor) Donor() *donor.Donor { return d.donor }
+
+// List returns the swarm's models, and how much of each the donor keeps.
+func (d *Donor) List(ctx context.Context) ([]inventory.Model, error) {
+	return d.inventory.List(ctx, d.inventory.Describe)
+}
+
+// Close gives other donors a few seconds to copy the slices that would be at risk without this one, and then stops it.
+func (d *Donor) Close() error {
+	d.closeOnce.Do(func() {
+		ctx, cancel := context.WithTimeout(d.ctx, handOverTimeout)
+		d.donor.HandOver(ctx)
+		cancel()
+		d.closeErr = d.stop()
+	})
+	return d.closeErr
+}
+
+// Leave has a donor hand its copies on and delete them, and returns how many bytes are left: those of slices for
+// which no other copy was found within patience of the last deletion.
+func (d *Donor) Leave(ctx context.Context, patience time.Duration) (leftBytes int64, _ error) {
+	d.donor.Resign()
+	if d.awaitLeader(ctx, patience) {
+		d.donor.HandOver(ctx)
+	}
+	if ctx.Err() != nil {
+		return 0, context.Cause(ctx)
+	}
+	const noRoom = 1 // since a cap of zero is none
+	d.store.SetLimits(noRoom, 0)
+
+	leftBytes, _ = d.store.Usage()
+	for shrank := time.Now(); leftBytes > 0 && time.Since(shrank) < patience; {
+		if err := pause(ctx); err != nil {
+			return leftBytes, err
+		}
+		if usedBytes, _ := d.store.Usage(); usedBytes < leftBytes {
+			leftBytes, shrank = usedBytes, time.Now()
+		}
+	}
+	return leftBytes, nil
+}
+
+// awaitLeader reports whether a tracker is ready to give orders within patience.
+func (d *Donor) awaitLeader(ctx context.Context, patience time.Duration) bool {
+	for began := time.Now(); !d.trackers.Led(); {
+		if pause(ctx) != nil || time.Since(began) > patience {
+			return false
+		}
+	}
+	return true
+}
+
+// pause is the wait between two looks at something that takes seconds.
+func pause(ctx context.Context) error {
+	select {
+	case <-time.After(100 * time.Millisecond):
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}

@@ -1,0 +1,144 @@
+// Package inventory says which models a swarm has, and how much of each is on a volunteer's disk.
+// Donors and chatters both use it.
+package inventory
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/model/catalog"
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/model/metadata"
+	"github.com/kestrel-commons/kestrel/internal/standin"
+	"github.com/kestrel-commons/kestrel/internal/store"
+)
+
+// catalogTimeout is within the ten seconds that chat front ends wait for a list of models.
+const catalogTimeout = 8 * time.Second
+
+// Config holds the parts of a volunteer that an Inventory looks at.
+type Config struct {
+	Metadata *metadata.Store
+	Store    *store.Store
+	Trackers *standin.Client
+	// Paused returns the reason why the volunteer may not use the network, or nil if it may.
+	Paused func() error
+	// HasSibling means that the Store has been told where the same owner's other node keeps its slices.
+	HasSibling bool
+	// OtherSwarms reads the manifests of the volunteer's other swarms. It is called at most once.
+	OtherSwarms func() []*manifest.Manifest
+}
+
+// Inventory compares a swarm's models with what is on a volunteer's disk. It is safe for concurrent use.
+type Inventory struct{ cfg Config }
+
+// New returns an Inventory.
+func New(cfg Config) *Inventory {
+	cfg.OtherSwarms = sync.OnceValue(cfg.OtherSwarms)
+	return &Inventory{cfg}
+}
+
+// List returns the catalogue's models, and then the retired versions that have slices here.
+// Offline, the catalogue is the last that it heard of.
+func (inv *Inventory) List(ctx context.Context, describe func(*manifest.Manifest) Model) ([]Model, error) {
+	timeout := time.After(catalogTimeout)
+	if paused := inv.cfg.Paused(); paused != nil && inv.cfg.Metadata.Catalog().Version == 0 {
+		return nil, fmt.Errorf("this machine has no list of models yet: %w", paused)
+	}
+	inv.Freshen(ctx)
+	for changed := inv.cfg.Metadata.Changed(); inv.cfg.Metadata.Catalog().Version == 0; changed = inv.cfg.Metadata.Changed() {
+		if err := inv.cfg.Trackers.ShutOut(); err != nil {
+			return nil, err
+		}
+		select {
+		case <-changed:
+		case <-time.After(time.Second / 4):
+		case <-timeout:
+			return nil, errors.New("no tracker has sent the list of models; `kestrel doctor` may tell why")
+		case <-ctx.Done():
+			return nil, context.Cause(ctx)
+		}
+	}
+	models := []Model{}
+	for _, entry := range inv.cfg.Metadata.Catalog().Models {
+		model := Model{Model: entry, Version: versionOf(entry.Manifest)}
+		if m, ok := inv.cfg.Metadata.Model(entry.ID()); ok {
+			model = describe(m)
+		}
+		models = append(models, model)
+	}
+	for _, r := range inv.cfg.Metadata.Retired() {
+		if model := describe(r.Manifest); model.LocalSlices > 0 {
+			models = append(models, model)
+		}
+	}
+	return models, nil
+}
+
+// Describe says what the catalogue says of one version of a model, and how much of it is on the disk.
+func (inv *Inventory) Describe(m *manifest.Manifest) Model {
+	model := Model{Model: catalog.Entry(m), Version: versionOf(m.Hash()), Layers: m.Layers(), Experts: m.Experts()}
+	entry, _ := inv.cfg.Metadata.Catalog().Named(m.Name())
+	model.About = entry.About
+	if inv.Listed(m) {
+		model.URL = entry.URL
+	} else {
+		model.Retired = inv.Fate(m)
+	}
+	for i := range m.Len() {
+		if slice := m.Slice(i); inv.cfg.Store.Has(slice.Hash) {
+			model.LocalSlices++
+			model.LocalBytes += int64(slice.Bytes)
+		}
+	}
+	return model
+}
+
+// Freshen gives the trackers a moment to send a newer catalogue, or to confirm this one.
+func (inv *Inventory) Freshen(ctx context.Context) {
+	if inv.cfg.Paused() == nil {
+		inv.cfg.Trackers.Freshen(ctx)
+	}
+}
+
+// Listed reports whether the catalogue lists this version of a model.
+func (inv *Inventory) Listed(m *manifest.Manifest) bool {
+	_, ok := inv.cfg.Metadata.Catalog().Model(m.ID())
+	return ok
+}
+
+// Fate says what the operator has done with a retired version.
+func (inv *Inventory) Fate(m *manifest.Manifest) string {
+	if inv.cfg.Metadata.Disowned(m.Hash()) {
+		return Disowned
+	}
+	if _, replaced := inv.cfg.Metadata.Catalog().Named(m.Name()); replaced {
+		return Replaced
+	}
+	return Withdrawn
+}
+
+// OtherSwarms returns the manifests of the volunteer's other swarms, whose slices are in the same store.
+func (inv *Inventory) OtherSwarms() []*manifest.Manifest { return inv.cfg.OtherSwarms() }
+
+// AnyContains reports whether a slice is part of any of the models.
+func AnyContains(models []*manifest.Manifest, slice manifest.Hash) bool {
+	return slices.ContainsFunc(models, func(m *manifest.Manifest) bool { return m.Contains(slice) })
+}
+
+// Adopt takes whichever of the slices the same owner's other node has from that node's disk, and returns those that
+// still have to be downloaded. If evict is true, other slices may be deleted to make room.
+func (inv *Inventory) Adopt(ctx context.Context, refs []manifest.Ref, evict bool) (rest []manifest.Ref) {
+	if !inv.cfg.HasSibling {
+		return refs
+	}
+	models := inv.cfg.Metadata.All() // A donor may still have slices of a version that is no longer listed.
+	return slices.DeleteFunc(slices.Clone(refs), func(ref manifest.Ref) bool {
+		i := slices.IndexFunc(models, func(m *manifest.Manifest) bool { return m.ID() == ref.Model && int64(ref.Index) < int64(m.Len()) })
+		return i >= 0 && ctx.Err() == nil && inv.cfg.Store.Adopt(models[i].Slice(int(ref.Index)), evict)
+	})
+}

@@ -1,0 +1,131 @@
+package node
+
+import (
+	"errors"
+	"path/filepath"
+	"sync/atomic"
+
+	"golang.org/x/time/rate"
+
+	"github.com/kestrel-commons/kestrel/internal/network/httprange"
+	"github.com/kestrel-commons/kestrel/internal/node/linkspeed"
+	"github.com/kestrel-commons/kestrel/internal/node/swarmdir"
+	"github.com/kestrel-commons/kestrel/internal/peer/exchange"
+	"github.com/kestrel-commons/kestrel/internal/peer/trackerclient"
+	"github.com/kestrel-commons/kestrel/internal/standin"
+	"github.com/kestrel-commons/kestrel/internal/store"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// Peer is a node that trades slices with others, which every role but the tracker does.
+type Peer struct {
+	*Node
+	trackers *standin.Client
+	exchange *exchange.Exchange
+	// up and down cap the rates of upload and download. A chatter shares them with a donor in the same process.
+	up   *rate.Limiter
+	down *exchange.DownloadCap
+	// paused holds the reason why the node is paused, or an empty string if it is not.
+	paused atomic.Pointer[string]
+}
+
+// startPeer starts finding other peers, and trading slices with them. The peer uploads from holdings, and
+// downloads into downloads, which is nil for a seed.
+func startPeer(n *Node, holdings store.Reader, downloads *store.Store) *Peer {
+	p := &Peer{Node: n}
+	p.paused.Store(&p.cfg.Paused)
+	p.up = newLimiter(p.cfg.UpBytesPerS)
+	p.down = new(exchange.DownloadCap)
+	p.down.Set(p.cfg.DownBytesPerS)
+	if sibling := p.cfg.Sibling; sibling != nil {
+		p.up, p.down = sibling.up, sibling.down
+	}
+	trackers := trackerclient.New(trackerclient.Config{
+		Host: p.host, Metadata: p.metadata, Holdings: holdings, Private: p.cfg.Private, Patience: p.cfg.Patience, Log: p.log,
+		Build:       p.cfg.Build,
+		PeersPath:   filepath.Join(p.swarmDir, swarmdir.Peers),
+		VoucherFile: filepath.Join(p.swarmDir, swarmdir.Voucher),
+	})
+	standIns := standin.Config{
+		Host: p.host, Metadata: p.metadata, Holdings: holdings, Trackers: trackers, Private: p.cfg.Private, Log: p.log,
+		Load: func() (int64, float64) { return p.exchange.Load() },
+	}
+	p.trackers = standin.NewClient(standIns)
+	p.exchange = exchange.New(exchange.Config{
+		Host: p.host, Trackers: p.trackers, Metadata: p.metadata, Reader: holdings, Store: downloads,
+		Web: p.newWebClient(), Up: p.up, Down: p.down, Rates: p.startLinkMemory().Rates, Patience: p.cfg.Patience, Log: p.log,
+		SeedOnly: p.cfg.SeedOnly, NoRelay: p.cfg.NoRelay, Private: p.cfg.Private,
+	})
+	trackers.SetLoad(p.exchange.Load)
+	p.run("tracker client", trackers.Run)
+	if p.role != wire.Seed {
+		p.run("stand-in client", p.trackers.Run)
+	}
+	if p.role != wire.Chatter {
+		p.run("stand-in server", standin.NewServer(standIns).Run)
+	}
+	p.run("exchange", p.exchange.Run)
+	return p
+}
+
+// linkSpeedFile is where, in its folder, a node remembers how fast its link is.
+const linkSpeedFile = "link.json"
+
+func (p *Peer) startLinkMemory() *linkspeed.Memory {
+	governed := p.cfg.Rates
+	if governed == nil {
+		governed = p.host.Rates
+	}
+	memory := linkspeed.Open(filepath.Join(p.cfg.DataDir, linkSpeedFile), governed, p.log)
+	p.run("link memory", memory.Run)
+	return memory
+}
+
+// newWebClient returns the client of models' web servers. It trusts the invite, which the user chose, and not
+// the catalogue, which the operator can change, to say whether this is a swarm in the user's own network.
+func (p *Peer) newWebClient() *httprange.Client {
+	var trackers []string
+	for _, t := range p.cfg.Invite.Trackers {
+		trackers = append(trackers, t.Addrs...)
+	}
+	client := httprange.NewClient(httprange.Config{
+		Permit: httprange.Beside(trackers), Halted: p.Paused, Hub: httprange.HubFromEnvironment(), Transport: p.cfg.WebEdge,
+	})
+	p.own(client)
+	return client
+}
+
+// Paused returns the reason why the node is paused, or nil if it is not.
+func (p *Peer) Paused() error {
+	if reason := *p.paused.Load(); reason != "" {
+		return errors.New(reason)
+	}
+	return nil
+}
+
+// ShutOut says why the trackers will not have this node, or nothing if they will.
+// Fetches carry on regardless, since peers or a web server may still answer.
+func (p *Peer) ShutOut() string {
+	if refusal := p.trackers.ShutOut(); refusal != nil {
+		return refusal.Error()
+	}
+	return ""
+}
+
+// TrackerClient returns the peer's client of the trackers.
+func (p *Peer) TrackerClient() *trackerclient.Client { return p.trackers.Client }
+
+// StandIns returns how many other peers this one is using in place of the trackers. That is zero while a tracker answers.
+func (p *Peer) StandIns() int { return p.trackers.StandIns() }
+
+// Exchange returns the part that uploads and downloads slices.
+func (p *Peer) Exchange() *exchange.Exchange { return p.exchange }
+
+// Stats returns how much the peer has uploaded and downloaded since it started.
+func (p *Peer) Stats() exchange.Stats { return p.exchange.Stats() }
+
+// RelayedBytes returns how many bytes the peer has fetched for neighbours that could not reach a holder themselves.
+func (p *Peer) RelayedBytes() int64 { return p.exchange.Stats().HelpedBytes }
+
+// Traffic returns how many bytes the peer has sent and received since it started, as an internet provider would count them.
+func (p *Peer) Traffic() (sentBytes, receivedBytes int64) { return p.exchange.WireBytes() }

@@ -1,0 +1,90 @@
+package node
+
+import (
+	"path/filepath"
+
+	"golang.org/x/time/rate"
+
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/node/inventory"
+	"github.com/kestrel-commons/kestrel/internal/node/swarmdir"
+	"github.com/kestrel-commons/kestrel/internal/store"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// Volunteer is a peer that keeps slices on its owner's disk, within its owner's limits: a donor or a chatter.
+type Volunteer struct {
+	*Peer
+	store     *store.Store
+	inventory *inventory.Inventory
+}
+
+// startVolunteer opens the store of slices, and starts trading them.
+func startVolunteer(n *Node) (*Volunteer, error) {
+	slices, err := store.Open(filepath.Join(n.cfg.DataDir, SlicesDir), store.Options{
+		CapBytes: n.cfg.DiskBytes, HeadroomBytes: n.cfg.HeadroomBytes, Evict: n.role == wire.Chatter,
+		SiblingDir: n.cfg.siblingSlicesDir(), Log: n.log,
+	})
+	if err != nil {
+		return nil, err
+	}
+	n.own(slices)
+	v := &Volunteer{Peer: startPeer(n, slices, slices), store: slices}
+	v.inventory = inventory.New(inventory.Config{
+		Metadata: n.metadata, Store: slices, Trackers: v.trackers, Paused: v.Paused, HasSibling: n.cfg.SiblingDir != "",
+		OtherSwarms: func() []*manifest.Manifest { return swarmdir.OtherManifests(n.cfg.DataDir, n.cfg.Invite.Root) },
+	})
+	n.forgetRetired(func(m *manifest.Manifest) bool { return v.inventory.Describe(m).LocalSlices > 0 })
+	return v, nil
+}
+
+// Store returns the slices that the volunteer keeps.
+func (v *Volunteer) Store() *store.Store { return v.store }
+
+// Limits are the part of a Config that can be changed while a chatter or a donor runs.
+type Limits struct {
+	DiskBytes, HeadroomBytes   int64
+	UpBytesPerS, DownBytesPerS int64
+	// IdleHalted, unless it is empty, says why a chatter is to fetch nothing while its link is idle.
+	IdleHalted string
+	// NoFill keeps a chatter from fetching the rest of a model unasked.
+	NoFill bool
+}
+
+// SetLimits changes the rates at once. A node that is over its new cap on disk comes down to it within a minute,
+// except for what a chat is using, and a donor's copies that are the swarm's last.
+func (v *Volunteer) SetLimits(l Limits) {
+	_, oldCap := v.store.Usage()
+	v.store.SetLimits(l.DiskBytes, l.HeadroomBytes)
+	if _, newCap := v.store.Usage(); newCap < oldCap {
+		v.store.Trim()
+	}
+	setRate(v.up, l.UpBytesPerS)
+	v.down.Set(l.DownBytesPerS)
+}
+
+func newLimiter(bytesPerS int64) *rate.Limiter {
+	limiter := rate.NewLimiter(rate.Inf, 1)
+	setRate(limiter, bytesPerS)
+	return limiter
+}
+
+// setRate takes zero for no cap. The burst is small, so that the cap holds over a second as well as over an hour.
+func setRate(limiter *rate.Limiter, bytesPerS int64) {
+	if bytesPerS <= 0 {
+		limiter.SetLimit(rate.Inf)
+		return
+	}
+	limiter.SetBurst(int(max(bytesPerS/20, 1)))
+	limiter.SetLimit(rate.Limit(bytesPerS))
+}
+
+// SetPaused ends all of a chatter's or a donor's traffic at once, or with an empty reason lets it go on.
+// Meanwhile chats work with what is on disk, and those that need more fail with the reason.
+func (v *Volunteer) SetPaused(reason string) {
+	was := *v.paused.Swap(&reason)
+	v.host.SetPaused(reason != "")
+	if was != "" && reason == "" {
+		v.trackers.Reconnect()
+	}
+}
