@@ -13,7 +13,8 @@ const (
 	// joinTrips to a tracker pass before a new chatter has the manifest.
 	joinTrips = 5
 	// The swarm's counts are read this often while they change, as in package pager.
-	quickPoll, slowPoll = 500 * time.Millisecond, 8 * time.Second
+	quickPoll = 500 * time.Millisecond
+	slowPoll  = 8 * time.Second
 )
 
 // chat stands in for an engine and its pager.
@@ -70,11 +71,13 @@ func (n *node) nextOrLeave(delay time.Duration) {
 		return
 	}
 	c := &n.chat
-	c.turn, c.misses, c.layers = &n.turns[n.nextTurn], n.needs[n.nextTurn], 0
+	c.turn = &n.turns[n.nextTurn]
+	c.misses = n.needs[n.nextTurn]
+	c.layers = 0
 	c.turn.BeganS = n.w.nowS()
 	n.nextTurn++
 	n.after(delay, func() {
-		n.turnBegan()
+		n.sched.BeginTurn()
 		c.filler.beginTurn()
 		n.compute()
 	})
@@ -82,10 +85,13 @@ func (n *node) nextOrLeave(delay time.Duration) {
 
 // compute runs the engine up to its next miss, or to the end of the turn.
 func (n *node) compute() {
-	c, spec := &n.chat, n.chat.model.spec
-	until, then := (1+n.Chat.Turns[c.turn.Turn].ReplyTokens)*spec.Layers, func() { n.endTurn(true) }
+	c := &n.chat
+	spec := n.chat.model.spec
+	until := (1 + n.Chat.Turns[c.turn.Turn].ReplyTokens) * spec.Layers
+	then := func() { n.endTurn(true) }
 	if len(c.misses) > 0 {
-		until, then = c.misses[0].Pass*spec.Layers+max(0, c.misses[0].Layer), n.acquire
+		until = c.misses[0].Pass*spec.Layers + max(0, c.misses[0].Layer)
+		then = n.acquire
 	}
 	n.after(seconds(float64(until-c.layers)*spec.TokenMs/1000/float64(spec.Layers)), then)
 	if firstToken := spec.Layers; c.layers < firstToken && until >= firstToken {
@@ -96,10 +102,12 @@ func (n *node) compute() {
 
 // acquire waits for the slices of the next miss.
 func (n *node) acquire() {
-	c, asked := &n.chat, n.w.now
+	c := &n.chat
+	asked := n.w.now
 	n.writeUpTo(c.misses[0].Pass)
-	c.asked, c.misses = c.model.refs(c.misses[0]), c.misses[1:]
-	n.use(c.asked)
+	c.asked = c.model.refs(c.misses[0])
+	c.misses = c.misses[1:]
+	n.client.use(c.asked)
 	n.sched.Used(c.asked...)
 	c.filler.use(c.asked)
 	var lone bool
@@ -126,12 +134,13 @@ func (n *node) poll(p *poller, pause time.Duration) {
 	if c.poller != p {
 		return
 	}
-	n.getDemand(c.model.id, func(demand []wire.Demand) {
+	n.client.getDemand(c.model.id, func(demand []wire.Demand) {
 		if demand != nil {
 			c.filler.demand = demand
 		}
 		if list := likely(demand); c.poller == p && demand != nil && !slices.Equal(list, p.listed) {
-			p.listed, pause = list, quickPoll
+			p.listed = list
+			pause = quickPoll
 			n.prefetch(c.model, list)
 		}
 		n.after(pause, func() { n.poll(p, min(2*pause, slowPoll)) })
@@ -143,10 +152,11 @@ func (n *node) endTurn(ok bool) {
 	planned := n.Chat.Turns[c.turn.Turn]
 	if ok {
 		n.writeUpTo(planned.ReplyTokens)
-		c.turn.Failed, c.turn.StallS = false, n.w.nowS()-c.turn.BeganS-planned.ComputeS(c.model.spec)
+		c.turn.Failed = false
+		c.turn.StallS = n.w.nowS() - c.turn.BeganS - planned.ComputeS(c.model.spec)
 	}
 	*c = chat{model: c.model, poller: c.poller, filler: c.filler}
-	n.turnEnded()
+	n.sched.EndTurn()
 	if !n.w.Settings.IdleFetch {
 		c.poller = nil
 		n.prefetch(c.model, nil)

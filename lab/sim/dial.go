@@ -37,11 +37,12 @@ func (n *node) dial(to wire.Peer, allowCircuit bool) {
 		via = n.broker(peer)
 	}
 	if via != nil {
-		takes, ok = takes+6*(n.delay+2*via.delay+peer.delay), true
+		takes = takes + 6*(n.delay+2*via.delay+peer.delay)
+		ok = true
 	}
 	n.after(takes, func() {
 		if !ok || !n.answers(peer) {
-			n.dialFailed(to.ID)
+			n.sched.DialFailed(to.ID)
 			return
 		}
 		s := connect(n.process, peer)
@@ -56,9 +57,10 @@ func (n *node) dial(to wire.Peer, allowCircuit bool) {
 
 // handshake returns how long a dial without a relay takes, and whether it succeeds.
 func (n *node) handshake(peer *process) (time.Duration, bool) {
-	roundTrip, broker := 2*(n.delay+peer.delay), n.broker(peer)
+	roundTrip := 2 * (n.delay + peer.delay)
+	broker := n.broker(peer)
 	switch {
-	case !n.reaches(peer.self) || (peer.NAT != scenario.Open && n.leader() == nil):
+	case !n.reaches(peer.self) || (peer.NAT != scenario.Open && n.client.leader() == nil):
 		return 0, false
 	case !n.answers(peer):
 		return dialTimeout, false
@@ -94,16 +96,16 @@ func (n *node) join(s *socket) {
 		crossed := s.caller != old.caller && s.made-old.made <= crossingTime
 		if crossed && s.caller != (bytes.Compare(n.self.ID[:], id[:]) < 0) {
 			s.close()
-			n.dialFailed(id)
+			n.sched.DialFailed(id)
 			return
 		}
 		n.hangUp(id)
-		n.disconnected(id)
+		n.sched.Disconnected(id)
 	}
 	n.peers[id] = s
 	s.receive = func(payload any) {
 		if _, last := payload.(hangUp); last {
-			n.disconnected(id)
+			n.sched.Disconnected(id)
 			delete(n.peers, id)
 			return
 		}
@@ -122,7 +124,8 @@ func (n *node) hangUp(id wire.PeerID) {
 // carry makes a connection a circuit through this tracker.
 func (h *host) carry(s *socket) {
 	for _, end := range []*socket{s, s.far} {
-		end.relay, end.delay = h, end.delay+2*h.delay
+		end.relay = h
+		end.delay = end.delay + 2*h.delay
 		h.circuits = append(h.circuits, end)
 	}
 	h.w.after(circuitLife, func() {

@@ -13,7 +13,8 @@ const proofTime = time.Second
 
 // donor is the state of a node that takes a tracker's orders.
 type donor struct {
-	busy map[manifest.Ref]bool // slices that an order is being carried out for
+	// busy holds the slices for which an order is being carried out.
+	busy map[manifest.Ref]bool
 }
 
 func (n *node) standing() wire.Standing {
@@ -51,9 +52,9 @@ func (n *node) claim(s *session, ref manifest.Ref) bool {
 	if n.donor.busy[ref] {
 		return false
 	}
-	if s != n.leader() || n.leaving {
+	if s != n.client.leader() || n.leaving {
 		s.failed = append(s.failed, ref)
-		n.reportSoon(s)
+		n.client.reportSoon(s)
 		return false
 	}
 	if n.donor.busy == nil {
@@ -67,12 +68,12 @@ func (n *node) claim(s *session, ref manifest.Ref) bool {
 func (n *node) done(ref manifest.Ref, ok bool) {
 	delete(n.donor.busy, ref)
 	if ok {
-		n.touch(ref)
+		n.client.touch(ref)
 		return
 	}
 	for _, s := range n.sessions {
 		s.failed = append(s.failed, ref)
-		n.reportSoon(s)
+		n.client.reportSoon(s)
 	}
 }
 
@@ -94,7 +95,7 @@ func (n *node) copy(class wire.Class, refs []manifest.Ref) {
 	}
 	for _, s := range n.sessions {
 		s.taken = append(s.taken, refs...)
-		n.reportWithin(s, otherNewsDelay)
+		n.client.reportWithin(s, otherNewsDelay)
 	}
 	n.fetch(class, refs, finish)
 }
@@ -122,11 +123,11 @@ func (h *host) keeps(ref manifest.Ref) bool {
 // leave shuts the node down. A donor first lets its endangered slices be copied.
 func (n *node) leave() {
 	n.leaving = true
-	if n.Role != scenario.Donor || n.leader() == nil {
+	if n.Role != scenario.Donor || n.client.leader() == nil {
 		n.exit()
 		return
 	}
 	for _, s := range n.sessions {
-		n.report(s, false)
+		n.client.report(s, false)
 	}
 }

@@ -80,7 +80,8 @@ func (e *explainer) look() {
 	if second := int((w.now - w.zero - tick) / time.Second); second == len(w.result.Timeline) {
 		w.result.Timeline = append(w.result.Timeline, Sample{})
 	}
-	s, t := &w.result.Timeline[len(w.result.Timeline)-1], w.result.Traffic
+	s := &w.result.Timeline[len(w.result.Timeline)-1]
+	t := w.result.Traffic
 	s.ChatterBytes += t.ChatterBytes - e.traffic.ChatterBytes
 	s.DonorBytes += t.DonorBytes - e.traffic.DonorBytes
 	s.SeedBytes += t.SeedBytes - e.traffic.SeedBytes
@@ -149,10 +150,14 @@ func (e *explainer) cause(n *node, ref manifest.Ref) Cause {
 		if h.Role == scenario.Seed || !h.keeps(ref) {
 			continue
 		}
-		isNeighbour, isIdle := n.peers[h.self.ID] != nil, e.hosts[h.ID].upShare < busyShare
+		isNeighbour := n.peers[h.self.ID] != nil
+		isIdle := e.hosts[h.ID].upShare < busyShare
 		isReachable := isNeighbour || n.reaches(h.self)
-		held, reachable, connected = true, reachable || isReachable, connected || isNeighbour
-		idle, connectedIdle = idle || (isIdle && isReachable), connectedIdle || (isIdle && isNeighbour)
+		held = true
+		reachable = reachable || isReachable
+		connected = connected || isNeighbour
+		idle = idle || (isIdle && isReachable)
+		connectedIdle = connectedIdle || (isIdle && isNeighbour)
 	}
 	switch {
 	case !held:

@@ -20,24 +20,29 @@ type fetch struct {
 	class   wire.Class
 	missing []manifest.Ref
 	chunkAt time.Duration
-	hopeAt  time.Duration // of the last chunk, or "busy" that counted
-	done    func(ok bool) // nil once it is over
+	// progressAt is when the last chunk came, or the last "busy" from a seed that extended the deadline.
+	progressAt time.Duration
+	// done is called with the outcome. It is nil once the fetch is over.
+	done func(ok bool)
 }
 
-func (f *fetch) chunkCame(now time.Duration) { f.chunkAt, f.hopeAt = now, now }
+func (f *fetch) chunkCame(now time.Duration) {
+	f.chunkAt = now
+	f.progressAt = now
+}
 
 func (f *fetch) seedBusy(now time.Duration) {
 	if now-f.chunkAt < busyTime {
-		f.hopeAt = now
+		f.progressAt = now
 	}
 }
 
 // fetch calls done when the slices are on the disk, or cannot be had.
 func (n *node) fetch(class wire.Class, refs []manifest.Ref, done func(ok bool)) *fetch {
-	f := &fetch{class: class, chunkAt: n.w.now, hopeAt: n.w.now, done: done}
+	f := &fetch{class: class, chunkAt: n.w.now, progressAt: n.w.now, done: done}
 	for _, ref := range refs {
 		if !n.disk.has(ref) {
-			n.want(ref, class)
+			n.sched.Want(ref, class)
 			f.missing = append(f.missing, ref)
 			n.fetches[ref] = append(n.fetches[ref], f)
 		}
@@ -53,8 +58,8 @@ func (n *node) fetch(class wire.Class, refs []manifest.Ref, done func(ok bool)) 
 	return f
 }
 
-// hearten passes good news of a slice to the fetches that await it, and to the copies that queue behind those.
-func (n *node) hearten(ref manifest.Ref, news func(*fetch, time.Duration)) {
+// extendDeadlines reports progress on a slice to the fetches that wait for it, and to the copies that are queued behind those.
+func (n *node) extendDeadlines(ref manifest.Ref, news func(*fetch, time.Duration)) {
 	for _, f := range n.fetches[ref] {
 		news(f, n.w.now)
 		for _, behind := range n.queued {
@@ -67,10 +72,10 @@ func (n *node) hearten(ref manifest.Ref, news func(*fetch, time.Duration)) {
 
 // watch fails a fetch whose patience has run out.
 func (n *node) watch(f *fetch) {
-	n.after(f.hopeAt+patience-n.w.now, func() {
+	n.after(f.progressAt+patience-n.w.now, func() {
 		switch {
 		case f.done == nil:
-		case n.w.now-f.hopeAt >= patience:
+		case n.w.now-f.progressAt >= patience:
 			n.endFetch(f, false)
 		default:
 			n.watch(f)
@@ -79,12 +84,14 @@ func (n *node) watch(f *fetch) {
 }
 
 func (n *node) endFetch(f *fetch, ok bool) {
-	done, missing := f.done, f.missing
-	f.done, f.missing = nil, nil
+	done := f.done
+	missing := f.missing
+	f.done = nil
+	f.missing = nil
 	isThis := func(g *fetch) bool { return g == f }
 	n.queued = slices.DeleteFunc(n.queued, isThis)
 	for _, ref := range missing {
-		n.unwant(ref, f.class)
+		n.sched.Unwant(ref, f.class)
 		n.fetches[ref] = slices.DeleteFunc(n.fetches[ref], isThis)
 	}
 	if done != nil {

@@ -43,7 +43,7 @@ func (n *node) writeUpTo(tokens int) {
 	if n.hasRoomForAll(n.chat.model) {
 		order = f.policy.Order(f.demand)
 	}
-	n.fill(n.chat.model, order)
+	n.sched.Fill(n.chat.model.id, order)
 }
 
 // hasRoomForAll reports whether the rest of a model fits on the disk without an eviction.

@@ -33,7 +33,9 @@ func newModel(id manifest.ModelID, spec *scenario.Model, chunkKiB int) (*model, 
 	for i := range m.Len() {
 		s := manifest.Slice{Bytes: max(1, int(1e6*plan.SliceMB(spec, m.Layer(i), i))), ChunkBytes: chunkBytes}
 		s.Hash = sha256.Sum256(fmt.Append(nil, id, i))
-		m.slices, m.all, m.bytes = append(m.slices, s), append(m.all, uint32(i)), m.bytes+int64(s.Bytes)
+		m.slices = append(m.slices, s)
+		m.all = append(m.all, uint32(i))
+		m.bytes = m.bytes + int64(s.Bytes)
 	}
 	return m, nil
 }

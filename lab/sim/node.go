@@ -9,23 +9,27 @@ import (
 	"github.com/kestrel-commons/kestrel/lab/scenario"
 )
 
-// node is the process of a seed, donor or chatter: all that surrounds a scheduler.
+// node is the process of a seed, donor or chatter. It is everything that surrounds a scheduler.
 type node struct {
 	*process
 	scheduler
-	awake bool          // something has happened in this tick
-	alarm time.Duration // when the scheduler is next woken
+	// awake means that something has happened to the node in this tick, so its scheduler must act.
+	awake bool
+	// alarm is when the scheduler is next woken.
+	alarm time.Duration
 
 	peers       map[wire.PeerID]*socket
 	unpunchable map[wire.PeerID]bool
 	fetches     map[manifest.Ref][]*fetch
-	queued      []*fetch   // those that wait their turn behind others
-	sessions    []*session // by tracker
+	// queued lists the fetches that no chat waits for, which queue behind others.
+	queued []*fetch
+	// sessions has one entry for each tracker.
+	sessions []*session
 
-	client trackerClient
-	donor  donor
-	guests guests
-	chat   chat
+	client          trackerClient
+	donor           donor
+	relayCacheQuota relayCacheQuota
+	chat            chat
 }
 
 func newNode(p *process) *node {
@@ -34,7 +38,8 @@ func newNode(p *process) *node {
 		peers:   map[wire.PeerID]*socket{}, unpunchable: map[wire.PeerID]bool{}, fetches: map[manifest.Ref][]*fetch{},
 	}
 	n.startScheduler()
-	n.joinTrackers()
+	n.client.node = n
+	n.client.joinTrackers()
 	if n.Chat != nil {
 		n.startChat()
 	}
@@ -46,7 +51,7 @@ func (n *node) wake() {
 	if !n.awake {
 		n.awake = true
 		n.w.awake = append(n.w.awake, n)
-		n.setTime()
+		n.sched.At(n.w.clock())
 	}
 }
 
@@ -56,7 +61,7 @@ func (n *node) rest() {
 	if n.dead {
 		return
 	}
-	next := max(n.w.now, n.w.now+n.act().Sub(n.w.clock())).Truncate(tick) + tick
+	next := max(n.w.now, n.w.now+n.sched.Act().Sub(n.w.clock())).Truncate(tick) + tick
 	if n.alarm <= n.w.now || next < n.alarm {
 		n.alarm = next
 		n.w.at(next, n)
@@ -90,15 +95,15 @@ func (n *node) open(ref manifest.Ref, needed bool) bool {
 func (n *node) put(ref manifest.Ref, chunks manifest.ChunkSet) bool {
 	p := n.disk.file(ref).part
 	p.chunks = p.chunks.Union(chunks)
-	n.hearten(ref, (*fetch).chunkCame)
+	n.extendDeadlines(ref, (*fetch).chunkCame)
 	return p.chunks.Len() == n.w.slice(ref).Chunks()
 }
 
 // finish makes a slice whole, and tells all who wait for it.
 func (n *node) finish(ref manifest.Ref) {
 	n.disk.finish(ref)
-	n.gained(ref)
-	n.touch(ref)
+	n.sched.Gained(ref)
+	n.client.touch(ref)
 	fetches := n.fetches[ref]
 	delete(n.fetches, ref)
 	for _, f := range fetches {
@@ -113,7 +118,7 @@ func (n *node) finish(ref manifest.Ref) {
 func (n *node) remove(ref manifest.Ref) {
 	n.disk.remove(ref, n.w.slice(ref).Bytes)
 	n.lost(ref)
-	n.touch(ref)
+	n.client.touch(ref)
 }
 
 // readable reports whether a slice can be served. Reading finds rot, and then the slice is dropped.

@@ -70,7 +70,10 @@ func (t *Traffic) Add(u Traffic) {
 
 // countWeights books chunks that have arrived from s.
 func (w *world) countWeights(s *socket, ref manifest.Ref, chunks manifest.ChunkSet, size int) {
-	t, from, to, bytes := &w.result.Traffic, s.owner, s.far.owner, int64(size)
+	t := &w.result.Traffic
+	from := s.owner
+	to := s.far.owner
+	bytes := int64(size)
 	from.sentBytes += bytes
 	if to.Role == scenario.Chatter {
 		t.ChatterBytes += bytes

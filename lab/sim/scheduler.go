@@ -1,8 +1,6 @@
 package sim
 
 import (
-	"time"
-
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/peer/schedule"
 	"github.com/kestrel-commons/kestrel/internal/wire"
@@ -10,11 +8,12 @@ import (
 )
 
 // This file does for the scheduler what package exchange does in a real node.
-// With vices.go, it is all that knows the scheduler's API or the exchange protocol.
+// Only this file and vices.go know the exchange protocol.
 
 type scheduler struct {
-	sched  *schedule.Scheduler
-	opened map[manifest.Ref]bool // wanted slices whose chunk hashes are here
+	sched *schedule.Scheduler
+	// opened holds the wanted slices whose chunk hashes have arrived.
+	opened map[manifest.Ref]bool
 }
 
 func (n *node) startScheduler() {
@@ -22,20 +21,9 @@ func (n *node) startScheduler() {
 	n.sched = schedule.New(schedule.Config{Effects: effects{n}, Facts: facts{n}, Rand: n.rng, Tuning: n.w.Settings.Schedule}, n.w.clock())
 }
 
-func (n *node) setTime()                                  { n.sched.At(n.w.clock()) }
-func (n *node) act() time.Time                            { return n.sched.Act() }
-func (n *node) load() (upBytesPerS int64, load float64)   { return n.sched.Load() }
-func (n *node) turnBegan()                                { n.sched.BeginTurn() }
-func (n *node) want(ref manifest.Ref, class wire.Class)   { n.sched.Want(ref, class) }
-func (n *node) unwant(ref manifest.Ref, class wire.Class) { n.sched.Unwant(ref, class) }
-func (n *node) gained(ref manifest.Ref)                   { n.sched.Gained(ref) }
-func (n *node) lost(ref manifest.Ref)                     { n.sched.Lost(ref, manifest.ChunkSet{}) }
-func (n *node) connected(id wire.PeerID) bool             { return n.sched.Connected(id, n.w.host(id).network()) }
-func (n *node) disconnected(id wire.PeerID)               { n.sched.Disconnected(id) }
-func (n *node) dialFailed(id wire.PeerID)                 { n.sched.DialFailed(id) }
-func (n *node) prefetch(m *model, likely []wire.Demand)   { n.sched.Prefetch(m.id, n.fitting(m, likely)) }
-func (n *node) fill(m *model, order [][]uint32)           { n.sched.Fill(m.id, order) }
-func (n *node) turnEnded()                                { n.sched.EndTurn() }
+func (n *node) lost(ref manifest.Ref)                   { n.sched.Lost(ref, manifest.ChunkSet{}) }
+func (n *node) connected(id wire.PeerID) bool           { return n.sched.Connected(id, n.w.host(id).network()) }
+func (n *node) prefetch(m *model, likely []wire.Demand) { n.sched.Prefetch(m.id, n.fitting(m, likely)) }
 
 // likely returns the slices that a chatter prefetches, given the swarm's counts.
 func likely(demand []wire.Demand) []wire.Demand { return schedule.Likely(demand) }
@@ -45,7 +33,8 @@ type frame struct {
 	ref    manifest.Ref
 	chunks manifest.ChunkSet
 	bytes  int
-	hashes bool // the slice's chunk hashes came first
+	// hashes means that the slice's chunk hashes were sent ahead of the chunks.
+	hashes bool
 	heldMs int
 }
 
@@ -62,7 +51,7 @@ func (n *node) receive(s *socket, payload any) {
 		n.store(from, m)
 	case wire.Message:
 		if r, ok := m.(*wire.Refuse); ok && r.Busy && s.far.owner.Role == scenario.Seed {
-			n.hearten(r.Ref, (*fetch).seedBusy)
+			n.extendDeadlines(r.Ref, (*fetch).seedBusy)
 		}
 		n.overhear(s, m)
 		n.sched.Receive(from, m)
@@ -78,7 +67,7 @@ func (n *node) store(from wire.PeerID, f *frame) {
 	if wanted, claimed := n.sched.Wanted(f.ref); wanted && f.hashes && !n.opened[f.ref] {
 		if n.open(f.ref, claimed) {
 			n.opened[f.ref] = true
-			n.chargeGuest(f.ref, claimed)
+			n.chargeRelayCache(f.ref, claimed)
 			n.sched.Opened(f.ref, n.disk.chunks(f.ref))
 		} else {
 			n.sched.NoRoom(f.ref)
@@ -115,7 +104,8 @@ func (n effects) Forget(ref manifest.Ref) {
 }
 
 func (n effects) Upload(to wire.PeerID, a wire.Ask, heldMs int) {
-	s, slice := n.peers[to], n.w.slice(a.Ref)
+	s := n.peers[to]
+	slice := n.w.slice(a.Ref)
 	if !n.sched.InTransit(a.Ref) && !n.readable(a.Ref) {
 		n.after(0, func() {
 			if n.peers[to] == s {
@@ -142,11 +132,11 @@ func (n *node) written(s *socket) {
 }
 
 func (n effects) Lookup(refs []manifest.Ref, class wire.Class) {
-	n.lookUp(refs, class, n.sched.Found)
+	n.client.lookUp(refs, class, n.sched.Found)
 }
 
 func (n effects) Discover(model manifest.ModelID, count int) {
-	n.findNeighbours(model, count, n.sched.Discovered)
+	n.client.findNeighbours(model, count, n.sched.Discovered)
 }
 
 // facts implements schedule.Facts.

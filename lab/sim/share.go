@@ -60,7 +60,8 @@ type sharer struct {
 // bottleneck at once. A claim is final when it has all that it wants, or passes
 // through a port that is the bottleneck of all that port's claims.
 func (s *sharer) share(claims []claim) {
-	s.open, s.ports = s.open[:0], s.ports[:0]
+	s.open = s.open[:0]
+	s.ports = s.ports[:0]
 	for i := range claims {
 		c := &claims[i]
 		s.open = append(s.open, c)
@@ -78,7 +79,8 @@ func (s *sharer) enter(p *port) {
 	p.claims++
 	if p.claims == 1 {
 		capacity := p.bytesPerS * step.Seconds()
-		p.room, p.debtBytes = max(capacity-p.debtBytes, capacity/2), 0
+		p.room = max(capacity-p.debtBytes, capacity/2)
+		p.debtBytes = 0
 		s.ports = append(s.ports, p)
 	}
 }
@@ -88,7 +90,8 @@ func (s *sharer) measure() {
 	ports := s.ports[:0]
 	for _, p := range s.ports {
 		if p.claims > 0 {
-			p.level, p.spilled = p.room/float64(p.claims), false
+			p.level = p.room / float64(p.claims)
+			p.spilled = false
 			ports = append(ports, p)
 		}
 	}

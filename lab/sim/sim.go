@@ -120,18 +120,22 @@ func (w *world) settle() {
 			h.start()
 		}
 	}
-	most, changed := 0, settleTime
+	most := 0
+	changed := settleTime
 	w.runUntil(func() bool {
 		made := 0
 		for _, h := range w.donors {
 			made += len(h.disk.oldest)
 		}
 		if made > most {
-			most, changed = made, w.now
+			most = made
+			changed = w.now
 		}
 		return w.now-changed > restTime || (made > 0 && w.spread())
 	})
-	w.settling, w.zero, w.result = false, w.now, Result{}
+	w.settling = false
+	w.zero = w.now
+	w.result = Result{}
 	for _, h := range w.hosts {
 		if h.Early {
 			h.snapshot = h.disk.clone()

@@ -154,7 +154,8 @@ func TestALoneChatIsAsSlowAsTheSeed(t *testing.T) {
 	opts := sim.DefaultOptions()
 	opts.Explain = true
 	r := run(t, opts, "count: 40", "count: 1", "count: 8", "count: 0", "turns: 2", "turns: 1", "count: 1, links: [{down: 200, up: 200", "count: 1, links: [{down: 200, up: 20")
-	turn, leastS := r.Turns[0], float64(r.NeededBytes)*8/20e6
+	turn := r.Turns[0]
+	leastS := float64(r.NeededBytes) * 8 / 20e6
 	if turn.StallS < leastS-1 || turn.StallS > 1.2*leastS {
 		t.Errorf("the seed needs %.1f s, and the stall was %.1f s", leastS, turn.StallS)
 	}

@@ -58,10 +58,12 @@ func connect(caller, callee *process) *socket {
 	a := &socket{owner: caller, caller: true, up: &caller.up, down: &callee.down}
 	b := &socket{owner: callee, far: a, up: &callee.up, down: &caller.down}
 	a.far = b
-	a.delay, b.delay = caller.delay+callee.delay, caller.delay+callee.delay
+	a.delay = caller.delay + callee.delay
+	b.delay = caller.delay + callee.delay
 	a.loss = calibration.PathLoss(caller.Link.LossPercent/100, callee.Link.LossPercent/100)
 	b.loss = a.loss
-	a.made, b.made = caller.w.now, caller.w.now
+	a.made = caller.w.now
+	b.made = caller.w.now
 	return a
 }
 
@@ -71,7 +73,8 @@ func (s *socket) write(payload any, bytes int) {
 	if s.closed || s.far.owner.dead {
 		return
 	}
-	idle, cost := s.sent == len(s.packets), float64(bytes)*calibration.SentPerDelivered(s.loss)
+	idle := s.sent == len(s.packets)
+	cost := float64(bytes) * calibration.SentPerDelivered(s.loss)
 	s.packets = append(s.packets, packet{payload, cost, cost, w.now})
 	if idle && bytes <= smallBytes && len(s.batches) == 0 || idle && w.settling {
 		s.up.debtBytes += cost
@@ -144,13 +147,15 @@ func (s *socket) depart(at time.Duration, bytesPerS float64) {
 
 // held reports whether a pause or a cut keeps the connection still.
 func (s *socket) held() bool {
-	a, b := s.owner, s.far.owner
+	a := s.owner
+	b := s.far.owner
 	return a.pauses+b.pauses > 0 || a.side != b.side
 }
 
 // run delivers the packets that have arrived. One such event is pending whenever any is crossing the delay.
 func (s *socket) run() {
-	w, far := s.owner.w, s.far
+	w := s.owner.w
+	far := s.far
 	if s.held() && !far.owner.dead {
 		w.at(w.now+heldRetry, s)
 		return
@@ -173,7 +178,8 @@ func (s *socket) run() {
 	}
 	if 2*s.head >= len(s.packets) {
 		s.packets = s.packets[:copy(s.packets, s.packets[s.head:])]
-		s.head, s.sent = 0, s.sent-s.head
+		s.sent -= s.head
+		s.head = 0
 	}
 }
 
@@ -210,7 +216,8 @@ func (l *links) carry(now time.Duration) {
 	if l.calibrated != nil {
 		l.calibrated.update()
 	}
-	l.claims, l.owners = l.claims[:0], l.owners[:0]
+	l.claims = l.claims[:0]
+	l.owners = l.owners[:0]
 	sending := l.sending[:0]
 	for _, s := range l.sending {
 		if s.owner.dead || s.far.owner.dead {

@@ -22,7 +22,8 @@ func newBench(links ...[2]float64) *bench {
 		h.up.setRate(l[0] * 1e6)
 		h.down.setRate(l[1] * 1e6)
 		h.process = &process{host: h}
-		b.hosts, b.processes = append(b.hosts, h), append(b.processes, h.process)
+		b.hosts = append(b.hosts, h)
+		b.processes = append(b.processes, h.process)
 	}
 	return b
 }
@@ -46,7 +47,8 @@ func (b *bench) expect(t *testing.T, wantMs map[string]int) {
 
 func TestAMessageWaitsOnlyForItsOwnConnection(t *testing.T) {
 	b := newBench([2]float64{1, 1}, [2]float64{1, 10}, [2]float64{1, 10})
-	busy, idle := b.connect(0, 1), b.connect(0, 2)
+	busy := b.connect(0, 1)
+	idle := b.connect(0, 2)
 	busy.write("chunks", 500e3)
 	busy.write("behind", 50)
 	idle.write("beside", 50)
@@ -82,7 +84,10 @@ func TestCalibratedLinksCost(t *testing.T) {
 		b.expect(t, nil)
 		return b.arrived["up"]
 	}
-	plain, bare, lossy, acking := sendUp(false, 0, 0), sendUp(true, 0, 0), sendUp(true, 5, 0), sendUp(true, 0, 100e6)
+	plain := sendUp(false, 0, 0)
+	bare := sendUp(true, 0, 0)
+	lossy := sendUp(true, 5, 0)
+	acking := sendUp(true, 0, 100e6)
 	if bare <= plain || lossy <= bare || acking <= bare {
 		t.Errorf("emulated %v, calibrated %v, with loss %v, beside a download %v", plain, bare, lossy, acking)
 	}

@@ -76,7 +76,8 @@ func (t *tracker) greet(m *member) {
 		t.dismiss(old)
 	}
 	t.members[m.node.ID] = m
-	m.entry, m.reported = t.index.Join(m.node.self, m.node.network()), t.w.now
+	m.entry = t.index.Join(m.node.self, m.node.network())
+	m.reported = t.w.now
 	t.index.SetSuspect(m.entry, t.suspects[m.node.host])
 	t.index.SetProbation(m.entry, m.node.Role == scenario.Donor && m.node.Vice != scenario.Honest) // an honest one passes in a second
 	t.brief(m)
@@ -95,8 +96,9 @@ func (t *tracker) tell(m *member, bytes int, f func()) {
 }
 
 func (t *tracker) brief(m *member) {
-	ready, models := t.ready, t.models
-	t.tell(m, headerBytes, func() { m.node.briefed(m.session, ready, models) })
+	ready := t.ready
+	models := t.models
+	t.tell(m, headerBytes, func() { m.node.client.briefed(m.session, ready, models) })
 }
 
 func (t *tracker) hear(m *member, r *wire.Report) {
@@ -143,11 +145,13 @@ func (t *tracker) updateState() {
 	const fewest = 8
 	donors := len(t.index.Donors())
 	if (t.donors >= fewest && 2*donors < t.donors) || (donors == 0 && t.w.now < t.readyAt) {
-		t.readyAt, t.donors = t.w.now+catchUpTime, 0
+		t.readyAt = t.w.now + catchUpTime
+		t.donors = 0
 	}
 	t.donors = max(t.donors, donors)
 
-	ready, published := t.w.now >= t.readyAt, len(t.w.published) > len(t.models)
+	ready := t.w.now >= t.readyAt
+	published := len(t.w.published) > len(t.models)
 	if ready == t.ready && !published {
 		return
 	}
@@ -162,7 +166,8 @@ func (t *tracker) updateState() {
 		}
 		t.planFrom = t.w.now + settleTime
 	}
-	t.ready, t.models = ready, t.w.published
+	t.ready = ready
+	t.models = t.w.published
 	for _, m := range t.members {
 		if m != nil {
 			t.brief(m)

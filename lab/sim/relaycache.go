@@ -11,14 +11,15 @@ import (
 
 // These limit what a node stores for others, as in package exchange.
 const (
-	guestSlices     = 256
-	guestSliceEvery = time.Minute
-	repairReserve   = 20
+	relayCacheSlices = 256
+	relayCacheRefill = time.Minute
+	repairReserve    = 20
 )
 
-// guests is a chatter's budget of slices stored for others.
-type guests struct {
-	paidOffAt time.Duration // when it will be whole again
+// relayCacheQuota is a chatter's budget of slices stored for others.
+type relayCacheQuota struct {
+	// paidOffAt is when the quota will have refilled completely.
+	paidOffAt time.Duration
 }
 
 // Fits implements schedule.Facts.
@@ -26,14 +27,14 @@ func (n facts) Fits(bytes int64) bool {
 	if n.Role == scenario.Donor {
 		return n.disk.freeBytes() >= 2*bytes+n.disk.capBytes/repairReserve
 	}
-	return n.guests.paidOffAt-n.w.now < guestSlices*guestSliceEvery && n.disk.freeBytes() >= 2*bytes
+	return n.relayCacheQuota.paidOffAt-n.w.now < relayCacheSlices*relayCacheRefill && n.disk.freeBytes() >= 2*bytes
 }
 
-// chargeGuest takes a slice that has been given room out of the budget, unless it is for the node's own use.
-func (n *node) chargeGuest(ref manifest.Ref, claimed bool) {
+// chargeRelayCache counts a newly stored slice against the quota, unless the slice is for the node's own use.
+func (n *node) chargeRelayCache(ref manifest.Ref, claimed bool) {
 	c := &n.chat
 	guessed := c.poller != nil && slices.ContainsFunc(c.poller.listed, func(d wire.Demand) bool { return c.model.ref(d.Index) == ref })
 	if !claimed && !guessed && !n.sched.Fills(ref) {
-		n.guests.paidOffAt = max(n.guests.paidOffAt, n.w.now) + guestSliceEvery
+		n.relayCacheQuota.paidOffAt = max(n.relayCacheQuota.paidOffAt, n.w.now) + relayCacheRefill
 	}
 }
