@@ -1,13 +1,11 @@
 // Package audit lets one node make another show that it has some slices.
 //
-// The examiner names a random byte of each slice. The answer is the kilobyte around
-// that byte, with the hashes that tie it to the manifest: under 3 kB in all.
-// Trackers audit peers this way, and a donor examines its witnesses before it
-// deletes a copy.
+// The examiner names a random byte of each slice. The answer is the kilobyte around that byte, with the hashes that tie it
+// to the manifest, which is under 3 kB in all. Trackers audit peers this way. Before a donor deletes a copy,
+// it examines the other holders in the same way, and those are called its witnesses.
 //
-// A proof shows that the peer could produce the bytes in time, not that they came
-// from its own disk. It finds slices that are absent, and seldom one that has a few
-// bad bytes; the holder finds those by reading (package donor).
+// A proof shows that the peer could produce the bytes in time, not that they came from its own disk. It finds slices that are
+// absent, but seldom one that has a few bad bytes. The holder finds those by reading its own disk (package donor).
 package audit
 
 import (
@@ -23,31 +21,34 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// Timeout allows for a slow disk, and a slow uplink that many others are sharing.
+// Timeout is how long a peer has to prove a claim. It allows for a slow disk, and a slow uplink that many others are sharing.
 const Timeout = 30 * time.Second
 
-const maxPathBytes = 4096 // with the rest of its message; a slice of the largest size needs about half
+// maxPathBytes bounds the message that carries a proof's hashes. A slice of the largest size needs about half of it.
+const maxPathBytes = 4096
 
 // ErrDisproved reports a peer that lacks a slice, or sent wrong bytes. Other
 // errors say nothing about what the peer has.
 var ErrDisproved = errors.New("the peer does not have the slice")
 
-// ExcusedError reports a peer that would not prove a slice just now: it is asked
-// too often, or has only just given the slice up.
+// ExcusedError reports a peer that declined to prove a slice just now, because it
+// is asked too often or has only just dropped the slice. It does not count as a failed audit.
 type ExcusedError struct{ Ref manifest.Ref }
 
 func (e *ExcusedError) Error() string {
 	return fmt.Sprintf("the peer cannot prove slice %v just now", e.Ref)
 }
 
-// Claim is what is to be proved.
+// Claim says which slices a peer is to prove that it has.
 type Claim struct {
-	Peer    wire.Peer
-	Samples []Sample // from 1 to wire.MaxSpots; a slice may be there more than once
-	Keeper  bool     // the peer must also be a donor that means to keep the slices
+	Peer wire.Peer
+	// Samples lists from 1 to wire.MaxSpots slices to check. A slice may be listed more than once.
+	Samples []Sample
+	// Keeper means that the peer must also be a donor that intends to keep the slices.
+	Keeper bool
 }
 
-// Sample is a slice of which the peer must show one leaf.
+// Sample is a slice from which the peer must show one random leaf of LeafBytes.
 type Sample struct {
 	Ref   manifest.Ref
 	Slice manifest.Slice
@@ -59,7 +60,7 @@ func Examine(ctx context.Context, host *network.Host, claim Claim) error {
 	return err
 }
 
-// ExamineWitness is like Examine, and also returns the named invite that the peer proved in its handshake.
+// ExamineWitness checks a claim as Examine does, and also returns the key of the named invite that the peer presented in its handshake.
 func ExamineWitness(ctx context.Context, host *network.Host, claim Claim) (invite catalog.Key, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, Timeout)
 	defer cancel()
@@ -82,15 +83,15 @@ func examine(conn network.Conn, claim Claim) error {
 	}
 	r := wire.NewReader(conn)
 	for i, s := range claim.Samples {
-		if err := judge(r, s, challenge.Spots[i].Offset); err != nil {
+		if err := checkAnswer(r, s, challenge.Spots[i].Offset); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// judge reads the answer for one sample.
-func judge(r *wire.Reader, s Sample, offset int) error {
+// checkAnswer reads the peer's answer for one sample, and returns nil if it is a valid proof.
+func checkAnswer(r *wire.Reader, s Sample, offset int) error {
 	r.FieldLimit = maxPathBytes
 	r.Weights = func(_ *wire.Chunks, n int) ([]byte, error) {
 		if n > LeafBytes {

@@ -30,7 +30,7 @@ func (w weights) prove(offset int) proof {
 }
 
 func (w weights) judge(answer []byte, offset int) error {
-	return judge(wire.NewReader(bytes.NewReader(answer)), Sample{Slice: w.hashes.Slice()}, offset)
+	return checkAnswer(wire.NewReader(bytes.NewReader(answer)), Sample{Slice: w.hashes.Slice()}, offset)
 }
 
 func frames(messages ...wire.Message) (buf []byte) {
@@ -64,8 +64,10 @@ func TestEveryShapeOfSliceHasSmallProofs(t *testing.T) {
 func TestJudge(t *testing.T) {
 	const size, chunkBytes, offset = 300_000, 4096, 200_000
 	w := newWeights(1, size, chunkBytes)
-	right, forged := w.prove(offset), newWeights(2, size, chunkBytes).prove(offset)
-	nextLeaf, nextChunk := w.prove(offset-LeafBytes), w.prove(offset+chunkBytes)
+	right := w.prove(offset)
+	forged := newWeights(2, size, chunkBytes).prove(offset)
+	nextLeaf := w.prove(offset - LeafBytes)
+	nextChunk := w.prove(offset + chunkBytes)
 	flipped := slices.Clone(right.leaf)
 	flipped[0] ^= 1
 	whole := answer(right.path, right.leaf)

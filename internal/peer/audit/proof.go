@@ -11,21 +11,22 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 )
 
-// LeafBytes is the most weights that one sample reveals: a leaf of BLAKE3's tree.
+// LeafBytes is the size of a leaf of BLAKE3's hash tree, and so the most weights that one sample reveals.
 const LeafBytes = 1024
 
-// Bao, the encoding of BLAKE3's tree, starts with the length of what was hashed.
-// The examiner knows that from the manifest, so it is never sent.
+// lengthBytes is the size of the length field that starts Bao, the encoding of BLAKE3's tree.
+// The examiner knows the length from the manifest, so the field is never sent.
 const lengthBytes = 8
 
-// A proof ties one leaf of weights to the name of its slice.
+// A proof ties one leaf of weights to the hash of its slice, which the manifest lists.
 //
-// The name is the BLAKE3 hash of the chunks' hashes, and each of those is the BLAKE3
-// hash of a chunk. So a proof descends two trees: from the name to one chunk's
-// hash, and from that hash to the leaf. The manifest needs nothing new for it.
+// A slice's hash is the BLAKE3 hash of its chunks' hashes, and each of those is the BLAKE3 hash of a chunk. So a proof descends
+// two trees: from the slice's hash to one chunk's hash, and from that hash to the leaf. The manifest needs nothing new for it.
 type proof struct {
-	path []byte // hashes only
-	leaf []byte // weights only
+	// path holds the hashes that lead from the slice's hash down to the leaf.
+	path []byte
+	// leaf holds the sampled weights themselves.
+	leaf []byte
 }
 
 // prove makes the proof for a byte of a slice, given the chunk that holds it.
@@ -42,11 +43,12 @@ func descend(data []byte, offset int) (nodes, leaf []byte) {
 	leaf = data[start:min(start+LeafBytes, len(data))]
 	tree, _ := bao.EncodeBuf(data, 0, true)
 	var out bytes.Buffer
-	_ = bao.ExtractSlice(&out, bytes.NewReader(leaf), bytes.NewReader(tree), 0, uint64(offset), 1) // it only reads what was just made
+	// ExtractSlice cannot fail, since it reads only the tree that was just made.
+	_ = bao.ExtractSlice(&out, bytes.NewReader(leaf), bytes.NewReader(tree), 0, uint64(offset), 1)
 	return out.Bytes()[lengthBytes : out.Len()-len(leaf)], leaf
 }
 
-// proves reports whether p holds the leaf with a given byte of a slice.
+// proves reports whether p is a valid proof for the leaf that holds the byte at offset in a slice.
 func (p proof) proves(s manifest.Slice, offset int) bool {
 	chunk := offset / s.ChunkBytes
 	_, chunkBytes := s.Span(chunk, 1)
@@ -58,8 +60,8 @@ func (p proof) proves(s manifest.Slice, offset int) bool {
 	return ok && r.Len() == 0
 }
 
-// readVerified reads the nodes and the leaf that descend made, and returns n bytes
-// from an offset in the data that has this root and size.
+// readVerified reads the nodes and the leaf that descend made, and checks them against the root hash of
+// data of the given size. It returns n bytes of that data from offset, and whether they are verified.
 func readVerified(r io.Reader, root manifest.Hash, size, offset, n int) ([]byte, bool) {
 	length := bytes.NewReader(binary.LittleEndian.AppendUint64(nil, uint64(size)))
 	var out bytes.Buffer

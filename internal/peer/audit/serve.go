@@ -11,10 +11,11 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-const maxChallengeBytes = 1024 // of the message's fields
+// maxChallengeBytes bounds the size of a Challenge message's fields.
+const maxChallengeBytes = 1024
 
-// Proofs bypass the upload queue and each reads a chunk, so the volunteers in one subnet
-// may ask for only a few. Trackers are exempt, or anyone could make a donor miss its audits.
+// Proofs bypass the upload queue, and each one reads a chunk from the disk, so the peers of one subnet may ask for only a few.
+// Trackers are exempt, because otherwise anyone could use up the limit and make a donor fail its audits.
 const (
 	samplesPerS = 4
 	sampleBurst = 64
@@ -30,9 +31,11 @@ type prover struct {
 	limiter  *network.SubnetLimiter
 }
 
-// Serve makes host answer challenges from holdings. Keeper reports whether the
-// node is a donor that means to keep what it has, checking whether it is one that has
-// yet to verify what it found on its disk, and dropped whether it has lately given a slice up.
+// Serve makes host answer challenges from the slices in holdings. The three functions describe the node:
+//
+//   - keeper reports whether it is a donor that intends to keep its slices;
+//   - checking reports whether it is a donor that has not yet verified what it found on its disk;
+//   - dropped reports whether it has lately deleted a slice.
 func Serve(host *network.Host, meta *metadata.Store, holdings store.Reader, keeper, checking func() bool, dropped func(manifest.Hash) bool) {
 	p := &prover{meta, holdings, keeper, checking, dropped, network.NewSubnetLimiter(samplesPerS, sampleBurst)}
 	host.Handle(network.Proof, p.serve)
@@ -40,31 +43,34 @@ func Serve(host *network.Host, meta *metadata.Store, holdings store.Reader, keep
 
 func (p *prover) serve(conn network.Conn) {
 	defer conn.Close()
-	_ = conn.SetDeadline(time.Now().Add(Timeout)) // if this fails, so does the read
+	_ = conn.SetDeadline(time.Now().Add(Timeout)) // If setting the deadline fails, the read below fails too.
 	r := wire.NewReader(conn)
 	r.FieldLimit = maxChallengeBytes
 	r.Weights = wire.RefuseWeights
 	m, _ := r.Read()
 	if c, ok := m.(*wire.Challenge); ok && wire.Write(conn, p.answer(conn, c)...) == nil {
-		_, _ = r.Read() // closing before the examiner does could cut the answer short
+		_, _ = r.Read() // This waits for the examiner to hang up, since closing first could cut the answer short.
 	}
 }
 
-// answer proves the spots in order, up to the first that it cannot.
+// answer returns a proof for each spot of a challenge, in order. At the first spot that it cannot prove, it ends with a refusal.
 func (p *prover) answer(from network.Conn, c *wire.Challenge) (messages []wire.Message) {
 	fromTracker := slices.ContainsFunc(p.meta.Trackers(), func(t wire.Peer) bool { return t.ID == from.Remote() })
-	// A donor that is checking its disk has not vouched for it, so what it then finds missing was no lie.
+	// A donor that is still checking its disk has promised nothing yet, so a tracker must not count a missing slice as a failed audit.
 	unvouched := fromTracker && p.checking()
 	for _, spot := range c.Spots {
 		if !fromTracker && !p.limiter.Allow(from.Subnet()) {
 			return append(messages, &wire.Refuse{Ref: spot.Ref, Busy: true})
 		}
 		slice, ok := p.meta.Slice(spot.Ref)
-		if ok && fromTracker && !p.holdings.Durable(slice.Hash) && p.dropped(slice.Hash) {
-			// The audit has crossed the report that withdraws the slice.
+		held := ok && p.holdings.Durable(slice.Hash)
+		justDropped := ok && !held && p.dropped(slice.Hash)
+		if fromTracker && justDropped {
+			// The tracker sent this audit before it got the report that the slice was dropped.
 			return append(messages, &wire.Refuse{Ref: spot.Ref, Busy: true})
 		}
-		if !ok || spot.Offset >= slice.Bytes || !p.holdings.Durable(slice.Hash) || (c.Keeper && !p.keeper()) {
+		notAKeeper := c.Keeper && !p.keeper()
+		if !held || spot.Offset >= slice.Bytes || notAKeeper {
 			return append(messages, &wire.Refuse{Ref: spot.Ref, Busy: unvouched})
 		}
 		made, err := p.read(slice, spot.Offset)

@@ -19,7 +19,8 @@ func TestOldCatalogueDoesNotCondemnANewModel(t *testing.T) {
 	d := s.Donors(1, 50)[0]
 	s.Publish("old", 5)
 	s.AwaitRest(s.Trackers[0], 1, 1)
-	library, backup := filepath.Join(d.Dir, "library"), filepath.Join(t.TempDir(), "library")
+	library := filepath.Join(d.Dir, "library")
+	backup := filepath.Join(t.TempDir(), "library")
 	if err := os.CopyFS(backup, os.DirFS(library)); err != nil {
 		t.Fatal(err)
 	}

@@ -1,9 +1,8 @@
 // Package donor keeps slices on the swarm's behalf.
 //
-// A donor fetches what its tracker assigns, and the store and the tracker client see
-// to it that a slice is reported only once it is verified and durable. Trackers
-// may be wrong, or disagree, so the donor itself makes sure that nothing is
-// deleted which the swarm cannot spare.
+// A donor fetches the slices that its tracker assigns. The store and the tracker client make sure that a slice is reported
+// only once it is verified and safely on the disk. Trackers may be wrong, or may disagree, so the donor checks
+// for itself that other copies exist before it deletes a slice.
 package donor
 
 import (
@@ -34,10 +33,11 @@ type Config struct {
 	Metadata *metadata.Store
 	Store    *store.Store
 	Fetcher  Fetcher
-	Log      *slog.Logger // may be nil
+	// Log receives warnings and debugging messages. It may be nil.
+	Log *slog.Logger
 
 	// OfOtherSwarm, if it is set, reports whether a slice was donated to another swarm.
-	// Such a slice gives way when its room is needed, but is never deleted for its age.
+	// Such a slice is deleted when its disk space is needed, but never just because it is old.
 	OfOtherSwarm func(manifest.Hash) bool
 }
 
@@ -46,16 +46,21 @@ type Donor struct {
 	cfg      Config
 	started  time.Time
 	verifier *verifier
+	// released is signalled when the tracker says that a leaving donor's slices are safe elsewhere.
 	released chan struct{}
-	examine  sync.Mutex // held while witnesses are examined
-	shedding sync.Mutex // held for a round of shed
-	silent   silences
+	// examine is held while the witnesses of an eviction are examined, so that evictions take turns.
+	examine sync.Mutex
+	// shedding is held for one round of deleting slices to get under the disk cap.
+	shedding sync.Mutex
+	silent   silentWitnesses
 
 	stored, evicted, failed atomic.Int64
-	forced                  atomic.Bool // the owner would have the cap kept even at the cost of last copies
+	// forced means that the owner wants the disk cap kept even if the swarm's last copies must be deleted.
+	forced atomic.Bool
 
-	mu       sync.Mutex
-	busy     map[manifest.Ref]bool // slices that an order is being carried out for
+	mu sync.Mutex
+	// busy holds the slices for which an order is being carried out.
+	busy     map[manifest.Ref]bool
 	leaving  bool
 	stopWork context.CancelFunc
 }
@@ -87,8 +92,8 @@ func (d *Donor) Run(ctx context.Context) error {
 	d.mu.Unlock()
 
 	running.Go(func() {
-		d.vouchForDisk(work)
-		d.verifier.readAllAfterRot(work)
+		d.verifyDisk(work)
+		d.verifier.readAllAfterDamage(work)
 	})
 	running.Go(func() { d.followCatalog(ctx) })
 	running.Go(func() { d.keepWithinCap(ctx) })
@@ -99,14 +104,14 @@ func (d *Donor) Run(ctx context.Context) error {
 		case <-ctx.Done():
 			return nil
 		case orders := <-d.cfg.Trackers.Orders():
-			d.obey(work, orders, &running)
+			d.carryOut(work, orders, &running)
 		}
 	}
 }
 
-// vouchForDisk has the node's copies counted once it has read them all: it may have
-// been away for a year, or be a restored backup.
-func (d *Donor) vouchForDisk(ctx context.Context) {
+// verifyDisk reads every stored slice, and only then tells the trackers to count this node's copies.
+// The disk cannot be trusted before that, since the node may have been away for a year, or been restored from a backup.
+func (d *Donor) verifyDisk(ctx context.Context) {
 	checkDisk(ctx, d.cfg.Store, d.cfg.Log)
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -115,13 +120,13 @@ func (d *Donor) vouchForDisk(ctx context.Context) {
 	}
 }
 
-func (d *Donor) obey(ctx context.Context, orders *wire.Orders, running *sync.WaitGroup) {
+func (d *Donor) carryOut(ctx context.Context, orders *wire.Orders, running *sync.WaitGroup) {
 	var batches [wire.ClassExtra + 1][]manifest.Ref
 	for _, a := range orders.Fetch {
-		if d.keeps(a.Ref) { // the order has crossed our report
+		if d.keeps(a.Ref) { // The tracker sent this order before it got our report of the slice.
 			d.cfg.Trackers.Done(a.Ref, true)
 		} else if d.claim(a.Ref) {
-			class := max(a.Class, wire.ClassRepair) // no tracker can put copies ahead of chats
+			class := max(a.Class, wire.ClassRepair) // A tracker must not be able to give copies a chat's priority.
 			batches[class] = append(batches[class], a.Ref)
 		}
 	}
@@ -158,16 +163,16 @@ func signal(c chan<- struct{}) {
 	}
 }
 
-// claim reports whether an order for a slice is to be carried out, in which
-// case finish must follow.
+// claim marks a slice as busy, and reports whether an order for it may be carried out. If so, the caller must call finish afterwards.
 func (d *Donor) claim(ref manifest.Ref) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	_, known := d.cfg.Metadata.Slice(ref)
+	takesOrders := !d.leaving && len(d.busy) < wire.MaxOrders
 	switch {
 	case d.busy[ref]:
 		return false
-	case !known || d.leaving || len(d.busy) >= wire.MaxOrders:
+	case !known || !takesOrders:
 		d.cfg.Trackers.Done(ref, false)
 		return false
 	}
@@ -188,16 +193,16 @@ func (d *Donor) finish(ref manifest.Ref, ok bool, successes *atomic.Int64) {
 }
 
 func (d *Donor) fetch(ctx context.Context, class wire.Class, refs []manifest.Ref) {
-	// By then the tracker has long since ordered the copies elsewhere.
+	// After this long the fetch is pointless, because the tracker has given the order to another donor.
 	const timeout = 5 * time.Minute
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 
 	d.cfg.Trackers.Taking(refs...)
 	if err := d.cfg.Fetcher.Fetch(ctx, class, refs...); err != nil {
-		d.cfg.Log.Debug("an assignment was not fetched", "class", class, "slices", len(refs), "error", err)
+		d.cfg.Log.Debug("could not fetch slices that a tracker assigned", "class", class, "slices", len(refs), "error", err)
 	}
-	_ = d.cfg.Store.Sync(ctx) // whatever is not durable after it has failed
+	_ = d.cfg.Store.Sync(ctx) // If the sync fails, the slices are not durable, and are reported as failed below.
 	for _, ref := range refs {
 		d.finish(ref, d.keeps(ref), &d.stored)
 	}
@@ -217,9 +222,8 @@ func (d *Donor) Resign() {
 	d.cfg.Trackers.SetStanding(wire.Leaving)
 }
 
-// HandOver prepares for a clean exit. The trackers stop counting the node's
-// copies and have the endangered ones copied, fewest first, while it still
-// serves. It returns when that is done, or when ctx ends.
+// HandOver prepares for a clean exit. The trackers stop counting this node's copies, and have other donors fetch the slices that
+// would be left with too few, the scarcest first, while this node still serves them. It returns when that is done, or when ctx ends.
 func (d *Donor) HandOver(ctx context.Context) {
 	d.Resign()
 	for d.cfg.Trackers.Led() {
@@ -236,10 +240,11 @@ func (d *Donor) HandOver(ctx context.Context) {
 // Stats counts a donor's work since it started.
 type Stats struct {
 	Standing wire.Standing
-	Orders   int // in hand
-	Stored   int64
-	Evicted  int64
-	Failed   int64
+	// Orders counts the orders that are being carried out now.
+	Orders  int
+	Stored  int64
+	Evicted int64
+	Failed  int64
 }
 
 // Stats returns the donor's counts.

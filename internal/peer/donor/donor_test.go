@@ -22,7 +22,8 @@ func TestOrderThatCrossesAReportMovesNoBytes(t *testing.T) {
 	var running sync.WaitGroup
 	donor.Obey(d.Donor, ctx, &wire.Orders{Fetch: []wire.Assignment{{Ref: m.Ref(3), Class: wire.ClassRepair}}}, &running)
 	running.Wait()
-	stats, receivedBytes := d.Donor.Stats(), d.Exchange.Stats().ReceivedBytes
+	stats := d.Donor.Stats()
+	receivedBytes := d.Exchange.Stats().ReceivedBytes
 	if receivedBytes > 0 || stats.Stored+stats.Failed > 0 || stats.Orders > 0 || !d.Store.Durable(m.Slice(3).Hash) {
 		t.Errorf("it received %d bytes for a slice that it had, and its counts are %+v", receivedBytes, stats)
 	}

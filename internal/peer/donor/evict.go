@@ -13,18 +13,17 @@ import (
 )
 
 const (
-	// lateProof is how long a witness may take before it holds up only its own eviction.
+	// lateProof is how long a witness may take over its proof before other evictions are allowed to go ahead, and another witness is asked.
 	lateProof = 2 * time.Second
-	// A witness that was late, and never gave its proof, is passed over for this long.
+	// silenceMemory is how long a witness is skipped after it was late and never gave its proof.
 	silenceMemory = time.Minute
 )
 
-// evict deletes a slice if wire.Floor different donors that outrank this
-// one have just proved their copies, and reports whether it is gone. The
-// tracker's word counts for nothing: it only says whom to ask. Where donors are enrolled,
-// this donor itself checks each witness's invite against the signed catalogue.
+// evict deletes a slice if wire.Floor different donors have just proved their copies, and reports whether the slice is gone.
+// Those witnesses must outrank this donor for the slice, so two donors can never each rely on the other's copy. The tracker is not
+// trusted: it only says whom to ask. Where donors are enrolled, this donor checks each witness's invite against the signed catalogue.
 func (d *Donor) evict(ctx context.Context, e wire.Eviction) bool {
-	d.examine.Lock() // a home router has few connections to spare
+	d.examine.Lock() // Evictions take turns, because a home router has few connections to spare.
 	yield := sync.OnceFunc(d.examine.Unlock)
 	defer yield()
 	slice, ok := d.cfg.Metadata.Slice(e.Ref)
@@ -43,20 +42,20 @@ func (d *Donor) evict(ctx context.Context, e wire.Eviction) bool {
 			claims = append(claims, audit.Claim{Peer: w, Samples: []audit.Sample{{Ref: e.Ref, Slice: slice}}, Keeper: true})
 		}
 	}
-	if !d.vouchedFor(ctx, signed.Access, claims, yield) {
+	if !d.enoughProofs(ctx, signed.Access, claims, yield) {
 		return false
 	}
 	if d.cfg.Metadata.Catalog().Version != signed.Version {
-		return false // it may have been enrolled meanwhile, and have been a witness itself
+		return false // Under the new catalogue this donor may be enrolled, and may have been another's witness for the slice.
 	}
 	d.cfg.Store.Remove(slice.Hash)
 	return true
 }
 
-// vouchedFor reports whether wire.Floor of the claims are proved. It examines no
-// more than that at once, until one is late: then it calls yield, and turns to the rest.
-func (d *Donor) vouchedFor(ctx context.Context, access catalog.Access, claims []audit.Claim, yield func()) bool {
-	// One deadline for all, so that the first proof is still fresh at the last.
+// enoughProofs reports whether wire.Floor of the claims are proved. It examines only that many witnesses at once.
+// If some are late, it calls yield, so that other evictions can go on, and examines further witnesses in their place.
+func (d *Donor) enoughProofs(ctx context.Context, access catalog.Access, claims []audit.Claim, yield func()) bool {
+	// All witnesses share one deadline, so that the first proof is still recent when the last one arrives.
 	ctx, cancel := context.WithTimeout(ctx, audit.Timeout)
 	defer cancel()
 	type verdict struct {
@@ -64,9 +63,11 @@ func (d *Donor) vouchedFor(ctx context.Context, access catalog.Access, claims []
 		invite  catalog.Key
 		err     error
 	}
-	verdicts, late := make(chan verdict, len(claims)), time.After(lateProof)
+	verdicts := make(chan verdict, len(claims))
+	late := time.After(lateProof)
 	pending := make(map[wire.PeerID]bool)
-	invites := make(map[catalog.Key]bool) // of the witnesses that have proved their copies
+	// Each witness must have an invite of its own, so those of the accepted witnesses are remembered.
+	invites := make(map[catalog.Key]bool)
 	for proved, wanted := 0, wire.Floor; proved < wire.Floor; {
 		if proved+len(pending)+len(claims) < wire.Floor {
 			return false
@@ -93,7 +94,8 @@ func (d *Donor) vouchedFor(ctx context.Context, access catalog.Access, claims []
 				continue
 			}
 			d.silent.remove(v.witness)
-			if access.Enrols() && (!access.IsEnrolled(v.invite) || invites[v.invite]) {
+			hasOwnInvite := access.IsEnrolled(v.invite) && !invites[v.invite]
+			if access.Enrols() && !hasOwnInvite {
 				d.cfg.Log.Debug("a witness has no enrolled invite of its own", "witness", v.witness)
 				continue
 			}
@@ -101,16 +103,16 @@ func (d *Donor) vouchedFor(ctx context.Context, access catalog.Access, claims []
 			proved++
 		}
 	}
-	return ctx.Err() == nil // or the node was paused, say, and the proofs are old
+	return ctx.Err() == nil // Past the deadline the proofs are too old to rely on. That can happen if this process was paused.
 }
 
-// silences remembers the witnesses that have kept a donor waiting. It is safe for concurrent use.
-type silences struct {
+// silentWitnesses remembers the witnesses that have kept a donor waiting. It is safe for concurrent use.
+type silentWitnesses struct {
 	mu    sync.Mutex
 	since map[wire.PeerID]time.Time
 }
 
-func (s *silences) add(id wire.PeerID) {
+func (s *silentWitnesses) add(id wire.PeerID) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.since == nil {
@@ -120,13 +122,13 @@ func (s *silences) add(id wire.PeerID) {
 	s.since[id] = time.Now()
 }
 
-func (s *silences) remove(id wire.PeerID) {
+func (s *silentWitnesses) remove(id wire.PeerID) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	delete(s.since, id)
 }
 
-func (s *silences) has(id wire.PeerID) bool {
+func (s *silentWitnesses) has(id wire.PeerID) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return time.Since(s.since[id]) < silenceMemory

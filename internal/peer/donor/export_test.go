@@ -3,7 +3,7 @@ package donor
 // These let tests give a donor orders that no honest tracker would, or only by a rare chance.
 var (
 	Evict = (*Donor).evict
-	Obey  = (*Donor).obey
+	Obey  = (*Donor).carryOut
 	Sweep = (*Donor).sweep
 	Shed  = (*Donor).shed
 

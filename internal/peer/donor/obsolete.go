@@ -8,18 +8,19 @@ import (
 )
 
 const (
-	// KeepObsolete is how long a donor keeps the slices of a replaced or withdrawn model, if nothing needs their
-	// room. Within that time an operator can undo a mistake by publishing the model again.
+	// KeepObsolete is how long a donor keeps the slices of a replaced or withdrawn model, if nothing else needs
+	// their disk space. Within that time an operator can undo a mistake by publishing the model again.
 	KeepObsolete = 7 * 24 * time.Hour
 
 	sweepEvery = time.Hour
 	sweepRetry = 2 * time.Second
 )
 
-// followCatalog sweeps the store whenever the models change, until ctx ends.
+// followCatalog looks for obsolete slices whenever the catalogue's models change, and every sweepEvery, until ctx ends.
 func (d *Donor) followCatalog(ctx context.Context) {
 	for {
-		changed, pause := d.cfg.Metadata.Changed(), sweepEvery
+		changed := d.cfg.Metadata.Changed()
+		pause := sweepEvery
 		if !d.sweep(time.Now()) {
 			pause = sweepRetry
 		}
@@ -32,9 +33,9 @@ func (d *Donor) followCatalog(ctx context.Context) {
 	}
 }
 
-// sweep marks as obsolete the slices that no listed model has, deletes those that have been so for KeepObsolete, and
-// reports whether it could tell which they are. That takes every manifest, and a catalogue known to be the newest:
-// to an old one, a new model looks withdrawn.
+// sweep marks the slices that belong to no listed model as obsolete, and deletes those that have been obsolete for KeepObsolete.
+// It returns false if it cannot tell yet which slices those are. To tell, it needs every manifest, and a catalogue
+// that is known to be the newest, because under an old catalogue a new model would look withdrawn.
 func (d *Donor) sweep(now time.Time) (done bool) {
 	meta := d.cfg.Metadata
 	changed := meta.Changed()
@@ -42,7 +43,7 @@ func (d *Donor) sweep(now time.Time) (done bool) {
 	for _, hash := range d.cfg.Store.List() {
 		listed := len(meta.Refs(hash)) > 0
 		select {
-		case <-changed: // so the list of manifests may have had gaps
+		case <-changed: // The models changed during the sweep, so some manifest may have been missing.
 			return false
 		default:
 		}
@@ -63,8 +64,7 @@ func (d *Donor) ofOtherSwarm(hash manifest.Hash) bool {
 	return d.cfg.OfOtherSwarm != nil && d.cfg.OfOtherSwarm(hash)
 }
 
-// obsoleteSince returns when a slice's last model was retired. If its manifest has been lost, the days count from
-// the donor's start.
+// obsoleteSince returns when the last model that had a slice was retired. If that model's manifest has been lost, it returns when this donor started.
 func (d *Donor) obsoleteSince(hash manifest.Hash) time.Time {
 	for _, r := range d.cfg.Metadata.Retired() {
 		if len(r.Refs(hash)) > 0 {

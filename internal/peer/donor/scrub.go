@@ -13,37 +13,37 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/store"
 )
 
-// Rot is found only by reading, and reading costs the owner, so a donor reads
+// Damage on a disk is found only by reading, and reading costs the owner something. So a donor reads
 //
-//   - every slice, slowly, about once a scrubPeriod (store.Scrub);
+//   - every slice, slowly, about once in each scrubPeriod (store.Scrub);
 //   - the slices that a tracker names because they have lost a copy elsewhere;
 //   - every slice when it has failed an audit;
 //   - every slice when it finds a damaged one, since a disk seldom spoils just one.
 //
-// Trackers are not trusted, so what they ask for is rationed: at most
-// askedBurst times the disk's content at once, and then its content once an askedPeriod.
+// Trackers are not trusted, so the reading that they ask for is rate limited. They can have the
+// whole disk read askedBurst times in a burst, and after that once in each askedPeriod.
 const (
 	scrubPeriod = 7 * 24 * time.Hour
 	askedPeriod = time.Hour
 	askedBurst  = 3
 )
 
-// verifier reads the slices that there is cause to doubt, one at a time. The store
-// drops those that are damaged, and so the trackers hear of them.
+// verifier reads the slices that may be damaged, one at a time. The store drops any that are, and the trackers are then told of the loss.
 type verifier struct {
 	store *store.Store
 	log   *slog.Logger
 	wake  chan struct{}
 
-	mu    sync.Mutex
-	asked map[manifest.Hash]bool // only slices that were held when they were added
+	mu sync.Mutex
+	// asked holds the slices that trackers want read. Only slices that are on the disk are added, which bounds its size.
+	asked map[manifest.Hash]bool
 }
 
 func newVerifier(s *store.Store, log *slog.Logger) *verifier {
 	return &verifier{store: s, log: log, wake: make(chan struct{}, 1), asked: make(map[manifest.Hash]bool)}
 }
 
-// ask queues slices on a tracker's word.
+// ask queues slices that a tracker wants read.
 func (v *verifier) ask(hashes ...manifest.Hash) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
@@ -64,9 +64,9 @@ func (v *verifier) take() map[manifest.Hash]bool {
 	return asked
 }
 
-// readAsked reads what has been asked for, within the ration, until ctx ends.
+// readAsked reads the slices that trackers have asked for, within the rate limit, until ctx ends.
 func (v *verifier) readAsked(ctx context.Context) {
-	// The ration is kept in millionths of the disk's content, which changes.
+	// The limit is counted in millionths of all the stored slices, because their number changes.
 	const whole = 1_000_000
 	ration := rate.NewLimiter(rate.Limit(whole/askedPeriod.Seconds()), askedBurst*whole)
 	for {
@@ -88,8 +88,8 @@ func (v *verifier) readAsked(ctx context.Context) {
 	}
 }
 
-// readAllAfterRot reads the whole disk whenever the store finds a damaged slice, until ctx ends.
-func (v *verifier) readAllAfterRot(ctx context.Context) {
+// readAllAfterDamage reads the whole disk whenever the store finds a damaged slice, until ctx ends.
+func (v *verifier) readAllAfterDamage(ctx context.Context) {
 	for {
 		select {
 		case <-ctx.Done():

@@ -17,31 +17,34 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// An owner who lowers the cap gets the disk back even if slices then fall below wire.Floor; the trackers repair
-// those. The donor deletes the slices with the most other copies first, and keeps only the swarm's last ones.
+// An owner who lowers the disk cap gets the space back, even if some slices are then left with fewer than wire.Floor copies.
+// The trackers repair those. The donor deletes the slices with the most other copies first, and keeps only the swarm's last copies.
 //
-// It sheds in rounds. Each slice to be deleted has a witness: another donor or a seed that is listed as its holder.
-// Where donors are enrolled, a donor must be enrolled to be a witness.
+// This is called shedding, and it is done in rounds. Each slice to be deleted has a witness, which is another donor or a seed
+// that a tracker lists as its holder. Where donors are enrolled, only an enrolled donor can be a witness.
 //
 //  1. The donor stops being a witness for others.
 //  2. Each witness proves a sample of its slices.
-//  3. A tracker confirms that each witness still holds each slice, and the donor deletes those.
-//  4. Once the trackers have had time to hear of that, the donor is a witness again.
+//  3. A tracker confirms that each witness still holds each slice, and the donor deletes those slices.
+//  4. Once the trackers have had time to hear of the deletions, the donor is a witness again.
 //
 // So two donors cannot each delete a slice on the strength of the other's copy. If their rounds overlap, one is
 // refused at step 2, and if they do not, the later one learns of the deletion at step 3.
 
 const (
 	capCheckEvery = time.Second
-	// The pause after a round is random and up to this, so that donors who were in each other's way draw apart.
-	mostShedPause = 6 * time.Second
-	reportWithin  = 2 * time.Second // by when the trackers have heard of a deletion
-	warnEvery     = time.Hour
+	// maxShedPause bounds the random pause after a round of shedding. It keeps two donors that need each other as witnesses from colliding again.
+	maxShedPause = 6 * time.Second
+	// reportWithin is how long it can take for the trackers to hear of a deletion.
+	reportWithin = 2 * time.Second
+	warnEvery    = time.Hour
 
 	witnessTimeout  = 8 * time.Second
 	witnessesAtOnce = 16
-	witnessSamples  = 16 // a volunteer gives others only a few proofs a second
-	witnessChances  = 2  // rounds that it may fail, before other slices are deleted in place of its own
+	// witnessSamples is how many slices a witness must prove in one round. It is small because a volunteer gives only a few proofs a second.
+	witnessSamples = 16
+	// witnessChances is how many rounds a witness may fail before slices with other witnesses are deleted instead.
+	witnessChances = 2
 )
 
 // A holding is one of this donor's slices, and what is known of the other copies.
@@ -51,28 +54,29 @@ type holding struct {
 	witness wire.Peer
 }
 
-// Force lets the donor delete the swarm's last copies too, until it is next within its cap.
+// Force lets the donor delete even the swarm's last copies of slices, until it is next within its disk cap.
 func (d *Donor) Force() { d.forced.Store(true) }
 
-// ExcessBytes returns how far the donor is over its cap.
+// ExcessBytes returns how many bytes the donor stores beyond its disk cap.
 func (d *Donor) ExcessBytes() int64 {
 	usedBytes, capBytes := d.cfg.Store.Usage()
 	return max(usedBytes-capBytes, 0)
 }
 
-// keepWithinCap sheds whenever the store is over its cap, until ctx ends.
+// keepWithinCap deletes slices whenever the store is over its disk cap, until ctx ends.
 func (d *Donor) keepWithinCap(ctx context.Context) {
-	failures := make(map[wire.PeerID]int) // by witness
+	failures := make(map[wire.PeerID]int) // This counts the rounds that each witness has failed.
 	var warned time.Time
 	for {
-		pause, force := capCheckEvery, d.forced.Load()
+		pause := capCheckEvery
+		force := d.forced.Load()
 		d.cfg.Store.Trim()
 		if d.ExcessBytes() > 0 {
-			pause += rand.N(mostShedPause)
+			pause += rand.N(maxShedPause)
 			if stuck := d.shed(ctx, force, failures); stuck && time.Since(warned) > warnEvery {
 				warned = time.Now()
-				d.cfg.Log.Warn("over the disk cap, because no other copy of these slices can be found; they go once they are handed on, "+
-					"or with `kestrel config disk SIZE --force`", "excess", units.Bytes(d.ExcessBytes()))
+				d.cfg.Log.Warn("over the disk cap, because no other copy of the remaining slices can be found; they will be deleted once other donors have them, "+
+					"or at once if you run `kestrel config disk SIZE --force`", "excess", units.Bytes(d.ExcessBytes()))
 			}
 		}
 		if d.ExcessBytes() == 0 {
@@ -86,18 +90,18 @@ func (d *Donor) keepWithinCap(ctx context.Context) {
 	}
 }
 
-// shed is one round. Stuck reports that it found nothing that it might delete.
+// shed runs one round of deleting slices to get under the disk cap. It returns true if it found no slice that it could safely delete.
 func (d *Donor) shed(ctx context.Context, force bool, failures map[wire.PeerID]int) (stuck bool) {
 	d.shedding.Lock()
 	defer d.shedding.Unlock()
 	held := d.holdings()
-	_ = d.findHolders(ctx, held) // with no tracker, every copy may be the last
+	_ = d.findHolders(ctx, held) // If no tracker answers, no holders are listed, and so every copy counts as the last.
 	slices.SortStableFunc(held, func(a, b holding) int { return len(b.holders) - len(a.holders) })
 	if force {
 		for _, h := range held {
 			d.removeIfOver(h.Slice.Hash)
 		}
-		for _, hash := range d.cfg.Store.List() { // those of no known model
+		for _, hash := range d.cfg.Store.List() { // Any slices that are left belong to no known model.
 			d.removeIfOver(hash)
 		}
 		return false
@@ -105,7 +109,7 @@ func (d *Donor) shed(ctx context.Context, force bool, failures map[wire.PeerID]i
 
 	victims := d.chooseVictims(held, failures)
 	if len(victims) == 0 {
-		clear(failures) // everyone gets another chance
+		clear(failures) // Witnesses that have failed get another chance in the next round.
 		return true
 	}
 	d.cfg.Trackers.SetShedding(true)
@@ -131,7 +135,7 @@ func (d *Donor) shed(ctx context.Context, force bool, failures map[wire.PeerID]i
 	return false
 }
 
-// removeIfOver looks at the cap afresh for each slice, since the owner may have raised it again.
+// removeIfOver deletes a slice if the store is still over its cap. It checks for each slice, since the owner may have raised the cap again.
 func (d *Donor) removeIfOver(hash manifest.Hash) {
 	if d.ExcessBytes() > 0 {
 		d.cfg.Store.Remove(hash)
@@ -164,10 +168,10 @@ func (d *Donor) findHolders(ctx context.Context, held []holding) error {
 	return err
 }
 
-// chooseVictims returns the first of held that have a witness, as many as cover the excess. It makes do with few
-// witnesses, and those that have failed least.
+// chooseVictims picks the slices to delete: the first ones in held that have a witness, as many as cover the excess.
+// It prefers the witnesses that have failed least, and then those already chosen, so that few need to be examined.
 func (d *Donor) chooseVictims(held []holding, failures map[wire.PeerID]int) (victims []holding) {
-	chosen := make(map[wire.PeerID]int) // for how many slices
+	chosen := make(map[wire.PeerID]int) // This counts the slices that each witness has been chosen for.
 	excessBytes := d.ExcessBytes()
 	for _, h := range held {
 		candidates := slices.DeleteFunc(slices.Clone(h.holders), func(s wire.Source) bool {
@@ -186,7 +190,7 @@ func (d *Donor) chooseVictims(held []holding, failures map[wire.PeerID]int) (vic
 	return victims
 }
 
-// examineWitnesses returns those that do not prove their samples, which are of the scarcest slices.
+// examineWitnesses asks each witness to prove its scarcest slices among the victims, and returns the witnesses that fail.
 func (d *Donor) examineWitnesses(ctx context.Context, victims []holding) (failed map[wire.PeerID]bool) {
 	claims := make(map[wire.PeerID]*audit.Claim)
 	for _, h := range slices.Backward(victims) {
@@ -218,20 +222,21 @@ func (d *Donor) examineWitnesses(ctx context.Context, victims []holding) (failed
 			return nil
 		})
 	}
-	_ = examining.Wait() // none returns an error
+	_ = examining.Wait() // No goroutine of the group returns an error.
 	return failed
 }
 
 // examineWitness returns nil if a seed, or a donor that may be a witness, proves the claim.
 func (d *Donor) examineWitness(ctx context.Context, claim audit.Claim) error {
 	invite, err := audit.ExamineWitness(ctx, d.cfg.Host, claim)
-	if err == nil && claim.Keeper && !d.cfg.Metadata.Catalog().MayWitness(invite) {
+	isUnenrolledDonor := claim.Keeper && !d.cfg.Metadata.Catalog().MayWitness(invite)
+	if err == nil && isUnenrolledDonor {
 		return errors.New("the donor is not enrolled")
 	}
 	return err
 }
 
-// sleep reports whether d passed before ctx ended.
+// sleep waits for d, and returns false if ctx ends first.
 func sleep(ctx context.Context, d time.Duration) bool {
 	select {
 	case <-time.After(d):

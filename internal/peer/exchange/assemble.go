@@ -9,16 +9,17 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// A web server sends no chunk hashes, so its chunks wait in memory until a peer sends those, or the slice is whole.
-// The scheduler counts them as here, so as not to ask for them again. They reach the disk, an engine or a peer
-// only once they are verified.
+// A web server sends no chunk hashes, so its chunks wait in memory until a peer sends the hashes, or the whole slice has arrived.
+// The scheduler counts waiting chunks as received, so that it does not ask for them again. They reach the disk, an engine
+// or a peer only once they have been verified.
 
-// assembly is the waiting chunks of a wanted slice. The Exchange's lock guards it until it is sealed.
+// assembly holds the unverified chunks that a web server has sent of one slice. The Exchange's lock guards it until it is sealed.
 type assembly struct {
 	*webseed.Assembly
-	from   *webLink
-	have   manifest.ChunkSet
-	sealed bool // its chunks are being verified and stored
+	from *webLink
+	have manifest.ChunkSet
+	// sealed means that the chunks are being verified and stored, so no more may be added.
+	sealed bool
 }
 
 // Arrived implements webseed.Receiver.
@@ -41,7 +42,7 @@ func (l *webLink) Arrived(c webseed.Chunk) {
 	}
 }
 
-// resume opens a slice whose hashes an earlier attempt left in the store.
+// resume makes a slice ready to take chunks, if an earlier attempt left its chunk hashes in the store.
 func (l *webLink) resume(ref manifest.Ref) {
 	x := l.x
 	slice := l.model.Slice(int(ref.Index))
@@ -49,12 +50,12 @@ func (l *webLink) resume(ref manifest.Ref) {
 		return
 	}
 	if hashes, err := x.cfg.Store.Hashes(slice); err == nil {
-		_ = x.receiveHashes(&wire.Hashes{Ref: ref, Data: hashes.Bytes()}) // the store has verified them
+		_ = x.receiveHashes(&wire.Hashes{Ref: ref, Data: hashes.Bytes()}) // This cannot fail, since the store has verified the hashes.
 	}
 }
 
-// assemble adds a chunk to its slice's assembly, and stores the slice if that makes it whole.
-// It reports false if the slice's hashes are known, or it is not wanted.
+// assemble adds a chunk to its slice's assembly, and stores the slice if that makes it whole. It returns
+// false, and leaves the chunk to its caller, if the slice's hashes are known or the slice is not wanted.
 func (l *webLink) assemble(m *wire.Chunks, c webseed.Chunk) (taken bool) {
 	x := l.x
 	sum := manifest.Sum(c.Data)
@@ -64,7 +65,8 @@ func (l *webLink) assemble(m *wire.Chunks, c webseed.Chunk) (taken bool) {
 		l.failingSince = time.Time{}
 		wanted, _ := x.sched.Wanted(m.Ref)
 		a := x.assemblies[m.Ref]
-		taken = wanted && x.incoming[m.Ref] == nil && (a == nil || !a.sealed)
+		hashesKnown := x.incoming[m.Ref] != nil || (a != nil && a.sealed)
+		taken = wanted && !hashesKnown
 		if !taken {
 			return
 		}
@@ -72,7 +74,7 @@ func (l *webLink) assemble(m *wire.Chunks, c webseed.Chunk) (taken bool) {
 			a = &assembly{Assembly: webseed.NewAssembly(l.model.Slice(c.Slice))}
 			x.assemblies[m.Ref] = a
 		}
-		x.hearten(m.Ref, (*patience).unverifiedCame)
+		x.extendDeadlines(m.Ref, (*patience).unverifiedCame)
 		a.from = l
 		a.have = a.have.Union(m.Set())
 		x.sched.WebArrived(m.Ref, m.Set(), m.HeldMs, true)
@@ -94,8 +96,8 @@ func (l *webLink) assemble(m *wire.Chunks, c webseed.Chunk) (taken bool) {
 	return taken
 }
 
-// storeAssembly verifies and stores the chunks that were waiting for a slice's hashes.
-// The scheduler hears that any which fail are missing again.
+// storeAssembly verifies and stores the chunks that were waiting in memory for a slice's hashes.
+// The scheduler is told that any which fail verification are missing again.
 func (x *Exchange) storeAssembly(ref manifest.Ref) {
 	x.mu.Lock()
 	a := x.assemblies[ref]
@@ -106,11 +108,11 @@ func (x *Exchange) storeAssembly(ref manifest.Ref) {
 	a.sealed = true
 	x.mu.Unlock()
 
-	var lie error
+	var mismatch error
 	for number, data := range a.Chunks() {
 		err := x.keepChunks(&wire.Chunks{Ref: ref, First: number, Count: 1, Data: data}, func(bool) {})
 		if errors.Is(err, manifest.ErrMismatch) {
-			lie = err
+			mismatch = err
 		}
 	}
 	x.do(func() {
@@ -118,14 +120,14 @@ func (x *Exchange) storeAssembly(ref manifest.Ref) {
 			delete(x.assemblies, ref)
 		}
 		x.recheck(x.models[ref.Model].Slice(int(ref.Index)).Hash)
-		if lie != nil {
-			a.from.sentWrongBytes(lie)
+		if mismatch != nil {
+			a.from.sentWrongBytes(mismatch)
 		}
 	})
 }
 
-// discardAssemblies drops a model's unverified chunks, after a lie. Any of them could spoil another slice long
-// after the server has mended its ways. It runs under the lock.
+// discardAssemblies drops all of a model's unverified chunks, after its web server has sent wrong bytes. Any of them
+// might be wrong too, and would spoil its slice long after the server had been fixed. It runs under the lock.
 func (x *Exchange) discardAssemblies(model manifest.ModelID) {
 	for ref, a := range x.assemblies {
 		if ref.Model == model && !a.sealed {

@@ -7,19 +7,21 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/peer/schedule"
 )
 
-// A DownloadCap holds the nodes of one machine to their owner's cap on downloads.
+// A DownloadCap holds all the nodes of one machine to their owner's cap on downloads.
 //
-// Whatever has been asked for crosses the link, however slowly it is read. So chunks are read at once and paid for as
-// they come, and the scheduler asks for no more until the cap has caught up. The zero value is no cap. It is safe for concurrent use.
+// A chunk that has been asked for crosses the link however slowly it is read. So chunks are read at once and counted as a debt, which
+// is paid off at the cap's rate, and the scheduler stops asking while the debt is too high. The zero value is no cap. It is safe for concurrent use.
 type DownloadCap struct {
-	mu          sync.Mutex
-	bytesPerS   float64
-	debtBytes   float64 // received, and not yet covered by the cap as of paidAt
-	paidAt      time.Time
-	latestBytes float64 // of the last charge
+	mu        sync.Mutex
+	bytesPerS float64
+	// debtBytes is how many more bytes had been received than the cap allowed, at the time paidAt.
+	debtBytes float64
+	paidAt    time.Time
+	// latestBytes is the size of the last charge.
+	latestBytes float64
 }
 
-// Set changes the cap. Zero is none.
+// Set changes the cap. Zero removes it.
 func (c *DownloadCap) Set(bytesPerS int64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -44,7 +46,7 @@ func (c *DownloadCap) repay() {
 	c.paidAt = now
 }
 
-// charge books bytes that have come.
+// charge adds received bytes to the debt.
 func (c *DownloadCap) charge(bytes int64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -56,8 +58,8 @@ func (c *DownloadCap) charge(bytes int64) {
 	c.latestBytes = float64(bytes)
 }
 
-// state returns what the scheduler needs to keep the cap. It forgives a debt that would take longer than maxWait to
-// repay, as when the cap has just been lowered, since a chat must not fail for bytes that have already come.
+// state returns what the scheduler needs to enforce the cap. It writes off any debt that would take longer than maxWait to pay,
+// as happens when the cap has just been lowered, because a chat must not time out over bytes that have already arrived.
 func (c *DownloadCap) state(maxWait time.Duration) schedule.DownloadCap {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -69,21 +71,23 @@ func (c *DownloadCap) state(maxWait time.Duration) schedule.DownloadCap {
 	return schedule.DownloadCap{BytesPerS: c.bytesPerS, DebtBytes: c.debtBytes}
 }
 
-// An overheadMeter says what chunks have cost on the wire, by charging each with the other bytes that came before it.
-// It is safe for concurrent use.
+// An overheadMeter works out what each chunk has cost on the wire. It charges a chunk with all the other bytes, such as headers and
+// control messages, that were received since the chunk before. It is safe for concurrent use.
 type overheadMeter struct {
-	mu           sync.Mutex
-	chargedBytes int64 // of the node's total
+	mu sync.Mutex
+	// chargedBytes is how much of the node's total of received bytes has been charged to chunks, or written off.
+	chargedBytes int64
 }
 
 const (
-	// Anybody can send a node bytes that it never asked for. So that those cannot stop its downloads,
-	// a chunk costs at most maxCostRatio times its size, and leaves at most maxBacklogRatio times that to later ones.
-	maxCostRatio    = 2
+	// maxCostRatio bounds a chunk's cost, as a multiple of its size. Anybody can send a node
+	// bytes that it never asked for, and those must not be able to stop its downloads.
+	maxCostRatio = 2
+	// maxBacklogRatio bounds the uncharged bytes that are carried over to later chunks, as a multiple of a chunk's size.
 	maxBacklogRatio = 4
 )
 
-// cost takes the size of a chunk that has just come, and all the bytes that the node has ever received.
+// cost returns what to charge for a chunk that has just arrived, given its size and the total of all the bytes that the node has ever received.
 func (m *overheadMeter) cost(chunkBytes, totalBytes int64) int64 {
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -93,7 +97,7 @@ func (m *overheadMeter) cost(chunkBytes, totalBytes int64) int64 {
 	return max(cost, chunkBytes)
 }
 
-// countReceived books weights that have come from a peer or a web server.
+// countReceived adds weights from a peer or a web server to the statistics, and charges them to the download cap.
 func (x *Exchange) countReceived(bytes int) {
 	x.receivedBytes.Add(int64(bytes))
 	_, total := x.WireBytes()
@@ -102,8 +106,9 @@ func (x *Exchange) countReceived(bytes int) {
 
 // WireBytes returns all the bytes that the node has sent and received, headers included.
 func (x *Exchange) WireBytes() (sent, received int64) {
-	// A web server's connections are not the Host's. These are TCP's and TLS's usual shares.
-	const webHeaderShare, webAckShare = 0.04, 0.02
+	// The Host does not count traffic with web servers, so its overhead is estimated from what TCP and TLS usually add.
+	const webHeaderShare = 0.04
+	const webAckShare = 0.02
 	sent, received = x.cfg.Host.WireBytes()
 	web := float64(x.webBytes.Load())
 	return sent + int64(web*webAckShare), received + int64(web*(1+webHeaderShare))

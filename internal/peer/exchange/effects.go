@@ -17,11 +17,11 @@ import (
 const (
 	dialTimeout   = 15 * time.Second
 	lookupTimeout = 3 * time.Second
-	// lookupRefs is the most slices in one question to a tracker.
+	// lookupRefs is the most slices that are looked up in one query to a tracker.
 	lookupRefs = 32
 )
 
-// effects implements schedule.Effects. Its methods run under the lock.
+// effects implements schedule.Effects. Its methods run under the Exchange's lock.
 type effects struct{ *Exchange }
 
 func (x effects) Send(to wire.PeerID, m wire.Message) {
@@ -96,14 +96,14 @@ func (x effects) background(timeout time.Duration, f func(context.Context)) {
 	})
 }
 
-// facts implements schedule.Facts. Its methods run under the lock.
+// facts implements schedule.Facts. Its methods run under the Exchange's lock.
 type facts struct{ *Exchange }
 
 func (x facts) Self() wire.Peer           { return x.cfg.Host.Self() }
 func (x facts) Reaches(p wire.Peer) bool  { return x.cfg.Host.Reaches(p) }
 func (x facts) Has(ref manifest.Ref) bool { return x.cfg.Reader.Has(x.Slice(ref).Hash) }
 
-// Rates returns the governor's rates. Where the owner's cap on uploads is what holds the node back, the cap is the uplink.
+// Rates returns the rates that the governor has measured. If the owner's cap on uploads is lower than the uplink, it reports the cap as the uplink.
 func (x facts) Rates() schedule.LinkRates {
 	governed := x.cfg.Rates()
 	rates := schedule.LinkRates{

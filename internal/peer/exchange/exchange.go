@@ -2,10 +2,9 @@
 // schedule makes every decision; this one carries them out on connections and
 // the store, and verifies all that arrives.
 //
-// One lock guards the scheduler. No weights are read, written or verified under it:
-// each connection has a goroutine that reads, verifies and stores, and while there
-// is something to send, one that reads the disk and writes. The only disk work
-// under it is to give up an unfinished slice.
+// One lock guards the scheduler. No weights are read, written or verified under that lock. Each connection has one goroutine
+// that reads, verifies and stores, and, while there is something to send, another that reads the disk and writes.
+// The only disk work that is done under the lock is to give up an unfinished slice.
 package exchange
 
 import (
@@ -33,7 +32,7 @@ type Trackers interface {
 	Lookup(ctx context.Context, refs []manifest.Ref, class wire.Class) ([][]wire.Source, error)
 	// Neighbours returns up to n peers with uplink to spare for a model.
 	Neighbours(ctx context.Context, model manifest.ModelID, n int) ([]wire.Source, error)
-	// Model adds the manifest of a listed model to the metadata.
+	// Model fetches the manifest of a model that the catalogue lists, and adds it to the metadata.
 	Model(ctx context.Context, name string) (*manifest.Manifest, error)
 }
 
@@ -42,23 +41,25 @@ type Config struct {
 	Host     *network.Host
 	Trackers Trackers
 	Metadata *metadata.Store
-	Reader   store.Reader // what is served
-	Store    *store.Store // where fetched slices go; nil for a seed
+	// Reader holds the slices that are served to peers.
+	Reader store.Reader
+	// Store is where fetched slices are put. It is nil for a seed, which fetches nothing.
+	Store *store.Store
 
 	// Web fetches the models that were published from a web server. If it is nil, only peers supply them.
 	Web *httprange.Client
 
-	// Up caps the bytes of weights that are sent a second. Nil or rate.Inf is no cap, and the limit may change.
+	// Up caps the bytes of weights that are sent each second. Nil or rate.Inf means no cap. The limit may be changed at any time.
 	Up *rate.Limiter
-	// Down caps what is received. Nil is no cap.
+	// Down caps the bytes that are received each second. Nil means no cap.
 	Down *DownloadCap
-	// Rates says how fast the link is. If it is nil, Host.Rates does.
+	// Rates returns the measured speed of the link. If it is nil, Host.Rates is used.
 	Rates func() network.Rates
-	// Patience replaces DefaultPatience.
+	// Patience is how long a Fetch may go without a verified chunk. Zero means DefaultPatience.
 	Patience time.Duration
 	// Private keeps the node from telling or serving what it holds.
 	Private bool
-	// SeedOnly is as in schedule.Config.
+	// SeedOnly turns the swarm into a plain download from the model's origin, for comparison. See schedule.Config.
 	SeedOnly bool
 	// NoRelay keeps the node from fetching slices for others.
 	NoRelay bool
@@ -67,35 +68,47 @@ type Config struct {
 
 // Exchange is one node's side of the swarm's traffic in slices.
 type Exchange struct {
-	cfg     Config
-	role    wire.Role
-	up      *network.Cap
-	ctx     context.Context // ends when Run does
-	stop    context.CancelFunc
-	work    sync.WaitGroup
-	buffers sync.Pool // of *[]byte
+	cfg  Config
+	role wire.Role
+	up   *network.Cap
+	// ctx is cancelled when Run ends.
+	ctx  context.Context
+	stop context.CancelFunc
+	work sync.WaitGroup
+	// buffers recycles the *[]byte buffers that chunks are read into.
+	buffers sync.Pool
 
 	sentBytes, receivedBytes, webBytes atomic.Int64
 	overhead                           overheadMeter
 
-	mu       sync.Mutex
-	sched    *schedule.Scheduler
-	links    map[wire.PeerID]*link
-	models   map[manifest.ModelID]*manifest.Manifest // kept, so that a withdrawal cannot pull one from under a chat
-	likely   map[manifest.ModelID][]wire.Demand      // as last given to Prefetch
+	// mu guards the scheduler and all the fields that follow it.
+	mu    sync.Mutex
+	sched *schedule.Scheduler
+	links map[wire.PeerID]*link
+	// models keeps every manifest that has been used, so that it is still here if the operator withdraws the model during a chat.
+	models map[manifest.ModelID]*manifest.Manifest
+	// likely keeps the list of slices that was last given to Prefetch for each model.
+	likely   map[manifest.ModelID][]wire.Demand
 	incoming map[manifest.Ref]*incoming
-	waiting  map[manifest.Ref][]*fetch
-	queued   map[*fetch]bool // the fetches that no chat awaits
-	grace    time.Duration   // what the scheduler allows for a shortage of CPU
-	alarm    *time.Timer
-	alarmAt  time.Time // zero if the alarm is not set
+	// waiting lists the calls of Fetch that are waiting for each slice.
+	waiting map[manifest.Ref][]*fetch
+	// queued holds the calls of Fetch that no chat is waiting for, such as pulls and a donor's copies.
+	queued map[*fetch]bool
+	// grace is added to timeouts while the node is short of CPU.
+	grace time.Duration
+	// alarm wakes the scheduler at alarmAt, which is zero while the alarm is not set.
+	alarm   *time.Timer
+	alarmAt time.Time
 
 	web        map[manifest.ModelID]*webServer
 	assemblies map[manifest.Ref]*assembly
 
-	guestBudget *rate.Limiter // slices that a chatter may yet store for others
-	diskFullAt  time.Time     // when the store last refused a slice
-	learning    bool          // a manifest is being fetched for a neighbour
+	// relayCacheQuota limits how many slices a chatter stores on its disk for neighbours.
+	relayCacheQuota *rate.Limiter
+	// diskFullAt is when the store last refused a slice.
+	diskFullAt time.Time
+	// fetchingManifest means that a model's manifest is being fetched because a neighbour wished for its slices.
+	fetchingManifest bool
 }
 
 // New returns an Exchange, which answers peers from then on.
@@ -127,7 +140,7 @@ func New(cfg Config) *Exchange {
 		web:        map[manifest.ModelID]*webServer{},
 		assemblies: map[manifest.Ref]*assembly{},
 
-		guestBudget: newGuestBudget(),
+		relayCacheQuota: newRelayCacheQuota(),
 	}
 	x.ctx, x.stop = context.WithCancel(context.Background())
 	x.sched = schedule.New(schedule.Config{
@@ -135,14 +148,14 @@ func New(cfg Config) *Exchange {
 		Tuning: schedule.DefaultTuning(),
 		Rand:   rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 	}, time.Now())
-	x.alarm = time.AfterFunc(time.Hour, x.ring)
+	x.alarm = time.AfterFunc(time.Hour, x.onAlarm)
 	if !cfg.Private {
 		cfg.Host.Handle(network.Exchange, func(conn network.Conn) { x.join(conn, false) })
 	}
 	return x
 }
 
-// Run follows the store and the metadata until ctx ends, and then closes every connection.
+// Run tells the scheduler of changes in the store and the metadata until ctx ends, and then closes every connection.
 func (x *Exchange) Run(ctx context.Context) error {
 	unwatch := x.cfg.Reader.Watch(func(e store.Event) { x.do(func() { x.recheck(e.Hash) }) })
 	for ctx.Err() == nil {
@@ -167,8 +180,8 @@ func (x *Exchange) Run(ctx context.Context) error {
 	return nil
 }
 
-// do reports events to the scheduler, and lets it act on them. Once the
-// Exchange has stopped it does nothing, so no goroutine can be started late.
+// do runs a function under the lock, so that it can report events to the scheduler, and then lets the scheduler act on them.
+// Once the Exchange has stopped, do does nothing, so no goroutine can be started after Run has waited for them all.
 func (x *Exchange) do(events func()) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
@@ -191,15 +204,15 @@ func (x *Exchange) setAlarm(at time.Time) {
 	case at.After(x.alarmAt):
 		// A timer that is merely reset to later still wakes the runtime at its old time. Making a new one clears the old one away.
 		x.alarm.Stop()
-		x.alarm = time.AfterFunc(time.Until(at), x.ring)
+		x.alarm = time.AfterFunc(time.Until(at), x.onAlarm)
 	}
 	x.alarmAt = at
 }
 
-func (x *Exchange) ring() { x.do(func() { x.alarmAt = time.Time{} }) }
+func (x *Exchange) onAlarm() { x.do(func() { x.alarmAt = time.Time{} }) }
 
-// recheck tells the scheduler, and those who wait, whether a slice is here.
-// It asks the store, because the store's events trail its changes.
+// recheck tells the scheduler, and the calls of Fetch that are waiting, whether a slice is in the store.
+// It asks the store again, because an event from the store may be out of date by the time that it is handled.
 func (x *Exchange) recheck(h manifest.Hash) {
 	has := x.cfg.Reader.Has(h)
 	for _, m := range x.models {
@@ -208,7 +221,7 @@ func (x *Exchange) recheck(h manifest.Hash) {
 			case has:
 				x.sched.Gained(ref)
 				x.finish(ref, nil)
-			case x.sched.InTransit(ref): // the store has no part in it
+			case x.sched.InTransit(ref): // The slice is kept in memory, so the store knows nothing of it.
 			case x.cfg.Store == nil:
 				x.sched.Lost(ref, manifest.ChunkSet{})
 			default:
@@ -222,15 +235,15 @@ func (x *Exchange) recheck(h manifest.Hash) {
 // then keeps it waiting, the sooner other peers serve it.
 func (x *Exchange) BeginTurn() { x.do(x.sched.BeginTurn) }
 
-// EndTurn reports that the reply is over.
+// EndTurn reports that a chat has finished its reply.
 func (x *Exchange) EndTurn() { x.do(x.sched.EndTurn) }
 
 // Used reports slices that an engine has asked for, whether they were here or not.
 // From them the scheduler judges how many of the swarm's popular slices this chat will need.
 func (x *Exchange) Used(refs ...manifest.Ref) { x.do(func() { x.sched.Used(refs...) }) }
 
-// Prefetch replaces the list of a model's slices to fetch when the downlink has
-// nothing better to do. They never displace a stored slice.
+// Prefetch replaces the list of a model's slices that are fetched when the downlink has
+// nothing more urgent to carry. No stored slice is ever evicted to make room for them.
 func (x *Exchange) Prefetch(model manifest.ModelID, likely []wire.Demand) {
 	likely = x.fitting(model, likely)
 	x.do(func() {
@@ -239,8 +252,8 @@ func (x *Exchange) Prefetch(model manifest.ModelID, likely []wire.Demand) {
 	})
 }
 
-// Fill replaces the rest of a model that is fetched when there is nothing else to fetch, and only
-// from sources with uplink to spare. An earlier group of slices goes first. They never displace a stored slice.
+// Fill replaces the list of the rest of a model's slices, which are fetched when there is nothing else to fetch, and only from
+// sources with uplink to spare. An earlier group of slices goes first. No stored slice is ever evicted to make room for them.
 func (x *Exchange) Fill(model manifest.ModelID, groups [][]uint32) {
 	x.do(func() { x.sched.Fill(model, groups) })
 }
@@ -256,8 +269,8 @@ func (x *Exchange) Discover(model manifest.ModelID) {
 	})
 }
 
-// fitting cuts a list of slices short where the missing ones would take more
-// than half the free room. The rest is kept for slices that are surely needed.
+// fitting cuts a list of slices to prefetch short, at the point where the missing ones would take more
+// than half of the free disk space. The other half is kept for slices that are sure to be needed.
 func (x *Exchange) fitting(model manifest.ModelID, likely []wire.Demand) []wire.Demand {
 	m, ok := x.cfg.Metadata.Model(model)
 	if !ok {
@@ -289,10 +302,13 @@ func (x *Exchange) Load() (upBytesPerS int64, load float64) {
 // Stats describes an Exchange's work.
 type Stats struct {
 	schedule.Stats
-	SentBytes     int64 // of weights
+	// SentBytes and ReceivedBytes count weights only, without headers or other messages.
+	SentBytes     int64
 	ReceivedBytes int64
-	WebBytes      int64                    // of those, from web servers
-	Paths         [network.Relayed + 1]int // neighbours by how they are reached
+	// WebBytes is the part of ReceivedBytes that came from web servers.
+	WebBytes int64
+	// Paths counts the neighbours by the kind of network path that reaches them.
+	Paths [network.Relayed + 1]int
 }
 
 // Stats returns the current figures.

@@ -11,13 +11,14 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// ErrStopped reports a Fetch that outlived its Exchange.
+// ErrStopped is returned by a Fetch that is still waiting when the Exchange stops.
 var ErrStopped = errors.New("the node is shutting down")
 
-// NoHolderError reports a slice that nobody within reach would supply.
+// NoHolderError reports that no reachable peer supplied a slice in time.
 type NoHolderError struct {
-	Ref    manifest.Ref
-	Slice  string // the slice and its model, in words
+	Ref manifest.Ref
+	// Slice names the slice and its model, in words for the user.
+	Slice  string
 	Waited time.Duration
 }
 
@@ -34,7 +35,8 @@ type fetch struct {
 	class    wire.Class
 	missing  []manifest.Ref
 	patience patience
-	done     chan error // takes one value
+	// done receives the outcome. Only the first outcome counts.
+	done chan error
 }
 
 // Fetch returns when the slices are in the store, verified. Calls that want the same slice share
@@ -79,16 +81,23 @@ func (x *Exchange) start(f *fetch, refs []manifest.Ref) {
 	}
 }
 
-// tick ends a fetch that is not worth waiting for any longer, and hurries a chat's that may be stuck behind another's.
+// tick ends a fetch whose model has been withdrawn, or whose patience has run out. It hurries a chat's fetch that may be stuck behind another chat's.
 func (x *Exchange) tick(f *fetch) {
 	exhausted := f.patience.tick()
-	if i := slices.IndexFunc(f.missing, x.unlisted); i >= 0 {
-		f.end(withdrawn(f.missing[i]))
-	} else if exhausted && len(f.missing) > 0 {
+	if len(f.missing) == 0 {
+		return
+	}
+	withdrawnAt := slices.IndexFunc(f.missing, x.unlisted)
+	waited := f.patience.sinceBytes
+	switch {
+	case withdrawnAt >= 0:
+		f.end(withdrawn(f.missing[withdrawnAt]))
+	case exhausted:
 		ref := f.missing[0]
 		f.end(webServers{x}.explain(ref.Model, &NoHolderError{ref, describe(x.models[ref.Model], ref), x.cfg.Patience}))
-	} else if waited := f.patience.sinceBytes; waited >= hurryTicks && f.class == wire.ClassDemand && len(f.missing) > 0 {
-		x.sched.Hurry(f.missing[waited%len(f.missing)]) // each in turn, since some may have no source just now
+	case waited >= hurryTicks && f.class == wire.ClassDemand:
+		// Each missing slice is hurried in turn, since some may have no source just now.
+		x.sched.Hurry(f.missing[waited%len(f.missing)])
 	}
 }
 
@@ -103,9 +112,9 @@ func withdrawn(ref manifest.Ref) error {
 	return fmt.Errorf("no reachable holder of slice %v: the operator has replaced or withdrawn its model", ref)
 }
 
-// finish tells those who wait for a slice that it is here, or cannot be.
+// finish tells the fetches that wait for a slice that it has arrived, or, if err is set, that it cannot be had.
 func (x *Exchange) finish(ref manifest.Ref, err error) {
-	x.hearten(ref, (*patience).chunkCame)
+	x.extendDeadlines(ref, (*patience).chunkCame)
 	for _, f := range x.waiting[ref] {
 		x.sched.Unwant(ref, f.class)
 		f.missing = slices.DeleteFunc(f.missing, func(r manifest.Ref) bool { return r == ref })
@@ -116,7 +125,7 @@ func (x *Exchange) finish(ref manifest.Ref, err error) {
 	delete(x.waiting, ref)
 }
 
-// release takes back the claims of a fetch that is over.
+// release tells the scheduler that a finished fetch no longer wants the slices that it still lacks.
 func (x *Exchange) release(f *fetch) {
 	delete(x.queued, f)
 	for _, ref := range f.missing {

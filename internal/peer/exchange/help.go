@@ -16,41 +16,45 @@ import (
 // how much. This file bounds where they go: into free room on the disk, or else into memory.
 
 const (
-	// maxTransitBytes bounds the slices that are kept only in memory.
+	// maxTransitBytes bounds the slices that are kept in memory to be relayed.
 	maxTransitBytes = 256 << 20
-	// A chatter stores this many slices for others, and then one more each guestSliceEvery.
-	guestSlices     = 256
-	guestSliceEvery = time.Minute
-	// A donor gave its disk for others' sake, but the last of it is for repairs: one part in repairReserve.
+	// relayCacheSlices is how many slices a chatter may store on its disk for neighbours in one burst.
+	relayCacheSlices = 256
+	// relayCacheRefill is how often a chatter may store one more slice for neighbours, once it has used up that burst.
+	relayCacheRefill = time.Minute
+	// repairReserve keeps the last 1/repairReserve of a donor's disk space for repairs, so that relayed slices cannot fill it.
 	repairReserve = 20
-	// fullDiskRest is how long nothing is stored for others after the disk has refused a slice.
-	fullDiskRest = time.Minute
+	// fullDiskBackoff is how long nothing is stored for neighbours after the store has refused a slice.
+	fullDiskBackoff = time.Minute
 
 	manifestTimeout = 30 * time.Second
 )
 
 var errNotInTransit = errors.New("the chunks are no longer in memory")
 
-func newGuestBudget() *rate.Limiter { return rate.NewLimiter(rate.Every(guestSliceEvery), guestSlices) }
+func newRelayCacheQuota() *rate.Limiter {
+	return rate.NewLimiter(rate.Every(relayCacheRefill), relayCacheSlices)
+}
 
-// Fits leaves at least as much room again for the node's own needs.
+// Fits implements schedule.Facts. It requires room for twice the bytes, so that as much again is left for the node's own needs.
 func (x facts) Fits(bytes int64) bool {
-	if x.cfg.Store == nil || time.Since(x.diskFullAt) < fullDiskRest {
+	if x.cfg.Store == nil || time.Since(x.diskFullAt) < fullDiskBackoff {
 		return false
 	}
 	if x.role == wire.Donor {
 		_, capBytes := x.cfg.Store.Usage()
 		return x.cfg.Store.Fits(2*bytes + capBytes/repairReserve)
 	}
-	return x.guestBudget.Tokens() >= 1 && x.cfg.Store.Fits(2*bytes)
+	return x.relayCacheQuota.Tokens() >= 1 && x.cfg.Store.Fits(2*bytes)
 }
 
-// chargeGuest takes a slice that has been given room on the disk out of the budget, unless it is for this node's own use.
-func (x *Exchange) chargeGuest(ref manifest.Ref) {
-	_, claimed := x.sched.Wanted(ref)
+// chargeRelayCache counts a newly stored slice against the relay cache's quota, unless the slice is for this node's own use.
+func (x *Exchange) chargeRelayCache(ref manifest.Ref) {
+	_, hasCaller := x.sched.Wanted(ref)
 	likely := slices.ContainsFunc(x.likely[ref.Model], func(use wire.Demand) bool { return use.Index == ref.Index })
-	if !claimed && !likely && !x.sched.Fills(ref) {
-		x.guestBudget.Reserve() // it may go into debt, for the slices that were already on their way
+	forOwnUse := hasCaller || likely || x.sched.Fills(ref)
+	if !forOwnUse {
+		x.relayCacheQuota.Reserve() // The quota may go negative, because of slices that were already on their way.
 	}
 }
 
@@ -72,7 +76,7 @@ func (x *Exchange) openInTransit(ref manifest.Ref, hashes manifest.ChunkHashes) 
 
 func (in *incoming) inTransit() bool { return in.memory != nil }
 
-// splitChunks copies a run, one chunk to an element.
+// splitChunks copies each chunk of a verified run into a byte slice of its own.
 func splitChunks(run manifest.Run) (chunks [][]byte) {
 	for chunk := range slices.Chunk(run.Bytes(), run.Slice().ChunkBytes) {
 		chunks = append(chunks, slices.Clone(chunk))
@@ -80,18 +84,19 @@ func splitChunks(run manifest.Run) (chunks [][]byte) {
 	return chunks
 }
 
-// transitReader reads a slice in transit, as a store would.
+// transitReader reads the chunks of a slice that is being relayed from memory, with the same methods as a store.
 type transitReader struct {
 	*Exchange
 	ref manifest.Ref
 }
 
-// snapshot returns the slice's hashes and some of its chunks, which never change.
+// snapshot returns the slice's hashes and some of its chunks. They never change, so the caller may read them without the lock.
 func (r transitReader) snapshot(first, count int) (manifest.ChunkHashes, [][]byte, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	in := r.incoming[r.ref]
-	if in == nil || !in.inTransit() || !manifest.ChunkRange(first, count).Minus(in.have).Empty() {
+	inMemory := in != nil && in.inTransit()
+	if !inMemory || !manifest.ChunkRange(first, count).Minus(in.have).Empty() {
 		return manifest.ChunkHashes{}, nil, errNotInTransit
 	}
 	return in.hashes, slices.Clone(in.memory[first : first+count]), nil
@@ -111,23 +116,24 @@ func (r transitReader) ReadChunks(_ manifest.Slice, first, count int, buf []byte
 	return buf, err
 }
 
-// learnModel fetches the manifest of a listed model that a neighbour wishes for, so that
+// fetchManifest fetches the manifest of a listed model that a neighbour wishes for, so that
 // its next wish can be met. However many wishes come, there is one attempt at a time.
-func (x *Exchange) learnModel(id manifest.ModelID) {
-	if x.learning || x.role != wire.Chatter || !x.helps() {
+func (x *Exchange) fetchManifest(id manifest.ModelID) {
+	isHelpingChatter := x.role == wire.Chatter && x.helps()
+	if x.fetchingManifest || !isHelpingChatter {
 		return
 	}
 	for _, entry := range x.cfg.Metadata.Missing() {
 		if entry.Manifest.ModelID() != id {
 			continue
 		}
-		x.learning = true
+		x.fetchingManifest = true
 		effects{x}.background(manifestTimeout, func(ctx context.Context) {
 			if _, err := x.cfg.Trackers.Model(ctx, entry.Name); err != nil {
-				x.cfg.Log.Debug("no manifest for a neighbour's wish", "model", entry.Name, "err", err)
-				<-ctx.Done() // to space the attempts out
+				x.cfg.Log.Debug("could not fetch the manifest of a model that a neighbour wants relayed", "model", entry.Name, "err", err)
+				<-ctx.Done() // Waiting out the timeout keeps failed attempts apart.
 			}
-			x.do(func() { x.learning = false })
+			x.do(func() { x.fetchingManifest = false })
 		})
 		return
 	}

@@ -10,31 +10,35 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// crossingTime is how close together two peers' dials of each other must
-// be to count as one meeting, rather than as a peer that has restarted.
+// crossingTime is how close together two connections to one peer must be made to count as both ends having dialled at once.
+// A second connection that comes later than that means that the peer has restarted.
 const crossingTime = 3 * time.Second
 
 // link is the connection to one neighbour.
 type link struct {
-	x      *Exchange
-	conn   network.Conn
-	ctx    context.Context // ends at close
+	x    *Exchange
+	conn network.Conn
+	// ctx is cancelled when the link is closed.
+	ctx    context.Context
 	cancel context.CancelFunc
 	id     wire.PeerID
-	caller bool // this end dialled
-	made   time.Time
-	// early is its last Follow, if that came before the model's manifest. The Exchange's lock guards it.
-	early *wire.Follow
+	// dialled means that this node opened the connection.
+	dialled bool
+	madeAt  time.Time
+	// earlyFollow is the neighbour's last Follow message, if this node lacked that model's manifest when it came. The Exchange's lock guards it.
+	earlyFollow *wire.Follow
 
-	mu       sync.Mutex
-	messages []wire.Message // waiting to be written
-	batches  []batch        // likewise
-	writing  bool           // a goroutine is writing them
+	mu sync.Mutex
+	// messages and batches are the control messages and the chunks that are waiting to be written.
+	messages []wire.Message
+	batches  []batch
+	// writing means that a goroutine is writing to the connection.
+	writing bool
 }
 
 // join offers the scheduler a new connection.
-func (x *Exchange) join(conn network.Conn, caller bool) {
-	l := &link{x: x, conn: conn, id: conn.Remote(), caller: caller, made: time.Now()}
+func (x *Exchange) join(conn network.Conn, dialled bool) {
+	l := &link{x: x, conn: conn, id: conn.Remote(), dialled: dialled, madeAt: time.Now()}
 	l.ctx, l.cancel = context.WithCancel(x.ctx)
 	joined := false
 	x.do(func() {
@@ -59,13 +63,13 @@ func (x *Exchange) join(conn network.Conn, caller bool) {
 	}
 }
 
-// replaces chooses between two connections to one peer, as that peer will.
+// replaces reports whether a new connection to a peer should replace the old one. The peer makes the same choice at its end.
 func (l *link) replaces(old *link) bool {
-	if l.caller == old.caller || l.made.Sub(old.made) > crossingTime {
+	if l.dialled == old.dialled || l.madeAt.Sub(old.madeAt) > crossingTime {
 		return true
 	}
 	self := l.x.cfg.Host.Self().ID
-	return l.caller == (bytes.Compare(self[:], l.id[:]) < 0)
+	return l.dialled == (bytes.Compare(self[:], l.id[:]) < 0)
 }
 
 func (l *link) close() {
@@ -73,7 +77,7 @@ func (l *link) close() {
 	_ = l.conn.Close()
 }
 
-// report is like Exchange.do, unless the link has been dropped or replaced.
+// report passes events to the scheduler as Exchange.do does, unless the link has been dropped or replaced.
 func (l *link) report(events func()) {
 	l.x.do(func() {
 		if l.x.links[l.id] == l {

@@ -7,49 +7,52 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// DefaultPatience is how long a Fetch goes on without a verified chunk.
+// DefaultPatience is how long a Fetch may go without a verified chunk before it fails.
 const DefaultPatience = 60 * time.Second
 
 const (
-	// Patience is counted in ticks, of which a machine that was asleep or paused
-	// misses all but one. So it does not give up the moment that it wakes.
+	// patienceTicks is how many ticks make up a fetch's patience. A machine that was asleep or paused
+	// sees only one tick for all that time, so it does not give up the moment that it wakes.
 	patienceTicks = 30
-	// A seed's "busy" counts only this soon after a chunk: by default, 240 s.
+	// busyTicks is how long after the last chunk a seed's "busy" still extends a fetch's deadline. By default it is 240 s.
 	busyTicks = 4 * patienceTicks
-	// A chat that has had nothing for this long goes before other chats: by default, after 20 s.
+	// hurryTicks is how long a chat may receive nothing before its slices go ahead of other chats'. By default it is 20 s.
 	hurryTicks = patienceTicks / 3
 )
 
 // patience decides when a fetch gives up.
 type patience struct {
-	sinceBytes int // ticks since any, verified or not
-	sinceChunk int // ticks since a verified chunk
-	sinceHope  int // ticks since a chunk, or since a "busy" that counted
+	// sinceBytes counts the ticks since any bytes arrived, whether they could be verified yet or not.
+	sinceBytes int
+	// sinceChunk counts the ticks since a verified chunk arrived.
+	sinceChunk int
+	// sinceProgress counts the ticks since a verified chunk arrived, or a seed's "busy" extended the deadline.
+	sinceProgress int
 }
 
 func (p *patience) chunkCame() { *p = patience{} }
 
-// unverifiedCame is no reason to wait longer, since a server could send wrong bytes for hours. But
-// the fetch is not stuck, and hurrying its other slices would only keep this one from being finished.
+// unverifiedCame notes bytes from a web server that cannot be verified yet. They do not extend the deadline, since a server could send wrong
+// bytes for hours. But they show that the fetch is not stuck, and hurrying its other slices would only keep this one from being finished.
 func (p *patience) unverifiedCame() { p.sinceBytes = 0 }
 
 func (p *patience) seedBusy() {
 	if p.sinceChunk < busyTicks {
-		p.sinceHope = 0
+		p.sinceProgress = 0
 	}
 }
 
-// tick reports whether patience has run out. The first tick comes early, so it does not count.
+// tick counts one tick, and reports whether patience has run out. The first tick after any progress comes early, so one extra is allowed.
 func (p *patience) tick() (exhausted bool) {
 	p.sinceBytes++
 	p.sinceChunk++
-	p.sinceHope++
-	return p.sinceHope > patienceTicks
+	p.sinceProgress++
+	return p.sinceProgress > patienceTicks
 }
 
-// hearten passes good news of a slice to the fetches that await it. Pulls and copies queue
-// behind whatever is at least as urgent, so they get that news too. A chat gets only its own.
-func (x *Exchange) hearten(ref manifest.Ref, news func(*patience)) {
+// extendDeadlines reports progress on a slice to the fetches that wait for it. Pulls and copies are queued behind every fetch
+// that is at least as urgent, so that progress counts for them too. For a chat, only progress on its own slices counts.
+func (x *Exchange) extendDeadlines(ref manifest.Ref, news func(*patience)) {
 	for _, f := range x.waiting[ref] {
 		news(&f.patience)
 		for behind := range x.queued {

@@ -54,7 +54,7 @@ func TestWhoseChunksKeepAFetchWaiting(t *testing.T) {
 		if queues(tc.stuck) {
 			x.queued[stuck] = true
 		}
-		ticks := ticksUntilExhausted(&stuck.patience, func() { x.hearten(ref, (*patience).chunkCame) })
+		ticks := ticksUntilExhausted(&stuck.patience, func() { x.extendDeadlines(ref, (*patience).chunkCame) })
 		if waits := ticks > patienceTicks+1; waits != tc.waits {
 			t.Errorf("%s: it waited %d ticks", name, ticks)
 		}

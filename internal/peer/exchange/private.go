@@ -2,10 +2,10 @@ package exchange
 
 import "github.com/kestrel-commons/kestrel/internal/wire"
 
-// Which slices a chatter holds can confirm a guess at its prompt. So a private node takes no calls, and on the
-// connections that it makes, these two filters keep it from telling or showing what it has.
+// Somebody who knows which slices a chatter holds can confirm a guess at its prompt. So a private node accepts no connections,
+// and on those that it opens itself, these two filters keep it from announcing or serving what it has.
 
-// conceal returns what a private node sends in place of m, or nil for nothing.
+// conceal returns the message that a private node sends in place of m, or nil if it must send nothing.
 func conceal(m wire.Message) wire.Message {
 	switch m := m.(type) {
 	case *wire.Have, *wire.Wish:
@@ -16,8 +16,8 @@ func conceal(m wire.Message) wire.Message {
 	return m
 }
 
-// disregard removes from a neighbour's message whatever a private node must not answer.
-func disregard(m wire.Message) {
+// ignoreQuestions removes the asks from a neighbour's Request, and cancels its Follow, because answering either would reveal what a private node holds.
+func ignoreQuestions(m wire.Message) {
 	switch m := m.(type) {
 	case *wire.Request:
 		m.Asks = nil

@@ -15,15 +15,16 @@ import (
 // errUnasked reports chunks that cannot be the answer to any ask.
 var errUnasked = errors.New("chunks that were not asked for")
 
-// incoming is a wanted slice whose chunk hashes are here.
+// incoming is a slice that is being fetched, and whose chunk hashes have arrived.
 type incoming struct {
 	hashes manifest.ChunkHashes
-	have   manifest.ChunkSet // that have been verified, ever
-	memory [][]byte          // by chunk, if the slice is in transit; otherwise it is in the store
+	// have holds the chunks that have been verified so far, even if the store has since dropped them.
+	have manifest.ChunkSet
+	// memory holds each chunk of a slice that is only being relayed. It is nil if the slice goes to the store.
+	memory [][]byte
 }
 
-// read takes a neighbour's messages until the connection ends. The scheduler
-// hangs up on one that falls silent, which is every read's deadline.
+// read handles a neighbour's messages until the connection ends. It sets no read deadline, because the scheduler hangs up on a silent neighbour.
 func (l *link) read() {
 	var buf *[]byte
 	r := wire.NewReader(l.conn)
@@ -57,8 +58,9 @@ func (l *link) read() {
 
 	l.close()
 	l.report(func() {
-		if errors.Is(err, manifest.ErrMismatch) || errors.Is(err, wire.ErrMalformed) || errors.Is(err, errUnasked) {
-			l.x.cfg.Log.Warn("shunning a peer", "peer", l.id, "err", err)
+		cheated := errors.Is(err, manifest.ErrMismatch) || errors.Is(err, wire.ErrMalformed) || errors.Is(err, errUnasked)
+		if cheated {
+			l.x.cfg.Log.Warn("a peer sent invalid data, which was discarded; other sources are preferred to it for an hour", "peer", l.id, "err", err)
 			l.x.sched.Cheated(l.id)
 			return
 		}
@@ -71,53 +73,55 @@ func (l *link) read() {
 func (l *link) receiveControl(m wire.Message) {
 	x := l.x
 	if x.cfg.Private {
-		disregard(m)
+		ignoreQuestions(m)
 	}
 	switch m := m.(type) {
 	case *wire.Greeting:
 		m.Self = network.Vet(m.Self, l.conn.Subnet())
 	case *wire.Follow:
 		if (facts{x}).Slices(m.Model) == 0 {
-			l.early = m
+			l.earlyFollow = m
 			return
 		}
 	case *wire.Wish:
-		x.learnModel(m.Model)
+		x.fetchManifest(m.Model)
 	case *wire.Refuse:
-		// A seed has vetted the peers that it names, by where they called it from. No other peer's word will do.
+		// A refusal may name other peers to dial. Only a seed is trusted to do that, because it has checked their addresses against their connections.
 		if !(facts{x}).IsSeed(l.id) {
 			m.Others = nil
 		} else if m.Busy {
-			x.hearten(m.Ref, (*patience).seedBusy)
+			x.extendDeadlines(m.Ref, (*patience).seedBusy)
 		}
 	}
 	x.sched.Receive(l.id, m)
 }
 
-// replayFollows gives the scheduler the Follows that it had to ignore, now that their manifests may be here.
+// replayFollows gives the scheduler the Follow messages that came before their models' manifests, which may have arrived since.
 func (x *Exchange) replayFollows() {
 	for _, l := range x.links {
-		if follow := l.early; follow != nil {
-			l.early = nil
+		if follow := l.earlyFollow; follow != nil {
+			l.earlyFollow = nil
 			l.receiveControl(follow)
 		}
 	}
 }
 
-// expects reports whether a frame with n bytes of weights is worth the memory.
+// expects reports whether a frame with n bytes of weights matches something that was asked for. Only then is memory allocated for it.
 func (l *link) expects(m *wire.Chunks, n int) bool {
 	l.x.mu.Lock()
 	defer l.x.mu.Unlock()
 	model := l.x.models[m.Ref.Model]
-	if model == nil || int(m.Ref.Index) >= model.Len() || !l.x.sched.Owes(l.id, m.Count) {
+	sliceExists := model != nil && int(m.Ref.Index) < model.Len()
+	if !sliceExists || !l.x.sched.Owes(l.id, m.Count) {
 		return false
 	}
 	slice := model.Slice(int(m.Ref.Index))
 	_, length := slice.Span(m.First, m.Count)
-	return m.Count > 0 && m.First+m.Count <= slice.Chunks() && n == length
+	withinSlice := m.Count > 0 && m.First+m.Count <= slice.Chunks()
+	return withinSlice && n == length
 }
 
-// receiveHashes verifies a wanted slice's chunk hashes, and makes room for it.
+// receiveHashes verifies a wanted slice's chunk hashes, and makes room for the slice.
 // It returns an error only if the sender is at fault.
 func (x *Exchange) receiveHashes(m *wire.Hashes) error {
 	x.mu.Lock()
@@ -138,21 +142,21 @@ func (x *Exchange) receiveHashes(m *wire.Hashes) error {
 // begin makes room for a wanted slice, and reports whether that worked.
 func (x *Exchange) begin(ref manifest.Ref, hashes manifest.ChunkHashes) bool {
 	x.mu.Lock()
-	_, claimed := x.sched.Wanted(ref)
+	_, hasCaller := x.sched.Wanted(ref)
 	inTransit := x.sched.InTransit(ref)
 	x.mu.Unlock()
 
 	var have manifest.ChunkSet
 	var err error
 	if !inTransit {
-		have, err = x.cfg.Store.Begin(hashes, claimed)
+		have, err = x.cfg.Store.Begin(hashes, hasCaller)
 	}
 	x.do(func() {
 		wanted, _ := x.sched.Wanted(ref)
 		switch {
 		case err != nil:
 			x.cannotStore(ref, err)
-		case !wanted || x.sched.InTransit(ref) != inTransit: // the scheduler has changed its mind meanwhile
+		case !wanted || x.sched.InTransit(ref) != inTransit: // The scheduler changed its mind while the lock was released.
 			if !inTransit {
 				x.cfg.Store.Abandon(hashes.Slice().Hash)
 			}
@@ -169,7 +173,7 @@ func (x *Exchange) begin(ref manifest.Ref, hashes manifest.ChunkHashes) bool {
 func (x *Exchange) openInStore(ref manifest.Ref, hashes manifest.ChunkHashes, have manifest.ChunkSet) {
 	if x.incoming[ref] == nil {
 		x.incoming[ref] = &incoming{hashes: hashes, have: have}
-		x.chargeGuest(ref)
+		x.chargeRelayCache(ref)
 	}
 	x.sched.Opened(ref, have)
 	x.recheck(hashes.Slice().Hash)
@@ -185,8 +189,8 @@ func (l *link) receiveChunks(m *wire.Chunks) error {
 	})
 }
 
-// keepChunks verifies and keeps chunks, if they are still wanted, and tells report under the lock whether it did.
-// It returns an error, and reports nothing, if the sender is at fault.
+// keepChunks verifies and stores chunks, if they are still wanted. It then calls report under the lock, to say whether they were kept.
+// If the chunks fail verification, it returns the error and does not call report.
 func (x *Exchange) keepChunks(m *wire.Chunks, report func(kept bool)) error {
 	x.mu.Lock()
 	in := x.incoming[m.Ref]
@@ -204,7 +208,7 @@ func (x *Exchange) keepChunks(m *wire.Chunks, report func(kept bool)) error {
 		chunks := splitChunks(run)
 		x.do(func() {
 			copy(in.memory[m.First:], chunks)
-			report(x.book(m, in))
+			report(x.recordChunks(m, in))
 		})
 		return nil
 	}
@@ -214,14 +218,14 @@ func (x *Exchange) keepChunks(m *wire.Chunks, report func(kept bool)) error {
 	}
 	x.do(func() {
 		if err == nil {
-			report(x.book(m, in))
+			report(x.recordChunks(m, in))
 		} else {
 			report(false)
 		}
 		if err != nil && !lost(err) {
 			x.cannotStore(m.Ref, err)
 		}
-		// The store may have dropped the first chunks just before they were reported.
+		// If the scheduler thinks that the slice is complete, the store is asked too, since it may have dropped earlier chunks meanwhile.
 		if whole || x.sched.Complete(m.Ref) {
 			x.recheck(in.hashes.Slice().Hash)
 		}
@@ -229,12 +233,12 @@ func (x *Exchange) keepChunks(m *wire.Chunks, report func(kept bool)) error {
 	return nil
 }
 
-// book notes chunks that were put in a slice, and reports whether that is still wanted. It runs under the lock.
-func (x *Exchange) book(m *wire.Chunks, in *incoming) (kept bool) {
+// recordChunks notes that verified chunks have been kept, and reports whether their slice is still wanted. It runs under the lock.
+func (x *Exchange) recordChunks(m *wire.Chunks, in *incoming) (kept bool) {
 	kept = x.incoming[m.Ref] == in
 	if kept && !m.Set().Minus(in.have).Empty() {
 		in.have = in.have.Union(m.Set())
-		x.hearten(m.Ref, (*patience).chunkCame)
+		x.extendDeadlines(m.Ref, (*patience).chunkCame)
 		if subnet, ok := x.sched.FetchedFor(m.Ref); ok {
 			x.cfg.Host.CountWished(subnet, len(m.Data))
 		}
@@ -242,13 +246,12 @@ func (x *Exchange) book(m *wire.Chunks, in *incoming) (kept bool) {
 	return kept
 }
 
-// lost reports whether the store has dropped the unfinished slice.
+// lost reports whether an error means that the store has dropped the unfinished slice.
 func lost(err error) bool {
 	return errors.Is(err, store.ErrMissing) || errors.Is(err, store.ErrRotten)
 }
 
-// cannotStore gives a slice up, and with it prefetching, which may be what has
-// taken the room.
+// cannotStore fails the fetches of a slice that the store has refused. It also stops prefetching, which may be what has filled the disk.
 func (x *Exchange) cannotStore(ref manifest.Ref, err error) {
 	x.diskFullAt = time.Now()
 	x.sched.NoRoom(ref)

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// maxUnsent messages or batches waiting for one peer mean that it has stopped reading.
+	// maxUnsent is how many messages and batches may wait for one peer before it is assumed to have stopped reading.
 	maxUnsent    = 4096
 	writeTimeout = time.Minute
 )
@@ -20,7 +20,7 @@ type chunkReader interface {
 	ReadChunks(slice manifest.Slice, first, count int, buf []byte) ([]byte, error)
 }
 
-// batch is the answer to an ask. Its chunks are read only when their turn comes, to bound the memory in use.
+// batch is a group of chunks that is queued for a peer. The chunks are read from the disk only just before they are written, which bounds the memory in use.
 type batch struct {
 	ask   wire.Ask
 	asked time.Time
@@ -59,10 +59,11 @@ func (l *link) wakeWriter() bool {
 	return true
 }
 
-// next takes all the waiting messages, and one batch unless those are to go ahead of it. If it returns false, the writer must end.
+// next takes the waiting control messages, and also one batch unless those messages should be written first, by themselves.
+// If it returns false, nothing is waiting, and the writer must end.
 //
-// A network that paces lets a small write skip its queue, so there every message is worth a write of its own.
-// Elsewhere news is not, and a write costs more than the chunks in it.
+// On a paced link a small write skips the pacer's queue, so there every control message is worth a write of its own.
+// On other links a Have message is not, because one more write costs more CPU than the chunks in it do.
 func (l *link) next(paced bool) (messages []wire.Message, b *batch, ok bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -97,7 +98,7 @@ func (l *link) write() {
 		if len(*buf) > 0 {
 			_ = l.conn.SetWriteDeadline(time.Now().Add(writeTimeout))
 			if _, err := l.conn.Write(*buf); err != nil {
-				l.close() // the reader reports it
+				l.close() // The reading goroutine then tells the scheduler.
 				return
 			}
 		}
@@ -107,8 +108,7 @@ func (l *link) write() {
 	}
 }
 
-// appendBatch appends the frames that answer an ask. The store verifies what
-// it reads, so rot here is never passed on.
+// appendBatch appends the frames that answer an ask. The store verifies what it reads, so chunks that were damaged on this disk are never sent.
 func (l *link) appendBatch(frames []byte, b batch) []byte {
 	a := b.ask
 	fail := func(err error) []byte {
@@ -135,8 +135,8 @@ func (l *link) appendBatch(frames []byte, b batch) []byte {
 			return frames
 		}
 		l.x.sentBytes.Add(int64(len(data)))
-		// The wait behind earlier batches counts as held. The asker would otherwise take it for a long path,
-		// and ask for more here, at the cost of its other sources.
+		// HeldMs includes the wait behind earlier batches. The requester would otherwise mistake that wait for
+		// a long round trip, and ask this node for more, at the cost of its other sources.
 		m := wire.Chunks{Ref: a.Ref, First: first, Count: count, HeldMs: int(time.Since(b.asked).Milliseconds()), Data: data}
 		frames = wire.Append(frames, &m)
 		*buf = data

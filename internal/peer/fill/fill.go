@@ -1,10 +1,10 @@
 // Package fill decides whether a chatter should fetch the rest of a model while its downlink is idle, and in what order.
 //
-// An engine stops at every expert that it lacks, and the link idles for a round trip each time. A chat with a real
-// model does that thousands of times, and ends up needing most of the model. Fetching the rest in those gaps costs
-// little, and spares the later stops. But where chats keep to a few experts, nearly all of it would be wasted.
+// An engine stops at every expert that it lacks, and the link idles for a round trip each time. A chat with a real model
+// does that thousands of times, and ends up needing most of the model. Fetching the rest in those gaps costs little,
+// and avoids the later stops. But with a model whose chats keep to a few experts, nearly all of that download would be wasted.
 //
-// The chat itself shows which kind of model it has, by how often a token of its reply needs an expert that is new to it.
+// The chat itself shows which kind of model this is, by how often a token of its reply needs an expert that it has not used before.
 // The package does no I/O, so a node and the simulation run the same policy.
 package fill
 
@@ -16,12 +16,12 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// DefaultHorizonTokens is how much more a user is taken to have the model write. The rest of
-// a model is worth fetching if an expert that has not been used is more likely than not to be by then.
+// DefaultHorizonTokens is how many more tokens a user is assumed to have the model write. The rest of a model
+// is worth fetching if an expert that is unused so far has a better than even chance of being used within that many.
 const DefaultHorizonTokens = 250
 
 const (
-	// reviewTokens is how often the order is worked out again.
+	// reviewTokens is how many tokens are written before the order of fetching is worked out again.
 	reviewTokens = 16
 	// layerGroups is how many groups the layers are ranked into. Within a group, the scheduler is free to take what each source has.
 	layerGroups = 4
@@ -30,26 +30,30 @@ const (
 // Shape says where a model's experts are among its slices: they come last, layer after layer.
 // The pages of a lookup table are left out of the fill, since a chat reads very few of them.
 type Shape struct {
-	FirstExpert int // as a slice
-	Layers      int // that have experts
-	Experts     int // in each of those
+	// FirstExpert is the index of the slice that holds the first expert.
+	FirstExpert int
+	// Layers counts the layers that have experts.
+	Layers int
+	// Experts is the number of experts in each layer that has any.
+	Experts int
 }
 
-// Policy follows the chats with one model. It is not safe for concurrent use.
+// Policy watches which experts the chats with one model use, and decides whether to fetch the rest. It is not safe for concurrent use.
 type Policy struct {
 	shape         Shape
 	horizonTokens float64
 
-	used        []bool // by expert, counting from the first layer's first
+	// used says for each expert whether a chat has used it. Experts are numbered from the first one of the first layer.
+	used        []bool
 	usedInLayer []int
 	unused      int
 
-	// replying means that the turn's prompt is done. A prompt has many tokens in one pass, so it is left out of the rate.
+	// replying means that the turn's prompt has been read. A prompt has many tokens in one pass, so the experts that it uses are not counted in firstUses.
 	replying bool
 	tokens   int
-	// firstUses counts the experts that were new to a token of a reply.
+	// firstUses counts the experts that were used for the first time by a token of a reply.
 	firstUses float64
-	// chances adds up, over those tokens, the experts that could have been.
+	// chances sums, over all tokens of replies, the experts that were still unused. So firstUses divided by chances is the chance that a token uses a given new expert.
 	chances    float64
 	worthwhile bool
 }
@@ -89,7 +93,7 @@ func (p *Policy) Token() (review bool) {
 	p.tokens++
 	p.chances += float64(p.unused)
 
-	// One standard deviation comes off the count, so that a few early misses do not start a download.
+	// One standard deviation is subtracted from the count, so that a few early misses do not start a large download.
 	usesPerToken := (p.firstUses - math.Sqrt(p.firstUses)) / max(p.chances, 1)
 	chanceOfUse := 1 - math.Exp(-usesPerToken*p.horizonTokens)
 	wasWorthwhile := p.worthwhile
@@ -99,8 +103,8 @@ func (p *Policy) Token() (review bool) {
 
 // Order returns the slices of all experts in groups, the likeliest group first, or nil if they are not worth fetching.
 //
-// First come those that the swarm's counts list as popular. The rest go by layer: the
-// more of a layer a chat has used, the flatter its routing, and the likelier its other experts.
+// The first group has the experts that the swarm's counts list as popular. The rest are grouped by layer. The more of a layer's
+// experts a chat has used, the more evenly that layer spreads its tokens, and so the likelier its other experts are to be needed.
 func (p *Policy) Order(popular []wire.Demand) [][]uint32 {
 	if !p.worthwhile {
 		return nil

@@ -8,20 +8,23 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// The guesses that are being fetched at once are the next maxGuessBytes, within these counts. That
-// keeps many sources busy, and still has them work on what the engine will come to first.
+// The engine's next maxGuessBytes of guessed slices are fetched at once, but at least minGuesses and at most maxGuesses of them.
+// That keeps many sources busy, and still has them work on what the engine will need first.
 const (
 	maxGuessBytes = 200_000_000
 	minGuesses    = 8
 	maxGuesses    = 64
 )
 
-// expectations are the slices that are being fetched before an engine acquires them.
+// expectations are the slices that are being fetched because an engine has said that it will soon acquire them.
 type expectations struct {
-	mu              sync.Mutex
-	chat            context.Context // in which the claims were made
-	needed, guessed []int           // as the engine last listed them
-	claims          map[claim]context.CancelFunc
+	mu sync.Mutex
+	// chat is the context of the chat that the fetches belong to.
+	chat context.Context
+	// needed and guessed are the missing slices that the engine last said it is sure to use, and may use.
+	needed, guessed []int
+	// claims holds the function that cancels each running fetch.
+	claims map[claim]context.CancelFunc
 }
 
 // A claim is one fetch of one slice.
@@ -49,7 +52,7 @@ func (p *Pager) Expect(ctx context.Context, needed, guessed []int) (absent []int
 	return slices.Concat(needed, guessed)
 }
 
-// hasRoomToExpect reports whether some slices and a full set of guesses would fit without an eviction.
+// hasRoomToExpect reports whether the needed slices and a full set of guesses would fit on the disk without an eviction.
 func (p *Pager) hasRoomToExpect(needed []int) bool {
 	return p.cfg.Store.Fits(int64(len(needed)+p.guessesAtOnce()) * p.expertBytes)
 }
@@ -67,7 +70,7 @@ func (p *Pager) absent(indexes []int) (absent []int) {
 	return absent
 }
 
-// claimNext fetches the needed slices and the next few guesses, as far as they fit without an eviction, and gives up all other claims.
+// claimNext fetches the needed slices and the next few guesses, if they fit on the disk without an eviction. It cancels the fetches of all other slices.
 func (p *Pager) claimNext(ctx context.Context) {
 	e := &p.expected
 	hasRoom := p.hasRoomToExpect(e.needed)
@@ -92,7 +95,7 @@ func (p *Pager) claimNext(ctx context.Context) {
 	e.claims = kept
 }
 
-// claim starts a fetch, and makes way for the next guess when that is over. It reports no failure: if the slice is really needed, Acquire will.
+// claim starts to fetch one slice, and moves on to the next guess when that is over. It ignores a failure, because Acquire will report it if the slice is really needed.
 func (p *Pager) claim(chat context.Context, c claim) context.CancelFunc {
 	ctx, cancel := context.WithCancel(chat)
 	go func() {

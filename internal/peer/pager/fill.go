@@ -16,8 +16,8 @@ type FillerConfig struct {
 	Store      *store.Store
 }
 
-// A Filler has the exchange fetch the rest of a model whenever the downlink is idle, as long as package fill finds
-// that worthwhile, the owner allows it, and all of it fits without an eviction. All of a node's Pagers share one.
+// A Filler has the exchange fetch the rest of a model whenever the downlink is idle. It does so only while package fill finds that
+// worthwhile, the owner allows it, and the whole model fits on the disk without an eviction. All of a node's Pagers share one Filler.
 type Filler struct {
 	cfg FillerConfig
 
@@ -26,20 +26,21 @@ type Filler struct {
 	disabled bool
 }
 
-// filling is the state of one model's fill.
+// filling is the state of fetching the rest of one model.
 type filling struct {
 	manifest *manifest.Manifest
 	policy   *fill.Policy
 	allowed  bool
-	active   bool // the exchange has been given slices to fetch
+	// active means that the exchange has been given a list of the model's slices to fetch.
+	active bool
 }
 
-// NewFiller returns a Filler that is allowed nothing yet.
+// NewFiller returns a Filler that fetches no model until Allow is called for it.
 func NewFiller(cfg FillerConfig) *Filler {
 	return &Filler{cfg: cfg, models: map[manifest.ModelID]*filling{}}
 }
 
-// Allow lets a model be filled until forbid is called.
+// Allow lets the rest of a model be fetched in the background, until forbid is called.
 func (f *Filler) Allow(m *manifest.Manifest) (forbid func()) {
 	set := func(allowed bool) {
 		f.update(m, func(state *filling) bool {
@@ -51,7 +52,7 @@ func (f *Filler) Allow(m *manifest.Manifest) (forbid func()) {
 	return func() { set(false) }
 }
 
-// SetDisabled stops every fill, whatever has been allowed, or lets them go on.
+// SetDisabled stops or resumes the background fetching of all models, whatever Allow has said.
 func (f *Filler) SetDisabled(disabled bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -93,7 +94,7 @@ func (f *Filler) token(m *manifest.Manifest) {
 	f.update(m, func(state *filling) bool { return state.policy.Token() })
 }
 
-// update changes a model's state, and then reviews it if change returned true.
+// update calls change on a model's state, under the lock. If change returns true, the exchange is then given a new list of slices to fetch.
 func (f *Filler) update(m *manifest.Manifest, change func(*filling) (review bool)) {
 	f.mu.Lock()
 	defer f.mu.Unlock()

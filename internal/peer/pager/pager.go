@@ -18,13 +18,13 @@ import (
 )
 
 const (
-	// When other chats hold all the room, an ask is tried this often, for this
-	// long in all. It gets a few tries however long each takes, since the machine may have slept.
-	crowdedPause    = 200 * time.Millisecond
+	// crowdedPause is the time between two tries to acquire slices while other chats have pinned all the disk space.
+	crowdedPause = 200 * time.Millisecond
+	// crowdedPatience is how long those tries for disk space go on before the chat fails.
 	crowdedPatience = 20 * time.Second
-	crowdedTries    = 4
-	// rereads is how often a slice may prove rotten in one Read before the
-	// disk is given up on.
+	// crowdedTries is the fewest tries for disk space that are made, however long each takes, since the machine may have been asleep.
+	crowdedTries = 4
+	// rereads is how many times one Read fetches a damaged slice again before it gives up on the disk.
 	rereads = 3
 )
 
@@ -56,17 +56,22 @@ type Config struct {
 
 // Pager implements engine.Cache.
 type Pager struct {
-	cfg         Config
-	expertBytes int64 // of the largest expert
+	cfg Config
+	// expertBytes is the size of the model's largest expert.
+	expertBytes int64
 	maxAsk      int
-	crowded     chan struct{} // held by the one ask that may retry for room
+	// crowded is a semaphore that lets only one call of Acquire at a time retry for disk space.
+	crowded chan struct{}
 
 	expected expectations
 
-	mu           sync.Mutex
-	used         []bool // by slice: an engine has asked for it
-	turns        int    // in progress
-	stopPrefetch func() // set while prefetching
+	mu sync.Mutex
+	// used says for each slice whether an engine has asked for it.
+	used []bool
+	// turns counts the replies that are being written.
+	turns int
+	// stopPrefetch ends the prefetching of the model. It is nil while the model is not being prefetched.
+	stopPrefetch func()
 }
 
 // New returns a Pager, or an error if the store's cap cannot hold the dense
@@ -78,9 +83,9 @@ func New(cfg Config) (*Pager, error) {
 		p.expertBytes = max(p.expertBytes, int64(m.SliceBytes(i)))
 	}
 	_, capBytes := cfg.Store.Usage()
-	if least := m.DenseBytes() + p.expertBytes; capBytes < least {
+	if minBytes := m.DenseBytes() + p.expertBytes; capBytes < minBytes {
 		return nil, fmt.Errorf("a disk cap of %v is too small for model %q, which needs at least %v; raise it",
-			units.Bytes(capBytes), m.Name(), units.Bytes(least))
+			units.Bytes(capBytes), m.Name(), units.Bytes(minBytes))
 	}
 	p.maxAsk = int(min((capBytes-m.DenseBytes())/p.expertBytes, int64(m.Len())))
 	return p, nil
@@ -102,8 +107,8 @@ func (p *Pager) Acquire(ctx context.Context, indexes []int) (release func(), err
 		return release, err
 	}
 
-	// Other chats have pinned the room. Asks that each held a part of it could
-	// wait for each other for ever, so they let go and go one at a time.
+	// Other chats have pinned all the disk space. Calls that each held a part of it could
+	// deadlock, so each releases what it holds, and they retry one at a time.
 	select {
 	case p.crowded <- struct{}{}:
 		defer func() { <-p.crowded }()
@@ -144,8 +149,8 @@ func (p *Pager) acquire(ctx context.Context, indexes []int) (release func(), err
 	return release, nil
 }
 
-// noteUse tells the swarm of the slices that are being used for the first time,
-// however they came to be here. Others prefetch by those counts.
+// noteUse tells the exchange and the trackers of the slices that the engine uses for the first time, whether or not they had to be fetched.
+// Other chatters prefetch by the trackers' counts of those.
 func (p *Pager) noteUse(indexes []int) {
 	var first []manifest.Ref
 	p.mu.Lock()
@@ -181,7 +186,7 @@ func (p *Pager) Locate(ctx context.Context, index int) (location manifest.Locati
 	return location, err
 }
 
-// refetching calls read, and again after fetching the slice if that proves damaged or gone.
+// refetching calls read on a slice. If the slice turns out to be damaged or missing, it fetches the slice and calls read again.
 func (p *Pager) refetching(ctx context.Context, index int, read func(manifest.Slice) error) error {
 	m := p.cfg.Manifest
 	for try := 0; ; try++ {

@@ -46,7 +46,11 @@ func newSwarm(t *testing.T, room int) *swarm {
 		}
 	}
 	spec := synth.DefaultSpec()
-	spec.Layers, spec.Experts, spec.SliceBytes, spec.DenseBytes, spec.Routing.Hot = 1, 8, sliceBytes, sliceBytes, 2
+	spec.Layers = 1
+	spec.Experts = 8
+	spec.SliceBytes = sliceBytes
+	spec.DenseBytes = sliceBytes
+	spec.Routing.Hot = 2
 	path := filepath.Join(t.TempDir(), "m.gguf")
 	must(synth.Generate(path, spec))
 	folder, err := publish.Init(t.TempDir(), []wire.Peer{{Role: wire.Tracker, Addrs: []string{"192.0.2.1:1"}}}, nil)

@@ -12,15 +12,15 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// The swarm's counts are read this often while they are changing, and half as
-// often each time that they are not, down to the slower rate.
+// A tracker is polled for its usage counts every quickPoll while they are changing.
+// The pause doubles each time that they have not changed, up to slowPoll.
 const (
 	quickPoll = 500 * time.Millisecond
 	slowPoll  = 8 * time.Second
 )
 
-// A Prefetcher keeps the exchange told of which slices the swarm's chats use. The exchange fetches those
-// that this node is likely to need when it has nothing better to do. All of a node's Pagers share one.
+// A Prefetcher polls a tracker for the counts of which slices the swarm's chats use, and passes them to the exchange. The exchange
+// fetches the slices that this node is likely to need when it has nothing more urgent to do. All of a node's Pagers share one Prefetcher.
 type Prefetcher struct {
 	exchange Exchange
 	trackers Trackers
@@ -31,9 +31,10 @@ type Prefetcher struct {
 
 // poll is the goroutine that reads one model's counts.
 type poll struct {
-	users  int
-	stop   func()
-	latest atomic.Pointer[[]wire.Demand] // nil until a tracker has answered
+	users int
+	stop  func()
+	// latest holds the counts from the last poll. It is nil until a tracker has answered.
+	latest atomic.Pointer[[]wire.Demand]
 }
 
 // NewPrefetcher returns a Prefetcher that is doing nothing yet.
@@ -85,7 +86,8 @@ func (p *Prefetcher) poll(ctx context.Context, model manifest.ModelID, running *
 			running.latest.Store(&demand)
 			if likely := schedule.Likely(demand); !slices.Equal(likely, listed) {
 				p.exchange.Prefetch(model, likely)
-				listed, pause = likely, quickPoll
+				listed = likely
+				pause = quickPoll
 			}
 		}
 		select {

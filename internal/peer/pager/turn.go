@@ -1,7 +1,7 @@
 package pager
 
-// Turn reports that a chat has started on a reply; end reports that it is over. From a turn's first miss until
-// then the model is prefetched, so that the downlink is not idle between one layer's ask and the next.
+// Turn reports that a chat has started on a reply, and the function that it returns reports that the reply is over. From the turn's
+// first missing slice until its end, the model is prefetched, so that the downlink is not idle while the engine computes.
 func (p *Pager) Turn() (end func()) {
 	p.cfg.Exchange.BeginTurn()
 	p.cfg.Filler.beginTurn(p.cfg.Manifest)

@@ -11,7 +11,8 @@ import (
 type Assembly struct {
 	slice  manifest.Slice
 	chunks map[int][]byte
-	hashes []byte // that the chunks have, end to end
+	// hashes holds the computed hash of each chunk, one after another.
+	hashes []byte
 }
 
 // NewAssembly returns an Assembly without any chunks.
@@ -19,7 +20,7 @@ func NewAssembly(s manifest.Slice) *Assembly {
 	return &Assembly{s, make(map[int][]byte), make([]byte, s.Chunks()*manifest.HashBytes)}
 }
 
-// Add keeps a chunk whose hash is sum, and reports whether all are now here.
+// Add keeps a chunk whose hash is sum, and reports whether the slice's chunks are now all here.
 func (a *Assembly) Add(c Chunk, sum manifest.Hash) (whole bool) {
 	a.chunks[c.Number] = c.Data
 	copy(a.hashes[c.Number*manifest.HashBytes:], sum[:])

@@ -7,16 +7,16 @@ import (
 
 // A server answers each request in one burst, so only small requests at a steady pace keep the router's queue short.
 const (
-	// grainTime of the allowed rate is asked for at once.
-	grainTime = 20 * time.Millisecond
-	// While all connections are in use, up to mostSaved of the rate is saved for larger requests. So a
-	// distant or slow server can still fill the link.
-	mostSaved = 200 * time.Millisecond
-	// A probe follows a request by probeDelay, so that it sees the queue that stands and little of that request's burst.
-	probeDelay = grainTime * 3 / 4
+	// requestSpan sizes a paced request: it asks for what the allowed rate carries in this time.
+	requestSpan = 20 * time.Millisecond
+	// maxSaved is how much unused time may be saved up while all connections are busy, and spent on
+	// larger requests. That lets a distant or slow server still fill the link.
+	maxSaved = 200 * time.Millisecond
+	// probeDelay is how long after a request the round trip is probed, so that the probe sees the standing queue and little of that request's burst.
+	probeDelay = requestSpan * 3 / 4
 )
 
-// A Pacer is the node's governor, as a Session sees it. transport.Download describes the methods.
+// A Pacer is the part of the node's governor that a Session uses. transport.Download describes the methods.
 type Pacer interface {
 	BytesPerS() float64
 	Received(bytes int)
@@ -27,7 +27,8 @@ type Pacer interface {
 // pace spaces requests out. The zero value sets no limit.
 type pace struct {
 	bytesPerS float64
-	next      time.Time // when the bytes that have been asked for are paid for
+	// next is the earliest time for the next request, when the allowed rate will have covered all earlier ones.
+	next time.Time
 }
 
 // allows returns how large a request may be now. If that is zero, it also returns how long to wait.
@@ -38,8 +39,8 @@ func (p *pace) allows(now time.Time) (bytes int64, wait time.Duration) {
 	if wait := p.next.Sub(now); wait > 0 {
 		return 0, wait
 	}
-	p.saveAtMost(mostSaved, now)
-	span := max(grainTime, now.Sub(p.next))
+	p.saveAtMost(maxSaved, now)
+	span := max(requestSpan, now.Sub(p.next))
 	return max(1, min(int64(p.bytesPerS*span.Seconds()), maxRequestBytes)), 0
 }
 
@@ -55,16 +56,16 @@ func (p *pace) charge(bytes int64) {
 	}
 }
 
-// rate returns how fast to ask, or zero for no limit. A server that has said that it is busy
-// probably counts requests, and would be slower with many small ones than a plain download is.
+// rate returns how many bytes a second to request, or zero for no limit. A server that has answered "busy" is not paced,
+// because it probably limits requests, and many small ones would then be slower than a plain download.
 func (s *Session) rate() float64 {
-	if s.pacer == nil || s.server.countsRequests.Load() {
+	if s.pacer == nil || s.server.rateLimited.Load() {
 		return 0
 	}
 	return s.pacer.BytesPerS()
 }
 
-// probe times a request for the governor. It asks for the same byte each time, which any cache on the way then has at hand.
+// probe times one round trip for the governor. It asks for the same byte each time, so that any cache on the way can answer at once.
 func (s *Session) probe(ctx context.Context) {
 	defer s.probing.Store(false)
 	time.Sleep(probeDelay)

@@ -10,14 +10,15 @@ import (
 )
 
 const (
-	// maxRequestBytes bounds what must be read before a connection is free for something more urgent.
+	// maxRequestBytes bounds one request, because all of its response must be read before the connection can take something more urgent.
 	maxRequestBytes = 8 << 20
-	// maxPieceBytes is the least that a paced request takes: 13 ms of a slow downlink.
+	// maxPieceBytes is the largest piece, and so about the smallest paced request. It takes 13 ms on a slow downlink.
 	maxPieceBytes = 32 << 10
-	// Asks come a few chunks at a time. While the link has enough on its way, they are held for at most this long,
-	// so that the next ones can join them in one request.
+	// demandHold is how long a chat's ask may be held back, so that later asks can join it in one request.
+	// Asks come a few chunks at a time, and are held only while enough is in flight to keep the link busy.
 	demandHold = 20 * time.Millisecond
-	otherHold  = 150 * time.Millisecond
+	// otherHold is how long an ask that no chat waits for may be held back, so that later asks can join it in one request.
+	otherHold = 150 * time.Millisecond
 )
 
 type chunkID struct{ slice, number int }
@@ -25,33 +26,36 @@ type chunkID struct{ slice, number int }
 // chunk is a chunk that has been asked for. It may lie across several tensors, and so come in several pieces.
 type chunk struct {
 	chunkID
-	class   wire.Class
-	asked   time.Time
-	held    time.Duration
-	bytes   int
-	missing int    // bytes that have not landed
-	data    []byte // nil until one of its pieces is requested
-	pieces  []*piece
+	class wire.Class
+	asked time.Time
+	held  time.Duration
+	bytes int
+	// missing counts the chunk's bytes that have not arrived yet.
+	missing int
+	// data is the buffer that the chunk is read into. It is nil until one of the chunk's pieces is requested.
+	data   []byte
+	pieces []*piece
 }
 
 // piece is a part of a chunk that lies in one range of a file.
 type piece struct {
 	manifest.Extent
-	chunk   *chunk
-	at      int // in the chunk
+	chunk *chunk
+	// at is the offset of the piece within its chunk.
+	at      int
 	waiting bool
 }
 
-func (p *piece) buffer() []byte { return p.chunk.data[p.at:][:p.Length] }
-func (p *piece) start() place   { return place{p.File, p.Offset} }
-func (p *piece) end() place     { return place{p.File, p.Offset + p.Length} }
+func (p *piece) buffer() []byte      { return p.chunk.data[p.at:][:p.Length] }
+func (p *piece) start() filePosition { return filePosition{p.File, p.Offset} }
+func (p *piece) end() filePosition   { return filePosition{p.File, p.Offset + p.Length} }
 
-type place struct {
+type filePosition struct {
 	file   int
 	offset int64
 }
 
-// request is pieces that lie end to end.
+// request is a run of pieces that are adjacent in one file, and so can be fetched as one range.
 type request []*piece
 
 func (r request) extent() manifest.Extent {
@@ -65,20 +69,22 @@ type queue struct {
 	layout *manifest.Layout
 	chunks map[chunkID]*chunk
 
-	waiting        []*piece // in the order of asking; it may still list some that have ceased to wait
-	byStart, byEnd map[place]*piece
+	// waiting lists the pieces that have not been requested yet, the oldest first. Pieces that were requested or cancelled are removed lazily.
+	waiting        []*piece
+	byStart, byEnd map[filePosition]*piece
 	waitingBytes   int64
 
-	requests    int // under way
-	flyingBytes int64
-	pace        pace
+	// requests counts the requests that are in flight.
+	requests      int
+	inFlightBytes int64
+	pace          pace
 }
 
 func newQueue(layout *manifest.Layout) queue {
-	return queue{layout: layout, chunks: map[chunkID]*chunk{}, byStart: map[place]*piece{}, byEnd: map[place]*piece{}}
+	return queue{layout: layout, chunks: map[chunkID]*chunk{}, byStart: map[filePosition]*piece{}, byEnd: map[filePosition]*piece{}}
 }
 
-// ask adds chunks, and gives those of the slice that are still waiting the new class.
+// ask queues some chunks of a slice. Any chunks of that slice that were queued before take the new class too.
 func (q *queue) ask(slice int, chunks manifest.ChunkSet, class wire.Class, now time.Time) {
 	if q.waitingBytes == 0 {
 		q.pace.saveAtMost(0, now)
@@ -104,10 +110,12 @@ func (q *queue) add(c *chunk, extents []manifest.Extent, offset int64) {
 		for offset < e.Length && at < c.bytes {
 			length := min(e.Length-offset, int64(c.bytes-at), maxPieceBytes)
 			p := &piece{Extent: manifest.Extent{File: e.File, Offset: e.Offset + offset, Length: length}, chunk: c, at: at, waiting: true}
-			c.pieces, q.waiting = append(c.pieces, p), append(q.waiting, p)
+			c.pieces = append(c.pieces, p)
+			q.waiting = append(q.waiting, p)
 			q.byStart[p.start()], q.byEnd[p.end()] = p, p
 			q.waitingBytes += length
-			at, offset = at+int(length), offset+length
+			at = at + int(length)
+			offset = offset + length
 		}
 		offset = max(offset-e.Length, 0)
 	}
@@ -137,12 +145,12 @@ func (q *queue) unqueue(p *piece) {
 	}
 }
 
-// takeDue returns the requests to make now, and how long it is until more may be due.
+// takeDue returns the requests to make now, and how long to wait before calling it again.
 func (q *queue) takeDue(now time.Time) (due []request, wait time.Duration) {
-	flushing := 2*q.waitingBytes >= q.flyingBytes
+	linkRunsDry := 2*q.waitingBytes >= q.inFlightBytes
 	for q.requests < httprange.MaxRequests && q.waitingBytes > 0 {
-		mostBytes, wait := q.pace.allows(now)
-		if mostBytes == 0 {
+		maxBytes, wait := q.pace.allows(now)
+		if maxBytes == 0 {
 			return due, wait
 		}
 		q.waiting = slices.DeleteFunc(q.waiting, func(p *piece) bool { return !p.waiting })
@@ -151,36 +159,39 @@ func (q *queue) takeDue(now time.Time) (due []request, wait time.Duration) {
 		if first.chunk.class == wire.ClassDemand {
 			hold = demandHold
 		}
-		if wait := hold - now.Sub(first.chunk.asked); wait > 0 && !flushing && q.waitingBytes < mostBytes {
+		worthHolding := !linkRunsDry && q.waitingBytes < maxBytes
+		if wait := hold - now.Sub(first.chunk.asked); wait > 0 && worthHolding {
 			return due, wait
 		}
-		due = append(due, q.takeAround(first, mostBytes, now))
+		due = append(due, q.takeAround(first, maxBytes, now))
 	}
 	return due, time.Hour
 }
 
-// takeAround makes a request of a piece and its waiting neighbours in the file.
-func (q *queue) takeAround(p *piece, mostBytes int64, now time.Time) (r request) {
-	for bytes := p.Length; q.byEnd[p.start()] != nil && bytes < mostBytes/2; bytes += p.Length {
+// takeAround makes one request, of about maxBytes at most, out of a piece and the waiting pieces that are adjacent to it in the file.
+func (q *queue) takeAround(p *piece, maxBytes int64, now time.Time) (r request) {
+	for bytes := p.Length; q.byEnd[p.start()] != nil && bytes < maxBytes/2; bytes += p.Length {
 		p = q.byEnd[p.start()]
 	}
-	for bytes := int64(0); p != nil && bytes < mostBytes; p = q.byStart[p.end()] {
+	for bytes := int64(0); p != nil && bytes < maxBytes; p = q.byStart[p.end()] {
 		q.unqueue(p)
 		if c := p.chunk; c.data == nil {
-			c.data, c.held = make([]byte, c.bytes), now.Sub(c.asked)
+			c.data = make([]byte, c.bytes)
+			c.held = now.Sub(c.asked)
 		}
-		r, bytes = append(r, p), bytes+p.Length
+		r = append(r, p)
+		bytes = bytes + p.Length
 	}
 	q.requests++
-	q.flyingBytes += r.extent().Length
+	q.inFlightBytes += r.extent().Length
 	q.pace.charge(r.extent().Length)
 	return r
 }
 
-// land notes that a piece has been read, and reports whether its chunk is now whole.
-func (q *queue) land(p *piece) bool {
+// received notes that a piece has been read, and reports whether its chunk is now whole.
+func (q *queue) received(p *piece) bool {
 	c := p.chunk
-	q.flyingBytes -= p.Length
+	q.inFlightBytes -= p.Length
 	c.missing -= int(p.Length)
 	if c.missing == 0 {
 		q.forget(c)
@@ -188,12 +199,12 @@ func (q *queue) land(p *piece) bool {
 	return c.missing == 0
 }
 
-// end notes that a request is over without the rest of its pieces, and returns the chunks that therefore fail, by slice.
+// end notes that a request is over, with the pieces in rest undelivered. It returns the chunks that therefore fail, by slice.
 func (q *queue) end(rest request) map[int]manifest.ChunkSet {
 	q.requests--
 	failed := make(map[int]manifest.ChunkSet)
 	for _, p := range rest {
-		q.flyingBytes -= p.Length
+		q.inFlightBytes -= p.Length
 		if c := p.chunk; q.chunks[c.chunkID] == c {
 			q.forget(c)
 			failed[c.slice] = failed[c.slice].Union(manifest.ChunkRange(c.number, 1))

@@ -16,8 +16,12 @@ import (
 // testQueue is for a model whose experts have 3 tensors and 10 chunks, so that some chunks lie across two tensors.
 func testQueue(t *testing.T) (q queue, firstExpert int) {
 	t.Helper()
-	spec, path := synth.DefaultSpec(), filepath.Join(t.TempDir(), "model.gguf")
-	spec.Layers, spec.Experts, spec.SliceBytes, spec.DenseBytes = 2, 8, 3000, 6000
+	spec := synth.DefaultSpec()
+	path := filepath.Join(t.TempDir(), "model.gguf")
+	spec.Layers = 2
+	spec.Experts = 8
+	spec.SliceBytes = 3000
+	spec.DenseBytes = 6000
 	if err := synth.Generate(path, spec); err != nil {
 		t.Fatal(err)
 	}
@@ -48,13 +52,13 @@ func TestNeighbouringExpertsShareRequests(t *testing.T) {
 	chunks := 0
 	for _, r := range due {
 		for _, p := range r {
-			if q.land(p) {
+			if q.received(p) {
 				chunks++
 			}
 		}
 		q.end(nil)
 	}
-	if chunks != 40 || len(q.chunks) > 0 || q.flyingBytes != 0 || q.requests != 0 {
+	if chunks != 40 || len(q.chunks) > 0 || q.inFlightBytes != 0 || q.requests != 0 {
 		t.Errorf("%d chunks came, and the queue is left as %+v", chunks, q)
 	}
 }
@@ -88,7 +92,7 @@ func TestAChunkFailsOnceWithAnyOfItsPieces(t *testing.T) {
 	if failed := q.end(due[0]); failed[first] != across {
 		t.Errorf("got %v", failed)
 	}
-	if q.land(due[1][0]) {
+	if q.received(due[1][0]) {
 		t.Error("half a chunk passed for a whole one")
 	}
 }
@@ -110,7 +114,8 @@ func TestPacedRequestsAreSmallAndEven(t *testing.T) {
 		if want := bytesPerS * now.Sub(began).Seconds(); math.Abs(float64(asked)-want) > 1 {
 			t.Fatalf("had asked for %d bytes after %v, want %.0f", asked, now.Sub(began), want)
 		}
-		asked, now = asked+due[0].extent().Length, now.Add(wait)
+		asked = asked + due[0].extent().Length
+		now = now.Add(wait)
 		q.end(nil)
 	}
 }
@@ -127,6 +132,6 @@ func TestASlowServerGetsLargerRequests(t *testing.T) {
 	q.end(nil)
 	due, _ := q.takeDue(now)
 	if got := due[0].extent().Length; got < 6000 || got > 6300 {
-		t.Errorf("asked for %d bytes, want the 6000 of %v", got, mostSaved)
+		t.Errorf("asked for %d bytes, want the 6000 of %v", got, maxSaved)
 	}
 }

@@ -1,10 +1,10 @@
 // Package webseed fetches a model's chunks from the web server at which it was published.
 //
-// A Session takes asks as a neighbour does, and turns them into requests for ranges, as few as will keep the link full
-// and its queue short. It is trusted no more than a neighbour: it hands over bytes, and its caller verifies them.
+// A Session takes the scheduler's asks for chunks, and turns them into HTTP range requests, as few as will keep the link full
+// and its queue short. A server is trusted no more than a peer: the Session hands over bytes, and its caller verifies them.
 //
-// A web server has no chunk hashes to send. Until a peer supplies them, a slice's chunks wait in an Assembly;
-// once all are there they yield their own hashes, which the manifest confirms or refutes.
+// A web server has no chunk hashes to send. Until a peer supplies them, a slice's chunks wait in an Assembly.
+// Once all the chunks are there, their hashes are computed and checked against the manifest.
 package webseed
 
 import (
@@ -22,30 +22,33 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// failurePause keeps a request that fails from being made again at once.
+// failurePause is how long a failed request waits before it is reported, so that it is not retried at once.
 const failurePause = 300 * time.Millisecond
 
 // Chunk is a chunk as the server sent it, unverified.
 type Chunk struct {
 	Slice, Number int
-	Data          []byte        // the receiver may keep it
-	Held          time.Duration // from the ask until it was requested
+	// Data holds the chunk's bytes. The Receiver may keep it.
+	Data []byte
+	// Held is how long the chunk waited between the scheduler's ask and the request to the server.
+	Held time.Duration
 }
 
-// Receiver hears the outcome of asks, on several goroutines at once. While it blocks, that request is not read.
+// Receiver is told of each chunk that arrives or fails. It is called from several goroutines at once, and while it blocks, that response is not read.
 type Receiver interface {
 	Arrived(Chunk)
 	Failed(slice int, chunks manifest.ChunkSet, err error)
 }
 
-// Server is where one model's files are. It remembers redirects and pleas to slow down from one Session to the next.
+// Server is the web server that has one model's files. It remembers redirects and rate limiting from one Session to the next.
 type Server struct {
-	manifest       *manifest.Manifest
-	files          []*httprange.File
-	countsRequests atomic.Bool // it has said that it is busy
+	manifest *manifest.Manifest
+	files    []*httprange.File
+	// rateLimited means that the server has answered some request with "busy", so it probably limits the number of requests.
+	rateLimited atomic.Bool
 }
 
-// NewServer takes the address of a model's first file.
+// NewServer returns the Server of a model, given the URL of the model's first file.
 func NewServer(client *httprange.Client, m *manifest.Manifest, address string) (*Server, error) {
 	addresses, err := gguf.PartNames(address, 0, len(m.FileBytes()))
 	if err != nil {
@@ -61,7 +64,7 @@ func NewServer(client *httprange.Client, m *manifest.Manifest, address string) (
 	return s, nil
 }
 
-// Ping fetches one byte, which shows that the server is there and takes ranges.
+// Ping fetches one byte, which shows that the server is up and supports range requests.
 func (s *Server) Ping(ctx context.Context) (httprange.Route, error) {
 	body, err := s.get(ctx, manifest.Extent{Length: 1})
 	if err != nil {
@@ -75,7 +78,7 @@ func (s *Server) Ping(ctx context.Context) (httprange.Route, error) {
 func (s *Server) get(ctx context.Context, e manifest.Extent) (*httprange.Range, error) {
 	r, err := s.files[e.File].Get(ctx, e.Offset, e.Length)
 	if errors.Is(err, httprange.ErrBusy) {
-		s.countsRequests.Store(true)
+		s.rateLimited.Store(true)
 	}
 	if err != nil {
 		return nil, err
@@ -87,7 +90,7 @@ func (s *Server) get(ctx context.Context, e manifest.Extent) (*httprange.Range, 
 	return r, nil
 }
 
-// Session is a session with a Server. It is safe for concurrent use, and only Run blocks.
+// Session fetches chunks from a Server. It is safe for concurrent use, and only Run blocks.
 type Session struct {
 	server   *Server
 	receiver Receiver
@@ -99,7 +102,7 @@ type Session struct {
 	queue queue
 }
 
-// NewSession returns a Session that takes asks at once, and acts on them while Run runs. The pacer may be nil.
+// NewSession returns a Session that queues asks at once, and sends requests for them while Run runs. The pacer may be nil.
 func NewSession(server *Server, receiver Receiver, pacer Pacer) *Session {
 	return &Session{server: server, receiver: receiver, pacer: pacer, wake: make(chan struct{}, 1), queue: newQueue(server.manifest.Layout)}
 }
@@ -116,7 +119,7 @@ func (s *Session) Request(r *wire.Request) {
 	})
 }
 
-// change changes the queue, and has Run look at it again.
+// change runs a function that changes the queue under the lock, and wakes Run to look at the result.
 func (s *Session) change(f func()) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -127,7 +130,7 @@ func (s *Session) change(f func()) {
 	}
 }
 
-// Run makes requests until ctx ends, and returns when the last of them has.
+// Run sends requests to the server until ctx ends. It returns once they have all finished.
 func (s *Session) Run(ctx context.Context) {
 	var requests sync.WaitGroup
 	defer requests.Wait()
@@ -171,7 +174,7 @@ func (s *Session) fetch(ctx context.Context, r request) {
 	}
 }
 
-// read returns the pieces that did not come, and why.
+// read makes one request, and hands over each chunk that it completes. If it fails, it returns the pieces that did not arrive.
 func (s *Session) read(ctx context.Context, r request) (rest request, err error) {
 	body, err := s.server.get(ctx, r.extent())
 	if err != nil {
@@ -186,7 +189,7 @@ func (s *Session) read(ctx context.Context, r request) (rest request, err error)
 			s.pacer.Received(int(p.Length))
 		}
 		var whole bool
-		s.change(func() { whole = s.queue.land(p) })
+		s.change(func() { whole = s.queue.received(p) })
 		if c := p.chunk; whole {
 			s.receiver.Arrived(Chunk{Slice: c.slice, Number: c.number, Data: c.data, Held: c.held})
 		}
