@@ -23,7 +23,7 @@ func printForecast(w io.Writer, f chatter.Forecast) {
 		fmt.Fprintf(w, "speed\t%s\n", speed(f))
 	}
 	fmt.Fprintf(w, "disk\t%s after a reply, of %s available\n", units.Bytes(f.DiskBytes), units.Bytes(f.RoomBytes))
-	fmt.Fprintf(w, "memory\tat least %s, of %s\n", units.Bytes(f.LeastMemoryBytes), units.Bytes(f.MemoryBytes))
+	fmt.Fprintf(w, "memory\tat least %s, of %s\n", units.Bytes(f.MinMemoryBytes), units.Bytes(f.MemoryBytes))
 	if f.TokensPerS > 0 {
 		fmt.Fprintf(w, "a reply comes at\t%s on the processor, once the weights are here; a GPU may be faster\n", pace(f))
 	}
@@ -48,7 +48,7 @@ func tellForecast(env *environment, f chatter.Forecast) {
 		defer env.note("If the chat turns out to need most of the model, the rest is fetched while the link is idle; --no-fill turns that off.")
 	}
 	env.note("That is at %s. The disk has room for %s. The model needs at least %s of this machine's %s of memory.",
-		speed(f), units.Bytes(f.RoomBytes), units.Bytes(f.LeastMemoryBytes), units.Bytes(f.MemoryBytes))
+		speed(f), units.Bytes(f.RoomBytes), units.Bytes(f.MinMemoryBytes), units.Bytes(f.MemoryBytes))
 }
 
 // confirmFit warns of a model that is too big for this machine, and on a terminal asks whether to go on. It does so only
@@ -89,7 +89,7 @@ func misfits(f chatter.Forecast) (warnings []string) {
 	}
 	if !f.FitsMemory() {
 		warnings = append(warnings, fmt.Sprintf("the model needs at least %s of memory but this machine has %s, so it will be very slow or fail",
-			units.Bytes(f.LeastMemoryBytes), units.Bytes(f.MemoryBytes)))
+			units.Bytes(f.MinMemoryBytes), units.Bytes(f.MemoryBytes)))
 	}
 	return warnings
 }

@@ -8,7 +8,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// enforceAccess shuts out the peers that the catalogue denies, now and after every change.
+// enforceAccess makes the host refuse the peers that the catalogue denies, and follows every change of the catalogue.
 func (n *Node) enforceAccess() {
 	changed, enforced := n.metadata.Changed(), n.metadata.Catalog()
 	n.host.SetGate(gateOf(enforced))
@@ -28,6 +28,7 @@ func (n *Node) enforceAccess() {
 	})
 }
 
+// gateOf returns the check that decides, by a catalogue, whether a peer may connect.
 func gateOf(c catalog.Catalog) network.Gate {
 	return func(id wire.PeerID, addr netip.Addr, ticket network.Ticket) wire.Denial {
 		return c.Denies(id, addr, catalog.Key(ticket))

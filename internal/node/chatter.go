@@ -43,7 +43,8 @@ type closerFunc func() error
 
 func (f closerFunc) Close() error { return f() }
 
-// LazyChatter is a chatter that starts when it is first wanted. A donor's owner may never chat.
+// LazyChatter is a chatter that starts only when it is first needed. A donor's process has one, since its owner may
+// never chat.
 type LazyChatter struct {
 	start func() (*Chatter, error)
 
@@ -52,7 +53,7 @@ type LazyChatter struct {
 	closed  bool
 }
 
-// NewLazyChatter returns a chatter that has not started.
+// NewLazyChatter returns a LazyChatter that will call start when a chatter is first needed.
 func NewLazyChatter(start func() (*Chatter, error)) *LazyChatter { return &LazyChatter{start: start} }
 
 // Get returns the chatter, starting it if need be.
@@ -75,7 +76,7 @@ func (l *LazyChatter) Started() *Chatter {
 	return l.chatter
 }
 
-// Close closes the chatter if it has started, and otherwise sees that it never does.
+// Close closes the chatter if it has started, and keeps it from starting later.
 func (l *LazyChatter) Close() error {
 	l.mu.Lock()
 	defer l.mu.Unlock()

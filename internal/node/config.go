@@ -12,53 +12,66 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/network"
 )
 
-// Config describes a node. DataDir and Invite are required.
+// Config describes a node in any role. DataDir and Invite are required, and a role ignores the fields that are for
+// others.
 type Config struct {
+	// DataDir is the folder in which the node keeps its key, its catalogue and its slices.
 	DataDir string
 	Invite  catalog.Invite
-	Listen  string // host:port; either part may be empty
-	Build   string // the name of this program's release, for `kestrel status`
+	// Listen is the host:port on which the node accepts peers. Either part may be empty.
+	Listen string
+	// Build names this program's release, which `kestrel status` shows.
+	Build string
 
-	DiskBytes     int64 // caps the weights on disk; a donor needs one, and a chatter's 0 is none
-	HeadroomBytes int64 // of the disk, left free whatever the cap
+	// DiskBytes caps the size of the slices on the disk. A donor must have a cap. For a chatter, zero means no cap.
+	DiskBytes int64
+	// HeadroomBytes is how much of the disk the node leaves free, even if it is below its cap.
+	HeadroomBytes int64
 
-	UpBytesPerS, DownBytesPerS int64 // caps; 0 is none
-	MaxConns                   int   // 0 suits the role
-	NoRelay                    bool
-	WholeLink                  bool // do not give way to the link's other users
+	// UpBytesPerS and DownBytesPerS cap the rates of upload and download. Zero means no cap.
+	UpBytesPerS, DownBytesPerS int64
+	// MaxConns caps the number of connections. Zero selects the default for the node's role.
+	MaxConns int
+	// NoRelay keeps the node from relaying traffic for peers that cannot reach each other.
+	NoRelay bool
+	// WholeLink lets the node fill its link. Otherwise it slows down when other programs need the link.
+	WholeLink bool
 
-	// Private keeps a chatter from telling anyone which slices it has or has used, and so from serving them.
-	// That outlasts the node: see HoldsPrivateSlices.
+	// Private keeps a chatter from telling anyone which slices it has or has used, so it cannot serve them either. The
+	// chatter stays private at later starts too, for as long as HoldsPrivateSlices is true.
 	Private bool
-	// Paused starts the node as after SetPaused with this reason.
+	// Paused, unless it is empty, starts a donor or a chatter paused, and gives the reason. See Volunteer.SetPaused.
 	Paused string
 
-	// Patience is how long a chat waits without any progress before it fails; 0 is exchange.DefaultPatience.
+	// Patience is how long a chat waits without any progress before it fails. Zero selects exchange.DefaultPatience.
 	Patience time.Duration
-	// TokenTime is how long the synthetic engine takes over a token, so that it can stand in for a real one.
+	// TokenTime is how long the synthetic engine takes for each token, so that it can imitate a real model's speed.
 	TokenTime time.Duration
 
-	// Llama says how a chatter runs real models.
+	// Llama holds the settings of the engine with which a chatter runs real models.
 	Llama llama.Config
 
-	// OperatorDir is the folder, in package publish's form, whose models a seed serves.
+	// OperatorDir is the operator's folder (see package publish), which has the models that a seed serves.
 	OperatorDir string
-	// NewSwarm tells a tracker that nobody holds anything yet, so that it has nothing to catch up on.
+	// NewSwarm tells a tracker that no peer holds any slices yet, so it need not wait for peers to report what they
+	// hold.
 	NewSwarm bool
-	// Hosting is for the nodes on an operator's machine.
+	// Hosting describes the network of the operator's machine, for the nodes that run there.
 	Hosting network.Hosting
-	// Sibling is a donor in the same process. A chatter shares its caps on rates.
+	// Sibling is a donor that runs in the same process as this chatter. The two share their caps on upload and
+	// download.
 	Sibling *Donor
-	// SiblingDir is the folder of the same volunteer's other node, whether or not that is running: the donor's for
-	// a chatter, and the chatter's for a donor. A slice that is there is neither downloaded nor stored again.
+	// SiblingDir is the data folder of the same owner's other node, which need not be running: the donor's folder for
+	// a chatter, and the chatter's for a donor. A slice that is in that folder is neither downloaded nor stored again.
 	SiblingDir string
 
-	// SeedOnly and Edge are for the lab: a baseline in which peers do not share, and emulated links.
+	// SeedOnly makes every slice come from a seed. The lab uses it as a baseline in which peers do not share.
 	SeedOnly bool
-	Edge     network.Edge
-	// Rates stands in for the governor's rates on emulated links.
+	// Edge, if it is not nil, wraps every connection to a peer. The lab uses it to emulate links.
+	Edge network.Edge
+	// Rates, if it is not nil, replaces the link rates that the governor measures. The lab sets it for emulated links.
 	Rates func() network.Rates
-	// WebEdge is to models' web servers what Edge is to peers.
+	// WebEdge, if it is not nil, carries the requests to models' web servers. The lab uses it to emulate their links.
 	WebEdge http.RoundTripper
 
 	Log *slog.Logger
@@ -87,7 +100,8 @@ func (c Config) siblingSlicesDir() string {
 
 func (c Config) pacing() network.Pacing {
 	switch {
-	case c.Edge != nil: // the bytes on an emulated link do not say how full it is
+	// The governor cannot measure how full an emulated link is.
+	case c.Edge != nil:
 		return network.Unpaced
 	case c.WholeLink:
 		return network.Greedy

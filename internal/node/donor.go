@@ -71,8 +71,8 @@ func (d *Donor) Close() error {
 	return d.closeErr
 }
 
-// Leave has a donor hand its copies on and delete them, and returns how many bytes are left: those of slices for
-// which no other copy was found within patience of the last deletion.
+// Leave makes the donor hand its slices over to other donors, and delete each one once there are other copies. It
+// gives up when it has been unable to delete anything for as long as patience, and returns how many bytes are left.
 func (d *Donor) Leave(ctx context.Context, patience time.Duration) (leftBytes int64, _ error) {
 	d.donor.Resign()
 	if d.awaitLeader(ctx, patience) {
@@ -81,33 +81,36 @@ func (d *Donor) Leave(ctx context.Context, patience time.Duration) (leftBytes in
 	if ctx.Err() != nil {
 		return 0, context.Cause(ctx)
 	}
-	const noRoom = 1 // since a cap of zero is none
+	// A cap of one byte makes the donor delete all that it may. A cap of zero would mean no cap.
+	const noRoom = 1
 	d.store.SetLimits(noRoom, 0)
 
 	leftBytes, _ = d.store.Usage()
 	for shrank := time.Now(); leftBytes > 0 && time.Since(shrank) < patience; {
-		if err := pause(ctx); err != nil {
+		if err := waitToPoll(ctx); err != nil {
 			return leftBytes, err
 		}
 		if usedBytes, _ := d.store.Usage(); usedBytes < leftBytes {
-			leftBytes, shrank = usedBytes, time.Now()
+			leftBytes = usedBytes
+			shrank = time.Now()
 		}
 	}
 	return leftBytes, nil
 }
 
-// awaitLeader reports whether a tracker is ready to give orders within patience.
+// awaitLeader waits for as long as patience until a tracker is ready to give orders to donors, and reports whether one
+// is.
 func (d *Donor) awaitLeader(ctx context.Context, patience time.Duration) bool {
 	for began := time.Now(); !d.trackers.Led(); {
-		if pause(ctx) != nil || time.Since(began) > patience {
+		if waitToPoll(ctx) != nil || time.Since(began) > patience {
 			return false
 		}
 	}
 	return true
 }
 
-// pause is the wait between two looks at something that takes seconds.
-func pause(ctx context.Context) error {
+// waitToPoll waits for a tenth of a second, or returns an error if ctx ends first.
+func waitToPoll(ctx context.Context) error {
 	select {
 	case <-time.After(100 * time.Millisecond):
 		return nil

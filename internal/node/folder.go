@@ -20,7 +20,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// What a node keeps in its folder, beside what package swarmdir describes. All but the key can be fetched again.
+// These are the names in a node's data folder, beside those of package swarmdir. Only the key cannot be replaced.
 const (
 	KeyFile   = "identity.key"
 	SlicesDir = "slices"
@@ -28,11 +28,11 @@ const (
 	portFile  = "port"
 )
 
-// ErrInUse reports a folder that another process holds.
+// ErrInUse means that another process has locked the data folder.
 var ErrInUse = errors.New("in use by another kestrel")
 
-// Lock creates dir if need be, and keeps other processes out of it until the result is closed.
-// The system drops the lock when a process dies, so a crash leaves nothing to clean up.
+// Lock creates dir if need be, and keeps other processes out of it until the returned lock is closed. The operating
+// system releases the lock when a process dies, so a crash leaves nothing to clean up.
 func Lock(dir string) (io.Closer, error) {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return nil, fmt.Errorf("making the data folder: %w", err)
@@ -47,7 +47,8 @@ func Lock(dir string) (io.Closer, error) {
 	return lock, nil
 }
 
-// Identity returns the id that a node in dir has or will have, so that it can be named before it starts.
+// Identity returns the id of the node in dir, and creates the node's key if it has none. That lets an operator list a
+// tracker or a seed in the catalogue before it has ever started.
 func Identity(dir string) (wire.PeerID, error) {
 	key, err := ReadKey(dir)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -65,18 +66,19 @@ func Identity(dir string) (wire.PeerID, error) {
 	return wire.PeerID(key.Public().(ed25519.PublicKey)), nil
 }
 
-// UpdateInvite returns invite with the newest trackers that a node in dir has heard of. It need not be running.
+// UpdateInvite returns invite with the newest list of trackers that the node in dir has received. The node need not be
+// running.
 func UpdateInvite(dir string, invite catalog.Invite) catalog.Invite {
 	return metadata.UpdateInvite(filepath.Join(swarmdir.Find(dir, invite.Root), swarmdir.Library), invite)
 }
 
-// CatalogPath returns the file that has the newest catalogue that the tracker or seed in dir has heard of.
+// CatalogPath returns the path of the newest catalogue that the tracker or seed in dir has received.
 func CatalogPath(dir string) string {
 	return metadata.CatalogPath(filepath.Join(dir, swarmdir.Library))
 }
 
-// claimSwarmDir returns where a node keeps what it knows of its swarm. A volunteer may belong to
-// several. The catalogue names a tracker or a seed by its key, so its whole folder belongs to one.
+// claimSwarmDir returns the folder in which a node keeps what it knows of its swarm. A volunteer may belong to several
+// swarms, and has a subfolder for each. A tracker or a seed belongs to only one, and uses its data folder.
 func claimSwarmDir(role wire.Role, cfg Config) string {
 	if role == wire.Tracker || role == wire.Seed {
 		return cfg.DataDir
@@ -84,7 +86,7 @@ func claimSwarmDir(role wire.Role, cfg Config) string {
 	return swarmdir.Claim(cfg.DataDir, cfg.Invite.Root)
 }
 
-// readOrMakeKey must be called with dir locked.
+// readOrMakeKey returns the key of the node in dir, and creates one if there is none. The caller must have locked dir.
 func readOrMakeKey(dir string) (ed25519.PrivateKey, error) {
 	if key, err := ReadKey(dir); !errors.Is(err, fs.ErrNotExist) {
 		return key, err
@@ -122,8 +124,8 @@ func ReadKey(dir string) (ed25519.PrivateKey, error) {
 	return nil, fmt.Errorf("the key %s is %w; restore it, or delete it to get a new identity", path, errDamagedKey)
 }
 
-// keyFor returns the key of a node in dir, which must be locked. The catalogue names seeds and trackers by their
-// keys, but nobody knows a volunteer by its own, so one whose key has rotted carries on with another.
+// keyFor returns the key of the node in dir, which the caller must have locked. A volunteer whose key file is damaged
+// gets a new key. A seed or a tracker fails instead, because the catalogue lists it by its key.
 func keyFor(role wire.Role, dir string) (ed25519.PrivateKey, error) {
 	key, err := readOrMakeKey(dir)
 	if errors.Is(err, errDamagedKey) && (role == wire.Chatter || role == wire.Donor) {

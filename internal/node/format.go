@@ -8,20 +8,22 @@ import (
 	"strings"
 )
 
-// FolderFormat numbers the layout of a node's folder. It rises when an older build could no longer use the folder.
+// FolderFormat is the version of the layout of a node's data folder. Raise it when older builds could no longer use
+// the folder.
 //
 //	1   one swarm's library beside the slices; such a folder has no mark
 //	2   a volunteer has a folder for each swarm (see package swarmdir)
 //
-// The code that carries a folder over looks at the files themselves, and can resume after a crash.
-// The number only keeps older builds out.
+// The number only keeps older builds from using a newer folder. The code that upgrades a folder ignores it and looks
+// at the files themselves, so that it can resume after a crash.
 const FolderFormat = 2
 
-// formatPrefix begins the name of the empty file that marks a folder's format. A name cannot rot, and fits on a full disk.
+// formatPrefix begins the name of the empty file that records a folder's format. The number is in the name because a
+// name survives damage to a file's contents, and an empty file fits on a full disk.
 const formatPrefix = "format-"
 
-// markFormat refuses a folder that a newer build has used, and otherwise marks it as this build's.
-// The caller holds the folder's lock, and has yet to change anything in it.
+// markFormat returns an error if a newer build has used the folder, and otherwise records this build's format in it.
+// The caller must have locked the folder, and must not have changed anything in it yet.
 func markFormat(dir string) error {
 	entries, err := os.ReadDir(dir)
 	if err != nil {
@@ -34,7 +36,7 @@ func markFormat(dir string) error {
 				"install the newer kestrel again, or choose another folder with --data", dir, format, FolderFormat)
 		}
 	}
-	// A missing mark is no reason to withhold what is on the disk, and the next start tries again.
+	// The node can work without the format file, so a failure to write it is ignored. The next start tries again.
 	_ = os.WriteFile(filepath.Join(dir, formatPrefix+strconv.Itoa(FolderFormat)), nil, 0o600)
 	return nil
 }

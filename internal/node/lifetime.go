@@ -8,13 +8,14 @@ import (
 	"slices"
 )
 
-// errClosed is why a node stops when nothing is wrong.
+// errClosed is the cause of a normal stop, as opposed to a failure.
 var errClosed = errors.New("this node is shutting down")
 
-// own has the node close a resource when it stops, before those that were opened earlier.
+// own makes the node close a resource when it stops. Resources are closed in the reverse order of these calls.
 func (n *Node) own(resource io.Closer) { n.resources = append(n.resources, resource) }
 
-// run starts a part. A node with a broken part would look alive and do nothing, so one failure stops them all.
+// run runs one part of the node in a goroutine. If the part fails, the whole node stops, because a node with a broken
+// part would look alive and do nothing.
 func (n *Node) run(name string, part func(context.Context) error) {
 	n.tasks.Go(func() {
 		if err := part(n.ctx); err != nil {
@@ -23,7 +24,8 @@ func (n *Node) run(name string, part func(context.Context) error) {
 	})
 }
 
-// Done is closed when the node has stopped working, whether by Close or by a failure, which Close then returns.
+// Done returns a channel that is closed when the node has stopped working, because of Close or of a failure. After a
+// failure, Close returns the error.
 func (n *Node) Done() <-chan struct{} { return n.ctx.Done() }
 
 // Close leaves the swarm, and makes sure that every complete slice is written to the disk.
@@ -32,6 +34,8 @@ func (n *Node) Close() error {
 	return n.closeErr
 }
 
+// stop ends the node's tasks and closes its resources. Its error includes the failure that stopped the node, if one
+// did.
 func (n *Node) stop() (err error) {
 	n.cancel(errClosed)
 	if cause := context.Cause(n.ctx); !errors.Is(cause, errClosed) {

@@ -11,11 +11,13 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// listen opens the node's sockets. A donor or a seed that is given no port takes the one that it had last time if
-// that is free, so that the peers who remember it can still find it.
+// listen opens the node's sockets. A donor or a seed that is given no port reuses the port of its last run if that is
+// free, so that the peers that remember its address can still reach it.
 func (n *Node) listen(cfg network.Config) (*network.Host, error) {
 	ip, port, err := net.SplitHostPort(cfg.Listen)
-	if port != "" || (err != nil && cfg.Listen != "") || (cfg.Role != wire.Donor && cfg.Role != wire.Seed) {
+	malformed := err != nil && cfg.Listen != ""
+	reusesPort := cfg.Role == wire.Donor || cfg.Role == wire.Seed
+	if port != "" || malformed || !reusesPort {
 		return network.New(cfg)
 	}
 	path := filepath.Join(n.cfg.DataDir, portFile)
@@ -28,7 +30,8 @@ func (n *Node) listen(cfg network.Config) (*network.Host, error) {
 	}
 	host, err := network.New(cfg)
 	if err == nil {
-		_ = durable.WriteFile(path, []byte(strconv.Itoa(int(host.Port()))), 0o600) // at worst the port changes
+		// If the port cannot be saved, the next run merely gets another one.
+		_ = durable.WriteFile(path, []byte(strconv.Itoa(int(host.Port()))), 0o600)
 	}
 	return host, err
 }

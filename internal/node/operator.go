@@ -13,7 +13,8 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// LocateModel checks that there is a model at a path, an address or an `hf:` name. It returns the path, or the lasting address.
+// LocateModel checks that there is a model at a path, a web address or an `hf:` name. It returns the path, or a web
+// address that will go on pointing at the same file.
 func LocateModel(ctx context.Context, where string) (string, error) {
 	if httprange.IsRemote(where) {
 		client := httprange.NewClient(httprange.Config{Hub: httprange.HubFromEnvironment()})
@@ -28,7 +29,7 @@ func LocateModel(ctx context.Context, where string) (string, error) {
 	return where, nil
 }
 
-// Publish lists the model at a path, an address or an `hf:` name in the folder's catalogue, and returns its entry.
+// Publish adds the model at a path, a web address or an `hf:` name to the folder's catalogue, and returns its entry.
 func Publish(ctx context.Context, folder *publish.Folder, where string, opts publish.Options) (catalog.Model, error) {
 	if !httprange.IsRemote(where) {
 		m, err := folder.Publish(ctx, where, opts)
@@ -48,7 +49,8 @@ func Publish(ctx context.Context, folder *publish.Folder, where string, opts pub
 	return folder.PublishURL(ctx, address, func(address string) (gguf.Source, error) { return client.Open(ctx, address) }, opts)
 }
 
-// Peers asks the trackers which networks take and give the most, or, given a network, who is in it.
+// Peers asks the trackers which subnets download and upload the most. Given a subnet, it asks for the peers in it
+// instead.
 func Peers(ctx context.Context, folder *publish.Folder, within netip.Prefix) (*wire.Peers, error) {
 	host, c, err := operatorHost(folder)
 	if err != nil {
@@ -58,8 +60,9 @@ func Peers(ctx context.Context, folder *publish.Folder, within netip.Prefix) (*w
 	return trackerclient.Peers(ctx, host, c.Trackers, within)
 }
 
-// Announce hands the folder's catalogue to its trackers, which pass it on to every node at once.
-// A running seed does the same, but cannot say whether it worked. The error names the trackers that lack it.
+// Announce sends the folder's catalogue to its trackers, which pass it on to every node at once. The error names the
+// trackers that did not get it. A running seed sends the catalogue too, but cannot tell the operator whether that
+// worked.
 func Announce(ctx context.Context, folder *publish.Folder) error {
 	host, c, err := operatorHost(folder)
 	if err != nil {
@@ -73,7 +76,8 @@ func Announce(ctx context.Context, folder *publish.Folder) error {
 	return trackerclient.Announce(ctx, host, c.Trackers, envelope, c.Version)
 }
 
-// operatorHost returns a host whose identity is the signing key, by which trackers know the operator.
+// operatorHost returns a host that uses the catalogue's signing key as its identity, so that trackers recognise the
+// operator.
 func operatorHost(folder *publish.Folder) (*network.Host, catalog.Catalog, error) {
 	c, err := folder.Catalog()
 	if err != nil {
@@ -88,7 +92,8 @@ func operatorHost(folder *publish.Folder) (*network.Host, catalog.Catalog, error
 	return host, c, err
 }
 
-// WithLocalAddrs returns trackers as the operator's own machine may have to dial them, if its router has no hairpin NAT.
+// WithLocalAddrs adds to each tracker an address on this machine. The operator needs that to reach a tracker on the
+// same machine if the router has no hairpin NAT.
 func WithLocalAddrs(trackers []wire.Peer) (local []wire.Peer) {
 	for _, t := range trackers {
 		t.Addrs = network.WithLocalAddr(t.Addrs, netip.Addr{})

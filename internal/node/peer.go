@@ -38,7 +38,8 @@ func startPeer(n *Node, holdings store.Reader, downloads *store.Store) *Peer {
 	p.down = new(exchange.DownloadCap)
 	p.down.Set(p.cfg.DownBytesPerS)
 	if sibling := p.cfg.Sibling; sibling != nil {
-		p.up, p.down = sibling.up, sibling.down
+		p.up = sibling.up
+		p.down = sibling.down
 	}
 	trackers := trackerclient.New(trackerclient.Config{
 		Host: p.host, Metadata: p.metadata, Holdings: holdings, Private: p.cfg.Private, Patience: p.cfg.Patience, Log: p.log,
@@ -68,9 +69,10 @@ func startPeer(n *Node, holdings store.Reader, downloads *store.Store) *Peer {
 	return p
 }
 
-// linkSpeedFile is where, in its folder, a node remembers how fast its link is.
+// linkSpeedFile is the file, in the data folder, in which a node remembers how fast its link is.
 const linkSpeedFile = "link.json"
 
+// startLinkMemory starts keeping the link's measured capacity on the disk, so that it is known after a restart.
 func (p *Peer) startLinkMemory() *linkspeed.Memory {
 	governed := p.cfg.Rates
 	if governed == nil {
@@ -81,8 +83,9 @@ func (p *Peer) startLinkMemory() *linkspeed.Memory {
 	return memory
 }
 
-// newWebClient returns the client of models' web servers. It trusts the invite, which the user chose, and not
-// the catalogue, which the operator can change, to say whether this is a swarm in the user's own network.
+// newWebClient returns the client that downloads from models' web servers. It may contact private addresses only if
+// the swarm's trackers have such addresses too. Those come from the invite, which the user chose, and not from the
+// catalogue, which the operator could change to reach into the user's network.
 func (p *Peer) newWebClient() *httprange.Client {
 	var trackers []string
 	for _, t := range p.cfg.Invite.Trackers {
@@ -103,8 +106,8 @@ func (p *Peer) Paused() error {
 	return nil
 }
 
-// ShutOut says why the trackers will not have this node, or nothing if they will.
-// Fetches carry on regardless, since peers or a web server may still answer.
+// ShutOut returns the reason why the trackers refuse this node, or "" if they accept it. Downloads go on regardless,
+// since other peers or a web server may still answer.
 func (p *Peer) ShutOut() string {
 	if refusal := p.trackers.ShutOut(); refusal != nil {
 		return refusal.Error()

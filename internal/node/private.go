@@ -13,15 +13,17 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/store"
 )
 
-// The slices that a private chat has fetched can confirm a guess at its prompt for as long as they are on the disk.
-// So a chatter stays private, whatever it is told at a later start, until the last of them has gone.
+// Anyone who learns which slices a private chat has fetched can use that to confirm a guess at its prompt. So a
+// chatter that has been private stays private, whatever its settings at a later start, until all those slices are
+// deleted.
 
-// PrivateFile is in the folder of a chatter that has been private. It lists the slices that the chatter had before
-// then, one hash to a line. Every other slice is a secret, so damage to the list can only make more of them.
+// PrivateFile names a file in the folder of a chatter that has been private. It lists the slices that the chatter had
+// before it became private, one hash to a line. Every other slice is kept secret, so damage to the list cannot reveal
+// anything.
 const PrivateFile = "private"
 
-// HoldsPrivateSlices reports whether the chatter in dir still has slices that it fetched while it was private.
-// It need not be running. If the folder cannot be read, the answer is yes.
+// HoldsPrivateSlices reports whether the chatter in dir still has slices that it fetched while it was private. The
+// chatter need not be running. If the folder cannot be read, it returns true, to be safe.
 func HoldsPrivateSlices(dir string) bool {
 	list, err := os.ReadFile(filepath.Join(dir, PrivateFile))
 	if err != nil {
@@ -41,18 +43,20 @@ func mayBePrivate(dir string) bool {
 	return !errors.Is(err, fs.ErrNotExist)
 }
 
-// settlePrivacy reports whether the chatter in dir must be private, and records that before it can fetch anything.
-// The caller holds the folder's lock.
+// settlePrivacy reports whether the chatter in dir must be private, because its user asked or because it still holds
+// private slices. It records that on the disk, before the chatter can fetch anything. The caller must have locked dir.
 func settlePrivacy(dir string, asked bool) (private bool, err error) {
 	path := filepath.Join(dir, PrivateFile)
 	if HoldsPrivateSlices(dir) {
 		return true, nil
 	}
 	if !asked {
-		_ = os.Remove(path) // if it stays, the worst outcome is a chatter that is private without need
+		// If the file cannot be removed, the chatter may later be private without need, which does no harm.
+		_ = os.Remove(path)
 		return false, nil
 	}
-	files, _ := store.Survey(filepath.Join(dir, SlicesDir)) // a slice that is left out is only kept secret
+	// If the survey fails, the slices that it misses are treated as private, which is safe.
+	files, _ := store.Survey(filepath.Join(dir, SlicesDir))
 	var list []byte
 	for _, f := range files {
 		if f.Final {
@@ -62,8 +66,9 @@ func settlePrivacy(dir string, asked bool) (private bool, err error) {
 	if durable.WriteFile(path, list, 0o600) == nil {
 		return true, nil
 	}
-	if err := durable.WriteFile(path, nil, 0o600); err != nil { // a full disk still takes an empty file
-		return false, fmt.Errorf("recording that this chatter is private: %w", err)
+	// The list could not be written, but an empty file fits even on a full disk.
+	if err := durable.WriteFile(path, nil, 0o600); err != nil {
+		return false, fmt.Errorf("cannot record in the data folder that this chatter is private: %w", err)
 	}
 	return true, nil
 }

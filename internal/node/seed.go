@@ -39,8 +39,8 @@ func StartSeed(ctx context.Context, cfg Config) (*Seed, error) {
 // Origin returns the slices that the seed serves.
 func (s *Seed) Origin() *store.Origin { return s.origin }
 
-// serve makes a seed offer what the operator has published. The files come first, so that the swarm never
-// hears of a model whose seed cannot yet send it.
+// serve makes the seed offer what the operator has published. It opens the files before it announces the catalogue, so
+// that no peer hears of a model that the seed cannot send yet.
 func (s *Seed) serve(snapshot publish.Snapshot) error {
 	s.lacksRecords.Store(len(snapshot.Sources) < len(snapshot.Catalog.Models))
 	var sources []store.Source
@@ -60,7 +60,8 @@ func (s *Seed) serve(snapshot publish.Snapshot) error {
 	return errors.Join(errs...)
 }
 
-// watchOperator tells the log when the swarm turns out to know more than the operator's folder.
+// watchOperator logs an error whenever the swarm has a newer catalogue than the operator's folder, as after restoring
+// an old backup.
 func (s *Seed) watchOperator() {
 	for {
 		changed := s.metadata.Changed()
@@ -75,8 +76,10 @@ func (s *Seed) watchOperator() {
 	}
 }
 
-// CheckOperator returns an error if a seed's operator's folder has no sound catalogue, or is behind the swarm.
+// CheckOperator returns an error if the catalogue in the operator's folder cannot be read, or is older than the
+// swarm's.
 func (s *Seed) CheckOperator() error { return s.operator.CheckAgainst(s.metadata.Envelope()) }
 
-// LacksRecords reports whether a seed leaves out a listed model, because its records are damaged or missing.
+// LacksRecords reports whether the seed cannot serve a listed model, because what the operator's folder records about
+// the model is damaged or missing.
 func (s *Seed) LacksRecords() bool { return s.lacksRecords.Load() }

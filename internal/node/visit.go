@@ -10,9 +10,9 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// Status asks the trackers how their swarm is doing. It needs no data folder, and does not join.
+// Status asks the trackers for their summary of the swarm. It needs no data folder, and does not join the swarm.
 func Status(ctx context.Context, invite catalog.Invite) (*wire.Status, error) {
-	host, err := visitor("", invite.Ticket, nil)
+	host, err := temporaryHost("", invite.Ticket, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -20,9 +20,10 @@ func Status(ctx context.Context, invite catalog.Invite) (*wire.Status, error) {
 	return trackerclient.Status(ctx, host, invite.Trackers)
 }
 
-// Reach has the trackers test how a node that listens at listen can be reached. It is unknown if ctx ends first.
+// Reach asks the trackers to test whether peers could connect to a node that listens on the given address. It returns
+// wire.ReachUnknown if ctx ends before they answer.
 func Reach(ctx context.Context, listen string, invite catalog.Invite) (wire.Reach, error) {
-	host, err := visitor(listen, invite.Ticket, invite.Trackers)
+	host, err := temporaryHost(listen, invite.Ticket, invite.Trackers)
 	if err != nil {
 		return wire.ReachUnknown, err
 	}
@@ -36,8 +37,9 @@ func Reach(ctx context.Context, listen string, invite catalog.Invite) (wire.Reac
 	return host.Self().Reach, nil
 }
 
-// visitor returns a host with an identity that is used once.
-func visitor(listen string, ticket catalog.Signer, trackers []wire.Peer) (*network.Host, error) {
+// temporaryHost returns a host with a new identity that is never saved, for a command that only asks the trackers a
+// question.
+func temporaryHost(listen string, ticket catalog.Signer, trackers []wire.Peer) (*network.Host, error) {
 	_, key, err := ed25519.GenerateKey(nil)
 	if err != nil {
 		return nil, err

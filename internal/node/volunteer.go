@@ -43,16 +43,19 @@ func (v *Volunteer) Store() *store.Store { return v.store }
 
 // Limits are the part of a Config that can be changed while a chatter or a donor runs.
 type Limits struct {
-	DiskBytes, HeadroomBytes   int64
+	// DiskBytes caps the size of the slices on the disk, and HeadroomBytes is how much of the disk is always left
+	// free.
+	DiskBytes, HeadroomBytes int64
+	// UpBytesPerS and DownBytesPerS cap the rates of upload and download. Zero means no cap.
 	UpBytesPerS, DownBytesPerS int64
-	// IdleHalted, unless it is empty, says why a chatter is to fetch nothing while its link is idle.
+	// IdleHalted, unless it is empty, stops a chatter from fetching in the background, and gives the reason.
 	IdleHalted string
-	// NoFill keeps a chatter from fetching the rest of a model unasked.
+	// NoFill keeps a chatter from fetching the rest of a model unless its user asks for that.
 	NoFill bool
 }
 
-// SetLimits changes the rates at once. A node that is over its new cap on disk comes down to it within a minute,
-// except for what a chat is using, and a donor's copies that are the swarm's last.
+// SetLimits applies new limits. The rates change at once. A node that is over its new disk cap deletes slices within a
+// minute, but keeps those that a chat is using, and a donor keeps the swarm's last copies.
 func (v *Volunteer) SetLimits(l Limits) {
 	_, oldCap := v.store.Usage()
 	v.store.SetLimits(l.DiskBytes, l.HeadroomBytes)
@@ -69,7 +72,8 @@ func newLimiter(bytesPerS int64) *rate.Limiter {
 	return limiter
 }
 
-// setRate takes zero for no cap. The burst is small, so that the cap holds over a second as well as over an hour.
+// setRate changes a limiter's rate, where zero means no limit. The burst is a twentieth of a second's worth, so that
+// the limit holds over one second as well as over an hour.
 func setRate(limiter *rate.Limiter, bytesPerS int64) {
 	if bytesPerS <= 0 {
 		limiter.SetLimit(rate.Inf)
@@ -79,8 +83,8 @@ func setRate(limiter *rate.Limiter, bytesPerS int64) {
 	limiter.SetLimit(rate.Limit(bytesPerS))
 }
 
-// SetPaused ends all of a chatter's or a donor's traffic at once, or with an empty reason lets it go on.
-// Meanwhile chats work with what is on disk, and those that need more fail with the reason.
+// SetPaused stops all of the volunteer's traffic at once, or resumes it if the reason is empty. While a chatter is
+// paused, chats work with the slices on the disk, and a chat that needs more fails with the reason.
 func (v *Volunteer) SetPaused(reason string) {
 	was := *v.paused.Swap(&reason)
 	v.host.SetPaused(reason != "")

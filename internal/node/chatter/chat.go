@@ -20,7 +20,8 @@ func (c *Chatter) Chat(ctx context.Context, model string, req engine.Request, ou
 	defer cancel()
 	m, continued := c.conversations.version(model, req.Messages)
 	if continued && !namesVersion(model) && c.cfg.Metadata.Disowned(m.Hash()) {
-		continued = false // the conversation began with what may be a thief's model
+		// The conversation began with a version that a stolen key signed, so it must change to another.
+		continued = false
 	}
 	if !continued {
 		var err error
@@ -86,18 +87,18 @@ func (c *Chatter) compute(ctx context.Context, m *manifest.Manifest, req engine.
 		c.reportVersion(m, out) // The reply is empty, so no piece has reported it.
 	}
 	if err := c.cfg.Metadata.RewriteIfDamaged(m); err != nil {
-		c.cfg.Log.Warn("after a restart, this model will need a tracker", "model", m.Name(), "error", err)
+		c.cfg.Log.Warn("cannot save this model's manifest, so after a restart the model will run only if a tracker answers", "model", m.Name(), "error", err)
 	}
 	return reply, err
 }
 
-// lacksWeights reports whether a chat with m may have failed for want of a slice.
+// lacksWeights reports whether a chat with m may have failed because a slice could not be fetched.
 func (c *Chatter) lacksWeights(m *manifest.Manifest, err error) bool {
 	_, noHolder := errors.AsType[*exchange.NoHolderError](err)
 	return noHolder || !c.cfg.Inventory.Listed(m) || c.cfg.Paused() != nil
 }
 
-// Pager returns a new pager of the named model, for a caller that brings its own engine.
+// Pager returns a new pager of the named model, for a caller that runs an engine of its own, as the lab does.
 func (c *Chatter) Pager(ctx context.Context, model string) (*pager.Pager, error) {
 	m, err := c.resolver.choose(ctx, model)
 	if err != nil {
@@ -111,7 +112,7 @@ func (c *Chatter) newPager(m *manifest.Manifest) (*pager.Pager, error) {
 	return pager.New(pager.Config{Manifest: m, Exchange: c.fetcher, Store: c.cfg.Store, Trackers: c.cfg.Trackers, Prefetcher: c.prefetcher, Filler: c.filler})
 }
 
-// load prepares a model for chats. It fetches nothing.
+// load creates the pager and the engine of a model. It fetches no weights.
 func (c *Chatter) load(m *manifest.Manifest) (*loadedModel, error) {
 	if err := checkRunnable(m); err != nil {
 		return nil, err
@@ -127,6 +128,6 @@ func (c *Chatter) load(m *manifest.Manifest) (*loadedModel, error) {
 	case manifest.EngineLlama:
 		return &loadedModel{pager: p, engine: llama.New(c.cfg.Llama, m, weights)}, nil
 	default:
-		return nil, fmt.Errorf("model %s needs the %s engine, which this version of kestrel lacks", m.Name(), m.Engine())
+		return nil, fmt.Errorf("model %s needs the %s engine, which this version of kestrel lacks; install a newer kestrel", m.Name(), m.Engine())
 	}
 }

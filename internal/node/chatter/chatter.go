@@ -89,16 +89,17 @@ func (c *Chatter) RunHousekeeping() {
 // CloseEngines waits until every chat has returned, and frees the memory of the loaded models. No chat can start afterwards.
 func (c *Chatter) CloseEngines() error { return c.models.close() }
 
-// within returns a context that ends with ctx or with the node.
+// within returns a context that ends when ctx does, or when the node stops.
 func (c *Chatter) within(ctx context.Context) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	stop := context.AfterFunc(c.ctx, func() { cancel(context.Cause(c.ctx)) })
 	return ctx, func() { stop(); cancel(nil) }
 }
 
-// trimCache holds a chatter to its cap until ctx ends: it may have started above it, or chats may have pinned
-// slices when it was lowered. It does not begin at once, so that a command which fails because its cap was
-// mistyped deletes nothing. It also gives back the room of slices that the donor has a copy of.
+// trimCache deletes slices every half minute while the cache is over its cap, until ctx ends. The cache can be over it
+// because it started so, or because chats were using the slices when the cap was lowered. The first pass is delayed,
+// so that a command that fails because of a mistyped cap deletes nothing. Each pass also frees the disk space of
+// slices that the same owner's donor has too.
 func (c *Chatter) trimCache(ctx context.Context) {
 	for ticks := time.Tick(30 * time.Second); ; {
 		select {

@@ -11,20 +11,25 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 )
 
+// rememberedReplies is how many of the latest replies are remembered with the version of the model that gave them.
 const rememberedReplies = 4096
 
-// conversations remembers which version of a model gave each recent reply, so that the next turn gets the same one.
-// Chat programs name no conversation, but they send its messages back. It is safe for concurrent use.
+// conversations remembers which version of a model gave each recent reply, so that the next turn gets the same
+// version. Chat programs send no id for a conversation, so it is recognised by its earlier messages. It is safe for
+// concurrent use.
 type conversations struct {
-	mu      sync.Mutex
-	replies []pastReply // oldest first
+	mu sync.Mutex
+	// replies lists the remembered replies, oldest first.
+	replies []pastReply
 }
 
 type pastReply struct {
-	digest  [sha256.Size]byte // of the conversation up to and including the reply
+	// digest is the hash of the conversation up to and including the reply.
+	digest  [sha256.Size]byte
 	version *manifest.Manifest
 }
 
+// remember records which version of the model gave a reply.
 func (c *conversations) remember(model string, asked []engine.Message, reply string, version *manifest.Manifest) {
 	past := pastReply{digest(model, asked, reply), version}
 	c.mu.Lock()
@@ -52,7 +57,8 @@ func (c *conversations) version(model string, messages []engine.Message) (*manif
 	return nil, false
 }
 
-// digest overlooks what chat programs change between turns: system messages, and the space around a text.
+// digest returns a hash that identifies a conversation. It ignores what chat programs change between turns: system
+// messages, and white space around a text.
 func digest(model string, asked []engine.Message, reply string) [sha256.Size]byte {
 	h := sha256.New()
 	fmt.Fprintf(h, "%q", model)

@@ -16,6 +16,7 @@ type disk struct {
 	dir string
 }
 
+// missing returns those of the slices that are not in the chatter's store.
 func (d disk) missing(m *manifest.Manifest, indexes []int) []int {
 	return slices.DeleteFunc(slices.Clone(indexes), func(i int) bool { return d.store.Has(m.Slice(i).Hash) })
 }
@@ -25,12 +26,13 @@ func (d disk) toDownload(m *manifest.Manifest, indexes []int) []int {
 	return slices.DeleteFunc(d.missing(m, indexes), func(i int) bool { return d.store.SiblingHas(m.Slice(i).Hash) })
 }
 
-// roomBytes returns how many bytes of weights the node could hold, if it dropped those that it has.
+// roomBytes returns how many bytes of slices the chatter could hold if it first deleted all that it has.
 func (d disk) roomBytes() int64 {
 	used, capBytes := d.store.Usage()
 	free, err := store.FreeBytes(d.dir)
 	if err != nil {
-		return capBytes // the store will say so if the disk turns out to be full
+		// The free space is unknown. If the disk turns out to be full, the store will report that.
+		return capBytes
 	}
 	return min(capBytes, used+max(0, free-d.store.HeadroomBytes()))
 }
@@ -44,11 +46,12 @@ func (d disk) roomFor(m *manifest.Manifest, indexes []int) int64 {
 	return roomBytes + min(adoptableBytes, capBytes-roomBytes)
 }
 
-// makeRoom checks that the slices fit on this machine together, and keeps them from evicting each other until release.
+// makeRoom returns an error if the slices do not all fit on the disk together. Otherwise it pins them, so that none is
+// evicted until release is called.
 func (d disk) makeRoom(m *manifest.Manifest, indexes []int) (release func(), err error) {
 	copied := slices.DeleteFunc(slices.Clone(indexes), func(i int) bool { return d.store.Linked(m.Slice(i).Hash) })
 	if need, room := bytesOf(m, copied), d.roomFor(m, copied); need > room {
-		return nil, fmt.Errorf("that much of %s takes %s, but the disk and its cap leave room for %s",
+		return nil, fmt.Errorf("that much of %s takes %s, but the disk and its cap leave room for %s; free some space, or raise --cache",
 			m.Name(), units.Bytes(need), units.Bytes(room))
 	}
 	return d.store.Pin(hashesOf(m, indexes)...), nil

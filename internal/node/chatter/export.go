@@ -15,15 +15,15 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/units"
 )
 
-// Exported says what Export wrote.
+// Exported describes the model that Export wrote, and lists its files.
 type Exported struct {
 	Model inventory.Model `json:"model"`
 	Paths []string        `json:"paths"`
 }
 
-// Export writes a model exactly as it was published, fetching whatever this machine lacks. The cache need not
-// have room for all of it. A model in several parts gets the numbered names that llama.cpp looks for.
-// No file appears under its final name until all are whole.
+// Export writes a model's files exactly as they were published, and fetches whatever slices this machine lacks. The
+// cache need not have room for the whole model. A model in several parts gets the numbered names that llama.cpp looks
+// for. No file gets its final name until all the files are complete.
 func (c *Chatter) Export(ctx context.Context, model, path string) (Exported, error) {
 	ctx, cancel := c.within(ctx)
 	defer cancel()
@@ -43,7 +43,7 @@ func (c *Chatter) Export(ctx context.Context, model, path string) (Exported, err
 			return Exported{}, err
 		}
 		defer durable.Discard(f)
-		_ = f.Chmod(0o644) // some file systems have no modes
+		_ = f.Chmod(0o644) // Some file systems have no permissions, so a failure is ignored.
 		files = append(files, f)
 	}
 	err = c.fetcher.inBatches(ctx, m, allSlices(m), func(ctx context.Context, batch []int) error {
@@ -60,10 +60,11 @@ func (c *Chatter) Export(ctx context.Context, model, path string) (Exported, err
 	return Exported{c.describe(m), paths}, nil
 }
 
-// checkDestination finds before a long download what would otherwise be found after it.
+// checkDestination returns an error if the model cannot be written at path, so that the user learns that before a long
+// download.
 func checkDestination(m *manifest.Manifest, path string) error {
 	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
-		return fmt.Errorf("%s is not a plain file; name one, such as %s.gguf", path, filepath.Base(m.Name()))
+		return fmt.Errorf("%s is not a plain file; give the name of the file to write, such as %s.gguf", path, filepath.Base(m.Name()))
 	}
 	free, err := store.FreeBytes(filepath.Dir(path))
 	if err == nil && free < m.Bytes() {
@@ -72,6 +73,7 @@ func checkDestination(m *manifest.Manifest, path string) error {
 	return err
 }
 
+// partPaths returns the path of each part of a model that is exported to path.
 func partPaths(path string, parts int) []string {
 	if parts == 1 {
 		return []string{path}
@@ -84,6 +86,7 @@ func partPaths(path string, parts int) []string {
 	return paths
 }
 
+// exportBatch fetches some slices, and writes each to its place in the model's files.
 func (c *Chatter) exportBatch(ctx context.Context, m *manifest.Manifest, batch []int, files []*os.File) (err error) {
 	defer c.cfg.Store.Pin(hashesOf(m, batch)...)()
 	if err := c.fetcher.fetchMissing(ctx, m, batch); err != nil {

@@ -16,14 +16,15 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// A pull keeps several batches under way, so that the downlink stays full while each one's last slice arrives.
+// A pull fetches several batches of slices at once, so that the downlink stays busy while it waits for the last slice
+// of one batch.
 const (
 	pullBatchSlices = 32
 	pullBatches     = 4
 )
 
-// fetcher is the exchange as chats and pulls use it. It looks on the donated disk first.
-// The exchange sees only that nobody sent a slice; this says why.
+// fetcher gets slices for chats and pulls. It takes a slice from the same owner's donor if it can, and otherwise
+// downloads it through the exchange.
 type fetcher struct {
 	*exchange.Exchange
 	cfg  *Config
@@ -32,8 +33,11 @@ type fetcher struct {
 	pulling backlog
 }
 
+// Fetch returns when the slices are in the store. If no peer sends a slice, the error also gives the likely reason,
+// such as a pause or trackers that do not answer.
 func (f *fetcher) Fetch(ctx context.Context, class wire.Class, refs ...manifest.Ref) error {
-	evict := class != wire.ClassExtra // what is fetched in idle time displaces nothing
+	// A slice that is fetched in the background must not evict another.
+	evict := class != wire.ClassExtra
 	refs = f.cfg.Inventory.Adopt(ctx, refs, evict)
 	if len(refs) == 0 {
 		return nil
@@ -51,7 +55,8 @@ func (f *fetcher) Fetch(ctx context.Context, class wire.Class, refs ...manifest.
 	return err
 }
 
-// Prefetch leaves out what the donor has, which a chat can adopt when it needs it.
+// Prefetch starts fetching slices that a chat is likely to need. It leaves out those that the same owner's donor has,
+// since a chat can take them from the disk at any time.
 func (f *fetcher) Prefetch(model manifest.ModelID, likely []wire.Demand) {
 	f.Exchange.Prefetch(model, slices.DeleteFunc(slices.Clone(likely), func(d wire.Demand) bool {
 		slice, known := f.cfg.Metadata.Slice(manifest.Ref{Model: model, Index: d.Index})
@@ -59,8 +64,8 @@ func (f *fetcher) Prefetch(model manifest.ModelID, likely []wire.Demand) {
 	}))
 }
 
-// inBatches calls do for several batches of the slices at once, and counts the rest as awaited meanwhile.
-// The batches under way always fit in the store together.
+// inBatches splits the slices into batches, and calls do for several batches at once. The batches in progress always
+// fit in the store together. Progress counts each slice as awaited until its batch is done.
 func (f *fetcher) inBatches(ctx context.Context, m *manifest.Manifest, indexes []int, do func(context.Context, []int) error) error {
 	largest := 1
 	for _, i := range indexes {
@@ -83,8 +88,8 @@ func (f *fetcher) inBatches(ctx context.Context, m *manifest.Manifest, indexes [
 	return group.Wait()
 }
 
-// fetchMissing fetches those of the slices that are not here. Others' chats go first, since nobody is waiting
-// on these for the next word.
+// fetchMissing fetches those of the slices that are not in the store. It asks at a lower priority than a chat does,
+// since no user is waiting on these slices for the next word of a reply.
 func (f *fetcher) fetchMissing(ctx context.Context, m *manifest.Manifest, indexes []int) error {
 	var refs []manifest.Ref
 	for _, i := range f.disk.missing(m, indexes) {
@@ -96,7 +101,8 @@ func (f *fetcher) fetchMissing(ctx context.Context, m *manifest.Manifest, indexe
 	return f.Fetch(ctx, wire.ClassPrefetch, refs...)
 }
 
-// readSlice returns a verified slice, in buf if it fits. It fetches one that is missing, or turns out to be damaged.
+// readSlice returns the verified bytes of a slice, in buf if they fit. It fetches the slice if that is missing or
+// damaged.
 func (f *fetcher) readSlice(ctx context.Context, m *manifest.Manifest, i int, buf []byte) (data []byte, err error) {
 	const tries = 3
 	defer f.cfg.Store.Pin(m.Slice(i).Hash)()
@@ -112,7 +118,8 @@ func (f *fetcher) readSlice(ctx context.Context, m *manifest.Manifest, i int, bu
 	return data, err
 }
 
-// hotSet returns the dense slices, and the experts that the swarm's chatters commonly use.
+// hotSet returns the indexes of the dense slices and of the experts that the swarm's chatters commonly use. If no
+// tracker answers, it returns only the dense slices, with the error.
 func (f *fetcher) hotSet(ctx context.Context, m *manifest.Manifest) ([]int, error) {
 	hot := m.DenseSlices()
 	demand, err := f.cfg.Trackers.Demand(ctx, m.ID())
@@ -125,7 +132,7 @@ func (f *fetcher) hotSet(ctx context.Context, m *manifest.Manifest) ([]int, erro
 	return slices.Compact(hot), err
 }
 
-// backlog counts what pulls still want. The exchange counts only what chats do.
+// backlog counts the slices and bytes that pulls still need. The exchange counts only what chats are waiting for.
 type backlog struct{ slices, bytes atomic.Int64 }
 
 func (b *backlog) add(slices int, bytes int64) {

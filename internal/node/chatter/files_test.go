@@ -24,7 +24,7 @@ func must[T any](v T, err error) func(*testing.T) T {
 	}
 }
 
-// wantExport has n export a model, and compares the result with the published files.
+// wantExport makes a chatter export a model, and checks that the result equals the published files.
 func wantExport(t *testing.T, n *node.Chatter, model string, published ...string) {
 	t.Helper()
 	dir := t.TempDir()
@@ -40,7 +40,7 @@ func wantExport(t *testing.T, n *node.Chatter, model string, published ...string
 	must(gguf.OpenModel(exported.Paths[0]))(t).Close()
 }
 
-// split writes a model again in two parts, with a longer header and its tensors in reverse order.
+// split writes a copy of a model in two files, with a longer header and with its tensors in reverse order.
 func split(t *testing.T, path string) (paths []string) {
 	t.Helper()
 	from := must(gguf.Open(path))(t)

@@ -11,7 +11,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/node/estimate"
 )
 
-// waits lists the chats that have not reached their first token, oldest first.
+// waits lists the chats that have not yet produced their first token, oldest first.
 type waits struct {
 	mu   sync.Mutex
 	list []*estimate.Wait
@@ -39,7 +39,8 @@ func (c *Chatter) watchWait(ctx context.Context, m *manifest.Manifest, req engin
 	})
 }
 
-// FirstToken returns the estimate for the oldest chat that waits for weights before its first token, or nil.
+// FirstToken estimates the remaining wait of the oldest chat that is waiting for weights before its first token. It
+// returns nil if no chat is.
 func (c *Chatter) FirstToken() *estimate.FirstToken {
 	c.waits.mu.Lock()
 	list := slices.Clone(c.waits.list)
@@ -52,8 +53,8 @@ func (c *Chatter) FirstToken() *estimate.FirstToken {
 	return nil
 }
 
-// expertShare guesses how much of a model's experts so many tokens use. A synthetic model's routing is
-// whatever its maker chose, so it is taken to need one expert a layer until it shows otherwise.
+// expertShare guesses what fraction of a model's experts the given number of tokens will use. A synthetic model can
+// route in any way, so the guess for one is a single expert in each layer.
 func expertShare(m *manifest.Manifest, tokens int) float64 {
 	if m.Engine() == manifest.EngineSynth {
 		return 1 / float64(m.Experts())
@@ -61,7 +62,8 @@ func expertShare(m *manifest.Manifest, tokens int) float64 {
 	return estimate.ExpertShare(tokens)
 }
 
-// promptTokens guesses a prompt's length, since the tokenizer is among the weights that have yet to come.
+// promptTokens guesses how many tokens a prompt has. They cannot be counted, because the tokenizer is part of the
+// weights, which may not have been downloaded yet.
 func promptTokens(req engine.Request) int {
 	const bytesPerToken, tokensPerMessage = 4, 8
 	tokens := len(req.Prompt) / bytesPerToken

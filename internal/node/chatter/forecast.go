@@ -14,36 +14,46 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/node/inventory"
 )
 
-// forecastTimeout bounds what a guess may add to a first chat.
+// forecastTimeout is how long a forecast waits for the trackers, and so the most that it can delay a first chat.
 const forecastTimeout = 2 * time.Second
 
-// Forecast says what a first chat with a model is likely to take on this machine.
+// Forecast estimates the download, disk space, memory and time that a first chat with a model needs on this machine.
 type Forecast struct {
 	Model inventory.Model `json:"model,omitzero"`
-	// First says that no chat has got as far as an expert on this machine.
+	// First means that this machine has no more of the model than its dense weights, so no chat with it has run here
+	// yet.
 	First bool `json:"first"`
 
-	// These count only what has yet to be downloaded.
-	LeastBytes      int64 `json:"least_bytes"` // the dense weights
+	// MinBytes is the download that every chat needs: the dense weights that are not yet on this machine.
+	MinBytes int64 `json:"least_bytes"`
+	// FirstTokenBytes is the expected download before the first token of a typical reply.
 	FirstTokenBytes int64 `json:"first_token_bytes"`
+	// FirstReplyBytes is the expected download by the end of a typical first reply.
 	FirstReplyBytes int64 `json:"first_reply_bytes"`
 
-	// BytesPerS is the speed of the last long download, or the cap. If there is neither, it is assumed.
-	BytesPerS    int64 `json:"bytes_per_s"`
-	SpeedAssumed bool  `json:"speed_assumed"`
+	// BytesPerS is the expected speed of the download: that of the last long download, or the user's cap if that is
+	// lower.
+	BytesPerS int64 `json:"bytes_per_s"`
+	// SpeedAssumed means that no download has been measured yet, so BytesPerS is only a default.
+	SpeedAssumed bool `json:"speed_assumed"`
 
-	DiskBytes int64 `json:"disk_bytes"` // that the model takes in the cache after the reply
+	// DiskBytes is how much of the cache the model will take after the first reply.
+	DiskBytes int64 `json:"disk_bytes"`
+	// RoomBytes is how much of the model the disk and the cache's cap have room for.
 	RoomBytes int64 `json:"room_bytes"`
 
-	// LeastMemoryBytes holds the dense weights and one layer's experts. The engine is faster with more.
-	LeastMemoryBytes int64 `json:"least_memory_bytes"`
-	MemoryBytes      int64 `json:"memory_bytes"` // that the machine has; zero if unknown
+	// MinMemoryBytes is the RAM that the dense weights and one layer's experts need. The engine is faster with more.
+	MinMemoryBytes int64 `json:"least_memory_bytes"`
+	// MemoryBytes is the RAM that this machine has, or zero if that is unknown.
+	MemoryBytes int64 `json:"memory_bytes"`
 
-	// Pace is that of a real model's reply on this machine's processor, with no GPU. It is zero if unknown.
+	// Pace is the expected time for each token of a real model's reply on this machine's processor, without a GPU. It
+	// is zero if unknown.
 	Pace estimate.Pace `json:"pace,omitzero"`
-	// TokensPerS and Hopeless sum up the Pace.
+	// TokensPerS is the Pace as a speed.
 	TokensPerS float64 `json:"tokens_per_s,omitzero"`
-	Hopeless   bool    `json:"hopeless"`
+	// Hopeless means that the Pace is too slow to chat with.
+	Hopeless bool `json:"hopeless"`
 	// Unsupported, if not empty, says why this program cannot run the model at all.
 	Unsupported string `json:"unsupported,omitzero"`
 }
@@ -52,9 +62,9 @@ type Forecast struct {
 func (f Forecast) FitsDisk() bool { return f.DiskBytes <= f.RoomBytes }
 
 // FitsMemory reports whether the engine can run without swapping.
-func (f Forecast) FitsMemory() bool { return f.MemoryBytes == 0 || f.LeastMemoryBytes <= f.MemoryBytes }
+func (f Forecast) FitsMemory() bool { return f.MemoryBytes == 0 || f.MinMemoryBytes <= f.MemoryBytes }
 
-// Forecast fetches the model's manifest if need be, but no weights.
+// Forecast estimates what a first chat with a model needs. It fetches the model's manifest if need be, but no weights.
 func (c *Chatter) Forecast(ctx context.Context, model string) (Forecast, error) {
 	m, err := c.resolver.choose(ctx, model)
 	if err != nil {
@@ -66,26 +76,30 @@ func (c *Chatter) Forecast(ctx context.Context, model string) (Forecast, error) 
 	}
 	f.First = f.Model.LocalSlices <= m.Dense()
 	speed, known := c.expectedSpeed()
-	f.BytesPerS, f.SpeedAssumed = speed, !known
+	f.BytesPerS = speed
+	f.SpeedAssumed = !known
 
-	f.LeastBytes = bytesOf(m, c.disk.toDownload(m, m.DenseSlices()))
+	f.MinBytes = bytesOf(m, c.disk.toDownload(m, m.DenseSlices()))
 	all := allSlices(m)
 	missingPages := float64(bytesOf(m, c.disk.toDownload(m, all[m.Dense():m.FirstExpert()])))
 	missingExperts := float64(bytesOf(m, c.disk.toDownload(m, all[m.FirstExpert():])))
 	downloadFor := func(tokens int) int64 {
-		return f.LeastBytes + int64(estimate.PageShare(m.Layout, tokens)*missingPages+expertShare(m, tokens)*missingExperts)
+		return f.MinBytes + int64(estimate.PageShare(m.Layout, tokens)*missingPages+expertShare(m, tokens)*missingExperts)
 	}
 	f.FirstTokenBytes = downloadFor(estimate.PromptTokens)
 	f.FirstReplyBytes = downloadFor(estimate.ChatTokens)
-	if f.First && m.Engine() == manifest.EngineSynth { // its routing is known only from the chats that others have had
+	// Which experts a synthetic model uses can be learnt only from other users' chats.
+	if f.First && m.Engine() == manifest.EngineSynth {
 		ctx, cancel := context.WithTimeout(ctx, forecastTimeout)
 		defer cancel()
-		hot, _ := c.fetcher.hotSet(ctx, m) // without the trackers' counts, the guess is only rougher
+		// If no tracker says which experts are popular, the forecast is only less accurate.
+		hot, _ := c.fetcher.hotSet(ctx, m)
 		f.FirstReplyBytes = max(f.FirstReplyBytes, bytesOf(m, c.disk.toDownload(m, hot)))
 	}
 
 	f.DiskBytes = f.FirstReplyBytes
-	var importedBytes int64 // which take no room in the cache
+	// Imported slices stay in the user's own file, so they take no room in the cache.
+	var importedBytes int64
 	for i := range m.Len() {
 		switch slice := m.Slice(i); {
 		case c.cfg.Store.Linked(slice.Hash):
@@ -94,9 +108,10 @@ func (c *Chatter) Forecast(ctx context.Context, model string) (Forecast, error) 
 			f.DiskBytes += int64(slice.Bytes)
 		}
 	}
-	f.LeastMemoryBytes = m.DenseBytes() + int64(m.Experts())*int64(m.SliceBytes(m.Len()-1))
-	if m.Engine() == manifest.EngineSynth { // it reads one slice at a time
-		f.LeastMemoryBytes = int64(m.SliceBytes(0))
+	f.MinMemoryBytes = m.DenseBytes() + int64(m.Experts())*int64(m.SliceBytes(m.Len()-1))
+	// The synthetic engine holds only one slice in memory at a time.
+	if m.Engine() == manifest.EngineSynth {
+		f.MinMemoryBytes = int64(m.SliceBytes(0))
 	}
 	if err := checkRunnable(m); err != nil {
 		f.Unsupported = err.Error()
@@ -108,7 +123,8 @@ func (c *Chatter) Forecast(ctx context.Context, model string) (Forecast, error) 
 	return f, nil
 }
 
-// forecastPace measures this machine, which takes a fraction of a second.
+// forecastPace estimates the time for each token. It measures this machine's speed, which takes a fraction of a
+// second.
 func (c *Chatter) forecastPace(m *manifest.Manifest, f Forecast, importedBytes int64) estimate.Pace {
 	settings := c.cfg.Llama.Settings
 	return estimate.PaceOf(m.Layout, estimate.Machine{

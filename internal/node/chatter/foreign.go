@@ -10,18 +10,22 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/store"
 )
 
-// foreignModel finds a published model's slices in a user's files. It only guesses where they are: the hashes decide.
+// foreignModel finds the slices of a published model in GGUF files that the user already has. It only guesses where
+// each slice is, and checks every guess against the slice's hash.
 type foreignModel struct {
 	manifest *manifest.Manifest
 	files    gguf.Model
-	// moved lists, for each published file, its tensors that the user's files have too, by offset.
-	// It is nil if the user's files are laid out as the published ones are.
+	// moved lists, for each published file, those of its tensors that the user's files have too, in the order of their
+	// offsets. It is nil if the user's files have the same layout as the published ones.
 	moved [][]movedTensor
 }
 
+// movedTensor says where the user's files have a tensor of a published file.
 type movedTensor struct {
-	offset int64           // in the published file
-	to     manifest.Extent // in the user's
+	// offset is the tensor's position in the published file.
+	offset int64
+	// to is the tensor's position in the user's files.
+	to manifest.Extent
 }
 
 func (f *foreignModel) hasPublishedSizes() bool {
@@ -37,7 +41,7 @@ func (f *foreignModel) hasPublishedHeader() bool {
 	return err == nil
 }
 
-// matchTensors pairs each published tensor with the user's of the same name and size.
+// matchTensors pairs each published tensor with the tensor of the same name and size in the user's files.
 func (f *foreignModel) matchTensors(published []*gguf.Header) {
 	places := make(map[string]manifest.Extent)
 	for i, file := range f.files {
@@ -56,7 +60,8 @@ func (f *foreignModel) matchTensors(published []*gguf.Header) {
 	}
 }
 
-// read fills data with slice i and says where that lies, or returns manifest.ErrMismatch.
+// read reads slice i into data, and returns where in the user's files it is. If the bytes have the wrong hash, it
+// returns manifest.ErrMismatch.
 func (f *foreignModel) read(i int, data []byte) (store.Link, error) {
 	var link store.Link
 	for _, e := range f.manifest.Extents(i) {
@@ -78,7 +83,8 @@ func (f *foreignModel) read(i int, data []byte) (store.Link, error) {
 	return link, nil
 }
 
-// translate maps a range of a published file to the user's files. What lies between tensors is taken to be padding.
+// translate returns the ranges of the user's files that correspond to a range of a published file. Bytes between
+// tensors are assumed to be zeros.
 func (f *foreignModel) translate(e manifest.Extent) (extents []manifest.Extent) {
 	if f.moved == nil {
 		return []manifest.Extent{e}
@@ -86,7 +92,8 @@ func (f *foreignModel) translate(e manifest.Extent) (extents []manifest.Extent) 
 	at, end := e.Offset, e.Offset+e.Length
 	padTo := func(offset int64) {
 		if at < offset {
-			extents, at = append(extents, manifest.Extent{File: store.Zeros, Length: offset - at}), offset
+			extents = append(extents, manifest.Extent{File: store.Zeros, Length: offset - at})
+			at = offset
 		}
 	}
 	tensors := f.moved[e.File]

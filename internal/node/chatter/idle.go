@@ -19,41 +19,50 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/units"
 )
 
-// A chatter uses its link while no chat is waiting. This file keeps the list of what it fetches then, and
-// idlefetch.go does the fetching.
+// A chatter fetches in the background while no chat is waiting. This file keeps the goals, which say what it fetches
+// then, and idlefetch.go does the fetching.
 
-// Why a goal is not being worked on, besides a pause or Limits.IdleHalted.
+// These tell the user why a model is not being fetched in the background. A pause and the owner's limits give reasons
+// of their own.
 const (
 	notRunning = "it goes on while `kestrel serve` or `kestrel donate` runs"
 	noRoom     = "the disk and its cap have no room for it"
 )
 
-// idleGoals is what is saved of the goals, so that they outlive the process.
+// idleGoals says which models to fetch in the background. It is saved on the disk, so that the goals survive a
+// restart.
 type idleGoals struct {
-	Likely manifest.ModelID          `json:"likely,omitzero"`
-	Whole  map[manifest.ModelID]bool `json:"whole"`
+	// Likely is the model that has inventory.GoalLikely, or zero if none has.
+	Likely manifest.ModelID `json:"likely,omitzero"`
+	// Whole is the set of models that have inventory.GoalWhole.
+	Whole map[manifest.ModelID]bool `json:"whole"`
 }
 
 func (g idleGoals) equal(other idleGoals) bool {
 	return g.Likely == other.Likely && maps.Equal(g.Whole, other.Whole)
 }
 
-// idler holds a chatter's goals, and runs a goroutine for each.
+// idler holds a chatter's goals for fetching in the background, and runs a worker goroutine for each goal.
 type idler struct {
 	chatter *Chatter
 	// saved is what the file of goals holds. Only run uses it.
 	saved idleGoals
 
-	// changing is held while workers are stopped and started. They never take it.
+	// changing is locked while the workers are stopped and started again. The workers themselves never lock it.
 	changing sync.Mutex
-	stop     func() // returns when the workers have
+	// stop cancels the workers, and returns when they have all ended.
+	stop func()
 
-	mu       sync.Mutex
-	goals    idleGoals
-	chosenAt time.Time // when the model in goals.Likely was last chosen
-	active   bool      // a command that is about to exit starts nothing
-	halted   string    // as in Limits
-	changed  chan struct{}
+	mu    sync.Mutex
+	goals idleGoals
+	// chosenAt is when the user last chose the model in goals.Likely.
+	chosenAt time.Time
+	// active is false until a model is chosen or ResumeIdle is called, so that a short command starts no workers.
+	active bool
+	// halted, unless it is empty, is the reason why the owner's limits forbid fetching in the background.
+	halted string
+	// changed tells run that the goals may need to be saved.
+	changed chan struct{}
 }
 
 func newIdler(c *Chatter) *idler {
@@ -64,7 +73,8 @@ func newIdler(c *Chatter) *idler {
 
 func readIdleGoals(dir string) (goals idleGoals) {
 	if raw, err := os.ReadFile(filepath.Join(dir, swarmdir.Idle)); err == nil {
-		_ = json.Unmarshal(raw, &goals) // a damaged file only means that nothing is fetched unasked
+		// A damaged file is ignored. The chatter then merely forgets what it was fetching in the background.
+		_ = json.Unmarshal(raw, &goals)
 	}
 	if goals.Whole == nil {
 		goals.Whole = map[manifest.ModelID]bool{}
@@ -72,14 +82,19 @@ func readIdleGoals(dir string) (goals idleGoals) {
 	return goals
 }
 
-// HasIdleGoals reports whether the chatter in dir has something to go on with in a swarm. It need not be running.
+// HasIdleGoals reports whether the chatter in dir has saved goals for fetching in the background from a swarm. The
+// chatter need not be running.
 func HasIdleGoals(dir string, swarm catalog.Key) bool {
 	return !readIdleGoals(swarmdir.Find(dir, swarm)).equal(idleGoals{})
 }
 
-// ResumeIdle has a chatter go on with the goals that it had when it last ran. It is for a process that stays up.
+// ResumeIdle resumes the fetching in the background that the chatter was doing when it last ran. Only a long-running
+// process should call it.
 func (c *Chatter) ResumeIdle() {
-	c.idle.change(func(i *idler) { i.active, i.chosenAt = true, time.Now() })
+	c.idle.change(func(i *idler) {
+		i.active = true
+		i.chosenAt = time.Now()
+	})
 }
 
 // LimitIdleFetching stops all fetching in idle time if haltReason is not empty, and otherwise lets it go on.
@@ -89,8 +104,8 @@ func (c *Chatter) LimitIdleFetching(haltReason string, noFill bool) {
 	c.filler.SetDisabled(noFill)
 }
 
-// FetchWhenIdle sets the goal for a model, and returns at once. Choosing a model with GoalLikely does not
-// cancel GoalWhole. The fetching goes behind every chat in the swarm, and evicts nothing.
+// FetchWhenIdle sets how much of a model to fetch in the background, and returns at once. GoalLikely does not cancel
+// an earlier GoalWhole. The fetching has a lower priority than every chat in the swarm, and evicts nothing.
 func (c *Chatter) FetchWhenIdle(ctx context.Context, model string, goal inventory.Goal) (inventory.Model, error) {
 	m, err := c.resolver.choose(ctx, model)
 	if err != nil {
@@ -110,11 +125,13 @@ func (c *Chatter) FetchWhenIdle(ctx context.Context, model string, goal inventor
 		}
 		c.idle.change(func(i *idler) { i.goals.Whole[m.ID()] = true })
 	default:
-		return inventory.Model{}, fmt.Errorf("%.40q is not a goal", goal)
+		return inventory.Model{}, fmt.Errorf("cannot fetch in the background with the unknown goal %.40q; use %q or %q", goal, inventory.GoalLikely, inventory.GoalWhole)
 	}
 	return c.describe(m), nil
 }
 
+// canFinish returns an error if the rest of a model cannot be fetched, because it is no longer listed or does not fit
+// on the disk.
 func (c *Chatter) canFinish(m *manifest.Manifest) error {
 	switch need := bytesOf(m, c.disk.missing(m, allSlices(m))); {
 	case need == 0:
@@ -128,18 +145,21 @@ func (c *Chatter) canFinish(m *manifest.Manifest) error {
 	return nil
 }
 
-// choose makes m the model that the next turn is expected with.
+// choose records that the user has chosen m, and starts fetching what its next turn will probably need.
 func (i *idler) choose(m *manifest.Manifest) {
 	i.mu.Lock()
 	i.chosenAt = time.Now()
 	already := i.active && i.goals.Likely == m.ID()
 	i.mu.Unlock()
 	if !already {
-		i.change(func(i *idler) { i.active, i.goals.Likely = true, m.ID() })
+		i.change(func(i *idler) {
+			i.active = true
+			i.goals.Likely = m.ID()
+		})
 	}
 }
 
-// forget returns when nothing more is being fetched for these models' goals.
+// forget drops the goals for the given models, and returns when their workers have stopped.
 func (i *idler) forget(models ...*manifest.Manifest) {
 	i.change(func(i *idler) {
 		for _, m := range models {
@@ -151,7 +171,7 @@ func (i *idler) forget(models ...*manifest.Manifest) {
 	})
 }
 
-// halt stops all fetching for a reason, or with none lets it go on.
+// halt stops all fetching in the background and records the reason. An empty reason lets the fetching go on.
 func (i *idler) halt(reason string) {
 	i.mu.Lock()
 	already := i.halted == reason
@@ -161,7 +181,7 @@ func (i *idler) halt(reason string) {
 	}
 }
 
-// change stops the workers, makes an edit, and starts those that are then called for.
+// change stops the workers, applies an edit, and starts a worker for each goal that then remains.
 func (i *idler) change(edit func(*idler)) {
 	i.changing.Lock()
 	defer i.changing.Unlock()
@@ -184,7 +204,7 @@ func (i *idler) change(edit func(*idler)) {
 	}
 }
 
-// edit changes the goals, and has them saved.
+// edit changes the idler's state under its lock, and asks run to save the goals.
 func (i *idler) edit(edit func(*idler)) {
 	i.mu.Lock()
 	defer i.mu.Unlock()
@@ -201,7 +221,8 @@ func (i *idler) snapshot() idleGoals {
 	return idleGoals{i.goals.Likely, maps.Clone(i.goals.Whole)}
 }
 
-// run saves the goals whenever they change, so that no chat waits for the disk. When ctx ends it stops the workers.
+// run saves the goals whenever they change, so that no chat has to wait for that write. When ctx ends, it stops the
+// workers.
 func (i *idler) run(ctx context.Context) {
 	for last := false; !last; {
 		select {
@@ -214,24 +235,28 @@ func (i *idler) run(ctx context.Context) {
 		if goals.equal(i.saved) {
 			continue
 		}
-		raw, _ := json.Marshal(goals) // it holds only numbers
+		raw, _ := json.Marshal(goals) // The goals hold only numbers and booleans, so this cannot fail.
 		if err := durable.WriteFile(filepath.Join(i.chatter.cfg.SwarmDir, swarmdir.Idle), raw, 0o600); err != nil {
-			i.chatter.cfg.Log.Warn("what is being fetched in the background will be forgotten at a restart", "error", err)
+			i.chatter.cfg.Log.Warn("cannot save the list of models that are being fetched in the background, so that fetching will not resume after a restart", "error", err)
 			continue
 		}
 		i.saved = goals
 	}
 }
 
-// IdleGoal returns a chatter's goal for a model, and why that is not being worked on, if it is not.
+// IdleGoal returns how much of a model the chatter fetches in the background. If that fetching is held up, halted says
+// why.
 func (c *Chatter) IdleGoal(m *manifest.Manifest) (goal inventory.Goal, halted string) {
-	i, id, missingBytes := c.idle, m.ID(), bytesOf(m, c.disk.missing(m, allSlices(m)))
+	i := c.idle
+	id := m.ID()
+	missingBytes := bytesOf(m, c.disk.missing(m, allSlices(m)))
 	i.mu.Lock()
 	defer i.mu.Unlock()
 	halted = i.halted
 	if paused := c.cfg.Paused(); halted == "" && paused != nil {
 		halted = paused.Error()
 	}
+	fetchingLikely := i.goals.Likely == id && i.active && halted == ""
 	switch {
 	case missingBytes == 0:
 	case i.goals.Whole[id] && !i.active:
@@ -240,7 +265,7 @@ func (c *Chatter) IdleGoal(m *manifest.Manifest) (goal inventory.Goal, halted st
 		return inventory.GoalWhole, cmp.Or(halted, noRoom)
 	case i.goals.Whole[id]:
 		return inventory.GoalWhole, halted
-	case i.goals.Likely == id && i.active && halted == "":
+	case fetchingLikely:
 		if c.filler.Filling() {
 			return inventory.GoalFill, ""
 		}

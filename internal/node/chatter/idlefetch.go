@@ -12,15 +12,16 @@ import (
 )
 
 const (
-	// idleRetry is how soon what could not be fetched is tried again.
+	// idleRetry is how long a worker waits before it tries again to fetch the slices that it could not get.
 	idleRetry = 10 * time.Second
-	// A model stops being prefetched when its user has left it alone, and nothing more of it has come, for idleTimeout.
+	// idleTimeout ends the prefetching of a model, once the user has not chosen it and none of its slices has arrived
+	// for this long.
 	idleTimeout = 10 * time.Minute
 )
 
-// fetchLikely fetches what a chat with a model is likely to need: the dense weights from anyone, and
-// the popular experts from volunteers, as the scheduler picks them from the swarm's counts.
-// If its chats show that they will need most of it, the filler fetches the rest too.
+// fetchLikely fetches what a chat with a model will probably need. It takes the dense weights from any source, but the
+// popular experts only from volunteers. If the chats show that they need most of the model, the filler fetches the
+// rest too.
 func (i *idler) fetchLikely(ctx context.Context, id manifest.ModelID) {
 	c := i.chatter
 	m, listed := c.cfg.Metadata.Model(id)
@@ -28,14 +29,16 @@ func (i *idler) fetchLikely(ctx context.Context, id manifest.ModelID) {
 		defer c.prefetcher.Start(id)()
 		defer c.filler.Allow(m)()
 	}
-	lacked, gainedAt := 0, time.Now()
+	lacked := 0
+	gainedAt := time.Now()
 	for listed && c.cfg.Inventory.Listed(m) {
 		lacks := len(c.disk.missing(m, allSlices(m)))
 		if lacks < lacked {
 			gainedAt = time.Now()
 		}
 		lacked = lacks
-		if lacks == 0 || (time.Since(gainedAt) > idleTimeout && i.sinceChosen() > idleTimeout) {
+		timedOut := time.Since(gainedAt) > idleTimeout && i.sinceChosen() > idleTimeout
+		if lacks == 0 || timedOut {
 			break
 		}
 		c.cfg.Exchange.Discover(id)
@@ -53,7 +56,8 @@ func (i *idler) sinceChosen() time.Duration {
 	return time.Since(i.chosenAt)
 }
 
-// fetchWhole fetches all of a model, however long that takes. It does not follow the model to a new version.
+// fetchWhole fetches all of a model, however long that takes. If the operator replaces the model, it stops, and does
+// not fetch the new version.
 func (i *idler) fetchWhole(ctx context.Context, id manifest.ModelID) {
 	c := i.chatter
 	for m, listed := c.cfg.Metadata.Model(id); listed; listed = c.cfg.Inventory.Listed(m) {
@@ -69,19 +73,19 @@ func (i *idler) fetchWhole(ctx context.Context, id manifest.ModelID) {
 	i.edit(func(i *idler) { delete(i.goals.Whole, id) })
 }
 
-// byPopularity returns all of a model's slices, first those that chats commonly use.
+// byPopularity returns the indexes of all of a model's slices, beginning with those that chats commonly use.
 func (c *Chatter) byPopularity(ctx context.Context, m *manifest.Manifest) []int {
 	ctx, cancel := context.WithTimeout(ctx, idleRetry)
 	defer cancel()
-	hot, _ := c.fetcher.hotSet(ctx, m) // without a tracker, any order will do
+	hot, _ := c.fetcher.hotSet(ctx, m) // If no tracker answers, the order matters little.
 	return append(hot, slices.DeleteFunc(allSlices(m), func(i int) bool {
 		_, found := slices.BinarySearch(hot, i)
 		return found
 	})...)
 }
 
-// fetchIdly makes one attempt at each missing slice, at the lowest class. It goes on only while
-// there is free room for all of them, so that it evicts nothing.
+// fetchIdly tries once to fetch each missing slice, at the lowest priority. It goes on only while the store has free
+// room for all of them, so that nothing is evicted.
 func (c *Chatter) fetchIdly(ctx context.Context, m *manifest.Manifest, indexes []int) {
 	var group errgroup.Group
 	group.SetLimit(pullBatches)
@@ -99,11 +103,11 @@ func (c *Chatter) fetchIdly(ctx context.Context, m *manifest.Manifest, indexes [
 		})
 	}
 	if err := group.Wait(); err != nil && ctx.Err() == nil {
-		c.cfg.Log.Debug("fetching in the background", "model", m.Name(), "error", err)
+		c.cfg.Log.Debug("some slices could not be fetched in the background, and will be tried again", "model", m.Name(), "error", err)
 	}
 }
 
-// sleep reports whether the time passed before ctx ended.
+// sleep waits for d and returns true, or returns false if ctx ends first.
 func sleep(ctx context.Context, d time.Duration) bool {
 	select {
 	case <-time.After(d):

@@ -15,12 +15,12 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/store"
 )
 
-// Import uses the weights in a GGUF file that the user already has, where they lie. The node then chats from
-// that file and serves it to others, checking every read.
+// Import makes the chatter use the weights in a GGUF file that the user already has, without copying them. The chatter
+// then chats from that file and serves it to others, and verifies every read.
 //
-// It takes only the slices that match the manifest, so a file that is damaged in places still spares most of the
-// download. The file's header may differ from the published one, as after a mended chat template or another
-// split into parts: tensors are then matched by name, and the published header is fetched.
+// Import takes only the slices that match the manifest, so a file with some damage still saves most of the download.
+// The file's header may differ from the published one, for example because its chat template was fixed or it was split
+// into other parts. Tensors are then matched by name, and the published header is fetched.
 func (c *Chatter) Import(ctx context.Context, model, path string) (inventory.Model, error) {
 	return c.importing(ctx, model, path, func(ctx context.Context, from *foreignModel) error {
 		var mu sync.Mutex
@@ -60,6 +60,8 @@ func (c *Chatter) Copy(ctx context.Context, model, path string) (inventory.Model
 	})
 }
 
+// importing does what Import and Copy share: it opens the user's files, finds the model's slices in them, and calls
+// take.
 func (c *Chatter) importing(ctx context.Context, model, path string, take func(context.Context, *foreignModel) error) (inventory.Model, error) {
 	ctx, cancel := c.within(ctx)
 	defer cancel()
@@ -83,7 +85,7 @@ func (c *Chatter) importing(ctx context.Context, model, path string, take func(c
 		case err == nil:
 			from.matchTensors(published)
 		case !from.hasPublishedSizes():
-			return inventory.Model{}, fmt.Errorf("%s has another header than %s, so the published one is needed: %w", path, model, err)
+			return inventory.Model{}, fmt.Errorf("%s has another header than %s, so the published one is needed, and it could not be fetched: %w", path, model, err)
 		}
 	}
 	if err := take(ctx, from); err != nil {
@@ -92,7 +94,8 @@ func (c *Chatter) importing(ctx context.Context, model, path string, take func(c
 	return c.describe(m), c.cfg.Store.Sync(ctx)
 }
 
-// eachMatch calls take, concurrently, for every slice that the files hold. The data is valid only during the call.
+// eachMatch calls take, from several goroutines, for every slice that the user's files have. The data is valid only
+// during the call.
 func (c *Chatter) eachMatch(ctx context.Context, from *foreignModel, take func(link store.Link, data []byte) error) error {
 	m := from.manifest
 	matched := make([]bool, m.Len())
@@ -136,12 +139,14 @@ func (c *Chatter) publishedHeaders(ctx context.Context, m *manifest.Manifest) ([
 	return headers, nil
 }
 
-// denseReader reads a model's dense stream from an offset on, one slice at a time.
+// denseReader reads a model's dense slices as one stream of bytes, beginning at an offset. It loads one slice at a
+// time.
 type denseReader struct {
 	manifest *manifest.Manifest
 	read     func(slice int) ([]byte, error)
 	offset   int64
-	rest     []byte // of the slice at offset
+	// rest is the unread part of the slice that was loaded last.
+	rest []byte
 }
 
 func (r *denseReader) Read(p []byte) (int, error) {
@@ -157,6 +162,7 @@ func (r *denseReader) Read(p []byte) (int, error) {
 		r.rest = data[r.offset-r.manifest.DenseSliceOffset(slice):]
 	}
 	n := copy(p, r.rest)
-	r.offset, r.rest = r.offset+int64(n), r.rest[n:]
+	r.offset += int64(n)
+	r.rest = r.rest[n:]
 	return n, nil
 }

@@ -10,15 +10,16 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/peer/pager"
 )
 
-// loadedModel is a model that is ready to chat.
+// loadedModel is a model whose engine is ready for chats.
 type loadedModel struct {
 	pager  *pager.Pager
 	engine engine.Engine
-	chats  int // in progress; guarded by loadedModels.mu
+	// chats counts the chats that are using the model. loadedModels.mu guards it.
+	chats int
 }
 
-// loadedModels lets concurrent chats share an engine, and keeps it warm between them. An engine holds memory and
-// pins slices, so the idle ones are closed whenever another model is wanted.
+// loadedModels lets concurrent chats share an engine, and keeps the engine loaded between chats. An engine holds
+// memory and pins slices, so the engines that no chat is using are closed whenever another model is loaded.
 type loadedModels struct {
 	mu     sync.Mutex
 	byID   map[manifest.ModelID]*loadedModel
@@ -26,7 +27,8 @@ type loadedModels struct {
 	chats  sync.WaitGroup
 }
 
-// acquire returns a model, which stays loaded until release is called.
+// acquire returns a model, and calls load first if it is not loaded. The model stays loaded at least until release is
+// called.
 func (l *loadedModels) acquire(m *manifest.Manifest, load func(*manifest.Manifest) (*loadedModel, error)) (model *loadedModel, release func(), err error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -63,8 +65,8 @@ func (l *loadedModels) has(id manifest.ModelID) bool {
 	return l.byID[id] != nil
 }
 
-// whileUnloaded calls f with no engine open and no chat able to start, or fails if one is in progress.
-// That covers every model, since they may share slices.
+// whileUnloaded closes every engine and calls f, and lets no chat start until f has returned. It fails if a chat is in
+// progress with any model, since models may share slices.
 func (l *loadedModels) whileUnloaded(f func()) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -78,7 +80,7 @@ func (l *loadedModels) whileUnloaded(f func()) error {
 	return nil
 }
 
-// close waits for the chats, which must have been cancelled, and closes their engines.
+// close waits for the chats to return, and closes all the engines. The caller must have cancelled the chats.
 func (l *loadedModels) close() error {
 	l.mu.Lock()
 	l.closed = true
@@ -90,6 +92,7 @@ func (l *loadedModels) close() error {
 	return l.closeIdle()
 }
 
+// closeIdle closes the engines that no chat is using. The caller must hold l.mu.
 func (l *loadedModels) closeIdle() (err error) {
 	for id, model := range l.byID {
 		if model.chats == 0 {

@@ -32,16 +32,17 @@ func TestNoWordOfAChatLeavesTheMachine(t *testing.T) {
 	n.Close()
 
 	if !tap.heard(string(self.ID[:])) {
-		t.Fatal("the tap did not even hear the chatter introduce itself")
+		t.Fatal("the wiretap is not working: the recorded traffic lacks even the chatter's own id")
 	}
 	for word := range strings.FieldsSeq(prompt + " " + reply.String()) {
-		if len(word) > 5 && tap.heard(word) { // a shorter one might be there by chance
+		// A word of five letters or fewer could be in the traffic by chance.
+		if len(word) > 5 && tap.heard(word) {
 			t.Errorf("the chatter sent %q", word)
 		}
 	}
 }
 
-// A wiretap is a network.Edge that keeps all that a node sends, before it is encrypted.
+// A wiretap is a network.Edge that records everything that a node sends, before it is encrypted.
 type wiretap struct {
 	mu   sync.Mutex
 	sent strings.Builder

@@ -6,20 +6,27 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/node/estimate"
 )
 
-// Progress says what a chatter is waiting for, over all its chats and pulls.
+// Progress says what a chatter is waiting for, added up over all its chats and pulls.
 type Progress struct {
-	Slices        int   // awaited
-	Bytes         int64 // that those still lack
-	Peers         int
-	ReceivedBytes int64 // since the node started
-	// Filling means that the rest of a model is being fetched too, whenever the downlink is idle.
+	// Slices is the number of slices that the chatter is waiting for.
+	Slices int
+	// Bytes is how much of the awaited slices has yet to arrive.
+	Bytes int64
+	// Peers is the number of sources that the chatter is waiting for data from.
+	Peers int
+	// ReceivedBytes is how much of the weights the chatter has downloaded since it started.
+	ReceivedBytes int64
+	// Filling means that the chatter is also fetching the rest of a model, whenever its downlink is idle.
 	Filling bool
-	// FirstToken is set while a chat that has had to wait for weights has not begun its reply.
+	// FirstToken estimates the wait of a chat that needs weights before it can begin its reply. It is nil if no chat
+	// does.
 	FirstToken *estimate.FirstToken
-	ShutOut    string // see Node.ShutOut
+	// ShutOut is the reason why the trackers refuse this chatter, or is empty if they accept it.
+	ShutOut string
 }
 
-// Progress never fails. It takes a context and returns an error so that another process can stand in for the node.
+// Progress says what the chatter is waiting for. It never fails, but takes a context and returns an error so that a
+// client of another process's chatter can have the same method.
 func (c *Chatter) Progress(context.Context) (Progress, error) {
 	stats := c.cfg.Exchange.Stats()
 	progress := Progress{

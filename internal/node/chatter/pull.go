@@ -7,7 +7,8 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/node/inventory"
 )
 
-// Pull fetches a model ahead of any chat: all of it, or the dense weights and the experts that most chats use.
+// Pull downloads a model before any chat needs it. If all is false, it downloads only the dense weights and the
+// experts that most chats use.
 func (c *Chatter) Pull(ctx context.Context, model string, all bool) (inventory.Model, error) {
 	ctx, cancel := c.within(ctx)
 	defer cancel()
@@ -19,7 +20,7 @@ func (c *Chatter) Pull(ctx context.Context, model string, all bool) (inventory.M
 	if !all {
 		wanted, err = c.fetcher.hotSet(ctx, m)
 		if err != nil {
-			return inventory.Model{}, fmt.Errorf("asking which experts are popular: %w", err)
+			return inventory.Model{}, fmt.Errorf("asking the trackers which experts are popular: %w", err)
 		}
 	}
 	release, err := c.disk.makeRoom(m, wanted)

@@ -14,13 +14,16 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// slowChatter returns a chatter whose patience is worth 30 slices of its downlink, as a minute is of 21 MB slices at 85 Mbit/s.
-// It has the dense slices of a model of 160 experts.
+// slowChatter returns a chatter that has the dense slices of a model with 160 experts. Its downlink brings 30 slices
+// within its patience, just as a link of 85 Mbit/s brings 30 slices of 21 MB in a minute.
 func slowChatter(t *testing.T) (n *node.Chatter, model string) {
 	const sliceBytes, patience = 20_000, 3 * time.Second
 	file := filepath.Join(t.TempDir(), "model.gguf")
 	spec := synth.DefaultSpec()
-	spec.Layers, spec.Experts, spec.SliceBytes, spec.DenseBytes = 4, 40, sliceBytes, 2*sliceBytes
+	spec.Layers = 4
+	spec.Experts = 40
+	spec.SliceBytes = sliceBytes
+	spec.DenseBytes = 2 * sliceBytes
 	if err := synth.Generate(file, spec); err != nil {
 		t.Fatal(err)
 	}
@@ -47,7 +50,8 @@ func TestAChatDoesNotRunOutOfPatienceBehindAnother(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	var layer []manifest.Ref // it takes twice the patience
+	// Downloading these 60 slices takes twice as long as the chatter's patience.
+	var layer []manifest.Ref
 	for i := range 60 {
 		layer = append(layer, m.Ref(10+i))
 	}

@@ -8,22 +8,22 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/node/inventory"
 )
 
-// Remove deletes from this machine the slices of every version of a model, or of NAME@VERSION alone.
-// It leaves those that another model or version shares, in any swarm.
+// Remove deletes the slices of every version of a model, or of one version if model is NAME@VERSION. It keeps the
+// slices that another model or version on this machine has too, even one of another swarm.
 func (c *Chatter) Remove(ctx context.Context, model string) (freedBytes int64, err error) {
 	if len(c.resolver.versions(model)) == 0 {
 		if _, err := c.resolver.choose(ctx, model); err != nil {
 			return 0, err
 		}
 	}
-	doomed := c.resolver.versions(model)
-	// A model is in use here if its header is, which is the first thing that a chat fetches.
+	removed := c.resolver.versions(model)
+	// A model counts as being on this machine if its first slice is, since every chat fetches that slice first.
 	kept := slices.DeleteFunc(slices.Concat(c.cfg.Metadata.All(), c.cfg.Inventory.OtherSwarms()), func(m *manifest.Manifest) bool {
-		return slices.Contains(doomed, m) || !c.cfg.Store.Has(m.Slice(0).Hash)
+		return slices.Contains(removed, m) || !c.cfg.Store.Has(m.Slice(0).Hash)
 	})
 	err = c.models.whileUnloaded(func() {
-		c.idle.forget(doomed...)
-		for _, m := range doomed {
+		c.idle.forget(removed...)
+		for _, m := range removed {
 			for i := range m.Len() {
 				slice := m.Slice(i)
 				if !c.cfg.Store.Have(slice.Hash).Empty() && !inventory.AnyContains(kept, slice.Hash) {
@@ -37,13 +37,15 @@ func (c *Chatter) Remove(ctx context.Context, model string) (freedBytes int64, e
 	return freedBytes, err
 }
 
-// Prune deletes the slices of models that the operator has since replaced or withdrawn. Those of other swarms stay.
+// Prune deletes the slices of the versions that the operator has replaced or withdrawn. It keeps the slices of other
+// swarms.
 func (c *Chatter) Prune(ctx context.Context) (freedBytes int64, err error) {
 	models, err := c.List(ctx)
 	if err != nil {
 		return 0, err
 	}
-	for _, model := range models { // without its manifest, a listed model's slices would look like strays
+	// Fetch every listed model's manifest first. Without it, the model's slices would seem to belong to nothing.
+	for _, model := range models {
 		if model.Retired != "" {
 			continue
 		}

@@ -9,15 +9,17 @@ import (
 )
 
 const (
-	// speedFile keeps the bytes a second of the last long download, from which the next one's time is foretold.
+	// speedFile holds the speed of the last long download, in bytes a second. Forecasts use it to estimate the time of
+	// the next one.
 	speedFile = "download-speed"
-	// A speed is measured over speedSeconds in a row in which the node was waiting for weights.
+	// speedSeconds is for how many seconds in a row the chatter must be downloading weights that it waits for, before
+	// the speed is recorded.
 	speedSeconds = 10
-	// assumedBytesPerS stands in before the first download: 100 Mbit/s.
+	// assumedBytesPerS is the speed that forecasts assume until a download has been measured: 100 Mbit/s.
 	assumedBytesPerS = 12_500_000
 )
 
-// expectedSpeed returns how fast weights are likely to come, and whether that is more than an assumption.
+// expectedSpeed returns how fast weights will probably download. If that is only the assumed speed, known is false.
 func (c *Chatter) expectedSpeed() (bytesPerS int64, known bool) {
 	text, _ := os.ReadFile(filepath.Join(c.cfg.DataDir, speedFile))
 	bytesPerS, _ = strconv.ParseInt(string(text), 10, 64)
@@ -31,7 +33,7 @@ func (c *Chatter) expectedSpeed() (bytesPerS int64, known bool) {
 	return bytesPerS, known
 }
 
-// recordSpeed keeps speedFile up to date until ctx ends.
+// recordSpeed measures the speed of long downloads and writes it to speedFile, until ctx ends.
 func (c *Chatter) recordSpeed(ctx context.Context) {
 	var last, bytes, seconds int64
 	for ticks := time.Tick(time.Second); ; {
@@ -43,12 +45,16 @@ func (c *Chatter) recordSpeed(ctx context.Context) {
 		stats := c.cfg.Exchange.Stats()
 		arrived := stats.ReceivedBytes - last
 		last = stats.ReceivedBytes
-		if arrived == 0 || (stats.AwaitedSlices == 0 && c.fetcher.pulling.slices.Load() == 0) {
-			bytes, seconds = 0, 0
+		waiting := stats.AwaitedSlices != 0 || c.fetcher.pulling.slices.Load() != 0
+		if arrived == 0 || !waiting {
+			bytes = 0
+			seconds = 0
 			continue
 		}
-		bytes, seconds = bytes+arrived, seconds+1
-		if seconds%speedSeconds == 0 { // a write that fails, or is torn, only spoils a guess
+		bytes += arrived
+		seconds++
+		if seconds%speedSeconds == 0 {
+			// A failed or partial write only makes the next forecast less accurate.
 			_ = os.WriteFile(filepath.Join(c.cfg.DataDir, speedFile), strconv.AppendInt(nil, bytes/seconds, 10), 0o600)
 		}
 	}

@@ -12,9 +12,10 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/peer/trackerclient"
 )
 
-// An operator may publish other weights under a model's name, or withdraw it. This file decides which version a
-// name then stands for. A user can also ask for one outright, as NAME@VERSION.
+// An operator may publish other weights under a model's name, or withdraw the model. This file decides which version
+// the name then stands for. A user can also ask for one version, as NAME@VERSION.
 
+// errNoOther means that every version of a model that a chat could use has been tried.
 var errNoOther = errors.New("no other version can answer")
 
 // resolver decides which version of a model a name stands for.
@@ -23,12 +24,13 @@ type resolver struct {
 	disk disk
 }
 
-// choose returns the version of a model that a new conversation gets, other than those tried:
+// choose returns the version of a model that a new conversation gets, leaving out those in tried. It takes the first
+// of these that exists:
 //
-//  1. the one that was asked for outright;
-//  2. the listed one, if any tracker answers within a moment;
-//  3. the newest that has been used on this machine, unless it may be a thief's;
-//  4. the listed one, whenever a tracker answers.
+//  1. the version that the user named, as NAME@VERSION;
+//  2. the version in the catalogue, if a tracker answers within a moment;
+//  3. the newest version that has been used on this machine, unless a stolen key signed it;
+//  4. the version in the catalogue, once a tracker answers.
 func (r resolver) choose(ctx context.Context, model string, tried ...*manifest.Manifest) (*manifest.Manifest, error) {
 	r.copySiblingManifest(model)
 	wasTried := func(m *manifest.Manifest) bool {
@@ -42,7 +44,8 @@ func (r resolver) choose(ctx context.Context, model string, tried ...*manifest.M
 		return nil, fmt.Errorf("%w %q: this machine has no such version", trackerclient.ErrUnknownModel, model)
 	}
 
-	if len(r.versions(model)) > 0 { // otherwise, fetching the manifest brings the newest catalogue too
+	// If no version is here, there is no need to refresh the catalogue: fetching the manifest does that too.
+	if len(r.versions(model)) > 0 {
 		r.cfg.Inventory.Freshen(ctx)
 	}
 	unfit := func(m *manifest.Manifest) bool {
@@ -52,7 +55,8 @@ func (r resolver) choose(ctx context.Context, model string, tried ...*manifest.M
 	_, listed := r.cfg.Metadata.Catalog().Named(model)
 	if len(local) > 0 {
 		replaced := listed && !r.cfg.Inventory.Listed(local[0])
-		// A replaced version is the last resort, so the trackers are dialled again even if they failed a moment ago.
+		// A replaced version is used only as a last resort, so the trackers are dialled again even if they failed a
+		// moment ago.
 		replacementInReach := replaced && r.cfg.Paused() == nil && r.cfg.Trackers.GetInTouch(ctx)
 		if !replacementInReach {
 			return local[0], nil
@@ -68,17 +72,19 @@ func (r resolver) choose(ctx context.Context, model string, tried ...*manifest.M
 	return m, err
 }
 
-// namesVersion reports whether a user has asked for NAME@VERSION, and not for a bare name.
+// namesVersion reports whether model has the form NAME@VERSION, and is not just a name.
 func namesVersion(model string) bool { return strings.Contains(model, "@") }
 
-// currentManifest returns the listed version of a model, for callers that will fetch its slices.
+// currentManifest returns the version of a model that the newest catalogue lists. Unlike choose, it never falls back
+// to an older version.
 func (r resolver) currentManifest(ctx context.Context, model string) (*manifest.Manifest, error) {
 	r.copySiblingManifest(model)
 	r.cfg.Inventory.Freshen(ctx)
 	return r.listedManifest(ctx, model)
 }
 
-// listedManifest returns the listed version of a model: at once if it is here, and otherwise from the swarm.
+// listedManifest returns the manifest of the version that the catalogue lists, and fetches it from the swarm if it is
+// not here.
 func (r resolver) listedManifest(ctx context.Context, model string) (*manifest.Manifest, error) {
 	_, here := r.cfg.Metadata.Named(model)
 	if paused := r.cfg.Paused(); paused != nil && !here {
@@ -87,22 +93,23 @@ func (r resolver) listedManifest(ctx context.Context, model string) (*manifest.M
 	return r.cfg.Trackers.Model(ctx, model)
 }
 
-// copySiblingManifest lets a donor's owner chat offline with a model that only the donor has seen.
+// copySiblingManifest copies a model's manifest from the donor in the same process, so that the owner can chat offline
+// with a model that only the donor has fetched.
 func (r resolver) copySiblingManifest(model string) {
 	if r.cfg.SiblingMetadata == nil {
 		return
 	}
 	if m, ok := r.cfg.SiblingMetadata.Named(model); ok {
-		// If either is refused, the swarm is asked instead.
+		// If the catalogue or the manifest is rejected, the chatter fetches them from the swarm instead.
 		_, _ = r.cfg.Metadata.Offer(r.cfg.SiblingMetadata.Envelope())
 		_, _ = r.cfg.Metadata.Add(m.Raw())
 	}
 }
 
-// versions returns the manifests at hand that NAME or NAME@VERSION may stand for, newest first.
+// versions returns the manifests on this machine that match NAME or NAME@VERSION, newest first.
 func (r resolver) versions(model string) []*manifest.Manifest {
-	name, version, outright := strings.Cut(model, "@")
-	if outright && version == "" {
+	name, version, namesOne := strings.Cut(model, "@")
+	if namesOne && version == "" {
 		return nil
 	}
 	return slices.DeleteFunc(r.cfg.Metadata.Versions(name), func(m *manifest.Manifest) bool {
@@ -110,12 +117,13 @@ func (r resolver) versions(model string) []*manifest.Manifest {
 	})
 }
 
-// canStart reports whether the weights that every chat with m needs are on this machine.
+// canStart reports whether the dense weights of m, which every chat with it needs, are on this machine.
 func (r resolver) canStart(m *manifest.Manifest) bool {
 	return len(r.disk.missing(m, m.DenseSlices())) == 0
 }
 
-// suggestVersion adds to the failure of a chat with m that another version is wholly here, if one is.
+// suggestVersion returns the error of a failed chat with m. If another version of the model is complete on this
+// machine, it adds that version's name.
 func (r resolver) suggestVersion(m *manifest.Manifest, err error) error {
 	for _, other := range r.cfg.Metadata.Versions(m.Name()) {
 		eligible := other.Hash() != m.Hash() && !r.cfg.Metadata.Disowned(other.Hash())

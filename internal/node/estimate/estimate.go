@@ -1,8 +1,8 @@
-// Package estimate works out how far a chat is from its first token, and how fast its reply will then come.
+// Package estimate predicts how long a chat will wait for its first token, and how fast its reply will then come.
 //
-// An engine asks for weights one layer at a time, so what it awaits at any moment is a small part of the wait.
-// But a prompt costs about the same in every layer. The layers that have been asked for therefore foretell the
-// rest, and the speed so far turns bytes into time.
+// An engine asks for weights one layer at a time, so the slices that it is waiting for are only a small part of the
+// whole download. But a prompt needs about as much from every layer. So the layers that the engine has reached predict
+// the size of the rest, and the speed so far converts that size to a time.
 package estimate
 
 import (
@@ -14,32 +14,38 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 )
 
-// settleTime is how long it takes to find sources and learn their speed. No time is foretold before then.
+// settleTime is how long a chatter needs to find sources and learn their speed. A chat gets no estimate of time before
+// then.
 const settleTime = 2 * time.Second
 
 // FirstToken is an estimate of the wait for a reply to begin.
 type FirstToken struct {
-	Share     float64 `json:"share"` // of the wait that is over, from 0 to 1. It never falls.
-	LeftBytes int64   `json:"left_bytes"`
-	LeftS     float64 `json:"left_s"` // zero while the speed is unknown
+	// Share is the fraction of the wait that is over, from 0 to 1. It never decreases.
+	Share float64 `json:"share"`
+	// LeftBytes is how much has yet to be downloaded before the first token.
+	LeftBytes int64 `json:"left_bytes"`
+	// LeftS is the remaining wait in seconds, or zero while the speed of the download is unknown.
+	LeftS float64 `json:"left_s"`
 }
 
-// ExpertShare guesses how much of a trained model's experts so many tokens use. By public routing traces,
-// 30 tokens use a third, and 150 most.
+// ExpertShare guesses what fraction of a trained model's experts the given number of tokens will use. In public
+// routing traces, 30 tokens use a third of the experts, and 150 tokens use most of them.
 func ExpertShare(tokens int) float64 { return 1 - math.Exp(-0.4*math.Pow(float64(tokens)/30, 0.6)) }
 
-// PageShare guesses how much of a model's lookup tables so many tokens use. Each reads some 16 rows at random.
+// PageShare guesses what fraction of the pages of a model's lookup tables the given number of tokens will use. Each
+// token reads about 16 rows at random.
 func PageShare(model *manifest.Layout, tokens int) float64 {
 	const rowsPerToken = 16
 	pages := max(model.FirstExpert()-model.Dense(), 1)
 	return 1 - math.Exp(-float64(rowsPerToken*tokens)/float64(pages))
 }
 
-// A typical first chat has a short question, and a paragraph in reply.
+// PromptTokens is the length of a typical first question, and ChatTokens is the length of that chat with a paragraph
+// in reply.
 const PromptTokens, ChatTokens = 30, 150
 
-// FirstChat guesses what a typical first chat with a trained model downloads to an empty disk, before its first
-// token and by the end of its reply. A chatter's forecast is the same, less what it already has.
+// FirstChat guesses how much a typical first chat with a trained model downloads to an empty disk, before its first
+// token and by the end of its reply. A chatter's forecast subtracts the slices that it already has.
 func FirstChat(model *manifest.Layout) (firstTokenBytes, firstReplyBytes int64) {
 	bytesOf := func(from, to int) (total float64) {
 		for i := from; i < to; i++ {
@@ -55,22 +61,28 @@ func FirstChat(model *manifest.Layout) (firstTokenBytes, firstReplyBytes int64) 
 	return after(PromptTokens), after(ChatTokens)
 }
 
-// Wait follows one chat until its first token. It is safe for concurrent use.
+// Wait estimates how long one chat will wait for its first token. It is safe for concurrent use.
 type Wait struct {
 	layout     *manifest.Layout
 	lacking    func(slice int) int64
 	firstGuess float64
 
-	mu      sync.Mutex
-	began   time.Time
-	lacked  []int64 // by slice, when the chat first had to wait; nil until then
-	asked   []bool
-	reached int // the highest layer asked for, or -1
-	share   float64
+	mu sync.Mutex
+	// began is when the chat first had to wait for a slice.
+	began time.Time
+	// lacked holds, for each slice, how many of its bytes were missing when the chat first had to wait. It is nil
+	// until then.
+	lacked []int64
+	// asked says, for each slice, whether the engine has asked for it.
+	asked []bool
+	// reached is the highest layer whose experts the engine has asked for, or -1 if there is none yet.
+	reached int
+	// share is the highest FirstToken.Share that has been reported.
+	share float64
 }
 
-// NewWait takes a function that returns how many of a slice's bytes are not here. Until the first layer has been
-// asked for, the chat is expected to need firstGuess of the experts.
+// NewWait returns the Wait of a new chat. The function lacking returns how many of a slice's bytes are not on the
+// disk. Until the engine reaches the first layer, the chat is expected to need the fraction firstGuess of the experts.
 func NewWait(layout *manifest.Layout, lacking func(slice int) int64, firstGuess float64) *Wait {
 	return &Wait{layout: layout, lacking: lacking, firstGuess: firstGuess, reached: -1}
 }
@@ -83,17 +95,20 @@ func (w *Wait) Ask(indexes []int, now time.Time) {
 		if !slices.ContainsFunc(indexes, func(i int) bool { return w.lacking(i) > 0 }) {
 			return
 		}
-		w.began, w.lacked, w.asked = now, make([]int64, w.layout.Len()), make([]bool, w.layout.Len())
+		w.began = now
+		w.lacked = make([]int64, w.layout.Len())
+		w.asked = make([]bool, w.layout.Len())
 		for i := range w.lacked {
 			w.lacked[i] = w.lacking(i)
 		}
 	}
 	for _, i := range indexes {
-		w.asked[i], w.reached = true, max(w.reached, w.layout.Layer(i))
+		w.asked[i] = true
+		w.reached = max(w.reached, w.layout.Layer(i))
 	}
 }
 
-// Estimate returns nil unless the chat has had to wait for weights.
+// Estimate returns the current estimate, or nil if the chat has not had to wait for weights.
 func (w *Wait) Estimate(now time.Time) *FirstToken {
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -109,50 +124,63 @@ func (w *Wait) Estimate(now time.Time) *FirstToken {
 	return f
 }
 
-// tally sums some slices' bytes.
+// tally adds up the bytes of a group of slices.
 type tally struct {
-	lacked, arrived       float64
-	needed, neededArrived float64 // the same, of those that the engine has asked for
+	// lacked is how many bytes were missing when the wait began, and arrived is how many of those have come since.
+	lacked, arrived float64
+	// needed and neededArrived count the missing and the arrived bytes of only the slices that the engine has asked
+	// for.
+	needed, neededArrived float64
 }
 
-// bytes returns how much of what the first token needs has arrived during the wait, and how much has yet to.
+// bytes returns how many of the bytes that the first token needs have arrived during the wait, and how many have not.
 func (w *Wait) bytes() (done, left float64) {
 	tallies := w.tallies()
-	dense, layers := tallies[0], tallies[1:]
-	done, left = dense.arrived, dense.lacked-dense.arrived
+	dense := tallies[0]
+	layers := tallies[1:]
+	done = dense.arrived
+	left = dense.lacked - dense.arrived
 
 	var seenLacked, seenNeeded float64
 	for _, t := range layers[:w.reached+1] {
-		done, left = done+t.neededArrived, left+t.needed-t.neededArrived
-		seenLacked, seenNeeded = seenLacked+t.lacked, seenNeeded+t.needed
+		done += t.neededArrived
+		left += t.needed - t.neededArrived
+		seenLacked += t.lacked
+		seenNeeded += t.needed
 	}
 	share := w.firstGuess
 	if seenLacked > 0 {
 		share = seenNeeded / seenLacked
 	}
 	for _, t := range layers[w.reached+1:] {
-		// What has come early was fetched because it is likely to be needed.
+		// A slice that arrives before the engine reaches its layer was prefetched because it is likely to be needed,
+		// so it counts as progress.
 		early := min(t.arrived, share*t.lacked)
-		done, left = done+early, left+share*t.lacked-early
+		done += early
+		left += share*t.lacked - early
 	}
 	return done, left
 }
 
-// tallies returns one for the dense slices, and then one for each layer.
+// tallies returns a tally of the dense slices, followed by a tally of each layer's experts.
 func (w *Wait) tallies() []tally {
 	tallies := make([]tally, 1+w.layout.Layers())
 	for i, lacked := range w.lacked {
-		// A chat needs so few of a lookup table's pages that they count only once they are asked for.
+		// A chat needs very few of a lookup table's pages, so a page counts only after the engine has asked for it.
 		if lacked == 0 || (w.layout.IsPage(i) && !w.asked[i]) {
 			continue
 		}
-		t, arrived := &tallies[1+w.layout.Layer(i)], max(lacked-w.lacking(i), 0)
+		t := &tallies[1+w.layout.Layer(i)]
+		arrived := max(lacked-w.lacking(i), 0)
 		if w.asked[i] && w.layout.Layer(i) < w.reached {
-			arrived = lacked // the engine has moved on, though a small cache may have dropped it since
+			// The engine has passed this layer, so the slice did arrive, even if a small cache has evicted it since.
+			arrived = lacked
 		}
-		t.lacked, t.arrived = t.lacked+float64(lacked), t.arrived+float64(arrived)
+		t.lacked += float64(lacked)
+		t.arrived += float64(arrived)
 		if w.asked[i] {
-			t.needed, t.neededArrived = t.needed+float64(lacked), t.neededArrived+float64(arrived)
+			t.needed += float64(lacked)
+			t.neededArrived += float64(arrived)
 		}
 	}
 	return tallies

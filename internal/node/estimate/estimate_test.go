@@ -15,8 +15,12 @@ import (
 
 func layout(t *testing.T) *manifest.Layout {
 	t.Helper()
-	spec, path := synth.DefaultSpec(), filepath.Join(t.TempDir(), "model.gguf")
-	spec.Layers, spec.Experts, spec.SliceBytes, spec.DenseBytes = 40, 64, 2000, 40_000
+	spec := synth.DefaultSpec()
+	path := filepath.Join(t.TempDir(), "model.gguf")
+	spec.Layers = 40
+	spec.Experts = 64
+	spec.SliceBytes = 2000
+	spec.DenseBytes = 40_000
 	if err := synth.Generate(path, spec); err != nil {
 		t.Fatal(err)
 	}
@@ -32,14 +36,15 @@ func layout(t *testing.T) *manifest.Layout {
 	return l
 }
 
-// A steady link brings one slice a second.
+// The simulated link in this test downloads exactly one slice a second.
 func TestTheEstimateIsCloseFromAFifthOfTheWaitOn(t *testing.T) {
 	l := layout(t)
 	for name, test := range map[string]struct{ used, cached float64 }{
 		"a short prompt": {0.15, 0}, "a long one": {0.9, 0}, "a second chat": {0.6, 0.5},
 	} {
 		rng := rand.New(rand.NewPCG(1, 2))
-		here, asks := make([]bool, l.Len()), make([][]int, 1+l.Layers())
+		here := make([]bool, l.Len())
+		asks := make([][]int, 1+l.Layers())
 		var total float64
 		for i := range here {
 			here[i] = rng.Float64() < test.cached
@@ -68,7 +73,8 @@ func TestTheEstimateIsCloseFromAFifthOfTheWaitOn(t *testing.T) {
 				here[i] = true
 				elapsed++
 				got := w.Estimate(now())
-				// The last layers' picks are too few to foretell to within 30% of what is left.
+				// Near the end, too few experts are left for an estimate within 30%, so an error of a twentieth of the
+				// whole wait is allowed too.
 				if miss := math.Abs(got.LeftS - (total - elapsed)); elapsed >= total/5 && miss > max(0.3*(total-elapsed), total/20) {
 					t.Fatalf("%s: after %v s of %v it said %.0f s more", name, elapsed, total, got.LeftS)
 				}

@@ -11,7 +11,8 @@ import (
 )
 
 func TestPace(t *testing.T) {
-	// This is about DeepSeek-V3: 10 GB of dense weights, and 58 layers of 256 experts of 25 MB.
+	// The model has roughly the shape of DeepSeek-V3: 10 GB of dense weights, and 58 layers of 256 experts of 25 MB
+	// each.
 	const gb, denseBytes, stackBytes = 1e9, 10e9, 256 * 25e6
 	header := &gguf.Header{Metadata: gguf.Metadata{{Key: gguf.KeyArchitecture, Value: "deepseek2"}, {Key: "deepseek2.expert_used_count", Value: uint32(8)}}}
 	for layer := range int64(58) {
@@ -23,10 +24,10 @@ func TestPace(t *testing.T) {
 		t.Fatal(err)
 	}
 	for _, test := range []struct {
-		name                    string
-		memoryBytes, roomBytes  int64
-		leastTokenS, mostTokenS float64
-		hopeless                bool
+		name                   string
+		memoryBytes, roomBytes int64
+		minTokenS, maxTokenS   float64
+		hopeless               bool
 	}{
 		{"it fits the RAM", 512 * gb, 1000 * gb, 0.4, 0.5, false},
 		{"it fits the disk", 64 * gb, 1000 * gb, 3, 5, true},
@@ -36,7 +37,7 @@ func TestPace(t *testing.T) {
 			MemoryBytes: test.memoryBytes, RoomBytes: test.roomBytes, ComputeBytesPerS: 50 * gb, HashBytesPerS: 20 * gb,
 			DiskBytesPerS: func() float64 { return 2 * gb }, DownloadBytesPerS: 0.125 * gb,
 		})
-		if s := pace.TokenS(); s < test.leastTokenS || s > test.mostTokenS || pace.Hopeless() != test.hopeless {
+		if s := pace.TokenS(); s < test.minTokenS || s > test.maxTokenS || pace.Hopeless() != test.hopeless {
 			t.Errorf("%s: got %+v", test.name, pace)
 		}
 	}

@@ -14,19 +14,21 @@ import (
 )
 
 const (
-	// maxProbeBytes is more than a processor's caches hold.
+	// maxProbeBytes is the most memory that MeasureCompute reads. It is more than a processor's caches hold.
 	maxProbeBytes = 256 << 20
-	// probeRounds are timed, and the best counts, since other programs can only slow one down.
+	// probeRounds is how often each measurement is repeated. The fastest round counts, since other programs can only
+	// slow a round down.
 	probeRounds = 3
-	// computeShare is how llama.cpp's speed on quantised weights compares with that of just adding them up.
+	// computeShare is llama.cpp's speed on quantised weights, as a fraction of the speed of a loop that only adds them
+	// up.
 	computeShare = 0.6
 
 	diskProbeBytes = 64 << 20
-	// assumedDiskBytesPerS, that of a SATA SSD, stands in for a disk that cannot be measured.
+	// assumedDiskBytesPerS is used for a disk that cannot be measured. It is the speed of a SATA SSD.
 	assumedDiskBytesPerS = 500e6
 )
 
-// MeasureCompute returns Machine.ComputeBytesPerS, for a model of some size. It takes a fraction of a second.
+// MeasureCompute measures Machine.ComputeBytesPerS for a model of the given size. It takes a fraction of a second.
 func MeasureCompute(threads int, modelBytes int64) float64 {
 	words := make([]uint64, max(min(modelBytes, maxProbeBytes)/8, int64(threads)))
 	inParallel := func(work func([]uint64)) {
@@ -38,10 +40,12 @@ func MeasureCompute(threads int, modelBytes int64) float64 {
 	}
 	inParallel(func(part []uint64) {
 		for i := range part {
-			part[i] = 1 // Memory that has never been written is all one page.
+			// The system maps all unwritten memory to one page, which would be read from the processor's cache.
+			part[i] = 1
 		}
 	})
-	var total atomic.Uint64 // It keeps the compiler from dropping the loop.
+	// Storing the total keeps the compiler from removing the loop that adds the words up.
+	var total atomic.Uint64
 	sum := func(part []uint64) {
 		var s uint64
 		for _, word := range part {
@@ -52,7 +56,7 @@ func MeasureCompute(threads int, modelBytes int64) float64 {
 	return computeShare * bestRate(8*len(words), func() { inParallel(sum) })
 }
 
-// MeasureHashing returns Machine.HashBytesPerS.
+// MeasureHashing measures Machine.HashBytesPerS.
 func MeasureHashing() float64 {
 	data := make([]byte, 4<<20)
 	return bestRate(len(data), func() { manifest.Sum(data) })
@@ -71,8 +75,8 @@ func rateSince(began time.Time, bytes int) float64 {
 	return float64(bytes) / max(time.Since(began), time.Microsecond).Seconds()
 }
 
-// MeasureDisk returns the speed of the disk that holds dir, by means of a temporary file. That is its speed
-// of reading where the system can be told to forget a file's pages, and elsewhere its speed of writing.
+// MeasureDisk measures the speed of the disk that holds dir, with a temporary file. It measures reading if the system
+// can drop the file from its page cache, and otherwise writing.
 func MeasureDisk(dir string) float64 {
 	f, err := os.CreateTemp(dir, "disk-probe.*")
 	if err != nil {
@@ -81,7 +85,8 @@ func MeasureDisk(dir string) float64 {
 	defer os.Remove(f.Name())
 	defer f.Close()
 	data := make([]byte, diskProbeBytes)
-	_, _ = rand.Read(data) // It cannot fail. A disk might compress anything less random.
+	// The data is random so that the disk cannot compress it. rand.Read never fails.
+	_, _ = rand.Read(data)
 
 	began := time.Now()
 	_, err = f.Write(data)

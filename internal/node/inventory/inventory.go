@@ -17,7 +17,8 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/store"
 )
 
-// catalogTimeout is within the ten seconds that chat front ends wait for a list of models.
+// catalogTimeout is how long List waits for a first catalogue. It is less than the ten seconds that chat programs wait
+// for a list of models.
 const catalogTimeout = 8 * time.Second
 
 // Config holds the parts of a volunteer that an Inventory looks at.
@@ -42,8 +43,8 @@ func New(cfg Config) *Inventory {
 	return &Inventory{cfg}
 }
 
-// List returns the catalogue's models, and then the retired versions that have slices here.
-// Offline, the catalogue is the last that it heard of.
+// List returns the catalogue's models, followed by the retired versions that have slices on the disk. It calls
+// describe for each one whose manifest is here. If no tracker answers, it uses the last catalogue that it received.
 func (inv *Inventory) List(ctx context.Context, describe func(*manifest.Manifest) Model) ([]Model, error) {
 	timeout := time.After(catalogTimeout)
 	if paused := inv.cfg.Paused(); paused != nil && inv.cfg.Metadata.Catalog().Version == 0 {
@@ -98,7 +99,7 @@ func (inv *Inventory) Describe(m *manifest.Manifest) Model {
 	return model
 }
 
-// Freshen gives the trackers a moment to send a newer catalogue, or to confirm this one.
+// Freshen waits a moment for the trackers to send a newer catalogue, or to confirm that this one is the newest.
 func (inv *Inventory) Freshen(ctx context.Context) {
 	if inv.cfg.Paused() == nil {
 		inv.cfg.Trackers.Freshen(ctx)
@@ -111,7 +112,8 @@ func (inv *Inventory) Listed(m *manifest.Manifest) bool {
 	return ok
 }
 
-// Fate says what the operator has done with a retired version.
+// Fate says what the operator has done with a version that is no longer listed: it returns Replaced, Withdrawn or
+// Disowned.
 func (inv *Inventory) Fate(m *manifest.Manifest) string {
 	if inv.cfg.Metadata.Disowned(m.Hash()) {
 		return Disowned

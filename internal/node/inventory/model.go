@@ -5,28 +5,39 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 )
 
-// What may have become of a version that the catalogue no longer lists.
+// These say why the catalogue no longer lists a version of a model.
 const (
-	Replaced  = "replaced"
+	// Replaced means that the operator has published another version under the same name.
+	Replaced = "replaced"
+	// Withdrawn means that the operator has removed the model from the catalogue.
 	Withdrawn = "withdrawn"
-	Disowned  = "disowned" // only a stolen key vouches for it, so its bare name never stands for it
+	// Disowned means that the version was signed only with a key that has been stolen. A user gets it only by asking
+	// for NAME@VERSION.
+	Disowned = "disowned"
 )
 
 // Model describes a published model, and how much of it is on this machine.
 type Model struct {
 	catalog.Model
-	Version     string `json:"version"`
-	Retired     string `json:"retired,omitzero"` // Replaced, Withdrawn, Disowned, or empty for a listed model
-	Layers      int    `json:"layers,omitzero"`  // this and Experts are known once the manifest has been fetched
-	Experts     int    `json:"experts,omitzero"`
-	LocalSlices int    `json:"local_slices"`
-	LocalBytes  int64  `json:"local_bytes"`
-	Loaded      bool   `json:"loaded,omitzero"`      // an engine is kept ready for it
-	IdleGoal    Goal   `json:"idle_goal,omitzero"`   // what of it is fetched while the link is idle
-	IdleHalted  string `json:"idle_halted,omitzero"` // why that is not going on just now
+	// Version is the start of the hash of the model's manifest.
+	Version string `json:"version"`
+	// Retired is Replaced, Withdrawn or Disowned, or is empty if the catalogue lists this version.
+	Retired string `json:"retired,omitzero"`
+	// Layers and Experts are zero until the model's manifest has been fetched.
+	Layers  int `json:"layers,omitzero"`
+	Experts int `json:"experts,omitzero"`
+	// LocalSlices and LocalBytes say how much of the model is on this machine's disk.
+	LocalSlices int   `json:"local_slices"`
+	LocalBytes  int64 `json:"local_bytes"`
+	// Loaded means that a chatter has the model in memory, ready for the next chat.
+	Loaded bool `json:"loaded,omitzero"`
+	// IdleGoal says how much of the model a chatter fetches in the background.
+	IdleGoal Goal `json:"idle_goal,omitzero"`
+	// IdleHalted, unless it is empty, says why the chatter is not fetching the model in the background just now.
+	IdleHalted string `json:"idle_halted,omitzero"`
 }
 
-// Ref returns what a user types to get this very version.
+// Ref returns the name that a user types to get exactly this version of the model.
 func (m Model) Ref() string {
 	if m.Retired == "" {
 		return m.Name
@@ -34,7 +45,7 @@ func (m Model) Ref() string {
 	return m.Name + "@" + m.Version
 }
 
-// versionOf returns the start of a manifest's hash, which is the same on every machine.
+// versionOf returns the short name of a version: the start of its manifest's hash, which is the same on every machine.
 func versionOf(h manifest.Hash) string { return h.String()[:12] }
 
 // FullName returns NAME@VERSION, which a user types to get exactly this version of a model.
@@ -43,10 +54,15 @@ func FullName(m *manifest.Manifest) string { return m.Name() + "@" + versionOf(m
 // Goal says how much of a model a chatter fetches while its link is idle.
 type Goal string
 
-// The goals.
+// These are the goals that a chatter can have for a model.
 const (
-	GoalNone   Goal = ""
-	GoalLikely Goal = "likely" // what the next turn is more likely than not to need; only for the model last chosen
-	GoalFill   Goal = "fill"   // all of it, because its chats need most of it; GoalLikely turns into this by itself
-	GoalWhole  Goal = "whole"  // all of it, because its user has asked
+	// GoalNone fetches nothing of the model in the background.
+	GoalNone Goal = ""
+	// GoalLikely fetches the slices that the next turn will probably need. Only the model that was last chosen can
+	// have this goal.
+	GoalLikely Goal = "likely"
+	// GoalFill fetches the whole model, because its chats need most of it. GoalLikely turns into this goal by itself.
+	GoalFill Goal = "fill"
+	// GoalWhole fetches the whole model, because the user has asked for that.
+	GoalWhole Goal = "whole"
 )

@@ -6,10 +6,11 @@ import (
 	"time"
 )
 
-// Hours are parts of every day in local time, written like 22:00-07:00 or 9-12,14-17. It is a command-line flag value.
+// Hours are ranges of local time that repeat every day, written like 22:00-07:00 or 9-12,14-17. Hours can be the value
+// of a command-line flag.
 type Hours []span
 
-// A span is in minutes since midnight. It passes midnight if it ends before it starts.
+// A span is one range of time, in minutes since midnight. If to is less than from, the span runs past midnight.
 type span struct{ from, to int }
 
 const minutesPerDay = 24 * 60
@@ -22,10 +23,10 @@ func (h Hours) String() string {
 	return strings.Join(spans, ",")
 }
 
-// Type names the value in a command's help.
+// Type returns the word that a command's help shows for this kind of value.
 func (*Hours) Type() string { return "hours" }
 
-// Set parses text into h. An empty text is no hours.
+// Set parses text into h. An empty text means no hours at all.
 func (h *Hours) Set(text string) error {
 	var spans Hours
 	for part := range strings.FieldsFuncSeq(text, func(r rune) bool { return r == ',' }) {
@@ -33,7 +34,7 @@ func (h *Hours) Set(text string) error {
 		from, fromOK := parseMinute(fromText)
 		to, toOK := parseMinute(toText)
 		if !fromOK || !toOK || from == to {
-			return fmt.Errorf("%q is not a part of the day such as 22:00-07:00 or 9-17", part)
+			return fmt.Errorf("%q is not a range of hours; write one such as 22:00-07:00 or 9-17", part)
 		}
 		spans = append(spans, span{from, to})
 	}
@@ -56,11 +57,18 @@ func parseMinute(text string) (minute int, ok bool) {
 
 func minuteOf(t time.Time) int { return t.Hour()*60 + t.Minute() }
 
+func (s span) contains(minute int) bool {
+	if s.to < s.from {
+		return s.from <= minute || minute < s.to
+	}
+	return s.from <= minute && minute < s.to
+}
+
 // Contain reports whether t is within the hours.
 func (h Hours) Contain(t time.Time) bool {
 	now := minuteOf(t)
 	for _, s := range h {
-		if (s.from <= now && now < s.to) || (s.to < s.from && (s.from <= now || now < s.to)) {
+		if s.contains(now) {
 			return true
 		}
 	}

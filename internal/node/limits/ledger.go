@@ -11,26 +11,30 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/durable"
 )
 
-// believeClockAfter is how long a clock must show an earlier month than the ledger's, before
-// the ledger is taken to have been written by a clock that was ahead.
+// believeClockAfter is how long the clock must show an earlier month than the ledger does before the clock is
+// believed. The ledger is then assumed to have been written while the clock was ahead.
 const believeClockAfter = 12 * time.Hour
 
-// Totals is all the traffic of a data folder, headers and messages included.
+// Totals counts all the traffic of the nodes in one data folder, including protocol headers and control messages.
 type Totals struct {
 	Since         time.Time `json:"since"`
 	SentBytes     int64     `json:"sent_bytes"`
 	ReceivedBytes int64     `json:"received_bytes"`
 }
 
-// ledger adds traffic up across restarts.
+// ledger keeps the counts of traffic on the disk, so that they survive restarts.
 type ledger struct {
 	Totals
+	// Month is the calendar month that is being counted, written like 2027-01.
 	Month string `json:"month"`
-	Bytes int64  `json:"bytes"` // sent and received in Month
-	// Doubted is a later month that was given up on the clock's word. If the clock comes back to it, the count goes on.
+	// Bytes is how much was sent and received in the month that is being counted.
+	Bytes int64 `json:"bytes"`
+	// Doubted is a later month that the ledger left because the clock went back. If the clock returns to that month,
+	// the count goes on and does not start from zero.
 	Doubted string `json:"doubted,omitempty"`
 
-	aheadSince time.Time // zero unless Month is later than the clock's
+	// aheadSince is when the clock first showed an earlier month than the ledger's. It is zero while the two agree.
+	aheadSince time.Time
 }
 
 func readLedger(path string) (l ledger, _ error) {
@@ -47,21 +51,25 @@ func readLedger(path string) (l ledger, _ error) {
 	return l, nil
 }
 
-// add records traffic, and brings the ledger up to now. Only a later month starts from zero,
-// since a machine that has just started may not know the date yet.
+// add records traffic, and moves the ledger to the current month. The count starts from zero only when the month moves
+// forward, since a machine that has just started may show a date in the past.
 func (l *ledger) add(now time.Time, sentBytes, receivedBytes int64) {
 	switch month := now.Format("2006-01"); {
 	case month > l.Month:
 		if month != l.Doubted {
 			l.Bytes = 0
 		}
-		l.Month, l.Doubted, l.aheadSince = month, "", time.Time{}
+		l.Month = month
+		l.Doubted = ""
+		l.aheadSince = time.Time{}
 	case month == l.Month:
 		l.aheadSince = time.Time{}
 	case l.aheadSince.IsZero():
 		l.aheadSince = now
 	case now.Sub(l.aheadSince) > believeClockAfter:
-		l.Month, l.Doubted, l.aheadSince = month, max(l.Month, l.Doubted), time.Time{}
+		l.Doubted = max(l.Month, l.Doubted)
+		l.Month = month
+		l.aheadSince = time.Time{}
 	}
 	if l.Since.IsZero() {
 		l.Since = now.Round(time.Second)

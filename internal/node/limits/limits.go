@@ -1,7 +1,7 @@
-// Package limits holds a volunteer's nodes to what their owner allows, and counts their traffic.
+// Package limits keeps a volunteer's nodes within the limits that their owner has set, and counts their traffic.
 //
-// A node that may not move data, whether by the clock, the month's cap or its owner's word, leaves the swarm
-// altogether. If it stayed and refused to send, the trackers would go on counting copies that nobody can fetch.
+// A node leaves the swarm altogether during its quiet hours, after it has used its monthly cap, and while its owner
+// has paused it. If it stayed and refused to send, the trackers would go on counting copies that nobody can fetch.
 package limits
 
 import (
@@ -18,23 +18,29 @@ import (
 )
 
 const (
-	// checkEvery bounds how far a fast link can run over the monthly cap.
+	// checkEvery is how often the traffic is counted. A node can exceed its monthly cap by what it moves in this time.
 	checkEvery = time.Second
-	// saveEvery bounds how much traffic a crash can forget.
+	// saveEvery is how often the counts are written to the disk. A crash loses the count of at most this much time.
 	saveEvery = time.Minute
 )
 
-// Limits are what an owner allows. A cap of zero is none.
+// Limits are the limits that a volunteer has set. For each cap, zero means no cap.
 type Limits struct {
+	// Disk caps the donor's slices and Cache caps the chatter's. Headroom is how much of the disk both leave free.
 	Disk, Cache, Headroom  units.Bytes
 	MaxUpload, MaxDownload units.BytesPerS
-	MonthlyCap             units.Bytes // sent and received together, in a calendar month of local time
-	QuietHours             Hours
-	Paused, Offline        bool
-	NoIdleFetch, NoFill    bool
+	// MonthlyCap caps the bytes sent and received together in a calendar month of local time.
+	MonthlyCap units.Bytes
+	// QuietHours are the times of day at which the nodes move no data.
+	QuietHours Hours
+	// Paused and Offline both stop all traffic. A node that starts with Offline also listens only on loopback.
+	Paused, Offline bool
+	// NoIdleFetch stops all fetching in the background. NoFill stops only fetching the rest of a model that the user
+	// has not asked for in full.
+	NoIdleFetch, NoFill bool
 }
 
-// For returns the limits of the node in a role, after so much traffic this month.
+// For returns the limits of the node in the given role, when monthBytes have been sent and received this month.
 func (l Limits) For(role wire.Role, monthBytes int64) node.Limits {
 	disk := l.Cache
 	if role == wire.Donor {
@@ -47,7 +53,7 @@ func (l Limits) For(role wire.Role, monthBytes int64) node.Limits {
 	}
 }
 
-// idleHaltReason says why nothing may be fetched ahead of need, or is empty if it may.
+// idleHaltReason returns the reason why nothing may be fetched in the background, or "" if that is allowed.
 func (l Limits) idleHaltReason(monthBytes int64) string {
 	switch {
 	case l.NoIdleFetch:
@@ -58,7 +64,7 @@ func (l Limits) idleHaltReason(monthBytes int64) string {
 	return ""
 }
 
-// pauseReason says why no data may move, or is empty if it may.
+// pauseReason returns the reason why the nodes may not use the network, or "" if they may.
 func (l Limits) pauseReason(now time.Time, monthBytes int64) string {
 	switch {
 	case l.Offline:
@@ -80,10 +86,12 @@ type subject interface {
 	Traffic() (sentBytes, receivedBytes int64)
 }
 
+// member is a node that an Enforcer controls.
 type member struct {
 	subject
-	role                     wire.Role
-	sentBytes, receivedBytes int64 // of its traffic, what the ledger has
+	role wire.Role
+	// sentBytes and receivedBytes are how much of the node's traffic has been added to the ledger.
+	sentBytes, receivedBytes int64
 }
 
 // Enforcer applies Limits to the nodes of one process. It is safe for concurrent use.
@@ -92,21 +100,26 @@ type Enforcer struct {
 	log     *slog.Logger
 	stop    context.CancelFunc
 	running sync.WaitGroup
-	saved   ledger // what is on disk; only run and Close use it
+	// saved is the ledger as it is on the disk. Only run and Close use it.
+	saved ledger
 
-	mu         sync.Mutex
-	limits     Limits
-	ledger     ledger
-	members    []member
-	reason     string // why the nodes are paused
-	idleHalted string // why they fetch nothing ahead of need
+	mu      sync.Mutex
+	limits  Limits
+	ledger  ledger
+	members []member
+	// reason says why the nodes are paused, or is empty if they are not.
+	reason string
+	// idleHalted says why the nodes may not fetch in the background, or is empty if they may.
+	idleHalted string
 }
 
-// Open starts an Enforcer whose counts are kept in the file at ledgerPath. The caller must hold the data folder.
+// Open starts an Enforcer that keeps its counts in the file at ledgerPath. The caller must have locked the data
+// folder.
 func Open(ledgerPath string, l Limits, log *slog.Logger) (*Enforcer, error) {
 	book, err := readLedger(ledgerPath)
 	if err != nil && l.MonthlyCap > 0 {
-		return nil, err // guessing zero could cost the owner money
+		// Counting from zero again could exceed the monthly cap, which may cost the owner money.
+		return nil, err
 	}
 	ctx, stop := context.WithCancel(context.Background())
 	e := &Enforcer{path: ledgerPath, log: log, stop: stop, saved: book, limits: l, ledger: book}
@@ -115,7 +128,7 @@ func Open(ledgerPath string, l Limits, log *slog.Logger) (*Enforcer, error) {
 	return e, nil
 }
 
-// Close saves the counts. Close the nodes first, so that all their traffic is in them.
+// Close saves the counts of traffic. Close the nodes first, so that all their traffic is counted.
 func (e *Enforcer) Close() {
 	e.stop()
 	e.running.Wait()
@@ -124,7 +137,8 @@ func (e *Enforcer) Close() {
 }
 
 func (e *Enforcer) run(ctx context.Context) {
-	checks, saves := time.Tick(checkEvery), time.Tick(saveEvery)
+	checks := time.Tick(checkEvery)
+	saves := time.Tick(saveEvery)
 	for {
 		select {
 		case <-ctx.Done():
@@ -177,11 +191,13 @@ func (e *Enforcer) add(s subject, role wire.Role) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	e.members = append(e.members, member{subject: s, role: role})
-	s.SetLimits(e.limits.For(role, e.ledger.Bytes)) // they may have changed while it started
+	// The limits may have changed while the node was starting.
+	s.SetLimits(e.limits.For(role, e.ledger.Bytes))
 	s.SetPaused(e.reason)
 }
 
-// Set replaces the limits. They are in force when it returns, except as node.Volunteer.SetLimits says.
+// Set replaces the limits. They apply when it returns, except that deleting slices to meet a lower disk cap may take a
+// minute.
 func (e *Enforcer) Set(l Limits) {
 	e.mu.Lock()
 	e.limits = l
@@ -190,6 +206,7 @@ func (e *Enforcer) Set(l Limits) {
 	e.check()
 }
 
+// apply passes the current limits to every node. The caller must hold e.mu.
 func (e *Enforcer) apply() {
 	e.idleHalted = e.limits.idleHaltReason(e.ledger.Bytes)
 	for _, m := range e.members {
@@ -207,7 +224,8 @@ func (e *Enforcer) check() (changed bool) {
 		m := &e.members[i]
 		sentBytes, receivedBytes := m.Traffic()
 		e.ledger.add(now, sentBytes-m.sentBytes, receivedBytes-m.receivedBytes)
-		m.sentBytes, m.receivedBytes = sentBytes, receivedBytes
+		m.sentBytes = sentBytes
+		m.receivedBytes = receivedBytes
 	}
 
 	if e.limits.idleHaltReason(e.ledger.Bytes) != e.idleHalted {
@@ -233,7 +251,7 @@ func (e *Enforcer) save() {
 		return
 	}
 	if err := book.save(e.path); err != nil {
-		e.log.Warn("cannot record the traffic", "error", err)
+		e.log.Warn("cannot save the count of this month's traffic, so a restart may lose some of it", "error", err)
 		return
 	}
 	e.saved = book
@@ -242,12 +260,13 @@ func (e *Enforcer) save() {
 // Status describes a volunteer's traffic, as of the last second.
 type Status struct {
 	Totals
-	MonthBytes      int64  `json:"month_bytes"`
-	MonthlyCapBytes int64  `json:"monthly_cap_bytes"`
-	Paused          string `json:"paused"` // why, or empty
+	MonthBytes      int64 `json:"month_bytes"`
+	MonthlyCapBytes int64 `json:"monthly_cap_bytes"`
+	// Paused says why the nodes are paused, or is empty if they are not.
+	Paused string `json:"paused"`
 }
 
-// Status returns the counts, and whether the nodes are paused.
+// Status returns the counts of traffic, and whether the nodes are paused.
 func (e *Enforcer) Status() Status {
 	e.mu.Lock()
 	defer e.mu.Unlock()

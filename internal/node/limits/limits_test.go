@@ -14,7 +14,7 @@ import (
 
 const day = 24 * time.Hour
 
-// sender is a node that sends a byte when told to, unless it is paused.
+// sender is a fake node, which records whether it is paused and how many bytes it has sent.
 type sender struct {
 	paused atomic.Bool
 	sent   atomic.Int64
@@ -24,7 +24,7 @@ func (*sender) SetLimits(node.Limits)     {}
 func (s *sender) SetPaused(reason string) { s.paused.Store(reason != "") }
 func (s *sender) Traffic() (int64, int64) { return s.sent.Load(), 0 }
 
-// runFor runs a node that moves one byte a second, and returns how many it moved.
+// runFor runs a fake node that sends one byte a second unless it is paused, and returns how many bytes it sent.
 func runFor(t *testing.T, d time.Duration, ledgerPath string, l Limits) int64 {
 	e, err := Open(ledgerPath, l, slog.New(slog.DiscardHandler))
 	if err != nil {
@@ -59,7 +59,8 @@ func TestAClockThatIsSetBackRenewsNothing(t *testing.T) {
 func TestAClockThatWasOnceAheadDoesNotStopRenewal(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		time.Sleep(2 * day)
-		ahead, path := ledger{Month: "2036-02", Bytes: 100}, filepath.Join(t.TempDir(), "traffic.json")
+		ahead := ledger{Month: "2036-02", Bytes: 100}
+		path := filepath.Join(t.TempDir(), "traffic.json")
 		if err := ahead.save(path); err != nil {
 			t.Fatal(err)
 		}
@@ -75,7 +76,8 @@ func TestAClockThatWasOnceAheadDoesNotStopRenewal(t *testing.T) {
 
 func TestCapHoldsAcrossRestartsAndRenewsMonthly(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		time.Sleep(2 * day) // clear of the month's edge in every time zone
+		// Two days into the month, every time zone agrees on which month it is.
+		time.Sleep(2 * day)
 		path := filepath.Join(t.TempDir(), "traffic.json")
 		for _, step := range []struct {
 			name string

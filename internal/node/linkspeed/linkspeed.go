@@ -1,8 +1,9 @@
 // Package linkspeed remembers how fast a node's link is, across restarts.
 //
-// The governor learns a link's capacity only by filling it. Until then a fast donor is asked for little, and a chat on
-// a fast downlink does not know that it is late. The remembered capacities stand in for that time. They only guide
-// what the node asks for and tells others. They never pace its sending, so a false one cannot flood a slower link.
+// The governor learns a link's capacity only by filling it. Until then, a fast donor is asked for too little, and a
+// chat on a fast downlink cannot tell that its slices are late. The remembered capacities are used during that time.
+// They guide only what the node asks for and what it tells others. They never set its rate of sending, so a wrong one
+// cannot flood a slower link.
 package linkspeed
 
 import (
@@ -20,7 +21,8 @@ import (
 const (
 	// saveEvery is how often the capacities are written to the disk, if they have changed.
 	saveEvery = time.Minute
-	// The governor allows less than twice what a link has carried. Once it allows outgrown times a capacity, the link is faster than that.
+	// outgrown is the factor at which a remembered capacity is discarded. The governor never allows twice the rate
+	// that a link has carried, so if it allows twice the remembered capacity, the link has become faster.
 	outgrown = 2
 )
 
@@ -33,7 +35,7 @@ type Memory struct {
 	saved    record
 }
 
-// record is the content of the file.
+// record is what the file of remembered capacities holds.
 type record struct {
 	UpBytesPerS   int64 `json:"up_bytes_per_s"`
 	DownBytesPerS int64 `json:"down_bytes_per_s"`
@@ -49,7 +51,8 @@ func Open(path string, governed func() network.Rates, log *slog.Logger) *Memory 
 	return m
 }
 
-// Rates returns the governor's rates, with the last known capacity in the place of any that it has not measured.
+// Rates returns the governor's rates. For a direction whose capacity the governor has not measured yet, it gives the
+// remembered capacity.
 func (m *Memory) Rates() network.Rates {
 	rates := m.governed()
 	rates.UpCapacityBytesPerS = m.up.update(rates.UpCapacityBytesPerS, rates.UpBytesPerS)
@@ -93,7 +96,8 @@ func (m *Memory) save() error {
 // capacity is the last known capacity of one direction of the link, or zero if there is none.
 type capacity struct{ bytesPerS atomic.Int64 }
 
-// update takes what the governor has measured, if anything, and what it allows. It returns the capacity to go by.
+// update returns the capacity to use, and remembers it. It takes the capacity that the governor has measured, or zero,
+// and the rate that the governor allows.
 func (c *capacity) update(measured, allowed int64) int64 {
 	if measured > 0 || allowed > outgrown*c.bytesPerS.Load() {
 		c.bytesPerS.Store(measured)

@@ -25,7 +25,8 @@ func TestCapacitiesOutlastARestartUntilTheLinkShowsOthers(t *testing.T) {
 		ctx, stop := context.WithCancel(t.Context())
 		defer stop()
 		go func() { _ = open(path, measured).Run(ctx) }()
-		time.Sleep(2 * time.Minute) // the node is then killed, so it saves nothing more
+		// The test goes on without stopping Run, as if the node had been killed before its last save.
+		time.Sleep(2 * time.Minute)
 
 		for name, c := range map[string]struct {
 			governed network.Rates

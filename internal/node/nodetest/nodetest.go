@@ -23,7 +23,8 @@ type Swarm struct {
 	Seed     *node.Seed
 	Operator *publish.Folder
 	Model    *manifest.Manifest
-	File     string // the model's full copy
+	// File is the path of the complete model file, which the seed serves.
+	File string
 
 	t      testing.TB
 	invite catalog.Invite
@@ -34,14 +35,18 @@ func New(t *testing.T) *Swarm {
 	t.Helper()
 	file := filepath.Join(t.TempDir(), "model.gguf")
 	spec := synth.DefaultSpec()
-	spec.Layers, spec.Experts, spec.SliceBytes, spec.DenseBytes = 4, 16, 2000, 4000
+	spec.Layers = 4
+	spec.Experts = 16
+	spec.SliceBytes = 2000
+	spec.DenseBytes = 4000
 	if err := synth.Generate(file, spec); err != nil {
 		t.Fatal(err)
 	}
 	return Publish(t, file, publish.Options{Name: spec.Name, ChunkBytes: 500})
 }
 
-// Publish is like New, for a model of the caller's. Each adjustSeed may change the seed's settings.
+// Publish is like New, but publishes the caller's model file. Each adjustSeed may change the seed's settings before it
+// starts.
 func Publish(t testing.TB, file string, opts publish.Options, adjustSeed ...func(*node.Config)) *Swarm {
 	t.Helper()
 	s := &Swarm{t: t, File: file}
@@ -99,7 +104,7 @@ func start[R node.Member](s *Swarm, startRole func(context.Context, node.Config)
 	return n
 }
 
-// Await fails the test unless something comes true within a generous time.
+// Await waits until done returns true, and fails the test if that takes more than a minute.
 func (s *Swarm) Await(what string, done func() bool) {
 	s.t.Helper()
 	for deadline := time.Now().Add(time.Minute); !done(); time.Sleep(20 * time.Millisecond) {

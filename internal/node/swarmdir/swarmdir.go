@@ -1,15 +1,17 @@
-// Package swarmdir keeps what a volunteer knows of each swarm apart, so that joining one costs nothing of another.
+// Package swarmdir keeps a volunteer's files about each swarm in a separate folder, so that joining one swarm loses
+// nothing of another.
 //
 // A node's folder has a folder for each swarm, named by the swarm's root key:
 //
 //	swarms/KEY/library/     the catalogue and the manifests
 //	swarms/KEY/peers.json   the peers to try when no tracker answers
-//	swarms/KEY/voucher      a tracker's word that the donor is established
+//	swarms/KEY/voucher      a tracker's signed statement that the donor has passed probation
 //	swarms/KEY/idle.json    what is being fetched in the background
 //
-// Slices are named by their hashes, so all swarms share one store and its cap.
+// Slices are named by their hashes, so all swarms share one store of slices and one cap on its size.
 //
-// Earlier versions kept one swarm's files in the node's folder itself. Claim moves them.
+// Earlier versions of Kestrel kept one swarm's files directly in the node's folder. Claim moves them to that swarm's
+// folder.
 package swarmdir
 
 import (
@@ -26,7 +28,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/model/metadata"
 )
 
-// What a swarm's folder holds.
+// These are the names of the files and folders in a swarm's folder.
 const (
 	Library = "library"
 	Peers   = "peers.json"
@@ -36,25 +38,31 @@ const (
 
 const swarmsDir = "swarms"
 
-// Claim returns a swarm's folder, after moving the files of an earlier version into place. The caller must hold nodeDir.
+// Claim returns a swarm's folder. It first moves any files that an earlier version of Kestrel left in nodeDir itself.
+// The caller must have locked nodeDir.
 func Claim(nodeDir string, root catalog.Key) string {
 	owner, found := flatOwner(nodeDir, root)
 	if found {
-		_ = move(nodeDir, path(nodeDir, owner)) // on a full disk the files stay, and are used where they are
+		// If the move fails, as on a full disk, the files stay in nodeDir and are used there.
+		_ = move(nodeDir, path(nodeDir, owner))
 	}
 	return Find(nodeDir, root)
 }
 
-// Find returns a swarm's folder, which may not exist yet. It changes nothing, so another process may hold nodeDir.
+// Find returns a swarm's folder, which may not exist yet. It changes nothing, so it works while another process has
+// locked nodeDir.
 func Find(nodeDir string, root catalog.Key) string {
 	dir := path(nodeDir, root)
-	if owner, found := flatOwner(nodeDir, root); found && owner == root && !exists(filepath.Join(dir, Library)) {
+	owner, found := flatOwner(nodeDir, root)
+	notYetMoved := found && owner == root && !exists(filepath.Join(dir, Library))
+	if notYetMoved {
 		return nodeDir
 	}
 	return dir
 }
 
-// Manifests returns the manifests that the node in nodeDir has of one swarm, listed or retired.
+// Manifests returns the manifests that the node in nodeDir has from one swarm, including those of versions that are no
+// longer listed.
 func Manifests(nodeDir string, root catalog.Key) []*manifest.Manifest {
 	library := filepath.Join(Find(nodeDir, root), Library)
 	if !exists(library) {
@@ -79,7 +87,7 @@ func OtherManifests(nodeDir string, except catalog.Key) (manifests []*manifest.M
 
 // swarms returns the root keys of the swarms that have files in nodeDir.
 func swarms(nodeDir string, current catalog.Key) (roots []catalog.Key) {
-	entries, _ := os.ReadDir(filepath.Join(nodeDir, swarmsDir)) // the node may never have run
+	entries, _ := os.ReadDir(filepath.Join(nodeDir, swarmsDir)) // The folder is missing if the node has never run.
 	for _, entry := range entries {
 		var root catalog.Key
 		if root.UnmarshalText([]byte(entry.Name())) == nil {
@@ -92,8 +100,8 @@ func swarms(nodeDir string, current catalog.Key) (roots []catalog.Key) {
 	return roots
 }
 
-// flatOwner returns the swarm whose files lie in nodeDir itself, if any do.
-// If their catalogue is damaged, they are taken to be the current swarm's.
+// flatOwner returns the swarm whose files an earlier version of Kestrel left directly in nodeDir, if there are any. If
+// their catalogue is damaged, they are assumed to belong to the current swarm.
 func flatOwner(nodeDir string, current catalog.Key) (owner catalog.Key, found bool) {
 	library := filepath.Join(nodeDir, Library)
 	if !exists(library) {
@@ -106,12 +114,13 @@ func flatOwner(nodeDir string, current catalog.Key) (owner catalog.Key, found bo
 	return current, true
 }
 
-// move moves a swarm's files. The library says whose they are, so it goes last, and a move that is cut short is resumed.
+// move moves a swarm's files to another folder. The library shows which swarm the files belong to, so it moves last.
+// That lets the next start resume an interrupted move.
 func move(from, to string) error {
 	if err := os.MkdirAll(to, 0o700); err != nil {
 		return err
 	}
-	// After a power cut, the library must not be in a folder that has no name.
+	// The new folder must be on the disk before the library moves into it, or a power cut could lose the library.
 	if err := errors.Join(durable.SyncDir(filepath.Dir(to)), durable.SyncDir(from)); err != nil {
 		return err
 	}
