@@ -66,6 +66,7 @@ type unusedMethods interface{ api.Chatter }
 
 func (scripted) List(context.Context) ([]inventory.Model, error) { return nil, nil }
 func (s scripted) Chatter() (api.Chatter, error)                 { return s, nil }
+func (scripted) ChatFailed(string, error)                        {}
 
 func (scripted) Chat(_ context.Context, model string, req engine.Request, out chatter.Callbacks) (engine.Result, error) {
 	result := engine.Result{PromptTokens: 1, ReplyTokens: 1}

@@ -29,6 +29,10 @@ type Request struct {
 	MaxTokens int
 	// Stop ends the reply where its content would have one of these strings.
 	Stop []string
+
+	// OnAcquire, if it is not nil, is told each group of slices that the engine acquires for this request, just
+	// before the engine waits for them. It is not sent to another process with the request.
+	OnAcquire func(slices []int) `json:"-"`
 }
 
 // Message is one turn of a conversation.

@@ -33,6 +33,7 @@ func (chatFunc) List(context.Context) ([]inventory.Model, error) {
 }
 
 func (f chatFunc) Chatter() (api.Chatter, error) { return fakeChatter{chat: f}, nil }
+func (chatFunc) ChatFailed(string, error)        {}
 
 type fakeChatter struct {
 	api.Chatter

@@ -4,11 +4,9 @@ import (
 	"context"
 	"log/slog"
 
-	"github.com/kestrel-commons/kestrel/internal/engine"
 	"github.com/kestrel-commons/kestrel/internal/httpd/api"
 	"github.com/kestrel-commons/kestrel/internal/httpd/monitor"
 	"github.com/kestrel-commons/kestrel/internal/node"
-	"github.com/kestrel-commons/kestrel/internal/node/chatter"
 	"github.com/kestrel-commons/kestrel/internal/node/inventory"
 )
 
@@ -34,21 +32,9 @@ func (b backend) List(ctx context.Context) ([]inventory.Model, error) {
 	return nodes[len(nodes)-1].(lister).List(ctx) // The last node is the chatter, if one has started.
 }
 
-func (b backend) Chatter() (api.Chatter, error) {
-	n, err := b.chatter()
-	return loggingChatter{n, b.log}, err
-}
+func (b backend) Chatter() (api.Chatter, error) { return b.chatter() }
 
-// loggingChatter logs why a chat failed, since a client that has waited long may say only that it was cut off.
-type loggingChatter struct {
-	*node.Chatter
-	log *slog.Logger
-}
-
-func (c loggingChatter) Chat(ctx context.Context, model string, req engine.Request, out chatter.Callbacks) (engine.Result, error) {
-	result, err := c.Chatter.Chat(ctx, model, req, out)
-	if err != nil && ctx.Err() == nil {
-		c.log.Warn("a chat failed", "model", model, "error", err)
-	}
-	return result, err
+// ChatFailed logs why a chat failed, since a client that has waited long may say only that it was cut off.
+func (b backend) ChatFailed(model string, err error) {
+	b.log.Warn("a chat failed", "model", model, "error", err)
 }

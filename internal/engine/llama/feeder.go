@@ -14,6 +14,16 @@ type feeder struct {
 	weights engine.Cache
 	layout  *manifest.Layout
 	keeper  *keeper
+	// onAcquire is the OnAcquire of the latest request, which may be nil.
+	onAcquire func(slices []int)
+}
+
+// acquire tells the request's OnAcquire of some slices, and then waits until they are on the disk.
+func (f *feeder) acquire(ctx context.Context, slices []int) (release func(), err error) {
+	if f.onAcquire != nil {
+		f.onAcquire(slices)
+	}
+	return f.weights.Acquire(ctx, slices)
 }
 
 // holdDense keeps the dense slices on disk during a chat. The child reads them
@@ -23,7 +33,7 @@ func (f *feeder) holdDense(ctx context.Context) (release func(), err error) {
 	if f.weights == nil {
 		return func() {}, nil
 	}
-	return engine.Hold(engine.Groups(f.weights, f.layout.DenseSlices()), func(group []int) (func(), error) { return f.weights.Acquire(ctx, group) })
+	return engine.Hold(engine.Groups(f.weights, f.layout.DenseSlices()), func(group []int) (func(), error) { return f.acquire(ctx, group) })
 }
 
 // localLayers returns the layers whose experts are all on the local disk.
@@ -63,7 +73,7 @@ func (f *feeder) supply(ctx context.Context, need ipc.Need) (located []manifest.
 		_ = f.weights.Verify(slice) // This drops a damaged file, and Acquire then fetches it again.
 	}
 	group := need.Slices[:min(len(need.Slices), max(f.weights.MaxAsk(), 1))]
-	release, err = f.weights.Acquire(ctx, group)
+	release, err = f.acquire(ctx, group)
 	if err != nil {
 		return nil, func() {}, err
 	}

@@ -92,13 +92,13 @@ func newEngine(cfg Config, load ipc.Load, f feeder) *Engine {
 
 // Load loads the model, which the first chat otherwise does.
 func (e *Engine) Load(ctx context.Context) error {
-	return e.withChild(ctx, func(context.Context) error { return nil })
+	return e.withChild(ctx, nil, func(context.Context) error { return nil })
 }
 
 // Chat implements engine.Engine.
 func (e *Engine) Chat(ctx context.Context, req engine.Request, emit func(engine.Piece) error) (engine.Result, error) {
 	var done ipc.Done
-	err := e.withChild(ctx, func(ctx context.Context) (err error) {
+	err := e.withChild(ctx, req.OnAcquire, func(ctx context.Context) (err error) {
 		began := time.Now()
 		done, err = e.child.do(ctx, ipc.Command{Chat: &req, LocalLayers: e.feeder.localLayers()}, &e.feeder, emit)
 		if err != nil {
@@ -145,7 +145,7 @@ func (e *Engine) Logits() (sum manifest.Hash) {
 }
 
 // withChild calls use alone, with a child that has loaded the model.
-func (e *Engine) withChild(ctx context.Context, use func(context.Context) error) (err error) {
+func (e *Engine) withChild(ctx context.Context, onAcquire func(slices []int), use func(context.Context) error) (err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(e.closed, cancel)()
@@ -159,6 +159,7 @@ func (e *Engine) withChild(ctx context.Context, use func(context.Context) error)
 		return err
 	}
 	e.endScrub()
+	e.feeder.onAcquire = onAcquire
 	if e.child == nil {
 		// Find these out before fetching gigabytes of dense weights.
 		if err := libs.CheckArchitecture(e.architecture); err != nil {

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -58,6 +59,24 @@ func checkIdentity(t *testing.T, cfg llama.Config, device string, variants []lla
 func TestLogitsEqualTheWholeFilesOnTheCPU(t *testing.T) {
 	t.Parallel()
 	checkIdentity(t, onCPU(t), theCPU, llamatest.Variants())
+}
+
+func TestEachRequestIsToldOfTheSlicesAcquiredForIt(t *testing.T) {
+	t.Parallel()
+	s := nodetest.Publish(t, smallModel(t), publish.Options{})
+	_, e := joinAsChatter(t, s, node.Config{}, onCPU(t))
+	var told []int
+	req := ask("Hi")
+	req.OnAcquire = func(group []int) { told = append(told, group...) }
+	chat(t, e, req)
+	if !slices.Contains(told, 0) || slices.Max(told) < s.Model.FirstExpert() {
+		t.Errorf("the request was told of slices %v, which should include the first slice and some experts", told)
+	}
+	before := len(told)
+	chat(t, e, ask(question))
+	if len(told) != before {
+		t.Errorf("the first request was told of the second one's slices %v", told[before:])
+	}
 }
 
 func TestAnUnknownArchitectureFailsBeforeAnyWeightsMove(t *testing.T) {

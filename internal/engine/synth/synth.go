@@ -73,7 +73,7 @@ func (e *Engine) Play(ctx context.Context, req engine.Request, script Script, em
 	if req.MustCall || req.Schema != nil {
 		return engine.Result{}, engine.Refuse("a synthetic model writes only made-up words, so it cannot call a tool or follow a schema")
 	}
-	t := &turn{Engine: e, script: script, pacer: pacer{due: time.Now()}, studied: make([]bool, e.layout.Len())}
+	t := &turn{Engine: e, script: script, onAcquire: req.OnAcquire, pacer: pacer{due: time.Now()}, studied: make([]bool, e.layout.Len())}
 	release, err := t.load(ctx)
 	if err != nil {
 		return engine.Result{}, err

@@ -15,6 +15,9 @@ const naturalTokens = 48
 // A turn is the state of one chat request.
 type turn struct {
 	*Engine
+	// onAcquire is the request's OnAcquire, which may be nil.
+	onAcquire func(slices []int)
+
 	script  Script
 	pacer   pacer
 	routers []router // by layer
@@ -159,6 +162,9 @@ func (t *turn) acquire(ctx context.Context, group []int) (release func(), err er
 		}
 	}
 	defer t.pacer.stalled(time.Now())
+	if t.onAcquire != nil {
+		t.onAcquire(group)
+	}
 	return t.weights.Acquire(ctx, group)
 }
 

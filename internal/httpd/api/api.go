@@ -23,6 +23,8 @@ type Backend interface {
 	List(ctx context.Context) ([]inventory.Model, error)
 	// Chatter returns the volunteer's chatter, and starts it if it is not running yet.
 	Chatter() (Chatter, error)
+	// ChatFailed is told why a chat failed, unless its client had already gone.
+	ChatFailed(model string, err error)
 }
 
 // Chatter is what the APIs ask of a node.Chatter.

@@ -92,6 +92,9 @@ func (c *Conn) chat(backend Backend, t Turn, piece func(engine.Piece), idle func
 				return c.Context().Err()
 			},
 		})
+		if err != nil && c.Context().Err() == nil {
+			backend.ChatFailed(t.Model, err)
+		}
 		done <- err
 	}()
 

@@ -31,6 +31,7 @@ type backend struct{ chatter api.Chatter }
 
 func (backend) List(context.Context) ([]inventory.Model, error) { return nil, nil }
 func (b backend) Chatter() (api.Chatter, error)                 { return b.chatter, nil }
+func (backend) ChatFailed(string, error)                        {}
 
 func volunteerSite(n *node.Chatter) http.Handler { return siteWith(n, n) }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/engine"
 	"github.com/kestrel-commons/kestrel/internal/engine/llama"
@@ -19,8 +20,9 @@ func (c *Chatter) Chat(ctx context.Context, model string, req engine.Request, ou
 	ctx, cancel := c.within(ctx)
 	defer cancel()
 	m, continued := c.conversations.version(model, req.Messages)
-	if continued && !namesVersion(model) && c.cfg.Metadata.Disowned(m.Hash()) {
-		// The conversation began with a version that a stolen key signed, so it must change to another.
+	// A conversation leaves a version that a stolen key signed, unless the user has asked for that very version.
+	mustChangeVersion := continued && !namesVersion(model) && c.cfg.Metadata.Disowned(m.Hash())
+	if mustChangeVersion {
 		continued = false
 	}
 	if !continued {
@@ -70,7 +72,9 @@ func (c *Chatter) compute(ctx context.Context, m *manifest.Manifest, req engine.
 	c.idle.choose(m)
 	endTurn := model.pager.Turn()
 	defer endTurn()
-	ctx, endWait := c.watchWait(ctx, m, req)
+	wait := c.newWait(m, req)
+	req.OnAcquire = func(slices []int) { wait.Ask(slices, time.Now()) }
+	endWait := c.waits.add(wait)
 	defer endWait()
 
 	reply.result, err = model.engine.Chat(ctx, req, func(piece engine.Piece) error {
@@ -87,7 +91,8 @@ func (c *Chatter) compute(ctx context.Context, m *manifest.Manifest, req engine.
 		c.reportVersion(m, out) // The reply is empty, so no piece has reported it.
 	}
 	if err := c.cfg.Metadata.RewriteIfDamaged(m); err != nil {
-		c.cfg.Log.Warn("cannot save this model's manifest, so after a restart the model will run only if a tracker answers", "model", m.Name(), "error", err)
+		c.cfg.Log.Warn("cannot save this model's manifest, so after a restart the model will run only if a tracker answers",
+			"model", m.Name(), "error", err)
 	}
 	return reply, err
 }
@@ -121,12 +126,11 @@ func (c *Chatter) load(m *manifest.Manifest) (*loadedModel, error) {
 	if err != nil {
 		return nil, err
 	}
-	weights := watched{p}
 	switch m.Engine() {
 	case manifest.EngineSynth:
-		return &loadedModel{pager: p, engine: synth.New(m, weights, synth.Options{TokenTime: c.cfg.TokenTime})}, nil
+		return &loadedModel{pager: p, engine: synth.New(m, p, synth.Options{TokenTime: c.cfg.TokenTime})}, nil
 	case manifest.EngineLlama:
-		return &loadedModel{pager: p, engine: llama.New(c.cfg.Llama, m, weights)}, nil
+		return &loadedModel{pager: p, engine: llama.New(c.cfg.Llama, m, p)}, nil
 	default:
 		return nil, fmt.Errorf("model %s needs the %s engine, which this version of kestrel lacks; install a newer kestrel", m.Name(), m.Engine())
 	}

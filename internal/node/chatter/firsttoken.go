@@ -1,7 +1,6 @@
 package chatter
 
 import (
-	"context"
 	"slices"
 	"sync"
 	"time"
@@ -17,26 +16,28 @@ type waits struct {
 	list []*estimate.Wait
 }
 
-type waitKey struct{}
+// add lists a chat's wait until remove is first called.
+func (w *waits) add(wait *estimate.Wait) (remove func()) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.list = append(w.list, wait)
+	return sync.OnceFunc(func() {
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		w.list = slices.DeleteFunc(w.list, func(other *estimate.Wait) bool { return other == wait })
+	})
+}
 
-// watchWait follows a chat that runs in the context returned, until end is first called.
-func (c *Chatter) watchWait(ctx context.Context, m *manifest.Manifest, req engine.Request) (_ context.Context, end func()) {
-	w := estimate.NewWait(m.Layout, func(i int) int64 {
+// newWait starts an estimate of how long a request will wait for its first token.
+func (c *Chatter) newWait(m *manifest.Manifest, req engine.Request) *estimate.Wait {
+	lackingBytes := func(i int) int64 {
 		slice := m.Slice(i)
 		if c.cfg.Store.SiblingHas(slice.Hash) {
 			return 0
 		}
 		return int64(max(slice.Bytes-c.cfg.Store.Have(slice.Hash).Len()*slice.ChunkBytes, 0))
-	}, expertShare(m, promptTokens(req)))
-
-	c.waits.mu.Lock()
-	defer c.waits.mu.Unlock()
-	c.waits.list = append(c.waits.list, w)
-	return context.WithValue(ctx, waitKey{}, w), sync.OnceFunc(func() {
-		c.waits.mu.Lock()
-		defer c.waits.mu.Unlock()
-		c.waits.list = slices.DeleteFunc(c.waits.list, func(other *estimate.Wait) bool { return other == w })
-	})
+	}
+	return estimate.NewWait(m.Layout, lackingBytes, expertShare(m, promptTokens(req)))
 }
 
 // FirstToken estimates the remaining wait of the oldest chat that is waiting for weights before its first token. It
@@ -71,14 +72,4 @@ func promptTokens(req engine.Request) int {
 		tokens += tokensPerMessage + len(message.Content)/bytesPerToken
 	}
 	return tokens
-}
-
-// watched tells each chat's Wait what the engine asks for on its behalf.
-type watched struct{ engine.Cache }
-
-func (w watched) Acquire(ctx context.Context, indexes []int) (release func(), err error) {
-	if wait, ok := ctx.Value(waitKey{}).(*estimate.Wait); ok {
-		wait.Ask(indexes, time.Now())
-	}
-	return w.Cache.Acquire(ctx, indexes)
 }
