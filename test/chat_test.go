@@ -164,7 +164,7 @@ func TestNoReachableHolder(t *testing.T) {
 		chat := chatter.beginChat()
 		chat.fail(words...)
 		wantStart(chat.stdout.String())
-		wantWords(t, chat.stderr.String(), "looking for a holder") // it said why it was waiting
+		wantWords(t, chat.stderr.String(), "looking for a source") // it said why it was waiting
 	})
 	t.Run("there is not even a manifest", func(t *testing.T) {
 		t.Parallel()

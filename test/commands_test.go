@@ -42,7 +42,7 @@ func TestManagingModels(t *testing.T) {
 			wantLocal("pulling the hot set of an unused model", denseBytes)
 			first := m.beginChat()
 			first.wantReply(s.want)
-			wantWords(t, first.stderr.String(), "A first chat", "The disk has room", "not language")
+			wantWords(t, first.stderr.String(), "A first chat", "The disk has room", "meaningless words")
 			m.run("pull", "--all", model)
 			wantLocal("pulling all", modelBytes)
 			wantWords(t, m.run("list"), model, "100.0%")
@@ -107,12 +107,12 @@ func TestDoctor(t *testing.T) {
 	t.Parallel()
 	s := newSwarm(t)
 	m := s.volunteer()
-	wantWords(t, m.run("doctor"), s.trackerAddr()+" answers", "peers can dial", "room for", "synthetic models run")
+	wantWords(t, m.run("doctor"), s.trackerAddr()+" answers", "peers can connect to this machine directly", "room for", "synthetic models run")
 
 	s.tracker.kill()
 	sick := m.begin("doctor", "--headroom", "1EB")
 	sick.fail("will not work")
-	wantWords(t, sick.stdout.String(), "no tracker answers", "ask the operator", "less than the headroom", "Free some space")
+	wantWords(t, sick.stdout.String(), "no tracker answers", "ask the operator", "less than --headroom", "Free some space")
 }
 
 func TestSecondTrackerCarriesOn(t *testing.T) {

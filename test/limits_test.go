@@ -115,7 +115,7 @@ func TestTheSwarmsLastCopyIsKeptUntilItIsHandedOnOrForced(t *testing.T) {
 	if a.on.config().ExcessBytes < b.on.config().ExcessBytes {
 		a, b = b, a
 	}
-	wantWords(t, a.on.run("config"), "over its cap", "--force")
+	wantWords(t, a.on.run("config"), "over its disk limit", "--force")
 
 	c := s.donor(0.3)
 	before := a.on.heldBytes(wire.Donor) + b.on.heldBytes(wire.Donor)

@@ -50,7 +50,7 @@ func TestAMachineThatCannotRunAModelStillPublishesIt(t *testing.T) {
 	file := llamatest.Model{Arch: llamatest.Qwen3MoE, Layers: 1}.Write(t)
 	publish := s.operator.begin("publish", file, "--name", "unprofiled", "--llama-dir", t.TempDir())
 	publish.succeed()
-	wantWords(t, publish.stderr.String(), "no usage profile", "engine install")
+	wantWords(t, publish.stderr.String(), "without a usage profile", "engine install")
 	if _, ok := s.catalog().Named("unprofiled"); !ok {
 		t.Error("the model is not listed")
 	}

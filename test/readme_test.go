@@ -76,14 +76,14 @@ func TestReadme(t *testing.T) {
 		return printed
 	}
 
-	wantWords(t, section("Kestrel Commons", repository), "The reply equals the full file's", "of 15010 slices", "not language")
+	wantWords(t, section("Kestrel Commons", repository), "The reply equals the full file's", "of 15010 slices", "meaningless words")
 	wantWords(t, section("Install", repository), "kestrel version")
 	operator := t.TempDir()
-	wantWords(t, section("Run a swarm", operator), "Published synth", "This tracker takes peers", "LEAST COPIES")
+	wantWords(t, section("Run a swarm", operator), "Published synth", "This tracker listens for peers", "FEWEST COPIES")
 	want := newMachine(t).run("run", "--file", filepath.Join(operator, "synth.gguf"), "Why do kestrels hover?")
 	wantWords(t, section("Share a model with friends", t.TempDir()), want)
-	wantWords(t, section("Chat", t.TempDir()), want, "Freed", "This chatter takes peers")
-	wantWords(t, section("Donate", t.TempDir()), "This donor takes peers")
+	wantWords(t, section("Chat", t.TempDir()), want, "Freed", "This chatter listens for peers")
+	wantWords(t, section("Donate", t.TempDir()), "This donor listens for peers")
 	if len(commands) > 0 {
 		t.Errorf("no test runs the commands under %q", slices.Sorted(maps.Keys(commands)))
 	}

@@ -84,7 +84,7 @@ func TestTheOperatorFindsAndBansANetwork(t *testing.T) {
 	})
 	good, bad := s.volunteerAt("127.8.0.1").donate(2), s.volunteerAt("127.9.0.2").donate(2)
 	s.awaitCopies(2, 2)
-	wantWords(t, s.operator.run("peers", "127.9.0.2"), "127.9.0.0/24", fmt.Sprintf("%x", bad.ID[:]), "its copies count")
+	wantWords(t, s.operator.run("peers", "127.9.0.2"), "127.9.0.0/24", fmt.Sprintf("%x", bad.ID[:]), "counted as a donor")
 	nosy := s.stranger("127.7.0.1", catalog.Signer{})
 	if _, err := trackerclient.Peers(t.Context(), nosy, s.invite.Trackers, evil); err == nil {
 		t.Error("a stranger was told who is in the swarm")

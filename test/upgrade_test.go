@@ -180,7 +180,7 @@ func TestADonorThatIsShutOutForItsVersionSaysSo(t *testing.T) {
 	m.program = breaking
 	doctor = m.begin("doctor")
 	doctor.fail()
-	wantWords(t, doctor.stdout.String(), "the donor that is running is shut out", "Restart it")
+	wantWords(t, doctor.stdout.String(), "the donor that is running is shut out", "Restart that command")
 
 	donor.stop()
 	m.donate(2)

@@ -91,7 +91,7 @@ func TestAWebServerIsEnoughForASwarm(t *testing.T) {
 	}
 
 	m := s.volunteer()
-	wantWords(t, m.run("show", model), "to the first token", "memory", s.web.url("tiny.gguf"))
+	wantWords(t, m.run("show", model), "before the first token", "memory", s.web.url("tiny.gguf"))
 	s.seed.kill()
 	s.tracker.kill()
 	m.beginChat().wantReply(s.want)

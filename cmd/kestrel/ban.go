@@ -15,12 +15,14 @@ func newBanCommand(env *environment) *cobra.Command {
 	var lift bool
 	cmd := &cobra.Command{
 		Use:   "ban [ID | NETWORK]...",
-		Short: "Shut peers or networks out of your swarm, or list the bans",
-		Long: `Ban signs a ban into the catalogue. Within seconds every node hangs up on those peers and refuses them,
-and their copies are made again elsewhere. Kestrel peers shows whom to ban.
+		Short: "Ban peers or networks from your swarm, or list the bans",
+		Long: `Ban adds peers or networks to the swarm's signed list of bans. Within seconds, every node disconnects from
+those peers and refuses them, and other donors replace the copies that they held. To see whom to ban, run
+kestrel peers.
 
-A new id costs nothing, so ban the network. An address alone stands for the network that kestrel peers shows
-for it; write ADDRESS/32 for that one address. Your own trackers and seeds are never shut out.`,
+A banned peer can make itself a new id at no cost, so it is usually better to ban its network. A bare IP
+address bans the whole network around it (a /24, or a /48 in IPv6). To ban only that address, write
+ADDRESS/32. A ban never applies to your own trackers and seeds.`,
 		Example: "  kestrel ban 198.51.100.0/24\n  kestrel ban --lift 198.51.100.0/24\n  kestrel ban",
 		Args:    takes(0, 1024),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -49,7 +51,7 @@ for it; write ADDRESS/32 for that one address. Your own trackers and seeds are n
 			return reportBans(env, c.BannedPeers, c.BannedNetworks)
 		},
 	}
-	cmd.Flags().BoolVar(&lift, "lift", false, "let them in again")
+	cmd.Flags().BoolVar(&lift, "lift", false, "remove these bans instead of adding them")
 	env.declareJSON(cmd)
 	return cmd
 }
@@ -77,7 +79,7 @@ func parseTargets(args []string) (peers []wire.PeerID, networks []netip.Prefix, 
 		} else if id.UnmarshalText([]byte(arg)) == nil {
 			peers = append(peers, id)
 		} else {
-			return nil, nil, fmt.Errorf("%q is neither a network, such as 198.51.100.0/24, nor a peer's id of 64 digits", arg)
+			return nil, nil, fmt.Errorf("%q is neither a network, such as 198.51.100.0/24, nor a peer's id, which has 64 hexadecimal digits", arg)
 		}
 	}
 	return peers, networks, nil

@@ -51,7 +51,9 @@ func useChatter(ctx context.Context, env *environment, shareable bool, use func(
 	}
 	offer := p.OfferControl(shared)
 	defer offer.Close()
-	defer offer.Drain(ctx, func() { env.note("Waiting for another command that is using this chatter. Ctrl-C ends it.") })
+	defer offer.Drain(ctx, func() {
+		env.note("Waiting for another kestrel command that is working through this one. Ctrl-C stops both.")
+	})
 	return use(n)
 }
 
@@ -72,7 +74,7 @@ func checkRunning(ctx context.Context, env *environment, running *control.Client
 			return err
 		}
 		if !bytes.Equal(running.Swarm(), invite.Root[:]) {
-			return fmt.Errorf("the data folder %s is %w, which has another invite", env.dir, node.ErrInUse)
+			return fmt.Errorf("the data folder %s is %w, which is in a different swarm; stop it, or use another folder with --data", env.dir, node.ErrInUse)
 		}
 	}
 	status, err := running.Status(ctx)
@@ -101,8 +103,8 @@ func tellOfUploads(env *environment) {
 		return
 	}
 	if dir := env.dir.Node(wire.Chatter); node.HoldsPrivateSlices(dir) {
-		env.note("Your chats stay private, and upload nothing, because weights that a private chat fetched are still here.\n"+
-			"To upload again, delete them with `kestrel rm MODEL`, or give up that secret by deleting %s.", filepath.Join(dir, node.PrivateFile))
+		env.note("Kestrel will upload nothing from your chats, because weights that a private chat downloaded are still here, and could reveal its topic.\n"+
+			"To upload again, delete them with `kestrel rm MODEL`, or accept that risk and delete %s.", filepath.Join(dir, node.PrivateFile))
 		return
 	}
 	path := env.dir.UploadNoticeFile()
@@ -111,7 +113,7 @@ func tellOfUploads(env *environment) {
 	}
 	_ = os.WriteFile(path, nil, 0o600) // If this fails, the notice is only repeated next time.
 	env.note("While Kestrel runs, it also uploads the weights that it has to other volunteers.\n" +
-		"Limit that with --max-upload 2Mbit, or for good with `kestrel config max-upload 2Mbit`.")
+		"Limit that with --max-upload 2Mbit, or permanently with `kestrel config max-upload 2Mbit`.")
 }
 
 // completeModel returns a shell completion that offers model names for a command's first argument, and files for the rest.

@@ -22,18 +22,18 @@ func newConfigCommand(env *environment) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "config [NAME [VALUE]]",
 		Short: "Show or change this machine's limits and other settings",
-		Long: `Config shows the settings, or saves one. Limits also take effect at once in a kestrel that is running.
-The names are those of the flags in kestrel donate --help.
+		Long: `Config shows the settings, or saves one. A new limit also takes effect at once in a kestrel that is running.
+The settings have the same names as the flags in kestrel donate --help.
 
-A donor whose disk is lowered deletes the copies that the swarm needs least, within a minute. It keeps a slice
-of which no other copy can be found until that has been handed on, unless you add --force.`,
+If you lower a donor's disk, it deletes the copies that the swarm needs least, within a minute. If it holds
+the only known copy of a slice, it keeps that until another donor has one, unless you add --force.`,
 		Example: "  kestrel config\n  kestrel config max-upload 5Mbit\n  kestrel config quiet-hours 18:00-23:00\n  kestrel config --unset max-upload",
 		Args:    takes(0, 2),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			setsDisk := len(args) == 2 && args[0] == "disk"
 			switch {
 			case force && !setsDisk:
-				return errors.New("--force goes with a new size for disk")
+				return errors.New("--force works only with a new disk size, as in `kestrel config disk 10GB --force`")
 			case unset && len(args) != 1:
 				return errors.New("usage: kestrel config --unset NAME")
 			case unset:
@@ -47,7 +47,7 @@ of which no other copy can be found until that has been handed on, unless you ad
 		},
 	}
 	cmd.Flags().BoolVar(&unset, "unset", false, "put the setting back to its default")
-	cmd.Flags().BoolVar(&force, "force", false, "come within a lower disk even by deleting the swarm's last copies")
+	cmd.Flags().BoolVar(&force, "force", false, "shrink to a lower disk size even if that deletes the swarm's last copy of a slice")
 	env.declareJSON(cmd)
 	return cmd
 }
@@ -87,7 +87,7 @@ func changeSetting(ctx context.Context, env *environment, name, value string, fo
 	// The running process is told before the file is saved, so that it can be paused even when the file cannot be written.
 	running, found := env.findRunning(ctx)
 	if force && !found {
-		return errors.New("--force needs a donor that is running")
+		return errors.New("--force needs a donor that is running; start `kestrel donate`, and try again")
 	}
 	if found {
 		applied, err := running.Change(ctx, name, value, force)
@@ -175,10 +175,11 @@ func describeVolunteer(w io.Writer, status control.Status) {
 	fmt.Fprintf(w, "Since %s this machine has sent %s and received %s. This month's total is %s.\n",
 		t.Since.Format(time.DateOnly), units.Bytes(t.SentBytes), units.Bytes(t.ReceivedBytes), units.Bytes(t.MonthBytes))
 	if status.DonatedBytes > 0 {
-		fmt.Fprintf(w, "It keeps %s for the swarm.\n", units.Bytes(status.DonatedBytes))
+		fmt.Fprintf(w, "It keeps %s for the swarm as a donor.\n", units.Bytes(status.DonatedBytes))
 	}
 	if status.ExcessBytes > 0 {
-		fmt.Fprintf(w, "That is %s over its cap. A slice goes once another copy of it is found, or with `kestrel config disk SIZE --force`.\n",
+		fmt.Fprintf(w, "The donor is %s over its disk limit, because it keeps each slice until another copy of it is found. "+
+			"To delete them now, run `kestrel config disk SIZE --force`.\n",
 			units.Bytes(status.ExcessBytes))
 	}
 	if t.Paused != "" {

@@ -37,8 +37,8 @@ type httpOptions struct {
 // default.
 func declareDaemonFlags(env *environment, cmd *cobra.Command, usualHTTP string) {
 	flags := cmd.Flags()
-	flags.StringVar(&env.http.addr, "http", "", "the `host:port` for your own use (default "+usualHTTP+", or any free port)")
-	flags.StringVar(&env.http.apiKey, "api-key", "", "require this `key` there, as is needed beyond loopback")
+	flags.StringVar(&env.http.addr, "http", "", "serve your page, APIs and metrics at this `host:port` (default "+usualHTTP+", or any free port)")
+	flags.StringVar(&env.http.apiKey, "api-key", "", "require this `key` on every request to --http; needed if other machines can reach that address")
 	settings.Declare(flags, "http", "api-key")
 	env.declareJSON(cmd)
 	cmd.PreRunE = func(*cobra.Command, []string) error { return env.http.check() }
@@ -92,7 +92,7 @@ type started struct {
 func stayUp(ctx context.Context, env *environment, n node.Member, server *endpoint.Server, advice string) error {
 	s := started{Role: n.Self().Role.String(), ID: n.Self().ID, Port: n.Host().Port(), URL: server.URL()}
 	err := env.report(s, func(w io.Writer) {
-		fmt.Fprintf(w, "This %s takes peers on port %d. Its page is at %s.\n%s\n", s.Role, s.Port, s.URL, advice)
+		fmt.Fprintf(w, "This %s listens for peers on port %d. Its page is at %s.\n%s\n", s.Role, s.Port, s.URL, advice)
 	})
 	if err != nil {
 		return err

@@ -35,11 +35,13 @@ func newDemoCommand(env *environment) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "demo",
 		Short: "Start a whole swarm on this machine, and chat with it",
-		Long: `Demo publishes a model to a tracker, a seed and six donors, each a process of its own. A chatter with an
-empty disk then answers a prompt, and the reply is compared with that of the full file.
-A release uses the tiny trained model that comes with it. Any other build uses a synthetic one, and about 2 GB of disk.
+		Long: `Demo starts a tracker, a seed and six donors on this machine, each as its own process, and publishes a model
+to them. A chatter with an empty disk then answers a prompt, and its reply is compared with the reply from the
+full model file. A release of Kestrel uses the tiny trained model that comes with it. Any other build
+generates a synthetic model, and needs about 2 GB of disk.
 
-With --json it does not chat. It prints one line that describes the swarm, whose model is then the synthetic one, and stays up until interrupted.`,
+With --json, the demo does not chat. It uses the synthetic model, prints one line that describes the swarm,
+and keeps running until you press Ctrl-C.`,
 		Example: "  kestrel demo\n  kestrel demo --stay --file models/fledgling.gguf",
 		Args:    takes(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
@@ -67,8 +69,8 @@ With --json it does not chat. It prints one line that describes the swarm, whose
 		},
 	}
 	cmd.Flags().StringVar(&cfg.Dir, "dir", "", "keep the nodes' data and logs in this `folder` (default a temporary one)")
-	cmd.Flags().StringVar(&cfg.File, "file", "", "publish this `GGUF` file instead")
-	cmd.Flags().BoolVar(&stay, "stay", false, "after the chat, stay up until interrupted")
+	cmd.Flags().StringVar(&cfg.File, "file", "", "publish this `GGUF` file instead of the demo's own model")
+	cmd.Flags().BoolVar(&stay, "stay", false, "keep the swarm running after the chat, until you press Ctrl-C")
 	env.declareJSON(cmd)
 	return cmd
 }
@@ -144,7 +146,7 @@ func demoChat(ctx context.Context, env *environment, swarm *demo.Swarm) error {
 	}
 
 	if got.String() != want {
-		return errors.New("the reply differs from the full file's; please report this as a bug")
+		return errors.New("the swarm's reply differs from the reply of the full model file; please report this as a bug")
 	}
 	m, err := c.Show(ctx, swarm.Model)
 	if err != nil {
@@ -153,7 +155,7 @@ func demoChat(ctx context.Context, env *environment, swarm *demo.Swarm) error {
 	fmt.Fprintf(env.stdout, "The reply equals the full file's, byte for byte.\nIn %.1f s the chatter fetched %d of %d slices: %s of %s.\n",
 		took.Seconds(), m.LocalSlices, m.Slices, localShare(m), units.Bytes(m.Bytes))
 	if m.Engine == manifest.EngineSynth {
-		fmt.Fprintln(env.stdout, "The model is synthetic: its replies are words, but not language.")
+		fmt.Fprintln(env.stdout, "The model is synthetic, for testing: its replies are meaningless words.")
 	}
 	return nil
 }

@@ -13,14 +13,14 @@ func newDescribeCommand(env *environment) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "describe MODEL",
 		Short: "Say what a model is for, and under which licence",
-		Long: `Describe signs a model's description or licence into the catalogue, for kestrel show and the swarm's public page.
-Until then they are whatever the GGUF file says. They carry over when the model is published again.`,
+		Long: `Describe sets the description or the licence that kestrel show and the swarm's public page give for a model.
+Until you set them, they are taken from the GGUF file. They are kept when you publish the model again.`,
 		Example: `  kestrel describe qwen3 --description "Good at code." --license Apache-2.0`,
 		Args:    takes(1, 1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			changed := cmd.Flags().Changed
 			if !changed("description") && !changed("license") {
-				return errors.New("give --description, --license or both")
+				return errors.New("there is nothing to change; give --description, --license or both")
 			}
 			folder, err := env.dir.OpenOperatorToSign()
 			if err != nil {
@@ -36,7 +36,7 @@ Until then they are whatever the GGUF file says. They carry over when the model 
 			})
 		},
 	}
-	cmd.Flags().StringVar(&given.Description, "description", "", "one line of `text`")
-	cmd.Flags().StringVar(&given.License, "license", "", "the licence's `name`, or its address")
+	cmd.Flags().StringVar(&given.Description, "description", "", "one line of `text` that says what the model is for")
+	cmd.Flags().StringVar(&given.License, "license", "", "the `name` of the model's licence, or its URL")
 	return cmd
 }

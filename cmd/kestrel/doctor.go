@@ -36,7 +36,7 @@ func newDoctorCommand(env *environment) *cobra.Command {
 				}
 			})
 			if slices.ContainsFunc(findings, func(f doctor.Finding) bool { return f.Verdict == doctor.Failed }) {
-				return errors.Join(err, errors.New("chats will not work until the failures above are mended"))
+				return errors.Join(err, errors.New("chats will not work until the failures above are fixed"))
 			}
 			return err
 		},

@@ -14,11 +14,14 @@ func newDonateCommand(env *environment) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "donate",
 		Short: "Keep copies of the swarm's models on your disk",
-		Long: `Donate stores the slices that the swarm has fewest copies of, and sends them to chatters.
-It works behind a home router, and may be stopped at any time.
+		Long: `Donate stores the parts of the swarm's models that have the fewest copies, and uploads them to people who
+chat. It works behind a home router, and you can stop it at any time.
 
-It also does all that serve does. Your own chats have their own cap, --cache. A slice that both they and the donor hold is stored once.
-While it runs, kestrel config changes its limits, kestrel pause stops its traffic, and kestrel leave ends it for good.`,
+It also offers the chat page and the APIs, as kestrel serve does. Weights for your own chats are limited by
+--cache, and not by --disk. Weights that are both donated and used by your chats are stored only once.
+
+While it runs, kestrel config changes its limits, kestrel pause stops its traffic, and kestrel leave ends the
+donation and frees the disk.`,
 		Example: "  kestrel donate --disk 20GB\n  kestrel donate --disk 200GB --max-upload 10Mbit --monthly-cap 500GB",
 		Args:    takes(0, 0),
 		RunE:    func(cmd *cobra.Command, _ []string) error { return runDonate(cmd.Context(), env) },
@@ -29,7 +32,7 @@ While it runs, kestrel config changes its limits, kestrel pause stops its traffi
 
 // declareDonorFlags declares every setting that a volunteer has.
 func declareDonorFlags(env *environment, cmd *cobra.Command) {
-	cmd.Flags().Var(&env.node.limits.Disk, "disk", "how much disk to give, such as 20GB")
+	cmd.Flags().Var(&env.node.limits.Disk, "disk", "how much disk to donate to the swarm, such as 20GB")
 	settings.Declare(cmd.Flags(), "disk")
 	hideZeroDefaults(cmd, "disk")
 	env.node.declareChatter(cmd)

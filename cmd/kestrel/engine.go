@@ -34,12 +34,12 @@ type engineFlags struct {
 
 func (e *engineFlags) declare(cmd *cobra.Command) {
 	flags := cmd.Flags()
-	flags.IntVar(&e.gpuLayers, "gpu-layers", -1, "put this many layers' dense weights on the GPU; -1 is as many as fit")
-	flags.IntVar(&e.gpuExperts, "gpu-experts", -1, "put this many `layers`' experts on the GPU too; -1 is as many as fit")
+	flags.IntVar(&e.gpuLayers, "gpu-layers", -1, "put this many layers on the GPU, apart from their experts; -1 is as many as fit")
+	flags.IntVar(&e.gpuExperts, "gpu-experts", -1, "put the experts of this many `layers` on the GPU too; -1 is as many as fit")
 	flags.Uint16Var(&e.threads, "threads", 0, "compute on this many threads (default half the CPUs, up to 16)")
 	flags.Uint32Var(&e.contextTokens, "context", 0, "the longest conversation, in `tokens` (default what the model and the memory allow)")
-	flags.Var(&e.memory, "memory", "cap the experts kept in RAM (default what other programs leave free)")
-	flags.BoolVar(&e.noDraft, "no-draft", false, "do not run ahead while waiting for an expert, to guess which to fetch next")
+	flags.Var(&e.memory, "memory", "limit the RAM that is used for experts, such as 16GB (default what other programs leave free)")
+	flags.BoolVar(&e.noDraft, "no-draft", false, "while a reply waits for an expert, do not compute ahead to guess which experts to download next")
 	settings.Declare(flags, "gpu-layers", "gpu-experts", "threads", "context", "memory", "no-draft")
 	hideZeroDefaults(cmd, "memory")
 	e.declareDir(cmd)
@@ -68,11 +68,11 @@ func newEngineCommand(env *environment) *cobra.Command {
 	install := &cobra.Command{
 		Use:   "install",
 		Short: "Install llama.cpp",
-		Long: `Install fetches one pinned build of llama.cpp with npm, from whichever registry npm is set to use,
-and checks it against a hash that is part of this program. A release of kestrel already has it.
+		Long: `Install downloads one fixed version of llama.cpp with npm, from whichever registry npm is set to use, and
+checks it against a hash that is built into this program. A release of Kestrel already includes llama.cpp.
 
-That build uses a GPU through Vulkan or Metal. With --cuda it also gets the backend for NVIDIA's CUDA
-Toolkit (up to 200 MB), which you install yourself.`,
+That version uses a GPU through Vulkan or Metal. With --cuda, install also downloads llama.cpp's backend for
+NVIDIA's CUDA (up to 200 MB). You must install the CUDA Toolkit yourself.`,
 		Example: "  kestrel engine install\n  kestrel engine install --from archive.tgz\n  kestrel engine install --cuda 13",
 		Args:    takes(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -86,8 +86,8 @@ Toolkit (up to 200 MB), which you install yourself.`,
 	}
 	install.Flags().StringVar(&what.archive, "from", "", "install from this `archive`, made by npm pack, instead of downloading it")
 	install.Flags().IntVar(&what.cuda, "cuda", 0, "add the backend for this `version` of CUDA, 12 or 13")
-	install.Flags().StringVar(&what.platform, "platform", "", "install for this `os/arch`, to take to another machine")
-	install.Flags().BoolVar(&ifMissing, "if-missing", false, "do nothing if it is installed already")
+	install.Flags().StringVar(&what.platform, "platform", "", "install the build for this `os/arch`, so that you can copy it to another machine")
+	install.Flags().BoolVar(&ifMissing, "if-missing", false, "do nothing if llama.cpp is already installed")
 	env.node.engine.declareDir(install)
 
 	cmd := &cobra.Command{
@@ -144,7 +144,7 @@ func installEngine(ctx context.Context, env *environment, what engineInstall) er
 	}
 	env.note("Installed llama.cpp %s (%s) in %s.", libs.Release, build.Name, dir)
 	if !build.Tested && what.platform == "" {
-		env.note("Kestrel has not been tested with it on real hardware. Please tell us how it goes.")
+		env.note("Kestrel has not been tested with this build of llama.cpp on real hardware. Please tell us how it goes.")
 	}
 	return nil
 }

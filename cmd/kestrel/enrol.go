@@ -15,16 +15,19 @@ func newEnrolCommand(env *environment) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "enrol NAME",
 		Aliases: []string{"enroll"},
-		Short:   "Vouch for a donor, and print the invite that it must join with",
-		Long: `Enrol makes a named invite, or takes the one that has that name, and signs into the catalogue that you trust
-its donor to keep what it says it keeps. Do this if your swarm's invite is public: otherwise a stranger with no disk
-can be counted as many donors, and have real copies deleted.
+		Short:   "Mark a donor as trusted, and print the invite that it must join with",
+		Long: `Enrol marks a donor as one that you trust to keep the copies that it claims to keep. It prints the invite of
+that name, creating it if need be, and the donor must join with that invite. Enrol your donors if the swarm's
+invite is public. Otherwise a stranger with no disk can pose as many donors, and the swarm may then delete
+real copies as surplus.
 
-Once any donor is enrolled, only enrolled donors count toward the three copies, or can witness a deletion.
-The others still get copies and serve them. So enrol at least three, who together give three times the size of your models.
+Once any donor is enrolled, only enrolled donors count toward the three copies that each slice needs, and only
+their copies allow another donor to delete one. Other donors still store copies and upload them. So enrol at
+least three donors, who together give three times the size of your models.
 
-An invite counts for one machine, however many use it. To withdraw your trust, use --remove. If the invite has leaked,
-use kestrel invite --revoke NAME. Kestrel invite --list shows which invites are enrolled.`,
+Each enrolled invite counts as one donor, however many machines use it. To stop trusting a donor, use
+--remove. If its invite has leaked, run kestrel invite --revoke NAME. To see which invites are enrolled, run
+kestrel invite --list.`,
 		Example: "  kestrel enrol alice\n  kestrel enrol --remove alice",
 		Args:    takes(1, 1),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -48,7 +51,7 @@ use kestrel invite --revoke NAME. Kestrel invite --list shows which invites are 
 			return reportInvite(env, invite)
 		},
 	}
-	cmd.Flags().BoolVar(&remove, "remove", false, "stop counting this invite's donor, but let it stay in the swarm")
+	cmd.Flags().BoolVar(&remove, "remove", false, "stop trusting this invite's donor; it stays in the swarm, but its copies no longer count")
 	env.declareJSON(cmd)
 	return cmd
 }
@@ -62,9 +65,9 @@ func announceEnrolment(ctx context.Context, env *environment, folder *publish.Fo
 	}
 	switch missing := wire.Floor - c.EnrolledInvites(); {
 	case !c.Enrols():
-		env.note("Nobody is enrolled now, so every donor counts again.")
+		env.note("No donor is enrolled now, so every donor's copies count again.")
 	case missing > 0:
-		env.note("Only enrolled donors count now. Enrol at least %s for %d copies.", english.Plural(missing, "more donor", ""), wire.Floor)
+		env.note("Only the copies of enrolled donors count now. Enrol at least %s, so that each slice can have %d copies.", english.Plural(missing, "more donor", ""), wire.Floor)
 	}
 	return nil
 }

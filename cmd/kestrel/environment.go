@@ -113,7 +113,7 @@ func (env *environment) ask(ctx context.Context, question string) (string, error
 }
 
 func (env *environment) declareJSON(cmd *cobra.Command) {
-	cmd.Flags().BoolVar(&env.json, "json", false, "print JSON")
+	cmd.Flags().BoolVar(&env.json, "json", false, "print the result as JSON")
 }
 
 // daemonLog returns the logger for a command that keeps running. It logs to standard error.
@@ -165,7 +165,7 @@ func (env *environment) configure(cmd *cobra.Command) error {
 		return err
 	}
 	if env.dir == "" {
-		return errors.New("this user has no home, so say where to keep data with --data")
+		return errors.New("this user has no home folder, so say where to keep data with --data")
 	}
 	if !cmd.Flags().Changed("config") {
 		env.configPath = filepath.Join(string(env.dir), settings.FileName)

@@ -16,10 +16,11 @@ func newExportCommand(env *environment) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "export MODEL FILE",
 		Short: "Write a model's GGUF file, for use with other programs",
-		Long: `Export writes the very file that was published, fetching whatever this machine lacks. It replaces FILE.
-A model that was published in several parts is written as FILE-00001-of-0000N.gguf and so on.
+		Long: `Export writes an exact copy of the GGUF file that was published, downloading whatever this machine lacks. It
+overwrites FILE. A model that was published in several parts is written as FILE-00001-of-0000N.gguf and so on.
 
-To keep the weights on disk only once, follow it with kestrel rm MODEL and kestrel import MODEL FILE.`,
+The weights are then on your disk twice. To keep only the exported file, run kestrel rm MODEL and then kestrel
+import MODEL FILE.`,
 		Example:           "  kestrel export synth synth.gguf",
 		Args:              takes(2, 2),
 		ValidArgsFunction: completeModel(env),

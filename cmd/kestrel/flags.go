@@ -31,12 +31,12 @@ type nodeOptions struct {
 // declareNetwork declares the flags of every command that starts a node.
 func (o *nodeOptions) declareNetwork(cmd *cobra.Command) {
 	flags := cmd.Flags()
-	flags.StringVar(&o.listen, "listen", "", "the `host:port` for peers, on TCP and UDP; either part may be left out")
-	flags.Var(&o.limits.MaxUpload, "max-upload", "cap uploads, such as 5Mbit or 1MB/s")
-	flags.Var(&o.limits.MaxDownload, "max-download", "cap downloads")
-	flags.IntVar(&o.maxConnections, "max-connections", 0, "cap connections (default 100 for volunteers)")
+	flags.StringVar(&o.listen, "listen", "", "listen for peers at this `host:port`, on TCP and UDP; either part may be left out")
+	flags.Var(&o.limits.MaxUpload, "max-upload", "limit the upload speed, such as 5Mbit or 1MB/s")
+	flags.Var(&o.limits.MaxDownload, "max-download", "limit the download speed, such as 50Mbit")
+	flags.IntVar(&o.maxConnections, "max-connections", 0, "limit the number of connections to peers (default 100 for volunteers)")
 	flags.BoolVar(&o.noRelay, "no-relay", false, "do not fetch weights in order to pass them on to other peers")
-	flags.BoolVar(&o.wholeLink, "whole-link", false, "take the whole link, as on a rented server, instead of giving way to its other users (the seed of host or seed always does)")
+	flags.BoolVar(&o.wholeLink, "whole-link", false, "use all your bandwidth, as suits a server, instead of slowing down for other traffic (always on for the seed, except in kestrel share)")
 	settings.Declare(flags, "listen", "max-upload", "max-download", "max-connections", "no-relay", "whole-link")
 	hideZeroDefaults(cmd, "max-upload", "max-download")
 }
@@ -47,19 +47,19 @@ func (o *nodeOptions) declareChatter(cmd *cobra.Command) {
 	o.engine.declare(cmd)
 	o.limits.Headroom = defaultHeadroom
 	flags := cmd.Flags()
-	flags.Var(&o.limits.Cache, "cache", "cap the weights kept for your own chats, such as 100GB")
+	flags.Var(&o.limits.Cache, "cache", "limit the disk that is used for your own chats' weights, such as 100GB")
 	flags.Var(&o.limits.Headroom, "headroom", "always leave this much of the disk free")
-	flags.DurationVar(&o.patience, "patience", exchange.DefaultPatience, "fail after waiting this long without any progress")
+	flags.DurationVar(&o.patience, "patience", exchange.DefaultPatience, "give up on a download after this long without any progress")
 	flags.DurationVar(&o.tokenTime, "token-time", 0, "have synthetic models take this long over each token")
 	flags.Lookup("token-time").Hidden = true
-	flags.Var(&o.limits.MonthlyCap, "monthly-cap", "rest until next month after sending and receiving this much")
-	flags.Var(&o.limits.QuietHours, "quiet-hours", "move no data in these hours of each day, such as 18:00-23:00")
-	flags.BoolVar(&o.limits.Paused, "paused", false, "move no data until kestrel resume")
+	flags.Var(&o.limits.MonthlyCap, "monthly-cap", "stop all traffic until next month after sending and receiving this much, such as 500GB")
+	flags.Var(&o.limits.QuietHours, "quiet-hours", "stop all traffic in these hours of each day, such as 18:00-23:00")
+	flags.BoolVar(&o.limits.Paused, "paused", false, "stop all traffic until kestrel resume")
 	flags.Lookup("paused").Hidden = true
-	flags.BoolVar(&o.limits.Offline, "offline", false, "send no packet, and use only the weights on this machine")
+	flags.BoolVar(&o.limits.Offline, "offline", false, "do not use the network at all, and use only the weights on this machine")
 	flags.BoolVar(&o.limits.NoIdleFetch, "no-idle-fetch", false, "fetch weights only while a chat or a pull is waiting for them")
-	flags.BoolVar(&o.limits.NoFill, "no-fill", false, "do not fetch the rest of a model just because your chats need most of it")
-	flags.BoolVar(&o.private, "private", false, "tell nobody which weights your chats have used, and so upload none until those are deleted")
+	flags.BoolVar(&o.limits.NoFill, "no-fill", false, "do not download the rest of a model in the background when your chats have needed most of it")
+	flags.BoolVar(&o.private, "private", false, "do not reveal which weights your chats have used; your chats then upload nothing until those weights are deleted")
 	settings.Declare(flags, "cache", "headroom", "patience", "monthly-cap", "quiet-hours", "paused", "offline", "private", "no-idle-fetch", "no-fill")
 	hideZeroDefaults(cmd, "cache", "monthly-cap")
 }

@@ -17,15 +17,15 @@ import (
 // printForecast writes the rows of kestrel show that estimate a model's downloads, disk, memory and speed on this machine.
 func printForecast(w io.Writer, f chatter.Forecast) {
 	if missing := f.Model.Bytes - f.Model.LocalBytes; missing > 0 {
-		fmt.Fprintf(w, "to the first token\t%s\n", download(f, f.FirstTokenBytes))
-		fmt.Fprintf(w, "to the end of a reply\t%s\n", download(f, f.FirstReplyBytes))
-		fmt.Fprintf(w, "to have all of it\t%s\n", download(f, missing))
-		fmt.Fprintf(w, "speed\t%s\n", speed(f))
+		fmt.Fprintf(w, "download before the first token\t%s\n", download(f, f.FirstTokenBytes))
+		fmt.Fprintf(w, "download for a first reply\t%s\n", download(f, f.FirstReplyBytes))
+		fmt.Fprintf(w, "download for the whole model\t%s\n", download(f, missing))
+		fmt.Fprintf(w, "download speed\t%s\n", speed(f))
 	}
 	fmt.Fprintf(w, "disk\t%s after a reply, of %s available\n", units.Bytes(f.DiskBytes), units.Bytes(f.RoomBytes))
 	fmt.Fprintf(w, "memory\tat least %s, of %s\n", units.Bytes(f.MinMemoryBytes), units.Bytes(f.MemoryBytes))
 	if f.TokensPerS > 0 {
-		fmt.Fprintf(w, "a reply comes at\t%s on the processor, once the weights are here; a GPU may be faster\n", pace(f))
+		fmt.Fprintf(w, "reply speed\t%s on the processor, once the weights are downloaded; a GPU may be faster\n", pace(f))
 	}
 	for _, warning := range misfits(f) {
 		fmt.Fprintf(w, "warning\t%s\n", warning)
@@ -37,17 +37,17 @@ func tellForecast(env *environment, f chatter.Forecast) {
 	if f.Model.Engine == manifest.EngineSynth {
 		env.note("A first chat with %s downloads %s of its %s, or more. Later chats reuse that.",
 			f.Model.Name, download(f, f.FirstReplyBytes), units.Bytes(f.Model.Bytes))
-		defer env.note("This model is synthetic: its replies are words, but not language.")
+		defer env.note("This model is synthetic, for testing: its replies are meaningless words.")
 	} else {
 		env.note("A first chat with %s is likely to download %s before its first token, and %s by the end of its reply.\n"+
-			"The whole model is %s. Later chats reuse what is here.",
+			"The whole model is %s. Later chats reuse what has been downloaded.",
 			f.Model.Name, download(f, f.FirstTokenBytes), download(f, f.FirstReplyBytes), units.Bytes(f.Model.Bytes))
 	}
 	mayFill := !env.node.limits.NoFill && !env.node.limits.NoIdleFetch && f.Model.Bytes <= f.RoomBytes
 	if mayFill {
-		defer env.note("If the chat turns out to need most of the model, the rest is fetched while the link is idle; --no-fill turns that off.")
+		defer env.note("If the chat turns out to need most of the model, the rest is downloaded while your connection is idle; --no-fill turns that off.")
 	}
-	env.note("That is at %s. The disk has room for %s. The model needs at least %s of this machine's %s of memory.",
+	env.note("These times assume a download speed of %s. The disk has room for %s. The model needs at least %s of this machine's %s of memory.",
 		speed(f), units.Bytes(f.RoomBytes), units.Bytes(f.MinMemoryBytes), units.Bytes(f.MemoryBytes))
 }
 

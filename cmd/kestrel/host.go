@@ -47,8 +47,10 @@ func newHostCommand(env *environment) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "host",
 		Short: "Run your swarm's tracker and seed together",
-		Long: `Host is all that a swarm needs of its operator. The tracker listens on the port that the invite names,
-and the seed on the next one. Behind a router, forward both ports to this machine, for TCP and UDP.`,
+		Long: `Host runs the two nodes that a swarm needs from its operator: the tracker, which tells peers who has what, and
+the seed, which serves the model files. The tracker listens on the port that you gave to kestrel init (4100 by
+default), and the seed on that port plus one. Behind a router, forward both ports to this machine, for TCP and
+UDP.`,
 		Example: "  kestrel host\n  kestrel host --public-http :8080 --releases dist",
 		Args:    takes(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -58,7 +60,7 @@ and the seed on the next one. Behind a router, forward both ports to this machin
 					return err
 				}
 				go h.tellOutlook(ctx, env.note)
-				return stayUp(ctx, env, h.tracker, h.page, "Its seed takes peers on port "+strconv.Itoa(int(h.seed.Host().Port()))+". "+howToJoin(folder))
+				return stayUp(ctx, env, h.tracker, h.page, "The seed listens on port "+strconv.Itoa(int(h.seed.Host().Port()))+". "+howToJoin(folder))
 			})
 		},
 	}

@@ -12,11 +12,12 @@ func newImportCommand(env *environment) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "import MODEL FILE",
 		Short: "Use a GGUF file that you already have",
-		Long: `Import finds the model's weights in FILE, so that they need no download. It uses them where they lie, so
-leave the file in place, or add --copy. Every read is checked, and whatever is damaged or missing is fetched instead.
-The file's header may differ from the published one. For a model in several parts, name any one of them.
+		Long: `Import lets Kestrel use a model's weights from FILE, instead of downloading them. It reads them from the file
+each time, so leave the file in place, or add --copy. Every read is checked, and any part that is damaged or
+missing is downloaded instead. The file's header may differ from the published one. For a model in several
+parts, name any one of them.
 
-While kestrel serve runs, others can fetch the model from this machine.`,
+While kestrel serve runs, other volunteers can download the model from this machine.`,
 		Example:           "  kestrel import synth ~/Downloads/synth.gguf",
 		Args:              takes(2, 2),
 		ValidArgsFunction: completeModel(env),

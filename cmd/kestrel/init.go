@@ -10,12 +10,13 @@ func newInitCommand(env *environment) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "init HOST[:PORT]",
 		Short: "Start a swarm: make its keys, and print its invite",
-		Long: `Init starts a swarm, and names this machine as its first tracker and seed.
-HOST is how volunteers will reach it. Open PORT (4100) and the next one, for TCP and UDP.
+		Long: `Init creates a swarm, with this machine as its first tracker and seed. HOST is the name or address at which
+volunteers will reach this machine. In your firewall, open PORT (4100 by default) and PORT+1, for TCP and UDP.
 
-It makes two keys, in operator/ in the data folder. The signing key signs models and bans. The root key, root.pem,
-can replace that one if it is lost or stolen, and nothing can replace the root key. Only rotate-key and
-trackers --add or --remove need it, so back it up and then take it off the server.`,
+Init makes two keys, in the folder operator/ in the data folder. The signing key signs models and bans. The
+root key, root.pem, can replace the signing key if that is lost or stolen, but nothing can replace the root
+key. Only kestrel rotate-key and kestrel trackers --add or --remove need the root key, so back it up and then
+delete it from the server.`,
 		Example: "  kestrel init swarm.example.org",
 		Args:    takes(1, 1),
 		RunE: func(_ *cobra.Command, args []string) error {
@@ -29,7 +30,7 @@ trackers --add or --remove need it, so back it up and then take it off the serve
 			}
 			env.note("Back up the root key, %s, and then delete it from this machine.\n"+
 				"With it you can recover from a lost or stolen signing key. Whoever has it owns the swarm.\n", folder.RootPath())
-			env.note("Next, `kestrel publish FILE` and `kestrel host`. Volunteers join with this invite:")
+			env.note("Next, add a model with `kestrel publish FILE`, and start the swarm with `kestrel host`. Volunteers join with this invite:")
 			return reportOwnInvite(env, folder)
 		},
 	}

@@ -18,11 +18,12 @@ func newInviteCommand(env *environment) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "invite [NAME]",
 		Short: "Print an invite to your swarm, or revoke one",
-		Long: `An invite carries the swarm's public key and the addresses of its trackers and seed. Every swarm starts with one named "public".
-Give each person or group an invite with a name of its own, and you can revoke that one alone.
+		Long: `An invite is the string that people need to join your swarm. It holds the swarm's public key and the addresses
+of its trackers and seed. Every swarm starts with an invite named "public". If you give each person or group
+an invite with its own name, you can later revoke that invite alone.
 
-Revoking an invite shuts out everyone who uses it, until they join with another; they keep their data.
-Any invite reveals the public one, so revoke that too if the swarm is to be for invited people only.`,
+Revoking an invite locks out everyone who uses it, until they join with another. They keep their data. Anyone
+who has any invite can work out the public one, so revoke that too if the swarm is for invited people only.`,
 		Example: "  kestrel invite\n  kestrel invite forum\n  kestrel invite --revoke forum\n  kestrel invite --revoke public",
 		Args:    takes(0, 1),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -84,7 +85,7 @@ func revokeInvite(ctx context.Context, env *environment, name string) error {
 	announceCatalog(ctx, env, folder)
 	c, err := folder.Catalog()
 	if err == nil && !c.Closed {
-		env.note("Revoked. Its holders can still get in by the public invite, unless you run `kestrel invite --revoke public`.")
+		env.note("Revoked. People who had this invite can still join with the public one, unless you run `kestrel invite --revoke public`.")
 	}
 	return err
 }
@@ -130,6 +131,6 @@ func reportInvite(env *environment, invite catalog.Invite) error {
 // still stands, and the seed passes it on later.
 func announceCatalog(ctx context.Context, env *environment, folder *publish.Folder) {
 	if err := node.Announce(ctx, folder); err != nil {
-		env.note("The change is signed, but has not reached every tracker. A running seed passes it on when it can.\n%v", err)
+		env.note("The change is saved, but has not reached every tracker. While the seed runs, it keeps trying to send it.\n%v", err)
 	}
 }

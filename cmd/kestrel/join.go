@@ -17,9 +17,9 @@ import (
 func newJoinCommand(env *environment) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "join INVITE-or-LINK",
-		Short: "Remember a swarm, and list its models",
-		Long: `Join saves the invite, and any limits that are given with it, for every later command.
-The swarms that you joined before keep their models: kestrel swarms lists them.`,
+		Short: "Join a swarm, and list its models",
+		Long: `Join saves a swarm's invite, so that later commands use that swarm. It also saves any limits that you give
+with it. Models from swarms that you joined before stay on the disk, and kestrel swarms lists those swarms.`,
 		Example: "  kestrel join kestrel2…\n  kestrel join kestrel2… --cache 50GB --max-upload 2Mbit",
 		Args:    takes(1, 1),
 		RunE: func(cmd *cobra.Command, args []string) error {

@@ -22,14 +22,15 @@ func newLeaveCommand(env *environment) *cobra.Command {
 	var force bool
 	cmd := &cobra.Command{
 		Use:   "leave",
-		Short: "Stop donating: hand the copies on, and give the disk back",
-		Long: `Leave stops the donor, lets other donors fetch what would be short of copies without it, and deletes its slices.
-A slice of which no other copy can be found is kept, unless you add --force. Your own chats' weights stay.`,
+		Short: "Stop donating: pass your copies to other donors, and free the disk",
+		Long: `Leave stops the donor, lets other donors download the slices that would otherwise have too few copies, and
+then deletes the donated slices. If it holds the only known copy of a slice, it keeps that, unless you add
+--force. The weights that your own chats have downloaded are not deleted.`,
 		Example: "  kestrel leave",
 		Args:    takes(0, 0),
 		RunE:    func(cmd *cobra.Command, _ []string) error { return runLeave(cmd.Context(), env, force) },
 	}
-	cmd.Flags().BoolVar(&force, "force", false, "delete everything now, without handing anything on")
+	cmd.Flags().BoolVar(&force, "force", false, "delete the donated copies now, without passing them to other donors first")
 	env.node.declareChatter(cmd)
 	return cmd
 }
@@ -37,7 +38,7 @@ A slice of which no other copy can be found is kept, unless you add --force. You
 func runLeave(ctx context.Context, env *environment, force bool) error {
 	dir := env.dir.Node(wire.Donor)
 	if _, err := os.Stat(dir); err != nil {
-		return fmt.Errorf("the data folder %s is not a donor's", env.dir)
+		return fmt.Errorf("the data folder %s is not a donor's, so there is nothing to leave", env.dir)
 	}
 	if err := stopDonor(ctx, env); err != nil {
 		return err
@@ -57,7 +58,7 @@ func runLeave(ctx context.Context, env *environment, force bool) error {
 	if err := errors.Join(os.RemoveAll(dir), settings.Save(env.configPath, map[string]string{"disk": ""})); err != nil {
 		return err
 	}
-	env.note("This machine is no longer a donor, and has %s back. Thank you.", freedBytes)
+	env.note("This machine is no longer a donor, and %s of disk is free again. Thank you.", freedBytes)
 	return nil
 }
 
@@ -92,7 +93,7 @@ func handOver(ctx context.Context, env *environment) (err error) {
 	}
 	defer closeInto(&err, p)
 	if paused := p.Traffic().Paused; paused != "" {
-		return fmt.Errorf("nothing can be handed on while %s; `kestrel leave --force` deletes the copies anyway", paused)
+		return fmt.Errorf("the copies cannot be passed to other donors while %s; `kestrel leave --force` deletes them anyway", paused)
 	}
 	donor, err := p.StartDonor(ctx)
 	if err != nil {
@@ -104,7 +105,7 @@ func handOver(ctx context.Context, env *environment) (err error) {
 	stop := progress.NewLine(env.stderr).Keep(ctx, func(context.Context) string {
 		sentBytes, _ := donor.Traffic()
 		usedBytes, _ := donor.Store().Usage()
-		return fmt.Sprintf("Handing copies on: %s sent, %s still here", units.Bytes(sentBytes), units.Bytes(usedBytes))
+		return fmt.Sprintf("Passing copies to other donors: %s sent, %s still here", units.Bytes(sentBytes), units.Bytes(usedBytes))
 	})
 	leftBytes, err := donor.Leave(ctx, env.node.patience)
 	stop()

@@ -16,7 +16,7 @@ func newListCommand(env *environment) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "list",
 		Aliases: []string{"ls"},
-		Short:   "List the swarm's models, and how much of each is here",
+		Short:   "List the swarm's models, and how much of each is on this machine",
 		Example: "  kestrel list --json",
 		Args:    takes(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {

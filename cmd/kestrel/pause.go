@@ -7,9 +7,10 @@ import (
 func newPauseCommand(env *environment) *cobra.Command {
 	return &cobra.Command{
 		Use:   "pause",
-		Short: "Stop all traffic until resume",
-		Long: `Pause takes this machine out of the swarm at once, and keeps it out after a restart too.
-Chats still work with the weights that are here. To pause at the same time every day, set quiet-hours.`,
+		Short: "Stop all traffic until you run kestrel resume",
+		Long: `Pause disconnects this machine from the swarm at once. It stays disconnected, even after a restart, until you
+run kestrel resume. Chats still work if the weights that they need are on this machine. To pause at the same
+time every day, set quiet-hours.`,
 		Example: "  kestrel pause\n  kestrel config quiet-hours 18:00-23:00",
 		Args:    takes(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -25,7 +26,7 @@ Chats still work with the weights that are here. To pause at the same time every
 func newResumeCommand(env *environment) *cobra.Command {
 	return &cobra.Command{
 		Use:     "resume",
-		Short:   "End a pause",
+		Short:   "Start traffic again after kestrel pause",
 		Example: "  kestrel resume",
 		Args:    takes(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {

@@ -19,13 +19,15 @@ func newPeersCommand(env *environment) *cobra.Command {
 	var top int
 	cmd := &cobra.Command{
 		Use:   "peers [NETWORK]",
-		Short: "Show which networks take and give the most",
-		Long: `Peers shows what each network has taken from your swarm and given to it in the last five to ten minutes.
-With a network, it lists the peers in that. Only the holder of the signing key can ask.
-"Fetched for it" is what volunteers downloaded because peers in that network wished for it.
+		Short: "Show which networks download and upload the most",
+		Long: `Peers shows how much each network (a /24, or a /48 in IPv6) has downloaded from your swarm and uploaded to it
+in the last five to ten minutes. Given a network, it lists the peers in that network. It needs the swarm's
+signing key. The column "FETCHED FOR IT" is what volunteers downloaded only to pass it on to peers in that
+network.
 
-No peer is asked about itself: the figures come from the other end of each connection. Those of your own seed
-can be trusted. Volunteers could lie about each other, so look at both before you ban anyone.`,
+A peer never reports on itself: each figure comes from the other end of the connection. You can trust the
+figures from your own seed. Volunteers could lie about each other, so compare both columns before you ban
+anyone.`,
 		Example: "  kestrel peers\n  kestrel peers 198.51.100.0/24",
 		Args:    takes(0, 1),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -49,7 +51,7 @@ can be trusted. Volunteers could lie about each other, so look at both before yo
 			return env.report(peers, func(w io.Writer) { writePeers(w, peers, max(top, 1)) })
 		},
 	}
-	cmd.Flags().IntVar(&top, "top", 10, "show the networks that are among this `many` by any column")
+	cmd.Flags().IntVar(&top, "top", 10, "show the top `N` networks of each column")
 	env.declareJSON(cmd)
 	return cmd
 }
@@ -64,12 +66,12 @@ func writePeers(w io.Writer, peers *wire.Peers, top int) {
 		}
 	}
 	if len(peers.Members) > 0 {
-		fmt.Fprintln(w, "\nID\tROLE\tREACH\tSLICES\tSTATE")
+		fmt.Fprintln(w, "\nID\tROLE\tREACHABILITY\tSLICES\tSTATE")
 	}
 	for _, m := range peers.Members {
-		fmt.Fprintf(w, "%x\t%s\t%s\t%d\t%s\n", m.ID[:], m.Role, m.Reach, m.Slices, memberState(m))
+		fmt.Fprintf(w, "%x\t%s\t%s\t%d\t%s\n", m.ID[:], m.Role, reachInWords(m.Reach), m.Slices, memberState(m))
 	}
-	fmt.Fprintf(w, "\nBytes are for the last %v.\n", time.Duration(peers.Seconds)*time.Second)
+	fmt.Fprintf(w, "\nThe byte counts cover the last %v.\n", time.Duration(peers.Seconds)*time.Second)
 }
 
 // leaders returns the networks that rank among the top few in at least one column of the table.
@@ -96,7 +98,7 @@ func memberState(m wire.Member) string {
 	case m.Suspect:
 		return "failed an audit"
 	case m.Counted:
-		return "its copies count"
+		return "counted as a donor"
 	}
 	return ""
 }

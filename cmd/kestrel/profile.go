@@ -23,7 +23,7 @@ type profileFlags struct {
 }
 
 func (f *profileFlags) declare(cmd *cobra.Command) {
-	cmd.Flags().BoolVar(&f.none, "no-profile", false, "hold no sample chats, and publish without a usage profile")
+	cmd.Flags().BoolVar(&f.none, "no-profile", false, "skip the sample chats that find the most used weights; users' first chats will be slower")
 	cmd.Flags().StringVar(&f.imatrixPath, "imatrix", "", "take the usage profile from this importance matrix `file`, made by llama-imatrix")
 	cmd.MarkFlagsMutuallyExclusive("no-profile", "imatrix")
 }
@@ -50,12 +50,12 @@ func (f *profileFlags) profiler(where string, cfg llama.Config, status *progress
 		}
 		defer files.Close()
 		chats, err := sample.Run(ctx, m, files, cfg, func(chat, chats int) {
-			status.Show(fmt.Sprintf("finding the popular weights · sample chat %d of %d", chat+1, chats))
+			status.Show(fmt.Sprintf("finding the most used weights · sample chat %d of %d", chat+1, chats))
 		})
 		status.Clear()
 		// A machine that cannot run the model can still publish it.
 		if err != nil && len(chats) == 0 && ctx.Err() == nil {
-			note("The model gets no usage profile, so its first chats will be slower: %v", err)
+			note("The sample chats failed, so the model is published without a usage profile, and users' first chats will be slower: %v", err)
 		}
 		return popularity.NewProfile(m.Len(), chats), ctx.Err()
 	}, nil

@@ -18,20 +18,24 @@ func newPublishCommand(env *environment) *cobra.Command {
 	var p publisher
 	cmd := &cobra.Command{
 		Use:   "publish FILE-or-URL",
-		Short: "Sign a GGUF model into the catalogue",
-		Long: `Publish cuts a model into slices and signs their hashes, replacing any model of the same name.
-A running swarm picks it up at once. The seed serves from FILE itself, so leave it where it is.
-For a model in several parts, name any one of them.
+		Short: "Add a GGUF model to your swarm",
+		Long: `Publish adds a model to your swarm, replacing any model of the same name. It cuts the model into slices and
+signs their hashes. A running swarm offers the model at once. The seed serves from FILE itself, so leave the
+file where it is. For a model in several parts, name any one of them.
 
-It also signs a usage profile, from which the swarm knows the popular weights before anyone has chatted. For that
-it holds six short chats with FILE, for ten minutes at most, if this machine can run the model. --imatrix takes the
-profile from llama.cpp's importance matrix instead, which also works with a URL.
+Publish also signs a usage profile, which tells the swarm which weights are used most before anyone has
+chatted. To make it, publish runs six short chats with FILE, for ten minutes at most, if this machine can run
+the model. With --imatrix it takes the profile from llama.cpp's importance matrix instead, which also works
+with a URL.
 
-Given a URL, it reads the model once from that web server, keeps none of it, and signs the address too.
-Volunteers then fetch from there whatever they cannot get from each other, and the seed uploads no weights.
-hf:OWNER/REPO:QUANTISATION or hf:OWNER/REPO/FILE is a model on Hugging Face, and so is the address of its page there.
-With no quantisation it takes Q4_K_M. The model is pinned to the present commit; write REPO@REVISION for another.
-For a gated model, set HF_TOKEN. It never goes to the swarm: each volunteer uses their own.`,
+Given a URL, publish reads the model once from that web server, without saving it, and signs the URL too.
+Volunteers then download from that server whatever they cannot get from each other, and the seed uploads no
+weights.
+
+For a model on Hugging Face, give hf:OWNER/REPO:QUANTISATION, hf:OWNER/REPO/FILE, or the address of its page.
+The default quantisation is Q4_K_M. Publish uses the repository's current commit; write REPO@REVISION for
+another. For a gated model, set HF_TOKEN. Your token is never sent to the swarm, so each volunteer needs their
+own.`,
 		Example: `  kestrel publish Qwen3-30B-A3B-Q4_K_M.gguf --name qwen3
   kestrel publish hf:Qwen/Qwen3-30B-A3B-GGUF:Q4_K_M --name qwen3
   kestrel publish https://example.org/models/qwen3.gguf`,
@@ -46,7 +50,7 @@ For a gated model, set HF_TOKEN. It never goes to the swarm: each volunteer uses
 				return err
 			}
 			return env.report(m, func(w io.Writer) {
-				fmt.Fprintf(w, "Published %s: %s in %d slices. `kestrel status` tells when it is ready to announce.\n",
+				fmt.Fprintf(w, "Published %s: %s in %d slices. `kestrel status` shows when donors hold enough copies of it.\n",
 					m.Name, units.Bytes(m.Bytes), m.Slices)
 				if m.URL != "" {
 					fmt.Fprintf(w, "Its weights come from %s.\n", m.URL)
@@ -70,7 +74,7 @@ type publisher struct {
 func (p *publisher) declare(env *environment, cmd *cobra.Command) {
 	p.env = env
 	cmd.Flags().StringVar(&p.name, "name", "", "what users will call the model (default from the file's name)")
-	cmd.Flags().Var(&p.chunk, "chunk", "the size of the pieces that are verified alone (default 256KiB)")
+	cmd.Flags().Var(&p.chunk, "chunk", "the size of each chunk, which is the unit that peers request and verify (default 256KiB)")
 	hideZeroDefaults(cmd, "chunk")
 	p.profile.declare(cmd)
 	env.node.engine.declare(cmd)
@@ -92,7 +96,7 @@ func (p *publisher) publish(ctx context.Context, folder *publish.Folder, where s
 		},
 		Rereading: func() {
 			status.Clear()
-			env.note("The server gives no strong ETag, so the model is read again to make sure that it has not changed meanwhile.")
+			env.note("The web server does not say whether the file has changed (it sends no strong ETag), so Kestrel reads it a second time to check.")
 		},
 	})
 }

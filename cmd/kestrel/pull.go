@@ -16,12 +16,14 @@ func newPullCommand(env *environment) *cobra.Command {
 	var all, background, cancel bool
 	cmd := &cobra.Command{
 		Use:   "pull MODEL",
-		Short: "Fetch a model's popular parts ahead of time, or all of it",
-		Long: `Pull fetches the weights that every chat needs, and the experts that the swarm's chats use most.
-With --all it fetches everything, so that any chat works offline. An interrupted pull resumes.
+		Short: "Download a model's most used parts ahead of time, or all of it",
+		Long: `Pull downloads the weights that every chat needs, and the experts that the swarm's chats use most. With --all
+it downloads the whole model, so that any chat works offline. If a pull is interrupted, the next one resumes
+it.
 
-With --background it returns at once, and kestrel serve or kestrel donate fetches the whole model whenever the link
-is idle, behind every chat in the swarm, and after a restart too. kestrel list shows how far it is.`,
+With --background, pull returns at once. A running kestrel serve or kestrel donate then downloads the whole
+model whenever your connection is idle, at a lower priority than anyone's chat, and continues after a restart.
+To see how far it has got, run kestrel list.`,
 		Example:           "  kestrel pull synth\n  kestrel pull --all synth\n  kestrel pull --background synth",
 		Args:              takes(1, 1),
 		ValidArgsFunction: completeModel(env),
@@ -43,7 +45,7 @@ is idle, behind every chat in the swarm, and after a restart too. kestrel list s
 		},
 	}
 	cmd.Flags().BoolVar(&all, "all", false, "fetch the whole model")
-	cmd.Flags().BoolVar(&background, "background", false, "fetch the whole model while the link is idle, and do not wait for it")
+	cmd.Flags().BoolVar(&background, "background", false, "fetch the whole model while your connection is idle, and do not wait for it")
 	cmd.Flags().BoolVar(&cancel, "cancel", false, "stop fetching the model in the background")
 	cmd.MarkFlagsMutuallyExclusive("background", "cancel")
 	env.node.declareChatter(cmd)
@@ -72,11 +74,11 @@ func idleWords(m inventory.Model) string {
 	case m.IdleHalted != "":
 		return "waiting to fetch the rest (" + m.IdleHalted + ")"
 	case m.IdleGoal == inventory.GoalWhole:
-		return "fetching the rest while the link is idle"
+		return "fetching the rest while your connection is idle"
 	case m.IdleGoal == inventory.GoalFill:
-		return "fetching the rest while the link is idle, since your chats need most of it"
+		return "fetching the rest while your connection is idle, since your chats need most of it"
 	default:
-		return "fetching what the next turn is likely to need"
+		return "fetching what your next message is likely to need"
 	}
 }
 

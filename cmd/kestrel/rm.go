@@ -44,7 +44,7 @@ func newRmCommand(env *environment) *cobra.Command {
 			})
 		},
 	}
-	cmd.Flags().BoolVar(&withdrawn, "withdrawn", false, "delete what is left of models that the operator has replaced or withdrawn")
+	cmd.Flags().BoolVar(&withdrawn, "withdrawn", false, "delete the weights of all models that the operator has replaced or withdrawn")
 	env.node.declareChatter(cmd)
 	env.declareJSON(cmd)
 	return cmd

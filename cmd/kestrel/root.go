@@ -19,12 +19,16 @@ func newRoot() *cobra.Command {
 	root := &cobra.Command{
 		Use:   "kestrel",
 		Short: "Chat with models that nobody has downloaded",
-		Long: `Kestrel runs mixture-of-experts models on your machine without downloading them first.
-It fetches each expert from other volunteers when a chat first needs it, checks it
-against the operator's signature, and keeps it. Your prompts never leave the machine.
+		Long: `Kestrel runs mixture-of-experts models on your machine without downloading them first. Such a model has
+thousands of parts, called experts, and each token needs only a few. Kestrel fetches each expert from other
+volunteers when a chat first needs it, checks it, and keeps it. Your prompts never leave this machine.
 
-Flags that describe this machine can also be set in the environment (--max-upload is
-KESTREL_MAX_UPLOAD) or saved (kestrel config max-upload 5Mbit).`,
+The machines that share a set of models are a swarm. Its operator chooses the models, and signs the list of
+them, which is called the catalogue. Models travel in slices, of about one expert each. A seed serves the
+original files, donors keep copies, chatters run the models, and a tracker tells them all who has which slice.
+
+Flags that describe this machine can also be set in the environment (--max-upload is KESTREL_MAX_UPLOAD), or
+saved for every later command (kestrel config max-upload 5Mbit).`,
 		Example: `  kestrel demo
   kestrel share hf:Qwen/Qwen3-30B-A3B-GGUF:Q4_K_M
   kestrel run LINK "Why do kestrels hover?"
@@ -41,7 +45,7 @@ KESTREL_MAX_UPLOAD) or saved (kestrel config max-upload 5Mbit).`,
 	flags := root.PersistentFlags()
 	flags.StringVar((*string)(&env.dir), "data", settings.DefaultDataDir(), "the `folder` for weights, keys and settings")
 	flags.StringVar(&env.configPath, "config", "", "the settings `file` (default config.toml in the data folder)")
-	flags.StringVar(&env.join, "join", "", "the swarm's `invite` or link, or its id from kestrel swarms, in place of the one that was joined last")
+	flags.StringVar(&env.join, "join", "", "use this swarm instead of the one that you joined last; give its `invite`, its link, or its id from kestrel swarms")
 	flags.BoolVarP(&env.verbose, "verbose", "v", false, "log what happens, in detail")
 	flags.BoolVar(&env.tethered, "tethered", false, "exit when standard input ends")
 	flags.Lookup("tethered").Hidden = true
@@ -56,11 +60,11 @@ KESTREL_MAX_UPLOAD) or saved (kestrel config max-upload 5Mbit).`,
 	}
 	group("Chat:", newJoinCommand(env), newSwarmsCommand(env), newRunCommand(env), newServeCommand(env), newListCommand(env), newShowCommand(env),
 		newPullCommand(env), newImportCommand(env), newExportCommand(env), newRmCommand(env), newEngineCommand(env))
-	group("Give:", newDonateCommand(env), newLeaveCommand(env))
+	group("Donate disk:", newDonateCommand(env), newLeaveCommand(env))
 	group("Set limits:", newConfigCommand(env), newPauseCommand(env), newResumeCommand(env), newServiceCommand(env))
 	group("Run a swarm:", newShareCommand(env), newInitCommand(env), newPublishCommand(env), newDescribeCommand(env), newHostCommand(env), newWithdrawCommand(env),
 		newInviteCommand(env), newEnrolCommand(env), newPeersCommand(env), newBanCommand(env), newSeedCommand(env), newTrackerCommand(env), newTrackersCommand(env), newRotateKeyCommand(env))
-	group("Look around:", newDemoCommand(env), newStatusCommand(env), newDoctorCommand(env), newGenerateCommand(env))
+	group("Try out and check:", newDemoCommand(env), newStatusCommand(env), newDoctorCommand(env), newGenerateCommand(env))
 	return root
 }
 

@@ -16,11 +16,12 @@ func newRotateKeyCommand(env *environment) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "rotate-key",
 		Short: "Replace the signing key, and print the new invite",
-		Long: `The root key appoints a new signing key, and the old one is deleted. Use it when that key is old, lost or stolen.
-Earlier invites go on working.
+		Long: `Rotate-key uses the root key to authorise a new signing key, and deletes the old one. Use it when the signing
+key is old, lost or stolen. Existing invites keep working.
 
-With --stolen, the swarm goes back to the catalogue in this data folder, whatever the thief has signed since.
-Any other version of a model that the old key listed then runs only for a user who asks for it as MODEL@VERSION.`,
+With --stolen, the swarm goes back to the catalogue in this data folder, which undoes whatever the thief has
+signed. Any other version of a model that the old key signed then runs only for a user who asks for it as
+MODEL@VERSION.`,
 		Example: "  kestrel rotate-key --root /media/usb/root.pem\n  kestrel rotate-key --stolen --root /media/usb/root.pem",
 		Args:    takes(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -45,7 +46,7 @@ Any other version of a model that the old key listed then runs only for a user w
 			return reportOwnInvite(env, folder)
 		},
 	}
-	cmd.Flags().BoolVar(&stolen, "stolen", false, "undo all that the old key has signed elsewhere")
+	cmd.Flags().BoolVar(&stolen, "stolen", false, "also undo everything that a thief has signed with the old key")
 	root.declare(cmd)
 	env.declareJSON(cmd)
 	return cmd

@@ -25,15 +25,18 @@ func newRunCommand(env *environment) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "run [LINK] MODEL [PROMPT]",
 		Short: "Chat with a model",
-		Long: `Run writes the model's reply, and nothing else, to standard output. Text that is piped in is added after
-the prompt. With neither, in a terminal, it holds a conversation. What you type there is kept in
-the file "history" in the data folder, unless the chat is --private.
+		Long: `Run writes the model's reply, and nothing else, to standard output. Text that is piped in is added after the
+prompt. In a terminal, with no prompt and no piped text, it starts a conversation. What you type in a
+conversation is saved in the file "history" in the data folder, unless you give --private.
 
-Given a swarm's link or invite, it first joins that swarm, as kestrel join does. MODEL may then be left out if there is only one.
+Given a swarm's link or invite, run first joins that swarm, as kestrel join does. You can then leave MODEL out
+if the swarm has only one model.
 
-A new conversation gets the newest version of the model. MODEL@VERSION asks for another; kestrel list shows them.
+A new conversation uses the newest version of the model. To use another, write MODEL@VERSION; kestrel list
+shows the versions.
 
-With --file it runs a full local copy instead, and takes no MODEL. The reply is the same, byte for byte.`,
+With --file, run uses a complete GGUF file on this machine instead of a swarm, and takes no MODEL. The reply
+is the same, byte for byte.`,
 		Example: `  kestrel run synth "Why do kestrels hover?"
   kestrel run synth
   kestrel run http://203.0.113.5:4100/kestrel2…/
@@ -92,8 +95,8 @@ With --file it runs a full local copy instead, and takes no MODEL. The reply is 
 	flags.StringVar(&system, "system", "", "the system `message`")
 	flags.IntVar(&talk.Request.MaxTokens, "max-tokens", 0, "end each reply after this many tokens")
 	flags.Float64Var(&talk.Request.Sampling.Temperature.Value, "temperature", 0, "sample at this temperature (default 0, or in a conversation what the model recommends)")
-	flags.Float64Var(&talk.Request.Sampling.TopP.Value, "top-p", 0, "sample only from this share of the probability")
-	flags.Int64Var(&talk.Request.Sampling.Seed, "seed", 0, "the seed for sampling")
+	flags.Float64Var(&talk.Request.Sampling.TopP.Value, "top-p", 0, "sample only from the likeliest tokens whose probabilities add up to this, from 0 to 1")
+	flags.Int64Var(&talk.Request.Sampling.Seed, "seed", 0, "the random seed for sampling")
 	env.node.declareChatter(cmd)
 	return cmd
 }
@@ -143,7 +146,7 @@ func runModel(ctx context.Context, env *environment, talk *conversation.Conversa
 func fetchWhileTyping(ctx context.Context, env *environment, c control.Chatter, model string) {
 	m, err := c.FetchWhenIdle(ctx, model, inventory.GoalLikely) // An error here would recur in the first reply, which reports it.
 	if err == nil && m.IdleGoal == inventory.GoalLikely {
-		env.note("While you type and read, Kestrel fetches what the next turn is likely to need; --no-idle-fetch turns that off.\n"+
-			"To have it finish the whole model, run `kestrel pull --background %s`.", m.Name)
+		env.note("While you type and read, Kestrel fetches what your next message is likely to need; --no-idle-fetch turns that off.\n"+
+			"To download the whole model, run `kestrel pull --background %s`.", m.Name)
 	}
 }

@@ -15,10 +15,11 @@ func newSeedCommand(env *environment) *cobra.Command {
 	var advertise string
 	cmd := &cobra.Command{
 		Use:   "seed",
-		Short: "Run the seed alone",
-		Long: `The seed serves the published GGUF files, and passes each new catalogue on. It listens on the port that
-the invite names, which is usually 4101. Once donors hold every slice, the swarm works without it.
-While no tracker answers, the seed stands in for them, and newcomers start from it.`,
+		Short: "Run only the seed, which serves the model files",
+		Long: `The seed serves the published GGUF files to volunteers, and sends each new catalogue to the trackers. It
+listens on the port that the invite gives for it, which is usually 4101. Once donors hold every slice, the
+swarm works without the seed. While no tracker answers, the seed introduces peers to each other, so that
+newcomers can still join.`,
 		Example: "  kestrel seed --max-upload 500Mbit",
 		Args:    takes(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
@@ -45,5 +46,5 @@ While no tracker answers, the seed stands in for them, and newcomers start from 
 }
 
 func advertiseFlag(cmd *cobra.Command, addr *string) {
-	cmd.Flags().StringVar(addr, "advertise", "", "sign into the catalogue, and so into new invites, that volunteers reach this seed at `host:port`")
+	cmd.Flags().StringVar(addr, "advertise", "", "the `host:port` at which volunteers reach the seed; it is saved in the catalogue and in new invites")
 }

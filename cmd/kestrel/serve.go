@@ -19,8 +19,9 @@ func newServeCommand(env *environment) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "serve",
 		Short: "Offer the swarm's models to chat programs, and on a chat page",
-		Long: `Serve answers programs that are made for OpenAI's, Anthropic's or Ollama's API, and keeps a chatter running
-between chats. Other commands on the same data folder use that chatter, and its settings.`,
+		Long: `Serve offers a chat page in your browser, and answers programs that are made for OpenAI's, Anthropic's or
+Ollama's API. It stays connected to the swarm between chats. While it runs, other kestrel commands on the same
+data folder work through it, and use its settings.`,
 		Example: "  kestrel serve\n  kestrel serve --http 0.0.0.0:8080 --api-key SECRET\n  kestrel serve --http localhost:11434   # in Ollama's place",
 		Args:    takes(0, 0),
 		RunE:    func(cmd *cobra.Command, _ []string) error { return runServe(cmd.Context(), env) },
@@ -33,7 +34,7 @@ between chats. Other commands on the same data folder use that chatter, and its 
 // declareAPIFlags declares the flags of the commands that serve the chat APIs.
 func declareAPIFlags(env *environment, cmd *cobra.Command) {
 	declareDaemonFlags(env, cmd, volunteerHTTP)
-	cmd.Flags().StringVar(&env.http.origins, "allow-origin", "", "let pages of these `sites` chat, such as https://chat.example,chrome-extension://*")
+	cmd.Flags().StringVar(&env.http.origins, "allow-origin", "", "let web pages from these `sites` use the chat APIs, such as https://chat.example,chrome-extension://*")
 	settings.Declare(cmd.Flags(), "allow-origin")
 }
 

@@ -20,9 +20,9 @@ func newServiceCommand(env *environment) *cobra.Command {
 	install := &cobra.Command{
 		Use:   "install",
 		Short: "Start Kestrel now, and whenever this machine starts",
-		Long: `Install saves the settings that are given with it, and has the system run kestrel donate on this data folder,
-or kestrel serve if no disk is given. It uses systemd, launchd or Windows's services. On Windows it needs an
-administrator. On macOS it starts at login, or at boot if root installs it.`,
+		Long: `Install sets up a system service that runs kestrel donate on this data folder, or kestrel serve if no --disk
+is given. It also saves the settings that you give with it. It uses systemd, launchd or Windows's services. On
+Windows, run it as an administrator. On macOS, the service starts at login, or at boot if root installs it.`,
 		Example: "  kestrel service install --disk 20GB",
 		Args:    takes(0, 0),
 		RunE:    func(cmd *cobra.Command, _ []string) error { return installService(env, cmd) },
@@ -38,7 +38,7 @@ administrator. On macOS it starts at login, or at boot if root installs it.`,
 	}
 	cmd.AddCommand(install, &cobra.Command{
 		Use:     "uninstall",
-		Short:   "Stop Kestrel, and no longer start it. Its data stays",
+		Short:   "Stop and remove the service, but keep its data",
 		Example: "  kestrel service uninstall",
 		Args:    takes(0, 0),
 		RunE:    func(*cobra.Command, []string) error { return uninstallService(env) },

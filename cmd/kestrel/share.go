@@ -31,22 +31,24 @@ func newShareCommand(env *environment) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "share [FILE-or-URL]",
 		Short: "Share a model with friends, and print one link for them",
-		Long: `Share makes a swarm's keys, publishes a model, runs the tracker and the seed, and prints a link. The link opens a page
-from which a friend can download Kestrel. Then kestrel run LINK joins and chats.
+		Long: `Share does everything that is needed to offer a model to friends: it creates a swarm, publishes the model,
+runs the tracker and the seed, and prints a link. The link opens a page from which a friend can download
+Kestrel. The friend then joins and chats with kestrel run LINK.
 
-The model is a GGUF file, hf:OWNER/REPO:QUANTISATION, or the address of a page on Hugging Face; see kestrel publish --help.
-With no model, it shares those that it shared before, and starts at once.
+The model is a GGUF file, hf:OWNER/REPO:QUANTISATION, or the address of a page on Hugging Face; see kestrel
+publish --help. If you name no model, share offers the models that you shared before.
 
-At home it asks the router to forward ports 4100 and 4101, and gives way to the link's other users.
-It says whether the swarm can be reached from the Internet, or that it cannot tell.
-The page offers a copy of this very program, unless --releases gives it archives for other systems too.`,
+Behind a home router, share asks the router to forward ports 4100 and 4101, and slows down when others in the
+home need the connection. It tells you what it can find out about whether friends on the Internet can reach
+you. The page offers a copy of this program, which runs only on systems like this one. To offer Kestrel for
+other systems too, use --releases.`,
 		Example: `  kestrel share Qwen3-30B-A3B-Q4_K_M.gguf
   kestrel share hf:Qwen/Qwen3-30B-A3B-GGUF:Q4_K_M --name qwen3
   kestrel share --address home.example.org`,
 		Args: takes(0, 1),
 		RunE: func(cmd *cobra.Command, args []string) error { return s.share(cmd.Context(), append(args, "")[0]) },
 	}
-	cmd.Flags().StringVar(&s.address, "address", "", "the `host:port` at which friends reach this machine, or auto to ask the router (default as last time, and at first auto)")
+	cmd.Flags().StringVar(&s.address, "address", "", "the `host:port` at which friends reach this machine, or auto to ask the router (default the same as last time, or else auto)")
 	s.publisher.declare(env, cmd)
 	releasesFlag(cmd, &s.host.releases)
 	env.node.declareNetwork(cmd)
@@ -123,7 +125,7 @@ func (s *sharer) announce(ctx context.Context, h *hosted, folder *publish.Folder
 	env := s.env
 	invite, err := folder.NamedInvite(publish.PublicInvite)
 	if err != nil {
-		return fmt.Errorf("%w, so there is no link for everybody; run `kestrel host`", err)
+		return fmt.Errorf("%w, so there is no public link to share; run `kestrel host` instead, and make invites with `kestrel invite NAME`", err)
 	}
 	if err := hosting.AwaitCatalog(ctx, h.tracker, folder); err != nil {
 		return err
@@ -135,7 +137,7 @@ func (s *sharer) announce(ctx context.Context, h *hosted, folder *publish.Folder
 	}
 	env.note("\n%s\n", site.Outlook)
 	if site.Local != "" {
-		env.note("`kestrel run LINK` works at home too. But a browser there may need this link instead:\n%s\n", invite.Link(site.Local))
+		env.note("`kestrel run LINK` also works on your home network. But a browser on that network may need this link instead:\n%s\n", invite.Link(site.Local))
 	}
 	env.note("Watch the swarm at %s. Ctrl-C stops it, and `kestrel share` starts it again.", h.page.URL())
 	<-ctx.Done()

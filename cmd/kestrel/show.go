@@ -22,7 +22,7 @@ type shownModel struct {
 func newShowCommand(env *environment) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:               "show MODEL",
-		Short:             "Describe a model, and what it will take on this machine",
+		Short:             "Describe a model, and estimate its downloads and speed on this machine",
 		Example:           "  kestrel show synth",
 		Args:              takes(1, 1),
 		ValidArgsFunction: completeModel(env),
@@ -43,7 +43,7 @@ func newShowCommand(env *environment) *cobra.Command {
 					fmt.Fprintf(w, "licence\t%s\n", cmp.Or(m.License, "not stated"))
 					fmt.Fprintf(w, "experts\t%d in each of %d layers\n", m.Experts, m.Layers)
 					fmt.Fprintf(w, "size\t%s in %d slices\n", units.Bytes(m.Bytes), m.Slices)
-					fmt.Fprintf(w, "every chat needs\t%s\n", units.Bytes(m.DenseBytes))
+					fmt.Fprintf(w, "weights that every chat needs\t%s\n", units.Bytes(m.DenseBytes))
 					fmt.Fprintf(w, "on this machine\t%s in %d slices\n", localShare(m), m.LocalSlices)
 					printForecast(w, f)
 					if m.URL != "" {

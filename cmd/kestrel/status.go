@@ -20,11 +20,11 @@ const statusTimeout = 10 * time.Second
 func newStatusCommand(env *environment) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "status",
-		Short: "Show how well the swarm keeps each model",
-		Long: `Status asks a tracker how many copies donors hold of each model's rarest slice.
-With three, a model survives the loss of the seed and any two donors, and is ready to announce.
-Until then it says how long that will take, or how much more disk the swarm needs.
-It also counts the peers, and the versions of kestrel that they run.`,
+		Short: "Show how many copies of each model the swarm's donors hold",
+		Long: `Status asks a tracker how many copies donors hold of each model's rarest slice. With three copies, a model
+survives the loss of the seed and any two donors, and is ready for you to announce to the public. Until then,
+status says how long that will take, or how much more disk the swarm needs. It also counts the peers, and the
+versions of Kestrel that they run.`,
 		Example: "  kestrel status\n  kestrel status --join INVITE --json",
 		Args:    takes(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -49,13 +49,13 @@ It also counts the peers, and the versions of kestrel that they run.`,
 }
 
 func writeStatus(w io.Writer, s *wire.Status) {
-	fmt.Fprintln(w, "MODEL\tSIZE\tSLICES\tLEAST COPIES\tSTATE")
+	fmt.Fprintln(w, "MODEL\tSIZE\tSLICES\tFEWEST COPIES\tSTATE")
 	for _, m := range s.Models {
 		fmt.Fprintf(w, "%s\t%s\t%d\t%d\t%s\n", m.Name, units.Bytes(m.Bytes), m.Slices, m.LeastCopies, modelState(s, m))
 	}
-	fmt.Fprintln(w, "\nPEERS\tREACH\tCOUNT")
+	fmt.Fprintln(w, "\nPEERS\tREACHABILITY\tCOUNT")
 	for _, c := range s.Peers {
-		fmt.Fprintf(w, "%ss\t%s\t%d\n", c.Role, c.Reach, c.Count)
+		fmt.Fprintf(w, "%ss\t%s\t%d\n", c.Role, reachInWords(c.Reach), c.Count)
 	}
 	writeVersions(w, s.Versions)
 	fmt.Fprintf(w, "\nDonors give %s, of which %s is free.\n", units.Bytes(s.DiskBytes), units.Bytes(s.FreeBytes))
@@ -64,9 +64,22 @@ func writeStatus(w io.Writer, s *wire.Status) {
 			wire.Floor, units.Bytes(lack.Bytes), english.Plural(lack.Donors, "more donor", ""), units.Bytes(lack.DonorBytes))
 	}
 	if s.Newcomers > 0 {
-		fmt.Fprintf(w, "New donors, which must first fetch a slice and pass audits: %d.\n", s.Newcomers)
+		fmt.Fprintf(w, "New donors, whose copies count once they have proved that they store them: %d.\n", s.Newcomers)
 	}
 	writeEnrolment(w, s)
+}
+
+// reachInWords explains the name of a wire.Reach to an operator.
+func reachInWords(reach string) string {
+	switch reach {
+	case wire.ReachDialable.String():
+		return "open port"
+	case wire.ReachCone.String():
+		return "behind NAT"
+	case wire.ReachSymmetric.String():
+		return "behind strict NAT"
+	}
+	return reach
 }
 
 // writeVersions lists the versions of Kestrel that peers run, so that an operator can see whom an incompatible upgrade would
@@ -81,20 +94,20 @@ func writeVersions(w io.Writer, versions []wire.VersionCount) {
 // writeEnrolment explains which donors' copies are counted, and warns if that puts the models at risk.
 func writeEnrolment(w io.Writer, s *wire.Status) {
 	if !s.Enrols {
-		fmt.Fprintln(w, "No donor is enrolled, so anyone with an invite counts as one. A stranger with no disk could be counted")
-		fmt.Fprintln(w, "many times, and have real copies deleted. If the invite is public, the operator should use `kestrel enrol`.")
+		fmt.Fprintln(w, "No donor is enrolled, so anyone with an invite is trusted as a donor. A stranger with no disk could pose as many")
+		fmt.Fprintln(w, "donors, and cause real copies to be deleted. If the invite is public, the operator should use `kestrel enrol`.")
 		return
 	}
-	fmt.Fprintf(w, "Only enrolled donors are counted above: %d of %d are present.\n", s.Donors, s.Enrolled)
+	fmt.Fprintf(w, "Only enrolled donors are counted above: %d of %d are online.\n", s.Donors, s.Enrolled)
 	if s.Enrolled < wire.Floor {
-		fmt.Fprintf(w, "The floor of %d copies cannot be met until the operator enrols %s.\n",
+		fmt.Fprintf(w, "No slice can have the %d copies that it needs until the operator enrols %s.\n",
 			wire.Floor, english.Plural(wire.Floor-s.Enrolled, "more donor", ""))
 	}
 	if s.Uncounted > 0 {
 		fmt.Fprintf(w, "Other donors, which keep and serve copies that do not count: %d.\n", s.Uncounted)
 	}
 	if s.SharingInvites > 0 {
-		fmt.Fprintf(w, "Of those, %d use an enrolled invite that already counts for another machine. It may have leaked.\n", s.SharingInvites)
+		fmt.Fprintf(w, "Of the donors that do not count, %d use an enrolled invite that another machine is already using. That invite may have leaked.\n", s.SharingInvites)
 	}
 }
 

@@ -15,8 +15,9 @@ func newSwarmsCommand(env *environment) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "swarms",
 		Short: "List the swarms that this machine has joined",
-		Long: `Commands use the swarm that was joined last. Give another's id to --join for one command, or to kestrel join to go back to it.
-Each swarm keeps its models, within the one --cache. A data folder is in one swarm at a time.`,
+		Long: `Commands use the swarm that you joined last. To use another for one command, give its id to --join. To switch
+back to it, give its id to kestrel join. The models of every swarm stay on the disk, and share the one --cache
+limit. A data folder can be connected to only one swarm at a time.`,
 		Example: "  kestrel swarms\n  kestrel run --join 5c1e0a7b93d2f486 MODEL",
 		Args:    takes(0, 0),
 		RunE: func(*cobra.Command, []string) error {

@@ -32,9 +32,9 @@ type trackerOptions struct {
 
 func (o *trackerOptions) flags(cmd *cobra.Command) {
 	flags := cmd.Flags()
-	flags.BoolVar(&o.newSwarm, "new-swarm", false, "skip the wait for donors to report, at a swarm's very first start")
-	flags.BoolVar(&o.unpaced, "unpaced", false, "have extra copies made as fast as links allow, as suits a LAN")
-	flags.StringVar(&o.publicAddr, "public-http", "", "show anyone the models, the swarm's health and how to join at this `host:port`, such as :8080")
+	flags.BoolVar(&o.newSwarm, "new-swarm", false, "do not wait for donors to report what they hold; use this only at a swarm's very first start")
+	flags.BoolVar(&o.unpaced, "unpaced", false, "have donors make extra copies as fast as their connections allow, as suits a LAN")
+	flags.StringVar(&o.publicAddr, "public-http", "", "serve a public page at this `host:port`, such as :8080, with the models, the swarm's health and how to join")
 	settings.Declare(flags, "unpaced", "public-http")
 	releasesFlag(cmd, &o.releases)
 }
@@ -47,7 +47,7 @@ func (o *trackerOptions) start(ctx context.Context, cfg node.Config) (*node.Trac
 }
 
 func releasesFlag(cmd *cobra.Command, where *string) {
-	cmd.Flags().StringVar(where, "releases", "", "have the swarm's page offer Kestrel from this `folder` of archives, or this HTTPS address")
+	cmd.Flags().StringVar(where, "releases", "", "offer downloads of Kestrel on the swarm's page, from this `folder` of release archives or this HTTPS address")
 	settings.Declare(cmd.Flags(), "releases")
 }
 
@@ -62,7 +62,7 @@ func (o *trackerOptions) openReleases(ctx context.Context, note func(string, ...
 		offer, err = fallback()
 	}
 	if err != nil {
-		note("The swarm's page will offer no download: %v", err)
+		note("The swarm's page cannot offer Kestrel for download: %v", err)
 	}
 	return offer
 }
@@ -84,9 +84,10 @@ func newTrackerCommand(env *environment) *cobra.Command {
 	var opts trackerOptions
 	cmd := &cobra.Command{
 		Use:   "tracker",
-		Short: "Run a tracker alone",
-		Long: `A tracker knows who holds what, tells donors what to keep, and introduces peers that are behind routers.
-It must be reachable from outside. It keeps nothing of value on disk but its identity.`,
+		Short: "Run only a tracker, which tells peers who has what",
+		Long: `A tracker knows which peers hold which slices, tells donors what to store, and helps peers behind home routers
+connect to each other. It must be reachable from the Internet. The only file of value that it keeps is its own
+key.`,
 		Example: "  kestrel tracker --join INVITE",
 		Args:    takes(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
@@ -114,7 +115,7 @@ It must be reachable from outside. It keeps nothing of value on disk but its ide
 			defer stop()
 			advice := "Ctrl-C stops it."
 			if id := n.Self().ID; !slices.ContainsFunc(n.Metadata().Trackers(), func(t wire.Peer) bool { return t.ID == id }) {
-				advice = fmt.Sprintf("If it is new, the operator must run: kestrel trackers --add %x@HOST:%d", id[:], n.Host().Port())
+				advice = fmt.Sprintf("This tracker is not on the swarm's list yet. To add it, the operator must run: kestrel trackers --add %x@HOST:%d", id[:], n.Host().Port())
 			}
 			return stayUp(cmd.Context(), env, n, server, advice)
 		},

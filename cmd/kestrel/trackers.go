@@ -16,10 +16,10 @@ func newTrackersCommand(env *environment) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "trackers",
 		Short: "List the swarm's trackers, or add or remove one",
-		Long: `Any one tracker is enough to keep a swarm going, so a second on another machine is cheap insurance.
-Start it there with kestrel tracker --join INVITE, which prints its id, and add it here.
-Volunteers hear of the change from the trackers that they know, so add a new one before removing the last.
-A change needs the root key.`,
+		Long: `A swarm keeps working as long as any one tracker does, so it is worth running a second on another machine.
+Start it there with kestrel tracker --join INVITE, which prints its id, and then add it here with --add.
+Volunteers learn of a change from the trackers that they already know, so add a new tracker before you remove
+the last old one. Adding or removing a tracker needs the root key.`,
 		Example: "  kestrel trackers --add ID@second.example.org\n  kestrel trackers --remove ID",
 		Args:    takes(0, 0),
 		RunE: func(*cobra.Command, []string) error {
@@ -48,7 +48,7 @@ A change needs the root key.`,
 			})
 		},
 	}
-	cmd.Flags().StringVar(&add, "add", "", "add a tracker, or move one, as `ID@HOST[:PORT]`")
+	cmd.Flags().StringVar(&add, "add", "", "add a tracker, or change its address; give it as `ID@HOST[:PORT]`")
 	cmd.Flags().StringVar(&remove, "remove", "", "remove the tracker with this `ID`")
 	root.declare(cmd)
 	cmd.MarkFlagsMutuallyExclusive("add", "remove")

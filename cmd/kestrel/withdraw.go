@@ -7,9 +7,10 @@ import (
 func newWithdrawCommand(env *environment) *cobra.Command {
 	return &cobra.Command{
 		Use:   "withdraw MODEL",
-		Short: "Take a model off the catalogue",
-		Long: `Withdraw tells the swarm to stop serving a model. Its GGUF file is left alone, and chatters keep what they have.
-Donors keep their copies for a week unless they need the room, so publishing the file again undoes a mistake.`,
+		Short: "Remove a model from your swarm",
+		Long: `Withdraw tells the swarm to stop serving a model. Its GGUF file is not deleted, and people who have chatted
+with it keep what they downloaded. Donors keep their copies for a week unless they need the room, so you can
+undo a mistake by publishing the file again.`,
 		Example: "  kestrel withdraw qwen3",
 		Args:    takes(1, 1),
 		RunE: func(_ *cobra.Command, args []string) error {

@@ -140,7 +140,7 @@ func onePortForwarded(s *swarm) {
 	link := sharing.link()
 	sharing.awaitNote("cannot tell", "must forward ports 4100 and 4101")
 	s.terminal(s.symmetric()).chats("kestrel run " + link)
-	sharing.awaitNote("Is the second port open")
+	sharing.awaitNote("Check that the seed's port")
 }
 
 // The home's own callers seem to come from its public address, and must not pass for visitors from the Internet.

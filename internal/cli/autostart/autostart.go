@@ -79,9 +79,9 @@ func (s Service) Install() (caveat string, _ error) {
 	switch {
 	case !perUser():
 	case !strings.Contains(system.Platform(), "systemd"):
-		caveat = "It starts when you log in."
+		caveat = "The service starts when you log in, and not at boot."
 	case exec.Command("loginctl", "enable-linger").Run() != nil:
-		caveat = "It runs only while you are logged in. To have it start at boot, run `sudo loginctl enable-linger $USER`."
+		caveat = "The service runs only while you are logged in. To have it start at boot, run `sudo loginctl enable-linger $USER`."
 	}
 	return caveat, nil
 }

@@ -47,7 +47,7 @@ func (c *Conversation) ReadPiped(ctx context.Context) (string, error) {
 	}
 	const quietFor = 3 * time.Second
 	hint := time.AfterFunc(quietFor, func() {
-		fmt.Fprintln(c.Notes, "Reading standard input to its end. If there is none to read, redirect it from", os.DevNull+".")
+		fmt.Fprintln(c.Notes, "Waiting for standard input to end, since it is added to the prompt. If you have no input to give, redirect it from", os.DevNull+".")
 	})
 	defer hint.Stop()
 	text, err := interrupt.Read(ctx, func() ([]byte, error) { return io.ReadAll(c.In) })
@@ -95,7 +95,7 @@ func (c *Conversation) Notice(text string) {
 
 const conversationHelp = `/clear        start a new conversation
 /retry        ask again for the last reply
-/set nothink  have a model that can reason answer at once; /set think undoes that
+/set nothink  skip the model's reasoning, so that it answers sooner; /set think turns it back on
 /bye          leave, as Ctrl-D does
 Ctrl-C stops a reply. Up and Ctrl-R find earlier messages. To send several lines, paste them or put them between """.`
 
@@ -110,7 +110,7 @@ func (c *Conversation) interact(ctx context.Context, typed editor.Editor) error 
 		before []engine.Message
 		prompt string
 	}
-	fmt.Fprintln(c.Notes, "Send a message. /help says more, and Ctrl-D leaves.")
+	fmt.Fprintln(c.Notes, "Send a message. Type /help for commands, or press Ctrl-D to leave.")
 	for {
 		fmt.Fprintln(c.Notes)
 		text, err := interrupt.Read(ctx, typed.Read)

@@ -35,9 +35,10 @@ func (d Dir) OpenOperatorToSign() (*publish.Folder, error) {
 	// The tracker's copy is checked first. The seed may have taken its copy from this very folder, though the swarm ignored it.
 	for _, role := range []wire.Role{wire.Tracker, wire.Seed} {
 		if err := folder.CheckAgainst(d.CatalogCopy(role)); errors.Is(err, publish.ErrBehind) {
-			return nil, fmt.Errorf("%w; copy %s into %s, and publish again the models that the seed then lacks; "+
-				"if the folder has a tracker's copy already, stop the seed and delete the seed's; "+
-				"but if nobody of yours made that version, the signing key was stolen: run `kestrel rotate-key --stolen` instead",
+			return nil, fmt.Errorf("%w. If you signed the newer catalogue on another machine, copy %s into %s, "+
+				"and publish again any model that the seed then lacks. "+
+				"If you have already copied a tracker's catalogue there, stop the seed and delete the seed's copy instead. "+
+				"If you did not sign it, the signing key was stolen: run `kestrel rotate-key --stolen`",
 				err, node.CatalogPath(d.Node(role)), d.Operator())
 		} else if err != nil {
 			return nil, err

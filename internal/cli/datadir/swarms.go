@@ -26,7 +26,7 @@ func (d Dir) Invite(named string) (catalog.Invite, error) {
 	}
 	folder, err := d.OpenOperator()
 	if errors.Is(err, publish.ErrNoSwarm) {
-		return catalog.Invite{}, errors.New("no swarm to ask: get an invite from an operator, and run `kestrel join INVITE`")
+		return catalog.Invite{}, errors.New("this machine has not joined a swarm: get an invite from an operator, and run `kestrel join INVITE`")
 	} else if err != nil {
 		return catalog.Invite{}, err
 	}

@@ -131,7 +131,7 @@ func (s *Swarm) start(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	s.cfg.Step("Cutting it into slices, and signing them")
+	s.cfg.Step("Cutting the model into slices, and signing them")
 	addr, err := loopback.FreeAddr()
 	if err != nil {
 		return err

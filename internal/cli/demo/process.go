@@ -43,7 +43,7 @@ func (s *Swarm) forget(name string) error {
 		return nil
 	}
 	if _, err := os.Stat(filepath.Join(s.dir(name), markFile)); err != nil {
-		return fmt.Errorf("%s is in the way; give the demo an empty folder", s.dir(name))
+		return fmt.Errorf("%s already exists, and the demo will not overwrite it; give --dir an empty folder", s.dir(name))
 	}
 	return os.RemoveAll(s.dir(name))
 }

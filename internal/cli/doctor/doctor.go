@@ -62,12 +62,12 @@ func checkRunning(cfg Config) []Finding {
 	case cfg.Running.ShutOut != "":
 		finding = found("donor", Failed, "the donor that is running is shut out: %s", cfg.Running.ShutOut)
 	case outdated:
-		finding = found("version", Warning, "`kestrel %s` is running another version than this one", cfg.Running.Command)
+		finding = found("version", Warning, "`kestrel %s` is still running a different version of Kestrel from this program", cfg.Running.Command)
 	default:
 		return nil
 	}
 	if outdated {
-		finding.Advice = fmt.Sprintf("Restart it, to have it run version %s.", cfg.Build)
+		finding.Advice = fmt.Sprintf("Restart that command, so that it runs version %s.", cfg.Build)
 	}
 	return []Finding{finding}
 }

@@ -34,7 +34,7 @@ func checkDisk(cfg Config) Finding {
 	case err != nil:
 		return found("disk", Warning, "cannot tell how much is free in %s: %v", dir, err)
 	case room <= 0:
-		return found("disk", Failed, "%s has %s free, less than the headroom", cfg.DataDir, units.Bytes(free)).advise(elsewhere)
+		return found("disk", Failed, "%s has %s free, which is less than --headroom says to leave free", cfg.DataDir, units.Bytes(free)).advise(elsewhere)
 	case room < ampleRoom:
 		return found("disk", Warning, "%s has room for only %s", cfg.DataDir, room).advise(elsewhere)
 	default:
@@ -53,7 +53,7 @@ func nearestExisting(dir string) string {
 
 func checkSynth(ctx context.Context) Finding {
 	if err := trySynth(ctx); err != nil {
-		return found("engine", Failed, "the synthetic engine does not run: %v", err).advise("Check the temporary folder, and then report this as a bug.")
+		return found("engine", Failed, "the synthetic engine does not run: %v", err).advise("Check that the system's temporary folder is writable and has room. If it does, report this as a bug.")
 	}
 	return found("engine", OK, "synthetic models run")
 }

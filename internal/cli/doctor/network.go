@@ -19,7 +19,7 @@ const (
 	trackerTimeout = 10 * time.Second
 	reachTimeout   = 15 * time.Second
 
-	forwardAdvice = "To serve more peers, turn on UPnP, or forward a port (TCP and UDP) and name it with --listen :PORT."
+	forwardAdvice = "To let more peers connect to you, turn on UPnP in your router, or forward a port (TCP and UDP) and name it with --listen :PORT."
 )
 
 func checkSwarm(ctx context.Context, cfg Config) []Finding {
@@ -41,7 +41,7 @@ func checkSwarm(ctx context.Context, cfg Config) []Finding {
 		return append(findings, checkReach(ctx, cfg.Listen, invite))
 	}
 	if refusal := cmp.Or(refusals...); refusal != nil {
-		return append(findings, found("swarm", Failed, "this machine is shut out: %v", refusal).advise("Its weights stay on the disk meanwhile."))
+		return append(findings, found("swarm", Failed, "this machine is shut out: %v", refusal).advise("The weights that this machine has already downloaded are kept."))
 	}
 	return append(findings, found("swarm", Failed, "no tracker answers, so only weights that are already here can be used").
 		advise("Check this machine's connection and firewall, and ask the operator for a current invite."))
@@ -75,12 +75,12 @@ func checkReach(ctx context.Context, listen string, invite catalog.Invite) Findi
 	case err != nil:
 		return found("router", Warning, "not tested: %v", err).advise("If kestrel is running on that port, stop it and try again.")
 	case reach == wire.ReachDialable:
-		return found("router", OK, "peers can dial this machine")
+		return found("router", OK, "peers can connect to this machine directly")
 	case reach == wire.ReachCone:
-		return found("router", OK, "behind NAT, which most peers can punch through").advise(forwardAdvice)
+		return found("router", OK, "behind NAT, but most peers can still connect by hole punching").advise(forwardAdvice)
 	case reach == wire.ReachSymmetric:
-		return found("router", Warning, "behind a strict NAT: other peers behind NAT need a relay to get here").advise(forwardAdvice)
+		return found("router", Warning, "behind a strict NAT: other peers behind NAT can connect to this machine only through a relay").advise(forwardAdvice)
 	default:
-		return found("router", Warning, "no tracker gave a verdict in %v", reachTimeout).advise("Try again in a minute.")
+		return found("router", Warning, "no tracker said within %v whether peers can connect to this machine", reachTimeout).advise("Try again in a minute.")
 	}
 }

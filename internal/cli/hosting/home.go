@@ -73,7 +73,7 @@ func FixedListen(flag, given string) (listen string, port uint16, _ error) {
 	text := cmp.Or(flagPort, givenPort, strconv.Itoa(defaultTrackerPort))
 	n, _ := strconv.ParseUint(text, 10, 16)
 	if err != nil || n == 0 {
-		return "", 0, fmt.Errorf("--listen needs a port that stays the same, such as :4100, and not %q", flag)
+		return "", 0, fmt.Errorf("--listen needs a fixed port, because the port is part of the link; give one such as :4100, and not %q", flag)
 	}
 	return net.JoinHostPort(ip, text), uint16(n), nil
 }

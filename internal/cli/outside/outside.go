@@ -105,7 +105,7 @@ func (f facts) site() Site {
 func (f facts) outlook(host, ports string, forwarded bool) string {
 	const (
 		cannot     = "This swarm cannot be reached from the Internet: "
-		cannotTell = "Kestrel cannot tell whether this swarm can be reached from the Internet, until somebody comes. "
+		cannotTell = "Kestrel cannot tell whether this swarm can be reached from the Internet, until somebody connects. "
 	)
 	outer := f.router.outer
 	forward := fmt.Sprintf("forward %s, for TCP and UDP, to %s (%d and %d)", ports, f.listen.Addr(), f.listen.Port(), f.listen.Port()+1)

@@ -41,7 +41,7 @@ func (r *Router) ask(ctx context.Context, port uint16) (answer routerAnswer) {
 	seed := r.keep(ctx, port+1)
 	outer, err := portmap.OuterAddress(ctx, anyPublicIP())
 	if err != nil {
-		r.Log.Debug("no router tells its address", "err", err)
+		r.Log.Debug("no router reported its public address by UPnP or NAT-PMP", "err", err)
 		return answer
 	}
 	answer.outer = outer
@@ -71,7 +71,7 @@ func (r *Router) keep(ctx context.Context, port uint16) <-chan uint16 {
 			first = outer
 			granted <- outer
 		case outer == 0:
-			r.Note("Your router has stopped forwarding port %d, so newcomers may not get in. Kestrel keeps asking it.", first)
+			r.Note("Your router has stopped forwarding port %d, so friends may be unable to connect. Kestrel keeps asking the router to forward it.", first)
 		case outer == first:
 			r.Note("Your router forwards port %d again.", first)
 		default:

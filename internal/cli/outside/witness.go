@@ -37,9 +37,10 @@ func (w *Witness) AtTracker(from netip.Addr, _ network.Path) {
 // AtSeed records an incoming connection to the seed.
 func (w *Witness) AtSeed(from netip.Addr, path network.Path) {
 	if path == network.Relayed {
-		w.say(from, "Somebody could get to the seed only through the tracker's relay, which is slow. Is the second port open, for TCP and UDP?")
+		w.say(from, "Somebody could reach the seed only through the tracker's relay, which is slow. "+
+			"Check that the seed's port (usually 4101) is open, for TCP and UDP.")
 	} else {
-		w.say(from, "Somebody on the Internet has reached the seed, on the second port.")
+		w.say(from, "Somebody on the Internet has reached the seed, so its port is open too.")
 	}
 }
 

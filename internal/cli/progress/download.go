@@ -81,7 +81,7 @@ func (d *download) String() string {
 		if last.ShutOut != "" {
 			return last.ShutOut + " · still trying"
 		}
-		return fmt.Sprintf("%s · looking for a holder for %s · %s", head, Roughly(last.at.Sub(d.lastProgressAt).Seconds()), tail)
+		return fmt.Sprintf("%s · looking for a source for %s · %s", head, Roughly(last.at.Sub(d.lastProgressAt).Seconds()), tail)
 	}
 
 	rate := float64(last.ReceivedBytes-first.ReceivedBytes) / last.at.Sub(first.at).Seconds()

@@ -21,7 +21,7 @@ func TestDownloadSaysWhy(t *testing.T) {
 		{"flowing", nil, 2e6, "need 3 slices (60 MB) · about 30 s · 2.0 MB/s from 5 sources · 20 MB so far"},
 		{"a first chat", &estimate.FirstToken{Share: 0.25, LeftBytes: 18e9, LeftS: 9000}, 2e6,
 			"first token ██░░░░░░░░ 25% · about 2.5 h · 2.0 MB/s from 5 sources · 18 GB to go"},
-		{"stuck", nil, 0, "need 3 slices (60 MB) · looking for a holder for 10 s · 0 B so far"},
+		{"stuck", nil, 0, "need 3 slices (60 MB) · looking for a source for 10 s · 0 B so far"},
 	} {
 		d, start := download{}, time.Now()
 		for s := range int64(11) {

@@ -43,7 +43,7 @@ func Save(path string, values map[string]string) error {
 
 	edited := strings.Join(lines, "")
 	if _, err := toml.Decode(edited, new(map[string]any)); err != nil {
-		return fmt.Errorf("%s needs to be changed by hand: %w", path, err)
+		return fmt.Errorf("cannot save the setting without breaking %s, so edit that file yourself: %w", path, err)
 	}
 	perm := fs.FileMode(0o600) // Only the owner may read a new file, since it may hold an invite or an API key.
 	if info, err := os.Stat(path); err == nil {

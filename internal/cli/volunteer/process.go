@@ -117,7 +117,7 @@ func (p *Process) LazyChatter(ctx context.Context) *node.LazyChatter {
 	})
 	if chatter.HasIdleGoals(p.cfg.Dir.Node(wire.Chatter), p.cfg.Invite.Root) {
 		if _, err := lazy.Get(); err != nil {
-			p.cfg.Log.Warn("cannot go on fetching in the background", "error", err)
+			p.cfg.Log.Warn("cannot resume the background download of a model", "error", err)
 		}
 	}
 	return lazy
@@ -159,7 +159,7 @@ func (p *Process) Change(_ context.Context, name, value string, force bool) (app
 	case flag == nil || !slices.Contains(live, name):
 		return false, nil
 	case name == "disk" && value == "":
-		return false, errors.New("a donor is running; `kestrel leave` ends that, and gives the disk back")
+		return false, errors.New("disk cannot be unset while a donor is running; to stop donating and free the disk, run `kestrel leave`")
 	}
 	flag.Changed = value != ""
 	if value == "" && name != "quiet-hours" {

@@ -91,7 +91,7 @@ func (e *Effort) UnmarshalJSON(raw []byte) error {
 	case "high", "xhigh", "max":
 		*e = Effort(engine.EffortHigh)
 	default:
-		return fmt.Errorf("%.20s is no level of reasoning; use none, low, medium or high", raw)
+		return fmt.Errorf("%.20s is not a level of reasoning; use none, low, medium or high", raw)
 	}
 	return nil
 }

@@ -66,7 +66,7 @@ func (t Turn) request() (engine.Request, error) {
 	case t.Model == "":
 		return req, engine.Refuse("model is required; GET /v1/models lists them")
 	case len(req.Messages) == 0 && req.Prompt == "":
-		return req, engine.Refuse("there are no messages and no prompt")
+		return req, engine.Refuse("the request has no messages and no prompt")
 	case len(req.Stop) > maxStops || slices.ContainsFunc(req.Stop, func(s string) bool { return len(s) > maxStopBytes }):
 		return req, engine.Refuse("stop takes up to %d strings of up to %d bytes", maxStops, maxStopBytes)
 	}

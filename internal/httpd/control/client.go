@@ -160,5 +160,5 @@ func call[T any](ctx context.Context, c *Client, method string, args arguments, 
 }
 
 func lost(err error) error {
-	return fmt.Errorf("lost the kestrel that is running on this data folder: %w", err)
+	return fmt.Errorf("lost the connection to the kestrel that is running on this data folder: %w", err)
 }

@@ -127,7 +127,7 @@ func (h handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxRequestBytes))
 	var args arguments
 	if err != nil || gob.NewDecoder(bytes.NewReader(body)).Decode(&args) != nil {
-		http.Error(w, "unreadable arguments", http.StatusBadRequest)
+		http.Error(w, "cannot decode the call's arguments", http.StatusBadRequest)
 		return
 	}
 	send := func(l line) error {
@@ -168,7 +168,7 @@ func (h handler) call(ctx context.Context, method string, args arguments, out ch
 		return true, h.process.Stop(ctx)
 	}
 	if h.open == nil {
-		return nil, errors.New("the running kestrel offers no chatter")
+		return nil, errors.New("the kestrel that is running on this data folder cannot chat for other commands; wait for it to finish")
 	}
 	c, err := h.open()
 	if err != nil {

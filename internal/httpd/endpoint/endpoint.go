@@ -18,7 +18,7 @@ const (
 )
 
 // ErrNeedsKey means that an address is reachable from other machines, but no API key was given.
-var ErrNeedsKey = errors.New("other machines can reach it, so it needs a key")
+var ErrNeedsKey = errors.New("other machines can reach that address, so it needs a key")
 
 // Server is an HTTP endpoint.
 type Server struct {

@@ -50,21 +50,21 @@ func (g guard) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case g.key == "" && !namesLoopback(r.Host):
 		// This blocks DNS rebinding: a site that points its own name at loopback counts as same-origin, and only the Host
 		// header reveals it. If there is a key, the site is stopped by not knowing it.
-		refuse(w, http.StatusForbidden, "foreign_host", "without a key this server answers only as localhost, not as %.100q", r.Host)
+		refuse(w, http.StatusForbidden, "foreign_host", "this server was reached as %.100q; use localhost instead, or start Kestrel with --api-key", r.Host)
 	case !fromAnotherSite(r):
 		g.checkKey(w, r)
 	case g.origins != nil && g.origins.OriginAllowed(r) && isChatAPI(r.URL.Path):
 		// The CORS handler answers a browser's preflight request itself, since that carries no key.
 		g.origins.ServeHTTP(w, r, g.checkKey)
 	default:
-		refuse(w, http.StatusForbidden, "foreign_origin", "this server answers other sites' pages only with --allow-origin, and only for chats")
+		refuse(w, http.StatusForbidden, "foreign_origin", "pages from other sites may use only the chat APIs, and only if Kestrel is started with --allow-origin")
 	}
 }
 
 func (g guard) checkKey(w http.ResponseWriter, r *http.Request) {
 	if g.key != "" && subtle.ConstantTimeCompare([]byte(keyOf(r)), []byte(g.key)) != 1 {
 		w.Header().Set("WWW-Authenticate", `Basic realm="kestrel"`)
-		refuse(w, http.StatusUnauthorized, "invalid_api_key", "give the key as a bearer token, or as the password of any user")
+		refuse(w, http.StatusUnauthorized, "invalid_api_key", "the API key is missing or wrong; send it as a bearer token, or in a browser as the password, with any user name")
 		return
 	}
 	g.next.ServeHTTP(w, r)

@@ -58,7 +58,7 @@ func problemOf(member node.Member) string {
 	switch n := member.(type) {
 	case *node.Tracker:
 		if !n.Tracker().Status().Ready {
-			return "catching up with the swarm"
+			return "catching up with the swarm: waiting for donors to report what they hold"
 		}
 	case *node.Seed:
 		return cmp.Or(problemOfPeer(n.Peer), problemOfSeed(n))
@@ -96,7 +96,7 @@ func problemOfSeed(n *node.Seed) string {
 	case err != nil:
 		return "the operator's catalogue cannot be read"
 	case n.LacksRecords():
-		return "a model's records are damaged or missing; publish it again"
+		return "the files with a model's hashes are damaged or missing; publish it again"
 	case n.Origin().Damaged() > 0:
 		return "some slices are damaged; restore the model's files"
 	}

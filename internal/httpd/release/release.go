@@ -57,7 +57,7 @@ func Open(ctx context.Context, client *http.Client, where string) (offer Offer, 
 	case strings.HasPrefix(where, "https://"):
 		offer, err = fromAddress(ctx, client, where)
 	case strings.Contains(where, "://"):
-		return Offer{}, fmt.Errorf("%s is not an HTTPS address, so anybody on the way could change the program", where)
+		return Offer{}, fmt.Errorf("%s is not an HTTPS address, so the download could be tampered with; use https:// or a local folder", where)
 	default:
 		offer, err = fromFolder(where)
 	}

@@ -51,7 +51,7 @@ func Linked(n *node.Tracker, offer release.Offer) http.Handler {
 		c := n.Metadata().Catalog()
 		ofThisSwarm := err == nil && invite.Root == c.Root
 		if !ofThisSwarm || c.Closed {
-			http.Error(w, "This link is cut short, or no longer works. Ask for it again.", http.StatusNotFound)
+			http.Error(w, "This link is incomplete, or no longer works. Ask the person who sent it for a new one.", http.StatusNotFound)
 			return
 		}
 		// The link is a secret, so the browser must not send it to a site that hosts the downloads.
@@ -156,7 +156,7 @@ func summarise(library *metadata.Store, status wire.Status) swarmSummary {
 }
 
 func summariseModel(m catalog.Model, library *metadata.Store, status wire.Status) modelSummary {
-	s := modelSummary{Model: m, Size: units.Bytes(m.Bytes), Verdict: "counting"}
+	s := modelSummary{Model: m, Size: units.Bytes(m.Bytes), Verdict: "counting copies"}
 	s.Synthetic = m.Engine == manifest.EngineSynth
 	if known, ok := library.Model(m.ID()); ok && !s.Synthetic {
 		firstToken, firstReply := estimate.FirstChat(known.Layout)

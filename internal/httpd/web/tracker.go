@@ -47,7 +47,7 @@ func (t *trackerPage) grid(r *http.Request) (any, error) {
 			return newGrid(m, copies), nil
 		}
 	}
-	return nil, fmt.Errorf("waiting for the manifest of %.100q", name)
+	return nil, fmt.Errorf("the tracker has not yet received the list of slices for %.100q", name)
 }
 
 type load struct {

@@ -132,7 +132,7 @@ func (v volunteer) grid(r *http.Request) (any, error) {
 	nodes := v.nodes()
 	m, err := volunteerOf(nodes[0]).TrackerClient().Model(r.Context(), r.FormValue("model"))
 	if err != nil {
-		return nil, fmt.Errorf("drawing the map: %w", err)
+		return nil, fmt.Errorf("cannot show the model's slices: %w", err)
 	}
 	g := volunteerGrid{grid: newGrid(m, make([]byte, m.Len()))}
 	_, g.FirstReplyBytes = estimate.FirstChat(m.Layout)

@@ -83,7 +83,7 @@ func TestAChatLightsUpTheMap(t *testing.T) {
 	url := serve(t, "secret", volunteerSite(chatter))
 	page := browse(t, strings.Replace(url, "://", "://me:secret@", 1))
 	page.await("#local", "textContent", "0 of 66 slices")
-	page.await("#caution", "textContent", "not language")
+	page.await("#caution", "textContent", "meaningless words")
 
 	var conversation []engine.Message
 	for _, prompt := range []string{"<b>how</b> do kestrels hover", "and then?"} {
@@ -129,9 +129,9 @@ func TestADonorSeesWhatItKeeps(t *testing.T) {
 	donor := swarm.StartDonor(node.Config{DiskBytes: 1e6})
 	page := browse(t, serve(t, "", siteWith(donor, nil)))
 	page.await("#sent", "textContent", "7.0 GB")
-	page.await("#kept", "textContent", "66 slices in 1.0 MB")
+	page.await("#kept", "textContent", "66 slices; the limit is 1.0 MB")
 	page.await("canvas", "ariaLabel", "kept for others: 66")
-	page.await("#caution", "textContent", "not language")
+	page.await("#caution", "textContent", "meaningless words")
 }
 
 func TestADonorSeesThatItIsShutOut(t *testing.T) {
@@ -161,7 +161,7 @@ func TestTheTrackersPageFollowsTheCopies(t *testing.T) {
 	}
 	page.await(".verdict", "textContent", "ready to announce")
 	page.await("canvas", "ariaLabel", "3 copies: 66")
-	page.await("#paths tr:first-child", "innerText", "directly\t0\t3\t1")
+	page.await("#paths tr:first-child", "innerText", "open port\t0\t3\t1")
 
 	shown := page.text(`Promise.all(["", "ui/state", "ui/map?model=synthetic"].map(async (path) => (await fetch(path)).text())).then(String)`)
 	for _, secret := range secrets {

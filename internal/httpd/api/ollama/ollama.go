@@ -41,7 +41,7 @@ func formatError(f *api.Failure) any { return api.Object{"error": f.Error()} }
 
 func unknown(c *api.Conn) error {
 	return api.Fail(http.StatusNotFound, "unknown_url",
-		"Kestrel has no %s %.100s: it runs the swarm's chat models, and makes no others", c.Request.Method, c.Request.URL.Path)
+		"Kestrel does not support %s %.100s; it can only list, pull, delete and chat with the swarm's models", c.Request.Method, c.Request.URL.Path)
 }
 
 type server struct{ backend api.Backend }

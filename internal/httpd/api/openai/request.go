@@ -48,7 +48,7 @@ func (b toolbox) offer(t *api.Turn) error {
 		for _, member := range members {
 			f := member.function()
 			if member.Type != "function" || f.Name == "" {
-				return engine.Refuse("tools must be functions with names; turn off the one of type %.20q", member.Type)
+				return engine.Refuse("tools must be functions with names; remove the tool of type %.20q", member.Type)
 			}
 			f.Name = qualify(namespace, f.Name)
 			t.Tools = append(t.Tools, f)

@@ -177,5 +177,5 @@ func (s *store) item(id string) (item, bool) {
 
 func forgotten(id string) error {
 	return api.Fail(http.StatusNotFound, "previous_response_not_found",
-		"%.60q is not among the last %d responses since Kestrel started; send the conversation itself", id, storedResponses)
+		"%.60q is not among the last %d responses since Kestrel started; send the whole conversation instead of its id", id, storedResponses)
 }

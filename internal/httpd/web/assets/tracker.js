@@ -14,9 +14,9 @@ const shades = [
 ];
 
 const paths = {
-  dialable: "directly",
-  cone: "in reverse, or by a punch",
-  symmetric: "in reverse, or by a relay",
+  dialable: "open port",
+  cone: "behind NAT",
+  symmetric: "behind strict NAT; may need a relay",
   unknown: "not known yet",
 };
 
@@ -59,11 +59,11 @@ function showTotals(status) {
   const suspects = status.suspects > 0 ? `; ${status.suspects} failed an audit` : "";
   const enrolment = status.enrols
     ? `${number(status.enrolled)} enrolled, and ${number(status.uncounted)} others do not count`
-    : "none is enrolled, so strangers count too";
+    : "none is enrolled, so anyone with an invite is trusted as a donor";
   showFigure("donors", number(status.donors), `in ${count(status.networks, "network")}${suspects}; ${enrolment}`);
   showFigure("disk", bytes(status.disk_bytes), `${bytes(status.free_bytes)} still free`);
   showFigure("risk", status.ready ? number(sum(status.models, "at_risk")) : "–", "with fewer than 3 copies");
-  showFigure("orders", number(status.orders), status.at_rest ? "placement is at rest" : "to donors' disks");
+  showFigure("orders", number(status.orders), status.at_rest ? "donors have nothing left to copy" : "onto donors' disks");
 }
 
 function showPaths(census) {
@@ -92,7 +92,7 @@ async function showModel(model, ready) {
   const { root, map } = cards.get(model.name);
   const safe = model.least_copies >= 3;
   $(".name", root).textContent = model.name;
-  $(".verdict", root).textContent = safe ? "ready to announce" : ready ? "too few copies" : "counting";
+  $(".verdict", root).textContent = safe ? "ready to announce" : ready ? "too few copies" : "counting copies";
   $(".verdict", root).classList.toggle("trouble", !safe);
   $(".size", root).textContent =
     `${count(model.slices, "slice")} · ${bytes(model.bytes)} · at least ${count(model.least_copies, "copy", "copies")} of each`;

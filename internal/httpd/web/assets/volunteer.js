@@ -6,11 +6,19 @@ import { SliceMap } from "./map.js";
 import { $, ask, bytes, count, duration, get, number, poll, showFigure, showLink } from "./page.js";
 
 const map = new SliceMap($(".map"), $(".legend"), [
-  { from: 0, colour: "--empty", label: "in the swarm" },
+  { from: 0, colour: "--empty", label: "not downloaded" },
   { from: 1, colour: "--arriving", label: "arriving" },
   { from: 2, colour: "--donated", label: "kept for others", glows: true },
   { from: 3, colour: "--accent", label: "fetched for your chats", glows: true },
 ]);
+
+// pathWords describes each kind of connection, by its name in ui/state.
+const pathWords = {
+  direct: "direct",
+  reverse: "direct, opened by the peer on request",
+  punched: "direct through NAT",
+  relayed: "through a relay",
+};
 
 // forecastFor names the model whose forecast is shown. It is null if the forecast must be fetched again.
 let forecastFor = null;
@@ -75,7 +83,7 @@ async function showForecast(model, grid) {
   const download = (n) => `${bytes(n)} (about ${duration(n / f.bytes_per_s)})`;
   const notes = [];
   if (model.engine === "synth") {
-    notes.push("This model is synthetic: its replies are exact, but they are not language.");
+    notes.push("This model is synthetic, for testing: its replies are meaningless words.");
   } else if (!f) {
     notes.push(`A first chat is likely to need ${bytes(grid.first_reply_bytes)} of this model by the end of its reply.`);
   } else if (f.first) {
@@ -108,8 +116,8 @@ function showIdle(model, grid) {
   const whole = grid.idle_goal === "whole";
   const doing = {
     likely: "Fetching what your next message is likely to need.",
-    fill: "Your chats need most of this model, so the rest is fetched while the link is idle.",
-    whole: grid.idle_halted ? `Waiting to fetch the rest: ${grid.idle_halted}.` : "Fetching the rest while the link is idle.",
+    fill: "Your chats need most of this model, so the rest is fetched while your connection is idle.",
+    whole: grid.idle_halted ? `Waiting to fetch the rest: ${grid.idle_halted}.` : "Fetching the rest while your connection is idle.",
   };
   $("#idle").hidden = grid.local_slices === model.slices;
   $("#idle span").textContent = (idleRefusal || (doing[grid.idle_goal] ?? "")).replaceAll("`", "");
@@ -121,14 +129,14 @@ function showGiving(state, upRate, downRate) {
   const { donor, traffic } = state;
   $("main").classList.toggle("donor", Boolean(donor));
   $("#since").textContent = `since ${new Date(traffic.since).toLocaleDateString(undefined, { dateStyle: "long" })}`;
-  showFigure("month", bytes(traffic.month_bytes), traffic.monthly_cap_bytes ? `of ${bytes(traffic.monthly_cap_bytes)}` : "no cap");
+  showFigure("month", bytes(traffic.month_bytes), traffic.monthly_cap_bytes ? `of ${bytes(traffic.monthly_cap_bytes)}` : "no limit");
   showFigure("sent", bytes(traffic.sent_bytes), `${bytes(upRate)}/s`);
   showFigure("received", bytes(traffic.received_bytes), `${bytes(downRate)}/s`);
-  if (donor) showFigure("kept", bytes(donor.used_bytes), `${count(donor.slices, "slice")} in ${bytes(donor.cap_bytes)}`);
-  else showFigure("kept", "–", "try kestrel donate");
+  if (donor) showFigure("kept", bytes(donor.used_bytes), `${count(donor.slices, "slice")}; the limit is ${bytes(donor.cap_bytes)}`);
+  else showFigure("kept", "–", "to give disk, run kestrel donate");
   const paths = Object.entries(state.paths).filter(([, n]) => n > 0);
   const total = paths.reduce((sum, [, n]) => sum + n, 0);
-  showFigure("neighbours", number(total), paths.map(([path, n]) => `${n} ${path}`).join(", ") || "none needed yet");
+  showFigure("neighbours", number(total), paths.map(([path, n]) => `${n} ${pathWords[path] ?? path}`).join("; ") || "none needed yet");
 }
 
 // showWaiting shows the progress toward the first token. Once the reply has begun, it shows what any pause in the reply is
@@ -142,7 +150,7 @@ function showWaiting({ waiting }) {
     : [`Waiting for ${count(waiting.slices, "slice")}`, bytes(waiting.bytes)];
   if (leftS > 0 && (flowing || (first && waiting.slices === 0))) parts.push(`about ${duration(leftS)}`);
   if (flowing) parts.push(`${bytes(waiting.bytes_per_s)}/s from ${count(waiting.peers, "source")}`);
-  else if (waiting.slices > 0) parts.push(waiting.shut_out || "looking for holders");
+  else if (waiting.slices > 0) parts.push(waiting.shut_out || "looking for a source");
   $("#waiting").textContent = first || waiting.slices > 0 ? parts.join(" · ") : "";
   $("#first-token").hidden = !first;
   $("#first-token").value = first?.share ?? 0;
