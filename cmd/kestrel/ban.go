@@ -20,7 +20,7 @@ func newBanCommand(env *environment) *cobra.Command {
 those peers and refuses them, and other donors replace the copies that they held. To see whom to ban, run
 kestrel peers.
 
-A banned peer can make itself a new id at no cost, so it is usually better to ban its network. A bare IP
+A banned peer can make itself a new id at no cost, so it is usually better to ban its network. A public IP
 address bans the whole network around it (a /24, or a /48 in IPv6). To ban only that address, write
 ADDRESS/32. A ban never applies to your own trackers and seeds.`,
 		Example: "  kestrel ban 198.51.100.0/24\n  kestrel ban --lift 198.51.100.0/24\n  kestrel ban",

@@ -54,7 +54,8 @@ func (f *profileFlags) profiler(where string, cfg llama.Config, status *progress
 		})
 		status.Clear()
 		// A machine that cannot run the model can still publish it.
-		if err != nil && len(chats) == 0 && ctx.Err() == nil {
+		cannotRun := err != nil && len(chats) == 0
+		if cannotRun && ctx.Err() == nil {
 			note("The sample chats failed, so the model is published without a usage profile, and users' first chats will be slower: %v", err)
 		}
 		return popularity.NewProfile(m.Len(), chats), ctx.Err()

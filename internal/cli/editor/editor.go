@@ -35,7 +35,8 @@ type Editor struct {
 func New(historyPath string) Editor {
 	in := int(os.Stdin.Fd())
 	found, err := term.GetState(in)
-	if err != nil || !term.IsTerminal(int(os.Stdout.Fd())) || os.Getenv("TERM") == "dumb" {
+	canDraw := term.IsTerminal(int(os.Stdout.Fd())) && os.Getenv("TERM") != "dumb"
+	if err != nil || !canDraw {
 		return Plain(os.Stdin, os.Stderr)
 	}
 	shell := newShell(historyPath)

@@ -95,7 +95,8 @@ func TestAStrangerOnTheHoldersPortIsToldNothing(t *testing.T) {
 		start(stranger)
 		defer stranger.Close()
 		server, client := connect(t, nil)
-		// Taking the very port would race with other tests, so the client and the file are pointed at the stranger's.
+		// Listening on the crashed process's own port would race with other tests. So the impostor takes a new port, and the
+		// client and the control file are pointed at that.
 		client.at.Addr = stranger.Listener.Addr().String()
 		raw, _ := json.Marshal(client.at)
 		if err := os.WriteFile(server.path, raw, 0o600); err != nil {

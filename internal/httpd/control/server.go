@@ -97,7 +97,8 @@ func (s *Server) keepWriting(ctx context.Context, raw []byte) {
 // Drain returns once no call is in progress, or ctx has ended. It calls slow if that takes more than a second.
 func (s *Server) Drain(ctx context.Context, slow func()) {
 	defer time.AfterFunc(time.Second, slow).Stop()
-	for s != nil && s.calls.Load() > 0 && ctx.Err() == nil {
+	busy := func() bool { return s != nil && s.calls.Load() > 0 }
+	for busy() && ctx.Err() == nil {
 		time.Sleep(20 * time.Millisecond)
 	}
 }

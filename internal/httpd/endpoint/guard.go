@@ -53,12 +53,16 @@ func (g guard) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		refuse(w, http.StatusForbidden, "foreign_host", "this server was reached as %.100q; use localhost instead, or start Kestrel with --api-key", r.Host)
 	case !fromAnotherSite(r):
 		g.checkKey(w, r)
-	case g.origins != nil && g.origins.OriginAllowed(r) && isChatAPI(r.URL.Path):
+	case g.allowsOrigin(r) && isChatAPI(r.URL.Path):
 		// The CORS handler answers a browser's preflight request itself, since that carries no key.
 		g.origins.ServeHTTP(w, r, g.checkKey)
 	default:
 		refuse(w, http.StatusForbidden, "foreign_origin", "pages from other sites may use only the chat APIs, and only if Kestrel is started with --allow-origin")
 	}
+}
+
+func (g guard) allowsOrigin(r *http.Request) bool {
+	return g.origins != nil && g.origins.OriginAllowed(r)
 }
 
 func (g guard) checkKey(w http.ResponseWriter, r *http.Request) {
