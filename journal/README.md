@@ -109,6 +109,7 @@ commit that it was written for. [The design](../docs/design.md) describes the sy
 - [third-round-bars](third-round-bars.md): The targets of the third round for large swarms, beside their figures.
 - [last-reading](last-reading.md): What reading found that the faults had not.
 - [newcomer-trial](newcomer-trial.md): Finding code by its file names, and following the guides.
+- [a-role-is-a-type](a-role-is-a-type.md): Why each role has a type of its own, and the chatter a package.
 - [what-memory-hides](what-memory-hides.md): Why llama.cpp's last turn failed offline, and how a change to the storm hid that.
 - [rot-under-a-running-chatter](rot-under-a-running-chatter.md): Why a chat could not be repeated offline, and what it costs that it now can.
 - [rare-failures](rare-failures.md): Tests that fail once in a while.

@@ -10,7 +10,8 @@ import (
 
 // enforceAccess makes the host refuse the peers that the catalogue denies, and follows every change of the catalogue.
 func (n *Node) enforceAccess() {
-	changed, enforced := n.metadata.Changed(), n.metadata.Catalog()
+	changed := n.metadata.Changed()
+	enforced := n.metadata.Catalog()
 	n.host.SetGate(gateOf(enforced))
 	n.tasks.Go(func() {
 		for {

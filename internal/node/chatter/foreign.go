@@ -89,7 +89,8 @@ func (f *foreignModel) translate(e manifest.Extent) (extents []manifest.Extent) 
 	if f.moved == nil {
 		return []manifest.Extent{e}
 	}
-	at, end := e.Offset, e.Offset+e.Length
+	at := e.Offset
+	end := e.Offset+e.Length
 	padTo := func(offset int64) {
 		if at < offset {
 			extents = append(extents, manifest.Extent{File: store.Zeros, Length: offset - at})

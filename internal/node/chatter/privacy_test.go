@@ -16,7 +16,8 @@ import (
 )
 
 func TestNoWordOfAChatLeavesTheMachine(t *testing.T) {
-	s, tap := nodetest.New(t), new(wiretap)
+	s := nodetest.New(t)
+	tap := new(wiretap)
 	n := s.StartChatter(node.Config{Edge: tap})
 	const prompt = "unmistakable confidential question"
 	var reply strings.Builder

@@ -50,7 +50,9 @@ func New(t *testing.T) *Swarm {
 func Publish(t testing.TB, file string, opts publish.Options, adjustSeed ...func(*node.Config)) *Swarm {
 	t.Helper()
 	s := &Swarm{t: t, File: file}
-	trackerDir, seedDir, operatorDir := t.TempDir(), t.TempDir(), t.TempDir()
+	trackerDir := t.TempDir()
+	seedDir := t.TempDir()
+	operatorDir := t.TempDir()
 	addr, err := loopback.FreeAddr()
 	s.must(err)
 	tracker := wire.Peer{ID: s.identity(trackerDir), Role: wire.Tracker, Reach: wire.ReachDialable, Addrs: []string{addr}}
