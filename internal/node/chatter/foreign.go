@@ -90,7 +90,7 @@ func (f *foreignModel) translate(e manifest.Extent) (extents []manifest.Extent) 
 		return []manifest.Extent{e}
 	}
 	at := e.Offset
-	end := e.Offset+e.Length
+	end := e.Offset + e.Length
 	padTo := func(offset int64) {
 		if at < offset {
 			extents = append(extents, manifest.Extent{File: store.Zeros, Length: offset - at})
