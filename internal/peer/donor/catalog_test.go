@@ -36,7 +36,7 @@ func TestOldCatalogueDoesNotCondemnANewModel(t *testing.T) {
 	s.Trackers[0].Silence()
 	d.Start()
 	s.Await("it has checked its disk", func() bool { return d.Donor.Stats().Standing == wire.Keeping })
-	d.Stop() // which waits for any sweep that has begun
+	d.Stop() // Stopping the donor waits for any sweep that has begun.
 	if left, _ := store.Survey(d.SlicesDir()); len(left) != held {
 		t.Errorf("%d of %d slices are left", len(left), held)
 	}

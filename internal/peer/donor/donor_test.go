@@ -15,9 +15,9 @@ func TestOrderThatCrossesAReportMovesNoBytes(t *testing.T) {
 	_, m, donors := full(t, 2)
 	d := donors[0]
 	d.Stop()
-	d.Start() // so that its counts are zero
+	d.Start() // Restarting the donor resets its counts.
 
-	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second) // ends a fetch that should never begin
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second) // The timeout ends any fetch that the donor wrongly begins.
 	defer cancel()
 	var running sync.WaitGroup
 	donor.Obey(d.Donor, ctx, &wire.Orders{Fetch: []wire.Assignment{{Ref: m.Ref(3), Class: wire.ClassRepair}}}, &running)

@@ -22,7 +22,7 @@ func full(t *testing.T, n int) (*trackertest.Swarm, *manifest.Manifest, []*track
 	if status := s.AwaitRest(s.Trackers[0], n, 1); status.Models[0].LeastCopies != n {
 		t.Fatalf("status is %+v", status)
 	}
-	s.Trackers[0].Stop() // or it would undo the evictions
+	s.Trackers[0].Stop() // A running tracker would undo the evictions.
 	return s, m, donors
 }
 
@@ -48,10 +48,11 @@ func TestDonorDeletesOnlyOnThreeProofsFromAbove(t *testing.T) {
 	t.Parallel()
 	_, m, donors := full(t, 5)
 	for i, c := range []struct {
-		name      string
-		prepare   func(r []*trackertest.Node, slice manifest.Slice)
-		evictor   int   // by rank
-		witnesses []int // by rank
+		name    string
+		prepare func(r []*trackertest.Node, slice manifest.Slice)
+		// evictor and witnesses are positions in the order of rank, where 0 is the highest.
+		evictor   int
+		witnesses []int
 		deleted   bool
 	}{
 		{name: "three above", evictor: 3, witnesses: []int{0, 1, 2}, deleted: true},
@@ -90,7 +91,7 @@ func TestSilentWitnessIsPassedOver(t *testing.T) {
 	var asked atomic.Int32
 	r[0].Host.Handle(network.Proof, func(conn network.Conn) {
 		defer conn.Close()
-		if conn.Remote() == r[4].ID { // the tracker's last audit may still be on its way
+		if conn.Remote() == r[4].ID { // Only the evicting donor counts, since the tracker's last audit may still be on its way.
 			asked.Add(1)
 		}
 		io.Copy(io.Discard, conn)
@@ -121,7 +122,7 @@ func TestSeedIsNoWitness(t *testing.T) {
 	}
 }
 
-// As if every donor followed a tracker of its own, and each saw a surplus.
+// The donors all try to evict at once, as if each followed a tracker of its own that saw a surplus.
 func TestEveryoneEvictingAtOnceLeavesTheFloor(t *testing.T) {
 	t.Parallel()
 	_, m, donors := full(t, 6)

@@ -1,6 +1,6 @@
 package donor
 
-// These let tests give a donor orders that no honest tracker would, or only by a rare chance.
+// The functions in this file let tests give a donor orders that an honest tracker would rarely or never give.
 var (
 	Evict = (*Donor).evict
 	Obey  = (*Donor).carryOut

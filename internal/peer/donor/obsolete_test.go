@@ -28,7 +28,7 @@ func TestPublishingAWithdrawnModelAgainMovesNoBytes(t *testing.T) {
 	s.AwaitRest(s.Trackers[0], 1, 1)
 	withdraw(t, s, d, "m")
 	d.Stop()
-	d.Start() // so that its counts are zero
+	d.Start() // Restarting the donor resets its counts.
 
 	s.Publish("m", 5)
 	s.Await("the copies count again", func() bool {

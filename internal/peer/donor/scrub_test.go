@@ -70,7 +70,7 @@ func TestScrubReadsEverySliceInItsPeriod(t *testing.T) {
 		if left := len(disk.List()); left < 45 || left > 55 {
 			t.Errorf("after half a week %d of %d rotten slices are left, want about half", left, slices)
 		}
-		time.Sleep(week/2 + 2*time.Hour) // for the slice that was read just before it rotted
+		time.Sleep(week/2 + 2*time.Hour) // A slice that was read just before it was damaged needs a whole further period.
 		if left := len(disk.List()); left > 0 {
 			t.Errorf("after a week %d rotten slices are left", left)
 		}
@@ -85,7 +85,7 @@ func rotAll(t *testing.T, dir string) {
 	}
 }
 
-// storeOf returns a store in dir with so many durable slices.
+// storeOf returns a store in dir that holds the given number of durable slices.
 func storeOf(t *testing.T, dir string, slices int) *store.Store {
 	s, err := store.Open(dir, store.Options{})
 	check(t, err)

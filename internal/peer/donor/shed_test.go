@@ -21,7 +21,7 @@ func TestTwoDonorsSheddingAtOnceKeepOneCopy(t *testing.T) {
 	for _, d := range donors {
 		d.Store.SetLimits(1, 0)
 		shedding.Go(func() {
-			failures := map[wire.PeerID]int{s.Seed.ID: 9} // in case the tracker has yet to miss it
+			failures := map[wire.PeerID]int{s.Seed.ID: 9} // The tracker may still list the stopped seed, so it is ruled out as a witness.
 			donor.Shed(d.Donor, t.Context(), false, failures)
 		})
 	}

@@ -7,7 +7,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// ticksUntilExhausted calls between before each tick. It gives up at ten times the patience.
+// ticksUntilExhausted counts the ticks until patience runs out, up to ten times the usual number. It calls the function between before each tick.
 func ticksUntilExhausted(p *patience, between func()) (ticks int) {
 	for ticks < 10*patienceTicks {
 		between()

@@ -36,7 +36,7 @@ type swarm struct {
 }
 
 // newSwarm makes a model of one dense slice and eight experts, and a store with
-// room for so many slices.
+// room for the given number of slices.
 func newSwarm(t *testing.T, room int) *swarm {
 	t.Helper()
 	must := func(err error) {
@@ -132,7 +132,7 @@ func TestASliceIsFetchedAndCountedOnce(t *testing.T) {
 	}
 	acquire(t, p, 1, 2)()
 	acquire(t, p, 2, 1)()
-	if !p.Ready([]int{1, 2}) || len(s.fetched) != 2 || len(s.used) != 2*2 { // to the exchange, and to the trackers
+	if !p.Ready([]int{1, 2}) || len(s.fetched) != 2 || len(s.used) != 2*2 { // Each use is reported twice: to the exchange, and to the trackers.
 		t.Errorf("fetched %v, counted %v", s.fetched, s.used)
 	}
 }
@@ -192,7 +192,7 @@ func TestAFullDiskIsReportedSoonEvenIfSourcesAreSlow(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		began := time.Now() // by the bubble's clock
+		began := time.Now() // This reads synctest's fake clock.
 		_, err = p.Acquire(t.Context(), []int{1})
 		if took := time.Since(began); !errors.Is(err, store.ErrFull) || took > 30*time.Second {
 			t.Errorf("after %v: %v", took, err)

@@ -218,7 +218,7 @@ func TestAChatIsNotExcusedByADownlinkThatItsSourcesNeverFilled(t *testing.T) {
 	}
 }
 
-// runLate lets a time pass, in which every wake-up is so late.
+// runLate lets some time pass, in which every wake-up of the scheduler comes late by the given lag.
 func (l *lone) runLate(d, late time.Duration) {
 	for end := l.clock.Add(d); l.clock.Before(end); {
 		l.clock = l.Act().Add(late)

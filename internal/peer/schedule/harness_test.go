@@ -41,20 +41,25 @@ type node struct {
 	agenda     map[time.Time][]func()
 	uplink     pipe
 	peers      []*peer
-	onLAN      bool // no governor knows the uplink's rate
-	noTracker  bool
-	noRoom     bool // for others' sake
-	chatting   bool
+	// onLAN means that no governor knows the uplink's rate.
+	onLAN     bool
+	noTracker bool
+	// noRoom means that the disk has no room for slices that are fetched for neighbours.
+	noRoom   bool
+	chatting bool
 
 	chunks [modelSlices]manifest.ChunkSet
-	opened [modelSlices]bool // its hashes have come
-	whole  [modelSlices]bool // on the disk
+	// opened says for each slice whether its chunk hashes have arrived.
+	opened [modelSlices]bool
+	// whole says for each slice whether all of it is on the disk.
+	whole [modelSlices]bool
 	record
 }
 
-// record is what has happened since it was last cleared.
+// record is what the node has done since a script last cleared it.
 type record struct {
-	wasted, kept int // chunks
+	// wasted and kept count the received chunks that were of no use, and those that were stored.
+	wasted, kept int
 	completed    []int
 	ran          time.Duration
 }
@@ -65,7 +70,7 @@ type pipe struct {
 	free       time.Time
 }
 
-// carry returns when so many more chunks will have passed.
+// carry queues more chunks in the pipe, and returns the time at which they will have passed through.
 func (p *pipe) carry(now time.Time, chunks int) time.Time {
 	if p.free.Before(now) {
 		p.free = now
@@ -87,9 +92,9 @@ func (n *node) after(d time.Duration, do func()) {
 	n.agenda[at] = append(n.agenda[at], do)
 }
 
-// run lets time pass, for so long or until done says to stop.
+// run lets the given time pass, or stops early when done returns true.
 func (n *node) run(d time.Duration, done func() bool) {
-	n.alarm = n.now // the caller may have reported events
+	n.alarm = n.now // The scheduler acts at once, since the caller may have reported events.
 	for end := n.now.Add(d); n.now.Before(end) && !done(); {
 		n.now = n.now.Add(tick)
 		n.ran = n.ran + tick
@@ -172,7 +177,7 @@ func (n *node) gain(index int) {
 	n.Gained(ref(index))
 }
 
-// The methods of schedule.Effects.
+// The methods that follow implement schedule.Effects.
 
 func (n *node) Send(to wire.PeerID, m wire.Message) {
 	p := n.neighbour(to, fmt.Sprintf("a %T", m))
@@ -264,7 +269,7 @@ func (n *node) Discover(_ manifest.ModelID, most int) {
 	n.after(2*oneWay, func() { n.Discovered(sources) })
 }
 
-// The methods of schedule.Facts.
+// The methods that follow implement schedule.Facts.
 
 func (n *node) Self() wire.Peer          { return n.self }
 func (n *node) Layer(r manifest.Ref) int { return int(r.Index / layerSlices) }

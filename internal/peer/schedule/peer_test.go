@@ -15,34 +15,40 @@ type manner string
 
 const (
 	honest     manner = "honest"
-	dead       manner = "dead"       // answers neither dials nor messages
-	silent     manner = "silent"     // answers pings, and never sends what it is asked for
-	boastful   manner = "boastful"   // refuses what it said that it had
-	busy       manner = "busy"       // refuses everything as busy
-	corrupt    manner = "corrupt"    // sends chunks that fail their check
-	hashless   manner = "hashless"   // sends chunks without the hashes to check them by
-	ungrateful manner = "ungrateful" // never acknowledges what it is sent
-	blocked    manner = "blocked"    // reads nothing, so that what it is sent stays in the transport
+	dead       manner = "dead"       // A dead peer answers neither dials nor messages.
+	silent     manner = "silent"     // A silent peer answers pings, and never sends what it is asked for.
+	boastful   manner = "boastful"   // A boastful peer refuses the slices that it has announced.
+	busy       manner = "busy"       // A busy peer refuses every ask as busy.
+	corrupt    manner = "corrupt"    // A corrupt peer sends chunks that fail verification.
+	hashless   manner = "hashless"   // A hashless peer sends chunks without the hashes that verify them.
+	ungrateful manner = "ungrateful" // An ungrateful peer never acknowledges what it is sent.
+	blocked    manner = "blocked"    // A blocked peer reads nothing, so what it is sent stays in the transport.
 )
 
 // peer is a made-up neighbour, which speaks just enough of the exchange protocol.
 type peer struct {
 	wire.Peer
-	n        *node
-	name     string
-	network  netip.Prefix
-	manner   manner
-	has      [modelSlices]bool
-	uplink   pipe
-	unlisted bool // no tracker names it
+	n       *node
+	name    string
+	network netip.Prefix
+	manner  manner
+	has     [modelSlices]bool
+	uplink  pipe
+	// unlisted means that no tracker names the peer.
+	unlisted bool
 	private  bool
-	helps    bool // it gains the slices that it is told are needed
+	// helps means that the peer gets any slice that a wish asks it to relay.
+	helps bool
 
-	lateReceipts  time.Duration // how long it takes to acknowledge a chunk
-	load          float64       // of its uplink, by its own word
-	slowHandshake time.Duration // how much longer than usual it takes to answer a dial
+	// lateReceipts is how long the peer takes to acknowledge a chunk.
+	lateReceipts time.Duration
+	// load is the share of its uplink that the peer says is in use.
+	load float64
+	// slowHandshake is how much longer than usual the peer takes to answer a dial.
+	slowHandshake time.Duration
 
-	link    *link // nil unless it is connected
+	// link is the peer's connection to the node, or nil if it has none.
+	link    *link
 	ringing bool
 	peerRecord
 }
@@ -50,25 +56,30 @@ type peer struct {
 // peerRecord is what has passed between a peer and the node since it was last cleared.
 type peerRecord struct {
 	dialled, dropped, asked, wished, told bool
-	gave, took                            int // chunks
-	lacked, askedToRelay                  bool
-	referredTo                            []wire.PeerID
-	lastSponsor                           wire.Sponsor // in a Request from the node
+	// gave and took count the chunks that the peer has sent to the node, and received from it.
+	gave, took           int
+	lacked, askedToRelay bool
+	referredTo           []wire.PeerID
+	// lastSponsor is the sponsor that the node named in its last Request to the peer.
+	lastSponsor wire.Sponsor
 }
 
 // link is one connection's state, at the peer's end.
 type link struct {
-	queue   []wire.Ask // the node's standing asks
+	// queue lists the node's unanswered asks.
+	queue   []wire.Ask
 	sending bool
 
-	// As one that asks:
-	wants     []int // slices, in order
+	// The remaining fields describe what the peer asks of the node.
+	// wants lists the slices that the peer is fetching, in order.
+	wants     []int
 	class     wire.Class
 	urgencyMs int
 	sponsor   wire.Sponsor
 	relay     bool
 
-	ownUrgencyMs int // without the sponsor
+	// ownUrgencyMs is the urgency of the peer's own chat, without what it repeats for a sponsor.
+	ownUrgencyMs int
 
 	pending  [modelSlices]manifest.ChunkSet
 	got      [modelSlices]manifest.ChunkSet

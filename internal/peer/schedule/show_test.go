@@ -20,27 +20,27 @@ func (n *node) show(c command, what string) string {
 		return n.who(func(p *peer) bool { return p.link != nil })
 	case "asked":
 		return n.who(func(p *peer) bool { return p.asked })
-	case "owing": // it has standing asks from the node
+	case "owing": // These peers have unanswered asks from the node.
 		return n.who(func(p *peer) bool { return p.link != nil && len(p.link.queue) > 0 })
-	case "told": // of whole slices
+	case "told": // These peers have been told of whole slices.
 		return n.who(func(p *peer) bool { return p.told })
 	case "wished":
 		return n.who(func(p *peer) bool { return p.wished })
-	case "relays": // it has been asked to be one
+	case "relays": // These peers have been asked to relay a slice.
 		return n.who(func(p *peer) bool { return p.askedToRelay })
 	case "sources":
 		return n.who(func(p *peer) bool { return p.gave > 0 })
 	case "served":
 		return n.who(func(p *peer) bool { return p.took > 0 })
-	case "satisfied": // it has all that it asked for
+	case "satisfied": // These peers have received all that they asked for.
 		return n.who(func(p *peer) bool { return p.took > 0 && p.link != nil && len(p.link.wants) == 0 })
 	case "told-missing":
 		return n.who(func(p *peer) bool { return p.lacked })
-	case "named": // to others, in a refusal
+	case "named": // These peers were named to others in a refusal.
 		return n.who(func(p *peer) bool {
 			return slices.ContainsFunc(n.peers, func(q *peer) bool { return slices.Contains(q.referredTo, p.ID) })
 		})
-	case "sponsor": // of the node's last Request to some source
+	case "sponsor": // This shows the sponsor in the node's last Request to some source.
 		return n.who(func(p *peer) bool {
 			return slices.ContainsFunc(n.peers, func(q *peer) bool { return q.lastSponsor == wire.SponsorOf(p.network) })
 		})
@@ -101,7 +101,7 @@ func (n *node) where(fits func(*peer) bool) []*peer {
 	return slices.DeleteFunc(slices.Clone(n.peers), func(p *peer) bool { return !fits(p) })
 }
 
-// who names the peers that fit.
+// who returns the names of the peers that match a condition.
 func (n *node) who(fits func(*peer) bool) string {
 	var names []string
 	for _, p := range n.where(fits) {

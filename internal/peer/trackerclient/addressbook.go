@@ -18,18 +18,19 @@ import (
 )
 
 const (
-	// bookPeers is about as many as a chat can dial before its patience ends.
+	// bookPeers is how many peers are remembered. It is about as many as a chat can dial before it gives up.
 	bookPeers = 256
-	// The pause between two saves doubles from the least to the most, since a node learns most in its first seconds.
-	leastSavePause = time.Second
-	mostSavePause  = 5 * time.Minute
+	// minSavePause is the first pause between two saves of the address book. It doubles up to maxSavePause, since a node learns most in its first seconds.
+	minSavePause = time.Second
+	maxSavePause = 5 * time.Minute
 )
 
 // addressBook remembers the peers that trackers have named, across restarts too, for when no tracker answers.
-// It does not record who holds what: a peer can be asked, and the file then says nothing of its owner's chats.
+// It does not record who holds which slice. The peers can be asked that, and the file then reveals nothing of its owner's chats.
 // It is safe for concurrent use.
 type addressBook struct {
-	path    string // empty if it is kept in memory only
+	// path is the file that the book is saved to. If it is empty, the book is not saved.
+	path    string
 	isSeed  func(wire.PeerID) bool
 	changed chan struct{}
 
@@ -39,10 +40,11 @@ type addressBook struct {
 
 type contact struct {
 	wire.Peer
-	Named time.Time `json:"named"` // when a tracker last did
+	// Named is when a tracker last named the peer.
+	Named time.Time `json:"named"`
 }
 
-// openAddressBook takes a file that is damaged or missing to be empty.
+// openAddressBook loads the address book from a file. If the file is missing or damaged, the book starts empty.
 func openAddressBook(path string, isSeed func(wire.PeerID) bool) *addressBook {
 	b := &addressBook{path: path, isSeed: isSeed, changed: make(chan struct{}, 1), peers: make(map[wire.PeerID]contact)}
 	var saved []contact
@@ -50,7 +52,8 @@ func openAddressBook(path string, isSeed func(wire.PeerID) bool) *addressBook {
 		return b
 	}
 	for _, c := range saved {
-		if c.Role <= wire.Seed && c.Reach <= wire.ReachSymmetric && len(c.Addrs) <= wire.MaxAddrs {
+		valid := c.Role <= wire.Seed && c.Reach <= wire.ReachSymmetric && len(c.Addrs) <= wire.MaxAddrs
+		if valid {
 			b.peers[c.ID] = c
 		}
 	}
@@ -66,7 +69,7 @@ func (b *addressBook) note(lists [][]wire.Source, now time.Time) {
 			old, known := b.peers[source.ID]
 			b.peers[source.ID] = contact{source.Peer, now}
 			if !known || !slices.Equal(old.Addrs, source.Addrs) {
-				poke(b.changed)
+				signal(b.changed)
 			}
 		}
 	}
@@ -79,8 +82,8 @@ func (b *addressBook) note(lists [][]wire.Source, now time.Time) {
 	}
 }
 
-// rank orders peers by their use to a node that has no tracker, lowest first. Only a tracker can get it through a
-// NAT, and donors hold more than chatters do, and stay longer.
+// rank says how useful a peer is to a node that has no tracker, where lower is better. Peers behind a NAT come last,
+// because only a tracker can introduce them. Donors come before chatters, because they hold more and stay longer.
 func (b *addressBook) rank(p wire.Peer) int {
 	switch {
 	case b.isSeed(p.ID):
@@ -93,15 +96,16 @@ func (b *addressBook) rank(p wire.Peer) int {
 	return 1
 }
 
-// best returns the bookPeers that are most worth keeping. Within a rank, every subnet gets a place before any gets
-// a second, so that one member with many identities cannot push the rest out. The caller holds mu.
+// best returns the peers that are most worth keeping, at most bookPeers of them. Within a rank, every subnet gets one place before
+// any gets a second, so that one person with many identities cannot push the rest out. The caller must hold mu.
 func (b *addressBook) best() []contact {
 	type group struct {
 		rank   int
 		subnet netip.Prefix
 	}
 	all := slices.SortedFunc(maps.Values(b.peers), func(x, y contact) int { return y.Named.Compare(x.Named) })
-	members, turn := make(map[group]int), make(map[wire.PeerID]int)
+	members := make(map[group]int)
+	turn := make(map[wire.PeerID]int)
 	for _, c := range all {
 		g := group{b.rank(c.Peer), subnetOf(c.Peer)}
 		members[g]++
@@ -117,12 +121,12 @@ func subnetOf(p wire.Peer) netip.Prefix {
 	if len(p.Addrs) == 0 {
 		return netip.Prefix{}
 	}
-	addr, _ := netip.ParseAddrPort(p.Addrs[0]) // the unreadable ones share a subnet
+	addr, _ := netip.ParseAddrPort(p.Addrs[0]) // All addresses that cannot be parsed count as one subnet.
 	return network.SubnetOf(addr.Addr())
 }
 
-// sources returns the peers in the form of a tracker's answer, with the seeds last. Only those are said to have
-// whole slices; the rest must be asked. The order within a rank is random, so that repeated lookups reach them all.
+// sources returns the remembered peers in the form of a tracker's answer, with the seeds last. Only the seeds are marked as having
+// whole slices, so the others must be asked. The order within a rank is random, so that repeated lookups reach them all.
 func (b *addressBook) sources() []wire.Source {
 	b.mu.Lock()
 	all := b.best()
@@ -142,7 +146,7 @@ func (b *addressBook) sources() []wire.Source {
 
 // keepSaved saves the book when it has changed, until ctx ends, and then once more.
 func (b *addressBook) keepSaved(ctx context.Context, failed func(error)) {
-	for pause := leastSavePause; b.path != ""; pause = min(2*pause, mostSavePause) {
+	for pause := minSavePause; b.path != ""; pause = min(2*pause, maxSavePause) {
 		select {
 		case <-b.changed:
 		case <-ctx.Done():

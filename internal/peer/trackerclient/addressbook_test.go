@@ -15,10 +15,12 @@ func TestOneSubnetCannotPushOthersOutOfTheBook(t *testing.T) {
 		id := wire.PeerID{byte(n), byte(n >> 8)}
 		return wire.Source{Peer: wire.Peer{ID: id, Role: wire.Donor, Reach: wire.ReachDialable, Addrs: []string{addr}}}
 	}
-	seed, honest := donor(0, "203.0.113.1:1"), donor(1, "198.51.100.1:1")
+	seed := donor(0, "203.0.113.1:1")
+	honest := donor(1, "198.51.100.1:1")
 	isSeed := func(id wire.PeerID) bool { return id == seed.ID }
 	path := filepath.Join(t.TempDir(), "peers.json")
-	book, now := openAddressBook(path, isSeed), time.Now()
+	book := openAddressBook(path, isSeed)
+	now := time.Now()
 	book.note([][]wire.Source{{honest, seed}}, now)
 	for n := 2; n < 10*bookPeers; n++ {
 		book.note([][]wire.Source{{donor(n, fmt.Sprint("203.0.113.9:", n))}}, now.Add(time.Duration(n)*time.Second))

@@ -36,7 +36,7 @@ func TestAChatterOutlivesAllTrackersButOneAndGoesBackToItsOwn(t *testing.T) {
 	t.Parallel()
 	s := trackertest.New(t, 5)
 	m := s.Publish("m", 5)
-	s.Donors(1, 50) // without which a restarted tracker never catches up
+	s.Donors(1, 50) // Without a donor, a restarted tracker never catches up.
 	n := s.Add(wire.Chatter, 50).Start()
 	if _, err := n.TrackerClient.Model(t.Context(), m.Name()); err != nil {
 		t.Fatal(err)

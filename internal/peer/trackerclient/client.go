@@ -1,10 +1,9 @@
 // Package trackerclient is a peer's client of the trackers.
 //
-// It keeps a session with each (or to two of many: choose.go), tells them what the node holds, passes
-// the catalogue both ways, and puts each question to one tracker, turning to
-// another when that one is late. Trackers are only advisers: what they send is
-// checked against the operator's signature, or is merely a place to try. When
-// none answers, the peers that they named before are offered instead.
+// It keeps a session with each tracker, or with two of them if there are many (choose.go). It tells them what the node holds,
+// passes newer catalogues in both directions, and sends each query to one tracker, and to another if that one is late.
+// Trackers are not trusted: what they send is checked against the operator's signature, or is only a peer to try.
+// When no tracker answers, the peers that trackers named earlier are offered instead.
 package trackerclient
 
 import (
@@ -29,22 +28,26 @@ type Config struct {
 	// Build names this program's release, which the trackers count.
 	Build string
 
-	Host      *network.Host
-	Metadata  *metadata.Store
-	Holdings  store.Reader
-	PeersPath string        // where the peers that trackers name are remembered; may be empty
-	Private   bool          // the trackers are told nothing of what the node holds or uses
-	Patience  time.Duration // for a manifest; 0 is a minute
-	Log       *slog.Logger  // may be nil
+	Host     *network.Host
+	Metadata *metadata.Store
+	Holdings store.Reader
+	// PeersPath is the file in which the peers that trackers name are remembered. If it is empty, they are not saved.
+	PeersPath string
+	// Private keeps the trackers from being told what the node holds or uses.
+	Private bool
+	// Patience is how long Model tries to get a manifest. Zero means a minute.
+	Patience time.Duration
+	// Log receives warnings and debugging messages. It may be nil.
+	Log *slog.Logger
 
-	// Forgetful is for a load test, which has thousands of Clients in a process. They remember none of the peers that trackers name.
+	// Forgetful keeps the Client from remembering the peers that trackers name. It saves memory in a load test, which has thousands of Clients in one process.
 	Forgetful bool
 
 	// VoucherFile is where a donor keeps its wire.Voucher. If it is empty, the voucher is not saved.
 	VoucherFile string
 }
 
-// Client is safe for concurrent use, and may be used before Run is called.
+// Client talks to the trackers for one node. It is safe for concurrent use, and may be used before Run is called.
 type Client struct {
 	host      *network.Host
 	metadata  *metadata.Store
@@ -58,28 +61,30 @@ type Client struct {
 	started   time.Time
 	orders    chan *wire.Orders
 	book      *addressBook
-	rechoose  chan struct{} // other trackers may be needed
 
 	voucherFile string
 
-	mu       sync.Mutex    // also guards links and sessions
-	trackers []wire.Peer   // all of them, in the order that the node prefers
-	links    []*link       // to the first few of those
-	changed  chan struct{} // closed when a session opens, ends or gets a new State
-	leader   *session      // whose orders a donor takes
+	// mu guards the fields that follow it, and also the state of every link and session.
+	mu       sync.Mutex
+	trackers linkSet
 	load     func() (upBytesPerS int64, load float64)
 	searches searches
-	tallied  time.Time // when the host's counts of traffic were last taken
-	gaveUp   time.Time // when Freshen last waited in vain
+	// trafficTakenAt is when the host's counts of traffic were last collected for a report.
+	trafficTakenAt time.Time
+	// gaveUpAt is when a wait for the trackers last ended without an answer.
+	gaveUpAt time.Time
 
-	used     []manifest.Ref // by this node's engine, in order
+	// used lists the slices that this node's engine has used, in the order of their first use. The set isUsed holds the same slices.
+	used     []manifest.Ref
 	isUsed   refSet
 	standing wire.Standing
 	shedding bool
 	voucher  wire.Voucher
 	space    func() (usedBytes, capBytes int64)
-	taken    refSet          // the orders to fetch that a donor is working on
-	dropped  []manifest.Hash // the last few slices that the node gave up
+	// taken holds the slices that a donor is fetching on a tracker's orders.
+	taken refSet
+	// dropped lists the last few slices that the node has deleted.
+	dropped []manifest.Hash
 }
 
 // New returns a Client, which does nothing until it is Run.
@@ -88,10 +93,10 @@ func New(cfg Config) *Client {
 		cfg.Log = slog.New(slog.DiscardHandler)
 	}
 	if cfg.Private {
-		cfg.Holdings = store.NewOrigin() // which is empty
+		cfg.Holdings = store.NewOrigin() // A new origin is empty, so a private node reports no slices.
 	}
 	isSeed := func(id wire.PeerID) bool { return slices.Contains(cfg.Metadata.Catalog().Seeds, id) }
-	return &Client{
+	c := &Client{
 		host: cfg.Host, metadata: cfg.Metadata, holdings: cfg.Holdings, log: cfg.Log,
 		role:      cfg.Host.Self().Role,
 		software:  wire.Running(cfg.Build),
@@ -101,13 +106,13 @@ func New(cfg Config) *Client {
 		started:   time.Now(),
 		orders:    make(chan *wire.Orders, maxWaitingOrders),
 		book:      openAddressBook(cfg.PeersPath, isSeed),
-		changed:   make(chan struct{}),
-		rechoose:  make(chan struct{}, 1),
 		searches:  searches{byRef: make(map[manifest.Ref]search)},
 
 		voucherFile: cfg.VoucherFile,
 		voucher:     loadVoucher(cfg.VoucherFile),
 	}
+	c.trackers = newLinkSet(c.role, c.log, &c.mu)
+	return c
 }
 
 // Run keeps in touch with the trackers until ctx ends.
@@ -117,44 +122,47 @@ func (c *Client) Run(ctx context.Context) error {
 	defer c.holdings.Watch(c.noteEvent)()
 	audit.Serve(c.host, c.metadata, c.holdings, c.keeper, c.checking, c.droppedLately)
 	running.Go(func() {
-		c.book.keepSaved(ctx, func(err error) { c.log.Warn("cannot remember peers for the next start", "error", err) })
+		c.book.keepSaved(ctx, func(err error) {
+			c.log.Warn("cannot save the list of known peers, so the next start will need a tracker to find any", "error", err)
+		})
 	})
 	if c.role == wire.Donor {
 		running.Go(func() { c.collectManifests(ctx) })
 	}
 	for {
-		metadataChanged, hostChanged := c.metadata.Changed(), c.host.Changed()
+		metadataChanged := c.metadata.Changed()
+		hostChanged := c.host.Changed()
 		c.followTrackers(ctx, &running)
 		select {
 		case <-ctx.Done():
 			return nil
 		case <-metadataChanged:
 		case <-hostChanged:
-		case <-c.rechoose:
+		case <-c.trackers.rechoose:
 		}
 	}
 }
 
-// Reconnect is for when the Host's pause ends. The trackers are dialled at once.
+// Reconnect dials the trackers at once, without waiting for any backoff. Call it when the Host has been resumed after a pause.
 func (c *Client) Reconnect() {
 	c.mu.Lock()
-	c.gaveUp = time.Time{}
+	c.gaveUpAt = time.Time{}
 	c.mu.Unlock()
 	c.redialNow()
 }
 
-// followTrackers gives each of the chosen trackers a link, ends the other
-// links, and has the sessions pass on whatever has changed.
+// followTrackers starts a link to each of the chosen trackers, and ends all other links.
+// It also has every session send whatever has changed, such as the catalogue or this node's addresses.
 func (c *Client) followTrackers(ctx context.Context, running *sync.WaitGroup) {
 	all := preferred(c.host.Self(), c.metadata.Trackers())
 
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.trackers = all
-	trackers := c.chosen()
+	c.trackers.all = all
+	trackers := c.trackers.chosen()
 	links := make([]*link, len(trackers))
 	for i, tracker := range trackers {
-		if known := c.linkTo(tracker.ID); known != nil {
+		if known := c.trackers.linkTo(tracker.ID); known != nil {
 			links[i] = known
 			known.network.SetAddrs(tracker.Addrs)
 			continue
@@ -164,66 +172,25 @@ func (c *Client) followTrackers(ctx context.Context, running *sync.WaitGroup) {
 		links[i] = l
 		running.Go(func() { l.network.Run(l.ctx, l) })
 	}
-	for s := range c.sessions {
+	for s := range c.trackers.sessions {
 		s.sendWithin(0)
 	}
-	for _, l := range c.links {
+	for _, l := range c.trackers.links {
 		if !slices.Contains(links, l) {
-			// A retired tracker is first sent the catalogue that retires it: most
-			// peers can learn of its successor only from there.
+			// The link stays for one more heartbeat, so that a retired tracker is sent the catalogue that retires it.
+			// Most peers can learn of the new tracker only from the old one.
 			time.AfterFunc(wire.Heartbeat, l.stop)
 		}
 	}
-	c.links = links
-	c.linksChanged()
-}
-
-// linkTo returns nil if the node does not keep in touch with that tracker.
-func (c *Client) linkTo(id wire.PeerID) *link {
-	for _, l := range c.links {
-		if l.tracker == id {
-			return l
-		}
-	}
-	return nil
-}
-
-// sessions yields the open sessions, in order of preference.
-func (c *Client) sessions(yield func(*session) bool) {
-	for _, l := range c.links {
-		if l.session != nil && !yield(l.session) {
-			return
-		}
-	}
-}
-
-// linksChanged wakes the waiting queries, and chooses the leader: the first
-// tracker that is ready. Nearly all donors then follow the same one, and a
-// missing copy is ordered once.
-func (c *Client) linksChanged() {
-	close(c.changed)
-	c.changed = make(chan struct{})
-
-	was := c.leader
-	c.leader = nil
-	for s := range c.sessions {
-		if s.state.Ready && !s.silent {
-			c.leader = s
-			break
-		}
-	}
-	if c.leader != was {
-		for s := range c.sessions {
-			s.sendWithin(0)
-		}
-	}
+	c.trackers.links = links
+	c.trackers.notifyChanged()
 }
 
 // Connected returns how many trackers the node is in touch with.
 func (c *Client) Connected() (n int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for s := range c.sessions {
+	for s := range c.trackers.sessions {
 		if !s.silent {
 			n++
 		}
@@ -231,22 +198,23 @@ func (c *Client) Connected() (n int) {
 	return n
 }
 
-// Trouble returns nil while some tracker answers, and otherwise says what the node is making do with.
+// Trouble returns nil while some tracker answers. Otherwise its error says why none does, and how many remembered peers the node can still try.
 func (c *Client) Trouble() error {
 	remembered := len(c.book.sources())
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for s := range c.sessions {
-		if s.greeted && !s.late && !s.silent {
+	for s := range c.trackers.sessions {
+		answering := !s.late && !s.silent
+		if s.greeted && answering {
 			return nil
 		}
 	}
-	if err := c.shutOut(); err != nil {
+	if err := c.trackers.shutOut(); err != nil {
 		return err
 	}
 	err := ErrNoTracker
-	if len(c.links) > 0 && c.links[0].failure != nil {
-		err = fmt.Errorf("%w (%w)", err, c.links[0].failure)
+	if len(c.trackers.links) > 0 && c.trackers.links[0].failure != nil {
+		err = fmt.Errorf("%w (%w)", err, c.trackers.links[0].failure)
 	}
 	if remembered == 0 {
 		return fmt.Errorf("%w, and this machine knows of no other peer", err)
@@ -254,8 +222,7 @@ func (c *Client) Trouble() error {
 	return fmt.Errorf("%w, so only the %d peers that this machine remembers could be tried", err, remembered)
 }
 
-// SetLoad names the source of the node's measured uplink, and of the share of
-// that in use. Both go into every heartbeat.
+// SetLoad sets the function that returns the node's measured uplink, and the share of it that is in use. Both go into every heartbeat.
 func (c *Client) SetLoad(load func() (upBytesPerS int64, load float64)) {
 	c.mu.Lock()
 	defer c.mu.Unlock()

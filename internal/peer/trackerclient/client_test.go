@@ -13,7 +13,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// chatter returns one that has the manifest of m, in a swarm whose trackers all
+// chatter returns a chatter that has the manifest of m, in a swarm whose trackers all
 // know that the seed has it.
 func chatter(t *testing.T, s *trackertest.Swarm, m *manifest.Manifest) *trackertest.Node {
 	t.Helper()
@@ -66,7 +66,7 @@ func TestAModelPublishedWhileTheSeedIsAwayIsWaitedFor(t *testing.T) {
 	select {
 	case err := <-found:
 		t.Fatalf("while the seed was away, got %v", err)
-	case <-time.After(5 * time.Second): // longer than a mistyped name takes
+	case <-time.After(5 * time.Second): // This is longer than it takes to reject a mistyped name.
 	}
 	s.Seed.Stop()
 	s.Seed.Start()
@@ -134,7 +134,8 @@ func TestATrackerThatNamesOnlyFalseHoldersIsPassedOver(t *testing.T) {
 	s := trackertest.New(t, 2)
 	m := s.Publish("m", 5)
 	n := chatter(t, s, m)
-	usual, other := s.Trackers[m.ID()%2], s.Trackers[1-m.ID()%2]
+	usual := s.Trackers[m.ID()%2]
+	other := s.Trackers[1-m.ID()%2]
 	unsourced := func(tracker *trackertest.Node) int {
 		return tracker.Tracker.Status().Models[0].ByCause[wire.CauseNoSource]
 	}
@@ -143,7 +144,8 @@ func TestATrackerThatNamesOnlyFalseHoldersIsPassedOver(t *testing.T) {
 	s.Seed.CutFrom = usual.ID
 	s.Seed.Start()
 	liar := s.Add(wire.Chatter, 1)
-	liar.CutFrom, liar.Disguise = other.ID, trackertest.Boast(m)
+	liar.CutFrom = other.ID
+	liar.Disguise = trackertest.Boast(m)
 	if _, err := liar.Start().TrackerClient.Model(t.Context(), "m"); err != nil {
 		t.Fatal(err)
 	}
@@ -168,7 +170,8 @@ func TestHoldingsAndUseReachOthers(t *testing.T) {
 	t.Parallel()
 	s := trackertest.New(t, 2)
 	m := s.Publish("m", 5)
-	first, second := chatter(t, s, m), chatter(t, s, m)
+	first := chatter(t, s, m)
+	second := chatter(t, s, m)
 	if err := first.Exchange.Fetch(t.Context(), wire.ClassDemand, m.Ref(2)); err != nil {
 		t.Fatal(err)
 	}
@@ -199,7 +202,7 @@ func TestTrackerAndKeyChangeWithoutANewInvite(t *testing.T) {
 	s.Await("the chatter has heard", func() bool { return n.Metadata.Trackers()[0].ID == next.ID })
 	s.Trackers[0].Stop()
 	n.Stop()
-	n.Start() // with the old invite
+	n.Start() // The node starts again with its old invite.
 	s.Publish("later", 5)
 	s.Await("the new tracker has both models", func() bool { return len(next.Metadata.Models()) == 2 })
 	if _, err := n.TrackerClient.Model(t.Context(), "later"); err != nil {

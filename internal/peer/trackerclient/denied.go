@@ -8,17 +8,16 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// ShutOut returns an error if the trackers that can be reached will not have this node:
-// it is banned, its invite is revoked, or one end's protocol is too old for the other.
-// Waiting does not mend those, though the node keeps asking in case they are mended.
+// ShutOut returns an error if all the trackers that can be reached refuse this node, because it is banned, its invite is revoked,
+// or one end's protocol is too old for the other. Waiting does not fix any of those, though the node keeps asking in case somebody does.
 func (c *Client) ShutOut() (err error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.shutOut()
+	return c.trackers.shutOut()
 }
 
-func (c *Client) shutOut() (err error) {
-	for _, l := range c.links {
+func (set *linkSet) shutOut() (err error) {
+	for _, l := range set.links {
 		switch {
 		case l.refusal != nil:
 			err = l.refusal
@@ -29,15 +28,15 @@ func (c *Client) shutOut() (err error) {
 	return err
 }
 
-// noteRefusal records why a tracker will not have this node, or nil once it will.
-func (c *Client) noteRefusal(l *link, refusal error) {
+// noteRefusal records why a tracker refuses this node. A nil refusal means that the tracker has accepted it.
+func (set *linkSet) noteRefusal(l *link, refusal error) {
 	if refusal != nil && l.refusal == nil {
-		c.log.Warn("a tracker will not have this machine", "tracker", l.tracker, "reason", refusal)
+		set.log.Warn("a tracker refuses to let this machine join the swarm", "tracker", l.tracker, "reason", refusal)
 	}
 	l.refusal = refusal
 }
 
-// refusalIn returns what a failed dial says of the tracker's willingness, which is usually nothing.
+// refusalIn returns an error if a dial failed because the tracker's protocol version is incompatible. For any other failure it returns nil.
 func refusalIn(failure error) error {
 	if mismatch, ok := errors.AsType[*network.VersionError](failure); ok {
 		return fmt.Errorf("cannot talk to the tracker: %w", mismatch)
@@ -45,9 +44,9 @@ func refusalIn(failure error) error {
 	return nil
 }
 
-// takeDenial offers the tracker this node's catalogue if that is newer, since it may lift the denial.
+// takeDenial records that the tracker refuses this node. If the node has a newer catalogue, it sends that, since it may lift the refusal.
 func (s *session) takeDenial(m *wire.Denied) {
-	s.client.noteRefusal(s.link, m)
+	s.client.trackers.noteRefusal(s.link, m)
 	if s.client.metadata.Catalog().Version > m.CatalogVersion && len(s.queue) < maxBacklog {
 		s.queue = append(s.queue, &wire.Catalog{Envelope: s.client.metadata.Envelope()})
 		s.sendWithin(0)

@@ -10,33 +10,37 @@ import (
 )
 
 const (
-	// stuckAfter is how long an awaited slice may be sought before the holders that
-	// were named are doubted. Short of that the usual tracker is best, since only
-	// it knows who else is fetching the slice.
+	// stuckAfter is how long an awaited slice may be looked up at the usual tracker before another tracker is tried.
+	// Until then the usual tracker is best, since only it knows who else is fetching the slice.
 	stuckAfter = 10 * time.Second
-	// searchMemory outlasts the longest pause between two lookups of a missing slice.
+	// searchMemory is how long the lookups of a slice are remembered. It is longer than any pause between two lookups of a missing slice.
 	searchMemory = 20 * time.Second
 )
 
-// searches steers the lookups of slices that the usual tracker has not helped to
-// find. It may be cut off from the holders, or be lying.
+// searches sends the lookups of a slice to other trackers when the usual one has not helped to find it.
+// That tracker may be cut off from the holders, or may be lying.
 type searches struct {
 	byRef map[manifest.Ref]search
 	swept time.Time
 }
 
+// search is the history of the recent lookups of one slice.
 type search struct {
 	began, last time.Time
-	detour      uint64 // of the last lookup
-	barren      bool   // which found no holder
+	// detour is how many trackers past the usual one the last lookup went to.
+	detour uint64
+	// foundNone means that the last lookup found no holder of the whole slice.
+	foundNone bool
 }
 
 func (s search) over(now time.Time) bool { return now.Sub(s.last) >= searchMemory }
 
-// detour returns how many trackers past the usual one to look some slices up at.
+// detour returns how many trackers past the usual one the next lookup of some slices should go to.
 func (all *searches) detour(refs []manifest.Ref, now time.Time) (detour uint64) {
 	for _, ref := range refs {
-		if s := all.byRef[ref]; !s.over(now) && (s.barren || now.Sub(s.began) >= stuckAfter) {
+		s := all.byRef[ref]
+		unhelpful := s.foundNone || now.Sub(s.began) >= stuckAfter
+		if unhelpful && !s.over(now) {
 			detour = max(detour, s.detour+1)
 		}
 	}
@@ -49,16 +53,17 @@ func (all *searches) note(query *wire.Lookup, found [][]wire.Source, detour uint
 		all.swept = now
 		maps.DeleteFunc(all.byRef, func(_ manifest.Ref, s search) bool { return s.over(now) })
 	}
-	// The other classes wait behind these, so their delays say nothing of a tracker.
+	// Prefetches and extra copies are queued behind these two classes, so their slowness says nothing about a tracker.
 	awaited := query.Class == wire.ClassDemand || query.Class == wire.ClassRepair
 	for i, ref := range query.Refs {
 		s := all.byRef[ref]
 		if s.over(now) {
 			s.began = now
 		}
-		s.last, s.detour = now, detour
-		s.barren = !slices.ContainsFunc(found[i], func(s wire.Source) bool { return s.Whole })
-		if s.barren || awaited {
+		s.last = now
+		s.detour = detour
+		s.foundNone = !slices.ContainsFunc(found[i], func(s wire.Source) bool { return s.Whole })
+		if s.foundNone || awaited {
 			all.byRef[ref] = s
 		} else {
 			delete(all.byRef, ref)

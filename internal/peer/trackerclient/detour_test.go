@@ -10,7 +10,8 @@ import (
 )
 
 func TestWhenALookupLeavesTheUsualTracker(t *testing.T) {
-	holder, fetcher := []wire.Source{{Whole: true}}, []wire.Source{{}}
+	holder := []wire.Source{{Whole: true}}
+	fetcher := []wire.Source{{}}
 	for name, c := range map[string]struct {
 		class   wire.Class
 		found   []wire.Source
@@ -23,7 +24,8 @@ func TestWhenALookupLeavesTheUsualTracker(t *testing.T) {
 		"a patient prefetch":  {wire.ClassPrefetch, holder, []int64{0, 8, 16, 24}, []uint64{0, 0, 0, 0}},
 		"a search much later": {wire.ClassDemand, holder, []int64{0, 16, 100, 101}, []uint64{0, 1, 0, 0}},
 	} {
-		all, query := searches{byRef: make(map[manifest.Ref]search)}, &wire.Lookup{Class: c.class, Refs: make([]manifest.Ref, 1)}
+		all := searches{byRef: make(map[manifest.Ref]search)}
+		query := &wire.Lookup{Class: c.class, Refs: make([]manifest.Ref, 1)}
 		var got []uint64
 		for _, second := range c.seconds {
 			now := time.Unix(second, 0)

@@ -11,30 +11,31 @@ import (
 
 const (
 	maxWaitingOrders = 16
-	keptDrops        = 64 // more than a donor evicts while a report is on its way
+	// keptDrops is how many deleted slices are remembered, to excuse audits of them. It is more than a donor deletes while one report is on its way.
+	keptDrops = 64
 )
 
 // Orders delivers the orders of the tracker that the node follows.
 func (c *Client) Orders() <-chan *wire.Orders { return c.orders }
 
-// Led reports whether there is a tracker for the node to follow.
+// Led reports whether some tracker is ready to give this node orders.
 func (c *Client) Led() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.leader != nil
+	return c.trackers.leader != nil
 }
 
-// Current reports whether the node's catalogue is that of a tracker which has
-// caught up with the swarm, and so is the newest that any donor has.
+// Current reports whether the node has the same catalogue as the tracker that it follows.
+// That tracker has caught up with the swarm, so no donor has a newer catalogue.
 func (c *Client) Current() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.leader != nil && c.leader.state.CatalogVersion == c.metadata.Catalog().Version
+	return c.trackers.leader != nil && c.trackers.leader.state.CatalogVersion == c.metadata.Catalog().Version
 }
 
 func (s *session) takeOrders(orders *wire.Orders) {
-	// Every tracker audits, so any may ask for a check of the disk.
-	if s != s.client.leader || s.client.role != wire.Donor {
+	// Only the leader's orders are followed. But every tracker audits, so any of them may ask for a check of the disk.
+	if s != s.client.trackers.leader || s.client.role != wire.Donor {
 		s.decline(orders)
 		orders = &wire.Orders{Recheck: orders.Recheck}
 		if !orders.Recheck {
@@ -58,14 +59,14 @@ func (s *session) decline(orders *wire.Orders) {
 	s.sendSoon()
 }
 
-// SetSpace names the source of the donor's disk usage, which goes into every report.
+// SetSpace sets the function that returns the donor's disk usage, which goes into every report.
 func (c *Client) SetSpace(usage func() (usedBytes, capBytes int64)) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.space = usage
 }
 
-// Standing returns what was last set, or wire.Checking.
+// Standing returns the value that was last given to SetStanding, or wire.Checking before that.
 func (c *Client) Standing() wire.Standing {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -77,12 +78,12 @@ func (c *Client) SetStanding(standing wire.Standing) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.standing = standing
-	for s := range c.sessions {
+	for s := range c.trackers.sessions {
 		s.sendWithin(0)
 	}
 }
 
-// SetShedding says whether the donor is deleting copies on the strength of others'. Meanwhile it is nobody's witness.
+// SetShedding says whether the donor is deleting slices because other donors have copies of them. While it is, no other donor may rely on its copies.
 func (c *Client) SetShedding(shedding bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -95,7 +96,7 @@ func (c *Client) checking() bool { return c.role == wire.Donor && c.Standing() =
 func (c *Client) keeper() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	// A donor that does not know that it is enrolled deletes copies without regard to rank.
+	// A donor that does not know that it is enrolled deletes its copies whatever its rank, so nobody may rely on them.
 	mayWitness := c.metadata.Catalog().MayWitness(c.metadata.Ticket())
 	return c.standing == wire.Keeping && !c.shedding && mayWitness
 }
@@ -106,21 +107,20 @@ func (c *Client) Taking(refs ...manifest.Ref) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.taken.add(refs...)
-	for s := range c.sessions {
+	for s := range c.trackers.sessions {
 		s.news.taken.add(refs...)
 		s.sendWithin(otherNewsDelay)
 	}
 }
 
-// Done tells the trackers that the node is no longer working on an order for a
-// slice, and whether it carried it out.
+// Done tells the trackers that the node has finished with an order for a slice, and whether it succeeded.
 func (c *Client) Done(ref manifest.Ref, ok bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	delete(c.taken, ref)
-	for s := range c.sessions {
+	for s := range c.trackers.sessions {
 		if ok {
-			s.news.touched.add(ref) // it may have been here all along
+			s.news.touched.add(ref) // If the slice was already here, no event from the store has reported it.
 		} else {
 			s.news.failed.add(ref)
 		}

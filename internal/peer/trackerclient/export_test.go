@@ -10,8 +10,8 @@ import (
 // FirstReport returns what a Client that is not running would first tell its leader, if the leader listed
 // some models when the report was begun, and others by the time that it was made.
 func (c *Client) FirstReport(begun, made []manifest.ModelID) *wire.Report {
-	c.leader = &session{client: c, state: wire.State{Ready: true, Models: made}}
-	return c.leader.report(begun, true, time.Now())
+	c.trackers.leader = &session{client: c, state: wire.State{Ready: true, Models: made}}
+	return c.trackers.leader.report(begun, true, time.Now())
 }
 
 // PretendTracker returns a function that plays a tracker to a Client that is not running. It has the
@@ -19,7 +19,8 @@ func (c *Client) FirstReport(begun, made []manifest.ModelID) *wire.Report {
 func (c *Client) PretendTracker() func(states ...[]manifest.ModelID) []wire.Message {
 	l := new(link)
 	s := newSession(c, l, nil)
-	l.session, c.links = s, []*link{l}
+	l.session = s
+	c.trackers.links = []*link{l}
 	return func(states ...[]manifest.ModelID) []wire.Message {
 		for _, models := range states {
 			s.handle(&wire.State{Models: models}, time.Now())
@@ -30,6 +31,6 @@ func (c *Client) PretendTracker() func(states ...[]manifest.ModelID) []wire.Mess
 
 // FirstChoice returns the trackers that a node begins with.
 func FirstChoice(self wire.Peer, trackers []wire.Peer) []wire.Peer {
-	c := &Client{role: self.Role, trackers: preferred(self, trackers)}
-	return c.chosen()
+	set := linkSet{role: self.Role, all: preferred(self, trackers)}
+	return set.chosen()
 }

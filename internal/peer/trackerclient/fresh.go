@@ -9,42 +9,43 @@ import (
 )
 
 const (
-	// freshenPatience is enough to reach a tracker across the world, and little to lose offline.
+	// freshenPatience is how long a chat waits for a tracker to confirm the catalogue. It is enough to reach one across the world, and little to lose when offline.
 	freshenPatience = 2 * time.Second
-	// freshenGap spares a node that is offline from waiting before every chat.
+	// freshenGap is how long Freshen does not wait again after a wait has failed, so that an offline node is not delayed before every chat.
 	freshenGap = time.Minute
-	// A tracker answers a ping in every heartbeat. If it has missed two, this node may have been asleep or cut off.
+	// freshFor is how long a tracker's last message is trusted. A tracker answers in every heartbeat, so after two silent ones this node may have been asleep or cut off.
 	freshFor = 2 * wire.Heartbeat
 )
 
-// Fresh reports whether the node's catalogue is known to be the newest: a tracker
-// that is sure of its own has the same one, and is still talking.
+// Fresh reports whether the node's catalogue is known to be the newest. That is so if a
+// tracker which has spoken lately has confirmed its own catalogue, and the node's is not older.
 func (c *Client) Fresh() bool {
 	version := c.metadata.Catalog().Version
-	return c.hears(func(state wire.State) bool { return state.CatalogConfirmed && state.CatalogVersion >= version })
+	return c.anyState(func(state wire.State) bool { return state.CatalogConfirmed && state.CatalogVersion >= version })
 }
 
 // InTouch reports whether any tracker is talking to the node. One that is still catching up
 // cannot confirm the catalogue, but it can find the holders of what the catalogue lists.
-func (c *Client) InTouch() bool { return c.hears(func(wire.State) bool { return true }) }
+func (c *Client) InTouch() bool { return c.anyState(func(wire.State) bool { return true }) }
 
-// hears reports whether a tracker that has spoken lately is in a state that matches.
-func (c *Client) hears(matches func(wire.State) bool) bool {
+// anyState reports whether some tracker has spoken lately, and its latest State satisfies matches.
+func (c *Client) anyState(matches func(wire.State) bool) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for s := range c.sessions {
-		if s.greeted && since(s.heard) < freshFor && matches(s.state) {
+	for s := range c.trackers.sessions {
+		spokeLately := s.greeted && since(s.heardAt) < freshFor
+		if spokeLately && matches(s.state) {
 			return true
 		}
 	}
 	return false
 }
 
-// Freshen gives a node that has been out of touch a moment to hear of a newer catalogue, and returns Fresh.
-// It does not wait again soon after it has waited in vain.
+// Freshen gives a node that has been out of touch a moment to hear of a newer catalogue, and then returns what Fresh does.
+// It does not wait at all within freshenGap of a wait that failed.
 func (c *Client) Freshen(ctx context.Context) bool {
 	c.mu.Lock()
-	gaveUp := since(c.gaveUp) < freshenGap
+	gaveUp := since(c.gaveUpAt) < freshenGap
 	c.mu.Unlock()
 	if gaveUp {
 		return c.Fresh()
@@ -52,10 +53,10 @@ func (c *Client) Freshen(ctx context.Context) bool {
 	return c.redialUntil(ctx, c.Fresh)
 }
 
-// GetInTouch gives the trackers a moment to answer, however lately they have failed to, and returns InTouch.
+// GetInTouch gives the trackers a moment to answer, even if they have just failed to, and then returns what InTouch does.
 func (c *Client) GetInTouch(ctx context.Context) bool { return c.redialUntil(ctx, c.InTouch) }
 
-// redialUntil dials every tracker that has no session, and reports whether done came true within a moment.
+// redialUntil dials every tracker that has no session, and reports whether done returned true within freshenPatience.
 func (c *Client) redialUntil(ctx context.Context, done func() bool) bool {
 	if done() {
 		return true
@@ -75,24 +76,25 @@ func (c *Client) redialUntil(ctx context.Context, done func() bool) bool {
 	return true
 }
 
-// giveUp reports, and records, that a wait for the trackers has run out of time, or has seen a dial to every tracker fail.
+// giveUp reports whether a wait for the trackers should end, because its time is up or a dial of every tracker has failed. If so, it records the time.
 func (c *Client) giveUp(began time.Time) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	hopeful := func(l *link) bool { return l.session != nil || l.failedDial.Before(began) }
-	if time.Since(began) < freshenPatience && (c.links == nil || slices.ContainsFunc(c.links, hopeful)) {
+	mayStillConnect := c.trackers.links == nil || slices.ContainsFunc(c.trackers.links, hopeful)
+	if mayStillConnect && time.Since(began) < freshenPatience {
 		return false
 	}
-	c.gaveUp = time.Now()
+	c.gaveUpAt = time.Now()
 	return true
 }
 
-// redialNow cuts short the links' pauses between dials, and pings the trackers that have sessions.
-// A tracker may have restarted, or have forgotten a node that was asleep, and only its answer would tell.
+// redialNow dials the disconnected trackers without waiting for their backoff, and pings the connected ones.
+// A connected tracker may have restarted, or have forgotten a node that was asleep, and only its answer can show that.
 func (c *Client) redialNow() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for _, l := range c.links {
+	for _, l := range c.trackers.links {
 		if l.session == nil {
 			l.network.Hurry()
 			continue
@@ -102,5 +104,5 @@ func (c *Client) redialNow() {
 	}
 }
 
-// since is time.Since, but also counts the time for which the machine slept, as the monotonic clock may not.
+// since returns the time that has passed since t. Unlike time.Since, it always includes time in which the machine was asleep.
 func since(t time.Time) time.Duration { return max(time.Since(t), time.Since(t.Round(0))) }

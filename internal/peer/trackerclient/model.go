@@ -16,15 +16,14 @@ import (
 var ErrUnknownModel = errors.New("unknown model")
 
 const (
-	// A model that was published a moment ago may not have reached the trackers.
+	// catalogGrace is how long trackers must keep saying that a model is unknown before that is believed. It may have been published a moment ago.
 	catalogGrace = 3 * time.Second
-	// The same patience as a chat has for a slice.
+	// defaultPatience is how long Model tries to get a manifest. It is as long as a chat waits for a slice.
 	defaultPatience = 60 * time.Second
 	manifestRetry   = 250 * time.Millisecond
 )
 
-// Model returns the manifest of a model. If the metadata has it, the network
-// plays no part.
+// Model returns the manifest of a model. It asks the trackers only if the node does not have the manifest already.
 func (c *Client) Model(ctx context.Context, name string) (*manifest.Manifest, error) {
 	if len(name) > wire.MaxNameBytes {
 		return nil, fmt.Errorf("%w %.40q", ErrUnknownModel, name)
@@ -36,7 +35,8 @@ func (c *Client) Model(ctx context.Context, name string) (*manifest.Manifest, er
 			return m, nil
 		}
 		asked := time.Now()
-		unsure, err := c.fetchManifest(ctx, name, turn/2) // twice each: the first has it check with the seed
+		// Each tracker is asked twice in a row, because the first query makes it check with the seed.
+		unsure, err := c.fetchManifest(ctx, name, turn/2)
 		if m, ok := c.metadata.Named(name); ok {
 			return m, nil
 		}
@@ -45,7 +45,7 @@ func (c *Client) Model(ctx context.Context, name string) (*manifest.Manifest, er
 			return nil, err
 		}
 
-		// A tracker without a catalogue, or a seed, is in no position to say no.
+		// A model counts as unknown only if there is a catalogue, and the tracker has heard from the seed that it is the newest.
 		catalog := c.metadata.Catalog()
 		_, listed := catalog.Named(name)
 		unlisted := err == nil && catalog.Version > 0 && !listed
@@ -75,10 +75,10 @@ func (c *Client) Model(ctx context.Context, name string) (*manifest.Manifest, er
 	}
 }
 
-// fetchManifest asks one tracker, and adds what it sends to the metadata. That
-// the tracker does not have it is no error; unsure says that a seed which is away might.
+// fetchManifest asks one tracker for a manifest, and adds it to the metadata. It is not an error if the tracker lacks it.
+// In that case, unsure means that the tracker has not heard from the seed, which may have published the model.
 func (c *Client) fetchManifest(ctx context.Context, name string, turn uint64) (unsure bool, _ error) {
-	answer, err := ask[*wire.Manifest](ctx, c, subject{turn: turn, bulky: true}, &wire.GetManifest{Name: name})
+	answer, err := ask[*wire.Manifest](ctx, c, subject{preferred: turn, bulky: true}, &wire.GetManifest{Name: name})
 	if err != nil || len(answer.Raw) == 0 {
 		return err == nil && answer.Unsure, err
 	}
@@ -90,9 +90,9 @@ func (c *Client) fetchManifest(ctx context.Context, name string, turn uint64) (u
 	return false, err
 }
 
-// collectManifests keeps the metadata complete, as a donor's must be.
+// collectManifests fetches the manifest of every listed model, until ctx ends. A donor needs them all to report what it holds.
 func (c *Client) collectManifests(ctx context.Context) {
-	// All donors hear of a new model at once, just when chatters want it too.
+	// All donors hear of a new model at once, just when chatters want its manifest too. So each waits a random time of up to spread.
 	const spread = 1500 * time.Millisecond
 	for ctx.Err() == nil {
 		changed := c.metadata.Changed()

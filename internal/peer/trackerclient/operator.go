@@ -13,8 +13,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// Peers asks the trackers in turn who is in the swarm, until one answers. The
-// host's identity must be the catalogue's signing key.
+// Peers asks the trackers in turn for the list of the swarm's members, until one answers. Only the operator may ask, so the host's identity must be the catalogue's signing key.
 func Peers(ctx context.Context, host *network.Host, trackers []wire.Peer, within netip.Prefix) (*wire.Peers, error) {
 	var errs []error
 	for _, tracker := range trackers {
@@ -27,7 +26,7 @@ func Peers(ctx context.Context, host *network.Host, trackers []wire.Peer, within
 	return nil, fmt.Errorf("no tracker is running that knows this signing key: %w", errors.Join(errs...))
 }
 
-// Announce hands a catalogue to all the trackers, and returns an error for each that does not then have its version.
+// Announce sends a catalogue to all the trackers. Its error names each tracker that does not have that version afterwards.
 func Announce(ctx context.Context, host *network.Host, trackers []wire.Peer, envelope []byte, version uint64) error {
 	errs := make([]error, len(trackers))
 	var visits sync.WaitGroup
@@ -43,8 +42,9 @@ func Announce(ctx context.Context, host *network.Host, trackers []wire.Peer, env
 }
 
 func announce(ctx context.Context, host *network.Host, tracker wire.Peer, envelope []byte, version uint64) error {
-	// A tracker that has yet to hear of a new signing key may deny its holder, but still takes the catalogue.
-	const tries, pause = 5, 250 * time.Millisecond
+	// A tracker that has not heard of a new signing key may refuse the key's holder at first. It still takes the catalogue, so a retry succeeds.
+	const tries = 5
+	const pause = 250 * time.Millisecond
 	for try := 1; ; try++ {
 		status, err := visit[*wire.Status](ctx, host, tracker, &wire.Catalog{Envelope: envelope}, &wire.GetStatus{})
 		if _, denied := errors.AsType[*wire.Denied](err); denied && try < tries {

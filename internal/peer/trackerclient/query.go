@@ -11,10 +11,9 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// Lookup returns the sources of each slice, best first and the seed last, and
-// lets others know that this node is about to fetch them. An empty list does
-// not prove that nobody has the slice: ask again, and another tracker will answer.
-// If none does, every list is the peers that the node remembers.
+// Lookup returns the sources of each slice, the best first and the seed last. It also lets the tracker name this node to others
+// as one that is fetching those slices. An empty list does not prove that nobody has a slice: ask again, and another tracker
+// will answer. If no tracker answers, every list holds the peers that the node remembers.
 func (c *Client) Lookup(ctx context.Context, refs []manifest.Ref, class wire.Class) ([][]wire.Source, error) {
 	lists := make([][]wire.Source, 0, len(refs))
 	for batch := range slices.Chunk(refs, wire.MaxLookupRefs) {
@@ -39,7 +38,7 @@ func (c *Client) lookup(ctx context.Context, query *wire.Lookup) ([][]wire.Sourc
 	c.mu.Unlock()
 
 	subj := about(query.Refs[0].Model)
-	subj.turn += detour
+	subj.preferred += detour
 	found, err := c.sources(ctx, subj, query, len(query.Refs))
 	if err != nil {
 		return nil, err
@@ -60,7 +59,8 @@ func (c *Client) Holders(ctx context.Context, refs []manifest.Ref) (lists [][]wi
 		}
 		for _, list := range found {
 			lists = append(lists, slices.DeleteFunc(list, func(s wire.Source) bool {
-				return !s.Whole || (s.Role != wire.Donor && !c.book.isSeed(s.ID))
+				keepsCopies := s.Role == wire.Donor || c.book.isSeed(s.ID)
+				return !s.Whole || !keepsCopies
 			}))
 		}
 	}
@@ -81,10 +81,10 @@ func (c *Client) Neighbours(ctx context.Context, model manifest.ModelID, n int) 
 // Remembered returns the peers that trackers have named, in the form of a tracker's answer and with the seeds last.
 func (c *Client) Remembered() []wire.Source { return c.book.sources() }
 
-// Remember adds the peers that a seed has named to those that trackers have.
+// Remember adds peers that a seed has named to the address book, beside those that trackers have named.
 func (c *Client) Remember(lists [][]wire.Source) { c.book.note(lists, time.Now()) }
 
-// fallBack answers a query that has failed from the address book, or returns its error if it cannot.
+// fallBack returns the remembered peers in place of the answer to a failed query. It returns the query's error if there are none, or if the query was cancelled.
 func (c *Client) fallBack(err error) ([]wire.Source, error) {
 	if remembered := c.book.sources(); len(remembered) > 0 && !errors.Is(err, context.Canceled) {
 		return remembered, nil
@@ -119,6 +119,8 @@ func (c *Client) Demand(ctx context.Context, model manifest.ModelID) ([]wire.Dem
 	}
 	m, ok := c.metadata.Model(model)
 	return slices.DeleteFunc(answer.Slices, func(s wire.Demand) bool {
-		return !ok || int64(s.Index) >= int64(m.Len()) || s.Asked == 0 || s.Asked > s.Of
+		sliceExists := ok && int64(s.Index) < int64(m.Len())
+		countIsValid := s.Asked != 0 && s.Asked <= s.Of
+		return !sliceExists || !countIsValid
 	}), nil
 }

@@ -10,21 +10,27 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// How long news may wait, so that more can go in the same report. What a chatter has stored can wait for
-// the heartbeat, because its lookup has already made it known as a source.
+// News is held back for a moment, so that more of it can go in the same report. The slices that a chatter
+// has stored wait for the next heartbeat, because its lookup has already made it known as a source of them.
 const (
-	leaderNewsDelay = 100 * time.Millisecond // its next orders wait on it
-	otherNewsDelay  = time.Second
-	usedNewsDelay   = 200 * time.Millisecond
+	// leaderNewsDelay is how long news for the tracker that a donor follows may wait. It is short, because the next orders depend on that news.
+	leaderNewsDelay = 100 * time.Millisecond
+	// otherNewsDelay is how long news for any other tracker may wait.
+	otherNewsDelay = time.Second
+	// usedNewsDelay is how long the news that an engine has used a slice may wait.
+	usedNewsDelay = 200 * time.Millisecond
 )
 
-// news is what one tracker has yet to hear. Whether a touched slice is held is
-// settled only when the report is made, so events cannot get out of order.
+// news is what one tracker has not been told yet.
 type news struct {
-	touched       refSet // gained or lost
-	taken, failed refSet // as in wire.News
-	used          int    // how much of c.used it has heard
-	traffic       []wire.Traffic
+	// touched holds the slices that were gained or lost. Which of the two is looked up
+	// only when the report is made, so that events cannot be reported out of order.
+	touched refSet
+	// taken holds the slices that a donor has begun to fetch, and failed those for which it could not carry out an order.
+	taken, failed refSet
+	// used is how many entries of Client.used the tracker has been told.
+	used    int
+	traffic []wire.Traffic
 }
 
 type refSet map[manifest.Ref]struct{}
@@ -45,7 +51,7 @@ func (c *Client) noteEvent(e store.Event) {
 	if e.Kind == store.Dropped {
 		c.dropped = append(c.dropped[max(len(c.dropped)+1-keptDrops, 0):], e.Hash)
 	}
-	for s := range c.sessions {
+	for s := range c.trackers.sessions {
 		s.news.touched.add(refs...)
 		if c.role != wire.Chatter {
 			s.sendSoon()
@@ -54,7 +60,7 @@ func (c *Client) noteEvent(e store.Event) {
 }
 
 func (s *session) sendSoon() {
-	if s == s.client.leader {
+	if s == s.client.trackers.leader {
 		s.sendWithin(leaderNewsDelay)
 	} else {
 		s.sendWithin(otherNewsDelay)
@@ -76,9 +82,9 @@ func (c *Client) Used(refs ...manifest.Ref) {
 			c.used = append(c.used, ref)
 		}
 	}
-	// The tracker that others will ask about this model hears at once.
+	// The tracker that other chatters ask about this model is told soon, and the rest at their next heartbeat.
 	if len(c.used) > before {
-		if s := c.adviser(about(c.used[before].Model), nil); s != nil {
+		if s := c.trackers.bestSession(about(c.used[before].Model), nil); s != nil {
 			s.sendWithin(usedNewsDelay)
 		}
 	}
@@ -86,22 +92,22 @@ func (c *Client) Used(refs ...manifest.Ref) {
 
 // collectTraffic adds the busiest networks' traffic to every tracker's news, once in each heartbeat.
 func (c *Client) collectTraffic(now time.Time) {
-	if now.Sub(c.tallied) < wire.Heartbeat/2 {
+	if now.Sub(c.trafficTakenAt) < wire.Heartbeat/2 {
 		return
 	}
-	most := 8 // which keeps a volunteer's heartbeat small
+	limit := 8 // A volunteer reports only a few networks, which keeps its heartbeat small.
 	if c.role == wire.Seed {
-		most = wire.MaxTraffic
+		limit = wire.MaxTraffic
 	}
-	traffic := c.host.TakeTraffic(most)
-	c.tallied = now
-	for s := range c.sessions {
+	traffic := c.host.TakeTraffic(limit)
+	c.trafficTakenAt = now
+	for s := range c.trackers.sessions {
 		s.news.traffic = traffic
 	}
 }
 
-// report returns the next Report, or nil if there is nothing to say yet. The
-// first time that both ends know a model, it lists all that the node has of it.
+// report returns the next Report, or nil if there is nothing to say yet. The first
+// time that both ends know a model, the Report lists every slice of it that the node holds.
 func (s *session) report(indexed []manifest.ModelID, beat bool, now time.Time) *wire.Report {
 	c := s.client
 	var fresh []*manifest.Manifest
@@ -118,28 +124,36 @@ func (s *session) report(indexed []manifest.ModelID, beat bool, now time.Time) *
 
 	c.mu.Lock()
 	if len(fresh) > 0 {
-		s.news.used, s.news.taken = 0, maps.Clone(c.taken)
+		s.news.used = 0
+		s.news.taken = maps.Clone(c.taken)
 	}
 	if beat {
 		c.collectTraffic(now)
 	}
-	pending, used := s.news, c.used[s.news.used:]
+	pending := s.news
+	used := c.used[s.news.used:]
 	s.news = news{used: len(c.used)}
-	report := &wire.Report{Traffic: pending.traffic, Ping: beat && since(s.heard) > wire.Heartbeat/2}
-	report.Standing, report.Following = c.standing, c.role == wire.Donor && c.leader == s
-	load, space, listed := c.load, c.space, s.state.Models
+	report := &wire.Report{Traffic: pending.traffic, Ping: beat && since(s.heardAt) > wire.Heartbeat/2}
+	report.Standing = c.standing
+	report.Following = c.role == wire.Donor && c.trackers.leader == s
+	load := c.load
+	space := c.space
+	listed := s.state.Models
 	c.mu.Unlock()
 
-	// A donor that has yet to get a manifest cannot say what it has of that
-	// model, and must not be handed slices that it may have already.
+	// A donor that lacks a model's manifest cannot say which of its slices it has. It takes
+	// no orders meanwhile, because it might be told to fetch slices that it has already.
 	report.Following = report.Following && slices.Equal(known, listed)
-	report.News = c.tell(known, listed, fresh, pending, used)
+	report.News = c.buildNews(known, listed, fresh, pending, used)
 	if space != nil {
 		usedBytes, capBytes := space()
-		report.DiskBytes, report.FreeBytes = capBytes, max(capBytes-usedBytes, 0)
+		report.DiskBytes = capBytes
+		report.FreeBytes = max(capBytes-usedBytes, 0)
 	}
-	report.UpBytesPerS, report.Load = s.vitals.UpBytesPerS, s.vitals.Load
-	if !beat && len(report.News)+len(report.Traffic) == 0 && report.Vitals == s.vitals {
+	report.UpBytesPerS = s.vitals.UpBytesPerS
+	report.Load = s.vitals.Load
+	nothingNew := len(report.News)+len(report.Traffic) == 0 && report.Vitals == s.vitals
+	if nothingNew && !beat {
 		return nil
 	}
 	if load != nil {
@@ -149,10 +163,10 @@ func (s *session) report(indexed []manifest.ModelID, beat bool, now time.Time) *
 	return report
 }
 
-// tell turns what is pending, and all that is held of the fresh models, into wire.News.
-// It leaves out the models that are not known to both ends. But a failure is told of any model that the
-// tracker has listed: an order may come before the manifest, and the tracker would go on waiting for it.
-func (c *Client) tell(known, listed []manifest.ModelID, fresh []*manifest.Manifest, pending news, used []manifest.Ref) []wire.News {
+// buildNews turns the pending news, and all that the node holds of the fresh models, into wire.News.
+// It leaves out the models that are not known to both ends. But a failed order is reported for any model that the tracker
+// lists, because an order may come before the manifest, and the tracker would otherwise go on waiting for it.
+func (c *Client) buildNews(known, listed []manifest.ModelID, fresh []*manifest.Manifest, pending news, used []manifest.Ref) []wire.News {
 	var all []wire.News
 	note := func(ref manifest.Ref, models []manifest.ModelID, field func(*wire.News) *[]uint32) {
 		if !slices.Contains(models, ref.Model) {
@@ -160,7 +174,8 @@ func (c *Client) tell(known, listed []manifest.ModelID, fresh []*manifest.Manife
 		}
 		i := slices.IndexFunc(all, func(n wire.News) bool { return n.Model == ref.Model })
 		if i < 0 {
-			i, all = len(all), append(all, wire.News{Model: ref.Model})
+			i = len(all)
+			all = append(all, wire.News{Model: ref.Model})
 		}
 		list := field(&all[i])
 		*list = append(*list, ref.Index)
@@ -168,7 +183,7 @@ func (c *Client) tell(known, listed []manifest.ModelID, fresh []*manifest.Manife
 	held := func(n *wire.News) *[]uint32 { return &n.Held }
 
 	for _, m := range fresh {
-		for _, hash := range c.holdings.List() { // most peers hold a sliver of a model
+		for _, hash := range c.holdings.List() { // Most peers hold little of a model, so this is quicker than going over all its slices.
 			for ref := range m.Places(hash) {
 				note(ref, known, held)
 			}
@@ -192,7 +207,7 @@ func (c *Client) tell(known, listed []manifest.ModelID, fresh []*manifest.Manife
 	}
 	for _, n := range all {
 		for _, list := range [...][]uint32{n.Taken, n.Held, n.Dropped, n.Failed, n.Used} {
-			slices.Sort(list) // rising indexes take a byte each
+			slices.Sort(list) // On the wire, indexes in rising order take about one byte each.
 		}
 	}
 	return all

@@ -10,7 +10,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// A tracker takes whatever a follower has not listed for missing, and orders it.
+// A tracker assumes that a donor which follows it lacks every slice that it has not reported, and may order it to fetch those.
 func TestDonorFollowsOnlyOnceItHasListedItsDisk(t *testing.T) {
 	t.Parallel()
 	s := trackertest.New(t, 1)
@@ -18,7 +18,8 @@ func TestDonorFollowsOnlyOnceItHasListedItsDisk(t *testing.T) {
 	m := s.Publish("m", 5)
 	s.AwaitRest(s.Trackers[0], 1, 1)
 
-	one, two := []manifest.ModelID{m.ID()}, []manifest.ModelID{m.ID(), m.ID() + 1}
+	one := []manifest.ModelID{m.ID()}
+	two := []manifest.ModelID{m.ID(), m.ID() + 1}
 	for _, c := range []struct {
 		name        string
 		begun, made []manifest.ModelID
@@ -30,7 +31,8 @@ func TestDonorFollowsOnlyOnceItHasListedItsDisk(t *testing.T) {
 		{name: "it lacks a manifest", begun: two, made: two, held: m.Len()},
 	} {
 		returned := trackerclient.New(trackerclient.Config{Host: donor.Host, Metadata: donor.Metadata, Holdings: donor.Store})
-		report, held := returned.FirstReport(c.begun, c.made), 0
+		report := returned.FirstReport(c.begun, c.made)
+		held := 0
 		for _, news := range report.News {
 			held += len(news.Held)
 		}
@@ -49,7 +51,8 @@ func TestAModelThatComesBackIsListedAgain(t *testing.T) {
 	s.AwaitRest(s.Trackers[0], 1, 1)
 
 	say := trackerclient.New(trackerclient.Config{Host: donor.Host, Metadata: donor.Metadata, Holdings: donor.Store}).PretendTracker()
-	with, another := []manifest.ModelID{m.ID()}, []manifest.ModelID{m.ID(), m.ID() + 1}
+	with := []manifest.ModelID{m.ID()}
+	another := []manifest.ModelID{m.ID(), m.ID() + 1}
 	for _, step := range []struct {
 		name   string
 		states [][]manifest.ModelID

@@ -13,11 +13,10 @@ import (
 // visitTimeout allows for a dial and an answer.
 const visitTimeout = 5*time.Second + queryTimeout
 
-// Status asks the trackers how the swarm is doing, without joining it. It
-// returns the view of the tracker that donors follow if that comes promptly,
-// and otherwise that of one that has caught up, if any has.
+// Status asks the trackers how the swarm is doing, without joining it. It prefers the answer of the tracker that most donors follow,
+// if that comes promptly. Otherwise it prefers that of a tracker which has caught up with the swarm.
 func Status(ctx context.Context, host *network.Host, trackers []wire.Peer) (*wire.Status, error) {
-	const grace = time.Second // for a better answer than the first
+	const grace = time.Second // After the first answer, a better one is waited for this long.
 	ctx, cancel := context.WithTimeout(ctx, visitTimeout)
 	defer cancel()
 
@@ -57,7 +56,7 @@ func Status(ctx context.Context, host *network.Host, trackers []wire.Peer) (*wir
 	return best, nil
 }
 
-// visit says something to a tracker without joining the swarm, and returns its one answer.
+// visit sends messages to a tracker without joining the swarm, and returns the tracker's one answer.
 func visit[A wire.Message](ctx context.Context, host *network.Host, tracker wire.Peer, messages ...wire.Message) (none A, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, visitTimeout)
 	defer cancel()
@@ -82,5 +81,5 @@ func visit[A wire.Message](ctx context.Context, host *network.Host, tracker wire
 	case A:
 		return m, nil
 	}
-	return none, fmt.Errorf("%w: kind %d where a %T was due", wire.ErrMalformed, m.Kind(), none)
+	return none, fmt.Errorf("%w: the tracker answered with a message of kind %d, and not with a %T", wire.ErrMalformed, m.Kind(), none)
 }

@@ -8,8 +8,8 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// loadVoucher returns the voucher that is saved at path, if there is one. A donor
-// that has lost its voucher only goes through probation again.
+// loadVoucher returns the voucher that is saved at path, or a zero one. A voucher is a tracker's signed statement
+// that a donor has passed its probation, so a donor that has lost it only has to pass probation again.
 func loadVoucher(path string) wire.Voucher {
 	frame, _ := os.ReadFile(path)
 	m, _ := wire.NewReader(bytes.NewReader(frame)).Read()
@@ -19,14 +19,18 @@ func loadVoucher(path string) wire.Voucher {
 	return wire.Voucher{}
 }
 
-// takeVoucher saves a voucher from the session's tracker, and shows it to all the trackers.
+// takeVoucher saves a voucher from the session's tracker, and sends it to all the trackers.
 func (s *session) takeVoucher(v *wire.Voucher) {
-	d := s.client
-	if v.Tracker != s.link.tracker || !v.IsFor(d.host.Self().ID) || !d.setVoucher(*v) || d.voucherFile == "" {
+	c := s.client
+	valid := v.Tracker == s.link.tracker && v.IsFor(c.host.Self().ID)
+	if !valid {
 		return
 	}
-	if err := durable.WriteFile(d.voucherFile, wire.Append(nil, v), 0o600); err != nil {
-		d.log.Warn("the tracker's voucher is kept in memory only", "error", err)
+	if changed := c.setVoucher(*v); !changed || c.voucherFile == "" {
+		return
+	}
+	if err := durable.WriteFile(c.voucherFile, wire.Append(nil, v), 0o600); err != nil {
+		c.log.Warn("cannot save the tracker's record that this donor is reliable, so after a restart its copies may not count until it has been audited again", "error", err)
 	}
 }
 
@@ -37,7 +41,7 @@ func (c *Client) setVoucher(v wire.Voucher) (changed bool) {
 		return false
 	}
 	c.voucher = v
-	for s := range c.sessions {
+	for s := range c.trackers.sessions {
 		s.sendWithin(0)
 	}
 	return true
