@@ -27,7 +27,7 @@ func TestAChatterWithNoRelayFetchesNothingForOthers(t *testing.T) {
 	met := s.wishAt(willing.daemon, downloads)
 	s.wishAt(unwilling.daemon, downloads)
 	watchUntil(t, "the willing one passes a slice on", func() bool { return met.got() > 0 }, func() {
-		if stored := unwilling.guests(); stored > 0 {
+		if stored := unwilling.relayedSlices(); stored > 0 {
 			t.Fatalf("it fetched %d slices for others in spite of --no-relay", stored)
 		}
 	})
@@ -60,8 +60,8 @@ func TestAStrangerWhoTakesNothingCannotMakeAVolunteerDownloadMuch(t *testing.T) 
 	s := newSwarmOfTwoModels(t, generate(t, 1))
 	h := s.helper(s.volunteer())
 	s.wishAt(h.daemon, onlyWishes)
-	watchUntil(t, "it has begun to help", func() bool { return h.guests() > 0 }, func() {
-		if stored := h.guests(); stored > experts/2 {
+	watchUntil(t, "it has begun to help", func() bool { return h.relayedSlices() > 0 }, func() {
+		if stored := h.relayedSlices(); stored > experts/2 {
 			t.Fatalf("it has fetched %d slices that nobody took", stored)
 		}
 	})
@@ -74,7 +74,7 @@ func TestAStrangerCannotFillAChattersDisk(t *testing.T) {
 	h := s.helper(s.volunteer())
 	w := s.wishAt(h.daemon, downloads)
 	eventually(t, "it passes on more than it may store", func() bool { return w.got() > allowed+wishedAtOnce })
-	if stored := h.guests(); stored > allowed {
+	if stored := h.relayedSlices(); stored > allowed {
 		t.Errorf("it stores %d slices for a stranger", stored)
 	}
 }
@@ -113,8 +113,8 @@ func (s *swarm) helper(m *machine, flags ...string) helper {
 	return h
 }
 
-// guests counts the slices on its disk, finished or not, that are not its own.
-func (h helper) guests() int {
+// relayedSlices counts the slices on the helper's disk, finished or not, that it fetched for others.
+func (h helper) relayedSlices() int {
 	return len(slices.DeleteFunc(h.on.files(wire.Chatter), func(f store.File) bool { return h.own[f.Slice.Hash] }))
 }
 

@@ -59,7 +59,7 @@ func TestOneNameCannotTakeTheSeedThroughVolunteers(t *testing.T) {
 
 type wishStyle struct {
 	urgencyMs int
-	// takes means that the stranger downloads what is fetched for it, which earns it more favours.
+	// takes means that the stranger downloads what is fetched for it, which repays the helper's debt, so that it fetches more.
 	takes bool
 }
 

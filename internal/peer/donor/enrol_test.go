@@ -54,7 +54,7 @@ func TestDonorChecksItsWitnessesInvitesItself(t *testing.T) {
 	if deletes(evictor, 0, alice, bob, aliceAgain) {
 		t.Error("one invite was two witnesses")
 	}
-	for i := range 5 { // Each donor takes a turn, since their ranks are random.
+	for i := range 5 { // Several slices are tried, so that the donors' ranks vary.
 		if !deletes(evictor, i, alice, aliceAgain, bob, carol) {
 			t.Errorf("three enrolled witnesses were not enough for slice %d", i)
 		}
