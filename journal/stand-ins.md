@@ -31,6 +31,12 @@ them: the host keeps them, refuses those that point inwards, and allows 8 dials 
 A ration for each stand-in alone would let one member, by claiming a port where nothing listens, use up its honest stand-in's. A ration for each target alone would let a liar shut an honest network out.
 So it is kept for each pair, with a looser one for the stand-in as a whole.
 
+## The result
+
+At 520ac10, on three new seeds, none of the scenario's 720 turns failed, and p99 excess was 24.4, 23.1 and 19.4 s.
+
+    kestrel-lab run scenarios/no-trackers.yaml --seed 8918 --out out/no-trackers    # and 8919, 8920
+
 ## A wrong guess
 
 At first every chatter attached to two donors as well as the seed. In a run with a fifth of the scenario's nodes, donors turned 832 attempts away, since each has room for 8 and
