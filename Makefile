@@ -8,10 +8,11 @@ GOTESTSUM := bin/gotestsum-$(GOTESTSUM_VERSION)
 GO_TEST := $(GOTESTSUM) --format standard-quiet --
 
 SEED := 1
+FUZZTIME := 30s
 ENROL := false
 PLATFORMS := linux/amd64 linux/arm64 darwin/arm64 windows/amd64
 
-.PHONY: build quick test test-deps check bench hostile load-test household lint cross docs release clean
+.PHONY: build quick test test-deps fuzz check bench hostile load-test household lint cross docs release clean
 
 build: ## Build kestrel into bin/, and on Linux a kestrel-lab that needs no toolchain for --slow.
 	CGO_ENABLED=0 go build -o bin/ ./cmd/kestrel
@@ -25,6 +26,9 @@ quick: $(GOTESTSUM) ## Run the product's own tests. It needs only Go, and takes 
 # Many packages start whole swarms, so only a few are tested at once.
 test: test-deps $(GOTESTSUM) ## Install what the tests need, and run them with the race detector.
 	$(GO_TEST) -race -count=1 -p 6 -timeout 20m ./...
+
+fuzz: ## Run every fuzz target for FUZZTIME each. That takes about ten minutes.
+	scripts/fuzz.sh $(FUZZTIME)
 
 check: export KESTREL_LLAMA_DIR := $(CURDIR)/bin/check/llama
 check: ## Hold the program to its promises through 10,000 turns and 500 faults. Run it as root; it takes 9 minutes.

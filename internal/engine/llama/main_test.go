@@ -11,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"go.uber.org/goleak"
+
 	"github.com/kestrel-commons/kestrel/internal/engine"
 	"github.com/kestrel-commons/kestrel/internal/engine/llama"
 	"github.com/kestrel-commons/kestrel/internal/engine/llama/child"
@@ -26,7 +28,7 @@ const (
 
 func TestMain(m *testing.M) {
 	if !slices.Contains(os.Args, childArg) {
-		m.Run()
+		goleak.VerifyTestMain(m)
 	} else if err := child.Run(); err != nil {
 		fmt.Fprintln(os.Stderr, err)
 		os.Exit(1)
