@@ -1,6 +1,7 @@
 package network
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"fmt"
@@ -41,8 +42,13 @@ func awaitOpening(ctx context.Context, p *transport.Stream) (opening, error) {
 
 func readOpening(r io.Reader) (opening, error) {
 	var o opening
-	if err := binary.Read(r, binary.BigEndian, &o); err != nil {
+	var raw bytes.Buffer
+	if err := binary.Read(io.TeeReader(r, &raw), binary.BigEndian, &o); err != nil {
 		return opening{}, err
+	}
+	const probesOffset = 2
+	if flag := raw.Bytes()[probesOffset]; flag > 1 {
+		return opening{}, fmt.Errorf("%w: opening with the flag %d, which is neither true nor false", wire.ErrMalformed, flag)
 	}
 	if o.Path > Relayed {
 		return opening{}, fmt.Errorf("%w: opening with path %d", wire.ErrMalformed, uint8(o.Path))
