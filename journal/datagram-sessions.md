@@ -80,11 +80,11 @@ Hosts took up to half of a machine's time in a like run, and the later run joine
 
 | change | why | what it gains by itself |
 |---|---|---|
-| A peer that is turned away waits up to 30 s, and not 8 (1964320) | Those kept out sent more packets than the members did. Refusing them took an eighth of the tracker's CPU. | In the 20 s after 61,600 peers had tried to join a tracker too slow for them, it dropped 1,400 datagrams a second instead of 6,000 or more. The hosts' load differed, so this is weak. |
+| A peer that is turned away waits up to 30 s, and not 8 (1964320) | Each try is up to a dozen packets, and refusing them took an eighth of a swamped tracker's CPU. | In the 20 s after 61,600 peers had tried to join a tracker too slow for them, it dropped 6,000 datagrams a second or more without this, 1,400 in one run with it, and 3,000 to 20,000 in another. The hosts' load differed more than that, so the gain is not shown. |
 | A swamped tracker refuses TCP from its members (4113ffd) | Peers that heard nothing took their UDP for blocked, and used up the handshakes. | Sessions lost under overload fell from between 138 and 260 to 4 at most. |
 | A busy tracker reads and sends once in each millisecond (bcd31e9) | It woke for each packet. | 1.16 cores instead of 1.30, on the same three machines. The median lookup takes 1.6 ms longer. |
 | Candidates are sorted as integers (5fa6ea8) | Sorting was a third of a lookup. | In `BenchmarkQueriesAmongFiftyThousand`, a tenth less time for a lookup, and a third less for neighbours. |
-| A new session goes over what the node holds (520ac10) | Each peer asked its store about 100,000 slices. That is 3 ms for a real one, but it starved the crowd's machine. | The median restart took 26 s instead of 51, on the same three machines. The tracker is no faster. |
+| A new session goes over what the node holds (520ac10) | Each peer asked its store about 100,000 slices. That is 3 ms for a real one, but it starved the crowd's machine. | The median restart took 26 s instead of 50, on the same three machines. The tracker is no faster. |
 | A silent session has five repeats before it moves to TCP (beca5a2) | One peer in 150,000 was dropped after a pause, and this is the likeliest way. | None in the next 150,000, which proves little. Its test fails without it. |
 
 ## Wrong guesses
