@@ -278,3 +278,20 @@ func TestTheLastChunksAreAskedOfTwoSourcesUntilOneAnswers(t *testing.T) {
 		t.Error("the slower source was dropped for an answer that was already on its way")
 	}
 }
+
+func TestTheFillLeavesASourceWhereAsksWaitBehindOthers(t *testing.T) {
+	for held, wantFill := range map[time.Duration]bool{0: true, time.Second: false} {
+		l, ref := newAwaiting(0)
+		l.runLate(time.Second, 0)
+		l.Arrived(other, ref, manifest.ChunkRange(0, 2), int(held.Milliseconds()), true)
+		l.Gained(ref)
+
+		const rest = 3
+		l.Receive(other, &wire.Have{Whole: []uint32{rest}})
+		l.Fill(ref.Model, [][]uint32{{rest}})
+		l.runLate(time.Second, 0)
+		if fills, _ := l.Wanted(manifest.Ref{Index: rest}); fills != wantFill {
+			t.Errorf("after the source had kept an ask waiting for %v, the fill used it: %v; want %v", held, fills, wantFill)
+		}
+	}
+}

@@ -143,7 +143,9 @@ func (d *downloader) markDirty(n *neighbour) {
 func (d *downloader) delivered(n *neighbour, w *want, chunks manifest.ChunkSet, bytes, heldS float64) bool {
 	if i := slices.IndexFunc(n.asks, func(a ask) bool { return a.want == w && !a.chunks.Intersect(chunks).Empty() }); i >= 0 {
 		served := n.asks[i].at.plus(heldS)
-		n.tripS += (max(0, d.now.since(served)) - n.tripS) / 4
+		waitedBehindOthersS := max(0, served.since(max(n.asks[i].at, n.deliveredAt)))
+		n.yieldedS = smooth(n.yieldedS, waitedBehindOthersS)
+		n.tripS = smooth(n.tripS, max(0, d.now.since(served)))
 	}
 	d.link.add(bytes, heldS)
 	if n.pendingBytes > 0 {
@@ -161,6 +163,9 @@ func (d *downloader) delivered(n *neighbour, w *want, chunks manifest.ChunkSet, 
 	d.markDirty(n)
 	return n.cancelledChunks >= 0 || n.isOrigin()
 }
+
+// smooth returns a moving average after one more sample.
+func smooth(average, sample float64) float64 { return average + (sample-average)/4 }
 
 // receiptDue reports whether a source must be sent a Request only to acknowledge its chunks. Every Request acknowledges them,
 // so an empty one is needed only if the source has more to send, and would soon stop for lack of an acknowledgement.
