@@ -1,6 +1,6 @@
-// Package engine is the seam between the swarm and whatever computes a reply.
-// An engine is given verified slices through Weights, and knows nothing of
-// peers. The swarm learns a model's routing only by being asked.
+// Package engine defines the interface between the swarm and whatever computes a reply. An engine
+// gets verified slices through Weights, and knows nothing of peers. The swarm learns which experts
+// a chat needs only from the engine's requests for them.
 package engine
 
 import (
@@ -20,17 +20,18 @@ type Weights interface {
 	// there until release is called. It takes at most MaxAsk slices.
 	Acquire(ctx context.Context, slices []int) (release func(), err error)
 
-	// MaxAsk returns how many slices fit on the disk at once, beside the
-	// dense ones. An engine that needs more takes them in groups.
+	// MaxAsk returns the most slices that one call of Acquire may ask for, which is how many fit on
+	// the disk beside the dense ones. An engine that needs more acquires them in groups.
 	MaxAsk() int
 
-	// Read returns an acquired slice, in buf if it fits. The bytes are
-	// verified as they are read; a slice that has rotted is fetched again.
+	// Read returns an acquired slice, using buf if it is large enough. The bytes are verified as
+	// they are read, and a slice that is damaged on disk is fetched again.
 	Read(ctx context.Context, slice int, buf []byte) ([]byte, error)
 }
 
-// Cache is Weights for an engine that keeps slices in its memory from one turn to the next.
-// Such an engine must see to it that the disk has them too.
+// Cache extends Weights for an engine that keeps slices in its memory from one turn to the next.
+// Such an engine must make sure that the disk has those slices too, so that the turn can be
+// repeated offline after a restart.
 type Cache interface {
 	Weights
 
@@ -38,16 +39,17 @@ type Cache interface {
 	// If that read fails, the engine calls Verify and acquires the slice again.
 	Locate(ctx context.Context, slice int) (manifest.Location, error)
 
-	// Expect starts to fetch slices that the engine is about to acquire, and others that it guesses it will, the
-	// soonest first. They replace those of the last call, and are given up when ctx ends. It does not wait,
-	// and returns those of both lists that have yet to come. On a disk that would have to evict for them, it does nothing.
+	// Expect starts to prefetch slices: those that the engine is about to acquire, and others that
+	// it guesses it will need, the soonest first. Each call replaces the lists of the call before,
+	// and the fetching stops when ctx ends. Expect does not wait. It returns the slices in either
+	// list that are not on the disk yet. It does nothing if storing them would evict other slices.
 	Expect(ctx context.Context, needed, guessed []int) (absent []int)
 
 	// Fits reports whether the disk could hold all the slices at once, beside the dense ones.
 	Fits(slices []int) bool
 
-	// Pin counts as a use of the slices, and spares them from eviction until
-	// release is called. They need not be on the disk.
+	// Pin marks slices as recently used, and protects them from eviction until release is called.
+	// They need not be on the disk.
 	Pin(slices []int) (release func())
 
 	// Modified returns when a slice's file was last written, without reading it.

@@ -5,10 +5,11 @@ import (
 	"slices"
 )
 
-// Groups divides slices into as few asks as w can hold.
+// Groups divides a list of slices into the fewest groups that are each small enough for w.Acquire.
 func Groups(w Weights, all []int) iter.Seq[[]int] { return slices.Chunk(all, max(w.MaxAsk(), 1)) }
 
-// Hold acquires every group, and keeps them all until release is called. If one fails it holds none.
+// Hold acquires every group of slices, and keeps them all until release is called. If acquiring one
+// group fails, it releases the others.
 func Hold(groups iter.Seq[[]int], acquire func(group []int) (release func(), err error)) (release func(), err error) {
 	var releases []func()
 	release = func() {

@@ -5,7 +5,8 @@ package engine
 type Piece struct {
 	Content   string
 	Reasoning string
-	// Call comes whole, once its arguments are known to be a JSON object.
+	// Call is a complete tool call. It is never sent in parts, because its arguments must first be
+	// checked to be a JSON object.
 	Call *Call
 }
 
@@ -25,19 +26,22 @@ type Result struct {
 	Stop string
 
 	PromptTokens int
-	// CachedTokens are those of the prompt that an earlier chat had already computed.
+	// CachedTokens counts the prompt's tokens that did not have to be computed, because an earlier
+	// chat had computed them.
 	CachedTokens int
 	ReplyTokens  int
-	// ReasoningTokens are those of the reply that went into reasoning.
+	// ReasoningTokens counts the reply's tokens that were reasoning, and not the answer.
 	ReasoningTokens int
 }
 
 // Finish is why a reply ended.
 type Finish int
 
-// The reasons for which a reply ends.
 const (
-	FinishStop   Finish = iota // the model ended it, or a stop string did
-	FinishLength               // it reached MaxTokens, or the end of the context
-	FinishCalls                // the model waits for the results of its calls
+	// FinishStop means that the model ended the reply, or that the reply reached a stop string.
+	FinishStop Finish = iota
+	// FinishLength means that the reply reached MaxTokens, or filled the model's context.
+	FinishLength
+	// FinishCalls means that the model has called tools, and is waiting for their results.
+	FinishCalls
 )

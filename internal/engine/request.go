@@ -5,29 +5,32 @@ import (
 	"fmt"
 )
 
-// Request asks for the next message of a conversation. With nothing but Messages,
-// it means greedy sampling and the engine's own limit on tokens.
+// Request asks for the next message of a conversation. If only Messages is set, the engine always
+// picks the likeliest token, and applies its own limit on the reply's length.
 type Request struct {
 	Messages []Message
 	// Prompt, if there are no Messages, is text to continue. No chat template is
 	// applied to it, and all of the reply is content.
 	Prompt string
 
-	// Tools are those that the model may call. To forbid calls, offer none; to
-	// demand a certain tool, offer only that one and set MustCall.
+	// Tools lists the tools that the model may call. To forbid calls, offer none. To demand a
+	// certain tool, offer only that one and set MustCall.
 	Tools []Tool
-	// MustCall makes the reply a call of one of the Tools.
+	// MustCall forces the reply to be a call of one of the Tools.
 	MustCall bool
-	// Schema is a JSON schema that the reply's content must match. For any JSON
-	// object, use {"type": "object"}.
-	Schema json.RawMessage `json:",omitempty"` // or nil would come back from JSON as "null"
-	// Effort says how much a model that can reason should do so.
+	// Schema is a JSON schema that the reply's content must match. For any JSON object, use
+	// {"type": "object"}. The field is omitted when empty, because a nil value would otherwise be
+	// decoded as the text "null".
+	Schema json.RawMessage `json:",omitempty"`
+	// Effort says how much the model should reason before it answers. A model that cannot reason
+	// ignores it.
 	Effort Effort
 
 	Sampling Sampling
-	// MaxTokens limits the reply, with its reasoning.
+	// MaxTokens limits the length of the reply, including its reasoning.
 	MaxTokens int
-	// Stop ends the reply where its content would have one of these strings.
+	// Stop lists strings that end the reply. The reply's content stops just before the first of
+	// them.
 	Stop []string
 
 	// OnAcquire, if it is not nil, is told each group of slices that the engine acquires for this request, just
@@ -35,17 +38,18 @@ type Request struct {
 	OnAcquire func(slices []int) `json:"-"`
 }
 
-// Message is one turn of a conversation.
+// Message is one message of a conversation.
 type Message struct {
-	Role    string `json:"role"` // "system", "user", "assistant" or "tool"
+	// Role says who wrote the message: "system", "user", "assistant" or "tool".
+	Role    string `json:"role"`
 	Content string `json:"content"`
 
-	// Reasoning and Calls belong to the assistant's messages.
+	// Reasoning and Calls are set only in the assistant's messages.
 	Reasoning string `json:"-"`
 	Calls     []Call `json:"-"`
 
-	// CallID says which call a tool's message answers. Without it, the messages
-	// answer the calls in order.
+	// CallID, in a message from a tool, is the ID of the call that it answers. If it is empty, such
+	// messages answer the calls in order.
 	CallID string `json:"-"`
 }
 
@@ -59,19 +63,19 @@ type Tool struct {
 
 // Call is the model's request to run a Tool.
 type Call struct {
-	// ID is the caller's to choose. It is empty in a reply, which has to be the
-	// same each time that it is computed.
+	// ID identifies the call in a conversation, and is chosen by the client. The engine leaves it
+	// empty in a reply, so that a reply is the same each time that it is computed.
 	ID   string
 	Name string
-	// Arguments is a JSON object.
+	// Arguments holds the call's arguments, as a JSON object.
 	Arguments string
 }
 
-// Effort is how much a model reasons before it answers. The zero value leaves it to
-// the model. Most models tell only EffortNone from the others.
+// Effort is how much a model reasons before it answers. The zero value leaves that to the model.
+// Most models distinguish only between EffortNone and the other levels.
 type Effort string
 
-// The levels of effort.
+// These are the levels of reasoning effort that a request can ask for.
 const (
 	EffortNone   Effort = "none"
 	EffortLow    Effort = "low"
@@ -79,20 +83,20 @@ const (
 	EffortHigh   Effort = "high"
 )
 
-// RequestError reports a request that is at fault, so that sending it again is of no use.
+// RequestError means that the request itself is invalid, so sending it again will not help.
 type RequestError struct{ Reason string }
 
 func (e *RequestError) Error() string { return e.Reason }
 
-// Refuse returns a *RequestError.
+// Refuse returns a *RequestError with a formatted reason.
 func Refuse(format string, args ...any) error {
 	return &RequestError{Reason: fmt.Sprintf(format, args...)}
 }
 
-// TooLongError reports a conversation that leaves the context no room for a reply.
+// TooLongError means that a conversation fills the model's context, leaving no room for a reply.
 type TooLongError struct{ PromptTokens, ContextTokens int }
 
 func (e *TooLongError) Error() string {
-	return fmt.Sprintf("the conversation has %d tokens, and the context holds %d with the reply; shorten it, or raise --context",
+	return fmt.Sprintf("the conversation has %d tokens, but the context holds only %d, including the reply; shorten it, or raise --context",
 		e.PromptTokens, e.ContextTokens)
 }

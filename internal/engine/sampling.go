@@ -2,14 +2,14 @@ package engine
 
 import "encoding/json"
 
-// Sampling says how each token is chosen. The zero value takes the likeliest.
+// Sampling says how each token is chosen. The zero value always picks the likeliest token.
 //
 // The settings are those of llama.cpp, under the names that its server gives them.
 type Sampling struct {
-	// Recommended takes the settings that are not given from the model's
-	// publisher. Without it they are off, and the temperature is zero.
+	// Recommended means that settings that are not given take the values that the model's publisher
+	// recommends. Otherwise those settings are off, and the temperature is zero.
 	Recommended bool `json:"-"`
-	// Seed decides the draws: the same request always gets the same reply.
+	// Seed seeds the random choice of tokens, so the same request always gets the same reply.
 	Seed int64 `json:"-"`
 
 	Temperature Optional[float64] `json:"temperature,omitzero"`
@@ -18,13 +18,14 @@ type Sampling struct {
 	MinP        Optional[float64] `json:"min_p,omitzero"`
 	TypicalP    Optional[float64] `json:"typical_p,omitzero"`
 
-	// The penalties apply to the last RepeatLastN tokens, or to all if that is -1.
+	// RepeatLastN is how many of the latest tokens the three penalties apply to. A value of -1
+	// means all of them.
 	RepeatLastN      Optional[int]     `json:"repeat_last_n,omitzero"`
 	RepeatPenalty    Optional[float64] `json:"repeat_penalty,omitzero"`
 	PresencePenalty  Optional[float64] `json:"presence_penalty,omitzero"`
 	FrequencyPenalty Optional[float64] `json:"frequency_penalty,omitzero"`
 
-	// LogitBias is added to the logits of tokens, given by their numbers.
+	// LogitBias maps a token's number to an amount that is added to its logit.
 	LogitBias map[int]float64 `json:"logit_bias,omitzero"`
 }
 
@@ -44,8 +45,8 @@ func (s Sampling) Check() error {
 	return nil
 }
 
-// Optional is a setting for which zero and "not given" differ. In JSON it is its
-// value, or null. A pointer would not do, since gob sends a pointer to zero as nil.
+// Optional is a setting for which zero and "not given" differ. In JSON it is its value, or null. A
+// pointer would not work for this, because encoding/gob delivers a pointer to zero as nil.
 type Optional[T any] struct {
 	Value T
 	Given bool

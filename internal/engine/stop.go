@@ -6,11 +6,13 @@ import "strings"
 // spans several pieces. No part of a stop string is ever let through.
 type Stopper struct {
 	stops []string
-	held  string // might be the start of a stop string
+	// held is text that has not been let through yet, because it might be the start of a stop
+	// string.
+	held  string
 	found string
 }
 
-// NewStopper returns a Stopper for one reply. Empty strings are ignored.
+// NewStopper returns a Stopper for one reply. It ignores empty stop strings.
 func NewStopper(stops []string) *Stopper {
 	s := new(Stopper)
 	for _, stop := range stops {
@@ -51,5 +53,6 @@ func (s *Stopper) Feed(piece string) (text string, stopped bool) {
 // Found returns the stop string that ended the reply, if one did.
 func (s *Stopper) Found() string { return s.found }
 
-// Rest returns what is still held back when a reply ends for another reason.
+// Rest returns the text that is still held back. Call it when a reply ends without reaching a stop
+// string.
 func (s *Stopper) Rest() string { return s.held }

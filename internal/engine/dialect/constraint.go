@@ -7,11 +7,12 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/engine/grammar"
 )
 
-// gap is the white space that a model may put between sections.
+// gap matches the white space that a model may put between the sections of a reply.
 const gap grammar.Expr = `[ \n]{0,4}`
 
-// constraint returns the grammar of a reply that must be a call or match a schema, and begins
-// in a given section. The model is still free to reason first.
+// constraint returns a grammar that forces the reply to be a tool call, or to match the request's
+// schema. It returns "" if the request demands neither. The reply begins in the section from, and
+// the model is still free to reason first.
 func (t *Template) constraint(req engine.Request, from section) (string, error) {
 	if !req.MustCall && req.Schema == nil {
 		return "", nil
@@ -80,11 +81,13 @@ func (d dialect) argumentGrammar(b *grammar.Builder, p grammar.Property) grammar
 		value = b.Through(after)
 	}
 	slots := map[string]grammar.Expr{"$KEY": grammar.Literal(p.Name), "$TYPE": grammar.Literal(kind)}
-	// Between arguments, some of a family's models put a line break and some do not.
+	// Allow a line break before each argument, because some of a family's models write one and some
+	// do not.
 	return grammar.Sequence(`"\n"?`, pattern(before).grammar(slots), value)
 }
 
-// grammar matches the pattern, with an expression for each slot.
+// grammar returns an expression that matches the pattern, given an expression for each of its
+// slots.
 func (p pattern) grammar(slots map[string]grammar.Expr) grammar.Expr {
 	var parts []grammar.Expr
 	for _, part := range p.parts() {

@@ -1,8 +1,8 @@
 // Package dialect translates between conversations and the text that a model reads and writes.
 //
-// A model's own chat template renders the prompt. Nothing in a model says how to read its
-// reply, so each family's markup for reasoning and tool calls is described here, once, and
-// both the parser and the grammar follow from that description.
+// A model's own chat template renders the prompt. But a model's files do not say how to parse its
+// reply, so this package describes each model family's markup for reasoning and tool calls. The
+// parser and the grammar are both derived from that one description.
 package dialect
 
 import (
@@ -16,53 +16,61 @@ import (
 //
 //	[think.open reasoning think.end] (answer content answerEnd | calls.open call... calls.end) end
 type dialect struct {
-	// sign is text that only this family's templates have, and versionSign tells its versions apart.
-	sign, versionSign string
+	// signature is text that appears only in this family's chat templates. If the family has
+	// several versions, versionSignature is text that appears only in this version's.
+	signature, versionSignature string
 
 	think, calls           pair
 	answer, answerEnd, end string
-	// call and argument are patterns: see pattern.go. Without argument, arguments are in JSON.
+	// call is the pattern of a tool call, and argument is the pattern of one of its arguments. If
+	// argument is empty, the family writes all the arguments as one JSON object.
 	call, argument pattern
-	// variant is another way in which the family writes a call.
+	// variant is the pattern of a second way in which the family's models write a tool call.
 	variant pattern
-	// isString and isOther are what stands for $TYPE in an argument.
+	// isString is the text in an argument's $TYPE slot when its value is a string, and isOther is
+	// the text for any other value.
 	isString, isOther string
 
-	// start and marks are for the parser, if think and calls do not tell it enough.
+	// start is the section in which a reply begins, and marks lists the texts that move it to
+	// another section. They are set only for families whose markup cannot be derived from think and
+	// calls.
 	start section
 	marks []mark
 
-	// ownCalls is set if the family's templates cannot be trusted to render past calls.
+	// ownCalls means that the family's templates do not reliably render earlier tool calls, so this
+	// package writes those calls into the messages itself.
 	ownCalls bool
-	// oneCall is set if a message can have only one call, and no content beside it.
+	// oneCall means that a message can have only one tool call, and then no other content.
 	oneCall bool
 
-	// unknown is set for a family that is not in the table: see unknown.go.
+	// unknown means that the family is not among those that dialects returns. See unknown.go.
 	unknown bool
-	// foreignTags are the tags for reasoning and calls that an unknown family's template has.
+	// foreignTags are the tags for reasoning and tool calls that were found in an unknown family's
+	// template. The parser cannot interpret them.
 	foreignTags []string
-	// foreignCalls is set if an unknown family has its own way to call tools.
+	// foreignCalls means that an unknown family has its own markup for tool calls.
 	foreignCalls bool
 
-	// sampling is what the publisher recommends.
+	// sampling holds the sampling settings that the family's publisher recommends.
 	sampling engine.Sampling
 }
 
 type pair struct{ open, end string }
 
-// dialects returns the known families. The first whose sign a template has is its family.
+// dialects returns the known model families. Their order matters: a template belongs to the first
+// family whose signature it contains.
 func dialects() []dialect {
 	think := pair{"<think>", "</think>"}
 	deepSeekCalls := pair{"<｜tool▁calls▁begin｜>", "<｜tool▁calls▁end｜>"}
 	return []dialect{
-		{ // gpt-oss, whose markup is called Harmony
-			sign:    "<|channel|>",
-			think:   pair{"<|channel|>analysis<|message|>", "<|end|><|start|>assistant"},
-			answer:  "<|channel|>final<|message|>",
-			calls:   pair{open: "<|channel|>commentary"},
-			call:    " to=functions.$NAME <|constrain|>json<|message|>$JSON",
-			variant: "to=functions.$NAME$ANY<|message|>$JSON",
-			start:   inHeader,
+		{ // This is gpt-oss, whose markup is called Harmony.
+			signature: "<|channel|>",
+			think:     pair{"<|channel|>analysis<|message|>", "<|end|><|start|>assistant"},
+			answer:    "<|channel|>final<|message|>",
+			calls:     pair{open: "<|channel|>commentary"},
+			call:      " to=functions.$NAME <|constrain|>json<|message|>$JSON",
+			variant:   "to=functions.$NAME$ANY<|message|>$JSON",
+			start:     inHeader,
 			marks: []mark{
 				{"<|channel|>analysis<|message|>", inHeader, inReasoning},
 				{"<|message|>", inHeader, inContent},
@@ -71,13 +79,13 @@ func dialects() []dialect {
 			},
 			oneCall: true, sampling: sampling(1, 1, 0),
 		},
-		{ // Kimi K3
-			sign:     "<|open|>",
-			think:    pair{"<|open|>think<|sep|>", "<|close|>think<|sep|><|open|>response<|sep|>"},
-			calls:    pair{"<|close|>response<|sep|><|open|>tools<|sep|>", "<|close|>tools<|sep|>"},
-			call:     `<|open|>call tool="$NAME" index="$INDEX"<|sep|>$ARGUMENTS<|close|>call<|sep|>`,
-			argument: `<|open|>argument key="$KEY" type="$TYPE"<|sep|>$VALUE<|close|>argument<|sep|>`,
-			isString: "string", isOther: "object",
+		{ // This is the markup of Kimi K3.
+			signature: "<|open|>",
+			think:     pair{"<|open|>think<|sep|>", "<|close|>think<|sep|><|open|>response<|sep|>"},
+			calls:     pair{"<|close|>response<|sep|><|open|>tools<|sep|>", "<|close|>tools<|sep|>"},
+			call:      `<|open|>call tool="$NAME" index="$INDEX"<|sep|>$ARGUMENTS<|close|>call<|sep|>`,
+			argument:  `<|open|>argument key="$KEY" type="$TYPE"<|sep|>$VALUE<|close|>argument<|sep|>`,
+			isString:  "string", isOther: "object",
 			answerEnd: "<|close|>response<|sep|>", end: "<|close|>message<|sep|>",
 			start: inHeader,
 			marks: []mark{
@@ -88,63 +96,65 @@ func dialects() []dialect {
 			},
 			sampling: sampling(1, 0.95, 0),
 		},
-		{ // Kimi K2
-			sign: "<|im_middle|>", think: think,
+		{ // This is the markup of Kimi K2.
+			signature: "<|im_middle|>", think: think,
 			calls:    pair{"<|tool_calls_section_begin|>", "<|tool_calls_section_end|>"},
 			call:     "<|tool_call_begin|>functions.$NAME:$INDEX<|tool_call_argument_begin|>$JSON<|tool_call_end|>",
 			sampling: sampling(0.6, 1, 0),
 		},
-		dsml(" calls", " "),        // DeepSeek V4.1
-		dsml("function_calls", ""), // DeepSeek V3.2
-		dsml("tool_calls", ""),     // DeepSeek V4
-		{ // DeepSeek V3 and R1
-			sign: "['type'] + '<｜tool▁sep｜>'", think: think, calls: deepSeekCalls,
+		// These are the markups of DeepSeek V4.1, V3.2 and V4, in that order.
+		dsml(" calls", " "),
+		dsml("function_calls", ""),
+		dsml("tool_calls", ""),
+		{ // This is the markup of DeepSeek V3 and R1.
+			signature: "['type'] + '<｜tool▁sep｜>'", think: think, calls: deepSeekCalls,
 			call:     "<｜tool▁call▁begin｜>function<｜tool▁sep｜>$NAME\n```json\n$JSON\n```<｜tool▁call▁end｜>",
 			ownCalls: true, sampling: sampling(0.6, 0.95, 0),
 		},
-		{ // DeepSeek V3.1
-			sign: "<｜Assistant｜>", think: think, calls: deepSeekCalls,
+		{ // This is the markup of DeepSeek V3.1.
+			signature: "<｜Assistant｜>", think: think, calls: deepSeekCalls,
 			call:     "<｜tool▁call▁begin｜>$NAME<｜tool▁sep｜>$JSON<｜tool▁call▁end｜>",
 			variant:  "<｜tool▁call▁begin｜>function<｜tool▁sep｜>$NAME\n```json\n$JSON\n```<｜tool▁call▁end｜>",
 			ownCalls: true, sampling: sampling(0.6, 0.95, 0),
 		},
-		{ // GLM 4.5 and later
-			sign: "<arg_key>", think: think,
+		{ // This is the markup of GLM 4.5 and later.
+			signature: "<arg_key>", think: think,
 			call:     "<tool_call>$NAME$ARGUMENTS</tool_call>",
 			argument: "<arg_key>$KEY</arg_key><arg_value>$VALUE</arg_value>",
 			sampling: sampling(1, 0.95, 0),
 		},
-		{ // Qwen3-Coder, Qwen3.5 and later
-			sign: "<parameter=", think: think,
+		{ // This is the markup of Qwen3-Coder, and of Qwen3.5 and later.
+			signature: "<parameter=", think: think,
 			call:     "<tool_call>\n<function=$NAME>\n$ARGUMENTS</function>\n</tool_call>",
 			argument: "<parameter=$KEY>\n$VALUE\n</parameter>\n",
 			sampling: sampling(0.6, 0.95, 20),
 		},
-		{ // Llama 3, whose calls are bare JSON
-			sign: "header_id|>", call: `{"name": "$NAME", "parameters": $JSON}`,
+		{ // This is Llama 3, which writes a tool call as JSON with no tags around it.
+			signature: "header_id|>", call: `{"name": "$NAME", "parameters": $JSON}`,
 			marks:   bareJSON(),
 			oneCall: true, sampling: sampling(0.6, 0.9, 0),
 		},
-		{ // Llama 4
-			sign: "<|header_start|>", call: `{"name": "$NAME", "parameters": $JSON}`,
+		{ // This is the markup of Llama 4.
+			signature: "<|header_start|>", call: `{"name": "$NAME", "parameters": $JSON}`,
 			marks:    bareJSON(),
 			sampling: sampling(0.6, 0.9, 0),
 		},
-		{ // Qwen3
-			sign: "<tool_call>", think: think, call: hermesCall,
+		{ // This is the markup of Qwen3.
+			signature: "<tool_call>", think: think, call: hermesCall,
 			sampling: sampling(0.6, 0.95, 20),
 		},
 	}
 }
 
-// hermesCall is the commonest way to write a call, and so the one that unknown models are taught.
+// hermesCall is the most common format for a tool call. A model of an unknown family is instructed
+// to use it.
 const hermesCall = "<tool_call>\n{\"name\": \"$NAME\", \"arguments\": $JSON}\n</tool_call>"
 
-// dialectOf returns a template's family.
+// dialectOf returns the dialect of the model family that a chat template belongs to.
 func dialectOf(template string) dialect {
 	all := dialects()
 	at := slices.IndexFunc(all, func(d dialect) bool {
-		return strings.Contains(template, d.sign) && strings.Contains(template, d.versionSign)
+		return strings.Contains(template, d.signature) && strings.Contains(template, d.versionSignature)
 	})
 	if at < 0 {
 		return unknownDialect(template)
@@ -152,11 +162,12 @@ func dialectOf(template string) dialect {
 	return all[at]
 }
 
-// dsml returns a version of DeepSeek's markup language. They differ in the names of the tags.
+// dsml returns the dialect for one version of DeepSeek's markup language. The versions differ only
+// in the names of their tags.
 func dsml(calls, space string) dialect {
 	tag := "｜DSML｜" + space
 	return dialect{
-		sign: "｜DSML｜", versionSign: calls + ">",
+		signature: "｜DSML｜", versionSignature: calls + ">",
 		think:    pair{"<think>", "</think>"},
 		calls:    pair{"<｜DSML｜" + calls + ">", "</｜DSML｜" + calls + ">"},
 		call:     pattern("\n<" + tag + "invoke name=\"$NAME\">\n$ARGUMENTS</" + tag + "invoke>\n"),

@@ -27,7 +27,8 @@ func (t *Template) messages(req engine.Request) (values []jinja.Value, err error
 	return values, err
 }
 
-// instructions tells the model about whatever the template will not.
+// instructions returns paragraphs to add to the system message. They describe the request's tools
+// and schema, in so far as the chat template does not do that itself.
 func (t *Template) instructions(req engine.Request) (paragraphs []string) {
 	if len(req.Tools) > 0 && !t.rendersTools {
 		paragraphs = append(paragraphs, "You can call these tools.")
@@ -43,8 +44,8 @@ func (t *Template) instructions(req engine.Request) (paragraphs []string) {
 	return paragraphs
 }
 
-// withInstructions returns a copy of a conversation in which the opening system messages and
-// the instructions are one message, since many templates allow no more.
+// withInstructions returns a copy of a conversation in which the opening system messages and the
+// instructions are merged into one, because many templates allow only one system message.
 func withInstructions(messages []engine.Message, instructions []string) []engine.Message {
 	var system []string
 	for len(messages) > 0 && messages[0].Role == "system" {
@@ -57,14 +58,14 @@ func withInstructions(messages []engine.Message, instructions []string) []engine
 	return append([]engine.Message{{Role: "system", Content: strings.Join(append(system, instructions...), "\n\n")}}, messages...)
 }
 
-// pairCalls puts the results of each message's calls in the order of the calls, which most
-// templates take for granted. It gives all of them IDs of the form that Kimi K2 needs, so
-// that a prompt does not depend on the random ones that clients use.
+// pairCalls sorts the results of each message's tool calls into the order of the calls, which most
+// templates assume. It also replaces the calls' IDs with numbered ones, in the form that Kimi K2
+// needs, so that a prompt does not depend on the random IDs that clients choose.
 func pairCalls(messages []engine.Message) ([]engine.Message, error) {
 	numbered := 0
 	for i := 0; i < len(messages); i++ {
 		if messages[i].Role == "tool" {
-			return nil, engine.Refuse("a tool's message does not follow a call that it could answer")
+			return nil, engine.Refuse("a message with the role \"tool\" must come right after the assistant's message that called the tool")
 		}
 		calls := slices.Clone(messages[i].Calls)
 		results := messages[i+1:][:0]
@@ -87,13 +88,14 @@ func pairCalls(messages []engine.Message) ([]engine.Message, error) {
 			}
 		}
 		messages[i].Calls = calls
-		numbered = numbered + len(calls)
-		i = i + len(results)
+		numbered += len(calls)
+		i += len(results)
 	}
 	return messages, nil
 }
 
-// oneCallEach turns a message with several calls into several, each followed by its result.
+// oneCallEach splits every message that has several tool calls into one message for each call,
+// followed by that call's result.
 func oneCallEach(messages []engine.Message) (split []engine.Message) {
 	for i := 0; i < len(messages); i++ {
 		m := messages[i]
@@ -106,14 +108,15 @@ func oneCallEach(messages []engine.Message) (split []engine.Message) {
 			reasoning = ""
 			if i+1 < len(messages) && messages[i+1].Role == "tool" {
 				split = append(split, messages[i+1])
-				i = i + 1
+				i++
 			}
 		}
 	}
 	return split
 }
 
-// resultsFromUser turns each run of tools' results into one message from the user.
+// resultsFromUser turns each run of tool results into one message from the user, for templates that
+// cannot render tool results.
 func resultsFromUser(messages []engine.Message) (changed []engine.Message) {
 	for i, m := range messages {
 		result := "<tool_response>\n" + m.Content + "\n</tool_response>"
@@ -131,7 +134,7 @@ func resultsFromUser(messages []engine.Message) (changed []engine.Message) {
 
 func (t *Template) message(m engine.Message) jinja.Value {
 	if len(m.Calls) > 0 && !t.rendersCalls {
-		m.Content = m.Content + t.writeCalls(m.Calls)
+		m.Content += t.writeCalls(m.Calls)
 		m.Calls = nil
 	}
 	fields := []any{"role", m.Role, "content", m.Content}

@@ -8,19 +8,25 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/engine"
 )
 
-// A section is a part of a reply. Sections combine into sets.
+// A section is a part of a reply. Each value is one bit, so sections can be combined into sets.
 type section uint8
 
 const (
-	atStart  section = 1 << iota // nothing but white space so far
-	inHeader                     // markup that names the next section
+	// atStart means that the reply has had nothing but white space so far.
+	atStart section = 1 << iota
+	// inHeader means that the reply is in markup that announces which section comes next.
+	inHeader
 	inReasoning
 	inContent
-	inCalls         // which last to the end of the reply
-	inForeignMarkup // which cannot be read, so the reply fails
+	// inCalls means that the reply has reached its tool calls, which last to its end.
+	inCalls
+	// inForeignMarkup means that the reply has used markup that the parser cannot interpret, so the
+	// reply fails.
+	inForeignMarkup
 )
 
-// A mark is text that, in some sections, begins another.
+// A mark is text that ends one section of a reply and begins another. It has that effect only in
+// the sections in from.
 type mark struct {
 	text     string
 	from, to section
@@ -29,26 +35,36 @@ type mark struct {
 // A Parser divides one reply into reasoning, content and calls, as it is generated.
 // What it returns does not depend on how the text is divided into tokens.
 type Parser struct {
-	dialect  dialect
-	marks    []mark
-	tools    []engine.Tool
-	verbatim bool // white space is kept, too
+	dialect dialect
+	marks   []mark
+	tools   []engine.Tool
+	// verbatim means that the parser keeps the white space at the start and the end of the reply.
+	verbatim bool
 
-	section  section
-	pending  string   // may be the start of a mark or of a character; or all the calls so far
-	controls []string // the control tokens so far, whose text is never passed on
-	begun    bool     // the section has had more than white space
-	space    string   // is passed on only if more of the section follows
-	spoke    section  // the sections that have given any text
+	section section
+	// pending is text that has not been returned yet, because it may be the start of a mark or of a
+	// multi-byte character. In the section inCalls, it holds all of that section so far.
+	pending string
+	// controls lists the control tokens seen so far. Their text is removed from the reply.
+	controls []string
+	// begun means that the current section has had some text other than white space.
+	begun bool
+	// space is trailing white space that is being held back. It is returned only if more text
+	// follows in the same section.
+	space string
+	// nonEmpty is the set of sections that have produced any text so far.
+	nonEmpty section
 	pieces   []engine.Piece
 }
 
-// newParser returns a parser for the reply to a prompt, which may have opened a section itself.
+// newParser returns a parser for the reply to a prompt. If the prompt ends with a mark, such as
+// <think>, the reply starts in that mark's section.
 func newParser(d dialect, prompt string, tools []engine.Tool) *Parser {
 	p := &Parser{dialect: d, tools: tools, section: max(d.start, atStart)}
 	prompt = strings.TrimSpace(prompt)
 	for _, m := range d.allMarks() {
-		// Without tools, what looks like a call is content, which a client may have its own use for.
+		// If the request offers no tools, leave anything that looks like a tool call in the
+		// content. The client may have its own use for it.
 		if m.to != inCalls || len(tools) > 0 {
 			p.marks = append(p.marks, m)
 		}
@@ -70,7 +86,8 @@ func (p *Parser) Err() error {
 	return refuseMarkup("this model began to reason or to call a tool in a markup that Kestrel does not know. Ask in another way")
 }
 
-// Feed takes the text of the next token, and returns the pieces that are now certain.
+// Feed takes the text of the next token, and returns the pieces of the reply that later tokens can
+// no longer change.
 func (p *Parser) Feed(text string, control bool) []engine.Piece {
 	if p.section != inCalls && p.dialect.isForeignTag(text) {
 		p.enter(inForeignMarkup)
@@ -84,8 +101,9 @@ func (p *Parser) Feed(text string, control bool) []engine.Piece {
 	return p.take()
 }
 
-// Finish returns the rest of the reply. If that was cut short, so may its last call have been,
-// and it is dropped. Otherwise calls that cannot be read are returned as content.
+// Finish returns the remaining pieces of the reply. If the reply was cut short, an incomplete last
+// tool call is dropped. Otherwise, if no tool call can be parsed, the text of the calls is returned
+// as content.
 func (p *Parser) Finish(cutShort bool) []engine.Piece {
 	if p.section == inCalls {
 		calls := p.dialect.findCalls(strings.ToValidUTF8(p.pending, "\uFFFD"), p.tools)
@@ -101,7 +119,8 @@ func (p *Parser) Finish(cutShort bool) []engine.Piece {
 	return p.take()
 }
 
-// advance passes on the pending text up to the first mark, and reports whether to look again.
+// advance turns the pending text before the first mark into pieces, and enters that mark's section.
+// It reports whether it should be called again.
 func (p *Parser) advance() bool {
 	if p.section == atStart {
 		p.pending = trimLeft(p.pending)
@@ -119,15 +138,18 @@ func (p *Parser) advance() bool {
 	}
 	p.pass(p.pending[:at])
 	p.enter(found.to)
-	if found.to != inCalls { // a call's pattern may begin with the mark
+	if found.to != inCalls {
+		// Skip the mark. It is kept only before tool calls, because their pattern may begin with
+		// it.
 		at += len(found.text)
 	}
 	p.pending = p.pending[at:]
 	return true
 }
 
-// firstMark returns where the first mark begins in the pending text, or could yet turn out
-// to, and the mark if it is all there.
+// firstMark returns the first mark in the pending text, and its offset. If the text ends with what
+// may be the start of a mark, it returns that offset and nil. If there is neither, it returns the
+// text's length and nil.
 func (p *Parser) firstMark() (at int, found *mark) {
 	for at := range len(p.pending) {
 		rest := p.pending[at:]
@@ -150,7 +172,8 @@ func (p *Parser) enter(next section) {
 	p.space = ""
 }
 
-// pass adds text to the current section, without the white space around the section.
+// pass adds text to the current section of the reply. It removes control tokens, and the white
+// space at the start and the end of the section.
 func (p *Parser) pass(text string) {
 	for _, control := range p.controls {
 		text = strings.ReplaceAll(text, control, "")
@@ -158,7 +181,8 @@ func (p *Parser) pass(text string) {
 	if !p.verbatim {
 		text = p.trim(text)
 	}
-	text = strings.Map(func(r rune) rune { return r }, text) // replaces each byte that is not UTF-8
+	// Mapping each character to itself replaces every byte that is not valid UTF-8.
+	text = strings.Map(func(r rune) rune { return r }, text)
 	switch {
 	case text == "":
 	case p.section == inReasoning:
@@ -178,12 +202,13 @@ func (p *Parser) trim(text string) string {
 		return ""
 	}
 	lead := p.space
-	if !p.begun && p.spoke&p.section != 0 {
-		lead = "\n\n" // the reply has returned to this section
+	if !p.begun && p.nonEmpty&p.section != 0 {
+		// The reply has returned to a section that it was in before, so start a new paragraph.
+		lead = "\n\n"
 	}
 	p.begun = true
 	p.space = text[len(body):]
-	p.spoke = p.spoke | p.section
+	p.nonEmpty |= p.section
 	return lead + body
 }
 

@@ -13,7 +13,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/engine"
 )
 
-// A pattern shows how a call, or one of its arguments, is written. It is text with slots:
+// A pattern shows how a tool call, or one of its arguments, is written. It is text with slots:
 //
 //	$NAME       the tool's name
 //	$INDEX      the call's number
@@ -24,7 +24,7 @@ import (
 //	$VALUE      its value: a string as it is, and anything else in JSON
 //	$ANY        text that means nothing
 //
-// In reading, white space may differ from the pattern's, except within a value.
+// When a reply is parsed, its white space may differ from the pattern's, except within a value.
 type pattern string
 
 var patternPart = regexp.MustCompile(`\$[A-Z]+|[^$]+`)
@@ -38,7 +38,8 @@ func (p pattern) opening() string { return words(p.parts()[0])[0] }
 // words divides text at white space, and between tags.
 func words(text string) []string { return strings.Fields(strings.ReplaceAll(text, "><", "> <")) }
 
-// write returns a call as the dialect has it. Only calls whose arguments are in JSON are ever written.
+// write formats a tool call in this pattern. It works only for patterns whose arguments are in
+// JSON, which are the only ones that are ever written.
 func (p pattern) write(call engine.Call, index int) string {
 	return strings.NewReplacer("$NAME", call.Name, "$INDEX", strconv.Itoa(index), "$JSON", call.Arguments).Replace(string(p))
 }
@@ -70,7 +71,8 @@ func (d dialect) findPattern(p pattern, text string, tools []engine.Tool) (calls
 	return calls
 }
 
-// findJSONCalls reads calls that are JSON objects with a name, in whichever order their members come.
+// findJSONCalls returns the tool calls in text that are written as JSON objects with a name and
+// arguments, in either order.
 func findJSONCalls(text string, tools []engine.Tool) (calls []engine.Call) {
 	for {
 		at := strings.IndexByte(text, '{')
@@ -134,7 +136,7 @@ func (r *reader) match(p pattern) bool {
 	return true
 }
 
-// literal reads text, with any white space before each of its tags and words.
+// literal consumes the given text, allowing white space before each of its tags and words.
 func (r *reader) literal(text string) bool {
 	for _, word := range words(text) {
 		rest, ok := strings.CutPrefix(trimLeft(r.rest), word)
@@ -146,7 +148,7 @@ func (r *reader) literal(text string) bool {
 	return true
 }
 
-// word reads letters, digits and the other characters that are given.
+// word consumes a run of letters, digits and the characters in others, and stores it in a slot.
 func (r *reader) word(slot, others string) bool {
 	text := trimLeft(r.rest)
 	r.rest = strings.TrimLeftFunc(text, func(c rune) bool {
@@ -176,7 +178,8 @@ func (r *reader) object() bool {
 	return true
 }
 
-// arguments reads any number of them, and puts them together in $JSON.
+// arguments consumes any number of a tool call's arguments, and stores them in the $JSON slot as
+// one JSON object.
 func (r *reader) arguments() bool {
 	var members []string
 	for strings.HasPrefix(trimLeft(r.rest), r.argument.opening()) {
@@ -194,8 +197,8 @@ func (r *reader) arguments() bool {
 	return true
 }
 
-// typed returns a value in JSON. Whether 42 is a number or a string is said by $TYPE, if the
-// dialect has it, and otherwise by the tool's schema.
+// typed converts an argument's value to JSON. To decide whether a value such as 42 is a number or a
+// string, it uses the $TYPE slot if the dialect has one, and otherwise the tool's schema.
 func (r *reader) typed(key, value string) string {
 	mayBeString := r.slots["$TYPE"] == r.isString
 	mayBeNull := false
@@ -204,10 +207,12 @@ func (r *reader) typed(key, value string) string {
 		mayBeString = strings.Contains(kinds, `"string"`)
 		mayBeNull = strings.Contains(kinds, `"null"`)
 	}
-	// Some templates show values as Python prints them, and their models learn that.
+	// Accept Python's True, False and None. Some chat templates print values that way, so their
+	// models write them too.
 	trimmed := strings.TrimSpace(value)
 	trimmed = cmp.Or(map[string]string{"True": "true", "False": "false", "None": "null"}[trimmed], trimmed)
-	if json.Valid([]byte(trimmed)) && (!mayBeString || (mayBeNull && trimmed == "null")) {
+	mustBeString := mayBeString && (!mayBeNull || trimmed != "null")
+	if json.Valid([]byte(trimmed)) && !mustBeString {
 		return trimmed
 	}
 	return quote(value)
@@ -223,7 +228,8 @@ func kindsOf(tool *engine.Tool, key string) string {
 		}
 	}
 	if tool != nil {
-		_ = json.Unmarshal(tool.Parameters, &schema) // what cannot be read allows anything
+		// A schema that cannot be parsed is treated as one that names no types.
+		_ = json.Unmarshal(tool.Parameters, &schema)
 	}
 	property := schema.Properties[key]
 	kinds := string(property.Type)
@@ -237,7 +243,8 @@ func quote(text string) string {
 	var quoted bytes.Buffer
 	e := json.NewEncoder(&quoted)
 	e.SetEscapeHTML(false)
-	_ = e.Encode(text) // a string always can be
+	// Encoding a string cannot fail.
+	_ = e.Encode(text)
 	return strings.TrimSuffix(quoted.String(), "\n")
 }
 

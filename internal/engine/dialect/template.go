@@ -11,7 +11,8 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/engine"
 )
 
-// chatML is what llama.cpp too assumes of a model that has no chat template.
+// chatML is the template that is used for a model that has none of its own. llama.cpp falls back to
+// the same one.
 const chatML = "{% for m in messages %}<|im_start|>{{ m.role }}\n{{ m.content }}<|im_end|>\n{% endfor %}<|im_start|>assistant\n"
 
 // Template is a model's chat template, with what is known of its family.
@@ -20,8 +21,11 @@ type Template struct {
 	jinja    *jinja.Template
 	bos, eos string
 
-	reasons bool // the model has markup for reasoning
-	// What a template cannot render about tools is written into the messages instead.
+	// reasons means that the model has markup for reasoning before it answers.
+	reasons bool
+	// rendersTools, rendersCalls and rendersResults say whether the template can render the list of
+	// tools, earlier tool calls, and their results. Whatever it cannot render is written into the
+	// messages as plain text.
 	rendersTools, rendersCalls, rendersResults bool
 }
 
@@ -46,19 +50,21 @@ func Compile(source, bos, eos string) (*Template, error) {
 // Recommended returns the sampling that the publisher of the model's family advises, if that is known.
 func (t *Template) Recommended() engine.Sampling { return t.sampling }
 
-// Turn is a request in the model's own terms.
+// Turn is a request that has been translated for one model: its prompt as text, and the means to
+// constrain and parse its reply.
 type Turn struct {
 	Prompt string
-	// Grammar is what the reply must match, in GBNF, if anything.
+	// Grammar is the GBNF grammar that the reply must match. It is empty if any reply will do.
 	Grammar string
-	// Parser reads the reply.
+	// Parser divides the model's reply into reasoning, content and tool calls.
 	Parser *Parser
 }
 
-// Begin prepares for a reply. Its errors are all *engine.RequestError.
+// Begin renders the prompt for a request, and prepares to parse the reply. Its errors are all
+// *engine.RequestError.
 //
-// A template is a program, and may never end. Nothing can interrupt it, so call this in a
-// process that can be given up.
+// A template is a program, and may never end. Nothing can interrupt it, so call Begin only in a
+// process that can be killed.
 func (t *Template) Begin(req engine.Request) (turn Turn, err error) {
 	req.Tools, err = checkedTools(req)
 	if err != nil {
@@ -87,7 +93,7 @@ func (t *Template) Begin(req engine.Request) (turn Turn, err error) {
 func checkedTools(req engine.Request) (tools []engine.Tool, err error) {
 	switch {
 	case req.MustCall && len(req.Tools) == 0:
-		return nil, engine.Refuse("a call is required, but there are no tools")
+		return nil, engine.Refuse("the request requires a tool call, but offers no tools")
 	case len(req.Messages) == 0 && (len(req.Tools) > 0 || req.Schema != nil):
 		return nil, engine.Refuse("tools and schemas need a conversation, not a bare prompt")
 	}
@@ -124,7 +130,8 @@ func (t *Template) variables(req engine.Request) (map[string]jinja.Value, error)
 		thinking := jinja.NewBool(req.Effort != engine.EffortNone)
 		effort := req.Effort
 		if effort == engine.EffortNone {
-			effort = engine.EffortLow // for the models that always reason
+			// Ask for low effort, because some models always reason and do not accept "none".
+			effort = engine.EffortLow
 		}
 		variables["enable_thinking"] = thinking
 		variables["thinking"] = thinking
@@ -133,7 +140,7 @@ func (t *Template) variables(req engine.Request) (map[string]jinja.Value, error)
 	return variables, err
 }
 
-// dict makes a dictionary of keys and values in turn.
+// dict makes a Jinja dictionary from alternating keys and values.
 func dict(pairs ...any) jinja.Value {
 	d := jinja.NewDict()
 	for i := 0; i < len(pairs); i += 2 {
@@ -146,7 +153,8 @@ func dict(pairs ...any) jinja.Value {
 	return d
 }
 
-// fromJSON converts valid JSON. It keeps the order of keys, which is part of the prompt.
+// fromJSON converts valid JSON to a Jinja value. It keeps the order of keys, because that affects
+// the prompt.
 func fromJSON(text string) jinja.Value {
 	d := json.NewDecoder(strings.NewReader(text))
 	d.UseNumber()
@@ -158,7 +166,7 @@ func nextValue(d *json.Decoder) jinja.Value {
 	if _, nested := token.(json.Delim); !nested {
 		return jinja.FromGoValue(token)
 	}
-	defer d.Token() //nolint:errcheck // the closing bracket
+	defer d.Token() //nolint:errcheck // This consumes the closing bracket, which valid JSON always has.
 	var items []jinja.Value
 	for d.More() {
 		items = append(items, nextValue(d))

@@ -1,8 +1,10 @@
 package dialect
 
-// This file is for models whose family is not in the table of dialects. One that has no markup of
-// its own is taught ours. One that has would write it regardless, and we could not read it. So a
-// request that invites such markup is refused, and a reply that has it fails: it is never content.
+// This file handles models whose family is not in the table of dialects. If such a model has no
+// markup of its own for reasoning and tool calls, the prompt tells it to use a common one. If it
+// has its own markup, it would write that anyway, and the parser could not interpret it. So a
+// request that is likely to produce such markup is refused, and a reply that contains it fails. The
+// markup is never passed to the user as content.
 
 import (
 	"regexp"
@@ -15,10 +17,11 @@ import (
 // markupTag matches the shapes in which models mark reasoning and calls, such as <|tool_call_start|> and [THINK].
 var markupTag = regexp.MustCompile(`<[^\s<>{}"']*(?i:think|thought|reason|channel|tool|function)[^\s<>{}"']*>|\[/?[A-Z_]*(THINK|TOOL)[A-Z_]*\]`)
 
-// reasoningTag matches those of the tags that are about reasoning.
+// reasoningTag matches the tags that mark reasoning, among those that markupTag has found.
 var reasoningTag = regexp.MustCompile(`(?i)think|thought|reason`)
 
-// unknownDialect returns the markup that an unknown family is taught, with the tags that its template has instead.
+// unknownDialect returns the dialect for a model of an unknown family. It uses the most common
+// markup, and lists any other tags that are in the model's template.
 func unknownDialect(template string) dialect {
 	d := dialect{think: pair{"<think>", "</think>"}, call: hermesCall, unknown: true}
 	d.foreignTags = slices.DeleteFunc(markupTag.FindAllString(template, -1), d.reads)
@@ -28,18 +31,21 @@ func unknownDialect(template string) dialect {
 	return d
 }
 
-// reads reports whether a tag is part of the markup that an unknown family is taught.
+// reads reports whether a tag belongs to the common markup that the parser understands for unknown
+// families.
 func (d dialect) reads(tag string) bool {
 	return tag == d.think.open || tag == d.think.end || strings.Contains(string(d.call), tag)
 }
 
-// isForeignTag reports whether one token of a reply is a tag that cannot be read. Some templates
-// never show the tags that their models write, but a vocabulary has a token for each.
+// isForeignTag reports whether one token of a reply is a tag that the parser cannot interpret.
+// Checking the template is not enough, because some templates never show the tags that their models
+// write. Each such tag is a single token, though.
 func (d dialect) isForeignTag(token string) bool {
 	return d.unknown && token != "" && markupTag.FindString(token) == token && !d.reads(token)
 }
 
-// checkMarkup refuses a request that would have the model write markup that cannot be read.
+// checkMarkup refuses a request that would make the model write markup that the parser cannot
+// interpret.
 func (d dialect) checkMarkup(req engine.Request) error {
 	wantsReasoning := req.Effort != "" && req.Effort != engine.EffortNone
 	switch {

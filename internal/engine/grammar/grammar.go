@@ -1,5 +1,5 @@
-// Package grammar writes grammars in GBNF, with which llama.cpp keeps a model from
-// saying anything else. Its main work is to turn JSON schemas into them.
+// Package grammar writes grammars in GBNF, which llama.cpp uses to restrict what a model
+// may write. Its main work is to turn JSON schemas into such grammars.
 //
 // A schema's grammar allows only JSON that matches the schema, but not all such
 // JSON: properties come in the order in which they are declared, for example. The one
@@ -19,10 +19,10 @@ type Expr string
 // Empty matches only the empty string.
 const Empty Expr = `""`
 
-// mostRepeats is the largest count that llama.cpp accepts in a repetition.
-const mostRepeats = 1999
+// maxRepeats is the largest count that llama.cpp accepts in a repetition.
+const maxRepeats = 1999
 
-// unbounded stands for no upper limit on a repetition.
+// unbounded, as the maximum count of a repetition, means that there is no limit.
 const unbounded = -1
 
 // A Builder collects the rules of one grammar. The zero value is ready to use.
@@ -40,7 +40,8 @@ func (b *Builder) Finish(root Expr) string {
 	return text.String()
 }
 
-// name makes a rule of an expression, so that it can be used many times but written once.
+// name adds a rule for an expression and returns the rule's name, so that the expression can be
+// used many times but written once.
 func (b *Builder) name(body Expr) Expr {
 	b.rules = append(b.rules, body)
 	return ruleName(len(b.rules) - 1)
@@ -57,9 +58,11 @@ func Literal(text string) Expr {
 	return Expr(`"` + quoted.String() + `"`)
 }
 
-// escape returns a character as it can stand in both a literal and a class.
+// escape returns a character in a form that is valid both in a GBNF literal and in a character
+// class.
 func escape(r rune) string {
-	if r < unicode.MaxASCII && (unicode.IsLetter(r) || unicode.IsDigit(r) || strings.ContainsRune(" <>|/{}:,._=", r)) {
+	isPlain := unicode.IsLetter(r) || unicode.IsDigit(r) || strings.ContainsRune(" <>|/{}:,._=", r)
+	if r < unicode.MaxASCII && isPlain {
 		return string(r)
 	}
 	if r <= unicode.MaxASCII {
@@ -71,7 +74,7 @@ func escape(r rune) string {
 // Sequence matches its parts one after another.
 func Sequence(parts ...Expr) Expr { return group(parts, " ") }
 
-// OneOf matches any one of the choices, of which there must be some.
+// OneOf matches any one of the choices. There must be at least one.
 func OneOf(choices ...Expr) Expr { return group(choices, " | ") }
 
 func group(parts []Expr, separator string) Expr {
@@ -91,20 +94,22 @@ func group(parts []Expr, separator string) Expr {
 // Optional matches e, or nothing.
 func Optional(e Expr) Expr { return "(" + e + ")?" }
 
-// repeat matches e from least to most times. A limit that llama.cpp would refuse is lowered.
-func (b *Builder) repeat(e Expr, least, most int) Expr {
-	switch most {
+// repeat matches between minCount and maxCount repetitions of e. A maxCount that llama.cpp would
+// refuse is lowered to maxRepeats.
+func (b *Builder) repeat(e Expr, minCount, maxCount int) Expr {
+	switch maxCount {
 	case 0:
 		return Empty
 	case unbounded:
-		return Expr(fmt.Sprintf("%s{%d,}", b.name(e), least))
+		return Expr(fmt.Sprintf("%s{%d,}", b.name(e), minCount))
 	}
-	return Expr(fmt.Sprintf("%s{%d,%d}", b.name(e), least, max(least, min(most, mostRepeats))))
+	return Expr(fmt.Sprintf("%s{%d,%d}", b.name(e), minCount, max(minCount, min(maxCount, maxRepeats))))
 }
 
 // Through matches any text up to and including the first occurrence of end.
 func (b *Builder) Through(end string) Expr {
-	// There is a rule for each number of end's characters that have just been seen.
+	// The rules form a state machine, as in the Knuth-Morris-Pratt algorithm. Rule n applies when
+	// the text so far ends with the first n characters of end.
 	runes := []rune(end)
 	first := len(b.rules)
 	alphabet := slices.Compact(slices.Sorted(slices.Values(runes)))
@@ -114,7 +119,7 @@ func (b *Builder) Through(end string) Expr {
 		for _, r := range alphabet {
 			if next := overlap(string(runes[:seen])+string(r), runes); next > 0 {
 				choices = append(choices, Sequence(Literal(string(r)), ruleName(first+next)))
-				others = others + escape(r)
+				others += escape(r)
 			}
 		}
 		b.name(OneOf(append(choices, Sequence(Expr(others+"]"), ruleName(first)))...))
@@ -123,7 +128,7 @@ func (b *Builder) Through(end string) Expr {
 	return ruleName(first)
 }
 
-// overlap returns the length of the longest start of runes that text ends with.
+// overlap returns the length of the longest prefix of runes that is also a suffix of text.
 func overlap(text string, runes []rune) int {
 	n := len(runes)
 	for !strings.HasSuffix(text, string(runes[:n])) {

@@ -7,9 +7,10 @@ import (
 )
 
 const (
-	// A number that has a bound is written with up to so many decimals and digits.
-	mostDecimals = 6
-	mostDigits   = 15
+	// If a schema gives a number a minimum or a maximum, the grammar limits the number to
+	// maxDecimals digits after the point, and maxDigits in all.
+	maxDecimals = 6
+	maxDigits   = 15
 )
 
 // number matches an integer or a number within the schema's bounds.
@@ -18,7 +19,7 @@ func (c *compiler) number(kind string, s schema) Expr {
 		return Expr(kind)
 	}
 	var choices []Expr
-	for decimals := 0; decimals == 0 || (kind == "number" && decimals <= mostDecimals); decimals++ {
+	for decimals := 0; decimals == 0 || (kind == "number" && decimals <= maxDecimals); decimals++ {
 		low, high := s.steps(math.Pow10(decimals))
 		for _, magnitude := range magnitudes(max(-high, 1), -low, decimals) {
 			choices = append(choices, Sequence(Literal("-"), magnitude))
@@ -31,12 +32,14 @@ func (c *compiler) number(kind string, s schema) Expr {
 	return OneOf(choices...)
 }
 
-// steps returns the least and the greatest n for which n / scale is within the bounds.
+// steps returns the smallest and the largest integer n for which n / scale is within the schema's
+// bounds.
 func (s schema) steps(scale float64) (low, high int64) {
-	limit := math.Pow10(mostDigits) - 1
-	// nearest is off by at most one step, and the comparison is the one that a validator makes.
+	limit := math.Pow10(maxDigits) - 1
+	// Rounding can put nearest one step outside a bound. lowest corrects that, using the same
+	// comparison that a JSON Schema validator would.
 	nearest := func(bound float64) float64 { return math.Round(min(max(bound*scale, -limit-1), limit+1)) }
-	least := func(bound float64, exclusive bool) float64 {
+	lowest := func(bound float64, exclusive bool) float64 {
 		n := nearest(bound)
 		if n/scale < bound || (exclusive && n/scale == bound) {
 			n++
@@ -46,30 +49,31 @@ func (s schema) steps(scale float64) (low, high int64) {
 	from := -limit
 	to := limit
 	if s.Minimum != nil {
-		from = max(from, least(*s.Minimum, false))
+		from = max(from, lowest(*s.Minimum, false))
 	}
 	if s.ExclusiveMinimum != nil {
-		from = max(from, least(*s.ExclusiveMinimum, true))
+		from = max(from, lowest(*s.ExclusiveMinimum, true))
 	}
 	if s.Maximum != nil {
-		to = min(to, -least(-*s.Maximum, false))
+		to = min(to, -lowest(-*s.Maximum, false))
 	}
 	if s.ExclusiveMaximum != nil {
-		to = min(to, -least(-*s.ExclusiveMaximum, true))
+		to = min(to, -lowest(-*s.ExclusiveMaximum, true))
 	}
 	return int64(from), int64(to)
 }
 
-// magnitudes matches the numbers from low to high, which are not negative, with a decimal
-// point before the last few digits. It covers them with runs such as 120-179, in which one
-// digit has a range, those before it are fixed, and those after it are free.
+// magnitudes returns expressions that together match the integers from low to high, written with a
+// decimal point before their last decimals digits. Neither bound may be negative. Each expression
+// covers a run such as 120-179, in which one digit has a range, the digits before it are fixed, and
+// those after it can be anything.
 func magnitudes(low, high int64, decimals int) (runs []Expr) {
 	for low <= high {
 		step := int64(1)
 		free := 0
 		for low%(step*10) == 0 && low+step*10-1 <= high && (low > 0 || free < decimals) {
-			step = step * 10
-			free = free + 1
+			step *= 10
+			free++
 		}
 		digits := fmt.Sprintf("%0*d", decimals+1, low)
 		ranged := len(digits) - free - 1
@@ -90,7 +94,7 @@ func magnitudes(low, high int64, decimals int) (runs []Expr) {
 			}
 		}
 		runs = append(runs, Expr("("+run.String()+")"))
-		low = low + width*step
+		low += width * step
 	}
 	return runs
 }

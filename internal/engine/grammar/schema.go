@@ -10,8 +10,8 @@ import (
 	"strings"
 )
 
-// jsonRules are part of every grammar. White space is limited, since a model that may
-// write any amount of it sometimes never stops.
+// jsonRules are the rules for generic JSON, which every grammar includes. They limit white space,
+// because a model that is allowed any amount of it sometimes never stops.
 const jsonRules = `ws ::= | " " | "\n" [ \t]{0,20}
 char ::= [^"\\\x00-\x1F] | "\\" (["\\/bfnrt] | "u" [0-9a-fA-F]{4})
 string ::= "\"" char* "\""
@@ -24,13 +24,14 @@ array ::= "[" ws (value ("," ws value)* ws)? "]"
 value ::= object | array | string | number | boolean | "null"
 `
 
-// unenforceable lists the keywords that restrict a value in ways that these grammars cannot.
+// unenforceable lists the JSON Schema keywords that this package cannot express in a grammar. A
+// schema that uses one is refused.
 var unenforceable = []string{
 	"not", "if", "multipleOf", "contains", "patternProperties", "dependentRequired", "dependentSchemas",
 	"minProperties", "maxProperties", "$dynamicRef",
 }
 
-const mostDepth = 64
+const maxDepth = 64
 
 // A schema has the keywords of a JSON schema that affect its grammar.
 type schema struct {
@@ -56,24 +57,27 @@ type schema struct {
 	ExclusiveMinimum, ExclusiveMaximum *float64
 }
 
-// Schema matches JSON that is valid under a schema. It fails if it cannot promise that.
+// Schema returns an expression that matches only JSON that is valid under a schema. It returns an
+// error if the schema has a restriction that a grammar cannot enforce.
 func (b *Builder) Schema(raw json.RawMessage) (Expr, error) {
 	c := &compiler{Builder: b, root: raw, refs: make(map[string]Expr)}
 	return c.value(raw), c.err
 }
 
-// Property is one of an object's, for a caller that writes objects otherwise than in JSON.
+// Property describes one property in the schema of an object. It is for callers that write objects
+// in some other syntax than JSON.
 type Property struct {
 	Name     string
 	Required bool
-	// JSON matches its value.
+	// JSON is an expression that matches the property's value, written in JSON.
 	JSON Expr
-	// IsString says that the value can only be a string. Choices lists which, if the schema does.
+	// IsString means that the property's value can only be a string.
 	IsString bool
-	Choices  []string
+	// Choices lists the strings that the value may be, if the schema has an enum.
+	Choices []string
 }
 
-// Properties returns those that an object's schema declares, in order.
+// Properties returns the properties that the schema of an object declares, in order.
 func (b *Builder) Properties(raw json.RawMessage) (properties []Property, err error) {
 	c := &compiler{Builder: b, root: raw, refs: make(map[string]Expr)}
 	object := c.parse(raw)
@@ -92,7 +96,8 @@ func (b *Builder) Properties(raw json.RawMessage) (properties []Property, err er
 	return properties, c.err
 }
 
-// A compiler translates one schema, and keeps the first error.
+// A compiler translates one JSON schema into grammar rules. It keeps the first error that it meets,
+// so callers need to check just once.
 type compiler struct {
 	*Builder
 	root  json.RawMessage
@@ -129,21 +134,23 @@ func (c *compiler) parse(raw json.RawMessage) (s schema) {
 
 func (c *compiler) value(raw json.RawMessage) Expr { return c.valueOfType(raw, nil) }
 
-// valueOfType is for a schema that is one of the alternatives of another, which may name the types.
+// valueOfType returns an expression for a schema. If the schema names no types, it inherits outer,
+// the types of the schema of which it is an alternative.
 func (c *compiler) valueOfType(raw json.RawMessage, outer types) Expr {
 	c.depth++
 	defer func() { c.depth-- }()
-	if c.depth > mostDepth || c.err != nil {
-		return c.fail("it is nested more than %d deep", mostDepth)
+	if c.depth > maxDepth || c.err != nil {
+		return c.fail("it is nested more than %d deep", maxDepth)
 	}
 	s := c.parse(raw)
 	if s.Type == nil {
 		s.Type = outer
 	}
 	alternatives := slices.Concat(s.AnyOf, s.OneOf)
+	combinesSchemas := s.Ref != "" || s.AllOf != nil || alternatives != nil
 	var choices []Expr
 	switch {
-	case s.restricts() && (s.Ref != "" || s.AllOf != nil || alternatives != nil):
+	case s.restricts() && combinesSchemas:
 		return c.fail("other restrictions cannot be enforced together with $ref, allOf, anyOf or oneOf")
 	case s.Ref != "":
 		return c.reference(s.Ref)
@@ -172,10 +179,11 @@ func (c *compiler) valueOfType(raw json.RawMessage, outer types) Expr {
 	return c.name(OneOf(choices...))
 }
 
-// restricts reports whether the schema says more of a value than its type.
+// restricts reports whether the schema restricts a value in any way other than by its type.
 func (s schema) restricts() bool {
-	return s.Properties != nil || s.Required != nil || s.Items != nil || s.PrefixItems != nil || s.Pattern != "" ||
-		cmp.Or(s.MinItems, s.MaxItems, s.MinLength, s.MaxLength) != nil || s.isBounded()
+	hasStructure := s.Properties != nil || s.Required != nil || s.Items != nil || s.PrefixItems != nil
+	limitsLength := cmp.Or(s.MinItems, s.MaxItems, s.MinLength, s.MaxLength) != nil
+	return hasStructure || limitsLength || s.Pattern != "" || s.isBounded()
 }
 
 func (s schema) isBounded() bool {
@@ -208,10 +216,11 @@ func (c *compiler) typed(kind string, s schema) Expr {
 	case "null":
 		return Literal("null")
 	}
-	return c.fail("there is no type %.20q", kind)
+	return c.fail("JSON Schema has no type %.20q", kind)
 }
 
-// reference names its rule before it compiles it, since a schema may refer to itself.
+// reference returns the rule for a $ref. It names the rule before compiling it, since a schema may
+// refer to itself.
 func (c *compiler) reference(ref string) Expr {
 	if c.refs[ref] == "" {
 		at := len(c.rules)
@@ -227,7 +236,8 @@ func (c *compiler) resolve(ref string) json.RawMessage {
 	at := c.root
 	for _, step := range path[1:] {
 		var object map[string]json.RawMessage
-		_ = json.Unmarshal(at, &object) // anything else has no such member
+		// If at is not a JSON object, the map stays empty and the lookup below finds nothing.
+		_ = json.Unmarshal(at, &object)
 		at = object[strings.NewReplacer("~1", "/", "~0", "~").Replace(step)]
 	}
 	if path[0] != "#" || at == nil {
@@ -236,7 +246,8 @@ func (c *compiler) resolve(ref string) json.RawMessage {
 	return at
 }
 
-// merge joins the properties of several objects' schemas.
+// merge combines the schemas of several objects into one that has all of their properties, as allOf
+// requires.
 func (c *compiler) merge(parts []json.RawMessage) (whole schema) {
 	for _, raw := range parts {
 		part := c.parse(raw)
@@ -267,12 +278,14 @@ func (c *compiler) object(s schema) Expr {
 		}
 		return c.list("{", Sequence(`string ":" ws`, c.value(s.AdditionalProperties)), 0, unbounded, "}")
 	}
-	// Working backwards: opening matches the properties from here on if none has been
-	// written yet, and following matches them if one has, so that each needs a comma.
+	// Build the rules from the last property to the first. The rule in opening matches the
+	// remaining properties when none has been written yet. The rule in following matches them when
+	// one has, so that each needs a comma before it.
 	opening := Empty
 	following := Empty
 	for _, m := range slices.Backward(s.Properties) {
-		key, _ := json.Marshal(m.name) // a string always can be
+		// Marshalling a string cannot fail.
+		key, _ := json.Marshal(m.name)
 		pair := c.name(Sequence(jsonLiteral(key), `":" ws`, c.value(m.value)))
 		first := Sequence(pair, following)
 		later := Sequence(`"," ws`, pair)
@@ -290,7 +303,8 @@ func (c *compiler) array(s schema) Expr {
 	if s.UniqueItems {
 		return c.fail("the keyword uniqueItems cannot be enforced")
 	}
-	// Older drafts give a tuple's schemas in items.
+	// Older versions of JSON Schema list the schemas of a tuple's elements in items, instead of
+	// prefixItems.
 	if s.PrefixItems != nil || json.Unmarshal(s.Items, &s.PrefixItems) == nil {
 		parts := []Expr{`"[" ws`}
 		for i, item := range s.PrefixItems {
@@ -309,12 +323,12 @@ func (c *compiler) array(s schema) Expr {
 }
 
 // list matches items with commas between them.
-func (c *compiler) list(open string, item Expr, least, most int, end string) Expr {
-	if most == 0 {
+func (c *compiler) list(open string, item Expr, minCount, maxCount int, end string) Expr {
+	if maxCount == 0 {
 		return Literal(open + end)
 	}
-	items := Sequence(item, c.repeat(Sequence(`"," ws`, item), max(least-1, 0), max(most-1, unbounded)), "ws")
-	if least == 0 {
+	items := Sequence(item, c.repeat(Sequence(`"," ws`, item), max(minCount-1, 0), max(maxCount-1, unbounded)), "ws")
+	if minCount == 0 {
 		items = Optional(items)
 	}
 	return Sequence(Literal(open), "ws", items, Literal(end))
@@ -329,11 +343,13 @@ func count(n *uint32, otherwise int) int {
 
 func jsonLiteral(raw json.RawMessage) Expr {
 	var compact bytes.Buffer
-	_ = json.Compact(&compact, raw) // it has been parsed once already
+	// Compacting cannot fail, because raw has already been parsed once.
+	_ = json.Compact(&compact, raw)
 	return Literal(compact.String())
 }
 
-// types is a list of names, or just one.
+// types is the value of a schema's "type" keyword. In JSON it may be a single name or a list of
+// names.
 type types []string
 
 func (t *types) UnmarshalJSON(raw []byte) error {
@@ -344,7 +360,7 @@ func (t *types) UnmarshalJSON(raw []byte) error {
 	return json.Unmarshal(raw, &(*t)[0])
 }
 
-// members are those of a JSON object, in order.
+// members holds the members of a JSON object, in the order in which they were written.
 type members []member
 
 type member struct {
@@ -362,7 +378,8 @@ func (ms *members) UnmarshalJSON(raw []byte) error {
 		return errors.New("properties must be an object")
 	}
 	for d.More() {
-		name, _ := d.Token() // raw is known to be valid
+		// Reading the name cannot fail, because raw is valid JSON.
+		name, _ := d.Token()
 		m := member{name: name.(string)}
 		if err := d.Decode(&m.value); err != nil {
 			return err

@@ -12,7 +12,8 @@ const (
 	timePattern = `([01]\d|2[0-3]):[0-5]\d:[0-5]\d(\.\d{1,9})?(Z|[+-]([01]\d|2[0-3]):[0-5]\d)`
 )
 
-// formatPattern returns the shape of a format. Others are only hints, as JSON Schema allows.
+// formatPattern returns a regular expression for a value of the "format" keyword, or "" for a
+// format that is not enforced. JSON Schema allows a format to be treated as only a hint.
 func formatPattern(format string) string {
 	return map[string]string{
 		"date":      datePattern,
@@ -22,7 +23,7 @@ func formatPattern(format string) string {
 	}[format]
 }
 
-// text matches a string.
+// text returns an expression that matches a JSON string within the schema's restrictions.
 func (c *compiler) text(s schema) Expr {
 	limited := s.MinLength != nil || s.MaxLength != nil
 	inside := Expr("char*")
@@ -39,7 +40,8 @@ func (c *compiler) text(s schema) Expr {
 	return Sequence(Literal(`"`), inside, Literal(`"`))
 }
 
-// pattern matches the inside of a JSON string in which a regular expression is found.
+// pattern returns an expression for the text between a JSON string's quotes, such that the regular
+// expression matches somewhere in that text.
 func (c *compiler) pattern(expression string) Expr {
 	re, err := syntax.Parse(expression, syntax.Perl)
 	if err != nil {
@@ -72,7 +74,8 @@ func (c *compiler) regexp(re *syntax.Regexp) Expr {
 	case syntax.OpEmptyMatch, syntax.OpBeginText, syntax.OpEndText:
 		return Empty
 	case syntax.OpLiteral:
-		quoted, _ := json.Marshal(string(re.Rune)) // a string always can be
+		// Marshalling a string cannot fail.
+		quoted, _ := json.Marshal(string(re.Rune))
 		return Literal(string(quoted[1 : len(quoted)-1]))
 	case syntax.OpCharClass:
 		return c.class(re.Rune)
@@ -94,13 +97,15 @@ func (c *compiler) regexp(re *syntax.Regexp) Expr {
 	return c.fail("%v cannot be enforced in a pattern", re)
 }
 
-// class matches a character in any of the ranges, which are given as pairs. It leaves out
-// those that JSON would have to escape.
+// class matches one character in any of the ranges, which are given as pairs of first and last
+// characters. It leaves out the characters that JSON would have to escape.
 func (c *compiler) class(ranges []rune) Expr {
 	var class string
 	for pair := range slices.Chunk(ranges, 2) {
 		for _, plain := range [][2]rune{{' ', '"' - 1}, {'"' + 1, '\\' - 1}, {'\\' + 1, unicode.MaxRune}} {
-			if from, to := max(pair[0], plain[0]), min(pair[1], plain[1]); from <= to {
+			from := max(pair[0], plain[0])
+			to := min(pair[1], plain[1])
+			if from <= to {
 				class += escape(from) + "-" + escape(to)
 			}
 		}

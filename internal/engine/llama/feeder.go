@@ -8,8 +8,8 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 )
 
-// A feeder answers the child's needs. The zero value is for a child that has the
-// whole file, and so has none.
+// A feeder supplies the slices that the child process asks for. The zero value is for a child that
+// has loaded a whole file, and so never asks.
 type feeder struct {
 	weights engine.Cache
 	layout  *manifest.Layout
@@ -26,9 +26,8 @@ func (f *feeder) acquire(ctx context.Context, slices []int) (release func(), err
 	return f.weights.Acquire(ctx, slices)
 }
 
-// holdDense keeps the dense slices on disk during a chat. The child reads them
-// only once, but they must outlast the experts that the chat brings in, or every
-// restart would fetch them again.
+// holdDense keeps the dense slices on disk during a chat. The child process reads them only once,
+// but if the chat's experts evicted them, every restart would have to fetch them again.
 func (f *feeder) holdDense(ctx context.Context) (release func(), err error) {
 	if f.weights == nil {
 		return func() {}, nil
@@ -65,12 +64,15 @@ func (f *feeder) fitsDisk() bool {
 	return f.weights.Fits(paged)
 }
 
-// supply answers a Need with the locations of its first slices: all of them, or as many as the disk can hold.
-// They stay there until release is called. The child copies each into memory, so the disk is then free to evict it.
+// supply fetches the slices that the child process needs, and returns where they are on disk. If
+// the disk cannot hold them all, it supplies only the first ones. They stay on disk until release
+// is called, which can be done as soon as the child has copied them into its memory.
 func (f *feeder) supply(ctx context.Context, need ipc.Need) (located []manifest.Location, release func(), err error) {
-	f.weights.Pin(need.Used)() // The disk then evicts others first.
+	// Pinning and releasing at once marks the slices as recently used, so others are evicted first.
+	f.weights.Pin(need.Used)()
 	for _, slice := range need.Unreadable {
-		_ = f.weights.Verify(slice) // This drops a damaged file, and Acquire then fetches it again.
+		// Verifying a damaged file drops it, and Acquire then fetches it again.
+		_ = f.weights.Verify(slice)
 	}
 	group := need.Slices[:min(len(need.Slices), max(f.weights.MaxAsk(), 1))]
 	release, err = f.acquire(ctx, group)
@@ -79,7 +81,8 @@ func (f *feeder) supply(ctx context.Context, need ipc.Need) (located []manifest.
 	}
 	located = make([]manifest.Location, len(group))
 	for n, slice := range group {
-		// The child's read counts as a check of the file. If that fails, the slice comes back as unreadable.
+		// Record the file as checked, because the child verifies it as it reads. If that fails, the
+		// child reports the slice as unreadable in its next request.
 		err := f.keeper.observe(slice, func() (err error) {
 			located[n], err = f.weights.Locate(ctx, slice)
 			return err

@@ -13,32 +13,38 @@ import (
 )
 
 const (
-	// rereadBytesPerTurn bounds how much a turn waits to have read again, of the files that look untouched.
+	// rereadBytesPerTurn limits how many bytes of seemingly unchanged files are verified again
+	// before a turn ends, so that the user does not wait long for that.
 	rereadBytesPerTurn = 128 << 20
-	// rereadAfter is how long such a file is trusted before it is read again between turns.
+	// rereadAfter is how long a seemingly unchanged file is trusted after it was verified. After
+	// that it is verified again in the background, between turns.
 	rereadAfter = 10 * time.Minute
-	// refetchTimeout bounds how long a finished turn waits for slices that neither the disk nor the child has.
+	// refetchTimeout limits how long a finished turn waits to fetch again the slices that are
+	// neither on the disk nor in the child process's memory.
 	refetchTimeout = 15 * time.Second
 )
 
 // A keeper makes sure that a turn could be repeated offline after a restart.
 //
-// The child computes from copies in its memory, so a turn can succeed although the files of its slices
-// have been evicted or have rotted. After each turn the keeper checks those files, and writes back
-// from the child's memory the ones that are gone or damaged.
+// The child process computes from copies in its memory, so a turn can succeed although the files of
+// its slices have been evicted or damaged. After each turn the keeper checks those files, and
+// writes back from the child's memory the ones that are gone or damaged.
 type keeper struct {
 	cache  engine.Cache
 	layout *manifest.Layout
 	log    *slog.Logger
 
-	mu     sync.Mutex
-	checks []check // by slice
+	mu sync.Mutex
+	// checks holds the latest successful check of each slice's file, indexed by slice.
+	checks []check
 }
 
-// A check records that a slice's file was found sound. The zero value is for a file that has never been read.
+// A check records when a slice's file was last found intact. The zero value means that the file has
+// never been read.
 type check struct {
-	at       time.Time
-	modified time.Time // as the file system reported it just before the read
+	at time.Time
+	// modified is the file's modification time, as it was just before the check.
+	modified time.Time
 }
 
 // A recaller returns a slice from the child's memory. The bytes are not verified.
@@ -50,7 +56,9 @@ func newKeeper(cache engine.Cache, layout *manifest.Layout, log *slog.Logger) *k
 
 // observe calls read, which must verify a slice's file, and records the check if it passes.
 func (k *keeper) observe(slice int, read func() error) error {
-	modified, _ := k.cache.Modified(slice) // If the time is unknown, the file will look changed.
+	// If the modification time is unknown, it stays zero, and the file will later be treated as
+	// changed.
+	modified, _ := k.cache.Modified(slice)
 	if err := read(); err != nil {
 		return err
 	}
@@ -66,12 +74,14 @@ func (k *keeper) lastCheck(slice int) check {
 	return k.checks[slice]
 }
 
-// finishTurn secures the dense slices, and the others on which a turn depended. Reading them all could
-// take minutes, so it reads those that look changed and a share of the others. It returns the slices
-// that are due to be read but were left, for the caller to pass to secure in the background.
+// finishTurn makes sure that the disk has intact copies of the dense slices and of the slices that
+// a turn used. Verifying them all could take minutes, so it verifies those that look changed, and
+// up to rereadBytesPerTurn of the others. It returns the remaining slices that are due for a check,
+// which the caller should pass to verifyAndRestore in the background.
 func (k *keeper) finishTurn(ctx context.Context, began time.Time, used []int, recall recaller) (left []int) {
 	if !k.cache.Fits(used) {
-		// Writing back one of the turn's slices would only evict another.
+		// The disk cannot hold all of the turn's slices, so check only those that it still has.
+		// Writing back one of the others would just evict another.
 		used = slices.DeleteFunc(slices.Clone(used), func(slice int) bool { return !k.cache.Ready([]int{slice}) })
 	}
 	needed := slices.Concat(k.layout.DenseSlices(), used)
@@ -94,13 +104,14 @@ func (k *keeper) finishTurn(ctx context.Context, began time.Time, used []int, re
 			left = append(left, slice)
 		}
 	}
-	k.secure(ctx, now, recall)
+	k.verifyAndRestore(ctx, now, recall)
 	return left
 }
 
-// secure verifies the files of some slices, and replaces those that are missing or damaged.
-// A failure is only logged, since the reply was right and the slices can be fetched again.
-func (k *keeper) secure(ctx context.Context, all []int, recall recaller) {
+// verifyAndRestore verifies the files of some slices, and replaces those that are missing or
+// damaged, from the child's memory or else from the swarm. A failure is only logged, since the
+// reply was right and the slices can be fetched later.
+func (k *keeper) verifyAndRestore(ctx context.Context, all []int, recall recaller) {
 	var lost []int
 	for _, slice := range all {
 		if ctx.Err() != nil {
@@ -115,7 +126,7 @@ func (k *keeper) secure(ctx context.Context, all []int, recall recaller) {
 		}
 	}
 	if err := k.refetch(ctx, lost); err != nil && !errors.Is(err, context.Canceled) {
-		k.log.Warn("after a restart, repeating the last turn will need the swarm", "err", err)
+		k.log.Warn("some weights that the last reply used could not be saved to disk; after a restart they will have to be fetched again", "err", err)
 	}
 }
 

@@ -49,7 +49,7 @@ func TestATurnWaitsOnlyForChangedFilesAndAShareOfTheOthers(t *testing.T) {
 				t.Errorf("the turn read %v and left %v; want %v and %v", disk.read, left, wantRead, wantLeft)
 			}
 		}
-		k.secure(t.Context(), []int{0, 1, 2, 3, 4, 5}, nil)
+		k.verifyAndRestore(t.Context(), []int{0, 1, 2, 3, 4, 5}, nil)
 		turn(time.Second, []int{0, 1}, nil)
 		disk.modified[0] = time.Now()
 		turn(time.Second, []int{2, 3, 0}, nil)

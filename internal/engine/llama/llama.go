@@ -1,9 +1,9 @@
 // Package llama runs real models with llama.cpp.
 //
-// llama.cpp lives in a child process (package child), where a crash, a driver's
-// bug or a touch of an expert that has not arrived ends one chat and not the
-// node. This package is the parent's half: it starts the child when a chat needs
-// one, and hands it verified slices as it asks for them.
+// llama.cpp runs in a child process (package child). A crash there, whether from a driver's bug or
+// from reading an expert that has not arrived, then ends one chat and not the whole node. This
+// package is the parent's half: it starts the child when a chat needs one, and tells it where to
+// find the slices that it asks for.
 package llama
 
 import (
@@ -20,39 +20,44 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 )
 
-// ErrCrashed reports that the child died in the middle of a chat. The next chat
-// starts another.
+// ErrCrashed means that the child process that runs llama.cpp died in the middle of a chat. The
+// next chat starts a new one.
 var ErrCrashed = errors.New("llama.cpp stopped unexpectedly")
 
 // Settings tune llama.cpp.
 type Settings = ipc.Settings
 
-// Config is what all of a program's engines have in common.
+// Config holds the settings that all of a program's llama engines share.
 type Config struct {
 	Settings
-	// ChildArgs make this same program call child.Run. A program that links
-	// that package needs the system's C library, so it is not done here.
+	// ChildArgs are the command-line arguments that make this same program call child.Run. This
+	// package does not import package child itself, because a program that links it needs the
+	// system's C library.
 	ChildArgs []string
-	// Log may be nil.
+	// Log receives the engine's log messages. If it is nil, they are discarded.
 	Log *slog.Logger
 }
 
 // Engine implements engine.Engine. It computes one chat at a time; others wait.
 type Engine struct {
-	cfg          Config
-	load         ipc.Load
-	feeder       feeder
-	architecture string // as the manifest states it
+	cfg    Config
+	load   ipc.Load
+	feeder feeder
+	// architecture is the model's architecture, as its manifest states it.
+	architecture string
 	logits       atomic.Pointer[manifest.Hash]
 
 	closed context.Context
 	close  context.CancelFunc
 
-	busy   chan struct{} // a lock on child that can be waited for with a context
-	child  *process      // nil until a chat needs it
+	// busy is a lock that guards child. It is a channel so that waiting for it can be cancelled.
+	busy chan struct{}
+	// child is the process that runs llama.cpp. It is nil until a chat needs it.
+	child  *process
 	device string
 
-	// scrubbing is the check of files that runs between turns, and stopScrub ends it. Both are guarded by busy.
+	// scrubbing waits for the goroutine that verifies slices' files between turns, and stopScrub
+	// cancels that goroutine. The busy lock guards both.
 	scrubbing sync.WaitGroup
 	stopScrub context.CancelFunc
 }
@@ -66,8 +71,9 @@ func New(cfg Config, m *manifest.Manifest, weights engine.Cache) *Engine {
 	return e
 }
 
-// NewFile returns the reference: llama.cpp with the same settings on a whole
-// file, loaded in its ordinary way and with nothing of ours in its path.
+// NewFile returns an engine that runs llama.cpp on a complete model file, loaded in the ordinary
+// way, with none of the code that fetches experts on demand. It is the reference that other replies
+// are compared with.
 func NewFile(cfg Config, path string) *Engine {
 	return newEngine(cfg, ipc.Load{File: path}, feeder{})
 }
@@ -90,7 +96,7 @@ func newEngine(cfg Config, load ipc.Load, f feeder) *Engine {
 	return e
 }
 
-// Load loads the model, which the first chat otherwise does.
+// Load loads the model now. If it is not called, the first chat loads the model.
 func (e *Engine) Load(ctx context.Context) error {
 	return e.withChild(ctx, nil, func(context.Context) error { return nil })
 }
@@ -123,11 +129,12 @@ func (e *Engine) recall(ctx context.Context, slice int) ([]byte, error) {
 	return done.Recalled, err
 }
 
-// startScrub checks the files of some slices in the background. The child belongs to the scrub until endScrub is called.
+// startScrub verifies the files of some slices in the background. Nothing else may use the child
+// process until endScrub has been called.
 func (e *Engine) startScrub(slices []int) {
 	ctx, cancel := context.WithCancel(e.closed)
 	e.stopScrub = cancel
-	e.scrubbing.Go(func() { e.feeder.keeper.secure(ctx, slices, e.recall) })
+	e.scrubbing.Go(func() { e.feeder.keeper.verifyAndRestore(ctx, slices, e.recall) })
 }
 
 func (e *Engine) endScrub() {
@@ -135,8 +142,9 @@ func (e *Engine) endScrub() {
 	e.scrubbing.Wait()
 }
 
-// Logits returns a hash over the logits of every token of the last finished
-// reply, if Settings.HashLogits is set. It compares two runs far more strictly than their text does.
+// Logits returns a hash of the logits of every token of the last finished reply, if
+// Settings.HashLogits is set. Comparing it between two runs is a far stricter test than comparing
+// their text.
 func (e *Engine) Logits() (sum manifest.Hash) {
 	if last := e.logits.Load(); last != nil {
 		sum = *last
@@ -144,7 +152,8 @@ func (e *Engine) Logits() (sum manifest.Hash) {
 	return sum
 }
 
-// withChild calls use alone, with a child that has loaded the model.
+// withChild calls use while holding the busy lock, after making sure that a child process is
+// running and has loaded the model.
 func (e *Engine) withChild(ctx context.Context, onAcquire func(slices []int), use func(context.Context) error) (err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -161,7 +170,7 @@ func (e *Engine) withChild(ctx context.Context, onAcquire func(slices []int), us
 	e.endScrub()
 	e.feeder.onAcquire = onAcquire
 	if e.child == nil {
-		// Find these out before fetching gigabytes of dense weights.
+		// Check that the model can run here before fetching gigabytes of dense weights.
 		if err := libs.CheckArchitecture(e.architecture); err != nil {
 			return err
 		}
@@ -176,8 +185,9 @@ func (e *Engine) withChild(ctx context.Context, onAcquire func(slices []int), us
 	}
 	defer release()
 	if e.child != nil && e.child.alive() {
-		// A child that died or froze between chats shows it only now, and costs only time.
-		if err := use(ctx); !errors.Is(err, ErrCrashed) || e.child.spoke {
+		// A child process that died or froze between chats is discovered only now. If it has not
+		// sent any of the reply, start a new one and try again.
+		if err := use(ctx); !errors.Is(err, ErrCrashed) || e.child.emitted {
 			return err
 		}
 	}
@@ -211,7 +221,7 @@ func (e *Engine) stopChild() {
 	}
 }
 
-// Close ends any chat, and the child.
+// Close cancels any chat in progress, and stops the child process.
 func (e *Engine) Close() error {
 	e.close()
 	e.busy <- struct{}{}

@@ -17,15 +17,16 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/engine/llama/ipc"
 )
 
-// cancelGrace is how long a cancelled child has to finish its forward pass. If it
-// does, it keeps its weights and context for the next chat.
+// cancelGrace is how long the child process has to stop after a chat is cancelled, before it is
+// killed. If it stops in time, it keeps its weights and context for the next chat.
 const cancelGrace = 5 * time.Second
 
-// A child that misses this many pulses in a row is frozen, and is killed. They
-// are counted and not timed, since the parent may have been suspended with it.
-const mostMissedPulses = 15
+// maxMissedHeartbeats is how many heartbeats in a row the child process may miss before it is
+// killed as frozen. Counting them is safer than a timeout, which would also expire when the whole
+// machine is suspended.
+const maxMissedHeartbeats = 15
 
-// A process is one life of the child.
+// A process is one run of the child process, from its start until it exits.
 type process struct {
 	cmd     *exec.Cmd
 	exited  chan struct{}
@@ -33,7 +34,8 @@ type process struct {
 	pipes   ipc.Pipes
 	decoder *gob.Decoder
 	lastID  int64
-	spoke   bool // the last command has given some of a reply
+	// emitted means that the latest command has produced at least one piece of a reply.
+	emitted bool
 
 	sending sync.Mutex
 	encoder *gob.Encoder
@@ -52,7 +54,8 @@ func start(args []string) (*process, error) {
 		return nil, fmt.Errorf("starting llama.cpp's process: %w", err)
 	}
 	go func() {
-		_ = p.cmd.Wait() // crashed reports the exit status
+		// The error can be ignored, because crashed reads the exit status from ProcessState.
+		_ = p.cmd.Wait()
 		close(p.exited)
 	}()
 	go p.watch()
@@ -64,8 +67,9 @@ func (p *process) launch() error {
 	if err != nil {
 		return err
 	}
-	// Another process may have inherited the child's standard error, and keep it open.
 	p.cmd.Stderr = &p.stderr
+	// Limit the wait for the child's standard error to close, because another process may have
+	// inherited it and keep it open.
 	p.cmd.WaitDelay = time.Second
 	p.pipes, err = ipc.Start(p.cmd)
 	p.encoder = gob.NewEncoder(commands)
@@ -73,19 +77,20 @@ func (p *process) launch() error {
 	return err
 }
 
-// watch kills the child if its pulse stops, and returns when it is dead.
+// watch kills the child process if its heartbeats stop. It returns once the child has exited or
+// been killed.
 func (p *process) watch() {
 	var missed atomic.Int32
 	go func() {
-		var pulses [64]byte
+		var heartbeats [64]byte
 		for {
-			if _, err := p.pipes.Pulse.Read(pulses[:]); err != nil {
+			if _, err := p.pipes.Heartbeat.Read(heartbeats[:]); err != nil {
 				return
 			}
 			missed.Store(0)
 		}
 	}()
-	for ticks := time.Tick(ipc.PulseEvery); missed.Load() < mostMissedPulses; missed.Add(1) {
+	for ticks := time.Tick(ipc.HeartbeatInterval); missed.Load() < maxMissedHeartbeats; missed.Add(1) {
 		select {
 		case <-ticks:
 		case <-p.exited:
@@ -96,12 +101,12 @@ func (p *process) watch() {
 	_ = p.cmd.Process.Kill()
 }
 
-// do sends a command and serves the child until it is done. Whatever goes wrong,
-// it leaves the child either ready for another command or dead.
+// do sends a command to the child process, and answers the child's requests until the command is
+// done. Whatever goes wrong, it leaves the child either ready for another command or dead.
 func (p *process) do(ctx context.Context, cmd ipc.Command, f *feeder, emit func(engine.Piece) error) (ipc.Done, error) {
 	p.lastID++
 	cmd.ID = p.lastID
-	p.spoke = false
+	p.emitted = false
 	p.stderr.reset()
 	p.send(cmd)
 
@@ -111,7 +116,8 @@ func (p *process) do(ctx context.Context, cmd ipc.Command, f *feeder, emit func(
 	defer close(finished)
 	defer context.AfterFunc(ctx, func() { p.cancel(cmd.ID, finished) })()
 	go func() {
-		// A fetch may take hours, and is pointless once the child has died.
+		// Cancel any fetch if the child dies, because a fetch may take hours and would then be
+		// pointless.
 		select {
 		case <-p.exited:
 			cancel(p.crashed())
@@ -119,7 +125,8 @@ func (p *process) do(ctx context.Context, cmd ipc.Command, f *feeder, emit func(
 		}
 	}()
 
-	// The child has finished reading the slices that were last supplied when it sends its next event.
+	// Keep supplied slices on disk until the child's next event, which shows that it has finished
+	// reading them.
 	releaseSupplied := func() {}
 	for {
 		var event ipc.Event
@@ -131,9 +138,10 @@ func (p *process) do(ctx context.Context, cmd ipc.Command, f *feeder, emit func(
 		}
 		switch {
 		case event.Done != nil:
-			// The first cause is the one that can be acted on: a missing slice, say.
+			// Prefer the parent's own error, such as a slice that could not be fetched. The child's
+			// error is then only a consequence of it.
 			err = cmp.Or(context.Cause(ctx), event.Done.Failure.Err())
-			if event.Done.Spent {
+			if event.Done.MustExit {
 				p.stop()
 			}
 			return *event.Done, err
@@ -145,7 +153,7 @@ func (p *process) do(ctx context.Context, cmd ipc.Command, f *feeder, emit func(
 			absent := f.weights.Expect(ctx, event.Expect.Needed, event.Expect.Guessed)
 			p.send(ipc.Command{Supply: &ipc.Supply{Absent: absent}})
 		case ctx.Err() == nil:
-			p.spoke = true
+			p.emitted = true
 			err = emit(event.Piece)
 		}
 		if err != nil {
@@ -154,7 +162,8 @@ func (p *process) do(ctx context.Context, cmd ipc.Command, f *feeder, emit func(
 	}
 }
 
-// send ignores errors. They mean that the child is dead, which its events show.
+// send sends a command to the child process. It ignores errors, because they mean that the child is
+// dead, and reading its events will show that.
 func (p *process) send(cmd ipc.Command) {
 	p.sending.Lock()
 	defer p.sending.Unlock()
@@ -170,13 +179,14 @@ func (p *process) cancel(id int64, finished <-chan struct{}) {
 	}
 }
 
-// lost makes sure of the death of a child whose events have ended.
+// lost is called when the child's events end unexpectedly. It kills the child in case it still
+// runs, and returns an error that describes the crash.
 func (p *process) lost() error {
 	p.stop()
 	return p.crashed()
 }
 
-// crashed describes a child that has exited.
+// crashed returns an error that describes how the child process exited.
 func (p *process) crashed() error {
 	if line := p.stderr.String(); line != "" {
 		return fmt.Errorf("%w (%v): %s", ErrCrashed, p.cmd.ProcessState, line)
@@ -193,15 +203,17 @@ func (p *process) alive() bool {
 	}
 }
 
-// stop kills the child, which has nothing to save.
+// stop kills the child process and waits for it to exit. That is safe, because the child has
+// nothing to save.
 func (p *process) stop() {
 	_ = p.cmd.Process.Kill()
 	<-p.exited
 	p.pipes.Close()
 }
 
-// A firstLine keeps the start of what is written to it. A dying child says why
-// in its first line, and the rest is a backtrace.
+// A firstLine is a writer that keeps only the start of what is written to it. It captures the
+// child's standard error, where the first line says why the child crashed, and the rest is a
+// backtrace.
 type firstLine struct {
 	mu   sync.Mutex
 	text []byte

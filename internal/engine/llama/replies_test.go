@@ -208,7 +208,7 @@ func TestARequestAtFaultIsSaidToBe(t *testing.T) {
 		"leads to nothing":    func(r *engine.Request) { r.Schema = json.RawMessage(`{"$ref": "other.json"}`) },
 		"no tools":            func(r *engine.Request) { r.MustCall = true },
 		"token 9999":          func(r *engine.Request) { r.Sampling.LogitBias = map[int]float64{9999: 1} },
-		"does not follow":     func(r *engine.Request) { r.Messages[0].Role = "tool" },
+		"must come right after":     func(r *engine.Request) { r.Messages[0].Role = "tool" },
 		"No user query":       func(r *engine.Request) { r.Messages[0].Role = "system" },
 		"must be from 0 to 1": func(r *engine.Request) { r.Sampling.MinP = engine.Given(2.0) },
 	} {

@@ -1,5 +1,5 @@
-// Package reference runs a full local copy of a model, with none of the swarm's code.
-// Its replies are the ones that a chat on fetched slices is promised to equal.
+// Package reference runs a full local copy of a model, with none of the swarm's code. Tests compare
+// against it, because a chat on fetched slices must give exactly the same reply.
 package reference
 
 import (
@@ -12,7 +12,8 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/engine/synth"
 )
 
-// Open returns an engine for the GGUF file at path. Only a real model needs cfg.
+// Open returns an engine for the GGUF file at path. The configuration is used only for a real
+// model, and not for a synthetic one.
 func Open(path string, cfg llama.Config) (engine.Engine, error) {
 	file, err := synth.OpenFile(path)
 	if errors.Is(err, synth.ErrNotSynthetic) {
@@ -38,7 +39,7 @@ func Reply(ctx context.Context, path string, cfg llama.Config, req engine.Reques
 	return reply.String(), errors.Join(err, e.Close())
 }
 
-// synthFile is an engine that owns its weights.
+// synthFile is a synthetic engine that closes its model's file when it is closed.
 type synthFile struct {
 	engine.Engine
 	file *synth.File

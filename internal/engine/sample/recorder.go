@@ -11,8 +11,9 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 )
 
-// Recorder gives an engine its slices straight from a model's files, and notes which of them it uses.
-// It implements engine.Cache. The files are the operator's own, so it verifies nothing.
+// Recorder gives an engine its slices straight from a model's files, and records which of them the
+// engine uses. It implements engine.Cache. The files are the operator's own, so it verifies
+// nothing.
 type Recorder struct {
 	layout *manifest.Layout
 	files  gguf.Model
@@ -35,7 +36,8 @@ func (r *Recorder) TakeUsed() []int {
 	return used
 }
 
-// Pin notes a use. An engine pins what a turn took from its memory, and so never acquired.
+// Pin records that some slices were used. An engine pins the slices that it already had in memory,
+// and so did not acquire.
 func (r *Recorder) Pin(used []int) (release func()) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -45,15 +47,17 @@ func (r *Recorder) Pin(used []int) (release func()) {
 	return func() {}
 }
 
-// Acquire notes a use.
+// Acquire records that some slices were used. It never waits, because every slice is in the files.
 func (r *Recorder) Acquire(_ context.Context, used []int) (release func(), err error) {
 	return r.Pin(used), nil
 }
 
-// Ready always says no, since an engine may load whole layers that are ready, whatever a chat picks.
+// Ready always returns false. Otherwise an engine might load whole layers in advance, and experts
+// that no chat picked would be recorded as used.
 func (r *Recorder) Ready([]int) bool { return false }
 
-// MaxAsk allows the whole model.
+// MaxAsk returns the number of slices in the model, since there is no limit on how many can be
+// acquired.
 func (r *Recorder) MaxAsk() int { return r.layout.Len() }
 
 // Read reads a slice from the files.
@@ -68,17 +72,18 @@ func (r *Recorder) Locate(_ context.Context, slice int) (manifest.Location, erro
 	return r.layout.LocateIn(r.files, slice)
 }
 
-// Fits allows the whole model.
+// Fits always returns true, since the whole model is already on the disk.
 func (r *Recorder) Fits([]int) bool { return true }
 
-// Modified reports that no slice ever changes.
+// Modified always returns the zero time, so the engine never sees a slice as changed.
 func (r *Recorder) Modified(int) (time.Time, error) { return time.Time{}, nil }
 
-// Verify passes every slice.
+// Verify accepts every slice without reading it.
 func (r *Recorder) Verify(int) error { return nil }
 
 // Restore has nothing to do, since no slice is ever lost.
 func (r *Recorder) Restore(int, []byte) error { return nil }
 
-// Expect implements engine.Cache. Every slice is here, so the engine makes no drafts.
+// Expect returns no absent slices, because all are in the files. The engine therefore never runs
+// ahead to guess which to fetch.
 func (r *Recorder) Expect(context.Context, []int, []int) []int { return nil }

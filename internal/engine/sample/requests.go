@@ -2,11 +2,12 @@ package sample
 
 import "github.com/kestrel-commons/kestrel/internal/engine"
 
-// replyTokens is short, since a prompt is computed in one pass and a reply in one for each token.
+// replyTokens is the length of each sample reply. It is small because each token of a reply takes a
+// pass through the model, while a whole prompt takes only one.
 const replyTokens = 60
 
-// Requests returns the sample chats. Experts specialise, so the chats differ in topic and language as much as a few can.
-// With their replies they come to about a thousand tokens.
+// Requests returns the sample chats. They differ in topic and language as much as possible, because
+// different topics use different experts. With their replies they come to about a thousand tokens.
 func Requests() []engine.Request {
 	prompts := []string{
 		`I have just moved to a flat with a small balcony that faces north, and I would like to grow something that I can eat.

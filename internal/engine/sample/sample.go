@@ -1,4 +1,5 @@
-// Package sample finds out which slices of a model chats use, by holding a few short ones with the model's own files.
+// Package sample finds out which slices of a model chats tend to use, by running a few short chats
+// on the model's original files.
 package sample
 
 import (
@@ -14,11 +15,13 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 )
 
-// TimeLimit bounds all of Run's chats together, since a model that is far larger than the memory takes seconds for a token.
+// TimeLimit limits the total time of Run's chats. It is needed because a model that is far larger
+// than the RAM takes seconds for each token.
 const TimeLimit = 10 * time.Minute
 
-// Run holds the chats of Requests with the model that m describes, and returns the slices that each one used.
-// If one fails or the time runs out, it returns those that had finished, and an error. It calls begin before each.
+// Run runs the sample chats on the model that m describes, and returns the slices that each chat
+// used. It calls begin before each chat. If a chat fails or TimeLimit passes, it returns the
+// results of the chats that had finished, and an error.
 func Run(ctx context.Context, m *manifest.Manifest, files gguf.Model, cfg llama.Config, begin func(chat, chats int)) ([][]int, error) {
 	ctx, cancel := context.WithTimeoutCause(ctx, TimeLimit, fmt.Errorf("the sample chats took over %v", TimeLimit))
 	defer cancel()

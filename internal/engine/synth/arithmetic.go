@@ -8,16 +8,17 @@ import (
 	"lukechampine.com/blake3"
 )
 
-// A state is a hidden state, or anything else that must differ whenever
-// something that went into it does.
+// A state is a 64-bit hash that stands in for a real model's hidden state. It changes whenever
+// anything that was mixed into it changes.
 type state uint64
 
-// golden is 2^64 over the golden ratio: odd, and with no pattern in its bits.
+// golden is 2^64 divided by the golden ratio. It is odd and has no pattern in its bits, which makes
+// it a good multiplier for hashing.
 const golden = 0x9e3779b97f4a7c15
 
-// mix returns s after it has absorbed x. With either one fixed it is a
-// bijection of the other, so a difference that has entered a state stays in it.
-// The scrambler is SplitMix64's.
+// mix returns the state that results from mixing x into s, using SplitMix64's scrambler. If either
+// input is fixed, the result is a one-to-one function of the other, so two different states never
+// become equal by mixing in the same value.
 func (s state) mix(x state) state {
 	z := uint64(s)*golden + uint64(x) + 1
 	z = (z ^ z>>30) * 0xbf58476d1ce4e5b9
@@ -25,26 +26,26 @@ func (s state) mix(x state) state {
 	return state(z ^ z>>31)
 }
 
-// digest depends on every byte of data.
+// digest hashes data into a state.
 func digest(data []byte) state {
 	sum := blake3.Sum256(data)
 	return state(binary.LittleEndian.Uint64(sum[:]))
 }
 
-// dice draws numbers that are a function of the state that it was made from.
-type dice struct{ seed, rolls state }
+// A prng is a pseudo-random number generator whose output depends only on its seed.
+type prng struct{ seed, draws state }
 
-// below returns a number in [0, n), evenly.
-func (d *dice) below(n uint64) uint64 {
-	d.rolls++
-	high, _ := bits.Mul64(uint64(d.seed.mix(d.rolls)), n)
+// below returns a uniformly distributed number in [0, n).
+func (d *prng) below(n uint64) uint64 {
+	d.draws++
+	high, _ := bits.Mul64(uint64(d.seed.mix(d.draws)), n)
 	return high
 }
 
-func (d *dice) chance(p fixed) bool { return d.below(one) < uint64(p) }
+func (d *prng) chance(p fixed) bool { return d.below(one) < uint64(p) }
 
-// fixed is a number with 32 bits after the point. Logarithms and powers of
-// floats differ in their last bit between processors, and these do not.
+// fixed is a fixed-point number with 32 fractional bits. It is used instead of floats, whose
+// logarithms and powers can differ in the last bit between processors.
 type fixed uint64
 
 const (
@@ -52,7 +53,8 @@ const (
 	one   = 1 << point
 )
 
-// toFixed is the same everywhere, since scaling by a power of two is exact.
+// toFixed converts a float to fixed point. The result is the same on every processor, since scaling
+// by a power of two is exact.
 func toFixed(x float64) fixed { return fixed(x * one) }
 
 func (a fixed) times(b fixed) fixed {
@@ -60,8 +62,8 @@ func (a fixed) times(b fixed) fixed {
 	return fixed(high<<(64-point) | low>>point)
 }
 
-// log2 returns the logarithm of n > 0. Squaring a mantissa doubles its
-// logarithm, and so brings one more bit of that in front of the point.
+// log2 returns the binary logarithm of n, which must be positive. It finds one fractional bit at a
+// time, by squaring the mantissa, which doubles its logarithm.
 func log2(n uint64) fixed {
 	whole := bits.Len64(n) - 1
 	log := fixed(whole) << point
@@ -69,17 +71,18 @@ func log2(n uint64) fixed {
 	for bit := fixed(one / 2); bit > 0; bit /= 2 {
 		mantissa = mantissa.times(mantissa)
 		if mantissa >= 2*one {
-			log = log | bit
-			mantissa = mantissa / 2
+			log |= bit
+			mantissa /= 2
 		}
 	}
 	return log
 }
 
-// zipfTotals returns the running totals of n weights that are in proportion to
-// rank^-exponent. None is zero.
+// zipfTotals returns the cumulative weights of a Zipf distribution over n ranks, in which each
+// weight is proportional to rank^-exponent. No weight is zero.
 func zipfTotals(n int, exponent fixed) []uint64 {
-	const firstBits = 30 // the first weight is 2^firstBits
+	// The weight of the first rank is 2^firstBits.
+	const firstBits = 30
 	totals := make([]uint64, n)
 	total := uint64(0)
 	for i := range totals {

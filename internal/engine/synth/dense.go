@@ -11,14 +11,16 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/model/gguf"
 )
 
-// A model is what the dense slices say.
+// A model holds what the engine has learnt from reading the dense slices.
 type model struct {
 	layers int
-	law    *law
-	dense  state // depends on every dense byte, but not on how they are sliced
+	law    *routingLaw
+	// dense is a hash of all the dense bytes. It does not depend on how they are cut into slices.
+	dense state
 }
 
-// load acquires the dense slices for the length of the turn.
+// load acquires and reads the dense slices. They stay acquired until release is called, at the end
+// of the turn.
 func (t *turn) load(ctx context.Context) (release func(), err error) {
 	dense := make([]int, t.layout.Dense())
 	for i := range dense {
@@ -28,14 +30,14 @@ func (t *turn) load(ctx context.Context) (release func(), err error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := t.studyDense(ctx, dense); err != nil {
+	if err := t.readDense(ctx, dense); err != nil {
 		release()
 		return nil, err
 	}
 	return release, nil
 }
 
-func (t *turn) studyDense(ctx context.Context, dense []int) error {
+func (t *turn) readDense(ctx context.Context, dense []int) error {
 	if t.model.Load() != nil {
 		return t.reread(ctx, dense...)
 	}
@@ -62,7 +64,7 @@ func readModel(dense io.Reader) (*model, error) {
 	return &model{layers: spec.Layers, law: newLaw(spec), dense: digest(hasher.Sum(nil))}, nil
 }
 
-// denseReader reads slices end to end, with one in memory at a time.
+// A denseReader reads the dense slices as one stream, keeping only one of them in memory at a time.
 type denseReader struct {
 	read   func(slice int) ([]byte, error)
 	left   []int

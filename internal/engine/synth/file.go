@@ -9,19 +9,20 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/model/gguf"
 )
 
-// File is the Layout and the Weights of a full local copy of a model. It finds
-// experts by the file's own header, with none of the swarm's code, so that a
-// reply from it is an independent reference.
+// File implements Layout and engine.Weights for a full local copy of a synthetic model. It finds
+// experts by the file's own header, with none of the swarm's code, so that a reply from it is an
+// independent reference.
 //
-// It numbers slices as publishing does by default: the dense bytes in pieces the
-// size of an expert, and then the experts, layer by layer.
+// It numbers slices as publishing does by default: first the dense bytes, in pieces the size of an
+// expert, and then the experts, layer by layer.
 type File struct {
-	file    *gguf.File
-	spec    Spec
-	tensors [][]gguf.Tensor // the experts' matrices, by layer
+	file *gguf.File
+	spec Spec
+	// tensors holds, for each layer, the tensors that contain its experts.
+	tensors [][]gguf.Tensor
 }
 
-// OpenFile opens a synthetic model. For any other it returns ErrNotSynthetic.
+// OpenFile opens a synthetic model's file. For a real model, it returns ErrNotSynthetic.
 func OpenFile(path string) (*File, error) {
 	file, err := gguf.Open(path)
 	if err != nil {
@@ -46,7 +47,8 @@ func (f *File) index() (err error) {
 		if !ok {
 			continue
 		}
-		if layer >= f.spec.Layers || len(t.Dims) != 3 || t.Dims[2] != int64(f.spec.Experts) || t.Offset < int64(f.spec.DenseBytes) {
+		stacksExperts := len(t.Dims) == 3 && t.Dims[2] == int64(f.spec.Experts)
+		if layer >= f.spec.Layers || !stacksExperts || t.Offset < int64(f.spec.DenseBytes) {
 			return fmt.Errorf("tensor %.80q does not fit the model's metadata", t.Name)
 		}
 		f.tensors[layer] = append(f.tensors[layer], t)
@@ -72,17 +74,18 @@ func (f *File) Expert(layer, expert int) (slice int, ok bool) {
 	return f.Dense() + layer*f.spec.Experts + expert, ok
 }
 
-// Ready implements engine.Weights: everything is.
+// Ready implements engine.Weights. It always returns true, because the file has every slice.
 func (f *File) Ready([]int) bool { return true }
 
 // Acquire implements engine.Weights, and has nothing to do.
 func (f *File) Acquire(context.Context, []int) (release func(), err error) { return func() {}, nil }
 
-// MaxAsk implements engine.Weights: there is no limit.
+// MaxAsk implements engine.Weights. A local file has no limit on how many slices can be acquired at
+// once.
 func (f *File) MaxAsk() int { return math.MaxInt }
 
-// Read implements engine.Weights. There is nothing to verify the bytes against:
-// they are the truth.
+// Read implements engine.Weights. It does not verify the bytes, because the file is itself the
+// original.
 func (f *File) Read(_ context.Context, slice int, buf []byte) (data []byte, err error) {
 	if slice < f.Dense() {
 		offset := slice * f.spec.SliceBytes

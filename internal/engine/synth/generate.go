@@ -15,7 +15,8 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/model/gguf"
 )
 
-// Generate writes a model to path, which never holds a part of one.
+// Generate writes a synthetic model to path. It writes to a temporary file first, so path never
+// holds a partial model.
 func Generate(path string, spec Spec) error {
 	if err := spec.check(); err != nil {
 		return err
@@ -36,7 +37,8 @@ func Generate(path string, spec Spec) error {
 }
 
 func (s Spec) write(w io.Writer, header *gguf.Header) error {
-	// The name is in the key so that two models of one seed share no slice.
+	// Seed the weights from the name as well as the seed, so that two models with the same seed
+	// have no slice in common.
 	noise := rand.NewChaCha8(blake3.Sum256(binary.LittleEndian.AppendUint64([]byte(s.Name), s.Seed)))
 	out := bufio.NewWriterSize(w, 1<<20)
 	err := gguf.Write(out, header, func(t gguf.Tensor, w io.Writer) error {
@@ -49,7 +51,7 @@ func (s Spec) write(w io.Writer, header *gguf.Header) error {
 	return out.Flush()
 }
 
-// header lays out the file: the dense weights, and then the experts. An expert
+// header lays out the model's file, with the dense weights first and then the experts. An expert
 // has the usual three matrices, unless the model is too tiny for that.
 func (s Spec) header() (*gguf.Header, error) {
 	if roles := []string{"gate", "up", "down"}; s.SliceBytes >= len(roles) {
@@ -65,7 +67,8 @@ func (s Spec) headerWith(roles ...string) (*gguf.Header, error) {
 	tensors := []gguf.Tensor{{Name: "token_embd.weight", Type: gguf.I8, Dims: []int64{1}}}
 	for layer := range s.Layers {
 		for i, role := range roles {
-			share := (s.SliceBytes + i) / len(roles) // these add up exactly
+			// Adding i before dividing makes the matrices' sizes add up to exactly SliceBytes.
+			share := (s.SliceBytes + i) / len(roles)
 			tensors = append(tensors, gguf.Tensor{
 				Name: fmt.Sprintf("blk.%d.ffn_%s_exps.weight", layer, role),
 				Type: gguf.I8,

@@ -7,20 +7,21 @@ import (
 
 // A pacer makes a turn take as long to compute as a real model's would.
 //
-// Sleeping in every layer would wake a process hundreds of times a second. So
-// compute time is run up as a debt, and slept off only where the difference
-// could be seen: before the swarm is asked for something, and before a token is
-// emitted. The debt is a deadline, so late timers do not add up.
+// Sleeping in every layer would wake the process hundreds of times a second. So the pacer adds up
+// the simulated compute time, and sleeps only where the delay can be observed: before a slice is
+// requested from the swarm, and before a token is emitted. It keeps a deadline and not a duration,
+// so timers that fire late do not make the turn drift.
 type pacer struct {
-	due time.Time // when the compute so far will be over
+	// due is the time at which a real model would have finished the computing done so far.
+	due time.Time
 }
 
-func (p *pacer) owe(d time.Duration) { p.due = p.due.Add(d) }
+func (p *pacer) addTime(d time.Duration) { p.due = p.due.Add(d) }
 
-// pay sleeps off the debt.
-func (p *pacer) pay(ctx context.Context) error {
-	if debt := time.Until(p.due); debt > 0 {
-		timer := time.NewTimer(debt)
+// wait sleeps until a real model would have finished the computing done so far.
+func (p *pacer) wait(ctx context.Context) error {
+	if remaining := time.Until(p.due); remaining > 0 {
+		timer := time.NewTimer(remaining)
 		defer timer.Stop()
 		select {
 		case <-timer.C:
@@ -30,11 +31,12 @@ func (p *pacer) pay(ctx context.Context) error {
 	return context.Cause(ctx)
 }
 
-// stalled keeps the time since began, which went on waiting for weights, from
-// counting as compute.
-func (p *pacer) stalled(began time.Time) { p.owe(time.Since(began)) }
+// stalled records that the time since began was spent waiting for weights. It moves the deadline by
+// that much, so that the wait does not count as compute time.
+func (p *pacer) stalled(began time.Time) { p.addTime(time.Since(began)) }
 
-// overlapped is like stalled for work that can be done beside the compute. Only what outlasted the debt counts.
+// overlapped is like stalled, for work that a real engine could do while it computes. It moves the
+// deadline only by the part of that work that ran past it.
 func (p *pacer) overlapped(began time.Time) {
-	p.owe(min(time.Since(began), max(time.Since(p.due), 0)))
+	p.addTime(min(time.Since(began), max(time.Since(p.due), 0)))
 }

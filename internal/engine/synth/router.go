@@ -2,18 +2,20 @@ package synth
 
 import "slices"
 
-// A law is a model's Routing, in integers.
-type law struct {
+// A routingLaw is a model's Routing converted to integers, so that it picks the same experts on
+// every processor.
+type routingLaw struct {
 	seed            state
 	experts, topK   int
 	hot, topics     int
 	reuse, hotShare fixed
-	coldTotals      []uint64 // by rank
+	// coldTotals holds the cumulative weights of the experts that are not hot, in order of rank.
+	coldTotals []uint64
 }
 
-func newLaw(s Spec) *law {
+func newLaw(s Spec) *routingLaw {
 	r := s.Routing
-	l := &law{
+	l := &routingLaw{
 		seed: state(s.Seed), experts: s.Experts, topK: s.TopK,
 		hot: r.Hot, topics: max(r.Topics, 1),
 		reuse: toFixed(r.Reuse), hotShare: toFixed(r.HotShare),
@@ -30,12 +32,15 @@ func newLaw(s Spec) *law {
 
 // A router picks one layer's experts for a run of tokens on one topic.
 type router struct {
-	*law
-	ranking  []uint16 // the hot experts, and then the rest from the likeliest
-	previous []int    // the last token's picks
+	*routingLaw
+	// ranking lists the layer's experts: first the hot ones, and then the rest from the likeliest
+	// down.
+	ranking []uint16
+	// previous holds the experts that the previous token picked.
+	previous []int
 }
 
-func (l *law) router(topic, layer int) router {
+func (l *routingLaw) router(topic, layer int) router {
 	ranking := make([]uint16, l.experts)
 	for i := range ranking {
 		ranking[i] = uint16(i)
@@ -43,23 +48,23 @@ func (l *law) router(topic, layer int) router {
 	seed := l.seed.mix(state(layer))
 	shuffle(ranking, seed)
 	shuffle(ranking[l.hot:], seed.mix(state(topic)).mix(golden))
-	return router{law: l, ranking: ranking}
+	return router{routingLaw: l, ranking: ranking}
 }
 
 func shuffle(experts []uint16, seed state) {
-	d := dice{seed: seed}
+	d := prng{seed: seed}
 	for i := len(experts) - 1; i > 0; i-- {
 		j := d.below(uint64(i + 1))
 		experts[i], experts[j] = experts[j], experts[i]
 	}
 }
 
-// route returns a token's picks, which the caller must not change.
+// route returns the experts that a token picks. The caller must not change the list.
 func (r *router) route(t token) []int {
 	if t.opensTurn {
 		r.previous = nil
 	}
-	d := dice{seed: t.hidden}
+	d := prng{seed: t.hidden}
 	picks := make([]int, 0, r.topK)
 	for len(picks) < r.topK {
 		picks = append(picks, r.pick(&d, picks))
@@ -68,16 +73,16 @@ func (r *router) route(t token) []int {
 	return picks
 }
 
-// pick draws until it finds an expert that is not taken.
-func (r *router) pick(d *dice, taken []int) int {
-	const patience = 256
-	for range patience {
+// pick draws experts at random until it finds one that is not in taken.
+func (r *router) pick(d *prng, taken []int) int {
+	const maxDraws = 256
+	for range maxDraws {
 		if expert := r.draw(d, taken); !slices.Contains(taken, expert) {
 			return expert
 		}
 	}
-	// The law all but insists on those taken, as when top-k exceeds the hot
-	// experts. What it leaves is the cold ones.
+	// Nearly every draw gives an expert that is taken, as happens when TopK exceeds the number of
+	// hot experts. Take the first free expert from a random rank among the others.
 	for rank := r.coldRank(d); ; rank++ {
 		if expert := int(r.ranking[rank%r.experts]); !slices.Contains(taken, expert) {
 			return expert
@@ -85,13 +90,14 @@ func (r *router) pick(d *dice, taken []int) int {
 	}
 }
 
-func (r *router) draw(d *dice, taken []int) int {
+func (r *router) draw(d *prng, taken []int) int {
 	switch {
 	case r.previous != nil && d.chance(r.reuse):
 		return r.previous[len(taken)]
 	case d.chance(r.hotShare):
-		// A duplicate is drawn again among the hot experts, while one is free.
-		// Starting afresh would make cold picks likelier than the law says.
+		// If the hot expert is taken, draw again among the hot ones, as long as one is free.
+		// Starting the whole draw again would pick the other experts more often than HotShare
+		// allows.
 		for {
 			expert := int(r.ranking[d.below(uint64(r.hot))])
 			if len(taken) >= r.hot || !slices.Contains(taken, expert) {
@@ -102,7 +108,7 @@ func (r *router) draw(d *dice, taken []int) int {
 	return int(r.ranking[r.coldRank(d)])
 }
 
-func (l *law) coldRank(d *dice) int {
+func (l *routingLaw) coldRank(d *prng) int {
 	if len(l.coldTotals) == 0 {
 		return 0
 	}

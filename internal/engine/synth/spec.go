@@ -12,32 +12,45 @@ import (
 // Architecture is the general.architecture of a synthetic model.
 const Architecture = manifest.SynthArchitecture
 
-// ErrNotSynthetic reports a model that is for another engine.
+// ErrNotSynthetic means that a file holds a real model, which needs another engine.
 var ErrNotSynthetic = errors.New("not a synthetic model")
 
 // Spec describes a synthetic model. Equal specs give identical files.
 type Spec struct {
-	Name    string
-	Seed    uint64 // fixes the weights, and which experts are popular
-	Layers  int
-	Experts int // in each layer
-	TopK    int // experts that a token picks in each layer
+	Name string
+	// Seed determines the weights, and which experts are popular.
+	Seed   uint64
+	Layers int
+	// Experts is the number of experts in each layer.
+	Experts int
+	// TopK is the number of experts that a token picks in each layer.
+	TopK int
 
-	SliceBytes int // of one expert
-	// DenseBytes is the size of all the rest of the file, header included. It
-	// is exceeded only if the header alone needs more: about 550 + 75 a layer.
+	// SliceBytes is the size of one expert.
+	SliceBytes int
+	// DenseBytes is the size of everything in the file other than the experts, including the
+	// header. The real size is larger only if the header alone needs more, which is about 550 bytes
+	// and 75 for each layer.
 	DenseBytes int
 
 	Routing Routing
 }
 
-// Routing is the law by which a token makes each of its picks in a layer.
+// Routing is the probability distribution from which a token picks each of its experts in a layer.
 type Routing struct {
-	Reuse    float64 // the chance that it repeats the previous token's pick
-	Hot      int     // how many of a layer's experts are hot, whatever the topic
-	HotShare float64 // the chance that a new pick is one of those, evenly
-	Zipf     float64 // the exponent of the law by which it is one of the rest
-	Topics   int     // how many rankings of the rest there are
+	// Reuse is the probability that a pick repeats the previous token's.
+	Reuse float64
+	// Hot is how many of a layer's experts are hot, which means popular in every topic.
+	Hot int
+	// HotShare is the probability that a new pick is one of the hot experts, which are all equally
+	// likely.
+	HotShare float64
+	// Zipf is the exponent of the Zipf distribution from which the experts that are not hot are
+	// picked.
+	Zipf float64
+	// Topics is the number of topics. Each topic ranks the experts that are not hot in a different
+	// order.
+	Topics int
 }
 
 // DefaultSpec describes a model of 15,000 experts in 320 MB: a thousandth of the
@@ -59,8 +72,8 @@ const (
 func (s Spec) check() error {
 	r := s.Routing
 	for _, limit := range []struct {
-		name               string
-		value, least, most float64
+		name            string
+		value, min, max float64
 	}{
 		{"layers", float64(s.Layers), 1, maxLayers},
 		{"experts", float64(s.Experts), 1, maxExperts},
@@ -73,15 +86,16 @@ func (s Spec) check() error {
 		{"Zipf exponent", r.Zipf, 0, maxZipf},
 		{"topics", float64(r.Topics), 0, math.MaxInt32},
 	} {
-		if !(limit.value >= limit.least && limit.value <= limit.most) { // catches NaN too
+		// Testing for being inside the range, instead of outside it, also rejects NaN.
+		if inRange := limit.value >= limit.min && limit.value <= limit.max; !inRange {
 			return fmt.Errorf("a synthetic model's %s must be from %.0f to %.0f, not %v",
-				limit.name, limit.least, limit.most, limit.value)
+				limit.name, limit.min, limit.max, limit.value)
 		}
 	}
 	return nil
 }
 
-// The first three keys are the ones that real models have.
+// These are the metadata keys of a synthetic model. Real models have the first three too.
 const (
 	keyLayers   = Architecture + ".block_count"
 	keyExperts  = Architecture + ".expert_count"
@@ -98,7 +112,7 @@ func (s Spec) metadata() gguf.Metadata {
 	return gguf.Metadata{
 		{Key: gguf.KeyArchitecture, Value: Architecture},
 		{Key: "general.name", Value: s.Name},
-		// Without padding every size is exact, and every byte is in a slice.
+		// An alignment of 1 means no padding, so the file has exactly the sizes in the spec.
 		{Key: gguf.KeyAlignment, Value: uint32(1)},
 		{Key: keyLayers, Value: uint32(s.Layers)},
 		{Key: keyExperts, Value: uint32(s.Experts)},
@@ -112,7 +126,7 @@ func (s Spec) metadata() gguf.Metadata {
 	}
 }
 
-// specOf recovers the spec of a generated file.
+// specOf recovers the spec of a generated model from its file's header.
 func specOf(h *gguf.Header) (Spec, error) {
 	m := h.Metadata
 	if arch, _ := m.String(gguf.KeyArchitecture); arch != Architecture {

@@ -1,14 +1,13 @@
-// Package synth is a mixture-of-experts model that computes nothing useful, but
-// needs its weights just as a real one does. Its replies are not language.
+// Package synth is a mixture-of-experts model that computes nothing useful, but needs its weights
+// just as a real one does. Its replies are made-up words.
 //
-// A token's hidden state picks its experts in each layer, by the law in the
-// model's metadata, and then absorbs every byte of them. So nobody can tell what
-// a layer needs before the one below has been fetched, and one wrong byte
-// anywhere changes the reply. All arithmetic is on integers: the reply is the
-// same on any machine.
+// In each layer, a token's hidden state picks some experts, by the distribution in the model's
+// metadata. Every byte of those experts is then hashed into the state. So nobody can tell what a
+// layer needs before the one below has been fetched, and one wrong byte anywhere changes the reply.
+// All arithmetic is on integers, so the reply is the same on any machine.
 //
-// Generate writes a model, an Engine runs one, and a File gives an Engine a full
-// local copy to serve as the reference.
+// Generate writes a model, an Engine runs one, and a File gives an Engine a full local copy to
+// serve as the reference.
 package synth
 
 import (
@@ -19,11 +18,13 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/engine"
 )
 
-// Layout says which slices are which. A manifest is one, and so is a File.
+// Layout says which of a model's slices are dense, and which holds each expert. A manifest
+// implements it, and so does File.
 type Layout interface {
-	// Len counts all the slices.
+	// Len returns the number of slices in the model.
 	Len() int
-	// Dense counts the first ones, which end to end are the start of the file.
+	// Dense returns the number of dense slices. They come first, and together they are the start of
+	// the model's file.
 	Dense() int
 	// Expert returns the index of an expert's slice.
 	Expert(layer, expert int) (slice int, ok bool)
@@ -31,17 +32,20 @@ type Layout interface {
 
 // Options tune an Engine. None of them changes a reply.
 type Options struct {
-	// TokenTime is how long a forward pass takes, spread evenly over the
-	// layers. A turn is one pass for its prompt and one for each reply token.
+	// TokenTime is how long a forward pass takes, spread evenly over the layers. A turn is one pass
+	// for its prompt and one for each reply token. Zero means no delay. Set it to give a swarm
+	// under test the timing of a real model. See journal/synthetic-engine.md.
 	TokenTime time.Duration
 }
 
-// Script dictates what a turn otherwise draws from its prompt.
+// Script fixes a turn's topic, and optionally its picks of experts, which are otherwise derived
+// from its prompt.
 type Script struct {
-	// Topic selects a ranking of the experts, modulo the model's topics.
+	// Topic selects one of the model's rankings of its experts. It is taken modulo the number of
+	// topics.
 	Topic int
-	// Trace, if set, replaces the model's law by recorded picks. It is given
-	// the prompt's tokens and then the reply's, numbered from zero.
+	// Trace, if set, returns the experts that a token picks in a layer, in place of the model's own
+	// routing. Tokens are numbered from zero, through the prompt and then the reply.
 	Trace func(token, layer int) (experts []int)
 }
 
@@ -51,9 +55,11 @@ type Engine struct {
 	weights engine.Weights
 	opts    Options
 
-	model atomic.Pointer[model] // nil until the dense slices have been read
-	// digests holds, by slice, all that the arithmetic takes from it, or zero
-	// if it has not been read. Each turn acquires and reads its slices all the same.
+	// model is nil until the dense slices have been read.
+	model atomic.Pointer[model]
+	// digests caches the hash of each slice, which is all that the engine computes with. It is zero
+	// for a slice that has not been read. Each turn still acquires and reads its slices, as a real
+	// engine would need them.
 	digests []atomic.Uint64
 }
 
@@ -62,8 +68,8 @@ func New(layout Layout, weights engine.Weights, opts Options) *Engine {
 	return &Engine{layout: layout, weights: weights, opts: opts, digests: make([]atomic.Uint64, layout.Len())}
 }
 
-// Chat implements engine.Engine. One word is one token. A reply has exactly
-// req.MaxTokens of them, if that is set and no stop string ends it sooner.
+// Chat implements engine.Engine. Each word counts as one token. If req.MaxTokens is set, the reply
+// has exactly that many, unless a stop string ends it sooner.
 func (e *Engine) Chat(ctx context.Context, req engine.Request, emit func(engine.Piece) error) (engine.Result, error) {
 	return e.Play(ctx, req, Script{Topic: TopicOf(conversation(req))}, emit)
 }
@@ -73,7 +79,7 @@ func (e *Engine) Play(ctx context.Context, req engine.Request, script Script, em
 	if req.MustCall || req.Schema != nil {
 		return engine.Result{}, engine.Refuse("a synthetic model writes only made-up words, so it cannot call a tool or follow a schema")
 	}
-	t := &turn{Engine: e, script: script, onAcquire: req.OnAcquire, pacer: pacer{due: time.Now()}, studied: make([]bool, e.layout.Len())}
+	t := &turn{Engine: e, script: script, onAcquire: req.OnAcquire, pacer: pacer{due: time.Now()}, alreadyRead: make([]bool, e.layout.Len())}
 	release, err := t.load(ctx)
 	if err != nil {
 		return engine.Result{}, err
@@ -82,7 +88,7 @@ func (e *Engine) Play(ctx context.Context, req engine.Request, script Script, em
 	return t.reply(ctx, req, emit)
 }
 
-// conversation returns what a request asks the model to read.
+// conversation returns a request's messages. A bare prompt is treated as one message from the user.
 func conversation(req engine.Request) []engine.Message {
 	if len(req.Messages) == 0 && req.Prompt != "" {
 		return []engine.Message{{Role: "user", Content: req.Prompt}}
@@ -90,5 +96,5 @@ func conversation(req engine.Request) []engine.Message {
 	return req.Messages
 }
 
-// Close implements engine.Engine. The weights remain their owner's to close.
+// Close implements engine.Engine. It does not close the weights, which belong to the caller.
 func (e *Engine) Close() error { return nil }

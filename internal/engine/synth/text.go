@@ -8,15 +8,17 @@ import (
 
 // A token is one word on its way through the layers.
 type token struct {
-	hidden    state
-	opensTurn bool // so it reuses none of the previous token's picks
+	hidden state
+	// opensTurn marks the first token of a message, which does not reuse the previous token's
+	// experts.
+	opensTurn bool
 }
 
 const replyRole = "assistant"
 
-// A transcript turns a conversation into tokens. Each token depends on all the
-// text up to it and on nothing after, as in a real model, so the earlier turns
-// of a longer conversation route through the experts that they did before.
+// A transcript turns a conversation into tokens. As in a real model, each token depends on all the
+// text up to it and on nothing after it. So when a conversation grows, its earlier turns pick the
+// same experts as they did before.
 type transcript struct{ seen state }
 
 func (t *transcript) absorb(text string) { t.seen = t.seen.mix(digest([]byte(text))) }
@@ -29,7 +31,9 @@ func (t *transcript) read(messages []engine.Message) (tokens []token) {
 	for _, m := range messages {
 		t.absorb(m.Role)
 		for i, word := range strings.Fields(m.Content) {
-			if m.Role == replyRole { // it was routed before it was known
+			if m.Role == replyRole {
+				// A reply's token picked its experts before its word was chosen, so leave the word
+				// out.
 				tokens = append(tokens, t.next())
 				t.absorb(word)
 			} else {
@@ -42,8 +46,8 @@ func (t *transcript) read(messages []engine.Message) (tokens []token) {
 	return tokens
 }
 
-// TopicOf returns the Script.Topic that Chat uses. It comes from the first thing
-// that the user said, so that a conversation keeps to it.
+// TopicOf returns the Script.Topic that Chat uses. It is derived from the user's first message, so
+// that a whole conversation has one topic.
 func TopicOf(messages []engine.Message) int {
 	for _, m := range messages {
 		if m.Role == "user" {
@@ -53,10 +57,10 @@ func TopicOf(messages []engine.Message) int {
 	return 0
 }
 
-// word spells a state as two or three syllables.
+// word turns a state into a made-up word of two or three syllables.
 func word(s state) string {
 	const consonants, vowels, endings = "bdfghklmnprstvwz", "aeiou", "lnrs"
-	d := dice{seed: s}
+	d := prng{seed: s}
 	from := func(letters string) byte { return letters[d.below(uint64(len(letters)))] }
 	var w []byte
 	for range 2 + d.below(2) {

@@ -9,7 +9,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/engine"
 )
 
-// naturalTokens is the length of a reply that was given no limit.
+// naturalTokens is the length of a reply whose request sets no limit.
 const naturalTokens = 48
 
 // A turn is the state of one chat request.
@@ -18,13 +18,18 @@ type turn struct {
 	// onAcquire is the request's OnAcquire, which may be nil.
 	onAcquire func(slices []int)
 
-	script  Script
-	pacer   pacer
-	routers []router // by layer
-	passed  int      // tokens that have been through all the layers
-	outcome state    // of their final hidden states
-	studied []bool   // by slice: this turn has read it
-	buf     []byte
+	script Script
+	pacer  pacer
+	// routers holds the router for each layer.
+	routers []router
+	// passed counts the tokens that have been through all the layers.
+	passed int
+	// outcome is a hash of the final hidden states of all tokens so far. The next word is derived
+	// from it.
+	outcome state
+	// alreadyRead says, for each slice, whether this turn has read it.
+	alreadyRead []bool
+	buf         []byte
 }
 
 func (t *turn) reply(ctx context.Context, req engine.Request, emit func(engine.Piece) error) (engine.Result, error) {
@@ -51,7 +56,7 @@ func (t *turn) reply(ctx context.Context, req engine.Request, emit func(engine.P
 		if err := t.pass(ctx, []token{text.next()}); err != nil {
 			return result, err
 		}
-		if err := t.pacer.pay(ctx); err != nil {
+		if err := t.pacer.wait(ctx); err != nil {
 			return result, err
 		}
 		w := word(t.outcome)
@@ -60,7 +65,7 @@ func (t *turn) reply(ctx context.Context, req engine.Request, emit func(engine.P
 
 		piece, ended := stopper.Feed(space + w)
 		if !ended && result.ReplyTokens == limit {
-			piece = piece + stopper.Rest()
+			piece += stopper.Rest()
 			ended = true
 			if req.MaxTokens > 0 {
 				result.Finish = engine.FinishLength
@@ -80,7 +85,8 @@ func (t *turn) reply(ctx context.Context, req engine.Request, emit func(engine.P
 
 // pass takes tokens through the model together, one layer at a time.
 func (t *turn) pass(ctx context.Context, tokens []token) error {
-	picks := make([][]int, len(tokens)) // as slice indexes
+	// picks holds, for each token, the slices of the experts that it picked in the current layer.
+	picks := make([][]int, len(tokens))
 	var ask []int
 	for layer := range t.routers {
 		ask = ask[:0]
@@ -97,7 +103,7 @@ func (t *turn) pass(ctx context.Context, tokens []token) error {
 		}
 		slices.Sort(ask)
 		for group := range engine.Groups(t.weights, slices.Compact(ask)) {
-			if err := t.study(ctx, group); err != nil {
+			if err := t.hashSlices(ctx, group); err != nil {
 				return err
 			}
 		}
@@ -108,7 +114,8 @@ func (t *turn) pass(ctx context.Context, tokens []token) error {
 		}
 		layers := time.Duration(len(t.routers))
 		done := time.Duration(layer)
-		t.pacer.owe(t.opts.TokenTime*(done+1)/layers - t.opts.TokenTime*done/layers) // nothing is lost to rounding
+		// Compute the layer's time as a difference, so that the layers add up to exactly TokenTime.
+		t.pacer.addTime(t.opts.TokenTime*(done+1)/layers - t.opts.TokenTime*done/layers)
 	}
 	for _, tok := range tokens {
 		t.outcome = t.outcome.mix(tok.hidden)
@@ -124,18 +131,19 @@ func (t *turn) route(layer, position int, tok token) (experts []int) {
 	return t.routers[layer].route(tok)
 }
 
-// study holds slices for as long as it takes to know their digests. It reads each once in a turn.
-func (t *turn) study(ctx context.Context, group []int) error {
+// hashSlices acquires a group of slices, and makes sure that their hashes are in t.digests. It
+// reads each slice only once in a turn.
+func (t *turn) hashSlices(ctx context.Context, group []int) error {
 	release, err := t.acquire(ctx, group)
 	if err != nil {
 		return err
 	}
 	defer release()
 	for _, slice := range group {
-		if t.studied[slice] {
+		if t.alreadyRead[slice] {
 			continue
 		}
-		t.studied[slice] = true
+		t.alreadyRead[slice] = true
 		if t.digests[slice].Load() != 0 {
 			if err := t.reread(ctx, slice); err != nil {
 				return err
@@ -151,13 +159,14 @@ func (t *turn) study(ctx context.Context, group []int) error {
 	return nil
 }
 
-// acquire asks the swarm no sooner than a model that really computed would.
+// acquire acquires a group of slices. If any must be fetched, it first waits out the simulated
+// compute time, so that the swarm gets the request no sooner than it would from a real model.
 func (t *turn) acquire(ctx context.Context, group []int) (release func(), err error) {
 	if err := context.Cause(ctx); err != nil {
 		return nil, err
 	}
 	if !t.weights.Ready(group) {
-		if err := t.pacer.pay(ctx); err != nil {
+		if err := t.pacer.wait(ctx); err != nil {
 			return nil, err
 		}
 	}
@@ -168,15 +177,16 @@ func (t *turn) acquire(ctx context.Context, group []int) (release func(), err er
 	return t.weights.Acquire(ctx, group)
 }
 
-// read returns a slice that is valid until the next call.
+// read returns a slice's bytes, which are valid until the next call.
 func (t *turn) read(ctx context.Context, slice int) (data []byte, err error) {
 	defer t.pacer.stalled(time.Now())
 	t.buf, err = t.weights.Read(ctx, slice, t.buf)
 	return t.buf, err
 }
 
-// reread reads slices that the engine already knows. That finds and mends damage on the disk while peers are
-// in reach, so that the same turn works without them after a restart. The computing need not wait for it.
+// reread reads slices whose hashes the engine already has. That finds and fixes damage on the disk
+// while peers are reachable, so that the same turn works offline after a restart. A real engine
+// could do it while computing, so it delays the turn only if it takes longer than that.
 func (t *turn) reread(ctx context.Context, indexes ...int) (err error) {
 	defer t.pacer.overlapped(time.Now())
 	for _, slice := range indexes {

@@ -8,11 +8,12 @@ import (
 	"unsafe"
 )
 
-// This file mirrors structures of llama.cpp v0.9.0 and its ggml, some of them
-// private. That is why package libs pins the libraries by hash. Fields that are
-// only passed along are lumped together, but named: Go need not copy blank ones.
+// This file mirrors the memory layout of C structures in llama.cpp v0.9.0 and its ggml, some of
+// them private. That is why package libs pins the libraries by hash. Fields that this package only
+// passes along are grouped into arrays. They have names because Go is allowed to skip blank fields
+// when it copies a struct.
 
-// Handles to things that only llama.cpp looks into.
+// These types are opaque handles and numbers, whose meaning only llama.cpp knows.
 type (
 	modelHandle   uintptr
 	contextHandle uintptr
@@ -22,24 +23,28 @@ type (
 	token         int32
 )
 
-// tensor is struct ggml_tensor.
+// tensor mirrors the C type struct ggml_tensor.
 type tensor struct {
-	_        structs.HostLayout
-	kind     uint32
-	buffer   uintptr
-	dims     [4]int64
-	strides  [4]int64 // in bytes
+	_      structs.HostLayout
+	kind   uint32
+	buffer uintptr
+	dims   [4]int64
+	// strides holds the distance, in bytes, between neighbouring elements in each dimension.
+	strides  [4]int64
 	op       int32
 	opParams [16]int32
 	flags    int32
 	sources  [10]*tensor
 	view     [2]uintptr
-	data     uintptr // on a GPU, not an address in this process
-	name     [64]byte
-	extra    [2]uintptr
+	// data is the address of the tensor's elements. For a tensor on a GPU, it is not an address in
+	// this process.
+	data  uintptr
+	name  [64]byte
+	extra [2]uintptr
 }
 
-// flagCompute is clear on the nodes of a branch that was not taken.
+// flagCompute is the tensor flag that marks a graph's node as one to be computed. It is clear on
+// the nodes of a branch that was not taken.
 const flagCompute = 16
 
 func (t *tensor) String() string {
@@ -49,7 +54,7 @@ func (t *tensor) String() string {
 
 const typeI32 = 26
 
-// reshape makes t a contiguous table of four-byte numbers.
+// reshape makes t a contiguous matrix of four-byte numbers.
 func (t *tensor) reshape(columns, rows int64) {
 	t.dims = [4]int64{columns, rows, 1, 1}
 	t.strides = [4]int64{4, 4 * columns, 4 * columns * rows, 4 * columns * rows}
@@ -63,14 +68,14 @@ func (t *tensor) isList() bool {
 	return t.kind == typeI32 && t.strides[0] == 4 && t.dims[0] > 0 && [3]int64(t.dims[1:]) == [3]int64{1, 1, 1}
 }
 
-// bytesAt returns memory that is not Go's.
+// bytesAt returns a byte slice over memory that was allocated outside Go.
 func bytesAt(address uintptr, size int64) []byte {
 	return unsafe.Slice(*(**byte)(unsafe.Pointer(&address)), size)
 }
 
 func addressOf(b []byte) uintptr { return uintptr(unsafe.Pointer(&b[0])) }
 
-// graph is struct ggml_cgraph.
+// graph mirrors the C type struct ggml_cgraph.
 type graph struct {
 	_                              structs.HostLayout
 	capacity, nodeCount, leafCount int32
@@ -91,13 +96,13 @@ func (g *graph) part(nodes []*tensor) *graph {
 	return &view
 }
 
-// The values of enum ggml_status.
+// These are the values of the C type enum ggml_status.
 const (
 	statusFailed  = ^uintptr(0)
 	statusSuccess = 0
 )
 
-// backend is the start of struct ggml_backend.
+// backend mirrors the first fields of the C type struct ggml_backend.
 type backend struct {
 	_              structs.HostLayout
 	earlier        [3]uintptr
@@ -106,21 +111,21 @@ type backend struct {
 	graphCompute   uintptr
 }
 
-// device is the start of struct ggml_backend_device.
+// device mirrors the first fields of the C type struct ggml_backend_device.
 type device struct {
 	_           structs.HostLayout
 	earlier     [5]uintptr
 	initBackend uintptr
 }
 
-// The values of enum ggml_backend_dev_type.
+// These are the values of the C type enum ggml_backend_dev_type.
 const (
 	deviceCPU = iota
 	deviceGPU
 	deviceIntegratedGPU
 )
 
-// bufferType is struct ggml_backend_buffer_type.
+// bufferType mirrors the C type struct ggml_backend_buffer_type.
 type bufferType struct {
 	_           structs.HostLayout
 	getName     uintptr
@@ -128,14 +133,15 @@ type bufferType struct {
 	rest        [8]uintptr
 }
 
-// override is struct llama_model_tensor_buft_override. A list ends with a zero one.
+// override mirrors the C type struct llama_model_tensor_buft_override. A list of overrides ends
+// with a zero value.
 type override struct {
 	_       structs.HostLayout
 	pattern *byte
 	to      *bufferType
 }
 
-// modelParams is struct llama_model_params.
+// modelParams mirrors the C type struct llama_model_params.
 type modelParams struct {
 	_         structs.HostLayout
 	devices   **device
@@ -144,32 +150,35 @@ type modelParams struct {
 	modes     [4]int32
 	hooks     [4]uintptr
 	checks    [2]bool
-	repack    bool // use_extra_bufts
-	noHost    bool
-	rest      [2]bool
+	// repack is llama.cpp's use_extra_bufts, which lets it rearrange weights for this CPU as it
+	// loads them.
+	repack bool
+	noHost bool
+	rest   [2]bool
 }
 
-// contextParams is struct llama_context_params.
+// contextParams mirrors the C type struct llama_context_params.
 type contextParams struct {
 	_                structs.HostLayout
 	contextTokens    uint32
 	batchTokens      uint32
 	microBatchTokens uint32
 	sequences        [2]uint32
-	maxOutputs       uint32 // for which a batch may ask for logits
-	maxOutputsEach   uint32
-	threads          int32
-	batchThreads     int32
-	attention        [13]int32
-	hooks            [6]uintptr
-	switches         [3]bool
-	opOffload        bool
-	caches           [2]bool
-	samplers         [3]uintptr
+	// maxOutputs is the most tokens in a batch whose logits can be asked for.
+	maxOutputs     uint32
+	maxOutputsEach uint32
+	threads        int32
+	batchThreads   int32
+	attention      [13]int32
+	hooks          [6]uintptr
+	switches       [3]bool
+	opOffload      bool
+	caches         [2]bool
+	samplers       [3]uintptr
 }
 
-// batch is struct llama_batch. Given only tokens, llama.cpp appends them to the
-// conversation and computes logits for the last.
+// batch mirrors the C type struct llama_batch. If only its tokens are set, llama.cpp appends them
+// to the conversation and computes logits for the last one.
 type batch struct {
 	_      structs.HostLayout
 	count  int32
@@ -177,23 +186,26 @@ type batch struct {
 	rest   [5]uintptr
 }
 
-// The values of llama_state_seq_flags.
+// These are the values of the C type llama_state_seq_flags, which choose what part of a context is
+// saved.
 const (
 	wholeState = 0
-	// recurrentOnly is LLAMA_STATE_SEQ_FLAGS_PARTIAL_ONLY: the part of a state that cannot drop tokens.
+	// recurrentOnly is LLAMA_STATE_SEQ_FLAGS_PARTIAL_ONLY. It saves only the part of the state that
+	// cannot be undone by removing tokens, such as that of recurrent layers.
 	recurrentOnly = 1
-	// onDevice leaves the saved tensors on the GPU, in place of those that were last saved this way.
+	// onDevice keeps the saved state in the GPU's memory, where it replaces the last state that was
+	// saved with this flag.
 	onDevice = 2
 )
 
-// candidate is struct llama_token_data.
+// candidate mirrors the C type struct llama_token_data.
 type candidate struct {
 	_                  structs.HostLayout
 	token              token
 	logit, probability float32
 }
 
-// candidateList is struct llama_token_data_array.
+// candidateList mirrors the C type struct llama_token_data_array.
 type candidateList struct {
 	_        structs.HostLayout
 	first    *candidate
@@ -202,21 +214,22 @@ type candidateList struct {
 	sorted   bool
 }
 
-// logitBias is struct llama_logit_bias.
+// logitBias mirrors the C type struct llama_logit_bias.
 type logitBias struct {
 	_     structs.HostLayout
 	token token
 	bias  float32
 }
 
-// ggufParams is struct gguf_init_params.
+// ggufParams mirrors the C type struct gguf_init_params.
 type ggufParams struct {
 	_       structs.HostLayout
 	noAlloc bool
 	context uintptr
 }
 
-// threadPoolParams is struct ggml_threadpool_params.
+// threadPoolParams has the size of the C type struct ggml_threadpool_params, whose fields only ggml
+// sets.
 type threadPoolParams [66]uint64
 
 const logLevelError = 4

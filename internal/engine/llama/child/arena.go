@@ -15,45 +15,55 @@ import (
 const (
 	hugePageBytes = 2 << 20
 
-	// Each resident slice may split a mapping in three, and Linux allows 65,530.
+	// maxResident limits the experts in memory. Each one can split a memory mapping in three, and
+	// Linux allows a process only 65,530 mappings.
 	maxResident = 30_000
 
-	// halfLifePasses is how many passes through the model it takes for a use of an expert to count half.
-	// On recorded routing, anything from 8 to 32 does about equally well.
+	// halfLifePasses is how quickly the arena forgets that an expert was used: after this many
+	// passes through the model, a use counts half as much. On recorded chats, anything from 8 to 32
+	// does about equally well.
 	halfLifePasses = 16
 )
 
-// An arena has a place for every expert, in address space that is neither backed
-// nor readable. It fills the places that are asked for, and empties the least
-// used of late to stay within its budget. Going by recency alone would hit nothing
-// once one token's picks exceed the budget, since every token visits the layers in order.
+// An arena is the cache of experts in RAM. It reserves address space for every expert, which is at
+// first neither backed by memory nor readable. It reads in the experts that are asked for, and
+// stays within its budget by evicting those with the fewest recent uses. Evicting the least
+// recently used would never hit once one token's experts exceed the budget, because every token
+// visits the layers in the same order.
 //
-// It holds copies, and does not map the store's files: a mapping shows whatever
-// the disk holds when a page is read, not what was verified.
+// The arena holds copies, and does not map the store's files. A mapping would show whatever the
+// disk holds when a page is read, which may not be what was verified.
 type arena struct {
 	layout      *manifest.Layout
 	fetch       fetcher
 	budgetBytes int64
-	spareBytes  func() int64 // of the machine's RAM
+	// spareBytes returns how much more of the machine's RAM can be used without starving other
+	// programs.
+	spareBytes func() int64
 
-	space  []byte
-	starts []int // by slice, and one more for the end
+	space []byte
+	// starts holds the offset in space of each slice's place, followed by the total size.
+	starts []int
 
-	// passes is the clock by which uses fade. The model advances it.
+	// passes counts the passes through the model, and is the clock by which old uses fade. The
+	// model advances it.
 	passes int
-	uses   []use // by slice, resident or not
+	// uses holds the record of each slice, whether or not it is in memory.
+	uses []use
 
-	residents   []int // in the order of their arrival
+	// residents lists the slices that are in memory, in the order in which they arrived.
+	residents   []int
 	filledBytes int64
 }
 
-// A use records how much an expert has been picked.
+// A use records how often and how recently an expert has been picked.
 type use struct {
-	// score is the binary logarithm of a sum, to which a pick adds 2^(passes/halfLifePasses).
-	// So later picks count for more, and scores can be compared without being updated.
+	// score is the binary logarithm of a sum, to which each pick adds 2^(passes/halfLifePasses).
+	// Later picks therefore count for more, and old scores never need to be decayed.
 	score    float64
 	resident bool
-	held     bool // by the ask in progress
+	// held means that the current call of ensure needs the expert, so it must not be evicted.
+	held bool
 }
 
 func newArena(layout *manifest.Layout, fetch fetcher, budgetBytes int64) (*arena, error) {
@@ -72,8 +82,8 @@ func newArena(layout *manifest.Layout, fetch fetcher, budgetBytes int64) (*arena
 	return a, nil
 }
 
-// stride returns the distance from a slice's place to the next. Experts that can
-// fill a huge page start on one, which makes computing with them a seventh faster.
+// stride returns the distance from the start of a slice's place to the start of the next. Experts
+// that can fill a huge page are aligned to one, which makes computing with them a seventh faster.
 func (a *arena) stride(slice int) int {
 	size := a.layout.SliceBytes(slice)
 	if size < hugePageBytes {
@@ -82,7 +92,7 @@ func (a *arena) stride(slice int) int {
 	return roundUp(size, hugePageBytes)
 }
 
-// place returns a slice's pages.
+// place returns the pages of address space that are reserved for a slice.
 func (a *arena) place(slice int) []byte {
 	return a.space[a.starts[slice]:][:roundUp(a.layout.SliceBytes(slice), os.Getpagesize())]
 }
@@ -91,8 +101,9 @@ func roundUp(n, unit int) int { return (n + unit - 1) / unit * unit }
 
 func (a *arena) lacks(slice int) bool { return !a.uses[slice].resident }
 
-// ensure makes distinct experts of one layer readable until the next call. They may exceed the
-// budget, since a layer cannot be computed with less.
+// ensure makes some experts readable until the next call. They must be distinct, and all in one
+// layer. It loads them even if they exceed the budget, since the layer cannot be computed without
+// them.
 func (a *arena) ensure(wanted []int) error {
 	var missing []int
 	now := float64(a.passes) / halfLifePasses
@@ -115,8 +126,9 @@ func (a *arena) ensure(wanted []int) error {
 	return a.bringIn(missing)
 }
 
-// bringIn fetches experts of one size. Only the reading is done in parallel: threads that change mappings
-// wait for each other in the kernel, and each change interrupts every core that is running one.
+// bringIn fetches experts, which must all be the same size, and reads them into their places. Only
+// the reading is done in parallel. Threads that change memory mappings would wait for each other in
+// the kernel, and each change interrupts every core that is running one of the process's threads.
 func (a *arena) bringIn(missing []int) error {
 	vacated, err := a.makeRoom(missing)
 	for n, slice := range missing {
@@ -131,12 +143,13 @@ func (a *arena) bringIn(missing []int) error {
 		err = a.fetch(missing, a.fill)
 	}
 	for _, slice := range missing {
-		err = cmp.Or(err, a.settle(slice))
+		err = cmp.Or(err, a.protect(slice))
 	}
 	return err
 }
 
-// fill reads a slice into its place, which is writable. Several may be filled at once.
+// fill reads a slice into its place, which must be writable. It can be called for several slices at
+// once.
 func (a *arena) fill(slice int, read reader) error {
 	place := a.place(slice)
 	prefault(place)
@@ -145,8 +158,9 @@ func (a *arena) fill(slice int, read reader) error {
 	return err
 }
 
-// settle makes a place read-only if it has been filled. Bytes that are not verified must not stay readable.
-func (a *arena) settle(slice int) error {
+// protect makes a slice's place read-only if the slice was read successfully. Otherwise it makes
+// the place unreadable, so that nothing can compute with unverified bytes.
+func (a *arena) protect(slice int) error {
 	place := a.place(slice)
 	if a.lacks(slice) {
 		return decommit(place)
@@ -156,7 +170,8 @@ func (a *arena) settle(slice int) error {
 	return seal(place)
 }
 
-// blank makes the places of absent experts readable, for a draft. They hold zeros, so those experts give zeros.
+// blank makes the places of absent experts readable and full of zeros, so that a draft can run
+// without them.
 func (a *arena) blank(absent []int) error {
 	for _, slice := range absent {
 		if err := commit(a.place(slice)); err != nil {
@@ -166,7 +181,7 @@ func (a *arena) blank(absent []int) error {
 	return nil
 }
 
-// unblank undoes blank.
+// unblank makes the places that blank filled with zeros unreadable again.
 func (a *arena) unblank(absent []int) (err error) {
 	for _, slice := range absent {
 		err = cmp.Or(err, decommit(a.place(slice)))
@@ -174,15 +189,16 @@ func (a *arena) unblank(absent []int) (err error) {
 	return err
 }
 
-// giveWay empties places if other programs are short of memory.
-func (a *arena) giveWay() error {
+// shrinkUnderPressure evicts experts if other programs are short of memory.
+func (a *arena) shrinkUnderPressure() error {
 	_, err := a.makeRoom(nil)
 	return err
 }
 
-// makeRoom evicts experts that are not held, until some more of one size fit.
-// The arena gives way to other programs, even if it is within its budget.
-// It returns up to one vacated place for each that is incoming, which the caller must decommit.
+// makeRoom evicts experts that are not held, until the incoming ones fit. Those must all be the
+// same size. If the machine is short of memory, it evicts even when the arena is within its budget.
+// It returns the places of some evicted experts, at most one for each incoming expert, so that
+// their memory can be reused. The caller must decommit those places.
 func (a *arena) makeRoom(incoming []int) (vacated [][]byte, err error) {
 	placeBytes := 0
 	if len(incoming) > 0 {
@@ -204,9 +220,10 @@ func (a *arena) makeRoom(incoming []int) (vacated [][]byte, err error) {
 	return vacated, nil
 }
 
-// leastUsed returns the resident slice with the lowest score, of those that are not held. Among equals it takes
-// the latest to arrive, since that one's layer is the last to come round again.
-// Searching them all costs far less than reading the one that will take its place.
+// leastUsed returns the slice in memory that has the lowest score and is not held. Among equals it
+// picks the latest to arrive, whose layer is the last that will be needed again. A linear search is
+// fast enough, because it costs far less than reading the expert that takes the evicted one's
+// place.
 func (a *arena) leastUsed() (least int, ok bool) {
 	for _, slice := range a.residents {
 		u := &a.uses[slice]
@@ -218,7 +235,7 @@ func (a *arena) leastUsed() (least int, ok bool) {
 	return least, ok
 }
 
-// evict forgets a resident slice, and returns its place for the caller to decommit.
+// evict marks a slice as no longer in memory, and returns its place for the caller to decommit.
 func (a *arena) evict(slice int) (place []byte) {
 	place = a.place(slice)
 	at := slices.Index(a.residents, slice)

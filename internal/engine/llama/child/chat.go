@@ -16,7 +16,8 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 )
 
-// A chat template may use this much to render a prompt. Real ones need far less.
+// templateTime and templateBytes limit the time and the memory that a chat template may use to
+// render a prompt. Real templates need far less.
 const (
 	templateTime  = 10 * time.Second
 	templateBytes = 256 << 20
@@ -46,7 +47,8 @@ func (m *model) chat(cmd ipc.Command, p *parent) (done ipc.Done, err error) {
 	}
 	defer sampler.free()
 	if m.gpuGate != nil {
-		// A complete layer runs at full speed from the first token.
+		// Upload the layers whose experts are all on the disk, so that they run at full speed from
+		// the first token.
 		if err := m.gpuGate.resident.completeLayers(cmd.LocalLayers); err != nil {
 			return done, err
 		}
@@ -61,14 +63,16 @@ func (m *model) chat(cmd ipc.Command, p *parent) (done ipc.Done, err error) {
 	done.Logits, err = m.generate(r, sampler, limit)
 	done.Result = r.Result
 	if m.gpuGate != nil {
-		// The picks of a complete layer are not logged, so the turn may have used any of its experts.
+		// Count every expert of a layer that is wholly on the GPU as used, because such a layer
+		// does not log which ones it picked.
 		m.used.add(m.gpuGate.resident.inCompleteLayers())
 	}
 	return done, err
 }
 
-// begin renders the prompt. A template that runs away cannot be interrupted, so it is left
-// running, and the parent ends this process.
+// begin renders the prompt with the model's chat template. A template that exceeds its limits
+// cannot be interrupted, so begin leaves it running and returns an error that makes the parent stop
+// this process.
 func (m *model) begin(req engine.Request) (dialect.Turn, error) {
 	var turn dialect.Turn
 	rendered := make(chan error, 1)
@@ -77,11 +81,12 @@ func (m *model) begin(req engine.Request) (dialect.Turn, error) {
 		turn, err = m.template.Begin(req)
 		rendered <- err
 	}()
-	// Time is counted in ticks, which do not add up while the machine sleeps.
+	// Count ticks instead of reading the clock, so that time during which the machine is suspended
+	// does not count.
 	const tick = 10 * time.Millisecond
 	ticks := time.Tick(tick)
-	mostBytes := heapBytes() + templateBytes
-	for spent := time.Duration(0); spent < templateTime && heapBytes() < mostBytes; spent += tick {
+	maxBytes := heapBytes() + templateBytes
+	for spent := time.Duration(0); spent < templateTime && heapBytes() < maxBytes; spent += tick {
 		select {
 		case err := <-rendered:
 			return turn, err
@@ -141,7 +146,8 @@ func (m *model) generate(r *reply, sampler *sampler, limit int) (sum manifest.Ha
 	return manifest.Hash(digest.Sum(nil)), nil
 }
 
-// A reply passes tokens to the parent as pieces, and counts them.
+// A reply turns the tokens that the model generates into pieces, sends those to the parent process,
+// and counts the tokens.
 type reply struct {
 	engine.Result
 	parent  *parent

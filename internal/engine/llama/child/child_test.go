@@ -142,7 +142,7 @@ func TestTheArenaGivesWayToOtherPrograms(t *testing.T) {
 		t.Errorf("with no memory to spare, experts %v are readable", readable(a))
 	}
 	a.spareBytes = func() int64 { return -1 }
-	a.giveWay()
+	a.shrinkUnderPressure()
 	if !bytes.Equal(readable(a), []byte{1, 2}) {
 		t.Errorf("with memory short, experts %v are readable", readable(a))
 	}
@@ -210,7 +210,7 @@ func TestOnlyALargeBatchIsCancelledAtAGate(t *testing.T) {
 	for tokens, want := range map[int64]error{smallBatchTokens: nil, largeBatchTokens: errCancelled} {
 		picks := new(tensor)
 		picks.reshape(2, tokens)
-		if _, err := e.admit(routing{picks: picks}, func() {}); !errors.Is(err, want) {
+		if _, err := e.loadPicked(routing{picks: picks}, func() {}); !errors.Is(err, want) {
 			t.Errorf("a batch of %d tokens gave %v, want %v", tokens, err, want)
 		}
 	}
@@ -231,7 +231,7 @@ func TestCut(t *testing.T) {
 			prompt = append(append(prompt, make([]token, length-1)...), 1)
 		}
 		var sizes []int
-		for _, b := range cut(prompt, test.minTokens, 512, func(t token) bool { return t == 1 }) {
+		for _, b := range splitIntoBatches(prompt, test.minTokens, 512, func(t token) bool { return t == 1 }) {
 			sizes = append(sizes, len(b))
 		}
 		if !slices.Equal(sizes, test.want) {

@@ -12,17 +12,18 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 )
 
-var errNotPublished = errors.New("the manifest and the model's header disagree about it")
+var errLayoutMismatch = errors.New("the model's manifest and its header disagree about where it is stored")
 
-// A denseStream takes the headers and the dense tensors out of the dense slices,
-// holding only a few at a time.
+// A denseStream copies the headers and the dense tensors out of a model's dense slices, keeping
+// only a few slices in memory at a time.
 type denseStream struct {
 	layout   *manifest.Layout
 	fetch    fetcher
 	expected []expectation
 }
 
-// An expectation is a range of the stream that someone wants, piece by piece, and can give back.
+// An expectation is a range of the dense stream that has a destination, such as a tensor. Its set
+// function stores a piece of the range there, and get reads a piece back.
 type expectation struct {
 	start, end int64
 	set, get   transfer
@@ -31,8 +32,8 @@ type expectation struct {
 // A transfer copies a piece to or from the place where a range is kept. The offset is within the range.
 type transfer func(piece []byte, offset int64)
 
-// readHeaders returns the header that the model would have in one file, and where
-// each tensor really is.
+// readHeaders reads the headers of all the model's files. It returns one merged header, as if the
+// model were a single file, and each tensor's position in the real files.
 func (d *denseStream) readHeaders() (*gguf.Header, map[string]manifest.Extent, error) {
 	var metadata gguf.Metadata
 	var tensors []gguf.Tensor
@@ -61,7 +62,8 @@ func (d *denseStream) readHeaders() (*gguf.Header, map[string]manifest.Extent, e
 	return header, extents, err
 }
 
-// retain keeps a copy of a range that llama.cpp does not, so that rebuild has it.
+// retain keeps a copy of a range of the model that llama.cpp does not keep, such as a header, so
+// that rebuild can use it.
 func (d *denseStream) retain(e manifest.Extent) error {
 	kept := make([]byte, e.Length)
 	set := func(piece []byte, offset int64) { copy(kept[offset:], piece) }
@@ -69,20 +71,23 @@ func (d *denseStream) retain(e manifest.Extent) error {
 	return d.expect(e, set, get)
 }
 
-// expect has deliver pass a range of a file to set, and has rebuild take it from get.
+// expect registers a range of one of the model's files. Later, deliver passes that range's bytes to
+// set, and rebuild reads them back through get.
 func (d *denseStream) expect(e manifest.Extent, set, get transfer) error {
 	start, ok := d.layout.DenseOffset(e)
 	if !ok {
-		return errNotPublished
+		return errLayoutMismatch
 	}
 	d.expected = append(d.expected, expectation{start, start + e.Length, set, get})
 	return nil
 }
 
-// deliver reads the whole stream once.
+// deliver fetches every dense slice, and passes its bytes to the destinations that expect has
+// registered.
 func (d *denseStream) deliver() error {
 	buffers := sync.Pool{New: func() any { return new([]byte) }}
-	var setting sync.Mutex // a GPU's backend takes one call at a time
+	// This lock serializes the calls of set, because a GPU's backend takes one call at a time.
+	var setting sync.Mutex
 	return d.fetch(d.layout.DenseSlices(), func(slice int, read reader) error {
 		buf := buffers.Get().(*[]byte)
 		defer buffers.Put(buf)
@@ -106,7 +111,8 @@ func (d *denseStream) rebuild(slice int) []byte {
 	return data
 }
 
-// eachPiece visits the parts of a slice's data that are expected, with their offsets in the expected ranges.
+// eachPiece calls visit for each part of a slice's data that lies in a registered range, with that
+// part's offset in the range.
 func (d *denseStream) eachPiece(slice int, data []byte, visit func(e expectation, piece []byte, offset int64)) {
 	start := d.layout.DenseSliceOffset(slice)
 	for _, e := range d.expected {
@@ -118,10 +124,12 @@ func (d *denseStream) eachPiece(slice int, data []byte, visit func(e expectation
 	}
 }
 
-// A streamReader reads the stream onwards from an offset.
+// A streamReader reads a model's dense stream from some offset onwards, fetching one slice at a
+// time.
 type streamReader struct {
 	stream *denseStream
-	offset int64 // of the end of rest
+	// offset is the position in the dense stream just after the bytes in rest.
+	offset int64
 	rest   bytes.Reader
 }
 

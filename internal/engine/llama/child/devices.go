@@ -20,16 +20,18 @@ func (l *library) chooseGPU(settings ipc.Settings) (*device, error) {
 	if gpu != nil || settings.GPULayers == 0 {
 		return gpu, nil
 	}
-	// An integrated GPU is seldom faster than the CPU, so it has to be asked for.
+	// An integrated GPU is used only if the user asks for GPU layers, because it is seldom faster
+	// than the CPU. See ipc.Settings.GPULayers.
 	gpu = l.best(deviceIntegratedGPU)
 	if gpu == nil {
-		return nil, errors.New("layers were to go on a GPU, but llama.cpp finds none; is its Vulkan driver installed?")
+		return nil, errors.New("--gpu-layers asks for a GPU, but llama.cpp finds none; is its Vulkan driver installed?")
 	}
 	return gpu, nil
 }
 
-// best returns the device of a kind that has the most memory, or nil. Vulkan lists NVIDIA's
-// cards too, but whoever has installed CUDA means it to be used.
+// best returns the device of a given kind that has the most memory, or nil if there is none. It
+// prefers CUDA devices: Vulkan lists NVIDIA's cards too, but a user who has installed CUDA wants it
+// to be used.
 func (l *library) best(kind int32) (best *device) {
 	rank := func(d *device) int64 {
 		if l.registryName(l.deviceRegistry(d)) == "CUDA" {
@@ -51,7 +53,8 @@ func (l *library) totalMemory(d *device) int64 {
 	return int64(total)
 }
 
-// machineWith describes this machine, or this container, with a GPU that may be nil.
+// machineWith returns the CPUs and memory that this process may use, together with those of a GPU,
+// which may be nil.
 func (l *library) machineWith(gpu *device) machine {
 	m := machine{cpus: runtime.GOMAXPROCS(0), ramBytes: ipc.UsableRAM(l.totalMemory(l.deviceOfType(deviceCPU)))}
 	if gpu != nil {
@@ -61,8 +64,8 @@ func (l *library) machineWith(gpu *device) machine {
 	return m
 }
 
-// spareRAMBytes returns how much more can be taken before other programs suffer, which is
-// negative if they do already.
+// spareRAMBytes returns how much more RAM this process can take while leaving 5% of the machine's
+// free. It is negative if less than that is free already.
 func spareRAMBytes() int64 {
 	ram, err := mem.VirtualMemory()
 	if err != nil {

@@ -10,48 +10,61 @@ import (
 	"unsafe"
 )
 
-// draftTokens is how many tokens a draft adds to the one that has stopped, if the wait lasts so long.
+// draftTokens is the most tokens that a draft computes beyond the one that is waiting for an
+// expert.
 const draftTokens = 4
 
-var errDraftOver = errors.New("the experts that a draft was waiting for have come")
+var errDraftOver = errors.New("running ahead was stopped, because the experts that the reply was waiting for have arrived")
 
-// An expecter has the slices fetched that a pass needs and those that it is guessed to, in place of any earlier
-// ones. It returns at once, with those that are not on the disk. The guesses are in the order of their use.
+// An expecter starts to prefetch the slices that a pass needs and those that later passes are
+// guessed to need, replacing the lists of the call before. The guesses are in the order in which
+// they would be used. It returns at once, with the slices that are not on the disk yet.
 type expecter func(needed, guessed []int) (absent []int)
 
-// A drafter uses the time for which a token of a reply would wait for the network.
+// A drafter uses the time that a reply would spend waiting for the network to guess which experts
+// it will need next.
 //
-// When a pass picks an expert that is not on the disk, it runs on as a draft, in which every expert that is not in
-// memory gives zeros. A few more tokens follow. Whatever they pick is fetched. As soon as the awaited expert
-// has come, the draft is taken out of the context, and the pass is made again in earnest. So a draft decides
-// only what is fetched early. journal/drafting-ahead.md says how often it is right, and what that gains.
+// When a pass picks an expert that is not on the disk, it continues as a draft, in which every
+// expert that is not in memory gives zeros. The draft goes on for a few more tokens, and the
+// experts that it picks are prefetched. As soon as the awaited expert arrives, the draft is removed
+// from the context, and the pass is repeated with the real experts. So a draft affects only what is
+// fetched early, and never the reply. journal/drafting-ahead.md says how often it is right, and
+// what that gains.
 type drafter struct {
 	model   *model
 	expect  expecter
 	guesses guesses
 	payoff  payoff
 
-	// These describe the pass in progress.
-	position int       // of its token
-	canUndo  bool      // so it may turn into a draft
-	stalled  bool      // it has picked an expert that is not on the disk
-	awaited  []int     // the experts that turned it into a draft, or nil if it is none
-	turnedAt time.Time // when they did
-	blanks   []int     // the experts whose places hold zeros for it
+	// position is the position in the conversation of the token that the current pass computes.
+	position int
+	// canUndo means that the current pass could be undone, and so may turn into a draft.
+	canUndo bool
+	// stalled means that the current pass has picked an expert that is not on the disk.
+	stalled bool
+	// awaited lists the missing experts that turned the current pass into a draft. It is nil if the
+	// pass is not a draft.
+	awaited []int
+	// turnedAt is when the current pass turned into a draft.
+	turnedAt time.Time
+	// blanks lists the experts whose places in the arena the draft has filled with zeros.
+	blanks []int
 }
 
-// canDraft reports whether a draft could be taken back without a trace. Restoring a checkpoint moves the tokens
-// of a sliding window, and experts on a GPU have a gate of their own, which would fetch whatever a draft picked.
+// canDraft reports whether this model can run drafts and undo them exactly. A recurrent model with
+// a sliding window cannot, because restoring a checkpoint reorders the window's tokens. Nor can a
+// model with experts on a GPU, because the GPU's gate would wait for whatever a draft picked.
 func (m *model) canDraft() bool {
 	movesWindow := m.recurrent && m.windowed
 	expertsOnGPU := m.firstGPUExperts < m.layers-1
 	return m.experts != nil && !m.Settings.NoDraft && !movesWindow && !expertsOnGPU
 }
 
-// active reports whether the pass in progress is a draft. A nil drafter makes none.
+// active reports whether the current pass is a draft. It returns false for a nil drafter.
 func (d *drafter) active() bool { return d != nil && d.awaited != nil }
 
-// evaluate is like the model's, for a token that a sampler has chosen. At most room more tokens may follow it.
+// evaluate adds one chosen token to the conversation, as model.evaluate does, and runs a draft if
+// that has to wait for an expert. The reply has room for at most room more tokens.
 func (d *drafter) evaluate(next token, chooser *sampler, room int) error {
 	m := d.model
 	m.experts.drafter = d
@@ -60,7 +73,8 @@ func (d *drafter) evaluate(next token, chooser *sampler, room int) error {
 	began := time.Now()
 	position := int(m.lastPosition(m.memory(m.context), 0)) + 1
 	d.position = position
-	// A recurrent state must be copied beforehand, which is worth it only while passes stall.
+	// To undo a draft in a recurrent model, its state must be saved beforehand. That is worth the
+	// time only if the previous pass had to wait for an expert.
 	d.canUndo = d.payoff.allows() && (!m.recurrent || d.stalled)
 	d.stalled = false
 	var checkpoint []byte
@@ -83,7 +97,8 @@ func (d *drafter) evaluate(next token, chooser *sampler, room int) error {
 	return m.evaluate([]token{next})
 }
 
-// runOn adds tokens to a draft. They are drawn with the random numbers that the reply will get, so they are mostly the reply's.
+// runOn extends a draft by up to the given number of tokens. It samples them with the same random
+// numbers that the real reply will use, so they are mostly the same tokens.
 func (d *drafter) runOn(reply *sampler, tokens int) {
 	m := d.model
 	twin := reply.clone()
@@ -100,7 +115,7 @@ func (d *drafter) runOn(reply *sampler, tokens int) {
 	}
 }
 
-// undo ends a draft, and takes the context back to a position.
+// undo ends a draft, and removes its tokens from the context, from the given position on.
 func (d *drafter) undo(position int, checkpoint []byte) error {
 	m := d.model
 	d.position = position
@@ -110,13 +125,14 @@ func (d *drafter) undo(position int, checkpoint []byte) error {
 		return err
 	}
 	if !m.restore(checkpoint, recurrentOnly) || !m.dropFrom(position) {
-		return fmt.Errorf("%w; try --no-draft", m.failure("take back a draft"))
+		return fmt.Errorf("%w; try --no-draft", m.failure("take back a draft (tokens computed ahead to guess which experts to fetch)"))
 	}
 	return nil
 }
 
-// admit is told of a layer's picks before they are computed. It reports whether the pass is a draft, which needs nothing brought in.
-func (d *drafter) admit(picked []int) (isDraft bool, err error) {
+// notePicks is called with the experts that a layer picked, before they are used. It reports
+// whether the pass is a draft, in which case the caller must not wait for absent experts.
+func (d *drafter) notePicks(picked []int) (isDraft bool, err error) {
 	arena := d.model.experts.arena
 	lacking := slices.DeleteFunc(slices.Clone(picked), func(slice int) bool { return !arena.lacks(slice) })
 	if d.active() {
@@ -134,14 +150,15 @@ func (d *drafter) admit(picked []int) (isDraft bool, err error) {
 	return true, arena.blank(lacking)
 }
 
-// consider takes the picks of a real pass, and turns that into a draft if it would have to wait for the network.
+// consider is called with the experts that a real pass picked, and those of them that are not in
+// memory. It turns the pass into a draft if any must come from the network.
 func (d *drafter) consider(picked, lacking []int) {
 	if len(picked) == 0 {
 		return
 	}
 	layout := d.model.experts.layout
 	first, _ := layout.Expert(layout.Layer(picked[0]), 0)
-	d.payoff.judged(d.guesses.settle(d.position, first+layout.Experts(), picked))
+	d.payoff.judged(d.guesses.resolve(d.position, first+layout.Experts(), picked))
 	if len(lacking) == 0 {
 		return
 	}
@@ -156,11 +173,13 @@ func (d *drafter) consider(picked, lacking []int) {
 	}
 }
 
-// guess takes the picks of a draft that are not in memory, and ends the draft if the wait is over.
+// guess prefetches the experts that a draft picked and that are not in memory. It returns
+// errDraftOver if the awaited experts have arrived.
 func (d *drafter) guess(lacking []int) error {
 	fresh := d.guesses.add(d.position, without(lacking, d.awaited))
 	absent := d.expect(d.awaited, d.guesses.slices())
-	// A guess at what the disk has already can neither gain nor cost anything.
+	// Drop the guesses that are already on the disk. They fetch nothing, so they should count as
+	// neither right nor wrong.
 	d.guesses.remove(without(fresh, absent))
 	if len(among(d.awaited, absent)) == 0 {
 		return errDraftOver

@@ -14,20 +14,25 @@ import (
 // has its matrix from each of the layer's stacks, one after another.
 type stack struct {
 	*tensor
-	layer  int
-	first  int   // the slice of expert 0, which the others follow
-	offset int64 // of the matrix in a slice
-	// inArena, unless the stack is on the GPU, is the same tensor with each matrix in its expert's place.
-	// The tensor that llama.cpp knows points to nothing readable.
+	layer int
+	// first is the index of the slice that holds the layer's expert 0. The other experts' slices
+	// follow it.
+	first int
+	// offset is where this stack's matrix begins within each expert's slice.
+	offset int64
+	// inArena is a copy of the tensor whose data points at the experts' places in the arena. It is
+	// nil for a stack on the GPU. The original tensor, which llama.cpp knows, points at unreadable
+	// memory.
 	inArena *tensor
 }
 
 func (s *stack) matrixBytes() int64 { return s.strides[2] }
 
-// matrix returns the stack's part of a slice.
+// matrix returns the part of an expert's slice that belongs to this stack.
 func (s *stack) matrix(slice []byte) []byte { return slice[s.offset:][:s.matrixBytes()] }
 
-// experts is what the gates in front of the CPU and the GPU have in common.
+// experts holds the state that the CPU's gate and the GPU's gate share, for loading experts on
+// demand.
 type experts struct {
 	lib       *library
 	layout    *manifest.Layout
@@ -35,32 +40,41 @@ type experts struct {
 	used      *usage
 	cancelled func() bool
 	stacks    map[*tensor]*stack
-	byAddress map[uintptr]*stack // those that are in RAM, by where llama.cpp believes them to be
-	mulMatID  int32              // the operation on experts, whose sources are a stack, activations and picks
+	// byAddress finds a stack that is in RAM by the address at which llama.cpp believes its data to
+	// be.
+	byAddress map[uintptr]*stack
+	// mulMatID is ggml's number for the operation that multiplies by experts. Its sources are a
+	// stack, the activations and the router's picks.
+	mulMatID int32
 
-	tables  []*table
-	getRows int32 // the operation on a table, whose sources are the table and a list of rows
+	tables []*table
+	// getRows is ggml's number for the operation that reads a lookup table. Its sources are the
+	// table and a list of rows.
+	getRows int32
 
 	// drafter is set during a pass that is a draft, or may turn into one.
 	drafter *drafter
 
-	// While rehearsing, every expert and every table gives zeros and nothing is fetched.
-	rehearsing bool
-	// err says why the last graph failed, which a status cannot.
+	// inDryRun means that the model is being tested at load time. Every expert and every lookup
+	// table then gives zeros, and nothing is fetched.
+	inDryRun bool
+	// err is the reason why the last graph failed. It is kept here because ggml passes on only a
+	// status code.
 	err error
 }
 
-// adopt records a stack, given where it lies in the model's files.
-func (e *experts) adopt(t *tensor, layer int, whole manifest.Extent) (*stack, error) {
+// register records a tensor as one of a layer's stacks of experts, given where it lies in the
+// model's files.
+func (e *experts) register(t *tensor, layer int, whole manifest.Extent) (*stack, error) {
 	first, ok := e.layout.Expert(layer, 0)
 	if !ok || t.dims[2] != int64(e.layout.Experts()) {
-		return nil, errNotPublished
+		return nil, errLayoutMismatch
 	}
 	s := &stack{tensor: t, layer: layer, first: first}
 	parts := e.layout.Extents(first)
 	at := slices.Index(parts, manifest.Extent{File: whole.File, Offset: whole.Offset, Length: s.matrixBytes()})
 	if at < 0 {
-		return nil, errNotPublished
+		return nil, errLayoutMismatch
 	}
 	for _, part := range parts[:at] {
 		s.offset += part.Length
@@ -69,17 +83,19 @@ func (e *experts) adopt(t *tensor, layer int, whole manifest.Extent) (*stack, er
 	return s, nil
 }
 
-// usedBy returns the stack by which a node multiplies, or nil. To do anything else with
-// a stack is an error, since there is no telling which experts that would read.
+// usedBy returns the stack of experts by which a graph's node multiplies, or nil. It returns an
+// error if the node uses a stack in any other way, because it is then unknown which experts the
+// node would read.
 func (e *experts) usedBy(node *tensor) (used *stack, err error) {
 	count := int64(e.layout.Experts())
 	for i, source := range &node.sources {
-		// This is asked of thousands of nodes for each token, so the cheap tests come first.
+		// This runs for thousands of nodes for each token, so the cheap tests come before the map
+		// lookup.
 		if source == nil || source.dims[2] != count || e.stacks[source] == nil {
 			continue
 		}
 		if i != 0 || node.op != e.mulMatID {
-			return nil, fmt.Errorf("this architecture's routing cannot be followed: %v uses %v without naming experts", node, source)
+			return nil, fmt.Errorf("kestrel cannot run this architecture, because it cannot tell which experts to fetch: %v uses %v without naming experts", node, source)
 		}
 		if node.flags&flagCompute != 0 {
 			used = e.stacks[source]
@@ -98,12 +114,14 @@ func (e *experts) tableReadBy(node *tensor) (*table, error) {
 	return nil, nil
 }
 
-// picked reads a computed tensor of picks, and returns the distinct slices that it names.
+// picked reads a router's output tensor, which must have been computed, and returns the distinct
+// slices of the experts that it picked.
 func (e *experts) picked(layer int, picks *tensor) ([]int, error) {
 	if picks.dims[1] == 0 {
 		return nil, nil
 	}
-	// The picks are often a view of the first columns of a wider tensor.
+	// Use the tensor's stride for the row width, because the picks are often a view of the first
+	// columns of a wider tensor.
 	width := picks.strides[1] / 4
 	table := make([]int32, (picks.dims[1]-1)*width+picks.dims[0])
 	e.lib.tensorGet(picks, (*byte)(unsafe.Pointer(&table[0])), 0, 4*int64(len(table)))
@@ -114,7 +132,7 @@ func (e *experts) picked(layer int, picks *tensor) ([]int, error) {
 	return e.slicesOf(layer, numbers)
 }
 
-// slicesOf returns the distinct slices of some of a layer's experts, in order.
+// slicesOf converts a layer's expert numbers into slice indexes, sorted and without duplicates.
 func (e *experts) slicesOf(layer int, numbers []int32) (wanted []int, err error) {
 	const none = -1
 	seen := make([]bool, e.layout.Experts())
@@ -135,7 +153,8 @@ func (e *experts) slicesOf(layer int, numbers []int32) (wanted []int, err error)
 	return wanted, nil
 }
 
-// status turns the outcome of a graph into what ggml expects, and keeps the reason.
+// status converts the result of computing a graph into a ggml status code, and saves any error in
+// e.err.
 func (e *experts) status(err error) uintptr {
 	if err != nil {
 		e.err = err
@@ -144,7 +163,8 @@ func (e *experts) status(err error) uintptr {
 	return statusSuccess
 }
 
-// A routing is one use of a layer's router. The multiplications by its stacks share one.
+// A routing is one output of a layer's router. All of the layer's multiplications by experts use
+// the same one.
 type routing struct {
 	layer int
 	picks *tensor

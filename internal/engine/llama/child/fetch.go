@@ -15,23 +15,28 @@ import (
 )
 
 const (
-	// maxReaders is how many slices are read and verified at once. One core does that more slowly than a disk reads.
+	// maxReaders is how many slices are read and verified at once. Several are needed because one
+	// core verifies more slowly than a disk reads.
 	maxReaders = 8
-	// maxReads is how often a slice may prove unreadable in one fetch before the disk is given up on.
+	// maxReads is how many times reading one slice may fail before the fetch fails.
 	maxReads = 4
 )
 
-var errNoSlices = errors.New("the slices could not be had") // The parent knows why.
+// errNoSlices means that the parent process could not supply some slices. The parent knows why, and
+// reports that reason instead.
+var errNoSlices = errors.New("the slices could not be had")
 
-// A fetcher gets slices, and calls take for each, several at a time.
-// If take returns an error, it is called again for that slice.
+// A fetcher gets slices onto the disk, and calls take for each, several at a time. If take returns
+// an error, the slice is fetched again and take is called again.
 type fetcher func(slices []int, take func(slice int, read reader) error) error
 
-// A reader fills a buffer of the slice's size, and verifies it there. After an error, the buffer may hold anything.
+// A reader reads a slice into a buffer of the slice's size, and verifies it there. After an error,
+// the buffer's contents must not be used.
 type reader func(buf []byte) error
 
 func (p *parent) fetch(wanted []int, take func(slice int, read reader) error) error {
-	failures := make(map[int]int) // by slice
+	// failures counts the failed reads of each slice.
+	failures := make(map[int]int)
 	var unreadable []int
 	for len(wanted) > 0 {
 		located := p.remembered(wanted)
@@ -56,8 +61,8 @@ func (p *parent) fetch(wanted []int, take func(slice int, read reader) error) er
 	return nil
 }
 
-// remembered returns where some slices were last found, or nil unless it knows that of all. A place
-// that is out of date costs only a failed read, since whatever is read there is verified.
+// remembered returns where the wanted slices were last found on disk, or nil if any has no known
+// location. A stale location costs only a failed read, since whatever is read there is verified.
 func (p *parent) remembered(wanted []int) (located []manifest.Location) {
 	for _, slice := range wanted {
 		location, ok := p.locations[slice]
@@ -69,7 +74,8 @@ func (p *parent) remembered(wanted []int) (located []manifest.Location) {
 	return located
 }
 
-// ask has the parent fetch some slices, and returns the locations of the first ones.
+// ask has the parent process fetch some slices, and returns their locations on disk. It may return
+// locations for only the first few.
 func (p *parent) ask(wanted, unreadable []int) []manifest.Location {
 	p.send(ipc.Event{Need: &ipc.Need{Slices: wanted, Unreadable: unreadable, Used: p.used.unreported()}})
 	located := (<-p.supplies).Located
@@ -81,7 +87,8 @@ func (p *parent) ask(wanted, unreadable []int) []manifest.Location {
 	return located
 }
 
-// takeAll calls take for the first slices, which are those that have been located, and returns each one's error.
+// takeAll calls take, in parallel, for each of the wanted slices that has a location, and returns
+// each call's error.
 func takeAll(wanted []int, located []manifest.Location, take func(slice int, read reader) error) []error {
 	errs := make([]error, len(located))
 	var readers errgroup.Group
@@ -92,11 +99,12 @@ func takeAll(wanted []int, located []manifest.Location, take func(slice int, rea
 			return nil
 		})
 	}
-	_ = readers.Wait() // The errors are in errs.
+	// Wait always returns nil, because each goroutine stores its error in errs.
+	_ = readers.Wait()
 	return errs
 }
 
-// expect is an expecter.
+// expect implements expecter, by asking the parent process to prefetch the slices.
 func (p *parent) expect(needed, guessed []int) (absent []int) {
 	nothingToFetch := len(guessed) == 0 && p.remembered(needed) != nil
 	if nothingToFetch && !p.expecting {

@@ -12,12 +12,11 @@ import (
 
 var errBackend = errors.New("llama.cpp could not compute a graph")
 
-// A cpuGate stands in front of the CPU backend, and brings in experts and the rows of
-// lookup tables just before they are used.
+// A cpuGate hooks llama.cpp's CPU backend, and loads experts and the rows of lookup tables just
+// before they are used.
 //
-// It reads the router's picks from the very operation that uses them, at a
-// moment when all earlier nodes have been computed. So it needs to know nothing
-// of how an architecture routes, nor on which device.
+// It reads the router's picks from the operation that uses them, once all earlier nodes have been
+// computed. So it does not need to know how an architecture chooses experts, or on which device.
 type cpuGate struct {
 	*experts
 	compute computer
@@ -25,10 +24,11 @@ type cpuGate struct {
 	freeCores func(*backend)
 }
 
-// A computer is a backend's own function for computing a graph.
+// A computer is the function with which a backend computed a graph before it was hooked.
 type computer func(*backend, *graph) int32
 
-// run computes some nodes, which are part of a graph or stand in for it.
+// run computes a list of nodes as if they were a graph, taking the graph's other settings from
+// whole.
 func (compute computer) run(b *backend, whole *graph, nodes []*tensor) error {
 	if len(nodes) > 0 && compute(b, whole.part(nodes)) != statusSuccess {
 		return errBackend
@@ -36,7 +36,8 @@ func (compute computer) run(b *backend, whole *graph, nodes []*tensor) error {
 	return nil
 }
 
-// onNewBackend has change called on every backend that is made for a device from now on.
+// onNewBackend arranges for change to be called on every backend that is created for a device from
+// now on.
 func onNewBackend(d *device, change func(*backend)) {
 	var initBackend func(*device, uintptr) *backend
 	purego.RegisterFunc(&initBackend, d.initBackend)
@@ -57,12 +58,12 @@ func (g *cpuGate) install(cpu *device) {
 	})
 }
 
-// pass computes a graph in parts, each of which begins with a new set of picks.
+// pass computes a graph in parts. It stops before each use of newly picked experts, to load them.
 func (g *cpuGate) pass(b *backend, whole *graph) error {
 	var (
 		nodes    = unsafe.Slice(whole.nodes, whole.nodeCount)
 		computed int
-		admitted routing
+		loaded   routing
 	)
 	for i, node := range nodes {
 		t, err := g.tableReadBy(node)
@@ -90,34 +91,35 @@ func (g *cpuGate) pass(b *backend, whole *graph) error {
 		defer func() { node.sources[0] = s.tensor }()
 
 		next := routing{s.layer, node.sources[2]}
-		if next == admitted {
+		if next == loaded {
 			continue
 		}
 		if err := g.compute.run(b, whole, nodes[computed:i]); err != nil {
 			return err
 		}
-		if g.rehearsing {
+		if g.inDryRun {
 			node.zero()
 			computed = i + 1
 			continue
 		}
 		computed = i
-		admitted = next
-		if _, err := g.admit(next, func() { g.freeCores(b) }); err != nil {
+		loaded = next
+		if _, err := g.loadPicked(next, func() { g.freeCores(b) }); err != nil {
 			return err
 		}
 	}
 	return g.compute.run(b, whole, nodes[computed:])
 }
 
-// lookUp computes some nodes, of which the last looks up rows in a table.
+// lookUp computes a list of nodes whose last one reads a lookup table. It fetches the rows that are
+// needed before computing that one.
 func (g *cpuGate) lookUp(b *backend, whole *graph, nodes []*tensor, t *table) error {
 	last := len(nodes) - 1
 	if err := g.compute.run(b, whole, nodes[:last]); err != nil {
 		return err
 	}
 	lookup := nodes[last]
-	if g.rehearsing || g.drafter.active() {
+	if g.inDryRun || g.drafter.active() {
 		lookup.zero()
 		return nil
 	}
@@ -132,10 +134,11 @@ func (g *cpuGate) lookUp(b *backend, whole *graph, nodes []*tensor, t *table) er
 	return g.compute.run(b, whole, nodes[last:])
 }
 
-// admit brings into the arena all the experts that a batch's tokens picked, in one ask.
-// If any are absent, it first calls beforeFetch.
-func (e *experts) admit(r routing, beforeFetch func()) (wanted []int, err error) {
-	// Stopping in the middle of a pass loses the conversation, but finishing a large batch can take minutes.
+// loadPicked loads into the arena all the experts that a batch's tokens picked in one layer, with a
+// single request. If any are not in memory, it first calls beforeFetch.
+func (e *experts) loadPicked(r routing, beforeFetch func()) (wanted []int, err error) {
+	// Act on a cancellation here only during a large batch, which can take minutes. Stopping in the
+	// middle of a pass discards the cached conversation.
 	if r.picks.dims[1] > smallBatchTokens && e.cancelled() {
 		return nil, errCancelled
 	}
@@ -144,7 +147,7 @@ func (e *experts) admit(r routing, beforeFetch func()) (wanted []int, err error)
 		return nil, err
 	}
 	if e.drafter != nil {
-		if isDraft, err := e.drafter.admit(wanted); isDraft || err != nil {
+		if isDraft, err := e.drafter.notePicks(wanted); isDraft || err != nil {
 			return wanted, err
 		}
 	}

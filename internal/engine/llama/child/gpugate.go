@@ -9,18 +9,19 @@ import (
 	"github.com/ebitengine/purego"
 )
 
-// errAbsentExpert fails a batch that used an expert that was not on the GPU.
+// errAbsentExpert means that a batch was computed with an expert that was not on the GPU, so its
+// result must be discarded.
 var errAbsentExpert = errors.New("an expert was used before it had reached the GPU")
 
-// A gpuGate stands in front of the GPU's backend.
+// A gpuGate hooks llama.cpp's GPU backend, and uploads experts before they are used.
 //
-// A GPU has no unreadable pages: an absent expert is zeros there. So the GPU copies every
-// pick into a log as it goes, and a batch fails if the log names an absent expert. That is
-// the guard against a wrong answer, whatever else the gate does.
+// GPU memory cannot be made unreadable, so an absent expert silently reads as zeros. The GPU
+// therefore copies every pick into a log as it goes, and a batch fails if the log names an absent
+// expert. That check prevents a wrong answer, even if the rest of the gate has a bug.
 //
-// A careful pass stops at each incomplete layer to bring in what it picked. The stops cost
-// half as much as computing does, so an optimistic pass makes none. If that fails, the caller
-// undoes it and tries again, carefully: see decodeOnGPU.
+// A careful pass stops at each layer that is not wholly on the GPU, to upload the experts that it
+// picked. Those stops cost half as much as the computing does, so an optimistic pass makes none. If
+// an optimistic pass fails, decodeOnGPU undoes it and repeats it carefully.
 type gpuGate struct {
 	*experts
 	resident *residents
@@ -29,7 +30,8 @@ type gpuGate struct {
 	compute  computer
 
 	optimistic bool
-	nodes      []*tensor // those that pass has yet to compute
+	// nodes lists the graph's nodes that pass has collected but not yet sent to the GPU.
+	nodes []*tensor
 }
 
 func (g *gpuGate) install(gpu *device) {
@@ -52,12 +54,13 @@ func (g *gpuGate) pass(b *backend, whole *graph) error {
 	)
 	for _, node := range unsafe.Slice(whole.nodes, whole.nodeCount) {
 		s, err := g.usedBy(node)
+		picksMayBeAbsent := s != nil && !g.inDryRun && !g.resident.complete(s.layer)
 		switch {
 		case err != nil:
 		case node.op == g.mulMatID && g.streamer.awaits(node.sources[0]):
 			changed = true
 			err = g.stream(b, whole, node)
-		case s != nil && !g.rehearsing && !g.resident.complete(s.layer) && last != routing{s.layer, node.sources[2]}:
+		case picksMayBeAbsent && last != routing{s.layer, node.sources[2]}:
 			last = routing{s.layer, node.sources[2]}
 			changed = true
 			err = g.watch(b, whole, last)
@@ -70,7 +73,8 @@ func (g *gpuGate) pass(b *backend, whole *graph) error {
 	switch {
 	case g.streamer.awaitsAny():
 		return errAbsentExpert
-	case !changed && g.compute(b, whole) != statusSuccess: // as it is, which lets a backend reuse its work
+	// A graph that needed no changes is passed on as it is, which lets the backend reuse its work on it.
+	case !changed && g.compute(b, whole) != statusSuccess:
 		return errBackend
 	case !changed:
 		return nil
@@ -79,14 +83,14 @@ func (g *gpuGate) pass(b *backend, whole *graph) error {
 	return g.compute.run(b, whole, g.nodes)
 }
 
-// submit has the nodes so far computed, without waiting for them.
+// submit sends the nodes collected so far to the GPU, without waiting for them to be computed.
 func (g *gpuGate) submit(b *backend, whole *graph) error {
 	err := g.compute.run(b, whole, g.nodes)
 	g.nodes = g.nodes[:0]
 	return err
 }
 
-// stream copies from RAM the experts that a node is about to use.
+// stream copies the experts that a node is about to use from RAM to the GPU.
 func (g *gpuGate) stream(b *backend, whole *graph, node *tensor) error {
 	if err := g.submit(b, whole); err != nil {
 		return err
@@ -95,7 +99,8 @@ func (g *gpuGate) stream(b *backend, whole *graph, node *tensor) error {
 	return g.streamer.fill(b, node.sources[0], node.sources[2])
 }
 
-// watch has a layer's picks logged and, in a careful pass, brings them in first.
+// watch adds a node that logs the experts that a layer picks. In a careful pass, it also waits for
+// those picks, and uploads the experts that are missing.
 func (g *gpuGate) watch(b *backend, whole *graph, r routing) error {
 	copier, err := g.log.add(r)
 	if err != nil {
@@ -115,8 +120,9 @@ func (g *gpuGate) watch(b *backend, whole *graph, r routing) error {
 	return g.resident.ensure(wanted)
 }
 
-// audit empties the log, and fails unless every expert in it is on the GPU. It must follow each batch, before
-// the logits are used. Waiting here and not in pass lets the log and the logits leave the GPU together.
+// audit empties the log of picks, and returns an error unless every expert in it is on the GPU. It
+// must be called after each batch, before the logits are used. Waiting for the log here, and not in
+// pass, lets the log and the logits be copied from the GPU together.
 func (g *gpuGate) audit() error {
 	defer g.log.reset()
 	for layer, picks := range g.log.read() {

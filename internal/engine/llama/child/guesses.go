@@ -15,7 +15,8 @@ func (g guess) compare(other guess) int {
 	return cmp.Or(cmp.Compare(g.position, other.position), cmp.Compare(g.slice, other.slice))
 }
 
-// guesses lists those that no real pass has come to yet, in the order in which one will. A slice is listed once.
+// guesses lists the guesses that no real pass has confirmed or refuted yet, in the order in which
+// passes will reach them. Each slice is listed at most once.
 type guesses []guess
 
 func (g guesses) slices() []int {
@@ -26,7 +27,8 @@ func (g guesses) slices() []int {
 	return all
 }
 
-// add lists some picks, and returns those that were not listed before.
+// add records the experts that a draft picked for the token at a position, and returns those that
+// were not listed before.
 func (g *guesses) add(position int, picked []int) (fresh []int) {
 	for _, slice := range picked {
 		if i := slices.IndexFunc(*g, func(old guess) bool { return old.slice == slice }); i >= 0 {
@@ -44,8 +46,10 @@ func (g *guesses) remove(unwanted []int) {
 	*g = slices.DeleteFunc(*g, func(old guess) bool { return slices.Contains(unwanted, old.slice) })
 }
 
-// settle takes a real pass's picks in the layer that ends before a slice. It removes the guesses that were right, and those that it has passed.
-func (g *guesses) settle(position, endSlice int, picked []int) (right, wrong int) {
+// resolve compares the guesses with the experts that a real pass picked in one layer, whose slices
+// end just before endSlice. It removes and counts the guesses that were right. It also removes the
+// other guesses for this or an earlier point in the reply, and counts them as wrong.
+func (g *guesses) resolve(position, endSlice int, picked []int) (right, wrong int) {
 	before := len(*g)
 	g.remove(picked)
 	right = before - len(*g)
@@ -55,30 +59,37 @@ func (g *guesses) settle(position, endSlice int, picked []int) (right, wrong int
 }
 
 const (
-	// maxBalance bounds a payoff's account, so that it soon follows a change. Drafts stop when it is that far overdrawn.
+	// maxBalance limits a payoff's balance in both directions, so that old results are soon
+	// forgotten. Drafts pause when the balance falls below -maxBalance.
 	maxBalance = 16
-	// restPasses is how long they then stop for.
-	restPasses = 64
+	// pausePasses is how many passes are made without drafts, once drafts have proved to cost more
+	// than they save.
+	pausePasses = 64
 )
 
-// A payoff stops drafts that do not pay. It keeps an account whose unit is one wait for the network. A right guess
-// saves about one. A wrong guess takes the link for about as long, and each draft costs the layers that are computed twice.
+// A payoff pauses drafts when they cost more time than they save. It keeps a balance, measured in
+// waits for the network. A right guess saves about one wait. A wrong guess costs about one, because
+// it occupies the link. Each draft also costs the time of the layers that are computed twice.
 type payoff struct {
 	balance float64
-	wait    time.Duration // the longest of the recent drafts, which last no longer than their waits
-	resting int           // passes to go
+	// wait estimates how long one wait for the network takes. It is the longest of the recent
+	// drafts, since a draft ends when its wait does.
+	wait time.Duration
+	// pausedPasses is how many more passes must go by before drafts resume.
+	pausedPasses int
 }
 
 // allows reports whether the next pass may turn into a draft.
 func (p *payoff) allows() bool {
-	if p.resting > 0 {
-		p.resting--
+	if p.pausedPasses > 0 {
+		p.pausedPasses--
 		return false
 	}
 	return true
 }
 
-// drafted books a draft that lasted for a while, and whose pass has to repeat some work.
+// drafted charges the balance for one draft, given the time of the work that its pass must repeat,
+// and how long the draft lasted.
 func (p *payoff) drafted(repeated, lasted time.Duration) {
 	p.wait = max(lasted, p.wait*7/8, time.Microsecond)
 	p.add(-float64(repeated) / float64(p.wait))
@@ -90,6 +101,6 @@ func (p *payoff) add(waits float64) {
 	p.balance = min(p.balance+waits, maxBalance)
 	if p.balance < -maxBalance {
 		p.balance = 0
-		p.resting = restPasses
+		p.pausedPasses = pausePasses
 	}
 }

@@ -17,7 +17,7 @@ func TestGuessesAreKeptInTheOrderOfUseUntilTheyArePassed(t *testing.T) {
 	if got := g.slices(); !slices.Equal(got, []int{12, 13, 25, 5}) {
 		t.Errorf("the guesses are %v", got)
 	}
-	if right, wrong := g.settle(7, 20, []int{11, 12}); right != 1 || wrong != 1 || !slices.Equal(g.slices(), []int{25, 5}) {
+	if right, wrong := g.resolve(7, 20, []int{11, 12}); right != 1 || wrong != 1 || !slices.Equal(g.slices(), []int{25, 5}) {
 		t.Errorf("%d were right and %d wrong, which left %v", right, wrong, g)
 	}
 }
@@ -43,7 +43,7 @@ func TestDraftsStopForAWhileWhenTheyDoNotPay(t *testing.T) {
 				p.judged(test.right, test.wrong)
 			}
 		}
-		triesNowAndThen := drafts > passes/restPasses && drafts < passes/5
+		triesNowAndThen := drafts > passes/pausePasses && drafts < passes/5
 		if test.pays && drafts != passes || !test.pays && !triesNowAndThen {
 			t.Errorf("%s: %d of %d passes drafted", test.name, drafts, passes)
 		}

@@ -4,24 +4,26 @@ package child
 
 import "slices"
 
-// mostCheckpoints limits the copies of a recurrent state, which has up to 200 MB.
-const mostCheckpoints = 6
+// maxCheckpoints limits how many copies of a recurrent model's state are kept. Each can take up to
+// 200 MB.
+const maxCheckpoints = 6
 
 // An evaluatedBatch is a part of the last prompt that is still in the context.
 type evaluatedBatch struct {
 	tokens []token
-	end    int // in the prompt
+	// end is the position in the prompt just after the batch's last token.
+	end int
 	// used lists the slices that this batch used and no earlier batch did.
 	used []int
 	// checkpoint, if not nil, is the state of the recurrent layers after the batch.
 	checkpoint []byte
 }
 
-// read evaluates a prompt, and returns how many of its tokens were there from the last one.
+// read evaluates a prompt, and returns how many of its tokens were cached from an earlier prompt.
 func (m *model) read(prompt []token) (cached int, err error) {
-	batches := cut(prompt, m.minBatchTokens(), m.batchTokens, m.words.isControl)
+	batches := splitIntoBatches(prompt, m.minBatchTokens(), m.batchTokens, m.words.isControl)
 	m.switchTo(batches)
-	m.rewind(shared(m.history, batches))
+	m.rewind(sharedBatches(m.history, batches))
 	cached = tokensIn(m.history)
 	for _, remembered := range m.history {
 		m.used.add(remembered.used)
@@ -30,7 +32,7 @@ func (m *model) read(prompt []token) (cached int, err error) {
 		if m.cancelled() {
 			return cached, errCancelled
 		}
-		if err := m.settleWindow(); err != nil {
+		if err := m.reloadWindow(); err != nil {
 			return cached, err
 		}
 		usedBefore := len(m.used.order)
@@ -49,11 +51,13 @@ func (m *model) read(prompt []token) (cached int, err error) {
 	return cached, nil
 }
 
-// settleWindow returns to the latest checkpoint, if that includes a sliding window. Restoring one moves the
-// window's tokens to other places, and so changes the order in which attention adds them up. A prompt that
-// is evaluated afresh must therefore do before each batch what one that resumes there would.
-func (m *model) settleWindow() error {
-	if !m.recurrent || !m.windowed || len(m.history) == 0 {
+// reloadWindow restores the latest checkpoint, in a model whose checkpoints include a sliding
+// window. Restoring reorders the window's tokens, which changes the order in which attention sums
+// them, and so the last bits of the logits. Doing it before every batch makes a prompt that is
+// evaluated from scratch give the same logits as one that resumes from a checkpoint.
+func (m *model) reloadWindow() error {
+	checkpointsHaveWindow := m.recurrent && m.windowed
+	if !checkpointsHaveWindow || len(m.history) == 0 {
 		return nil
 	}
 	batches := len(m.history)
@@ -63,22 +67,25 @@ func (m *model) settleWindow() error {
 	return nil
 }
 
-// minBatchTokens trades the speed of a prompt that has many messages, which is best in full
-// batches, against how much of it the next turn has to evaluate again.
+// minBatchTokens is how long a batch must be before it may end at the end of a message. Longer
+// batches evaluate a prompt faster. Shorter ones let the next turn reuse more of it, because only
+// whole batches are reused.
 func (m *model) minBatchTokens() int {
 	if m.gpu != nil {
-		return 512 // A batch takes nearly as long there whatever its size.
+		// On a GPU, a small batch takes nearly as long as a large one.
+		return 512
 	}
 	return 384
 }
 
-// cut divides a prompt into batches. One that has fewer than maxTokens ends after a control token, which
-// is where messages end, if either the batch or the message has minTokens.
+// splitIntoBatches divides a prompt into batches of at most maxTokens. A batch ends early after a
+// control token, which is where messages end, if either the batch or the message has at least
+// minTokens.
 //
-// The last bits of a logit depend on how the tokens before it were batched. Each
-// cut depends only on the tokens before it, and only whole batches are ever
-// reused, so a reply depends on its conversation and not on earlier chats.
-func cut(prompt []token, minTokens, maxTokens int, isControl func(token) bool) (batches [][]token) {
+// The last bits of a logit depend on how the tokens before it were batched. Each boundary depends
+// only on the tokens before it, and only whole batches are ever reused, so a reply depends on its
+// conversation and not on earlier chats.
+func splitIntoBatches(prompt []token, minTokens, maxTokens int, isControl func(token) bool) (batches [][]token) {
 	var batchStart, messageStart int
 	for i, t := range prompt {
 		end := i + 1
@@ -95,9 +102,9 @@ func cut(prompt []token, minTokens, maxTokens int, isControl func(token) bool) (
 	return batches
 }
 
-// shared counts the batches with which both a prompt and a history begin. The prompt's
-// last never counts, since its logits are needed.
-func shared(history []evaluatedBatch, batches [][]token) (n int) {
+// sharedBatches counts the batches at the start of a prompt that are the same as in a history. It
+// never counts the prompt's last batch, which must be evaluated again to get its logits.
+func sharedBatches(history []evaluatedBatch, batches [][]token) (n int) {
 	for n < min(len(history), len(batches)-1) && slices.Equal(history[n].tokens, batches[n]) {
 		n++
 	}
@@ -111,20 +118,22 @@ func tokensIn(history []evaluatedBatch) int {
 	return history[len(history)-1].end
 }
 
-// rewind takes the context back to the end of its first n batches, or further if it must.
-// Attention layers can drop any tokens, but recurrent ones can only return to a checkpoint.
+// rewind takes the context back to the end of its first n batches. A recurrent model can only
+// return to a checkpoint, so it may go back further. If rewinding fails, the context is emptied.
 func (m *model) rewind(n int) {
 	m.undo = nil
 	for m.recurrent && n > 0 && m.history[n-1].checkpoint == nil {
 		n--
 	}
 	m.history = slices.Delete(m.history, n, len(m.history))
-	if n == 0 || !m.restore(m.history[n-1].checkpoint, recurrentOnly) || !m.dropFrom(tokensIn(m.history)) {
+	rewound := n > 0 && m.restore(m.history[n-1].checkpoint, recurrentOnly) && m.dropFrom(tokensIn(m.history))
+	if !rewound {
 		m.forget()
 	}
 }
 
-// saveState returns a copy of the part of the context that the flags name, or nil.
+// saveState returns a copy of the part of the context that the flags select, or nil if it cannot be
+// copied.
 func (m *model) saveState(sequence int32, flags uint32) []byte {
 	size := m.stateBytes(m.context, sequence, flags)
 	state := make([]byte, size)
@@ -134,41 +143,46 @@ func (m *model) saveState(sequence int32, flags uint32) []byte {
 	return state
 }
 
-// restore takes back what saveState returned with the same flags, if anything, and reports whether it could.
+// restore loads a state that saveState returned with the same flags, and reports whether it
+// succeeded. A nil state needs no loading, and counts as a success.
 func (m *model) restore(state []byte, flags uint32) bool {
 	return state == nil || m.setState(m.context, state, uint64(len(state)), 0, flags) > 0
 }
 
-// dropFrom removes the tokens from a position on, and reports whether it could.
+// dropFrom removes from the context the token at a position and all later ones, and reports whether
+// it succeeded.
 func (m *model) dropFrom(position int) bool {
 	memory := m.memory(m.context)
 	return m.removeTokens(memory, 0, int32(position), -1) && int(m.lastPosition(memory, 0)) == position-1
 }
 
-// forget empties the conversation.
+// forget removes the whole conversation from the context.
 func (m *model) forget() {
 	m.clearMemory(m.memory(m.context), true)
 	m.history = nil
 	m.undo = nil
 }
 
-// checkpoint saves the state after the latest batch.
+// checkpoint saves the state of the recurrent layers after the latest batch, so that a later prompt
+// can resume from there.
 func (m *model) checkpoint() {
-	thin(m.history)
+	dropCheckpoint(m.history)
 	m.history[len(m.history)-1].checkpoint = m.saveState(0, recurrentOnly)
 }
 
-// thin makes room for a checkpoint, if need be. The next
-// turn usually resumes from one of the latest, which stay. The others are kept spread out,
-// for a conversation that is edited, or that shares only its system message.
-func thin(history []evaluatedBatch) {
-	saved := []*evaluatedBatch{{}} // the empty conversation needs no checkpoint
+// dropCheckpoint deletes one of a history's checkpoints if it has maxCheckpoints already. It keeps
+// the latest ones, because the next turn usually resumes from one of those. It keeps the others
+// evenly spread, for a conversation that is edited, or that shares only its system message.
+func dropCheckpoint(history []evaluatedBatch) {
+	// The first element stands for the empty conversation, which can always be returned to without
+	// a checkpoint.
+	saved := []*evaluatedBatch{{}}
 	for i := range history {
 		if history[i].checkpoint != nil {
 			saved = append(saved, &history[i])
 		}
 	}
-	if len(saved) <= mostCheckpoints {
+	if len(saved) <= maxCheckpoints {
 		return
 	}
 	gapWithout := func(i int) int { return saved[i+1].end - saved[i-1].end }

@@ -15,7 +15,8 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/engine/llama/libs"
 )
 
-// library is the part of llama.cpp's and ggml's interface that we use.
+// A library holds the functions of llama.cpp and ggml that this package calls. The symbols method
+// gives each one's name in C.
 type library struct {
 	backendInit                        func()
 	loadBackends                       func(dir string)
@@ -85,14 +86,15 @@ type library struct {
 	cloneSampler                       func(samplerHandle) samplerHandle
 	freeSampler                        func(samplerHandle)
 
-	// These belong to the CPU's backend, which is loaded later than the rest.
+	// createPool and setPool belong to the CPU's backend, so they are looked up only after the
+	// backends have been loaded.
 	createPool func(*threadPoolParams) uintptr
 	setPool    func(cpu *backend, pool uintptr)
 
 	find func(symbol string) (uintptr, error)
 
-	// kept holds what C keeps pointers to. Nothing is ever freed: the process
-	// runs one model, and exits.
+	// kept pins the Go values that C code keeps pointers to. They are never unpinned, because the
+	// process runs one model and then exits.
 	kept runtime.Pinner
 
 	mu         sync.Mutex
@@ -182,7 +184,7 @@ func openLibrary(dir string) (*library, error) {
 		return nil, err
 	}
 	path := build.Main(dir)
-	// Otherwise a failed assertion starts a debugger.
+	// Without this variable, ggml starts a debugger when one of its assertions fails.
 	if err := os.Setenv("GGML_NO_BACKTRACE", "1"); err != nil {
 		return nil, err
 	}
@@ -210,14 +212,16 @@ func openLibrary(dir string) (*library, error) {
 	return l, nil
 }
 
-// log keeps the first of a run of errors: the rest only say that it was fatal.
+// log receives llama.cpp's log messages. It keeps only the first error, because the later ones just
+// say that it was fatal.
 func (l *library) log(level int32, text *byte, _ uintptr) uintptr {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if level == logLevelError && l.firstError == "" {
 		l.firstError = strings.Join(strings.Fields(goString(text)), " ")
 	}
-	return 0 // on Windows, every callback must return something
+	// The result is unused, but on Windows every callback must return a value.
+	return 0
 }
 
 // takeError returns the first error logged since the last call.
@@ -233,7 +237,7 @@ func (l *library) failure(what string) error {
 	return fmt.Errorf("llama.cpp could not %s: %s", what, cmp.Or(l.takeError(), "it gave no reason"))
 }
 
-// keep lets C hold on to a list, and returns its address.
+// keep pins a list in memory so that C code can keep a pointer to it, and returns that pointer.
 func keep[T any](l *library, list ...T) *T {
 	l.kept.Pin(&list[0])
 	return &list[0]
@@ -241,7 +245,7 @@ func keep[T any](l *library, list ...T) *T {
 
 func (l *library) cString(s string) *byte { return keep(l, append([]byte(s), 0)...) }
 
-// op returns the number of one of ggml's operations.
+// op returns the number of the ggml operation with a given name.
 func (l *library) op(name string) (op int32) {
 	for l.opName(op) != name {
 		op++
@@ -249,8 +253,8 @@ func (l *library) op(name string) (op int32) {
 	return op
 }
 
-// newThreadPool returns threads that stay up between graphs. Without them ggml
-// starts and joins its threads at each of the gate's stops.
+// newThreadPool creates a pool of threads that stay alive between graphs. Without one, ggml would
+// start and join its threads each time that a gate stops to load experts.
 func (l *library) newThreadPool(threads int) uintptr {
 	params := new(threadPoolParams)
 	l.initPoolParams(params, int32(threads))
@@ -264,7 +268,8 @@ func (l *library) pausePool(cpu *backend, pool uintptr) {
 	l.setPool(cpu, pool)
 }
 
-// pinnedBytes returns RAM to and from which a GPU copies fastest, or nil.
+// pinnedBytes allocates page-locked RAM, which a GPU copies to and from fastest. It returns nil if
+// that fails.
 func (l *library) pinnedBytes(gpu *device, size int64) []byte {
 	buffer := l.allocate(cmp.Or(l.pinnedBufferType(gpu), l.cpuBufferType()), size)
 	if buffer == 0 {

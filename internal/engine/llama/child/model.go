@@ -15,9 +15,10 @@ import (
 )
 
 const (
-	// The names that gguf.ExpertLayer accepts, and their small companions, which
-	// on a GPU would cost a round trip between each two of an expert's matrices.
-	expertsPattern    = `(?!ffn_norm_exps).*_exps\.weight$`
+	// expertsPattern matches the names of the tensors that hold experts, as gguf.ExpertLayer does.
+	expertsPattern = `(?!ffn_norm_exps).*_exps\.weight$`
+	// companionsPattern matches the experts' small biases and scales. They stay in RAM with their
+	// experts, because on a GPU they would cost a round trip between each two of an expert's matrices.
 	companionsPattern = `.*_exps\.(bias|scale)$`
 )
 
@@ -27,34 +28,44 @@ type model struct {
 	ipc.Load
 	metadata gguf.Metadata
 	plan
-	gpu *device // nil if none is used
+	// gpu is the GPU that the model runs on, or nil if it runs only on the CPU.
+	gpu *device
 
-	used      *usage
-	cancelled func() bool // reports whether the current command has been
+	used *usage
+	// cancelled reports whether the parent process has cancelled the current command.
+	cancelled func() bool
 
-	// These are nil for a whole file, and gpuGate is also nil without a GPU.
+	// dense, experts and gpuGate load weights on demand, so they are nil for a model that was
+	// loaded from a whole file. gpuGate is also nil if there is no GPU.
 	dense   *denseStream
 	experts *experts
 	gpuGate *gpuGate
 
-	// cleanPasses counts the latest passes that found all their experts on the GPU.
+	// cleanPasses counts how many passes in a row have found all of their experts on the GPU.
 	cleanPasses int
-	// undo, if not nil, is where an optimistic pass that fails goes back to.
+	// undo is the point that the context returns to if an optimistic pass fails. It is nil while
+	// passes are not optimistic.
 	undo *undoPoint
-	// cannotUndo is set once going back has failed, after which no pass is optimistic.
+	// cannotUndo is set if undoing an optimistic pass has ever failed. No pass is optimistic after
+	// that.
 	cannotUndo bool
 
-	handle      modelHandle
-	context     contextHandle
-	pool        uintptr // of threads
+	handle  modelHandle
+	context contextHandle
+	// pool is ggml's pool of threads that compute on the CPU.
+	pool        uintptr
 	words       vocabulary
 	template    *dialect.Template
 	recommended engine.Sampling
 
-	recurrent bool // some layers are
-	windowed  bool // some layers attend only to a sliding window
-	history   []evaluatedBatch
-	parked    []parkedConversation // the oldest first
+	// recurrent means that some layers keep a state from which tokens cannot be removed, so going
+	// back needs a checkpoint.
+	recurrent bool
+	// windowed means that some layers attend only to a sliding window of recent tokens.
+	windowed bool
+	history  []evaluatedBatch
+	// parked holds the conversations that are saved outside the context, oldest first.
+	parked []parkedConversation
 }
 
 func load(cmd ipc.Load, p *parent) (m *model, err error) {
@@ -63,7 +74,8 @@ func load(cmd ipc.Load, p *parent) (m *model, err error) {
 	if err != nil {
 		return nil, err
 	}
-	m.takeError() // of GPU backends that have no driver here
+	// Discard the errors from GPU backends that have no driver on this machine.
+	m.takeError()
 	m.gpu, err = m.chooseGPU(cmd.Settings)
 	if err != nil {
 		return nil, err
@@ -80,7 +92,7 @@ func load(cmd ipc.Load, p *parent) (m *model, err error) {
 		err = m.openContext()
 	}
 	if err == nil && m.experts != nil {
-		err = m.rehearse()
+		err = m.dryRun()
 	}
 	return m, err
 }
@@ -116,7 +128,7 @@ func (m *model) makePlan(metadata gguf.Metadata, tensors []gguf.Tensor) {
 	}
 }
 
-// device says where the model is.
+// device describes, for the user, the CPU or GPU that the model runs on.
 func (m *model) device() string {
 	switch {
 	case m.gpu == nil:
@@ -127,7 +139,8 @@ func (m *model) device() string {
 	return fmt.Sprintf("%s (%d of %d layers, %d with their experts)", m.deviceName(m.gpu), m.gpuLayers, m.layers, m.layers-1-m.firstGPUExperts)
 }
 
-// loadFailure adds advice, since the plan cannot know what other programs have taken of a GPU.
+// loadFailure returns an error for a step of loading that failed. With a GPU it adds advice, since
+// the likely cause is that other programs have taken some of the GPU's memory.
 func (m *model) loadFailure(what string) error {
 	if m.gpu == nil {
 		return m.failure(what)
@@ -135,7 +148,9 @@ func (m *model) loadFailure(what string) error {
 	return fmt.Errorf("%w; if %s is short of memory, lower --gpu-experts or --context", m.failure(what), m.device())
 }
 
-// params are the same for a whole file and a paged model, but for the buffers of the experts in RAM.
+// params returns llama.cpp's parameters for loading the model. A whole file and a model that is
+// fetched on demand get the same ones, except for inRAM, which is the buffer type for the experts
+// in RAM.
 func (m *model) params(inRAM *bufferType) modelParams {
 	p := m.modelDefaults()
 	p.devices = keep(m.library, m.gpu, nil)
@@ -149,7 +164,8 @@ func (m *model) params(inRAM *bufferType) modelParams {
 	}
 	p.overrides = keep(m.library, append(overrides, override{})...)
 	if !m.Stock {
-		// Both would move weights to other buffers as they load, reading every expert.
+		// Turn off repacking and the GPU's host buffers. Both would move weights to other buffers
+		// as they load, which reads every expert. See ipc.Load.Stock.
 		p.repack = false
 		p.noHost = true
 	}
@@ -161,10 +177,14 @@ func (m *model) openContext() (err error) {
 	p.contextTokens = uint32(m.contextTokens)
 	p.batchTokens = uint32(m.batchTokens)
 	p.microBatchTokens = p.batchTokens
-	p.maxOutputs = 1 // Otherwise room is set aside for the logits of every token of a batch, which is gigabytes.
+	// Only the last token of a batch needs logits. By default, llama.cpp reserves room for those of
+	// every token, which takes gigabytes.
+	p.maxOutputs = 1
 	p.threads = int32(m.threads)
 	p.batchThreads = int32(m.threads)
-	p.opOffload = m.gpu != nil // only the GPU has a gate that can supply it with experts from RAM
+	// Offload large batches only if there is a GPU in the plan, because only that GPU has a gate to
+	// supply it with experts from RAM.
+	p.opOffload = m.gpu != nil
 	m.context = m.newContext(m.handle, p)
 	if m.context == 0 {
 		return m.loadFailure(fmt.Sprintf("make a context of %d tokens", m.contextTokens))
@@ -172,7 +192,8 @@ func (m *model) openContext() (err error) {
 	m.pool = m.newThreadPool(m.threads)
 	m.attachPool(m.context, m.pool, m.pool)
 
-	// DeepSeek V4's attention compresses old tokens, and so cannot drop them either.
+	// Treat DeepSeek V4 as recurrent. Its attention compresses old tokens, so they cannot be
+	// removed from the context one by one.
 	arch, _ := m.metadata.String(gguf.KeyArchitecture)
 	compresses := strings.HasPrefix(arch, "deepseek4")
 	m.recurrent = m.isHybrid(m.handle) || m.isRecurrent(m.handle) || compresses
@@ -191,7 +212,8 @@ func (m *model) openContext() (err error) {
 // evaluate appends tokens to the conversation, and computes the logits of the last.
 func (m *model) evaluate(tokens []token) error { return m.forgetAfter(m.compute(tokens)) }
 
-// forgetAfter empties the conversation if a pass has failed, since some layers have then seen its tokens and some have not.
+// forgetAfter empties the conversation if err is not nil, and returns err. After a failed pass the
+// context is inconsistent, because some layers have seen the new tokens and some have not.
 func (m *model) forgetAfter(err error) error {
 	if err != nil {
 		m.forget()

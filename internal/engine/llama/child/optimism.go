@@ -7,26 +7,29 @@ import (
 	"slices"
 )
 
-// recurrentUndoTokens is how often the state of recurrent layers is saved while passes are optimistic.
-// Saving it takes about as long as a token, and going back to it repeats half this many on average.
-// Optimism waits for as many clean passes, so it is used only while misses are rare enough to pay for that.
+// recurrentUndoTokens is how many tokens apart the state of recurrent layers is saved while passes
+// are optimistic. Saving takes about as long as computing a token, and undoing a pass repeats half
+// this many tokens on average. Passes become optimistic only after this many in a row have found
+// all their experts on the GPU, so that misses are rare enough to be worth that cost.
 const recurrentUndoTokens = 48
 
 // An undoPoint is a place in the conversation to which the context can return.
 type undoPoint struct {
 	position int
-	// state is that of the recurrent layers. Attention layers need none, since they can drop tokens.
+	// state is the saved state of the recurrent layers. Attention layers need none, since tokens
+	// can simply be removed from them.
 	state []byte
 	// since lists the tokens that have been evaluated after the point, one at a time.
 	since []token
 }
 
-// decodeOnGPU guesses that a token's experts are all on the GPU, if those of the tokens before it were.
-// A wrong guess is undone, and the token is evaluated again with the gate's stops.
+// decodeOnGPU evaluates tokens on the GPU. If recent tokens found all their experts there, it makes
+// an optimistic pass, which does not stop to check for them. If that pass turns out to have used an
+// absent expert, it is undone and repeated with the stops.
 func (m *model) decodeOnGPU(tokens []token) error {
 	g := m.gpuGate
 	uploads := g.resident.uploads
-	g.optimistic = m.worthGuessing(tokens) && m.renewUndoPoint()
+	g.optimistic = m.worthOptimisticPass(tokens) && m.renewUndoPoint()
 	err := m.decodeOnce(tokens)
 	if errors.Is(err, errAbsentExpert) && g.optimistic {
 		err = m.undoLastPass()
@@ -41,34 +44,42 @@ func (m *model) decodeOnGPU(tokens []token) error {
 		m.undo = nil
 	}
 	m.cleanPasses++
-	if err != nil || g.rehearsing || g.resident.uploads != uploads {
+	clean := err == nil && !g.inDryRun && g.resident.uploads == uploads
+	if !clean {
 		m.cleanPasses = 0
 	}
 	return err
 }
 
-func (m *model) worthGuessing(tokens []token) bool {
+func (m *model) worthOptimisticPass(tokens []token) bool {
 	switch {
 	case m.cannotUndo:
 		return false
 	case len(tokens) > 1:
-		return false // The stops are nothing beside a batch, and a wrong guess would cost all of it.
+		// In a batch, the stops take a negligible share of the time, and a miss would repeat the
+		// whole batch.
+		return false
 	case m.gpuGate.resident.allComplete():
-		return false // There are no stops to save.
+		// Every expert is on the GPU already, so a careful pass makes no stops either.
+		return false
 	case !m.recurrent:
 		return m.cleanPasses > 0
 	case m.windowed:
-		return false // Going back would change the logits: see settleWindow.
+		// Restoring a checkpoint would change this model's logits, as reloadWindow explains.
+		return false
 	case m.firstGPUExperts > 0:
-		return false // Experts on the CPU make the stops matter little, and repeating tokens expensive.
+		// With some experts on the CPU, the stops matter little, and repeating tokens is expensive.
+		return false
 	default:
 		return m.cleanPasses >= recurrentUndoTokens
 	}
 }
 
-// renewUndoPoint makes sure that there is a recent one, and reports whether it could.
+// renewUndoPoint makes sure that there is a recent undo point, saving a new one if need be. It
+// reports whether it succeeded.
 func (m *model) renewUndoPoint() bool {
-	if m.recurrent && m.undo != nil && len(m.undo.since) < recurrentUndoTokens {
+	isRecent := m.undo != nil && len(m.undo.since) < recurrentUndoTokens
+	if m.recurrent && isRecent {
 		return true
 	}
 	m.undo = &undoPoint{position: int(m.lastPosition(m.memory(m.context), 0)) + 1}

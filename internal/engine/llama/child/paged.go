@@ -14,7 +14,8 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 )
 
-// loadPaged loads a model of which only the dense slices are at hand.
+// loadPaged loads a model from its manifest. It fetches the dense slices now, and arranges for
+// experts to be fetched when they are picked.
 func (m *model) loadPaged(raw []byte, fetch fetcher) error {
 	published, err := manifest.Parse(raw, manifest.Sum(raw))
 	if err != nil {
@@ -36,9 +37,9 @@ func (m *model) loadPaged(raw []byte, fetch fetcher) error {
 	for _, t := range tensors {
 		extent := extents[t.String()]
 		if layer, ok := gguf.ExpertLayer(t.String()); ok {
-			err = m.adopt(t, layer, extent)
+			err = m.registerStack(t, layer, extent)
 		} else if pages, ok := published.Table(extent); ok {
-			err = m.adoptTable(t, pages, fetch)
+			err = m.registerTable(t, pages, fetch)
 		} else {
 			err = m.expect(t, extent)
 		}
@@ -49,7 +50,8 @@ func (m *model) loadPaged(raw []byte, fetch fetcher) error {
 	return m.dense.deliver()
 }
 
-// recall returns a slice from memory, for the parent to write back to a disk that has lost it.
+// recall returns a slice from memory, so that the parent process can write it back to a disk that
+// has lost it.
 func (m *model) recall(slice int) ([]byte, error) {
 	arena := m.experts.arena
 	switch {
@@ -92,9 +94,10 @@ func (m *model) installGates(layout *manifest.Layout, fetch fetcher) error {
 	return nil
 }
 
-// adopt hands a stack of experts to the arena, or to the GPU's gate.
-func (m *model) adopt(t *tensor, layer int, extent manifest.Extent) error {
-	s, err := m.experts.adopt(t, layer, extent)
+// registerStack records a tensor of experts, and connects it to the arena or, if its layer's
+// experts are on the GPU, to the GPU's gate.
+func (m *model) registerStack(t *tensor, layer int, extent manifest.Extent) error {
+	s, err := m.experts.register(t, layer, extent)
 	switch {
 	case err != nil:
 		return err
@@ -106,25 +109,28 @@ func (m *model) adopt(t *tensor, layer int, extent manifest.Extent) error {
 		s.inArena.strides[3] = s.inArena.strides[2] * t.dims[2]
 		m.experts.byAddress[t.data] = s
 	case m.isHost(t.buffer):
-		return errors.New("the GPU cannot compute with it; try --gpu-experts 0")
+		return errors.New("the GPU does not support this tensor; try --gpu-experts 0")
 	default:
-		m.gpuGate.resident.adopt(s)
+		m.gpuGate.resident.register(s)
 	}
 	return nil
 }
 
-func (m *model) adoptTable(t *tensor, pages manifest.Table, fetch fetcher) error {
-	adopted, err := newTable(m.library, t, pages, fetch, m.used)
+func (m *model) registerTable(t *tensor, pages manifest.Table, fetch fetcher) error {
+	registered, err := newTable(m.library, t, pages, fetch, m.used)
 	if err != nil {
 		return err
 	}
-	m.experts.tables = append(m.experts.tables, adopted)
+	m.experts.tables = append(m.experts.tables, registered)
 	return nil
 }
 
-// expect arranges for a dense tensor to be filled, wherever it lives.
+// expect registers a dense tensor to be filled when the dense slices are delivered, whether it is
+// in RAM or on the GPU.
 func (m *model) expect(t *tensor, extent manifest.Extent) error {
-	extent.Length = m.tensorBytes(t) // An older manifest has a lookup table here, which may be padded.
+	// Use llama.cpp's size for the tensor. In an older manifest a lookup table counts as dense, and
+	// the file may have padding rows that llama.cpp leaves out.
+	extent.Length = m.tensorBytes(t)
 	if m.isHost(t.buffer) {
 		before := t.data % uintptr(os.Getpagesize())
 		preferHugePages(bytesAt(t.data-before, int64(before)+extent.Length))
@@ -134,8 +140,8 @@ func (m *model) expect(t *tensor, extent manifest.Extent) error {
 	return m.dense.expect(extent, set, get)
 }
 
-// declare has llama.cpp build the model from its header, and returns the tensors,
-// all of them still empty.
+// declare has llama.cpp build the model from its header, and returns the model's tensors, which are
+// allocated but not yet filled.
 func (m *model) declare(header *gguf.Header) (tensors []*tensor, err error) {
 	raw, err := header.MarshalBinary()
 	if err != nil {
@@ -154,7 +160,8 @@ func (m *model) declare(header *gguf.Header) (tensors []*tensor, err error) {
 		return nil, m.loadFailure("load the model")
 	}
 
-	// Loading this way, llama.cpp invents whatever tensors its architecture wants.
+	// When it loads a model this way, llama.cpp creates whatever tensors the architecture needs,
+	// without looking at the header. So check that the model really has each of them.
 	for _, t := range tensors {
 		described, ok := header.Tensor(t.String())
 		if !ok {
@@ -167,8 +174,9 @@ func (m *model) declare(header *gguf.Header) (tensors []*tensor, err error) {
 	return tensors, nil
 }
 
-// matches reports whether a tensor of the model's files can fill one that llama.cpp has declared.
-// Converters pad a lookup table with rows that nothing reads, and llama.cpp then declares fewer.
+// matches reports whether a tensor in the model's files has the right type and size for one that
+// llama.cpp has created. A lookup table may be larger in the file, because converters pad it with
+// rows that nothing reads.
 func (l *library) matches(t *tensor, described gguf.Tensor) bool {
 	if described.Type != gguf.Type(t.kind) {
 		return false
@@ -179,8 +187,9 @@ func (l *library) matches(t *tensor, described gguf.Tensor) bool {
 	return described.Bytes() == l.tensorBytes(t)
 }
 
-// unreadableBuffers returns a buffer type that is like the CPU's, but has only address space.
-// It needs a name of its own, which is how llama.cpp tells buffer types apart.
+// unreadableBuffers returns a buffer type like the CPU's, whose buffers are only reserved address
+// space, so that reading one crashes. It has a name of its own, because llama.cpp tells buffer
+// types apart by name.
 func (l *library) unreadableBuffers() *bufferType {
 	kind := keep(l, *l.cpuBufferType())
 	name := l.cString("Kestrel")
@@ -195,11 +204,12 @@ func (l *library) unreadableBuffers() *bufferType {
 	return kind
 }
 
-// rehearse runs one token through the model without its experts, so that an
-// architecture that the gates cannot follow is refused now and not mid-chat.
-func (m *model) rehearse() error {
-	m.experts.rehearsing = true
-	defer func() { m.experts.rehearsing = false }()
+// dryRun runs one token through the model without its experts. If the gates cannot tell which
+// experts this architecture uses, the model is then refused at load time, and not in the middle of
+// a chat.
+func (m *model) dryRun() error {
+	m.experts.inDryRun = true
+	defer func() { m.experts.inDryRun = false }()
 	defer m.forget()
 	return m.evaluate([]token{0})
 }

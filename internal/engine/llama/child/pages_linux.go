@@ -8,20 +8,23 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// preferHugePages applies to memory that has not been touched yet. Failing to
-// costs only time.
+// preferHugePages asks the kernel to use huge pages for memory that has not been touched yet.
+// Errors are ignored, because ordinary pages are only slower.
 func preferHugePages(pages []byte) { _ = unix.Madvise(pages, unix.MADV_HUGEPAGE) }
 
-// prefault backs memory in one call, instead of a fault for each page. Failing to
-// costs only time.
+// prefault has the kernel allocate a range of memory in one call, instead of with a page fault for
+// each page. Errors are ignored, because the faults are only slower.
 func prefault(pages []byte) { _ = unix.Madvise(pages, unix.MADV_POPULATE_WRITE) }
 
-// movePages puts the memory behind one range behind another of the same size, which saves freeing it and
-// having new pages cleared. The first range stays reserved. Failing to, as before Linux 5.7, costs only time.
+// movePages moves the physical memory behind one address range to another range of the same size.
+// That saves freeing it and having the kernel clear new pages. The first range stays reserved. If
+// the move fails, as it does before Linux 5.7, the second range just gets new pages later.
 func movePages(from, to []byte) {
 	const flags = unix.MREMAP_MAYMOVE | unix.MREMAP_FIXED | unix.MREMAP_DONTUNMAP
 	_, err := unix.MremapPtr(unsafe.Pointer(&from[0]), uintptr(len(from)), unsafe.Pointer(&to[0]), uintptr(len(to)), flags)
 	if err != nil {
-		_ = decommit(to) // The kernel may have unmapped it before failing. If this fails too, so will commit.
+		// Reserve the destination again, because the kernel may have unmapped it before failing. If
+		// this fails too, commit will report an error.
+		_ = decommit(to)
 	}
 }

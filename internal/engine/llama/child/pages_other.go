@@ -2,7 +2,8 @@
 
 package child
 
-// Only Linux takes these hints.
+// These functions only speed up memory allocation, with calls that exist only on Linux. Here they
+// do nothing.
 
 func preferHugePages([]byte) {}
 

@@ -5,17 +5,21 @@ package child
 import "slices"
 
 const (
-	// maxParked leaves room for a conversation beside the several requests that chat programs make after each turn.
+	// maxParked limits the saved conversations. It is enough to keep a user's conversation while
+	// their chat program makes several requests of its own after each turn.
 	maxParked = 8
-	// minParkedTokens is the least that is worth saving. No batch of a shorter conversation could be reused.
+	// minParkedTokens is the length of the shortest conversation that is worth saving. A shorter
+	// one has no complete batch that could be reused.
 	minParkedTokens = 384
 )
 
-// A parkedConversation is one that has been copied out of the context to make way for another.
-// Chat programs ask for a title or for tags between two turns, and users switch between chats.
+// A parkedConversation is a conversation that has been copied out of the context to make room for
+// another, so that it can be resumed without evaluating it again. That is common: chat programs ask
+// for a title or for tags between two turns, and users switch between chats.
 type parkedConversation struct {
 	history []evaluatedBatch
-	state   []byte // as llama.cpp saves it
+	// state is the context's contents, in llama.cpp's own format.
+	state []byte
 }
 
 func (c parkedConversation) bytes() int64 {
@@ -26,8 +30,9 @@ func (c parkedConversation) bytes() int64 {
 	return int64(total)
 }
 
-// switchTo puts in the context whichever conversation shares the most with a prompt.
-// A conversation of which the prompt would discard most is left parked.
+// switchTo loads into the context whichever conversation, current or parked, shares the longest
+// start with a prompt. A conversation that the prompt would mostly discard also stays parked, in
+// case the user returns to it.
 func (m *model) switchTo(batches [][]token) {
 	best := -1
 	bestTokens := sharedTokens(m.history, batches)
@@ -53,16 +58,19 @@ func (m *model) switchTo(batches [][]token) {
 	m.resume(chosen)
 }
 
-// worthParking reports whether a prompt that reuses keptTokens of a history is another conversation, and not its next turn.
+// worthParking reports whether a history should be saved before a prompt that reuses only
+// keptTokens of it. It should if the prompt discards so much that it must be another conversation,
+// and not this one's next turn.
 func worthParking(history []evaluatedBatch, keptTokens int) bool {
 	return tokensIn(history)-keptTokens >= max(keptTokens, minParkedTokens)
 }
 
 func sharedTokens(history []evaluatedBatch, batches [][]token) int {
-	return tokensIn(history[:shared(history, batches)])
+	return tokensIn(history[:sharedBatches(history, batches)])
 }
 
-// park saves the current conversation, in place of the oldest ones if need be. It leaves the context as it is.
+// park saves a copy of the current conversation, and drops the oldest saved ones if they exceed the
+// limits. It does not change the context.
 func (m *model) park() {
 	sequence := m.sequenceToSave()
 	if int64(m.stateBytes(m.context, sequence, wholeState)) > m.parkedBytes {
@@ -83,11 +91,12 @@ func (m *model) park() {
 	}
 }
 
-// sequenceToSave says how to save the context so that every token comes back in its own place.
-// Otherwise attention would add up in another order, which changes the last bits of a logit.
+// sequenceToSave returns the sequence number to give llama.cpp when saving the context, chosen so
+// that every token is restored to the position that it had. Otherwise attention would sum the
+// tokens in another order, which changes the last bits of a logit.
 //
-// Saving one sequence leaves out the tokens that a sliding window has passed. Saving all sequences keeps
-// them. A recurrent model has no need of that, since its window comes back from a checkpoint.
+// Saving one sequence leaves out the tokens that a sliding window has passed. Saving all sequences
+// keeps them. A recurrent model does not need that, since its window is restored from a checkpoint.
 func (m *model) sequenceToSave() int32 {
 	const allSequences = -1
 	if m.windowed && !m.recurrent {

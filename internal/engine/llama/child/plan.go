@@ -12,57 +12,70 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/model/gguf"
 )
 
-// The context that is chosen unasked is within these bounds, unless the model's own limit is lower.
+// When the user does not choose a context size, the engine picks one between these bounds, unless
+// the model's own limit is lower.
 const (
-	leastContextTokens = 8192
-	mostContextTokens  = 131072
+	minContextTokens = 8192
+	maxContextTokens = 131072
 )
 
-// A full batch of a prompt is within these bounds. Each batch reads nearly every expert, and that may
-// be from the disk or over the bus to a GPU, so it is made as large as memory allows.
+// The engine evaluates a prompt in batches whose size is between these bounds. It picks the largest
+// that memory allows, because each batch reads nearly every expert, perhaps from the disk or over
+// the bus to a GPU.
 const (
 	smallBatchTokens = 512
 	largeBatchTokens = 4096
 )
 
 const (
-	// scratchBytes is for the activations of a small batch, and for this program.
+	// scratchBytes is the memory set aside for the activations of a small batch, and for this
+	// program itself.
 	scratchBytes = 384 << 20
-	// maskBytes is what attention's masks take for one token of a batch and one of the context.
+	// maskBytes is the memory that attention masks take for each pair of a token in the batch and a
+	// token in the context.
 	maskBytes = 6
 )
 
-// A shape is what a model needs of memory.
+// A shape summarizes how much memory a model needs.
 type shape struct {
-	trainedTokens   int
-	tokenBytes      int64   // for each token of context
-	activationBytes int64   // for each token of a batch
-	denseBytes      int64   // all weights but the experts and the lookup tables
-	expertBytes     []int64 // by block
+	trainedTokens int
+	// tokenBytes is the memory needed for each token of the context.
+	tokenBytes int64
+	// activationBytes is the memory needed for each token of a batch.
+	activationBytes int64
+	// denseBytes is the size of all weights other than the experts and the lookup tables.
+	denseBytes int64
+	// expertBytes holds the total size of the experts in each block, which is GGUF's word for a
+	// layer.
+	expertBytes []int64
 }
 
-// A machine is where a model is to run. Its sizes are totals, and not what happens to be
-// free, so that every run there makes the same plan and so computes the same logits.
+// A machine describes the hardware that a model is to run on. Its sizes are totals, and not what
+// happens to be free, so that every run on it makes the same plan and so computes the same logits.
 type machine struct {
 	cpus     int
 	ramBytes int64
-	gpuBytes int64 // zero if no GPU is to be used
-	// unified says that the GPU's memory is part of the RAM.
+	// gpuBytes is the size of the GPU's memory, or zero if no GPU is to be used.
+	gpuBytes int64
+	// unified means that the GPU has no memory of its own, and uses part of the RAM.
 	unified bool
 }
 
-// A plan says where each part of a model goes.
+// A plan says which parts of a model go in RAM and which on the GPU, and how much memory each use
+// gets.
 type plan struct {
 	contextTokens int
-	// batchTokens is the most of a prompt that is evaluated at once.
+	// batchTokens is the most tokens of a prompt that are evaluated at once.
 	batchTokens int
-	// The last gpuLayers layers are on the GPU. llama.cpp counts the output as one.
+	// layers is the number of layers in the model, counting the output as one, as llama.cpp does.
+	// The last gpuLayers of them are on the GPU.
 	layers, gpuLayers int
-	// The experts of the blocks from firstGPUExperts on are on the GPU, and the others in RAM.
+	// firstGPUExperts is the first block whose experts are on the GPU. Those of all later blocks
+	// are there too, and those of earlier blocks are in RAM.
 	firstGPUExperts int
-	// arenaBytes limits the experts that are in RAM at once.
+	// arenaBytes limits the total size of the experts that are in RAM at once.
 	arenaBytes int64
-	// parkedBytes limits the conversations that are saved outside the context.
+	// parkedBytes limits the total size of the conversations that are saved outside the context.
 	parkedBytes int64
 	threads     int
 }
@@ -78,23 +91,29 @@ func shapeOf(metadata gguf.Metadata, tensors []gguf.Tensor) shape {
 	for _, t := range tensors {
 		if block, ok := gguf.ExpertLayer(t.Name); ok && block < len(s.expertBytes) {
 			s.expertBytes[block] += t.Bytes()
-		} else if !t.IsLookupTable() { // which is read from the disk, a few rows at a time
+		} else if !t.IsLookupTable() {
+			// A lookup table needs no memory, because it is read from the disk a few rows at a
+			// time.
 			s.denseBytes += t.Bytes()
 		}
 		if strings.HasSuffix(t.Name, ".ssm_out.weight") {
-			attending-- // a recurrent layer's state does not grow
+			// A recurrent layer needs no memory for each token, because its state has a fixed size.
+			attending--
 		}
 	}
 
-	// Some models list the heads layer by layer, and few have more than eight.
+	// Assume eight heads if the metadata has no single number, as when it lists them layer by
+	// layer. Few models have more.
 	heads := cmp.Or(number("attention.head_count_kv"), 8)
 	keyWidth := cmp.Or(number("attention.key_length"), number("embedding_length")/max(number("attention.head_count"), 1))
 	valueWidth := cmp.Or(number("attention.value_length"), keyWidth)
 	if number("attention.key_length_mla") > 0 {
-		valueWidth = 0 // latent attention keeps its values in its keys
+		// Latent attention needs no memory for values, because it stores them in its keys.
+		valueWidth = 0
 	}
 	s.tokenBytes = 2*max(attending, 0)*heads*(keyWidth+valueWidth) + maskBytes*smallBatchTokens
-	// Each picked expert has an output before and after weighting, beside some eight vectors for the rest of a layer.
+	// For each token, every picked expert has two output vectors, one before and one after
+	// weighting. The rest of a layer needs about eight more vectors.
 	s.activationBytes = 4 * number("embedding_length") * (2*number("expert_used_count") + 8)
 	return s
 }
@@ -103,7 +122,8 @@ func newPlan(s shape, m machine, settings ipc.Settings) plan {
 	blocks := len(s.expertBytes)
 	p := plan{layers: blocks + 1, firstGPUExperts: blocks, parkedBytes: m.ramBytes / 8}
 	p.threads = settings.ThreadsFor(s.denseBytes, m.cpus)
-	ramRoom := m.ramBytes*9/10 - scratchBytes // the rest is the system's
+	// Leave a tenth of the RAM to the operating system.
+	ramRoom := m.ramBytes*9/10 - scratchBytes
 	if m.gpuBytes == 0 {
 		p.contextTokens = cmp.Or(settings.ContextTokens, s.contextFor(m.ramBytes/8, ramRoom))
 		p.batchTokens = s.batchFor(p.contextTokens, ramRoom)
@@ -111,7 +131,8 @@ func newPlan(s shape, m machine, settings ipc.Settings) plan {
 		return p
 	}
 
-	// Beside the desktop, a GPU holds one block's experts on their way from RAM.
+	// Leave an eighth of the GPU's memory to the desktop, and room for the experts that are copied
+	// from RAM for one block's multiplication.
 	gpuRoom := m.gpuBytes*7/8 - scratchBytes - slices.Max(append([]int64{0}, s.expertBytes...))/2
 	p.contextTokens = cmp.Or(settings.ContextTokens, s.contextFor(gpuRoom/4, gpuRoom))
 	p.batchTokens = s.batchFor(p.contextTokens, gpuRoom)
@@ -138,19 +159,20 @@ func newPlan(s shape, m machine, settings ipc.Settings) plan {
 	return p
 }
 
-// contextFor returns as many tokens as fit in shareBytes. It settles for fewer if that
-// lets the whole model fit in roomBytes.
+// contextFor returns the largest context, in tokens, that fits in shareBytes. It returns a smaller
+// one if that lets the whole model fit in roomBytes.
 func (s shape) contextFor(shareBytes, roomBytes int64) int {
 	spare := roomBytes - s.denseBytes - s.allExpertBytes()
-	if spare >= leastContextTokens*s.tokenBytes {
+	if spare >= minContextTokens*s.tokenBytes {
 		shareBytes = min(shareBytes, spare)
 	}
-	tokens := min(max(shareBytes/s.tokenBytes/1024*1024, leastContextTokens), mostContextTokens)
-	return min(int(tokens), cmp.Or(s.trainedTokens, leastContextTokens))
+	tokens := min(max(shareBytes/s.tokenBytes/1024*1024, minContextTokens), maxContextTokens)
+	return min(int(tokens), cmp.Or(s.trainedTokens, minContextTokens))
 }
 
-// batchFor returns the largest batch that takes no more than a quarter of what the dense weights and the
-// context leave of roomBytes. It settles for a smaller one if that lets the whole model fit.
+// batchFor returns the size of a batch, in tokens. It is the largest that takes at most a quarter
+// of the memory that is left of roomBytes after the dense weights and the context. If all the
+// experts fit in that memory, the batch instead gets whatever they leave.
 func (s shape) batchFor(contextTokens int, roomBytes int64) int {
 	forExperts := roomBytes - s.denseAndContext(contextTokens)
 	allowed := forExperts / 4
@@ -164,7 +186,8 @@ func (s shape) batchFor(contextTokens int, roomBytes int64) int {
 	return tokens
 }
 
-// batchBytes returns how much more memory a batch takes than a small one.
+// batchBytes returns how much more memory a batch of batchTokens takes than one of
+// smallBatchTokens.
 func (s shape) batchBytes(batchTokens, contextTokens int) int64 {
 	return int64(batchTokens-smallBatchTokens) * (s.activationBytes + maskBytes*int64(contextTokens))
 }
@@ -178,7 +201,8 @@ func (s shape) allExpertBytes() (total int64) {
 
 func (s shape) denseAndContext(tokens int) int64 { return s.denseBytes + int64(tokens)*s.tokenBytes }
 
-// inRAM returns the start of a regular expression for the tensors of the blocks whose experts are in RAM.
+// inRAM returns the start of a regular expression that matches the tensors of the blocks whose
+// experts are in RAM.
 func (p plan) inRAM() string {
 	blocks := []string{"none"}
 	for block := range p.firstGPUExperts {

@@ -8,18 +8,22 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 )
 
-// residents are the experts that belong on the GPU. Each has its place in llama.cpp's own
-// tensors there, is uploaded when it is first picked, and stays.
+// residents tracks the experts that the plan puts on the GPU. Each is uploaded into llama.cpp's own
+// tensors when it is first picked, and is never evicted.
 type residents struct {
 	lib    *library
 	layout *manifest.Layout
 	fetch  fetcher
-	stacks map[int][]*stack // by layer
+	// stacks holds each layer's tensors of experts on the GPU.
+	stacks map[int][]*stack
 
 	buffers sync.Pool
-	mu      sync.Mutex  // a backend takes one upload at a time
-	present []bool      // by slice
-	counts  map[int]int // of those present, by layer
+	// mu serializes uploads, because a backend takes one at a time.
+	mu sync.Mutex
+	// present says, for each slice, whether it has been uploaded to the GPU.
+	present []bool
+	// counts holds, for each layer, the number of its experts that have been uploaded.
+	counts  map[int]int
 	uploads int
 }
 
@@ -30,15 +34,17 @@ func newResidents(l *library, layout *manifest.Layout, fetch fetcher) *residents
 	}
 }
 
-// adopt zeroes a stack. Garbage could give NaNs, and those a pick that is out of range.
-func (r *residents) adopt(s *stack) {
+// register adds a stack of experts on the GPU, and fills it with zeros. If an optimistic pass
+// computed with uninitialized memory, it could get NaNs, which would make a later router pick an
+// expert that does not exist.
+func (r *residents) register(s *stack) {
 	r.lib.tensorFill(s.tensor, 0, 0, r.lib.tensorBytes(s.tensor))
 	r.stacks[s.layer] = append(r.stacks[s.layer], s)
 }
 
 func (r *residents) complete(layer int) bool { return r.counts[layer] == r.layout.Experts() }
 
-// allComplete reports whether every expert that belongs on the GPU is there.
+// allComplete reports whether every expert that the plan puts on the GPU has been uploaded.
 func (r *residents) allComplete() bool { return r.uploads == len(r.stacks)*r.layout.Experts() }
 
 func (r *residents) missing(slices []int) (missing []int) {
@@ -50,7 +56,7 @@ func (r *residents) missing(slices []int) (missing []int) {
 	return missing
 }
 
-// ensure uploads those of the slices that are missing.
+// ensure fetches and uploads any of the given experts that are not on the GPU yet.
 func (r *residents) ensure(slices []int) error {
 	if missing := r.missing(slices); missing != nil {
 		return r.fetch(missing, r.upload)
@@ -58,7 +64,8 @@ func (r *residents) ensure(slices []int) error {
 	return nil
 }
 
-// completeLayers uploads all the experts of those of the layers that belong on the GPU.
+// completeLayers uploads all the experts of the given layers. It skips layers whose experts the
+// plan keeps in RAM.
 func (r *residents) completeLayers(layers []int) error {
 	for _, layer := range layers {
 		if r.stacks[layer] == nil || r.complete(layer) {
@@ -71,7 +78,7 @@ func (r *residents) completeLayers(layers []int) error {
 	return nil
 }
 
-// inCompleteLayers returns the experts of the layers that are on the GPU in full.
+// inCompleteLayers returns the experts of every layer whose experts are all on the GPU.
 func (r *residents) inCompleteLayers() (all []int) {
 	for layer := range r.layout.Layers() {
 		if r.complete(layer) {
@@ -89,7 +96,7 @@ func (r *residents) slicesOf(layer int) []int {
 	return all
 }
 
-// download copies an expert that is present back from the GPU.
+// download copies an uploaded expert back from the GPU, and returns its slice's bytes.
 func (r *residents) download(slice int) []byte {
 	data := make([]byte, r.layout.SliceBytes(slice))
 	for _, s := range r.stacks[r.layout.Layer(slice)] {

@@ -21,12 +21,14 @@ import (
 
 var errCancelled = errors.New("the chat was cancelled")
 
-// Run serves the parent, and returns when that has gone. llama.cpp may still be
-// computing then, so the caller must exit.
+// Run is the main function of the child process. It serves the parent's commands, and returns when
+// the parent has gone. llama.cpp may still be computing then, so the caller must exit.
 func Run() error {
-	// Ctrl-C reaches the whole process group, and is the parent's to interpret.
+	// Ignore Ctrl-C and SIGTERM. They reach the whole process group, and the parent decides what to
+	// do about them.
 	signal.Notify(make(chan os.Signal, 1), os.Interrupt, syscall.SIGTERM)
-	debug.SetMaxStack(64 << 20) // a chat template may recurse for ever
+	// Limit the stack, because a chat template may recurse for ever.
+	debug.SetMaxStack(64 << 20)
 	pipes, err := ipc.Inherit()
 	if err != nil {
 		return err
@@ -34,7 +36,7 @@ func Run() error {
 	p := &parent{events: gob.NewEncoder(pipes.Events), supplies: make(chan ipc.Supply, 1)}
 	commands := make(chan ipc.Command, 1)
 	go p.serve(commands)
-	go pulse(pipes.Pulse)
+	go sendHeartbeats(pipes.Heartbeat)
 	for decoder := gob.NewDecoder(os.Stdin); ; {
 		var cmd ipc.Command
 		switch err := decoder.Decode(&cmd); {
@@ -52,35 +54,41 @@ func Run() error {
 	}
 }
 
-func pulse(pipe io.Writer) {
-	for range time.Tick(ipc.PulseEvery) {
+func sendHeartbeats(pipe io.Writer) {
+	for range time.Tick(ipc.HeartbeatInterval) {
 		if _, err := pipe.Write([]byte{0}); err != nil {
 			return
 		}
 	}
 }
 
-// parent is the child's view of its parent.
+// parent is the child process's connection to its parent process.
 type parent struct {
-	events      *gob.Encoder
-	supplies    chan ipc.Supply
-	currentID   int64
-	used        usage // by the current command
+	events    *gob.Encoder
+	supplies  chan ipc.Supply
+	currentID int64
+	// used records the slices that the current command has used.
+	used        usage
 	cancelledID atomic.Int64
-	// locations has the last one that was given for each slice. It is nil unless the model fits the disk.
+	// locations remembers where on disk each slice was last supplied. It is nil unless the whole
+	// model fits on the disk, because otherwise slices can be evicted.
 	locations map[int]manifest.Location
-	// expecting is set if the parent may still be fetching what expect last named.
+	// expecting means that the parent may still be prefetching the slices from the last call of
+	// expect.
 	expecting bool
 }
 
 func (p *parent) serve(commands <-chan ipc.Command) {
-	runtime.LockOSThread() // ggml's thread pool and GPU drivers keep state by thread
+	// Stay on one thread, because ggml's thread pool and GPU drivers keep state for each thread.
+	runtime.LockOSThread()
 	var m *model
 	for idle := time.Tick(time.Second); ; {
 		select {
 		case <-idle:
 			if m != nil && m.experts != nil {
-				_ = m.experts.arena.giveWay() // the next chat meets any error again
+				// An error can be ignored here, because the next chat will meet it again and report
+				// it.
+				_ = m.experts.arena.shrinkUnderPressure()
 			}
 		case cmd := <-commands:
 			var done ipc.Done
@@ -104,13 +112,14 @@ func (p *parent) serve(commands <-chan ipc.Command) {
 				done.ContextTokens = m.contextTokens
 			}
 			done.Failure = ipc.FailureOf(err)
-			done.Spent = errors.Is(err, errRunawayTemplate)
+			done.MustExit = errors.Is(err, errRunawayTemplate)
 			p.send(ipc.Event{Done: &done})
 		}
 	}
 }
 
-// send ignores errors. They mean that the parent is gone, which ends Run.
+// send sends an event to the parent process. It ignores errors, because they mean that the parent
+// is gone, and Run then returns.
 func (p *parent) send(event ipc.Event) { _ = p.events.Encode(event) }
 
 func (p *parent) emit(piece engine.Piece) {

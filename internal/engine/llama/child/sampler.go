@@ -13,14 +13,18 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/model/gguf"
 )
 
-const defaultRepeatLastN = 64 // as in llama.cpp's server
+// defaultRepeatLastN is how many recent tokens the repetition penalties apply to by default.
+// llama.cpp's server uses the same number.
+const defaultRepeatLastN = 64
 
 var errDeadEnd = errors.New("no token of this model can continue the reply as the schema demands")
 
 // A sampler chooses the tokens of one reply, with llama.cpp's own samplers in their usual order.
 type sampler struct {
-	lib            *library
-	chain, grammar samplerHandle // the grammar is zero if there is none
+	lib *library
+	// chain is the sequence of samplers that picks a token. grammar restricts the choice, and is
+	// zero if the reply has no grammar.
+	chain, grammar samplerHandle
 	candidates     []candidate
 }
 
@@ -64,7 +68,8 @@ func (m *model) newSampler(s engine.Sampling, grammar string, prompt []token) (*
 			m.newTopP(float32(cmp.Or(s.TopP.Value, 1)), 1),
 			m.newMinP(float32(s.MinP.Value), 1),
 			m.newTemperature(float32(s.Temperature.Value)),
-			m.newDraw(uint32(uint64(s.Seed)%math.MaxUint32))) // the largest seed would ask for a random one
+			// Avoid the largest 32-bit seed, which llama.cpp takes as a request for a random one.
+			m.newDraw(uint32(uint64(s.Seed)%math.MaxUint32)))
 	}
 	made.chain = m.newChain(true)
 	for _, step := range steps {
@@ -77,7 +82,8 @@ func (m *model) newSampler(s engine.Sampling, grammar string, prompt []token) (*
 }
 
 func (s *sampler) next(logits []float32) (token, error) {
-	// Checking every token against a grammar is slow, and the model's first choice nearly always fits.
+	// First choose without the grammar, and check only that choice. Checking every token is slow,
+	// and the model's first choice nearly always fits.
 	choice := s.choose(logits, s.chain)
 	if s.grammar != 0 {
 		if !s.fits(choice) {
@@ -121,7 +127,8 @@ func (s *sampler) free() {
 	}
 }
 
-// samplingIn returns the sampling that a model's file recommends.
+// samplingIn returns the sampling settings that a model's metadata recommends, or none if they are
+// invalid.
 func samplingIn(metadata gguf.Metadata) (s engine.Sampling) {
 	const prefix = "general.sampling."
 	s.Temperature.Value, s.Temperature.Given = metadata.Float(prefix + "temp")
@@ -129,7 +136,8 @@ func samplingIn(metadata gguf.Metadata) (s engine.Sampling) {
 	s.MinP.Value, s.MinP.Given = metadata.Float(prefix + "min_p")
 	s.RepeatPenalty.Value, s.RepeatPenalty.Given = metadata.Float(prefix + "penalty_repeat")
 	if k, ok := metadata.Int(prefix + "top_k"); ok {
-		s.TopK = engine.Given(int(max(k, 0))) // some say -1 for none
+		// Some models give -1 to mean no limit, which is 0 here.
+		s.TopK = engine.Given(int(max(k, 0)))
 	}
 	if n, ok := metadata.Int(prefix + "penalty_last_n"); ok {
 		s.RepeatLastN = engine.Given(int(n))
@@ -140,7 +148,8 @@ func samplingIn(metadata gguf.Metadata) (s engine.Sampling) {
 	return s
 }
 
-// withDefaults fills in the settings that a publisher can recommend.
+// withDefaults returns s with the publisher's recommended value for each setting that s does not
+// give.
 func withDefaults(s, defaults engine.Sampling) engine.Sampling {
 	s.Temperature = cmp.Or(s.Temperature, defaults.Temperature)
 	s.TopK = cmp.Or(s.TopK, defaults.TopK)

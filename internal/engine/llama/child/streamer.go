@@ -9,28 +9,35 @@ import (
 
 const (
 	stagingBytes = 64 << 20
-	// overreadBytes is how far past a matrix a GPU's kernel may read. It multiplies that by zero,
-	// so anything will do but a NaN.
+	// overreadBytes is how far past the end of a matrix a GPU kernel may read. The kernel
+	// multiplies those bytes by zero, so they can be anything except a NaN.
 	overreadBytes = 512
-	// copiers is how many threads fill the staging buffer. One is slower than the bus to the GPU.
+	// copiers is how many threads fill the staging buffer. Several are needed because one copies
+	// more slowly than the bus to the GPU.
 	copiers = 4
 )
 
-// A streamer takes experts from RAM to the GPU for one multiplication.
+// A streamer copies experts from RAM to the GPU, for the length of one multiplication.
 //
 // For a large batch that is faster than computing on the CPU, so llama.cpp copies the picked
-// matrices of a stack into a scratch tensor on the GPU. It would copy them from a tensor that
-// is unreadable, and one at a time. The streamer takes note instead, and does the copying when
-// the gate reaches the multiplication, with one ask for all that are missing.
+// matrices of a stack into a scratch tensor on the GPU. But it would copy them one at a time, and
+// from a tensor that is unreadable. The streamer intercepts those copies and only records them. It
+// does the copying itself when the gate reaches the multiplication, after loading all the missing
+// experts with a single request.
 type streamer struct {
 	*experts
-	gpu     *device
-	upload  func(_ *backend, to *tensor, from uintptr, offset, size int64) // the backend's own
-	awaited map[*tensor]*stack                                             // by scratch tensor
-	staging []byte                                                         // in RAM that the GPU reads directly
+	gpu *device
+	// upload is the backend's original function for copying to the GPU, which intercept replaces.
+	upload func(_ *backend, to *tensor, from uintptr, offset, size int64)
+	// awaited maps each scratch tensor on the GPU to the stack whose experts have yet to be copied
+	// into it.
+	awaited map[*tensor]*stack
+	// staging is a buffer in page-locked RAM, which the GPU can read directly.
+	staging []byte
 }
 
-// intercept stands in for the backend's upload.
+// intercept replaces the backend's function for copying to the GPU. It postpones copies of experts,
+// and passes on all others.
 func (st *streamer) intercept(b *backend, to *tensor, from uintptr, offset, size int64) uintptr {
 	if s := st.byAddress[from-uintptr(offset)]; s != nil {
 		st.awaited[to] = s
@@ -50,7 +57,7 @@ func (st *streamer) reset() { clear(st.awaited) }
 func (st *streamer) fill(b *backend, scratch, picks *tensor) error {
 	s := st.awaited[scratch]
 	delete(st.awaited, scratch)
-	wanted, err := st.admit(routing{s.layer, picks}, func() {})
+	wanted, err := st.loadPicked(routing{s.layer, picks}, func() {})
 	if err != nil {
 		return err
 	}
@@ -67,7 +74,8 @@ func (st *streamer) fill(b *backend, scratch, picks *tensor) error {
 	return nil
 }
 
-// send copies matrices that fit in the staging buffer together. Neighbours go as one run.
+// send copies one stack's matrices for a group of experts to the GPU. The group must fit in the
+// staging buffer. Experts with consecutive numbers are copied in one transfer.
 func (st *streamer) send(b *backend, s *stack, scratch *tensor, group []int) {
 	type run struct{ staged, offset, size int64 }
 	var (
@@ -82,13 +90,13 @@ func (st *streamer) send(b *backend, s *stack, scratch *tensor, group []int) {
 		}
 		last := &runs[len(runs)-1]
 		places[i] = st.staging[staged:][:size]
-		staged = staged + size
-		last.size = last.size + size
+		staged += size
+		last.size += size
 		if i == len(group)-1 || group[i+1] != slice+1 {
 			padding := min(overreadBytes, size, scratch.dims[2]*size-last.offset-last.size)
 			clear(st.staging[staged:][:padding])
-			staged = staged + padding
-			last.size = last.size + padding
+			staged += padding
+			last.size += padding
 		}
 	}
 

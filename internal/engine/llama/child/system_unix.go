@@ -12,7 +12,7 @@ import (
 
 const reserveFlags = unix.MAP_PRIVATE | unix.MAP_ANON | unix.MAP_NORESERVE
 
-// reserve returns address space that is neither backed nor readable.
+// reserve returns a range of address space that has no memory behind it and cannot be read.
 func reserve(size int) ([]byte, error) { return unix.Mmap(-1, 0, size, unix.PROT_NONE, reserveFlags) }
 
 // commit makes reserved pages writable.
@@ -27,7 +27,8 @@ func decommit(pages []byte) error {
 	return err
 }
 
-// loadLibrary loads a library with those that it needs, and returns a function that finds their symbols.
+// loadLibrary loads a shared library and its dependencies, and returns a function that looks up
+// their symbols.
 func loadLibrary(path string) (find func(name string) (uintptr, error), err error) {
 	handle, err := purego.Dlopen(path, purego.RTLD_NOW|purego.RTLD_GLOBAL)
 	if err != nil {

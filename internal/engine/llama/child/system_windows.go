@@ -9,7 +9,7 @@ import (
 	"golang.org/x/sys/windows"
 )
 
-// system_unix.go says what each of these does.
+// These are the Windows versions of the functions that system_unix.go documents.
 
 func reserve(size int) ([]byte, error) {
 	address, err := windows.VirtualAlloc(0, uintptr(size), windows.MEM_RESERVE, windows.PAGE_NOACCESS)
@@ -32,7 +32,8 @@ func decommit(pages []byte) error {
 	return windows.VirtualFree(addressOf(pages), uintptr(len(pages)), windows.MEM_DECOMMIT)
 }
 
-// loadLibrary searches each DLL in turn, since Windows finds a symbol only in the one that has it.
+// loadLibrary loads llama.cpp's DLLs, and returns a function that looks up a symbol in each in
+// turn. Unlike Unix, Windows does not search a library's dependencies for a symbol.
 func loadLibrary(path string) (find func(name string) (uintptr, error), err error) {
 	dir := filepath.Dir(path)
 	if err := windows.SetDllDirectory(dir); err != nil {

@@ -11,9 +11,9 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 )
 
-// A table is a lookup table of which none is kept in memory. The tensor that llama.cpp knows points
-// to nothing readable. For each lookup, the gate gathers the rows that it names into a small tensor,
-// and has the lookup read that instead.
+// A table is a lookup table that stays on disk. The tensor that llama.cpp knows points at
+// unreadable memory. For each lookup, the gate reads the rows that are needed into a small tensor,
+// and makes the lookup read that instead.
 type table struct {
 	*tensor
 	lib   *library
@@ -21,39 +21,44 @@ type table struct {
 	fetch fetcher
 	used  *usage
 
-	// gathered stands in for the table, and ordinals for the numbers of the rows.
+	// gathered is the small tensor that replaces the table in a lookup. ordinals replaces the list
+	// of row numbers, and holds 0, 1, 2 and so on.
 	gathered, ordinals *tensor
-	// These are the memory of those two tensors.
+	// gatheredBytes is the memory behind the gathered tensor, and counting is the memory behind
+	// ordinals.
 	gatheredBytes []byte
 	counting      []int32
 }
 
 func newTable(l *library, t *tensor, pages manifest.Table, fetch fetcher, used *usage) (*table, error) {
 	if pages.PageBytes%t.strides[1] != 0 || l.tensorBytes(t) > pages.Length {
-		return nil, errNotPublished
+		return nil, errLayoutMismatch
 	}
 	return &table{tensor: t, lib: l, pages: pages, fetch: fetch, used: used, gathered: keep(l, tensor{}), ordinals: keep(l, tensor{})}, nil
 }
 
-// isReadBy reports whether a node looks up a list of the table's rows. To do anything else with
-// the table is an error, since there is no telling which rows that would read.
+// isReadBy reports whether a graph's node looks up a list of the table's rows. It returns an error
+// if the node uses the table in any other way, because it is then unknown which rows the node would
+// read.
 func (t *table) isReadBy(node *tensor, getRows int32) (bool, error) {
 	if !slices.Contains(node.sources[:], t.tensor) {
 		return false, nil
 	}
-	if node.op != getRows || node.sources[0] != t.tensor || !node.sources[1].isList() {
-		return false, fmt.Errorf("this architecture's lookups cannot be followed: %v uses %v without naming rows", node, t.tensor)
+	isLookup := node.op == getRows && node.sources[0] == t.tensor && node.sources[1].isList()
+	if !isLookup {
+		return false, fmt.Errorf("kestrel cannot run this architecture, because it cannot tell which rows of a lookup table to fetch: %v uses %v without naming rows", node, t.tensor)
 	}
 	return node.flags&flagCompute != 0, nil
 }
 
-// gather fetches the rows that a computed list names. It leaves them in order in t.gathered,
-// where t.ordinals selects each in turn.
+// gather fetches the rows whose numbers are in list, a tensor that must have been computed. It
+// stores them in that order in t.gathered, where t.ordinals selects each in turn.
 func (t *table) gather(list *tensor) error {
 	rows := make([]int32, list.dims[0])
 	t.lib.tensorGet(list, (*byte)(unsafe.Pointer(&rows[0])), 0, 4*int64(len(rows)))
 
-	type piece struct{ from, to int64 } // a row's offsets in its page and in gatheredBytes
+	// A piece gives one row's offset in its page, and the offset in gatheredBytes to copy it to.
+	type piece struct{ from, to int64 }
 	rowBytes := t.strides[1]
 	bySlice := make(map[int][]piece)
 	for n, row := range rows {
@@ -78,7 +83,7 @@ func (t *table) gather(list *tensor) error {
 	})
 }
 
-// prepare shapes the two stand-ins for a list of rows.
+// prepare sizes the gathered and ordinals tensors for a list of rows.
 func (t *table) prepare(list *tensor) {
 	count := list.dims[0]
 	t.gatheredBytes = make([]byte, count*t.strides[1])

@@ -7,7 +7,7 @@ import (
 	"runtime"
 )
 
-// Run fails: there is no arena for this platform.
+// Run returns an error, because llama.cpp is not supported on this platform.
 func Run() error {
 	return fmt.Errorf("real models cannot run on %s/%s", runtime.GOOS, runtime.GOARCH)
 }

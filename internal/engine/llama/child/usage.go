@@ -2,13 +2,15 @@
 
 package child
 
-// A usage records the slices on which the current turn depends, so that the parent can keep them on disk.
-// Without it the parent would hear only of those that are absent from memory, which are the least used.
-// The zero value is empty and ready.
+// A usage records the slices that the current turn depends on, so that the parent process can keep
+// them on disk. Without it, the parent would learn only of the slices that were not in memory,
+// which are the least used ones. The zero value is ready to use.
 type usage struct {
-	seen     map[int]bool
-	order    []int // by first use
-	reported int   // how many of those the parent has been told of
+	seen map[int]bool
+	// order lists the slices in the order of their first use.
+	order []int
+	// reported is how many of the slices in order the parent has been told about.
+	reported int
 }
 
 func (u *usage) reset() { *u = usage{} }

@@ -1,20 +1,20 @@
-// Package ipc is what passes between the llama engine and its child process.
+// Package ipc defines the messages between the llama engine and its child process.
 //
-// The parent writes Commands to the child's standard input, and the child writes
-// Events to a pipe of its own, since C libraries print where they please. Both
-// are in gob: the two ends are the same program. A Load or a Chat is answered by
-// any number of Needs, Expects and Pieces, and then one Done. No field may be a pointer to
-// a number, since gob delivers a pointer to zero as nil.
+// The parent writes Commands to the child's standard input. The child writes Events to a separate
+// pipe, because C libraries may print to standard output. Both are encoded with gob, which is safe
+// because the two ends are the same program. A Load or a Chat is answered by any number of Needs,
+// Expects and Pieces, and then one Done. No field may be a pointer to a number, since gob delivers
+// a pointer to zero as nil.
 //
-// The parent answers a Need with a Supply, which says where the slices lie on the
-// disk. The child reads and verifies them itself, so no weights pass between the two.
-// An Expect is answered by a Supply too, but at once: it only starts fetches.
+// The parent answers a Need with a Supply, which says where the slices lie on the disk. The child
+// reads and verifies them itself, so no weights pass between the two. An Expect is also answered by
+// a Supply, but at once, because it only starts fetches.
 //
-// On one more pipe the child writes a byte every PulseEvery, whatever else it is
-// doing. That tells a long computation from a process that is frozen.
+// On one more pipe the child writes a byte every HeartbeatInterval, whatever else it is doing. That
+// lets the parent tell a long computation from a frozen process.
 //
-// The child exits as soon as its standard input closes, so it cannot outlive its
-// parent, however that dies.
+// The child exits as soon as its standard input closes, so it cannot outlive its parent, even if
+// the parent crashes.
 package ipc
 
 import (
@@ -25,65 +25,87 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 )
 
-// PulseEvery is how often the child shows that it runs.
-const PulseEvery = time.Second
+// HeartbeatInterval is how often the child process signals to its parent that it is still running.
+const HeartbeatInterval = time.Second
 
-// Command has one of Load, Chat, Recall, Supply and Cancel set.
+// A Command is a message from the parent to the child process. Exactly one of Load, Chat, Recall,
+// Supply and Cancel is set.
 type Command struct {
-	// ID rises with each Load, Chat and Recall. A Cancel carries that of
-	// its target, which may have finished by the time that it arrives.
+	// ID numbers the Load, Chat and Recall commands in rising order. A Cancel has the ID of the
+	// command to cancel, which may have finished by the time that the Cancel arrives.
 	ID   int64
 	Load *Load
 	Chat *engine.Request
-	// Recall asks for a slice back from the child's memory.
+	// Recall is the index of a slice that the child should send back from its memory, because the
+	// copy on disk has been lost.
 	Recall engine.Optional[int]
 	Supply *Supply
 	Cancel bool
-	// LocalLayers, with a Chat, are those whose experts are all on the local disk.
+	// LocalLayers lists the layers whose experts are all on the local disk. It is sent with a Chat.
 	LocalLayers []int
 }
 
-// Load is the first command. With neither Manifest nor File, it loads only the
-// libraries.
+// Load is the first command that the child process gets. If neither Manifest nor File is set, the
+// child loads llama.cpp's libraries but no model.
 type Load struct {
 	Settings Settings
-	// Manifest is that of a model whose slices the parent supplies.
+	// Manifest is the encoded manifest of a model whose slices the parent supplies on demand.
 	Manifest []byte
-	// FitsDisk says that the disk has room for the whole model. Slices then stay where they are, and the disk
-	// need not hear of each use, so the child may read one again without asking where it is.
+	// FitsDisk means that the disk has room for the whole model, so no slice will be evicted. The
+	// child may then read a slice again from where it last was, without asking the parent.
 	FitsDisk bool
-	// File is a whole model, for llama.cpp to load in its ordinary way.
+	// File is the path of a complete model, which llama.cpp loads in its ordinary way.
 	File string
 
-	// For benchmarks: Stock lets llama.cpp repack a File's weights, as it would by default,
-	// and RAMBytes plans for a smaller machine.
-	Stock    bool
+	// Stock loads a File with llama.cpp's own defaults, which repack the weights for this CPU. That
+	// can compute faster on some CPUs and tensor types. It is off because repacking reads every
+	// expert at load, which a model that is fetched on demand cannot do, and the reference must
+	// compute exactly as such a model does. Turn it on only in a benchmark that compares the engine
+	// with plain llama.cpp. See journal/llama-engine.md and journal/gpu-speed.md.
+	Stock bool
+	// RAMBytes makes the child plan as if the machine had this much RAM. It gains nothing in normal
+	// use, so it is zero, which means the real size. Set it only to benchmark a model that nearly
+	// fills the RAM. See journal/disk-to-engine.md.
 	RAMBytes int64
 }
 
-// Settings tune llama.cpp. The zero value of each chooses by itself. Two runs
-// give identical logits if they agree on all but MemoryBytes and NoDraft, on one machine.
+// Settings tune llama.cpp. For each number, zero means that the engine chooses a value. On one
+// machine, two runs give identical logits if their settings differ only in MemoryBytes and NoDraft.
 type Settings struct {
-	// Libraries is the folder that holds llama.cpp, if not the usual one.
+	// Libraries is the folder that holds llama.cpp's libraries. If it is empty, the default folder
+	// is used.
 	Libraries string
-	// CPUOnly leaves any GPU alone.
+	// CPUOnly keeps the engine from using a GPU. That leaves the GPU's memory to other programs. It
+	// is off because a GPU usually computes much faster. Turn it on if the GPU is needed for
+	// something else, or its driver crashes. See journal/gpu-speed.md.
 	CPUOnly bool
-	// GPULayers is how many layers' attention and dense weights go on a GPU.
+	// GPULayers is the number of layers whose attention and dense weights go on a GPU. Zero means
+	// as many as fit on a discrete GPU. Any other number also allows an integrated GPU, which can
+	// take work off the CPU. That is off by default because an integrated GPU is seldom faster than
+	// the CPU. Try it on a machine whose integrated GPU is strong. See journal/gpu-experts.md.
 	GPULayers int
-	// GPUExperts is how many of those layers have their experts there too.
+	// GPUExperts is the number of layers that also keep their experts on the GPU. If it is not
+	// given, as many do as fit.
 	GPUExperts engine.Optional[int]
 	Threads    int
 	// ContextTokens limits the length of a conversation.
 	ContextTokens int
-	// MemoryBytes limits the experts that are kept in RAM.
+	// MemoryBytes limits the total size of the experts that are kept in RAM.
 	MemoryBytes int64
-	// NoDraft has the engine simply wait for an expert, and not run ahead to guess the next ones.
+	// NoDraft makes the engine simply wait for a missing expert, instead of running ahead to guess
+	// which experts to fetch next. That saves the CPU time of running ahead, and the downloads of
+	// wrong guesses. It is off because most guesses are right, and each right one saves a wait for
+	// the network. Turn it on if llama.cpp fails to undo a draft, or when CPU time or data matters
+	// more than waiting. See journal/drafting-ahead.md.
 	NoDraft bool
-	// HashLogits fills in Done.Logits, which takes a little time for each token.
+	// HashLogits makes the child hash the logits of every token into Done.Logits, which lets two
+	// runs be compared exactly. It is off because it slows each token: a real vocabulary has about
+	// 600 kB of logits. Turn it on in tests, or to find out why two replies differ; debug logging
+	// also turns it on. See journal/replies.md.
 	HashLogits bool
 }
 
-// Event has one field set.
+// An Event is a message from the child process to its parent. Exactly one field is set.
 type Event struct {
 	Need   *Need
 	Expect *Expect
@@ -91,50 +113,53 @@ type Event struct {
 	Done   *Done
 }
 
-// Need asks for slices.
+// Need asks the parent to fetch slices and say where they are on disk.
 type Need struct {
 	Slices []int
-	// Unreadable lists those of the Slices that have just been supplied, but were missing or damaged.
+	// Unreadable lists the members of Slices that the parent has just supplied, but whose files
+	// were missing or damaged.
 	Unreadable []int
-	// Used lists the slices on which the turn has come to depend since the last Need.
+	// Used lists the slices that the turn has used for the first time since the last Need, so that
+	// the parent can keep them on disk.
 	Used []int
 }
 
-// Expect asks for slices to be fetched in the background, as engine.Cache's method of that name does.
+// Expect asks the parent to prefetch slices in the background. See engine.Cache.Expect.
 type Expect struct {
 	Needed, Guessed []int
 }
 
 // Supply answers a Need or an Expect.
 type Supply struct {
-	// Located is for the first slices of the Need, and the child asks again for any others.
-	// It is empty if they cannot be had.
+	// Located says where the slices of a Need are on disk. It may cover only the first of them, and
+	// the child then asks again for the rest. It is empty if the slices could not be fetched.
 	Located []manifest.Location
-	// Absent lists those slices of an Expect that are not on the disk.
+	// Absent lists the slices of an Expect that are not on the disk yet.
 	Absent []int
 }
 
-// Done ends a command.
+// Done is the child's last event for a command, and carries the command's result.
 type Done struct {
 	Failure Failure
-	// Spent asks for the child to be ended, since it cannot serve another command.
-	Spent bool
-	// Device says where a Load has put the model.
+	// MustExit means that the child cannot serve another command, so the parent must stop it.
+	MustExit bool
+	// Device describes the CPU or GPU on which a Load has put the model.
 	Device string
-	// ContextTokens is the size of the context that a Load has made.
+	// ContextTokens is the size, in tokens, of the context that a Load has created.
 	ContextTokens int
 	Result        engine.Result
 	// Logits is a hash over the logits of every token of a Chat's reply.
 	Logits manifest.Hash
-	// Used lists the experts and pages on which a Chat depended. It includes those of a beginning
-	// of the prompt that was remembered, since a new child would have to compute that.
+	// Used lists the experts and lookup-table pages that a Chat depended on. It includes those for
+	// any part of the prompt that was cached from an earlier chat, because a restarted child would
+	// have to compute that part.
 	Used []int
-	// Recalled answers a Recall.
+	// Recalled holds the bytes of the slice that a Recall asked for.
 	Recalled []byte
 }
 
-// Failure carries an error between the processes, and keeps the types that callers
-// tell apart. The zero value is no error.
+// Failure carries an error from the child process to its parent. It preserves the error types that
+// callers need to distinguish. The zero value means no error.
 type Failure struct {
 	Request *engine.RequestError
 	TooLong *engine.TooLongError

@@ -6,13 +6,16 @@ import (
 	"github.com/KimMachineGun/automemlimit/memlimit"
 )
 
-// Generating is bound by memory, so more threads than these only wait for each other.
 const (
-	maxThreads      = 16
-	bytesForAThread = 4 << 20 // of dense weights
+	// maxThreads is the most threads that compute a model by default. Generating a token is limited
+	// by memory bandwidth, so more threads would only wait for each other.
+	maxThreads = 16
+	// bytesForAThread is how many bytes of dense weights a model needs for each thread to be useful.
+	bytesForAThread = 4 << 20
 )
 
-// ThreadsFor returns how many threads compute a model, on a machine with so many CPUs.
+// ThreadsFor returns how many threads should compute a model with denseBytes of dense weights, on a
+// machine with the given number of CPUs.
 func (s Settings) ThreadsFor(denseBytes int64, cpus int) int {
 	return cmp.Or(s.Threads, max(min(cpus/2, maxThreads, int(denseBytes/bytesForAThread)), 1))
 }

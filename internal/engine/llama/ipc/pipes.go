@@ -10,12 +10,13 @@ import (
 // pipesEnv tells the child the numbers of the pipes that it has inherited.
 const pipesEnv = "KESTREL_ENGINE_PIPES"
 
-// Pipes are one process's ends of the pipes between the two.
+// Pipes holds one process's ends of the pipes between the parent and the child.
 type Pipes struct {
-	Events, Pulse *os.File // from the child
+	// Events and Heartbeat are both written by the child and read by the parent.
+	Events, Heartbeat *os.File
 }
 
-// Start starts the child, and returns the parent's ends.
+// Start starts the child process with its pipes, and returns the parent's ends of them.
 func Start(cmd *exec.Cmd) (ours Pipes, err error) {
 	var theirs Pipes
 	defer func() {
@@ -28,35 +29,37 @@ func Start(cmd *exec.Cmd) (ours Pipes, err error) {
 	if err != nil {
 		return ours, err
 	}
-	ours.Pulse, theirs.Pulse, err = os.Pipe()
+	ours.Heartbeat, theirs.Heartbeat, err = os.Pipe()
 	if err != nil {
 		return ours, err
 	}
-	numbers, err := bequeath(cmd, theirs.all())
+	numbers, err := passFiles(cmd, theirs.all())
 	if err != nil {
 		return ours, err
 	}
-	list, _ := json.Marshal(numbers) // numbers always can be
+	// Marshalling a list of numbers cannot fail.
+	list, _ := json.Marshal(numbers)
 	cmd.Env = append(cmd.Environ(), pipesEnv+"="+string(list))
 	return ours, cmd.Start()
 }
 
-// Inherit returns the child's ends.
+// Inherit is called in the child process, and returns the child's ends of the pipes that Start
+// made.
 func Inherit() (p Pipes, err error) {
 	var numbers [2]uintptr
 	if json.Unmarshal([]byte(os.Getenv(pipesEnv)), &numbers) != nil {
-		return p, errors.New("this is a part of kestrel that it starts by itself")
+		return p, errors.New("this command is internal: kestrel starts it by itself, and it cannot be run by hand")
 	}
 	p.Events = os.NewFile(numbers[0], "events")
-	p.Pulse = os.NewFile(numbers[1], "pulse")
+	p.Heartbeat = os.NewFile(numbers[1], "heartbeat")
 	return p, nil
 }
 
-// Close closes all the ends.
+// Close closes this process's ends of the pipes.
 func (p Pipes) Close() {
 	for _, end := range p.all() {
 		end.Close()
 	}
 }
 
-func (p Pipes) all() []*os.File { return []*os.File{p.Events, p.Pulse} }
+func (p Pipes) all() []*os.File { return []*os.File{p.Events, p.Heartbeat} }

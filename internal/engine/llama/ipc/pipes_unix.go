@@ -7,8 +7,9 @@ import (
 	"os/exec"
 )
 
-// bequeath has a command inherit files, and returns the numbers by which it will know them.
-func bequeath(cmd *exec.Cmd, files []*os.File) (numbers []uintptr, err error) {
+// passFiles makes a command's process inherit files, and returns their file descriptors in that
+// process.
+func passFiles(cmd *exec.Cmd, files []*os.File) (numbers []uintptr, err error) {
 	const afterStandardError = 3
 	cmd.ExtraFiles = files
 	for i := range files {

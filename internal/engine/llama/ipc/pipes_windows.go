@@ -8,8 +8,8 @@ import (
 	"golang.org/x/sys/windows"
 )
 
-// bequeath has a command inherit files, and returns the numbers by which it will know them.
-func bequeath(cmd *exec.Cmd, files []*os.File) (numbers []uintptr, err error) {
+// passFiles makes a command's process inherit files, and returns their handles in that process.
+func passFiles(cmd *exec.Cmd, files []*os.File) (numbers []uintptr, err error) {
 	cmd.SysProcAttr = new(syscall.SysProcAttr)
 	for _, f := range files {
 		if err := windows.SetHandleInformation(windows.Handle(f.Fd()), windows.HANDLE_FLAG_INHERIT, windows.HANDLE_FLAG_INHERIT); err != nil {

@@ -7,8 +7,8 @@ import (
 	"strings"
 )
 
-// architectures has a line for each that the pinned llama.cpp knows. It is kept here
-// so that a model can be refused before the libraries, or any of its weights, are fetched.
+// architectures lists the model architectures that the pinned llama.cpp supports, one to a line.
+// With it, a model can be refused before the libraries or any of its weights are fetched.
 //
 //go:embed architectures.txt
 var architectures string
@@ -16,8 +16,8 @@ var architectures string
 // Architectures returns the values of general.architecture that llama.cpp knows, in order.
 func Architectures() []string { return strings.Fields(architectures) }
 
-// CheckArchitecture returns an error if llama.cpp cannot load models of an architecture.
-// The empty name passes, since older manifests do not state one.
+// CheckArchitecture returns an error if llama.cpp cannot load models of an architecture. It accepts
+// an empty name, since older manifests do not state an architecture.
 func CheckArchitecture(name string) error {
 	if name == "" || slices.Contains(Architectures(), name) {
 		return nil

@@ -19,15 +19,16 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/durable"
 )
 
-const maxArchiveBytes = 256 << 20 // the largest has 196 MB
+// maxArchiveBytes limits the size of a package's archive. The largest real one has 196 MB.
+const maxArchiveBytes = 256 << 20
 
-// Install downloads the package and unpacks it into dir. It leaves the download
-// to npm, which alone knows all of the user's settings for registries, proxies
-// and credentials. Nothing in the package is run.
+// Install downloads the package and unpacks it into dir. It runs npm for the download, because only
+// npm knows all of the user's settings for registries, proxies and credentials. Nothing in the
+// package is run.
 func (p Package) Install(ctx context.Context, dir string) error {
 	npm, err := exec.LookPath("npm")
 	if err != nil {
-		return fmt.Errorf("downloading llama.cpp needs npm: install it, or bring what `npm pack %v` makes elsewhere to `kestrel engine install --from`", p)
+		return fmt.Errorf("downloading llama.cpp needs npm: install it, or run `npm pack %v` on another machine and give the file to `kestrel engine install --from`", p)
 	}
 	scratch, err := os.MkdirTemp("", "kestrel-llama-")
 	if err != nil {
@@ -55,7 +56,7 @@ func (p Package) Unpack(file, dir string) error {
 		return err
 	}
 	if sum := sha512.Sum512(archive); base64.StdEncoding.EncodeToString(sum[:]) != p.sha512 {
-		return fmt.Errorf("%s is not %v: its hash is not the pinned one", filepath.Base(file), p)
+		return fmt.Errorf("%s is not %v: its hash is not the pinned one; download it again", filepath.Base(file), p)
 	}
 	unzipped, err := gzip.NewReader(bytes.NewReader(archive))
 	if err != nil {
@@ -68,7 +69,8 @@ func (p Package) Unpack(file, dir string) error {
 	for files := tar.NewReader(unzipped); ; {
 		header, err := files.Next()
 		if errors.Is(err, io.EOF) {
-			// Find looks for this one, so an interrupted install counts as none.
+			// Write the main library last. Find looks only for that file, so an interrupted install
+			// is not mistaken for a complete one.
 			return durable.WriteFile(p.Main(dir), main, 0o644)
 		}
 		if err != nil {

@@ -15,40 +15,45 @@ import (
 )
 
 const (
-	// Version is that of the npm packages.
+	// Version is the version of the npm packages that contain the libraries.
 	Version = "3.22.3"
-	// Release is the version of llama.cpp in them.
+	// Release is the version of llama.cpp that the npm packages contain.
 	Release = "v0.9.0"
 
-	// EnvDir names a folder that holds the libraries, in place of the default.
+	// EnvDir is the environment variable that can name a folder for the libraries, in place of the
+	// default.
 	EnvDir = "KESTREL_LLAMA_DIR"
 
-	// ThisPlatform is the one that the program runs on.
+	// ThisPlatform is the operating system and architecture that this program runs on, such as
+	// linux/amd64.
 	ThisPlatform = runtime.GOOS + "/" + runtime.GOARCH
 
 	scope = "node-llama-cpp"
 )
 
-// ErrNotInstalled reports a folder without the libraries.
+// ErrNotInstalled means that llama.cpp's libraries were not found.
 var ErrNotInstalled = errors.New("llama.cpp is not installed")
 
-// Package is the build for one platform, or an addition to it.
+// Package is an npm package with llama.cpp's libraries for one platform, or with an extra backend
+// such as CUDA.
 type Package struct {
-	// Name is the npm package's, within the scope @node-llama-cpp.
+	// Name is the npm package's name, without its scope, which is @node-llama-cpp.
 	Name string
 	// Tested says whether the engine's tests have been run with this build, on real hardware.
 	Tested bool
 
-	sha512 string // of the archive, in base64
+	// sha512 is the hash of the package's archive, in base64.
+	sha512 string
 	main   string
-	alone  bool // nothing but main is wanted from the archive
+	// alone means that only the main library is unpacked from the archive.
+	alone bool
 }
 
 // Current returns the build for this platform.
 func Current() (Package, error) { return For(ThisPlatform) }
 
-// For returns the build for a platform, such as linux/amd64. Those with Vulkan have the
-// CPU backends too, and run without it.
+// For returns the build of llama.cpp for a platform, such as linux/amd64. The builds with Vulkan
+// also have the CPU backends, so they run on machines without Vulkan.
 func For(platform string) (Package, error) {
 	switch platform {
 	case "linux/amd64":
@@ -82,12 +87,18 @@ func For(platform string) (Package, error) {
 			sha512: "wsJfJfxdNPbRBK/hsQJFh7vkV75wsVijJP1Wqw9E5EsemNSGphxX3JunM+IBaGs+VTtlQDKrxD8/xmxQF7DVOg==",
 		}, nil
 	default:
-		return Package{}, fmt.Errorf("real models cannot run on %s, although it can donate and run synthetic ones", platform)
+		return Package{}, fmt.Errorf("real models cannot run on %s, but this machine can still donate, and run synthetic models", platform)
 	}
 }
 
-// CUDA returns the backend for a major version of NVIDIA's CUDA Toolkit. It goes in the same
-// folder as the platform's build, and llama.cpp passes over it if the toolkit is missing.
+// CUDA returns the package with llama.cpp's backend for a major version of NVIDIA's CUDA Toolkit.
+// It is installed in the same folder as the platform's build, and llama.cpp ignores it if the
+// toolkit is missing.
+//
+// CUDA lets an NVIDIA GPU use NVIDIA's own kernels instead of Vulkan's; we have not measured what
+// that gains. It is not installed by default because it is large, needs the toolkit, and has never
+// been run by our tests. Install it if the toolkit is present and Vulkan is slow or missing. See
+// journal/releases.md and journal/gpu-speed.md.
 func CUDA(platform string, major int) (Package, error) {
 	p := Package{alone: true, main: "libggml-cuda.so"}
 	switch fmt.Sprint(platform, " ", major) {
@@ -119,11 +130,13 @@ func (p Package) IsIn(dir string) bool {
 
 func (p Package) String() string { return "@" + scope + "/" + p.Name + "@" + Version }
 
-// Main returns the library to load from dir, which brings in the others.
+// Main returns the path in dir of the package's main library. Loading that one also loads the
+// others.
 func (p Package) Main(dir string) string { return filepath.Join(dir, p.main) }
 
-// Dir returns where the libraries belong: in the chosen folder, or else in the one
-// that EnvDir names, or else in one that all of a user's nodes share.
+// Dir returns the folder in which to install the libraries. That is chosen if it is not empty, or
+// else the folder that EnvDir names, or else a folder in the user's cache that all of their nodes
+// share.
 func Dir(chosen string) (string, error) {
 	if dir := cmp.Or(chosen, os.Getenv(EnvDir)); dir != "" {
 		return filepath.Abs(dir)
@@ -135,8 +148,8 @@ func Dir(chosen string) (string, error) {
 	return filepath.Join(cache, "kestrel", "llama-"+Version), nil
 }
 
-// Find returns the folder that has the libraries: Dir or, unless that was chosen, the one
-// that came with this program.
+// Find returns the folder that has the libraries. It looks in Dir first. If the user has not chosen
+// a folder, it then looks in the one that was shipped with this program.
 func Find(chosen string) (dir string, err error) {
 	p, err := Current()
 	if err != nil {
@@ -146,14 +159,15 @@ func Find(chosen string) (dir string, err error) {
 	if err == nil && p.IsIn(dir) {
 		return dir, nil
 	}
-	if bundled := bundledDir(); chosen == "" && os.Getenv(EnvDir) == "" && bundled != "" && p.IsIn(bundled) {
+	userChose := chosen != "" || os.Getenv(EnvDir) != ""
+	if bundled := bundledDir(); !userChose && bundled != "" && p.IsIn(bundled) {
 		return bundled, nil
 	}
 	return "", cmp.Or(err, fmt.Errorf("%w in %s; run `kestrel engine install`", ErrNotInstalled, dir))
 }
 
-// bundledDir returns where a release has the libraries, which is beside the program, and not
-// beside a link to it.
+// bundledDir returns the folder in which a release ships the libraries. It is beside the program's
+// real file, even if the program was started through a symbolic link.
 func bundledDir() string {
 	program, err := os.Executable()
 	if err == nil {

@@ -12,7 +12,8 @@ import (
 const (
 	headWidth = 64
 
-	// The vocabulary is three special tokens, every byte, three more, and any script.
+	// A generated vocabulary has three special tokens, a token for every byte, three more tokens,
+	// and then the tokens of Model.Says.
 	firstByteToken = 3
 	plainTokens    = firstByteToken + 256 + 3
 
@@ -25,7 +26,8 @@ type builder struct {
 	Model
 	metadata gguf.Metadata
 	tensors  []gguf.Tensor
-	prefix   string // of the tensors being added
+	// prefix is put before the name of each tensor that is added, to say which layer it is in.
+	prefix string
 }
 
 func (m Model) describe() (gguf.Metadata, []gguf.Tensor) {
@@ -50,7 +52,7 @@ func (m Model) describe() (gguf.Metadata, []gguf.Tensor) {
 	return append(b.metadata, m.Metadata...), b.tensors
 }
 
-// layers adds those of the architectures that carry one stream from layer to layer.
+// layers adds the tensors of every layer, for all architectures except Qwen4 and DeepSeek4.
 func (b *builder) layers() {
 	for layer := range b.Layers {
 		b.prefix = fmt.Sprintf("blk.%d.", layer)
@@ -98,7 +100,8 @@ func (b *builder) hyperparameters() {
 	case DeepSeek2:
 		b.count("leading_dense_block_count", 1)
 		b.count("expert_shared_count", 1)
-		b.count("expert_gating_func", 2) // sigmoid, as in DeepSeek-V3
+		// Gating function 2 is the sigmoid, which DeepSeek-V3 uses.
+		b.count("expert_gating_func", 2)
 		b.count("rope.dimension_count", ropeWidth)
 		b.count("attention.head_count_kv", 1)
 		b.count("attention.q_lora_rank", queryRank)
@@ -110,7 +113,7 @@ func (b *builder) hyperparameters() {
 	}
 }
 
-// DeepSeek2's latent attention.
+// These are the sizes of the latent attention in the DeepSeek architectures.
 const (
 	queryRank  = 256
 	latentRank = 512
@@ -146,7 +149,7 @@ func (b *builder) tokenizer() {
 	b.put("tokenizer.chat_template", cmp.Or(b.Template, chatTemplate))
 }
 
-// recurrence adds a gated delta network.
+// recurrence adds the tensors of a recurrent layer, of the kind called a gated delta network.
 func (b *builder) recurrence() {
 	b.matrix("attn_qkv", b.Width, 2*b.Width)
 	b.matrix("attn_gate", b.Width, b.Width)
@@ -177,7 +180,8 @@ func (b *builder) attention() {
 	}
 	queries := b.Width
 	if b.Arch == Qwen3Next || b.Arch == Qwen4 {
-		queries *= 2 // with a gate
+		// In these architectures the query matrix also produces a gate, which doubles its size.
+		queries *= 2
 	}
 	b.matrix("attn_q", b.Width, queries)
 	b.matrix("attn_k", b.Width, b.Width/4)
@@ -224,7 +228,8 @@ func (b *builder) feedForward(layer int64) {
 	}
 }
 
-// gated adds the three matrices of a feed-forward network, or stacks of them.
+// gated adds the three matrices of a feed-forward network. If stack gives a number of experts, each
+// tensor has one matrix for each expert.
 func (b *builder) gated(suffix string, stack ...int64) {
 	b.matrix("ffn_gate"+suffix, append([]int64{b.Width, b.ExpertWidth}, stack...)...)
 	b.matrix("ffn_up"+suffix, append([]int64{b.Width, b.ExpertWidth}, stack...)...)

@@ -3,7 +3,8 @@ package llamatest
 import "fmt"
 
 const (
-	// DeepSeek4's layers take turns to compress old tokens not at all, lightly or heavily.
+	// lightRatio and heavyRatio say how much a DeepSeek4 layer compresses old tokens. Layers
+	// alternate between no compression and these two.
 	lightRatio = 4
 	heavyRatio = 128
 
@@ -13,7 +14,7 @@ const (
 	outputRank   = 64
 )
 
-// deepSeek4 adds all of such a model but its input and output.
+// deepSeek4 adds the metadata and tensors of a DeepSeek4 model, apart from its input and output.
 func (b *builder) deepSeek4() {
 	ratios := make([]int32, b.Layers)
 	for layer := range ratios {
@@ -29,7 +30,8 @@ func (b *builder) deepSeek4() {
 	b.count("hyper_connection.sinkhorn_iterations", 2)
 	b.count("hash_layer_count", 0)
 	b.count("expert_shared_count", 1)
-	b.count("expert_gating_func", 4) // the square root of softplus
+	// Gating function 4 is the square root of softplus.
+	b.count("expert_gating_func", 4)
 	b.count("rope.dimension_count", ropeWidth)
 	b.count("attention.head_count_kv", 1)
 	b.count("attention.key_length", latentRank)
@@ -85,7 +87,8 @@ func (b *builder) compressedAttention(ratio int64) {
 func (b *builder) compressor(name string, width, ratio int64) {
 	b.plain(name+"_norm.weight", width)
 	if ratio == lightRatio {
-		width *= 2 // Its groups of tokens overlap.
+		// A lightly compressing layer needs twice the width, because its groups of tokens overlap.
+		width *= 2
 	}
 	b.matrix(name+"_kv", b.Width, width)
 	b.matrix(name+"_gate", b.Width, width)

@@ -1,5 +1,5 @@
-// Package llamatest writes GGUF files of real architectures with random weights.
-// llama.cpp runs them as it would trained ones; their replies are just letters.
+// Package llamatest writes GGUF files of real architectures with random weights. llama.cpp runs
+// them just as it runs trained models, but their replies are meaningless letters.
 package llamatest
 
 import (
@@ -15,42 +15,51 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/model/gguf"
 )
 
-// The architectures, by their names in GGUF.
+// These are the architectures that can be generated, by their names in GGUF.
 const (
-	Qwen3MoE  = "qwen3moe"
-	Mixtral   = "llama"
-	DeepSeek2 = "deepseek2" // with a leading dense layer, a shared expert and latent attention
-	DeepSeek4 = "deepseek4" // with a sliding window, and attention that compresses the tokens before it
-	GPTOSS    = "gpt-oss"   // with experts' biases and sliding-window attention
-	Qwen3Next = "qwen3next" // a hybrid: only every fourth layer has attention, and the others are recurrent
-	Qwen4     = "qwen4exp"  // a hybrid with a lookup table, of which each token reads TableRowsPerToken rows
+	Qwen3MoE = "qwen3moe"
+	Mixtral  = "llama"
+	// DeepSeek2 has a first layer without experts, a shared expert, and latent attention.
+	DeepSeek2 = "deepseek2"
+	// DeepSeek4 has a sliding window, and attention that compresses the tokens before that window.
+	DeepSeek4 = "deepseek4"
+	// GPTOSS has biases for its experts, and sliding-window attention.
+	GPTOSS = "gpt-oss"
+	// Qwen3Next is a hybrid: only every fourth layer has attention, and the others are recurrent.
+	Qwen3Next = "qwen3next"
+	// Qwen4 is a hybrid with a lookup table, of which each token reads TableRowsPerToken rows.
+	Qwen4 = "qwen4exp"
 )
 
 // Model describes what to generate. Sizes that are zero get small defaults.
 type Model struct {
 	Arch string
-	// Quantised mixes types as downloads do: Q4_K with Q6_K, or for GPTOSS,
-	// MXFP4 with Q8_0. Otherwise matrices are F16.
+	// Quantised gives the matrices the mix of types that published models have: Q4_K with Q6_K, or
+	// for GPTOSS, MXFP4 with Q8_0. Otherwise matrices are F16.
 	Quantised bool
-	// FusedGateUp joins each expert's gate and up matrices; for DeepSeek2.
+	// FusedGateUp joins each expert's gate and up matrices into one. It is only for DeepSeek2.
 	FusedGateUp bool
 	// Parts is the number of files to split the model over.
 	Parts int
-	// Hollow leaves the experts as holes in the file, so that any size fits.
+	// Hollow writes a sparse file with holes in place of the experts, so that a model of any size
+	// fits on the disk.
 	Hollow bool
 
-	// Template is the chat template, if not ChatML.
+	// Template is the model's chat template. If it is empty, the model uses ChatML.
 	Template string
-	// Says, if set, is the reply to everything, with ¦ between its tokens. No two may be the same,
-	// and those like <|this|> are control tokens. It is for models that are not Quantised.
+	// Says, if set, makes the model give this reply to every prompt. Its tokens are separated by ¦,
+	// and must all be different. Tokens like <|this|> are control tokens. It does not work together
+	// with Quantised.
 	Says string
-	// Metadata is added to the model's own.
+	// Metadata holds extra entries to add to the model's generated metadata.
 	Metadata gguf.Metadata
 
 	Layers, Experts, TopK int64
-	Width, ExpertWidth    int64 // multiples of 256
-	Seed                  uint64
-	// TableBytes is about the size of the lookup table; for Qwen4.
+	// Width and ExpertWidth are the sizes of the hidden state and of an expert's inner layer. Both
+	// must be multiples of 256.
+	Width, ExpertWidth int64
+	Seed               uint64
+	// TableBytes is the approximate size of the lookup table. It is only for Qwen4.
 	TableBytes int64
 }
 
@@ -61,7 +70,8 @@ func (m Model) Write(tb testing.TB) string {
 		m.Layers = cmp.Or(m.Layers, 4)
 	}
 	if m.Arch == Qwen4 {
-		m.Width = cmp.Or(m.Width, 512) // A row of its table must fill a quantised block.
+		// Qwen4 needs this width so that a row of its lookup table fills a whole quantised block.
+		m.Width = cmp.Or(m.Width, 512)
 	}
 	m.Layers = cmp.Or(m.Layers, 3)
 	m.Experts = cmp.Or(m.Experts, 16)
@@ -171,13 +181,15 @@ func Variants() (models []Model) {
 		models = append(models, Model{Arch: arch}, Model{Arch: arch, Quantised: true})
 	}
 	return append(models,
-		Model{Arch: Mixtral, Quantised: true, Parts: 2, Layers: 2, Experts: 4, ExpertWidth: 4352}, // over a huge page each
+		// This model's experts are each larger than a huge page.
+		Model{Arch: Mixtral, Quantised: true, Parts: 2, Layers: 2, Experts: 4, ExpertWidth: 4352},
 		Model{Arch: DeepSeek2, Quantised: true, FusedGateUp: true},
 		Model{Arch: Qwen4, Quantised: true},
 		Model{Arch: Qwen3MoE, Quantised: true, Parts: 5})
 }
 
-// Target returns a hollow model of 15,000 experts and over 320 GB.
+// Target returns a model of the size that the project aims to support: 15,000 experts and over 320
+// GB, in a sparse file.
 func Target() Model {
 	return Model{Arch: Qwen3MoE, Quantised: true, Hollow: true, Layers: 60, Experts: 250, TopK: 8, Width: 5376, ExpertWidth: 2048}
 }

@@ -11,16 +11,18 @@ import (
 const TableRowsPerToken = 16
 
 const (
-	// tableBlocks is how many parts a table is generated in. Padding it to that also imitates real converters.
+	// tableBlocks is how many parts a lookup table is generated in. The table is padded to a
+	// multiple of that many rows, which also imitates the padding that real converters add.
 	tableBlocks = 1024
 	tableLayer  = 0
 
-	// Qwen4 and DeepSeek4 carry several streams from layer to layer. Qwen4 mixes them through a narrow matrix.
+	// streams is how many hidden states Qwen4 and DeepSeek4 carry from layer to layer. Qwen4 mixes
+	// them through a matrix of rank mixingRank.
 	streams    = 4
 	mixingRank = 32
 )
 
-// qwen4 adds all of such a model but its input and output.
+// qwen4 adds the metadata and tensors of a Qwen4 model, apart from its input and output.
 func (b *builder) qwen4() {
 	b.put(b.Arch+".rope.dimension_sections", []int32{4, 2, 2, 0})
 	b.count("hyper_connection.count", streams)
@@ -55,7 +57,8 @@ func (b *builder) qwen4() {
 	}
 }
 
-// lookupTable adds the table, in which hashes of the last two and three tokens each select half of the rows.
+// lookupTable adds Qwen4's lookup table. For each token, hashes of the last two tokens select half
+// of the rows that are read, and hashes of the last three select the rest.
 func (b *builder) lookupTable() {
 	tableWidth := b.Width / TableRowsPerToken
 	blockElements, blockBytes := gguf.Q80.Block()

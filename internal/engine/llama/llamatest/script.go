@@ -8,7 +8,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/model/gguf"
 )
 
-// script returns the tokens that the model says.
+// script returns the tokens of the fixed reply in m.Says.
 func (m Model) script() []string {
 	if m.Says == "" {
 		return nil
@@ -16,27 +16,32 @@ func (m Model) script() []string {
 	return strings.Split(m.Says, "¦")
 }
 
-// extraTokens returns those that the vocabulary has for the script's sake.
+// extraTokens returns the tokens that must be added to the vocabulary for the fixed reply in
+// m.Says.
 func (m Model) extraTokens() []string {
 	if slices.Contains(m.script(), "<|end|>") {
-		// Without these, llama.cpp would take <|end|> for the end of the whole reply.
+		// Add gpt-oss's real end tokens. Without them, llama.cpp would treat <|end|> as the end of
+		// the whole reply.
 		return append(m.script(), "<|return|>", "<|call|>")
 	}
 	return m.script()
 }
 
-// recite changes a tensor so that the model says its script. No layer then adds anything to
-// a token's embedding, and each embedding selects the token that comes next: the first of
-// the script after any token outside it, and the end of the reply after the last.
+// recite changes a tensor so that the model always gives the reply in m.Says. It zeroes each
+// layer's output, so a token's embedding alone decides the next token. Each token of the reply
+// leads to the next, the last leads to the end of the reply, and any other token leads to the
+// first.
 func (m Model) recite(data []byte, t gguf.Tensor) {
 	const endToken = 2
 	steps := len(m.script())
 	set := func(token, column int) {
 		at := token*int(t.Dims[0]) + column
 		if t.Type == gguf.F16 {
-			binary.LittleEndian.PutUint16(data[2*at:], 0x3c00) // 1
+			// These bits are 1 as a 16-bit float.
+			binary.LittleEndian.PutUint16(data[2*at:], 0x3c00)
 		} else {
-			binary.LittleEndian.PutUint32(data[4*at:], 0x41200000) // 10
+			// These bits are 10 as a 32-bit float.
+			binary.LittleEndian.PutUint32(data[4*at:], 0x41200000)
 		}
 	}
 	switch {

@@ -12,9 +12,9 @@ import (
 	"testing"
 )
 
-// The chat templates of real models belong to their publishers, so they are not kept here.
-// Those whose names have a colon come from a package that scripts/install-test-deps.sh
-// downloads, and the others with the Jinja library.
+// These name the chat templates of real models, for Template. The templates belong to their
+// publishers, so they are not kept in this repository. Those whose names have a colon come from a
+// package that scripts/install-test-deps.sh downloads, and the others come with the Jinja library.
 const (
 	TemplateQwen3       = "Qwen3-8B-Q8_0"
 	TemplateQwen3Coder  = "qwen3-coder:30b"
