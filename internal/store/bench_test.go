@@ -11,9 +11,11 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 )
 
-const benchChunks = 82 // as in a slice of 21.3 MB
+// benchChunks is the number of chunks in a real slice of 21.3 MB.
+const benchChunks = 82
 
-// eachSize runs f for real chunks and for the lab's, singly and in runs.
+// eachSize runs f with real chunks and with the lab's tiny ones, both one chunk at a time and eight
+// at a time.
 func eachSize(b *testing.B, f func(b *testing.B, chunkBytes, run int)) {
 	for _, chunkBytes := range []int{262, 256 << 10} {
 		for _, run := range []int{1, 8} {
@@ -49,11 +51,12 @@ func BenchmarkReadChunks(b *testing.B) {
 	eachSize(b, func(b *testing.B, chunkBytes, run int) { benchmarkReads(b, 4, chunkBytes, run) })
 }
 
-// Nearly every read here has to open its file and check its chunk hashes.
+// BenchmarkReadChunksOfUnopenedFiles uses so many files that nearly every read has to open one and
+// check its chunk hashes.
 func BenchmarkReadChunksOfUnopenedFiles(b *testing.B) { benchmarkReads(b, 16*maxHandles, 262, 1) }
 
-// One operation is all that a fetch waits for: making room, Begin, and the Puts
-// of a slice. Commits go on meanwhile.
+// BenchmarkFillSlice times everything that a fetch waits for in the store: making room, Begin, and
+// each Put of one slice. Commits run in the background meanwhile.
 func BenchmarkFillSlice(b *testing.B) {
 	eachSize(b, func(b *testing.B, chunkBytes, run int) {
 		samples := make([]sample, 8)
@@ -78,7 +81,7 @@ func BenchmarkFillSlice(b *testing.B) {
 	})
 }
 
-// One operation takes a batch of small slices all the way to Stored.
+// BenchmarkCommit times a batch of small slices from being added until they are durable.
 func BenchmarkCommit(b *testing.B) {
 	for _, batch := range []int{1, 16} {
 		b.Run(fmt.Sprintf("batch=%d", batch), func(b *testing.B) {
@@ -95,9 +98,9 @@ func BenchmarkCommit(b *testing.B) {
 	}
 }
 
-// In the lab thousands of stores share one file system, and so one journal. This
-// has 500 take 1,500 slices a second, the peak of the largest scenario, and
-// measures how long a fetch is held up by the others' syncs.
+// BenchmarkCrowdedDisk measures how long a fetch is delayed by the syncs of other stores on the
+// same file system, as in the lab, where thousands share one. It has 500 stores write 1,500 slices
+// a second in all, which is the peak of the largest scenario.
 func BenchmarkCrowdedDisk(b *testing.B) {
 	const stores, slicesEach, gap = 500, 15, time.Second / 3
 	var mu sync.Mutex

@@ -17,8 +17,9 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 )
 
-// The power is cut before every disk operation in turn, and after the last,
-// with each combination of unsynced names and bytes surviving.
+// TestPowerCutAtEveryStep simulates a power cut before every disk operation in turn, and after the
+// last. For each cut it tries all four combinations of keeping or losing unsynced file names and
+// unsynced bytes.
 func TestPowerCutAtEveryStep(t *testing.T) {
 	type aftermath struct {
 		step     string
@@ -53,7 +54,8 @@ func TestPowerCutAtEveryStep(t *testing.T) {
 				t.Fatalf("%s: a reported slice is lost", c.step)
 			}
 		}
-		// What the restarted store would report must survive a second cut.
+		// Every slice that the restarted store lists as durable must also survive a second power
+		// cut.
 		reported := s.List()
 		again := openMem(t, c.disk.crash(false, false), Options{})
 		for _, h := range reported {
@@ -142,9 +144,12 @@ func TestRunningOutOfDescriptorsLosesNothing(t *testing.T) {
 	wantReadable(t, s, x)
 }
 
-// Waiting does not cure these. A donor whose Check never succeeded would never count, and a chat would always fail.
+// TestAFileThatCannotBeReadIsGivenUp checks that a slice is dropped after a read error that
+// retrying would not fix. Otherwise a donor's Check would never succeed, so its copies would never
+// count, and a chat that needs the slice would always fail.
 func TestAFileThatCannotBeReadIsGivenUp(t *testing.T) {
-	const unclean = syscall.Errno(117) // Linux's EUCLEAN, which other systems lack
+	// This is Linux's EUCLEAN, which has no name on other systems.
+	const unclean = syscall.Errno(117)
 	for cause, wantKept := range map[error]bool{
 		syscall.EIO: false, syscall.EBADMSG: false,
 		syscall.EACCES: true, syscall.EISDIR: true, unclean: true, errors.New("unheard of"): true,

@@ -10,14 +10,16 @@ import (
 	"testing/fstest"
 )
 
-// memDisk is a disk that keeps, through a power cut, only what was synced.
+// memDisk is a disk in memory that can simulate a power cut, in which anything that was not synced
+// may be lost.
 type memDisk struct {
 	mu          sync.Mutex
 	names       map[string]*memFile
 	syncedNames map[string]*memFile
 	free        int64
 	open        int
-	// before, if set, is called ahead of each operation, and can fail it.
+	// before, if set, is called before each disk operation. If it returns an error, the operation
+	// fails with that error.
 	before func(op string) error
 }
 
@@ -57,8 +59,9 @@ func (d *memDisk) fail(op string, err error) {
 	})
 }
 
-// crash returns what a restart would find. Unsynced names and unsynced bytes
-// survive or not independently, as a file system is free to arrange.
+// crash returns a copy of the disk as a restart would find it. keepNames and keepBytes say whether
+// unsynced file names and unsynced bytes survive, because a real file system may keep either
+// without the other.
 func (d *memDisk) crash(keepNames, keepBytes bool) *memDisk {
 	d.mu.Lock()
 	defer d.mu.Unlock()

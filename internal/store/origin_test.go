@@ -12,7 +12,8 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 )
 
-// newSource generates a small model, and returns its slices as the reference reads them.
+// newSource generates a small model, and returns it with its slices, as the reference engine reads
+// them.
 func newSource(t *testing.T, seed uint64) (source Source, samples []sample) {
 	path := filepath.Join(t.TempDir(), "model.gguf")
 	spec := synth.Spec{Seed: seed, Layers: 2, Experts: 3, TopK: 1, SliceBytes: sampleBytes, DenseBytes: 2500}
@@ -105,7 +106,8 @@ func TestOriginWithdrawsRotUntilTheFileIsRestored(t *testing.T) {
 	})
 }
 
-// A seed's health check reads this count.
+// TestOriginCountsAModelWithoutItsFileAsDamaged checks the count of damaged slices that a seed's
+// health check reports.
 func TestOriginCountsAModelWithoutItsFileAsDamaged(t *testing.T) {
 	source, samples := newSource(t, 1)
 	path := source.Paths[0]
@@ -126,7 +128,8 @@ func TestOriginCountsAModelWithoutItsFileAsDamaged(t *testing.T) {
 
 func TestOriginWithdrawsASliceThatCannotBeRead(t *testing.T) {
 	source, samples := newSource(t, 1)
-	source.Paths = []string{t.TempDir()} // a folder opens, but gives no bytes
+	// A folder can be opened like a file, but reading it fails.
+	source.Paths = []string{t.TempDir()}
 	o := NewOrigin()
 	defer o.Close()
 	want(t, o.Set(source), nil)
@@ -147,7 +150,8 @@ func TestOriginFallsBackOnAnEqualSlice(t *testing.T) {
 	wantReadable(t, o, samples[4])
 }
 
-// A lookup table of zeros has tens of thousands of equal slices, and the seed is asked about each.
+// TestOriginDoesNotListEveryPlaceOfASlice checks that finding a slice stays cheap when many slices
+// are identical. A lookup table of zeros has tens of thousands, and the seed is asked about each.
 func TestOriginDoesNotListEveryPlaceOfASlice(t *testing.T) {
 	source, samples := newSource(t, 1)
 	allocations := func(names []manifest.Hash) float64 {

@@ -14,10 +14,12 @@ func TestWhatGivesWayToANewSlice(t *testing.T) {
 	for _, tc := range []struct {
 		name           string
 		mayEvict, asks bool
-		prepare        func(s *Store) // which is full of a, b and c, in that order
-		size           int
-		err            error
-		left           string
+		// prepare changes the store before the new slice is begun. The store is full at that point,
+		// with a, b and c added in that order.
+		prepare func(s *Store)
+		size    int
+		err     error
+		left    string
 	}{
 		{"the oldest", true, true, func(*Store) {}, 1, nil, "bc"},
 		{"as many as it takes", true, true, func(*Store) {}, 2, nil, "c"},

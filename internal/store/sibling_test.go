@@ -5,7 +5,8 @@ import (
 	"testing"
 )
 
-// siblings returns a donor's store and a cache with room for so many samples, and their folders.
+// siblings returns a donor's store and a chatter's cache that are each other's sibling, and their
+// folders. The cache has room for cacheSamples slices.
 func siblings(t *testing.T, cacheSamples int64) (donor, cache *Store, donorDir, cacheDir string) {
 	donorDir = t.TempDir()
 	cacheDir = t.TempDir()
@@ -29,7 +30,8 @@ func TestAnAdoptedSliceIsOneFileThatEitherStoreMayDrop(t *testing.T) {
 	z := newSample(3)
 	mustAdd(t, donor, x, y, z)
 
-	want(t, add(cache, x, 2), nil) // a download that has begun gives way
+	// Begin to download the slice, to check that adopting it replaces the unfinished copy.
+	want(t, add(cache, x, 2), nil)
 	if !cache.Adopt(x.Slice, false) || !FileOf(cacheDir, x.Slice).SharedWith(donorDir) {
 		t.Fatal("the cache does not share the donor's file")
 	}
@@ -95,7 +97,8 @@ func TestADiskWithoutHardLinksGetsACopy(t *testing.T) {
 	wantReadable(t, cache, x)
 }
 
-// fullDisk has no room, whatever is deleted, as when every file has another name.
+// fullDisk reports no free space whatever is deleted, as a real disk would if every file had
+// another hard link.
 type fullDisk struct{ disk }
 
 func (fullDisk) FreeBytes() (int64, error) { return 0, nil }

@@ -15,7 +15,8 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 )
 
-const sampleBytes = 1000 // in four chunks, the last of them short
+// sampleBytes is the size of a sample slice. It makes four chunks, the last of them short.
+const sampleBytes = 1000
 
 // A sample is a slice and its bytes.
 type sample struct {
@@ -42,7 +43,8 @@ func (x sample) run(first, count int) manifest.Run {
 	return run
 }
 
-// add puts the first chunks of x.
+// add begins the slice x in a store, and writes the given number of its chunks, starting with the
+// first.
 func add(s *Store, x sample, chunks int) error {
 	if _, err := s.Begin(x.hashes, true); err != nil {
 		return err
@@ -93,8 +95,8 @@ func openMem(t testing.TB, d *memDisk, opts Options) *Store {
 	return s
 }
 
-// expectEvents returns a check of the events since its last call. It must be
-// used in a synctest bubble.
+// expectEvents returns a function that checks which events r has sent since the function was last
+// called. It must be used in a synctest bubble.
 func expectEvents(t *testing.T, r Reader) func(...Event) {
 	var mu sync.Mutex
 	var got []Event
@@ -148,12 +150,15 @@ func TestChunksServeAtOnceButStoredWaitsForTheSync(t *testing.T) {
 			want(t, err, ErrMissing)
 		}
 
-		for range 2 { // a duplicate changes nothing
+		for range 2 {
+			// The second Put repeats the first, and must change nothing.
 			if whole, err := s.Put(x.run(1, 3)); !whole || err != nil {
 				t.Fatalf("the last Put gave %v, %v", whole, err)
 			}
 		}
-		for range 2 { // the file's sync, and then the folder's
+		for range 2 {
+			// The slice must not be durable before the file's sync, nor between that and the
+			// folder's.
 			events()
 			wantReadable(t, s, x)
 			want(t, add(s, newSample(2), 1), nil)
@@ -210,7 +215,9 @@ func TestScrubStaysUnderAMegabyteASecond(t *testing.T) {
 		for i := range held {
 			x := newSample(i)
 			mustAdd(t, s, x)
-			want(t, os.Truncate(FileOf(dir, x.Slice).Path, 1), nil) // so that reading it shows
+			// Damage the file, so that Scrub drops each slice that it reads and the test can count
+			// them.
+			want(t, os.Truncate(FileOf(dir, x.Slice).Path, 1), nil)
 		}
 		go s.Scrub(t.Context(), time.Microsecond)
 		time.Sleep(held / 2 * sampleBytes * time.Microsecond)
@@ -283,8 +290,8 @@ func TestOpenFilesAreBoundedAndAllClosed(t *testing.T) {
 	}
 }
 
-// Everything at once on a few slices, so that the race detector sees drops
-// overtake writes, commits and reads.
+// TestConcurrentUse runs every operation at once on a few slices, so that the race detector sees
+// slices dropped in the middle of writes, commits and reads.
 func TestConcurrentUse(t *testing.T) {
 	const capBytes = 5 * sampleBytes
 	dir := t.TempDir()
@@ -346,7 +353,8 @@ func FuzzParseName(f *testing.F) {
 	})
 }
 
-// A donor says that its copies count as soon as Check returns, so its news must be complete by then.
+// TestCheckWaitsUntilItsDropsAreHeard checks that Check returns only after its watchers know of
+// each dropped slice. A donor tells trackers that its copies count as soon as Check returns.
 func TestCheckWaitsUntilItsDropsAreHeard(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		dir := t.TempDir()

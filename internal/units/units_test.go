@@ -25,7 +25,8 @@ func TestBytesPerS(t *testing.T) {
 			t.Errorf("Set(%q) = %d, %v; want %d", text, got, err, want)
 		}
 	}
-	// Some write bits as 5Mb/s, and others bytes. Guessing wrongly would let through eight times the cap.
+	// Ambiguous rates must be refused. Some people write 5Mb/s for bits and others for bytes, and a
+	// wrong guess would allow eight times the intended limit.
 	for _, text := range []string{"fast", "5Mb/s", "5mb", "5", "0.5", "1000"} {
 		if err := new(BytesPerS).Set(text); err == nil {
 			t.Errorf("Set(%q) succeeded", text)

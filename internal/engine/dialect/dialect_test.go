@@ -18,7 +18,8 @@ var tools = []engine.Tool{
 	{Name: "get-time"},
 }
 
-// calls have a string that looks like a number, and one with markup and white space at its ends.
+// calls are tool calls with awkward arguments: a string that looks like a number, and a string with
+// markup in it and white space at both ends.
 var calls = []engine.Call{
 	{Name: "write", Arguments: `{"text": "  if a < b {\n\t\"é\" }\n", "name": "42", "mode": 420, "sync": true}`},
 	{Name: "get-time", Arguments: `{}`},
@@ -37,7 +38,7 @@ func begin(t testing.TB, source string, req engine.Request) Turn {
 	return turn
 }
 
-// parse feeds a reply to a parser so many bytes at a time.
+// parse feeds a reply to a parser, step bytes at a time, and returns the resulting message.
 func parse(p *Parser, reply string, step int) (m engine.Message) {
 	var pieces []engine.Piece
 	for i := 0; i < len(reply); i += step {
@@ -49,7 +50,8 @@ func parse(p *Parser, reply string, step int) (m engine.Message) {
 	return m
 }
 
-// A template shows how its model writes calls, so what it renders must parse back.
+// TestCallsSurviveEachRealTemplate renders tool calls with each real chat template, and checks that
+// the parser reads them back. A template writes calls in the same way as its model does.
 func TestCallsSurviveEachRealTemplate(t *testing.T) {
 	for name, end := range map[string]string{
 		llamatest.TemplateQwen3: "<|im_end|>", llamatest.TemplateQwen3Coder: "<|im_end|>", llamatest.TemplateQwen35: "<|im_end|>",
@@ -78,12 +80,14 @@ func TestCallsSurviveEachRealTemplate(t *testing.T) {
 			for common < len(prompt) && prompt[common] == whole[common] {
 				common++
 			}
-			// Some templates end a prompt with an empty thought that they leave out of the history.
+			// Some templates end a prompt with an empty reasoning section, but leave it out when
+			// they render that turn as history.
 			if at := strings.LastIndex(prompt, "<think>"); at >= common-len("<think>") {
 				common = min(common, at)
 			}
 			reply, _, _ := strings.Cut(whole[common:], end)
-			reply = strings.TrimPrefix(reply, "<|python_start|><|python_end|>") // control tokens
+			// Remove Llama 4's control tokens, which the engine would not pass on as text.
+			reply = strings.TrimPrefix(reply, "<|python_start|><|python_end|>")
 			for _, step := range []int{1, 7, len(reply)} {
 				if got := parse(begin(t, source, first).Parser, reply, step); !reflect.DeepEqual(got, engine.Message{Calls: want}) {
 					t.Errorf("%q gave %+v", reply, got)

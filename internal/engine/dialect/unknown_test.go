@@ -19,7 +19,8 @@ func TestUnknownMarkupIsRefusedAndNeverContent(t *testing.T) {
 	for _, family := range []struct {
 		template string
 		reasons  bool
-		replies  []string // in the family's own markup, with ¦ between tokens
+		// replies are written in the family's own markup, with ¦ between tokens.
+		replies []string
 	}{
 		{llamatest.TemplateGemma4, true, []string{"<|channel>¦thought\nHm.¦<channel|>¦Yes.", "<|tool¦_call>¦call:write{}¦<tool_call|>"}},
 		{llamatest.TemplateMistralMedium, true, []string{"[THINK]¦Hm.¦[/THINK]¦Yes.", "[TOOL_CALLS]¦write¦[ARGS]¦{}"}},

@@ -23,14 +23,15 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/units"
 )
 
-// These take minutes and gigabytes. Run them with -benchtime 1x.
+// The benchmarks in this file take minutes, and gigabytes of disk and memory. Run them with
+// -benchtime 1x.
 
-// fourGB has the shape of twelve layers of Qwen3-30B-A3B.
+// fourGB returns a model of 4.8 GB, with the shape of twelve layers of Qwen3-30B-A3B.
 func fourGB() llamatest.Model {
 	return llamatest.Model{Arch: llamatest.Qwen3MoE, Quantised: true, Layers: 12, Experts: 128, TopK: 8, Width: 2048, ExpertWidth: 768}
 }
 
-// automatic uses a GPU if there is one.
+// automatic returns a configuration that uses a GPU if there is one, and up to eight threads.
 func automatic(b *testing.B) llama.Config {
 	cfg := onCPU(b)
 	cfg.Threads = min(runtime.GOMAXPROCS(0), 8)
@@ -39,7 +40,8 @@ func automatic(b *testing.B) llama.Config {
 	return cfg
 }
 
-// varied samples, since a random model's greedy reply soon repeats a few experts.
+// varied returns a request that samples its tokens at random, because a random model's greedy reply
+// soon uses only a few experts.
 func varied(tokens int) engine.Request {
 	req := ask("Why do kestrels hover?")
 	req.MaxTokens = tokens
@@ -47,8 +49,8 @@ func varied(tokens int) engine.Request {
 	return req
 }
 
-// tokenGaps returns the seconds between a reply's tokens. Their median is steady
-// on a machine that has other work, where one lost time slice stalls all threads.
+// tokenGaps returns the seconds between a reply's tokens, and calls atFirst at the first token. Use
+// their median on a busy machine, where one descheduled thread stalls all the others.
 func tokenGaps(b *testing.B, e *llama.Engine, req engine.Request, atFirst func()) (gaps []float64) {
 	var last time.Time
 	result, err := e.Chat(b.Context(), req, func(engine.Piece) error {
@@ -66,8 +68,9 @@ func tokenGaps(b *testing.B, e *llama.Engine, req engine.Request, atFirst func()
 	return gaps
 }
 
-// BenchmarkAgainstStock compares speeds with llama.cpp on a whole file and its defaults, in
-// alternation, once the experts that are needed are in memory. KESTREL_BENCH_LAYERS sets the size.
+// BenchmarkAgainstStock compares the engine's speed with that of plain llama.cpp on a whole file.
+// It runs the two alternately, once the experts that are needed are in memory. KESTREL_BENCH_LAYERS
+// sets the number of layers in the model.
 func BenchmarkAgainstStock(b *testing.B) {
 	plain := fourGB()
 	plain.Layers = int64(must(strconv.Atoi(cmp.Or(os.Getenv("KESTREL_BENCH_LAYERS"), "12"))))
@@ -78,8 +81,10 @@ func BenchmarkAgainstStock(b *testing.B) {
 			path := model.Write(b)
 			cfg := automatic(b)
 			for _, place := range []struct {
-				name       string
-				gpuExperts int64 // in layers, or -1 for no GPU
+				name string
+				// gpuExperts is the number of layers whose experts are on the GPU, or -1 to use no
+				// GPU.
+				gpuExperts int64
 				pulled     bool
 			}{
 				{"cpu", -1, false}, {"gpu", model.Layers, false}, {"gpu-pulled", model.Layers, true},
@@ -101,8 +106,9 @@ func BenchmarkAgainstStock(b *testing.B) {
 	}
 }
 
-// compare takes the reply first, since a long prompt leaves few experts absent. On the CPU alone
-// the logits differ, because stock llama.cpp repacks weights for other kernels.
+// compare reports the speed of both engines on a reply and on a prompt. It times the reply first,
+// because a long prompt would load nearly every expert. Without a GPU the two give different
+// logits, because plain llama.cpp repacks weights for other kernels.
 func compare(b *testing.B, paged, stock *llama.Engine, sameLogits bool) {
 	warm := func(req engine.Request) {
 		if got, want := chat(b, paged, req), chat(b, stock, req); sameLogits && got != want {
@@ -122,20 +128,23 @@ func compare(b *testing.B, paged, stock *llama.Engine, sameLogits bool) {
 		short := varied(96)
 		warm(short)
 		report("reply", func(e *llama.Engine) float64 { return 1 / mean(tokenGaps(b, e, short, func() {})) })
-		// A bare prompt is one batch, so it is evaluated anew each time, and picks the same experts.
+		// A bare prompt of this length is one batch, so none of it is cached, and it picks the same
+		// experts each time.
 		long := engine.Request{Prompt: gibberish(1, 2000).Messages[0].Content, MaxTokens: 1}
 		warm(long)
 		report("prompt", func(e *llama.Engine) float64 { return promptRate(b, e, long) })
 	}
 }
 
-// gibberish asks for one token after some messages that have so many tokens in all.
+// gibberish returns a request for a one-token reply to some messages of random characters, which
+// have about the given number of tokens in all.
 func gibberish(messages, tokens int) engine.Request {
 	const markupTokens = 12
 	random := rand.New(rand.NewPCG(1, uint64(messages)))
 	texts := make([]string, messages)
 	for i := range texts {
-		for range (tokens/messages - markupTokens) * (messages + 2*i + 1) / (2 * messages) { // of uneven lengths
+		// Give each message a different length.
+		for range (tokens/messages - markupTokens) * (messages + 2*i + 1) / (2 * messages) {
 			texts[i] += string(rune('!' + random.IntN(90)))
 		}
 	}
@@ -145,21 +154,22 @@ func gibberish(messages, tokens int) engine.Request {
 	return req
 }
 
-// promptRate returns the tokens a second at which a prompt is read.
+// promptRate returns the speed at which an engine evaluates a prompt, in tokens a second.
 func promptRate(b *testing.B, e *llama.Engine, req engine.Request) float64 {
 	began := time.Now()
 	result := must(e.Chat(b.Context(), req, func(engine.Piece) error { return nil }))
 	return float64(result.PromptTokens-result.CachedTokens) / time.Since(began).Seconds()
 }
 
-// unseen changes the beginning of a request, so that no engine has any of it from before.
+// unseen changes the beginning of a request, so that no engine has any of it cached.
 func unseen(req engine.Request) engine.Request {
 	req.Messages = slices.Clone(req.Messages)
 	req.Messages[0].Content = strconv.Itoa(rand.Int()) + req.Messages[0].Content
 	return req
 }
 
-// BenchmarkManyMessages compares a prompt of 21 messages with one of a single message.
+// BenchmarkManyMessages compares the speed of a prompt of 21 messages with that of a single message
+// of the same length.
 func BenchmarkManyMessages(b *testing.B) {
 	model := fourGB()
 	model.Layers = 4
@@ -177,8 +187,9 @@ func BenchmarkManyMessages(b *testing.B) {
 	}
 }
 
-// BenchmarkHybridsSecondTurn times a turn after a first of about 3,000 tokens, in one message or
-// many. Where the first ends within a batch matters, so it tries several lengths and reports the worst too.
+// BenchmarkHybridsSecondTurn times a hybrid model's second turn, after a first turn of about 3,000
+// tokens in one message or in many. The result depends on where in a batch the first turn ends, so
+// it tries several lengths and also reports the worst.
 func BenchmarkHybridsSecondTurn(b *testing.B) {
 	model := fourGB()
 	model.Arch = llamatest.Qwen3Next
@@ -208,8 +219,9 @@ func BenchmarkHybridsSecondTurn(b *testing.B) {
 	}
 }
 
-// BenchmarkModelOfMostOfTheRAM plans for a machine of which the model takes 80%, and for comparison
-// gives the experts half of it. Each reply is new.
+// BenchmarkModelOfMostOfTheRAM measures the speed of replies when the engine plans for a machine
+// whose RAM the model fills to 80%. For comparison, it also limits the experts to half of that RAM.
+// Each reply has a different seed.
 func BenchmarkModelOfMostOfTheRAM(b *testing.B) {
 	s := nodetest.Publish(b, fourGB().Write(b), publish.Options{})
 	ramBytes := s.Model.Bytes() * 10 / 8
@@ -240,8 +252,9 @@ func BenchmarkModelOfMostOfTheRAM(b *testing.B) {
 	}
 }
 
-// BenchmarkShortOfMemory is the other extreme: every expert is in the page cache, and is read and verified
-// anew for every token that picks it. The rate is over the tokens' whole time, computing included.
+// BenchmarkShortOfMemory measures the engine with no memory for experts. Every expert is in the
+// page cache, and is read and verified again for every token that picks it. The rate is over the
+// tokens' whole time, computing included.
 func BenchmarkShortOfMemory(b *testing.B) {
 	small := fourGB()
 	small.Layers = 4
@@ -270,9 +283,11 @@ func BenchmarkShortOfMemory(b *testing.B) {
 	}
 }
 
-// BenchmarkForecast compares the pace that a node forecasts with that of its replies, for several numbers of
-// threads and amounts of memory. Random weights route far more evenly than trained ones, and so miss more often.
-// A memory of 0% is the default. In a control group with less RAM than the model, experts then come from the disk itself.
+// BenchmarkForecast compares the speed that a node forecasts with the measured speed of its
+// replies, for several numbers of threads and amounts of memory. Random weights use experts far
+// more evenly than trained ones, and so miss the cache more often. A memory of 0% means the default
+// limit. To make experts come from the disk itself, run it in a control group with less RAM than
+// the model.
 func BenchmarkForecast(b *testing.B) {
 	for name, path := range map[string]string{"4.8GB": fourGB().Write(b), "trained": trainedModel} {
 		s := nodetest.Publish(b, path, publish.Options{})
@@ -285,7 +300,9 @@ func BenchmarkForecast(b *testing.B) {
 					cfg.MemoryBytes = s.Model.Bytes() * memoryPercent / 100
 					cfg.HashLogits = false
 					n, e := joinAsChatter(b, s, node.Config{DataDir: dir, Llama: cfg}, cfg)
-					defer n.Close() // The next case has the same folder.
+					// Close the node at the end of this case, because the next one uses the same
+					// folder.
+					defer n.Close()
 					req := anyCharacters(64)
 					chat(b, e, req)
 					n.Store().Sync(b.Context())
@@ -302,7 +319,7 @@ func BenchmarkForecast(b *testing.B) {
 	}
 }
 
-// anyCharacters asks for a reply that is drawn from every printable character.
+// anyCharacters returns a request whose reply is drawn at random from all the printable characters.
 func anyCharacters(tokens int) engine.Request {
 	req := varied(tokens)
 	req.Sampling = engine.Sampling{Temperature: engine.Given(50.0), LogitBias: make(map[int]float64)}

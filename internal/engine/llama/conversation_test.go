@@ -25,8 +25,9 @@ func TestFourThousandTokensReadEachExpertOnce(t *testing.T) {
 	}
 }
 
-// keepsConversation holds a conversation that other requests interrupt. Each of its
-// turns must reuse the earlier ones, and still give the logits of a fresh start on the whole file.
+// keepsConversation runs a conversation with other requests in between its turns. Each turn must
+// reuse the cached earlier turns, and still give the same logits as a fresh engine on the whole
+// file.
 func keepsConversation(t *testing.T, cfg llama.Config, path string) {
 	e := openWeights(t, path).engine(t, cfg)
 	long := strings.Repeat(question, 9)

@@ -11,16 +11,20 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/engine/llama/llamatest"
 )
 
-// distantWeights is a swarm whose slices come only when they are acquired, or after some calls of Expect.
+// distantWeights imitates a slow swarm, whose slices arrive only when they are acquired, or after
+// some calls of Expect.
 type distantWeights struct {
 	*localWeights
-	// patience is how many calls of Expect a needed slice takes to come. With zero, it never does.
+	// patience is how many calls of Expect it takes for a needed slice to arrive. If it is zero,
+	// the slice arrives only when it is acquired.
 	patience int
 
-	calls    map[int]int // by needed slice
+	// calls counts the calls of Expect that have needed each slice.
+	calls    map[int]int
 	acquired map[int]bool
 	guessed  map[int]bool
-	foreseen int // acquired slices that had been guessed
+	// foreseen counts the slices that were guessed before they were first acquired.
+	foreseen int
 }
 
 func newDistantWeights(t *testing.T, path string, patience int) *distantWeights {
@@ -63,12 +67,15 @@ func sampled(messages ...string) engine.Request {
 	return req
 }
 
-// Drafts are cut short in their first pass, in a later one, or not at all. The second turn is longer than a sliding window.
+// TestADraftLeavesNoTrace checks that drafts do not change the logits, whether they are stopped in
+// their first pass, in a later one, or not at all. The second turn is longer than a sliding window.
 func TestADraftLeavesNoTrace(t *testing.T) {
 	t.Parallel()
 	for _, variant := range llamatest.Variants() {
 		if variant.Experts != 0 {
-			continue // It has so few that the prompt uses them all.
+			// This variant has so few experts that the prompt uses them all, so it would never
+			// draft.
+			continue
 		}
 		t.Run(variant.String(), func(t *testing.T) {
 			t.Parallel()
@@ -100,7 +107,8 @@ func TestADraftLeavesNoTrace(t *testing.T) {
 				clear(w.guessed)
 				clear(w.acquired)
 				expect(t, e, second, wantSecond)
-				if test.memoryBytes == 1 && len(w.guessed) == 0 { // With more memory, it may have needed nothing new.
+				// Expect a draft only when memory is short. Otherwise the second turn may need no new experts.
+				if test.memoryBytes == 1 && len(w.guessed) == 0 {
 					t.Error("no draft was made in the second turn")
 				}
 			}

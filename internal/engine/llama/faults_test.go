@@ -19,7 +19,9 @@ func TestTheNextChatWorksAfterAFailure(t *testing.T) {
 	want := chat(t, closing(t, llama.NewFile(onCPU(t), path)), ask(question))
 	errNoHolder := errors.New("no reachable holder")
 	for name, test := range map[string]struct {
-		fault    func(pid int, cancel func()) error // nil blocks until the ask is withdrawn
+		// fault causes the failure in the middle of a fetch. If it returns nil, the fetch blocks
+		// until it is cancelled.
+		fault    func(pid int, cancel func()) error
 		want     error
 		children int
 	}{
@@ -44,7 +46,8 @@ func TestTheNextChatWorksAfterAFailure(t *testing.T) {
 			ctx, cancel := context.WithCancel(t.Context())
 			defer cancel()
 			w.onAcquire = func(ctx context.Context) error {
-				if len(w.asks) < 13 { // some tokens into the reply, and between layers
+				// Wait for the 13th request, which comes some tokens into the reply and between two layers.
+				if len(w.asks) < 13 {
 					return nil
 				}
 				if err := test.fault(log.pids[0], cancel); err != nil {
@@ -92,7 +95,7 @@ func TestAChildLostBetweenChatsIsReplaced(t *testing.T) {
 	}
 }
 
-// freeze stops a child, and waits until all its threads have noticed.
+// freeze suspends a child process, and waits until all its threads have stopped.
 func freeze(pid int) error {
 	err := syscall.Kill(pid, syscall.SIGSTOP)
 	if err == nil {

@@ -15,8 +15,9 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/engine/llama/llamatest"
 )
 
-// onAGPU uses a real GPU if there is one, and otherwise Vulkan's software device.
-// It returns the device, and the models that are worth running there.
+// onAGPU returns a configuration that uses a real GPU if there is one, and otherwise Vulkan's
+// software device. It also returns the device's name, and the models that are fast enough to test
+// there.
 func onAGPU(t *testing.T) (cfg llama.Config, device string, variants []llamatest.Model) {
 	cfg = onCPU(t)
 	variants = llamatest.Variants()
@@ -26,7 +27,8 @@ func onAGPU(t *testing.T) (cfg llama.Config, device string, variants []llamatest
 		t.Log("chosen automatically:", device)
 		return cfg, device, variants
 	}
-	cfg.GPULayers = 99 // which allows an integrated one
+	// Asking for layers on the GPU allows an integrated GPU to be used.
+	cfg.GPULayers = 99
 	if _, err := llama.Probe(t.Context(), cfg); err != nil {
 		t.Setenv("GGML_VK_VISIBLE_DEVICES", "0")
 		shim := filepath.Join(t.TempDir(), "keepbuffers.so")
@@ -34,7 +36,8 @@ func onAGPU(t *testing.T) (cfg llama.Config, device string, variants []llamatest
 			t.Fatalf("%v: %s", err, output)
 		}
 		t.Setenv("LD_PRELOAD", shim)
-		// Each model takes many seconds there, and plain llama.cpp stalls on deepseek2.
+		// Test only two models on the software device. Each takes many seconds there, and plain
+		// llama.cpp stalls on deepseek2.
 		variants = []llamatest.Model{{Arch: llamatest.Qwen3MoE, Quantised: true}, {Arch: llamatest.GPTOSS}}
 	}
 	return cfg, must(llama.Probe(t.Context(), cfg)), variants
@@ -45,7 +48,8 @@ func TestLogitsEqualTheWholeFilesOnAGPU(t *testing.T) {
 	checkIdentity(t, cfg, device, variants)
 }
 
-// A GPU that is too small for all the dense weights takes only the last layers.
+// TestLogitsEqualTheWholeFilesPartlyOnAGPU covers a GPU that is too small for all the dense
+// weights, and so takes only the last layers.
 func TestLogitsEqualTheWholeFilesPartlyOnAGPU(t *testing.T) {
 	cfg, device, variants := onAGPU(t)
 	cfg.GPULayers = 2
@@ -53,7 +57,8 @@ func TestLogitsEqualTheWholeFilesPartlyOnAGPU(t *testing.T) {
 	checkIdentity(t, cfg, device, variants)
 }
 
-// Most GPUs hold all the dense weights, and the experts of only some layers.
+// TestLogitsEqualTheWholeFilesWithSomeExpertsOnAGPU covers the usual case, in which a GPU holds all
+// the dense weights but the experts of only some layers.
 func TestLogitsEqualTheWholeFilesWithSomeExpertsOnAGPU(t *testing.T) {
 	cfg, device, variants := onAGPU(t)
 	cfg.GPUExperts = engine.Given(1)
@@ -73,8 +78,9 @@ func TestADraftLeavesNoTraceOnAGPUWhoseExpertsAreInRAM(t *testing.T) {
 	}
 }
 
-// After a pass that finds all its experts in place, the next does not stop to look. Only the
-// log of its picks then keeps it from answering with zeros for an absent expert.
+// TestAnAbsentExpertOnAGPUIsNeverUsed tests optimistic passes, which do not stop to check that
+// their experts are on the GPU. Only the log of picks then prevents a reply that was computed with
+// zeros for an absent expert.
 func TestAnAbsentExpertOnAGPUIsNeverUsed(t *testing.T) {
 	cfg, _, _ := onAGPU(t)
 	path := llamatest.Model{Arch: llamatest.Qwen3MoE, Layers: 2, Experts: 64}.Write(t)
@@ -103,13 +109,16 @@ func TestAnAbsentExpertOnAGPUIsNeverUsed(t *testing.T) {
 	}
 }
 
-// A recurrent layer cannot drop a token. So a wrong guess goes back to a saved state, and repeats the tokens since.
+// TestAHybridOnAGPUUndoesAWrongGuess tests an optimistic pass that fails in a model with recurrent
+// layers. Those cannot drop a token, so the engine must restore a saved state and repeat the tokens
+// since.
 func TestAHybridOnAGPUUndoesAWrongGuess(t *testing.T) {
 	cfg, _, _ := onAGPU(t)
 	path := llamatest.Model{Arch: llamatest.Qwen3Next, Layers: 2, Experts: 128}.Write(t)
 	w := openWeights(t, path)
 	e := w.engine(t, cfg)
-	// The second reply begins as the first, and so meets its first absent expert some way past a saved state.
+	// The second reply starts like the first, so it meets its first absent expert several tokens
+	// after a saved state.
 	req := anyCharacters(60)
 	req.Messages = nil
 	req.Prompt = "a"

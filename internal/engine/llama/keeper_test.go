@@ -12,7 +12,8 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 )
 
-// soundDisk has every slice, and records which are read.
+// soundDisk is a cache in which every slice is present and intact. It records which slices are
+// verified.
 type soundDisk struct {
 	engine.Cache
 	modified map[int]time.Time

@@ -54,7 +54,8 @@ func TestAModelFarLargerThanMemoryLoads(t *testing.T) {
 	}
 }
 
-// Without this, equal logits would prove nothing.
+// TestOneWrongByteOfAnExpertChangesTheLogits shows that the logits depend on the experts. Otherwise
+// the tests that compare logits would prove nothing.
 func TestOneWrongByteOfAnExpertChangesTheLogits(t *testing.T) {
 	t.Parallel()
 	for _, variant := range llamatest.Variants() {
@@ -72,7 +73,9 @@ func TestOneWrongByteOfAnExpertChangesTheLogits(t *testing.T) {
 			file := must(os.OpenFile(w.files[extent.File].Name(), os.O_RDWR, 0))
 			defer file.Close()
 			var b [1]byte
-			file.ReadAt(b[:], extent.Offset+1) // a scale's sign, or a weight's
+			// Flip the top bit of the expert's second byte, which is the sign of a scale or of a
+			// weight.
+			file.ReadAt(b[:], extent.Offset+1)
 			file.WriteAt([]byte{b[0] ^ 0x80}, extent.Offset+1)
 			if got := chat(t, w.engine(t, onCPU(t)), ask("Hi")); got.logits == want.logits {
 				t.Error("the logits are the same")
@@ -103,7 +106,9 @@ func TestAReplyDependsOnlyOnItsConversation(t *testing.T) {
 			t.Parallel()
 			path := llamatest.Model{Arch: arch, Quantised: true}.Write(t)
 			cfg := onCPU(t)
-			cfg.MemoryBytes = 1 // so that every pass shows in the asks
+			// Keep no experts in memory, so that every pass has to ask for its experts and can be
+			// counted.
+			cfg.MemoryBytes = 1
 			w := openWeights(t, path)
 			e := w.engine(t, cfg)
 			first := chat(t, e, ask(long))
@@ -158,7 +163,8 @@ func TestSamplingAndStopping(t *testing.T) {
 	if got := chat(t, e, req).result; got.PromptTokens+got.ReplyTokens != 256 || got.Finish != engine.FinishLength {
 		t.Errorf("a reply without a limit: %+v", got)
 	}
-	// Hot enough, every token is as likely, and so is the end of the reply.
+	// At a very high temperature, every token is about equally likely, including the one that ends
+	// the reply.
 	req.Sampling.Temperature = engine.Given(100.0)
 	if got := chat(t, e, req).result; got.Finish != engine.FinishStop {
 		t.Errorf("the reply did not end by itself: %+v", got)
@@ -191,8 +197,8 @@ func TestASliceThatStaysDamagedFailsOnlyThatChat(t *testing.T) {
 	w := openWeights(t, smallModel(t))
 	cfg.MemoryBytes = 1
 	w.maxAsk = 7
-	// one batch, so each chat repeats all of it
 	e := w.engine(t, cfg)
+	// The prompt is a single batch, so none of it is cached, and each chat repeats all of it.
 	req := ask("Hi")
 	want := chat(t, e, req)
 	for _, slice := range slices.Concat(w.asks[:2]...) {

@@ -23,7 +23,8 @@ import (
 
 const (
 	childArg = "be-the-child"
-	theCPU   = "the CPU" // as a child names it
+	// theCPU is the device name that the child process reports when it uses no GPU.
+	theCPU = "the CPU"
 )
 
 func TestMain(m *testing.M) {
@@ -42,7 +43,8 @@ func must[T any](v T, err error) T {
 	return v
 }
 
-// onCPU has one thread, since llama.cpp's spin while they wait for each other.
+// onCPU returns a configuration that uses no GPU. It has only one thread, because llama.cpp's
+// threads spin while they wait for each other, which is slow on a busy machine.
 func onCPU(tb testing.TB) llama.Config {
 	tb.Helper()
 	if _, err := libs.Find(""); err != nil {
@@ -54,20 +56,26 @@ func onCPU(tb testing.TB) llama.Config {
 	}
 }
 
-// localWeights stands in for the swarm, with a model's own files.
+// localWeights stands in for the swarm, and serves slices from a model's own files.
 type localWeights struct {
 	*manifest.Manifest
 	files  gguf.Model
 	maxAsk int
-	local  bool // whether the slices count as being on the disk already
-	fits   bool // whether the disk has room for all. If not, every read is an ask
+	// local makes every slice count as being on the disk already.
+	local bool
+	// fits makes the disk report room for the whole model. Otherwise the engine calls Acquire
+	// before every read.
+	fits bool
 
-	mu        sync.Mutex
-	asks      [][]int // of experts
-	expects   int
-	held      int
-	onAcquire func(ctx context.Context) error // before each ask of experts
-	damaged   int                             // a slice, unless zero
+	mu sync.Mutex
+	// asks records the slices of each call of Acquire, other than those for dense slices.
+	asks    [][]int
+	expects int
+	held    int
+	// onAcquire, if set, is called before each call of Acquire for experts, and can make it fail.
+	onAcquire func(ctx context.Context) error
+	// damaged is the index of a slice whose reads fail their verification, or zero for none.
+	damaged int
 }
 
 func openWeights(tb testing.TB, path string) *localWeights {
@@ -109,7 +117,7 @@ func (w *localWeights) Acquire(ctx context.Context, ask []int) (func(), error) {
 		}
 	}
 	w.asks = append(w.asks, ask)
-	w.held = w.held + len(ask)
+	w.held += len(ask)
 	return func() { w.held -= len(ask) }, nil
 }
 
@@ -135,8 +143,8 @@ func closing(tb testing.TB, e *llama.Engine) *llama.Engine {
 	return e
 }
 
-// A childLog learns from engines' logs which processes are their children, and
-// where each has put its model.
+// A childLog is a log handler that records the process id of each child that an engine starts, and
+// the device that the child put its model on.
 type childLog struct {
 	slog.Handler
 	pids    []int
@@ -157,7 +165,7 @@ func (l *childLog) Handle(_ context.Context, r slog.Record) error {
 	return nil
 }
 
-// An outcome is all that two runs must agree on.
+// An outcome holds everything about a reply that two equivalent runs must agree on.
 type outcome struct {
 	text   string
 	result engine.Result
@@ -170,7 +178,8 @@ func try(ctx context.Context, e *llama.Engine, req engine.Request) (outcome, err
 		text.WriteString(piece.Content)
 		return nil
 	})
-	result.CachedTokens = 0 // it depends on the chats before
+	// Ignore the number of cached tokens, which depends on earlier chats.
+	result.CachedTokens = 0
 	return outcome{text.String(), result, e.Logits()}, err
 }
 
@@ -190,7 +199,7 @@ func expect(tb testing.TB, e *llama.Engine, req engine.Request, want outcome) {
 	}
 }
 
-// ask makes a request whose messages are in turn the user's and the assistant's.
+// ask returns a request whose messages alternate between the user and the assistant.
 func ask(messages ...string) engine.Request {
 	req := engine.Request{MaxTokens: 16}
 	for i, content := range messages {

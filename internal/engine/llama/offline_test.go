@@ -1,7 +1,7 @@
 package llama_test
 
-// These tests hold llama.cpp to promise 3: a turn that has just worked also works offline after a restart,
-// although it may have been computed from memory alone.
+// The tests in this file check that a turn that has just worked also works offline after a restart,
+// even if it was computed from memory alone. That is the design's promise 3.
 
 import (
 	"fmt"
@@ -74,14 +74,16 @@ func overwrite(path string) {
 	os.WriteFile(path, data, 0o600)
 }
 
-// rotSilently damages a file as a failing disk does, which leaves its time of change alone.
+// rotSilently damages a file without changing its modification time, as a failing disk would.
 func rotSilently(path string) {
 	modified := must(os.Stat(path)).ModTime()
 	overwrite(path)
 	os.Chtimes(path, modified, modified)
 }
 
-// Each turn needs under half of the cache, and the experts that all turns share stay in the engine's memory.
+// TestTheLastTurnWorksOfflineAfterARestartWithAFullCache runs enough turns to fill the disk cache.
+// Each turn needs under half of the cache, and the experts that all turns share stay in the
+// engine's memory, so their files are never read again.
 func TestTheLastTurnWorksOfflineAfterARestartWithAFullCache(t *testing.T) {
 	t.Parallel()
 	turn := func(n int) engine.Request {
@@ -104,7 +106,8 @@ func TestTheLastTurnWorksOfflineAfterARestartWithAFullCache(t *testing.T) {
 	}
 }
 
-// The swarm is gone before the damage is found, so the engine's memory has the only sound copies.
+// TestFilesDamagedUnderALoadedModelAreWrittenBack ends the swarm before the damage is found, so the
+// engine's memory has the only intact copies.
 func TestFilesDamagedUnderALoadedModelAreWrittenBack(t *testing.T) {
 	t.Parallel()
 	for name, damage := range map[string]func(path string){
@@ -123,7 +126,8 @@ func TestFilesDamagedUnderALoadedModelAreWrittenBack(t *testing.T) {
 	}
 }
 
-// With no memory for experts, the child goes back to files that it has found sound before.
+// TestFilesDamagedBetweenTwoReadsAreFetchedAgain gives the engine no memory for experts, so the
+// child process reads files again that were intact the first time.
 func TestFilesDamagedBetweenTwoReadsAreFetchedAgain(t *testing.T) {
 	t.Parallel()
 	for name, damage := range map[string]func(path string){
@@ -143,8 +147,9 @@ func TestFilesDamagedBetweenTwoReadsAreFetchedAgain(t *testing.T) {
 	}
 }
 
-// A turn that continues a conversation does not compute its beginning, but a restarted engine has to.
-// The beginning's experts are not in memory here, so they have to be fetched again.
+// TestTheExpertsOfARememberedBeginningStayOnDisk checks the experts of a cached start of a prompt.
+// A turn does not compute that part again, but a restarted engine has to. Here those experts are
+// not in memory, so their damaged files have to be fetched again.
 func TestTheExpertsOfARememberedBeginningStayOnDisk(t *testing.T) {
 	t.Parallel()
 	cfg := onCPU(t)

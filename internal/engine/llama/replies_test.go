@@ -39,7 +39,9 @@ func smallEngine(tb testing.TB, m llamatest.Model) *llama.Engine {
 	return openWeights(tb, m.Write(tb)).engine(tb, onCPU(tb))
 }
 
-// Each family's model answers, calls a tool and answers again, in the tokens that the real one uses.
+// TestThreeTurnsAndACallOnEachFamilysTemplate runs a conversation in which a model answers, calls a
+// tool and answers again. Each model is scripted to use the same tokens as the real one of its
+// family.
 func TestThreeTurnsAndACallOnEachFamilysTemplate(t *testing.T) {
 	t.Parallel()
 	const (
@@ -115,11 +117,13 @@ func TestAReplyInUnknownMarkupFailsAndSaysWhatToDo(t *testing.T) {
 	}
 }
 
-// wild samples so hot that a random model says whatever its grammar allows.
+// wild gives a request so high a temperature that a random model writes anything that its grammar
+// allows.
 func wild(req engine.Request, seed int64) engine.Request {
 	req.MaxTokens = 2000
 	req.Effort = engine.EffortNone
-	// Bytes from 128 on come only where nothing else may, since at random they make characters that do not exist.
+	// Suppress bytes from 128 up unless the grammar allows nothing else, because random ones would
+	// form invalid UTF-8.
 	req.Sampling = engine.Sampling{Temperature: engine.Given(50.0), Seed: seed, LogitBias: make(map[int]float64)}
 	for token := range 262 {
 		if token < 2 || token >= 3+128 {
@@ -152,7 +156,8 @@ func TestEvenARandomModelMakesTheCallThatItMust(t *testing.T) {
 			t.Parallel()
 			e := smallEngine(t, llamatest.Model{Template: llamatest.Template(t, name)})
 			req := wild(ask("Hi"), 1)
-			req.Sampling.LogitBias[3+'a'] = -1000 // or gpt-oss would begin an "analysis" and never end it
+			// Suppress the letter a, or gpt-oss would begin an "analysis" section and never end it.
+			req.Sampling.LogitBias[3+'a'] = -1000
 			req.Tools = []engine.Tool{weather}
 			req.MustCall = true
 			got, result := reply(t, e, req)
@@ -203,14 +208,14 @@ func TestARequestAtFaultIsSaidToBe(t *testing.T) {
 	t.Parallel()
 	e := smallEngine(t, llamatest.Model{Template: llamatest.Template(t, llamatest.TemplateQwen35)})
 	for want, edit := range map[string]func(*engine.Request){
-		"multipleOf":          func(r *engine.Request) { r.Schema = json.RawMessage(`{"type": "integer", "multipleOf": 3}`) },
-		"make a grammar":      func(r *engine.Request) { r.Schema = json.RawMessage(`{"$ref": "#"}`) },
-		"leads to nothing":    func(r *engine.Request) { r.Schema = json.RawMessage(`{"$ref": "other.json"}`) },
-		"no tools":            func(r *engine.Request) { r.MustCall = true },
-		"token 9999":          func(r *engine.Request) { r.Sampling.LogitBias = map[int]float64{9999: 1} },
-		"must come right after":     func(r *engine.Request) { r.Messages[0].Role = "tool" },
-		"No user query":       func(r *engine.Request) { r.Messages[0].Role = "system" },
-		"must be from 0 to 1": func(r *engine.Request) { r.Sampling.MinP = engine.Given(2.0) },
+		"multipleOf":            func(r *engine.Request) { r.Schema = json.RawMessage(`{"type": "integer", "multipleOf": 3}`) },
+		"make a grammar":        func(r *engine.Request) { r.Schema = json.RawMessage(`{"$ref": "#"}`) },
+		"leads to nothing":      func(r *engine.Request) { r.Schema = json.RawMessage(`{"$ref": "other.json"}`) },
+		"no tools":              func(r *engine.Request) { r.MustCall = true },
+		"token 9999":            func(r *engine.Request) { r.Sampling.LogitBias = map[int]float64{9999: 1} },
+		"must come right after": func(r *engine.Request) { r.Messages[0].Role = "tool" },
+		"No user query":         func(r *engine.Request) { r.Messages[0].Role = "system" },
+		"must be from 0 to 1":   func(r *engine.Request) { r.Sampling.MinP = engine.Given(2.0) },
 	} {
 		req := ask("Hi")
 		edit(&req)
@@ -279,13 +284,14 @@ func TestAHybridResumesFromACheckpoint(t *testing.T) {
 	first, before := reply(t, e, ask(earlier...))
 	for _, next := range []struct {
 		engine.Request
-		mostTokens int // to be evaluated
+		// maxTokens is the most tokens of the prompt that may need to be evaluated again.
+		maxTokens int
 	}{
 		{ask(append(earlier, first.Content, "Why?")...), before.PromptTokens * 15 / 100},
 		{ask(long, "Yes.", "An edited question."), 100},
 	} {
 		_, result := reply(t, e, next.Request)
-		if result.PromptTokens-result.CachedTokens > next.mostTokens {
+		if result.PromptTokens-result.CachedTokens > next.maxTokens {
 			t.Errorf("after %+v, the next turn was %+v", before, result)
 		}
 		if resumed := e.Logits(); resumed != chat(t, closing(t, llama.NewFile(cfg, path)), next.Request).logits {

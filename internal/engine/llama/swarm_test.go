@@ -30,8 +30,9 @@ func joinAsChatter(tb testing.TB, s *nodetest.Swarm, member node.Config, cfg lla
 	return n, closing(tb, llama.New(cfg, s.Model, p))
 }
 
-// checkIdentity holds a conversation with each model, through a swarm and with
-// the whole file. Both must run on the device.
+// checkIdentity runs the same conversation with each model twice, once through a swarm and once
+// from the whole file, and checks that the logits are identical. Both runs must use the given
+// device.
 func checkIdentity(t *testing.T, cfg llama.Config, device string, variants []llamatest.Model) {
 	for _, variant := range variants {
 		t.Run(variant.String(), func(t *testing.T) {

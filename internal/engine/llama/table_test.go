@@ -39,7 +39,8 @@ func TestOnlyThePagesOfALookupTableThatAreReadAreFetched(t *testing.T) {
 	w.damaged = 0
 	expect(t, e, req, want)
 
-	// Without this, equal logits would prove nothing.
+	// Check that the logits depend on the lookup table. Otherwise the equal logits above would
+	// prove nothing.
 	page := w.Extents(pages[0])[0]
 	file := must(os.OpenFile(path, os.O_WRONLY, 0))
 	defer file.Close()
@@ -49,13 +50,15 @@ func TestOnlyThePagesOfALookupTableThatAreReadAreFetched(t *testing.T) {
 	}
 }
 
-// BenchmarkLookupTable has a first chat of 150 tokens, through a swarm, with a model whose table has 5 GB.
-// The share of RAM is that of the whole child, with its experts and its context.
+// BenchmarkLookupTable measures how much of a 5 GB lookup table a first chat of 150 tokens fetches
+// from a swarm. The figure for RAM is that of the whole child process, including its experts and
+// its context.
 func BenchmarkLookupTable(b *testing.B) {
 	model := llamatest.Model{Arch: llamatest.Qwen4, Quantised: true, TableBytes: 5e9}
 	s := nodetest.Publish(b, model.Write(b), publish.Options{})
 	tableBytes := float64(s.Model.TableBytes())
-	req := anyCharacters(100) // Nearly every n-gram is then a new one.
+	// With random characters, nearly every n-gram is new, and so reads new rows of the table.
+	req := anyCharacters(100)
 	for b.Loop() {
 		cfg := automatic(b)
 		log := new(childLog)

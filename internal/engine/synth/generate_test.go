@@ -12,7 +12,8 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 )
 
-// The reference and the slicer are written apart, and must agree on every slice.
+// TestGeneratedFilesHaveTheirSpecAndSliceExactly checks that File and manifest.LayOut, which share
+// no code, cut a generated model into the same slices.
 func TestGeneratedFilesHaveTheirSpecAndSliceExactly(t *testing.T) {
 	for name, change := range map[string]func(*Spec){
 		"usual":                 func(*Spec) {},

@@ -36,13 +36,17 @@ func generate(t *testing.T, spec Spec) *File {
 	return f
 }
 
-// spy is a File that behaves as a pager, and records what it is asked.
+// A spy wraps a File so that it behaves like a node's pager, and records which slices the engine
+// asks for.
 type spy struct {
 	*File
-	maxAsk  int
-	wait    time.Duration // for an ask with a new slice in it
-	damage  func(slice int, data []byte)
-	failAsk int // counting from one
+	maxAsk int
+	// wait is how long Acquire takes when it is asked for a slice that has not been acquired
+	// before.
+	wait   time.Duration
+	damage func(slice int, data []byte)
+	// failAsk is the number of the call of Acquire that fails, counting from one.
+	failAsk int
 
 	asks   [][]int
 	missed []time.Time
@@ -112,7 +116,8 @@ func chat(t *testing.T, e *Engine, req engine.Request) string {
 
 func discard(engine.Piece) error { return nil }
 
-// Replies are compared across machines and versions, so this must never change.
+// TestTheReplyIsTheSameEverywhere compares a reply with a fixed text. That text must never change,
+// because replies are compared across machines and versions.
 func TestTheReplyIsTheSameEverywhere(t *testing.T) {
 	const want = "rapo hetu punolsis fetasa rirle veku"
 	f := generate(t, smallSpec())
@@ -175,7 +180,9 @@ func TestAsksFollowATrace(t *testing.T) {
 			want = append(want, ask)
 		}
 	}
-	for range 2 { // knowing a slice is no excuse for not asking
+	for range 2 {
+		// The second turn must acquire the same slices again, even though the engine has their
+		// hashes.
 		s.asks = nil
 		result, err := e.Play(t.Context(), request("a b c", 2), script, discard)
 		if err != nil || result != (engine.Result{PromptTokens: 3, ReplyTokens: 2, Finish: engine.FinishLength}) {
@@ -193,9 +200,9 @@ func TestEarlierTurnsNeedNoNewSlices(t *testing.T) {
 	req := request("tell me of falcons", 5)
 	e := New(f, s, Options{})
 	req.Messages = append(req.Messages, engine.Message{Role: "assistant", Content: chat(t, e, req)})
-	// stop after the dense slices and the prompt's pass
 	s.asks = nil
 	s.missed = nil
+	// Make the chat fail once it has acquired the dense slices and the experts for the prompt's four layers.
 	s.failAsk = 1 + 4 + 1
 	if _, err := e.Chat(t.Context(), req, discard); !errors.Is(err, errNoHolder) || len(s.missed) > 0 {
 		t.Errorf("%d misses, error %v", len(s.missed), err)
@@ -242,7 +249,8 @@ func TestWaitingAndComputingAddUp(t *testing.T) {
 		const pass, wait = 100 * time.Millisecond, time.Second
 		s := newSpy(f)
 		s.wait = wait
-		// After the prompt, only the second reply token misses, in layer 3.
+		// After the prompt, the only expert that must be fetched is for the reply's second token,
+		// in layer 3.
 		script := Script{Trace: func(token, layer int) []int {
 			if token == 2 && layer == 3 {
 				return []int{1}
@@ -264,7 +272,7 @@ func TestWaitingAndComputingAddUp(t *testing.T) {
 	})
 }
 
-// slowReader takes a while over each read, and counts them.
+// A slowReader wraps a File so that each read takes some time, and counts the reads of each slice.
 type slowReader struct {
 	*File
 	wait  time.Duration
@@ -286,7 +294,9 @@ func TestEachTurnReadsItsSlicesOnceAndALaterOneBesideItsComputing(t *testing.T) 
 		script := Script{Trace: func(int, int) []int { return []int{0} }}
 		for _, c := range []struct{ wait, stall time.Duration }{
 			{time.Millisecond, (dense + layers) * time.Millisecond},
-			{time.Millisecond, (dense + 1) * time.Millisecond}, // nothing is computed before the first layer
+			// In a later turn, only the reads before the first layer delay the reply. The others
+			// overlap with computing.
+			{time.Millisecond, (dense + 1) * time.Millisecond},
 			{time.Second, (dense+layers)*time.Second - pass*(layers-1)/layers},
 		} {
 			r.wait = c.wait

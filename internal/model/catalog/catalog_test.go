@@ -13,7 +13,8 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// sample returns a catalogue of epoch 3, in which root has appointed signer.
+// sample returns a catalogue of epoch 3, whose charter is signed by root and appoints signer as the
+// signing key.
 func sample(root, signer Signer) Catalog {
 	c := Catalog{
 		Seeds:  []wire.PeerID{{9}},
@@ -174,7 +175,8 @@ func FuzzParseInvite(f *testing.F) {
 	f.Add(sample(NewSigner(), NewSigner()).Invite().String())
 	f.Fuzz(func(t *testing.T, text string) {
 		ParseInvite(text)
-		// The checksum would keep the fuzzer from the decoder behind it.
+		// Also call the decoder directly, because the fuzzer would almost never get past
+		// ParseInvite's checksum.
 		if in, ok := decodeInvite([]byte(text)); ok && checkTrackers(in.Trackers) == nil {
 			if again, err := ParseInvite(in.String()); err != nil || !reflect.DeepEqual(again, in) {
 				t.Fatalf("%+v came back as %+v, %v", in, again, err)

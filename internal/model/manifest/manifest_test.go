@@ -7,8 +7,8 @@ import (
 	"testing"
 )
 
-// twoFiles has a dense layer between two routed ones, the second of which has a
-// tensor in each file.
+// twoFiles returns the rules of a model with three layers, of which the middle one has no experts.
+// The last layer has a tensor in each of the two files.
 func twoFiles() rules {
 	return rules{
 		ChunkBytes: 3, DenseSliceBytes: 16, FileBytes: []int64{100, 50}, Experts: 4,
@@ -33,10 +33,11 @@ func sampleManifest(tb testing.TB) *Manifest {
 	return m
 }
 
-// checkTiling fails unless the slices cover every byte of every file once.
+// checkTiling fails the test unless the slices cover every byte of every file exactly once.
 func checkTiling(t *testing.T, l *Layout) {
 	t.Helper()
-	starts := make(map[[2]int64]int64) // file and offset, to length
+	// starts maps each extent's file and offset to its length.
+	starts := make(map[[2]int64]int64)
 	var dense int64
 	for i := range l.Len() {
 		if got := totalLength(l.Extents(i)); got != int64(l.SliceBytes(i)) || got == 0 {
@@ -128,7 +129,8 @@ func TestLookupTablesAreCutIntoPages(t *testing.T) {
 	}
 }
 
-// These are the bytes of a manifest from before headers had slices of their own.
+// TestAManifestWithoutHeaderLengthsIsCutAsOneRun parses a manifest in the older format, from before
+// headers had slices of their own.
 func TestAManifestWithoutHeaderLengthsIsCutAsOneRun(t *testing.T) {
 	raw := []byte("kestrel manifest 1\n" + `{"name":"old","engine":"llama","chunk_bytes":4,"dense_slice_bytes":10,` +
 		`"file_bytes":[45],"experts":2,"layers":[[{"file":0,"offset":15,"length":10}]]}` + "\n")

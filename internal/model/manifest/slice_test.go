@@ -16,7 +16,8 @@ func TestVerify(t *testing.T) {
 		name  string
 		first int
 		data  string
-		want  manifest.ChunkSet // empty if it must be refused
+		// want is the set of chunks that are verified. It is empty if the data must be refused.
+		want manifest.ChunkSet
 	}{
 		{"one chunk", 1, "bbbb", manifest.ChunkRange(1, 1)},
 		{"a run to the short last chunk", 2, "ccccdd", manifest.ChunkRange(2, 2)},
@@ -73,8 +74,8 @@ func FuzzVerify(f *testing.F) {
 func TestNextRun(t *testing.T) {
 	set := manifest.ChunkRange(3, 2).Union(manifest.ChunkRange(60, 10)).Union(manifest.ChunkRange(254, 2))
 	for _, c := range []struct {
-		set                      manifest.ChunkSet
-		from, most, first, count int
+		set                          manifest.ChunkSet
+		from, maxCount, first, count int
 	}{
 		{set, 0, 9, 3, 2},
 		{set, 5, 99, 60, 10},
@@ -83,8 +84,8 @@ func TestNextRun(t *testing.T) {
 		{set, 256, 9, 3, 2},
 		{manifest.ChunkSet{}, 7, 9, 0, 0},
 	} {
-		if first, count := c.set.NextRun(c.from, c.most); first != c.first || count != c.count {
-			t.Errorf("NextRun(%d, %d) = %d, %d; want %d, %d", c.from, c.most, first, count, c.first, c.count)
+		if first, count := c.set.NextRun(c.from, c.maxCount); first != c.first || count != c.count {
+			t.Errorf("NextRun(%d, %d) = %d, %d; want %d, %d", c.from, c.maxCount, first, count, c.first, c.count)
 		}
 	}
 }

@@ -13,7 +13,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// A fixture is an operator, and one node's Store.
+// A fixture holds an operator's keys and next catalogue, and one node's Store.
 type fixture struct {
 	*Store
 	t      *testing.T
@@ -41,7 +41,7 @@ func (f *fixture) restart() {
 	}
 }
 
-// sign returns the next version of the catalogue.
+// sign returns the next version of the catalogue, signed, with the given models in it.
 func (f *fixture) sign(models ...*manifest.Manifest) []byte {
 	f.t.Helper()
 	f.next.Version++
@@ -93,7 +93,8 @@ func (f *fixture) expect(version uint64, names ...string) {
 	}
 }
 
-// model has one dense slice, which all such models share, and one expert.
+// model returns the manifest of a model with one expert and one dense slice. The dense slice is the
+// same in every model that it returns.
 func model(t *testing.T, name string) *manifest.Manifest {
 	h := &gguf.Header{Tensors: []gguf.Tensor{{Name: "blk.0.ffn_up_exps.weight", Type: gguf.I8, Dims: []int64{8, 1, 1}, Offset: 8}}}
 	layout, err := manifest.LayOut(gguf.Model{{Header: h, Size: 16}}, manifest.Options{})
@@ -132,7 +133,8 @@ func TestModelsComeAndGo(t *testing.T) {
 	f.offer(f.sign(b), true, nil)
 	f.expect(2, "b")
 	f.Forget(a.ID())
-	f.Forget(b.ID()) // which is listed
+	// Forgetting a model that is still listed must do nothing.
+	f.Forget(b.ID())
 	if files, _ := os.ReadDir(f.dir); len(files) != 2 {
 		t.Errorf("with the withdrawn model forgotten, the folder holds %v", files)
 	}
@@ -149,7 +151,9 @@ func TestAWithdrawnManifestIsKeptUntilItIsListedAgain(t *testing.T) {
 	if err := f.RewriteIfDamaged(f.Retired()[0].Manifest); err != nil {
 		t.Fatal(err)
 	}
-	f.invite = f.next.Invite() // which is of the new epoch
+	// Restart with an invite of the new epoch, which is later than that of the catalogue that
+	// listed the model.
+	f.invite = f.next.Invite()
 	f.restart()
 	f.expect(catalog.EpochVersions + 1)
 	if versions := f.Versions("a"); len(versions) != 1 || versions[0].Hash() != a.Hash() || len(f.Refs(manifest.Hash{1})) > 0 {
@@ -198,7 +202,8 @@ func TestANodeThatMissedVersionsFollowsKeysAndTrackers(t *testing.T) {
 		t.Errorf("trackers are %v", got)
 	}
 
-	// The first signing key, stolen later, signs nothing and appoints no one.
+	// A thief who steals the first signing key after it was replaced can neither sign a catalogue
+	// nor appoint another key.
 	thief.next.Version = catalog.EpochVersions - 2
 	f.offer(thief.sign(), false, nil)
 	thief.root = thief.signer
@@ -244,7 +249,7 @@ func TestRottenFilesCountAsAbsent(t *testing.T) {
 	}
 }
 
-func TestMendRestoresWhatARestartNeeds(t *testing.T) {
+func TestRewriteIfDamagedRestoresWhatARestartNeeds(t *testing.T) {
 	f := newFixture(t)
 	a := model(t, "a")
 	f.Offer(f.sign(a))

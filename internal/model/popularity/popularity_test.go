@@ -27,7 +27,8 @@ func TestDecode(t *testing.T) {
 	if got := NewProfile(3, [][]int{{0, 2}, {0}}); !reflect.DeepEqual(got, want) {
 		t.Errorf("counted %v, want %v", got, want)
 	}
-	// This is one uncompressed block of DEFLATE. It pins the format, which catalogues carry.
+	// These bytes are a profile in one uncompressed DEFLATE block. They make the test fail if the
+	// format in catalogues ever changes.
 	pinned := []byte{1, 4, 0, 0xfb, 0xff, 2, 2, 0, 1}
 	for _, encoded := range [][]byte{pinned, want.Encode()} {
 		if got, err := Decode(encoded, 3); err != nil || !reflect.DeepEqual(got, want) {

@@ -7,8 +7,8 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/engine/llama/llamatest"
 )
 
-// BenchmarkSlice hashes a model of the target's size. Its experts are holes, so
-// this measures us and not a disk. Run it alone, with -run '^$' -benchtime 1x.
+// BenchmarkSlice hashes a model of over 320 GB. Its file is sparse, so this measures the code and
+// not a disk. Run it alone, with -run '^$' -benchtime 1x.
 func BenchmarkSlice(b *testing.B) {
 	path := llamatest.Target().Write(b)
 	f := newFolder(b)

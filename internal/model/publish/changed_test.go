@@ -16,9 +16,12 @@ import (
 
 // A replacingServer serves the first of two files until it is told to serve the second.
 type replacingServer struct {
-	files   [2][]byte
-	header  string    // the name of the validator that it sends, if any
-	values  [2]string // the validator of each file
+	files [2][]byte
+	// header is the name of the HTTP header that identifies the file's version, such as ETag. It is
+	// empty if the server sends none.
+	header string
+	// values holds the value of that header for each of the two files.
+	values  [2]string
 	current atomic.Int32
 }
 
@@ -56,7 +59,8 @@ func TestAFileReplacedOnItsServerIsNotSigned(t *testing.T) {
 			open := func(address string) (gguf.Source, error) { return client.Open(t.Context(), address) }
 			f := newFolder(t)
 
-			// A share of 1 replaces the file after its last slice has been read, which only the final check can see.
+			// Replace the file when this share of it has been read. With a share of 1, only the
+			// check after the last slice can notice.
 			for _, share := range []float64{0.5, 1} {
 				origin.current.Store(0)
 				replace := func(done, total int64) {

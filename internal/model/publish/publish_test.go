@@ -110,7 +110,7 @@ func TestANewChatTemplateKeepsEveryWeightSlice(t *testing.T) {
 	}
 }
 
-// expert reads one expert's matrices by the files' own headers.
+// expert reads one expert's matrices, finding them by the files' own headers and not by a manifest.
 func expert(model gguf.Model, layer int, expert int64) (data []byte) {
 	for _, file := range model {
 		for _, t := range file.Tensors {
@@ -124,7 +124,7 @@ func expert(model gguf.Model, layer int, expert int64) (data []byte) {
 }
 
 func TestMemoryDoesNotGrowWithTheWeights(t *testing.T) {
-	// Two experts of 100 MB, which need chunks larger than the default.
+	// This model has two experts of 100 MB each, which need chunks larger than the default.
 	path := llamatest.Model{Arch: llamatest.Mixtral, Hollow: true, Layers: 1, Experts: 2, ExpertWidth: 1 << 16}.Write(t)
 	f := newFolder(t)
 	var before, after runtime.MemStats
@@ -181,7 +181,8 @@ func TestBadInputChangesNothing(t *testing.T) {
 			t.Errorf("got %v, want one line with %q", err, want)
 		}
 	}
-	// The folders, the catalogue, its lock, the two keys and the model's three records.
+	// The nine entries are two folders, the catalogue, its lock file, the two keys and the model's
+	// three files.
 	if after := contents(f.dir); !maps.Equal(after, before) || len(after) != 9 {
 		t.Errorf("the folder changed, and has %d entries", len(after))
 	}

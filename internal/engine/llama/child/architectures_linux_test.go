@@ -12,7 +12,8 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/engine/llama/libs"
 )
 
-// This fails when the pinned version is changed, and prints what architectures.txt should then hold.
+// TestOurListOfArchitecturesIsTheLibrarys fails if a new version of llama.cpp supports other
+// architectures, and prints what architectures.txt should then hold.
 func TestOurListOfArchitecturesIsTheLibrarys(t *testing.T) {
 	dir, err := libs.Find("")
 	if err != nil {
@@ -22,7 +23,9 @@ func TestOurListOfArchitecturesIsTheLibrarys(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	address, err := l.find("_Z13llm_arch_name8llm_arch") // Only the C++ interface names them.
+	// Only llama.cpp's C++ interface can name the architectures, so look that function up by its
+	// mangled name.
+	address, err := l.find("_Z13llm_arch_name8llm_arch")
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -18,8 +18,8 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 )
 
-// testArena has slice 0 dense and experts 1 to 4, each filled with its number.
-// It has room for two, and records what it asks for.
+// testArena returns an arena with room for two experts, which records its fetches in asks. Slice 0
+// is dense, and slices 1 to 4 are experts, each filled with its own number.
 func testArena(t *testing.T, asks *[][]int) *arena {
 	h := &gguf.Header{Tensors: []gguf.Tensor{{Name: "blk.0.ffn_up_exps.weight", Type: gguf.I8, Dims: []int64{100, 1, 4}, Offset: 8}}}
 	layout, err := manifest.LayOut(gguf.Model{{Header: h, Size: 408}}, manifest.Options{})
@@ -47,7 +47,7 @@ func testArena(t *testing.T, asks *[][]int) *arena {
 	return a
 }
 
-// readable returns the first byte of each expert that can be read at all.
+// readable returns the first byte of each expert whose memory can be read without a fault.
 func readable(a *arena) (firsts []byte) {
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
 	for slice := 1; slice < a.layout.Len(); slice++ {
@@ -69,8 +69,10 @@ func TestAbsentExpertsAreUnreadableNotZero(t *testing.T) {
 		{nil, nil},
 		{[]int{1, 2}, []byte{1, 2}},
 		{[]int{1}, []byte{1, 2}},
-		{[]int{3}, []byte{1, 3}},          // the least used goes
-		{[]int{1, 2, 4}, []byte{1, 2, 4}}, // an ask may exceed the budget
+		// The least used expert is evicted.
+		{[]int{3}, []byte{1, 3}},
+		// The experts of one call may exceed the budget.
+		{[]int{1, 2, 4}, []byte{1, 2, 4}},
 		{[]int{3}, []byte{1, 3}},
 	} {
 		if err := a.ensure(step.ensure); err != nil {
@@ -82,8 +84,9 @@ func TestAbsentExpertsAreUnreadableNotZero(t *testing.T) {
 	}
 }
 
-// The least recently used expert is then always the one that is needed next.
-func TestAnArenaTooSmallForOneTokenKeepsTheFavourite(t *testing.T) {
+// TestAnArenaTooSmallForOneTokenKeepsTheMostUsedExpert covers the case in which evicting the least
+// recently used expert would fail, because that is always the one needed next.
+func TestAnArenaTooSmallForOneTokenKeepsTheMostUsedExpert(t *testing.T) {
 	var asks [][]int
 	a := testArena(t, &asks)
 	pass := func(picks ...int) {
@@ -92,16 +95,17 @@ func TestAnArenaTooSmallForOneTokenKeepsTheFavourite(t *testing.T) {
 			a.ensure([]int{slice})
 		}
 	}
-	for _, favourite := range []int{1, 4} { // The topic changes halfway.
-		other := 5 - favourite
+	// The most used expert changes halfway, as when a chat changes topic.
+	for _, popular := range []int{1, 4} {
+		other := 5 - popular
 		for range 2 * halfLifePasses {
 			asks = nil
-			pass(favourite, 2, 3)
-			pass(favourite, other, 2)
-			pass(favourite, 3, other)
+			pass(popular, 2, 3)
+			pass(popular, other, 2)
+			pass(popular, 3, other)
 		}
-		if fetched := slices.Concat(asks...); slices.Contains(fetched, favourite) {
-			t.Errorf("expert %d is in every pass, but the last three fetched %v", favourite, fetched)
+		if fetched := slices.Concat(asks...); slices.Contains(fetched, popular) {
+			t.Errorf("expert %d is in every pass, but the last three fetched %v", popular, fetched)
 		}
 	}
 }
@@ -125,7 +129,8 @@ func TestAFetchThatFailsLeavesNothingUnverifiedReadable(t *testing.T) {
 	a := testArena(t, new([][]int))
 	a.ensure([]int{1, 2})
 	a.fetch = func(ask []int, take func(int, reader) error) error {
-		return take(ask[0], func([]byte) error { return manifest.ErrMismatch }) // and the second never comes
+		// The first slice fails its verification, and the second is never delivered.
+		return take(ask[0], func([]byte) error { return manifest.ErrMismatch })
 	}
 	if err := a.ensure([]int{3, 4}); err == nil || readable(a) != nil {
 		t.Errorf("after %v, experts beginning with %v are readable", err, readable(a))
@@ -153,7 +158,8 @@ func TestGate(t *testing.T) {
 	var asks [][]int
 	a := testArena(t, &asks)
 	stacked := &tensor{dims: [4]int64{2: 4}}
-	// Each token's two picks are the start of a longer row.
+	// Each token has two picks, at the start of a row of three numbers, as in a view of a wider
+	// tensor.
 	tables := make(map[*tensor][]int32)
 	picked := func(rows ...int32) *tensor {
 		picks := &tensor{dims: [4]int64{2, int64(len(rows) / 3)}, strides: [4]int64{4, 12}}
@@ -179,7 +185,9 @@ func TestGate(t *testing.T) {
 	for _, test := range []struct {
 		name  string
 		nodes []*tensor
-		parts []int32 // nil if the graph must be refused
+		// parts holds the number of nodes in each part that is computed. It is nil if the graph
+		// must be refused.
+		parts []int32
 		asks  [][]int
 	}{
 		{"one ask for all tokens and matrices", []*tensor{plain, plain, multiply(), multiply(), plain}, []int32{2, 3}, [][]int{{1, 3}}},
@@ -216,9 +224,10 @@ func TestOnlyALargeBatchIsCancelledAtAGate(t *testing.T) {
 	}
 }
 
-func TestCut(t *testing.T) {
+func TestSplitIntoBatches(t *testing.T) {
 	for name, test := range map[string]struct {
-		messages  []int // their lengths
+		// messages holds the length of each message, in tokens.
+		messages  []int
 		minTokens int
 		want      []int
 	}{
@@ -240,7 +249,8 @@ func TestCut(t *testing.T) {
 	}
 }
 
-// These fail first when the pinned version is changed.
+// TestOurMirrorsMatchTheLibrary checks that the Go copies of llama.cpp's structures have the right
+// layout. It is the first test to fail when a new version of llama.cpp changes them.
 func TestOurMirrorsMatchTheLibrary(t *testing.T) {
 	dir, err := libs.Find("")
 	if err != nil {

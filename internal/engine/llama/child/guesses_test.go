@@ -9,7 +9,8 @@ import (
 )
 
 func TestGuessesAreKeptInTheOrderOfUseUntilTheyArePassed(t *testing.T) {
-	var g guesses // of a model whose layers have ten slices each
+	// In this test, each layer of the model has ten slices.
+	var g guesses
 	g.add(8, []int{5, 25})
 	if fresh := g.add(7, []int{12, 13, 25}); !slices.Equal(fresh, []int{12, 13}) {
 		t.Errorf("the new guesses are %v", fresh)
@@ -26,8 +27,9 @@ func TestDraftsStopForAWhileWhenTheyDoNotPay(t *testing.T) {
 	for _, test := range []struct {
 		name         string
 		right, wrong int
-		repeated     time.Duration // for each wait of 100 ms
-		pays         bool
+		// repeated is the computing that each draft wastes, for a wait of 100 ms.
+		repeated time.Duration
+		pays     bool
 	}{
 		{"mostly right", 4, 1, 20 * time.Millisecond, true},
 		{"mostly wrong", 1, 3, 20 * time.Millisecond, false},
@@ -44,7 +46,11 @@ func TestDraftsStopForAWhileWhenTheyDoNotPay(t *testing.T) {
 			}
 		}
 		triesNowAndThen := drafts > passes/pausePasses && drafts < passes/5
-		if test.pays && drafts != passes || !test.pays && !triesNowAndThen {
+		asExpected := triesNowAndThen
+		if test.pays {
+			asExpected = drafts == passes
+		}
+		if !asExpected {
 			t.Errorf("%s: %d of %d passes drafted", test.name, drafts, passes)
 		}
 	}

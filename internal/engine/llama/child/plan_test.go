@@ -66,7 +66,7 @@ func TestChooseGPU(t *testing.T) {
 
 func TestPlan(t *testing.T) {
 	const gb = 1 << 30
-	// Qwen3-30B-A3B at four bits has 17.3 GiB.
+	// This shape is that of Qwen3-30B-A3B at four bits, which has 17.3 GiB.
 	qwen := shape{trainedTokens: 262144, tokenBytes: 99 << 10, activationBytes: 192 << 10, denseBytes: gb, expertBytes: slices.Repeat([]int64{348 << 20}, 48)}
 	for _, test := range []struct {
 		name                           string
@@ -74,7 +74,8 @@ func TestPlan(t *testing.T) {
 		settings                       ipc.Settings
 		context, gpuLayers, gpuExperts int
 		batch                          int
-		fits                           bool // all the other experts do, in the arena
+		// fits says whether all the experts that are not on the GPU should fit in the arena.
+		fits bool
 	}{
 		{name: "plenty of RAM", machine: machine{ramBytes: 128 * gb}, context: 131072, batch: 4096, fits: true},
 		{name: "80% of the RAM", machine: machine{ramBytes: 21.625 * gb}, context: 18432, batch: 512, fits: true},

@@ -19,7 +19,8 @@ import (
 	"testing"
 )
 
-// standIn returns a small archive, and this platform's package pinned to it.
+// standIn returns a small fake archive, and this platform's package with its hash changed to match
+// that archive.
 func standIn(t *testing.T) (Package, []byte) {
 	p, err := Current()
 	if err != nil {

@@ -1,4 +1,4 @@
-// Preloaded, this keeps a program from destroying any Vulkan buffer.
+// When it is loaded with LD_PRELOAD, this library stops a program from destroying any Vulkan buffer.
 //
 // Mesa 22's software device binds every entry of a descriptor set, even those that a shader
 // does not use and whose buffers are gone. It then crashes, with plain llama.cpp too.
