@@ -66,7 +66,7 @@ type Cache interface {
 type Engine interface {
 	// Chat computes one reply, and passes it to emit piece by piece. An error
 	// from emit ends the chat, and is returned. A request that cannot be
-	// answered as it stands gives a *RequestError or a *TooLongError.
+	// answered unless it is changed gives a *RequestError or a *TooLongError.
 	Chat(ctx context.Context, req Request, emit func(Piece) error) (Result, error)
 
 	// Close releases what the engine holds.

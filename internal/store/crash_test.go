@@ -200,7 +200,8 @@ func TestKill9(t *testing.T) {
 		out, err := writer.StdoutPipe()
 		want(t, err, nil)
 		want(t, writer.Start(), nil)
-		for n, lines := 0, bufio.NewScanner(out); lines.Scan(); n++ {
+		lines := bufio.NewScanner(out)
+		for n := 0; lines.Scan(); n++ {
 			var h manifest.Hash
 			if h.UnmarshalText(bytes.TrimSpace(lines.Bytes())) == nil {
 				reported = append(reported, h)

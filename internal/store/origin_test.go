@@ -168,7 +168,8 @@ func TestOriginDoesNotListEveryPlaceOfASlice(t *testing.T) {
 		distinct = append(distinct, x.Hash)
 		equal = append(equal, samples[0].Hash)
 	}
-	if one, many := allocations(distinct), allocations(equal); many > one {
+	one := allocations(distinct)
+	if many := allocations(equal); many > one {
 		t.Errorf("a slice in one place takes %g allocations, and one in %d places %g", one, len(equal), many)
 	}
 }

@@ -111,7 +111,9 @@ func BenchmarkAgainstStock(b *testing.B) {
 // logits, because plain llama.cpp repacks weights for other kernels.
 func compare(b *testing.B, paged, stock *llama.Engine, sameLogits bool) {
 	warm := func(req engine.Request) {
-		if got, want := chat(b, paged, req), chat(b, stock, req); sameLogits && got != want {
+		got := chat(b, paged, req)
+		want := chat(b, stock, req)
+		if sameLogits && got != want {
 			b.Errorf("got %v, want %v", got, want)
 		}
 	}

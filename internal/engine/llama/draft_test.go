@@ -98,7 +98,8 @@ func TestADraftLeavesNoTrace(t *testing.T) {
 				w := newDistantWeights(t, path, test.patience)
 				e := closing(t, llama.New(cfg, w.Manifest, w))
 				expect(t, e, first, wantFirst)
-				if got, want := distinct(w.asks), distinct(plain.asks); !slices.Equal(got, want) {
+				want := distinct(plain.asks)
+				if got := distinct(w.asks); !slices.Equal(got, want) {
 					t.Errorf("with drafts the chat acquired %v, and without them %v", got, want)
 				}
 				if len(w.guessed) == 0 {

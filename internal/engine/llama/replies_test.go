@@ -323,7 +323,8 @@ func TestAShortChatWithTheTrainedModelLeavesMostExpertsAlone(t *testing.T) {
 	t.Parallel()
 	w := openWeights(t, "../../../models/fledgling.gguf")
 	got := chat(t, w.engine(t, onCPU(t)), ask("Why do kestrels hover?"))
-	if fetched, all := len(slices.Concat(w.asks...)), w.Len()-w.Dense(); fetched > all/2 {
+	all := w.Len() - w.Dense()
+	if fetched := len(slices.Concat(w.asks...)); fetched > all/2 {
 		t.Errorf("%q took %d of %d experts", got.text, fetched, all)
 	}
 }

@@ -48,7 +48,8 @@ func TestPicksFollowTheLaw(t *testing.T) {
 		}
 		coincidence += want * want
 	}
-	if got, want := repeats/tokens, routing.Reuse+(1-routing.Reuse)*coincidence; math.Abs(got-want) > 0.004 {
+	want := routing.Reuse + (1-routing.Reuse)*coincidence
+	if got := repeats / tokens; math.Abs(got-want) > 0.004 {
 		t.Errorf("%.4f of picks repeat, want %.4f", got, want)
 	}
 }

@@ -266,7 +266,8 @@ func TestWaitingAndComputingAddUp(t *testing.T) {
 		if want := []time.Duration{5*wait + 2*pass, 6*wait + 3*pass, 6*wait + 4*pass}; err != nil || !slices.Equal(emitted, want) {
 			t.Errorf("emitted at %v, want %v; error %v", emitted, want, err)
 		}
-		if got, want := s.missed[5].Sub(began), 5*wait+2*pass+pass*3/4; got != want {
+		want := 5*wait + 2*pass + pass*3/4
+		if got := s.missed[5].Sub(began); got != want {
 			t.Errorf("the last miss was asked for at %v, want %v", got, want)
 		}
 	})

@@ -81,11 +81,13 @@ func TestLayout(t *testing.T) {
 		t.Errorf("%d dense bytes in %d of %d slices, and %d layers", m.DenseBytes(), m.Dense(), m.Len(), m.Layers())
 	}
 	i, _ := m.Expert(2, 3)
-	if got, want := m.Extents(i), []Extent{{0, 90, 10}, {1, 10, 1}}; !slices.Equal(got, want) {
+	want := []Extent{{0, 90, 10}, {1, 10, 1}}
+	if got := m.Extents(i); !slices.Equal(got, want) {
 		t.Errorf("the last expert is at %v, want %v", got, want)
 	}
-	if got, want := m.Describe(i), "slice 12 (layer 2, expert 3)"; got != want {
-		t.Errorf("got %q, want %q", got, want)
+	const wantText = "slice 12 (layer 2, expert 3)"
+	if got := m.Describe(i); got != wantText {
+		t.Errorf("got %q, want %q", got, wantText)
 	}
 	for _, absent := range [][2]int{{1, 0}, {3, 0}, {-1, 0}, {0, 4}, {0, -1}} {
 		if _, ok := m.Expert(absent[0], absent[1]); ok {
@@ -173,7 +175,8 @@ func TestImpossibleLayoutsAreRefused(t *testing.T) {
 
 func TestRefsFindsEqualSlices(t *testing.T) {
 	m := sampleManifest(t)
-	if got, want := m.Refs(m.Slice(1).Hash), []Ref{m.Ref(1), m.Ref(11)}; !slices.Equal(got, want) {
+	want := []Ref{m.Ref(1), m.Ref(11)}
+	if got := m.Refs(m.Slice(1).Hash); !slices.Equal(got, want) {
 		t.Errorf("got %v, want %v", got, want)
 	}
 	if got := m.Refs(Hash{}); got != nil {

@@ -123,7 +123,8 @@ func TestModelsComeAndGo(t *testing.T) {
 	f.add(a, nil)
 	f.restart()
 	f.expect(1, "a", "b")
-	if got, want := f.Refs(manifest.Hash{1}), []manifest.Ref{a.Ref(0), b.Ref(0)}; !slices.Equal(got, want) {
+	want := []manifest.Ref{a.Ref(0), b.Ref(0)}
+	if got := f.Refs(manifest.Hash{1}); !slices.Equal(got, want) {
 		t.Errorf("the shared slice is at %v, want %v", got, want)
 	}
 	if _, ok := f.Slice(a.Ref(2)); ok {
