@@ -83,6 +83,7 @@ commit that it was written for. [The design](../docs/design.md) describes the sy
 - [gpu-experts](gpu-experts.md): Experts on the GPU.
 - [drafting-ahead](drafting-ahead.md): Running on without an expert, to guess the next ones.
 - [gpu-speed](gpu-speed.md): How close to stock llama.cpp a real GPU comes, and when a pass guesses.
+- [engine-switches](engine-switches.md): Which of the engine's switches are off by default, what each gains, and when to turn it on.
 - [replies](replies.md): Reasoning and tool calls in real models' replies.
 - [synthetic-engine](synthetic-engine.md): An engine that needs weights as a real one does, and costs almost nothing.
 

@@ -34,7 +34,7 @@ type Result struct {
 	ReasoningTokens int
 }
 
-// Finish is why a reply ended.
+// Finish is the reason why a reply ended.
 type Finish int
 
 const (

@@ -9,8 +9,8 @@ import (
 // picks the likeliest token, and applies its own limit on the reply's length.
 type Request struct {
 	Messages []Message
-	// Prompt, if there are no Messages, is text to continue. No chat template is
-	// applied to it, and all of the reply is content.
+	// Prompt is raw text for the model to continue. It is used only if there are no Messages. No
+	// chat template is applied to it, and all of the reply is content.
 	Prompt string
 
 	// Tools lists the tools that the model may call. To forbid calls, offer none. To demand a

@@ -8,7 +8,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 )
 
-// Kind says what happened to a slice.
+// Kind says whether an Event is about a slice that was stored or one that was dropped.
 type Kind uint8
 
 const (
@@ -19,7 +19,7 @@ const (
 	Dropped
 )
 
-// Event is a change in what a Reader holds.
+// Event reports that a slice has been added to or removed from a Reader.
 type Event struct {
 	Hash manifest.Hash
 	Kind Kind

@@ -110,8 +110,8 @@ func verifyFile(r io.ReaderAt, s manifest.Slice) error {
 type File struct {
 	Slice manifest.Slice
 	Path  string
-	// Final is false while the slice is unfinished. A final file is never
-	// written again, so a hard link is a snapshot of it.
+	// Final means that the slice is whole and its file has its final name. Such a file is never
+	// written again, so a hard link to it is as good as a copy.
 	Final bool
 }
 
@@ -131,7 +131,8 @@ func Survey(dir string) ([]File, error) {
 	return files, nil
 }
 
-// FileOf returns the file that a store in dir has for a durable slice.
+// FileOf returns the path under which a store in dir keeps a finished slice. It does not check that
+// the file exists.
 func FileOf(dir string, s manifest.Slice) File {
 	return File{Slice: s, Path: filepath.Join(dir, fileName(s, true)), Final: true}
 }

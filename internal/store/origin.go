@@ -115,7 +115,7 @@ func (o *Origin) Close() error {
 // Watch implements Reader.
 func (o *Origin) Watch(f func(Event)) (stop func()) { return o.watchers.add(f) }
 
-// Has implements Reader. A slice is taken to be sound until a read shows otherwise.
+// Has implements Reader. It assumes that a slice is intact until a read shows otherwise.
 func (o *Origin) Has(h manifest.Hash) bool {
 	o.mu.Lock()
 	defer o.mu.Unlock()
@@ -132,8 +132,8 @@ func (o *Origin) List() []manifest.Hash {
 	return slices.Collect(maps.Keys(o.heldLocked()))
 }
 
-// Damaged returns how many slices are withheld because they failed their check,
-// or because their files could not be opened.
+// Damaged returns how many slices are not being served, because they failed their verification or
+// their files could not be opened.
 func (o *Origin) Damaged() int {
 	o.mu.Lock()
 	defer o.mu.Unlock()
@@ -173,7 +173,8 @@ func (o *Origin) ReadChunks(slice manifest.Slice, first, count int, buf []byte) 
 	return data, err
 }
 
-// serve calls read for a slice, and withdraws the slice if it is damaged.
+// serve calls read with a slice's bytes and chunk hashes. If the slice proves damaged, the Origin
+// stops offering it.
 func (o *Origin) serve(h manifest.Hash, read func(io.ReaderAt, manifest.ChunkHashes) error) error {
 	o.filesMu.RLock()
 	defer o.filesMu.RUnlock()

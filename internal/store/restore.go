@@ -45,7 +45,8 @@ func (s *Store) restore() error {
 		}
 	}
 	if len(s.index.entries) > 0 {
-		// The last process may have died between a rename and the folder's sync.
+		// Sync the folder before reporting any slice as durable. The previous process may have died
+		// after renaming a file, but before syncing the folder.
 		if err := s.disk.Sync(); err != nil {
 			return err
 		}

@@ -38,8 +38,8 @@ func (s *Store) Pin(hashes ...manifest.Hash) (release func()) {
 	})
 }
 
-// Abandon gives up the room reserved for an unfinished slice. Its chunks stay,
-// for a later Begin to resume from, until something else needs the room.
+// Abandon releases the room reserved for an unfinished slice. Its chunks stay on disk until
+// something else needs the room, so a later Begin can resume from them.
 func (s *Store) Abandon(h manifest.Hash) {
 	s.namesMu.Lock()
 	defer s.namesMu.Unlock()

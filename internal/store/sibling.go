@@ -16,7 +16,8 @@ import (
 // owner.
 
 const (
-	// sharingSuffix marks a new hard link that is about to replace a duplicate.
+	// sharingSuffix ends the temporary name of a new hard link that is about to replace a duplicate
+	// file.
 	sharingSuffix = ".sharing"
 	// siblingListingAge is how long SiblingHas relies on one listing of the sibling store's folder
 	// before it lists the folder again.

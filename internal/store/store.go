@@ -75,8 +75,8 @@ type Options struct {
 	CapBytes int64
 	// HeadroomBytes is how much disk space the store must leave free for other programs.
 	HeadroomBytes int64
-	// Evict lets Begin make room by dropping the unpinned slices that were used
-	// longest ago. A donor's copies are promised to others, so it leaves this off.
+	// Evict lets Begin make room by dropping the least recently used slices that are not pinned. A
+	// chatter's cache turns it on. A donor leaves it off, because the swarm counts on its copies.
 	Evict bool
 	// SiblingDir, if it is set, is the folder of the same volunteer's other store. It need not exist.
 	SiblingDir string
@@ -138,7 +138,8 @@ func open(d disk, opts Options) (*Store, error) {
 	return s, nil
 }
 
-// Close makes the whole slices durable, and leaves the others to be resumed.
+// Close waits until the whole slices are durable, and closes the store. Unfinished slices stay on
+// disk, to be resumed after the next Open.
 func (s *Store) Close() error {
 	s.mu.Lock()
 	again := s.index.closed

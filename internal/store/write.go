@@ -8,9 +8,9 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 )
 
-// Begin reserves room for a slice, and returns the chunks that are here already.
-// It may be repeated. If the room can be had only by evicting whole slices,
-// both evict and Options.Evict must allow that, or it returns ErrFull.
+// Begin reserves room for a slice, and returns the chunks that the store already has. It may be
+// called again for the same slice. If making room would mean evicting whole slices, both evict and
+// Options.Evict must allow that, or Begin returns ErrFull.
 //
 // The room stays reserved until the slice is whole, abandoned or dropped.
 func (s *Store) Begin(hashes manifest.ChunkHashes, evict bool) (have manifest.ChunkSet, err error) {
@@ -38,8 +38,8 @@ func (s *Store) Begin(hashes manifest.ChunkHashes, evict bool) (have manifest.Ch
 	return have, nil
 }
 
-// create makes a slice's file. The hashes go in first, so that after a crash
-// the file itself can tell which of its chunks arrived.
+// create makes a slice's file. It writes the chunk hashes first, so that after a crash they can
+// show which chunks were written.
 func (s *Store) create(hashes manifest.ChunkHashes) error {
 	e := &entry{slice: hashes.Slice()}
 	name := e.name()

@@ -1,4 +1,5 @@
-// Package units reads and writes amounts of data the way people do. Its types are command-line flag values.
+// Package units parses and prints amounts of data and data rates, such as 20GB and 5MB/s. Its types
+// can be used as command-line flags.
 package units
 
 import (
@@ -22,7 +23,7 @@ const (
 
 func (b Bytes) String() string { return humanize.Bytes(uint64(max(b, 0))) }
 
-// Type names the value in a command's help.
+// Type returns the word that a command's help shows for a flag of this type.
 func (*Bytes) Type() string { return "size" }
 
 // Set parses s into b.
@@ -40,7 +41,7 @@ type BytesPerS int64
 
 func (r BytesPerS) String() string { return Bytes(r).String() + "/s" }
 
-// Type names the value in a command's help.
+// Type returns the word that a command's help shows for a flag of this type.
 func (*BytesPerS) Type() string { return "rate" }
 
 // Set parses s into r.
@@ -48,7 +49,9 @@ func (r *BytesPerS) Set(s string) error {
 	// A plain number below minBareNumber is rejected, because the user has probably left out the
 	// unit: 100 is more likely to mean 100 Mbit/s than 100 bytes a second.
 	const minBareNumber = 10_000
-	if n, err := strconv.ParseFloat(strings.TrimSpace(s), 64); err == nil && n > 0 && n < minBareNumber {
+	n, err := strconv.ParseFloat(strings.TrimSpace(s), 64)
+	lacksUnit := err == nil && n > 0 && n < minBareNumber
+	if lacksUnit {
 		return fmt.Errorf("%q has no unit; write %[1]sMbit or %[1]sMB/s", s)
 	}
 	amount := strings.TrimSuffix(s, "/s")

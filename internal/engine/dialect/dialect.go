@@ -185,7 +185,8 @@ func sampling(temperature, topP float64, topK int) engine.Sampling {
 	return engine.Sampling{Temperature: engine.Given(temperature), TopP: engine.Given(topP), TopK: engine.Given(topK)}
 }
 
-// allMarks returns the texts at which a reply passes from one section to another.
+// allMarks returns the texts at which a reply moves from one section to another, such as from
+// reasoning to content.
 func (d dialect) allMarks() []mark {
 	if d.marks != nil {
 		return d.marks

@@ -92,7 +92,8 @@ func (p *Parser) Feed(text string, control bool) []engine.Piece {
 	if p.section != inCalls && p.dialect.isForeignTag(text) {
 		p.enter(inForeignMarkup)
 	}
-	if control && text != "" && !slices.Contains(p.controls, text) {
+	isNewControl := control && text != "" && !slices.Contains(p.controls, text)
+	if isNewControl {
 		p.controls = append(p.controls, text)
 	}
 	p.pending += text

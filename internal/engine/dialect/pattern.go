@@ -29,7 +29,7 @@ type pattern string
 
 var patternPart = regexp.MustCompile(`\$[A-Z]+|[^$]+`)
 
-// parts returns the slots, and the texts between them.
+// parts splits the pattern into its slots, such as $NAME, and the literal texts between them.
 func (p pattern) parts() []string { return patternPart.FindAllString(string(p), -1) }
 
 // opening returns the first word of the pattern.
@@ -103,7 +103,8 @@ func toolNamed(tools []engine.Tool, name string) *engine.Tool {
 	return nil
 }
 
-// A reader matches patterns against the start of some text.
+// A reader parses a tool call at the start of some text by matching it against patterns, and
+// collects the values of their slots.
 type reader struct {
 	dialect
 	tools []engine.Tool

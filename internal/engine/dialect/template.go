@@ -15,7 +15,7 @@ import (
 // the same one.
 const chatML = "{% for m in messages %}<|im_start|>{{ m.role }}\n{{ m.content }}<|im_end|>\n{% endfor %}<|im_start|>assistant\n"
 
-// Template is a model's chat template, with what is known of its family.
+// Template is a model's compiled chat template, together with the markup of the model's family.
 type Template struct {
 	dialect
 	jinja    *jinja.Template
@@ -29,7 +29,8 @@ type Template struct {
 	rendersTools, rendersCalls, rendersResults bool
 }
 
-// Compile reads a chat template. bos and eos are the texts of the model's first and last tokens.
+// Compile parses a chat template. bos and eos are the texts of the model's beginning-of-sequence
+// and end-of-sequence tokens.
 func Compile(source, bos, eos string) (*Template, error) {
 	compiled, err := jinja.Compile(cmp.Or(source, chatML))
 	if err != nil {
@@ -47,7 +48,8 @@ func Compile(source, bos, eos string) (*Template, error) {
 	}, nil
 }
 
-// Recommended returns the sampling that the publisher of the model's family advises, if that is known.
+// Recommended returns the sampling settings that the publisher of the model's family recommends, if
+// they are known.
 func (t *Template) Recommended() engine.Sampling { return t.sampling }
 
 // Turn is a request that has been translated for one model: its prompt as text, and the means to
@@ -89,12 +91,14 @@ func (t *Template) Begin(req engine.Request) (turn Turn, err error) {
 	return turn, err
 }
 
-// checkedTools returns the request's tools, each with a schema.
+// checkedTools validates the request's tools and returns them. A tool without parameters is given
+// the schema of an empty object.
 func checkedTools(req engine.Request) (tools []engine.Tool, err error) {
+	needsConversation := len(req.Tools) > 0 || req.Schema != nil
 	switch {
 	case req.MustCall && len(req.Tools) == 0:
 		return nil, engine.Refuse("the request requires a tool call, but offers no tools")
-	case len(req.Messages) == 0 && (len(req.Tools) > 0 || req.Schema != nil):
+	case len(req.Messages) == 0 && needsConversation:
 		return nil, engine.Refuse("tools and schemas need a conversation, not a bare prompt")
 	}
 	for _, tool := range req.Tools {
@@ -109,7 +113,8 @@ func checkedTools(req engine.Request) (tools []engine.Tool, err error) {
 	return tools, nil
 }
 
-// variables returns what Hugging Face's transformers library would give the template.
+// variables returns the variables with which to render the chat template. They are the same as
+// Hugging Face's transformers library passes.
 func (t *Template) variables(req engine.Request) (map[string]jinja.Value, error) {
 	messages, err := t.messages(req)
 	variables := map[string]jinja.Value{

@@ -41,7 +41,11 @@ func (d dialect) reads(tag string) bool {
 // Checking the template is not enough, because some templates never show the tags that their models
 // write. Each such tag is a single token, though.
 func (d dialect) isForeignTag(token string) bool {
-	return d.unknown && token != "" && markupTag.FindString(token) == token && !d.reads(token)
+	if !d.unknown {
+		return false
+	}
+	isTag := token != "" && markupTag.FindString(token) == token
+	return isTag && !d.reads(token)
 }
 
 // checkMarkup refuses a request that would make the model write markup that the parser cannot

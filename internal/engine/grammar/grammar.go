@@ -25,7 +25,7 @@ const maxRepeats = 1999
 // unbounded, as the maximum count of a repetition, means that there is no limit.
 const unbounded = -1
 
-// A Builder collects the rules of one grammar. The zero value is ready to use.
+// A Builder collects the rules of one GBNF grammar. The zero value is ready to use.
 type Builder struct {
 	rules []Expr
 }
@@ -106,7 +106,8 @@ func (b *Builder) repeat(e Expr, minCount, maxCount int) Expr {
 	return Expr(fmt.Sprintf("%s{%d,%d}", b.name(e), minCount, max(minCount, min(maxCount, maxRepeats))))
 }
 
-// Through matches any text up to and including the first occurrence of end.
+// Through returns an expression that matches any text up to and including the first occurrence of
+// end.
 func (b *Builder) Through(end string) Expr {
 	// The rules form a state machine, as in the Knuth-Morris-Pratt algorithm. Rule n applies when
 	// the text so far ends with the first n characters of end.

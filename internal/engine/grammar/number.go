@@ -13,13 +13,18 @@ const (
 	maxDigits   = 15
 )
 
-// number matches an integer or a number within the schema's bounds.
+// number returns an expression that matches an integer or a number within the schema's minimum and
+// maximum.
 func (c *compiler) number(kind string, s schema) Expr {
 	if !s.isBounded() {
 		return Expr(kind)
 	}
 	var choices []Expr
-	for decimals := 0; decimals == 0 || (kind == "number" && decimals <= maxDecimals); decimals++ {
+	allowedDecimals := 0
+	if kind == "number" {
+		allowedDecimals = maxDecimals
+	}
+	for decimals := range allowedDecimals + 1 {
 		low, high := s.steps(math.Pow10(decimals))
 		for _, magnitude := range magnitudes(max(-high, 1), -low, decimals) {
 			choices = append(choices, Sequence(Literal("-"), magnitude))
@@ -41,7 +46,8 @@ func (s schema) steps(scale float64) (low, high int64) {
 	nearest := func(bound float64) float64 { return math.Round(min(max(bound*scale, -limit-1), limit+1)) }
 	lowest := func(bound float64, exclusive bool) float64 {
 		n := nearest(bound)
-		if n/scale < bound || (exclusive && n/scale == bound) {
+		outOfBounds := n/scale < bound || (exclusive && n/scale == bound)
+		if outOfBounds {
 			n++
 		}
 		return n
@@ -71,7 +77,9 @@ func magnitudes(low, high int64, decimals int) (runs []Expr) {
 	for low <= high {
 		step := int64(1)
 		free := 0
-		for low%(step*10) == 0 && low+step*10-1 <= high && (low > 0 || free < decimals) {
+		widerRunFits := func() bool { return low%(step*10) == 0 && low+step*10-1 <= high }
+		noLeadingZero := func() bool { return low > 0 || free < decimals }
+		for widerRunFits() && noLeadingZero() {
 			step *= 10
 			free++
 		}

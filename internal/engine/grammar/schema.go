@@ -322,7 +322,7 @@ func (c *compiler) array(s schema) Expr {
 	return c.list("[", item, count(s.MinItems, 0), count(s.MaxItems, unbounded), "]")
 }
 
-// list matches items with commas between them.
+// list returns an expression that matches comma-separated items between the brackets open and end.
 func (c *compiler) list(open string, item Expr, minCount, maxCount int, end string) Expr {
 	if maxCount == 0 {
 		return Literal(open + end)

@@ -47,14 +47,15 @@ type check struct {
 	modified time.Time
 }
 
-// A recaller returns a slice from the child's memory. The bytes are not verified.
+// A recaller returns a slice's bytes from the child process's memory, without verifying them.
 type recaller func(ctx context.Context, slice int) ([]byte, error)
 
 func newKeeper(cache engine.Cache, layout *manifest.Layout, log *slog.Logger) *keeper {
 	return &keeper{cache: cache, layout: layout, log: log, checks: make([]check, layout.Len())}
 }
 
-// observe calls read, which must verify a slice's file, and records the check if it passes.
+// observe calls read, which must verify a slice's file. If that succeeds, it records when the file
+// was checked.
 func (k *keeper) observe(slice int, read func() error) error {
 	// If the modification time is unknown, it stays zero, and the file will later be treated as
 	// changed.

@@ -81,7 +81,7 @@ func (r *Recorder) Modified(int) (time.Time, error) { return time.Time{}, nil }
 // Verify accepts every slice without reading it.
 func (r *Recorder) Verify(int) error { return nil }
 
-// Restore has nothing to do, since no slice is ever lost.
+// Restore does nothing, because a slice in the model's own files never needs to be written back.
 func (r *Recorder) Restore(int, []byte) error { return nil }
 
 // Expect returns no absent slices, because all are in the files. The engine therefore never runs

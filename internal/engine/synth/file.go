@@ -77,7 +77,7 @@ func (f *File) Expert(layer, expert int) (slice int, ok bool) {
 // Ready implements engine.Weights. It always returns true, because the file has every slice.
 func (f *File) Ready([]int) bool { return true }
 
-// Acquire implements engine.Weights, and has nothing to do.
+// Acquire implements engine.Weights. It returns at once, because the file has every slice.
 func (f *File) Acquire(context.Context, []int) (release func(), err error) { return func() {}, nil }
 
 // MaxAsk implements engine.Weights. A local file has no limit on how many slices can be acquired at

@@ -6,7 +6,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/engine"
 )
 
-// A token is one word on its way through the layers.
+// A token is one word of a conversation, with its hidden state as it passes through the layers.
 type token struct {
 	hidden state
 	// opensTurn marks the first token of a message, which does not reuse the previous token's
@@ -23,7 +23,7 @@ type transcript struct{ seen state }
 
 func (t *transcript) absorb(text string) { t.seen = t.seen.mix(digest([]byte(text))) }
 
-// next returns the token that stands at the end of the text so far.
+// next returns the token that predicts the word after the text so far.
 func (t *transcript) next() token { return token{hidden: t.seen} }
 
 // read returns the tokens of a prompt, and leaves t ready for the reply.

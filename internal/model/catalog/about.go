@@ -17,7 +17,8 @@ type About struct {
 	License string `json:"license,omitzero"`
 }
 
-// Check refuses text that is too long, or not safe to print in a terminal.
+// Check returns an error if the description or the licence is too long, or not safe to print in a
+// terminal.
 func (a About) Check() error {
 	for _, text := range []string{a.Description, a.License} {
 		if len(text) > MaxAboutBytes || strings.ContainsFunc(text, unicode.IsControl) {

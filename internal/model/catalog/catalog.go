@@ -32,7 +32,8 @@ const (
 	MaxTrackers = 16
 	MaxSeeds    = 64
 	MaxURLBytes = 2048
-	// MaxProfileBytes limits all usage profiles together, so that they always leave room for bans.
+	// MaxProfileBytes limits the total size of the usage profiles in a catalogue, so that it always
+	// has room for bans.
 	MaxProfileBytes = 128 << 10
 
 	// MaxDialableSeeds is the most seeds that an invite gives addresses for. A node dials them when
@@ -67,8 +68,9 @@ type Catalog struct {
 	Seeds   []wire.PeerID `json:"seeds"`
 	Access  `json:"access,omitzero"`
 
-	// Profiles holds the usage profiles of the models that have one, by manifest, as package popularity encodes them.
-	// They are not in the manifests, so that a new profile makes no new version of a model.
+	// Profiles maps a manifest's hash to that model's usage profile, if it has one, as package
+	// popularity encodes it. Profiles are not in the manifests, so that changing one does not make
+	// a new version of the model.
 	Profiles map[manifest.Hash][]byte `json:"profiles,omitempty"`
 
 	// SeedAddrs gives the addresses of some of the seeds, so that a node can dial them when no
@@ -96,7 +98,7 @@ type Model struct {
 	About
 }
 
-// Entry returns the entry that lists m.
+// Entry returns the catalogue's entry for the model that m describes.
 func Entry(m *manifest.Manifest) Model {
 	return Model{Name: m.Name(), Manifest: m.Hash(), Engine: m.Engine(), Slices: m.Len(), Bytes: m.Bytes(), DenseBytes: m.DenseBytes()}
 }

@@ -35,7 +35,8 @@ var ErrBadInvite = errors.New("bad invite")
 // longer supported.
 var ErrFirstInvite = fmt.Errorf("%w: it is for an older kestrel; ask the operator for a new one", ErrBadInvite)
 
-// Invite is all that a newcomer needs: whose signature to trust, and where to ask first.
+// Invite holds all that a new node needs in order to join a swarm: which root key to trust, and
+// which trackers and seeds to contact first.
 type Invite struct {
 	Root     Key
 	Trackers []wire.Peer
@@ -50,8 +51,8 @@ type Invite struct {
 	Ticket Signer
 }
 
-// String returns the invite as one word, for a chat message or a command line.
-// It keeps only the trackers' and seeds' ids and addresses.
+// String encodes the invite as one word, for pasting into a message or a command line. Of each
+// tracker and seed, it keeps only the id and the addresses.
 func (in Invite) String() string {
 	var b cryptobyte.Builder
 	b.AddBytes(in.Root[:])

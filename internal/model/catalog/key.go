@@ -18,7 +18,7 @@ import (
 // Key is the public half of a root key, a signing key or an invite's ticket.
 type Key [ed25519.PublicKeySize]byte
 
-// String returns enough of the key to tell it from others.
+// String returns the start of the key in hexadecimal, which is enough to tell it from other keys.
 func (k Key) String() string { return hex.EncodeToString(k[:8]) }
 
 // MarshalText writes the whole key in hexadecimal.
@@ -69,7 +69,7 @@ func (s Signer) PEM() ([]byte, error) {
 	return pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: der}), nil
 }
 
-// Key returns the public half, or zero if there is no key.
+// Key returns the signer's public key, or zero if the signer has no key.
 func (s Signer) Key() Key {
 	if s.private == nil {
 		return Key{}
@@ -77,7 +77,7 @@ func (s Signer) Key() Key {
 	return Key(s.private[ed25519.SeedSize:])
 }
 
-// Private returns the key, or nil if there is none, for use in a handshake.
+// Private returns the private key, for use in a handshake. It returns nil if the signer has no key.
 func (s Signer) Private() ed25519.PrivateKey { return s.private }
 
 func (s Signer) seal(payloadType string, statement any) (dsse.Envelope, error) {

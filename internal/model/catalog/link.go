@@ -25,7 +25,8 @@ func IsInvite(text string) bool {
 // unchanged.
 func cutLink(text string) (invite string, isLink bool) {
 	u, err := url.Parse(text)
-	if err != nil || (u.Scheme != "http" && u.Scheme != "https") {
+	isWebAddress := err == nil && (u.Scheme == "http" || u.Scheme == "https")
+	if !isWebAddress {
 		return text, false
 	}
 	path := strings.TrimSuffix(u.Path, "/")

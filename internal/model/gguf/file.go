@@ -28,7 +28,8 @@ type Source interface {
 	CheckUnchanged() (conclusive bool, err error)
 }
 
-// File is an open GGUF file that is long enough for all of its tensors.
+// File is an open GGUF file, whose header has been read and whose length has been checked to cover
+// all of its tensors.
 type File struct {
 	Source
 	*Header

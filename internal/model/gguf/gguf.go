@@ -62,7 +62,8 @@ type Tensor struct {
 	Offset int64
 }
 
-// Bytes returns the size of a tensor that belongs to a Header.
+// Bytes returns the size of the tensor's data. The tensor must come from a Header, which has
+// validated its type and shape.
 func (t Tensor) Bytes() int64 {
 	block := t.Type.block()
 	n := t.Dims[0] / block.elements * block.bytes

@@ -18,7 +18,8 @@ const (
 	MXFP4 Type = 39
 )
 
-// A block is the unit in which a type encodes the elements of a row.
+// A block is the group of elements that a tensor type encodes together. A row consists of whole
+// blocks.
 type block struct {
 	name     string
 	elements int64

@@ -20,7 +20,7 @@ const (
 	EngineLlama = "llama"
 )
 
-// SynthArchitecture marks a GGUF file as a synthetic model.
+// SynthArchitecture is the architecture name that marks a GGUF file as a synthetic model.
 const SynthArchitecture = "kestrel-synth"
 
 // ErrNoExperts means that a model is not a mixture of experts. Every token would need all of its

@@ -163,8 +163,9 @@ func (r rules) checkRanges() error {
 // holds reports whether all of a tensor's experts lie inside their file, given the extent e of the
 // first expert.
 func (r rules) holds(e Extent) bool {
-	return e.File >= 0 && e.File < len(r.FileBytes) && e.Offset >= 0 && e.Length > 0 &&
-		e.Length <= (r.FileBytes[e.File]-e.Offset)/int64(r.Experts)
+	fileExists := e.File >= 0 && e.File < len(r.FileBytes)
+	isRange := e.Offset >= 0 && e.Length > 0
+	return fileExists && isRange && e.Length <= (r.FileBytes[e.File]-e.Offset)/int64(r.Experts)
 }
 
 // findStream builds the dense stream from the parts of the files that lie outside the given
@@ -201,7 +202,8 @@ func (l *Layout) findStream(tensors []Extent) error {
 	return nil
 }
 
-// cutStream cuts the dense stream into slices of DenseSliceBytes. A slice ends sooner where a header begins or ends.
+// cutStream cuts the dense stream into slices of DenseSliceBytes. It also cuts at the start and the
+// end of each file's header, so some slices are shorter.
 func (l *Layout) cutStream() error {
 	var boundaries []int64
 	for file, length := range l.rules.HeaderBytes {

@@ -132,7 +132,7 @@ func (m *Manifest) Name() string { return m.name }
 // Engine returns the name of the engine that runs the model.
 func (m *Manifest) Engine() string { return m.engine }
 
-// Hash returns the hash by which the catalogue names the manifest.
+// Hash returns the manifest's hash, by which the catalogue identifies it.
 func (m *Manifest) Hash() Hash { return m.hash }
 
 // ID returns the manifest's short identifier, which is how messages refer to the model.

@@ -156,7 +156,8 @@ func (f *folder) prune(s *state) {
 	for _, file := range files {
 		name := file.Name()
 		ours := strings.HasSuffix(name, manifestSuffix) || strings.HasSuffix(name, retiredSuffix)
-		if strings.HasSuffix(name, durable.TempSuffix) || (ours && !keep[name]) {
+		unneeded := ours && !keep[name]
+		if unneeded || strings.HasSuffix(name, durable.TempSuffix) {
 			f.remove(name)
 		}
 	}

@@ -178,8 +178,9 @@ func (l *Store) Seeds() []wire.Peer {
 	return c.DialableSeeds()
 }
 
-// UpdateInvite returns invite with the trackers of the catalogue that is saved in dir, if those are newer. It
-// writes nothing, so another process may be using the folder.
+// UpdateInvite returns invite with its trackers replaced by those in the catalogue that is saved in
+// dir, if the catalogue is newer. It writes nothing, so it is safe while another process uses the
+// folder.
 func UpdateInvite(dir string, invite catalog.Invite) catalog.Invite {
 	f := folder{dir: dir}
 	if c, err := catalog.Verify(f.read(catalogFile), invite.Root); err == nil && c.Epoch > invite.Epoch {

@@ -54,7 +54,7 @@ func (s *state) all() []*manifest.Manifest {
 	return all
 }
 
-// Forget deletes a manifest if it is retired.
+// Forget deletes a retired manifest. It does nothing if the catalogue still lists the manifest.
 func (l *Store) Forget(id manifest.ModelID) {
 	l.mu.Lock()
 	defer l.mu.Unlock()

@@ -25,7 +25,8 @@ type ImportanceMatrix struct {
 	picks map[int][]float32
 }
 
-// ReadImportanceMatrix reads an importance matrix in GGUF format. The older format has no counts for single experts.
+// ReadImportanceMatrix reads an importance matrix in GGUF format. It does not read llama.cpp's
+// older format, which has no counts for individual experts.
 func ReadImportanceMatrix(path string) (*ImportanceMatrix, error) {
 	file, err := gguf.Open(path)
 	if err != nil {

@@ -43,7 +43,7 @@ func NewProfile(sliceCount int, chats [][]int) Profile {
 	return p
 }
 
-// Exists reports whether p counts any chat.
+// Exists reports whether p is a real profile, and not the zero value.
 func (p Profile) Exists() bool { return p.Chats > 0 }
 
 // Encode returns the profile as a catalogue carries it: one byte for Chats and one for each slice, compressed with DEFLATE.

@@ -29,7 +29,7 @@ const (
 	ticketSuffix = ".pem"
 )
 
-// ErrRevoked reports an invite that has been revoked.
+// ErrRevoked means that the operator has revoked the invite that was asked for.
 var ErrRevoked = errors.New("has been revoked")
 
 // Ban shuts some peers and networks out of the swarm.
@@ -71,7 +71,8 @@ func lift[T comparable](banned *[]T, items []T) error {
 	return nil
 }
 
-// Invite returns an invite for the operator's own use: the public one, unless that is revoked.
+// Invite returns an invite for the operator's own use. That is the public invite, or the one named
+// OperatorInvite if the public one has been revoked.
 func (f *Folder) Invite() (catalog.Invite, error) {
 	c, err := f.Catalog()
 	invite := c.Invite()

@@ -55,8 +55,8 @@ type Folder struct{ dir, rootPath string }
 
 func folderAt(dir string) *Folder { return &Folder{dir: dir, rootPath: filepath.Join(dir, rootFile)} }
 
-// Init starts a swarm in dir: a root key, a signing key, and a catalogue without models.
-// SeedAddrs, if there are any, say where each of the seeds can be dialled.
+// Init creates a new swarm in dir, with a root key, a signing key, and a catalogue without models.
+// If seedAddrs are given, they are the addresses of the seeds, in the same order.
 func Init(dir string, trackers []wire.Peer, seeds []wire.PeerID, seedAddrs ...string) (*Folder, error) {
 	root := catalog.NewSigner()
 	signer := catalog.NewSigner()
@@ -230,11 +230,7 @@ func (f *Folder) SetSeedAddress(seed wire.PeerID, addr string) error {
 // update applies change to the catalogue, and signs and saves the result as the next version.
 func (f *Folder) update(change func(*catalog.Catalog) error) error {
 	return f.locked(func() error {
-		c, err := f.catalogToChange()
-		if err != nil {
-			return err
-		}
-		signer, err := f.loadSigner(c.Key)
+		c, signer, err := f.catalogAndSigner()
 		if err != nil {
 			return err
 		}
@@ -256,6 +252,16 @@ func (f *Folder) update(change func(*catalog.Catalog) error) error {
 		}
 		return nil
 	})
+}
+
+// catalogAndSigner returns the current catalogue, for changing, and the key to sign the result with.
+func (f *Folder) catalogAndSigner() (catalog.Catalog, catalog.Signer, error) {
+	c, err := f.catalogToChange()
+	if err != nil {
+		return c, catalog.Signer{}, err
+	}
+	signer, err := f.loadSigner(c.Key)
+	return c, signer, err
 }
 
 // catalogToChange returns the current catalogue. It returns an error if the catalogue has fields

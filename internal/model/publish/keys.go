@@ -31,11 +31,7 @@ func (f *Folder) SetTrackers(trackers []wire.Peer) error {
 		return errors.New("a swarm needs at least one tracker")
 	}
 	return f.locked(func() error {
-		c, err := f.catalogToChange()
-		if err != nil {
-			return err
-		}
-		signer, err := f.loadSigner(c.Key)
+		c, signer, err := f.catalogAndSigner()
 		if err != nil {
 			return err
 		}

@@ -35,7 +35,8 @@ type Options struct {
 	ChunkBytes, DenseSliceBytes int
 	// Progress, if set, is called after each slice, never concurrently.
 	Progress func(doneBytes, totalBytes int64)
-	// Rereading, if set, is called before a model on a web server is read for a second time. Progress then starts again.
+	// Rereading, if set, is called before a model on a web server is read a second time to check
+	// that it has not changed. Progress then starts again from zero.
 	Rereading func()
 	// Profiler, if set, makes the model's usage profile once the model has been hashed. Publish and
 	// PublishURL call it, but Slice does not.

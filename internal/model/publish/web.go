@@ -70,7 +70,7 @@ func (f *Folder) PublishURL(ctx context.Context, address string, open func(addre
 	return entry, f.add(entry, model.metadata, profile)
 }
 
-// A webModel is the outcome of reading a model on a web server once.
+// A webModel is the result of reading and hashing a model on a web server once.
 type webModel struct {
 	manifest     *manifest.Manifest
 	metadata     gguf.Metadata

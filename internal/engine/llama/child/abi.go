@@ -65,7 +65,9 @@ func (t *tensor) zero() { clear(bytesAt(t.data, t.dims[3]*t.strides[3])) }
 
 // isList reports whether t is one row of four-byte integers, with no gaps.
 func (t *tensor) isList() bool {
-	return t.kind == typeI32 && t.strides[0] == 4 && t.dims[0] > 0 && [3]int64(t.dims[1:]) == [3]int64{1, 1, 1}
+	isPackedInt32 := t.kind == typeI32 && t.strides[0] == 4
+	isOneRow := t.dims[0] > 0 && [3]int64(t.dims[1:]) == [3]int64{1, 1, 1}
+	return isPackedInt32 && isOneRow
 }
 
 // bytesAt returns a byte slice over memory that was allocated outside Go.
@@ -85,7 +87,7 @@ type graph struct {
 	uid   uint64
 }
 
-// part returns a graph of some of g's nodes, as ggml_graph_view does.
+// part returns a graph that computes only the given nodes of g, as ggml_graph_view does in C.
 func (g *graph) part(nodes []*tensor) *graph {
 	view := *g
 	view.capacity = 0

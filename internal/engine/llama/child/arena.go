@@ -227,7 +227,8 @@ func (a *arena) makeRoom(incoming []int) (vacated [][]byte, err error) {
 func (a *arena) leastUsed() (least int, ok bool) {
 	for _, slice := range a.residents {
 		u := &a.uses[slice]
-		if !u.held && (!ok || u.score <= a.uses[least].score) {
+		lowestSoFar := !ok || u.score <= a.uses[least].score
+		if !u.held && lowestSoFar {
 			least = slice
 			ok = true
 		}

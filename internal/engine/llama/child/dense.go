@@ -29,7 +29,8 @@ type expectation struct {
 	set, get   transfer
 }
 
-// A transfer copies a piece to or from the place where a range is kept. The offset is within the range.
+// A transfer copies a piece of a dense range to or from that range's destination. The offset counts
+// from the start of the range.
 type transfer func(piece []byte, offset int64)
 
 // readHeaders reads the headers of all the model's files. It returns one merged header, as if the
@@ -103,8 +104,9 @@ func (d *denseStream) deliver() error {
 	})
 }
 
-// rebuild puts a slice together again from the tensors and the headers, with zeros for padding.
-// The result is wrong if the slice has a tensor that llama.cpp skipped, so it must be verified.
+// rebuild reassembles a dense slice from the loaded tensors and the headers, with zeros for
+// padding. The result is wrong if the slice has a tensor that llama.cpp did not load, so the caller
+// must verify it.
 func (d *denseStream) rebuild(slice int) []byte {
 	data := make([]byte, d.layout.SliceBytes(slice))
 	d.eachPiece(slice, data, func(e expectation, piece []byte, offset int64) { e.get(piece, offset) })

@@ -40,7 +40,11 @@ func (l *library) best(kind int32) (best *device) {
 		return l.totalMemory(d)
 	}
 	for i := range l.deviceCount() {
-		if d := l.deviceAt(i); l.deviceType(d) == kind && (best == nil || rank(d) > rank(best)) {
+		d := l.deviceAt(i)
+		if l.deviceType(d) != kind {
+			continue
+		}
+		if best == nil || rank(d) > rank(best) {
 			best = d
 		}
 	}

@@ -105,7 +105,8 @@ func (d *drafter) runOn(reply *sampler, tokens int) {
 	defer twin.free()
 	for range tokens {
 		next, err := twin.next(unsafe.Slice(m.logits(m.context, -1), m.words.size))
-		if err != nil || m.words.endsReply(next) || m.cancelled() {
+		replyEnds := err != nil || m.words.endsReply(next)
+		if replyEnds || m.cancelled() {
 			return
 		}
 		d.position++
@@ -187,7 +188,8 @@ func (d *drafter) guess(lacking []int) error {
 	return nil
 }
 
-// removeBlanks makes the places that held zeros unreadable again, so that no real pass can compute with them.
+// removeBlanks makes the experts that a draft replaced with zeros unreadable again, so that no real
+// pass can compute with those zeros.
 func (d *drafter) removeBlanks() error {
 	blanks := d.blanks
 	d.blanks = nil

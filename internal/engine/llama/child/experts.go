@@ -52,7 +52,8 @@ type experts struct {
 	// table and a list of rows.
 	getRows int32
 
-	// drafter is set during a pass that is a draft, or may turn into one.
+	// drafter is set while a pass is running ahead as a draft, or may start to. Otherwise it is
+	// nil.
 	drafter *drafter
 
 	// inDryRun means that the model is being tested at load time. Every expert and every lookup
@@ -91,7 +92,8 @@ func (e *experts) usedBy(node *tensor) (used *stack, err error) {
 	for i, source := range &node.sources {
 		// This runs for thousands of nodes for each token, so the cheap tests come before the map
 		// lookup.
-		if source == nil || source.dims[2] != count || e.stacks[source] == nil {
+		isStack := source != nil && source.dims[2] == count && e.stacks[source] != nil
+		if !isStack {
 			continue
 		}
 		if i != 0 || node.op != e.mulMatID {
@@ -104,7 +106,7 @@ func (e *experts) usedBy(node *tensor) (used *stack, err error) {
 	return used, nil
 }
 
-// tableReadBy returns the table in which a node looks up rows, or nil.
+// tableReadBy returns the lookup table whose rows a graph's node reads, or nil.
 func (e *experts) tableReadBy(node *tensor) (*table, error) {
 	for _, t := range e.tables {
 		if isRead, err := t.isReadBy(node, e.getRows); isRead || err != nil {

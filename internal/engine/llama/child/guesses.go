@@ -8,7 +8,8 @@ import (
 	"time"
 )
 
-// A guess is an expert that a draft picked, for the token at a position.
+// A guess is an expert that a draft predicts will be needed, with the position of the token that
+// would need it.
 type guess struct{ position, slice int }
 
 func (g guess) compare(other guess) int {
@@ -79,7 +80,8 @@ type payoff struct {
 	pausedPasses int
 }
 
-// allows reports whether the next pass may turn into a draft.
+// allows reports whether drafts are worth making, so that the next pass may turn into one. It
+// counts one pass of any pause.
 func (p *payoff) allows() bool {
 	if p.pausedPasses > 0 {
 		p.pausedPasses--

@@ -8,7 +8,8 @@ import "slices"
 // 200 MB.
 const maxCheckpoints = 6
 
-// An evaluatedBatch is a part of the last prompt that is still in the context.
+// An evaluatedBatch is a batch of the latest prompt's tokens that is still cached in llama.cpp's
+// context.
 type evaluatedBatch struct {
 	tokens []token
 	// end is the position in the prompt just after the batch's last token.
@@ -94,7 +95,8 @@ func splitIntoBatches(prompt []token, minTokens, maxTokens int, isControl func(t
 			early = end-min(batchStart, messageStart) >= minTokens
 			messageStart = end
 		}
-		if early || end-batchStart == maxTokens || end == len(prompt) {
+		endsBatch := early || end-batchStart == maxTokens || end == len(prompt)
+		if endsBatch {
 			batches = append(batches, prompt[batchStart:end])
 			batchStart = end
 		}

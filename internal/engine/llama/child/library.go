@@ -224,7 +224,7 @@ func (l *library) log(level int32, text *byte, _ uintptr) uintptr {
 	return 0
 }
 
-// takeError returns the first error logged since the last call.
+// takeError returns the first error that llama.cpp has logged since the last call.
 func (l *library) takeError() (text string) {
 	l.mu.Lock()
 	defer l.mu.Unlock()

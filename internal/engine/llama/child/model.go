@@ -22,7 +22,7 @@ const (
 	companionsPattern = `.*_exps\.(bias|scale)$`
 )
 
-// A model is a loaded model and its conversations.
+// A model is a model that llama.cpp has loaded, together with its cached conversations.
 type model struct {
 	*library
 	ipc.Load

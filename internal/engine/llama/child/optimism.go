@@ -13,13 +13,15 @@ import (
 // all their experts on the GPU, so that misses are rare enough to be worth that cost.
 const recurrentUndoTokens = 48
 
-// An undoPoint is a place in the conversation to which the context can return.
+// An undoPoint is a position in the conversation that the context can return to if an optimistic
+// pass on the GPU fails.
 type undoPoint struct {
 	position int
 	// state is the saved state of the recurrent layers. Attention layers need none, since tokens
 	// can simply be removed from them.
 	state []byte
-	// since lists the tokens that have been evaluated after the point, one at a time.
+	// since lists the tokens that have been evaluated after this undo point, each in a pass of its
+	// own.
 	since []token
 }
 
@@ -90,7 +92,8 @@ func (m *model) renewUndoPoint() bool {
 	return m.undo.state != nil
 }
 
-// undoLastPass returns to the undo point, and repeats the passes that have succeeded since.
+// undoLastPass undoes a failed optimistic pass. It returns to the undo point, and repeats the
+// passes that had succeeded since.
 func (m *model) undoLastPass() error {
 	if !m.restore(m.undo.state, recurrentOnly|onDevice) || !m.dropFrom(m.undo.position) {
 		m.cannotUndo = true

@@ -53,7 +53,8 @@ func (st *streamer) awaitsAny() bool { return len(st.awaited) > 0 }
 
 func (st *streamer) reset() { clear(st.awaited) }
 
-// fill copies the picked matrices into a scratch tensor that awaits them.
+// fill copies the picked experts' matrices into a scratch tensor on the GPU, making the copy that
+// intercept postponed.
 func (st *streamer) fill(b *backend, scratch, picks *tensor) error {
 	s := st.awaited[scratch]
 	delete(st.awaited, scratch)

@@ -15,10 +15,10 @@ const reserveFlags = unix.MAP_PRIVATE | unix.MAP_ANON | unix.MAP_NORESERVE
 // reserve returns a range of address space that has no memory behind it and cannot be read.
 func reserve(size int) ([]byte, error) { return unix.Mmap(-1, 0, size, unix.PROT_NONE, reserveFlags) }
 
-// commit makes reserved pages writable.
+// commit makes reserved pages of memory readable and writable.
 func commit(pages []byte) error { return unix.Mprotect(pages, unix.PROT_READ|unix.PROT_WRITE) }
 
-// seal makes committed pages read-only.
+// seal makes committed pages of memory read-only.
 func seal(pages []byte) error { return unix.Mprotect(pages, unix.PROT_READ) }
 
 // decommit frees pages, and makes them unreadable, in one step.

@@ -61,11 +61,11 @@ type Load struct {
 	// can compute faster on some CPUs and tensor types. It is off because repacking reads every
 	// expert at load, which a model that is fetched on demand cannot do, and the reference must
 	// compute exactly as such a model does. Turn it on only in a benchmark that compares the engine
-	// with plain llama.cpp. See journal/llama-engine.md and journal/gpu-speed.md.
+	// with plain llama.cpp. See journal/engine-switches.md.
 	Stock bool
 	// RAMBytes makes the child plan as if the machine had this much RAM. It gains nothing in normal
 	// use, so it is zero, which means the real size. Set it only to benchmark a model that nearly
-	// fills the RAM. See journal/disk-to-engine.md.
+	// fills the RAM. See journal/engine-switches.md.
 	RAMBytes int64
 }
 
@@ -77,12 +77,12 @@ type Settings struct {
 	Libraries string
 	// CPUOnly keeps the engine from using a GPU. That leaves the GPU's memory to other programs. It
 	// is off because a GPU usually computes much faster. Turn it on if the GPU is needed for
-	// something else, or its driver crashes. See journal/gpu-speed.md.
+	// something else, or its driver crashes. See journal/engine-switches.md.
 	CPUOnly bool
 	// GPULayers is the number of layers whose attention and dense weights go on a GPU. Zero means
 	// as many as fit on a discrete GPU. Any other number also allows an integrated GPU, which can
 	// take work off the CPU. That is off by default because an integrated GPU is seldom faster than
-	// the CPU. Try it on a machine whose integrated GPU is strong. See journal/gpu-experts.md.
+	// the CPU. Try it on a machine whose integrated GPU is strong. See journal/engine-switches.md.
 	GPULayers int
 	// GPUExperts is the number of layers that also keep their experts on the GPU. If it is not
 	// given, as many do as fit.
@@ -129,7 +129,7 @@ type Expect struct {
 	Needed, Guessed []int
 }
 
-// Supply answers a Need or an Expect.
+// Supply is the parent's answer to the child's Need or Expect.
 type Supply struct {
 	// Located says where the slices of a Need are on disk. It may cover only the first of them, and
 	// the child then asks again for the rest. It is empty if the slices could not be fetched.

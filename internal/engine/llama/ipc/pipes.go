@@ -7,7 +7,8 @@ import (
 	"os/exec"
 )
 
-// pipesEnv tells the child the numbers of the pipes that it has inherited.
+// pipesEnv is the environment variable that gives the child process the file descriptors of the
+// pipes that it has inherited.
 const pipesEnv = "KESTREL_ENGINE_PIPES"
 
 // Pipes holds one process's ends of the pipes between the parent and the child.

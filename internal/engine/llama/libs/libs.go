@@ -49,7 +49,7 @@ type Package struct {
 	alone bool
 }
 
-// Current returns the build for this platform.
+// Current returns the build of llama.cpp for the platform that this program runs on.
 func Current() (Package, error) { return For(ThisPlatform) }
 
 // For returns the build of llama.cpp for a platform, such as linux/amd64. The builds with Vulkan
@@ -98,7 +98,7 @@ func For(platform string) (Package, error) {
 // CUDA lets an NVIDIA GPU use NVIDIA's own kernels instead of Vulkan's; we have not measured what
 // that gains. It is not installed by default because it is large, needs the toolkit, and has never
 // been run by our tests. Install it if the toolkit is present and Vulkan is slow or missing. See
-// journal/releases.md and journal/gpu-speed.md.
+// journal/releases.md and journal/engine-switches.md.
 func CUDA(platform string, major int) (Package, error) {
 	p := Package{alone: true, main: "libggml-cuda.so"}
 	switch fmt.Sprint(platform, " ", major) {

@@ -242,7 +242,7 @@ func (b *builder) put(key string, value any) {
 
 func (b *builder) count(key string, n int64) { b.put(b.Arch+"."+key, uint32(n)) }
 
-// plain adds a tensor that is never quantised.
+// plain adds a tensor of 32-bit floats, which is never quantised.
 func (b *builder) plain(name string, dims ...int64) {
 	b.tensors = append(b.tensors, gguf.Tensor{Name: b.prefix + name, Type: gguf.F32, Dims: dims})
 }

@@ -31,7 +31,7 @@ const (
 	Qwen4 = "qwen4exp"
 )
 
-// Model describes what to generate. Sizes that are zero get small defaults.
+// Model describes a model file to generate. Sizes that are zero get small defaults.
 type Model struct {
 	Arch string
 	// Quantised gives the matrices the mix of types that published models have: Q4_K with Q6_K, or
@@ -144,7 +144,8 @@ func (m Model) writeFile(path string, metadata gguf.Metadata, tensors []gguf.Ten
 	return cmp.Or(err, f.Truncate(out.offset))
 }
 
-// A sparseWriter leaves a hole for what is written while skip is set.
+// A sparseWriter writes a sparse file. While skip is set, it leaves a hole instead of writing the
+// bytes.
 type sparseWriter struct {
 	file   *os.File
 	offset int64

@@ -29,7 +29,7 @@ const (
 	TemplateLlama4      = "llama4:latest"
 	TemplateMixtral     = "mixtral:8x7b"
 
-	// The engine does not know the markup of these families.
+	// The engine does not know how these three model families mark reasoning and tool calls.
 	TemplateGemma4        = "gemma-4-26B-A4B-it-UD-Q8_K_XL"
 	TemplateMistralMedium = "Mistral-Medium-3.5-128B-GGUF"
 	TemplateLFM2          = "LFM2.5-VL-1.6B-Q8_0"
