@@ -1,7 +1,8 @@
 # The journal
 
-Each page tells of one decision: the problem, the options with their numbers, and the guesses that were wrong. A page is true of the
-commit that it was written for. [The design](../docs/design.md) describes the system as it is now.
+Each page opens with one decision, and says whether that still stands. Then come the problem, the options with their numbers, and the
+guesses that were wrong. The rest of a page is true of the commit that it was written for.
+[The design](../docs/design.md) describes the system as it is now.
 
 ## Moving slices
 
@@ -14,12 +15,12 @@ commit that it was written for. [The design](../docs/design.md) describes the sy
 - [knowing-link-speeds](knowing-link-speeds.md): Remembering a link's speed, and why an idle link is not tested.
 - [fewer-rules](fewer-rules.md): What each of 22 small rules is worth.
 - [fair-shares](fair-shares.md): What an uploader guarantees, whatever its askers claim.
+- [sponsors](sponsors.md): Who answers for the lateness that a helper repeats.
 - [fetching-for-neighbours](fetching-for-neighbours.md): What a neighbour's wish may cost a volunteer.
 - [usage-profile](usage-profile.md): Knowing which slices are hot before anybody has chatted.
 - [push-trees](push-trees.md): Pushing a scarce slice down a tree, which gains nothing.
+- [filling-the-link](filling-the-link.md): Fetching the rest of a model while the engine is stopped.
 - [idle-link](idle-link.md): Using the link while the user types and reads.
-- [remembered-peers](remembered-peers.md): Chatting with no tracker, after a restart.
-- [stand-ins](stand-ins.md): Seeds and donors do a tracker's lookups and introductions while none answers.
 
 ## The network
 
@@ -28,9 +29,19 @@ commit that it was written for. [The design](../docs/design.md) describes the sy
 - [what-real-links-still-lost](what-real-links-still-lost.md): Slow senders, shallow buffers, and TCP under loss.
 - [lying-to-the-governor](lying-to-the-governor.md): What limits a peer that hides a queue, or invents one.
 - [download-cap](download-cap.md): A cap on downloads is kept by when a node asks.
-- [packet-loss](packet-loss.md): What 0.5% loss did to TCP.
 - [sharing-from-home](sharing-from-home.md): One command and one link, behind a router with no hairpin NAT.
 - [relays](relays.md): Circuits, or volunteers that fetch and pass on.
+
+## Trackers
+
+- [datagram-sessions](datagram-sessions.md): Trackers that hold no connections, and slow down without stopping.
+- [stand-ins](stand-ins.md): Seeds and donors do a tracker's lookups and introductions while none answers.
+- [remembered-peers](remembered-peers.md): Chatting with no tracker, after a restart.
+
+## Web servers
+
+- [web-seed](web-seed.md): A web server as one more source, one bar to the first token, and files used in place.
+- [pacing-the-web](pacing-the-web.md): Keeping a download from a web server from spoiling a call.
 
 ## Keeping copies
 
@@ -41,10 +52,6 @@ commit that it was written for. [The design](../docs/design.md) describes the sy
 - [established-donors](established-donors.md): Which donors count.
 - [enrolled-donors](enrolled-donors.md): The operator vouches for the donors that keep the floor.
 - [cheap-audits](cheap-audits.md): Cheap audits, and finding rot.
-- [tracker-size](tracker-size.md): How many peers a tracker held with a QUIC connection for each.
-- [lean-links](lean-links.md): A tracker for 50,000 peers, and more trackers for more.
-- [tracker-overload](tracker-overload.md): Why that tracker stalled, and did not come back after a restart.
-- [datagram-sessions](datagram-sessions.md): Trackers that hold no connections, and slow down without stopping.
 
 ## Trust and abuse
 
@@ -60,18 +67,13 @@ commit that it was written for. [The design](../docs/design.md) describes the sy
 
 - [store-design](store-design.md): One self-checking file for each slice.
 - [one-folder-two-nodes](one-folder-two-nodes.md): A donor who also chats.
-- [each-slice-once](each-slice-once.md): How that donor stores a slice once.
+- [each-slice-once](each-slice-once.md): How a donor who chats stores a slice once.
 - [owners-limits](owners-limits.md): Keeping to an owner's limits.
 - [replies-that-outlive-the-page](replies-that-outlive-the-page.md): Where a reply lives while its page is reloaded.
 - [staying-private](staying-private.md): Why a chatter stays private after the command that asked for it.
 - [model-versions](model-versions.md): Which version a model's name stands for.
-- [filling-the-link](filling-the-link.md): Fetching the rest of a model while the engine is stopped.
 - [several-swarms](several-swarms.md): One machine in several swarms.
-- [web-seed](web-seed.md): A web server as one more source, one bar to the first token, and files used in place.
-- [pacing-the-web](pacing-the-web.md): Keeping a download from a web server from spoiling a call.
 - [other-peoples-clients](other-peoples-clients.md): Working in the chat programs that people use.
-- [upgrades](upgrades.md): How messages and folders change without shutting anybody out.
-- [releases](releases.md): Windows, and one download.
 
 ## Engines
 
@@ -94,8 +96,7 @@ commit that it was written for. [The design](../docs/design.md) describes the sy
 - [slower-clock](slower-clock.md): Running a swarm that needs more cores than the machine has.
 - [links-fluid-arbiter](links-fluid-arbiter.md): Emulated links.
 - [packet-level-links](packet-level-links.md): Links that lose, queue and delay real packets.
-- [links-against-the-kernel](links-against-the-kernel.md): The emulation beside the kernel, and beside libtorrent.
-- [why-real-links-were-slower](why-real-links-were-slower.md): Where the gap between them came from.
+- [why-real-links-were-slower](why-real-links-were-slower.md): Why kernel links were slower than emulated ones.
 - [calibrated-links](calibrated-links.md): Adding what packets cost to the emulation.
 - [simulation](simulation.md): A simulation that can be believed.
 
@@ -103,31 +104,50 @@ commit that it was written for. [The design](../docs/design.md) describes the sy
 
 - [tests-that-can-fail](tests-that-can-fail.md): Seeing each promise's test fail.
 - [checker-from-outside](checker-from-outside.md): Checking the promises from outside.
-- [faults-and-separate-machines](faults-and-separate-machines.md): What random faults, and separate machines, found.
-- [outside-check-2](outside-check-2.md): The storm with bans, caps, loss and a lying web server, and a review of changed tests.
-- [outside-check-3](outside-check-3.md): Attackers, llama.cpp and stolen keys in the storm; 64 machines; a year of churn; a bare Debian.
-- [second-round-bars](second-round-bars.md): Every target of the second round, beside its figure.
 - [third-round-bars](third-round-bars.md): The targets of the third round for large swarms, beside their figures.
-- [last-reading](last-reading.md): What reading found that the faults had not.
-- [newcomer-trial](newcomer-trial.md): Finding code by its file names, and following the guides.
-- [a-role-is-a-type](a-role-is-a-type.md): Why each role has a type of its own, and the chatter a package.
 - [what-memory-hides](what-memory-hides.md): Why llama.cpp's last turn failed offline, and how a change to the storm hid that.
 - [rot-under-a-running-chatter](rot-under-a-running-chatter.md): Why a chat could not be repeated offline, and what it costs that it now can.
 - [rare-failures](rare-failures.md): Tests that fail once in a while.
 
-## The first scheduler
+## The code and its releases
 
-It has been replaced, and these pages describe code that is gone. What they found about swarms still holds.
+- [upgrades](upgrades.md): How messages and folders change without shutting anybody out.
+- [releases](releases.md): Windows, and one download.
+- [a-role-is-a-type](a-role-is-a-type.md): Why each role has a type of its own, and the chatter a package.
 
-- [first-benchmarks](first-benchmarks.md): Its figures.
-- [volunteer-costs](volunteer-costs.md): What it cost a volunteer.
-- [three-trade-offs](three-trade-offs.md): Who picks sources, whether to prefetch, and how many neighbours.
-- [sponsors](sponsors.md): Who answers for the lateness that a helper repeats.
-- [standing-asks](standing-asks.md): Deadlines, and when to ask twice.
-- [latest-first](latest-first.md): Serving the chat that has waited longest.
-- [measuring-links](measuring-links.md): Knowing a link's speed without being told.
-- [first-wave](first-wave.md): Getting a new model out of the seed.
-- [pioneer](pioneer.md): Serving one chat first while a model is new.
-- [following-the-front](following-the-front.md): Why the chats behind that one were late.
-- [lending](lending.md): Putting idle chatters' uplinks to use.
-- [tapping-idle-donors](tapping-idle-donors.md): Why an ordinary day was slower than a flash crowd.
+## The archive
+
+These pages are in `archive/`. They are logs of runs, or describe code that is gone.
+
+### Logs of runs, and tables of targets
+
+- [second-round-bars](archive/second-round-bars.md): Every target of the second round, beside its figure.
+- [faults-and-separate-machines](archive/faults-and-separate-machines.md): What random faults, and separate machines, found.
+- [outside-check-2](archive/outside-check-2.md): The storm with bans, caps, loss and a lying web server, and a review of changed tests.
+- [outside-check-3](archive/outside-check-3.md): Attackers, llama.cpp and stolen keys in the storm; 64 machines; a year of churn; a bare Debian.
+- [last-reading](archive/last-reading.md): What reading found that the faults had not.
+- [newcomer-trial](archive/newcomer-trial.md): Finding code by its file names, and following the guides.
+- [links-against-the-kernel](archive/links-against-the-kernel.md): The emulation beside the kernel, and beside libtorrent.
+
+### Earlier trackers and transports
+
+- [tracker-size](archive/tracker-size.md): How many peers a tracker held with a QUIC connection for each.
+- [lean-links](archive/lean-links.md): A tracker for 50,000 peers, and more trackers for more.
+- [tracker-overload](archive/tracker-overload.md): Why the tracker with lean links stalled, and did not come back after a restart.
+- [packet-loss](archive/packet-loss.md): What 0.5% loss did to TCP.
+
+### The first scheduler
+
+It has been replaced, but what these pages found about swarms still holds.
+
+- [first-benchmarks](archive/first-benchmarks.md): Its figures.
+- [volunteer-costs](archive/volunteer-costs.md): What it cost a volunteer.
+- [three-trade-offs](archive/three-trade-offs.md): Who picks sources, whether to prefetch, and how many neighbours.
+- [standing-asks](archive/standing-asks.md): Deadlines, and when to ask twice.
+- [latest-first](archive/latest-first.md): Serving the chat that has waited longest.
+- [measuring-links](archive/measuring-links.md): Knowing a link's speed without being told.
+- [first-wave](archive/first-wave.md): Getting a new model out of the seed.
+- [pioneer](archive/pioneer.md): Serving one chat first while a model is new.
+- [following-the-front](archive/following-the-front.md): Why the chats behind the first were late.
+- [lending](archive/lending.md): Putting idle chatters' uplinks to use.
+- [tapping-idle-donors](archive/tapping-idle-donors.md): Why an ordinary day was slower than a flash crowd.

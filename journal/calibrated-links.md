@@ -1,5 +1,8 @@
 # Calibrated links
 
+**Decision.** The lab's calibrated links add a few measured effects of real packets, such as overhead, queueing and loss, to the cheap emulation. This stands.
+They have since gained [a model of the governor](one-upload-window.md).
+
 ## The problem
 
 Packet-level links hold tens of nodes, and the swarms that matter have thousands. The emulation holds them, but knows no packets, and [was far too kind](why-real-links-were-slower.md).

@@ -1,5 +1,7 @@
 # Cheap audits, and rot found by reading
 
+**Decision.** A tracker audits a donor with 24 samples of 1 KiB each, which finds slices that are absent. Donors find rotten slices themselves, by reading their copies. This stands.
+
 **The problem.** A tracker asked each donor for one 256 KiB chunk every two minutes. A donor that lacked a tenth of its claims therefore counted for up to 88 minutes, and a copy
 with one bad byte until the weekly scrub. In `rotten-copies`, where 5% of donors corrupt what they send and a tenth have rotting disks, the repair after a tenth die was unfinished after 540 s.
 

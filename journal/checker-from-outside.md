@@ -1,7 +1,10 @@
 # Checking the promises from outside
 
+**Decision.** A checker that was written from the documents alone mixes random faults, and lets a turn fail only for a reason that its record shows.
+This stands, but the checker [no longer excuses rot](rot-under-a-running-chatter.md) under a running chatter.
+
 **The problem.** The tests beside the code share its author's assumptions, and each tries one fault at a time. We wanted a check that was written from the
-documents alone, and that mixes faults. [The page on faults](faults-and-separate-machines.md) has what it checks and found; this page has why it is built as it is.
+documents alone, and that mixes faults. [The page on faults](archive/faults-and-separate-machines.md) has what it checks and found; this page has why it is built as it is.
 
 **Every failure needs an excuse.** The easy rule, "a turn may fail if some fault was in force", excuses everything when six nodes in forty are always down. So no
 fault lasts over 25 s, chats keep their default patience of 60 s, and a turn may fail only if its own chatter was killed or its disk was full. That rule is what

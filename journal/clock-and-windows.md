@@ -1,5 +1,8 @@
 # Why `walled-in` got slower, and what loss still costs
 
+**Decision.** The receiver's window allows for lost packets, a relay drops a slice that nobody has asked for in 1.5 s, and the sender's clock runs just below its measured rate.
+The sender's window and clock no longer stand: [one upload window](one-upload-window.md) replaced them. [A later page](fewer-rules.md) measures again what each rule is worth.
+
 **Problem.** [The last changes](following-the-bytes.md) had made `walled-in` 4 to 8 s slower, and we knew only half of the reason. And packet loss added a quarter to p99 excess on drawn swarms, although the transport loses little speed to it.
 
 Figures are simulated. `walled-in` is at full size, and its figure is the mean margin over seeds 1 to 3. Ratios are p99 ratios on the *small set* of 105 drawn swarms, which is 1.68 without loss and 2.10 with it.
@@ -57,7 +60,7 @@ A slice now makes way after 1.5 s unasked, wished for or not, which is one rule 
 | and no favours at volunteers either | +0.004 ± 0.024 | +0.017 ± 0.016 |
 
 We had already written the code without those two favours, since neither showed on the small set. The larger set brought them back.
-The gain is small, and [the lab did not confirm it](second-round-bars.md#the-scheduler).
+The gain is small, and [the lab did not confirm it](archive/second-round-bars.md#the-scheduler).
 
 ## What each mechanism is worth now
 

@@ -1,13 +1,13 @@
 # Trackers that hold no connections
 
 **Decision.** A peer has one session with each tracker. It is made of datagrams, and begins from a sealed ticket that outlasts the tracker's restarts. The tracker answers
-each request on the goroutine that reads its socket, and sheds other work when that socket is never empty. This stands. It replaces [lean links](lean-links.md), which are last
+each request on the goroutine that reads its socket, and sheds other work when that socket is never empty. This stands. It replaces [lean links](archive/lean-links.md), which are last
 seen at 147818d. [The reference](../docs/reference/network.md#sessions-with-trackers) has the protocol.
 
 ## The problem
 
 Membership was a connection, so coming back cost more than staying. A restart meant 50,000 handshakes, and a tracker that was late was sent more than one that kept up.
-[Six trackers on separate machines had collapsed](tracker-overload.md#the-remedy-did-not-hold-on-separate-machines), and a restarted one had 700 of its 18,750 donors after a minute.
+[Six trackers on separate machines had collapsed](archive/tracker-overload.md#the-remedy-did-not-hold-on-separate-machines), and a restarted one had 700 of its 18,750 donors after a minute.
 We first patched those sessions (fac553e), so that silence ends nothing for three minutes. Then we built datagrams beside them.
 
 ## The comparison

@@ -10,7 +10,7 @@ With `--max-download 300kbit` and four holders, 28 MB crossed the wire while 0.6
 The cap was kept by reading slowly, and the scheduler was told its rate. But QUIC takes 2 MB on each connection whether or not anybody reads.
 A chunk was then 7 s of the cap, and four readers shared it, so every source seemed silent for 28 s. The scheduler took its asks back,
 gave them to another source, and after 1.5 s stopped counting them against the downlink. Each of those asks was answered at once, into a buffer.
-The [earlier measurement](volunteer-costs.md) missed it, because at 2 Mbit/s with two holders a chunk is read before it seems late.
+The [earlier measurement](archive/volunteer-costs.md) missed it, because at 2 Mbit/s with two holders a chunk is read before it seems late.
 
 ## The options
 

@@ -1,6 +1,7 @@
 # Which donors count
 
-Probation still stands, but it does not stop a stranger who borrows its proofs. [Enrolment](enrolled-donors.md) does.
+**Decision.** A new donor is on probation, and its copies count only once it has fetched a slice on order and passed audits.
+This stands, but it does not stop a stranger who borrows its proofs. [Enrolment](enrolled-donors.md) does.
 
 **The problem.** A donor's copies counted from the moment that it reported them, and identities are free. Sixteen identities with no disk showed
 as 16 copies and none at risk, while five honest donors were given nothing to keep. They answered "busy" to audits and hung up every 5 s, which wiped their records.

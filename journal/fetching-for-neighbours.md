@@ -1,5 +1,7 @@
 # What a neighbour's wish may cost a volunteer
 
+**Decision.** A volunteer keeps what it fetches for its neighbours in free disk space, within a ration, and otherwise in a bounded amount of memory. It evicts nothing for them. This stands.
+
 **Problem.** Any member can send a wish, and an idle volunteer then fetches slices that it has no use for. The scheduler bounds how much by what the volunteer sends
 on. That is no bound on the disk, since a stranger who downloads earns more wishes. And a volunteer whose disk is full could not help at all, although the
 dialable volunteers that peers behind symmetric NAT depend on may have the smallest disks.

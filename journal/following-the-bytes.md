@@ -1,5 +1,8 @@
 # Following the bytes in the slowest swarms
 
+**Decision.** We sorted every simulated byte by who sent it and why, and fixed the five faults that this showed in the slowest swarms.
+The scheduler that resulted is still in use, but [its upload window has been replaced](one-upload-window.md) and [some of its small rules removed](fewer-rules.md).
+
 **Problem.** [The new scheduler](scheduler-design.md) had reached a plateau: over 200 drawn swarms its p99 ratio was 1.79, and no setting moved that by more than its noise.
 The causes that a sweep prints say what a chat waited for. They do not say what the uplinks were doing instead.
 

@@ -1,5 +1,7 @@
 # Experts on the GPU, and most of the RAM for the rest
 
+**Decision.** Experts go on the GPU as far as they fit, and a log of each layer's picks proves that no absent expert was used. The other experts may use most of the RAM. This stands.
+
 Experts always stayed on the CPU, in half of the RAM. A model that fitted a GPU ran at the CPU's speed, and one that just fitted the RAM kept reading experts from the disk.
 
 The logits were first compared on Vulkan's software device, and the choices below were reasoned. They have since [been measured on a real GPU](gpu-speed.md), which changed when a pass guesses.

@@ -1,5 +1,8 @@
 # Sharing among networks
 
+**Decision.** Connections, memory and upload are shared among networks, and not among identities, because identities are free. This stands.
+[Fair shares](fair-shares.md) has since narrowed the rule for the uplink.
+
 **The problem.** Identities are free, and every limit and queue counted identities. Two that claimed to be late, or four that read nothing and redialled, left a chat
 without one byte from the seed, and without an error. Idle connections from two addresses closed a donor. Unfinished frames from one held 603 MB of the seed's memory.
 

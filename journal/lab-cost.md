@@ -1,5 +1,8 @@
 # What a chunk costs the lab's machine
 
+**Decision.** To fit thousands of nodes on one machine, we made wake-ups and handshakes cheaper, and used fewer threads. This stands.
+The figures are of the first scheduler, and the largest swarms now need [a slower clock](slower-clock.md) too.
+
 ## The problem
 
 `launch-night` peaks near 100,000 chunks a second, so on 32 cores a chunk may cost about 250 µs in all. At the baseline, `launch-small` took about 1,000 µs a chunk,
@@ -80,5 +83,5 @@ With the second scheduler and timer slack, `launch-small` cost 545 µs a chunk. 
 The first run of the whole of `launch-night` did better, since a busier node takes more messages in one wake-up. Its lag stayed under 50 ms up to about 75,000 chunks a second,
 with 1,800 nodes up. The machine was full at about 90,000, or 350 µs a chunk, with 6.3 threads a node. Demand was still rising, so the run was void, and was stopped at 360 s.
 
-Then calls went through one tracker, QUIC got the cheap handshake too ([both](tracker-size.md#what-we-changed)), and [longer windows](lending.md) made for fewer messages. Together they brought a chunk to 206 to 226 µs,
+Then calls went through one tracker, QUIC got the cheap handshake too ([both](archive/tracker-size.md#what-we-changed)), and [longer windows](archive/lending.md) made for fewer messages. Together they brought a chunk to 206 to 226 µs,
 and the whole of `launch-night` now peaks at about 120,000 chunks a second with under 35 ms of lag. We did not measure the three apart.

@@ -1,5 +1,7 @@
 # An instrument that does not flatter
 
+**Decision.** The lab works out floors, copies and failed turns by itself, and does not take a node's word for them. This stands.
+
 ## The problem
 
 Every later decision rests on p99 excess, which is a difference: stall less floor. A floor that is too high, a turn that quietly drops out, or a copy

@@ -1,5 +1,7 @@
 # Emulated links: one fluid arbiter, and bytes held at the receiver
 
+**Decision.** One arbiter in the lab's runner shares out every emulated link as if bytes were a fluid, and the bytes wait in the receiver's socket until they are due. This stands.
+
 ## The problem
 
 Every figure of the lab rests on the links, so they must neither flatter nor punish. Each direction is shared equally among the

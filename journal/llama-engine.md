@@ -1,5 +1,8 @@
 # llama.cpp behind a gate, on copies of the experts
 
+**Decision.** llama.cpp runs in a child process on verified copies of the experts, and a gate on its backend stops it until a missing expert has come.
+This stands, but the copies [no longer travel through pipes](disk-to-engine.md).
+
 An experiment before the design had shown one way: an unreadable arena, llama.cpp's `cb_eval` hook, and the store's files mapped into place. We kept the arena and replaced the other two.
 
 Figures are from `go test -run '^$' -bench . -benchtime 1x ./internal/engine/llama`: 8 threads of an AMD EPYC virtual machine that had other work, and a 4.8 GB model with random weights.

@@ -1,5 +1,8 @@
 # A manifest of rules, and a catalogue that carries its own history
 
+**Decision.** A manifest has one hash for each slice and one rule for each layer, and every catalogue carries the proof of its own signing key.
+This stands, except that [a root key](operator-remedies.md) now authorises each signing key, in place of the chain of handovers described here.
+
 ## The problem
 
 Every chatter fetches a manifest before its first slice, and every volunteer keeps one in memory. The target model has 15,000 slices of 82 chunks, and a node has 22 MB in all.

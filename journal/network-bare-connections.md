@@ -1,5 +1,8 @@
 # A connection for each purpose, on libp2p's parts but without its host
 
+**Decision.** Kestrel opens a plain connection for each purpose, and does not use libp2p's host or a multiplexer.
+This stands, but the choice of TCP does not: weights now travel [over QUIC](one-governor.md), and trackers use [datagrams](datagram-sessions.md).
+
 ## The problem
 
 The largest scenario has 4,600 processes with about 80 connections each, on 32 cores and under 22 MB a node. Cold misses
@@ -28,7 +31,7 @@ switched off; its benchmark is `internal/network/stock_test.go` in commit e91bb7
 ## What won, and why
 
 Bare TCP with TLS, and libp2p's QUIC transport where UDP is needed. The handshake was libp2p's at first, and is now
-[a plainer one](lab-cost.md#handshakes). Since that [came to QUIC too](tracker-size.md#what-we-changed) we use quic-go directly, and of libp2p only its UPnP and its rate limiter.
+[a plainer one](lab-cost.md#handshakes). Since that [came to QUIC too](archive/tracker-size.md#what-we-changed) we use quic-go directly, and of libp2p only its UPnP and its rate limiter.
 
 Two volunteers have one long-lived stream between them, so a muxer multiplexes nothing. Without it there is no second layer of
 flow control to size for 500 Mbit/s at 100 ms (the kernel tunes TCP's window), no hand-over between goroutines for each

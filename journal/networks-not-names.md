@@ -1,5 +1,7 @@
 # A tracker counts networks, not names
 
+**Decision.** A tracker counts networks, and not identities, when it names sources, counts popularity, catches up and audits. This stands.
+
 Identities are free and addresses are not. Four things in the tracker counted identities, and one member could abuse each. All four now count networks (a /24, or a /48).
 Where every peer has a network of its own, as in the lab, none of them changes anything.
 

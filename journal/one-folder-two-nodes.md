@@ -1,5 +1,7 @@
 # A donor who chats
 
+**Decision.** A donor who also chats runs two nodes in one process, each with its own store. This stands, and the two stores now [share a slice's file](each-slice-once.md).
+
 **The problem.** `kestrel run` should use a `serve` or `donate` that is running on the same data folder. But a donor's store is promised to the swarm, never evicts, and is full in
 the steady state, while a chatter's must evict to make room at once. This was settled by argument; only the winner was built.
 

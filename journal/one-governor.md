@@ -1,5 +1,8 @@
 # One governor for a node's link
 
+**Decision.** One congestion controller, the *governor*, paces all of a node's connections by the delay on its link, and weights travel over a fork of quic-go that allows this. This stands.
+It has since been [hardened against liars](lying-to-the-governor.md), and [the scheduler's upload window has changed](one-upload-window.md).
+
 ## The problem
 
 Every earlier figure came from links that lose nothing, and from homes in which nobody else lives. On kernel links at a123d0f, without BBR:

@@ -1,5 +1,7 @@
 # The operator's remedies: a root key, bans and invites
 
+**Decision.** A root key can take a swarm back from someone who has stolen its signing key. Bans travel in the catalogue, and a named invite is a key that can be revoked. This stands.
+
 **The problem.** An operator who saw abuse could do nothing about it. Worse, whoever read the server's disk once could sign an empty catalogue at the highest possible version, and no later one would ever be taken.
 These choices were settled by argument; only the winners were built.
 

@@ -1,5 +1,7 @@
 # Working in the programs that people use
 
+**Decision.** Kestrel speaks OpenAI's, Anthropic's and Ollama's APIs from one core, keeps slow requests alive, and is tested with those companies' own clients. This stands.
+
 **Problem.** The API had plain chat completions only. Of 57 checks with real clients, 33 failed. And a first token can take an hour, while
 Node's `fetch` gives up on a silent server after 300 s.
 

@@ -1,5 +1,8 @@
 # Keeping an owner's limits
 
+**Decision.** An owner's limits apply while the node runs.
+A donor comes down to a lower disk cap once others have proved their copies, and a pause cuts the node's connections without stopping it. This stands.
+
 **Problem.** A donor restarted with `--disk 400MB` still held 1.1 GB ten minutes later, because it deleted a copy only on a tracker's order and three proofs. Limits could not change
 while a node ran, and the monthly cap worked by shutting the whole process's nodes down, page and API included.
 

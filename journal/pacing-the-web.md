@@ -1,5 +1,7 @@
 # Pacing a web server
 
+**Decision.** A node paces a web server by asking for 20 ms of data at a time, and sees the router's queue by timing requests for a single byte. This stands.
+
 **Problem.** Downloads from [a web server](web-seed.md) went round the governor. Like any download they filled the router's buffer: with 100 ms of it, a pull added 71 ms at p50 and 95 at p95.
 The bars are 25 and 80. But a pull must also stay within 10% of `curl`, on servers that we know nothing about.
 

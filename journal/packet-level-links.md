@@ -1,5 +1,7 @@
 # Packet-level links that lose, queue and delay
 
+**Decision.** The lab carries real packets between tun devices, and delays, queues and drops them in its own code, without netem or `tc`. This stands.
+
 ## The problem
 
 Kernel links had `tc` token buckets and our own delay line. Scenarios now ask for random loss, a buffer of a given depth and rates counted in payload,

@@ -1,5 +1,7 @@
 # How many copies: the floor is not enough
 
+**Decision.** Trackers copy the rarest slices first, up to five copies, and then slowly make more. Three copies alone lost slices in every simulated month. This stands.
+
 **The problem.** 15% of donors leave each hour. With the seed gone, a slice whose holders all die before it is repaired is lost for good.
 
     go test ./internal/tracker/placement -run TestChurn -v -timeout 0 -days 30 -seeds 20

@@ -1,5 +1,7 @@
 # Placing copies by uplink, and stripes: neither helps
 
+**Decision.** Placement counts copies, and takes no account of donors' uplinks. Nor does it cut slices into stripes. We tried both in the simulation, and neither helped. This stands.
+
 **Problem.** On drawn swarms a third of the slowest turns' excess was spent waiting for slices whose holders were all busy. Placement counts copies, and not their uplinks. We guessed that it should make each slice's
 holders able to serve it together, also to peers behind symmetric NAT; that a new model's first copies should go to fast, dialable donors; and that stripes would let every uplink serve every slice.
 

@@ -1,5 +1,8 @@
 # Tests that fail once in a while
 
+**Decision.** When a test fails once in a while, we make it fail often by starving the machine, and fix the cause. We do not run it again or loosen it.
+This stands, and the page lists the causes that we have found.
+
 **The problem.** A suite that fails one run in ten teaches people to run it again. To make rare failures common, we ran the packages over and over for 80 minutes, three to five at a time
 on four cores, with the race detector and `GOMAXPROCS=32`. Then we looked for the cause of each.
 

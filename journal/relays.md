@@ -1,5 +1,8 @@
 # Relays: circuits, or fetch, verify and keep
 
+**Decision.** When two peers cannot reach each other, a volunteer fetches the slice, verifies it and passes it on. Only trackers carry circuits, as the last resort.
+This stands, but [wishes](scheduler-design.md#the-design) now do the job of the relay package described here.
+
 ## The problem
 
 Two peers behind NAT, one of them symmetric, have no direct path. If all of a slice's holders are out of a chatter's reach, a

@@ -1,5 +1,7 @@
 # Windows, and one download
 
+**Decision.** A release is one archive that a short script builds, with llama.cpp beside the program. This stands.
+
 A user needed Go to build the program and Node to fetch llama.cpp, and on Windows could run no real model.
 
 **The engine lies beside the program.** Embedding it would add 68 MB to every donor and tracker, and it would have to be written to disk anyway. The program looks in the user's cache first, so that an added CUDA backend is found.

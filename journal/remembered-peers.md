@@ -1,6 +1,6 @@
 # Chatting with no tracker, after a restart
 
-The remembered peers are still the last resort, but [stand-ins](stand-ins.md) now come first.
+**Decision.** A node saves the addresses of 256 peers, and asks those peers for slices when no tracker answers. This stands as the last resort, but [stand-ins](stand-ins.md) now come first.
 
 **Problem.** With every tracker gone, chatters that were restarted failed 14 of 19 turns although every holder was alive. A running node asks its neighbours, but a restarted one had none.
 Its error then blamed the holders.

@@ -1,11 +1,13 @@
 # Repair time: notice sooner, and choose the donor by whom it can reach
 
+**Decision.** A donor that is 3 s late with a heartbeat stops counting, its slices go to idle donors that can reach their holders, and dialable donors keep room for such repairs. This stands.
+
 **The problem.** Every repair must end within 90 s. The lab times a death until all slices that had three copies have three at once, so deaths that overlap
 are charged with each other's repairs. With one every 40 s, a repair has to be well under 40 s for the chain to break.
 
 The figures are from small copies of the scenarios: `tight-repair` and `donor-exodus` with 80 donors, 8 talkers and 8 layers (2,003 slices), and the events moved closer
 together (single deaths at 10, 60 and 110 s, and one more by churn at 40 s). Each ran once, on a busy machine. A survivor has more to send in them than at full size.
-The full-size runs are in [first-benchmarks.md](first-benchmarks.md).
+The full-size runs are in [first-benchmarks.md](archive/first-benchmarks.md).
 
 | `tight-repair`, small | seconds to repair each of the four deaths |
 |---|---|

@@ -1,5 +1,7 @@
 # Reading what real models say
 
+**Decision.** One table of patterns describes how each family of models marks its reasoning and its tool calls, and both the parser and the grammar follow from that table. This stands.
+
 Replies used to be passed on as they came. gpt-oss failed on its second turn, because its channel tags came back as history and its template refuses them. Reasoning ran into the answer, and a tool call was just text.
 
 ## One description for each family

@@ -1,5 +1,8 @@
 # A chat that could not be repeated offline
 
+**Decision.** With the synthetic engine, each turn reads and verifies every slice that it uses, so a chatter notices rot while it can still fetch the slice again.
+This stands. llama.cpp has [a remedy of its own](what-memory-hides.md).
+
 **The problem.** On [a starved machine](rare-failures.md#on-a-starved-machine), `TestShortStorm` once found promise 3 broken. `main-chatter2` answered a turn, was cut off, and then could not repeat
 it for lack of slice 56. The logs were gone. We suspected eviction, a slice that was used before it was durable, and a slow read taken for a bad one. It was none of those.
 

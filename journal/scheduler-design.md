@@ -1,5 +1,8 @@
 # A scheduler of two principles
 
+**Decision.** The scheduler follows two principles in place of many rules: the earliest deadline goes first, and supply follows demand. This stands.
+[Five later changes](large-swarms.md) made it fast in large swarms too.
+
 **Problem.** The scheduler of a123d0f had 174 constants and one type of 163 methods. It was quick on the scenarios that it grew up on. On swarms drawn at random its
 p99 excess was twice a perfect swarm's, and each rule had been added for one case. So we wrote it again, and kept only what a sweep could show to matter.
 

@@ -1,5 +1,7 @@
 # A simulation that can be believed
 
+**Decision.** The simulation runs the product's real scheduler, index and placement inside a model of everything else, and is checked against the lab. This stands.
+
 **Problem.** One run of `launch-small` takes four minutes and a machine, and its p99 moves by several seconds from noise alone. So the first scheduler was tuned on three scenarios, in a
 sketch of a simulation: one tracker, no faults, no disk caps, and a different answer each time. On swarms drawn at random it then did twice as badly as the ideal. A better scheduler needed an instrument
 that could try an idea on hundreds of swarms in a minute, and say whether a difference was real.
@@ -42,7 +44,7 @@ So one swarm proves nothing, 60 can show a gain of 5%, and smaller gains need al
 
 ## Where the earlier sketch misled us
 
-- *It had no timing noise.* At 3493495 it gave about 50 s for `launch-small`, and the lab gave 67 s and 59 s. The gap was a real defect, which only the lab could show: see [measuring links](measuring-links.md). That is still so.
+- *It had no timing noise.* At 3493495 it gave about 50 s for `launch-small`, and the lab gave 67 s and 59 s. The gap was a real defect, which only the lab could show: see [measuring links](archive/measuring-links.md). That is still so.
 - *It started too clean.* The lab's start phase runs on unlimited links, so every donor begins by believing in an uplink that it does not have. That once doubled `cold-tail`'s p99. Simulated donors still begin unmeasured.
 - *It had no disk caps*, so its donors took on work that the lab's full ones could not: 10 s against 67 s on `tight-repair`.
 - *It had a bug of its own.* For ten minutes its reports lost most usage counts, and we drew conclusions from that.

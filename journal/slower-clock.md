@@ -4,7 +4,7 @@
 
 ## The problem
 
-With the second scheduler, `launch-night` needs an estimated 60 cores, and [all four runs](second-round-bars.md) of it were void. `--fraction` makes a swarm fit, but it makes another swarm:
+With the second scheduler, `launch-night` needs an estimated 60 cores, and [all four runs](archive/second-round-bars.md) of it were void. `--fraction` makes a swarm fit, but it makes another swarm:
 arrivals are sparser, and the seed's share is larger.
 
 ## The options

@@ -1,5 +1,7 @@
 # The store: one self-checking file a slice
 
+**Decision.** The store keeps each slice in one file, together with its chunks' hashes, and needs no database. This stands.
+
 **The problem.** The largest scenario moves 100,000 chunks a second into 900,000 files, which leaves about 200 µs of CPU a chunk for both ends
 and the link. A chunk must be servable the moment it is verified, survive a restart, and never be reported before it is durable.
 

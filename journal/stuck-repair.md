@@ -1,5 +1,7 @@
 # Repair that stuck beside surplus copies
 
+**Decision.** When the planner's quick search finds no room for a slice that has under three copies, it goes through the donors' holdings and misses nothing. This stands.
+
 **The problem.** With nine full donors, five of them behind NAT, seven slices stayed at two copies for over four minutes beside 25 surplus copies. The tracker logged nothing.
 
 **How we found the causes.** A property test draws swarms of 4 to 15 donors with any mix of NAT, fills their disks, and kills some, which leaves room for 3.0 to 3.5 copies. When placement

@@ -1,5 +1,7 @@
 # The synthetic engine: needy, exact and nearly free
 
+**Decision.** The lab's engine needs its weights and takes its time as a real one does, but it hashes and sleeps instead of computing. This stands.
+
 **The problem.** Thousands of engines run on one machine. Each must need its weights as a real one does, take a real one's time, and give a reply that
 any wrong byte changes, while leaving the CPU to the swarm. None of these choices was raced against its alternative; the figures are arithmetic.
 

@@ -1,5 +1,7 @@
 # Seeing each promise's test fail
 
+**Decision.** We take out each protection once, and check that its test then fails. This stands. The tables name the code as it was when each check was made.
+
 **The problem.** A test of a promise passes both when the protection works and when the test never reaches it. With several layers of checking, and a swarm that
 routes round trouble by design, the second is easy: a liar among honest peers may simply never be asked.
 

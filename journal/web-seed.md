@@ -1,5 +1,8 @@
 # A web server as one more source
 
+**Decision.** A web server that has a model's files is one more source, and a node spares it whenever volunteers alone are nearly as fast.
+This stands, and its requests [are now paced](pacing-the-web.md).
+
 **Problem.** A real chat needs most of a model, so behind one slow seed Kestrel was slower than downloading the file. Nearly every model is already on a web server with more uplink than any
 operator has. We wanted a swarm of one to be as fast as `curl`, and a swarm of many to leave that server almost alone.
 

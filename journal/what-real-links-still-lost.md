@@ -1,5 +1,8 @@
 # What real links still lost
 
+**Decision.** A sender reports the time that a chunk waited in its writer, a receiver counts a new burst at its real rate, and a volunteer steps back early behind a shallow buffer.
+These three fixes stand.
+
 [The governor](one-governor.md) left four things open. All figures here are from one machine that had other work, with cubic, and each is one run unless it says otherwise.
 Single links are `go run ./lab/household -program bin/kestrel TRIAL`. "In virtual time" means the world of the governor's tests.
 

@@ -1,9 +1,12 @@
 # Why real links were slower than emulated ones
 
+**Decision.** We traced the gap between real and emulated links to the transport, and chose to fix it there.
+This stands: the fix is [the governor](one-governor.md), and [calibrated links](calibrated-links.md) model what remains.
+
 ## The problem
 
 At a123d0f, stalls on kernel links were 38 to 63% longer than on emulated ones. On 52 separate machines first turns' median excess was 55 s where the lab said 30,
-and the seed sent 127 to 151 Mbit/s of 183 while everybody waited. [An earlier search](links-against-the-kernel.md) had changed one thing at a time on `true-size`, and found no cause.
+and the seed sent 127 to 151 Mbit/s of 183 while everybody waited. [An earlier search](archive/links-against-the-kernel.md) had changed one thing at a time on `true-size`, and found no cause.
 
 ## How we found it
 

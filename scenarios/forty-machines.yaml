@@ -1,4 +1,4 @@
-# The flash crowd that journal/faults-and-separate-machines.md ran on separate machines with real 20 MB slices, less its packet loss and its faults.
+# The flash crowd that journal/archive/faults-and-separate-machines.md ran on separate machines with real 20 MB slices, less its packet loss and its faults.
 name: forty-machines
 seed: 9
 scale: 1000

@@ -1,5 +1,8 @@
 # Where a crowd's upload went: idle chatters, and short windows
 
+**Decision.** In a crowd, trackers asked idle chatters to fetch popular slices and pass them on.
+This no longer stands: in [the new scheduler](../scheduler-design.md), neighbours' wishes do that job.
+
 **Problem.** With [the front](pioneer.md) out of the way, `launch-night` is short of upload for five minutes, and everybody is about equally late. The ideal uses every uplink in the swarm, and is just enough.
 Each 1% of upload that we leave unused costs the crowd about 3 s. So we counted it all, in a simulation of a fifth of the scenario, from 100 s to 400 s.
 

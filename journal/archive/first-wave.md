@@ -1,5 +1,8 @@
 # Getting a new model out of the seed
 
+**Decision.** A seed sends first the chunks that it has never sent, and refers other askers to the peers that got them.
+The idea stands, but [a new scheduler](../scheduler-design.md) replaced this code.
+
 **Problem.** Nobody knows which experts layer *n* + 1 needs until one chat has the whole of layer *n*. A seed that shares itself fairly among the first ten chatters gives each a tenth, so the front moves at
 a tenth of its speed, and everybody behind it waits. With the baseline's policy, simulated, the front of `launch-small` moved at 200 Mbit/s of the seed's 1000, and the slowest turns were the first arrivals.
 

@@ -1,5 +1,8 @@
 # Who picks sources, whether to prefetch, and how many neighbours
 
+**Decision.** Peers choose their own sources by gossip, prefetch likely slices, and keep up to 84 neighbours, with chunks of 256 KiB.
+These choices stand, but they were measured with the first scheduler, which [has been replaced](../scheduler-design.md).
+
 Three choices could not be settled by argument, so each side was built on 1aa8957 and run in the lab, with seed 1, on a virtual machine of 8 cores each. These are single runs, and like runs differ by 4 to 9 s.
 No turn was wrong or failed. Each cell is p50 / p99 excess in seconds.
 
@@ -31,4 +34,4 @@ With 30 neighbours the p99 was 3 to 8 s worse everywhere, though `real-routing`'
 which leaves room for trackers and dials within a volunteer's 100 connections.
 
 Large chunks lost everywhere, and by most on `cold-tail`: a 10 Mbit/s uplink needs 0.8 s for one, so a slow source holds up the end of every slice, and overfetch rose to 1.11. They did not even save
-[messages](lab-cost.md#what-did-not-help). Chunks stay at 256 KiB.
+[messages](../lab-cost.md#what-did-not-help). Chunks stay at 256 KiB.

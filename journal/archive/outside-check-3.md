@@ -1,9 +1,11 @@
 # A third check from outside
 
+**Decision.** The checker's storms include attackers, llama.cpp and stolen keys, and a reference page lists what checks each promise. Both stand. This page is the log of those runs.
+
 **The problem.** [The second check](outside-check-2.md) left out attackers, llama.cpp and the keys. The only run on separate machines had no NAT, the simulation of churn
 had no rot and lasted a month, and nobody had tried the README on a bare machine. The scheduler and the transport had changed again too.
 
-[The list of promises](../docs/reference/promises.md) is now a reference page, and a test fails when it names a test that has gone. The old list, in a journal page, had gone stale
+[The list of promises](../../docs/reference/promises.md) is now a reference page, and a test fails when it names a test that has gone. The old list, in a journal page, had gone stale
 with each rewrite. Writing it showed that nothing checked the README's first claim, that prompts stay on the machine. `TestNoWordOfAChatLeavesTheMachine` does now, and fails when a leak is planted.
 
 ## The storms
@@ -12,7 +14,7 @@ with each rewrite. Writing it showed that nothing checked the README's first cla
 
 | what | how | the record must show |
 |---|---|---|
-| A mob | 24 names on four networks carry out the ten attacks of [test/hostile](../test/hostile), one after another, all through the storm. Each network has 2 Mbit/s. | No turn fails for it, and no false copy counts. |
+| A mob | 24 names on four networks carry out the ten attacks of [test/hostile](../../test/hostile), one after another, all through the storm. Each network has 2 Mbit/s. | No turn fails for it, and no false copy counts. |
 | llama.cpp | Four more chatters run the trained model, with room for half of it. They suffer every fault, and their engine is killed too. They sample with a fixed seed, since the model has few greedy replies. | Each reply is the full file's. Only the turn under way may fail when its engine dies. |
 | Keys | The signing key is replaced every 50 s, and every node keeps the first invite. Afterwards a thief signs a model of their own, and the root key takes that back. | Every chatter follows the thief, then the operator, and never the thief again. |
 
@@ -38,7 +40,7 @@ In the last six, 24,546 of the turns were on llama.cpp. After the seed and a thi
 trained model had no source, and no donor had deleted it. The record does not say who held it, so we cannot prove that it had its three copies. The trial now covers both models, and so also
 requires three copies of the trained one at every stage, which it did not before. The same seed then passed, though a seed does not fix who holds what.
 
-That slice is needed by five of the seven prompts that we tried, and yet no chatter had it on its disk. That fits [a bug that has since been fixed](what-memory-hides.md): an expert which the engine kept in memory looked unused to the cache, and was evicted.
+That slice is needed by five of the seven prompts that we tried, and yet no chatter had it on its disk. That fits [a bug that has since been fixed](../what-memory-hides.md): an expert which the engine kept in memory looked unused to the cache, and was evicted.
 
 The attack with unfinished frames hardly ever left one standing: on links so narrow, it spends its time on frames that are too large and are refused. Only `test/hostile` tries it properly.
 
@@ -51,11 +53,11 @@ The first three storms with these additions (seeds 71032 to 71034) failed, for t
 
 The third failure was the product's, although we first recorded it here as the checker's. **A chatter on llama.cpp could not repeat its last turn offline, after a restart.**
 We gave a false reason, and had the checker restart such a chatter before that turn. So none of the storms on this page checked promise 3 for an engine that had been running.
-[Its own page](what-memory-hides.md) has the true cause and the fix.
+[Its own page](../what-memory-hides.md) has the true cause and the fix.
 
 ### Again, after the last fixes
 
-The scheduler, the tracker and the store changed once more, and the checker [stopped excusing a repeat after rot](rot-under-a-running-chatter.md). These storms had 8 cores each, on a machine that was shared with other work.
+The scheduler, the tracker and the store changed once more, and the checker [stopped excusing a repeat after rot](../rot-under-a-running-chatter.md). These storms had 8 cores each, on a machine that was shared with other work.
 
 | seeds | code | right turns | faults | broken promises |
 |---|---|---|---|---|
@@ -70,8 +72,8 @@ The two checks below were not repeated.
 
 ## Sixty-four machines
 
-[sixty-machines](../scenarios/sixty-machines.yaml) is a flash crowd of 40 chatters, with 21 donors, two trackers, a seed and a new model of 75 slices of 20 MB. It ran at `f4004fb` on 64 virtual machines of two cores (four for the seed),
-as [the lab's page](../docs/reference/lab.md#on-separate-machines) describes. Two volunteers in five were behind real NAT, every link lost 0.5% each way, and round trips were 60 ms.
+[sixty-machines](../../scenarios/sixty-machines.yaml) is a flash crowd of 40 chatters, with 21 donors, two trackers, a seed and a new model of 75 slices of 20 MB. It ran at `f4004fb` on 64 virtual machines of two cores (four for the seed),
+as [the lab's page](../../docs/reference/lab.md#on-separate-machines) describes. Two volunteers in five were behind real NAT, every link lost 0.5% each way, and round trips were 60 ms.
 The lab's figures are of the same nodes, links and arrivals, on calibrated links at `scale: 1000`. That changes the weights, and so each turn's slices, but the floors' sum by only 3%.
 Each figure is one run of 120 turns, so p99 is the second worst turn.
 
@@ -102,7 +104,7 @@ In this small crowd the new scheduler is no faster than the one before it, on th
 
     go test ./internal/tracker/placement -run TestChurn/default -v -timeout 0 -days 365 -seeds 20 -first-seed 101
 
-This is [the simulation of placement](placement-policy.md): the real index and planner, 15,000 slices, 600 donors of which 15% die each hour, and no seed. Now a tenth of the donors
+This is [the simulation of placement](../placement-policy.md): the real index and planner, 15,000 slices, 600 donors of which 15% die each hour, and no seed. Now a tenth of the donors
 also have a tenth of their copies silently spoiled, each hour. A bad copy counts until its donor tries to send it, and the donor then checks its disk. Real donors find rot sooner, through chats, audits and scrubs.
 A seed takes 13 to 28 minutes on one core.
 

@@ -1,5 +1,8 @@
 # A newcomer's trial
 
+**Decision.** We had a newcomer look for code by its file names and follow the guides, and we changed the guides wherever that went wrong. Those changes stand.
+This page is the log of the trial, and names files as they were then.
+
 Two checks, made with no knowledge of the code: do the file names lead to it, and do the guides work as written?
 
 ## Finding code by file names

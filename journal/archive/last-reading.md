@@ -1,5 +1,8 @@
 # What reading found that the storm had not
 
+**Decision.** Besides running random faults, we had every package read by someone who had not written it, and fixed each bug that a test could show. This page is the record of that reading.
+[A new scheduler](../scheduler-design.md) has since replaced the rules for uploads that it describes.
+
 **Problem.** Five storms of 500 faults had kept every promise, so we expected the last reading of the tree to find only matters of style. Each package was read by someone who had not written it, with the promises beside it,
 and with the rule that a bug needs a failing test. That found over thirty, among them a wrong reply and a way for any peer to crash a tracker. [The page on faults](faults-and-separate-machines.md#bugs-found) lists them.
 

@@ -1,5 +1,7 @@
 # Serve the chat that has waited longest
 
+**Decision.** An uploader serves first the chat that has waited longest. The idea stands, but [a new scheduler](../scheduler-design.md) replaced this code.
+
 **Problem.** In a flash crowd there is not enough upload. Shared fairly, as a link and the ideal swarm both do, the shortage falls wholly on those with fast downlinks: they get no more than
 anybody, and their floor is low. But p99 excess is about the worst wait, and the least worst wait is an equal one.
 

@@ -1,6 +1,7 @@
 # A tracker for 50,000 peers: lean links, and chatters that keep to two trackers
 
-**This no longer stands, except that chatters keep to two trackers.** [Sessions of datagrams](datagram-sessions.md) replaced lean links. They are last seen at 147818d.
+**Decision.** Peers kept a cheap connection to each tracker, and chatters used only two trackers. Only the second part stands.
+[Sessions of datagrams](../datagram-sessions.md) replaced lean links, which are last seen at 147818d.
 
 **The problem.** [With a QUIC connection for each peer](tracker-size.md), 50,000 peers took 6.8 GB, and each garbage collection stopped the tracker for 3 s, so the p99
 of a lookup was 1.3 s. Every peer also reported to every tracker, so a second tracker added no room. The bars were:

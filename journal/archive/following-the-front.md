@@ -1,5 +1,8 @@
 # Behind the pioneer: why the second chat was a minute late
 
+**Decision.** We kept the pioneer, changed how its slices spread to the chats behind it, and did not have the seed find popular slices beforehand.
+This no longer stands: [a new scheduler](../scheduler-design.md) replaced the code, and a model is now published with [a usage profile](../usage-profile.md).
+
 **Problem.** `launch-night` gave 62 s and then 78 s on nearly the same code. In both runs [the pioneer](pioneer.md) finished at about 132 s. The twentieth chat finished at 177 s in one and at 208 s in the other.
 So the front was fine, and what lay behind it was not. We had missed that by simulating at a fifth of the size, where a mesh of 32 is a tenth of the swarm. At full size it is a fiftieth,
 and the simulation showed the same lag on seed 2. All figures here are simulated unless they say otherwise, and lateness is the 97th percentile of the crowd, in seconds.

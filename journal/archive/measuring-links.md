@@ -1,5 +1,8 @@
 # Knowing a link's speed without being told
 
+**Decision.** The first scheduler measured a link's speed from the chunks that it moved, and sized its upload window by that.
+This no longer stands: [the governor](../one-governor.md) now supplies the rates, and [the window is another](../one-upload-window.md).
+
 Nearly every decision needs one of two numbers: how much this node can send, and how much it can receive. Most of the gain since the baseline came from getting them right.
 
 ## The uplink's window

@@ -1,6 +1,7 @@
 # A tracker at 50,000 peers: why it stalled, and why it did not come back
 
-**These remedies no longer stand.** [Sessions of datagrams](datagram-sessions.md) replaced the question about room and the queue for the lock. They are last seen at 147818d.
+**Decision.** Peers asked a tracker whether it had room before they dialled it, and its work queued for the index's lock.
+This no longer stands: [sessions of datagrams](../datagram-sessions.md) replaced both remedies, which are last seen at 147818d.
 
 **The problem.** [Lean links](lean-links.md) fitted 50,000 peers into 1.4 GB, but the p99 of a lookup was 1 to 5 s, a restarted tracker had 3,600 peers back after 95 s, and
 six trackers collapsed at 120,000. That page blamed the work done under the index's lock, and proposed to answer lookups outside it. We profiled first, and its draws are unchanged.
@@ -108,7 +109,7 @@ The crowd had a fault of its own. Each new session asked about all 100,000 slice
 
 ## The remedy did not hold on separate machines
 
-We ran the six trackers again, once, at 8825197 with the mends to audits and verdicts in [rare failures](rare-failures.md#on-a-starved-machine). Each was pinned to 4 of its machine's 5 cores.
+We ran the six trackers again, once, at 8825197 with the mends to audits and verdicts in [rare failures](../rare-failures.md#on-a-starved-machine). Each was pinned to 4 of its machine's 5 cores.
 The crowd had 72 machines of 2 cores, which is a quarter less than before. To save machine time it joined in 75 s, where it had taken 110, and so this run is the harsher one.
 
 ```

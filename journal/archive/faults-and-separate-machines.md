@@ -1,6 +1,9 @@
 # Random faults, and separate machines
 
-Each promise has a test of its own in [test/](../test). This page is about a second check, [test/checker](../test/checker), which was written from the documents
+**Decision.** A checker mixes random faults and holds a whole swarm to its promises. This stands, and [another page](../checker-from-outside.md) has its design.
+This page is the log of its first runs; [the list of promises](../../docs/reference/promises.md) says what checks each one now.
+
+Each promise has a test of its own in [test/](../../test). This page is about a second check, [test/checker](../../test/checker), which was written from the documents
 alone and mixes faults. It runs the built program, calls its API, reads and damages its data folders, and records all that it sees. A separate step judges the record.
 
     sudo make check            # 10,000 turns and 500 faults at least; 7 minutes; out/check/ has the record and the logs
@@ -104,11 +107,11 @@ Each of these was planted with `go build -overlay`, and met a short storm with 1
 | 4 | a donor does not read its disk on returning | 15 slices were not back on three disks in 30 s |
 | 5 | a tracker does not wait to catch up | it said that it had caught up, and counted 188 slices below three copies |
 
-The last was missed at first. [The journal](checker-from-outside.md) has that, and the two places where the checker asked for more than is promised.
+The last was missed at first. [The journal](../checker-from-outside.md) has that, and the two places where the checker asked for more than is promised.
 
 ## Separate machines
 
-The crowd of [forty-machines.yaml](../scenarios/forty-machines.yaml) ran on 43 virtual machines of two cores: a seed, two trackers, 16 donors and 24 chatters, with a new model of
+The crowd of [forty-machines.yaml](../../scenarios/forty-machines.yaml) ran on 43 virtual machines of two cores: a seed, two trackers, 16 donors and 24 chatters, with a new model of
 75 slices of 20 MB. Links were 50/10, 100/25 and 200/200 Mbit/s, with round trips of 40 to 100 ms and **0.5% loss each way**. There was no NAT. Each line is one run,
 and the machines' tunnels and processors vary, so take small differences lightly.
 
@@ -141,7 +144,7 @@ The repeat at `d664e5c` had the same kinds and number of faults, and one more cu
 - All 66 turns were right, and none failed. For the last 18, donors and the nine chatters themselves were the only sources.
 - No finished slice was missing after the 36 cuts of donors (500 sought), and all 501 files that were read back had the right bytes.
 
-[The lab's page](../docs/reference/lab.md#on-separate-machines) says how to run such a crowd now.
+[The lab's page](../../docs/reference/lab.md#on-separate-machines) says how to run such a crowd now.
 
 ## Bugs found
 
@@ -161,7 +164,7 @@ One gave a wrong answer, and is in bold. Those after the sixth were found by oth
 | A returning donor's rotten copy could count for a moment (found by reading). | Its drop was heard after the check had ended. | `TestCheckWaitsUntilItsDropsAreHeard` |
 | A llama.cpp child that froze while idle held the next chat for ever. | Only cancelling had a deadline. | `TestAChildLostBetweenChatsIsReplaced` |
 | A model published while the seed was away was called unknown. | A tracker said no without having heard from the seed. | `TestAModelPublishedWhileTheSeedIsAwayIsWaitedFor` |
-| A repair at full size took 109 s. | In reruns, [repairs waited](repair-time.md) on donors behind NAT, for room, and for extra copies. | `TestRepairsGoToDonorsThatReachEveryHolder`, `TestRoomIsMadeWhenRepairsQueueForANewcomer`, `TestARepairDoesNotWaitForAnExtraCopy` |
+| A repair at full size took 109 s. | In reruns, [repairs waited](../repair-time.md) on donors behind NAT, for room, and for extra copies. | `TestRepairsGoToDonorsThatReachEveryHolder`, `TestRoomIsMadeWhenRepairsQueueForANewcomer`, `TestARepairDoesNotWaitForAnExtraCopy` |
 | A returning donor once counted two slices fetched for one. | Probably it followed a tracker before it had listed its disk, and so was sent an order that crossed its report. | `TestDonorFollowsOnlyOnceItHasListedItsDisk`, `TestOrderThatCrossesAReportMovesNoBytes`; `TestReturningDonorCountsOnlyWhatItHasChecked` reads its orders off the wire. |
 | Two lying [pioneers](pioneer.md), on two models, could take all of a seed (found by reading). | Each had 60% of its own. On a simulated link of 500 chunks a second honest chats got none, and now get 200. | `TestPioneersShareOneBudget` |
 | A pioneer that acknowledged nothing could idle over half of a seed (likewise). | The others were held back for it. They got 142 to 214 chunks a second, and now get 500. | `TestAPioneerThatNeverAcknowledgesHoldsNobodyBack` |
@@ -204,4 +207,4 @@ One gave a wrong answer, and is in bold. Those after the sixth were found by oth
 | A clock that had once been years ahead stopped the monthly cap from renewing (likewise). | Only a later month began a new count. An earlier one is now believed after 12 hours of running. | `TestAClockThatWasOnceAheadDoesNotStopRenewal` |
 | A slice that the store dropped just as a chunk arrived could be waited for until patience ran out (likewise; never reproduced). | The chunk was booked after the loss had been. | None |
 
-**Still open.** A lying pioneer can take 60% of a seed. A neighbour that delivers some slices, and falsely offers one that nobody has, can put off `no reachable holder` until 60 s after that slice's turn comes. A lying donor counts as a copy until an audit catches it: in a swarm of 17 with a fifth lying and no seed, some slices were still short of three honest copies after five minutes. One that keeps silent about the few slices that it lacks is [seldom caught](../docs/reference/tracker.md#liars). Packet loss is mended only for TCP from Linux. A rotten identity key is not among the faults, and neither is rot under a running donor, whose bad copies count until they are read. [SECURITY.md](../SECURITY.md) lists what else a hostile member can do. A flood of a tracker slows the honest peers in the same network. An old `operator/` does not catch up by itself, and is [noticed](../docs/guide/operate.md#back-up-and-restore) only if a seed or tracker beside it has heard from the swarm: changes that are made before then, and reach the swarm's version, go unnoticed.
+**Still open.** A lying pioneer can take 60% of a seed. A neighbour that delivers some slices, and falsely offers one that nobody has, can put off `no reachable holder` until 60 s after that slice's turn comes. A lying donor counts as a copy until an audit catches it: in a swarm of 17 with a fifth lying and no seed, some slices were still short of three honest copies after five minutes. One that keeps silent about the few slices that it lacks is [seldom caught](../../docs/reference/tracker.md#liars). Packet loss is mended only for TCP from Linux. A rotten identity key is not among the faults, and neither is rot under a running donor, whose bad copies count until they are read. [SECURITY.md](../../SECURITY.md) lists what else a hostile member can do. A flood of a tracker slows the honest peers in the same network. An old `operator/` does not catch up by itself, and is [noticed](../../docs/guide/operate.md#back-up-and-restore) only if a seed or tracker beside it has heard from the swarm: changes that are made before then, and reach the swarm's version, go unnoticed.

@@ -1,6 +1,8 @@
 # The emulation against the kernel, and the rivals
 
-The gap described here was [explained later](why-real-links-were-slower.md).
+**Decision.** We left the emulated links as they were, although kernel links were slower and we could not find out why.
+This no longer stands: the gap was [explained later](../why-real-links-were-slower.md), and [calibrated links](../calibrated-links.md) model it.
+The page also records how libtorrent was set up as a rival.
 
 ## The problem
 

@@ -1,15 +1,17 @@
 # Benchmarks of the first scheduler
 
-These figures are from before the scheduler and the transport were rewritten. [The current ones](../docs/benchmarks.md) are generated from the lab's reports.
+This page decides nothing: it has the figures of the first scheduler, which [has been replaced](../scheduler-design.md).
+
+These figures are from before the scheduler and the transport were rewritten. [The current ones](../../docs/benchmarks.md) are generated from the lab's reports.
 
 **Excess** is what a turn waits beyond what its bytes cost on the chatter's own downlink. The **margin** is a run's p99 excess less that of an ideal swarm on the same draws.
-[scenarios.md](../docs/reference/scenarios.md) defines the rest. All times are in seconds, and each figure is one run. No run on this page gave a wrong reply.
+[scenarios.md](../../docs/reference/scenarios.md) defines the rest. All times are in seconds, and each figure is one run. No run on this page gave a wrong reply.
 
     go build -o bin/ ./cmd/...
     bin/kestrel-lab run scenarios/launch-small.yaml --seed 101 --out out/run
 
 The baseline is **56d452d** (tag `baseline`), the first commit that ran `launch-small` to its end. "Now" is **340ea4b**, the last change to the program, and each of its runs had a virtual machine with
-32 AMD EPYC cores to itself. The scheduler was tuned on other seeds, with three exceptions: `walled-in`'s first two were simulated for [the rules on dialable uplinks](relays.md), `launch-night`'s first was studied
+32 AMD EPYC cores to itself. The scheduler was tuned on other seeds, with three exceptions: `walled-in`'s first two were simulated for [the rules on dialable uplinks](../relays.md), `launch-night`'s first was studied
 after it missed, and `cold-tail`'s led us to [take one change back](lending.md#what-it-cost-elsewhere) and to [look for a bug](measuring-links.md#the-capacity).
 
 ## Against the baseline
@@ -138,7 +140,7 @@ We aimed at half of libtorrent's p99, and have 55%. With 32 turns the p99 is the
 
 ## Elsewhere
 
-[What a volunteer pays](volunteer-costs.md) · [real engines](../docs/reference/engines.md) · [faults, and separate machines](faults-and-separate-machines.md) · [a tracker's size](tracker-size.md) · [the trade-offs](three-trade-offs.md)
+[What a volunteer pays](volunteer-costs.md) · [real engines](../../docs/reference/engines.md) · [faults, and separate machines](faults-and-separate-machines.md) · [a tracker's size](tracker-size.md) · [the trade-offs](three-trade-offs.md)
 
 ## A first chat on llama.cpp
 

@@ -1,6 +1,9 @@
 # A second check from outside
 
-**The problem.** The scheduler, the transport, the audits and the keys had been rewritten, and the documents promised much that [the checker](checker-from-outside.md)
+**Decision.** After the second round's rewrites, someone who wrote none of them extended the checker and reviewed the changed tests. The additions to the checker stand.
+This page is the log of those runs.
+
+**The problem.** The scheduler, the transport, the audits and the keys had been rewritten, and the documents promised much that [the checker](../checker-from-outside.md)
 never tried. Many tests had also been changed or deleted along with the code that they tested. Someone who wrote none of it extended the storm, and compared the old tests with the new.
 
 ## The storms
@@ -29,7 +32,7 @@ In the first storm four chatters could not repeat a turn alone after a restart, 
 | A lowered cap holds within a minute | A third of the volunteers have their disks halved at once, under load. All come within their caps, and no donor deletes a last copy. |
 | `pause`, `resume` and rate caps work on a running node | The commands succeed among all the other faults. Only a turn during the pause may fail, and it says so. |
 
-It still does not try llama.cpp models, the GPU, key rotation, revoked invites, monthly caps, `--private`, lying trackers, or the attacks of [test/hostile](../test/hostile). Those have tests of their own, but not among other faults.
+It still does not try llama.cpp models, the GPU, key rotation, revoked invites, monthly caps, `--private`, lying trackers, or the attacks of [test/hostile](../../test/hostile). Those have tests of their own, but not among other faults.
 It does not measure that a paused node is silent or that a rate cap holds, nor that a reply during the storm is of the *newest* version. Its links are not limited and its slices are small, so it says nothing about speed, or about sharing a household's link.
 
 ## Bugs found

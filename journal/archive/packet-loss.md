@@ -1,5 +1,8 @@
 # Packet loss
 
+**Decision.** Nodes asked Linux for BBR, and did not count lossy connections against the upload window.
+This no longer stands: [one governor over QUIC](../one-governor.md) replaced both, and BBR is asked for only where weights must go over TCP.
+
 **The problem.** On 43 separate machines with 0.5% loss and cubic, the usual congestion control, a flash crowd that takes two minutes in the lab had not finished one
 turn after 200 s. The seed had a 200 Mbit/s link and sent 7. The lab has no loss, and had shown nothing.
 
@@ -20,4 +23,4 @@ stands anywhere, and more connections will carry more. Once the uplink fills, ro
 
 **Left undone.** Uploads from macOS and Windows, and those over QUIC, which is every punched path, have neither. They need a sign of loss that does not come from Linux.
 
-**Since then** [one governor over QUIC](one-governor.md) has replaced both mends, on every system. BBR is still asked for where weights have to go over TCP.
+**Since then** [one governor over QUIC](../one-governor.md) has replaced both mends, on every system. BBR is still asked for where weights have to go over TCP.

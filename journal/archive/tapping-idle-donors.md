@@ -1,5 +1,8 @@
 # An ordinary day was slower than a flash crowd
 
+**Decision.** A chat made short connections to idle donors, each for the few slices that it held.
+This no longer stands: [a new scheduler](../scheduler-design.md) replaced that mechanism with wishes, and with freer dialling of idle holders.
+
 **Problem.** `tight-repair` and `donor-exodus` have bars only on repair, so we had hardly looked at their chats. Their p99 excess was 67 to 104 s against an ideal of 5, which is worse than `launch-night`.
 Yet only 60 chatters share 600 donors there, whose uplinks are five times what the chats could use. Every first turn was about equally late, and more so the later it came: 37 s for the first arrivals, 58 s for the last.
 That is what a shortage of upload looks like.

@@ -1,5 +1,8 @@
 # The front of a large crowd: a pioneer
 
+**Decision.** While a model was new, the seed served one chat, the *pioneer*, ahead of all others.
+This no longer stands: [a new scheduler](../scheduler-design.md) removed it, and now [the leading chat claims to be later than it is](../large-swarms.md).
+
 **Problem.** At six tenths of `launch-night`, p99 excess was 185 s against an ideal of 5 s (1aa8957). No first turn of the crowd ended before 360 s, and then a hundred ended at once.
 Nobody knows which experts a layer needs until one chat has the whole of the layer before. That front moved at 150 Mbit/s, and all who came in the first four minutes caught up with it and waited.
 

@@ -1,11 +1,14 @@
 # Asking for chunks: deadlines, and when to ask twice
 
+**Decision.** An ask waits at its source until it is answered, and each source gets the most urgent chunks that it can deliver in time.
+The idea stands, but [a new scheduler](../scheduler-design.md) replaced this code.
+
 **Problem.** Four fifths of the swarm's upload is on a fifth of its peers. A slice must come from many sources whose speeds differ fifty-fold and change by the second, and its last chunk sets the time.
 
 **Design.** Asks stand at a source until answered, so waiting costs no messages. Every want has a deadline, and a source gets the most urgent chunks that it can deliver in time. That one rule splits a lone slice in proportion
 to speed, and in a long download pushes slow sources to slices that are not needed yet.
 
-**Moving late chunks** went wrong three ways (simulated, "cold" and "half" as in [the simulation](simulation.md)):
+**Moving late chunks** went wrong three ways (simulated, "cold" and "half" as in [the simulation](../simulation.md)):
 
 | rule | chunks received twice, by 100 / 300 / 500 Mbit/s nodes |
 |---|---|

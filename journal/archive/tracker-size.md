@@ -1,6 +1,7 @@
 # How many peers a tracker holds: 50,000, but only 25,000 without a tail
 
-This is the earlier design, and its test has since become `make load-test`. [Lean links](lean-links.md) replaced it.
+**Decision.** Each peer kept one QUIC connection to each tracker.
+This no longer stands: [lean links](lean-links.md) replaced it, and [sessions of datagrams](../datagram-sessions.md) replaced those. The page's test has become `make load-test`.
 
 **The problem.** The design plans for 50,000 peers and 100,000 slices on 4-core trackers, with p99 lookups under 50 ms in under 8 GB. It argues from the size of the
 index. We measured, and the index turned out to be the small part: a lookup of a slice with 4,000 holders takes 6 µs (`go test ./internal/tracker/index -bench Lookup`).
@@ -81,4 +82,4 @@ A restarted QUIC server resets only packets of over 42 bytes, and riders' heartb
 A peer's holdings were a bitmap for each model, and its uses another: 21 kB a peer in the heap profile. They are now sorted lists until bits would be smaller.
 
 **What the small run asserts.** No session may end before the tracker is killed. For a while it also failed on a repeated dial, which nothing promises, and it did fail once so, with the whole suite running
-under the race detector. Joining had taken 5.8 s, so that was probably a dial that timed out, but the log did not say. The two now have different messages, and the likelier cause [turned out to be another](rare-failures.md).
+under the race detector. Joining had taken 5.8 s, so that was probably a dial that timed out, but the log did not say. The two now have different messages, and the likelier cause [turned out to be another](../rare-failures.md).

@@ -1,5 +1,7 @@
 # Every target of the second round
 
+This page decides nothing: it is the table of the second round's targets and figures. They are out of date, and [the benchmarks](../../docs/benchmarks.md) have the current ones.
+
 The program's last change is cc8566f. Not everything was measured again after it, so each row names its commit, or says "earlier" and links to the page that has it.
 Times are seconds. Misses are in bold. No reply was wrong in any of these runs, and turns failed only in two void runs of `launch-night`.
 
@@ -30,7 +32,7 @@ Times are seconds. Misses are in bold. No reply was wrong in any of these runs, 
 | a123d0f | 28.4 | 29.4 | 31.8 | 11.2, 10.5, 12.0 |
 | cc8566f | 25.9 | 29.0 | 34.2 | 9.6, 10.2, 11.5 |
 
-**The lab did not confirm [the last change](clock-and-windows.md).** Simulation had promised 2% on drawn swarms and a second or two on `walled-in`. On swarms 101 to 124 it gives 1.97 where it gave 1.95, and 2.39 with loss where it gave 2.58.
+**The lab did not confirm [the last change](../clock-and-windows.md).** Simulation had promised 2% on drawn swarms and a second or two on `walled-in`. On swarms 101 to 124 it gives 1.97 where it gave 1.95, and 2.39 with loss where it gave 2.58.
 In the lab both drawn ratios stayed within 4%, and `walled-in` was clearly worse. But those virtual machines were losing time to their hosts, and a chunk of `walled-in` cost 382 µs of CPU where it had cost 272.
 So we ran seed 2 on four machines at once. Its p99 excess followed the machine's speed, and this cannot tell the variants apart:
 
@@ -56,12 +58,12 @@ The last run of `launch-night` passed 50 ms of lag at 210 s, and had filled all 
 | The same in a settled swarm | 1.5 | **7.3, 5.0, 2.1** | cc8566f | the same |
 | The other seven attacks, in both | 1.5 | at most 1.3 | cc8566f | the same |
 | Rotten copies are repaired | 300 | 12 to 34 | earlier | `lab rotten-copies` |
-| A donor that lacks a tenth is caught in 5 minutes | 99% | 238 of 240 | [earlier](cheap-audits.md) | |
+| A donor that lacks a tenth is caught in 5 minutes | 99% | 238 of 240 | [earlier](../cheap-audits.md) | |
 | A ban; a lowered cap; a new swarm's floor | 10, 60, 90 | 0.05, 3.2, 27 | earlier | |
 
 ## Links
 
-These are from before the last change, and [their page](one-governor.md) has the commits. The first three are of `lab home-links --links kernel`, and the rest of `make household`.
+These are from before the last change, and [their page](../one-governor.md) has the commits. The first three are of `lab home-links --links kernel`, and the rest of `make household`.
 
 | | target | figure |
 |---|---|---|
@@ -82,7 +84,7 @@ These are from before the last change, and [their page](one-governor.md) has the
 | `pull --all` over curl | 10% | 2 to 6%; **two runs of six missed** on a busy machine | earlier |
 | Bytes from the web, where peers can serve | 10% | 1.2% | earlier |
 | p99 stall with a web server, over the whole file's time: 1, 20 and 150 chatters | 1 | **0.94 to 1.10**, 0.99, **void** | earlier |
-| Second turns' stall with the idle link used | a third less | simulated only: the median is 0 either way, and falls by two thirds where a slice is needed | [earlier](idle-link.md) |
+| Second turns' stall with the idle link used | a third less | simulated only: the median is 0 either way, and falls by two thirds where a slice is needed | [earlier](../idle-link.md) |
 | The estimate of the wait | within 30% | **off by twice** on one model | earlier |
 | Speed on a GPU | 95% | **not measured**: we had none | |
 | A hybrid's second turn; a model of 80% of RAM; many messages | 15%, 90%, 90% | 5% (**15.2%** after many short messages), 125%, 94% | earlier |
