@@ -1,7 +1,7 @@
 # An ordinary day was slower than a flash crowd
 
-**Decision.** A chat made short connections to idle donors, each for the few slices that it held.
-This no longer stands: [a new scheduler](../scheduler-design.md) replaced that mechanism with wishes, and with freer dialling of idle holders.
+**Decision.** A chat looked up the slices that it would need next, and dialled one idle donor that held each.
+The idea stands, but [a new scheduler](../scheduler-design.md) replaced this code.
 
 **Problem.** `tight-repair` and `donor-exodus` have bars only on repair, so we had hardly looked at their chats. Their p99 excess was 67 to 104 s against an ideal of 5, which is worse than `launch-night`.
 Yet only 60 chatters share 600 donors there, whose uplinks are five times what the chats could use. Every first turn was about equally late, and more so the later it came: 37 s for the first arrivals, 58 s for the last.
