@@ -76,11 +76,11 @@ func TestDemoAsOtherProgramsSeeIt(t *testing.T) {
 			Models []struct {
 				Name        string
 				Slices      int
-				LeastCopies int `json:"least_copies"`
+				MinCopies int `json:"least_copies"`
 			}
 		}
 		m.query(&status, "status", "--join", demo.Invite)
-		return status.Models[0].Name == demo.Model && status.Models[0].Slices > experts && status.Models[0].LeastCopies >= 4
+		return status.Models[0].Name == demo.Model && status.Models[0].Slices > experts && status.Models[0].MinCopies >= 4
 	})
 
 	check(t, syscall.Kill(demo.Nodes[2].PID, syscall.SIGSTOP)) // not even a frozen one is left behind

@@ -68,7 +68,7 @@ func TestOnlyLiveDonorsCopiesCount(t *testing.T) {
 
 	donors[0].signal(syscall.SIGSTOP)
 	s.await("the frozen donor is missed", func(status wire.Status) bool { return status.Donors == 2 })
-	if least := s.status().Models[0].LeastCopies; least != 2 {
+	if least := s.status().Models[0].MinCopies; least != 2 {
 		t.Errorf("two live donors hold %d copies", least)
 	}
 	wantWords(t, s.operator.run("status"), "short of 3 copies", "too few donors")

@@ -24,7 +24,7 @@ func TestOnlyEnrolledDonorsCount(t *testing.T) {
 		m.donate(2)
 	}
 	s.await("one of the three donors counts", func(status wire.Status) bool {
-		return status.Donors == 1 && status.Uncounted == 2 && status.Models[0].LeastCopies == 1
+		return status.Donors == 1 && status.Uncounted == 2 && status.Models[0].MinCopies == 1
 	})
 	wantWords(t, s.operator.run("status"), "short of 3 copies", "1 of 1 are online", "enrols 2 more donors", "may have leaked")
 	wantWords(t, s.operator.run("invite", "--list"), "enrolled")

@@ -147,7 +147,7 @@ func (s *swarm) await(what string, holds func(wire.Status) bool) {
 func (s *swarm) awaitCopies(donors, copies int) {
 	s.t.Helper()
 	s.await(fmt.Sprintf("%d donors hold %d copies", donors, copies), func(status wire.Status) bool {
-		return status.Donors == donors && len(status.Models) > 0 && status.Models[0].LeastCopies >= copies
+		return status.Donors == donors && len(status.Models) > 0 && status.Models[0].MinCopies >= copies
 	})
 }
 

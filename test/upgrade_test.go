@@ -100,7 +100,7 @@ func TestASwarmIsUpgradedNodeByNodeUnderLoad(t *testing.T) {
 			}
 		})
 		s.await("the upgraded donor counts again", func(status wire.Status) bool {
-			return donorsOn(status, wire.Version+1) == i+2 && status.Donors == 5 && status.Models[0].LeastCopies == 5
+			return donorsOn(status, wire.Version+1) == i+2 && status.Donors == 5 && status.Models[0].MinCopies == 5
 		})
 		m.wantSameFiles(wire.Donor, kept)
 	}

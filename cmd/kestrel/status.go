@@ -51,7 +51,7 @@ versions of Kestrel that they run.`,
 func writeStatus(w io.Writer, s *wire.Status) {
 	fmt.Fprintln(w, "MODEL\tSIZE\tSLICES\tFEWEST COPIES\tSTATE")
 	for _, m := range s.Models {
-		fmt.Fprintf(w, "%s\t%s\t%d\t%d\t%s\n", m.Name, units.Bytes(m.Bytes), m.Slices, m.LeastCopies, modelState(s, m))
+		fmt.Fprintf(w, "%s\t%s\t%d\t%d\t%s\n", m.Name, units.Bytes(m.Bytes), m.Slices, m.MinCopies, modelState(s, m))
 	}
 	fmt.Fprintln(w, "\nPEERS\tREACHABILITY\tCOUNT")
 	for _, c := range s.Peers {
@@ -113,7 +113,7 @@ func writeEnrolment(w io.Writer, s *wire.Status) {
 
 func modelState(s *wire.Status, m wire.ModelStatus) string {
 	switch {
-	case m.LeastCopies >= wire.Floor:
+	case m.MinCopies >= wire.Floor:
 		return "ready to announce"
 	case !s.Ready:
 		short := 0

@@ -8,7 +8,7 @@ import (
 )
 
 func TestStatusSaysWhatIsNeededAndHowLongItWillTake(t *testing.T) {
-	short := wire.ModelStatus{Name: "big", Slices: 10, ByCopies: []int{0, 3, 4, 3}, LeastCopies: 1, AtRisk: 7, ByCause: []int{7}}
+	short := wire.ModelStatus{Name: "big", Slices: 10, ByCopies: []int{0, 3, 4, 3}, MinCopies: 1, AtRisk: 7, ByCause: []int{7}}
 	soon := short
 	soon.ReadyInS = 754
 	for want, status := range map[string]wire.Status{

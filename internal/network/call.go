@@ -16,8 +16,8 @@ const (
 
 	// punchTimeout allows QUIC four tries at its first packet.
 	punchTimeout = 2 * time.Second
-	// knockAgain comes before the third of those.
-	knockAgain = 400 * time.Millisecond
+	// repeatPunchAfter comes before the third of those.
+	repeatPunchAfter = 400 * time.Millisecond
 )
 
 var (
@@ -34,19 +34,19 @@ type channel interface {
 // call asks a peer for a connection, and returns either the stream that it dials back
 // or its acceptance. The call goes through one tracker, and through the others too
 // if that one declines or is late.
-func (h *Host) call(ctx context.Context, to wire.PeerID, way wire.Way) (*transport.Stream, reply, error) {
-	channels, err := h.channelsTo(ctx, to)
+func (cn *connector) call(ctx context.Context, to wire.PeerID, way wire.Way) (*transport.Stream, reply, error) {
+	channels, err := cn.channelsTo(ctx, to)
 	if err != nil {
 		return nil, reply{}, err
 	}
-	c := h.calls.place(to, len(channels))
-	defer h.calls.hangUp(c)
+	c := cn.calls.place(to, len(channels))
+	defer cn.calls.hangUp(c)
 	m := &wire.Call{Token: c.token, Peer: to, Way: way}
-	if h.switchboard != nil {
-		m.Peer = h.id // as if it had passed the call on
+	if cn.host.switchboard != nil {
+		m.Peer = cn.host.id // as if it had passed the call on
 	}
 	channels[0].send(m)
-	spare, late := channels[1:], time.After(h.withGrace(callWait))
+	spare, late := channels[1:], time.After(cn.withGrace(callWait))
 	widen := func() {
 		for ; len(spare) > 0; spare = spare[1:] {
 			spare[0].send(m)
@@ -76,18 +76,20 @@ func (h *Host) call(ctx context.Context, to wire.PeerID, way wire.Way) (*transpo
 }
 
 // channelsTo returns the ways to call a peer, best first. There are introducers only while no tracker answers.
-func (h *Host) channelsTo(ctx context.Context, to wire.PeerID) ([]channel, error) {
+func (cn *connector) channelsTo(ctx context.Context, to wire.PeerID) ([]channel, error) {
+	h := cn.host
 	if h.switchboard != nil {
 		return h.switchboard.channelsTo(to)
 	}
 	if channels := h.introducers.channelsTo(to); len(channels) > 0 {
 		return channels, nil
 	}
-	return h.channels(ctx)
+	return cn.channels(ctx)
 }
 
 // dialReverse has a peer dial us.
-func (h *Host) dialReverse(ctx context.Context, to wire.PeerID) (*transport.Stream, error) {
+func (cn *connector) dialReverse(ctx context.Context, to wire.PeerID) (*transport.Stream, error) {
+	h := cn.host
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	if changed := h.Changed(); h.Self().Reach == wire.ReachUnknown {
@@ -101,65 +103,65 @@ func (h *Host) dialReverse(ctx context.Context, to wire.PeerID) (*transport.Stre
 			}
 		}()
 	}
-	p, _, err := h.call(ctx, to, wire.WayReverse)
+	p, _, err := cn.call(ctx, to, wire.WayReverse)
 	return p, err
 }
 
 // punch dials a peer that has begun sending to us, so that each NAT takes the other
 // side's packets for replies.
-func (h *Host) punch(ctx context.Context, to wire.PeerID) (*transport.Stream, error) {
-	_, r, err := h.call(ctx, to, wire.WayPunch)
+func (cn *connector) punch(ctx context.Context, to wire.PeerID) (*transport.Stream, error) {
+	_, r, err := cn.call(ctx, to, wire.WayPunch)
 	if err != nil {
 		return nil, err
 	}
-	limited, cancel := context.WithTimeout(ctx, h.withGrace(punchTimeout))
+	limited, cancel := context.WithTimeout(ctx, cn.withGrace(punchTimeout))
 	defer cancel()
 	var p *transport.Stream
-	err = h.edge.Connect(limited, Attempt{Remote: to, Path: Punched, Via: r.via, RoundTrips: 1})
+	err = cn.host.edge.Connect(limited, Attempt{Remote: to, Path: Punched, Via: r.via, RoundTrips: 1})
 	if err == nil {
-		p, err = h.sockets.DialQUIC(limited, to, r.Addr)
+		p, err = cn.host.sockets.DialQUIC(limited, to, r.Addr)
 	}
 	if err != nil && ctx.Err() == nil {
 		// The peer has just answered, so it is the NATs that are at fault.
-		h.calls.rememberFailure(to)
+		cn.calls.rememberFailure(to)
 		err = fmt.Errorf("%w: the punch failed: %w", ErrNoPath, err)
 	}
 	return p, err
 }
 
 // answer takes up a call that came through a tracker. It does not block.
-func (h *Host) answer(tracker wire.Peer, ch channel, m *wire.Call) {
+func (cn *connector) answer(tracker wire.Peer, ch channel, m *wire.Call) {
 	isNew, room := true, false
-	if !h.isFull(m.Peer, m.Addr.Addr()) {
-		isNew, room = h.calls.takeUp(m.Token, m.Addr.Addr())
+	if !cn.host.isFull(m.Peer, m.Addr.Addr()) {
+		isNew, room = cn.calls.takeUp(m.Token, m.Addr.Addr())
 	}
 	switch {
 	case !isNew:
 	case !room:
 		ch.send(&wire.Reply{Token: m.Token, Peer: m.Peer})
 	case m.Way == wire.WayPunch:
-		h.answerPunch(m)
+		cn.answerPunch(m)
 		ch.send(&wire.Reply{Token: m.Token, Peer: m.Peer, Accepted: true})
 	case m.Peer == tracker.ID:
-		go h.answerReverse(m, tracker.Addrs)
+		go cn.answerReverse(m, tracker.Addrs)
 	default:
-		go h.answerReverse(m, []string{m.Addr.String()})
+		go cn.answerReverse(m, []string{m.Addr.String()})
 	}
 }
 
-func (h *Host) answerReverse(m *wire.Call, addrs []string) {
-	ctx, cancel := context.WithTimeout(h.ctx, h.withGrace(dialTimeout))
-	p, err := h.dialAddrs(ctx, m.Peer, addrs, h.dialForWeights) // most calls are for weights
+func (cn *connector) answerReverse(m *wire.Call, addrs []string) {
+	ctx, cancel := context.WithTimeout(cn.host.ctx, cn.withGrace(dialTimeout))
+	p, err := cn.dialAddrs(ctx, m.Peer, addrs, cn.dialForWeights) // most calls are for weights
 	cancel()
 	if err == nil && (opening{Protocol: callBack, Token: m.Token}).send(p) == nil {
-		h.serve(p)
+		cn.host.serve(p)
 	}
 }
 
 // answerPunch opens our NAT to the caller, whose dial then comes in like any other.
 // A NAT remembers one knock for longer than that takes; the second is in case it is lost.
-func (h *Host) answerPunch(m *wire.Call) {
-	if h.sockets.Knock(m.Addr) == nil {
-		time.AfterFunc(knockAgain, func() { _ = h.sockets.Knock(m.Addr) }) // the caller will time out
+func (cn *connector) answerPunch(m *wire.Call) {
+	if cn.host.sockets.Knock(m.Addr) == nil {
+		time.AfterFunc(repeatPunchAfter, func() { _ = cn.host.sockets.Knock(m.Addr) }) // the caller will time out
 	}
 }

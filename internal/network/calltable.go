@@ -27,7 +27,7 @@ type callTable struct {
 	mu       sync.Mutex
 	placed   map[uint64]*call
 	answered recent[uint64] // tokens: a call may come through each tracker
-	callers  *places        // of the calls in answered
+	callers  *subnetQuota   // of the calls in answered
 	failures recent[wire.PeerID]
 }
 
@@ -49,7 +49,7 @@ func newCallTable() *callTable {
 	return &callTable{
 		placed:   make(map[uint64]*call),
 		answered: newRecent[uint64](dialTimeout, maxAnswered),
-		callers:  newPlaces(maxAnswered, usualShare),
+		callers:  newSubnetQuota(maxAnswered, usualShare),
 		failures: newRecent[wire.PeerID](failureMemory, maxFailures),
 	}
 }
@@ -110,7 +110,7 @@ func (b *callTable) takeUp(token uint64, from netip.Addr) (isNew, room bool) {
 	if b.answered.has(token) {
 		return false, false
 	}
-	if !b.callers.hasRoomFor(from) || !b.answered.add(token) {
+	if !b.callers.accepts(from) || !b.answered.add(token) {
 		return true, false
 	}
 	b.callers.add(from, +1)
@@ -142,13 +142,13 @@ func (b *callTable) forgetFailures() {
 
 // recent is a bounded set whose members lapse.
 type recent[K comparable] struct {
-	life   time.Duration
-	most   int
-	expiry map[K]time.Time
+	life     time.Duration
+	capacity int
+	expiry   map[K]time.Time
 }
 
-func newRecent[K comparable](life time.Duration, most int) recent[K] {
-	return recent[K]{life, most, make(map[K]time.Time)}
+func newRecent[K comparable](life time.Duration, capacity int) recent[K] {
+	return recent[K]{life, capacity, make(map[K]time.Time)}
 }
 
 func (r recent[K]) has(key K) bool { return time.Now().Before(r.expiry[key]) }
@@ -156,10 +156,10 @@ func (r recent[K]) has(key K) bool { return time.Now().Before(r.expiry[key]) }
 // add reports whether there was room.
 func (r recent[K]) add(key K) bool {
 	now := time.Now()
-	if len(r.expiry) >= r.most {
+	if len(r.expiry) >= r.capacity {
 		maps.DeleteFunc(r.expiry, func(_ K, expiry time.Time) bool { return !now.Before(expiry) })
 	}
-	if len(r.expiry) >= r.most {
+	if len(r.expiry) >= r.capacity {
 		return false
 	}
 	r.expiry[key] = now.Add(r.life)

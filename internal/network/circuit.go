@@ -26,7 +26,8 @@ const (
 )
 
 // dialCircuit gets a stream to a peer through any tracker that we have a session with.
-func (h *Host) dialCircuit(ctx context.Context, to wire.PeerID) (*transport.Stream, error) {
+func (cn *connector) dialCircuit(ctx context.Context, to wire.PeerID) (*transport.Stream, error) {
+	h := cn.host
 	ctx, cancel := context.WithTimeout(ctx, circuitTimeout)
 	defer cancel()
 	var tries []try
@@ -34,7 +35,7 @@ func (h *Host) dialCircuit(ctx context.Context, to wire.PeerID) (*transport.Stre
 	for _, l := range h.links { // in no fixed order, which spreads the load
 		if relay := l.tracker; l.session != nil && l.session.silentFor() < wire.Silence {
 			tries = append(tries, try{relayWait, func(ctx context.Context) (*transport.Stream, error) {
-				return h.dialThrough(ctx, relay, to)
+				return cn.dialThrough(ctx, relay, to)
 			}})
 		}
 	}
@@ -42,8 +43,9 @@ func (h *Host) dialCircuit(ctx context.Context, to wire.PeerID) (*transport.Stre
 	return first(ctx, tries...)
 }
 
-func (h *Host) dialThrough(ctx context.Context, relay wire.Peer, to wire.PeerID) (*transport.Stream, error) {
-	leg, err := h.dialAddrs(ctx, relay.ID, relay.Addrs, h.dialForWeights)
+func (cn *connector) dialThrough(ctx context.Context, relay wire.Peer, to wire.PeerID) (*transport.Stream, error) {
+	h := cn.host
+	leg, err := cn.dialAddrs(ctx, relay.ID, relay.Addrs, cn.dialForWeights)
 	if err != nil {
 		return nil, err
 	}

@@ -20,7 +20,7 @@ const (
 	Proof                        // audits, and proofs before an eviction
 	_
 	_
-	mirror // asks where the caller's packets come from
+	addressObserver // asks where the caller's packets come from
 
 	// These are streams that never become a Conn.
 	callBack    // the answer to a reverse call; the caller then says what it is for

@@ -15,8 +15,8 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// A connector makes one more connection to something that echoes.
-type connector func() io.ReadWriteCloser
+// A connectFunc makes one more connection to something that echoes.
+type connectFunc func() io.ReadWriteCloser
 
 // BenchmarkCost measures both ends together. Run it with -cpu 1, as the lab runs a node.
 func BenchmarkCost(b *testing.B) {
@@ -26,11 +26,11 @@ func BenchmarkCost(b *testing.B) {
 			time.Sleep(time.Millisecond)
 		}
 	})
-	b.Run("tcp", func(b *testing.B) { measureCosts(b, connectorFor(b, (*Host).dialTCP)) })
-	b.Run("quic", func(b *testing.B) { measureCosts(b, connectorFor(b, (*Host).dialQUIC)) })
+	b.Run("tcp", func(b *testing.B) { measureCosts(b, connectorFor(b, (*connector).dialTCP)) })
+	b.Run("quic", func(b *testing.B) { measureCosts(b, connectorFor(b, (*connector).dialQUIC)) })
 }
 
-func connectorFor(b *testing.B, dial func(*Host, context.Context, wire.PeerID, netip.AddrPort) (*transport.Stream, error)) connector {
+func connectorFor(b *testing.B, dial func(*connector, context.Context, wire.PeerID, netip.AddrPort) (*transport.Stream, error)) connectFunc {
 	var hosts [2]*Host
 	for i := range hosts {
 		h, err := New(Config{Key: newKey(), Listen: "127.0.0.1:0", MaxConns: 100_000})
@@ -42,7 +42,7 @@ func connectorFor(b *testing.B, dial func(*Host, context.Context, wire.PeerID, n
 		hosts[i] = h
 	}
 	return func() io.ReadWriteCloser {
-		p, err := dial(hosts[0], b.Context(), hosts[1].id, hosts[1].sockets.Addr())
+		p, err := dial(&hosts[0].connector, b.Context(), hosts[1].id, hosts[1].sockets.Addr())
 		if err != nil {
 			b.Fatal(err)
 		}
@@ -54,7 +54,7 @@ func connectorFor(b *testing.B, dial func(*Host, context.Context, wire.PeerID, n
 	}
 }
 
-func measureCosts(b *testing.B, connect connector) {
+func measureCosts(b *testing.B, connect connectFunc) {
 	const neighbours = 80
 	buf := make([]byte, 300)
 	ask := func(c io.ReadWriter) {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/netip"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -50,10 +51,10 @@ func (h *Host) Dial(ctx context.Context, to wire.Peer, protocol Protocol, opts D
 	defer cancel()
 	defer context.AfterFunc(h.ctx, cancel)()
 
-	p, path, err := h.connect(ctx, h.introducers.address(to), protocol)
+	p, path, err := h.connector.connect(ctx, h.introducers.address(to), protocol)
 	if err != nil && opts.AllowRelay && ctx.Err() == nil {
 		path = Relayed
-		p, err = h.dialCircuit(ctx, to.ID)
+		p, err = h.connector.dialCircuit(ctx, to.ID)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("dial %s %s: %w", to.Role, to.ID, err)
@@ -78,7 +79,16 @@ func (h *Host) open(p *transport.Stream, protocol Protocol, path Path) (Conn, er
 // Reaches reports whether Dial has any hope of getting to a peer without a relay.
 func (h *Host) Reaches(to wire.Peer) bool {
 	to, _ = h.introducers.locate(to)
-	return !h.routeTo(to).hopeless()
+	return !h.connector.routeTo(to).hopeless()
+}
+
+// A connector finds a path to a peer for its Host: by a direct dial, by a call that a tracker
+// passes on (call.go), or through a relay (circuit.go). It also answers other peers' calls.
+type connector struct {
+	host  *Host
+	calls *callTable
+	// grace is the time.Duration that was last given to Host.SetGrace.
+	grace atomic.Int64
 }
 
 // A route is the ways worth trying to one peer.
@@ -98,9 +108,10 @@ func (r route) hopeless() bool {
 	return len(r.direct) == 0 && !r.hasGuesses() && !r.reverse && !r.punch
 }
 
-func (h *Host) routeTo(to wire.Peer) route {
+func (cn *connector) routeTo(to wire.Peer) route {
+	h := cn.host
 	h.mu.Lock()
-	self, public := h.self, h.public
+	self, public := h.reach.self, h.reach.public
 	brokered := len(h.links) > 0 || h.switchboard != nil
 	if l := h.links[to.ID]; l != nil {
 		defer h.mu.Unlock()
@@ -111,7 +122,7 @@ func (h *Host) routeTo(to wire.Peer) route {
 	if !brokered {
 		r.reverse, r.punch = false, false
 	}
-	if (r.punch || r.hasGuesses()) && h.calls.failedBefore(to.ID) {
+	if (r.punch || r.hasGuesses()) && cn.calls.failedBefore(to.ID) {
 		r = route{direct: r.direct, reverse: r.reverse}
 	}
 	return r
@@ -175,32 +186,32 @@ func ipOf(addr string) netip.Addr {
 }
 
 // connect gets a stream to a peer by the best path without a relay.
-func (h *Host) connect(ctx context.Context, to wire.Peer, protocol Protocol) (*transport.Stream, Path, error) {
-	ctx, cancel := context.WithTimeout(ctx, h.withGrace(dialTimeout))
+func (cn *connector) connect(ctx context.Context, to wire.Peer, protocol Protocol) (*transport.Stream, Path, error) {
+	ctx, cancel := context.WithTimeout(ctx, cn.withGrace(dialTimeout))
 	defer cancel()
 
-	r := h.routeTo(to)
+	r := cn.routeTo(to)
 	var tries []try
 	var paths []Path
 	add := func(path Path, wait time.Duration, run func(context.Context) (*transport.Stream, error)) {
-		tries, paths = append(tries, try{h.withGrace(wait), run}), append(paths, path)
+		tries, paths = append(tries, try{cn.withGrace(wait), run}), append(paths, path)
 	}
 	wait := addrWait
 	if len(r.direct) > 0 {
-		dial := h.dialerFor(protocol)
-		add(Direct, 0, func(ctx context.Context) (*transport.Stream, error) { return h.dialAddrs(ctx, to.ID, r.direct, dial) })
+		dial := cn.dialerFor(protocol)
+		add(Direct, 0, func(ctx context.Context) (*transport.Stream, error) { return cn.dialAddrs(ctx, to.ID, r.direct, dial) })
 		if to.Reach == wire.ReachDialable {
 			wait = fallbackWait
 		}
 	}
 	if r.hasGuesses() {
-		add(Direct, 0, func(ctx context.Context) (*transport.Stream, error) { return h.dialGuesses(ctx, to.ID, r) })
+		add(Direct, 0, func(ctx context.Context) (*transport.Stream, error) { return cn.dialGuesses(ctx, to.ID, r) })
 	}
 	if r.reverse {
-		add(Reverse, wait, func(ctx context.Context) (*transport.Stream, error) { return h.dialReverse(ctx, to.ID) })
+		add(Reverse, wait, func(ctx context.Context) (*transport.Stream, error) { return cn.dialReverse(ctx, to.ID) })
 	}
 	if r.punch {
-		add(Punched, addrWait, func(ctx context.Context) (*transport.Stream, error) { return h.punch(ctx, to.ID) })
+		add(Punched, addrWait, func(ctx context.Context) (*transport.Stream, error) { return cn.punch(ctx, to.ID) })
 	}
 	p, winner, err := race(ctx, tries...)
 	if err != nil {
@@ -210,18 +221,18 @@ func (h *Host) connect(ctx context.Context, to wire.Peer, protocol Protocol) (*t
 }
 
 // dialGuesses tries a route's nearby addresses or its unproven ones. It never has both.
-func (h *Host) dialGuesses(ctx context.Context, id wire.PeerID, r route) (*transport.Stream, error) {
+func (cn *connector) dialGuesses(ctx context.Context, id wire.PeerID, r route) (*transport.Stream, error) {
 	limited, cancel := context.WithTimeout(ctx, nearbyTimeout)
 	defer cancel()
 	addrs := r.nearby
-	dial := h.dialForWeights
+	dial := cn.dialForWeights
 	if len(r.unproven) > 0 {
 		addrs = r.unproven
-		dial = h.dialQUIC
+		dial = cn.dialQUIC
 	}
-	p, err := h.dialAddrs(limited, id, addrs, dial)
+	p, err := cn.dialAddrs(limited, id, addrs, dial)
 	if err != nil && ctx.Err() == nil && !r.punch && !r.reverse {
-		h.calls.rememberFailure(id)
+		cn.calls.rememberFailure(id)
 	}
 	return p, err
 }
@@ -234,7 +245,8 @@ func (d dialer) try(wait time.Duration, id wire.PeerID, addr netip.AddrPort) try
 }
 
 // dialAddrs races a peer's addresses.
-func (h *Host) dialAddrs(ctx context.Context, id wire.PeerID, addrs []string, dial dialer) (*transport.Stream, error) {
+func (cn *connector) dialAddrs(ctx context.Context, id wire.PeerID, addrs []string, dial dialer) (*transport.Stream, error) {
+	h := cn.host
 	if h.hosting.TrackerMayBeLocal && h.isTracker(id) {
 		addrs = WithLocalAddr(addrs, h.sockets.Addr().Addr())
 	}
@@ -255,27 +267,28 @@ func (h *Host) dialAddrs(ctx context.Context, id wire.PeerID, addrs []string, di
 	return first(ctx, tries...)
 }
 
-func (h *Host) dialerFor(protocol Protocol) dialer {
+func (cn *connector) dialerFor(protocol Protocol) dialer {
 	switch protocol {
 	case Exchange:
-		return h.dialForWeights
+		return cn.dialForWeights
 	case StandIn: // it must see our UDP port, to arrange punches
-		return h.quicFirst
+		return cn.quicFirst
 	default:
-		return h.tcpFirst
+		return cn.tcpFirst
 	}
 }
 
 // dialForWeights prefers QUIC wherever the governor paces, because TCP slows down at every lost packet.
-func (h *Host) dialForWeights(ctx context.Context, id wire.PeerID, addr netip.AddrPort) (*transport.Stream, error) {
-	if h.paces(addr.Addr()) && !h.udpIsBlocked() {
-		return h.quicFirst(ctx, id, addr)
+func (cn *connector) dialForWeights(ctx context.Context, id wire.PeerID, addr netip.AddrPort) (*transport.Stream, error) {
+	if cn.host.paces(addr.Addr()) && !cn.udpIsBlocked() {
+		return cn.quicFirst(ctx, id, addr)
 	}
-	return h.tcpFirst(ctx, id, addr)
+	return cn.tcpFirst(ctx, id, addr)
 }
 
 // udpIsBlocked reports whether every session with a tracker has had to do without UDP.
-func (h *Host) udpIsBlocked() (blocked bool) {
+func (cn *connector) udpIsBlocked() (blocked bool) {
+	h := cn.host
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	for _, l := range h.links {
@@ -288,15 +301,15 @@ func (h *Host) udpIsBlocked() (blocked bool) {
 }
 
 // tcpFirst is for messages, which cost far less CPU over TCP.
-func (h *Host) tcpFirst(ctx context.Context, id wire.PeerID, addr netip.AddrPort) (*transport.Stream, error) {
-	return h.either(ctx, id, addr, h.dialTCP, h.dialQUIC)
+func (cn *connector) tcpFirst(ctx context.Context, id wire.PeerID, addr netip.AddrPort) (*transport.Stream, error) {
+	return cn.either(ctx, id, addr, cn.dialTCP, cn.dialQUIC)
 }
 
-func (h *Host) quicFirst(ctx context.Context, id wire.PeerID, addr netip.AddrPort) (*transport.Stream, error) {
-	return h.either(ctx, id, addr, h.dialQUIC, h.dialTCP)
+func (cn *connector) quicFirst(ctx context.Context, id wire.PeerID, addr netip.AddrPort) (*transport.Stream, error) {
+	return cn.either(ctx, id, addr, cn.dialQUIC, cn.dialTCP)
 }
 
-func (h *Host) either(ctx context.Context, id wire.PeerID, addr netip.AddrPort, a, b dialer) (*transport.Stream, error) {
+func (cn *connector) either(ctx context.Context, id wire.PeerID, addr netip.AddrPort, a, b dialer) (*transport.Stream, error) {
 	refusalIsFinal := func(dial dialer) dialer {
 		return func(ctx context.Context, id wire.PeerID, addr netip.AddrPort) (*transport.Stream, error) {
 			p, err := dial(ctx, id, addr)
@@ -310,19 +323,19 @@ func (h *Host) either(ctx context.Context, id wire.PeerID, addr netip.AddrPort, 
 			return p, err
 		}
 	}
-	return first(ctx, refusalIsFinal(a).try(0, id, addr), refusalIsFinal(b).try(h.withGrace(fallbackWait), id, addr))
+	return first(ctx, refusalIsFinal(a).try(0, id, addr), refusalIsFinal(b).try(cn.withGrace(fallbackWait), id, addr))
 }
 
-func (h *Host) dialTCP(ctx context.Context, id wire.PeerID, addr netip.AddrPort) (*transport.Stream, error) {
-	if err := h.edge.Connect(ctx, Attempt{Remote: id, RoundTrips: 2}); err != nil {
+func (cn *connector) dialTCP(ctx context.Context, id wire.PeerID, addr netip.AddrPort) (*transport.Stream, error) {
+	if err := cn.host.edge.Connect(ctx, Attempt{Remote: id, RoundTrips: 2}); err != nil {
 		return nil, err
 	}
-	return h.sockets.DialTCP(ctx, id, addr)
+	return cn.host.sockets.DialTCP(ctx, id, addr)
 }
 
-func (h *Host) dialQUIC(ctx context.Context, id wire.PeerID, addr netip.AddrPort) (*transport.Stream, error) {
-	if err := h.edge.Connect(ctx, Attempt{Remote: id, RoundTrips: 1}); err != nil {
+func (cn *connector) dialQUIC(ctx context.Context, id wire.PeerID, addr netip.AddrPort) (*transport.Stream, error) {
+	if err := cn.host.edge.Connect(ctx, Attempt{Remote: id, RoundTrips: 1}); err != nil {
 		return nil, err
 	}
-	return h.sockets.DialQUIC(ctx, id, addr)
+	return cn.host.sockets.DialQUIC(ctx, id, addr)
 }

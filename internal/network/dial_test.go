@@ -145,7 +145,7 @@ func TestACallPassesOverATrackerThatSaysNothing(t *testing.T) {
 	mute.Handle(Tracker, func(c Conn) { muteBroker.Serve(mutableConn{c, muted}) })
 	hosts := w.peers(dialable, symmetric)
 	eventually(t, "the caller to meet both trackers, and the callee the other", func() bool {
-		from, _ := hosts[0].channels(t.Context())
+		from, _ := hosts[0].connector.channels(t.Context())
 		return len(from) == 2 && hasMember(other, hosts[1])
 	})
 	muted.Store(true)
@@ -175,7 +175,7 @@ func TestAnImpostorIsRefused(t *testing.T) {
 	if _, err := caller.Dial(t.Context(), to, Exchange, DialOptions{}); err == nil {
 		t.Fatal("connected to the wrong key")
 	}
-	if _, err := caller.dialQUIC(t.Context(), to.ID, impostor.sockets.Addr()); err == nil {
+	if _, err := caller.connector.dialQUIC(t.Context(), to.ID, impostor.sockets.Addr()); err == nil {
 		t.Fatal("connected to the wrong key over QUIC")
 	}
 }

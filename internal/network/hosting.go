@@ -11,7 +11,7 @@ import (
 
 // A tracker may run at home, behind a router that forwards a port to it. The nodes in that home then have two troubles.
 // Without hairpin NAT they cannot dial the tracker by its public address, so they need a local one (WithLocalAddr).
-// And the tracker sees them at addresses that are of no use to anybody outside, so they work out their outer ones (outerVerdict).
+// And the tracker sees them at addresses that are of no use to anybody outside, so they work out their outer ones (outerReachability).
 
 // Hosting describes a Host on an operator's machine. The zero value suits any other.
 type Hosting struct {
@@ -44,11 +44,12 @@ func WithLocalAddr(addrs []string, ip netip.Addr) []string {
 // IsPublic reports whether ip is routed on the Internet.
 func IsPublic(ip netip.Addr) bool { return ip.IsGlobalUnicast() && !isPrivate(ip.Unmap()) }
 
-// outerVerdict returns what the world would find, if a tracker with a public address has seen this node at a
+// outerReachability returns what the world would find, if a tracker with a public address has seen this node at a
 // private one, and so is behind the same router. Otherwise it returns nil.
 //
 // Nobody inside can test the router's forwarding. So a seed takes the operator's word that it can be dialled, and a volunteer assumes not.
-func (h *Host) outerVerdict(v *wire.Verdict, tracker wire.Peer) *wire.Verdict {
+func (r *reachMonitor) outerReachability(v *wire.Reachability, tracker wire.Peer) *wire.Reachability {
+	h := r.host
 	if !isInside(v.Addr.Addr()) || len(tracker.Addrs) == 0 {
 		return nil
 	}
@@ -58,7 +59,7 @@ func (h *Host) outerVerdict(v *wire.Verdict, tracker wire.Peer) *wire.Verdict {
 	if len(router) == 0 || !IsPublic(router[0].Addr()) {
 		return nil
 	}
-	outer := &wire.Verdict{Dialable: h.role == wire.Seed, Addr: netip.AddrPortFrom(router[0].Addr(), v.Addr.Port())}
+	outer := &wire.Reachability{Dialable: h.role == wire.Seed, Addr: netip.AddrPortFrom(router[0].Addr(), v.Addr.Port())}
 	if advertised, _ := resolve(ctx, h.hosting.Advertised); len(advertised) > 0 {
 		outer.Addr = advertised[0]
 	}

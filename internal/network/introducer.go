@@ -28,9 +28,9 @@ type Introducer struct {
 	transmit func(wire.Message)
 
 	// The lock of the Host's introducers guards the rest.
-	referrals map[wire.PeerID]netip.AddrPort // the address is zero for a peer that cannot be dialled
-	sighting  netip.AddrPort                 // our UDP address, as the introducer sees it
-	judged    bool                           // the Host's reach rests on this introducer's verdict
+	referrals        map[wire.PeerID]netip.AddrPort // the address is zero for a peer that cannot be dialled
+	observedAddr     netip.AddrPort                 // our UDP address, as the introducer sees it
+	gaveReachability bool                           // the Host's reach rests on this introducer's verdict
 }
 
 // introducers is a Host's set of Introducers. Its lock may be held while the Host's is taken.
@@ -148,11 +148,11 @@ func (i *Introducer) Hear(message wire.Message) bool {
 		i.takeCall(m)
 	case *wire.Reply:
 		m.Accepted = m.Accepted && i.permitDial(m.Peer, m.Addr)
-		i.host.calls.replied(i.id, m)
+		i.host.connector.calls.replied(i.id, m)
 	case *wire.Observed:
-		i.noteSighting(m.Addr)
-	case *wire.Verdict:
-		i.noteVerdict(m)
+		i.noteObservedAddr(m.Addr)
+	case *wire.Reachability:
+		i.noteReachability(m)
 	default:
 		return false
 	}
@@ -164,56 +164,56 @@ func (i *Introducer) takeCall(m *wire.Call) {
 		i.send(&wire.Reply{Token: m.Token, Peer: m.Peer})
 		return
 	}
-	i.host.answer(wire.Peer{ID: i.id}, i, m)
+	i.host.connector.answer(wire.Peer{ID: i.id}, i, m)
 }
 
-// noteVerdict gives a reach to a Host that no tracker has judged.
-func (i *Introducer) noteVerdict(v *wire.Verdict) {
+// noteReachability gives a reach to a Host that no tracker has judged.
+func (i *Introducer) noteReachability(v *wire.Reachability) {
 	h := i.host
 	h.introducers.mu.Lock()
 	defer h.introducers.mu.Unlock()
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if !i.trusted || h.self.Reach != wire.ReachUnknown {
+	if !i.trusted || h.reach.self.Reach != wire.ReachUnknown {
 		return
 	}
-	i.judged = true
-	h.public = v.Addr.Addr()
-	h.self = wire.Peer{ID: h.id, Role: h.role, Reach: h.introducers.kindOfNAT()}
+	i.gaveReachability = true
+	h.reach.public = v.Addr.Addr()
+	h.reach.self = wire.Peer{ID: h.id, Role: h.role, Reach: h.introducers.kindOfNAT()}
 	if v.Dialable {
-		h.self.Reach = wire.ReachDialable
-		h.self.Addrs = []string{v.Addr.String()}
+		h.reach.self.Reach = wire.ReachDialable
+		h.reach.self.Addrs = []string{v.Addr.String()}
 	}
-	h.changed.fire()
+	h.reach.changed.fire()
 }
 
-// noteSighting records where the introducer sees our packets come from. It takes two
+// noteObservedAddr records where the introducer sees our packets come from. It takes two
 // sightings to tell one kind of NAT from the other, so this may correct a seed's verdict.
-func (i *Introducer) noteSighting(addr netip.AddrPort) {
+func (i *Introducer) noteObservedAddr(addr netip.AddrPort) {
 	h := i.host
 	h.introducers.mu.Lock()
 	defer h.introducers.mu.Unlock()
 	if i.overUDP {
-		i.sighting = addr
+		i.observedAddr = addr
 	}
-	judgedHere := slices.ContainsFunc(h.introducers.all, func(i *Introducer) bool { return i.judged })
+	fromIntroducer := slices.ContainsFunc(h.introducers.all, func(i *Introducer) bool { return i.gaveReachability })
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if judgedHere && h.self.Reach == wire.ReachCone && h.introducers.kindOfNAT() == wire.ReachSymmetric {
-		h.self.Reach = wire.ReachSymmetric
-		h.changed.fire()
+	if fromIntroducer && h.reach.self.Reach == wire.ReachCone && h.introducers.kindOfNAT() == wire.ReachSymmetric {
+		h.reach.self.Reach = wire.ReachSymmetric
+		h.reach.changed.fire()
 	}
 }
 
 // kindOfNAT judges by the introducers' sightings. The lock must be held.
 func (set *introducers) kindOfNAT() wire.Reach {
-	var sightings []netip.AddrPort
+	var observedAddrs []netip.AddrPort
 	for _, i := range set.all {
-		if i.sighting.IsValid() {
-			sightings = append(sightings, i.sighting)
+		if i.observedAddr.IsValid() {
+			observedAddrs = append(observedAddrs, i.observedAddr)
 		}
 	}
-	return kindOfNAT(sightings, netip.AddrPort{})
+	return kindOfNAT(observedAddrs, netip.AddrPort{})
 }
 
 // locate returns a peer with the address at which an introducer has named it, and that introducer.
@@ -269,7 +269,7 @@ func (set *introducers) noteConn(id wire.PeerID, subnet netip.Prefix) {
 // CanDial reports whether a peer answers at an address. It tries TCP from a fresh
 // port, since UDP would slip in through the mapping that the peer's own Conn holds open.
 func (h *Host) CanDial(ctx context.Context, id wire.PeerID, addr netip.AddrPort) bool {
-	p, err := h.dialTCP(ctx, id, addr)
+	p, err := h.connector.dialTCP(ctx, id, addr)
 	if err == nil {
 		p.Abort()
 	}
@@ -280,7 +280,7 @@ func (h *Host) CanDial(ctx context.Context, id wire.PeerID, addr netip.AddrPort)
 func (h *Host) PublicPort() uint16 {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	return h.port
+	return h.reach.port
 }
 
 func unmapped(addr netip.AddrPort) netip.AddrPort {

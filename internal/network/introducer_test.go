@@ -121,9 +121,9 @@ func TestOnlyASeedJudgesReach(t *testing.T) {
 		says wire.Message
 		want wire.Reach
 	}{
-		{donor, &wire.Verdict{Dialable: true, Addr: outer}, wire.ReachUnknown},
+		{donor, &wire.Reachability{Dialable: true, Addr: outer}, wire.ReachUnknown},
 		{seed, &wire.Observed{Addr: outer}, wire.ReachUnknown},
-		{seed, &wire.Verdict{Addr: outer}, wire.ReachCone},
+		{seed, &wire.Reachability{Addr: outer}, wire.ReachCone},
 		{donor, &wire.Observed{Addr: netip.AddrPortFrom(outer.Addr(), 5001)}, wire.ReachSymmetric},
 	} {
 		step.from.Hear(step.says)

@@ -91,8 +91,8 @@ func TestAdmission(t *testing.T) {
 				leave()
 				leave()
 			}
-			if a.places.taken != 0 || a.descriptors != 0 || len(a.byHome)+len(a.places.bySubnet) != 0 {
-				t.Errorf("left over: %d places, %d descriptors, %d prefixes", a.places.taken, a.descriptors, len(a.byHome)+len(a.places.bySubnet))
+			if a.quota.taken != 0 || a.descriptors != 0 || len(a.bySubscriber)+len(a.quota.bySubnet) != 0 {
+				t.Errorf("left over: %d places, %d descriptors, %d prefixes", a.quota.taken, a.descriptors, len(a.bySubscriber)+len(a.quota.bySubnet))
 			}
 		})
 	}
@@ -139,7 +139,7 @@ func TestAFullHostTurnsAwayAllButTrackers(t *testing.T) {
 }
 
 // Each verdict may name peers to dial, and a tracker may send any number of verdicts.
-func TestAFloodOfVerdictsStartsFewDials(t *testing.T) {
+func TestAFloodOfDialBackResultsStartsFewDials(t *testing.T) {
 	w := newWorld(t)
 	tracker := w.tracker(Config{})
 	h := w.peers(cone)[0]
@@ -149,9 +149,9 @@ func TestAFloodOfVerdictsStartsFewDials(t *testing.T) {
 	}
 	victim := wire.Peer{ID: wire.PeerID{1}, Addrs: []string{"127.0.0.1:9"}}
 	for port := range uint16(32) {
-		channels[0].send(&wire.Verdict{Addr: netip.AddrPortFrom(localhost(), port), Mirrors: []wire.Peer{victim}})
+		channels[0].send(&wire.Reachability{Addr: netip.AddrPortFrom(localhost(), port), Observers: []wire.Peer{victim}})
 	}
-	channels[0].send(&wire.Verdict{Addr: netip.MustParseAddrPort("127.0.0.2:1"), Dialable: true})
+	channels[0].send(&wire.Reachability{Addr: netip.MustParseAddrPort("127.0.0.2:1"), Dialable: true})
 	awaitReach(t, h, dialable) // so it has read them all
 
 	h.Close()

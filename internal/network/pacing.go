@@ -67,7 +67,7 @@ func (h *Host) PaceDownload(ip netip.Addr) (*transport.Download, bool) {
 // paces reports whether weights for ip are to be paced: whether they cross our link.
 func (h *Host) paces(ip netip.Addr) bool {
 	h.mu.Lock()
-	public, loopback := h.public, h.paceLoopback
+	public, loopback := h.reach.public, h.paceLoopback
 	h.mu.Unlock()
 	switch {
 	case h.pacing == Unpaced:
@@ -79,7 +79,7 @@ func (h *Host) paces(ip netip.Addr) bool {
 	case ip.IsPrivate(): // our own LAN, unless the whole swarm has such addresses
 		return !public.IsValid() || isInside(public)
 	case ip.Is6():
-		return !slices.ContainsFunc(h.localIPs(), homeOf(ip).Contains)
+		return !slices.ContainsFunc(h.localIPs(), subscriberOf(ip).Contains)
 	default:
 		return true
 	}

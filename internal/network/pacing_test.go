@@ -60,7 +60,7 @@ func TestOnlyWhatCrossesTheLinkIsPaced(t *testing.T) {
 		{Unpaced, "203.0.113.1", "198.51.100.1", false},
 	}
 	for _, tt := range tests {
-		h := &Host{pacing: tt.pacing, public: netip.MustParseAddr(tt.public)}
+		h := &Host{pacing: tt.pacing, reach: reachMonitor{public: netip.MustParseAddr(tt.public)}}
 		if got := h.paces(netip.MustParseAddr(tt.peer)); got != tt.want {
 			t.Errorf("%+v: got %v", tt, got)
 		}

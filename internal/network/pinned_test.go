@@ -17,7 +17,7 @@ func TestTheOpeningIsPinned(t *testing.T) {
 	if got, err := readOpening(r); err != nil || got != want || r.Len() > 0 {
 		t.Errorf("got %+v, %v, and %d bytes are left", got, err, r.Len())
 	}
-	for protocol, number := range map[Protocol]uint8{Exchange: 1, Tracker: 2, Proof: 3, mirror: 6, callBack: 7, circuitHop: 8, circuitStop: 9, ticketRequest: 11} {
+	for protocol, number := range map[Protocol]uint8{Exchange: 1, Tracker: 2, Proof: 3, addressObserver: 6, callBack: 7, circuitHop: 8, circuitStop: 9, ticketRequest: 11} {
 		if uint8(protocol) != number {
 			t.Errorf("protocol %d has become %d", number, uint8(protocol))
 		}

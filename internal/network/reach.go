@@ -5,6 +5,7 @@ import (
 	"context"
 	"net/netip"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/network/portmap"
@@ -18,15 +19,36 @@ import (
 // dialable peer that says where the node's packets come from.
 
 const (
-	// mirrorTimeout bounds the wait for a mirror, so that a verdict takes under 3 s.
-	mirrorTimeout = time.Second
+	// observerTimeout bounds the wait for a mirror, so that a verdict takes under 3 s.
+	observerTimeout = time.Second
 
 	// watchEvery is how often the machine's addresses are looked at.
 	watchEvery = time.Second
 )
 
+// A reachMonitor works out at which addresses its Host can be dialled, and what kind of NAT is in the way.
+type reachMonitor struct {
+	host *Host
+	// mapOnce starts the port mapping on the router, the first time that a NAT is found.
+	mapOnce sync.Once
+
+	// The Host's lock guards the fields below.
+
+	// port is where the node hopes to be dialled: its listening port, or one that its router forwards to that.
+	port uint16
+	// public is the node's IP address as the trackers see it.
+	public netip.Addr
+	// outer replaces the result from a tracker that is behind the same router, and so cannot see the public address.
+	outer *wire.Reachability
+	// self is the description of this node that other peers are given.
+	self wire.Peer
+	// changed fires when self changes.
+	changed signal
+}
+
 // firstSelf describes the node as well as it can be without a verdict.
-func (h *Host) firstSelf(hasTrackers bool) wire.Peer {
+func (r *reachMonitor) firstSelf(hasTrackers bool) wire.Peer {
+	h := r.host
 	self := wire.Peer{ID: h.id, Role: h.role}
 	addr := h.sockets.Addr()
 	if h.role == wire.Tracker {
@@ -41,39 +63,40 @@ func (h *Host) firstSelf(hasTrackers bool) wire.Peer {
 	return self
 }
 
-// noteVerdict takes in what one tracker found.
-func (h *Host) noteVerdict(l *TrackerLink, v *wire.Verdict, overUDP bool) {
+// noteReachability takes in what one tracker found.
+func (r *reachMonitor) noteReachability(l *TrackerLink, v *wire.Reachability, overUDP bool) {
+	h := r.host
 	tracker, _ := l.target()
-	outer := h.outerVerdict(v, tracker)
+	outer := r.outerReachability(v, tracker)
 	h.mu.Lock()
 	if isInside(v.Addr.Addr()) {
-		h.outer = outer
+		r.outer = outer
 	}
-	repeated := l.verdict != nil && l.verdict.Dialable == v.Dialable && l.verdict.Addr == v.Addr
-	l.verdict = v
+	repeated := l.reachability != nil && l.reachability.Dialable == v.Dialable && l.reachability.Addr == v.Addr
+	l.reachability = v
 	l.tested = v.Addr
 	if !v.Dialable && !overUDP { // the kind of NAT can be told only over UDP, so the next session needs a verdict of its own
 		l.tested = netip.AddrPort{}
 	}
-	sightings := h.sightings()
+	observedAddrs := r.observedAddrs()
 	h.mu.Unlock()
 
 	switch {
 	case repeated:
-	case v.Dialable || len(sightings) != 1:
-		h.judge(netip.AddrPort{})
+	case v.Dialable || len(observedAddrs) != 1:
+		r.update(netip.AddrPort{})
 	default: // it takes two sightings to tell one kind of NAT from the other
-		h.consult(l, v)
+		r.updateInBackground(l, v)
 	}
 	if ip := v.Addr.Addr(); !v.Dialable && ip.Is4() && !ip.IsLoopback() && !slices.Contains(h.localIPs(), ip) {
-		h.mapOnce.Do(func() { h.spawn(func() { h.mapPort(ip) }) })
+		r.mapOnce.Do(func() { h.spawn(func() { r.mapPort(ip) }) })
 	}
 }
 
 // sightings returns our UDP address as each tracker sees it. The lock must be held.
-func (h *Host) sightings() []netip.AddrPort {
+func (r *reachMonitor) observedAddrs() []netip.AddrPort {
 	var addrs []netip.AddrPort
-	for _, l := range h.links {
+	for _, l := range r.host.links {
 		if l.seenAt.IsValid() {
 			addrs = append(addrs, l.seenAt)
 		}
@@ -83,44 +106,45 @@ func (h *Host) sightings() []netip.AddrPort {
 
 // judge brings Self up to date with the trackers' verdicts, and with a mirror's
 // sighting if there is one. While no tracker answers, the last judgement stands.
-func (h *Host) judge(mirrored netip.AddrPort) {
+func (r *reachMonitor) update(observedByPeer netip.AddrPort) {
+	h := r.host
 	locals := h.localAddrs()
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	var best *wire.Verdict
+	var best *wire.Reachability
 	for _, l := range h.links {
-		if l.verdict != nil && (best == nil || outranks(l.verdict, best)) {
-			best = l.verdict
+		if l.reachability != nil && (best == nil || outranks(l.reachability, best)) {
+			best = l.reachability
 		}
 	}
 	if best == nil {
 		return
 	}
-	sightings := h.sightings()
-	if h.outer != nil && isInside(best.Addr.Addr()) {
-		best = h.outer
-		sightings = nil // no tracker has seen the outer port, so none can arrange a punch
+	observedAddrs := r.observedAddrs()
+	if r.outer != nil && isInside(best.Addr.Addr()) {
+		best = r.outer
+		observedAddrs = nil // no tracker has seen the outer port, so none can arrange a punch
 	}
 	self := wire.Peer{ID: h.id, Role: h.role, Reach: wire.ReachDialable, Addrs: []string{best.Addr.String()}}
 	if !best.Addr.Addr().IsLoopback() { // or else the swarm is confined to this machine
 		self.Addrs = append(self.Addrs, slices.DeleteFunc(locals, func(a string) bool { return a == self.Addrs[0] })...)
 	}
 	if !best.Dialable {
-		self.Reach = kindOfNAT(sightings, mirrored)
+		self.Reach = kindOfNAT(observedAddrs, observedByPeer)
 		if len(self.Addrs) == 1 {
 			self.Addrs = nil // by itself the outer address is of no use to anybody
 		}
 	}
-	if self.Reach != h.self.Reach || !slices.Equal(self.Addrs, h.self.Addrs) || h.public != best.Addr.Addr() {
-		h.self, h.public = self, best.Addr.Addr()
-		h.changed.fire()
+	if self.Reach != r.self.Reach || !slices.Equal(self.Addrs, r.self.Addrs) || r.public != best.Addr.Addr() {
+		r.self, r.public = self, best.Addr.Addr()
+		r.changed.fire()
 		h.log.Debug("reachability", "reach", self.Reach, "addrs", self.Addrs)
 	}
 }
 
 // outranks orders verdicts. One dial that got through proves more than one that did
 // not, and a tracker on our own network sees less than one outside it.
-func outranks(a, b *wire.Verdict) bool {
+func outranks(a, b *wire.Reachability) bool {
 	ipA, ipB := a.Addr.Addr(), b.Addr.Addr()
 	switch {
 	case isInside(ipA) != isInside(ipB):
@@ -136,12 +160,12 @@ func isInside(ip netip.Addr) bool { return ip.IsPrivate() || ip.IsLoopback() }
 
 // kindOfNAT tells from the trackers' sightings of one UDP socket, and perhaps a
 // mirror's, whether a punch can work: only if everybody sees the same port.
-func kindOfNAT(sightings []netip.AddrPort, mirrored netip.AddrPort) wire.Reach {
-	if len(sightings) == 0 {
+func kindOfNAT(observedAddrs []netip.AddrPort, observedByPeer netip.AddrPort) wire.Reach {
+	if len(observedAddrs) == 0 {
 		return wire.ReachSymmetric // UDP is blocked, which comes to the same
 	}
-	for _, a := range append(sightings, mirrored) {
-		if slices.ContainsFunc(sightings, func(b netip.AddrPort) bool { return a.Addr() == b.Addr() && a != b }) {
+	for _, a := range append(observedAddrs, observedByPeer) {
+		if slices.ContainsFunc(observedAddrs, func(b netip.AddrPort) bool { return a.Addr() == b.Addr() && a != b }) {
 			return wire.ReachSymmetric
 		}
 	}
@@ -150,56 +174,58 @@ func kindOfNAT(sightings []netip.AddrPort, mirrored netip.AddrPort) wire.Reach {
 
 // consult judges v with the help of a mirror, in the background. A tracker's verdicts
 // take turns, and only the latest waits, so that a flood of them starts no flood of dials.
-func (h *Host) consult(l *TrackerLink, v *wire.Verdict) {
-	next := func() (v *wire.Verdict) {
+func (r *reachMonitor) updateInBackground(l *TrackerLink, v *wire.Reachability) {
+	h := r.host
+	next := func() (v *wire.Reachability) {
 		h.mu.Lock()
 		defer h.mu.Unlock()
-		v = l.unjudged
-		l.unjudged = nil
-		l.consulting = v != nil
+		v = l.pending
+		l.pending = nil
+		l.askingObservers = v != nil
 		return v
 	}
 	h.mu.Lock()
-	busy := l.consulting
-	l.unjudged = v
-	l.consulting = true
+	busy := l.askingObservers
+	l.pending = v
+	l.askingObservers = true
 	h.mu.Unlock()
 	if !busy {
 		h.spawn(func() {
 			for v := next(); v != nil; v = next() {
-				h.judgeWithMirror(v.Mirrors)
+				r.updateWithObserver(v.Observers)
 			}
 		})
 	}
 }
 
-// judgeWithMirror judges in good time, and again if a mirror turns out only to be slow.
-func (h *Host) judgeWithMirror(mirrors []wire.Peer) {
-	for _, timeout := range []time.Duration{mirrorTimeout, transport.HandshakeTimeout} {
-		mirrored := h.askMirror(mirrors, timeout)
-		h.judge(mirrored)
-		if mirrored.IsValid() {
+// updateWithObserver judges in good time, and again if a mirror turns out only to be slow.
+func (r *reachMonitor) updateWithObserver(observers []wire.Peer) {
+	for _, timeout := range []time.Duration{observerTimeout, transport.HandshakeTimeout} {
+		observedByPeer := r.askObserver(observers, timeout)
+		r.update(observedByPeer)
+		if observedByPeer.IsValid() {
 			return
 		}
 	}
 }
 
-// askMirror returns our UDP address as one of the mirrors sees it, or none.
-func (h *Host) askMirror(mirrors []wire.Peer, timeout time.Duration) netip.AddrPort {
+// askObserver returns our UDP address as one of the mirrors sees it, or none.
+func (r *reachMonitor) askObserver(observers []wire.Peer, timeout time.Duration) netip.AddrPort {
+	h := r.host
 	ctx, cancel := context.WithTimeout(h.ctx, timeout)
 	defer cancel()
 	var tries []try
-	for _, m := range mirrors {
+	for _, m := range observers {
 		tries = append(tries, try{addrWait, func(ctx context.Context) (*transport.Stream, error) {
-			return h.dialAddrs(ctx, m.ID, m.Addrs, h.dialQUIC)
+			return h.connector.dialAddrs(ctx, m.ID, m.Addrs, h.connector.dialQUIC)
 		}})
 	}
 	p, err := first(ctx, tries...)
 	if err != nil {
-		h.log.Debug("no mirror could be dialled", "mirrors", len(mirrors), "err", err)
+		h.log.Debug("no mirror could be dialled", "mirrors", len(observers), "err", err)
 		return netip.AddrPort{}
 	}
-	c, err := h.open(p, mirror, Direct)
+	c, err := h.open(p, addressObserver, Direct)
 	if err != nil {
 		return netip.AddrPort{}
 	}
@@ -213,15 +239,16 @@ func (h *Host) askMirror(mirrors []wire.Peer, timeout time.Duration) netip.AddrP
 	return observed.Addr
 }
 
-// serveMirror is the mirror's side of askMirror.
-func serveMirror(c Conn) {
+// serveObserver is the mirror's side of askObserver.
+func serveObserver(c Conn) {
 	defer c.Close()
 	addr := c.Observed()
 	_ = wire.Write(c, &wire.Observed{Addr: addr}) // too short to block; and the asker can do without
 }
 
 // watchInterfaces starts afresh when the machine moves to another network.
-func (h *Host) watchInterfaces() {
+func (r *reachMonitor) watchInterfaces() {
+	h := r.host
 	known := h.localIPs()
 	for sleep(h.ctx, watchEvery); h.ctx.Err() == nil; sleep(h.ctx, watchEvery) {
 		now := h.localIPs()
@@ -230,10 +257,10 @@ func (h *Host) watchInterfaces() {
 		}
 		h.sockets.Abandon(slices.DeleteFunc(known, func(ip netip.Addr) bool { return slices.Contains(now, ip) }))
 		known = now
-		h.calls.forgetFailures()
+		h.connector.calls.forgetFailures()
 		h.mu.Lock()
 		for _, l := range h.links {
-			l.startAfresh()
+			l.reset()
 		}
 		h.mu.Unlock()
 	}
@@ -241,16 +268,19 @@ func (h *Host) watchInterfaces() {
 
 // mapPort keeps a port open on the router. It is started only once a tracker has
 // found a NAT in the way, which has that outer address.
-func (h *Host) mapPort(outer netip.Addr) { portmap.Keep(h.ctx, outer, h.Port(), h.setPort, h.log) }
+func (r *reachMonitor) mapPort(outer netip.Addr) {
+	portmap.Keep(r.host.ctx, outer, r.host.Port(), r.setPort, r.host.log)
+}
 
 // setPort asks the trackers for a new verdict, now that the router has granted a port, or taken it back.
-func (h *Host) setPort(port uint16) {
+func (r *reachMonitor) setPort(port uint16) {
+	h := r.host
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.port = cmp.Or(port, h.Port())
+	r.port = cmp.Or(port, h.Port())
 	for _, l := range h.links {
 		if l.session != nil {
-			l.session.send(h.registration())
+			l.session.send(r.registration())
 		}
 	}
 }

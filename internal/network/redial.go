@@ -8,11 +8,11 @@ import (
 )
 
 // A standing is how things are between a peer and one tracker.
-type standing uint8
+type linkState uint8
 
 const (
 	// noTicket means that there is no session, and that one will take a handshake.
-	noTicket standing = iota
+	noTicket linkState = iota
 	// turnedAway is noTicket after the tracker has refused a handshake, so it is alive and has enough to do.
 	turnedAway
 	// hasTicket means that there is no session, but that one datagram can begin one.
@@ -34,7 +34,7 @@ const (
 
 // backoff returns the ways to try in a standing, and the waits between tries. Each wait is twice the
 // last. A tracker that has restarted counts on hearing from every donor within the longest wait for a session.
-func (s standing) backoff() (_ ways, first, longest time.Duration) {
+func (s linkState) backoff() (_ ways, first, longest time.Duration) {
 	const firstSessionWait, longestSessionWait = 250 * time.Millisecond, 8 * time.Second
 	switch s {
 	case noTicket:
@@ -65,7 +65,7 @@ const longestRefusedWait = 30 * time.Second
 type redialPolicy struct {
 	rng *rand.Rand
 
-	standing standing
+	linkState linkState
 	// tries counts those since the standing changed, or since a session lasted.
 	tries int
 	// handshakes counts the tries that have added a handshake to a ticket, and untilHandshake is the time left until the next.
@@ -74,12 +74,12 @@ type redialPolicy struct {
 }
 
 // next returns the next try. Its wait is drawn at random, since whatever has happened to this peer may have happened to all.
-func (p *redialPolicy) next(now standing) (wait time.Duration, _ ways) {
-	if now == noTicket && p.standing == turnedAway { // a tracker that is swamped drops handshakes as well as refusing them
+func (p *redialPolicy) next(now linkState) (wait time.Duration, _ ways) {
+	if now == noTicket && p.linkState == turnedAway { // a tracker that is swamped drops handshakes as well as refusing them
 		now = turnedAway
 	}
-	if now != p.standing {
-		*p = redialPolicy{rng: p.rng, standing: now}
+	if now != p.linkState {
+		*p = redialPolicy{rng: p.rng, linkState: now}
 	}
 	use, first, longest := now.backoff()
 	wait = p.draw(first, longest, p.tries)

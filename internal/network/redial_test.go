@@ -11,7 +11,7 @@ import (
 func TestWhenAPeerTriesAgain(t *testing.T) {
 	const span = 10 * time.Minute
 	for name, tt := range map[string]struct {
-		standing                     standing
+		linkState                    linkState
 		longestWait                  time.Duration
 		minHandshakes, maxHandshakes int
 		noHandshakeFor               time.Duration
@@ -27,7 +27,7 @@ func TestWhenAPeerTriesAgain(t *testing.T) {
 			p := redialPolicy{rng: rand.New(rand.NewPCG(seed, 0))}
 			handshakes := 0
 			for at := time.Duration(0); at < span; {
-				wait, use := p.next(tt.standing)
+				wait, use := p.next(tt.linkState)
 				at += wait
 				if use&^byTicket != 0 {
 					handshakes++
@@ -83,13 +83,13 @@ func TestARefusalIsToldFromATrackerThatIsDown(t *testing.T) {
 	tracker.admission.shedder.assured.SetBurst(0)
 	tracker.admission.shedder.further.SetBurst(0)
 	tracker.admission.mu.Unlock()
-	for name, dial := range map[string]dialer{"QUIC": peer.dialQUIC, "TCP": peer.dialTCP} {
+	for name, dial := range map[string]dialer{"QUIC": peer.connector.dialQUIC, "TCP": peer.connector.dialTCP} {
 		if _, err := dial(t.Context(), tracker.id, addr); !isRefusal(err) {
 			t.Errorf("over %s, a tracker that sheds handshakes gave %v", name, err)
 		}
 	}
 	tracker.Close()
-	if _, err := peer.dialTCP(t.Context(), tracker.id, addr); err == nil || isRefusal(err) {
+	if _, err := peer.connector.dialTCP(t.Context(), tracker.id, addr); err == nil || isRefusal(err) {
 		t.Errorf("a tracker that is down gave %v", err)
 	}
 }

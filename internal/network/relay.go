@@ -31,14 +31,14 @@ type relay struct {
 	relayed atomic.Int64
 
 	mu       sync.Mutex
-	circuits *places
+	circuits *subnetQuota
 }
 
 func newRelay(limit *Cap) *relay {
 	if limit == nil {
 		limit = NewCap(rate.NewLimiter(trackerRelayBytesPerS, 4*relayBytes))
 	}
-	return &relay{cap: limit, circuits: newPlaces(maxCircuits, usualShare)}
+	return &relay{cap: limit, circuits: newSubnetQuota(maxCircuits, usualShare)}
 }
 
 // RelayedBytes returns how much a tracker has passed on in circuits.
@@ -59,7 +59,7 @@ func (h *Host) serveHop(caller *transport.Stream, target wire.PeerID) {
 	defer h.relay.leave(from)
 
 	ctx, cancel := context.WithTimeout(h.ctx, dialTimeout)
-	callee, err := h.dialReverse(ctx, target)
+	callee, err := h.connector.dialReverse(ctx, target)
 	cancel()
 	if err != nil {
 		return
@@ -80,7 +80,7 @@ func (h *Host) serveHop(caller *transport.Stream, target wire.PeerID) {
 func (r *relay) enter(from netip.Addr) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if !r.circuits.hasRoomFor(from) {
+	if !r.circuits.accepts(from) {
 		return false
 	}
 	r.circuits.add(from, +1)

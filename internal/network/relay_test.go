@@ -21,7 +21,7 @@ func TestOnlyWillingTrackersCarryCircuits(t *testing.T) {
 	unwilling, willing := w.tracker(Config{NoRelay: true}), w.tracker(Config{})
 	hosts := w.peers(symmetric, symmetric, dialable)
 	for name, relay := range map[string]*Host{"a tracker that opted out": unwilling, "a volunteer": hosts[2]} {
-		if _, err := hosts[0].dialThrough(t.Context(), relay.Self(), hosts[1].id); err == nil {
+		if _, err := hosts[0].connector.dialThrough(t.Context(), relay.Self(), hosts[1].id); err == nil {
 			t.Errorf("%s carried a circuit", name)
 		}
 	}
@@ -65,7 +65,7 @@ func TestALyingRelayIsFoundOut(t *testing.T) {
 	})
 	relay := wire.Peer{ID: idOf(key), Addrs: []string{liar.Addr().String()}}
 	w.nats[relay.ID] = dialable
-	if _, err := caller.dialThrough(t.Context(), relay, wire.PeerID{1}); err == nil {
+	if _, err := caller.connector.dialThrough(t.Context(), relay, wire.PeerID{1}); err == nil {
 		t.Error("the relay passed for the target")
 	}
 	select {
@@ -79,7 +79,7 @@ func TestARelayIsNoOpenProxy(t *testing.T) {
 	w := newWorld(t)
 	outsider := w.start(dialable, Config{})
 	tracker := w.tracker(Config{})
-	if _, err := w.peers(dialable)[0].dialThrough(t.Context(), tracker.Self(), outsider.id); err == nil {
+	if _, err := w.peers(dialable)[0].connector.dialThrough(t.Context(), tracker.Self(), outsider.id); err == nil {
 		t.Error("reached a node outside the swarm")
 	}
 }

@@ -15,7 +15,7 @@ func (h *Host) serve(p *transport.Stream) {
 		return
 	}
 	inCircuit := p.Relay() != wire.PeerID{}
-	if inCircuit != (o.Path == Relayed) || (inCircuit && o.Protocol >= mirror) {
+	if inCircuit != (o.Path == Relayed) || (inCircuit && o.Protocol >= addressObserver) {
 		p.Abort() // circuits do not nest, and say nothing about anybody's address
 		return
 	}
@@ -34,9 +34,9 @@ func (h *Host) serve(p *transport.Stream) {
 	case why != wire.Admitted:
 		h.serveDenied(p, o, why)
 	case o.Protocol == callBack:
-		h.calls.connected(o.Token, p)
-	case o.Protocol == mirror && p.OverUDP():
-		serveMirror(h.newConn(p, o, false))
+		h.connector.calls.connected(o.Token, p)
+	case o.Protocol == addressObserver && p.OverUDP():
+		serveObserver(h.newConn(p, o, false))
 	case h.isFull(p.Remote(), p.From().Addr()):
 		p.Abort()
 	case o.Protocol == circuitHop && h.relay != nil:
@@ -69,5 +69,5 @@ func (h *Host) isTracker(id wire.PeerID) bool {
 func (h *Host) isFull(caller wire.PeerID, from netip.Addr) bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	return !h.conns.hasRoomFor(from) && h.links[caller] == nil
+	return !h.conns.accepts(from) && h.links[caller] == nil
 }

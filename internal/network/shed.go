@@ -23,8 +23,8 @@ const (
 	maxRunnable = 25
 	// maxBacklog is longer than it takes to clear what gathers in the socket while a tracker plans.
 	maxBacklog = 50 * time.Millisecond
-	// swampedBacklog is longer than any burst of requests lasts.
-	swampedBacklog = time.Second
+	// overloadedBacklog is longer than any burst of requests lasts.
+	overloadedBacklog = time.Second
 	// runnableLasts is how long a count of them is used, since counting is not cheap.
 	runnableLasts = time.Millisecond
 )
@@ -69,7 +69,7 @@ func (s *loadShedder) allows(now time.Time) bool {
 }
 
 // swamped reports whether requests have long been coming faster than they can be read.
-func (s *loadShedder) swamped() bool { return s.backlog() > swampedBacklog }
+func (s *loadShedder) overloaded() bool { return s.backlog() > overloadedBacklog }
 
 func (s *loadShedder) busy(now time.Time) bool {
 	if now.Sub(s.counted) >= runnableLasts {

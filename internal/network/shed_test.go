@@ -26,7 +26,7 @@ func TestACrowdIsLetInAsFastAsThereIsCPU(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				a := newAdmission(trackerConns, 1, trackerShare)
-				a.places.taken = tt.conns
+				a.quota.taken = tt.conns
 				a.alwaysPaced = tt.tracker
 				a.shedder = newLoadShedder(cores)
 				a.shedder.countRunnablePerCore = func() int { return tt.runnable }
@@ -84,7 +84,7 @@ func TestOneSubnetCannotTakeAllTheHandshakes(t *testing.T) {
 func TestASwampedTrackerKeepsItsHandshakesForNewcomers(t *testing.T) {
 	member := netip.MustParseAddr("203.0.113.1")
 	newcomer := netip.MustParseAddr("198.51.100.1")
-	backlog := 2 * swampedBacklog
+	backlog := 2 * overloadedBacklog
 	a := newAdmission(trackerConns, 1, trackerShare)
 	a.alwaysPaced = true
 	a.setBacklog(func() time.Duration { return backlog })

@@ -23,8 +23,8 @@ func SubnetOf(ip netip.Addr) netip.Prefix {
 	return prefixOf(ip, 24, 48)
 }
 
-// homeOf returns the addresses that one subscriber has: one for IPv4, a /64 for IPv6.
-func homeOf(ip netip.Addr) netip.Prefix { return prefixOf(ip, 32, 64) }
+// subscriberOf returns the addresses that one subscriber has: one for IPv4, a /64 for IPv6.
+func subscriberOf(ip netip.Addr) netip.Prefix { return prefixOf(ip, 32, 64) }
 
 func prefixOf(ip netip.Addr, bits4, bits6 int) netip.Prefix {
 	if ip.Is4() {

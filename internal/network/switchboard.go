@@ -28,7 +28,7 @@ func (b *Switchboard) SetRoute(route func(to wire.PeerID) (send func(wire.Messag
 }
 
 // TakeReply takes a peer's reply to one of the tracker's own calls.
-func (b *Switchboard) TakeReply(r *wire.Reply) { b.host.calls.replied(b.host.id, r) }
+func (b *Switchboard) TakeReply(r *wire.Reply) { b.host.connector.calls.replied(b.host.id, r) }
 
 // CanDial is [Host.CanDial], for as long as a handshake may take.
 func (b *Switchboard) CanDial(ctx context.Context, id wire.PeerID, addr netip.AddrPort) bool {

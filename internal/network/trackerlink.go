@@ -49,15 +49,15 @@ type TrackerLink struct {
 	// tested is the address in the tracker's last verdict, if that verdict outlasts its session.
 	tested netip.AddrPort
 	// unjudged is the latest verdict that waits for a mirror to be asked.
-	unjudged *wire.Verdict
+	pending *wire.Reachability
 	// consulting means that a goroutine is asking mirrors.
-	consulting bool
+	askingObservers bool
 
 	// These are zero while there is no session.
 	session *TrackerSession
 	// seenAt is this node's UDP address, as the tracker sees it.
-	seenAt  netip.AddrPort
-	verdict *wire.Verdict
+	seenAt       netip.AddrPort
+	reachability *wire.Reachability
 }
 
 // LinkTo makes a peer one of the Host's trackers, until the link's Run returns.
@@ -67,8 +67,8 @@ func (h *Host) LinkTo(tracker wire.Peer) *TrackerLink {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.links[tracker.ID] = l
-	if h.self.Reach == wire.ReachUnknown {
-		h.self = h.firstSelf(true)
+	if h.reach.self.Reach == wire.ReachUnknown {
+		h.reach.self = h.reach.firstSelf(true)
 	}
 	return l
 }
@@ -100,12 +100,12 @@ func (l *TrackerLink) Run(ctx context.Context, user TrackerUser) {
 		began := time.Now()
 		p, err := l.dial(ctx, use)
 		for p != nil {
-			p, err = l.hold(ctx, p, user)
+			p, err = l.runSession(ctx, p, user)
 		}
 		if err != nil {
 			user.Unreachable(began, err)
 		}
-		use = l.rest(ctx, err)
+		use = l.waitToRedial(ctx, err)
 	}
 }
 
@@ -119,7 +119,7 @@ func (l *TrackerLink) unlink() {
 }
 
 // rest waits until it is time to try for a session again, and returns the ways to try. The last try ended with failure, which may be nil.
-func (l *TrackerLink) rest(ctx context.Context, failure error) ways {
+func (l *TrackerLink) waitToRedial(ctx context.Context, failure error) ways {
 	now := noTicket
 	if _, ticket := l.target(); ticket != nil {
 		now = hasTicket
@@ -168,7 +168,7 @@ func (l *TrackerLink) dial(ctx context.Context, use ways) (*transport.Stream, er
 	}
 	if handshake := l.handshaker(use); handshake != nil {
 		tries = append(tries, try{fallbackWait, func(ctx context.Context) (*transport.Stream, error) {
-			return h.dialAddrs(ctx, tracker.ID, tracker.Addrs, handshake)
+			return h.connector.dialAddrs(ctx, tracker.ID, tracker.Addrs, handshake)
 		}})
 	}
 	return first(ctx, tries...)
@@ -179,21 +179,21 @@ func (l *TrackerLink) handshaker(use ways) dialer {
 	h := l.host
 	switch use &^ byTicket {
 	case byQUIC:
-		return l.earnTicket
+		return l.requestTicket
 	case byTCP:
-		return h.dialTCP
+		return h.connector.dialTCP
 	case byQUIC | byTCP:
 		return func(ctx context.Context, id wire.PeerID, addr netip.AddrPort) (*transport.Stream, error) {
-			return h.either(ctx, id, addr, l.earnTicket, h.dialTCP)
+			return h.connector.either(ctx, id, addr, l.requestTicket, h.connector.dialTCP)
 		}
 	}
 	return nil
 }
 
-// earnTicket is the dialer that shakes hands over QUIC, and begins a session with the ticket that this earns.
-func (l *TrackerLink) earnTicket(ctx context.Context, id wire.PeerID, addr netip.AddrPort) (*transport.Stream, error) {
+// requestTicket is the dialer that shakes hands over QUIC, and begins a session with the ticket that this earns.
+func (l *TrackerLink) requestTicket(ctx context.Context, id wire.PeerID, addr netip.AddrPort) (*transport.Stream, error) {
 	h := l.host
-	p, err := h.dialQUIC(ctx, id, addr)
+	p, err := h.connector.dialQUIC(ctx, id, addr)
 	if err != nil {
 		return nil, err
 	}
@@ -223,7 +223,7 @@ func (l *TrackerLink) resume(ctx context.Context, id wire.PeerID, ticket *transp
 }
 
 // hold has a session on p, and returns when that ends. If it was ended for a better stream, hold returns that.
-func (l *TrackerLink) hold(ctx context.Context, p *transport.Stream, user TrackerUser) (better *transport.Stream, _ error) {
+func (l *TrackerLink) runSession(ctx context.Context, p *transport.Stream, user TrackerUser) (better *transport.Stream, _ error) {
 	h := l.host
 	c, err := h.open(p, Tracker, Direct)
 	if err != nil {
@@ -253,17 +253,17 @@ func (l *TrackerLink) hold(ctx context.Context, p *transport.Stream, user Tracke
 // silent is kept until TCP has been seen to work, because ending it would cost the tracker all that it knows of this node.
 func (l *TrackerLink) watch(ctx context.Context, s *TrackerSession) (better *transport.Stream) {
 	if !s.overUDP {
-		return l.seek(ctx, overTCP, func() bool { return true })
+		return l.seekStream(ctx, overTCP, func() bool { return true })
 	}
 	for better == nil && ctx.Err() == nil {
 		s.awaitSilence(ctx)
-		better = l.seek(ctx, silentOverUDP, func() bool { return s.silentFor() >= wire.Silence })
+		better = l.seekStream(ctx, silentOverUDP, func() bool { return s.silentFor() >= wire.Silence })
 	}
 	return better
 }
 
 // seek tries for a stream beside the present session's, for as long as one is wanted.
-func (l *TrackerLink) seek(ctx context.Context, now standing, wanted func() bool) *transport.Stream {
+func (l *TrackerLink) seekStream(ctx context.Context, now linkState, wanted func() bool) *transport.Stream {
 	wantedAfter := func(wait time.Duration) bool {
 		sleep(ctx, wait)
 		return ctx.Err() == nil && wanted()
@@ -295,11 +295,11 @@ func (l *TrackerLink) attach(c Conn, overUDP bool) *TrackerSession {
 	if !overUDP {
 		l.ticket = nil // it is of no use here, and holding one would make this node slow to try TCP again
 	}
-	register := h.registration()
+	register := h.reach.registration()
 	register.Tested = l.tested
 	s.queue = append(s.queue, register) // it leaves with the user's first message
 	// Peers that came in together do not all ask for a verdict together.
-	s.recheck = time.AfterFunc(recheckEvery/2+rand.N(recheckEvery/2), s.askForVerdict)
+	s.recheck = time.AfterFunc(recheckEvery/2+rand.N(recheckEvery/2), s.askForDialBack)
 	h.joined.fire()
 	return s
 }
@@ -310,11 +310,11 @@ func (l *TrackerLink) detach() {
 	l.session.recheck.Stop()
 	l.session = nil
 	l.seenAt = netip.AddrPort{}
-	l.verdict = nil
+	l.reachability = nil
 }
 
-// startAfresh forgets all that was learnt from the machine's former network. The Host's lock must be held.
-func (l *TrackerLink) startAfresh() {
+// reset forgets all that was learnt from the machine's former network. The Host's lock must be held.
+func (l *TrackerLink) reset() {
 	l.ticket = nil
 	l.tested = netip.AddrPort{}
 	if l.session != nil {

@@ -155,7 +155,7 @@ func TestADatagramSessionCarriesNoWeights(t *testing.T) {
 	tracker := w.tracker(Config{})
 	w.trackers = nil
 	peer := w.start(cone, Config{})
-	p, err := peer.LinkTo(tracker.Self()).earnTicket(t.Context(), tracker.id, tracker.sockets.Addr())
+	p, err := peer.LinkTo(tracker.Self()).requestTicket(t.Context(), tracker.id, tracker.sockets.Addr())
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -205,7 +205,7 @@ func TestALargeTrackerDialsBackOnlyThoseThatHaveMoved(t *testing.T) {
 		eventually(t, "a new session", func() bool {
 			peer.mu.Lock()
 			defer peer.mu.Unlock()
-			return l.session != old && l.seenAt.IsValid() && (l.verdict != nil || !tested.IsValid())
+			return l.session != old && l.seenAt.IsValid() && (l.reachability != nil || !tested.IsValid())
 		})
 		time.Sleep(200 * time.Millisecond) // for a dial-back that should not come
 		w.mu.Lock()

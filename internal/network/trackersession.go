@@ -109,14 +109,14 @@ func (s *TrackerSession) Read() (wire.Message, error) {
 		m, err := s.reader.Read()
 		switch m := m.(type) {
 		case *wire.Observed:
-			s.noteSighting(m.Addr)
-		case *wire.Verdict:
-			h.noteVerdict(l, m, s.overUDP)
+			s.noteObservedAddr(m.Addr)
+		case *wire.Reachability:
+			h.reach.noteReachability(l, m, s.overUDP)
 		case *wire.Call:
 			tracker, _ := l.target()
-			h.answer(tracker, s, m)
+			h.connector.answer(tracker, s, m)
 		case *wire.Reply:
-			h.calls.replied(s.Tracker(), m)
+			h.connector.calls.replied(s.Tracker(), m)
 		case nil:
 			return nil, s.explain(err)
 		default:
@@ -132,7 +132,7 @@ func (s *TrackerSession) explain(err error) error {
 	return err
 }
 
-func (s *TrackerSession) noteSighting(addr netip.AddrPort) {
+func (s *TrackerSession) noteObservedAddr(addr netip.AddrPort) {
 	if !s.overUDP {
 		return
 	}
@@ -180,25 +180,26 @@ func (s *TrackerSession) send(m wire.Message) {
 // Close ends the session, and makes Read fail. Anybody may call it.
 func (s *TrackerSession) Close() { _ = s.conn.Close() }
 
-func (s *TrackerSession) askForVerdict() {
+func (s *TrackerSession) askForDialBack() {
 	h := s.link.host
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if s.link.session == s {
-		s.link.verdict = nil // so that the same one again is judged afresh
-		s.send(h.registration())
+		s.link.reachability = nil // so that the same one again is judged afresh
+		s.send(h.reach.registration())
 		s.recheck.Reset(recheckEvery)
 	}
 }
 
 // registration is called with the Host's lock held.
-func (h *Host) registration() *wire.Register {
-	return &wire.Register{Role: h.role, Port: h.port}
+func (r *reachMonitor) registration() *wire.Register {
+	return &wire.Register{Role: r.host.role, Port: r.port}
 }
 
 // channels returns the sessions that calls can go through, once there is at least one. They are in no
 // fixed order, except that those come last whose trackers are late. Those that are silent are left out.
-func (h *Host) channels(ctx context.Context) ([]channel, error) {
+func (cn *connector) channels(ctx context.Context) ([]channel, error) {
+	h := cn.host
 	for {
 		var prompt, late []channel
 		h.mu.Lock()

@@ -54,7 +54,7 @@ func (h *Host) CountWished(subnet netip.Prefix, bytes int) {
 
 // TakeTraffic returns what has been exchanged with the few busiest subnets, and counts
 // those from zero again. The others keep their counts for a later call.
-func (h *Host) TakeTraffic(most int) (busiest []wire.Traffic) {
+func (h *Host) TakeTraffic(limit int) (busiest []wire.Traffic) {
 	t := &h.traffic
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -69,7 +69,7 @@ func (h *Host) TakeTraffic(most int) (busiest []wire.Traffic) {
 	slices.SortFunc(busiest, func(a, b wire.Traffic) int {
 		return cmp.Compare(totalBytes(b), totalBytes(a))
 	})
-	busiest = busiest[:min(len(busiest), most)]
+	busiest = busiest[:min(len(busiest), limit)]
 	for _, taken := range busiest {
 		t.bySubnet[taken.Network].sent.Add(-taken.SentBytes)
 		t.bySubnet[taken.Network].received.Add(-taken.ReceivedBytes)

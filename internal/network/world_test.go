@@ -104,7 +104,7 @@ func (w *world) peers(nats ...wire.Reach) []*Host {
 		eventually(w.t, "a peer to meet every tracker over UDP", func() bool {
 			h.mu.Lock()
 			defer h.mu.Unlock()
-			return len(h.sightings()) == len(w.trackers)
+			return len(h.reach.observedAddrs()) == len(w.trackers)
 		})
 		awaitReach(w.t, h, nats[i])
 	}

@@ -204,7 +204,7 @@ func (s *Server) hasRoomFor(subnet netip.Prefix) bool {
 func (s *Server) dialBack(ctx context.Context, m *member, addr netip.AddrPort) {
 	ctx, cancel := context.WithTimeout(ctx, dialBackTimeout)
 	defer cancel()
-	m.signal(&wire.Verdict{Dialable: s.cfg.Host.CanDial(ctx, m.conn.Remote(), addr), Addr: addr})
+	m.signal(&wire.Reachability{Dialable: s.cfg.Host.CanDial(ctx, m.conn.Remote(), addr), Addr: addr})
 }
 
 func (s *Server) dismiss(m *member) {

@@ -42,18 +42,18 @@ func TestOneMachineWithManyNamesCannotCrowdOthersOut(t *testing.T) {
 	s.Await("the seed has joined", func() bool { return len(s.Trackers[0].Metadata.Models()) == 1 })
 
 	var admitted []network.Conn
-	beat := time.Now()
+	noteTick := time.Now()
 	for range 1000 {
 		conn, self := stranger(t, s.Invite.Trackers[0])
 		wire.Write(conn, &wire.Hello{Self: self})
 		if _, err := wire.NewReader(conn).Read(); err == nil {
 			admitted = append(admitted, conn)
 		}
-		if time.Since(beat) > time.Second { // or some would time out, and make room
+		if time.Since(noteTick) > time.Second { // or some would time out, and make room
 			for _, conn := range admitted {
 				wire.Write(conn, &wire.Report{})
 			}
-			beat = time.Now()
+			noteTick = time.Now()
 		}
 	}
 	if len(admitted) == 0 || len(admitted) > tracker.DefaultPeersPerNetwork {

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/kestrel-commons/kestrel/internal/network"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
@@ -79,7 +80,7 @@ func (t *Tracker) forgetNetworks(now time.Time) {
 		return
 	}
 	t.swept = now
-	t.countSentBytes()
+	t.usage.countSentBytes(t.networks)
 	for network, a := range t.networks {
 		if a.sessions == 0 && isFull(a.work) && isFull(a.sent) {
 			delete(t.networks, network)
@@ -90,7 +91,7 @@ func (t *Tracker) forgetNetworks(now time.Time) {
 func isFull(l *rate.Limiter) bool { return l.Tokens() >= float64(l.Burst()) }
 
 // awaitUplink returns when so many bytes may be sent to a network, and charges it for them.
-func (t *Tracker) awaitUplink(ctx context.Context, network netip.Prefix, a *allowance, bytes int) error {
+func (a *allowance) awaitUplink(ctx context.Context, uplink *network.Cap, subnet netip.Prefix, bytes int) error {
 	a.uncountedBytes.Add(int64(bytes))
 	if err := errors.Join(a.spend(ctx, bytes/bytesPerUnit), a.sent.WaitN(ctx, bytes)); err != nil {
 		return err
@@ -98,7 +99,7 @@ func (t *Tracker) awaitUplink(ctx context.Context, network netip.Prefix, a *allo
 	if bytes <= smallWriteBytes {
 		return nil
 	}
-	return t.cfg.Uplink.Wait(ctx, network, bytes, bytes)
+	return uplink.Wait(ctx, subnet, bytes, bytes)
 }
 
 // trySend charges for a small write and reports true, unless it would have to wait.

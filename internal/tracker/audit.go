@@ -119,22 +119,22 @@ func (t *Tracker) audit(ctx context.Context, a challenge) {
 // judge acts on an audit that has ended with err.
 func (t *Tracker) judge(a challenge, err error, now time.Time) {
 	excuse, excused := errors.AsType[*audit.ExcusedError](err)
-	verdict := passed
+	outcome := passed
 	switch {
 	case errors.Is(err, audit.ErrDisproved) && t.listsAll(a.claim):
-		verdict = failed
+		outcome = failed
 	case excused && t.withdrew(a.peer, excuse.Ref):
-		verdict = void
-	case err != nil && !excused && !t.pulse.steadySince(a.began, now):
-		verdict = void
+		outcome = void
+	case err != nil && !excused && !t.stallDetector.steadySince(a.began, now):
+		outcome = void
 	case err != nil:
-		verdict = unanswered
+		outcome = unanswered
 	case len(a.claim.Samples) == auditSamples:
 		t.auditor.noteThorough(a.peer.ID)
 	}
 	id := a.peer.ID
 	s := t.sessions[id]
-	t.endAudit(a.peer, verdict, now)
+	t.endAudit(a.peer, outcome, now)
 	if s == nil {
 		t.auditor.noteLeaving(id)
 		return
@@ -146,14 +146,14 @@ func (t *Tracker) judge(a challenge, err error, now time.Time) {
 		t.atRest = false
 	}
 	if s.peer == a.peer {
-		t.noteAudit(s, verdict == passed, now)
+		t.noteAudit(s, outcome == passed, now)
 	}
-	if verdict == failed && s.peer.Role == wire.Donor {
+	if outcome == failed && s.peer.Role == wire.Donor {
 		s.out.push(&wire.Orders{Recheck: true})
 	}
 }
 
-func (t *Tracker) endAudit(p *index.Peer, v verdict, now time.Time) {
+func (t *Tracker) endAudit(p *index.Peer, v auditOutcome, now time.Time) {
 	t.auditor.conclude(p.ID, p.Role == wire.Donor, v, now)
 	t.auditing[p.Network]--
 	if t.auditing[p.Network] == 0 {

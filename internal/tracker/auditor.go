@@ -37,12 +37,12 @@ const (
 	maxRecords = 1 << 17 // beyond which absent suspects are forgotten
 )
 
-type verdict int
+type auditOutcome int
 
 const (
-	passed     verdict = iota
-	unanswered         // also if the peer hung up meanwhile, or hanging up would dodge every audit
-	void               // the peer withdrew a slice just as it was asked for it, or the tracker may have missed its answer
+	passed     auditOutcome = iota
+	unanswered              // also if the peer hung up meanwhile, or hanging up would dodge every audit
+	void                    // the peer withdrew a slice just as it was asked for it, or the tracker may have missed its answer
 	failed
 )
 
@@ -54,24 +54,24 @@ type auditor struct {
 }
 
 type record struct {
-	due        time.Time
-	running    bool
-	owed       int  // right answers, before it is no longer a suspect
-	failures   int  // wrong answers, ever
-	unanswered int  // audits in a row
-	void       int  // audits since the last that it passed
-	thorough   int  // audits of auditSamples that it has passed
-	forfeited  bool // it shed suspicion by dropping its claims, so its voucher is no good
+	due          time.Time
+	running      bool
+	passesNeeded int  // right answers, before it is no longer a suspect
+	failures     int  // wrong answers, ever
+	unanswered   int  // audits in a row
+	void         int  // audits since the last that it passed
+	thorough     int  // audits of auditSamples that it has passed
+	forfeited    bool // it shed suspicion by dropping its claims, so its voucher is no good
 }
 
 // clean reports whether there is nothing against the peer.
 func (r *record) clean() bool {
-	return r.owed == 0 && r.failures == 0 && r.unanswered == 0 && r.void == 0 && !r.forfeited
+	return r.passesNeeded == 0 && r.failures == 0 && r.unanswered == 0 && r.void == 0 && !r.forfeited
 }
 
 func (a *auditor) suspects(id wire.PeerID) bool {
 	r := a.records[id]
-	return r != nil && r.owed > 0
+	return r != nil && r.passesNeeded > 0
 }
 
 // noteClaims says that p has just added to its claims, or taken from them, with
@@ -88,13 +88,13 @@ func (a *auditor) noteClaims(p *index.Peer, added, ordered int, now time.Time) {
 		a.records[p.ID] = r
 	}
 	if sudden {
-		a.hasten(p.ID, now)
+		a.makeDue(p.ID, now)
 	}
 }
 
 // hasten makes a peer's next audit due at once. A suspect must wait its turn.
-func (a *auditor) hasten(id wire.PeerID, now time.Time) {
-	if r := a.records[id]; r != nil && r.owed == 0 {
+func (a *auditor) makeDue(id wire.PeerID, now time.Time) {
+	if r := a.records[id]; r != nil && r.passesNeeded == 0 {
 		r.due = now
 	}
 }
@@ -134,8 +134,8 @@ func (a *auditor) excuse(id wire.PeerID, now time.Time) {
 		delete(a.records, id)
 		return
 	}
-	r.forfeited = r.forfeited || r.owed > 0
-	r.owed, r.due = 0, now.Add(auditPeriod)
+	r.forfeited = r.forfeited || r.passesNeeded > 0
+	r.passesNeeded, r.due = 0, now.Add(auditPeriod)
 }
 
 // forfeited reports whether a donor must pass probation again, whatever voucher it shows.
@@ -157,7 +157,7 @@ func (a *auditor) begin(id wire.PeerID) {
 }
 
 // conclude ends the audit that was begun for a peer.
-func (a *auditor) conclude(id wire.PeerID, donor bool, v verdict, now time.Time) {
+func (a *auditor) conclude(id wire.PeerID, donor bool, v auditOutcome, now time.Time) {
 	r := a.records[id]
 	r.running = false
 	a.running--
@@ -171,20 +171,20 @@ func (a *auditor) conclude(id wire.PeerID, donor bool, v verdict, now time.Time)
 		r.void++
 	case passed:
 		r.void = 0
-		r.owed, r.unanswered, wait = max(r.owed-1, 0), 0, clearingGap
-		if r.owed == 0 {
+		r.passesNeeded, r.unanswered, wait = max(r.passesNeeded-1, 0), 0, clearingGap
+		if r.passesNeeded == 0 {
 			wait = auditPeriod
 		}
-		if r.owed == 0 && !donor {
+		if r.passesNeeded == 0 && !donor {
 			delete(a.records, id)
 		}
 	case unanswered:
 		r.unanswered++
 		if r.unanswered >= maxUnanswered {
-			r.owed, wait = max(r.owed, maxUnanswered), backOff(r.unanswered-maxUnanswered)
+			r.passesNeeded, wait = max(r.passesNeeded, maxUnanswered), backOff(r.unanswered-maxUnanswered)
 		}
 	case failed:
-		r.owed, wait = clearingRun, backOff(r.failures)
+		r.passesNeeded, wait = clearingRun, backOff(r.failures)
 		r.failures++
 	}
 	r.due = now.Add(wait)

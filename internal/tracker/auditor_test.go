@@ -27,7 +27,7 @@ func newAudited() *audited {
 }
 
 // next waits for the donor's turn, and ends its audit with v.
-func (a *audited) next(v verdict) (suspect bool) {
+func (a *audited) next(v auditOutcome) (suspect bool) {
 	a.now = a.records[a.peer.ID].due
 	a.begin(a.peer.ID)
 	a.conclude(a.peer.ID, true, v, a.now)
@@ -50,7 +50,7 @@ func TestOneWrongAnswerTakesALongRunToClear(t *testing.T) {
 func TestSilenceIsForgivenTwice(t *testing.T) {
 	a := newAudited()
 	var got []bool
-	for _, v := range []verdict{unanswered, unanswered, passed, unanswered, unanswered, unanswered, passed, passed, passed} {
+	for _, v := range []auditOutcome{unanswered, unanswered, passed, unanswered, unanswered, unanswered, passed, passed, passed} {
 		got = append(got, a.next(v))
 	}
 	if want := []bool{5: true, 6: true, 7: true, 8: false}; !slices.Equal(got, want) {

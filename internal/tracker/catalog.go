@@ -43,7 +43,7 @@ func (t *Tracker) followMetadata() {
 		m.SetProfile(profile)
 	}
 	t.catchUp.noteModels(time.Now())
-	t.atRest, t.sought = false, time.Time{}
+	t.atRest, t.manifestsAskedAt = false, time.Time{}
 	t.announce(state)
 	t.seekManifests(time.Now())
 }
@@ -71,7 +71,7 @@ func (t *Tracker) confirmCatalog(time.Time) {
 }
 
 // brief queues the tracker's state for a peer, after the catalogue if it lacks that.
-func (t *Tracker) brief(s *session) {
+func (t *Tracker) queueState(s *session) {
 	t.sendCatalog(s)
 	s.out.add(t.state)
 }
@@ -142,10 +142,10 @@ func (t *Tracker) takeManifest(s *session, m *wire.Manifest) {
 func (t *Tracker) seekManifests(now time.Time) {
 	const retry = 500 * time.Millisecond
 	missing := t.cfg.Metadata.Missing()
-	if len(missing) == 0 || now.Sub(t.sought) < retry {
+	if len(missing) == 0 || now.Sub(t.manifestsAskedAt) < retry {
 		return
 	}
-	t.sought = now
+	t.manifestsAskedAt = now
 	asked := make(map[wire.Role]bool)
 	for _, s := range t.sessions {
 		if !asked[s.peer.Role] && !s.peer.Quiet() {

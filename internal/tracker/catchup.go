@@ -44,10 +44,10 @@ type count struct {
 // presence is how much of the swarm the tracker is in touch with. It counts the networks that have
 // an established donor, so that names which come and go cannot keep the tracker catching up. Any
 // donor at all makes it one, since a swarm may have none that is established yet.
-func (t *Tracker) presence() int {
-	networks := t.index.Counted().Networks() + t.index.Uncounted().Networks()
+func presenceIn(x *index.Index) int {
+	networks := x.Counted().Networks() + x.Uncounted().Networks()
 	inTouch := func(p *index.Peer) bool { return !p.Quiet() }
-	if networks == 0 && slices.ContainsFunc(t.index.Donors(), inTouch) {
+	if networks == 0 && slices.ContainsFunc(x.Donors(), inTouch) {
 		return 1
 	}
 	return networks

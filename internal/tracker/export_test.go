@@ -71,7 +71,7 @@ func (t *Tracker) TimeOutAudits(gap time.Duration) int {
 func (t *Tracker) Measure() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.watchShortfalls(time.Now())
+	t.shortfalls.watch(time.Now(), t.state.Ready)
 }
 
 // SpentBytes returns how many sent bytes would explain what a network lacks of its full allowance.

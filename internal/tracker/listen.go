@@ -114,6 +114,6 @@ func (s *session) end(err error) {
 	if s.member != nil {
 		s.member.Leave()
 	}
-	s.tracker.dismiss(s)
+	s.tracker.removeSession(s)
 	_ = s.conn.Close()
 }

@@ -53,7 +53,7 @@ func (t *Tracker) noteAudit(s *session, passed bool, now time.Time) {
 		t.establish(s)
 		t.vouchFor(s)
 	case passed && s.peer.Delivered():
-		t.auditor.hasten(s.peer.ID, now)
+		t.auditor.makeDue(s.peer.ID, now)
 	}
 }
 

@@ -47,7 +47,7 @@ func TestBorrowedCopiesNeitherCountNorGetRealOnesDeleted(t *testing.T) {
 	s.Await("the new model has its copies", func() bool { return leastOnDisk(fresh, donors) >= wire.Floor })
 	status := s.AwaitRest(s.Trackers[0], honest, 2)
 	for i, m := range []*manifest.Manifest{fresh, old} {
-		if least := leastOnDisk(m, donors); least != wire.Floor || status.Models[i].LeastCopies != least {
+		if least := leastOnDisk(m, donors); least != wire.Floor || status.Models[i].MinCopies != least {
 			t.Errorf("the rarest slice of %s has %d real copies, and status says %+v", m.Name(), least, status.Models[i])
 		}
 	}
@@ -70,7 +70,7 @@ func TestBorrowersThatPassedTheirTrialGetNoEnrolledCopyDeleted(t *testing.T) {
 		liar.Disguise = func(store.Reader) store.Reader { return s.Seed.Holdings }
 		liar.Start()
 	}
-	s.Await("the borrowed copies count", func() bool { return tr.Status().Models[0].LeastCopies == liars })
+	s.Await("the borrowed copies count", func() bool { return tr.Status().Models[0].MinCopies == liars })
 
 	var donors []*trackertest.Node
 	for i := range honest {
@@ -86,7 +86,7 @@ func TestBorrowersThatPassedTheirTrialGetNoEnrolledCopyDeleted(t *testing.T) {
 	})
 	s.Await("status counts the real copies, and no others", func() bool {
 		status := tr.Status()
-		return status.Donors == honest && status.Models[1].LeastCopies == leastOnDisk(old, donors)
+		return status.Donors == honest && status.Models[1].MinCopies == leastOnDisk(old, donors)
 	})
 }
 
@@ -99,7 +99,7 @@ func TestVoucherOutlastsRestartsOfDonorsAndTrackers(t *testing.T) {
 	counts := func(n *trackertest.Node, copies, newcomers int) func() bool {
 		return func() bool {
 			status := n.Tracker.Status()
-			return status.Newcomers == newcomers && len(status.Models) == 1 && status.Models[0].LeastCopies == copies
+			return status.Newcomers == newcomers && len(status.Models) == 1 && status.Models[0].MinCopies == copies
 		}
 	}
 	s.Await("the tracker that ordered nothing counts the copies too", counts(s.Trackers[1], 3, 0))
@@ -137,7 +137,7 @@ func TestOnlyASwarmTrackersVoucherForThisDonorIsGood(t *testing.T) {
 			h.Voucher = c.voucher
 			all := wire.News{Model: m.ID(), Held: indextest.Model{Slices: m.Len()}.All()}
 			join(t, tr, 2, h, &wire.Report{Vitals: wire.Vitals{Standing: wire.Keeping}, News: []wire.News{all}})
-			if got := tr.Status().Models[0].LeastCopies; got != c.copies {
+			if got := tr.Status().Models[0].MinCopies; got != c.copies {
 				t.Errorf("%s: %d copies count", name, got)
 			}
 		})

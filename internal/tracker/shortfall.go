@@ -1,10 +1,12 @@
 package tracker
 
 import (
+	"log/slog"
 	"slices"
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/model/metadata"
 	"github.com/kestrel-commons/kestrel/internal/tracker/index"
 	"github.com/kestrel-commons/kestrel/internal/tracker/placement"
 	"github.com/kestrel-commons/kestrel/internal/wire"
@@ -22,10 +24,10 @@ const (
 
 // shortfall follows a model for as long as some of its slices are below the floor.
 type shortfall struct {
-	leastBytes int64     // the least that has been missing
-	shrank     time.Time // when that was reached
-	warned     time.Time
-	recent     []measurement // within paceWindow, oldest first
+	minBytes int64     // the least that has been missing
+	shrank   time.Time // when that was reached
+	warned   time.Time
+	recent   []measurement // within paceWindow, oldest first
 }
 
 type measurement struct {
@@ -53,8 +55,8 @@ func (s *shortfall) note(missingBytes int64, now time.Time) (warn bool) {
 	s.recent = slices.DeleteFunc(s.recent, func(m measurement) bool { return now.Sub(m.at) > paceWindow })
 	s.recent = append(s.recent, measurement{missingBytes, now})
 
-	if s.shrank.IsZero() || missingBytes < s.leastBytes {
-		s.leastBytes, s.shrank = missingBytes, now
+	if s.shrank.IsZero() || missingBytes < s.minBytes {
+		s.minBytes, s.shrank = missingBytes, now
 	}
 	if now.Sub(s.shrank) < stuckAfter || now.Sub(s.warned) < warnEvery {
 		return false
@@ -63,44 +65,55 @@ func (s *shortfall) note(missingBytes int64, now time.Time) (warn bool) {
 	return true
 }
 
-// watchShortfalls warns of the models whose slices stay below the floor.
-func (t *Tracker) watchShortfalls(now time.Time) {
-	if now.Sub(t.measured) < measureEvery {
+// A shortfallMonitor follows the models that have too few copies. It warns the operator about them, and describes
+// them for Status. The tracker's lock guards it.
+type shortfallMonitor struct {
+	index    *index.Index
+	metadata *metadata.Store
+	log      *slog.Logger
+	byModel  map[manifest.ModelID]*shortfall
+	// measured is when byModel was last brought up to date.
+	measured time.Time
+}
+
+// watch warns of the models whose slices stay below the floor.
+func (sm *shortfallMonitor) watch(now time.Time, caughtUp bool) {
+	if now.Sub(sm.measured) < measureEvery {
 		return
 	}
-	before := t.shortfalls
-	t.measured, t.shortfalls = now, make(map[manifest.ModelID]*shortfall)
-	if !t.state.Ready {
+	before := sm.byModel
+	sm.measured, sm.byModel = now, make(map[manifest.ModelID]*shortfall)
+	if !caughtUp {
 		return
 	}
-	for _, m := range t.index.Models() {
+	for _, m := range sm.index.Models() {
 		id := m.Layout.ID()
-		s, missingBytes := before[id], placement.MissingBytes(t.index, m)
+		s, missingBytes := before[id], placement.MissingBytes(sm.index, m)
 		if missingBytes == 0 {
 			if s != nil && !s.warned.IsZero() {
-				t.cfg.Log.Info("every slice has enough copies again", "model", t.nameOf(m))
+				sm.log.Info("every slice has enough copies again", "model", sm.nameOf(m))
 			}
 			continue
 		}
 		if s == nil {
 			s = new(shortfall)
 		}
-		t.shortfalls[id] = s
+		sm.byModel[id] = s
 		if s.note(missingBytes, now) {
-			t.warnOf(m, now.Sub(s.shrank))
+			sm.warnOf(m, now.Sub(s.shrank))
 		}
 	}
 }
 
-func (t *Tracker) warnOf(m *index.Model, stuck time.Duration) {
-	status := placement.Diagnose(t.index, m)
-	t.cfg.Log.Warn("slices are staying below the floor; see `kestrel status`",
-		"model", t.nameOf(m), "slices", status.AtRisk, "least_copies", status.LeastCopies, "floor", wire.Floor,
+func (sm *shortfallMonitor) warnOf(m *index.Model, stuck time.Duration) {
+	status := placement.Diagnose(sm.index, m)
+	sm.log.Warn("slices are staying below the floor; see `kestrel status`",
+		"model", sm.nameOf(m), "slices", status.AtRisk, "least_copies", status.MinCopies, "floor", wire.Floor,
 		"for", stuck.Round(time.Second), "why", status.Why())
 }
 
-func (t *Tracker) nameOf(m *index.Model) string {
-	if found, ok := t.cfg.Metadata.Model(m.Layout.ID()); ok {
+func (sm *shortfallMonitor) nameOf(m *index.Model) string {
+	if found, ok := sm.metadata.Model(m.Layout.ID()); ok {
 		return found.Name()
 	}
 	return ""

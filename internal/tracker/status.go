@@ -15,9 +15,9 @@ import (
 func (t *Tracker) Status() wire.Status {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	lack := t.lack()
+	lack := t.shortfalls.lack(t.state.Ready)
 	status := wire.Status{
-		Models:         t.modelStatuses(lack.Bytes == 0),
+		Models:         t.shortfalls.modelStatuses(t.state.Ready, lack.Bytes == 0),
 		Lack:           lack,
 		Peers:          []wire.Census{},
 		Ready:          t.state.Ready,
@@ -75,24 +75,24 @@ func (t *Tracker) Status() wire.Status {
 const maxBelievedBytes = 1 << 44
 
 // lack returns what donors must add for all the listed models to reach the floor.
-func (t *Tracker) lack() wire.Lack {
-	if !t.state.Ready {
+func (sm *shortfallMonitor) lack(caughtUp bool) wire.Lack {
+	if !caughtUp {
 		return wire.Lack{}
 	}
 	var modelBytes int64
-	for _, m := range t.index.Models() {
+	for _, m := range sm.index.Models() {
 		modelBytes += m.Bytes
 	}
-	return placement.Lack(t.index, modelBytes)
+	return placement.Lack(sm.index, modelBytes)
 }
 
-func (t *Tracker) modelStatuses(enoughDisk bool) []wire.ModelStatus {
+func (sm *shortfallMonitor) modelStatuses(caughtUp, enoughDisk bool) []wire.ModelStatus {
 	models := []wire.ModelStatus{}
-	for _, entry := range t.cfg.Metadata.Catalog().Models {
-		status := t.modelStatus(entry)
+	for _, entry := range sm.metadata.Catalog().Models {
+		status := sm.modelStatus(entry, caughtUp)
 		status.Name = entry.Name
 		hopeful := enoughDisk && status.AtRisk > 0 && status.ByCause[wire.CauseNoSource] == 0
-		if s := t.shortfalls[entry.ID()]; s != nil && hopeful {
+		if s := sm.byModel[entry.ID()]; s != nil && hopeful {
 			status.ReadyInS = int(math.Ceil(s.remaining().Seconds()))
 		}
 		models = append(models, status)
@@ -100,17 +100,17 @@ func (t *Tracker) modelStatuses(enoughDisk bool) []wire.ModelStatus {
 	return models
 }
 
-func (t *Tracker) modelStatus(entry catalog.Model) wire.ModelStatus {
-	i := slices.IndexFunc(t.index.Models(), func(m *index.Model) bool { return m.Layout.ID() == entry.ID() })
+func (sm *shortfallMonitor) modelStatus(entry catalog.Model, caughtUp bool) wire.ModelStatus {
+	i := slices.IndexFunc(sm.index.Models(), func(m *index.Model) bool { return m.Layout.ID() == entry.ID() })
 	switch {
-	case i >= 0 && t.state.Ready:
-		return placement.Diagnose(t.index, t.index.Models()[i])
+	case i >= 0 && caughtUp:
+		return placement.Diagnose(sm.index, sm.index.Models()[i])
 	case i >= 0:
-		return placement.Count(t.index, t.index.Models()[i])
+		return placement.Count(sm.index, sm.index.Models()[i])
 	}
 	// No peer has yet sent the manifest, so none is known to have any of the model.
 	status := wire.ModelStatus{Slices: entry.Slices, Bytes: entry.Bytes, ByCopies: []int{entry.Slices}}
-	if t.state.Ready {
+	if caughtUp {
 		status.AtRisk, status.ByCause = entry.Slices, make([]int, wire.Causes)
 		status.ByCause[wire.CauseNoSource] = entry.Slices
 	}

@@ -54,7 +54,7 @@ func TestDonorsThatStartTogetherSplitTheModel(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if got := status.Models[0]; got.Name != "m" || got.Slices != m.Len() || got.LeastCopies != wire.Floor || got.AtRisk != 0 {
+	if got := status.Models[0]; got.Name != "m" || got.Slices != m.Len() || got.MinCopies != wire.Floor || got.AtRisk != 0 {
 		t.Errorf("status says %+v", got)
 	}
 }
@@ -70,7 +70,7 @@ func TestSilentDeathIsRepairedWithoutTheSeed(t *testing.T) {
 	donors[0].Silence()
 	s.Await("the death is noticed", func() bool { return s.Trackers[0].Tracker.Status().Donors == 2 })
 	status := s.Trackers[0].Tracker.Status().Models[0]
-	if status.LeastCopies != 2 || status.ByCause[wire.CauseFewDonors] != m.Len() {
+	if status.MinCopies != 2 || status.ByCause[wire.CauseFewDonors] != m.Len() {
 		t.Errorf("with two donors left, status says %+v", status)
 	}
 
@@ -86,7 +86,7 @@ func TestSurplusMakesWayForANewModel(t *testing.T) {
 	s := trackertest.New(t, 1)
 	donors := s.Donors(8, 19) // room for 7 copies of one model, or 3.6 of both
 	old := s.Publish("old", 10)
-	if status := s.AwaitRest(s.Trackers[0], 8, 1); status.Models[0].LeastCopies < 6 {
+	if status := s.AwaitRest(s.Trackers[0], 8, 1); status.Models[0].MinCopies < 6 {
 		t.Fatalf("the first model did not fill the disks: %+v", status)
 	}
 	fresh := s.Publish("fresh", 10)
@@ -183,7 +183,7 @@ func TestWipedTrackerCatchesUpBeforeItActs(t *testing.T) {
 	tracker.Start()
 	s.Await("the others are back, and the spare is on probation", func() bool {
 		status := tracker.Tracker.Status()
-		return status.Donors == 4 && status.Newcomers == 1 && len(status.Models) == 1 && status.Models[0].LeastCopies == 2
+		return status.Donors == 4 && status.Newcomers == 1 && len(status.Models) == 1 && status.Models[0].MinCopies == 2
 	})
 	s.Await("it has caught up", func() bool {
 		fetched, status := stored(spare), tracker.Tracker.Status()
@@ -251,7 +251,7 @@ func TestBoasterStopsCounting(t *testing.T) {
 	liar.Start()
 	s.Await("it is back, and still a suspect", func() bool {
 		status := tracker.Status()
-		if status.Donors > 0 || status.Models[0].LeastCopies > 0 {
+		if status.Donors > 0 || status.Models[0].MinCopies > 0 {
 			t.Fatalf("it counts again: %+v", status)
 		}
 		return status.Suspects == 1

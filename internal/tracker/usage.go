@@ -60,13 +60,13 @@ func (t *Tracker) noteTraffic(from wire.PeerID, report []wire.Traffic) {
 }
 
 // countSentBytes adds what the tracker itself has sent to the sums, for the networks that have taken more than heartbeats come to.
-func (t *Tracker) countSentBytes() {
+func (u *usage) countSentBytes(networks map[netip.Prefix]*allowance) {
 	const notableBytes = 256 << 10
-	for network, a := range t.networks {
+	for network, a := range networks {
 		if a.uncountedBytes.Load() >= notableBytes {
-			use := t.usage.current[network]
+			use := u.current[network]
 			use.FromSeedsBytes += a.uncountedBytes.Swap(0)
-			t.usage.current[network] = use
+			u.current[network] = use
 		}
 	}
 }
@@ -84,7 +84,7 @@ func (t *Tracker) answerPeers(s *session, m *wire.GetPeers) error {
 // peers returns the networks that stand out. Given a network, it returns only what is in that, members included.
 func (t *Tracker) peers(within netip.Prefix) wire.Peers {
 	t.mu.Lock()
-	t.countSentBytes()
+	t.usage.countSentBytes(t.networks)
 	answer := wire.Peers{Seconds: int(time.Since(t.usage.since).Seconds())}
 	uses := maps.Clone(t.usage.current)
 	for network, before := range t.usage.previous {

@@ -39,18 +39,18 @@ func number[T integer](c *codec, v *T) {
 }
 
 // bounded codes an integer from zero to most.
-func bounded[T integer](c *codec, v *T, most T) {
+func bounded[T integer](c *codec, v *T, limit T) {
 	number(c, v)
-	if c.decoding && *v > most {
+	if c.decoding && *v > limit {
 		*v = 0
 		c.fail()
 	}
 }
 
 // list codes at most most items, each of which takes at least one byte.
-func list[T any](c *codec, items *[]T, most int, item func(*codec, *T)) {
+func list[T any](c *codec, items *[]T, limit int, item func(*codec, *T)) {
 	n := len(*items)
-	bounded(c, &n, min(most, len(c.buf)))
+	bounded(c, &n, min(limit, len(c.buf)))
 	for i := 0; i < n && !c.failed; i++ {
 		if c.decoding {
 			*items = append(*items, *new(T))
@@ -91,9 +91,9 @@ func (c *codec) fixed(v []byte) {
 	}
 }
 
-func (c *codec) bytes(v *[]byte, most int) {
+func (c *codec) bytes(v *[]byte, limit int) {
 	n := len(*v)
-	bounded(c, &n, most)
+	bounded(c, &n, limit)
 	switch {
 	case !c.decoding:
 		c.buf = append(c.buf, *v...)
@@ -104,10 +104,10 @@ func (c *codec) bytes(v *[]byte, most int) {
 	}
 }
 
-func (c *codec) string(v *string, most int) {
+func (c *codec) string(v *string, limit int) {
 	if c.decoding {
 		var b []byte
-		c.bytes(&b, most)
+		c.bytes(&b, limit)
 		*v = string(b)
 		return
 	}
@@ -138,9 +138,9 @@ const MaxIndexes = 1 << 20
 // they rise.
 func (c *codec) indexes(v *[]uint32) { c.indexesUpTo(v, MaxIndexes) }
 
-func (c *codec) indexesUpTo(v *[]uint32, most int) {
+func (c *codec) indexesUpTo(v *[]uint32, limit int) {
 	var last uint32
-	list(c, v, most, func(c *codec, index *uint32) {
+	list(c, v, limit, func(c *codec, index *uint32) {
 		step := *index - last
 		number(c, &step)
 		last += step

@@ -48,7 +48,7 @@ const KindAttach Kind = 96
 const (
 	KindRegister Kind = 64 + iota
 	KindObserved
-	KindVerdict
+	KindReachability
 	KindCall
 	KindReply
 	KindKeepAlive
@@ -119,8 +119,8 @@ func (k Kind) message() Message {
 		return new(Register)
 	case KindObserved:
 		return new(Observed)
-	case KindVerdict:
-		return new(Verdict)
+	case KindReachability:
+		return new(Reachability)
 	case KindCall:
 		return new(Call)
 	case KindReply:

@@ -10,7 +10,7 @@ import "net/netip"
 //	Register  ------>
 //	          <------  Observed
 //	                   (dials the peer back)
-//	          <------  Verdict
+//	          <------  Reachability
 //	Call      ------>  Call  --------------->
 //	          <------  Reply <---------------  Reply
 //	KeepAlive ------>
@@ -22,16 +22,16 @@ import "net/netip"
 // Limits on the rendezvous protocol.
 const (
 	MaxRendezvousBytes = 16 << 10 // of one message's fields
-	MaxMirrors         = 2        // in one Verdict
+	MaxObservers       = 2        // in one Reachability
 )
 
-// Register asks for a Verdict, and to be sent calls.
+// Register asks for a Reachability, and to be sent calls.
 type Register struct {
 	Role Role
 	Port uint16 // where the peer hopes that it can be dialled
 
-	// Tested is the address in the Verdict of an earlier session. If that is
-	// still the one to try, a busy tracker may send no new Verdict.
+	// Tested is the address in the Reachability of an earlier session. If that is
+	// still the one to try, a busy tracker may send no new Reachability.
 	Tested netip.AddrPort
 }
 
@@ -54,21 +54,21 @@ func (*Observed) Kind() Kind { return KindObserved }
 
 func (m *Observed) fields(c *codec) { c.addrPort(&m.Addr) }
 
-// Verdict says whether a tracker could dial a peer. A slow dial may overturn an
+// Reachability says whether a tracker could dial a peer. A slow dial may overturn an
 // earlier no.
-type Verdict struct {
-	Dialable bool
-	Addr     netip.AddrPort // that was tried
-	Mirrors  []Peer         // dialable peers that can say where they see its packets come from
+type Reachability struct {
+	Dialable  bool
+	Addr      netip.AddrPort // that was tried
+	Observers []Peer         // dialable peers that can say where they see its packets come from
 }
 
 // Kind implements Message.
-func (*Verdict) Kind() Kind { return KindVerdict }
+func (*Reachability) Kind() Kind { return KindReachability }
 
-func (m *Verdict) fields(c *codec) {
+func (m *Reachability) fields(c *codec) {
 	c.bool(&m.Dialable)
 	c.addrPort(&m.Addr)
-	list(c, &m.Mirrors, MaxMirrors, (*codec).peer)
+	list(c, &m.Observers, MaxObservers, (*codec).peer)
 }
 
 // Way is how a caller proposes to get through.

@@ -74,7 +74,7 @@ func trackerMessages() []wire.Message {
 		&wire.GetStatus{},
 		&wire.Status{
 			Models: []wire.ModelStatus{{
-				Name: "big", Slices: 2, LeastCopies: 1, Bytes: 5, ByCopies: []int{0, 2}, AtRisk: 2, ReadyInS: 9,
+				Name: "big", Slices: 2, MinCopies: 1, Bytes: 5, ByCopies: []int{0, 2}, AtRisk: 2, ReadyInS: 9,
 				ByCause: []int{0, 0, 2}, Risks: []wire.Risk{{Index: 1, Copies: 1, Cause: wire.CauseNoRoom}},
 			}},
 			Peers: []wire.Census{{Role: "donor", Reach: "cone", Count: 1}},
@@ -90,7 +90,7 @@ func rendezvousMessages() []wire.Message {
 		&wire.Attach{Role: wire.Donor, Reach: wire.ReachCone, Port: 4100, CatalogVersion: 7},
 		&wire.Register{Role: wire.Donor, Port: 4100},
 		&wire.Observed{Addr: v4},
-		&wire.Verdict{Dialable: true, Addr: v6, Mirrors: []wire.Peer{{ID: wire.PeerID{1}}}},
+		&wire.Reachability{Dialable: true, Addr: v6, Observers: []wire.Peer{{ID: wire.PeerID{1}}}},
 		&wire.Call{Token: 1 << 63, Peer: wire.PeerID{1}, Way: wire.WayPunch},
 		&wire.Reply{Token: 1, Peer: wire.PeerID{2}, Accepted: true, Addr: v4},
 		&wire.KeepAlive{},

@@ -6,7 +6,7 @@ package wire
 //	member                            stand-in
 //	Attach             ------------>
 //	                   <------------  Catalog if newer, State, Observed
-//	                   <------------  Verdict, from a seed, if the member's reach is unknown
+//	                   <------------  Reachability, from a seed, if the member's reach is unknown
 //	Catalog if newer   ------------>
 //	Report             ------------>  at least every Heartbeat
 //	                   <------------  Catalog if newer, and State, if pinged

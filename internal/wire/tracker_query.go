@@ -63,26 +63,26 @@ type Sources struct {
 func (*Sources) Kind() Kind { return KindSources }
 
 func (m *Sources) fields(c *codec) {
-	var spelt []*Source       // only for decoding
-	var places map[PeerID]int // in that, counting from 1; only for encoding, and one list has no use for it
+	var listed []*Source         // only for decoding
+	var positions map[PeerID]int // in that, counting from 1; only for encoding, and one list has no use for it
 	if len(m.Lists) > 1 {
-		places = make(map[PeerID]int)
+		positions = make(map[PeerID]int)
 	}
 	list(c, &m.Lists, MaxLookupRefs, func(c *codec, sources *[]Source) {
 		list(c, sources, MaxNeighbours, func(c *codec, s *Source) {
-			place := places[s.ID]
-			bounded(c, &place, len(spelt))
-			if place == 0 {
+			position := positions[s.ID]
+			bounded(c, &position, len(listed))
+			if position == 0 {
 				c.source(s)
 				if c.decoding {
-					spelt = append(spelt, s)
-				} else if places != nil {
-					places[s.ID] = len(places) + 1
+					listed = append(listed, s)
+				} else if positions != nil {
+					positions[s.ID] = len(positions) + 1
 				}
 				return
 			}
 			if c.decoding {
-				*s = *spelt[place-1]
+				*s = *listed[position-1]
 			}
 			c.bool(&s.Whole)
 		})

@@ -74,11 +74,11 @@ type Census struct {
 
 // ModelStatus says how well a model is kept. Only donors' copies are counted.
 type ModelStatus struct {
-	Name        string `json:"name"`
-	Slices      int    `json:"slices"`
-	LeastCopies int    `json:"least_copies"`
-	Bytes       int64  `json:"bytes"`
-	ByCopies    []int  `json:"by_copies"` // how many slices have 0, 1, 2... copies
+	Name      string `json:"name"`
+	Slices    int    `json:"slices"`
+	MinCopies int    `json:"least_copies"`
+	Bytes     int64  `json:"bytes"`
+	ByCopies  []int  `json:"by_copies"` // how many slices have 0, 1, 2... copies
 
 	AtRisk  int    `json:"at_risk"`  // slices with fewer copies than promised
 	ByCause []int  `json:"by_cause"` // how many of those for each Cause
@@ -175,7 +175,7 @@ func (m *Status) fields(c *codec) {
 func (c *codec) modelStatus(m *ModelStatus) {
 	c.string(&m.Name, MaxNameBytes)
 	number(c, &m.Slices)
-	number(c, &m.LeastCopies)
+	number(c, &m.MinCopies)
 	number(c, &m.Bytes)
 	list(c, &m.ByCopies, MaxCopiesKept+1, number[int])
 	number(c, &m.AtRisk)

@@ -234,7 +234,7 @@ func (t *trial) hasEveryone(status *wire.Status) bool {
 	for _, census := range status.Peers {
 		peers += census.Count
 	}
-	return float64(peers) >= allShare*float64(t.peers) && len(status.Models) > 0 && status.Models[0].LeastCopies >= wire.Floor
+	return float64(peers) >= allShare*float64(t.peers) && len(status.Models) > 0 && status.Models[0].MinCopies >= wire.Floor
 }
 
 func (t *trial) measureAll(ctx context.Context) error {

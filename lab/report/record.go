@@ -20,7 +20,7 @@ type Record struct {
 	Turns       []Turn
 	Nodes       []Node // those that ever ran
 	Deaths      []Death
-	LeastCopies int
+	MinCopies int
 	Crashes     []string // the nodes that exited by themselves, and how
 	Marks       []Mark
 	Samples     []Sample

@@ -52,7 +52,7 @@ type Report struct {
 	SeedsServeAll  Seconds `json:"whole_downloads_from_seeds_seconds"`
 
 	RepairS     Spread  `json:"repair_s"`
-	LeastCopies int     `json:"least_copies"`
+	MinCopies int     `json:"least_copies"`
 	Deaths      []Death `json:"deaths"`
 	Events      []Mark  `json:"events"`
 
@@ -105,7 +105,7 @@ func New(rec *Record) *Report {
 		LoneMissS:  waitsOf(turns, func(w Waits) []float32 { return w.LoneS }),
 
 		RepairS:     SpreadOf(column(rec.Deaths, func(d Death) Seconds { return d.RepairS })),
-		LeastCopies: rec.LeastCopies,
+		MinCopies: rec.MinCopies,
 		Deaths:      append([]Death{}, rec.Deaths...),
 		Events:      append([]Mark{}, rec.Marks...),
 

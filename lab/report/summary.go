@@ -42,7 +42,7 @@ func (r *Report) remarks() []string {
 		fmt.Sprintf("seed share %.4f, seed repeats %.2f, tracker share %.4f, relay share %.4f, overfetch %.3f",
 			r.SeedShare, r.SeedRepeats, r.TrackerShare, r.RelayShare, r.Overfetch),
 		fmt.Sprintf("control %.2f MB a node; p99 upload of a volunteer %.2f GB", float64(r.ControlBytes)/1e6, float64(r.UploadedBytes99)/1e9),
-		fmt.Sprintf("%d donors died; least copies %d", len(r.Deaths), r.LeastCopies),
+		fmt.Sprintf("%d donors died; least copies %d", len(r.Deaths), r.MinCopies),
 		fmt.Sprintf("whole downloads for all chatters would take the seeds %.1f h", float64(r.SeedsServeAll)/3600),
 		fmt.Sprintf("slowest 1%% of turns, mean excess %v s: %s", r.Slowest.MeanExcessS, strings.Join(causes, ", ")),
 		fmt.Sprintf("all nodes together took %.0f µs of CPU for each chunk that they received", r.Host.ChunkUs),

@@ -47,7 +47,7 @@ func (s *swarm) conclude(ref *workload.Reference) {
 	}
 
 	repairs, least := s.census.Repairs()
-	rec.LeastCopies = least
+	rec.MinCopies = least
 	for _, l := range s.losses {
 		r := repairs[l.repair]
 		rec.Deaths = append(rec.Deaths, report.Death{

@@ -120,7 +120,7 @@ func (s *swarm) countedCopies() int {
 	if len(models) == 0 {
 		return 0
 	}
-	return models[0].LeastCopies
+	return models[0].MinCopies
 }
 
 // realCopies returns the fewest copies of any slice on the donors' disks.

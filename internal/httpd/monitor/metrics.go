@@ -126,7 +126,7 @@ func (s scrape) swarm(t *tracker.Tracker) {
 	for _, m := range status.Models {
 		model := label{"model", m.Name}
 		s.add("model_slices", "Slices in a model.", float64(m.Slices), model)
-		s.add("model_least_copies", "The number of copies that donors hold of a model's rarest slice.", float64(m.LeastCopies), model)
+		s.add("model_least_copies", "The number of copies that donors hold of a model's rarest slice.", float64(m.MinCopies), model)
 		for cause, count := range m.ByCause {
 			s.add("model_slices_at_risk", "Slices of which donors hold fewer than three copies.", float64(count),
 				model, label{"cause", wire.Cause(cause).String()})

@@ -172,7 +172,7 @@ func summariseModel(m catalog.Model, library *metadata.Store, status wire.Status
 		s.SafeSlices += count
 	}
 	switch {
-	case kept.LeastCopies >= wire.Floor:
+	case kept.MinCopies >= wire.Floor:
 		s.Safe = true
 		s.Verdict = "ready"
 	case kept.ReadyInS > 0:

@@ -19,7 +19,7 @@ func full(t *testing.T, n int) (*trackertest.Swarm, *manifest.Manifest, []*track
 	s := trackertest.New(t, 1)
 	donors := s.Donors(n, 50)
 	m := s.Publish("m", 5)
-	if status := s.AwaitRest(s.Trackers[0], n, 1); status.Models[0].LeastCopies != n {
+	if status := s.AwaitRest(s.Trackers[0], n, 1); status.Models[0].MinCopies != n {
 		t.Fatalf("status is %+v", status)
 	}
 	s.Trackers[0].Stop() // A running tracker would undo the evictions.

@@ -34,7 +34,7 @@ func TestPublishingAWithdrawnModelAgainMovesNoBytes(t *testing.T) {
 	s.Await("the copies count again", func() bool {
 		usedBytes, _ := d.Store.Usage()
 		models := s.Trackers[0].Tracker.Status().Models
-		return usedBytes == m.Bytes() && len(d.Metadata.Retired()) == 0 && len(models) == 1 && models[0].LeastCopies == 1
+		return usedBytes == m.Bytes() && len(d.Metadata.Retired()) == 0 && len(models) == 1 && models[0].MinCopies == 1
 	})
 	if received := d.Exchange.Stats().ReceivedBytes; received > 0 {
 		t.Errorf("it fetched %d bytes again", received)

@@ -197,12 +197,12 @@ func (b *Broker) passReply(from *Member, r *wire.Reply) {
 }
 
 // mirrors draws a few members that can be dialled over UDP. The lock must be held.
-func (b *Broker) mirrors() []wire.Peer {
+func (b *Broker) observers() []wire.Peer {
 	const maxLooks = 32
 	var peers []wire.Peer
 	n := len(b.dialable)
 	start := rand.IntN(max(n, 1))
-	for i := 0; i < min(n, maxLooks) && len(peers) < wire.MaxMirrors; i++ {
+	for i := 0; i < min(n, maxLooks) && len(peers) < wire.MaxObservers; i++ {
 		if m := b.dialable[(start+i)%n]; m.overUDP && m.inTouch() {
 			addrs := []string{m.dialAddr().String()}
 			peers = append(peers, wire.Peer{ID: m.id, Role: m.registered.Role, Reach: wire.ReachDialable, Addrs: addrs})

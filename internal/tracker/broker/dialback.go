@@ -9,9 +9,9 @@ import (
 )
 
 const (
-	// verdictWait is how long a dial-back may take before the peer is told that it
+	// dialBackWait is how long a dial-back may take before the peer is told that it
 	// failed. The dial goes on, and if it works after all the peer is told that too.
-	verdictWait = 1500 * time.Millisecond
+	dialBackWait = 1500 * time.Millisecond
 
 	// maxDialBacks bounds the descriptors spent on dial-backs. Further ones wait.
 	maxDialBacks = 4000
@@ -56,25 +56,25 @@ func (b *Broker) dialBack(ctx context.Context, m *Member, addr netip.AddrPort) {
 	go func() { result <- b.host.CanDial(ctx, m.id, addr) }()
 	select {
 	case dialable := <-result:
-		b.sendVerdict(ctx, m, addr, dialable)
-	case <-time.After(verdictWait):
-		b.sendVerdict(ctx, m, addr, false)
+		b.sendReachability(ctx, m, addr, dialable)
+	case <-time.After(dialBackWait):
+		b.sendReachability(ctx, m, addr, false)
 		if <-result {
-			b.sendVerdict(ctx, m, addr, true)
+			b.sendReachability(ctx, m, addr, true)
 		}
 	}
 }
 
-func (b *Broker) sendVerdict(ctx context.Context, m *Member, addr netip.AddrPort, dialable bool) {
+func (b *Broker) sendReachability(ctx context.Context, m *Member, addr netip.AddrPort, dialable bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if ctx.Err() != nil {
 		return // a newer test has begun, or m has left
 	}
 	b.setDialable(m, dialable)
-	v := &wire.Verdict{Dialable: dialable, Addr: addr}
+	v := &wire.Reachability{Dialable: dialable, Addr: addr}
 	if !dialable {
-		v.Mirrors = b.mirrors()
+		v.Observers = b.observers()
 	}
 	m.send(v)
 }

@@ -23,7 +23,7 @@ type candidate struct {
 	whole       bool
 	unreachable bool // it has no direct path to the asker
 	time        float64
-	turn        int // how many of its own network finished ahead of it
+	networkRank int // how many of its own network finished ahead of it
 }
 
 func (x *Index) newDraw(asker *Peer, weight func(*Peer) float64) draw {
@@ -138,8 +138,8 @@ func (d *draw) rank() []candidate {
 	all := d.x.sorter.sort(d.x.candidates)
 	pass, networks := d.x.newPass(), 0
 	for i := range all {
-		all[i].turn = all[i].peer.subnet.meet(pass)
-		if all[i].turn == 0 {
+		all[i].networkRank = all[i].peer.subnet.meet(pass)
+		if all[i].networkRank == 0 {
 			networks++
 		}
 	}
@@ -147,7 +147,7 @@ func (d *draw) rank() []candidate {
 		return all
 	}
 	if networks >= SpreadNetworks {
-		all = slices.DeleteFunc(all, func(c candidate) bool { return c.turn >= PerNetwork })
+		all = slices.DeleteFunc(all, func(c candidate) bool { return c.networkRank >= PerNetwork })
 	}
 	return d.x.sorter.sort(all)
 }

@@ -21,15 +21,15 @@ import (
 type Index struct {
 	rng *rand.Rand
 
-	models     []*Model
-	peers      map[wire.PeerID]*Peer
-	donors     []*Peer
-	volunteers []*Peer // donors and chatters
-	seeds      []*Peer // all that say they are
-	roll       roll
+	models       []*Model
+	peers        map[wire.PeerID]*Peer
+	donors       []*Peer
+	volunteers   []*Peer // donors and chatters
+	seeds        []*Peer // all that say they are
+	chatterTable chatterTable
 
 	operatorSeeds []wire.PeerID
-	subnets       map[netip.Prefix]*subnet
+	subnets       subnetTable
 	uplinks       logMean // of the subnets' own means
 	typicalUplink float64 // zero while none is known
 
@@ -55,7 +55,7 @@ func New(rng *rand.Rand) *Index {
 		inviteHolders: make(map[Invite]*Peer),
 		counted:       newPool(countedPool),
 		uncounted:     newPool(uncountedPool),
-		subnets:       make(map[netip.Prefix]*subnet),
+		subnets:       make(subnetTable),
 	}
 }
 
@@ -75,14 +75,14 @@ type Model struct {
 	Bytes  int64
 	OnWeb  bool // a web server has it, in place of the seeds
 
-	id      manifest.ModelID
-	roll    *roll                      // the index's
-	ballots map[netip.Prefix][]*ballot // oldest first
-	reached []votes                    // for any slice of each layer; the dense ones come first
-	profile popularity.Profile         // counted in reached, and in each slice's votes
-	hot     []wire.Demand
-	hotAt   time.Time // when hot was worked out
-	usedAt  time.Time // when a chat last used a slice for the first time
+	id           manifest.ModelID
+	chatterTable *chatterTable              // the index's
+	ballots      map[netip.Prefix][]*ballot // oldest first
+	reached      []votes                    // for any slice of each layer; the dense ones come first
+	profile      popularity.Profile         // counted in reached, and in each slice's votes
+	hot          []wire.Demand
+	hotAt        time.Time // when hot was worked out
+	usedAt       time.Time // when a chat last used a slice for the first time
 }
 
 // Models returns the indexed models. The caller must not change the list.
@@ -95,7 +95,7 @@ func (x *Index) SetModels(layouts ...Layout) {
 	for i, layout := range layouts {
 		next[i] = x.model(layout.ID())
 		if next[i] == nil {
-			next[i] = newModel(layout, &x.roll)
+			next[i] = newModel(layout, &x.chatterTable)
 		}
 	}
 	for _, m := range x.models {
@@ -106,14 +106,14 @@ func (x *Index) SetModels(layouts ...Layout) {
 	x.models = next
 }
 
-func newModel(layout Layout, roll *roll) *Model {
+func newModel(layout Layout, chatterTable *chatterTable) *Model {
 	m := &Model{
-		Layout:  layout,
-		Slices:  make([]Slice, layout.Len()),
-		id:      layout.ID(),
-		roll:    roll,
-		ballots: make(map[netip.Prefix][]*ballot),
-		reached: make([]votes, 1+layout.Layers()),
+		Layout:       layout,
+		Slices:       make([]Slice, layout.Len()),
+		id:           layout.ID(),
+		chatterTable: chatterTable,
+		ballots:      make(map[netip.Prefix][]*ballot),
+		reached:      make([]votes, 1+layout.Layers()),
 	}
 	for i := range m.Slices {
 		m.Slices[i] = Slice{model: m, index: uint32(i), layer: int32(1 + layout.Layer(i)), bytes: int64(layout.Slice(i).Bytes)}
@@ -129,7 +129,7 @@ func (x *Index) withdraw(m *Model) {
 	}
 	for i := range m.Slices {
 		for _, number := range m.Slices[i].chatters {
-			x.roll.release(number)
+			x.chatterTable.release(number)
 		}
 		m.Slices[i].chatters = nil
 	}

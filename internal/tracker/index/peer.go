@@ -127,7 +127,7 @@ func (x *Index) Join(self wire.Peer, network netip.Prefix) *Peer {
 	if old := x.peers[self.ID]; old != nil {
 		x.Leave(old)
 	}
-	p := &Peer{Peer: self, Network: network, subnet: x.joinSubnet(network)}
+	p := &Peer{Peer: self, Network: network, subnet: x.subnets.join(network)}
 	x.peers[p.ID] = p
 	if p.Role == wire.Donor {
 		x.donors = append(x.donors, p)
@@ -157,7 +157,7 @@ func (x *Index) Leave(p *Peer) {
 	}
 	p.inventories = nil
 	x.setUplink(p, 0)
-	x.leaveSubnet(p)
+	x.subnets.leave(p)
 	delete(x.peers, p.ID)
 	if p.Role == wire.Donor {
 		x.donors = swapRemove(x.donors, p)

@@ -37,7 +37,7 @@ type sums struct {
 	spread   int32 // copies, but at most PerNetwork in each network
 	dialable int32 // copies on donors that can be dialled
 	incoming int32 // fresh tasks to fetch the slice
-	most     int32 // the most copies that there have been at once
+	peak     int32 // the most copies that there have been at once
 }
 
 // Counted returns the pool whose copies count toward the floor.
@@ -67,8 +67,8 @@ func (pool *Pool) Incoming(s *Slice) int { return int(s.sums[pool.id].incoming) 
 // Dialable returns the number of the pool's copies of s that are on donors which can be dialled.
 func (pool *Pool) Dialable(s *Slice) int { return int(s.sums[pool.id].dialable) }
 
-// MostCopies returns the most copies of s that the pool has had at once.
-func (pool *Pool) MostCopies(s *Slice) int { return int(s.sums[pool.id].most) }
+// PeakCopies returns the most copies of s that the pool has had at once.
+func (pool *Pool) PeakCopies(s *Slice) int { return int(s.sums[pool.id].peak) }
 
 // Tasks yields the pool's tasks for s that are not overdue.
 func (pool *Pool) Tasks(s *Slice) iter.Seq[*Task] {
@@ -184,7 +184,7 @@ func (p *Peer) countInPool(change int32) {
 func (s *Slice) count(p *Peer, change int32) {
 	sums := &s.sums[p.pool.id]
 	sums.copies += change
-	sums.most = max(sums.most, sums.copies)
+	sums.peak = max(sums.peak, sums.copies)
 	if p.Reach == wire.ReachDialable {
 		sums.dialable += change
 	}

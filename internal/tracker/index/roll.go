@@ -4,13 +4,13 @@ package index
 // between them, and as pointers those would be most of what the garbage collector has to follow.
 //
 // A number is used again once its chatter has left, and has been swept out of every list.
-type roll struct {
+type chatterTable struct {
 	peers []*Peer
 	free  []uint32
 }
 
 // hold notes one more use of p's number, and returns it.
-func (r *roll) hold(p *Peer) uint32 {
+func (r *chatterTable) hold(p *Peer) uint32 {
 	p.listings++
 	if p.listings > 1 {
 		return p.number
@@ -25,7 +25,7 @@ func (r *roll) hold(p *Peer) uint32 {
 }
 
 // release undoes hold.
-func (r *roll) release(number uint32) {
+func (r *chatterTable) release(number uint32) {
 	p := r.peers[number]
 	p.listings--
 	if p.listings == 0 {
@@ -57,5 +57,5 @@ func (s *Slice) chatterList() peerList {
 	if len(s.chatters) == 0 {
 		return peerList{}
 	}
-	return peerList{s.model.roll.peers, s.chatters}
+	return peerList{s.model.chatterTable.peers, s.chatters}
 }

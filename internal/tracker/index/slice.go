@@ -57,10 +57,10 @@ func (s *Slice) Trials() int { return int(s.trials) }
 func (x *Index) Copies(s *Slice) int { return x.counted.Copies(s) }
 
 // Volunteers returns how many donors and chatters could send s, up to most.
-func (s *Slice) Volunteers(most int) (n int) {
+func (s *Slice) Volunteers(limit int) (n int) {
 	for _, holders := range [...]peerList{{peers: s.donors}, s.chatterList()} {
 		for i := range holders.len() {
-			if n == most {
+			if n == limit {
 				return n
 			}
 			if holders.at(i).serves() {
@@ -74,7 +74,7 @@ func (s *Slice) Volunteers(most int) (n int) {
 func (s *Slice) addHolder(p *Peer) {
 	s.noteWhole(p, true)
 	if p.Role == wire.Chatter {
-		s.chatters = append(s.chatters, s.model.roll.hold(p))
+		s.chatters = append(s.chatters, s.model.chatterTable.hold(p))
 	}
 	if p.Role == wire.Donor {
 		s.donors = append(s.donors, p)
@@ -94,7 +94,7 @@ func (s *Slice) removeHolder(p *Peer) {
 		s.donors = swapRemove(s.donors, p)
 	case p.Role == wire.Chatter && !p.gone:
 		s.chatters = swapRemove(s.chatters, p.number)
-		s.model.roll.release(p.number)
+		s.model.chatterTable.release(p.number)
 	case p.Role == wire.Chatter:
 		s.departed++
 		if 4*s.departed > len(s.chatters) {
@@ -105,10 +105,10 @@ func (s *Slice) removeHolder(p *Peer) {
 
 // sweep takes the chatters that have left out of the list.
 func (s *Slice) sweep() {
-	roll, kept := s.model.roll, s.chatters[:0]
+	chatterTable, kept := s.model.chatterTable, s.chatters[:0]
 	for _, number := range s.chatters {
-		if roll.peers[number].gone {
-			roll.release(number)
+		if chatterTable.peers[number].gone {
+			chatterTable.release(number)
 		} else {
 			kept = append(kept, number)
 		}

@@ -16,9 +16,9 @@ type sorter struct {
 
 // These are the widths of a key's fields, after one bit for being unreachable.
 const (
-	turnBits  = 12
-	timeBits  = 31 // those of a positive float32, which sort as the number does
-	placeBits = 20
+	networkRankBits = 12
+	timeBits        = 31 // those of a positive float32, which sort as the number does
+	placeBits       = 20
 )
 
 // sort sorts all in place, and returns it.
@@ -27,9 +27,9 @@ func (s *sorter) sort(all []candidate) []candidate {
 	s.keys = s.keys[:0]
 	for place := range all {
 		c := &all[place]
-		key := uint64(min(c.turn, 1<<turnBits-1))
+		key := uint64(min(c.networkRank, 1<<networkRankBits-1))
 		if c.unreachable {
-			key |= 1 << turnBits
+			key |= 1 << networkRankBits
 		}
 		key = key<<timeBits | uint64(math.Float32bits(float32(c.time)))
 		s.keys = append(s.keys, key<<placeBits|uint64(place))

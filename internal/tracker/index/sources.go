@@ -72,7 +72,7 @@ func (x *Index) seedSources(asker *Peer, s *Slice) (seeds []wire.Source) {
 func (x *Index) addFetcher(s *Slice, p *Peer, now time.Time) {
 	s.fetchers = slices.DeleteFunc(s.fetchers, func(f fetcher) bool { return f.peer == p || !f.current(now) })
 	if len(s.fetchers) == keptFetchers {
-		i := x.mostDispensable(s.fetchers)
+		i := mostDispensable(s.fetchers, x.newPass())
 		s.fetchers = slices.Delete(s.fetchers, i, i+1)
 	}
 	s.fetchers = append(s.fetchers, fetcher{p, now, p.Holds(s)})
@@ -88,8 +88,8 @@ func (s *Slice) noteWhole(p *Peer, whole bool) {
 }
 
 // mostDispensable returns the place of the oldest fetcher in the network that has most.
-func (x *Index) mostDispensable(fetchers []fetcher) (place int) {
-	pass, most := x.newPass(), 0
+func mostDispensable(fetchers []fetcher, pass uint64) (place int) {
+	most := 0
 	for i, f := range slices.Backward(fetchers) {
 		if newer := f.peer.subnet.meet(pass); newer >= most {
 			place, most = i, newer

@@ -28,19 +28,22 @@ func (x *Index) newPass() uint64 {
 	return x.passes
 }
 
-func (x *Index) joinSubnet(network netip.Prefix) *subnet {
-	n := x.subnets[network]
+// A subnetTable has an entry for each network that has a live peer.
+type subnetTable map[netip.Prefix]*subnet
+
+func (table subnetTable) join(network netip.Prefix) *subnet {
+	n := table[network]
 	if n == nil {
 		n = new(subnet)
-		x.subnets[network] = n
+		table[network] = n
 	}
 	n.peers++
 	return n
 }
 
-func (x *Index) leaveSubnet(p *Peer) {
+func (table subnetTable) leave(p *Peer) {
 	p.subnet.peers--
 	if p.subnet.peers == 0 {
-		delete(x.subnets, p.Network)
+		delete(table, p.Network)
 	}
 }

@@ -85,7 +85,7 @@ func (t *Task) tally(change int) {
 }
 
 // giveUpOn stops planning on t.
-func (x *Index) giveUpOn(t *Task) {
+func (t *Task) giveUpOn() {
 	if !t.Overdue {
 		t.Overdue = true
 		t.Slice.tasks = swapRemove(t.Slice.tasks, t)
@@ -95,28 +95,28 @@ func (x *Index) giveUpOn(t *Task) {
 
 // AbandonExtras stops planning on the counted copies of s that were ordered as extras. They wait
 // behind every chat, and s can no longer afford that.
-func (x *Index) AbandonExtras(s *Slice) {
-	x.giveUpOnTasks(s, func(t *Task) bool {
+func (s *Slice) AbandonExtras() {
+	s.giveUpOnTasks(func(t *Task) bool {
 		extraCopy := t.Class == wire.ClassExtra && !t.Evict
 		return extraCopy && !t.Foreign && t.Donor.Counted()
 	})
 }
 
 // DistrustForeign stops planning on the copies of s that another tracker is said to have ordered.
-func (x *Index) DistrustForeign(s *Slice) {
-	x.giveUpOnTasks(s, func(t *Task) bool { return t.Foreign })
+func (s *Slice) DistrustForeign() {
+	s.giveUpOnTasks(func(t *Task) bool { return t.Foreign })
 }
 
-func (x *Index) giveUpOnTasks(s *Slice, which func(*Task) bool) {
+func (s *Slice) giveUpOnTasks(which func(*Task) bool) {
 	for i := len(s.tasks) - 1; i >= 0; i-- {
 		if t := s.tasks[i]; which(t) {
-			x.giveUpOn(t)
+			t.giveUpOn()
 		}
 	}
 }
 
 func (x *Index) end(t *Task) {
-	x.giveUpOn(t)
+	t.giveUpOn()
 	t.Donor.tasks = swapRemove(t.Donor.tasks, t)
 	x.tasks--
 }
@@ -148,7 +148,7 @@ func (x *Index) ageTasks(now time.Time) {
 		x.endTasks(p, func(t *Task) bool {
 			age := now.Sub(t.began)
 			if age >= Patience || (t.Class == wire.ClassRepair && age >= RepairPatience) || (t.Evict && age >= EvictPatience) {
-				x.giveUpOn(t)
+				t.giveUpOn()
 			}
 			return age >= taskLifetime
 		})

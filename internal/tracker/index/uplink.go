@@ -52,12 +52,12 @@ func (x *Index) Uplink(p *Peer) float64 {
 // spareUplink is the weight of a source. Load is seconds old and a chat's
 // requests go ahead of others, so even a full uplink keeps some weight.
 func (x *Index) spareUplink(p *Peer) float64 {
-	const leastSpare = 0.1
+	const minSpare = 0.1
 	if p.UpBytesPerS == 0 {
 		// It deserves a try. But if it is named again and again, and has still
 		// sent nothing, then it cannot or will not.
 		const tries = 16
 		return 0.5 / (1 + math.Pow(float64(p.named)/tries, 2))
 	}
-	return x.Uplink(p) * max(1-p.Load, leastSpare)
+	return x.Uplink(p) * max(1-p.Load, minSpare)
 }

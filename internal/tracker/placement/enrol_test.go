@@ -59,8 +59,8 @@ func TestStrangersThatSitOnOrdersDelayNoEnrolledDonor(t *testing.T) {
 			}
 		}
 	}
-	if status := w.status(0); status.LeastCopies != wire.Floor {
-		t.Errorf("the least copies are %d (%s)", status.LeastCopies, status.Why())
+	if status := w.status(0); status.MinCopies != wire.Floor {
+		t.Errorf("the least copies are %d (%s)", status.MinCopies, status.Why())
 	}
 }
 
@@ -76,8 +76,8 @@ func TestOthersGetCopiesWhileTheFloorIsUnmet(t *testing.T) {
 			t.Errorf("a donor that is not enrolled has %d slices of %d", p.Claims(), m.Slices)
 		}
 	}
-	if status := w.status(0); status.LeastCopies != 1 || status.ByCause[wire.CauseFewDonors] != m.Slices {
-		t.Errorf("the least copies are %d (%s)", status.LeastCopies, status.Why())
+	if status := w.status(0); status.MinCopies != 1 || status.ByCause[wire.CauseFewDonors] != m.Slices {
+		t.Errorf("the least copies are %d (%s)", status.MinCopies, status.Why())
 	}
 }
 
@@ -104,7 +104,7 @@ func TestAnInviteCountsOnceAndUntilItIsRevoked(t *testing.T) {
 	w.settle()
 	wantCopies := func(when string, want int) {
 		t.Helper()
-		if got := w.status(0).LeastCopies; got != want {
+		if got := w.status(0).MinCopies; got != want {
 			t.Errorf("%s, there are %d copies; want %d", when, got, want)
 		}
 	}

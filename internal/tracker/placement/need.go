@@ -23,10 +23,10 @@ func (r *round) survey() {
 		for i := range m.Slices {
 			s := &m.Slices[i]
 			if r.lostCopy(s) {
-				r.x.AbandonExtras(s)
+				s.AbandonExtras()
 			}
 			if r.pool.Copies(s) < r.floor && r.foreign.waitedTooLong(r.pool, s, r.now) {
-				r.x.DistrustForeign(s)
+				s.DistrustForeign()
 			}
 			r.surplus.mostCopies = max(r.surplus.mostCopies, r.pool.Copies(s))
 			if priority, wanted := r.priority(s); wanted {

@@ -214,8 +214,8 @@ func (r *round) place(s *index.Slice, level int) outcome {
 	// A copy below the Floor is a repair, which is sure of a share of any uplink.
 	// Two kinds are not, since the seed has the slice and chats need the uplinks:
 	// its very first copy, and while chats are using it, all of its first spread.
-	spreading := r.pool.MostCopies(s) < r.floor && r.x.Seeded(s) && s.InUse(r.now)
-	if level < r.floor && !spreading && (!task.FromSeed || r.pool.MostCopies(s) > 0) {
+	spreading := r.pool.PeakCopies(s) < r.floor && r.x.Seeded(s) && s.InUse(r.now)
+	if level < r.floor && !spreading && (!task.FromSeed || r.pool.PeakCopies(s) > 0) {
 		task.Class = wire.ClassRepair
 	}
 

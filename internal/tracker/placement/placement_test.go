@@ -33,7 +33,7 @@ func TestCopiesAreEvenAndNoneIsWasted(t *testing.T) {
 			for n, count := range status.ByCopies {
 				copies += n * count
 			}
-			if status.LeastCopies != c.least || len(status.ByCopies)-1 != c.most || orders != copies {
+			if status.MinCopies != c.least || len(status.ByCopies)-1 != c.most || orders != copies {
 				t.Errorf("%d orders made slices by copies %v; want %d to %d copies", orders, status.ByCopies, c.least, c.most)
 			}
 		})
@@ -93,7 +93,7 @@ func TestSeedSendsEachSliceOnceAndWantedOnesFirst(t *testing.T) {
 		}
 	}
 	fromSeed := 0
-	for orders := first; w.status(0).LeastCopies < wire.Floor; orders = w.plan() {
+	for orders := first; w.status(0).MinCopies < wire.Floor; orders = w.plan() {
 		for _, o := range orders {
 			if len(o.Slice.Donors()) == 0 {
 				fromSeed++
@@ -118,7 +118,7 @@ func TestExtraCopiesArePacedAndFollowDemand(t *testing.T) {
 		w.obey(w.plan())
 		w.pass(time.Second)
 	}
-	if status := w.status(0); status.LeastCopies != 5 || status.ByCopies[5] < 90 {
+	if status := w.status(0); status.MinCopies != 5 || status.ByCopies[5] < 90 {
 		t.Errorf("after a minute, slices by copies are %v; want the headroom and little more", status.ByCopies)
 	}
 	w.settle()
@@ -139,7 +139,7 @@ func TestLazyDonorDelaysARepairOnlySoLong(t *testing.T) {
 
 	ignored := w.plan()
 	w.pass(index.RepairPatience - time.Second)
-	if len(ignored) != 1 || ignored[0].Class != wire.ClassRepair || len(w.plan()) != 0 || w.status(0).LeastCopies != 2 {
+	if len(ignored) != 1 || ignored[0].Class != wire.ClassRepair || len(w.plan()) != 0 || w.status(0).MinCopies != 2 {
 		t.Fatalf("orders are %+v; want one repair, which counts for planning only", ignored)
 	}
 	w.pass(time.Second)
@@ -192,7 +192,7 @@ func TestStatusNamesWantOfRoom(t *testing.T) {
 	w.donors(5, 4, dialable)
 	w.publish(10)
 	w.settle()
-	if got := w.status(0); got.LeastCopies != 2 || got.ByCause[wire.CauseNoRoom] != 10 {
+	if got := w.status(0); got.MinCopies != 2 || got.ByCause[wire.CauseNoRoom] != 10 {
 		t.Errorf("status is %+v", got)
 	}
 }
@@ -206,7 +206,7 @@ func TestCopiesSpreadOverNetworks(t *testing.T) {
 	w.donor(100, dialable, 2)
 	w.donor(100, dialable, 3)
 	w.publish(50)
-	if orders := w.settle(); orders != 4*50 || w.status(0).LeastCopies != 4 {
+	if orders := w.settle(); orders != 4*50 || w.status(0).MinCopies != 4 {
 		t.Errorf("%d orders made %v; want two copies in the crowded network, and one in each other", orders, w.status(0).ByCopies)
 	}
 }
@@ -245,7 +245,7 @@ func TestFloorIsMetOnNearlyFullDisks(t *testing.T) {
 		w.Leave(w.seed)
 		w.Leave(donors[seed%6])
 		w.settle()
-		if status := w.status(0); status.LeastCopies < wire.Floor {
+		if status := w.status(0); status.MinCopies < wire.Floor {
 			t.Errorf("seed %d: slices by copies are %v, with room for 3.3", seed, status.ByCopies)
 		}
 	}
@@ -260,7 +260,7 @@ func TestSurplusMakesWayForANewModel(t *testing.T) {
 	w.publish(200)
 	w.settle()
 	for model := range 2 {
-		if status := w.status(model); status.LeastCopies < 4 {
+		if status := w.status(model); status.MinCopies < 4 {
 			t.Errorf("model %d has slices by copies %v, with room for 4.7", model, status.ByCopies)
 		}
 	}
@@ -318,7 +318,7 @@ func TestRepairsGoToDonorsThatReachEveryHolder(t *testing.T) {
 			w.obey(orders)
 			w.pass(time.Second)
 		}
-		if least := w.status(0).LeastCopies; least < wire.Floor {
+		if least := w.status(0).MinCopies; least < wire.Floor {
 			t.Fatalf("a slice still has %d copies", least)
 		}
 		w.donors(1, 80, donors[dead].Reach)
@@ -369,7 +369,7 @@ func TestRoomOnASlicesOwnHoldersIsNotWasted(t *testing.T) {
 		w.tell(p, wire.News{Model: m.Name, Held: held})
 	}
 	w.settle()
-	if w.status(0).LeastCopies != 4 {
+	if w.status(0).MinCopies != 4 {
 		t.Errorf("slices by copies: %v", w.status(0).ByCopies)
 	}
 }

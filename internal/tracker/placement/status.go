@@ -13,8 +13,8 @@ func Count(x *index.Index, m *index.Model) wire.ModelStatus {
 	status := wire.ModelStatus{Slices: len(m.Slices), Bytes: m.Bytes}
 	for i := range m.Slices {
 		copies := x.Copies(&m.Slices[i])
-		if i == 0 || copies < status.LeastCopies {
-			status.LeastCopies = copies
+		if i == 0 || copies < status.MinCopies {
+			status.MinCopies = copies
 		}
 		for copies = min(copies, wire.MaxCopiesKept); len(status.ByCopies) <= copies; {
 			status.ByCopies = append(status.ByCopies, 0)

@@ -105,13 +105,13 @@ func (r *round) choose(s *index.Slice, class wire.Class, level int) (chosen *tak
 
 // lostCopy reports whether s has fallen below the Floor, rather than not yet reached it.
 func (r *round) lostCopy(s *index.Slice) bool {
-	return r.pool.Copies(s) < r.floor && r.pool.MostCopies(s) >= r.floor
+	return r.pool.Copies(s) < r.floor && r.pool.PeakCopies(s) >= r.floor
 }
 
 // chooseRoom leaves the reserves to a model's first spread only as a last resort.
 // It would fill the best donors first, and those are the ones that repairs need.
 func (r *round) chooseRoom(s *index.Slice, class wire.Class, level int, onlyDialable bool) (chosen *taker, full bool) {
-	v := vacancy{onlyDialable: onlyDialable, inReserve: level < r.floor && r.pool.MostCopies(s) >= r.floor}
+	v := vacancy{onlyDialable: onlyDialable, inReserve: level < r.floor && r.pool.PeakCopies(s) >= r.floor}
 	chosen, full = r.chooseAmong(s, class, v)
 	if full && level < r.floor && !v.inReserve {
 		v.inReserve = true

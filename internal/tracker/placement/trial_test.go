@@ -49,7 +49,7 @@ func TestNewSwarmFillsBesideNewcomersThatSitOnTheirTrials(t *testing.T) {
 		}
 		w.second(liars[0])
 	}
-	if status := w.status(0); status.LeastCopies < wire.Floor {
+	if status := w.status(0); status.MinCopies < wire.Floor {
 		t.Errorf("after 10 s, slices by copies are %v", status.ByCopies)
 	}
 }

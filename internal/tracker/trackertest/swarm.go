@@ -122,7 +122,7 @@ func (s *Swarm) AwaitRest(tracker *Node, donors, models int) (status wire.Status
 		status = tracker.Tracker.Status()
 		placed := 0
 		for _, m := range status.Models {
-			placed += min(m.LeastCopies, 1)
+			placed += min(m.MinCopies, 1)
 		}
 		return status.AtRest && status.Donors == donors && placed == models
 	})

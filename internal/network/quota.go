@@ -29,31 +29,31 @@ func shareFor(role wire.Role) float64 {
 // and nobody is evicted, yet a subnet that holds none gets in for as long as one is free.
 //
 // Its owner's lock guards it.
-type places struct {
-	most     int
+type subnetQuota struct {
+	capacity int
 	share    float64
 	taken    int
 	bySubnet tally
 }
 
-func newPlaces(most int, share float64) *places {
-	return &places{most: most, share: share, bySubnet: make(tally)}
+func newSubnetQuota(capacity int, share float64) *subnetQuota {
+	return &subnetQuota{capacity: capacity, share: share, bySubnet: make(tally)}
 }
 
 // limit returns how many places a subnet may hold now.
-func (p *places) limit() int { return int(math.Ceil(p.share * float64(p.most-p.taken))) }
+func (p *subnetQuota) limit() int { return int(math.Ceil(p.share * float64(p.capacity-p.taken))) }
 
-// hasRoomFor reports whether a peer at ip may take a place. Whoever runs a swarm on
+// accepts reports whether a peer at ip may take a place. Whoever runs a swarm on
 // one machine is not attacking it, so localhost may take them all.
-func (p *places) hasRoomFor(ip netip.Addr) bool {
+func (p *subnetQuota) accepts(ip netip.Addr) bool {
 	if isLocalhost(ip) {
-		return p.taken < p.most
+		return p.taken < p.capacity
 	}
 	return p.bySubnet[SubnetOf(ip)] < p.limit()
 }
 
 // add counts places as taken by a peer at ip, or with a negative change as given back.
-func (p *places) add(ip netip.Addr, change int) {
+func (p *subnetQuota) add(ip netip.Addr, change int) {
 	p.taken += change
 	p.bySubnet.add(SubnetOf(ip), change)
 }

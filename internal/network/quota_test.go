@@ -15,14 +15,14 @@ func inSubnet(n, host int) netip.Addr {
 
 // The figures here are those that SECURITY.md states.
 func TestGreedySubnetsLeavePlacesFree(t *testing.T) {
-	p := newPlaces(volunteerConns, usualShare)
+	p := newSubnetQuota(volunteerConns, usualShare)
 	wantFree := map[int]int{1: 80, 4: 40, 16: 1, 17: 0}
 	for n := 1; n <= 17; n++ {
-		for p.hasRoomFor(inSubnet(n, p.taken)) {
+		for p.accepts(inSubnet(n, p.taken)) {
 			p.add(inSubnet(n, p.taken), +1)
 		}
-		if want, stated := wantFree[n]; stated && p.most-p.taken != want {
-			t.Errorf("%d greedy subnets leave %d places free, want %d", n, p.most-p.taken, want)
+		if want, stated := wantFree[n]; stated && p.capacity-p.taken != want {
+			t.Errorf("%d greedy subnets leave %d places free, want %d", n, p.capacity-p.taken, want)
 		}
 	}
 }
