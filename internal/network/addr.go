@@ -10,7 +10,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// maxLocalAddrs is how many of its interfaces' addresses a node tells others of.
+// maxLocalAddrs is how many of its own interface addresses a node advertises to other peers.
 const maxLocalAddrs = 4
 
 func localhost() netip.Addr { return netip.AddrFrom4([4]byte{127, 0, 0, 1}) }
@@ -50,7 +50,8 @@ func resolve(ctx context.Context, addr string) ([]netip.AddrPort, error) {
 func (h *Host) localIPs() []netip.Addr {
 	ips := []netip.Addr{h.sockets.Addr().Addr()}
 	if ips[0].IsUnspecified() {
-		addrs, _ := net.InterfaceAddrs() // if the system will not say, we know of none
+		// If the system cannot list its interfaces, the node goes on without their addresses.
+		addrs, _ := net.InterfaceAddrs()
 		for _, addr := range addrs {
 			if prefix, err := netip.ParsePrefix(addr.String()); err == nil {
 				ips = append(ips, prefix.Addr())
@@ -60,7 +61,7 @@ func (h *Host) localIPs() []netip.Addr {
 	return slices.DeleteFunc(ips, func(ip netip.Addr) bool { return !ip.IsGlobalUnicast() })
 }
 
-// localAddrs returns a few of localIPs, of both families, as host:port.
+// localAddrs returns a few of the machine's IPv4 and IPv6 addresses, each with the listening port, as host:port.
 func (h *Host) localAddrs() []string {
 	var addrs []string
 	taken := make(map[bool]int)

@@ -11,12 +11,14 @@ import (
 )
 
 const (
-	// callWait is longer than most calls take, with the dial that answers them.
+	// callWait is how long a call through one tracker may go unanswered before the other trackers are
+	// tried too. Most calls, with the dial that answers them, take less.
 	callWait = 400 * time.Millisecond
 
-	// punchTimeout allows QUIC four tries at its first packet.
+	// punchTimeout bounds a hole punch. It is long enough for QUIC to send its first packet four times.
 	punchTimeout = 2 * time.Second
-	// repeatPunchAfter comes before the third of those.
+	// repeatPunchAfter is when the called peer sends a second packet to open its
+	// NAT. That is before the caller's third QUIC packet.
 	repeatPunchAfter = 400 * time.Millisecond
 )
 
@@ -25,9 +27,10 @@ var (
 	errDeclined  = errors.New("the peer is full, or the trackers do not know it")
 )
 
-// A channel is a way to somebody who passes calls on.
+// A channel is a connection to a tracker or a stand-in that can forward a call,
+// which is a request for a connection, to another peer.
 type channel interface {
-	// send does not block, and may drop the message.
+	// send queues a message for the tracker or stand-in. It does not block, and may drop the message.
 	send(wire.Message)
 }
 
@@ -43,7 +46,8 @@ func (cn *connector) call(ctx context.Context, to wire.PeerID, way wire.Way) (*t
 	defer cn.calls.hangUp(c)
 	m := &wire.Call{Token: c.token, Peer: to, Way: way}
 	if cn.host.switchboard != nil {
-		m.Peer = cn.host.id // as if it had passed the call on
+		// A tracker sends its own call straight to the peer, so it names itself as the caller.
+		m.Peer = cn.host.id
 	}
 	channels[0].send(m)
 	spare, late := channels[1:], time.After(cn.withGrace(callWait))
@@ -75,7 +79,8 @@ func (cn *connector) call(ctx context.Context, to wire.PeerID, way wire.Way) (*t
 	return nil, reply{}, errDeclined
 }
 
-// channelsTo returns the ways to call a peer, best first. There are introducers only while no tracker answers.
+// channelsTo returns the trackers or stand-ins through which a peer can be called, best
+// first. Stand-ins are used only while no tracker answers.
 func (cn *connector) channelsTo(ctx context.Context, to wire.PeerID) ([]channel, error) {
 	h := cn.host
 	if h.switchboard != nil {
@@ -87,13 +92,14 @@ func (cn *connector) channelsTo(ctx context.Context, to wire.PeerID) ([]channel,
 	return cn.channels(ctx)
 }
 
-// dialReverse has a peer dial us.
+// dialReverse asks a peer, through a tracker, to dial this node, and returns the connection that the peer makes.
 func (cn *connector) dialReverse(ctx context.Context, to wire.PeerID) (*transport.Stream, error) {
 	h := cn.host
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	if changed := h.Changed(); h.Self().Reach == wire.ReachUnknown {
-		go func() { // the verdict may yet show that nobody can dial us
+		// Give up early if a tracker's test shows, meanwhile, that nobody can dial this node.
+		go func() {
 			select {
 			case <-changed:
 				if h.Self().Reach != wire.ReachDialable {
@@ -107,8 +113,8 @@ func (cn *connector) dialReverse(ctx context.Context, to wire.PeerID) (*transpor
 	return p, err
 }
 
-// punch dials a peer that has begun sending to us, so that each NAT takes the other
-// side's packets for replies.
+// punch connects to a peer by UDP hole punching. The peer sends to us as we dial it, so
+// that each NAT takes the other side's packets for replies.
 func (cn *connector) punch(ctx context.Context, to wire.PeerID) (*transport.Stream, error) {
 	_, r, err := cn.call(ctx, to, wire.WayPunch)
 	if err != nil {
@@ -129,7 +135,7 @@ func (cn *connector) punch(ctx context.Context, to wire.PeerID) (*transport.Stre
 	return p, err
 }
 
-// answer takes up a call that came through a tracker. It does not block.
+// answer accepts or declines another peer's request for a connection, which came through a tracker. It does not block.
 func (cn *connector) answer(tracker wire.Peer, ch channel, m *wire.Call) {
 	isNew, room := true, false
 	if !cn.host.isFull(m.Peer, m.Addr.Addr()) {
@@ -151,17 +157,19 @@ func (cn *connector) answer(tracker wire.Peer, ch channel, m *wire.Call) {
 
 func (cn *connector) answerReverse(m *wire.Call, addrs []string) {
 	ctx, cancel := context.WithTimeout(cn.host.ctx, cn.withGrace(dialTimeout))
-	p, err := cn.dialAddrs(ctx, m.Peer, addrs, cn.dialForWeights) // most calls are for weights
+	// The call does not say what the connection is for, and most are for weights.
+	p, err := cn.dialAddrs(ctx, m.Peer, addrs, cn.dialForWeights)
 	cancel()
 	if err == nil && (opening{Protocol: callBack, Token: m.Token}).send(p) == nil {
 		cn.host.serve(p)
 	}
 }
 
-// answerPunch opens our NAT to the caller, whose dial then comes in like any other.
-// A NAT remembers one knock for longer than that takes; the second is in case it is lost.
+// answerPunch sends a packet to the caller to open this node's NAT, so that the caller's dial gets in. One
+// packet keeps the NAT open for long enough; a second is sent in case the first is lost.
 func (cn *connector) answerPunch(m *wire.Call) {
 	if cn.host.sockets.Knock(m.Addr) == nil {
-		time.AfterFunc(repeatPunchAfter, func() { _ = cn.host.sockets.Knock(m.Addr) }) // the caller will time out
+		// If the packet cannot be sent, the caller's dial times out.
+		time.AfterFunc(repeatPunchAfter, func() { _ = cn.host.sockets.Knock(m.Addr) })
 	}
 }

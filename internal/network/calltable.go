@@ -13,21 +13,24 @@ import (
 )
 
 const (
-	// A pair of NATs that defeated one punch will defeat the next.
+	// failureMemory is how long a failed hole punch is remembered, because it
+	// would fail again between the same two NATs.
 	failureMemory = 30 * time.Minute
 	maxFailures   = 4096
 
-	// maxAnswered is the most calls that a peer takes up within dialTimeout.
+	// maxAnswered is the most incoming calls that a peer accepts within dialTimeout.
 	maxAnswered = 256
 )
 
 // A callTable keeps track of a peer's calls, in both directions, and of the
 // peers that it has failed to get through to.
 type callTable struct {
-	mu       sync.Mutex
-	placed   map[uint64]*call
-	answered recent[uint64] // tokens: a call may come through each tracker
-	callers  *subnetQuota   // of the calls in answered
+	mu     sync.Mutex
+	placed map[uint64]*call
+	// answered holds the tokens of recent incoming calls, because the same call may arrive through several trackers.
+	answered recent[uint64]
+	// callers limits how many of the recent incoming calls may come from one subnet.
+	callers  *subnetQuota
 	failures recent[wire.PeerID]
 }
 
@@ -39,7 +42,7 @@ type call struct {
 	streams chan *transport.Stream
 }
 
-// A reply is a Reply and the tracker that it came through.
+// A reply is a peer's answer to a call, together with the tracker that forwarded it.
 type reply struct {
 	*wire.Reply
 	via wire.PeerID
@@ -54,7 +57,7 @@ func newCallTable() *callTable {
 	}
 }
 
-// place starts a call that expects some replies. The caller must hang it up.
+// place registers an outgoing call, with room for the given number of replies. The caller must end it with hangUp.
 func (b *callTable) place(to wire.PeerID, replies int) *call {
 	var token [8]byte
 	rand.Read(token[:])
@@ -102,8 +105,8 @@ func (b *callTable) connected(token uint64, p *transport.Stream) {
 	_ = p.Close()
 }
 
-// takeUp reports whether an incoming call is new, and if so whether there is room for it.
-// A tracker's own calls have no address, and so count as one subnet.
+// takeUp records an incoming call. It reports whether the call is new, and if so whether it is within the
+// limits. A tracker's own calls have no address, so they all count as one subnet.
 func (b *callTable) takeUp(token uint64, from netip.Addr) (isNew, room bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -140,7 +143,7 @@ func (b *callTable) forgetFailures() {
 	clear(b.failures.expiry)
 }
 
-// recent is a bounded set whose members lapse.
+// recent is a set of limited size whose members expire after a fixed time.
 type recent[K comparable] struct {
 	life     time.Duration
 	capacity int
@@ -153,7 +156,7 @@ func newRecent[K comparable](life time.Duration, capacity int) recent[K] {
 
 func (r recent[K]) has(key K) bool { return time.Now().Before(r.expiry[key]) }
 
-// add reports whether there was room.
+// add puts key in the set and reports true, unless the set is full.
 func (r recent[K]) add(key K) bool {
 	now := time.Now()
 	if len(r.expiry) >= r.capacity {

@@ -8,9 +8,8 @@ import (
 	"golang.org/x/time/rate"
 )
 
-// A Cap is a limit on bytes a second at which subnets take turns. A rate.Limiter by
-// itself serves its callers in order, so whoever has most connections gets most of it,
-// and everybody else waits behind them. A Cap is safe for concurrent use.
+// A Cap is a bandwidth limit that is shared fairly among subnets, in round-robin order. A plain rate.Limiter would give
+// most of the bandwidth to whoever has most connections. A Cap is safe for concurrent use.
 type Cap struct {
 	limiter *rate.Limiter
 
@@ -21,7 +20,8 @@ type Cap struct {
 // A capQueue holds one subnet's callers, of which one at a time waits at the limiter.
 type capQueue struct {
 	callers int
-	turn    chan struct{} // full while one of them does
+	// turn holds a value while one of the subnet's callers is waiting at the limiter.
+	turn chan struct{}
 }
 
 // NewCap shares a limiter among subnets. A nil limiter is no limit.
@@ -29,8 +29,8 @@ func NewCap(limiter *rate.Limiter) *Cap {
 	return &Cap{limiter: limiter, queues: make(map[netip.Prefix]*capQueue)}
 }
 
-// Wait returns when n more bytes may go to a subnet, or ctx ends. It takes them
-// turnBytes at a time, so that a large write wins no more than a small one.
+// Wait blocks until n more bytes may be sent to a subnet, or ctx ends. It reserves turnBytes at a
+// time, so that a large write gets no more bandwidth than a small one.
 func (c *Cap) Wait(ctx context.Context, subnet netip.Prefix, n, turnBytes int) error {
 	if c.limiter == nil || c.limiter.Limit() == rate.Inf {
 		return nil

@@ -9,7 +9,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// A circuit is the last resort. It joins two peers through a tracker:
+// A circuit is a connection that a tracker relays between two peers. It is used only when there is no other path:
 //
 //	caller --- circuitHop ---> tracker --- circuitStop ---> target
 //	   '-------------------- TLS, end to end ------------------'
@@ -19,7 +19,7 @@ import (
 // so it is no use as a proxy to anything else.
 
 const (
-	// relayWait is each tracker's head start over the next.
+	// relayWait is how long a circuit through one tracker is tried before the next tracker is tried too.
 	relayWait = 2 * time.Second
 
 	circuitTimeout = relayWait + 2*dialTimeout
@@ -32,7 +32,8 @@ func (cn *connector) dialCircuit(ctx context.Context, to wire.PeerID) (*transpor
 	defer cancel()
 	var tries []try
 	h.mu.Lock()
-	for _, l := range h.links { // in no fixed order, which spreads the load
+	// The map has no fixed order, which spreads circuits over the trackers.
+	for _, l := range h.links {
 		if relay := l.tracker; l.session != nil && l.session.silentFor() < wire.Silence {
 			tries = append(tries, try{relayWait, func(ctx context.Context) (*transport.Stream, error) {
 				return cn.dialThrough(ctx, relay, to)
@@ -60,7 +61,7 @@ func (cn *connector) dialThrough(ctx context.Context, relay wire.Peer, to wire.P
 	return h.sockets.Secure(ctx, transport.Tunnel(leg, leg.From().Addr()), &to)
 }
 
-// serveStop is the target's end of a circuit.
+// serveStop accepts a relayed connection at the peer that was called, and runs the end-to-end TLS handshake inside it.
 func (h *Host) serveStop(leg *transport.Stream, caller netip.Addr) {
 	ctx, cancel := context.WithTimeout(h.ctx, transport.HandshakeTimeout)
 	p, err := h.sockets.Secure(ctx, transport.Tunnel(leg, caller), nil)

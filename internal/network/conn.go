@@ -13,32 +13,42 @@ import (
 // Protocol says what a Conn is for.
 type Protocol uint8
 
-// The protocols. A number is never reused.
+// These are the protocols that a connection can be opened for. A protocol's number is never reused.
 const (
-	Exchange Protocol = 1 + iota // slices, between neighbours
-	Tracker                      // a peer's reports, questions and calls
-	Proof                        // audits, and proofs before an eviction
+	// Exchange carries slices between neighbours.
+	Exchange Protocol = 1 + iota
+	// Tracker carries a peer's reports, queries and calls to a tracker.
+	Tracker
+	// Proof carries a peer's proofs that it holds slices, for an audit or before another donor deletes its copy.
+	Proof
 	_
 	_
-	addressObserver // asks where the caller's packets come from
+	// addressObserver asks a peer for the public address that the caller's packets come from, as STUN does.
+	addressObserver
 
-	// These are streams that never become a Conn.
-	callBack    // the answer to a reverse call; the caller then says what it is for
-	circuitHop  // from a circuit's caller to the relay
-	circuitStop // from the relay to the circuit's other end
+	// The protocols below are used inside this package, and their streams never become a Conn.
+
+	// callBack opens the connection that answers a reverse call. The peer that asked for it then says what it is for.
+	callBack
+	// circuitHop opens the first leg of a relayed connection, from the caller to the relay.
+	circuitHop
+	// circuitStop opens the second leg of a relayed connection, from the relay to the peer that is called.
+	circuitStop
 	_
-	ticketRequest // asks a tracker for a session ticket
+	// ticketRequest asks a tracker for the ticket with which a peer can begin a datagram session.
+	ticketRequest
 )
 
-// Path says how a Conn came about.
+// Path says how a connection got to its peer: directly, through NAT, or by a relay.
 type Path uint8
 
-// The paths, best first.
+// These are the paths that a connection can take, best first.
 const (
 	Direct Path = iota
 	Reverse
 	Punched
-	Relayed // a circuit through a tracker
+	// Relayed means that a tracker forwards the connection's bytes.
+	Relayed
 )
 
 func (p Path) String() string { return [...]string{"direct", "reverse", "punched", "relayed"}[p] }
@@ -46,9 +56,9 @@ func (p Path) String() string { return [...]string{"direct", "reverse", "punched
 // A Conn is an encrypted connection to a peer whose identity is proven. One
 // goroutine may read while another writes. A write that times out breaks it.
 //
-// On a paced Conn, Write returns once the last byte has had its turn at the uplink.
-// Writes of up to governor.ControlBytes go ahead of other connections' weights. Its
-// owner must keep reading, since over TCP the governor's probes arrive that way.
+// On a Conn whose rate the governor controls, Write returns once the last byte has been allowed onto the
+// uplink. Writes of up to governor.ControlBytes go ahead of other connections' weights. The Conn's owner must
+// keep reading, because over TCP the governor's probes arrive in the stream.
 //
 // Close does not block. It ends calls in progress, and what has been written is
 // still delivered if that takes no more than a few seconds.
@@ -59,21 +69,21 @@ type Conn interface {
 	SetWriteDeadline(time.Time) error
 
 	Remote() wire.PeerID
-	// Ticket is that of the named invite which the peer proved in the handshake.
+	// Ticket returns the public key of the named invite that the peer proved in the handshake.
 	Ticket() Ticket
 	Path() Path
-	// Subnet is SubnetOf the address that the peer connected from, and stays the same
-	// if QUIC later follows the peer elsewhere. The called end of a circuit gets the
-	// caller's subnet, which the relay has seen. The caller gets the relay's.
+	// Subnet returns the subnet that the peer connected from, which stays the same if QUIC later follows the peer to a
+	// new address. On a relayed connection, the called end gets the caller's subnet and the caller gets the relay's.
 	Subnet() netip.Prefix
-	// From is the address that the peer's packets come from now. In a circuit it says no more than Subnet does.
+	// From returns the address that the peer's packets come from now. On a
+	// relayed connection only its subnet is meaningful.
 	From() netip.AddrPort
-	// Observed is From as the peer's NAT shows it, which a test bench may make believe.
+	// Observed returns the peer's public address. It is the same as From, unless a test is emulating NAT.
 	Observed() netip.AddrPort
 	OverUDP() bool
 }
 
-// conn is a stream that has been put to use, and counts against the Host's limit.
+// conn implements Conn over a transport stream. It counts against the Host's limit on connections until it is closed.
 type conn struct {
 	*transport.Stream
 	edge    Edge

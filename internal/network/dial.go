@@ -15,15 +15,15 @@ import (
 )
 
 const (
-	// dialTimeout bounds the search for a path without a relay. Dead peers are
-	// silent, so this is what one costs. It allows for one lost SYN.
+	// dialTimeout bounds the search for a path without a relay, and so is the time lost
+	// on dialling a dead peer. It allows for one lost SYN.
 	dialTimeout = 4 * time.Second
 
-	// fallbackWait is the head start of a way that should work over one that might.
-	// It is longer than all but the slowest handshakes.
+	// fallbackWait is how long the preferred way of dialling a peer is tried before a fallback
+	// is tried too. It is longer than all but the slowest handshakes.
 	fallbackWait = time.Second
 
-	// addrWait is the head start of a peer's address over its next one.
+	// addrWait is how long one of a peer's addresses is tried before the next is tried too.
 	addrWait = 250 * time.Millisecond
 
 	// nearbyTimeout bounds a dial to a peer behind NAT that may be on our LAN or IPv6.
@@ -35,11 +35,12 @@ var ErrNoPath = errors.New("no path")
 
 // DialOptions adjust one Dial.
 type DialOptions struct {
-	AllowRelay bool // use a circuit through a tracker if there is no other path
+	// AllowRelay lets a tracker relay the connection if there is no other path.
+	AllowRelay bool
 }
 
-// Dial makes a new connection to a peer. That it succeeds proves that the peer is
-// alive, but one that is full or does not speak the protocol then closes the Conn.
+// Dial makes a new connection to a peer. Success proves that the peer is alive, but a peer that
+// is full, or does not speak the protocol, closes the Conn afterwards.
 func (h *Host) Dial(ctx context.Context, to wire.Peer, protocol Protocol, opts DialOptions) (Conn, error) {
 	if to.ID == h.id {
 		return nil, errors.New("dial: that is this node")
@@ -62,7 +63,7 @@ func (h *Host) Dial(ctx context.Context, to wire.Peer, protocol Protocol, opts D
 	return h.open(p, protocol, path)
 }
 
-// open makes a Conn of a stream that we asked for.
+// open turns an outgoing stream into a Conn, by telling the peer which protocol it is for.
 func (h *Host) open(p *transport.Stream, protocol Protocol, path Path) (Conn, error) {
 	if h.denial(p) != wire.Admitted {
 		p.Abort()
@@ -76,7 +77,7 @@ func (h *Host) open(p *transport.Stream, protocol Protocol, path Path) (Conn, er
 	return h.newConn(p, o, true), nil
 }
 
-// Reaches reports whether Dial has any hope of getting to a peer without a relay.
+// Reaches reports whether Dial might get to a peer without a relay, judging by both ends' addresses and NATs.
 func (h *Host) Reaches(to wire.Peer) bool {
 	to, _ = h.introducers.locate(to)
 	return !h.connector.routeTo(to).hopeless()
@@ -91,11 +92,14 @@ type connector struct {
 	grace atomic.Int64
 }
 
-// A route is the ways worth trying to one peer.
+// A route lists the addresses and the NAT traversal methods that are worth trying for one peer.
 type route struct {
-	direct []string // addresses that should work
-	nearby []string // addresses on our own LAN, of a peer that shares our router
-	// unproven holds IPv6 addresses for which there is only the peer's word. They may be anybody's, so they get only UDP.
+	// direct holds the addresses at which the peer should accept a dial.
+	direct []string
+	// nearby holds the LAN addresses of a peer that is behind the same router as this node.
+	nearby []string
+	// unproven holds IPv6 addresses that only the peer itself has stated. They could
+	// belong to a third party, so they are tried only over UDP.
 	unproven []string
 	reverse  bool
 	punch    bool
@@ -128,8 +132,8 @@ func (cn *connector) routeTo(to wire.Peer) route {
 	return r
 }
 
-// planRoute says how self, seen from outside at public, might get to a peer. A node
-// without a verdict yet tries everything rather than wait for one.
+// planRoute returns the ways in which this node, whose public IP address is given, might get to a peer. A
+// node that does not yet know its own reachability tries every way, rather than wait.
 func planRoute(self wire.Peer, public netip.Addr, to wire.Peer) route {
 	if to.Role == wire.Tracker {
 		return route{direct: to.Addrs}
@@ -144,7 +148,7 @@ func planRoute(self wire.Peer, public netip.Addr, to wire.Peer) route {
 	}
 	// The first address is the one that the world sees. The others are the peer's own.
 	sameRouter := ipOf(to.Addrs[0]) == public
-	// Where the first address will do, one that nobody has seen the peer use is not worth the risk.
+	// If the peer's public address works, do not risk dialling an address that nobody has seen the peer use.
 	firstWillDo := to.Reach == wire.ReachDialable && !public.Is6()
 	for _, addr := range to.Addrs[1:] {
 		ip := ipOf(addr)
@@ -237,14 +241,14 @@ func (cn *connector) dialGuesses(ctx context.Context, id wire.PeerID, r route) (
 	return p, err
 }
 
-// A dialer gets a stream to a peer at one address.
+// A dialer is a function that connects to a peer at one address.
 type dialer func(context.Context, wire.PeerID, netip.AddrPort) (*transport.Stream, error)
 
 func (d dialer) try(wait time.Duration, id wire.PeerID, addr netip.AddrPort) try {
 	return try{wait, func(ctx context.Context) (*transport.Stream, error) { return d(ctx, id, addr) }}
 }
 
-// dialAddrs races a peer's addresses.
+// dialAddrs dials a peer's addresses with staggered starts, and returns the first stream that connects.
 func (cn *connector) dialAddrs(ctx context.Context, id wire.PeerID, addrs []string, dial dialer) (*transport.Stream, error) {
 	h := cn.host
 	if h.hosting.TrackerMayBeLocal && h.isTracker(id) {
@@ -271,14 +275,16 @@ func (cn *connector) dialerFor(protocol Protocol) dialer {
 	switch protocol {
 	case Exchange:
 		return cn.dialForWeights
-	case StandIn: // it must see our UDP port, to arrange punches
+	// A stand-in must see this node's UDP port in order to arrange hole punches, so QUIC goes first.
+	case StandIn:
 		return cn.quicFirst
 	default:
 		return cn.tcpFirst
 	}
 }
 
-// dialForWeights prefers QUIC wherever the governor paces, because TCP slows down at every lost packet.
+// dialForWeights dials a connection that will carry model weights. It prefers QUIC wherever the
+// governor controls the rate, because TCP slows down at every lost packet.
 func (cn *connector) dialForWeights(ctx context.Context, id wire.PeerID, addr netip.AddrPort) (*transport.Stream, error) {
 	if cn.host.paces(addr.Addr()) && !cn.udpIsBlocked() {
 		return cn.quicFirst(ctx, id, addr)
@@ -286,7 +292,8 @@ func (cn *connector) dialForWeights(ctx context.Context, id wire.PeerID, addr ne
 	return cn.tcpFirst(ctx, id, addr)
 }
 
-// udpIsBlocked reports whether every session with a tracker has had to do without UDP.
+// udpIsBlocked reports whether UDP seems to be blocked, because all of this
+// node's tracker sessions have fallen back to TCP.
 func (cn *connector) udpIsBlocked() (blocked bool) {
 	h := cn.host
 	h.mu.Lock()
@@ -300,7 +307,7 @@ func (cn *connector) udpIsBlocked() (blocked bool) {
 	return blocked
 }
 
-// tcpFirst is for messages, which cost far less CPU over TCP.
+// tcpFirst dials over TCP and falls back to QUIC. It suits small messages, which cost far less CPU over TCP.
 func (cn *connector) tcpFirst(ctx context.Context, id wire.PeerID, addr netip.AddrPort) (*transport.Stream, error) {
 	return cn.either(ctx, id, addr, cn.dialTCP, cn.dialQUIC)
 }
@@ -313,9 +320,9 @@ func (cn *connector) either(ctx context.Context, id wire.PeerID, addr netip.Addr
 	refusalIsFinal := func(dial dialer) dialer {
 		return func(ctx context.Context, id wire.PeerID, addr netip.AddrPort) (*transport.Stream, error) {
 			p, err := dial(ctx, id, addr)
-			// Either nothing listens there, which UDP would take seconds to find, or it
-			// has no room for anybody, and a session over TCP would pass for blocked UDP.
-			// Nor does another transport help with a protocol that is too old.
+			// Do not try the other transport after a refusal. If nothing listens there, UDP would take
+			// seconds to find that out. If the peer is full, a session over TCP would look like blocked
+			// UDP. And a protocol that is too old is so on both.
 			_, mismatch := errors.AsType[*VersionError](err)
 			if errors.Is(err, syscall.ECONNREFUSED) || transport.IsTurnedAway(err) || mismatch {
 				err = final{err}

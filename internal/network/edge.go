@@ -20,31 +20,38 @@ type Edge interface {
 	// come from, given the one they really came from.
 	Observe(remote wire.PeerID, addr netip.AddrPort) netip.AddrPort
 
-	// Wrap is called at both ends of every Conn before it is used. All that
-	// passes through the result is frames. The two legs of a circuit carry
-	// ciphertext and are not wrapped: its ends are, and name the relay.
+	// Wrap lets the test bench wrap a Conn, at both ends, before it is used. Only wire frames pass through the result. A
+	// relayed connection is wrapped at its two ends, and not at the relay, which sees only ciphertext.
 	Wrap(c Conn, info Info) Conn
 }
 
 // An Attempt is one try at a connection. A reverse dial, a tracker's dial-back
 // and each leg of a circuit are Direct attempts by the side that dials.
 type Attempt struct {
-	Remote     wire.PeerID
-	Path       Path        // Direct, Punched, or Relayed for the handshake between a circuit's ends
-	Via        wire.PeerID // the tracker that arranged a punch, or carries a circuit
-	RoundTrips int         // until the dialler may send: 2 for TCP and TLS, 1 for QUIC or inside a circuit
+	Remote wire.PeerID
+	// Path is Direct, Punched, or Relayed for the handshake between the two ends of a relayed connection.
+	Path Path
+	// Via is the tracker that arranged the hole punch, or that relays the connection.
+	Via wire.PeerID
+	// RoundTrips is how many round trips pass before the dialler may send: 2 for TCP
+	// with TLS, and 1 for QUIC or a relayed connection.
+	RoundTrips int
 }
 
 // Info describes one end of a Conn to an Edge.
 type Info struct {
 	Protocol Protocol
-	Caller   bool         // this end called Dial
-	ID       uint64       // random, and the same at both ends
-	Relay    wire.PeerID  // set if the path is Relayed
-	TCP      *net.TCPConn // the socket beneath, for its options only; nil over QUIC or a circuit
+	// Caller is true at the end that called Dial.
+	Caller bool
+	// ID is a random number that names the connection, and is the same at both ends.
+	ID uint64
+	// Relay is the tracker that relays the connection, or zero if none does.
+	Relay wire.PeerID
+	// TCP is the underlying socket, to be used only for setting options. It is nil over QUIC or a relay.
+	TCP *net.TCPConn
 }
 
-// noEdge is the Edge of the product: it changes nothing.
+// noEdge is the Edge that a Host has outside tests. It changes nothing.
 type noEdge struct{}
 
 func (noEdge) Connect(context.Context, Attempt) error                    { return nil }

@@ -8,7 +8,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// ErrDenied reports a dial to a peer that the gate shuts out.
+// ErrDenied reports a dial to a peer that the operator has banned, or whose invite is revoked.
 var ErrDenied = errors.New("the operator has shut that peer out")
 
 // A Gate says whether a peer may be in the swarm. It must be quick, and safe for concurrent use.
@@ -25,8 +25,8 @@ func (h *Host) SetGate(gate Gate) {
 	}
 }
 
-// HandleDenied has handler called, in place of the Tracker protocol's, for a caller that the
-// gate denies. A tracker uses it to say why; everybody else just hangs up.
+// HandleDenied sets the handler for a banned or uninvited peer that opens the Tracker protocol. A tracker uses it
+// to tell the peer why it is refused. Without a handler, the connection is just closed.
 func (h *Host) HandleDenied(handler func(Conn, wire.Denial)) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
@@ -56,7 +56,7 @@ func (h *Host) serveDenied(p *transport.Stream, o opening, why wire.Denial) {
 	handler(h.newConn(p, o, false), why)
 }
 
-// These are proved, or found wanting, in the handshake.
+// These types from package transport describe what the handshake finds out about a peer.
 type (
 	// Ticket is the public half of a named invite's secret. It is zero for the public invite.
 	Ticket = transport.Ticket

@@ -9,20 +9,22 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// A tracker may run at home, behind a router that forwards a port to it. The nodes in that home then have two troubles.
-// Without hairpin NAT they cannot dial the tracker by its public address, so they need a local one (WithLocalAddr).
-// And the tracker sees them at addresses that are of no use to anybody outside, so they work out their outer ones (outerReachability).
+// A tracker may run at home, behind a router that forwards a port to it. Other nodes in that home then have two
+// problems. Without hairpin NAT they cannot dial the tracker's public address, so they try a local one (WithLocalAddr).
+// And the tracker sees only their private addresses, so they work out their public ones themselves (outerReachability).
 
-// Hosting describes a Host on an operator's machine. The zero value suits any other.
+// Hosting holds the extra settings of a Host that runs on the operator's own machine. Other Hosts use the zero value.
 type Hosting struct {
 	// TrackerMayBeLocal has the Host try its own machine for a tracker that does not answer at its public address.
 	TrackerMayBeLocal bool
 	// Advertised is the host:port at which the operator says that a seed can be dialled.
 	Advertised string
-	// AtHome has a seed or a tracker give way to its link's other users, as a volunteer does.
+	// AtHome makes a seed or a tracker yield bandwidth to the other users of
+	// its Internet connection, as a volunteer does.
 	AtHome bool
 
-	// OnCaller, if set, hears of each peer that dials the Host, or gets to it through a relay. It must not block.
+	// OnCaller, if set, is called for each peer that connects to the Host,
+	// directly or through a relay. It must not block.
 	OnCaller func(from netip.Addr, path Path)
 	// OnHTTP, if set, takes each TCP connection that does not begin with TLS, so that a web page can share the Host's port.
 	OnHTTP func(net.Conn)
@@ -37,17 +39,19 @@ func WithLocalAddr(addrs []string, ip netip.Addr) []string {
 	if !ip.IsValid() || ip.IsUnspecified() {
 		ip = localhost()
 	}
-	_, port, _ := net.SplitHostPort(addrs[0]) // the catalogue has checked it
+	// The address was validated when the catalogue was read, so splitting it cannot fail.
+	_, port, _ := net.SplitHostPort(addrs[0])
 	return append(slices.Clip(addrs), net.JoinHostPort(ip.String(), port))
 }
 
 // IsPublic reports whether ip is routed on the Internet.
 func IsPublic(ip netip.Addr) bool { return ip.IsGlobalUnicast() && !isPrivate(ip.Unmap()) }
 
-// outerReachability returns what the world would find, if a tracker with a public address has seen this node at a
-// private one, and so is behind the same router. Otherwise it returns nil.
+// outerReachability returns this node's reachability from the Internet, when the tracker that tested it is behind
+// the same router and so saw only a private address. In any other case it returns nil.
 //
-// Nobody inside can test the router's forwarding. So a seed takes the operator's word that it can be dialled, and a volunteer assumes not.
+// The router's port forwarding cannot be tested from inside. So a seed assumes that it can be
+// dialled, as its operator says, and a volunteer assumes that it cannot.
 func (r *reachMonitor) outerReachability(v *wire.Reachability, tracker wire.Peer) *wire.Reachability {
 	h := r.host
 	if !isInside(v.Addr.Addr()) || len(tracker.Addrs) == 0 {
@@ -55,7 +59,8 @@ func (r *reachMonitor) outerReachability(v *wire.Reachability, tracker wire.Peer
 	}
 	ctx, cancel := context.WithTimeout(h.ctx, dialTimeout)
 	defer cancel()
-	router, _ := resolve(ctx, tracker.Addrs[0]) // the next verdict tries again
+	// If the lookup fails, it is tried again after the tracker's next dial-back.
+	router, _ := resolve(ctx, tracker.Addrs[0])
 	if len(router) == 0 || !IsPublic(router[0].Addr()) {
 		return nil
 	}

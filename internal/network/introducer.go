@@ -13,12 +13,12 @@ import (
 // StandIn is the protocol by which a seed or a donor stands in for the trackers.
 const StandIn Protocol = 16
 
-// maxReferrals bounds the peers that are remembered on one introducer's word.
+// maxReferrals is the most peers whose addresses are remembered from one introducer.
 const maxReferrals = 2048
 
-// An Introducer is a peer that names other peers and puts calls through to them, while no tracker
-// does. It may be any stranger, so the Host keeps the addresses that it names, and decides
-// whether each may be dialled. It is safe for concurrent use.
+// An Introducer is a seed or a donor that tells this node about other peers, and forwards calls to
+// them, while no tracker answers. It may be hostile, so the Host keeps the addresses that it gives, and
+// checks each before dialling it. It is safe for concurrent use.
 type Introducer struct {
 	host     *Host
 	id       wire.PeerID
@@ -27,16 +27,21 @@ type Introducer struct {
 	trusted  bool
 	transmit func(wire.Message)
 
-	// The lock of the Host's introducers guards the rest.
-	referrals        map[wire.PeerID]netip.AddrPort // the address is zero for a peer that cannot be dialled
-	observedAddr     netip.AddrPort                 // our UDP address, as the introducer sees it
-	gaveReachability bool                           // the Host's reach rests on this introducer's verdict
+	// The fields below are guarded by the lock of the Host's set of introducers.
+
+	// referrals holds the address that the introducer gave for each peer. It is zero for a peer that cannot be dialled.
+	referrals map[wire.PeerID]netip.AddrPort
+	// observedAddr is this node's public UDP address, as the introducer sees it.
+	observedAddr netip.AddrPort
+	// gaveReachability means that the Host learnt its reachability from this introducer, and not from a tracker.
+	gaveReachability bool
 }
 
 // introducers is a Host's set of Introducers. Its lock may be held while the Host's is taken.
 type introducers struct {
-	mu       sync.Mutex
-	all      []*Introducer // the trusted ones first
+	mu sync.Mutex
+	// all lists the introducers, with the trusted ones first.
+	all      []*Introducer
 	unproven unprovenDials
 }
 
@@ -72,18 +77,19 @@ func (i *Introducer) Close() {
 	set.all = slices.DeleteFunc(set.all, func(other *Introducer) bool { return other == i })
 }
 
-// send implements channel.
+// send passes a call or a reply to the introducer, without blocking. It implements channel.
 func (i *Introducer) send(m wire.Message) { i.transmit(m) }
 
-// Refer takes a peer that the introducer has named, and returns it without its addresses.
-// [Host.Dial] reaches such a peer by the introducer's word, for as long as that is open.
+// Refer records the address of a peer that the introducer has named, and returns the peer without its
+// addresses. [Host.Dial] looks the address up again, for as long as the Introducer is open.
 func (i *Introducer) Refer(p wire.Peer) wire.Peer {
 	var addr netip.AddrPort
 	switch {
 	case p.ID == i.id:
 		addr = i.addr
 	case p.Reach == wire.ReachDialable && len(p.Addrs) > 0:
-		named, _ := netip.ParseAddrPort(p.Addrs[0]) // a host name is no address
+		// Only IP addresses are accepted. A host name fails to parse, and mayName refuses the result.
+		named, _ := netip.ParseAddrPort(p.Addrs[0])
 		if i.mayName(named) {
 			addr = unmapped(named)
 		}
@@ -93,7 +99,8 @@ func (i *Introducer) Refer(p wire.Peer) wire.Peer {
 	set.mu.Lock()
 	defer set.mu.Unlock()
 	if len(i.referrals) >= maxReferrals {
-		clear(i.referrals) // the next lookups name those that matter again
+		// Forgetting them all is safe, since later lookups name again the peers that matter.
+		clear(i.referrals)
 	}
 	i.referrals[p.ID] = addr
 	return wire.Peer{ID: p.ID, Role: min(p.Role, wire.Seed), Reach: p.Reach}
@@ -115,7 +122,7 @@ func (i *Introducer) mayName(addr netip.AddrPort) bool {
 	case ip.Is4():
 		return true
 	}
-	// The machines of a home have public IPv6 addresses too.
+	// A public IPv6 address may belong to a machine on this node's own LAN, so it needs checking too.
 	atHome := slices.ContainsFunc(i.host.ownIPv6Subnets(), func(subnet netip.Prefix) bool { return subnet.Contains(ip) })
 	return !atHome || SubnetOf(own).Contains(ip)
 }
@@ -130,7 +137,7 @@ func (h *Host) ownIPv6Subnets() (subnets []netip.Prefix) {
 	return subnets
 }
 
-// permitDial reports whether a peer may be dialled at an address on the introducer's word, and counts the dial if so.
+// permitDial reports whether an address that the introducer gave for a peer may be dialled, and counts the dial if so.
 func (i *Introducer) permitDial(id wire.PeerID, addr netip.AddrPort) bool {
 	if !i.mayName(addr) {
 		return false
@@ -167,7 +174,7 @@ func (i *Introducer) takeCall(m *wire.Call) {
 	i.host.connector.answer(wire.Peer{ID: i.id}, i, m)
 }
 
-// noteReachability gives a reach to a Host that no tracker has judged.
+// noteReachability takes the result of a trusted introducer's dial-back, if no tracker has yet tested this Host.
 func (i *Introducer) noteReachability(v *wire.Reachability) {
 	h := i.host
 	h.introducers.mu.Lock()
@@ -187,8 +194,8 @@ func (i *Introducer) noteReachability(v *wire.Reachability) {
 	h.reach.changed.fire()
 }
 
-// noteObservedAddr records where the introducer sees our packets come from. It takes two
-// sightings to tell one kind of NAT from the other, so this may correct a seed's verdict.
+// noteObservedAddr records this node's public address as the introducer sees it. It takes two
+// observers to detect a symmetric NAT, so this may correct what a seed found.
 func (i *Introducer) noteObservedAddr(addr netip.AddrPort) {
 	h := i.host
 	h.introducers.mu.Lock()
@@ -205,7 +212,8 @@ func (i *Introducer) noteObservedAddr(addr netip.AddrPort) {
 	}
 }
 
-// kindOfNAT judges by the introducers' sightings. The lock must be held.
+// kindOfNAT tells a cone NAT from a symmetric one by the addresses that the
+// introducers have observed. The lock must be held.
 func (set *introducers) kindOfNAT() wire.Reach {
 	var observedAddrs []netip.AddrPort
 	for _, i := range set.all {
@@ -231,7 +239,8 @@ func (set *introducers) locate(p wire.Peer) (wire.Peer, *Introducer) {
 	return p, nil
 }
 
-// address is like locate for a peer that is about to be dialled. It adds no address if the dial is not permitted.
+// address returns a peer that is about to be dialled, with the address that an introducer gave for
+// it. It adds no address if that introducer has used up its quota of dials.
 func (set *introducers) address(p wire.Peer) wire.Peer {
 	located, by := set.locate(p)
 	if by == nil || !by.permitDial(p.ID, netip.MustParseAddrPort(located.Addrs[0])) {
@@ -259,7 +268,7 @@ func (set *introducers) channelsTo(id wire.PeerID) []channel {
 	return others
 }
 
-// noteConn takes a new connection as proof that its peer is in that subnet.
+// noteConn records that a peer has connected from a subnet, so that earlier dials to it there stop counting as unproven.
 func (set *introducers) noteConn(id wire.PeerID, subnet netip.Prefix) {
 	set.mu.Lock()
 	defer set.mu.Unlock()

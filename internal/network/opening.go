@@ -11,18 +11,22 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// An opening is the first thing said on a stream. It is not answered, so it costs
-// no round trip: a peer that does not want the stream closes it.
+// An opening is the header that starts every stream and says what it is for. It gets no answer, so
+// it costs no round trip: a peer that does not want the stream closes it.
 type opening struct {
 	Protocol Protocol
 	Path     Path
-	Probes   bool        // the governors at both ends are to probe each other
-	Token    uint64      // of the call, for callBack; otherwise it names the Conn
-	Target   wire.PeerID // for circuitHop
-	Caller   [16]byte    // for circuitStop: the first address of the caller's subnet
+	// Probes asks the governors at both ends to measure the path's delay by probing each other.
+	Probes bool
+	// Token is the token of the call that a callBack answers. For other protocols it is a random id of the Conn.
+	Token uint64
+	// Target is the peer that a circuitHop asks the relay to connect to.
+	Target wire.PeerID
+	// Caller is the first address of the calling peer's subnet. It is set only for circuitStop.
+	Caller [16]byte
 }
 
-// send gives the stream up if it fails.
+// send writes the opening to a stream, and aborts the stream if that fails.
 func (o opening) send(p *transport.Stream) error {
 	// A new stream's buffer is empty, so this cannot block.
 	err := binary.Write(p, binary.BigEndian, o)

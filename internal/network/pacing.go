@@ -8,16 +8,16 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/network/transport"
 )
 
-// Pacing says how a Host shares its link with others.
+// Pacing says how a Host shares its Internet connection with the other programs and people that use it.
 type Pacing uint8
 
 const (
 	// PaceByRole is Greedy for a seed or a tracker that is not at home, and otherwise polite: the Host keeps
 	// its router's queue short, and leaves the uplink to anybody else who wants it.
 	PaceByRole Pacing = iota
-	// Greedy takes the whole link, as suits a rented server.
+	// Greedy uses all of the connection's bandwidth, as suits a rented server.
 	Greedy
-	// Unpaced sends weights over TCP as fast as that goes. It is for links that an Edge emulates.
+	// Unpaced sends weights over TCP with no rate control. It is for tests, in which an Edge emulates the link's speed.
 	Unpaced
 )
 
@@ -41,7 +41,8 @@ func (c Config) manner() governor.Manner {
 // load. Both are zero until weights have crossed the link, and on a Host that is Unpaced.
 type Rates struct {
 	UpBytesPerS, DownBytesPerS int64
-	// The capacities are the rates at which each direction has been seen to be full, or zero if it has not been.
+	// UpCapacityBytesPerS and DownCapacityBytesPerS are the rates at which each
+	// direction has been seen to saturate, or zero if it has not.
 	UpCapacityBytesPerS, DownCapacityBytesPerS int64
 }
 
@@ -56,7 +57,8 @@ func (h *Host) Rates() Rates {
 	}
 }
 
-// PaceDownload puts the traffic from a web server at ip under the governor. It reports false if that does not cross our link.
+// PaceDownload has the governor control the rate of a download from the web server at ip. It reports
+// false if that traffic does not cross this node's Internet connection.
 func (h *Host) PaceDownload(ip netip.Addr) (*transport.Download, bool) {
 	if !ip.IsValid() || !h.paces(ip) {
 		return nil, false
@@ -64,7 +66,8 @@ func (h *Host) PaceDownload(ip netip.Addr) (*transport.Download, bool) {
 	return h.pacer.Download(SubnetOf(ip)), true
 }
 
-// paces reports whether weights for ip are to be paced: whether they cross our link.
+// paces reports whether the governor should control traffic with ip, which it does
+// if the traffic crosses this node's Internet connection.
 func (h *Host) paces(ip netip.Addr) bool {
 	h.mu.Lock()
 	public, loopback := h.reach.public, h.paceLoopback
@@ -76,7 +79,8 @@ func (h *Host) paces(ip netip.Addr) bool {
 		return loopback
 	case ip == public:
 		return false
-	case ip.IsPrivate(): // our own LAN, unless the whole swarm has such addresses
+	// A private address is on this node's own LAN, unless the whole swarm runs on a private network.
+	case ip.IsPrivate():
 		return !public.IsValid() || isInside(public)
 	case ip.Is6():
 		return !slices.ContainsFunc(h.localIPs(), subscriberOf(ip).Contains)
@@ -85,12 +89,14 @@ func (h *Host) paces(ip netip.Addr) bool {
 	}
 }
 
-// carriesWeights reports whether a stream is for weights, and is not within one that is paced already.
+// carriesWeights reports whether a stream will carry weights and needs its own rate control. A stream inside a
+// relayed connection does not, because the legs to the relay are controlled already.
 func (o opening) carriesWeights() bool {
 	return o.Protocol == circuitHop || o.Protocol == circuitStop || (o.Protocol == Exchange && o.Path != Relayed)
 }
 
-// begin sends o on a stream that we asked for, and returns the stream to use from then on.
+// begin sends the opening on an outgoing stream, and returns the stream to
+// use from then on, which may be rate-controlled.
 func (h *Host) begin(p *transport.Stream, o opening) (*transport.Stream, error) {
 	o.Probes = o.carriesWeights() && h.paces(p.From().Addr())
 	if err := o.send(p); err != nil {
@@ -99,7 +105,7 @@ func (h *Host) begin(p *transport.Stream, o opening) (*transport.Stream, error) 
 	return h.pace(p, o), nil
 }
 
-// pace puts a stream under the governor, if either end thinks that it should be.
+// pace has the governor control a stream's rate, if either end of the stream has asked for that.
 func (h *Host) pace(p *transport.Stream, o opening) *transport.Stream {
 	if !o.carriesWeights() || !(o.Probes || h.paces(p.From().Addr())) {
 		return p

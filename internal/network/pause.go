@@ -17,5 +17,5 @@ func (h *Host) SetPaused(paused bool) {
 	}
 }
 
-// Paused reports what SetPaused, or Config.Paused, last said.
+// Paused reports whether the Host is paused, and so makes and accepts no connections.
 func (h *Host) Paused() bool { return h.admission.paused.Load() }

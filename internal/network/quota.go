@@ -7,12 +7,13 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// The shares of the free places that one subnet may hold.
+// These are the fractions of a subnetQuota's free slots that one subnet may hold.
 const (
-	// usualShare lets the first greedy subnet fill a fifth of all places, and each
-	// further one a fifth of the rest. Four leave 40 of 100 free; it takes 17 to leave none.
+	// usualShare lets the first greedy subnet fill a fifth of all slots, and each further one a fifth of the rest.
+	// Four such subnets leave 40 of 100 slots free, and it takes 17 to fill them all.
 	usualShare = 0.25
-	// trackerShare is larger because everybody on a campus needs the same trackers.
+	// trackerShare lets one subnet fill half of a tracker's slots, because all
+	// the peers on a campus need the same trackers.
 	trackerShare = 1.0
 )
 
@@ -23,10 +24,9 @@ func shareFor(role wire.Role) float64 {
 	return usualShare
 }
 
-// places divides something scarce, such as connections, among subnets. A subnet may
-// take a place only while it holds less than a share of those that are free, which is
-// how a switch divides its buffer among ports (dynamic thresholds). Nothing is reserved
-// and nobody is evicted, yet a subnet that holds none gets in for as long as one is free.
+// A subnetQuota divides a limited number of slots, such as connections, among subnets. A subnet may take a slot only
+// while it holds less than a share of the free ones, which is how a switch divides its buffer among ports (dynamic
+// thresholds). Nothing is reserved or evicted, yet a subnet that holds no slot can always take a free one.
 //
 // Its owner's lock guards it.
 type subnetQuota struct {
@@ -40,11 +40,11 @@ func newSubnetQuota(capacity int, share float64) *subnetQuota {
 	return &subnetQuota{capacity: capacity, share: share, bySubnet: make(tally)}
 }
 
-// limit returns how many places a subnet may hold now.
+// limit returns how many slots one subnet may hold now.
 func (p *subnetQuota) limit() int { return int(math.Ceil(p.share * float64(p.capacity-p.taken))) }
 
-// accepts reports whether a peer at ip may take a place. Whoever runs a swarm on
-// one machine is not attacking it, so localhost may take them all.
+// accepts reports whether a peer at ip may take a slot. Localhost may take them
+// all, so that a whole test swarm can run on one machine.
 func (p *subnetQuota) accepts(ip netip.Addr) bool {
 	if isLocalhost(ip) {
 		return p.taken < p.capacity
@@ -52,7 +52,7 @@ func (p *subnetQuota) accepts(ip netip.Addr) bool {
 	return p.bySubnet[SubnetOf(ip)] < p.limit()
 }
 
-// add counts places as taken by a peer at ip, or with a negative change as given back.
+// add counts slots as taken by a peer at ip, or as released if change is negative.
 func (p *subnetQuota) add(ip netip.Addr, change int) {
 	p.taken += change
 	p.bySubnet.add(SubnetOf(ip), change)

@@ -8,9 +8,10 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/network/transport"
 )
 
-// A try is one way of getting a stream.
+// A try is one attempt to connect to a peer, which races against other attempts.
 type try struct {
-	wait time.Duration // after the try before it has started, unless all before it fail sooner
+	// wait is how long after the previous try this one starts. It starts sooner if all earlier tries have failed.
+	wait time.Duration
 	run  func(context.Context) (*transport.Stream, error)
 }
 
@@ -75,7 +76,8 @@ func race(ctx context.Context, tries ...try) (*transport.Stream, int, error) {
 			startNext = len(errs) == started
 		}
 	}
-	return nil, 0, errs[0] // the first failure is usually the telling one
+	// The first error is reported, because it comes from the preferred way of connecting.
+	return nil, 0, errs[0]
 }
 
 // sleep waits for d, or until ctx ends.
@@ -86,9 +88,10 @@ func sleep(ctx context.Context, d time.Duration) {
 	}
 }
 
-// first is race, for a caller who does not care which try won.
+// first runs a race of connection attempts and returns the winning stream, without saying which attempt won.
 func first(ctx context.Context, tries ...try) (*transport.Stream, error) {
-	if len(tries) == 1 { // the usual case needs no goroutine
+	// A single try, which is the usual case, needs no goroutine.
+	if len(tries) == 1 {
 		return tries[0].run(ctx)
 	}
 	p, _, err := race(ctx, tries...)

@@ -13,16 +13,15 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// A node learns its reach from the trackers' verdicts. Behind NAT it also needs two
-// sightings of its UDP socket, to see whether the NAT gives every destination the
-// same port. If only one tracker has seen it, the second comes from a mirror: a
-// dialable peer that says where the node's packets come from.
+// A node learns whether it can be dialled from its trackers, which try to dial it back. Behind NAT it also needs its UDP
+// address as two others see it, to find out whether the NAT gives every destination the same port. If it has only one
+// tracker, it asks an address observer: a peer that can be dialled, and says where the node's packets come from.
 
 const (
-	// observerTimeout bounds the wait for a mirror, so that a verdict takes under 3 s.
+	// observerTimeout bounds the wait for an address observer, so that a node knows its reachability within 3 s.
 	observerTimeout = time.Second
 
-	// watchEvery is how often the machine's addresses are looked at.
+	// watchEvery is how often the machine's interface addresses are checked for a change of network.
 	watchEvery = time.Second
 )
 
@@ -46,7 +45,7 @@ type reachMonitor struct {
 	changed signal
 }
 
-// firstSelf describes the node as well as it can be without a verdict.
+// firstSelf describes the node to other peers before any tracker has tested whether it can be dialled.
 func (r *reachMonitor) firstSelf(hasTrackers bool) wire.Peer {
 	h := r.host
 	self := wire.Peer{ID: h.id, Role: h.role}
@@ -63,7 +62,7 @@ func (r *reachMonitor) firstSelf(hasTrackers bool) wire.Peer {
 	return self
 }
 
-// noteReachability takes in what one tracker found.
+// noteReachability takes the result of one tracker's attempt to dial this node back, and updates Self.
 func (r *reachMonitor) noteReachability(l *TrackerLink, v *wire.Reachability, overUDP bool) {
 	h := r.host
 	tracker, _ := l.target()
@@ -75,7 +74,8 @@ func (r *reachMonitor) noteReachability(l *TrackerLink, v *wire.Reachability, ov
 	repeated := l.reachability != nil && l.reachability.Dialable == v.Dialable && l.reachability.Addr == v.Addr
 	l.reachability = v
 	l.tested = v.Addr
-	if !v.Dialable && !overUDP { // the kind of NAT can be told only over UDP, so the next session needs a verdict of its own
+	// The kind of NAT can be found only over UDP, so the next session must ask for a new dial-back.
+	if !v.Dialable && !overUDP {
 		l.tested = netip.AddrPort{}
 	}
 	observedAddrs := r.observedAddrs()
@@ -85,7 +85,8 @@ func (r *reachMonitor) noteReachability(l *TrackerLink, v *wire.Reachability, ov
 	case repeated:
 	case v.Dialable || len(observedAddrs) != 1:
 		r.update(netip.AddrPort{})
-	default: // it takes two sightings to tell one kind of NAT from the other
+	// It takes a second observer of this node's address to tell a cone NAT from a symmetric one.
+	default:
 		r.updateInBackground(l, v)
 	}
 	if ip := v.Addr.Addr(); !v.Dialable && ip.Is4() && !ip.IsLoopback() && !slices.Contains(h.localIPs(), ip) {
@@ -93,7 +94,7 @@ func (r *reachMonitor) noteReachability(l *TrackerLink, v *wire.Reachability, ov
 	}
 }
 
-// sightings returns our UDP address as each tracker sees it. The lock must be held.
+// observedAddrs returns this node's public UDP address as each tracker sees it. The Host's lock must be held.
 func (r *reachMonitor) observedAddrs() []netip.AddrPort {
 	var addrs []netip.AddrPort
 	for _, l := range r.host.links {
@@ -104,8 +105,8 @@ func (r *reachMonitor) observedAddrs() []netip.AddrPort {
 	return addrs
 }
 
-// judge brings Self up to date with the trackers' verdicts, and with a mirror's
-// sighting if there is one. While no tracker answers, the last judgement stands.
+// update recomputes Self from the trackers' dial-back results, and from the address that a peer
+// has observed, if any. While no tracker answers, Self stays as it was.
 func (r *reachMonitor) update(observedByPeer netip.AddrPort) {
 	h := r.host
 	locals := h.localAddrs()
@@ -123,16 +124,19 @@ func (r *reachMonitor) update(observedByPeer netip.AddrPort) {
 	observedAddrs := r.observedAddrs()
 	if r.outer != nil && isInside(best.Addr.Addr()) {
 		best = r.outer
-		observedAddrs = nil // no tracker has seen the outer port, so none can arrange a punch
+		// No tracker has seen the node's public port, so none can arrange a hole punch.
+		observedAddrs = nil
 	}
 	self := wire.Peer{ID: h.id, Role: h.role, Reach: wire.ReachDialable, Addrs: []string{best.Addr.String()}}
-	if !best.Addr.Addr().IsLoopback() { // or else the swarm is confined to this machine
+	// A tracker that sees a loopback address runs a swarm on this one machine, where no other address is needed.
+	if !best.Addr.Addr().IsLoopback() {
 		self.Addrs = append(self.Addrs, slices.DeleteFunc(locals, func(a string) bool { return a == self.Addrs[0] })...)
 	}
 	if !best.Dialable {
 		self.Reach = kindOfNAT(observedAddrs, observedByPeer)
 		if len(self.Addrs) == 1 {
-			self.Addrs = nil // by itself the outer address is of no use to anybody
+			// The public address of a node that cannot be dialled is of no use without a local one.
+			self.Addrs = nil
 		}
 	}
 	if self.Reach != r.self.Reach || !slices.Equal(self.Addrs, r.self.Addrs) || r.public != best.Addr.Addr() {
@@ -142,8 +146,8 @@ func (r *reachMonitor) update(observedByPeer netip.AddrPort) {
 	}
 }
 
-// outranks orders verdicts. One dial that got through proves more than one that did
-// not, and a tracker on our own network sees less than one outside it.
+// outranks reports whether dial-back result a is to be believed over b. A tracker outside this node's network knows
+// better than one inside it, and a dial that succeeded proves more than one that failed.
 func outranks(a, b *wire.Reachability) bool {
 	ipA, ipB := a.Addr.Addr(), b.Addr.Addr()
 	switch {
@@ -152,17 +156,19 @@ func outranks(a, b *wire.Reachability) bool {
 	case a.Dialable != b.Dialable:
 		return a.Dialable
 	default:
-		return a.Addr.Compare(b.Addr) < 0 // IPv4 first, and the same choice every time
+		// Comparing addresses prefers IPv4, and gives the same choice every time.
+		return a.Addr.Compare(b.Addr) < 0
 	}
 }
 
 func isInside(ip netip.Addr) bool { return ip.IsPrivate() || ip.IsLoopback() }
 
-// kindOfNAT tells from the trackers' sightings of one UDP socket, and perhaps a
-// mirror's, whether a punch can work: only if everybody sees the same port.
+// kindOfNAT tells a cone NAT from a symmetric one, given one UDP socket's address as the trackers, and perhaps
+// a peer, have seen it. Hole punching can work only if they all see the same port.
 func kindOfNAT(observedAddrs []netip.AddrPort, observedByPeer netip.AddrPort) wire.Reach {
 	if len(observedAddrs) == 0 {
-		return wire.ReachSymmetric // UDP is blocked, which comes to the same
+		// UDP is blocked, so hole punching is as impossible as behind a symmetric NAT.
+		return wire.ReachSymmetric
 	}
 	for _, a := range append(observedAddrs, observedByPeer) {
 		if slices.ContainsFunc(observedAddrs, func(b netip.AddrPort) bool { return a.Addr() == b.Addr() && a != b }) {
@@ -172,8 +178,8 @@ func kindOfNAT(observedAddrs []netip.AddrPort, observedByPeer netip.AddrPort) wi
 	return wire.ReachCone
 }
 
-// consult judges v with the help of a mirror, in the background. A tracker's verdicts
-// take turns, and only the latest waits, so that a flood of them starts no flood of dials.
+// updateInBackground asks an address observer and then updates Self, in another goroutine. It handles one result from a
+// tracker at a time and queues only the latest, so that a flood of results cannot cause a flood of dials.
 func (r *reachMonitor) updateInBackground(l *TrackerLink, v *wire.Reachability) {
 	h := r.host
 	next := func() (v *wire.Reachability) {
@@ -198,7 +204,8 @@ func (r *reachMonitor) updateInBackground(l *TrackerLink, v *wire.Reachability) 
 	}
 }
 
-// updateWithObserver judges in good time, and again if a mirror turns out only to be slow.
+// updateWithObserver updates Self after a short wait for an address observer. If
+// none answered, it asks again with a longer timeout.
 func (r *reachMonitor) updateWithObserver(observers []wire.Peer) {
 	for _, timeout := range []time.Duration{observerTimeout, transport.HandshakeTimeout} {
 		observedByPeer := r.askObserver(observers, timeout)
@@ -209,7 +216,8 @@ func (r *reachMonitor) updateWithObserver(observers []wire.Peer) {
 	}
 }
 
-// askObserver returns our UDP address as one of the mirrors sees it, or none.
+// askObserver returns this node's public UDP address as one of the given
+// peers sees it, or the zero address if none answers.
 func (r *reachMonitor) askObserver(observers []wire.Peer, timeout time.Duration) netip.AddrPort {
 	h := r.host
 	ctx, cancel := context.WithTimeout(h.ctx, timeout)
@@ -239,14 +247,16 @@ func (r *reachMonitor) askObserver(observers []wire.Peer, timeout time.Duration)
 	return observed.Addr
 }
 
-// serveObserver is the mirror's side of askObserver.
+// serveObserver tells a peer which public address its packets come from, and closes the connection.
 func serveObserver(c Conn) {
 	defer c.Close()
 	addr := c.Observed()
-	_ = wire.Write(c, &wire.Observed{Addr: addr}) // too short to block; and the asker can do without
+	// The message is too short to block, and the peer can do without it, so an error is ignored.
+	_ = wire.Write(c, &wire.Observed{Addr: addr})
 }
 
-// watchInterfaces starts afresh when the machine moves to another network.
+// watchInterfaces drops stale connections and restarts the tracker sessions
+// whenever the machine moves to another network.
 func (r *reachMonitor) watchInterfaces() {
 	h := r.host
 	known := h.localIPs()
@@ -266,13 +276,14 @@ func (r *reachMonitor) watchInterfaces() {
 	}
 }
 
-// mapPort keeps a port open on the router. It is started only once a tracker has
-// found a NAT in the way, which has that outer address.
+// mapPort keeps a port mapping open on the router whose public address is given. It is
+// started only once a tracker has found a NAT in the way.
 func (r *reachMonitor) mapPort(outer netip.Addr) {
 	portmap.Keep(r.host.ctx, outer, r.host.Port(), r.setPort, r.host.log)
 }
 
-// setPort asks the trackers for a new verdict, now that the router has granted a port, or taken it back.
+// setPort records that the router has mapped a port, or has ended the mapping,
+// and asks the trackers to dial this node back again.
 func (r *reachMonitor) setPort(port uint16) {
 	h := r.host
 	h.mu.Lock()

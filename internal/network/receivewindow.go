@@ -5,14 +5,17 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// receiveWindowsFor returns the smallest windows that do not slow a role down.
+// receiveWindowsFor returns the smallest QUIC flow-control windows that do not slow down a node of the given role.
 func receiveWindowsFor(role wire.Role) transport.ReceiveWindows {
 	switch role {
-	case wire.Seed: // it receives only requests, on thousands of connections
+	// A seed receives only requests, on thousands of connections, so its windows are small.
+	case wire.Seed:
 		return transport.ReceiveWindows{InitialBytes: 32 << 10}
-	case wire.Tracker: // it receives weights only to relay them, at 50 Mbit/s
+	// A tracker receives weights only to relay them, at 50 Mbit/s.
+	case wire.Tracker:
 		return transport.ReceiveWindows{InitialBytes: 64 << 10, GrowthBytes: 2 << 20, SubnetOf: SubnetOf}
-	default: // 100 Mbit/s while a lost packet is sent again, and later a gigabit
+	// A volunteer's first window sustains 100 Mbit/s while a lost packet is resent, and may grow to sustain a gigabit.
+	default:
 		return transport.ReceiveWindows{InitialBytes: 2 << 20, GrowthBytes: 22 << 20, SubnetOf: SubnetOf}
 	}
 }

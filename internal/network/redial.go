@@ -7,23 +7,25 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// A standing is how things are between a peer and one tracker.
+// A linkState is the state of a peer's connection to one tracker, which decides how and when it is dialled again.
 type linkState uint8
 
 const (
-	// noTicket means that there is no session, and that one will take a handshake.
+	// noTicket means that the peer has no session with the tracker and no ticket, so it needs a full handshake.
 	noTicket linkState = iota
-	// turnedAway is noTicket after the tracker has refused a handshake, so it is alive and has enough to do.
+	// turnedAway means that the peer has no session or ticket, and that the tracker
+	// refused its last handshake, so is alive but busy.
 	turnedAway
-	// hasTicket means that there is no session, but that one datagram can begin one.
+	// hasTicket means that the peer has no session, but has a ticket with which one datagram can begin one.
 	hasTicket
-	// overTCP means that there is a session, but not over UDP, so nobody can punch to this node.
+	// overTCP means that the session with the tracker runs over TCP, so the
+	// tracker cannot arrange hole punches to this node.
 	overTCP
 	// silentOverUDP means that the session has gone silent. The tracker may be paused, or UDP may have been blocked.
 	silentOverUDP
 )
 
-// ways are the means of beginning a session that one try may use.
+// ways is the set of methods (ticket, QUIC or TCP) that one attempt to reach a tracker may use.
 type ways uint8
 
 const (
@@ -32,8 +34,8 @@ const (
 	byTCP
 )
 
-// backoff returns the ways to try in a standing, and the waits between tries. Each wait is twice the
-// last. A tracker that has restarted counts on hearing from every donor within the longest wait for a session.
+// backoff returns the methods to try in a state, and the first and longest waits of the exponential backoff. A
+// tracker that has restarted expects to hear from every donor within longestSessionWait.
 func (s linkState) backoff() (_ ways, first, longest time.Duration) {
 	const firstSessionWait, longestSessionWait = 250 * time.Millisecond, 8 * time.Second
 	switch s {
@@ -50,15 +52,16 @@ func (s linkState) backoff() (_ ways, first, longest time.Duration) {
 	}
 }
 
-// A tracker that does not answer a ticket is dead or swamped, and a handshake is then the worst thing to send it.
-// But UDP may have been blocked, or the tracker's name may have a new address. So a peer does send one, ever more seldom.
+// These bound the wait between handshakes with a tracker that ignores a peer's ticket. Such a tracker is
+// dead or overloaded, and a handshake would add to its load. But UDP may be blocked, or the tracker may
+// have a new address, so the peer does try one, less and less often.
 const (
 	firstHandshakeWait   = 16 * time.Second
 	longestHandshakeWait = 2 * time.Minute
 )
 
-// longestRefusedWait keeps the handshakes of a peer that waits to get in to about as many packets as a member sends.
-// With more, a crowd that is kept out by overload would keep that overload going.
+// longestRefusedWait is the longest wait after a tracker refuses a handshake. It keeps a refused peer to about as many
+// packets as a connected one sends, so that the peers which an overload keeps out do not prolong it.
 const longestRefusedWait = 30 * time.Second
 
 // A redialPolicy decides when a peer next tries to reach a tracker, and in which ways. It does no I/O, and reads no clock.
@@ -66,16 +69,20 @@ type redialPolicy struct {
 	rng *rand.Rand
 
 	linkState linkState
-	// tries counts those since the standing changed, or since a session lasted.
+	// tries counts the attempts since the link's state changed, or since the last session that stayed up.
 	tries int
-	// handshakes counts the tries that have added a handshake to a ticket, and untilHandshake is the time left until the next.
-	handshakes     int
+	// handshakes counts the attempts that tried a full handshake as well as the ticket.
+	handshakes int
+	// untilHandshake is the time left until a full handshake is tried again.
 	untilHandshake time.Duration
 }
 
-// next returns the next try. Its wait is drawn at random, since whatever has happened to this peer may have happened to all.
+// next returns how long to wait before the next attempt, and which methods to use. The wait is
+// randomised, so that peers which lost a tracker together do not return together.
 func (p *redialPolicy) next(now linkState) (wait time.Duration, _ ways) {
-	if now == noTicket && p.linkState == turnedAway { // a tracker that is swamped drops handshakes as well as refusing them
+	// An overloaded tracker drops some handshakes and refuses others, so a
+	// timeout after a refusal counts as another refusal.
+	if now == noTicket && p.linkState == turnedAway {
 		now = turnedAway
 	}
 	if now != p.linkState {
@@ -99,15 +106,16 @@ func (p *redialPolicy) next(now linkState) (wait time.Duration, _ ways) {
 	return wait, use
 }
 
-// noteSession says how long a session lasted. After one that ended at once the waits go on growing,
-// since the tracker is turning this peer away.
+// noteSession resets the backoff after a session that stayed up. After one that ended at once
+// the waits keep growing, since the tracker is refusing this peer.
 func (p *redialPolicy) noteSession(lasted time.Duration) {
 	if lasted > wire.Heartbeat {
 		*p = redialPolicy{rng: p.rng}
 	}
 }
 
-// draw returns between half and all of the wait that so many doublings give.
+// draw doubles the first wait the given number of times, up to longest, and
+// returns a random time between half and all of that.
 func (p *redialPolicy) draw(first, longest time.Duration, doublings int) time.Duration {
 	wait := min(first<<min(doublings, 16), longest)
 	return wait/2 + time.Duration(p.rng.Int64N(int64(wait/2)))

@@ -17,15 +17,15 @@ import (
 const (
 	maxCircuits = 1000
 
-	// circuitLife ends a circuit that may no longer be needed. If it is, it is dialled again.
+	// circuitLife is how long a tracker relays one connection. Peers that still need it then dial again.
 	circuitLife = 2 * time.Minute
 
-	// relayBytes is how much one circuit passes on before the next has its turn.
+	// relayBytes is how much one relayed connection forwards before the next gets its share of the bandwidth.
 	relayBytes = 16 << 10
 )
 
-// A relay carries a tracker's circuits, within a cap. Its callers' subnets take
-// turns at the cap, so that opening more circuits wins no more of it.
+// A relay forwards connections between peers that cannot reach each other, within a bandwidth limit. The limit is
+// shared equally among subnets, so that opening more connections wins no more of it.
 type relay struct {
 	cap     *Cap
 	relayed atomic.Int64
@@ -41,7 +41,7 @@ func newRelay(limit *Cap) *relay {
 	return &relay{cap: limit, circuits: newSubnetQuota(maxCircuits, usualShare)}
 }
 
-// RelayedBytes returns how much a tracker has passed on in circuits.
+// RelayedBytes returns how many bytes this tracker has relayed between peers.
 func (h *Host) RelayedBytes() int64 {
 	if h.relay == nil {
 		return 0
@@ -49,7 +49,7 @@ func (h *Host) RelayedBytes() int64 {
 	return h.relay.relayed.Load()
 }
 
-// serveHop is the relay's part in a circuit.
+// serveHop connects to the target peer, and then relays bytes between it and the caller until either hangs up.
 func (h *Host) serveHop(caller *transport.Stream, target wire.PeerID) {
 	defer caller.Close()
 	from := caller.From().Addr()
@@ -69,14 +69,15 @@ func (h *Host) serveHop(caller *transport.Stream, target wire.PeerID) {
 		return
 	}
 	deadline := time.Now().Add(circuitLife)
-	_, _ = caller.SetDeadline(deadline), callee.SetDeadline(deadline) // if either is broken, copy finds out
+	// If either stream is broken, setting its deadline fails, and so does the copy that follows.
+	_, _ = caller.SetDeadline(deadline), callee.SetDeadline(deadline)
 	var both sync.WaitGroup
 	both.Go(func() { h.relay.copy(h.ctx, SubnetOf(from), caller, callee) })
 	h.relay.copy(h.ctx, SubnetOf(from), callee, caller)
 	both.Wait()
 }
 
-// enter takes a place for a circuit, if the caller's subnet may have one more.
+// enter counts one more relayed connection and reports true, unless the caller's subnet has used up its quota.
 func (r *relay) enter(from netip.Addr) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -93,7 +94,7 @@ func (r *relay) leave(from netip.Addr) {
 	r.circuits.add(from, -1)
 }
 
-// copy passes on one direction of a circuit. When that ends, so does the other.
+// copy forwards one direction of a relayed connection. When that ends it closes dst, which ends the other direction too.
 func (r *relay) copy(ctx context.Context, caller netip.Prefix, dst io.WriteCloser, src io.Reader) {
 	defer dst.Close()
 	buf := make([]byte, relayBytes)

@@ -7,7 +7,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// serve finds out what a peer wants a stream for, and hands it to whoever does that.
+// serve reads the opening of an incoming stream, and hands the stream to the handler of its protocol.
 func (h *Host) serve(p *transport.Stream) {
 	o, err := awaitOpening(h.ctx, p)
 	if err != nil {
@@ -16,7 +16,8 @@ func (h *Host) serve(p *transport.Stream) {
 	}
 	inCircuit := p.Relay() != wire.PeerID{}
 	if inCircuit != (o.Path == Relayed) || (inCircuit && o.Protocol >= addressObserver) {
-		p.Abort() // circuits do not nest, and say nothing about anybody's address
+		// A relayed stream may not carry another relay, and cannot be used to observe an address.
+		p.Abort()
 		return
 	}
 	if p.Datagrams() != nil && o.Protocol != Tracker {
@@ -28,8 +29,10 @@ func (h *Host) serve(p *transport.Stream) {
 		h.hosting.OnCaller(p.From().Addr(), o.Path)
 	}
 	switch why := h.denial(p); {
-	case o.Protocol == ticketRequest: // a peer that is denied is told why in its session
-		_ = h.sockets.GrantTicket(p) // or the peer tries again
+	// Even a banned peer gets a ticket, because it is told about the ban in its session.
+	case o.Protocol == ticketRequest:
+		// If the ticket cannot be sent, the peer asks again.
+		_ = h.sockets.GrantTicket(p)
 		_ = p.Close()
 	case why != wire.Admitted:
 		h.serveDenied(p, o, why)
@@ -65,7 +68,8 @@ func (h *Host) isTracker(id wire.PeerID) bool {
 	return h.links[id] != nil
 }
 
-// isFull reports whether the Host has no room for a caller. It always has for a tracker.
+// isFull reports whether the Host must refuse a peer for having too many
+// connections. Its own trackers are never refused.
 func (h *Host) isFull(caller wire.PeerID, from netip.Addr) bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()

@@ -8,36 +8,40 @@ import (
 )
 
 const (
-	// manyConns is how many connections a Host has before it refuses handshakes for want of CPU.
+	// manyConns is how many connections a Host must have before it refuses handshakes because its CPU is busy.
 	manyConns = 2000
 
-	// Much of what a newcomer costs comes after it is let in, so there is a pace even while cores are idle.
+	// handshakesPerCoreS limits handshakes even while the CPU is idle, because much
+	// of a new peer's cost comes after it is admitted.
 	handshakesPerCoreS = 400
-	// So many get in however busy the Host is. A moment's load then turns away nobody from
-	// the usual trickle, and a crowd always shrinks.
+	// minHandshakesPerS handshakes are accepted however busy the Host is. A brief load then
+	// refuses none of the usual few, and a waiting crowd always shrinks.
 	minHandshakesPerS  = 8
 	minHandshakesBurst = 25
 
-	// maxRunnable is how many goroutines may wait for each core. Counting handshakes in
-	// progress instead would let a few addresses that stall theirs shut everybody out.
+	// maxRunnable is how many goroutines may wait for each core before the Host counts as busy. Counting handshakes
+	// in progress instead would let a few addresses shut everybody out by stalling theirs.
 	maxRunnable = 25
-	// maxBacklog is longer than it takes to clear what gathers in the socket while a tracker plans.
+	// maxBacklog is how long requests may wait in the socket before the Host counts as
+	// busy. It allows for those that gather while a tracker plans.
 	maxBacklog = 50 * time.Millisecond
-	// overloadedBacklog is longer than any burst of requests lasts.
+	// overloadedBacklog is how long requests must have been queueing in the socket for the
+	// Host to count as overloaded. No normal burst lasts so long.
 	overloadedBacklog = time.Second
-	// runnableLasts is how long a count of them is used, since counting is not cheap.
+	// runnableLasts is how long a count of runnable goroutines is reused, since counting them is expensive.
 	runnableLasts = time.Millisecond
 )
 
-// A loadShedder allows handshakes as fast as there is CPU to spare. Any faster, and
-// they would delay the peers that are in already. Its owner's lock guards it.
+// A loadShedder refuses new handshakes when there is no CPU to spare, so that they do not delay
+// the peers that are already connected. Its owner's lock guards it.
 type loadShedder struct {
-	// assured lets handshakes through whatever the load, and further does so while that is light.
+	// assured is the rate of handshakes that is allowed under any load, and further
+	// is the extra rate allowed while the load is light.
 	assured, further *rate.Limiter
 	// shed counts the handshakes that have been refused.
 	shed int
 
-	// backlog is how long requests have been waiting in the socket without a break.
+	// backlog returns for how long the socket's receive queue has not been empty.
 	backlog func() time.Duration
 
 	countRunnablePerCore func() int

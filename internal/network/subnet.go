@@ -8,8 +8,8 @@ import (
 	"golang.org/x/time/rate"
 )
 
-// SubnetOf returns the network that a peer at ip belongs to. Identities cost nothing
-// to make and addresses do, so whatever peers compete for is shared among subnets first.
+// SubnetOf returns the subnet that a peer at ip belongs to. Peer ids are free and IP addresses
+// are not, so whatever peers compete for is shared among subnets first.
 //
 // On the Internet a subnet is a /24 or a /48, the least that is routed on its own.
 // On a LAN or VPN all machines share such a block and no outsider can send from it,
@@ -23,7 +23,7 @@ func SubnetOf(ip netip.Addr) netip.Prefix {
 	return prefixOf(ip, 24, 48)
 }
 
-// subscriberOf returns the addresses that one subscriber has: one for IPv4, a /64 for IPv6.
+// subscriberOf returns the addresses that one Internet subscriber has: a single address for IPv4, and a /64 for IPv6.
 func subscriberOf(ip netip.Addr) netip.Prefix { return prefixOf(ip, 32, 64) }
 
 func prefixOf(ip netip.Addr, bits4, bits6 int) netip.Prefix {
@@ -35,11 +35,12 @@ func prefixOf(ip netip.Addr, bits4, bits6 int) netip.Prefix {
 
 // isPrivate reports whether ip is never routed on the Internet, loopback aside.
 func isPrivate(ip netip.Addr) bool {
-	shared := netip.PrefixFrom(netip.AddrFrom4([4]byte{100, 64}), 10) // RFC 6598, which VPNs use too
+	// This is the carrier-grade NAT range of RFC 6598, which VPNs use too.
+	shared := netip.PrefixFrom(netip.AddrFrom4([4]byte{100, 64}), 10)
 	return ip.IsPrivate() || ip.IsLinkLocalUnicast() || shared.Contains(ip)
 }
 
-// A tally counts something by prefix. It has no entry for a count of zero.
+// A tally keeps a count for each IP prefix. It has no entry for a count of zero.
 type tally map[netip.Prefix]int
 
 func (t tally) add(prefix netip.Prefix, change int) {
@@ -49,7 +50,7 @@ func (t tally) add(prefix netip.Prefix, change int) {
 	}
 }
 
-// sweepEvery is how often limiters forgets the prefixes that have been quiet.
+// sweepEvery is how often the rate limiters of idle IP prefixes are deleted.
 const sweepEvery = time.Minute
 
 // limiters keeps a rate limit for each prefix. Its owner's lock guards it.
@@ -72,7 +73,8 @@ func (l *limiters) of(prefix netip.Prefix) *rate.Limiter {
 	if time.Since(l.swept) >= sweepEvery {
 		l.swept = time.Now()
 		maps.DeleteFunc(l.byPrefix, func(_ netip.Prefix, limiter *rate.Limiter) bool {
-			return limiter.Tokens() >= float64(l.burst) // as good as new
+			// A limiter with a full bucket is the same as a new one, so it can be deleted.
+			return limiter.Tokens() >= float64(l.burst)
 		})
 	}
 	if l.byPrefix[prefix] == nil {

@@ -8,8 +8,8 @@ import (
 	"golang.org/x/time/rate"
 )
 
-// subnetsPerLimiter is how many subnets it takes to use up a SubnetLimiter. It is
-// twice the number that an attacker is assumed to have.
+// subnetsPerLimiter is how many subnets at their full rate it takes to reach a SubnetLimiter's total.
+// It is twice the number of subnets that an attacker is assumed to have.
 const subnetsPerLimiter = 8
 
 // A SubnetLimiter rations work that strangers can ask for. Each subnet has a rate of its own, so that
@@ -26,7 +26,7 @@ func NewSubnetLimiter(perS rate.Limit, burst int) *SubnetLimiter {
 	return NewSubnetLimiterFor(subnetsPerLimiter, perS, burst)
 }
 
-// NewSubnetLimiterFor is like NewSubnetLimiter, for a server that can afford the full rate of so many subnets.
+// NewSubnetLimiterFor is like NewSubnetLimiter, but its total allows the given number of subnets their full rate.
 func NewSubnetLimiterFor(subnets int, perS rate.Limit, burst int) *SubnetLimiter {
 	return &SubnetLimiter{
 		total:    rate.NewLimiter(rate.Limit(subnets)*perS, subnets*burst),
@@ -47,7 +47,8 @@ func (l *SubnetLimiter) Charge(subnet netip.Prefix, n int) (wait time.Duration) 
 	defer l.mu.Unlock()
 	now := time.Now()
 	own := l.bySubnet.of(subnet)
-	for n > 0 { // a limiter lends only one burst at a time
+	// A rate.Limiter reserves at most one burst at a time, so a large charge is made in parts.
+	for n > 0 {
 		part := min(n, own.Burst())
 		wait = max(own.ReserveN(now, part).DelayFrom(now), l.total.ReserveN(now, part).DelayFrom(now))
 		n -= part

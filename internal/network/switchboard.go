@@ -9,16 +9,17 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// A Switchboard is what a tracker's broker needs of the tracker's Host. It is safe for concurrent use.
+// A Switchboard is the part of a tracker's Host that its broker uses, to dial peers
+// back and forward calls. It is safe for concurrent use.
 type Switchboard struct {
 	host  *Host
 	route atomic.Pointer[func(wire.PeerID) func(wire.Message)]
 }
 
-// Switchboard returns nil unless the Host is a tracker's.
+// Switchboard returns what a tracker's broker needs of the Host, or nil if the Host is not a tracker.
 func (h *Host) Switchboard() *Switchboard { return h.switchboard }
 
-// ID returns the tracker's own.
+// ID returns the tracker's peer id.
 func (b *Switchboard) ID() wire.PeerID { return b.host.id }
 
 // SetRoute says how the tracker's own calls, for audits and circuits, get to a peer. Route returns
@@ -30,7 +31,7 @@ func (b *Switchboard) SetRoute(route func(to wire.PeerID) (send func(wire.Messag
 // TakeReply takes a peer's reply to one of the tracker's own calls.
 func (b *Switchboard) TakeReply(r *wire.Reply) { b.host.connector.calls.replied(b.host.id, r) }
 
-// CanDial is [Host.CanDial], for as long as a handshake may take.
+// CanDial reports whether a peer answers at an address before the handshake times out.
 func (b *Switchboard) CanDial(ctx context.Context, id wire.PeerID, addr netip.AddrPort) bool {
 	ctx, cancel := context.WithTimeout(ctx, transport.HandshakeTimeout)
 	defer cancel()

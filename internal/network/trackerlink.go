@@ -15,23 +15,26 @@ import (
 )
 
 const (
-	// recheckEvery is how often a new verdict is asked for although nothing seems to
-	// have changed: somebody may have opened or shut a port on the router.
+	// recheckEvery is how often a node asks its trackers to dial it back again, in
+	// case a port on its router has been opened or closed.
 	recheckEvery = 10 * time.Minute
 
 	// probeTimeout is how long a peer waits for a tracker to answer its ticket.
 	probeTimeout = 2 * time.Second
 
-	// udpGrace allows a silent session five repeats. A tracker that has just come back from a pause drops many
-	// datagrams, and may answer over TCP first, which must not be taken for a sign that UDP is blocked.
+	// udpGrace is how long a silent UDP session is kept after TCP is seen to work, which is
+	// time for five retransmissions. A tracker that was paused drops many datagrams and may
+	// answer over TCP first, though UDP is not blocked.
 	udpGrace = wire.Silence
 )
 
-// A TrackerUser is what a TrackerLink's sessions are for. Its methods are called one at a time.
+// A TrackerUser sends and receives the reports and queries in a TrackerLink's
+// sessions. Its methods are called one at a time.
 type TrackerUser interface {
-	// Converse reads the session, and has the tracker speak at least once a [wire.Heartbeat], until reading fails.
+	// Converse uses the session until reading from it fails. It must ask the tracker
+	// for an answer at least once every [wire.Heartbeat].
 	Converse(*TrackerSession) error
-	// Unreachable says that a try to begin a session, made at began, has failed.
+	// Unreachable is called when an attempt to reach the tracker, which started at began, has failed.
 	Unreachable(began time.Time, err error)
 }
 
@@ -40,20 +43,22 @@ type TrackerUser interface {
 type TrackerLink struct {
 	host  *Host
 	hurry chan struct{}
-	// policy is used only by Run.
+	// policy decides when to dial the tracker again. Only Run uses it.
 	policy redialPolicy
 
-	// The Host's lock guards the rest.
+	// The Host's lock guards the fields below.
 	tracker wire.Peer
 	ticket  *transport.SessionTicket
-	// tested is the address in the tracker's last verdict, if that verdict outlasts its session.
+	// tested is the address at which the tracker last dialled this node back,
+	// if that result still holds in a new session.
 	tested netip.AddrPort
-	// unjudged is the latest verdict that waits for a mirror to be asked.
+	// pending is the latest dial-back result that is waiting for an address observer to be asked.
 	pending *wire.Reachability
-	// consulting means that a goroutine is asking mirrors.
+	// askingObservers means that a goroutine is asking peers for this node's public address.
 	askingObservers bool
 
-	// These are zero while there is no session.
+	// session is the current session with the tracker. It is nil between
+	// sessions, when seenAt and reachability are zero too.
 	session *TrackerSession
 	// seenAt is this node's UDP address, as the tracker sees it.
 	seenAt       netip.AddrPort
@@ -73,14 +78,14 @@ func (h *Host) LinkTo(tracker wire.Peer) *TrackerLink {
 	return l
 }
 
-// SetAddrs gives the tracker new addresses. They matter only at the next handshake.
+// SetAddrs changes the addresses at which the tracker is dialled, from the next handshake on.
 func (l *TrackerLink) SetAddrs(addrs []string) {
 	l.host.mu.Lock()
 	defer l.host.mu.Unlock()
 	l.tracker.Addrs = addrs
 }
 
-// Hurry cuts short the wait before the next try to begin a session.
+// Hurry makes the link dial the tracker now, if it is waiting to try again.
 func (l *TrackerLink) Hurry() {
 	select {
 	case l.hurry <- struct{}{}:
@@ -88,7 +93,8 @@ func (l *TrackerLink) Hurry() {
 	}
 }
 
-// Run hands one session after another to user, until ctx ends or the Host is closed.
+// Run keeps a session with the tracker, dialling again whenever one ends, and hands
+// each to user. It returns when ctx ends or the Host is closed.
 func (l *TrackerLink) Run(ctx context.Context, user TrackerUser) {
 	h := l.host
 	ctx, cancel := context.WithCancel(ctx)
@@ -118,7 +124,8 @@ func (l *TrackerLink) unlink() {
 	}
 }
 
-// rest waits until it is time to try for a session again, and returns the ways to try. The last try ended with failure, which may be nil.
+// waitToRedial waits until the tracker should be dialled again, and returns the
+// methods to try. Failure is the last attempt's error, or nil.
 func (l *TrackerLink) waitToRedial(ctx context.Context, failure error) ways {
 	now := noTicket
 	if _, ticket := l.target(); ticket != nil {
@@ -131,7 +138,8 @@ func (l *TrackerLink) waitToRedial(ctx context.Context, failure error) ways {
 	case <-ctx.Done():
 	case <-time.After(wait):
 	case <-l.hurry:
-		use |= byQUIC | byTCP // whoever is in a hurry wants to know, one way or the other
+		// Somebody is waiting for the tracker, so try every method and get a definite answer.
+		use |= byQUIC | byTCP
 	}
 	return use
 }
@@ -153,7 +161,7 @@ func (l *TrackerLink) setTicket(t *transport.SessionTicket) {
 	l.ticket = t
 }
 
-// dial returns the stream for a session. Each way has a head start over the next.
+// dial connects to the tracker by the given methods. The ticket is tried first, and a handshake starts a little later.
 func (l *TrackerLink) dial(ctx context.Context, use ways) (*transport.Stream, error) {
 	h := l.host
 	if h.Paused() {
@@ -174,7 +182,7 @@ func (l *TrackerLink) dial(ctx context.Context, use ways) (*transport.Stream, er
 	return first(ctx, tries...)
 }
 
-// handshaker returns nil if none of the ways is a handshake.
+// handshaker returns the dialer for a full handshake by the given methods, or nil if they allow only the ticket.
 func (l *TrackerLink) handshaker(use ways) dialer {
 	h := l.host
 	switch use &^ byTicket {
@@ -190,7 +198,7 @@ func (l *TrackerLink) handshaker(use ways) dialer {
 	return nil
 }
 
-// requestTicket is the dialer that shakes hands over QUIC, and begins a session with the ticket that this earns.
+// requestTicket connects to the tracker over QUIC, asks it for a ticket, and begins a datagram session with that.
 func (l *TrackerLink) requestTicket(ctx context.Context, id wire.PeerID, addr netip.AddrPort) (*transport.Stream, error) {
 	h := l.host
 	p, err := h.connector.dialQUIC(ctx, id, addr)
@@ -208,7 +216,7 @@ func (l *TrackerLink) requestTicket(ctx context.Context, id wire.PeerID, addr ne
 	return p, err
 }
 
-// resume begins a session without a handshake.
+// resume begins a datagram session with a ticket from an earlier handshake.
 func (l *TrackerLink) resume(ctx context.Context, id wire.PeerID, ticket *transport.SessionTicket) (*transport.Stream, error) {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
@@ -222,7 +230,8 @@ func (l *TrackerLink) resume(ctx context.Context, id wire.PeerID, ticket *transp
 	return p, err
 }
 
-// hold has a session on p, and returns when that ends. If it was ended for a better stream, hold returns that.
+// runSession runs a session on p until it ends. If it was ended in order to switch
+// between UDP and TCP, runSession returns the new stream.
 func (l *TrackerLink) runSession(ctx context.Context, p *transport.Stream, user TrackerUser) (better *transport.Stream, _ error) {
 	h := l.host
 	c, err := h.open(p, Tracker, Direct)
@@ -249,8 +258,9 @@ func (l *TrackerLink) runSession(ctx context.Context, p *transport.Stream, user 
 	return better, nil
 }
 
-// watch returns a better stream than the one that s is on, or nil when ctx ends. A session over UDP that is
-// silent is kept until TCP has been seen to work, because ending it would cost the tracker all that it knows of this node.
+// watch returns a stream to replace the session's: over UDP if the session is on TCP, or over TCP if UDP
+// has gone silent. It returns nil when ctx ends. A silent session is kept until TCP is seen to work,
+// because ending it makes the tracker forget this node's reports.
 func (l *TrackerLink) watch(ctx context.Context, s *TrackerSession) (better *transport.Stream) {
 	if !s.overUDP {
 		return l.seekStream(ctx, overTCP, func() bool { return true })
@@ -262,17 +272,19 @@ func (l *TrackerLink) watch(ctx context.Context, s *TrackerSession) (better *tra
 	return better
 }
 
-// seek tries for a stream beside the present session's, for as long as one is wanted.
+// seekStream keeps dialling the tracker, while the present session goes on, until it connects or wanted returns false.
 func (l *TrackerLink) seekStream(ctx context.Context, now linkState, wanted func() bool) *transport.Stream {
 	wantedAfter := func(wait time.Duration) bool {
 		sleep(ctx, wait)
 		return ctx.Err() == nil && wanted()
 	}
-	policy := redialPolicy{rng: l.policy.rng} // of its own, so that it does not reset the waits between sessions
+	// This search has its own backoff, so that it does not reset the waits between sessions.
+	policy := redialPolicy{rng: l.policy.rng}
 	for wait, use := policy.next(now); wantedAfter(wait); wait, use = policy.next(now) {
 		p, err := l.dial(ctx, use)
 		if err == nil && !p.OverUDP() {
-			p.Abort() // the tracker would not keep it unused for so long
+			// This stream only shows that TCP works. The tracker would close it while it lay unused for udpGrace.
+			p.Abort()
 			if !wantedAfter(udpGrace) {
 				return nil
 			}
@@ -293,12 +305,15 @@ func (l *TrackerLink) attach(c Conn, overUDP bool) *TrackerSession {
 	defer h.mu.Unlock()
 	l.session = s
 	if !overUDP {
-		l.ticket = nil // it is of no use here, and holding one would make this node slow to try TCP again
+		// A ticket is of no use without UDP, and keeping it would make this node slow to try TCP again.
+		l.ticket = nil
 	}
 	register := h.reach.registration()
 	register.Tested = l.tested
-	s.queue = append(s.queue, register) // it leaves with the user's first message
-	// Peers that came in together do not all ask for a verdict together.
+	// The Register is sent together with the session's first other message.
+	s.queue = append(s.queue, register)
+	// The first recheck comes at a random time, so that peers which connected
+	// together do not all ask for a dial-back together.
 	s.recheck = time.AfterFunc(recheckEvery/2+rand.N(recheckEvery/2), s.askForDialBack)
 	h.joined.fire()
 	return s
@@ -313,7 +328,8 @@ func (l *TrackerLink) detach() {
 	l.reachability = nil
 }
 
-// reset forgets all that was learnt from the machine's former network. The Host's lock must be held.
+// reset drops the link's ticket and session, and dials again, after the machine has
+// moved to another network. The Host's lock must be held.
 func (l *TrackerLink) reset() {
 	l.ticket = nil
 	l.tested = netip.AddrPort{}

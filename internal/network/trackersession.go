@@ -17,7 +17,8 @@ const (
 	// Further ones are dropped, and the calls that they belong to time out.
 	maxQueuedSignals = 64
 
-	// A tracker speaks at least once in a heartbeat and a half. Calls avoid one that has been silent for callableFor.
+	// callableFor is how long a tracker may be silent before calls prefer other trackers. A
+	// healthy one speaks at least once in a heartbeat and a half.
 	callableFor = 2*wire.Heartbeat - 2*time.Second
 )
 
@@ -31,13 +32,13 @@ type TrackerSession struct {
 	conn    Conn
 	overUDP bool
 	reader  *wire.Reader
-	// recheck asks for a new verdict. The Host's lock guards it.
+	// recheck is the timer that asks the tracker for a new dial-back. The Host's lock guards it.
 	recheck *time.Timer
 
 	// moved means that the session is being closed in favour of one over UDP.
 	moved atomic.Bool
 
-	// writing is held for the whole of a write.
+	// writing is locked for the whole of a write, so that messages are not interleaved.
 	writing sync.Mutex
 
 	mu    sync.Mutex
@@ -58,7 +59,8 @@ type readerFunc func([]byte) (int, error)
 
 func (f readerFunc) Read(p []byte) (int, error) { return f(p) }
 
-// readBytes takes any byte for a sign of life, since a manifest may take long to arrive whole.
+// readBytes reads from the connection, and counts any byte as a sign that the tracker
+// is alive, since a whole manifest may take long to arrive.
 func (s *TrackerSession) readBytes(p []byte) (int, error) {
 	if err := s.conn.SetReadDeadline(time.Now().Add(wire.Lease)); err != nil {
 		return 0, err
@@ -160,7 +162,7 @@ func (s *TrackerSession) Write(messages ...wire.Message) error {
 	return s.explain(wire.Write(s.conn, messages...))
 }
 
-// send implements channel.
+// send queues one of the Host's own messages for the tracker, without blocking. It implements channel.
 func (s *TrackerSession) send(m wire.Message) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -177,7 +179,7 @@ func (s *TrackerSession) send(m wire.Message) {
 	}
 }
 
-// Close ends the session, and makes Read fail. Anybody may call it.
+// Close ends the session, and makes Read fail. It may be called from any goroutine.
 func (s *TrackerSession) Close() { _ = s.conn.Close() }
 
 func (s *TrackerSession) askForDialBack() {
@@ -185,19 +187,20 @@ func (s *TrackerSession) askForDialBack() {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if s.link.session == s {
-		s.link.reachability = nil // so that the same one again is judged afresh
+		// Forget the last result, so that an identical one is not skipped as a repeat.
+		s.link.reachability = nil
 		s.send(h.reach.registration())
 		s.recheck.Reset(recheckEvery)
 	}
 }
 
-// registration is called with the Host's lock held.
+// registration returns the message that asks a tracker to dial this node back. The Host's lock must be held.
 func (r *reachMonitor) registration() *wire.Register {
 	return &wire.Register{Role: r.host.role, Port: r.port}
 }
 
-// channels returns the sessions that calls can go through, once there is at least one. They are in no
-// fixed order, except that those come last whose trackers are late. Those that are silent are left out.
+// channels waits until a tracker session can forward calls, and returns all that can. Sessions whose trackers
+// are late with a heartbeat come last, and those that have gone silent are left out.
 func (cn *connector) channels(ctx context.Context) ([]channel, error) {
 	h := cn.host
 	for {

@@ -11,9 +11,10 @@ import (
 )
 
 const (
-	// notableBytes is more than an idle neighbour's pings come to in many minutes.
+	// notableBytes is the least traffic with a subnet that is reported. An idle
+	// neighbour's pings stay below it for many minutes.
 	notableBytes = 16 << 10
-	// maxSubnetsCounted is reached only while nobody takes the counts.
+	// maxSubnetsCounted bounds the table of traffic by subnet. It fills up only if TakeTraffic is not being called.
 	maxSubnetsCounted = 8192
 )
 
@@ -35,7 +36,8 @@ func (t *traffic) open(protocol Protocol, subnet netip.Prefix) *byteCounts {
 	defer t.mu.Unlock()
 	counts := t.bySubnet[subnet]
 	if protocol != Exchange || (counts == nil && len(t.bySubnet) >= maxSubnetsCounted) {
-		return new(byteCounts) // which nobody reads
+		// This connection's traffic is not reported, so it gets counters that nobody reads.
+		return new(byteCounts)
 	}
 	if counts == nil {
 		counts = new(byteCounts)
@@ -45,7 +47,7 @@ func (t *traffic) open(protocol Protocol, subnet netip.Prefix) *byteCounts {
 	return counts
 }
 
-// CountWished notes bytes that were fetched from elsewhere on the wish of a neighbour in a subnet.
+// CountWished counts bytes that this node downloaded only because a neighbour in the subnet wished for them.
 func (h *Host) CountWished(subnet netip.Prefix, bytes int) {
 	counts := h.traffic.open(Exchange, subnet)
 	counts.wished.Add(int64(bytes))

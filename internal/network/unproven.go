@@ -8,19 +8,21 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// Nothing can show that an address which a volunteer names is a peer's, short of dialling it. So the
-// dials that have not found their peer are rationed, which bounds what a liar can aim at a victim.
+// An address that a volunteer gives for a peer can be checked only by dialling it. So dials that have not found
+// their peer are rate-limited, which bounds the traffic that a liar can aim at a victim.
 const (
 	unprovenMemory = time.Minute
 
-	// The introducers of one subnet may have so many unproven dials made to any one subnet, and to all together.
-	// The first is the tighter, so that a few lying members cannot use up their honest introducer's ration.
+	// maxUnprovenPerTarget and maxUnprovenPerIntroducer limit the unproven dials that one subnet's
+	// introducers may cause, to one target subnet and in all. The first is tighter, so that a few
+	// lying members cannot use up an honest introducer's quota.
 	maxUnprovenPerTarget     = 8
 	maxUnprovenPerIntroducer = 64
 	maxUnproven              = 8 * maxUnprovenPerIntroducer
 )
 
-// unprovenDials lists the recent dials on a volunteer's word that no connection has yet justified, oldest first.
+// unprovenDials lists, oldest first, the recent dials to addresses that a
+// volunteer gave and at which the peer has not yet been found.
 type unprovenDials []unprovenDial
 
 type unprovenDial struct {
@@ -29,7 +31,7 @@ type unprovenDial struct {
 	at                 time.Time
 }
 
-// add records a dial to a peer in the target subnet, and reports whether the ration allows it.
+// add records a dial to a peer in the target subnet and reports true, unless the dial would exceed the quotas.
 func (dials *unprovenDials) add(introducer netip.Prefix, peer wire.PeerID, target netip.Prefix, now time.Time) bool {
 	*dials = slices.DeleteFunc(*dials, func(d unprovenDial) bool { return now.Sub(d.at) >= unprovenMemory })
 	byIntroducer, toTarget := 0, 0

@@ -6,10 +6,9 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// Vet returns a peer's description of itself without the addresses that it has no
-// business naming, given the subnet that it connected from. Whoever passes a description
-// on, or dials by it, must vet it first. Otherwise a peer could aim the swarm's dials at
-// a third party, or at the dialler's own machine.
+// Vet returns a peer's description of itself without any address that cannot be its own, given the subnet that it
+// connected from. Every description must be vetted before it is passed on or dialled. Otherwise a peer could aim
+// the swarm's dials at a third party, or at the dialler's own machine.
 //
 // The first address must be in that subnet. The others are tried only by peers behind the same
 // router, or over IPv6, and must be of a kind that fits.
@@ -19,17 +18,20 @@ func Vet(p wire.Peer, seen netip.Prefix) wire.Peer {
 	if len(claimed) == 0 {
 		return p
 	}
-	// From our own network we cannot see a peer's outer address, and have to take its word.
+	// A peer on this node's own network connects from a private address, so the
+	// public address that it states has to be believed.
 	outer, insider := ipOf(claimed[0]).Unmap(), isPrivate(seen.Addr()) || seen.Addr().IsLoopback()
 	if !seen.Contains(outer) && !(insider && outer.IsGlobalUnicast() && !isPrivate(outer)) {
 		if p.Reach == wire.ReachDialable {
-			p.Reach = wire.ReachUnknown // so that others call it through a tracker
+			// The peer has no usable address left, so others must call it through a tracker.
+			p.Reach = wire.ReachUnknown
 		}
 		return p
 	}
 	p.Addrs = claimed[:1:1]
 	if p.Role == wire.Tracker {
-		return p // a tracker is dialled at all of its addresses, so only the operator may give it more
+		// Every address of a tracker gets dialled, so only the operator's catalogue may give it more than one.
+		return p
 	}
 	for _, addr := range claimed[1:] {
 		if ip := ipOf(addr).Unmap(); ip.IsGlobalUnicast() && (isPrivate(ip) || ip.Is6()) {

@@ -8,18 +8,21 @@ import "net/netip"
 //
 // Version 7 has one session with each tracker, made of datagrams, in place of a rendezvous and a stream for reports.
 const (
-	Version       = 7
-	OldestVersion = 7 // that this one can work with
+	Version = 7
+	// OldestVersion is the oldest protocol version that this one can talk to.
+	OldestVersion = 7
 )
 
 // Denial says why a peer may not be in the swarm.
 type Denial uint8
 
-// The denials.
+// These are the reasons for which a peer may be denied, and Admitted for a peer that is not.
 const (
-	Admitted  Denial = iota
-	Banned           // by its id or its network
-	Uninvited        // its invite is revoked
+	Admitted Denial = iota
+	// Banned means that the operator has banned the peer's id or its network.
+	Banned
+	// Uninvited means that the operator has revoked the peer's invite.
+	Uninvited
 )
 
 // Denied is all that a tracker says to a peer that may not be in the swarm. The peer may
@@ -37,7 +40,7 @@ func (m *Denied) fields(c *codec) {
 	number(c, &m.CatalogVersion)
 }
 
-// Error makes the message its own explanation, for the one who gets it.
+// Error explains the denial to the user of the peer that was denied.
 func (m *Denied) Error() string {
 	if m.Why == Uninvited {
 		return "the invite that this machine uses has been revoked; ask the operator for a new one, stop any kestrel that is running here, and `kestrel join` with it"
@@ -45,17 +48,19 @@ func (m *Denied) Error() string {
 	return "the swarm's operator has banned this machine, or its network"
 }
 
-// Limits on reports of traffic, and on their sum.
+// These limit the messages that report traffic by network.
 const (
-	MaxTraffic = 64   // networks in one Report
-	MaxListed  = 1024 // networks, and again members, in one Peers
+	// MaxTraffic is the most networks whose traffic one Report may list.
+	MaxTraffic = 64
+	// MaxListed is the most networks, and the most members, that one Peers message may list.
+	MaxListed = 1024
 )
 
-// Traffic is what a node has exchanged with the peers in one network since it last said.
+// Traffic is how many bytes a node has exchanged with the peers in one network since its last report.
 type Traffic struct {
 	Network                  netip.Prefix
 	SentBytes, ReceivedBytes int64
-	// WishedBytes were fetched from elsewhere on the wishes of peers in the network.
+	// WishedBytes is how much the node downloaded only because peers in the network wished for it.
 	WishedBytes int64
 }
 
@@ -66,10 +71,11 @@ func (c *codec) traffic(t *Traffic) {
 	number(c, &t.WishedBytes)
 }
 
-// prefix codes a network, or the zero Prefix.
+// prefix encodes or decodes an IP prefix, which may be the zero Prefix.
 func (c *codec) prefix(v *netip.Prefix) {
 	const maxBytes = 17
-	raw, _ := v.MarshalBinary() // it never fails
+	// Marshalling a prefix never fails.
+	raw, _ := v.MarshalBinary()
 	c.bytes(&raw, maxBytes)
 	if c.decoding && (v.UnmarshalBinary(raw) != nil || *v != v.Masked()) {
 		c.fail()
@@ -79,7 +85,8 @@ func (c *codec) prefix(v *netip.Prefix) {
 // GetPeers asks a tracker who is in the swarm. The answer shows members' networks, so it is
 // given only on a stream that was opened with the catalogue's signing key as its identity.
 type GetPeers struct {
-	Network netip.Prefix // if set, the members in it are listed too
+	// Network, if set, limits the answer to that network and asks for a list of its members.
+	Network netip.Prefix
 }
 
 // Kind implements Message.
@@ -87,23 +94,29 @@ func (*GetPeers) Kind() Kind { return KindGetPeers }
 
 func (m *GetPeers) fields(c *codec) { c.prefix(&m.Network) }
 
-// Peers answers GetPeers.
+// Peers is a tracker's list of the busiest networks and their members, in answer to GetPeers.
 type Peers struct {
-	Seconds  int          `json:"seconds"`  // over which the bytes were counted
-	Networks []NetworkUse `json:"networks"` // those that take, give or number the most; the greatest taker first
+	// Seconds is the length of the period over which the bytes were counted.
+	Seconds int `json:"seconds"`
+	// Networks lists the networks that download most, upload most or have most peers, with the biggest downloader first.
+	Networks []NetworkUse `json:"networks"`
 	Members  []Member     `json:"members,omitempty"`
 }
 
-// NetworkUse is what one network has done. No peer is asked about itself: the bytes
-// are what the other end of each connection has reported.
+// NetworkUse is one network's traffic with the swarm. The bytes are those that the other end of
+// each connection has reported, so a network cannot understate its own.
 type NetworkUse struct {
-	Network             netip.Prefix `json:"network"`
-	Peers               int          `json:"peers"`            // in touch with the tracker now
-	Suspects            int          `json:"suspects"`         // of those, the ones that have failed an audit
-	FromSeedsBytes      int64        `json:"from_seeds_bytes"` // and from the tracker itself
-	FromVolunteersBytes int64        `json:"from_volunteers_bytes"`
-	GivenBytes          int64        `json:"given_bytes"`
-	WishedBytes         int64        `json:"wished_bytes"` // that volunteers fetched on its wishes
+	Network netip.Prefix `json:"network"`
+	// Peers is how many of the network's peers are connected to the tracker now.
+	Peers int `json:"peers"`
+	// Suspects is how many of the network's connected peers have failed an audit.
+	Suspects int `json:"suspects"`
+	// FromSeedsBytes is how much the network has downloaded from the seeds and from the tracker itself.
+	FromSeedsBytes      int64 `json:"from_seeds_bytes"`
+	FromVolunteersBytes int64 `json:"from_volunteers_bytes"`
+	GivenBytes          int64 `json:"given_bytes"`
+	// WishedBytes is how much volunteers have downloaded only because this network wished for it.
+	WishedBytes int64 `json:"wished_bytes"`
 }
 
 // TakenBytes returns all that the network was sent, and all that others were sent for its sake.
@@ -117,9 +130,11 @@ type Member struct {
 	Network netip.Prefix `json:"network"`
 	Role    string       `json:"role"`
 	Reach   string       `json:"reach"`
-	Slices  int          `json:"slices"`  // that it claims
-	Counted bool         `json:"counted"` // as copies
-	Suspect bool         `json:"suspect"`
+	// Slices is how many slices the peer says that it holds.
+	Slices int `json:"slices"`
+	// Counted means that the peer's slices count toward the promised number of copies.
+	Counted bool `json:"counted"`
+	Suspect bool `json:"suspect"`
 }
 
 // Kind implements Message.

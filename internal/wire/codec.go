@@ -10,7 +10,8 @@ import (
 // codec moves fields between a message and its bytes, in either direction.
 // Encoding never writes to the message. After a failure, decoding yields zeros.
 type codec struct {
-	buf      []byte // written so far, or left to read
+	// buf holds the bytes written so far when encoding, or those left to read when decoding.
+	buf      []byte
 	decoding bool
 	failed   bool
 }
@@ -24,7 +25,7 @@ type integer interface {
 	~int | ~int64 | ~uint8 | ~uint16 | ~uint32 | ~uint64
 }
 
-// number codes an integer that is not negative.
+// number encodes or decodes an integer that is not negative.
 func number[T integer](c *codec, v *T) {
 	if !c.decoding {
 		c.buf = binary.AppendUvarint(c.buf, uint64(max(*v, 0)))
@@ -38,7 +39,7 @@ func number[T integer](c *codec, v *T) {
 	*v, c.buf = T(u), c.buf[n:]
 }
 
-// bounded codes an integer from zero to most.
+// bounded encodes or decodes an integer. Decoding fails if it is over limit.
 func bounded[T integer](c *codec, v *T, limit T) {
 	number(c, v)
 	if c.decoding && *v > limit {
@@ -47,7 +48,8 @@ func bounded[T integer](c *codec, v *T, limit T) {
 	}
 }
 
-// list codes at most most items, each of which takes at least one byte.
+// list encodes or decodes a list, each item of which takes at least one byte.
+// Decoding fails if there are more than limit items.
 func list[T any](c *codec, items *[]T, limit int, item func(*codec, *T)) {
 	n := len(*items)
 	bounded(c, &n, min(limit, len(c.buf)))
@@ -70,7 +72,7 @@ func (c *codec) bool(v *bool) {
 	}
 }
 
-// share codes a number from 0 to 1, in thousandths.
+// share encodes or decodes a fraction from 0 to 1, in thousandths.
 func (c *codec) share(v *float64) {
 	u := int(math.Round(1000 * min(*v, 1)))
 	bounded(c, &u, 1000)
@@ -79,7 +81,7 @@ func (c *codec) share(v *float64) {
 	}
 }
 
-// fixed codes bytes whose length both ends know.
+// fixed encodes or decodes bytes whose length both ends know.
 func (c *codec) fixed(v []byte) {
 	switch {
 	case !c.decoding:
@@ -134,8 +136,7 @@ func (c *codec) chunkSet(v *manifest.ChunkSet) {
 // MaxIndexes is the most slices that one message may list.
 const MaxIndexes = 1 << 20
 
-// indexes codes slice indexes as differences, which is about a byte each when
-// they rise.
+// indexes encodes or decodes a list of slice indexes as differences, which take about a byte each if the list is sorted.
 func (c *codec) indexes(v *[]uint32) { c.indexesUpTo(v, MaxIndexes) }
 
 func (c *codec) indexesUpTo(v *[]uint32, limit int) {

@@ -34,7 +34,8 @@ import (
 
 // Limits on one frame.
 const (
-	MaxFieldBytes  = 16 << 20 // a manifest of some 400,000 slices
+	// MaxFieldBytes is the most bytes of fields in one frame. It is enough for a manifest of some 400,000 slices.
+	MaxFieldBytes  = 16 << 20
 	MaxWeightBytes = 16 << 20
 
 	// MaxPeerFieldBytes is the limit between peers, any of which may be hostile. A frame
@@ -42,7 +43,7 @@ const (
 	MaxPeerFieldBytes = 64 << 10
 )
 
-// firstReadBytes is the most memory that announcing a frame can claim.
+// firstReadBytes is the most memory that is allocated for a frame before any of its content has arrived.
 const firstReadBytes = 4 << 10
 
 // ErrMalformed reports a frame that no correct peer would send.
@@ -135,12 +136,12 @@ func NewReader(r io.Reader) *Reader {
 	return NewReaderSize(r, 1024)
 }
 
-// NewReaderSize is NewReader with a buffer of so many bytes.
+// NewReaderSize is like NewReader, with a read buffer of the given size.
 func NewReaderSize(r io.Reader, bufferBytes int) *Reader {
 	return &Reader{FieldLimit: MaxFieldBytes, r: bufio.NewReaderSize(r, bufferBytes)}
 }
 
-// RefuseWeights is the Weights of a Reader whose protocol carries none.
+// RefuseWeights rejects every frame that carries weights. It is the Reader.Weights of protocols that have none.
 func RefuseWeights(*Chunks, int) ([]byte, error) { return nil, ErrMalformed }
 
 // Read returns the next message of a kind that this version knows. The message
@@ -193,7 +194,8 @@ func Decode(b []byte) (m Message, size int) {
 		return nil, 0
 	}
 	start := len(b) - r.Len()
-	c := codec{buf: slices.Clone(b[start : start+h.FieldBytes]), decoding: true} // the message may keep parts of it
+	// The fields are copied, because the decoded message may keep pointers into them.
+	c := codec{buf: slices.Clone(b[start : start+h.FieldBytes]), decoding: true}
 	m.fields(&c)
 	if c.failed {
 		return nil, 0

@@ -3,7 +3,7 @@ package wire
 // Kind says which message a frame holds. A number is never reused.
 type Kind uint8
 
-// Between two peers that exchange slices.
+// These kinds of message pass between two peers that exchange slices.
 const (
 	KindGreeting Kind = 1 + iota
 	KindFollow
@@ -16,7 +16,7 @@ const (
 	KindPing
 )
 
-// Between a peer and a tracker, and in proofs.
+// These kinds of message pass between a peer and a tracker. KindChallenge also starts a proof between two peers.
 const (
 	KindHello Kind = 32 + iota
 	KindState
@@ -38,13 +38,13 @@ const (
 	KindPeers
 )
 
-// KindVoucher is from a tracker to a donor.
+// KindVoucher is the kind of the message in which a tracker certifies that a donor has passed probation.
 const KindVoucher Kind = 56
 
-// KindAttach is from a peer to a stand-in.
+// KindAttach is the kind of the first message that a peer sends to a stand-in.
 const KindAttach Kind = 96
 
-// Between a peer and a tracker, to arrange connections.
+// These kinds of message pass between a peer and a tracker, to get connections through NAT.
 const (
 	KindRegister Kind = 64 + iota
 	KindObserved

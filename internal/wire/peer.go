@@ -26,7 +26,7 @@ func (id *PeerID) UnmarshalText(text []byte) error {
 // Role is what a node does in the swarm.
 type Role uint8
 
-// The roles.
+// These are the roles that a node can have.
 const (
 	Chatter Role = iota
 	Donor
@@ -36,25 +36,29 @@ const (
 
 func (r Role) String() string { return [...]string{"chatter", "donor", "seed", "tracker"}[r] }
 
-// Reach says how a node can be reached.
+// Reach says whether a node can be dialled, and if not, what kind of NAT it is behind.
 type Reach uint8
 
-// The reaches.
+// These are the kinds of reachability that a node can have.
 const (
-	ReachUnknown   Reach = iota // no verdict yet
-	ReachDialable               // anyone can dial it
-	ReachCone                   // behind a NAT that a punch may get through
-	ReachSymmetric              // behind a NAT that no punch gets through
+	// ReachUnknown means that no tracker has yet tested whether the node can be dialled.
+	ReachUnknown Reach = iota
+	// ReachDialable means that any peer can dial the node.
+	ReachDialable
+	// ReachCone means that the node is behind a cone NAT, which hole punching may get through.
+	ReachCone
+	// ReachSymmetric means that the node is behind a NAT that hole punching cannot get through.
+	ReachSymmetric
 )
 
 func (r Reach) String() string { return [...]string{"unknown", "dialable", "cone", "symmetric"}[r] }
 
-// Meets reports whether nodes of reaches r and other may have a direct path.
+// Meets reports whether a node with reach r and one with reach other may be able to connect without a relay.
 func (r Reach) Meets(other Reach) bool {
 	return r == ReachDialable || other == ReachDialable || (r != ReachSymmetric && other != ReachSymmetric)
 }
 
-// Limits on a Peer.
+// These limit the number and the length of the addresses in a Peer.
 const (
 	MaxAddrs     = 8
 	MaxAddrBytes = 256
@@ -62,10 +66,11 @@ const (
 
 // Peer is what one needs to know to contact a node.
 type Peer struct {
-	ID    PeerID   `json:"id"`
-	Role  Role     `json:"role"`
-	Reach Reach    `json:"reach"`
-	Addrs []string `json:"addrs"` // host:port, for both TCP and QUIC
+	ID    PeerID `json:"id"`
+	Role  Role   `json:"role"`
+	Reach Reach  `json:"reach"`
+	// Addrs lists the node's addresses as host:port. Each serves for both TCP and QUIC.
+	Addrs []string `json:"addrs"`
 }
 
 func (c *codec) peer(p *Peer) {
@@ -78,9 +83,11 @@ func (c *codec) peer(p *Peer) {
 // Source is a peer that is said to have a slice, or some of it.
 type Source struct {
 	Peer
-	Whole       bool
-	UpBytesPerS int64   // its own measure of its uplink; zero if it has none yet
-	Load        float64 // the share of that in use
+	Whole bool
+	// UpBytesPerS is the peer's own measurement of its upload speed, or zero if it has none yet.
+	UpBytesPerS int64
+	// Load is the fraction of the peer's upload speed that is in use.
+	Load float64
 }
 
 func (c *codec) source(s *Source) {

@@ -2,7 +2,7 @@ package wire
 
 import "github.com/kestrel-commons/kestrel/internal/model/manifest"
 
-// MaxSpots is the most places that one Challenge may ask about.
+// MaxSpots is the most positions in slices that one Challenge may ask a peer to prove.
 const MaxSpots = 32
 
 // Challenge opens a stream of the proof protocol, on which a tracker audits a
@@ -10,11 +10,12 @@ const MaxSpots = 32
 // with a path through the slice's hash tree and then a Chunks with the leaf at
 // the end of that path. A Refuse ends the answer early.
 type Challenge struct {
-	Spots  []Spot
-	Keeper bool // only a donor that means to keep the slices may answer
+	Spots []Spot
+	// Keeper means that the peer may answer only if it is a donor that intends to keep the slices.
+	Keeper bool
 }
 
-// Spot is one byte of a slice.
+// A Spot is a position in a slice, whose content a challenged peer must prove that it has.
 type Spot struct {
 	Ref    manifest.Ref
 	Offset int

@@ -21,17 +21,20 @@ import "net/netip"
 
 // Limits on the rendezvous protocol.
 const (
-	MaxRendezvousBytes = 16 << 10 // of one message's fields
-	MaxObservers       = 2        // in one Reachability
+	// MaxRendezvousBytes is the most bytes of fields in one message about NAT traversal.
+	MaxRendezvousBytes = 16 << 10
+	// MaxObservers is the most address observers that one Reachability message may suggest.
+	MaxObservers = 2
 )
 
-// Register asks for a Reachability, and to be sent calls.
+// Register asks a tracker to test whether the peer can be dialled, and to forward other peers' calls to it.
 type Register struct {
 	Role Role
-	Port uint16 // where the peer hopes that it can be dialled
+	// Port is the public port at which the tracker should try to dial the peer.
+	Port uint16
 
-	// Tested is the address in the Reachability of an earlier session. If that is
-	// still the one to try, a busy tracker may send no new Reachability.
+	// Tested is the address that the tracker dialled back in an earlier session. If the
+	// address has not changed, a busy tracker may skip the test.
 	Tested netip.AddrPort
 }
 
@@ -54,12 +57,14 @@ func (*Observed) Kind() Kind { return KindObserved }
 
 func (m *Observed) fields(c *codec) { c.addrPort(&m.Addr) }
 
-// Reachability says whether a tracker could dial a peer. A slow dial may overturn an
-// earlier no.
+// Reachability tells a peer whether a tracker could dial it. If a slow dial
+// succeeds after all, a second message corrects the first.
 type Reachability struct {
-	Dialable  bool
-	Addr      netip.AddrPort // that was tried
-	Observers []Peer         // dialable peers that can say where they see its packets come from
+	Dialable bool
+	// Addr is the address that the tracker dialled.
+	Addr netip.AddrPort
+	// Observers lists peers that can be dialled and asked for the receiver's public address, to find its kind of NAT.
+	Observers []Peer
 }
 
 // Kind implements Message.
@@ -71,19 +76,22 @@ func (m *Reachability) fields(c *codec) {
 	list(c, &m.Observers, MaxObservers, (*codec).peer)
 }
 
-// Way is how a caller proposes to get through.
+// Way is the method of NAT traversal that a caller proposes.
 type Way uint8
 
-// The ways.
+// These are the methods of NAT traversal.
 const (
-	WayReverse Way = iota // the other peer dials the caller
-	WayPunch              // both send at once
+	// WayReverse asks the called peer to dial the caller.
+	WayReverse Way = iota
+	// WayPunch is UDP hole punching, in which both peers send to each other at once.
+	WayPunch
 )
 
-// Call asks for a connection. The tracker that passes it on replaces Peer, the one
-// called, by the caller, and fills in the caller's address.
+// A Call asks a peer, through a tracker, for a connection. The caller sets Peer to the peer that it wants. The tracker
+// changes Peer to the caller, and fills in the caller's address, as it forwards the Call.
 type Call struct {
-	Token uint64 // random; pairs the Reply and the connection with the call
+	// Token is a random number that matches the Reply, and the resulting connection, to this call.
+	Token uint64
 	Peer  PeerID
 	Way   Way
 	Addr  netip.AddrPort
@@ -105,7 +113,8 @@ type Reply struct {
 	Token    uint64
 	Peer     PeerID
 	Accepted bool
-	Addr     netip.AddrPort // to punch
+	// Addr is the replying peer's public UDP address, to which the caller sends its hole punch.
+	Addr netip.AddrPort
 }
 
 // Kind implements Message.
@@ -126,7 +135,7 @@ func (*KeepAlive) Kind() Kind { return KindKeepAlive }
 
 func (*KeepAlive) fields(*codec) {}
 
-// addrPort codes an IP address, which may be absent, and a port.
+// addrPort encodes or decodes a port and an IP address, which may be absent.
 func (c *codec) addrPort(v *netip.AddrPort) {
 	ip, port := v.Addr().AsSlice(), v.Port()
 	c.bytes(&ip, 16)

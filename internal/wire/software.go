@@ -4,8 +4,9 @@ import "strings"
 
 // Limits on what nodes say of their versions.
 const (
-	MaxBuildBytes    = 64
-	MaxVersionCounts = 64 // in one Status
+	MaxBuildBytes = 64
+	// MaxVersionCounts is the most combinations of release and role that one Status may list.
+	MaxVersionCounts = 64
 )
 
 // Software is what a node says that it runs. It is for people to read, and decides nothing.
@@ -27,7 +28,8 @@ func Running(build string) Software {
 	return Software{Protocol: Version, Build: build[:min(len(build), MaxBuildBytes)]}
 }
 
-// unfitForBuild keeps out of a build's name whatever could move a terminal's cursor, or spell a sentence.
+// unfitForBuild reports whether a character is forbidden in a release's name. Control characters
+// could move a terminal's cursor, and spaces could be used to spell a message.
 func unfitForBuild(r rune) bool { return r <= ' ' || r > '~' }
 
 func (c *codec) software(s *Software) {

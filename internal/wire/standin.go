@@ -24,7 +24,7 @@ const MaxStandInRefs = 32
 type Attach struct {
 	Role  Role
 	Reach Reach
-	// Port is where the member hopes that it can be dialled.
+	// Port is the public port at which the member expects to accept dials.
 	Port           uint16
 	CatalogVersion uint64
 }

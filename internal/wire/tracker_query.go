@@ -13,7 +13,8 @@ import "github.com/kestrel-commons/kestrel/internal/model/manifest"
 // Limits on queries.
 const (
 	MaxLookupRefs = 256
-	MaxSources    = 16 // for one slice
+	// MaxSources is the most sources that a tracker names for one slice.
+	MaxSources    = 16
 	MaxNeighbours = 128
 	MaxNameBytes  = 256
 )
@@ -21,10 +22,11 @@ const (
 // Lookup asks where some slices are, and says that the sender is about to
 // fetch them.
 type Lookup struct {
-	Class    Class
-	Refs     []manifest.Ref
-	Unlisted bool // the sender is not to be named as a source of them
-	// Keepers asks for the holders that can witness the sender's deletion of the slices. It implies Unlisted.
+	Class Class
+	Refs  []manifest.Ref
+	// Unlisted asks the tracker not to suggest the sender to other peers as a source of these slices.
+	Unlisted bool
+	// Keepers asks only for holders whose copies would let the sender safely delete its own. It implies Unlisted.
 	Keepers bool
 }
 
@@ -63,8 +65,11 @@ type Sources struct {
 func (*Sources) Kind() Kind { return KindSources }
 
 func (m *Sources) fields(c *codec) {
-	var listed []*Source         // only for decoding
-	var positions map[PeerID]int // in that, counting from 1; only for encoding, and one list has no use for it
+	// When decoding, listed holds the sources that have been written out in full so far.
+	var listed []*Source
+	// When encoding, positions numbers the sources already written out, from 1.
+	// A single list has no repeats, and needs no map.
+	var positions map[PeerID]int
 	if len(m.Lists) > 1 {
 		positions = make(map[PeerID]int)
 	}
@@ -99,14 +104,14 @@ func (*GetDemand) Kind() Kind { return KindGetDemand }
 
 func (m *GetDemand) fields(c *codec) { c.model(&m.Model) }
 
-// Demand says how often chats use a slice: of the Of chatters that reached its
-// layer, Asked used it.
+// Demand says how often chats use a slice. Of is how many chatters reached the
+// slice's layer, and Asked is how many of them used the slice.
 type Demand struct {
 	Index     uint32
 	Asked, Of int
 }
 
-// Demands answers GetDemand.
+// Demands lists the slices of a model that chats use most, in answer to GetDemand.
 type Demands struct {
 	Slices []Demand
 }
@@ -132,10 +137,13 @@ func (*GetManifest) Kind() Kind { return KindGetManifest }
 
 func (m *GetManifest) fields(c *codec) { c.string(&m.Name, MaxNameBytes) }
 
-// Manifest answers GetManifest.
+// Manifest carries a model's manifest, in answer to GetManifest.
 type Manifest struct {
-	Raw    []byte // empty if the sender does not have it
-	Unsure bool   // a tracker has none, but has not just heard from a seed, which may have
+	// Raw is the manifest's bytes. It is empty if the sender does not have the manifest.
+	Raw []byte
+	// Unsure means that the tracker has no such manifest, but that a seed which
+	// it has not heard from just now might have it.
+	Unsure bool
 }
 
 // Kind implements Message.

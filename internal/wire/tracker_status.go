@@ -7,9 +7,12 @@ import (
 
 // Limits on a Status.
 const (
-	MaxRisks      = 100 // listed for one model
-	MaxCopiesKept = 64  // more copies than this are not told apart
-	maxCensus     = 16  // roles times reaches
+	// MaxRisks is the most slices at risk that a Status lists for one model.
+	MaxRisks = 100
+	// MaxCopiesKept is the last bucket of ModelStatus.ByCopies, which also counts the slices with more copies.
+	MaxCopiesKept = 64
+	// maxCensus is the number of combinations of role and reach.
+	maxCensus = 16
 )
 
 // GetStatus asks a tracker how the swarm is doing.
@@ -25,19 +28,25 @@ type Status struct {
 	Models []ModelStatus `json:"models"`
 	Peers  []Census      `json:"peers"`
 
-	// Until the tracker has caught up, its counts are too low and it names no
-	// slice as at risk.
+	// Ready means that the tracker has heard from the whole swarm since it started. Until
+	// then its counts are too low, and it lists no slice as at risk.
 	Ready          bool   `json:"ready"`
 	CatalogVersion uint64 `json:"catalog_version"`
 
-	Donors    int   `json:"donors"`    // whose copies count
-	Newcomers int   `json:"newcomers"` // donors on probation, whose copies do not count yet
-	Followers int   `json:"followers"` // donors of any kind that take this tracker's orders
-	Suspects  int   `json:"suspects"`  // peers that failed an audit and have not made up for it
-	Networks  int   `json:"networks"`  // that the donors are in
+	// Donors is the number of donors whose copies count toward the promised number.
+	Donors int `json:"donors"`
+	// Newcomers is the number of donors on probation, whose copies do not count yet.
+	Newcomers int `json:"newcomers"`
+	// Followers is the number of donors, counted or not, that take their orders from this tracker.
+	Followers int `json:"followers"`
+	// Suspects is the number of peers that failed an audit and have not passed enough since.
+	Suspects int `json:"suspects"`
+	// Networks is the number of different subnets that the counted donors are in.
+	Networks  int   `json:"networks"`
 	DiskBytes int64 `json:"disk_bytes"`
 	FreeBytes int64 `json:"free_bytes"`
-	Lack      Lack  `json:"lack"` // zero until the tracker has caught up
+	// Lack is the disk space that donors still need to add. It is zero until the tracker is Ready.
+	Lack Lack `json:"lack"`
 
 	// Enrols says that only enrolled donors count. Otherwise any member can become a donor that counts.
 	Enrols bool `json:"enrols"`
@@ -48,11 +57,12 @@ type Status struct {
 	// SharingInvites is how many of the uncounted donors have an enrolled invite that another donor is using.
 	SharingInvites int `json:"sharing_invites"`
 
-	Orders int `json:"orders"` // being carried out
-	// AtRest says that the tracker has followers, and nothing more for them to do.
+	// Orders is the number of orders that donors are carrying out now.
+	Orders int `json:"orders"`
+	// AtRest means that some donors take this tracker's orders, and that it has no more work for them.
 	AtRest bool `json:"at_rest"`
 
-	// Versions says what the tracker runs, and then what most of its peers do.
+	// Versions lists the tracker's own release first, and then its peers' releases, the commonest first.
 	Versions []VersionCount `json:"versions"`
 }
 
@@ -60,7 +70,8 @@ type Status struct {
 // It is zero if they give enough.
 type Lack struct {
 	Bytes int64 `json:"bytes"`
-	// So many more donors would do, if each gave DonorBytes as a typical one does now.
+	// Donors is how many more donors would supply the missing space, if each
+	// gave DonorBytes, as a typical donor does now.
 	Donors     int   `json:"donors"`
 	DonorBytes int64 `json:"donor_bytes"`
 }
@@ -72,20 +83,24 @@ type Census struct {
 	Count int    `json:"count"`
 }
 
-// ModelStatus says how well a model is kept. Only donors' copies are counted.
+// ModelStatus says how many copies a model's slices have. Only donors' copies are counted.
 type ModelStatus struct {
 	Name      string `json:"name"`
 	Slices    int    `json:"slices"`
 	MinCopies int    `json:"least_copies"`
 	Bytes     int64  `json:"bytes"`
-	ByCopies  []int  `json:"by_copies"` // how many slices have 0, 1, 2... copies
+	// ByCopies is a histogram: element n is the number of slices that have n copies.
+	ByCopies []int `json:"by_copies"`
 
-	AtRisk  int    `json:"at_risk"`  // slices with fewer copies than promised
-	ByCause []int  `json:"by_cause"` // how many of those for each Cause
-	Risks   []Risk `json:"risks"`    // the worst of them
+	// AtRisk is the number of slices with fewer copies than promised.
+	AtRisk int `json:"at_risk"`
+	// ByCause is the number of slices at risk for each Cause.
+	ByCause []int `json:"by_cause"`
+	// Risks lists the slices at risk that have the fewest copies.
+	Risks []Risk `json:"risks"`
 
-	// ReadyInS is when the last of them will have its copies, at the recent pace.
-	// It is zero if none is at risk, or if there is no telling.
+	// ReadyInS estimates the seconds until every slice has its promised copies, at the recent rate of
+	// copying. It is zero if no slice is at risk, or if no estimate is possible.
 	ReadyInS int `json:"ready_in_s"`
 }
 
@@ -110,14 +125,20 @@ type Risk struct {
 // Cause says why a slice has too few copies.
 type Cause uint8
 
-// The causes.
+// These are the reasons for which a slice may have too few copies.
 const (
-	CauseCopying   Cause = iota // copies are under way
-	CauseQueued                 // it is waiting its turn
-	CauseNoRoom                 // no donor that lacks it has room
-	CauseFewDonors              // there are not enough donors
-	CauseNoSource               // no live peer has it
-	Causes                      // the number of causes
+	// CauseCopying means that donors are fetching more copies of the slice now.
+	CauseCopying Cause = iota
+	// CauseQueued means that the slice is waiting for a donor to be free to fetch it.
+	CauseQueued
+	// CauseNoRoom means that no donor without the slice has disk space for it.
+	CauseNoRoom
+	// CauseFewDonors means that the swarm has too few donors for another copy.
+	CauseFewDonors
+	// CauseNoSource means that no connected peer has the slice.
+	CauseNoSource
+	// Causes is the number of causes above.
+	Causes
 )
 
 func (c Cause) String() string {

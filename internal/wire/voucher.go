@@ -11,7 +11,7 @@ type Voucher struct {
 	Signature [ed25519.SignatureSize]byte
 }
 
-// NewVoucher vouches for a donor with a tracker's key.
+// NewVoucher returns a voucher for a donor, signed with the tracker's key.
 func NewVoucher(tracker ed25519.PrivateKey, donor PeerID) *Voucher {
 	return &Voucher{
 		Tracker:   PeerID(tracker.Public().(ed25519.PublicKey)),
@@ -34,7 +34,7 @@ func (*Voucher) Kind() Kind { return KindVoucher }
 
 func (v *Voucher) fields(c *codec) { c.voucher(v) }
 
-// voucher codes the fields that a Hello repeats. It must not grow, since other fields follow it there.
+// voucher encodes or decodes a Voucher. It must never gain a field, because in a Hello other fields follow it.
 func (c *codec) voucher(v *Voucher) {
 	c.fixed(v.Tracker[:])
 	c.fixed(v.Signature[:])
