@@ -50,7 +50,8 @@ func (cn *connector) call(ctx context.Context, to wire.PeerID, way wire.Way) (*t
 		m.Peer = cn.host.id
 	}
 	channels[0].send(m)
-	spare, late := channels[1:], time.After(cn.withGrace(callWait))
+	spare := channels[1:]
+	late := time.After(cn.withGrace(callWait))
 	widen := func() {
 		for ; len(spare) > 0; spare = spare[1:] {
 			spare[0].send(m)
@@ -137,7 +138,8 @@ func (cn *connector) punch(ctx context.Context, to wire.PeerID) (*transport.Stre
 
 // answer accepts or declines another peer's request for a connection, which came through a tracker. It does not block.
 func (cn *connector) answer(tracker wire.Peer, ch channel, m *wire.Call) {
-	isNew, room := true, false
+	isNew := true
+	room := false
 	if !cn.host.isFull(m.Peer, m.Addr.Addr()) {
 		isNew, room = cn.calls.takeUp(m.Token, m.Addr.Addr())
 	}

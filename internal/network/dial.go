@@ -115,7 +115,8 @@ func (r route) hopeless() bool {
 func (cn *connector) routeTo(to wire.Peer) route {
 	h := cn.host
 	h.mu.Lock()
-	self, public := h.reach.self, h.reach.public
+	self := h.reach.self
+	public := h.reach.public
 	brokered := len(h.links) > 0 || h.switchboard != nil
 	if l := h.links[to.ID]; l != nil {
 		defer h.mu.Unlock()
@@ -124,7 +125,8 @@ func (cn *connector) routeTo(to wire.Peer) route {
 	h.mu.Unlock()
 	r := planRoute(self, public, to)
 	if !brokered {
-		r.reverse, r.punch = false, false
+		r.reverse = false
+		r.punch = false
 	}
 	if (r.punch || r.hasGuesses()) && cn.calls.failedBefore(to.ID) {
 		r = route{direct: r.direct, reverse: r.reverse}
@@ -198,7 +200,8 @@ func (cn *connector) connect(ctx context.Context, to wire.Peer, protocol Protoco
 	var tries []try
 	var paths []Path
 	add := func(path Path, wait time.Duration, run func(context.Context) (*transport.Stream, error)) {
-		tries, paths = append(tries, try{cn.withGrace(wait), run}), append(paths, path)
+		tries = append(tries, try{cn.withGrace(wait), run})
+		paths = append(paths, path)
 	}
 	wait := addrWait
 	if len(r.direct) > 0 {

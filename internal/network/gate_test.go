@@ -11,7 +11,8 @@ import (
 
 // echoHost starts a host with no trackers.
 func echoHost(t *testing.T, cfg Config) *Host {
-	cfg.Key, cfg.Listen = newKey(), "127.0.0.1:0"
+	cfg.Key = newKey()
+	cfg.Listen = "127.0.0.1:0"
 	h, err := New(cfg)
 	if err != nil {
 		t.Fatal(err)

@@ -109,7 +109,8 @@ func (i *Introducer) Refer(p wire.Peer) wire.Peer {
 // mayName reports whether an address is one that the introducer could dial itself. One on the
 // Internet must not have us dial our own LAN, and one on our LAN must not have us dial our own machine.
 func (i *Introducer) mayName(addr netip.AddrPort) bool {
-	ip, own := addr.Addr().Unmap(), i.addr.Addr()
+	ip := addr.Addr().Unmap()
+	own := i.addr.Addr()
 	switch {
 	case addr.Port() == 0:
 		return false

@@ -70,7 +70,8 @@ func (h *Host) PaceDownload(ip netip.Addr) (*transport.Download, bool) {
 // if the traffic crosses this node's Internet connection.
 func (h *Host) paces(ip netip.Addr) bool {
 	h.mu.Lock()
-	public, loopback := h.reach.public, h.paceLoopback
+	public := h.reach.public
+	loopback := h.paceLoopback
 	h.mu.Unlock()
 	switch {
 	case h.pacing == Unpaced:

@@ -51,7 +51,8 @@ func (r *reachMonitor) firstSelf(hasTrackers bool) wire.Peer {
 	self := wire.Peer{ID: h.id, Role: h.role}
 	addr := h.sockets.Addr()
 	if h.role == wire.Tracker {
-		self.Reach, self.Addrs = wire.ReachDialable, h.localAddrs()
+		self.Reach = wire.ReachDialable
+		self.Addrs = h.localAddrs()
 	}
 	switch {
 	case !addr.Addr().IsUnspecified():
@@ -140,7 +141,8 @@ func (r *reachMonitor) update(observedByPeer netip.AddrPort) {
 		}
 	}
 	if self.Reach != r.self.Reach || !slices.Equal(self.Addrs, r.self.Addrs) || r.public != best.Addr.Addr() {
-		r.self, r.public = self, best.Addr.Addr()
+		r.self = self
+		r.public = best.Addr.Addr()
 		r.changed.fire()
 		h.log.Debug("reachability", "reach", self.Reach, "addrs", self.Addrs)
 	}
@@ -149,7 +151,8 @@ func (r *reachMonitor) update(observedByPeer netip.AddrPort) {
 // outranks reports whether dial-back result a is to be believed over b. A tracker outside this node's network knows
 // better than one inside it, and a dial that succeeded proves more than one that failed.
 func outranks(a, b *wire.Reachability) bool {
-	ipA, ipB := a.Addr.Addr(), b.Addr.Addr()
+	ipA := a.Addr.Addr()
+	ipB := b.Addr.Addr()
 	switch {
 	case isInside(ipA) != isInside(ipB):
 		return isInside(ipB)

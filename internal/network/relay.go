@@ -70,7 +70,8 @@ func (h *Host) serveHop(caller *transport.Stream, target wire.PeerID) {
 	}
 	deadline := time.Now().Add(circuitLife)
 	// If either stream is broken, setting its deadline fails, and so does the copy that follows.
-	_, _ = caller.SetDeadline(deadline), callee.SetDeadline(deadline)
+	_ = caller.SetDeadline(deadline)
+	_ = callee.SetDeadline(deadline)
 	var both sync.WaitGroup
 	both.Go(func() { h.relay.copy(h.ctx, SubnetOf(from), caller, callee) })
 	h.relay.copy(h.ctx, SubnetOf(from), callee, caller)

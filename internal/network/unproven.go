@@ -34,7 +34,8 @@ type unprovenDial struct {
 // add records a dial to a peer in the target subnet and reports true, unless the dial would exceed the quotas.
 func (dials *unprovenDials) add(introducer netip.Prefix, peer wire.PeerID, target netip.Prefix, now time.Time) bool {
 	*dials = slices.DeleteFunc(*dials, func(d unprovenDial) bool { return now.Sub(d.at) >= unprovenMemory })
-	byIntroducer, toTarget := 0, 0
+	byIntroducer := 0
+	toTarget := 0
 	for _, d := range *dials {
 		if d.introducer != introducer {
 			continue

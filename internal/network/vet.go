@@ -20,7 +20,8 @@ func Vet(p wire.Peer, seen netip.Prefix) wire.Peer {
 	}
 	// A peer on this node's own network connects from a private address, so the
 	// public address that it states has to be believed.
-	outer, insider := ipOf(claimed[0]).Unmap(), isPrivate(seen.Addr()) || seen.Addr().IsLoopback()
+	outer := ipOf(claimed[0]).Unmap()
+	insider := isPrivate(seen.Addr()) || seen.Addr().IsLoopback()
 	if !seen.Contains(outer) && !(insider && outer.IsGlobalUnicast() && !isPrivate(outer)) {
 		if p.Reach == wire.ReachDialable {
 			// The peer has no usable address left, so others must call it through a tracker.

@@ -59,7 +59,8 @@ func (w *world) start(nat wire.Reach, cfg Config) *Host {
 	w.mu.Lock()
 	w.nats[id] = nat
 	w.mu.Unlock()
-	cfg.Trackers, cfg.Edge = w.trackers, pretendNAT{world: w, self: id}
+	cfg.Trackers = w.trackers
+	cfg.Edge = pretendNAT{world: w, self: id}
 	h, err := New(cfg)
 	if err != nil {
 		w.t.Fatal(err)

@@ -9,7 +9,7 @@ import (
 
 // This file has a Server's answers to its members. The Server's lock is held throughout.
 
-// maxCandidates is the most donors that one stand-in names as others to attach to.
+// maxCandidates is the most donors that one stand-in suggests as other stand-ins.
 const maxCandidates = 16
 
 // lookup names the members that have or are fetching each slice, and the stand-in itself if it has the slice.
@@ -38,7 +38,8 @@ func (s *Server) neighbours(m *member, query *wire.FindNeighbours, now time.Time
 	return &wire.Sources{Lists: [][]wire.Source{s.index.Neighbours(m.peer, query.Model, query.Count, now)}}
 }
 
-// otherStandIns draws donors that can be dialled: first from the members, and then from those that trackers have named.
+// otherStandIns picks donors that can be dialled and so could stand in too: first from
+// the members, and then from those that trackers have named.
 func (s *Server) otherStandIns(asker *member) (found []wire.Source) {
 	donors := s.index.Donors()
 	for _, i := range rand.Perm(len(donors)) {
@@ -69,7 +70,8 @@ func (s *Server) passCall(from *member, call *wire.Call) {
 	case to == nil || to == from:
 	case call.Way == wire.WayReverse:
 		passed.Addr = from.dialAddr()
-	case from.conn.OverUDP() && to.conn.OverUDP(): // only then are both NATs' ports known
+	// A hole punch needs both NATs' UDP ports, which are known only if both peers are connected over UDP.
+	case from.conn.OverUDP() && to.conn.OverUDP():
 		passed.Addr = from.conn.Observed()
 	}
 	if !passed.Addr.IsValid() {

@@ -14,51 +14,58 @@ import (
 )
 
 const (
-	// A node turns to stand-ins when it has been out of touch with the trackers for this long. A chatter's user is
-	// waiting. Donors wait longer, so that a tracker's restart does not send them all to the seed.
+	// chatterGrace and donorGrace are how long a node goes without a tracker before it turns to
+	// stand-ins. A chatter waits less because its user is waiting. Donors wait longer, so that a
+	// tracker's restart does not send them all to the seed.
 	chatterGrace = time.Second
 	donorGrace   = 5 * time.Second
 
-	// chatterIdleAfter is how long a chatter stays attached after its last question.
+	// chatterIdleAfter is how long a chatter stays connected to stand-ins after its last query.
 	chatterIdleAfter = 5 * time.Minute
 
-	// tendEvery is how often a node that is out of touch looks after its links.
+	// tendEvery is how often a node without a tracker opens and closes its links to stand-ins.
 	tendEvery = 250 * time.Millisecond
 
-	// A node keeps anchorLinks to donors, through which others can find and call it.
-	// It has up to searchLinks in all while it searches for a slice's holder.
+	// anchorLinks is how many donors a node stays connected to, so that others can find and call it.
+	// While it searches for a slice's holder, it connects to up to searchLinks.
 	anchorLinks = 2
 	searchLinks = 6
 	// searchFor is how long a search goes on after the last lookup that found no holder.
 	// A link that has named a holder is kept for as long. Both outlast the pause between two lookups of a slice.
 	searchFor = 12 * time.Second
-	// newLinkTime is what a search's new link is given to name a holder.
+	// newLinkTime is how long a newly connected stand-in has to name a holder before the search moves on.
 	newLinkTime = time.Second
 
-	// The pause before a stand-in is dialled again doubles from the least to the most.
+	// The wait before a stand-in is dialled again starts at one of these minimums, and doubles up to maxRedialWait.
 	minSeedRedialWait  = time.Second
 	minDonorRedialWait = 20 * time.Second
 	maxRedialWait      = 2 * time.Minute
 )
 
-// Client is a volunteer's client of the trackers, which turns to stand-ins while no tracker is
-// in touch. The methods that it does not replace concern the trackers alone. It is safe for concurrent use.
+// A Client wraps a volunteer's client of the trackers, and sends its queries to stand-ins while no tracker answers.
+// The methods that it does not override use only the trackers. It is safe for concurrent use.
 type Client struct {
 	*trackerclient.Client
 	cfg  Config
 	role wire.Role
 	wake chan struct{}
 
-	mu       sync.Mutex
-	lostAt   time.Time                  // since when no tracker has been in touch; zero while one is
-	askedAt  time.Time                  // when the node last had a question
-	links    []*link                    // those being dialled included, oldest first
-	backoffs map[wire.PeerID]backoff    // of the stand-ins whose links have ended
-	sought   map[manifest.Ref]time.Time // slices for which no stand-in knew a holder, and when
-	used     []manifest.Ref             // by this node's engine, in order
-	isUsed   map[manifest.Ref]bool
+	mu sync.Mutex
+	// lostAt is when the node lost touch with its last tracker. It is zero while a tracker answers.
+	lostAt time.Time
+	// askedAt is when the node last made a query.
+	askedAt time.Time
+	// links lists the connections to stand-ins, oldest first, including those still being dialled.
+	links []*link
+	// backoffs says when each stand-in whose link has ended may be dialled again.
+	backoffs map[wire.PeerID]backoff
+	// sought holds the slices for which no stand-in knew a holder, with the time of the last such lookup.
+	sought map[manifest.Ref]time.Time
+	// used lists the slices that this node's engine has used, in order of first use.
+	used   []manifest.Ref
+	isUsed map[manifest.Ref]bool
 
-	// seenByDonor says that a donor has told the node its address since it was judged to be behind a NAT.
+	// seenByDonor means that a donor has told the node its public address since the node was found to be behind a NAT.
 	seenByDonor    bool
 	endedSeedLinks int
 }
@@ -101,7 +108,8 @@ func (c *Client) Run(ctx context.Context) error {
 	}
 }
 
-// tend opens and closes links, and returns when it is next due, or zero if only a question can make it so.
+// tend opens and closes links to stand-ins. It returns the time until it should
+// run again, or zero if it need not until the next query.
 func (c *Client) tend(ctx context.Context, running *sync.WaitGroup) time.Duration {
 	inTouch := c.InTouch()
 	now := time.Now()
@@ -147,13 +155,15 @@ func (c *Client) noteContact(inTouch bool, now time.Time) (outage bool) {
 	return now.Sub(c.lostAt) >= chatterGrace
 }
 
-// noteQuestion records that the node needs an answer, and reports whether the stand-ins must give it.
+// noteQuestion records that the node is making a query, and reports whether
+// that must go to stand-ins because no tracker answers.
 func (c *Client) noteQuestion() (outage bool) {
 	inTouch := c.InTouch()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.askedAt = time.Now()
-	if inTouch == (len(c.links) > 0) { // the links are yet to be opened, or to be closed
+	// There are links although a tracker answers, or none although no tracker does, so they need attention now.
+	if inTouch == (len(c.links) > 0) {
 		c.tendSoon()
 	}
 	return c.noteContact(inTouch, c.askedAt)
@@ -192,7 +202,7 @@ func (c *Client) chooseLinks(now time.Time) (chosen []wire.Peer) {
 			kept++
 		}
 	}
-	// Each list has the same chance, so that one liar's long list does not crowd the others out.
+	// Each list of candidates has the same chance, so that one liar's long list does not crowd the others out.
 	var lists [][]wire.Source
 	if kept < wanted {
 		lists = append(lists, c.Remembered())
@@ -213,8 +223,8 @@ func (c *Client) chooseLinks(now time.Time) (chosen []wire.Peer) {
 	return chosen
 }
 
-// wantedDonorLinks returns how many donors the node should be attached to. They have
-// few places, so a chatter that a seed is serving leaves those to others.
+// wantedDonorLinks returns how many donors the node should use as stand-ins. A donor
+// accepts few members, so a chatter that a seed is serving uses none.
 func (c *Client) wantedDonorLinks() int {
 	// A seed that was restored from a backup may lack some of the models.
 	listed := len(c.cfg.Metadata.Catalog().Models)
@@ -225,13 +235,14 @@ func (c *Client) wantedDonorLinks() int {
 	case c.role == wire.Donor || !hasSeed:
 		return anchorLinks
 	case !c.seenByDonor && c.cfg.Host.Self().Reach == wire.ReachCone:
-		return 1 // it takes a second sighting to tell a symmetric NAT
+		// One donor is needed, because it takes a second observer to detect a symmetric NAT.
+		return 1
 	}
 	return 0
 }
 
-// seeds returns the seeds as the operator has described them, and as trackers have. Either
-// description may be out of date, so they take turns to come first. The lock must be held.
+// seeds returns the seeds with the addresses that the operator gave, and with those that trackers gave. Either may
+// be out of date, so the order alternates after each failed link. The lock must be held.
 func (c *Client) seeds() []wire.Peer {
 	seeds := slices.Clone(c.cfg.Metadata.Seeds())
 	for _, source := range c.Remembered() {
@@ -245,7 +256,7 @@ func (c *Client) seeds() []wire.Peer {
 	return slices.DeleteFunc(seeds, func(p wire.Peer) bool { return !c.isSeed(p.ID) })
 }
 
-// isSeed goes by the catalogue, or by the invite while there is none.
+// isSeed reports whether the catalogue lists a peer as a seed. Until the node has a catalogue, it goes by the invite.
 func (c *Client) isSeed(id wire.PeerID) bool {
 	if signed := c.cfg.Metadata.Catalog(); signed.Version > 0 {
 		return slices.Contains(signed.Seeds, id)
@@ -253,7 +264,7 @@ func (c *Client) isSeed(id wire.PeerID) bool {
 	return slices.ContainsFunc(c.cfg.Metadata.Seeds(), func(p wire.Peer) bool { return p.ID == id })
 }
 
-// forget takes a link that has ended off the list, and puts off the next dial to its stand-in.
+// forget removes a link that has ended, and sets the backoff before its stand-in is dialled again.
 func (c *Client) forget(l *link) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -283,8 +294,8 @@ func (c *Client) StandIns() (n int) {
 	return n
 }
 
-// advisers returns the links to ask about a model. A seed that has the model knows so much more than a donor does
-// that it is asked without them, but for any that has lately named a holder which the seed could not.
+// advisers returns the stand-ins to ask about a model. A seed that has the model knows far more than any
+// donor, so it is asked alone, except for donors that have recently named a holder.
 func (c *Client) advisers(model manifest.ModelID) (links []*link) {
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -18,7 +18,7 @@ const (
 	maxUnanswered = 64
 	// maxDonorFieldBytes bounds a message from a donor. It allows for a catalogue, or the manifest of some 50,000 slices.
 	maxDonorFieldBytes = 2 * wire.MaxCatalogBytes
-	// candidatesLast is how long a stand-in's list of other stand-ins is used before it is asked for another.
+	// candidatesLast is how often a stand-in is asked for a new list of other stand-ins.
 	candidatesLast = 10 * time.Second
 )
 
@@ -33,22 +33,29 @@ type link struct {
 	ctx    context.Context
 	stop   context.CancelFunc
 
-	// These are set before attached is.
+	// stream and introducer are set before attached becomes true, and do not change afterwards.
 	stream     *stream
 	introducer *network.Introducer
 
-	// The Client's lock guards the rest.
-	attached   bool      // the stand-in has sent its state
-	attachedAt time.Time // when it first did
-	late       bool      // it has let a query time out, and has said nothing since
-	usefulAt   time.Time // when it last named a holder that a search was for
-	state      wire.State
-	unanswered []query       // oldest first
-	candidates []wire.Source // other stand-ins that it has named
+	// The Client's lock guards the fields below.
+
+	// attached means that the stand-in has accepted this node and sent its state.
+	attached bool
+	// attachedAt is when the stand-in first sent its state.
+	attachedAt time.Time
+	// late means that the stand-in has let a query time out, and has sent nothing since.
+	late bool
+	// usefulAt is when the stand-in last named a reachable holder of a slice.
+	usefulAt time.Time
+	state    wire.State
+	// unanswered lists the queries that the stand-in has yet to answer, oldest first.
+	unanswered []query
+	// candidates lists the other stand-ins that this one has suggested.
+	candidates []wire.Source
 	changed    map[manifest.Ref]bool
 }
 
-// A query waits for the next answer, which must be of one kind.
+// A query is a question that is waiting for a stand-in's answer, which must be a message of the given kind.
 type query struct {
 	kind   wire.Kind
 	answer chan<- wire.Message
@@ -62,7 +69,7 @@ func (c *Client) newLink(ctx context.Context, p wire.Peer, now time.Time) *link 
 	return l
 }
 
-// isSpent reports whether a search's link has had its chance, and has named no holder lately. The lock must be held.
+// isSpent reports whether a stand-in has had time to name a holder, and has named none recently. The lock must be held.
 func (l *link) isSpent(now time.Time) bool {
 	return l.attached && now.Sub(l.attachedAt) > newLinkTime && now.Sub(l.usefulAt) > searchFor
 }
@@ -153,9 +160,10 @@ func (l *link) explore() {
 func ask[A wire.Message](ctx context.Context, l *link, message wire.Message) (none A, _ error) {
 	c := l.client
 	answer := make(chan wire.Message, 1)
-	// A stand-in that does not read must not hold the caller up.
+	// The query is written in the background, so that a stand-in that does not read cannot block the caller.
 	go func() {
-		l.stream.writing.Lock() // so that queries are listed in the order in which they are sent
+		// Holding the write lock keeps the queries listed in the order in which they are sent.
+		l.stream.writing.Lock()
 		defer l.stream.writing.Unlock()
 		c.mu.Lock()
 		room := len(l.unanswered) < maxUnanswered
@@ -186,7 +194,8 @@ func ask[A wire.Message](ctx context.Context, l *link, message wire.Message) (no
 	return none, errUnanswered
 }
 
-// sources asks a question whose answer is some lists of peers, and hands the peers' addresses to the Host.
+// sources sends a query that is answered with lists of peers. It gives the peers'
+// addresses to the Host, which checks them before dialling.
 func (l *link) sources(ctx context.Context, message wire.Message, lists int) ([][]wire.Source, error) {
 	answer, err := ask[*wire.Sources](ctx, l, message)
 	if err != nil {
@@ -198,7 +207,7 @@ func (l *link) sources(ctx context.Context, message wire.Message, lists int) ([]
 	}
 	self := l.client.cfg.Host.Self().ID
 	for i, list := range answer.Lists {
-		// The scheduler remembers how a seed is reached, so it must not learn that from a donor.
+		// Drop seeds that a donor names, because the scheduler would remember their addresses and a donor may lie.
 		list = slices.DeleteFunc(list, func(s wire.Source) bool { return s.ID == self || (!l.seed && l.client.isSeed(s.ID)) })
 		answer.Lists[i] = list
 	}
@@ -215,7 +224,7 @@ func (l *link) sources(ctx context.Context, message wire.Message, lists int) ([]
 	return answer.Lists, nil
 }
 
-// takeSeedsWord gives a seed its own address in an answer, and remembers the peers in it, in case the seed goes too.
+// takeSeedsWord fills in the seed's own address in its answer, and remembers the peers in it in case the seed fails too.
 func (l *link) takeSeedsWord(lists [][]wire.Source) {
 	for _, list := range lists {
 		if i := slices.IndexFunc(list, func(s wire.Source) bool { return s.ID == l.peer.ID }); i >= 0 {

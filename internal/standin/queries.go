@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	// A seed is waited for longer than donors are, since it is asked alone and is worth it.
+	// seedQueryTimeout is longer than the wait for a donor, since a seed is asked alone and knows much more.
 	seedQueryTimeout  = 2500 * time.Millisecond
 	donorQueryTimeout = time.Second
 	manifestTimeout   = wire.Silence
@@ -27,8 +27,8 @@ const (
 	seedPatience = 2 * time.Second
 )
 
-// Lookup returns the sources of each slice, as the trackers' client does. Where the
-// stand-ins know no holder, it adds the peers that the node remembers, and searches on.
+// Lookup returns the sources of each slice, from the trackers or else from stand-ins. If the stand-ins know no holder
+// of a slice, it adds peers that the node remembers, and starts a search among other donors.
 func (c *Client) Lookup(ctx context.Context, refs []manifest.Ref, class wire.Class) ([][]wire.Source, error) {
 	if !c.noteQuestion() {
 		return c.Client.Lookup(ctx, refs, class)
@@ -57,7 +57,7 @@ func (c *Client) hasHolder(sources []wire.Source) bool {
 	return slices.ContainsFunc(sources, func(s wire.Source) bool { return s.Whole && c.cfg.Host.Reaches(s.Peer) })
 }
 
-// lastResorts returns the remembered peers, and then any seed that is not among them.
+// lastResorts returns the peers to try when no holder is known: those that the node remembers, and then the seeds.
 func (c *Client) lastResorts() []wire.Source {
 	var seeds []wire.Source
 	for _, seed := range c.cfg.Metadata.Seeds() {
@@ -88,7 +88,8 @@ func (c *Client) Neighbours(ctx context.Context, model manifest.ModelID, n int) 
 	}
 	query := &wire.FindNeighbours{Model: model, Count: min(n, wire.MaxNeighbours)}
 	found := c.askAdvisers(ctx, model, 1, func(ctx context.Context, l *link) [][]wire.Source {
-		lists, _ := l.sources(ctx, query, 1) // the other stand-ins, or the remembered peers, make up for it
+		// An error is ignored, because other stand-ins or remembered peers can supply neighbours.
+		lists, _ := l.sources(ctx, query, 1)
 		return lists
 	})[0]
 	if c.seedLink() == nil {
@@ -97,7 +98,8 @@ func (c *Client) Neighbours(ctx context.Context, model manifest.ModelID, n int) 
 	return found[:min(len(found), n)], nil
 }
 
-// askAdvisers puts a question to each adviser on a model at once, and merges their answers into so many lists.
+// askAdvisers sends a query to all the stand-ins for a model at once, and
+// merges their answers into the given number of lists.
 func (c *Client) askAdvisers(ctx context.Context, model manifest.ModelID, lists int, question func(context.Context, *link) [][]wire.Source) [][]wire.Source {
 	var (
 		asking sync.WaitGroup
@@ -127,7 +129,7 @@ func (l *link) queryTimeout() time.Duration {
 	return donorQueryTimeout
 }
 
-// merge returns list, and after it those of more that it does not name.
+// merge returns list followed by the sources in more that are not already in it.
 func merge(list, more []wire.Source) []wire.Source {
 	merged := slices.Clone(list)
 	for _, source := range more {
@@ -225,7 +227,8 @@ func (l *link) fetchManifest(ctx context.Context, name string) bool {
 	return kept && m.Name() == name
 }
 
-// Freshen gives the trackers a moment to send a newer catalogue, or else a seed. It reports whether a tracker has confirmed it.
+// Freshen waits briefly for the trackers, or else a seed, to send a newer catalogue. It
+// reports whether a tracker has confirmed that the node's is the newest.
 func (c *Client) Freshen(ctx context.Context) bool {
 	c.noteQuestion()
 	fresh := c.Client.Freshen(ctx)
@@ -241,7 +244,8 @@ func (c *Client) GetInTouch(ctx context.Context) bool {
 	return c.Client.GetInTouch(ctx) || c.awaitSeed(ctx)
 }
 
-// awaitSeed reports whether a seed is standing in. It waits only while there is hope of that.
+// awaitSeed waits briefly for a seed to stand in for the trackers, and reports whether one
+// does. It gives up at once if every seed has recently failed.
 func (c *Client) awaitSeed(ctx context.Context) bool {
 	const poll = 10 * time.Millisecond
 	ctx, cancel := context.WithTimeout(ctx, seedPatience)

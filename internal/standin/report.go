@@ -10,9 +10,10 @@ import (
 )
 
 const (
-	// reportEvery is how long news may wait.
+	// reportEvery is how often a node tells its stand-ins about the slices that it has gained or lost.
 	reportEvery = 500 * time.Millisecond
-	// maxReportedIndexes in one list keep a Report well within maxMemberFieldBytes.
+	// maxReportedIndexes is the most slices in one list of a Report, which
+	// keeps the message well within maxMemberFieldBytes.
 	maxReportedIndexes = wire.MaxWhole
 )
 
@@ -40,13 +41,17 @@ func (c *Client) noteChange(e store.Event) {
 	}
 }
 
-// A reporter keeps one stand-in told of this node.
+// A reporter tells one stand-in what this node holds and uses.
 type reporter struct {
 	*link
-	attach   wire.Attach        // the last that was sent
-	offered  uint64             // the version of the last catalogue that was sent
-	reported []manifest.ModelID // whose holdings the stand-in has had in full
-	usedSent int                // how much of the Client's used has been sent
+	// attach is the last Attach message that was sent.
+	attach wire.Attach
+	// offered is the version of the last catalogue that was sent to the stand-in.
+	offered uint64
+	// reported lists the models for which the stand-in has been sent all that this node holds.
+	reported []manifest.ModelID
+	// usedSent is how many entries of Client.used the stand-in has been sent.
+	usedSent int
 }
 
 func (r *reporter) run() {
@@ -68,7 +73,7 @@ func (r *reporter) run() {
 	}
 }
 
-// attachment returns an Attach if the stand-in has had none that is still true.
+// attachment returns an Attach message if its content has changed since the last one was sent, and otherwise nothing.
 func (r *reporter) attachment() []wire.Message {
 	cfg := r.client.cfg
 	self := cfg.Host.Self()
@@ -82,12 +87,15 @@ func (r *reporter) attachment() []wire.Message {
 
 // newerCatalog returns the node's catalogue if the stand-in's is older, as a seed's is after a restore from a backup.
 func (r *reporter) newerCatalog() []wire.Message {
-	const maxEnvelopeBytes = maxMemberFieldBytes - 16 // which leaves room for its length
+	// The margin leaves room for the field that gives the envelope's length.
+	const maxEnvelopeBytes = maxMemberFieldBytes - 16
 	c := r.client
 	c.mu.Lock()
-	attached, theirs := r.attached, r.state.CatalogVersion
+	attached := r.attached
+	theirs := r.state.CatalogVersion
 	c.mu.Unlock()
-	version, envelope := c.cfg.Metadata.Catalog().Version, c.cfg.Metadata.Envelope()
+	version := c.cfg.Metadata.Catalog().Version
+	envelope := c.cfg.Metadata.Envelope()
 	if !attached || version <= max(theirs, r.offered) || len(envelope) > maxEnvelopeBytes {
 		return nil
 	}
@@ -99,7 +107,9 @@ func (r *reporter) newerCatalog() []wire.Message {
 func (r *reporter) news() (pieces []wire.News) {
 	c := r.client
 	c.mu.Lock()
-	indexed, changed, used := r.state.Models, r.changed, c.used
+	indexed := r.state.Models
+	changed := r.changed
+	used := c.used
 	r.changed = make(map[manifest.Ref]bool)
 	c.mu.Unlock()
 	if c.cfg.Private {
@@ -121,7 +131,8 @@ func (r *reporter) news() (pieces []wire.News) {
 			news.Used = indexesOf(m, used)
 		}
 		if !r.seed {
-			news.Used = nil // only a seed is asked what chats use
+			// Only a seed is asked which slices are popular, so a donor is not told what this node uses.
+			news.Used = nil
 		}
 		pieces = append(pieces, split(news)...)
 	}

@@ -16,26 +16,27 @@ import (
 )
 
 const (
-	// visitTime is how long a peer may stay at a stand-in that is full. It is enough to get
-	// a manifest, find some holders, and hear of other stand-ins.
+	// visitTime is how long a peer may stay connected to a stand-in that is full. It is enough to
+	// get a manifest, find some holders, and hear of other stand-ins.
 	visitTime = 10 * time.Second
-	// dialBackTimeout allows for one lost SYN.
+	// dialBackTimeout bounds a seed's test of whether a member can be dialled. It allows for one lost SYN.
 	dialBackTimeout = 2 * time.Second
 	// messageCostBytes is charged for every message on top of its size, for the work of handling it.
 	messageCostBytes = 128
 )
 
-// capacity is what a stand-in gives to its members.
+// capacity holds a stand-in's limits on members and traffic.
 type capacity struct {
-	// members may stay for as long as they like. Half as many again may visit.
+	// members is how many peers may stay connected indefinitely. Half as many more may connect for visitTime.
 	members int
 	// perSubnet bounds the members and visitors from one subnet.
 	perSubnet int
-	// traffic rations the bytes that each subnet sends and is sent.
+	// traffic rate-limits the bytes that each subnet sends to the stand-in and receives from it.
 	traffic *network.SubnetLimiter
 }
 
-// capacityOf leaves a seed a quarter of its connections, and a donor its 84 neighbours.
+// capacityOf returns the limits of a stand-in. They leave a seed a quarter of its
+// connections for uploads, and a donor room for its 84 neighbours.
 func capacityOf(role wire.Role) capacity {
 	if role == wire.Seed {
 		return capacity{members: 2000, perSubnet: 256, traffic: network.NewSubnetLimiterFor(64, 256<<10, 4<<20)}
@@ -43,28 +44,35 @@ func capacityOf(role wire.Role) capacity {
 	return capacity{members: 8, perSubnet: 3, traffic: network.NewSubnetLimiter(8<<10, 1<<20)}
 }
 
-// Server is a seed's or a donor's side of the protocol. It is safe for concurrent use.
+// A Server lets a seed or a donor answer peers' queries in place of the trackers. It is safe for concurrent use.
 type Server struct {
 	cfg      Config
 	self     wire.Peer
 	capacity capacity
 
-	mu       sync.Mutex
-	members  map[wire.PeerID]*member // visitors included
-	staying  int                     // members that are not visitors
-	index    *index.Index            // nil while there are no members
-	outdated <-chan struct{}         // closed when the index's models may have changed
-	ticked   time.Time               // when the index last was
+	mu sync.Mutex
+	// members holds every connected peer, including short-term visitors.
+	members map[wire.PeerID]*member
+	// staying counts the members that are not visitors.
+	staying int
+	// index records which member holds which slices. It is nil while there are no members.
+	index *index.Index
+	// outdated is closed when the index's list of models may be out of date.
+	outdated <-chan struct{}
+	// ticked is when Tick was last called on the index.
+	ticked time.Time
 }
 
 // A member is a peer that is attached to the Server.
 type member struct {
 	*stream
-	// sentVersion is that of the newest catalogue that the member has. Only its own goroutine uses it.
+	// sentVersion is the version of the newest catalogue that the member has. Only the member's own goroutine uses it.
 	sentVersion uint64
 
-	// The Server's lock guards the rest.
-	peer    *index.Peer // nil until it has attached
+	// The Server's lock guards the fields below.
+
+	// peer is the member's entry in the index, or nil until it has sent an Attach.
+	peer    *index.Peer
 	port    uint16
 	visitor bool
 }
@@ -102,7 +110,8 @@ func (s *Server) serve(ctx context.Context, conn network.Conn) {
 			return errors.New("its subnet has had its share of the traffic")
 		}
 		if catalog, ok := message.(*wire.Catalog); ok {
-			return takeCatalog(s.cfg.Metadata, catalog) // it writes to the disk, so it is not done under the lock
+			// Saving a catalogue writes to the disk, so it is done without the lock.
+			return takeCatalog(s.cfg.Metadata, catalog)
 		}
 		answers, err := s.handle(ctx, m, message)
 		if len(answers) > 0 {
@@ -132,7 +141,8 @@ func (s *Server) handle(ctx context.Context, m *member, message wire.Message) (a
 		m.sentVersion = max(m.sentVersion, message.CatalogVersion)
 		s.index.Move(m.peer, message.Reach, m.addrs(message.Reach))
 	case *wire.Report:
-		message.Standing = wire.Checking // so that the index counts no copies
+		// A stand-in counts no copies, so the index is told that every member is still checking its disk.
+		message.Standing = wire.Checking
 		s.index.Report(m.peer, message, now)
 		if message.Ping {
 			return s.briefing(m), nil
@@ -162,17 +172,19 @@ func (s *Server) handle(ctx context.Context, m *member, message wire.Message) (a
 func (s *Server) admit(ctx context.Context, m *member, attach *wire.Attach) ([]wire.Message, error) {
 	id := m.conn.Remote()
 	if old := s.members[id]; old != nil {
-		s.remove(old) // the peer has restarted, or given up on that stream
+		// The peer has restarted or abandoned its old connection.
+		s.remove(old)
 		_ = old.conn.Close()
 	}
-	if !s.hasRoomFor(m.conn.Subnet()) {
+	if !s.accepts(m.conn.Subnet()) {
 		return nil, errors.New("there is no room for it")
 	}
-	places := s.capacity.members
+	slots := s.capacity.members
 	if attach.Role != wire.Donor {
-		places -= places / 4 // the donors hold the rare slices, so they must all be found
+		// The last quarter of the slots is kept for donors, because they hold the rare slices.
+		slots -= slots / 4
 	}
-	m.visitor = s.staying >= places
+	m.visitor = s.staying >= slots
 	if m.visitor {
 		time.AfterFunc(visitTime, func() { _ = m.conn.Close() })
 	} else {
@@ -190,7 +202,7 @@ func (s *Server) admit(ctx context.Context, m *member, attach *wire.Attach) ([]w
 	return append(s.briefing(m), &wire.Observed{Addr: m.conn.Observed()}), nil
 }
 
-func (s *Server) hasRoomFor(subnet netip.Prefix) bool {
+func (s *Server) accepts(subnet netip.Prefix) bool {
 	inSubnet := 0
 	for _, m := range s.members {
 		if m.conn.Subnet() == subnet {
@@ -200,7 +212,7 @@ func (s *Server) hasRoomFor(subnet netip.Prefix) bool {
 	return inSubnet < s.capacity.perSubnet && len(s.members) < s.capacity.members+s.capacity.members/2
 }
 
-// dialBack tells a member whether it can be dialled.
+// dialBack tries to dial a member, and tells it whether that worked.
 func (s *Server) dialBack(ctx context.Context, m *member, addr netip.AddrPort) {
 	ctx, cancel := context.WithTimeout(ctx, dialBackTimeout)
 	defer cancel()
@@ -251,7 +263,8 @@ func (s *Server) tendIndex(now time.Time) {
 	}
 }
 
-// briefing returns the stand-in's state, after the catalogue if the member lacks that.
+// briefing returns the messages that bring a member up to date: the catalogue if
+// the member's is older, and then the stand-in's state.
 func (s *Server) briefing(m *member) (messages []wire.Message) {
 	state := &wire.State{CatalogVersion: s.cfg.Metadata.Catalog().Version}
 	if m.sentVersion < state.CatalogVersion {
@@ -264,7 +277,8 @@ func (s *Server) briefing(m *member) (messages []wire.Message) {
 	return append(messages, state)
 }
 
-// dialAddr returns where the member hopes to be dialled. The port is its own word, but the IP address is not.
+// dialAddr returns the address at which the member expects to accept dials. The member states
+// the port, but the IP address is the one that the stand-in sees.
 func (m *member) dialAddr() netip.AddrPort {
 	return netip.AddrPortFrom(m.conn.From().Addr().Unmap(), m.port)
 }
@@ -288,7 +302,7 @@ func (r *countingReader) Read(b []byte) (int, error) {
 	return n, err
 }
 
-// take returns the count, and starts it again.
+// take returns the bytes read since the last call.
 func (r *countingReader) take() int {
 	bytes := r.bytes
 	r.bytes = 0

@@ -26,7 +26,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// Config is what a Server or a Client works with.
+// Config holds the settings and dependencies of a Server or a Client.
 type Config struct {
 	Host     *network.Host
 	Metadata *metadata.Store
@@ -34,7 +34,7 @@ type Config struct {
 	Trackers *trackerclient.Client
 	// Load returns the node's measured uplink, and the share of that in use.
 	Load func() (upBytesPerS int64, load float64)
-	// Private keeps a Client from telling what the node holds or uses.
+	// Private keeps a Client from telling stand-ins which slices the node holds or uses.
 	Private bool
 	Log     *slog.Logger
 }
@@ -45,7 +45,7 @@ const maxMemberFieldBytes = 256 << 10
 // maxQueuedSignals bounds the calls and replies that wait for a slow reader. Further ones are dropped, and time out.
 const maxQueuedSignals = 64
 
-// A stream is either end of the connection between a member and a stand-in.
+// A stream is one end of the connection between a member and a stand-in.
 type stream struct {
 	conn    network.Conn
 	signals chan wire.Message
@@ -75,7 +75,7 @@ func (s *stream) writeLocked(messages ...wire.Message) (bytes int) {
 	return len(frames)
 }
 
-// signal queues a short message without blocking.
+// signal queues a call or another short message without blocking, and drops it if the queue is full.
 func (s *stream) signal(m wire.Message) {
 	select {
 	case s.signals <- m:
@@ -83,7 +83,8 @@ func (s *stream) signal(m wire.Message) {
 	}
 }
 
-// serve hands each message to handle, and sends the signals, until the stream fails or ctx ends.
+// serve passes each incoming message to handle, and writes the queued short
+// messages, until the stream fails or ctx ends.
 func (s *stream) serve(ctx context.Context, r *wire.Reader, handle func(wire.Message) error) error {
 	var signalling sync.WaitGroup
 	defer signalling.Wait()
@@ -114,7 +115,7 @@ func (s *stream) serve(ctx context.Context, r *wire.Reader, handle func(wire.Mes
 	}
 }
 
-// takeCatalog returns an error only if the catalogue is forged.
+// takeCatalog stores a catalogue if it is newer than the node's. It returns an error only if the catalogue is forged.
 func takeCatalog(meta *metadata.Store, m *wire.Catalog) error {
 	if _, err := meta.Offer(m.Envelope); !errors.Is(err, metadata.ErrNotSaved) {
 		return err

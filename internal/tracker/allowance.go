@@ -14,42 +14,49 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// Identities are free and addresses are not, so limits are kept by network. A
-// network that asks for too much is slowed down, and nobody else is.
+// A tracker's rate limits are kept by subnet, because an attacker can make new peer ids for
+// free. A subnet that asks for too much is slowed down, and no other is.
 
-// DefaultPeersPerNetwork leaves room for a campus behind one address.
+// DefaultPeersPerNetwork is how many sessions one subnet may have with a
+// tracker. It is enough for a campus behind one address.
 const DefaultPeersPerNetwork = 256
 
-// Work is counted in units of about what it costs to look up one slice: a few
-// microseconds, and a kilobyte.
+// A tracker rate-limits each subnet's work in units. One unit is about the cost of looking up
+// one slice: a few microseconds of CPU and a kilobyte of traffic.
 const (
-	unitsPerSecond = 20_000 // for each DefaultPeersPerNetwork that a network may have
+	// unitsPerSecond is the work that one subnet may cause. It is scaled up with Config.PeersPerNetwork.
+	unitsPerSecond = 20_000
 	burstUnits     = 2 * unitsPerSecond
-	bytesPerUnit   = 2048 // sent
-	bytesInPerUnit = 64   // received
-	slicesPerUnit  = 8    // reported, or counted afresh
+	// bytesPerUnit is how many bytes the tracker sends for one unit of work.
+	bytesPerUnit = 2048
+	// bytesInPerUnit is how many bytes the tracker receives for one unit of work.
+	bytesInPerUnit = 64
+	// slicesPerUnit is how many reported or recounted slices make one unit of work.
+	slicesPerUnit = 8
 )
 
-// What a network may be sent, for each DefaultPeersPerNetwork. The burst lets all its peers fetch a manifest together.
+// These limit the bytes that a tracker sends to one subnet. The burst lets all
+// of the subnet's peers fetch a manifest at once.
 const (
 	sentBytesPerS  = 1_000_000
 	burstSentBytes = 128 << 20
 
-	// smallWriteBytes is more than the answer to a lookup of a few slices. Such answers do not
-	// wait for the operator's cap, where they would queue behind other networks' manifests.
+	// smallWriteBytes is the largest answer that skips the operator's upload limit, so that a
+	// lookup of a few slices does not queue behind other networks' manifests.
 	smallWriteBytes = 4 << 10
 )
 
-// allowance is what one network is using of the tracker.
+// An allowance holds one subnet's rate limits and its count of sessions with the tracker.
 type allowance struct {
-	sessions int // guarded by the tracker's lock
+	// sessions is how many sessions the subnet has. The tracker's lock guards it.
+	sessions int
 	work     *rate.Limiter
 	sent     *rate.Limiter
 	// uncountedBytes have been sent to the network, and are yet to be added to the tracker's usage.
 	uncountedBytes atomic.Int64
 }
 
-// admit counts a new session, or returns nil if its network has too many.
+// admit counts a new session and returns its subnet's allowance, or nil if the subnet has too many sessions.
 func (t *Tracker) admit(network netip.Prefix) *allowance {
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -69,13 +76,14 @@ func (t *Tracker) admit(network netip.Prefix) *allowance {
 	return a
 }
 
-// release undoes admit. The caller holds the lock.
+// release takes a session that has ended off its subnet's count. The caller holds the lock.
 func (t *Tracker) release(network netip.Prefix) { t.networks[network].sessions-- }
 
-// forgetNetworks drops the allowances that are as good as new. Dropping one
-// sooner would let a network clear its debts by hanging up.
+// forgetNetworks deletes the allowances of subnets that have no sessions and whose rate limits have
+// refilled. Deleting one sooner would let a subnet reset its limits by hanging up.
 func (t *Tracker) forgetNetworks(now time.Time) {
-	const every = 10 * time.Second // there may be as many as there are peers
+	// The sweep is infrequent because there may be as many subnets as peers.
+	const every = 10 * time.Second
 	if now.Sub(t.swept) < every {
 		return
 	}
@@ -90,7 +98,7 @@ func (t *Tracker) forgetNetworks(now time.Time) {
 
 func isFull(l *rate.Limiter) bool { return l.Tokens() >= float64(l.Burst()) }
 
-// awaitUplink returns when so many bytes may be sent to a network, and charges it for them.
+// awaitUplink blocks until the rate limits allow the given bytes to be sent to a subnet, and charges it for them.
 func (a *allowance) awaitUplink(ctx context.Context, uplink *network.Cap, subnet netip.Prefix, bytes int) error {
 	a.uncountedBytes.Add(int64(bytes))
 	if err := errors.Join(a.spend(ctx, bytes/bytesPerUnit), a.sent.WaitN(ctx, bytes)); err != nil {
@@ -102,7 +110,8 @@ func (a *allowance) awaitUplink(ctx context.Context, uplink *network.Cap, subnet
 	return uplink.Wait(ctx, subnet, bytes, bytes)
 }
 
-// trySend charges for a small write and reports true, unless it would have to wait.
+// trySend charges a subnet for a small write and reports true. It reports
+// false if the write is large or would have to wait.
 func (a *allowance) trySend(now time.Time, bytes int) bool {
 	if bytes > smallWriteBytes || !a.sent.AllowN(now, bytes) {
 		return false
@@ -119,7 +128,7 @@ func (a *allowance) owe(now time.Time, units int) {
 	}
 }
 
-// spend waits until the network may have units more work done.
+// spend blocks until the subnet's rate limit allows the given units of work, and charges for them.
 func (a *allowance) spend(ctx context.Context, units int) (err error) {
 	for ; units > 0 && err == nil; units -= burstUnits {
 		err = a.work.WaitN(ctx, min(units, burstUnits))
@@ -127,9 +136,10 @@ func (a *allowance) spend(ctx context.Context, units int) (err error) {
 	return err
 }
 
-// cost returns the units that handling m takes, apart from its bytes.
+// cost returns the units of work that handling a message takes, not counting its bytes.
 func cost(m wire.Message) int {
-	const signature, survey = 100, 2000 // to check one, and to go over every slice
+	// These are the costs of checking one signature, and of going over every slice.
+	const signature, survey = 100, 2000
 	switch m := m.(type) {
 	case *wire.Lookup:
 		return 2 + len(m.Refs)
@@ -148,19 +158,21 @@ func cost(m wire.Message) int {
 			return signature
 		}
 	case *wire.Catalog:
-		return 2 * signature // its own and its charter's
+		// A catalogue has two signatures to check: its own and its charter's.
+		return 2 * signature
 	case *wire.GetStatus, *wire.GetPeers:
 		return survey
 	}
 	return 2
 }
 
-// meteredReader charges a network for what it sends, as it arrives.
+// A meteredReader charges a subnet's rate limit for the bytes that it sends, as they are read.
 type meteredReader struct {
 	ctx       context.Context
 	r         io.Reader
 	allowance *allowance
-	unpaid    int // bytes that do not yet make a unit
+	// unpaid is the bytes that have been read but do not yet add up to a unit of work.
+	unpaid int
 }
 
 func (m *meteredReader) Read(p []byte) (int, error) {

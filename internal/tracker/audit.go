@@ -14,19 +14,24 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// Limits on the audits of all peers together.
+// These limit how many audits a tracker runs at once. An audit asks a peer to
+// prove that it holds some of the slices that it reports.
 const (
-	auditsPerTick = 32 // plus what it takes to keep to auditPeriod
+	// auditsPerTick is how many audits may begin in one tick, beyond those needed
+	// to audit every donor once in each auditPeriod.
+	auditsPerTick = 32
 	maxAudits     = 256
-	// A silent peer keeps its audit running until it times out, so no network may have them all.
+	// auditsPerNetwork is how many audits of one subnet may run at once. An audit of a silent peer
+	// runs until it times out, so one subnet could otherwise block them all.
 	auditsPerNetwork = 4
-	maxVetting       = 8 // donors are vetted only while fewer audits than this are running
+	// maxVetting is the number of running audits at which new donors stop getting early audits.
+	maxVetting = 8
 )
 
 const (
-	// idleLoad is the share of its uplink in use below which a donor may be vetted.
+	// idleLoad is the fraction of its uplink in use below which a new donor may get its early audits.
 	idleLoad = 0.25
-	// reportLag is how long a donor's news of a dropped slice may take to arrive.
+	// reportLag is how long a donor's report that it has dropped a slice may take to arrive.
 	reportLag = 3 * time.Second
 )
 
@@ -37,8 +42,8 @@ type challenge struct {
 	began time.Time
 }
 
-// dueAudits returns the audits to begin now: those whose turn has come, the largest
-// claims first, and then some to vet new donors.
+// dueAudits returns the audits to begin now. Peers that are due come first, those with most
+// slices ahead of the rest, and then new donors get early audits.
 func (t *Tracker) dueAudits(now time.Time) (audits []challenge) {
 	begin := func(p *index.Peer, thorough bool) {
 		if claim, ok := randomClaim(p, thorough); ok {
@@ -60,12 +65,12 @@ func (t *Tracker) dueAudits(now time.Time) (audits []challenge) {
 		}
 	}
 	slices.SortFunc(due, func(a, b *index.Peer) int { return cmp.Compare(b.Claims(), a.Claims()) })
-	most := min(auditsPerTick+len(t.index.Donors())/int(auditPeriod/tick), maxAudits-t.auditor.running)
+	limit := min(auditsPerTick+len(t.index.Donors())/int(auditPeriod/tick), maxAudits-t.auditor.running)
 	if t.overloaded {
-		most = min(most, 1)
+		limit = min(limit, 1)
 	}
 	for _, p := range due {
-		if len(audits) < most && t.auditing[p.Network] < auditsPerNetwork {
+		if len(audits) < limit && t.auditing[p.Network] < auditsPerNetwork {
 			begin(p, t.auditor.suspects(p.ID))
 		}
 	}
@@ -81,11 +86,10 @@ func (t *Tracker) dueAudits(now time.Time) (audits []challenge) {
 	return audits
 }
 
-// randomClaim draws auditSamples of p's slices, each independently of the rest.
+// randomClaim picks up to auditSamples of p's slices at random, with replacement, for an audit.
 //
-// Unless it is to be thorough, it stops before the leaves add up to more than one
-// chunk. That happens only with chunks of a few kilobytes, where a leaf is
-// not much less than a chunk and the whole audit would rival fetching the slice.
+// Unless the audit is to be thorough, it stops before the proofs add up to more than one chunk. That happens only
+// when chunks are a few kilobytes, and a full audit would cost as much as fetching the slice.
 func randomClaim(p *index.Peer, thorough bool) (claim audit.Claim, ok bool) {
 	held := slices.Collect(p.Holdings())
 	if len(held) == 0 {
@@ -101,7 +105,7 @@ func randomClaim(p *index.Peer, thorough bool) (claim audit.Claim, ok bool) {
 	return claim, true
 }
 
-// audit carries an audit out, and acts on the result.
+// audit challenges a peer to prove some of its slices, and acts on the result.
 func (t *Tracker) audit(ctx context.Context, a challenge) {
 	err := audit.Examine(ctx, t.cfg.Host, a.claim)
 	if _, excused := errors.AsType[*audit.ExcusedError](err); excused {
@@ -116,7 +120,8 @@ func (t *Tracker) audit(ctx context.Context, a challenge) {
 	t.judge(a, err, time.Now())
 }
 
-// judge acts on an audit that has ended with err.
+// judge decides from an audit's error whether the peer passed, and updates
+// whether the peer is a suspect or on probation.
 func (t *Tracker) judge(a challenge, err error, now time.Time) {
 	excuse, excused := errors.AsType[*audit.ExcusedError](err)
 	outcome := passed
@@ -169,8 +174,9 @@ func (t *Tracker) listsAll(claim audit.Claim) bool {
 	})
 }
 
-// withdrew reports whether p is still here, and no longer claims a slice.
+// withdrew reports whether p is still connected, and no longer reports that it holds a slice.
 func (t *Tracker) withdrew(p *index.Peer, ref manifest.Ref) bool {
-	s, slice := t.sessions[p.ID], t.index.Slice(ref)
+	s := t.sessions[p.ID]
+	slice := t.index.Slice(ref)
 	return s != nil && s.peer == p && (slice == nil || !p.Holds(slice))
 }

@@ -34,7 +34,7 @@ func TestHoldersReadTheirCopiesWhenOneIsLost(t *testing.T) {
 	rotten := s.Add(wire.Donor, 50)
 	rotten.Disguise = func(r store.Reader) store.Reader { return unaudited{r, donors[0].Store} }
 	donors = append(donors, rotten.Start())
-	s.Await("all four hold everything", func() bool { return leastOnDisk(m, donors) == 4 })
+	s.Await("all four hold everything", func() bool { return minOnDisk(m, donors) == 4 })
 	s.AwaitRest(s.Trackers[0], 4, 1)
 
 	rot(t, store.FileOf(rotten.SlicesDir(), m.Slice(3)).Path)
@@ -42,7 +42,7 @@ func TestHoldersReadTheirCopiesWhenOneIsLost(t *testing.T) {
 	// Slice 3 loses a copy, so its holders read it. The one that finds it rotten then reads slice 7 too.
 	s.Seed.Stop()
 	donors[1].Store.Remove(m.Slice(3).Hash)
-	s.Await("the rotten copies are replaced", func() bool { return leastOnDisk(m, donors) == 4 })
+	s.Await("the rotten copies are replaced", func() bool { return minOnDisk(m, donors) == 4 })
 }
 
 // tenthless claims a whole model, and serves it from one origin that many share.
@@ -67,7 +67,8 @@ func BenchmarkAudits(b *testing.B) {
 	s := trackertest.New(b, 1)
 	spec := synth.DefaultSpec()
 	spec.Layers, spec.Experts, spec.Routing.Hot = 1, 19, 0 // with the dense weights, 20 slices
-	spec.SliceBytes, spec.DenseBytes = 21_300_000, 21_300_000
+	spec.SliceBytes = 21_300_000
+	spec.DenseBytes = 21_300_000
 	path := filepath.Join(b.TempDir(), "m.gguf")
 	if err := synth.Generate(path, spec); err != nil {
 		b.Fatal(err)

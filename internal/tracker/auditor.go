@@ -22,49 +22,64 @@ import (
 const (
 	auditPeriod  = 2 * time.Minute
 	auditSamples = 24
-	suddenClaim  = 256 // slices in one report
+	// suddenClaim is how many new slices in one report cause an immediate audit.
+	suddenClaim = 256
 
 	vettingRun  = 4
 	clearingRun = 4
 	clearingGap = time.Second
-	firstWait   = 10 * time.Second // before a suspect may try; doubles with each failure
-	maxWait     = time.Hour
+	// firstWait is how long a suspect waits for its next audit. The wait doubles with each failure.
+	firstWait = 10 * time.Second
+	maxWait   = time.Hour
 
-	maxUnanswered = 3 // in a row; as many right answers make up for it
-	maxVoid       = 8 // in a row; any more count as unanswered
-	retryGap      = 5 * time.Second
+	// maxUnanswered is how many unanswered audits in a row make a peer a suspect. Passing as many clears it.
+	maxUnanswered = 3
+	// maxVoid is how many void audits in a row are excused. Any more count as unanswered.
+	maxVoid  = 8
+	retryGap = 5 * time.Second
 
-	maxRecords = 1 << 17 // beyond which absent suspects are forgotten
+	// maxRecords is the number of audit records beyond which suspects that have left are forgotten.
+	maxRecords = 1 << 17
 )
 
 type auditOutcome int
 
 const (
-	passed     auditOutcome = iota
-	unanswered              // also if the peer hung up meanwhile, or hanging up would dodge every audit
-	void                    // the peer withdrew a slice just as it was asked for it, or the tracker may have missed its answer
+	passed auditOutcome = iota
+	// unanswered includes a peer that hung up during the audit, or else hanging up would dodge every audit.
+	unanswered
+	// void means that the audit proves nothing: the peer had just dropped the
+	// slice, or the tracker may have missed its answer.
+	void
 	failed
 )
 
-// auditor decides whom to audit and whom to suspect, on this tracker's own
-// evidence alone. It does no I/O.
+// An auditor decides which peers to audit and which to suspect of lying, using
+// only this tracker's own audits. It does no I/O.
 type auditor struct {
 	records map[wire.PeerID]*record
 	running int
 }
 
 type record struct {
-	due          time.Time
-	running      bool
-	passesNeeded int  // right answers, before it is no longer a suspect
-	failures     int  // wrong answers, ever
-	unanswered   int  // audits in a row
-	void         int  // audits since the last that it passed
-	thorough     int  // audits of auditSamples that it has passed
-	forfeited    bool // it shed suspicion by dropping its claims, so its voucher is no good
+	due     time.Time
+	running bool
+	// passesNeeded is how many more audits the peer must pass to stop being a suspect.
+	passesNeeded int
+	// failures counts all the audits that the peer has failed.
+	failures int
+	// unanswered counts the audits in a row that the peer has not answered.
+	unanswered int
+	// void counts the peer's void audits since the last one that it passed.
+	void int
+	// thorough counts the full-size audits, of auditSamples slices, that the peer has passed.
+	thorough int
+	// forfeited means that the peer stopped being a suspect only by dropping all
+	// its slices, so its voucher is no longer accepted.
+	forfeited bool
 }
 
-// clean reports whether there is nothing against the peer.
+// clean reports whether the peer has no failed, unanswered or void audits against it.
 func (r *record) clean() bool {
 	return r.passesNeeded == 0 && r.failures == 0 && r.unanswered == 0 && r.void == 0 && !r.forfeited
 }
@@ -74,8 +89,8 @@ func (a *auditor) suspects(id wire.PeerID) bool {
 	return r != nil && r.passesNeeded > 0
 }
 
-// noteClaims says that p has just added to its claims, or taken from them, with
-// orders for so many slices in hand.
+// noteClaims schedules audits for a peer whose count of reported slices has changed by added, while it had
+// orders for the given number. A large gain that nobody ordered is audited at once.
 func (a *auditor) noteClaims(p *index.Peer, added, ordered int, now time.Time) {
 	unasked := p.Role == wire.Donor && added > ordered && 4*(added-ordered) >= p.Claims()
 	sudden := unasked || (added >= suddenClaim && p.Role != wire.Seed)
@@ -92,21 +107,21 @@ func (a *auditor) noteClaims(p *index.Peer, added, ordered int, now time.Time) {
 	}
 }
 
-// hasten makes a peer's next audit due at once. A suspect must wait its turn.
+// makeDue makes a peer's next audit due at once, unless it is a suspect, whose wait is never shortened.
 func (a *auditor) makeDue(id wire.PeerID, now time.Time) {
 	if r := a.records[id]; r != nil && r.passesNeeded == 0 {
 		r.due = now
 	}
 }
 
-// noteLeaving forgets a peer, unless it could gain by being forgotten.
+// noteLeaving deletes the audit record of a peer that has left, unless leaving would then clear it of suspicion.
 func (a *auditor) noteLeaving(id wire.PeerID) {
 	if r := a.records[id]; r != nil && !r.running && (r.clean() || len(a.records) > maxRecords) {
 		delete(a.records, id)
 	}
 }
 
-// due yields the peers whose turn has come.
+// due yields the peers whose next audit is due.
 func (a *auditor) due(now time.Time) iter.Seq[wire.PeerID] {
 	return func(yield func(wire.PeerID) bool) {
 		for id, r := range a.records {
@@ -117,7 +132,7 @@ func (a *auditor) due(now time.Time) iter.Seq[wire.PeerID] {
 	}
 }
 
-// unvetted reports whether a donor with nothing against it may be audited ahead of its turn.
+// unvetted reports whether a new donor with a clean record still needs some of its early audits.
 func (a *auditor) unvetted(id wire.PeerID) bool {
 	r := a.records[id]
 	return r != nil && r.thorough < vettingRun && !r.running && r.clean()
@@ -126,8 +141,8 @@ func (a *auditor) unvetted(id wire.PeerID) bool {
 // noteThorough says that a peer has passed an audit of auditSamples.
 func (a *auditor) noteThorough(id wire.PeerID) { a.records[id].thorough++ }
 
-// excuse passes over a peer that claims nothing. A suspect's disk may have been
-// wiped, so it is let off, but it forfeits its standing and starts as a newcomer.
+// excuse skips the audit of a peer that reports no slices. A suspect's disk may have been
+// wiped, so it stops being a suspect, but it must pass probation again.
 func (a *auditor) excuse(id wire.PeerID, now time.Time) {
 	r := a.records[id]
 	if r.clean() {
@@ -135,7 +150,8 @@ func (a *auditor) excuse(id wire.PeerID, now time.Time) {
 		return
 	}
 	r.forfeited = r.forfeited || r.passesNeeded > 0
-	r.passesNeeded, r.due = 0, now.Add(auditPeriod)
+	r.passesNeeded = 0
+	r.due = now.Add(auditPeriod)
 }
 
 // forfeited reports whether a donor must pass probation again, whatever voucher it shows.
@@ -144,7 +160,7 @@ func (a *auditor) forfeited(id wire.PeerID) bool {
 	return r != nil && r.forfeited
 }
 
-// restore notes that a donor has passed probation.
+// restore records that a donor has passed probation, so that its voucher is accepted again.
 func (a *auditor) restore(id wire.PeerID) {
 	if r := a.records[id]; r != nil {
 		r.forfeited = false
@@ -156,7 +172,7 @@ func (a *auditor) begin(id wire.PeerID) {
 	a.running++
 }
 
-// conclude ends the audit that was begun for a peer.
+// conclude records the outcome of a peer's audit, and schedules the next one.
 func (a *auditor) conclude(id wire.PeerID, donor bool, v auditOutcome, now time.Time) {
 	r := a.records[id]
 	r.running = false
@@ -171,7 +187,9 @@ func (a *auditor) conclude(id wire.PeerID, donor bool, v auditOutcome, now time.
 		r.void++
 	case passed:
 		r.void = 0
-		r.passesNeeded, r.unanswered, wait = max(r.passesNeeded-1, 0), 0, clearingGap
+		r.passesNeeded = max(r.passesNeeded-1, 0)
+		r.unanswered = 0
+		wait = clearingGap
 		if r.passesNeeded == 0 {
 			wait = auditPeriod
 		}
@@ -181,10 +199,12 @@ func (a *auditor) conclude(id wire.PeerID, donor bool, v auditOutcome, now time.
 	case unanswered:
 		r.unanswered++
 		if r.unanswered >= maxUnanswered {
-			r.passesNeeded, wait = max(r.passesNeeded, maxUnanswered), backOff(r.unanswered-maxUnanswered)
+			r.passesNeeded = max(r.passesNeeded, maxUnanswered)
+			wait = backOff(r.unanswered - maxUnanswered)
 		}
 	case failed:
-		r.passesNeeded, wait = clearingRun, backOff(r.failures)
+		r.passesNeeded = clearingRun
+		wait = backOff(r.failures)
 		r.failures++
 	}
 	r.due = now.Add(wait)

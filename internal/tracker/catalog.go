@@ -16,7 +16,7 @@ import (
 // A tracker gets its catalogue and manifests from peers, like everything else.
 // It needs no key, and one with an empty disk needs no help from the operator.
 
-// followMetadata brings the index, and then the peers, up to date with the metadata.
+// followMetadata applies any change of the catalogue or the manifests to the index, and tells the peers about it.
 func (t *Tracker) followMetadata() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -43,7 +43,8 @@ func (t *Tracker) followMetadata() {
 		m.SetProfile(profile)
 	}
 	t.catchUp.noteModels(time.Now())
-	t.atRest, t.manifestsAskedAt = false, time.Time{}
+	t.atRest = false
+	t.manifestsAskedAt = time.Time{}
 	t.announce(state)
 	t.seekManifests(time.Now())
 }
@@ -56,8 +57,8 @@ func enrolmentOf(access catalog.Access) index.Enrolment {
 	return enrolment
 }
 
-// confirmCatalog tells the peers when the tracker becomes sure that its catalogue is the newest, or stops being so.
-// A tracker may have come back with an old disk, so it needs the word of a seed, or else of the whole swarm.
+// confirmCatalog tells the peers when the tracker becomes sure that its catalogue is the newest, or stops being sure. A
+// tracker may have restarted with an old disk, so it is sure only once it has heard from a seed or from the whole swarm.
 func (t *Tracker) confirmCatalog(time.Time) {
 	confirmed := t.state.Ready
 	for seed := range t.index.Seeds() {
@@ -70,7 +71,7 @@ func (t *Tracker) confirmCatalog(time.Time) {
 	}
 }
 
-// brief queues the tracker's state for a peer, after the catalogue if it lacks that.
+// queueState queues the tracker's state for a peer, after the catalogue if the peer's is older.
 func (t *Tracker) queueState(s *session) {
 	t.sendCatalog(s)
 	s.out.add(t.state)
@@ -90,20 +91,22 @@ func (t *Tracker) sendManifest(s *session, name string, now time.Time) {
 	} else {
 		answer.Unsure = !t.checkWithSeeds(now)
 	}
-	t.sendCatalog(s) // without which the peer could not accept it
+	// The peer cannot verify the manifest without the catalogue that lists it.
+	t.sendCatalog(s)
 	s.out.add(answer)
 }
 
-// checkWithSeeds reports whether a seed has just answered, and so has passed on any
-// newer catalogue. An open stream would not show that, since it outlasts a dead seed by many
-// seconds. So the seeds are asked again, for the next call.
+// checkWithSeeds reports whether a seed has answered in the last moments, and so has passed on
+// any newer catalogue. It also pings the seeds, for the next call. An open session would prove
+// nothing, since it outlasts a dead seed by many seconds.
 func (t *Tracker) checkWithSeeds(now time.Time) (answered bool) {
 	const askEvery, answerLasts = 500 * time.Millisecond, 2 * time.Second
 	for p := range t.index.Seeds() {
 		s := t.sessions[p.ID]
 		if now.Sub(s.asked) >= askEvery {
 			s.asked = now
-			s.out.push(new(wire.GetManifest)) // no model has that name, so the answer is short
+			// A request for a manifest with no name serves as a ping, since its answer is short.
+			s.out.push(new(wire.GetManifest))
 		}
 		answered = answered || now.Sub(s.answered) < answerLasts
 	}
@@ -123,7 +126,8 @@ func (t *Tracker) takeCatalog(m *wire.Catalog) error {
 	return err
 }
 
-// takeManifest ignores one that is not listed, which may just be out of date.
+// takeManifest stores a manifest that a peer has sent. It ignores one that the
+// catalogue does not list, since that may just be out of date.
 func (t *Tracker) takeManifest(s *session, m *wire.Manifest) {
 	t.mu.Lock()
 	s.answered = time.Now()
@@ -137,8 +141,8 @@ func (t *Tracker) takeManifest(s *session, m *wire.Manifest) {
 	t.followMetadata()
 }
 
-// seekManifests asks one peer of each role, at random, for a manifest that the
-// metadata lacks. A seed always has it; the others matter when the seed is away.
+// seekManifests asks one random peer of each role for a manifest that the tracker lacks. A seed
+// always has it, and the other roles are asked in case the seed is down.
 func (t *Tracker) seekManifests(now time.Time) {
 	const retry = 500 * time.Millisecond
 	missing := t.cfg.Metadata.Missing()

@@ -9,31 +9,38 @@ import (
 )
 
 const (
-	// catchUpTime is long enough for every donor to give up on a stream that has
-	// gone silent, wait its turn, dial again and report.
+	// catchUpTime is how long a tracker waits after starting before it gives orders. It is long
+	// enough for every donor to notice a dead session, dial again and report.
 	catchUpTime = wire.Silence + 10*time.Second
-	// In a very large swarm they may still be queueing then.
+	// maxCatchUpTime is the longest that a tracker waits for donors to
+	// reconnect, which may be slow in a very large swarm.
 	maxCatchUpTime = 2 * time.Minute
-	// Peers that the tracker was too busy to let in have all tried again within shedTime.
+	// shedTime is the time within which peers that the tracker was too busy to admit have all tried again.
 	shedTime = 8 * time.Second
-	// A tracker takes the loss of many donors for its own fault at most this often. Being
-	// wrong costs spare copies, whereas waiting for ever would cost slices.
+	// cutOffGap is the least time between two occasions on which a tracker blames its own
+	// connection for the loss of many donors, and pauses repairs. Repairing needlessly costs
+	// only spare copies, but pausing for ever would lose slices.
 	cutOffGap = 5 * time.Minute
 	// settleTime is how long planning pauses when the models change.
 	settleTime = 2 * time.Second
 )
 
-// catchUp decides whether the index is complete enough to act on. It is not
-// after a start, nor when the tracker finds that it has itself been away:
-// acting then would order the whole swarm copied again.
+// A catchUp decides whether the tracker has heard from enough donors to give orders. It has not just after it
+// starts, or after it was cut off, and giving orders then would have every slice copied again.
 type catchUp struct {
-	since   time.Time // when catching up began
-	done    bool
-	looked  time.Time // the last call of ready
-	settled time.Time // when the holders of a new model will have had time to report it
-	cutOff  time.Time // when it last lost half its donors
-	shedAt  time.Time // when it last turned a crowd away
-	counts  []count   // over the last while
+	// since is when the tracker began to wait for the donors' reports.
+	since time.Time
+	done  bool
+	// looked is when ready was last called.
+	looked time.Time
+	// settled is when the holders of a newly listed model will have had time to report it.
+	settled time.Time
+	// cutOff is when the tracker last lost touch with half of its donors.
+	cutOff time.Time
+	// shedAt is when the tracker last refused many peers because it was busy.
+	shedAt time.Time
+	// counts holds the recent measurements of how many donors' networks are connected, oldest first.
+	counts []count
 }
 
 type count struct {
@@ -41,9 +48,9 @@ type count struct {
 	presence int
 }
 
-// presence is how much of the swarm the tracker is in touch with. It counts the networks that have
-// an established donor, so that names which come and go cannot keep the tracker catching up. Any
-// donor at all makes it one, since a swarm may have none that is established yet.
+// presenceIn measures how much of the swarm is connected, as the number of networks with an established
+// donor. Counting peers would let an attacker's changing ids keep the tracker catching up for ever. If no
+// donor is established yet, any connected donor makes the result one.
 func presenceIn(x *index.Index) int {
 	networks := x.Counted().Networks() + x.Uncounted().Networks()
 	inTouch := func(p *index.Peer) bool { return !p.Quiet() }
@@ -57,29 +64,32 @@ func newCatchUp(newSwarm bool, now time.Time) catchUp {
 	return catchUp{since: now, done: newSwarm, looked: now}
 }
 
-// noteModels says that the index has just taken in a model. Its holders, who
-// may have had it for long, need a moment to say so.
+// noteModels pauses planning briefly after a model is added to the index, so
+// that peers which already hold it can report that.
 func (c *catchUp) noteModels(now time.Time) { c.settled = now.Add(settleTime) }
 
-// noteShed says how many newcomers were turned away in a tick, while so many peers were in. A
-// busy tracker's count of donors stands still, which must not be taken for the end of the queue.
+// noteShed records how many new peers were refused in one tick, while the given number were connected. While
+// peers are being refused, a steady count of donors does not mean that all have arrived.
 func (c *catchUp) noteShed(now time.Time, shed, peers int) {
-	if 100*shed*int(time.Second/tick) > peers { // over 1% a second
+	// Refusals matter when they come to over 1% of the connected peers a second.
+	if 100*shed*int(time.Second/tick) > peers {
 		c.shedAt = now
 	}
 }
 
-// mayPlan reports whether copies may be ordered on the strength of the index.
+// mayPlan reports whether the index is complete enough for the tracker to order copies.
 func (c *catchUp) mayPlan(now time.Time) bool { return c.done && !now.Before(c.settled) }
 
-// ready reports whether the tracker has caught up. It must be given the
-// tracker's presence at every tick.
+// ready reports whether the tracker has heard from the whole swarm. It must be
+// called at every tick, with the result of presenceIn.
 func (c *catchUp) ready(now time.Time, presence int) bool {
 	const window, fewest = wire.Silence, 8
 	for len(c.counts) > 0 && now.Sub(c.counts[0].at) > window {
 		c.counts = c.counts[1:]
 	}
-	most, lately := presence, presence // the most in the window, and the fewest in the last 2 s
+	// These become the highest presence in the window, and the lowest in the last 2 s.
+	most := presence
+	lately := presence
 	for _, past := range c.counts {
 		most = max(most, past.presence)
 		if now.Sub(past.at) <= 2*time.Second {
@@ -87,7 +97,7 @@ func (c *catchUp) ready(now time.Time, presence int) bool {
 		}
 	}
 
-	// While the tracker stands still, the donors' reports lie unread, so that time does not count as waiting for them.
+	// Time for which the tracker was stalled does not count as waiting for donors, since their reports lay unread.
 	gap := now.Sub(c.looked)
 	if gap > stallAfter {
 		c.since = c.since.Add(gap - stallAfter)
@@ -101,16 +111,20 @@ func (c *catchUp) ready(now time.Time, presence int) bool {
 		c.cutOff = now
 	}
 	if stalled || cutOff {
-		c.since, c.done, c.counts = now, false, nil
+		c.since = now
+		c.done = false
+		c.counts = nil
 	}
-	// Those that arrive when there were none may be the first of a crowd that
-	// was cut off for longer than catching up takes.
+	// While no donor is connected, the wait starts again. The first to arrive may be
+	// followed by many that were cut off for longer than the wait.
 	if presence == 0 && !c.done {
 		c.since = now
 	}
-	c.looked, c.counts = now, append(c.counts, count{now, presence})
+	c.looked = now
+	c.counts = append(c.counts, count{now, presence})
 
-	arriving := 50*(presence-lately) > max(presence, 100) // they have grown by over 2%, and by over two
+	// Donors are still arriving if their networks have grown by over 2%, and by more than two, in the last 2 s.
+	arriving := 50*(presence-lately) > max(presence, 100)
 	queueing := now.Sub(c.shedAt) < shedTime
 	waited := now.Sub(c.since)
 	c.done = c.done || waited >= maxCatchUpTime || (waited >= catchUpTime && !arriving && !queueing)

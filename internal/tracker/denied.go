@@ -8,8 +8,8 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// serveDenied tells a peer why it may not be in the swarm, and takes nothing from it but
-// a catalogue. If a thief of the signing key has banned the operator's seed, that is how the remedy arrives.
+// serveDenied tells a peer why it may not be in the swarm, and accepts nothing from it but a newer catalogue. If a
+// stolen signing key was used to ban the operator's seed, that is how the corrected catalogue arrives.
 func (t *Tracker) serveDenied(ctx context.Context, conn network.Conn, why wire.Denial) {
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
@@ -29,7 +29,8 @@ func (t *Tracker) serveDenied(ctx context.Context, conn network.Conn, why wire.D
 		return
 	}
 	r := wire.NewReader(&meteredReader{ctx: ctx, r: conn, allowance: allowance})
-	r.FieldLimit, r.Weights = 2*wire.MaxCatalogBytes, wire.RefuseWeights
+	r.FieldLimit = 2 * wire.MaxCatalogBytes
+	r.Weights = wire.RefuseWeights
 	for awaited := false; ; {
 		m, err := r.Read()
 		if err != nil || allowance.spend(ctx, cost(m)) != nil {
@@ -37,9 +38,11 @@ func (t *Tracker) serveDenied(ctx context.Context, conn network.Conn, why wire.D
 		}
 		switch m := m.(type) {
 		case *wire.Catalog:
-			_ = t.takeCatalog(m) // the stream ends either way
+			// The session ends whether or not the catalogue is valid.
+			_ = t.takeCatalog(m)
 			return
-		case *wire.Register: // it comes before the Hello
+		// A peer sends Register before its Hello, so keep reading.
+		case *wire.Register:
 			continue
 		case *wire.Hello:
 			awaited = m.CatalogVersion > version

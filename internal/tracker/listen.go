@@ -16,7 +16,8 @@ import (
 // itself, in respond, so they queue nowhere but in the socket. Anything else gives the session a goroutine of its own, in
 // listen, which may wait: for the rest of a message, for its network's allowance, or for the disk. A session over TCP always has one.
 
-// listen handles messages until the session ends, or can wait for its next datagram without a goroutine.
+// listen handles a session's messages on a goroutine of its own. It returns when the
+// session ends, or when the socket's goroutine can take over.
 func (s *session) listen() {
 	const bufferBytes = 256
 	r := wire.NewReaderSize(&meteredReader{ctx: s.ctx, r: s.conn, allowance: s.allowance}, bufferBytes)
@@ -44,7 +45,8 @@ func (s *session) handleNext(r *wire.Reader) error {
 	return s.handle(m, time.Now(), (*priorityMutex).Lock)
 }
 
-// respond handles the messages at the start of a request that need no waiting. It is not ok if listen must take over.
+// respond handles, on the socket's goroutine, the messages at the start of a request that need no waiting.
+// It returns the bytes that it used, and false if listen must handle the rest.
 func (s *session) respond(request []byte) (used int, ok bool) {
 	now := time.Now()
 	for used < len(request) {

@@ -2,7 +2,7 @@ package tracker
 
 import "sync"
 
-// A priorityMutex is a mutex for which one caller never waits behind more than one other.
+// A priorityMutex is a mutex with one privileged caller, which never waits behind more than one other.
 //
 // The goroutine that reads the socket speaks for tens of thousands of peers. With a plain mutex it would get one turn
 // in every round of the waiters, so a few hundred sessions over TCP, or newcomers, could all but stop it.

@@ -24,8 +24,10 @@ const (
 
 // probation is a donor's progress toward being established.
 type probation struct {
-	passedSince  time.Time // the start of its unbroken run of passed audits
-	passedTrials int       // audits in that run since it delivered its trial copy
+	// passedSince is when the donor's unbroken run of passed audits began.
+	passedSince time.Time
+	// passedTrials counts the audits that the donor has passed in a row since it fetched its trial slice.
+	passedTrials int
 }
 
 // noteAudit records an audit's result, and reports whether probation is over.
@@ -77,9 +79,8 @@ func dropForgedVoucher(hello *wire.Hello) {
 	}
 }
 
-// checkVoucher establishes a donor that has shown a good voucher. The tracker
-// that a donor follows then gives it one of its own, so that a donor's voucher
-// stays good when the operator retires the tracker that first signed it.
+// checkVoucher ends the probation of a donor that has shown a valid voucher. The tracker that the donor takes orders
+// from then issues its own, so that the donor still has a valid one if the first tracker is retired.
 func (t *Tracker) checkVoucher(s *session) {
 	signedBy := func(tracker wire.Peer) bool { return tracker.ID == s.vouchedBy }
 	if s.peer.OnProbation() && !t.auditor.forfeited(s.peer.ID) && slices.ContainsFunc(t.cfg.Metadata.Trackers(), signedBy) {

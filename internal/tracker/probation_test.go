@@ -44,10 +44,10 @@ func TestBorrowedCopiesNeitherCountNorGetRealOnesDeleted(t *testing.T) {
 	donors := s.Donors(honest, old.Len()+3) // room for three copies of two such models
 	s.AwaitRest(s.Trackers[0], honest, 1)
 	fresh := s.Publish("fresh", 10)
-	s.Await("the new model has its copies", func() bool { return leastOnDisk(fresh, donors) >= wire.Floor })
+	s.Await("the new model has its copies", func() bool { return minOnDisk(fresh, donors) >= wire.Floor })
 	status := s.AwaitRest(s.Trackers[0], honest, 2)
 	for i, m := range []*manifest.Manifest{fresh, old} {
-		if least := leastOnDisk(m, donors); least != wire.Floor || status.Models[i].MinCopies != least {
+		if least := minOnDisk(m, donors); least != wire.Floor || status.Models[i].MinCopies != least {
 			t.Errorf("the rarest slice of %s has %d real copies, and status says %+v", m.Name(), least, status.Models[i])
 		}
 	}
@@ -76,17 +76,17 @@ func TestBorrowersThatPassedTheirTrialGetNoEnrolledCopyDeleted(t *testing.T) {
 	for i := range honest {
 		donors = append(donors, s.Enrolled(fmt.Sprint("donor-", i), old.Len()+3)) // room for three copies of two such models
 	}
-	s.Await("the old model has its real copies", func() bool { return leastOnDisk(old, donors) >= wire.Floor })
+	s.Await("the old model has its real copies", func() bool { return minOnDisk(old, donors) >= wire.Floor })
 	fresh := s.Publish("fresh", 10)
 	s.Await("the new model has its real copies", func() bool {
-		if least := leastOnDisk(old, donors); least < wire.Floor {
+		if least := minOnDisk(old, donors); least < wire.Floor {
 			t.Fatalf("a slice of the old model is down to %d real copies", least)
 		}
-		return leastOnDisk(fresh, donors) >= wire.Floor
+		return minOnDisk(fresh, donors) >= wire.Floor
 	})
 	s.Await("status counts the real copies, and no others", func() bool {
 		status := tr.Status()
-		return status.Donors == honest && status.Models[1].MinCopies == leastOnDisk(old, donors)
+		return status.Donors == honest && status.Models[1].MinCopies == minOnDisk(old, donors)
 	})
 }
 

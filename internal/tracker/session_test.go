@@ -100,7 +100,11 @@ func published(t testing.TB) (*metadata.Store, *manifest.Manifest) {
 	folder, err := publish.Init(filepath.Join(dir, "operator"), []wire.Peer{self}, []wire.PeerID{hello(1, wire.Seed).Self.ID})
 	must(err)
 	spec := synth.DefaultSpec()
-	spec.Layers, spec.Experts, spec.Routing.Hot, spec.SliceBytes, spec.DenseBytes = 2, 100, 0, 2048, 2048
+	spec.Layers = 2
+	spec.Experts = 100
+	spec.Routing.Hot = 0
+	spec.SliceBytes = 2048
+	spec.DenseBytes = 2048
 	must(synth.Generate(filepath.Join(dir, "m.gguf"), spec))
 	m, err := folder.Publish(t.Context(), filepath.Join(dir, "m.gguf"), publish.Options{Name: "m"})
 	must(err)

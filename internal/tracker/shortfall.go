@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// measureEvery is how often the tracker adds up what each model lacks.
+	// measureEvery is how often the tracker adds up the bytes that each model needs to reach its promised copies.
 	measureEvery = 2 * time.Second
 	// stuckAfter is how long a shortfall may go without shrinking before the operator is warned.
 	stuckAfter = time.Minute
@@ -22,12 +22,15 @@ const (
 	paceWindow = 30 * time.Second
 )
 
-// shortfall follows a model for as long as some of its slices are below the floor.
+// A shortfall records one model's progress while some of its slices have fewer copies than promised.
 type shortfall struct {
-	minBytes int64     // the least that has been missing
-	shrank   time.Time // when that was reached
-	warned   time.Time
-	recent   []measurement // within paceWindow, oldest first
+	// minBytes is the smallest number of missing bytes that has been measured.
+	minBytes int64
+	// shrank is when the missing bytes last reached a new low.
+	shrank time.Time
+	warned time.Time
+	// recent holds the measurements within paceWindow, oldest first.
+	recent []measurement
 }
 
 type measurement struct {
@@ -38,7 +41,8 @@ type measurement struct {
 // remaining returns how long the shortfall will last at the recent pace, or zero if it is not shrinking.
 func (s *shortfall) remaining() time.Duration {
 	const longest = 365 * 24 * time.Hour
-	first, last := s.recent[0], s.recent[len(s.recent)-1]
+	first := s.recent[0]
+	last := s.recent[len(s.recent)-1]
 	if last.missingBytes >= first.missingBytes {
 		return 0
 	}
@@ -46,9 +50,10 @@ func (s *shortfall) remaining() time.Duration {
 	return time.Duration(min(windows*float64(last.at.Sub(first.at)), float64(longest)))
 }
 
-// note takes a measurement, and reports whether it is time for a warning.
+// note records how many bytes of copies are missing, and reports whether the operator should be warned now.
 func (s *shortfall) note(missingBytes int64, now time.Time) (warn bool) {
-	// Neither the time before copying began nor a loss of donors says anything about its pace.
+	// If the shortfall has not shrunk, copying has not begun or donors were lost, so
+	// the earlier measurements say nothing about its speed.
 	if len(s.recent) > 0 && missingBytes >= s.recent[0].missingBytes {
 		s.recent = s.recent[:0]
 	}
@@ -56,7 +61,8 @@ func (s *shortfall) note(missingBytes int64, now time.Time) (warn bool) {
 	s.recent = append(s.recent, measurement{missingBytes, now})
 
 	if s.shrank.IsZero() || missingBytes < s.minBytes {
-		s.minBytes, s.shrank = missingBytes, now
+		s.minBytes = missingBytes
+		s.shrank = now
 	}
 	if now.Sub(s.shrank) < stuckAfter || now.Sub(s.warned) < warnEvery {
 		return false
@@ -82,13 +88,15 @@ func (sm *shortfallMonitor) watch(now time.Time, caughtUp bool) {
 		return
 	}
 	before := sm.byModel
-	sm.measured, sm.byModel = now, make(map[manifest.ModelID]*shortfall)
+	sm.measured = now
+	sm.byModel = make(map[manifest.ModelID]*shortfall)
 	if !caughtUp {
 		return
 	}
 	for _, m := range sm.index.Models() {
 		id := m.Layout.ID()
-		s, missingBytes := before[id], placement.MissingBytes(sm.index, m)
+		s := before[id]
+		missingBytes := placement.MissingBytes(sm.index, m)
 		if missingBytes == 0 {
 			if s != nil && !s.warned.IsZero() {
 				sm.log.Info("every slice has enough copies again", "model", sm.nameOf(m))

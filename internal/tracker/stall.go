@@ -2,18 +2,21 @@ package tracker
 
 import "time"
 
-// stallAfter is the gap between ticks at which a tracker counts as having been held up.
+// stallAfter is the gap between two ticks at which a tracker counts as stalled.
 const stallAfter = 4 * tick
 
-// A pulse tells whether a peer's silence may be the tracker's own fault. It may be while the tracker
-// is short of CPU, and while it is catching up, when thousands of handshakes come at once.
+// A stallDetector tells whether the tracker may have missed a peer's messages. It may have while it was
+// short of CPU, or just after it started, when thousands of handshakes come at once.
 type stallDetector struct {
-	last     time.Time // tick
-	stalled  time.Time // the last tick that was late, or that found it overloaded
-	unsteady time.Time // the last tick that was stalled, or that found it catching up
+	// last is the time of the latest tick.
+	last time.Time
+	// stalled is the time of the latest tick that came late or found the tracker overloaded.
+	stalled time.Time
+	// unsteady is the time of the latest tick at which the tracker was stalled or still catching up.
+	unsteady time.Time
 }
 
-// beat notes a tick, and reports whether that is late or finds the tracker overloaded.
+// noteTick records a tick, and reports whether it came late or found the tracker overloaded.
 func (p *stallDetector) noteTick(now time.Time, caughtUp, overloaded bool) (stalled bool) {
 	stalled = overloaded || p.overdue(now)
 	p.last = now
@@ -26,7 +29,7 @@ func (p *stallDetector) noteTick(now time.Time, caughtUp, overloaded bool) (stal
 	return stalled
 }
 
-// steadySince reports whether the tracker has been fit to hear an answer all the time from then until now.
+// steadySince reports whether the tracker was keeping up with its messages for the whole time from then until now.
 func (p *stallDetector) steadySince(then, now time.Time) bool {
 	return p.unsteady.Before(then) && !p.overdue(now)
 }

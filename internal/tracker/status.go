@@ -52,7 +52,7 @@ func (t *Tracker) Status() wire.Status {
 				status.SharingInvites++
 			}
 		}
-		// Until a model is published nobody can be tried, so every donor is taken at its word.
+		// Until a model is published no donor can pass probation, so every donor's disk is counted.
 		mayCount := p.Active() && (p.Enrolled() || !status.Enrols)
 		if p.Counted() || (mayCount && len(status.Models) == 0) {
 			status.DiskBytes += min(p.DiskBytes, maxBelievedBytes)
@@ -66,15 +66,15 @@ func (t *Tracker) Status() wire.Status {
 			}
 		}
 	}
-	// Donors that are still fetching a manifest follow nobody.
+	// A donor that is still fetching a manifest takes no tracker's orders yet, so the swarm is not at rest.
 	status.AtRest = t.atRest && status.Followers == status.Donors+status.Uncounted+status.Newcomers && len(t.cfg.Metadata.Missing()) == 0
 	return status
 }
 
-// maxBelievedBytes keeps sums from overflowing when a donor has set no cap.
+// maxBelievedBytes caps the disk space or speed that one peer reports, so that sums cannot overflow.
 const maxBelievedBytes = 1 << 44
 
-// lack returns what donors must add for all the listed models to reach the floor.
+// lack returns the disk space that donors must add for all the listed models to have their promised copies.
 func (sm *shortfallMonitor) lack(caughtUp bool) wire.Lack {
 	if !caughtUp {
 		return wire.Lack{}
@@ -111,7 +111,8 @@ func (sm *shortfallMonitor) modelStatus(entry catalog.Model, caughtUp bool) wire
 	// No peer has yet sent the manifest, so none is known to have any of the model.
 	status := wire.ModelStatus{Slices: entry.Slices, Bytes: entry.Bytes, ByCopies: []int{entry.Slices}}
 	if caughtUp {
-		status.AtRisk, status.ByCause = entry.Slices, make([]int, wire.Causes)
+		status.AtRisk = entry.Slices
+		status.ByCause = make([]int, wire.Causes)
 		status.ByCause[wire.CauseNoSource] = entry.Slices
 	}
 	return status

@@ -16,9 +16,9 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// leastOnDisk returns the fewest copies that any slice of m has on the donors'
+// minOnDisk returns the fewest copies that any slice of m has on the donors'
 // disks, whatever the trackers may think.
-func leastOnDisk(m *manifest.Manifest, donors []*trackertest.Node) int {
+func minOnDisk(m *manifest.Manifest, donors []*trackertest.Node) int {
 	least := len(donors)
 	for i := range m.Len() {
 		copies := 0
@@ -45,7 +45,7 @@ func TestDonorsThatStartTogetherSplitTheModel(t *testing.T) {
 	donors := s.Donors(6, 22) // room for 3.2 copies
 	m := s.Publish("m", 20)
 	s.AwaitRest(s.Trackers[0], 6, 1)
-	if least := leastOnDisk(m, donors); least != wire.Floor {
+	if least := minOnDisk(m, donors); least != wire.Floor {
 		t.Errorf("the rarest slice has %d copies", least)
 	}
 
@@ -76,7 +76,7 @@ func TestSilentDeathIsRepairedWithoutTheSeed(t *testing.T) {
 
 	donors = append(donors[1:], s.Donors(2, 25)...)
 	s.AwaitRest(s.Trackers[0], 4, 1)
-	if least := leastOnDisk(m, donors); least < wire.Floor {
+	if least := minOnDisk(m, donors); least < wire.Floor {
 		t.Errorf("the rarest slice has %d copies", least)
 	}
 }
@@ -92,7 +92,7 @@ func TestSurplusMakesWayForANewModel(t *testing.T) {
 	fresh := s.Publish("fresh", 10)
 	s.AwaitRest(s.Trackers[0], 8, 2)
 	for _, m := range []*manifest.Manifest{old, fresh} {
-		if least := leastOnDisk(m, donors); least < wire.Floor {
+		if least := minOnDisk(m, donors); least < wire.Floor {
 			t.Errorf("the rarest slice of %s has %d copies", m.Name(), least)
 		}
 	}
@@ -100,7 +100,7 @@ func TestSurplusMakesWayForANewModel(t *testing.T) {
 	if err := s.Folder.Withdraw("old"); err != nil {
 		t.Fatal(err)
 	}
-	s.Await("the withdrawn model's room has gone to the other", func() bool { return leastOnDisk(fresh, donors) >= 6 })
+	s.Await("the withdrawn model's room has gone to the other", func() bool { return minOnDisk(fresh, donors) >= 6 })
 }
 
 func TestCleanExitHandsOver(t *testing.T) {
@@ -125,7 +125,7 @@ func TestCleanExitHandsOver(t *testing.T) {
 	}()
 	only.Donor.HandOver(context.Background())
 	only.Stop()
-	if least := leastOnDisk(m, []*trackertest.Node{heir}); least != 1 {
+	if least := minOnDisk(m, []*trackertest.Node{heir}); least != 1 {
 		t.Error("the last holder left before it had handed everything over")
 	}
 }
@@ -143,7 +143,7 @@ func TestReturningDonorCountsOnlyWhatItHasChecked(t *testing.T) {
 	donors[0].Start()
 	s.AwaitRest(s.Trackers[0], 3, 1)
 	s.Await("the donor has finished", func() bool { return donors[0].Donor.Stats().Orders == 0 })
-	if least, fetched := leastOnDisk(m, donors), stored(donors[:1]); least != 3 || fetched != 1 {
+	if least, fetched := minOnDisk(m, donors), stored(donors[:1]); least != 3 || fetched != 1 {
 		t.Errorf("it fetched %d slices, and the rarest has %d copies; want just the rotten one, and 3", fetched, least)
 	}
 	// A donor does not count an order for a slice that it has, so only the wire shows one.
@@ -193,7 +193,7 @@ func TestWipedTrackerCatchesUpBeforeItActs(t *testing.T) {
 		return status.Ready
 	})
 	s.AwaitRest(tracker, 5, 1)
-	if least := leastOnDisk(m, append(donors[1:], spare...)); least < wire.Floor {
+	if least := minOnDisk(m, append(donors[1:], spare...)); least < wire.Floor {
 		t.Errorf("the rarest slice has %d copies", least)
 	}
 }
@@ -206,7 +206,7 @@ func TestDonorsTurnToTheNextTracker(t *testing.T) {
 	s.Trackers[0].Silence()
 	m := s.Publish("m", 10)
 	s.AwaitRest(s.Trackers[1], 3, 1)
-	if least := leastOnDisk(m, donors); least != 3 {
+	if least := minOnDisk(m, donors); least != 3 {
 		t.Errorf("the rarest slice has %d copies", least)
 	}
 }

@@ -13,11 +13,13 @@ import (
 )
 
 const (
-	// Traffic is summed over the current usagePeriod and the one before it.
+	// usagePeriod sets the window of the traffic that the operator is shown,
+	// which is the current period and the one before.
 	usagePeriod = 5 * time.Minute
-	// A volunteer can make networks up. Beyond this many, it may only name those that have peers here.
+	// maxUnknownNetworks bounds the traffic table, since a volunteer can report networks that do not
+	// exist. Once it is that large, only networks with a connected peer are added.
 	maxUnknownNetworks = 1 << 14
-	// maxReportedBytes keeps sums from overflowing.
+	// maxReportedBytes caps one reported count of bytes, so that sums cannot overflow.
 	maxReportedBytes = 1 << 36
 )
 
@@ -25,7 +27,8 @@ const (
 // It is for the operator's eyes only: volunteers can lie, so nothing is decided on it.
 type usage struct {
 	current, previous map[netip.Prefix]wire.NetworkUse
-	turned, since     time.Time // when each of those was begun
+	// turned is when the current period began, and since is when the previous one did.
+	turned, since time.Time
 }
 
 func newUsage(now time.Time) usage {
@@ -34,12 +37,14 @@ func newUsage(now time.Time) usage {
 
 func (u *usage) age(now time.Time) {
 	if now.Sub(u.turned) >= usagePeriod {
-		u.previous, u.current = u.current, make(map[netip.Prefix]wire.NetworkUse)
-		u.since, u.turned = u.turned, now
+		u.previous = u.current
+		u.current = make(map[netip.Prefix]wire.NetworkUse)
+		u.since = u.turned
+		u.turned = now
 	}
 }
 
-// noteTraffic adds a peer's report to the sums.
+// noteTraffic adds the traffic that a peer has reported to the totals for each network.
 func (t *Tracker) noteTraffic(from wire.PeerID, report []wire.Traffic) {
 	fromSeed := len(report) > 0 && slices.Contains(t.cfg.Metadata.Catalog().Seeds, from)
 	for _, traffic := range report {
@@ -59,7 +64,8 @@ func (t *Tracker) noteTraffic(from wire.PeerID, report []wire.Traffic) {
 	}
 }
 
-// countSentBytes adds what the tracker itself has sent to the sums, for the networks that have taken more than heartbeats come to.
+// countSentBytes adds the bytes that the tracker itself has sent to each network's total. It
+// skips networks that have been sent little more than heartbeats.
 func (u *usage) countSentBytes(networks map[netip.Prefix]*allowance) {
 	const notableBytes = 256 << 10
 	for network, a := range networks {
@@ -81,7 +87,8 @@ func (t *Tracker) answerPeers(s *session, m *wire.GetPeers) error {
 	return nil
 }
 
-// peers returns the networks that stand out. Given a network, it returns only what is in that, members included.
+// peers returns the networks with the most traffic or peers. If within is set, it
+// returns only the networks inside that, with their members.
 func (t *Tracker) peers(within netip.Prefix) wire.Peers {
 	t.mu.Lock()
 	t.usage.countSentBytes(t.networks)
@@ -124,8 +131,8 @@ func (t *Tracker) peers(within netip.Prefix) wire.Peers {
 	return answer
 }
 
-// outstanding returns the networks that lead by any one measure, the greatest taker first. So
-// volunteers' lies cannot push off the list a network that the seed has seen take much.
+// outstanding returns the networks that rank highest by any one measure, with the biggest downloader first. Ranking by
+// each measure means that volunteers' false reports cannot hide a network that the seed has seen download a lot.
 func outstanding(uses []wire.NetworkUse) (kept []wire.NetworkUse) {
 	byMost := func(measure func(wire.NetworkUse) int64) func(a, b wire.NetworkUse) int {
 		return func(a, b wire.NetworkUse) int {
@@ -142,7 +149,8 @@ func outstanding(uses []wire.NetworkUse) (kept []wire.NetworkUse) {
 	for _, measure := range measures {
 		slices.SortFunc(uses, byMost(measure))
 		n := min(len(uses), wire.MaxListed/len(measures))
-		kept, uses = append(kept, uses[:n]...), uses[n:]
+		kept = append(kept, uses[:n]...)
+		uses = uses[n:]
 	}
 	slices.SortFunc(kept, byMost(wire.NetworkUse.TakenBytes))
 	return kept

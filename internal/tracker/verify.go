@@ -7,12 +7,11 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// A rotten copy counts until its holder reads it, and that matters most when
-// the slice has just lost another. So the holders of such a slice are asked to
-// read theirs, unless it still has so many that hidden rot cannot put it at risk.
+// ampleCopies is the number of copies at which a slice is safe from undetected corruption. A corrupt copy counts until
+// its holder reads it, so when a slice with fewer loses a copy, its holders are asked to verify theirs.
 const ampleCopies = 2 * wire.Floor
 
-// copyCounts is how many copies each slice had at the last look, up to ampleCopies.
+// copyCounts is how many copies each slice had when it was last checked, up to ampleCopies.
 type copyCounts map[*index.Model][]uint8
 
 // losses returns the slices that have lost a copy since the last call, and are
@@ -40,8 +39,7 @@ func (last copyCounts) losses(x *index.Index) (lost []*index.Slice) {
 	return lost
 }
 
-// verifyAfterLosses asks the donors that follow this tracker to read their copies
-// of the slices that have lost one.
+// verifyAfterLosses asks this tracker's donors to verify their copies of any slice that has just lost a copy elsewhere.
 func (t *Tracker) verifyAfterLosses() {
 	lists := make(map[*index.Peer][]wire.Slices)
 	for _, s := range t.copies.losses(t.index) {

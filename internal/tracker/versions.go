@@ -7,7 +7,8 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// versions counts what this tracker and its live peers run, the commonest first. The caller holds the lock.
+// versions counts the releases that this tracker and its connected peers run,
+// the commonest first. The caller holds the lock.
 func (t *Tracker) versions() []wire.VersionCount {
 	type group struct {
 		software wire.Software

@@ -36,7 +36,8 @@ func number[T integer](c *codec, v *T) {
 		c.fail()
 		return
 	}
-	*v, c.buf = T(u), c.buf[n:]
+	*v = T(u)
+	c.buf = c.buf[n:]
 }
 
 // bounded encodes or decodes an integer. Decoding fails if it is over limit.
@@ -102,7 +103,8 @@ func (c *codec) bytes(v *[]byte, limit int) {
 	case len(c.buf) < n:
 		c.fail()
 	case n > 0:
-		*v, c.buf = c.buf[:n:n], c.buf[n:]
+		*v = c.buf[:n:n]
+		c.buf = c.buf[n:]
 	}
 }
 

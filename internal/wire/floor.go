@@ -21,7 +21,8 @@ const Floor = 3
 // Where donors are enrolled, the witnesses must have Floor different enrolled invites.
 // A donor that is not enrolled is nobody's witness, so every enrolled one outranks it.
 func Outranks(slice manifest.Hash, a, b PeerID) bool {
-	rankA, rankB := rank(slice, a), rank(slice, b)
+	rankA := rank(slice, a)
+	rankB := rank(slice, b)
 	return bytes.Compare(rankA[:], rankB[:]) > 0
 }
 

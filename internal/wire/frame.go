@@ -210,7 +210,8 @@ func (r *Reader) Buffered() int { return r.r.Buffered() }
 // fieldLimit bytes of fields and no weights.
 func ReadOne[M Message](stream io.Reader, fieldLimit int) (M, error) {
 	r := NewReader(stream)
-	r.FieldLimit, r.Weights = fieldLimit, RefuseWeights
+	r.FieldLimit = fieldLimit
+	r.Weights = RefuseWeights
 	m, err := r.Read()
 	one, ok := m.(M)
 	if err == nil && !ok {

@@ -137,7 +137,8 @@ func (*KeepAlive) fields(*codec) {}
 
 // addrPort encodes or decodes a port and an IP address, which may be absent.
 func (c *codec) addrPort(v *netip.AddrPort) {
-	ip, port := v.Addr().AsSlice(), v.Port()
+	ip := v.Addr().AsSlice()
+	port := v.Port()
 	c.bytes(&ip, 16)
 	number(c, &port)
 	if !c.decoding {

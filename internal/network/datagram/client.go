@@ -11,26 +11,26 @@ import (
 	"sync"
 )
 
-// ErrTicketExpired reports a tracker that wants another handshake.
+// ErrTicketExpired reports that a tracker no longer accepts this node's session ticket, so a new handshake is needed.
 var ErrTicketExpired = errors.New("the tracker no longer takes this node's ticket")
 
-// A Client has a peer's sessions on one socket. It is safe for concurrent use.
+// A Client holds a peer's datagram sessions with its trackers, on one socket. It is safe for concurrent use.
 type Client struct {
 	socket  Socket
 	local   netip.AddrPort
 	buffers *sync.Pool
 
 	mu sync.Mutex
-	// holders has the latest use of each ticket that is in use.
+	// holders maps each ticket in use to the probe or session that receives its packets.
 	holders map[ticketID]*holder
 }
 
-// A holder is one use of a ticket: either a probe or a session.
+// A holder is the current user of a ticket: either a request for a cookie (a probe) or a session.
 type holder struct {
 	secret secret
 
 	probeNumber uint64
-	// cookies gets the answer to the probe.
+	// cookies receives the cookie with which the tracker answers the probe.
 	cookies chan cookie
 
 	cookie cookie
@@ -47,7 +47,8 @@ func NewClient(socket Socket, local netip.AddrPort) *Client {
 func (c *Client) Dial(ctx context.Context, t *Ticket, addr netip.AddrPort) (*Conn, error) {
 	fresh := t.Cookie
 	if fresh != (cookie{}) {
-		t.Cookie = cookie{} // a second session with the same keys would use the same nonces
+		// Use the cookie only once, because a second session with it would have the same keys and nonces.
+		t.Cookie = cookie{}
 	} else {
 		var err error
 		if fresh, err = c.probe(ctx, t, addr); err != nil {
@@ -82,7 +83,7 @@ func (c *Client) probe(ctx context.Context, t *Ticket, addr netip.AddrPort) (coo
 	}
 }
 
-// hold has h get the packets for a ticket, until release is called.
+// hold delivers the packets for a ticket to h, until release is called.
 func (c *Client) hold(t *Ticket, h *holder) (release func()) {
 	id := ticketID(t.Sealed[:])
 	c.mu.Lock()
@@ -97,8 +98,8 @@ func (c *Client) hold(t *Ticket, h *holder) (release func()) {
 	}
 }
 
-// Receive takes a datagram, and reports whether it was a reply or a retry. If so, it may have overwritten it.
-// It does not block.
+// Receive handles a datagram from a tracker, and reports false if it is not of this
+// protocol. It may overwrite a packet that it handles. It does not block.
 func (c *Client) Receive(packet []byte) bool {
 	if len(packet) < replyHeaderBytes || (packet[0] != replyMark && packet[0] != retryMark) {
 		return false
@@ -126,13 +127,14 @@ func (h *holder) receiveRetry(packet []byte) {
 	} else if number == h.probeNumber {
 		select {
 		case h.cookies <- cookie(packet[replyHeaderBytes:]):
-		default: // the packet was duplicated
+		// A cookie has arrived already, so this packet is a duplicate.
+		default:
 		}
 	}
 }
 
-// forgotten takes the tracker's word that it had no session for a request. If the request was
-// answered after all, then that word was about a copy, which somebody sent from another address.
+// forgotten ends the session because the tracker says that it had none for a request. It ignores that if the request
+// was answered, since the tracker then meant a copy that somebody sent from another address.
 func (c *Conn) forgotten(request uint64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -13,15 +13,17 @@ import (
 )
 
 const (
-	// A tracker sends much more than a peer does, and has far more sessions to keep buffers for.
+	// requestWindowBytes is smaller than replyWindowBytes because peers send less than trackers
+	// do, and a tracker must buffer requests for very many sessions.
 	requestWindowBytes = 48 << 10
 	replyWindowBytes   = 160 << 10
 
-	// maxUnsentBytes is how far the other end may fall behind before Write waits.
+	// maxUnsentBytes is how many unacknowledged bytes may be queued before Write blocks.
 	maxUnsentBytes = 2 * replyWindowBytes
 	// ackEvery is how many packets of a long reply go by between acknowledgements.
 	ackEvery = 8
-	// maxPushRepeats is how often a tracker repeats what it was not asked for. After that, the peer's next request fetches it.
+	// maxPushRepeats is how many times a tracker retransmits data that answers no
+	// request. After that, the peer's next request fetches it.
 	maxPushRepeats = 3
 )
 
@@ -33,16 +35,16 @@ var (
 // A Conn is either end of a session: a reliable stream of bytes in each direction. It implements [net.Conn].
 type Conn struct {
 	path path
-	// isClient is set at the peer's end, which repeats itself until it is answered.
+	// isClient is true at the peer's end of the session, which retransmits until it is answered.
 	isClient bool
-	// closed is called by Close.
+	// closed is a function that Close calls, to unregister the session.
 	closed func()
 
 	mu         sync.Mutex
 	seal, open sealer
 	out        sender
 	in         receiver
-	// sent and newest are the numbers of the latest packet in each direction.
+	// sent is the number of the latest packet sent, and newest is the highest number received.
 	sent, newest uint64
 	// echoed is the number of the latest packet that the other end is known to have received.
 	echoed uint64
@@ -50,29 +52,31 @@ type Conn struct {
 
 	roundTrip roundTrip
 	timer     *time.Timer
-	// due is when the timer is to act, or zero if nothing is awaited.
+	// due is when the retransmission timer expires, or zero if no packet is awaited.
 	due time.Time
-	// timeouts counts the waits in vain since the other end was last heard.
+	// timeouts counts the retransmission timeouts since the other end was last heard from.
 	timeouts int
-	// pushing means that a tracker has bytes on their way which answer no request.
+	// pushing means that a tracker has unacknowledged data in flight that answers no request.
 	pushing bool
 
 	parked parking
-	// answering means that parked.respond is running, so what is written can leave with the acknowledgement.
+	// answering means that parked.respond is running, so that what it writes is
+	// sent in the same packet as the acknowledgement.
 	answering bool
 
 	readDeadline, writeDeadline time.Time
-	// changed is closed when a blocked call should look again. It is nil while none is blocked.
+	// changed is closed to wake blocked reads and writes. It is nil while none is blocked.
 	changed chan struct{}
 	err     error
 }
 
-// A path is how a Conn's packets leave.
+// A path holds the socket, the addresses and the header with which a Conn sends its packets.
 type path struct {
-	socket        Socket
-	buffers       *sync.Pool // of *[maxPacketBytes]byte
+	socket Socket
+	// buffers is a pool of *[maxPacketBytes]byte.
+	buffers       *sync.Pool
 	local, remote netip.AddrPort
-	// control chooses the source address of each packet. It may be nil.
+	// control is the socket control message that sets each packet's source address. It may be nil.
 	control []byte
 	// prefix is a packet's header, up to its number.
 	prefix []byte
@@ -97,15 +101,15 @@ func newConn(p path, isClient bool, s secret, c cookie) *Conn {
 	return conn
 }
 
-// A parking is a reader that waits without a goroutine.
+// A parking holds the callbacks of a reader that waits for data without a goroutine; see Conn.Park.
 type parking struct {
 	respond func(request []byte) (used int, ok bool)
 	resume  func()
 }
 
-// Park stands in for a reader that would block, and reports false if Read would not. Bytes are then handed to respond as
-// they arrive, on the goroutine that reads the socket, so it must not block. Its writes do not, and they leave in the
-// same packet as the acknowledgement.
+// Park lets the caller wait for data without keeping a goroutine blocked in Read. It reports false if Read would return
+// at once. Otherwise bytes are passed to respond as they arrive, on the goroutine that reads the socket, so respond
+// must not block. Its writes never block, and are sent with the acknowledgement.
 //
 // When respond leaves some bytes unused or is not ok, or the session ends, resume is called in a new goroutine.
 func (c *Conn) Park(respond func(request []byte) (used int, ok bool), resume func()) bool {
@@ -125,7 +129,7 @@ func (c *Conn) unpark() {
 	}
 }
 
-// answer hands what has arrived to a parked reader. It lets go of the lock meanwhile.
+// answer passes the bytes that have arrived to a parked reader. It releases the lock while the reader runs.
 func (c *Conn) answer() {
 	respond := c.parked.respond
 	if respond == nil || len(c.in.unread) == 0 {
@@ -147,7 +151,7 @@ func (c *Conn) answer() {
 	}
 }
 
-// receive takes a packet from the other end, which it overwrites.
+// receive decrypts a packet from the other end in place, and handles it if it is authentic.
 func (c *Conn) receive(packet []byte, headerBytes int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -156,7 +160,7 @@ func (c *Conn) receive(packet []byte, headerBytes int) {
 	}
 }
 
-// handle takes an authentic frame. The lock must be held.
+// handle applies a frame that has been decrypted and authenticated. The lock must be held.
 func (c *Conn) handle(f *frame, number uint64) {
 	if c.err != nil {
 		return
@@ -195,7 +199,8 @@ func (c *Conn) handle(f *frame, number uint64) {
 	c.transmit(reply, f.has(flagAckNow) || reply != 0, now)
 }
 
-// transmit sends what the window allows, and at least one packet if atLeastOne is set. The first has the given flags.
+// transmit sends as much as the window allows, and at least one packet if
+// atLeastOne is set. The first packet gets the given flags.
 func (c *Conn) transmit(first flags, atLeastOne bool, now time.Time) {
 	c.pushing = c.pushing && len(c.out.queue) > 0
 	for c.err == nil && (atLeastOne || c.out.ready()) {
@@ -212,8 +217,8 @@ func (c *Conn) transmit(first flags, atLeastOne bool, now time.Time) {
 	c.setTimer(now)
 }
 
-// wantsAck reports whether the segment that has just been taken should be acknowledged at once.
-// The usual reply is not: the peer knows that it is due, and asks again if it does not come.
+// wantsAck reports whether the segment just taken should ask for an immediate acknowledgement. An ordinary
+// reply does not, because the peer is expecting it and asks again if it does not come.
 func (c *Conn) wantsAck() bool {
 	endsBurst := !c.out.ready()
 	if c.isClient || c.out.windowLimited() {
@@ -234,10 +239,11 @@ func (c *Conn) send(f *frame, now time.Time) {
 	buffer := p.buffers.Get().(*[maxPacketBytes]byte)
 	defer p.buffers.Put(buffer)
 	header := binary.BigEndian.AppendUint64(append(buffer[:0], p.prefix...), c.sent)
-	_, _, _ = p.socket.WriteMsgUDPAddrPort(c.seal.seal(header, f), p.control, p.remote) // or it is lost
+	// A packet that cannot be sent is treated as lost, and retransmitted.
+	_, _, _ = p.socket.WriteMsgUDPAddrPort(c.seal.seal(header, f), p.control, p.remote)
 }
 
-// awaitsPacket reports whether this end is to repeat itself if it hears nothing.
+// awaitsPacket reports whether this end should retransmit if it hears nothing.
 func (c *Conn) awaitsPacket() bool {
 	if c.isClient {
 		return len(c.out.queue) > 0 || c.in.received < c.in.written
@@ -250,7 +256,8 @@ func (c *Conn) setTimer(now time.Time) {
 		c.due = time.Time{}
 		if c.timer != nil {
 			c.timer.Stop()
-			c.timer = nil // an idle session keeps none
+			// Drop the timer, so that an idle session uses less memory.
+			c.timer = nil
 		}
 		return
 	}
@@ -258,7 +265,8 @@ func (c *Conn) setTimer(now time.Time) {
 		return
 	}
 	wait := c.roundTrip.timeout(c.timeouts)
-	wait += rand.N(wait / 4) // or all the peers that one stall has held up would repeat themselves together
+	// Add jitter, or all the peers that one stall has held up would retransmit together.
+	wait += rand.N(wait / 4)
 	c.due = now.Add(wait)
 	if c.timer == nil {
 		c.timer = time.AfterFunc(wait, c.timeOut)
@@ -271,7 +279,8 @@ func (c *Conn) timeOut() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	now := time.Now()
-	if c.due.IsZero() || now.Before(c.due) { // the timer was changed as it fired
+	// The timer was stopped or reset just as it fired.
+	if c.due.IsZero() || now.Before(c.due) {
 		return
 	}
 	c.due = time.Time{}
@@ -294,7 +303,7 @@ func (c *Conn) Read(b []byte) (int, error) {
 	return n, nil
 }
 
-// Write implements [net.Conn]. It queues all of b, once little enough is queued.
+// Write implements [net.Conn]. It waits until the send queue is short enough, and then queues all of b.
 func (c *Conn) Write(b []byte) (int, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -308,7 +317,8 @@ func (c *Conn) Write(b []byte) (int, error) {
 		return len(b), nil
 	}
 	c.pushing = !c.isClient
-	if c.timeouts == 0 { // an end that does not answer is sent only the repeats
+	// After a timeout, send only retransmissions until the other end answers again.
+	if c.timeouts == 0 {
 		c.transmit(0, false, time.Now())
 	}
 	return len(b), nil
@@ -330,7 +340,8 @@ func (c *Conn) Flush(deadline time.Time) error {
 	return nil
 }
 
-// wait lets go of the lock until something has changed. It fails if the session has ended or the deadline has passed.
+// wait releases the lock until the session's state changes. It fails if the
+// session has ended or the deadline has passed.
 func (c *Conn) wait(deadline time.Time) error {
 	if c.err != nil {
 		return c.err
@@ -377,7 +388,7 @@ func (c *Conn) Close() error {
 	return nil
 }
 
-// end is called with the lock held. What has arrived can still be read.
+// end marks the session as ended by err. Data that has arrived can still be read. The lock must be held.
 func (c *Conn) end(err error) {
 	if c.err != nil {
 		return
@@ -394,7 +405,7 @@ func (c *Conn) LocalAddr() net.Addr { return net.UDPAddrFromAddrPort(c.path.loca
 // RemoteAddr implements [net.Conn]. A session never follows a peer to another address.
 func (c *Conn) RemoteAddr() net.Addr { return net.UDPAddrFromAddrPort(c.path.remote) }
 
-// Remote is RemoteAddr as a value.
+// Remote returns the other end's address as a netip.AddrPort.
 func (c *Conn) Remote() netip.AddrPort { return c.path.remote }
 
 // SetDeadline implements [net.Conn].

@@ -1,4 +1,4 @@
-// Package datagram lets a tracker serve tens of thousands of peers with no connection to lose.
+// Package datagram is a light session protocol over UDP, with which one tracker can serve tens of thousands of peers.
 //
 // One TLS handshake earns a peer a [Ticket], which only the tracker can open, and which outlasts the tracker's
 // restarts. With it, the peer can begin a session at any time, at the price of one small datagram each way:
@@ -68,9 +68,10 @@ type flags uint8
 const (
 	// flagAckNow asks for an acknowledgement at once, even if there is nothing to send with it.
 	flagAckNow flags = 1 << iota
-	// flagGap says that bytes have arrived out of order, so those at ack are probably lost.
+	// flagGap says that bytes have arrived out of order, so the segment at the frame's ack position was probably lost.
 	flagGap
-	// flagTimeout says that the sender has waited in vain, so everything from ack on should be sent again.
+	// flagTimeout says that the sender's retransmission timer has expired, so all
+	// that it has not acknowledged should be sent again.
 	flagTimeout
 	// flagClosed ends the session.
 	flagClosed
@@ -110,39 +111,41 @@ func parseFrame(b []byte) (f frame, ok bool) {
 	return f, f.offset <= f.end && uint64(len(f.data)) <= f.end-f.offset
 }
 
-// numberOf returns the number of a packet, with which its header ends.
+// numberOf returns a packet's sequence number, which is the last field of its header.
 func numberOf(header []byte) uint64 {
 	return binary.BigEndian.Uint64(header[len(header)-numberBytes:])
 }
 
-// A sealer protects one direction of a session. It is not safe for concurrent use.
+// A sealer encrypts or decrypts one direction of a session. It is not safe for concurrent use.
 type sealer struct {
 	aead  cipher.AEAD
 	nonce [chacha20poly1305.NonceSize]byte
 }
 
-// newSealers returns those of the session that a cookie names.
+// newSealers derives a session's ciphers, one for each direction, from its ticket's secret and its cookie.
 func newSealers(s secret, c cookie) (requests, replies sealer) {
 	const keyBytes = chacha20poly1305.KeySize
 	keys := deriveKey(s[:], c[:], "kestrel datagram session", 2*keyBytes)
-	requests.aead, _ = chacha20poly1305.New(keys[:keyBytes]) // only a key of another size is refused
+	// New fails only for a key of the wrong size.
+	requests.aead, _ = chacha20poly1305.New(keys[:keyBytes])
 	replies.aead, _ = chacha20poly1305.New(keys[keyBytes:])
 	return requests, replies
 }
 
 func deriveKey(secret, salt []byte, purpose string, bytes int) []byte {
-	key, _ := hkdf.Key(sha256.New, secret, salt, purpose, bytes) // only thousands of bytes are refused
+	// HKDF fails only if it is asked for thousands of bytes.
+	key, _ := hkdf.Key(sha256.New, secret, salt, purpose, bytes)
 	return key
 }
 
-// seal appends f to a packet's header, which must have room for it.
+// seal encrypts f and appends it to a packet's header, whose buffer must have capacity for it.
 func (s *sealer) seal(header []byte, f *frame) (packet []byte) {
 	plain := f.appendTo(header)[len(header):]
 	sealed := s.aead.Seal(plain[:0], s.nonceFor(header), plain, header)
 	return header[:len(header)+len(sealed)]
 }
 
-// open returns the frame of a packet, which it overwrites.
+// open decrypts a packet in place and returns its frame. It reports false if the packet is forged or malformed.
 func (s *sealer) open(packet []byte, headerBytes int) (f frame, ok bool) {
 	header := packet[:headerBytes]
 	sealed := packet[headerBytes:]
@@ -167,7 +170,8 @@ func mac(key []byte, parts ...[]byte) []byte {
 	return h.Sum(nil)[:macBytes]
 }
 
-// retryMAC ties a retry to the request that it answers, so that it cannot end any other session.
+// retryMAC authenticates a retry packet and ties it to the request that it answers,
+// so that it cannot be replayed to end another session.
 func retryMAC(s secret, asked cookie, retry []byte) []byte {
 	key := deriveKey(s[:], nil, "kestrel datagram retry", sha256.Size)
 	return mac(key, asked[:], retry[:retryBytes-macBytes])

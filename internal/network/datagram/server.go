@@ -14,7 +14,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// A Server has a tracker's sessions on one socket. It is safe for concurrent use.
+// A Server holds a tracker's datagram sessions with its peers, on one socket. It is safe for concurrent use.
 type Server struct {
 	socket  Socket
 	local   netip.AddrPort
@@ -23,7 +23,8 @@ type Server struct {
 	buffers *sync.Pool
 
 	mu sync.Mutex
-	// sessions includes those that have ended while their cookies are still good.
+	// sessions holds every session by its cookie. An ended one is kept until its
+	// cookie expires, so that it cannot be replayed.
 	sessions map[cookie]*Conn
 }
 
@@ -52,8 +53,8 @@ type request struct {
 func (r request) ticket() []byte { return r.packet[1 : 1+sealedTicketBytes] }
 func (r request) cookie() cookie { return cookie(r.packet[1+sealedTicketBytes:]) }
 
-// Receive takes a datagram, and reports whether it was a request. If so, it may have overwritten it.
-// Only one goroutine may call it.
+// Receive handles a datagram from a peer, and reports false if it is not of this protocol. It may
+// overwrite a packet that it handles. Only one goroutine may call it.
 func (s *Server) Receive(packet, control []byte, from netip.AddrPort) bool {
 	if len(packet) < requestHeaderBytes || packet[0] != requestMark {
 		return false
@@ -105,11 +106,12 @@ func (s *Server) retry(r request, secret secret, fresh cookie) {
 	number := r.packet[requestHeaderBytes-numberBytes : requestHeaderBytes]
 	packet := slices.Concat([]byte{retryMark}, r.ticket()[:len(ticketID{})], number, fresh[:])
 	packet = append(packet, retryMAC(secret, r.cookie(), packet)...)
-	_, _, _ = s.socket.WriteMsgUDPAddrPort(packet, replyControl(r.control), r.from) // or it is lost
+	// If the retry packet cannot be sent, the peer repeats its request.
+	_, _, _ = s.socket.WriteMsgUDPAddrPort(packet, replyControl(r.control), r.from)
 }
 
-// replyControl returns the control message that has a reply leave from the address that its request was
-// sent to, if the request's own says which that was. From any other, the peer's NAT would drop the reply.
+// replyControl returns a socket control message that sends a reply from the address that the request was sent to,
+// or nil if that is unknown. The peer's NAT would drop a reply from any other address.
 func replyControl(request []byte) []byte {
 	var v4 ipv4.ControlMessage
 	if v4.Parse(request) == nil && v4.Dst != nil {
@@ -129,7 +131,8 @@ func replyControl(request []byte) []byte {
 // Sweep ends the sessions whose leases have run out, and forgets those that can no longer be replayed.
 func (s *Server) Sweep() {
 	s.mu.Lock()
-	sessions := maps.Clone(s.sessions) // which is quick, whereas visiting them all would hold up requests
+	// Work on a copy, because holding the lock while visiting every session would delay requests.
+	sessions := maps.Clone(s.sessions)
 	s.mu.Unlock()
 	now := time.Now()
 	for cookie, conn := range sessions {

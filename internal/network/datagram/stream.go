@@ -6,14 +6,15 @@ import (
 	"time"
 )
 
-// Loss is recovered from as in TCP. The types in this file do no I/O.
+// This file recovers from packet loss in the way that TCP does. Its types do no I/O.
 const (
-	// firstWindowBytes may be sent before any acknowledgement. It holds the answer to most lookups.
+	// firstWindowBytes is how much may be sent before any acknowledgement. It is enough for the answer to most lookups.
 	firstWindowBytes = 16 << 10
 
 	// timeoutMargin is the least that a sender waits beyond a round trip.
 	timeoutMargin = 200 * time.Millisecond
-	// maxTimeout keeps the repeats to a silent tracker fewer than the requests to a busy one that answers.
+	// maxTimeout is the longest retransmission timeout. It is long enough that peers send a
+	// silent tracker fewer packets than a busy one that answers.
 	maxTimeout = 2500 * time.Millisecond
 )
 
@@ -21,22 +22,23 @@ const (
 type sender struct {
 	segmentBytes, maxWindowBytes int
 
-	// queue holds the bytes from acked on.
+	// queue holds the bytes that have been written and not yet acknowledged, starting at position acked.
 	queue []byte
 	acked uint64
 	next  uint64
 
 	windowBytes int
-	// congested means that a gap has been reported since the window last began afresh.
+	// congested means that the receiver has reported a lost segment since the window was last reset.
 	congested bool
-	// resendFirst means that the segment at acked is to be sent again.
+	// resendFirst means that the first unacknowledged segment is to be sent again.
 	resendFirst bool
 }
 
 func (s *sender) end() uint64 { return s.acked + uint64(len(s.queue)) }
 
 func (s *sender) write(b []byte) {
-	if len(s.queue) == 0 { // what was learnt of the path may be stale
+	// After an idle period the window starts again, since the path may have changed.
+	if len(s.queue) == 0 {
 		s.windowBytes = firstWindowBytes
 		s.congested = false
 	}
@@ -64,7 +66,7 @@ func (s *sender) segmentAt(offset uint64) []byte {
 	return rest[:min(len(rest), s.segmentBytes)]
 }
 
-// ready reports whether take has more to give.
+// ready reports whether there is a segment that may be sent now.
 func (s *sender) ready() bool {
 	return s.resendFirst || (s.next < s.end() && int(s.next-s.acked) < s.windowBytes)
 }
@@ -72,7 +74,8 @@ func (s *sender) ready() bool {
 // windowLimited reports whether some bytes will have to wait for an acknowledgement.
 func (s *sender) windowLimited() bool { return len(s.queue) > s.windowBytes }
 
-// acknowledge takes the receiver's word for what has arrived, and reports whether that is news.
+// acknowledge records that the receiver has everything before position ack,
+// and reports whether that is more than before.
 func (s *sender) acknowledge(ack uint64) bool {
 	if ack <= s.acked || ack > s.end() {
 		return false
@@ -80,7 +83,8 @@ func (s *sender) acknowledge(ack uint64) bool {
 	growth := int(ack - s.acked)
 	s.queue = s.queue[growth:]
 	if len(s.queue) == 0 {
-		s.queue = nil // an idle session keeps no buffer
+		// Free the send buffer, so that an idle session uses less memory.
+		s.queue = nil
 	}
 	s.acked = ack
 	s.next = max(s.next, ack)
@@ -92,7 +96,7 @@ func (s *sender) acknowledge(ack uint64) bool {
 	return true
 }
 
-// fillGap has the first segment that is not acknowledged sent again, and shrinks the window as CUBIC does.
+// fillGap retransmits the first unacknowledged segment, and shrinks the window as CUBIC does.
 func (s *sender) fillGap() {
 	if len(s.queue) > 0 {
 		s.resendFirst = true
@@ -101,7 +105,8 @@ func (s *sender) fillGap() {
 	}
 }
 
-// rewind takes all that is in flight for lost. Only one segment follows, so a request that asks for this gains little.
+// rewind treats all the data in flight as lost, and shrinks the window to one segment. So
+// a peer that asks for this cannot make the tracker send much.
 func (s *sender) rewind() {
 	s.next = s.acked
 	s.windowBytes = s.segmentBytes
@@ -113,14 +118,14 @@ func (s *sender) rewind() {
 type receiver struct {
 	maxBufferBytes int
 
-	// unread holds the bytes that end at received.
+	// unread holds the bytes that have arrived in order and have not been read. They end at position received.
 	unread   []byte
 	received uint64
-	// early holds the pieces beyond received, in order.
+	// early holds the segments that have arrived out of order, sorted by offset.
 	early []piece
-	// written is the most that the sender has said that it has written.
+	// written is the length of the sender's stream, as far as its frames have said.
 	written uint64
-	// gapReported means that the sender has been told of the gap at received.
+	// gapReported means that the sender has been told that the segment at position received is missing.
 	gapReported bool
 }
 
@@ -129,7 +134,8 @@ type piece struct {
 	data   []byte
 }
 
-// add takes a segment, and reports whether the stream has grown. A segment that there is no room for is dropped.
+// add takes a segment, and reports whether more bytes are now in order. It
+// drops a segment that does not fit in the buffer.
 func (r *receiver) add(offset uint64, data []byte) (grew bool) {
 	limit := r.received + uint64(r.maxBufferBytes-len(r.unread))
 	if len(data) == 0 || offset+uint64(len(data)) > limit {
@@ -178,7 +184,8 @@ func (r *receiver) newGap(offset uint64) bool {
 func (r *receiver) consume(n int) {
 	r.unread = r.unread[n:]
 	if len(r.unread) == 0 {
-		r.unread = nil // an idle session keeps no buffer
+		// Free the receive buffer, so that an idle session uses less memory.
+		r.unread = nil
 	}
 }
 
@@ -202,7 +209,8 @@ func (r *roundTrip) noteEcho(echo uint64, now time.Time) {
 		return
 	}
 	switch sample := now.Sub(r.sentAt); {
-	case echo > r.timed: // the packet or its answer was lost
+	// The timed packet or its acknowledgement was lost, so there is no sample.
+	case echo > r.timed:
 	case r.mean == 0:
 		r.mean = sample
 		r.deviation = sample / 2
@@ -213,7 +221,7 @@ func (r *roundTrip) noteEcho(echo uint64, now time.Time) {
 	r.timed = 0
 }
 
-// timeout returns how long to wait for an answer, after so many waits in vain.
+// timeout returns the retransmission timeout, which doubles with each of the given number of timeouts in a row.
 func (r *roundTrip) timeout(timeouts int) time.Duration {
 	mean := cmp.Or(r.mean, timeoutMargin)
 	return min((mean+max(4*r.deviation, timeoutMargin))<<min(timeouts, 8), maxTimeout)

@@ -15,9 +15,9 @@ import (
 )
 
 const (
-	// ticketLife is how long a ticket can begin sessions. A session that has begun outlasts it.
+	// ticketLife is how long a ticket can be used to begin sessions. A session that has begun goes on after that.
 	ticketLife = 7 * 24 * time.Hour
-	// cookieLife is how long a cookie can begin its session.
+	// cookieLife is how long after it is issued a cookie can be used to begin a session.
 	cookieLife = 30 * time.Second
 
 	claimsBytes       = 2 + 8 + 32 + 32 + len(secret{})
@@ -32,24 +32,25 @@ type Identity struct {
 	Invite [32]byte
 }
 
-// A Ticket lets a peer begin sessions with the tracker that granted it. It has a fixed size, for
-// package binary to code, and must travel only inside the connection whose handshake earned it.
+// A Ticket lets a peer begin sessions with the tracker that granted it. It has a fixed size, so that package binary can
+// encode it. It holds a secret, so it must be sent only over the encrypted connection that it was granted on.
 type Ticket struct {
 	Sealed sealedTicket
 	Secret secret
-	// Cookie spares the first session its probe. It is zero once it has been used.
+	// Cookie saves the first session the round trip of asking for one. It is zero once it has been used.
 	Cookie cookie
 }
 
 type (
-	// A secret is known only to one peer, and to whoever can open its ticket.
+	// A secret is the key material of one ticket. Only the peer that holds the ticket, and the tracker, know it.
 	secret [32]byte
-	// A sealedTicket is a random nonce, and claims that are sealed with XChaCha20-Poly1305.
+	// A sealedTicket is a random nonce followed by claims, encrypted with
+	// XChaCha20-Poly1305 so that only the tracker can read them.
 	sealedTicket [sealedTicketBytes]byte
 	// A ticketID is the start of a sealedTicket. It tells a peer which session a reply is for.
 	ticketID [8]byte
-	// A cookie is the time at which it was issued, and a MAC of that, a ticket and an address.
-	// It proves that the peer receives at the address, and it names one session.
+	// A cookie proves that a peer can receive packets at its address, and identifies one session. It holds the
+	// time at which it was issued, and a MAC of that time, the ticket and the address.
 	cookie [cookieBytes]byte
 )
 
@@ -61,8 +62,8 @@ type claims struct {
 	Secret      secret
 }
 
-// current reports whether the peer may still do without a handshake. One that earned its
-// ticket before the tracker was upgraded must find out whether they still speak the same protocol.
+// current reports whether the ticket is still valid. One from before the tracker was upgraded is
+// not, because a new handshake must check that the protocols still match.
 func (c *claims) current(now time.Time) bool {
 	return c.Version == wire.Version && now.Unix() < c.ExpiryUnixS
 }
@@ -70,18 +71,21 @@ func (c *claims) current(now time.Time) bool {
 // An issuer makes and checks tickets and cookies. It is safe for concurrent use.
 type issuer struct {
 	tickets cipher.AEAD
-	// cookieKey is drawn at each start, so that nothing which was recorded before a restart can be replayed after it.
+	// cookieKey is chosen at random at each start, so that packets recorded
+	// before a restart cannot be replayed after it.
 	cookieKey [32]byte
 	started   time.Time
 
 	mu sync.Mutex
-	// lastIssued keeps cookies distinct where the clock is coarse.
+	// lastIssued is the time in the latest cookie. Each new one gets a later
+	// time, so they differ even on a coarse clock.
 	lastIssued time.Duration
 }
 
 func newIssuer(key []byte) *issuer {
 	i := &issuer{started: time.Now()}
-	i.tickets, _ = chacha20poly1305.NewX(deriveKey(key, nil, "kestrel datagram tickets", chacha20poly1305.KeySize)) // its size is right
+	// NewX fails only for a key of the wrong size.
+	i.tickets, _ = chacha20poly1305.NewX(deriveKey(key, nil, "kestrel datagram tickets", chacha20poly1305.KeySize))
 	rand.Read(i.cookieKey[:])
 	return i
 }
@@ -90,7 +94,8 @@ func (i *issuer) newTicket(who Identity, at netip.AddrPort) *Ticket {
 	t := new(Ticket)
 	rand.Read(t.Secret[:])
 	c := claims{Version: wire.Version, ExpiryUnixS: time.Now().Add(ticketLife).Unix(), Identity: who, Secret: t.Secret}
-	plain, _ := binary.Append(nil, binary.BigEndian, c) // its size is fixed
+	// Encoding a struct of fixed size cannot fail.
+	plain, _ := binary.Append(nil, binary.BigEndian, c)
 	nonce := t.Sealed[:chacha20poly1305.NonceSizeX]
 	rand.Read(nonce)
 	i.tickets.Seal(nonce, nonce, plain, nil)
@@ -117,7 +122,8 @@ func (i *issuer) newCookie(ticket []byte, at netip.AddrPort) cookie {
 
 func (i *issuer) cookieFor(issued time.Duration, ticket []byte, at netip.AddrPort) cookie {
 	stamp := binary.BigEndian.AppendUint64(nil, uint64(issued))
-	addr, _ := at.MarshalBinary() // it never fails
+	// Marshalling an address never fails.
+	addr, _ := at.MarshalBinary()
 	return cookie(append(stamp, mac(i.cookieKey[:], stamp, ticket, addr)...))
 }
 

@@ -6,30 +6,30 @@ import (
 	"time"
 )
 
-// A node cannot pace what others send it, so it tells them how fast they may. All get
-// the same allowance, as in the Rate Control Protocol: the level at which those who want
-// more than that, and those who want less, together fill the downlink's rate.
+// A node limits its download rate by telling each sender how fast it may send, which is that peer's
+// allowance. As in the Rate Control Protocol, all get the same allowance: the one at which the peers that
+// could send more, and those that send less, together fill the downlink.
 
 const (
-	leastAllowance = 0.1 * mbit
+	minAllowance = 0.1 * mbit
 
-	// A peer that sends more than heldShare of its allowance would probably send more if it could.
-	// For the first youngBurst it takes only youngShare, since waiting to be sure would cost a queue.
+	// A peer that sends more than heldShare of its allowance counts as limited by it. In the first youngBurst of a burst
+	// the threshold is only youngShare, because waiting to be sure would let a queue build.
 	heldShare  = 0.6
 	youngShare = 0.1
 	youngBurst = 200 * time.Millisecond
 
-	// Most peers have slow uplinks, and send a chunk now and then. To keep a full share for each of those bursts would
-	// leave half of the downlink idle. So a peer that has sent knownBytes, and has not lately gone beyond
-	// slowShare of the downlink, is taken to be sending all that it can.
+	// A peer that has sent knownBytes, and has not recently exceeded slowShare of the downlink, is
+	// assumed to be limited by its own uplink. Most peers are slow and send in bursts, and reserving a
+	// full share for each burst would leave half of the downlink idle.
 	knownBytes = 128 << 10
 	slowShare  = 0.2
 
-	// A peer that is not sending may begin at no more than idleShare of the downlink,
-	// since others may begin too before we can tell any of them to slow down.
+	// idleShare is the fraction of the downlink at which an idle peer may begin to send. It is low
+	// because others may begin too before any can be told to slow down.
 	idleShare = 1.0 / 3
 
-	// An idle peer is told its allowance afresh once that is wrong by staleRatio.
+	// staleRatio is the factor by which an idle peer's allowance must be out of date before it is sent a new one.
 	staleRatio = 1.5
 )
 
@@ -44,7 +44,7 @@ func (t *traffic) isSlowBurst(downlink float64) bool {
 	return t.age < youngBurst && t.bytes >= knownBytes && t.peak < slowShare*downlink
 }
 
-// shareOut returns the allowance that divides a rate among peers.
+// shareOut returns the rate that each peer may send at, so that together they send at the given rate.
 func shareOut(rate float64, peers []*Peer) float64 {
 	var held int
 	var demands []float64
@@ -68,7 +68,7 @@ func shareOut(rate float64, peers []*Peer) float64 {
 		rate -= demand
 		senders--
 	}
-	return max(rate/float64(max(senders, 1)), leastAllowance)
+	return max(rate/float64(max(senders, 1)), minAllowance)
 }
 
 func (g *Governor) allowanceFor(p *Peer) float64 {
@@ -85,7 +85,8 @@ func (g *Governor) allowanceIsUrgent(p *Peer) bool {
 	return binds && math.Abs(g.allowance-p.told) > noticeable*g.down.rate
 }
 
-// AllowanceIsStale reports whether p should be sent a Probe before it is asked for anything.
+// AllowanceIsStale reports whether the rate that p was last told it may send at is out
+// of date, so that it should get a Probe before any request.
 func (g *Governor) AllowanceIsStale(p *Peer) bool {
 	allowance := g.allowanceFor(p)
 	return !p.in.busy() && (allowance > p.told*staleRatio || p.told > allowance*staleRatio)

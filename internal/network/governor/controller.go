@@ -5,14 +5,17 @@ import (
 	"time"
 )
 
-const mbit = 1e6 / 8 // bytes a second
+// mbit is one megabit a second, in bytes a second.
+const mbit = 1e6 / 8
 
-// A policy is the settings of one controller.
+// A policy holds the settings of the rate controller for one direction of the link.
 type policy struct {
-	target               time.Duration // the queue to keep
-	firstRate, leastRate float64
+	// target is the queueing delay that the controller aims for.
+	target             time.Duration
+	firstRate, minRate float64
 
-	// competes is set if a queue that others keep is accepted. Otherwise it drives the rate down to the least.
+	// competes makes the controller tolerate a queue that other traffic keeps.
+	// Without it, such a queue drives the rate down to minRate.
 	competes bool
 }
 
@@ -20,56 +23,68 @@ const firstDownRate = 50 * mbit
 
 func uplinkPolicy(m Manner) policy {
 	if m == Greedy {
-		return policy{target: 25 * time.Millisecond, firstRate: 30 * mbit, leastRate: 1 * mbit, competes: true}
+		return policy{target: 25 * time.Millisecond, firstRate: 30 * mbit, minRate: 1 * mbit, competes: true}
 	}
-	return policy{target: 10 * time.Millisecond, firstRate: 10 * mbit, leastRate: 0.6 * mbit}
+	return policy{target: 10 * time.Millisecond, firstRate: 10 * mbit, minRate: 0.6 * mbit}
 }
 
-// A downlink always competes, because its owner may be waiting for a reply.
+// downlinkPolicy returns the settings for downloads. They always compete with other
+// traffic, because the node's user may be waiting for a reply.
 func downlinkPolicy(m Manner) policy {
 	if m == Greedy {
-		return policy{target: 40 * time.Millisecond, firstRate: firstDownRate, leastRate: 1 * mbit, competes: true}
+		return policy{target: 40 * time.Millisecond, firstRate: firstDownRate, minRate: 1 * mbit, competes: true}
 	}
-	return policy{target: 12 * time.Millisecond, firstRate: firstDownRate, leastRate: 1 * mbit, competes: true}
+	return policy{target: 12 * time.Millisecond, firstRate: firstDownRate, minRate: 1 * mbit, competes: true}
 }
 
 const (
-	// The queue is to reach its target in twice the time that it takes to see a change, or in leastSettleTime.
-	leastSettleTime = 300 * time.Millisecond
+	// minSettleTime is the shortest time in which the controller tries to bring the queue to its
+	// target. On a long path it takes twice the time needed to see a change.
+	minSettleTime = 300 * time.Millisecond
 	// rateSpan is the time over which a rate is measured.
 	rateSpan = 100 * time.Millisecond
 
-	// In one tick the rate falls to no less than steepestCut, and climbs back to a known capacity by recovery.
+	// In one tick the rate may fall to steepestCut times its value, or rise to recovery
+	// times its value while it is below the link's known capacity.
 	steepestCut = 0.8
 	recovery    = 1.15
 
-	// The rate may lead what the link has carried by mostHeadroom, once no queue has been seen for fullCalm.
-	mostHeadroom = 0.75
-	fullCalm     = 1200 * time.Millisecond
+	// maxHeadroom is the fraction by which the rate may exceed what the link has
+	// carried, once no queue has been seen for fullCalm.
+	maxHeadroom = 0.75
+	fullCalm    = 1200 * time.Millisecond
 
 	longestPause = 200 * time.Millisecond
 )
 
-// A controller steers one direction of the node's link.
+// A controller sets the rate of one direction of the node's Internet connection.
 //
-// While a queue stands, what leaves it is what the link has for us. The controller allows
-// that rate, plus or minus what brings the queue to its target. While none stands, the
-// longer that lasts, the further it lets the rate lead what the link has carried.
+// While there is a queue, the rate at which it drains is the bandwidth available. The controller allows
+// that rate, plus or minus what brings the queue to its target. While there is no queue, it allows more
+// than the link has carried, by a margin that grows with time.
 type controller struct {
 	policy
-	rate      float64       // bytes a second
-	capacity  float64       // the rate that the link has lately been seen to bear
-	fullAt    float64       // the capacity when the link was last full
-	queue     time.Duration // the latest reading
-	calm      time.Duration // of use without a queue
-	congested time.Duration // since the queue was last within the target
+	// rate is the bytes a second that the controller allows.
+	rate float64
+	// capacity is the rate that the link has recently been seen to carry, in bytes a second.
+	capacity float64
+	// fullAt is the value of capacity when the link was last saturated.
+	fullAt float64
+	// queue is the latest measurement of the link's queueing delay.
+	queue time.Duration
+	// calm is how long the link has been in use without a queue.
+	calm time.Duration
+	// congested is how long the queueing delay has been over its target.
+	congested time.Duration
 
 	consensus consensus
 	shallow   shallowBuffer
 	rivals    rivalQueue
 
-	totals   []total   // of the last second or so
-	readings []reading // likewise, in order of time
+	// totals records the bytes carried up to each tick of the last second or so.
+	totals []total
+	// readings holds the delay measurements of the last second or so, oldest first.
+	readings []reading
 }
 
 // A total is the bytes that had been carried by some time.
@@ -84,12 +99,14 @@ func newController(p policy) controller {
 	return controller{policy: p, rate: p.firstRate, capacity: p.firstRate, calm: fullCalm, totals: []total{{}}}
 }
 
-// steer sets the rate from the queue, and from the rate at which our bytes were leaving it.
+// steer sets the rate from the measured queueing delay, and from drain, the rate
+// at which this node's bytes were leaving the queue.
 func (c *controller) steer(now time.Duration, r reading, drain float64) {
 	c.queue = r.queue
 	c.note(r)
 	if c.congested > longestPause && c.isDeep(r.queue) {
-		c.shallow = shallowBuffer{} // it was a deep one's loss, reported before its queue was
+		// The buffer is deep after all. It seemed shallow because its losses were reported before its long queue was.
+		c.shallow = shallowBuffer{}
 	}
 	if !c.shallow.known(now) {
 		c.aimAt(c.target, now, r, drain)
@@ -99,15 +116,15 @@ func (c *controller) steer(now time.Duration, r reading, drain float64) {
 		c.shallow.watch(now, r, c.rate, drain)
 	}
 	c.aimAt(c.shallow.target, now, r, drain)
-	c.rate = clamp(c.rate, c.leastRate, c.shallow.ceiling(now))
+	c.rate = clamp(c.rate, c.minRate, c.shallow.ceiling(now))
 }
 
 func (c *controller) aimAt(target, now time.Duration, r reading, drain float64) {
-	if c.competes && c.rivals.watch(now, r.queue, target, drain, c.rate <= c.leastRate) {
+	if c.competes && c.rivals.watch(now, r.queue, target, drain, c.rate <= c.minRate) {
 		c.calm = fullCalm
 	}
 	queue := r.queue - c.rivals.queue
-	settle := max(leastSettleTime, 2*(r.roundTrip+rateSpan))
+	settle := max(minSettleTime, 2*(r.roundTrip+rateSpan))
 	wanted := drain * (1 + (target-queue).Seconds()/settle.Seconds())
 	inUse := drain > c.rate/2
 
@@ -118,24 +135,24 @@ func (c *controller) aimAt(target, now time.Duration, r reading, drain float64) 
 			c.capacity += (drain - c.capacity) * TickEvery.Seconds() / c.capacityMemory(now).Seconds()
 			c.fullAt = c.capacity
 		}
-		c.rate = max(wanted, c.rate*steepestCut, c.leastRate)
+		c.rate = max(wanted, c.rate*steepestCut, c.minRate)
 		return
 	}
 
 	c.congested = 0
 	if queue < target/2 {
 		if inUse {
-			c.calm = min(c.calm+TickEvery*leastSettleTime/settle, fullCalm)
+			c.calm = min(c.calm+TickEvery*minSettleTime/settle, fullCalm)
 		}
 		c.rate = max(c.rate, min(c.rate*recovery, c.capacity))
 	}
 	c.capacity = max(c.capacity, min(drain, c.rate))
 	calm := c.calm.Seconds() / fullCalm.Seconds()
 	room := min(1, 1.5*(target-queue).Seconds()/target.Seconds())
-	c.rate = max(c.rate, wanted+drain*mostHeadroom*calm*calm*room)
+	c.rate = max(c.rate, wanted+drain*maxHeadroom*calm*calm*room)
 }
 
-// measuredCapacity returns the link's capacity, or zero if the link has not been full at anything like that rate.
+// measuredCapacity returns the link's capacity, or zero if the link has not been saturated at anything near that rate.
 func (c *controller) measuredCapacity() float64 {
 	const outgrown = 1.3
 	if c.capacity > outgrown*c.fullAt {
@@ -144,8 +161,8 @@ func (c *controller) measuredCapacity() float64 {
 	return c.capacity
 }
 
-// capacityMemory returns how slowly congestion is to change what we believe of the link.
-// A short spell may only be Wi-Fi or a busy processor pausing, which says nothing of its rate.
+// capacityMemory returns the time over which congestion changes the estimate of the link's capacity. It is
+// long for brief congestion, which may only be a pause of the Wi-Fi or of a busy CPU.
 func (c *controller) capacityMemory(now time.Duration) time.Duration {
 	if c.congested < longestPause && !c.shallow.known(now) {
 		return 2 * time.Second
@@ -153,12 +170,12 @@ func (c *controller) capacityMemory(now time.Duration) time.Duration {
 	return 300 * time.Millisecond
 }
 
-// carried notes the bytes since the last tick.
+// carried records the bytes that the link has carried since the last tick.
 func (c *controller) carried(now time.Duration, bytes int) {
 	c.totals = appendRecent(c.totals, total{now, c.totals[len(c.totals)-1].bytes + int64(bytes)})
 }
 
-// note keeps a reading, unless it is older than the last.
+// note adds a delay measurement to the history, unless it is older than the latest one there.
 func (c *controller) note(r reading) {
 	if len(c.readings) == 0 || r.at > c.readings[len(c.readings)-1].at {
 		c.readings = appendRecent(c.readings, r)
@@ -180,8 +197,8 @@ func (c *controller) rateOver(span, upTo time.Duration) float64 {
 	return (c.bytesBy(upTo) - c.bytesBy(upTo-span)) / span.Seconds()
 }
 
-// drainBefore is for an uplink, where bytes are counted before the queue. Those that were
-// sent between two probes left the queue between them too.
+// drainBefore returns the rate at which the uplink's queue was draining when a probe passed through it. Uploads are
+// counted before they queue, so it uses the fact that bytes sent between two probes also left the queue between them.
 func (c *controller) drainBefore(r reading) float64 {
 	earlier := reading{queue: r.queue, at: r.at - rateSpan}
 	for _, old := range c.readings {
@@ -202,6 +219,7 @@ func (c *controller) bytesBy(at time.Duration) float64 {
 	case 0:
 		return float64(c.totals[0].bytes)
 	}
-	a, b := c.totals[i-1], c.totals[i]
+	a := c.totals[i-1]
+	b := c.totals[i]
 	return float64(a.bytes) + float64(b.bytes-a.bytes)*(at-a.at).Seconds()/(b.at-a.at).Seconds()
 }

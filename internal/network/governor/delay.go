@@ -3,11 +3,12 @@ package governor
 import "time"
 
 const (
-	// The least round trip is forgotten after one or two baseMemory, in case the route has changed.
+	// baseMemory is how long the shortest round trip is remembered, in case the route
+	// changes. It is forgotten after one to two such periods.
 	baseMemory = 3 * time.Minute
 
-	// A round trip that is well above the least, and stays within steadyBand for steadyTime,
-	// is a new route: no queue stands so still.
+	// A round trip that exceeds the shortest by newRoute, and stays within steadyBand for
+	// steadyTime, is taken for a route change, because no queue is so steady.
 	steadyBand = 4 * time.Millisecond
 	steadyTime = 6 * time.Second
 	newRoute   = 30 * time.Millisecond
@@ -17,17 +18,18 @@ const (
 
 // A delayMeter finds how long probes to one peer wait in queues, in each direction.
 //
-// The two waits add up to the round trip less the least one seen, which needs only our
-// own clock. The peer's clock says how to divide that sum. Its offset from ours is
-// adjusted whenever either wait would come out negative. So a clock that drifts, jumps
-// or lies can move delay from one direction to the other, and cannot invent any.
+// The two waits add up to the round trip less the shortest one seen, which needs only our own clock. The peer's clock
+// says how to divide that sum. Its offset from ours is adjusted whenever either wait would come out negative. So a clock
+// that drifts, jumps or lies can move delay from one direction to the other, and cannot invent any.
 type delayMeter struct {
-	known  bool
-	offset time.Duration // the peer's reading less ours, for a probe that does not wait on its way out
+	known bool
+	// offset is the peer's timestamp minus ours, for a probe that meets no queue on its way to the peer.
+	offset time.Duration
 	base   baseRoundTrip
 }
 
-// measure takes a probe's three times, of which the second is by the peer's clock.
+// measure returns a probe's queueing delay in each direction, given when it was sent, when
+// the peer answered it (by the peer's clock) and the time now.
 func (d *delayMeter) measure(sent, reflected, now time.Duration) (out, back time.Duration, ok bool) {
 	if sent > now || sent < now-longestRoundTrip {
 		return 0, 0, false
@@ -45,26 +47,29 @@ func (d *delayMeter) measure(sent, reflected, now time.Duration) (out, back time
 
 // A baseRoundTrip is the round trip to one peer through empty queues.
 type baseRoundTrip struct {
-	known       bool
-	least       time.Duration // of the round trips since leastSince
-	leastBefore time.Duration // of those in the baseMemory before that
-	leastSince  time.Duration
+	known bool
+	// min is the shortest round trip since minSince.
+	min time.Duration
+	// minBefore is the shortest round trip in the baseMemory before minSince.
+	minBefore time.Duration
+	minSince  time.Duration
 
-	low, high   time.Duration // of the round trips since steadySince
+	// low and high are the shortest and longest round trips since steadySince.
+	low, high   time.Duration
 	steadySince time.Duration
 }
 
-// update takes a new round trip, and returns the base.
+// update records a new round trip, and returns the estimate of the round trip through empty queues.
 func (b *baseRoundTrip) update(now, roundTrip time.Duration) time.Duration {
 	if !b.known {
-		*b = baseRoundTrip{known: true, least: roundTrip, leastBefore: roundTrip, leastSince: now}
+		*b = baseRoundTrip{known: true, min: roundTrip, minBefore: roundTrip, minSince: now}
 	}
-	if now-b.leastSince > baseMemory {
-		b.leastBefore = b.least
-		b.least = roundTrip
-		b.leastSince = now
+	if now-b.minSince > baseMemory {
+		b.minBefore = b.min
+		b.min = roundTrip
+		b.minSince = now
 	}
-	b.least = min(b.least, roundTrip)
+	b.min = min(b.min, roundTrip)
 
 	b.low = min(b.low, roundTrip)
 	b.high = max(b.high, roundTrip)
@@ -73,9 +78,9 @@ func (b *baseRoundTrip) update(now, roundTrip time.Duration) time.Duration {
 		b.low = roundTrip
 		b.high = roundTrip
 		b.steadySince = now
-	case now-b.steadySince > steadyTime && b.low > min(b.least, b.leastBefore)+newRoute:
-		b.least = b.low
-		b.leastBefore = b.low
+	case now-b.steadySince > steadyTime && b.low > min(b.min, b.minBefore)+newRoute:
+		b.min = b.low
+		b.minBefore = b.low
 	}
-	return min(b.least, b.leastBefore)
+	return min(b.min, b.minBefore)
 }

@@ -4,15 +4,15 @@ import "time"
 
 const (
 	dipEvery = 10 * time.Second
-	firstDip = 2 * time.Second // after a rest
+	// firstDip is how soon after an idle period the first dip comes.
+	firstDip = 2 * time.Second
 	dipSoon  = time.Second
 	dipTime  = 150 * time.Millisecond
 	dipShare = 0.7
 )
 
-// dips lowers both rates for a moment now and then, which empties the link's queues.
-// Otherwise a reflector that was first probed under load would never show the true
-// least round trip, and part of the queue would stay hidden.
+// dips lowers both rates briefly now and then to empty the link's queues, like BBR's ProbeRTT. Otherwise a peer that was
+// first probed under load would never show its true shortest round trip, and part of the queue would go unnoticed.
 type dips struct{ nextAt time.Duration }
 
 // share returns how much of its rates the node may use now.
@@ -26,11 +26,13 @@ func (d *dips) share(now time.Duration) float64 {
 	return 1
 }
 
-// hasten is called when part of the queue turns out to have been hidden, as more may be.
+// hasten brings the next dip forward. It is called when a shorter round trip shows
+// that part of the queue went unnoticed, since more may have.
 func (d *dips) hasten(now time.Duration) {
 	d.share(now)
 	if now > d.nextAt {
-		d.nextAt = now // go on for as long as it finds more
+		// A dip is under way, so extend it for as long as round trips keep falling.
+		d.nextAt = now
 	}
 	d.nextAt = min(d.nextAt, now+dipSoon)
 }

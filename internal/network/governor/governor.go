@@ -29,38 +29,38 @@ import (
 )
 
 const (
-	// Beat is the step in which a busy node works. If it sends and reads at the multiples of Beat, it wakes once for both.
+	// Beat is the interval at which a busy node sends and reads. Doing both at its multiples needs only one wake-up.
 	Beat = 5 * time.Millisecond
 	// TickEvery is how often Tick is to be called.
 	TickEvery = 5 * Beat
 )
 
-// NextTick returns when Tick is due after one at now. Ticks fall between the beats, because a
-// probe that left on a beat would always be just ahead of a burst, and would see too short a queue.
+// NextTick returns when Tick is due after one at now. Ticks fall halfway between multiples of Beat, because a
+// probe sent at one would always be just ahead of a burst, and would see too short a queue.
 func NextTick(now time.Duration) time.Duration { return (now + TickEvery).Truncate(Beat) + Beat/2 }
 
 const (
-	// After restAfter without weights in either direction, a governor sends no more probes.
+	// restAfter is how long without weights in either direction makes a governor idle, so that it stops probing.
 	restAfter = 2 * time.Second
 
-	// A tick that comes stallTime after the last shows that this process was not running.
+	// stallTime is the gap between two ticks that shows that this process was not running.
 	stallTime = 3 * TickEvery
 
-	// A peer that weights go to or come from is probed at least every refreshEvery.
+	// refreshEvery is the longest interval between probes to a peer that is sending or receiving weights.
 	refreshEvery = 200 * time.Millisecond
 )
 
-// Manner says how a node treats others who use its link.
+// Manner says how a node treats the other users of its Internet connection.
 type Manner uint8
 
 const (
-	// Polite keeps queues too short to disturb a call, and leaves the uplink to anybody who wants it.
+	// Polite keeps queues too short to disturb a video call, and yields the uplink to any other traffic.
 	Polite Manner = iota
-	// Greedy is for a server. It keeps longer queues, and holds its own against other traffic.
+	// Greedy is for a server. It keeps longer queues, and competes with other traffic for bandwidth.
 	Greedy
 )
 
-// A Governor governs one node. It is not safe for concurrent use.
+// A Governor is the congestion control for all of one node's connections together. It is not safe for concurrent use.
 type Governor struct {
 	manner     Manner
 	up, down   controller
@@ -72,43 +72,53 @@ type Governor struct {
 	hidden     hiddenQueue
 	subnets    map[netip.Prefix]*subnetState
 
-	nextSend  time.Duration // when the uplink is free
-	allowance float64       // bytes a second that any one peer may send us
+	// nextSend is when the uplink's rate next allows a burst.
+	nextSend time.Duration
+	// allowance is the bytes a second that any one peer may send to this node.
+	allowance float64
 	lastTick  time.Duration
 	lastBusy  time.Duration
 }
 
-// A Peer is the other end of one connection.
+// A Peer is the governor's state for one connection.
 type Peer struct {
-	// Owner is for the caller's own use.
+	// Owner is the value that was passed to Add, by which the caller finds its connection.
 	Owner any
 
-	subnet       netip.Prefix
-	shared       *subnetState
-	server       *server // nil for a peer with a governor
-	delay        delayMeter
-	hiddenLimit  hiddenLimit
-	acks         ackMeter
-	path         pathLimit
-	nextSend     time.Duration
-	repliesUntil time.Duration // when our replies to its probes will have been paid for
+	subnet netip.Prefix
+	shared *subnetState
+	// server is set if the other end is a web server, and nil if it is a peer with its own governor.
+	server      *server
+	delay       delayMeter
+	hiddenLimit hiddenLimit
+	acks        ackMeter
+	path        pathLimit
+	nextSend    time.Duration
+	// repliesUntil rate-limits the replies to the peer's probes. Each reply moves it further into the future.
+	repliesUntil time.Duration
 	probedAt     time.Duration
 	// unansweredSince is when the first probe since its last reply was sent, or zero.
 	unansweredSince time.Duration
 
-	allowed         float64 // bytes a second that it lets us send
-	shallowDownlink bool    // it has said that its buffer has room only for short bursts
-	told            float64 // bytes a second that we last let it send
+	// allowed is the bytes a second that the peer lets this node send to it.
+	allowed float64
+	// shallowDownlink means that the peer has said that its router's buffer holds only short bursts.
+	shallowDownlink bool
+	// told is the bytes a second that the peer was last told it may send.
+	told float64
 
-	out, in         traffic
-	packets, theirs Packets // that we have sent it, and that it says it has sent us
-	outLoss, inLoss Packets // of those, the ones that no lossMeter has seen
+	out, in traffic
+	// packets counts the packets sent to the peer, and theirs counts those that it says it has sent to this node.
+	packets, theirs Packets
+	// outLoss and inLoss count the packets in each direction since a lossMeter last took the counts.
+	outLoss, inLoss Packets
 }
 
-// A subnetState is what the peers of one subnet share, so that more connections win no more of it.
+// A subnetState is shared by the connections to one subnet, so that opening more of them wins no more bandwidth.
 type subnetState struct {
-	peers        int
-	controlUntil time.Duration // when the control messages to them will have been paid for
+	peers int
+	// controlUntil rate-limits the subnet's control messages. Each message moves it further into the future.
+	controlUntil time.Duration
 }
 
 // New returns a Governor that knows nothing of its link yet.
@@ -125,7 +135,7 @@ func New(manner Manner, random *rand.Rand) *Governor {
 	return g
 }
 
-// Add starts to govern a connection. The caller should send the peer a Probe at once.
+// Add puts a new connection under the governor's control. The caller should send the peer a Probe at once.
 func (g *Governor) Add(owner any, subnet netip.Prefix) *Peer {
 	p := &Peer{Owner: owner, subnet: subnet, allowed: firstDownRate * idleShare, path: newPathLimit()}
 	g.peers = append(g.peers, p)
@@ -137,7 +147,7 @@ func (g *Governor) Add(owner any, subnet netip.Prefix) *Peer {
 	return p
 }
 
-// Remove forgets a peer.
+// Remove forgets a connection that has closed.
 func (g *Governor) Remove(p *Peer) {
 	g.peers = without(g.peers, p)
 	g.reflectors.remove(p)
@@ -151,23 +161,23 @@ func without(peers []*Peer, p *Peer) []*Peer {
 	return slices.DeleteFunc(peers, func(other *Peer) bool { return other == p })
 }
 
-// Received notes bytes that have come from a peer.
+// Received records bytes that have arrived from a peer.
 func (g *Governor) Received(p *Peer, bytes int) { p.in.pending += bytes }
 
-// SetPackets gives the transport's count of the packets that it has sent to a peer.
-// The lost ones are sent again without asking, so they are charged here.
+// SetPackets records the transport's totals of packets sent to a peer and lost. QUIC
+// retransmits lost ones without asking, so they are charged to the rate here.
 func (g *Governor) SetPackets(now time.Duration, p *Peer, total Packets) {
 	change := total.since(p.packets)
 	p.packets = total
 	if change.Lost > 0 {
 		g.Wake(now)
-		g.charge(now, p, int(min(change.Lost, mostBurstBytes/packetBytes))*packetBytes)
+		g.charge(now, p, int(min(change.Lost, maxBurstBytes/packetBytes))*packetBytes)
 	}
 	p.outLoss.add(change)
 	p.path.packets.add(change)
 }
 
-// Wake notes that weights are on the move.
+// Wake records that weights are being sent or received, so that the governor is not idle.
 func (g *Governor) Wake(now time.Duration) {
 	if g.Resting(now) {
 		g.dips.nextAt = now + firstDip
@@ -175,7 +185,7 @@ func (g *Governor) Wake(now time.Duration) {
 	g.lastBusy = now
 }
 
-// Resting reports whether Tick need not be called until Wake has been.
+// Resting reports whether the governor is idle, so that Tick need not be called until after the next Wake.
 func (g *Governor) Resting(now time.Duration) bool { return now-g.lastBusy >= restAfter }
 
 // Tick brings the rates up to date, and returns the peers that are due a Probe.
@@ -222,21 +232,24 @@ func (g *Governor) Tick(now time.Duration) (due []*Peer) {
 	return due
 }
 
-// steerUplink returns the queue that it has steered by, which is zero if there are no readings.
+// steerUplink updates the uplink's rate from the delay measurements. It returns the
+// queueing delay that it used, or zero if there were none.
 func (g *Governor) steerUplink(now time.Duration, ups []reading) time.Duration {
 	if len(ups) == 0 {
 		return 0
 	}
 	up := g.up.consensus.common(ups)
 	drain := g.up.drainBefore(up)
-	if g.uplinkMayBeShallow(now) { // then what is lost may never have entered the queue
+	// Packets that a shallow buffer dropped never entered the queue, so they are not counted as draining.
+	if g.uplinkMayBeShallow(now) {
 		drain *= 1 - min(g.upLoss.share, 0.5)
 	}
 	g.up.steer(now, up, drain)
 	return up.queue
 }
 
-// uplinkMayBeShallow does not wait for a queue to be seen, since long bursts can overflow a buffer and leave it empty between them.
+// uplinkMayBeShallow reports whether the router's upload buffer seems small. Heavy loss is enough to say
+// so, since long bursts can overflow a buffer and leave it empty in between.
 func (g *Governor) uplinkMayBeShallow(now time.Duration) bool {
 	return g.up.shallow.known(now) || g.upLoss.heavy(now)
 }
@@ -248,15 +261,17 @@ func (g *Governor) needsProbe(now time.Duration, p *Peer) bool {
 	return now-p.probedAt >= refreshEvery && (p.out.busy() || p.in.busy() || p.told > staleRatio*g.allowanceFor(p))
 }
 
-// State is what a governor believes of its link.
+// State holds a governor's current rates and its estimates of the link.
 type State struct {
-	UpBytesPerS, DownBytesPerS float64 // that it allows
+	// UpBytesPerS and DownBytesPerS are the rates that the governor allows.
+	UpBytesPerS, DownBytesPerS float64
 	UpQueue, DownQueue         time.Duration
-	// The capacities are the rates at which each direction has been seen to be full, or zero if it has not been.
+	// UpCapacityBytesPerS and DownCapacityBytesPerS are the rates at which each
+	// direction has been seen to saturate, or zero if it has not.
 	UpCapacityBytesPerS, DownCapacityBytesPerS float64
 }
 
-// State returns the present figures.
+// State returns the governor's current rates and estimates.
 func (g *Governor) State() State {
 	return State{
 		UpBytesPerS: g.up.rate, DownBytesPerS: g.down.rate, UpQueue: g.up.queue, DownQueue: g.down.queue,
@@ -264,24 +279,32 @@ func (g *Governor) State() State {
 	}
 }
 
-// traffic is the rate of one direction of one connection.
+// traffic measures the rate of one direction of one connection.
 type traffic struct {
-	pending int           // bytes since the last tick
-	latest  float64       // bytes a second, in the last tick
-	rate    float64       // the same, smoothed
-	peak    float64       // the highest of late; it fades only while weights flow
-	age     time.Duration // of the present burst
-	bytes   int64         // ever
+	// pending counts the bytes since the last tick.
+	pending int
+	// latest is the rate during the last tick, in bytes a second.
+	latest float64
+	// rate is the smoothed rate, in bytes a second.
+	rate float64
+	// peak is the highest recent rate. It decays only while weights are flowing.
+	peak float64
+	// age is how long ago the current burst began.
+	age time.Duration
+	// bytes counts all the bytes since the connection began.
+	bytes int64
 }
 
 const (
 	trafficMemory = 75 * time.Millisecond
 	peakMemory    = 2 * time.Second
-	burstRatio    = 3    // a rate that leaps by this much is a new burst
-	busyRate      = 16e3 // bytes a second; more than control messages come to
+	// burstRatio is the factor by which the rate must jump to count as a new burst.
+	burstRatio = 3
+	// busyRate is the bytes a second above which a connection counts as carrying weights, and not just control messages.
+	busyRate = 16e3
 )
 
-// tick returns the bytes since the last.
+// tick updates the rates, and returns the bytes counted since the last tick.
 func (t *traffic) tick(elapsed time.Duration) int {
 	bytes := t.pending
 	t.pending = 0
@@ -302,4 +325,4 @@ func (t *traffic) busy() bool { return t.rate > busyRate }
 
 func seconds(s float64) time.Duration { return time.Duration(s * float64(time.Second)) }
 
-func clamp[T ~int | ~int64 | ~float64](v, least, most T) T { return max(least, min(v, most)) }
+func clamp[T ~int | ~int64 | ~float64](v, low, high T) T { return max(low, min(v, high)) }

@@ -17,30 +17,30 @@ func TestTheLinkIsFullAndItsQueueShort(t *testing.T) {
 		ends []*end
 	}
 	tests := map[string]struct {
-		peers     int
-		before    func(home) // from the start
-		later     func(home) // after five seconds, and three before measuring
-		leastMbit float64
+		peers   int
+		before  func(home) // from the start
+		later   func(home) // after five seconds, and three before measuring
+		minMbit float64
 	}{
-		"one peer":     {peers: 1, leastMbit: 19},
-		"twelve peers": {peers: 12, leastMbit: 19},
-		"4% loss":      {peers: 4, before: func(h home) { h.link.loss = 0.04 }, leastMbit: 18},
-		"jitter":       {peers: 6, before: func(h home) { h.up.jitter, h.down.jitter = 5*ms, 5*ms }, leastMbit: 18},
-		"far away":     {peers: 4, before: func(h home) { h.delay = 100 * ms }, leastMbit: 18},
-		"half far away": {peers: 6, leastMbit: 19, before: func(h home) {
+		"one peer":     {peers: 1, minMbit: 19},
+		"twelve peers": {peers: 12, minMbit: 19},
+		"4% loss":      {peers: 4, before: func(h home) { h.link.loss = 0.04 }, minMbit: 18},
+		"jitter":       {peers: 6, before: func(h home) { h.up.jitter, h.down.jitter = 5*ms, 5*ms }, minMbit: 18},
+		"far away":     {peers: 4, before: func(h home) { h.delay = 100 * ms }, minMbit: 18},
+		"half far away": {peers: 6, minMbit: 19, before: func(h home) {
 			for _, e := range h.ends[:3] {
 				e.other.node.delay = 150 * ms
 			}
 		}},
-		"a call":        {peers: 4, later: func(h home) { h.link.others = 4 }, leastMbit: 15},
-		"a slower link": {peers: 4, later: func(h home) { h.link.mbit = 4 }, leastMbit: 3.5},
-		"a faster link": {peers: 4, later: func(h home) { h.link.mbit = 80 }, leastMbit: 75},
-		"a fast clock":  {peers: 4, before: func(h home) { h.drift = 1e-3 }, leastMbit: 19},
-		"a slow clock":  {peers: 4, before: func(h home) { h.drift = -1e-3 }, leastMbit: 19},
-		"a peer that hides the queue": {peers: 5, leastMbit: 19, before: func(h home) {
+		"a call":        {peers: 4, later: func(h home) { h.link.others = 4 }, minMbit: 15},
+		"a slower link": {peers: 4, later: func(h home) { h.link.mbit = 4 }, minMbit: 3.5},
+		"a faster link": {peers: 4, later: func(h home) { h.link.mbit = 80 }, minMbit: 75},
+		"a fast clock":  {peers: 4, before: func(h home) { h.drift = 1e-3 }, minMbit: 19},
+		"a slow clock":  {peers: 4, before: func(h home) { h.drift = -1e-3 }, minMbit: 19},
+		"a peer that hides the queue": {peers: 5, minMbit: 19, before: func(h home) {
 			h.ends[0].other.node.lie = func(m *Probe) { m.SentAt, m.UpQueue = m.Echo, time.Second }
 		}},
-		"peers that invent a queue": {peers: 5, leastMbit: 19, later: func(h home) {
+		"peers that invent a queue": {peers: 5, minMbit: 19, later: func(h home) {
 			for _, e := range h.ends[:3] {
 				e.other.node.lie = func(m *Probe) { m.Echo -= 300 * ms; m.Packets.Lost = m.Packets.Sent }
 			}
@@ -70,7 +70,7 @@ func TestTheLinkIsFullAndItsQueueShort(t *testing.T) {
 					tt.later(h)
 				}
 				w.run(3 * s)
-				w.expectFullAndShort(20*s, h.link, receivers, tt.leastMbit)
+				w.expectFullAndShort(20*s, h.link, receivers, tt.minMbit)
 			})
 		}
 	}
@@ -96,7 +96,8 @@ func TestANewConnectionStartsAtTheNodesRate(t *testing.T) {
 	upload(old)
 	w.run(5 * s)
 	for _, e := range old {
-		e.backlog, e.burst = 0, 0
+		e.backlog = 0
+		e.burst = 0
 	}
 	w.run(30 * s)
 	fresh := w.peers(home, 1, 200, 200)
@@ -110,10 +111,12 @@ func TestAShallowBufferSeldomOverflows(t *testing.T) {
 		t.Run(direction, func(t *testing.T) {
 			w := newWorld(t)
 			home := w.node(Polite, 20, 20)
-			home.up.buffer, home.down.buffer = 10*ms, 10*ms
+			home.up.buffer = 10 * ms
+			home.down.buffer = 10 * ms
 			q, receivers := home.down, w.peers(home, 4, 200, 200)
 			if direction == "up" {
-				q, receivers = home.up, others(receivers)
+				q = home.up
+				receivers = others(receivers)
 			}
 			download(receivers)
 			w.run(3 * s)
@@ -224,7 +227,8 @@ func TestABottleneckBetweenTheLinksIsNotFlooded(t *testing.T) {
 			ends[0].middle = middle
 			upload(ends[:1])
 			w.run(5 * s)
-			middle.passed, middle.drops = 0, 0
+			middle.passed = 0
+			middle.drops = 0
 			w.run(20 * s)
 			got := mbitTo(others(ends), 20*s)
 			t.Log(got, middle.drops, middle.passed)
@@ -273,7 +277,7 @@ func FuzzProbes(f *testing.F) {
 			g.Hear(now, p, DecodeProbe([ProbeBytes]byte(data)))
 			g.Reserve(now, p, 1<<20)
 			g.Tick(now)
-			if rate := g.RateTo(p); !(rate >= leastAllowance && rate < 1e12) {
+			if rate := g.RateTo(p); !(rate >= minAllowance && rate < 1e12) {
 				t.Fatalf("the rate is %v", rate)
 			}
 		}

@@ -6,26 +6,26 @@ import (
 	"time"
 )
 
-// A reply to a probe is the peer's word, and can deny any queue. Acknowledgements cannot come
-// before their packets have crossed the uplink, so the transport's round trips show what replies hide.
+// A peer can lie in its probe replies and so hide a queue. It cannot acknowledge a packet before that has crossed the
+// uplink, so this file uses the transport's round trips to find queues that replies hide.
 
 const (
-	// maxLiars is how many networks may lie together, and neither hide a queue nor invent one.
+	// maxLiars is how many networks can lie about delays together without being able to hide a queue or invent one.
 	maxLiars = 2
 
-	// A round trip counts for ackLife, which is long enough for one that has crossed a full buffer.
+	// ackLife is how long a measured round trip is used. It is long enough for a packet to cross a full buffer.
 	ackLife = time.Second
 
 	// hiddenMemory is the time over which a hidden queue is smoothed.
 	hiddenMemory = 75 * time.Millisecond
 
-	// A connection that meets a hidden queue of pathQueue is held to hiddenTarget, which leaves room for the queues that an
-	// honest peer and our own downlink keep. It is let go when the queue has been shorter than that for hiddenCalm.
+	// hiddenTarget is the delay that a connection is held to once it meets a hidden queue longer than pathQueue. It
+	// allows for the queues of an honest peer and of our own downlink. The limit is lifted after hiddenCalm below it.
 	hiddenTarget = 30 * time.Millisecond
 	hiddenCalm   = 3 * time.Second
-	// hiddenSettle is how soon the queue is to reach its target.
+	// hiddenSettle is the time in which a hidden queue should be brought down to hiddenTarget.
 	hiddenSettle = 500 * time.Millisecond
-	// A hidden queue lowers a connection's limit to no less than minDeliveredShare of what is getting through.
+	// minDeliveredShare is the lowest fraction of a connection's delivered rate to which a hidden queue cuts its limit.
 	minDeliveredShare = 0.75
 )
 
@@ -42,9 +42,11 @@ func (g *Governor) Acknowledged(now time.Duration, p *Peer, bytes int, roundTrip
 type ackMeter struct {
 	delivered traffic
 	base      baseRoundTrip
-	roundTrip time.Duration // the latest
-	waited    time.Duration // the part of roundTrip that was spent in queues
-	at        time.Duration
+	// roundTrip is the latest round trip that the transport has measured.
+	roundTrip time.Duration
+	// waited is the part of roundTrip that was spent in queues.
+	waited time.Duration
+	at     time.Duration
 }
 
 func (m *ackMeter) note(now, roundTrip time.Duration) {
@@ -53,7 +55,7 @@ func (m *ackMeter) note(now, roundTrip time.Duration) {
 	m.at = now
 }
 
-// queue returns the latest wait, or zero if that is too old to count.
+// queue returns the latest queueing delay, or zero if that measurement is too old to use.
 func (m *ackMeter) queue(now time.Duration) time.Duration {
 	if now-m.at > ackLife {
 		return 0
@@ -61,17 +63,18 @@ func (m *ackMeter) queue(now time.Duration) time.Duration {
 	return m.waited
 }
 
-// A hiddenQueue is the wait that the node's weights meet, that may be in its own uplink, and that the
-// uplink's controller has not been told of. It slows only the connections that meet it themselves,
-// so a peer that holds back its acknowledgements slows nobody else.
+// A hiddenQueue estimates queueing delay that may be in the node's own uplink, and that
+// acknowledgements show but probe replies do not. It slows only the connections that see the delay
+// themselves, so a peer that delays its acknowledgements slows nobody else.
 type hiddenQueue struct {
 	queue time.Duration
-	// rivals is the part that stays when we slow down, such as a queue that acknowledgements wait in.
+	// rivals is the part of the delay that remains when this node slows down, and so is not its doing.
 	rivals       rivalQueue
 	rivalFoundAt time.Duration
 }
 
-// tick takes the reflectors' readings of the uplink, and the queue that its controller was given.
+// tick updates the estimate, given the probes' measurements of the uplink and
+// the delay that its controller already knows of.
 func (h *hiddenQueue) tick(now, elapsed time.Duration, peers []*Peer, ups []reading, known time.Duration) {
 	suspected := min(meanWait(now, peers), uplinkBound(ups))
 	weight := min(1, elapsed.Seconds()/hiddenMemory.Seconds())
@@ -81,16 +84,16 @@ func (h *hiddenQueue) tick(now, elapsed time.Duration, peers []*Peer, ups []read
 	for _, p := range peers {
 		delivered += p.acks.delivered.rate
 	}
-	atLeastRate := delivered < 2*leastPathRate
-	if h.rivals.watch(now, h.queue, hiddenTarget, delivered, atLeastRate) {
+	atMinRate := delivered < 2*minPathRate
+	if h.rivals.watch(now, h.queue, hiddenTarget, delivered, atMinRate) {
 		h.rivalFoundAt = now
 	}
 }
 
-// ours returns the part of the queue that may be of our own making.
+// ours returns the part of the hidden delay that this node's own uploads may be causing.
 func (h *hiddenQueue) ours() time.Duration { return h.queue - h.rivals.queue }
 
-// meanWait returns how long the bytes that are being sent wait, on average.
+// meanWait returns the average queueing delay of the bytes that are being uploaded.
 func meanWait(now time.Duration, peers []*Peer) time.Duration {
 	var rate, queuedBytes float64
 	for _, p := range peers {
@@ -100,7 +103,8 @@ func meanWait(now time.Duration, peers []*Peer) time.Duration {
 	return seconds(queuedBytes / max(rate, busyRate))
 }
 
-// uplinkBound returns a queue that the uplink's does not exceed, unless more than maxLiars of the readings are lies.
+// uplinkBound returns an upper bound on the uplink's queueing delay, which holds
+// unless more than maxLiars of the measurements are lies.
 func uplinkBound(ups []reading) time.Duration {
 	if len(ups) <= maxLiars {
 		return math.MaxInt64
@@ -108,19 +112,23 @@ func uplinkBound(ups []reading) time.Duration {
 	return slices.SortedFunc(slices.Values(ups), byQueue)[maxLiars].queue
 }
 
-// A hiddenLimit holds one connection to what the uplink delivers, while that connection meets a hidden queue.
+// A hiddenLimit caps one connection at about the rate that is being
+// acknowledged, while it meets a queue that probe replies hide.
 type hiddenLimit struct {
-	rate        float64       // bytes a second, or zero for no limit
-	congestedAt time.Duration // when the queue was last over its target
+	// rate is the cap in bytes a second, or zero for none.
+	rate float64
+	// congestedAt is when the hidden queue was last over its target.
+	congestedAt time.Duration
 }
 
-// steer is called at each tick with the hidden queue that the connection meets, and the rate of its acknowledgements.
+// steer updates the cap at each tick, from the hidden delay that the connection
+// meets and the rate at which its bytes are acknowledged.
 func (l *hiddenLimit) steer(now, queue time.Duration, delivered float64, rivalFoundAt time.Duration) {
 	limited := l.rate > 0
 	wanted := delivered * max(minDeliveredShare, 1+(hiddenTarget-queue).Seconds()/hiddenSettle.Seconds())
 	switch {
 	case queue > pathQueue, limited && queue > hiddenTarget:
-		l.rate = max(wanted, leastPathRate)
+		l.rate = max(wanted, minPathRate)
 		l.congestedAt = now
 	case now-l.congestedAt > hiddenCalm, rivalFoundAt >= l.congestedAt:
 		l.rate = 0

@@ -5,7 +5,8 @@ import (
 	"time"
 )
 
-// Packets counts the sent packets whose fate is known, and those of them that were lost. Both wrap around.
+// Packets counts the sent packets that are known to be acknowledged or lost, and
+// the lost ones among them. Both counts wrap around.
 type Packets struct{ Sent, Lost uint32 }
 
 func (p Packets) since(before Packets) Packets {
@@ -16,7 +17,7 @@ func (p *Packets) add(more Packets) { p.Sent, p.Lost = p.Sent+more.Sent, p.Lost+
 
 func (p Packets) lossShare() float64 { return float64(p.Lost) / float64(max(p.Sent, p.Lost, 1)) }
 
-// lostMoreThan reports whether more were lost than chance would explain, if a share is lost at random.
+// lostMoreThan reports whether significantly more than the given fraction of the packets were lost.
 func (p Packets) lostMoreThan(share float64) bool {
 	expected := share * float64(p.Sent)
 	return float64(p.Lost) > expected+2.5*math.Sqrt(expected)+3
@@ -25,22 +26,23 @@ func (p Packets) lostMoreThan(share float64) bool {
 const (
 	lossSpan   = 150 * time.Millisecond
 	lossMemory = 2 * time.Second
-	// randomLoss is the most that two poor links lose between them without being full.
+	// randomLoss is the highest fraction of packets that two poor links lose between them without being congested.
 	randomLoss = 0.05
 )
 
 // A lossMeter watches one direction of all connections for the loss that an overflowing buffer causes.
 type lossMeter struct {
-	share  float64 // of the packets in the last lossSpan
+	// share is the fraction of packets that were lost in the last lossSpan.
+	share  float64
 	nextAt time.Duration
-	// heavyUntil is lossMemory after the last span in which more was lost than a poor link explains.
+	// heavyUntil is when loss stops counting as heavy, which is lossMemory after it last exceeded randomLoss.
 	heavyUntil time.Duration
 }
 
 func (m *lossMeter) heavy(now time.Duration) bool { return now < m.heavyUntil }
 
-// overflowed empties the peers' counts, every lossSpan. Unless it is alone, the peer that has
-// lost most is left out, since the trouble may be its own.
+// overflowed reports whether recent loss shows that a buffer is overflowing. It checks and resets the peers' counts once
+// every lossSpan. It ignores the peer with most loss unless that is the only one, since the trouble may be at its end.
 func (m *lossMeter) overflowed(now time.Duration, peers []*Peer, counts func(*Peer) *Packets) bool {
 	if now < m.nextAt {
 		return false

@@ -3,25 +3,27 @@ package governor
 import "time"
 
 const (
-	// ControlBytes is the longest write that is taken for a control message, and does not wait its turn.
+	// ControlBytes is the longest write that counts as a control message, and so is sent ahead of waiting weights.
 	ControlBytes = 4 << 10
 
-	// A subnet's control messages go first only up to controlRate, with a store of controlStore of
-	// that. Otherwise weights could pass for control messages, by being written in small pieces.
-	controlRate  = 32e3 // bytes a second
+	// controlRate and controlStore limit the control messages to one subnet that skip the queue.
+	// Otherwise weights could skip it too, by being written in small pieces.
+	controlRate  = 32e3
 	controlStore = 500 * time.Millisecond
 
-	// A burst is the bytes that go at once. A short one is shortBurstTime of the uplink, and at most twice that of the peer's rate.
-	shortBurstTime  = 2 * time.Millisecond
-	leastBurstBytes = 2 * packetBytes
-	mostBurstBytes  = 46 * packetBytes
-	packetBytes     = 1400 // of payload, in a full one
+	// shortBurstTime sizes a short burst, which is sent at once: this long at the
+	// uplink's rate, and at most twice this long at the peer's.
+	shortBurstTime = 2 * time.Millisecond
+	minBurstBytes  = 2 * packetBytes
+	maxBurstBytes  = 46 * packetBytes
+	// packetBytes is the payload of a full packet.
+	packetBytes = 1400
 
-	// mostCredit is how late a writer may wake, and still make up for it.
-	mostCredit = 5 * time.Millisecond
+	// maxCredit is how late a writer may wake up and still make up the lost time.
+	maxCredit = 5 * time.Millisecond
 )
 
-// PassControl reports whether a short write may go at once. If so it has been counted.
+// PassControl reports whether a short write may be sent at once, and charges it to the rate if so.
 func (g *Governor) PassControl(now time.Duration, p *Peer, bytes int) bool {
 	if bytes > ControlBytes || p.shared.controlUntil > now+controlStore {
 		return false
@@ -31,9 +33,8 @@ func (g *Governor) PassControl(now time.Duration, p *Peer, bytes int) bool {
 	return true
 }
 
-// Reserve books the next burst of a write. It returns how many of the bytes may go, and
-// when. If that is none, the caller is to ask again at that time. A caller that books one
-// burst at a time takes turns with the others.
+// Reserve schedules the next burst of a write, and returns how many bytes may be sent and when. If that is zero bytes,
+// the caller must ask again at that time. Callers that reserve one burst at a time share the uplink equally.
 func (g *Governor) Reserve(now time.Duration, p *Peer, bytes int) (burst int, at time.Duration) {
 	burst, step := g.burstTo(now, p)
 	if peerFree := p.nextSend.Round(step); peerFree > now {
@@ -47,25 +48,25 @@ func (g *Governor) Reserve(now time.Duration, p *Peer, bytes int) (burst int, at
 
 // burstTo returns the size of a burst to p, and the step to which its time is rounded, or zero.
 //
-// Waking up costs more than a burst does, so a connection sends a whole beat's bytes on the beat. Shorter
-// bursts are for a buffer that has no room for that, and for a rate at which even those are large.
+// Waking up costs more CPU than a burst does, so a connection sends once every Beat. It uses shorter bursts if a
+// router's buffer is too small for that, or if the rate is so high that the bursts would be very large.
 func (g *Governor) burstTo(now time.Duration, p *Peer) (bytes int, step time.Duration) {
 	beatBytes := int(g.RateTo(p) * Beat.Seconds())
 	shallow := g.uplinkMayBeShallow(now) || p.shallowDownlink
-	if !shallow && beatBytes <= mostBurstBytes {
-		return max(beatBytes, leastBurstBytes), Beat
+	if !shallow && beatBytes <= maxBurstBytes {
+		return max(beatBytes, minBurstBytes), Beat
 	}
 	packets := int(min(g.up.rate, 2*p.limit())*shortBurstTime.Seconds()) / packetBytes
-	return clamp(packets*packetBytes, leastBurstBytes, mostBurstBytes), 0
+	return clamp(packets*packetBytes, minBurstBytes, maxBurstBytes), 0
 }
 
 func (g *Governor) charge(now time.Duration, p *Peer, bytes int) {
-	g.nextSend = max(g.nextSend, now-mostCredit) + seconds(float64(bytes)/(g.up.rate*g.dips.share(now)))
-	p.nextSend = max(p.nextSend, now-mostCredit) + seconds(float64(bytes)/p.limit())
+	g.nextSend = max(g.nextSend, now-maxCredit) + seconds(float64(bytes)/(g.up.rate*g.dips.share(now)))
+	p.nextSend = max(p.nextSend, now-maxCredit) + seconds(float64(bytes)/p.limit())
 	p.out.pending += bytes
 }
 
 func (p *Peer) limit() float64 { return min(p.allowed, p.path.rate, p.hiddenLimit.bytesPerS()) }
 
-// RateTo returns the most bytes a second that may go to p.
+// RateTo returns the highest rate at which this node may send to p, in bytes a second.
 func (g *Governor) RateTo(p *Peer) float64 { return min(g.up.rate, p.limit()) }

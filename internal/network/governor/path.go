@@ -7,18 +7,19 @@ import (
 )
 
 const (
-	// A path is congested if it has a queue of pathQueue beyond those at its ends, or loses
-	// more than pathLoss, which is more than any Wi-Fi that people put up with.
+	// A path counts as congested if its queueing delay exceeds that at its two ends by pathQueue, or it
+	// loses more than pathLoss of its packets, which is worse than any usable Wi-Fi.
 	pathQueue = 60 * time.Millisecond
 	pathLoss  = 0.1
 
-	pathCut       = 0.85
-	leastPathRate = 0.3 * mbit
+	pathCut     = 0.85
+	minPathRate = 0.3 * mbit
 
-	// The limit grows faster the longer it has gone uncut. After pathRecovery it doubles at each step.
+	// pathRecovery sets how fast a path's limit grows back. It grows faster the longer it
+	// goes uncut, and after this long it doubles at each step.
 	pathRecovery = 5 * time.Second
 
-	// A peer that has answered no probe for muteTime is judged by its acknowledgements alone.
+	// muteTime is how long a peer may leave probes unanswered before its path is judged by acknowledgements alone.
 	muteTime = 3 * refreshEvery
 )
 
@@ -26,21 +27,25 @@ const (
 // is between the two links, or one of them drops packets without queueing them, or a peer
 // allows more than it can take.
 type pathLimit struct {
-	rate          float64 // bytes a second
-	packets       Packets // since the last step
-	bad           bool    // the last step showed congestion
+	// rate is the connection's limit, in bytes a second.
+	rate float64
+	// packets counts the packets sent and lost since the limit was last adjusted.
+	packets Packets
+	// bad means that the path was congested when the limit was last adjusted.
+	bad           bool
 	nextAt, cutAt time.Duration
 }
 
 func newPathLimit() pathLimit { return pathLimit{rate: math.Inf(1), cutAt: -pathRecovery} }
 
-// steerPath steers p's limit by the queue between the two links. A peer could put
-// the next step off by delaying its reply, so the transport's round trip is preferred to the probe's.
+// steerPath adjusts p's limit for the queueing delay between the two ends' own links. It prefers the transport's round
+// trip to the probe's, since a peer could postpone the next adjustment by delaying its reply.
 func (g *Governor) steerPath(now time.Duration, p *Peer, probeRoundTrip, queue time.Duration) {
 	p.path.steer(now, cmp.Or(p.acks.roundTrip, probeRoundTrip), queue, p.out.rate, g.RateTo(p))
 }
 
-// steerMutePath keeps a peer from escaping its limit by not replying.
+// steerMutePath adjusts the limit of a peer that does not answer probes, from its
+// acknowledgements, so that silence does not free it from congestion control.
 func (g *Governor) steerMutePath(now time.Duration, p *Peer, upQueue time.Duration) {
 	mute := p.unansweredSince != 0 && p.probedAt-p.unansweredSince > muteTime
 	if mute && p.out.busy() {
@@ -48,21 +53,22 @@ func (g *Governor) steerMutePath(now time.Duration, p *Peer, upQueue time.Durati
 	}
 }
 
-// steer takes a step, if the last one has had time to show. The connection has lately
-// been sending at one rate, in bursts that may go at another.
+// steer adjusts the limit, once the last adjustment has had time to take effect. Sending is the
+// connection's recent average rate, and bursts is the rate that it is allowed.
 func (l *pathLimit) steer(now, roundTrip, queue time.Duration, sending, bursts float64) {
 	if now < l.nextAt {
 		return
 	}
-	// One bad step may be a machine that has paused. Congestion lasts.
+	// The first cut needs congestion twice in a row, because once may only be a machine that paused.
 	wasBad := l.bad
-	l.bad = l.packets.lostMoreThan(pathLoss) || (queue > pathQueue && sending > leastPathRate)
+	l.bad = l.packets.lostMoreThan(pathLoss) || (queue > pathQueue && sending > minPathRate)
 	switch {
 	case l.bad && (wasBad || now-l.cutAt < pathRecovery):
-		l.rate = max(min(sending, bursts)*pathCut*(1-l.packets.lossShare()), bursts/2, leastPathRate)
+		l.rate = max(min(sending, bursts)*pathCut*(1-l.packets.lossShare()), bursts/2, minPathRate)
 		l.cutAt = now
 	case !l.bad:
 		l.rate *= 1 + (now-l.cutAt).Seconds()/pathRecovery.Seconds()
 	}
-	l.packets, l.nextAt = Packets{}, now+roundTrip+rateSpan
+	l.packets = Packets{}
+	l.nextAt = now + roundTrip + rateSpan
 }

@@ -11,42 +11,49 @@ const (
 	maxReflectors = 6
 	probesPerTick = 2
 
-	// One reflector makes way every rotateEvery, so that none is trusted for long.
+	// rotateEvery is how often one of the probed peers is replaced, so that none is trusted for long.
 	rotateEvery = 10 * time.Second
 
-	// A reflector's last reading counts for readingLife. After silenceLimit without one it is replaced.
+	// readingLife is how long a probed peer's last measurement is used. A peer
+	// that gives none for silenceLimit is replaced.
 	readingLife  = 200 * time.Millisecond
 	silenceLimit = 2 * time.Second
 
 	nearMargin = 50 * time.Millisecond
 
-	// From quorum reflectors on, the lowest reading is left out, since it may be a lie.
+	// quorum is the number of delay measurements at which the lowest starts to be ignored, since it may be a lie.
 	quorum = 4
 )
 
-// A reading is what one probe showed of one direction.
+// A reading is one probe's measurement of one direction of the link.
 type reading struct {
-	queue     time.Duration // how long it waited
-	at        time.Duration // when it passed our own link
-	roundTrip time.Duration // without the waits
+	// queue is how long the probe waited in queues.
+	queue time.Duration
+	// at is when the probe crossed this node's own link.
+	at time.Duration
+	// roundTrip is the probe's round trip without the time spent in queues.
+	roundTrip time.Duration
 }
 
-// reflectors are the peers by which a node measures its own link. A probe waits in that
-// link's queue and perhaps in others, so the lowest readings are the link's own.
+// reflectors are the few peers that a node probes to measure its own link. A probe waits in that link's
+// queue and perhaps in others, so the lowest measurements show the link's own delay.
 type reflectors struct {
 	random         *rand.Rand
 	all            []*reflector
-	turn           int
+	lastProbed     int
 	rotatedAt      time.Duration
 	distrustedUpTo time.Duration
-	fresh          int // how many had a reading at the last look
+	// fresh is how many peers had a recent measurement when readings was last called.
+	fresh int
 }
 
 type reflector struct {
-	peer       *Peer
-	up, down   [2]reading // the latest first
-	heardAt    time.Duration
-	unanswered int // probes since then
+	peer *Peer
+	// up and down hold the last two measurements in each direction, the latest first.
+	up, down [2]reading
+	heardAt  time.Duration
+	// unanswered counts the probes sent to the peer since it last replied.
+	unanswered int
 }
 
 func (rs *reflectors) remove(p *Peer) {
@@ -60,24 +67,25 @@ func (rs *reflectors) find(p *Peer) *reflector {
 	return nil
 }
 
-// next returns the peers whose turn it is to be probed.
+// next returns the peers to probe in this tick, in round-robin order.
 func (rs *reflectors) next(now time.Duration, peers []*Peer) (due []*Peer) {
 	rs.renew(now, peers)
 	for range min(probesPerTick, len(rs.all)) {
-		rs.turn = (rs.turn + 1) % len(rs.all)
-		r := rs.all[rs.turn]
+		rs.lastProbed = (rs.lastProbed + 1) % len(rs.all)
+		r := rs.all[rs.lastProbed]
 		r.unanswered++
 		due = append(due, r.peer)
 	}
 	return due
 }
 
-// renew replaces a reflector that is silent or has served long, if another peer can take over.
+// renew replaces a probed peer that has gone silent or has been used for long, if there is another to take over.
 func (rs *reflectors) renew(now time.Duration, peers []*Peer) {
 	const silentProbes = int(silenceLimit/TickEvery) * probesPerTick / maxReflectors
 	leaving := slices.IndexFunc(rs.all, func(r *reflector) bool { return r.unanswered > silentProbes })
 	if leaving < 0 && len(rs.all) == maxReflectors && now-rs.rotatedAt > rotateEvery {
-		leaving, rs.rotatedAt = 0, now
+		leaving = 0
+		rs.rotatedAt = now
 	}
 	if leaving >= 0 && len(peers) > len(rs.all) {
 		rs.all = slices.Delete(rs.all, leaving, leaving+1)
@@ -91,7 +99,8 @@ func (rs *reflectors) renew(now time.Duration, peers []*Peer) {
 	}
 }
 
-// draw returns a peer from a subnet that has no reflector yet, so that one liar cannot be several. It may be nil.
+// draw picks a random peer to probe from a subnet that has none yet, so that one liar
+// cannot be several of them. It returns nil if there is no such peer.
 func (rs *reflectors) draw(peers []*Peer) (drawn *Peer) {
 	candidates := 0
 	for _, p := range peers {
@@ -110,15 +119,20 @@ func (rs *reflectors) heard(p *Peer, up, down reading) {
 	if r == nil || up.at < rs.distrustedUpTo {
 		return
 	}
-	r.up, r.down = [2]reading{up, r.up[0]}, [2]reading{down, r.down[0]}
-	// The one before may be too old to help against jitter. A server's come less often, and need it more.
+	r.up = [2]reading{up, r.up[0]}
+	r.down = [2]reading{down, r.down[0]}
+	// Drop the previous measurement if it is too old to help filter out jitter. A web server's
+	// is kept longer, since its measurements are rarer and noisier.
 	if age := down.at - r.heardAt; age > readingLife || (age > 2*TickEvery && p.server == nil) {
-		r.up[1], r.down[1] = up, down
+		r.up[1] = up
+		r.down[1] = down
 	}
-	r.heardAt, r.unanswered = down.at, 0
+	r.heardAt = down.at
+	r.unanswered = 0
 }
 
-// distrustUpTo drops the readings of all probes sent so far, which may have waited in this process.
+// distrustUpTo discards the measurements of all probes sent so far, because
+// a stall of this process may have delayed them.
 func (rs *reflectors) distrustUpTo(now time.Duration) {
 	rs.distrustedUpTo = now
 	for _, r := range rs.all {
@@ -126,7 +140,7 @@ func (rs *reflectors) distrustUpTo(now time.Duration) {
 	}
 }
 
-// readings returns those of the reflectors that have been heard from lately.
+// readings returns the recent delay measurements of the uplink and the downlink, one from each probed peer.
 func (rs *reflectors) readings(now time.Duration) (ups, downs []reading) {
 	for _, r := range rs.all {
 		if now-r.heardAt >= readingLife {
@@ -141,15 +155,17 @@ func (rs *reflectors) readings(now time.Duration) (ups, downs []reading) {
 	return ups, downs
 }
 
-// enough reports whether there are so many reflectors that what they have in common must be our link.
+// enough reports whether so many peers are being probed that any delay they share must be in this node's own link.
 func (rs *reflectors) enough() bool { return rs.fresh >= quorum-1 }
 
-// A consensus finds the queue that one direction's readings share.
+// A consensus finds the queueing delay that the measurements of one direction have in common.
 //
-// A distant reflector's news is old, and would hide a queue that is growing, so the near ones are preferred. But anybody can
-// rent a machine nearby. True news differs from old news only while a queue changes, so near ones that go on showing more are overruled.
+// A distant peer's measurement is older and would hide a growing queue, so nearby peers are preferred.
+// But a liar can rent a machine nearby. Honest near and far measurements differ only while a queue
+// changes, so near peers that keep showing more delay are overruled.
 type consensus struct {
-	nearExcess time.Duration // how much longer a queue the near reflectors have lately shown than the rest
+	// nearExcess is how much more delay the nearest peers have recently shown than the others.
+	nearExcess time.Duration
 }
 
 const (
@@ -157,7 +173,8 @@ const (
 	nearExcessMemory = 2 * time.Second
 )
 
-// common is called at each tick, with at least one reading.
+// common returns the measurement that best shows the link's own delay. Call
+// it at each tick, with at least one measurement.
 func (c *consensus) common(readings []reading) reading {
 	near := lowestOfNearest(readings, 2)
 	wide := lowestOfNearest(readings, maxLiars+1)
@@ -169,7 +186,7 @@ func (c *consensus) common(readings []reading) reading {
 	return near
 }
 
-// lowestOfNearest returns the shortest credible queue among the nearest few readings, and those that are about as near.
+// lowestOfNearest returns the lowest credible delay among the few nearest peers, and any others that are about as near.
 func lowestOfNearest(readings []reading, few int) reading {
 	readings = slices.SortedFunc(slices.Values(readings), byRoundTrip)
 	limit := 2*readings[min(few, len(readings))-1].roundTrip + nearMargin

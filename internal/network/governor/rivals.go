@@ -3,9 +3,11 @@ package governor
 import "time"
 
 const (
-	// rivalSpan is long enough for a queue of our own making to shrink visibly once we slow down.
+	// rivalSpan is how often the governor checks whether other traffic is keeping the queue. It is long
+	// enough for a queue of this node's own to shrink visibly after it slows down.
 	rivalSpan = 500 * time.Millisecond
-	// rivalFade is the share of the rivals' queue that is doubted at each tick: about a twentieth in a second.
+	// rivalFade is the fraction by which the estimate of other traffic's
+	// queue decays at each tick, or about 5% a second.
 	rivalFade = 0.00125
 )
 
@@ -20,19 +22,22 @@ type rivalQueue struct {
 	lastDrain         float64
 }
 
-// watch is called at each tick, and reports whether it has just found a rival.
-func (r *rivalQueue) watch(now, queue, target time.Duration, drain float64, atLeastRate bool) (found bool) {
+// watch updates the estimate at each tick, and reports whether it has just
+// found that other traffic is keeping the queue.
+func (r *rivalQueue) watch(now, queue, target time.Duration, drain float64, atMinRate bool) (found bool) {
 	r.queue = min(queue, time.Duration(float64(r.queue)*(1-rivalFade)))
 	if now-r.lastAt < rivalSpan {
 		return false
 	}
 	long := min(queue, r.lastQueue) > r.queue+target*5/4
 	steady := queue > r.lastQueue*7/8 && queue < r.lastQueue*5/4
-	gaveWay := drain < 0.85*r.lastDrain || atLeastRate
+	gaveWay := drain < 0.85*r.lastDrain || atMinRate
 	found = long && steady && gaveWay && now-r.lastAt < 2*rivalSpan
 	if found {
 		r.queue = queue
 	}
-	r.lastAt, r.lastQueue, r.lastDrain = now, queue, drain
+	r.lastAt = now
+	r.lastQueue = queue
+	r.lastDrain = drain
 	return found
 }

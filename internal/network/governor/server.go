@@ -6,23 +6,24 @@ import (
 	"time"
 )
 
-// A web server has no governor. It cannot be told an allowance, so the caller keeps to that
-// by the pace of its requests. Nor does it answer probes, so the caller times a request for one
-// byte instead. That cannot say in which direction it waited, and counts against the downlink.
+// A web server has no governor. It cannot be told how fast to send, so the caller limits the rate of its
+// own requests. It answers no probes, so the caller times a request for one byte instead. That cannot show
+// the direction of a delay, so all of it is blamed on the downlink.
 
-// AddServer starts to govern a download from a server.
-// When Tick returns it, the caller should time a request and call Timed.
+// AddServer puts a download from a web server under the governor's control. Whenever Tick
+// returns the Peer, the caller should time a request and call Timed.
 func (g *Governor) AddServer(owner any, subnet netip.Prefix) *Peer {
 	p := g.Add(owner, subnet)
 	p.server = new(server)
 	return p
 }
 
-// RateFrom returns the bytes a second that may be asked of a server, or zero if nothing can be known of the link.
+// RateFrom returns the bytes a second that may be requested from a web server. It returns
+// zero, for no limit, if the link's delay cannot be measured.
 func (g *Governor) RateFrom(now time.Duration, p *Peer) float64 {
 	if now < p.server.erraticUntil && g.reflectors.fresh == 0 {
-		// What comes unpaced is the mark that pacing must reach when it is tried again.
-		p.server.mostCarried = max(p.server.mostCarried, g.down.rateOver(time.Second, now))
+		// Record the rate reached without a limit, to compare with when the limit is tried again.
+		p.server.maxCarried = max(p.server.maxCarried, g.down.rateOver(time.Second, now))
 		return 0
 	}
 	p.told = g.allowance
@@ -35,55 +36,69 @@ func (g *Governor) Timed(now time.Duration, p *Peer, sent time.Duration) {
 	g.reflect(now, p, Probe{Echo: sent, SentAt: sent})
 }
 
-// A server's own delays, taken for a queue, would slow the download to a crawl. They show as turns: leaps from slow
-// answers to quick ones, or back. Our bursts cause some turns too, above all on a slow link, but leave the link full.
+// A web server's own delays would be taken for queueing, and would slow the download to a crawl. They show as reversals:
+// jumps from slow answers to quick ones, or back. This node's bursts cause some reversals too, but leave the link full.
 const (
 	leap = 15 * time.Millisecond
 
-	// In 16 answers, someTurns make a server erratic if we have slowed to slowedShare of what the link has carried.
-	// Above the first rate manyTurns do in any case, since they may keep us from finding what it can carry.
-	someTurns, manyTurns = 4, 7
-	slowedShare          = 0.95
+	// A server counts as erratic after someReversals in 16 answers, if the rate has fallen to
+	// slowedShare of what the link has carried. Above the initial rate, manyReversals are enough
+	// by themselves, since they may hide the link's capacity.
+	someReversals = 4
+	manyReversals = 7
+	slowedShare   = 0.95
 
-	// It is left unpaced for eight times as long each time, since the first may be a false alarm.
-	leastErraticTime, mostErraticTime = 3 * time.Second, 80 * time.Second
+	// An erratic server is downloaded from without a limit for a time between these two. The time is
+	// eight times longer on each occasion, since the first may be a false alarm.
+	minErraticTime = 3 * time.Second
+	maxErraticTime = 80 * time.Second
 )
 
-// A server is what is known of how evenly one answers.
+// A server records how steady a web server's response times are.
 type server struct {
-	took  time.Duration // the last answer
-	rose  bool          // at the last leap
-	turns uint16        // a bit for each of the latest answers
+	// took is how long the server took over its last timed answer.
+	took time.Duration
+	// rose means that the last jump in response time was upward.
+	rose bool
+	// reversals has a bit for each of the last 16 answers, which is set if its
+	// response time jumped the opposite way to the jump before.
+	reversals uint16
 
-	allowed, carried, mostCarried float64 // the downlink's rates, over several answers
-	erraticUntil, erraticFor      time.Duration
+	// allowed and carried are the downlink's allowed and actual rates, averaged over
+	// several answers. maxCarried is the highest value of carried.
+	allowed, carried, maxCarried float64
+	erraticUntil, erraticFor     time.Duration
 }
 
 func (s *server) note(now, took time.Duration, allowed, carried float64) {
 	change := took - s.took
-	s.took, s.turns = took, s.turns<<1
+	s.took = took
+	s.reversals = s.reversals << 1
 	if rose := change > 0; change.Abs() > leap && rose != s.rose {
-		s.rose, s.turns = rose, s.turns|1
+		s.rose = rose
+		s.reversals = s.reversals | 1
 	}
 	s.allowed += (allowed - s.allowed) / 8
 	s.carried += (carried - s.carried) / 8
-	s.mostCarried = max(s.mostCarried, s.carried)
-	turns, slowed := bits.OnesCount16(s.turns), s.allowed < slowedShare*s.mostCarried
-	if (turns >= someTurns && slowed) || (turns >= manyTurns && s.allowed > firstDownRate) {
-		span := clamp(8*s.erraticFor, leastErraticTime, mostErraticTime)
+	s.maxCarried = max(s.maxCarried, s.carried)
+	reversals := bits.OnesCount16(s.reversals)
+	slowed := s.allowed < slowedShare*s.maxCarried
+	if (reversals >= someReversals && slowed) || (reversals >= manyReversals && s.allowed > firstDownRate) {
+		span := clamp(8*s.erraticFor, minErraticTime, maxErraticTime)
 		*s = server{allowed: s.allowed, erraticUntil: now + span, erraticFor: span}
 	}
 }
 
-// besideServerTarget is the downlink's target while both a server and peers are sending. A peer with few
-// reflectors takes our queue for its own, and gives way to it. A server never does, and would end up with the whole link.
+// besideServerTarget is the downlink's target delay while a web server and peers are both sending. With a longer queue,
+// a peer could take it for its own and slow down, and the server, which never does, would get the whole link.
 const besideServerTarget = 5 * time.Millisecond
 
 func (g *Governor) downTarget() time.Duration {
 	var server, peer bool
 	for _, p := range g.peers {
 		if p.in.busy() {
-			server, peer = server || p.server != nil, peer || p.server == nil
+			server = server || p.server != nil
+			peer = peer || p.server == nil
 		}
 	}
 	if server && peer {

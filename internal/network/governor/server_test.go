@@ -12,7 +12,8 @@ import (
 func (w *world) webDownload(home *node, thinks time.Duration) *end {
 	server := w.node(Greedy, 10_000, 10_000)
 	near, far := &end{node: home}, &end{node: server}
-	near.other, far.other = far, near
+	near.other = far
+	far.other = near
 	near.Peer = home.AddServer(near, server.subnet)
 	home.ends = append(home.ends, near)
 
@@ -89,16 +90,17 @@ func TestAWebServerGetsWhatPeersLeave(t *testing.T) {
 	for name, tt := range map[string]struct {
 		theirPeers int
 		jitter     time.Duration
-		leastMbit  float64
+		minMbit    float64
 	}{
-		"they know their own links": {theirPeers: 3, leastMbit: 36},
-		"jitter":                    {theirPeers: 3, jitter: 5 * ms, leastMbit: 36},
-		"they have no other peer":   {leastMbit: 16},
+		"they know their own links": {theirPeers: 3, minMbit: 36},
+		"jitter":                    {theirPeers: 3, jitter: 5 * ms, minMbit: 36},
+		"they have no other peer":   {minMbit: 16},
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t)
 			home := w.node(Polite, 100, 20)
-			home.up.jitter, home.down.jitter = tt.jitter, tt.jitter
+			home.up.jitter = tt.jitter
+			home.down.jitter = tt.jitter
 			peers := w.peers(home, 4, 100, 10)
 			for _, e := range others(peers) {
 				w.peers(e.node, tt.theirPeers, 200, 200)
@@ -107,7 +109,7 @@ func TestAWebServerGetsWhatPeersLeave(t *testing.T) {
 			all := append(peers, w.webDownload(home, 0))
 			w.run(5 * s)
 			w.expectFullAndShort(10*s, home.down, all, 90)
-			if got := mbitTo(peers, 10*s); got < tt.leastMbit {
+			if got := mbitTo(peers, 10*s); got < tt.minMbit {
 				t.Errorf("the peers sent %.1f Mbit/s of their 40", got)
 			}
 		})

@@ -7,26 +7,28 @@ import (
 )
 
 const (
-	// A buffer is shallow if it overflows at no more than shallowDepth times the target.
+	// shallowDepth defines a shallow buffer: one that overflows at no more than this many times the target delay.
 	shallowDepth = 2.5
 
-	// It lowers the target, to no less than leastTarget, and for twice as long each time that it is found.
-	leastTarget      = 3 * time.Millisecond
-	leastShallowTime = 2 * time.Minute
-	mostShallowTime  = 10 * time.Minute
+	// A shallow buffer lowers the target delay to no less than minTarget. That lasts
+	// minShallowTime at first, and twice as long each time, up to maxShallowTime.
+	minTarget      = 3 * time.Millisecond
+	minShallowTime = 2 * time.Minute
+	maxShallowTime = 10 * time.Minute
 
-	// Giving way, the rate drops to yieldShare of what was getting through, and is back there after regainTime.
-	// One reading may be noise, so what was getting through is taken to be at least longestStep of the rate.
+	// When a node yields in a shallow buffer, its rate drops to yieldShare of the delivered
+	// rate, and recovers over regainTime. One measurement may be noise, so the delivered rate is
+	// taken to be at least longestStep of the current rate.
 	yieldShare  = 0.97
 	longestStep = 0.9
 	regainTime  = 2 * time.Second
 )
 
-// A shallowBuffer is what a controller knows of a buffer that is too small for its target.
+// A shallowBuffer is a controller's state for a router buffer that is too small to hold the target delay.
 //
-// Another upload cannot build a queue in such a buffer for us to give way to: while we keep the link
-// full, each attempt to speed up loses it a packet. So a polite node leaves a little of that link free. It steps
-// back at every sign of a queue, and returns more slowly than TCP grows. Alone, that costs it a few percent.
+// Other uploads cannot build a queue in such a buffer for this node to yield to: while it keeps the link full, they lose
+// a packet whenever they speed up. So a polite node leaves a little of the link free. It slows down at every sign of a
+// queue, and recovers more slowly than TCP grows. That costs a few percent when it is alone.
 type shallowBuffer struct {
 	target, until, lasts time.Duration
 
@@ -40,7 +42,8 @@ func (p policy) isDeep(queue time.Duration) bool {
 	return queue.Seconds() > shallowDepth*p.target.Seconds()
 }
 
-// overflow notes heavy loss. If our own queue stood meanwhile, its buffer is too shallow for the target.
+// overflow handles heavy packet loss. If there was a short queue at the time, the router's
+// buffer is too small for the target delay, so the target is lowered.
 func (c *controller) overflow(now time.Duration) {
 	var queues []time.Duration
 	for _, r := range c.readings {
@@ -49,30 +52,33 @@ func (c *controller) overflow(now time.Duration) {
 		}
 	}
 	slices.Sort(queues)
-	if len(queues) == 0 || queues[len(queues)/2] < leastTarget {
+	if len(queues) == 0 || queues[len(queues)/2] < minTarget {
 		return
 	}
 	depth := queues[len(queues)-1]
 	if c.isDeep(depth) {
-		return // the queue itself has told us
+		// The buffer is deep, so its long queue is already slowing the sender down.
+		return
 	}
 	b := &c.shallow
 	if !b.known(now) {
-		b.lasts = clamp(2*b.lasts, leastShallowTime, mostShallowTime)
+		b.lasts = clamp(2*b.lasts, minShallowTime, maxShallowTime)
 	}
-	b.target, b.until = clamp(depth/2, leastTarget, c.target), now+b.lasts
+	b.target = clamp(depth/2, minTarget, c.target)
+	b.until = now + b.lasts
 	c.calm = 0
 }
 
-// watch steps back if a reading shows a queue, once the last step has had time to show.
+// watch lowers the rate if a measurement shows a queue, once the last reduction has had time to take effect.
 func (b *shallowBuffer) watch(now time.Duration, r reading, rate, drain float64) {
 	if r.queue > b.target && now-b.yieldedAt > r.roundTrip+rateSpan {
-		b.yieldedAt, b.yieldedRate = now, clamp(drain, rate*longestStep, rate)*yieldShare
+		b.yieldedAt = now
+		b.yieldedRate = clamp(drain, rate*longestStep, rate) * yieldShare
 	}
 }
 
-// ceiling returns the highest rate that leaves others room to grow.
-// It rises hardly at all at first, and then so steeply that it is gone within a few regainTimes.
+// ceiling returns the highest rate that leaves other traffic room to grow. After a reduction it rises very
+// slowly at first, and then so steeply that it is no limit after a few regainTimes.
 func (b *shallowBuffer) ceiling(now time.Duration) float64 {
 	if b.yieldedRate == 0 {
 		return math.Inf(1)

@@ -55,7 +55,8 @@ func (u *tcpUpload) acknowledged() {
 func (u *tcpUpload) lost(sent time.Duration) {
 	u.flying--
 	if sent >= u.cutAt {
-		u.peak, u.cutAt = u.window, u.w.now
+		u.peak = u.window
+		u.cutAt = u.w.now
 		u.window = max(2, u.window*cubicCut)
 		u.reno = u.window
 	}

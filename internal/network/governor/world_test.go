@@ -92,7 +92,8 @@ func (w *world) peers(home *node, count int, downMbit, upMbit float64) (ends []*
 func (w *world) connect(a, b *node) *end {
 	ends := [2]*end{{node: a}, {node: b}}
 	for i, e := range ends {
-		e.Peer, e.other = e.node.Add(e, ends[1-i].node.subnet), ends[1-i]
+		e.Peer = e.node.Add(e, ends[1-i].node.subnet)
+		e.other = ends[1-i]
 		e.node.ends = append(e.node.ends, e)
 	}
 	for _, e := range ends {
@@ -129,7 +130,9 @@ func (w *world) at(t time.Duration, event func()) {
 func (w *world) run(span time.Duration) {
 	for _, n := range w.nodes {
 		for _, q := range []*queue{n.up, n.down} {
-			q.waits, q.passed, q.drops = nil, 0, 0
+			q.waits = nil
+			q.passed = 0
+			q.drops = 0
 		}
 		for _, e := range n.ends {
 			e.got = 0
@@ -250,13 +253,13 @@ func (q *queue) waitMs(share float64) float64 {
 }
 
 // expectFullAndShort runs for span, and checks the rate to some ends and the queue on their way.
-func (w *world) expectFullAndShort(span time.Duration, q *queue, to []*end, leastMbit float64) {
+func (w *world) expectFullAndShort(span time.Duration, q *queue, to []*end, minMbit float64) {
 	w.t.Helper()
 	w.run(span)
 	got, p50, p95 := mbitTo(to, span), q.waitMs(0.5), q.waitMs(0.95)
 	figures := fmt.Sprintf("%.1f Mbit/s, with a queue of %.0f ms at p50 and %.0f at p95", got, p50, p95)
 	w.t.Log(figures)
-	if got < leastMbit || p50 > 25 || p95 > 60 {
-		w.t.Errorf("%s; want %.1f, 25 and 60", figures, leastMbit)
+	if got < minMbit || p50 > 25 || p95 > 60 {
+		w.t.Errorf("%s; want %.1f, 25 and 60", figures, minMbit)
 	}
 }

@@ -18,8 +18,8 @@ import (
 )
 
 const (
-	// MaxRequests is how many requests a caller should keep under way for one model. Each has a connection to
-	// itself, so that a server which throttles each, or a path that loses packets, can still fill a link.
+	// MaxRequests is how many requests a caller should keep under way for one model. Each has its own connection, so
+	// that the link can be filled even if the server throttles each connection or the path loses packets.
 	MaxRequests = 16
 
 	// defaultSilence is how long a server may send nothing before a request fails.
@@ -27,22 +27,22 @@ const (
 	maxHeaderBytes = 64 << 10
 )
 
-// Config describes a Client. The zero value reaches any address, and has no token.
+// Config holds a Client's settings. The zero value may connect to any address, and has no access token.
 type Config struct {
-	// Permit, if set, may forbid an address. It sees each one just before it is dialled, so neither a name nor a
-	// redirect gets round it. For the same reason, a Client that has one uses no proxy.
+	// Permit, if set, is called with each IP address just before it is dialled, and may forbid it. So neither DNS
+	// nor a redirect can bypass it. A Client with a Permit uses no proxy, which could.
 	Permit func(netip.Addr) error
-	// Halted, if set, returns an error while the Client must move no bytes.
+	// Halted, if set, returns an error while the Client must not download anything.
 	Halted func() error
-	// Hub is where `hf:` names are, and the only server that is sent a token.
+	// Hub is the site that `hf:` names refer to, and the only server that is sent the access token.
 	Hub Hub
-	// Silence replaces defaultSilence.
+	// Silence is how long a server may send nothing before a request fails. Zero means defaultSilence.
 	Silence time.Duration
 	// Transport, if set, carries the requests in place of real connections. It is for emulated links.
 	Transport http.RoundTripper
 }
 
-// Client is safe for concurrent use.
+// A Client makes HTTP range requests. It is safe for concurrent use.
 type Client struct {
 	cfg       Config
 	transport *http.Transport
@@ -56,15 +56,17 @@ func NewClient(cfg Config) *Client {
 	}
 	dialer := new(net.Dialer)
 	transport := &http.Transport{
-		DialContext:            dialer.DialContext,
-		Protocols:              new(http.Protocols),
-		DisableCompression:     true,
-		MaxIdleConnsPerHost:    MaxRequests + 1, // and one to time the server by
+		DialContext:        dialer.DialContext,
+		Protocols:          new(http.Protocols),
+		DisableCompression: true,
+		// The extra connection is for the requests that measure the server's delay.
+		MaxIdleConnsPerHost:    MaxRequests + 1,
 		IdleConnTimeout:        time.Minute,
 		TLSHandshakeTimeout:    cfg.Silence,
 		MaxResponseHeaderBytes: maxHeaderBytes,
 	}
-	transport.Protocols.SetHTTP1(true) // HTTP/2 would put every request on one connection
+	// Use only HTTP/1, because HTTP/2 would put every request on one connection.
+	transport.Protocols.SetHTTP1(true)
 	if cfg.Permit == nil {
 		transport.Proxy = http.ProxyFromEnvironment
 	} else {

@@ -18,18 +18,18 @@ import (
 
 const (
 	maxRedirects = 10
-	// A server that says it is busy, but not for how long, is left alone for leastWait, and for twice as long each
-	// time that it says so again. None is left alone for more than mostWait.
-	leastWait = time.Second / 2
-	mostWait  = 10 * time.Minute
-	// A small body is read to its end, which keeps the connection for the next request.
+	// minWait and maxWait bound the backoff from a busy server. One that gives no
+	// Retry-After gets minWait at first, and twice as long each time.
+	minWait = time.Second / 2
+	maxWait = 10 * time.Minute
+	// drainBytes is how much of an unwanted response body is read, so that its connection can be reused.
 	drainBytes = 16 << 10
 )
 
 var (
 	// ErrNoRanges reports a server that answers with the whole file, or with another range than was asked for.
 	ErrNoRanges = errors.New("the server does not answer requests for a range of the file")
-	// ErrBusy reports a server that has asked to be left alone for a while.
+	// ErrBusy reports a server that has answered 429 or 503, asking for no requests for a while.
 	ErrBusy = errors.New("the server is busy")
 	// ErrRefused reports an answer that trying again will not change, such as 404.
 	ErrRefused = errors.New("the server refused")
@@ -41,13 +41,15 @@ var (
 type File struct {
 	client  *Client
 	address *url.URL
-	// locating is held by the one request that may be following the redirects from address.
+	// locating is a lock that lets only one request at a time follow the redirects from address.
 	locating chan struct{}
 
-	mu        sync.Mutex
-	location  *url.URL // where the last redirect led; nil until a request has worked
+	mu sync.Mutex
+	// location is where the last redirects led. It is nil until a request has succeeded.
+	location  *url.URL
 	busyUntil time.Time
-	busyWait  time.Duration // the last wait of our own choosing
+	// busyWait is the current backoff, which is used when the server gives no Retry-After.
+	busyWait time.Duration
 }
 
 // File returns the file at an http or https address. It sends nothing yet.
@@ -67,12 +69,14 @@ type Range struct {
 	Version   Version
 }
 
-// Version is what a server says in order to tell a file's present contents from others. It is zero if it says nothing.
+// Version holds the ETag or modification time by which a server identifies a
+// file's contents. It is zero if the server gives neither.
 type Version struct{ etag, lastModified string }
 
 func versionOf(h http.Header) Version {
 	v := Version{etag: h.Get("ETag")}
-	if !v.strong() { // the caches of one content network agree on a strong tag, but not always on the time
+	// The time is used only without a strong ETag, because the caches of one CDN may disagree about it.
+	if !v.strong() {
 		v.lastModified = h.Get("Last-Modified")
 	}
 	return v
@@ -82,23 +86,26 @@ func versionOf(h http.Header) Version {
 // such promise: it counts whole seconds, and tools that copy or unpack files preserve it.
 func (v Version) strong() bool { return v.etag != "" && !strings.HasPrefix(v.etag, "W/") }
 
-// Route says where a request went in the end, and when it had its connection. It is zero with a Config.Transport.
+// Route says which server a request went to after any redirects, and when it got
+// its connection. It is zero if Config.Transport is set.
 type Route struct {
 	Server netip.Addr
 	SentAt time.Time
 }
 
-// watch has the requests that are made with the context keep the Route up to date.
+// watch returns a context whose HTTP requests record their server and start time in r.
 func (r *Route) watch(ctx context.Context) context.Context {
 	return httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) {
-		addr, _ := netip.ParseAddrPort(info.Conn.RemoteAddr().String()) // or it stays zero
+		// If the address does not parse, Server stays zero.
+		addr, _ := netip.ParseAddrPort(info.Conn.RemoteAddr().String())
 		*r = Route{Server: addr.Addr().Unmap(), SentAt: time.Now()}
 	}})
 }
 
-// Get asks for length bytes from offset on. It first waits for as long as the server has asked it to.
+// Get requests length bytes of the file, starting at offset. It first waits
+// out any backoff that the server has asked for.
 func (f *File) Get(ctx context.Context, offset, length int64) (*Range, error) {
-	if err := f.awaitTurn(ctx); err != nil {
+	if err := f.awaitBackoff(ctx); err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
@@ -116,7 +123,8 @@ func (f *File) Get(ctx context.Context, offset, length int64) (*Range, error) {
 	r := &Range{ReadCloser: b, Route: route, Version: versionOf(resp.Header)}
 	var first, last int64
 	if resp.StatusCode == http.StatusOK {
-		r.FileBytes, last = resp.ContentLength, resp.ContentLength-1
+		r.FileBytes = resp.ContentLength
+		last = resp.ContentLength - 1
 	} else if _, err := fmt.Sscanf(resp.Header.Get("Content-Range"), "bytes %d-%d/%d", &first, &last, &r.FileBytes); err != nil {
 		first = -1
 	}
@@ -127,7 +135,8 @@ func (f *File) Get(ctx context.Context, offset, length int64) (*Range, error) {
 	return r, nil
 }
 
-// request tries where the last redirect led. If that has expired, it starts again from the file's address.
+// request sends a range request to where the last redirects led. If that address has
+// expired, it follows the redirects again from the start.
 func (f *File) request(ctx context.Context, byteRange string) (*http.Response, error) {
 	tried := f.lastLocation()
 	if tried != nil {
@@ -141,7 +150,8 @@ func (f *File) request(ctx context.Context, byteRange string) (*http.Response, e
 	case <-ctx.Done():
 		return nil, context.Cause(ctx)
 	}
-	if location := f.lastLocation(); location != tried { // another request has just found it
+	// Another request has followed the redirects while this one waited, so use its result.
+	if location := f.lastLocation(); location != tried {
 		<-f.locating
 		return f.follow(ctx, location, byteRange)
 	}
@@ -181,7 +191,7 @@ func (f *File) follow(ctx context.Context, start *url.URL, byteRange string) (*h
 	return nil, fmt.Errorf("%w: it redirects more than %d times", ErrRefused, maxRedirects)
 }
 
-// found notes that a request which began at start was answered at location.
+// found records that a request to start was answered at location, so that later requests can skip the redirects.
 func (f *File) found(start, location *url.URL) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -210,18 +220,20 @@ func (c *Client) refusal(u *url.URL, code int) error {
 	}
 }
 
-// status avoids the server's own words, which could be anything and are shown in a terminal.
+// status returns the standard text of an HTTP status. The server's own text
+// could be anything, so it is not shown in a terminal.
 func status(code int) string { return fmt.Sprint(code, " ", http.StatusText(code)) }
 
-// backOff holds requests back for as long as the server asked, if it did, and returns how long that is.
+// backOff stops requests for as long as the server asked, or else for an exponential backoff, and returns the wait.
 func (f *File) backOff(asked time.Duration) time.Duration {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	now := time.Now()
-	if now.After(f.busyUntil) { // requests that were sent together count once
-		f.busyWait = min(max(2*f.busyWait, leastWait), mostWait)
+	// The backoff doubles only once for requests that were refused together.
+	if now.After(f.busyUntil) {
+		f.busyWait = min(max(2*f.busyWait, minWait), maxWait)
 	}
-	if until := now.Add(min(cmp.Or(asked, f.busyWait), mostWait)); until.After(f.busyUntil) {
+	if until := now.Add(min(cmp.Or(asked, f.busyWait), maxWait)); until.After(f.busyUntil) {
 		f.busyUntil = until
 	}
 	return f.busyUntil.Sub(now)
@@ -237,14 +249,14 @@ func retryAfter(h http.Header) time.Duration {
 	return 0
 }
 
-// wait returns how much longer the server is to be left alone.
+// wait returns how much longer requests to the server must be held back.
 func (f *File) wait() time.Duration {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	return time.Until(f.busyUntil)
 }
 
-func (f *File) awaitTurn(ctx context.Context) error {
+func (f *File) awaitBackoff(ctx context.Context) error {
 	for f.wait() > 0 {
 		if err := sleep(ctx, f.wait()); err != nil {
 			return fmt.Errorf("%s: %w: %w", f.address.Host, ErrBusy, err)
@@ -262,7 +274,8 @@ func sleep(ctx context.Context, d time.Duration) error {
 	}
 }
 
-// body is an answer's bytes. Each read has a deadline, so a slow reader is never blamed on the server.
+// body reads a response's bytes. Its timeout runs only during a read, so
+// that a slow caller is never blamed on the server.
 type body struct {
 	ctx      context.Context
 	cancel   context.CancelCauseFunc

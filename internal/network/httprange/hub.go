@@ -20,8 +20,10 @@ const defaultEndpoint = "https://huggingface.co"
 
 // Hub is Hugging Face, or a mirror of it.
 type Hub struct {
-	Endpoint string // defaultEndpoint if empty
-	Token    string // for gated files
+	// Endpoint is the hub's base URL. If it is empty, defaultEndpoint is used.
+	Endpoint string
+	// Token is the user's access token, which gated and private models need.
+	Token string
 }
 
 // HubFromEnvironment returns the user's own settings, found where Hugging Face's tools keep them.
@@ -50,13 +52,14 @@ func (h Hub) fileAt(u *url.URL) (parts []string, ok bool) {
 	return parts, ok && u.Path == path.Clean(u.Path) && len(parts) == 5 && parts[0] != "api" && parts[2] == "resolve"
 }
 
-// IsRemote reports whether a name is for Locate, rather than a path on this machine.
+// IsRemote reports whether a name is a URL or a model on the hub, and not a path on this machine.
 func IsRemote(name string) bool {
 	return strings.HasPrefix(name, HubPrefix) || strings.HasPrefix(name, "http://") || strings.HasPrefix(name, "https://")
 }
 
-// Locate returns the lasting address of a file, which on the hub may be named by its page. One there is pinned to the commit
-// that its revision names now, so that a later upload cannot change it. Any other address is returned as it is.
+// Locate returns a permanent download URL for a file, given a URL, an `hf:` name or the address
+// of a page on the hub. A file on the hub is pinned to its current commit, so that a later upload
+// cannot change it. Any other URL is returned unchanged.
 func (c *Client) Locate(ctx context.Context, name string) (address string, err error) {
 	hub := c.cfg.Hub
 	address = name

@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// usualQuantisation is taken from a repository that has several, if none is named.
+	// usualQuantisation is the one chosen from a repository that has several, if the user names none.
 	usualQuantisation = "Q4_K_M"
 
 	maxListingBytes = 16 << 20
@@ -23,14 +23,16 @@ const (
 
 // A hubName is a model on the hub, as a user has written or pasted it.
 type hubName struct {
-	repo     string // OWNER/REPO
+	// repo is the repository, as OWNER/REPO.
+	repo     string
 	revision string
 	// path is a file in the repository, or a folder to choose one from. It may be empty.
 	path         string
 	quantisation string
 }
 
-// parseName reports false for an address that is not on the hub, or that downloads a file already.
+// parseName parses an `hf:` name or the address of a page on the hub. It reports
+// false for other addresses, and for direct download links.
 func (h Hub) parseName(text string) (n hubName, ok bool) {
 	rest, ok := strings.CutPrefix(text, HubPrefix)
 	if !ok {
@@ -53,7 +55,8 @@ func (h Hub) parsePage(address string) (n hubName, ok bool) {
 		return n, false
 	}
 	if !ok {
-		rest = u.Path // the user has a mirror, which stands for the hub
+		// The address is on huggingface.co but the user has set a mirror, so the same path is used there.
+		rest = u.Path
 	}
 	parts := append(strings.SplitN(strings.Trim(rest, "/"), "/", 5), "", "", "", "")
 	if parts[0] == "datasets" || parts[0] == "spaces" {
@@ -98,7 +101,8 @@ func (c *Client) listFiles(ctx context.Context, n hubName) (files []string, _ er
 	if err != nil {
 		return nil, err
 	}
-	if token := c.cfg.Hub.Token; token != "" { // a redirect to another site drops it
+	// The token cannot leak through a redirect, since net/http drops this header for other sites.
+	if token := c.cfg.Hub.Token; token != "" {
 		req.Header.Set("Authorization", "Bearer "+token)
 	}
 	resp, err := (&http.Client{Transport: c.cfg.Transport}).Do(req)
@@ -119,7 +123,7 @@ func (c *Client) listFiles(ctx context.Context, n hubName) (files []string, _ er
 	return files, nil
 }
 
-// choose returns the first file of the one model that n means.
+// choose returns the file, or the first part, of the one model among files that n refers to.
 func (n hubName) choose(files []string) (string, error) {
 	laterPart := regexp.MustCompile(`-0*([2-9]|[1-9]\d+)-of-\d{5}\.gguf$`)
 	notAModel := regexp.MustCompile(`(?i)mmproj|imatrix[^-_]*\.gguf$|^imatrix`)

@@ -9,12 +9,12 @@ import (
 	"strings"
 )
 
-// ErrForbidden reports an address that a swarm may not send this machine to.
+// ErrForbidden reports a download address inside this machine's own network, which a swarm outside it may not use.
 var ErrForbidden = errors.New("it is in this machine's own network, and the swarm's trackers are not")
 
 // Beside returns a Config.Permit for a swarm whose trackers are at the given host:ports. It permits the public
-// Internet, and any local network that all of the trackers are in. Trackers on this machine permit everything.
-// Otherwise an operator could have volunteers send requests to their own routers and printers.
+// Internet, and a local network only if all of the trackers are in it or on this machine. Otherwise an operator
+// could have volunteers send requests to their own routers and printers.
 func Beside(trackers []string) func(netip.Addr) error {
 	return func(ip netip.Addr) error {
 		ip = ip.Unmap().WithZone("")
@@ -27,8 +27,8 @@ func Beside(trackers []string) func(netip.Addr) error {
 	}
 }
 
-// vouchesFor reports whether a tracker is in lan, or on this machine. It looks up no name, because whoever owns
-// one could make it point anywhere. It believes only the names that nobody on the Internet can own.
+// vouchesFor reports whether a tracker is in lan, or on this machine. It makes no DNS lookup, because a name's owner
+// could point it anywhere, and trusts only names that cannot be registered on the Internet.
 func vouchesFor(tracker string, lan netip.Prefix) bool {
 	host, _, _ := net.SplitHostPort(strings.ToLower(tracker))
 	if ip, err := netip.ParseAddr(host); err == nil {
@@ -39,13 +39,15 @@ func vouchesFor(tracker string, lan netip.Prefix) bool {
 	return host == "localhost" || (localName && lan.Addr().IsGlobalUnicast())
 }
 
-// localNetworkOf returns the network of an address that the Internet at large cannot reach, or should not.
+// localNetworkOf reports whether ip is private or on one of this machine's own networks, and returns that network.
 func localNetworkOf(ip netip.Addr) (lan netip.Prefix, isLocal bool) {
-	if !ip.IsGlobalUnicast() { // loopback, link-local and the like
+	// A loopback, link-local or multicast address counts as a local network by itself.
+	if !ip.IsGlobalUnicast() {
 		return netip.PrefixFrom(ip, ip.BitLen()), true
 	}
 	networks := []string{"10.0.0.0/8", "172.16.0.0/12", "192.168.0.0/16", "100.64.0.0/10", "fc00::/7", "0.0.0.0/8"}
-	own, _ := net.InterfaceAddrs() // with IPv6, a home's addresses are public ones behind a firewall
+	// The machine's own networks count as local too, since a home's IPv6 addresses are public ones behind a firewall.
+	own, _ := net.InterfaceAddrs()
 	for _, addr := range own {
 		networks = append(networks, addr.String())
 	}

@@ -8,14 +8,15 @@ import (
 	"syscall"
 )
 
-// A Reader tries a read readTries times, waiting leastWait and then twice as long each time: about two minutes in all.
+// readTries is how many times a Reader tries one read. It waits minWait and then
+// twice as long each time, about two minutes in all.
 const readTries = 9
 
 // ErrChanged reports a file that was replaced while it was being read.
 var ErrChanged = errors.New("the file changed on its server while it was being read")
 
-// Reader reads a File as if it were on a disk, and outlasts a server's passing troubles.
-// It fails with ErrChanged as soon as the server shows that the file is no longer the one that was opened.
+// A Reader reads a File as if it were on a disk, and retries after temporary failures. It fails with
+// ErrChanged as soon as the server shows that the file has changed since it was opened.
 type Reader struct {
 	ctx     context.Context
 	file    *File
@@ -31,7 +32,7 @@ func (c *Client) Open(ctx context.Context, address string) (*Reader, error) {
 	}
 	r := &Reader{ctx: ctx, file: f}
 	err = r.measure()
-	for failures := 1; mayPass(err) && failures < readTries; failures++ {
+	for failures := 1; isTemporary(err) && failures < readTries; failures++ {
 		if err := r.rest(failures); err != nil {
 			return nil, err
 		}
@@ -43,24 +44,26 @@ func (c *Client) Open(ctx context.Context, address string) (*Reader, error) {
 	return r, nil
 }
 
-// measure learns the file's length and version from its first byte.
+// measure finds the file's length and version, by requesting its first byte.
 func (r *Reader) measure() error {
 	first, err := r.file.Get(r.ctx, 0, 1)
 	if err != nil {
 		return err
 	}
 	defer first.Close()
-	r.bytes, r.version = first.FileBytes, first.Version
+	r.bytes = first.FileBytes
+	r.version = first.Version
 	_, err = io.Copy(io.Discard, first)
 	return err
 }
 
-// mayPass tells a busy server or a cut link from a mistaken address, which should be reported at once.
-func mayPass(err error) bool {
+// isTemporary reports whether an error may be temporary, such as a busy server.
+// Others, such as a wrong address, are reported at once.
+func isTemporary(err error) bool {
 	return errors.Is(err, ErrBusy) || errors.Is(err, errSilent) || errors.Is(err, syscall.EHOSTUNREACH)
 }
 
-func (r *Reader) rest(failures int) error { return sleep(r.ctx, leastWait<<(failures-1)) }
+func (r *Reader) rest(failures int) error { return sleep(r.ctx, minWait<<(failures-1)) }
 
 // Name returns the file's address.
 func (r *Reader) Name() string { return r.file.address.String() }

@@ -9,15 +9,15 @@ import (
 	"sync"
 )
 
-// FreeAddr draws from portPairs pairs of ports, below those that the system hands out by itself.
-// It claims a pair, against other processes too, by holding a UDP port in the range after them.
+// FreeAddr picks from portPairs pairs of ports, all below the system's ephemeral range. It reserves a pair
+// against other processes by holding a UDP port in the range that starts at firstClaim.
 const (
 	portPairs  = 7000
 	firstPair  = 10000
 	firstClaim = firstPair + 2*portPairs
 )
 
-// claims keeps the sockets that mark pairs as taken from being collected, and so closed.
+// claims holds the sockets that reserve ports, so that the garbage collector does not close them.
 var claims sync.Map
 
 // FreeAddr returns a loopback address for a tracker, which must be named before it listens. No other

@@ -13,24 +13,25 @@ import (
 )
 
 const (
-	// A router that has not answered may only have been busy, or restarting. So the
-	// wait before asking again begins short, and doubles while no port is mapped.
-	leastRetryWait = time.Second
-	mostRetryWait  = 10 * time.Minute
+	// minRetryWait and maxRetryWait bound the backoff between requests to a router that has mapped no port.
+	// It starts short, because the router may only have been busy or restarting.
+	minRetryWait = time.Second
+	maxRetryWait = 10 * time.Minute
 
 	renewEvery = 30 * time.Second
 
-	natpmpTimeout   = 4 * time.Second // in which a request is sent five times
-	mappingLifetime = 4 * renewEvery  // so that a mapping lapses soon after we have gone
+	// natpmpTimeout is long enough for a NAT-PMP request to be sent five times.
+	natpmpTimeout = 4 * time.Second
+	// mappingLifetime is short, so that the router drops the mapping soon after this node stops.
+	mappingLifetime = 4 * renewEvery
 )
 
-// A mapping has the router forward a TCP port to us, or go on doing so, and returns
-// that port. It asks for the same outer port for UDP. A peer advertises only one, so
-// if the router refuses that, dials to us fall back to TCP.
+// A mapping is a function that creates or renews a router's port forwarding, and returns the public TCP port. It asks
+// for the same port for UDP. If the router refuses that, peers that dial this node fall back to TCP.
 type mapping func() (outer uint16, err error)
 
-// Keep has the router whose outer address is outer forward to port, until ctx ends. It calls
-// changed with each outer port that it is granted, and with zero if it loses one.
+// Keep keeps a port forwarded to this machine, on the router whose public address is outer, until ctx ends. It
+// calls changed with each public port that it is granted, and with zero when it loses one.
 func Keep(ctx context.Context, outer netip.Addr, port uint16, changed func(uint16), log *slog.Logger) {
 	k := &keeper{port: port, changed: changed}
 	k.persist(ctx, func() {
@@ -46,9 +47,9 @@ type keeper struct {
 	retryWait time.Duration
 }
 
-// persist calls try again whenever it gives up, until ctx ends.
+// persist calls try again and again, with exponential backoff, until ctx ends.
 func (k *keeper) persist(ctx context.Context, try func()) {
-	for k.retryWait = leastRetryWait; ctx.Err() == nil; k.retryWait = min(2*k.retryWait, mostRetryWait) {
+	for k.retryWait = minRetryWait; ctx.Err() == nil; k.retryWait = min(2*k.retryWait, maxRetryWait) {
 		try()
 		sleep(ctx, k.retryWait)
 	}
@@ -65,7 +66,7 @@ func (k *keeper) keep(ctx context.Context, renew mapping) error {
 			}
 			return err
 		}
-		k.retryWait = leastRetryWait
+		k.retryWait = minRetryWait
 		if outer != mapped {
 			mapped = outer
 			k.changed(mapped)
@@ -74,7 +75,7 @@ func (k *keeper) keep(ctx context.Context, renew mapping) error {
 	return ctx.Err()
 }
 
-// OuterAddress asks the router on the way to a public address for its own address on that side.
+// OuterAddress asks the router on the route to a public address for the router's own WAN address.
 func OuterAddress(ctx context.Context, toward netip.Addr) (netip.Addr, error) {
 	told, err := askGateway(ctx, toward, (*natpmp.Client).GetExternalAddress)
 	if err == nil {
@@ -93,7 +94,8 @@ func OuterAddress(ctx context.Context, toward netip.Addr) (netip.Addr, error) {
 	return netip.ParseAddr(text)
 }
 
-// mapByNATPMP asks the gateway on the way to outer. It may grant another port than ours.
+// mapByNATPMP asks the gateway to forward a port by NAT-PMP, and returns the
+// public port, which may differ from the one asked for.
 func mapByNATPMP(ctx context.Context, outer netip.Addr, port uint16) (uint16, error) {
 	return askGateway(ctx, outer, func(router *natpmp.Client) (uint16, error) {
 		lifetimeS := int(mappingLifetime.Seconds())
@@ -101,7 +103,8 @@ func mapByNATPMP(ctx context.Context, outer netip.Addr, port uint16) (uint16, er
 		if err != nil {
 			return 0, err
 		}
-		_, _ = router.AddPortMapping("udp", int(port), int(granted.MappedExternalPort), lifetimeS) // see mapping
+		// If UDP cannot be mapped too, peers fall back to TCP, so the error is ignored.
+		_, _ = router.AddPortMapping("udp", int(port), int(granted.MappedExternalPort), lifetimeS)
 		return granted.MappedExternalPort, nil
 	})
 }
@@ -120,7 +123,8 @@ func askGateway[T any](ctx context.Context, toward netip.Addr, ask func(*natpmp.
 		return none, errors.New("there is no gateway")
 	}
 
-	// The client takes no context, and a silent router must not hold up the node's exit.
+	// The NAT-PMP client cannot be cancelled, so it runs in a goroutine, and a
+	// silent router does not delay the node's exit.
 	type result struct {
 		answer T
 		err    error

@@ -19,20 +19,21 @@ const (
 	// have the port that we ask for first.
 	upnpTries = 4
 
-	// onlyPermanentLeases is the error code of a router that keeps no timers.
+	// onlyPermanentLeases is the UPnP error code of a router that supports only mappings that never expire.
 	onlyPermanentLeases = 725
 )
 
-// A upnpRouter is any of the three services by which a router forwards ports.
+// A upnpRouter is any of the three UPnP services by which a router forwards ports.
 type upnpRouter interface {
 	AddPortMappingCtx(ctx context.Context, remoteHost string, outer uint16, protocol string,
 		inner uint16, client string, enabled bool, description string, leaseS uint32) error
 	DeletePortMappingCtx(ctx context.Context, remoteHost string, outer uint16, protocol string) error
 	GetExternalIPAddressCtx(ctx context.Context) (string, error)
-	LocalAddr() net.IP // ours, on the router's LAN
+	// LocalAddr returns this machine's address on the router's LAN.
+	LocalAddr() net.IP
 }
 
-// discoverUPnP searches the LAN for each kind of service in turn, the commonest first.
+// discoverUPnP searches the LAN for a router with any of the UPnP port-forwarding services, the commonest first.
 func discoverUPnP(ctx context.Context) (upnpRouter, error) {
 	ctx, cancel := context.WithTimeout(ctx, upnpSearchTimeout)
 	defer cancel()
@@ -56,7 +57,8 @@ type upnpSearch func(context.Context) upnpRouter
 
 func searchBy[R upnpRouter](discover func(context.Context) ([]R, []error, error)) upnpSearch {
 	return func(ctx context.Context) upnpRouter {
-		routers, _, err := discover(ctx) // a device that answers badly is as good as none
+		// Errors from single devices are ignored, since a device that answers badly is of no use.
+		routers, _, err := discover(ctx)
 		if err != nil || len(routers) == 0 {
 			return nil
 		}
@@ -66,14 +68,18 @@ func searchBy[R upnpRouter](discover func(context.Context) ([]R, []error, error)
 
 // A upnpMapping is one port that a router forwards to us.
 type upnpMapping struct {
-	router    upnpRouter
-	inner     uint16
-	outer     uint16 // zero until one is granted
-	udp       bool   // is forwarded as well as TCP
-	permanent bool   // the router grants no other kind
+	router upnpRouter
+	inner  uint16
+	// outer is the public port that the router has granted, or zero if it has granted none yet.
+	outer uint16
+	// udp means that the router forwards UDP as well as TCP.
+	udp bool
+	// permanent means that the router grants only mappings that never expire.
+	permanent bool
 }
 
-// renew is a mapping. It asks for the port that it had, or at first for our own.
+// renew creates or renews the port forwarding. It asks for the public port that
+// it had, or at first for the same as the local one.
 func (m *upnpMapping) renew(ctx context.Context) (uint16, error) {
 	outer := m.outer
 	if outer == 0 {
@@ -109,14 +115,15 @@ func (m *upnpMapping) request(ctx context.Context, protocol string, outer uint16
 	return m.router.AddPortMappingCtx(ctx, "", outer, protocol, m.inner, m.router.LocalAddr().String(), true, "kestrel", leaseS)
 }
 
-// remove gives the port back. It runs while the Host closes, so it takes no context.
+// remove deletes the port forwarding. It runs while the Host is closing, so it uses its own timeout.
 func (m *upnpMapping) remove() {
 	if m.outer == 0 {
 		return
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), upnpRequestTimeout)
 	defer cancel()
-	_ = m.router.DeletePortMappingCtx(ctx, "", m.outer, "TCP") // if not, a lease lapses by itself
+	// An error is ignored, since a mapping with a lease expires by itself.
+	_ = m.router.DeletePortMappingCtx(ctx, "", m.outer, "TCP")
 	if m.udp {
 		_ = m.router.DeletePortMappingCtx(ctx, "", m.outer, "UDP")
 	}

@@ -8,14 +8,14 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/network/datagram"
 )
 
-// A backlogClock tells for how long a socket's reader has not found the socket empty. That measures overload
-// whatever its cause: too many requests, a lock that is held, or too little CPU. It is safe for concurrent use.
+// A backlogClock measures for how long a socket's receive queue has not been empty. That shows overload whatever its
+// cause: too many requests, a lock that is held, or too little CPU. It is safe for concurrent use.
 type backlogClock struct {
-	// since is when the present run of full reads began, or nil if the last read emptied the socket.
+	// since is when the reader began to find packets always waiting, or nil if the last read emptied the socket.
 	since atomic.Pointer[time.Time]
 }
 
-// noteRead is called only by the reader.
+// noteRead records whether a read emptied the socket. Only the socket's reader calls it.
 func (b *backlogClock) noteRead(emptied bool) {
 	switch behind := b.since.Load() != nil; {
 	case emptied && behind:
@@ -35,16 +35,16 @@ func (b *backlogClock) age() time.Duration {
 // Backlog returns for how long packets have been waiting in the UDP socket without a break.
 func (s *Sockets) Backlog() time.Duration { return s.socket.backlog.age() }
 
-// maxRelieved is how many packets may wait for a reliefSender's goroutine. Further ones are sent by their callers.
-const maxRelieved = 512
+// maxOffloaded is how many packets may wait for an offloadSender's goroutine. Further ones are sent by their callers.
+const maxOffloaded = 512
 
-// A reliefSender sends on another goroutine while the socket's reader is behind. A tracker's reader sends its own
-// answers, which is cheapest, but the kernel's share of that is as much work as all the rest of a request.
-type reliefSender struct {
+// An offloadSender sends packets on another goroutine while the socket's reader is behind. Normally a tracker's reader
+// sends its own answers, which is cheapest, but sending is half of the work of a request.
+type offloadSender struct {
 	socket  datagram.Socket
 	backlog *backlogClock
 	queue   chan *outgoing
-	// spare holds the packets that have been sent, for their buffers.
+	// spare holds packets that have been sent, so that their buffers can be reused.
 	spare chan *outgoing
 }
 
@@ -53,20 +53,21 @@ type outgoing struct {
 	to              netip.AddrPort
 }
 
-func newReliefSender(socket datagram.Socket, backlog *backlogClock) *reliefSender {
-	return &reliefSender{socket, backlog, make(chan *outgoing, maxRelieved), make(chan *outgoing, maxRelieved)}
+func newOffloadSender(socket datagram.Socket, backlog *backlogClock) *offloadSender {
+	return &offloadSender{socket, backlog, make(chan *outgoing, maxOffloaded), make(chan *outgoing, maxOffloaded)}
 }
 
 // WriteMsgUDPAddrPort implements [datagram.Socket]. It keeps control, which must not change.
-func (r *reliefSender) WriteMsgUDPAddrPort(b, control []byte, to netip.AddrPort) (n, controlN int, err error) {
-	relieve := len(r.queue) > 0 || r.backlog.since.Load() != nil // a packet should not pass those that wait
-	if relieve && r.enqueue(b, control, to) {
+func (r *offloadSender) WriteMsgUDPAddrPort(b, control []byte, to netip.AddrPort) (n, controlN int, err error) {
+	// While any packet is queued, later ones are queued too, to keep them in order.
+	offload := len(r.queue) > 0 || r.backlog.since.Load() != nil
+	if offload && r.enqueue(b, control, to) {
 		return len(b), len(control), nil
 	}
 	return r.socket.WriteMsgUDPAddrPort(b, control, to)
 }
 
-func (r *reliefSender) enqueue(b, control []byte, to netip.AddrPort) bool {
+func (r *offloadSender) enqueue(b, control []byte, to netip.AddrPort) bool {
 	var o *outgoing
 	select {
 	case o = <-r.spare:
@@ -83,7 +84,7 @@ func (r *reliefSender) enqueue(b, control []byte, to netip.AddrPort) bool {
 	}
 }
 
-func (r *reliefSender) recycle(o *outgoing) {
+func (r *offloadSender) recycle(o *outgoing) {
 	select {
 	case r.spare <- o:
 	default:
@@ -91,17 +92,20 @@ func (r *reliefSender) recycle(o *outgoing) {
 }
 
 // run sends what is queued, until done is closed.
-func (r *reliefSender) run(done <-chan struct{}) {
+func (r *offloadSender) run(done <-chan struct{}) {
 	for {
 		select {
 		case o := <-r.queue:
-			_, _, _ = r.socket.WriteMsgUDPAddrPort(o.packet, o.control, o.to) // or it is lost
+			// A packet that cannot be sent is treated as lost, and the peer asks again.
+			_, _, _ = r.socket.WriteMsgUDPAddrPort(o.packet, o.control, o.to)
 			r.recycle(o)
 		case <-done:
 			return
 		}
 		if len(r.queue) == 0 && r.backlog.since.Load() != nil {
-			time.Sleep(trackerPause) // more is coming, and waking for each packet would cost the reader what sending it does
+			// Let more packets gather, because waking this goroutine for each
+			// would cost the reader as much as sending it.
+			time.Sleep(trackerPause)
 		}
 	}
 }

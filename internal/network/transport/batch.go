@@ -11,45 +11,50 @@ import (
 )
 
 const (
-	// A pause ends at the next beat, or before maxBatch packets have come, which even a small socket buffer holds.
+	// maxBatch is how many packets may gather while the reader pauses. Even a small socket buffer holds that many.
 	maxBatch = 96
 
-	// QUIC drops packets when 256 wait for one connection. So a backlog in the socket, as
-	// after the process has been kept from running, is handed over maxRun at a time.
+	// maxRun is how many packets are handed to QUIC before the reader pauses for runPause. QUIC drops packets
+	// when 256 wait for one connection, which a backlog after a stall would exceed.
 	maxRun   = 160
 	runPause = 200 * time.Microsecond
 
 	// trackerPause is how long a busy tracker lets packets gather. A wake-up costs it more than most requests do.
 	trackerPause = time.Millisecond
 
-	// A read that takes longer than waitedFor has found the socket empty.
+	// waitedFor is the duration above which a read must have blocked, and so found the socket empty.
 	waitedFor = 40 * time.Microsecond
 	countSpan = 50 * time.Millisecond
 )
 
-// A batchingSocket lets packets gather for a moment while many are coming.
+// A batchingSocket pauses briefly between reads while many packets are arriving, so that they are handled in batches.
 //
 // QUIC acknowledges whatever it has been handed, and a prompt reader hands it two packets
 // at a time. The acknowledgements for 300 Mbit/s then fill most of a 10 Mbit/s uplink, and
 // most of the CPU goes on waking up.
 //
-// It also takes out the packets that are not QUIC's. QUIC would pass them on, but through a queue of only 32.
+// It also removes the packets that are not QUIC's. QUIC would pass them on, but through a queue of only 32.
 type batchingSocket struct {
 	udpSocket
-	meter   *wireMeter
-	take    func(packet, control []byte, from netip.AddrPort) bool // reports whether it was one of those
+	meter *wireMeter
+	// take handles a packet of a datagram session, and reports false for any other packet.
+	take    func(packet, control []byte, from netip.AddrPort) bool
 	probed  func(packet []byte, held time.Duration)
 	tracker bool
 	backlog backlogClock
 
-	packets     int // since countedFrom
+	// packets counts the packets read since countedFrom.
+	packets     int
 	countedFrom time.Time
-	gatherTime  time.Duration // the longest pause for the present rate of packets, or zero
-	run         int           // packets since the socket was last empty
-	emptied     bool          // the last read left the socket empty
+	// gatherTime is the longest pause between reads at the present packet rate, or zero for none.
+	gatherTime time.Duration
+	// run counts the packets read since the socket was last empty.
+	run int
+	// emptied means that the last read left the socket empty.
+	emptied bool
 }
 
-// ReadBatch is how QUIC reads, except on Windows.
+// ReadBatch returns only QUIC's packets. QUIC reads through it on every system but Windows.
 func (s *batchingSocket) ReadBatch(messages []ipv4.Message, flags int) (kept int, _ error) {
 	for kept == 0 {
 		began := s.gather()
@@ -64,7 +69,8 @@ func (s *batchingSocket) ReadBatch(messages []ipv4.Message, flags int) (kept int
 			if s.divert(m.Buffers[0][:m.N], m.OOB[:m.NN], m.Addr, i) {
 				continue
 			}
-			if to := &messages[kept]; to != m { // QUIC knows its buffers by their places, so they must stay there
+			// QUIC identifies its buffers by position, so the bytes are copied and the buffers stay put.
+			if to := &messages[kept]; to != m {
 				to.N = copy(to.Buffers[0], m.Buffers[0][:m.N])
 				to.NN = copy(to.OOB, m.OOB[:m.NN])
 				to.Addr = m.Addr
@@ -90,7 +96,8 @@ func (s *batchingSocket) ReadFrom(b []byte) (int, net.Addr, error) {
 	}
 }
 
-// divert meters the packet at an index of the last read, and reports whether it has been taken from QUIC.
+// divert counts the bytes of the packet at an index of the last read. If the
+// packet is not QUIC's, it handles it and reports true.
 func (s *batchingSocket) divert(packet, control []byte, sender net.Addr, index int) bool {
 	from := addrPortOf(sender)
 	s.meter.receivedUDP(len(packet), from.Addr())
@@ -101,7 +108,7 @@ func (s *batchingSocket) divert(packet, control []byte, sender net.Addr, index i
 	return s.take(packet, control, from)
 }
 
-// gather makes any pause that is due before a read, and returns the time at which that read begins.
+// gather pauses before a read if packets should be left to accumulate, and returns the time at which the read begins.
 func (s *batchingSocket) gather() time.Time {
 	switch {
 	case s.emptied && s.gatherTime > 0:
@@ -113,7 +120,8 @@ func (s *batchingSocket) gather() time.Time {
 	return time.Now()
 }
 
-// count follows a read that had room for so many packets.
+// count records a read that returned some packets and had room for the given
+// number, and sets the next pause from the packet rate.
 func (s *batchingSocket) count(began time.Time, packets, room int) {
 	now := time.Now()
 	s.emptied = packets < room || (room == 1 && now.Sub(began) > waitedFor)
@@ -134,12 +142,13 @@ func (s *batchingSocket) count(began time.Time, packets, room int) {
 	switch {
 	case s.tracker && gap < trackerPause/4:
 		s.gatherTime = trackerPause
-	case !s.tracker && gap < governor.Beat: // or else the beats would be more wake-ups than the packets are
+	// Pausing saves wake-ups only if more than one packet arrives in each governor.Beat.
+	case !s.tracker && gap < governor.Beat:
 		s.gatherTime = min(maxPause, maxBatch*gap)
 	}
 }
 
-// WriteMsgUDP is how QUIC writes, except on Windows.
+// WriteMsgUDP sends a packet and counts its bytes. QUIC writes through it on every system but Windows.
 func (s *batchingSocket) WriteMsgUDP(b, oob []byte, to *net.UDPAddr) (n, oobn int, err error) {
 	n, oobn, err = s.udpSocket.WriteMsgUDP(b, oob, to)
 	s.meter.sentUDP(n, addrPortOf(to).Addr())

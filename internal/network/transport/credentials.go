@@ -13,8 +13,8 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// Beside its key, a node's certificate has one extension, so that both ends know these
-// things as soon as the handshake is over, at no cost in round trips:
+// A node's certificate has one extension with the fields below, so that both ends know
+// them when the handshake ends, without another round trip:
 //
 //	2 bytes   the version of the protocol that it speaks
 //	2 bytes   the oldest version that it can work with
@@ -28,7 +28,8 @@ const (
 	passContext   = "kestrel invite pass\x00"
 )
 
-func extensionID() asn1.ObjectIdentifier { return asn1.ObjectIdentifier{1, 3, 6, 1, 3, 4100} } // in the arc for experiments
+// extensionID returns the OID of the certificate extension, which is in the range reserved for experiments.
+func extensionID() asn1.ObjectIdentifier { return asn1.ObjectIdentifier{1, 3, 6, 1, 3, 4100} }
 
 // Ticket is the public half of a named invite's secret. It is zero for the public invite.
 type Ticket [ed25519.PublicKeySize]byte
@@ -63,7 +64,8 @@ func extensionFor(id wire.PeerID, ticket ed25519.PrivateKey) pkix.Extension {
 
 func passFor(id wire.PeerID) []byte { return append([]byte(passContext), id[:]...) }
 
-// certified reads the certificate that a peer has shown.
+// certified returns the peer's id and invite from its certificate. It fails if the peer's
+// protocol version is incompatible, or its invite is not its own.
 func certified(chain []*x509.Certificate) (credentials, error) {
 	if len(chain) != 1 {
 		return credentials{}, errors.New("the peer did not show one certificate")
@@ -79,7 +81,8 @@ func certified(chain []*x509.Certificate) (credentials, error) {
 		return c, &VersionError{Speaks: 1, Oldest: 1}
 	}
 	value := chain[0].Extensions[i].Value
-	speaks, oldest := int(binary.BigEndian.Uint16(value)), int(binary.BigEndian.Uint16(value[2:]))
+	speaks := int(binary.BigEndian.Uint16(value))
+	oldest := int(binary.BigEndian.Uint16(value[2:]))
 	if speaks < wire.OldestVersion || oldest > wire.Version {
 		return c, &VersionError{speaks, oldest}
 	}

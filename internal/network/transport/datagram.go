@@ -12,14 +12,15 @@ import (
 )
 
 const (
-	// trackerBufferBytes is a tracker's only queue of requests. It holds about a tenth of a second's worth, so the
-	// answer to a request that gets in is still awaited. The kernel drops the others, at no cost to the tracker.
+	// trackerBufferBytes is the size of a tracker's UDP receive buffer, its only queue of
+	// requests. It holds about a tenth of a second's worth, so no answer comes too late to be
+	// useful. The kernel drops the excess at no cost to the tracker.
 	trackerBufferBytes = 1 << 20
 
 	sweepEvery = 10 * time.Second
 )
 
-// A SessionTicket is what a handshake with a tracker has earned. Package datagram says what it is good for.
+// A SessionTicket lets a peer begin datagram sessions with a tracker without another handshake. See package datagram.
 type SessionTicket struct {
 	ticket  datagram.Ticket
 	tracker credentials
@@ -69,7 +70,7 @@ func (s *Sockets) acceptSessions(serve func(*Stream)) {
 		}
 		return true
 	}
-	sender := newReliefSender(s.socket, &s.socket.backlog)
+	sender := newOffloadSender(s.socket, &s.socket.backlog)
 	s.loops.Go(func() { sender.run(s.ctx.Done()) })
 	server := datagram.NewServer(sender, s.addr, s.ticketKey, accept)
 	s.datagramServer.Store(server)
@@ -93,7 +94,7 @@ func (s *Sockets) takeDatagram(packet, control []byte, from netip.AddrPort) bool
 	return s.datagramClient.Receive(packet)
 }
 
-// datagramStream makes a stream of a session. It calls closed when the session is.
+// datagramStream wraps a datagram session as a Stream. It calls closed when the stream is closed.
 func datagramStream(c *datagram.Conn, remote credentials, closed func()) *Stream {
 	return &Stream{
 		Conn:   c,
@@ -101,11 +102,14 @@ func datagramStream(c *datagram.Conn, remote credentials, closed func()) *Stream
 		ticket: remote.ticket,
 		from:   c.Remote,
 		finish: func() error {
-			_ = c.Flush(time.Now().Add(lingerTime)) // however it ends, we are done
-			return net.ErrClosed                    // a session has no half-close to linger for
+			// The stream is being closed, so an error in delivering its last bytes changes nothing.
+			_ = c.Flush(time.Now().Add(lingerTime))
+			// A datagram session has no half-close, so this error tells the Stream not to wait for one.
+			return net.ErrClosed
 		},
 		abort: func() {
-			_ = c.Close() // it never fails
+			// Closing a datagram session never fails.
+			_ = c.Close()
 			closed()
 		},
 	}

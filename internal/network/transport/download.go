@@ -8,8 +8,8 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/network/governor"
 )
 
-// A Download is the traffic from one web server, under the governor. Its user
-// paces its own requests, and times one now and then. It is safe for concurrent use.
+// A Download lets the governor control the traffic from one web server. Its user limits its own request rate to
+// BytesPerS, and times a request whenever ProbeIsDue. It is safe for concurrent use.
 type Download struct {
 	pacer    *Pacer
 	peer     *governor.Peer
@@ -32,7 +32,7 @@ func (d *Download) BytesPerS() float64 {
 	return d.pacer.governor.RateFrom(d.pacer.now(), d.peer)
 }
 
-// Received notes bytes that have come.
+// Received tells the governor about bytes that have arrived from the server.
 func (d *Download) Received(bytes int) {
 	d.pacer.mu.Lock()
 	defer d.pacer.mu.Unlock()
@@ -43,14 +43,14 @@ func (d *Download) Received(bytes int) {
 // ProbeIsDue reports, once, that the governor wants a request timed.
 func (d *Download) ProbeIsDue() bool { return d.probeDue.Swap(false) }
 
-// Timed notes that a request which the server can answer at once has just been answered.
+// Timed tells the governor that a tiny request, sent at the given time, has just been answered.
 func (d *Download) Timed(sent time.Time) {
 	d.pacer.mu.Lock()
 	defer d.pacer.mu.Unlock()
 	d.pacer.governor.Timed(d.pacer.now(), d.peer, sent.Sub(d.pacer.epoch))
 }
 
-// Close ends the Download.
+// Close releases the server's share of the downlink.
 func (d *Download) Close() {
 	d.pacer.mu.Lock()
 	defer d.pacer.mu.Unlock()

@@ -8,35 +8,44 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/network/governor"
 )
 
-// wakeBytes on one connection are taken for weights, and set the governor going.
+// wakeBytes is how much must arrive on one connection to count as weights, and so start an idle governor.
 const wakeBytes = 32 << 10
 
-// maxSendTime is how long after a write its acknowledgements are looked for.
+// maxSendTime is how long after a write a TCP connection is still polled for acknowledgements.
 const maxSendTime = 2 * time.Second
 
-// An ackSource tells what a connection's acknowledgements have shown, which the peer cannot easily falsify.
+// An ackSource reports what a connection's acknowledgements show. Unlike
+// probe replies, they are hard for a peer to falsify.
 type ackSource interface {
 	// takeAcks returns the bytes that have been acknowledged since the last call, and the round trip, or zero if none was timed.
 	takeAcks() (bytes int, roundTrip time.Duration)
 }
 
-// A flow is a connection under the governor. Its Write holds nothing back: it
-// returns once the last of the bytes have had their turn.
+// A flow is a connection whose sending rate the governor controls. Its Write buffers nothing,
+// and returns once the last byte has been allowed onto the uplink.
 type flow struct {
 	net.Conn
-	pacer     *Pacer
-	peer      *governor.Peer
-	turn      *subnetTurn
-	quic      *QUICConn            // nil over TCP
-	acks      ackSource            // nil if the system has none
-	addr      probeAddr            // zero over TCP
-	sendProbe func(governor.Probe) // never blocks
+	pacer      *Pacer
+	peer       *governor.Peer
+	subnetLock *subnetLock
+	// quic is the underlying QUIC connection, or nil over TCP.
+	quic *QUICConn
+	// acks reports the connection's acknowledgements. It is nil on systems that do not expose TCP's.
+	acks ackSource
+	// addr matches incoming UDP probes to this flow. It is zero over TCP.
+	addr probeAddr
+	// sendProbe sends one of the governor's probes to the peer, without blocking.
+	sendProbe func(governor.Probe)
 	ended     chan struct{}
 
-	read    atomic.Int64  // bytes
-	counted int64         // of those received, the ones that the governor knows of; under the pacer's lock
-	wroteAt time.Duration // when it last booked a burst; under the pacer's lock
-	timer   *time.Timer   // the writer's
+	// read counts the bytes that have been read from the connection.
+	read atomic.Int64
+	// counted is how many received bytes the governor has been told about. The pacer's lock guards it.
+	counted int64
+	// wroteAt is when the flow last reserved a burst. The pacer's lock guards it.
+	wroteAt time.Duration
+	// timer times the writer's waits. Only the writer uses it.
+	timer *time.Timer
 }
 
 func (f *flow) Read(b []byte) (int, error) {
@@ -64,8 +73,8 @@ func (f *flow) report(now time.Duration) {
 	}
 }
 
-// updateWindow lets QUIC send lost packets again at the governor's rate, even while the writer is blocked.
-// A governor at rest would not see them, so then they get next to nothing. The pacer's lock must be held.
+// updateWindow lets QUIC retransmit lost packets at the governor's rate, even while the writer is blocked. An idle
+// governor would not see retransmissions, so they then get the minimum rate. The pacer's lock must be held.
 func (f *flow) updateWindow(resting bool) {
 	switch {
 	case f.quic == nil:
@@ -76,8 +85,8 @@ func (f *flow) updateWindow(resting bool) {
 	}
 }
 
-// newlyReceived returns the bytes that have come since it was last called. QUIC can
-// tell as they arrive, which is steadier than reading, since a lost packet holds that up.
+// newlyReceived returns the bytes that have arrived since it was last called. Over QUIC it counts packets as they
+// arrive, which is steadier than counting reads, since a lost packet holds those up.
 func (f *flow) newlyReceived() int {
 	total := f.read.Load()
 	if f.quic != nil {
@@ -103,34 +112,36 @@ func (f *flow) Write(b []byte) (written int, err error) {
 	return written, err
 }
 
-// awaitBurst waits until some of the bytes may go, and returns how many: none if the flow ends first.
+// awaitBurst waits until some of the bytes may be sent, and returns how many. It returns zero if the flow ends first.
 func (f *flow) awaitBurst(bytes int) int {
 	for {
-		f.turn.Lock()
+		f.subnetLock.Lock()
 		burst, wait := f.reserve(bytes)
 		if burst > 0 {
-			defer f.turn.Unlock()
+			defer f.subnetLock.Unlock()
 			if !f.sleep(wait) {
 				return 0
 			}
 			return burst
 		}
-		f.turn.Unlock() // this wait is the peer's own
+		// This wait is for the peer's own limit, so the subnet's other connections may send meanwhile.
+		f.subnetLock.Unlock()
 		if !f.sleep(wait) {
 			return 0
 		}
 	}
 }
 
-// passControl reports whether a write may skip the queue. As it may be a request
-// for weights, it is also the moment to correct what the peer is allowed.
+// passControl reports whether a write is a small control message that may skip the queue. Since it may be a request
+// for weights, it also sends the peer its current rate allowance if that is out of date.
 func (f *flow) passControl(bytes int) bool {
 	if bytes > governor.ControlBytes {
 		return false
 	}
 	pc := f.pacer
 	pc.mu.Lock()
-	pass, stale := pc.governor.PassControl(pc.now(), f.peer, bytes), pc.governor.AllowanceIsStale(f.peer)
+	pass := pc.governor.PassControl(pc.now(), f.peer, bytes)
+	stale := pc.governor.AllowanceIsStale(f.peer)
 	pc.mu.Unlock()
 	if stale {
 		pc.probe(f)
@@ -146,14 +157,15 @@ func (f *flow) reserve(bytes int) (burst int, wait time.Duration) {
 	pc.wake(now)
 	f.wroteAt = now
 	if f.quic != nil {
-		pc.governor.SetPackets(now, f.peer, f.quic.window.packets()) // sooner than the next tick would
+		// Report lost packets now, so that this burst does not have to wait for the next tick to allow for them.
+		pc.governor.SetPackets(now, f.peer, f.quic.window.packets())
 		f.quic.follow(pc.governor.RateTo(f.peer))
 	}
 	burst, at := pc.governor.Reserve(now, f.peer, bytes)
 	return burst, at - now
 }
 
-// sleep reports whether the flow outlasted the wait.
+// sleep waits for the given time, and reports false if the flow ended first.
 func (f *flow) sleep(wait time.Duration) bool {
 	if wait <= 0 {
 		return true

@@ -18,24 +18,31 @@ const (
 	probeWriteTimeout = time.Minute
 )
 
-// A framedConn carries probes among a stream's own bytes, where UDP cannot take them.
-// Each frame begins with its length. A length of zero is followed by a probe.
+// A framedConn mixes the governor's probes into a TCP stream, for peers that cannot be sent them over UDP.
+// Each frame begins with its length, and a length of zero is followed by a probe.
 type framedConn struct {
 	net.Conn
 	heard func(governor.Probe)
 
-	// These are the reader's. A read may time out anywhere, and is then resumed.
+	// head and headLen hold a partly read frame header, because a read may time out
+	// anywhere and be resumed. Only the reader uses them.
 	head    [frameHeaderBytes + governor.ProbeBytes]byte
 	headLen int
-	left    int // of the present frame
+	// left is how many bytes of the current frame have yet to be read.
+	left int
 
-	writing sync.Mutex // held for a whole frame
+	// writing is locked while a frame is written, so that frames are not interleaved.
+	writing sync.Mutex
 
-	mu       sync.Mutex
-	waiting  [2]*governor.Probe // the latest probe and the latest reply that are yet to be written
-	sending  bool               // a goroutine is seeing to those
-	probing  bool               // it has put its own deadline in place of the caller's
-	deadline time.Time          // the caller's, for writes
+	mu sync.Mutex
+	// waiting holds the latest probe, and the latest reply, that have yet to be written.
+	waiting [2]*governor.Probe
+	// sending means that a goroutine has been started to write the waiting probes.
+	sending bool
+	// probing means that a probe is being written, with its own deadline in place of the caller's.
+	probing bool
+	// deadline is the write deadline that the caller has set.
+	deadline time.Time
 }
 
 func (c *framedConn) Read(b []byte) (int, error) {
@@ -50,7 +57,8 @@ func (c *framedConn) Read(b []byte) (int, error) {
 			}
 			c.heard(governor.DecodeProbe([governor.ProbeBytes]byte(c.head[frameHeaderBytes:])))
 		}
-		c.headLen, c.left = 0, length
+		c.headLen = 0
+		c.left = length
 	}
 	n, err := c.Conn.Read(b[:min(len(b), c.left)])
 	c.left -= n
@@ -82,7 +90,7 @@ func (c *framedConn) writeFrame(length int, body []byte) error {
 	return err
 }
 
-// sendProbe does not block. A probe that is still waiting is replaced.
+// sendProbe queues a probe without blocking, replacing any that is still waiting.
 func (c *framedConn) sendProbe(m governor.Probe) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -102,7 +110,9 @@ func (c *framedConn) writeProbes() {
 	defer c.writing.Unlock()
 	c.mu.Lock()
 	waiting := c.waiting
-	c.waiting, c.sending, c.probing = [2]*governor.Probe{}, false, true
+	c.waiting = [2]*governor.Probe{}
+	c.sending = false
+	c.probing = true
 	c.mu.Unlock()
 
 	// The caller's deadline may have passed long ago, and TLS does not survive a timeout.
@@ -110,7 +120,8 @@ func (c *framedConn) writeProbes() {
 	for _, m := range waiting {
 		if m != nil {
 			body := m.Encode()
-			_ = c.writeFrame(0, body[:]) // the caller's next write fails too
+			// If this write fails, the caller's next write fails too and reports the error.
+			_ = c.writeFrame(0, body[:])
 		}
 	}
 

@@ -10,7 +10,8 @@ import (
 // tlsHandshake is the first byte that any TLS client sends.
 const tlsHandshake = 0x16
 
-// divertHTTP hands a new TCP stream to the Sockets' OnHTTP unless it begins with TLS, and reports whether the stream is gone.
+// divertHTTP hands a new TCP connection that does not begin with TLS to Config.OnHTTP. It
+// reports whether the stream has been handed over or closed.
 func (s *Sockets) divertHTTP(p *Stream) (gone bool) {
 	if s.onHTTP == nil {
 		return false
@@ -30,7 +31,7 @@ func (s *Sockets) divertHTTP(p *Stream) (gone bool) {
 	return true
 }
 
-// A replayConn begins with the bytes that were read from it to see what it is.
+// A replayConn returns the byte that was read to detect TLS, and then the rest of the connection.
 type replayConn struct {
 	net.Conn
 	first []byte
@@ -45,7 +46,7 @@ func (c *replayConn) Read(b []byte) (int, error) {
 	return n, nil
 }
 
-// A webConn gives its place back to the Admission when it is closed.
+// A webConn is an HTTP connection that releases its slot in the Admission when it is closed.
 type webConn struct {
 	net.Conn
 	abort func()

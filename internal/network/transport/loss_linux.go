@@ -6,8 +6,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// tolerateLoss asks for BBR. The usual cubic takes each packet that Wi-Fi loses for congestion, and at 0.5%
-// sends only a few Mbit/s. A system that lacks BBR, or reserves it, keeps what it has.
+// tolerateLoss switches a TCP connection to BBR congestion control, where the system allows that. The default,
+// CUBIC, takes Wi-Fi's random loss for congestion, and at 0.5% loss sends only a few Mbit/s.
 func tolerateLoss(c *net.TCPConn) {
 	if raw, err := c.SyscallConn(); err == nil {
 		_ = raw.Control(func(fd uintptr) {

@@ -6,13 +6,14 @@ import (
 	"sync/atomic"
 )
 
-// The bytes that IP and UDP or TCP add to a packet. The system does not say
-// how it has cut a write into packets, so those are taken to be full.
+// These are the sizes of the headers that IP, UDP and TCP add to a packet. The system does not
+// say how it split a write into packets, so they are assumed to be full.
 const (
 	ipv4HeaderBytes = 20
 	ipv6HeaderBytes = 40
 	udpHeaderBytes  = 8
-	tcpHeaderBytes  = 32 // with timestamps
+	// tcpHeaderBytes includes the timestamp option.
+	tcpHeaderBytes = 32
 
 	maxPacketPayloadBytes = 1452
 )
@@ -21,7 +22,7 @@ const (
 // acknowledgements and handshakes. It is safe for concurrent use.
 type wireMeter struct {
 	sent, received atomic.Int64
-	// paused reports whether the node is off the network. What others still send to it is then not its doing.
+	// paused reports whether the node is paused. Packets that others still send to it then are not counted.
 	paused func() bool
 }
 

@@ -11,28 +11,32 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/network/governor"
 )
 
-// A Pacer runs a node's governor: it gives it the time, and carries its probes.
+// A Pacer connects a node's governor, which does no I/O, to a real clock and real connections, and carries its probes.
 type Pacer struct {
-	epoch time.Time // on a beat, so that the governor's beats are the sockets'
+	// epoch is the governor's time zero. It is aligned to governor.Beat, so that sending and reading wake up together.
+	epoch time.Time
 
-	mu       sync.Mutex
-	governor *governor.Governor
-	flows    map[*flow]struct{}
-	byAddr   map[probeAddr]*flow
-	turns    map[netip.Prefix]*subnetTurn
-	timer    *time.Timer // for the next tick; nil until there has been one
-	ticking  bool
+	mu          sync.Mutex
+	governor    *governor.Governor
+	flows       map[*flow]struct{}
+	byAddr      map[probeAddr]*flow
+	subnetLocks map[netip.Prefix]*subnetLock
+	// timer fires for the governor's next tick. It is nil until the first tick.
+	timer   *time.Timer
+	ticking bool
 }
 
-// A subnetTurn is held by the one flow of a subnet that is waiting for the uplink.
-// So opening more connections wins no more of it.
-type subnetTurn struct {
+// A subnetLock lets only one of a subnet's connections wait for the uplink at a time,
+// so that opening more connections wins no more bandwidth.
+type subnetLock struct {
 	sync.Mutex
 	subnet netip.Prefix
-	flows  int // under the pacer's lock
+	// flows counts the subnet's connections. The pacer's lock guards it.
+	flows int
 }
 
-// A probeAddr says which flow a probe over UDP is for. Both ends of one may have the same Pacer.
+// A probeAddr identifies the flow that a UDP probe is for. It includes the sockets
+// because both ends of a connection may share one Pacer.
 type probeAddr struct {
 	sockets *Sockets
 	token   probeToken
@@ -41,18 +45,19 @@ type probeAddr struct {
 // NewPacer returns a Pacer. It runs only while weights are moving, and needs no closing.
 func NewPacer(manner governor.Manner) *Pacer {
 	return &Pacer{
-		epoch:    time.Now().Add(untilNext(governor.TickEvery) - governor.TickEvery),
-		governor: governor.New(manner, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))),
-		flows:    make(map[*flow]struct{}),
-		turns:    make(map[netip.Prefix]*subnetTurn),
-		byAddr:   make(map[probeAddr]*flow),
+		epoch:       time.Now().Add(untilNext(governor.TickEvery) - governor.TickEvery),
+		governor:    governor.New(manner, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))),
+		flows:       make(map[*flow]struct{}),
+		subnetLocks: make(map[netip.Prefix]*subnetLock),
+		byAddr:      make(map[probeAddr]*flow),
 	}
 }
 
-// Attach lets the Pacer pace the streams of s. All Sockets on one link should have the same Pacer.
+// Attach lets the Pacer control the streams of s. All Sockets on one Internet connection should have the same Pacer.
 func (pc *Pacer) Attach(s *Sockets) { s.pacer.Store(pc) }
 
-// State returns what the governor believes of the link. It is zero until weights have been paced.
+// State returns the governor's current rates and queue estimates. They are
+// zero until weights have been sent or received.
 func (pc *Pacer) State() governor.State {
 	pc.mu.Lock()
 	defer pc.mu.Unlock()
@@ -62,11 +67,11 @@ func (pc *Pacer) State() governor.State {
 	return pc.governor.State()
 }
 
-// now is called with the lock held, so that the governor's time never goes back.
+// now returns the time on the governor's clock. The lock must be held, so that the governor never sees time go back.
 func (pc *Pacer) now() time.Duration { return time.Since(pc.epoch) }
 
-// Pace returns a stream to use in place of p, whose writes take turns with those to other subnets.
-// Both ends must agree on probes. Without them, the governor learns nothing from this peer.
+// Pace returns a rate-controlled stream to use in place of p. It shares the uplink equally with other subnets. Both ends
+// must pass the same value of probes; without probes, the governor measures no delays through this peer.
 func (pc *Pacer) Pace(p *Stream, subnet netip.Prefix, probes bool) *Stream {
 	f := &flow{Conn: p.Conn, pacer: pc, quic: p.quic, ended: make(chan struct{}), sendProbe: func(governor.Probe) {}}
 	switch {
@@ -75,10 +80,12 @@ func (pc *Pacer) Pace(p *Stream, subnet netip.Prefix, probes bool) *Stream {
 		f.sendProbe = func(m governor.Probe) { f.addr.sockets.sendProbe(p.from(), f.addr.token, m) }
 	case probes:
 		framed := &framedConn{Conn: p.Conn, heard: func(m governor.Probe) { pc.hear(f, m) }}
-		f.Conn, f.sendProbe = framed, framed.sendProbe
+		f.Conn = framed
+		f.sendProbe = framed.sendProbe
 	}
 
-	var handshake time.Duration // its round trip, which met no queue of this connection's making
+	// The handshake's round trip is a good baseline, since this connection had queued no data yet.
+	var handshake time.Duration
 	switch {
 	case p.quic != nil:
 		f.acks = &p.quic.window
@@ -91,12 +98,13 @@ func (pc *Pacer) Pace(p *Stream, subnet netip.Prefix, probes bool) *Stream {
 	}
 
 	pc.mu.Lock()
-	if pc.turns[subnet] == nil {
-		pc.turns[subnet] = &subnetTurn{subnet: subnet}
+	if pc.subnetLocks[subnet] == nil {
+		pc.subnetLocks[subnet] = &subnetLock{subnet: subnet}
 	}
-	f.peer, f.turn = pc.governor.Add(f, subnet), pc.turns[subnet]
+	f.peer = pc.governor.Add(f, subnet)
+	f.subnetLock = pc.subnetLocks[subnet]
 	pc.governor.Acknowledged(pc.now(), f.peer, 0, handshake)
-	f.turn.flows++
+	f.subnetLock.flows++
 	pc.flows[f] = struct{}{}
 	if f.addr.sockets != nil {
 		pc.byAddr[f.addr] = f
@@ -119,17 +127,18 @@ func (pc *Pacer) remove(f *flow) {
 	pc.governor.Remove(f.peer)
 	delete(pc.flows, f)
 	delete(pc.byAddr, f.addr)
-	f.turn.flows--
-	if f.turn.flows == 0 {
-		delete(pc.turns, f.turn.subnet)
+	f.subnetLock.flows--
+	if f.subnetLock.flows == 0 {
+		delete(pc.subnetLocks, f.subnetLock.subnet)
 	}
 }
 
-// wake notes that weights are on the move. The lock must be held.
+// wake starts the governor's ticks, if it was idle, because weights are being sent or received. The lock must be held.
 func (pc *Pacer) wake(now time.Duration) {
 	pc.governor.Wake(now)
 	if !pc.ticking {
-		pc.ticking, pc.timer = true, time.AfterFunc(0, pc.tick)
+		pc.ticking = true
+		pc.timer = time.AfterFunc(0, pc.tick)
 	}
 }
 

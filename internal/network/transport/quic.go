@@ -16,8 +16,8 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// connIDBytes makes even a short packet longer than the 42 bytes that a restarted
-// node would not answer with a reset.
+// connIDBytes is the length of a QUIC connection id. It makes every packet longer than 42 bytes,
+// below which a restarted node would not answer with a stateless reset.
 const connIDBytes = 12
 
 // quicAcceptors returns how many goroutines are to accept connections. quic-go hangs up on a finished
@@ -34,7 +34,7 @@ func quicConfig(windows ReceiveWindows) *quic.Config {
 		Versions:              []quic.Version{quic.Version1},
 		MaxIncomingStreams:    1,
 		MaxIncomingUniStreams: -1,
-		// Shorter than a NAT's memory. Nothing is sent on a connection that is in use.
+		// Keep-alives are sent more often than a NAT forgets a mapping, but only on an idle connection.
 		KeepAlivePeriod: 15 * time.Second,
 	}
 	windows.configure(config)
@@ -60,7 +60,7 @@ func (s *Sockets) listenQUIC(key ed25519.PrivateKey) error {
 	s.socket = socket
 	s.ticketKey = keys[64:]
 	s.datagramClient = datagram.NewClient(socket, s.addr)
-	// Dials leave by the listening socket too, which a punch relies on.
+	// Outgoing connections use the listening socket too, which hole punching relies on.
 	s.udp = &quic.Transport{
 		Conn:                socket,
 		ConnectionIDLength:  connIDBytes,
@@ -73,15 +73,17 @@ func (s *Sockets) listenQUIC(key ed25519.PrivateKey) error {
 	if err != nil {
 		return errors.Join(err, s.closeQUIC())
 	}
-	if s.tracker { // QUIC has just made the buffer as large as it could
-		_ = socket.SetReadBuffer(trackerBufferBytes) // any size works, only less well under overload
+	// QUIC has just made the receive buffer as large as it could, which is too large for a tracker.
+	if s.tracker {
+		// An error is ignored, since any buffer size works, only less well under overload.
+		_ = socket.SetReadBuffer(trackerBufferBytes)
 	}
 	return nil
 }
 
 func (s *Sockets) closeQUIC() error { return errors.Join(s.udp.Close(), s.udp.Conn.Close()) }
 
-// admitQUIC runs before the handshake, with a context that ends with the connection.
+// admitQUIC decides whether to accept a QUIC connection, before its handshake. The context ends with the connection.
 func (s *Sockets) admitQUIC(ctx context.Context, client *quic.ClientInfo) (context.Context, error) {
 	leave, ok := s.admission.Admit(addrPortOf(client.RemoteAddr).Addr(), false)
 	if !ok {
@@ -91,7 +93,7 @@ func (s *Sockets) admitQUIC(ctx context.Context, client *quic.ClientInfo) (conte
 	return ctx, nil
 }
 
-// IsTurnedAway reports whether a QUIC dial failed because it was not admitted.
+// IsTurnedAway reports whether a QUIC dial failed because the peer refused the connection.
 func IsTurnedAway(err error) bool {
 	e, ok := errors.AsType[*quic.TransportError](err)
 	return ok && e.Remote && e.ErrorCode == quic.ConnectionRefused
@@ -101,7 +103,8 @@ func (s *Sockets) acceptQUIC(serve func(*Stream)) {
 	for {
 		raw, err := s.quic.Accept(s.ctx)
 		if err != nil {
-			return // only closing makes it fail
+			// Accept fails only when the listener has been closed.
+			return
 		}
 		go func() {
 			ctx, cancel := context.WithTimeout(s.ctx, HandshakeTimeout)
@@ -123,7 +126,7 @@ func (s *Sockets) DialQUIC(ctx context.Context, id wire.PeerID, addr netip.AddrP
 	return s.firstStream(ctx, raw, raw.OpenStreamSync)
 }
 
-// Knock opens our NAT to addr, by sending it something that is not QUIC.
+// Knock sends addr a one-byte packet, which opens this node's NAT to packets from there.
 func (s *Sockets) Knock(addr netip.AddrPort) error {
 	_, err := s.udp.WriteTo([]byte{0}, net.UDPAddrFromAddrPort(addr))
 	return err
@@ -132,7 +135,8 @@ func (s *Sockets) Knock(addr netip.AddrPort) error {
 // A streamSource opens or accepts a connection's stream.
 type streamSource func(context.Context) (*quic.Stream, error)
 
-// firstStream makes a stream of a new connection, or else closes it. The connection ends with the stream.
+// firstStream returns the only stream of a new QUIC connection, or closes the
+// connection if that fails. Closing the stream closes the connection.
 func (s *Sockets) firstStream(ctx context.Context, raw *quic.Conn, next streamSource) (*Stream, error) {
 	remote, err := certified(raw.ConnectionState().TLS.PeerCertificates)
 	var stream *quic.Stream
@@ -149,7 +153,8 @@ func (s *Sockets) firstStream(ctx context.Context, raw *quic.Conn, next streamSo
 		quic:   &QUICConn{raw: raw, sockets: s},
 		from:   func() netip.AddrPort { return addrPortOf(raw.RemoteAddr()) },
 		finish: stream.Close,
-		abort:  func() { _ = raw.CloseWithError(0, "") }, // it may be closed already
+		// Closing fails only if the connection is closed already.
+		abort: func() { _ = raw.CloseWithError(0, "") },
 	})
 }
 
@@ -158,8 +163,9 @@ type QUICConn struct {
 	raw     *quic.Conn
 	sockets *Sockets
 
-	window     governedWindow
-	governedAt netip.AddrPort // where the peer was when the window took over
+	window governedWindow
+	// governedAt is the peer's address when window was last installed as the congestion control.
+	governedAt netip.AddrPort
 }
 
 // packetOverhead is about what QUIC adds to a stream's bytes in each packet.
@@ -171,8 +177,8 @@ func (c *QUICConn) payloadReceived() int64 {
 	return int64(stats.BytesReceived) - packetOverhead*int64(stats.PacketsReceived)
 }
 
-// follow lets the connection carry the rate that the governor gives it, whatever it loses.
-// Only the writer calls it.
+// follow sets the connection's congestion window from the governor's rate,
+// regardless of packet loss. Only the writer calls it.
 func (c *QUICConn) follow(bytesPerS float64) {
 	c.window.bytesPerS.Store(int64(bytesPerS))
 	// QUIC goes back to its own congestion control when the peer moves.
@@ -182,7 +188,7 @@ func (c *QUICConn) follow(bytesPerS float64) {
 	}
 }
 
-// quicStream is a stream as a net.Conn.
+// quicStream adapts a QUIC stream to the net.Conn interface.
 type quicStream struct {
 	*quic.Stream
 	conn *quic.Conn

@@ -8,8 +8,8 @@ import (
 	"github.com/apernet/quic-go"
 )
 
-// ReceiveWindows sizes QUIC's flow control. A stranger can leave out one byte of a stream and fill the
-// window behind the gap, so a window is memory that anybody may take, and each role has only what it needs.
+// ReceiveWindows sizes QUIC's flow-control windows. An attacker can withhold one byte of a stream and fill the window
+// behind the gap, so a window is memory that anybody can use up, and should be no larger than needed.
 type ReceiveWindows struct {
 	// InitialBytes is the window of a new connection.
 	InitialBytes uint64
@@ -43,7 +43,7 @@ type growthQuota struct {
 	grown map[netip.Prefix]uint64
 }
 
-// take reports whether a subnet may have more bytes. If so, it has them until ctx ends.
+// take grants a subnet more bytes of receive window until ctx ends. It reports false if that would exceed the quota.
 func (q *growthQuota) take(ctx context.Context, subnet netip.Prefix, bytes uint64) bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()

@@ -1,5 +1,5 @@
-// Package transport makes encrypted streams between proven peers, over TCP, QUIC or a datagram session, and
-// paces those that carry weights as package governor decides.
+// Package transport makes encrypted streams between authenticated peers, over TCP, QUIC or a
+// datagram session. It sends weights at the rates that package governor sets.
 //
 // It is the only package that knows of QUIC. It uses a fork of quic-go, because the
 // original lets nobody replace its congestion control (window.go).
@@ -25,26 +25,31 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/network/datagram"
 )
 
-// HandshakeTimeout is how long a stranger may take to prove who it is, and then
-// again to say what it wants.
+// HandshakeTimeout is how long a peer may take over the TLS handshake, and then again to say what the stream is for.
 const HandshakeTimeout = 10 * time.Second
 
-// Config describes Sockets.
+// Config holds the settings of a node's Sockets.
 type Config struct {
-	Key       ed25519.PrivateKey
-	Ticket    ed25519.PrivateKey // of a named invite; it may be nil
-	Addr      string             // host:port; either part may be empty
-	Server    bool               // it has many connections
-	Tracker   bool               // it grants session tickets, and answers each packet as it comes
+	Key ed25519.PrivateKey
+	// Ticket is the secret key of the node's named invite, or nil if it has none.
+	Ticket ed25519.PrivateKey
+	// Addr is the host:port to listen on. Either part may be empty.
+	Addr string
+	// Server means that the node expects thousands of connections, as a seed or a tracker does.
+	Server bool
+	// Tracker makes the Sockets grant session tickets and accept datagram sessions.
+	Tracker   bool
 	Admission Admission
-	Windows   ReceiveWindows // the zero value leaves them to QUIC
+	// Windows sizes QUIC's flow control. The zero value keeps QUIC's defaults.
+	Windows ReceiveWindows
 	// OnHTTP, if set, takes each TCP connection that does not begin with TLS.
 	OnHTTP func(net.Conn)
 }
 
 // An Admission decides, before any handshake, whether to let a connection in.
 type Admission interface {
-	// Admit takes a place for a connection from ip. Calling leave gives it back.
+	// Admit reports whether a connection from ip is within the limits, and counts it
+	// if so. The caller must call leave when it closes.
 	Admit(ip netip.Addr, needsDescriptor bool) (leave func(), ok bool)
 	// AdmitSession is Admit for a datagram session, which takes no handshake.
 	AdmitSession(ip netip.Addr) (leave func(), ok bool)
@@ -54,9 +59,10 @@ type Admission interface {
 	Paused() bool
 }
 
-// Sockets makes streams. It is a TCP and a UDP socket on one port, and a key.
+// Sockets is a node's TCP and UDP sockets, which share one port. It dials and accepts streams with the node's key.
 type Sockets struct {
-	addr       netip.AddrPort // if the address is specific, dials come from it too
+	// addr is the listening address. If it names one IP address, outgoing connections come from that too.
+	addr       netip.AddrPort
 	admission  Admission
 	tls        *tls.Config
 	quicConfig *quic.Config
@@ -72,10 +78,11 @@ type Sockets struct {
 
 	ticketKey      []byte
 	datagramClient *datagram.Client
-	// datagramServer is set by a tracker's Accept.
+	// datagramServer accepts peers' datagram sessions. It is set by Accept, and only on a tracker.
 	datagramServer atomic.Pointer[datagram.Server]
 
-	ctx    context.Context // ends at close
+	// ctx is cancelled when the Sockets are closed.
+	ctx    context.Context
 	cancel context.CancelFunc
 	loops  sync.WaitGroup
 
@@ -85,7 +92,8 @@ type Sockets struct {
 
 // Listen opens the sockets. Nobody gets in until Accept is called.
 func Listen(cfg Config) (*Sockets, error) {
-	key, addr := cfg.Key, cfg.Addr
+	key := cfg.Key
+	addr := cfg.Addr
 	want, err := net.ResolveTCPAddr("tcp", cmp.Or(addr, ":0"))
 	if err != nil {
 		return nil, fmt.Errorf("cannot listen on %q: %w", addr, err)
@@ -99,7 +107,7 @@ func Listen(cfg Config) (*Sockets, error) {
 	if err != nil {
 		return nil, err
 	}
-	// The TCP port that the system picks may be taken for UDP.
+	// The TCP port that the system picks may already be in use for UDP, so try a few.
 	for range 8 {
 		err = s.bind(key, want)
 		if err == nil || want.Port != 0 {
@@ -134,7 +142,7 @@ func (s *Sockets) Accept(serve func(*Stream)) {
 	}
 }
 
-// adopt sees to it that p does not outlive s.
+// adopt registers a stream, so that it is closed when the Sockets are.
 func (s *Sockets) adopt(p *Stream) (*Stream, error) {
 	free := p.abort
 	p.abort = sync.OnceFunc(func() {
@@ -146,7 +154,8 @@ func (s *Sockets) adopt(p *Stream) (*Stream, error) {
 	s.mu.Lock()
 	s.streams[p] = struct{}{}
 	s.mu.Unlock()
-	if s.ctx.Err() != nil || s.admission.Paused() { // close or a pause may have missed it
+	// A Close or a pause that ran just before the stream was registered would have missed it.
+	if s.ctx.Err() != nil || s.admission.Paused() {
 		p.abort()
 		return nil, net.ErrClosed
 	}
@@ -156,7 +165,7 @@ func (s *Sockets) adopt(p *Stream) (*Stream, error) {
 // Addr returns where the sockets listen.
 func (s *Sockets) Addr() netip.AddrPort { return s.addr }
 
-// Streams returns those that are open.
+// Streams returns all the open streams.
 func (s *Sockets) Streams() []*Stream {
 	s.mu.Lock()
 	defer s.mu.Unlock()

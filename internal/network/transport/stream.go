@@ -12,14 +12,14 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// A closed stream is kept until the other end closes too, within these limits:
-// dropping it at once could discard our last words.
+// A closed stream waits for the other end to close too, for at most lingerTime and
+// lingerBytes. Dropping it at once could discard the last bytes written.
 const (
 	lingerTime  = 3 * time.Second
 	lingerBytes = 1 << 20
 )
 
-// A Stream is an encrypted byte stream to a proven peer, over TCP, QUIC, a datagram session or a circuit.
+// A Stream is an encrypted byte stream to an authenticated peer, over TCP, QUIC, a datagram session or a relay.
 type Stream struct {
 	net.Conn
 	remote wire.PeerID
@@ -28,24 +28,27 @@ type Stream struct {
 	tcp    *net.TCPConn
 	relay  wire.PeerID
 	from   func() netip.AddrPort
-	finish func() error // tells the other end that no more will come
+	// finish half-closes the stream, telling the other end that no more will be sent.
+	finish func() error
 	abort  func()
 
-	reading  sync.Mutex // so that linger waits for a Read in progress
-	deadline sync.Mutex // so that no deadline undoes the one that Close sets
+	// reading is locked during each Read, so that linger waits for one in progress.
+	reading sync.Mutex
+	// deadline is locked while a deadline is set, so that none replaces the one that Close sets.
+	deadline sync.Mutex
 	closed   atomic.Bool
 }
 
 // Remote returns the peer's id.
 func (p *Stream) Remote() wire.PeerID { return p.remote }
 
-// Ticket returns that of the invite that the peer has shown.
+// Ticket returns the public key of the named invite that the peer proved in the handshake.
 func (p *Stream) Ticket() Ticket { return p.ticket }
 
 // From returns the peer's present address. QUIC lets it change.
 func (p *Stream) From() netip.AddrPort { return p.from() }
 
-// Relay returns the node that carries a Tunnel, and otherwise zero.
+// Relay returns the node that relays the stream, or zero if it is direct.
 func (p *Stream) Relay() wire.PeerID { return p.relay }
 
 // TCP returns the socket, if the stream has one of its own.
@@ -78,7 +81,7 @@ func (p *Stream) Write(b []byte) (int, error) {
 	return n, p.explain(err)
 }
 
-// explain keeps a call that Close has interrupted from looking like a timeout.
+// explain returns net.ErrClosed for a read or write that Close interrupted, which would otherwise look like a timeout.
 func (p *Stream) explain(err error) error {
 	if err != nil && p.closed.Load() {
 		return net.ErrClosed
@@ -104,7 +107,8 @@ func (p *Stream) Close() error {
 	p.deadline.Lock()
 	defer p.deadline.Unlock()
 	if !p.closed.Swap(true) {
-		_ = p.Conn.SetDeadline(time.Unix(1, 0)) // fails only if the stream is already broken
+		// A deadline in the past interrupts any read or write. Setting it fails only if the stream is already broken.
+		_ = p.Conn.SetDeadline(time.Unix(1, 0))
 		go p.linger()
 	}
 	return nil
@@ -115,12 +119,13 @@ func (p *Stream) linger() {
 	p.reading.Lock()
 	defer p.reading.Unlock()
 	if p.finish() == nil && p.Conn.SetReadDeadline(time.Now().Add(lingerTime)) == nil {
-		_, _ = io.CopyN(io.Discard, p.Conn, lingerBytes) // however it ends, we are done
+		// Discard what arrives until the other end closes. Any error ends the wait just as well.
+		_, _ = io.CopyN(io.Discard, p.Conn, lingerBytes)
 	}
 }
 
-// Tunnel makes a stream, not yet secure, that runs inside a leg to a relay.
-// Its far end counts as being at the address far.
+// Tunnel returns a stream that runs inside a connection to a relay, and still needs its own
+// TLS handshake. Its other end counts as being at the address far.
 func Tunnel(leg *Stream, far netip.Addr) *Stream {
 	from := netip.AddrPortFrom(far, 0)
 	return &Stream{

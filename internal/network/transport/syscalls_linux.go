@@ -13,9 +13,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// These are a quietSocket's system calls. The standard library has no way to make them without telling the runtime.
+// This file has a rawUDPSocket's system calls. The standard library cannot make them without notifying the Go runtime.
 
-// The flags of sendmsg.
+// These flags say what sendmsg does when the socket's send buffer is full.
 const (
 	dropIfFull = unix.MSG_DONTWAIT
 	waitIfFull = 0
@@ -52,9 +52,11 @@ type receiveBatch struct {
 	data     [maxReceiveBatch]unix.Iovec
 	names    [maxReceiveBatch]sockaddr
 	controls [maxReceiveBatch][maxControlBytes]byte
-	arrivals [maxReceiveBatch]time.Time // zero where the kernel did not say
+	// arrivals holds the time at which each packet arrived, or zero if the kernel gave none.
+	arrivals [maxReceiveBatch]time.Time
 
-	// Most packets come from the same peer as the one before, and can share its address.
+	// lastName and lastAddr cache the previous sender's address, since most
+	// packets come from the same peer as the one before.
 	lastName sockaddr
 	lastAddr *net.UDPAddr
 }
@@ -70,7 +72,8 @@ func (r *receiveBatch) read(fd int, messages []ipv4.Message) (int, error) {
 	}
 	n, _, errno := unix.RawSyscall6(unix.SYS_RECVMMSG, uintptr(fd), uintptr(unsafe.Pointer(&r.headers)), uintptr(len(messages)), unix.MSG_DONTWAIT, 0, 0)
 	if errno == unix.EAGAIN {
-		return 0, errno // so common that it is not worth wrapping
+		// EAGAIN is so common that it is returned without the cost of wrapping it.
+		return 0, errno
 	}
 	if errno != 0 {
 		return 0, errorOf("recvmmsg", errno)
@@ -122,7 +125,7 @@ func errorOf(call string, errno unix.Errno) error {
 // A sockaddr is the kernel's sockaddr_in6, or its shorter sockaddr_in.
 type sockaddr [unix.SizeofSockaddrInet6]byte
 
-// Where a sockaddr's fields begin. The family is first.
+// These are the offsets of a sockaddr's fields. The address family is at offset zero.
 const (
 	portOffset  = 2
 	ipv4Offset  = 4

@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// tcpKeepAlive keeps an idle connection's NAT mapping. Noticing a dead peer in
-	// good time is left to the protocols, which know what they are waiting for.
+	// tcpKeepAlive is how often an idle TCP connection sends a keep-alive, to hold its NAT mapping
+	// open. Dead peers are detected sooner by each protocol's own timeouts.
 	tcpKeepAlive = time.Minute
 
 	// acceptPause is the wait after a failed accept, as when file descriptors run out.
@@ -23,7 +23,8 @@ func (s *Sockets) listenTCP(addr *net.TCPAddr) error {
 	if err != nil {
 		return err
 	}
-	s.tcp, s.addr = l, addrPortOf(l.Addr())
+	s.tcp = l
+	s.addr = addrPortOf(l.Addr())
 	return nil
 }
 
@@ -39,7 +40,8 @@ func (s *Sockets) acceptTCP(serve func(*Stream)) {
 		}
 		leave, ok := s.admission.Admit(addrPortOf(c.RemoteAddr()).Addr(), true)
 		if !ok {
-			_ = c.Close() // the dialler turns to QUIC, in case only descriptors were short
+			// A refused peer then tries QUIC, which gets in if only file descriptors were short.
+			_ = c.Close()
 			continue
 		}
 		go func() {
@@ -59,7 +61,8 @@ func (s *Sockets) acceptTCP(serve func(*Stream)) {
 
 // DialTCP connects to the peer id at addr.
 func (s *Sockets) DialTCP(ctx context.Context, id wire.PeerID, addr netip.AddrPort) (*Stream, error) {
-	d := net.Dialer{KeepAlive: -1} // tcpStream sets it
+	// Keep-alives are turned off here because tcpStream configures them.
+	d := net.Dialer{KeepAlive: -1}
 	if ip := s.addr.Addr(); !ip.IsUnspecified() {
 		d.LocalAddr = &net.TCPAddr{IP: ip.AsSlice()}
 	}
@@ -70,14 +73,16 @@ func (s *Sockets) DialTCP(ctx context.Context, id wire.PeerID, addr netip.AddrPo
 	return s.Secure(ctx, s.tcpStream(c.(*net.TCPConn), func() {}), &id)
 }
 
-// tcpStream makes a stream that is not yet secure. It calls closed when the socket is.
+// tcpStream wraps a TCP connection as a Stream that has yet to do its TLS
+// handshake. It calls closed when the socket is closed.
 func (s *Sockets) tcpStream(c *net.TCPConn, closed func()) *Stream {
-	_ = c.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: tcpKeepAlive}) // we can do without
+	// The connection works without keep-alives, so an error is ignored.
+	_ = c.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: tcpKeepAlive})
 	limitUnsent(c)
 	tolerateLoss(c)
 	from := addrPortOf(c.RemoteAddr())
 	return &Stream{
-		Conn:   meteredConn{quietTCP(c), &s.meter, from.Addr()},
+		Conn:   meteredConn{rawTCP(c), &s.meter, from.Addr()},
 		tcp:    c,
 		from:   func() netip.AddrPort { return from },
 		finish: c.CloseWrite,

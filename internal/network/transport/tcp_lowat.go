@@ -8,8 +8,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// maxUnsentBytes is 50 ms of a home uplink, and still enough to keep a fast link
-// full between two writes.
+// maxUnsentBytes is how much unsent data the kernel may queue on a TCP connection. It is 50 ms of
+// a home uplink, and still keeps a fast link full between two writes.
 const maxUnsentBytes = 128 << 10
 
 // limitUnsent stops the kernel from queueing seconds of weights ahead of a small,

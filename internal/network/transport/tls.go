@@ -24,20 +24,22 @@ func newTLSConfig(key, ticket ed25519.PrivateKey) (*tls.Config, error) {
 		return nil, err
 	}
 	return &tls.Config{
-		MinVersion:             tls.VersionTLS13,
-		Certificates:           []tls.Certificate{{Certificate: [][]byte{cert}, PrivateKey: key}},
-		NextProtos:             []string{"kestrel"}, // QUIC insists on a name
-		ClientAuth:             tls.RequireAnyClientCert,
-		InsecureSkipVerify:     true, // of chains and names; the key is checked
+		MinVersion:   tls.VersionTLS13,
+		Certificates: []tls.Certificate{{Certificate: [][]byte{cert}, PrivateKey: key}},
+		// QUIC requires an ALPN protocol name.
+		NextProtos: []string{"kestrel"},
+		ClientAuth: tls.RequireAnyClientCert,
+		// Only the checks of certificate chains and names are skipped. The peer's key is checked in expecting.
+		InsecureSkipVerify:     true,
 		SessionTicketsDisabled: true,
 		// Weights are public, so a post-quantum exchange would guard little, and it is not cheap.
 		CurvePreferences: []tls.CurveID{tls.X25519},
-		// A frame is no use until it is whole, so small records would only add system calls.
+		// A message is of no use until all of it has arrived, so small TLS records would only add system calls.
 		DynamicRecordSizingDisabled: true,
 	}, nil
 }
 
-// expecting returns the settings for a dial to id.
+// expecting returns TLS settings that fail the handshake unless the peer has the given id.
 func (s *Sockets) expecting(id wire.PeerID) *tls.Config {
 	config := s.tls.Clone()
 	config.VerifyConnection = func(state tls.ConnectionState) error {
@@ -68,7 +70,9 @@ func (s *Sockets) Secure(ctx context.Context, p *Stream, want *wire.PeerID) (*St
 		p.abort()
 		return nil, err
 	}
-	p.Conn, p.remote, p.ticket = c, remote.id, remote.ticket
+	p.Conn = c
+	p.remote = remote.id
+	p.ticket = remote.ticket
 	return s.adopt(p)
 }
 

@@ -15,7 +15,7 @@ type udpSocket interface {
 	ReadBatch(messages []ipv4.Message, flags int) (int, error)
 	// WriteMsgUDPAddrPort sends a datagram that is not QUIC's. It may drop it if the socket's buffer is full.
 	WriteMsgUDPAddrPort(b, oob []byte, to netip.AddrPort) (n, oobn int, err error)
-	// pause lets packets gather unread. Only the reader calls it.
+	// pause sleeps while packets accumulate in the socket. Only the reader calls it.
 	pause(time.Duration)
 	// heldFor returns how long ago the packet at an index of the last read arrived, or zero if the system does not say.
 	heldFor(index int) time.Duration

@@ -18,47 +18,55 @@ import (
 const (
 	maxPause = governor.Beat
 
-	// A packet that seems to have waited for longer than maxHold may only show that the clock has been set.
+	// maxHold is the longest believable wait of a packet in the socket. A longer
+	// one may only mean that the clock was changed.
 	maxHold = 50 * time.Millisecond
 )
 
-// A quietSocket is a udpSocket that wakes the process only when its reader is waiting for a packet.
+// A rawUDPSocket is a udpSocket that wakes the process only when its reader is waiting for a packet.
 //
 // Go's runtime polls each of its sockets for reading and writing at all times. So a thread wakes for every packet that
 // arrives, even while the reader pauses, and for every packet that leaves the network card. It also wakes its monitor thread for each
 // system call, in case that blocks. Those wake-ups cost several times what the packets do.
 //
-// So the runtime never sees this socket. It polls a doorbell instead, which is an epoll instance that holds only the
-// socket, and that can be switched off. Calls that cannot block are made without telling the runtime.
-type quietSocket struct {
-	file   *os.File // in blocking mode, which keeps it from the runtime's poller
+// So the runtime never sees this socket. It polls an epoll instance instead, which holds only the socket
+// and can be switched off. Calls that cannot block are made as raw system calls.
+type rawUDPSocket struct {
+	// file is the socket. It is in blocking mode, which keeps it out of the Go runtime's poller.
+	file   *os.File
 	socket syscall.RawConn
 	local  net.Addr
-	ipv6   bool // it may still take IPv4 addresses, in their IPv6 form
+	// ipv6 means that the socket is an IPv6 one, which takes IPv4 addresses in their IPv4-mapped form.
+	ipv6 bool
 
-	doorbell *os.File
-	rings    syscall.RawConn // of the doorbell
+	epoll *os.File
+	// epollConn gives access to the descriptor of the epoll instance.
+	epollConn syscall.RawConn
 
-	// Only the reader uses these.
-	armed    bool // the doorbell rings for a packet
+	// Only the socket's reader uses the two fields below.
+
+	// armed means that the epoll instance will wake the reader when a packet arrives.
+	armed    bool
 	received receiveBatch
 }
 
-// newUDPSocket takes over c.
+// newUDPSocket returns a udpSocket for c's socket. The caller must not use c afterwards.
 func newUDPSocket(c *net.UDPConn) (udpSocket, error) {
 	defer c.Close()
 	file, err := detach(c)
 	if err != nil {
 		return nil, err
 	}
-	doorbell, err := newDoorbell(file)
+	epoll, err := newEpoll(file)
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	s := &quietSocket{file: file, local: c.LocalAddr(), ipv6: isIPv6Socket(file), doorbell: doorbell}
-	s.socket, _ = file.SyscallConn() // it fails only for a nil file
-	s.rings, _ = doorbell.SyscallConn()
-	_ = s.setOption(unix.SO_TIMESTAMPNS, 1) // without it, pauses look like queues
+	s := &rawUDPSocket{file: file, local: c.LocalAddr(), ipv6: isIPv6Socket(file), epoll: epoll}
+	// SyscallConn fails only for a nil file.
+	s.socket, _ = file.SyscallConn()
+	s.epollConn, _ = epoll.SyscallConn()
+	// Ask for arrival timestamps. Without them the governor would take the reader's pauses for queueing delay.
+	_ = s.setOption(unix.SO_TIMESTAMPNS, 1)
 	return s, nil
 }
 
@@ -82,8 +90,8 @@ func detach(c *net.UDPConn) (*os.File, error) {
 	return os.NewFile(uintptr(copied), "udp"), nil
 }
 
-// newDoorbell returns an epoll instance that holds a socket, and waits for no event yet.
-func newDoorbell(socket *os.File) (*os.File, error) {
+// newEpoll returns an epoll instance that holds a socket, and waits for no event yet.
+func newEpoll(socket *os.File) (*os.File, error) {
 	fd, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	if err != nil {
 		return nil, os.NewSyscallError("epoll_create1", err)
@@ -100,7 +108,7 @@ func isIPv6Socket(socket *os.File) bool {
 	return family == unix.AF_INET6
 }
 
-// control calls f with a descriptor that stays open meanwhile.
+// control calls f with a file descriptor that is kept open until f returns.
 func control(raw syscall.RawConn, f func(fd int) error) (err error) {
 	if raw.Control(func(fd uintptr) { err = f(int(fd)) }) != nil {
 		return net.ErrClosed
@@ -108,8 +116,8 @@ func control(raw syscall.RawConn, f func(fd int) error) (err error) {
 	return err
 }
 
-// arm switches the doorbell on or off.
-func (s *quietSocket) arm(on bool) error {
+// arm sets whether an arriving packet wakes the reader.
+func (s *rawUDPSocket) arm(on bool) error {
 	if s.armed == on {
 		return nil
 	}
@@ -118,20 +126,21 @@ func (s *quietSocket) arm(on bool) error {
 	if on {
 		event.Events = unix.EPOLLIN
 	}
-	return control(s.rings, func(doorbell int) error {
+	return control(s.epollConn, func(epoll int) error {
 		return control(s.socket, func(socket int) error {
-			_, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_CTL, uintptr(doorbell), unix.EPOLL_CTL_MOD, uintptr(socket), uintptr(unsafe.Pointer(&event)), 0, 0)
+			_, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_CTL, uintptr(epoll), unix.EPOLL_CTL_MOD, uintptr(socket), uintptr(unsafe.Pointer(&event)), 0, 0)
 			return errorOf("epoll_ctl", errno)
 		})
 	})
 }
 
-func (s *quietSocket) pause(d time.Duration) {
-	_ = s.arm(false) // it fails only if the socket is closed, which the next read reports
+func (s *rawUDPSocket) pause(d time.Duration) {
+	// Disarming fails only if the socket is closed, which the next read reports.
+	_ = s.arm(false)
 	time.Sleep(d)
 }
 
-func (s *quietSocket) heldFor(index int) time.Duration {
+func (s *rawUDPSocket) heldFor(index int) time.Duration {
 	held := time.Since(s.received.arrivals[index])
 	if held < 0 || held > maxHold {
 		return 0
@@ -139,8 +148,8 @@ func (s *quietSocket) heldFor(index int) time.Duration {
 	return held
 }
 
-func (s *quietSocket) ReadBatch(messages []ipv4.Message, _ int) (n int, err error) {
-	waitErr := s.rings.Read(func(uintptr) (done bool) {
+func (s *rawUDPSocket) ReadBatch(messages []ipv4.Message, _ int) (n int, err error) {
+	waitErr := s.epollConn.Read(func(uintptr) (done bool) {
 		n, err = s.readOrArm(messages)
 		return !errors.Is(err, unix.EAGAIN)
 	})
@@ -154,8 +163,9 @@ func (s *quietSocket) ReadBatch(messages []ipv4.Message, _ int) (n int, err erro
 	}
 }
 
-// readOrArm does not wait. If it fails with EAGAIN, the doorbell will ring for the next packet.
-func (s *quietSocket) readOrArm(messages []ipv4.Message) (n int, err error) {
+// readOrArm reads packets without waiting. If there are none it fails with
+// EAGAIN, and the next packet will wake the reader.
+func (s *rawUDPSocket) readOrArm(messages []ipv4.Message) (n int, err error) {
 	for {
 		err = control(s.socket, func(fd int) (err error) {
 			n, err = s.received.read(fd, messages)
@@ -164,14 +174,14 @@ func (s *quietSocket) readOrArm(messages []ipv4.Message) (n int, err error) {
 		if s.armed || !errors.Is(err, unix.EAGAIN) {
 			return n, err
 		}
-		// A packet that comes just before this may not ring, so the socket is then read once more.
+		// A packet that arrives just before arming may not wake the reader, so the socket is then read once more.
 		if err := s.arm(true); err != nil {
 			return 0, err
 		}
 	}
 }
 
-func (s *quietSocket) ReadMsgUDP(b, oob []byte) (n, oobn, flags int, from *net.UDPAddr, err error) {
+func (s *rawUDPSocket) ReadMsgUDP(b, oob []byte) (n, oobn, flags int, from *net.UDPAddr, err error) {
 	one := []ipv4.Message{{Buffers: [][]byte{b}, OOB: oob}}
 	if _, err := s.ReadBatch(one, 0); err != nil {
 		return 0, 0, 0, nil, err
@@ -179,13 +189,13 @@ func (s *quietSocket) ReadMsgUDP(b, oob []byte) (n, oobn, flags int, from *net.U
 	return one[0].N, one[0].NN, one[0].Flags, one[0].Addr.(*net.UDPAddr), nil
 }
 
-func (s *quietSocket) ReadFrom(b []byte) (int, net.Addr, error) {
+func (s *rawUDPSocket) ReadFrom(b []byte) (int, net.Addr, error) {
 	n, _, _, from, err := s.ReadMsgUDP(b, nil)
 	return n, from, err
 }
 
-// WriteMsgUDP waits if the socket's buffer is full.
-func (s *quietSocket) WriteMsgUDP(b, oob []byte, to *net.UDPAddr) (n, oobn int, err error) {
+// WriteMsgUDP sends a packet, and waits if the socket's buffer is full.
+func (s *rawUDPSocket) WriteMsgUDP(b, oob []byte, to *net.UDPAddr) (n, oobn int, err error) {
 	n, oobn, err = s.send(b, oob, to.AddrPort(), dropIfFull)
 	if errors.Is(err, unix.EAGAIN) {
 		return s.send(b, oob, to.AddrPort(), waitIfFull)
@@ -193,16 +203,16 @@ func (s *quietSocket) WriteMsgUDP(b, oob []byte, to *net.UDPAddr) (n, oobn int, 
 	return n, oobn, err
 }
 
-func (s *quietSocket) WriteMsgUDPAddrPort(b, oob []byte, to netip.AddrPort) (n, oobn int, err error) {
+func (s *rawUDPSocket) WriteMsgUDPAddrPort(b, oob []byte, to netip.AddrPort) (n, oobn int, err error) {
 	return s.send(b, oob, to, dropIfFull)
 }
 
-func (s *quietSocket) WriteTo(b []byte, to net.Addr) (int, error) {
+func (s *rawUDPSocket) WriteTo(b []byte, to net.Addr) (int, error) {
 	n, _, err := s.WriteMsgUDP(b, nil, to.(*net.UDPAddr))
 	return n, err
 }
 
-func (s *quietSocket) send(b, oob []byte, to netip.AddrPort, flags int) (n, oobn int, err error) {
+func (s *rawUDPSocket) send(b, oob []byte, to netip.AddrPort, flags int) (n, oobn int, err error) {
 	name, err := newSockaddr(to, s.ipv6)
 	if err != nil {
 		return 0, 0, err
@@ -214,19 +224,19 @@ func (s *quietSocket) send(b, oob []byte, to netip.AddrPort, flags int) (n, oobn
 	return len(b), len(oob), nil
 }
 
-func (s *quietSocket) SetReadBuffer(bytes int) error  { return s.setOption(unix.SO_RCVBUF, bytes) }
-func (s *quietSocket) SetWriteBuffer(bytes int) error { return s.setOption(unix.SO_SNDBUF, bytes) }
+func (s *rawUDPSocket) SetReadBuffer(bytes int) error  { return s.setOption(unix.SO_RCVBUF, bytes) }
+func (s *rawUDPSocket) SetWriteBuffer(bytes int) error { return s.setOption(unix.SO_SNDBUF, bytes) }
 
-func (s *quietSocket) setOption(option, value int) error {
+func (s *rawUDPSocket) setOption(option, value int) error {
 	return control(s.socket, func(fd int) error { return unix.SetsockoptInt(fd, unix.SOL_SOCKET, option, value) })
 }
 
-func (s *quietSocket) SetDeadline(t time.Time) error     { return s.SetReadDeadline(t) }
-func (s *quietSocket) SetReadDeadline(t time.Time) error { return s.doorbell.SetReadDeadline(t) }
+func (s *rawUDPSocket) SetDeadline(t time.Time) error     { return s.SetReadDeadline(t) }
+func (s *rawUDPSocket) SetReadDeadline(t time.Time) error { return s.epoll.SetReadDeadline(t) }
 
 // SetWriteDeadline does nothing, since a write waits only for the machine's own network card.
-func (*quietSocket) SetWriteDeadline(time.Time) error { return nil }
+func (*rawUDPSocket) SetWriteDeadline(time.Time) error { return nil }
 
-func (s *quietSocket) SyscallConn() (syscall.RawConn, error) { return s.socket, nil }
-func (s *quietSocket) LocalAddr() net.Addr                   { return s.local }
-func (s *quietSocket) Close() error                          { return errors.Join(s.doorbell.Close(), s.file.Close()) }
+func (s *rawUDPSocket) SyscallConn() (syscall.RawConn, error) { return s.socket, nil }
+func (s *rawUDPSocket) LocalAddr() net.Addr                   { return s.local }
+func (s *rawUDPSocket) Close() error                          { return errors.Join(s.epoll.Close(), s.file.Close()) }

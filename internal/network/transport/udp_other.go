@@ -9,7 +9,8 @@ import (
 	"golang.org/x/net/ipv4"
 )
 
-// maxPause is short, because probes cannot be told how long they have waited here, so a pause looks like a queue.
+// maxPause is the longest pause between reads. It is short because this system gives no
+// arrival times, so the governor takes a pause for queueing delay.
 const maxPause = 2 * time.Millisecond
 
 // A plainSocket is a udpSocket that Go's runtime polls.
@@ -18,7 +19,7 @@ type plainSocket struct {
 	batches *ipv4.PacketConn
 }
 
-// newUDPSocket takes over c.
+// newUDPSocket returns a udpSocket for c's socket. The caller must not use c afterwards.
 func newUDPSocket(c *net.UDPConn) (udpSocket, error) {
 	return plainSocket{UDPConn: c, batches: ipv4.NewPacketConn(c)}, nil
 }

@@ -12,40 +12,48 @@ import (
 
 const (
 	minWindowBytes = 32 << 10
-	// ackSlack allows for acknowledgements that are delayed, or lost.
+	// ackSlack is added to the round trip when the congestion window is sized,
+	// to allow for delayed or lost acknowledgements.
 	ackSlack = 50 * time.Millisecond
 
-	// QUIC sends lost packets again without asking the governor. So packets are held to ceilingRatio times the governor's
-	// rate, after a burst of ceilingCredit of that, or of minWindowBytes. What the governor has paced never reaches the ceiling.
+	// QUIC retransmits lost packets without asking the governor, so all its packets are capped at
+	// ceilingRatio times the governor's rate. The cap allows a burst of ceilingCredit at that rate,
+	// or minWindowBytes. Normal sending never reaches it.
 	ceilingRatio  = 1.5
 	ceilingCredit = 30 * time.Millisecond
-	// minCeilingBytesPerS leaves room for control messages.
+	// minCeilingBytesPerS is the lowest cap on a connection's packet rate, which leaves room for control messages.
 	minCeilingBytesPerS = 48e3
 
-	// One packet's round trip is timed in each timeEvery.
+	// timeEvery is how often a packet is chosen to have its round trip measured.
 	timeEvery = 10 * time.Millisecond
-	// maxTimedPackets is reached only if acknowledgements stop.
+	// maxTimedPackets bounds the list of packets being timed, which fills up only if acknowledgements stop.
 	maxTimedPackets = 256
 )
 
-// A governedWindow takes the place of QUIC's congestion control on a connection that the
-// governor paces. It leaves loss and delay for the governor to judge. Its window is twice
-// what the governor's rate needs, so it binds only when acknowledgements stop coming.
+// A governedWindow replaces QUIC's congestion control on a connection whose rate the governor sets. It
+// ignores loss and delay, which the governor handles. Its window is twice what the governor's rate
+// needs, so it limits sending only when acknowledgements stop.
 //
 // It must never run without the governor, which alone keeps it from flooding a link.
 type governedWindow struct {
-	bytesPerS      atomic.Int64
-	sent, lost     atomic.Uint32 // packets whose fate is known
-	ackedBytes     atomic.Int64  // since takeAcks
-	leastRoundTrip atomic.Int64  // since takeAcks, or zero
+	bytesPerS atomic.Int64
+	// sent counts the packets known to be acknowledged or lost, and lost counts the lost ones.
+	sent, lost atomic.Uint32
+	// ackedBytes counts the bytes acknowledged since takeAcks was last called.
+	ackedBytes atomic.Int64
+	// minRoundTrip is the shortest round trip measured since takeAcks was last called, or zero.
+	minRoundTrip atomic.Int64
 
-	// Only the connection's own goroutine uses these.
-	rtt      congestion.RTTStatsProvider
-	nextSend monotime.Time // by the ceiling
-	timed    []timedPacket // in flight, in order
+	// Only the QUIC connection's own goroutine uses the fields below.
+	rtt congestion.RTTStatsProvider
+	// nextSend is when the cap on the packet rate next allows a packet.
+	nextSend monotime.Time
+	// timed lists the packets in flight whose round trips are being measured, in order.
+	timed []timedPacket
 }
 
-// A timedPacket is timed here because QUIC's own round trips leave out whatever delay the peer claims to have added.
+// A timedPacket is a packet whose round trip is being measured. QUIC's own measurement is not
+// used, because it subtracts whatever delay the peer claims to have added.
 type timedPacket struct {
 	number congestion.PacketNumber
 	sentAt monotime.Time
@@ -57,10 +65,10 @@ func (w *governedWindow) packets() governor.Packets {
 
 // takeAcks implements ackSource.
 func (w *governedWindow) takeAcks() (bytes int, roundTrip time.Duration) {
-	return int(w.ackedBytes.Swap(0)), time.Duration(w.leastRoundTrip.Swap(0))
+	return int(w.ackedBytes.Swap(0)), time.Duration(w.minRoundTrip.Swap(0))
 }
 
-// The rest implements congestion.CongestionControl.
+// The methods below implement congestion.CongestionControl.
 
 func (w *governedWindow) SetRTTStatsProvider(rtt congestion.RTTStatsProvider) { w.rtt = rtt }
 
@@ -96,7 +104,8 @@ func (w *governedWindow) OnPacketSent(
 }
 
 func (w *governedWindow) OnCongestionEvent(_ congestion.PacketNumber, lostBytes, _ congestion.ByteCount) {
-	if lostBytes > 0 { // or else a router has marked a packet, and has let it through
+	// An event with no lost bytes is an ECN mark, and the packet got through.
+	if lostBytes > 0 {
 		w.sent.Add(1)
 		w.lost.Add(1)
 	}
@@ -105,11 +114,12 @@ func (w *governedWindow) OnCongestionEvent(_ congestion.PacketNumber, lostBytes,
 func (w *governedWindow) OnPacketAcked(number congestion.PacketNumber, bytes, _ congestion.ByteCount, now monotime.Time) {
 	w.sent.Add(1)
 	w.ackedBytes.Add(max(0, int64(bytes)-packetOverhead))
-	// A later packet stands in for a timed one that is lost. That can only make the round trip seem longer.
+	// If a timed packet was lost, a later packet's acknowledgement is used
+	// instead. That can only overstate the round trip.
 	for len(w.timed) > 0 && w.timed[0].number <= number {
 		roundTrip := int64(now.Sub(w.timed[0].sentAt))
-		if least := w.leastRoundTrip.Load(); least == 0 || roundTrip < least {
-			w.leastRoundTrip.Store(roundTrip)
+		if shortest := w.minRoundTrip.Load(); shortest == 0 || roundTrip < shortest {
+			w.minRoundTrip.Store(roundTrip)
 		}
 		w.timed = w.timed[1:]
 	}

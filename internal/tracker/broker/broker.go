@@ -18,13 +18,14 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// These limit what one peer may send. A chat that opens all its neighbours at once stays within them.
+// These limit the rate of one peer's messages to the broker. A chat that
+// dials all its neighbours at once stays within them.
 const (
 	messagesPerS  = 50
 	messagesBurst = 400
 )
 
-// Host is the tracker's presence on the network. A *network.Switchboard is one.
+// Host is what the broker needs of the tracker's network host. A *network.Switchboard is one.
 type Host interface {
 	ID() wire.PeerID
 	CanDial(ctx context.Context, id wire.PeerID, addr netip.AddrPort) bool
@@ -32,14 +33,14 @@ type Host interface {
 	TakeReply(*wire.Reply)
 }
 
-// A Source is a peer's session, as far as where it comes from. A network.Conn is one.
+// A Source says which peer a session belongs to, and where its packets come from. A network.Conn is one.
 type Source interface {
 	Remote() wire.PeerID
 	Observed() netip.AddrPort
 	OverUDP() bool
 }
 
-// A Broker is safe for concurrent use.
+// A Broker tests whether peers can be dialled, and forwards calls between them. It is safe for concurrent use.
 type Broker struct {
 	host      Host
 	dialBacks chan struct{}
@@ -58,17 +59,18 @@ type Member struct {
 	send    func(wire.Message)
 
 	allowance *rate.Limiter
-	heardNs   atomic.Int64 // since joined
-	joined    time.Time
+	// heardNs is when the member last sent anything, in nanoseconds after it joined.
+	heardNs atomic.Int64
+	joined  time.Time
 
-	// The broker's lock guards the rest.
+	// The broker's lock guards the fields below.
 	registered wire.Register
 	stopTest   context.CancelFunc
 	// slot is the member's place in the broker's list of those that can be dialled, or -1.
 	slot int
 }
 
-// New returns a Broker, which also puts through the host's own calls.
+// New returns a Broker, and has the host send its own calls to peers through it.
 func New(host Host) *Broker {
 	b := &Broker{host: host, dialBacks: make(chan struct{}, maxDialBacks), members: make(map[wire.PeerID]*Member)}
 	host.SetRoute(func(to wire.PeerID) func(wire.Message) {
@@ -104,7 +106,7 @@ func (b *Broker) Join(source Source, send func(wire.Message)) *Member {
 	return m
 }
 
-// Leave ends the membership.
+// Leave removes the member from the broker, and cancels any dial-back to it.
 func (m *Member) Leave() {
 	b := m.broker
 	b.mu.Lock()
@@ -116,14 +118,14 @@ func (m *Member) Leave() {
 	}
 }
 
-// NoteAlive says that the member has spoken, about anything. A call to one that is silent is declined at once.
+// NoteAlive records that the member has sent a message of any kind. Calls to a silent member are declined at once.
 func (m *Member) NoteAlive(now time.Time) { m.heardNs.Store(int64(now.Sub(m.joined))) }
 
 func (m *Member) inTouch() bool {
 	return time.Since(m.joined)-time.Duration(m.heardNs.Load()) < wire.Silence
 }
 
-// Hear takes a message for which Takes is true. It does not block.
+// Hear handles a member's message, which must be one for which Takes is true. It does not block.
 func (m *Member) Hear(message wire.Message) {
 	if _, isPing := message.(*wire.KeepAlive); !m.allowance.Allow() && !isPing {
 		return
@@ -140,7 +142,7 @@ func (m *Member) Hear(message wire.Message) {
 	}
 }
 
-// find returns nil unless the peer is a member, and in touch.
+// find returns the member with the given id, or nil if there is none or it has gone silent.
 func (b *Broker) find(id wire.PeerID) *Member {
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -150,7 +152,7 @@ func (b *Broker) find(id wire.PeerID) *Member {
 	return nil
 }
 
-// setDialable is called with the lock held.
+// setDialable adds m to the list of members that can be dialled, or removes it. The lock must be held.
 func (b *Broker) setDialable(m *Member, dialable bool) {
 	switch {
 	case dialable && m.slot < 0 && b.members[m.id] == m:
@@ -166,7 +168,7 @@ func (b *Broker) setDialable(m *Member, dialable bool) {
 	}
 }
 
-// dialAddr is where m hopes to be dialled. The lock must be held.
+// dialAddr returns the address at which m expects to accept dials. The lock must be held.
 func (m *Member) dialAddr() netip.AddrPort {
 	return netip.AddrPortFrom(m.from.Addr(), m.registered.Port)
 }
@@ -196,7 +198,8 @@ func (b *Broker) passReply(from *Member, r *wire.Reply) {
 	}
 }
 
-// mirrors draws a few members that can be dialled over UDP. The lock must be held.
+// observers picks a few random members that can be dialled over UDP, and so can
+// tell a peer its public address. The lock must be held.
 func (b *Broker) observers() []wire.Peer {
 	const maxLooks = 32
 	var peers []wire.Peer

@@ -9,19 +9,20 @@ import (
 )
 
 const (
-	// dialBackWait is how long a dial-back may take before the peer is told that it
-	// failed. The dial goes on, and if it works after all the peer is told that too.
+	// dialBackWait is how long a dial-back may take before the peer is told that it failed. The
+	// dial goes on, and if it works after all the peer is told that too.
 	dialBackWait = 1500 * time.Millisecond
 
-	// maxDialBacks bounds the descriptors spent on dial-backs. Further ones wait.
+	// maxDialBacks is how many dial-backs may run at once, each using a file descriptor. Further ones wait.
 	maxDialBacks = 4000
 
-	// ManyMembers is how many a Broker has before it spares itself the dial-backs that it can do without.
+	// ManyMembers is the number of members above which a Broker does not dial back a
+	// peer whose address was tested in an earlier session.
 	ManyMembers = 2000
 )
 
-// register starts a test of whether m can be dialled, in place of any earlier one. A test costs far more than
-// the rest of letting a peer in. So a large tracker leaves one that has not moved to its next recheck.
+// register starts a dial-back to test whether m can be dialled, cancelling any earlier one. A dial-back costs far more
+// than admitting a peer, so a large tracker skips it if the peer's address has not changed.
 func (b *Broker) register(m *Member, r *wire.Register) {
 	m.send(&wire.Observed{Addr: m.from})
 	b.mu.Lock()
@@ -38,7 +39,8 @@ func (b *Broker) register(m *Member, r *wire.Register) {
 		b.dialBack(ctx, m, addr)
 		b.mu.Lock()
 		defer b.mu.Unlock()
-		if ctx.Err() == nil { // no newer test has begun, and m need not keep this one's context for the next ten minutes
+		// No newer dial-back has begun, so release this one's context now and not at the next recheck.
+		if ctx.Err() == nil {
 			stop()
 			m.stopTest = func() {}
 		}
@@ -69,7 +71,8 @@ func (b *Broker) sendReachability(ctx context.Context, m *Member, addr netip.Add
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if ctx.Err() != nil {
-		return // a newer test has begun, or m has left
+		// The result is out of date, because a newer dial-back has begun or m has left.
+		return
 	}
 	b.setDialable(m, dialable)
 	v := &wire.Reachability{Dialable: dialable, Addr: addr}

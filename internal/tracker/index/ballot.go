@@ -8,29 +8,35 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// Each network has one vote on what is popular, which its chatters share equally. A
-// chatter's ballot outlives its session, so it gains nothing by dialling again.
+// Each network has one vote on which slices are popular, and its chatters share that vote equally. A
+// chatter's ballot outlives its session, so reconnecting gains it nothing.
 const (
-	maxBallots = 8   // in one network, for one model
-	wholeVote  = 840 // which every number up to maxBallots divides
+	// maxBallots is how many chatters in one network may vote on one model.
+	maxBallots = 8
+	// wholeVote is the weight of one network's vote. Every number up to maxBallots divides it exactly.
+	wholeVote = 840
 
-	ballotLifetime = 6 * time.Hour // after its last change
-	// maxVotingNetworks bounds the memory that chatters leave behind. Beyond it, their ballots expire early.
+	// ballotLifetime is how long a chatter's ballot is kept after it last changed.
+	ballotLifetime = 6 * time.Hour
+	// maxVotingNetworks bounds the memory that ballots take. With more networks than
+	// this, the ballots of chatters that have left expire early.
 	maxVotingNetworks = 1 << 14
 )
 
-// ballot is the slices of one model that a chatter has used.
+// A ballot records which slices of one model a chatter has used.
 type ballot struct {
-	voter   wire.PeerID
-	used    bitset
-	reached bitset // the layers of those
+	voter wire.PeerID
+	used  bitset
+	// reached is the set of layers in which the chatter has used a slice.
+	reached bitset
 	changed time.Time
 }
 
 // votes sums the ballots that name a slice, or a layer.
 type votes struct {
 	ballots int32
-	weight  int32 // in which a network has wholeVote
+	// weight is the ballots' total weight, in which each network counts as wholeVote.
+	weight int32
 }
 
 func (v *votes) add(change votes) {
@@ -48,7 +54,8 @@ func (x *Index) vote(p *Peer, m *Model, used []uint32, now time.Time) {
 	for s := range m.each(used) {
 		if b.used.add(s.index, len(m.Slices)) {
 			s.asked.add(one)
-			b.changed, m.usedAt = now, now
+			b.changed = now
+			m.usedAt = now
 		}
 		if b.reached.add(uint32(s.layer), len(m.reached)) {
 			m.reached[s.layer].add(one)
@@ -56,7 +63,8 @@ func (x *Index) vote(p *Peer, m *Model, used []uint32, now time.Time) {
 	}
 }
 
-// ballotOf returns p's ballot, or nil if live chatters have all of its network's.
+// ballotOf returns p's ballot, creating it if need be. It returns nil if connected
+// chatters already hold all of the ballots of p's network.
 func (x *Index) ballotOf(p *Peer, m *Model) *ballot {
 	box := m.ballots[p.Network]
 	if i := slices.IndexFunc(box, func(b *ballot) bool { return b.voter == p.ID }); i >= 0 {
@@ -76,7 +84,7 @@ func (x *Index) ballotOf(p *Peer, m *Model) *ballot {
 	return fresh
 }
 
-// setBallots replaces a network's ballots, and shares its vote among them afresh.
+// setBallots replaces a network's ballots, and divides the network's one vote equally among the new ones.
 func (m *Model) setBallots(network netip.Prefix, box []*ballot) {
 	old := m.ballots[network]
 	for _, b := range old {

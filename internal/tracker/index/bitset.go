@@ -6,8 +6,8 @@ import (
 	"slices"
 )
 
-// bitset is a set of small numbers. Most peers hold a sliver of a model, so it
-// is a sorted list until bits would be smaller. The zero value is empty.
+// A bitset is a set of slice or layer indexes. Most peers hold few of a model's slices, so it is kept
+// as a sorted list until a bitmap would be smaller. The zero value is empty.
 type bitset struct {
 	few   []uint32
 	words []uint64
@@ -42,8 +42,8 @@ func (b *bitset) add(i uint32, size int) bool {
 	return !found
 }
 
-// withRoom returns list, or a copy with room for an eighth more. Such lists are a quarter
-// of a large tracker's memory, and append would leave a third of that unused.
+// withRoom returns list, or if that is full, a copy with an eighth more capacity. These lists are a quarter of a
+// large tracker's memory, and append's faster growth would leave a third of that unused.
 func withRoom(list []uint32) []uint32 {
 	if len(list) < cap(list) {
 		return list

@@ -12,17 +12,21 @@ import (
 // that got as far as the slice's layer: in the first minute of a launch, nobody
 // has reached the last layer, and that says nothing against its slices.
 const (
-	hotShare   = 0.25 // of chatters, for a slice to be listed as in demand
+	// hotShare is the fraction of chatters that must use a slice for it to be listed as in demand.
+	hotShare   = 0.25
 	hotRefresh = 100 * time.Millisecond
-	// hotRefreshPerSlice keeps the time that refreshing takes under a hundredth, for the largest models.
+	// hotRefreshPerSlice lengthens the interval between updates of a large model's list of
+	// popular slices, so that they take under 1% of the time.
 	hotRefreshPerSlice = 5 * time.Microsecond
-	inUseTime          = 10 * time.Second // after a chat last needed a slice that was new to it
+	// inUseTime is how long a model counts as in use after a chat last used a new slice of it.
+	inUseTime = 10 * time.Second
 )
 
-// Demand returns how often chats use s. Of is the number of ballots that reached
-// its layer, and Asked is the part of that which its share of the vote comes to.
+// Demand returns how often chats use s. In the result, Of is the number of chatters that reached its layer,
+// and Asked is how many of them used it, weighted so that each network has one vote.
 func (s *Slice) Demand() wire.Demand {
-	d, layer := wire.Demand{Index: s.index}, s.model.reached[s.layer]
+	d := wire.Demand{Index: s.index}
+	layer := s.model.reached[s.layer]
 	if layer.weight > 0 {
 		d.Of = int(layer.ballots)
 		d.Asked = int(math.Round(float64(d.Of) * float64(s.asked.weight) / float64(layer.weight)))
@@ -33,15 +37,16 @@ func (s *Slice) Demand() wire.Demand {
 // Asked reports whether any chat has lately used s.
 func (s *Slice) Asked() bool { return s.asked.ballots > 0 }
 
-// Demand returns the slices of a model that at least a quarter of chats use,
-// in order. The result never changes.
+// Demand returns, in order, the slices of a model that at least a quarter of
+// chats use. The returned list is never modified later.
 func (x *Index) Demand(id manifest.ModelID, now time.Time) []wire.Demand {
 	m := x.model(id)
 	if m == nil {
 		return nil
 	}
 	if now.Sub(m.hotAt) >= max(hotRefresh, time.Duration(len(m.Slices))*hotRefreshPerSlice) {
-		m.hot, m.hotAt = make([]wire.Demand, 0, len(m.hot)), now
+		m.hot = make([]wire.Demand, 0, len(m.hot))
+		m.hotAt = now
 		for i := range m.Slices {
 			if d := m.Slices[i].Demand(); d.Asked > 0 && float64(d.Asked) >= hotShare*float64(d.Of) {
 				m.hot = append(m.hot, d)

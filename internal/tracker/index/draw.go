@@ -7,9 +7,8 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// draw is a weighted random choice of peers for one asker. Each candidate runs
-// a race whose time is exponential with its weight as the rate; the order of
-// finishing is then a weighted draw without replacement.
+// A draw is a weighted random choice of peers to suggest to one asker. Each candidate gets a random time, exponentially
+// distributed with its weight as the rate. Sorting by time then gives a weighted draw without replacement.
 type draw struct {
 	x             *Index
 	pass          uint64
@@ -19,11 +18,13 @@ type draw struct {
 }
 
 type candidate struct {
-	peer        *Peer
-	whole       bool
-	unreachable bool // it has no direct path to the asker
+	peer  *Peer
+	whole bool
+	// unreachable means that NATs leave no direct path between the candidate and the asker.
+	unreachable bool
 	time        float64
-	networkRank int // how many of its own network finished ahead of it
+	// networkRank is how many candidates from the same network are ahead of this one.
+	networkRank int
 }
 
 func (x *Index) newDraw(asker *Peer, weight func(*Peer) float64) draw {
@@ -44,10 +45,12 @@ func (d *draw) enter(p *Peer, whole bool) {
 	d.x.candidates = append(d.x.candidates, candidate{peer: p, whole: whole, unreachable: unreachable, time: d.x.rng.ExpFloat64() / d.weight(p)})
 }
 
-// Where a slice has over plentifulChatters, uplinks are not scarce and the tracker's time is, so half as many are weighed.
+// plentifulChatters is the number of chatters holding a slice above which a lookup considers only half
+// as many of them. Uplinks are then plentiful, and the tracker's CPU is not.
 const plentifulChatters = 5000
 
-// enterHolders enters the donors that have s from some random networks, and the chatters from as many.
+// enterHolders adds holders of s to the draw: the donors from the given number
+// of random networks, and the chatters from as many.
 func (d *draw) enterHolders(s *Slice, networks int) {
 	d.enterSample(peerList{peers: s.donors}, networks)
 	if len(s.chatters) > plentifulChatters {
@@ -56,22 +59,26 @@ func (d *draw) enterHolders(s *Slice, networks int) {
 	d.enterSample(s.chatterList(), networks)
 }
 
-// enterSample walks through holders until it has met so many networks. Counting peers
-// instead would let a few networks with many names fill the sample.
+// enterSample adds random holders to the draw until it has seen the given number of networks.
+// Counting peers instead would let a few networks with many ids fill the sample.
 func (d *draw) enterSample(holders peerList, networks int) {
 	const (
-		stride   = 2147483647 // a prime, so that the walk is scattered and visits no place twice
+		// stride is a prime, so that stepping by it scatters the sample and never visits a holder twice.
+		stride   = 2147483647
 		maxSteps = 2048
 	)
 	n := holders.len()
 	if n == 0 {
 		return
 	}
-	pass, at, step := d.x.newPass(), d.x.rng.IntN(n), stride%n
-	// Among many peers, each one met is a miss in the processor's cache. Short loops over a batch let those overlap.
+	pass := d.x.newPass()
+	at := d.x.rng.IntN(n)
+	step := stride % n
+	// Reading each peer is likely to miss the CPU's cache. Short loops over a batch of peers let those misses overlap.
 	var (
-		peers  [sampledHolders]*Peer
-		before [sampledHolders]int // how many of the same network were met earlier
+		peers [sampledHolders]*Peer
+		// before counts, for each peer in the batch, the peers of its network that were seen earlier.
+		before [sampledHolders]int
 	)
 	for left := min(n, maxSteps); left > 0 && networks > 0; {
 		batch := peers[:min(left, networks, len(peers))]
@@ -102,8 +109,8 @@ func (d *draw) enterFetchers(s *Slice, now time.Time) {
 	}
 }
 
-// winners returns the first n, with room for spare more. Fetchers may have nothing yet, so
-// they cannot crowd holders out: they get at most half of the places that holders could fill.
+// winners returns the best n candidates, in a list with capacity for spare more. Peers that are still fetching the slice
+// may have none of it yet, so they get at most half of the entries that holders could fill.
 func (d *draw) winners(n, spare int) []wire.Source {
 	d.spareDialable()
 	all := d.rank()
@@ -131,12 +138,13 @@ func (d *draw) winners(n, spare int) []wire.Source {
 	return sources
 }
 
-// rank puts the candidates in order, those that the asker can reach first. The networks
-// take turns, so that none can push the others back by having many names or by
-// claiming to be fast. Where there are enough networks, each has only PerNetwork turns.
+// rank sorts the candidates, with those that the asker can reach first. It interleaves networks, so
+// that none can push the others back by having many ids or claiming to be fast. If there are enough
+// networks, it keeps only PerNetwork candidates from each.
 func (d *draw) rank() []candidate {
 	all := d.x.sorter.sort(d.x.candidates)
-	pass, networks := d.x.newPass(), 0
+	pass := d.x.newPass()
+	networks := 0
 	for i := range all {
 		all[i].networkRank = all[i].peer.subnet.meet(pass)
 		if all[i].networkRank == 0 {
@@ -152,11 +160,12 @@ func (d *draw) rank() []candidate {
 	return d.x.sorter.sort(all)
 }
 
-// spareDialable handicaps dialable candidates where they are scarce, if the asker
-// has others to turn to. Peers behind symmetric NAT do not.
+// spareDialable makes peers with open ports less likely to be chosen when they are scarce, to
+// save them for askers behind symmetric NAT, who can reach nobody else.
 func (d *draw) spareDialable() {
 	const scarceShare, handicap = 0.4, 5
-	all, dialable := d.x.candidates, 0
+	all := d.x.candidates
+	dialable := 0
 	for _, c := range all {
 		if c.peer.Reach == wire.ReachDialable {
 			dialable++

@@ -21,20 +21,25 @@ import (
 type Index struct {
 	rng *rand.Rand
 
-	models       []*Model
-	peers        map[wire.PeerID]*Peer
-	donors       []*Peer
-	volunteers   []*Peer // donors and chatters
-	seeds        []*Peer // all that say they are
+	models []*Model
+	peers  map[wire.PeerID]*Peer
+	donors []*Peer
+	// volunteers lists all the connected donors and chatters.
+	volunteers []*Peer
+	// seeds lists every peer that calls itself a seed, whether or not the operator has named it.
+	seeds        []*Peer
 	chatterTable chatterTable
 
 	operatorSeeds []wire.PeerID
 	subnets       subnetTable
-	uplinks       logMean // of the subnets' own means
-	typicalUplink float64 // zero while none is known
+	// uplinks is the geometric mean of upload speeds, in which each subnet counts once.
+	uplinks logMean
+	// typicalUplink is the value of uplinks in bytes a second, or zero while no peer has reported a speed.
+	typicalUplink float64
 
-	enrolment     Enrolment
-	inviteHolders map[Invite]*Peer // the donor that counts for each enrolled invite
+	enrolment Enrolment
+	// inviteHolders holds, for each enrolled invite, the one donor whose copies count.
+	inviteHolders map[Invite]*Peer
 	counted       *Pool
 	uncounted     *Pool
 
@@ -42,9 +47,11 @@ type Index struct {
 
 	ballotsExpired time.Time
 
-	candidates []candidate // scratch space of a draw
+	// candidates is a buffer that each draw of sources reuses.
+	candidates []candidate
 	sorter     sorter
-	passes     uint64 // see newPass
+	// passes is the last number that newPass returned.
+	passes uint64
 }
 
 // New returns an empty index that makes its random choices with rng.
@@ -64,7 +71,8 @@ type Layout interface {
 	ID() manifest.ModelID
 	Len() int
 	Layers() int
-	Layer(i int) int // -1 for a dense slice
+	// Layer returns the layer of slice i, or -1 for a dense slice.
+	Layer(i int) int
 	Slice(i int) manifest.Slice
 }
 
@@ -73,16 +81,23 @@ type Model struct {
 	Layout Layout
 	Slices []Slice
 	Bytes  int64
-	OnWeb  bool // a web server has it, in place of the seeds
+	// OnWeb means that a web server has the model, so it needs no seed.
+	OnWeb bool
 
-	id           manifest.ModelID
-	chatterTable *chatterTable              // the index's
-	ballots      map[netip.Prefix][]*ballot // oldest first
-	reached      []votes                    // for any slice of each layer; the dense ones come first
-	profile      popularity.Profile         // counted in reached, and in each slice's votes
-	hot          []wire.Demand
-	hotAt        time.Time // when hot was worked out
-	usedAt       time.Time // when a chat last used a slice for the first time
+	id manifest.ModelID
+	// chatterTable is the index's table of chatters, which all models share.
+	chatterTable *chatterTable
+	// ballots holds each network's ballots, oldest first.
+	ballots map[netip.Prefix][]*ballot
+	// reached counts, for each layer, the chatters that have used any of its slices. Element 0 is for the dense slices.
+	reached []votes
+	// profile is the operator's sample of chats, which is included in reached and in each slice's votes.
+	profile popularity.Profile
+	hot     []wire.Demand
+	// hotAt is when hot, the list of slices in demand, was last computed.
+	hotAt time.Time
+	// usedAt is when a chat last used a slice of the model that it had not used before.
+	usedAt time.Time
 }
 
 // Models returns the indexed models. The caller must not change the list.
@@ -154,7 +169,7 @@ func (m *Model) slice(i uint32) *Slice {
 	return &m.Slices[i]
 }
 
-// Tick lets time pass. Call it every second or so.
+// Tick expires old tasks and ballots. Call it about once a second.
 func (x *Index) Tick(now time.Time) {
 	x.ageTasks(now)
 	x.expireBallots(now)
@@ -162,11 +177,13 @@ func (x *Index) Tick(now time.Time) {
 
 // swapRemove removes v from list without keeping the order.
 func swapRemove[T comparable](list []T, v T) []T {
-	i, last := slices.Index(list, v), len(list)-1
+	i := slices.Index(list, v)
+	last := len(list) - 1
 	if i < 0 {
 		return list
 	}
 	var zero T
-	list[i], list[last] = list[last], zero
+	list[i] = list[last]
+	list[last] = zero
 	return list[:last]
 }

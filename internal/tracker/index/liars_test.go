@@ -53,7 +53,8 @@ func TestWildUplinksOfAFewNetworksDoNotHideWhoIsFast(t *testing.T) {
 	w := newWorld(4)
 	var slow, fast *index.Peer
 	for range 50 {
-		slow, fast = w.add(wire.Chatter, wire.ReachDialable), w.add(wire.Chatter, wire.ReachDialable)
+		slow = w.add(wire.Chatter, wire.ReachDialable)
+		fast = w.add(wire.Chatter, wire.ReachDialable)
 		w.tell(slow, wire.Vitals{UpBytesPerS: 1e6}, wire.News{})
 		w.tell(fast, wire.Vitals{UpBytesPerS: 1e7}, wire.News{})
 	}

@@ -7,8 +7,9 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// Neighbours returns up to n peers that asker can reach, to serve its chat with a model. A peer's chance grows with its
-// spare uplink, and with how many of the slices in demand it has. One that has none may fetch them to pass them on.
+// Neighbours returns up to n peers that asker can reach, to serve its chat with a model. A peer's
+// chance grows with its spare uplink, and with how many popular slices it has. A peer with none may
+// be chosen too, since it can fetch slices to pass them on.
 func (x *Index) Neighbours(asker *Peer, id manifest.ModelID, n int, now time.Time) []wire.Source {
 	const networksPerSlice = 8
 
@@ -20,7 +21,8 @@ func (x *Index) Neighbours(asker *Peer, id manifest.ModelID, n int, now time.Tim
 	d := x.newDraw(asker, x.spareUplink)
 	d.reachableOnly = true
 	for range n {
-		s := &m.Slices[0] // every chat begins with it
+		// While no slice is known to be popular, use the first, which every chat needs.
+		s := &m.Slices[0]
 		if len(hot) > 0 {
 			s = &m.Slices[hot[x.rng.IntN(len(hot))].Index]
 		}

@@ -9,43 +9,57 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// Peer is a live peer. Its exported fields are for reading only.
+// Peer is what the index knows of a connected peer. Other packages must not modify its exported fields.
 type Peer struct {
-	// A lookup weighs some 70 peers, and each is a miss in the processor's cache. So what it reads comes first, in two cache lines.
-	subnet  *subnet
-	drawn   uint64 // the last draw that it was a candidate in
-	named   int    // answers that it has been in
+	// A lookup reads some 70 peers, each of which misses the CPU's cache. So the fields
+	// that it reads come first, and fit in two cache lines.
+	subnet *subnet
+	// drawn is the number of the last draw in which the peer was a candidate.
+	drawn uint64
+	// named counts the answers in which the peer has been suggested as a source.
+	named   int
 	suspect bool
 	quiet   bool
 	gone    bool
 	wire.Vitals
 	wire.Peer
 
-	Network netip.Prefix // as the tracker observed it
+	// Network is the subnet that the tracker saw the peer connect from.
+	Network netip.Prefix
 
-	pool      *Pool // nil unless the peer is an established, active donor
-	invite    Invite
-	enrolled  bool // the operator has enrolled its invite
+	// pool is the set of donors that the peer's copies are counted with. It is nil
+	// unless the peer is an established, active donor.
+	pool   *Pool
+	invite Invite
+	// enrolled means that the operator has enrolled the peer's invite.
+	enrolled  bool
 	probation bool
-	delivered bool   // it has reported the slice of a trial order
-	place     int    // in the index's volunteers
-	number    uint32 // on the roll, while it has listings
-	listings  int32  // slices that have it among their chatters
-	reported  time.Time
+	// delivered means that the peer has reported holding the slice of its trial order.
+	delivered bool
+	// place is the peer's position in Index.volunteers.
+	place int
+	// number is the peer's number in the chatterTable. It is valid only while listings is above zero.
+	number uint32
+	// listings counts the slices whose lists of chatters include the peer.
+	listings int32
+	reported time.Time
 
 	inventories []*inventory
 
-	tasks    []*Task
-	pace     meter // of finished tasks
+	tasks []*Task
+	// pace measures how many tasks a second the peer finishes.
+	pace     meter
 	failedAt time.Time
 }
 
-// inventory is what a peer has to do with one model.
+// An inventory records which slices of one model a peer holds.
 type inventory struct {
 	model *Model
 	held  bitset
-	count int  // of held
-	chats bool // its chats have used the model
+	// count is the number of slices in held.
+	count int
+	// chats means that the peer has chatted with the model.
+	chats bool
 }
 
 func (p *Peer) inventory(m *Model) *inventory {
@@ -66,8 +80,8 @@ func (p *Peer) Established() bool { return p.pool != nil }
 // Enrolled reports whether p has an invite that the operator has enrolled.
 func (p *Peer) Enrolled() bool { return p.enrolled }
 
-// Active reports whether p is a donor that is keeping its copies and is not in
-// doubt. It is established unless it is on probation.
+// Active reports whether p is a donor that is keeping its copies, and is neither
+// silent nor a suspect. It may still be on probation.
 func (p *Peer) Active() bool { return p.Role == wire.Donor && p.Standing == wire.Keeping && p.serves() }
 
 // OnProbation reports whether p is a donor that is not yet established.
@@ -135,7 +149,8 @@ func (x *Index) Join(self wire.Peer, network netip.Prefix) *Peer {
 	if p.Role == wire.Seed {
 		x.seeds = append(x.seeds, p)
 	} else {
-		p.place, x.volunteers = len(x.volunteers), append(x.volunteers, p)
+		p.place = len(x.volunteers)
+		x.volunteers = append(x.volunteers, p)
 	}
 	return p
 }
@@ -148,7 +163,8 @@ func (x *Index) Leave(p *Peer) {
 	p.gone = true
 	if p.Role != wire.Seed {
 		last := x.volunteers[len(x.volunteers)-1]
-		x.volunteers[p.place], last.place = last, p.place
+		x.volunteers[p.place] = last
+		last.place = p.place
 		x.volunteers = x.volunteers[:len(x.volunteers)-1]
 	}
 	x.recount(p)
@@ -167,7 +183,7 @@ func (x *Index) Leave(p *Peer) {
 	}
 }
 
-// Move records that p is now reached in another way.
+// Move records that p's reachability or addresses have changed.
 func (x *Index) Move(p *Peer, reach wire.Reach, addrs []string) {
 	p.Addrs = addrs
 	if p.Reach != reach {
@@ -186,7 +202,8 @@ func (x *Index) SetSuspect(p *Peer, suspect bool) {
 // SetProbation begins or ends a donor's probation. During it the donor is named as
 // a source, but neither its copies nor its tasks count.
 func (x *Index) SetProbation(p *Peer, probation bool) {
-	p.probation, p.delivered = probation, false
+	p.probation = probation
+	p.delivered = false
 	x.recount(p)
 }
 

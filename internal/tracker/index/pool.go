@@ -8,16 +8,19 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// A Pool is a set of established donors whose copies are added up together. An index has two.
-// The counted pool keeps the floor. It has every established donor until the operator enrols
-// some, and from then on one donor for each enrolled invite. The rest are in the uncounted pool.
+// A Pool is a set of established donors whose copies are counted together. An index has two. The counted pool keeps
+// the promised copies of each slice. It has every established donor until the operator enrols some, and from then on
+// one donor for each enrolled invite. The rest are in the uncounted pool.
 //
 // Each pool has its own sums, so nothing that an uncounted donor claims can hide a slice's need.
 type Pool struct {
-	id       poolID
-	networks map[netip.Prefix]int // how many of the pool's donors are in each network
-	clearing int                  // fresh evictions and shifts
-	fromSeed int                  // fresh tasks for slices that only a seed had
+	id poolID
+	// networks counts the pool's donors in each network.
+	networks map[netip.Prefix]int
+	// clearing counts the tasks, not yet overdue, that free disk space by evicting or moving a copy.
+	clearing int
+	// fromSeed counts the tasks, not yet overdue, that fetch a slice which only a seed had.
+	fromSeed int
 	seedPace meter
 }
 
@@ -31,13 +34,17 @@ const (
 
 func newPool(id poolID) *Pool { return &Pool{id: id, networks: make(map[netip.Prefix]int)} }
 
-// sums is what one pool has of one slice.
+// sums counts one pool's copies of one slice.
 type sums struct {
-	copies   int32
-	spread   int32 // copies, but at most PerNetwork in each network
-	dialable int32 // copies on donors that can be dialled
-	incoming int32 // fresh tasks to fetch the slice
-	peak     int32 // the most copies that there have been at once
+	copies int32
+	// spread is the number of copies, counting at most PerNetwork in each network.
+	spread int32
+	// dialable is the number of copies on donors that can be dialled.
+	dialable int32
+	// incoming is the number of tasks to fetch the slice that are not yet overdue.
+	incoming int32
+	// peak is the most copies that there have been at once.
+	peak int32
 }
 
 // Counted returns the pool whose copies count toward the floor.
@@ -89,14 +96,17 @@ func (pool *Pool) Busy(s *Slice) bool {
 	return false
 }
 
-// Work sums up the tasks that a pool has in hand.
+// Work counts the tasks that a pool's donors are carrying out.
 type Work struct {
-	Clearing int // evictions and shifts
-	FromSeed int // copies of slices that only a seed had
-	SeedPace int // tasks from the seed that were finished in about the last second
+	// Clearing counts the tasks that free disk space, by evicting a copy or moving it to another donor.
+	Clearing int
+	// FromSeed counts the tasks that fetch a slice which only a seed had.
+	FromSeed int
+	// SeedPace is how many fetches from the seed finished in about the last second.
+	SeedPace int
 }
 
-// Work returns the sums of the pool's tasks.
+// Work returns the counts of the tasks that the pool's donors are carrying out.
 func (pool *Pool) Work(now time.Time) Work {
 	return Work{Clearing: pool.clearing, FromSeed: pool.fromSeed, SeedPace: int(pool.seedPace.read(now))}
 }
@@ -107,11 +117,12 @@ type Invite [32]byte
 // Enrolment has an entry for each invite that the operator has enrolled, which is false if the invite is revoked.
 type Enrolment map[Invite]bool
 
-// SetEnrolment says whose copies count from now on. If it is empty, every established donor's do.
+// SetEnrolment sets the invites whose donors' copies count from now on. If there
+// are none, every established donor's copies count.
 func (x *Index) SetEnrolment(enrolment Enrolment) {
 	x.enrolment = enrolment
 	clear(x.inviteHolders)
-	// Donors that count now go first, so that each keeps its invite's place.
+	// Go over the counted donors first, so that each stays the one that counts for its invite.
 	for _, counted := range []bool{true, false} {
 		for _, p := range x.donors {
 			if p.Counted() == counted {
@@ -145,8 +156,8 @@ func (x *Index) recount(p *Peer) {
 	case !x.Enrols():
 		x.setPool(p, x.counted)
 	case p.enrolled && x.inviteHolders[p.invite] == nil:
-		// One invite counts once, however many identities show it. Another
-		// takes the place with its next report after this one has lost it.
+		// Only one donor counts for an invite, however many use it. If this one
+		// drops out, another takes over at its next report.
 		x.inviteHolders[p.invite] = p
 		x.setPool(p, x.counted)
 	default:

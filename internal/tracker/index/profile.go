@@ -6,9 +6,9 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/model/popularity"
 )
 
-// SetProfile counts the operator's sample chats in the demand for a model's slices, in place of any that it counted
-// before. Each has the vote of one network, so real chatters soon outweigh them. They do not put the model in use.
-// The profile must be zero, or have a count for each slice.
+// SetProfile counts the operator's sample chats in the demand for a model's slices, replacing any earlier
+// sample. Each chat has the vote of one network, so real chatters soon outweigh them, and they do not mark the
+// model as in use. The profile must be zero, or have a count for each slice.
 func (m *Model) SetProfile(p popularity.Profile) {
 	m.tallyProfile(-1)
 	m.profile = p

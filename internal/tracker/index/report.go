@@ -8,13 +8,15 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// Report applies what p has said. News of unknown slices is ignored.
+// Report updates the index with a peer's report. It ignores slices that the index does not know.
 func (x *Index) Report(p *Peer, r *wire.Report, now time.Time) {
 	if p.gone {
 		return
 	}
 	x.setUplink(p, r.UpBytesPerS)
-	p.Vitals, p.quiet, p.reported = r.Vitals, false, now
+	p.Vitals = r.Vitals
+	p.quiet = false
+	p.reported = now
 	x.recount(p)
 	for _, m := range x.models {
 		if i := slices.IndexFunc(r.News, func(n wire.News) bool { return n.Model == m.id }); i >= 0 {
@@ -60,8 +62,8 @@ func (x *Index) hear(p *Peer, m *Model, news *wire.News, now time.Time) {
 	}
 }
 
-// each yields the slices of m that indexes name. No honest list names one more
-// than twice, so a longer one is cut short.
+// each yields the slices of m at the given indexes. An honest list has no
+// slice more than twice, so a longer list is truncated.
 func (m *Model) each(indexes []uint32) iter.Seq[*Slice] {
 	return func(yield func(*Slice) bool) {
 		for _, i := range indexes[:min(len(indexes), 2*len(m.Slices))] {

@@ -23,7 +23,7 @@ func (x *Index) Seeds() iter.Seq[*Peer] {
 	}
 }
 
-// seedsOf yields those of them that have s.
+// seedsOf yields the operator's connected seeds that have s.
 func (x *Index) seedsOf(s *Slice) iter.Seq[*Peer] {
 	return func(yield func(*Peer) bool) {
 		for p := range x.Seeds() {

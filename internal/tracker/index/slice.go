@@ -13,22 +13,27 @@ const (
 	PerNetwork     = 2
 )
 
-// Slice is what is known of one slice.
+// Slice is what the index knows of one slice: who holds it, who is fetching it, and how often chats use it.
 type Slice struct {
-	sums   [pools]sums
-	trials int32 // fresh trial orders for it, which are in no pool
-	asked  votes // of the chatters that have used it
-	layer  int32 // its place in Model.reached
-	index  uint32
-	bytes  int64
-	model  *Model
+	sums [pools]sums
+	// trials counts the donors on probation that are fetching the slice and are not overdue.
+	trials int32
+	// asked sums the votes of the chatters that have used the slice.
+	asked votes
+	// layer is the slice's position in Model.reached.
+	layer int32
+	index uint32
+	bytes int64
+	model *Model
 
-	donors []*Peer // counted or not
-	tasks  []*Task // fresh ones
+	// donors lists every donor that holds the slice, whether or not its copy counts.
+	donors []*Peer
+	// tasks lists the orders for the slice that are not yet overdue.
+	tasks []*Task
 
-	// A slice in demand has thousands of chatters, and each of them hundreds of
-	// such slices, so those that leave are swept out in batches.
-	chatters []uint32 // by their numbers on the roll
+	// chatters lists the chatters that hold the slice, by their numbers in the chatterTable. A popular
+	// slice has thousands, so those that have left are removed in batches.
+	chatters []uint32
 	departed int
 
 	fetchers []fetcher
@@ -56,7 +61,7 @@ func (s *Slice) Trials() int { return int(s.trials) }
 // Copies returns the number of copies of s that count toward the promise.
 func (x *Index) Copies(s *Slice) int { return x.counted.Copies(s) }
 
-// Volunteers returns how many donors and chatters could send s, up to most.
+// Volunteers returns how many donors and chatters could send s. It stops counting at limit.
 func (s *Slice) Volunteers(limit int) (n int) {
 	for _, holders := range [...]peerList{{peers: s.donors}, s.chatterList()} {
 		for i := range holders.len() {
@@ -105,7 +110,8 @@ func (s *Slice) removeHolder(p *Peer) {
 
 // sweep takes the chatters that have left out of the list.
 func (s *Slice) sweep() {
-	chatterTable, kept := s.model.chatterTable, s.chatters[:0]
+	chatterTable := s.model.chatterTable
+	kept := s.chatters[:0]
 	for _, number := range s.chatters {
 		if chatterTable.peers[number].gone {
 			chatterTable.release(number)
@@ -113,5 +119,6 @@ func (s *Slice) sweep() {
 			kept = append(kept, number)
 		}
 	}
-	s.chatters, s.departed = kept, 0
+	s.chatters = kept
+	s.departed = 0
 }

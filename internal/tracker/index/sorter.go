@@ -5,20 +5,22 @@ import (
 	"slices"
 )
 
-// A sorter puts candidates in order: those that can be reached first, then by turn, then by time.
+// A sorter orders the candidates of a draw: reachable ones first, then by rank
+// within their network, then by their random time.
 //
-// Sorting was a third of a lookup. So it sorts integers that pack those three and the candidate's place, which
-// needs no call for each comparison, and moves no pointers while the garbage collector runs.
+// Sorting structs took a third of a lookup's time. So it sorts integers that pack those three values and the
+// candidate's position, which needs no comparison function and moves no pointers.
 type sorter struct {
 	keys     []uint64
 	unsorted []candidate
 }
 
-// These are the widths of a key's fields, after one bit for being unreachable.
+// These are the widths in bits of a sort key's fields, which follow one bit for being unreachable.
 const (
 	networkRankBits = 12
-	timeBits        = 31 // those of a positive float32, which sort as the number does
-	placeBits       = 20
+	// timeBits holds the bits of a positive float32, which sort in the same order as its value.
+	timeBits  = 31
+	placeBits = 20
 )
 
 // sort sorts all in place, and returns it.

@@ -8,18 +8,21 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// A peer that has just looked a slice up will soon have chunks of it. Naming it
-// to those who ask next is what turns a crowd into a tree.
+// A peer that has just looked a slice up will soon have chunks of it. Suggesting it to those who ask next
+// lets a crowd download from each other, and not all from the first holders.
 const (
-	keptFetchers    = 12 // for each slice, the latest
+	// keptFetchers is how many of the latest peers to look a slice up are remembered.
+	keptFetchers    = 12
 	fetcherLifetime = 60 * time.Second
-	sampledHolders  = 32 // networks whose donors one lookup weighs, and as many for chatters
+	// sampledHolders is how many networks' donors one lookup considers. It considers as many networks' chatters.
+	sampledHolders = 32
 )
 
 type fetcher struct {
-	peer  *Peer
-	at    time.Time
-	whole bool // the peer has reported the slice; kept here, where a lookup finds it at once
+	peer *Peer
+	at   time.Time
+	// whole means that the peer has reported holding the slice. It is stored here to save each lookup a search.
+	whole bool
 }
 
 // Lookup is like Sources, and also notes that asker is fetching the slice.
@@ -78,7 +81,7 @@ func (x *Index) addFetcher(s *Slice, p *Peer, now time.Time) {
 	s.fetchers = append(s.fetchers, fetcher{p, now, p.Holds(s)})
 }
 
-// noteWhole says whether p now has s, in case it is among the fetchers.
+// noteWhole records whether p holds all of s, if p is listed as fetching it.
 func (s *Slice) noteWhole(p *Peer, whole bool) {
 	for i := range s.fetchers {
 		if s.fetchers[i].peer == p {
@@ -87,12 +90,14 @@ func (s *Slice) noteWhole(p *Peer, whole bool) {
 	}
 }
 
-// mostDispensable returns the place of the oldest fetcher in the network that has most.
+// mostDispensable returns the position of the fetcher to forget first: the
+// oldest one in the network that has most fetchers.
 func mostDispensable(fetchers []fetcher, pass uint64) (place int) {
 	most := 0
 	for i, f := range slices.Backward(fetchers) {
 		if newer := f.peer.subnet.meet(pass); newer >= most {
-			place, most = i, newer
+			place = i
+			most = newer
 		}
 	}
 	return place

@@ -2,13 +2,14 @@ package index
 
 import "net/netip"
 
-// subnet is what the live peers of one network have in common. Identities are free and
-// addresses are not, so a network gains no influence by using more names.
+// A subnet holds the totals for one network's connected peers. Counting by network keeps
+// an attacker from gaining influence by using more peer ids.
 type subnet struct {
-	peers   int
-	uplinks logMean // that its peers say they have measured
+	peers int
+	// uplinks is the geometric mean of the upload speeds that the subnet's peers report.
+	uplinks logMean
 
-	// Scratch space for counting its peers in one pass over a list.
+	// met counts the subnet's peers seen so far in one pass over a list, and pass says which pass that is.
 	pass uint64
 	met  int
 }
@@ -16,13 +17,14 @@ type subnet struct {
 // meet counts one more of the subnet's peers in a pass, and returns how many came before it.
 func (n *subnet) meet(pass uint64) (before int) {
 	if n.pass != pass {
-		n.pass, n.met = pass, 0
+		n.pass = pass
+		n.met = 0
 	}
 	n.met++
 	return n.met - 1
 }
 
-// newPass returns a number that no earlier pass has had.
+// newPass returns a new number for a pass over a list of peers. Marks from earlier passes then need no clearing.
 func (x *Index) newPass() uint64 {
 	x.passes++
 	return x.passes

@@ -7,26 +7,33 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// A task that is overdue stays with its donor, which may yet finish it, but is
-// no longer planned on. So a slow or lazy donor delays a slice only this long.
+// These are the times after which a task is overdue. The donor may still finish it, but the planner
+// stops counting on it, so a slow donor delays a slice only this long.
 const (
 	RepairPatience = 40 * time.Second
-	EvictPatience  = 4 * time.Second  // an eviction that takes longer is waiting for a silent witness
-	Patience       = 60 * time.Second // for other tasks
-	taskLifetime   = 10 * time.Minute
+	// EvictPatience is short, because an eviction that takes longer is waiting for a witness that does not answer.
+	EvictPatience = 4 * time.Second
+	// Patience applies to every task that is neither a repair nor an eviction.
+	Patience     = 60 * time.Second
+	taskLifetime = 10 * time.Minute
 )
 
-// Task is an order that a donor is carrying out. Tasks count for planning,
-// never for the promise.
+// A Task is an order that a donor is carrying out. The planner expects it to be
+// finished, but it does not count as a copy until it is.
 type Task struct {
-	Donor    *Peer
-	Slice    *Slice
-	Class    wire.Class
-	Evict    bool // rather than fetch
-	FromSeed bool // no volunteer had the slice
-	Shift    bool // the copy is made only so that another donor can give up its own
-	Trial    bool // the donor is on probation, so nothing is planned on it
-	Foreign  bool // another tracker ordered it, so Class is a guess
+	Donor *Peer
+	Slice *Slice
+	Class wire.Class
+	// Evict means that the donor is to delete the slice, and not to fetch it.
+	Evict bool
+	// FromSeed means that no volunteer had the slice when it was ordered.
+	FromSeed bool
+	// Shift means that the copy is made only so that another donor can delete its own.
+	Shift bool
+	// Trial means that the donor is on probation, so the planner does not count on this copy.
+	Trial bool
+	// Foreign means that another tracker gave the order, so Class is a guess.
+	Foreign bool
 
 	Overdue bool
 	began   time.Time
@@ -84,7 +91,7 @@ func (t *Task) tally(change int) {
 	}
 }
 
-// giveUpOn stops planning on t.
+// giveUpOn marks t as overdue, so that the planner stops counting on it.
 func (t *Task) giveUpOn() {
 	if !t.Overdue {
 		t.Overdue = true
@@ -93,8 +100,8 @@ func (t *Task) giveUpOn() {
 	}
 }
 
-// AbandonExtras stops planning on the counted copies of s that were ordered as extras. They wait
-// behind every chat, and s can no longer afford that.
+// AbandonExtras stops counting on the copies of s that counted donors are fetching at the lowest priority.
+// Those wait behind every chat, which is too slow for a slice that needs repair.
 func (s *Slice) AbandonExtras() {
 	s.giveUpOnTasks(func(t *Task) bool {
 		extraCopy := t.Class == wire.ClassExtra && !t.Evict
@@ -102,7 +109,7 @@ func (s *Slice) AbandonExtras() {
 	})
 }
 
-// DistrustForeign stops planning on the copies of s that another tracker is said to have ordered.
+// DistrustForeign stops counting on the copies of s that donors say another tracker has ordered.
 func (s *Slice) DistrustForeign() {
 	s.giveUpOnTasks(func(t *Task) bool { return t.Foreign })
 }
@@ -155,8 +162,7 @@ func (x *Index) ageTasks(now time.Time) {
 	}
 }
 
-// meter counts events, and forgets them at such a rate that it reads about the
-// number in the last second.
+// A meter is an exponentially decaying count of events, which reads about the number in the last second.
 type meter struct {
 	count float64
 	at    time.Time

@@ -8,16 +8,19 @@ type logMean struct {
 	count  int
 }
 
-// change replaces one of the values. Zero stands for none.
+// change replaces one of the averaged values with another. Zero means no value, so it can also add or remove one.
 func (m *logMean) change(from, to float64) {
 	if from > 0 {
-		m.logSum, m.count = m.logSum-math.Log(from), m.count-1
+		m.logSum = m.logSum - math.Log(from)
+		m.count = m.count - 1
 	}
 	if to > 0 {
-		m.logSum, m.count = m.logSum+math.Log(to), m.count+1
+		m.logSum = m.logSum + math.Log(to)
+		m.count = m.count + 1
 	}
 	if m.count == 0 {
-		m.logSum = 0 // rather than what rounding has left
+		// Clear the rounding error that is left when the last value goes.
+		m.logSum = 0
 	}
 }
 
@@ -28,7 +31,8 @@ func (m *logMean) value() float64 {
 	return math.Exp(m.logSum / float64(m.count))
 }
 
-// setUplink records p's measure of its uplink. Each network counts once toward the typical one.
+// setUplink records the upload speed that p reports, and updates the swarm's
+// typical speed, in which each network counts once.
 func (x *Index) setUplink(p *Peer, bytesPerS int64) {
 	if p.UpBytesPerS == bytesPerS {
 		return
@@ -36,11 +40,12 @@ func (x *Index) setUplink(p *Peer, bytesPerS int64) {
 	before := p.subnet.uplinks.value()
 	p.subnet.uplinks.change(float64(p.UpBytesPerS), float64(bytesPerS))
 	x.uplinks.change(before, p.subnet.uplinks.value())
-	p.UpBytesPerS, x.typicalUplink = bytesPerS, x.uplinks.value()
+	p.UpBytesPerS = bytesPerS
+	x.typicalUplink = x.uplinks.value()
 }
 
-// Uplink returns p's uplink as a multiple of the typical one. It is p's own
-// word, so it is believed only within limits.
+// Uplink returns p's upload speed as a multiple of the typical one. The peer
+// could lie about its speed, so the result is clamped.
 func (x *Index) Uplink(p *Peer) float64 {
 	const limit = 32
 	if p.UpBytesPerS == 0 {
@@ -49,13 +54,13 @@ func (x *Index) Uplink(p *Peer) float64 {
 	return min(max(float64(p.UpBytesPerS)/x.typicalUplink, 1.0/limit), limit)
 }
 
-// spareUplink is the weight of a source. Load is seconds old and a chat's
-// requests go ahead of others, so even a full uplink keeps some weight.
+// spareUplink returns p's unused upload speed, which is its weight when sources are drawn. Even a full uplink keeps
+// some weight, because its reported load is seconds old and a chat's requests go first.
 func (x *Index) spareUplink(p *Peer) float64 {
 	const minSpare = 0.1
 	if p.UpBytesPerS == 0 {
-		// It deserves a try. But if it is named again and again, and has still
-		// sent nothing, then it cannot or will not.
+		// A peer that has measured no speed has not uploaded yet, so it gets a fair chance. The
+		// chance falls if it is suggested many times and still uploads nothing.
 		const tries = 16
 		return 0.5 / (1 + math.Pow(float64(p.named)/tries, 2))
 	}

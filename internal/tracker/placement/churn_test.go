@@ -192,7 +192,8 @@ func (s *sim) spread() {
 }
 
 func (s *sim) run(length time.Duration) (o outcome) {
-	s.least, s.sentBytes = slices.Min(s.copies), 0
+	s.least = slices.Min(s.copies)
+	s.sentBytes = 0
 	gap := func() time.Duration {
 		return time.Duration(s.rng.ExpFloat64() / (leavePerHour * simDonors) * float64(time.Hour))
 	}
@@ -227,7 +228,9 @@ func (s *sim) run(length time.Duration) (o outcome) {
 		}
 		s.move(false)
 	}
-	o.lost, o.least, o.losses = s.lost, s.least, s.losses
+	o.lost = s.lost
+	o.least = s.least
+	o.losses = s.losses
 	o.uplinkShare = s.sentBytes / (simDonors * upBytesPerS * length.Seconds())
 	for _, n := range s.copies {
 		o.meanCopies += float64(n) / simSlices
@@ -250,7 +253,8 @@ func (s *sim) join() {
 		rotten: make(map[*index.Slice]bool),
 	}
 	s.x.Report(d.peer, &wire.Report{Vitals: d.vitals}, s.now)
-	s.live, s.donors[d.peer] = append(s.live, d), d
+	s.live = append(s.live, d)
+	s.donors[d.peer] = d
 }
 
 func (s *sim) kill(i int) {
@@ -377,7 +381,8 @@ func (s *sim) send(t *transfer) (sourced bool) {
 		}
 		sourced = true
 		if from.sentAt != s.now {
-			from.sentAt, from.sentBytes = s.now, 0
+			from.sentAt = s.now
+			from.sentBytes = 0
 		}
 		n := min(t.missing, copyingShare*upBytesPerS*step.Seconds()-from.sentBytes)
 		from.sentBytes += n

@@ -9,13 +9,17 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// surplus is the slices that could spare a copy.
+// surplus describes the slices that have more copies than promised, and so could give one up.
 type surplus struct {
-	mostCopies int     // of any slice
-	listed     bool    // spares and takers have been filled in
-	noRoom     bool    // no donor can take a shifted slice
-	spares     []spare // highest level first
-	takers     map[*index.Peer]*taker
+	// maxCopies is the highest number of copies that any slice has.
+	maxCopies int
+	// listed means that spares and takers have been filled in.
+	listed bool
+	// noRoom means that no donor has space to take over a copy from a full donor.
+	noRoom bool
+	// spares lists the slices that could give up a copy, with the best supplied first.
+	spares []spare
+	takers map[*index.Peer]*taker
 }
 
 type spare struct {
@@ -23,8 +27,8 @@ type spare struct {
 	level int
 }
 
-// makeRoom sees to it that a donor that could hold s gives up a copy that is
-// needed less, and reports whether one will. It tries the cheapest way first.
+// makeRoom has a donor that could hold s delete a copy that is needed less, and
+// reports whether one will. It tries the cheapest way first.
 func (r *round) makeRoom(s *index.Slice, class wire.Class, level int) bool {
 	if r.promised > 0 {
 		r.promised--
@@ -45,16 +49,16 @@ func (r *round) makeRoom(s *index.Slice, class wire.Class, level int) bool {
 // evictMostSurplus makes room for s by evicting one of the copies that are needed
 // least. It looks at only a few, and only at evictions that are sure to be quick.
 func (r *round) evictMostSurplus(s *index.Slice, class wire.Class, level int) bool {
-	// The slice that gives way must end up no worse off than s will be, or the
-	// two would take turns for ever.
-	least := max(level+2, r.floor+1)
-	if r.surplus.mostCopies < least {
+	// The slice that loses a copy must end up with at least as many as s will
+	// have, or the two would keep displacing each other.
+	minLevel := max(level+2, r.floor+1)
+	if r.surplus.maxCopies < minLevel {
 		return false
 	}
 	r.listSurplus()
 	const maxTries = 64
 	for range maxTries {
-		if len(r.surplus.spares) == 0 || r.surplus.spares[0].level < least {
+		if len(r.surplus.spares) == 0 || r.surplus.spares[0].level < minLevel {
 			break
 		}
 		victim := r.surplus.spares[0].slice
@@ -66,11 +70,11 @@ func (r *round) evictMostSurplus(s *index.Slice, class wire.Class, level int) bo
 	return false
 }
 
-// evictAnySurplus is for a slice below the Floor, and misses no legal eviction on the
-// donors that suit. A witness may need a punch, and in the last resort a
-// slice may lose its only copy that can be dialled.
+// evictAnySurplus frees space for a slice that has fewer copies than promised, by any safe
+// eviction on a donor that suits. It accepts witnesses that need a hole punch, and as a last
+// resort evicts a slice's only copy on a donor that can be dialled.
 func (r *round) evictAnySurplus(class wire.Class, suits func(*taker) bool) bool {
-	if r.surplus.mostCopies <= r.floor {
+	if r.surplus.maxCopies <= r.floor {
 		return false
 	}
 	start := r.rng.IntN(len(r.takers.all))
@@ -93,13 +97,14 @@ func (r *round) evictAnySurplus(class wire.Class, suits func(*taker) bool) bool 
 type restriction int
 
 const (
-	keepDialable restriction = iota // not a slice's only copy that can be dialled
+	// keepDialable forbids evicting a slice's only copy on a donor that can be dialled.
+	keepDialable restriction = iota
 	anyLegal
 	restrictions
 )
 
-// evictFrom orders t to give up a surplus copy, if it has one that it may. The copy
-// is chosen at random, so that a witness that cannot be reached does not block it for ever.
+// evictFrom orders t to delete a surplus copy, if it has one that is safe to delete. The copy is chosen
+// at random, so that one unreachable witness does not block every attempt.
 func (r *round) evictFrom(t *taker, class wire.Class, how restriction) bool {
 	var spares []*index.Slice
 	for s := range t.Holdings() {
@@ -118,8 +123,8 @@ func (r *round) evictFrom(t *taker, class wire.Class, how restriction) bool {
 	return false
 }
 
-// evictToShift is for when every disk is full, and only donors that cannot take s
-// have a surplus copy. It clears a place on one of those, for shiftFor to use.
+// evictToShift handles the case where every disk is full, and only donors that cannot take s have surplus
+// copies. It frees space on one of those, so that shiftFor can move a copy there.
 func (r *round) evictToShift(s *index.Slice, class wire.Class) bool {
 	couldHold := func(t taker) bool { return mayHold(r.pool, t.Peer, s) }
 	hasRoom := func(t taker) bool { return t.roomBytes >= s.Bytes() }
@@ -145,17 +150,18 @@ func (r *round) listSurplus() {
 	r.rng.Shuffle(len(spares), func(i, j int) { spares[i], spares[j] = spares[j], spares[i] })
 	slices.SortFunc(spares, func(a, b spare) int { return cmp.Compare(b.level, a.level) })
 
-	r.surplus.listed, r.surplus.spares = true, spares
+	r.surplus.listed = true
+	r.surplus.spares = spares
 	r.surplus.takers = make(map[*index.Peer]*taker, len(r.takers.all))
 	for i := range r.takers.all {
 		r.surplus.takers[r.takers.all[i].Peer] = &r.takers.all[i]
 	}
 }
 
-// evict orders one of victim's holders to give it up, for the sake of s. It
-// passes over holders that would have to punch through to a witness.
+// evict orders one of victim's holders to delete it, to make room for s. It skips
+// holders that would need a hole punch to reach a witness.
 func (r *round) evict(victim, s *index.Slice, class wire.Class) bool {
-	// A slice that has copies enough wants only one that can be dialled.
+	// If s has enough copies already, it needs another only on a donor that can be dialled.
 	onlyDialable := r.pool.Copies(s)+r.pool.Incoming(s) >= r.Policy.Headroom && r.takers.anyDialable && !r.hasDialable(s)
 	for _, p := range victim.Donors() {
 		t := r.surplus.takers[p]
@@ -177,11 +183,12 @@ func (r *round) evict(victim, s *index.Slice, class wire.Class) bool {
 	return false
 }
 
-// shiftFor is for when the only donors with room are those that cannot take s.
-// It has one of them copy a slice that a full donor can then give up.
+// shiftFor makes room for s when the only donors with free space cannot take it. It has one of
+// them copy some other slice, which a full donor can then delete.
 func (r *round) shiftFor(s *index.Slice, class wire.Class, level int) bool {
 	const maxTries = 256
-	v, copies := vacancy{inReserve: level < r.floor}, max(level+1, r.floor)
+	v := vacancy{inReserve: level < r.floor}
+	copies := max(level+1, r.floor)
 	if r.surplus.noRoom {
 		return false
 	}
@@ -218,8 +225,8 @@ func (r *round) shiftFor(s *index.Slice, class wire.Class, level int) bool {
 	return false
 }
 
-// witnessesFor returns those of a slice's counted holders that p can reach and that
-// outrank it. Any Floor of them count as that many copies.
+// witnessesFor returns the holders whose copies would let p safely delete its own: counted donors that p can reach and
+// that outrank it. It respects the limit on copies in one network, so any Floor of them count as that many copies.
 func witnessesFor(x *index.Index, hash manifest.Hash, holders []*index.Peer, p *index.Peer) (found []*index.Peer) {
 	belowAll := x.Enrols() && !p.Enrolled()
 	for _, w := range holders {

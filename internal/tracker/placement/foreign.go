@@ -7,10 +7,9 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/tracker/index"
 )
 
-// foreignWaits records how long slices below the Floor have waited for copies
-// that donors say another tracker has ordered. Nothing can check that. Such a task
-// falls overdue like any other, but a liar can begin it again, under a new name if
-// need be. So the patience is the slice's, and not the task's.
+// foreignWaits records how long slices with too few copies have waited for fetches that donors say another
+// tracker ordered. That claim cannot be checked, and a liar can renew it under a new id whenever it falls
+// overdue. So the waiting time is kept for the slice, and not for the task.
 type foreignWaits struct {
 	waits    map[*index.Slice]wait
 	surveyed time.Time
@@ -21,8 +20,8 @@ type wait struct {
 	last  time.Time
 }
 
-// waitedTooLong adds this round to the wait of s, if it is waiting for such a copy, and
-// reports whether it has waited long enough.
+// waitedTooLong reports whether s has waited too long for a fetch that another tracker is said to
+// have ordered. It first adds the time since the last round to the wait.
 func (f *foreignWaits) waitedTooLong(pool *index.Pool, s *index.Slice, now time.Time) bool {
 	waiting := false
 	for t := range pool.Tasks(s) {

@@ -63,7 +63,8 @@ func TestAFalseTakerDelaysARepairOnlySoLong(t *testing.T) {
 
 func TestAnotherTrackersRepairsAreNotDuplicated(t *testing.T) {
 	w, _, taken := afterADeath(t)
-	w.planner.Policy.Headroom, w.planner.Policy.Ample = wire.Floor, wire.Floor
+	w.planner.Policy.Headroom = wire.Floor
+	w.planner.Policy.Ample = wire.Floor
 	for death := range 3 {
 		taker := w.outsider()
 		w.tell(taker, taken)

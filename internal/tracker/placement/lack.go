@@ -8,9 +8,9 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// Lack returns what donors must add before modelBytes of weights can reach the Floor.
-// Disk is of use only up to one copy of everything on a donor, and up to index.PerNetwork
-// copies in a network where that limit applies.
+// Lack returns the disk space that donors must add before modelBytes of weights can have the
+// promised copies. A donor's disk counts only up to one copy of everything, and a network's only
+// up to index.PerNetwork copies where that limit applies.
 func Lack(x *index.Index, modelBytes int64) (lack wire.Lack) {
 	var disks []int64
 	inNetwork := make(map[netip.Prefix]int64)

@@ -4,13 +4,12 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/tracker/index"
 )
 
-// A slice's level is its number of copies, made and on their way. Above the
-// headroom it is scaled by demand, so that every slice is content at level
-// Ample. Within a level, slices go in order of heat: one of this many grades of
-// how often chats use them.
+// heats is the number of popularity grades. Slices get copies in order of level, and within a level the most
+// popular go first. A slice's level is its number of copies, made or on order. Above Policy.Headroom it is scaled
+// down for popular slices, so that every slice has enough at level Policy.Ample.
 const heats = 4
 
-// survey sorts the slices that want another copy by priority.
+// survey sorts the slices that need another copy into lists by priority.
 func (r *round) survey() {
 	if len(r.needs) != heats*r.Policy.Ample {
 		r.needs = make([][]*index.Slice, heats*r.Policy.Ample)
@@ -28,7 +27,7 @@ func (r *round) survey() {
 			if r.pool.Copies(s) < r.floor && r.foreign.waitedTooLong(r.pool, s, r.now) {
 				s.DistrustForeign()
 			}
-			r.surplus.mostCopies = max(r.surplus.mostCopies, r.pool.Copies(s))
+			r.surplus.maxCopies = max(r.surplus.maxCopies, r.pool.Copies(s))
 			if priority, wanted := r.priority(s); wanted {
 				r.needs[priority] = append(r.needs[priority], s)
 			}
@@ -42,13 +41,14 @@ func (r *round) survey() {
 	r.affordable = int(diskBytes / max(r.catalog.bytes, 1))
 }
 
-// priority returns how soon s should get another copy, if at all; 0 is soonest.
+// priority reports whether s needs another copy, and how urgently. Priority 0 is the most urgent.
 func (r *round) priority(s *index.Slice) (priority int, wanted bool) {
 	copies := r.pool.Copies(s) + r.pool.Incoming(s)
 	level := r.Policy.level(s, copies)
 	switch {
 	case r.lostCopy(s):
-		wanted = level < r.floor // extra copies would share the holders with the repair
+		// While s is being repaired, extra copies would compete with the repair for its holders' uplinks.
+		wanted = level < r.floor
 	case level >= r.Policy.Headroom && r.takers.anyDialable && !r.hasDialable(s):
 		level = r.Policy.Headroom - 1
 		wanted = copies <= r.Policy.Hot
@@ -66,8 +66,7 @@ func (p Policy) level(s *index.Slice, copies int) int {
 	return p.Headroom + (copies-p.Headroom)*(p.Ample-p.Headroom)/max(target-p.Headroom, 1)
 }
 
-// share estimates the share of chats that use s. It leans toward zero while
-// there have been few.
+// share estimates the fraction of chats that use s. The estimate is biased toward zero while there have been few chats.
 func share(s *index.Slice) float64 {
 	const doubt = 4
 	d := s.Demand()
@@ -86,7 +85,7 @@ func heat(s *index.Slice) int {
 	return 3
 }
 
-// size is how much there is to keep, in all models together.
+// size is the number of slices and bytes in all the models together.
 type size struct {
 	slices int
 	bytes  int64

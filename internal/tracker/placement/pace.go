@@ -6,42 +6,42 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/tracker/index"
 )
 
-// A few tasks may be in hand, plus as many as were finished in the last second.
-// That is a few on a home link and hundreds on a LAN, with nothing to configure.
+// A donor may have a few tasks at once, plus as many as it finished in the last second. That comes to a
+// few on a home connection and hundreds on a LAN, with nothing to configure.
 
-// slots returns how many tasks a donor may have in each lane.
+// slots returns how many repairs, and how many other tasks, a donor may have at once.
 func (p Policy) slots(pace int) [lanes]int {
-	const repairs, extras, unpaced, most = 4, 2, 8, 128
+	const repairs, extras, unpaced, limit = 4, 2, 8, 128
 	if p.Unpaced {
-		return [lanes]int{min(unpaced+pace, most), min(unpaced+pace, most)}
+		return [lanes]int{min(unpaced+pace, limit), min(unpaced+pace, limit)}
 	}
-	return [lanes]int{min(repairs+pace, most), min(extras+pace, most)}
+	return [lanes]int{min(repairs+pace, limit), min(extras+pace, limit)}
 }
 
-// seedWindow returns how many slices that only the seed has may be on order.
-// Few, so that each is soon whole and can be passed on.
+// seedWindow returns how many slices that only the seed has may be on order at once. The number
+// is small, so that each slice is soon complete and can be passed on.
 func (p Policy) seedWindow(pace int) int {
-	const few, unpaced, most = 8, 512, 2048
+	const few, unpaced, limit = 8, 512, 2048
 	if p.Unpaced {
-		return min(unpaced+pace, most)
+		return min(unpaced+pace, limit)
 	}
-	return min(few+pace, most)
+	return min(few+pace, limit)
 }
 
-// Copies beyond the headroom are made only while all copying together stays
-// within a share of the donors' uplinks.
+// Copies beyond Policy.Headroom are made only while all copying together uses
+// less than uplinkShare of the donors' upload speed.
 const (
 	uplinkShare = 0.07
-	// A donor that has not measured its uplink is taken to send a slice in
-	// unmeasuredSliceTime, and none is believed to need less than leastSliceTime.
+	// A donor that has not measured its uplink is assumed to upload a slice in
+	// unmeasuredSliceTime, and no donor is believed to need less than minSliceTime.
 	unmeasuredSliceTime = 20 * time.Second
-	leastSliceTime      = time.Second
-	// Neither savings nor debts are carried for longer than this.
+	minSliceTime        = time.Second
+	// The copying budget saves up at most budgetSavings of its rate, and owes at most budgetDebts of it.
 	budgetSavings = 10 * time.Second
 	budgetDebts   = 5 * time.Minute
 )
 
-// budget is the bytes that may be copied; negative after a burst of repairs.
+// A budget is a token bucket of the bytes that may be copied. A burst of repairs can make it negative.
 type budget struct {
 	bytes float64
 	at    time.Time
@@ -56,7 +56,7 @@ func (b *budget) refill(x *index.Index, pool *index.Pool, now time.Time) {
 		case p.UpBytesPerS == 0:
 			bytesPerS += uplinkShare * sliceBytes / unmeasuredSliceTime.Seconds()
 		default:
-			bytesPerS += uplinkShare * min(float64(p.UpBytesPerS), sliceBytes/leastSliceTime.Seconds())
+			bytesPerS += uplinkShare * min(float64(p.UpBytesPerS), sliceBytes/minSliceTime.Seconds())
 		}
 	}
 	b.bytes = max(b.bytes, -bytesPerS*budgetDebts.Seconds())

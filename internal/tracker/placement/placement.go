@@ -1,11 +1,11 @@
 // Package placement decides which donor should keep which slice.
 //
-// Slices with the fewest copies go first, across all models: up to the Floor as
-// fast as the donors can, then to the headroom behind every chat, and from
-// there on slowly. When disks are full, surplus copies make way.
+// Slices with the fewest copies go first, across all models. Copies up to wire.Floor, the promised number, are
+// made as fast as the donors can. Those up to Policy.Headroom yield to every chat, and further ones are made
+// slowly. When disks are full, surplus copies are deleted to make room.
 //
-// Where the operator has enrolled donors, those keep the Floor. The others are
-// planned apart from them, by the same rules but with no floor.
+// If the operator has enrolled donors, those keep the promised copies. The other donors
+// are planned separately, by the same rules but with no promise.
 //
 // It is pure: a Planner reads an index, records tasks in it and returns them as
 // orders for the caller to send.
@@ -22,9 +22,12 @@ import (
 
 // Policy says how many copies to make where there is room.
 type Policy struct {
-	Headroom int // so that a death seldom takes a slice below the Floor
-	Ample    int // so that many uplinks can serve a chat; made at a measured pace
-	Hot      int // in place of Ample, for a slice that every chat uses
+	// Headroom is the number of copies at which losing a donor seldom leaves a slice with fewer than promised.
+	Headroom int
+	// Ample is the number of copies that an ordinary slice slowly grows to, so that many uplinks can serve a chat.
+	Ample int
+	// Hot is the number of copies that a slice grows to, instead of Ample, if every chat uses it.
+	Hot int
 
 	// Unpaced makes all copies as fast as donors can take them, which suits a
 	// swarm that is being filled before anyone chats.
@@ -34,13 +37,14 @@ type Policy struct {
 // DefaultPolicy returns the policy that trackers follow.
 func DefaultPolicy() Policy { return Policy{Headroom: 5, Ample: 12, Hot: 36} }
 
-// Order is a new task, and for an eviction, the donors that can vouch for it.
+// An Order is a new task for a donor. For an eviction, it also names the
+// witnesses: donors that can prove that they have other copies.
 type Order struct {
 	index.Task
 	Witnesses []*index.Peer
 }
 
-// Planner makes orders for the donors that follow one tracker.
+// A Planner makes the orders that one tracker gives to its donors.
 type Planner struct {
 	Policy Policy
 
@@ -49,8 +53,10 @@ type Planner struct {
 	uncountedBudget budget
 	foreign         foreignWaits
 
-	// These are kept between rounds only to spare the allocator.
-	needs  [][]*index.Slice // by priority
+	// The buffers below are kept between rounds only to save allocations.
+
+	// needs lists the slices that need another copy, indexed by priority.
+	needs  [][]*index.Slice
 	roster []taker
 }
 
@@ -59,13 +65,15 @@ func New(policy Policy, rng *rand.Rand) *Planner {
 	return &Planner{Policy: policy, rng: rng, foreign: foreignWaits{waits: make(map[*index.Slice]wait)}}
 }
 
-// Limits on one round, which holds up the tracker's answers.
+// These limit one round of planning, because the tracker answers no lookups while it plans.
 const (
 	maxOrders = 4096
-	maxMisses = 32 // slices of one priority that no donor can take, before the rest are skipped
+	// maxMisses is how many slices of one priority may find no donor before the rest are skipped.
+	maxMisses = 32
 )
 
-// fanOut is how many new copies a holder feeds at a time. The seed feeds only the first.
+// fanOut is how many donors may be fetching a slice from each of its holders
+// at once. The seed supplies only the first copy.
 const fanOut = 2
 
 // round is the state of one call of Plan, for one pool of donors.
@@ -74,27 +82,35 @@ type round struct {
 	x   *index.Index
 	now time.Time
 
-	pool   *index.Pool
-	floor  int // copies of each slice that the pool must keep
+	pool *index.Pool
+	// floor is the number of copies of each slice that the pool must keep.
+	floor  int
 	budget *budget
 
-	catalog    size
-	takers     takers
-	surplus    surplus
-	affordable int // copies of everything that the disks have room for
-	seedSlots  int // further slices that may be ordered from the seed
-	promised   int // places being cleared that no slice has yet laid claim to
+	catalog size
+	takers  takers
+	surplus surplus
+	// affordable is how many copies of every slice the donors' disks have room for.
+	affordable int
+	// seedSlots is how many more slices may be ordered from the seed.
+	seedSlots int
+	// promised counts the evictions under way whose space no slice has yet claimed.
+	promised int
 
-	orders  []Order
-	unmet   int  // the lowest level at which a slice is still waiting
-	waiting bool // something was put off that time alone will allow
-	cramped bool // room is being made
-	backlog bool // repairs are queueing for donors
+	orders []Order
+	// unmet is the lowest level at which a slice is still waiting for a copy.
+	unmet int
+	// waiting means that some order was put off, and will become possible just by waiting.
+	waiting bool
+	// cramped means that copies are being deleted to make room for others.
+	cramped bool
+	// backlog means that some repairs are waiting for a donor to be free.
+	backlog bool
 }
 
-// Plan records in x, and returns, what donors should do next. Call it a few
-// times a second, and only on an index that has caught up with the swarm.
-// AtRest says that there are followers, and that it has nothing left for them.
+// Plan returns the donors' next orders, and records them in x. Call it a few times a second, and only
+// on an index that has heard from the whole swarm. The result atRest means that some donors take this
+// tracker's orders, and that it has no work left for them.
 func (p *Planner) Plan(x *index.Index, now time.Time) (orders []Order, atRest bool) {
 	idle := x.Tasks() == 0
 
@@ -106,8 +122,8 @@ func (p *Planner) Plan(x *index.Index, now time.Time) (orders []Order, atRest bo
 	counted.orderTrials()
 	p.foreign.surveyed = now
 
-	// The uncounted donors have no floor to keep, so every copy of theirs is an extra.
-	// They go second, and have only as much of the seed as the counted donors leave.
+	// The uncounted donors have no promise to keep, so all their copies are extras. They are planned
+	// second, and use only the seed's capacity that the counted donors leave.
 	uncounted := p.newRound(x, x.Uncounted(), now)
 	uncounted.budget = &p.uncountedBudget
 	uncounted.seedSlots -= x.Counted().Work(now).FromSeed
@@ -145,9 +161,8 @@ func (r *round) orderCopies() {
 	r.restoreReserves()
 }
 
-// mayGrow reports whether slices at a level may have another copy now. Room is
-// not given to a slice if a needier one would have to take it back, nor links
-// while repairs are queueing for them.
+// mayGrow reports whether slices at a level may have another copy now. They get no disk space that a needier
+// slice would have to take back, and no bandwidth while repairs are waiting for it.
 func (r *round) mayGrow(level int) bool {
 	if level >= r.floor && r.backlog {
 		return false
@@ -157,7 +172,8 @@ func (r *round) mayGrow(level int) bool {
 
 // serve finds donors for the slices of one priority, in random order.
 func (r *round) serve(priority int) {
-	level, queue := priority/heats, r.needs[priority]
+	level := priority / heats
+	queue := r.needs[priority]
 	for misses := 0; len(queue) > 0; queue = queue[1:] {
 		if misses == maxMisses || len(r.orders) >= maxOrders || r.overBudget(level) {
 			r.unmet = min(r.unmet, level)
@@ -182,7 +198,7 @@ func (r *round) serve(priority int) {
 	}
 }
 
-// overBudget reports whether the budget holds back copies at a level.
+// overBudget reports whether the copying budget is used up, for slices at a level to which it applies.
 func (r *round) overBudget(level int) bool {
 	held := level >= r.Policy.Headroom && !r.Policy.Unpaced && r.budget.bytes <= 0
 	r.waiting = r.waiting || held
@@ -192,10 +208,13 @@ func (r *round) overBudget(level int) bool {
 type outcome int
 
 const (
-	placed     outcome = iota
-	deferred           // it waits for its sources, or for room that is being made
-	missed             // no donor can take it now
-	sourceless         // nothing can be done
+	placed outcome = iota
+	// deferred means that the slice must wait for a free source, or for disk space that is being freed.
+	deferred
+	// missed means that no donor can take the slice now.
+	missed
+	// sourceless means that no connected peer has the slice, so it cannot be copied.
+	sourceless
 )
 
 // place orders one more copy of s, or makes room for one.
@@ -211,9 +230,9 @@ func (r *round) place(s *index.Slice, level int) outcome {
 	case !task.FromSeed && underWay >= fanOut*volunteers:
 		return deferred
 	}
-	// A copy below the Floor is a repair, which is sure of a share of any uplink.
-	// Two kinds are not, since the seed has the slice and chats need the uplinks:
-	// its very first copy, and while chats are using it, all of its first spread.
+	// A copy that brings a slice up to the Floor is a repair, which is guaranteed a share of any uplink. There are
+	// two exceptions, where the seed has the slice and chats need the uplinks more: its very first copy, and, while
+	// chats are using the model, all copies until it first reaches the Floor.
 	spreading := r.pool.PeakCopies(s) < r.floor && r.x.Seeded(s) && s.InUse(r.now)
 	if level < r.floor && !spreading && (!task.FromSeed || r.pool.PeakCopies(s) > 0) {
 		task.Class = wire.ClassRepair
@@ -222,7 +241,7 @@ func (r *round) place(s *index.Slice, level int) outcome {
 	taker, full := r.choose(s, task.Class, level)
 	if taker == nil && !full {
 		r.backlog = r.backlog || task.Class == wire.ClassRepair
-		// The only room may be on a few newcomers, and the rest need not stand idle.
+		// The only free space may be on a few busy newcomers, so free some on the other donors instead of waiting.
 		if r.lostCopy(s) && r.makeRoom(s, task.Class, level) {
 			return deferred
 		}
@@ -243,8 +262,8 @@ func (r *round) place(s *index.Slice, level int) outcome {
 	return placed
 }
 
-// underWay returns how many copies of s are being made, of those that this round must leave
-// its sources to. Counted donors never wait for uncounted ones, which could stall on purpose.
+// underWay returns how many copies of s are being fetched that this round must wait for. Counted
+// donors never wait for uncounted ones, which could stall on purpose.
 func (r *round) underWay(s *index.Slice) int {
 	n := r.x.Counted().Incoming(s)
 	if r.pool == r.x.Uncounted() {
@@ -253,7 +272,7 @@ func (r *round) underWay(s *index.Slice) int {
 	return n
 }
 
-// order records o, and charges it to t and to the budget.
+// order records a new order, and charges it to the donor's slots and disk space, and to the copying budget.
 func (r *round) order(t *taker, o Order) {
 	t.slots[lane(o.Class)]--
 	if !o.Evict {

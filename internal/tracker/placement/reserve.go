@@ -5,30 +5,31 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// reserveBytes is the room that only copies below the Floor may take, so that
-// most repairs need not wait for an eviction.
+// reserveBytes returns the part of a donor's disk that is kept for slices with fewer copies
+// than promised, so that most repairs need not wait for an eviction.
 func reserveBytes(p *index.Peer) int64 { return p.DiskBytes / 20 }
 
-// restoreReserves has surplus copies make way for the repairs to come. Those use
-// up the reserves of the donors that can be dialled, which do them fastest, so half of
-// those are kept ready with room for a slice.
+// restoreReserves deletes surplus copies to make room for future repairs. Donors that can be
+// dialled repair fastest, so half of them are kept with room for a slice.
 func (r *round) restoreReserves() {
-	const mostEvictions = 16 // in one round
-	if r.floor == 0 || r.surplus.mostCopies <= r.floor {
+	// maxEvictions is the most copies that are deleted for this in one round.
+	const maxEvictions = 16
+	if r.floor == 0 || r.surplus.maxCopies <= r.floor {
 		return
 	}
 	var spent []*taker
 	ready := 0
 	for i := range r.takers.all {
 		switch t := &r.takers.all[i]; {
-		case !dialable(t.Peer) || reserveBytes(t.Peer) < 2*r.catalog.sliceBytes(): // it is too small to keep one
+		// A donor that cannot be dialled, or whose disk is very small, keeps no room ready.
+		case !dialable(t.Peer) || reserveBytes(t.Peer) < 2*r.catalog.sliceBytes():
 		case t.roomBytes >= r.catalog.sliceBytes() || len(t.Tasks()) > 0:
 			ready++
 		default:
 			spent = append(spent, t)
 		}
 	}
-	wanted := min((len(spent)+ready)/2-ready, mostEvictions)
+	wanted := min((len(spent)+ready)/2-ready, maxEvictions)
 	for _, i := range r.rng.Perm(len(spent)) {
 		if wanted <= 0 {
 			return
@@ -39,8 +40,8 @@ func (r *round) restoreReserves() {
 	}
 }
 
-// shed orders t to give up a surplus copy, if it has one that it may. The room must
-// fall within the reserve, or an extra copy would take it back.
+// shed orders t to delete a surplus copy, if it has one that is safe to delete. The freed space must
+// fall within the donor's reserve, or an extra copy would fill it again.
 func (r *round) shed(t *taker) bool {
 	for s := range t.Holdings() {
 		if r.pool.Copies(s) <= r.floor || r.pool.Dialable(s) == 1 || r.pool.Busy(s) || t.roomBytes+s.Bytes() > reserveBytes(t.Peer) {

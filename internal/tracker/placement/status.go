@@ -33,7 +33,7 @@ func MissingBytes(x *index.Index, m *index.Model) (bytes int64) {
 	return bytes
 }
 
-// Diagnose is Count, and also says which slices are below the Floor, and why.
+// Diagnose is like Count, and also says which slices have fewer copies than promised, and why.
 func Diagnose(x *index.Index, m *index.Model) wire.ModelStatus {
 	status := Count(x, m)
 	status.ByCause = make([]int, wire.Causes)
@@ -64,7 +64,7 @@ func Diagnose(x *index.Index, m *index.Model) wire.ModelStatus {
 	return status
 }
 
-// causeOf says why s is below the Floor. Donors come roomiest first.
+// causeOf says why s has fewer copies than promised. The donors must be sorted with the most free space first.
 func causeOf(x *index.Index, s *index.Slice, donors []*index.Peer) wire.Cause {
 	switch {
 	case s.Volunteers(1) == 0 && !x.Seeded(s):

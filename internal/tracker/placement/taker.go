@@ -11,11 +11,12 @@ import (
 
 const (
 	restAfterFailure = 3 * time.Second
-	sampledTakers    = 8 // weighed for each copy
+	// sampledTakers is how many random donors are compared for each new copy.
+	sampledTakers = 8
 )
 
-// A donor has slots for only a few tasks at once. They are in two lanes, one for
-// repairs, so that those never queue behind extra copies.
+// lanes is the number of separate limits on a donor's tasks. Repairs have their
+// own, so that they never queue behind extra copies.
 const lanes = 2
 
 func lane(class wire.Class) int {
@@ -28,20 +29,24 @@ func lane(class wire.Class) int {
 // taker is a donor that takes this tracker's orders.
 type taker struct {
 	*index.Peer
-	roomBytes int64 // free, and not spoken for
+	// roomBytes is the donor's free disk space, less what its orders will fill.
+	roomBytes int64
 	slots     [lanes]int
-	searched  [restrictions]bool // this round has found nothing that it may evict
+	// searched records, for each restriction, that this round has found nothing that the donor may evict.
+	searched [restrictions]bool
 }
 
 type takers struct {
-	all         []taker
-	idle        [lanes][]*taker // likely to have a slot and room
-	pooled      int             // donors in the pool, whomever they follow
+	all []taker
+	// idle lists, for each lane, the donors that probably have a free slot and disk space.
+	idle [lanes][]*taker
+	// pooled counts the donors in the pool, whichever tracker they take orders from.
+	pooled      int
 	anyDialable bool
 }
 
-// enlist finds the donors that can be given orders. One that has just failed or
-// is late sits the round out, so that no slice waits for it.
+// enlist finds the donors that can be given orders. It skips any that has just failed a
+// task or is late with a repair, so that no slice waits for it.
 func (r *round) enlist() {
 	r.roster = slices.Grow(r.roster[:0], len(r.x.Donors()))
 	r.takers.all = r.roster
@@ -53,7 +58,8 @@ func (r *round) enlist() {
 		if !p.Following {
 			continue
 		}
-		t, late := taker{Peer: p, roomBytes: p.FreeBytes, slots: r.Policy.slots(p.Pace(r.now))}, false
+		t := taker{Peer: p, roomBytes: p.FreeBytes, slots: r.Policy.slots(p.Pace(r.now))}
+		late := false
 		for _, task := range p.Tasks() {
 			t.slots[lane(task.Class)]--
 			late = late || (task.Overdue && !task.Evict && task.Class == wire.ClassRepair)
@@ -78,7 +84,8 @@ func (r *round) enlist() {
 // A vacancy says which donors may take a copy.
 type vacancy struct {
 	onlyDialable bool
-	inReserve    bool // it may use the room that is kept for repairs
+	// inReserve means that the copy may use the disk space that is kept for repairs.
+	inReserve bool
 }
 
 func (t *taker) fits(s *index.Slice, v vacancy) bool {
@@ -88,12 +95,13 @@ func (t *taker) fits(s *index.Slice, v vacancy) bool {
 	return t.roomBytes-reserveBytes(t.Peer) >= s.Bytes()
 }
 
-// choose returns a donor for another copy of s. If there is none, full says
-// that it is for want of room, rather than of a free slot.
+// choose returns a donor for another copy of s. If there is none, full says whether that is
+// because the disks are full, and not because the donors are busy.
 func (r *round) choose(s *index.Slice, class wire.Class, level int) (chosen *taker, full bool) {
-	// Anyone can fetch from a donor that can be dialled, so that copy comes first.
+	// Every slice should have a copy on a donor that can be dialled, since any peer can fetch from that.
 	needDialable := r.takers.anyDialable && !r.hasDialable(s)
-	// And such a donor can fetch from anyone, where another might be left with one slow holder.
+	// A repair prefers such a donor too, because it can fetch from every holder,
+	// while one behind NAT may reach only a slow one.
 	if wantDialable := r.takers.anyDialable && r.lostCopy(s) && r.pool.Dialable(s) < r.pool.Copies(s); needDialable || wantDialable {
 		chosen, full = r.chooseRoom(s, class, level, true)
 		if chosen != nil || (needDialable && (!full || r.pool.Copies(s)+r.pool.Incoming(s) >= r.Policy.Ample)) {
@@ -103,13 +111,13 @@ func (r *round) choose(s *index.Slice, class wire.Class, level int) (chosen *tak
 	return r.chooseRoom(s, class, level, false)
 }
 
-// lostCopy reports whether s has fallen below the Floor, rather than not yet reached it.
+// lostCopy reports whether s once had its promised copies and now has fewer.
 func (r *round) lostCopy(s *index.Slice) bool {
 	return r.pool.Copies(s) < r.floor && r.pool.PeakCopies(s) >= r.floor
 }
 
-// chooseRoom leaves the reserves to a model's first spread only as a last resort.
-// It would fill the best donors first, and those are the ones that repairs need.
+// chooseRoom returns a donor with space for s. A new model's first copies use the space kept for repairs only as a
+// last resort, because they would fill the best donors first, which repairs need most.
 func (r *round) chooseRoom(s *index.Slice, class wire.Class, level int, onlyDialable bool) (chosen *taker, full bool) {
 	v := vacancy{onlyDialable: onlyDialable, inReserve: level < r.floor && r.pool.PeakCopies(s) >= r.floor}
 	chosen, full = r.chooseAmong(s, class, v)
@@ -120,13 +128,15 @@ func (r *round) chooseRoom(s *index.Slice, class wire.Class, level int, onlyDial
 	return chosen, full
 }
 
-// chooseAmong draws from a sample of the idle donors, and looks at all of them only
-// if none of the sample will do.
+// chooseAmong draws a donor for s from a sample of the idle ones, and looks
+// at all donors only if none of the sample will do.
 func (r *round) chooseAmong(s *index.Slice, class wire.Class, v vacancy) (chosen *taker, full bool) {
 	best := math.Inf(1)
 	weigh := func(t *taker) {
-		if lot := r.rng.ExpFloat64() / r.worth(t, s); lot < best { // the lowest wins a draw weighted by worth
-			chosen, best = t, lot
+		// Taking the lowest of these random values is a draw weighted by worth.
+		if lot := r.rng.ExpFloat64() / r.worth(t, s); lot < best {
+			chosen = t
+			best = lot
 		}
 	}
 	suits := func(t *taker) bool { return (!v.onlyDialable || dialable(t.Peer)) && mayHold(r.pool, t.Peer, s) }
@@ -163,17 +173,17 @@ func (r *round) chooseAmong(s *index.Slice, class wire.Class, v vacancy) (chosen
 	return chosen, full
 }
 
-// worth is the weight of a donor in the draw for a copy of s. Favouring room
-// fills all disks at about the same time, so that the last copies still have a
-// choice of donors.
+// worth returns a donor's weight in the draw for a copy of s. Preferring emptier disks fills them all at
+// about the same time, so that the last copies still have a choice of donors.
 func (r *round) worth(t *taker, s *index.Slice) float64 {
 	worth := float64(t.roomBytes) / float64(max(t.DiskBytes, t.roomBytes, 1))
 	if r.lostCopy(s) {
-		worth = 1 // or all would go to the few newcomers
+		// A repair ignores how empty the disk is, or every repair would go to the few new donors.
+		worth = 1
 	}
 	if copies := r.pool.Copies(s); copies > 0 && copies < r.floor {
-		// A repair is as slow as its slowest copy: what counts is to reach all
-		// the holders, and to have little else to do.
+		// A repair is as slow as its slowest copy, so prefer a donor that can
+		// reach all the holders and has little else to do.
 		worth *= math.Pow(r.reach(t, s), 6) / float64(1+len(t.Tasks())*len(t.Tasks()))
 	} else {
 		worth *= r.x.Uplink(t.Peer)
@@ -187,9 +197,10 @@ func (r *round) worth(t *taker, s *index.Slice) float64 {
 	return max(worth, math.SmallestNonzeroFloat32)
 }
 
-// reach returns the share of the uplink of s's donors that t can count on.
+// reach returns the fraction of the total upload speed of s's donors that t can connect to.
 func (r *round) reach(t *taker, s *index.Slice) float64 {
-	const punchWorth = 0.5 // it takes time, and may fail
+	// A holder that needs a hole punch counts half, because punching takes time and may fail.
+	const punchWorth = 0.5
 	var all, reached float64
 	for _, holder := range s.Donors() {
 		if !holder.Counted() {

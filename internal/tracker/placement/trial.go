@@ -9,9 +9,8 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// A donor on probation gets one order at a time, a trial. The rest of the plan
-// takes no account of trials, and no trial waits for another to end, so a donor
-// that sits on its trial delays nobody.
+// A trial is an order given to a donor on probation, one at a time, to test it. The rest of the plan ignores trials,
+// and no trial waits for another, so a donor that never finishes its trial delays nobody.
 const (
 	// costlyTrials is how many trials a round may order from the seed, or from
 	// holders that are busy with other copies.
@@ -42,8 +41,8 @@ func (r *round) orderTrials() {
 	}
 }
 
-// awaitingTrial returns the donors that can be given a trial now, in a random
-// order in which each network has the same chance, however many names it uses.
+// awaitingTrial returns the donors that can be given a trial order now. Their order is random,
+// and gives each network the same chance however many peer ids it uses.
 func (r *round) awaitingTrial() []*index.Peer {
 	var candidates []*index.Peer
 	names := make(map[netip.Prefix]int)
@@ -66,10 +65,11 @@ func (r *round) awaitingTrial() []*index.Peer {
 	return candidates
 }
 
-// trialSlices lists slices that have a source, enough for n trials, those most in
-// need of a copy first. The cheap ones have volunteers that are free to send them.
+// trialSlices lists enough slices for n trial orders, those with fewest copies first. The cheap ones are held by
+// volunteers that are free to send them, and the costly ones need the seed or a busy holder.
 func (r *round) trialSlices(n int) (cheap, costly []*index.Slice) {
-	const spare = 256 // for donors that have some of them already
+	// The lists have spare entries, because a donor may hold some of the slices already.
+	const spare = 256
 	var byNeed [2][heats * wire.Floor * 2][]*index.Slice
 	for _, m := range r.x.Models() {
 		start := r.rng.IntN(max(len(m.Slices), 1))

@@ -5,7 +5,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/store"
 )
 
-// Boast returns a Node's Disguise that claims to have all of a model.
+// Boast returns a Node.Disguise that makes the node claim to hold all of a model, whatever it really has.
 func Boast(m *manifest.Manifest) func(store.Reader) store.Reader {
 	return func(r store.Reader) store.Reader { return boaster{r, m} }
 }

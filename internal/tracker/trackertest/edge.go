@@ -48,8 +48,9 @@ type edge struct {
 
 	proofBytes, proofStreams atomic.Int64
 
-	mu    sync.Mutex
-	heard []*bytes.Buffer // all that has been read from each stream to a tracker
+	mu sync.Mutex
+	// heard holds all the bytes that the node has read from each of its sessions with a tracker.
+	heard []*bytes.Buffer
 }
 
 func (e *edge) Connect(ctx context.Context, a network.Attempt) error {
@@ -122,7 +123,8 @@ func (c mutableConn) Write(p []byte) (int, error) {
 
 func (c mutableConn) Close() error {
 	if c.edge.silent.Load() {
-		return c.SetDeadline(time.Now()) // the other end must not hear of it
+		// Interrupt reads and writes without closing, because the other end must not notice.
+		return c.SetDeadline(time.Now())
 	}
 	return c.Conn.Close()
 }

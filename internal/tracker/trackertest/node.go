@@ -29,19 +29,24 @@ type Node struct {
 	ID  wire.PeerID
 	Dir string
 
-	// These take effect at the next Start.
-	Listen   string
-	Ticket   catalog.Signer // of its named invite, if it has one
+	// The fields below take effect at the next Start.
+	Listen string
+	// Ticket is the secret of the node's named invite, if it has one.
+	Ticket   catalog.Signer
 	NewSwarm bool
-	CutFrom  wire.PeerID                     // a node that it cannot dial
-	Disguise func(store.Reader) store.Reader // stands between the store and all who ask it
-	Gate     <-chan struct{}                 // if set, a donor fetches nothing until it is closed
+	// CutFrom is a node that this one is prevented from dialling.
+	CutFrom wire.PeerID
+	// Disguise, if set, wraps the node's store, so that it can lie about what it holds.
+	Disguise func(store.Reader) store.Reader
+	// Gate, if set, keeps a donor from fetching anything until the channel is closed.
+	Gate <-chan struct{}
 
-	// The parts that the role has, made anew by each Start.
-	Host          *network.Host
-	Metadata      *metadata.Store
-	Store         *store.Store
-	Holdings      store.Reader // what it serves
+	// Each Start creates those of the parts below that the node's role needs.
+	Host     *network.Host
+	Metadata *metadata.Store
+	Store    *store.Store
+	// Holdings is the slices that the node serves, after any Disguise.
+	Holdings      store.Reader
 	TrackerClient *trackerclient.Client
 	Exchange      *exchange.Exchange
 	Donor         *donor.Donor
@@ -124,7 +129,8 @@ func (n *Node) openHoldings(ctx context.Context) store.Reader {
 		n.closers = append(n.closers, n.Store)
 		return n.Store
 	}
-	origin, meta := store.NewOrigin(), n.Metadata
+	origin := store.NewOrigin()
+	meta := n.Metadata
 	n.closers = append(n.closers, origin)
 	n.running.Go(func() {
 		n.swarm.Folder.Follow(ctx, slog.New(slog.DiscardHandler), func(snapshot publish.Snapshot) error {
@@ -166,7 +172,8 @@ func (n *Node) Stop() {
 	}
 	n.running.Wait()
 	for _, c := range slices.Backward(n.closers) {
-		_ = c.Close() // the test has seen all that it needs
+		// The node is stopping, so an error in closing cannot affect the test.
+		_ = c.Close()
 	}
 	n.closers = nil
 }

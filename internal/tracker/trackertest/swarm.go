@@ -19,7 +19,7 @@ import (
 // SliceBytes is the size of every slice that Publish makes.
 const SliceBytes = 2048
 
-// Swarm is an operator's folder, and the nodes that it names.
+// A Swarm is a test's operator folder, with the seed and the trackers that its catalogue lists.
 type Swarm struct {
 	Folder   *publish.Folder
 	Invite   catalog.Invite
@@ -39,7 +39,8 @@ func New(t testing.TB, trackers int) *Swarm {
 	for range trackers {
 		n := s.Add(wire.Tracker, 0)
 		n.listen()
-		s.Trackers, peers = append(s.Trackers, n), append(peers, n.Host.Self())
+		s.Trackers = append(s.Trackers, n)
+		peers = append(peers, n.Host.Self())
 	}
 	var err error
 	s.Folder, err = publish.Init(filepath.Join(t.TempDir(), "operator"), peers, []wire.PeerID{s.Seed.ID})
@@ -59,7 +60,8 @@ func New(t testing.TB, trackers int) *Swarm {
 func (s *Swarm) Add(role wire.Role, slices int) *Node {
 	public, key, err := ed25519.GenerateKey(nil)
 	s.must(err)
-	addr, err := loopback.FreeAddr() // which is still free at a restart
+	// This address stays reserved, so the node can listen there again after a restart.
+	addr, err := loopback.FreeAddr()
 	s.must(err)
 	n := &Node{
 		ID: wire.PeerID(public), Dir: s.t.TempDir(), Listen: addr,
@@ -90,9 +92,13 @@ func (s *Swarm) Enrolled(name string, slices int) *Node {
 func (s *Swarm) Publish(name string, expertsPerLayer int) *manifest.Manifest {
 	s.t.Helper()
 	spec := synth.DefaultSpec()
-	spec.Name, spec.Seed = name, uint64(manifest.Sum([]byte(name)).ModelID())
-	spec.Layers, spec.Experts, spec.Routing.Hot = 2, expertsPerLayer, 0
-	spec.SliceBytes, spec.DenseBytes = SliceBytes, SliceBytes
+	spec.Name = name
+	spec.Seed = uint64(manifest.Sum([]byte(name)).ModelID())
+	spec.Layers = 2
+	spec.Experts = expertsPerLayer
+	spec.Routing.Hot = 0
+	spec.SliceBytes = SliceBytes
+	spec.DenseBytes = SliceBytes
 	path := filepath.Join(s.t.TempDir(), name+".gguf")
 	s.must(synth.Generate(path, spec))
 	m, err := s.Folder.Publish(s.t.Context(), path, publish.Options{Name: name, ChunkBytes: SliceBytes / 4})
@@ -100,7 +106,7 @@ func (s *Swarm) Publish(name string, expertsPerLayer int) *manifest.Manifest {
 	return m
 }
 
-// Await returns once done does. The limit is only there to end a failed test.
+// Await waits until done reports true, and fails the test if that takes two minutes.
 func (s *Swarm) Await(what string, done func() bool) {
 	s.t.Helper()
 	const limit = 2 * time.Minute
@@ -114,8 +120,8 @@ func (s *Swarm) Await(what string, done func() bool) {
 	}
 }
 
-// AwaitRest returns a tracker's status once it counts so many donors, has so
-// many models, and has no more orders to give.
+// AwaitRest waits until a tracker counts the given numbers of donors and of stored models,
+// and has no more orders to give. It returns the tracker's status.
 func (s *Swarm) AwaitRest(tracker *Node, donors, models int) (status wire.Status) {
 	s.t.Helper()
 	s.Await("placement is at rest", func() bool {

@@ -9,8 +9,8 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// Model is an index.Layout of equal slices, with no weights behind them. The
-// first slice is dense, and the rest take turns among the layers.
+// Model is an index.Layout of equal slices, with no weights behind them. The first slice
+// is dense, and the rest are spread evenly over the layers.
 type Model struct {
 	Name       manifest.ModelID
 	Slices     int
@@ -54,14 +54,14 @@ func (m Model) All() []uint32 {
 	return all
 }
 
-// Peer returns the nth peer.
+// Peer returns a made-up peer whose id is derived from n.
 func Peer(n int, role wire.Role, reach wire.Reach) wire.Peer {
 	p := wire.Peer{Role: role, Reach: reach}
 	binary.BigEndian.PutUint32(p.ID[:], uint32(n))
 	return p
 }
 
-// Network returns the nth network.
+// Network returns a made-up /24 that is different for each n.
 func Network(n int) netip.Prefix {
 	return netip.PrefixFrom(netip.AddrFrom4([4]byte{byte(n >> 16), byte(n >> 8), byte(n), 0}), 24)
 }

@@ -25,7 +25,7 @@ func TestAQuietConnBehavesLikeAnyOther(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	sender, receiver := quietTCP(dialled.(*net.TCPConn)), quietTCP(accepted.(*net.TCPConn))
+	sender, receiver := rawTCP(dialled.(*net.TCPConn)), rawTCP(accepted.(*net.TCPConn))
 
 	receiver.SetReadDeadline(time.Now().Add(10 * time.Millisecond))
 	if _, err := receiver.Read(make([]byte, 1)); !errors.Is(err, os.ErrDeadlineExceeded) {

@@ -1,7 +1,7 @@
 package index
 
-// A roll gives each chatter a number. The slices in demand list millions of chatters
-// between them, and as pointers those would be most of what the garbage collector has to follow.
+// A chatterTable gives each chatter a number, by which slices list it. Popular slices list millions of chatters
+// between them, and as pointers those would be most of the garbage collector's work.
 //
 // A number is used again once its chatter has left, and has been swept out of every list.
 type chatterTable struct {
@@ -9,34 +9,38 @@ type chatterTable struct {
 	free  []uint32
 }
 
-// hold notes one more use of p's number, and returns it.
+// hold returns p's number, assigning one if need be, and counts one more reference to it.
 func (r *chatterTable) hold(p *Peer) uint32 {
 	p.listings++
 	if p.listings > 1 {
 		return p.number
 	}
 	if last := len(r.free) - 1; last >= 0 {
-		p.number, r.free = r.free[last], r.free[:last]
+		p.number = r.free[last]
+		r.free = r.free[:last]
 		r.peers[p.number] = p
 	} else {
-		p.number, r.peers = uint32(len(r.peers)), append(r.peers, p)
+		p.number = uint32(len(r.peers))
+		r.peers = append(r.peers, p)
 	}
 	return p.number
 }
 
-// release undoes hold.
+// release drops one reference to a chatter's number, and frees the number after the last.
 func (r *chatterTable) release(number uint32) {
 	p := r.peers[number]
 	p.listings--
 	if p.listings == 0 {
-		r.peers[number], r.free = nil, append(r.free, number)
+		r.peers[number] = nil
+		r.free = append(r.free, number)
 	}
 }
 
-// A peerList is peers to draw from.
+// A peerList is a list of peers from which sources are drawn.
 type peerList struct {
-	peers   []*Peer
-	numbers []uint32 // if not nil, the list is only these places in peers
+	peers []*Peer
+	// numbers, if it is not nil, selects the positions in peers that belong to the list.
+	numbers []uint32
 }
 
 func (l peerList) len() int {

@@ -12,24 +12,24 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// A quietTCPConn reads and writes without telling the Go runtime that it is in a system call, which is safe because the socket never blocks.
-// Telling it wakes the runtime's monitor thread, and in a mostly idle process that costs more than the call does.
+// A rawTCPConn reads and writes with raw system calls, which is safe because the socket never blocks. An ordinary call
+// wakes the Go runtime's monitor thread, and in a mostly idle process that costs more than the call itself.
 //
 // Builds with the race detector do without it, since the detector learns from ordinary calls that a write comes before its read.
-type quietTCPConn struct {
+type rawTCPConn struct {
 	*net.TCPConn
 	raw syscall.RawConn
 }
 
-func quietTCP(c *net.TCPConn) net.Conn {
+func rawTCP(c *net.TCPConn) net.Conn {
 	raw, err := c.SyscallConn()
 	if err != nil {
 		return c
 	}
-	return quietTCPConn{c, raw}
+	return rawTCPConn{c, raw}
 }
 
-func (c quietTCPConn) Read(b []byte) (n int, err error) {
+func (c rawTCPConn) Read(b []byte) (n int, err error) {
 	if len(b) == 0 {
 		return 0, nil
 	}
@@ -49,7 +49,7 @@ func (c quietTCPConn) Read(b []byte) (n int, err error) {
 	return n, nil
 }
 
-func (c quietTCPConn) Write(b []byte) (written int, err error) {
+func (c rawTCPConn) Write(b []byte) (written int, err error) {
 	var errno syscall.Errno
 	err = c.raw.Write(func(fd uintptr) (done bool) {
 		for errno = 0; written < len(b) && errno == 0; {
@@ -65,12 +65,12 @@ func (c quietTCPConn) Write(b []byte) (written int, err error) {
 	return written, err
 }
 
-// failure returns the error that package net would.
-func (c quietTCPConn) failure(call string, errno syscall.Errno) error {
+// failure wraps a system call's error in the same way as package net.
+func (c rawTCPConn) failure(call string, errno syscall.Errno) error {
 	return &net.OpError{Op: call, Net: "tcp", Source: c.LocalAddr(), Addr: c.RemoteAddr(), Err: os.NewSyscallError(call, errno)}
 }
 
-// transfer makes the system call read or write. It returns no bytes with an error.
+// transfer makes a read or write system call, and repeats it if it is interrupted. After an error its count is zero.
 func transfer(call, fd uintptr, b []byte) (int, syscall.Errno) {
 	for {
 		n, _, errno := unix.RawSyscall(call, fd, uintptr(unsafe.Pointer(unsafe.SliceData(b))), uintptr(len(b)))
