@@ -34,7 +34,7 @@ func downlinkPolicy(m Manner) policy {
 	if m == Greedy {
 		return policy{target: 40 * time.Millisecond, firstRate: firstDownRate, minRate: 1 * mbit, competes: true}
 	}
-	return policy{target: 12 * time.Millisecond, firstRate: firstDownRate, minRate: 1 * mbit, competes: true}
+	return policy{target: 10 * time.Millisecond, firstRate: firstDownRate, minRate: 1 * mbit, competes: true}
 }
 
 const (
