@@ -15,6 +15,7 @@ guesses that were wrong. The rest of a page is true of the commit that it was wr
 - [knowing-link-speeds](knowing-link-speeds.md): Remembering a link's speed, and why an idle link is not tested.
 - [fewer-rules](fewer-rules.md): What each of 22 small rules is worth.
 - [fair-shares](fair-shares.md): What an uploader guarantees, whatever its askers claim.
+- [late-work](late-work.md): Why a swarm that was short of CPU collapsed, and what a late node does now.
 - [sponsors](sponsors.md): Who answers for the lateness that a helper repeats.
 - [fetching-for-neighbours](fetching-for-neighbours.md): What a neighbour's wish may cost a volunteer.
 - [usage-profile](usage-profile.md): Knowing which slices are hot before anybody has chatted.
@@ -26,6 +27,7 @@ guesses that were wrong. The rest of a page is true of the commit that it was wr
 
 - [network-bare-connections](network-bare-connections.md): One connection for each purpose.
 - [one-governor](one-governor.md): One congestion controller for a node's whole link.
+- [cheap-guest](cheap-guest.md): Fewer wake-ups for a gigabyte, and what they cost the household.
 - [what-real-links-still-lost](what-real-links-still-lost.md): Slow senders, shallow buffers, and TCP under loss.
 - [lying-to-the-governor](lying-to-the-governor.md): What limits a peer that hides a queue, or invents one.
 - [download-cap](download-cap.md): A cap on downloads is kept by when a node asks.

@@ -85,3 +85,43 @@ with 1,800 nodes up. The machine was full at about 90,000, or 350 µs a chunk, w
 
 Then calls went through one tracker, QUIC got the cheap handshake too ([both](archive/tracker-size.md#what-we-changed)), and [longer windows](archive/lending.md) made for fewer messages. Together they brought a chunk to 206 to 226 µs,
 and the whole of `launch-night` now peaks at about 120,000 chunks a second with under 35 ms of lag. We did not measure the three apart.
+
+## A fifth less for a chunk: missed
+
+We set out to make a chunk in `launch-small` a fifth cheaper than at 55b2be3. **It costs 4 to 11% more.** The savings below were spent on a scheduler that sends smaller batches, and has a lower p99 excess.
+These ran alternately on three virtual machines of 8 cores, whose speed drifts by about a tenth between runs.
+
+| seed | µs for a chunk at 55b2be3 | at bcdcc5f | p99 excess at 55b2be3, s | at bcdcc5f |
+|---|--:|--:|--:|--:|
+| 41 | 277 | 308 | 26.1 | 23.7 |
+| 42 | 334 | 348 | 28.3 | 27.5 |
+| 43 | 314 | 326 | 23.3 | 20.3 |
+
+Three earlier pairs, before the endgame and before or with the last saving, gave 6% more, 15% more and 4% less. [One batch at a time](one-upload-window.md) sends 45% more batches than 55b2be3 did.
+Before our savings, it cost 17% more than 55b2be3.
+
+To see small changes through that drift, we ran variants at the same time on one machine, each with a quarter to a third of the swarm. Two such runs agree to about 2%.
+
+| change, by itself | CPU saved | what it costs | |
+|---|--:|---|---|
+| TCP's reads and writes, and reads from the page cache, do not wake the runtime's monitor (3649da2) | 6% | | kept |
+| receipts ride on asks (4b03424); nine in ten bare receipts go | about 3% | | kept |
+| the alarm is put off when its work is done, and news waits a little for another event (bcdcc5f) | 3 to 4% | nothing in the simulation | kept |
+| fewer allocations in the sockets and the codec (4eda6a3) | 2% | code | removed |
+| a pool of writing goroutines (4eda6a3) | 1% | code | removed |
+| 10 ms of timer slack for the monitor thread (4eda6a3) | 3 to 5% | It changes only the lab, and lets a slow `fsync` hold a node up. | removed |
+
+The receipts' figure is what remains of the 9% that they and the first row saved together. The profile is flat, and a chunk's cost is that of its 1.3 messages, each handled with cold caches.
+The cheapest message costs about 120 µs, so one batch and one ask for every 1.8 chunks set a floor of about 130 µs. Only fewer messages can gain much, and every way to that costs time.
+These are from the simulation of `launch-small`, with four to six seeds.
+
+| | messages other than chunks | p99 excess | mean excess |
+|---|--:|--:|--:|
+| half as much news | −8% | +0.7% | +1.5% |
+| batches twice as long | −5% | +1.4% | +1.2% |
+| 0.35 dials a second in place of 0.6 | −10% | +1.6% | +2.0% |
+| asking for two batches at a time | −10% | +2.3% | +3.8% |
+| the first three together | −21% | +3.3% | +3.0% |
+
+In the lab, on a third of the swarm, those three together took 265 µs beside 322 at 55b2be3 and 307 without them. That is still not quite a fifth, and p99 excess matters more, so we did not take them.
+A node that needs the CPU [makes such savings by itself](late-work.md), and then takes 223 to 246 µs.
