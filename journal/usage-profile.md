@@ -20,7 +20,7 @@ All figures are simulated, on the scheduler of f6eb299, with `kestrel-lab sweep 
 | **flat routing:** `real-routing`, seeds 101 to 103 | 1.85 | 1.84 | 1.51 | 1.50 |
 | **flat routing:** 5 small ones with DeepSeek-V2-Lite's | 0.69 | 0.60 | 0.77 | 0.61 |
 
-In the first row the change has a 95% interval of −0.4 to −2.1. In five of those swarms p99 excess falls by over half, as from 31 s to 7 and from 41 to 11. In five it moves by a tenth or less, as from 105 s to 102.
+In the first row the change has a 95% interval of −0.4 to −2.1. In five of those swarms p99 excess falls by over half, as from 31 s to 7 and from 41 to 11. In four it moves by a tenth or less, as from 105 s to 102.
 
 With flat routing a chat uses most of the model, so six samples mark most slices as likely and none as hot. `real-routing` gave 83, 76 and 103 s without a profile, and 86, 79 and 96 with one.
 The five small swarms' change in p99 is at the edge of the noise. The traces of OLMoE and Kimi-Linear have one conversation each, so they can have no honest profile.
