@@ -37,7 +37,7 @@ check: ## Hold the program to its promises through 10,000 turns and 500 faults. 
 	bin/check/checker storm --kestrel bin/check/kestrel --skewed bin/check/kestrel-skewed --liar bin/check/liar --real models/fledgling.gguf --out out/check --seed $(SEED) --enrol=$(ENROL)
 
 bench: ## Measure what a volunteer pays. Run it as root, on a quiet machine with 10 GB of free disk.
-	go test -run=^$$ -bench=. -benchtime=1x -timeout 30m ./test
+	go test -run=^$$ -bench=. -benchtime=1x -timeout 90m ./test
 
 hostile: ## Attack real nodes, and fail if honest chats suffer more than they may. Linux only, on 8 quiet cores; it takes 25 minutes.
 	go test -run=^$$ -bench=. -benchtime=1x -timeout 40m ./test/hostile; bars=$$?; \

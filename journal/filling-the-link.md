@@ -56,6 +56,58 @@ fill from a slow, idle seed, so only the wait for others counts now.
 We did not claim the slices outright, as `pull --background` does. A claim costs a lookup for each slice that lacks supply, and turns to the seed when it stalls.
 As guesses, they are picked from what each neighbour already has.
 
+## One reply, in the lab
+
+These are the seconds to the end of the reply in `lone-reply`, on seeds 101 to 103 with `--no-profile`. Every reply was right, and no run was void.
+The bar is 3% over the better of 55b2be3 and downloading first, which is calculated for a link that is always full.
+
+| | 1,000 Mbit/s | 300 Mbit/s |
+|---|---|---|
+| downloading first | 252 | 811 |
+| 55b2be3 | 404, 402, 404 | 767, 767, 762 |
+| the bar | 260 | 785 |
+| f6eb299, side by side with those on one machine | 260.3, 246, 246 | 747, 746, 732 |
+| **58808ff** | **249, 252, 251** | **752, 753, 750** |
+
+One run just missed the bar, while twelve shared eight cores. On a machine with only three, the same seed took 247 s at 8904396. Overfetch is 1.3 on the fast link, and 1.2 on the slow one.
+
+The lab does not time a first token, so we timed the stall of a reply that has only one. At 1,000 Mbit/s it is 87.4 s at 55b2be3 and 87.3 s at 58808ff, and at 300 Mbit/s 282.5 s and 283.1 s.
+
+## What it costs a crowd
+
+Whether a chatter starts a fill depends only on what its chat picks. On seeds 101 to 103, none does in `bad-night`, `cold-tail`, `donor-exodus`, `launch-small`, `no-trackers`, `rotten-copies`, `tight-repair` or `walled-in`.
+Nor does any of the 4,000 in `launch-night`, on seed 101. So we ran only the other three in the lab, against a build whose `DefaultHorizonTokens` is zero. The bar is a rise of 5% in the sum of p99 excess.
+
+| | chatters that fill | p99 excess with the fill | without it | the sums' ratio | overfetch with and without |
+|---|---|---|---|---|---|
+| `real-routing`, at `--slow 2` (8904396) | 101 to 121 of 150 | 82.4, 78.5, 100.7 | 82.7, 78.4, 101.3 | 0.997 | 1.07, 1.05 |
+| `true-size` (58808ff) | 2 to 7 of 16 | 65.2, 65.6, 71.9 | 72.8, 65.5, 75.8 | 0.947 | 1.11, 1.05 |
+| `home-links`, on calibrated links (58808ff) | 2 to 7 of 16 | 72.5, 67.9, 89.9 | 71.6, 69.7, 77.6 | **1.052** | 1.10, 1.06 |
+| the same, on seeds 104 to 108 | | 54.8, 62.6, 60.9, 60.9, 66.3 | 60.0, 61.5, 60.8, 57.9, 68.8 | 0.989 | 1.07, 1.06 |
+
+`home-links` misses the bar on its three seeds. Its p99 is the worst of 32 turns, and we take the miss for noise: over all eight seeds the ratio is 1.015, and in 80 simulated pairs of
+those two scenarios the p99 ratio moves by −0.003 (−0.013 to +0.004). But the median excess was 1 to 4 s higher with the fill in all six pairs of seeds 101 to 103, though not on the later seeds.
+
+On 117 simulated small swarms from 201 to 320, the fill changes the p99 ratio by −0.001, the mean ratio by −0.02, and overfetch by +0.07. In swarm 202 overfetch rises from 1.2 to 1.7, and p99 excess still falls from 103 s to 101.
+
 ## On llama.cpp, from end to end
 
-`BenchmarkAFirstReply` in `test` times it with real packets, with and without the fill and [drafts](drafting-ahead.md).
+    sudo go test -run '^$' -bench AFirstReply -benchtime 1x -timeout 90m ./test
+
+That times `kestrel run` from its start on an empty disk, with real packets and a round trip of 50 to 60 ms. The model has 4.8 GB of random weights, in the shape of 12 layers of Qwen3-30B-A3B. Every reply of 260 tokens was the whole file's.
+These are the seconds to its end in three alternating runs, on 8 cores, with the change of e5e614c on top of 44fa634.
+
+| | 1,000 Mbit/s, from the seed | 300 Mbit/s, from the seed | 300 Mbit/s, from four peers |
+|---|---|---|---|
+| downloading first | 92.3, 91.9, 92.2 | 132.9, 133.2, 132.5 | 133.8* |
+| neither fill nor [drafts](drafting-ahead.md) | 55.4, 53.8, 55.2 | 111.7, 109.7, 108.8 | 129.0, 128.4, 128.5 |
+| the fill alone | 43.6, 43.6, 43.6 | 112.0* | 117.7* |
+| drafts alone | 44.2, 46.0, 43.6 | | 107.4* |
+| **both, as it ships** | **40.9, 40.4, 42.1** | **100.1, 99.5, 101.5** | **106.3, 97.5, 98.5** |
+| the first token, with both | 23.0, 22.7, 22.9 | 65.3, 64.5, 64.3 | 65.2, 64.7, 64.4 |
+
+A star marks a single run on a slightly earlier build. One more such run with both took 47.8 s at 1,000 Mbit/s.
+
+The reply needs 962 slices. At 1,000 Mbit/s the fill alone brought 1,250 to 1,280, drafts alone about 970, and both about 1,190. So drafts gain nearly as much as the fill there, for almost no more traffic.
+
+Two things flatter Kestrel here. The download is one TCP connection, which reached only 440 Mbit/s of the gigabit; on a full link it would end the reply after about 43 s. And this chat needs only three fifths of the model, where a real one needs three quarters.

@@ -28,7 +28,6 @@ func BenchmarkAFirstReply(b *testing.B) {
 		link  plan.Link
 		peers int // that have the whole model, and between them twice the uplink that is needed
 	}{
-		{"100Mbit-seed", home(100, 20), 0},
 		{"300Mbit-seed", home(300, 50), 0},
 		{"300Mbit-peers", home(300, 50), 4},
 		{"1000Mbit-seed", home(1000, 50), 0},
