@@ -74,8 +74,8 @@ func TestDemoAsOtherProgramsSeeIt(t *testing.T) {
 	eventually(t, "there are four copies", func() bool {
 		var status struct {
 			Models []struct {
-				Name        string
-				Slices      int
+				Name      string
+				Slices    int
 				MinCopies int `json:"least_copies"`
 			}
 		}
