@@ -17,13 +17,13 @@ type Record struct {
 	Profile       bool // Profile says that some model was published with a usage profile.
 	SetupS, RunS  float64
 
-	Turns       []Turn
-	Nodes       []Node // those that ever ran
-	Deaths      []Death
+	Turns     []Turn
+	Nodes     []Node // those that ever ran
+	Deaths    []Death
 	MinCopies int
-	Crashes     []string // the nodes that exited by themselves, and how
-	Marks       []Mark
-	Samples     []Sample
+	Crashes   []string // the nodes that exited by themselves, and how
+	Marks     []Mark
+	Samples   []Sample
 
 	SeedDistinctBytes int64         // of all the weights that seeds sent, the distinct ones
 	Lag               time.Duration // the p99 lateness of the links' timers

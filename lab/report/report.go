@@ -51,10 +51,10 @@ type Report struct {
 	WholeDownloadS Spread  `json:"whole_download_s"`
 	SeedsServeAll  Seconds `json:"whole_downloads_from_seeds_seconds"`
 
-	RepairS     Spread  `json:"repair_s"`
+	RepairS   Spread  `json:"repair_s"`
 	MinCopies int     `json:"least_copies"`
-	Deaths      []Death `json:"deaths"`
-	Events      []Mark  `json:"events"`
+	Deaths    []Death `json:"deaths"`
+	Events    []Mark  `json:"events"`
 
 	Traffic
 	Household
@@ -104,10 +104,10 @@ func New(rec *Record) *Report {
 		SliceWaitS: waitsOf(turns, func(w Waits) []float32 { return w.SliceS }),
 		LoneMissS:  waitsOf(turns, func(w Waits) []float32 { return w.LoneS }),
 
-		RepairS:     SpreadOf(column(rec.Deaths, func(d Death) Seconds { return d.RepairS })),
+		RepairS:   SpreadOf(column(rec.Deaths, func(d Death) Seconds { return d.RepairS })),
 		MinCopies: rec.MinCopies,
-		Deaths:      append([]Death{}, rec.Deaths...),
-		Events:      append([]Mark{}, rec.Marks...),
+		Deaths:    append([]Death{}, rec.Deaths...),
+		Events:    append([]Mark{}, rec.Marks...),
 
 		Traffic:   trafficOf(rec),
 		Household: householdOf(rec),
