@@ -7,8 +7,9 @@ import "net/netip"
 // Each end of a connection learns both of the other's in the handshake.
 //
 // Version 7 has one session with each tracker, made of datagrams, in place of a rendezvous and a stream for reports.
+// Version 8 adds Request.StarvationMs.
 const (
-	Version = 7
+	Version = 8
 	// OldestVersion is the oldest protocol version that this one can talk to.
 	OldestVersion = 7
 )

@@ -26,7 +26,7 @@ func exchangeMessages() []wire.Message {
 		&wire.Follow{Model: 3, Stop: true, UrgencyMs: 4},
 		&wire.Wish{Model: 3, UrgencyMs: 4, Needed: []uint32{7}, Likely: []uint32{9, 2}},
 		&wire.Have{Model: 3, Whole: []uint32{5, 900, 2}, Parts: []wire.Part{{Index: 1, Chunks: chunks}}, UpBytesPerS: 9, Load: 0.25},
-		&wire.Request{Received: 1, UrgencyMs: 2, UpBytesPerS: 3, Load: 0.5, Batch: 4, Cancels: []wire.Ask{ask}, Asks: []wire.Ask{ask, {}}, Sponsor: 5, OwnUrgencyMs: 6},
+		&wire.Request{Received: 1, UrgencyMs: 2, UpBytesPerS: 3, Load: 0.5, Batch: 4, Cancels: []wire.Ask{ask}, Asks: []wire.Ask{ask, {}}, Sponsor: 5, OwnUrgencyMs: 6, StarvationMs: 7},
 		&wire.Hashes{Ref: ref, Data: []byte("hashes")},
 		&wire.Chunks{Ref: ref, First: 250, Count: 6, HeldMs: 7, Data: []byte("weights")},
 		&wire.Refuse{Ref: ref, Chunks: chunks, Busy: true, Sent: chunks, Others: []wire.Peer{peer}},

@@ -295,3 +295,34 @@ func TestTheFillLeavesASourceWhereAsksWaitBehindOthers(t *testing.T) {
 		}
 	}
 }
+
+func TestStarvationWinsOneChunkAndNotTheWholeAsk(t *testing.T) {
+	l := newLone()
+	starved := wire.PeerID{2}
+	l.governed = LinkRates{UpAllowedBytesPerS: 10 * loneChunkBytes, UpCapacityBytesPerS: 10 * loneChunkBytes}
+	l.Connected(starved, netip.MustParsePrefix("198.51.100.0/24"))
+	asks := []wire.Ask{{Chunks: manifest.ChunkRange(0, loneChunks)}}
+	l.Receive(other, &wire.Request{Asks: asks, UrgencyMs: 20_000})
+	l.Receive(starved, &wire.Request{Asks: asks, UrgencyMs: 40_000, StarvationMs: 35_000})
+	for range 5 {
+		l.pass(time.Millisecond)
+		l.Written(other)
+		l.Written(starved)
+	}
+	if l.byID[starved].sent != 1 || l.byID[other].sent != 4 {
+		t.Errorf("the starved chat was sent %d chunks, and the later one %d; want 1 and 4", l.byID[starved].sent, l.byID[other].sent)
+	}
+}
+
+func TestAStarvedChatSaysHowMuchOfItsUrgencyThatIs(t *testing.T) {
+	l := newLone()
+	ref := manifest.Ref{Index: 1}
+	l.BeginTurn()
+	l.Want(ref, wire.ClassDemand)
+	l.pass((starvedS + 5) * time.Second)
+	l.Receive(other, &wire.Have{Whole: []uint32{ref.Index}})
+	l.pass(time.Millisecond)
+	if r := last[*wire.Request](l); r.StarvationMs == 0 || r.UrgencyMs <= r.StarvationMs || r.Batch != 1 {
+		t.Errorf("it sends %+v", r)
+	}
+}

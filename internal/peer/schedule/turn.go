@@ -84,10 +84,16 @@ func (d *downloader) urgencyS() float64 {
 	if t.leads {
 		urgencyS += d.LeaderS
 	}
-	if overS := d.now.since(d.progressAt[wire.ClassDemand]) - starvedS; overS > 0 && d.wants.awaited > 0 {
-		urgencyS += overS * overS
+	return urgencyS + d.starvationS()
+}
+
+// starvationS returns the part of the chat's urgency that comes from having had no chunk for a long time. One chunk ends it.
+func (d *downloader) starvationS() float64 {
+	if !d.turn.inProgress() || d.wants.awaited == 0 {
+		return 0
 	}
-	return urgencyS
+	overS := max(0, d.now.since(d.progressAt[wire.ClassDemand])-starvedS)
+	return overS * overS
 }
 
 // cause returns what the chat is waiting for, judging by its most urgent want.
