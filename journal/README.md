@@ -12,6 +12,7 @@ guesses that were wrong. The rest of a page is true of the commit that it was wr
 - [one-upload-window](one-upload-window.md): The lab now runs the upload policy that users get, and why it was slower than the simulation.
 - [large-swarms](large-swarms.md): Being fast where copies are spread thin.
 - [endgame](endgame.md): Asking twice for a layer's last chunks.
+- [starving-chats](starving-chats.md): Why a seed with a hundred chats waiting did not serve the latest first.
 - [knowing-link-speeds](knowing-link-speeds.md): Remembering a link's speed, and why an idle link is not tested.
 - [fewer-rules](fewer-rules.md): What each of 22 small rules is worth.
 - [fair-shares](fair-shares.md): What an uploader guarantees, whatever its askers claim.
