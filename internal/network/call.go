@@ -23,8 +23,8 @@ const (
 )
 
 var (
-	errNoTracker = errors.New("no tracker is there to put a call through")
-	errDeclined  = errors.New("the peer is full, or the trackers do not know it")
+	errNoTracker = errors.New("no tracker is connected to ask the peer for a connection")
+	errDeclined  = errors.New("the peer has too many connections, or is not connected to any tracker")
 )
 
 // A channel is a connection to a tracker or a stand-in that can forward a call,
@@ -74,7 +74,7 @@ func (cn *connector) call(ctx context.Context, to wire.PeerID, way wire.Way) (*t
 		case <-late:
 			widen()
 		case <-ctx.Done():
-			return nil, reply{}, fmt.Errorf("no answer to a call: %w", context.Cause(ctx))
+			return nil, reply{}, fmt.Errorf("the peer did not answer a request, sent through a tracker, to connect: %w", context.Cause(ctx))
 		}
 	}
 	return nil, reply{}, errDeclined
@@ -131,7 +131,7 @@ func (cn *connector) punch(ctx context.Context, to wire.PeerID) (*transport.Stre
 	if err != nil && ctx.Err() == nil {
 		// The peer has just answered, so it is the NATs that are at fault.
 		cn.calls.rememberFailure(to)
-		err = fmt.Errorf("%w: the punch failed: %w", ErrNoPath, err)
+		err = fmt.Errorf("%w: hole punching failed: %w", ErrNoPath, err)
 	}
 	return p, err
 }

@@ -20,7 +20,8 @@ type connectFunc func() io.ReadWriteCloser
 
 // BenchmarkCost measures both ends together. Run it with -cpu 1, as the lab runs a node.
 func BenchmarkCost(b *testing.B) {
-	b.Run("sleep", func(b *testing.B) { // what the sparse figures include of their own
+	// This run only sleeps, to show how much of the sparse run's cost is the sleeping itself.
+	b.Run("sleep", func(b *testing.B) {
 		defer reportCPU(b)()
 		for b.Loop() {
 			time.Sleep(time.Millisecond)
@@ -73,8 +74,8 @@ func measureCosts(b *testing.B, connect connectFunc) {
 			c.Close()
 		}
 	})
-	// One message at a time, round the neighbours, with the process asleep between
-	// them: that is a node's life, and nothing gets batched.
+	// This run sends one message at a time to each neighbour in turn, and sleeps in
+	// between. A real node works like that, so nothing gets batched.
 	b.Run("sparse", func(b *testing.B) {
 		before, goroutines := liveBytes(), runtime.NumGoroutine()
 		conns := make([]io.ReadWriteCloser, neighbours)
@@ -108,9 +109,11 @@ func reportCPU(b *testing.B) func() {
 }
 
 func liveBytes() float64 {
-	time.Sleep(3 * time.Second) // for earlier connections to go
+	// Wait for the connections of earlier runs to close.
+	time.Sleep(3 * time.Second)
 	runtime.GC()
-	runtime.GC() // the first only ages the buffer pools
+	// A second collection is needed, because the first only ages the buffer pools.
+	runtime.GC()
 	var m runtime.MemStats
 	runtime.ReadMemStats(&m)
 	return float64(m.HeapAlloc + m.StackInuse)

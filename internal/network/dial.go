@@ -31,7 +31,7 @@ const (
 )
 
 // ErrNoPath reports that NATs leave no way to a peer, or none without a relay.
-var ErrNoPath = errors.New("no path")
+var ErrNoPath = errors.New("no direct path through NAT to the peer")
 
 // DialOptions adjust one Dial.
 type DialOptions struct {
@@ -43,7 +43,7 @@ type DialOptions struct {
 // is full, or does not speak the protocol, closes the Conn afterwards.
 func (h *Host) Dial(ctx context.Context, to wire.Peer, protocol Protocol, opts DialOptions) (Conn, error) {
 	if to.ID == h.id {
-		return nil, errors.New("dial: that is this node")
+		return nil, errors.New("a node cannot dial itself")
 	}
 	if h.Paused() {
 		return nil, ErrPaused
@@ -53,7 +53,8 @@ func (h *Host) Dial(ctx context.Context, to wire.Peer, protocol Protocol, opts D
 	defer context.AfterFunc(h.ctx, cancel)()
 
 	p, path, err := h.connector.connect(ctx, h.introducers.address(to), protocol)
-	if err != nil && opts.AllowRelay && ctx.Err() == nil {
+	mayRelay := opts.AllowRelay && ctx.Err() == nil
+	if err != nil && mayRelay {
 		path = Relayed
 		p, err = h.connector.dialCircuit(ctx, to.ID)
 	}
@@ -128,7 +129,8 @@ func (cn *connector) routeTo(to wire.Peer) route {
 		r.reverse = false
 		r.punch = false
 	}
-	if (r.punch || r.hasGuesses()) && cn.calls.failedBefore(to.ID) {
+	crossesNAT := r.punch || r.hasGuesses()
+	if crossesNAT && cn.calls.failedBefore(to.ID) {
 		r = route{direct: r.direct, reverse: r.reverse}
 	}
 	return r
@@ -238,7 +240,8 @@ func (cn *connector) dialGuesses(ctx context.Context, id wire.PeerID, r route) (
 		dial = cn.dialQUIC
 	}
 	p, err := cn.dialAddrs(limited, id, addrs, dial)
-	if err != nil && ctx.Err() == nil && !r.punch && !r.reverse {
+	onlyWay := !r.punch && !r.reverse
+	if err != nil && ctx.Err() == nil && onlyWay {
 		cn.calls.rememberFailure(id)
 	}
 	return p, err
@@ -327,7 +330,8 @@ func (cn *connector) either(ctx context.Context, id wire.PeerID, addr netip.Addr
 			// seconds to find that out. If the peer is full, a session over TCP would look like blocked
 			// UDP. And a protocol that is too old is so on both.
 			_, mismatch := errors.AsType[*VersionError](err)
-			if errors.Is(err, syscall.ECONNREFUSED) || transport.IsTurnedAway(err) || mismatch {
+			refused := errors.Is(err, syscall.ECONNREFUSED) || transport.IsTurnedAway(err)
+			if refused || mismatch {
 				err = final{err}
 			}
 			return p, err

@@ -42,7 +42,8 @@ func TestEachPairGetsItsBestPath(t *testing.T) {
 		}
 	}
 	for _, tracker := range trackers {
-		dial(t, tracker, hosts[2].Self(), Reverse) // as for an audit
+		// A tracker dials peers in this way when it audits them.
+		dial(t, tracker, hosts[2].Self(), Reverse)
 	}
 }
 
@@ -89,7 +90,8 @@ func TestAMomentWithoutUDPDoesNotEndPunching(t *testing.T) {
 	dial(t, w.peers(cone)[0], h.Self(), Punched)
 }
 
-// regainUDP starts a peer behind a cone NAT in a world without UDP, then lets UDP through, and waits for the verdict to follow.
+// regainUDP starts a peer behind a cone NAT with UDP blocked, then unblocks UDP,
+// and waits until the peer has found its kind of NAT.
 func regainUDP(t *testing.T, w *world) *Host {
 	t.Helper()
 	h := w.start(cone, Config{})
@@ -120,7 +122,8 @@ func TestARestartedPeerIsReachableAtOnce(t *testing.T) {
 func TestCallsOutliveATracker(t *testing.T) {
 	w := newWorld(t)
 	key := newKey()
-	addr, err := loopback.FreeAddr() // which is still free when the first comes back
+	// This address stays reserved, so the first tracker can listen there again.
+	addr, err := loopback.FreeAddr()
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -204,7 +207,8 @@ func TestATrackerIsDialledByNameOnEitherFamily(t *testing.T) {
 func TestCloseDeliversLastWordsAndEndsReads(t *testing.T) {
 	w := newWorld(t)
 	w.tracker(Config{})
-	w.tracker(Config{}) // or the symmetric peer would need a mirror to have joined before it
+	// With only one tracker, the peer behind symmetric NAT would need another peer to observe its address.
+	w.tracker(Config{})
 	hosts := w.peers(cone, dialable, cone, symmetric)
 	const lastWords = 200_000
 	for i, path := range []Path{Direct, Punched, Relayed} {

@@ -9,7 +9,7 @@ import (
 )
 
 // ErrDenied reports a dial to a peer that the operator has banned, or whose invite is revoked.
-var ErrDenied = errors.New("the operator has shut that peer out")
+var ErrDenied = errors.New("the operator has banned that peer, or revoked its invite")
 
 // A Gate says whether a peer may be in the swarm. It must be quick, and safe for concurrent use.
 type Gate func(id wire.PeerID, addr netip.Addr, ticket Ticket) wire.Denial
@@ -49,7 +49,8 @@ func (h *Host) serveDenied(p *transport.Stream, o opening, why wire.Denial) {
 	h.mu.Lock()
 	handler := h.denied
 	h.mu.Unlock()
-	if handler == nil || o.Protocol != Tracker || h.isFull(p.Remote(), p.From().Addr()) {
+	canExplain := handler != nil && o.Protocol == Tracker
+	if !canExplain || h.isFull(p.Remote(), p.From().Addr()) {
 		p.Abort()
 		return
 	}

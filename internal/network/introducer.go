@@ -207,7 +207,8 @@ func (i *Introducer) noteObservedAddr(addr netip.AddrPort) {
 	fromIntroducer := slices.ContainsFunc(h.introducers.all, func(i *Introducer) bool { return i.gaveReachability })
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if fromIntroducer && h.reach.self.Reach == wire.ReachCone && h.introducers.kindOfNAT() == wire.ReachSymmetric {
+	mayBeWrong := fromIntroducer && h.reach.self.Reach == wire.ReachCone
+	if mayBeWrong && h.introducers.kindOfNAT() == wire.ReachSymmetric {
 		h.reach.self.Reach = wire.ReachSymmetric
 		h.reach.changed.fire()
 	}

@@ -22,7 +22,7 @@ func TestOneMachineCannotExhaustATracker(t *testing.T) {
 	w := newWorld(t)
 	tracker := w.tracker(Config{MaxConns: 600})
 
-	// The attacker is the bare sockets: it has no use for a session.
+	// The attacker uses bare sockets, since it needs no session with a tracker.
 	var admitted, closed atomic.Int64
 	tracker.Handle(Proof, func(c Conn) {
 		admitted.Add(1)
@@ -77,7 +77,8 @@ func TestAdmission(t *testing.T) {
 	for name, tt := range tests {
 		t.Run(name, func(t *testing.T) {
 			a := newAdmission(trackerConns, 1, trackerShare)
-			a.shedder.assured.SetLimit(rate.Inf) // this is about how many, not how fast
+			// This test is about the number of connections, so the limit on their rate is lifted.
+			a.shedder.assured.SetLimit(rate.Inf)
 			var leaves []func()
 			for i := range 50_000 {
 				if leave, ok := a.Admit(netip.MustParseAddr(tt.addr(i)), tt.descriptor); ok {
@@ -121,7 +122,8 @@ func TestHandshakesAreRationed(t *testing.T) {
 func TestAFullHostTurnsAwayAllButTrackers(t *testing.T) {
 	w := newWorld(t)
 	tracker := w.tracker(Config{})
-	full := w.start(dialable, Config{MaxConns: 2}) // its session with the tracker, and one more
+	// The limit allows the node's session with the tracker, and one more connection.
+	full := w.start(dialable, Config{MaxConns: 2})
 	caller := w.peers(dialable)[0]
 	awaitReach(t, full, dialable)
 	works := func() bool {
@@ -138,7 +140,7 @@ func TestAFullHostTurnsAwayAllButTrackers(t *testing.T) {
 	eventually(t, "room", works)
 }
 
-// Each verdict may name peers to dial, and a tracker may send any number of verdicts.
+// Each dial-back result may name peers to dial, and a tracker may send any number of results.
 func TestAFloodOfDialBackResultsStartsFewDials(t *testing.T) {
 	w := newWorld(t)
 	tracker := w.tracker(Config{})
@@ -152,12 +154,14 @@ func TestAFloodOfDialBackResultsStartsFewDials(t *testing.T) {
 		channels[0].send(&wire.Reachability{Addr: netip.AddrPortFrom(localhost(), port), Observers: []wire.Peer{victim}})
 	}
 	channels[0].send(&wire.Reachability{Addr: netip.MustParseAddrPort("127.0.0.2:1"), Dialable: true})
-	awaitReach(t, h, dialable) // so it has read them all
+	// Once the host knows that it can be dialled, it has read all of the results.
+	awaitReach(t, h, dialable)
 
 	h.Close()
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if n := w.dialled[victim.ID]; n > 4 { // two tries for the first verdict, and two for the latest
+	// The victim may be dialled twice for the first result, and twice for the latest.
+	if n := w.dialled[victim.ID]; n > 4 {
 		t.Errorf("the victim was dialled %d times", n)
 	}
 }

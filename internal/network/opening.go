@@ -55,7 +55,7 @@ func readOpening(r io.Reader) (opening, error) {
 		return opening{}, fmt.Errorf("%w: opening with the flag %d, which is neither true nor false", wire.ErrMalformed, flag)
 	}
 	if o.Path > Relayed {
-		return opening{}, fmt.Errorf("%w: opening with path %d", wire.ErrMalformed, uint8(o.Path))
+		return opening{}, fmt.Errorf("%w: a stream's opening header names the unknown path %d", wire.ErrMalformed, uint8(o.Path))
 	}
 	return o, nil
 }

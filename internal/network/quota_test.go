@@ -14,7 +14,7 @@ func inSubnet(n, host int) netip.Addr {
 }
 
 // The figures here are those that SECURITY.md states.
-func TestGreedySubnetsLeavePlacesFree(t *testing.T) {
+func TestGreedySubnetsLeaveSlotsFree(t *testing.T) {
 	p := newSubnetQuota(volunteerConns, usualShare)
 	wantFree := map[int]int{1: 80, 4: 40, 16: 1, 17: 0}
 	for n := 1; n <= 17; n++ {
@@ -35,7 +35,8 @@ func TestIdleConnectionsLeaveRoomForOthers(t *testing.T) {
 		attacker := w.start(dialable, Config{Listen: fmt.Sprintf("127.66.%d.1:0", subnet)})
 		for range volunteerConns / 2 {
 			if c, err := attacker.Dial(t.Context(), donor.Self(), Exchange, DialOptions{}); err == nil {
-				_ = roundTrip(c, 1) // to know that it is in, or has been turned away
+				// A round trip shows that the connection has been either accepted or refused.
+				_ = roundTrip(c, 1)
 			}
 		}
 	}

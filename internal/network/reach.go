@@ -90,7 +90,9 @@ func (r *reachMonitor) noteReachability(l *TrackerLink, v *wire.Reachability, ov
 	default:
 		r.updateInBackground(l, v)
 	}
-	if ip := v.Addr.Addr(); !v.Dialable && ip.Is4() && !ip.IsLoopback() && !slices.Contains(h.localIPs(), ip) {
+	ip := v.Addr.Addr()
+	behindNAT := !v.Dialable && ip.Is4() && !ip.IsLoopback() && !slices.Contains(h.localIPs(), ip)
+	if behindNAT {
 		r.mapOnce.Do(func() { h.spawn(func() { r.mapPort(ip) }) })
 	}
 }
@@ -140,11 +142,12 @@ func (r *reachMonitor) update(observedByPeer netip.AddrPort) {
 			self.Addrs = nil
 		}
 	}
-	if self.Reach != r.self.Reach || !slices.Equal(self.Addrs, r.self.Addrs) || r.public != best.Addr.Addr() {
+	changed := self.Reach != r.self.Reach || !slices.Equal(self.Addrs, r.self.Addrs) || r.public != best.Addr.Addr()
+	if changed {
 		r.self = self
 		r.public = best.Addr.Addr()
 		r.changed.fire()
-		h.log.Debug("reachability", "reach", self.Reach, "addrs", self.Addrs)
+		h.log.Debug("this node's reachability or addresses have changed", "reach", self.Reach, "addrs", self.Addrs)
 	}
 }
 
@@ -233,7 +236,7 @@ func (r *reachMonitor) askObserver(observers []wire.Peer, timeout time.Duration)
 	}
 	p, err := first(ctx, tries...)
 	if err != nil {
-		h.log.Debug("no mirror could be dialled", "mirrors", len(observers), "err", err)
+		h.log.Debug("could not dial any peer to ask for this node's public address", "peers", len(observers), "err", err)
 		return netip.AddrPort{}
 	}
 	c, err := h.open(p, addressObserver, Direct)
@@ -244,7 +247,7 @@ func (r *reachMonitor) askObserver(observers []wire.Peer, timeout time.Duration)
 	defer context.AfterFunc(ctx, func() { _ = c.Close() })()
 	observed, err := wire.ReadOne[*wire.Observed](c, wire.MaxRendezvousBytes)
 	if err != nil {
-		h.log.Debug("a mirror did not answer", "err", err)
+		h.log.Debug("a peer that was asked for this node's public address did not answer", "err", err)
 		return netip.AddrPort{}
 	}
 	return observed.Addr

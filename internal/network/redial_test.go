@@ -62,7 +62,8 @@ func TestAPeerThatWasTurnedAwayStaysPatientUntilItGetsIn(t *testing.T) {
 	p := redialPolicy{rng: rand.New(rand.NewPCG(1, 0))}
 	for range 4 {
 		p.next(turnedAway)
-		p.next(noTicket) // that try got no answer at all
+		// This attempt gets no answer at all.
+		p.next(noTicket)
 	}
 	if wait, _ := p.next(noTicket); wait < longestRefusedWait/2 {
 		t.Errorf("it waits only %v", wait)

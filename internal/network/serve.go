@@ -15,7 +15,9 @@ func (h *Host) serve(p *transport.Stream) {
 		return
 	}
 	inCircuit := p.Relay() != wire.PeerID{}
-	if inCircuit != (o.Path == Relayed) || (inCircuit && o.Protocol >= addressObserver) {
+	wrongPath := inCircuit != (o.Path == Relayed)
+	cannotBeRelayed := inCircuit && o.Protocol >= addressObserver
+	if wrongPath || cannotBeRelayed {
 		// A relayed stream may not carry another relay, and cannot be used to observe an address.
 		p.Abort()
 		return

@@ -72,7 +72,7 @@ func (s *loadShedder) allows(now time.Time) bool {
 	return false
 }
 
-// swamped reports whether requests have long been coming faster than they can be read.
+// overloaded reports whether requests have long been coming faster than they can be read.
 func (s *loadShedder) overloaded() bool { return s.backlog() > overloadedBacklog }
 
 func (s *loadShedder) busy(now time.Time) bool {

@@ -38,7 +38,8 @@ func TestACrowdIsLetInAsFastAsThereIsCPU(t *testing.T) {
 					return a.Admit(localhost(), false)
 				}
 				var admitted int
-				for range 2 { // the first second uses up the burst
+				// Run for two seconds, because the first uses up the limiter's burst.
+				for range 2 {
 					admitted = 0
 					a.shedder.shed = 0
 					for range tries {
@@ -55,7 +56,8 @@ func TestACrowdIsLetInAsFastAsThereIsCPU(t *testing.T) {
 			})
 		})
 	}
-	newLoadShedder(cores).countRunnablePerCore() // it would panic if the runtime had no such metric
+	// This call would panic if the Go runtime had no such metric.
+	newLoadShedder(cores).countRunnablePerCore()
 }
 
 func TestOneSubnetCannotTakeAllTheHandshakes(t *testing.T) {

@@ -33,12 +33,13 @@ func needLoopbackSubnets(t *testing.T) {
 	}
 }
 
-// Otherwise every tracker would lend an attacker one more subnet, shared with honest callers.
+// If a relay hid its caller's subnet, every tracker would give an attacker one more subnet, shared with honest callers.
 func TestACircuitDoesNotHideItsCallersSubnet(t *testing.T) {
 	needLoopbackSubnets(t)
 	w := newWorld(t)
 	w.tracker(Config{})
-	w.tracker(Config{}) // it takes two to tell that a NAT is symmetric
+	// It takes two trackers to detect a symmetric NAT.
+	w.tracker(Config{})
 	caller, callee := w.start(symmetric, Config{Listen: "127.66.1.9:0"}), w.start(symmetric, Config{})
 	awaitReach(t, caller, symmetric)
 	awaitReach(t, callee, symmetric)

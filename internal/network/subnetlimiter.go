@@ -12,7 +12,7 @@ import (
 // It is twice the number of subnets that an attacker is assumed to have.
 const subnetsPerLimiter = 8
 
-// A SubnetLimiter rations work that strangers can ask for. Each subnet has a rate of its own, so that
+// A SubnetLimiter rate-limits work that any peer can ask for. Each subnet has a rate of its own, so that
 // one cannot use up the others', and all together have a few times that. It is safe for concurrent use.
 type SubnetLimiter struct {
 	total *rate.Limiter

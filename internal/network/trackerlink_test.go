@@ -24,13 +24,15 @@ func refuseHandshakes(tracker *Host) {
 
 func TestAPeerRejoinsARestartedTrackerWithoutAHandshake(t *testing.T) {
 	w := newWorld(t)
-	addr, err := loopback.FreeAddr() // which is still free at the restart
+	// This address stays reserved, so the tracker can listen there again after its restart.
+	addr, err := loopback.FreeAddr()
 	if err != nil {
 		t.Fatal(err)
 	}
 	cfg := Config{Key: newKey(), Listen: addr, Role: wire.Tracker}
 	tracker := w.tracker(cfg)
-	w.forbidTCPTo(tracker) // or a slow handshake could leave the peer without a ticket
+	// Forbid TCP, or a slow QUIC handshake could lose the race and leave the peer without a ticket.
+	w.forbidTCPTo(tracker)
 	peer := w.peers(cone)[0]
 	tracker.Close()
 
@@ -90,7 +92,7 @@ func (w *world) behindFirewall(tracker *Host, at netip.AddrPort) (*Host, *firewa
 	return w.peers(cone)[0], f
 }
 
-// The system would answer from 127.0.0.1, and a NAT would drop that.
+// By default the system would answer from 127.0.0.1, and a NAT would drop that reply.
 func TestATrackerAnswersFromTheAddressThatWasDialled(t *testing.T) {
 	if runtime.GOOS != "linux" {
 		t.Skip("needs a second loopback address")
@@ -104,7 +106,8 @@ func TestATrackerAnswersFromTheAddressThatWasDialled(t *testing.T) {
 func (w *world) losingUDP(tracker *Host) (*Host, *firewall) {
 	peer, f := w.behindFirewall(tracker, tracker.sockets.Addr())
 	peer.mu.Lock()
-	peer.links[tracker.id].tracker.Addrs = tracker.Self().Addrs // for TCP, which the firewall does not carry
+	// Give the peer the tracker's real address for TCP, which the firewall does not forward.
+	peer.links[tracker.id].tracker.Addrs = tracker.Self().Addrs
 	peer.mu.Unlock()
 	w.mu.Lock()
 	w.noTCPTo = wire.PeerID{}
@@ -127,7 +130,7 @@ func TestAPeerWhoseUDPBecomesBlockedMovesToTCP(t *testing.T) {
 	dial(t, tracker, peer.Self(), Reverse)
 }
 
-// That is what a peer sees when a large tracker comes back from a pause.
+// A large tracker that resumes after a pause answers over TCP while it still drops datagrams.
 func TestASessionOutlastsLossesThatGoOnAfterTCPHasWorked(t *testing.T) {
 	w := newWorld(t)
 	tracker := w.start(dialable, Config{Role: wire.Tracker})
@@ -165,7 +168,7 @@ func TestADatagramSessionCarriesNoWeights(t *testing.T) {
 	}
 }
 
-// absentee is a broker.Source for a member that only makes up the numbers.
+// absentee is a broker.Source for a fake member, which is there only to make the tracker seem large.
 type absentee int
 
 func (a absentee) Remote() wire.PeerID    { return wire.PeerID{byte(a), byte(a >> 8)} }
@@ -189,7 +192,8 @@ func TestALargeTrackerJudgesAPeerAgainOnceItHasUDP(t *testing.T) {
 func TestALargeTrackerDialsBackOnlyThoseThatHaveMoved(t *testing.T) {
 	w := newWorld(t)
 	tracker := w.tracker(Config{})
-	w.forbidTCPTo(tracker) // or a slow handshake would make two sessions of one, the first over TCP
+	// Forbid TCP, or a slow QUIC handshake would cause an extra session over TCP first.
+	w.forbidTCPTo(tracker)
 	peer := w.peers(dialable)[0]
 	w.enlarge(tracker)
 	rejoin := func(tested netip.AddrPort) (dialBacks int) {
@@ -207,7 +211,8 @@ func TestALargeTrackerDialsBackOnlyThoseThatHaveMoved(t *testing.T) {
 			defer peer.mu.Unlock()
 			return l.session != old && l.seenAt.IsValid() && (l.reachability != nil || !tested.IsValid())
 		})
-		time.Sleep(200 * time.Millisecond) // for a dial-back that should not come
+		// Leave time for a dial-back, which should not come.
+		time.Sleep(200 * time.Millisecond)
 		w.mu.Lock()
 		defer w.mu.Unlock()
 		return w.dialled[peer.id] - before

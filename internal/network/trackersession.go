@@ -23,7 +23,7 @@ const (
 )
 
 // ErrMovedToUDP ends a session over TCP, when another is about to begin over UDP.
-var ErrMovedToUDP = errors.New("the session has moved to UDP")
+var ErrMovedToUDP = errors.New("the session with the tracker has moved from TCP to UDP")
 
 // A TrackerSession is a peer's conversation with a tracker. The Host's own messages, about reachability and calls,
 // share it with those of its user, who never sees them. One goroutine may read while others write.

@@ -35,7 +35,8 @@ func (t *traffic) open(protocol Protocol, subnet netip.Prefix) *byteCounts {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	counts := t.bySubnet[subnet]
-	if protocol != Exchange || (counts == nil && len(t.bySubnet) >= maxSubnetsCounted) {
+	tableFull := counts == nil && len(t.bySubnet) >= maxSubnetsCounted
+	if protocol != Exchange || tableFull {
 		// This connection's traffic is not reported, so it gets counters that nobody reads.
 		return new(byteCounts)
 	}

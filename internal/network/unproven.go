@@ -45,7 +45,8 @@ func (dials *unprovenDials) add(introducer netip.Prefix, peer wire.PeerID, targe
 			toTarget++
 		}
 	}
-	if len(*dials) >= maxUnproven || byIntroducer >= maxUnprovenPerIntroducer || toTarget >= maxUnprovenPerTarget {
+	overQuota := len(*dials) >= maxUnproven || byIntroducer >= maxUnprovenPerIntroducer || toTarget >= maxUnprovenPerTarget
+	if overQuota {
 		return false
 	}
 	*dials = append(*dials, unprovenDial{introducer: introducer, target: target, peer: peer, at: now})

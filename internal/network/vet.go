@@ -22,7 +22,8 @@ func Vet(p wire.Peer, seen netip.Prefix) wire.Peer {
 	// public address that it states has to be believed.
 	outer := ipOf(claimed[0]).Unmap()
 	insider := isPrivate(seen.Addr()) || seen.Addr().IsLoopback()
-	if !seen.Contains(outer) && !(insider && outer.IsGlobalUnicast() && !isPrivate(outer)) {
+	believed := insider && outer.IsGlobalUnicast() && !isPrivate(outer)
+	if !seen.Contains(outer) && !believed {
 		if p.Reach == wire.ReachDialable {
 			// The peer has no usable address left, so others must call it through a tracker.
 			p.Reach = wire.ReachUnknown

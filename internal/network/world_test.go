@@ -23,11 +23,12 @@ type world struct {
 	trackers []wire.Peer
 	brokers  map[*Host]*broker.Broker
 
-	mu       sync.Mutex
-	nats     map[wire.PeerID]wire.Reach
-	noPunch  bool
-	noUDP    bool
-	slowness time.Duration // of every handshake
+	mu      sync.Mutex
+	nats    map[wire.PeerID]wire.Reach
+	noPunch bool
+	noUDP   bool
+	// slowness is a delay that is added to every handshake.
+	slowness time.Duration
 	noTCPTo  wire.PeerID
 	attempts map[Path]int
 	dialled  map[wire.PeerID]int
@@ -94,7 +95,7 @@ func (w *world) tracker(cfg Config) *Host {
 	return h
 }
 
-// peers starts a Host behind each NAT, and waits until each has met the trackers and found out which.
+// peers starts a Host behind each kind of NAT, and waits until each has connected to the trackers and detected its kind.
 func (w *world) peers(nats ...wire.Reach) []*Host {
 	w.t.Helper()
 	var hosts []*Host
@@ -170,7 +171,8 @@ func roundTrip(c Conn, n int) error {
 	sent, got := make([]byte, n), make([]byte, n)
 	rand.Read(sent)
 	_ = c.SetDeadline(time.Now().Add(patience))
-	go c.Write(sent) // a failure shows in the read
+	// If the write fails, the read below reports it.
+	go c.Write(sent)
 	if _, err := io.ReadFull(c, got); err != nil {
 		return err
 	}

@@ -117,7 +117,8 @@ func (c *Client) tend(ctx context.Context, running *sync.WaitGroup) time.Duratio
 	defer c.mu.Unlock()
 	idle := c.role == wire.Chatter && now.Sub(c.askedAt) >= chatterIdleAfter
 	outage := c.noteContact(inTouch, now)
-	if outage && !idle && !c.cfg.Host.Paused() {
+	needsStandIns := outage && !idle && !c.cfg.Host.Paused()
+	if needsStandIns {
 		for _, p := range c.chooseLinks(now) {
 			l := c.newLink(ctx, p, now)
 			running.Go(l.run)

@@ -77,7 +77,7 @@ func (l *link) isSpent(now time.Time) bool {
 func (l *link) run() {
 	defer l.client.forget(l)
 	err := l.dialAndServe()
-	l.client.cfg.Log.Debug("no link to a stand-in", "peer", l.peer.ID, "seed", l.seed, "error", err)
+	l.client.cfg.Log.Debug("a connection to a peer that stands in for the trackers has failed or ended", "peer", l.peer.ID, "seed", l.seed, "error", err)
 }
 
 func (l *link) dialAndServe() error {
@@ -91,7 +91,7 @@ func (l *link) dialAndServe() error {
 	}
 	defer conn.Close()
 	if conn.Path() != network.Direct {
-		return errors.New("it cannot be dialled")
+		return errors.New("the peer cannot be dialled directly, so it cannot stand in for the trackers")
 	}
 	l.stream = newStream(conn)
 	l.introducer = host.AddIntroducer(conn, l.seed, l.stream.signal)
@@ -131,7 +131,7 @@ func (l *link) handle(message wire.Message) error {
 		return nil
 	}
 	if len(l.unanswered) == 0 || l.unanswered[0].kind != message.Kind() {
-		return fmt.Errorf("%w: kind %d answers no query", wire.ErrMalformed, message.Kind())
+		return fmt.Errorf("%w: a stand-in sent a message of kind %d, which answers no query", wire.ErrMalformed, message.Kind())
 	}
 	l.unanswered[0].answer <- message
 	l.unanswered = l.unanswered[1:]

@@ -96,7 +96,8 @@ func (r *reporter) newerCatalog() []wire.Message {
 	c.mu.Unlock()
 	version := c.cfg.Metadata.Catalog().Version
 	envelope := c.cfg.Metadata.Envelope()
-	if !attached || version <= max(theirs, r.offered) || len(envelope) > maxEnvelopeBytes {
+	alreadyHasIt := version <= max(theirs, r.offered)
+	if !attached || alreadyHasIt || len(envelope) > maxEnvelopeBytes {
 		return nil
 	}
 	r.offered = version

@@ -107,7 +107,7 @@ func (s *Server) serve(ctx context.Context, conn network.Conn) {
 	err := m.serve(ctx, r, func(message wire.Message) error {
 		wait := s.capacity.traffic.Charge(conn.Subnet(), messageCostBytes+received.take())
 		if wait > wire.Silence || (wait > 0 && !sleep(ctx, wait)) {
-			return errors.New("its subnet has had its share of the traffic")
+			return errors.New("the peer's subnet has exceeded this stand-in's limit on traffic")
 		}
 		if catalog, ok := message.(*wire.Catalog); ok {
 			// Saving a catalogue writes to the disk, so it is done without the lock.
@@ -119,7 +119,7 @@ func (s *Server) serve(ctx context.Context, conn network.Conn) {
 		}
 		return err
 	})
-	s.cfg.Log.Debug("a member has left this stand-in", "peer", conn.Remote(), "error", err)
+	s.cfg.Log.Debug("a peer has stopped using this node in place of the trackers", "peer", conn.Remote(), "error", err)
 }
 
 // handle applies a member's message, and returns what to send it.
@@ -130,7 +130,7 @@ func (s *Server) handle(ctx context.Context, m *member, message wire.Message) (a
 		return s.admit(ctx, m, attach)
 	}
 	if s.members[m.conn.Remote()] != m {
-		return nil, errors.New("it has not attached, or has a newer stream")
+		return nil, errors.New("the peer did not begin with an Attach message, or has a newer connection")
 	}
 	now := time.Now()
 	s.tendIndex(now)
@@ -149,7 +149,7 @@ func (s *Server) handle(ctx context.Context, m *member, message wire.Message) (a
 		}
 	case *wire.Lookup:
 		if len(message.Refs) > wire.MaxStandInRefs {
-			return nil, fmt.Errorf("%w: a lookup of %d slices", wire.ErrMalformed, len(message.Refs))
+			return nil, fmt.Errorf("%w: a lookup of %d slices is more than a stand-in allows", wire.ErrMalformed, len(message.Refs))
 		}
 		answers = append(answers, s.lookup(m, message, now))
 	case *wire.FindNeighbours:
@@ -163,7 +163,7 @@ func (s *Server) handle(ctx context.Context, m *member, message wire.Message) (a
 	case *wire.Reply:
 		s.passReply(m, message)
 	default:
-		return nil, fmt.Errorf("%w: kind %d is not for a stand-in", wire.ErrMalformed, message.Kind())
+		return nil, fmt.Errorf("%w: a stand-in does not take messages of kind %d", wire.ErrMalformed, message.Kind())
 	}
 	return answers, nil
 }
@@ -177,7 +177,7 @@ func (s *Server) admit(ctx context.Context, m *member, attach *wire.Attach) ([]w
 		_ = old.conn.Close()
 	}
 	if !s.accepts(m.conn.Subnet()) {
-		return nil, errors.New("there is no room for it")
+		return nil, errors.New("this stand-in has too many peers, in all or from that subnet")
 	}
 	slots := s.capacity.members
 	if attach.Role != wire.Donor {

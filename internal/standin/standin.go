@@ -68,7 +68,8 @@ func (s *stream) writeLocked(messages ...wire.Message) (bytes int) {
 	for _, m := range messages {
 		frames = wire.Append(frames, m)
 	}
-	_ = s.conn.SetWriteDeadline(time.Now().Add(wire.Silence)) // if this fails, so does the write
+	// If setting the deadline fails, so does the write that follows.
+	_ = s.conn.SetWriteDeadline(time.Now().Add(wire.Silence))
 	if _, err := s.conn.Write(frames); err != nil {
 		_ = s.conn.Close()
 	}
@@ -104,7 +105,8 @@ func (s *stream) serve(ctx context.Context, r *wire.Reader, handle func(wire.Mes
 
 	r.Weights = wire.RefuseWeights
 	for {
-		_ = s.conn.SetReadDeadline(time.Now().Add(wire.Silence)) // if this fails, so does the read
+		// If setting the deadline fails, so does the read that follows.
+		_ = s.conn.SetReadDeadline(time.Now().Add(wire.Silence))
 		m, err := r.Read()
 		if err != nil {
 			return err

@@ -42,25 +42,27 @@ func TestOneMachineWithManyNamesCannotCrowdOthersOut(t *testing.T) {
 	s.Await("the seed has joined", func() bool { return len(s.Trackers[0].Metadata.Models()) == 1 })
 
 	var admitted []network.Conn
-	noteTick := time.Now()
+	beat := time.Now()
 	for range 1000 {
 		conn, self := stranger(t, s.Invite.Trackers[0])
 		wire.Write(conn, &wire.Hello{Self: self})
 		if _, err := wire.NewReader(conn).Read(); err == nil {
 			admitted = append(admitted, conn)
 		}
-		if time.Since(noteTick) > time.Second { // or some would time out, and make room
+		// Send heartbeats, or some sessions would time out and make room for others.
+		if time.Since(beat) > time.Second {
 			for _, conn := range admitted {
 				wire.Write(conn, &wire.Report{})
 			}
-			noteTick = time.Now()
+			beat = time.Now()
 		}
 	}
 	if len(admitted) == 0 || len(admitted) > tracker.DefaultPeersPerNetwork {
 		t.Errorf("the tracker admitted %d peers from one network", len(admitted))
 	}
 	for _, conn := range admitted {
-		go func() { // it asks as fast as it can, and reads nothing
+		// This peer asks as fast as it can, and reads none of the answers.
+		go func() {
 			for lookup := (&wire.Lookup{Refs: make([]manifest.Ref, wire.MaxLookupRefs)}); wire.Write(conn, lookup) == nil; {
 			}
 		}()

@@ -90,7 +90,8 @@ func (t *Tracker) forgetNetworks(now time.Time) {
 	t.swept = now
 	t.usage.countSentBytes(t.networks)
 	for network, a := range t.networks {
-		if a.sessions == 0 && isFull(a.work) && isFull(a.sent) {
+		idle := a.sessions == 0 && isFull(a.work) && isFull(a.sent)
+		if idle {
 			delete(t.networks, network)
 		}
 	}

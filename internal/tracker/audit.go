@@ -79,7 +79,8 @@ func (t *Tracker) dueAudits(now time.Time) (audits []challenge) {
 		if t.auditor.running >= maxVetting || t.overloaded {
 			break
 		}
-		if p.Following && p.Load < idleLoad && p.Claims() > 0 && t.auditing[p.Network] < auditsPerNetwork && t.auditor.unvetted(p.ID) {
+		idleFollower := p.Following && p.Load < idleLoad && p.Claims() > 0
+		if idleFollower && t.auditing[p.Network] < auditsPerNetwork && t.auditor.unvetted(p.ID) {
 			begin(p, true)
 		}
 	}
@@ -146,7 +147,7 @@ func (t *Tracker) judge(a challenge, err error, now time.Time) {
 	}
 
 	if suspect := t.auditor.suspects(id); suspect != s.peer.Suspect() {
-		t.cfg.Log.Info("an audit has changed a peer's standing", "peer", id, "suspect", suspect, "error", err)
+		t.cfg.Log.Info("an audit has changed whether a peer is suspected of lacking slices that it reports", "peer", id, "suspect", suspect, "error", err)
 		t.index.SetSuspect(s.peer, suspect)
 		t.atRest = false
 	}

@@ -15,7 +15,8 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// unaudited answers audits from another node's store, so that only its own reading finds its rot.
+// unaudited answers audits from another node's store, so that its corrupt
+// slices are found only when it reads them itself.
 type unaudited struct {
 	store.Reader
 	other store.Reader
@@ -45,8 +46,8 @@ func TestHoldersReadTheirCopiesWhenOneIsLost(t *testing.T) {
 	s.Await("the rotten copies are replaced", func() bool { return minOnDisk(m, donors) == 4 })
 }
 
-// tenthless claims a whole model, and serves it from one origin that many share.
-// Once lacking is set it has lost every tenth slice.
+// tenthless is a donor that claims a whole model, and serves it from an origin that many
+// share. Once lacking is set, it has lost every tenth slice.
 type tenthless struct {
 	store.Reader
 	model   *manifest.Manifest
@@ -66,7 +67,8 @@ func BenchmarkAudits(b *testing.B) {
 	const donors, bar = 240, 5 * time.Minute
 	s := trackertest.New(b, 1)
 	spec := synth.DefaultSpec()
-	spec.Layers, spec.Experts, spec.Routing.Hot = 1, 19, 0 // with the dense weights, 20 slices
+	// With the dense weights, the model has 20 slices.
+	spec.Layers, spec.Experts, spec.Routing.Hot = 1, 19, 0
 	spec.SliceBytes = 21_300_000
 	spec.DenseBytes = 21_300_000
 	path := filepath.Join(b.TempDir(), "m.gguf")

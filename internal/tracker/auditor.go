@@ -94,7 +94,8 @@ func (a *auditor) suspects(id wire.PeerID) bool {
 func (a *auditor) noteClaims(p *index.Peer, added, ordered int, now time.Time) {
 	unasked := p.Role == wire.Donor && added > ordered && 4*(added-ordered) >= p.Claims()
 	sudden := unasked || (added >= suddenClaim && p.Role != wire.Seed)
-	if added <= 0 || (!sudden && p.Role != wire.Donor) {
+	needsAudit := sudden || p.Role == wire.Donor
+	if added <= 0 || !needsAudit {
 		return
 	}
 	r := a.records[p.ID]

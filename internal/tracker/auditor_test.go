@@ -62,7 +62,8 @@ func TestRediallingDoesNotWipeTheRecord(t *testing.T) {
 	a := newAudited()
 	for range maxUnanswered {
 		a.next(unanswered)
-		a.excuse(a.peer.ID, a.now) // it claims nothing for a moment
+		// The donor reports no slices for a moment.
+		a.excuse(a.peer.ID, a.now)
 		a.noteLeaving(a.peer.ID)
 		a.noteClaims(a.peer, 1, 1, a.now)
 	}
@@ -97,7 +98,7 @@ func TestSuddenClaimIsAuditedAtOnce(t *testing.T) {
 	}
 }
 
-// The documents promise five minutes, 99 times in 100, for chunks of the usual size.
+// The documents promise that a donor which lacks a tenth of its slices is caught within five minutes, 99 times in 100.
 func TestDonorThatLacksATenthIsCaughtInTime(t *testing.T) {
 	const donors, claims = 20_000, 100
 	x := index.New(rand.New(rand.NewPCG(1, 1)))
@@ -114,7 +115,8 @@ func TestDonorThatLacksATenthIsCaughtInTime(t *testing.T) {
 	for range donors {
 		a := newAudited()
 		a.next(passed)
-		lostAt := a.now // the worst moment: the next audit is a whole period away
+		// The slices are lost at the worst moment, when the next audit is a whole period away.
+		lostAt := a.now
 		for passes() {
 			a.next(passed)
 		}
@@ -122,7 +124,8 @@ func TestDonorThatLacksATenthIsCaughtInTime(t *testing.T) {
 			late++
 		}
 	}
-	if late > donors/100 { // 0.64% is expected, so this is six deviations away
+	// 0.64% of the donors are expected to be caught late, so 1% is six standard deviations away.
+	if late > donors/100 {
 		t.Errorf("%d of %d were not caught in time", late, donors)
 	}
 }

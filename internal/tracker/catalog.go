@@ -38,7 +38,7 @@ func (t *Tracker) followMetadata() {
 		m.OnWeb = entry.URL != ""
 		profile, err := popularity.Decode(catalog.Profiles[entry.Manifest], len(m.Slices))
 		if err != nil {
-			t.cfg.Log.Warn("ignoring a model's usage profile", "model", entry.Name, "error", err)
+			t.cfg.Log.Warn("ignoring a model's usage profile, which cannot be decoded", "model", entry.Name, "error", err)
 		}
 		m.SetProfile(profile)
 	}
@@ -116,11 +116,11 @@ func (t *Tracker) checkWithSeeds(now time.Time) (answered bool) {
 func (t *Tracker) takeCatalog(m *wire.Catalog) error {
 	changed, err := t.cfg.Metadata.Offer(m.Envelope)
 	if changed {
-		t.cfg.Log.Info("a new catalogue", "version", t.cfg.Metadata.Catalog().Version)
+		t.cfg.Log.Info("received a newer catalogue of models", "version", t.cfg.Metadata.Catalog().Version)
 		t.followMetadata()
 	}
 	if errors.Is(err, metadata.ErrNotSaved) {
-		t.cfg.Log.Warn("the catalogue is kept in memory only", "error", err)
+		t.cfg.Log.Warn("could not save the catalogue to disk, so it is kept in memory only", "error", err)
 		return nil
 	}
 	return err
@@ -136,7 +136,7 @@ func (t *Tracker) takeManifest(s *session, m *wire.Manifest) {
 		return
 	}
 	if _, err := t.cfg.Metadata.Add(m.Raw); errors.Is(err, metadata.ErrNotSaved) {
-		t.cfg.Log.Warn("a manifest is kept in memory only", "error", err)
+		t.cfg.Log.Warn("could not save a model's manifest to disk, so it is kept in memory only", "error", err)
 	}
 	t.followMetadata()
 }

@@ -7,13 +7,16 @@ import (
 
 func TestCatchUp(t *testing.T) {
 	type phase struct {
-		what   string
-		sleep  time.Duration // without a tick, first
+		what string
+		// sleep is how long the tracker is stalled before the first tick.
+		sleep  time.Duration
 		length time.Duration
 		donors int
-		gain   int // each tick
-		shed   int // each tick
-		ready  bool
+		// gain is how many more networks are connected at each tick.
+		gain int
+		// shed is how many peers are refused at each tick.
+		shed  int
+		ready bool
 	}
 	const s = time.Second
 	for name, c := range map[string]struct {

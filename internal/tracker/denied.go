@@ -24,7 +24,8 @@ func (t *Tracker) serveDenied(ctx context.Context, conn network.Conn, why wire.D
 	}()
 
 	version := t.cfg.Metadata.Catalog().Version
-	_ = conn.SetDeadline(time.Now().Add(wire.Heartbeat)) // if this fails, so does the write
+	// If setting the deadline fails, so does the write that follows.
+	_ = conn.SetDeadline(time.Now().Add(wire.Heartbeat))
 	if wire.Write(conn, &wire.Denied{Why: why, CatalogVersion: version}) != nil {
 		return
 	}

@@ -74,7 +74,7 @@ func (t *Tracker) Measure() {
 	t.shortfalls.watch(time.Now(), t.state.Ready)
 }
 
-// SpentBytes returns how many sent bytes would explain what a network lacks of its full allowance.
+// SpentBytes returns how much of a network's work allowance has been used, expressed as bytes sent.
 func (t *Tracker) SpentBytes(network netip.Prefix) int {
 	t.mu.Lock()
 	defer t.mu.Unlock()

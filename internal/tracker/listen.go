@@ -34,7 +34,8 @@ func (s *session) listen() {
 }
 
 func (s *session) handleNext(r *wire.Reader) error {
-	_ = s.conn.SetReadDeadline(time.Now().Add(wire.Lease)) // if this fails, so does the read
+	// If setting the deadline fails, so does the read that follows.
+	_ = s.conn.SetReadDeadline(time.Now().Add(wire.Lease))
 	m, err := r.Read()
 	if err != nil {
 		return err
@@ -110,7 +111,7 @@ func (s *session) handle(m wire.Message, now time.Time, lock func(*priorityMutex
 
 func (s *session) end(err error) {
 	if !errors.Is(err, io.EOF) && s.ctx.Err() == nil {
-		s.tracker.cfg.Log.Debug("a peer is gone", "peer", s.conn.Remote(), "error", err)
+		s.tracker.cfg.Log.Debug("a peer's session has ended with an error", "peer", s.conn.Remote(), "error", err)
 	}
 	s.unwatch()
 	if s.member != nil {

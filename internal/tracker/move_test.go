@@ -56,10 +56,11 @@ func TestAPeerThatMovesToAnotherNetworkCanLeave(t *testing.T) {
 
 // nat forwards one client's UDP to a server, from an address that can be changed.
 type nat struct {
-	t       *testing.T
-	server  *net.UDPAddr
-	inside  net.PacketConn
-	client  atomic.Value // its net.Addr
+	t      *testing.T
+	server *net.UDPAddr
+	inside net.PacketConn
+	// client holds the client's net.Addr.
+	client  atomic.Value
 	outside atomic.Pointer[net.UDPConn]
 }
 
@@ -89,7 +90,7 @@ func newNAT(t *testing.T, server string) *nat {
 	return n
 }
 
-// moveTo sends from ip from now on. What comes to the address before it is lost.
+// moveTo makes the NAT send from a new IP address. Packets to its old address are lost.
 func (n *nat) moveTo(ip string) {
 	outside, err := net.ListenUDP("udp", &net.UDPAddr{IP: net.ParseIP(ip)})
 	n.must(err)

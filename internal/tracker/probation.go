@@ -83,10 +83,12 @@ func dropForgedVoucher(hello *wire.Hello) {
 // from then issues its own, so that the donor still has a valid one if the first tracker is retired.
 func (t *Tracker) checkVoucher(s *session) {
 	signedBy := func(tracker wire.Peer) bool { return tracker.ID == s.vouchedBy }
-	if s.peer.OnProbation() && !t.auditor.forfeited(s.peer.ID) && slices.ContainsFunc(t.cfg.Metadata.Trackers(), signedBy) {
+	mayUseVoucher := s.peer.OnProbation() && !t.auditor.forfeited(s.peer.ID)
+	if mayUseVoucher && slices.ContainsFunc(t.cfg.Metadata.Trackers(), signedBy) {
 		t.establish(s)
 	}
-	if s.peer.Established() && s.peer.Following && !s.vouched && s.vouchedBy != t.id {
+	lacksOurVoucher := !s.vouched && s.vouchedBy != t.id
+	if s.peer.Established() && s.peer.Following && lacksOurVoucher {
 		t.vouchFor(s)
 	}
 }

@@ -41,7 +41,8 @@ func TestBorrowedCopiesNeitherCountNorGetRealOnesDeleted(t *testing.T) {
 		t.Fatalf("with no real copy, status says %+v", status)
 	}
 
-	donors := s.Donors(honest, old.Len()+3) // room for three copies of two such models
+	// The donors have room for three copies of two such models.
+	donors := s.Donors(honest, old.Len()+3)
 	s.AwaitRest(s.Trackers[0], honest, 1)
 	fresh := s.Publish("fresh", 10)
 	s.Await("the new model has its copies", func() bool { return minOnDisk(fresh, donors) >= wire.Floor })
@@ -74,7 +75,8 @@ func TestBorrowersThatPassedTheirTrialGetNoEnrolledCopyDeleted(t *testing.T) {
 
 	var donors []*trackertest.Node
 	for i := range honest {
-		donors = append(donors, s.Enrolled(fmt.Sprint("donor-", i), old.Len()+3)) // room for three copies of two such models
+		// The donors have room for three copies of two such models.
+		donors = append(donors, s.Enrolled(fmt.Sprint("donor-", i), old.Len()+3))
 	}
 	s.Await("the old model has its real copies", func() bool { return minOnDisk(old, donors) >= wire.Floor })
 	fresh := s.Publish("fresh", 10)

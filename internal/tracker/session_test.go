@@ -22,16 +22,18 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// Peers whose numbers differ by a multiple of sameNetwork share one.
+// Test peers whose numbers differ by a multiple of sameNetwork are in the same network.
 const sameNetwork = 1 << 20
 
 // stream is the tracker's end of a stream from the nth peer, which is in the nth network.
 type stream struct {
 	network.Conn
 	io.Reader
-	n     int
-	stall chan struct{} // if set, the peer reads nothing until it is closed
-	sent  *bytes.Buffer // if set, it gets what the tracker writes
+	n int
+	// stall, if set, keeps the peer from reading until the channel is closed.
+	stall chan struct{}
+	// sent, if set, receives what the tracker writes.
+	sent *bytes.Buffer
 }
 
 func (s *stream) Read(p []byte) (int, error)     { return s.Reader.Read(p) }
@@ -121,7 +123,7 @@ func published(t testing.TB) (*metadata.Store, *manifest.Manifest) {
 	return meta, m
 }
 
-// While the tracker is writing of its own accord, answers join that write.
+// An answer that is queued while the tracker is already writing to a peer joins that write, and must still be charged.
 func TestAnswersThatJoinABackgroundWriteAreCharged(t *testing.T) {
 	meta, m := published(t)
 	synctest.Test(t, func(t *testing.T) {
@@ -135,7 +137,8 @@ func TestAnswersThatJoinABackgroundWriteAreCharged(t *testing.T) {
 		synctest.Wait()
 
 		s.stall = make(chan struct{})
-		tr.Step() // which announces the model
+		// This tick announces the model to the peers.
+		tr.Step()
 		synctest.Wait()
 		for range answers {
 			wire.Write(w, &wire.GetManifest{Name: m.Name()})
@@ -290,7 +293,8 @@ func TestTrackerPassesOnOnlyAddressesThatItHasSeen(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		tr := tracker.New(tracker.Config{Key: trackerKey, Metadata: meta, NewSwarm: true})
 		tr.Step()
-		const honest, liar = 2 << 16, 3 << 16 // at 2.0.0.0/24 and 3.0.0.0/24
+		// These peer numbers are in the networks 2.0.0.0/24 and 3.0.0.0/24.
+		const honest, liar = 2 << 16, 3 << 16
 		for n, addr := range map[int]string{honest: "2.0.0.1:4100", liar: "localhost:22"} {
 			h := hello(n, wire.Chatter)
 			h.Self.Addrs = []string{addr}

@@ -115,7 +115,7 @@ func (sm *shortfallMonitor) watch(now time.Time, caughtUp bool) {
 
 func (sm *shortfallMonitor) warnOf(m *index.Model, stuck time.Duration) {
 	status := placement.Diagnose(sm.index, m)
-	sm.log.Warn("slices are staying below the floor; see `kestrel status`",
+	sm.log.Warn("some slices still have fewer copies than promised; for details run `kestrel status`",
 		"model", sm.nameOf(m), "slices", status.AtRisk, "least_copies", status.MinCopies, "floor", wire.Floor,
 		"for", stuck.Round(time.Second), "why", status.Why())
 }

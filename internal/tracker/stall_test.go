@@ -14,8 +14,10 @@ func TestATrackerThatIsBehindIsSlowToBlameASilentDonor(t *testing.T) {
 	meta, m := published(t)
 	for name, tt := range map[string]struct {
 		caughtUp bool
-		gap      time.Duration // between ticks
-		audits   int           // until the donor is a suspect
+		// gap is the time between the tracker's ticks.
+		gap time.Duration
+		// audits is how many audits it should take for the donor to become a suspect.
+		audits int
 	}{
 		"steady":                    {true, tick, 3},
 		"short of CPU all the time": {true, 2 * time.Second, 8 + 3},
@@ -32,7 +34,8 @@ func TestATrackerThatIsBehindIsSlowToBlameASilentDonor(t *testing.T) {
 			donor := join(t, tr, 2, vouched(2), &wire.Report{Vitals: keeping, News: []wire.News{news}})
 			audits := 0
 			for tr.Status().Suspects == 0 && audits <= tt.audits {
-				wire.Write(donor, &wire.Report{Vitals: keeping}) // it is silent only when it is audited
+				// The donor keeps sending heartbeats, and ignores only audits.
+				wire.Write(donor, &wire.Report{Vitals: keeping})
 				audits += tr.TimeOutAudits(tt.gap)
 			}
 			if audits != tt.audits {

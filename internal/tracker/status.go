@@ -54,7 +54,8 @@ func (t *Tracker) Status() wire.Status {
 		}
 		// Until a model is published no donor can pass probation, so every donor's disk is counted.
 		mayCount := p.Active() && (p.Enrolled() || !status.Enrols)
-		if p.Counted() || (mayCount && len(status.Models) == 0) {
+		awaitsFirstModel := mayCount && len(status.Models) == 0
+		if p.Counted() || awaitsFirstModel {
 			status.DiskBytes += min(p.DiskBytes, maxBelievedBytes)
 			status.FreeBytes += min(p.FreeBytes, maxBelievedBytes)
 		}

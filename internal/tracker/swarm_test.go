@@ -42,7 +42,8 @@ func stored(donors []*trackertest.Node) (n int) {
 func TestDonorsThatStartTogetherSplitTheModel(t *testing.T) {
 	t.Parallel()
 	s := trackertest.New(t, 2)
-	donors := s.Donors(6, 22) // room for 3.2 copies
+	// The donors have room for 3.2 copies of the model.
+	donors := s.Donors(6, 22)
 	m := s.Publish("m", 20)
 	s.AwaitRest(s.Trackers[0], 6, 1)
 	if least := minOnDisk(m, donors); least != wire.Floor {
@@ -84,7 +85,8 @@ func TestSilentDeathIsRepairedWithoutTheSeed(t *testing.T) {
 func TestSurplusMakesWayForANewModel(t *testing.T) {
 	t.Parallel()
 	s := trackertest.New(t, 1)
-	donors := s.Donors(8, 19) // room for 7 copies of one model, or 3.6 of both
+	// The donors have room for 7 copies of one model, or 3.6 of both.
+	donors := s.Donors(8, 19)
 	old := s.Publish("old", 10)
 	if status := s.AwaitRest(s.Trackers[0], 8, 1); status.Models[0].MinCopies < 6 {
 		t.Fatalf("the first model did not fill the disks: %+v", status)
@@ -111,7 +113,7 @@ func TestCleanExitHandsOver(t *testing.T) {
 	s.AwaitRest(s.Trackers[0], 1, 1)
 	s.Seed.Stop()
 
-	// The heir is kept from taking anything until the other has begun to leave.
+	// The new donor may fetch nothing until the old one has begun to leave.
 	gate := make(chan struct{})
 	heir := s.Add(wire.Donor, 50)
 	heir.Gate = gate
@@ -120,7 +122,7 @@ func TestCleanExitHandsOver(t *testing.T) {
 	s.Await("the heir has orders", func() bool { return heir.Donor.Stats().Orders > 0 })
 	go func() {
 		defer close(gate)
-		// Nor does the heir, which is on probation until it holds something.
+		// The new donor does not count either, since it is on probation until it holds something.
 		s.Await("the leaver no longer counts", func() bool { return s.Trackers[0].Tracker.Status().Donors == 0 })
 	}()
 	only.Donor.HandOver(context.Background())
@@ -171,14 +173,16 @@ func TestWipedTrackerCatchesUpBeforeItActs(t *testing.T) {
 	m := s.Publish("m", 10)
 	s.AwaitRest(s.Trackers[0], 5, 1)
 	s.Await("the donors have finished", func() bool { return stored(donors) >= wire.Floor*m.Len() })
-	s.Seed.Stop() // so the catalogue and the manifest must come from donors
+	// With the seed stopped, the catalogue and the manifest must come from donors.
+	s.Seed.Stop()
 
 	tracker := s.Trackers[0]
 	tracker.Stop()
 	if err := os.RemoveAll(filepath.Join(tracker.Dir, "library")); err != nil {
 		t.Fatal(err)
 	}
-	donors[0].Stop() // it is slow to come back, and its slices look short meanwhile
+	// This donor is slow to come back, and its slices seem short of copies meanwhile.
+	donors[0].Stop()
 	spare := s.Donors(1, 50)
 	tracker.Start()
 	s.Await("the others are back, and the spare is on probation", func() bool {
@@ -217,7 +221,8 @@ func TestAnAuditThatCrossesAnEvictionDisprovesNothing(t *testing.T) {
 	donor := s.Donors(1, 50)[0]
 	m := s.Publish("m", 5)
 	s.AwaitRest(s.Trackers[0], 1, 1)
-	s.Seed.Stop() // so that the slice cannot come back
+	// With the seed stopped, the slice cannot be fetched again.
+	s.Seed.Stop()
 	claim := audit.Claim{Peer: donor.Host.Self(), Samples: []audit.Sample{{Ref: m.Ref(3), Slice: m.Slice(3)}}}
 	if err := audit.Examine(t.Context(), s.Trackers[0].Host, claim); err != nil {
 		t.Fatalf("before the eviction: %v", err)

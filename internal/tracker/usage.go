@@ -50,7 +50,8 @@ func (t *Tracker) noteTraffic(from wire.PeerID, report []wire.Traffic) {
 	for _, traffic := range report {
 		use, known := t.usage.current[traffic.Network]
 		known = known || fromSeed || t.networks[traffic.Network] != nil
-		if !traffic.Network.IsValid() || (!known && len(t.usage.current) >= maxUnknownNetworks) {
+		tableFull := !known && len(t.usage.current) >= maxUnknownNetworks
+		if !traffic.Network.IsValid() || tableFull {
 			continue
 		}
 		if fromSeed {

@@ -32,7 +32,8 @@ func number[T integer](c *codec, v *T) {
 		return
 	}
 	u, n := binary.Uvarint(c.buf)
-	if n <= 0 || T(u) < 0 || uint64(T(u)) != u {
+	overflows := T(u) < 0 || uint64(T(u)) != u
+	if n <= 0 || overflows {
 		c.fail()
 		return
 	}

@@ -78,8 +78,10 @@ func ReadHeader(r io.ByteReader) (Header, error) {
 			return Header{}, cutShort(err)
 		}
 	}
-	if lengths[0] > MaxFieldBytes || lengths[1] > MaxWeightBytes || (lengths[1] > 0 && Kind(kind) != KindChunks) {
-		return Header{}, fmt.Errorf("%w: kind %d with %d bytes of fields and %d of weights",
+	tooLong := lengths[0] > MaxFieldBytes || lengths[1] > MaxWeightBytes
+	strayWeights := lengths[1] > 0 && Kind(kind) != KindChunks
+	if tooLong || strayWeights {
+		return Header{}, fmt.Errorf("%w: a message of kind %d may not have %d bytes of fields and %d of weights",
 			ErrMalformed, kind, lengths[0], lengths[1])
 	}
 	return Header{Kind(kind), int(lengths[0]), int(lengths[1])}, nil
@@ -153,7 +155,7 @@ func (r *Reader) Read() (Message, error) {
 			return nil, err
 		}
 		if h.FieldBytes > r.FieldLimit {
-			return nil, fmt.Errorf("%w: kind %d with %d bytes of fields", ErrMalformed, h.Kind, h.FieldBytes)
+			return nil, fmt.Errorf("%w: a message of kind %d has %d bytes of fields, which is over the limit", ErrMalformed, h.Kind, h.FieldBytes)
 		}
 		m := h.Kind.message()
 		if m == nil {
@@ -169,7 +171,7 @@ func (r *Reader) Read() (Message, error) {
 		c := codec{buf: fields, decoding: true}
 		m.fields(&c)
 		if c.failed {
-			return nil, fmt.Errorf("%w: fields of kind %d", ErrMalformed, h.Kind)
+			return nil, fmt.Errorf("%w: the fields of a message of kind %d cannot be decoded", ErrMalformed, h.Kind)
 		}
 		if chunks, ok := m.(*Chunks); ok {
 			chunks.Data, err = r.weights(chunks, h.WeightBytes)
@@ -215,7 +217,7 @@ func ReadOne[M Message](stream io.Reader, fieldLimit int) (M, error) {
 	m, err := r.Read()
 	one, ok := m.(M)
 	if err == nil && !ok {
-		err = fmt.Errorf("%w: kind %d where a %T was due", ErrMalformed, m.Kind(), one)
+		err = fmt.Errorf("%w: got a message of kind %d, but expected a %T", ErrMalformed, m.Kind(), one)
 	}
 	return one, err
 }

@@ -106,10 +106,12 @@ func plainValue(of reflect.Type) (reflect.Value, bool) {
 		plain = "ab"
 	case reflect.Float64:
 		plain = 0.5
-	case reflect.Uint8: // an enumeration, or a byte
+	// A uint8 is an enumeration or a byte.
+	case reflect.Uint8:
 		plain = 1
 	default:
-		plain = 128 // the least that takes two bytes
+		// 128 is the smallest number whose varint takes two bytes.
+		plain = 128
 	}
 	return reflect.ValueOf(plain).Convert(of), true
 }
@@ -211,7 +213,7 @@ func wantNumberedFromZero[E ~uint8](t *testing.T, values ...E) {
 	}
 }
 
-// Nodes compute these separately, and must agree.
+// Each node computes vouchers and sponsors for itself, so all versions must get the same values.
 func TestVouchersAndSponsorsArePinned(t *testing.T) {
 	voucher := wire.NewVoucher(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), wire.PeerID{1})
 	got := fmt.Sprintf("%x %d", voucher.Signature[:8], wire.SponsorOf(netip.MustParsePrefix("198.51.100.0/24")))

@@ -28,7 +28,8 @@ func TestEveryKindHasASample(t *testing.T) {
 
 func TestMessagesSurviveTheWire(t *testing.T) {
 	var stream bytes.Buffer
-	stream.Write([]byte{255, 2, 0, 'h', 'i'}) // a kind of some later version
+	// This frame is of a kind that only a later version knows.
+	stream.Write([]byte{255, 2, 0, 'h', 'i'})
 	if err := wire.Write(&stream, samples()...); err != nil {
 		t.Fatal(err)
 	}
@@ -81,7 +82,8 @@ func TestTheLargestMessagesBetweenPeersFitTheirLimit(t *testing.T) {
 	asks := slices.Repeat([]wire.Ask{ask}, wire.MaxAsks)
 	have := &wire.Have{Parts: slices.Repeat([]wire.Part{{Index: ask.Ref.Index, Chunks: ask.Chunks}}, wire.MaxAsks)}
 	for i := range uint32(wire.MaxWhole) {
-		have.Whole = append(have.Whole, wire.MaxWhole-i) // falling indexes take most room
+		// Descending indexes take the most bytes to encode.
+		have.Whole = append(have.Whole, wire.MaxWhole-i)
 	}
 	for _, m := range []wire.Message{have, &wire.Request{Asks: asks, Cancels: asks}} {
 		if _, err := wire.ReadOne[wire.Message](bytes.NewReader(wire.Append(nil, m)), wire.MaxPeerFieldBytes); err != nil {
@@ -100,7 +102,7 @@ func FuzzMessages(f *testing.F) {
 			return
 		}
 		again, err := readOne(wire.Append(nil, m))
-		// Sources spells a peer once, so one that was spelt in two ways comes back in the first.
+		// A Sources message writes each peer out once, so a peer with two descriptions is decoded with the first.
 		if err != nil || (m.Kind() != wire.KindSources && !reflect.DeepEqual(again, m)) {
 			t.Errorf("%+v came back as %+v, %v", m, again, err)
 		}

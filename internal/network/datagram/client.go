@@ -12,7 +12,7 @@ import (
 )
 
 // ErrTicketExpired reports that a tracker no longer accepts this node's session ticket, so a new handshake is needed.
-var ErrTicketExpired = errors.New("the tracker no longer takes this node's ticket")
+var ErrTicketExpired = errors.New("the tracker no longer accepts this node's session ticket, so a new handshake is needed")
 
 // A Client holds a peer's datagram sessions with its trackers, on one socket. It is safe for concurrent use.
 type Client struct {

@@ -28,8 +28,8 @@ const (
 )
 
 var (
-	errForgotten = errors.New("the tracker has forgotten the session")
-	errLeaseOver = errors.New("the peer has not renewed its lease")
+	errForgotten = errors.New("the tracker no longer has this session; it may have restarted")
+	errLeaseOver = errors.New("the peer has been silent for so long that its session has expired")
 )
 
 // A Conn is either end of a session: a reliable stream of bytes in each direction. It implements [net.Conn].
@@ -146,7 +146,8 @@ func (c *Conn) answer() {
 		c.answering = false
 		c.in.consume(used)
 	}
-	if !ok || len(c.in.unread) > 0 || c.err != nil {
+	needsGoroutine := !ok || len(c.in.unread) > 0
+	if needsGoroutine || c.err != nil {
 		c.unpark()
 	}
 }

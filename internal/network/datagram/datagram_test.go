@@ -32,7 +32,7 @@ type world struct {
 	ticket   *Ticket
 	accepted chan *Conn
 
-	// delivering stands in for the one goroutine that reads each socket.
+	// delivering is locked while a packet is delivered, since only one goroutine reads a real socket.
 	delivering sync.Mutex
 
 	mu     sync.Mutex
@@ -82,7 +82,8 @@ func (w *world) WriteMsgUDPAddrPort(b, _ []byte, to netip.AddrPort) (int, int, e
 	}
 	packet := slices.Clone(b)
 	w.sent[to] = append(w.sent[to], packet)
-	delays := []time.Duration{oneWay + time.Duration(len(w.sent[to]))} // which keeps them in order
+	// Each packet is delayed a nanosecond more than the last, which keeps them in order.
+	delays := []time.Duration{oneWay + time.Duration(len(w.sent[to]))}
 	switch draw := w.rng.Float64(); {
 	case draw < w.loss:
 		delays = nil
@@ -170,7 +171,8 @@ func TestLongMessagesArriveWholeOverABadNetwork(t *testing.T) {
 			w.setLoss(loss)
 			began := time.Now()
 			tracker.Write(long[:1<<19])
-			peer.Write([]byte("a heartbeat")) // in case every packet of the push is lost
+			// The peer's next request fetches the tracker's data, even if every packet of that was lost.
+			peer.Write([]byte("a heartbeat"))
 			w.expect(peer, string(long[:1<<19]))
 			t.Logf("at a loss of %v, half a megabyte took %d round trips", loss, time.Since(began)/(2*oneWay))
 			peer.Write(long)
@@ -310,7 +312,8 @@ func TestAForgedAddressIsSentLessThanTheForgerSends(t *testing.T) {
 		unbegun, _ := w.client.Dial(t.Context(), second, trackerAddr)
 		unbegun.Write([]byte("hello"))
 		unbegun.Close()
-		w.dial() // which sends a probe
+		// Dialling sends the tracker a probe.
+		w.dial()
 
 		for _, packet := range w.takeSent(trackerAddr) {
 			w.deliver(packet, victimAddr, trackerAddr)
@@ -324,7 +327,8 @@ func TestAForgedAddressIsSentLessThanTheForgerSends(t *testing.T) {
 	})
 }
 
-// Whoever has recorded a request can get a true retry for it, by sending it from elsewhere.
+// An attacker who replays a request from another address gets a genuine
+// retry packet, which must not end the real session.
 func TestARetryForACopyEndsNoSession(t *testing.T) {
 	inWorld(t, func(w *world) {
 		peer, tracker := w.connect()
@@ -335,12 +339,13 @@ func TestARetryForACopyEndsNoSession(t *testing.T) {
 	})
 }
 
-// Whoever has seen a request knows all of a retry but its MAC.
+// An attacker who has seen a request can forge every part of a retry packet except its MAC.
 func TestAForgedRetryEndsNoSession(t *testing.T) {
 	inWorld(t, func(w *world) {
 		peer, tracker := w.connect()
 		w.takeSent(trackerAddr)
-		w.setLoss(1) // so that the request is still unanswered
+		// Lose every packet, so that the request stays unanswered.
+		w.setLoss(1)
 		peer.Write([]byte("first"))
 		w.setLoss(0)
 		seen := request{packet: w.takeSent(trackerAddr)[0], from: peerAddr}

@@ -174,7 +174,8 @@ func (r *receiver) keepEarly(p piece) {
 
 // newGap reports, once for each gap, whether a segment at offset shows that earlier bytes are missing.
 func (r *receiver) newGap(offset uint64) bool {
-	if r.gapReported || (offset <= r.received && len(r.early) == 0) {
+	inOrder := offset <= r.received && len(r.early) == 0
+	if r.gapReported || inOrder {
 		return false
 	}
 	r.gapReported = true

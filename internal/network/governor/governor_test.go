@@ -9,7 +9,7 @@ import (
 
 const s = time.Second
 
-// Each home is tried uploading and downloading, on a link of 20 Mbit/s in that direction.
+// Each kind of home connection is tested uploading and downloading, at 20 Mbit/s in that direction.
 func TestTheLinkIsFullAndItsQueueShort(t *testing.T) {
 	type home struct {
 		*node
@@ -17,9 +17,11 @@ func TestTheLinkIsFullAndItsQueueShort(t *testing.T) {
 		ends []*end
 	}
 	tests := map[string]struct {
-		peers   int
-		before  func(home) // from the start
-		later   func(home) // after five seconds, and three before measuring
+		peers int
+		// before sets up the home's conditions at the start.
+		before func(home)
+		// later changes the home's conditions after five seconds, which is three seconds before measuring begins.
+		later   func(home)
 		minMbit float64
 	}{
 		"one peer":     {peers: 1, minMbit: 19},
@@ -102,7 +104,8 @@ func TestANewConnectionStartsAtTheNodesRate(t *testing.T) {
 	w.run(30 * s)
 	fresh := w.peers(home, 1, 200, 200)
 	upload(fresh)
-	w.run(40 * ms) // for the first packets to arrive
+	// Let the first packets arrive.
+	w.run(40 * ms)
 	w.expectFullAndShort(200*ms, home.up, others(fresh), 18)
 }
 
@@ -300,7 +303,8 @@ func TestBurstsFromManyPeersSeldomOverflowADownlink(t *testing.T) {
 	home := w.node(Polite, 50, 10)
 	home.down.buffer = 100 * ms
 	ends := append(w.peers(home, 5, 200, 200), w.peers(home, 7, 100, 25)...)
-	for _, e := range others(ends) { // each has other peers, and knows its uplink
+	// Each sender has other peers too, so that it can measure its own uplink.
+	for _, e := range others(ends) {
 		w.peers(e.node, 3, 200, 200)
 		e.node.Governor.up.capacity = e.node.up.mbit * mbit
 	}
@@ -322,7 +326,8 @@ func TestAFastPeerGetsWhatSlowOnesBurstsLeave(t *testing.T) {
 	w := newWorld(t)
 	home := w.node(Polite, 300, 25)
 	ends := append(w.peers(home, 1, 500, 500), w.peers(home, 16, 300, 25)...)
-	for _, e := range others(ends) { // each has other peers, and knows its uplink
+	// Each sender has other peers too, so that it can measure its own uplink.
+	for _, e := range others(ends) {
 		w.peers(e.node, 3, 200, 200)
 		e.node.Governor.up.capacity = e.node.up.mbit * mbit
 	}

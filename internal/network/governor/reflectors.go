@@ -83,7 +83,8 @@ func (rs *reflectors) next(now time.Duration, peers []*Peer) (due []*Peer) {
 func (rs *reflectors) renew(now time.Duration, peers []*Peer) {
 	const silentProbes = int(silenceLimit/TickEvery) * probesPerTick / maxReflectors
 	leaving := slices.IndexFunc(rs.all, func(r *reflector) bool { return r.unanswered > silentProbes })
-	if leaving < 0 && len(rs.all) == maxReflectors && now-rs.rotatedAt > rotateEvery {
+	rotationDue := len(rs.all) == maxReflectors && now-rs.rotatedAt > rotateEvery
+	if leaving < 0 && rotationDue {
 		leaving = 0
 		rs.rotatedAt = now
 	}
@@ -123,7 +124,9 @@ func (rs *reflectors) heard(p *Peer, up, down reading) {
 	r.down = [2]reading{down, r.down[0]}
 	// Drop the previous measurement if it is too old to help filter out jitter. A web server's
 	// is kept longer, since its measurements are rarer and noisier.
-	if age := down.at - r.heardAt; age > readingLife || (age > 2*TickEvery && p.server == nil) {
+	age := down.at - r.heardAt
+	tooOld := age > readingLife || (age > 2*TickEvery && p.server == nil)
+	if tooOld {
 		r.up[1] = up
 		r.down[1] = down
 	}

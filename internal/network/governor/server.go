@@ -83,7 +83,9 @@ func (s *server) note(now, took time.Duration, allowed, carried float64) {
 	s.maxCarried = max(s.maxCarried, s.carried)
 	reversals := bits.OnesCount16(s.reversals)
 	slowed := s.allowed < slowedShare*s.maxCarried
-	if (reversals >= someReversals && slowed) || (reversals >= manyReversals && s.allowed > firstDownRate) {
+	slowedByReversals := reversals >= someReversals && slowed
+	veryUneven := reversals >= manyReversals && s.allowed > firstDownRate
+	if slowedByReversals || veryUneven {
 		span := clamp(8*s.erraticFor, minErraticTime, maxErraticTime)
 		*s = server{allowed: s.allowed, erraticUntil: now + span, erraticFor: span}
 	}

@@ -7,8 +7,8 @@ import (
 	"time"
 )
 
-// webDownload has a home ask a web server for 20 ms of its rate at a time. The server takes thinks, on average,
-// to answer a probe. It returns the end that counts what arrives.
+// webDownload has a home download from a web server, asking for 20 ms of data at a time. The server takes the time
+// thinks, on average, to answer a probe. It returns the end that counts what arrives.
 func (w *world) webDownload(home *node, thinks time.Duration) *end {
 	server := w.node(Greedy, 10_000, 10_000)
 	near, far := &end{node: home}, &end{node: server}
@@ -30,7 +30,8 @@ func (w *world) webDownload(home *node, thinks time.Duration) *end {
 			probing = true
 			w.at(w.now+15*ms, probe)
 		}
-		rate := cmp.Or(home.RateFrom(w.now, near.Peer), home.down.mbit*mbit) // unpaced, TCP finds the link's
+		// With no limit from the governor, TCP would run at the link's full rate.
+		rate := cmp.Or(home.RateFrom(w.now, near.Peer), home.down.mbit*mbit)
 		packets := max(1, int(rate*0.02/packetBytes))
 		w.carry(near, 80, func() {
 			for range packets {
@@ -51,11 +52,12 @@ func TestAWebServerAloneFillsTheLinkAndKeepsItsQueueShort(t *testing.T) {
 	w.run(3 * s)
 	w.expectFullAndShort(10*s, home.down, web, 95)
 	home.down.mbit = 20
-	w.run(10 * s) // such a drop may pass for an erratic server, once
+	// The governor may once mistake such a drop in speed for an erratic server, so allow time for that.
+	w.run(10 * s)
 	w.expectFullAndShort(10*s, home.down, web, 19)
 }
 
-// The first rate is more than these links carry.
+// The governor's initial rate is higher than these links can carry.
 func TestAQueueThatRisesAndFallsIsNotTakenForAnUnevenServer(t *testing.T) {
 	for _, downMbit := range []float64{10, 15, 25, 35} {
 		t.Run(fmt.Sprint(downMbit), func(t *testing.T) {

@@ -5,13 +5,14 @@ import (
 	"time"
 )
 
-// A tcpUpload is a housemate's, with cubic as RFC 9438 describes it. It is clocked by its acknowledgements.
+// A tcpUpload is a housemate's upload over TCP, with CUBIC congestion control as in RFC 9438.
 type tcpUpload struct {
 	w         *world
 	from      *end
 	roundTrip time.Duration
 
-	window, peak, reno float64 // packets
+	// window, peak and reno are window sizes in packets.
+	window, peak, reno float64
 	flying             int
 	cutAt              time.Duration
 	stopped            bool
@@ -19,7 +20,7 @@ type tcpUpload struct {
 
 const cubicScale, cubicCut = 0.4, 0.7
 
-// tcpUpload starts one from a home. What has arrived is counted at from.other.
+// tcpUpload starts a housemate's TCP upload from a home. The bytes that arrive are counted at from.other.
 func (w *world) tcpUpload(home *node) *tcpUpload {
 	far := w.node(Polite, 1000, 1000)
 	from := &end{node: home, other: &end{node: far}}

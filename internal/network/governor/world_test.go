@@ -20,29 +20,38 @@ type world struct {
 	random *rand.Rand
 	now    time.Duration
 	nodes  []*node
-	events map[time.Duration][]func() // by step
+	// events holds the functions to run at each step of virtual time.
+	events map[time.Duration][]func()
 }
 
 type node struct {
 	*Governor
-	up, down  *queue
-	delay     time.Duration // one way, to the middle of the network
-	drift     float64       // of its clock
-	dropsAcks float64       // the share of the packets that it gets, and says that it has not
-	lie       func(*Probe)  // changes what it sends
-	ends      []*end
-	subnet    netip.Prefix
-	phase     time.Duration // of its ticks
+	up, down *queue
+	// delay is the one-way delay from the node to the middle of the network.
+	delay time.Duration
+	// drift is how fast the node's clock drifts from true time.
+	drift float64
+	// dropsAcks is the fraction of the packets that the node receives but does not acknowledge.
+	dropsAcks float64
+	// lie, if set, alters each probe that the node sends.
+	lie    func(*Probe)
+	ends   []*end
+	subnet netip.Prefix
+	// phase is the offset of the node's ticks from other nodes'.
+	phase time.Duration
 }
 
 // An end is one side of a connection.
 type end struct {
 	*Peer
-	node    *node
-	other   *end
-	middle  *queue // on the way to the other end, if there is a bottleneck there
-	backlog int    // bytes to send
-	burst   int    // bytes that are booked
+	node  *node
+	other *end
+	// middle is the queue of a bottleneck on the way to the other end, or nil if there is none.
+	middle *queue
+	// backlog is how many bytes are waiting to be sent.
+	backlog int
+	// burst is how many bytes have been reserved with the governor.
+	burst   int
 	sendAt  time.Duration
 	packets Packets
 	got     int
@@ -52,12 +61,16 @@ type queue struct {
 	mbit   float64
 	buffer time.Duration
 	loss   float64
-	jitter time.Duration // the mean
-	others float64       // Mbit/s that are not the governor's
-	held   time.Duration // of queue that others keep, whatever we do
+	// jitter is the mean random delay that the link adds.
+	jitter time.Duration
+	// others is the link's other traffic, in Mbit/s.
+	others float64
+	// held is the queueing delay that other traffic keeps, whatever the governor does.
+	held time.Duration
 
-	busyUntil     time.Duration
-	waits         []time.Duration // at each step
+	busyUntil time.Duration
+	// waits records the queueing delay at each step.
+	waits         []time.Duration
 	passed, drops int
 }
 

@@ -141,7 +141,8 @@ func (f *File) request(ctx context.Context, byteRange string) (*http.Response, e
 	tried := f.lastLocation()
 	if tried != nil {
 		resp, err := f.follow(ctx, tried, byteRange)
-		if err == nil || tried == f.address || errors.Is(err, ErrBusy) || ctx.Err() != nil {
+		retryIsUseless := tried == f.address || errors.Is(err, ErrBusy) || ctx.Err() != nil
+		if err == nil || retryIsUseless {
 			return resp, err
 		}
 	}
@@ -204,7 +205,7 @@ func (f *File) found(start, location *url.URL) {
 // explain turns an answer without the file's bytes into an error.
 func (f *File) explain(u *url.URL, resp *http.Response) error {
 	if code := resp.StatusCode; code == http.StatusTooManyRequests || code == http.StatusServiceUnavailable {
-		return fmt.Errorf("%w (%s), and is left alone for %v", ErrBusy, status(code), f.backOff(retryAfter(resp.Header)).Round(time.Second/10))
+		return fmt.Errorf("%w (%s), so no more requests go to it for %v", ErrBusy, status(code), f.backOff(retryAfter(resp.Header)).Round(time.Second/10))
 	}
 	return f.client.refusal(u, resp.StatusCode)
 }

@@ -165,7 +165,8 @@ func TestNeitherANameNorARedirectGetsRoundThePermit(t *testing.T) {
 	public := Beside([]string{"203.0.113.1:1"})
 	cfg := Config{Permit: func(ip netip.Addr) error {
 		if dials.Add(1) == 1 {
-			return nil // the first server stands for one on the Internet
+			// The first server is permitted, as if it were on the Internet.
+			return nil
 		}
 		return public(ip)
 	}}

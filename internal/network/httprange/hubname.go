@@ -74,7 +74,7 @@ func (h Hub) parsePage(address string) (n hubName, ok bool) {
 // fileAddress returns the address that downloads the model, and asks the hub for its files if the name leaves a choice.
 func (c *Client) fileAddress(ctx context.Context, n hubName) (string, error) {
 	if !strings.Contains(n.repo, "/") {
-		return "", fmt.Errorf("that names no model; write %sOWNER/REPO:%s, or %[1]sOWNER/REPO/FILE.gguf", HubPrefix, usualQuantisation)
+		return "", fmt.Errorf("that is not the name of a model; write %sOWNER/REPO:%s, or %[1]sOWNER/REPO/FILE.gguf", HubPrefix, usualQuantisation)
 	}
 	if path.Ext(n.path) != ".gguf" {
 		files, err := c.listFiles(ctx, n)
@@ -115,7 +115,7 @@ func (c *Client) listFiles(ctx context.Context, n hubName) (files []string, _ er
 	}
 	var listing struct{ Siblings []struct{ Rfilename string } }
 	if err := json.NewDecoder(io.LimitReader(resp.Body, maxListingBytes)).Decode(&listing); err != nil {
-		return nil, fmt.Errorf("reading its list of files: %w", err)
+		return nil, fmt.Errorf("reading the repository's list of files: %w", err)
 	}
 	for _, file := range listing.Siblings {
 		files = append(files, file.Rfilename)
@@ -132,7 +132,7 @@ func (n hubName) choose(files []string) (string, error) {
 		return !inFolder || path.Ext(file) != ".gguf" || laterPart.MatchString(file) || notAModel.MatchString(path.Base(file))
 	})
 	if len(models) == 0 {
-		return "", fmt.Errorf("it has no model in GGUF format; look for a repository with a name like %s-GGUF", path.Base(n.repo))
+		return "", fmt.Errorf("the repository has no model in GGUF format; look for a repository with a name like %s-GGUF", path.Base(n.repo))
 	}
 	if len(models) == 1 && n.quantisation == "" {
 		return models[0], nil
@@ -151,5 +151,5 @@ func (n hubName) choose(files []string) (string, error) {
 	for _, file := range models {
 		choices += fmt.Sprintf("\n  %q", HubPrefix+n.repo+strings.TrimSuffix("@"+n.revision, "@main")+"/"+file)
 	}
-	return "", fmt.Errorf("%d of its models are %s; choose one of these:%s", len(matches), quantisation, choices)
+	return "", fmt.Errorf("%d of the repository's models have the quantisation %s; choose one of these:%s", len(matches), quantisation, choices)
 }

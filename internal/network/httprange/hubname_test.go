@@ -57,10 +57,10 @@ func TestNamesAndPagesOnTheHub(t *testing.T) {
 		"https://example.org/me/many":                                          "https://example.org/me/many",
 
 		"hf:me/many:Q2_K": `"hf:me/many/M-Q4_K.gguf"`,
-		"hf:me/sizes":     "2 of its models are Q4_K_M",
+		"hf:me/sizes":     "2 of the repository's models have the quantisation Q4_K_M",
 		"hf:me/plain":     "plain-GGUF",
 		"hf:me/missing":   "check the name",
-		"hf:me":           "names no model",
+		"hf:me":           "not the name of a model",
 	} {
 		address, err := client.Locate(t.Context(), name)
 		isFile := strings.HasPrefix(want, "/")

@@ -10,7 +10,7 @@ import (
 )
 
 // ErrForbidden reports a download address inside this machine's own network, which a swarm outside it may not use.
-var ErrForbidden = errors.New("it is in this machine's own network, and the swarm's trackers are not")
+var ErrForbidden = errors.New("the address is in this machine's own network, and the swarm's trackers are not")
 
 // Beside returns a Config.Permit for a swarm whose trackers are at the given host:ports. It permits the public
 // Internet, and a local network only if all of the trackers are in it or on this machine. Otherwise an operator
@@ -21,7 +21,7 @@ func Beside(trackers []string) func(netip.Addr) error {
 		lan, isLocal := localNetworkOf(ip)
 		outside := func(tracker string) bool { return !vouchesFor(tracker, lan) }
 		if isLocal && (len(trackers) == 0 || slices.ContainsFunc(trackers, outside)) {
-			return fmt.Errorf("refusing to call %v: %w", ip, ErrForbidden)
+			return fmt.Errorf("refusing to download from %v: %w", ip, ErrForbidden)
 		}
 		return nil
 	}

@@ -94,7 +94,8 @@ func (r *Reader) ReadAt(p []byte, offset int64) (n int, err error) {
 			continue
 		}
 		failures++
-		if failures == readTries || errors.Is(err, ErrRefused) || errors.Is(err, ErrChanged) {
+		permanent := errors.Is(err, ErrRefused) || errors.Is(err, ErrChanged)
+		if failures == readTries || permanent {
 			return n, err
 		}
 		if err := r.rest(failures); err != nil {

@@ -36,8 +36,8 @@ func Keep(ctx context.Context, outer netip.Addr, port uint16, changed func(uint1
 	k := &keeper{port: port, changed: changed}
 	k.persist(ctx, func() {
 		err := k.keep(ctx, func() (uint16, error) { return mapByNATPMP(ctx, outer, port) })
-		log.Debug("no port is mapped by NAT-PMP", "err", err)
-		log.Debug("no port is mapped by UPnP", "err", k.keepByUPnP(ctx))
+		log.Debug("the router is not forwarding a port by NAT-PMP", "err", err)
+		log.Debug("the router is not forwarding a port by UPnP", "err", k.keepByUPnP(ctx))
 	})
 }
 
@@ -120,7 +120,7 @@ func askGateway[T any](ctx context.Context, toward netip.Addr, ask func(*natpmp.
 		return none, err
 	}
 	if gateway == nil {
-		return none, errors.New("there is no gateway")
+		return none, errors.New("this machine has no router on its route to the Internet")
 	}
 
 	// The NAT-PMP client cannot be cancelled, so it runs in a goroutine, and a

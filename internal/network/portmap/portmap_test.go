@@ -33,7 +33,8 @@ func withRouter(t *testing.T, period time.Duration, answers func(at time.Duratio
 func TestARouterThatMissesARequestIsSoonAskedAgain(t *testing.T) {
 	const s = time.Second
 	_, changes := withRouter(t, time.Hour, func(at time.Duration) bool {
-		return at > 2*s && at != 3*s+renewEvery // it is busy at first, and for the first renewal
+		// The router is busy at first, and again at the first renewal.
+		return at > 2*s && at != 3*s+renewEvery
 	})
 	if want := []time.Duration{3 * s, 3*s + renewEvery, 4*s + renewEvery}; !slices.Equal(changes, want) {
 		t.Errorf("the port was granted, lost and granted at %v, want %v", changes, want)

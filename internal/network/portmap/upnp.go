@@ -49,7 +49,7 @@ func discoverUPnP(ctx context.Context) (upnpRouter, error) {
 			return router, nil
 		}
 	}
-	return nil, errors.New("no router answers")
+	return nil, errors.New("no router answered a UPnP search")
 }
 
 // A upnpSearch returns a router with one kind of service, or nil.

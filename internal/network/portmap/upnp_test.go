@@ -8,7 +8,7 @@ import (
 	"github.com/huin/goupnp/soap"
 )
 
-// pickyRouter is a upnpRouter that refuses what real ones are known to.
+// pickyRouter is a upnpRouter that refuses the requests that real routers are known to refuse.
 type pickyRouter struct {
 	upnpRouter
 	onlyPermanent bool

@@ -68,7 +68,7 @@ func passFor(id wire.PeerID) []byte { return append([]byte(passContext), id[:]..
 // protocol version is incompatible, or its invite is not its own.
 func certified(chain []*x509.Certificate) (credentials, error) {
 	if len(chain) != 1 {
-		return credentials{}, errors.New("the peer did not show one certificate")
+		return credentials{}, errors.New("the peer did not show exactly one certificate")
 	}
 	key, ok := chain[0].PublicKey.(ed25519.PublicKey)
 	if !ok {

@@ -17,7 +17,8 @@ func (s *Sockets) divertHTTP(p *Stream) (gone bool) {
 		return false
 	}
 	c := &replayConn{Conn: p.Conn, first: make([]byte, 1)}
-	_ = c.SetReadDeadline(time.Now().Add(HandshakeTimeout)) // if this fails, so does the read
+	// If setting the deadline fails, so does the read that follows.
+	_ = c.SetReadDeadline(time.Now().Add(HandshakeTimeout))
 	if _, err := io.ReadFull(p.Conn, c.first); err != nil {
 		p.Abort()
 		return true

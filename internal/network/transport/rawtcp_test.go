@@ -33,7 +33,8 @@ func TestAQuietConnBehavesLikeAnyOther(t *testing.T) {
 	}
 	receiver.SetReadDeadline(time.Time{})
 
-	sent := make([]byte, 16<<20) // more than the sockets' buffers hold
+	// The data is larger than the sockets' buffers.
+	sent := make([]byte, 16<<20)
 	rand.Read(sent)
 	go func() {
 		sender.Write(sent)

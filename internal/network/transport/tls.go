@@ -45,7 +45,7 @@ func (s *Sockets) expecting(id wire.PeerID) *tls.Config {
 	config.VerifyConnection = func(state tls.ConnectionState) error {
 		remote, err := certified(state.PeerCertificates)
 		if err == nil && remote.id != id {
-			err = fmt.Errorf("%s answered in place of %s", remote.id, id)
+			err = fmt.Errorf("peer %s answered at the address of peer %s", remote.id, id)
 		}
 		return err
 	}

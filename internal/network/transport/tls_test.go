@@ -34,7 +34,7 @@ func TestABorrowedCertificateIsRefused(t *testing.T) {
 	if _, err := judge.DialQUIC(t.Context(), victimID, thief.addr); err == nil || !strings.Contains(err.Error(), "invalid signature") {
 		t.Errorf("by the dialler, over QUIC: got %v, want an invalid signature", err)
 	}
-	// A dialler's handshake ends before it has been judged.
+	// A dialler's handshake finishes before the other end has checked its certificate.
 	p, err := thief.DialQUIC(t.Context(), judgeID, judge.addr)
 	if err == nil {
 		_, err = p.Read(make([]byte, 1))

@@ -100,7 +100,7 @@ func newEpoll(socket *os.File) (*os.File, error) {
 	if err != nil {
 		return nil, errors.Join(err, unix.Close(fd))
 	}
-	return os.NewFile(uintptr(fd), "doorbell"), nil
+	return os.NewFile(uintptr(fd), "epoll"), nil
 }
 
 func isIPv6Socket(socket *os.File) bool {

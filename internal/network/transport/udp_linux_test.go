@@ -43,7 +43,7 @@ func expectDatagram(t *testing.T, s udpSocket, want string) (from netip.AddrPort
 	return addrPortOf(sender)
 }
 
-func TestAQuietSocketIsAnsweredAtItsOwnAddress(t *testing.T) {
+func TestARawUDPSocketIsAnsweredAtItsOwnAddress(t *testing.T) {
 	for name, tt := range map[string]struct{ server, client string }{
 		"IPv4":           {"127.0.0.1:0", "127.0.0.1:0"},
 		"IPv6":           {"[::1]:0", "[::1]:0"},
@@ -65,8 +65,8 @@ func TestAQuietSocketIsAnsweredAtItsOwnAddress(t *testing.T) {
 	}
 }
 
-// The doorbell is switched off and on as packets come, and no moment between the two may lose a ring.
-func TestAQuietSocketMissesNoPacketAroundItsPauses(t *testing.T) {
+// The reader's wake-up is switched off and on as packets come, and no packet that arrives in between may be missed.
+func TestARawUDPSocketMissesNoPacketAroundItsPauses(t *testing.T) {
 	reader := listenQuietly(t, "127.0.0.1:0")
 	writer := listenQuietly(t, "127.0.0.1:0")
 	for i := range 2000 {
@@ -78,7 +78,7 @@ func TestAQuietSocketMissesNoPacketAroundItsPauses(t *testing.T) {
 	}
 }
 
-func TestAQuietSocketsReadEndsAtItsDeadlineOrItsClose(t *testing.T) {
+func TestARawUDPSocketsReadEndsAtItsDeadlineOrItsClose(t *testing.T) {
 	s := listenQuietly(t, "127.0.0.1:0")
 	s.SetReadDeadline(time.Now().Add(time.Millisecond))
 	if _, _, err := s.ReadFrom(make([]byte, 1)); !errors.Is(err, os.ErrDeadlineExceeded) {

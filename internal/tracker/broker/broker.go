@@ -176,7 +176,9 @@ func (m *Member) dialAddr() netip.AddrPort {
 func (b *Broker) passCall(from *Member, call *wire.Call) {
 	to := b.find(call.Peer)
 	punch := call.Way == wire.WayPunch
-	if to == nil || to == from || (punch && !(from.overUDP && to.overUDP)) {
+	known := to != nil && to != from
+	canForward := known && (!punch || (from.overUDP && to.overUDP))
+	if !canForward {
 		from.send(&wire.Reply{Token: call.Token, Peer: call.Peer})
 		return
 	}

@@ -21,7 +21,7 @@ func (host) CanDial(context.Context, wire.PeerID, netip.AddrPort) bool { return 
 func (host) SetRoute(func(wire.PeerID) func(wire.Message))             {}
 func (host) TakeReply(*wire.Reply)                                     {}
 
-// source is the nth peer's.
+// source is the broker.Source of the peer with that number.
 type source byte
 
 func (s source) Remote() wire.PeerID { return wire.PeerID{byte(s)} }
@@ -32,7 +32,7 @@ func (s source) Observed() netip.AddrPort {
 
 func (source) OverUDP() bool { return true }
 
-// join returns a member that hopes to be dialled at port 7, and all that it is sent after its verdict.
+// join returns a member that expects dials at port 7, and a channel of all that it is sent after its dial-back result.
 func join(b *Broker, s source) (*Member, chan wire.Message) {
 	sent := make(chan wire.Message, 2*messagesBurst)
 	m := b.Join(s, func(message wire.Message) { sent <- message })

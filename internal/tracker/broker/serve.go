@@ -24,7 +24,8 @@ func (b *Broker) Serve(c Conn) {
 		for {
 			select {
 			case message := <-queue:
-				_ = wire.Write(c, message) // if this fails, so does reading
+				// If the write fails, so does reading, which ends the session.
+				_ = wire.Write(c, message)
 			case <-done:
 				return
 			}

@@ -10,13 +10,14 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// A newcomer that took over a number too soon would be named for its predecessor's slices.
+// If a new chatter were given an old one's number too soon, it would be named as a source of the old one's slices.
 func TestChattersAreNamedForExactlyTheirOwnSlicesThroughChurn(t *testing.T) {
 	rng, now := rand.New(rand.NewPCG(1, 2)), time.Now()
 	x, m := index.New(rng), indextest.Model{Name: 1, Slices: 5}
 	x.SetModels(m)
 	asker := x.Join(indextest.Peer(0, wire.Chatter, wire.ReachDialable), indextest.Network(0))
-	var chatters [12]*index.Peer // few enough for one answer
+	// There are few enough chatters for one answer to name them all.
+	var chatters [12]*index.Peer
 	for n := 1; n < 20_000; n++ {
 		seat, slice := rng.IntN(len(chatters)), rng.IntN(m.Slices)
 		news := wire.News{Model: m.Name, Held: []uint32{uint32(slice)}}
@@ -30,7 +31,8 @@ func TestChattersAreNamedForExactlyTheirOwnSlicesThroughChurn(t *testing.T) {
 			x.Leave(p)
 			chatters[seat] = nil
 		case lot < 160:
-			news.Held, news.Dropped = nil, news.Held
+			news.Dropped = news.Held
+			news.Held = nil
 			fallthrough
 		default:
 			x.Report(p, &wire.Report{News: []wire.News{news}}, now)

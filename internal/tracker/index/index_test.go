@@ -92,7 +92,8 @@ func FuzzCounts(f *testing.F) {
 		peers := make([]*index.Peer, 12)
 		for ; len(script) >= 3; script = script[3:] {
 			n, arg := int(script[1])%len(peers), script[2]
-			p, which := peers[n], []uint32{uint32(arg % 8), uint32(arg)} // some are out of range
+			// Some of these slice indexes are out of range.
+			p, which := peers[n], []uint32{uint32(arg % 8), uint32(arg)}
 			switch op := script[0] % 16; {
 			case p == nil || op == 0:
 				role := [...]wire.Role{wire.Donor, wire.Donor, wire.Donor, wire.Chatter, wire.Seed}[arg%5]

@@ -12,7 +12,7 @@ import (
 
 const liarNetworks = 4
 
-// liar joins the nth of many names, which share a few networks and claim a boundless uplink.
+// liar adds the nth of many fake peers, which share a few networks and claim an enormous upload speed.
 func (w *world) liar(n int, role wire.Role, news wire.News) *index.Peer {
 	p := w.Join(indextest.Peer(1_000_000+n, role, wire.ReachDialable), indextest.Network(60_000+n%liarNetworks))
 	w.SetProbation(p, role == wire.Donor)

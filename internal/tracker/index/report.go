@@ -32,7 +32,8 @@ func (x *Index) hear(p *Peer, m *Model, news *wire.News, now time.Time) {
 		p.inventories = append(p.inventories, inv)
 	}
 	for s := range m.each(news.Taken) {
-		if p.Established() && !p.Holds(s) && p.Task(s) == nil && len(p.tasks) < wire.MaxOrders {
+		newTask := p.Established() && !p.Holds(s) && p.Task(s) == nil
+		if newTask && len(p.tasks) < wire.MaxOrders {
 			x.Begin(Task{Donor: p, Slice: s, Class: wire.ClassExtra, Foreign: true}, now)
 		}
 	}

@@ -154,7 +154,9 @@ func (x *Index) ageTasks(now time.Time) {
 	for _, p := range x.donors {
 		x.endTasks(p, func(t *Task) bool {
 			age := now.Sub(t.began)
-			if age >= Patience || (t.Class == wire.ClassRepair && age >= RepairPatience) || (t.Evict && age >= EvictPatience) {
+			lateRepair := t.Class == wire.ClassRepair && age >= RepairPatience
+			lateEviction := t.Evict && age >= EvictPatience
+			if age >= Patience || lateRepair || lateEviction {
 				t.giveUpOn()
 			}
 			return age >= taskLifetime

@@ -24,18 +24,21 @@ var (
 	rot   = flag.Float64("rot", 0.1, "the share of donors an hour whose disks silently spoil a tenth of their copies, in TestChurn")
 )
 
-// The simulated swarm. Time moves in steps, and every delay is rounded up.
+// These describe the simulated swarm. Time moves in steps, and every delay is rounded up.
 const (
 	simDonors     = 600
 	simSlices     = 15_000
 	simSliceBytes = 21_300_000
 	leavePerHour  = 0.15
 	upBytesPerS   = 20e6 / 8
-	copyingShare  = 0.5 // of an uplink; chats are taken to keep the rest busy
-	step          = 10 * time.Second
-	noticeAfter   = 2 * step // at least wire.Silence
-	spoiledShare  = 0.1
-	readBytesPerS = 50e6 // of a donor that checks its disk
+	// copyingShare is the fraction of an uplink that is free for copying. Chats are assumed to use the rest.
+	copyingShare = 0.5
+	step         = 10 * time.Second
+	// noticeAfter is how long the tracker takes to notice a dead donor, which is at least wire.Silence.
+	noticeAfter  = 2 * step
+	spoiledShare = 0.1
+	// readBytesPerS is how fast a donor reads its disk when it checks it.
+	readBytesPerS = 50e6
 )
 
 // TestChurn runs the real index and planner against donors that keep dying and disks that keep rotting,
@@ -49,8 +52,9 @@ const (
 //	go test ./internal/tracker/placement -run TestChurn -v -timeout 0 -days 30 -seeds 20
 func TestChurn(t *testing.T) {
 	for _, p := range []struct {
-		name   string
-		policy placement.Policy // zero for random placement
+		name string
+		// policy is the planner's policy, or zero for random placement.
+		policy placement.Policy
 	}{
 		{"default", placement.DefaultPolicy()},
 		{"headroom", placement.Policy{Headroom: 5, Ample: 5}},
@@ -68,7 +72,8 @@ func TestChurn(t *testing.T) {
 					mu.Lock()
 					defer mu.Unlock()
 					all = append(all, o)
-					if p.policy.Headroom > wire.Floor { // the others lose thousands
+					// Only policies with headroom are checked, because the others lose thousands of slices.
+					if p.policy.Headroom > wire.Floor {
 						for _, l := range o.losses {
 							t.Logf("slice %d lost its last sound copy after %v", l.slice, l.after)
 						}
@@ -83,13 +88,18 @@ func TestChurn(t *testing.T) {
 }
 
 type outcome struct {
-	lost        int           // slices that were ever without a copy
-	least       int           // copies of any slice at any time
-	below       time.Duration // while some slice that was not lost had fewer than the Floor
+	// lost counts the slices that were ever without a copy.
+	lost int
+	// least is the fewest copies that any slice had at any time.
+	least int
+	// below is the total time for which some surviving slice had fewer copies than promised.
+	below       time.Duration
 	uplinkShare float64
-	meanCopies  float64 // at the end
-	spoiled     int     // copies
-	losses      []loss
+	// meanCopies is the mean number of copies of a slice at the end.
+	meanCopies float64
+	// spoiled counts the copies that became corrupt.
+	spoiled int
+	losses  []loss
 }
 
 type loss struct {
@@ -114,40 +124,48 @@ func summary(all []outcome) string {
 }
 
 type sim struct {
-	rng     *rand.Rand
-	now     time.Time
-	model   indextest.Model
-	x       *index.Index
-	planner *placement.Planner // nil for random placement
-	credit  float64            // bytes that random placement may copy
+	rng   *rand.Rand
+	now   time.Time
+	model indextest.Model
+	x     *index.Index
+	// planner makes the orders. It is nil for random placement.
+	planner *placement.Planner
+	// credit is how many bytes random placement may still copy.
+	credit float64
 
-	live      []*simDonor
-	donors    map[*index.Peer]*simDonor // the dead too, until they are noticed
+	live []*simDonor
+	// donors holds every donor, including dead ones until the tracker notices.
+	donors    map[*index.Peer]*simDonor
 	unnoticed []*simDonor
 	joined    int
 	transfers []*transfer
 
-	copies      []int // the sound ones
-	short, lost int   // slices with some copies but too few, and with none
+	// copies counts each slice's copies that are not corrupt.
+	copies []int
+	// short counts the slices that have too few copies, and lost counts those that have none.
+	short, lost int
 	least       int
 	losses      []loss
 	sentBytes   float64
 }
 
 type simDonor struct {
-	peer      *index.Peer
-	vitals    wire.Vitals
-	died      time.Time
-	sentAt    time.Time
-	sentBytes float64 // in the step sentAt
+	peer   *index.Peer
+	vitals wire.Vitals
+	died   time.Time
+	sentAt time.Time
+	// sentBytes is how much the donor has uploaded in the step sentAt.
+	sentBytes float64
 	rotten    map[*index.Slice]bool
-	checkedAt time.Time // when the check of its disk will end, if one is under way
+	// checkedAt is when the donor will finish checking its disk, if it is doing that.
+	checkedAt time.Time
 }
 
 type transfer struct {
 	index.Task
-	to      *simDonor
-	missing float64 // bytes
+	to *simDonor
+	// missing is how many bytes of the transfer have yet to arrive.
+	missing float64
 }
 
 func newSim(seed uint64, policy placement.Policy) *sim {
@@ -223,7 +241,8 @@ func (s *sim) run(length time.Duration) (o outcome) {
 		if s.planner != nil {
 			s.plan()
 		} else {
-			s.credit = min(s.credit, 0) + 0.07*simDonors*upBytesPerS*step.Seconds() // as much as the default policy
+			// Random placement gets the same share of the uplinks as the default policy does.
+			s.credit = min(s.credit, 0) + 0.07*simDonors*upBytesPerS*step.Seconds()
 			s.orderAtRandom(false)
 		}
 		s.move(false)
@@ -269,7 +288,7 @@ func (s *sim) kill(i int) {
 	}
 }
 
-// spoil rots some of d's copies, and tells nobody.
+// spoil corrupts some of d's copies, without the donor or the tracker knowing.
 func (s *sim) spoil(d *simDonor) (spoiled int) {
 	for slice := range d.peer.Holdings() {
 		if s.rng.Float64() < spoiledShare && !d.rotten[slice] {

@@ -20,7 +20,8 @@ func (w *world) enrol(donors ...*index.Peer) index.Enrolment {
 
 func TestFalseCopiesOfStrangersDoNotHideTheFloor(t *testing.T) {
 	w := newWorld(t, 1)
-	enrolled := w.donors(6, 110, wire.ReachDialable) // room for three copies of two models
+	// The enrolled donors have room for three copies of two models.
+	enrolled := w.donors(6, 110, wire.ReachDialable)
 	w.enrol(enrolled...)
 	old := w.publish(100)
 	w.settle()
@@ -52,7 +53,8 @@ func TestStrangersThatSitOnOrdersDelayNoEnrolledDonor(t *testing.T) {
 	for _, stranger := range w.donors(12, 200, wire.ReachDialable) {
 		w.tell(stranger, wire.News{Model: m.Name, Taken: m.All()})
 	}
-	for range 100 { // no time passes, so no order falls overdue
+	// No time passes in this loop, so no order becomes overdue.
+	for range 100 {
 		for _, o := range w.plan() {
 			if o.Donor.Counted() {
 				w.tell(o.Donor, wire.News{Model: m.Name, Held: []uint32{o.Slice.Ref().Index}})

@@ -109,7 +109,8 @@ func (r *round) evictFrom(t *taker, class wire.Class, how restriction) bool {
 	var spares []*index.Slice
 	for s := range t.Holdings() {
 		lastDialable := dialable(t.Peer) && r.pool.Dialable(s) == 1
-		if r.pool.Copies(s) > r.floor && !r.pool.Busy(s) && t.Task(s) == nil && (how == anyLegal || !lastDialable) {
+		isSurplus := r.pool.Copies(s) > r.floor && !r.pool.Busy(s) && t.Task(s) == nil
+		if isSurplus && (how == anyLegal || !lastDialable) {
 			spares = append(spares, s)
 		}
 	}
@@ -209,7 +210,8 @@ func (r *round) shiftFor(s *index.Slice, class wire.Class, level int) bool {
 	}
 	tries := 0
 	for other := range full.Holdings() {
-		if r.pool.Copies(other) < copies || r.pool.Busy(other) || !roomy.fits(other, v) || !mayHold(r.pool, roomy.Peer, other) {
+		movable := r.pool.Copies(other) >= copies && !r.pool.Busy(other)
+		if !movable || !roomy.fits(other, v) || !mayHold(r.pool, roomy.Peer, other) {
 			continue
 		}
 		holders := append(slices.Clip(other.Donors()), roomy.Peer)
@@ -242,7 +244,8 @@ func witnessesFor(x *index.Index, hash manifest.Hash, holders []*index.Peer, p *
 				neighbours++
 			}
 		}
-		if len(found) < wire.MaxWitnesses && (neighbours < index.PerNetwork || x.Counted().Networks() < index.SpreadNetworks) {
+		addsACopy := neighbours < index.PerNetwork || x.Counted().Networks() < index.SpreadNetworks
+		if len(found) < wire.MaxWitnesses && addsACopy {
 			found = append(found, w)
 		}
 	}

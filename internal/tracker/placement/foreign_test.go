@@ -8,7 +8,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// afterADeath returns a world whose only slice has lost its third copy, and has somewhere to go.
+// afterADeath returns a world whose only slice has lost its third copy, and in which a donor has room for a new one.
 func afterADeath(t *testing.T) (w *world, s *index.Slice, taken wire.News) {
 	w = newWorld(t, 1)
 	donors := w.donors(wire.Floor, 100, dialable)
@@ -46,7 +46,8 @@ func TestAFalseTakerDelaysARepairOnlySoLong(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			w, s, taken := afterADeath(t)
-			w.planner.Policy.Headroom, w.planner.Policy.Ample = wire.Floor, wire.Floor // so any order is the repair
+			// With no extra copies wanted, any order must be the repair.
+			w.planner.Policy.Headroom, w.planner.Policy.Ample = wire.Floor, wire.Floor
 			liar := w.outsider()
 			for range index.Patience/time.Second + 1 {
 				w.tell(liar, taken)
@@ -72,7 +73,8 @@ func TestAnotherTrackersRepairsAreNotDuplicated(t *testing.T) {
 			if orders := w.plan(); len(orders) > 0 {
 				t.Fatalf("%d s after death %d, orders are %+v", second, death, orders)
 			}
-			if second == index.Patience/time.Second-1 { // only just in time
+			// The liar acts just before its task would be overdue.
+			if second == index.Patience/time.Second-1 {
 				w.tell(taker, wire.News{Model: taken.Model, Held: taken.Taken})
 			}
 			w.pass(time.Second)

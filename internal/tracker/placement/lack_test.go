@@ -7,7 +7,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// The advice is tried out: one donor fewer than it asks for must not be enough.
+// The advice on missing disk space is followed, and one donor fewer than it asks for must not be enough.
 func TestLackIsWhatItTakesToReachTheFloor(t *testing.T) {
 	type donor struct{ room, network int }
 	for name, c := range map[string]struct {

@@ -175,7 +175,8 @@ func (r *round) serve(priority int) {
 	level := priority / heats
 	queue := r.needs[priority]
 	for misses := 0; len(queue) > 0; queue = queue[1:] {
-		if misses == maxMisses || len(r.orders) >= maxOrders || r.overBudget(level) {
+		roundIsOver := misses == maxMisses || len(r.orders) >= maxOrders
+		if roundIsOver || r.overBudget(level) {
 			r.unmet = min(r.unmet, level)
 			return
 		}
@@ -234,7 +235,8 @@ func (r *round) place(s *index.Slice, level int) outcome {
 	// two exceptions, where the seed has the slice and chats need the uplinks more: its very first copy, and, while
 	// chats are using the model, all copies until it first reaches the Floor.
 	spreading := r.pool.PeakCopies(s) < r.floor && r.x.Seeded(s) && s.InUse(r.now)
-	if level < r.floor && !spreading && (!task.FromSeed || r.pool.PeakCopies(s) > 0) {
+	firstCopy := task.FromSeed && r.pool.PeakCopies(s) <= 0
+	if level < r.floor && !spreading && !firstCopy {
 		task.Class = wire.ClassRepair
 	}
 

@@ -200,7 +200,8 @@ func TestStatusNamesWantOfRoom(t *testing.T) {
 func TestCopiesSpreadOverNetworks(t *testing.T) {
 	w := newWorld(t, 1)
 	w.planner.Policy.Unpaced = true
-	for range 100 { // one machine under many names
+	// These donors are one machine with many peer ids.
+	for range 100 {
 		w.donor(100, dialable, 1)
 	}
 	w.donor(100, dialable, 2)
@@ -238,7 +239,8 @@ func TestFloorIsMetOnNearlyFullDisks(t *testing.T) {
 		w := newWorld(t, seed)
 		w.publish(300)
 		var donors []*index.Peer
-		for range 6 { // the first ones fill up before the last arrive
+		// The donors come in waves, and the first fill up before the last arrive.
+		for range 6 {
 			donors = append(donors, w.donors(1, 200, dialable)...)
 			w.settle()
 		}
@@ -292,7 +294,7 @@ func TestNoEvictionsCanBreakTheFloor(t *testing.T) {
 	}
 }
 
-// With little room, and donors dying for long enough to use up any reserve.
+// The disks have little room, and donors keep dying for long enough to use up any reserve.
 func TestRepairsGoToDonorsThatReachEveryHolder(t *testing.T) {
 	w := newWorld(t, 1)
 	w.planner.Policy.Unpaced = true
@@ -346,7 +348,8 @@ func TestARepairDoesNotWaitForAnExtraCopy(t *testing.T) {
 
 func TestRoomIsMadeWhenRepairsQueueForANewcomer(t *testing.T) {
 	w := newWorld(t, 1)
-	donors := w.donors(40, 19, dialable) // too small for their reserves to be restored
+	// These disks are too small for their reserves to be restored.
+	donors := w.donors(40, 19, dialable)
 	w.publish(200)
 	w.settle()
 	for _, p := range donors[:8] {
@@ -361,7 +364,8 @@ func TestRoomIsMadeWhenRepairsQueueForANewcomer(t *testing.T) {
 func TestRoomOnASlicesOwnHoldersIsNotWasted(t *testing.T) {
 	w := newWorld(t, 1)
 	m := w.publish(7)
-	for i, p := range w.donors(6, 6, dialable) { // room for four copies, but not for five
+	// The donors have room for four copies, but not for five.
+	for i, p := range w.donors(6, 6, dialable) {
 		held := []uint32{1, 2, 3, 4, 5, 6}
 		if i < 3 {
 			held = []uint32{0, uint32(1 + 2*i), uint32(2 + 2*i)}

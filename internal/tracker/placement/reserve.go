@@ -44,7 +44,8 @@ func (r *round) restoreReserves() {
 // fall within the donor's reserve, or an extra copy would fill it again.
 func (r *round) shed(t *taker) bool {
 	for s := range t.Holdings() {
-		if r.pool.Copies(s) <= r.floor || r.pool.Dialable(s) == 1 || r.pool.Busy(s) || t.roomBytes+s.Bytes() > reserveBytes(t.Peer) {
+		mustStay := r.pool.Copies(s) <= r.floor || r.pool.Dialable(s) == 1 || r.pool.Busy(s)
+		if mustStay || t.roomBytes+s.Bytes() > reserveBytes(t.Peer) {
 			continue
 		}
 		if witnesses := witnessesFor(r.x, s.Hash(), s.Donors(), t.Peer); len(witnesses) >= wire.Floor {

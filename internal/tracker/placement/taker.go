@@ -100,11 +100,13 @@ func (t *taker) fits(s *index.Slice, v vacancy) bool {
 func (r *round) choose(s *index.Slice, class wire.Class, level int) (chosen *taker, full bool) {
 	// Every slice should have a copy on a donor that can be dialled, since any peer can fetch from that.
 	needDialable := r.takers.anyDialable && !r.hasDialable(s)
-	// A repair prefers such a donor too, because it can fetch from every holder,
+	// A repair prefers a donor that can be dialled, because it can fetch from every holder,
 	// while one behind NAT may reach only a slow one.
-	if wantDialable := r.takers.anyDialable && r.lostCopy(s) && r.pool.Dialable(s) < r.pool.Copies(s); needDialable || wantDialable {
+	wantDialable := r.takers.anyDialable && r.lostCopy(s) && r.pool.Dialable(s) < r.pool.Copies(s)
+	if needDialable || wantDialable {
 		chosen, full = r.chooseRoom(s, class, level, true)
-		if chosen != nil || (needDialable && (!full || r.pool.Copies(s)+r.pool.Incoming(s) >= r.Policy.Ample)) {
+		noOtherWillDo := needDialable && (!full || r.pool.Copies(s)+r.pool.Incoming(s) >= r.Policy.Ample)
+		if chosen != nil || noOtherWillDo {
 			return chosen, full
 		}
 	}

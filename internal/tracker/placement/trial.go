@@ -82,7 +82,8 @@ func (r *round) trialSlices(n int) (cheap, costly []*index.Slice) {
 			}
 			lists := &byNeed[0]
 			// A trial must not slow down a repair by sharing its holders.
-			if underWay >= fanOut*volunteers || (underWay > 0 && r.lostCopy(s)) {
+			beingRepaired := underWay > 0 && r.lostCopy(s)
+			if underWay >= fanOut*volunteers || beingRepaired {
 				lists = &byNeed[1]
 			}
 			need := min(heats*(r.x.Copies(s)+underWay)+heats-1-heat(s), len(lists)-1)
@@ -109,7 +110,8 @@ func (r *round) tryOn(p *index.Peer, list *[]*index.Slice) bool {
 	*list = (*list)[1:]
 
 	task := index.Task{Donor: p, Slice: s, Class: wire.ClassExtra, Trial: true}
-	if r.x.Copies(s) < wire.Floor && s.Volunteers(1) > 0 && !s.InUse(r.now) || r.lostCopy(s) {
+	maySpreadAtOnce := r.x.Copies(s) < wire.Floor && s.Volunteers(1) > 0 && !s.InUse(r.now)
+	if maySpreadAtOnce || r.lostCopy(s) {
 		task.Class = wire.ClassRepair
 	}
 	r.x.Begin(task, r.now)
