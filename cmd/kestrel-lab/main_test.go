@@ -62,7 +62,8 @@ func newLab(t *testing.T, how, scenario string, args ...string) *lab {
 	l := &lab{t: t, out: t.TempDir()}
 	l.Cmd = exec.CommandContext(t.Context(), os.Args[0], append([]string{"run", scenario, "--out", l.out}, args...)...)
 	l.Env = append(os.Environ(), standInVar+"="+how, "KESTREL_LAB_TEST_RUN="+l.out)
-	l.Stdout, l.Stderr = &l.stdout, &l.stderr
+	l.Stdout = &l.stdout
+	l.Stderr = &l.stderr
 	return l
 }
 

@@ -76,7 +76,9 @@ func runPlan(cmd *cobra.Command, p *plan.Plan, opts run.Options) error {
 	if err := cmp.Or(err, selfErr); err != nil {
 		return err
 	}
-	opts.Connect, opts.NodeCommand, opts.Progress = bench.connect, []string{self, "node"}, cmd.ErrOrStderr()
+	opts.Connect = bench.connect
+	opts.NodeCommand = []string{self, "node"}
+	opts.Progress = cmd.ErrOrStderr()
 
 	ctx, stop := signal.NotifyContext(cmd.Context(), os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
 	defer stop()

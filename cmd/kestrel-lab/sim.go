@@ -46,7 +46,8 @@ func newSim() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			outcome, w := swarm.Outcome(result), cmd.OutOrStdout()
+			outcome := swarm.Outcome(result)
+			w := cmd.OutOrStdout()
 			outcome.TookS = time.Since(began).Seconds()
 			swarm.Explain(w, result, slowest)
 			fmt.Fprintf(w, "\nlone miss: p50 %.2f s, p99 %.2f s\n\n", sweep.Percentile(result.LoneMissesS, 50), sweep.Percentile(result.LoneMissesS, 99))

@@ -87,7 +87,8 @@ func (c *Census) Lose(ids ...int) int {
 	r := &Repair{AtS: c.nowS()}
 	for slice, n := range c.copies {
 		if n >= promised {
-			r.owed, c.watched[slice] = append(r.owed, slice), true
+			r.owed = append(r.owed, slice)
+			c.watched[slice] = true
 		}
 	}
 	c.suspend(ids)
@@ -112,7 +113,8 @@ func (c *Census) Doubt(id int) {
 func (c *Census) suspend(ids []int) {
 	for _, id := range ids {
 		if d := c.donors[id]; d != nil {
-			d.counts, d.held = false, nil
+			d.counts = false
+			d.held = nil
 			d.changes++
 		}
 	}
@@ -134,7 +136,8 @@ func (c *Census) recount() {
 	}
 	for _, r := range c.repairs {
 		if r.open() && c.short(r) == 0 {
-			r.TookS, r.owed = c.nowS()-r.AtS, nil
+			r.TookS = c.nowS() - r.AtS
+			r.owed = nil
 		}
 	}
 }
@@ -177,9 +180,11 @@ func (c *Census) Copies(model int) (least int, mean float64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	own := c.catalog.byModel[model]
-	least, sum := math.MaxInt, 0
+	least = math.MaxInt
+	sum := 0
 	for _, slice := range own {
-		least, sum = min(least, c.copies[slice]), sum+c.copies[slice]
+		least = min(least, c.copies[slice])
+		sum = sum + c.copies[slice]
 	}
 	return least, float64(sum) / float64(len(own))
 }

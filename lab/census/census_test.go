@@ -123,7 +123,8 @@ func TestRepairTimes(t *testing.T) {
 	if !b.Repairing() {
 		t.Fatal("an unreported copy ended the repair")
 	}
-	b.nowS, b.quiet[6] = 45, false
+	b.nowS = 45
+	b.quiet[6] = false
 	b.wantLeast(3)
 	b.nowS = 50
 	b.Lose(1) // and this is never made good

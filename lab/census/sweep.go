@@ -29,7 +29,8 @@ func newCatalog(models []*manifest.Manifest) *catalog {
 	for i, m := range models {
 		for j := range m.Len() {
 			n := c.number(m.Slice(j))
-			c.refs[n], c.byModel[i] = append(c.refs[n], m.Ref(j)), append(c.byModel[i], n)
+			c.refs[n] = append(c.refs[n], m.Ref(j))
+			c.byModel[i] = append(c.byModel[i], n)
 		}
 	}
 	return c
@@ -41,7 +42,9 @@ func (c *catalog) number(s manifest.Slice) int {
 	n, known := c.numbers[name]
 	if !known {
 		n = len(c.slices)
-		c.numbers[name], c.slices, c.refs = n, append(c.slices, s), append(c.refs, nil)
+		c.numbers[name] = n
+		c.slices = append(c.slices, s)
+		c.refs = append(c.refs, nil)
 	}
 	return n
 }
@@ -76,7 +79,8 @@ func (c *Census) Sweep() {
 	defer c.mu.Unlock()
 	for _, v := range visits {
 		if d := c.donors[v.id]; d.changes == v.donor.changes {
-			d.held, d.doubted = v.held, false
+			d.held = v.held
+			d.doubted = false
 		}
 	}
 	c.recount()
@@ -137,7 +141,8 @@ func (d *disk) look(c *catalog, doubted bool) []int {
 		}
 	}
 	slices.Sort(sound)
-	d.sound, d.settled = slices.Compact(sound), time.Time{}
+	d.sound = slices.Compact(sound)
+	d.settled = time.Time{}
 	if settled && err == nil {
 		d.settled = info.ModTime()
 	}

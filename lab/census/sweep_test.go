@@ -11,7 +11,8 @@ import (
 
 // BenchmarkLook times one look at a donor that holds a thousand slices, and has changed.
 func BenchmarkLook(b *testing.B) {
-	c, d := newCatalog(nil), &disk{dir: b.TempDir()}
+	c := newCatalog(nil)
+	d := &disk{dir: b.TempDir()}
 	for i := range 1000 {
 		data := []byte{byte(i), byte(i >> 8)}
 		s := manifest.Cut(data, 1000).Slice()

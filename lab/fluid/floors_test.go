@@ -23,7 +23,8 @@ func BenchmarkFloors(b *testing.B) {
 				if turn == 0 {
 					class = "first"
 				}
-				floors[class], floors["all"] = append(floors[class], floorS), append(floors["all"], floorS)
+				floors[class] = append(floors[class], floorS)
+				floors["all"] = append(floors["all"], floorS)
 			}
 		}
 		for class, sample := range floors {

@@ -70,7 +70,8 @@ type node struct {
 }
 
 func newSwarm(p *plan.Plan, needs [][]plan.Need) *swarm {
-	s, origins := &swarm{}, newOrigins(p)
+	s := &swarm{}
+	origins := newOrigins(p)
 	for i := range p.Nodes {
 		n := &node{Node: &p.Nodes[i], endS: plan.Never, needs: needs[i], nextS: p.Nodes[i].StartS}
 		if n.Chat != nil && len(n.needs) == 0 {
@@ -167,9 +168,11 @@ func fairShare(wants []float64, supply float64) float64 {
 }
 
 func (n *node) begin(now float64) {
-	i, model := len(n.stalls), n.origin.model
+	i := len(n.stalls)
+	model := n.origin.model
 	need := n.needs[i]
-	n.busy, n.beganS = true, now
+	n.busy = true
+	n.beganS = now
 	n.wholeMbit = need.MB(model) * 8
 	n.leftMbit = n.wholeMbit
 	n.roundTripsS = float64(rounds(need, n.Chat.Turns[i].ReplyTokens*model.Layers)) * 4 * n.Link.DelayMs / 1000
@@ -183,10 +186,12 @@ func (n *node) dueS() float64 {
 
 // finish ends the open turn, whose last byte came at fetchedS.
 func (n *node) finish(fetchedS float64) {
-	i, model := len(n.stalls), n.origin.model
+	i := len(n.stalls)
+	model := n.origin.model
 	turn := n.Chat.Turns[i]
 	stall := max(fetchedS, n.readyS) - n.beganS + n.roundTripsS
-	n.stalls, n.busy = append(n.stalls, stall), false
+	n.stalls = append(n.stalls, stall)
+	n.busy = false
 	if math.IsInf(stall, 1) {
 		return
 	}
@@ -200,7 +205,8 @@ func (n *node) finish(fetchedS float64) {
 // rounds counts a turn's round trips: one for each layer at which the prompt
 // misses, and one for each slice that the reply misses, up to one an ask.
 func rounds(need plan.Need, replyAsks int) int {
-	prompt, reply := 0, 0
+	prompt := 0
+	reply := 0
 	for _, miss := range need {
 		if miss.Pass == 0 {
 			prompt++

@@ -84,7 +84,8 @@ groups:
 		t.Fatal(err)
 	}
 	need := []plan.Need{{{Slices: []int{0, 1, 2, 3, 4, 5, 6, 7, 8, 9}}}}
-	p, needs := plan.New(s, 1), [][]plan.Need{2: need, 3: need}
+	p := plan.New(s, 1)
+	needs := [][]plan.Need{2: need, 3: need}
 	const slow, fast = 2, 3
 	// Shared evenly, the seed ends both turns at 16 s: an excess of 6 s for one, and 15 s for the other.
 	if ideal := Ideal(p, needs); math.Abs(ideal[fast][0]-16) > 0.01 {
@@ -148,7 +149,8 @@ func play(t testing.TB, path string, seed int64) (*plan.Plan, [][]plan.Need) {
 		t.Fatal(err)
 	}
 	s.Scale = 100_000 // routing does not depend on how large the weights are
-	p, dir := plan.New(s, seed), t.TempDir()
+	p := plan.New(s, seed)
+	dir := t.TempDir()
 	defer os.RemoveAll(dir) // a benchmark makes thousands
 	needs, err := workload.Needs(t.Context(), p, dir)
 	if err != nil {
@@ -164,9 +166,11 @@ func ideal(t *testing.T, name string, seed int64) (gb float64, floor, excess, be
 	best := Best(p, needs)
 	for id, stalls := range Ideal(p, needs) {
 		for i, stallS := range stalls {
-			n, need := p.Nodes[id], needs[id][i]
+			n := p.Nodes[id]
+			need := needs[id][i]
 			floorS := need.FloorS(p.Scenario.Model(n.Chat.Model), n.Link)
-			floors, excesses = append(floors, report.Seconds(floorS)), append(excesses, report.Seconds(stallS-floorS))
+			floors = append(floors, report.Seconds(floorS))
+			excesses = append(excesses, report.Seconds(stallS-floorS))
 			bestExcesses = append(bestExcesses, report.Seconds(best[id][i]-floorS))
 			gb += need.MB(p.Scenario.Model(n.Chat.Model)) / 1000
 		}

@@ -46,7 +46,8 @@ func playNode(ctx context.Context, p part, r *recorder) error {
 	}
 	time.Sleep(time.Until(p.Begin))
 
-	joined, finished := make(chan network.Conn), make(chan network.Conn, 1<<16)
+	joined := make(chan network.Conn)
+	finished := make(chan network.Conn, 1<<16)
 	group, ctx := errgroup.WithContext(ctx)
 	for _, source := range p.Sources {
 		group.Go(func() error {

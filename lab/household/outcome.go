@@ -60,7 +60,8 @@ func (o *outcome) callLostPercent() float64 {
 func (o *outcome) timeline() string {
 	var text strings.Builder
 	row := func(name string, value func(second int) float64) {
-		line, total := fmt.Sprintf("  %-7s", name), 0.0
+		line := fmt.Sprintf("  %-7s", name)
+		total := 0.0
 		for second := range o.up {
 			line += fmt.Sprintf(" %5.1f", value(second))
 			total += value(second)

@@ -99,16 +99,20 @@ func (s *swarm) recast(parts []part) (recast []part, err error) {
 			continue
 		}
 		if p.Kind == kindNode {
-			p.Kind, p.Program, p.Invite = kindProgram, s.program, s.invite
+			p.Kind = kindProgram
+			p.Program = s.program
+			p.Invite = s.invite
 			p.Data = filepath.Join(s.dir, strconv.Itoa(p.Machine))
 			holds := modelDown
 			switch {
 			case p.Machine == home && len(p.Sources) > 0:
-				holds, p.Pulls = modelUp, modelDown
+				holds = modelUp
+				p.Pulls = modelDown
 			case p.Machine == home:
 				holds = modelUp
 			case p.Role == wire.Chatter:
-				holds, p.Pulls = "", modelUp
+				holds = ""
+				p.Pulls = modelUp
 			}
 			if err := s.furnish(p.Data, holds); err != nil {
 				return nil, err

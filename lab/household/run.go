@@ -75,7 +75,8 @@ func (t trial) run(program string, span time.Duration) (o *outcome, err error) {
 	records := make([]record, len(parts))
 	var group errgroup.Group
 	for i, part := range parts {
-		part.Begin, part.End = begin, begin.Add(span)
+		part.Begin = begin
+		part.End = begin.Add(span)
 		group.Go(func() error { return perform(links, part, &records[i]) })
 	}
 	if err := group.Wait(); err != nil {
@@ -125,9 +126,11 @@ func (t trial) parts(links *kernel.Net) []part {
 		case id == tracker:
 			p.Role = wire.Tracker
 		case t.punched:
-			p.Reach, p.Addrs = wire.ReachCone, nil
+			p.Reach = wire.ReachCone
+			p.Addrs = nil
 		case t.relayed:
-			p.Reach, p.Addrs = wire.ReachSymmetric, nil
+			p.Reach = wire.ReachSymmetric
+			p.Addrs = nil
 		}
 		return p
 	}

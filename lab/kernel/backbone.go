@@ -45,7 +45,8 @@ func (b *backbone) run(sites []*site) {
 	for i, s := range sites {
 		b.sites[s.public] = s
 		c := &carriers[i%len(carriers)]
-		c.backbone, c.served = b, append(c.served, s)
+		c.backbone = b
+		c.served = append(c.served, s)
 		c.tuns = append(c.tuns, unix.PollFd{Fd: int32(s.tun), Events: unix.POLLIN})
 	}
 	for i := range carriers {
@@ -120,7 +121,8 @@ func (c *carrier) read(s *site) (frame []byte, err error) {
 	if err != nil {
 		return nil, err
 	}
-	frame, c.slab = c.slab[:n], c.slab[n:]
+	frame = c.slab[:n]
+	c.slab = c.slab[n:]
 	return frame, nil
 }
 
@@ -162,6 +164,7 @@ func (in *inbox) swap(spare []flight) (flights []flight) {
 	clear(spare)
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	flights, in.flights = in.flights, spare[:0]
+	flights = in.flights
+	in.flights = spare[:0]
 	return flights
 }

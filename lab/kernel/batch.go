@@ -35,7 +35,8 @@ func parse(frame []byte) (b batch, ok bool) {
 	if len(frame) < virtioBytes+ipBytes || frame[virtioBytes] != 0x45 { // version 4, with no options
 		return batch{}, false
 	}
-	ip, split := frame[virtioBytes:], virtioBytes+ipBytes
+	ip := frame[virtioBytes:]
+	split := virtioBytes + ipBytes
 	switch protocol := ip[9]; {
 	case protocol == unix.IPPROTO_TCP && len(ip) >= ipBytes+leastTCPBytes:
 		split += 4 * int(ip[ipBytes+12]>>4)
@@ -77,12 +78,16 @@ func (b batch) appendHeaders(to []byte) []byte {
 		return to
 	}
 	virtio := to[len(to)-len(b.headers):]
-	ip, transport := virtio[virtioBytes:][:ipBytes], virtio[virtioBytes+ipBytes:]
-	transportBytes, be := len(transport)+len(b.payload), binary.BigEndian
+	ip := virtio[virtioBytes:][:ipBytes]
+	transport := virtio[virtioBytes+ipBytes:]
+	transportBytes := len(transport) + len(b.payload)
+	be := binary.BigEndian
 
 	binary.NativeEndian.PutUint16(virtio[2:], uint16(ipBytes+len(transport)))
 	if b.packets() == 1 {
-		virtio[1], virtio[4], virtio[5] = unix.VIRTIO_NET_HDR_GSO_NONE, 0, 0
+		virtio[1] = unix.VIRTIO_NET_HDR_GSO_NONE
+		virtio[4] = 0
+		virtio[5] = 0
 	}
 	be.PutUint16(ip[2:], uint16(ipBytes+transportBytes))
 	be.PutUint16(ip[10:], 0)

@@ -21,7 +21,9 @@ type meter struct {
 
 // count notes a flight that has arrived.
 func count(f flight) {
-	from, to, n := f.from, f.to, int64(len(f.payload))
+	from := f.from
+	to := f.to
+	n := int64(len(f.payload))
 	if f.packetBytes < bulkBytes {
 		from.meter.smallSent.Add(n)
 		return

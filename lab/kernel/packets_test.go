@@ -101,7 +101,8 @@ func TestBatchedDatagramsAreLostOneByOne(t *testing.T) {
 	t.Parallel()
 	const batches, perBatch, size = 50, 20, 1200
 	n := homes(t, plan.Link{DownMbit: 50, UpMbit: 50, LossPercent: 10, BufferMs: 1000}, scenario.Open, scenario.Symmetric)
-	receiver, sender := n.udp(t, 0), n.udp(t, 1)
+	receiver := n.udp(t, 0)
+	sender := n.udp(t, 1)
 	control := func(c *net.UDPConn, level, option, value int) {
 		raw, _ := c.SyscallConn()
 		raw.Control(func(fd uintptr) { unix.SetsockoptInt(int(fd), level, option, value) })
@@ -172,7 +173,8 @@ func TestOnlyConesCanPunchByUDP(t *testing.T) {
 func TestAddedDelayIsWhatAPacketMeets(t *testing.T) {
 	t.Parallel()
 	n := homes(t, plan.Link{DownMbit: 100, UpMbit: 1, BufferMs: 2000}, scenario.Open, scenario.Open)
-	receiver, sender := n.udp(t, 0), n.udp(t, 1)
+	receiver := n.udp(t, 0)
+	sender := n.udp(t, 1)
 	began := time.Now()
 	for range 100 { // about a second's worth
 		sender.WriteToUDPAddrPort(make([]byte, 1250), n.Listen(0))
@@ -186,7 +188,8 @@ func TestAddedDelayIsWhatAPacketMeets(t *testing.T) {
 			break
 		}
 	}
-	took, sampled := time.Since(began), n.Queues(1).AddedDelays
+	took := time.Since(began)
+	sampled := n.Queues(1).AddedDelays
 	if took < 500*time.Millisecond || len(sampled) == 0 || slices.Max(sampled) > took || slices.Max(sampled) < 100*time.Millisecond {
 		t.Errorf("the probe took %v, and the samples are %v", took, sampled)
 	}
@@ -202,7 +205,8 @@ func BenchmarkGigabit(b *testing.B) {
 		unix.Getrusage(unix.RUSAGE_SELF, &u)
 		return time.Duration(u.Utime.Nano() + u.Stime.Nano()).Seconds()
 	}
-	before, megabit := cpuS(), make([]byte, 1e6/8)
+	before := cpuS()
+	megabit := make([]byte, 1e6/8)
 	for b.Loop() {
 		dialled.Write(megabit)
 	}

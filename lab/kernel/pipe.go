@@ -57,12 +57,14 @@ func (p *pipe) backlog(now time.Duration) time.Duration { return max(0, p.free-n
 // the delay from the second, so that no packet is ever early.
 func (p *pipe) enter(f flight, earliest, latest time.Duration) {
 	p.free = max(p.free, earliest)
-	first, began := 0, p.free
+	first := 0
+	began := p.free
 	launch := func(end int) {
 		if end > first {
 			p.flights = append(p.flights, flight{f.part(first, end), f.from, f.to, max(p.free, latest) + p.delay})
 		}
-		first, began = end, p.free
+		first = end
+		began = p.free
 	}
 	packets := f.packets()
 	for i := range packets {
@@ -103,7 +105,8 @@ func (p *pipe) leave(now time.Duration) (f flight, ok bool) {
 	if 2*p.head >= len(p.flights) {
 		left := copy(p.flights, p.flights[p.head:])
 		clear(p.flights[left:])
-		p.flights, p.head = p.flights[:left], 0
+		p.flights = p.flights[:left]
+		p.head = 0
 	}
 	return f, true
 }

@@ -42,7 +42,8 @@ type site struct {
 
 func newSite(p *plan.Plan, id int) *site {
 	s := &site{Node: &p.Nodes[id], tun: -1}
-	s.up.rng, s.down.rng = p.Rand("uplink loss", id), p.Rand("downlink loss", id)
+	s.up.rng = p.Rand("uplink loss", id)
+	s.down.rng = p.Rand("downlink loss", id)
 	for _, other := range p.Nodes {
 		bothCone := s.NAT == scenario.Cone && other.NAT == scenario.Cone
 		s.unpunchable = append(s.unpunchable, bothCone && !p.Punchable(id, other.ID))
@@ -66,7 +67,8 @@ func (s *site) build(in *netns.Internet) error {
 	if err := outer.IP("link set eth0 txqueuelen 10000"); err != nil {
 		return err
 	}
-	s.public, s.host = outer.Addr, outer
+	s.public = outer.Addr
+	s.host = outer
 	nextHop := "dev eth0"
 	if s.NAT != scenario.Open {
 		router, err := in.MakeRouter(outer, map[scenario.NAT]netns.NAT{scenario.Cone: netns.Cone, scenario.Symmetric: netns.Symmetric}[s.NAT])
@@ -112,5 +114,7 @@ func (s *site) probe(now time.Duration) {
 	if max(s.up.busy, s.down.busy).Seconds() >= inUseShare*(now-s.probed).Seconds() {
 		s.addedDelays = append(s.addedDelays, s.up.backlog(now)+s.down.backlog(now))
 	}
-	s.probed, s.up.busy, s.down.busy = now, 0, 0
+	s.probed = now
+	s.up.busy = 0
+	s.down.busy = 0
 }

@@ -95,10 +95,13 @@ func (c *conn) rewrite(frames []byte) ([]byte, error) {
 			said = wire.Append(said, m)
 		}
 	}
-	first, second := c.backlog, said
+	first := c.backlog
+	second := said
 	if c.mute {
 		first, second = second, first
 	}
-	c.backlog, c.mute, c.flushing = nil, false, false
+	c.backlog = nil
+	c.mute = false
+	c.flushing = false
 	return append(first, second...), nil
 }

@@ -12,7 +12,9 @@ func (leech) say(m wire.Message) wire.Message    { return withhold(m, true) }
 // sees them, and so does not wait for the receipts of chunks that never left.
 func takeAsks(m wire.Message) (asks []wire.Ask) {
 	if request, ok := m.(*wire.Request); ok {
-		asks, request.Asks, request.Cancels = request.Asks, nil, nil
+		asks = request.Asks
+		request.Asks = nil
+		request.Cancels = nil
 	}
 	return asks
 }

@@ -62,9 +62,12 @@ func collect(r io.Reader) (sofar func() []wire.Message) {
 
 func TestVices(t *testing.T) {
 	type messages = []wire.Message
-	one, all := manifest.ChunkRange(0, 1), []uint32{0, 1, 2}
-	greeting, ask := &wire.Greeting{}, &wire.Request{Received: 7, Asks: []wire.Ask{{Chunks: one}}}
-	receipt, chunk := &wire.Request{Received: 7}, &wire.Chunks{Count: 1, Data: []byte{1}}
+	one := manifest.ChunkRange(0, 1)
+	all := []uint32{0, 1, 2}
+	greeting := &wire.Greeting{}
+	ask := &wire.Request{Received: 7, Asks: []wire.Ask{{Chunks: one}}}
+	receipt := &wire.Request{Received: 7}
+	chunk := &wire.Chunks{Count: 1, Data: []byte{1}}
 	tests := map[string]struct {
 		vice                 scenario.Vice
 		protocol             network.Protocol
@@ -96,7 +99,8 @@ func TestVices(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				node, peer := connect(t, tt.vice, tt.protocol)
-				nodeHeard, peerHeard := collect(node), collect(peer)
+				nodeHeard := collect(node)
+				peerHeard := collect(peer)
 				wire.Write(peer, tt.peerSays...)
 				if got := nodeHeard(); !reflect.DeepEqual(got, tt.nodeHears) {
 					t.Errorf("the node heard %+v, want %+v", got, tt.nodeHears)
@@ -113,7 +117,8 @@ func TestVices(t *testing.T) {
 func TestCorrupterSpoilsATenth(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		node, peer := connect(t, scenario.Corrupt, network.Exchange)
-		heard, data := collect(peer), make([]byte, 8*100)
+		heard := collect(peer)
+		data := make([]byte, 8*100)
 		for range 1000 {
 			wire.Write(node, &wire.Chunks{Count: 8, Data: data})
 		}
@@ -136,7 +141,8 @@ func TestStallerTricklesAndStillAsks(t *testing.T) {
 
 		ask := &wire.Request{Asks: []wire.Ask{{Chunks: manifest.ChunkRange(0, 1)}}}
 		wire.Write(peer, ask)
-		began, trickle := time.Now(), make([]byte, 10)
+		began := time.Now()
+		trickle := make([]byte, 10)
 		io.ReadFull(peer, trickle)
 		if time.Since(began) != 10*time.Second {
 			t.Errorf("ten bytes took %v", time.Since(began))

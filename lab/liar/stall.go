@@ -69,7 +69,8 @@ func (s *staller) drip() error {
 		if len(c.backlog) == 0 {
 			c.backlog = filler()
 		}
-		drop, c.backlog = c.backlog[:1], c.backlog[1:]
+		drop = c.backlog[:1]
+		c.backlog = c.backlog[1:]
 	}
 	c.mu.Unlock()
 	_, err := c.Conn.Write(drop)

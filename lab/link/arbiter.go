@@ -54,7 +54,8 @@ func (a *arbiter) step(now time.Duration) (woken []int32) {
 	}
 	a.serve(now)
 	a.governors.step(a.now, now)
-	a.now, a.woken = now, a.woken[:0]
+	a.now = now
+	a.woken = a.woken[:0]
 
 	order := a.order[:0]
 	for _, f := range a.order {
@@ -95,7 +96,8 @@ func (a *arbiter) flowOf(p parcel) *flow {
 		return f
 	}
 	if n := len(a.spare); n > 0 {
-		f, a.spare = a.spare[n-1], a.spare[:n-1]
+		f = a.spare[n-1]
+		a.spare = a.spare[:n-1]
 	} else {
 		f = new(flow)
 	}
@@ -107,7 +109,8 @@ func (a *arbiter) flowOf(p parcel) *flow {
 
 // serve shares the time from a.now to now among the flows that have bytes waiting.
 func (a *arbiter) serve(now time.Duration) {
-	a.claims, a.owners = a.claims[:0], a.owners[:0]
+	a.claims = a.claims[:0]
+	a.owners = a.owners[:0]
 	limited := a.limited.Load()
 	for _, f := range a.order {
 		switch {
@@ -121,7 +124,8 @@ func (a *arbiter) serve(now time.Duration) {
 			}
 			f.send(f.queued, now, 0)
 		default:
-			a.claims, a.owners = append(a.claims, a.claim(f, now)), append(a.owners, f)
+			a.claims = append(a.claims, a.claim(f, now))
+			a.owners = append(a.owners, f)
 		}
 	}
 	seconds := (now - a.now).Seconds()

@@ -79,7 +79,8 @@ func (b *bench) run(d time.Duration, admit func(conn uint64)) {
 			m.rung.Store(false)
 			for n, ok := m.notices.pop(); ok; n, ok = m.notices.pop() {
 				if n.kind != admitted {
-					b.arrived[n.conn], b.arrival[n.conn] = n.value, n.due
+					b.arrived[n.conn] = n.value
+					b.arrival[n.conn] = n.due
 					continue
 				}
 				b.admitted[n.conn] = n.due
@@ -257,8 +258,10 @@ func TestFullMailboxLosesNothing(t *testing.T) {
 }
 
 func TestLedger(t *testing.T) {
-	seed, donor := home(9, 9), home(9, 9)
-	seed.Role, donor.Role = scenario.Seed, scenario.Donor
+	seed := home(9, 9)
+	donor := home(9, 9)
+	seed.Role = scenario.Seed
+	donor.Role = scenario.Donor
 	b := newBench(seed, donor, home(9, 9))
 	ref := manifest.Ref{Model: 1, Index: 2}
 	b.write(1, b.along(0, 1), size{weights: 400, control: 10, ref: ref, first: 0, count: 4})

@@ -53,7 +53,8 @@ func (l *load) rate(now time.Duration) float64 {
 }
 
 func (l *load) add(now time.Duration, bytes float64) {
-	l.bytesPerS, l.at = l.rate(now)+bytes/calibration.LoadSpan.Seconds(), now
+	l.bytesPerS = l.rate(now) + bytes/calibration.LoadSpan.Seconds()
+	l.at = now
 }
 
 // roomPerS is a pipe's rate, less the acknowledgements of what goes the other way.

@@ -15,7 +15,8 @@ import (
 // calibrated returns a bench on which every link has this loss, and a deep buffer.
 func calibrated(lossPercent float64, nodes ...plan.Node) *bench {
 	for i := range nodes {
-		nodes[i].Link.LossPercent, nodes[i].Link.BufferMs = lossPercent, 250
+		nodes[i].Link.LossPercent = lossPercent
+		nodes[i].Link.BufferMs = 250
 	}
 	return newBenchOf(Calibrated, nodes...)
 }
@@ -60,7 +61,8 @@ func TestASmallFrameWaitsInAFullLinksQueue(t *testing.T) {
 }
 
 func TestALostPacketCostsARoundTrip(t *testing.T) {
-	b, late := calibrated(5, home(50, 50), home(50, 50)), 0
+	b := calibrated(5, home(50, 50), home(50, 50))
+	late := 0
 	for range 1000 {
 		sent := b.now
 		b.write(1, b.along(0, 1), size{control: 100})

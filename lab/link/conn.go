@@ -51,7 +51,8 @@ type conn struct {
 
 func newConn(e *Edge, socket network.Conn, info network.Info, r route) *conn {
 	c := &conn{Conn: socket, edge: e, id: info.ID, route: r, patience: tcpSilence, answered: e.clock.now()}
-	c.reader.wake, c.writer.wake = make(chan struct{}, 1), make(chan struct{}, 1)
+	c.reader.wake = make(chan struct{}, 1)
+	c.writer.wake = make(chan struct{}, 1)
 	if info.TCP != nil && e.scale >= roomyScale {
 		c.lowWater = newLowWater(info.TCP)
 	} else {
@@ -173,7 +174,8 @@ func (c *conn) announce(p []byte) (blocked bool, err error) {
 		if c.written == 0 {
 			s.control += handshakeBytes
 		}
-		p, c.written = p[n:], c.written+int64(n)
+		p = p[n:]
+		c.written = c.written + int64(n)
 		cost := e.cost(c.route, s)
 		if e.limited.Load() {
 			c.drained = max(c.drained, since) + transferTime(cost, min(e.leastShare(c.route), e.topBytesPerS(c.route, c.warm)))
@@ -192,11 +194,13 @@ func (c *conn) hear(n notice) {
 	defer c.mu.Unlock()
 	c.answered = n.due
 	if n.kind == admitted {
-		c.admitted, c.drained = true, n.due+time.Duration(n.value)
+		c.admitted = true
+		c.drained = n.due + time.Duration(n.value)
 		c.writer.signal()
 		return
 	}
-	c.arrived, c.ended = n.value, n.kind == ended
+	c.arrived = n.value
+	c.ended = n.kind == ended
 	c.reader.signal()
 	if c.ended {
 		c.writer.signal()

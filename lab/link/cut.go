@@ -13,7 +13,8 @@ import (
 // move. Nodes reach each other if their sides are equal. A side is the XOR of a
 // random label for each cut that the node is in, so cuts heal in any order.
 func Cut(mu sync.Locker, ids []int, sideOf func(id int) *atomic.Uint64) (heal func()) {
-	ids, label := slices.Clone(ids), rand.Uint64()
+	ids = slices.Clone(ids)
+	label := rand.Uint64()
 	flip := func() {
 		mu.Lock()
 		defer mu.Unlock()

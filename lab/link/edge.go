@@ -61,7 +61,8 @@ func Open(dir string, id int, peer wire.PeerID) (*Edge, error) {
 	if err != nil {
 		return nil, err
 	}
-	e.self, e.mailbox = s.current(int32(id)), &s.mailboxes[id]
+	e.self = s.current(int32(id))
+	e.mailbox = &s.mailboxes[id]
 	e.dir = dir
 	s.nodes[id].peer.Store(peerTag(peer))
 	go listen(e.bell, e.readNotices) //nolint:errcheck // it ends when the bell is closed

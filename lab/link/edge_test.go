@@ -58,16 +58,20 @@ func newSwarm(t *testing.T, scale int, nodes ...plan.Node) *swarm {
 		edge := must(Open(dir, id, wire.PeerID(public)))
 		cfg := network.Config{Key: key, Role: wire.Tracker, Listen: netip.AddrPortFrom(Addr(id), 0).String(), Edge: edge}
 		if id > 0 {
-			cfg.Role, cfg.Trackers = wire.Donor, []wire.Peer{s.hosts[0].Self()}
+			cfg.Role = wire.Donor
+			cfg.Trackers = []wire.Peer{s.hosts[0].Self()}
 		}
-		host, calls := must(network.New(cfg)), make(chan network.Conn, 1)
+		host := must(network.New(cfg))
+		calls := make(chan network.Conn, 1)
 		host.Handle(network.Exchange, func(c network.Conn) { calls <- c })
 		if id == 0 {
 			introductions := broker.New(host.Switchboard())
 			host.Handle(network.Tracker, func(c network.Conn) { introductions.Serve(c) })
 		}
 		t.Cleanup(func() { host.Close(); edge.Close() })
-		s.edges, s.hosts, s.calls = append(s.edges, edge), append(s.hosts, host), append(s.calls, calls)
+		s.edges = append(s.edges, edge)
+		s.hosts = append(s.hosts, host)
+		s.calls = append(s.calls, calls)
 	}
 	for id, host := range s.hosts {
 		judged := func(r wire.Reach) bool {

@@ -36,7 +36,8 @@ type transit struct {
 
 func (f *flow) add(p parcel, cost float64) {
 	if f.sent == len(f.parcels) {
-		f.free, f.warmBytes = max(f.free, p.at), float64(p.warm)
+		f.free = max(f.free, p.at)
+		f.warmBytes = float64(p.warm)
 	}
 	f.parcels = append(f.parcels, transit{size: p.size, end: p.end, left: cost, at: p.at})
 	f.queued += cost
@@ -65,7 +66,8 @@ func (f *flow) send(bytes float64, now, delay time.Duration) {
 
 // hold keeps the flow still until now.
 func (f *flow) hold(now time.Duration) {
-	f.bytesPerS, f.free = 0, max(f.free, now)
+	f.bytesPerS = 0
+	f.free = max(f.free, now)
 	for i := range f.parcels[:f.sent] {
 		f.parcels[i].at = max(f.parcels[i].at, now)
 	}
@@ -87,7 +89,11 @@ func (f *flow) forget(n int) {
 
 // drop loses all that is under way.
 func (f *flow) drop() {
-	f.parcels, f.sent, f.queued, f.blocked, f.closing = f.parcels[:0], 0, 0, false, false
+	f.parcels = f.parcels[:0]
+	f.sent = 0
+	f.queued = 0
+	f.blocked = false
+	f.closing = false
 }
 
 // transferTime returns how long so many bytes take, and at most an hour.

@@ -59,7 +59,8 @@ func (g *governors) step(from, to time.Duration) {
 }
 
 func (g *governors) publish(p pipe) {
-	n, direction := &g.nodes[p/2], p%2
+	n := &g.nodes[p/2]
+	direction := p % 2
 	n.allowedBytesPerS[direction].Store(int64(g.pipes[p].BytesPerS))
 	n.capacityBytesPerS[direction].Store(int64(g.pipes[p].CapacityBytesPerS))
 }

@@ -50,7 +50,8 @@ type tally struct {
 
 // add notes some chunks, and returns how many of their bytes are new.
 func (ts tallies) add(s size) (fresh int64) {
-	t, chunks := ts[s.ref], manifest.ChunkRange(int(s.first), int(s.count))
+	t := ts[s.ref]
+	chunks := manifest.ChunkRange(int(s.first), int(s.count))
 	fresh = int64(s.weights) * int64(chunks.Minus(t.chunks).Len()) / int64(s.count)
 	if fresh > 0 {
 		ts[s.ref] = tally{t.chunks.Union(chunks), t.bytes + fresh}
@@ -61,13 +62,15 @@ func (ts tallies) add(s size) (fresh int64) {
 func newLedger(nodes []plan.Node) ledger {
 	l := ledger{counts: make([]Counts, len(nodes)), seeded: make(tallies)}
 	for _, n := range nodes {
-		l.roles, l.sent = append(l.roles, n.Role), append(l.sent, make(tallies))
+		l.roles = append(l.roles, n.Role)
+		l.sent = append(l.sent, make(tallies))
 	}
 	return l
 }
 
 func (l *ledger) add(r route, s size) {
-	weights, control := int64(s.weights), int64(s.control)
+	weights := int64(s.weights)
+	control := int64(s.control)
 	from := &l.counts[r.from.id]
 	from.WeightsSent += weights
 	from.ControlSent += control

@@ -51,7 +51,8 @@ func TestMain(m *testing.M) {
 // startLoad starts a process for each node, and sets them going.
 func startLoad(tb testing.TB, nodes []plan.Node, chunksPerFrame int) (n *Net, pids []int) {
 	memory := must(os.MkdirTemp("/dev/shm", "links"))
-	dir, port := filepath.Join(memory, "links"), netip.MustParseAddrPort(must(loopback.FreeAddr())).Port()
+	dir := filepath.Join(memory, "links")
+	port := netip.MustParseAddrPort(must(loopback.FreeAddr())).Port()
 	n = must(Create(dir, testPlan(testScale, nodes...), Emulated))
 	tb.Cleanup(func() { n.Close(); os.Remove(memory) })
 	var inputs []io.Writer
@@ -60,7 +61,8 @@ func startLoad(tb testing.TB, nodes []plan.Node, chunksPerFrame int) (n *Net, pi
 		n.Start(id)
 		cmd := exec.CommandContext(tb.Context(), os.Args[0])
 		cmd.Env = []string{"GOMAXPROCS=1", fmt.Sprintf("%s=%s %d %d %d %d", loadEnv, dir, port, id, len(nodes), chunksPerFrame)}
-		inputs, outputs = append(inputs, must(cmd.StdinPipe())), append(outputs, must(cmd.StdoutPipe()))
+		inputs = append(inputs, must(cmd.StdinPipe()))
+		outputs = append(outputs, must(cmd.StdoutPipe()))
 		if err := cmd.Start(); err != nil {
 			tb.Fatal(err)
 		}
@@ -110,7 +112,8 @@ func BenchmarkLoad(b *testing.B) {
 	pids = append([]int{os.Getpid()}, pids...)
 	time.Sleep(10 * time.Second)
 
-	own, all := cpuTime(pids[:1]), cpuTime(pids)
+	own := cpuTime(pids[:1])
+	all := cpuTime(pids)
 	n.StartClock()
 	for b.Loop() {
 		time.Sleep(time.Second)

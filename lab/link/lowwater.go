@@ -48,7 +48,8 @@ func (w *lowWater) read(r io.Reader, due []byte) (int, error) {
 	if w.lifted {
 		w.setMark(lowWaterBytes)
 	}
-	w.reading, w.lifted = false, false
+	w.reading = false
+	w.lifted = false
 	return n, err
 }
 

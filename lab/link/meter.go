@@ -61,6 +61,8 @@ func (m *meter) name(s *size, frame []byte) {
 	m.source.Reset(frame)
 	message, _ := m.frames.Read() // a malformed frame names no chunks
 	if c, ok := message.(*wire.Chunks); ok {
-		s.ref, s.first, s.count = c.Ref, uint16(c.First), uint16(c.Count)
+		s.ref = c.Ref
+		s.first = uint16(c.First)
+		s.count = uint16(c.Count)
 	}
 }

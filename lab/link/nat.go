@@ -42,7 +42,8 @@ func (e *Edge) handshake(a network.Attempt) (r route, cost time.Duration, ok boo
 	if !e.answers(r) {
 		return r, 0, false
 	}
-	self, remote := &e.nodes[r.from.id], &e.nodes[r.to.id]
+	self := &e.nodes[r.from.id]
+	remote := &e.nodes[r.to.id]
 	ok = !remote.cone && !remote.symmetric
 	switch a.Path {
 	case network.Relayed:

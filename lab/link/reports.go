@@ -36,7 +36,8 @@ func (r *reportReader) forget() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	_ = os.Remove(r.path) // there may be none
-	r.offset, r.held = 0, nil
+	r.offset = 0
+	r.held = nil
 }
 
 func (r *reportReader) read() (map[manifest.Ref]bool, error) {

@@ -40,7 +40,8 @@ type sharer struct {
 // or passes through a pipe that is the bottleneck of all that pipe's claims. The
 // pipe with the lowest level always is one, so each round settles something.
 func (s *sharer) share(claims []claim, capacity func(pipe) float64) {
-	s.open, s.claimed = s.open[:0], s.claimed[:0]
+	s.open = s.open[:0]
+	s.claimed = s.claimed[:0]
 	for i := range claims {
 		c := &claims[i]
 		s.open = append(s.open, c)
@@ -65,7 +66,8 @@ func (s *sharer) measure() {
 	claimed := s.claimed[:0]
 	for _, p := range s.claimed {
 		if b := &s.states[p]; b.claims > 0 {
-			b.level, b.underused = max(b.room, 0)/float64(b.claims), false
+			b.level = max(b.room, 0) / float64(b.claims)
+			b.underused = false
 			claimed = append(claimed, p)
 		}
 	}

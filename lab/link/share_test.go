@@ -30,7 +30,8 @@ func TestShareIsMaxMinFair(t *testing.T) {
 
 		for _, c := range claims {
 			for _, p := range c.pipes[:c.hops] {
-				used[p], most[p] = used[p]+c.got, max(most[p], c.got)
+				used[p] = used[p] + c.got
+				most[p] = max(most[p], c.got)
 			}
 		}
 		for i, c := range claims {

@@ -88,7 +88,8 @@ func usageOf(pid int) (usage, error) {
 	if _, err := fmt.Sscan(fields[12]+" "+fields[13]+peak, &user, &system, &peakKiB); err != nil {
 		return u, fmt.Errorf("process %d has ended: %w", pid, err)
 	}
-	u.cpu, u.peakMB = time.Duration(user+system)*clockTick, peakKiB*1024/1e6
+	u.cpu = time.Duration(user+system) * clockTick
+	u.peakMB = peakKiB * 1024 / 1e6
 	return u, nil
 }
 

@@ -154,7 +154,8 @@ func (t *trial) startTracker(ctx context.Context) error {
 			t.fail(errors.Join(errors.New("the tracker has stopped"), err))
 		}
 	})
-	t.trackerPID, t.killTracker = cmd.Process.Pid, func() { kill(); waiting.Wait() }
+	t.trackerPID = cmd.Process.Pid
+	t.killTracker = func() { kill(); waiting.Wait() }
 	if !t.overload {
 		return nil
 	}
@@ -221,7 +222,8 @@ func (t *trial) awaitCatchUp(ctx context.Context, extra time.Duration) (c catchU
 			c.everyone = time.Since(began)
 		}
 		if c.ready == 0 && status.Ready {
-			c.ready, c.donorsAtReady = time.Since(began), status.Donors+status.Newcomers
+			c.ready = time.Since(began)
+			c.donorsAtReady = status.Donors + status.Newcomers
 		} else if c.ready == 0 {
 			c.earlyOrders = max(c.earlyOrders, status.Orders)
 		}

@@ -42,7 +42,10 @@ func prepare(ctx context.Context, dir string, slices int, addrs []string) error 
 		return err
 	}
 	spec := synth.DefaultSpec()
-	spec.Layers, spec.Experts, spec.SliceBytes, spec.DenseBytes = 50, slices/50, 256, 8192
+	spec.Layers = 50
+	spec.Experts = slices / 50
+	spec.SliceBytes = 256
+	spec.DenseBytes = 8192
 	path := filepath.Join(dir, "load.gguf")
 	if err := synth.Generate(path, spec); err != nil {
 		return err

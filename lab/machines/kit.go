@@ -69,7 +69,8 @@ func found(p *plan.Plan, kit func(id int) string, trackerHosts []string) (string
 		case err != nil:
 			return "", err
 		case n.Role == scenario.Seed:
-			seeds, operator = append(seeds, id), filepath.Join(data, "operator")
+			seeds = append(seeds, id)
+			operator = filepath.Join(data, "operator")
 		case len(trackers) == len(trackerHosts):
 			return "", errors.New("name a host for each tracker")
 		default:
@@ -112,7 +113,8 @@ func script(p *plan.Plan, n *plan.Node, needs []plan.Need) string {
 		return ""
 	}
 	var text strings.Builder
-	model, thinkS := p.Scenario.Model(n.Chat.Model), 0.0
+	model := p.Scenario.Model(n.Chat.Model)
+	thinkS := 0.0
 	for i, t := range workload.Turns(p.Scenario, n.Chat) {
 		leastS := needs[i].FloorS(model, n.Link) + n.Chat.Turns[i].ComputeS(model)
 		fmt.Fprintf(&text, "%.3f %.3f %d %q\n", thinkS, leastS, t.Request.MaxTokens, t.Request.Messages[0].Content)

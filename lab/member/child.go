@@ -26,7 +26,9 @@ type Child struct {
 func StartChild(name string, args ...string) (*Child, error) {
 	c := &Child{cmd: exec.Command(name, args...), done: make(chan struct{})}
 	output, writer := io.Pipe()
-	c.cmd.Stdout, c.cmd.Stderr, c.Output = writer, os.Stderr, json.NewDecoder(output)
+	c.cmd.Stdout = writer
+	c.cmd.Stderr = os.Stderr
+	c.Output = json.NewDecoder(output)
 	var err error
 	c.Input, err = c.cmd.StdinPipe()
 	if err != nil {

@@ -12,9 +12,11 @@ import (
 const maxLogBytes, maxDebugLogBytes = 256 << 10, 16 << 20
 
 func newLog(w io.Writer, debug bool) *slog.Logger {
-	level, capped := slog.LevelInfo, &cappedWriter{w: w, left: maxLogBytes}
+	level := slog.LevelInfo
+	capped := &cappedWriter{w: w, left: maxLogBytes}
 	if debug {
-		level, capped.left = slog.LevelDebug, maxDebugLogBytes
+		level = slog.LevelDebug
+		capped.left = maxDebugLogBytes
 	}
 	return slog.New(slog.NewTextHandler(capped, &slog.HandlerOptions{Level: level}))
 }

@@ -26,14 +26,17 @@ func (s *Stopwatch) Acquire(ctx context.Context, ask []int) (release func(), err
 	if s.Ready(ask) {
 		return s.Weights.Acquire(ctx, ask)
 	}
-	asked, waiting := time.Now(), map[int]bool{}
+	asked := time.Now()
+	waiting := map[int]bool{}
 	for i, slice := range ask {
 		if !s.Ready(ask[i : i+1]) {
 			waiting[slice] = true
 		}
 	}
 	s.mu.Lock()
-	s.asked, s.waiting, s.lone = asked, waiting, len(waiting) == 1
+	s.asked = asked
+	s.waiting = waiting
+	s.lone = len(waiting) == 1
 	s.mu.Unlock()
 
 	release, err = s.Weights.Acquire(ctx, ask)

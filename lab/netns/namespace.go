@@ -85,7 +85,9 @@ func (ns *Namespace) Start(cmd *exec.Cmd) error {
 func (ns *Namespace) Run(stdin, name string, args ...string) error {
 	var output bytes.Buffer
 	cmd := exec.Command(name, args...)
-	cmd.Stdin, cmd.Stdout, cmd.Stderr = strings.NewReader(stdin), &output, &output
+	cmd.Stdin = strings.NewReader(stdin)
+	cmd.Stdout = &output
+	cmd.Stderr = &output
 	if err := ns.Start(cmd); err != nil {
 		return fmt.Errorf("%w: %w", ErrUnavailable, err)
 	}

@@ -13,7 +13,9 @@ func New(s *scenario.Scenario, seed int64) *Plan {
 	for i := range s.Groups {
 		g := &s.Groups[i]
 		rng := p.Rand("group", i)
-		links, nats, vices := strata(rng, g.Count), strata(rng, g.Count), strata(rng, g.Count)
+		links := strata(rng, g.Count)
+		nats := strata(rng, g.Count)
+		vices := strata(rng, g.Count)
 		candours := strata(p.Rand("exaggerate", i), g.Count)
 		for j := range g.Count {
 			p.add(g, lot{links[j], nats[j], vices[j], candours[j]}, arrival(g.Arrive, rng.Float64())).Early = g.Arrive == nil
@@ -21,7 +23,8 @@ func New(s *scenario.Scenario, seed int64) *Plan {
 	}
 	// The loop also visits the nodes that it appends: replacements churn too.
 	for id := 0; id < len(p.Nodes); id++ {
-		g, churnS := s.Group(p.Nodes[id].Group), p.Nodes[id].ChurnS
+		g := s.Group(p.Nodes[id].Group)
+		churnS := p.Nodes[id].ChurnS
 		if churnS != Never && g.Churn.Replaced {
 			rng := p.Rand("successor", id)
 			p.Nodes[id].Successor = len(p.Nodes)
@@ -37,7 +40,8 @@ type lot struct{ link, nat, vice, candour float64 }
 // strata returns n quantiles in random order, each uniform but together evenly
 // spaced. A twentieth of 60 donors is then three liars in every run, never none.
 func strata(rng *rand.Rand, n int) []float64 {
-	offset, us := rng.Float64(), make([]float64, n)
+	offset := rng.Float64()
+	us := make([]float64, n)
 	for i, place := range rng.Perm(n) {
 		us[i] = (float64(place) + offset) / float64(n)
 	}
@@ -46,7 +50,8 @@ func strata(rng *rand.Rand, n int) []float64 {
 
 // add appends a node of the group g. The pointer is good until the next call.
 func (p *Plan) add(g *scenario.Group, lot lot, startS float64) *Node {
-	id, m := len(p.Nodes), g.Misbehave
+	id := len(p.Nodes)
+	m := g.Misbehave
 	rng := p.Rand("node", id)
 	n := Node{
 		ID: id, Group: g.Name, Role: g.Role, StartS: startS, ChurnS: Never, Successor: -1,
@@ -87,7 +92,8 @@ func share(u float64, shares ...float64) int {
 }
 
 func link(classes []scenario.Link, u float64) Link {
-	weights, sum := make([]float64, len(classes)), 0.0
+	weights := make([]float64, len(classes))
+	sum := 0.0
 	for i, l := range classes {
 		weights[i] = 1
 		if l.Share != nil {

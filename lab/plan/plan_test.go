@@ -84,7 +84,8 @@ func TestDrawsFollowTheirLaws(t *testing.T) {
 }
 
 func TestVictims(t *testing.T) {
-	p, live := example(t, 1), []int{2, 3, 4, 5, 6, 7, 8, 9, 10, 11}
+	p := example(t, 1)
+	live := []int{2, 3, 4, 5, 6, 7, 8, 9, 10, 11}
 	sent := func(id int) int64 { return map[int]int64{4: 2, 9: 1}[id] }
 	if got := p.Victims(0, live, sent); len(got) != 3 {
 		t.Errorf("a quarter of ten is %v", got)

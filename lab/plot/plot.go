@@ -63,9 +63,11 @@ func colour(i int) string {
 type axis struct{ lo, hi, step, from, to float64 }
 
 func newAxis(values []float64, from, to float64) axis {
-	lo, hi := 0.0, 0.0
+	lo := 0.0
+	hi := 0.0
 	for _, v := range values {
-		lo, hi = min(lo, v), max(hi, v)
+		lo = min(lo, v)
+		hi = max(hi, v)
 	}
 	if lo == hi {
 		hi = 1
@@ -95,7 +97,8 @@ func (c Chart) SVG() template.HTML {
 	var xs, ys []float64
 	for _, s := range c.Series {
 		for _, p := range s.Points {
-			xs, ys = append(xs, p.X), append(ys, p.Y)
+			xs = append(xs, p.X)
+			ys = append(ys, p.Y)
 		}
 	}
 	d := &drawing{x: newAxis(xs, left, right), y: newAxis(ys, bottom, top)}
@@ -137,9 +140,12 @@ func (d *drawing) frame(xLabel, yLabel string) {
 // mark draws the i'th mark, with its label lower than the last one's.
 func (d *drawing) mark(i int, m Mark) {
 	const lineHeight, lines = 12, 8
-	at, anchor, gap := d.x.at(m.X), "start", 3.0
+	at := d.x.at(m.X)
+	anchor := "start"
+	gap := 3.0
 	if at > width*0.7 {
-		anchor, gap = "end", -gap
+		anchor = "end"
+		gap = -gap
 	}
 	fmt.Fprintf(d, `<path stroke="#8b949e" stroke-dasharray="3 4" d="M%.1f %gV%g"/>`, at, top, bottom)
 	d.text(at+gap, top+float64(lineHeight*(1+i%lines)), anchor, m.Label)
@@ -171,11 +177,13 @@ func (d *drawing) series(points []Point, colour string, dots bool) {
 // legend names the series below the frame, and returns the height of the whole image.
 func (d *drawing) legend(all []Series) float64 {
 	const dot, gap = 10, 16
-	x, y := left, height+legendLine-4
+	x := left
+	y := height + legendLine - 4
 	for i, s := range all {
 		length := dot + letterWidth*float64(len(s.Name))
 		if x > left && x+length > right {
-			x, y = left, y+legendLine
+			x = left
+			y = y + legendLine
 		}
 		fmt.Fprintf(d, `<circle cx="%.1f" cy="%.1f" r="4" fill="%s"/>`, x, y-4, colour(i))
 		d.text(x+dot, y, "start", s.Name)

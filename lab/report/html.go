@@ -97,14 +97,16 @@ func scatter(name string, turns []Turn) plot.Series {
 }
 
 func (r *Report) traffic() []plot.Series {
-	samples, scale := r.record.Samples, r.record.Plan.Scenario.Scale
+	samples := r.record.Samples
+	scale := r.record.Plan.Scenario.Scale
 	const mostPoints = 150
 	stride := 1 + len(samples)/mostPoints
 	roles := []scenario.Role{scenario.Chatter, scenario.Donor, scenario.Seed, scenario.Tracker}
 	return column(roles, func(role scenario.Role) plot.Series {
 		s := plot.Series{Name: string(role) + "s"}
 		for i := stride; i < len(samples); i += stride {
-			from, to := samples[i-stride], samples[i]
+			from := samples[i-stride]
+			to := samples[i]
 			gbit := float64(to.ToChatters[role]-from.ToChatters[role]) * scale * 8 / 1e9
 			s.Points = append(s.Points, plot.Point{X: to.AtS, Y: ratio(gbit, to.AtS-from.AtS)})
 		}

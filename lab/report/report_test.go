@@ -72,7 +72,8 @@ func TestFailedTurnsAreInfinite(t *testing.T) {
 	for i := range 3 {
 		rec.Turns[i].StallS = Forever()
 	}
-	rec.Turns[3].StallS, rec.Turns[3].Struck = Forever(), true
+	rec.Turns[3].StallS = Forever()
+	rec.Turns[3].Struck = true
 	figures, turns := written(t, New(rec))
 	if p99, present := figures["excess_s"].(map[string]any)["p99"]; !present || p99 != nil {
 		t.Errorf("p99 excess = %v, want null", p99)

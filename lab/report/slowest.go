@@ -26,11 +26,13 @@ func slowestOf(turns []Turn) Slowest {
 
 	s := Slowest{Turns: len(turns), ByCause: map[string]Seconds{}}
 	for _, t := range turns {
-		excessS, lostS := float64(t.excessS()), 0.0
+		excessS := float64(t.excessS())
+		lostS := 0.0
 		for _, seconds := range t.LostS {
 			lostS += seconds
 		}
-		explainedS, weight := max(0, min(excessS, lostS)), 1/float64(len(turns))
+		explainedS := max(0, min(excessS, lostS))
+		weight := 1 / float64(len(turns))
 		for cause, seconds := range t.LostS {
 			s.ByCause[cause] += Seconds(weight * explainedS * ratio(seconds, lostS))
 		}

@@ -62,9 +62,11 @@ func (r *Report) writeTurns(w io.Writer) error {
 // writeLinks writes what each link carried in each second, in Mbit/s of weights at real size.
 func (r *Report) writeLinks(w io.Writer) error {
 	fmt.Fprintln(w, "at_s,node,link,nat,up_mbit,down_mbit,up_backlog_ms,down_backlog_ms")
-	p, samples := r.record.Plan, r.record.Samples
+	p := r.record.Plan
+	samples := r.record.Samples
 	for i := 1; i < len(samples); i++ {
-		from, to := samples[i-1], samples[i]
+		from := samples[i-1]
+		to := samples[i]
 		mbit := func(bytes int64) float64 { return ratio(float64(bytes)*p.Scenario.Scale*8/1e6, to.AtS-from.AtS) }
 		for id, l := range to.Links {
 			n := &p.Nodes[id]

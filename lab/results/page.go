@@ -34,7 +34,9 @@ func UpdatePage(path, runsDir string) error {
 	}
 	updated := block.ReplaceAllStringFunc(string(page), func(old string) string {
 		parts := block.FindStringSubmatch(old)
-		opening, order, closing := parts[1], parts[2], parts[3]
+		opening := parts[1]
+		order := parts[2]
+		closing := parts[3]
 		content, blockErr := generate(order, filepath.Dir(path), runsDir)
 		if strings.Count(old, "\n<!-- lab ") > 0 { // or the text between the two would be lost
 			blockErr = errors.New("it has no <!-- end -->")

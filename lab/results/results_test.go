@@ -52,7 +52,8 @@ func TestRatiosAreOfSums(t *testing.T) {
 }
 
 func TestUpdatePage(t *testing.T) {
-	runs, page := example(t), filepath.Join(t.TempDir(), "page.md")
+	runs := example(t)
+	page := filepath.Join(t.TempDir(), "page.md")
 	update := func(text string) (string, error) {
 		os.WriteFile(page, []byte(text), 0o644)
 		err := UpdatePage(page, runs)

@@ -95,7 +95,8 @@ func Versus(sets []Set) (Table, error) {
 	for _, r := range first.Runs {
 		t = append(t, []string{r.swarm()})
 	}
-	sums, ratios := []string{"sum"}, []string{"over " + first.Label}
+	sums := []string{"sum"}
+	ratios := []string{"over " + first.Label}
 	for _, s := range sets {
 		if !slices.EqualFunc(s.Runs, first.Runs, func(a, b Run) bool { return a.Seed == b.Seed }) {
 			return nil, fmt.Errorf("%q and %q were not run on the same seeds", first.Label, s.Label)
@@ -149,20 +150,27 @@ func figures() []figure {
 func Figures(sets []Set) Table {
 	t := Table{{""}, {"runs"}}
 	for _, s := range sets {
-		t[0], t[1] = append(t[0], s.Label), append(t[1], flagged(fmt.Sprint(len(s.Runs)), s.flaw()))
+		t[0] = append(t[0], s.Label)
+		t[1] = append(t[1], flagged(fmt.Sprint(len(s.Runs)), s.flaw()))
 	}
 	for _, f := range figures() {
-		row, measured := []string{f.name}, false
+		row := []string{f.name}
+		measured := false
 		for _, s := range sets {
-			least, most, sum := math.Inf(1), math.Inf(-1), 0.0
+			least := math.Inf(1)
+			most := math.Inf(-1)
+			sum := 0.0
 			for _, r := range s.Runs {
-				least, most, sum = min(least, f.of(r)), max(most, f.of(r)), sum+f.of(r)
+				least = min(least, f.of(r))
+				most = max(most, f.of(r))
+				sum = sum + f.of(r)
 			}
 			cell := decimal(f.places, sum/float64(len(s.Runs)))
 			if from, to := decimal(f.places, least), decimal(f.places, most); from != to {
 				cell += fmt.Sprintf(" (%s to %s)", from, to)
 			}
-			row, measured = append(row, cell), measured || least != 0 || most != 0
+			row = append(row, cell)
+			measured = measured || least != 0 || most != 0
 		}
 		if measured {
 			t = append(t, row)

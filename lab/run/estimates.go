@@ -37,7 +37,8 @@ func (s *swarm) estimateFromDisks(ref *workload.Reference) error {
 			if err != nil {
 				return err
 			}
-			m, needed := s.manifestOf(h), map[manifest.Slice]bool{}
+			m := s.manifestOf(h)
+			needed := map[manifest.Slice]bool{}
 			for _, slice := range workload.Slices(m, slices.Concat(ref.Needs[h.ID]...)) {
 				needed[m.Slice(slice)] = true
 			}

@@ -28,7 +28,8 @@ func (s *swarm) revive(h *host) {
 	case h.process != nil || h.gone || h.working:
 	case len(h.chores) > 0:
 		chore := h.chores[0]
-		h.chores, h.working = h.chores[1:], true
+		h.chores = h.chores[1:]
+		h.working = true
 		s.offload(chore, func() {
 			h.working = false
 			s.revive(h)
@@ -39,7 +40,8 @@ func (s *swarm) revive(h *host) {
 }
 
 func (s *swarm) start(h *host) error {
-	spec, first := s.specOf(h), h.nextTurn()
+	spec := s.specOf(h)
+	first := h.nextTurn()
 	p := &process{cmd: s.fabric.Command(h.ID, s.NodeCommand), idle: first == len(h.turns)}
 	s.fabric.Start(h.ID)
 	s.fabric.SetPaused(h.ID, false) // it may have died paused
@@ -82,7 +84,8 @@ func (s *swarm) specOf(h *host) member.Spec {
 		spec.Models = append(spec.Models, model)
 	}
 	if h.Chat != nil {
-		spec.Model, spec.FirstTurn = s.manifestOf(h).Name(), h.nextTurn()
+		spec.Model = s.manifestOf(h).Name()
+		spec.FirstTurn = h.nextTurn()
 		spec.Turns = workload.Turns(s.plan.Scenario, h.Chat)[spec.FirstTurn:]
 		spec.TokenTime = time.Duration(s.plan.Scenario.Model(h.Chat.Model).TokenMs * float64(time.Millisecond))
 	}
@@ -164,7 +167,8 @@ func (s *swarm) exited(h *host) {
 		s.printf("crashed: %s", what)
 	}
 	if !p.stopping {
-		h.gone, h.crashed = true, true
+		h.gone = true
+		h.crashed = true
 		s.lose(crash, h)
 	}
 	s.revive(h)

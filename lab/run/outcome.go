@@ -20,7 +20,8 @@ import (
 func (s *swarm) conclude(ref *workload.Reference) {
 	s.sample()
 	rec := &s.record
-	rec.RunS, rec.Lag = s.clock.nowS(), s.fabric.Lag()
+	rec.RunS = s.clock.nowS()
+	rec.Lag = s.fabric.Lag()
 
 	needs := slices.Clone(ref.Needs)
 	for _, h := range s.nodes {
@@ -28,12 +29,14 @@ func (s *swarm) conclude(ref *workload.Reference) {
 			needs[h.ID] = nil
 		}
 	}
-	ideal, best := fluid.Ideal(s.plan, needs), fluid.Best(s.plan, needs)
+	ideal := fluid.Ideal(s.plan, needs)
+	best := fluid.Best(s.plan, needs)
 	for _, h := range s.nodes {
 		for i, need := range needs[h.ID] {
 			t := s.turnOf(h, i, need)
 			t.ReferenceSHA256 = ref.Replies[h.ID][i]
-			t.IdealStallS, t.BestStallS = report.Seconds(ideal[h.ID][i]), report.Seconds(best[h.ID][i])
+			t.IdealStallS = report.Seconds(ideal[h.ID][i])
+			t.BestStallS = report.Seconds(best[h.ID][i])
 			rec.Turns = append(rec.Turns, t)
 		}
 		if h.arrived {

@@ -52,7 +52,9 @@ func (p *process) spawn(spec member.Spec, logPath string, note func(member.Note)
 	defer theirs.Close()
 	p.line = os.NewFile(uintptr(ends[0]), "line to a node")
 
-	p.cmd.Stdout, p.cmd.Stderr, p.cmd.ExtraFiles = log, log, []*os.File{theirs}
+	p.cmd.Stdout = log
+	p.cmd.Stderr = log
+	p.cmd.ExtraFiles = []*os.File{theirs}
 	p.cmd.Env = append(p.cmd.Environ(), fmt.Sprint("GOMAXPROCS=", coresOf(spec.Role)))
 	p.cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
 	if err := p.cmd.Start(); err != nil {
@@ -80,7 +82,8 @@ func (p *process) spawn(spec member.Spec, logPath string, note func(member.Note)
 
 // tell sends the process a message without blocking. Messages keep their order.
 func (p *process) tell(message any) {
-	before, sent := p.told, make(chan struct{})
+	before := p.told
+	sent := make(chan struct{})
 	p.told = sent
 	go func() {
 		defer close(sent)

@@ -82,19 +82,26 @@ func (s *swarm) join(ctx context.Context, role scenario.Role) error {
 // atRest returns a test for the end of the start phase, to be called often.
 func (s *swarm) atRest() func() bool {
 	donors := slices.ContainsFunc(s.nodes, func(h *host) bool { return h.Early && h.Role == scenario.Donor })
-	most, changedS, shownS := 0.0, s.clock.nowS(), s.clock.nowS()
+	most := 0.0
+	changedS := s.clock.nowS()
+	shownS := s.clock.nowS()
 	changedSweep := s.census.Sweeps()
 	return func() bool {
 		sweep := s.census.Sweeps()
-		least, made, nowS := enoughCopies, 0.0, s.clock.nowS()
+		least := enoughCopies
+		made := 0.0
+		nowS := s.clock.nowS()
 		for i, m := range s.plan.Scenario.Models {
 			if !m.Published.Timed && donors {
 				fewest, mean := s.census.Copies(i)
-				least, made = min(least, fewest), made+mean
+				least = min(least, fewest)
+				made = made + mean
 			}
 		}
 		if made > most {
-			most, changedS, changedSweep = made, nowS, sweep
+			most = made
+			changedS = nowS
+			changedSweep = sweep
 		}
 		// On a busy machine one sweep can outlast the patience, so silence counts only once whole sweeps have found nothing new.
 		swept := sweep > changedSweep+1

@@ -96,7 +96,8 @@ func (s *swarm) fail(err error) {
 
 // loop runs tasks as they come due, and what is posted, until done says to stop.
 func (s *swarm) loop(ctx context.Context, done func() bool) error {
-	poll, due := time.NewTicker(tick), time.NewTimer(0)
+	poll := time.NewTicker(tick)
+	due := time.NewTimer(0)
 	defer poll.Stop()
 	defer due.Stop()
 	for s.err == nil {

@@ -15,7 +15,8 @@ import (
 // turnOf returns the record of a chatter's i'th turn, without the reference's
 // reply and the ideal stalls.
 func (s *swarm) turnOf(h *host, i int, need plan.Need) report.Turn {
-	model, seen := s.plan.Scenario.Model(h.Chat.Model), h.turns[i]
+	model := s.plan.Scenario.Model(h.Chat.Model)
+	seen := h.turns[i]
 	t := report.Turn{
 		Node: h.Name(), Group: h.Group, Turn: i, DownMbit: h.Link.DownMbit, Link: h.Link.String(), NAT: h.NAT,
 		BeganS: seen.beganS, FloorS: report.Seconds(need.FloorS(model, h.Link)), StallS: report.Forever(),
@@ -24,7 +25,8 @@ func (s *swarm) turnOf(h *host, i int, need plan.Need) report.Turn {
 	t.Struck = h.struck(seen, endedS)
 	switch {
 	case !seen.begun:
-		t.BeganS, t.Error = s.record.RunS, "never started"
+		t.BeganS = s.record.RunS
+		t.Error = "never started"
 	case endedS > s.plan.Scenario.LimitS:
 		t.Error = "unfinished"
 	case seen.end.Error != "":
@@ -61,7 +63,8 @@ const surplus = "surplus"
 // lostS returns the seconds lost to each cause: its wait, less the time that the
 // bytes which came meanwhile would take on the downlink.
 func lostS(waits map[string]member.Wait, downBytesPerS, floorS float64) map[string]float64 {
-	lost, carryingS := map[string]float64{}, 0.0
+	lost := map[string]float64{}
+	carryingS := 0.0
 	rounded := func(seconds float64) float64 { return math.Round(seconds*1e3) / 1e3 }
 	for cause, w := range waits {
 		bytesS := min(w.Time.Seconds(), float64(w.Bytes)/downBytesPerS)

@@ -168,7 +168,8 @@ func Parse(text []byte, dir string) (*Scenario, error) {
 	}
 	for i := range s.Groups {
 		if g := &s.Groups[i]; g.Role == Web {
-			g.Role, s.Web = Seed, true
+			g.Role = Seed
+			s.Web = true
 		}
 	}
 	if err := s.check(); err != nil {

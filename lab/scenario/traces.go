@@ -33,7 +33,9 @@ func (m *Model) loadTraces(dir string) error {
 		if have := (traceShape{m.Layers, m.Experts, m.TopK}); have != (traceShape{}) && have != shape {
 			return fmt.Errorf("trace %s has the shape %+v, and the model %+v", path, shape, have)
 		}
-		m.Layers, m.Experts, m.TopK = shape.Layers, shape.Experts, shape.TopK
+		m.Layers = shape.Layers
+		m.Experts = shape.Experts
+		m.TopK = shape.TopK
 		m.Routing.Conversations = append(m.Routing.Conversations, conversations...)
 	}
 	return nil

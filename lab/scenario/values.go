@@ -37,7 +37,8 @@ func (r *Range) UnmarshalYAML(n *yaml.Node) error {
 	if len(bounds) != 2 || !positive(bounds[0], bounds[1]) || bounds[1] < bounds[0] {
 		return fmt.Errorf("line %d: want a number, or [a, b] with 0 < a <= b", n.Line)
 	}
-	r.Lo, r.Hi = bounds[0], bounds[1]
+	r.Lo = bounds[0]
+	r.Hi = bounds[1]
 	return nil
 }
 

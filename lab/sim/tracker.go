@@ -203,7 +203,8 @@ func (t *tracker) plan() {
 			continue
 		}
 		if m.entry.Standing == wire.Leaving && m.entry.Following && !m.released && !placement.Needed(t.index, m.entry) {
-			m.released, to(m.entry).Release = true, true
+			m.released = true
+			to(m.entry).Release = true
 		}
 		if orders := mail[m.entry]; orders != nil {
 			t.tell(m, headerBytes, func() { m.node.obey(m.session, orders) })

@@ -50,7 +50,8 @@ func Compare(before, after []Outcome) (Comparison, error) {
 	}
 
 	c.Changes = changes(c.pairs)
-	rng, sample := rand.New(rand.NewPCG(1, 1)), make([]pair, len(c.pairs))
+	rng := rand.New(rand.NewPCG(1, 1))
+	sample := make([]pair, len(c.pairs))
 	differences := make([][]float64, len(c.Changes))
 	for range resamples {
 		for i := range sample {
@@ -62,7 +63,8 @@ func Compare(before, after []Outcome) (Comparison, error) {
 	}
 	for i, d := range differences {
 		slices.Sort(d)
-		c.Changes[i].Low, c.Changes[i].High = d[resamples/40], d[resamples-1-resamples/40]
+		c.Changes[i].Low = d[resamples/40]
+		c.Changes[i].High = d[resamples-1-resamples/40]
 	}
 	return c, nil
 }
@@ -88,7 +90,8 @@ func changes(pairs []pair) []Change {
 	for _, p := range pairs {
 		before.add(p.before)
 		after.add(p.after)
-		logBefore, logAfter = logBefore+logRatio(p.before), logAfter+logRatio(p.after)
+		logBefore = logBefore + logRatio(p.before)
+		logAfter = logAfter + logRatio(p.after)
 	}
 	all := []Change{{Name: "typical p99 ratio", Before: math.Exp(ratio(logBefore, len(pairs))), After: math.Exp(ratio(logAfter, len(pairs)))}}
 	for _, f := range figures() {

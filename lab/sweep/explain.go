@@ -20,7 +20,8 @@ func (s *Swarm) Explain(w io.Writer, r sim.Result, slowest int) {
 	fmt.Fprint(table, "chatter\tturn\tlink\tNAT\tbegan\tfloor\texcess\tideal\tbest\t")
 	printCauseNames(table)
 	for i, t := range turns[:min(slowest, len(turns))] {
-		n, excess := &s.Plan.Nodes[t.Node], fmt.Sprintf("%.1f", t.ExcessS())
+		n := &s.Plan.Nodes[t.Node]
+		excess := fmt.Sprintf("%.1f", t.ExcessS())
 		if t.Failed {
 			excess = "failed"
 		}

@@ -29,16 +29,20 @@ func (o *Outcome) Totals() Totals {
 			continue
 		}
 		excess = append(excess, turn.ExcessS())
-		ideal, best = append(ideal, turn.IdealStallS-turn.FloorS), append(best, turn.BestStallS-turn.FloorS)
+		ideal = append(ideal, turn.IdealStallS-turn.FloorS)
+		best = append(best, turn.BestStallS-turn.FloorS)
 		if turn.Turn.Turn == 0 {
 			first = append(first, turn.ExcessS())
 		} else {
 			later = append(later, turn.ExcessS())
 		}
 	}
-	t.P99S, t.YardstickS = Percentile(excess, 99), min(Percentile(ideal, 99), Percentile(best, 99))
-	t.MeanS, t.IdealMeanS = mean(excess), mean(ideal)
-	t.FirstP50S, t.LaterP50S = Percentile(first, 50), Percentile(later, 50)
+	t.P99S = Percentile(excess, 99)
+	t.YardstickS = min(Percentile(ideal, 99), Percentile(best, 99))
+	t.MeanS = mean(excess)
+	t.IdealMeanS = mean(ideal)
+	t.FirstP50S = Percentile(first, 50)
+	t.LaterP50S = Percentile(later, 50)
 	return t
 }
 

@@ -25,7 +25,8 @@ func Summarise(w io.Writer, outcomes []Outcome, worst int) {
 	var profiled int
 	for i := range outcomes {
 		o := &outcomes[i]
-		rows, tookS = append(rows, row{o, o.Totals()}), tookS+o.TookS
+		rows = append(rows, row{o, o.Totals()})
+		tookS = tookS + o.TookS
 		all.add(rows[i].Totals)
 		if o.Profile {
 			profiled++

@@ -57,9 +57,11 @@ func PrepareAll(ctx context.Context, plans []*plan.Plan, cacheDir string) ([]*Sw
 
 // Run simulates each swarm, on all cores. It begins with the largest, so that the cores finish together.
 func Run(ctx context.Context, swarms []*Swarm, opts sim.Options) ([]Outcome, error) {
-	order, sizes := make([]int, len(swarms)), make([]float64, len(swarms))
+	order := make([]int, len(swarms))
+	sizes := make([]float64, len(swarms))
 	for i, s := range swarms {
-		order[i], sizes[i] = i, s.neededMB()
+		order[i] = i
+		sizes[i] = s.neededMB()
 	}
 	slices.SortFunc(order, func(a, b int) int { return cmp.Compare(sizes[b], sizes[a]) })
 

@@ -48,7 +48,8 @@ func TestRatiosAreOfSums(t *testing.T) {
 }
 
 func TestLiarsAreLeftOutOfBothSides(t *testing.T) {
-	honest, lying := made("a", 10, 50), made("a", 14, 1)
+	honest := made("a", 10, 50)
+	lying := made("a", 14, 1)
 	lying.Turns[1].Liar = true
 	if c := change(t, []sweep.Outcome{honest}, []sweep.Outcome{lying}, "margin, s"); c.After-c.Before != 4 {
 		t.Errorf("the liar cost the other chatter 4 s: %+v", c)
@@ -60,7 +61,8 @@ func TestIntervalsArePaired(t *testing.T) {
 	rng := rand.New(rand.NewPCG(1, 2))
 	var before, same, better []sweep.Outcome
 	for i := range 100 {
-		name, excessS := fmt.Sprint(i), 20*math.Exp(rng.NormFloat64())
+		name := fmt.Sprint(i)
+		excessS := 20 * math.Exp(rng.NormFloat64())
 		before = append(before, made(name, excessS+rng.NormFloat64()))
 		same = append(same, made(name, excessS+rng.NormFloat64()))
 		better = append(better, made(name, excessS+rng.NormFloat64()-1))
@@ -98,10 +100,12 @@ groups:
 		if err != nil {
 			t.Fatal(err)
 		}
-		outcomes[0].TookS, outcomes[1].TookS = 0, 0
+		outcomes[0].TookS = 0
+		outcomes[1].TookS = 0
 		return outcomes
 	}
-	first, path := run(), filepath.Join(dir, "results.jsonl")
+	first := run()
+	path := filepath.Join(dir, "results.jsonl")
 	if err := sweep.Save(path, run()); err != nil {
 		t.Fatal(err)
 	}

@@ -39,7 +39,8 @@ func (u usage) add(chatter int, used []int) error {
 // demand counts the chatters that used each slice, against those that got as far as its layer.
 func (u usage) demand(layerOf func(slice int) int) (demand []wire.Demand) {
 	text, _ := os.ReadFile(string(u)) // nobody may have used anything yet
-	users, reached := chatters{}, chatters{}
+	users := chatters{}
+	reached := chatters{}
 	for line := range strings.Lines(string(text)) {
 		var chatter, slice int
 		if _, err := fmt.Sscanln(line, &chatter, &slice); err == nil && strings.HasSuffix(line, "\n") {

@@ -70,7 +70,8 @@ func (t *tracker) announce(infoHash string, peer netip.AddrPort) (compact []byte
 	if t.swarms[infoHash] == nil {
 		t.swarms[infoHash] = make(map[netip.AddrPort]time.Time)
 	}
-	swarm, named := t.swarms[infoHash], 0
+	swarm := t.swarms[infoHash]
+	named := 0
 	swarm[peer] = time.Now()
 	for other, heard := range swarm {
 		if time.Since(heard) > forgetAfter {

@@ -56,7 +56,8 @@ func answer(conn network.Conn, frames *wire.Reader, dir string) error {
 	}
 	recorder := httptest.NewRecorder()
 	http.ServeFile(recorder, req, filepath.Join(dir, path.Base(req.URL.Path)))
-	resp, body := recorder.Result(), recorder.Body.Bytes()
+	resp := recorder.Result()
+	body := recorder.Body.Bytes()
 	defer resp.Body.Close()
 	resp.ContentLength = int64(len(body))
 	dump, err := httputil.DumpResponse(resp, false)
@@ -107,7 +108,8 @@ func (t *Transport) RoundTrip(req *http.Request) (*http.Response, error) {
 	if err != nil {
 		return nil, errors.Join(err, b.Close())
 	}
-	b.left, resp.Body = resp.ContentLength, b
+	b.left = resp.ContentLength
+	resp.Body = b
 	return resp, nil
 }
 
@@ -166,7 +168,8 @@ func (b *body) Read(p []byte) (int, error) {
 		b.rest = piece.Data
 	}
 	n := copy(p, b.rest)
-	b.rest, b.left = b.rest[n:], b.left-int64(n)
+	b.rest = b.rest[n:]
+	b.left = b.left - int64(n)
 	return n, nil
 }
 

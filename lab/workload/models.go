@@ -11,7 +11,8 @@ import (
 
 // Spec describes the plan's i'th model, at the run's scale.
 func Spec(p *plan.Plan, i int) synth.Spec {
-	m, r := p.Scenario.Models[i], p.Scenario.Models[i].Routing
+	m := p.Scenario.Models[i]
+	r := p.Scenario.Models[i].Routing
 	scaled := func(mb float64) int { return int(math.Round(mb * 1e6 / p.Scenario.Scale)) }
 	return synth.Spec{
 		Name: m.Name, Seed: p.Rand("weights", i).Uint64(),

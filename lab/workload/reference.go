@@ -61,7 +61,8 @@ func (ref *Reference) play(ctx context.Context, p *plan.Plan, id int, e *synth.E
 	chat := p.Nodes[id].Chat
 	r.asked = make([]bool, r.Len())
 	for i, turn := range Turns(p.Scenario, chat) {
-		r.asks, r.need = 0, nil
+		r.asks = 0
+		r.need = nil
 		reply, err := turn.Play(ctx, e, nil)
 		if err != nil {
 			return err
@@ -69,7 +70,8 @@ func (ref *Reference) play(ctx context.Context, p *plan.Plan, id int, e *synth.E
 		if dense := plan.DenseMiss(p.Scenario.Model(chat.Model)); i == 0 && len(dense.Slices) > 0 {
 			r.need = slices.Insert(r.need, 0, dense)
 		}
-		ref.Replies[id], ref.Needs[id] = append(ref.Replies[id], reply), append(ref.Needs[id], r.need)
+		ref.Replies[id] = append(ref.Replies[id], reply)
+		ref.Needs[id] = append(ref.Needs[id], r.need)
 	}
 	return nil
 }

@@ -25,7 +25,8 @@ type Turn struct {
 
 // Turns returns all the turns of a chatter.
 func Turns(s *scenario.Scenario, c *plan.Chat) []Turn {
-	routing, position := s.Model(c.Model).Routing, 0
+	routing := s.Model(c.Model).Routing
+	position := 0
 	turns := make([]Turn, len(c.Turns))
 	for i, t := range c.Turns {
 		turns[i] = Turn{Request: engine.Request{MaxTokens: t.ReplyTokens}, ThinkS: t.ThinkS}
@@ -46,7 +47,8 @@ func Turns(s *scenario.Scenario, c *plan.Chat) []Turn {
 // prompt draws words until the engine takes them to be on the topic, so that
 // the same request routes the same way when it is sent through the API.
 func prompt(t plan.Turn, topic, topics int) []engine.Message {
-	rng, words := rand.New(rand.NewPCG(t.PromptSeed, 0)), make([]string, t.PromptTokens)
+	rng := rand.New(rand.NewPCG(t.PromptSeed, 0))
+	words := make([]string, t.PromptTokens)
 	for {
 		for i := range words {
 			words[i] = fmt.Sprintf("%x", rng.Uint32())

@@ -48,7 +48,8 @@ func TestPromptsHaveTheirLengthAndTopic(t *testing.T) {
 	})
 	chat := p.Nodes[0].Chat
 	for i, turn := range Turns(p.Scenario, chat) {
-		words, topic := len(strings.Fields(turn.Request.Messages[0].Content)), synth.TopicOf(turn.Request.Messages)%8
+		words := len(strings.Fields(turn.Request.Messages[0].Content))
+		topic := synth.TopicOf(turn.Request.Messages) % 8
 		if words != chat.Turns[i].PromptTokens || topic != 5 {
 			t.Errorf("turn %d has %d words on topic %d", i, words, topic)
 		}

@@ -49,7 +49,8 @@ func (s *swarm) look() {
 		for name := range found {
 			h.lastSeen[name] = time.Now()
 		}
-		h.sound, h.tamperings = found, tamperings
+		h.sound = found
+		h.tamperings = tamperings
 	}
 	for m, names := range lost {
 		for _, name := range names {

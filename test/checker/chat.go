@@ -23,7 +23,8 @@ func chatVerb(ctx context.Context, args []string) error {
 	limit := flags.Duration("limit", 10*time.Minute, "when a turn counts as hung")
 	flags.Parse(args) //nolint:errcheck // it exits
 
-	c, record := client{http.DefaultClient, *url}, &recorder{out: os.Stdout}
+	c := client{http.DefaultClient, *url}
+	record := &recorder{out: os.Stdout}
 	script := bufio.NewScanner(os.Stdin)
 	for script.Scan() && ctx.Err() == nil {
 		t := &turn{Model: *model, Stream: true}

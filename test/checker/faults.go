@@ -79,7 +79,8 @@ func (m *machine) torment(ctx context.Context) {
 	if s.skewed != "" {
 		kinds = append(kinds, clock)
 	}
-	rng, old := s.rng("faults", m.name), m.snapshot()
+	rng := s.rng("faults", m.name)
+	old := m.snapshot()
 	for {
 		// Going through a shuffled list reaches every kind sooner than drawing at random would.
 		rng.Shuffle(len(kinds), func(i, j int) { kinds[i], kinds[j] = kinds[j], kinds[i] })

@@ -12,7 +12,9 @@ import (
 
 func TestJudge(t *testing.T) {
 	span := func(fromS, toS int64, e event) event {
-		e.Node, e.Began, e.Ended = "a", time.Unix(fromS, 0), time.Unix(toS, 0)
+		e.Node = "a"
+		e.Began = time.Unix(fromS, 0)
+		e.Ended = time.Unix(toS, 0)
 		return e
 	}
 	turnOf := func(seconds int64, t turn) event {

@@ -55,7 +55,8 @@ func (s *swarm) tryBan() {
 
 // tryLowerCaps halves the disks of a third of the donors and chatters, all at once and as they run, and then gives them back.
 func (s *swarm) tryLowerCaps() {
-	donors, chatters := s.donors[:s.donorCount/3], s.chatters[:s.chatterCount/3]
+	donors := s.donors[:s.donorCount/3]
+	chatters := s.chatters[:s.chatterCount/3]
 	setCaps := func(divisor int) {
 		for _, m := range donors {
 			m.order("config", "disk", strconv.Itoa(s.donorBytes()/divisor))

@@ -16,7 +16,9 @@ func (m *machine) converse(ctx context.Context) {
 	s := m.swarm
 	aside := s.rng("side turns", m.name)
 	for rng := s.rng("turns", m.name); sleep(ctx, between(rng, 0, 2*s.think)); {
-		first, second, crowded := m.model.draw(rng), m.model.draw(rng), rng.IntN(20) == 0
+		first := m.model.draw(rng)
+		second := m.model.draw(rng)
+		crowded := rng.IntN(20) == 0
 		if !until(ctx, func() bool { return m.api.answers(ctx) }) {
 			return
 		}
@@ -91,7 +93,8 @@ func (m *machine) repeatAlone(rng *rand.Rand) {
 	m.chatting.Lock()
 	defer m.chatting.Unlock()
 	t := m.model.draw(rng)
-	running, restarted := t.repeated(), t.repeated()
+	running := t.repeated()
+	restarted := t.repeated()
 	m.take(t, m.model.full, m.api.askMetered)
 	if t.Error != "" {
 		return

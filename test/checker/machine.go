@@ -116,7 +116,8 @@ func (m *machine) run(ctx context.Context, args ...string) (string, error) {
 func (m *machine) runProgram(ctx context.Context, program string, args ...string) (string, error) {
 	var stdout, stderr bytes.Buffer
 	cmd := m.command(ctx, program, args...)
-	cmd.Stdout, cmd.Stderr = &stdout, &stderr
+	cmd.Stdout = &stdout
+	cmd.Stderr = &stderr
 	err := m.host.Start(cmd)
 	if err == nil {
 		err = cmd.Wait()
@@ -146,7 +147,8 @@ func (m *machine) start(flags ...string) {
 	}
 	p := &process{Cmd: m.command(s.life, program, append(m.args, flags...)...), exited: make(chan struct{})}
 	p.Env = append(p.Env, fmt.Sprint("CLOCK_SKEW_S=", int(m.skew.Seconds())))
-	p.Stdout, p.Stderr = m.log, m.log
+	p.Stdout = m.log
+	p.Stderr = m.log
 	m.note("starting, with its clock off by %v", m.skew)
 	if err := m.host.Start(p.Cmd); err != nil {
 		s.abort(err)

@@ -31,7 +31,8 @@ func (m *machine) narrow() error {
 
 // besiege has the mob carry out one attack after another, until ctx ends. No turn may fail because of them.
 func (s *swarm) besiege(ctx context.Context) {
-	rng, attacks := s.rng("attacks", ""), hostile.Attacks()
+	rng := s.rng("attacks", "")
+	attacks := hostile.Attacks()
 	for {
 		rng.Shuffle(len(attacks), func(i, j int) { attacks[i], attacks[j] = attacks[j], attacks[i] })
 		for _, name := range attacks {

@@ -70,7 +70,8 @@ func (s *swarm) learn(m *model) {
 	})
 	for name, digest := range readSlices(filepath.Join(importer.nodeDir, "slices")) {
 		if s.genuine[name] == "" { // or it is the other model's
-			s.genuine[name], m.slices = digest, append(m.slices, name)
+			s.genuine[name] = digest
+			m.slices = append(m.slices, name)
 		}
 	}
 	if m == s.main && len(m.slices) != modelBytes/sliceBytes {

@@ -64,7 +64,9 @@ func stormVerb(ctx context.Context, args []string) error {
 	const inside = "CHECKER_HAS_OWN_MOUNTS"
 	if os.Getenv(inside) == "" {
 		cmd := exec.CommandContext(ctx, "/proc/self/exe", os.Args[1:]...)
-		cmd.Env, cmd.Stdout, cmd.Stderr = append(os.Environ(), inside+"=1"), os.Stdout, os.Stderr
+		cmd.Env = append(os.Environ(), inside+"=1")
+		cmd.Stdout = os.Stdout
+		cmd.Stderr = os.Stderr
 		cmd.SysProcAttr = &syscall.SysProcAttr{Unshareflags: syscall.CLONE_NEWNS}
 		cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGTERM) } // it still reports
 		return cmd.Run()

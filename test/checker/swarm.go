@@ -106,20 +106,24 @@ func (s *swarm) build() (err error) {
 		}
 		s.chatters = append(s.chatters, chatters...)
 	}
-	seeds, visitors := group(seed, seed, 1, open, "seed"), group("visitor", chatter, 1, nats[1:])
+	seeds := group(seed, seed, 1, open, "seed")
+	visitors := group("visitor", chatter, 1, nats[1:])
 	liars := group("liar", donor, len(vices), open)
 	s.attackers = group("attacker", chatter, mobNetworks, open)
 	thieves := group("thief", seed, 1, open, "seed")
 	if err != nil {
 		return err
 	}
-	s.seed, s.visitor, s.thief = seeds[0], visitors[0], thieves[0]
+	s.seed = seeds[0]
+	s.visitor = visitors[0]
+	s.thief = thieves[0]
 	s.visitor.model = s.main
 	for _, m := range s.attackers {
 		s.must(m.narrow())
 	}
 	for i, m := range liars {
-		m.vice, m.args = vices[i], []string{"--vice", vices[i], "--disk", strconv.Itoa(modelBytes / 4)}
+		m.vice = vices[i]
+		m.args = []string{"--vice", vices[i], "--disk", strconv.Itoa(modelBytes / 4)}
 	}
 	s.donors = append(s.donors, liars...)
 	for i, w := range s.watchers {

@@ -47,7 +47,8 @@ func (s *swarm) watch(ctx context.Context) {
 			if !m.calmFor(0) {
 				continue
 			}
-			began, st := time.Now(), s.ask(i)
+			began := time.Now()
+			st := s.ask(i)
 			s.look()
 			if st.counted() != nil && m.calmFor(grace) {
 				s.record.add(event{Node: m.name, Began: began, Claim: &claim{Counted: st.counted(), AtMost: s.byCopies(s.main.slices, credible)}})

@@ -105,7 +105,8 @@ func pause(ctx context.Context, d time.Duration) bool {
 // posingAs describes the identity as a peer that anybody can dial.
 func (id *identity) posingAs(role wire.Role) wire.Peer {
 	self := id.host.Self()
-	self.Role, self.Reach = role, wire.ReachDialable
+	self.Role = role
+	self.Reach = wire.ReachDialable
 	return self
 }
 

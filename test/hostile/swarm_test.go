@@ -65,8 +65,10 @@ func newSettled(t testing.TB) *swarm {
 
 func newSwarm(t testing.TB, experts int, seedBytesPerS int64) *swarm {
 	spec := synth.DefaultSpec()
-	spec.Layers, spec.Experts = 4, experts
-	spec.SliceBytes, spec.DenseBytes = chunksPerSlice*chunkBytes, chunksPerSlice*chunkBytes
+	spec.Layers = 4
+	spec.Experts = experts
+	spec.SliceBytes = chunksPerSlice * chunkBytes
+	spec.DenseBytes = chunksPerSlice * chunkBytes
 	spec.Routing.HotShare, spec.Routing.Zipf = 0, 0 // so that chats have little in common
 	file := filepath.Join(t.TempDir(), "model.gguf")
 	check(t, synth.Generate(file, spec))

@@ -36,7 +36,8 @@ func trial(t testing.TB, in scene, under load, chats int) outcome {
 	var o outcome
 	for i := range chats {
 		took, fetchedBytes := s.timeChat(fmt.Sprint("Why do kestrels hover? ", i))
-		o.chats, o.fetchedBytes = append(o.chats, took), o.fetchedBytes+fetchedBytes
+		o.chats = append(o.chats, took)
+		o.fetchedBytes = o.fetchedBytes + fetchedBytes
 	}
 	if in == settled {
 		o.repair = s.timeRepair()
