@@ -14,8 +14,10 @@ import (
 
 // bench is a system under test on one kind of links.
 type bench struct {
-	connect func(dir string, p *plan.Plan) (run.Fabric, error) // in the runner
-	system  member.System                                      // in each node's process
+	// connect makes the links. It is called in the runner.
+	connect func(dir string, p *plan.Plan) (run.Fabric, error)
+	// system starts the system under test. It is called in each node's process.
+	system member.System
 }
 
 func benchFor(system, links string) (bench, error) {

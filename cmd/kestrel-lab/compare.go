@@ -28,7 +28,7 @@ func newCompare() *cobra.Command {
 			return printComparison(cmd.OutOrStdout(), before, after, extremes)
 		},
 	}
-	cmd.Flags().IntVar(&extremes, "extremes", 5, "how many of the swarms that got worst, and best, to show")
+	cmd.Flags().IntVar(&extremes, "extremes", 5, "how many swarms to list at each end: those whose p99 excess rose most, and those whose fell most")
 	return cmd
 }
 

@@ -8,7 +8,7 @@ import (
 	"github.com/kestrel-commons/kestrel/lab/member"
 )
 
-// newNode is the verb by which a run starts each of its nodes.
+// newNode returns the hidden command by which a run starts each of its nodes.
 func newNode() *cobra.Command {
 	return &cobra.Command{
 		Use:    "node",

@@ -16,8 +16,8 @@ type planFlags struct {
 }
 
 func (f *planFlags) addTo(cmd *cobra.Command) {
-	cmd.Flags().Int64Var(&f.seed, "seed", 0, "replaces the scenario's seed")
-	cmd.Flags().Float64Var(&f.fraction, "fraction", 1, "keep this share of each group of donors and chatters")
+	cmd.Flags().Int64Var(&f.seed, "seed", 0, "use this random seed in place of the scenario's own")
+	cmd.Flags().Float64Var(&f.fraction, "fraction", 1, "run only this share of each group of donors and chatters, so that a large scenario fits a small machine")
 }
 
 func (f *planFlags) plan(cmd *cobra.Command, path string) (*plan.Plan, error) {

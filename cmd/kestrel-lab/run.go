@@ -18,7 +18,7 @@ import (
 	"github.com/kestrel-commons/kestrel/lab/slowclock"
 )
 
-const noProfileHelp = "publish the models without a usage profile, as for the headline figure"
+const noProfileHelp = "publish the models without a usage profile (a list of the most used experts), as the headline benchmark does"
 
 func newRun() *cobra.Command {
 	var (
@@ -39,7 +39,7 @@ func newRun() *cobra.Command {
 			if err := slowDown(cmd, slow, opts.Links); err != nil {
 				return err
 			}
-			opts.UsageProfile = !noProfile && opts.System != "libtorrent" // It has no use for one.
+			opts.UsageProfile = !noProfile && opts.System != "libtorrent" // libtorrent cannot use a profile.
 			return runPlan(cmd, p, opts)
 		},
 	}
@@ -50,9 +50,9 @@ func newRun() *cobra.Command {
 	flags.StringVar(&opts.System, "system", "kestrel", "what to run: kestrel, seed-only, or on kernel links packages or libtorrent")
 	flags.StringVar(&opts.Links, "links", "emulated", "how nodes are connected: emulated, calibrated or kernel")
 	flags.IntVar(&slow, "slow", 1, "make each second of the run last `N`, so that it needs N times fewer cores; not on kernel links")
-	flags.IntVar(&opts.ChunkKiB, "chunk-kib", 256, "the size of a chunk, at real size")
+	flags.IntVar(&opts.ChunkKiB, "chunk-kib", 256, "the size of a chunk in KiB, before the scenario's scale shrinks it")
 	flags.BoolVar(&noProfile, "no-profile", false, noProfileHelp)
-	flags.BoolVar(&opts.Keep, "keep", false, "leave the nodes' disks in DIR/nodes")
+	flags.BoolVar(&opts.Keep, "keep", false, "keep the nodes' data folders in DIR/nodes after the run")
 	flags.BoolVar(&opts.Debug, "debug", false, "have the nodes log in detail")
 	flags.IntVar(&opts.Profile, "profile", 0, "write CPU and heap profiles of `N` nodes of each group to DIR/profiles")
 	cobra.CheckErr(cmd.MarkFlagRequired("out"))

@@ -60,7 +60,7 @@ func newSim() *cobra.Command {
 	return cmd
 }
 
-// simFlags are those that sim and sweep share.
+// simFlags are the flags that the commands sim and sweep share.
 type simFlags struct {
 	planFlags
 	sim.Options
@@ -79,13 +79,13 @@ func (f *simFlags) addTo(cmd *cobra.Command) {
 		f.cacheDir = filepath.Join(dir, "kestrel-lab")
 	}
 	flags := cmd.Flags()
-	flags.IntVar(&f.ChunkKiB, "chunk-kib", f.ChunkKiB, "the size of a chunk, at real size")
-	flags.StringVar(&f.links, "links", "emulated", "emulated or calibrated; a scenario with loss or buffers always has the latter")
+	flags.IntVar(&f.ChunkKiB, "chunk-kib", f.ChunkKiB, "the size of a chunk in KiB, before the scenario's scale shrinks it")
+	flags.StringVar(&f.links, "links", "emulated", "the kind of links: emulated or calibrated; a scenario with packet loss or buffers always uses calibrated ones")
 	flags.BoolVar(&f.noProfile, "no-profile", false, noProfileHelp)
-	flags.IntVar(&f.Luck, "luck", 0, "changes the nodes' own random choices, and nothing else")
+	flags.IntVar(&f.Luck, "luck", 0, "a second random seed, which changes the nodes' own choices but not the swarm that is drawn")
 	flags.StringSliceVar(&f.settings, "set", nil, "change tunable numbers, as in placement.hot=24,placement.ample=8")
 	flags.Float64Var(&f.exaggerate, "exaggerate", 0, "have this share of chatters lie about their waits and links")
-	flags.StringVar(&f.cacheDir, "cache", f.cacheDir, "where to keep what turns need, and the ideals' stalls; empty for nowhere")
+	flags.StringVar(&f.cacheDir, "cache", f.cacheDir, "where to cache the slices that each turn needs and the ideal swarms' waits; empty turns the cache off")
 	flags.StringVar(&f.cpuProfile, "cpu-profile", "", "write a CPU profile to this file")
 }
 
@@ -95,7 +95,7 @@ func (f *simFlags) options(more ...string) (sim.Options, error) {
 	opts.Settings.Profile = !f.noProfile
 	opts.Calibrated = f.links == "calibrated"
 	if !opts.Calibrated && f.links != "emulated" {
-		return opts, fmt.Errorf("the simulation has emulated and calibrated links, and no %q ones", f.links)
+		return opts, fmt.Errorf("the simulation has no %q links; use --links emulated or --links calibrated", f.links)
 	}
 	for _, settings := range [][]string{f.settings, more} {
 		for _, assignment := range settings {

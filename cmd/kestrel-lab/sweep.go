@@ -34,7 +34,7 @@ func newSweep() *cobra.Command {
 	flags := cmd.Flags()
 	flags.IntVar(&f.seeds, "seeds", 1, "run each scenario with this many seeds, counting up from its own")
 	flags.BoolVar(&f.Explain, "explain", false, "also show what the turns waited for")
-	flags.IntVar(&f.worst, "worst", 10, "how many single swarms to show")
+	flags.IntVar(&f.worst, "worst", 10, "how many of the swarms that did worst to list one by one")
 	flags.StringVar(&f.out, "out", "", "write the results to this file")
 	flags.StringVar(&f.against, "against", "", "compare the results with those in this file")
 	flags.StringArrayVar(&f.variants, "vs", nil, "run again with these settings as well, and compare; may be repeated")

@@ -43,8 +43,9 @@ type Governor struct {
 
 	carriedBytesPerS float64
 	queuedFor        time.Duration
-	calm             float64 // from 0 just after a queue, up to 1
-	steppedAt        time.Duration
+	// calm grows from 0, just after the link last queued, to 1. The higher it is, the faster the rate may rise.
+	calm      float64
+	steppedAt time.Duration
 
 	// heldBytes have crossed the link already, but the real governor would still be pacing them. They crossed at linkBytesPerS.
 	heldBytes, linkBytesPerS float64

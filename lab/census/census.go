@@ -26,29 +26,40 @@ type Census struct {
 	reported Reported
 	nowS     func() float64
 
-	mu      sync.Mutex
-	donors  map[int]*donor
-	copies  []int  // by slice
-	watched []bool // by slice: it had the promised copies before some death
+	mu     sync.Mutex
+	donors map[int]*donor
+	// copies holds the number of copies of each slice.
+	copies []int
+	// watched says, for each slice, whether it had the promised number of copies just before some donor was lost.
+	watched []bool
 	least   int
 	repairs []*Repair
-	sweeps  int // that have ended
+	// sweeps is how many sweeps of the donors' disks have finished.
+	sweeps int
 }
 
 type donor struct {
-	disk    *disk // only Sweep uses it
-	counts  bool  // it is live and reachable
-	held    []int // its reported slices, as of the last sweep
-	changes int   // rises at each Suspend or Doubt, which voids a sweep in progress
-	doubted bool  // its files must all be read again
+	// disk is what is known of the donor's files. Only Sweep may use it.
+	disk *disk
+	// counts means that the donor is live and reachable, so that its copies count.
+	counts bool
+	// held lists the slices that the donor had on disk and had reported, as of the last sweep.
+	held []int
+	// changes is raised by each Suspend or Doubt, so that a sweep which began earlier discards what it found.
+	changes int
+	// doubted means that the donor's files may have changed, and must all be read again.
+	doubted bool
 }
 
 // Repair follows one loss of donors.
 type Repair struct {
-	AtS    float64
-	Slices int     // how many the loss left short
-	TookS  float64 // infinite until it is over
-	owed   []int   // the slices that had the promised copies before
+	AtS float64
+	// Slices is how many slices the loss left with fewer than the promised copies.
+	Slices int
+	// TookS is how many seconds the repair took. It is infinite until the repair is over.
+	TookS float64
+	// owed lists the slices that had the promised copies before the loss, and must have them again.
+	owed []int
 }
 
 // New returns a census of the models' slices, with no donors yet.
@@ -184,7 +195,7 @@ func (c *Census) Copies(model int) (least int, mean float64) {
 	sum := 0
 	for _, slice := range own {
 		least = min(least, c.copies[slice])
-		sum = sum + c.copies[slice]
+		sum += c.copies[slice]
 	}
 	return least, float64(sum) / float64(len(own))
 }

@@ -18,9 +18,11 @@ const sweepers = 4
 
 // catalog numbers the distinct slices of the models.
 type catalog struct {
-	slices  []manifest.Slice
-	refs    [][]manifest.Ref // by slice
-	numbers map[string]int   // by the name of the slice's finished file
+	slices []manifest.Slice
+	// refs holds, for each distinct slice, every place in a model where it occurs.
+	refs [][]manifest.Ref
+	// numbers maps the name of a slice's finished file to the slice's number.
+	numbers map[string]int
 	byModel [][]int
 }
 
@@ -51,8 +53,9 @@ func (c *catalog) number(s manifest.Slice) int {
 
 // visit is one donor's part in a sweep.
 type visit struct {
-	id    int
-	donor donor // as it was when the sweep began
+	id int
+	// donor is a copy of the donor's state from when the sweep began.
+	donor donor
 	held  []int
 }
 
@@ -107,9 +110,11 @@ func (c *Census) beginSweep() (visits []visit) {
 
 // disk remembers what was found in one store, so that a file is read only once.
 type disk struct {
-	dir     string
-	sound   []int     // sorted
-	settled time.Time // the folder's modification time, if nothing in it needs another look
+	dir string
+	// sound lists, in ascending order, the slices whose files were found to hold the right bytes.
+	sound []int
+	// settled is the folder's modification time at the last look. It is zero if the folder must be read again in any case.
+	settled time.Time
 }
 
 // look returns the slices whose files hold the right bytes.
@@ -137,7 +142,7 @@ func (d *disk) look(c *catalog, doubted bool) []int {
 		if _, seen := slices.BinarySearch(d.sound, slice); seen || holds(filepath.Join(d.dir, name), c.slices[slice]) {
 			sound = append(sound, slice)
 		} else {
-			settled = false // it may be mended under the same name
+			settled = false // The file may be repaired under the same name.
 		}
 	}
 	slices.Sort(sound)

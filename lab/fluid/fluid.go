@@ -46,22 +46,26 @@ func stalls(p *plan.Plan, needs [][]plan.Need, latestFirst bool) [][]float64 {
 }
 
 type swarm struct {
-	nodes       []*node
-	chatters    []*node // those with turns left
+	nodes []*node
+	// chatters lists the chatters that have turns left.
+	chatters    []*node
 	latestFirst bool
 }
 
 type node struct {
 	*plan.Node
-	upMbit float64 // what it gives the swarm
+	// upMbit is the upload rate that the node gives the swarm.
+	upMbit float64
 	endS   float64
 
 	origin *origin
 	needs  []plan.Need
-	stalls []float64 // of the turns so far
-	nextS  float64   // when the next turn may begin
+	// stalls holds the seconds that each finished turn waited for slices.
+	stalls []float64
+	// nextS is when the chatter's next turn may begin.
+	nextS float64
 
-	// The open turn, if busy.
+	// These fields describe the turn in progress, if busy is set.
 	busy           bool
 	beganS, readyS float64
 	leftMbit       float64

@@ -12,8 +12,10 @@ import (
 type origin struct {
 	model  *scenario.Model
 	upMbit float64
-	freeS  float64           // when the queue will have drained
-	leftS  map[slice]float64 // when each slice wanted so far leaves
+	// freeS is when the seeds will have sent everything that is queued.
+	freeS float64
+	// leftS holds, for each slice that has been asked for so far, when it leaves the seed.
+	leftS map[slice]float64
 }
 
 type slice struct{ layer, index int }

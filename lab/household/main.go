@@ -15,9 +15,9 @@ import (
 
 func main() {
 	var (
-		script  = flag.String("act", "", "play one part of a trial (for its own use)")
+		script  = flag.String("act", "", "internal: run one process of a trial, as this JSON describes it")
 		program = flag.String("program", "", "the kestrel to run as each node, in place of a bare transport")
-		jobs    = flag.Int("jobs", 1, "trials at once; allow four cores for each")
+		jobs    = flag.Int("jobs", 1, "how many trials to run at once; allow four cores for each")
 		seconds = flag.Int("seconds", 20, "how long each trial is measured")
 		verbose = flag.Bool("v", false, "also print each trial second by second")
 	)

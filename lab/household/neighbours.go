@@ -17,7 +17,7 @@ const (
 	callPacketBytes = 1222
 )
 
-// playCall starts early, to learn the idle round trip.
+// playCall imitates a video call, and records its delays. It starts a second early, to learn the round trip of the idle link.
 func playCall(ctx context.Context, p part, r *recorder) error {
 	socket, err := net.DialUDP("udp", nil, net.UDPAddrFromAddrPort(p.Addr))
 	if err != nil {
@@ -30,7 +30,7 @@ func playCall(ctx context.Context, p part, r *recorder) error {
 		for ticks := time.Tick(callEvery); ctx.Err() == nil; <-ticks {
 			now := time.Now()
 			binary.BigEndian.PutUint64(packet, uint64(now.UnixNano()))
-			_, _ = socket.Write(packet) // or it is lost, and counted so
+			_, _ = socket.Write(packet) // A packet that cannot be sent counts as lost.
 			r.at(now, func(int) { r.Sent++ })
 		}
 	}()
@@ -46,7 +46,7 @@ func playCall(ctx context.Context, p part, r *recorder) error {
 	}
 }
 
-// playRival uploads as fast as TCP will go.
+// playRival runs the upload that competes with the node, as fast as TCP will go.
 func playRival(ctx context.Context, p part, _ *recorder) error {
 	time.Sleep(time.Until(p.Begin))
 	c, err := net.DialTCP("tcp", nil, net.TCPAddrFromAddrPort(p.Addr))

@@ -12,9 +12,11 @@ import (
 // An outcome is what a trial's parts saw, from the home's point of view.
 type outcome struct {
 	span, lag time.Duration
-	node      record // the home's
-	call      record
-	up, rival []int // bytes that arrived from the home, in each second
+	// node is what the home's own node recorded.
+	node record
+	call record
+	// up and rival hold the bytes that arrived in each second from the home's node, and from the competing TCP upload.
+	up, rival []int
 }
 
 func newOutcome(parts []part, records []record, span, lag time.Duration) *outcome {
@@ -42,7 +44,7 @@ func (o *outcome) downMbit() float64  { return meanMbit(o.node.Received) }
 func (o *outcome) rivalMbit() float64 { return meanMbit(o.rival) }
 func (o *outcome) cores() float64     { return o.node.CPUS / o.span.Seconds() }
 
-// sliceS includes the dial. If the slice did not all come, it is extrapolated.
+// sliceS returns the seconds that one slice took, including the dial. If only part of it came, the time is extrapolated.
 func (o *outcome) sliceS() float64 {
 	return o.node.LastS * max(1, sliceBytes/float64(sum(o.node.Received)))
 }

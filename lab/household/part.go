@@ -17,7 +17,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// The kinds of part.
+// These are the kinds of process that take part in a trial.
 const (
 	kindNode    = "node"
 	kindProgram = "program"
@@ -28,36 +28,45 @@ const (
 
 // A part is what one process of a trial does.
 type part struct {
-	Kind       string
-	Machine    int
-	Addr       netip.AddrPort // where it listens, or for a call or a rival, where the far end does
+	Kind    string
+	Machine int
+	// Addr is where the process listens. For a call or a competing upload, it is where the far end listens.
+	Addr       netip.AddrPort
 	Begin, End time.Time
 
-	// These are for a node.
+	// These fields are set if the process is a bare node.
 	Role    wire.Role
 	Tracker wire.Peer
 	Sources []wire.Peer
-	Bytes   int // to fetch; zero for no end
-	Bursty  bool
+	// Bytes is how much the node is to download. Zero means that it downloads until the trial ends.
+	Bytes  int
+	Bursty bool
 
-	// These are for the program.
+	// These fields are set if the process runs the real program.
 	Program, Invite, Data string
-	Pulls                 string // a model, or none
+	// Pulls names the model that the program downloads. It is empty if the program only uploads.
+	Pulls string
 }
 
 // A record is what a part saw between Begin and End.
 type record struct {
-	Received []int       // bytes, in each second
-	LastS    float64     // when the last of them came
-	CPUS     float64     // seconds of CPU
-	AddedMs  [][]float64 // of a call: each packet's round trip less the idle one, by second
-	Sent     int         // of a call: packets
+	// Received holds the bytes that arrived in each second.
+	Received []int
+	// LastS is when the last byte arrived, in seconds from the start.
+	LastS float64
+	// CPUS is how many seconds of CPU the process used.
+	CPUS float64
+	// AddedMs holds, for each second of a call, how much longer each packet's round trip took than on an idle link.
+	AddedMs [][]float64
+	// Sent is how many packets a call has sent.
+	Sent int
 }
 
 // A recorder fills a record. It is safe for concurrent use.
 type recorder struct {
 	begin time.Time
-	pid   atomic.Int64 // of the process whose CPU counts
+	// pid identifies the process whose CPU time is measured.
+	pid atomic.Int64
 
 	mu sync.Mutex
 	record

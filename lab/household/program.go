@@ -92,7 +92,7 @@ func stop(cmd *exec.Cmd) {
 	}
 }
 
-// recast gives the nodes' parts to the real program.
+// recast changes the parts so that the real program runs in place of each bare node.
 func (s *swarm) recast(parts []part) (recast []part, err error) {
 	for _, p := range parts {
 		if p.Kind == kindNode && p.Machine == tracker {

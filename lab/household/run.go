@@ -23,7 +23,8 @@ import (
 const (
 	home = iota
 	tracker
-	far // the other end of the call and of the rival's upload
+	// far is the other end of the video call and of the competing upload.
+	far
 	firstPeer
 )
 

@@ -11,18 +11,29 @@ import (
 type trial struct {
 	name       string
 	home, peer plan.Link
-	senders    int // peers that the home downloads from
-	receivers  int // peers that download from the home
+	// senders is how many peers the home downloads from.
+	senders int
+	// receivers is how many peers download from the home.
+	receivers int
 
-	oneSlice  bool    // the home fetches 20 MB, and not all that it can
-	punched   bool    // the home and its peers are behind cone NATs
-	relayed   bool    // they are behind symmetric ones
-	noUDP     bool    // the home's firewall drops UDP to and from the node
-	seed      bool    // the home's node is a seed
-	bursty    bool    // each chunk is asked of a peer drawn at random
-	call      bool    // somebody at home is on a video call
-	rival     bool    // somebody at home uploads over TCP
-	laterRate float64 // if set, the home's rates are multiplied by this a quarter of the way in
+	// oneSlice means that the home downloads one slice of 20 MB, and not as much as it can.
+	oneSlice bool
+	// punched means that the home and its peers are behind cone NATs, and connect by hole punching.
+	punched bool
+	// relayed means that the home and its peers are behind symmetric NATs, and connect through the tracker's relay.
+	relayed bool
+	// noUDP means that the home's firewall drops UDP packets that are sent to the node.
+	noUDP bool
+	// seed means that the home's node is a seed.
+	seed bool
+	// bursty means that each chunk is requested from a peer drawn at random.
+	bursty bool
+	// call means that somebody at home is on a video call.
+	call bool
+	// rival means that somebody at home runs a competing upload over TCP.
+	rival bool
+	// laterRate multiplies the rates of the home's link from a quarter of the way through the trial. Zero leaves them alone.
+	laterRate float64
 
 	bars []bar
 }

@@ -63,9 +63,11 @@ func (b *backbone) stop() {
 type carrier struct {
 	*backbone
 	served []*site
-	tuns   []unix.PollFd // of served
+	// tuns holds the tun device of each site in served, ready for poll.
+	tuns []unix.PollFd
 
-	slab     []byte // room for the frames to come
+	// slab is spare memory, into which the next frames are read.
+	slab     []byte
 	headers  []byte
 	arrivals []flight
 }
@@ -74,14 +76,14 @@ type carrier struct {
 // kernel: Go's timers and poller were tens of milliseconds late under load.
 func (c *carrier) run() {
 	runtime.LockOSThread()
-	_ = unix.Setpriority(unix.PRIO_PROCESS, unix.Gettid(), -20) // if not, the lag tells
+	_ = unix.Setpriority(unix.PRIO_PROCESS, unix.Gettid(), -20) // If this fails, the run's lag shows the effect.
 	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(tick/10), 0, 0, 0)
 	for lastPolled := c.now(); !c.stopped.Load(); {
 		for _, s := range c.served {
 			c.deliver(s)
 		}
 		polled := c.now()
-		_, _ = unix.Poll(c.tuns, 0) // if a signal cuts it short, the next tick will do
+		_, _ = unix.Poll(c.tuns, 0) // If a signal interrupts the poll, the next tick makes up for it.
 		for i, s := range c.served {
 			c.collect(s, c.tuns[i].Revents != 0, lastPolled)
 		}
@@ -143,7 +145,7 @@ func (c *carrier) deliver(s *site) {
 		c.lag.add(now - f.due)
 		count(f)
 		c.headers = f.appendHeaders(c.headers[:0])
-		_, _ = unix.Writev(s.tun, [][]byte{c.headers, f.payload}) // or it is lost, as a packet may be
+		_, _ = unix.Writev(s.tun, [][]byte{c.headers, f.payload}) // A packet that cannot be written is lost, as any packet may be.
 	}
 }
 

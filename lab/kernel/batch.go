@@ -22,11 +22,12 @@ const (
 // batch is some consecutive packets of one flow, which share their headers. All
 // but the last carry packetBytes of payload.
 type batch struct {
-	headers     []byte // as they were read
+	// headers holds the virtio, IP and transport headers as they were read from the tun device.
+	headers     []byte
 	payload     []byte
 	packetBytes int
 
-	// Where payload lies in all that was read with the headers.
+	// offset is where payload begins within the whole payload that was read with the headers, and wholeBytes is the size of that.
 	offset, wholeBytes int
 }
 

@@ -53,7 +53,7 @@ func Create(dir string, p *plan.Plan) (*Net, error) {
 	return n, nil
 }
 
-// check refuses what only the emulation can do.
+// check refuses a scenario that needs scaled weights or misbehaving nodes, which only emulated links support.
 func check(p *plan.Plan) error {
 	switch {
 	case p.Scenario.Scale != 1:
@@ -156,10 +156,10 @@ func (n *Net) Queues(id int) link.Queues {
 // DistinctSent returns nothing, since packets do not show what they carry.
 func (*Net) DistinctSent(int) map[manifest.Ref]int64 { return nil }
 
-// Assigned returns nothing, likewise.
+// Assigned returns nothing, since a tracker's orders cannot be read from encrypted packets.
 func (*Net) Assigned(int) map[manifest.Ref]bool { return nil }
 
-// Reported takes every copy on a disk as reported, for the same reason.
+// Reported takes every copy on a disk as reported, since a donor's reports cannot be read from encrypted packets.
 func (*Net) Reported(int) func(manifest.Ref) bool { return func(manifest.Ref) bool { return true } }
 
 // Lag returns the 99th percentile of how late the backbone passed packets on.

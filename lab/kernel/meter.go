@@ -59,7 +59,7 @@ func (l *lateness) reset() {
 	}
 }
 
-// p99 is rounded up to a millisecond.
+// p99 returns the 99th percentile of the packets' lateness, rounded up to a millisecond.
 func (l *lateness) p99() time.Duration {
 	var total, later int64
 	for ms := range l {

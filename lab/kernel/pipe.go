@@ -22,24 +22,31 @@ const (
 type flight struct {
 	batch
 	from, to *site
-	due      time.Duration // when it comes out of the pipe that it is in
+	// due is when the batch comes out of the pipe that it is in.
+	due time.Duration
 }
 
 // pipe is one direction of a link: random loss, then a drop-tail queue that is
 // served at the link's rate, then the delay. It has no clock, and works out each
 // packet's fate as it enters. Until it is shaped it passes everything at once.
 type pipe struct {
-	byteTime      float64 // in nanoseconds
+	// byteTime is how many nanoseconds the link takes to send one byte.
+	byteTime      float64
 	buffer, delay time.Duration
 	lossShare     float64
 	rng           *rand.Rand
 
-	free    time.Duration // when the queue will be empty
-	flights []flight      // in the order in which they fall due
-	head    int           // flights[:head] have come out
+	// free is when the pipe's queue will be empty.
+	free time.Duration
+	// flights holds the batches in the pipe, in the order in which they come out.
+	flights []flight
+	// head is the index of the first entry of flights that has yet to come out of the pipe.
+	head int
 
-	busy                time.Duration // spent on packets since the last probe
-	offered, overflowed int64         // packets that came to the queue, and that found it full
+	// busy is how long the link has spent sending packets since the last probe.
+	busy time.Duration
+	// offered and overflowed count the packets that came to the queue, and those that were dropped because it was full.
+	offered, overflowed int64
 }
 
 func (p *pipe) shape(l plan.Link, mbit float64) {

@@ -24,13 +24,16 @@ const (
 // site is one node's place on the network.
 type site struct {
 	*plan.Node
-	host        *netns.Host
-	public      netip.Addr
-	tun         int    // the descriptor of the device by which it meets the backbone
-	unpunchable []bool // by node: no punch between the two gets through
+	host   *netns.Host
+	public netip.Addr
+	// tun is the file descriptor of the tun device that joins the site to the backbone.
+	tun int
+	// unpunchable says, for each other node, whether hole punching between it and this site always fails.
+	unpunchable []bool
 
-	live  atomic.Bool
-	side  atomic.Uint64 // sites reach each other if theirs are equal
+	live atomic.Bool
+	// side says which side of the network partitions the site is on. Two sites reach each other only if their sides are equal.
+	side  atomic.Uint64
 	meter meter
 	inbox inbox
 

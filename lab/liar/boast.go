@@ -10,8 +10,9 @@ import (
 
 // boaster claims every slice, to trackers and peers, and has none when asked.
 type boaster struct {
-	models  func() []catalog.Model
-	tracked []manifest.ModelID // those that the tracker takes reports for
+	models func() []catalog.Model
+	// tracked lists the models for which the tracker accepts reports.
+	tracked []manifest.ModelID
 	claimed []manifest.ModelID
 }
 

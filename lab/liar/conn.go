@@ -26,12 +26,16 @@ type conn struct {
 	frames *wire.Reader
 	unread bytes.Buffer
 
-	mu       sync.Mutex
-	mute     bool   // the node has yet to send its greeting, which nothing may precede
-	backlog  []byte // frames, or the rest of one, that go before any other
-	flushing bool   // a goroutine is on its way to send the backlog
+	mu sync.Mutex
+	// mute means that the node has yet to send its greeting, before which nothing else may be sent.
+	mute bool
+	// backlog holds whole frames, or the rest of one, that must be sent before any other.
+	backlog []byte
+	// flushing means that a goroutine has been started to send the backlog.
+	flushing bool
 
-	writing sync.Mutex // held from taking bytes of the backlog until they are sent
+	// writing is held from when bytes are taken from the backlog until they have been sent.
+	writing sync.Mutex
 }
 
 func newConn(inner network.Conn, p network.Protocol) *conn {

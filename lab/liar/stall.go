@@ -8,7 +8,8 @@ import (
 
 const (
 	trickleEvery = time.Second
-	fillerBytes  = 60 // a minute's trickle
+	// fillerBytes is the size of a padding frame, which takes a minute to send at a byte a second.
+	fillerBytes = 60
 
 	// ownQuiet is how long after asking for chunks itself a staller holds its trickle.
 	ownQuiet = 5 * time.Second
@@ -23,7 +24,8 @@ const (
 type staller struct {
 	conn      *conn
 	trickling bool
-	asked     time.Time // when the node last sent a request of its own
+	// asked is when the node last sent a request of its own.
+	asked time.Time
 }
 
 func (s *staller) hear(m wire.Message) []wire.Message {
@@ -37,7 +39,7 @@ func (s *staller) say(m wire.Message) wire.Message {
 	switch m.(type) {
 	case *wire.Request:
 		s.asked = time.Now()
-	case *wire.Hashes, *wire.Chunks: // a proof
+	case *wire.Hashes, *wire.Chunks: // The node is answering an audit.
 		s.begin()
 		return nil
 	}

@@ -26,12 +26,15 @@ type arbiter struct {
 	spare  []*flow
 	sharer sharer
 	claims []claim
-	owners []*flow // of claims
-	woken  []int32 // nodes whose bells should ring
+	// owners holds the flow that made each entry of claims.
+	owners []*flow
+	// woken lists the nodes that have new notices, and must be woken.
+	woken []int32
 
 	governors governors
 
-	loads []load // by pipe
+	// loads holds the recent rate of each pipe, indexed by pipe.
+	loads []load
 	rng   *rand.Rand
 }
 
@@ -185,7 +188,7 @@ func (a *arbiter) deliver(f *flow) {
 	}
 	f.forget(n)
 	if back := a.flows[flowID{f.conn, f.route.to.id}]; news.kind == ended && back != nil {
-		back.drop() // nobody will read it
+		back.drop() // The other end has closed, so nobody would read these bytes.
 	}
 }
 

@@ -30,7 +30,7 @@ func createBell(dir string, id int) (fd int, err error) {
 	return fd, nil
 }
 
-// ringBell never blocks, and fails only for a bell that is full of rings already.
+// ringBell wakes a node by writing a byte to its named pipe. It never blocks, and fails only if the pipe is already full.
 func ringBell(fd int) { _, _ = unix.Write(fd, []byte{0}) }
 
 // listen calls rung at once, and after each ring of the bell until it is closed.
@@ -40,7 +40,7 @@ func listen(bell *os.File, rung func()) error {
 		return err
 	}
 	var rings [4 << 10]byte
-	heard := len(rings) // an earlier process may have left some
+	heard := len(rings) // An earlier process may have left bytes in the pipe.
 	return raw.Read(func(fd uintptr) (done bool) {
 		// Each ring wakes the poller whether or not the last was read, so the
 		// pipe is emptied only often enough that it never fills.

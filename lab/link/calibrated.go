@@ -15,7 +15,7 @@ type Kind uint8
 const (
 	// Emulated links share their rates evenly and at once, and lose nothing.
 	Emulated Kind = iota
-	// Calibrated links add what package calibration describes.
+	// Calibrated links add the overheads, queues and losses of real ones, as package calibration describes them.
 	Calibrated
 )
 
@@ -35,7 +35,7 @@ func (k Kind) usableShare() float64 {
 	return 1
 }
 
-// leastRoom is the share of a pipe that acknowledgements leave to other bytes, however many they are.
+// leastRoom is the smallest share of a pipe's rate that is left for data, however many acknowledgements it carries.
 const leastRoom = 0.1
 
 // load is the rate that a pipe has lately carried. It stays zero unless the links are calibrated.

@@ -20,33 +20,49 @@ const handshakeBytes = 2000
 
 // conn is a connection whose bytes arrive when the arbiter says so.
 type conn struct {
-	network.Conn // the real one
-	edge         *Edge
-	id           uint64
-	route        route
-	tap          tap           // set between a donor and a tracker
-	opens        time.Duration // nothing is sent before this
-	patience     time.Duration // how long the other end may be silent before the connection fails
+	// Conn is the real connection, which carries the bytes at once.
+	network.Conn
+	edge  *Edge
+	id    uint64
+	route route
+	// tap is the file to which reports and orders are copied. It is set only between a donor and a tracker.
+	tap tap
+	// opens is when the emulated handshake ends. Nothing is sent before then.
+	opens time.Duration
+	// patience is how long the other end may be silent before the connection fails.
+	patience time.Duration
 
-	writing sync.Mutex // held for the whole of a Write
+	// writing is held for the whole of a Write.
+	writing sync.Mutex
 
 	mu             sync.Mutex
 	reader, writer waiter
-	err            error         // why the connection is no use any more
-	closed         bool          // by this end
-	answered       time.Duration // when the other end was last known to be there
+	// err says why the connection can no longer be used. It is nil while it can.
+	err error
+	// closed means that this end has closed the connection.
+	closed bool
+	// answered is when the other end was last known to be reachable.
+	answered time.Duration
 
-	read, arrived int64      // bytes
-	ended         bool       // by the other end, after arrived bytes
-	lowWater      *lowWater  // set if bytes stay in the socket until they are due
-	ahead         *readAhead // set if they are read at once, and held here
-	socketErr     error      // what ended the real connection
+	// read and arrived count the bytes that Read has returned, and those that the emulated link has delivered.
+	read, arrived int64
+	// ended means that the other end has closed the connection, so nothing follows the bytes that have arrived.
+	ended bool
+	// lowWater is set if bytes that come early are left in the socket until they are due.
+	lowWater *lowWater
+	// ahead is set if bytes that come early are read from the socket at once, and holds them until they are due.
+	ahead *readAhead
+	// socketErr is the error that ended the real connection.
+	socketErr error
 
-	meter    meter
-	written  int64
-	warm     float64       // the cost of what was written since the connection was last cold
-	drained  time.Duration // when the queue is sure to be empty
-	admitted bool          // the arbiter has said that the blocked Write may return
+	meter   meter
+	written int64
+	// warm is the link capacity, in bytes, that the connection has used since it was last idle for long.
+	warm float64
+	// drained is a time by which the connection's send queue is sure to be empty.
+	drained time.Duration
+	// admitted means that the arbiter has allowed the blocked Write to return.
+	admitted bool
 }
 
 func newConn(e *Edge, socket network.Conn, info network.Info, r route) *conn {
@@ -175,7 +191,7 @@ func (c *conn) announce(p []byte) (blocked bool, err error) {
 			s.control += handshakeBytes
 		}
 		p = p[n:]
-		c.written = c.written + int64(n)
+		c.written += int64(n)
 		cost := e.cost(c.route, s)
 		if e.limited.Load() {
 			c.drained = max(c.drained, since) + transferTime(cost, min(e.leastShare(c.route), e.topBytesPerS(c.route, c.warm)))
@@ -215,7 +231,7 @@ func (c *conn) probe(now time.Duration) {
 	case c.edge.answers(c.route):
 		c.answered = now
 		if c.socketErr != nil && !c.ended && c.ahead.empty() {
-			c.fail(c.socketErr) // a cut hid it, or a relay hung up
+			c.fail(c.socketErr) // A partition hid the error until now, or a relay hung up.
 		}
 	case now-c.answered >= c.patience:
 		c.fail(fmt.Errorf("no answer for %v: %w", c.patience, syscall.ETIMEDOUT))

@@ -12,7 +12,8 @@ import (
 type waiter struct {
 	wake     chan struct{}
 	deadline time.Time
-	timer    *time.Timer // signals at the deadline
+	// timer wakes the blocked call at its deadline.
+	timer *time.Timer
 }
 
 func (w *waiter) signal() {
@@ -57,7 +58,7 @@ func (c *conn) SetReadDeadline(t time.Time) error {
 	defer c.mu.Unlock()
 	c.reader.setDeadline(t)
 	if c.ahead == nil {
-		_ = c.Conn.SetReadDeadline(t) // a broken socket must not show
+		_ = c.Conn.SetReadDeadline(t) // An error here would reveal a death that the emulation hides.
 	}
 	return nil
 }
@@ -67,6 +68,6 @@ func (c *conn) SetWriteDeadline(t time.Time) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.writer.setDeadline(t)
-	_ = c.Conn.SetWriteDeadline(t) // a broken socket must not show
+	_ = c.Conn.SetWriteDeadline(t) // An error here would reveal a death that the emulation hides.
 	return nil
 }

@@ -19,7 +19,8 @@ import (
 // A connection fails when its other end has not answered for as long as the real
 // transport would wait. The Edge looks every probeEvery.
 const (
-	tcpSilence  = time.Minute + 9*15*time.Second // idle, then nine keep-alives
+	// tcpSilence is how long TCP waits for a silent peer: a minute of idleness, and then nine keep-alives.
+	tcpSilence  = time.Minute + 9*15*time.Second
 	quicSilence = 30 * time.Second
 	probeEvery  = 10 * time.Second
 )
@@ -34,11 +35,13 @@ type Edge struct {
 	dir     string
 	closed  atomic.Bool
 
-	posting sync.Mutex // makes this process a single writer of parcels
+	// posting is held while a parcel is posted, because the ring of parcels allows only one writer.
+	posting sync.Mutex
 
 	mu    sync.Mutex
 	conns map[uint64]*conn
-	stray map[uint64]notice // the latest for each connection that is not yet, or no longer, in conns
+	// stray holds the latest notice for each connection that is not yet, or no longer, in conns.
+	stray map[uint64]notice
 }
 
 // Open connects this process to the links in dir, as node id with the key peer.
@@ -140,7 +143,7 @@ func (e *Edge) readNotices() {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	if !e.alive(e.self) {
-		return // the mailbox may be the next life's
+		return // The mailbox may already belong to the node's next process.
 	}
 	e.mailbox.rung.Store(false)
 	for {

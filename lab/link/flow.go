@@ -10,15 +10,23 @@ type flow struct {
 	route route
 
 	parcels []transit
-	sent    int     // parcels[:sent] have left, and are crossing the delay
-	queued  float64 // the cost of what has not
+	// sent is how many of the parcels have left the sender, and are in flight.
+	sent int
+	// queued is the link capacity, in bytes, that the unsent parcels will take.
+	queued float64
 
-	bytesPerS float64       // in the last step
-	warmBytes float64       // sent since the connection was last cold
-	blocked   bool          // the writer waits for room
-	waiting   bool          // it is counted among the waiting connections of the nodes on its route
-	closing   bool          // its last parcel is among parcels
-	free      time.Duration // nothing leaves before this
+	// bytesPerS is the rate at which the flow sent in the last step.
+	bytesPerS float64
+	// warmBytes is how many bytes the flow has sent since its connection was last idle for long.
+	warmBytes float64
+	// blocked means that a Write is waiting for room in the flow's queue.
+	blocked bool
+	// waiting means that the flow is counted in node.waiting, for each node on its route.
+	waiting bool
+	// closing means that the writer has closed the connection, so no more parcels will come.
+	closing bool
+	// free is the earliest time at which the flow can send its next byte.
+	free time.Duration
 }
 
 type flowID struct {
@@ -30,8 +38,10 @@ type flowID struct {
 type transit struct {
 	size size
 	end  int64
-	left float64       // of its cost
-	at   time.Duration // when it was written; once sent, when it arrives
+	// left is how many bytes of link capacity the parcel still needs before it has been sent.
+	left float64
+	// at is when the parcel was written or, once it has been sent, when it will arrive.
+	at time.Duration
 }
 
 func (f *flow) add(p parcel, cost float64) {
@@ -45,10 +55,10 @@ func (f *flow) add(p parcel, cost float64) {
 	f.closing = f.closing || p.last
 }
 
-// send moves so many bytes off the queue, at f.bytesPerS, by now at the latest.
+// send takes the given number of bytes off the queue. They leave at f.bytesPerS, and no later than now.
 // Each parcel that they complete arrives delay later.
 func (f *flow) send(bytes float64, now, delay time.Duration) {
-	const crumb = 1e-3 // of a byte, left by rounding
+	const crumb = 1e-3 // Rounding may leave this fraction of a byte unsent.
 	f.queued -= bytes
 	for ; f.sent < len(f.parcels); f.sent++ {
 		t := &f.parcels[f.sent]
@@ -64,7 +74,7 @@ func (f *flow) send(bytes float64, now, delay time.Duration) {
 	f.queued = 0
 }
 
-// hold keeps the flow still until now.
+// hold keeps the flow from sending or delivering anything before now.
 func (f *flow) hold(now time.Duration) {
 	f.bytesPerS = 0
 	f.free = max(f.free, now)
@@ -87,7 +97,7 @@ func (f *flow) forget(n int) {
 	f.sent -= n
 }
 
-// drop loses all that is under way.
+// drop discards everything that the flow has queued or in flight.
 func (f *flow) drop() {
 	f.parcels = f.parcels[:0]
 	f.sent = 0
@@ -96,7 +106,7 @@ func (f *flow) drop() {
 	f.closing = false
 }
 
-// transferTime returns how long so many bytes take, and at most an hour.
+// transferTime returns how long bytes take to send at bytesPerS, up to a limit of an hour.
 func transferTime(bytes, bytesPerS float64) time.Duration {
 	if bytes <= 0 {
 		return 0

@@ -13,8 +13,9 @@ import (
 // governors runs a model of each node's governor. The real one needs packets, which these links do not have.
 type governors struct {
 	*shared
-	pipes  []governedPipe
-	active []pipe // those that have carried something in this step
+	pipes []governedPipe
+	// active lists the pipes that have carried something in this step.
+	active []pipe
 }
 
 // governedPipe is the governor of one direction of a link, with what that has done in this step.

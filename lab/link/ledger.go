@@ -13,12 +13,17 @@ import (
 // Counts are the bytes that one node's link has delivered since the clock
 // started, over all its lives. Weights are counted at the run's scale.
 type Counts struct {
-	WeightsSent           int64 // as a source
-	WeightsSentToChatters int64 // the part of WeightsSent that chatters received
-	DistinctSent          int64 // for a seed, the part that no seed had sent before
-	WeightsReceived       int64
-	Relayed               int64 // weights that passed through its circuits
-	ControlSent           int64 // all that it sent or relayed but weights
+	// WeightsSent counts the weights that the node uploaded itself, and not those that it relayed.
+	WeightsSent int64
+	// WeightsSentToChatters is the part of WeightsSent that chatters received.
+	WeightsSentToChatters int64
+	// DistinctSent is the part of a seed's WeightsSent that no seed had sent before.
+	DistinctSent    int64
+	WeightsReceived int64
+	// Relayed counts the weights that the node relayed between two other nodes.
+	Relayed int64
+	// ControlSent counts all the bytes other than weights that the node sent or relayed.
+	ControlSent int64
 }
 
 // Queues says what the two queues of one node's link have done since the clock started.
@@ -27,17 +32,23 @@ type Queues struct {
 	// the time that a small packet would wait in both.
 	AddedDelays []time.Duration
 
-	Packets, Overflowed int64 // that came to a queue, and that found it full
+	// Packets and Overflowed count the packets that came to a queue, and those that were dropped because it was full.
+	Packets, Overflowed int64
 
-	UpBacklog, DownBacklog time.Duration // now
+	// UpBacklog and DownBacklog are how long a packet would wait in each queue now.
+	UpBacklog, DownBacklog time.Duration
 }
 
 // ledger counts what arrives.
 type ledger struct {
-	roles  []scenario.Role // by node
-	counts []Counts        // by node
-	sent   []tallies       // by node
-	seeded tallies         // of all seeds together
+	// roles holds each node's role, indexed by node.
+	roles []scenario.Role
+	// counts holds the bytes that each node's link has carried, indexed by node.
+	counts []Counts
+	// sent holds the distinct chunks that each node has sent, indexed by node.
+	sent []tallies
+	// seeded holds the distinct chunks that any seed has sent.
+	seeded tallies
 }
 
 // tallies holds the distinct chunks that were sent of each slice.

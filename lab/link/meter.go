@@ -9,24 +9,26 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// size says what some frames weigh.
+// size says how many bytes some frames have, and which chunks they carry.
 type size struct {
-	weights, control uint32 // bytes
+	// weights and control are how many of the frames' bytes are weights, and how many are anything else.
+	weights, control uint32
 
-	ref          manifest.Ref // which chunks the weights are
+	// ref names the slice that the weights belong to, and first and count say which of its chunks they are.
+	ref          manifest.Ref
 	first, count uint16
 }
 
 // cost returns the bytes of a link that the frames take up.
 func (s size) cost(scale float64) float64 { return float64(s.weights)*scale + float64(s.control) }
 
-// meter weighs frames. It keeps its readers, to allocate little for each.
+// meter splits the bytes of frames into weights and the rest. It reuses its readers, so that a frame costs few allocations.
 type meter struct {
 	source bytes.Reader
 	frames *wire.Reader
 }
 
-// weigh weighs the frames at the start of p, up to and including the first that
+// weigh measures the frames at the start of p, up to and including the first that
 // carries weights, and returns how many bytes they are. Whatever is not a whole
 // frame of a known kind counts as weights, so that nothing travels free.
 func (m *meter) weigh(p []byte) (s size, n int) {

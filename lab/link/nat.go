@@ -50,7 +50,7 @@ func (e *Edge) handshake(a network.Attempt) (r route, cost time.Duration, ok boo
 		ok = r.relayed()
 	case network.Punched:
 		ok = ok || (r.relayed() && self.cone && remote.cone && plan.PunchWorks(e.seed, int(r.from.id), int(r.to.id)))
-		cost = (punchRoundTrips - 1) * 2 * e.delay(r) // the introduction has paid for one
+		cost = (punchRoundTrips - 1) * 2 * e.delay(r) // One round trip was already spent on the introduction.
 		r.via = stop{}
 	}
 	return r, cost + time.Duration(a.RoundTrips)*2*e.delay(r), ok

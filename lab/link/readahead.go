@@ -31,7 +31,7 @@ func (r *readAhead) take(p []byte) (n int) {
 
 // readAhead empties the socket into c.ahead until it ends.
 func (c *conn) readAhead() {
-	const least, most = 1 << 10, 16 << 10 // a TLS record
+	const least, most = 1 << 10, 16 << 10 // The largest size is that of one TLS record.
 	buf := make([]byte, int(max(least, most/c.edge.scale)))
 	for {
 		n, err := c.Conn.Read(buf)

@@ -23,19 +23,21 @@ import (
 
 func reportsPath(dir string, id int) string { return filepath.Join(dir, "reports-"+strconv.Itoa(id)) }
 
-// reportReader is the runner's end.
+// reportReader reads, in the runner, the file to which a donor's reports to its trackers are copied.
 type reportReader struct {
 	path string
 
-	mu     sync.Mutex
-	offset int64                 // of the first frame that has not been applied
-	held   map[manifest.Ref]bool // replaced, never changed
+	mu sync.Mutex
+	// offset is where in the file the first report begins that has not been read yet.
+	offset int64
+	// held is the set of slices that the donor has reported. Callers share the map, so it is replaced and never changed.
+	held map[manifest.Ref]bool
 }
 
 func (r *reportReader) forget() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	_ = os.Remove(r.path) // there may be none
+	_ = os.Remove(r.path) // The file may not exist.
 	r.offset = 0
 	r.held = nil
 }

@@ -11,9 +11,12 @@ const ringSlots = 512
 // ring is a queue from one process to another. An item becomes visible by a
 // single store, so neither side can be caught half way.
 type ring[T any] struct {
-	head  atomic.Uint64 // items pushed
-	_     [56]byte      // the two sides write different cache lines
-	tail  atomic.Uint64 // items popped
+	// head is how many items have ever been pushed.
+	head atomic.Uint64
+	// This padding keeps head and tail in different cache lines, since different processes write them.
+	_ [56]byte
+	// tail is how many items have ever been popped.
+	tail  atomic.Uint64
 	_     [56]byte
 	slots [ringSlots]T
 }

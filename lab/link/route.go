@@ -17,7 +17,8 @@ type stop struct {
 // route is the way that one direction of a connection takes.
 type route struct {
 	from, to stop
-	via      stop // the relay; the zero stop if there is none
+	// via is the node that relays the connection. It is zero if the connection is direct.
+	via stop
 }
 
 func (r route) relayed() bool { return r.via != stop{} }

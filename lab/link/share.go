@@ -7,29 +7,40 @@ import "math"
 // claim is what one connection asks of the pipes along its route, for one step.
 type claim struct {
 	pipes [4]pipe
-	hops  int     // how many of pipes are used
-	want  float64 // bytes
+	// hops is how many entries of pipes are in use.
+	hops int
+	// want is how many bytes the connection would like to send in this step.
+	want float64
 
-	topBytesPerS float64 // the connection's own limit, which want has taken into account
+	// topBytesPerS is the connection's own limit on its rate. want already respects it.
+	topBytesPerS float64
 
-	got   float64 // the result
-	level float64 // at least this much was to be had, whether wanted or not
+	// got is how many bytes the connection has been granted in this step.
+	got float64
+	// level is how many bytes the connection was offered in this step, which may be more than it wanted.
+	level float64
 }
 
 // pipeState is one pipe's state while a step's bytes are shared out.
 type pipeState struct {
-	room      float64 // bytes that no settled claim has taken
-	claims    int32   // those not yet settled
-	level     float64 // room for each of them
-	underused bool    // one of them is held lower by something else
+	// room is how many of this step's bytes the pipe has yet to allocate to a connection.
+	room float64
+	// claims is how many connections still wait for their share of the pipe in this step.
+	claims int32
+	// level is an equal share of the pipe's unallocated bytes, for each connection that still waits for one.
+	level float64
+	// underused means that some connection cannot use its equal share of the pipe, because something else limits it.
+	underused bool
 }
 
 // sharer shares pipes max-min fairly: each pipe equally, with what one claim
 // cannot use going to the others. It keeps its memory from step to step.
 type sharer struct {
-	states  []pipeState // by pipe
-	open    []*claim
-	claimed []pipe // those that the open claims pass through
+	// states holds the state of each pipe, indexed by pipe.
+	states []pipeState
+	open   []*claim
+	// claimed lists the pipes that the unsettled claims pass through.
+	claimed []pipe
 }
 
 // share settles the claims, given how many bytes each pipe carries in this step.
@@ -61,7 +72,7 @@ func (s *sharer) share(claims []claim, capacity func(pipe) float64) {
 	}
 }
 
-// measure finds each pipe's level.
+// measure divides each pipe's remaining bytes equally among its unsettled claims.
 func (s *sharer) measure() {
 	claimed := s.claimed[:0]
 	for _, p := range s.claimed {

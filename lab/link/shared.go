@@ -21,16 +21,18 @@ const sharedFile = "links"
 // shared is the memory that all processes of a run map. It holds no pointers.
 type shared struct {
 	*settings
-	nodes     []node
-	mailboxes []mailbox // apart from nodes, so that a process touches only its own
+	nodes []node
+	// mailboxes has one entry for each node. They lie apart from nodes, so that a process touches only its own mailbox's pages.
+	mailboxes []mailbox
 	mapping   []byte
 }
 
-// settings hold for the whole run.
+// settings are the values in shared memory that apply to every node's link.
 type settings struct {
-	seed    int64
-	scale   float64
-	limited atomic.Bool // the clock has started
+	seed  int64
+	scale float64
+	// limited means that the run's clock has started, so the links' rates and delays are in force.
+	limited atomic.Bool
 	kind    Kind
 	_       [43]byte
 }
@@ -44,65 +46,82 @@ const (
 // node is what all may know of one node. Only the runner writes it, except for
 // peer, which the node fills in before it meets anyone.
 type node struct {
-	peer            atomic.Uint64 // see peerTag
-	delay           time.Duration // one way
-	buffer          time.Duration
-	loss            float64 // the share of packets, in each direction
+	// peer holds the start of the node's public key, as peerTag returns it.
+	peer atomic.Uint64
+	// delay is the one-way delay of the node's link.
+	delay  time.Duration
+	buffer time.Duration
+	// loss is the share of packets that the node's link loses, in each direction.
+	loss            float64
 	cone, symmetric bool
 	isDonor         bool
 	isSeed          bool
 
-	life      atomic.Uint32 // goes up at each start and each death: odd while it runs
-	paused    atomic.Bool
-	side      atomic.Uint64   // nodes reach each other if theirs are equal
-	bytesPerS [2]atomic.Int64 // up and down
-	waiting   [2]atomic.Int32 // connections with bytes to send, up and down
+	// life is raised each time that the node's process starts or ends, so it is odd while the process runs.
+	life   atomic.Uint32
+	paused atomic.Bool
+	// side says which side of the network partitions the node is on. Two nodes reach each other only if their sides are equal.
+	side atomic.Uint64
+	// bytesPerS holds the rates of the node's uplink and downlink.
+	bytesPerS [2]atomic.Int64
+	// waiting holds how many connections have bytes queued for the node's uplink, and for its downlink.
+	waiting [2]atomic.Int32
 
 	// These are the rates of the node's calibration.Governors, up and down.
 	allowedBytesPerS, capacityBytesPerS [2]atomic.Int64
 }
 
-// mailbox is the private line between a node and the arbiter.
+// mailbox holds the two queues by which one node and the arbiter talk.
 type mailbox struct {
 	parcels ring[parcel]
 	notices ring[notice]
-	rung    atomic.Bool // the node's bell has rung, and it has yet to look
-	lag     histogram
+	// rung means that the node has been woken, and has yet to read its notices.
+	rung atomic.Bool
+	lag  histogram
 }
 
 // parcel tells the arbiter of some frames that a node has written.
 type parcel struct {
-	conn    uint64
-	route   route
-	at      time.Duration // when they were written
-	end     int64         // the connection's bytes up to and including them
-	size    size
-	warm    float32 // the cost of what the connection had been given before, since it was last cold
-	blocked bool    // the writer waits for an admitted notice
-	last    bool    // the writer has closed the connection
+	conn  uint64
+	route route
+	// at is when the frames were written.
+	at time.Duration
+	// end is how many bytes have been written to the connection, up to and including these frames.
+	end  int64
+	size size
+	// warm is the link capacity, in bytes, that the connection had used before these frames since it was last idle for long.
+	warm float32
+	// blocked means that the Write is waiting for a notice of the kind admitted.
+	blocked bool
+	// last means that the writer has closed the connection.
+	last bool
 }
 
 // notice tells a node that something has happened on one of its connections.
 type notice struct {
-	conn  uint64
-	kind  noticeKind
-	due   time.Duration // when it happened
+	conn uint64
+	kind noticeKind
+	// due is when the event happened on the emulated link.
+	due   time.Duration
 	value int64
 }
 
 type noticeKind uint8
 
 const (
-	arrived  noticeKind = iota // value bytes in all may be read
-	ended                      // as arrived, and the other end has closed
-	admitted                   // Write may return: the queue would empty in value nanoseconds
+	// arrived means that the node may now have read as many bytes of the connection, in all, as the notice's value says.
+	arrived noticeKind = iota
+	// ended means that the last bytes have arrived, and the other end has closed. The notice's value is the total of bytes.
+	ended
+	// admitted means that a blocked Write may return. The notice's value is how many nanoseconds the queue will take to empty.
+	admitted
 )
 
 func sharedBytes(nodes int) int {
 	return int(unsafe.Sizeof(settings{})) + nodes*int(unsafe.Sizeof(node{})+unsafe.Sizeof(mailbox{}))
 }
 
-// createShared makes the memory for so many nodes, all zero.
+// createShared makes zeroed shared memory for the given number of nodes.
 func createShared(dir string, nodes int) (*shared, error) {
 	path := filepath.Join(dir, sharedFile)
 	if err := os.WriteFile(path, nil, 0o600); err != nil {

@@ -56,7 +56,7 @@ func (t tap) copy(frames []byte) {
 // Assigned returns the slices that any tracker has ever asked donor id to fetch.
 func (n *Net) Assigned(id int) map[manifest.Ref]bool {
 	assigned := map[manifest.Ref]bool{}
-	frames, _ := os.ReadFile(ordersPath(n.dir, id)) // there may have been none
+	frames, _ := os.ReadFile(ordersPath(n.dir, id)) // The file does not exist if no orders were sent.
 	for m := range messages(frames) {
 		orders, ok := m.(*wire.Orders)
 		if !ok {

@@ -27,13 +27,15 @@ const peersPerProcess = 2500
 // A crowd is the peers of one process. They share a copy of the model and of its manifest.
 type crowd struct {
 	options
-	model      *manifest.Manifest
-	metadata   *metadata.Store
-	origin     *store.Origin
-	trackerKey ed25519.PrivateKey // signs the vouchers of the donors that the swarm begins with
+	model    *manifest.Manifest
+	metadata *metadata.Store
+	origin   *store.Origin
+	// trackerKey signs the vouchers of the donors that the swarm begins with.
+	trackerKey ed25519.PrivateKey
 	scratch    string
 
-	members []atomic.Pointer[member] // nil until it has joined
+	// members holds the crowd's peers. An entry is nil until its peer has joined.
+	members []atomic.Pointer[member]
 	// lookupRate holds the bits of a float64: how many lookups each member makes in a second.
 	lookupRate atomic.Uint64
 	tally      tally
@@ -153,7 +155,7 @@ func (c *crowd) each(ctx context.Context, perS func() float64, do func(m *member
 	}
 }
 
-// figures returns those of the second that has just ended. They are dated when they are taken,
+// figures returns the crowd's figures for the second that has just ended. They are dated when they are taken,
 // since a crowd that is short of CPU may wake many seconds later than it meant to.
 func (c *crowd) figures() figures {
 	f := c.tally.take()

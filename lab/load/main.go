@@ -20,21 +20,23 @@ type options struct {
 	slices int
 
 	joinWithin time.Duration
-	busy       float64 // multiplies the rates of member.go
+	// busy multiplies the rates at which peers make queries and leave, which member.go defines.
+	busy float64
 
-	// For run.
-	program       string
-	self          string // this program, which is also the crowd
+	// These flags belong to the verb run.
+	program string
+	// self is the path of this program, which is started again for each crowd.
+	self          string
 	measure       time.Duration
 	pause, starve time.Duration
 	restarts      int
 	overload      bool
 
-	// For crowd.
+	// These flags belong to the verb crowd.
 	first, count int
 	ip           string
 
-	// For tracker.
+	// These flags belong to the verb tracker.
 	nth, crowding int
 }
 
@@ -61,16 +63,16 @@ func execute(ctx context.Context, args []string) error {
 	flags.Float64Var(&o.busy, "busy", 1, "multiplies the rates of queries and of churn")
 	flags.StringVar(&o.program, "program", "bin/kestrel", "run: the built `kestrel`")
 	flags.DurationVar(&o.measure, "for", 2*time.Minute, "run: how long to measure")
-	flags.DurationVar(&o.pause, "pause", 0, "run: then stop the tracker for so long")
-	flags.DurationVar(&o.starve, "starve", 0, "run: then let the tracker run for only a hundredth of the time, for so long")
-	flags.IntVar(&o.restarts, "restarts", 0, "run: then kill the tracker so many times, and start it with an empty disk")
+	flags.DurationVar(&o.pause, "pause", 0, "run: after measuring, pause the tracker's process for this long")
+	flags.DurationVar(&o.starve, "starve", 0, "run: after measuring, let the tracker run only 1% of the time, for this long")
+	flags.IntVar(&o.restarts, "restarts", 0, "run: after measuring, kill the tracker this many times, and restart it with an empty disk")
 	flags.BoolVar(&o.overload, "overload", false, "run: last of all, hold the tracker to one core and offer it ever more lookups")
 	flags.IntVar(&o.first, "first", 0, "crowd: the number of its first peer")
 	flags.IntVar(&o.count, "count", peersPerProcess, "crowd: how many peers it has")
-	flags.StringVar(&o.ip, "ip", "", "crowd: the address that they share (default: each has a network of its own on loopback)")
-	flags.IntVar(&o.nth, "nth", 0, "tracker: which one, counting from 0")
-	flags.IntVar(&o.crowding, "crowding", 1, "tracker: multiplies the limits on one network")
-	_ = flags.Parse(args[1:]) // it exits if they are wrong
+	flags.StringVar(&o.ip, "ip", "", "crowd: the IP address that its peers share (default: each has a network of its own on loopback)")
+	flags.IntVar(&o.nth, "nth", 0, "tracker: which of the swarm's trackers to run, counting from 0")
+	flags.IntVar(&o.crowding, "crowding", 1, "tracker: multiplies the limits on how many peers may share a subnet")
+	_ = flags.Parse(args[1:]) // Parse exits if the flags are wrong.
 
 	switch args[0] {
 	case "run":

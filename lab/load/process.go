@@ -66,9 +66,10 @@ func eachThread(pid int, change func(tid int) error) error {
 
 // usage is what a process has used so far.
 type usage struct {
-	at     time.Time
-	cpu    time.Duration
-	peakMB int64 // resident
+	at  time.Time
+	cpu time.Duration
+	// peakMB is the most resident memory that the process has had.
+	peakMB int64
 }
 
 func usageOf(pid int) (usage, error) {

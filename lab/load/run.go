@@ -23,11 +23,12 @@ import (
 
 const (
 	trackerCores = 4
-	crowdCores   = 2 // for each process
+	// crowdCores is how many cores each crowd's process may use.
+	crowdCores = 2
 
-	// catchUpLimit only ends a run that has gone wrong.
+	// catchUpLimit is how long to wait for a tracker to catch up. Only a run that has gone wrong reaches it.
 	catchUpLimit = 5 * time.Minute
-	// allShare of the peers count as all of them, since some are always being replaced.
+	// allShare is the share of the peers that counts as everyone, since a few are always being replaced.
 	allShare = 0.995
 	// settleTime lets the tracker get over the joining, and stragglerTime is how much longer a peer that it has turned away may wait.
 	settleTime    = 15 * time.Second
@@ -39,16 +40,20 @@ const (
 // A trial is one tracker and its crowds, on this machine.
 type trial struct {
 	options
-	out         io.Writer
-	invite      catalog.Invite
-	visitor     *network.Host // asks the tracker for its status
+	out    io.Writer
+	invite catalog.Invite
+	// visitor is the host from which the trial asks the tracker for its status.
+	visitor     *network.Host
 	fail        context.CancelCauseFunc
 	trackerPID  int
 	killTracker func()
-	lookupRates []io.Writer // one for each crowd
-	crowdPIDs   chan int    // has room for every crowd
-	timeline    *timeline
-	printed     int64 // the end of the last row of the timeline that has been printed
+	// lookupRates holds the standard input of each crowd, to which new rates of lookups are written.
+	lookupRates []io.Writer
+	// crowdPIDs receives the id of each crowd's process. It has room for them all.
+	crowdPIDs chan int
+	timeline  *timeline
+	// printed is when the last printed row of the timeline ends, in Unix seconds.
+	printed int64
 }
 
 // run prints its figures, and then returns an error if the tracker has got anything wrong. Being slow is no error.
@@ -179,10 +184,10 @@ func (t *trial) runCrowd(ctx context.Context, first int, lookupRates *os.File) e
 	// On a machine that is short of cores, the crowd must not take the tracker's. Its own delays still count in the waits.
 	lower(cmd.Process.Pid)
 	t.crowdPIDs <- cmd.Process.Pid
-	return errors.Join(errors.New("a crowd has stopped"), t.timeline.read(lines), cmd.Wait())
+	return errors.Join(errors.New("a process that runs simulated peers has stopped"), t.timeline.read(lines), cmd.Wait())
 }
 
-// wait prints the timeline meanwhile.
+// wait sleeps for d, and meanwhile prints each new row of the timeline.
 func (t *trial) wait(ctx context.Context, d time.Duration) error {
 	for end := time.Now().Add(d); time.Now().Before(end); {
 		select {
@@ -198,11 +203,13 @@ func (t *trial) wait(ctx context.Context, d time.Duration) error {
 	return nil
 }
 
-// A catchUp is how a tracker came to know the swarm.
+// A catchUp records how a newly started tracker rebuilt its index of the swarm.
 type catchUp struct {
-	everyone, ready time.Duration // until all the peers were in, and until it said that it had caught up
+	// everyone and ready are how long it took until all the peers had joined, and until the tracker said that it had caught up.
+	everyone, ready time.Duration
 	donorsAtReady   int
-	earlyOrders     int // the most that it had outstanding while it had yet to catch up
+	// earlyOrders is the most orders for copies that the tracker had outstanding before it had caught up.
+	earlyOrders int
 }
 
 func (t *trial) awaitCatchUp(ctx context.Context, extra time.Duration) (c catchUp, _ error) {

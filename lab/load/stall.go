@@ -17,7 +17,7 @@ const (
 
 	// goodP99Ms is the p99 of a tracker that has recovered.
 	goodP99Ms = 50
-	// recoveryLimit only ends a run that has gone wrong.
+	// recoveryLimit is how long to wait for lookups to succeed again. Only a run that has gone wrong reaches it.
 	recoveryLimit = time.Minute
 )
 

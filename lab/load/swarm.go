@@ -62,7 +62,7 @@ func readInvite(dir string) (catalog.Invite, error) {
 	return folder.Invite()
 }
 
-// beTracker is for a crowd that has few addresses, which the real program would turn away.
+// beTracker runs a tracker that lets many peers share an address, which the real program would refuse.
 // It starts with an empty disk every time.
 func beTracker(ctx context.Context, o options) error {
 	debug.SetGCPercent(tracker.GCPercent)

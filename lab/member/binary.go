@@ -97,7 +97,8 @@ type binary struct {
 	*Child
 	model, url string
 	started    Instant
-	waits      map[string]Wait // the program's totals after the last turn; nil before the first
+	// waits holds the program's total waits by cause, as of the end of the last turn. It is nil before the first turn.
+	waits map[string]Wait
 }
 
 // Join waits until the program says that it is healthy.

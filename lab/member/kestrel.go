@@ -83,9 +83,10 @@ type kestrel struct {
 	log  *slog.Logger
 
 	closeEdge func() error
-	rates     func() network.Rates // nil on kernel links, where the real governor runs
+	// rates returns the rates of the modelled governor. It is nil on kernel links, where the real governor runs.
+	rates func() network.Rates
 
-	// A chatter's model, from its first turn on.
+	// pager, stopwatch and engine run a chatter's model. They are nil until its first turn.
 	pager     *pager.Pager
 	stopwatch *Stopwatch
 	engine    *synth.Engine
@@ -152,7 +153,7 @@ func (k *kestrel) openEdge(models func() []catalog.Model) (network.Edge, error) 
 	return liar.Wrap(edge, k.spec.Vice, models), nil
 }
 
-// Join waits for a tracker, and its verdict on how the node can be reached.
+// Join waits until the node has a tracker, and has learnt from it whether it can be dialled.
 // Nothing waits for a chatter to join.
 func (k *kestrel) Join(ctx context.Context) error {
 	if k.spec.Role == scenario.Tracker || k.spec.Role == scenario.Chatter {

@@ -52,7 +52,7 @@ type Peer interface {
 func Main(logs io.Writer, pick func(Spec) (System, error)) error {
 	syscall.CloseOnExec(lineFD)
 	if err := syscall.SetNonblock(lineFD, true); err != nil {
-		return fmt.Errorf("a node can be started only by a run: %w", err)
+		return fmt.Errorf("this command is internal; only `kestrel-lab run` can start a node: %w", err)
 	}
 	line := os.NewFile(lineFD, "line to the runner")
 	defer line.Close()

@@ -7,12 +7,16 @@ import "time"
 // Kind is what a Note tells.
 type Kind string
 
-// The kinds of Note.
+// These are the kinds of Note that a node sends the runner.
 const (
-	Ready  Kind = "ready"  // the node has joined the swarm
-	Began  Kind = "began"  // a turn has begun; not sent for the process's first
-	Ended  Kind = "ended"  // a turn has ended, with an Outcome or an Error
-	Errand Kind = "errand" // a donor has fetched so many more Bytes for others
+	// Ready says that the node has joined the swarm.
+	Ready Kind = "ready"
+	// Began says that a turn has begun. It is not sent for the first turn, which begins with the process.
+	Began Kind = "began"
+	// Ended says that a turn has ended. The note has an Outcome or an Error.
+	Ended Kind = "ended"
+	// Errand says that a donor has fetched more weights on behalf of other peers. The note's Bytes says how many.
+	Errand Kind = "errand"
 )
 
 // Note is one line of a node's output.
@@ -29,7 +33,8 @@ type Note struct {
 type Outcome struct {
 	ReplySHA256 string
 	Misses      []Miss
-	Waits       map[string]Wait // by cause, as the node itself sees it
+	// Waits splits the turn's waiting by cause, as the node itself sees it.
+	Waits map[string]Wait
 }
 
 // addWait records what the turn added to a node's total for one cause.
@@ -50,5 +55,6 @@ type Wait struct {
 type Miss struct {
 	Slice int
 	WaitS float32
-	Lone  bool // nothing else in the ask was missing
+	// Lone means that this was the only missing slice among those that the engine asked for together.
+	Lone bool
 }

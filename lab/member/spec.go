@@ -11,48 +11,60 @@ import (
 
 // Spec is all that a node's process is told.
 type Spec struct {
-	// The product's settings.
-	Role        scenario.Role
-	DataDir     string
-	DiskBytes   int64 // 0: no cap
-	Listen      string
-	Invite      string
-	OperatorDir string // for a seed
-	NewSwarm    bool   // for a tracker: no other has run before it
+	// These fields are the product's own settings.
+	Role    scenario.Role
+	DataDir string
+	// DiskBytes is the most that the node may store. Zero means no limit.
+	DiskBytes int64
+	Listen    string
+	Invite    string
+	// OperatorDir is the operator's folder, from which a seed serves. Other roles have none.
+	OperatorDir string
+	// NewSwarm tells a tracker that no other tracker has run in this swarm before it.
+	NewSwarm bool
 
-	// For the lab's wrappers, and never for the product.
+	// These fields are read by the lab's wrappers, and never by the product.
 	ID            int
 	System, Links string
 	LinksDir      string
 	Vice          scenario.Vice
-	WebDir        string // for a seed that plays a web server: where the models' files are
-	Started       Instant
-	Debug         bool
-	ProfilePrefix string // if set, where CPU and heap profiles go
+	// WebDir is the folder of the models' files, if the node is a seed that plays a web server.
+	WebDir  string
+	Started Instant
+	Debug   bool
+	// ProfilePrefix begins the paths of the CPU and heap profiles to write. If it is empty, none are written.
+	ProfilePrefix string
 
-	Models []Model // for a system that has no catalogue of its own
+	// Models lists the scenario's models, for a system under test that has no catalogue of its own.
+	Models []Model
 
-	// For a chatter's engine.
+	// These fields configure a chatter's engine.
 	Model     string
 	TokenTime time.Duration
-	FirstTurn int // the number of Turns[0], which a restart makes more than 0
+	// FirstTurn is the number of the first entry of Turns. It is more than 0 after a restart in mid-chat.
+	FirstTurn int
 	Turns     []workload.Turn
 }
 
 // Model is one of the scenario's models.
 type Model struct {
-	Name   string
-	Bytes  int64
-	Before bool   // it is published before the clock starts
-	File   string // its GGUF file; only a seed is told
+	Name  string
+	Bytes int64
+	// Before means that the model is published before the run's clock starts.
+	Before bool
+	// File is the path of the model's GGUF file. It is empty unless the node is a seed.
+	File string
 }
 
 // Order is what the runner may tell a node after its Spec.
 type Order string
 
-// The orders.
+// These are the orders that the runner can give a node.
 const (
-	Hurry Order = "hurry" // a tracker may make copies as fast as it can
-	Pace  Order = "pace"  // a tracker goes back to its usual pace
-	Leave Order = "leave" // do as the product does on SIGTERM
+	// Hurry tells a tracker to have copies made as fast as it can.
+	Hurry Order = "hurry"
+	// Pace tells a tracker to go back to making copies at its usual pace.
+	Pace Order = "pace"
+	// Leave tells a node to shut down, as the product does on SIGTERM.
+	Leave Order = "leave"
 )

@@ -25,18 +25,21 @@ type Internet struct {
 type Host struct {
 	*Namespace
 	Addr netip.Addr
-	Plug string // the device at the other end of its cable, on the Internet or its Router
+	// Plug names the network device at the other end of the host's cable, which is on the Internet or on its Router.
+	Plug string
 }
 
 // A Router joins a home, on its bridge lan, to the Internet, on its device eth0.
 // Every home is 192.168.1.0/24.
 type Router struct {
 	*Namespace
-	Addr netip.Addr // on the Internet
+	// Addr is the router's public address.
+	Addr netip.Addr
 	Plug string
 
 	internet *Internet
-	hosts    int // guarded by the Internet's lock
+	// hosts is how many hosts the home has. The Internet's lock guards it.
+	hosts int
 }
 
 // NAT is how a Router chooses the outer port of a flow.
@@ -44,8 +47,10 @@ type NAT string
 
 // The kinds of NAT, as nftables spells them.
 const (
-	Cone      NAT = "masquerade"              // keeps the inner port if it can
-	Symmetric NAT = "masquerade fully-random" // draws a new port for each destination
+	// Cone is a NAT that keeps a packet's source port if it can.
+	Cone NAT = "masquerade"
+	// Symmetric is a NAT that draws a new source port for each destination.
+	Symmetric NAT = "masquerade fully-random"
 )
 
 // routerRules let nothing in that was not asked for. The input chain matters: without

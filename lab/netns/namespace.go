@@ -35,7 +35,7 @@ func newNamespace() (*Namespace, error) {
 	return ns, nil
 }
 
-// inhabit never unlocks its thread, so that the thread ends when it does.
+// inhabit runs the thread that lives in the namespace. It never unlocks the thread, so the thread ends when inhabit returns.
 func (ns *Namespace) inhabit(made chan<- error) {
 	runtime.LockOSThread()
 	ns.thread = syscall.Gettid()

@@ -11,9 +11,12 @@ const DenseLayer = -1
 
 // Miss is one ask of a chatter's engine, without the slices that it has asked for before.
 type Miss struct {
-	Pass   int   // 0 for the prompt, then one a reply token
-	Layer  int   // or DenseLayer
-	Slices []int // experts of the layer, or pieces of the dense weights
+	// Pass is 0 for the pass over the prompt, and n for the pass of the reply's n'th token.
+	Pass int
+	// Layer is the layer whose experts are missing, or DenseLayer if the dense weights are.
+	Layer int
+	// Slices lists the missing experts of the layer, or the missing pieces of the dense weights.
+	Slices []int
 }
 
 // Need is what one turn is the first of its chatter's turns to ask for, in order.

@@ -40,15 +40,22 @@ type Node struct {
 	Vice  scenario.Vice
 	// Exaggerates says that it lies about its waits and its link. It may have a Vice as well.
 	Exaggerates bool
-	DiskBytes   int64 // the cap on weights, at the run's scale; 0 if there is none
+	// DiskBytes is the most weights that the node may store, at the run's scale. Zero means no limit.
+	DiskBytes int64
 
-	Early       bool    // it runs before the clock starts
-	StartS      float64 // when it arrives; 0 if Early
-	ChurnS      float64 // when churn takes it, or Never
-	Replacement bool    // it joins only when churn takes another node
-	Successor   int     // the ID of the node that replaces this one, or -1
+	// Early means that the node is already running when the clock starts.
+	Early bool
+	// StartS is when the node joins the swarm. It is 0 for an Early node.
+	StartS float64
+	// ChurnS is when churn removes the node from the swarm, or Never.
+	ChurnS float64
+	// Replacement means that the node joins only when churn removes another.
+	Replacement bool
+	// Successor is the ID of the node that replaces this one after churn, or -1 if none does.
+	Successor int
 
-	Chat *Chat // nil unless it is a chatter
+	// Chat is what the node asks the model for. It is nil unless the node is a chatter.
+	Chat *Chat
 }
 
 // Name identifies the node to a reader, as in "donors-17", and can name a file.
@@ -57,9 +64,12 @@ func (n *Node) Name() string { return fmt.Sprintf("%s-%d", url.PathEscape(n.Grou
 // Link is a node's access link, at real size.
 type Link struct {
 	DownMbit, UpMbit float64
-	DelayMs          float64 // one way
-	LossPercent      float64 // of packets, at random, in each direction
-	BufferMs         float64 // the depth of the drop-tail queue in each direction
+	// DelayMs is the link's one-way delay.
+	DelayMs float64
+	// LossPercent is the percentage of packets that the link loses at random, in each direction.
+	LossPercent float64
+	// BufferMs is the depth of the drop-tail queue in each direction.
+	BufferMs float64
 }
 
 // String names the link's class, as in "300/25".
@@ -68,16 +78,20 @@ func (l Link) String() string { return fmt.Sprintf("%g/%g", l.DownMbit, l.UpMbit
 // Chat is all that one chatter asks for.
 type Chat struct {
 	Model string
-	Topic int // or, for a model with traces, the conversation that it replays
+	// Topic selects the experts that the chat favours. For a model with recorded traces, it is the conversation to replay.
+	Topic int
 	Turns []Turn
-	StayS float64 // after its last turn, or Never
+	// StayS is how long the chatter stays in the swarm after its last turn. Never means that it stays to the end.
+	StayS float64
 }
 
 // Turn is one prompt and its reply.
 type Turn struct {
 	PromptTokens, ReplyTokens int
-	PromptSeed                uint64  // fixes the prompt's words
-	ThinkS                    float64 // from its end to the next turn
+	// PromptSeed is the random seed from which the prompt's words are drawn.
+	PromptSeed uint64
+	// ThinkS is the pause between the end of this turn and the start of the next.
+	ThinkS float64
 }
 
 // Punchable reports whether a punch between the nodes a and b would succeed.

@@ -183,7 +183,7 @@ func (d *drawing) legend(all []Series) float64 {
 		length := dot + letterWidth*float64(len(s.Name))
 		if x > left && x+length > right {
 			x = left
-			y = y + legendLine
+			y += legendLine
 		}
 		fmt.Fprintf(d, `<circle cx="%.1f" cy="%.1f" r="4" fill="%s"/>`, x, y-4, colour(i))
 		d.text(x+dot, y, "start", s.Name)

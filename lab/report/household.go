@@ -7,11 +7,12 @@ import (
 	"github.com/kestrel-commons/kestrel/lab/scenario"
 )
 
-// Household is what the swarm does to the others who use a volunteer's link.
+// Household holds the delay and loss that the swarm causes for other users of a volunteer's link.
 type Household struct {
 	AddedDelayMs       Delays            `json:"added_delay_ms"`
 	AddedDelayMsByLink map[string]Delays `json:"added_delay_ms_by_link"`
-	OverflowShare      float64           `json:"overflow_share"` // of packets, those that met a full queue
+	// OverflowShare is the share of packets that were dropped because a queue was full.
+	OverflowShare float64 `json:"overflow_share"`
 }
 
 // Delays sums up a sample of delays, in milliseconds.

@@ -27,14 +27,17 @@ type Report struct {
 	// Profile says that some model was published with a usage profile. The headline figure is that of a run without one.
 	Profile bool `json:"profile"`
 
-	Nodes   int      `json:"nodes"` // the scenario's own, without churn's replacements
-	Wrong   int      `json:"wrong"`
-	Failed  int      `json:"failed"`
-	LeftOut int      `json:"left_out"` // turns whose chatter a fault hit
+	// Nodes is how many nodes the scenario has, not counting those that replace others after churn.
+	Nodes  int `json:"nodes"`
+	Wrong  int `json:"wrong"`
+	Failed int `json:"failed"`
+	// LeftOut is how many turns are left out of the figures because a fault hit their own chatter.
+	LeftOut int      `json:"left_out"`
 	Crashes []string `json:"crashes"`
-	OverCap int      `json:"over_cap"` // nodes that ended with more on disk than they may hold
-	Void    bool     `json:"void"`
-	LagMs   float64  `json:"lag_ms"`
+	// OverCap is how many nodes ended with more on disk than their limit allows.
+	OverCap int     `json:"over_cap"`
+	Void    bool    `json:"void"`
+	LagMs   float64 `json:"lag_ms"`
 
 	Times
 	MarginS    Seconds          `json:"margin_s"`
@@ -61,7 +64,8 @@ type Report struct {
 	Host Host `json:"host"`
 
 	record *Record
-	turns  []Turn // those that count
+	// turns lists the turns that count in the figures.
+	turns []Turn
 }
 
 // Times sums up a set of turns.

@@ -11,9 +11,10 @@ const unexplained = "unexplained"
 
 // Slowest splits the excess of the slowest 1% of the turns that finished.
 type Slowest struct {
-	Turns       int                `json:"turns"`
-	MeanExcessS Seconds            `json:"mean_excess_seconds"`
-	ByCause     map[string]Seconds `json:"seconds_by_cause"` // adds up to the mean
+	Turns       int     `json:"turns"`
+	MeanExcessS Seconds `json:"mean_excess_seconds"`
+	// ByCause splits MeanExcessS by cause.
+	ByCause map[string]Seconds `json:"seconds_by_cause"`
 }
 
 // slowestOf takes the excess from the lab's own clocks, and only its split from

@@ -26,7 +26,7 @@ func (s Seconds) MarshalJSON() ([]byte, error) {
 // UnmarshalJSON reads what MarshalJSON wrote.
 func (s *Seconds) UnmarshalJSON(text []byte) error {
 	*s = Forever()
-	return json.Unmarshal(text, (*float64)(s)) // null leaves it as it is
+	return json.Unmarshal(text, (*float64)(s)) // JSON's null leaves the time infinite.
 }
 
 func (s Seconds) String() string {
@@ -57,7 +57,7 @@ func mean(sample []Seconds) Seconds {
 	return Seconds(ratio(sum, float64(len(sample))))
 }
 
-// percentile is by nearest rank, in integers so that no rounding moves the rank.
+// percentile returns the p'th percentile by nearest rank. It works in integers, so that no rounding moves the rank.
 func percentile[T any](sorted []T, p int) (value T) {
 	if len(sorted) > 0 {
 		value = sorted[(len(sorted)*p+99)/100-1]
@@ -79,7 +79,7 @@ func where[T any](rows []T, keep func(T) bool) []T {
 	return slices.DeleteFunc(slices.Clone(rows), func(row T) bool { return !keep(row) })
 }
 
-// ratio is zero where there is nothing to divide by.
+// ratio returns part divided by whole, or zero if whole is zero.
 func ratio[T int64 | float64](part, whole T) float64 {
 	if whole == 0 {
 		return 0

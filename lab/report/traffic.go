@@ -31,8 +31,8 @@ func trafficOf(rec *Record) Traffic {
 		sum.SentToChatters += n.SentToChatters
 		sum.Received += n.Received
 		by[n.Role] = sum
-		relayed = relayed + n.Relayed
-		control = control + n.Control
+		relayed += n.Relayed
+		control += n.Control
 		if n.Role == scenario.Donor || n.Role == scenario.Chatter {
 			uploads = append(uploads, int64(float64(n.Sent)*scale)+n.Control)
 		}

@@ -24,7 +24,7 @@ func excessChart(sets []Set) plot.Chart {
 	return c
 }
 
-// swarmsChart has a dot for each run whose figures count.
+// swarmsChart plots each valid run as a dot: its p99 excess against that of its ideal swarm.
 func swarmsChart(sets []Set) plot.Chart {
 	c := plot.Chart{Title: "p99 excess against the ideal", XLabel: "the better ideal's p99 excess, s", YLabel: "p99 excess, s", Dots: true}
 	for _, s := range sets {

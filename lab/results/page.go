@@ -38,7 +38,7 @@ func UpdatePage(path, runsDir string) error {
 		order := parts[2]
 		closing := parts[3]
 		content, blockErr := generate(order, filepath.Dir(path), runsDir)
-		if strings.Count(old, "\n<!-- lab ") > 0 { // or the text between the two would be lost
+		if strings.Count(old, "\n<!-- lab ") > 0 { // An unclosed block would swallow the text up to the next one.
 			blockErr = errors.New("it has no <!-- end -->")
 		}
 		if blockErr != nil {
@@ -52,7 +52,7 @@ func UpdatePage(path, runsDir string) error {
 	return os.WriteFile(path, []byte(updated), 0o644)
 }
 
-// generate carries out one order, and returns its Markdown.
+// generate returns the Markdown that one "lab" comment of a page asks for.
 func generate(order, pageDir, runsDir string) (string, error) {
 	what, list, _ := strings.Cut(order, ":")
 	sets, err := loadSets(list, runsDir)

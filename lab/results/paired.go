@@ -24,7 +24,7 @@ type pair struct{ old, new Set }
 func (p pair) swarm() Run  { return p.old.Runs[0] }
 func (p pair) ample() bool { return p.swarm().YardstickS() < ampleYardstickS }
 
-// trial names all that two runs must share to be compared.
+// trial returns a key made of everything that two runs must have in common to be compared.
 func (r Run) trial() string { return r.swarm() + r.conditions() }
 
 // family names the swarms that are summed together: one scenario's seeds, or all that were drawn alike.
@@ -78,7 +78,7 @@ func (p *Pairing) soundRuns(s Set, trial string) Set {
 	return sound
 }
 
-// Swarms has a row for each pair.
+// Swarms returns a table that compares the two versions, with a row for each swarm.
 func (p Pairing) Swarms() Table {
 	t := Table{append([]string{"swarm", "perfect p99"}, pairedHeadings()...)}
 	for _, runs := range p.pairs {

@@ -44,7 +44,7 @@ func decimal[T ~float64](places int, v T) string {
 	return fmt.Sprintf("%.*f", places, float64(v))
 }
 
-// flagged adds to a figure why it does not count, if there is a reason.
+// flagged appends to a figure the reason why it is invalid, if there is one.
 func flagged(figure, flaw string) string {
 	if flaw == "" {
 		return figure
@@ -59,7 +59,7 @@ func (s Set) flaw() string {
 	return fmt.Sprintf("%d of %d runs flawed", s.Flawed(), len(s.Runs))
 }
 
-// Runs has a row for each run: its excess beside the ideals', in seconds.
+// Runs returns a table with a row for each run, which sets its excess beside that of the ideal swarms, in seconds.
 func Runs(sets []Set) Table {
 	t := Table{{"run", "turns", "p50 excess", "p99 excess", "ideal p99", "best p99", "margin", "mean excess", "ideal mean"}}
 	for _, s := range sets {
@@ -78,7 +78,7 @@ func Runs(sets []Set) Table {
 	return t
 }
 
-// Ratios has a row for each set.
+// Ratios returns a table of the p99 ratio and the mean ratio, with a row for each set.
 func Ratios(sets []Set) Table {
 	t := Table{{"", "runs", "p99 ratio", "mean ratio"}}
 	for _, s := range sets {
@@ -163,7 +163,7 @@ func Figures(sets []Set) Table {
 			for _, r := range s.Runs {
 				least = min(least, f.of(r))
 				most = max(most, f.of(r))
-				sum = sum + f.of(r)
+				sum += f.of(r)
 			}
 			cell := decimal(f.places, sum/float64(len(s.Runs)))
 			if from, to := decimal(f.places, least), decimal(f.places, most); from != to {

@@ -66,7 +66,7 @@ func held(hosts ...*host) (map[manifest.Slice]bool, error) {
 	return held, nil
 }
 
-// bytesBeyond weighs the slices of a set that another lacks.
+// bytesBeyond returns the total size of the slices that are in set and not in other.
 func bytesBeyond(set, other map[manifest.Slice]bool) (bytes int64) {
 	for slice := range set {
 		if !other[slice] {

@@ -15,23 +15,31 @@ import (
 // host is the machine of one planned node, through all the lives of its process.
 type host struct {
 	*plan.Node
-	dir     string
-	process *process // nil while it is down
+	dir string
+	// process is the host's running process, or nil while the host is down.
+	process *process
 
 	arrived bool
-	gone    bool // it will never run again
+	// gone means that the host will never run again.
+	gone    bool
 	crashed bool
-	holds   int            // how many faults keep it from restarting
-	chores  []func() error // work on its disk, to be done once it is down
-	working bool           // a chore is in progress
-	cuts    int            // how many cuts it is a victim of
-	rate    float64        // of its link, relative to the plan's
+	// holds is how many faults now keep the host from restarting.
+	holds int
+	// chores lists the changes to the host's disk, such as a wipe, that are to be made once its process has ended.
+	chores []func() error
+	// working means that one of the chores is in progress on the host's disk.
+	working bool
+	// cuts is how many network partitions now cut the host off.
+	cuts int
+	// rate is the speed of the host's link as a multiple of the planned speed.
+	rate float64
 
 	turns   []turn
 	outages []outage
 	cost    report.Cost
 
-	errandBytes int64 // fetched for others, by its own count; only on opaque links
+	// errandBytes is how much the node says that it has fetched on behalf of other peers. It is counted only on kernel links.
+	errandBytes int64
 }
 
 // turn is what is known of one of a chatter's turns.

@@ -44,7 +44,7 @@ func (s *swarm) start(h *host) error {
 	first := h.nextTurn()
 	p := &process{cmd: s.fabric.Command(h.ID, s.NodeCommand), idle: first == len(h.turns)}
 	s.fabric.Start(h.ID)
-	s.fabric.SetPaused(h.ID, false) // it may have died paused
+	s.fabric.SetPaused(h.ID, false) // The previous process may have died while it was paused.
 	spec.Started = member.Now()
 	err := p.spawn(spec, s.logPath(h),
 		func(n member.Note) { s.post(func() { s.noted(h, n) }) },

@@ -27,19 +27,24 @@ import (
 // operator does what the person who runs a swarm would: it holds the models'
 // files and the signing key, and publishes.
 type operator struct {
-	invite    catalog.Invite
-	manifests []*manifest.Manifest // by the scenario's models
-	profiles  []popularity.Profile // likewise; zero for a model that has none
-	urls      []string             // likewise, if they are on a web server
-	shared    *site
-	own       map[int]*site // for each seed whose files may rot
+	invite catalog.Invite
+	// manifests holds the manifest of each of the scenario's models.
+	manifests []*manifest.Manifest
+	// profiles holds the usage profile of each of the scenario's models. An entry is zero if its model has none.
+	profiles []popularity.Profile
+	// urls holds the URL of each of the scenario's models. It is nil unless they are on a web server.
+	urls   []string
+	shared *site
+	// own holds a separate copy of the operator's files for each seed whose files an event may corrupt, by node ID.
+	own map[int]*site
 }
 
 // site is an operator's folder, with the files that its seeds serve from.
 type site struct {
 	dir    string
 	folder *publish.Folder
-	files  []string // by the scenario's models
+	// files holds the path of the GGUF file of each of the scenario's models.
+	files []string
 }
 
 func (s *site) folderDir() string { return filepath.Join(s.dir, "operator") }

@@ -23,14 +23,19 @@ import (
 
 // process is one life of a node.
 type process struct {
-	cmd  *exec.Cmd
-	line *os.File      // the socket that package member describes
-	told chan struct{} // closed when the last thing told has been sent
+	cmd *exec.Cmd
+	// line is the socket on which the runner and the process exchange JSON, as package member describes.
+	line *os.File
+	// told is closed when the latest message to the process has been sent.
+	told chan struct{}
 
-	ready    bool
-	idle     bool // it has no turn left
-	pauses   int  // how many events hold it stopped
-	stopping bool // the lab has told it to go
+	ready bool
+	// idle means that the process has no turn left to play.
+	idle bool
+	// pauses is how many events now keep the process stopped.
+	pauses int
+	// stopping means that the lab has killed the process or told it to leave.
+	stopping bool
 }
 
 // spawn starts the process, with its log appended to logPath, and tells it its
@@ -61,7 +66,7 @@ func (p *process) spawn(spec member.Spec, logPath string, note func(member.Note)
 		return errors.Join(err, p.line.Close())
 	}
 	if coresOf(spec.Role) > 1 {
-		_ = unix.Setpriority(unix.PRIO_PGRP, p.cmd.Process.Pid, serverNice) // it takes privilege, and matters only on a full machine
+		_ = unix.Setpriority(unix.PRIO_PGRP, p.cmd.Process.Pid, serverNice) // This fails without root, and matters only on a busy machine.
 	}
 	p.tell(spec)
 	go func() {
@@ -90,7 +95,7 @@ func (p *process) tell(message any) {
 		if before != nil {
 			<-before
 		}
-		_ = json.NewEncoder(p.line).Encode(message) // if it has gone, the loop will hear of that
+		_ = json.NewEncoder(p.line).Encode(message) // If the process has exited, the run's loop learns of that anyway.
 	}()
 }
 
@@ -115,7 +120,7 @@ const timerSlack = time.Millisecond
 // nodes, until release is called. They inherit its timer slack, and die with it.
 func becomeParent() (release func()) {
 	runtime.LockOSThread()
-	setSlack := func(d time.Duration) { _ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(d), 0, 0, 0) } // it only saves CPU
+	setSlack := func(d time.Duration) { _ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(d), 0, 0, 0) } // A failure only costs some CPU.
 	setSlack(timerSlack)
 	return func() {
 		setSlack(0) // the default
@@ -147,7 +152,7 @@ func (p *process) cpuSoFar() time.Duration {
 	return time.Duration(t.Nano())
 }
 
-// cpu is known once the process has exited.
+// cpu returns the CPU time that the process used. It may be called only after the process has exited.
 func (p *process) cpu() time.Duration {
 	return p.cmd.ProcessState.UserTime() + p.cmd.ProcessState.SystemTime()
 }

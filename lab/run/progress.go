@@ -27,8 +27,8 @@ func (s *swarm) showProgress() {
 			all++
 			switch {
 			case t.end != nil && t.end.Error != "":
-				ended = ended + 1
-				failed = failed + 1
+				ended++
+				failed++
 			case t.end != nil:
 				ended++
 			case i == h.nextTurn()-1 && h.chatting():

@@ -35,7 +35,8 @@ const (
 
 // Options say how to run a plan.
 type Options struct {
-	Out string // the folder for logs, and for the nodes' disks while they run
+	// Out is the folder for the logs, and for the nodes' disks while they run.
+	Out string
 	// SecondDisk, if set, is a folder on another disk, which holds every other node's.
 	SecondDisk string
 
@@ -48,11 +49,16 @@ type Options struct {
 	// UsageProfile has the operator hold the product's sample chats, and publish each model with their profile.
 	UsageProfile bool
 
-	ChunkKiB int       // at real size
-	Keep     bool      // leave the nodes' disks behind
-	Debug    bool      // have the nodes log in detail
-	Profile  int       // how many nodes of each group write profiles
-	Progress io.Writer // is told how the run is going
+	// ChunkKiB is the size of a chunk, before any scaling down.
+	ChunkKiB int
+	// Keep leaves the nodes' disks in place after the run.
+	Keep bool
+	// Debug makes the nodes log in detail.
+	Debug bool
+	// Profile is how many nodes of each group write CPU and heap profiles.
+	Profile int
+	// Progress receives lines that say how the run is going.
+	Progress io.Writer
 }
 
 // Run plays the plan, and returns what was observed. No process outlives it.

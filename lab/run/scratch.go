@@ -15,7 +15,7 @@ const scratchPattern = "kestrel-lab.*"
 // that is killed cannot remove its own, so this removes any that nobody holds.
 func newScratch() (*os.File, error) {
 	parent := "/dev/shm"
-	if free, err := freeBytes(parent); err != nil || free < 1<<30 { // a container's is often tiny
+	if free, err := freeBytes(parent); err != nil || free < 1<<30 { // In a container, /dev/shm is often tiny.
 		parent = os.TempDir()
 	}
 	old, _ := filepath.Glob(filepath.Join(parent, scratchPattern))
@@ -25,7 +25,7 @@ func newScratch() (*os.File, error) {
 			continue
 		}
 		if held, err := lockDir(dir); err == nil {
-			_ = os.RemoveAll(dir) // at worst it stays
+			_ = os.RemoveAll(dir) // If this fails, a later run tries again.
 			held.Close()
 		}
 	}

@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// enoughCopies of each slice end the start phase.
+	// The start phase ends once every slice has enoughCopies.
 	enoughCopies = 12
 
 	// Placement is at rest once no copy has been made for quietS. While some
@@ -95,7 +95,7 @@ func (s *swarm) atRest() func() bool {
 			if !m.Published.Timed && donors {
 				fewest, mean := s.census.Copies(i)
 				least = min(least, fewest)
-				made = made + mean
+				made += mean
 			}
 		}
 		if made > most {

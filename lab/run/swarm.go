@@ -27,18 +27,24 @@ type swarm struct {
 	census   *census.Census
 	linksDir string
 	clock    clock
-	zeroTime time.Time // when the clock started; zero during the start phase
+	// zeroTime is when the run's clock started. It is zero during the start phase.
+	zeroTime time.Time
 	nodes    []*host
 
-	agenda  []task // by time
-	inbox   chan func()
-	over    chan struct{} // closed once no process is left
-	pending int           // events, undoings and disk work still to come
-	err     error         // the first failure of the lab itself
+	// agenda holds the scheduled tasks, the earliest first.
+	agenda []task
+	inbox  chan func()
+	// over is closed once no node's process is left.
+	over chan struct{}
+	// pending is how many events, ends of faults and jobs on disks must still happen before the run may end.
+	pending int
+	// err is the first failure of the lab itself, as opposed to one of the system under test.
+	err error
 
-	record      report.Record
-	losses      []loss
-	heldAtStart map[manifest.Slice]bool // only on opaque links
+	record report.Record
+	losses []loss
+	// heldAtStart is the set of slices that any volunteer had when the clock started. It is set only on kernel links.
+	heldAtStart map[manifest.Slice]bool
 }
 
 type task struct {

@@ -20,9 +20,10 @@ type Scenario struct {
 	// Web says that the one seed is a web server.
 	Web bool `yaml:"-" json:",omitzero"`
 
-	Name   string  `yaml:"name"`
-	Seed   int64   `yaml:"seed"`
-	Scale  float64 `yaml:"scale"` // weights are this many times smaller than real ones
+	Name string `yaml:"name"`
+	Seed int64  `yaml:"seed"`
+	// Scale is how many times smaller the run's weights are than the real ones.
+	Scale  float64 `yaml:"scale"`
 	LimitS float64 `yaml:"limit_s"`
 	Models []Model `yaml:"models"`
 	Groups []Group `yaml:"groups"`
@@ -31,9 +32,10 @@ type Scenario struct {
 
 // Model is a synthetic mixture-of-experts model.
 type Model struct {
-	Name      string    `yaml:"name"`
-	Layers    int       `yaml:"layers"`
-	Experts   int       `yaml:"experts"` // in each layer
+	Name   string `yaml:"name"`
+	Layers int    `yaml:"layers"`
+	// Experts is how many experts each layer has.
+	Experts   int       `yaml:"experts"`
 	TopK      int       `yaml:"top_k"`
 	SliceMB   float64   `yaml:"slice_mb"`
 	DenseMB   float64   `yaml:"dense_mb"`
@@ -60,16 +62,19 @@ type Routing struct {
 
 // Group is a number of nodes drawn from the same distributions.
 type Group struct {
-	Name      string    `yaml:"name"`
-	Role      Role      `yaml:"role"`
-	Count     int       `yaml:"count"`
-	DiskGB    *Range    `yaml:"disk_gb"` // nil: no cap
-	Links     []Link    `yaml:"links"`
-	NAT       NATShares `yaml:"nat"`
-	Churn     *Churn    `yaml:"churn"`
-	Arrive    *Arrive   `yaml:"arrive"` // nil: there before the clock starts
-	Chat      *Chat     `yaml:"chat"`
-	StayS     *float64  `yaml:"stay_s"` // nil: to the end
+	Name  string `yaml:"name"`
+	Role  Role   `yaml:"role"`
+	Count int    `yaml:"count"`
+	// DiskGB is the most that each node may store. Nil means no limit.
+	DiskGB *Range    `yaml:"disk_gb"`
+	Links  []Link    `yaml:"links"`
+	NAT    NATShares `yaml:"nat"`
+	Churn  *Churn    `yaml:"churn"`
+	// Arrive says when the nodes join. Nil means that they are running before the clock starts.
+	Arrive *Arrive `yaml:"arrive"`
+	Chat   *Chat   `yaml:"chat"`
+	// StayS is how long a chatter stays after its last turn. Nil means that it stays to the end of the run.
+	StayS     *float64  `yaml:"stay_s"`
 	Misbehave Misbehave `yaml:"misbehave"`
 	// Exaggerate is the share that lies about its waits and its link, to be served sooner.
 	Exaggerate float64 `yaml:"exaggerate"`
@@ -77,14 +82,19 @@ type Group struct {
 
 // Link is a class of access link.
 type Link struct {
-	Share    *float64 `yaml:"share"` // a lone link needs none
+	// Share is the part of the group that has this class of link. It may be left out if there is only one class.
+	Share    *float64 `yaml:"share"`
 	DownMbit float64  `yaml:"down"`
 	UpMbit   float64  `yaml:"up"`
-	DelayMs  float64  `yaml:"delay_ms"` // one way
+	// DelayMs is the link's one-way delay.
+	DelayMs float64 `yaml:"delay_ms"`
 
-	// Only kernel and calibrated links can lose packets, or have a buffer.
-	LossPercent *float64 `yaml:"loss_percent"` // in each direction; nil: none
-	BufferMs    *float64 `yaml:"buffer_ms"`    // nil: DefaultBufferMs
+	// LossPercent is the percentage of packets lost in each direction, or nil for none. Only kernel and calibrated links lose
+	// packets.
+	LossPercent *float64 `yaml:"loss_percent"`
+	// BufferMs is the depth of the queue in each direction, or nil for DefaultBufferMs. Only kernel and calibrated links have
+	// queues.
+	BufferMs *float64 `yaml:"buffer_ms"`
 }
 
 // DefaultBufferMs is the depth of a link's queue in each direction, unless it says otherwise.
@@ -98,9 +108,10 @@ type NATShares struct {
 
 // Churn takes a share of a group each hour, as a Poisson process.
 type Churn struct {
-	PerHour  float64 `yaml:"per_hour"`
-	How      Action  `yaml:"how"` // Kill or Leave
-	Replaced bool    `yaml:"replaced"`
+	PerHour float64 `yaml:"per_hour"`
+	// How is the way in which churn ends a node, and must be Kill or Leave.
+	How      Action `yaml:"how"`
+	Replaced bool   `yaml:"replaced"`
 }
 
 // Arrive spreads a group's starts over time.
@@ -129,13 +140,14 @@ type Misbehave struct {
 
 // Event is a fault that hits Count nodes, or a Share, of the group Who.
 type Event struct {
-	AtS    float64  `yaml:"at_s"`
-	Do     Action   `yaml:"do"`
-	Who    string   `yaml:"who"`
-	Count  *int     `yaml:"count"`
-	Share  *float64 `yaml:"share"`
-	Pick   Pick     `yaml:"pick"`
-	ForS   *float64 `yaml:"for_s"` // nil: the effect lasts
+	AtS   float64  `yaml:"at_s"`
+	Do    Action   `yaml:"do"`
+	Who   string   `yaml:"who"`
+	Count *int     `yaml:"count"`
+	Share *float64 `yaml:"share"`
+	Pick  Pick     `yaml:"pick"`
+	// ForS is how long the fault lasts. Nil means that it is never undone.
+	ForS   *float64 `yaml:"for_s"`
 	Factor *float64 `yaml:"factor"`
 }
 

@@ -76,7 +76,7 @@ func readTrace(path string) (shape traceShape, conversations []Conversation, err
 		conversations[i] = append(conversations[i], token.Route)
 	}
 	if len(conversations) == 0 {
-		return shape, nil, errors.New("no tokens")
+		return shape, nil, errors.New("the trace has no tokens after its first line")
 	}
 	return shape, conversations, nil
 }

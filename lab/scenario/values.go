@@ -45,8 +45,10 @@ func (r *Range) UnmarshalYAML(n *yaml.Node) error {
 // Published says when a model appears. The zero value is "before": the model
 // is spread over the donors before the clock starts.
 type Published struct {
-	Timed bool    // at AtS the seed alone holds it
-	AtS   float64 // zero unless Timed
+	// Timed means that the model is published during the run, at AtS, when only the seed has it.
+	Timed bool
+	// AtS is when the model is published. It is zero unless Timed is set.
+	AtS float64
 }
 
 // UnmarshalYAML implements yaml.Unmarshaler.

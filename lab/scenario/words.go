@@ -3,7 +3,7 @@ package scenario
 // Role is what a node is for.
 type Role string
 
-// The roles.
+// These are the roles that a scenario can give a group.
 const (
 	Seed    Role = "seed"
 	Tracker Role = "tracker"
@@ -16,55 +16,74 @@ const (
 // NAT is what stands between a node and those who would dial it.
 type NAT string
 
-// The kinds of NAT.
+// These are the kinds of NAT that a node can be behind.
 const (
-	Open      NAT = "open"      // none: the node can be dialled
-	Cone      NAT = "cone"      // can usually be punched, by another cone
-	Symmetric NAT = "symmetric" // has no direct path to another NATed node
+	// Open means that there is no NAT, so anybody can dial the node.
+	Open NAT = "open"
+	// Cone is a NAT through which hole punching from another cone NAT usually works.
+	Cone NAT = "cone"
+	// Symmetric is a NAT that allows no direct path to another node behind NAT.
+	Symmetric NAT = "symmetric"
 )
 
 // Vice is a way to misbehave.
 type Vice string
 
-// The vices.
+// These are the ways in which a scenario can make nodes misbehave.
 const (
-	Honest  Vice = "honest"
-	Corrupt Vice = "corrupt" // one wrong byte in a tenth of the chunks sent
-	Boast   Vice = "boast"   // reports every slice, and holds none
-	Stall   Vice = "stall"   // accepts requests and trickles a byte a second
-	Leech   Vice = "leech"   // never uploads
+	Honest Vice = "honest"
+	// Corrupt makes a node put one wrong byte in a tenth of the chunks that it sends.
+	Corrupt Vice = "corrupt"
+	// Boast makes a node claim to have every slice, and deliver none.
+	Boast Vice = "boast"
+	// Stall makes a node accept requests, and then send only a byte a second.
+	Stall Vice = "stall"
+	// Leech makes a node download and never upload.
+	Leech Vice = "leech"
 )
 
 // Shape is how arrivals are spread over their window.
 type Shape string
 
-// The shapes.
+// These are the ways in which arrivals can be spread over time.
 const (
-	Even   Shape = "even"    // uniformly at random
-	Front  Shape = "front"   // the rate falls in a straight line to zero
-	AtOnce Shape = "at-once" // all at the window's start
+	// Even spreads the arrivals uniformly at random.
+	Even Shape = "even"
+	// Front makes the rate of arrivals fall in a straight line to zero.
+	Front Shape = "front"
+	// AtOnce puts all the arrivals at the start of the window.
+	AtOnce Shape = "at-once"
 )
 
 // Action is what an event, or churn, does to its victims.
 type Action string
 
-// The actions.
+// These are the faults that an event can apply.
 const (
-	Kill   Action = "kill"   // SIGKILL; connections go silent
-	Leave  Action = "leave"  // shut down as on SIGTERM, and Kill 10 s later
-	Wipe   Action = "wipe"   // Kill, and erase all but key and settings
-	Rewind Action = "rewind" // Kill, and put the disk back as it first was
-	Pause  Action = "pause"  // SIGSTOP
-	Cut    Action = "cut"    // the victims reach only each other
-	Slow   Action = "slow"   // link rates times the factor
-	Rot    Action = "rot"    // flip a byte in a share of the stored slices
+	// Kill ends a node with SIGKILL. Its connections go silent, without a reset.
+	Kill Action = "kill"
+	// Leave shuts a node down as SIGTERM does, and kills it if it still runs 10 s later.
+	Leave Action = "leave"
+	// Wipe kills a node, and erases all its data but its key and settings.
+	Wipe Action = "wipe"
+	// Rewind kills a node, and puts its disk back as it was at the start.
+	Rewind Action = "rewind"
+	// Pause stops a node with SIGSTOP.
+	Pause Action = "pause"
+	// Cut partitions the network, so that the victims reach only each other.
+	Cut Action = "cut"
+	// Slow multiplies the rates of a node's link by the event's factor.
+	Slow Action = "slow"
+	// Rot flips one byte in a share of a node's stored slices.
+	Rot Action = "rot"
 )
 
 // Pick is how an event chooses its victims. The empty Pick is Random.
 type Pick string
 
-// The picks.
+// These are the ways in which an event can choose its victims.
 const (
-	Random  Pick = "random"
-	Busiest Pick = "busiest" // those that have sent most weight bytes
+	Random Pick = "random"
+	// Busiest picks the nodes that have sent the most bytes of weights.
+	Busiest Pick = "busiest"
 )

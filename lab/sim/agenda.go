@@ -27,7 +27,8 @@ type event struct {
 type agenda struct {
 	now   time.Duration
 	wheel [wheelTicks][]event
-	due   []event // scratch space of advance
+	// due is scratch space, in which advance holds the events of the current tick.
+	due []event
 }
 
 // at adds an event at the tick nearest to t, and no sooner than the next one.

@@ -7,10 +7,10 @@ import (
 	"github.com/kestrel-commons/kestrel/lab/calibration"
 )
 
-// leastRoom is the share of a port that acknowledgements leave to other bytes, however many they are.
+// leastRoom is the smallest share of a port's rate that is left for data, however many acknowledgements it carries.
 const leastRoom = 0.1
 
-// calibrated adds to the links what package calibration describes.
+// calibrated adds the overheads, queues and losses of real links, as package calibration describes them.
 type calibrated struct {
 	rng   *rand.Rand
 	hosts []*host
@@ -19,7 +19,8 @@ type calibrated struct {
 // load is the rate that a port has lately carried.
 type load struct {
 	bytesPerS float64
-	seenBytes float64 // of the port's usedBytes
+	// seenBytes is what the port's usedBytes was when the rate was last measured.
+	seenBytes float64
 }
 
 // update sets each port's rate and queue from the traffic so far. It is called at every step.

@@ -10,9 +10,10 @@ import (
 )
 
 const (
-	// joinTrips to a tracker pass before a new chatter has the manifest.
+	// joinTrips is how many round trips to a tracker it takes a new chatter to get the manifest.
 	joinTrips = 5
-	// The swarm's counts are read this often while they change, as in package pager.
+	// A chatter reads the swarm's counts of slice use every quickPoll while they change, and otherwise backs off to slowPoll, as
+	// in package pager.
 	quickPoll = 500 * time.Millisecond
 	slowPoll  = 8 * time.Second
 )
@@ -20,14 +21,19 @@ const (
 // chat stands in for an engine and its pager.
 type chat struct {
 	model *model
-	turn  *Turn // nil between turns
+	// turn is the turn in progress, or nil between turns.
+	turn *Turn
 
-	misses  plan.Need // still to come in this turn
-	layers  int       // computed in this turn, over all passes
-	asked   []manifest.Ref
-	waiting *fetch  // the latest
-	poller  *poller // nil unless it is prefetching
-	filler  *filler
+	// misses lists the engine's requests for new slices that are still to come in this turn.
+	misses plan.Need
+	// layers is how many layers the engine has computed in this turn, over all passes.
+	layers int
+	asked  []manifest.Ref
+	// waiting is the engine's latest fetch, which may have ended.
+	waiting *fetch
+	// poller keeps the list of slices to prefetch current. It is nil unless the chatter is prefetching.
+	poller *poller
+	filler *filler
 }
 
 // poller keeps the list of likely slices current.

@@ -9,17 +9,18 @@ import (
 	"github.com/kestrel-commons/kestrel/lab/scenario"
 )
 
-// These are as in packages network and exchange.
+// These time limits copy those of the real packages network and exchange.
 const (
-	dialTimeout  = 4 * time.Second
-	crossingTime = 3 * time.Second // two peers' dials of each other this close together are one meeting
+	dialTimeout = 4 * time.Second
+	// crossingTime is how close together two peers' dials of each other must be to count as a simultaneous open.
+	crossingTime = 3 * time.Second
 	circuitLife  = 2 * time.Minute
 )
 
 // opening is the first payload of a connection between peers.
 type opening struct{}
 
-// reaches reports whether a dial has any hope without a relay.
+// reaches reports whether the two nodes' NATs might allow a direct connection.
 func (n *node) reaches(p wire.Peer) bool {
 	return n.self.Reach.Meets(p.Reach) && (p.Reach != wire.ReachCone || !n.unpunchable[p.ID])
 }
@@ -89,7 +90,7 @@ func (n *node) broker(peer *process) *host {
 	return nil
 }
 
-// join offers the scheduler a new connection. Of two to one peer, both ends keep the same.
+// join offers the scheduler a new connection. If there are two to the same peer, both ends keep the same one.
 func (n *node) join(s *socket) {
 	id := s.far.owner.self.ID
 	if old := n.peers[id]; old != nil {
@@ -121,7 +122,7 @@ func (n *node) hangUp(id wire.PeerID) {
 	delete(n.peers, id)
 }
 
-// carry makes a connection a circuit through this tracker.
+// carry routes a connection through this tracker's relay, until circuitLife has passed.
 func (h *host) carry(s *socket) {
 	for _, end := range []*socket{s, s.far} {
 		end.relay = h

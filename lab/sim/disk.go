@@ -9,25 +9,29 @@ import (
 	"github.com/kestrel-commons/kestrel/lab/scenario"
 )
 
-// disk is a store without bytes.
+// disk simulates a node's store. It records which slices are held, but not their bytes.
 type disk struct {
-	files     [][]file // by model and slice
+	// files holds the state of every slice, indexed by model and then by slice.
+	files     [][]file
 	capBytes  int64
 	usedBytes int64
-	oldest    []manifest.Ref // whole slices, in the order gained
+	// oldest lists the complete slices on the disk, the oldest first.
+	oldest []manifest.Ref
 }
 
 // file is one slice on a disk.
 type file struct {
 	whole  bool
 	rotten bool
-	part   *part // while it is unfinished
+	// part holds the chunks received so far. It is nil unless the slice is partly downloaded.
+	part *part
 }
 
 // part is an unfinished slice.
 type part struct {
-	chunks        manifest.ChunkSet
-	reservedBytes int64 // the room of the whole slice; none once it is abandoned, as it then makes way for others
+	chunks manifest.ChunkSet
+	// reservedBytes is the disk space set aside for the whole slice. It becomes zero when the download is abandoned.
+	reservedBytes int64
 }
 
 func newDisk(h *host) *disk {
@@ -85,7 +89,7 @@ func (d *disk) reopen() {
 	}
 }
 
-// finish makes a slice whole that has been begun.
+// finish marks as complete a slice for which begin has reserved room.
 func (d *disk) finish(ref manifest.Ref) {
 	*d.file(ref) = file{whole: true}
 	d.oldest = append(d.oldest, ref)

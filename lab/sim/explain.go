@@ -7,11 +7,11 @@ import (
 	"github.com/kestrel-commons/kestrel/lab/scenario"
 )
 
-// The explanation looks at the swarm from outside, and so holds for any scheduler.
+// The explainer, which finds why chats waited, looks at the swarm from outside. It therefore works with any scheduler.
 
 const (
 	lookPeriod = 100 * time.Millisecond
-	// busyShare of an uplink in use, over about busySpan, makes it busy.
+	// An uplink counts as busy if at least busyShare of it has been in use over about the last busySpan.
 	busyShare = 0.85
 	busySpan  = 500 * time.Millisecond
 )
@@ -20,18 +20,29 @@ const (
 // that the engine is waiting for, and the first cause that fits any of them counts.
 type Cause int
 
-// The causes.
+// These are the reasons for which a waiting chatter's downlink may be idle.
 const (
-	Joining     Cause = iota // it has yet to ask for anything
-	OnlySeed                 // no honest volunteer has the slice whole
-	Unreachable              // only volunteers that it cannot reach have
-	Unconnected              // it has no connection to any that have
-	HoldersBusy              // the uplinks of all holders within reach are busy
-	WrongPeers               // those that it is connected to are, but another is not
-	Tail                     // a holder that it is connected to is not, and the slice is the last awaited
-	Unasked                  // the same, with more slices awaited
-	Surplus                  // its downlink carried bytes beyond its floor; negative if prefetching hid some of that
-	Causes                   // the number of causes
+	// Joining means that the chatter has not yet asked for any slice.
+	Joining Cause = iota
+	// OnlySeed means that no honest volunteer has a complete copy of the slice.
+	OnlySeed
+	// Unreachable means that the chatter cannot reach any of the volunteers that have the slice.
+	Unreachable
+	// Unconnected means that the chatter could reach a holder of the slice, but is connected to none.
+	Unconnected
+	// HoldersBusy means that every holder that the chatter can reach has a busy uplink.
+	HoldersBusy
+	// WrongPeers means that the holders that the chatter is connected to are busy, while another that it could reach is idle.
+	WrongPeers
+	// Tail means that a connected holder is idle, and that the slice is the only one that the engine still waits for.
+	Tail
+	// Unasked means that a connected holder is idle, although the engine still waits for several slices.
+	Unasked
+	// Surplus is the time that the downlink spent on bytes that the turn did not need. It is negative if prefetching saved more
+	// than that.
+	Surplus
+	// Causes is the number of causes.
+	Causes
 )
 
 func (c Cause) String() string {
@@ -48,16 +59,19 @@ func (u *Use) add(p *port, usedBytes float64) {
 
 // Sample is one second of a run. Uplinks count while they are honest and online.
 type Sample struct {
-	Waiting                      float64 // chats, on average
-	SeedUp                       Use
-	DonorsUp, ChattersUp         Use
-	DialableUp                   Use // of volunteers
-	WaitingDown                  Use // of the chatters that are waiting
+	// Waiting is the average number of chats that were waiting for slices during the second.
+	Waiting              float64
+	SeedUp               Use
+	DonorsUp, ChattersUp Use
+	// DialableUp is the use of the uplinks of those volunteers that are not behind NAT.
+	DialableUp Use
+	// WaitingDown is the use of the downlinks of the chatters that are waiting for slices.
+	WaitingDown                  Use
 	ChatterBytes, DonorBytes     int64
 	SeedBytes, SeedDistinctBytes int64
 }
 
-// explainer keeps what a look at the swarm needs of the one before.
+// explainer samples the swarm at intervals to find why chats wait. It keeps the counts of the previous sample.
 type explainer struct {
 	w       *world
 	hosts   []seen
@@ -66,7 +80,8 @@ type explainer struct {
 
 type seen struct {
 	upBytes, downBytes float64
-	upShare            float64 // smoothed
+	// upShare is a moving average of the share of the host's uplink that is in use.
+	upShare float64
 }
 
 func (w *world) explain() {
@@ -143,7 +158,7 @@ func (e *explainer) lookAtDownlink(h *host, s *Sample) {
 	s.Waiting += lookPeriod.Seconds()
 }
 
-// cause says what keeps one slice from a chatter.
+// cause says why a chatter has not yet received a slice.
 func (e *explainer) cause(n *node, ref manifest.Ref) Cause {
 	var held, reachable, connected, idle, connectedIdle bool
 	for _, h := range e.w.hosts {
@@ -176,7 +191,7 @@ func (e *explainer) cause(n *node, ref manifest.Ref) Cause {
 	return Unasked
 }
 
-// balance puts the rest of an explained turn's excess down to Surplus.
+// balance attributes to Surplus whatever part of a turn's excess the other causes do not account for.
 func (t *Turn) balance() {
 	if t.LostS == nil || t.Failed {
 		return

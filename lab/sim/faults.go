@@ -33,7 +33,7 @@ func (w *world) strike(i int) {
 	}
 }
 
-// suffer does to the host what the scenario's i'th event says.
+// suffer applies the fault of the scenario's i'th event to the host.
 func (h *host) suffer(e scenario.Event, i int) (undo func()) {
 	switch p := h.process; e.Do {
 	case scenario.Pause:

@@ -9,8 +9,10 @@ import (
 // filler does for a chatter what pager.Filler does in a real node.
 type filler struct {
 	policy *fill.Policy
-	demand []wire.Demand // the swarm's latest counts
-	tokens int           // written in this turn
+	// demand holds the swarm's latest counts of how often each slice is used.
+	demand []wire.Demand
+	// tokens is how many tokens the engine has written in this turn.
+	tokens int
 }
 
 func newFiller(horizonTokens float64, m *model) *filler {
@@ -29,7 +31,7 @@ func (f *filler) use(refs []manifest.Ref) {
 	}
 }
 
-// writeUpTo has the engine write the turn's tokens, until there are so many. Each pass ends in one.
+// writeUpTo has the engine write tokens until the turn has the given number. Each pass through the model yields one token.
 func (n *node) writeUpTo(tokens int) {
 	f := n.chat.filler
 	review := false

@@ -18,21 +18,31 @@ type host struct {
 	w        *world
 	self     wire.Peer
 	up, down port
-	delay    time.Duration // one way
-	side     uint64        // of the cuts in force, one bit each
-	disk     *disk
-	snapshot *disk // as it was at time 0
+	// delay is the one-way delay of the host's link.
+	delay time.Duration
+	// side has one bit set for each network partition that the host is in. Two hosts reach each other only if their sides are
+	// equal.
+	side uint64
+	disk *disk
+	// snapshot is a copy of the disk as it was when the scenario's clock started.
+	snapshot *disk
 
-	process *process // the latest, or nil if it has not arrived
+	// process is the latest process to run on the host, or nil if the host has not joined yet.
+	process *process
 	lives   int
-	holds   int  // faults that keep it down
-	gone    bool // for good
+	// holds is how many faults now keep the host from restarting.
+	holds int
+	// gone means that the host will never run again.
+	gone bool
 
-	turns     []Turn // of a chatter
-	needs     []plan.Need
-	nextTurn  int
-	sentBytes int64     // of weights, since time 0
-	circuits  []*socket // that a tracker carries
+	// turns holds the record of each turn, if the host is a chatter.
+	turns    []Turn
+	needs    []plan.Need
+	nextTurn int
+	// sentBytes is how many bytes of weights the host has sent since the scenario's clock started.
+	sentBytes int64
+	// circuits lists the ends of the connections that the host relays, if it is a tracker.
+	circuits []*socket
 }
 
 func newHost(w *world, n *plan.Node, needs []plan.Need) *host {
@@ -91,7 +101,8 @@ type process struct {
 	dead    bool
 	leaving bool
 	pauses  int
-	overdue []func() // timers that fired during a pause
+	// overdue holds the timers that expired while the process was paused. They run when it resumes.
+	overdue []func()
 }
 
 // after sets a timer, which dies with the process and waits out its pauses.
@@ -108,7 +119,7 @@ func (p *process) fire(do func()) {
 	}
 }
 
-// wake must precede anything that happens in the process.
+// wake brings the scheduler's clock up to date. It must be called before the process handles any event.
 func (p *process) wake() {
 	if p.node != nil {
 		p.node.wake()

@@ -16,8 +16,10 @@ type model struct {
 	dense  int
 	bytes  int64
 	slices []manifest.Slice
-	all    []uint32            // the slices' indexes
-	seeded []manifest.ChunkSet // by slice: the chunks that seeds have sent
+	// all lists the index of every slice of the model.
+	all []uint32
+	// seeded holds, for each slice, the chunks that a seed has sent at least once.
+	seeded []manifest.ChunkSet
 }
 
 func newModel(id manifest.ModelID, spec *scenario.Model, chunkKiB int) (*model, error) {

@@ -55,7 +55,7 @@ func (n *node) wake() {
 	}
 }
 
-// rest lets the scheduler act on the events of this tick, and sets its alarm.
+// rest lets the scheduler act on the events of this tick, and sets the timer that next wakes it.
 func (n *node) rest() {
 	n.awake = false
 	if n.dead {
@@ -68,7 +68,7 @@ func (n *node) rest() {
 	}
 }
 
-// run rings the alarm, unless it has been set anew since.
+// run wakes the scheduler when its timer expires, unless the timer has been reset since this event was scheduled.
 func (n *node) run() {
 	if n.alarm == n.w.now {
 		n.fire(func() {})
@@ -153,7 +153,7 @@ func (n *node) fitting(m *model, indexes []wire.Demand) []wire.Demand {
 
 // exit ends the process in good order.
 func (n *node) exit() {
-	for _, h := range n.w.hosts { // in a fixed order
+	for _, h := range n.w.hosts { // Ranging over the map of peers would make runs differ.
 		if s := n.peers[h.self.ID]; s != nil {
 			s.close()
 		}

@@ -8,10 +8,11 @@ import (
 	"github.com/kestrel-commons/kestrel/lab/scenario"
 )
 
-// repair is the making good of one donor's loss.
+// repair times how long the swarm takes to replace the copies of one lost donor.
 type repair struct {
 	fromS float64
-	short []manifest.Ref // its slices that had three copies before, and have not had since
+	// short lists the lost donor's slices that had three copies before the loss, and have not got back to three.
+	short []manifest.Ref
 }
 
 // copies counts the donors that keep a slice, up to most.
@@ -24,7 +25,7 @@ func (w *world) copies(ref manifest.Ref, most int) (n int) {
 	return n
 }
 
-// timeRepairs must precede the loss of hosts.
+// timeRepairs starts timing the repair of each donor among hosts. It must be called just before they are taken down.
 func (w *world) timeRepairs(hosts ...*host) {
 	for _, h := range hosts {
 		if h.Role != scenario.Donor || !h.serves() {

@@ -12,10 +12,12 @@ type Result struct {
 
 	Turns       []Turn
 	LoneMissesS []float64
-	RepairsS    []float64 // one for each donor lost; an unfinished repair counts until the run's end
-	RunS        float64
+	// RepairsS holds the seconds that it took to replace each lost donor's copies. An unfinished repair counts until the run's end.
+	RepairsS []float64
+	RunS     float64
 	Traffic
-	Timeline []Sample // only if the run was explained
+	// Timeline has one sample for each second. It is empty unless Options.Explain was set.
+	Timeline []Sample
 }
 
 // Turn is what became of one turn.
@@ -40,17 +42,24 @@ func (t Turn) ExcessS() float64 { return t.StallS - t.FloorS }
 
 // Traffic counts what crossed the links, at real size.
 type Traffic struct {
-	NeededBytes        int64 `json:"needed_bytes"`  // in the floors of the turns that began
-	ChatterBytes       int64 `json:"chatter_bytes"` // weights that chatters received
-	DonorBytes         int64 `json:"donor_bytes"`   // and that donors did
-	CircuitBytes       int64 `json:"circuit_bytes"` // weights that trackers passed on
-	SeedBytes          int64 `json:"seed_bytes"`    // weights that seeds sent
+	// NeededBytes is the size of the slices that the engines needed, in all the turns that began.
+	NeededBytes int64 `json:"needed_bytes"`
+	// ChatterBytes is how many bytes of weights chatters received.
+	ChatterBytes int64 `json:"chatter_bytes"`
+	// DonorBytes is how many bytes of weights donors received.
+	DonorBytes int64 `json:"donor_bytes"`
+	// CircuitBytes is how many bytes of weights trackers relayed between peers.
+	CircuitBytes int64 `json:"circuit_bytes"`
+	// SeedBytes is how many bytes of weights seeds sent.
+	SeedBytes          int64 `json:"seed_bytes"`
 	SeedDistinctBytes  int64 `json:"seed_distinct_bytes"`
 	SeedToChatterBytes int64 `json:"seed_to_chatter_bytes"`
 	ControlBytes       int64 `json:"control_bytes"`
-	Messages           int64 `json:"messages"` // between peers, other than weights
-	Lookups            int64 `json:"lookups"`  // slices looked up
-	Dials              int64 `json:"dials"`
+	// Messages is how many messages peers sent each other, not counting those that carry weights.
+	Messages int64 `json:"messages"`
+	// Lookups is how many slices were looked up at trackers.
+	Lookups int64 `json:"lookups"`
+	Dials   int64 `json:"dials"`
 }
 
 // Add adds another run's traffic to t.
@@ -68,7 +77,7 @@ func (t *Traffic) Add(u Traffic) {
 	t.Dials += u.Dials
 }
 
-// countWeights books chunks that have arrived from s.
+// countWeights adds chunks that have arrived from s to the run's traffic figures.
 func (w *world) countWeights(s *socket, ref manifest.Ref, chunks manifest.ChunkSet, size int) {
 	t := &w.result.Traffic
 	from := s.owner

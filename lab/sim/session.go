@@ -10,7 +10,7 @@ import (
 	"github.com/kestrel-commons/kestrel/lab/scenario"
 )
 
-// These are as in packages trackerclient and exchange.
+// These delays and limits copy those of the real packages trackerclient and exchange.
 const (
 	leaderNewsDelay = 100 * time.Millisecond
 	otherNewsDelay  = time.Second
@@ -21,7 +21,7 @@ const (
 	lookupRefs      = 32
 )
 
-// About what the tracker protocol's messages take on the wire.
+// These are the approximate sizes on the wire of a tracker message's header, and of each source that it names.
 const (
 	headerBytes = 32
 	sourceBytes = 60
@@ -84,7 +84,7 @@ func (c *trackerClient) dialTracker(s *session) {
 		}
 	}
 	s.host.process.tracker.accept(s.socket.far, s)
-	c.tell(s, headerBytes, func(*tracker, *member) {}) // its Hello
+	c.tell(s, headerBytes, func(*tracker, *member) {}) // This stands for the node's Hello message.
 }
 
 // redial forgets a stream, and tries for another after a while.
@@ -96,13 +96,13 @@ func (c *trackerClient) redial(s *session) {
 	c.after(time.Duration(c.rng.Int64N(int64(redialWithin))), func() { c.dialTracker(s) })
 }
 
-// tell has a function run at the tracker.
+// tell sends the tracker a simulated message of the given size. The tracker runs f when it arrives.
 func (c *trackerClient) tell(s *session, bytes int, f func(*tracker, *member)) {
 	c.w.result.ControlBytes += int64(bytes)
 	s.socket.write(f, bytes)
 }
 
-// briefed takes a tracker's state.
+// briefed records what a tracker has said of itself: whether it has caught up, and which models it tracks.
 func (c *trackerClient) briefed(s *session, ready bool, models []*model) {
 	if ready == s.ready && len(models) == len(s.models) {
 		return
@@ -256,7 +256,7 @@ func (c *trackerClient) adviser(id manifest.ModelID, tried []*session) (best *se
 	return best
 }
 
-// A question is put to an index. It returns the answer, and its size on the wire.
+// A question is a query, which is run on a tracker's index. It returns the answer, and the answer's size on the wire.
 type question[A any] func(x *index.Index, asker *index.Peer) (answer A, bytes int)
 
 // ask puts a question about a model to one tracker, and to the next if that is slow. It calls

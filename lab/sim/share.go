@@ -9,21 +9,30 @@ import (
 // port is one direction of a host's link.
 type port struct {
 	nominalBytesPerS float64
-	bytesPerS        float64 // the same, unless the links are calibrated
-	debtBytes        float64 // of small messages that were let through at once, and are yet to be paid for
-	usedBytes        float64 // ever
-	load             load
-	queue            time.Duration
+	// bytesPerS is the rate that the port can carry now. It equals nominalBytesPerS unless the links are calibrated.
+	bytesPerS float64
+	// debtBytes is the size of the small messages that were sent without queueing. It is taken off the port's capacity in its next
+	// busy step.
+	debtBytes float64
+	// usedBytes is how many bytes the port has carried since the run began.
+	usedBytes float64
+	load      load
+	queue     time.Duration
 
-	// The governor has been told of governedBytes of its usedBytes.
+	// governor models the node's rate limiter. It has so far been told of governedBytes of the port's usedBytes.
 	governor      calibration.Governor
 	governedBytes float64
 
-	// While a step's bytes are shared out:
-	room    float64 // that no settled claim has taken
-	claims  int32   // that are not settled
-	spilled bool    // one of those claims is held lower by something else
-	level   float64 // the room for each of them
+	// The remaining fields are valid only while a step's bytes are being shared out.
+
+	// room is how many of this step's bytes the port has yet to allocate to a connection.
+	room float64
+	// claims is how many connections still wait for their share of the port in this step.
+	claims int32
+	// spilled means that some connection cannot use its equal share of the port, because something else limits it.
+	spilled bool
+	// level is an equal share of the port's unallocated bytes, for each connection that still waits for one.
+	level float64
 }
 
 func (p *port) setRate(bytesPerS float64) { p.nominalBytesPerS, p.bytesPerS = bytesPerS, bytesPerS }
@@ -38,12 +47,15 @@ func (p *port) govern(now time.Duration) {
 
 // claim is what one connection asks of its two ports, for one step.
 type claim struct {
-	up, down     *port
-	want         float64 // bytes
-	topBytesPerS float64 // of the connection alone
+	up, down *port
+	// want is how many bytes the connection would like to send in this step.
+	want float64
+	// topBytesPerS is the rate that the connection would reach if it had both ports to itself.
+	topBytesPerS float64
 
-	got   float64
-	level float64 // this much was to be had, whether wanted or not
+	got float64
+	// level is how many bytes the connection was offered in this step, which may be more than it wanted.
+	level float64
 }
 
 // sameLevel is how little two levels may differ and count as one. It saves the
@@ -52,8 +64,9 @@ const sameLevel = 1e-2
 
 // sharer shares ports max-min fairly. It keeps its memory from step to step.
 type sharer struct {
-	open  []*claim
-	ports []*port // those that the open claims pass through
+	open []*claim
+	// ports lists the ports that the unsettled claims pass through.
+	ports []*port
 }
 
 // share settles the claims on one step of the links, by water-filling at every
@@ -85,7 +98,7 @@ func (s *sharer) enter(p *port) {
 	}
 }
 
-// measure finds each port's level.
+// measure divides each port's remaining bytes equally among its unsettled claims.
 func (s *sharer) measure() {
 	ports := s.ports[:0]
 	for _, p := range s.ports {

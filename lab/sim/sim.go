@@ -35,7 +35,8 @@ const (
 
 // Options says how to run a plan.
 type Options struct {
-	ChunkKiB int // the size of a chunk, at real size
+	// ChunkKiB is the size of a chunk, before any scaling down.
+	ChunkKiB int
 	Settings Settings
 	// Profiles holds the usage profile of each of the scenario's models, or is nil.
 	Profiles []popularity.Profile
@@ -59,19 +60,25 @@ type world struct {
 	plan  *plan.Plan
 	links links
 
-	models    []*model // by ModelID
+	// models holds every model, indexed by ModelID.
+	models    []*model
 	published []*model
-	hosts     []*host // by ID
-	trackers  []*host
-	donors    []*host
+	// hosts holds every host, indexed by its node's ID.
+	hosts    []*host
+	trackers []*host
+	donors   []*host
 
-	settling bool          // the clock has not started
-	zero     time.Duration // when it did
-	awake    []*node       // those to which something has happened in this tick
-	pending  int           // events to come
-	repairs  []*repair
-	result   Result
-	scratch  []byte
+	// settling means that the run is in its start phase, before the scenario's clock starts.
+	settling bool
+	// zero is the virtual time at which the scenario's clock started.
+	zero time.Duration
+	// awake lists the nodes to which something has happened in this tick, and whose schedulers must therefore act.
+	awake []*node
+	// pending is how many scheduled events must still happen before the run may end.
+	pending int
+	repairs []*repair
+	result  Result
+	scratch []byte
 }
 
 // Run plays a plan whose turns have these needs, indexed by node and then by turn.
@@ -183,7 +190,7 @@ func (w *world) play() {
 	})
 }
 
-// await schedules something that the run does not end before.
+// await schedules an event, and keeps the run from ending until it has happened.
 func (w *world) await(atS float64, do func()) {
 	w.pending++
 	w.at(w.zero+seconds(atS), call(func() {

@@ -11,7 +11,7 @@ const (
 	// step is how often the links are shared out. Within a step, the moment at which a
 	// packet leaves is worked out exactly.
 	step = 10 * time.Millisecond
-	// smallBytes is the size up to which a packet with none ahead of it leaves at once.
+	// smallBytes is the largest packet that is sent at once, without waiting for the next step, if nothing is queued ahead of it.
 	smallBytes = 1500
 	// heldRetry is how often a packet that a cut or a pause holds up is offered again.
 	heldRetry = 50 * time.Millisecond
@@ -20,34 +20,47 @@ const (
 // socket is one end of a connection, and all that it has sent which has yet to arrive.
 // Packets arrive whole and in order, so a message waits for the chunks ahead of it.
 type socket struct {
-	owner   *process
-	far     *socket
-	receive func(payload any) // called in the owner's process
-	caller  bool              // this end dialled
-	made    time.Duration
-	closed  bool
-	relay   *host // the tracker that carries the circuit, if it is one
+	owner *process
+	far   *socket
+	// receive is called in the owner's process with each payload that arrives.
+	receive func(payload any)
+	// caller means that this end dialled the connection.
+	caller bool
+	made   time.Duration
+	closed bool
+	// relay is the tracker that relays the connection, or nil if the connection is direct.
+	relay *host
 
-	up, down  *port // the owner's uplink, and the far end's downlink
-	delay     time.Duration
-	loss      float64 // the share of packets lost on the way
-	packets   []packet
-	head      int           // packets before this have arrived
-	sent      int           // packets from head up to this are crossing the delay
-	queued    float64       // bytes of the rest that have yet to leave
-	free      time.Duration // nothing leaves before this
-	sending   bool          // it is in links.sending
-	warmBytes float64       // sent since it last had a long pause
+	// up and down are the owner's uplink and the far end's downlink.
+	up, down *port
+	delay    time.Duration
+	// loss is the share of packets that are lost on the way to the far end.
+	loss    float64
+	packets []packet
+	// head is the index of the first packet that has not yet arrived at the far end.
+	head int
+	// sent is the index of the first packet that has not yet been sent. packets[head:sent] are in flight.
+	sent int
+	// queued is how many bytes have been written to the socket and not yet sent.
+	queued float64
+	// free is the earliest time at which the socket can send its next byte.
+	free time.Duration
+	// sending means that the socket is listed in links.sending.
+	sending bool
+	// warmBytes is how many bytes the socket has sent since it was last idle for long. It stands in for the congestion window.
+	warmBytes float64
 
-	// Batches are written one at a time. The writer is blocked until the first of these has nearly left.
+	// batches queues the writes of weights, which go one at a time. The writer is blocked until the first has nearly been sent.
 	batches []packet
 }
 
 type packet struct {
 	payload any
 	bytes   float64
-	left    float64       // of those, the ones yet to leave
-	at      time.Duration // when it was written; once sent, when it arrives
+	// left is how many of the packet's bytes have yet to be sent.
+	left float64
+	// at is when the packet was written or, once it has been sent, when it will arrive.
+	at time.Duration
 }
 
 // hangUp is the payload that ends a connection.
@@ -67,7 +80,7 @@ func connect(caller, callee *process) *socket {
 	return a
 }
 
-// write sends a payload that takes so many bytes of the links.
+// write sends a payload, which takes up the given number of bytes on the links.
 func (s *socket) write(payload any, bytes int) {
 	w := s.owner.w
 	if s.closed || s.far.owner.dead {
@@ -132,7 +145,7 @@ func (s *socket) drop() {
 	s.batches = nil
 }
 
-// depart sends the next packet across the delay. Its bytes have left at a rate.
+// depart puts the next packet in flight, now that its last byte has been sent at bytesPerS.
 func (s *socket) depart(at time.Duration, bytesPerS float64) {
 	p := &s.packets[s.sent]
 	if c := s.owner.w.links.calibrated; c != nil {
@@ -145,7 +158,7 @@ func (s *socket) depart(at time.Duration, bytesPerS float64) {
 	s.sent++
 }
 
-// held reports whether a pause or a cut keeps the connection still.
+// held reports whether a paused process or a network partition keeps the connection from delivering anything.
 func (s *socket) held() bool {
 	a := s.owner
 	b := s.far.owner
@@ -183,9 +196,9 @@ func (s *socket) run() {
 	}
 }
 
-// send moves so many bytes off the queue, at a rate, by now at the latest.
+// send takes the given number of bytes off the queue. They leave at bytesPerS, and no later than now.
 func (s *socket) send(bytes, bytesPerS float64, now time.Duration) {
-	const crumb = 1e-3 // of a byte, left by rounding
+	const crumb = 1e-3 // Rounding may leave this fraction of a byte unsent.
 	s.queued -= bytes
 	s.warmBytes += bytes
 	for s.sent < len(s.packets) {
@@ -204,14 +217,17 @@ func (s *socket) send(bytes, bytesPerS float64, now time.Duration) {
 
 // links moves the bytes of all connections.
 type links struct {
-	calibrated *calibrated // nil if they are not
-	sending    []*socket   // those with bytes that have yet to leave
-	sharer     sharer
-	claims     []claim
-	owners     []*socket // of claims
+	// calibrated adds the queues and losses of real links. It is nil if the links are ideal.
+	calibrated *calibrated
+	// sending lists the sockets that have bytes waiting to be sent.
+	sending []*socket
+	sharer  sharer
+	claims  []claim
+	// owners holds the socket that made each entry of claims.
+	owners []*socket
 }
 
-// carry shares out the step that ends now.
+// carry divides the links' capacity for the step that ends now among the sockets, and sends their bytes.
 func (l *links) carry(now time.Duration) {
 	if l.calibrated != nil {
 		l.calibrated.update()

@@ -9,7 +9,7 @@ import (
 	"github.com/kestrel-commons/kestrel/lab/scenario"
 )
 
-// These are as in package tracker.
+// These delays and limits copy those of the real package tracker.
 const (
 	planPeriod  = 250 * time.Millisecond
 	quietAfter  = wire.Heartbeat + 3*time.Second
@@ -23,24 +23,29 @@ type tracker struct {
 	*process
 	index   *index.Index
 	planner *placement.Planner
-	members []*member // by host
+	// members holds each connected node, indexed by its host's ID. The other entries are nil.
+	members []*member
 	models  []*model
 
-	ready    bool
-	readyAt  time.Duration // when it will have caught up
-	planFrom time.Duration // when the holders of the latest model will have reported it
-	donors   int           // the most that it has had since it last caught up
+	ready bool
+	// readyAt is when the tracker will have caught up with the swarm, and may give orders.
+	readyAt time.Duration
+	// planFrom is when the holders of the newest model will have reported it. The tracker orders no copies before then.
+	planFrom time.Duration
+	// donors is the largest number of donors that the tracker has had since it last began to catch up.
+	donors   int
 	suspects map[*host]bool
 }
 
-// member is a tracker's side of a stream.
+// member is what a tracker knows of one connected node.
 type member struct {
 	socket   *socket
 	node     *node
 	session  *session
 	entry    *index.Peer
 	reported time.Duration
-	audited  bool // its audits have begun
+	// audited means that the tracker has begun to audit the member's claims.
+	audited  bool
 	released bool
 }
 
@@ -79,7 +84,7 @@ func (t *tracker) greet(m *member) {
 	m.entry = t.index.Join(m.node.self, m.node.network())
 	m.reported = t.w.now
 	t.index.SetSuspect(m.entry, t.suspects[m.node.host])
-	t.index.SetProbation(m.entry, m.node.Role == scenario.Donor && m.node.Vice != scenario.Honest) // an honest one passes in a second
+	t.index.SetProbation(m.entry, m.node.Role == scenario.Donor && m.node.Vice != scenario.Honest) // An honest donor would pass its audit within a second.
 	t.brief(m)
 }
 
@@ -89,7 +94,7 @@ func (t *tracker) dismiss(m *member) {
 	t.members[m.node.ID] = nil
 }
 
-// tell has a function run at a member's node.
+// tell sends a member a simulated message of the given size. The member's node runs f when it arrives.
 func (t *tracker) tell(m *member, bytes int, f func()) {
 	t.w.result.ControlBytes += int64(bytes)
 	m.socket.write(f, bytes)
@@ -111,7 +116,7 @@ func (t *tracker) hear(m *member, r *wire.Report) {
 	}
 }
 
-// step does one period's work.
+// step does the tracker's periodic work: it drops silent members, takes in new models, and orders copies.
 func (t *tracker) step() {
 	t.after(planPeriod, t.step)
 	t.index.Tick(t.w.clock())
@@ -133,7 +138,7 @@ func (t *tracker) checkHeartbeats() {
 			quiet = append(quiet, m.entry)
 		}
 	}
-	if 3*len(quiet) <= len(t.index.Donors()) { // or the fault looks to be the tracker's own
+	if 3*len(quiet) <= len(t.index.Donors()) { // If over a third are quiet, the fault is probably the tracker's.
 		for _, p := range quiet {
 			t.index.SetQuiet(p)
 		}

@@ -46,7 +46,7 @@ func Compare(before, after []Outcome) (Comparison, error) {
 		}
 	}
 	if len(c.pairs) == 0 {
-		return c, errors.New("the two sweeps have no swarm in common")
+		return c, errors.New("the two sweeps have no swarm in common; run both on the same scenarios and seeds")
 	}
 
 	c.Changes = changes(c.pairs)
@@ -90,8 +90,8 @@ func changes(pairs []pair) []Change {
 	for _, p := range pairs {
 		before.add(p.before)
 		after.add(p.after)
-		logBefore = logBefore + logRatio(p.before)
-		logAfter = logAfter + logRatio(p.after)
+		logBefore += logRatio(p.before)
+		logAfter += logRatio(p.after)
 	}
 	all := []Change{{Name: "typical p99 ratio", Before: math.Exp(ratio(logBefore, len(pairs))), After: math.Exp(ratio(logAfter, len(pairs)))}}
 	for _, f := range figures() {

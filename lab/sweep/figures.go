@@ -9,11 +9,16 @@ import (
 // Totals holds the figures of one swarm, or their sums over several.
 type Totals struct {
 	Swarms, Turns, Failed int
-	P99S, YardstickS      float64 // the p99 excess, and the lower of the two ideals'
-	MeanS, IdealMeanS     float64 // of excess
-	FirstP50S, LaterP50S  float64 // the median excess of first turns, and of the rest
-	Repairing             int     // swarms that lost a donor
-	RepairS               float64 // the longest repair
+	// P99S and YardstickS are the p99 excess of the swarm, and the lower of the two ideal swarms' p99 excesses.
+	P99S, YardstickS float64
+	// MeanS and IdealMeanS are the mean excess of the swarm, and that of the ideal swarm.
+	MeanS, IdealMeanS float64
+	// FirstP50S and LaterP50S are the median excess of the chats' first turns, and that of their later turns.
+	FirstP50S, LaterP50S float64
+	// Repairing is how many swarms lost a donor, and so had copies to replace.
+	Repairing int
+	// RepairS is how many seconds a swarm's longest repair took.
+	RepairS float64
 	sim.Traffic
 }
 
@@ -93,7 +98,7 @@ func figures() []figure {
 
 type number interface{ int | int64 | float64 }
 
-// ratio is zero where there is nothing to divide by.
+// ratio returns part divided by whole, or zero if whole is zero.
 func ratio[P, W number](part P, whole W) float64 {
 	if whole == 0 {
 		return 0
@@ -109,7 +114,7 @@ func mean(sample []float64) float64 {
 	return ratio(sum, len(sample))
 }
 
-// Percentile is by nearest rank, and zero for an empty sample.
+// Percentile returns the p'th percentile by nearest rank, or zero for an empty sample.
 func Percentile(sample []float64, p int) float64 {
 	if len(sample) == 0 {
 		return 0

@@ -26,7 +26,7 @@ func Summarise(w io.Writer, outcomes []Outcome, worst int) {
 	for i := range outcomes {
 		o := &outcomes[i]
 		rows = append(rows, row{o, o.Totals()})
-		tookS = tookS + o.TookS
+		tookS += o.TookS
 		all.add(rows[i].Totals)
 		if o.Profile {
 			profiled++

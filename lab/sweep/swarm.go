@@ -24,10 +24,12 @@ type Swarm struct {
 	groundwork
 }
 
-// groundwork takes about as long to work out as a run does. It is indexed by node and then by turn.
+// groundwork is the part of a simulation that no policy affects. It is worth caching, since it takes about as long as a run.
+// It is indexed by node and then by turn.
 type groundwork struct {
-	Needs         [][]plan.Need
-	IdealS, BestS [][]float64 // stalls
+	Needs [][]plan.Need
+	// IdealS and BestS hold the seconds that each turn waits in the swarms of fluid.Ideal and fluid.Best.
+	IdealS, BestS [][]float64
 }
 
 // Prepare works out what a plan's turns need, and how the two ideal swarms would serve them.

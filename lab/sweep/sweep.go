@@ -21,11 +21,13 @@ import (
 
 // Outcome is how one swarm did.
 type Outcome struct {
-	Name     string      `json:"name"`
-	Seed     int64       `json:"seed"`
-	Nodes    int         `json:"nodes"`
-	Profile  bool        `json:"profile"` // some model had a usage profile
-	TookS    float64     `json:"took_s"`  // on the machine's clock
+	Name  string `json:"name"`
+	Seed  int64  `json:"seed"`
+	Nodes int    `json:"nodes"`
+	// Profile says that some model was published with a usage profile.
+	Profile bool `json:"profile"`
+	// TookS is how many seconds of real time the simulation took.
+	TookS    float64     `json:"took_s"`
 	RepairsS []float64   `json:"repairs_s"`
 	Traffic  sim.Traffic `json:"traffic"`
 	Turns    []Turn      `json:"turns"`
@@ -34,7 +36,8 @@ type Outcome struct {
 // Turn is a turn that counts, with its stalls in the two ideal swarms.
 type Turn struct {
 	sim.Turn
-	Liar        bool    `json:"liar,omitempty"` // its chatter exaggerates, so only a failure counts
+	// Liar means that the turn's chatter exaggerates its waits, so the turn counts only if it fails.
+	Liar        bool    `json:"liar,omitempty"`
 	IdealStallS float64 `json:"ideal_stall_s"`
 	BestStallS  float64 `json:"best_stall_s"`
 }

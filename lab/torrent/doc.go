@@ -1,4 +1,4 @@
-// Package torrent is a rival: the same engine, fed by a BitTorrent swarm.
+// Package torrent is a rival system to compare Kestrel with: the same engine, fed by a BitTorrent swarm.
 //
 // Each model is one torrent with a file a slice. Seeds have all of it. A donor
 // fetches a random share that fits its disk. A chatter fetches what its engine

@@ -44,7 +44,7 @@ func (p *peer) torrentPath(model string) string {
 
 func (p *peer) serve(ctx context.Context, m member.Model, trackers []string) error {
 	torrent := p.torrentPath(m.Name)
-	if _, err := os.Stat(torrent); err != nil { // or else an earlier life made it
+	if _, err := os.Stat(torrent); err != nil { // An earlier process of this seed may have made the torrent.
 		if err := p.cut(ctx, m); err != nil {
 			return err
 		}

@@ -32,7 +32,7 @@ const pollEvery = 100 * time.Millisecond
 //go:embed peer.py
 var script string
 
-// Check reports whether this machine can run the rival.
+// Check returns an error unless this machine can run libtorrent.
 func Check() error {
 	if err := exec.Command(python, "-c", "import libtorrent").Run(); err != nil {
 		return fmt.Errorf("%s cannot import libtorrent; install Debian's python3-libtorrent: %w", python, err)
@@ -40,7 +40,7 @@ func Check() error {
 	return nil
 }
 
-// System is the [member.System] of the rival.
+// System is the [member.System] that runs a node on libtorrent.
 func System(ctx context.Context, spec member.Spec, log *slog.Logger) (member.Peer, error) {
 	if spec.Role == scenario.Tracker {
 		return startTracker(spec.Listen)
@@ -65,12 +65,13 @@ func System(ctx context.Context, spec member.Spec, log *slog.Logger) (member.Pee
 // peer is a seed, a donor or a chatter.
 type peer struct {
 	*member.Child
-	spec    member.Spec
-	log     *slog.Logger
-	created chan struct{} // a torrent has been made
+	spec member.Spec
+	log  *slog.Logger
+	// created receives a signal when a torrent has been made.
+	created chan struct{}
 	sending sync.Mutex
 
-	// A chatter's model.
+	// weights, stopwatch and engine run a chatter's model.
 	weights   *weights
 	stopwatch *member.Stopwatch
 	engine    *synth.Engine

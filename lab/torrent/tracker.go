@@ -25,7 +25,8 @@ const (
 	// a newcomer only once it has heard of it, and dialled it.
 	announceEvery = 2 * time.Second
 	forgetAfter   = 5 * announceEvery
-	mostPeers     = 200 // in one answer
+	// mostPeers is the most peers that the tracker names in one answer.
+	mostPeers = 200
 )
 
 // tracker is a BitTorrent tracker, with the compact answers of BEP 23.
@@ -33,8 +34,9 @@ type tracker struct {
 	server http.Server
 	done   chan struct{}
 
-	mu     sync.Mutex
-	swarms map[string]map[netip.AddrPort]time.Time // by info-hash: when each peer last announced
+	mu sync.Mutex
+	// swarms holds, for each info-hash, when each peer last announced itself.
+	swarms map[string]map[netip.AddrPort]time.Time
 }
 
 func startTracker(listen string) (*tracker, error) {
@@ -46,7 +48,7 @@ func startTracker(listen string) (*tracker, error) {
 	t.server = http.Server{Handler: t, ReadHeaderTimeout: forgetAfter}
 	go func() {
 		defer close(t.done)
-		_ = t.server.Serve(l) // Done tells of its end
+		_ = t.server.Serve(l) // The channel from Done says when serving has ended.
 	}()
 	return t, nil
 }

@@ -21,8 +21,9 @@ type weights struct {
 	manifest *manifest.Manifest
 	path     func(slice int) string
 	want     func(slices []int) error
-	use      func(slices []int) error // is told of each slice once, when it is first asked for
-	used     map[int]bool
+	// use is called once for each slice, when the engine first asks for it.
+	use  func(slices []int) error
+	used map[int]bool
 
 	mu      sync.Mutex
 	whole   map[int]bool
@@ -53,7 +54,7 @@ func (w *weights) Ready(ask []int) bool { return len(w.missing(ask)) == 0 }
 
 func (w *weights) MaxAsk() int { return w.manifest.Len() }
 
-// Acquire serves one caller at a time, as a chatter's turns are.
+// Acquire must not be called concurrently. It never is, since a chatter plays one turn at a time.
 func (w *weights) Acquire(ctx context.Context, ask []int) (release func(), err error) {
 	if err := w.noteUse(ask); err != nil {
 		return nil, err

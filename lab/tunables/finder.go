@@ -12,10 +12,11 @@ import (
 type kind string
 
 const (
-	field  kind = "field"
-	named  kind = "named"
-	bare   kind = "bare"
-	exempt kind = "exempt" // listed, so that a reader can check it, but not counted
+	field kind = "field"
+	named kind = "named"
+	bare  kind = "bare"
+	// exempt marks a number that is listed, so that a reader can check it, but is not counted as a tunable.
+	exempt kind = "exempt"
 )
 
 // number is one tunable number in the source.

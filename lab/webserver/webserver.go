@@ -152,7 +152,8 @@ type body struct {
 	idle    chan *connection
 	unwatch func() bool
 	left    int64
-	rest    []byte // of the last frame
+	// rest is the part of the last frame that has not been read yet.
+	rest []byte
 }
 
 func (b *body) Read(p []byte) (int, error) {
@@ -169,7 +170,7 @@ func (b *body) Read(p []byte) (int, error) {
 	}
 	n := copy(p, b.rest)
 	b.rest = b.rest[n:]
-	b.left = b.left - int64(n)
+	b.left -= int64(n)
 	return n, nil
 }
 

@@ -15,7 +15,8 @@ import (
 // Reference is what every turn of a plan does on a full local copy, with none
 // of the swarm's code. Its fields are indexed by node, then by turn.
 type Reference struct {
-	Replies [][]string // as Digest gives them
+	// Replies holds the Digest of each turn's reply.
+	Replies [][]string
 	Needs   [][]plan.Need
 }
 
@@ -79,9 +80,11 @@ func (ref *Reference) play(ctx context.Context, p *plan.Plan, id int, e *synth.E
 // recorder is a full local copy that notes which experts one chatter asks it for.
 type recorder struct {
 	*synth.File
-	asked []bool // by slice, in any turn
-	asks  int    // in this turn: one for each layer of each pass
-	need  plan.Need
+	// asked says, for each slice, whether the chatter has asked for it in any turn.
+	asked []bool
+	// asks is how many requests the engine has made in this turn. It makes one for each layer of each pass.
+	asks int
+	need plan.Need
 }
 
 func (r *recorder) Acquire(ctx context.Context, ask []int) (release func(), err error) {

@@ -19,8 +19,10 @@ import (
 // Turn is one turn of a chat, ready for an engine.
 type Turn struct {
 	Request engine.Request
-	Trace   scenario.Conversation // the picks of its tokens, if they are replayed
-	ThinkS  float64               // from its end to the next turn
+	// Trace holds the experts that each token picks, if the turn replays a recording.
+	Trace scenario.Conversation
+	// ThinkS is the pause between the end of this turn and the start of the next.
+	ThinkS float64
 }
 
 // Turns returns all the turns of a chatter.

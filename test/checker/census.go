@@ -15,12 +15,16 @@ type census struct {
 }
 
 type holding struct {
-	sound      map[string]string    // at the last look
-	lastSeen   map[string]time.Time // when each slice was last a copy that a tracker could have heard of
+	// sound holds the digest of each intact slice that was on the disk at the last look, by name.
+	sound map[string]string
+	// lastSeen holds when each slice was last seen intact on the disk, and so could have been reported to a tracker.
+	lastSeen   map[string]time.Time
 	forged     map[string]bool
 	tamperings int
-	dead       bool // or banned
-	shrinking  bool // its cap has been lowered
+	// dead means that the node is dead or banned, so that its copies do not count.
+	dead bool
+	// shrinking means that the node's disk limit has been lowered.
+	shrinking bool
 }
 
 // look reads every volunteer's disk, and records forgeries and deletions.

@@ -18,10 +18,10 @@ import (
 func chatVerb(ctx context.Context, args []string) error {
 	flags := flag.NewFlagSet("chat <SCRIPT >>RECORD", flag.ExitOnError)
 	node := flags.String("node", "", "the chatter's `name` in the record")
-	url := flags.String("url", "http://127.0.0.1:4180", "where it serves")
+	url := flags.String("url", "http://127.0.0.1:4180", "the address of the chatter's HTTP API")
 	model := flags.String("model", "", "the model's `name`")
-	limit := flags.Duration("limit", 10*time.Minute, "when a turn counts as hung")
-	flags.Parse(args) //nolint:errcheck // it exits
+	limit := flags.Duration("limit", 10*time.Minute, "how long a turn may take before it counts as hung")
+	flags.Parse(args) //nolint:errcheck // Parse exits if the flags are wrong.
 
 	c := client{http.DefaultClient, *url}
 	record := &recorder{out: os.Stdout}

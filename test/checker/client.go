@@ -17,7 +17,7 @@ import (
 	"strings"
 )
 
-// hungUp begins the error of a turn that was not answered in words.
+// hungUp begins the error of a turn whose connection failed before a reply or an error message came.
 const hungUp = "hung up: "
 
 // A client calls one node's HTTP endpoint.

@@ -15,14 +15,15 @@ import (
 	"time"
 )
 
-// diskVerb serves to check a power cut: follow a donor's folder up to the cut, and read it before the donor starts again.
+// diskVerb records what a folder of slices holds. To check a power cut, follow a donor's folder up to the cut, and read it
+// before the donor starts again.
 // A donor reports a slice only after giving its file the final name, so what is listed includes all that was reported.
 func diskVerb(ctx context.Context, args []string) error {
 	flags := flag.NewFlagSet("disk FOLDER >>RECORD", flag.ExitOnError)
 	node := flags.String("node", "", "the node's `name` in the record")
 	follow := flags.Bool("follow", false, "list the finished slices whenever they change, instead of reading them once")
 	genuine := flags.Bool("genuine", false, "this folder was filled by kestrel import, and others are compared with it")
-	flags.Parse(args) //nolint:errcheck // it exits
+	flags.Parse(args) //nolint:errcheck // Parse exits if the flags are wrong.
 
 	record := &recorder{out: os.Stdout}
 	if !*follow {
@@ -61,7 +62,7 @@ func weightBytes(name string) int {
 func readSlices(dir string) map[string]string {
 	digests := map[string]string{}
 	for name := range listSlices(dir) {
-		if data, err := os.ReadFile(filepath.Join(dir, name)); err == nil { // or it has just been evicted
+		if data, err := os.ReadFile(filepath.Join(dir, name)); err == nil { // A file that cannot be read has just been evicted.
 			digests[name] = digest(data)
 		}
 	}

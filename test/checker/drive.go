@@ -19,11 +19,14 @@ const identityFile = "identity.key"
 // A drive is a machine's data folder: a small file system of its own, so that it can really be full.
 type drive struct {
 	dir, nodeDir string
-	roomy        sync.Mutex // held by whoever needs room on it, or has filled it
+	// roomy is held by whoever needs free space on the drive, or has filled it on purpose.
+	roomy sync.Mutex
 
-	mu         sync.Mutex
-	tamperings int             // how often the checker has changed what it holds
-	rotten     map[string]bool // digests of the files that the checker has spoiled
+	mu sync.Mutex
+	// tamperings is how often the checker itself has changed the drive's files.
+	tamperings int
+	// rotten holds the digests of the files that the checker has corrupted.
+	rotten map[string]bool
 }
 
 // An image is a node's folder at some moment, by path.
@@ -54,10 +57,10 @@ func (d *drive) heldBytes() (total int) {
 	return total
 }
 
-// snapshot may be taken of a running node, and so leaves out files that vanish meanwhile.
+// snapshot copies the node's folder into memory. The node may be running, so files that vanish meanwhile are left out.
 func (d *drive) snapshot() image {
 	files := image{}
-	filepath.WalkDir(d.nodeDir, func(path string, entry fs.DirEntry, err error) error { //nolint:errcheck // the callback never fails
+	filepath.WalkDir(d.nodeDir, func(path string, entry fs.DirEntry, err error) error { //nolint:errcheck // The callback never fails.
 		if err == nil && entry.Type().IsRegular() {
 			if data, err := os.ReadFile(path); err == nil {
 				files[path] = data
@@ -120,7 +123,7 @@ func overwrite(path string, data []byte) error {
 	return errors.Join(err, f.Truncate(int64(len(data))), f.Close())
 }
 
-// fill leaves not one block, until free is called.
+// fill uses up every free block of the drive, until free is called.
 func (d *drive) fill() error {
 	d.roomy.Lock()
 	f, err := os.Create(filepath.Join(d.dir, "filler"))

@@ -13,7 +13,7 @@ import (
 	"time"
 )
 
-// The kinds of fault.
+// These are the kinds of fault that the checker injects, as the record names them.
 const (
 	kill        = "kill"
 	leave       = "leave"
@@ -74,7 +74,7 @@ func (m *machine) torment(ctx context.Context) {
 	case seed:
 		kinds = append(kinds, rot)
 	case tracker:
-		rest *= 2 // or it would hardly ever have caught up
+		rest *= 2 // A tracker needs longer between faults, or it would hardly ever catch up.
 	}
 	if s.skewed != "" {
 		kinds = append(kinds, clock)
@@ -203,14 +203,14 @@ func (m *machine) unplug(f func(), sets ...string) {
 	change("delete")
 }
 
-// setClock takes effect at the next start.
+// setClock draws how far the machine's clock is wrong. That takes effect when its node next starts.
 func (m *machine) setClock(rng *rand.Rand) {
 	if m.swarm.skewed != "" {
 		m.skew = between(rng, time.Hour, 30*time.Hour) * time.Duration(1-2*rng.IntN(2))
 	}
 }
 
-// sparedWhileRunning names unfinished slices, whose digests could not be known.
+// sparedWhileRunning reports whether a file is an unfinished slice. Those are not corrupted, since their digests keep changing.
 func sparedWhileRunning(path string) bool { return filepath.Ext(path) == ".part" }
 
 func (s *swarm) rotSeedFile(rng *rand.Rand, last func()) {
@@ -228,7 +228,7 @@ func (s *swarm) rotSeedFile(rng *rand.Rand, last func()) {
 	s.must(overwrite(s.seedFile, sound))
 }
 
-// split now and then parts a third of the nodes from the rest, whatever else they suffer.
+// split now and then partitions a third of the nodes from the rest, on top of any other faults.
 func (s *swarm) split(ctx context.Context) {
 	for rng := s.rng("partitions", ""); sleep(ctx, between(rng, s.rest, 5*s.rest)); {
 		length := drawLength(rng)

@@ -11,7 +11,8 @@ import (
 
 // A history is what decides which version of the side model a turn should have had.
 type history struct {
-	listings []event // oldest first
+	// listings lists the changes to the side model, the oldest first.
+	listings []event
 	faults   []event
 }
 

@@ -31,21 +31,23 @@ const (
 	noHolder        = "no reachable holder"
 )
 
-// A verdict is what a record shows.
+// A verdict is the result of judging a record: which promises were broken, and counts of what happened.
 type verdict struct {
 	broken map[promise][]string
 	counts map[string]int
 	notes  []string
-	took   []time.Duration // by each right turn
-	excess []time.Duration // of those whose least time is known
+	// took holds the duration of each turn whose reply was right.
+	took []time.Duration
+	// excess holds how much longer than its least possible time each right turn took, where that time is known.
+	excess []time.Duration
 }
 
 func judgeVerb(ctx context.Context, args []string) error {
 	flags := flag.NewFlagSet("judge RECORD...", flag.ExitOnError)
 	program := flags.String("kestrel", "kestrel", "the `program` that computes references")
 	file := flags.String("file", "", "the model's `GGUF`, for turns that were recorded without a reference")
-	slack := flags.Duration("slack", 15*time.Second, "how late a chat may give up")
-	flags.Parse(args) //nolint:errcheck // it exits
+	slack := flags.Duration("slack", 15*time.Second, "how much longer than its patience a chat may take to give up")
+	flags.Parse(args) //nolint:errcheck // Parse exits if the flags are wrong.
 
 	full := &fullCopy{program: *program, file: *file}
 	var record []event

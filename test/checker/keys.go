@@ -38,7 +38,7 @@ func (s *swarm) tryStolenKey() {
 	theirs := forge(2001)
 	s.side.add(theirs)
 	s.relist(s.thief, theirs, publishArgs(sideModel, theirs.file)...)
-	s.awaitSideModel("every chatter has the thief's model", theirs) // or the rest would show nothing
+	s.awaitSideModel("every chatter has the thief's model", theirs) // The rest of the trial proves nothing unless the theft has worked.
 
 	s.relist(s.seed, ours, "rotate-key", "--stolen")
 	s.awaitSideModel("every chatter has the operator's model again", ours)

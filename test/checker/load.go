@@ -11,7 +11,7 @@ import (
 	"time"
 )
 
-// converse keeps a chatter busy until ctx ends. Now and then a second user asks at the same moment.
+// converse sends a chatter one request after another until ctx ends. Now and then a second user asks at the same moment.
 func (m *machine) converse(ctx context.Context) {
 	s := m.swarm
 	aside := s.rng("side turns", m.name)
@@ -55,7 +55,7 @@ func (m *machine) askByCommand(ctx context.Context, t *turn) {
 	}
 }
 
-// take sends a turn's request with ask, and records the answer beside the full copy's.
+// take sends a turn's request with ask, and records the answer beside the reference reply from the model's complete file.
 func (m *machine) take(t *turn, full *fullCopy, ask func(context.Context, *turn)) {
 	s := m.swarm
 	s.must(full.answer(s.life, t))

@@ -36,23 +36,30 @@ const httpAddr = "127.0.0.1:4180"
 type machine struct {
 	swarm      *swarm
 	name, role string
-	vice       string // empty if it is honest
-	invite     string // empty if it uses the public one
-	host       *netns.Host
-	plug       string // on the internet's bridge
-	api        client
-	log        *os.File
-	args       []string
-	model      *model // that it chats with, if it is a chatter
+	// vice names the way in which the node misbehaves. It is empty if the node is honest.
+	vice string
+	// invite is the node's personal invite. It is empty if the node uses the public one.
+	invite string
+	host   *netns.Host
+	// plug names the device that joins the machine to the internet's bridge.
+	plug string
+	api  client
+	log  *os.File
+	args []string
+	// model is the model that the machine chats with, if it is a chatter.
+	model *model
 	*drive
 
 	// Only the goroutine that inflicts its faults may use these.
 	skew    time.Duration
 	process *process
 
-	chatting sync.Mutex   // held for each turn
-	troubles atomic.Int32 // faults in force
-	healedAt atomic.Int64 // when the last one ended, in Unix nanoseconds
+	// chatting is held for the whole of each turn.
+	chatting sync.Mutex
+	// troubles is how many faults are in force on the machine.
+	troubles atomic.Int32
+	// healedAt is when the machine's last fault ended, in Unix nanoseconds.
+	healedAt atomic.Int64
 }
 
 type process struct {

@@ -36,7 +36,7 @@ func run(ctx context.Context, args []string) error {
 		"storm": stormVerb, "chat": chatVerb, "disk": diskVerb, "judge": judgeVerb,
 	}
 	if len(args) == 0 || verbs[args[0]] == nil {
-		return errors.New("say storm, chat, disk or judge; each takes --help")
+		return errors.New("name a command: storm, chat, disk or judge; each takes --help")
 	}
 	return verbs[args[0]](ctx, args[1:])
 }

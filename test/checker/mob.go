@@ -16,11 +16,13 @@ import (
 )
 
 const (
-	mob         = "mob"
-	mobNetworks = 4 // as many as SECURITY.md says that the defences are sized for
+	mob = "mob"
+	// mobNetworks is how many networks the attackers have. SECURITY.md says that the defences are sized for that many.
+	mobNetworks = 4
 )
 
-// narrow gives an attacker a link of 2 Mbit/s, some 120 chunks a second. With none, it would attack the machine's processors.
+// narrow gives an attacker a link of 2 Mbit/s, some 120 chunks a second. Without a limit it would overload this machine's
+// processors instead.
 func (m *machine) narrow() error {
 	const limit = "qdisc add dev %s root tbf rate 2mbit burst 16kb latency 100ms"
 	return errors.Join(
@@ -29,7 +31,7 @@ func (m *machine) narrow() error {
 	)
 }
 
-// besiege has the mob carry out one attack after another, until ctx ends. No turn may fail because of them.
+// besiege has the attackers carry out one attack after another, until ctx ends. No turn may fail because of them.
 func (s *swarm) besiege(ctx context.Context) {
 	rng := s.rng("attacks", "")
 	attacks := hostile.Attacks()

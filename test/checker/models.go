@@ -19,7 +19,8 @@ type model struct {
 	chatterCount      int
 	draw              func(*rand.Rand) *turn
 
-	slices []string // their names
+	// slices lists the file names of the model's slices.
+	slices []string
 }
 
 // chooseModels describes the synthetic model and, if there is one, the model that llama.cpp runs.
@@ -55,7 +56,7 @@ func drawMainTurn(rng *rand.Rand) *turn {
 	return &turn{Model: mainModel, Prompt: fmt.Sprint("kestrel", n), Tokens: 2 + n%3, Stream: rng.IntN(2) == 0}
 }
 
-// drawRealTurn samples, since a tiny trained model has only a few greedy replies.
+// drawRealTurn picks a request that uses random sampling, since a tiny trained model has only a few greedy replies.
 func drawRealTurn(rng *rand.Rand) *turn {
 	n := rng.IntN(300)
 	return &turn{Model: realModel, Prompt: fmt.Sprint(n), Tokens: 8, Seed: 1 + n, Stream: rng.IntN(2) == 0}
@@ -69,12 +70,12 @@ func (s *swarm) learn(m *model) {
 		return err == nil
 	})
 	for name, digest := range readSlices(filepath.Join(importer.nodeDir, "slices")) {
-		if s.genuine[name] == "" { // or it is the other model's
+		if s.genuine[name] == "" { // The folder also holds the slices of a model imported earlier.
 			s.genuine[name] = digest
 			m.slices = append(m.slices, name)
 		}
 	}
 	if m == s.main && len(m.slices) != modelBytes/sliceBytes {
-		s.abort(fmt.Errorf("importing the model gave %d slices", len(m.slices)))
+		s.abort(fmt.Errorf("importing the model gave %d slices, which is not the number that it was generated with", len(m.slices)))
 	}
 }

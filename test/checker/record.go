@@ -37,11 +37,14 @@ type turn struct {
 	Prompt string `json:"prompt"`
 	Tokens int    `json:"tokens"`
 	Stream bool   `json:"stream,omitempty"`
-	Seed   int    `json:"seed,omitempty"` // for sampling at a temperature of 1; without one, it is greedy
+	// Seed is the random seed for sampling at a temperature of 1. Zero asks for greedy decoding.
+	Seed int `json:"seed,omitempty"`
 
-	Reply        string `json:"reply"` // as far as it got
-	Error        string `json:"error,omitempty"`
-	Reference    string `json:"reference,omitempty"` // the reply of the full file
+	// Reply is the text that came back, which is incomplete if the turn failed.
+	Reply string `json:"reply"`
+	Error string `json:"error,omitempty"`
+	// Reference is the reply that the model's complete file gives to the same request.
+	Reference    string `json:"reference,omitempty"`
 	FetchedBytes int64  `json:"fetched_bytes"`
 
 	// LeastS is how long its own link and its computing must take, if that is known. The rest is its excess.
@@ -70,7 +73,8 @@ type namedVersion struct {
 
 // A listing is a change of what the name of the side model stands for.
 type listing struct {
-	Catalog int64 `json:"catalog"` // the version of the catalogue that made the change
+	// Catalog is the version of the catalogue that made the change.
+	Catalog int64 `json:"catalog"`
 	// Version is NAME@VERSION, or is empty if the model was withdrawn. Its reply is at Index in a turn's Versions.
 	Version string `json:"version,omitempty"`
 	Index   int    `json:"index"`
@@ -83,7 +87,8 @@ type fault struct {
 	Kind string `json:"kind"`
 	Role string `json:"role"`
 
-	Blows int64 `json:"blows,omitempty"` // how often an attack reached a node
+	// Blows is how often an attack reached a node.
+	Blows int64 `json:"blows,omitempty"`
 }
 
 // An exit is a process that ended by itself.
@@ -91,19 +96,24 @@ type exit struct {
 	Status string `json:"status"`
 }
 
-// A claim sets a tracker's count of copies beside the disks. Element n of each list is the number of slices with n copies.
+// A claim compares a tracker's count of copies with what the disks really hold. Element n of each list is the number of
+// slices with n copies.
 type claim struct {
 	Counted []int `json:"counted"`
-	AtMost  []int `json:"at_most,omitempty"`  // by every copy that the tracker could still believe in
-	AtLeast int   `json:"at_least,omitempty"` // copies of each slice that it must know of, if it says that it has caught up
+	// AtMost is the highest count that the disks allow: it includes every copy that the tracker could still believe in.
+	AtMost []int `json:"at_most,omitempty"`
+	// AtLeast is how many copies of each slice the tracker must know of, if it says that it has caught up.
+	AtLeast int `json:"at_least,omitempty"`
 }
 
 // A deletion is a sound slice that a donor gave up.
 type deletion struct {
-	Slice  string `json:"slice"`
-	Others int    `json:"others"` // donors that had it
+	Slice string `json:"slice"`
+	// Others is how many other donors had the slice.
+	Others int `json:"others"`
 
-	Shrinking bool `json:"shrinking,omitempty"` // its owner had lowered its cap
+	// Shrinking means that the donor's owner had lowered its disk limit.
+	Shrinking bool `json:"shrinking,omitempty"`
 }
 
 // A forgery is a slice's file with the wrong bytes, which the checker did not put there.
@@ -121,9 +131,10 @@ type wait struct {
 
 // A disk is the finished slices in a folder, by name: with their digests, or with none if they were only listed.
 type disk struct {
-	Slices  map[string]string `json:"slices"`
-	Listed  bool              `json:"listed,omitempty"`
-	Genuine bool              `json:"genuine,omitempty"` // imported from the model's own file
+	Slices map[string]string `json:"slices"`
+	Listed bool              `json:"listed,omitempty"`
+	// Genuine means that the slices were imported from the model's own file, so that other disks can be compared with them.
+	Genuine bool `json:"genuine,omitempty"`
 }
 
 // A recorder writes each event at once, so that a record outlives its writer. It is safe for concurrent use.
@@ -133,7 +144,7 @@ type recorder struct {
 	err error
 }
 
-// add ends an event now, unless it has ended already.
+// add writes an event to the record. An event with no end time is taken to end now.
 func (r *recorder) add(e event) {
 	if e.Ended.IsZero() {
 		e.Ended = time.Now()

@@ -14,7 +14,8 @@ import (
 // A fullCopy answers as the model's own file does, with none of the swarm's code. It is safe for concurrent use.
 type fullCopy struct {
 	program, file string
-	replies       sync.Map // by request
+	// replies caches the reference reply to each request.
+	replies sync.Map
 }
 
 // answer fills in a turn's reference.

@@ -20,7 +20,7 @@ import (
 	"github.com/kestrel-commons/kestrel/lab/netns"
 )
 
-// hang is how long anything may take before it counts as never.
+// hang is how long any step may take before the checker takes it to have hung.
 const hang = 3 * time.Minute
 
 type options struct {
@@ -41,21 +41,21 @@ func stormVerb(ctx context.Context, args []string) error {
 	flags.StringVar(&o.kestrel, "kestrel", "", "the `program` under test")
 	flags.StringVar(&o.skewed, "skewed", "", "the same `program`, with a clock that is off by $CLOCK_SKEW_S; without it, clocks agree")
 	flags.StringVar(&o.liar, "liar", "", "the `program` in test/checker/liar")
-	flags.StringVar(&o.realFile, "real", "", "the `GGUF` of a small model for llama.cpp, which must be in $KESTREL_LLAMA_DIR; a fifth as many chatters again use it")
+	flags.StringVar(&o.realFile, "real", "", "the `GGUF` of a small model for llama.cpp, which must be in $KESTREL_LLAMA_DIR; it gets extra chatters, one for every five of --chatters")
 	flags.StringVar(&o.dir, "out", "", "the `folder` for the record and the logs")
-	flags.Uint64Var(&o.randomSeed, "seed", 1, "fixes each node's faults and requests")
-	flags.IntVar(&o.donorCount, "donors", 15, "honest donors")
-	flags.IntVar(&o.chatterCount, "chatters", 20, "running chatters")
+	flags.Uint64Var(&o.randomSeed, "seed", 1, "the random seed from which each node's faults and requests are drawn")
+	flags.IntVar(&o.donorCount, "donors", 15, "how many honest donors to run")
+	flags.IntVar(&o.chatterCount, "chatters", 20, "how many chatters to run")
 	flags.Int64Var(&o.turnCount, "turns", 10_000, "the storm lasts until this many turns have been answered")
-	flags.Int64Var(&o.faultCount, "faults", 500, "and until this many faults have been healed")
+	flags.Int64Var(&o.faultCount, "faults", 500, "the storm lasts until this many faults have been injected and undone")
 	flags.Float64Var(&o.lossPercent, "loss", 0.5, "the `percent` of all packets that are lost")
 	flags.DurationVar(&o.rest, "rest", 16*time.Second, "the mean time between a node's faults")
 	flags.DurationVar(&o.think, "think", 200*time.Millisecond, "the mean time between a chatter's turns")
-	flags.DurationVar(&o.limit, "limit", 15*time.Minute, "give up on a storm that lasts longer")
-	flags.DurationVar(&o.slack, "slack", 15*time.Second, "allowed on top of each stated bound, for copying and for a busy machine")
-	flags.DurationVar(&o.patience, "patience", defaultPatience, "of the last chats, which are meant to fail")
+	flags.DurationVar(&o.limit, "limit", 15*time.Minute, "give up if the storm lasts longer than this")
+	flags.DurationVar(&o.slack, "slack", 15*time.Second, "extra time allowed on top of each promised time limit, for copying and for a busy machine")
+	flags.DurationVar(&o.patience, "patience", defaultPatience, "how long the last chats, which have no network and are meant to fail, wait for a slice")
 	flags.BoolVar(&o.enrol, "enrol", false, "enrol the honest donors, so that the liars may neither count nor witness a deletion")
-	flags.Parse(args) //nolint:errcheck // it exits
+	flags.Parse(args) //nolint:errcheck // Parse exits if the flags are wrong.
 	if o.kestrel == "" || o.liar == "" || o.dir == "" {
 		return errors.New("a storm needs --kestrel, --liar and --out")
 	}
@@ -68,7 +68,7 @@ func stormVerb(ctx context.Context, args []string) error {
 		cmd.Stdout = os.Stdout
 		cmd.Stderr = os.Stderr
 		cmd.SysProcAttr = &syscall.SysProcAttr{Unshareflags: syscall.CLONE_NEWNS}
-		cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGTERM) } // it still reports
+		cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGTERM) } // After SIGTERM the child still prints its report.
 		return cmd.Run()
 	}
 
@@ -143,7 +143,7 @@ func (s *swarm) run() {
 	users.Wait()
 }
 
-// injectFaults hurts every honest node and the network, until there have been enough faults and turns.
+// injectFaults applies faults to every honest node and the network, until there have been enough faults and turns.
 func (s *swarm) injectFaults() {
 	ctx, calm := context.WithCancel(s.life)
 	var troubles sync.WaitGroup
@@ -164,7 +164,7 @@ func (s *swarm) injectFaults() {
 	limit, cancel := context.WithTimeout(ctx, s.limit)
 	defer cancel()
 	if !until(limit, func() bool { return s.turns.Load() >= s.turnCount && s.faults.Load() >= s.faultCount }) {
-		s.abort(fmt.Errorf("only %d turns and %d faults in %v", s.turns.Load(), s.faults.Load(), s.limit))
+		s.abort(fmt.Errorf("the storm reached only %d turns and %d faults within its --limit of %v", s.turns.Load(), s.faults.Load(), s.limit))
 	}
 }
 

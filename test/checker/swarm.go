@@ -24,7 +24,8 @@ const (
 	denseBytes = 2 * sliceBytes
 	modelBytes = denseBytes + 4*128*sliceBytes
 	cacheBytes = modelBytes / 5
-	roomCopies = 6 // on the honest donors' disks together
+	// roomCopies is how many copies of the models fit on the honest donors' disks together.
+	roomCopies = 6
 )
 
 // A swarm is the machines under test. Its methods report trouble of the checker's own through abort.
@@ -36,27 +37,36 @@ type swarm struct {
 	internet *netns.Internet
 	invite   string
 
-	seed               *machine   // also the operator's
-	trackers, watchers []*machine // each watcher can reach one tracker, and nothing else
+	// seed is the machine of the seed, on which the operator's commands run too.
+	seed *machine
+	// trackers and watchers are paired by index. A watcher can reach only its own tracker, and asks it for its status.
+	trackers, watchers []*machine
 	donors, chatters   []*machine
-	visitor            *machine   // runs a process for each turn
-	attackers          []*machine // each is a network of the mob
-	thief              *machine
+	// visitor is a machine that starts a new process for each turn.
+	visitor *machine
+	// attackers has one machine for each network from which attacks come.
+	attackers []*machine
+	thief     *machine
 
-	main, real *model            // real is nil if the storm has none
-	seedFile   string            // the seed's own copy of the main model, which may rot
-	genuine    map[string]string // the digests of both models, by slice
-	lasting    []string          // the names of those slices
-	census     census
+	// main and real are the synthetic model and the one that llama.cpp runs. real is nil if the storm has no such model.
+	main, real *model
+	// seedFile is the path of the seed's own copy of the main model, which a fault may corrupt.
+	seedFile string
+	// genuine holds the right digest of each slice of the main and real models, by name.
+	genuine map[string]string
+	// lasting lists the names of the slices of the main and real models, which stay published through the storm.
+	lasting []string
+	census  census
 
-	web      *webServer
-	side     versions
-	changing atomic.Bool // whether the side model is being replaced again and again
+	web  *webServer
+	side versions
+	// changing means that the side model is being replaced again and again.
+	changing atomic.Bool
 
 	turns, faults atomic.Int64
 }
 
-// must aborts the run on an error.
+// must aborts the run if err is not nil.
 func (s *swarm) must(err error) {
 	if err != nil {
 		s.abort(err)

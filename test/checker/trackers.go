@@ -37,7 +37,8 @@ func (st status) counted() []int {
 	return nil
 }
 
-// watch sets the trackers' counts beside the disks, all through the storm. A tracker may believe in a copy until it has
+// watch records the trackers' counts of copies beside what the disks really hold, all through the storm. A tracker may
+// believe in a copy until it has
 // had time to notice its loss, and in a boaster until it has audited it.
 func (s *swarm) watch(ctx context.Context) {
 	grace := noticeDeath + s.slack

@@ -39,7 +39,8 @@ func (s *swarm) countsTruly(tracker int) bool {
 		!exceeds(s.byCopies(s.main.slices, onHonestDisk), st.counted()) && !exceeds(st.counted(), s.byCopies(s.main.slices, onDisk))
 }
 
-// tryRecovery follows the storm: the floor returns, and every node learns of a model that was replaced meanwhile.
+// tryRecovery checks that after the storm every slice gets back to three copies, and that every node learns of a model that
+// was replaced meanwhile.
 func (s *swarm) tryRecovery() {
 	side := s.replaceSideModel(0, false)
 	s.await(copies, "every slice is on three disks after the storm", catchUp+noticeDeath+2*s.slack, s.atFloor)
@@ -53,7 +54,7 @@ func (s *swarm) tryEmptyTracker() {
 	m.suffer(emptyDisk, func() {
 		m.stop(syscall.SIGKILL)
 		s.must(m.wipe(true))
-		for _, d := range s.donors[:s.donorCount/2] { // or all might report before it can be asked
+		for _, d := range s.donors[:s.donorCount/2] { // Delay half the donors, or all might report before the tracker can be asked.
 			stragglers.Go(func() { d.unplug(func() { sleep(s.life, 5*time.Second) }, "mute") })
 		}
 		sleep(s.life, time.Second)
@@ -107,7 +108,8 @@ func (m *machine) vanish() {
 	s.census.amend(m, func(h *holding) { h.dead = true })
 }
 
-// trySolitude ends the swarm. Each chatter can still repeat its last turn, and says in time why it cannot take a long new one.
+// trySolitude stops every node. It checks that each chatter can still repeat its last turn, and says in time why it cannot
+// take a long new one.
 func (s *swarm) trySolitude() {
 	var again []*turn
 	for _, m := range s.chatters {

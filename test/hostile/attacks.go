@@ -19,8 +19,10 @@ import (
 type scene string
 
 const (
-	launch  scene = "launch"  // only the seed has the model
-	settled scene = "settled" // only donors have it; after the chats one dies, and another joins
+	// launch is the scene in which only the seed has the model.
+	launch scene = "launch"
+	// settled is the scene in which only donors have the model. After the chats, one donor dies and another joins.
+	settled scene = "settled"
 )
 
 // An attack is what each identity of a mob does, over and over.

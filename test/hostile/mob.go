@@ -167,7 +167,8 @@ func (m *mob) everySlice() []uint32 {
 type bystander struct {
 	addr  string
 	dials atomic.Int64
-	named atomic.Int64 // by honest nodes, as a source
+	// named is how often honest nodes have named the port as a source of slices.
+	named atomic.Int64
 }
 
 func newBystander(ctx context.Context) (*bystander, error) {

@@ -37,7 +37,7 @@ func trial(t testing.TB, in scene, under load, chats int) outcome {
 	for i := range chats {
 		took, fetchedBytes := s.timeChat(fmt.Sprint("Why do kestrels hover? ", i))
 		o.chats = append(o.chats, took)
-		o.fetchedBytes = o.fetchedBytes + fetchedBytes
+		o.fetchedBytes += fetchedBytes
 	}
 	if in == settled {
 		o.repair = s.timeRepair()
