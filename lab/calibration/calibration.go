@@ -11,17 +11,17 @@ import (
 )
 
 const (
-	// UsableShare of a link's rate carries frames. The rest goes to QUIC's headers
+	// UsableShare is the share of a link's rate that carries frames. The rest goes to QUIC's headers
 	// and probes, or is left idle to keep the queue short.
 	UsableShare = 0.97
 
-	// AckShare of the bytes that cross a link cross it the other way as acknowledgements.
+	// AckShare is how many bytes of acknowledgements go back across a link for each byte of data.
 	AckShare = 0.005
 
-	// SendBuffer is how much of a connection's time a write leaves queued when it returns.
+	// SendBuffer is how much data, in time at the connection's rate, may still be queued when a write returns.
 	SendBuffer = 20 * time.Millisecond
 
-	// EmulatedSendBuffer is the same on links that are not calibrated.
+	// EmulatedSendBuffer takes the place of SendBuffer on links that are not calibrated.
 	EmulatedSendBuffer = 100 * time.Millisecond
 
 	// ColdAfter is the pause after which a connection has to ramp up again.
@@ -34,10 +34,10 @@ const (
 	firstBytesPerS = 50e6 / 8
 	rampTime       = 300 * time.Millisecond
 
-	// No connection has more than windowBytes on the way.
+	// windowBytes is the most that a connection can have in flight.
 	windowBytes = 8e6
 
-	// fullQueue is the queue that stands at a full link, unless its buffer is too shallow.
+	// fullQueue is the queueing delay at a saturated link, unless its buffer is too shallow for that.
 	fullQueue = 12 * time.Millisecond
 
 	// A lost packet arrives recoveryTrips round trips late.

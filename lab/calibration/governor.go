@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// These restate what package governor does to a link, without its probes and its noise.
+// These constants model how package governor sets a link's rate, leaving out its probes and its noise.
 const (
 	// A volunteer's uplink starts at firstPoliteBytesPerS, a server's at firstGreedyBytesPerS, and any downlink at firstDownBytesPerS.
 	firstPoliteBytesPerS = 10e6 / 8
@@ -25,7 +25,7 @@ const (
 	// A queue is noticed once it has stood for noticeTime.
 	noticeTime = 50 * time.Millisecond
 
-	// A measured capacity is in doubt again once the link has carried outgrown times as much.
+	// outgrown is the multiple of its measured capacity that a link must carry for that measurement to be discarded.
 	outgrown = 1.3
 
 	// tick is the step of the real governor.

@@ -20,8 +20,8 @@ import (
 // stepS is how often the uplinks are shared out anew.
 const stepS = 0.5
 
-// leastMbit stands for a rate of nothing, at which a turn that needs nothing still ends.
-const leastMbit = 1e-9
+// minMbit stands for a rate of nothing, at which a turn that needs nothing still ends.
+const minMbit = 1e-9
 
 // Ideal returns the stall in seconds of each turn when the uplinks are shared
 // max-min fairly. Both needs and the result are indexed by node, then by turn.
@@ -123,7 +123,7 @@ func (s *swarm) step(now float64) {
 	slices.SortStableFunc(busy, func(a, b *node) int { return cmp.Compare(rank(a), rank(b)) })
 	spare := supply
 	for i, n := range busy {
-		if min(most(n), supply) <= 0 && now > s.lastArrivalS() { // nobody can serve it, and nobody will come
+		if min(most(n), supply) <= 0 && now > s.lastArrivalS() { // No node can serve the chatter, and none will join.
 			n.finish(math.Inf(1))
 			continue
 		}
@@ -131,7 +131,7 @@ func (s *swarm) step(now float64) {
 		if !s.latestFirst {
 			offer /= float64(len(busy) - i)
 		}
-		rate := max(leastMbit, min(most(n), offer))
+		rate := max(minMbit, min(most(n), offer))
 		usedS := min(stepS, n.leftMbit/rate)
 		spare -= rate * usedS / stepS
 		n.leftMbit -= rate * stepS

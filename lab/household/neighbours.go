@@ -69,7 +69,7 @@ func playFar(_ context.Context, p part, r *recorder) error {
 	go func() {
 		for packet := make([]byte, callPacketBytes); ; {
 			if n, from, err := socket.ReadFromUDPAddrPort(packet); err == nil {
-				_, _ = socket.WriteToUDPAddrPort(packet[:n], from) // or it is lost
+				_, _ = socket.WriteToUDPAddrPort(packet[:n], from) // An echo that cannot be sent counts as lost.
 			}
 		}
 	}()

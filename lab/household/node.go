@@ -107,8 +107,9 @@ func receive(c network.Conn, r *recorder, finished chan<- network.Conn) error {
 // ask keeps requests outstanding until ctx ends. Errors are left for the readers to find.
 func ask(ctx context.Context, p part, joined, finished <-chan network.Conn) {
 	var (
-		conns       []network.Conn
-		recent      []time.Time // when chunks came, within the horizon
+		conns []network.Conn
+		// recent holds the arrival time of each chunk that came within the last horizon.
+		recent      []time.Time
 		owed        = make(map[network.Conn]int)
 		outstanding int
 	)

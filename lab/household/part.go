@@ -130,7 +130,7 @@ func cpuS(pid int64) (seconds float64) {
 	const userField, ticksPerS = 13, 100
 	stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid))
 	if fields := strings.Fields(string(stat)); len(fields) > userField+1 {
-		for _, field := range fields[userField : userField+2] { // user and system
+		for _, field := range fields[userField : userField+2] { // These fields are the user time and the system time.
 			ticks, _ := strconv.ParseFloat(field, 64)
 			seconds += ticks / ticksPerS
 		}

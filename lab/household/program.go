@@ -87,7 +87,7 @@ func (s *swarm) command(args ...string) *exec.Cmd {
 
 func stop(cmd *exec.Cmd) {
 	if cmd != nil && cmd.Process != nil {
-		_ = cmd.Process.Signal(syscall.SIGTERM) // it may have ended already
+		_ = cmd.Process.Signal(syscall.SIGTERM) // The process may have ended already.
 		_ = cmd.Wait()
 	}
 }
@@ -137,7 +137,7 @@ func (s *swarm) furnish(data, model string) error {
 func playProgram(ctx context.Context, p part, r *recorder) error {
 	args := []string{"serve", "--data", p.Data, "--join", p.Invite, "--listen", p.Addr.String()}
 	if p.Role == wire.Chatter {
-		args = append(args, "--private") // so that all that it gets is from the home
+		args = append(args, "--private") // A private node serves nobody, so receivers download only from the home.
 	}
 	server := exec.Command(p.Program, args...)
 	server.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
@@ -168,7 +168,7 @@ func playProgram(ctx context.Context, p part, r *recorder) error {
 
 // bytesIn returns the disk that a folder's files take, not counting their holes.
 func bytesIn(folder string) (bytes int) {
-	_ = filepath.WalkDir(folder, func(path string, _ fs.DirEntry, _ error) error { // files come and go meanwhile
+	_ = filepath.WalkDir(folder, func(path string, _ fs.DirEntry, _ error) error { // Files may vanish during the walk.
 		var info syscall.Stat_t
 		if syscall.Stat(path, &info) == nil {
 			bytes += int(info.Blocks) * 512

@@ -19,8 +19,8 @@ const (
 	// packet is on average one tick late, and a busy site wakes once for many.
 	tick = 500 * time.Microsecond
 
-	// mostReads bounds the frames taken from one site in a tick.
-	mostReads = 512
+	// maxReads bounds the frames taken from one site in a tick.
+	maxReads = 512
 
 	coresPerCarrier = 3
 	slabBytes       = 1 << 20
@@ -97,7 +97,7 @@ func (c *carrier) run() {
 func (c *carrier) collect(s *site, readable bool, since time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for reads := 0; readable && reads < mostReads; reads++ {
+	for reads := 0; readable && reads < maxReads; reads++ {
 		frame, err := c.read(s)
 		if err != nil {
 			break

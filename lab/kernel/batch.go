@@ -15,7 +15,7 @@ const (
 	virtioBytes   = 10
 	ipBytes       = 20
 	udpBytes      = 8
-	leastTCPBytes = 20
+	minTCPBytes   = 20
 	maxFrameBytes = virtioBytes + 1<<16
 )
 
@@ -33,13 +33,13 @@ type batch struct {
 
 // parse reads a frame from a tun device. It refuses anything but plain IPv4.
 func parse(frame []byte) (b batch, ok bool) {
-	if len(frame) < virtioBytes+ipBytes || frame[virtioBytes] != 0x45 { // version 4, with no options
+	if len(frame) < virtioBytes+ipBytes || frame[virtioBytes] != 0x45 { // 0x45 is IPv4 with no options.
 		return batch{}, false
 	}
 	ip := frame[virtioBytes:]
 	split := virtioBytes + ipBytes
 	switch protocol := ip[9]; {
-	case protocol == unix.IPPROTO_TCP && len(ip) >= ipBytes+leastTCPBytes:
+	case protocol == unix.IPPROTO_TCP && len(ip) >= ipBytes+minTCPBytes:
 		split += 4 * int(ip[ipBytes+12]>>4)
 	case protocol == unix.IPPROTO_UDP:
 		split += udpBytes

@@ -135,8 +135,9 @@ func (n *Net) Cut(ids []int) (heal func()) {
 // arrives twice. Distinct bytes are unknown, and zero.
 func (n *Net) Counts(id int) link.Counts {
 	c := n.sites[id].meter.counts()
-	if n.sites[id].Role == scenario.Tracker { // it has no weights of its own
-		c.WeightsSent, c.Relayed = 0, c.WeightsSent
+	if n.sites[id].Role == scenario.Tracker { // A tracker stores no weights, so all that it sent was relayed.
+		c.Relayed = c.WeightsSent
+		c.WeightsSent = 0
 	}
 	return c
 }

@@ -100,7 +100,9 @@ func (s *site) resetCounts() {
 	s.meter.reset()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.up.offered, s.down.offered = 0, 0 // nothing overflows or waits before the link is shaped
+	// The other counts are still zero, since no packet waits or is dropped before the link's limits apply.
+	s.up.offered = 0
+	s.down.offered = 0
 }
 
 // reaches reports whether a packet from s gets to another site now.

@@ -13,7 +13,7 @@ import (
 // a tick brings, and the rounding has no bias.
 const tick = 4 * time.Millisecond
 
-// arbiter moves every parcel through the links. It has no clock of its own: a
+// arbiter emulates the links: it decides when each write, announced to it as a parcel, arrives. It has no clock of its own: a
 // step that comes late covers all the time since the one before, so lateness
 // costs no capacity.
 type arbiter struct {
@@ -136,7 +136,7 @@ func (a *arbiter) serve(now time.Duration) {
 	for i, f := range a.owners {
 		c := &a.claims[i]
 		f.bytesPerS = max(min(c.level/seconds, c.topBytesPerS), c.got/(now-f.free).Seconds())
-		const crumbs = 1e-3 // the share of a full pipe that rounding may leave unused
+		const crumbs = 1e-3 // Rounding may leave this share of a full pipe unused.
 		for _, p := range c.pipes[:c.hops] {
 			a.governors.count(p, c.got, a.sharer.states[p].room < crumbs*a.bytesPerS(p)*seconds)
 		}

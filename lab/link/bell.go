@@ -11,7 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// A node's bell is a named pipe. The arbiter writes a byte to it when the node
+// A node's bell is a named pipe that wakes it. The arbiter writes a byte to it when the node
 // has notices, which spares the node any timer of its own.
 
 func bellPath(dir string, id int) string { return filepath.Join(dir, "bell-"+strconv.Itoa(id)) }

@@ -35,8 +35,8 @@ func (k Kind) usableShare() float64 {
 	return 1
 }
 
-// leastRoom is the smallest share of a pipe's rate that is left for data, however many acknowledgements it carries.
-const leastRoom = 0.1
+// minRoom is the smallest share of a pipe's rate that is left for data, however many acknowledgements it carries.
+const minRoom = 0.1
 
 // load is the rate that a pipe has lately carried. It stays zero unless the links are calibrated.
 type load struct {
@@ -60,7 +60,7 @@ func (l *load) add(now time.Duration, bytes float64) {
 // roomPerS is a pipe's rate, less the acknowledgements of what goes the other way.
 func (a *arbiter) roomPerS(p pipe) float64 {
 	rate := a.bytesPerS(p)
-	return max(rate-calibration.AckShare*a.loads[p.opposite()].rate(a.now), leastRoom*rate)
+	return max(rate-calibration.AckShare*a.loads[p.opposite()].rate(a.now), minRoom*rate)
 }
 
 // queueDelay is the wait in a pipe's queue.

@@ -178,7 +178,8 @@ func (c *conn) announce(p []byte) (blocked bool, err error) {
 		return false, err
 	}
 	now := e.clock.now()
-	since := now // the queue has been draining until this time
+	// since is the last time at which the connection's queue is known to have been draining.
+	since := now
 	if !e.moves(c.route) {
 		since = c.answered
 	}
@@ -194,7 +195,7 @@ func (c *conn) announce(p []byte) (blocked bool, err error) {
 		c.written += int64(n)
 		cost := e.cost(c.route, s)
 		if e.limited.Load() {
-			c.drained = max(c.drained, since) + transferTime(cost, min(e.leastShare(c.route), e.topBytesPerS(c.route, c.warm)))
+			c.drained = max(c.drained, since) + transferTime(cost, min(e.minShare(c.route), e.topBytesPerS(c.route, c.warm)))
 		}
 		blocked = len(p) == 0 && c.drained-since > e.kind.queueLimit()
 		e.post(parcel{conn: c.id, route: c.route, at: max(now, c.opens), end: c.written, size: s, warm: float32(c.warm), blocked: blocked})

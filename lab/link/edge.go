@@ -76,7 +76,7 @@ func Open(dir string, id int, peer wire.PeerID) (*Edge, error) {
 // Close closes the node's connections, as the kernel does for a process that exits.
 func (e *Edge) Close() error {
 	for _, c := range e.open() {
-		_ = c.Close() // the network may have closed it already
+		_ = c.Close() // The host may have closed the connection already.
 	}
 	e.closed.Store(true)
 	return e.bell.Close()

@@ -12,14 +12,14 @@ import (
 const (
 	lagBuckets       = 128
 	bucketsPerOctave = 8
-	leastLag         = 100 * time.Microsecond
+	minLag           = 100 * time.Microsecond
 )
 
 // histogram counts how late a node's timers were.
 type histogram [lagBuckets]atomic.Uint32
 
 func (h *histogram) add(late time.Duration) {
-	bucket := math.Ceil(bucketsPerOctave * math.Log2(float64(max(late, leastLag))/float64(leastLag)))
+	bucket := math.Ceil(bucketsPerOctave * math.Log2(float64(max(late, minLag))/float64(minLag)))
 	h[min(int(bucket), lagBuckets-1)].Add(1)
 }
 
@@ -46,7 +46,7 @@ func (s *shared) lag(q float64) time.Duration {
 	for bucket, n := range counts {
 		rank -= n
 		if n > 0 && rank <= 0 {
-			return time.Duration(float64(leastLag) * math.Exp2(float64(bucket)/bucketsPerOctave))
+			return time.Duration(float64(minLag) * math.Exp2(float64(bucket)/bucketsPerOctave))
 		}
 	}
 	return 0

@@ -11,7 +11,7 @@ import (
 )
 
 // Counts are the bytes that one node's link has delivered since the clock
-// started, over all its lives. Weights are counted at the run's scale.
+// started, across restarts. Weights are counted at the run's scale.
 type Counts struct {
 	// WeightsSent counts the weights that the node uploaded itself, and not those that it relayed.
 	WeightsSent int64

@@ -61,7 +61,7 @@ func (m *meter) name(s *size, frame []byte) {
 		m.frames.Weights = func(*wire.Chunks, int) ([]byte, error) { return nil, nil }
 	}
 	m.source.Reset(frame)
-	message, _ := m.frames.Read() // a malformed frame names no chunks
+	message, _ := m.frames.Read() // A malformed frame is counted without saying which chunks it has.
 	if c, ok := message.(*wire.Chunks); ok {
 		s.ref = c.Ref
 		s.first = uint16(c.First)

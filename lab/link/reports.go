@@ -61,7 +61,7 @@ func (r *reportReader) read() (map[manifest.Ref]bool, error) {
 	for frames := wire.NewReader(bytes.NewReader(fresh)); ; {
 		m, _ := frames.Read()
 		report, ok := m.(*wire.Report)
-		if !ok { // the end, or a frame that is still being written
+		if !ok { // This is the end of the file, or a frame that is still being written.
 			r.held = held
 			return held, nil
 		}

@@ -79,8 +79,8 @@ func (s *shared) delay(r route) time.Duration {
 	return d
 }
 
-// leastShare returns the rate that one more connection along the route is sure of.
-func (s *shared) leastShare(r route) (bytesPerS float64) {
+// minShare returns the rate that one more connection along the route is sure of.
+func (s *shared) minShare(r route) (bytesPerS float64) {
 	bytesPerS = math.Inf(1)
 	for _, p := range r.pipes(make([]pipe, 0, 4)) {
 		bytesPerS = min(bytesPerS, s.bytesPerS(p)/float64(s.nodes[p/2].waiting[p%2].Load()+1))

@@ -1,4 +1,4 @@
-// Load measures trackers under a crowd of peers.
+// Load measures how a tracker copes with tens of thousands of peers. A crowd is one process that runs many of them.
 //
 //	go run ./lab/load run -program bin/kestrel [-peers N] [-for D] [-pause D] [-starve D] [-restarts N] [-overload]
 //

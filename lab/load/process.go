@@ -59,7 +59,7 @@ func eachThread(pid int, change func(tid int) error) error {
 	threads, err := os.ReadDir(fmt.Sprintf("/proc/%d/task", pid))
 	for _, thread := range threads {
 		tid, _ := strconv.Atoi(thread.Name())
-		_ = change(tid) // the thread may have ended
+		_ = change(tid) // The thread may have ended since it was listed.
 	}
 	return err
 }

@@ -93,7 +93,7 @@ func run(ctx context.Context, o options, out io.Writer) (err error) {
 	if _, err := t.awaitCatchUp(ctx, o.joinWithin); err != nil {
 		return err
 	}
-	settle := min(settleTime, o.joinWithin) // so that a small crowd is checked from the moment that the tracker is ready
+	settle := min(settleTime, o.joinWithin) // A small crowd is checked as soon as the tracker is ready.
 	if err := t.wait(ctx, time.Until(began.Add(o.joinWithin+settle))); err != nil {
 		return err
 	}
@@ -223,7 +223,7 @@ func (t *trial) awaitCatchUp(ctx context.Context, extra time.Duration) (c catchU
 		}
 		status, err := trackerclient.Status(ctx, t.visitor, t.invite.Trackers)
 		if err != nil {
-			continue // it is starting, or is turning newcomers away
+			continue // The tracker is still starting, or is refusing new connections.
 		}
 		if c.everyone == 0 && t.hasEveryone(status) {
 			c.everyone = time.Since(began)

@@ -50,9 +50,9 @@ func (c *Child) Done() <-chan struct{} { return c.done }
 
 // Close tells the program to leave, and waits until it has.
 func (c *Child) Close() error {
-	_ = c.cmd.Process.Signal(syscall.SIGTERM) // it may have exited already
+	_ = c.cmd.Process.Signal(syscall.SIGTERM) // The program may have exited already.
 	<-c.done
-	if !c.cmd.ProcessState.Exited() { // it was ended by a signal, as was meant
+	if !c.cmd.ProcessState.Exited() { // Being ended by the signal is no error.
 		return nil
 	}
 	return c.err

@@ -204,7 +204,7 @@ func (k *kestrel) load(ctx context.Context) (err error) {
 	}
 	k.stopwatch = &Stopwatch{Weights: k.pager}
 	k.engine = synth.New(m, k.stopwatch, synth.Options{TokenTime: k.spec.TokenTime})
-	k.chatter.Store().Watch(func(e store.Event) { // for as long as the store is open
+	k.chatter.Store().Watch(func(e store.Event) { // The watch lasts until the store is closed.
 		if e.Kind == store.Stored {
 			for _, ref := range m.Refs(e.Hash) {
 				k.stopwatch.Arrived(int(ref.Index))

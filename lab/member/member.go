@@ -74,7 +74,7 @@ func Main(logs io.Writer, pick func(Spec) (System, error)) error {
 	log := newLog(logs, spec.Debug)
 	peer, err := system(ctx, spec, log)
 	if err != nil {
-		if ctx.Err() != nil { // it was told to leave while it started
+		if ctx.Err() != nil { // The node was told to leave while it was starting.
 			err = nil
 		}
 		return errors.Join(err, stopProfile())
@@ -87,7 +87,7 @@ func Main(logs io.Writer, pick func(Spec) (System, error)) error {
 // readOrders returns a context that ends at the order to leave, and the orders before it.
 func readOrders(input *json.Decoder) (context.Context, <-chan Order) {
 	ctx, leave := context.WithCancel(context.Background())
-	orders := make(chan Order, 2) // there is one start phase, to begin and to end
+	orders := make(chan Order, 2) // A node gets at most one Hurry and one Pace.
 	go func() {
 		defer leave()
 		for order := Order(""); input.Decode(&order) == nil && order != Leave; {
@@ -161,5 +161,5 @@ func (m *member) note(n Note) {
 	n.At = Now()
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	_ = m.notes.Encode(n) // fails only if the runner has gone, and takes this process with it
+	_ = m.notes.Encode(n) // This fails only if the runner has died, which kills this process too.
 }

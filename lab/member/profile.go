@@ -13,10 +13,10 @@ import (
 // empty prefix asks for none.
 func profile(prefix string) (stop func() error, err error) {
 	if prefix == "" {
-		runtime.MemProfileRate = 0 // its table costs each process memory
+		runtime.MemProfileRate = 0 // The heap profiler's table would cost each process memory.
 		return func() error { return nil }, nil
 	}
-	runtime.MemProfileRate = 16 << 10 // a node's whole heap is a few MB
+	runtime.MemProfileRate = 16 << 10 // Sample often, since a node's whole heap is only a few MB.
 	cpu, err := os.Create(prefix + ".cpu.prof")
 	if err != nil {
 		return nil, err

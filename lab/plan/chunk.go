@@ -17,6 +17,6 @@ func ChunkBytes(chunkKiB int, sliceMB, scale float64) int {
 	for size < manifest.MaxChunkBytes && size*manifest.MaxChunks < sliceMB*1e6 {
 		size *= 2
 	}
-	least := math.Ceil(sliceMB * 1e6 / scale / manifest.MaxChunks) // in case rounding down adds a chunk
+	least := math.Ceil(sliceMB * 1e6 / scale / manifest.MaxChunks) // A smaller size would give the slice too many chunks.
 	return int(max(least, math.Round(size/scale)))
 }

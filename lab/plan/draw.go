@@ -34,7 +34,7 @@ func New(s *scenario.Scenario, seed int64) *Plan {
 	return p
 }
 
-// lot holds the quantiles that decide which share of its group a node falls in.
+// lot holds the random quantiles that decide a node's link, its NAT, and whether and how it misbehaves.
 type lot struct{ link, nat, vice, candour float64 }
 
 // strata returns n quantiles in random order, each uniform but together evenly

@@ -36,7 +36,7 @@ type Series struct {
 // Point is a pair of values.
 type Point struct{ X, Y float64 }
 
-// Mark is an upright line with a label.
+// Mark is a vertical line on a chart, with a label.
 type Mark struct {
 	X     float64
 	Label string
@@ -113,7 +113,7 @@ func (c Chart) SVG() template.HTML {
 	const svg = `<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 %[1]g %[2]g" role="img" aria-label="%[3]s" ` +
 		`font-family="system-ui, sans-serif" font-size="11" fill="#59636e" stroke-linecap="round" stroke-linejoin="round">` +
 		`<rect width="%[1]g" height="%[2]g" fill="#fff"/>%[4]s</svg>`
-	return template.HTML(fmt.Sprintf(svg, width, fullHeight, template.HTMLEscapeString(c.Title), d.String())) // all text has been escaped
+	return template.HTML(fmt.Sprintf(svg, width, fullHeight, template.HTMLEscapeString(c.Title), d.String())) // All the text in the image has been escaped.
 }
 
 // drawing is the inside of an SVG image.

@@ -99,8 +99,8 @@ func scatter(name string, turns []Turn) plot.Series {
 func (r *Report) traffic() []plot.Series {
 	samples := r.record.Samples
 	scale := r.record.Plan.Scenario.Scale
-	const mostPoints = 150
-	stride := 1 + len(samples)/mostPoints
+	const maxPoints = 150
+	stride := 1 + len(samples)/maxPoints
 	roles := []scenario.Role{scenario.Chatter, scenario.Donor, scenario.Seed, scenario.Tracker}
 	return column(roles, func(role scenario.Role) plot.Series {
 		s := plot.Series{Name: string(role) + "s"}

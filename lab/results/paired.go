@@ -127,7 +127,7 @@ func pairedCells(pairs []pair) (cells []string) {
 			oldSum += runs.old.average(figure)
 			newSum += runs.new.average(figure)
 		}
-		ratio := "none" // prefetching can make an excess negative, and a ratio would then mislead
+		ratio := "none" // Prefetching can make an excess negative, and a ratio would then mislead.
 		if oldSum > 0 {
 			ratio = decimal(3, newSum/oldSum)
 		}

@@ -86,7 +86,7 @@ func flip(places []place, share float64, rng *rand.Rand) error {
 }
 
 func flipByte(path string, offset int64) error {
-	if err := os.Chmod(path, 0o600); err != nil { // slices are kept read-only
+	if err := os.Chmod(path, 0o600); err != nil { // The store keeps slices read-only.
 		return err
 	}
 	file, err := os.OpenFile(path, os.O_RDWR, 0)

@@ -83,6 +83,6 @@ func (emulated) Queues(int) link.Queues { return link.Queues{} }
 func (emulated) Command(_ int, argv []string) *exec.Cmd { return exec.Command(argv[0], argv[1:]...) }
 
 func (e emulated) Reported(id int) func(manifest.Ref) bool {
-	reported, _ := e.Net.Reported(id) // what cannot be read counts as unreported
+	reported, _ := e.Net.Reported(id) // If the reports cannot be read, the donor's copies do not count.
 	return func(ref manifest.Ref) bool { return reported[ref] }
 }

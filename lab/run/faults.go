@@ -75,7 +75,7 @@ func (s *swarm) takeDown(how scenario.Action, victims ...*host) (restart func())
 		switch {
 		case how == scenario.Rewind && h.Early:
 			h.chores = append(h.chores, func() error { return restore(h.dir, h.snapshotDir()) })
-		case how == scenario.Rewind || how == scenario.Wipe: // a latecomer arrived with an empty disk
+		case how == scenario.Rewind || how == scenario.Wipe: // A node that joined late began with an empty disk.
 			h.chores = append(h.chores, func() error { return wipe(h.dir) })
 		}
 		s.stop(h, how)
@@ -117,12 +117,12 @@ func (s *swarm) pause(victims []*host) (resume func()) {
 
 func (s *swarm) cut(victims []*host) (heal func()) {
 	s.lose(scenario.Cut, victims...)
-	mend := s.fabric.Cut(ids(victims))
+	reconnect := s.fabric.Cut(ids(victims))
 	for _, h := range victims {
 		h.cuts++
 	}
 	return func() {
-		mend()
+		reconnect()
 		for _, h := range victims {
 			h.cuts--
 			s.recount(h)

@@ -12,7 +12,7 @@ import (
 	"github.com/kestrel-commons/kestrel/lab/report"
 )
 
-// host is the machine of one planned node, through all the lives of its process.
+// host is the machine of one planned node. It outlasts the restarts of the node's process.
 type host struct {
 	*plan.Node
 	dir string

@@ -54,7 +54,7 @@ func (s *swarm) start(h *host) error {
 	}
 	h.process = p
 	s.recount(h)
-	if !p.idle { // a chatter's first turn starts with its process
+	if !p.idle { // A chatter's first turn starts with its process.
 		h.turns[first] = turn{begun: true, beganS: s.clock.seconds(spec.Started)}
 	} else if h.Chat != nil {
 		s.stay(h)

@@ -24,7 +24,7 @@ func (s *swarm) play(ctx context.Context) error {
 	}
 	for _, h := range s.nodes {
 		if h.live() {
-			h.cost.CPU = -h.process.cpuSoFar() // the start phase does not count
+			h.cost.CPU = -h.process.cpuSoFar() // CPU time used in the start phase is not counted.
 		}
 		if !h.Early && !h.Replacement {
 			s.at(h.StartS, func() { s.arrive(h) })
@@ -48,8 +48,8 @@ func (s *swarm) busy() bool {
 	return s.pending > 0 || slices.ContainsFunc(s.nodes, (*host).chatting)
 }
 
-// mostLinksSampled is the size of the largest swarm whose links are each sampled every second.
-const mostLinksSampled = 250
+// maxLinksSampled is the size of the largest swarm whose links are each sampled every second.
+const maxLinksSampled = 250
 
 // sample notes the traffic and the copies so far, for the plots.
 func (s *swarm) sample() {
@@ -57,7 +57,7 @@ func (s *swarm) sample() {
 	for _, h := range s.nodes {
 		c := s.fabric.Counts(h.ID)
 		sample.ToChatters[h.Role] += c.WeightsSentToChatters
-		if len(s.nodes) <= mostLinksSampled {
+		if len(s.nodes) <= maxLinksSampled {
 			q := s.fabric.Queues(h.ID)
 			sample.Links = append(sample.Links, report.LinkSample{
 				Sent: c.WeightsSent + c.Relayed, Received: c.WeightsReceived, UpBacklog: q.UpBacklog, DownBacklog: q.DownBacklog,

@@ -21,7 +21,7 @@ import (
 	"github.com/kestrel-commons/kestrel/lab/scenario"
 )
 
-// process is one life of a node.
+// process is one run of a node's program, from its start until it exits.
 type process struct {
 	cmd *exec.Cmd
 	// line is the socket on which the runner and the process exchange JSON, as package member describes.
@@ -78,7 +78,7 @@ func (p *process) spawn(spec member.Spec, logPath string, note func(member.Note)
 			}
 			note(n)
 		}
-		_ = p.cmd.Wait() // cmd.ProcessState says how it ended
+		_ = p.cmd.Wait() // cmd.ProcessState says how the process ended.
 		p.line.Close()
 		exited()
 	}()
@@ -123,7 +123,7 @@ func becomeParent() (release func()) {
 	setSlack := func(d time.Duration) { _ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(d), 0, 0, 0) } // A failure only costs some CPU.
 	setSlack(timerSlack)
 	return func() {
-		setSlack(0) // the default
+		setSlack(0) // Zero restores the default slack.
 		runtime.UnlockOSThread()
 	}
 }
@@ -132,7 +132,7 @@ func becomeParent() (release func()) {
 func (p *process) signal(sig syscall.Signal) {
 	// Ask first through the process's handle: once it is gone, its id may be another's.
 	if p.cmd.Process.Signal(syscall.Signal(0)) == nil {
-		_ = syscall.Kill(-p.cmd.Process.Pid, sig) // it may just have exited
+		_ = syscall.Kill(-p.cmd.Process.Pid, sig) // The process may just have exited.
 	}
 }
 
@@ -148,7 +148,7 @@ func (p *process) cpuSoFar() time.Duration {
 	// The kernel's name for another process's clock, as clock_getcpuclockid makes it.
 	clock := ^int32(p.cmd.Process.Pid)<<3 | 2
 	var t unix.Timespec
-	_ = unix.ClockGettime(clock, &t) // zero if it has just exited
+	_ = unix.ClockGettime(clock, &t) // The time stays zero if the process has just exited.
 	return time.Duration(t.Nano())
 }
 

@@ -26,7 +26,7 @@ const (
 	Symmetric NAT = "symmetric"
 )
 
-// Vice is a way to misbehave.
+// Vice is a way in which a node misbehaves, such as sending wrong bytes or never uploading.
 type Vice string
 
 // These are the ways in which a scenario can make nodes misbehave.

@@ -7,8 +7,8 @@ import (
 	"github.com/kestrel-commons/kestrel/lab/calibration"
 )
 
-// leastRoom is the smallest share of a port's rate that is left for data, however many acknowledgements it carries.
-const leastRoom = 0.1
+// minRoom is the smallest share of a port's rate that is left for data, however many acknowledgements it carries.
+const minRoom = 0.1
 
 // calibrated adds the overheads, queues and losses of real links, as package calibration describes them.
 type calibrated struct {
@@ -16,7 +16,7 @@ type calibrated struct {
 	hosts []*host
 }
 
-// load is the rate that a port has lately carried.
+// load is a moving average of the rate at which a port carries bytes.
 type load struct {
 	bytesPerS float64
 	// seenBytes is what the port's usedBytes was when the rate was last measured.
@@ -42,13 +42,13 @@ func (p *port) measure() {
 	bytesPerS := (p.usedBytes - p.load.seenBytes) / step.Seconds()
 	p.load = load{p.load.bytesPerS + weight*(bytesPerS-p.load.bytesPerS), p.usedBytes}
 	if p.load.bytesPerS < 1 {
-		p.load.bytesPerS = 0 // arithmetic on ever smaller numbers is very slow
+		p.load.bytesPerS = 0 // Decaying further would reach denormal floats, which are very slow.
 	}
 }
 
 func (p *port) calibrate(opposite *port, buffer time.Duration) {
 	usable := calibration.UsableShare * p.nominalBytesPerS
-	p.bytesPerS = max(usable-calibration.AckShare*opposite.load.bytesPerS, leastRoom*usable)
+	p.bytesPerS = max(usable-calibration.AckShare*opposite.load.bytesPerS, minRoom*usable)
 	p.queue = calibration.QueueDelay(p.load.bytesPerS/p.bytesPerS, buffer)
 }
 

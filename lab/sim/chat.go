@@ -18,7 +18,7 @@ const (
 	slowPoll  = 8 * time.Second
 )
 
-// chat stands in for an engine and its pager.
+// chat simulates a chatter's engine, and the pager that fetches slices for it.
 type chat struct {
 	model *model
 	// turn is the turn in progress, or nil between turns.

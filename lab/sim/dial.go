@@ -72,7 +72,7 @@ func (n *node) handshake(peer *process) (time.Duration, bool) {
 	}
 	brokered := roundTrip + 4*broker.delay
 	switch {
-	case n.NAT == scenario.Open: // the peer is asked to dial back
+	case n.NAT == scenario.Open: // The tracker asks the peer to dial this node.
 		return brokered/2 + 5*roundTrip/2, true
 	case n.w.plan.Punchable(n.ID, peer.ID):
 		return 3*brokered + roundTrip, true

@@ -16,7 +16,7 @@ const (
 	busySpan  = 500 * time.Millisecond
 )
 
-// Cause is why a waiting chatter's downlink was not full. It is judged by the slices
+// Cause is a reason why a waiting chatter's downlink was not full. It is judged by the slices
 // that the engine is waiting for, and the first cause that fits any of them counts.
 type Cause int
 

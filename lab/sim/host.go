@@ -91,7 +91,7 @@ func (h *host) start() {
 	}
 }
 
-// process is one life of a host. It runs either a tracker or a node.
+// process is one run of a host's program, from its start until it dies. It runs either a tracker or a node.
 type process struct {
 	*host
 	rng     *rand.Rand

@@ -20,15 +20,15 @@ type Result struct {
 	Timeline []Sample
 }
 
-// Turn is what became of one turn.
+// Turn records how long one simulated turn of a chat waited, and whether it failed.
 type Turn struct {
 	Node   int     `json:"node"`
 	Turn   int     `json:"turn"`
 	BeganS float64 `json:"began_s"`
-	// StallS of a failed turn runs to the scenario's limit.
+	// StallS is how long the turn took beyond its computing. For a failed turn it runs to the scenario's time limit.
 	StallS float64 `json:"stall_s"`
 	FloorS float64 `json:"floor_s"`
-	// FirstTokenS is from the request to the end of the prompt's pass.
+	// FirstTokenS is the time from the request to the reply's first token.
 	FirstTokenS float64 `json:"first_token_s"`
 	Failed      bool    `json:"failed,omitempty"`
 	// Struck says that a fault hit the chatter itself, which leaves the turn out of the figures.

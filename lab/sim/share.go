@@ -35,7 +35,10 @@ type port struct {
 	level float64
 }
 
-func (p *port) setRate(bytesPerS float64) { p.nominalBytesPerS, p.bytesPerS = bytesPerS, bytesPerS }
+func (p *port) setRate(bytesPerS float64) {
+	p.nominalBytesPerS = bytesPerS
+	p.bytesPerS = bytesPerS
+}
 
 // govern tells the governor what the port has carried in the step that ends now, unless it has been told.
 func (p *port) govern(now time.Duration) {

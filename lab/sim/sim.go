@@ -42,7 +42,7 @@ type Options struct {
 	Profiles []popularity.Profile
 	// Calibrated adds what real links and the transport cost. A scenario with loss or buffers always has it.
 	Calibrated bool
-	// Luck changes the nodes' own random choices, and nothing of the plan.
+	// Luck is a second random seed. It changes the nodes' own choices, and nothing of the plan.
 	Luck int
 	// Explain fills in Turn.LostS and Result.Timeline. It changes nothing else but the time taken.
 	Explain bool

@@ -11,6 +11,6 @@ import (
 // times are the kernel's, so time.Since would take them to lie in the future.
 func FileAge(info fs.FileInfo) time.Duration {
 	var now unix.Timespec
-	_ = unix.ClockGettime(unix.CLOCK_REALTIME, &now) // every kernel has this clock
+	_ = unix.ClockGettime(unix.CLOCK_REALTIME, &now) // Reading this clock cannot fail.
 	return time.Unix(now.Unix()).Sub(info.ModTime())
 }

@@ -38,7 +38,7 @@ func (u usage) add(chatter int, used []int) error {
 
 // demand counts the chatters that used each slice, against those that got as far as its layer.
 func (u usage) demand(layerOf func(slice int) int) (demand []wire.Demand) {
-	text, _ := os.ReadFile(string(u)) // nobody may have used anything yet
+	text, _ := os.ReadFile(string(u)) // The file is missing until some chatter has used a slice.
 	users := chatters{}
 	reached := chatters{}
 	for line := range strings.Lines(string(text)) {

@@ -25,8 +25,8 @@ const (
 	// a newcomer only once it has heard of it, and dialled it.
 	announceEvery = 2 * time.Second
 	forgetAfter   = 5 * announceEvery
-	// mostPeers is the most peers that the tracker names in one answer.
-	mostPeers = 200
+	// maxPeers is the most peers that the tracker names in one answer.
+	maxPeers = 200
 )
 
 // tracker is a BitTorrent tracker, with the compact answers of BEP 23.
@@ -78,7 +78,7 @@ func (t *tracker) announce(infoHash string, peer netip.AddrPort) (compact []byte
 	for other, heard := range swarm {
 		if time.Since(heard) > forgetAfter {
 			delete(swarm, other)
-		} else if other != peer && named < mostPeers {
+		} else if other != peer && named < maxPeers {
 			compact = binary.BigEndian.AppendUint16(append(compact, other.Addr().AsSlice()...), other.Port())
 			named++
 		}

@@ -26,7 +26,7 @@ type number struct {
 	text string
 }
 
-// exemption says why a bare number is no choice of policy, or is empty.
+// exemption says why a literal number does not count as a tunable. It returns "" if the number counts.
 func exemption(value float64, file string) string {
 	switch {
 	case value == 1000:
@@ -144,6 +144,6 @@ func evaluate(expr ast.Expr) (float64, bool) {
 	if k := result.Value.Kind(); k != constant.Int && k != constant.Float {
 		return 0, false
 	}
-	value, _ := constant.Float64Val(result.Value) // an inexact value will do
+	value, _ := constant.Float64Val(result.Value) // It does not matter if the value is rounded.
 	return value, true
 }

@@ -25,7 +25,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// protocol is a number that the product does not use.
+// protocol identifies the web server's connections. It is a protocol number that the product does not use.
 const protocol network.Protocol = 200
 
 // framesPerBody keeps a frame small beside a link's queue, so that a body arrives gradually.

@@ -35,10 +35,10 @@ func chatVerb(ctx context.Context, args []string) error {
 		sleep(ctx, time.Duration(thinkS*float64(time.Second)))
 		began := time.Now()
 		ctx, cancel := context.WithTimeout(ctx, *limit)
-		until(ctx, func() bool { return c.answers(ctx) }) // a first turn starts with its chatter
+		until(ctx, func() bool { return c.answers(ctx) }) // The chatter's start-up counts as part of its first turn.
 		c.askMetered(ctx, t)
 		cancel()
-		record.add(event{Node: *node, Began: began, Ended: began.Add(time.Since(began)), Turn: t}) // even if the clock was set meanwhile
+		record.add(event{Node: *node, Began: began, Ended: began.Add(time.Since(began)), Turn: t}) // The duration stays right if the clock is set.
 	}
 	return errors.Join(script.Err(), record.err)
 }

@@ -122,7 +122,7 @@ func (c client) call(ctx context.Context, method, path string, body []byte) ([]b
 	if err != nil {
 		return nil, fmt.Errorf("the node's address: %w", err)
 	}
-	req.Close = true // a kept connection would blame this turn for an earlier death
+	req.Close = true // A reused connection could fail because the node was killed before this turn.
 	req.Header.Set("Content-Type", "application/json")
 	resp, err := c.http.Do(req)
 	if err != nil {

@@ -89,7 +89,7 @@ func (m *machine) torment(ctx context.Context) {
 				return
 			}
 			length := drawLength(rng)
-			details := rand.New(rand.NewPCG(rng.Uint64(), 0)) // what is on the disk must not sway later draws
+			details := rand.New(rand.NewPCG(rng.Uint64(), 0)) // A separate generator keeps the disk's contents from changing later draws.
 			m.suffer(kind, func() { m.inflict(kind, details, &old, func() { sleep(ctx, length) }) })
 		}
 	}

@@ -162,7 +162,7 @@ func (v *verdict) turn(e event, faults []event, slack time.Duration) {
 		}
 	case t.Alone && t.Repeat:
 		v.breaks(offline, e, "alone, it could not repeat %q: %s", t.Prompt, t.Error)
-	case t.blamesTheOperator(): // history.check says whether that was true
+	case t.blamesTheOperator(): // history.check verifies that the model had really changed.
 		v.counts["turns refused, since their model was replaced or withdrawn"]++
 	case says("banned") && during(ban):
 		v.counts["turns refused, under a ban"]++

@@ -17,7 +17,9 @@ const shrinkTime = time.Minute
 // tryBan bans a donor and a chatter, and lets them in again. Meanwhile the donor's copies are made elsewhere,
 // and the chatter can use what it has, and is told why it can get no more.
 func (s *swarm) tryBan() {
-	giver, taker := s.donors[0], s.chatters[0] // neither is behind a router
+	// Neither of these is behind NAT, so each can be banned by its own address.
+	giver := s.donors[0]
+	taker := s.chatters[0]
 	networks := []string{giver.host.Addr.String(), taker.host.Addr.String()}
 	taker.chatting.Lock()
 	defer taker.chatting.Unlock()

@@ -22,7 +22,7 @@ import (
 	"github.com/kestrel-commons/kestrel/lab/netns"
 )
 
-// The roles, as they name their folders.
+// These are the roles of nodes. Each is also the name of that role's folder on disk.
 const (
 	tracker = "tracker"
 	seed    = "seed"
@@ -50,7 +50,7 @@ type machine struct {
 	model *model
 	*drive
 
-	// Only the goroutine that inflicts its faults may use these.
+	// Only the goroutine that injects the machine's faults may use skew and process.
 	skew    time.Duration
 	process *process
 
@@ -204,7 +204,7 @@ func (m *machine) killChildren() {
 	}
 	lists, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/children", m.process.Process.Pid))
 	for _, list := range lists {
-		children, _ := os.ReadFile(list) // or that thread has ended
+		children, _ := os.ReadFile(list) // The read fails if the thread has ended.
 		for child := range strings.FieldsSeq(string(children)) {
 			if pid, err := strconv.Atoi(child); err == nil && syscall.Kill(pid, syscall.SIGKILL) == nil {
 				until(m.swarm.life, func() bool { return syscall.Kill(pid, 0) != nil })
@@ -227,7 +227,7 @@ func (m *machine) note(format string, args ...any) {
 	fmt.Fprintf(m.log, "--- %s %s\n", time.Now().Format("15:04:05.000"), fmt.Sprintf(format, args...))
 }
 
-// calmFor reports whether no fault has been in force for so long.
+// calmFor reports whether the machine has been free of faults for at least the given time.
 func (m *machine) calmFor(d time.Duration) bool {
 	return m.troubles.Load() == 0 && time.Since(time.Unix(0, m.healedAt.Load())) >= d
 }

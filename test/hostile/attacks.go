@@ -25,7 +25,7 @@ const (
 	settled scene = "settled"
 )
 
-// An attack is what each identity of a mob does, over and over.
+// An attack is something that each attacking peer does over and over.
 type attack struct {
 	name string
 	blow func(*identity, context.Context)
@@ -36,13 +36,13 @@ type attack struct {
 	volunteers int
 }
 
-// A bar is how much an attack may slow an honest chat.
+// A bar is a limit on how much an attack may slow an honest chat.
 type bar int
 
 const (
-	// barelyFelt is at most 1.5 times as long as beside four honest, busy networks, and at most 5 s.
+	// barelyFelt lets a chat take at most 1.5 times as long as it does beside four honest, busy networks, and at most 5 s.
 	barelyFelt bar = iota
-	// likeACrowd is no more than sixteen honest chatters who upload nothing slow a chat, and at most 15 s.
+	// likeACrowd lets an attack slow a chat as much as sixteen honest chatters who upload nothing would, up to 15 s.
 	// It is for attacks that take what any member may take, and so cannot be told from a crowd.
 	likeACrowd
 )
@@ -75,20 +75,20 @@ func Attacks() (names []string) {
 	return names
 }
 
-// boundless is a rate or a size that no honest peer has.
+// boundless is a rate or a size that is larger than any that an honest peer reports.
 const boundless = 1 << 40
 
-// claimLateness downloads without end, as the latest chat that there can be.
+// claimLateness downloads without end, and claims that its chat has waited longer than any other, so as to be served first.
 func (id *identity) claimLateness(ctx context.Context) {
 	id.atEachHolder(ctx, network.Exchange, func(conn network.Conn) { id.downloadAsIfLate(conn, 0) })
 }
 
-// acknowledgeEarly does the same, and seems to take up none of the holder's window.
+// acknowledgeEarly is like claimLateness, but acknowledges chunks before they arrive, so it seems to use none of the holder's window.
 func (id *identity) acknowledgeEarly(ctx context.Context) {
 	id.atEachHolder(ctx, network.Exchange, func(conn network.Conn) { id.downloadAsIfLate(conn, standingSlices*uint64(id.chunksPerSlice())) })
 }
 
-// askAndRedial asks for much, reads none of it, and hangs up before that is held against it.
+// askAndRedial requests many slices, reads none of them, and reconnects before the holder penalizes it.
 func (id *identity) askAndRedial(ctx context.Context) {
 	id.atEachHolder(ctx, network.Exchange, func(conn network.Conn) {
 		if id.askAsIfLate(conn) == nil {
@@ -98,7 +98,7 @@ func (id *identity) askAndRedial(ctx context.Context) {
 	})
 }
 
-// wishThroughVolunteer has one idle volunteer fetch slices for it as the latest chat that there can be, and takes them.
+// wishThroughVolunteer has an idle volunteer fetch slices on its behalf with the highest urgency, and then downloads them.
 func (id *identity) wishThroughVolunteer(ctx context.Context) {
 	volunteer := rand.IntN(len(id.holders))
 	conn, err := id.host.Dial(ctx, id.holders[volunteer], network.Exchange, network.DialOptions{})
@@ -178,7 +178,7 @@ func (id *identity) holdIdleConnections(ctx context.Context) {
 	all.Wait()
 }
 
-// stay waits for the other end to hang up. If that takes a while, it counts as a blow.
+// stay waits for the other end to hang up. If that takes a while, the attack counts as having reached the node.
 func (id *identity) stay(conn network.Conn) {
 	defer time.AfterFunc(time.Second, func() { id.blows.Add(1) }).Stop()
 	io.Copy(io.Discard, conn)
@@ -202,7 +202,7 @@ func (id *identity) sendUnaskedChunks(ctx context.Context) {
 	id.claimEverySlice(ctx, id.posingAs(wire.Chatter))
 }
 
-// claimEverySlice does so a few at a time, as a large claim might draw an audit.
+// claimEverySlice tells the tracker that it has every slice, a few at a time, since one large claim might draw an audit.
 func (id *identity) claimEverySlice(ctx context.Context, self wire.Peer) {
 	var news []wire.News
 	for few := range slices.Chunk(id.everySlice(), 200) {

@@ -19,7 +19,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// retryWait is the mean pause between an identity's blows.
+// retryWait is the mean pause before an attacking peer repeats its attack.
 const retryWait = 250 * time.Millisecond
 
 // A Target is what attackers know of a swarm.
@@ -29,7 +29,7 @@ type Target struct {
 	Holders []wire.Peer
 }
 
-// A mob is many identities that know the same things and do the same.
+// A mob is a group of attacking peers, each with its own key, that all carry out the same attack.
 type mob struct {
 	model     *manifest.Manifest
 	tracker   wire.Peer
@@ -42,7 +42,7 @@ type mob struct {
 	blows atomic.Int64
 }
 
-// An identity is one member of a mob.
+// An identity is one attacking peer, with a key and an address of its own.
 type identity struct {
 	*mob
 	host *network.Host
@@ -63,7 +63,7 @@ func Attack(ctx context.Context, name string, target Target, addrs []string) (bl
 	return m.blows.Load(), nil
 }
 
-// unleash has an identity on each address repeat blow until ctx ends.
+// unleash starts an attacking peer on each address. Each calls blow again and again until ctx ends.
 func unleash(ctx context.Context, target Target, addrs []string, blow func(*identity, context.Context)) (*mob, error) {
 	bystander, err := newBystander(ctx)
 	if err != nil {
@@ -81,7 +81,7 @@ func unleash(ctx context.Context, target Target, addrs []string, blow func(*iden
 		}
 		m.running.Go(func() {
 			<-ctx.Done()
-			host.Close() // which ends whatever the identity is blocked in
+			host.Close() // Closing the host ends any call in which the attacker is blocked.
 		})
 		m.running.Go(func() {
 			for id := (&identity{m, host}); pause(ctx, rand.N(2*retryWait)); {
