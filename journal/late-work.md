@@ -94,3 +94,5 @@ At dddeee0 this failed one test, in which a late tracker turned a dial away. [Th
 
 A later run shared its cores with much other work, and its disk filled up. Four tests failed for want of space, and under Wine one process failed to start. `TestProbesCrossEveryPath` failed too,
 and does so again on a fifteenth of a core. Its probes are answered there, but the node cannot use half of its rate, so the governor rightly does not raise it. We left that test as it is.
+
+With room on the disk, all 77 packages then passed in 11.5 minutes, at dffe339 with the change of 482326b.
