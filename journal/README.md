@@ -18,6 +18,7 @@ guesses that were wrong. The rest of a page is true of the commit that it was wr
 - [fair-shares](fair-shares.md): What an uploader guarantees, whatever its askers claim.
 - [late-work](late-work.md): Why a swarm that was short of CPU collapsed, and what a late node does now.
 - [sponsors](sponsors.md): Who answers for the lateness that a helper repeats.
+- [the-five-busiest](the-five-busiest.md): Which networks must give way to a waiting chat.
 - [fetching-for-neighbours](fetching-for-neighbours.md): What a neighbour's wish may cost a volunteer.
 - [usage-profile](usage-profile.md): Knowing which slices are hot before anybody has chatted.
 - [push-trees](push-trees.md): Pushing a scarce slice down a tree, which gains nothing.
@@ -107,6 +108,7 @@ guesses that were wrong. The rest of a page is true of the commit that it was wr
 
 - [tests-that-can-fail](tests-that-can-fail.md): Seeing each promise's test fail.
 - [checker-from-outside](checker-from-outside.md): Checking the promises from outside.
+- [outside-check-4](outside-check-4.md): The fixes for wrong answers and for strangers, checked from outside; and the tests that had been loosened.
 - [third-round-bars](third-round-bars.md): The targets of the third round for large swarms, beside their figures.
 - [what-memory-hides](what-memory-hides.md): Why llama.cpp's last turn failed offline, and how a change to the storm hid that.
 - [rot-under-a-running-chatter](rot-under-a-running-chatter.md): Why a chat could not be repeated offline, and what it costs that it now can.

@@ -2,7 +2,7 @@
 
 **Decision.** An uploader serves the latest chat first, but every waiting network keeps a small share.
 Networks that together take most of the uplink, and claim to be far later than the others, give way. This stands.
-It now [covers claims that helpers repeat](sponsors.md), and [the bars for attacks have changed](hostile-bars.md).
+[Which networks those are](the-five-busiest.md) has changed since. It now [covers claims that helpers repeat](sponsors.md), and [the bars for attacks have changed](hostile-bars.md).
 
 **Problem.** An uploader serves the latest chat first, and lateness is the chat's own word. A few networks that claim to be very late can starve everyone else.
 But any guarantee to the others is paid for by the slowest honest turns, because it is uplink that they cannot use to catch up. The figures in this first table are simulated.

@@ -11,6 +11,8 @@
 The usual load is four chatters who also upload, so any four networks that only take, and never stop, are worse. No rule can tell those attacks from a crowd, so we write no more rules for them.
 The benchmark also could not fail, and the limits of 5 and 15 s had been lost from it.
 
+[The check of this change](outside-check-4.md) has later figures.
+
 **Figures.** One run on a virtual machine of 8 cores. Each is the most that any of four chats was slowed; the slowest chat is in brackets.
 
 | load | at a launch | settled |
