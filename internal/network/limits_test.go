@@ -119,6 +119,23 @@ func TestHandshakesAreRationed(t *testing.T) {
 	})
 }
 
+func TestOneSubnetCostsAVolunteerFewHandshakes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a := newAdmission(volunteerConns, 1, usualShare)
+		admitted := 0
+		for i := range 10_000 {
+			time.Sleep(time.Millisecond)
+			if leave, ok := a.Admit(netip.AddrFrom4([4]byte{203, 0, 113, byte(i)}), true); ok {
+				leave()
+				admitted++
+			}
+		}
+		if admitted < volunteerConns || admitted > 600 {
+			t.Errorf("it was allowed %d handshakes in 10 s", admitted)
+		}
+	})
+}
+
 func TestAFullHostTurnsAwayAllButTrackers(t *testing.T) {
 	w := newWorld(t)
 	tracker := w.tracker(Config{})
