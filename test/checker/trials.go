@@ -5,6 +5,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"log"
 	"sync"
 	"syscall"
 	"time"
@@ -92,9 +93,32 @@ func (s *swarm) tryRepair() {
 		short += n
 	}
 	what := fmt.Sprintf("%d slices are on three disks again, after %d donors and the seed died", short, dead)
-	s.await(copies, what, noticeDeath+s.slack, s.atFloor)
+	if !s.await(copies, what, noticeDeath+s.slack, s.atFloor) {
+		s.logShortSlices()
+	}
 	for i, m := range s.trackers {
 		s.await(copies, m.name+" counts only the living", noticeDeath+s.slack, func() bool { return s.countsTruly(i) })
+	}
+}
+
+// logShortSlices says who has each slice that is below the floor, and what each tracker thinks.
+func (s *swarm) logShortSlices() {
+	s.census.mu.Lock()
+	for _, slice := range s.lasting {
+		var holders []string
+		for _, m := range s.donors {
+			if onDisk(m, s.census.holdings[m], slice) {
+				holders = append(holders, m.name)
+			}
+		}
+		if len(holders) < copyFloor {
+			log.Printf("slice %s is only on %v", slice, holders)
+		}
+	}
+	s.census.mu.Unlock()
+	for i, watcher := range s.watchers {
+		status, err := watcher.run(s.life, "status", "--json")
+		log.Printf("the status of %s, with error %v: %s", s.trackers[i].name, err, status)
 	}
 }
 
