@@ -78,7 +78,8 @@ Each storm had 26,000 to 28,500 right turns, over 500 faults and no wrong reply.
 | with enrolled donors, from aa56fb4 to 1c46748 | 270104, 270105, 270107, 270109 | kept | 22.0, 18.6, 20.7 and 11.3 s |
 | b1041b9 | 270106 | kept | 20.6 s |
 | 1c46748 | 270108 | **4 was broken once** | **between 30 and 37 s** |
-| with fewer handshakes | 270110 | kept | 12.4 s |
+| 5d07183 | 270110 | kept | 12.4 s |
+| 9f6afae | 270108, three times, to find the cause | kept in two; the third was stopped after its repair | 16.3, 16.2 and 18.4 s |
 
 `make hostile`, as the most that any chat was slowed. No chat failed, none under attack took over 10 s, and the tests of `test/strangers` passed each time.
 
@@ -92,12 +93,12 @@ Each storm had 26,000 to 28,500 right turns, over 500 faults and no wrong reply.
 | | settled | 5.4 | 3.1 | 1.4 |
 | 1c46748 | launch | 2.5 | 1.0 | 0.4 |
 | | settled | 5.6 | 3.3 | **2.0** |
-| with fewer handshakes | launch | 4.2 | 1.4 | 0.5 |
+| 5d07183 | launch | 4.2 | 1.4 | 0.5 |
 | | settled | 5.2 | 4.6 | **1.57** |
 
 ## Still open
 
-- **One repair was late.** Donors began to make room about as soon as usual, but some slice was still short after 30 s. That machine was slow: its turns took twice as long as usual. The record does not say which slice it was, so the checker now does.
+- **One repair was late.** Donors began to make room about as soon as usual, but some slice was still short after 30 s. That machine was slow: its turns took twice as long as usual. The record does not say which slice it was, so the checker now does. Three more storms on that seed did not repeat it.
   We suspect an order that went to one of the lying donors, which [adds 40 s](../docs/reference/tracker.md#the-bound-on-repair).
 - **`make hostile` can miss 1.5 times in a settled swarm by a hair:** 1.50 to 1.57, in the last full run, and in one of three shorter ones. The chats then took 1.2 to 1.7 s, as they do under the most harmless attack.
   The busy networks upload without a cap, so one of the usual chats can take only 0.8 s. We left the test as it is. A usual time from several trials would be steadier, and somebody else should check that change.
