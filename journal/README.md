@@ -109,7 +109,7 @@ guesses that were wrong. The rest of a page is true of the commit that it was wr
 - [tests-that-can-fail](tests-that-can-fail.md): Seeing each promise's test fail.
 - [checker-from-outside](checker-from-outside.md): Checking the promises from outside.
 - [outside-check-4](outside-check-4.md): The fixes for wrong answers and for strangers, checked from outside; and the tests that had been loosened.
-- [third-round-bars](third-round-bars.md): The targets of the third round for large swarms, beside their figures.
+- [third-round-bars](third-round-bars.md): The third round's bars for p99 excess, beside their figures.
 - [what-memory-hides](what-memory-hides.md): Why llama.cpp's last turn failed offline, and how a change to the storm hid that.
 - [rot-under-a-running-chatter](rot-under-a-running-chatter.md): Why a chat could not be repeated offline, and what it costs that it now can.
 - [rare-failures](rare-failures.md): Tests that fail once in a while.
@@ -126,6 +126,7 @@ These pages are in `archive/`. They are logs of runs, or describe code that is g
 
 ### Logs of runs, and tables of targets
 
+- [third-round-runs](archive/third-round-runs.md): Every lab run behind the third round's bars for p99 excess.
 - [second-round-bars](archive/second-round-bars.md): Every target of the second round, beside its figure.
 - [faults-and-separate-machines](archive/faults-and-separate-machines.md): What random faults, and separate machines, found.
 - [outside-check-2](archive/outside-check-2.md): The storm with bans, caps, loss and a lying web server, and a review of changed tests.

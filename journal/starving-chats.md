@@ -13,7 +13,7 @@ So nearly all of the uplink went round the crowd, and every slice arrived late. 
 
 ## The options
 
-The figures are simulated p99 excess in seconds, with each option by itself. The sum is over those two swarms and eight small ones that also wait for their seed.
+The figures are simulated p99 excess in seconds, with each option by itself. The sum is over two large swarms and eight small ones that also wait for their seed.
 
 | | large 201 | large 213 | sum of ten |
 |---|--:|--:|--:|
@@ -24,7 +24,8 @@ The figures are simulated p99 excess in seconds, with each option by itself. The
 | no throttle on heavy networks | 119 | 235 | 1,364 |
 | **starvation ends with one chunk** | **112** | **194** | **1,354** |
 
-The first three were our wrong guesses. On 76 swarms of all kinds the change moves the p99 ratio by −0.006, within an interval of −0.028 to +0.015.
+The three rows before the last were our wrong guesses. In the lab, the two swarms that had got slower then took 170 and 169 s, and the seven large swarms of their kind fell from 0.92 of 55b2be3 to 0.88.
+On 76 swarms of all kinds the change moves the p99 ratio by −0.006, within an interval of −0.028 to +0.015.
 
 It needs a field in `Request`, because the chat cannot withdraw its claim in less than a round trip, and a seed sends ten chunks in that time. A reader of protocol 7 skips the field, and behaves as before.
 

@@ -97,7 +97,7 @@ func (k *keeper) finishTurn(ctx context.Context, began time.Time, used []int, re
 		switch {
 		case err != nil || !modified.Equal(last.modified):
 			now = append(now, slice)
-		case last.at.After(began): // This turn has read the file already.
+		case last.at.After(began): // This slice's file has already been read and verified during this turn.
 		case budgetBytes > 0:
 			now = append(now, slice)
 			budgetBytes -= k.layout.SliceBytes(slice)

@@ -59,7 +59,7 @@ func (l Location) Read(buf []byte) error {
 		return err
 	}
 	if len(buf) != l.Slice.Bytes {
-		return fmt.Errorf("slice %.12s has %d bytes, not %d", l.Slice.Hash, l.Slice.Bytes, len(buf))
+		return fmt.Errorf("cannot read slice %.12s, of %d bytes, into a buffer of %d bytes", l.Slice.Hash, l.Slice.Bytes, len(buf))
 	}
 	// Remove buf's spare capacity. The hash function reads ahead into it, and here it may be memory
 	// that is not mapped.

@@ -211,7 +211,7 @@ func (f *Folder) Invites() ([]InviteState, error) {
 		}
 		ticket, err := loadKey(f.ticketPath(name))
 		if err != nil {
-			return nil, fmt.Errorf("the invite named %q: %w", name, err)
+			return nil, fmt.Errorf("reading the key of the invite named %q: %w", name, err)
 		}
 		states = append(states, InviteState{
 			Name:     name,

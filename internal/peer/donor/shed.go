@@ -231,7 +231,7 @@ func (d *Donor) examineWitness(ctx context.Context, claim audit.Claim) error {
 	invite, err := audit.ExamineWitness(ctx, d.cfg.Host, claim)
 	isUnenrolledDonor := claim.Keeper && !d.cfg.Metadata.Catalog().MayWitness(invite)
 	if err == nil && isUnenrolledDonor {
-		return errors.New("the donor is not enrolled")
+		return errors.New("the other donor's copy does not count, because the operator has not enrolled that donor")
 	}
 	return err
 }
