@@ -35,6 +35,8 @@ type Config struct {
 	// NoRelay keeps the node from relaying traffic for peers that cannot reach each other.
 	NoRelay bool
 	// WholeLink lets the node fill its link. Otherwise it slows down when other programs need the link.
+	// It keeps the node's share of an uplink that a rival upload would otherwise take 90% of. It is off because that
+	// rival is usually the owner's household, and is for a rented server. journal/one-governor.md has the figures.
 	WholeLink bool
 
 	// Private keeps a chatter from telling anyone which slices it has or has used, so it cannot serve them either. The
@@ -66,6 +68,7 @@ type Config struct {
 	SiblingDir string
 
 	// SeedOnly makes every slice come from a seed. The lab uses it as a baseline in which peers do not share.
+	// It gains nothing and a lone seed cannot carry a crowd, so turn it on only for that comparison, as journal/archive/first-benchmarks.md does.
 	SeedOnly bool
 	// Edge, if it is not nil, wraps every connection to a peer. The lab uses it to emulate links.
 	Edge network.Edge
