@@ -9,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/kestrel-commons/kestrel/internal/model/metadata"
 	"github.com/kestrel-commons/kestrel/internal/tracker"
 	"github.com/kestrel-commons/kestrel/internal/tracker/index/indextest"
 	"github.com/kestrel-commons/kestrel/internal/wire"
@@ -35,6 +36,22 @@ func TestTrackerWarnsWhenSlicesStayBelowTheFloor(t *testing.T) {
 			t.Errorf("the warning does not say what is wrong:\n%s", &log)
 		}
 	})
+}
+
+func TestStatusSaysWhatDiskIsNeededBeforeTheManifestArrives(t *testing.T) {
+	complete, m := published(t)
+	meta, err := metadata.Open(t.TempDir(), complete.Catalog().Invite())
+	if err != nil {
+		t.Fatal(err)
+	}
+	if _, err := meta.Offer(complete.Envelope()); err != nil {
+		t.Fatal(err)
+	}
+	tr := tracker.New(tracker.Config{Key: trackerKey, Metadata: meta, NewSwarm: true})
+	tr.Step()
+	if status := tr.Status(); status.Models[0].AtRisk != m.Len() || status.Lack.Bytes != wire.Floor*m.Bytes() {
+		t.Errorf("with no donors, status is %+v", status)
+	}
 }
 
 func TestStatusSaysWhenAModelWillBeReady(t *testing.T) {

@@ -15,9 +15,10 @@ import (
 func (t *Tracker) Status() wire.Status {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	lack := t.shortfalls.lack(t.state.Ready)
+	listed := t.cfg.Metadata.Catalog().Models
+	lack := t.shortfalls.lack(listed, t.state.Ready)
 	status := wire.Status{
-		Models:         t.shortfalls.modelStatuses(t.state.Ready, lack.Bytes == 0),
+		Models:         t.shortfalls.modelStatuses(listed, t.state.Ready, lack.Bytes == 0),
 		Lack:           lack,
 		Peers:          []wire.Census{},
 		Ready:          t.state.Ready,
@@ -75,21 +76,22 @@ func (t *Tracker) Status() wire.Status {
 // maxBelievedBytes caps the disk space or speed that one peer reports, so that sums cannot overflow.
 const maxBelievedBytes = 1 << 44
 
-// lack returns the disk space that donors must add for all the listed models to have their promised copies.
-func (sm *shortfallMonitor) lack(caughtUp bool) wire.Lack {
+// lack returns the disk space that donors must add for all the listed models to have their promised copies. It takes
+// their sizes from the catalogue, because the index has a model only once its manifest has arrived.
+func (sm *shortfallMonitor) lack(listed []catalog.Model, caughtUp bool) wire.Lack {
 	if !caughtUp {
 		return wire.Lack{}
 	}
 	var modelBytes int64
-	for _, m := range sm.index.Models() {
+	for _, m := range listed {
 		modelBytes += m.Bytes
 	}
 	return placement.Lack(sm.index, modelBytes)
 }
 
-func (sm *shortfallMonitor) modelStatuses(caughtUp, enoughDisk bool) []wire.ModelStatus {
+func (sm *shortfallMonitor) modelStatuses(listed []catalog.Model, caughtUp, enoughDisk bool) []wire.ModelStatus {
 	models := []wire.ModelStatus{}
-	for _, entry := range sm.metadata.Catalog().Models {
+	for _, entry := range listed {
 		status := sm.modelStatus(entry, caughtUp)
 		status.Name = entry.Name
 		hopeful := enoughDisk && status.AtRisk > 0 && status.ByCause[wire.CauseNoSource] == 0

@@ -98,8 +98,10 @@ func (p *publicPage) recentSummary() swarmSummary {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	library := p.node.Metadata()
-	if time.Since(p.summarisedAt) >= publicLifetime || library.Catalog().Version != p.summary.catalogVersion {
-		p.summary = summarise(library, p.node.Tracker().Status())
+	// The catalogue is read before the status. If a newer one arrives in between, the next visit replaces the summary.
+	c := library.Catalog()
+	if time.Since(p.summarisedAt) >= publicLifetime || c.Version != p.summary.catalogVersion {
+		p.summary = summarise(c, library, p.node.Tracker().Status())
 		p.summarisedAt = time.Now()
 	}
 	return p.summary
@@ -129,8 +131,7 @@ type modelSummary struct {
 	FirstToken, FirstReply units.Bytes
 }
 
-func summarise(library *metadata.Store, status wire.Status) swarmSummary {
-	c := library.Catalog()
+func summarise(c catalog.Catalog, library *metadata.Store, status wire.Status) swarmSummary {
 	s := swarmSummary{Donors: status.Donors, Disk: units.Bytes(status.DiskBytes), Lack: units.Bytes(status.Lack.Bytes), catalogVersion: c.Version}
 	if c.Version > 0 && !c.Closed {
 		s.Invite = c.Invite().String()
