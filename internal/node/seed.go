@@ -5,6 +5,7 @@ import (
 	"errors"
 	"sync/atomic"
 
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/model/publish"
 	"github.com/kestrel-commons/kestrel/internal/store"
 	"github.com/kestrel-commons/kestrel/internal/wire"
@@ -39,21 +40,24 @@ func StartSeed(ctx context.Context, cfg Config) (*Seed, error) {
 // Origin returns the slices that the seed serves.
 func (s *Seed) Origin() *store.Origin { return s.origin }
 
-// serve makes the seed offer what the operator has published. It opens the files before it announces the catalogue, so
-// that no peer hears of a model that the seed cannot send yet.
+// serve makes the seed offer what the operator has published. It opens the files before it announces the catalogue, and
+// takes the manifests together with it, so that no peer hears of a model that the seed cannot send yet.
 func (s *Seed) serve(snapshot publish.Snapshot) error {
 	s.lacksRecords.Store(len(snapshot.Sources) < len(snapshot.Catalog.Models))
 	var sources []store.Source
+	var manifests []*manifest.Manifest
 	for _, source := range snapshot.Sources {
+		manifests = append(manifests, source.Manifest)
 		if len(source.Paths) > 0 {
 			sources = append(sources, store.Source{Manifest: source.Manifest, Paths: source.Paths, ChunkHashes: source.ChunkHashes})
 		}
 	}
 	errs := []error{s.origin.Set(sources...)}
-	_, err := s.metadata.Offer(snapshot.Envelope)
+	_, err := s.metadata.Offer(snapshot.Envelope, manifests...)
 	errs = append(errs, err)
-	for _, source := range snapshot.Sources {
-		_, err := s.metadata.Add(source.Manifest.Raw())
+	// The seed may have had this catalogue already, from a peer, but not its manifests.
+	for _, m := range manifests {
+		_, err := s.metadata.Add(m.Raw())
 		errs = append(errs, err)
 	}
 	s.log.Info("serving the catalogue", "version", snapshot.Catalog.Version, "models", len(snapshot.Sources))

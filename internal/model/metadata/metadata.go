@@ -68,7 +68,10 @@ func Open(dir string, invite catalog.Invite) (*Store, error) {
 
 // Offer accepts a signed catalogue if it is genuine and newer than the current one. A genuine
 // catalogue that is not newer is ignored without an error, since peers often have old ones.
-func (l *Store) Offer(envelope []byte) (changed bool, err error) {
+//
+// If the catalogue is accepted, so are those of the given manifests that it lists. No reader sees
+// the catalogue without them.
+func (l *Store) Offer(envelope []byte, manifests ...*manifest.Manifest) (changed bool, err error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	old := l.current.Load()
@@ -84,7 +87,14 @@ func (l *Store) Offer(envelope []byte) (changed bool, err error) {
 	if c.Epoch < l.invite.Epoch {
 		return false, l.folder.save(old)
 	}
-	return true, l.replace(old.next(c, slices.Clone(envelope)))
+	var added []*manifest.Manifest
+	for _, m := range manifests {
+		known := slices.ContainsFunc(old.all(), func(had *manifest.Manifest) bool { return had.Hash() == m.Hash() })
+		if lists(c, m.Hash()) && !known {
+			added = append(added, m)
+		}
+	}
+	return true, l.replace(old.next(c, slices.Clone(envelope), added...))
 }
 
 // Add accepts a manifest, provided that the current catalogue lists it. It keeps a copy of raw.

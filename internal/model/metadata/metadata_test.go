@@ -108,6 +108,24 @@ func model(t *testing.T, name string) *manifest.Manifest {
 	return m
 }
 
+func TestACatalogueIsNeverSeenWithoutTheManifestsThatCameWithIt(t *testing.T) {
+	f := newFixture(t)
+	a := model(t, "a")
+	b := model(t, "b")
+	f.offer(f.sign(a), true, nil)
+	f.add(a, nil)
+	if _, err := f.Offer(f.sign(a, b), a, b, model(t, "unlisted")); err != nil {
+		t.Fatal(err)
+	}
+	for range 2 {
+		f.expect(2, "a", "b")
+		if all := f.All(); len(all) != 2 {
+			t.Errorf("the store has %d manifests, want 2", len(all))
+		}
+		f.restart()
+	}
+}
+
 func TestModelsComeAndGo(t *testing.T) {
 	f := newFixture(t)
 	a := model(t, "a")
