@@ -10,11 +10,12 @@ import (
 )
 
 // FreeAddr picks from portPairs pairs of ports, all below the system's ephemeral range. It reserves a pair
-// against other processes by holding a UDP port in the range that starts at firstClaim.
+// against other processes by holding a UDP port in the range that starts at firstClaim. The ports between
+// the two ranges are never taken, so a test whose address is fixed can use them.
 const (
 	portPairs  = 7000
 	firstPair  = 10000
-	firstClaim = firstPair + 2*portPairs
+	firstClaim = 25000
 )
 
 // claims holds the sockets that reserve ports, so that the garbage collector does not close them.
