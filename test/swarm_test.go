@@ -11,8 +11,10 @@ import (
 	"testing"
 
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
+	"github.com/kestrel-commons/kestrel/internal/model/metadata"
 	"github.com/kestrel-commons/kestrel/internal/network/loopback"
 	"github.com/kestrel-commons/kestrel/internal/node"
+	"github.com/kestrel-commons/kestrel/internal/node/swarmdir"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
@@ -122,13 +124,18 @@ func (s *swarm) catalog() catalog.Catalog {
 	return c
 }
 
-// awaitCatalog waits until the tracker has all that the operator has published.
+// awaitCatalog waits until the tracker has all that the operator has published, and has saved it.
 func (s *swarm) awaitCatalog() {
 	s.t.Helper()
 	c := s.catalog()
+	// A status looks the same with or without a manifest, so the tracker's disk has to tell.
+	eventually(s.t, "the tracker has saved the catalogue and its manifests", func() bool {
+		saved, err := metadata.Open(filepath.Join(s.operator.data, wire.Tracker.String(), swarmdir.Library), s.invite)
+		check(s.t, err)
+		return saved.Catalog().Version == c.Version && len(saved.Missing()) == 0
+	})
 	s.await("the tracker has the catalogue", func(status wire.Status) bool {
-		lacksManifest := func(m wire.ModelStatus) bool { return len(m.ByCopies) == 0 }
-		return status.CatalogVersion == c.Version && len(status.Models) == len(c.Models) && !slices.ContainsFunc(status.Models, lacksManifest)
+		return status.CatalogVersion == c.Version && len(status.Models) == len(c.Models)
 	})
 }
 
