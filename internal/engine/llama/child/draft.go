@@ -55,7 +55,7 @@ type drafter struct {
 // a sliding window cannot, because restoring a checkpoint reorders the window's tokens. Nor can a
 // model with experts on a GPU, because the GPU's gate would wait for whatever a draft picked.
 func (m *model) canDraft() bool {
-	movesWindow := m.recurrent && m.windowed
+	movesWindow := m.kv.recurrent && m.kv.windowed
 	expertsOnGPU := m.firstGPUExperts < m.layers-1
 	return m.experts != nil && !m.Settings.NoDraft && !movesWindow && !expertsOnGPU
 }
@@ -71,15 +71,15 @@ func (d *drafter) evaluate(next token, chooser *sampler, room int) error {
 	defer func() { m.experts.drafter = nil }()
 
 	began := time.Now()
-	position := int(m.lastPosition(m.memory(m.context), 0)) + 1
+	position := m.kv.nextPosition()
 	d.position = position
 	// To undo a draft in a recurrent model, its state must be saved beforehand. That is worth the
 	// time only if the previous pass had to wait for an expert.
-	d.canUndo = d.payoff.allows() && (!m.recurrent || d.stalled)
+	d.canUndo = d.payoff.allows() && (!m.kv.recurrent || d.stalled)
 	d.stalled = false
 	var checkpoint []byte
-	if d.canUndo && m.recurrent {
-		checkpoint = m.saveState(0, recurrentOnly)
+	if d.canUndo && m.kv.recurrent {
+		checkpoint = m.kv.saveState(0, recurrentOnly)
 		d.canUndo = checkpoint != nil
 	}
 	err := m.compute([]token{next})
@@ -125,7 +125,7 @@ func (d *drafter) undo(position int, checkpoint []byte) error {
 	if err := d.removeBlanks(); err != nil {
 		return err
 	}
-	if !m.restore(checkpoint, recurrentOnly) || !m.dropFrom(position) {
+	if !m.kv.restore(checkpoint, recurrentOnly) || !m.kv.dropFrom(position) {
 		return fmt.Errorf("%w; try --no-draft", m.failure("take back a draft (tokens computed ahead to guess which experts to fetch)"))
 	}
 	return nil

@@ -23,30 +23,30 @@ type evaluatedBatch struct {
 // read evaluates a prompt, and returns how many of its tokens were cached from an earlier prompt.
 func (m *model) read(prompt []token) (cached int, err error) {
 	batches := splitIntoBatches(prompt, m.minBatchTokens(), m.batchTokens, m.words.isControl)
-	m.switchTo(batches)
-	m.rewind(sharedBatches(m.history, batches))
-	cached = tokensIn(m.history)
-	for _, remembered := range m.history {
+	m.kv.switchTo(batches)
+	m.kv.rewind(sharedBatches(m.kv.history, batches))
+	cached = tokensIn(m.kv.history)
+	for _, remembered := range m.kv.history {
 		m.used.add(remembered.used)
 	}
-	for _, tokens := range batches[len(m.history):] {
+	for _, tokens := range batches[len(m.kv.history):] {
 		if m.cancelled() {
 			return cached, errCancelled
 		}
-		if err := m.reloadWindow(); err != nil {
+		if err := m.kv.reloadWindow(); err != nil {
 			return cached, err
 		}
 		usedBefore := len(m.used.order)
 		if err := m.evaluate(tokens); err != nil {
 			return cached, err
 		}
-		m.history = append(m.history, evaluatedBatch{
+		m.kv.history = append(m.kv.history, evaluatedBatch{
 			tokens: tokens,
-			end:    tokensIn(m.history) + len(tokens),
+			end:    tokensIn(m.kv.history) + len(tokens),
 			used:   slices.Clone(m.used.order[usedBefore:]),
 		})
-		if m.recurrent {
-			m.checkpoint()
+		if m.kv.recurrent {
+			m.kv.checkpoint()
 		}
 	}
 	return cached, nil
@@ -56,14 +56,14 @@ func (m *model) read(prompt []token) (cached int, err error) {
 // window. Restoring reorders the window's tokens, which changes the order in which attention sums
 // them, and so the last bits of the logits. Doing it before every batch makes a prompt that is
 // evaluated from scratch give the same logits as one that resumes from a checkpoint.
-func (m *model) reloadWindow() error {
-	checkpointsHaveWindow := m.recurrent && m.windowed
-	if !checkpointsHaveWindow || len(m.history) == 0 {
+func (kv *kvCache) reloadWindow() error {
+	checkpointsHaveWindow := kv.recurrent && kv.windowed
+	if !checkpointsHaveWindow || len(kv.history) == 0 {
 		return nil
 	}
-	batches := len(m.history)
-	if m.rewind(batches); len(m.history) != batches {
-		return m.failure("return to a checkpoint")
+	batches := len(kv.history)
+	if kv.rewind(batches); len(kv.history) != batches {
+		return kv.lib.failure("return to a checkpoint")
 	}
 	return nil
 }
@@ -122,54 +122,24 @@ func tokensIn(history []evaluatedBatch) int {
 
 // rewind takes the context back to the end of its first n batches. A recurrent model can only
 // return to a checkpoint, so it may go back further. If rewinding fails, the context is emptied.
-func (m *model) rewind(n int) {
-	m.undo = nil
-	for m.recurrent && n > 0 && m.history[n-1].checkpoint == nil {
+func (kv *kvCache) rewind(n int) {
+	kv.undo = nil
+	canResumeAfter := func(batch evaluatedBatch) bool { return !kv.recurrent || batch.checkpoint != nil }
+	for n > 0 && !canResumeAfter(kv.history[n-1]) {
 		n--
 	}
-	m.history = slices.Delete(m.history, n, len(m.history))
-	rewound := n > 0 && m.restore(m.history[n-1].checkpoint, recurrentOnly) && m.dropFrom(tokensIn(m.history))
+	kv.history = slices.Delete(kv.history, n, len(kv.history))
+	rewound := n > 0 && kv.restore(kv.history[n-1].checkpoint, recurrentOnly) && kv.dropFrom(tokensIn(kv.history))
 	if !rewound {
-		m.forget()
+		kv.forget()
 	}
-}
-
-// saveState returns a copy of the part of the context that the flags select, or nil if it cannot be
-// copied.
-func (m *model) saveState(sequence int32, flags uint32) []byte {
-	size := m.stateBytes(m.context, sequence, flags)
-	state := make([]byte, size)
-	if size == 0 || m.getState(m.context, state, size, sequence, flags) != size {
-		return nil
-	}
-	return state
-}
-
-// restore loads a state that saveState returned with the same flags, and reports whether it
-// succeeded. A nil state needs no loading, and counts as a success.
-func (m *model) restore(state []byte, flags uint32) bool {
-	return state == nil || m.setState(m.context, state, uint64(len(state)), 0, flags) > 0
-}
-
-// dropFrom removes from the context the token at a position and all later ones, and reports whether
-// it succeeded.
-func (m *model) dropFrom(position int) bool {
-	memory := m.memory(m.context)
-	return m.removeTokens(memory, 0, int32(position), -1) && int(m.lastPosition(memory, 0)) == position-1
-}
-
-// forget removes the whole conversation from the context.
-func (m *model) forget() {
-	m.clearMemory(m.memory(m.context), true)
-	m.history = nil
-	m.undo = nil
 }
 
 // checkpoint saves the state of the recurrent layers after the latest batch, so that a later prompt
 // can resume from there.
-func (m *model) checkpoint() {
-	dropCheckpoint(m.history)
-	m.history[len(m.history)-1].checkpoint = m.saveState(0, recurrentOnly)
+func (kv *kvCache) checkpoint() {
+	dropCheckpoint(kv.history)
+	kv.history[len(kv.history)-1].checkpoint = kv.saveState(0, recurrentOnly)
 }
 
 // dropCheckpoint deletes one of a history's checkpoints if it has maxCheckpoints already. It keeps

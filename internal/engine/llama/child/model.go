@@ -43,9 +43,6 @@ type model struct {
 
 	// cleanPasses counts how many passes in a row have found all of their experts on the GPU.
 	cleanPasses int
-	// undo is the point that the context returns to if an optimistic pass fails. It is nil while
-	// passes are not optimistic.
-	undo *undoPoint
 	// cannotUndo is set if undoing an optimistic pass has ever failed. No pass is optimistic after
 	// that.
 	cannotUndo bool
@@ -58,14 +55,8 @@ type model struct {
 	template    *dialect.Template
 	recommended engine.Sampling
 
-	// recurrent means that some layers keep a state from which tokens cannot be removed, so going
-	// back needs a checkpoint.
-	recurrent bool
-	// windowed means that some layers attend only to a sliding window of recent tokens.
-	windowed bool
-	history  []evaluatedBatch
-	// parked holds the conversations that are saved outside the context, oldest first.
-	parked []parkedConversation
+	// kv holds the conversations that have been evaluated. It is nil if no model is loaded.
+	kv *kvCache
 }
 
 func load(cmd ipc.Load, p *parent) (m *model, err error) {
@@ -196,8 +187,9 @@ func (m *model) openContext() (err error) {
 	// removed from the context one by one.
 	arch, _ := m.metadata.String(gguf.KeyArchitecture)
 	compresses := strings.HasPrefix(arch, "deepseek4")
-	m.recurrent = m.isHybrid(m.handle) || m.isRecurrent(m.handle) || compresses
-	m.windowed = m.slidingWindow(m.handle) > 0 || compresses
+	m.kv = &kvCache{lib: m.library, context: m.context, parkedBytes: m.parkedBytes}
+	m.kv.recurrent = m.isHybrid(m.handle) || m.isRecurrent(m.handle) || compresses
+	m.kv.windowed = m.slidingWindow(m.handle) > 0 || compresses
 	m.words = newVocabulary(m.library, m.handle)
 	bos := m.words.text(m.bos(m.words.handle))
 	eos := m.words.text(m.eos(m.words.handle))
@@ -216,7 +208,7 @@ func (m *model) evaluate(tokens []token) error { return m.forgetAfter(m.compute(
 // context is inconsistent, because some layers have seen the new tokens and some have not.
 func (m *model) forgetAfter(err error) error {
 	if err != nil {
-		m.forget()
+		m.kv.forget()
 	}
 	return err
 }

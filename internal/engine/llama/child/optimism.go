@@ -41,9 +41,9 @@ func (m *model) decodeOnGPU(tokens []token) error {
 		}
 	}
 	if g.optimistic {
-		m.undo.since = append(m.undo.since, tokens...)
+		m.kv.undo.since = append(m.kv.undo.since, tokens...)
 	} else {
-		m.undo = nil
+		m.kv.undo = nil
 	}
 	m.cleanPasses++
 	clean := err == nil && !g.inDryRun && g.resident.uploads == uploads
@@ -64,9 +64,9 @@ func (m *model) worthOptimisticPass(tokens []token) bool {
 	case m.gpuGate.resident.allComplete():
 		// Every expert is on the GPU already, so a careful pass makes no stops either.
 		return false
-	case !m.recurrent:
+	case !m.kv.recurrent:
 		return m.cleanPasses > 0
-	case m.windowed:
+	case m.kv.windowed:
 		// Restoring a checkpoint would change this model's logits, as reloadWindow explains.
 		return false
 	case m.firstGPUExperts > 0:
@@ -80,26 +80,26 @@ func (m *model) worthOptimisticPass(tokens []token) bool {
 // renewUndoPoint makes sure that there is a recent undo point, saving a new one if need be. It
 // reports whether it succeeded.
 func (m *model) renewUndoPoint() bool {
-	isRecent := m.undo != nil && len(m.undo.since) < recurrentUndoTokens
-	if m.recurrent && isRecent {
+	isRecent := m.kv.undo != nil && len(m.kv.undo.since) < recurrentUndoTokens
+	if m.kv.recurrent && isRecent {
 		return true
 	}
-	m.undo = &undoPoint{position: int(m.lastPosition(m.memory(m.context), 0)) + 1}
-	if !m.recurrent {
+	m.kv.undo = &undoPoint{position: m.kv.nextPosition()}
+	if !m.kv.recurrent {
 		return true
 	}
-	m.undo.state = m.saveState(0, recurrentOnly|onDevice)
-	return m.undo.state != nil
+	m.kv.undo.state = m.kv.saveState(0, recurrentOnly|onDevice)
+	return m.kv.undo.state != nil
 }
 
 // undoLastPass undoes a failed optimistic pass. It returns to the undo point, and repeats the
 // passes that had succeeded since.
 func (m *model) undoLastPass() error {
-	if !m.restore(m.undo.state, recurrentOnly|onDevice) || !m.dropFrom(m.undo.position) {
+	if !m.kv.restore(m.kv.undo.state, recurrentOnly|onDevice) || !m.kv.dropFrom(m.kv.undo.position) {
 		m.cannotUndo = true
 		return errAbsentExpert
 	}
-	for one := range slices.Chunk(m.undo.since, 1) {
+	for one := range slices.Chunk(m.kv.undo.since, 1) {
 		if err := m.decodeOnce(one); err != nil {
 			return err
 		}

@@ -210,6 +210,6 @@ func (l *library) unreadableBuffers() *bufferType {
 func (m *model) dryRun() error {
 	m.experts.inDryRun = true
 	defer func() { m.experts.inDryRun = false }()
-	defer m.forget()
+	defer m.kv.forget()
 	return m.evaluate([]token{0})
 }

@@ -33,29 +33,29 @@ func (c parkedConversation) bytes() int64 {
 // switchTo loads into the context whichever conversation, current or parked, shares the longest
 // start with a prompt. A conversation that the prompt would mostly discard also stays parked, in
 // case the user returns to it.
-func (m *model) switchTo(batches [][]token) {
+func (kv *kvCache) switchTo(batches [][]token) {
 	best := -1
-	bestTokens := sharedTokens(m.history, batches)
-	for i, parked := range m.parked {
+	bestTokens := sharedTokens(kv.history, batches)
+	for i, parked := range kv.parked {
 		if tokens := sharedTokens(parked.history, batches); tokens > bestTokens {
 			best = i
 			bestTokens = tokens
 		}
 	}
 	if best < 0 {
-		if worthParking(m.history, bestTokens) {
-			m.park()
+		if worthParking(kv.history, bestTokens) {
+			kv.park()
 		}
 		return
 	}
-	chosen := m.parked[best]
+	chosen := kv.parked[best]
 	if !worthParking(chosen.history, bestTokens) {
-		m.parked = slices.Delete(m.parked, best, best+1)
+		kv.parked = slices.Delete(kv.parked, best, best+1)
 	}
-	if worthParking(m.history, 0) {
-		m.park()
+	if worthParking(kv.history, 0) {
+		kv.park()
 	}
-	m.resume(chosen)
+	kv.resume(chosen)
 }
 
 // worthParking reports whether a history should be saved before a prompt that reuses only
@@ -71,21 +71,21 @@ func sharedTokens(history []evaluatedBatch, batches [][]token) int {
 
 // park saves a copy of the current conversation, and drops the oldest saved ones if they exceed the
 // limits. It does not change the context.
-func (m *model) park() {
-	sequence := m.sequenceToSave()
-	if int64(m.stateBytes(m.context, sequence, wholeState)) > m.parkedBytes {
+func (kv *kvCache) park() {
+	sequence := kv.sequenceToSave()
+	if int64(kv.lib.stateBytes(kv.context, sequence, wholeState)) > kv.parkedBytes {
 		return
 	}
-	c := parkedConversation{history: slices.Clone(m.history), state: m.saveState(sequence, wholeState)}
+	c := parkedConversation{history: slices.Clone(kv.history), state: kv.saveState(sequence, wholeState)}
 	if c.state == nil {
 		return
 	}
-	m.parked = append(m.parked, c)
+	kv.parked = append(kv.parked, c)
 	var total int64
-	for i, parked := range slices.Backward(m.parked) {
+	for i, parked := range slices.Backward(kv.parked) {
 		total += parked.bytes()
-		if total > m.parkedBytes || len(m.parked)-i > maxParked {
-			m.parked = slices.Delete(m.parked, 0, i+1)
+		if total > kv.parkedBytes || len(kv.parked)-i > maxParked {
+			kv.parked = slices.Delete(kv.parked, 0, i+1)
 			return
 		}
 	}
@@ -97,19 +97,19 @@ func (m *model) park() {
 //
 // Saving one sequence leaves out the tokens that a sliding window has passed. Saving all sequences
 // keeps them. A recurrent model does not need that, since its window is restored from a checkpoint.
-func (m *model) sequenceToSave() int32 {
+func (kv *kvCache) sequenceToSave() int32 {
 	const allSequences = -1
-	if m.windowed && !m.recurrent {
+	if kv.windowed && !kv.recurrent {
 		return allSequences
 	}
 	return 0
 }
 
-func (m *model) resume(c parkedConversation) {
-	m.forget()
-	if !m.restore(c.state, wholeState) {
-		m.forget()
+func (kv *kvCache) resume(c parkedConversation) {
+	kv.forget()
+	if !kv.restore(c.state, wholeState) {
+		kv.forget()
 		return
 	}
-	m.history = slices.Clone(c.history)
+	kv.history = slices.Clone(c.history)
 }
