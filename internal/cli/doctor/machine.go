@@ -27,7 +27,7 @@ func checkDisk(cfg Config) Finding {
 		err = errors.Join(probe.Sync(), probe.Close(), os.Remove(probe.Name()))
 	}
 	if err != nil {
-		return found("disk", Failed, "cannot write in %s: %v", dir, err).advise("RewriteIfDamaged its permissions, or choose another folder with --data.")
+		return found("disk", Failed, "cannot write in %s: %v", dir, err).advise("Fix its permissions, or choose another folder with --data.")
 	}
 	free, err := store.FreeBytes(dir)
 	switch room := units.Bytes(free - cfg.HeadroomBytes); {
