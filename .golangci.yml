@@ -41,6 +41,7 @@ linters:
             - pkg: github.com/kestrel-commons/kestrel/internal
               desc: a package imports only its own layer and those below it (see CONTRIBUTING.md)
           allow:
+            - github.com/kestrel-commons/kestrel/internal/ctxtime
             - github.com/kestrel-commons/kestrel/internal/durable
             - github.com/kestrel-commons/kestrel/internal/units
             - github.com/kestrel-commons/kestrel/internal/model
@@ -51,6 +52,7 @@ linters:
           files: ["!$test", "**/internal/network/**", "**/internal/store/**"]
           deny: *project
           allow:
+            - github.com/kestrel-commons/kestrel/internal/ctxtime
             - github.com/kestrel-commons/kestrel/internal/durable
             - github.com/kestrel-commons/kestrel/internal/units
             - github.com/kestrel-commons/kestrel/internal/model
@@ -63,6 +65,7 @@ linters:
           files: ["!$test", "**/internal/engine/**"]
           deny: *project
           allow:
+            - github.com/kestrel-commons/kestrel/internal/ctxtime
             - github.com/kestrel-commons/kestrel/internal/durable
             - github.com/kestrel-commons/kestrel/internal/units
             - github.com/kestrel-commons/kestrel/internal/model/gguf
@@ -87,6 +90,7 @@ linters:
           files: ["!$test", "**/internal/peer/**"]
           deny: *project
           allow:
+            - github.com/kestrel-commons/kestrel/internal/ctxtime
             - github.com/kestrel-commons/kestrel/internal/durable
             - github.com/kestrel-commons/kestrel/internal/units
             - github.com/kestrel-commons/kestrel/internal/model

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/kestrel-commons/kestrel/internal/ctxtime"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/node/inventory"
 	"github.com/kestrel-commons/kestrel/internal/peer/donor"
@@ -13,6 +14,9 @@ import (
 
 // handOverTimeout leaves a donor time to exit within the ten seconds that service managers commonly allow.
 const handOverTimeout = 8 * time.Second
+
+// leavePoll is how often a donor that is leaving checks its progress.
+const leavePoll = 100 * time.Millisecond
 
 // Donor is a node that keeps the slices that the trackers ask it to keep, and serves them to chatters.
 type Donor struct {
@@ -87,8 +91,8 @@ func (d *Donor) Leave(ctx context.Context, patience time.Duration) (leftBytes in
 
 	leftBytes, _ = d.store.Usage()
 	for shrank := time.Now(); leftBytes > 0 && time.Since(shrank) < patience; {
-		if err := waitToPoll(ctx); err != nil {
-			return leftBytes, err
+		if !ctxtime.Sleep(ctx, leavePoll) {
+			return leftBytes, context.Cause(ctx)
 		}
 		if usedBytes, _ := d.store.Usage(); usedBytes < leftBytes {
 			leftBytes = usedBytes
@@ -102,19 +106,9 @@ func (d *Donor) Leave(ctx context.Context, patience time.Duration) (leftBytes in
 // is.
 func (d *Donor) awaitLeader(ctx context.Context, patience time.Duration) bool {
 	for began := time.Now(); !d.trackers.Led(); {
-		if waitToPoll(ctx) != nil || time.Since(began) > patience {
+		if !ctxtime.Sleep(ctx, leavePoll) || time.Since(began) > patience {
 			return false
 		}
 	}
 	return true
-}
-
-// waitToPoll waits for a tenth of a second, or returns an error if ctx ends first.
-func waitToPoll(ctx context.Context) error {
-	select {
-	case <-time.After(100 * time.Millisecond):
-		return nil
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	}
 }

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/kestrel-commons/kestrel/internal/ctxtime"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/network"
 	"github.com/kestrel-commons/kestrel/internal/wire"
@@ -150,7 +151,7 @@ func (l *link) explore() {
 			l.candidates = lists[0][:min(len(lists[0]), maxCandidates)]
 			c.mu.Unlock()
 		}
-		if !sleep(l.ctx, candidatesLast) {
+		if !ctxtime.Sleep(l.ctx, candidatesLast) {
 			return
 		}
 	}

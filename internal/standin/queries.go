@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/kestrel-commons/kestrel/internal/ctxtime"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/model/metadata"
 	"github.com/kestrel-commons/kestrel/internal/peer/trackerclient"
@@ -208,7 +209,7 @@ func (c *Client) fetchManifest(ctx context.Context, name string) error {
 		case time.Since(unlistedSince) > unlistedGrace:
 			return fmt.Errorf("%w %.100q", trackerclient.ErrUnknownModel, name)
 		}
-		if !sleep(ctx, pause) {
+		if !ctxtime.Sleep(ctx, pause) {
 			return ctx.Err()
 		}
 	}
@@ -251,7 +252,7 @@ func (c *Client) awaitSeed(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, seedPatience)
 	defer cancel()
 	for c.seedLink() == nil {
-		if c.InTouch() || !c.hasUntriedSeed() || !sleep(ctx, poll) {
+		if c.InTouch() || !c.hasUntriedSeed() || !ctxtime.Sleep(ctx, poll) {
 			return false
 		}
 	}

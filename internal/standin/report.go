@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kestrel-commons/kestrel/internal/ctxtime"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/store"
 	"github.com/kestrel-commons/kestrel/internal/wire"
@@ -55,7 +56,7 @@ type reporter struct {
 }
 
 func (r *reporter) run() {
-	for pinged := time.Now(); sleep(r.ctx, reportEvery); {
+	for pinged := time.Now(); ctxtime.Sleep(r.ctx, reportEvery); {
 		news := r.news()
 		messages := append(r.attachment(), r.newerCatalog()...)
 		var vitals wire.Vitals

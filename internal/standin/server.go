@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/kestrel-commons/kestrel/internal/ctxtime"
 	"github.com/kestrel-commons/kestrel/internal/network"
 	"github.com/kestrel-commons/kestrel/internal/tracker/index"
 	"github.com/kestrel-commons/kestrel/internal/wire"
@@ -106,7 +107,7 @@ func (s *Server) serve(ctx context.Context, conn network.Conn) {
 	r.FieldLimit = maxMemberFieldBytes
 	err := m.serve(ctx, r, func(message wire.Message) error {
 		wait := s.capacity.traffic.Charge(conn.Subnet(), messageCostBytes+received.take())
-		if wait > wire.Silence || (wait > 0 && !sleep(ctx, wait)) {
+		if wait > wire.Silence || (wait > 0 && !ctxtime.Sleep(ctx, wait)) {
 			return errors.New("the peer's subnet has exceeded this stand-in's limit on traffic")
 		}
 		if catalog, ok := message.(*wire.Catalog); ok {

@@ -127,13 +127,3 @@ func takeCatalog(meta *metadata.Store, m *wire.Catalog) error {
 
 // canStandIn reports whether a volunteer is one that others may attach to.
 func canStandIn(p wire.Peer) bool { return p.Role == wire.Donor && p.Reach == wire.ReachDialable }
-
-// sleep reports whether d passed before ctx ended.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
-	}
-}

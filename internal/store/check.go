@@ -8,6 +8,7 @@ import (
 	"os"
 	"time"
 
+	"github.com/kestrel-commons/kestrel/internal/ctxtime"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 )
 
@@ -62,11 +63,11 @@ func (s *Store) Scrub(ctx context.Context, period time.Duration) {
 			if err := s.Verify(hash); inconclusive(err) {
 				s.opts.Log.Warn("a stored slice could not be read for its routine check; it will be checked again later", "err", err)
 			}
-			if !sleep(ctx, pause) {
+			if !ctxtime.Sleep(ctx, pause) {
 				return
 			}
 		}
-		if !sleep(ctx, pause) {
+		if !ctxtime.Sleep(ctx, pause) {
 			return
 		}
 	}
@@ -98,14 +99,4 @@ func (s *Store) Verify(hash manifest.Hash) error {
 // found damaged or missing.
 func inconclusive(err error) bool {
 	return err != nil && !errors.Is(err, ErrRotten) && !errors.Is(err, ErrMissing)
-}
-
-// sleep waits for d, and returns false if ctx ends first.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }

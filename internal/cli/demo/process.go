@@ -14,6 +14,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/kestrel-commons/kestrel/internal/ctxtime"
 	"github.com/kestrel-commons/kestrel/internal/httpd/control"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
@@ -129,9 +130,7 @@ func (s *Swarm) awaitModel(ctx context.Context) error {
 		if err == nil {
 			return nil
 		}
-		select {
-		case <-time.After(pollEvery):
-		case <-ctx.Done():
+		if !ctxtime.Sleep(ctx, pollEvery) {
 			return fmt.Errorf("the model did not reach the chatter: %w", err)
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/kestrel-commons/kestrel/internal/ctxtime"
 	"github.com/kestrel-commons/kestrel/internal/network"
 	"github.com/kestrel-commons/kestrel/internal/network/portmap"
 )
@@ -84,12 +85,7 @@ func (r *Router) keep(ctx context.Context, port uint16) <-chan uint16 {
 
 // watchAddress tells the operator whenever the router's address changes, until ctx ends.
 func (r *Router) watchAddress(ctx context.Context, known netip.Addr, ask func(context.Context, netip.Addr) (netip.Addr, error)) {
-	for {
-		select {
-		case <-time.After(recheckEvery):
-		case <-ctx.Done():
-			return
-		}
+	for ctxtime.Sleep(ctx, recheckEvery) {
 		now, err := ask(ctx, anyPublicIP())
 		online := err == nil && network.IsPublic(now)
 		if online && now != known {

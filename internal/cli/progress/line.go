@@ -12,6 +12,7 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"github.com/kestrel-commons/kestrel/internal/ctxtime"
 	"golang.org/x/term"
 )
 
@@ -91,12 +92,7 @@ func (l *Line) Keep(ctx context.Context, status func(context.Context) string) (s
 	var keeping sync.WaitGroup
 	keeping.Go(func() {
 		defer l.Clear()
-		for ticks := time.Tick(redrawEvery); ; {
-			select {
-			case <-ctx.Done():
-				return
-			case <-ticks:
-			}
+		for range ctxtime.Tick(ctx, redrawEvery) {
 			if text := status(ctx); text != "" {
 				l.Show(text)
 			} else {

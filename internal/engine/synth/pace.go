@@ -3,6 +3,8 @@ package synth
 import (
 	"context"
 	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/ctxtime"
 )
 
 // A pacer makes a turn take as long to compute as a real model's would.
@@ -21,12 +23,7 @@ func (p *pacer) addTime(d time.Duration) { p.due = p.due.Add(d) }
 // wait sleeps until a real model would have finished the computing done so far.
 func (p *pacer) wait(ctx context.Context) error {
 	if remaining := time.Until(p.due); remaining > 0 {
-		timer := time.NewTimer(remaining)
-		defer timer.Stop()
-		select {
-		case <-timer.C:
-		case <-ctx.Done():
-		}
+		ctxtime.Sleep(ctx, remaining)
 	}
 	return context.Cause(ctx)
 }

@@ -19,6 +19,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/kestrel-commons/kestrel/internal/ctxtime"
 	"github.com/kestrel-commons/kestrel/internal/durable"
 	"github.com/kestrel-commons/kestrel/internal/engine"
 	"github.com/kestrel-commons/kestrel/internal/node/chatter"
@@ -82,12 +83,7 @@ func Offer(dataDir string, swarm []byte, process Process, open func() (Chatter, 
 
 // keepWriting retries writing the file with the server's address, until that works or ctx ends.
 func (s *Server) keepWriting(ctx context.Context, raw []byte) {
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(rewritePause):
-		}
+	for ctxtime.Sleep(ctx, rewritePause) {
 		if durable.WriteFile(s.path, raw, 0o600) == nil {
 			return
 		}

@@ -14,6 +14,8 @@ import (
 	"strings"
 	"sync"
 	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/ctxtime"
 )
 
 const (
@@ -259,20 +261,11 @@ func (f *File) wait() time.Duration {
 
 func (f *File) awaitBackoff(ctx context.Context) error {
 	for f.wait() > 0 {
-		if err := sleep(ctx, f.wait()); err != nil {
-			return fmt.Errorf("%s: %w: %w", f.address.Host, ErrBusy, err)
+		if !ctxtime.Sleep(ctx, f.wait()) {
+			return fmt.Errorf("%s: %w: %w", f.address.Host, ErrBusy, context.Cause(ctx))
 		}
 	}
 	return nil
-}
-
-func sleep(ctx context.Context, d time.Duration) error {
-	select {
-	case <-time.After(d):
-		return nil
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	}
 }
 
 // body reads a response's bytes. Its timeout runs only during a read, so

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"io"
 	"syscall"
+
+	"github.com/kestrel-commons/kestrel/internal/ctxtime"
 )
 
 // readTries is how many times a Reader tries one read. It waits minWait and then
@@ -63,7 +65,12 @@ func isTemporary(err error) bool {
 	return errors.Is(err, ErrBusy) || errors.Is(err, errSilent) || errors.Is(err, syscall.EHOSTUNREACH)
 }
 
-func (r *Reader) rest(failures int) error { return sleep(r.ctx, minWait<<(failures-1)) }
+func (r *Reader) rest(failures int) error {
+	if !ctxtime.Sleep(r.ctx, minWait<<(failures-1)) {
+		return context.Cause(r.ctx)
+	}
+	return nil
+}
 
 // Name returns the file's address.
 func (r *Reader) Name() string { return r.file.address.String() }

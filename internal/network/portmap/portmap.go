@@ -10,6 +10,8 @@ import (
 
 	natpmp "github.com/jackpal/go-nat-pmp"
 	"github.com/libp2p/go-netroute"
+
+	"github.com/kestrel-commons/kestrel/internal/ctxtime"
 )
 
 const (
@@ -51,14 +53,14 @@ type keeper struct {
 func (k *keeper) persist(ctx context.Context, try func()) {
 	for k.retryWait = minRetryWait; ctx.Err() == nil; k.retryWait = min(2*k.retryWait, maxRetryWait) {
 		try()
-		sleep(ctx, k.retryWait)
+		ctxtime.Sleep(ctx, k.retryWait)
 	}
 }
 
 // keep renews a mapping until that fails.
 func (k *keeper) keep(ctx context.Context, renew mapping) error {
 	var mapped uint16
-	for ; ctx.Err() == nil; sleep(ctx, renewEvery) {
+	for ; ctx.Err() == nil; ctxtime.Sleep(ctx, renewEvery) {
 		outer, err := renew()
 		if err != nil {
 			if mapped != 0 {
@@ -150,11 +152,4 @@ func (k *keeper) keepByUPnP(ctx context.Context) error {
 	m := &upnpMapping{router: router, inner: k.port}
 	defer m.remove()
 	return k.keep(ctx, func() (uint16, error) { return m.renew(ctx) })
-}
-
-func sleep(ctx context.Context, d time.Duration) {
-	select {
-	case <-ctx.Done():
-	case <-time.After(d):
-	}
 }

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/kestrel-commons/kestrel/internal/ctxtime"
 	"github.com/kestrel-commons/kestrel/internal/engine/llama"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/model/metadata"
@@ -101,14 +102,9 @@ func (c *Chatter) within(ctx context.Context) (context.Context, context.CancelFu
 // so that a command that fails because of a mistyped cap deletes nothing. Each pass also frees the disk space of
 // slices that the same owner's donor has too.
 func (c *Chatter) trimCache(ctx context.Context) {
-	for ticks := time.Tick(30 * time.Second); ; {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticks:
-			c.cfg.Store.Trim()
-			c.cfg.Store.Deduplicate(ctx)
-		}
+	for range ctxtime.Tick(ctx, 30*time.Second) {
+		c.cfg.Store.Trim()
+		c.cfg.Store.Deduplicate(ctx)
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/kestrel-commons/kestrel/internal/ctxtime"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
@@ -43,7 +44,7 @@ func (i *idler) fetchLikely(ctx context.Context, id manifest.ModelID) {
 		}
 		c.cfg.Exchange.Discover(id)
 		c.fetchIdly(ctx, m, m.DenseSlices())
-		if !sleep(ctx, idleRetry) {
+		if !ctxtime.Sleep(ctx, idleRetry) {
 			return
 		}
 	}
@@ -66,7 +67,7 @@ func (i *idler) fetchWhole(ctx context.Context, id manifest.ModelID) {
 			c.cfg.Log.Info("the whole model is on this machine", "model", m.Name())
 			break
 		}
-		if !sleep(ctx, idleRetry) {
+		if !ctxtime.Sleep(ctx, idleRetry) {
 			return
 		}
 	}
@@ -104,15 +105,5 @@ func (c *Chatter) fetchIdly(ctx context.Context, m *manifest.Manifest, indexes [
 	}
 	if err := group.Wait(); err != nil && ctx.Err() == nil {
 		c.cfg.Log.Debug("some slices could not be fetched in the background, and will be tried again", "model", m.Name(), "error", err)
-	}
-}
-
-// sleep waits for d and returns true, or returns false if ctx ends first.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
 	}
 }

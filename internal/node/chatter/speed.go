@@ -6,6 +6,8 @@ import (
 	"path/filepath"
 	"strconv"
 	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/ctxtime"
 )
 
 const (
@@ -36,12 +38,7 @@ func (c *Chatter) expectedSpeed() (bytesPerS int64, known bool) {
 // recordSpeed measures the speed of long downloads and writes it to speedFile, until ctx ends.
 func (c *Chatter) recordSpeed(ctx context.Context) {
 	var last, bytes, seconds int64
-	for ticks := time.Tick(time.Second); ; {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticks:
-		}
+	for range ctxtime.Tick(ctx, time.Second) {
 		stats := c.cfg.Exchange.Stats()
 		arrived := stats.ReceivedBytes - last
 		last = stats.ReceivedBytes

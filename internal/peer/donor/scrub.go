@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/kestrel-commons/kestrel/internal/ctxtime"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/store"
 )
@@ -110,9 +111,6 @@ func checkDisk(ctx context.Context, s *store.Store, log *slog.Logger) {
 			return
 		}
 		log.Warn("the disk could not be checked; trying again", "error", err)
-		select {
-		case <-ctx.Done():
-		case <-time.After(retry):
-		}
+		ctxtime.Sleep(ctx, retry)
 	}
 }

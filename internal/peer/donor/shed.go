@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/kestrel-commons/kestrel/internal/ctxtime"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/peer/audit"
 	"github.com/kestrel-commons/kestrel/internal/units"
@@ -84,7 +85,7 @@ func (d *Donor) keepWithinCap(ctx context.Context) {
 			clear(failures)
 			warned = time.Time{}
 		}
-		if !sleep(ctx, pause) {
+		if !ctxtime.Sleep(ctx, pause) {
 			return
 		}
 	}
@@ -131,7 +132,7 @@ func (d *Donor) shed(ctx context.Context, force bool, failures map[wire.PeerID]i
 			d.removeIfOver(h.Slice.Hash)
 		}
 	}
-	sleep(ctx, reportWithin)
+	ctxtime.Sleep(ctx, reportWithin)
 	return false
 }
 
@@ -234,14 +235,4 @@ func (d *Donor) examineWitness(ctx context.Context, claim audit.Claim) error {
 		return errors.New("the other donor's copy does not count, because the operator has not enrolled that donor")
 	}
 	return err
-}
-
-// sleep waits for d, and returns false if ctx ends first.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }

@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/kestrel-commons/kestrel/internal/ctxtime"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/store"
 	"github.com/kestrel-commons/kestrel/internal/units"
@@ -121,9 +122,7 @@ func (p *Pager) Acquire(ctx context.Context, indexes []int) (release func(), err
 		if !errors.Is(err, store.ErrFull) {
 			return release, err
 		}
-		select {
-		case <-time.After(crowdedPause):
-		case <-ctx.Done():
+		if !ctxtime.Sleep(ctx, crowdedPause) {
 			return nil, context.Cause(ctx)
 		}
 		waited += min(time.Since(began), crowdedPatience/crowdedTries)

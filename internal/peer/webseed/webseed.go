@@ -16,6 +16,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/kestrel-commons/kestrel/internal/ctxtime"
 	"github.com/kestrel-commons/kestrel/internal/model/gguf"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/network/httprange"
@@ -162,10 +163,7 @@ func (s *Session) Run(ctx context.Context) {
 func (s *Session) fetch(ctx context.Context, r request) {
 	rest, err := s.read(ctx, r)
 	if err != nil {
-		select {
-		case <-time.After(failurePause):
-		case <-ctx.Done():
-		}
+		ctxtime.Sleep(ctx, failurePause)
 	}
 	var failed map[int]manifest.ChunkSet
 	s.change(func() { failed = s.queue.end(rest) })
