@@ -36,7 +36,7 @@ func StartDonor(ctx context.Context, cfg Config) (*Donor, error) {
 		}
 		d := &Donor{Volunteer: v}
 		d.donor = donor.New(donor.Config{
-			Host: n.host, Trackers: v.trackers.Client, Metadata: n.metadata, Store: v.store, Fetcher: donorFetcher{v}, Log: n.log,
+			Host: n.host, Trackers: v.trackerClient, Metadata: n.metadata, Store: v.store, Fetcher: donorFetcher{v}, Log: n.log,
 			OfOtherSwarm: func(slice manifest.Hash) bool { return inventory.AnyContains(v.inventory.OtherSwarms(), slice) },
 		})
 		n.run("donor", d.donor.Run)
@@ -105,7 +105,7 @@ func (d *Donor) Leave(ctx context.Context, patience time.Duration) (leftBytes in
 // awaitLeader waits for as long as patience until a tracker is ready to give orders to donors, and reports whether one
 // is.
 func (d *Donor) awaitLeader(ctx context.Context, patience time.Duration) bool {
-	for began := time.Now(); !d.trackers.Led(); {
+	for began := time.Now(); !d.trackerClient.Led(); {
 		if !ctxtime.Sleep(ctx, leavePoll) || time.Since(began) > patience {
 			return false
 		}

@@ -11,16 +11,16 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// listen opens the node's sockets. A donor or a seed that is given no port reuses the port of its last run if that is
+// listen opens the sockets of the node in dataDir. A donor or a seed that is given no port reuses the port of its last run if that is
 // free, so that the peers that remember its address can still reach it.
-func (n *Node) listen(cfg network.Config) (*network.Host, error) {
+func listen(dataDir string, cfg network.Config) (*network.Host, error) {
 	ip, port, err := net.SplitHostPort(cfg.Listen)
 	malformed := err != nil && cfg.Listen != ""
 	reusesPort := cfg.Role == wire.Donor || cfg.Role == wire.Seed
 	if port != "" || malformed || !reusesPort {
 		return network.New(cfg)
 	}
-	path := filepath.Join(n.cfg.DataDir, portFile)
+	path := filepath.Join(dataDir, portFile)
 	if last, err := os.ReadFile(path); err == nil && len(last) > 0 {
 		again := cfg
 		again.Listen = net.JoinHostPort(ip, string(last))

@@ -113,7 +113,7 @@ func (n *Node) open() error {
 	if n.cfg.UpBytesPerS > 0 {
 		n.relayCap = network.NewCap(newLimiter(n.cfg.UpBytesPerS))
 	}
-	n.host, err = n.listen(network.Config{
+	n.host, err = listen(n.cfg.DataDir, network.Config{
 		Key: n.key, Ticket: n.cfg.Invite.Ticket.Private(), Role: n.role, Listen: n.cfg.Listen,
 		MaxConns: n.cfg.MaxConns, NoRelay: n.cfg.NoRelay, RelayCap: n.relayCap,
 		Paused: n.cfg.Paused != "", Pacing: n.cfg.pacing(), Sibling: n.cfg.siblingHost(), Edge: n.cfg.Edge, Log: n.log,

@@ -20,8 +20,10 @@ import (
 // Peer is a node that trades slices with others, which every role but the tracker does.
 type Peer struct {
 	*Node
-	trackers *standin.Client
-	exchange *exchange.Exchange
+	// trackers answers queries from the trackers, or from stand-ins while there are none. trackerClient never uses stand-ins.
+	trackers      *standin.Client
+	trackerClient *trackerclient.Client
+	exchange      *exchange.Exchange
 	// up and down cap the rates of upload and download. A chatter shares them with a donor in the same process.
 	up   *rate.Limiter
 	down *exchange.DownloadCap
@@ -41,14 +43,14 @@ func startPeer(n *Node, holdings store.Reader, downloads *store.Store) *Peer {
 		p.up = sibling.up
 		p.down = sibling.down
 	}
-	trackers := trackerclient.New(trackerclient.Config{
+	p.trackerClient = trackerclient.New(trackerclient.Config{
 		Host: p.host, Metadata: p.metadata, Holdings: holdings, Private: p.cfg.Private, Patience: p.cfg.Patience, Log: p.log,
 		Build:       p.cfg.Build,
 		PeersPath:   filepath.Join(p.swarmDir, swarmdir.Peers),
 		VoucherFile: filepath.Join(p.swarmDir, swarmdir.Voucher),
 	})
 	standIns := standin.Config{
-		Host: p.host, Metadata: p.metadata, Holdings: holdings, Trackers: trackers, Private: p.cfg.Private, Log: p.log,
+		Host: p.host, Metadata: p.metadata, Holdings: holdings, Trackers: p.trackerClient, Private: p.cfg.Private, Log: p.log,
 		Load: func() (int64, float64) { return p.exchange.Load() },
 	}
 	p.trackers = standin.NewClient(standIns)
@@ -57,8 +59,8 @@ func startPeer(n *Node, holdings store.Reader, downloads *store.Store) *Peer {
 		Web: p.newWebClient(), Up: p.up, Down: p.down, Rates: p.startLinkMemory().Rates, Patience: p.cfg.Patience, Log: p.log,
 		SeedOnly: p.cfg.SeedOnly, NoRelay: p.cfg.NoRelay, Private: p.cfg.Private,
 	})
-	trackers.SetLoad(p.exchange.Load)
-	p.run("tracker client", trackers.Run)
+	p.trackerClient.SetLoad(p.exchange.Load)
+	p.run("tracker client", p.trackerClient.Run)
 	if p.role != wire.Seed {
 		p.run("stand-in client", p.trackers.Run)
 	}
@@ -116,7 +118,7 @@ func (p *Peer) ShutOut() string {
 }
 
 // TrackerClient returns the peer's client of the trackers.
-func (p *Peer) TrackerClient() *trackerclient.Client { return p.trackers.Client }
+func (p *Peer) TrackerClient() *trackerclient.Client { return p.trackerClient }
 
 // StandIns returns how many other peers this one is using in place of the trackers. That is zero while a tracker answers.
 func (p *Peer) StandIns() int { return p.trackers.StandIns() }

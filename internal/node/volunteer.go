@@ -89,6 +89,6 @@ func (v *Volunteer) SetPaused(reason string) {
 	was := *v.paused.Swap(&reason)
 	v.host.SetPaused(reason != "")
 	if was != "" && reason == "" {
-		v.trackers.Reconnect()
+		v.trackerClient.Reconnect()
 	}
 }

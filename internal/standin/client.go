@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
-	"github.com/kestrel-commons/kestrel/internal/peer/trackerclient"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
@@ -43,9 +42,8 @@ const (
 )
 
 // A Client wraps a volunteer's client of the trackers, and sends its queries to stand-ins while no tracker answers.
-// The methods that it does not override use only the trackers. It is safe for concurrent use.
+// It is safe for concurrent use.
 type Client struct {
-	*trackerclient.Client
 	cfg  Config
 	role wire.Role
 	wake chan struct{}
@@ -78,7 +76,6 @@ type backoff struct {
 // NewClient returns a Client. It leaves running cfg.Trackers to the caller.
 func NewClient(cfg Config) *Client {
 	return &Client{
-		Client:   cfg.Trackers,
 		cfg:      cfg,
 		role:     cfg.Host.Self().Role,
 		wake:     make(chan struct{}, 1),
@@ -111,7 +108,7 @@ func (c *Client) Run(ctx context.Context) error {
 // tend opens and closes links to stand-ins. It returns the time until it should
 // run again, or zero if it need not until the next query.
 func (c *Client) tend(ctx context.Context, running *sync.WaitGroup) time.Duration {
-	inTouch := c.InTouch()
+	inTouch := c.cfg.Trackers.InTouch()
 	now := time.Now()
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -159,7 +156,7 @@ func (c *Client) noteContact(inTouch bool, now time.Time) (outage bool) {
 // noteQuestion records that the node is making a query, and reports whether
 // that must go to stand-ins because no tracker answers.
 func (c *Client) noteQuestion() (outage bool) {
-	inTouch := c.InTouch()
+	inTouch := c.cfg.Trackers.InTouch()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.askedAt = time.Now()
@@ -206,7 +203,7 @@ func (c *Client) chooseLinks(now time.Time) (chosen []wire.Peer) {
 	// Each list of candidates has the same chance, so that one liar's long list does not crowd the others out.
 	var lists [][]wire.Source
 	if kept < wanted {
-		lists = append(lists, c.Remembered())
+		lists = append(lists, c.cfg.Trackers.Remembered())
 		for _, l := range c.links {
 			lists = append(lists, l.candidates)
 		}
@@ -246,7 +243,7 @@ func (c *Client) wantedDonorLinks() int {
 // be out of date, so the order alternates after each failed link. The lock must be held.
 func (c *Client) seeds() []wire.Peer {
 	seeds := slices.Clone(c.cfg.Metadata.Seeds())
-	for _, source := range c.Remembered() {
+	for _, source := range c.cfg.Trackers.Remembered() {
 		if c.isSeed(source.ID) {
 			seeds = append(seeds, source.Peer)
 		}

@@ -232,7 +232,7 @@ func (l *link) takeSeedsWord(lists [][]wire.Source) {
 			list[i].Peer = l.peer
 		}
 	}
-	l.client.Remember(lists)
+	l.client.cfg.Trackers.Remember(lists)
 }
 
 // lookup returns the stand-in's sources of each slice, or nil. A holder among them ends any search for that slice.

@@ -32,7 +32,7 @@ const (
 // of a slice, it adds peers that the node remembers, and starts a search among other donors.
 func (c *Client) Lookup(ctx context.Context, refs []manifest.Ref, class wire.Class) ([][]wire.Source, error) {
 	if !c.noteQuestion() {
-		return c.Client.Lookup(ctx, refs, class)
+		return c.cfg.Trackers.Lookup(ctx, refs, class)
 	}
 	var all [][]wire.Source
 	for batch := range slices.Chunk(refs, wire.MaxStandInRefs) {
@@ -64,7 +64,7 @@ func (c *Client) lastResorts() []wire.Source {
 	for _, seed := range c.cfg.Metadata.Seeds() {
 		seeds = append(seeds, wire.Source{Peer: seed, Whole: true})
 	}
-	return merge(c.Remembered(), seeds)
+	return merge(c.cfg.Trackers.Remembered(), seeds)
 }
 
 // seek starts a search for a slice's holder, or prolongs it.
@@ -85,7 +85,7 @@ func (c *Client) soughtRefs() []manifest.Ref {
 // Neighbours returns up to n peers that can serve a chat with a model, as the trackers' client does.
 func (c *Client) Neighbours(ctx context.Context, model manifest.ModelID, n int) ([]wire.Source, error) {
 	if !c.noteQuestion() {
-		return c.Client.Neighbours(ctx, model, n)
+		return c.cfg.Trackers.Neighbours(ctx, model, n)
 	}
 	query := &wire.FindNeighbours{Model: model, Count: min(n, wire.MaxNeighbours)}
 	found := c.askAdvisers(ctx, model, 1, func(ctx context.Context, l *link) [][]wire.Source {
@@ -94,7 +94,7 @@ func (c *Client) Neighbours(ctx context.Context, model manifest.ModelID, n int) 
 		return lists
 	})[0]
 	if c.seedLink() == nil {
-		found = merge(found, c.Remembered())
+		found = merge(found, c.cfg.Trackers.Remembered())
 	}
 	return found[:min(len(found), n)], nil
 }
@@ -145,7 +145,7 @@ func merge(list, more []wire.Source) []wire.Source {
 // Among stand-ins only a seed is asked, since a donor knows too few chats and might lie.
 func (c *Client) Demand(ctx context.Context, model manifest.ModelID) ([]wire.Demand, error) {
 	if !c.noteQuestion() {
-		return c.Client.Demand(ctx, model)
+		return c.cfg.Trackers.Demand(ctx, model)
 	}
 	seed := c.seedLink()
 	m, known := c.cfg.Metadata.Model(model)
@@ -171,7 +171,7 @@ func (c *Client) Model(ctx context.Context, name string) (*manifest.Manifest, er
 	defer finish(nil)
 	fetching.Go(func() { finish(c.fetchManifest(race, name)) })
 
-	m, err := c.Client.Model(race, name)
+	m, err := c.cfg.Trackers.Model(race, name)
 	if err == nil {
 		return m, nil
 	}
@@ -232,7 +232,7 @@ func (l *link) fetchManifest(ctx context.Context, name string) bool {
 // reports whether a tracker has confirmed that the node's is the newest.
 func (c *Client) Freshen(ctx context.Context) bool {
 	c.noteQuestion()
-	fresh := c.Client.Freshen(ctx)
+	fresh := c.cfg.Trackers.Freshen(ctx)
 	if !fresh {
 		c.awaitSeed(ctx)
 	}
@@ -242,7 +242,7 @@ func (c *Client) Freshen(ctx context.Context) bool {
 // GetInTouch reports whether a tracker, or else a seed, answers within a moment.
 func (c *Client) GetInTouch(ctx context.Context) bool {
 	c.noteQuestion()
-	return c.Client.GetInTouch(ctx) || c.awaitSeed(ctx)
+	return c.cfg.Trackers.GetInTouch(ctx) || c.awaitSeed(ctx)
 }
 
 // awaitSeed waits briefly for a seed to stand in for the trackers, and reports whether one
@@ -252,7 +252,7 @@ func (c *Client) awaitSeed(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, seedPatience)
 	defer cancel()
 	for c.seedLink() == nil {
-		if c.InTouch() || !c.hasUntriedSeed() || !ctxtime.Sleep(ctx, poll) {
+		if c.cfg.Trackers.InTouch() || !c.hasUntriedSeed() || !ctxtime.Sleep(ctx, poll) {
 			return false
 		}
 	}
@@ -265,3 +265,12 @@ func (c *Client) hasUntriedSeed() bool {
 	defer c.mu.Unlock()
 	return slices.ContainsFunc(c.seeds(), func(seed wire.Peer) bool { return c.backoffs[seed.ID].wait == 0 })
 }
+
+// Fresh reports whether a tracker has confirmed that the node's catalogue is the newest. No stand-in can confirm that.
+func (c *Client) Fresh() bool { return c.cfg.Trackers.Fresh() }
+
+// Trouble returns nil while some tracker answers, and otherwise the reason why none does.
+func (c *Client) Trouble() error { return c.cfg.Trackers.Trouble() }
+
+// ShutOut returns an error if the trackers refuse this node.
+func (c *Client) ShutOut() error { return c.cfg.Trackers.ShutOut() }

@@ -20,7 +20,7 @@ const (
 
 // Used tells the trackers that this node's engine has used some slices, and a seed if that is standing in.
 func (c *Client) Used(refs ...manifest.Ref) {
-	c.Client.Used(refs...)
+	c.cfg.Trackers.Used(refs...)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, ref := range refs {

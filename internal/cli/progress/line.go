@@ -12,8 +12,9 @@ import (
 	"time"
 	"unicode/utf8"
 
-	"github.com/kestrel-commons/kestrel/internal/ctxtime"
 	"golang.org/x/term"
+
+	"github.com/kestrel-commons/kestrel/internal/ctxtime"
 )
 
 const (

@@ -43,12 +43,12 @@ func (v Version) notice() string {
 }
 
 // reportVersion tells the caller of a chat which version is answering, with a notice if that may not be the newest.
-func (c *Chatter) reportVersion(m *manifest.Manifest, out Callbacks) {
+func (r resolver) reportVersion(m *manifest.Manifest, out Callbacks) {
 	// Confirmed is read before Retired. Otherwise a catalogue that arrived between the two reads would seem to
 	// confirm a version that it retires.
-	version := Version{Ref: inventory.FullName(m), Confirmed: c.cfg.Trackers.Fresh()}
-	if !c.cfg.Inventory.Listed(m) {
-		version.Retired = c.cfg.Inventory.Fate(m)
+	version := Version{Ref: inventory.FullName(m), Confirmed: r.cfg.Trackers.Fresh()}
+	if !r.cfg.Inventory.Listed(m) {
+		version.Retired = r.cfg.Inventory.Fate(m)
 	}
 	if out.Version != nil {
 		out.Version(version)
@@ -58,6 +58,6 @@ func (c *Chatter) reportVersion(m *manifest.Manifest, out Callbacks) {
 	case out.Notice != nil:
 		out.Notice(notice)
 	default:
-		c.cfg.Log.Warn(notice)
+		r.cfg.Log.Warn(notice)
 	}
 }

@@ -38,7 +38,7 @@ func (c *Chatter) Chat(ctx context.Context, model string, req engine.Request, ou
 		case err == nil:
 			c.conversations.remember(model, req.Messages, reply.message.Content, m)
 			return reply.result, nil
-		case ctx.Err() != nil || !c.lacksWeights(m, err):
+		case ctx.Err() != nil || !c.resolver.lacksWeights(m, err):
 			return reply.result, err
 		case continued && !c.cfg.Inventory.Listed(m):
 			return reply.result, fmt.Errorf("%w; a conversation keeps its version, so start a new one", err)
@@ -72,7 +72,7 @@ func (c *Chatter) compute(ctx context.Context, m *manifest.Manifest, req engine.
 	c.idle.choose(m)
 	endTurn := model.pager.Turn()
 	defer endTurn()
-	wait := c.newWait(m, req)
+	wait := c.disk.newWait(m, req)
 	req.OnAcquire = func(slices []int) { wait.Ask(slices, time.Now()) }
 	endWait := c.waits.add(wait)
 	defer endWait()
@@ -82,13 +82,13 @@ func (c *Chatter) compute(ctx context.Context, m *manifest.Manifest, req engine.
 		if !reply.begun {
 			reply.begun = true
 			endWait()
-			c.reportVersion(m, out)
+			c.resolver.reportVersion(m, out)
 		}
 		reply.message.Append(piece)
 		return out.Piece(piece)
 	})
 	if err == nil && !reply.begun {
-		c.reportVersion(m, out) // The reply is empty, so no piece has reported it.
+		c.resolver.reportVersion(m, out) // The reply is empty, so no piece has reported it.
 	}
 	if err := c.cfg.Metadata.RewriteIfDamaged(m); err != nil {
 		c.cfg.Log.Warn("cannot save this model's manifest, so after a restart the model will run only if a tracker answers",
@@ -98,9 +98,9 @@ func (c *Chatter) compute(ctx context.Context, m *manifest.Manifest, req engine.
 }
 
 // lacksWeights reports whether a chat with m may have failed because a slice could not be fetched.
-func (c *Chatter) lacksWeights(m *manifest.Manifest, err error) bool {
+func (r resolver) lacksWeights(m *manifest.Manifest, err error) bool {
 	_, noHolder := errors.AsType[*exchange.NoHolderError](err)
-	return noHolder || !c.cfg.Inventory.Listed(m) || c.cfg.Paused() != nil
+	return noHolder || !r.cfg.Inventory.Listed(m) || r.cfg.Paused() != nil
 }
 
 // Pager returns a new pager of the named model, for a caller that runs an engine of its own, as the lab does.

@@ -10,7 +10,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/kestrel-commons/kestrel/internal/ctxtime"
 	"github.com/kestrel-commons/kestrel/internal/engine/llama"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/model/metadata"
@@ -81,8 +80,8 @@ func New(ctx context.Context, cfg Config) *Chatter {
 // It returns when the context given to New has ended, and nothing more is being fetched in the background.
 func (c *Chatter) RunHousekeeping() {
 	var tasks sync.WaitGroup
-	tasks.Go(func() { c.trimCache(c.ctx) })
-	tasks.Go(func() { c.recordSpeed(c.ctx) })
+	tasks.Go(func() { c.disk.trimCache(c.ctx) })
+	tasks.Go(func() { c.fetcher.recordSpeed(c.ctx) })
 	tasks.Go(func() { c.idle.run(c.ctx) })
 	tasks.Wait()
 }
@@ -95,17 +94,6 @@ func (c *Chatter) within(ctx context.Context) (context.Context, context.CancelFu
 	ctx, cancel := context.WithCancelCause(ctx)
 	stop := context.AfterFunc(c.ctx, func() { cancel(context.Cause(c.ctx)) })
 	return ctx, func() { stop(); cancel(nil) }
-}
-
-// trimCache deletes slices every half minute while the cache is over its cap, until ctx ends. The cache can be over it
-// because it started so, or because chats were using the slices when the cap was lowered. The first pass is delayed,
-// so that a command that fails because of a mistyped cap deletes nothing. Each pass also frees the disk space of
-// slices that the same owner's donor has too.
-func (c *Chatter) trimCache(ctx context.Context) {
-	for range ctxtime.Tick(ctx, 30*time.Second) {
-		c.cfg.Store.Trim()
-		c.cfg.Store.Deduplicate(ctx)
-	}
 }
 
 // List returns the swarm's models, and how much of each the chatter has.

@@ -1,9 +1,12 @@
 package chatter
 
 import (
+	"context"
 	"fmt"
 	"slices"
+	"time"
 
+	"github.com/kestrel-commons/kestrel/internal/ctxtime"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/store"
 	"github.com/kestrel-commons/kestrel/internal/units"
@@ -78,4 +81,15 @@ func hashesOf(m *manifest.Manifest, indexes []int) []manifest.Hash {
 		hashes[j] = m.Slice(i).Hash
 	}
 	return hashes
+}
+
+// trimCache deletes slices every half minute while the cache is over its cap, until ctx ends. The cache can be over it
+// because it started so, or because chats were using the slices when the cap was lowered. The first pass is delayed,
+// so that a command that fails because of a mistyped cap deletes nothing. Each pass also frees the disk space of
+// slices that the same owner's donor has too.
+func (d disk) trimCache(ctx context.Context) {
+	for range ctxtime.Tick(ctx, 30*time.Second) {
+		d.store.Trim()
+		d.store.Deduplicate(ctx)
+	}
 }

@@ -47,7 +47,7 @@ func (c *Chatter) Export(ctx context.Context, model, path string) (Exported, err
 		files = append(files, f)
 	}
 	err = c.fetcher.inBatches(ctx, m, allSlices(m), func(ctx context.Context, batch []int) error {
-		return c.exportBatch(ctx, m, batch, files)
+		return c.fetcher.exportBatch(ctx, m, batch, files)
 	})
 	if err != nil {
 		return Exported{}, err
@@ -87,14 +87,14 @@ func partPaths(path string, parts int) []string {
 }
 
 // exportBatch fetches some slices, and writes each to its place in the model's files.
-func (c *Chatter) exportBatch(ctx context.Context, m *manifest.Manifest, batch []int, files []*os.File) (err error) {
-	defer c.cfg.Store.Pin(hashesOf(m, batch)...)()
-	if err := c.fetcher.fetchMissing(ctx, m, batch); err != nil {
+func (f *fetcher) exportBatch(ctx context.Context, m *manifest.Manifest, batch []int, files []*os.File) (err error) {
+	defer f.cfg.Store.Pin(hashesOf(m, batch)...)()
+	if err := f.fetchMissing(ctx, m, batch); err != nil {
 		return err
 	}
 	var data []byte
 	for _, i := range batch {
-		data, err = c.fetcher.readSlice(ctx, m, i, data)
+		data, err = f.readSlice(ctx, m, i, data)
 		if err != nil {
 			return err
 		}

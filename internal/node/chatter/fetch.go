@@ -12,6 +12,7 @@ import (
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/peer/exchange"
+	"github.com/kestrel-commons/kestrel/internal/peer/pager"
 	"github.com/kestrel-commons/kestrel/internal/store"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
@@ -26,7 +27,7 @@ const (
 // fetcher gets slices for chats and pulls. It takes a slice from the same owner's donor if it can, and otherwise
 // downloads it through the exchange.
 type fetcher struct {
-	*exchange.Exchange
+	pager.Exchange
 	cfg  *Config
 	disk disk
 	// pulling counts what pulls, imports and exports have yet to get.

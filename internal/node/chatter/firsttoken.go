@@ -29,13 +29,13 @@ func (w *waits) add(wait *estimate.Wait) (remove func()) {
 }
 
 // newWait starts an estimate of how long a request will wait for its first token.
-func (c *Chatter) newWait(m *manifest.Manifest, req engine.Request) *estimate.Wait {
+func (d disk) newWait(m *manifest.Manifest, req engine.Request) *estimate.Wait {
 	lackingBytes := func(i int) int64 {
 		slice := m.Slice(i)
-		if c.cfg.Store.SiblingHas(slice.Hash) {
+		if d.store.SiblingHas(slice.Hash) {
 			return 0
 		}
-		return int64(max(slice.Bytes-c.cfg.Store.Have(slice.Hash).Len()*slice.ChunkBytes, 0))
+		return int64(max(slice.Bytes-d.store.Have(slice.Hash).Len()*slice.ChunkBytes, 0))
 	}
 	return estimate.NewWait(m.Layout, lackingBytes, expertShare(m, promptTokens(req)))
 }

@@ -75,7 +75,7 @@ func (c *Chatter) Forecast(ctx context.Context, model string) (Forecast, error) 
 		f.MemoryBytes = ipc.UsableRAM(int64(memory.Total))
 	}
 	f.First = f.Model.LocalSlices <= m.Dense()
-	speed, known := c.expectedSpeed()
+	speed, known := c.fetcher.expectedSpeed()
 	f.BytesPerS = speed
 	f.SpeedAssumed = !known
 
@@ -116,7 +116,7 @@ func (c *Chatter) Forecast(ctx context.Context, model string) (Forecast, error) 
 	if err := checkRunnable(m); err != nil {
 		f.Unsupported = err.Error()
 	} else if m.Engine() == manifest.EngineLlama && f.MemoryBytes > 0 {
-		f.Pace = c.forecastPace(m, f, importedBytes)
+		f.Pace = forecastPace(&c.cfg, m, f, importedBytes)
 		f.TokensPerS = 1 / f.Pace.TokenS()
 		f.Hopeless = f.Pace.Hopeless()
 	}
@@ -125,15 +125,15 @@ func (c *Chatter) Forecast(ctx context.Context, model string) (Forecast, error) 
 
 // forecastPace estimates the time for each token. It measures this machine's speed, which takes a fraction of a
 // second.
-func (c *Chatter) forecastPace(m *manifest.Manifest, f Forecast, importedBytes int64) estimate.Pace {
-	settings := c.cfg.Llama.Settings
+func forecastPace(cfg *Config, m *manifest.Manifest, f Forecast, importedBytes int64) estimate.Pace {
+	settings := cfg.Llama.Settings
 	return estimate.PaceOf(m.Layout, estimate.Machine{
 		MemoryBytes:       f.MemoryBytes,
 		ExpertMemoryBytes: settings.MemoryBytes,
 		RoomBytes:         min(f.RoomBytes, m.Bytes()) + importedBytes,
 		ComputeBytesPerS:  estimate.MeasureCompute(settings.ThreadsFor(m.DenseBytes(), runtime.NumCPU()), m.Bytes()),
 		HashBytesPerS:     estimate.MeasureHashing(),
-		DiskBytesPerS:     func() float64 { return estimate.MeasureDisk(c.cfg.DataDir) },
+		DiskBytesPerS:     func() float64 { return estimate.MeasureDisk(cfg.DataDir) },
 		DownloadBytesPerS: float64(f.BytesPerS),
 	})
 }

@@ -120,7 +120,7 @@ func (c *Chatter) FetchWhenIdle(ctx context.Context, model string, goal inventor
 		}
 		c.idle.choose(m)
 	case inventory.GoalWhole:
-		if err := c.canFinish(m); err != nil {
+		if err := c.fetcher.canFinish(m); err != nil {
 			return inventory.Model{}, err
 		}
 		c.idle.change(func(i *idler) { i.goals.Whole[m.ID()] = true })
@@ -132,13 +132,13 @@ func (c *Chatter) FetchWhenIdle(ctx context.Context, model string, goal inventor
 
 // canFinish returns an error if the rest of a model cannot be fetched, because it is no longer listed or does not fit
 // on the disk.
-func (c *Chatter) canFinish(m *manifest.Manifest) error {
-	switch need := bytesOf(m, c.disk.missing(m, allSlices(m))); {
+func (f *fetcher) canFinish(m *manifest.Manifest) error {
+	switch need := bytesOf(m, f.disk.missing(m, allSlices(m))); {
 	case need == 0:
 		return nil
-	case !c.cfg.Inventory.Listed(m):
-		return fmt.Errorf("no reachable holder of the rest of %s, which the operator has %s", inventory.FullName(m), c.cfg.Inventory.Fate(m))
-	case !c.cfg.Store.Fits(need):
+	case !f.cfg.Inventory.Listed(m):
+		return fmt.Errorf("no reachable holder of the rest of %s, which the operator has %s", inventory.FullName(m), f.cfg.Inventory.Fate(m))
+	case !f.cfg.Store.Fits(need):
 		return fmt.Errorf("the rest of %s takes %s, which the disk and its cap have no free room for; `kestrel rm` makes some",
 			m.Name(), units.Bytes(need))
 	}

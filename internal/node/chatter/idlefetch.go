@@ -43,7 +43,7 @@ func (i *idler) fetchLikely(ctx context.Context, id manifest.ModelID) {
 			break
 		}
 		c.cfg.Exchange.Discover(id)
-		c.fetchIdly(ctx, m, m.DenseSlices())
+		c.fetcher.fetchIdly(ctx, m, m.DenseSlices())
 		if !ctxtime.Sleep(ctx, idleRetry) {
 			return
 		}
@@ -62,7 +62,7 @@ func (i *idler) sinceChosen() time.Duration {
 func (i *idler) fetchWhole(ctx context.Context, id manifest.ModelID) {
 	c := i.chatter
 	for m, listed := c.cfg.Metadata.Model(id); listed; listed = c.cfg.Inventory.Listed(m) {
-		c.fetchIdly(ctx, m, c.byPopularity(ctx, m))
+		c.fetcher.fetchIdly(ctx, m, c.fetcher.byPopularity(ctx, m))
 		if len(c.disk.missing(m, allSlices(m))) == 0 && c.cfg.Store.Sync(ctx) == nil {
 			c.cfg.Log.Info("the whole model is on this machine", "model", m.Name())
 			break
@@ -75,10 +75,10 @@ func (i *idler) fetchWhole(ctx context.Context, id manifest.ModelID) {
 }
 
 // byPopularity returns the indexes of all of a model's slices, beginning with those that chats commonly use.
-func (c *Chatter) byPopularity(ctx context.Context, m *manifest.Manifest) []int {
+func (f *fetcher) byPopularity(ctx context.Context, m *manifest.Manifest) []int {
 	ctx, cancel := context.WithTimeout(ctx, idleRetry)
 	defer cancel()
-	hot, _ := c.fetcher.hotSet(ctx, m) // If no tracker answers, the order matters little.
+	hot, _ := f.hotSet(ctx, m) // If no tracker answers, the order matters little.
 	return append(hot, slices.DeleteFunc(allSlices(m), func(i int) bool {
 		_, found := slices.BinarySearch(hot, i)
 		return found
@@ -87,23 +87,23 @@ func (c *Chatter) byPopularity(ctx context.Context, m *manifest.Manifest) []int 
 
 // fetchIdly tries once to fetch each missing slice, at the lowest priority. It goes on only while the store has free
 // room for all of them, so that nothing is evicted.
-func (c *Chatter) fetchIdly(ctx context.Context, m *manifest.Manifest, indexes []int) {
+func (f *fetcher) fetchIdly(ctx context.Context, m *manifest.Manifest, indexes []int) {
 	var group errgroup.Group
 	group.SetLimit(pullBatches)
-	indexes = c.disk.missing(m, indexes)
+	indexes = f.disk.missing(m, indexes)
 	for batch := range slices.Chunk(indexes, pullBatchSlices) {
 		group.Go(func() error {
-			if ctx.Err() != nil || !c.cfg.Store.Fits(bytesOf(m, c.disk.missing(m, indexes))) {
+			if ctx.Err() != nil || !f.cfg.Store.Fits(bytesOf(m, f.disk.missing(m, indexes))) {
 				return nil
 			}
 			refs := make([]manifest.Ref, len(batch))
 			for k, i := range batch {
 				refs[k] = m.Ref(i)
 			}
-			return c.fetcher.Fetch(ctx, wire.ClassExtra, refs...)
+			return f.Fetch(ctx, wire.ClassExtra, refs...)
 		})
 	}
 	if err := group.Wait(); err != nil && ctx.Err() == nil {
-		c.cfg.Log.Debug("some slices could not be fetched in the background, and will be tried again", "model", m.Name(), "error", err)
+		f.cfg.Log.Debug("some slices could not be fetched in the background, and will be tried again", "model", m.Name(), "error", err)
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -25,7 +24,7 @@ func (c *Chatter) Import(ctx context.Context, model, path string) (inventory.Mod
 	return c.importing(ctx, model, path, func(ctx context.Context, from *foreignModel) error {
 		var mu sync.Mutex
 		var links []store.Link
-		err := c.eachMatch(ctx, from, func(link store.Link, _ []byte) error {
+		err := c.fetcher.eachMatch(ctx, from, func(link store.Link, _ []byte) error {
 			mu.Lock()
 			defer mu.Unlock()
 			links = append(links, link)
@@ -50,7 +49,7 @@ func (c *Chatter) Copy(ctx context.Context, model, path string) (inventory.Model
 			return err
 		}
 		defer release()
-		return c.eachMatch(ctx, from, func(link store.Link, data []byte) error {
+		return c.fetcher.eachMatch(ctx, from, func(link store.Link, data []byte) error {
 			slice := link.Hashes.Slice()
 			if c.cfg.Store.Linked(slice.Hash) {
 				c.cfg.Store.Remove(slice.Hash)
@@ -80,7 +79,7 @@ func (c *Chatter) importing(ctx context.Context, model, path string, take func(c
 	}
 	from := &foreignModel{manifest: m, files: files}
 	if !from.hasPublishedHeader() {
-		published, err := c.publishedHeaders(ctx, m)
+		published, err := m.ReadHeaders(func(i int) ([]byte, error) { return c.fetcher.readSlice(ctx, m, i, nil) })
 		switch {
 		case err == nil:
 			from.matchTensors(published)
@@ -96,10 +95,10 @@ func (c *Chatter) importing(ctx context.Context, model, path string, take func(c
 
 // eachMatch calls take, from several goroutines, for every slice that the user's files have. The data is valid only
 // during the call.
-func (c *Chatter) eachMatch(ctx context.Context, from *foreignModel, take func(link store.Link, data []byte) error) error {
+func (f *fetcher) eachMatch(ctx context.Context, from *foreignModel, take func(link store.Link, data []byte) error) error {
 	m := from.manifest
 	matched := make([]bool, m.Len())
-	err := c.fetcher.inBatches(ctx, m, allSlices(m), func(_ context.Context, batch []int) error {
+	err := f.inBatches(ctx, m, allSlices(m), func(_ context.Context, batch []int) error {
 		var data []byte
 		for _, i := range batch {
 			data = slices.Grow(data[:0], m.SliceBytes(i))[:m.SliceBytes(i)]
@@ -121,48 +120,4 @@ func (c *Chatter) eachMatch(ctx context.Context, from *foreignModel, take func(l
 		return fmt.Errorf("%s is not the file that was published as %s", from.files[0].Name(), m.Name())
 	}
 	return err
-}
-
-// publishedHeaders returns the header of each of a model's files, fetching the slices that hold them.
-func (c *Chatter) publishedHeaders(ctx context.Context, m *manifest.Manifest) ([]*gguf.Header, error) {
-	var headers []*gguf.Header
-	for file := range m.FileBytes() {
-		offset, _ := m.DenseOffset(manifest.Extent{File: file, Length: 1})
-		header, err := gguf.Read(&denseReader{offset: offset, manifest: m, read: func(i int) ([]byte, error) {
-			return c.fetcher.readSlice(ctx, m, i, nil)
-		}})
-		if err != nil {
-			return nil, err
-		}
-		headers = append(headers, header)
-	}
-	return headers, nil
-}
-
-// denseReader reads a model's dense slices as one stream of bytes, beginning at an offset. It loads one slice at a
-// time.
-type denseReader struct {
-	manifest *manifest.Manifest
-	read     func(slice int) ([]byte, error)
-	offset   int64
-	// rest is the unread part of the slice that was loaded last.
-	rest []byte
-}
-
-func (r *denseReader) Read(p []byte) (int, error) {
-	if r.offset >= r.manifest.DenseBytes() {
-		return 0, io.EOF
-	}
-	if len(r.rest) == 0 {
-		slice := r.manifest.DenseSliceAt(r.offset)
-		data, err := r.read(slice)
-		if err != nil {
-			return 0, err
-		}
-		r.rest = data[r.offset-r.manifest.DenseSliceOffset(slice):]
-	}
-	n := copy(p, r.rest)
-	r.offset += int64(n)
-	r.rest = r.rest[n:]
-	return n, nil
 }

@@ -22,27 +22,27 @@ const (
 )
 
 // expectedSpeed returns how fast weights will probably download. If that is only the assumed speed, known is false.
-func (c *Chatter) expectedSpeed() (bytesPerS int64, known bool) {
-	text, _ := os.ReadFile(filepath.Join(c.cfg.DataDir, speedFile))
+func (f *fetcher) expectedSpeed() (bytesPerS int64, known bool) {
+	text, _ := os.ReadFile(filepath.Join(f.cfg.DataDir, speedFile))
 	bytesPerS, _ = strconv.ParseInt(string(text), 10, 64)
 	known = bytesPerS > 0
 	if !known {
 		bytesPerS = assumedBytesPerS
 	}
-	if limit := c.cfg.DownloadCap.BytesPerS(); limit > 0 && limit < bytesPerS {
+	if limit := f.cfg.DownloadCap.BytesPerS(); limit > 0 && limit < bytesPerS {
 		return limit, true
 	}
 	return bytesPerS, known
 }
 
 // recordSpeed measures the speed of long downloads and writes it to speedFile, until ctx ends.
-func (c *Chatter) recordSpeed(ctx context.Context) {
+func (f *fetcher) recordSpeed(ctx context.Context) {
 	var last, bytes, seconds int64
 	for range ctxtime.Tick(ctx, time.Second) {
-		stats := c.cfg.Exchange.Stats()
+		stats := f.cfg.Exchange.Stats()
 		arrived := stats.ReceivedBytes - last
 		last = stats.ReceivedBytes
-		waiting := stats.AwaitedSlices != 0 || c.fetcher.pulling.slices.Load() != 0
+		waiting := stats.AwaitedSlices != 0 || f.pulling.slices.Load() != 0
 		if arrived == 0 || !waiting {
 			bytes = 0
 			seconds = 0
@@ -52,7 +52,7 @@ func (c *Chatter) recordSpeed(ctx context.Context) {
 		seconds++
 		if seconds%speedSeconds == 0 {
 			// A failed or partial write only makes the next forecast less accurate.
-			_ = os.WriteFile(filepath.Join(c.cfg.DataDir, speedFile), strconv.AppendInt(nil, bytes/seconds, 10), 0o600)
+			_ = os.WriteFile(filepath.Join(f.cfg.DataDir, speedFile), strconv.AppendInt(nil, bytes/seconds, 10), 0o600)
 		}
 	}
 }

@@ -3,7 +3,6 @@
 package child
 
 import (
-	"bytes"
 	"errors"
 	"slices"
 	"sync"
@@ -36,30 +35,25 @@ type transfer func(piece []byte, offset int64)
 // readHeaders reads the headers of all the model's files. It returns one merged header, as if the
 // model were a single file, and each tensor's position in the real files.
 func (d *denseStream) readHeaders() (*gguf.Header, map[string]manifest.Extent, error) {
-	var metadata gguf.Metadata
+	headers, err := d.layout.ReadHeaders(func(slice int) ([]byte, error) {
+		buf := make([]byte, d.layout.SliceBytes(slice))
+		return buf, d.fetch([]int{slice}, func(_ int, read reader) error { return read(buf) })
+	})
+	if err != nil {
+		return nil, nil, err
+	}
 	var tensors []gguf.Tensor
 	extents := make(map[string]manifest.Extent)
-	for file, fileBytes := range d.layout.FileBytes() {
-		start, ok := d.layout.DenseOffset(manifest.Extent{File: file, Length: 1})
-		if !ok {
-			return nil, nil, gguf.ErrMalformed
-		}
-		h, err := gguf.Read(&streamReader{stream: d, offset: start})
-		if err != nil {
+	for file, h := range headers {
+		if err := d.retain(manifest.Extent{File: file, Length: min(h.DataOffset, d.layout.FileBytes()[file])}); err != nil {
 			return nil, nil, err
-		}
-		if err := d.retain(manifest.Extent{File: file, Length: min(h.DataOffset, fileBytes)}); err != nil {
-			return nil, nil, err
-		}
-		if file == 0 {
-			metadata = h.Metadata
 		}
 		tensors = append(tensors, h.Tensors...)
 		for _, t := range h.Tensors {
 			extents[t.Name] = manifest.Extent{File: file, Offset: t.Offset, Length: t.Bytes()}
 		}
 	}
-	header, err := gguf.NewHeader(metadata, tensors)
+	header, err := gguf.NewHeader(headers[0].Metadata, tensors)
 	return header, extents, err
 }
 
@@ -124,27 +118,4 @@ func (d *denseStream) eachPiece(slice int, data []byte, visit func(e expectation
 			visit(e, data[from-start:to-start], from-e.start)
 		}
 	}
-}
-
-// A streamReader reads a model's dense stream from some offset onwards, fetching one slice at a
-// time.
-type streamReader struct {
-	stream *denseStream
-	// offset is the position in the dense stream just after the bytes in rest.
-	offset int64
-	rest   bytes.Reader
-}
-
-func (r *streamReader) Read(p []byte) (int, error) {
-	if d := r.stream; r.rest.Len() == 0 && r.offset < d.layout.DenseBytes() {
-		slice := d.layout.DenseSliceAt(r.offset)
-		buf := make([]byte, d.layout.SliceBytes(slice))
-		err := d.fetch([]int{slice}, func(_ int, read reader) error { return read(buf) })
-		if err != nil {
-			return 0, err
-		}
-		r.rest.Reset(buf[r.offset-d.layout.DenseSliceOffset(slice):])
-		r.offset += r.rest.Size()
-	}
-	return r.rest.Read(p)
 }
