@@ -32,10 +32,11 @@ type Sampling struct {
 // Check returns a *RequestError if a setting is out of range.
 func (s Sampling) Check() error {
 	isShare := func(o Optional[float64]) bool { return o.Value >= 0 && o.Value <= 1 }
+	sharesInRange := isShare(s.TopP) && isShare(s.MinP) && isShare(s.TypicalP)
 	switch {
 	case s.Temperature.Value < 0 || s.TopK.Value < 0:
 		return Refuse("temperature and top_k cannot be negative")
-	case !isShare(s.TopP) || !isShare(s.MinP) || !isShare(s.TypicalP):
+	case !sharesInRange:
 		return Refuse("top_p, min_p and typical_p must be from 0 to 1")
 	case s.RepeatPenalty.Or(1) <= 0:
 		return Refuse("repeat_penalty must be above 0; 1 is no penalty")

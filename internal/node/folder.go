@@ -128,7 +128,8 @@ func ReadKey(dir string) (ed25519.PrivateKey, error) {
 // gets a new key. A seed or a tracker fails instead, because the catalogue lists it by its key.
 func keyFor(role wire.Role, dir string) (ed25519.PrivateKey, error) {
 	key, err := readOrMakeKey(dir)
-	if errors.Is(err, errDamagedKey) && (role == wire.Chatter || role == wire.Donor) {
+	isVolunteer := role == wire.Chatter || role == wire.Donor
+	if errors.Is(err, errDamagedKey) && isVolunteer {
 		if err := os.Remove(filepath.Join(dir, KeyFile)); err != nil {
 			return nil, err
 		}

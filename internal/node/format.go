@@ -31,7 +31,9 @@ func markFormat(dir string) error {
 	}
 	for _, entry := range entries {
 		number, isMark := strings.CutPrefix(entry.Name(), formatPrefix)
-		if format, err := strconv.Atoi(number); isMark && err == nil && format > FolderFormat {
+		format, err := strconv.Atoi(number)
+		marksNewerFormat := isMark && err == nil && format > FolderFormat
+		if marksNewerFormat {
 			return fmt.Errorf("a newer kestrel has used %s, and left it in format %d, but this one reads only up to %d; "+
 				"install the newer kestrel again, or choose another folder with --data", dir, format, FolderFormat)
 		}

@@ -15,9 +15,9 @@ import (
 // free, so that the peers that remember its address can still reach it.
 func listen(dataDir string, cfg network.Config) (*network.Host, error) {
 	ip, port, err := net.SplitHostPort(cfg.Listen)
-	malformed := err != nil && cfg.Listen != ""
+	lacksPort := cfg.Listen == "" || (err == nil && port == "")
 	reusesPort := cfg.Role == wire.Donor || cfg.Role == wire.Seed
-	if port != "" || malformed || !reusesPort {
+	if !lacksPort || !reusesPort {
 		return network.New(cfg)
 	}
 	path := filepath.Join(dataDir, portFile)

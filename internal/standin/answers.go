@@ -43,16 +43,16 @@ func (s *Server) neighbours(m *member, query *wire.FindNeighbours, now time.Time
 func (s *Server) otherStandIns(asker *member) (found []wire.Source) {
 	donors := s.index.Donors()
 	for _, i := range rand.Perm(len(donors)) {
-		if p := donors[i]; p != asker.peer && canStandIn(p.Peer) && len(found) < maxCandidates {
+		if p := donors[i]; p != asker.peer && canStandIn(p.Peer) {
 			found = append(found, wire.Source{Peer: p.Peer})
 		}
 	}
 	for _, source := range s.cfg.Trackers.Remembered() {
-		if s.members[source.ID] == nil && canStandIn(source.Peer) && len(found) < maxCandidates {
+		if s.members[source.ID] == nil && canStandIn(source.Peer) {
 			found = append(found, source)
 		}
 	}
-	return found
+	return found[:min(len(found), maxCandidates)]
 }
 
 func (s *Server) manifest(name string) *wire.Manifest {

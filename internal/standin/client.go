@@ -298,7 +298,7 @@ func (c *Client) advisers(model manifest.ModelID) (links []*link) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	answering := slices.DeleteFunc(slices.Clone(c.links), func(l *link) bool {
-		return !l.attached || l.late || !slices.Contains(l.state.Models, model)
+		return !l.answers() || !slices.Contains(l.state.Models, model)
 	})
 	seed := slices.IndexFunc(answering, func(l *link) bool { return l.seed })
 	if seed < 0 {
@@ -318,7 +318,7 @@ func (c *Client) seedLink() *link {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, l := range c.links {
-		if l.seed && l.attached && !l.late {
+		if l.seed && l.answers() {
 			return l
 		}
 	}

@@ -70,6 +70,9 @@ func (c *Client) newLink(ctx context.Context, p wire.Peer, now time.Time) *link 
 	return l
 }
 
+// answers reports whether the stand-in has accepted this node, and is answering its queries. The lock must be held.
+func (l *link) answers() bool { return l.attached && !l.late }
+
 // isSpent reports whether a stand-in has had time to name a holder, and has named none recently. The lock must be held.
 func (l *link) isSpent(now time.Time) bool {
 	return l.attached && now.Sub(l.attachedAt) > newLinkTime && now.Sub(l.usefulAt) > searchFor

@@ -196,13 +196,15 @@ func (c *Client) fetchManifest(ctx context.Context, name string) error {
 		outage := c.noteQuestion()
 		entry, listed := c.cfg.Metadata.Catalog().Named(name)
 		advisers := c.advisers(entry.ID())
+		canAskStandIn := outage && listed && len(advisers) > 0
+		unknownToSeed := outage && !listed && c.seedLink() != nil
 		switch {
-		case outage && listed && len(advisers) > 0:
+		case canAskStandIn:
 			if advisers[rand.IntN(len(advisers))].fetchManifest(ctx, name) {
 				return nil
 			}
 			pause = tendEvery
-		case !outage || listed || c.seedLink() == nil:
+		case !unknownToSeed:
 			unlistedSince = time.Time{}
 		case unlistedSince.IsZero():
 			unlistedSince = time.Now()
@@ -252,7 +254,8 @@ func (c *Client) awaitSeed(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, seedPatience)
 	defer cancel()
 	for c.seedLink() == nil {
-		if c.cfg.Trackers.InTouch() || !c.hasUntriedSeed() || !ctxtime.Sleep(ctx, poll) {
+		worthWaiting := !c.cfg.Trackers.InTouch() && c.hasUntriedSeed()
+		if !worthWaiting || !ctxtime.Sleep(ctx, poll) {
 			return false
 		}
 	}

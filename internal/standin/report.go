@@ -97,8 +97,8 @@ func (r *reporter) newerCatalog() []wire.Message {
 	c.mu.Unlock()
 	version := c.cfg.Metadata.Catalog().Version
 	envelope := c.cfg.Metadata.Envelope()
-	alreadyHasIt := version <= max(theirs, r.offered)
-	if !attached || alreadyHasIt || len(envelope) > maxEnvelopeBytes {
+	needsIt := attached && version > max(theirs, r.offered)
+	if !needsIt || len(envelope) > maxEnvelopeBytes {
 		return nil
 	}
 	r.offered = version

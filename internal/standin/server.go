@@ -107,7 +107,8 @@ func (s *Server) serve(ctx context.Context, conn network.Conn) {
 	r.FieldLimit = maxMemberFieldBytes
 	err := m.serve(ctx, r, func(message wire.Message) error {
 		wait := s.capacity.traffic.Charge(conn.Subnet(), messageCostBytes+received.take())
-		if wait > wire.Silence || (wait > 0 && !ctxtime.Sleep(ctx, wait)) {
+		waitedItsTurn := wait <= 0 || (wait <= wire.Silence && ctxtime.Sleep(ctx, wait))
+		if !waitedItsTurn {
 			return errors.New("the peer's subnet has exceeded this stand-in's limit on traffic")
 		}
 		if catalog, ok := message.(*wire.Catalog); ok {

@@ -30,7 +30,7 @@ func (s *Store) Check(ctx context.Context) error {
 		if ctx.Err() != nil {
 			return context.Cause(ctx)
 		}
-		if err := s.Verify(hash); first == nil && inconclusive(err) {
+		if err := s.Verify(hash); first == nil && Inconclusive(err) {
 			first = err
 		}
 	}
@@ -60,7 +60,7 @@ func (s *Store) Scrub(ctx context.Context, period time.Duration) {
 		// would never check the last ones.
 		rand.Shuffle(len(hashes), func(i, j int) { hashes[i], hashes[j] = hashes[j], hashes[i] })
 		for _, hash := range hashes {
-			if err := s.Verify(hash); inconclusive(err) {
+			if err := s.Verify(hash); Inconclusive(err) {
 				s.opts.Log.Warn("a stored slice could not be read for its routine check; it will be checked again later", "err", err)
 			}
 			if !ctxtime.Sleep(ctx, pause) {
@@ -95,8 +95,8 @@ func (s *Store) Verify(hash manifest.Hash) error {
 	return s.handleError(e, err)
 }
 
-// inconclusive reports whether err means that a slice could not be checked, as opposed to being
+// Inconclusive reports whether err means that a slice could not be checked, as opposed to being
 // found damaged or missing.
-func inconclusive(err error) bool {
+func Inconclusive(err error) bool {
 	return err != nil && !errors.Is(err, ErrRotten) && !errors.Is(err, ErrMissing)
 }

@@ -78,7 +78,10 @@ func (c *codec) prefix(v *netip.Prefix) {
 	// Marshalling a prefix never fails.
 	raw, _ := v.MarshalBinary()
 	c.bytes(&raw, maxBytes)
-	if c.decoding && (v.UnmarshalBinary(raw) != nil || *v != v.Masked()) {
+	if !c.decoding {
+		return
+	}
+	if v.UnmarshalBinary(raw) != nil || *v != v.Masked() {
 		c.fail()
 	}
 }

@@ -16,7 +16,10 @@ type codec struct {
 	failed   bool
 }
 
-func (c *codec) fail() { c.buf, c.failed = nil, true }
+func (c *codec) fail() {
+	c.buf = nil
+	c.failed = true
+}
 
 // ended reports whether a message from an older peer has no more fields. Those that are left keep their zero values.
 func (c *codec) ended() bool { return c.decoding && len(c.buf) == 0 }

@@ -188,7 +188,8 @@ func (r *Reader) Read() (Message, error) {
 func Decode(b []byte) (m Message, size int) {
 	r := bytes.NewReader(b)
 	h, err := ReadHeader(r)
-	if err != nil || h.FieldBytes > r.Len() || h.Kind == KindChunks {
+	isWhole := err == nil && h.FieldBytes <= r.Len()
+	if !isWhole || h.Kind == KindChunks {
 		return nil, 0
 	}
 	m = h.Kind.message()

@@ -27,9 +27,10 @@ const (
 // reply so far.
 const (
 	// down and up move the cursor one row, in the same column. At the bottom of the screen, down scrolls.
-	down, up = "\x1bD", "\x1b[A"
-	save     = "\x1b7"
-	restore  = "\x1b8"
+	down    = "\x1bD"
+	up      = "\x1b[A"
+	save    = "\x1b7"
+	restore = "\x1b8"
 	// eraseOnward erases from the cursor to the end of the screen. That works even if typing ahead has moved the cursor into
 	// the status.
 	eraseOnward = "\x1b[J"

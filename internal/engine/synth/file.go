@@ -48,7 +48,8 @@ func (f *File) index() (err error) {
 			continue
 		}
 		stacksExperts := len(t.Dims) == 3 && t.Dims[2] == int64(f.spec.Experts)
-		if layer >= f.spec.Layers || !stacksExperts || t.Offset < int64(f.spec.DenseBytes) {
+		fitsSpec := layer < f.spec.Layers && stacksExperts && t.Offset >= int64(f.spec.DenseBytes)
+		if !fitsSpec {
 			return fmt.Errorf("tensor %.80q does not fit the model's metadata", t.Name)
 		}
 		f.tensors[layer] = append(f.tensors[layer], t)

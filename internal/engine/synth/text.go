@@ -59,7 +59,9 @@ func TopicOf(messages []engine.Message) int {
 
 // word turns a state into a made-up word of two or three syllables.
 func word(s state) string {
-	const consonants, vowels, endings = "bdfghklmnprstvwz", "aeiou", "lnrs"
+	const consonants = "bdfghklmnprstvwz"
+	const vowels = "aeiou"
+	const endings = "lnrs"
 	d := prng{seed: s}
 	from := func(letters string) byte { return letters[d.below(uint64(len(letters)))] }
 	var w []byte

@@ -74,7 +74,7 @@ func (s ChunkSet) NextRun(from, maxCount int) (first, count int) {
 			break
 		}
 	}
-	for count < maxCount && first+count < MaxChunks && s.Has(first+count) {
+	for count < min(maxCount, MaxChunks-first) && s.Has(first+count) {
 		count++
 	}
 	return first, count

@@ -78,7 +78,8 @@ func LayOut(model gguf.Model, opts Options) (*Layout, error) {
 	}
 	r.ChunkBytes = cmp.Or(opts.ChunkBytes, DefaultChunkBytes)
 	needsLargerChunks := func() bool { return r.maxSliceBytes() < max(largest, r.DenseSliceBytes) }
-	for opts.ChunkBytes == 0 && r.ChunkBytes < MaxChunkBytes && needsLargerChunks() {
+	mayGrowChunks := func() bool { return opts.ChunkBytes == 0 && r.ChunkBytes < MaxChunkBytes }
+	for mayGrowChunks() && needsLargerChunks() {
 		r.ChunkBytes *= 2
 	}
 	return newLayout(r)

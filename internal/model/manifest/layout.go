@@ -275,7 +275,8 @@ func (l *Layout) DenseBytes() int64 { return l.streamEnds[len(l.streamEnds)-1] }
 // Expert returns the index of an expert's slice, if there is such an expert.
 func (l *Layout) Expert(layer, expert int) (i int, ok bool) {
 	layerHasExperts := layer >= 0 && layer < len(l.firsts) && l.firsts[layer] >= 0
-	if !layerHasExperts || expert < 0 || expert >= l.rules.Experts {
+	expertExists := expert >= 0 && expert < l.rules.Experts
+	if !layerHasExperts || !expertExists {
 		return 0, false
 	}
 	return l.firsts[layer] + expert, true

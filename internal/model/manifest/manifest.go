@@ -119,7 +119,8 @@ func CheckName(name string) error {
 		return !isLetter && !isDigit && !strings.ContainsRune(punctuation, r)
 	}
 	badLength := name == "" || len(name) > MaxNameBytes
-	if badLength || strings.ContainsFunc(name, forbidden) || strings.ContainsAny(name[:1], punctuation) {
+	badCharacter := strings.ContainsFunc(name, forbidden) || strings.IndexAny(name, punctuation) == 0
+	if badLength || badCharacter {
 		return fmt.Errorf("%.120q cannot name a model: use up to %d letters, digits and %q, starting with a letter or digit",
 			name, MaxNameBytes, punctuation)
 	}
@@ -159,8 +160,10 @@ func (m *Manifest) Places(h Hash) iter.Seq[Ref] {
 	return func(yield func(Ref) bool) {
 		order := m.byHash()
 		at, _ := slices.BinarySearchFunc(order, h[:], func(i uint32, h []byte) int { return bytes.Compare(m.hashOf(i), h) })
-		for at < len(order) && Hash(m.hashOf(order[at])) == h && yield(m.Ref(int(order[at]))) {
-			at++
+		for _, i := range order[at:] {
+			if Hash(m.hashOf(i)) != h || !yield(m.Ref(int(i))) {
+				return
+			}
 		}
 	}
 }

@@ -38,8 +38,9 @@ func divideUp(n, unit int64) int64 { return (n + unit - 1) / unit }
 // check returns an error if the table does not lie inside its file, or if its pages are too large
 // or too many to be slices.
 func (t Table) check(r rules) error {
-	inFile := t.File >= 0 && t.File < len(r.FileBytes) && t.Offset >= 0 && t.Offset <= r.FileBytes[t.File] &&
-		t.Length > 0 && t.Length <= r.FileBytes[t.File]-t.Offset
+	fileExists := t.File >= 0 && t.File < len(r.FileBytes)
+	beginsInFile := fileExists && t.Offset >= 0 && t.Offset <= r.FileBytes[t.File]
+	inFile := beginsInFile && t.Length > 0 && t.Length <= r.FileBytes[t.File]-t.Offset
 	if !inFile {
 		return errors.New("a lookup table lies outside its file")
 	}

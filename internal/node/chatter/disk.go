@@ -53,7 +53,8 @@ func (d disk) roomFor(m *manifest.Manifest, indexes []int) int64 {
 // evicted until release is called.
 func (d disk) makeRoom(m *manifest.Manifest, indexes []int) (release func(), err error) {
 	copied := slices.DeleteFunc(slices.Clone(indexes), func(i int) bool { return d.store.Linked(m.Slice(i).Hash) })
-	if need, room := bytesOf(m, copied), d.roomFor(m, copied); need > room {
+	need := bytesOf(m, copied)
+	if room := d.roomFor(m, copied); need > room {
 		return nil, fmt.Errorf("that much of %s takes %s, but the disk and its cap leave room for %s; free some space, or raise --cache",
 			m.Name(), units.Bytes(need), units.Bytes(room))
 	}

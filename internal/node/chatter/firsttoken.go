@@ -66,7 +66,8 @@ func expertShare(m *manifest.Manifest, tokens int) float64 {
 // promptTokens guesses how many tokens a prompt has. They cannot be counted, because the tokenizer is part of the
 // weights, which may not have been downloaded yet.
 func promptTokens(req engine.Request) int {
-	const bytesPerToken, tokensPerMessage = 4, 8
+	const bytesPerToken = 4
+	const tokensPerMessage = 8
 	tokens := len(req.Prompt) / bytesPerToken
 	for _, message := range req.Messages {
 		tokens += tokensPerMessage + len(message.Content)/bytesPerToken

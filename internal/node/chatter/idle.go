@@ -193,7 +193,8 @@ func (i *idler) change(edit func(*idler)) {
 	ctx, cancel := context.WithCancel(i.chatter.ctx)
 	var workers sync.WaitGroup
 	i.stop = func() { cancel(); workers.Wait() }
-	if !i.active || i.halted != "" || ctx.Err() != nil {
+	mayFetch := i.active && i.halted == "" && ctx.Err() == nil
+	if !mayFetch {
 		return
 	}
 	if id := i.goals.Likely; id != 0 {

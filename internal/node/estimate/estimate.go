@@ -40,9 +40,12 @@ func PageShare(model *manifest.Layout, tokens int) float64 {
 	return 1 - math.Exp(-float64(rowsPerToken*tokens)/float64(pages))
 }
 
-// PromptTokens is the length of a typical first question, and ChatTokens is the length of that chat with a paragraph
-// in reply.
-const PromptTokens, ChatTokens = 30, 150
+const (
+	// PromptTokens is the length of a typical first question.
+	PromptTokens = 30
+	// ChatTokens is the length of a typical first question with a paragraph in reply.
+	ChatTokens = 150
+)
 
 // FirstChat guesses how much a typical first chat with a trained model downloads to an empty disk, before its first
 // token and by the end of its reply. A chatter's forecast subtracts the slices that it already has.
@@ -167,7 +170,8 @@ func (w *Wait) tallies() []tally {
 	tallies := make([]tally, 1+w.layout.Layers())
 	for i, lacked := range w.lacked {
 		// A chat needs very few of a lookup table's pages, so a page counts only after the engine has asked for it.
-		if lacked == 0 || (w.layout.IsPage(i) && !w.asked[i]) {
+		unaskedPage := w.layout.IsPage(i) && !w.asked[i]
+		if lacked == 0 || unaskedPage {
 			continue
 		}
 		t := &tallies[1+w.layout.Layer(i)]

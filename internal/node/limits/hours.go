@@ -33,7 +33,8 @@ func (h *Hours) Set(text string) error {
 		fromText, toText, _ := strings.Cut(part, "-")
 		from, fromOK := parseMinute(fromText)
 		to, toOK := parseMinute(toText)
-		if !fromOK || !toOK || from == to {
+		isRange := fromOK && toOK && from != to
+		if !isRange {
 			return fmt.Errorf("%q is not a range of hours; write one such as 22:00-07:00 or 9-17", part)
 		}
 		spans = append(spans, span{from, to})

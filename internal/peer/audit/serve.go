@@ -70,7 +70,8 @@ func (p *prover) answer(from network.Conn, c *wire.Challenge) (messages []wire.M
 			return append(messages, &wire.Refuse{Ref: spot.Ref, Busy: true})
 		}
 		notAKeeper := c.Keeper && !p.keeper()
-		if !held || spot.Offset >= slice.Bytes || notAKeeper {
+		holdsSpot := held && spot.Offset < slice.Bytes
+		if !holdsSpot || notAKeeper {
 			return append(messages, &wire.Refuse{Ref: spot.Ref, Busy: unvouched})
 		}
 		made, err := p.read(slice, spot.Offset)

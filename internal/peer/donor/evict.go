@@ -38,7 +38,8 @@ func (d *Donor) evict(ctx context.Context, e wire.Eviction) bool {
 	for _, w := range e.Witnesses {
 		repeated := slices.ContainsFunc(claims, func(c audit.Claim) bool { return c.Peer.ID == w.ID })
 		above := belowAll || wire.Outranks(slice.Hash, w.ID, self)
-		if above && !repeated && !d.silent.has(w.ID) {
+		worthAsking := above && !repeated && !d.silent.has(w.ID)
+		if worthAsking {
 			claims = append(claims, audit.Claim{Peer: w, Samples: []audit.Sample{{Ref: e.Ref, Slice: slice}}, Keeper: true})
 		}
 	}
@@ -68,7 +69,8 @@ func (d *Donor) enoughProofs(ctx context.Context, access catalog.Access, claims 
 	pending := make(map[wire.PeerID]bool)
 	// Each witness must have an invite of its own, so those of the accepted witnesses are remembered.
 	invites := make(map[catalog.Key]bool)
-	for proved, wanted := 0, wire.Floor; proved < wire.Floor; {
+	wanted := wire.Floor
+	for proved := 0; proved < wire.Floor; {
 		if proved+len(pending)+len(claims) < wire.Floor {
 			return false
 		}

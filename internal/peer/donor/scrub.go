@@ -2,7 +2,6 @@ package donor
 
 import (
 	"context"
-	"errors"
 	"log/slog"
 	"sync"
 	"time"
@@ -81,8 +80,7 @@ func (v *verifier) readAsked(ctx context.Context) {
 			if ration.WaitN(ctx, share) != nil {
 				return
 			}
-			err := v.store.Verify(h)
-			if err != nil && !errors.Is(err, store.ErrRotten) && !errors.Is(err, store.ErrMissing) {
+			if err := v.store.Verify(h); store.Inconclusive(err) {
 				v.log.Warn("a slice could not be checked", "error", err)
 			}
 		}

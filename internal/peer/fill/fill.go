@@ -73,7 +73,8 @@ func (p *Policy) BeginTurn() { p.replying = false }
 // Used reports a slice that the engine has asked for, whether it was on the disk or not.
 func (p *Policy) Used(slice int) {
 	expert := slice - p.shape.FirstExpert
-	if expert < 0 || expert >= len(p.used) || p.used[expert] {
+	isExpert := expert >= 0 && expert < len(p.used)
+	if !isExpert || p.used[expert] {
 		return
 	}
 	p.used[expert] = true

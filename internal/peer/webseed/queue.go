@@ -112,7 +112,8 @@ func (q *queue) add(c *chunk, extents []manifest.Extent, offset int64) {
 			p := &piece{Extent: manifest.Extent{File: e.File, Offset: e.Offset + offset, Length: length}, chunk: c, at: at, waiting: true}
 			c.pieces = append(c.pieces, p)
 			q.waiting = append(q.waiting, p)
-			q.byStart[p.start()], q.byEnd[p.end()] = p, p
+			q.byStart[p.start()] = p
+			q.byEnd[p.end()] = p
 			q.waitingBytes += length
 			at = at + int(length)
 			offset = offset + length
@@ -123,7 +124,8 @@ func (q *queue) add(c *chunk, extents []manifest.Extent, offset int64) {
 
 func (q *queue) cancel(slice int, chunks manifest.ChunkSet) {
 	for id, c := range q.chunks {
-		if id.slice == slice && chunks.Has(id.number) && c.data == nil {
+		cancelled := id.slice == slice && chunks.Has(id.number)
+		if cancelled && c.data == nil {
 			q.forget(c)
 		}
 	}

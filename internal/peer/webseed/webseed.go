@@ -143,7 +143,8 @@ func (s *Session) Run(ctx context.Context) {
 		s.queue.pace.bytesPerS = rate
 		due, wait := s.queue.takeDue(time.Now())
 		s.mu.Unlock()
-		if rate > 0 && len(due) > 0 && s.pacer.ProbeIsDue() && !s.probing.Swap(true) {
+		needsProbe := rate > 0 && len(due) > 0 && s.pacer.ProbeIsDue()
+		if needsProbe && !s.probing.Swap(true) {
 			requests.Go(func() { s.probe(ctx) })
 		}
 		for _, r := range due {

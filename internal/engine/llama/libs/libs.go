@@ -160,7 +160,9 @@ func Find(chosen string) (dir string, err error) {
 		return dir, nil
 	}
 	userChose := chosen != "" || os.Getenv(EnvDir) != ""
-	if bundled := bundledDir(); !userChose && bundled != "" && p.IsIn(bundled) {
+	bundled := bundledDir()
+	mayUseBundled := !userChose && bundled != ""
+	if mayUseBundled && p.IsIn(bundled) {
 		return bundled, nil
 	}
 	return "", cmp.Or(err, fmt.Errorf("%w in %s; run `kestrel engine install`", ErrNotInstalled, dir))

@@ -121,7 +121,13 @@ const (
 )
 
 func (b *builder) tokenizer() {
-	const normal, unknown, control, userDefined, byteToken = 1, 2, 3, 4, 6
+	const (
+		normal      = 1
+		unknown     = 2
+		control     = 3
+		userDefined = 4
+		byteToken   = 6
+	)
 	tokens := []string{"<unk>", "<s>", "</s>"}
 	types := []int32{unknown, control, control}
 	for i := range 256 {
